@@ -18,7 +18,7 @@ import (
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
-	"regionsql/internal/replica/latch"
+	"regionsql/internal/latch"
 	"regionsql/internal/replica/lock"
 	"regionsql/internal/replica/mvcc"
 	"regionsql/internal/replica/protocol"

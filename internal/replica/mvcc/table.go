@@ -19,7 +19,7 @@ import (
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
-	"regionsql/internal/replica/latch"
+	"regionsql/internal/latch"
 	"regionsql/internal/replica/protocol"
 	"regionsql/internal/storage"
 )
