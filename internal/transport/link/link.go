@@ -1,5 +1,6 @@
 // Package link models one direction of a network path as a TCP stream experiences it. The
-// in-memory network and the simulator's link shaper share it.
+// in-memory network and the simulator's link shaper share it. It is calibrated against Linux with BBR
+// (journal/separate-machines.md), which does not reduce its rate after a random loss.
 package link
 
 import (
@@ -13,8 +14,11 @@ const (
 	// minRetransmissionDelay applies on paths whose round trip is shorter.
 	minRetransmissionDelay = 10 * time.Millisecond
 	maxRetransmissions     = 6
-	// WindowBytes bounds the data in flight on a stream, like Linux's default send buffer limit.
-	WindowBytes = 4 << 20
+	// retransmissionTimeoutMargin is the least that Linux's retransmission timeout adds to a round trip.
+	retransmissionTimeoutMargin = 200 * time.Millisecond
+	// WindowBytes bounds the data that has not arrived. It is half of Linux's default send buffer
+	// limit, since TCP also holds data while its acknowledgement returns.
+	WindowBytes = 2 << 20
 )
 
 // Conditions describe one direction of a path.
@@ -80,7 +84,7 @@ func (q *Queue) IsEmpty() bool { return q.byteCount == 0 }
 
 // drawLossDelay returns the time that retransmissions add to a write. The sender notices a loss
 // one round trip after its next segment, which is assumed to follow after the same writeGap as
-// this one did, or after two round trips by a tail loss probe. Each repeated loss doubles the wait.
+// this one did, or else by the retransmission timeout. Each repeated loss doubles the wait.
 func (c Conditions) drawLossDelay(byteCount int, writeGap time.Duration, random *rand.Rand) time.Duration {
 	if c.Loss == 0 {
 		return 0
@@ -88,7 +92,7 @@ func (c Conditions) drawLossDelay(byteCount int, writeGap time.Duration, random 
 	segmentCount := (byteCount + segmentBytes - 1) / segmentBytes
 	probability := 1 - math.Pow(1-c.Loss, float64(segmentCount))
 	roundTrip := 2 * c.Delay
-	wait := max(roundTrip+min(writeGap, roundTrip), minRetransmissionDelay)
+	wait := max(roundTrip+min(writeGap, retransmissionTimeoutMargin), minRetransmissionDelay)
 	var total time.Duration
 	for i := 0; i < maxRetransmissions && random.Float64() < probability; i++ {
 		total += wait << i
