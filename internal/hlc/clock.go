@@ -28,7 +28,8 @@ type Clock struct {
 
 	skew         atomic.Int64
 	acceptedBase atomic.Int64
-	suspect      atomic.Bool // set whenever Check may fail; written under mutex
+	suspect      atomic.Bool                 // set whenever Check may fail; written under mutex
+	bounds       atomic.Pointer[clockBounds] // never nil; written under mutex
 
 	mutex      sync.Mutex
 	state      state
@@ -55,15 +56,18 @@ func NewClock(maxOffset time.Duration) *Clock {
 		samples:       make(map[uint32]sample),
 	}
 	c.acceptedBase.Store(int64(c.measureBase()))
+	c.bounds.Store(new(clockBounds))
 	return c
 }
 
 // MaxOffset returns E.
 func (c *Clock) MaxOffset() time.Duration { return c.maxOffset }
 
-// Now returns a timestamp above every one that the clock has returned or accepted.
+// Now returns a timestamp above every one that the clock has returned or accepted. It follows the
+// fastest nearby clock between that node's messages too, and never passes it (S1).
 func (c *Clock) Now() Timestamp {
-	physical := int64(c.Physical())
+	base, elapsed := c.readAccepted()
+	physical := int64(max(base.Add(elapsed), c.bounds.Load().fastest.getLowerBound(elapsed)))
 	for {
 		latest := c.latest.Load()
 		next := max(physical, latest+1)
@@ -78,10 +82,7 @@ func (c *Clock) Latest() Timestamp { return Timestamp(c.latest.Load()) }
 
 // Physical returns the wall clock plus the injected skew, excluding any step not yet accepted.
 func (c *Clock) Physical() Timestamp {
-	base, elapsed := c.read()
-	if c.isStep(base) {
-		base = c.handleStep()
-	}
+	base, elapsed := c.readAccepted()
 	return base.Add(elapsed)
 }
 
@@ -126,6 +127,14 @@ func (c *Clock) read() (base Timestamp, elapsed time.Duration) {
 	now := time.Now()
 	elapsed = now.Sub(c.start)
 	return Timestamp(now.UnixNano() + c.skew.Load()).Add(-elapsed), elapsed
+}
+
+// readAccepted is read without any step that is not yet accepted.
+func (c *Clock) readAccepted() (base Timestamp, elapsed time.Duration) {
+	if base, elapsed = c.read(); c.isStep(base) {
+		base = c.handleStep()
+	}
+	return base, elapsed
 }
 
 // measureBase returns the median of three readings, because a thread that is preempted between

@@ -118,6 +118,9 @@ func (c *Clock) RecordMeasurement(peer uint32, measurement Measurement) {
 		c.samples[peer] = next
 	}
 	c.hasSeveralPeers = c.hasSeveralPeers || len(c.samples) > 1
+	if sent >= c.stepTime {
+		c.updateBoundsLocked(reference{peer, measurement.Physical, sent, received}, measurement.Trusted)
+	}
 }
 
 // supersedes reports whether s is recent, more precise than next, and consistent with it.
@@ -250,6 +253,7 @@ func (c *Clock) detectStepLocked() Timestamp {
 func (c *Clock) distrustLocked(reason state) {
 	c.state = reason
 	c.suspect.Store(true)
+	c.bounds.Store(new(clockBounds))
 }
 
 // acceptBaseLocked trusts the clock at base. After a step back the HLC may be ahead of every

@@ -96,7 +96,7 @@ func (t *Transport) runHeartbeats() {
 		wasTrusted = trusted
 		for _, p := range *t.peers.Load() {
 			p.detectFailure()
-			if p.offsetSuspect.Swap(false) || !trusted || p.isHeartbeatDue() {
+			if p.offsetSuspect.Swap(false) || !trusted || p.isHeartbeatDue() || clock.IsReference(uint32(p.node)) {
 				p.sendHeartbeat()
 			}
 		}

@@ -189,3 +189,18 @@ func TestClearIndex(t *testing.T) {
 		}
 	})
 }
+
+// The reader's clock is the fastest and the leader's the slowest, but each has a neighbour at the other extreme.
+func TestS4RemoteReadIsFreshWithoutWaitingOutSkew(t *testing.T) {
+	runCluster(t, slowClocks, func(c *testCluster) {
+		for value := range int64(10) {
+			key := newKey([]kv.Partition{partitionA, partitionB}[value%2], "row")
+			time.Sleep(133 * time.Millisecond)
+			c.begin(1).put(key, value).commit()
+			wait := measureDuration(func() { expectEqual(c, "value", c.read(4, key), value) })
+			if limit := wanRoundTrip/2 + maxOffset/2; value > 1 && wait > limit {
+				c.Errorf("read %d took %v, expected at most %v", value, wait, limit)
+			}
+		}
+	})
+}

@@ -51,7 +51,7 @@ func (t *transaction) prepareToRead(ctx context.Context, needsFresh bool) error 
 func (t *transaction) takeSnapshot(ctx context.Context) error {
 	host := t.gateway.host
 	now := host.Clock.Now()
-	limit := max(now, host.Clock.Physical().Add(host.Clock.MaxOffset()))
+	limit := max(now, host.Clock.GetUncertaintyLimit())
 	if err := host.Clock.Check(); err != nil {
 		return err
 	}

@@ -1,0 +1,96 @@
+package hlc
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// rateToleranceDivisor allows 2% for the difference between the rates of two clocks.
+	rateToleranceDivisor = 50
+	// referenceLifetime is how long after its request a reading of a peer's clock is extrapolated.
+	// A clock that steps forward serves nothing for as long, so it outlasts the earlier readings.
+	referenceLifetime = MaxLeaseDuration
+)
+
+// reference extrapolates one reading of a peer's clock. The zero value has expired.
+type reference struct {
+	peer    uint32
+	reading Timestamp
+	// The peer read its clock between these monotonic times.
+	sent, received time.Duration
+}
+
+func (r *reference) isValid(now time.Duration) bool {
+	return r.reading != 0 && now < r.sent+referenceLifetime
+}
+
+// getUpperBound returns a timestamp that the peer's clock has not passed at the monotonic time now.
+func (r *reference) getUpperBound(now time.Duration) Timestamp {
+	if !r.isValid(now) {
+		return MaxTimestamp
+	}
+	age := max(now-r.sent, 0)
+	return r.reading.Add(age + age/rateToleranceDivisor)
+}
+
+// getLowerBound returns a timestamp that the peer's clock has reached by the monotonic time now.
+func (r *reference) getLowerBound(now time.Duration) Timestamp {
+	if !r.isValid(now) {
+		return 0
+	}
+	age := now - r.received
+	return r.reading.Add(age - age/rateToleranceDivisor)
+}
+
+// clockBounds holds the peers that are provably slowest and fastest. It is immutable once published.
+// Neither bound assumes anything of the network; journal/clock-bounds.md has the argument.
+type clockBounds struct {
+	slowest, fastest reference
+	// highestBase is the base of the fastest trusted clock, unless the path to it is clearly asymmetric.
+	highestBase Timestamp
+}
+
+// GetUncertaintyLimit returns a timestamp at or above every node's HLC. No clock is more than E ahead
+// of any other, so this is E above the slowest clock that this node can bound, its own included.
+func (c *Clock) GetUncertaintyLimit() Timestamp {
+	base, elapsed := c.readAccepted()
+	bounds, physical := c.bounds.Load(), base.Add(elapsed)
+	limit := min(physical, bounds.slowest.getUpperBound(elapsed)).Add(c.maxOffset)
+	// A peer that has drifted more than E behind some clock must not make this node's reads stale.
+	return min(max(limit, bounds.highestBase.Add(elapsed)), physical.Add(c.maxOffset))
+}
+
+// IsReference reports whether a bound comes from peer, which should then be measured frequently.
+func (c *Clock) IsReference(peer uint32) bool {
+	bounds, now := c.bounds.Load(), time.Since(c.start)
+	return slices.ContainsFunc([]reference{bounds.slowest, bounds.fastest}, func(r reference) bool {
+		return r.peer == peer && r.isValid(now)
+	})
+}
+
+// updateBoundsLocked publishes the bounds that follow from the samples and from a new reading.
+func (c *Clock) updateBoundsLocked(next reference, isTrusted bool) {
+	bounds, now := *c.bounds.Load(), next.received
+	lower, upper := next.getLowerBound(now), next.getUpperBound(now)
+	for _, current := range []*reference{&bounds.slowest, &bounds.fastest} {
+		if current.peer == next.peer && (!isTrusted || lower > current.getUpperBound(now) || upper < current.getLowerBound(now)) {
+			*current = reference{}
+		}
+	}
+	if physical := Timestamp(c.acceptedBase.Load()).Add(now); isTrusted && c.state == stateTrusted {
+		if upper < min(physical, bounds.slowest.getUpperBound(now)) && physical.Sub(upper) <= c.maxOffset {
+			bounds.slowest = next
+		}
+		if lower > max(physical, bounds.fastest.getLowerBound(now)) && lower.Sub(physical) <= c.maxOffset {
+			bounds.fastest = next
+		}
+	}
+	bounds.highestBase = 0
+	for _, s := range c.samples {
+		if s.trusted {
+			bounds.highestBase = max(bounds.highestBase, s.base.Add(s.uncertainty/asymmetryDivisor))
+		}
+	}
+	c.bounds.Store(&bounds)
+}
