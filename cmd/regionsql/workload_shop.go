@@ -61,6 +61,7 @@ func (f *mixFlags) register(command *cobra.Command) {
 		"percentages of checkouts in other shapes, such as cte=5,literals=5; the shapes are "+strings.Join(shop.ListShapeNames(), ", "))
 	flags.IntVar(&f.ReadConnectionCount, "read-connections", 0, "connections per region for local reads (default: from the rate)")
 	flags.IntVar(&f.WriteConnectionCount, "write-connections", 0, "connections per region for local writes (default: from the rate)")
+	flags.StringToStringVar(&f.Settings, "set", nil, "session settings of every connection, such as direct_commit=on")
 	flags.StringVar(&f.htmlPath, "html", "", "also write a report with latency-over-time plots to this file")
 }
 

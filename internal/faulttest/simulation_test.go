@@ -33,13 +33,17 @@ const basePacketLossPercent = 0.1
 // It exceeds an availability probe, which must stay a local transaction.
 const smallTransactionMemoryBytes = 800
 
-func TestSimulation(t *testing.T) {
+func TestSimulation(t *testing.T) { runSeeds(t, func(*Config) {}) }
+
+// runSeeds runs the seeds that the flags select, each with the configuration that configure makes of the default.
+func runSeeds(t *testing.T, configure func(*Config)) {
+	testName := t.Name()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			t.Logf("to repeat: go test ./internal/faulttest -run Simulation -count 20 -failfast -seeds 1 -seed %d -duration %v -checkout-rate %v -faults=%s",
-				seed, *duration, *checkoutRate, *faultNames)
-			synctest.Test(t, func(t *testing.T) { runSimulation(t, seed) })
+			t.Logf("to repeat: go test ./internal/faulttest -run %s -count 20 -failfast -seeds 1 -seed %d -duration %v -checkout-rate %v -faults=%s",
+				testName, seed, *duration, *checkoutRate, *faultNames)
+			synctest.Test(t, func(t *testing.T) { runSimulation(t, seed, configure) })
 		})
 	}
 }
@@ -65,15 +69,17 @@ func drawOptions(t *testing.T, seed uint64) servertest.Options {
 	return options
 }
 
-func runSimulation(t *testing.T, seed uint64) {
+func runSimulation(t *testing.T, seed uint64, configure func(*Config)) {
 	cluster := startMemoryCluster(t, drawOptions(t, seed), basePacketLossPercent)
-	recorded, err := Run(t.Context(), Config{
+	config := Config{
 		Cluster: cluster, Target: workloadtest.DescribeCluster(cluster.servers), Faults: strings.Fields(strings.ReplaceAll(*faultNames, ",", " ")),
 		Workload:     history.Config{Seed: seed, Duration: *duration, ClientsPerRegion: 5},
 		CheckoutRate: *checkoutRate, Directory: t.TempDir(),
 		PacketLossPercent: basePacketLossPercent,
 		ReportEvent:       func(message string) { fmt.Fprintln(t.Output(), message) },
-	})
+	}
+	configure(&config)
+	recorded, err := Run(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)
 	}

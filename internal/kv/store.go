@@ -57,6 +57,12 @@ type TxnOptions struct {
 	ReadOnly bool
 	// Forwardable allows a *ForwardError. Set it for an implicit single-statement write.
 	Forwardable bool
+	// CommitsDirectly commits rows of several regions by two-phase commit between their groups instead
+	// of through the global log. A cross-region checkout then takes one round trip, about 300 ms less.
+	// It is off by default because every reader of a row waits while such a write is in doubt: a round
+	// trip on popular rows, and until the link heals if a region is cut off, which breaks promise 5.
+	// Turn it on where cross-region writes go to rows that few others read. See journal/direct-commit.md.
+	CommitsDirectly bool
 	// ProcessID names the client's session in each Lock of the transaction.
 	ProcessID int32
 }

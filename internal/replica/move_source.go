@@ -148,7 +148,8 @@ func (m *outgoingMove) takeChanges(minCount int) (writes []protocol.Write) {
 
 // isSubjectToFreezeLocked reports whether the current level covers pending.
 func (m *outgoingMove) isSubjectToFreezeLocked(pending *round) bool {
-	if m.freeze == freezeNothing || m.freeze == freezeGlobalRounds && pending.Mode != protocol.Global {
+	crossesRegions := pending.Mode == protocol.Global || pending.Mode == protocol.Dependent
+	if m.freeze == freezeNothing || m.freeze == freezeGlobalRounds && !crossesRegions {
 		return false
 	}
 	return slices.ContainsFunc(pending.Reads, func(read protocol.Read) bool { return coversKeyOf(m.Span, read.Span) }) ||

@@ -55,7 +55,11 @@ func (l *outcomeLog) add(committed *round) {
 		l.pages = append(l.pages, make([]outcome, 0, outcomePageSize))
 	}
 	last := &l.pages[len(l.pages)-1]
-	*last = append(*last, outcome{committed.Txn, committed.Round, committed.commitTimestamp, committed.Participants, l.lastPrepare})
+	participants := committed.Participants
+	if committed.Dependent != 0 {
+		participants = append(slices.Clip(participants), committed.Dependent)
+	}
+	*last = append(*last, outcome{committed.Txn, committed.Round, committed.commitTimestamp, participants, l.lastPrepare})
 }
 
 func (l *outcomeLog) find(request *protocol.QueryRequest) *outcome {
@@ -100,6 +104,8 @@ func (r *Replica) query(request *protocol.QueryRequest) *protocol.Response {
 		return r.newRefusal(protocol.Aborted)
 	case pending.isDecided:
 		return &protocol.Response{Status: protocol.Committed, Timestamp: pending.commitTimestamp}
+	case request.NeedsOutcome:
+		return r.newRefusal(protocol.NotReady)
 	default:
 		return &protocol.Response{Timestamp: pending.timestamp}
 	}

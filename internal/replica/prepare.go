@@ -39,9 +39,7 @@ func (o *escrowOperation) Resume() {
 	case conflict != nil:
 		o.waitLocked(owner, conflict, o)
 	case status == protocol.OK && request.Round != 0:
-		r.proposeRoundLocked(&round{timestamp: now, PrepareRequest: protocol.PrepareRequest{
-			Txn: request.Txn, Round: request.Round, Mode: protocol.Global, Writes: []protocol.Write{request.Write},
-		}}, o.responder)
+		r.proposeRoundLocked(&round{timestamp: now, PrepareRequest: request.GetPrepare()}, o.responder)
 	default:
 		r.replyLocked(o.responder, &protocol.Response{Status: status, Timestamp: now, LastChange: probe.LastChange})
 	}
@@ -107,7 +105,7 @@ func (o *prepareOperation) Resume() {
 	}
 	for _, earlier := range r.rounds[request.Txn] {
 		// A gateway starts a round only after the previous one failed, but its notice may be late.
-		if earlier.Mode == protocol.Parallel && earlier.Round < request.Round {
+		if earlier.Mode.IsDecidedByParticipants() && earlier.Round < request.Round {
 			r.resolveLocked(earlier, 0)
 		}
 	}

@@ -56,7 +56,7 @@ func (r *Replica) startRecovery() map[kv.NodeID]txnList {
 	}
 	now := r.host.Clock.Now()
 	for pending := range r.listRoundsLocked {
-		if pending.Mode == protocol.Parallel && now.Sub(pending.ValidThrough) > parallelRoundGrace ||
+		if pending.Mode.IsDecidedByParticipants() && now.Sub(pending.ValidThrough) > parallelRoundGrace ||
 			pending.Mode == protocol.Global && now.Sub(pending.timestamp) > MaxGlobalRoundAge {
 			r.maybeStartInquiryLocked(pending, false)
 		}
@@ -122,6 +122,8 @@ func (r *Replica) findOutcome(ctx context.Context, pending *round) (commitTimest
 		return 0, err == nil && response.Status != protocol.Committed
 	}
 	query := protocol.QueryRequest{Txn: pending.Txn, Round: pending.Round, SentAt: pending.Txn.Start, ValidThrough: pending.ValidThrough}
+	// A coordinator that has prepared may still abort, because of participants that a dependent round does not list.
+	query.NeedsOutcome = pending.Mode == protocol.Dependent
 	commitTimestamp, status := r.host.QueryRound(ctx, query, pending.Participants)
 	return commitTimestamp, status != protocol.Unknown
 }

@@ -40,6 +40,8 @@ var settingDefinitions = []settingDefinition{
 		apply: acceptOneOf("debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice", "warning", "error")},
 	{name: "default_transaction_isolation", defaultValue: "serializable", apply: applyIsolation},
 	{name: "default_transaction_read_only", defaultValue: "off", apply: acceptFlag(func(c *settings) *bool { return &c.isReadOnlyByDefault }), isReported: true},
+	// kv.TxnOptions.CommitsDirectly says what this gains, why it is off and when to turn it on (journal/direct-commit.md).
+	{name: "direct_commit", defaultValue: "off", apply: acceptFlag(func(c *settings) *bool { return &c.commitsDirectly })},
 	{name: "extra_float_digits", defaultValue: "1", apply: applyFloatDigits},
 	{name: "idle_in_transaction_session_timeout", defaultValue: "0", apply: acceptDuration(func(c *settings) *time.Duration { return &c.idleTransactionTimeout })},
 	{name: "idle_session_timeout", defaultValue: "0", apply: acceptDuration(func(c *settings) *time.Duration { return &c.idleSessionTimeout })},

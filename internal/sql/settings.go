@@ -40,7 +40,7 @@ type settings struct {
 	maxStaleness, slowStatementDuration               time.Duration
 
 	memoryLimit                              int64
-	hasISOIntervals                          bool
+	hasISOIntervals, commitsDirectly         bool
 	constraintModes                          exec.ConstraintModes
 	floatDigitsDropped                       int
 	isReadOnlyByDefault, hasAdmissionControl bool

@@ -69,7 +69,7 @@ func (s *Session) beginTxn(options kv.TxnOptions) {
 	t := &s.transaction
 	// A rollback to a savepoint can make the transaction writable again.
 	options.ReadOnly = options.ReadOnly || t.isReadOnly && len(t.savepoints) == 0
-	options.ProcessID = s.pid
+	options.ProcessID, options.CommitsDirectly = s.pid, s.settings.commitsDirectly
 	s.execution.Txn = s.store.Begin(options)
 	t.countedRoundTrips = 0
 	for i := range t.savepoints {

@@ -29,8 +29,6 @@ type committer struct {
 	retry        retryBudget
 	recheckCount int
 	expiryCount  int
-	// abortedThrough is the last round that abortRounds has abandoned.
-	abortedThrough protocol.Round
 
 	stagedWrites []protocol.Write
 
@@ -76,8 +74,12 @@ func (t *transaction) commit(ctx context.Context) (hlc.Timestamp, error) {
 		}
 	}
 	for {
+		if c.divide(); c.dependent.group != 0 && !c.canCommitDependentRound() {
+			c.abortDependentRound()
+			continue
+		}
 		attempt := c.attemptLocalCommit
-		if c.divide(); c.isGlobal() {
+		if c.isGlobal() {
 			attempt = c.attemptGlobalCommit
 		}
 		if commitTimestamp, err := attempt(ctx); commitTimestamp != 0 || err != nil {
@@ -158,8 +160,9 @@ func (c *committer) collectLoggedRounds(target *share, written *bufferedWrite) {
 }
 
 func (c *committer) isGlobal() bool {
+	isDirect := c.options.CommitsDirectly && c.expiryCount < maxDirectExpiries
 	return c.isBulk() || len(c.globalWrites) > 0 || slices.Contains(c.lockedGroups, kv.GlobalGroup) ||
-		slices.ContainsFunc(c.shares, func(part *share) bool { return c.isRemote(part.home) })
+		!isDirect && slices.ContainsFunc(c.shares, func(part *share) bool { return c.isRemote(part.home) })
 }
 
 // startRound makes shares the prepares of a new round, and returns their calls.
@@ -174,9 +177,9 @@ func (c *committer) startRound(shares []*share, mode protocol.PrepareMode) []*ca
 }
 
 // abortRounds abandons every round so far, none of which may be in doubt, and keeps the locks.
-func (c *committer) abortRounds() {
-	c.abortedThrough = c.lastRound
-	c.gateway.host.SendFinish(protocol.Finish{Groups: c.lockedGroups, Txn: c.id, Round: c.lastRound, KeepLocks: true})
+func (t *transaction) abortRounds() {
+	t.abortedThrough = t.lastRound
+	t.gateway.host.SendFinish(protocol.Finish{Groups: t.lockedGroups, Txn: t.id, Round: t.lastRound, KeepLocks: true})
 }
 
 // recoverFromRefusal prepares the next attempt after a refusal, or returns the commit's error.

@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"regionsql/internal/hlc"
@@ -18,12 +19,13 @@ const (
 	prepareWindowPerByte = 20 * time.Nanosecond
 )
 
-// attemptLocalCommit runs one round of a local commit. It returns the commit timestamp, or zero and
-// no error if the commit needs another attempt.
+// attemptLocalCommit runs one round of a local or direct commit. It returns the commit timestamp, or
+// zero and no error if the commit needs another attempt.
 func (c *committer) attemptLocalCommit(ctx context.Context) (hlc.Timestamp, error) {
 	host := c.gateway.host
 	now := host.Clock.Now()
-	window := min((minPrepareWindow+time.Duration(c.byteCount)*prepareWindowPerByte)<<min(c.expiryCount, 8), maxPrepareWindow)
+	window := minPrepareWindow + time.Duration(c.byteCount)*prepareWindowPerByte + c.getPrepareDelay()
+	window = min(window<<min(c.expiryCount, 8), maxPrepareWindow)
 	validThrough, status := host.ValidateGlobalReads(c.globalReads, now.Add(window))
 	if err := host.Clock.Check(); err != nil {
 		return 0, err
@@ -33,6 +35,7 @@ func (c *committer) attemptLocalCommit(ctx context.Context) (hlc.Timestamp, erro
 		return 0, c.recoverFromRefusal(ctx, &call{group: kv.GlobalGroup, response: &protocol.Response{Status: status}})
 	}
 
+	dependent, validThrough := c.takeDependentRound(validThrough)
 	mode := protocol.OnePhase
 	var participants []kv.GroupID
 	if len(c.shares) > 1 {
@@ -42,7 +45,7 @@ func (c *committer) attemptLocalCommit(ctx context.Context) (hlc.Timestamp, erro
 		}
 	}
 	for _, part := range c.shares {
-		part.prepare.ValidThrough, part.prepare.Participants = validThrough, participants
+		part.prepare.ValidThrough, part.prepare.Participants, part.prepare.Dependent = validThrough, participants, dependent
 	}
 	calls := c.startRound(c.shares, mode)
 	commitTimestamp, refused, isKnown := c.runLocalRound(calls, protocol.QueryRequest{Txn: c.id, Round: c.lastRound, SentAt: now, ValidThrough: validThrough})
@@ -50,10 +53,10 @@ func (c *committer) attemptLocalCommit(ctx context.Context) (hlc.Timestamp, erro
 	case !isKnown:
 		// The participants decide this round among themselves.
 		c.lastRound--
-		return 0, c.gateway.newUnknownOutcomeError(host.Region)
+		return 0, c.gateway.newUnknownOutcomeError(findUnanswered(calls).home)
 	case refused == nil:
 		return commitTimestamp, nil
-	case mode == protocol.Parallel:
+	case mode == protocol.Parallel || dependent != 0:
 		c.abortRounds()
 	}
 	if status := refused.response.Status; status == protocol.Blocked || status == protocol.NotLeader || status == protocol.NotReady || status == protocol.Throttled {
@@ -87,6 +90,11 @@ func (c *committer) runLocalRound(calls []*call, query protocol.QueryRequest) (c
 		return 0, refused, true
 	}
 	return 0, nil, false
+}
+
+// findUnanswered returns a call without a definite response, or else the first call.
+func findUnanswered(calls []*call) *call {
+	return calls[max(0, slices.IndexFunc(calls, func(c *call) bool { return c.response == nil || c.response.Status == protocol.Unknown }))]
 }
 
 // awaitLocks waits, with no prepare outstanding (S14), until the group that refused has a leader

@@ -66,9 +66,7 @@ func (t *transaction) requestEscrow(ctx context.Context, write protocol.Write) (
 			escrow protocol.EscrowRequest
 		}{escrow: protocol.EscrowRequest{Group: t.gateway.routeKey(write.Key), Txn: t.id, Write: write}}
 		if t.isRemote(home) {
-			// An attempt with a lost reply may be logged too. No commit record will name its round.
-			t.lastRound++
-			attempt.escrow.Round = t.lastRound
+			t.assignEscrowRound(&attempt.escrow)
 		}
 		attempt.request, attempt.group, attempt.home = &attempt.escrow, attempt.escrow.Group, home
 		t.recordLock(attempt.group)

@@ -4,7 +4,8 @@
 // version that it must see, the snapshot moves and the recorded reads are checked (snapshot.go).
 // Writes lock at their leaders when they run, but stay in the gateway (buffer.go, escrow.go) until
 // the commit. That is local if all regional rows are in this region and no global row is written
-// (commit_local.go), and otherwise one entry in the global log (commit_global.go).
+// (commit_local.go), and otherwise one entry in the global log (commit_global.go). An option
+// commits across regions without that log (commit_direct.go).
 package txn
 
 import (

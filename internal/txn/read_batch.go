@@ -66,6 +66,10 @@ func (t *transaction) runReadBatch(ctx context.Context, batch *readBatch, retry 
 	calls := make([]*call, 0, 4)
 	contactsLeader := false
 	for _, c := range batch.calls {
+		if t.isRemote(c.home) {
+			// The commit must prepare this read, and the read could wait for the round itself.
+			t.abortDependentRound()
+		}
 		if c.read.TakesLocks() {
 			options.waitsForLocks = true
 			t.recordLock(c.group)

@@ -113,7 +113,10 @@ type transaction struct {
 	locksReads   bool
 	lockedGroups []kv.GroupID
 	lastRound    protocol.Round
-	restartCount int
+	// abortedThrough is the last round that abortRounds has abandoned.
+	abortedThrough protocol.Round
+	dependent      dependentRound
+	restartCount   int
 
 	failure           error
 	hasGlobalConflict bool

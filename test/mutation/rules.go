@@ -50,5 +50,9 @@ var mutations = []mutation{
 	{"txn", "TestS13NewLeaderWithdrawsAnnouncements", "replica/replica.go", "r.proposeLocked(proposal{command: &withdrawCommand{txn}})", "_ = txn"},
 	{"txn", "TestS14BlockedPrepareIsAbandoned", "replica/prepare.go", "conflict != nil && !isLocal", "conflict != nil"},
 	{"txn", "TestS14ParticipantsFinishWithoutTheGateway", "replica/outcome.go", ", pending != nil && pending.isProposed", ""},
+	{"txn", "TestS8DependentRoundBoundsItsLocalRound", "txn/commit_direct.go", "min(validThrough, taken.validThrough)", "validThrough"},
+	{"txn", "TestS14DependentRoundFollowsItsCoordinator", "replica/outcome.go", "case request.NeedsOutcome:", "case false:"},
+	{"txn", "TestS14OutcomeIsKeptForTheDependentGroup", "replica/outcome.go", "committed.Dependent != 0", "false"},
+	{"txn", "TestS14DependentRoundDoesNotDeadlockWithAReader", "replica/recovery.go", "pending.Mode.IsDecidedByParticipants()", "pending.Mode == protocol.Parallel"},
 	{"txn", "TestS15CommitNeedsAllItsChunks", "replica/prepare.go", "owner.CreatedAt > write.Run.StagedAt", "false"},
 }

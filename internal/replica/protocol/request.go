@@ -155,8 +155,19 @@ type EscrowRequest struct {
 	Group kv.GroupID
 	Txn   TxnID
 	Write Write
-	// Round, if set, also logs Write as a prepare of a global transaction.
-	Round Round
+	// Round, if set, also logs Write as a prepare: a Dependent one if Coordinator is set, else a Global one.
+	Round        Round
+	Coordinator  kv.GroupID
+	ValidThrough hlc.Timestamp
+}
+
+// GetPrepare returns the prepare that a request with a Round logs.
+func (r *EscrowRequest) GetPrepare() PrepareRequest {
+	prepare := PrepareRequest{Txn: r.Txn, Round: r.Round, Mode: Global, Writes: []Write{r.Write}}
+	if r.Coordinator != 0 {
+		prepare.Mode, prepare.Participants, prepare.ValidThrough = Dependent, []kv.GroupID{r.Coordinator}, r.ValidThrough
+	}
+	return prepare
 }
 
 // Route implements Request.
@@ -168,6 +179,8 @@ func (r *EscrowRequest) Code(c *codec.Codec) {
 	r.Txn.Code(c)
 	r.Write.Code(c)
 	codec.Uint(c, &r.Round)
+	codec.Uint(c, &r.Coordinator)
+	codec.Int(c, &r.ValidThrough)
 }
 
 // PrepareMode says what decides the outcome of a prepare.
@@ -182,7 +195,16 @@ const (
 	Global
 	// LockOnly waits for the locks, which OnePhase and Parallel never do (S14), and logs nothing.
 	LockOnly
+	// Dependent has the outcome of the round with the same number in Participants[0], its coordinator.
+	// That round is sent only after this one is logged, and with at most its ValidThrough.
+	Dependent
 )
+
+// hasDependentFlag is set in the encoded mode of a prepare whose Dependent follows.
+const hasDependentFlag PrepareMode = 1 << 7
+
+// IsDecidedByParticipants reports whether a logged round's outcome depends on the logs of Participants.
+func (m PrepareMode) IsDecidedByParticipants() bool { return m == Parallel || m == Dependent }
 
 // PrepareRequest locks and validates a transaction's share of a regional group, and logs it (S7).
 type PrepareRequest struct {
@@ -191,6 +213,8 @@ type PrepareRequest struct {
 	Round        Round
 	Mode         PrepareMode
 	Participants []kv.GroupID
+	// Dependent, if set, has logged the round in mode Dependent. It needs the outcome, but has no say in it.
+	Dependent kv.GroupID
 	// ValidThrough is V of S8: the highest prepare timestamp of a OnePhase or Parallel round.
 	ValidThrough hlc.Timestamp
 	Reads        []Read
@@ -205,11 +229,24 @@ func (r *PrepareRequest) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Group)
 	r.Txn.Code(c)
 	codec.Uint(c, &r.Round)
-	codec.Uint(c, &r.Mode)
+	r.codeMode(c)
 	codec.Slice(c, &r.Participants, codec.Uint)
 	codec.Int(c, &r.ValidThrough)
 	codec.Messages(c, &r.Reads)
 	codec.Messages(c, &r.Writes)
+}
+
+func (r *PrepareRequest) codeMode(c *codec.Codec) {
+	mode := r.Mode
+	if r.Dependent != 0 {
+		mode |= hasDependentFlag
+	}
+	if codec.Uint(c, &mode); c.Decoding() {
+		r.Mode, r.Dependent = mode&^hasDependentFlag, 0
+	}
+	if mode&hasDependentFlag != 0 {
+		codec.Uint(c, &r.Dependent)
+	}
 }
 
 // QueryRequest asks what became of a OnePhase or Parallel round. The leader answers Aborted only
@@ -221,6 +258,8 @@ type QueryRequest struct {
 	// SentAt precedes every prepare timestamp of the round.
 	SentAt       hlc.Timestamp
 	ValidThrough hlc.Timestamp
+	// NeedsOutcome turns the answer "prepared" into NotReady.
+	NeedsOutcome bool
 }
 
 // Route implements Request.
@@ -233,6 +272,7 @@ func (r *QueryRequest) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Round)
 	codec.Int(c, &r.SentAt)
 	codec.Int(c, &r.ValidThrough)
+	codec.Bool(c, &r.NeedsOutcome)
 }
 
 // CommitRequest asks the global leader to commit a global transaction (S9). Reads and Writes are

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"strconv"
@@ -48,6 +49,7 @@ func (t *Target) Connect(ctx context.Context, node Node) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	maps.Copy(config.RuntimeParams, t.Settings)
 	if t.Dial != nil {
 		config.DialFunc = t.Dial
 		config.LookupFunc = func(_ context.Context, host string) ([]string, error) { return []string{host}, nil }

@@ -26,6 +26,8 @@ type Config struct {
 	Seed uint64
 	// ShapePercentages gives the share of checkouts in each shape of ListShapeNames. The rest are interactive.
 	ShapePercentages map[string]int
+	// Settings, if not empty, replaces the session settings of the target.
+	Settings map[string]string
 
 	// Regions, if not empty, limits this process to the traffic of those regions.
 	Regions []string

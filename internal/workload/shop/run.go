@@ -58,6 +58,10 @@ func Run(ctx context.Context, target *client.Target, config Config) (*report.Rep
 	if err := config.validateFor(target); err != nil {
 		return nil, err
 	}
+	if len(config.Settings) > 0 {
+		configured := *target
+		configured.Settings, target = config.Settings, &configured
+	}
 	dataset, err := ReadDataset(ctx, target, target.Regions[slices.IndexFunc(target.Regions, config.isDriven)])
 	if err != nil {
 		return nil, err
