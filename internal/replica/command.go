@@ -91,7 +91,7 @@ func (m *clearCommand) applyLocked(r *Replica, _ uint64) { r.versions.Clear(m.sp
 // takeWriteTimestampLocked returns the timestamp of a change that a leader proposes at now.
 func (r *Replica) takeWriteTimestampLocked(now hlc.Timestamp) hlc.Timestamp {
 	if r.global != nil {
-		return r.takeFutureTimestampLocked()
+		return r.leader.global.takeTimestamp(now)
 	}
 	return now
 }

@@ -35,24 +35,24 @@ func newGlobalLeaderState(closed hlc.Timestamp) *globalLeaderState {
 	}
 }
 
-// takeFutureTimestampLocked returns W for the next command: far enough ahead that every healthy
-// region applies the command before its clocks get there.
-func (r *Replica) takeFutureTimestampLocked() hlc.Timestamp {
-	state := r.leader.global
-	state.lastTimestamp = max(state.lastTimestamp+1, r.host.Clock.Now().Add((*r.log.Load()).Lead()))
-	return state.lastTimestamp
+// takeTimestamp returns the lowest timestamp that is at least floor and above all others in the log.
+func (s *globalLeaderState) takeTimestamp(floor hlc.Timestamp) hlc.Timestamp {
+	s.lastTimestamp = max(s.lastTimestamp+1, floor)
+	return s.lastTimestamp
 }
 
 // completeGlobalEntryLocked adds the commands that are due to the entry being drained.
 func (r *Replica) completeGlobalEntryLocked() {
 	state := r.leader.global
 	if r.hasLeaseLocked() {
-		timestamp := r.takeFutureTimestampLocked()
+		// Every healthy region applies the entry before its clocks get this far.
+		closed := max(state.lastTimestamp+1, r.host.Clock.Now().Add((*r.log.Load()).Lead()))
 		for _, waiting := range state.announced {
-			if waiting.wait.getBound() < timestamp {
+			if waiting.wait.getBound() < closed {
 				waiting.Resume()
 			}
 		}
+		state.takeTimestamp(closed)
 		r.maybeRenewLeasesLocked()
 	}
 	r.proposeLocked(proposal{command: &closeCommand{state.lastTimestamp}})
@@ -141,7 +141,13 @@ func (o *commitOperation) Resume() {
 func (o *commitOperation) proposeLocked(owner *lock.Owner) {
 	r, request := o.replica, o.request
 	delete(r.leader.global.announced, request.Txn)
-	timestamp := r.takeFutureTimestampLocked()
+	// The client waits for W, so W lies just above the previous entry rather than at the end of this
+	// one. The request carried a clock above the transaction's snapshot and prepares (S9).
+	floor := r.host.Clock.Now()
+	if o.wait != nil {
+		floor = max(floor, o.wait.getBound()+1)
+	}
+	timestamp := r.leader.global.takeTimestamp(floor)
 	commit := &commitCommand{record: &commitRecord{request.Txn, timestamp, request.Participants, len(request.Writes) > 0}, writes: request.Writes}
 	if len(request.Writes) > 0 {
 		commit.intent = &mvcc.Intent{Writes: request.Writes, Timestamp: timestamp}

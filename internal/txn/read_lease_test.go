@@ -60,6 +60,13 @@ func TestS13WriteLandsAboveWhatHoldersReliedOn(t *testing.T) {
 		if elapsed := measureDuration(c.begin(1).put(price, 1).commit); elapsed < 2*time.Second {
 			c.Errorf("the write took effect after %v, within the validity", elapsed)
 		}
+
+		// The validity ends between the closed timestamps of two entries.
+		read.Timestamp = holder.clock.Now()
+		validThrough, _ = holder.host.ValidateGlobalReads([]protocol.Read{read}, read.Timestamp.Add(time.Second+5*time.Millisecond))
+		c.begin(1).put(price, 2).commit()
+		_, status := holder.host.ValidateGlobalReads([]protocol.Read{read}, validThrough-1)
+		expectEqual(c, "status within the validity", status, protocol.OK)
 	})
 }
 

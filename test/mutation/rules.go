@@ -45,6 +45,7 @@ var mutations = []mutation{
 	{"replication", "TestS12PeersRememberProgressAcrossTheirRestart", "replication/rollback.go", "p.progress != p.savedProgress", "false"},
 	{"storage/wal", "TestS12FlippedByteIsCorruptionUnlessInTheLastFrame", "storage/wal/format.go", "len(rest) >= frameHeaderSize", "false"},
 	{"txn", "TestS13WriteWaitsOutASilentHolder", "replica/read_lease.go", "max(bound, leased)", "max(bound, 0*leased)"},
+	{"txn", "TestS13WriteLandsAboveWhatHoldersReliedOn", "replica/global_commit.go", "floor = max(floor, o.wait.getBound()+1)", ""},
 	{"txn", "TestS13AnnouncementSuspendsTheLease", "replica/read_lease.go", "announced.spans,", "announced.spans[:0],"},
 	{"txn", "TestS13WriteLandsAboveWhatHoldersReliedOn", "replica/read_lease.go", "w.relied = max(w.relied, received.relied)", ""},
 	{"txn", "TestS13NewLeaderWithdrawsAnnouncements", "replica/replica.go", "r.proposeLocked(proposal{command: &withdrawCommand{txn}})", "_ = txn"},
