@@ -72,8 +72,8 @@ func (c *nodeCollector) collectStorage(samples chan<- prometheus.Metric) {
 	samples <- diskBytes.makeSample(float64(stats.DiskBytes))
 	samples <- compactionDebt.makeSample(float64(stats.CompactionDebtBytes))
 	samples <- readAmplification.makeSample(float64(stats.ReadAmplification))
-	samples <- cacheLookups.makeSample(float64(stats.RowCacheHits), "row", "hit")
-	samples <- cacheLookups.makeSample(float64(stats.RowCacheMisses), "row", "miss")
+	samples <- cacheLookups.makeSample(float64(stats.PageCacheHits), "page", "hit")
+	samples <- cacheLookups.makeSample(float64(stats.PageCacheMisses), "page", "miss")
 	samples <- cacheLookups.makeSample(float64(stats.BlockCacheHits), "block", "hit")
 	samples <- cacheLookups.makeSample(float64(stats.BlockCacheMisses), "block", "miss")
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/batchrepr"
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -13,11 +12,10 @@ import (
 
 // Batch is an ordered list of changes to one group. It copies its arguments.
 type Batch struct {
-	store       *GroupStore
-	batch       *pebble.Batch
-	key, value  []byte
-	deletesSpan bool
-	err         error
+	store      *GroupStore
+	batch      *pebble.Batch
+	key, value []byte
+	err        error
 }
 
 // NewBatch returns an empty batch. One that is never committed needs no cleanup.
@@ -49,13 +47,12 @@ func (b *Batch) Add(key []byte, timestamp hlc.Timestamp, delta kv.Row) {
 // Delete removes the row at key, if any.
 func (b *Batch) Delete(key []byte) { b.recordError(b.batch.Delete(b.encodeKey(kindRow, key), nil)) }
 
-// DeleteSpan removes the rows of span. Unless span is a point, it empties the group's row cache.
+// DeleteSpan removes the rows of span. Unless span is a point, its indexes leave the page cache.
 func (b *Batch) DeleteSpan(span kv.Span) {
 	if span.IsPoint() {
 		b.Delete(span.Start)
 		return
 	}
-	b.deletesSpan = true
 	end := appendKey(nil, b.store.group, kindRow, span.End)
 	b.recordError(b.batch.DeleteRange(b.encodeKey(kindRow, span.Start), end, nil))
 }
@@ -72,41 +69,31 @@ func (b *Batch) SetCheckpoint(index uint64, data []byte) {
 
 // Commit applies the batch atomically, without syncing it, and releases it.
 func (b *Batch) Commit() error {
-	switch {
-	case b.err != nil:
-	case b.deletesSpan:
-		b.err = b.batch.Commit(pebble.NoSync)
-		b.store.invalidateCache()
-	default:
-		b.err = b.commitThroughCache()
+	if b.err == nil {
+		b.err = b.store.runWrite(b.commitThroughCache)
 	}
 	return errors.Join(b.err, b.batch.Close())
 }
 
 func (b *Batch) commitThroughCache() error {
-	cache := b.store.engine.cache
 	// Pebble detaches the contents of a large batch at commit, so they are referenced beforehand.
 	contents := b.batch.Reader()
-	b.visitRows(contents, func(_ pebble.InternalKeyKind, key cacheKey, _ []byte) { cache.beginWrite(key) })
-	err := b.batch.Commit(pebble.NoSync)
-	b.visitRows(contents, func(kind pebble.InternalKeyKind, key cacheKey, value []byte) {
-		cache.endWrite(key, value, kind == pebble.InternalKeyKindMerge)
-	})
-	if err != nil {
-		b.store.invalidateCache()
+	if err := b.batch.Commit(pebble.NoSync); err != nil {
+		b.store.clearCache(AllKeys)
+		return err
 	}
-	return err
-}
-
-func (b *Batch) visitRows(contents batchrepr.Reader, visit func(pebble.InternalKeyKind, cacheKey, []byte)) {
-	generation := b.store.generation.Load()
 	for {
 		kind, key, value, ok, _ := contents.Next() // This process encoded the contents.
-		if !ok {
-			return
-		}
-		if key[groupPrefixLength] == kindRow {
-			visit(kind, b.store.engine.cache.makeKey(generation, key[rowPrefixLength:]), value)
+		switch {
+		case !ok:
+			return nil
+		case key[groupPrefixLength] != kindRow:
+		case kind == pebble.InternalKeyKindRangeDelete:
+			b.store.clearCache(kv.Span{Start: key[rowPrefixLength:], End: value[rowPrefixLength:]})
+		default:
+			if index := b.store.findIndex(key[rowPrefixLength:]); index != nil {
+				index.write(key[indexedRowPrefixLength:], value, kind == pebble.InternalKeyKindMerge, &b.value)
+			}
 		}
 	}
 }

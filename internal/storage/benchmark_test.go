@@ -18,8 +18,7 @@ func BenchmarkRead(b *testing.B) {
 	keys := make([][]byte, 2*rowCount+6)
 	for number := range keys {
 		keys[number] = makeKey(number)
-		_, _, err := store.Get(keys[number&^1])
-		testutil.RequireNoError(b, err)
+		loadPages(store, keys[number])
 	}
 	runReads := func(name string, read func(number int) error) {
 		b.Run(name, func(b *testing.B) {
@@ -34,9 +33,27 @@ func BenchmarkRead(b *testing.B) {
 	}
 	runReads("cached", func(number int) error { _, _, err := store.Get(keys[number]); return err })
 	runReads("uncached", func(number int) error { _, _, err := store.view.Get(keys[number]); return err })
-	runReads("absent", func(number int) error { _, _, err := store.view.Get(keys[number+1]); return err })
-	runReads("scan3", func(number int) error {
-		span := kv.Span{Start: keys[number], End: keys[number+6]}
-		return store.Scan(span, false, func([]byte, kv.Row, hlc.Timestamp) bool { return true })
-	})
+	runReads("absent", func(number int) error { _, _, err := store.Get(keys[number+1]); return err })
+	runReads("uncached-absent", func(number int) error { _, _, err := store.view.Get(keys[number+1]); return err })
+	for name, reader := range map[string]Reader{"scan3": store, "uncached-scan3": store.BypassCache()} {
+		runReads(name, func(number int) error {
+			span := kv.Span{Start: keys[number], End: keys[number+6]}
+			return reader.Scan(span, false, func([]byte, kv.Row, hlc.Timestamp) bool { return true })
+		})
+	}
+	for name, isPrefetched := range map[string]bool{"cached20": false, "prefetched20": true} {
+		var batch [20][]byte
+		runReads(name, func(number int) (err error) {
+			for i := range batch {
+				batch[i] = append(batch[i][:0], keys[(number+i*2000)%(2*rowCount)]...)
+			}
+			if isPrefetched {
+				store.Prefetch(batch[:])
+			}
+			for i := 0; i < len(batch) && err == nil; i++ {
+				_, _, err = store.Get(batch[i])
+			}
+			return err
+		})
+	}
 }

@@ -2,225 +2,251 @@ package storage
 
 import (
 	"bytes"
-	"encoding/binary"
-	"fmt"
-	"hash/maphash"
-	"sync"
+	"runtime"
 	"sync/atomic"
 
-	"golang.org/x/sys/unix"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/latch"
 )
 
 const (
-	cacheShardCount  = 64
-	writeStripeCount = 1 << 14
-
-	// A slot is tag (16 bits) | position of an entry (48 bits), and a bucket is one CPU cache line.
-	slotBytes    = 8
-	bucketBytes  = 64
-	positionBits = 48
-	positionMask = 1<<positionBits - 1
-
-	// An entry is generation (4 bytes) | key length (2) | value length (2) | key | value.
-	entryHeaderLength = 8
-	maxEntryBytes     = 8 << 10
-
-	// A write state is count of finished writes << 32 | count of writes in progress.
-	finishedWrite = 1 << 32
+	// MaxPrefetchedKeys bounds the argument of GroupStore.Prefetch.
+	MaxPrefetchedKeys = 32
+	cacheLineBytes    = 64
 )
 
-// rowCache maps keys to stored values; an empty value records that the key is absent. Its memory
-// lies outside the Go heap, so it is neither scanned nor counted towards the collector's goal.
+type indexPrefix [kv.IndexPrefixLength]byte
+
+// cachedIndex is the part of the page cache that holds one index of one group. Keys omit the prefix.
 //
-// Invariant: unless a write to a key is in progress, its entry, if any, equals Pebble's value. A
-// writer brackets its commit with beginWrite and endWrite, which updates an existing entry. A
-// reader fills an entry only if no write to the key's stripe overlapped its read of Pebble.
-type rowCache struct {
-	seed        maphash.Seed
-	memory      []byte
-	shards      [cacheShardCount]cacheShard
-	writeStates [writeStripeCount]atomic.Uint64
+// Invariant: unless a write of the group is in progress, each page equals Pebble's rows in its span.
+// A writer commits to Pebble and then updates the pages. The loader adds pages only if no write
+// overlapped its read of Pebble (GroupStore.writeSequence).
+type cachedIndex struct {
+	// mutex guards directory and its pages.
+	mutex        latch.Latch
+	hits, misses atomic.Int64
+	directory    pageDirectory
+	store        *GroupStore
+	prefix       indexPrefix
 }
 
-// cacheShard is a ring buffer of entries with a set-associative index. Appending evicts the oldest
-// entries; an entry that is read in the older half is appended again, which approximates LRU.
-type cacheShard struct {
-	mutex sync.Mutex
-	index []byte
-	ring  []byte
-	// head is the position of the next entry. Positions only grow; an entry is intact while it
-	// is at most len(ring) behind head.
-	head         uint64
-	scratch      []byte
-	hits, misses int64
-	_            [24]byte // Pads the shard to two CPU cache lines.
-}
-
-type cacheKey struct {
-	hash       uint64
-	generation uint32
-	key        []byte
-}
-
-func newRowCache(sizeBytes int) (*rowCache, error) {
-	indexBytes := sizeBytes / cacheShardCount / 8 / bucketBytes * bucketBytes
-	shardBytes := 8 * indexBytes
-	memory, err := unix.Mmap(-1, 0, cacheShardCount*shardBytes,
-		unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
-	if err != nil {
-		return nil, fmt.Errorf("allocate a row cache of %d bytes: %w", sizeBytes, err)
-	}
-	c := &rowCache{seed: maphash.MakeSeed(), memory: memory}
-	for i := range c.shards {
-		shard, shardMemory := &c.shards[i], memory[i*shardBytes:][:shardBytes:shardBytes]
-		shard.index, shard.ring = shardMemory[:indexBytes], shardMemory[indexBytes:]
-		shard.head = 2 * uint64(len(shard.ring)) // An empty slot then refers to an evicted entry.
-	}
-	return c, nil
-}
-
-// close makes every later get miss and every later fill do nothing.
-func (c *rowCache) close() error {
-	for i := range c.shards {
-		shard := &c.shards[i]
-		shard.mutex.Lock()
-		shard.index, shard.ring = nil, nil
-		shard.mutex.Unlock()
-	}
-	return unix.Munmap(c.memory)
-}
-
-func (c *rowCache) makeKey(generation uint32, key []byte) cacheKey {
-	return cacheKey{hash: maphash.Bytes(c.seed, key), generation: generation, key: key}
-}
-
-func (c *rowCache) lockShard(key cacheKey) *cacheShard {
-	shard := &c.shards[key.hash%cacheShardCount]
-	shard.mutex.Lock()
-	return shard
-}
-
-// get returns a copy of the cached value.
-func (c *rowCache) get(key cacheKey) (value []byte, found bool) {
-	shard := c.lockShard(key)
-	defer shard.mutex.Unlock()
-	if shard.ring == nil {
+// get returns a copy of the value of key, which is nil if the key is absent.
+func (c *cachedIndex) get(key []byte) (value []byte, isCached bool) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	covering := c.findForReadLocked(position{key: key})
+	if covering == nil {
 		return nil, false
 	}
-	slot, value := shard.findEntry(key)
-	if slot == nil {
-		shard.misses++
-		return nil, false
+	row, found := covering.search(key)
+	if !found {
+		return nil, true
 	}
-	shard.hits++
-	value = append([]byte(nil), value...)
-	if shard.getAge(slot) > uint64(len(shard.ring)/2) {
-		shard.appendEntry(slot, key, value)
-	}
-	return value, true
+	_, value = covering.getRow(row)
+	return bytes.Clone(value), len(value) > 0
 }
 
-// loadWriteState is called before the read of Pebble whose result is passed to fill.
-func (c *rowCache) loadWriteState(key cacheKey) uint64 {
-	return c.writeStates[key.hash%writeStripeCount].Load()
+// findForReadLocked returns the page that contains target, or asks the loader for it and returns nil.
+func (c *cachedIndex) findForReadLocked(target position) *page {
+	covering := c.directory.findCovering(target)
+	if covering == nil {
+		c.misses.Add(1)
+		c.store.engine.loader.requestLoad(c, target)
+		return nil
+	}
+	c.hits.Add(1)
+	covering.markReferenced()
+	return covering
 }
 
-func (c *rowCache) fill(key cacheKey, value []byte, writeState uint64) {
-	shard := c.lockShard(key)
-	defer shard.mutex.Unlock()
-	if shard.ring == nil || writeState%finishedWrite != 0 || writeState != c.loadWriteState(key) {
-		return
+// prefetch loads into the processor's cache what get will touch for those of fullKeys that lie in
+// the index. Each loop starts one step of every lookup, so that their cache misses overlap.
+func (c *cachedIndex) prefetch(fullKeys [][]byte) {
+	var pages [MaxPrefetchedKeys]*page
+	var entries [MaxPrefetchedKeys][]byte
+	var sum byte
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for i, fullKey := range fullKeys {
+		if key, isInIndex := bytes.CutPrefix(fullKey, c.prefix[:]); isInIndex {
+			pages[i] = c.directory.findFloor(position{key: key})
+		}
 	}
-	if slot, _ := shard.findEntry(key); slot == nil {
-		shard.appendEntry(shard.findOldestSlot(key), key, value)
+	for _, floor := range pages[:len(fullKeys)] {
+		if floor != nil {
+			sum += floor.data[0] + floor.data[cacheLineBytes]
+		}
 	}
+	for i, floor := range pages[:len(fullKeys)] {
+		if floor != nil && bytes.Compare(fullKeys[i][len(c.prefix):], floor.getEnd()) < 0 {
+			if row := floor.skipLowerSlots(fullKeys[i][len(c.prefix):]); row < floor.countRows() {
+				entries[i] = floor.getEntry(row)
+			}
+		}
+	}
+	for _, entry := range entries[:len(fullKeys)] {
+		if last := len(entry) - 1; last >= 0 {
+			sum += entry[0] + entry[min(last, cacheLineBytes)] + entry[min(last, 2*cacheLineBytes)]
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
-func (c *rowCache) beginWrite(key cacheKey) { c.writeStates[key.hash%writeStripeCount].Add(1) }
+// pageScan is a scan in progress. rest is the span that remains, with full keys.
+type pageScan struct {
+	rest       kv.Span
+	reverse    bool
+	isFinished bool
+	// key and bound are buffers, for the visited key and for the end of rest that moves.
+	key, bound []byte
+}
 
-// endWrite applies a committed value, delta or deletion (an empty value) to the key's entry, if any.
-func (c *rowCache) endWrite(key cacheKey, value []byte, isDelta bool) {
-	shard := c.lockShard(key)
-	defer shard.mutex.Unlock()
-	c.writeStates[key.hash%writeStripeCount].Add(finishedWrite - 1)
-	slot, cached := shard.findEntry(key)
-	if slot == nil {
-		return
+// scanPage visits the rows of the next page of s, and reports whether the cache may have more.
+func (c *cachedIndex) scanPage(s *pageScan, visit func([]byte, kv.Row, hlc.Timestamp) bool) bool {
+	start, end := s.rest.Start[len(c.prefix):], s.rest.End[len(c.prefix):]
+	target := position{key: start}
+	if s.reverse {
+		target = position{key: end, isBefore: true}
 	}
-	if isDelta && len(cached) > 0 {
-		shard.scratch = mergeValues(shard.scratch, cached, value)
-		value = shard.scratch
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	covering := c.findForReadLocked(target)
+	if covering == nil {
+		return false
 	}
-	if len(value) == len(cached) {
-		copy(cached, value)
+	row, lastRow, step, bound := covering.countRowsBelow(start), covering.countRowsBelow(end)-1, 1, covering.getEnd()
+	if s.reverse {
+		row, lastRow, step, bound = lastRow, row, -1, covering.getStart()
+	}
+	for s.key = append(s.key[:0], c.prefix[:]...); row != lastRow+step; row += step {
+		s.key = covering.appendKey(s.key[:len(c.prefix)], row)
+		_, value := covering.getRow(row)
+		if len(value) == 0 { // Pebble continues from this row.
+			if s.reverse {
+				s.key = append(s.key, 0)
+			}
+			s.advanceTo(s.key)
+			return false
+		}
+		if stored, timestamp := splitValue(value); !visit(s.key, stored, timestamp) {
+			s.isFinished = true
+			return false
+		}
+	}
+	s.advanceTo(append(s.key[:len(c.prefix)], bound...))
+	return !s.isFinished
+}
+
+func (s *pageScan) advanceTo(bound []byte) {
+	if s.bound = append(s.bound[:0], bound...); s.reverse {
+		s.rest.End = s.bound
 	} else {
-		shard.appendEntry(slot, key, value)
+		s.rest.Start = s.bound
 	}
+	s.isFinished = s.rest.IsEmpty()
 }
 
-func (c *rowCache) countLookups() (hits, misses int64) {
-	for i := range c.shards {
-		shard := &c.shards[i]
-		shard.mutex.Lock()
-		hits, misses = hits+shard.hits, misses+shard.misses
-		shard.mutex.Unlock()
-	}
-	return hits, misses
-}
-
-func (s *cacheShard) getBucket(key cacheKey) []byte {
-	bucket := uint64(uint32(key.hash>>16)) * uint64(len(s.index)/bucketBytes) >> 32
-	return s.index[bucket*bucketBytes:][:bucketBytes]
-}
-
-func (s *cacheShard) getAge(slot []byte) uint64 {
-	return (s.head - binary.LittleEndian.Uint64(slot)) & positionMask
-}
-
-// findEntry returns the slot of key, or nil, and its value, which aliases the ring.
-func (s *cacheShard) findEntry(key cacheKey) (slot, value []byte) {
-	for slots := s.getBucket(key); len(slots) >= slotBytes; slots = slots[slotBytes:] {
-		if binary.LittleEndian.Uint64(slots)>>positionBits != key.hash>>positionBits {
-			continue
-		}
-		age := s.getAge(slots)
-		if age > uint64(len(s.ring)) {
-			continue
-		}
-		entry := s.ring[(s.head-age)%uint64(len(s.ring)):]
-		keyEnd := entryHeaderLength + int(binary.LittleEndian.Uint16(entry[4:]))
-		if binary.LittleEndian.Uint32(entry) == key.generation && bytes.Equal(entry[entryHeaderLength:keyEnd], key.key) {
-			return slots[:slotBytes], entry[keyEnd:][:binary.LittleEndian.Uint16(entry[6:])]
-		}
-	}
-	return nil, nil
-}
-
-func (s *cacheShard) findOldestSlot(key cacheKey) []byte {
-	oldest := s.getBucket(key)
-	for slots := oldest[slotBytes:]; len(slots) >= slotBytes; slots = slots[slotBytes:] {
-		if s.getAge(slots) > s.getAge(oldest) {
-			oldest = slots
-		}
-	}
-	return oldest[:slotBytes]
-}
-
-// appendEntry writes an entry at the head and points slot to it. value must not alias the ring.
-func (s *cacheShard) appendEntry(slot []byte, key cacheKey, value []byte) {
-	size, ringSize := uint64(entryHeaderLength+len(key.key)+len(value)), uint64(len(s.ring))
-	if size > maxEntryBytes {
-		clear(slot)
+// write applies a committed value, delta or deletion (an empty value) to the page of key, if any.
+func (c *cachedIndex) write(key, value []byte, isDelta bool, buffer *[]byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	covering := c.directory.findCovering(position{key: key})
+	if covering == nil {
 		return
 	}
-	if remaining := ringSize - s.head%ringSize; size > remaining {
-		s.head += remaining
+	row, found := covering.search(key)
+	if found {
+		_, cached := covering.getRow(row)
+		if isDelta && len(cached) == 0 {
+			return
+		} else if isDelta {
+			*buffer = mergeValues(*buffer, cached, value)
+			value = *buffer
+		}
+		if len(value) == len(cached) && len(value) > 0 {
+			copy(cached, value)
+			return
+		}
+		covering.remove(row)
 	}
-	entry := s.ring[s.head%ringSize:]
-	binary.LittleEndian.PutUint32(entry, key.generation)
-	binary.LittleEndian.PutUint16(entry[4:], uint16(len(key.key)))
-	binary.LittleEndian.PutUint16(entry[6:], uint16(len(value)))
-	copy(entry[entryHeaderLength+copy(entry[entryHeaderLength:], key.key):], value)
-	binary.LittleEndian.PutUint64(slot, key.hash&^positionMask|s.head&positionMask)
-	s.head += size
+	switch {
+	case len(value) == 0:
+		if found && covering.countRows() == 0 {
+			c.mergeIfEmptyLocked(covering, c.directory.findCovering(position{key: covering.getEnd()}))
+			c.mergeIfEmptyLocked(c.directory.findCovering(position{key: covering.getStart(), isBefore: true}), covering)
+		}
+	case len(key) > maxCachedKeyBytes:
+		c.removeLocked(covering)
+	default:
+		c.insertRowLocked(covering, row, key, value)
+	}
+}
+
+func (c *cachedIndex) insertRowLocked(covering *page, row int, key, value []byte) {
+	for !covering.insert(row, key, value) {
+		keptCount := covering.countRows() / 2
+		if row == covering.countRows() {
+			keptCount = row - 1 // Ascending inserts then leave full pages.
+		}
+		c.splitLocked(covering, keptCount)
+		if covering = c.directory.findCovering(position{key: key}); covering == nil {
+			return
+		}
+		row, _ = covering.search(key)
+	}
+}
+
+// splitLocked moves the rows from keptCount on to a free page. Without one they leave the cache, so
+// writes never evict what is read.
+func (c *cachedIndex) splitLocked(full *page, keptCount int) {
+	pool := c.directory.pool
+	if id, ok := pool.allocate(); ok && full.copyRows(pool.getPage(id), keptCount, full.countRows()) {
+		c.addLocked(id)
+	} else if ok {
+		pool.release(id)
+	}
+	full.truncate(keptCount)
+}
+
+// mergeIfEmptyLocked joins adjacent pages, or a scan from the head of a queue would pass ever more of them.
+func (c *cachedIndex) mergeIfEmptyLocked(lower, upper *page) {
+	if lower != nil && upper != nil && lower.countRows()+upper.countRows() == 0 {
+		start, end := bytes.Clone(lower.getStart()), bytes.Clone(upper.getEnd())
+		c.removeLocked(upper)
+		lower.reset(start, end)
+	}
+}
+
+func (c *cachedIndex) addLocked(id pageID) {
+	c.directory.insert(id)
+	c.directory.pool.owners[id].Store(c)
+}
+
+func (c *cachedIndex) removeLocked(removed *page) {
+	c.directory.pool.release(c.directory.remove(removed))
+}
+
+// evict frees a page, unless it has left the index since the caller looked up its owner.
+func (c *cachedIndex) evict(id pageID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isOwned := c.directory.pool.owners[id].Load() == c
+	if isOwned {
+		c.removeLocked(c.directory.pool.getPage(id))
+	}
+	return isOwned
+}
+
+// clear frees every page.
+func (c *cachedIndex) clear() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, block := range c.directory.blocks {
+		for _, entry := range block {
+			c.directory.pool.release(entry.page)
+		}
+	}
+	c.directory.firstEntries, c.directory.blocks = nil, nil
 }

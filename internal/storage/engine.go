@@ -3,6 +3,8 @@
 // Pebble holds one version of each row and runs without its own write-ahead log. A crash loses a
 // suffix of the committed batches, which the owner recovers by replaying its replicated log from
 // the checkpoint that survived.
+//
+// Reads go to a page cache first (cache.go), whose pages each hold all rows of a span of keys.
 package storage
 
 import (
@@ -11,6 +13,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -27,6 +30,7 @@ const (
 	// MinCacheBytes is the smallest and the default value of Options.CacheBytes.
 	MinCacheBytes = 8 << 20
 
+	minMemTableBytes = 1 << 20
 	maxMemTableBytes = 64 << 20
 	bloomBitsPerKey  = 10
 	importDirectory  = "import"
@@ -36,7 +40,7 @@ const (
 type Options struct {
 	FS        vfs.FS
 	Directory string
-	// CacheBytes is shared by the row cache, the block cache and the memtables.
+	// CacheBytes is shared by the page cache, the block cache and the memtables.
 	CacheBytes int64
 	Logger     *slog.Logger
 	// OnError is called once, at the first corruption or failed background write. It must not block.
@@ -51,10 +55,11 @@ type Engine struct {
 	options       Options
 	pebbleOptions *pebble.Options
 	db            *pebble.DB
-	cache         *rowCache
+	pool          *pagePool
+	loader        *pageLoader
 	// openLock is shared by each read of Pebble, and taken permanently by Close.
 	openLock sync.RWMutex
-	// lastSequence numbers cache generations and import files.
+	// lastSequence numbers temporary files.
 	lastSequence atomic.Uint32
 
 	failOnce sync.Once
@@ -108,13 +113,13 @@ func removeOptionsFiles(fileSystem vfs.FS, directory string) error {
 }
 
 func (e *Engine) buildPebbleOptions() *pebble.Options {
-	memTableBytes := min(e.options.CacheBytes/8, maxMemTableBytes)
+	memTableBytes := min(max(e.options.CacheBytes/32, minMemTableBytes), maxMemTableBytes)
 	options := &pebble.Options{
 		FS:                          e.options.FS,
 		FormatMajorVersion:          pebbleFormat,
 		DisableWAL:                  true,
 		Merger:                      deltaMerger,
-		CacheSize:                   e.options.CacheBytes - e.getRowCacheBytes(),
+		CacheSize:                   e.options.CacheBytes - e.getPageCacheBytes(),
 		MemTableSize:                uint64(memTableBytes),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
@@ -142,7 +147,7 @@ func (e *Engine) buildPebbleOptions() *pebble.Options {
 	return options
 }
 
-func (e *Engine) getRowCacheBytes() int64 { return e.options.CacheBytes / 3 }
+func (e *Engine) getPageCacheBytes() int64 { return e.options.CacheBytes / 4 * 3 }
 
 func (e *Engine) initialize() (err error) {
 	if err := e.checkFormatVersion(); err != nil {
@@ -153,7 +158,9 @@ func (e *Engine) initialize() (err error) {
 	if err := errors.Join(e.options.FS.RemoveAll(directory), e.options.FS.MkdirAll(directory, 0o700)); err != nil {
 		return err
 	}
-	e.cache, err = newRowCache(int(e.getRowCacheBytes()))
+	if e.pool, err = newPagePool(int(e.getPageCacheBytes())); err == nil {
+		e.loader = startPageLoader(e.pool)
+	}
 	return err
 }
 
@@ -193,7 +200,6 @@ func (e *Engine) Group(id kv.GroupID) *GroupStore {
 	group := e.groups[id]
 	if group == nil {
 		group = &GroupStore{view: view{engine: e, group: id, source: e.db}}
-		group.invalidateCache()
 		e.groups[id] = group
 	}
 	return group
@@ -231,7 +237,7 @@ func (e *Engine) Flush() error {
 type Stats struct {
 	DiskBytes, CompactionDebtBytes   uint64
 	ReadAmplification                int
-	RowCacheHits, RowCacheMisses     int64
+	PageCacheHits, PageCacheMisses   int64
 	BlockCacheHits, BlockCacheMisses int64
 }
 
@@ -245,14 +251,30 @@ func (e *Engine) Stats() Stats {
 		BlockCacheHits:      metrics.BlockCache.Hits,
 		BlockCacheMisses:    metrics.BlockCache.Misses,
 	}
-	stats.RowCacheHits, stats.RowCacheMisses = e.cache.countLookups()
+	for _, index := range e.listIndexes() {
+		stats.PageCacheHits += index.hits.Load()
+		stats.PageCacheMisses += index.misses.Load()
+	}
 	return stats
+}
+
+func (e *Engine) listIndexes() (indexes []*cachedIndex) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, group := range e.groups {
+		indexes = slices.AppendSeq(indexes, group.listIndexes)
+	}
+	return indexes
 }
 
 // Close releases the engine. Batches since the last flush are lost, as in a crash.
 func (e *Engine) Close() error {
 	e.openLock.Lock()
-	return errors.Join(e.db.Close(), e.cache.close())
+	e.loader.stop()
+	for _, index := range e.listIndexes() {
+		index.clear()
+	}
+	return errors.Join(e.db.Close(), e.pool.close())
 }
 
 // pebbleLogger adapts slog to pebble.Logger.

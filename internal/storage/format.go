@@ -25,10 +25,11 @@ const (
 )
 
 const (
-	formatVersion     = 1
-	groupPrefixLength = 4
-	rowPrefixLength   = groupPrefixLength + 1
-	valueHeaderLength = 8
+	formatVersion          = 1
+	groupPrefixLength      = 4
+	rowPrefixLength        = groupPrefixLength + 1
+	indexedRowPrefixLength = rowPrefixLength + kv.IndexPrefixLength
+	valueHeaderLength      = 8
 )
 
 // formatVersionKey lies in the span of group 0, which does not exist.

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"bytes"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -10,32 +12,93 @@ import (
 )
 
 // GroupStore is the latest state of one group. Reads may run concurrently with everything. Writers
-// (Batch.Commit, Import.Commit and Destroy) must not overlap one another. While a writer runs, each
-// read sees the state either before or after it; once it has returned, every read sees the latter.
+// (Batch.Commit, Import.Commit and Destroy) must not overlap one another. While a writer runs, a
+// read sees each row either before or after it; once it has returned, every read sees the latter.
 type GroupStore struct {
 	view
-	// generation is part of the key of the group's cached rows, and unique within the engine.
-	generation atomic.Uint32
+	// writeSequence increases before and after each write, so it is odd while one is in progress.
+	writeSequence atomic.Uint64
+	// indexes maps an indexPrefix to its *cachedIndex, from the first read on.
+	indexes sync.Map
 }
 
-// Get implements Reader, through the row cache.
+func (g *GroupStore) findIndex(key []byte) *cachedIndex {
+	if len(key) >= kv.IndexPrefixLength {
+		if index, found := g.indexes.Load(indexPrefix(key)); found {
+			return index.(*cachedIndex)
+		}
+	}
+	return nil
+}
+
+// getOrCreateIndex returns nil if key is too short to lie in an index.
+func (g *GroupStore) getOrCreateIndex(key []byte) *cachedIndex {
+	if index := g.findIndex(key); index != nil || len(key) < kv.IndexPrefixLength {
+		return index
+	}
+	created := &cachedIndex{store: g, prefix: indexPrefix(key), directory: pageDirectory{pool: g.engine.pool}}
+	index, _ := g.indexes.LoadOrStore(created.prefix, created)
+	return index.(*cachedIndex)
+}
+
+func (g *GroupStore) listIndexes(yield func(*cachedIndex) bool) {
+	g.indexes.Range(func(_, index any) bool { return yield(index.(*cachedIndex)) })
+}
+
+// Get implements Reader, through the page cache.
 func (g *GroupStore) Get(key []byte) (kv.Row, hlc.Timestamp, error) {
-	cache := g.engine.cache
-	cacheKey := cache.makeKey(g.generation.Load(), key)
-	if value, found := cache.get(cacheKey); found {
-		return decodeRow(value, nil)
+	if index := g.getOrCreateIndex(key); index != nil {
+		if value, isCached := index.get(key[kv.IndexPrefixLength:]); isCached {
+			return decodeRow(value, nil)
+		}
 	}
-	writeState := cache.loadWriteState(cacheKey)
-	value, err := g.readValue(kindRow, key, pebble.IterOptions{})
-	if err == nil {
-		cache.fill(cacheKey, value, writeState)
-	}
-	return decodeRow(value, err)
+	return g.view.Get(key)
 }
 
-// invalidateCache makes the group's cached rows unreachable. A writer calls it after Pebble shows
-// the write, so that a reader that uses the new generation caches the new state.
-func (g *GroupStore) invalidateCache() { g.generation.Store(g.engine.lastSequence.Add(1)) }
+// Prefetch speeds up the next Get of each of keys, of which there are 1 to MaxPrefetchedKeys.
+func (g *GroupStore) Prefetch(keys [][]byte) {
+	if index := g.findIndex(keys[0]); index != nil {
+		index.prefetch(keys)
+	}
+}
+
+var pageScanPool = sync.Pool{New: func() any { return new(pageScan) }}
+
+// Scan implements Reader. It reads cached pages, and Pebble from the first one that is missing.
+func (g *GroupStore) Scan(span kv.Span, reverse bool, visit func([]byte, kv.Row, hlc.Timestamp) bool) error {
+	index := g.getOrCreateIndex(span.Start)
+	if index == nil || !bytes.HasPrefix(span.End, index.prefix[:]) || span.IsEmpty() {
+		return g.view.Scan(span, reverse, visit)
+	}
+	scan := pageScanPool.Get().(*pageScan)
+	defer pageScanPool.Put(scan)
+	scan.rest, scan.reverse, scan.isFinished = span, reverse, false
+	for index.scanPage(scan, visit) {
+	}
+	if scan.isFinished {
+		return nil
+	}
+	return g.view.Scan(scan.rest, reverse, visit)
+}
+
+// BypassCache returns a Reader of the latest state for rows that will not be read again.
+func (g *GroupStore) BypassCache() Reader { return &g.view }
+
+// clearCache frees the pages of every index that overlaps span.
+func (g *GroupStore) clearCache(span kv.Span) {
+	for index := range g.listIndexes {
+		if span.Overlaps(kv.PrefixSpan(index.prefix[:])) {
+			index.clear()
+		}
+	}
+}
+
+// runWrite runs write, which changes Pebble and then the cached pages, while no page can be added.
+func (g *GroupStore) runWrite(write func() error) error {
+	g.writeSequence.Add(1)
+	defer g.writeSequence.Add(1)
+	return write()
+}
 
 // NewSnapshot returns a Reader of the current state.
 func (g *GroupStore) NewSnapshot() *Snapshot {

@@ -16,14 +16,14 @@ type Reader interface {
 	// Get returns the row at key, which the caller owns, or nil if it is absent.
 	Get(key []byte) (kv.Row, hlc.Timestamp, error)
 	// Scan calls visit for each row of span until it returns false. The arguments of visit are
-	// valid during the call only.
+	// valid during the call only. It must neither block nor read the store.
 	Scan(span kv.Span, reverse bool, visit func(key []byte, row kv.Row, timestamp hlc.Timestamp) bool) error
 }
 
 // AllKeys contains every key, since no region has the identifier 0xFF.
 var AllKeys = kv.Span{Start: []byte{}, End: []byte{0xFF}}
 
-// view reads one group from the database or from a snapshot of it, bypassing the row cache.
+// view reads one group from the database or from a snapshot of it, bypassing the page cache.
 type view struct {
 	engine *Engine
 	group  kv.GroupID

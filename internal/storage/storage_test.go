@@ -5,11 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -30,7 +27,9 @@ func openEngine(t testing.TB, options Options) *Engine {
 	return engine
 }
 
-func makeKey(number int) []byte { return fmt.Appendf(nil, "key%08d", number) }
+const testIndexPrefix = "testindex/"
+
+func makeKey(number int) []byte { return fmt.Appendf(nil, testIndexPrefix+"%08d", number) }
 
 func makeRow(value int64, paddingLength int) kv.Row {
 	return makeDelta(value).AppendBytes(2, bytes.Repeat([]byte{byte(value)}, paddingLength))
@@ -60,112 +59,6 @@ func scanRows(t *testing.T, reader Reader, span kv.Span, reverse bool) (rows []s
 		return true
 	}))
 	return rows
-}
-
-type modelRow struct {
-	row       kv.Row
-	timestamp hlc.Timestamp
-}
-
-func applyRandomChange(random *rand.Rand, batch *Batch, model map[string]modelRow, number int) {
-	key, timestamp := makeKey(number), hlc.Timestamp(random.Int64N(1000))
-	old, exists := model[string(key)]
-	switch choice := random.IntN(10000); {
-	case choice == 0:
-		span := kv.Span{Start: key, End: makeKey(number + 20)}
-		batch.DeleteSpan(span)
-		maps.DeleteFunc(model, func(key string, _ modelRow) bool { return span.Contains([]byte(key)) })
-	case choice < 1500:
-		batch.Delete(key)
-		delete(model, string(key))
-	case choice < 6000 && exists:
-		delta := makeDelta(random.Int64N(400) - 200)
-		batch.Add(key, timestamp, delta)
-		model[string(key)] = modelRow{kv.AddDelta(nil, old.row, delta), max(timestamp, old.timestamp)}
-	default:
-		row := makeRow(random.Int64N(100), random.IntN(1+random.IntN(maxEntryBytes+2000)))
-		batch.Put(key, timestamp, row)
-		model[string(key)] = modelRow{row, timestamp}
-	}
-}
-
-// The rows exceed the row cache and the memtable, so eviction, flushes and merges all take part.
-func TestRandomOperationsMatchModel(t *testing.T) {
-	const keyCount = 3000
-	random := rand.New(rand.NewPCG(1, 2))
-	engine := openEngine(t, Options{})
-	store, model := engine.Group(2), map[string]modelRow{}
-	writeRows(t, engine.Group(1), 100, 1)
-	writeRows(t, engine.Group(3), 100, 1)
-	for range 400 {
-		batch := store.NewBatch()
-		for range random.IntN(1 + random.IntN(400)) {
-			applyRandomChange(random, batch, model, random.IntN(keyCount))
-		}
-		testutil.RequireNoError(t, batch.Commit())
-		for range 200 {
-			key := makeKey(random.IntN(keyCount))
-			row, timestamp, err := store.Get(key)
-			testutil.RequireNoError(t, err)
-			if expected := model[string(key)]; !bytes.Equal(row, expected.row) || timestamp != expected.timestamp {
-				t.Fatalf("Get(%s) = %.20q at %d, expected %.20q at %d", key, row, timestamp, expected.row, expected.timestamp)
-			}
-		}
-		start, reverse := random.IntN(keyCount), random.IntN(2) == 0
-		var expected []string
-		for number := start; number < start+5; number++ {
-			if entry, exists := model[string(makeKey(number))]; exists {
-				expected = append(expected, formatRow(makeKey(number), entry.row, entry.timestamp))
-			}
-		}
-		if reverse {
-			slices.Reverse(expected)
-		}
-		if !slices.Equal(scanRows(t, store, kv.Span{Start: makeKey(start), End: makeKey(start + 5)}, reverse), expected) {
-			t.Fatalf("Scan from key %d with reverse=%t differs from the model", start, reverse)
-		}
-	}
-	if stats := engine.Stats(); stats.RowCacheHits < 1000 || stats.RowCacheMisses < 2*keyCount {
-		t.Fatalf("the row cache had %d hits and %d misses, expected many of both", stats.RowCacheHits, stats.RowCacheMisses)
-	}
-}
-
-// Each batch adds 1 to keys that readers are loading into the cache at that moment.
-func TestCacheFillsRacingWithDeltasStayCoherent(t *testing.T) {
-	const keyCount, deltaCount = 4000, 4
-	store := openEngine(t, Options{}).Group(1)
-	batch := store.NewBatch()
-	for number := range keyCount {
-		batch.Put(makeKey(number), 0, makeDelta(0))
-	}
-	testutil.RequireNoError(t, batch.Commit())
-	var current atomic.Int64
-	var readers sync.WaitGroup
-	for offset := range 3 {
-		readers.Go(func() {
-			for number := 0; number < keyCount; number = int(current.Load()) + offset {
-				row, timestamp, err := store.Get(makeKey(number))
-				if value, _ := row.GetInt(1); err != nil || value != int64(timestamp) {
-					t.Errorf("key %d has value %d after %d deltas, error %v", number, value, timestamp, err)
-					return
-				}
-			}
-		})
-	}
-	for step := range keyCount + deltaCount {
-		batch := store.NewBatch()
-		for number := max(0, step-deltaCount+1); number <= min(step, keyCount-1); number++ {
-			batch.Add(makeKey(number), hlc.Timestamp(step-number+1), makeDelta(1))
-		}
-		current.Store(int64(max(0, step-deltaCount+1)))
-		testutil.RequireNoError(t, batch.Commit())
-	}
-	readers.Wait()
-	for number := range keyCount {
-		if row, _, _ := store.Get(makeKey(number)); !bytes.Equal(row, makeDelta(deltaCount)) {
-			t.Fatalf("key %d has row %q, expected the value %d", number, row, deltaCount)
-		}
-	}
 }
 
 func TestCrashKeepsDurableCheckpointWithItsRows(t *testing.T) {
@@ -215,6 +108,7 @@ func TestImportReplacesGroupDurably(t *testing.T) {
 		snapshot := target.NewSnapshot()
 		defer snapshot.Close()
 		pending := copyGroup(t, source, target)
+		loadPages(target, removedKey)
 		if row, _, _ := target.Get(removedKey); row == nil {
 			t.Fatal("the import took effect before Commit")
 		}

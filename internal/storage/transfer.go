@@ -148,8 +148,10 @@ func (i *Import) Commit() error {
 	if err := i.finishFile(appendGroupPrefix(nil, i.store.group+1)); err != nil {
 		return err
 	}
-	defer i.store.invalidateCache()
-	return i.store.engine.db.Ingest(context.Background(), i.paths)
+	return i.store.runWrite(func() error {
+		defer i.store.clearCache(AllKeys)
+		return i.store.engine.db.Ingest(context.Background(), i.paths)
+	})
 }
 
 // Abort discards the import. It does nothing after Commit. Errors are ignored, because Open

@@ -137,7 +137,7 @@ func (t *Table) rewriteChunk(o *overlay) error {
 		}
 		hasChange = reader.Next()
 	}
-	err = t.store.Scan(span, false, func(key []byte, stored kv.Row, _ hlc.Timestamp) bool {
+	err = t.store.BypassCache().Scan(span, false, func(key []byte, stored kv.Row, _ hlc.Timestamp) bool {
 		for hasChange && bytes.Compare(reader.Key, key) < 0 {
 			write(nil)
 		}

@@ -61,6 +61,9 @@ func (t *Table) Fetch(keys [][]byte, cursors []protocol.Cursor, timestamp hlc.Ti
 	}
 	fetched.rest = make([]storedRow, max(len(keys)-1, 0))
 	for i, key := range keys {
+		if i%storage.MaxPrefetchedKeys == 0 && i+1 < len(keys) && !fetched.isPinned && len(emptySpans) == 0 {
+			t.store.Prefetch(keys[i:min(i+storage.MaxPrefetchedKeys, len(keys))])
+		}
 		if slices.ContainsFunc(emptySpans, func(span kv.Span) bool { return span.Contains(key) }) {
 			continue
 		}

@@ -1,0 +1,210 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+	"unsafe"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/testutil"
+)
+
+// loadPages caches the rows around key. The loader must be idle.
+func loadPages(store *GroupStore, key []byte) {
+	store.engine.loader.load(store.getOrCreateIndex(key), position{key: key[kv.IndexPrefixLength:]})
+}
+
+func countCachedPages(engine *Engine) int { return len(engine.pool.pages) - engine.pool.countFree() }
+
+func TestPageFillsOneMemoryPage(t *testing.T) {
+	if size := unsafe.Sizeof(page{}); size != pageBytes {
+		t.Fatalf("a page has %d bytes, expected %d", size, pageBytes)
+	}
+}
+
+type modelRow struct {
+	key       []byte
+	row       kv.Row
+	timestamp hlc.Timestamp
+}
+
+// newModel returns absent rows in two indexes, in key order. Many keys are prefixes of others or
+// share their abbreviation, and some cannot be cached.
+func newModel(random *rand.Rand, rowCount int) (model []modelRow) {
+	for range rowCount {
+		key := []byte([]string{testIndexPrefix, "zestindex/sharedprefix"}[random.IntN(2)])
+		for range random.IntN(14) {
+			key = append(key, "\x00\x01a\xfe\xff"[random.IntN(5)])
+		}
+		if random.IntN(100) == 0 {
+			key = append(key, make([]byte, maxCachedKeyBytes-30+random.IntN(30))...)
+		}
+		model = append(model, modelRow{key: key})
+	}
+	slices.SortFunc(model, func(a, b modelRow) int { return bytes.Compare(a.key, b.key) })
+	return slices.CompactFunc(model, func(a, b modelRow) bool { return bytes.Equal(a.key, b.key) })
+}
+
+func applyRandomChange(random *rand.Rand, batch *Batch, model []modelRow, maxPaddingLength int) {
+	first, timestamp := random.IntN(len(model)), hlc.Timestamp(random.Int64N(1000))
+	entry, end := &model[first], min(first+100, len(model)-1)
+	switch choice := random.IntN(10000); {
+	case choice < 20 && first < end:
+		if choice == 0 {
+			batch.DeleteSpan(kv.Span{Start: entry.key, End: model[end].key})
+		}
+		for i := first; i < end; i++ {
+			if model[i] = (modelRow{key: model[i].key}); choice > 0 {
+				batch.Delete(model[i].key)
+			}
+		}
+	case choice < 1500:
+		batch.Delete(entry.key)
+		entry.row, entry.timestamp = nil, 0
+	case choice < 6000 && entry.row != nil:
+		delta := makeDelta(random.Int64N(400) - 200)
+		batch.Add(entry.key, timestamp, delta)
+		entry.row, entry.timestamp = kv.AddDelta(nil, entry.row, delta), max(timestamp, entry.timestamp)
+	default:
+		entry.row, entry.timestamp = makeRow(random.Int64N(100), random.IntN(1+random.IntN(maxPaddingLength))), timestamp
+		batch.Put(entry.key, timestamp, entry.row)
+	}
+}
+
+func checkRandomReads(t *testing.T, random *rand.Rand, store *GroupStore, model []modelRow) {
+	first := random.IntN(len(model))
+	entry, end, reverse := model[first], min(first+random.IntN(1+random.IntN(80)), len(model)-1), random.IntN(2) == 0
+	store.Prefetch([][]byte{entry.key, model[random.IntN(len(model))].key})
+	row, timestamp, err := store.Get(entry.key)
+	if err != nil || !bytes.Equal(row, entry.row) || timestamp != entry.timestamp {
+		t.Fatalf("Get(%q) = %.20q at %d with error %v, expected %.20q at %d", entry.key, row, timestamp, err, entry.row, entry.timestamp)
+	}
+	expected := slices.DeleteFunc(slices.Clone(model[first:end]), func(entry modelRow) bool { return entry.row == nil })
+	if reverse {
+		slices.Reverse(expected)
+	}
+	span := kv.Span{Start: entry.key, End: model[end].key}
+	err = store.Scan(span, reverse, func(key []byte, row kv.Row, timestamp hlc.Timestamp) bool {
+		if len(expected) == 0 || !bytes.Equal(key, expected[0].key) || !bytes.Equal(row, expected[0].row) || timestamp != expected[0].timestamp {
+			t.Fatalf("Scan(%q, %t) visited the unexpected row %.20q at key %q", span, reverse, row, key)
+		}
+		expected = expected[1:]
+		return true
+	})
+	if err != nil || len(expected) > 0 {
+		t.Fatalf("Scan(%q, %t) omitted %d rows, with error %v", span, reverse, len(expected), err)
+	}
+}
+
+// Small rows all fit in the cache. Large ones exceed it and the memtable, and some exceed maxCachedValueBytes.
+func TestRandomOperationsMatchModel(t *testing.T) {
+	for _, maxPaddingLength := range []int{1, 300, 2500} {
+		synctest.Test(t, func(t *testing.T) {
+			random := rand.New(rand.NewPCG(1, uint64(maxPaddingLength)))
+			engine := openEngine(t, Options{})
+			for engine.pool.countFree() > 200 {
+				engine.pool.allocate()
+			}
+			store, model := engine.Group(2), newModel(random, 5000)
+			writeRows(t, engine.Group(1), 100, 1)
+			writeRows(t, engine.Group(3), 100, 1)
+			for range 400 {
+				batch := store.NewBatch()
+				for range random.IntN(1 + random.IntN(400)) {
+					applyRandomChange(random, batch, model, maxPaddingLength)
+				}
+				testutil.RequireNoError(t, batch.Commit())
+				for range 50 {
+					checkRandomReads(t, random, store, model)
+					time.Sleep(time.Millisecond) // The loader finishes.
+				}
+			}
+			if stats := engine.Stats(); stats.PageCacheHits < 5000 || stats.PageCacheMisses < 100 {
+				t.Fatalf("the page cache had %d hits and %d misses, expected many of both", stats.PageCacheHits, stats.PageCacheMisses)
+			}
+		})
+	}
+}
+
+// Each batch adds 1 to rows that the loader is reading at that moment.
+func TestLoadsRacingWithDeltasStayCoherent(t *testing.T) {
+	const keyCount, batchCount = 200, 800
+	store := openEngine(t, Options{}).Group(1)
+	var committedCount atomic.Int64
+	checkRow := func(number int) bool {
+		lowest := committedCount.Load()
+		row, timestamp, err := store.Get(makeKey(number % keyCount))
+		if value, _ := row.GetInt(1); err != nil || value != int64(timestamp) || value < lowest || value > committedCount.Load()+1 {
+			t.Errorf("a row has value %d at timestamp %d after %d batches, error %v", value, timestamp, lowest, err)
+		}
+		return lowest < batchCount && !t.Failed()
+	}
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	reader.Go(func() {
+		for number := 0; checkRow(number); number += 7 {
+		}
+	})
+	for step := 1; checkRow(step); step++ {
+		batch := store.NewBatch()
+		for number := range keyCount {
+			batch.Add(makeKey(number), hlc.Timestamp(step), makeDelta(1))
+		}
+		if step%3 == 0 {
+			store.clearCache(AllKeys)
+		}
+		for number := range step % 100 {
+			checkRow(number)
+		}
+		testutil.RequireNoError(t, batch.Commit())
+		committedCount.Add(1)
+	}
+}
+
+func TestPagesReadBeforeAWriteAreRefused(t *testing.T) {
+	store := openEngine(t, Options{}).Group(1)
+	index, writeSequence := store.getOrCreateIndex(makeKey(0)), store.writeSequence.Load()
+	if !index.addPages(nil, writeSequence) {
+		t.Fatal("addPages refused the current write sequence")
+	}
+	if writeRows(t, store, 1, 1); index.addPages(nil, writeSequence) {
+		t.Fatal("addPages accepted the write sequence from before a commit")
+	}
+}
+
+func TestConsumedQueueLeavesOnePage(t *testing.T) {
+	const rowCount = 5000
+	engine := openEngine(t, Options{})
+	store := engine.Group(1)
+	loadPages(store, makeKey(0))
+	if writeRows(t, store, rowCount, 1); countCachedPages(engine) < 100 || countCachedPages(engine) > 180 {
+		t.Fatalf("%d ascending rows of about 125 bytes take %d pages", rowCount, countCachedPages(engine))
+	}
+	batch := store.NewBatch()
+	for number := range rowCount {
+		batch.Delete(makeKey(2 * number))
+	}
+	if testutil.RequireNoError(t, batch.Commit()); countCachedPages(engine) != 1 {
+		t.Fatalf("an empty index takes %d pages, expected 1", countCachedPages(engine))
+	}
+}
+
+func TestReadOfCachedRowFailsAfterClose(t *testing.T) {
+	engine, err := Open(Options{})
+	testutil.RequireNoError(t, err)
+	store := engine.Group(1)
+	writeRows(t, store, 1, 1)
+	loadPages(store, makeKey(0))
+	testutil.RequireNoError(t, engine.Close())
+	if _, _, err := store.Get(makeKey(0)); !errors.Is(err, ErrClosed) {
+		t.Fatalf("Get returned %v, expected ErrClosed", err)
+	}
+}
