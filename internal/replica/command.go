@@ -24,6 +24,7 @@ const (
 	kindWithdraw
 	kindMove
 	kindStage
+	kindTag
 )
 
 var commandConstructors = [...]func() command{
@@ -39,6 +40,7 @@ var commandConstructors = [...]func() command{
 	kindWithdraw: func() command { return new(withdrawCommand) },
 	kindMove:     func() command { return new(moveCommand) },
 	kindStage:    func() command { return new(stageCommand) },
+	kindTag:      func() command { return new(tagCommand) },
 }
 
 // command is a state change that a leader has already validated, so applying it cannot fail.

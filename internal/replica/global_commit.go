@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"regionsql/internal/hlc"
 	"regionsql/internal/replica/lock"
 	"regionsql/internal/replica/mvcc"
@@ -64,32 +62,8 @@ type commitOperation struct {
 	request *protocol.CommitRequest
 	// wait is set once the leased writes are announced.
 	wait *holderWait
-}
-
-// Every node applies a global write before it can rely on the entries behind it. So commits of many
-// rows start at a pace that the nodes can follow while they serve reads.
-const (
-	minPacedWriteCount = 64
-	pacePerWrite       = 7 * time.Microsecond
-	// maxPacingDelay keeps a delayed commit well within recordRetention.
-	maxPacingDelay = recordRetention / 2
-)
-
-func (r *Replica) startCommit(o *commitOperation) {
-	r.mutex.Lock()
-	defer r.unlock()
-	if r.leader == nil || len(o.request.Writes) < minPacedWriteCount {
-		o.Resume()
-		return
-	}
-	state, now := r.leader.global, r.host.Clock.Now()
-	delay := max(state.pacedThrough.Sub(now), 0)
-	if delay > maxPacingDelay {
-		time.AfterFunc(time.Second, func() { o.responder.Respond(r.newRefusal(protocol.Throttled)) })
-		return
-	}
-	state.pacedThrough = now.Add(delay + time.Duration(len(o.request.Writes))*pacePerWrite)
-	time.AfterFunc(delay, func() { r.runExclusively(o) })
+	// preloadTag is set if the writes were preloaded.
+	preloadTag []byte
 }
 
 // Resume implements lock.Continuation. A commit with leased writes runs it once to announce them,
@@ -156,6 +130,7 @@ func (o *commitOperation) proposeLocked(owner *lock.Owner) {
 	// Each entry is shipped to every node, so the frequent commits, those of regional rows only,
 	// wait for the periodic entry.
 	needsWake := r.leader.needsWake || owner != nil
+	r.maybeProposeTagLocked(o.preloadTag)
 	r.proposeLocked(proposal{commit, o.responder, &protocol.Response{Timestamp: timestamp}})
 	r.leader.needsWake = needsWake
 }

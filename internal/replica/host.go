@@ -65,6 +65,8 @@ type Host struct {
 	holder        holderID
 	// reliedThrough is the highest timestamp that a read lease has vouched for here.
 	reliedThrough atomic.Int64
+	// preloadingBytes is the size of the payloads that are being preloaded.
+	preloadingBytes atomic.Int64
 
 	// leaders maps a kv.GroupID to the kv.NodeID to try next.
 	leaders    sync.Map

@@ -26,7 +26,7 @@ import (
 	"regionsql/internal/topology"
 )
 
-// Log is what a replica needs from the replication of its group. No method blocks.
+// Log is what a replica needs from the replication of its group. Only Preload blocks.
 type Log interface {
 	// Wake asks for a Drain soon.
 	Wake()
@@ -38,6 +38,9 @@ type Log interface {
 	Lead() time.Duration
 	// NoteRead tells the leader that reads wait for this replica's closed timestamp.
 	NoteRead()
+	// Preload sends payload to the other regions on bulk connections. An entry in which the returned
+	// tag precedes the same bytes then delays no closed timestamp. The tag may be nil.
+	Preload(payload []byte) (tag []byte)
 }
 
 // Responder receives the response to a request, exactly once. It must not block.

@@ -29,21 +29,39 @@ func (m *stageCommand) applyLocked(r *Replica, _ uint64) {
 	r.versions.Install(writes, m.timestamp, m.timestamp)
 }
 
-// stage logs request. The transaction's lock owner keeps the chunks from being cleared, and
-// lockWritesLocked refuses a run whose owner has not lasted.
+// stage preloads and logs request. The transaction's lock owner keeps the chunks from being cleared,
+// and lockWritesLocked refuses a run whose owner has not lasted.
 func (r *Replica) stage(request *protocol.StageRequest, responder Responder) {
-	r.mutex.Lock()
-	defer r.unlock()
-	now := r.host.Clock.Now()
+	r.mutex.RLock()
+	status := r.checkStageableLocked()
+	r.mutex.RUnlock()
+	if status != protocol.OK {
+		responder.Respond(r.newRefusal(status))
+		return
+	}
+	r.startPreload(request, responder, func(tag []byte) {
+		r.mutex.Lock()
+		defer r.unlock()
+		now := r.host.Clock.Now()
+		if !r.hasLeaseLocked() {
+			r.refuseLocked(responder, protocol.NotLeader)
+			return
+		}
+		r.leader.locks.GetOrCreateOwner(request.Txn, now)
+		r.maybeProposeTagLocked(tag)
+		r.proposeLocked(proposal{&stageCommand{*request, r.takeWriteTimestampLocked(now)}, responder, &protocol.Response{Timestamp: now}})
+	})
+}
+
+// checkStageableLocked leaves half of the memory for versions to other transactions.
+func (r *Replica) checkStageableLocked() protocol.Status {
 	switch {
 	case !r.hasLeaseLocked():
-		r.refuseLocked(responder, protocol.NotLeader)
+		return protocol.NotLeader
 	case r.versions.ByteCount() > maxUnfoldedBytes/2:
-		r.refuseLocked(responder, protocol.Throttled)
-	default:
-		r.leader.locks.GetOrCreateOwner(request.Txn, now)
-		r.proposeLocked(proposal{&stageCommand{*request, r.takeWriteTimestampLocked(now)}, responder, &protocol.Response{Timestamp: now}})
+		return protocol.Throttled
 	}
+	return protocol.OK
 }
 
 // clearAbandonedChunks removes the stored chunks of transactions that can no longer commit.

@@ -46,6 +46,8 @@ const (
 	methodEnvelope transport.Method = 16 + iota
 	methodGetMemberID
 	methodReadChunk
+	methodPiece
+	methodCondensedEnvelope
 )
 
 // Elections and leases.

@@ -13,7 +13,7 @@ import (
 	"regionsql/internal/topology"
 )
 
-// Group is this node's replica of one group. Its exported methods take no lock.
+// Group is this node's replica of one group. Its exported methods, except Preload, take no lock.
 type Group struct {
 	manager *Manager
 	id      kv.GroupID

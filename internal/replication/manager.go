@@ -9,6 +9,7 @@ import (
 
 	"regionsql/internal/kv"
 	"regionsql/internal/topology"
+	"regionsql/internal/transport/sideload"
 )
 
 // ErrStopped is returned after Close or a storage error.
@@ -24,6 +25,7 @@ type Manager struct {
 	tasks        sync.WaitGroup
 	closeLog     func() error
 	wakeProposer signal
+	sideloader   *sideload.Endpoint
 	// reconcileToken is held while replicas are started or destroyed. It is a channel, not a mutex,
 	// because its holder waits for I/O.
 	reconcileToken chan struct{}
@@ -83,6 +85,12 @@ func Open(config Config) (*Manager, error) {
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.closeLog = sync.OnceValue(m.writer.log.Close)
+	var err error
+	if m.sideloader, err = sideload.NewEndpoint(m.ctx, sideload.Config{
+		Transport: config.Transport, PieceMethod: methodPiece, CondensedMethod: methodCondensedEnvelope, Deliver: m.handleEnvelope,
+	}); err != nil {
+		return nil, errors.Join(err, m.closeLog())
+	}
 	for _, run := range []func(){m.runWriter, m.runProposer, m.runTicker, m.runMaintenance} {
 		m.tasks.Go(run)
 	}

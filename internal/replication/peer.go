@@ -16,6 +16,10 @@ const (
 	streamCount
 )
 
+var streamClasses = [streamCount][]transport.Class{
+	controlStream: {transport.Control}, logStream: {transport.Log}, mirroredStream: {transport.LogAlternate, transport.Log},
+}
+
 // peer is this node's state about another node.
 type peer struct {
 	id       kv.NodeID
@@ -72,18 +76,18 @@ func (m *Manager) flushOutbox(box *outbox) {
 	if cap(payload) <= 2*maxBatchSize {
 		m.sendBuffer = payload
 	}
+	hasEntries := box.dataSize > 0 && box.stream != controlStream
 	clear(box.messages)
 	box.messages, box.dataSize = box.messages[:0], 0
 
-	network := m.config.Transport
-	switch box.stream {
-	case controlStream:
-		network.Send(box.peer.id, transport.Control, methodEnvelope, payload)
-	case mirroredStream:
-		network.Send(box.peer.id, transport.LogAlternate, methodEnvelope, payload)
-		fallthrough
-	case logStream:
-		network.Send(box.peer.id, transport.Log, methodEnvelope, payload)
+	method, classes := methodEnvelope, streamClasses[box.stream]
+	if hasEntries && !m.isInLocalRegion(box.peer.id) {
+		if condensed := m.sideloader.Condense(box.peer.id, payload, len(classes)); condensed != nil {
+			method, payload = methodCondensedEnvelope, condensed
+		}
+	}
+	for _, class := range classes {
+		m.config.Transport.Send(box.peer.id, class, method, payload)
 	}
 }
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -13,9 +14,13 @@ import (
 )
 
 const (
-	// stripeCount is the number of connections of a striped class to a distant peer. A lost segment
-	// stalls only its own stripe.
+	// stripeCount is the number of connections of a striped class. A lost segment stalls only its own stripe.
 	stripeCount = 4
+	// maxBulkStripeCount replaces stripeCount for bulk data to a distant peer, where losses limit the
+	// throughput of each connection.
+	maxBulkStripeCount = 16
+	// handshakeCallCount is the number of calls that a bulk stripe's unfinished handshake counts as.
+	handshakeCallCount = 4
 	// maxStripeCallCount is the number of outstanding calls at which a nearby peer gets a further
 	// stripe. One connection coalesces best, but the peer serves it on a single goroutine.
 	maxStripeCallCount = 32
@@ -32,7 +37,7 @@ type peer struct {
 	transport        *Transport
 	node             kv.NodeID
 	unreachableError error
-	connections      [classCount][stripeCount]atomic.Pointer[connection]
+	connections      [classCount][maxBulkStripeCount]atomic.Pointer[connection]
 	nextStripe       atomic.Uint32
 	unreachable      atomic.Bool
 	roundTrip        atomic.Int64
@@ -83,6 +88,9 @@ func (p *peer) pickConnection(class Class) *connection {
 	if !class.isStriped() {
 		return p.getConnection(class, 0)
 	}
+	if class == Bulk && p.isDistant() {
+		return p.pickBulkStripe()
+	}
 	for stripe := uint32(0); stripe < stripeCount && !p.isDistant(); stripe++ {
 		if c := p.getConnection(class, stripe); c.countCalls() < maxStripeCallCount {
 			return c
@@ -96,6 +104,30 @@ func (p *peer) pickConnection(class Class) *connection {
 		}
 	}
 	return p.getConnection(class, 0)
+}
+
+// pickBulkStripe returns the stripe with the fewest calls. It dials one more unless that is idle.
+func (p *peer) pickBulkStripe() *connection {
+	best := p.getConnection(Bulk, 0)
+	lowestCount, unusedStripe := best.countCalls(), uint32(0)
+	for stripe := uint32(1); stripe < maxBulkStripeCount && lowestCount > 0; stripe++ {
+		c := p.connections[Bulk][stripe].Load()
+		if c == nil {
+			unusedStripe = cmp.Or(unusedStripe, stripe)
+			continue
+		}
+		count := c.countCalls()
+		if !c.established.Load() {
+			count += handshakeCallCount
+		}
+		if count < lowestCount {
+			best, lowestCount = c, count
+		}
+	}
+	if lowestCount > 0 && unusedStripe != 0 {
+		p.getConnection(Bulk, unusedStripe)
+	}
+	return best
 }
 
 // getConnection returns the connection of a stripe, which it begins to dial if there is none.

@@ -20,10 +20,10 @@ const (
 	defaultMemoryBudgetBytes = 4 << 20
 	// chunkBytes bounds what a read decodes to find one change, and keeps a chunk in the row cache.
 	chunkBytes = 2 << 10
-	// stageRequestBytes and maxStageRequestsInFlight pace the chunks, so that the log's other
-	// entries are never queued behind much.
-	stageRequestBytes        = 128 << 10
-	maxStageRequestsInFlight = 8
+	// stageRequestBytes and maxStageRequestsInFlight bound the chunks that are on their way. A request
+	// can take two round trips between regions: one to preload it and one to log it.
+	stageRequestBytes        = 120 << 10
+	maxStageRequestsInFlight = 64
 	// maxRunBytes bounds the chunk lists in a commit, which allows about 10 GB of changes.
 	maxRunBytes = 128 << 20
 )
@@ -84,8 +84,9 @@ type stager struct {
 	lastKey []byte
 
 	chunkCount int
-	// unsent holds the next requests. The last one has requestBytes.
-	unsent       []*stageCall
+	// requests holds those without a response, of which startedCount are sent. The last has requestBytes.
+	requests     []*stageCall
+	startedCount int
 	requestBytes int
 }
 
@@ -99,14 +100,14 @@ type stageCall struct {
 func (t *transaction) stageWrites(ctx context.Context) ([]protocol.Write, error) {
 	s := stager{transaction: t}
 	for written := range t.writes.listFinal {
-		if s.add(&written.Write); len(s.unsent) > maxStageRequestsInFlight {
-			if err := s.send(ctx); err != nil {
+		if s.add(&written.Write); len(s.requests)-1 > s.startedCount {
+			if err := s.send(ctx, len(s.requests)-1, maxStageRequestsInFlight); err != nil {
 				return nil, err
 			}
 		}
 	}
 	s.closeRun()
-	return s.writes, s.send(ctx)
+	return s.writes, s.send(ctx, len(s.requests), 0)
 }
 
 func (s *stager) add(write *protocol.Write) {
@@ -138,12 +139,12 @@ func (s *stager) closeChunk() {
 	if s.chunk == nil {
 		return
 	}
-	if len(s.unsent) == 0 || s.unsent[len(s.unsent)-1].run != s.run.Run || s.requestBytes >= stageRequestBytes {
+	if len(s.requests) == 0 || s.requests[len(s.requests)-1].run != s.run.Run || s.requestBytes >= stageRequestBytes {
 		added := &stageCall{stage: protocol.StageRequest{Group: s.group, Txn: s.id, FirstChunkNumber: s.chunkCount}, run: s.run.Run}
 		added.request, added.group, added.home = &added.stage, s.group, kv.GetPartition(s.run.Key).Home
-		s.unsent, s.requestBytes = append(s.unsent, added), 0
+		s.requests, s.requestBytes = append(s.requests, added), 0
 	}
-	request := &s.unsent[len(s.unsent)-1].stage
+	request := &s.requests[len(s.requests)-1].stage
 	request.Chunks = append(request.Chunks, s.chunk)
 	s.requestBytes += len(s.chunk)
 	s.chunk, s.chunkCount = nil, s.chunkCount+1
@@ -156,27 +157,39 @@ func (s *stager) closeRun() {
 	}
 }
 
-func (s *stager) send(ctx context.Context) error {
+// send starts the first completeCount requests, and waits until at most inFlightLimit are unanswered.
+func (s *stager) send(ctx context.Context, completeCount, inFlightLimit int) error {
 	if s.runBytes > maxRunBytes {
 		err := pgerror.New(pgerrcode.ProgramLimitExceeded, "the transaction is too large: the keys of its %d chunks exceed %d MiB", s.chunkCount, maxRunBytes>>20)
 		err.Hint = "Split it into smaller transactions."
 		return err
 	}
-	calls := make([]*call, len(s.unsent))
-	for i, unsent := range s.unsent {
-		calls[i] = &unsent.call
-		s.recordLock(unsent.group)
+	for ; s.startedCount < completeCount; s.startedCount++ {
+		s.recordLock(s.requests[s.startedCount].group)
+		s.startCalls([]*call{&s.requests[s.startedCount].call})
 	}
-	retry := s.newRetryBudget()
-	if err := s.runCalls(ctx, calls, callOptions{}, &retry); err != nil {
+	for ; s.startedCount > inFlightLimit; s.startedCount-- {
+		if err := s.awaitRequest(ctx, s.requests[0]); err != nil {
+			return err
+		}
+		s.requests = slices.Delete(s.requests, 0, 1)
+	}
+	return s.enforceMemoryBudget()
+}
+
+// awaitRequest waits for a started request, and repeats it after a transient failure. A slow preload
+// is no sign of an unavailable leader, so it counts as a lock wait.
+func (s *stager) awaitRequest(ctx context.Context, started *stageCall) error {
+	calls, options, retry := []*call{&started.call}, callOptions{waitsForLocks: true}, s.newRetryBudget()
+	if err := s.awaitCalls(ctx, calls, options, &retry); err != nil {
 		return err
 	}
-	for _, sent := range s.unsent {
-		if sent.response.Status != protocol.OK {
-			return s.fail(newSerializationError("a range move"))
-		}
-		sent.run.StagedAt = min(sent.run.StagedAt, sent.response.Timestamp)
+	if err := s.runCalls(ctx, calls, options, &retry); err != nil {
+		return err
 	}
-	s.unsent = nil
-	return s.enforceMemoryBudget()
+	if started.response.Status != protocol.OK {
+		return s.fail(newSerializationError("a range move"))
+	}
+	started.run.StagedAt = min(started.run.StagedAt, started.response.Timestamp)
+	return nil
 }

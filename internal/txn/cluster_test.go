@@ -181,10 +181,11 @@ type logHandle struct {
 	node kv.NodeID
 }
 
-func (h logHandle) HasLease() bool      { return h.Leader() == h.node && h.hasLease.Load() }
-func (h logHandle) Leader() kv.NodeID   { return kv.NodeID(h.leader.Load()) }
-func (h logHandle) Lead() time.Duration { return globalLead }
-func (h logHandle) NoteRead()           {}
+func (h logHandle) HasLease() bool        { return h.Leader() == h.node && h.hasLease.Load() }
+func (h logHandle) Leader() kv.NodeID     { return kv.NodeID(h.leader.Load()) }
+func (h logHandle) Lead() time.Duration   { return globalLead }
+func (h logHandle) NoteRead()             {}
+func (h logHandle) Preload([]byte) []byte { return []byte("tag") }
 
 func (h logHandle) Wake() {
 	select {
