@@ -30,7 +30,7 @@ locked until W is settled, so only a global row can reveal the order.
 
 - A global replica that replays its log could let regional replicas fold past commits that it has yet to apply again.
   Replication never installs a snapshot below the applied index, and the test passed without a fix; both were dropped.
-- A restart in the middle of rewriting a bulk transaction is safe (`TestS15RestartAfterEachRewrittenChunk`).
+- A restart in the middle of rewriting a bulk transaction is safe (`TestS15RestartBetweenRewriteAndDeletionOfChunks`).
 - The simulation first ran with memory budgets of 100 and 400 bytes. In 70 seeds it found no safety violation and one of
   availability. At that size the availability probes themselves (up to 699 bytes) are bulk, hence global, transactions, and the
   primary region was cut off. The budget is now 800 bytes; the checker is unchanged.

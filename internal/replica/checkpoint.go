@@ -109,7 +109,9 @@ func (r *Replica) Restore(install func() error) (uint64, error) {
 			return 0, fmt.Errorf("checkpoint %d of group %d: %w", state.Index, r.group.ID, err)
 		}
 	}
-	r.load(loaded, state.Folded)
+	if err := r.load(loaded, state.Folded); err != nil {
+		return 0, fmt.Errorf("bulk transactions of group %d: %w", r.group.ID, err)
+	}
 	if r.group.ID == kv.GlobalGroup {
 		// The skipped entries may have decided rounds of this node's regional replicas.
 		for _, regional := range r.host.getReplicas() {
@@ -142,12 +144,15 @@ func (r *Replica) unload() {
 	r.closed.reset()
 }
 
-func (r *Replica) load(loaded *checkpoint, folded hlc.Timestamp) {
+func (r *Replica) load(loaded *checkpoint, folded hlc.Timestamp) error {
 	r.mutex.Lock()
 	defer r.unlock()
+	r.versions.Reset(folded)
+	if err := r.versions.LoadOverlays(); err != nil {
+		return err
+	}
 	r.isLoaded, r.appliedIndex, r.checkpointIndex, r.owned = true, loaded.index, loaded.index, loaded.owned
 	r.lastMoveStep = loaded.lastMoveStep
-	r.versions.Reset(folded)
 	pages := slices.Collect(slices.Chunk(loaded.outcomes, outcomePageSize))
 	r.outcomes = outcomeLog{pages: pages, lastPrepare: loaded.lastPrepare, droppedThrough: loaded.lastPrepare}
 	for _, pending := range loaded.rounds {
@@ -161,6 +166,7 @@ func (r *Replica) load(loaded *checkpoint, folded hlc.Timestamp) {
 		}
 		r.closed.advance(r.global.closed)
 	}
+	return nil
 }
 
 func (r *Replica) lookUpCommitRecords() {

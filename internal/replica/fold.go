@@ -42,8 +42,7 @@ func (r *Replica) fold(through hlc.Timestamp, pins []hlc.Timestamp, resolved wat
 	if through <= 0 {
 		return nil
 	}
-	through, err := r.versions.Fold(through, pins)
-	if err = cmp.Or(err, r.clearAbandonedChunks()); err != nil {
+	if err := cmp.Or(r.versions.Fold(through, pins), r.clearAbandonedChunks()); err != nil {
 		return err
 	}
 	if len(r.checkpoints) == 0 || r.checkpoints[0].newest > through {

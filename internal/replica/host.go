@@ -95,6 +95,7 @@ func NewHost(config Config) *Host {
 	h.registerHandlers()
 	h.runPeriodically(duplicateGenerationInterval, func() { h.duplicates.rotate(h.Clock) })
 	h.runPeriodically(foldInterval, h.foldReplicas)
+	h.runPeriodically(foldInterval, h.rewriteRuns)
 	h.runPeriodically(lockInterval, func() {
 		for _, r := range h.getReplicas() {
 			r.releaseSettled()

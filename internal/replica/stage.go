@@ -1,10 +1,21 @@
 package replica
 
 import (
+	"fmt"
+	"time"
+
 	"regionsql/internal/codec"
+	"regionsql/internal/ctxtime"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/replica/protocol"
+)
+
+const (
+	// maxOverlayCount bounds a group's committed runs that await their rewrite, since each read checks them all.
+	maxOverlayCount = 128
+	// A rewrite pauses for this fraction of the time that it works.
+	rewritePauseDivisor = 2
 )
 
 // stageCommand stores chunks of a bulk transaction. It precedes the commit in the same log, so a
@@ -58,10 +69,40 @@ func (r *Replica) checkStageableLocked() protocol.Status {
 	switch {
 	case !r.hasLeaseLocked():
 		return protocol.NotLeader
-	case r.versions.ByteCount() > maxUnfoldedBytes/2:
+	case r.versions.ByteCount() > maxUnfoldedBytes/2 || r.versions.CountOverlays() > maxOverlayCount:
 		return protocol.Throttled
 	}
 	return protocol.OK
+}
+
+// rewriteRuns applies the committed chunks of all groups to their stored rows, on one goroutine.
+// Its pauses grow with its own delays, so it takes less of a busy node.
+func (h *Host) rewriteRuns() {
+	for {
+		start, hadWork := time.Now(), false
+		for _, r := range h.getReplicas() {
+			hadWork = r.rewriteNextChunks() || hadWork
+		}
+		if !hadWork || ctxtime.Sleep(h.ctx, time.Since(start)/rewritePauseDivisor+time.Millisecond) != nil {
+			return
+		}
+	}
+}
+
+func (r *Replica) rewriteNextChunks() (hadWork bool) {
+	r.mutex.RLock()
+	hasOverlays := r.isLoaded && r.versions.CountOverlays() > 0
+	r.mutex.RUnlock()
+	if !hasOverlays {
+		return false
+	}
+	r.foldMutex.Lock()
+	defer r.foldMutex.Unlock()
+	hadWork, err := r.versions.RewriteNextChunks()
+	if err != nil {
+		r.fail(fmt.Errorf("rewriting a bulk transaction of group %d: %w", r.group.ID, err))
+	}
+	return hadWork
 }
 
 // clearAbandonedChunks removes the stored chunks of transactions that can no longer commit.
@@ -71,7 +112,7 @@ func (r *Replica) clearAbandonedChunks() error {
 	}
 	for rest := protocol.StagingSpan; ; {
 		var txn protocol.TxnID
-		err := r.store.Scan(rest, false, func(key []byte, _ kv.Row, _ hlc.Timestamp) bool {
+		err := r.store.BypassCache().Scan(rest, false, func(key []byte, _ kv.Row, _ hlc.Timestamp) bool {
 			txn = protocol.ParseStagingKey(key)
 			return false
 		})

@@ -18,13 +18,13 @@ import (
 // their groups in chunks, and is then a global commit of the runs that name those (S15).
 const (
 	defaultMemoryBudgetBytes = 4 << 20
-	// chunkBytes bounds what a read decodes to find one change, and keeps a chunk in the row cache.
-	chunkBytes = 2 << 10
+	// chunkBytes bounds what a read decodes to find one change, and keeps most chunks in the page cache.
+	chunkBytes = 1280
 	// stageRequestBytes and maxStageRequestsInFlight bound the chunks that are on their way. A request
 	// can take two round trips between regions: one to preload it and one to log it.
 	stageRequestBytes        = 120 << 10
 	maxStageRequestsInFlight = 64
-	// maxRunBytes bounds the chunk lists in a commit, which allows about 10 GB of changes.
+	// maxRunBytes bounds the chunk lists in a commit, which allows about 6 GB of changes.
 	maxRunBytes = 128 << 20
 )
 

@@ -16,8 +16,6 @@ const (
 	// spin for that long.
 	foldChunkSize        = 8
 	versionOverheadBytes = 448
-	// maxRewriteDuration bounds one Fold's work on bulk transactions, which leaves time for other groups.
-	maxRewriteDuration = 500 * time.Millisecond
 )
 
 type bucket struct {
@@ -62,18 +60,13 @@ func (t *Table) IsClearing(span kv.Span) bool {
 
 // Fold moves the versions at or below through to storage. The caller guarantees that no more can
 // arrive there, does not hold the mutex, and runs one Fold or Reset at a time. pins is the sorted
-// list of timestamps that must stay readable. It returns the timestamp through which storage is
-// complete, which is below through while a bulk transaction is being rewritten.
-func (t *Table) Fold(through hlc.Timestamp, pins []hlc.Timestamp) (hlc.Timestamp, error) {
+// list of timestamps that must stay readable.
+func (t *Table) Fold(through hlc.Timestamp, pins []hlc.Timestamp) error {
 	t.pins.retain(pins)
-	// After a restart the log must first bring back the overlays at the fold timestamp.
-	for deadline := time.Now().Add(maxRewriteDuration); t.folded <= through; {
-		if isComplete, err := t.rewriteOverlays(deadline); !isComplete || err != nil {
-			return t.folded - 1, err
-		}
+	for t.folded <= through {
 		_, isPinned := slices.BinarySearch(pins, t.folded)
 		if isPinned && t.pins.newest.Load() != int64(t.folded) {
-			t.pins.add(t.folded, t.store.NewSnapshot())
+			t.pins.add(t.folded, t.store.NewSnapshot(), t.listFoldedOverlays())
 			// A read that fetched before the pin existed must fetch again before the next step
 			// raises a threshold above it.
 			t.epoch.Add(1)
@@ -86,41 +79,30 @@ func (t *Table) Fold(through hlc.Timestamp, pins []hlc.Timestamp) (hlc.Timestamp
 			step = min(step, pins[index])
 		}
 		if err := t.foldStep(step); err != nil {
-			return 0, err
+			return err
 		}
 	}
-	return through, nil
-}
-
-// rewriteOverlays works, until deadline, on the overlays at the fold timestamp.
-func (t *Table) rewriteOverlays(deadline time.Time) (isComplete bool, err error) {
-	for err == nil {
-		var due *overlay
-		t.mutex.RLock()
-		if len(t.overlays) > 0 && t.overlays[0].timestamp == t.folded {
-			due = t.overlays[0]
-		}
-		t.mutex.RUnlock()
-		switch {
-		case due == nil || time.Now().After(deadline):
-			return due == nil, nil
-		case due.rewrittenCount < len(due.run.ChunkStarts):
-			err = t.rewriteChunk(due)
-		default:
-			err = t.removeFirstOverlay()
-		}
-	}
-	return false, err
+	return nil
 }
 
 // foldStep writes one atomic batch, which ends at through or at the first clear or overlay before it.
 func (t *Table) foldStep(through hlc.Timestamp) error {
-	rows, clears, overlaid := t.takeFoldWork(through)
-	if len(rows)+len(clears)+len(overlaid) == 0 {
+	earlierOverlays := t.listFoldedOverlays()
+	rows, clears, overlays := t.takeFoldWork(through)
+	if len(rows)+len(clears)+len(overlays) == 0 {
 		return nil
 	}
 	through = t.folded
 	slices.SortFunc(rows, func(a, b *history) int { return strings.Compare(a.key, b.key) })
+	if len(earlierOverlays) > 0 {
+		changed := slices.Grow(slices.Clone(clears), len(rows))
+		for _, row := range rows {
+			changed = append(changed, kv.Span{Start: viewAsBytes(row.key)})
+		}
+		if err := t.rewriteSpans(earlierOverlays, changed); err != nil {
+			return err
+		}
+	}
 
 	batch := t.store.NewBatch()
 	thresholds := map[indexPrefix]hlc.Timestamp{}
@@ -144,9 +126,11 @@ func (t *Table) foldStep(through hlc.Timestamp) error {
 	}
 	for _, span := range clears {
 		batch.DeleteSpan(span)
-	}
-	for _, span := range slices.Concat(clears, overlaid) {
 		thresholds[indexPrefix(span.Start)] = through
+	}
+	for _, o := range overlays {
+		o.writeDescriptor(batch)
+		thresholds[indexPrefix(o.span.Start)] = through
 	}
 	batch.SetFolded(through)
 
@@ -178,15 +162,15 @@ func (t *Table) foldStep(through hlc.Timestamp) error {
 }
 
 // takeFoldWork advances the fold timestamp, and returns what may have changed below it.
-func (t *Table) takeFoldWork(through hlc.Timestamp) (rows []*history, clears, overlaid []kv.Span) {
+func (t *Table) takeFoldWork(through hlc.Timestamp) (rows []*history, clears []kv.Span, overlays []*overlay) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, candidate := range t.clears {
 		through = min(through, candidate.timestamp)
 	}
 	for _, o := range t.overlays {
-		if through = min(through, o.timestamp); o.timestamp == through {
-			overlaid = append(overlaid, o.span)
+		if !o.isStored && o.timestamp <= through {
+			through, overlays = o.timestamp, append(overlays, o)
 		}
 	}
 	t.folded = through
@@ -206,7 +190,7 @@ func (t *Table) takeFoldWork(through hlc.Timestamp) (rows []*history, clears, ov
 			delete(t.buckets, index)
 		}
 	}
-	return rows, clears, overlaid
+	return rows, clears, overlays
 }
 
 // findLastVersion returns the timestamp of the newest version at or below through, or zero.

@@ -10,16 +10,57 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/replica/protocol"
+	"regionsql/internal/storage"
 )
 
-// overlay is a committed run of a bulk transaction. Reads apply its chunks on the fly until the
-// fold has rewritten its rows. For conflicts it counts as a change of every key in its span.
+// overlay is a committed run of a bulk transaction. Reads apply its chunks on the fly until its
+// rows are rewritten (rewrite.go). For conflicts it counts as a change of every key in its span.
 type overlay struct {
 	version
 	span kv.Span
 	run  *protocol.Run
-	// rewrittenCount is the number of chunks that the fold has applied to storage.
-	rewrittenCount int
+	// isRewritten marks the chunks that are known to be applied to storage. All below nextChunk are.
+	isRewritten               []bool
+	rewrittenCount, nextChunk int
+	// isStored is set once storage has the overlay's descriptor.
+	isStored bool
+}
+
+func newOverlay(write *protocol.Write, timestamp hlc.Timestamp) *overlay {
+	return &overlay{
+		version: version{timestamp: timestamp, preparedAt: timestamp, changed: write.Changed},
+		span:    write.GetSpan(), run: write.Run, isRewritten: make([]bool, len(write.Run.ChunkStarts)),
+	}
+}
+
+// addOverlay ignores an overlay that was loaded from storage before the log repeated it.
+func (t *Table) addOverlay(added *overlay) {
+	if !slices.ContainsFunc(t.overlays, func(o *overlay) bool {
+		return o.run.Txn == added.run.Txn && o.run.FirstChunkNumber == added.run.FirstChunkNumber
+	}) {
+		t.overlays = slices.Insert(t.overlays, t.countOverlaysThrough(added.timestamp), added)
+	}
+}
+
+func (t *Table) countOverlaysThrough(timestamp hlc.Timestamp) int {
+	return sort.Search(len(t.overlays), func(i int) bool { return t.overlays[i].timestamp > timestamp })
+}
+
+// overlayView applies overlays to the stored rows of the table or of a pin.
+type overlayView struct {
+	overlays []*overlay
+	chunks   storage.Reader
+	// table is nil for a pin.
+	table *Table
+}
+
+func (t *Table) getOverlayView() overlayView { return overlayView{t.overlays, t.store, t} }
+
+func (v overlayView) findHistory(key []byte) *history {
+	if v.table == nil {
+		return nil
+	}
+	return v.table.findHistory(key)
 }
 
 // pendingRun is a run of an Intent.
@@ -38,11 +79,14 @@ func (o *overlay) getChunkKey(index int) []byte {
 }
 
 // visitChunk calls visit for each change in a chunk until it returns false. A missing chunk has been
-// rewritten and deleted before a restart.
-func (t *Table) visitChunk(o *overlay, index int, visit func(*protocol.ChunkReader) bool) error {
+// rewritten.
+func (v overlayView) visitChunk(o *overlay, index int, visit func(*protocol.ChunkReader) bool) error {
+	if v.table != nil && o.isRewritten[index] {
+		return nil
+	}
 	key := o.getChunkKey(index)
-	chunk, _, err := t.store.Get(key)
-	reader := protocol.ChunkReader{Rest: t.findHistory(key).getRow(o.timestamp, storedRow{row: chunk})}
+	chunk, _, err := v.chunks.Get(key)
+	reader := protocol.ChunkReader{Rest: v.findHistory(key).getRow(o.timestamp, storedRow{row: chunk})}
 	for err == nil && len(reader.Rest) > 0 {
 		if !reader.Next() {
 			return codec.ErrMalformed
@@ -55,10 +99,10 @@ func (t *Table) visitChunk(o *overlay, index int, visit func(*protocol.ChunkRead
 }
 
 // getRow returns the row of key at probe.Timestamp. row may be nil.
-func (t *Table) getRow(key []byte, row *history, stored storedRow, probe *Probe) kv.Row {
-	for _, o := range t.overlays {
+func (v overlayView) getRow(key []byte, row *history, stored storedRow, probe *Probe) kv.Row {
+	for _, o := range v.overlays {
 		if o.timestamp <= probe.Timestamp && o.span.Contains(key) {
-			probe.Err = cmp.Or(probe.Err, t.visitChunk(o, o.findChunk(key), func(change *protocol.ChunkReader) bool {
+			probe.Err = cmp.Or(probe.Err, v.visitChunk(o, o.findChunk(key), func(change *protocol.ChunkReader) bool {
 				order := bytes.Compare(change.Key, key)
 				if order == 0 {
 					stored = o.apply(change, row, stored)
@@ -71,16 +115,24 @@ func (t *Table) getRow(key []byte, row *history, stored storedRow, probe *Probe)
 }
 
 func (o *overlay) apply(change *protocol.ChunkReader, row *history, stored storedRow) storedRow {
-	return storedRow{change.Apply(row.getRow(o.timestamp, stored)), o.timestamp}
+	return storedRow{change.Apply(nil, row.getRow(o.timestamp, stored)), o.timestamp}
+}
+
+func (v overlayView) applyAllToPage(page storedPage, cursor *protocol.Cursor, probe *Probe) storedPage {
+	for _, o := range v.overlays {
+		page = v.applyToPage(o, page, cursor, probe)
+	}
+	return page
 }
 
 // applyToPage returns page as if o had been rewritten. A deleted row stays, as nil. If o adds many
 // rows, the result covers less than page.
-func (t *Table) applyToPage(o *overlay, page storedPage, cursor *protocol.Cursor, probe *Probe) storedPage {
+func (v overlayView) applyToPage(o *overlay, page storedPage, cursor *protocol.Cursor, probe *Probe) storedPage {
 	covered, _ := cursor.Split(page.boundary)
 	if o.timestamp > probe.Timestamp || !o.span.Overlaps(covered) {
 		return page
 	}
+	page.pairs = slices.Clone(page.pairs)
 	compareKeys := func(a, b storedPair) int {
 		if cursor.Reverse {
 			a, b = b, a
@@ -93,11 +145,11 @@ func (t *Table) applyToPage(o *overlay, page storedPage, cursor *protocol.Cursor
 	}
 	var added []storedPair
 	for ; index != last+step && len(added) <= cursor.Limit; index += step {
-		probe.Err = cmp.Or(probe.Err, t.visitChunk(o, index, func(change *protocol.ChunkReader) bool {
+		probe.Err = cmp.Or(probe.Err, v.visitChunk(o, index, func(change *protocol.ChunkReader) bool {
 			if !covered.Contains(change.Key) {
 				return bytes.Compare(change.Key, covered.End) < 0
 			}
-			row := t.findHistory(change.Key)
+			row := v.findHistory(change.Key)
 			if position, found := slices.BinarySearchFunc(page.pairs, storedPair{key: change.Key}, compareKeys); found {
 				page.pairs[position].storedRow = o.apply(change, row, page.pairs[position].storedRow)
 			} else {
@@ -115,59 +167,21 @@ func (t *Table) applyToPage(o *overlay, page storedPage, cursor *protocol.Cursor
 	return page
 }
 
-// rewriteChunk applies the next chunk of o to storage, whose fold timestamp is o.timestamp. A crash
-// may leave any prefix of the chunks applied; the replayed log then applies them all again.
-func (t *Table) rewriteChunk(o *overlay) error {
-	chunk, _, err := t.store.Get(o.getChunkKey(o.rewrittenCount))
-	if err != nil {
-		return err
+// applyToFetched makes the rows and pages of a pinned read reflect the overlays.
+func (v overlayView) applyToFetched(keys [][]byte, cursors []protocol.Cursor, fetched *Fetched) error {
+	probe := Probe{Timestamp: hlc.MaxTimestamp}
+	for i, key := range keys {
+		stored := fetched.getRow(i)
+		stored.row = v.getRow(key, nil, *stored, &probe)
 	}
-	span := kv.Span{Start: o.run.ChunkStarts[o.rewrittenCount], End: o.span.End}
-	if o.rewrittenCount++; o.rewrittenCount < len(o.run.ChunkStarts) {
-		// Otherwise each chunk's scan would skip the tombstones of the whole remaining run.
-		span.End = o.run.ChunkStarts[o.rewrittenCount]
+	for i := range cursors {
+		fetched.pages[i] = v.applyAllToPage(fetched.pages[i], &cursors[i], &probe)
 	}
-	batch, reader := t.store.NewBatch(), protocol.ChunkReader{Rest: chunk}
-	hasChange := reader.Next()
-	write := func(stored kv.Row) {
-		if row := reader.Apply(stored); row != nil {
-			batch.Put(reader.Key, o.timestamp, row)
-		} else {
-			batch.Delete(reader.Key)
-		}
-		hasChange = reader.Next()
-	}
-	err = t.store.BypassCache().Scan(span, false, func(key []byte, stored kv.Row, _ hlc.Timestamp) bool {
-		for hasChange && bytes.Compare(reader.Key, key) < 0 {
-			write(nil)
-		}
-		if hasChange && bytes.Equal(reader.Key, key) {
-			write(stored)
-		}
-		return hasChange
-	})
-	for hasChange {
-		write(nil)
-	}
-	if err != nil || len(reader.Rest) > 0 {
-		return cmp.Or(err, codec.ErrMalformed)
-	}
-	return batch.Commit()
+	return probe.Err
 }
 
-// removeFirstOverlay drops an overlay that is wholly rewritten, and then its chunks.
-func (t *Table) removeFirstOverlay() error {
-	t.mutex.Lock()
-	removed := t.overlays[0]
-	t.epoch.Add(1)
-	t.overlays = slices.Delete(t.overlays, 0, 1)
-	t.mutex.Unlock()
-	batch := t.store.NewBatch()
-	for index := range removed.run.ChunkStarts {
-		batch.Delete(removed.getChunkKey(index))
-	}
-	return batch.Commit()
-}
+// CountOverlays returns the number of committed runs that are not wholly rewritten.
+func (t *Table) CountOverlays() int { return len(t.overlays) }
 
 // UsesChunksOf reports whether a committed run of txn needs its chunks.
 func (t *Table) UsesChunksOf(txn protocol.TxnID) bool {

@@ -11,7 +11,9 @@ import (
 
 // pin is a storage snapshot taken when the fold timestamp equalled a long reader's timestamp.
 type pin struct {
-	snapshot       *storage.Snapshot
+	snapshot *storage.Snapshot
+	// overlays may have chunks in the snapshot.
+	overlays       []*overlay
 	referenceCount atomic.Int32
 }
 
@@ -29,8 +31,8 @@ type pinSet struct {
 	pins   map[hlc.Timestamp]*pin
 }
 
-func (s *pinSet) add(timestamp hlc.Timestamp, snapshot *storage.Snapshot) {
-	added := &pin{snapshot: snapshot}
+func (s *pinSet) add(timestamp hlc.Timestamp, snapshot *storage.Snapshot, overlays []*overlay) {
+	added := &pin{snapshot: snapshot, overlays: overlays}
 	added.referenceCount.Store(1)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -51,7 +51,8 @@ type Fetched struct {
 func (t *Table) Fetch(keys [][]byte, cursors []protocol.Cursor, timestamp hlc.Timestamp) (Fetched, error) {
 	fetched := Fetched{epoch: t.epoch.Load()}
 	var reader storage.Reader = t.store
-	if pinned := t.pins.acquire(timestamp); pinned != nil {
+	pinned := t.pins.acquire(timestamp)
+	if pinned != nil {
 		defer pinned.release()
 		reader, fetched.isPinned = pinned.snapshot, true
 	}
@@ -79,7 +80,10 @@ func (t *Table) Fetch(keys [][]byte, cursors []protocol.Cursor, timestamp hlc.Ti
 			return fetched, err
 		}
 	}
-	return fetched, nil
+	if pinned != nil && len(pinned.overlays) > 0 {
+		err = overlayView{overlays: pinned.overlays, chunks: reader}.applyToFetched(keys, cursors, &fetched)
+	}
+	return fetched, err
 }
 
 // minProbedKeys is the size from which a read of keys first probes the spans that cover them.
@@ -246,15 +250,14 @@ func (t *Table) Get(key []byte, fetched *Fetched, index int, probe *Probe) kv.Ro
 	if row != nil {
 		probe.inspect(row)
 	}
-	return t.getRow(key, row, *stored, probe)
+	return t.getOverlayView().getRow(key, row, *stored, probe)
 }
 
 // Scan returns the page of cursor, which was at index in the cursors of a current Fetch.
 func (t *Table) Scan(cursor *protocol.Cursor, fetched *Fetched, index int, probe *Probe) protocol.Page {
 	base := fetched.pages[index]
-	for i := 0; i < len(t.overlays) && !fetched.isPinned; i++ {
-		base.pairs = slices.Clone(base.pairs)
-		base = t.applyToPage(t.overlays[i], base, cursor, probe)
+	if !fetched.isPinned {
+		base = t.getOverlayView().applyAllToPage(base, cursor, probe)
 	}
 	stored := base.pairs
 	page := protocol.Page{Pairs: make([]kv.Pair, 0, len(stored)), Boundary: base.boundary}

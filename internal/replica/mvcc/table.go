@@ -13,7 +13,6 @@ package mvcc
 
 import (
 	"slices"
-	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -87,9 +86,8 @@ func (t *Table) Install(writes []protocol.Write, timestamp, preparedAt hlc.Times
 		t.newest = max(t.newest, timestamp)
 		switch {
 		case write.Kind == protocol.Bulk && timestamp >= t.folded:
-			// At the fold timestamp itself a run may be only partly rewritten.
-			position := sort.Search(len(t.overlays), func(i int) bool { return t.overlays[i].timestamp > timestamp })
-			t.overlays = slices.Insert(t.overlays, position, &overlay{version: added, span: write.GetSpan(), run: write.Run})
+			// Storage of format version 1 may lack the descriptor of a run at the fold timestamp itself.
+			t.addOverlay(newOverlay(write, timestamp))
 		case timestamp > t.folded:
 			t.installVersion(write, added)
 		}

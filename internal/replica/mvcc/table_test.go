@@ -128,14 +128,14 @@ func TestTableMatchesModel(t *testing.T) {
 				pins = nil
 			}
 			folded += hlc.Timestamp(random.Int64N(int64(now - folded)))
-			if _, err := table.Fold(folded, pins); err != nil {
+			if err := table.Fold(folded, pins); err != nil {
 				t.Fatal(err)
 			}
 			for _, timestamp := range append([]hlc.Timestamp{folded, (folded + now) / 2, now}, pins...) {
 				checkReads(t, table, expected, timestamp, random)
 			}
 		}
-		if _, err := table.Fold(now+bucketWidth, nil); err != nil || table.indexes[indexPrefix(testPrefix)].histories.count > 0 || table.ByteCount() != 0 {
+		if err := table.Fold(now+bucketWidth, nil); err != nil || table.indexes[indexPrefix(testPrefix)].histories.count > 0 || table.ByteCount() != 0 {
 			t.Fatalf("after the last fold: error %v, %d histories, %d bytes", err, table.indexes[indexPrefix(testPrefix)].histories.count, table.ByteCount())
 		}
 	}

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"regionsql/internal/codec"
 	"regionsql/internal/hlc"
@@ -14,6 +15,9 @@ import (
 
 // StagingSpan holds all staging keys: an index prefix that no partition uses, a TxnID and a number.
 var StagingSpan = kv.PrefixSpan(kv.AppendIndexPrefix(nil, kv.Partition{Home: 0xFF}, 0, 0))
+
+// RunDescriptorSpan holds the committed runs whose chunks are not all applied to the stored rows.
+var RunDescriptorSpan = kv.PrefixSpan(kv.AppendIndexPrefix(nil, kv.Partition{Home: 0xFF}, 0, 1))
 
 // GetStagingSpan returns the span of txn's chunks.
 func GetStagingSpan(txn TxnID) kv.Span {
@@ -52,6 +56,11 @@ func (r *Run) Code(c *codec.Codec) {
 	codec.Slice(c, &r.ChunkStarts, codec.Bytes)
 	codec.Bytes(c, &r.End)
 	codec.Int(c, &r.StagedAt)
+}
+
+// GetDescriptorKey returns the run's key in RunDescriptorSpan.
+func (r *Run) GetDescriptorKey() []byte {
+	return slices.Concat(RunDescriptorSpan.Start, GetStagingKey(r.Txn, r.FirstChunkNumber)[kv.IndexPrefixLength:])
 }
 
 // StageRequest stores consecutive chunks. It is idempotent.
@@ -120,10 +129,14 @@ func (r *ChunkReader) Next() bool {
 	return true
 }
 
-// Apply returns row after the current change. Applying a change twice has no further effect.
-func (r *ChunkReader) Apply(row kv.Row) kv.Row {
-	if r.entry.changed&kv.Existence != 0 {
+// ReplacesRow reports whether the current change is an insertion or a deletion.
+func (r *ChunkReader) ReplacesRow() bool { return r.entry.changed&kv.Existence != 0 }
+
+// Apply returns row after the current change, in buffer's capacity or in the chunk. Applying a change
+// twice has no further effect.
+func (r *ChunkReader) Apply(buffer []byte, row kv.Row) kv.Row {
+	if r.ReplacesRow() {
 		return r.entry.fields
 	}
-	return kv.ReplaceColumns(make([]byte, 0, len(row)+len(r.entry.fields)), row, r.entry.fields, r.entry.changed)
+	return kv.ReplaceColumns(slices.Grow(buffer, len(row)+len(r.entry.fields)), row, r.entry.fields, r.entry.changed)
 }

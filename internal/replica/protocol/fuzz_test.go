@@ -81,7 +81,7 @@ func FuzzChunkReader(f *testing.F) {
 	f.Add(AppendToChunk(first, []byte("key1"), &Write{Key: []byte("key2"), Changed: kv.ColumnID(2).Set(), Value: row}))
 	f.Fuzz(func(t *testing.T, chunk []byte) {
 		for reader := (ChunkReader{Rest: chunk}); reader.Next(); chunk = reader.Rest {
-			if reader.Apply(row); len(reader.Rest) >= len(chunk) {
+			if reader.Apply(nil, row); len(reader.Rest) >= len(chunk) {
 				t.Fatalf("Next consumed none of %d bytes", len(chunk))
 			}
 		}
