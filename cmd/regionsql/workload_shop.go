@@ -62,6 +62,7 @@ func (f *mixFlags) register(command *cobra.Command) {
 	flags.IntVar(&f.ReadConnectionCount, "read-connections", 0, "connections per region for local reads (default: from the rate)")
 	flags.IntVar(&f.WriteConnectionCount, "write-connections", 0, "connections per region for local writes (default: from the rate)")
 	flags.StringToStringVar(&f.Settings, "set", nil, "session settings of every connection, such as direct_commit=on")
+	flags.DurationVar(&f.PoolTimeout, "pool-timeout", 0, "how long a new arrival waits for a connection (default: 3s, or 100ms in the overload scenario)")
 	flags.StringVar(&f.htmlPath, "html", "", "also write a report with latency-over-time plots to this file")
 }
 

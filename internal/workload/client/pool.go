@@ -1,15 +1,14 @@
 package client
 
 import (
+	"container/list"
 	"context"
-	"math"
 	"sync"
 	"time"
 
 	"regionsql/internal/ctxtime"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -18,6 +17,17 @@ const (
 	// growthDelay is how long a waiter waits before it adds a connection, and the
 	// least time between additions, since authentication costs CPU time on both sides.
 	growthDelay = 10 * time.Millisecond
+)
+
+// Priority orders the callers that wait for a connection.
+type Priority int
+
+const (
+	// ContinuedWork is a retry or a later step. It goes first, so that overload does not waste the earlier steps.
+	ContinuedWork Priority = iota
+	// NewWork is the first step of an arrival.
+	NewWork
+	priorityCount
 )
 
 // Pool holds connections to each node of a region. Like a
@@ -30,13 +40,14 @@ type Pool struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	reconnects sync.WaitGroup
-	idleTokens *semaphore.Weighted // one token for each idle connection
 
 	mutex       sync.Mutex
 	nodes       []poolNode
 	nextIndex   int // rotates, to break ties
 	growthCount int // connections that may still be added
 	lastGrowth  time.Time
+	// waiters holds values of type chan *Conn, oldest first. It is empty while a connection is idle.
+	waiters [priorityCount]list.List
 }
 
 type poolNode struct {
@@ -54,8 +65,6 @@ func (t *Target) OpenPool(ctx context.Context, region string, size, growthCount 
 		pool.nodes = append(pool.nodes, poolNode{node: node})
 	}
 	size = (size + len(pool.nodes) - 1) / len(pool.nodes) * len(pool.nodes)
-	pool.idleTokens = semaphore.NewWeighted(math.MaxInt64)
-	pool.idleTokens.TryAcquire(math.MaxInt64)
 
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentDials)
@@ -63,53 +72,81 @@ func (t *Target) OpenPool(ctx context.Context, region string, size, growthCount 
 		group.Go(func() error { return pool.addOrReconnect(i % len(pool.nodes)) })
 	}
 	// A node that is down is tolerated if another one is up.
-	if err := group.Wait(); err != nil {
-		if ClassifyError(err) == Unexpected || !pool.idleTokens.TryAcquire(1) {
-			pool.Close()
-			return nil, err
-		}
-		pool.idleTokens.Release(1)
+	if err := group.Wait(); err != nil && (ClassifyError(err) == Unexpected || !pool.hasIdleConnection()) {
+		pool.Close()
+		return nil, err
 	}
 	return pool, nil
 }
 
-// Acquire returns an idle connection, or ErrNoConnection after timeout.
-func (p *Pool) Acquire(timeout time.Duration) (*Conn, error) {
-	if !p.idleTokens.TryAcquire(1) && !p.waitAndGrow(timeout) {
-		return nil, ErrNoConnection
+func (p *Pool) hasIdleConnection() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.chooseNodeLocked() != nil
+}
+
+// Acquire is AcquireFor with NewWork.
+func (p *Pool) Acquire(timeout time.Duration) (*Conn, error) { return p.AcquireFor(NewWork, timeout) }
+
+// AcquireFor returns an idle connection, or ErrNoConnection after timeout.
+func (p *Pool) AcquireFor(priority Priority, timeout time.Duration) (*Conn, error) {
+	p.mutex.Lock()
+	if node := p.chooseNodeLocked(); node != nil {
+		defer p.mutex.Unlock()
+		conn := node.idle[len(node.idle)-1]
+		node.idle = node.idle[:len(node.idle)-1]
+		node.busyCount++
+		return conn, nil
+	}
+	granted := make(chan *Conn, 1)
+	element := p.waiters[priority].PushBack(granted)
+	p.mutex.Unlock()
+	if conn := p.waitAndGrow(granted, timeout); conn != nil {
+		return conn, nil
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if len(granted) > 0 {
+		return <-granted, nil
+	}
+	p.waiters[priority].Remove(element)
+	return nil, ErrNoConnection
+}
+
+// chooseNodeLocked returns the least busy node that has an idle connection, or nil.
+func (p *Pool) chooseNodeLocked() (best *poolNode) {
 	p.nextIndex++
-	var best *poolNode
 	for i := range p.nodes {
 		node := &p.nodes[(p.nextIndex+i)%len(p.nodes)]
 		if len(node.idle) > 0 && (best == nil || node.busyCount < best.busyCount) {
 			best = node
 		}
 	}
-	conn := best.idle[len(best.idle)-1]
-	best.idle = best.idle[:len(best.idle)-1]
-	best.busyCount++
-	return conn, nil
+	return best
 }
 
-func (p *Pool) waitAndGrow(timeout time.Duration) bool {
+func (p *Pool) waitAndGrow(granted <-chan *Conn, timeout time.Duration) *Conn {
 	start := time.Now()
-	if p.waitForToken(growthDelay) {
-		return true
+	if conn := p.waitForGrant(granted, min(timeout, growthDelay)); conn != nil {
+		return conn
 	}
 	// A late wake-up means that this process lacks CPU time, and logins would take more of it.
 	if time.Since(start) < growthDelay*3/2 {
 		p.maybeGrow()
 	}
-	return p.waitForToken(timeout - growthDelay)
+	return p.waitForGrant(granted, timeout-time.Since(start))
 }
 
-func (p *Pool) waitForToken(timeout time.Duration) bool {
-	ctx, cancel := context.WithTimeout(p.ctx, timeout)
-	defer cancel()
-	return p.idleTokens.Acquire(ctx, 1) == nil
+func (p *Pool) waitForGrant(granted <-chan *Conn, timeout time.Duration) *Conn {
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	select {
+	case conn := <-granted:
+		return conn
+	case <-timer.C:
+	case <-p.ctx.Done():
+	}
+	return nil
 }
 
 func (p *Pool) maybeGrow() {
@@ -158,12 +195,19 @@ func (p *Pool) Close() {
 	}
 }
 
+// pushIdle gives conn to the first waiter, if there is one.
 func (p *Pool) pushIdle(conn *Conn) {
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	node := &p.nodes[conn.poolIndex]
+	for priority := range p.waiters {
+		if queue := &p.waiters[priority]; queue.Len() > 0 {
+			node.busyCount++
+			queue.Remove(queue.Front()).(chan *Conn) <- conn
+			return
+		}
+	}
 	node.idle = append(node.idle, conn)
-	p.mutex.Unlock()
-	p.idleTokens.Release(1)
 }
 
 func (p *Pool) addConnection(nodeIndex int) error {

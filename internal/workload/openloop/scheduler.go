@@ -21,7 +21,7 @@ type Stream struct {
 	Start time.Duration
 	// Seed determines the arrival times and the seeds passed to Run.
 	Seed uint64
-	// Run is called on a new goroutine for each arrival.
+	// Run is called concurrently, once for each arrival.
 	Run func(scheduled time.Duration, seed uint64)
 }
 
@@ -39,7 +39,7 @@ type Scheduler struct {
 
 // NewScheduler returns a scheduler whose offsets count from origin, which may be in the future.
 // ownsProcess says that the process only drives load, in real time: the scheduler
-// then uses a precise system timer and adjusts GOMAXPROCS.
+// then uses a precise system timer.
 func NewScheduler(origin time.Time, ownsProcess bool) *Scheduler {
 	now := time.Now()
 	monotonicOrigin := now.Add(origin.Sub(now))
@@ -65,13 +65,12 @@ func (s *Scheduler) SleepUntil(offset time.Duration) bool {
 
 // Run starts every arrival before the offset end, or until ctx ends, and waits for them to return.
 func (s *Scheduler) Run(ctx context.Context, end time.Duration, streams []Stream) error {
-	var running sync.WaitGroup
-	defer running.Wait()
+	var workers workerPool
+	defer workers.close()
 	defer func() { s.stop(s.Now() < end) }()
 	newTicker := newRuntimeTicker
 	if s.ownsProcess {
 		newTicker = newSystemTicker
-		defer limitProcessors(streams)()
 	}
 	ticker, err := newTicker(s.origin)
 	if err != nil {
@@ -92,7 +91,7 @@ func (s *Scheduler) Run(ctx context.Context, end time.Duration, streams []Stream
 		now = min(s.Now(), end)
 		s.wakeWaiters(now)
 		for _, generator := range generators {
-			generator.startArrivals(now, &running)
+			generator.startArrivals(now, &workers)
 		}
 	}
 	return ctx.Err()
@@ -137,9 +136,8 @@ func (g *generator) advance() {
 	g.next += time.Duration(min(g.random.ExpFloat64()/g.Rate, maxGapSeconds) * float64(time.Second))
 }
 
-func (g *generator) startArrivals(now time.Duration, running *sync.WaitGroup) {
+func (g *generator) startArrivals(now time.Duration, workers *workerPool) {
 	for ; g.next < now; g.advance() {
-		scheduled, seed := g.next, g.random.Uint64()
-		running.Go(func() { g.Run(scheduled, seed) })
+		workers.start(arrival{g.Run, g.next, g.random.Uint64()})
 	}
 }

@@ -3,14 +3,16 @@ package openloop
 import (
 	"fmt"
 	"os"
+	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 type systemTicker struct {
-	file            *os.File
-	expirationCount [8]byte
+	file *os.File
+	raw  syscall.RawConn
 }
 
 // newSystemTicker returns a timerfd that expires at every multiple of tickInterval
@@ -30,12 +32,17 @@ func newSystemTicker(origin time.Time) (ticker, error) {
 		file.Close()
 		return nil, fmt.Errorf("timerfd_settime: %w", err)
 	}
-	return &systemTicker{file: file}, nil
+	raw, err := file.SyscallConn()
+	return &systemTicker{file, raw}, err
 }
 
-func (t *systemTicker) wait() error {
-	_, err := t.file.Read(t.expirationCount[:])
-	return err
+func (t *systemTicker) wait() error { return t.raw.Read(consumeExpirations) }
+
+// consumeExpirations makes a raw system call, because an ordinary one wakes the runtime's monitor thread.
+func consumeExpirations(descriptor uintptr) (hasExpired bool) {
+	var count uint64
+	_, _, errno := unix.RawSyscall(unix.SYS_READ, descriptor, uintptr(unsafe.Pointer(&count)), unsafe.Sizeof(count))
+	return errno != unix.EAGAIN
 }
 
 func (t *systemTicker) Stop() { t.file.Close() }

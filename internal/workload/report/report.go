@@ -84,6 +84,8 @@ type Report struct {
 	CheckoutCount int     `json:"checkout_count"`
 	SoldOutCount  int     `json:"sold_out_count"`
 	RetryCount    int     `json:"retry_count"`
+	// OperationRate counts the successful operations of every kind, by the time of their completion.
+	OperationRate float64 `json:"operations_per_second"`
 	// The server figures are zero when the servers' processes are not on this machine.
 	ServerCPUPerCheckout Milliseconds `json:"server_cpu_ms_per_checkout"`
 	DriverCPUPerCheckout Milliseconds `json:"driver_cpu_ms_per_checkout"`
@@ -95,6 +97,7 @@ type Report struct {
 	Rows           []Row       `json:"operations"`
 	Events         []Event     `json:"events,omitempty"`
 	Criteria       []Criterion `json:"criteria,omitempty"`
+	Failures       []Failure   `json:"failures,omitempty"`
 	Errors         []Finding   `json:"errors"`
 	Violations     []Finding   `json:"violations"`
 }
@@ -149,6 +152,10 @@ func FormatVerdict(isMet bool) string {
 func (r *Report) FormatSummary() []string {
 	lines := []string{fmt.Sprintf("Checkouts: %.0f/s committed of %.0f/s offered for %g s; %d sold out; %d retries; seed %d",
 		r.CheckoutRate, r.OfferedRate, r.DurationSeconds, r.SoldOutCount, r.RetryCount, r.Seed)}
+	for _, failure := range r.Failures {
+		lines = append(lines, fmt.Sprintf("Operations %s: %d, after a median of %v ms and a p99 of %v ms from the scheduled start",
+			failure.Cause, failure.Count, failure.P50, failure.P99))
+	}
 	usage := fmt.Sprintf("CPU per checkout and its 12 queries: driver %.2f ms", float64(r.DriverCPUPerCheckout))
 	if r.ServerCPUPerCheckout > 0 {
 		usage += fmt.Sprintf(", servers %.2f ms; largest server process %d MiB", float64(r.ServerCPUPerCheckout), r.MaxResidentBytes>>20)

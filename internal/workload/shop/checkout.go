@@ -31,7 +31,7 @@ type checkout struct {
 
 func (s *session) checkOut() *checkout {
 	c := &checkout{session: s, orderID: newOrderID(time.Now(), rand.Uint64(), rand.Uint64()), outcome: orderRejected}
-	err := s.retry(s.checkoutPool, operationTimeout, c.attempt)
+	err := s.retry(s.checkoutPool, client.ContinuedWork, c.attempt)
 	series := s.checkoutSeries
 	if c.isSoldOut {
 		series = s.soldOutSeries

@@ -41,6 +41,10 @@ type Config struct {
 	// local operations. If both are zero, the sizes derive from Rate and grow on demand.
 	ReadConnectionCount  int
 	WriteConnectionCount int
+	// PoolTimeout is how long a new arrival waits for a connection. Zero means defaultPoolTimeout.
+	PoolTimeout time.Duration
+	// ServerQueueTime is the wait in the server, per operation, for which pools of derived size get further connections.
+	ServerQueueTime time.Duration
 
 	// FlashSale, Repricing and InjectFaults are optional. Each starts a quarter of the way into Duration.
 	FlashSale *FlashSale
@@ -69,6 +73,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("shard index %d must be at least 0 and below the shard count %d", c.ShardIndex, c.ShardCount)
 	case c.ShardCount > 1 && c.StartTime.IsZero():
 		return fmt.Errorf("a shard count of %d needs a start time", c.ShardCount)
+	case c.PoolTimeout < 0 || c.PoolTimeout > operationTimeout:
+		return fmt.Errorf("pool timeout %v is not between 0 and %v", c.PoolTimeout, operationTimeout)
 	case c.ReadConnectionCount < 0 || c.WriteConnectionCount < 0:
 		return fmt.Errorf("connection counts %d and %d must not be negative", c.ReadConnectionCount, c.WriteConnectionCount)
 	}

@@ -135,7 +135,7 @@ func (b *flashSaleBuyer) buy(scheduled time.Duration, random *rand.Rand) {
 
 func (b *flashSaleBuyer) reserve(scheduled time.Duration, row *flashSaleRow, line cartLine) {
 	series := b.confirmedSeries
-	err := b.retry(b.pool, admissionTimeout, func(conn *client.Conn) error {
+	err := b.retry(b.pool, client.NewWork, func(conn *client.Conn) error {
 		reservation := b.soldUnits[line.stockIndex].beginIncrement(line.quantity)
 		result, err := conn.Query(reserveSQL, line.stockRegion, line.sku, line.quantity)
 		switch {

@@ -118,7 +118,7 @@ func (d *regionDriver) probeLocality(scheduled time.Duration, random *rand.Rand)
 	}
 	sql = client.InlineArguments("EXPLAIN ANALYZE "+sql, region, d.sampler.drawSKU(random, scheduled))
 	d.probeCount.Add(1)
-	err := d.retry(home.pool, admissionTimeout, func(conn *client.Conn) error {
+	err := d.retry(home.pool, client.NewWork, func(conn *client.Conn) error {
 		result, err := conn.QueryText(sql)
 		if err == nil && strings.Contains(result.String(), "cross-region round trips: 0") {
 			d.localProbeCount.Add(1)

@@ -87,11 +87,11 @@ func (r *run) addRegionDriver(ctx context.Context, index int) (err error) {
 	d.addLocalSeries()
 
 	const readsPerCheckout, writesPerCheckout = productPagesPerCheckout + 3, meanLineCount + 1
-	size := cmp.Or(r.config.ReadConnectionCount, d.computePoolSize(d.rate*readsPerCheckout*localReadObjective.P99.Seconds()/2))
+	size := cmp.Or(r.config.ReadConnectionCount, d.computePoolSize(d.rate*readsPerCheckout*(localReadObjective.P99/2+d.config.ServerQueueTime).Seconds()))
 	if d.readPool, err = d.openPool(ctx, size, productPageSQL, categoryPageSQL, viewCartSQL, orderHistorySQL); err != nil {
 		return err
 	}
-	size = cmp.Or(r.config.WriteConnectionCount, d.computePoolSize(d.rate*writesPerCheckout*localWriteObjective.P99.Seconds()/4))
+	size = cmp.Or(r.config.WriteConnectionCount, d.computePoolSize(d.rate*writesPerCheckout*(localWriteObjective.P99/4+d.config.ServerQueueTime).Seconds()))
 	if d.writePool, err = d.openPool(ctx, size, append(listCheckoutStatements(), addToCartSQL)...); err != nil {
 		return err
 	}
@@ -149,7 +149,7 @@ func (d *regionDriver) addPeers(ctx context.Context) error {
 			P99: roundTrip*3/2 + d.maxClockOffset + 50*time.Millisecond,
 		}
 		busySeconds := objective.P50.Seconds()/2 + crossRegionProbability*(crossRegionObjective.P99+d.maxClockOffset).Seconds()
-		size := d.computePoolSize(d.rate / float64(len(d.regions)-1) * busySeconds)
+		size := d.computePoolSize(d.rate / float64(len(d.regions)-1) * (busySeconds + d.config.ServerQueueTime.Seconds()))
 		pool, err := d.openPool(ctx, size, append(listCheckoutStatements(), stockSQL, staleStockSQL)...)
 		if err != nil {
 			return err

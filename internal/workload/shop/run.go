@@ -37,13 +37,15 @@ type run struct {
 	series  []*report.Series
 	streams []openloop.Stream
 
-	checkoutCount   atomic.Int64 // this and the next two count only while isMeasuring
+	checkoutCount   atomic.Int64 // this and the next three count only while isMeasuring
+	successCount    atomic.Int64
 	soldOutCount    atomic.Int64
 	retryCount      atomic.Int64
 	failureCount    atomic.Int64
 	probeCount      atomic.Int64
 	localProbeCount atomic.Int64
 	failures        report.Tally
+	failureTimes    report.FailureTimes
 	serverUsage     report.Usage
 	driverUsage     report.Usage
 
@@ -127,6 +129,9 @@ func (r *run) prepareAndDrive(ctx context.Context) error {
 }
 
 func (r *run) drive(ctx context.Context, reprice func()) error {
+	if r.config.OwnsProcess {
+		defer openloop.TuneRuntime(r.estimateStatementRate())()
+	}
 	r.scheduler = openloop.NewScheduler(cmp.Or(r.config.StartTime, time.Now()), r.config.OwnsProcess)
 	end := r.config.Warmup + r.config.Duration
 	group, ctx := errgroup.WithContext(ctx)
@@ -145,6 +150,22 @@ func (r *run) drive(ctx context.Context, reprice func()) error {
 		return r.config.InjectFaults(r.recordEvent)
 	})
 	return group.Wait()
+}
+
+// estimateStatementRate returns about the number of round trips a second that this process makes.
+func (r *run) estimateStatementRate() (rate float64) {
+	// These follow an arrival's first statement.
+	const sessionStatementCount, flashSaleSessionStatementCount = 2*meanLineCount + 7, 8
+	for _, stream := range r.streams {
+		rate += stream.Rate
+	}
+	for _, driver := range r.drivers {
+		rate += driver.rate * sessionStatementCount
+	}
+	if sale := r.config.FlashSale; sale != nil && sale.HasFullCheckouts {
+		rate += sale.Rate * flashSaleSessionStatementCount
+	}
+	return rate
 }
 
 // monitor samples resource usage over the measured interval and prints progress.
@@ -173,7 +194,9 @@ func (r *run) monitor(ctx context.Context) error {
 func (d *regionDriver) addStream(rate float64, start time.Duration, operation func(scheduled time.Duration, random *rand.Rand)) {
 	d.streams = append(d.streams, openloop.Stream{Rate: rate, Start: start, Seed: d.streamSeeds.Uint64(),
 		Run: func(scheduled time.Duration, seed uint64) {
-			d.record(&d.startDelays, scheduled, nil)
+			if scheduled >= d.config.Warmup {
+				d.startDelays.Record(0, d.scheduler.Now()-scheduled)
+			}
 			operation(scheduled, rand.New(rand.NewPCG(seed, 0)))
 		}})
 }
@@ -206,6 +229,8 @@ func (r *run) buildReport() *report.Report {
 		CheckoutCount: int(checkoutCount), SoldOutCount: int(r.soldOutCount.Load()), RetryCount: int(r.retryCount.Load()),
 		ServerCPUPerCheckout: report.ConvertDuration(r.serverUsage.CPUTime / time.Duration(max(1, checkoutCount))),
 		DriverCPUPerCheckout: report.ConvertDuration(r.driverUsage.CPUTime / time.Duration(max(1, checkoutCount))),
+		OperationRate:        float64(r.successCount.Load()) / r.config.Duration.Seconds(),
+		Failures:             r.failureTimes.Summarize(),
 		MaxResidentBytes:     r.serverUsage.MaxResidentBytes,
 		Events:               r.events, Errors: r.failures.ListFindings(), Violations: r.violations.ListFindings(),
 	}

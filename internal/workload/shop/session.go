@@ -84,7 +84,7 @@ func (d *regionDriver) runShopperSession(scheduled time.Duration, random *rand.R
 	}
 	// The history must show the order, so it is scheduled from the checkout's end.
 	if s.scheduled = d.scheduler.Now(); s.waitForNextStep() {
-		d.execute(d.orderHistory, d.readPool, s.scheduled, order.readHistory)
+		s.executeRead(d.orderHistory, order.readHistory)
 	}
 	s.releaseShopper(order)
 }
@@ -104,24 +104,28 @@ func (d *regionDriver) drawCart(random *rand.Rand, offset time.Duration) []cartL
 // fillCartAndCheckOut returns nil if the session ended before its checkout.
 func (s *session) fillCartAndCheckOut() *checkout {
 	s.acquireShopper()
-	acquireTimeout := admissionTimeout
+	priority := client.NewWork
 	for _, line := range s.lines {
-		err := s.retry(s.writePool, acquireTimeout, func(conn *client.Conn) error { return s.addLine(conn, line) })
+		err := s.retry(s.writePool, priority, func(conn *client.Conn) error { return s.addLine(conn, line) })
 		s.record(s.addToCart, s.scheduled, err)
 		if err != nil {
-			s.record(s.checkoutSeries, s.scheduled, err)
+			s.record(s.checkoutSeries, s.scheduled, errAbandoned)
 			return nil
 		}
 		if !s.waitForNextStep() {
 			return nil
 		}
-		acquireTimeout = operationTimeout
+		priority = client.ContinuedWork
 	}
-	s.execute(s.viewCart, s.readPool, s.scheduled, s.readCart)
+	s.executeRead(s.viewCart, s.readCart)
 	if !s.waitForNextStep() {
 		return nil
 	}
 	return s.checkOut()
+}
+
+func (s *session) executeRead(series *report.Series, attempt func(*client.Conn) error) {
+	s.record(series, s.scheduled, s.retry(s.readPool, client.ContinuedWork, attempt))
 }
 
 // waitForNextStep returns false if the run has ended.

@@ -1,0 +1,32 @@
+package openloop
+
+import (
+	"os"
+	"runtime"
+)
+
+const (
+	minProcessorCount = 2
+	// statementsPerProcessor, per second, keeps each processor about half busy with useful work.
+	statementsPerProcessor = 25_000
+	// reservedHeapBytes is never touched, and so not resident. It makes the collector, which delays
+	// operations by milliseconds, run once per that many allocated bytes.
+	reservedHeapBytes = 256 << 20
+)
+
+// TuneRuntime prepares a process that only drives load for statementRate round trips a second, and
+// returns a function that undoes it. It lowers GOMAXPROCS, unless the environment sets it: with idle
+// processors Go's scheduler wakes a thread for most replies, which doubles the driver's CPU time
+// (journal/load-generator.md).
+func TuneRuntime(statementRate float64) (restore func()) {
+	reserved := make([]byte, reservedHeapBytes)
+	runtime.GC()
+	previousCount := runtime.GOMAXPROCS(0)
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(previousCount, max(minProcessorCount, 1+int(statementRate/statementsPerProcessor))))
+	}
+	return func() {
+		runtime.GOMAXPROCS(previousCount)
+		runtime.KeepAlive(reserved)
+	}
+}
