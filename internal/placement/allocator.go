@@ -20,6 +20,8 @@ type allocator struct {
 	view *topology.Topology
 	// isLive is asked about as few nodes as possible, since asking starts heartbeats.
 	isLive func(kv.NodeID) bool
+	// reports, which may be nil, gives the sizes of replicas and disks.
+	reports Reports
 }
 
 func (a *allocator) computeWeights() map[kv.NodeID]int {
@@ -37,15 +39,22 @@ func (a *allocator) computeWeights() map[kv.NodeID]int {
 }
 
 // chooseNode returns the best node of region for a further replica of group, or 0. It prefers a
-// zone with fewer replicas, then a node that already exchanges logs with the group's leader, so that
-// messages and syncs are shared, then the least weight.
+// disk with room, then a zone with fewer replicas, then a node that already exchanges logs with the
+// group's leader, so that messages and syncs are shared, then the least weight.
 func (a *allocator) chooseNode(group *topology.Group, region kv.RegionID) kv.NodeID {
 	candidates := slices.DeleteFunc(a.view.ListRegionNodes(region), func(node *topology.Node) bool {
 		return node.State != topology.Active || group.HasReplica(node.ID)
 	})
 	zoneCounts, sharedCounts, weights := countZones(a.view, group, region), a.countSharedGroups(group), a.computeWeights()
+	groupBytes, fullDiskRanks := a.getGroupBytes(group), map[kv.NodeID]int{}
+	for _, candidate := range candidates {
+		if !a.hasRoom(candidate.ID, groupBytes) {
+			fullDiskRanks[candidate.ID] = 1
+		}
+	}
 	slices.SortStableFunc(candidates, func(x, y *topology.Node) int {
 		return cmp.Or(
+			cmp.Compare(fullDiskRanks[x.ID], fullDiskRanks[y.ID]),
 			cmp.Compare(zoneCounts[x.Zone], zoneCounts[y.Zone]),
 			cmp.Compare(sharedCounts[y.ID], sharedCounts[x.ID]),
 			cmp.Compare(weights[x.ID], weights[y.ID]))
@@ -69,14 +78,20 @@ func countZones(view *topology.Topology, group *topology.Group, region kv.Region
 	return counts
 }
 
-// countSharedGroups returns how many regional groups with group's leader each node replicates.
+// countSharedGroups returns, for each node, the number of regional groups in which it votes beside
+// group's leader, or whose log it gets from that leader.
 func (a *allocator) countSharedGroups(group *topology.Group) map[kv.NodeID]int {
 	counts := map[kv.NodeID]int{}
 	for _, other := range a.view.ListGroups() {
-		if other.ID != kv.GlobalGroup && len(group.Voters) > 0 && other.Voters[0] == group.Voters[0] {
-			for _, node := range slices.Concat(other.Voters, other.ReadReplicas) {
-				counts[node]++
-			}
+		if other.ID == kv.GlobalGroup || len(group.Voters) == 0 || !slices.Contains(other.Voters, group.Voters[0]) {
+			continue
+		}
+		peers := other.Voters
+		if other.Voters[0] == group.Voters[0] {
+			peers = slices.Concat(peers, other.ReadReplicas)
+		}
+		for _, node := range peers {
+			counts[node]++
 		}
 	}
 	return counts
@@ -133,12 +148,10 @@ func (a *allocator) fillAllRegions(group *topology.Group) {
 }
 
 // addGroup places the home replicas of a new group and adds it to the allocator's view.
-// If leader is 0 it chooses one.
-func (a *allocator) addGroup(partition kv.Partition, leader kv.NodeID) *topology.Group {
+// Its first voters are the nonzero elements of voters.
+func (a *allocator) addGroup(partition kv.Partition, voters ...kv.NodeID) *topology.Group {
 	group := &topology.Group{ID: kv.GroupID(len(a.view.Groups) + 1), Version: 1, Partition: partition}
-	if leader != 0 {
-		group.Voters = []kv.NodeID{leader}
-	}
+	group.Voters = slices.DeleteFunc(slices.Clone(voters), func(node kv.NodeID) bool { return node == 0 })
 	a.fillRegion(group, max(partition.Home, kv.PrimaryRegion))
 	a.view = a.view.Merge(group)
 	return group

@@ -2,112 +2,57 @@ package placement
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 
 	"regionsql/internal/kv"
-	"regionsql/internal/replication"
 	"regionsql/internal/topology"
 )
 
 // Few groups with few leaders batch best, so load is spread only from a node that is a bottleneck.
 const (
-	// busyUtilization is the share of its processors above which a node sheds load, to one that
-	// uses at least minUtilizationGap less.
-	busyUtilization   = 0.65
-	minUtilizationGap = 0.15
-	// idleUtilization leaves room for the load of two nodes on one.
-	idleUtilization = 0.25
-	// maxLedRequestRate, per second, makes a node with many processors busy too: a node's groups
-	// share one log writer.
-	maxLedRequestRate = 150_000
-	// In a region with more nodes than voters, a node that leads over concentratedLedRatio times the
-	// mean is busy from concentratedUtilization. Requests from many gateways share no packets, so its
-	// network can saturate before its processors do, and that delays the whole region.
-	concentratedLedRatio    = 2
-	concentratedUtilization = 0.4
-	// minLedRateRatio is the imbalance of led requests that balancing tolerates.
-	minLedRateRatio = 1.5
+	// A busy node sheds load to one whose pressure is at least minPressureGap lower.
+	minPressureGap = 0.1
+	// A node gives up led requests only while it leads over maxLedRatio times the region's mean, and only
+	// to a node below the mean. One below underusedLedRatio gets them at once. Any other step needs an
+	// overload of persistentPeriodCount periods of measurement: noise, a hot key or a slow minute of one
+	// machine make no other node underused, so a saturated region settles.
+	maxLedRatio           = 1.2
+	underusedLedRatio     = 0.5
+	persistentPeriodCount = 12
 	// maxLedGroupCount is the number of led groups at which a node gets no further one for load.
 	maxLedGroupCount = 12
 )
 
-// nodeLoad is a node's load over one period of measurement. Rates are requests per second.
-type nodeLoad struct {
-	node        kv.NodeID
-	utilization float64
-	groupRates  map[kv.GroupID]float64
-	// ledRate and ledGroupCount cover the regional groups that the node leads.
-	ledRate        float64
-	ledGroupCount  int
-	isConcentrated bool
-	diskBytes      uint64
-}
-
-type regionLoad []*nodeLoad
-
-// computeLoads returns the loads of the nodes that ran from earlier to later, ordered by node.
-func computeLoads(earlier, later Reports) (loads regionLoad) {
-	for _, node := range slices.Sorted(maps.Keys(later)) {
-		before, after := earlier[node], later[node]
-		if before == nil || after.Uptime <= before.Uptime {
-			continue
-		}
-		seconds := (after.Uptime - before.Uptime).Seconds()
-		load := &nodeLoad{node: node, utilization: (after.BusyTime - before.BusyTime).Seconds() / seconds, groupRates: map[kv.GroupID]float64{}}
-		for _, replica := range after.Replicas {
-			rate := max(0, float64(replica.RequestCount)-float64(before.FindReplica(replica.Group).RequestCount)) / seconds
-			load.groupRates[replica.Group] = rate
-			load.diskBytes += replica.DiskBytes
-			if replica.Role == replication.RoleLeader && replica.Group != kv.GlobalGroup {
-				load.ledRate += rate
-				load.ledGroupCount++
-			}
-		}
-		loads = append(loads, load)
-	}
-	return loads
-}
-
-// getPressure returns the utilization of the node's scarcest resource.
-func (l *nodeLoad) getPressure() float64 {
-	utilization := l.utilization
-	if l.isConcentrated {
-		utilization *= busyUtilization / concentratedUtilization
-	}
-	return max(utilization, busyUtilization*l.ledRate/maxLedRequestRate)
-}
-
-func (l regionLoad) isIdle() bool {
-	return !slices.ContainsFunc(l, func(load *nodeLoad) bool { return load.getPressure() > idleUtilization })
-}
-
-// planBalancing spreads load and data over the region's active nodes. Each node takes part in at
+// planBalancing evens out load and data among the region's active nodes. Each node takes part in at
 // most one step, since a step invalidates its measurements.
 func (p *planner) planBalancing(loads regionLoad, isIdle bool) {
 	loads = slices.DeleteFunc(loads, func(load *nodeLoad) bool { return p.view.Nodes[load.node].State != topology.Active })
-	if len(loads) == 0 || p.balanceLoad(slices.Clone(loads)) {
-		return
-	}
-	slices.SortStableFunc(loads, func(a, b *nodeLoad) int { return cmp.Compare(a.diskBytes, b.diskBytes) })
-	if !p.divideLargeGroup(loads) && !p.balanceDisks(loads) && isIdle {
-		p.combineSmallGroups()
+	// A bulk load says nothing about the traffic that follows it.
+	if len(loads) > 0 && (loads.isBulkLoading() || !p.balanceLoad(slices.Clone(loads))) && !p.isSpreading {
+		p.balanceData(loads, isIdle)
 	}
 }
 
-func (p *planner) markConcentratedLoads(loads regionLoad) {
-	var meanLedRate float64
+// classifyLoads relates each load to the region's mean, and counts the periods of overload.
+func (p *planner) classifyLoads(loads regionLoad) {
+	meanLedRate := loads.computeMean(func(load *nodeLoad) float64 { return load.ledRate })
 	for _, load := range loads {
-		meanLedRate += load.ledRate / float64(len(loads))
+		load.ledRatio = load.ledRate / cmp.Or(meanLedRate, 1)
+		load.isConcentrated = load.ledRatio > maxLedRatio*float64(p.view.VoterCount)
 	}
+	meanPressure := loads.computeMean((*nodeLoad).getPressure)
 	for _, load := range loads {
-		load.isConcentrated = len(loads) > p.view.VoterCount && load.ledRate > concentratedLedRatio*meanLedRate
+		if pressure := load.getPressure(); pressure > busyUtilization && (load.ledRatio > maxLedRatio || pressure > meanPressure+minPressureGap) {
+			p.overloadCounts[load.node]++
+		} else {
+			delete(p.overloadCounts, load.node)
+		}
 	}
 }
 
 func (p *planner) balanceLoad(loads regionLoad) (isChanged bool) {
-	p.markConcentratedLoads(loads)
+	p.classifyLoads(loads)
 	// The load of a changing group's leader is about to change, so it gets no more. While a range
 	// is copied, which can take minutes, it may still shed its other groups.
 	isChanging, isTransferring := map[kv.NodeID]bool{}, map[kv.NodeID]bool{}
@@ -123,15 +68,35 @@ func (p *planner) balanceLoad(loads regionLoad) (isChanged bool) {
 	for len(loads) > 1 && loads[len(loads)-1].getPressure() > busyUtilization {
 		busy := loads[len(loads)-1]
 		loads = loads[:len(loads)-1]
-		index := slices.IndexFunc(loads, func(spare *nodeLoad) bool {
-			return !isChanging[spare.node] && spare.getPressure() < busy.getPressure()-minUtilizationGap &&
-				(p.shedLedRequests(busy, spare) || p.shedReplica(busy, spare))
-		})
-		if index >= 0 {
-			loads, isChanged = slices.Delete(loads, index, index+1), true
+		for _, spare := range p.rankSpareNodes(busy, loads) {
+			if !isChanging[spare.node] && spare.getPressure() < busy.getPressure()-minPressureGap && p.shedLoad(busy, spare) {
+				loads, isChanged = slices.DeleteFunc(loads, func(load *nodeLoad) bool { return load == spare }), true
+				delete(p.overloadCounts, busy.node)
+				break
+			}
 		}
 	}
 	return isChanged
+}
+
+// rankSpareNodes returns loads with the followers of busy first, which need no copy to lead and are
+// its peers already. That does not help a concentrated load, which is too much for one voter set.
+func (p *planner) rankSpareNodes(busy *nodeLoad, loads regionLoad) regionLoad {
+	ranks := map[kv.NodeID]int{}
+	for _, group := range p.listHomeGroups() {
+		if group.Voters[0] == busy.node && !busy.isConcentrated {
+			for _, follower := range group.Voters[1:] {
+				ranks[follower] = -1
+			}
+		}
+	}
+	return slices.SortedStableFunc(slices.Values(loads), func(a, b *nodeLoad) int { return cmp.Compare(ranks[a.node], ranks[b.node]) })
+}
+
+func (p *planner) shedLoad(busy, spare *nodeLoad) bool {
+	isPersistent := p.overloadCounts[busy.node] >= persistentPeriodCount
+	isUneven := busy.ledRatio > maxLedRatio && (spare.ledRatio < underusedLedRatio || isPersistent && spare.ledRatio < 1)
+	return isUneven && p.shedLedRequests(busy, spare) || isPersistent && !p.isSpreading && p.shedReplica(busy, spare)
 }
 
 // shedLedRequests evens out the requests that two nodes lead: by a whole group if one is about the
@@ -140,7 +105,7 @@ func (p *planner) shedLedRequests(busy, spare *nodeLoad) bool {
 	groups := slices.DeleteFunc(p.listHomeGroups(), func(group *topology.Group) bool {
 		return group.Voters[0] != busy.node || !p.isStable(group)
 	})
-	if len(groups) == 0 || busy.ledRate <= minLedRateRatio*spare.ledRate || spare.ledGroupCount >= maxLedGroupCount {
+	if len(groups) == 0 || spare.ledGroupCount >= maxLedGroupCount {
 		return false
 	}
 	excess := (busy.ledRate - spare.ledRate) / 2
@@ -149,11 +114,15 @@ func (p *planner) shedLedRequests(busy, spare *nodeLoad) bool {
 	busiest := slices.MaxFunc(groups, func(a, b *topology.Group) int {
 		return cmp.Compare(busy.groupRates[a.ID], busy.groupRates[b.ID])
 	})
-	if getError(closest) <= excess/2 || busy.groupRates[busiest.ID] <= excess {
+	isWhole := getError(closest) <= excess/2 || busy.groupRates[busiest.ID] <= excess
+	switch {
+	case isWhole && (slices.Contains(closest.Voters, spare.node) || !p.isSpreading && p.hasRoom(spare.node, p.getGroupBytes(closest))):
 		p.moveLeader(closest, spare.node)
-	} else {
-		request := spanRequest{group: busiest.ID, isByLoad: true, percent: int(100 * excess / busy.groupRates[busiest.ID])}
-		p.divisions = append(p.divisions, division{request, spare.node, "its leader's node is busy"})
+	case !isWhole && !p.isSpreading:
+		percent := int(100 * excess / busy.groupRates[busiest.ID])
+		p.divisions = append(p.divisions, division{keysRequest{busiest.ID, true}, percent, spare.node, "its leader's node is busy"})
+	default:
+		return false
 	}
 	return true
 }
@@ -175,7 +144,7 @@ func (p *planner) moveLeader(group *topology.Group, node kv.NodeID) {
 
 func (p *planner) shedReplica(busy, spare *nodeLoad) bool {
 	groups := slices.DeleteFunc(p.listMovableReplicas(busy.node, spare.node), func(group *topology.Group) bool {
-		return group.Voters[0] == busy.node
+		return group.Voters[0] == busy.node || !p.hasRoom(spare.node, p.getGroupBytes(group))
 	})
 	if len(groups) == 0 || len(busy.groupRates) < len(spare.groupRates)+2 {
 		return false
@@ -196,50 +165,4 @@ func (p *planner) listMovableReplicas(from, to kv.NodeID) []*topology.Group {
 		zoneCounts := countZones(p.view, group, p.region)
 		return fromZone != toZone && zoneCounts[toZone] >= zoneCounts[fromZone]
 	})
-}
-
-// divideLargeGroup leaves a group that every node replicates: dividing it would spread nothing, and
-// each disk would hold half of the rows twice during the move. loads is ordered by size.
-func (p *planner) divideLargeGroup(loads regionLoad) bool {
-	for _, group := range p.listHomeGroups() {
-		if p.isStable(group) && p.getGroupBytes(group) > p.MaxGroupBytes && len(loads) > len(group.Voters) {
-			p.divisions = append(p.divisions, division{spanRequest{group: group.ID, percent: 50}, loads[0].node, "it is too large"})
-			return true
-		}
-	}
-	return false
-}
-
-// balanceDisks moves one replica from the fullest node. loads is ordered by size.
-func (p *planner) balanceDisks(loads regionLoad) bool {
-	fullest := loads[len(loads)-1]
-	for _, spare := range loads {
-		// A replica that is still being copied does not show in its node's size.
-		isReceiving := slices.ContainsFunc(p.view.ListGroups(), func(group *topology.Group) bool {
-			return group.HasReplica(spare.node) && p.reports[spare.node].FindReplica(group.ID).AppliedIndex == 0
-		})
-		if gap := fullest.diskBytes - spare.diskBytes; gap > p.MaxGroupBytes && !isReceiving {
-			for _, group := range p.listMovableReplicas(fullest.node, spare.node) {
-				if size := p.reports[fullest.node].FindReplica(group.ID).DiskBytes; size > p.MaxGroupBytes/16 && size <= gap/2 {
-					p.moveReplica(group, fullest.node, spare.node, "the node stores more data")
-					return true
-				}
-			}
-		}
-	}
-	return false
-}
-
-// combineSmallGroups moves one span from a small group to an older small group of its partition.
-func (p *planner) combineSmallGroups() {
-	groups := slices.DeleteFunc(p.listHomeGroups(), func(group *topology.Group) bool { return !p.isStable(group) })
-	for _, entry := range p.view.Directory {
-		source := p.view.Groups[entry.Group]
-		for _, target := range groups[:max(0, slices.Index(groups, source))] {
-			if target.Partition == source.Partition && p.getGroupBytes(source)+p.getGroupBytes(target) < p.MaxGroupBytes/2 {
-				p.addMove(entry.Span, target, "both are small and the region is idle")
-				return
-			}
-		}
-	}
 }

@@ -191,3 +191,25 @@ func TestRangeCountAddsNoIdleTraffic(t *testing.T) {
 		}
 	})
 }
+
+func TestRowsSpreadToAddedNodesUnderLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, servertest.Options{Regions: oneRegion}, placement.Policy{BalanceInterval: 2 * time.Second})
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, ordersSchema)
+		servertest.Execute(t, connection, "INSERT INTO notes SELECT i / 50, i, md5(i::text)::uuid FROM generate_series(1, 20000) i")
+		flushStores(t, cluster)
+		ledger := cluster.StartLedger()
+		for range 3 {
+			cluster.AddNode("us-east")
+		}
+		servertest.WaitUntilTrue(t, connection, time.Minute,
+			"SELECT count(DISTINCT leader_node_id) = 2 FROM regionsql.ranges WHERE table_name = 'notes'")
+		waitForMoves(t, connection)
+		ledger.StopAndCheck(1, 6)
+		servertest.WaitUntilTrue(t, connection, 0,
+			"SELECT max(start_key)::int BETWEEN 160 AND 240 FROM regionsql.ranges WHERE table_name = 'notes'")
+		servertest.WaitUntilTrue(t, connection, 0, "SELECT count(DISTINCT node_id) = 6 FROM regionsql.replicas WHERE group_id > 1")
+		servertest.WaitUntilTrue(t, connection, 0, "SELECT count(*) = 20000 AND bool_and(body = md5(line::text)::uuid) FROM notes")
+	})
+}

@@ -1,7 +1,8 @@
 // Package placement decides which nodes hold which groups, and which groups hold which ranges.
 //
 // Every node runs a Controller. In each region one of them coordinates (coordinator.go): it polls
-// the region's nodes and plans repairs (repair.go) and balancing (balance.go). A plan is a
+// the region's nodes and plans repairs (repair.go), the distribution of rows over all nodes
+// (spread.go), and balancing by load (balance.go) and by size (disk.go). A plan is a
 // compare-and-swap on topology records, so two coordinators at once do no harm. Package replication
 // then brings each group's Raft membership in line with its record, and the leader of a move's
 // source group performs the move (moves.go). Leaders also split and merge their ranges (resize.go).
@@ -33,7 +34,7 @@ const (
 const (
 	methodGetReport transport.Method = 112 + iota
 	methodNotifyHandOver
-	methodChooseSpan
+	methodWeighKeys
 )
 
 // Policy holds the thresholds of placement. Zero values select the defaults.
@@ -48,8 +49,12 @@ type Policy struct {
 	IdleTimeout time.Duration
 	// MaxRangeBytes and MaxGroupBytes are the sizes on disk above which a range or a group is divided.
 	MaxRangeBytes, MaxGroupBytes uint64
+	// MinSpreadBytes is the least size of a group that is created only to use more nodes.
+	MinSpreadBytes uint64
 	// MeasureBusyTime returns the node's cumulative CPU time per processor. Nil reports an idle node.
 	MeasureBusyTime func() time.Duration
+	// MeasureDisk describes the file system of the node's data. Nil, or a totalBytes of 0, means unknown.
+	MeasureDisk func() (freeBytes, totalBytes uint64)
 }
 
 func (p *Policy) applyDefaults() {
@@ -58,6 +63,7 @@ func (p *Policy) applyDefaults() {
 	p.IdleTimeout = cmp.Or(p.IdleTimeout, 24*time.Hour)
 	p.MaxRangeBytes = cmp.Or(p.MaxRangeBytes, 64<<20)
 	p.MaxGroupBytes = cmp.Or(p.MaxGroupBytes, 8<<30)
+	p.MinSpreadBytes = cmp.Or(p.MinSpreadBytes, 128<<10)
 }
 
 // Config holds the parts of a node that a Controller uses.
@@ -81,7 +87,7 @@ type Controller struct {
 	unpolledCount atomic.Int64
 	// runningMoves holds the source groups of the moves that this node is performing.
 	runningMoves sync.Map
-	spanCalls    chan transport.Request
+	keysCalls    chan transport.Request
 }
 
 // NewController returns a controller that answers other nodes. Its background work is in Run.
@@ -89,11 +95,11 @@ func NewController(config Config) *Controller {
 	config.applyDefaults()
 	c := &Controller{
 		Config: config, startTime: time.Now(),
-		admissionSlot: make(chan struct{}, 1), spanCalls: make(chan transport.Request, 1),
+		admissionSlot: make(chan struct{}, 1), keysCalls: make(chan transport.Request, 1),
 	}
 	c.Host.Transport.Handle(methodGetReport, c.serveReport)
 	c.Host.Transport.Handle(methodNotifyHandOver, c.receiveHandOver)
-	c.Host.Transport.Handle(methodChooseSpan, c.enqueueSpanCall)
+	c.Host.Transport.Handle(methodWeighKeys, c.enqueueKeysCall)
 	return c
 }
 
@@ -109,13 +115,13 @@ func (c *Controller) Run(ctx context.Context) {
 			}
 		})
 	}
-	repeat("coordinate", pollInterval, (&coordinator{Controller: c}).runRound)
+	repeat("coordinate", pollInterval, newCoordinator(c).runRound)
 	repeat("resize", resizeInterval, (&resizer{Controller: c}).runRound)
 	repeat("move", moveInterval, func(ctx context.Context) error {
 		c.startLocalMoves(ctx, &tasks)
 		return nil
 	})
-	c.serveSpanCalls(ctx)
+	c.serveKeysCalls(ctx)
 	tasks.Wait()
 }
 

@@ -24,9 +24,20 @@ type coordinator struct {
 	// grow while this node is paused or cut off.
 	missedPolls map[kv.NodeID]int
 	// baseline holds the reports at the start of the current period of measurement.
-	baseline     Reports
-	baselineTime time.Time
-	idleDuration time.Duration
+	baseline       Reports
+	baselineTime   time.Time
+	idleDuration   time.Duration
+	overloadCounts map[kv.NodeID]int
+	spreadPlans    map[kv.Partition]spreadPlan
+	// surveyedInputs holds the input of each partition's last survey.
+	surveyedInputs map[kv.Partition]spreadInput
+}
+
+func newCoordinator(controller *Controller) *coordinator {
+	return &coordinator{
+		Controller: controller, overloadCounts: map[kv.NodeID]int{},
+		spreadPlans: map[kv.Partition]spreadPlan{}, surveyedInputs: map[kv.Partition]spreadInput{},
+	}
 }
 
 func (c *coordinator) runRound(ctx context.Context) error {
@@ -37,21 +48,67 @@ func (c *coordinator) runRound(ctx context.Context) error {
 	}
 	// A minority cannot tell whether the others are dead or it is cut off.
 	if 2*len(reports) < len(slices.DeleteFunc(slices.Clone(nodes), (*topology.Node).IsLeaving)) {
-		*c = coordinator{Controller: c.Controller}
+		*c = *newCoordinator(c.Controller)
 		return nil
 	}
 	p := newPlanner(c.Registry.Get(), c.Host.Region, c.Policy, reports)
 	p.planRepairs(c.findDeadNodes(nodes, reports))
 	if len(p.changes) == 0 && !c.DisableBalancing && time.Since(c.baselineTime) >= c.BalanceInterval {
-		if loads := computeLoads(c.baseline, reports); len(loads) > 0 {
-			if c.idleDuration += c.BalanceInterval; !loads.isIdle() || len(loads) < len(reports) {
+		loads := computeLoads(c.baseline, reports)
+		c.baseline, c.baselineTime = reports, time.Now()
+		// While nodes are joining, a plan would use only the first of them.
+		if len(loads) < len(reports) {
+			if len(loads) > 0 {
 				c.idleDuration = 0
 			}
-			p.planBalancing(loads, c.idleDuration >= c.IdleTimeout)
+		} else if err := c.planForLoads(ctx, p, loads); err != nil {
+			return err
 		}
-		c.baseline, c.baselineTime = reports, time.Now()
 	}
-	return c.executePlan(ctx, p)
+	remainingPlans := p.continueSpreading(c.spreadPlans)
+	err := c.executePlan(ctx, p)
+	if err == nil {
+		c.spreadPlans = remainingPlans
+	} else if errors.Is(err, errStaleRecord) {
+		return nil
+	}
+	return err
+}
+
+func (c *coordinator) planForLoads(ctx context.Context, p *planner, loads regionLoad) error {
+	if c.idleDuration += c.BalanceInterval; !loads.isIdle() {
+		c.idleDuration = 0
+	}
+	// Rows that are loaded in key order would all go to the last group of an early spread.
+	if loads.isBulkLoading() {
+		clear(c.surveyedInputs)
+	} else if err := c.planSpreading(ctx, p); err != nil {
+		return err
+	}
+	p.overloadCounts, p.isSpreading = c.overloadCounts, len(c.spreadPlans) > 0
+	p.planBalancing(loads, c.idleDuration >= c.IdleTimeout)
+	return nil
+}
+
+func (c *coordinator) planSpreading(ctx context.Context, p *planner) error {
+	for partition, input := range p.listSpreadInputs() {
+		if _, hasPlan := c.spreadPlans[partition]; hasPlan || !input.differsFrom(c.surveyedInputs[partition]) {
+			continue
+		}
+		var groupKeys []weightedKeys
+		for _, group := range p.listPartitionGroups(partition) {
+			keys, err := c.requestKeys(ctx, p.view, keysRequest{group: group.ID})
+			if err != nil {
+				return err
+			}
+			groupKeys = append(groupKeys, keys)
+		}
+		if plan := buildSpreadPlan(p.view, input, groupKeys, c.MinSpreadBytes); len(plan.pieces) > 0 {
+			c.spreadPlans[partition] = plan
+		}
+		c.surveyedInputs[partition] = input
+	}
+	return nil
 }
 
 func (c *coordinator) isElected(nodes []*topology.Node) bool {
@@ -74,13 +131,11 @@ func (c *coordinator) findDeadNodes(nodes []*topology.Node, reports Reports) map
 
 func (c *coordinator) executePlan(ctx context.Context, p *planner) error {
 	for _, division := range p.divisions {
-		span, err := c.requestSpan(ctx, p.reports.FindLeader(division.request.group), division.request)
+		keys, err := c.requestKeys(ctx, p.view, division.request)
 		if err != nil {
 			return err
 		}
-		if source, _ := p.findMoveSource(span); source != nil && source.ID == division.request.group {
-			p.addMove(span, p.findOrAddTarget(source, division.leader), division.reason)
-		}
+		p.addDivisionMove(division, keys)
 	}
 	if len(p.changes) == 0 {
 		return nil
@@ -91,9 +146,7 @@ func (c *coordinator) executePlan(ctx context.Context, p *planner) error {
 	if err := c.fillInitialMembers(ctx, records); err != nil {
 		return err
 	}
-	if err := c.commitRecords(ctx, records); errors.Is(err, errStaleRecord) {
-		return nil
-	} else if err != nil {
+	if err := c.commitRecords(ctx, records); err != nil {
 		return err
 	}
 	for _, reason := range p.reasons {

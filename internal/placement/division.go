@@ -13,69 +13,22 @@ import (
 )
 
 const (
-	chooseSpanTimeout = 3 * time.Second
+	weighKeysTimeout = 5 * time.Second
 	// minSampleCount keeps a few requests from dividing a group.
 	minSampleCount = 32
+	// maxSizedPartCount is the number of parts into which a group is cut to weigh it by size.
+	maxSizedPartCount = 512
 )
 
-// spanRequest asks a group's leader for a span that holds about percent of its load or its size.
-// The reply is a kv.Span, which is zero if the group cannot be divided so.
-type spanRequest struct {
+// keysRequest asks a group's leader for weightedKeys, by load or by size.
+type keysRequest struct {
 	group    kv.GroupID
 	isByLoad bool
-	percent  int
 }
 
-func (r *spanRequest) Code(c *codec.Codec) {
+func (r *keysRequest) Code(c *codec.Codec) {
 	codec.Uint(c, &r.group)
 	codec.Bool(c, &r.isByLoad)
-	codec.Int(c, &r.percent)
-}
-
-func (c *Controller) requestSpan(ctx context.Context, leader kv.NodeID, request spanRequest) (span kv.Span, err error) {
-	ctx, cancel := context.WithTimeout(ctx, chooseSpanTimeout)
-	defer cancel()
-	reply, err := c.Host.Transport.Call(ctx, leader, transport.Bulk, methodChooseSpan, codec.Append(nil, &request))
-	if err == nil {
-		err = codec.Decode(reply, &span)
-	}
-	return span, err
-}
-
-func (c *Controller) enqueueSpanCall(call transport.Request) {
-	select {
-	case c.spanCalls <- call:
-	default:
-		call.Reply(codec.Append(nil, &kv.Span{}))
-	}
-}
-
-func (c *Controller) serveSpanCalls(ctx context.Context) {
-	for {
-		select {
-		case call := <-c.spanCalls:
-			span, err := c.chooseSpan(ctx, call.Payload)
-			if err != nil {
-				c.Host.Logger.Warn("no span could be chosen to divide a group", "error", err)
-			}
-			call.Reply(codec.Append(nil, &span))
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-func (c *Controller) chooseSpan(ctx context.Context, payload []byte) (kv.Span, error) {
-	var request spanRequest
-	if err := codec.Decode(payload, &request); err != nil {
-		return kv.Span{}, err
-	}
-	weigh := c.weighBySize
-	if request.isByLoad {
-		weigh = c.weighByLoad
-	}
-	keys, err := weigh(ctx, request.group)
-	return chooseSuffix(c.Registry.Get(), request, keys), err
 }
 
 // weightedKey is a possible start of a range, with the weight of what lies before the next one.
@@ -84,65 +37,153 @@ type weightedKey struct {
 	weight     int64
 }
 
-// weighByLoad offers each recently requested key as a split key.
-func (c *Controller) weighByLoad(ctx context.Context, group kv.GroupID) (keys []weightedKey, err error) {
-	for _, sample := range c.Host.ListSampledKeys(group) {
-		key, err := c.AlignSplitKey(ctx, sample)
-		if err != nil {
-			return nil, err
-		}
-		if key != nil {
-			keys = append(keys, weightedKey{key, 1})
-		}
-	}
-	if len(keys) < minSampleCount {
-		return nil, nil
-	}
-	slices.SortFunc(keys, func(a, b weightedKey) int { return bytes.Compare(a.routingKey, b.routingKey) })
-	return keys, nil
+func (k *weightedKey) Code(c *codec.Codec) {
+	codec.Bytes(c, &k.routingKey)
+	codec.Int(c, &k.weight)
 }
 
-// weighBySize offers the start of each range. It offers nothing if the ranges fit one group, as they
-// do when the group's size is due to deleted rows of an earlier move.
-func (c *Controller) weighBySize(_ context.Context, group kv.GroupID) (keys []weightedKey, err error) {
-	s, err := c.startSurvey(group)
-	var totalBytes uint64
-	for next := []byte{}; next != nil && err == nil; {
-		var ranges []sizedRange
-		ranges, next, err = s.listRanges(next, maxResizedRangeCount)
-		for _, measured := range ranges {
-			keys = append(keys, weightedKey{measured.Span.Start, int64(measured.diskBytes)})
-			totalBytes += measured.diskBytes
-		}
+// weightedKeys are sorted and distinct.
+type weightedKeys []weightedKey
+
+func (k *weightedKeys) Code(c *codec.Codec) { codec.Messages(c, (*[]weightedKey)(k)) }
+
+func (k weightedKeys) sumWeights() (sum int64) {
+	for _, key := range k {
+		sum += key.weight
 	}
-	if err != nil || totalBytes <= c.MaxGroupBytes {
-		return nil, err
-	}
-	return keys, nil
+	return sum
 }
 
-// chooseSuffix returns the end part of one of the group's directory entries whose share of the
-// sorted keys' weight is closest to the request, unless moving nothing comes as close.
-func chooseSuffix(view *topology.Topology, request spanRequest, keys []weightedKey) (best kv.Span) {
-	keys = slices.DeleteFunc(keys, func(key weightedKey) bool {
+// getSpan returns the span from the key at index to the next key or the end of its directory entry.
+func (k weightedKeys) getSpan(view *topology.Topology, index int) kv.Span {
+	span := kv.Span{Start: k[index].routingKey, End: view.FindEntry(k[index].routingKey).Span.End}
+	if index+1 < len(k) && span.Contains(k[index+1].routingKey) {
+		span.End = k[index+1].routingKey
+	}
+	return span
+}
+
+// requestKeys asks the leader of a stable group, and returns the keys that view assigns to the group.
+func (c *Controller) requestKeys(ctx context.Context, view *topology.Topology, request keysRequest) (keys weightedKeys, err error) {
+	ctx, cancel := context.WithTimeout(ctx, weighKeysTimeout)
+	defer cancel()
+	reply, err := c.Host.Transport.Call(ctx, view.Groups[request.group].Voters[0], transport.Bulk, methodWeighKeys, codec.Append(nil, &request))
+	if err == nil {
+		err = codec.Decode(reply, &keys)
+	}
+	return slices.DeleteFunc(keys, func(key weightedKey) bool {
 		entry := view.FindEntry(key.routingKey)
 		return entry == nil || entry.Group != request.group
-	})
-	var total, suffix int64
-	for _, key := range keys {
-		total += key.weight
+	}), err
+}
+
+func (c *Controller) enqueueKeysCall(call transport.Request) {
+	select {
+	case c.keysCalls <- call:
+	default:
+		call.Reply(codec.Append(nil, new(weightedKeys)))
 	}
-	goal := total * int64(request.percent) / 100
+}
+
+func (c *Controller) serveKeysCalls(ctx context.Context) {
+	for {
+		select {
+		case call := <-c.keysCalls:
+			keys, err := c.weighKeys(ctx, call.Payload)
+			if err != nil {
+				c.Host.Logger.Warn("no keys could be chosen to divide a group", "error", err)
+			}
+			call.Reply(codec.Append(nil, &keys))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// weighKeys offers split keys that separate no colocated rows.
+func (c *Controller) weighKeys(ctx context.Context, payload []byte) (weightedKeys, error) {
+	var request keysRequest
+	if err := codec.Decode(payload, &request); err != nil {
+		return nil, err
+	}
+	weigh := c.weighBySize
+	if request.isByLoad {
+		weigh = c.weighByLoad
+	}
+	keys, err := weigh(request.group)
+	for i := 0; i < len(keys) && err == nil; i++ {
+		keys[i].routingKey, err = c.AlignSplitKey(ctx, keys[i].routingKey)
+	}
+	if err != nil {
+		return nil, err
+	}
+	keys = slices.DeleteFunc(keys, func(key weightedKey) bool { return key.routingKey == nil })
+	slices.SortFunc(keys, func(a, b weightedKey) int { return bytes.Compare(a.routingKey, b.routingKey) })
+	var distinct weightedKeys
+	for _, key := range keys {
+		if last := len(distinct) - 1; last >= 0 && bytes.Equal(distinct[last].routingKey, key.routingKey) {
+			distinct[last].weight += key.weight
+		} else {
+			distinct = append(distinct, key)
+		}
+	}
+	return distinct, nil
+}
+
+// weighByLoad offers each recently requested key.
+func (c *Controller) weighByLoad(group kv.GroupID) (keys weightedKeys, _ error) {
+	if samples := c.Host.ListSampledKeys(group); len(samples) >= minSampleCount {
+		for _, sample := range samples {
+			keys = append(keys, weightedKey{sample, 1})
+		}
+	}
+	return keys, nil
+}
+
+func (c *Controller) weighBySize(group kv.GroupID) (keys weightedKeys, err error) {
+	// Only flushed rows have a size.
+	if err := c.Host.Engine.Flush(); err != nil {
+		return nil, err
+	}
+	s, err := c.startSurvey(group)
+	if err != nil {
+		return nil, err
+	}
+	parts, err := s.cutIntoParts(maxSizedPartCount)
+	for _, part := range parts {
+		keys = append(keys, weightedKey{part.Span.Start, int64(part.diskBytes)})
+	}
+	return keys, err
+}
+
+// addDivisionMove turns planned into a move, if keys and the disks allow one.
+func (p *planner) addDivisionMove(planned division, keys weightedKeys) {
+	// The group's reported size includes the deleted rows of earlier moves; the weights do not.
+	if !planned.request.isByLoad && uint64(keys.sumWeights()) <= p.MaxGroupBytes {
+		return
+	}
+	span := chooseSuffix(p.view, planned.percent, keys)
+	if source, _ := p.findMoveSource(span); source != nil {
+		if target := p.findOrAddTarget(source, planned.leader); target != nil {
+			p.addMove(span, target, planned.reason)
+		}
+	}
+}
+
+// chooseSuffix returns the end part of a directory entry whose share of the keys' weight is closest
+// to percent, unless moving nothing comes as close.
+func chooseSuffix(view *topology.Topology, percent int, keys weightedKeys) (best kv.Span) {
+	goal := keys.sumWeights() * int64(percent) / 100
 	// A move that corrects less than a quarter of the imbalance is not worth a directory entry.
 	bestError := goal * 3 / 4
 	var entry *topology.DirectoryEntry
-	for i, key := range slices.Backward(keys) {
+	var suffix int64
+	for _, key := range slices.Backward(keys) {
 		if containing := view.FindEntry(key.routingKey); containing != entry {
 			entry, suffix = containing, 0
 		}
 		suffix += key.weight
-		isFirstOccurrence := i == 0 || !bytes.Equal(keys[i-1].routingKey, key.routingKey)
-		if difference := max(suffix-goal, goal-suffix); isFirstOccurrence && difference < bestError {
+		if difference := max(suffix-goal, goal-suffix); difference < bestError {
 			best, bestError = kv.Span{Start: key.routingKey, End: entry.Span.End}, difference
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"regionsql/internal/codec"
 	"regionsql/internal/ctxtime"
 	"regionsql/internal/kv"
@@ -38,6 +40,9 @@ func (c *Controller) MoveRange(ctx context.Context, routingKey []byte) (target k
 			return nil, err
 		}
 		group := p.findOrAddTarget(source, 0)
+		if group == nil {
+			return nil, pgerror.New(pgerrcode.DiskFull, "too few nodes of region %s have the disk space for a move", view.GetRegionName(home))
+		}
 		target = group.ID
 		p.addMove(span, group, "requested")
 		records := p.listRecords()

@@ -17,8 +17,11 @@ import (
 type planner struct {
 	allocator
 	Policy
-	region  kv.RegionID
-	reports Reports
+	region kv.RegionID
+	// overloadCounts holds each node's consecutive periods of overload. It outlives the planner.
+	overloadCounts map[kv.NodeID]int
+	// isSpreading limits balancing to leadership transfers, since the load is about to change.
+	isSpreading bool
 
 	// changes holds the newest version of each changed record, by key.
 	changes map[string]topology.Record
@@ -27,17 +30,18 @@ type planner struct {
 	divisions []division
 }
 
-// division moves a share of a group to a group that leader leads.
+// division moves percent of a group to a group that leader leads.
 type division struct {
-	request spanRequest
+	request keysRequest
+	percent int
 	leader  kv.NodeID
 	reason  string
 }
 
 func newPlanner(view *topology.Topology, region kv.RegionID, policy Policy, reports Reports) *planner {
-	p := &planner{Policy: policy, region: region, reports: reports, changes: map[string]topology.Record{}}
+	p := &planner{Policy: policy, region: region, overloadCounts: map[kv.NodeID]int{}, changes: map[string]topology.Record{}}
 	// A read replica on a dead node of another region is replaced by that region's coordinator.
-	p.allocator = allocator{view, func(id kv.NodeID) bool { return reports[id] != nil || view.Nodes[id].Region != region }}
+	p.allocator = allocator{view, func(id kv.NodeID) bool { return reports[id] != nil || view.Nodes[id].Region != region }, reports}
 	return p
 }
 
@@ -91,20 +95,28 @@ func (p *planner) isStable(group *topology.Group) bool {
 		p.isConverged(group) && p.reports.FindLeader(group.ID) == group.Voters[0]
 }
 
-// getGroupBytes returns the size of a stable group.
-func (p *planner) getGroupBytes(group *topology.Group) uint64 {
-	return p.reports[group.Voters[0]].FindReplica(group.ID).DiskBytes
-}
-
-// findOrAddTarget returns a group of source's partition that has room. leader, unless 0, leads it.
+// findOrAddTarget returns a group of source's partition that has room for source's rows, or nil if
+// the disks have none. leader, unless 0, leads it.
 func (p *planner) findOrAddTarget(source *topology.Group, leader kv.NodeID) *topology.Group {
-	for _, group := range p.listHomeGroups() {
-		if group != source && group.Partition == source.Partition && (leader == 0 || group.Voters[0] == leader) &&
-			p.isStable(group) && p.getGroupBytes(group) < p.MaxGroupBytes/4 {
+	sourceBytes := p.getGroupBytes(source)
+	for _, group := range p.listPartitionGroups(source.Partition) {
+		if group != source && (leader == 0 || group.Voters[0] == leader) &&
+			p.isStable(group) && p.getGroupBytes(group) < p.MaxGroupBytes/4 && p.haveRoom(group.Voters, sourceBytes) {
 			return group
 		}
 	}
-	group := p.addGroup(source.Partition, leader)
+	unrestricted, restricted := p.allocator, p.allocator
+	restricted.isLive = func(node kv.NodeID) bool { return p.isLive(node) && p.hasRoom(node, sourceBytes) }
+	voters := restricted.addGroup(source.Partition, leader).Voters
+	if len(voters) < len(unrestricted.addGroup(source.Partition, leader).Voters) || !p.haveRoom(voters, sourceBytes) {
+		return nil
+	}
+	return p.addTarget(source.Partition, voters)
+}
+
+// addTarget creates an empty group, with its read replicas.
+func (p *planner) addTarget(partition kv.Partition, voters []kv.NodeID) *topology.Group {
+	group := p.addGroup(partition, voters...)
 	p.fillAllRegions(group)
 	p.addChange(group)
 	return group

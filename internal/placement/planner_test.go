@@ -23,7 +23,7 @@ func buildTopology(regionCount, nodesPerRegion int, partitions ...kv.Partition) 
 		}
 	}
 	view := BuildInitialTopology(regions, 3, nodes)
-	a := allocator{view, func(kv.NodeID) bool { return true }}
+	a := allocator{view: view, isLive: func(kv.NodeID) bool { return true }}
 	return view.Merge(a.addPartitions(partitions)...)
 }
 
@@ -126,7 +126,7 @@ func balanceUntilStable(t *testing.T, view *topology.Topology, rates map[kv.Grou
 		p.planBalancing(loads, false)
 		for _, planned := range p.divisions {
 			source := planned.request.group
-			moved := rates[source] * float64(planned.request.percent) / 100
+			moved := rates[source] * float64(planned.percent) / 100
 			rates[source] -= moved
 			rates[p.findOrAddTarget(p.view.Groups[source], planned.leader).ID] += moved
 		}
@@ -143,7 +143,7 @@ func TestLoadSpreadsOverSixtyNodesInFewRounds(t *testing.T) {
 	view := buildTopology(2, 60, kv.Partition{Home: 1}, kv.Partition{Home: 1, Class: 2})
 	loads, roundCount := balanceUntilStable(t, view, map[kv.GroupID]float64{2: 20, 3: 10}, 0)
 	for _, load := range loads {
-		if load.utilization > busyUtilization+minUtilizationGap || len(load.groupRates) > 3 || roundCount > 12 {
+		if load.utilization > busyUtilization+minPressureGap || len(load.groupRates) > 3 || roundCount > 12 {
 			t.Fatalf("after %d rounds node %d has utilization %.2f and leads %d groups", roundCount, load.node, load.utilization, len(load.groupRates))
 		}
 	}
@@ -162,17 +162,17 @@ func TestDataSpreadsToEmptyNodes(t *testing.T) {
 }
 
 func TestSingleHotKeyDoesNotDivideGroup(t *testing.T) {
-	view, request := buildTopology(1, 3, kv.Partition{Home: 1}), spanRequest{group: 2, percent: 50}
+	view := buildTopology(1, 3, kv.Partition{Home: 1})
 	makeKeys := func(weights ...int64) (keys []weightedKey) {
 		for i, weight := range weights {
 			keys = append(keys, weightedKey{[]byte{1, 0, 0, 0, 0, 16, byte(i)}, weight})
 		}
 		return keys
 	}
-	if span := chooseSuffix(view, request, makeKeys(2, 95, 3)); span.Start != nil {
+	if span := chooseSuffix(view, 50, makeKeys(2, 95, 3)); span.Start != nil {
 		t.Errorf("a hot key led to a move from %v", span.Start)
 	}
-	if span := chooseSuffix(view, request, makeKeys(30, 25, 25, 20)); span.Start[kv.KeyspacePrefixLength] != 2 {
+	if span := chooseSuffix(view, 50, makeKeys(30, 25, 25, 20)); span.Start[kv.KeyspacePrefixLength] != 2 {
 		t.Errorf("even load led to a move from %v, expected key 2", span.Start)
 	}
 }
@@ -212,5 +212,69 @@ func TestConcentratedLeadershipSpreadsBeforeProcessorsAreBusy(t *testing.T) {
 		if (roundCount > 0) != isChangeExpected {
 			t.Errorf("one leader at 50%% among %d nodes led to %d rounds of changes", nodeCount, roundCount)
 		}
+	}
+}
+
+// Each of six nodes leads one group, and one of them twice the requests of the others.
+func TestSaturatedRegionIgnoresBriefImbalance(t *testing.T) {
+	p := newConvergedPlanner(buildTopology(1, 6, kv.Partition{Home: 1}), 0)
+	for _, node := range p.view.ListNodes() {
+		if first := p.view.Groups[2]; first.Voters[0] != node.ID {
+			p.findOrAddTarget(first, node.ID)
+		}
+	}
+	view, overloadCounts := p.view, map[kv.NodeID]int{}
+	isChangedByHotNode := func(hot kv.NodeID) bool {
+		var loads regionLoad
+		for _, group := range view.ListGroups()[1:] {
+			load := &nodeLoad{node: group.Voters[0], utilization: 0.75, ledRate: 1000}
+			if load.node == hot {
+				load.utilization, load.ledRate = 1, 2000
+			}
+			load.groupRates, loads = map[kv.GroupID]float64{group.ID: load.ledRate}, append(loads, load)
+		}
+		p := newConvergedPlanner(view, 0)
+		p.overloadCounts = overloadCounts
+		p.planBalancing(loads, false)
+		return len(p.changes)+len(p.divisions) > 0
+	}
+	for period := range kv.NodeID(60) {
+		if isChangedByHotNode(2 + period/6%5) {
+			t.Fatalf("a hot spot that moves every 6 periods led to a change in period %d", period)
+		}
+	}
+	for period := 1; period <= persistentPeriodCount; period++ {
+		if isChanged := isChangedByHotNode(1); isChanged != (period == persistentPeriodCount) {
+			t.Fatalf("isChanged=%t in period %d of a persistent hot spot", isChanged, period)
+		}
+	}
+}
+
+func TestPlacementRespectsFreeDiskSpace(t *testing.T) {
+	const groupBytes = 10 << 30
+	view := buildTopology(1, 9, kv.Partition{Home: 1})
+	group := view.Groups[2] // Its voters are nodes 4, 5 and 6; nodes 2 and 8 share the zone of node 5.
+	startPlanner := func(freeBytes uint64, nodes ...kv.NodeID) *planner {
+		p := newConvergedPlanner(view, groupBytes)
+		for _, node := range nodes {
+			p.reports[node].FreeBytes, p.reports[node].TotalBytes = freeBytes, 100<<30
+		}
+		return p
+	}
+	for small, expected := range map[kv.NodeID]kv.NodeID{2: 8, 8: 2} {
+		p := startPlanner(groupBytes, small)
+		delete(p.reports, 5)
+		if p.planRepairs(map[kv.NodeID]bool{5: true}); !p.view.Groups[2].HasReplica(expected) {
+			t.Errorf("without room on node %d a repair chose the voters %v", small, p.view.Groups[2].Voters)
+		}
+	}
+	if target := startPlanner(groupBytes, 1, 2, 3, 4, 5, 6, 7).findOrAddTarget(group, 0); target != nil {
+		t.Errorf("with room on two nodes a move got the target %+v", target)
+	}
+
+	p := startPlanner(1<<30, 2, 5)
+	loads := regionLoad{{node: 2}, {node: 5, diskBytes: groupBytes}, {node: 8}}
+	if p.planBalancing(loads, false); !slices.Equal(p.view.Groups[2].Voters, []kv.NodeID{4, 6, 8}) {
+		t.Errorf("with the disks of nodes 2 and 5 nearly full the voters are %v", p.view.Groups[2].Voters)
 	}
 }

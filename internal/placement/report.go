@@ -18,7 +18,9 @@ type NodeReport struct {
 	Uptime time.Duration
 	// BusyTime is the result of Policy.MeasureBusyTime.
 	BusyTime time.Duration
-	Replicas []ReplicaReport
+	// FreeBytes and TotalBytes are the results of Policy.MeasureDisk.
+	FreeBytes, TotalBytes uint64
+	Replicas              []ReplicaReport
 }
 
 // ReplicaReport describes one replica.
@@ -30,10 +32,11 @@ type ReplicaReport struct {
 	Voters       []kv.NodeID
 	AppliedIndex uint64
 	// ClosedLag is the node's clock minus the closed timestamp, if HasClosed.
-	HasClosed    bool
-	ClosedLag    time.Duration
-	DiskBytes    uint64
-	RequestCount uint64
+	HasClosed     bool
+	ClosedLag     time.Duration
+	DiskBytes     uint64
+	UnfoldedBytes int
+	RequestCount  uint64
 	// PendingCount is the number of transactions with an unresolved prepare or announcement.
 	PendingCount int
 	// LockCount is the number of transactions that hold or await a lock.
@@ -46,6 +49,8 @@ type ReplicaReport struct {
 func (r *NodeReport) Code(c *codec.Codec) {
 	codec.Int(c, &r.Uptime)
 	codec.Int(c, &r.BusyTime)
+	codec.Uint(c, &r.FreeBytes)
+	codec.Uint(c, &r.TotalBytes)
 	codec.Messages(c, &r.Replicas)
 }
 
@@ -59,6 +64,7 @@ func (r *ReplicaReport) Code(c *codec.Codec) {
 	codec.Bool(c, &r.HasClosed)
 	codec.Int(c, &r.ClosedLag)
 	codec.Uint(c, &r.DiskBytes)
+	codec.Int(c, &r.UnfoldedBytes)
 	codec.Uint(c, &r.RequestCount)
 	codec.Int(c, &r.PendingCount)
 	codec.Int(c, &r.LockCount)
@@ -119,6 +125,9 @@ func (c *Controller) BuildReport() *NodeReport {
 	if c.MeasureBusyTime != nil {
 		report.BusyTime = c.MeasureBusyTime()
 	}
+	if c.MeasureDisk != nil {
+		report.FreeBytes, report.TotalBytes = c.MeasureDisk()
+	}
 	machines := c.Host.ListStatuses()
 	for _, status := range c.Replication.GetStatus() {
 		replica := ReplicaReport{
@@ -131,6 +140,7 @@ func (c *Controller) BuildReport() *NodeReport {
 			if machine.Group == status.Group {
 				replica.HasClosed, replica.ClosedLag = machine.Closed != 0, c.Host.Clock.Physical().Sub(machine.Closed)
 				replica.PendingCount, replica.LockCount = machine.PendingCount, machine.LockOwnerCount
+				replica.UnfoldedBytes = machine.UnfoldedBytes
 			}
 		}
 		report.Replicas = append(report.Replicas, replica)

@@ -2,6 +2,8 @@ package placement
 
 import (
 	"bytes"
+	"cmp"
+	"math/big"
 	"slices"
 
 	"regionsql/internal/hlc"
@@ -65,13 +67,21 @@ func (s *survey) listRanges(start []byte, maxBoundaryCount int) (ranges []sizedR
 		boundaries = append(boundaries, kv.Pair{Key: bytes.Clone(key), Row: bytes.Clone(row)})
 		return true
 	})
+	if err == nil {
+		ranges, err = s.measureOwnedRanges(span, boundaries)
+	}
+	return ranges, span.End, err
+}
+
+// measureOwnedRanges returns the group's ranges in span, which lies in one keyspace.
+func (s *survey) measureOwnedRanges(span kv.Span, boundaries []kv.Pair) (ranges []sizedRange, err error) {
 	for _, listed := range divideSpan(s.view, span, boundaries) {
 		if listed.Group == s.group && err == nil {
 			ranges = append(ranges, sizedRange{Range: listed})
 			err = s.measureRange(&ranges[len(ranges)-1])
 		}
 	}
-	return ranges, span.End, err
+	return ranges, err
 }
 
 func getKeyspaceSpan(key []byte) kv.Span { return kv.PrefixSpan(key[:kv.KeyspacePrefixLength]) }
@@ -92,4 +102,80 @@ func (s *survey) measureRange(measured *sizedRange) error {
 		}
 	}
 	return nil
+}
+
+// cutIntoParts divides the group's rows into about partCount parts of similar size, in no particular
+// order. It halves the largest part repeatedly, which takes a few seeks each time and no scan.
+func (s *survey) cutIntoParts(partCount int) (parts []sizedRange, err error) {
+	var divisible []sizedRange
+	for i, prefix := range s.indexPrefixes {
+		if i > 0 && getKeyspaceSpan(prefix).Contains(s.indexPrefixes[i-1]) {
+			continue
+		}
+		owned, err := s.measureOwnedRanges(getKeyspaceSpan(prefix), nil)
+		if err != nil {
+			return nil, err
+		}
+		divisible = append(divisible, owned...)
+	}
+	for len(divisible) > 0 && len(parts)+len(divisible) < partCount {
+		slices.SortFunc(divisible, func(a, b sizedRange) int { return cmp.Compare(b.diskBytes, a.diskBytes) })
+		halves, err := s.halveRange(divisible[0])
+		if err != nil {
+			return nil, err
+		}
+		if halves == nil {
+			parts = append(parts, divisible[0])
+		}
+		divisible = append(divisible[1:], halves...)
+	}
+	return append(parts, divisible...), nil
+}
+
+// halveRange cuts whole at the first row beyond the middle of its first and last keys. It returns nil
+// if whole has fewer than two rows.
+func (s *survey) halveRange(whole sizedRange) ([]sizedRange, error) {
+	if whole.diskBytes == 0 || whole.largestIndex.Start == nil {
+		return nil, nil
+	}
+	first, firstErr := s.findKey(whole.largestIndex, false)
+	last, lastErr := s.findKey(whole.largestIndex, true)
+	if err := cmp.Or(firstErr, lastErr); err != nil || first == nil || bytes.Compare(first, last) >= 0 {
+		return nil, err
+	}
+	middle, err := s.findKey(kv.Span{Start: computeMiddleKey(first, last), End: whole.largestIndex.End}, false)
+	if err != nil || middle == nil {
+		return nil, err
+	}
+	halves := []sizedRange{{Range: whole.Range}, {Range: whole.Range}}
+	halves[0].Span.End = kv.AppendRoutingKey(nil, middle)
+	halves[1].Span.Start = halves[0].Span.End
+	if err := cmp.Or(s.measureRange(&halves[0]), s.measureRange(&halves[1])); err != nil {
+		return nil, err
+	}
+	// Both estimates include the blocks at the cut, so only their ratio is used.
+	lowerShare := float64(halves[0].diskBytes) / float64(max(1, halves[0].diskBytes+halves[1].diskBytes))
+	halves[0].diskBytes = uint64(lowerShare * float64(whole.diskBytes))
+	halves[1].diskBytes = whole.diskBytes - halves[0].diskBytes
+	return halves, nil
+}
+
+// findKey returns the first or the last stored key of span, or nil.
+func (s *survey) findKey(span kv.Span, isLast bool) (found []byte, err error) {
+	err = s.store.Scan(span, isLast, func(key []byte, _ kv.Row, _ hlc.Timestamp) bool {
+		found = bytes.Clone(key)
+		return false
+	})
+	return found, err
+}
+
+// computeMiddleKey returns the mean of two keys, read as fractions in base 256.
+func computeMiddleKey(first, last []byte) []byte {
+	length := max(len(first), len(last)) + 1
+	sum := new(big.Int)
+	for _, key := range [][]byte{first, last} {
+		value := new(big.Int).SetBytes(key)
+		sum.Add(sum, value.Lsh(value, uint(8*(length-len(key)))))
+	}
+	return sum.Rsh(sum, 1).FillBytes(make([]byte, length))
 }

@@ -154,10 +154,17 @@ func (n *instance) openGateway(self *identity, l *layers) {
 	})
 	// Commits ignore their clients' cancellation, so they must end before the SQL server can close.
 	context.AfterFunc(n.ctx, l.gateway.Close)
+	policy := n.Placement
+	policy.MeasureDisk = n.measureDisk
 	l.placement = placement.NewController(placement.Config{
-		Policy: n.Placement, Registry: self.registry, Store: l.gateway, Host: l.host, Replication: l.replication,
+		Policy: policy, Registry: self.registry, Store: l.gateway, Host: l.host, Replication: l.replication,
 		AlignSplitKey: admin.NewSplitKeyAligner(l.gateway),
 	})
+}
+
+func (n *instance) measureDisk() (freeBytes, totalBytes uint64) {
+	usage, _ := n.FS.GetDiskUsage(n.DataDirectory) // On failure the sizes are 0, which means unknown.
+	return usage.AvailBytes, usage.TotalBytes
 }
 
 func (n *instance) openSQL(self *identity, l *layers) {

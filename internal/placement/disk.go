@@ -1,0 +1,118 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/topology"
+)
+
+// Placement leaves a tenth of each disk, up to maxReservedBytes, for the log and for compactions.
+const (
+	reservedDiskDivisor = 10
+	maxReservedBytes    = 4 << 30
+)
+
+// hasRoom reports whether node's disk can take byteCount more. It is true if the disk is unknown, as
+// are those of other regions, whose coordinators move a read replica that does not fit.
+func (a *allocator) hasRoom(node kv.NodeID, byteCount uint64) bool {
+	report := a.reports[node]
+	return report == nil || report.TotalBytes == 0 ||
+		report.FreeBytes >= byteCount+min(report.TotalBytes/reservedDiskDivisor, maxReservedBytes)
+}
+
+func (a *allocator) haveRoom(nodes []kv.NodeID, byteCount uint64) bool {
+	return !slices.ContainsFunc(nodes, func(node kv.NodeID) bool { return !a.hasRoom(node, byteCount) })
+}
+
+// getGroupBytes returns the size of the largest reported replica of group.
+func (a *allocator) getGroupBytes(group *topology.Group) (byteCount uint64) {
+	for _, report := range a.reports {
+		byteCount = max(byteCount, report.FindReplica(group.ID).DiskBytes)
+	}
+	return byteCount
+}
+
+// balanceData takes at most one step towards groups of a bounded size on evenly filled disks.
+func (p *planner) balanceData(loads regionLoad, isIdle bool) {
+	slices.SortStableFunc(loads, func(a, b *nodeLoad) int { return cmp.Compare(a.diskBytes, b.diskBytes) })
+	if !p.relieveFullDisk(loads) && !p.divideLargeGroup(loads) && !p.balanceDisks(loads) && isIdle {
+		p.combineSmallGroups()
+	}
+}
+
+// relieveFullDisk moves one replica from a node without room. loads is ordered by size.
+func (p *planner) relieveFullDisk(loads regionLoad) bool {
+	return slices.ContainsFunc(loads, func(full *nodeLoad) bool {
+		return !p.hasRoom(full.node, 0) && slices.ContainsFunc(loads, func(spare *nodeLoad) bool {
+			return p.moveReplicaBySize(full.node, spare.node, full.diskBytes/16, full.diskBytes, "the node's disk is nearly full")
+		})
+	})
+}
+
+// balanceDisks moves one replica from the node that stores most. loads is ordered by size.
+func (p *planner) balanceDisks(loads regionLoad) bool {
+	fullest := loads[len(loads)-1]
+	return slices.ContainsFunc(loads, func(spare *nodeLoad) bool {
+		gap := fullest.diskBytes - spare.diskBytes
+		// A small disk that has just been relieved must not get the replica back.
+		return gap > p.MaxGroupBytes && p.hasRoom(spare.node, 2*p.MaxGroupBytes) &&
+			p.moveReplicaBySize(fullest.node, spare.node, p.MaxGroupBytes/16, gap/2, "the node stores more data")
+	})
+}
+
+// moveReplicaBySize moves a regional replica of over minBytes and at most maxBytes, if one fits.
+func (p *planner) moveReplicaBySize(from, to kv.NodeID, minBytes, maxBytes uint64, reason string) bool {
+	// A replica that is still being copied or removed makes its node's size misleading.
+	for _, group := range p.view.ListGroups() {
+		isCopying := group.HasReplica(to) && p.reports[to].FindReplica(group.ID).AppliedIndex == 0
+		isRemoving := group.ID != kv.GlobalGroup && !group.HasReplica(from) && p.reports[from].FindReplica(group.ID).AppliedIndex != 0
+		if isCopying || isRemoving {
+			return false
+		}
+	}
+	for _, group := range p.listMovableReplicas(from, to) {
+		size := p.reports[from].FindReplica(group.ID).DiskBytes
+		if group.ID != kv.GlobalGroup && size > minBytes && size <= maxBytes && p.hasRoom(to, size) {
+			p.moveReplica(group, from, to, reason)
+			return true
+		}
+	}
+	return false
+}
+
+// divideLargeGroup leaves a group that every node replicates: dividing it would spread nothing, and
+// each disk would hold half of the rows twice during the move. loads is ordered by size.
+func (p *planner) divideLargeGroup(loads regionLoad) bool {
+	for _, group := range p.listHomeGroups() {
+		size := p.getGroupBytes(group)
+		index := slices.IndexFunc(loads, func(load *nodeLoad) bool { return p.hasRoom(load.node, size) })
+		if p.isStable(group) && size > p.MaxGroupBytes && len(loads) > len(group.Voters) && index >= 0 {
+			p.divisions = append(p.divisions, division{keysRequest{group: group.ID}, 50, loads[index].node, "it is too large"})
+			return true
+		}
+	}
+	return false
+}
+
+// combineSmallGroups moves one span from a small group to an older small group of its partition.
+func (p *planner) combineSmallGroups() {
+	groups := slices.DeleteFunc(p.listHomeGroups(), func(group *topology.Group) bool { return !p.isStable(group) })
+	for _, entry := range p.view.Directory {
+		source := p.view.Groups[entry.Group]
+		for _, target := range groups[:max(0, slices.Index(groups, source))] {
+			if target.Partition == source.Partition && p.getGroupBytes(source)+p.getGroupBytes(target) < p.MaxGroupBytes/2 &&
+				!p.isNeededForSpread(source) && p.haveRoom(target.Voters, p.getGroupBytes(source)) {
+				p.addMove(entry.Span, target, "both are small and the region is idle")
+				return
+			}
+		}
+	}
+}
+
+// isNeededForSpread reports whether spreading could create group again after its removal.
+func (p *planner) isNeededForSpread(group *topology.Group) bool {
+	others := slices.DeleteFunc(p.listPartitionGroups(group.Partition), func(other *topology.Group) bool { return other == group })
+	return p.getGroupBytes(group) >= p.MinSpreadBytes/2 && len(p.listFreeNodes(others)) >= p.view.VoterCount
+}

@@ -1,0 +1,97 @@
+package placement
+
+import (
+	"maps"
+	"slices"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/replication"
+)
+
+const (
+	// busyUtilization is the share of its processors above which a node sheds load.
+	busyUtilization = 0.65
+	// idleUtilization leaves room for the load of two nodes on one.
+	idleUtilization = 0.25
+	// maxLedRequestRate, per second, makes a node with many processors busy too: a node's groups
+	// share one log writer.
+	maxLedRequestRate = 150_000
+	// A node that leads more than the share of a whole voter set is busy from concentratedUtilization.
+	// Requests from many gateways share no packets, so its network can saturate before its processors do.
+	concentratedUtilization = 0.4
+	// bulkLoadBytesPerRequest separates a bulk load from ordinary traffic. It is compared with a group's
+	// unfolded bytes, which are the writes of a few seconds, over its requests of one second.
+	bulkLoadBytesPerRequest = 16 << 10
+)
+
+// nodeLoad is a node's load over one period of measurement. Rates are requests per second.
+type nodeLoad struct {
+	node        kv.NodeID
+	utilization float64
+	groupRates  map[kv.GroupID]float64
+	// ledRate, ledGroupCount and isBulkLoading cover the regional groups that the node leads.
+	ledRate       float64
+	ledGroupCount int
+	isBulkLoading bool
+	// ledRatio is ledRate over the region's mean.
+	ledRatio       float64
+	isConcentrated bool
+	diskBytes      uint64
+}
+
+type regionLoad []*nodeLoad
+
+// computeLoads returns the loads of the nodes that ran from earlier to later, ordered by node.
+func computeLoads(earlier, later Reports) (loads regionLoad) {
+	for _, node := range slices.Sorted(maps.Keys(later)) {
+		before, after := earlier[node], later[node]
+		if before == nil || after.Uptime <= before.Uptime {
+			continue
+		}
+		seconds := (after.Uptime - before.Uptime).Seconds()
+		load := &nodeLoad{node: node, utilization: (after.BusyTime - before.BusyTime).Seconds() / seconds, groupRates: map[kv.GroupID]float64{}}
+		for _, replica := range after.Replicas {
+			previous := before.FindReplica(replica.Group)
+			rate := max(0, float64(replica.RequestCount)-float64(previous.RequestCount)) / seconds
+			load.groupRates[replica.Group] = rate
+			load.diskBytes += replica.DiskBytes
+			if replica.Role == replication.RoleLeader && replica.Group != kv.GlobalGroup {
+				load.ledRate += rate
+				load.ledGroupCount++
+				load.isBulkLoading = load.isBulkLoading || isBulkLoad(max(previous.UnfoldedBytes, replica.UnfoldedBytes), rate)
+			}
+		}
+		loads = append(loads, load)
+	}
+	return loads
+}
+
+func isBulkLoad(unfoldedBytes int, requestRate float64) bool {
+	// Requests are sampled, so a lower rate may be measured as 0.
+	const minRequestRate = 64
+	return float64(unfoldedBytes) > bulkLoadBytesPerRequest*max(requestRate, minRequestRate)
+}
+
+// getPressure returns the utilization of the node's scarcest resource.
+func (l *nodeLoad) getPressure() float64 {
+	utilization := l.utilization
+	if l.isConcentrated {
+		utilization *= busyUtilization / concentratedUtilization
+	}
+	return max(utilization, busyUtilization*l.ledRate/maxLedRequestRate)
+}
+
+func (l regionLoad) computeMean(getValue func(*nodeLoad) float64) (mean float64) {
+	for _, load := range l {
+		mean += getValue(load) / float64(len(l))
+	}
+	return mean
+}
+
+func (l regionLoad) isIdle() bool {
+	return !slices.ContainsFunc(l, func(load *nodeLoad) bool { return load.getPressure() > idleUtilization })
+}
+
+func (l regionLoad) isBulkLoading() bool {
+	return slices.ContainsFunc(l, func(load *nodeLoad) bool { return load.isBulkLoading })
+}

@@ -1,0 +1,202 @@
+package placement
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/topology"
+)
+
+// A voter set is VoterCount nodes in different zones. Spreading gives every voter set of a region one
+// group of each partition, with one leader for all of them, as in a region of the minimum size. So the
+// number of a node's logs and replication peers does not grow with the region, and the rows are
+// distributed before load arrives, while copying them is cheap.
+
+// minSpreadPercent is the least share of a partition that is worth moving: each of its groups gains
+// a directory entry.
+const minSpreadPercent = 20
+
+// spreadPlan holds the remaining moves of one partition. It exists only in the coordinator's memory;
+// a successor plans again for the voter sets that are still free.
+type spreadPlan struct {
+	// pieces are sorted and disjoint.
+	pieces []spreadPiece
+	// targets holds the group of each new voter set, or 0 before its first move.
+	targets []kv.GroupID
+}
+
+// spreadPiece assigns a span to an index of spreadPlan.targets.
+type spreadPiece struct {
+	span   kv.Span
+	target int
+}
+
+// spreadInput is what decides whether a partition can be spread. The partition is surveyed again
+// only after it has changed.
+type spreadInput struct {
+	usedSetCount, freeSetCount int
+	diskBytes                  uint64
+}
+
+func (p *planner) listPartitionGroups(partition kv.Partition) []*topology.Group {
+	return slices.DeleteFunc(p.view.ListGroups(), func(group *topology.Group) bool { return group.Partition != partition })
+}
+
+// listFreeNodes returns the usable nodes of the region that vote in none of groups.
+func (p *planner) listFreeNodes(groups []*topology.Group) (nodes []kv.NodeID) {
+	for _, node := range p.view.ListRegionNodes(p.region) {
+		isVoter := slices.ContainsFunc(groups, func(group *topology.Group) bool { return slices.Contains(group.Voters, node.ID) })
+		if !isVoter && node.State == topology.Active && p.isLive(node.ID) && p.hasRoom(node.ID, 0) {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	return nodes
+}
+
+// listSpreadInputs describes the stable partitions that have free voter sets. It omits those whose
+// new groups would be too large, which spread by whole replicas (disk.go).
+func (p *planner) listSpreadInputs() map[kv.Partition]spreadInput {
+	inputs := map[kv.Partition]spreadInput{}
+	for partition := range p.view.Partitions {
+		groups := p.listPartitionGroups(partition)
+		if partition.Home != p.region || slices.ContainsFunc(groups, func(group *topology.Group) bool { return !p.isStable(group) }) {
+			continue
+		}
+		input, voters := spreadInput{freeSetCount: len(p.listFreeNodes(groups)) / p.view.VoterCount}, map[kv.NodeID]bool{}
+		for _, group := range groups {
+			input.diskBytes += p.getGroupBytes(group)
+			for _, node := range group.Voters {
+				voters[node] = true
+			}
+		}
+		input.usedSetCount = max(1, len(voters)/p.view.VoterCount)
+		if input.isWorthSpreading() && input.diskBytes < p.MaxGroupBytes/2*uint64(input.usedSetCount+input.freeSetCount) {
+			inputs[partition] = input
+		}
+	}
+	return inputs
+}
+
+func (s spreadInput) isWorthSpreading() bool {
+	return s.freeSetCount > 0 && 100*s.freeSetCount >= minSpreadPercent*(s.usedSetCount+s.freeSetCount)
+}
+
+func (s spreadInput) differsFrom(earlier spreadInput) bool {
+	return s.freeSetCount != earlier.freeSetCount || s.diskBytes > earlier.diskBytes*(100+minSpreadPercent)/100
+}
+
+// buildSpreadPlan takes the same share from the end of each group, and divides the sum evenly among
+// as many free voter sets as get minBytes each. groupKeys holds each group's keys, weighted by size.
+func buildSpreadPlan(view *topology.Topology, input spreadInput, groupKeys []weightedKeys, minBytes uint64) (plan spreadPlan) {
+	var totalBytes int64
+	for _, keys := range groupKeys {
+		totalBytes += keys.sumWeights()
+	}
+	input.freeSetCount = min(input.freeSetCount, int(totalBytes/int64(minBytes))-input.usedSetCount)
+	if !input.isWorthSpreading() {
+		return plan
+	}
+	setCount := int64(input.usedSetCount + input.freeSetCount)
+	plan.targets = make([]kv.GroupID, input.freeSetCount)
+	var movedBytes int64
+	for _, keys := range groupKeys {
+		keptBytes := keys.sumWeights() * int64(input.usedSetCount) / setCount
+		for i, key := range keys {
+			if keptBytes -= key.weight; i > 0 && keptBytes+key.weight/2 < 0 {
+				target := min(int((movedBytes+key.weight/2)*setCount/totalBytes), input.freeSetCount-1)
+				plan.appendPiece(view, spreadPiece{keys.getSpan(view, i), target})
+				movedBytes += key.weight
+			}
+		}
+	}
+	slices.SortFunc(plan.pieces, func(a, b spreadPiece) int { return bytes.Compare(a.span.Start, b.span.Start) })
+	return plan
+}
+
+func (s *spreadPlan) appendPiece(view *topology.Topology, piece spreadPiece) {
+	if last := len(s.pieces) - 1; last >= 0 && s.pieces[last].target == piece.target && areAdjacent(view, s.pieces[last], piece) {
+		s.pieces[last].span.End = piece.span.End
+	} else {
+		s.pieces = append(s.pieces, piece)
+	}
+}
+
+// areAdjacent reports whether second continues first within one directory entry.
+func areAdjacent(view *topology.Topology, first, second spreadPiece) bool {
+	return bytes.Equal(first.span.End, second.span.Start) && view.FindEntry(first.span.Start) == view.FindEntry(second.span.Start)
+}
+
+// continueSpreading starts the moves of plans that can start, and returns the plans that remain once
+// these are committed. A plan ends with the last move of its partition.
+func (p *planner) continueSpreading(plans map[kv.Partition]spreadPlan) map[kv.Partition]spreadPlan {
+	remaining := map[kv.Partition]spreadPlan{}
+	for _, partition := range slices.SortedFunc(maps.Keys(plans), func(a, b kv.Partition) int { return cmp.Compare(a.Class, b.Class) }) {
+		next := spreadPlan{targets: slices.Clone(plans[partition].targets)}
+		for pieces := plans[partition].pieces; len(pieces) > 0; {
+			count := 1
+			for count < len(pieces) && areAdjacent(p.view, pieces[count-1], pieces[count]) {
+				count++
+			}
+			next.pieces, pieces = append(next.pieces, p.moveUpperHalf(pieces[:count], next.targets)...), pieces[count:]
+		}
+		if len(next.pieces) > 0 || len(p.view.Partitions[partition].Moves) > 0 {
+			remaining[partition] = next
+		}
+	}
+	return remaining
+}
+
+// moveUpperHalf moves the upper half of adjacent pieces to the target of the first in that half, and
+// returns the pieces that still need a move. A group takes part in one move at a time, so halving
+// takes a logarithmic number of steps. Pieces that can no longer move as planned are dropped.
+func (p *planner) moveUpperHalf(pieces []spreadPiece, targets []kv.GroupID) []spreadPiece {
+	middle := len(pieces) / 2
+	span := kv.Span{Start: pieces[middle].span.Start, End: pieces[len(pieces)-1].span.End}
+	source, target := p.view.Groups[p.view.FindEntry(span.Start).Group], p.view.Groups[targets[pieces[middle].target]]
+	if target == source || target != nil && len(target.Voters) == 0 {
+		return nil
+	}
+	if !p.isStable(source) || target != nil && !p.isStable(target) {
+		return pieces
+	}
+	if _, err := p.findMoveSource(span); err != nil {
+		return nil
+	}
+	if target == nil {
+		voters := p.chooseVoterSet(source)
+		if voters == nil {
+			return nil
+		}
+		target = p.addTarget(source.Partition, voters)
+		targets[pieces[middle].target] = target.ID
+	}
+	if !p.haveRoom(target.Voters, p.getGroupBytes(source)) {
+		return nil
+	}
+	p.addMove(span, target, "spread the partition over the region's nodes")
+	return slices.Concat(pieces[:middle], pieces[middle+1:])
+}
+
+// chooseVoterSet returns nodes that are free for source's partition and have room for its rows, or
+// nil. It prefers the voters of another partition's group.
+func (p *planner) chooseVoterSet(source *topology.Group) []kv.NodeID {
+	free := p.listFreeNodes(p.listPartitionGroups(source.Partition))
+	isUsable := func(node kv.NodeID) bool {
+		return slices.Contains(free, node) && p.hasRoom(node, p.getGroupBytes(source))
+	}
+	for _, group := range p.listHomeGroups() {
+		if !slices.ContainsFunc(group.Voters, func(node kv.NodeID) bool { return !isUsable(node) }) {
+			return group.Voters
+		}
+	}
+	restricted, group := p.allocator, &topology.Group{Partition: source.Partition}
+	restricted.isLive = isUsable
+	if restricted.fillRegion(group, p.region); len(group.Voters) < p.view.VoterCount ||
+		len(countZones(p.view, group, p.region)) < len(countZones(p.view, source, p.region)) {
+		return nil
+	}
+	return group.Voters
+}

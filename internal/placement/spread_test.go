@@ -1,0 +1,102 @@
+package placement
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/topology"
+)
+
+const testKeyCount = 600
+
+// listGroupKeys returns the keys of each group of partition, out of testKeyCount keys of keyBytes each.
+func listGroupKeys(view *topology.Topology, partition kv.Partition, keyBytes int64) (groupKeys []weightedKeys) {
+	for _, group := range newConvergedPlanner(view, 0).listPartitionGroups(partition) {
+		var keys weightedKeys
+		for i := range uint16(testKeyCount) {
+			key := binary.BigEndian.AppendUint16([]byte{byte(partition.Home), partition.Class, 0, 0, 0, 16}, i)
+			if view.FindEntry(key).Group == group.ID {
+				keys = append(keys, weightedKey{key, keyBytes})
+			}
+		}
+		groupKeys = append(groupKeys, keys)
+	}
+	return groupKeys
+}
+
+// spreadUntilDone plans for region 1 and completes each round's moves at once.
+func spreadUntilDone(view *topology.Topology, keyBytes int64) (_ *topology.Topology, roundCount int) {
+	p, plans := newConvergedPlanner(view, 0), map[kv.Partition]spreadPlan{}
+	for partition, input := range p.listSpreadInputs() {
+		plans[partition] = buildSpreadPlan(view, input, listGroupKeys(view, partition, keyBytes), p.MinSpreadBytes)
+	}
+	for ; ; roundCount++ {
+		p = newConvergedPlanner(view, 0)
+		plans = p.continueSpreading(plans)
+		if view = p.view; len(plans) == 0 {
+			return view, roundCount
+		}
+		for _, partition := range view.Partitions {
+			edited := partition.Edit()
+			for _, move := range partition.Moves {
+				edited.Entries, edited.Moves = topology.AssignSpan(edited.Entries, move.Span, move.Target), nil
+			}
+			view = view.Merge(edited)
+		}
+	}
+}
+
+func checkEvenSpread(t *testing.T, view *topology.Topology, partition kv.Partition, groupCount int) {
+	t.Helper()
+	checkReplicaRules(t, view)
+	groupKeys := listGroupKeys(view, partition, 1)
+	for _, keys := range groupKeys {
+		if len(groupKeys) != groupCount || len(keys) != testKeyCount/groupCount {
+			t.Fatalf("one of %d groups has %d keys, expected %d equal groups", len(groupKeys), len(keys), groupCount)
+		}
+	}
+}
+
+func TestPartitionsSpreadOverSharedVoterSets(t *testing.T) {
+	orders, stock := kv.Partition{Home: 1}, kv.Partition{Home: 1, Class: 2}
+	view, roundCount := spreadUntilDone(buildTopology(2, 60, orders, stock), 1<<20)
+	checkEvenSpread(t, view, orders, 20)
+	checkEvenSpread(t, view, stock, 20)
+	voterSets := map[kv.NodeID][]kv.NodeID{}
+	for _, group := range view.ListGroups()[1:] {
+		for _, node := range group.Voters {
+			if other := voterSets[node]; other != nil && !slices.Equal(other, group.Voters) {
+				t.Errorf("node %d votes with both %v and %v", node, other, group.Voters)
+			}
+			voterSets[node] = group.Voters
+		}
+	}
+	if len(voterSets) != 60 || roundCount != 5 {
+		t.Errorf("%d nodes vote after %d rounds, expected 60 after 5", len(voterSets), roundCount)
+	}
+}
+
+func TestAddedVoterSetTakesRowsFromEveryGroup(t *testing.T) {
+	partition := kv.Partition{Home: 1}
+	view, _ := spreadUntilDone(buildTopology(1, 6, partition), 1<<20)
+	for _, node := range buildTopology(1, 9).ListNodes() {
+		view = view.Merge(node)
+	}
+	view, _ = spreadUntilDone(view, 1<<20)
+	checkEvenSpread(t, view, partition, 3)
+
+	p := newConvergedPlanner(view, 200<<20)
+	if p.combineSmallGroups(); len(p.changes) > 0 {
+		t.Errorf("an idle region undid the spread: %v", p.reasons)
+	}
+}
+
+func TestSmallPartitionUsesFewVoterSets(t *testing.T) {
+	partition := kv.Partition{Home: 1}
+	for keyBytes, groupCount := range map[int64]int{0: 1, 100: 1, 1000: 4} {
+		view, _ := spreadUntilDone(buildTopology(1, 60, partition), keyBytes)
+		checkEvenSpread(t, view, partition, groupCount)
+	}
+}
