@@ -33,6 +33,12 @@ const (
 	// offsetInterval is the time between clock measurements of a peer whose replies make heartbeats
 	// unnecessary.
 	offsetInterval = time.Second
+	// A node that uses more than maxCloselyMonitoredCount peers uses most of them only now and then. It
+	// sends those that have replied since their last use about one heartbeat per crowdedHeartbeatGap
+	// in total, and at least one per maxOffsetInterval each.
+	maxCloselyMonitoredCount = 16
+	crowdedHeartbeatGap      = 25 * time.Millisecond
+	maxOffsetInterval        = 3 * time.Second
 	// unusedAfter is the time without use after which a peer is monitored only loosely.
 	unusedAfter = 10 * time.Second
 	// validationPollInterval is how often ValidateClock checks the clock.
@@ -45,6 +51,7 @@ type failureDetector struct {
 	sinceUse       time.Duration
 	sinceHeartbeat time.Duration
 	sinceTraffic   time.Duration // since the last reply to anything but a heartbeat
+	awaitsReply    bool          // the peer was used after the tick of its last reply
 	waiting        bool          // a heartbeat was sent after the last reply
 	waitTime       time.Duration // since the first such heartbeat
 }
@@ -84,7 +91,7 @@ func (t *Transport) ValidateClock(ctx context.Context, peers []kv.NodeID) error 
 
 func (t *Transport) runHeartbeats() {
 	clock := t.config.Clock
-	wasTrusted := true
+	wasTrusted, usedCount := true, 0
 	for ctxtime.Sleep(t.ctx, tickInterval) == nil {
 		clock.EvaluateOffsets()
 		trusted := clock.IsTrusted()
@@ -94,9 +101,13 @@ func (t *Transport) runHeartbeats() {
 			t.config.Logger.Warn("not serving until peers confirm the clock", "error", clock.Check())
 		}
 		wasTrusted = trusted
+		previousUsedCount := usedCount
+		usedCount = 0
 		for _, p := range *t.peers.Load() {
-			p.detectFailure()
-			if p.offsetSuspect.Swap(false) || !trusted || p.isHeartbeatDue() || clock.IsReference(uint32(p.node)) {
+			if p.detectFailure(); p.detector.sinceUse < unusedAfter {
+				usedCount++
+			}
+			if p.offsetSuspect.Swap(false) || !trusted || p.isHeartbeatDue(previousUsedCount) || clock.IsReference(uint32(p.node)) {
 				p.sendHeartbeat()
 			}
 		}
@@ -109,13 +120,13 @@ func (p *peer) detectFailure() {
 	d.sinceHeartbeat += tickInterval
 	d.sinceTraffic += tickInterval
 	if p.used.Swap(false) {
-		d.sinceUse = 0
+		d.sinceUse, d.awaitsReply = 0, true
 	}
 	if p.answeredCall.Swap(false) {
 		d.sinceTraffic = 0
 	}
 	if p.replied.Swap(false) || p.unreachable.Load() {
-		d.waiting, d.waitTime = false, 0
+		d.awaitsReply, d.waiting, d.waitTime = false, false, 0
 	} else if d.waiting {
 		if d.waitTime += tickInterval; d.waitTime >= p.getTimeout() {
 			p.markUnreachable(errNoHeartbeat)
@@ -133,7 +144,7 @@ func (p *peer) getTimeout() time.Duration {
 	return nearbyTimeout
 }
 
-func (p *peer) isHeartbeatDue() bool {
+func (p *peer) isHeartbeatDue(usedPeerCount int) bool {
 	d := &p.detector
 	interval := nearbyHeartbeatInterval
 	if d.sinceUse >= unusedAfter {
@@ -145,7 +156,25 @@ func (p *peer) isHeartbeatDue() bool {
 		// Callers avoid an unreachable peer, so disuse must not delay noticing its return.
 		interval = min(interval, maxRedialInterval)
 	}
-	return d.sinceHeartbeat >= interval && (d.sinceTraffic >= interval || d.sinceHeartbeat >= offsetInterval)
+	if d.sinceHeartbeat < interval {
+		return false
+	}
+	if d.sinceHeartbeat >= min(max(offsetInterval, time.Duration(usedPeerCount)*crowdedHeartbeatGap), maxOffsetInterval) {
+		return true
+	}
+	return d.sinceTraffic >= interval &&
+		(usedPeerCount <= maxCloselyMonitoredCount || d.awaitsReply || d.waiting || p.unreachable.Load() || p.hasOutstandingCall())
+}
+
+func (p *peer) hasOutstandingCall() bool {
+	for class := range p.connections {
+		for stripe := range p.connections[class] {
+			if c := p.connections[class][stripe].Load(); c != nil && c.countCalls() > 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // sendHeartbeat also redials an unreachable peer.

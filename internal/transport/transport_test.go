@@ -216,6 +216,37 @@ func TestUnusedPeerCostsFewHeartbeats(t *testing.T) {
 	})
 }
 
+func TestOccasionalPeersShareHeartbeatBudget(t *testing.T) {
+	const peerCount = 60
+	runWithPair(t, millisecond, func(t *testing.T, network *memnet.Network, first, _ testNode) {
+		for node := range kv.NodeID(peerCount - 1) {
+			startNode(t, network, node+3)
+		}
+		callAllAndCountWrites := func() (writeCount uint64) {
+			for range 5 {
+				time.Sleep(time.Second)
+				for node := range kv.NodeID(peerCount) {
+					expectEcho(t, first.Transport, node+2, nil)
+				}
+			}
+			for _, stats := range first.GetStats() {
+				writeCount += stats.WriteCount
+			}
+			return writeCount
+		}
+		before := callAllAndCountWrites()
+		if rate := (callAllAndCountWrites() - before) / 5; rate > 3*peerCount {
+			t.Errorf("%d writes a second for %d calls a second", rate, peerCount)
+		}
+
+		network.SetBlocked("node1", "node2", true)
+		start := time.Now()
+		if _, err := first.Call(t.Context(), 2, transport.Foreground, methodEcho, nil); err == nil || time.Since(start) > 700*millisecond {
+			t.Errorf("a call to a silent peer returned %v after %v", err, time.Since(start))
+		}
+	})
+}
+
 func TestS2FramesCarryTheClockWithinMaxOffset(t *testing.T) {
 	runWithPair(t, millisecond, func(t *testing.T, network *memnet.Network, first, second testNode) {
 		// A bad clock has pushed the HLC of a healthy node to 80 ms ahead of its peer.
