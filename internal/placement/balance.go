@@ -20,6 +20,8 @@ const (
 	maxLedRatio           = 1.2
 	underusedLedRatio     = 0.5
 	persistentPeriodCount = 12
+	// ledPressureShare estimates the part of a region's load that follows its leaders.
+	ledPressureShare = 0.35
 	// maxLedGroupCount is the number of led groups at which a node gets no further one for load.
 	maxLedGroupCount = 12
 )
@@ -42,6 +44,7 @@ func (p *planner) classifyLoads(loads regionLoad) {
 		load.isConcentrated = load.ledRatio > maxLedRatio*float64(p.view.VoterCount)
 	}
 	meanPressure := loads.computeMean((*nodeLoad).getPressure)
+	p.ledRatePerPressure = meanLedRate / (ledPressureShare * meanPressure)
 	for _, load := range loads {
 		if pressure := load.getPressure(); pressure > busyUtilization && (load.ledRatio > maxLedRatio || pressure > meanPressure+minPressureGap) {
 			p.overloadCounts[load.node]++
@@ -108,7 +111,8 @@ func (p *planner) shedLedRequests(busy, spare *nodeLoad) bool {
 	if len(groups) == 0 || spare.ledGroupCount >= maxLedGroupCount {
 		return false
 	}
-	excess := (busy.ledRate - spare.ledRate) / 2
+	// Equal led rates would overload a spare node that has more other work, such as read replicas.
+	excess := min(busy.ledRate-spare.ledRate, (busy.getPressure()-spare.getPressure())*p.ledRatePerPressure) / 2
 	getError := func(group *topology.Group) float64 { return math.Abs(busy.groupRates[group.ID] - excess) }
 	closest := slices.MinFunc(groups, func(a, b *topology.Group) int { return cmp.Compare(getError(a), getError(b)) })
 	busiest := slices.MaxFunc(groups, func(a, b *topology.Group) int {

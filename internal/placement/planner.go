@@ -22,6 +22,8 @@ type planner struct {
 	overloadCounts map[kv.NodeID]int
 	// isSpreading limits balancing to leadership transfers, since the load is about to change.
 	isSpreading bool
+	// ledRatePerPressure is the rate of led requests that would occupy a whole node.
+	ledRatePerPressure float64
 
 	// changes holds the newest version of each changed record, by key.
 	changes map[string]topology.Record

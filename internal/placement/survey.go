@@ -118,8 +118,9 @@ func (s *survey) cutIntoParts(partCount int) (parts []sizedRange, err error) {
 		}
 		divisible = append(divisible, owned...)
 	}
+	totalBytes := sumDiskBytes(divisible)
 	for len(divisible) > 0 && len(parts)+len(divisible) < partCount {
-		slices.SortFunc(divisible, func(a, b sizedRange) int { return cmp.Compare(b.diskBytes, a.diskBytes) })
+		slices.SortStableFunc(divisible, func(a, b sizedRange) int { return cmp.Compare(b.diskBytes, a.diskBytes) })
 		halves, err := s.halveRange(divisible[0])
 		if err != nil {
 			return nil, err
@@ -129,7 +130,20 @@ func (s *survey) cutIntoParts(partCount int) (parts []sizedRange, err error) {
 		}
 		divisible = append(divisible[1:], halves...)
 	}
-	return append(parts, divisible...), nil
+	// An estimate includes the whole blocks at both ends of its part, so their sum is too high.
+	parts = append(parts, divisible...)
+	scale := float64(totalBytes) / float64(max(1, sumDiskBytes(parts)))
+	for i := range parts {
+		parts[i].diskBytes = uint64(scale * float64(parts[i].diskBytes))
+	}
+	return parts, nil
+}
+
+func sumDiskBytes(ranges []sizedRange) (sum uint64) {
+	for _, measured := range ranges {
+		sum += measured.diskBytes
+	}
+	return sum
 }
 
 // halveRange cuts whole at the first row beyond the middle of its first and last keys. It returns nil
@@ -150,14 +164,8 @@ func (s *survey) halveRange(whole sizedRange) ([]sizedRange, error) {
 	halves := []sizedRange{{Range: whole.Range}, {Range: whole.Range}}
 	halves[0].Span.End = kv.AppendRoutingKey(nil, middle)
 	halves[1].Span.Start = halves[0].Span.End
-	if err := cmp.Or(s.measureRange(&halves[0]), s.measureRange(&halves[1])); err != nil {
-		return nil, err
-	}
-	// Both estimates include the blocks at the cut, so only their ratio is used.
-	lowerShare := float64(halves[0].diskBytes) / float64(max(1, halves[0].diskBytes+halves[1].diskBytes))
-	halves[0].diskBytes = uint64(lowerShare * float64(whole.diskBytes))
-	halves[1].diskBytes = whole.diskBytes - halves[0].diskBytes
-	return halves, nil
+	err = cmp.Or(s.measureRange(&halves[0]), s.measureRange(&halves[1]))
+	return halves, err
 }
 
 // findKey returns the first or the last stored key of span, or nil.
