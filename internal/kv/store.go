@@ -33,9 +33,9 @@ type Store interface {
 	// ClearIndex reclaims the rows under an index prefix that no committed schema references any
 	// more and that is never reused. Open snapshots still see the rows.
 	ClearIndex(ctx context.Context, prefix []byte) error
-	// Forward runs request on the ForwardHandler of the node that leads target's key. It returns
-	// 58R01 if the request was not delivered and 40003 if the reply was lost.
-	Forward(ctx context.Context, target *ForwardError, timeout time.Duration, request []byte) ([]byte, error)
+	// Forward runs a request, encoded anew for each attempt, on the ForwardHandler of the node that leads
+	// target's key. It returns 58R01 if the request was not delivered and 40003 if the reply was lost.
+	Forward(ctx context.Context, target *ForwardError, options StatementOptions, encodeRequest func() []byte) ([]byte, error)
 	// SetForwardHandler installs the receiver of Forward. Each request gets its own goroutine.
 	SetForwardHandler(handler ForwardHandler)
 }
@@ -72,10 +72,18 @@ type StatementOptions struct {
 	// MaxStaleness, if positive, lets reads lag by that much. A transaction has one snapshot, so
 	// it has no effect after a fresh read, and a later fresh read or write revalidates stale reads.
 	MaxStaleness time.Duration
-	// UnavailableTimeout bounds each wait for an unreachable or lagging replica (58R01). Zero is 5 s.
+	// UnavailableTimeout bounds the sum of the waits for unreachable or lagging replicas (58R01). Zero is 5 s.
 	UnavailableTimeout time.Duration
+	// UnavailableTime, if set, holds that sum, so that it outlasts a restart or a retry of the statement.
+	UnavailableTime *UnavailableTime
 	// LockTimeout, if positive, bounds each lock wait (55P03).
 	LockTimeout time.Duration
+}
+
+// UnavailableTime is the part of StatementOptions.UnavailableTimeout that a statement has used.
+type UnavailableTime struct {
+	Total     time.Duration
+	UpdatedAt time.Time
 }
 
 // ErrRestartStatement reports that the snapshot moved and invalidated reads of the current

@@ -205,8 +205,8 @@ type homeContextStore struct {
 	homeContext context.Context
 }
 
-func (s homeContextStore) Forward(_ context.Context, target *kv.ForwardError, timeout time.Duration, request []byte) ([]byte, error) {
-	return s.Store.Forward(s.homeContext, target, timeout, request)
+func (s homeContextStore) Forward(_ context.Context, target *kv.ForwardError, options kv.StatementOptions, encodeRequest func() []byte) ([]byte, error) {
+	return s.Store.Forward(s.homeContext, target, options, encodeRequest)
 }
 
 func TestShutdownAtTheHomeReturnsAForwardedStatement(t *testing.T) {

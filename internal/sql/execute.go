@@ -83,7 +83,9 @@ func (s *Session) runStep(next step) error {
 	}
 	s.stopTimer()
 	s.recordStatistics(st, err)
-	*st = step{}
+	if *st = (step{}); s.proxy == nil {
+		s.unavailableTime.Total = 0
+	}
 	return err
 }
 
@@ -275,7 +277,8 @@ func (s *Session) getStaleness(st *statement, writes bool) time.Duration {
 }
 
 func (s *Session) getStatementOptions(staleness time.Duration) kv.StatementOptions {
-	return kv.StatementOptions{MaxStaleness: staleness, UnavailableTimeout: s.settings.unavailableTimeout, LockTimeout: s.settings.lockTimeout}
+	return kv.StatementOptions{MaxStaleness: staleness, LockTimeout: s.settings.lockTimeout,
+		UnavailableTimeout: s.settings.unavailableTimeout, UnavailableTime: &s.unavailableTime}
 }
 
 // beginStatement starts a statement that uses data, and reads the schema. The first one of a

@@ -41,6 +41,8 @@ type forwardRequest struct {
 	pid           int32
 	// draws are the sequence values that the gateway's attempt took.
 	draws []sequenceValue
+	// unavailableTime is the part of unavailable_timeout that the statement has used, here and in the response.
+	unavailableTime time.Duration
 }
 
 func (r *forwardRequest) Code(c *codec.Codec) {
@@ -56,6 +58,7 @@ func (r *forwardRequest) Code(c *codec.Codec) {
 	codec.Uint(c, &r.gatewayRegion)
 	codec.Int(c, &r.pid)
 	codec.Messages(c, &r.draws)
+	codec.Int(c, &r.unavailableTime)
 }
 
 func (v *sequenceValue) Code(c *codec.Codec) {
@@ -69,8 +72,9 @@ type forwardResponse struct {
 	failure    pgerror.Error
 	rowCount   int64
 	// rows holds each row as a marker byte and the output of types.AppendValue for its columns.
-	rows           []byte
-	sequenceValues []sequenceValue
+	rows            []byte
+	sequenceValues  []sequenceValue
+	unavailableTime time.Duration
 }
 
 func (r *forwardResponse) Code(c *codec.Codec) {
@@ -84,6 +88,7 @@ func (r *forwardResponse) Code(c *codec.Codec) {
 	codec.Int(c, &r.rowCount)
 	codec.Bytes(c, &r.rows)
 	codec.Messages(c, &r.sequenceValues)
+	codec.Int(c, &r.unavailableTime)
 }
 
 // canForward excludes a statement without text, and EXPLAIN ANALYZE, whose round trips would be
@@ -111,7 +116,10 @@ func (s *Session) forwardStatement(st *step, p *prepared, values []types.Value, 
 	s.work.roundTripCount++
 	s.engine.metrics.forwards.Inc()
 	// Cancelling the call would only make its outcome unknown, so it ends with the engine alone.
-	reply, err := s.engine.config.Store.Forward(s.engine.ctx, target, s.settings.unavailableTimeout, codec.Append(buffer[len(buffer):], &request))
+	reply, err := s.engine.config.Store.Forward(s.engine.ctx, target, s.getStatementOptions(0), func() []byte {
+		request.unavailableTime = s.unavailableTime.Total
+		return codec.Append(buffer[len(buffer):], &request)
+	})
 	if err != nil {
 		return completion{}, err
 	}
@@ -127,6 +135,7 @@ func (s *Session) decodeResponse(reply []byte, plan *compiledPlan) (result, erro
 	var response forwardResponse
 	err := codec.Decode(reply, &response)
 	if err == nil && response.isDeclined {
+		s.unavailableTime = kv.UnavailableTime{Total: max(s.unavailableTime.Total, response.unavailableTime), UpdatedAt: time.Now()}
 		return result{}, errNotForwardable
 	} else if err == nil && response.failure.Code != "" {
 		return result{}, &response.failure
@@ -201,6 +210,7 @@ func (e *Engine) serveForwarded(ctx context.Context, request []byte) []byte {
 		}
 	}
 	s.markIdle()
+	response.unavailableTime = s.unavailableTime.Total
 	for sequence, value := range s.sequences.values {
 		response.sequenceValues = append(response.sequenceValues, sequenceValue{sequence, value})
 	}
@@ -234,6 +244,7 @@ func (s *Session) runForwarded(encoded []byte) (err error) {
 		s.proxy.encodedSettings = bytes.Clone(request.settings)
 	}
 	s.pid, s.database.OID, s.sequences.draws = request.pid, request.database, request.draws
+	s.unavailableTime = kv.UnavailableTime{Total: request.unavailableTime, UpdatedAt: time.Now()}
 	p := &s.simpleStatement
 	*p = prepared{declaredTypes: request.declaredTypes}
 	if p.statement, err = s.engine.findStatement(viewString(request.text)); err != nil || p.statement.utility != nil {

@@ -56,6 +56,8 @@ type Session struct {
 	replay      replayLog
 	// work accumulates the statistics of the running statement.
 	work statementWork
+	// unavailableTime spans the attempts of a statement, and the Parse before it.
+	unavailableTime kv.UnavailableTime
 
 	statements    map[string]*prepared
 	preparedBytes int

@@ -27,28 +27,64 @@ const (
 	// maxFailureDetectionTime is the most that one lock wait counts against the unavailable timeout.
 	// The transport fails a call to an unreachable node sooner, so the leader was available for the rest.
 	maxFailureDetectionTime = 2 * time.Second
+	// minOutcomeTimeout is how long a commit may wait for its outcome even if earlier waits have used
+	// up the unavailable timeout. It covers a failover, which would otherwise end in 40003.
+	minOutcomeTimeout = 2 * time.Second
+	// maxLocalReadDuration, plus E, is the longest read of this node's replica that shows no stalled log.
+	maxLocalReadDuration = 250 * time.Millisecond
 )
 
-// retryBudget paces the attempts to reach a replica, and ends them with 58R01.
+// retryBudget paces the attempts to reach a replica, and ends them with 58R01. The budgets of one
+// statement share its timeout: each starts with what the earlier ones have left.
 type retryBudget struct {
 	gateway      *Gateway
 	timeout      time.Duration
+	used         *kv.UnavailableTime
 	deadline     time.Time
 	failureCount int
+	// hasSeenOutage distinguishes a wait from slow work, which later budgets do not pay for.
+	hasSeenOutage bool
 	// throttledAt is the time of the first protocol.Throttled, if any.
 	throttledAt time.Time
 }
 
 func (t *transaction) newRetryBudget() retryBudget {
-	return retryBudget{gateway: t.gateway, timeout: t.statement.UnavailableTimeout}
+	return t.gateway.newRetryBudget(t.statement.UnavailableTimeout, cmp.Or(t.statement.UnavailableTime, &t.statement.unavailableTime))
+}
+
+func (g *Gateway) newRetryBudget(timeout time.Duration, used *kv.UnavailableTime) retryBudget {
+	return retryBudget{gateway: g, timeout: cmp.Or(timeout, defaultUnavailableTimeout), used: used}
+}
+
+// startOutcomeBudget returns the budget for learning the outcome of a commit.
+func (t *transaction) startOutcomeBudget() retryBudget {
+	b := t.newRetryBudget()
+	b.deadline = time.Now().Add(max(b.getUnusedTimeout(), min(b.timeout, minOutcomeTimeout)))
+	return b
+}
+
+// getUnusedTimeout forgets waits that ended a whole timeout ago, so that a long statement survives
+// any number of separate failovers.
+func (b *retryBudget) getUnusedTimeout() time.Duration {
+	if b.used.Total > 0 && time.Since(b.used.UpdatedAt) > b.timeout {
+		b.used.Total = 0
+	}
+	return b.timeout - b.used.Total
+}
+
+// recordUsedTime deducts the time since the budget started from the statement's later budgets.
+func (b *retryBudget) recordUsedTime() {
+	if b.hasSeenOutage {
+		*b.used = kv.UnavailableTime{Total: max(b.used.Total, b.timeout-b.getRemaining()), UpdatedAt: time.Now()}
+	}
 }
 
 // getRemaining starts the timeout on its first call.
 func (b *retryBudget) getRemaining() time.Duration {
 	if b.deadline.IsZero() {
-		b.timeout = cmp.Or(b.timeout, defaultUnavailableTimeout)
-		b.deadline = time.Now().Add(b.timeout)
-		return b.timeout
+		remaining := b.getUnusedTimeout()
+		b.deadline = time.Now().Add(remaining)
+		return remaining
 	}
 	return time.Until(b.deadline)
 }
@@ -56,7 +92,7 @@ func (b *retryBudget) getRemaining() time.Duration {
 // recordThrottled restarts the timeout, since a leader that throttles is available.
 func (b *retryBudget) recordThrottled() {
 	if b.throttledAt = cmp.Or(b.throttledAt, time.Now()); time.Since(b.throttledAt) < maxThrottleDuration {
-		b.deadline = time.Time{}
+		b.deadline, b.used.Total = time.Time{}, 0
 	}
 }
 
@@ -75,8 +111,10 @@ func (b *retryBudget) recordLockWait(startedAt time.Time, startsTimeout bool) {
 func (b *retryBudget) backOff(ctx context.Context, home kv.RegionID) error {
 	delay := replica.GetRetryDelay(b.failureCount)
 	if b.failureCount++; delay >= b.getRemaining() {
+		b.used.Total = 0 // The statement ends here.
 		return b.gateway.newUnavailableError(home)
 	}
+	defer b.recordUsedTime()
 	return ctxtime.Sleep(ctx, delay)
 }
 
@@ -97,12 +135,7 @@ type call struct {
 	response  *protocol.Response
 }
 
-// startsTimeout reports whether c went unanswered, unless it is a global commit: the fence that
-// follows that has its own timeout, and the next attempt needs a full one.
-func (c *call) startsTimeout() bool {
-	_, isCommit := c.request.(*protocol.CommitRequest)
-	return c.response.Status == protocol.Unknown && !isCommit
-}
+func (c *call) isUnanswered() bool { return c.response.Status == protocol.Unknown }
 
 // nearbyReplicas is the state of a read that replicas in the gateway's region should answer.
 type nearbyReplicas struct {
@@ -163,13 +196,16 @@ func (t *transaction) runCalls(ctx context.Context, calls []*call, options callO
 			return err
 		}
 		if options.waitsForLocks {
-			retry.recordLockWait(startedAt, slices.ContainsFunc(calls, (*call).startsTimeout))
+			retry.recordLockWait(startedAt, slices.ContainsFunc(calls, (*call).isUnanswered))
+		} else {
+			retry.recordUsedTime()
 		}
 		var failed *call
 		for _, c := range calls {
 			if status := c.response.Status; !status.IsTransient() || status == protocol.NotOwner {
 				continue
 			}
+			retry.hasSeenOutage = retry.hasSeenOutage || c.nearby == nil
 			if c.response.Status == protocol.Throttled {
 				retry.recordThrottled()
 			}
@@ -259,6 +295,10 @@ func (t *transaction) awaitCalls(ctx context.Context, calls []*call, options cal
 		pending := calls[index]
 		waitsForLocks := options.waitsForLocks && !pending.isLocalOnly
 		var timeout <-chan time.Time
+		var stallsAt time.Time
+		if pending.isLocalOnly {
+			stallsAt = time.Now().Add(maxLocalReadDuration + t.gateway.host.Clock.MaxOffset())
+		}
 		switch {
 		case pending.nearby != nil:
 			timeout = t.startTimer(min(time.Until(pending.nearby.hedgeAt), retry.getRemaining()))
@@ -270,6 +310,7 @@ func (t *transaction) awaitCalls(ctx context.Context, calls []*call, options cal
 		}
 		select {
 		case <-t.responded:
+			retry.hasSeenOutage = retry.hasSeenOutage || pending.isLocalOnly && time.Now().After(stallsAt)
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-timeout:

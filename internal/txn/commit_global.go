@@ -90,7 +90,8 @@ func (c *committer) decideGlobalCommit(ctx context.Context, decision *call, requ
 		}
 		decision.response = nil
 	}
-	budget := c.newRetryBudget()
+	c.retry.recordUsedTime()
+	budget := c.startOutcomeBudget()
 	fenceContext, cancel := context.WithTimeout(c.gateway.ctx, budget.getRemaining())
 	defer cancel()
 	response, err := c.gateway.host.CallLeader(fenceContext, &protocol.FenceRequest{Txn: c.id, Through: request.OldestPrepare})

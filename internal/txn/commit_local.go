@@ -68,7 +68,7 @@ func (c *committer) attemptLocalCommit(ctx context.Context) (hlc.Timestamp, erro
 // runLocalRound sends the prepares. The round is committed unless one is refused or isKnown is false.
 func (c *committer) runLocalRound(calls []*call, query protocol.QueryRequest) (commitTimestamp hlc.Timestamp, refused *call, isKnown bool) {
 	// A client's cancellation would only turn a known outcome into an unknown one.
-	budget := c.newRetryBudget()
+	budget := c.startOutcomeBudget()
 	if c.runCalls(c.gateway.ctx, calls, callOptions{sendOnce: true}, &budget) != nil {
 		return 0, nil, false
 	}
@@ -83,6 +83,7 @@ func (c *committer) runLocalRound(calls []*call, query protocol.QueryRequest) (c
 	}
 	ctx, cancel := context.WithTimeout(c.gateway.ctx, budget.getRemaining())
 	defer cancel()
+	defer budget.recordUsedTime()
 	switch timestamp, status := c.gateway.host.QueryRound(ctx, query, silent); status {
 	case protocol.Committed:
 		return max(commitTimestamp, timestamp), nil, true

@@ -14,7 +14,6 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
-	"time"
 
 	"github.com/jackc/pgerrcode"
 	"golang.org/x/sync/errgroup"
@@ -106,12 +105,14 @@ func (g *Gateway) serveForward(request transport.Request) {
 }
 
 // Forward implements kv.Store.
-func (g *Gateway) Forward(ctx context.Context, target *kv.ForwardError, timeout time.Duration, request []byte) ([]byte, error) {
+func (g *Gateway) Forward(ctx context.Context, target *kv.ForwardError, options kv.StatementOptions, encodeRequest func() []byte) ([]byte, error) {
 	home := kv.GetPartition(target.Key).Home
-	for retry := (retryBudget{gateway: g, timeout: timeout}); ; {
+	retry := g.newRetryBudget(options.UnavailableTimeout, cmp.Or(options.UnavailableTime, new(kv.UnavailableTime)))
+	retry.hasSeenOutage = true // Only an undelivered request is repeated.
+	for {
 		if group := g.routeKey(target.Key); group != 0 {
 			node := g.host.FindLeader(group)
-			reply, err := g.host.Transport.Call(ctx, node, transport.Foreground, protocol.MethodForward, request)
+			reply, err := g.host.Transport.Call(ctx, node, transport.Foreground, protocol.MethodForward, encodeRequest())
 			if err != nil && !errors.Is(err, transport.ErrNotSent) {
 				return nil, g.newUnknownOutcomeError(home)
 			}

@@ -30,7 +30,7 @@ func TestLargeReadDoesNotBreakTheConnection(t *testing.T) {
 				return nil
 			})
 			forwarded := startOperation(func() error {
-				_, err := c.nodes[2].gateway.Forward(c.Context(), &kv.ForwardError{Key: key}, 0, nil)
+				_, err := c.nodes[2].gateway.Forward(c.Context(), &kv.ForwardError{Key: key}, kv.StatementOptions{}, func() []byte { return nil })
 				return err
 			})
 			time.Sleep(time.Millisecond)

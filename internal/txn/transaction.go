@@ -132,6 +132,8 @@ type statementState struct {
 	exposesSnapshot bool
 	readsSchema     bool
 	stats           kv.Stats
+	// unavailableTime stands in for a nil StatementOptions.UnavailableTime.
+	unavailableTime kv.UnavailableTime
 }
 
 // contact is a leader's clock at the transaction's first read in its group (S5).

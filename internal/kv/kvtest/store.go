@@ -7,7 +7,6 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tidwall/btree"
 
@@ -93,9 +92,9 @@ func (s *Store) ClearIndex(_ context.Context, prefix []byte) error {
 }
 
 // Forward implements kv.Store.
-func (s *Store) Forward(ctx context.Context, target *kv.ForwardError, _ time.Duration, request []byte) ([]byte, error) {
+func (s *Store) Forward(ctx context.Context, target *kv.ForwardError, _ kv.StatementOptions, encodeRequest func() []byte) ([]byte, error) {
 	s.Forwards.Add(1)
-	return s.getHandler(kv.GetPartition(target.Key).Home)(ctx, append([]byte(nil), request...)), nil
+	return s.getHandler(kv.GetPartition(target.Key).Home)(ctx, encodeRequest()), nil
 }
 
 // SetForwardHandler implements kv.Store. Statements are forwarded only to regions with a handler.
