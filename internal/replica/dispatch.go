@@ -31,9 +31,10 @@ func (h *Host) registerHandlers() {
 	handleRequest[protocol.StageRequest](h)
 	handleMessage(h, protocol.MethodDuplicated, h.serveDuplicated)
 	handleMessage(h, protocol.MethodFinish, func(_ transport.Request, notice *protocol.Finish) { h.finish(notice) })
-	handleMessage(h, protocol.MethodReport, func(_ transport.Request, message *report) { h.getGlobal().receiveReport(message) })
-	handleMessage(h, protocol.MethodAcknowledge, func(_ transport.Request, message *acknowledgement) {
-		h.getGlobal().receiveAcknowledgement(message)
+	handleMessage(h, protocol.MethodCollect, func(_ transport.Request, batch *leaderBatch) { h.collectBatch(batch) })
+	handleMessage(h, protocol.MethodAcknowledge, func(request transport.Request, batch *leaderBatch) {
+		h.getGlobal().receiveBatch(batch)
+		request.Reply(nil)
 	})
 	handleMessage(h, protocol.MethodFindEnded, func(request transport.Request, transactions *txnList) {
 		if registry := h.registry.Load(); registry != nil {

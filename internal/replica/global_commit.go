@@ -2,6 +2,7 @@ package replica
 
 import (
 	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
 	"regionsql/internal/replica/lock"
 	"regionsql/internal/replica/mvcc"
 	"regionsql/internal/replica/protocol"
@@ -17,19 +18,20 @@ type globalLeaderState struct {
 	// committing holds the transactions whose locks stay until their commit fails or is settled.
 	committing map[protocol.TxnID]bool
 	// announced holds the commits that wait for read-lease holders.
-	announced        map[protocol.TxnID]*commitOperation
-	acknowledgements map[holderID]acknowledgement
+	announced map[protocol.TxnID]*commitOperation
 	// pacedThrough is when the next large commit may start.
 	pacedThrough hlc.Timestamp
 	lastLeaseAt  hlc.Timestamp
+	// lastReportTimes keeps the second copy of a report out of the log.
+	lastReportTimes map[kv.NodeID]hlc.Timestamp
 }
 
 func newGlobalLeaderState(closed hlc.Timestamp) *globalLeaderState {
 	return &globalLeaderState{
 		lastTimestamp: closed, inheritedThrough: closed,
-		committing:       map[protocol.TxnID]bool{},
-		announced:        map[protocol.TxnID]*commitOperation{},
-		acknowledgements: map[holderID]acknowledgement{},
+		committing:      map[protocol.TxnID]bool{},
+		announced:       map[protocol.TxnID]*commitOperation{},
+		lastReportTimes: map[kv.NodeID]hlc.Timestamp{},
 	}
 }
 

@@ -165,7 +165,7 @@ func (r *Replica) publishGlobalEntryAndUnlock() {
 	}
 	r.host.globalDecided.advance(closed)
 	if needsAcknowledgement {
-		r.host.sendAcknowledgement()
+		r.host.sendAcknowledgement(true)
 	}
 }
 

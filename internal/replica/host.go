@@ -64,9 +64,13 @@ type Host struct {
 	globalDecided horizon
 	holder        holderID
 	// reliedThrough is the highest timestamp that a read lease has vouched for here.
-	reliedThrough atomic.Int64
+	reliedThrough       atomic.Int64
+	hasSurrenderedLease atomic.Bool
 	// preloadingBytes is the size of the payloads that are being preloaded.
 	preloadingBytes atomic.Int64
+	collector       collector
+	// watermarksSentAt is when maybeSendReport last included the watermarks.
+	watermarksSentAt time.Time
 
 	// leaders maps a kv.GroupID to the kv.NodeID to try next.
 	leaders    sync.Map
@@ -103,7 +107,8 @@ func NewHost(config Config) *Host {
 		h.reportLockWaits()
 	})
 	h.runPeriodically(recoveryInterval, func() {
-		h.sendAcknowledgement()
+		h.sendAcknowledgement(false)
+		h.getGlobal().dropExpiredAcknowledgements()
 		h.maybeSendReport()
 		for _, r := range h.getReplicas() {
 			r.recoverTransactions()
@@ -137,7 +142,7 @@ func (h *Host) newReplica(group *topology.Group) *Replica {
 	r := &Replica{host: h, group: group, store: h.Engine.Group(group.ID)}
 	r.versions = mvcc.NewTable(r.store, &r.mutex)
 	if group.ID == kv.GlobalGroup {
-		r.global = newGlobalState()
+		r.global, r.acknowledgements = newGlobalState(), map[holderID]acknowledgement{}
 	}
 	return r
 }

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"context"
 	"iter"
 	"maps"
+	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"regionsql/internal/codec"
@@ -17,7 +20,8 @@ import (
 // X, while the global log stalls. In exchange a write is announced before it commits, and takes a
 // timestamp above whatever each holder has relied on, or above X of a holder that stays silent.
 const (
-	leaseDuration        = 3 * time.Second
+	// leaseDuration is twice a failover of the global leader. A holder that fails delays writes by as much.
+	leaseDuration        = 2400 * time.Millisecond
 	leaseRenewalInterval = 200 * time.Millisecond
 	// maxHolderLag is how far a node's last acknowledged closed timestamp may lag for a renewal.
 	maxHolderLag = time.Second
@@ -60,12 +64,14 @@ func (r *Replica) maybeRenewLeasesLocked() {
 	if now.Sub(state.lastLeaseAt).Abs() < leaseRenewalInterval || clock.Check() != nil {
 		return
 	}
-	maps.DeleteFunc(state.acknowledgements, func(_ holderID, last acknowledgement) bool {
-		return now.Sub(last.closed) > maxHolderLag
-	})
-	if len(state.acknowledgements) > 0 {
+	var holders []holderID
+	for holder, last := range r.acknowledgements {
+		if last.index != surrenderIndex && now.Sub(last.closed) <= maxHolderLag {
+			holders = append(holders, holder)
+		}
+	}
+	if len(holders) > 0 {
 		state.lastLeaseAt = now
-		holders := slices.Collect(maps.Keys(state.acknowledgements))
 		r.proposeLocked(proposal{command: &leaseCommand{holders, now.Add(leaseDuration - clock.MaxOffset())}})
 	}
 }
@@ -90,7 +96,7 @@ func (m *announcement) applyLocked(r *Replica, index uint64) {
 	r.global.needsAcknowledgement = true
 	if m.wait != nil {
 		m.wait.index, m.wait.silent = index, maps.Clone(r.global.leases)
-		for _, received := range r.leader.global.acknowledgements {
+		for _, received := range r.acknowledgements {
 			m.wait.acknowledge(received)
 		}
 	}
@@ -124,7 +130,7 @@ func getLeasedSpans(writes []protocol.Write) (spans []kv.Span) {
 func (r *Replica) extendClosedByLeaseLocked(spans iter.Seq[kv.Span], limit hlc.Timestamp) hlc.Timestamp {
 	closed := min(limit, r.closed.get())
 	leased := min(limit, r.global.leases[r.host.holder])
-	if leased <= closed {
+	if leased <= closed || r.host.hasSurrenderedLease.Load() {
 		return closed
 	}
 	for span := range spans {
@@ -159,29 +165,58 @@ func (m *acknowledgement) Code(c *codec.Codec) {
 	codec.Int(c, &m.relied)
 }
 
-func (h *Host) sendAcknowledgement() {
-	r := h.getGlobal()
+// surrenderIndex acknowledges every announcement, future ones included: the holder relies on no lease any more.
+const surrenderIndex = math.MaxUint64
+
+func (r *Replica) buildAcknowledgement() acknowledgement {
 	r.mutex.RLock()
-	message := acknowledgement{h.holder, r.appliedIndex, r.global.closed, hlc.Timestamp(h.reliedThrough.Load())}
-	r.mutex.RUnlock()
-	if leader := r.getLeaderHint(); leader != 0 {
-		// A write waits for the slowest holder, so one lost packet must not delay this message.
-		payload := codec.Append(nil, &message)
-		h.Transport.Send(leader, transport.Log, protocol.MethodAcknowledge, payload)
-		h.Transport.Send(leader, transport.LogAlternate, protocol.MethodAcknowledge, payload)
+	defer r.mutex.RUnlock()
+	return acknowledgement{r.host.holder, r.appliedIndex, r.global.closed, hlc.Timestamp(r.host.reliedThrough.Load())}
+}
+
+// sendAcknowledgement does not wait to share a message if isAwaited says that a write waits for it.
+func (h *Host) sendAcknowledgement(isAwaited bool) {
+	h.sendToGlobalLeader(&leaderBatch{isAwaited: isAwaited, acknowledgements: []acknowledgement{h.getGlobal().buildAcknowledgement()}})
+}
+
+// SurrenderReadLease makes this process read only below its closed timestamp from now on, and tells the
+// voters of the global group, so that no write waits for it after it has stopped.
+func (h *Host) SurrenderReadLease() {
+	r := h.getGlobal()
+	r.mutex.Lock() // waits for the reads that rely on the lease
+	h.hasSurrenderedLease.Store(true)
+	r.unlock()
+	final := r.buildAcknowledgement()
+	final.index = surrenderIndex
+	payload := codec.Append(nil, &leaderBatch{acknowledgements: []acknowledgement{final}})
+	ctx, cancel := context.WithTimeout(h.ctx, leaseDuration)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, voter := range h.GetTopology().Groups[kv.GlobalGroup].Voters {
+		// A leader that misses the message waits until the lease ends.
+		calls.Go(func() { _, _ = h.Transport.Call(ctx, voter, transport.Control, protocol.MethodAcknowledge, payload) })
+	}
+	calls.Wait()
+}
+
+func (r *Replica) receiveAcknowledgementLocked(received acknowledgement) {
+	if received.index <= r.acknowledgements[received.holder].index {
+		return
+	}
+	r.acknowledgements[received.holder] = received
+	if r.leader != nil {
+		for _, waiting := range r.leader.global.announced {
+			waiting.wait.acknowledge(received)
+		}
 	}
 }
 
-func (r *Replica) receiveAcknowledgement(received *acknowledgement) {
+// dropExpiredAcknowledgements forgets the holders whose last lease has ended.
+func (r *Replica) dropExpiredAcknowledgements() {
 	r.mutex.Lock()
 	defer r.unlock()
-	if r.leader == nil || received.index <= r.leader.global.acknowledgements[received.holder].index {
-		return
-	}
-	r.leader.global.acknowledgements[received.holder] = *received
-	for _, waiting := range r.leader.global.announced {
-		waiting.wait.acknowledge(*received)
-	}
+	expired := r.host.Clock.Physical().Add(-maxHolderLag - leaseDuration)
+	maps.DeleteFunc(r.acknowledgements, func(_ holderID, last acknowledgement) bool { return last.closed < expired })
 }
 
 // holderWait tracks which timestamp an announced write must exceed.

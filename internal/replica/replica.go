@@ -74,6 +74,8 @@ type Replica struct {
 	outcomes        outcomeLog
 	// global is nil in a regional group.
 	global *globalState
+	// acknowledgements holds each holder's latest. They may arrive before this replica starts to lead.
+	acknowledgements map[holderID]acknowledgement
 	// leader is nil unless this replica is leading.
 	leader *leaderState
 	// replies and resumptions run once the mutex is released.

@@ -8,8 +8,6 @@ import (
 	"regionsql/internal/codec"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
-	"regionsql/internal/replica/protocol"
-	"regionsql/internal/transport"
 )
 
 const (
@@ -18,6 +16,8 @@ const (
 	PinAge = 750 * time.Millisecond
 	// pinLifetime is how long a node's pins outlive its last report.
 	pinLifetime = time.Minute
+	// watermarkInterval paces the reports without new pins, each of which every node must apply.
+	watermarkInterval = time.Second
 )
 
 // watermarks holds, for each regional group, a timestamp at or below which it has logged the
@@ -73,8 +73,7 @@ func (r *Replica) getReportedState() (watermarks, map[kv.NodeID]pinList) {
 // maybeSendReport reports whatever the applied global log does not show yet, so a lost report is
 // simply repeated and an idle node sends none.
 func (h *Host) maybeSendReport() {
-	global := h.getGlobal()
-	resolved, pins := global.getReportedState()
+	resolved, pins := h.getGlobal().getReportedState()
 	now := h.Clock.Now()
 	message := report{node: h.Node, pins: pinList{reportedAt: now}, resolved: watermarks{}}
 	if registry := h.registry.Load(); registry != nil {
@@ -88,8 +87,9 @@ func (h *Host) maybeSendReport() {
 	logged := pins[h.Node]
 	arePinsLogged := slices.Equal(logged.timestamps, message.pins.timestamps) &&
 		(len(logged.timestamps) == 0 || now.Sub(logged.reportedAt) < pinLifetime/4)
-	if leader := global.getLeaderHint(); leader != 0 && (len(message.resolved) > 0 || !arePinsLogged) {
-		h.Transport.Send(leader, transport.Foreground, protocol.MethodReport, codec.Append(nil, &message))
+	if len(message.resolved) > 0 && time.Since(h.watermarksSentAt) >= watermarkInterval || !arePinsLogged {
+		h.watermarksSentAt = time.Now()
+		h.sendToGlobalLeader(&leaderBatch{reports: []report{message}})
 	}
 }
 
@@ -106,12 +106,4 @@ func (r *Replica) getWatermark(logged hlc.Timestamp) hlc.Timestamp {
 		watermark = min(watermark, pending.timestamp-1)
 	}
 	return watermark
-}
-
-func (r *Replica) receiveReport(received *report) {
-	r.mutex.Lock()
-	defer r.unlock()
-	if r.leader != nil {
-		r.proposeLocked(proposal{command: received})
-	}
 }

@@ -55,9 +55,11 @@ const (
 	tickInterval      = 50 * time.Millisecond
 	heartbeatInterval = 2 * tickInterval
 	// A voter withholds its vote for this long after a heartbeat. In the global group, which has no
-	// lease, that only protects a working leader from elections.
+	// lease, that only protects a working leader from elections, and a pre-vote between regions adds a round trip to it.
 	regionalSupportDuration = hlc.MaxLeaseDuration
-	globalSupportDuration   = 1200 * time.Millisecond
+	globalSupportDuration   = 3 * heartbeatInterval
+	// Each global leader that fell silent within leaderLossRetention extends the support by as much again.
+	leaderLossRetention = 20 * time.Second
 	// leaseDuration leaves 2% for the difference between the rates of two monotonic clocks.
 	leaseDuration = regionalSupportDuration - regionalSupportDuration/50
 	// A leader steps down if no quorum answers during this many heartbeats.
@@ -94,6 +96,8 @@ const (
 	maxStalledSources  = 2
 	// The first read replicas of a region receive a log over the WAN and relay it to the others.
 	relaysPerRegion = 2
+	// Each pair of replicas of the global group feeds this many pairs in its region.
+	relayFanOut = 3
 )
 
 // MaxEntrySize is the most that StateMachine.Drain may return, in bytes: an entry must fit one frame.

@@ -6,16 +6,36 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"regionsql/internal/transport"
 )
 
 // transferContext is how the Raft library marks the vote requests of a planned transfer.
 const transferContext = "CampaignTransfer"
 
+// maxElectionRoundTrip bounds the round trip that an election timeout allows for.
+const maxElectionRoundTrip = 300 * time.Millisecond
+
+// getSupportDuration grows while global leaders keep falling silent: if all voters are starved,
+// another election only adds to their load.
 func (m *member) getSupportDuration() time.Duration {
-	if m.group.isGlobal() {
-		return globalSupportDuration
+	duration := regionalSupportDuration
+	if m.group.isGlobal() && len(m.manager.topology.Regions) > 1 {
+		duration = globalSupportDuration
 	}
-	return regionalSupportDuration
+	return duration * time.Duration(1+len(m.leaderLossTimes))
+}
+
+// supportLeader withholds this member's vote after a message from the leader of the current term.
+func (m *member) supportLeader() {
+	now, term := m.manager.now, m.log.hardState.Term
+	m.leaderLossTimes = slices.DeleteFunc(m.leaderLossTimes, func(lostAt time.Duration) bool { return now >= lostAt+leaderLossRetention })
+	if m.group.isGlobal() && m.supportedTerm != 0 && term != m.supportedTerm && term != m.transferTerm {
+		m.leaderLossTimes = append(m.leaderLossTimes, now)
+	}
+	duration := m.getSupportDuration()
+	m.supportedTerm, m.supportUntil, m.contactUntil, m.withheldPreVote = term, now+duration, now+duration, nil
+	m.postponeCampaign(duration)
 }
 
 // getMaxRoundTrip returns the longest round trip to a reachable voter.
@@ -26,7 +46,7 @@ func (m *member) getMaxRoundTrip() (roundTrip time.Duration) {
 			roundTrip = max(roundTrip, network.RoundTrip(node))
 		}
 	}
-	return min(roundTrip, m.getSupportDuration()/4)
+	return min(roundTrip, maxElectionRoundTrip)
 }
 
 func (m *member) scheduleFirstCampaign() {
@@ -35,9 +55,17 @@ func (m *member) scheduleFirstCampaign() {
 		m.supportUntil = regionalSupportDuration // S3: the previous process may have supported a lease
 	}
 	if voters := m.group.placement.Voters; !isAlone && slices.Index(voters, getNode(m.id)) != 0 {
-		m.postponeCampaign(2 * m.getSupportDuration())
+		m.postponeCampaign(m.getFirstCampaignDelay())
 	}
 	m.campaignIfDue()
+}
+
+// getFirstCampaignDelay leaves the preferred leader the time to connect to a voter that has just started.
+func (m *member) getFirstCampaignDelay() time.Duration {
+	if m.group.isGlobal() {
+		return 8 * maxElectionRoundTrip
+	}
+	return 2 * regionalSupportDuration
 }
 
 // postponeCampaign staggers the voters in the topology's order, which avoids split votes.
@@ -95,15 +123,25 @@ func (m *member) handleTick(t tick) {
 		m.campaignAt = max(m.campaignAt, t.now)
 		return
 	}
+	if request := m.withheldPreVote; request != nil && t.now >= m.supportUntil {
+		m.withheldPreVote = nil
+		m.receiveVoteRequest(request)
+	}
 	m.campaignIfDue()
 	if t.now >= m.contactUntil && t.crosses(presenceInterval) {
 		m.announcePresence()
+	}
+	if m.group.isGlobal() && t.crosses(memberLivenessTimeout) {
+		// A new leader's first append, and its acknowledgement, would each wait for a handshake.
+		for _, voter := range m.log.getVoters() {
+			m.manager.config.Transport.Connect(getNode(voter), transport.Log)
+		}
 	}
 }
 
 // receiveHeartbeat supports the sender's lease.
 func (m *member) receiveHeartbeat(heartbeat *raftMessage) {
-	g, now := m.group, m.manager.now
+	g := m.group
 	m.processReady()
 	isCurrent := heartbeat.Term >= m.log.hardState.Term
 	if isCurrent && heartbeat.Commit > m.log.getLastIndex() {
@@ -115,8 +153,7 @@ func (m *member) receiveHeartbeat(heartbeat *raftMessage) {
 		return
 	}
 	m.processReady()
-	m.supportUntil, m.contactUntil = now+m.getSupportDuration(), now+m.getSupportDuration()
-	m.postponeCampaign(m.getSupportDuration())
+	m.supportLeader()
 	g.pendingClosed.push(heartbeat.closed)
 	m.send(&raftMessage{
 		Message: raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: m.id, To: heartbeat.From, Term: heartbeat.Term},
@@ -129,13 +166,20 @@ func (m *member) receiveHeartbeat(heartbeat *raftMessage) {
 // a planned transfer has released its lease permanently.
 func (m *member) receiveVoteRequest(request *raftMessage) {
 	if m.manager.now < m.supportUntil && string(request.Context) != transferContext || !m.canElect(logEnd{request.LogTerm, request.Index}) {
+		// The candidate may have noticed the leader's silence first, and its next attempt is an election timeout away.
+		if request.Type == raftpb.MsgPreVote && m.withheldPreVote == nil {
+			m.withheldPreVote = &raftMessage{Message: request.Message}
+		}
 		return
 	}
 	// A leader ignores both steps; it votes only after it has stepped down and cleared its lease.
 	m.step(raftpb.Message{Type: raftpb.MsgForgetLeader})
 	m.step(request.Message)
 	if request.Type == raftpb.MsgVote && m.node.BasicStatus().Vote == request.From {
-		m.postponeCampaign(m.getSupportDuration() + m.getElectionBackoff())
+		m.postponeCampaign(m.getSupportDuration() + m.getMaxRoundTrip() + m.getElectionBackoff())
+		if string(request.Context) == transferContext {
+			m.transferTerm = request.Term
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -21,6 +22,8 @@ const (
 	minLeadMargin     = 5 * time.Millisecond
 	leadMarginDivisor = 16
 	maxLead           = 800 * time.Millisecond
+	// A transfer commits the last entry, reaches the successor, collects votes and commits an empty entry.
+	transferRoundTrips = 4
 
 	drainTimestampSize = 8
 )
@@ -68,12 +71,16 @@ func (e *leadEstimator) closeWindow() (lag time.Duration, ok bool) {
 	return slices.Sorted(slices.Values(e.maxima))[(len(e.maxima)-1)/2], len(e.maxima) > 1
 }
 
+// reportLag merges this replica's lag with the reports that it has received, and passes the result to
+// its relay, so that the leader gets about one report per region.
 func (g *Group) reportLag() {
-	lag, ok := g.leadEstimator.closeWindow()
-	if leader := g.Leader(); ok && leader == g.manager.config.Node {
-		g.leadEstimator.addReport(leader, lag, g.manager.now)
-	} else if ok && leader != 0 {
-		g.sendControl(leader, &lagReport{lag})
+	m := g.manager
+	if lag, ok := g.leadEstimator.closeWindow(); ok {
+		g.leadEstimator.addReport(m.config.Node, lag, m.now)
+	}
+	lag, recipient := g.getReportedLag(), cmp.Or(g.findWorkingRelay(), g.Leader())
+	if lag != 0 && recipient != 0 && g.getLeadership() == nil {
+		g.sendControl(recipient, &lagReport{lag})
 	}
 }
 
@@ -87,7 +94,11 @@ func (g *Group) updateLead() {
 		// Until reports arrive: about a round trip to a quorum, plus the way to the farthest region.
 		lag = max(lag, g.member.getMaxRoundTrip()*3/2)
 	}
-	g.lead.Store(int64(min(lag+globalCloseInterval+minLeadMargin+lag/leadMarginDivisor, maxLead)))
+	lead := min(lag+globalCloseInterval+minLeadMargin+lag/leadMarginDivisor, maxLead)
+	if l.extendsLead {
+		lead += transferRoundTrips * g.member.getMaxRoundTrip()
+	}
+	g.lead.Store(int64(lead))
 }
 
 // getReportedLag returns the highest lag of a healthy replica.

@@ -49,6 +49,8 @@ type leadership struct {
 
 	successor        uint64
 	transferDeadline time.Duration
+	// extendsLead is set from one tick before a transfer of the global leadership.
+	extendsLead bool
 }
 
 // follower is what a leader knows of another member, beyond Raft's progress.
@@ -222,7 +224,7 @@ func (l *leadership) handleTick(t tick) {
 	switch {
 	case l.phase == phaseServing:
 		l.convergeMembership()
-		if l.successor = l.chooseSuccessor(); l.successor != 0 {
+		if l.successor = l.chooseSuccessor(); l.prepareTransfer() {
 			l.phase, l.transferDeadline = phaseFinishing, t.now+transferTimeout
 		}
 	case l.phase == phaseFinishing && t.now >= l.transferDeadline:
@@ -243,6 +245,22 @@ func (l *leadership) handleTick(t tick) {
 	if t.crosses(heartbeatInterval) {
 		l.member.node.Tick()
 	}
+}
+
+// prepareTransfer reports whether the transfer to l.successor may begin. The global leader first logs
+// an entry whose lead lasts until the successor's first one, so that no read waits for the transfer.
+func (l *leadership) prepareTransfer() bool {
+	g := l.group
+	switch {
+	case l.successor == 0 || !g.isGlobal():
+		l.extendsLead = false
+	case !l.extendsLead:
+		l.extendsLead = true
+		g.updateLead()
+		g.Wake()
+		return false
+	}
+	return l.successor != 0
 }
 
 func (l *leadership) stepDown(reason string) {

@@ -27,6 +27,11 @@ type member struct {
 	verification
 	// supportUntil is when the last lease that this member may have supported ends (S3).
 	supportUntil time.Duration
+	// supportedTerm is that of the last supported leader, and transferTerm the last that a planned transfer began.
+	supportedTerm, transferTerm uint64
+	leaderLossTimes             []time.Duration
+	// withheldPreVote is answered when the support ends, unless a leader renews it.
+	withheldPreVote *raftMessage
 	// contactUntil is when the member stops counting on a leader to fill its feed.
 	contactUntil time.Duration
 	campaignAt   time.Duration
@@ -96,6 +101,10 @@ func (m *member) receive(message *raftMessage) {
 		// The leader repeats a dropped append after the next heartbeat.
 		if m.group.getUnappliedSize() <= maxUnappliedSize && !m.manager.writer.isBacklogged() {
 			m.step(message.Message)
+		}
+		// Global appends travel on two connections, so they arrive while a lost packet delays the heartbeats.
+		if m.group.isGlobal() && message.Term == m.log.hardState.Term {
+			m.supportLeader()
 		}
 	case raftpb.MsgHeartbeat:
 		m.receiveHeartbeat(message)

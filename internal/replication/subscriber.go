@@ -58,11 +58,38 @@ func (g *Group) rankSources() {
 			g.localRelays = append(g.localRelays, node)
 		}
 	}
-	if position := len(g.localRelays); !g.isGlobal() && position < relaysPerRegion {
+	switch position := len(g.localRelays); {
+	case g.isGlobal():
+		g.localRelays = rankTreeRelays(g.localRelays)
+	case position < relaysPerRegion:
 		g.localRelays = nil
-	} else if !g.isGlobal() {
+	default:
 		g.localRelays[0], g.localRelays[position%relaysPerRegion] = g.localRelays[position%relaysPerRegion], g.localRelays[0]
 	}
+}
+
+// rankTreeRelays orders the replicas that precede one in its region. The replicas form a tree of pairs,
+// in which each pair feeds relayFanOut pairs. After its parents a replica prefers its nearest
+// predecessors, so that a stall of the whole log adds only a few subscriptions to any node.
+func rankTreeRelays(preceding []kv.NodeID) []kv.NodeID {
+	pair := len(preceding) / relaysPerRegion
+	if pair == 0 {
+		return preceding
+	}
+	first := (pair - 1) / relayFanOut * relaysPerRegion
+	others := slices.Concat(preceding[:first], preceding[first+relaysPerRegion:])
+	slices.Reverse(others)
+	return slices.Concat(preceding[first:first+relaysPerRegion], others)
+}
+
+// findWorkingRelay returns the preferred relay in this region that is delivering, or zero.
+func (g *Group) findWorkingRelay() kv.NodeID {
+	for _, node := range g.localRelays {
+		if s := g.findSource(node); s != nil && s.hasDelivered && g.manager.now < s.stallsAt {
+			return node
+		}
+	}
+	return 0
 }
 
 // getPathCount returns how many working subscriptions the replica needs.

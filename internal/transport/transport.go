@@ -198,6 +198,13 @@ func (t *Transport) IsReachable(node kv.NodeID) bool {
 	return t.isSelf(node) || !t.usePeer(node).unreachable.Load()
 }
 
+// Connect begins to dial node, unless it is unreachable or a connection of class exists.
+func (t *Transport) Connect(node kv.NodeID, class Class) {
+	if !t.isSelf(node) && t.IsReachable(node) {
+		t.usePeer(node).getConnection(class, 0)
+	}
+}
+
 // RoundTrip returns the lowest recent round-trip time to node, or 0 before the first measurement.
 func (t *Transport) RoundTrip(node kv.NodeID) time.Duration {
 	if t.isSelf(node) {

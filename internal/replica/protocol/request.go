@@ -20,7 +20,7 @@ const (
 	MethodFence
 	MethodClear
 	MethodFinish
-	MethodReport
+	MethodCollect
 	MethodAcknowledge
 	MethodFindEnded
 	MethodDetectDeadlocks
