@@ -2,19 +2,16 @@ package storage
 
 import (
 	"bytes"
-	"runtime"
 	"sync/atomic"
 
 	"regionsql/internal/hlc"
+	"regionsql/internal/keylist"
 	"regionsql/internal/kv"
 	"regionsql/internal/latch"
 )
 
-const (
-	// MaxPrefetchedKeys bounds the argument of GroupStore.Prefetch.
-	MaxPrefetchedKeys = 32
-	cacheLineBytes    = 64
-)
+// MaxPrefetchedKeys bounds the argument of GroupStore.Prefetch.
+const MaxPrefetchedKeys = 32
 
 type indexPrefix [kv.IndexPrefixLength]byte
 
@@ -36,7 +33,7 @@ type cachedIndex struct {
 func (c *cachedIndex) get(key []byte) (value []byte, isCached bool) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	covering := c.findForReadLocked(position{key: key})
+	covering := c.findForReadLocked(keylist.Position{Key: key})
 	if covering == nil {
 		return nil, false
 	}
@@ -49,7 +46,7 @@ func (c *cachedIndex) get(key []byte) (value []byte, isCached bool) {
 }
 
 // findForReadLocked returns the page that contains target, or asks the loader for it and returns nil.
-func (c *cachedIndex) findForReadLocked(target position) *page {
+func (c *cachedIndex) findForReadLocked(target keylist.Position) *page {
 	covering := c.directory.findCovering(target)
 	if covering == nil {
 		c.misses.Add(1)
@@ -65,33 +62,18 @@ func (c *cachedIndex) findForReadLocked(target position) *page {
 // the index. Each loop starts one step of every lookup, so that their cache misses overlap.
 func (c *cachedIndex) prefetch(fullKeys [][]byte) {
 	var pages [MaxPrefetchedKeys]*page
-	var entries [MaxPrefetchedKeys][]byte
-	var sum byte
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	for i, fullKey := range fullKeys {
 		if key, isInIndex := bytes.CutPrefix(fullKey, c.prefix[:]); isInIndex {
-			pages[i] = c.directory.findFloor(position{key: key})
+			pages[i] = c.directory.findFloor(keylist.Position{Key: key})
 		}
 	}
-	for _, floor := range pages[:len(fullKeys)] {
-		if floor != nil {
-			sum += floor.data[0] + floor.data[cacheLineBytes]
+	for i, fullKey := range fullKeys {
+		if pages[i] != nil {
+			pages[i].prefetchRow(fullKey[len(c.prefix):])
 		}
 	}
-	for i, floor := range pages[:len(fullKeys)] {
-		if floor != nil && bytes.Compare(fullKeys[i][len(c.prefix):], floor.getEnd()) < 0 {
-			if row := floor.skipLowerSlots(fullKeys[i][len(c.prefix):]); row < floor.countRows() {
-				entries[i] = floor.getEntry(row)
-			}
-		}
-	}
-	for _, entry := range entries[:len(fullKeys)] {
-		if last := len(entry) - 1; last >= 0 {
-			sum += entry[0] + entry[min(last, cacheLineBytes)] + entry[min(last, 2*cacheLineBytes)]
-		}
-	}
-	runtime.KeepAlive(sum)
 }
 
 // pageScan is a scan in progress. rest is the span that remains, with full keys.
@@ -106,9 +88,9 @@ type pageScan struct {
 // scanPage visits the rows of the next page of s, and reports whether the cache may have more.
 func (c *cachedIndex) scanPage(s *pageScan, visit func([]byte, kv.Row, hlc.Timestamp) bool) bool {
 	start, end := s.rest.Start[len(c.prefix):], s.rest.End[len(c.prefix):]
-	target := position{key: start}
+	target := keylist.Position{Key: start}
 	if s.reverse {
-		target = position{key: end, isBefore: true}
+		target = keylist.Position{Key: end, IsBefore: true}
 	}
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
@@ -152,7 +134,7 @@ func (s *pageScan) advanceTo(bound []byte) {
 func (c *cachedIndex) write(key, value []byte, isDelta bool, buffer *[]byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	covering := c.directory.findCovering(position{key: key})
+	covering := c.directory.findCovering(keylist.Position{Key: key})
 	if covering == nil {
 		return
 	}
@@ -174,8 +156,8 @@ func (c *cachedIndex) write(key, value []byte, isDelta bool, buffer *[]byte) {
 	switch {
 	case len(value) == 0:
 		if found && covering.countRows() == 0 {
-			c.mergeIfEmptyLocked(covering, c.directory.findCovering(position{key: covering.getEnd()}))
-			c.mergeIfEmptyLocked(c.directory.findCovering(position{key: covering.getStart(), isBefore: true}), covering)
+			c.mergeIfEmptyLocked(covering, c.directory.findCovering(keylist.Position{Key: covering.getEnd()}))
+			c.mergeIfEmptyLocked(c.directory.findCovering(keylist.Position{Key: covering.getStart(), IsBefore: true}), covering)
 		}
 	case len(key) > maxCachedKeyBytes:
 		c.removeLocked(covering)
@@ -191,7 +173,7 @@ func (c *cachedIndex) insertRowLocked(covering *page, row int, key, value []byte
 			keptCount = row - 1 // Ascending inserts then leave full pages.
 		}
 		c.splitLocked(covering, keptCount)
-		if covering = c.directory.findCovering(position{key: key}); covering == nil {
+		if covering = c.directory.findCovering(keylist.Position{Key: key}); covering == nil {
 			return
 		}
 		row, _ = covering.search(key)
@@ -220,12 +202,12 @@ func (c *cachedIndex) mergeIfEmptyLocked(lower, upper *page) {
 }
 
 func (c *cachedIndex) addLocked(id pageID) {
-	c.directory.insert(id)
+	c.directory.Insert(id)
 	c.directory.pool.owners[id].Store(c)
 }
 
 func (c *cachedIndex) removeLocked(removed *page) {
-	c.directory.pool.release(c.directory.remove(removed))
+	c.directory.pool.release(c.directory.Remove(removed.getStart()))
 }
 
 // evict frees a page, unless it has left the index since the caller looked up its owner.
@@ -243,10 +225,9 @@ func (c *cachedIndex) evict(id pageID) bool {
 func (c *cachedIndex) clear() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, block := range c.directory.blocks {
-		for _, entry := range block {
-			c.directory.pool.release(entry.page)
-		}
-	}
-	c.directory.firstEntries, c.directory.blocks = nil, nil
+	c.directory.Scan(cacheableKeys.Start, cacheableKeys.End, false, func(id pageID) bool {
+		c.directory.pool.release(id)
+		return true
+	})
+	c.directory = newPageDirectory(c.directory.pool)
 }

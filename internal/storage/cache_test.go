@@ -13,13 +13,14 @@ import (
 	"unsafe"
 
 	"regionsql/internal/hlc"
+	"regionsql/internal/keylist"
 	"regionsql/internal/kv"
 	"regionsql/internal/testutil"
 )
 
 // loadPages caches the rows around key. The loader must be idle.
 func loadPages(store *GroupStore, key []byte) {
-	store.engine.loader.load(store.getOrCreateIndex(key), position{key: key[kv.IndexPrefixLength:]})
+	store.engine.loader.load(store.getOrCreateIndex(key), keylist.Position{Key: key[kv.IndexPrefixLength:]})
 }
 
 func countCachedPages(engine *Engine) int { return len(engine.pool.pages) - engine.pool.countFree() }

@@ -36,7 +36,7 @@ func (g *GroupStore) getOrCreateIndex(key []byte) *cachedIndex {
 	if index := g.findIndex(key); index != nil || len(key) < kv.IndexPrefixLength {
 		return index
 	}
-	created := &cachedIndex{store: g, prefix: indexPrefix(key), directory: pageDirectory{pool: g.engine.pool}}
+	created := &cachedIndex{store: g, prefix: indexPrefix(key), directory: newPageDirectory(g.engine.pool)}
 	index, _ := g.indexes.LoadOrStore(created.prefix, created)
 	return index.(*cachedIndex)
 }

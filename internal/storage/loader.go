@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"regionsql/internal/ctxtime"
+	"regionsql/internal/keylist"
 	"regionsql/internal/kv"
 )
 
@@ -39,7 +40,7 @@ type pageLoader struct {
 
 type loadRequest struct {
 	index  *cachedIndex
-	target position
+	target keylist.Position
 }
 
 func startPageLoader(pool *pagePool) *pageLoader {
@@ -66,18 +67,18 @@ func (l *pageLoader) stop() {
 }
 
 // requestLoad reports a miss. It does not block.
-func (l *pageLoader) requestLoad(index *cachedIndex, target position) {
-	if len(target.key) > maxCachedKeyBytes || l.isPoolFull.Load() && rand.IntN(admissionInterval) != 0 {
+func (l *pageLoader) requestLoad(index *cachedIndex, target keylist.Position) {
+	if len(target.Key) > maxCachedKeyBytes || l.isPoolFull.Load() && rand.IntN(admissionInterval) != 0 {
 		return
 	}
 	select {
-	case l.requests <- loadRequest{index, position{bytes.Clone(target.key), target.isBefore}}:
+	case l.requests <- loadRequest{index, keylist.Position{Key: bytes.Clone(target.Key), IsBefore: target.IsBefore}}:
 	default:
 	}
 }
 
 // load caches the rows around target. It returns false if it read Pebble in vain.
-func (l *pageLoader) load(index *cachedIndex, target position) bool {
+func (l *pageLoader) load(index *cachedIndex, target keylist.Position) bool {
 	writeSequence := index.store.writeSequence.Load()
 	gap, isMissing := index.findGap(target)
 	if !isMissing || writeSequence%2 != 0 {
@@ -95,7 +96,7 @@ func (l *pageLoader) load(index *cachedIndex, target position) bool {
 	if err != nil {
 		return false
 	}
-	iterator.SeekLT(append(appendKey(nil, index.store.group, kindRow, index.prefix[:]), target.key...))
+	iterator.SeekLT(append(appendKey(nil, index.store.group, kindRow, index.prefix[:]), target.Key...))
 	builder.readRows(iterator, gap, target)
 	// A failure is left for a read of the same rows to report.
 	if iterator.Close() != nil || !index.addPages(builder.pages, writeSequence) {
@@ -106,17 +107,11 @@ func (l *pageLoader) load(index *cachedIndex, target position) bool {
 }
 
 // findGap returns the span between the pages on either side of target, and whether it contains target.
-func (c *cachedIndex) findGap(target position) (gap kv.Span, containsTarget bool) {
+func (c *cachedIndex) findGap(target keylist.Position) (gap kv.Span, containsTarget bool) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	gap = kv.PrefixSpan(nil)
-	if floor := c.directory.findFloor(target); floor != nil {
-		gap.Start = bytes.Clone(floor.getEnd())
-	}
-	if next := c.directory.findNext(target); next != nil {
-		gap.End = bytes.Clone(next.getStart())
-	}
-	return gap, target.isAtOrAbove(gap.Start) && !target.isAtOrAbove(gap.End)
+	gap = c.directory.findGap(target)
+	return kv.Span{Start: bytes.Clone(gap.Start), End: bytes.Clone(gap.End)}, target.IsAtOrAbove(gap.Start) && !target.IsAtOrAbove(gap.End)
 }
 
 // addPages adds pages unless a write has begun since writeSequence was read. One that begins later finds them.
@@ -141,8 +136,8 @@ type pageBuilder struct {
 }
 
 // readRows builds pages for the part of gap around target. iterator is at the last row below target.
-func (b *pageBuilder) readRows(iterator *pebble.Iterator, gap kv.Span, target position) {
-	if gap.Start = rewindIterator(iterator, gap.Start, target.key, b.maxPageCount*pageBytes/3); gap.IsEmpty() || !b.addPage() {
+func (b *pageBuilder) readRows(iterator *pebble.Iterator, gap kv.Span, target keylist.Position) {
+	if gap.Start = rewindIterator(iterator, gap.Start, target.Key, b.maxPageCount*pageBytes/3); gap.IsEmpty() || !b.addPage() {
 		return
 	}
 	b.last.reset(gap.Start, gap.End)

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"sort"
 	"sync/atomic"
+
+	"regionsql/internal/prefetch"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 	// An empty page has room for two rows of these sizes.
 	maxCachedKeyBytes   = 200
 	maxCachedValueBytes = 1536
+
+	prefetchedSlotBytes, prefetchedEntryBytes = 368, 160
 )
 
 // page holds every stored row of one index in [start, end), so it also proves keys absent. Its keys
@@ -41,17 +45,6 @@ type pageLayout struct {
 	startLength, endLength, prefixLength uint8
 }
 
-// position is a key, or with isBefore the point just below it, at which a reverse scan starts.
-type position struct {
-	key      []byte
-	isBefore bool
-}
-
-func (p position) isAtOrAbove(key []byte) bool {
-	order := bytes.Compare(p.key, key)
-	return order > 0 || order == 0 && !p.isBefore
-}
-
 // reset makes p an empty page. start and end must not alias it.
 func (p *page) reset(start, end []byte) {
 	p.pageLayout = pageLayout{entriesOffset: pageDataBytes, startLength: uint8(len(start)), endLength: uint8(len(end))}
@@ -68,6 +61,19 @@ func (p *page) countRows() int   { return int(p.rowCount) }
 func (p *page) markReferenced() {
 	if !p.isReferenced.Load() {
 		p.isReferenced.Store(true)
+	}
+}
+
+// prefetchSlots loads what a search reads. The layout shares its cache line with the start of data.
+func (p *page) prefetchSlots() { prefetch.Slice(p.data[:prefetchedSlotBytes]) }
+
+// prefetchRow loads the entry that a search for key reads first. key is at or above the start.
+func (p *page) prefetchRow(key []byte) {
+	if bytes.Compare(key, p.getEnd()) < 0 {
+		if row := p.skipLowerSlots(key); row < p.countRows() {
+			entry := p.getEntry(row)
+			prefetch.Slice(entry[:min(len(entry), prefetchedEntryBytes)])
+		}
 	}
 }
 

@@ -1,12 +1,15 @@
 package mvcc
 
 import (
+	"iter"
 	"slices"
 	"strings"
 	"time"
 
 	"regionsql/internal/hlc"
+	"regionsql/internal/keylist"
 	"regionsql/internal/kv"
+	"regionsql/internal/prefetch"
 	"regionsql/internal/storage"
 )
 
@@ -14,13 +17,51 @@ const (
 	bucketWidth = hlc.Timestamp(50 * time.Millisecond)
 	// foldChunkSize is the number of rows that a fold handles per hold of the mutex. Requests
 	// spin for that long.
-	foldChunkSize        = 8
+	foldChunkSize        = 16
 	versionOverheadBytes = 448
+	prefetchedValueBytes = 128
 )
 
 type bucket struct {
-	histories []*history
+	histories []bucketEntry
 	byteCount int
+}
+
+// bucketEntry repeats the leading bytes of a history's key, so that sorting rarely loads the history.
+type bucketEntry struct {
+	leadingWords [3]uint64
+	*history
+}
+
+func newBucketEntry(row *history) bucketEntry {
+	entry := bucketEntry{history: row}
+	for i := range entry.leadingWords {
+		entry.leadingWords[i] = keylist.Abbreviate(viewAsBytes(row.key[min(8*i, len(row.key)):]))
+	}
+	return entry
+}
+
+func compareBucketEntries(a, b bucketEntry) int {
+	if order := slices.Compare(a.leadingWords[:], b.leadingWords[:]); order != 0 || a.history == b.history {
+		return order
+	}
+	return strings.Compare(a.key, b.key)
+}
+
+// listChunks iterates over rows in chunks of foldChunkSize, and prefetches the histories of the next one.
+func listChunks(rows []bucketEntry) iter.Seq[[]bucketEntry] {
+	return func(yield func([]bucketEntry) bool) {
+		for rest := rows; len(rest) > 0; {
+			chunk := rest[:min(foldChunkSize, len(rest))]
+			rest = rest[len(chunk):]
+			for _, row := range rest[:min(foldChunkSize, len(rest))] {
+				prefetch.Object(row.history)
+			}
+			if !yield(chunk) {
+				return
+			}
+		}
+	}
 }
 
 // getOrCreateBucket returns bucket n, which covers ((n-1)*bucketWidth, n*bucketWidth], for timestamp.
@@ -93,7 +134,8 @@ func (t *Table) foldStep(through hlc.Timestamp) error {
 		return nil
 	}
 	through = t.folded
-	slices.SortFunc(rows, func(a, b *history) int { return strings.Compare(a.key, b.key) })
+	slices.SortFunc(rows, compareBucketEntries)
+	rows = slices.Compact(rows)
 	if len(earlierOverlays) > 0 {
 		changed := slices.Grow(slices.Clone(clears), len(rows))
 		for _, row := range rows {
@@ -108,11 +150,14 @@ func (t *Table) foldStep(through hlc.Timestamp) error {
 	thresholds := map[indexPrefix]hlc.Timestamp{}
 	var previous *history
 	changes := make([]foldedChange, 0, foldChunkSize)
-	for chunk := range slices.Chunk(rows, foldChunkSize) {
+	for chunk := range listChunks(rows) {
 		t.mutex.RLock()
 		for _, row := range chunk {
-			if last := row.findLastVersion(through); last != 0 && row != previous {
-				changes, previous = append(changes, row.getNetChange(last)), row
+			prefetch.Object(row.deltas)
+		}
+		for _, row := range chunk {
+			if last := row.findLastVersion(through); last != 0 && row.history != previous {
+				changes, previous = append(changes, row.getNetChange(last)), row.history
 			}
 		}
 		t.mutex.RUnlock()
@@ -144,11 +189,11 @@ func (t *Table) foldStep(through hlc.Timestamp) error {
 		return err
 	}
 	t.epoch.Add(1)
-	for chunk := range slices.Chunk(rows, foldChunkSize) {
+	for chunk := range listChunks(rows) {
 		// The cache misses are taken in shared mode, which also gives waiting requests a turn.
 		t.mutex.RLock()
 		for _, row := range chunk {
-			row.prefetch()
+			row.prefetchForRemoval()
 		}
 		t.mutex.RUnlock()
 		t.mutex.Lock()
@@ -162,7 +207,7 @@ func (t *Table) foldStep(through hlc.Timestamp) error {
 }
 
 // takeFoldWork advances the fold timestamp, and returns what may have changed below it.
-func (t *Table) takeFoldWork(through hlc.Timestamp) (rows []*history, clears []kv.Span, overlays []*overlay) {
+func (t *Table) takeFoldWork(through hlc.Timestamp) (rows []bucketEntry, clears []kv.Span, overlays []*overlay) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, candidate := range t.clears {
@@ -218,6 +263,7 @@ func (h *history) getNetChange(through hlc.Timestamp) foldedChange {
 		change.row = h.getRow(through, storedRow{})
 	}
 	change.timestamp = through
+	prefetch.Slice(change.row[:min(len(change.row), prefetchedValueBytes)])
 	return change
 }
 

@@ -1,6 +1,10 @@
 package mvcc
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+
+	"regionsql/internal/prefetch"
+)
 
 const minHashSlots = 16
 
@@ -31,6 +35,22 @@ func (m *historyMap) find(key []byte) *history {
 	for position := hash; ; position++ {
 		if slot := m.slots[position&m.getMask()]; slot.history == nil || slot.hash == hash && slot.history.key == string(key) {
 			return slot.history
+		}
+	}
+}
+
+func (m *historyMap) prefetchSlot(hash uint64) {
+	if m.count > 0 {
+		slots := m.slots[hash&m.getMask():]
+		prefetch.Slice(slots[:min(len(slots), 3)])
+	}
+}
+
+func (m *historyMap) prefetchHistory(hash uint64) {
+	for position := hash; m.count > 0; position++ {
+		if slot := m.slots[position&m.getMask()]; slot.history == nil || slot.hash == hash {
+			prefetch.Object(slot.history)
+			return
 		}
 	}
 }

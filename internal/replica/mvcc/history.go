@@ -162,6 +162,9 @@ func newHistory(parent *index, key []byte) *history {
 	return h
 }
 
+// getSuffix returns the key without its index prefix.
+func (h *history) getSuffix() []byte { return viewAsBytes(h.key[kv.IndexPrefixLength:]) }
+
 func (h *history) isEmpty() bool {
 	return len(h.replacements) == 0 && h.deltas == nil && len(h.intents) == 0 && h.globalIntentCount == 0
 }

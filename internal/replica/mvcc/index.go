@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"bytes"
-	"encoding/binary"
 	"iter"
 	"maps"
 	"slices"
@@ -10,11 +9,15 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"github.com/tidwall/btree"
-
 	"regionsql/internal/hlc"
+	"regionsql/internal/keylist"
 	"regionsql/internal/kv"
+	"regionsql/internal/prefetch"
+	"regionsql/internal/replica/protocol"
 )
+
+// prefetchedRowCount is about the number of cache misses that a processor overlaps.
+const prefetchedRowCount = 16
 
 type indexPrefix [kv.IndexPrefixLength]byte
 
@@ -25,53 +28,32 @@ type index struct {
 	histories historyMap
 	// ordered is built by the first scan. Most replicas never scan most indexes, and maintaining
 	// the order costs more than the rest of a write.
-	ordered      atomic.Pointer[btree.BTreeG[orderedHistory]]
+	ordered      atomic.Pointer[keylist.List[*history]]
 	orderingOnce sync.Once
 }
 
-// orderedHistory repeats the leading bytes of the key, so that most comparisons load no history.
-type orderedHistory struct {
-	abbreviatedKey uint64
-	key            string
-	history        *history
-}
-
-func newOrderedHistory(key string, row *history) orderedHistory {
-	var leading [8]byte
-	copy(leading[:], key[kv.IndexPrefixLength:])
-	return orderedHistory{binary.BigEndian.Uint64(leading[:]), key, row}
-}
-
 func (i *index) buildOrder() {
-	ordered := btree.NewBTreeGOptions(func(a, b orderedHistory) bool {
-		return a.abbreviatedKey < b.abbreviatedKey || a.abbreviatedKey == b.abbreviatedKey && a.key < b.key
-	}, btree.Options{NoLocks: true, Degree: 16})
+	ordered := keylist.New((*history).getSuffix)
 	for row := range i.histories.all {
-		ordered.Set(newOrderedHistory(row.key, row))
+		ordered.Insert(row)
 	}
-	i.ordered.Store(ordered)
+	i.ordered.Store(&ordered)
 }
 
 // scan yields the histories of span, whose bounds lie in the index. It reports whether it finished.
-func (i *index) scan(span kv.Span, reverse bool, yield func(*history) bool) (isFinished bool) {
-	if isFinished = true; i == nil {
+func (i *index) scan(span kv.Span, reverse bool, yield func(*history) bool) bool {
+	if i == nil {
 		return true
 	}
 	i.orderingOnce.Do(i.buildOrder)
-	start, end := kv.ViewKey(span.Start), kv.ViewKey(span.End)
-	visit := func(entry orderedHistory) bool {
-		if entry.key < start || entry.key >= end {
-			return reverse && entry.key == end
-		}
-		isFinished = yield(entry.history)
-		return isFinished
-	}
-	if reverse {
-		i.ordered.Load().Descend(newOrderedHistory(end, nil), visit)
-	} else {
-		i.ordered.Load().Ascend(newOrderedHistory(start, nil), visit)
-	}
-	return isFinished
+	ordered, start, end := i.ordered.Load(), span.Start[kv.IndexPrefixLength:], span.End[kv.IndexPrefixLength:]
+	count := 0
+	ordered.Scan(start, end, reverse, func(row *history) bool {
+		prefetch.Object(row)
+		count++
+		return count < prefetchedRowCount
+	})
+	return count == 0 || ordered.Scan(start, end, reverse, yield)
 }
 
 func (t *Table) getOrCreateIndex(prefix indexPrefix) *index {
@@ -96,23 +78,51 @@ func (t *Table) getOrCreateHistory(key []byte) *history {
 	if row == nil {
 		row = newHistory(parent, key)
 		if parent.histories.add(row); parent.ordered.Load() != nil {
-			parent.ordered.Load().Set(newOrderedHistory(row.key, row))
+			parent.ordered.Load().Insert(row)
 		}
 	}
 	return row
 }
 
-// prefetch loads into the processor's cache what maybeRemove will touch.
-func (h *history) prefetch() {
-	if parent := h.index; parent != nil && parent.histories.find(viewAsBytes(h.key)) != nil && parent.ordered.Load() != nil {
-		parent.ordered.Load().Get(newOrderedHistory(h.key, h))
+// prefetchHistories is called before each of writes is handled, with its position. It overlaps the
+// cache misses of the next few, which would otherwise add up under the exclusive mutex.
+func (t *Table) prefetchHistories(writes []protocol.Write, position int) {
+	if position%prefetchedRowCount != 0 {
+		return
+	}
+	writes = writes[position:min(position+prefetchedRowCount, len(writes))]
+	var parents [prefetchedRowCount]*index
+	var hashes [prefetchedRowCount]uint64
+	prefetch.Slice(writes)
+	for i := range writes {
+		prefetch.Slice(writes[i].Key)
+	}
+	for i := range writes {
+		if parents[i], hashes[i] = t.indexes[indexPrefix(writes[i].Key)], hashKey(writes[i].Key); parents[i] != nil {
+			parents[i].histories.prefetchSlot(hashes[i])
+		}
+	}
+	for i, parent := range parents[:len(writes)] {
+		if parent != nil {
+			parent.histories.prefetchHistory(hashes[i])
+		}
+	}
+}
+
+// prefetchForRemoval loads what trim and maybeRemove will touch.
+func (h *history) prefetchForRemoval() {
+	if prefetch.Object(h.deltas); h.index != nil {
+		h.index.histories.prefetchSlot(hashKey(viewAsBytes(h.key)))
+		if ordered := h.index.ordered.Load(); ordered != nil {
+			ordered.FindFloor(keylist.Position{Key: h.getSuffix()})
+		}
 	}
 }
 
 func (h *history) maybeRemove() {
 	if parent := h.index; parent != nil && h.isEmpty() {
 		if parent.histories.remove(h); parent.ordered.Load() != nil {
-			parent.ordered.Load().Delete(newOrderedHistory(h.key, h))
+			parent.ordered.Load().Remove(h.getSuffix())
 		}
 		h.index = nil
 	}

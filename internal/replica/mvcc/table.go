@@ -81,6 +81,7 @@ func (t *Table) GetThreshold(key []byte) hlc.Timestamp {
 // when the log is replayed from a checkpoint.
 func (t *Table) Install(writes []protocol.Write, timestamp, preparedAt hlc.Timestamp) {
 	for i := range writes {
+		t.prefetchHistories(writes, i)
 		write := &writes[i]
 		added := version{timestamp: timestamp, preparedAt: preparedAt, changed: write.Changed}
 		t.newest = max(t.newest, timestamp)
@@ -108,7 +109,7 @@ func (t *Table) installVersion(write *protocol.Write, added version) {
 	}
 	if row.lastBucket != bucketIndex {
 		row.lastBucket = bucketIndex
-		target.histories = append(target.histories, row)
+		target.histories = append(target.histories, newBucketEntry(row))
 	}
 	size := len(write.Key) + len(write.Value) + versionOverheadBytes
 	target.byteCount += size
@@ -143,6 +144,7 @@ func (i *Intent) AddWaiter(resume func(), limit int) bool {
 // AddIntent makes readers of the intent's keys aware of it.
 func (t *Table) AddIntent(intent *Intent) {
 	for i := range intent.Writes {
+		t.prefetchHistories(intent.Writes, i)
 		write := &intent.Writes[i]
 		if write.Kind == protocol.Bulk {
 			t.pendingRuns = append(t.pendingRuns, pendingRun{pendingWrite{intent, write.Changed}, write.GetSpan()})
