@@ -59,7 +59,7 @@ func (s *Session) markActive(text string) error {
 		text = strings.ToValidUTF8(strings.Clone(text[:maxReportedQueryBytes]), "")
 	}
 	if !a.isActive {
-		s.engine.admission.activeCount.Add(1)
+		s.engine.activeCount.Add(1)
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -74,7 +74,7 @@ func (s *Session) markActive(text string) error {
 func (s *Session) markIdle() {
 	a := &s.activity
 	if a.isActive {
-		s.engine.admission.activeCount.Add(-1)
+		s.engine.activeCount.Add(-1)
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

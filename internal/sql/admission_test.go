@@ -1,62 +1,33 @@
 package sql
 
 import (
-	"runtime"
-	"sync"
-	"sync/atomic"
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"regionsql/internal/admission"
+	"regionsql/internal/ctxtime"
 	"regionsql/internal/kv/kvtest"
 )
 
-func TestAdmissionRefusesOnlyTheExcess(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const passDuration = 20 * time.Millisecond
-		var controller admissionController
-		var queueDelay, refusalCount atomic.Int64
-		go controller.run(t.Context(), func() int { return minOverloadSessions }, func() (time.Duration, error) {
-			delay, err := measureQueueDelay()
-			delay += time.Duration(queueDelay.Load())
-			time.Sleep(delay)
-			return delay, err
-		})
-		quota := admissionsPerProcessor * runtime.GOMAXPROCS(0)
-		const passesPerWait = int(maxAdmissionWait / passDuration)
-		for _, test := range []struct {
-			delay                        time.Duration
-			offeredQuotas, refusedQuotas int
-		}{{passDuration, passesPerWait, 0}, {passDuration, passesPerWait + 2, 2}, {0, passesPerWait + 2, 0}} {
-			queueDelay.Store(int64(test.delay))
-			time.Sleep(time.Second + time.Millisecond)
-			var clients sync.WaitGroup
-			for range test.offeredQuotas {
-				decisions := make([]<-chan error, quota)
-				for i := range decisions {
-					decisions[i] = controller.addWaiter()
-				}
-				clients.Go(func() {
-					for _, decision := range decisions {
-						if <-decision != nil {
-							refusalCount.Add(1)
-						}
-					}
-				})
-			}
-			clients.Wait()
-			if count := int(refusalCount.Swap(0)); count != test.refusedQuotas*quota {
-				t.Errorf("%+v: %d refusals with a quota of %d", test, count, quota)
-			}
-		}
+// exhaustAdmissions begins an overload whose passes take a minute, and uses up the first quota.
+func exhaustAdmissions(t *testing.T, controller *admission.Controller) {
+	go controller.Run(t.Context(), func() time.Duration {
+		_ = ctxtime.Sleep(t.Context(), time.Minute)
+		return time.Minute
 	})
+	time.Sleep(3*time.Minute + time.Second)
+	cancelled, cancel := context.WithCancel(t.Context())
+	for cancel(); controller.Wait(cancelled, admission.Read) == nil; {
+	}
 }
 
 func TestOnlyTheFirstQueryWaitsForAdmission(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		engine := NewEngine(Config{Store: kvtest.NewStore()})
 		defer engine.Close()
-		engine.admission.isOverloaded.Store(true)
+		exhaustAdmissions(t, engine.admission)
 		s := engine.newSession(nil)
 		s.activity.cancel(errCancelled)
 		for i, text := range []string{"BEGIN", "SELECT 1", "SELECT 1", "COMMIT"} {

@@ -17,9 +17,11 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"regionsql/internal/admission"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/schema"
@@ -60,9 +62,11 @@ type Engine struct {
 	sequences       *table.Sequences
 	statements      statementCache
 	statistics      statisticsTable
-	admission       admissionController
+	admission       *admission.Controller
 	metrics         metrics
 	defaultSettings *settings
+	// activeCount is the number of sessions that are running a request.
+	activeCount atomic.Int64
 	// sideSessions pools the kv.Session values of transactions that are not a client's.
 	sideSessions sync.Pool
 	// proxySessions pools the *Session values that run forwarded statements.
@@ -77,14 +81,14 @@ type Engine struct {
 // closed after all of its sessions.
 func NewEngine(config Config) *Engine {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	e := &Engine{config: config, sessions: map[int32]*Session{}, defaultSettings: newDefaultSettings()}
+	e := &Engine{config: config, sessions: map[int32]*Session{}, defaultSettings: newDefaultSettings(), admission: admission.NewController()}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.schemaChanges = ddl.NewManager(config.Store, &e.catalogs, config.Logger)
 	e.sequences = table.NewSequences(config.Store)
 	e.metrics, e.statements.trees = newMetrics(e), new(treeBudget)
 	e.sideSessions.New = func() any { return config.Store.NewSession() }
 	e.proxySessions.New = func() any { return e.newProxySession() }
-	e.background.Go(func() { e.admission.run(e.ctx, e.countSessions, measureQueueDelay) })
+	e.background.Go(func() { e.admission.Run(e.ctx, e.measureQueueDelay) })
 	config.Store.SetForwardHandler(e.schemaChanges.WrapForwardHandler(e.serveForwarded))
 	if config.Transport != nil {
 		config.Transport.Handle(methodSignal, e.serveSignal)

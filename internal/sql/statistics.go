@@ -96,8 +96,8 @@ func newMetrics(e *Engine) metrics {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "regionsql_sql_" + name, Help: help}, getValue)
 	}
 	addGauge("connections", "Open client sessions.", func() float64 { return float64(e.countSessions()) })
-	addGauge("active_sessions", "Sessions that are running a request.", func() float64 { return float64(e.admission.activeCount.Load()) })
-	addGauge("admission_waiters", "Transactions that wait for admission.", func() float64 { return float64(e.admission.countWaiters()) })
+	addGauge("active_sessions", "Sessions that are running a request.", func() float64 { return float64(e.activeCount.Load()) })
+	addGauge("admission_waiters", "Transactions that wait for admission.", func() float64 { return float64(e.admission.CountWaiters()) })
 	return metrics{
 		duration: factory.NewHistogram(prometheus.HistogramOpts{Name: "regionsql_sql_statement_duration_seconds",
 			Help: "Duration of client statements, retries included.", Buckets: prometheus.ExponentialBuckets(50e-6, 2, 19)}),

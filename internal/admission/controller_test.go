@@ -1,0 +1,145 @@
+package admission
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const passDuration = 10 * time.Millisecond
+
+// node is a controller whose passes take passDuration while isBusy is set.
+type node struct {
+	*Controller
+	isBusy atomic.Bool
+}
+
+func startOverloadedNode(t *testing.T) *node {
+	n := &node{Controller: NewController()}
+	n.isBusy.Store(true)
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	t.Cleanup(func() { cancel(); running.Wait() })
+	running.Go(func() {
+		n.Run(ctx, func() time.Duration {
+			if !n.isBusy.Load() {
+				return MeasureQueueDelay()
+			}
+			time.Sleep(passDuration)
+			return passDuration
+		})
+	})
+	time.Sleep(time.Second + passDuration/2)
+	return n
+}
+
+type outcome struct {
+	admittedCount, refusedCount int
+	maxWait                     time.Duration
+}
+
+func getQuota() int { return admissionsPerProcessor * runtime.GOMAXPROCS(0) }
+
+// offer starts loads[class] quotas of transactions in each of passCount passes. The result waits for their outcomes.
+func (n *node) offer(passCount int, loads [classCount]float64) (waitForOutcomes func() [classCount]outcome) {
+	var clients sync.WaitGroup
+	var mutex sync.Mutex
+	var outcomes [classCount]outcome
+	for range passCount {
+		for class, load := range loads {
+			for range int(load * float64(getQuota())) {
+				clients.Go(func() {
+					start := time.Now()
+					err := n.Wait(context.Background(), Class(class))
+					mutex.Lock()
+					defer mutex.Unlock()
+					if outcomes[class].maxWait = max(outcomes[class].maxWait, time.Since(start)); err == nil {
+						outcomes[class].admittedCount++
+					} else {
+						outcomes[class].refusedCount++
+					}
+				})
+			}
+		}
+		time.Sleep(passDuration)
+	}
+	return func() [classCount]outcome {
+		clients.Wait()
+		return outcomes
+	}
+}
+
+func runOnOverloadedNode(t *testing.T, test func(*testing.T, *node)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	synctest.Test(t, func(t *testing.T) { test(t, startOverloadedNode(t)) })
+}
+
+func TestSustainableLoadDoesNotWait(t *testing.T) {
+	runOnOverloadedNode(t, func(t *testing.T, n *node) {
+		if reads := n.offer(300, [classCount]float64{Read: 0.5})()[Read]; reads.refusedCount > 0 || reads.maxWait > 0 {
+			t.Errorf("at half of the capacity: %+v", reads)
+		}
+	})
+}
+
+func TestBurstIsNotRefused(t *testing.T) {
+	runOnOverloadedNode(t, func(t *testing.T, n *node) {
+		if reads := n.offer(1, [classCount]float64{Read: 40})()[Read]; reads.refusedCount > 0 || reads.maxWait < 37*passDuration {
+			t.Errorf("a burst of 40 quotas: %+v", reads)
+		}
+	})
+}
+
+func TestSustainedExcessIsRefusedQuicklyAndFairly(t *testing.T) {
+	runOnOverloadedNode(t, func(t *testing.T, n *node) {
+		const passCount = 120
+		loads := [classCount]float64{Block: 0.125, Write: 0.5, Read: 1.5}
+		defer n.offer(2*passCount, loads)()
+		outcomes := n.offer(passCount, loads)()
+		blocks, writes, reads := outcomes[Block], outcomes[Write], outcomes[Read]
+		if total := blocks.admittedCount + writes.admittedCount + reads.admittedCount; total < (passCount-1)*getQuota() || total > (passCount+7)*getQuota() {
+			t.Errorf("%d admissions, expected about %d", total, passCount*getQuota())
+		}
+		if ratio := float64(reads.admittedCount) / float64(writes.admittedCount); blocks.refusedCount > 0 || ratio < 1.9 || ratio > 2.1 {
+			t.Errorf("outcomes %+v, expected no refused block and two reads per write", outcomes)
+		}
+		if wait := max(writes.maxWait, reads.maxWait); wait > sustainedTimeout+passDuration {
+			t.Errorf("a transaction waited for %v", wait)
+		}
+		n.isBusy.Store(false)
+		if time.Sleep(3 * sustainedBacklogTime); n.isOverloaded.Load() {
+			t.Error("the overload did not end")
+		}
+	})
+}
+
+func TestRefusalsPerPassAreBounded(t *testing.T) {
+	controller := NewController()
+	for range 10 * getQuota() {
+		controller.queue.push(Read, time.Now().Add(-time.Minute))
+	}
+	controller.startPass(sustainedTimeout)
+	if count, expected := controller.CountWaiters(), (9-refusalsPerAdmission)*getQuota(); count != expected {
+		t.Errorf("%d waiters remain, expected %d", count, expected)
+	}
+}
+
+func TestPauseIsNotAnOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		controller, delay := NewController(), time.Duration(0)
+		controller.Run(ctx, func() time.Duration {
+			if controller.isOverloaded.Load() {
+				t.Error("one slow probe began an overload")
+			}
+			delay = time.Second - delay
+			time.Sleep(delay)
+			return delay
+		})
+	})
+}

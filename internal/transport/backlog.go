@@ -1,0 +1,38 @@
+package transport
+
+import (
+	"context"
+	"time"
+)
+
+// minBacklogCallCount is the number of outstanding calls below which a connection is not probed.
+const minBacklogCallCount = 16
+
+// MeasurePeerQueueDelay sends a heartbeat behind the foreground calls of the nearby connection that has
+// the most outstanding, and returns how much longer than the round-trip time the reply took. Calls that
+// wait for a lock or a disk do not delay it. It returns 0 if there are few calls or no reply.
+func (t *Transport) MeasurePeerQueueDelay(ctx context.Context) time.Duration {
+	c := t.findBusiestConnection()
+	if c == nil {
+		return 0
+	}
+	start, w := time.Now(), t.waiters.Get().(*waiter)
+	if _, err := t.waitForReply(ctx, w, c, c.sendRequest(methodHeartbeat, nil, w.complete)); err != nil {
+		return 0
+	}
+	return max(time.Since(start)-c.peer.getRoundTrip(), 0)
+}
+
+func (t *Transport) findBusiestConnection() (busiest *connection) {
+	maxCallCount := minBacklogCallCount - 1
+	for _, p := range *t.peers.Load() {
+		for stripe := 0; stripe < stripeCount && !p.isDistant(); stripe++ {
+			if c := p.connections[Foreground][stripe].Load(); c != nil && c.established.Load() {
+				if count := c.countCalls(); count > maxCallCount {
+					busiest, maxCallCount = c, count
+				}
+			}
+		}
+	}
+	return busiest
+}
