@@ -11,7 +11,7 @@ import (
 )
 
 func newBenchmarkCommand() *cobra.Command {
-	config := benchmark.Config{Mix: shop.Config{Warmup: defaultWarmup, OwnsProcess: true}}
+	config := benchmark.Config{Mix: shop.Config{OwnsProcess: true}}
 	command := &cobra.Command{
 		Use:   "benchmark",
 		Short: "Compare the highest checkout rate with a tuned PostgreSQL on the same cores",
@@ -21,8 +21,9 @@ func newBenchmarkCommand() *cobra.Command {
 	productCount := flags.Int("products", defaultProductCount, "number of products")
 	flags.IntVar(&config.ServerCoreCount, "server-cores", 0, "cores for the servers; the driver gets the rest (default: half)")
 	flags.IntVar(&config.RoundCount, "rounds", 3, "alternating measurements of each system")
-	flags.DurationVar(&config.Mix.Duration, "duration", 10*time.Second, "length of each trial")
-	flags.Float64Var(&config.Mix.Rate, "rate", 1000, "checkouts per second in the first trial")
+	flags.DurationVar(&config.Mix.Duration, "duration", 4*time.Second, "length of each trial")
+	flags.DurationVar(&config.Mix.Warmup, "warmup", 1500*time.Millisecond, "load before each trial")
+	flags.Float64Var(&config.Mix.Rate, "rate", 4000, "checkouts per second in the first trial")
 	flags.StringVar(&config.PostgresBinDirectory, "postgres-bin", "", "directory of PostgreSQL's programs (default: from PATH or /usr/lib/postgresql)")
 	addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {

@@ -11,17 +11,16 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strconv"
 	"text/tabwriter"
 
-	"regionsql/internal/workload/client"
 	"regionsql/internal/workload/postgres"
-	"regionsql/internal/workload/report"
 	"regionsql/internal/workload/shop"
 )
 
 // Config describes a comparison.
 type Config struct {
-	// Mix configures each trial. Its Rate is where the first searches start.
+	// Mix configures each trial. Its Rate is that of the first trial.
 	Mix     shop.Config
 	Dataset shop.Dataset
 	// RoundCount is the number of searches for each system and distribution.
@@ -32,20 +31,6 @@ type Config struct {
 	Directory string
 	// PostgresBinDirectory is passed to postgres.Start.
 	PostgresBinDirectory string
-}
-
-// Contender is one system under one distribution of products.
-type Contender struct {
-	System       string `json:"system"`
-	Distribution string `json:"distribution"`
-	// Rates has each round's highest rate at the latency objective, and ServerCPU the cost at that rate.
-	Rates     []float64             `json:"checkouts_per_second"`
-	ServerCPU []report.Milliseconds `json:"server_cpu_ms_per_checkout"`
-	// WriteConnectionCount is PostgreSQL's best pool size.
-	WriteConnectionCount int `json:"write_connection_count,omitempty"`
-
-	target *client.Target
-	mix    shop.Config
 }
 
 // Result lists the contenders of each distribution, regionsql first.
@@ -94,6 +79,9 @@ func Run(ctx context.Context, config Config) (_ *Result, err error) {
 			return nil, err
 		}
 	}
+	if err := preparePostgres(ctx, server); err != nil {
+		return nil, fmt.Errorf("preparing PostgreSQL: %w", err)
+	}
 	if err := pinProcesses(cores[config.ServerCoreCount:], os.Getpid()); err != nil {
 		return nil, err
 	}
@@ -104,7 +92,7 @@ func Run(ctx context.Context, config Config) (_ *Result, err error) {
 func (r *Result) measure(ctx context.Context, config Config, systems []Contender) error {
 	for _, isUniform := range []bool{false, true} {
 		for _, contender := range systems {
-			contender.mix = config.Mix
+			contender.mix, contender.coreCount = config.Mix, config.ServerCoreCount
 			contender.mix.IsUniform = isUniform
 			contender.Distribution = contender.mix.GetDistributionName()
 			r.Contenders = append(r.Contenders, &contender)
@@ -113,62 +101,12 @@ func (r *Result) measure(ctx context.Context, config Config, systems []Contender
 	for round := range config.RoundCount {
 		for _, contender := range r.Contenders {
 			fmt.Fprintf(config.Mix.Progress, "Round %d of %d: %s, %s\n", round+1, config.RoundCount, contender.System, contender.Distribution)
-			if err := contender.runRound(ctx, config.ServerCoreCount); err != nil {
+			if err := contender.runRound(ctx); err != nil {
 				return fmt.Errorf("%s: %w", contender.System, err)
 			}
 		}
 	}
 	return nil
-}
-
-// runRound adds one measurement.
-func (c *Contender) runRound(ctx context.Context, coreCount int) error {
-	if c.target.IsPostgreSQL {
-		c.mix.ReadConnectionCount = readConnectionsPerCore * coreCount
-		c.mix.WriteConnectionCount = cmp.Or(c.mix.WriteConnectionCount, writeConnectionsPerCore[0]*coreCount)
-	}
-	best, err := requireCorrectAnswers(shop.FindHighestRate(ctx, c.target, c.mix))
-	if err == nil && c.target.IsPostgreSQL {
-		best, err = c.tunePoolSize(ctx, coreCount, best)
-	}
-	if err != nil {
-		return err
-	}
-	c.mix.Rate, c.WriteConnectionCount = best.OfferedRate, c.mix.WriteConnectionCount
-	c.Rates, c.ServerCPU = append(c.Rates, best.GetRateAtObjective()), append(c.ServerCPU, best.ServerCPUPerCheckout)
-	return nil
-}
-
-// tunePoolSize continues PostgreSQL's search with each other pool size that meets the objective above best.
-func (c *Contender) tunePoolSize(ctx context.Context, coreCount int, best *report.Report) (*report.Report, error) {
-	for _, perCore := range writeConnectionsPerCore {
-		mix := c.mix
-		mix.WriteConnectionCount, mix.Rate = perCore*coreCount, best.OfferedRate*shop.SearchPrecision
-		if mix.WriteConnectionCount == c.mix.WriteConnectionCount {
-			continue
-		}
-		fmt.Fprintf(mix.Progress, "Trying %d write connections\n", mix.WriteConnectionCount)
-		result, err := requireCorrectAnswers(shop.Run(ctx, c.target, mix))
-		if err == nil && result.IsObjectiveMet {
-			best, c.mix = result, mix
-			result, err = requireCorrectAnswers(shop.FindHighestRate(ctx, c.target, mix))
-		}
-		if err != nil {
-			return nil, err
-		}
-		if result.GetRateAtObjective() > best.GetRateAtObjective() {
-			best = result
-		}
-	}
-	// Otherwise autovacuum would run on the shared cores during another system's trial.
-	return best, c.target.ExecuteAll(ctx, "VACUUM")
-}
-
-func requireCorrectAnswers(result *report.Report, err error) (*report.Report, error) {
-	if err == nil && len(result.Violations) > 0 {
-		return nil, fmt.Errorf("wrong answers: %v", result.Violations)
-	}
-	return result, err
 }
 
 func getMedian[T cmp.Ordered](values []T) T {
@@ -177,18 +115,30 @@ func getMedian[T cmp.Ordered](values []T) T {
 
 // WriteText prints the result for a terminal.
 func (r *Result) WriteText(w io.Writer) {
-	fmt.Fprintf(w, "Checkouts per second at the latency objective; one region, %d server cores, %d driver cores\n\n", r.ServerCoreCount, r.DriverCoreCount)
+	fmt.Fprintf(w, "Checkouts per second in one region, with %d server cores and %d driver cores\n", r.ServerCoreCount, r.DriverCoreCount)
+	fmt.Fprintln(w, "\nAt saturation:")
+	r.writeTable(w, "connections", func(c *Contender) Measurements { return c.AtSaturation })
+	fmt.Fprintln(w, "\nAt the latency objective:")
+	r.writeTable(w, "write connections", func(c *Contender) Measurements { return c.AtObjective })
+}
+
+func (r *Result) writeTable(w io.Writer, connectionsTitle string, getMeasurements func(*Contender) Measurements) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "products\tsystem\tmedian\trounds\tserver CPU ms per checkout\twrite connections\tregionsql / this")
+	fmt.Fprintf(table, "products\tsystem\tmedian\trounds\tserver CPU ms per checkout\t%s\tregionsql / this\n", connectionsTitle)
 	var ownRate float64
 	for _, c := range r.Contenders {
-		rate, comparison := getMedian(c.Rates), "\t"
-		if !c.target.IsPostgreSQL {
+		measured := getMeasurements(c)
+		rate, connections, ratio := getMedian(measured.Rates), "on demand", ""
+		if measured.ConnectionCount > 0 {
+			connections = strconv.Itoa(measured.ConnectionCount)
+		}
+		if c.postgres == nil {
 			ownRate = rate
 		} else if rate > 0 {
-			comparison = fmt.Sprintf("%d\t%.2f", c.WriteConnectionCount, ownRate/rate)
+			ratio = fmt.Sprintf("%.2f", ownRate/rate)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%.0f\t%.0f\t%v\t%s\n", c.Distribution, c.System, rate, c.Rates, getMedian(c.ServerCPU), comparison)
+		fmt.Fprintf(table, "%s\t%s\t%.0f\t%.0f\t%.2f\t%s\t%s\n",
+			c.Distribution, c.System, rate, measured.Rates, float64(getMedian(measured.ServerCPU)), connections, ratio)
 	}
 	table.Flush()
 }

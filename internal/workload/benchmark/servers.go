@@ -4,44 +4,12 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
-	"strconv"
 
 	"regionsql/internal/sim"
 	"regionsql/internal/workload/client"
 	"regionsql/internal/workload/postgres"
 	"regionsql/internal/workload/report"
 )
-
-// writeConnectionsPerCore are the pool sizes among which PostgreSQL's best is chosen.
-var writeConnectionsPerCore = []int{3, 1, 8}
-
-const readConnectionsPerCore = 3
-
-func getPostgresSettings(coreCount int) map[string]string {
-	return map[string]string{
-		"fsync":              "on",
-		"synchronous_commit": "on",
-
-		"max_connections": strconv.Itoa(100 + 12*coreCount),
-		"shared_buffers":  "4GB",
-		"wal_buffers":     "64MB",
-		// No checkpoint falls inside a short trial, and segments are recycled instead of created.
-		"checkpoint_timeout": "30min",
-		"max_wal_size":       "4GB",
-		"min_wal_size":       "1GB",
-
-		"plan_cache_mode":  "force_generic_plan",
-		"random_page_cost": "1.1",
-		"jit":              "off",
-		// cart_items is small, and a sequential scan would take a predicate lock on all of it.
-		"enable_seqscan":                 "off",
-		"max_pred_locks_per_transaction": "1024",
-		"max_pred_locks_per_page":        "64",
-		"autovacuum_naptime":             "10s",
-		// Serialization failures would otherwise each write to the log.
-		"log_min_messages": "fatal",
-	}
-}
 
 // startRegionSQL starts three nodes in one region, tied to this process.
 func startRegionSQL(ctx context.Context, config Config) (*sim.Cluster, error) {
@@ -86,7 +54,7 @@ func listSystems(ctx context.Context, cluster *sim.Cluster, server *postgres.Ser
 	})
 	return []Contender{
 		{System: "regionsql", target: nodes},
-		{System: name + " READ COMMITTED", target: readCommitted},
-		{System: name + " SERIALIZABLE", target: serializable},
+		{System: name + " READ COMMITTED", target: readCommitted, postgres: server},
+		{System: name + " SERIALIZABLE", target: serializable, postgres: server},
 	}, err
 }

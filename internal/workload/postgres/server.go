@@ -40,6 +40,8 @@ type Config struct {
 type Server struct {
 	// URL connects to the primary as a superuser.
 	URL string
+	// StandbyURLs connect to the standbys.
+	StandbyURLs []string
 
 	installation installation
 	directory    string
@@ -109,9 +111,11 @@ func (s *Server) startAll(ctx context.Context, standbyCount int) error {
 		if err != nil {
 			return err
 		}
-		if _, err := s.startProcess(ctx, name, nil); err != nil {
+		url, err := s.startProcess(ctx, name, nil)
+		if err != nil {
 			return err
 		}
+		s.StandbyURLs = append(s.StandbyURLs, url)
 	}
 	return nil
 }

@@ -41,6 +41,9 @@ type Config struct {
 	// local operations. If both are zero, the sizes derive from Rate and grow on demand.
 	ReadConnectionCount  int
 	WriteConnectionCount int
+	// SharedConnectionCount, if positive, replaces both pools with one of that size. When it is
+	// exhausted, all arrivals are dropped alike, so the operations that run keep the mix's proportions.
+	SharedConnectionCount int
 	// PoolTimeout is how long a new arrival waits for a connection. Zero means defaultPoolTimeout.
 	PoolTimeout time.Duration
 	// ServerQueueTime is the wait in the server, per operation, for which pools of derived size get further connections.
@@ -75,8 +78,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("a shard count of %d needs a start time", c.ShardCount)
 	case c.PoolTimeout < 0 || c.PoolTimeout > operationTimeout:
 		return fmt.Errorf("pool timeout %v is not between 0 and %v", c.PoolTimeout, operationTimeout)
-	case c.ReadConnectionCount < 0 || c.WriteConnectionCount < 0:
-		return fmt.Errorf("connection counts %d and %d must not be negative", c.ReadConnectionCount, c.WriteConnectionCount)
+	case min(c.ReadConnectionCount, c.WriteConnectionCount, c.SharedConnectionCount) < 0:
+		return fmt.Errorf("connection counts %d, %d and %d must not be negative", c.ReadConnectionCount, c.WriteConnectionCount, c.SharedConnectionCount)
 	}
 	total := 0
 	for name, percentage := range c.ShapePercentages {

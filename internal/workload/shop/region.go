@@ -36,6 +36,9 @@ var (
 	priceChangeObjective = report.Objective{P99: 650 * time.Millisecond}
 )
 
+// OperationsPerCheckout counts a checkout and its other queries.
+const OperationsPerCheckout = 13
+
 const (
 	productPagesPerCheckout = 5
 	// These rates are per second, whatever the checkout rate.
@@ -78,7 +81,7 @@ type peer struct {
 	stockRead *report.Series
 }
 
-func (r *run) addRegionDriver(ctx context.Context, index int) (err error) {
+func (r *run) addRegionDriver(ctx context.Context, index int) error {
 	d := &regionDriver{
 		run: r, index: index, name: r.regions[index], rate: r.config.Rate * getRegionShare(r.target, index) / float64(r.config.ShardCount),
 		streamSeeds: rand.NewPCG(r.config.Seed, ^uint64(r.config.ShardIndex*len(r.regions)+index)),
@@ -86,13 +89,7 @@ func (r *run) addRegionDriver(ctx context.Context, index int) (err error) {
 	r.drivers = append(r.drivers, d)
 	d.addLocalSeries()
 
-	const readsPerCheckout, writesPerCheckout = productPagesPerCheckout + 3, meanLineCount + 1
-	size := cmp.Or(r.config.ReadConnectionCount, d.computePoolSize(d.rate*readsPerCheckout*(localReadObjective.P99/2+d.config.ServerQueueTime).Seconds()))
-	if d.readPool, err = d.openPool(ctx, size, productPageSQL, categoryPageSQL, viewCartSQL, orderHistorySQL); err != nil {
-		return err
-	}
-	size = cmp.Or(r.config.WriteConnectionCount, d.computePoolSize(d.rate*writesPerCheckout*(localWriteObjective.P99/4+d.config.ServerQueueTime).Seconds()))
-	if d.writePool, err = d.openPool(ctx, size, append(listCheckoutStatements(), addToCartSQL)...); err != nil {
+	if err := d.openLocalPools(ctx); err != nil {
 		return err
 	}
 	if err := d.addPeers(ctx); err != nil {
@@ -112,6 +109,23 @@ func (r *run) addRegionDriver(ctx context.Context, index int) (err error) {
 		return d.addPriceChanges(ctx)
 	}
 	return nil
+}
+
+func (d *regionDriver) openLocalPools(ctx context.Context) (err error) {
+	reads, writes := []string{productPageSQL, categoryPageSQL, viewCartSQL, orderHistorySQL}, append(listCheckoutStatements(), addToCartSQL)
+	if size := d.config.SharedConnectionCount; size > 0 {
+		d.readPool, err = d.openPool(ctx, size, append(reads, writes...)...)
+		d.writePool = d.readPool
+		return err
+	}
+	const readsPerCheckout, writesPerCheckout = productPagesPerCheckout + 3, meanLineCount + 1
+	size := d.computePoolSize(d.rate * readsPerCheckout * (localReadObjective.P99/2 + d.config.ServerQueueTime).Seconds())
+	if d.readPool, err = d.openPool(ctx, cmp.Or(d.config.ReadConnectionCount, size), reads...); err != nil {
+		return err
+	}
+	size = d.computePoolSize(d.rate * writesPerCheckout * (localWriteObjective.P99/4 + d.config.ServerQueueTime).Seconds())
+	d.writePool, err = d.openPool(ctx, cmp.Or(d.config.WriteConnectionCount, size), writes...)
+	return err
 }
 
 func (r *run) isMultiRegion() bool { return len(r.regions) > 1 }
@@ -191,7 +205,7 @@ func (d *regionDriver) openPool(ctx context.Context, size int, statements ...str
 		return nil, fmt.Errorf("a pool of %d connections exceeds the limit of %d: lower the rate", size, maxPoolSize)
 	}
 	growthCount := maxPoolGrowth
-	if d.config.ReadConnectionCount > 0 || d.config.WriteConnectionCount > 0 || d.target.IsPostgreSQL {
+	if max(d.config.ReadConnectionCount, d.config.WriteConnectionCount, d.config.SharedConnectionCount) > 0 || d.target.IsPostgreSQL {
 		growthCount = 0
 	}
 	pool, err := d.target.OpenPool(ctx, d.name, size, growthCount, statements)

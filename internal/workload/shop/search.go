@@ -1,18 +1,22 @@
 package shop
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
 	"regionsql/internal/workload/client"
 	"regionsql/internal/workload/report"
 )
 
 const (
-	// searchStep is the factor between trial rates until both a passing and a failing one are known.
-	searchStep = 1.6
+	// Until both a passing and a failing rate are known, the factor between trial rates starts at
+	// minSearchStep and is squared up to maxSearchStep, so a good first guess needs few trials.
+	minSearchStep = 1.14
+	maxSearchStep = 1.6
 	// SearchPrecision is the ratio of the lowest failing rate to the highest passing one that ends a search.
 	SearchPrecision = 1.07
 	minSearchRate   = 50
@@ -22,9 +26,28 @@ const (
 // that meets the latency objective, and returns that trial's report. It returns
 // the last trial's report if that had a violation or no rate met the objective.
 func FindHighestRate(ctx context.Context, target *client.Target, config Config) (*report.Report, error) {
+	return searchRates(config.Rate, nil, newTrialRunner(ctx, target, config))
+}
+
+// FindHigherRate returns previous unless one trial of config meets the objective just above its
+// rate. Then it continues as FindHighestRate does.
+func FindHigherRate(ctx context.Context, target *client.Target, config Config, previous *report.Report) (*report.Report, error) {
+	runTrial := newTrialRunner(ctx, target, config)
+	result, err := runTrial(math.Ceil(previous.OfferedRate * SearchPrecision))
+	if err != nil || len(result.Violations) > 0 {
+		return result, err
+	} else if !result.IsObjectiveMet {
+		return previous, nil
+	}
+	return searchRates(result.OfferedRate*SearchPrecision, result, runTrial)
+}
+
+type trialRunner func(rate float64) (*report.Report, error)
+
+func newTrialRunner(ctx context.Context, target *client.Target, config Config) trialRunner {
 	progress := config.Progress
 	config.Progress = io.Discard
-	return searchRates(config.Rate, func(rate float64) (*report.Report, error) {
+	return func(rate float64) (*report.Report, error) {
 		config.Rate = rate
 		fmt.Fprintf(progress, "Trying %g checkouts/s for %v: ", rate, config.Duration)
 		result, err := Run(ctx, target, config)
@@ -38,31 +61,45 @@ func FindHighestRate(ctx context.Context, target *client.Target, config Config) 
 		}
 		fmt.Fprintln(progress)
 		return result, nil
-	})
+	}
 }
 
-func searchRates(rate float64, runTrial func(rate float64) (*report.Report, error)) (*report.Report, error) {
-	var best *report.Report
-	passingRate, failingRate := 0.0, math.Inf(1)
-	for {
-		result, err := runTrial(math.Ceil(rate))
+// searchRates starts at rate, above the passing trial best unless that is nil. It repeats the failed
+// trial that would end the search, so that one disturbed trial cannot.
+func searchRates(rate float64, best *report.Report, runTrial trialRunner) (*report.Report, error) {
+	var failingRates []float64 // descending, with an entry for each failed trial above best
+	for step := minSearchStep; ; step = min(step*step, maxSearchStep) {
+		rate = math.Ceil(rate)
+		result, err := runTrial(rate)
 		if err != nil || len(result.Violations) > 0 {
 			return result, err
 		}
-		if result.IsObjectiveMet {
-			best, passingRate = result, rate
-		} else {
-			failingRate = rate
-		}
+		isRepetition := slices.Contains(failingRates, rate)
 		switch {
-		case best == nil && rate/searchStep < minSearchRate:
-			return result, nil
-		case best == nil:
-			rate /= searchStep
-		case failingRate <= passingRate*SearchPrecision:
-			return best, nil
+		case result.IsObjectiveMet && isRepetition:
+			best, failingRates, step = result, failingRates[:len(failingRates)-1], minSearchStep
+		case result.IsObjectiveMet:
+			best = result
+		case isRepetition:
+			return cmp.Or(best, result), nil
 		default:
-			rate = min(rate*searchStep, math.Sqrt(passingRate*failingRate))
+			failingRates = append(failingRates, rate)
+		}
+		if len(failingRates) == 0 {
+			rate *= step
+		} else {
+			rate = chooseRateUpTo(failingRates[len(failingRates)-1], best, step)
 		}
 	}
+}
+
+// chooseRateUpTo returns failingRate itself if no lower rate is left to try.
+func chooseRateUpTo(failingRate float64, best *report.Report, step float64) float64 {
+	switch {
+	case best == nil && failingRate/step >= minSearchRate:
+		return failingRate / step
+	case best != nil && failingRate > best.OfferedRate*SearchPrecision+1:
+		return math.Sqrt(best.OfferedRate * failingRate)
+	}
+	return failingRate
 }
