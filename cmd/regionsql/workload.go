@@ -38,7 +38,7 @@ func newWorkloadCommand() *cobra.Command {
 		}
 	}
 	return newCommandGroup("workload", "Load, drive and verify workloads over the PostgreSQL protocol",
-		initCommand, runCommand, checkCommand, newScenarioGroup(), newBenchmarkCommand())
+		initCommand, runCommand, checkCommand, newScenarioCommand(), newBenchmarkCommand())
 }
 
 // newCommandGroup returns a command that rejects an unknown subcommand, for which cobra would print help and succeed.

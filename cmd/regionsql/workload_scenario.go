@@ -1,6 +1,9 @@
 package main
 
 import (
+	"errors"
+	"fmt"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -11,39 +14,78 @@ import (
 	"regionsql/internal/workload/shop"
 )
 
-func newScenarioGroup() *cobra.Command {
-	group := newCommandGroup("scenario", "Run the shop on a simulated cluster under a fault or a burst, and compare with its objectives")
-	for _, chosen := range scenario.Scenarios {
-		group.AddCommand(newScenarioCommand(chosen))
-	}
-	return group
+type scenarioFlags struct {
+	mixFlags
+	temporary     *temporaryShop
+	clusterPath   string
+	htmlDirectory string
 }
 
-func newScenarioCommand(chosen scenario.Scenario) *cobra.Command {
-	command := &cobra.Command{Use: chosen.Name, Short: chosen.Description, Args: cobra.NoArgs}
-	var mix mixFlags
-	mix.register(command)
+func newScenarioCommand() *cobra.Command {
+	flags := new(scenarioFlags)
+	command := &cobra.Command{
+		Use:       "scenario NAME...",
+		Short:     "Run the shop on a simulated cluster under faults or bursts, and compare with their objectives",
+		Example:   "  regionsql workload scenario all --rate 2000 --duration 20s --html-dir reports",
+		ValidArgs: []string{scenario.AllScenarios},
+		RunE:      flags.run,
+	}
+	const lineFormat = "\n  %-28s %s"
+	command.Long = command.Short + ".\n" + fmt.Sprintf(lineFormat, scenario.AllScenarios, "Every scenario in turn, on one cluster")
+	for _, listed := range scenario.Scenarios {
+		command.Long += fmt.Sprintf(lineFormat, listed.Name, listed.Description)
+		command.ValidArgs = append(command.ValidArgs, listed.Name)
+	}
+	flags.register(command)
 	command.Flag("rate").Usage = "the cluster's highest checkout rate at the latency objective; most scenarios offer half of it"
 	addJSONFlag(command)
-	temporary := addTemporaryShopFlags(command, defaultProductCount, sim.NewDefaultOptions("").NodesPerRegion)
-	clusterPath := command.Flags().String("cluster", "", "cluster.json of a simulated cluster with a loaded shop (default: start a temporary one)")
-	runOn := func(cluster *sim.Cluster) error {
-		return mix.runAndReport(command, getDefaultLogDirectory(cluster.GetDescriptionPath()), func(config shop.Config) (*report.Report, error) {
-			return chosen.Run(command.Context(), cluster, config)
+	flags.temporary = addTemporaryShopFlags(command, defaultProductCount, sim.NewDefaultOptions("").NodesPerRegion)
+	command.Flags().StringVar(&flags.clusterPath, "cluster", "", "cluster.json of a simulated cluster with a loaded shop (default: start a temporary one)")
+	command.Flags().StringVar(&flags.htmlDirectory, "html-dir", "", "also write each scenario's plots, and index.html, to this directory")
+	return command
+}
+
+func (f *scenarioFlags) run(command *cobra.Command, names []string) error {
+	if len(names) == 0 {
+		return command.Help()
+	}
+	scenarios, err := scenario.Select(names)
+	if err = errors.Join(err, f.Validate()); err != nil {
+		return err
+	}
+	if len(scenarios) > 1 && f.htmlPath != "" {
+		return errors.New("--html takes one scenario: use --html-dir for several")
+	}
+	if f.htmlDirectory != "" {
+		if err := os.MkdirAll(f.htmlDirectory, 0o777); err != nil {
+			return err
+		}
+	}
+	if f.clusterPath == "" {
+		return f.temporary.run(func(cluster *sim.Cluster) error { return f.runOn(command, cluster, scenarios) })
+	}
+	cluster, err := sim.Open(filepath.Dir(f.clusterPath))
+	if err != nil {
+		return err
+	}
+	return f.runOn(command, cluster, scenarios)
+}
+
+// runOn prints a report for one scenario, and a list of reports for several.
+func (f *scenarioFlags) runOn(command *cobra.Command, cluster *sim.Cluster, scenarios []scenario.Scenario) error {
+	logDirectory := getDefaultLogDirectory(cluster.GetDescriptionPath())
+	if len(scenarios) == 1 {
+		return f.runAndReport(command, logDirectory, func(config shop.Config) (*report.Report, error) {
+			suite, err := scenario.RunSuite(command.Context(), cluster, scenarios, config, f.htmlDirectory)
+			if err != nil {
+				return nil, err
+			}
+			return suite[0].Report, nil
 		})
 	}
-	command.RunE = func(*cobra.Command, []string) error {
-		if err := mix.Validate(); err != nil {
-			return err
-		}
-		if *clusterPath == "" {
-			return temporary.run(runOn)
-		}
-		cluster, err := sim.Open(filepath.Dir(*clusterPath))
-		if err != nil {
-			return err
-		}
-		return runOn(cluster)
+	suite, err := scenario.RunSuite(command.Context(), cluster, scenarios, f.buildConfig(command, logDirectory), f.htmlDirectory)
+	if len(suite) == 0 {
+		return err
 	}
-	return command
+	return errors.Join(printResult(command, suite, suite[len(suite)-1].Violations), err)
 }

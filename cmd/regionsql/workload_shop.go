@@ -61,14 +61,22 @@ func (f *mixFlags) register(command *cobra.Command) {
 		"percentages of checkouts in other shapes, such as cte=5,literals=5; the shapes are "+strings.Join(shop.ListShapeNames(), ", "))
 	flags.IntVar(&f.ReadConnectionCount, "read-connections", 0, "connections per region for local reads (default: from the rate)")
 	flags.IntVar(&f.WriteConnectionCount, "write-connections", 0, "connections per region for local writes (default: from the rate)")
+	flags.IntVar(&f.SharedConnectionCount, "connections", 0, "connections per region in one pool for local reads and writes, instead of two pools")
 	flags.StringToStringVar(&f.Settings, "set", nil, "session settings of every connection, such as direct_commit=on")
 	flags.DurationVar(&f.PoolTimeout, "pool-timeout", 0, "how long a new arrival waits for a connection (default: 3s, or 100ms in the overload scenario)")
 	flags.StringVar(&f.htmlPath, "html", "", "also write a report with latency-over-time plots to this file")
+	command.MarkFlagsMutuallyExclusive("connections", "read-connections")
+	command.MarkFlagsMutuallyExclusive("connections", "write-connections")
+}
+
+func (f *mixFlags) buildConfig(command *cobra.Command, logDirectory string) shop.Config {
+	config := f.Config
+	config.Progress, config.LogDirectory, config.OwnsProcess = command.ErrOrStderr(), logDirectory, true
+	return config
 }
 
 // runAndReport calls run and prints its report.
 func (f *mixFlags) runAndReport(command *cobra.Command, logDirectory string, run func(shop.Config) (*report.Report, error)) error {
-	f.Progress, f.LogDirectory, f.OwnsProcess = command.ErrOrStderr(), logDirectory, true
 	if err := f.Validate(); err != nil {
 		return err
 	}
@@ -80,7 +88,7 @@ func (f *mixFlags) runAndReport(command *cobra.Command, logDirectory string, run
 		}
 		defer page.Close()
 	}
-	result, err := run(f.Config)
+	result, err := run(f.buildConfig(command, logDirectory))
 	if err != nil {
 		return err
 	}

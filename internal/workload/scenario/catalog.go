@@ -19,9 +19,12 @@ type Scenario struct {
 
 	// rateFactor is the fraction of the highest rate to offer. Zero means a half.
 	rateFactor float64
-	prepare    func(*run, context.Context) error
-	inject     func(*run, context.Context) (description string, err error)
-	evaluate   func(*run) []report.Criterion
+	// isIrreversible is set if the scenario would affect later ones on the same cluster.
+	isIrreversible bool
+
+	prepare  func(*run, context.Context) error
+	inject   func(*run, context.Context) (description string, err error)
+	evaluate func(*run) []report.Criterion
 }
 
 // Scenarios lists every scenario.
@@ -40,9 +43,9 @@ var Scenarios = []Scenario{
 	{Name: "pause-read-replica", Description: "Pause a read replica of the primary region's stock",
 		prepare: (*run).selectReadReplica, inject: (*run).pauseNode, evaluate: (*run).evaluatePausedReplica},
 	{Name: "packet-loss", Description: "Lose 1% of the packets between regions", inject: (*run).raisePacketLoss, evaluate: (*run).evaluatePacketLoss},
-	{Name: "overload", Description: "Offer twice the highest rate", rateFactor: 2, evaluate: (*run).evaluateOverload},
+	{Name: "overload", Description: "Offer twice the highest rate", rateFactor: 2, prepare: (*run).sizePoolsForOverload, evaluate: (*run).evaluateOverload},
 	{Name: "many-ranges", Description: "Split each region's stock into 20,000 ranges and offer 90% of the highest rate",
-		rateFactor: 0.9, prepare: (*run).splitStock},
+		rateFactor: 0.9, isIrreversible: true, prepare: (*run).splitStock, evaluate: (*run).evaluateAllRows},
 	{Name: "reprice", Description: "Reprice half of the catalog in one UPDATE", prepare: addRepricing(0)},
 	{Name: "reprice-batches", Description: "Reprice half of the catalog in concurrent batches of 1,000 rows", prepare: addRepricing(1000)},
 	{Name: "flash-sale", Description: "Sell 200 units by single statements, at twice the highest rate",
@@ -141,11 +144,8 @@ func (r *run) evaluatePacketLoss() []report.Criterion {
 	return []report.Criterion{report.RequireObjective("local checkouts and catalog reads", rows)}
 }
 
-func (r *run) evaluateOverload() []report.Criterion {
-	return []report.Criterion{{
-		Description: "goodput stays above 80% of the highest rate", IsMet: r.result.CheckoutRate > 0.8*r.highestRate,
-		Measured: fmt.Sprintf("%.0f of %g checkouts/s", r.result.CheckoutRate, r.highestRate),
-	}}
+func (r *run) evaluateAllRows() []report.Criterion {
+	return []report.Criterion{report.RequireObjective("all operations", r.result.Rows)}
 }
 
 // getFaultInterval returns the index of the timeline interval in which the fault began.
