@@ -25,6 +25,7 @@ func newBenchmarkCommand() *cobra.Command {
 	flags.DurationVar(&config.Mix.Warmup, "warmup", 1500*time.Millisecond, "load before each trial")
 	flags.Float64Var(&config.Mix.Rate, "rate", 4000, "checkouts per second in the first trial")
 	flags.StringVar(&config.PostgresBinDirectory, "postgres-bin", "", "directory of PostgreSQL's programs (default: from PATH or /usr/lib/postgresql)")
+	flags.StringVar(&config.Distribution, "distribution", "", "only zipf or only uniform products (default: both)")
 	addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if config.Directory, err = os.MkdirTemp("", "regionsql-benchmark-"); err != nil {

@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"text/tabwriter"
 
 	"regionsql/internal/workload/postgres"
@@ -23,6 +24,8 @@ type Config struct {
 	// Mix configures each trial. Its Rate is that of the first trial.
 	Mix     shop.Config
 	Dataset shop.Dataset
+	// Distribution, if not empty, limits the comparison to "zipf" or "uniform" products.
+	Distribution string
 	// RoundCount is the number of searches for each system and distribution.
 	RoundCount int
 	// ServerCoreCount is the number of cores for the servers; the driver gets the rest. Zero means half.
@@ -50,6 +53,9 @@ func Run(ctx context.Context, config Config) (_ *Result, err error) {
 	if config.ServerCoreCount < 1 || config.ServerCoreCount >= len(cores) || config.RoundCount < 1 {
 		return nil, fmt.Errorf("server core count %d must be between 1 and %d, and round count %d must be positive",
 			config.ServerCoreCount, len(cores)-1, config.RoundCount)
+	}
+	if !slices.Contains([]string{"", "zipf", "uniform"}, config.Distribution) {
+		return nil, fmt.Errorf(`distribution %q is neither "zipf" nor "uniform"`, config.Distribution)
 	}
 	if err := errors.Join(config.Mix.Validate(), config.Dataset.Validate()); err != nil {
 		return nil, err
@@ -95,7 +101,9 @@ func (r *Result) measure(ctx context.Context, config Config, systems []Contender
 			contender.mix, contender.coreCount = config.Mix, config.ServerCoreCount
 			contender.mix.IsUniform = isUniform
 			contender.Distribution = contender.mix.GetDistributionName()
-			r.Contenders = append(r.Contenders, &contender)
+			if config.Distribution == "" || strings.EqualFold(config.Distribution, contender.Distribution) {
+				r.Contenders = append(r.Contenders, &contender)
+			}
 		}
 	}
 	for round := range config.RoundCount {
