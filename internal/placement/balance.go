@@ -11,8 +11,10 @@ import (
 
 // Few groups with few leaders batch best, so load is spread only from a node that is a bottleneck.
 const (
-	// A busy node sheds load to one whose pressure is at least minPressureGap lower.
+	// A busy node sheds load to one whose pressure is at least minPressureGap lower. A division needs
+	// minDivisionGap, because transactions that span more groups cost the whole region more.
 	minPressureGap = 0.1
+	minDivisionGap = 0.2
 	// A node gives up led requests only while it leads over maxLedRatio times the region's mean, and only
 	// to a node below the mean. One below underusedLedRatio gets them at once. Any other step needs an
 	// overload of persistentPeriodCount periods of measurement: noise, a hot key or a slow minute of one
@@ -21,7 +23,7 @@ const (
 	underusedLedRatio     = 0.5
 	persistentPeriodCount = 12
 	// ledPressureShare estimates the part of a region's load that follows its leaders.
-	ledPressureShare = 0.35
+	ledPressureShare = 0.25
 	// maxLedGroupCount is the number of led groups at which a node gets no further one for load.
 	maxLedGroupCount = 12
 )
@@ -111,18 +113,19 @@ func (p *planner) shedLedRequests(busy, spare *nodeLoad) bool {
 	if len(groups) == 0 || spare.ledGroupCount >= maxLedGroupCount {
 		return false
 	}
+	gap := busy.getPressure() - spare.getPressure()
 	// Equal led rates would overload a spare node that has more other work, such as read replicas.
-	excess := min(busy.ledRate-spare.ledRate, (busy.getPressure()-spare.getPressure())*p.ledRatePerPressure) / 2
+	excess := min(busy.ledRate-spare.ledRate, gap*p.ledRatePerPressure) / 2
 	getError := func(group *topology.Group) float64 { return math.Abs(busy.groupRates[group.ID] - excess) }
 	closest := slices.MinFunc(groups, func(a, b *topology.Group) int { return cmp.Compare(getError(a), getError(b)) })
 	busiest := slices.MaxFunc(groups, func(a, b *topology.Group) int {
 		return cmp.Compare(busy.groupRates[a.ID], busy.groupRates[b.ID])
 	})
-	isWhole := getError(closest) <= excess/2 || busy.groupRates[busiest.ID] <= excess
+	isWhole := getError(closest) <= excess*3/4 || busy.groupRates[busiest.ID] <= excess
 	switch {
 	case isWhole && (slices.Contains(closest.Voters, spare.node) || !p.isSpreading && p.hasRoom(spare.node, p.getGroupBytes(closest))):
 		p.moveLeader(closest, spare.node)
-	case !isWhole && !p.isSpreading:
+	case !isWhole && !p.isSpreading && gap > minDivisionGap:
 		percent := int(100 * excess / busy.groupRates[busiest.ID])
 		p.divisions = append(p.divisions, division{keysRequest{busiest.ID, true}, percent, spare.node, "its leader's node is busy"})
 	default:
