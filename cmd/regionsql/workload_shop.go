@@ -142,6 +142,8 @@ func newRepriceRunCommand(flags *workloadFlags) *cobra.Command {
 	command := newMixCommand(flags, &mixFlags{Config: shop.Config{Repricing: repricing}}, "reprice", "Run the shop while half of the catalog is repriced")
 	command.Flags().IntVar(&repricing.BatchCount, "batches", 1, "number of concurrent UPDATE statements")
 	command.Flags().IntVar(&repricing.BatchSize, "batch-size", 0, "rows per statement (default: half of the catalog, divided among the batches)")
+	command.Flags().DurationVar(&repricing.HoldDuration, "hold", 0, "how long each transaction stays open after its UPDATE")
+	command.Flags().BoolVar(&repricing.RollsBack, "rollback", false, "roll the transactions back instead of committing them")
 	return command
 }
 

@@ -46,24 +46,19 @@ var Scenarios = []Scenario{
 	{Name: "overload", Description: "Offer twice the highest rate", rateFactor: 2, prepare: (*run).sizePoolsForOverload, evaluate: (*run).evaluateOverload},
 	{Name: "many-ranges", Description: "Split each region's stock into 20,000 ranges and offer 90% of the highest rate",
 		rateFactor: 0.9, isIrreversible: true, prepare: (*run).splitStock, evaluate: (*run).evaluateAllRows},
-	{Name: "reprice", Description: "Reprice half of the catalog in one UPDATE", prepare: addRepricing(0)},
-	{Name: "reprice-batches", Description: "Reprice half of the catalog in concurrent batches of 1,000 rows", prepare: addRepricing(1000)},
+	{Name: "reprice", Description: "Reprice half of the catalog in one UPDATE", prepare: repricing{}.prepare},
+	{Name: "reprice-rollback", Description: "The same, rolled back", prepare: repricing{rollsBack: true}.prepare},
+	{Name: "reprice-held-open", Description: "The same, held open for a minute before the commit", prepare: repricing{holdDuration: time.Minute}.prepare},
+	{Name: "reprice-kill-leader", Description: "The same, with the global leader killed during the commit",
+		prepare: repricing{killsLeader: true}.prepare, inject: (*run).killNodeDuringRepricing},
+	{Name: "reprice-batches", Description: "Reprice half of the catalog in concurrent batches of 1,000 rows", prepare: repricing{batchSize: 1000}.prepare},
+	{Name: "reprice-batches-kill-leader", Description: "The same, with the global leader killed halfway",
+		prepare: repricing{batchSize: 1000, killsLeader: true}.prepare, inject: (*run).killNodeDuringRepricing},
 	{Name: "flash-sale", Description: "Sell 200 units by single statements, at twice the highest rate",
 		prepare: addFlashSale(shop.FlashSale{UnitCount: 200})},
 	{Name: "flash-sale-checkouts", Description: "The same by full checkouts", prepare: addFlashSale(shop.FlashSale{UnitCount: 200, HasFullCheckouts: true})},
 	{Name: "flash-sale-deep", Description: "Sell deep stock by single statements, at twice the highest rate", prepare: addFlashSale(shop.FlashSale{})},
 	{Name: "flash-sale-deep-checkouts", Description: "The same by full checkouts", prepare: addFlashSale(shop.FlashSale{HasFullCheckouts: true})},
-}
-
-// addRepricing reprices half of the catalog in batches of about batchSize rows, or in one if that is 0.
-func addRepricing(batchSize int) func(*run, context.Context) error {
-	return func(r *run, _ context.Context) error {
-		r.config.Repricing = &shop.Repricing{BatchCount: 1}
-		if batchSize > 0 {
-			r.config.Repricing.BatchCount = max(1, r.dataset.ProductCount/2/batchSize)
-		}
-		return nil
-	}
 }
 
 func addFlashSale(sale shop.FlashSale) func(*run, context.Context) error {

@@ -40,6 +40,8 @@ type run struct {
 	node      client.Node // what it happens to, in a node's fault
 	undoFault func() error
 	result    *report.Report
+	// repricingHalfway is closed by shop.Repricing.OnHalfway.
+	repricingHalfway chan struct{}
 
 	mutex   sync.Mutex
 	sockets map[string][]net.Conn // by the node's SQL address

@@ -10,6 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"regionsql/internal/kv"
+	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/workload/client"
 	"regionsql/internal/workload/report"
@@ -157,10 +159,37 @@ func TestFlashSaleAndRepricingComplete(t *testing.T) {
 			{FlashSale: &FlashSale{Rate: 100, UnitCount: 52, HasFullCheckouts: true}},
 			{Repricing: &Repricing{BatchCount: 1}},
 			{Repricing: &Repricing{BatchCount: 10}},
+			{Repricing: &Repricing{BatchCount: 2, HoldDuration: time.Second}},
+			{Repricing: &Repricing{BatchCount: 1, RollsBack: true}},
 		} {
 			if result := s.requireCorrectRun(config); len(result.Criteria) == 0 || !result.Criteria[0].IsMet {
 				s.Errorf("criteria %+v; expected the first to be met", result.Criteria)
 			}
+		}
+		s.requireConsistency()
+	})
+}
+
+// The delays put the kill into the preload, the staging, the announcement and the commit entry.
+func TestS15RepricingIsAtomicWhenTheGlobalLeaderIsKilled(t *testing.T) {
+	options := servertest.Options{Regions: []string{"us-east", "us-west", "ap-northeast"}}
+	options.Configure = func(_ kv.NodeID, config *server.Config) { config.TransactionMemoryBytes = 16 << 10 }
+	runWithShop(t, options, func(s *testShop) {
+		for delay := 50 * time.Millisecond; delay < 700*time.Millisecond; delay += 160 * time.Millisecond {
+			halfway := make(chan struct{})
+			repricing := &Repricing{BatchCount: 1, OnHalfway: func() { close(halfway) }}
+			result := s.requireCorrectRun(Config{Rate: 20, Repricing: repricing, InjectFaults: func(func(string)) error {
+				<-halfway
+				time.Sleep(delay)
+				s.cluster.Restart(1)
+				s.cluster.WaitUntilReady(1)
+				return nil
+			}})
+			if len(result.Criteria) == 0 || !result.Criteria[0].IsMet {
+				s.Errorf("kill after %v: criteria %+v; expected the first to be met", delay, result.Criteria)
+			}
+			// The leadership returns to node 1.
+			time.Sleep(5 * time.Second)
 		}
 		s.requireConsistency()
 	})

@@ -9,13 +9,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"regionsql/internal/ctxtime"
 	"regionsql/internal/workload/client"
 	"regionsql/internal/workload/report"
 )
 
 const (
 	repricedProductsRead = "repriced products"
+	repricingBatch       = "repricing batch"
 
 	repricingObjective = 20 * time.Second
 	repricingTimeout   = 3 * time.Minute
@@ -32,7 +32,27 @@ type Repricing struct {
 	BatchCount int
 	// BatchSize is the number of rows in a batch. Zero divides half of the catalog among the batches.
 	BatchSize int
+	// HoldDuration is how long each transaction stays open after its UPDATE.
+	HoldDuration time.Duration
+	// RollsBack ends the transactions with ROLLBACK. No read may then see a new price.
+	RollsBack bool
+	// OnHalfway, if set, is called once, when half of the transactions have reached their end.
+	OnHalfway func()
+
+	endingCount atomic.Int64
 }
+
+func (p *Repricing) needsExplicitTransactions() bool {
+	return p.HoldDuration > 0 || p.RollsBack || p.OnHalfway != nil
+}
+
+func (p *Repricing) recordEnding() {
+	if int(p.endingCount.Add(1)) == (p.BatchCount+1)/2 && p.OnHalfway != nil {
+		p.OnHalfway()
+	}
+}
+
+func (p *Repricing) getObjective() time.Duration { return repricingObjective + p.HoldDuration }
 
 // validate also replaces a zero BatchSize.
 func (p *Repricing) validate(dataset Dataset) error {
@@ -41,6 +61,9 @@ func (p *Repricing) validate(dataset Dataset) error {
 	}
 	if p.BatchCount > 0 && p.BatchSize == 0 {
 		p.BatchSize = dataset.ProductCount / 2 / p.BatchCount
+	}
+	if p.HoldDuration < 0 {
+		return fmt.Errorf("hold duration %v is negative", p.HoldDuration)
 	}
 	if p.BatchCount < 1 || p.BatchSize < 2 || p.BatchSize > dataset.ProductCount/p.BatchCount {
 		return fmt.Errorf("cannot reprice %d batches of %d rows: a batch needs at least 2 of the %d products", p.BatchCount, p.BatchSize, dataset.ProductCount)
@@ -81,7 +104,7 @@ func (r *run) prepareRepricing(ctx context.Context) (reprice func(), err error) 
 			if err != nil {
 				return nil, err
 			}
-			series := driver.addSeries("repricing batch", report.Objective{P99: repricingObjective})
+			series := driver.addSeries(repricingBatch, report.Objective{P99: repricing.getObjective()})
 			reprice = func() { r.repriceAll(ctx, series, pool) }
 		}
 	}
@@ -92,59 +115,25 @@ func (r *run) repriceAll(ctx context.Context, series *report.Series, pool *clien
 	repricing, start := r.config.Repricing, r.config.getEventOffset()
 	r.recordEvent("repricing starts")
 	var batches sync.WaitGroup
-	var committedCount atomic.Int64
+	var completedCount atomic.Int64
 	for i := range repricing.BatchCount {
 		batches.Go(func() {
-			err := r.repriceBatch(ctx, pool, i)
+			err := r.newPriceBatch(i).complete(ctx, pool)
 			if r.record(series, start, err); err == nil {
-				committedCount.Add(1)
+				completedCount.Add(1)
 			}
 		})
 	}
 	batches.Wait()
 	r.recordEvent("repricing ends")
 	elapsed := r.scheduler.Now() - start
-	r.recordCriterion(fmt.Sprintf("%d rows are repriced within %v", repricing.BatchCount*repricing.BatchSize, repricingObjective),
-		int(committedCount.Load()) == repricing.BatchCount && elapsed <= repricingObjective,
-		"%d of %d batches in %.1f s", committedCount.Load(), repricing.BatchCount, elapsed.Seconds())
-}
-
-// repriceBatch backs off after a conflict or a refusal, as a batch job would.
-// The update is not idempotent, so an unknown outcome ends it.
-func (r *run) repriceBatch(ctx context.Context, pool *client.Pool, batchIndex int) error {
-	deadline := time.Now().Add(repricingTimeout)
-	for {
-		conn, err := pool.Acquire(operationTimeout)
-		if err != nil {
-			return err
-		}
-		conn.SetDeadline(deadline)
-		err = r.updateBatch(conn, batchIndex)
-		pool.Release(conn)
-		class := client.ClassifyError(err)
-		if class != client.Conflict && class != client.Refused || time.Now().After(deadline) || ctxtime.Sleep(ctx, rand.N(time.Second)) != nil {
-			return err
-		}
-		r.retryCount.Add(1)
+	outcome := "repriced"
+	if repricing.RollsBack {
+		outcome = "updated and rolled back"
 	}
-}
-
-func (r *run) updateBatch(conn *client.Conn, batchIndex int) error {
-	first, last := r.config.Repricing.getBatchBounds(batchIndex)
-	changes := make([]increment, last-first+1)
-	for i := range changes {
-		changes[i] = r.priceVersions[first+i].beginIncrement(1)
-	}
-	result, err := conn.Query(repriceSQL, first, last)
-	isRejected := isDefiniteFailure(err)
-	for _, change := range changes {
-		if isRejected {
-			change.cancel()
-		} else if err == nil {
-			change.acknowledge()
-		}
-	}
-	return requireAffectedCount(conn, result, err, len(changes))
+	r.recordCriterion(fmt.Sprintf("%d rows are %s within %v", repricing.BatchCount*repricing.BatchSize, outcome, repricing.getObjective()),
+		int(completedCount.Load()) == repricing.BatchCount && elapsed <= repricing.getObjective(),
+		"%d of %d batches in %.1f s", completedCount.Load(), repricing.BatchCount, elapsed.Seconds())
 }
 
 func (r *run) probeBatch(conn *client.Conn, batchIndex, expectedDifference int) error {
@@ -165,10 +154,15 @@ func (r *run) probeBatch(conn *client.Conn, batchIndex, expectedDifference int) 
 	return nil
 }
 
-// requireUnblockedReads requires that no read of the catalog queued behind the repricing.
-func (r *run) requireUnblockedReads(rows []report.Row) report.Criterion {
+// evaluateRepricing requires that no read of the catalog queued behind the repricing, and that the mix
+// kept its objective. Price changes are exempt: they wait for the locks on their rows.
+func (r *run) evaluateRepricing(rows []report.Row) []report.Criterion {
 	reads := slices.DeleteFunc(slices.Clone(rows), func(row report.Row) bool {
 		return !slices.Contains([]string{ProductPage, CategoryPage, ViewCart, repricedProductsRead}, row.Operation)
 	})
-	return report.RequireMaxLatency("catalog reads", reads, r.maxClockOffset+25*time.Millisecond)
+	mix := slices.DeleteFunc(slices.Clone(rows), func(row report.Row) bool { return row.Operation == PriceChange || row.Operation == repricingBatch })
+	return []report.Criterion{
+		report.RequireMaxLatency("catalog reads", reads, r.maxClockOffset+25*time.Millisecond),
+		report.RequireObjective("operations other than price changes", mix),
+	}
 }

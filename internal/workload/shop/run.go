@@ -249,7 +249,7 @@ func (r *run) buildReport() *report.Report {
 	}
 	result.Criteria = r.criteria
 	if r.config.Repricing != nil {
-		result.Criteria = append(result.Criteria, r.requireUnblockedReads(result.Rows))
+		result.Criteria = append(result.Criteria, r.evaluateRepricing(result.Rows)...)
 	}
 	return result
 }
