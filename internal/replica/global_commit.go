@@ -47,8 +47,10 @@ func (r *Replica) completeGlobalEntryLocked() {
 	if r.hasLeaseLocked() {
 		// Every healthy region applies the entry before its clocks get this far.
 		closed := max(state.lastTimestamp+1, r.host.Clock.Now().Add((*r.log.Load()).Lead()))
+		writeCount := 0
 		for _, waiting := range state.announced {
-			if waiting.wait.getBound() < closed {
+			if count := len(waiting.request.Writes); waiting.wait.getBound() < closed && (count < minLargeCommitWrites || writeCount < maxEntryWrites) {
+				writeCount += count
 				waiting.Resume()
 			}
 		}
@@ -84,7 +86,8 @@ func (o *commitOperation) Resume() {
 		return
 	}
 	owner := r.leader.locks.FindOwner(request.Txn)
-	if len(request.Writes) > 0 {
+	// An announced commit has kept its locks.
+	if len(request.Writes) > 0 && (o.wait == nil || owner == nil) {
 		owner = r.leader.locks.GetOrCreateOwner(request.Txn, r.host.Clock.Now())
 		if status, conflict := r.lockWritesLocked(owner, request.Writes); conflict != nil {
 			o.waitLocked(owner, conflict, o)

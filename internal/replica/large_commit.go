@@ -14,6 +14,8 @@ const (
 	minLargeCommitWrites = 64
 	minLargeCommitBytes  = 8 << 10
 	pacePerWrite         = 7 * time.Microsecond
+	// maxEntryWrites is the size at which a log entry takes no further large commit that was announced.
+	maxEntryWrites = 3000
 	// maxPacingDelay keeps a delayed commit well within recordRetention.
 	maxPacingDelay = recordRetention / 2
 )

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -177,5 +179,40 @@ func TestBulkTransactionThatLostItsLocksKeepsOneSnapshot(t *testing.T) {
 		c.logs[groupA].changeLeader(3)
 		c.begin(1).put(first, 2).put(second, 2).commit()
 		c.expectCode(bulk.tryPut(second, 1), "40001")
+	})
+}
+
+func TestConcurrentGlobalBatchesHoldFewLocksAndLetSmallOnesPass(t *testing.T) {
+	const batchCount, rowCount = 200, 128
+	runCluster(t, nil, func(c *testCluster) {
+		loader := c.begin(1)
+		for number := range batchCount*rowCount + 1 {
+			c.expectCode(loader.Put(newNumberedKey(kv.LeasedGlobal, number), newRow(1), kv.AllColumns), "")
+		}
+		loader.commit()
+		var lockedCount atomic.Int64
+		lockRows := func(first, end int) *client {
+			locker := c.begin(1)
+			c.expectCode(locker.runStatement(func() error {
+				span := kv.Span{Start: newNumberedKey(kv.LeasedGlobal, first), End: newNumberedKey(kv.LeasedGlobal, end)}
+				return locker.Scan(c.Context(), []kv.Scan{{Span: span}}, kv.ReadOptions{Lock: kv.LockWait})
+			}), "")
+			lockedCount.Add(1)
+			return locker
+		}
+		var batches sync.WaitGroup
+		for index := range batchCount {
+			batches.Go(func() {
+				defer lockRows(index*rowCount, (index+1)*rowCount).Rollback()
+				time.Sleep(20 * time.Second)
+			})
+		}
+		time.Sleep(2 * time.Second)
+		expectEqual(c, "running batches", lockedCount.Load(), 128)
+		lockRows(batchCount*rowCount, batchCount*rowCount+1).Rollback()
+		expectEqual(c, "transactions after a small one", lockedCount.Load(), 129)
+		time.Sleep(10 * time.Second)
+		expectEqual(c, "transactions while the first are held open", lockedCount.Load(), batchCount+1)
+		batches.Wait()
 	})
 }

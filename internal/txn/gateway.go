@@ -39,6 +39,7 @@ type Gateway struct {
 	ensurePartitions  func(context.Context, []kv.Partition) error
 	memoryBudgetBytes int
 	registry          registry
+	batchGate         batchGate
 	forwardHandler    atomic.Pointer[kv.ForwardHandler]
 	// ctx bounds the steps of a commit that a client's cancellation must not interrupt.
 	ctx    context.Context
@@ -47,7 +48,7 @@ type Gateway struct {
 
 // NewGateway returns the gateway of config.Host's node.
 func NewGateway(config Config) *Gateway {
-	g := &Gateway{host: config.Host, ensurePartitions: config.EnsurePartitions}
+	g := &Gateway{host: config.Host, ensurePartitions: config.EnsurePartitions, batchGate: newBatchGate()}
 	g.memoryBudgetBytes = cmp.Or(config.MemoryBudgetBytes, defaultMemoryBudgetBytes)
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.host.SetRegistry(&g.registry)

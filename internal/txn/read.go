@@ -77,6 +77,11 @@ func (t *transaction) Scan(ctx context.Context, scans []kv.Scan, options kv.Read
 		cursor        protocol.Cursor
 		groupBoundary []byte
 	}
+	if options.Lock == kv.LockWait && len(scans) == 1 {
+		if err := t.maybeWaitAtBatchGate(ctx, scans[0]); err != nil {
+			return err
+		}
+	}
 	sources := make([]pageSource, len(scans))
 	for i := range scans {
 		scan := &scans[i]

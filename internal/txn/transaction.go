@@ -117,6 +117,8 @@ type transaction struct {
 	abortedThrough protocol.Round
 	dependent      dependentRound
 	restartCount   int
+	// leaveBatchGate is set once the transaction has passed the gate.
+	leaveBatchGate func()
 
 	failure           error
 	hasGlobalConflict bool
@@ -192,6 +194,9 @@ func (t *transaction) end(commitTimestamp hlc.Timestamp) {
 		}
 	} else {
 		t.globalConflictCount, t.contendedKeys = 0, nil
+	}
+	if t.leaveBatchGate != nil {
+		t.leaveBatchGate()
 	}
 	if t.isBulk() {
 		if err := t.writes.spilled.scratch.Close(); err != nil {

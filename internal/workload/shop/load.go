@@ -14,7 +14,7 @@ import (
 )
 
 // loadChunkRowCount is the number of rows in one COPY transaction.
-const loadChunkRowCount = 4000
+const loadChunkRowCount = 50_000
 
 // historyEpoch is the creation time of the newest preloaded orders.
 var historyEpoch = time.Date(1999, time.January, 1, 0, 0, 0, 0, time.UTC)
