@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -76,6 +77,10 @@ func (h *Host) SendFinish(notice protocol.Finish) {
 // FindLeader returns the node that most likely leads group. For an unknown group it returns this
 // node, which answers NotLeader.
 func (h *Host) FindLeader(group kv.GroupID) kv.NodeID {
+	if group == kv.GlobalGroup {
+		// Every node learns of a new leader from the log, sooner than by asking distant voters in turn.
+		return cmp.Or(h.getGlobal().getLeaderHint(), h.Node)
+	}
 	if cached, ok := h.leaders.Load(group); ok {
 		return cached.(kv.NodeID)
 	}
@@ -97,7 +102,7 @@ func (h *Host) getLocalLeaderHint(group kv.GroupID) kv.NodeID {
 
 // NoteResponse updates FindLeader after node, which it returned, gave response.
 func (h *Host) NoteResponse(group kv.GroupID, node kv.NodeID, response *protocol.Response) {
-	if response.Status != protocol.NotLeader && response.Status != protocol.Unknown || h.FindLeader(group) != node {
+	if response.Status != protocol.NotLeader && response.Status != protocol.Unknown || group == kv.GlobalGroup || h.FindLeader(group) != node {
 		return
 	}
 	candidates := []kv.NodeID{response.Leader, h.getLocalLeaderHint(group)}
@@ -117,6 +122,31 @@ func (h *Host) NoteResponse(group kv.GroupID, node kv.NodeID, response *protocol
 	}
 }
 
+// leaderWatch belongs to the period in which this node takes one node for the global leader.
+type leaderWatch struct {
+	leader   kv.NodeID
+	replaced chan struct{}
+}
+
+func (h *Host) updateLeaderWatch() {
+	watch, leader := h.leaderWatch.Load(), h.getGlobal().getLeaderHint()
+	if leader != 0 && leader != watch.leader {
+		h.leaderWatch.Store(&leaderWatch{leader, make(chan struct{})})
+		close(watch.replaced)
+	}
+}
+
+// WatchLeader returns a channel that is closed once node is known to have a successor as the leader of
+// group, or nil. The global group elects one sooner than the transport gives up on a distant, silent node.
+func (h *Host) WatchLeader(group kv.GroupID, node kv.NodeID) <-chan struct{} {
+	if group == kv.GlobalGroup && node != h.Node {
+		if watch := h.leaderWatch.Load(); watch.leader == node {
+			return watch.replaced
+		}
+	}
+	return nil
+}
+
 type responseChannel chan *protocol.Response
 
 func (c responseChannel) Respond(response *protocol.Response) { c <- response }
@@ -131,6 +161,8 @@ func (h *Host) CallLeader(ctx context.Context, request protocol.Request) (*proto
 		select {
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
+		case <-h.WatchLeader(group, node):
+			responses = make(responseChannel, 1)
 		case response := <-responses:
 			if !response.Status.IsTransient() {
 				return response, nil

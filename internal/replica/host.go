@@ -73,9 +73,10 @@ type Host struct {
 	watermarksSentAt time.Time
 
 	// leaders maps a kv.GroupID to the kv.NodeID to try next.
-	leaders    sync.Map
-	duplicates duplicateFilter
-	deadlocks  [scopeCount]deadlockScope
+	leaders     sync.Map
+	leaderWatch atomic.Pointer[leaderWatch] // never nil
+	duplicates  duplicateFilter
+	deadlocks   [scopeCount]deadlockScope
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -94,6 +95,7 @@ func NewHost(config Config) *Host {
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.replicas.Store(&map[kv.GroupID]*Replica{})
 	h.global.Store(h.newReplica(&topology.Group{ID: kv.GlobalGroup}))
+	h.leaderWatch.Store(&leaderWatch{replaced: make(chan struct{})})
 	h.duplicates.forgottenThrough = h.holder.startedAt
 	h.duplicates.rotate(h.Clock)
 	h.registerHandlers()
@@ -105,6 +107,7 @@ func NewHost(config Config) *Host {
 			r.releaseSettled()
 		}
 		h.reportLockWaits()
+		h.updateLeaderWatch()
 	})
 	h.runPeriodically(recoveryInterval, func() {
 		h.sendAcknowledgement(false)

@@ -97,7 +97,7 @@ func (g *Group) getPathCount() int {
 	switch m := g.member; {
 	case m != nil && (m.leadership != nil || g.manager.now < m.contactUntil && !m.isCatchingUp()):
 		return 0
-	case g.isGlobal():
+	case g.isGlobal() || len(g.localRelays) > 0: // a paused relay must not stall the replicas behind it
 		return 2
 	default:
 		return 1

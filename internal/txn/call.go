@@ -14,6 +14,7 @@ import (
 	"regionsql/internal/pgerror"
 	"regionsql/internal/replica"
 	"regionsql/internal/replica/protocol"
+	"regionsql/internal/transport"
 )
 
 const (
@@ -24,6 +25,9 @@ const (
 	// homeFallbackDelay is how long, beyond two round trips, the nearby replicas may lag before a
 	// read goes to the home region.
 	homeFallbackDelay = 250 * time.Millisecond
+	// soleReplicaFallbackDelay, plus E, replaces that for a region's only replica, which may be paused.
+	// The hedges round it up to more than the close interval of an idle group.
+	soleReplicaFallbackDelay = 70 * time.Millisecond
 	// maxFailureDetectionTime is the most that one lock wait counts against the unavailable timeout.
 	// The transport fails a call to an unreachable node sooner, so the leader was available for the rest.
 	maxFailureDetectionTime = 2 * time.Second
@@ -137,6 +141,10 @@ type call struct {
 
 func (c *call) isUnanswered() bool { return c.response.Status == protocol.Unknown }
 
+func (c *call) abandonAttempt() {
+	c.response = cmp.Or(c.slot.response.Load(), &protocol.Response{Status: protocol.Unknown})
+}
+
 // nearbyReplicas is the state of a read that replicas in the gateway's region should answer.
 type nearbyReplicas struct {
 	nodes []kv.NodeID
@@ -151,13 +159,20 @@ type nearbyReplicas struct {
 // pickNext returns the node to ask, or zero once the nearby replicas are exhausted.
 func (n *nearbyReplicas) pickNext() kv.NodeID {
 	now := time.Now()
-	if n.attemptCount >= len(n.nodes) && !now.Before(n.fallbackDeadline) {
+	if len(n.nodes) == 0 || n.attemptCount >= len(n.nodes) && !now.Before(n.fallbackDeadline) {
 		return 0
 	}
 	n.hedgeAt = now.Add(n.expectedWait + hedgeDelay<<min(n.attemptCount, 4))
 	n.expectedWait = 0
 	n.attemptCount++
 	return n.nodes[(n.attemptCount-1)%len(n.nodes)]
+}
+
+// recordRefusal stops a waiting read from asking node again: it is unreachable, not loaded or far behind.
+func (n *nearbyReplicas) recordRefusal(node kv.NodeID) {
+	if !n.fallbackDeadline.IsZero() {
+		n.nodes = slices.DeleteFunc(slices.Clone(n.nodes), func(listed kv.NodeID) bool { return listed == node })
+	}
 }
 
 type responseSlot struct {
@@ -211,6 +226,8 @@ func (t *transaction) runCalls(ctx context.Context, calls []*call, options callO
 			}
 			if c.nearby == nil && !c.isLocalOnly {
 				t.gateway.host.NoteResponse(c.group, c.node, c.response)
+			} else if c.nearby != nil && !c.isUnanswered() {
+				c.nearby.recordRefusal(c.node)
 			}
 			isExhausted := c.nearby != nil && c.nearby.fallbackDeadline.IsZero() && c.nearby.attemptCount >= len(c.nearby.nodes)
 			if !options.sendOnce && !isExhausted {
@@ -265,6 +282,10 @@ func (t *transaction) pickNode(c *call) kv.RegionID {
 		return host.Region
 	}
 	if c.nearby != nil {
+		if c.nearby.attemptCount == len(c.nearby.nodes) {
+			// Every replica has been late, so the handshake for a fallback starts now.
+			host.Transport.Connect(host.FindLeader(c.group), transport.Foreground)
+		}
 		if c.node = c.nearby.pickNext(); c.node != 0 {
 			return host.Region
 		}
@@ -313,11 +334,13 @@ func (t *transaction) awaitCalls(ctx context.Context, calls []*call, options cal
 			retry.hasSeenOutage = retry.hasSeenOutage || pending.isLocalOnly && time.Now().After(stallsAt)
 		case <-ctx.Done():
 			return context.Cause(ctx)
+		case <-t.gateway.host.WatchLeader(pending.group, pending.node):
+			pending.abandonAttempt()
 		case <-timeout:
 			if waitsForLocks {
 				return pgerror.New(pgerrcode.LockNotAvailable, "canceling statement due to lock timeout")
 			}
-			pending.response = cmp.Or(pending.slot.response.Load(), &protocol.Response{Status: protocol.Unknown})
+			pending.abandonAttempt()
 		}
 	}
 }

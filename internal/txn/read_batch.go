@@ -136,7 +136,11 @@ func (t *transaction) pickReplicas(c *readCall) {
 	if read.OldestTimestamp == 0 {
 		roundTrip := host.Transport.RoundTrip(host.FindLeader(c.group))
 		c.nearby.expectedWait = max(read.Timestamp.Sub(host.Clock.Latest())+roundTrip/2, 0)
-		c.nearby.fallbackDeadline = time.Now().Add(c.nearby.expectedWait + 2*roundTrip + homeFallbackDelay)
+		delay := 2*roundTrip + homeFallbackDelay
+		if len(nodes) == 1 && nodes[0] != host.Node {
+			delay = min(delay, soleReplicaFallbackDelay+host.Clock.MaxOffset())
+		}
+		c.nearby.fallbackDeadline = time.Now().Add(c.nearby.expectedWait + delay)
 	}
 }
 

@@ -45,6 +45,8 @@ type Options struct {
 	NodesPerRegion int
 	// RoundTrip is the delay between regions. It defaults to 80 ms.
 	RoundTrip time.Duration
+	// GetRoundTrip, if not nil, replaces RoundTrip for each pair of regions.
+	GetRoundTrip func(first, second string) time.Duration
 	// LocalRoundTrip is the delay inside a region. It defaults to 1 ms, so that virtual time
 	// advances under a closed-loop workload.
 	LocalRoundTrip time.Duration
@@ -134,10 +136,13 @@ func (c *Cluster) ListNodes(regions ...string) (ids []kv.NodeID) {
 func (c *Cluster) createNode(region string) kv.NodeID {
 	id := kv.NodeID(len(c.nodes) + 1)
 	for _, other := range c.ListNodes() {
-		c.Network.SetRoundTrip(GetHost(id), GetHost(other), c.RoundTrip)
-	}
-	for _, other := range c.ListNodes(region) {
-		c.Network.SetRoundTrip(GetHost(id), GetHost(other), c.LocalRoundTrip)
+		roundTrip := c.RoundTrip
+		if otherRegion := c.nodes[other-1].region; otherRegion == region {
+			roundTrip = c.LocalRoundTrip
+		} else if c.GetRoundTrip != nil {
+			roundTrip = c.GetRoundTrip(region, otherRegion)
+		}
+		c.Network.SetRoundTrip(GetHost(id), GetHost(other), roundTrip)
 	}
 	c.nodes = append(c.nodes, &node{
 		region: region, zone: string(rune('a' + len(c.ListNodes(region))%3)),
