@@ -25,7 +25,8 @@ func TestPgLocksIdentifiesABlockerOnAnotherNode(t *testing.T) {
 			holder.PgConn().PID(), "7 ExclusiveLock f f, 7 ExclusiveLock t t, 8 EscrowLock t t")
 
 		servertest.Execute(t, observer, "SET ROLE clerk")
-		servertest.WaitUntilTrue(t, observer, 0, "SELECT count(*) = 3 AND count(key) = 0 FROM pg_locks")
+		// Placement may briefly hold locks of its own.
+		servertest.WaitUntilTrue(t, observer, time.Second, "SELECT count(*) = 3 AND count(key) = 0 FROM pg_locks")
 		servertest.Execute(t, observer, "RESET ROLE; SELECT pg_terminate_backend(pid) FROM pg_locks WHERE key = '7' AND granted")
 		testutil.RequireNoError(t, <-waiterError)
 		servertest.WaitUntilTrue(t, observer, time.Second, "SELECT count(*) = 0 FROM pg_locks")
