@@ -57,6 +57,7 @@ func runShop(ctx context.Context, config *Config, mix shop.Config) error {
 		report.WriteFindings(&text, "VIOLATION", violations)
 		return errors.New(text.String())
 	}
-	config.ReportEvent(fmt.Sprintf("The shop's checks passed, with %d acknowledged orders", state.AcknowledgedCount))
+	config.ReportEvent(fmt.Sprintf("The shop's checks passed, with %d acknowledged orders and %d stock rows changed by late commits",
+		state.AcknowledgedCount, state.LateStockRowCount))
 	return nil
 }

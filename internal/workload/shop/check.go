@@ -6,20 +6,30 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 
 	"regionsql/internal/workload/client"
 	"regionsql/internal/workload/report"
 )
 
+const (
+	// beginSnapshot starts a transaction that client.Session rolls back at the end of the task.
+	beginSnapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
+	// lookupBatchSize is the number of orders that one statement looks up.
+	lookupBatchSize = 1000
+)
+
 // CheckResult is the outcome of Check.
 type CheckResult struct {
-	OrderLogCount     int              `json:"order_log_count"`
-	AcknowledgedCount int              `json:"acknowledged_order_count"`
-	RejectedCount     int              `json:"rejected_order_count"`
-	UnknownCount      int              `json:"unknown_order_count"`
-	StoredOrderCount  int              `json:"stored_order_count"`
-	StockRowCount     int              `json:"stock_row_count"`
+	OrderLogCount     int `json:"order_log_count"`
+	AcknowledgedCount int `json:"acknowledged_order_count"`
+	RejectedCount     int `json:"rejected_order_count"`
+	UnknownCount      int `json:"unknown_order_count"`
+	StoredOrderCount  int `json:"stored_order_count"`
+	StockRowCount     int `json:"stock_row_count"`
+	// LateStockRowCount counts the rows changed by orders of unknown outcome that committed during the check.
+	LateStockRowCount int              `json:"late_stock_row_count"`
 	Violations        []report.Finding `json:"violations"`
 }
 
@@ -126,6 +136,9 @@ type storedOrder struct {
 func (a *audit) checkOrders(conn *client.Conn, regionIndex, firstShopperID, endShopperID int) error {
 	const predicate = ` WHERE region = $1 AND shopper_id >= $2 AND shopper_id < $3`
 	region := a.target.Regions[regionIndex]
+	if _, err := conn.QueryText(beginSnapshot); err != nil {
+		return err
+	}
 	result, err := conn.Query(`SELECT order_id, total FROM orders`+predicate, region, firstShopperID, endShopperID)
 	if err != nil {
 		return err
@@ -201,27 +214,79 @@ func (a *audit) readAdjustments(conn *client.Conn, regionIndex int) error {
 	return nil
 }
 
+// checkStock compares stock rows with the orders of the same snapshot. Orders are never changed, so
+// those are the scanned ones and any order of unknown outcome that has committed since its scan.
 func (a *audit) checkStock(conn *client.Conn, regionIndex, firstSKU, endSKU int) error {
 	region := a.target.Regions[regionIndex]
+	if _, err := conn.QueryText(beginSnapshot); err != nil {
+		return err
+	}
 	result, err := conn.Query(`SELECT sku, available FROM stock WHERE region = $1 AND sku >= $2 AND sku < $3 ORDER BY sku`, region, firstSKU, endSKU)
 	if err != nil {
 		return err
 	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.result.StockRowCount += result.RowCount
-	for sku := firstSKU; sku < endSKU; sku++ {
-		if result.Int(sku-firstSKU, 0) != sku {
-			a.violations.Addf(wrongResult, "stock (%s, %d) is missing", region, sku)
-			break
-		}
-		stockIndex, available := a.dataset.getStockIndex(regionIndex, sku), result.Int(sku-firstSKU, 1)
-		switch expected := initialStock - a.soldUnits[stockIndex]; {
-		case expected < 0:
-			a.violations.Addf(oversell, "stock (%s, %d) was oversold by %d units", region, sku, -expected)
-		case available > expected || available < expected-a.unknownUnits[stockIndex]:
-			a.violations.Addf(stockMismatch, "stock (%s, %d) has available = %d, expected %d", region, sku, available, expected)
+	rowCount, availableUnits := result.RowCount, make([]int, 0, result.RowCount)
+	for row := 0; row < rowCount && result.Int(row, 0) == firstSKU+row; row++ {
+		availableUnits = append(availableUnits, result.Int(row, 1))
+	}
+	var lateUnits map[int]int
+	if a.compareStock(new(report.Tally), regionIndex, firstSKU, availableUnits, nil) > 0 {
+		if lateUnits, err = a.readLateUnits(conn, region, firstSKU, endSKU); err != nil {
+			return err
 		}
 	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.result.StockRowCount += rowCount
+	a.result.LateStockRowCount += len(lateUnits)
+	a.compareStock(&a.violations, regionIndex, firstSKU, availableUnits, lateUnits)
+	if sku := firstSKU + len(availableUnits); sku < endSKU {
+		a.violations.Addf(wrongResult, "stock (%s, %d) is missing", region, sku)
+	}
 	return nil
+}
+
+// readLateUnits returns, by sku, the units of stockRegion taken by the orders of unknown outcome that the scan did not find.
+func (a *audit) readLateUnits(conn *client.Conn, stockRegion string, firstSKU, endSKU int) (map[int]int, error) {
+	keysByRegion := map[string][]string{}
+	for id, order := range a.unseenOrders {
+		if order.Outcome == orderUnknown && int(order.RegionIndex) < len(a.target.Regions) {
+			region := a.target.Regions[order.RegionIndex]
+			keysByRegion[region] = append(keysByRegion[region], client.InlineArguments("($1::bigint, $2::uuid)", int(order.ShopperID), id))
+		}
+	}
+	units := map[int]int{}
+	for region, keys := range keysByRegion {
+		for batch := range slices.Chunk(keys, lookupBatchSize) {
+			result, err := conn.QueryText(client.InlineArguments(`SELECT sku, quantity
+				FROM (VALUES `+strings.Join(batch, ", ")+`) AS keys (shopper_id, order_id) JOIN order_lines USING (shopper_id, order_id)
+				WHERE region = $1 AND stock_region = $2 AND sku >= $3 AND sku < $4`, region, stockRegion, firstSKU, endSKU))
+			if err != nil {
+				return nil, err
+			}
+			for row := range result.RowCount {
+				units[result.Int(row, 0)] += result.Int(row, 1)
+			}
+		}
+	}
+	return units, nil
+}
+
+// compareStock checks the rows from firstSKU on, and returns the number of violations that it added.
+func (a *audit) compareStock(violations *report.Tally, regionIndex, firstSKU int, availableUnits []int, lateUnits map[int]int) (violationCount int) {
+	region := a.target.Regions[regionIndex]
+	for i, available := range availableUnits {
+		sku := firstSKU + i
+		stockIndex := a.dataset.getStockIndex(regionIndex, sku)
+		switch expected := initialStock - a.soldUnits[stockIndex] - lateUnits[sku]; {
+		case expected < 0:
+			violations.Addf(oversell, "stock (%s, %d) was oversold by %d units", region, sku, -expected)
+		case available > expected || available < expected-a.unknownUnits[stockIndex]:
+			violations.Addf(stockMismatch, "stock (%s, %d) has available = %d, expected %d", region, sku, available, expected)
+		default:
+			continue
+		}
+		violationCount++
+	}
+	return violationCount
 }

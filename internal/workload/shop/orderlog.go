@@ -29,6 +29,9 @@ type loggedOrder struct {
 	Total   int64  // in cents
 	Digest  uint64 // the sum of digestLine over the lines
 	Outcome orderOutcome
+	// RegionIndex and ShopperID complete the primary key.
+	RegionIndex uint8
+	ShopperID   int64
 }
 
 func digestLine(regionIndex, shopperID, stockIndex, quantity int) uint64 {
