@@ -14,6 +14,9 @@ import (
 const (
 	reconnectInterval  = 500 * time.Millisecond
 	maxConcurrentDials = 32
+	// maxReconnectsPerNode bounds the concurrent logins after an outage. Thousands at once would share
+	// this process's CPU time for SCRAM, all time out, and start again.
+	maxReconnectsPerNode = 2
 	// growthDelay is how long a waiter waits before it adds a connection, and the
 	// least time between additions, since authentication costs CPU time on both sides.
 	growthDelay = 10 * time.Millisecond
@@ -54,6 +57,8 @@ type poolNode struct {
 	node      Node
 	idle      []*Conn // a stack, which keeps the working set small
 	busyCount int
+	// reconnectSlots is a semaphore.
+	reconnectSlots chan struct{}
 }
 
 // OpenPool opens at least size connections to region and prepares statements on each.
@@ -62,7 +67,7 @@ func (t *Target) OpenPool(ctx context.Context, region string, size, growthCount 
 	pool := &Pool{target: t, statements: statements, growthCount: growthCount}
 	pool.ctx, pool.cancel = context.WithCancel(ctx)
 	for _, node := range t.ListNodes(region) {
-		pool.nodes = append(pool.nodes, poolNode{node: node})
+		pool.nodes = append(pool.nodes, poolNode{node: node, reconnectSlots: make(chan struct{}, maxReconnectsPerNode)})
 	}
 	size = (size + len(pool.nodes) - 1) / len(pool.nodes) * len(pool.nodes)
 
@@ -227,8 +232,11 @@ func (p *Pool) addConnection(nodeIndex int) error {
 
 func (p *Pool) startReconnect(nodeIndex int) {
 	p.reconnects.Go(func() {
+		slots := p.nodes[nodeIndex].reconnectSlots
 		for ctxtime.Sleep(p.ctx, reconnectInterval) == nil {
-			if p.addConnection(nodeIndex) == nil {
+			slots <- struct{}{}
+			err := p.addConnection(nodeIndex)
+			if <-slots; err == nil {
 				return
 			}
 		}
