@@ -75,8 +75,8 @@ func (o *startOptions) addFlags(command *cobra.Command) {
 	flags.DurationVar(&config.Placement.DeadNodeTimeout, "dead-node-timeout", placement.DefaultDeadNodeTimeout,
 		"silence after which a node's replicas are rebuilt on other nodes")
 	flags.BoolVar(&config.Placement.DisableBalancing, "no-balancing", false, "do not move leaders, replicas or ranges by load or size")
-	flags.StringVar((*string)(&config.DiskCheck), "disk-check", string(replication.DiskCheckAuto),
-		"voters that must confirm that the disk is current before it votes: auto, all (after restoring a snapshot) or majority")
+	flags.StringVar((*string)(&config.DiskCheck), "disk-check", string(replication.DiskCheckAll),
+		"voters that must confirm after a reboot that the disk is current: all, or majority (unsafe if it was restored from a snapshot)")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	flags.BoolVar(&o.logsJSON, "log-json", false, "write the log as JSON lines")
 	flags.StringVar(&o.simDirectory, sim.DirectoryFlag, "", "")
@@ -125,6 +125,11 @@ func (o *startOptions) runNode(ctx context.Context) error {
 	memory.SetDefaultLimit()
 	defer reserveHeap(config.CacheBytes)()
 	go adviseHugePages(ctx)
+	if !config.SingleNode {
+		if config.LogMarker, err = server.OpenLogMarker(config.DataDirectory); err != nil {
+			config.Logger.Warn("without shared memory, each restart counts as a reboot for --disk-check", "error", err)
+		}
+	}
 	node, err := server.Start(config)
 	if err != nil {
 		return err

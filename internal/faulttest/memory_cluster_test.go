@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/replication"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/sim"
@@ -47,6 +49,7 @@ type memoryNode struct {
 	clock       *hlc.Clock
 	skew        time.Duration
 	disk        *vfs.MemFS
+	marker      *replication.LogMarker
 	syncLatency time.Duration
 	diskFull    sim.DiskFull
 
@@ -77,7 +80,8 @@ func (c *memoryCluster) configureNode(id int, config *server.Config) {
 			syncLatency: maxSyncLatency >> c.random.IntN(8)}
 		c.nodes[id] = node
 	}
-	node.clock = config.Clock
+	node.clock, node.marker = config.Clock, cmp.Or(node.marker, new(replication.LogMarker))
+	config.LogMarker = node.marker
 	node.clock.SetSkew(node.skew)
 	config.FS = errorfs.Wrap(node.disk, errorfs.InjectorFunc(node.interceptOperation))
 }
@@ -137,7 +141,11 @@ func (c *memoryCluster) KillNodes(ids []int) error {
 	c.updateNetwork()
 	for _, id := range ids {
 		node := c.nodes[id]
-		node.disk = node.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * c.random.IntN(3), RNG: c.random})
+		keptPercent := 50 * c.random.IntN(3)
+		node.disk = node.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: c.random})
+		if keptPercent < 100 {
+			node.marker = nil
+		}
 		node.paused.Store(false)
 		_ = c.servers.KillAndGetError(kv.NodeID(id)) // The runner has called CheckRunning.
 		c.servers.Network.ResetConnections(getHost(id))

@@ -42,16 +42,16 @@ type cluster struct {
 }
 
 type testNode struct {
-	id                kv.NodeID
-	disk              *vfs.MemFS
-	skew              time.Duration
-	directoryIdentity uint64
-	diskCheck         DiskCheck
-	syncDelay         atomic.Int64 // of the write-ahead log
-	syncCount         atomic.Int64
-	isFull            atomic.Bool
-	hasFailed         atomic.Bool
-	machines          sync.Map // kv.GroupID to *testMachine
+	id        kv.NodeID
+	disk      *vfs.MemFS
+	skew      time.Duration
+	marker    LogMarker // survives crash, but not reboot
+	diskCheck DiskCheck
+	syncDelay atomic.Int64 // of the write-ahead log
+	syncCount atomic.Int64
+	isFull    atomic.Bool
+	hasFailed atomic.Bool
+	machines  sync.Map // kv.GroupID to *testMachine
 
 	// nil while the node is down
 	manager   *Manager
@@ -131,7 +131,7 @@ func (c *cluster) startNode(n *testNode) {
 		Node: n.id, Clock: clock, Transport: n.transport, Engine: engine,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.id),
 		FS:     errorfs.Wrap(n.disk, errorfs.InjectorFunc(n.injectDiskFault)), Directory: "/wal", SegmentSize: 32 << 10,
-		DirectoryIdentity: n.directoryIdentity, DiskCheck: n.diskCheck,
+		LogMarker: &n.marker, DiskCheck: n.diskCheck,
 		OpenStateMachine: func(placement *topology.Group, group *Group) StateMachine {
 			machine := &testMachine{node: n.id, clock: clock, group: group, store: engine.Group(placement.ID), history: c.histories[placement.ID]}
 			n.machines.Store(placement.ID, machine)
@@ -181,6 +181,14 @@ func (c *cluster) crash(ids ...kv.NodeID) {
 		c.requireNoError(n.manager.Close())
 		c.requireNoError(n.engine.Close())
 		n.manager, n.transport, n.engine = nil, nil, nil
+	}
+}
+
+// reboot is crash with the loss of the markers.
+func (c *cluster) reboot(ids ...kv.NodeID) {
+	c.crash(ids...)
+	for _, id := range ids {
+		c.nodes[id].marker = LogMarker{}
 	}
 }
 

@@ -26,9 +26,9 @@ type Config struct {
 	Directory string
 	// SegmentSize is the size of a log file in bytes; zero selects wal.DefaultSegmentSize.
 	SegmentSize int64
-	// DirectoryIdentity differs between the data directory and any copy of its files; zero if it is unknown.
-	DirectoryIdentity uint64
-	DiskCheck         DiskCheck
+	// LogMarker is what the previous process on this machine left, or the zero value. It must not be nil.
+	LogMarker *LogMarker
+	DiskCheck DiskCheck
 
 	// OpenStateMachine creates the state machine of a replica that is starting.
 	OpenStateMachine func(*topology.Group, *Group) StateMachine

@@ -89,7 +89,6 @@ func (c *cluster) restoreCopyAmidFaults() {
 	c.injectRandomFaults(1 + c.random.IntN(4))
 	c.crash(n.id)
 	n.disk = older
-	n.directoryIdentity++
 	c.start(n.id)
 	c.injectRandomFaults(10)
 }
@@ -111,7 +110,7 @@ func (c *cluster) injectRandomFault() {
 		c.crash(id)
 		c.start(id)
 	case 2:
-		c.crash(1, 2, 3, 4)
+		c.reboot(1, 2, 3, 4)
 		c.start()
 	case 3:
 		c.isolate(id)

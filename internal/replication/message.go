@@ -262,6 +262,8 @@ type logEndReply struct {
 	logEnd
 	// isComplete states that the log has every entry that committed before the requester restarted.
 	isComplete bool
+	// voters lists every node that the sender takes for a voter. An older disk may not know them.
+	voters []kv.NodeID
 }
 
 func (*logEndReply) getKind() messageKind { return kindLogEndReply }
@@ -270,4 +272,5 @@ func (r *logEndReply) Code(c *codec.Codec) {
 	codec.Uint(c, &r.term)
 	codec.Uint(c, &r.index)
 	codec.Bool(c, &r.isComplete)
+	codec.Slice(c, &r.voters, codec.Uint)
 }

@@ -85,10 +85,10 @@ func (r *discardRecord) Code(c *codec.Codec) { codec.Uint(c, &r.group) }
 
 // diskRecord holds the persistent part of a diskIdentity. It is repeated before each truncation.
 type diskRecord struct {
-	node         kv.NodeID
-	disk         uint32
-	directory    uint64
-	joinedGroups []kv.GroupID
+	node          kv.NodeID
+	disk          uint32
+	provenProcess uint64
+	joinedGroups  []kv.GroupID
 }
 
 func (*diskRecord) getKind() recordKind { return recordDisk }
@@ -96,7 +96,7 @@ func (*diskRecord) getKind() recordKind { return recordDisk }
 func (r *diskRecord) Code(c *codec.Codec) {
 	codec.Uint(c, &r.node)
 	codec.Uint(c, &r.disk)
-	codec.Uint(c, &r.directory)
+	codec.Uint(c, &r.provenProcess)
 	codec.Slice(c, &r.joinedGroups, codec.Uint)
 }
 

@@ -67,11 +67,13 @@ func (m *Manager) adoptRecovery(r *recovery, log *wal.Log) (err error) {
 		return err
 	}
 	m.diskIdentity = diskIdentity{
-		disk: r.disk.disk, process: drawIdentity(), directory: r.disk.directory,
+		disk: r.disk.disk, process: drawIdentity(),
 		startSequence: log.GetLastSequence(), joinedGroups: r.joinedGroups,
 	}
 	if m.disk == 0 {
 		m.drawDiskIdentity()
+	} else if m.config.LogMarker.isReachedBy(r.disk.provenProcess, m.startSequence) {
+		m.provenProcess = uint64(m.process)
 	}
 	m.peers = map[kv.NodeID]*peer{}
 	for node, saved := range r.witnesses {
@@ -83,6 +85,7 @@ func (m *Manager) adoptRecovery(r *recovery, log *wal.Log) (err error) {
 		return err
 	}
 	m.writer.pending, m.writer.durableSequence, m.writer.pendingSequence = nil, log.GetLastSequence(), log.GetLastSequence()+1
+	m.updateMarker()
 	return nil
 }
 

@@ -37,9 +37,9 @@ type diskIdentity struct {
 	// joinedGroups holds every group in which this node has had a member. It never becomes an initial
 	// voter of one of them again.
 	joinedGroups map[kv.GroupID]bool
-	// directory is the Config.DirectoryIdentity under which the log was last known to be current.
-	directory    uint64
-	witnessNodes []kv.NodeID
+	// provenProcess equals process once the log is known to be current, and is zero until then.
+	provenProcess uint64
+	witnessNodes  []kv.NodeID
 	// witnessedPeers lists the peers whose progress this node saves.
 	witnessedPeers []*peer
 }
@@ -135,9 +135,9 @@ func (m *Manager) exchangeVerdicts(t tick) {
 		for _, node := range m.witnessNodes {
 			m.sendAcceptance(m.getPeer(node))
 		}
+		m.maybeProveDisk()
 	}
 	if t.crosses(witnessSaveInterval) {
-		m.adoptCopy()
 		m.addWitnessRecords()
 	}
 }
@@ -183,11 +183,12 @@ func (m *Manager) abandonDisk(reason string, witness kv.NodeID) {
 }
 
 func (m *Manager) drawDiskIdentity() {
-	m.disk, m.process, m.directory, m.isNewDisk = drawIdentity(), drawIdentity(), m.config.DirectoryIdentity, true
+	m.disk, m.process, m.isNewDisk = drawIdentity(), drawIdentity(), true
+	m.provenProcess = uint64(m.process)
 }
 
 func (m *Manager) addDiskRecord() {
-	m.writer.addRecord(&diskRecord{m.config.Node, m.disk, m.directory, slices.Sorted(maps.Keys(m.joinedGroups))})
+	m.writer.addRecord(&diskRecord{m.config.Node, m.disk, m.provenProcess, slices.Sorted(maps.Keys(m.joinedGroups))})
 }
 
 // addWitnessRecords saves the witnessed peers' progress that has changed.

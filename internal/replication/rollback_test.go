@@ -242,14 +242,14 @@ func TestIntactDisksReturnAfterAStartWithEmptyOnes(t *testing.T) {
 
 // No node but the unreachable node 1 knows of the lost writes.
 func TestS12SuspectDiskWaitsForEveryVoter(t *testing.T) {
-	for name, configure := range map[string]func(*testNode){
-		"copied directory": func(n *testNode) { n.directoryIdentity++ },
-		"option":           func(n *testNode) { n.diskCheck = DiskCheckAll },
+	for name, rebootedNodes := range map[string][]kv.NodeID{
+		"marker is ahead": nil,
+		"marker is lost":  threeVoters,
 	} {
 		t.Run(name, func(t *testing.T) {
 			runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
 				c.rollBackUnobserved(3, 0)
-				configure(c.nodes[2])
+				c.reboot(rebootedNodes...)
 				for range 2 { // the second start finds more frames than node 1 remembers
 					c.start(2, 3)
 					c.requireNoLeader(2 * logEndTimeout)
@@ -262,24 +262,24 @@ func TestS12SuspectDiskWaitsForEveryVoter(t *testing.T) {
 	}
 }
 
-func TestCurrentCopyIsAdopted(t *testing.T) {
+func TestDiskIsProvedAgainAfterAReboot(t *testing.T) {
 	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
-		c.crash(threeVoters...)
-		for _, n := range c.nodes {
-			n.directoryIdentity++
-		}
+		c.reboot(threeVoters...)
 		c.requireRecovery()
-		time.Sleep(logEndTimeout + 2*witnessSaveInterval)
+		time.Sleep(2 * verdictInterval)
 		c.crash(threeVoters...)
 		c.start(2, 3)
 		c.write(regionalGroup, 1, 10)
 	})
 }
 
-func TestMajorityCheckNeedsNoWitnessAndAcceptsACopy(t *testing.T) {
+func TestRebootBesideADeadVoterNeedsTheMajorityCheck(t *testing.T) {
 	runRegionalGroup(t, 4, func(t *testing.T, c *cluster) {
-		c.crash(1, 2, 4)
-		c.nodes[2].directoryIdentity, c.nodes[2].diskCheck = 1, DiskCheckMajority
+		c.reboot(1, 2, 4)
+		c.start(2)
+		c.requireNoLeader(2 * logEndTimeout)
+		c.crash(2)
+		c.nodes[2].diskCheck = DiskCheckMajority
 		c.start(2)
 		c.write(regionalGroup, 1, 10)
 	})
@@ -298,9 +298,31 @@ func TestS12CopyFromBeforeJoiningIsChecked(t *testing.T) {
 		c.rollBackUnobserved(3, 0)
 		c.network.ResetConnections("node2")
 		c.network.Heal()
-		c.nodes[2].disk, c.nodes[2].diskCheck = older, DiskCheckAll
+		c.nodes[2].disk = older
 		c.start(2, 3)
 		c.requireNoLeader(2 * verdictTimeout)
 		c.requireRecovery()
+	})
+}
+
+// Node 4 has replaced node 1 since the snapshot, and alone has the lost writes. The former voters accept
+// the snapshot, because node 2 has restarted more often than it lost frames.
+func TestS12SnapshotWaitsForVotersThatItDoesNotKnow(t *testing.T) {
+	runRegionalGroup(t, 4, func(t *testing.T, c *cluster) {
+		older := c.copyDisk(2)
+		c.moveGroup(regionalGroup, []kv.NodeID{4, 2, 3})
+		c.waitForPlacement(regionalGroup)
+		c.crash(3)
+		c.write(regionalGroup, 3, 10)
+		c.crash(1, 2, 4)
+		c.nodes[2].disk = older
+		for lost := c.nodes[2].marker.sequence.Load(); c.nodes[2].marker.sequence.Load() <= lost; c.crash(2) {
+			c.start(2)
+		}
+		c.start(1, 2, 3)
+		c.requireNoLeader(2 * logEndTimeout)
+		c.start(4)
+		c.write(regionalGroup, 1, 10)
+		c.waitForReplicas(regionalGroup, 2, 3, 4)
 	})
 }

@@ -20,25 +20,24 @@ const (
 	logEndTimeout = 10 * time.Second
 )
 
-// DiskCheck says whose verdicts suffice for a restarted voter when the group has no leader and some voter is silent.
+// DiskCheck says whose verdicts suffice for a restarted voter when the group has no leader, some voter is
+// silent, and the LogMarker does not prove the disk current. With that proof a majority always suffices.
 type DiskCheck string
 
 const (
-	// DiskCheckAuto, or the empty string, needs a majority of the voters and, if there is one, a witness
-	// outside the group. In a directory that was copied it equals DiskCheckAll.
-	DiskCheckAuto DiskCheck = "auto"
-	// DiskCheckAll needs every voter, which also exposes a block-level snapshot that no witness can. It is not
-	// the default because a group with a dead voter then does not survive the restart of another. Use it after
-	// restoring a snapshot (journal/replication-review.md).
+	// DiskCheckAll, or the empty string, needs every voter: the silent one may be the only node that
+	// knows of a commit that a restored snapshot lacks.
 	DiskCheckAll DiskCheck = "all"
-	// DiskCheckMajority needs a majority of the voters. It is for an operator who knows that the disk is current.
+	// DiskCheckMajority lets a group with a dead voter survive the reboot of another. It is not the default
+	// because a restored snapshot can then lose commits. Use it if the disk is known to be current
+	// (journal/older-disks.md).
 	DiskCheckMajority DiskCheck = "majority"
 )
 
 // Validate rejects an unknown value.
 func (c DiskCheck) Validate() error {
-	if !slices.Contains([]DiskCheck{"", DiskCheckAuto, DiskCheckAll, DiskCheckMajority}, c) {
-		return fmt.Errorf("invalid disk check %q: use %s, %s or %s", string(c), DiskCheckAuto, DiskCheckAll, DiskCheckMajority)
+	if c != "" && c != DiskCheckAll && c != DiskCheckMajority {
+		return fmt.Errorf("invalid disk check %q: use %s or %s", string(c), DiskCheckAll, DiskCheckMajority)
 	}
 	return nil
 }
@@ -50,6 +49,8 @@ type verification struct {
 	verifiedAt time.Duration
 	// logEnds holds the reports of the nodes that have accepted this node's disk.
 	logEnds map[kv.NodeID]logEnd
+	// reportedVoters lists the voters that those nodes named.
+	reportedVoters []kv.NodeID
 }
 
 // logEnd identifies the last entry of a Raft log.
@@ -60,14 +61,12 @@ func (e logEnd) isBefore(other logEnd) bool {
 }
 
 func (m *Manager) needsEveryVerdict() bool {
-	return m.config.DiskCheck == DiskCheckAll || m.config.DiskCheck != DiskCheckMajority && m.isCopy()
+	return m.provenProcess == 0 && m.config.DiskCheck != DiskCheckMajority
 }
 
-func (m *Manager) isCopy() bool { return m.directory != m.config.DirectoryIdentity }
-
-// adoptCopy records that a copied directory has proved to be current in every group.
-func (m *Manager) adoptCopy() {
-	if !m.isCopy() || m.now < logEndTimeout || len(m.unstartedLogs) > 0 {
+// maybeProveDisk records that the disk has proved to be current in every group.
+func (m *Manager) maybeProveDisk() {
+	if m.provenProcess != 0 || len(m.unstartedLogs) > 0 {
 		return
 	}
 	for _, g := range m.groups {
@@ -75,7 +74,7 @@ func (m *Manager) adoptCopy() {
 			return
 		}
 	}
-	m.directory = m.config.DirectoryIdentity
+	m.provenProcess = uint64(m.process)
 	m.addDiskRecord()
 }
 
@@ -89,7 +88,10 @@ func (m *Manager) handleLogEndRequest(from *peer, group kv.GroupID) {
 		}
 	}
 	if log != nil {
-		reply.logEnd = log.getEnd()
+		reply.logEnd, reply.voters = log.getEnd(), log.listVoterNodes()
+	}
+	if placement := m.topology.Groups[group]; placement != nil {
+		reply.voters = append(reply.voters, placement.Voters...)
 	}
 	m.send(from.id, controlStream, group, reply, 0)
 }
@@ -97,6 +99,9 @@ func (m *Manager) handleLogEndRequest(from *peer, group kv.GroupID) {
 func (m *member) handleLogEndReply(from *peer, reply *logEndReply) {
 	if m.isVerified || !from.hasAcceptedDisk {
 		return
+	}
+	if m.manager.needsEveryVerdict() {
+		m.reportedVoters = mergeNodes(m.reportedVoters, reply.voters)
 	}
 	// A leader's report suffices, which matters if the voters that the member knows of have all been replaced.
 	if m.logEnds[from.id] = reply.logEnd; reply.isComplete {
@@ -109,25 +114,35 @@ func (m *member) hasVerdict(node kv.NodeID) bool {
 	return hasReported || node == getNode(m.id)
 }
 
-// listVoterNodes uses the topology if the log has no configuration: the member may have joined after the copy was made.
-func (m *member) listVoterNodes() (nodes []kv.NodeID) {
-	for _, voter := range m.log.getVoters() {
+func (l *raftLog) listVoterNodes() (nodes []kv.NodeID) {
+	for _, voter := range l.getVoters() {
 		nodes = append(nodes, getNode(voter))
-	}
-	if len(nodes) == 0 {
-		return m.group.placement.Voters
 	}
 	return nodes
 }
 
+// listVoterNodes uses the topology if the log has no configuration: the member may have joined after the copy was made.
+func (m *member) listVoterNodes() []kv.NodeID {
+	nodes := m.log.listVoterNodes()
+	if len(nodes) == 0 {
+		nodes = m.group.placement.Voters
+	}
+	return mergeNodes(nodes, m.reportedVoters)
+}
+
+func mergeNodes(first, second []kv.NodeID) []kv.NodeID {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
+}
+
 func (m *member) requestVerdicts(t tick) {
-	silentNodes := slices.DeleteFunc(slices.Clone(m.listVoterNodes()), m.hasVerdict)
+	silentNodes := slices.DeleteFunc(m.listVoterNodes(), m.hasVerdict)
 	for _, node := range silentNodes {
 		m.group.sendControl(node, new(logEndRequest))
 	}
 	if t.crosses(logEndTimeout) {
-		m.group.logger.Warn("not voting until other nodes confirm that this disk is current; see --disk-check",
-			"silent_voters", silentNodes, "is_copy", m.manager.isCopy())
+		m.group.logger.Warn("not voting until other nodes confirm that this disk is current; if they are lost and the disk "+
+			"was not restored from a copy or snapshot, restart with --disk-check majority",
+			"silent_voters", silentNodes, "needs_every_voter", m.manager.needsEveryVerdict())
 	}
 }
 
@@ -143,23 +158,9 @@ func (m *member) verifyDisk() bool {
 		}
 	}
 	m.verifiedAt = m.manager.now
-	m.isVerified = m.manager.isNewDisk || verdictCount == len(voters) || 2*verdictCount > len(voters) && m.manager.isMajoritySufficient(voters)
+	m.isVerified = m.manager.isNewDisk || verdictCount == len(voters) ||
+		2*verdictCount > len(voters) && m.manager.now >= verdictTimeout && !m.manager.needsEveryVerdict()
 	return m.isVerified
-}
-
-func (m *Manager) isMajoritySufficient(voters []kv.NodeID) bool {
-	if m.now < verdictTimeout || m.needsEveryVerdict() {
-		return false
-	}
-	hasOutsideWitness := false
-	for _, node := range m.witnessNodes {
-		if !slices.Contains(voters, node) {
-			if hasOutsideWitness = true; m.getPeer(node).hasAcceptedDisk {
-				return true
-			}
-		}
-	}
-	return !hasOutsideWitness || m.config.DiskCheck == DiskCheckMajority
 }
 
 // canElect reports whether a log that ends at end has every entry that this member may have acknowledged and lost.

@@ -111,6 +111,7 @@ func (m *Manager) runWriter() {
 		if !m.lockIfRunning() {
 			return
 		}
+		m.updateMarker()
 		for _, waiter := range waiters {
 			close(waiter)
 		}

@@ -50,6 +50,8 @@ type Config struct {
 	// TransactionMemoryBytes is txn.Config.MemoryBudgetBytes.
 	TransactionMemoryBytes int
 	DiskCheck              replication.DiskCheck
+	// LogMarker comes from OpenLogMarker. Without one, every start counts as a reboot.
+	LogMarker *replication.LogMarker
 
 	Clock *hlc.Clock
 	// Network carries traffic between nodes, ClientNetwork SQL and HTTP. Both default to TCP.
@@ -62,6 +64,7 @@ func (c *Config) applyDefaults() {
 	c.Region, c.Zone = cmp.Or(c.Region, DefaultRegion), cmp.Or(c.Zone, DefaultZone)
 	c.Clock = cmp.Or(c.Clock, hlc.NewClock(DefaultMaxClockOffset))
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.LogMarker = cmp.Or(c.LogMarker, new(replication.LogMarker))
 	if c.Network == nil {
 		c.Network = transport.TCP{}
 	}

@@ -7,10 +7,8 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
-	"math/bits"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"regionsql/internal/codec"
 	"regionsql/internal/kv"
@@ -22,8 +20,6 @@ const (
 	lockFile       = "LOCK"
 	storeDirectory = "store"
 	logDirectory   = "wal"
-	// originFile is empty and never changed, so only a copy of the directory has other metadata for it.
-	originFile = "origin"
 	// quarantineDirectory holds the last store that was found corrupt.
 	quarantineDirectory = "store.corrupt"
 )
@@ -65,26 +61,6 @@ func (c *Config) lockDataDirectory() (io.Closer, error) {
 		return nil, fmt.Errorf("lock the data directory %q, which another node may be using: %w", c.DataDirectory, err)
 	}
 	return lock, nil
-}
-
-// loadDirectoryIdentity combines the inode number and the change time of originFile, which no copy preserves (S12).
-// It returns zero on a file system in memory.
-func (c *Config) loadDirectoryIdentity() (uint64, error) {
-	path := c.getPath(originFile)
-	info, err := c.FS.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		if err = errors.Join(replaceFile(c.FS, path, nil), syncDirectory(c.FS, c.DataDirectory)); err == nil {
-			info, err = c.FS.Stat(path)
-		}
-	}
-	if err != nil || info.Sys() == nil {
-		return 0, err
-	}
-	var status unix.Stat_t
-	if err := unix.Stat(path, &status); err != nil {
-		return 0, fmt.Errorf("stat %s: %w", path, err)
-	}
-	return uint64(status.Ctim.Nano()) ^ bits.Reverse64(status.Ino), nil
 }
 
 // loadMembership returns nil if the node has not joined a cluster.

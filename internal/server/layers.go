@@ -122,14 +122,10 @@ func (n *instance) openReplication(self *identity, l *layers) (err error) {
 		},
 	})
 	n.addCloser(l.host.Close)
-	directoryIdentity, err := n.loadDirectoryIdentity()
-	if err != nil {
-		return err
-	}
 	l.replication, err = replication.Open(replication.Config{
 		Node: self.node, Clock: n.Clock, Transport: n.transport, Engine: l.storage, Logger: n.Logger,
 		FS: n.FS, Directory: n.getPath(logDirectory), SegmentSize: n.LogSegmentBytes,
-		DirectoryIdentity: directoryIdentity, DiskCheck: n.DiskCheck,
+		LogMarker: n.LogMarker, DiskCheck: n.DiskCheck,
 		OpenStateMachine: func(record *topology.Group, log *replication.Group) replication.StateMachine {
 			machine := l.host.AddReplica(record)
 			machine.SetLog(log)

@@ -1,7 +1,7 @@
 // Command mutation removes each safety rule from the code in turn, and checks that its test fails.
 // It builds with overlays, so it changes no source file. Run it from the repository's root:
 //
-//	go run ./test/mutation
+//	go run ./test/mutation [TEST_NAME_PREFIX]
 package main
 
 import (
@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -27,6 +28,9 @@ func main() {
 	var checks errgroup.Group
 	checks.SetLimit(1 + runtime.NumCPU()/4)
 	for _, m := range mutations {
+		if len(os.Args) > 1 && !strings.HasPrefix(m.test, os.Args[1]) {
+			continue
+		}
 		checks.Go(func() error {
 			err := m.check()
 			if err != nil {

@@ -20,6 +20,7 @@ import (
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/replication"
 	"regionsql/internal/server"
 	"regionsql/internal/transport/memnet"
 )
@@ -73,6 +74,7 @@ type node struct {
 	region, zone string
 	skew         time.Duration
 	disk         *vfs.MemFS
+	marker       replication.LogMarker
 }
 
 // Start returns an initialized cluster whose nodes are all ready. It stops when the test ends.
@@ -180,7 +182,7 @@ func (c *Cluster) buildConfig(id kv.NodeID) server.Config {
 		ListenAddress: host + ":1", SQLAddress: host + ":5432", HTTPAddress: host + ":80",
 		JoinAddresses: c.listAddresses(), LogSegmentBytes: logSegmentBytes,
 		Clock:   hlc.NewClock(c.MaxClockOffset),
-		Network: c.Network.Host(host), ClientNetwork: c.Network.Host(host), FS: node.disk,
+		Network: c.Network.Host(host), ClientNetwork: c.Network.Host(host), FS: node.disk, LogMarker: &node.marker,
 	}
 	config.Clock.SetSkew(node.skew)
 	var level slog.Level
