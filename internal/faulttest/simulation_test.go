@@ -15,6 +15,7 @@ import (
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/sim"
+	"regionsql/internal/transport/transporttest"
 	"regionsql/internal/workload/history"
 	"regionsql/internal/workload/workloadtest"
 )
@@ -32,6 +33,9 @@ const basePacketLossPercent = 0.1
 // smallTransactionMemoryBytes makes bulk transactions of about a tenth of the writes on even seeds.
 // It exceeds an availability probe, which must stay a local transaction.
 const smallTransactionMemoryBytes = 800
+
+// duplicateProbability applies to each frame between nodes, on half of the seeds.
+const duplicateProbability = 0.1
 
 func TestSimulation(t *testing.T) { runSeeds(t, func(*Config) {}) }
 
@@ -61,6 +65,11 @@ func drawOptions(t *testing.T, seed uint64) servertest.Options {
 			config.Placement.DeadNodeTimeout = deadNodeTimeout
 			if seed%2 == 0 {
 				config.TransactionMemoryBytes = smallTransactionMemoryBytes
+			}
+			if seed/2%2 == 1 {
+				config.Network = &transporttest.DuplicatingNetwork{
+					Network: config.Network, Probability: duplicateProbability, MaxDelay: maxFaultDuration, Seed: random.Uint64(),
+				}
 			}
 		},
 	}

@@ -123,6 +123,19 @@ func (c *Clock) SetSkew(skew time.Duration) {
 	c.Physical()
 }
 
+// AddDrift simulates drift, which moves the wall and the monotonic clock alike and so is no step.
+// amount must be below the step tolerance.
+func (c *Clock) AddDrift(amount time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.skew.Add(int64(amount))
+	c.acceptedBase.Add(int64(amount))
+	for peer, shifted := range c.samples {
+		shifted.base = shifted.base.Add(amount)
+		c.samples[peer] = shifted
+	}
+}
+
 func (c *Clock) read() (base Timestamp, elapsed time.Duration) {
 	now := time.Now()
 	elapsed = now.Sub(c.start)

@@ -46,7 +46,7 @@ func (r Request) TryReply(payload []byte) bool {
 	return len(c.pending) <= maxQueueBytes/2 && c.appendFrameLocked(header{kind: kindReply, method: r.method, callID: r.callID}, payload) == nil
 }
 
-// Send sends a one-way message, best effort, without blocking.
+// Send sends a one-way message, best effort, without blocking. Its handler must tolerate a late duplicate.
 func (t *Transport) Send(to kv.NodeID, class Class, method Method, payload []byte) {
 	t.sendMessage(to, class, method, payload, flushNow)
 }

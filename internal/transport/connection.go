@@ -43,6 +43,8 @@ type connection struct {
 	established atomic.Bool
 	traffic     *trafficCounters
 	done        chan struct{} // closed when the reader has delivered its last frame
+	// receivedCallID is the id of the latest request. It belongs to the reader.
+	receivedCallID uint64
 
 	mutex         sync.Mutex
 	stream        *stream // nil until the handshake is complete

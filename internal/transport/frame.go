@@ -42,3 +42,6 @@ func parseHeader(data []byte) header {
 		timestamp:    hlc.Timestamp(binary.LittleEndian.Uint64(data[14:])),
 	}
 }
+
+// GetFrameLength returns the length in bytes of the frame with which data starts.
+func GetFrameLength(data []byte) int { return headerBytes + int(parseHeader(data).payloadBytes) }

@@ -69,6 +69,13 @@ func hasBufferedFrame(reader *bufio.Reader) bool {
 }
 
 func (c *connection) deliverFrame(h header, payload []byte) {
+	if h.kind == kindRequest {
+		// Call ids increase along a connection, so a repeated frame never runs its handler again.
+		if h.callID <= c.receivedCallID {
+			return
+		}
+		c.receivedCallID = h.callID
+	}
 	err := c.applyTimestamp(h.timestamp)
 	if h.kind == kindReply || h.kind == kindRejection {
 		c.completeCall(h, payload, err)
