@@ -56,9 +56,11 @@ type audit struct {
 	dataset    Dataset
 	violations report.Tally
 
-	mutex          sync.Mutex
-	result         CheckResult
-	unseenOrders   map[client.UUID]loggedOrder
+	mutex        sync.Mutex
+	result       CheckResult
+	unseenOrders map[client.UUID]loggedOrder
+	// unknownKeys holds, by region, the keys of the orders of unknown outcome as SQL rows.
+	unknownKeys    map[string][]string
 	preloadedCount int
 	soldUnits      []int       // by stock index: ordered units minus adjustments
 	unknownUnits   map[int]int // by stock index
@@ -77,8 +79,12 @@ func Check(ctx context.Context, target *client.Target, logDirectory string, prog
 		return nil, err
 	}
 	counts := map[orderOutcome]int{}
-	for _, order := range a.unseenOrders {
-		counts[order.Outcome]++
+	a.unknownKeys = map[string][]string{}
+	for id, order := range a.unseenOrders {
+		if counts[order.Outcome]++; order.Outcome == orderUnknown && int(order.RegionIndex) < len(target.Regions) {
+			region := target.Regions[order.RegionIndex]
+			a.unknownKeys[region] = append(a.unknownKeys[region], client.InlineArguments("($1::bigint, $2::uuid)", int(order.ShopperID), id))
+		}
 	}
 	a.result.AcknowledgedCount, a.result.RejectedCount, a.result.UnknownCount = counts[orderAcknowledged], counts[orderRejected], counts[orderUnknown]
 	if err := a.checkAllOrders(ctx, progress); err != nil {
@@ -246,26 +252,23 @@ func (a *audit) checkStock(conn *client.Conn, regionIndex, firstSKU, endSKU int)
 	return nil
 }
 
-// readLateUnits returns, by sku, the units of stockRegion taken by the orders of unknown outcome that the scan did not find.
+// readLateUnits returns, by sku, the units of stockRegion taken by the orders of unknown outcome that
+// the scan did not find. It also reads those that it found: an unacknowledged commit may be newer than the
+// snapshot of the stock, and reading its order then fails the transaction, which is retried.
 func (a *audit) readLateUnits(conn *client.Conn, stockRegion string, firstSKU, endSKU int) (map[int]int, error) {
-	keysByRegion := map[string][]string{}
-	for id, order := range a.unseenOrders {
-		if order.Outcome == orderUnknown && int(order.RegionIndex) < len(a.target.Regions) {
-			region := a.target.Regions[order.RegionIndex]
-			keysByRegion[region] = append(keysByRegion[region], client.InlineArguments("($1::bigint, $2::uuid)", int(order.ShopperID), id))
-		}
-	}
 	units := map[int]int{}
-	for region, keys := range keysByRegion {
+	for region, keys := range a.unknownKeys {
 		for batch := range slices.Chunk(keys, lookupBatchSize) {
-			result, err := conn.QueryText(client.InlineArguments(`SELECT sku, quantity
+			result, err := conn.QueryText(client.InlineArguments(`SELECT order_id, sku, quantity
 				FROM (VALUES `+strings.Join(batch, ", ")+`) AS keys (shopper_id, order_id) JOIN order_lines USING (shopper_id, order_id)
 				WHERE region = $1 AND stock_region = $2 AND sku >= $3 AND sku < $4`, region, stockRegion, firstSKU, endSKU))
 			if err != nil {
 				return nil, err
 			}
 			for row := range result.RowCount {
-				units[result.Int(row, 0)] += result.Int(row, 1)
+				if _, isLate := a.unseenOrders[client.ParseUUID(result.Bytes(row, 0))]; isLate {
+					units[result.Int(row, 1)] += result.Int(row, 2)
+				}
 			}
 		}
 	}

@@ -2,13 +2,22 @@ package shop
 
 import (
 	"bytes"
+	"io"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"regionsql/internal/kv"
+	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/workload/client"
+)
+
+const (
+	insertOrder = `INSERT INTO orders VALUES ('us-west', $1, $2, $4);
+		INSERT INTO order_lines VALUES ('us-west', $1, $2, $3, 'eu-west', 1, $4, 0);`
+	takeUnit = `UPDATE stock SET available = available - 1 WHERE region = 'eu-west' AND sku = $3;`
 )
 
 // stockScanHook is a progress writer that is called between the scans of the orders and of the stock.
@@ -22,10 +31,6 @@ func (hook stockScanHook) Write(text []byte) (int, error) {
 }
 
 func TestCheckComparesStockWithACommitThatLandsBetweenItsScans(t *testing.T) {
-	const sku, shopperID = 7, 3
-	const insertOrder = `INSERT INTO orders VALUES ('us-west', $1, $2, $4);
-		INSERT INTO order_lines VALUES ('us-west', $1, $2, $3, 'eu-west', 1, $4, 0);`
-	const takeUnit = `UPDATE stock SET available = available - 1 WHERE region = 'eu-west' AND sku = $3;`
 	for name, test := range map[string]struct {
 		statements string
 		outcome    orderOutcome
@@ -39,12 +44,7 @@ func TestCheckComparesStockWithACommitThatLandsBetweenItsScans(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithShop(t, servertest.Options{NodesPerRegion: 1}, func(s *testShop) {
-				id := newOrderID(time.Now(), 1, 2)
-				s.logOrder(loggedOrder{ID: id, Outcome: test.outcome, RegionIndex: 1, ShopperID: shopperID})
-				connection := s.cluster.Connect(2)
-				servertest.Execute(s, connection, client.InlineArguments("BEGIN;"+test.statements, shopperID, id, sku, computePrice(sku, 0)))
-				commit := sync.OnceFunc(func() { servertest.Execute(s, connection, "COMMIT") })
-
+				commit := s.beginOrder(test.statements, test.outcome)
 				result, err := Check(s.Context(), s.target, s.logDirectory, stockScanHook(commit))
 				if err != nil {
 					s.Fatal(err)
@@ -55,6 +55,38 @@ func TestCheckComparesStockWithACommitThatLandsBetweenItsScans(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The order's region has a fast clock and the stock's a slow one, so the commit becomes visible in the
+// former first. Checks start throughout it.
+func TestChecksThatOverlapACrossRegionCommitPass(t *testing.T) {
+	const checkCount, checkInterval, skew = 16, 50 * time.Millisecond, 240 * time.Millisecond
+	options := servertest.Options{NodesPerRegion: 1, RoundTrip: 240 * time.Millisecond, MaxClockOffset: 500 * time.Millisecond,
+		Configure: func(id kv.NodeID, config *server.Config) { config.Clock.SetSkew([]time.Duration{0, skew, -skew}[id-1]) }}
+	runWithShop(t, options, func(s *testShop) {
+		commit := s.beginOrder(insertOrder+takeUnit, orderUnknown)
+		var checks sync.WaitGroup
+		defer checks.Wait()
+		for i := range time.Duration(checkCount) {
+			checks.Go(func() {
+				time.Sleep(i * checkInterval)
+				if result, err := Check(s.Context(), s.target, s.logDirectory, io.Discard); err != nil || len(result.Violations) > 0 {
+					s.Errorf("check after %v: result %+v, error %v", i*checkInterval, result, err)
+				}
+			})
+		}
+		commit()
+	})
+}
+
+// beginOrder logs an order with outcome, and runs statements in a transaction in us-west.
+func (s *testShop) beginOrder(statements string, outcome orderOutcome) (commit func()) {
+	const sku, shopperID = 7, 3
+	id := newOrderID(time.Now(), 1, 2)
+	s.logOrder(loggedOrder{ID: id, Outcome: outcome, RegionIndex: 1, ShopperID: shopperID})
+	connection := s.cluster.Connect(2)
+	servertest.Execute(s, connection, client.InlineArguments("BEGIN;"+statements, shopperID, id, sku, computePrice(sku, 0)))
+	return sync.OnceFunc(func() { servertest.Execute(s, connection, "COMMIT") })
 }
 
 func (s *testShop) logOrder(order loggedOrder) {
