@@ -19,7 +19,8 @@ const (
 	overloadPoolTimeout     = 100 * time.Millisecond
 
 	minGoodputFraction = 0.8
-	maxRefusalTime     = 500 * time.Millisecond
+	// maxRefusalTime leaves room above the 500 ms for which a node holds a burst.
+	maxRefusalTime = time.Second
 )
 
 func (r *run) sizePoolsForOverload(context.Context) error {

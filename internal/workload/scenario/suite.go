@@ -45,6 +45,8 @@ func Select(names []string) ([]Scenario, error) {
 type Outcome struct {
 	Name string `json:"scenario"`
 	*report.Report
+
+	requiresLocalReads bool
 }
 
 // Suite holds the outcomes of scenarios that ran in turn on one cluster.
@@ -59,7 +61,7 @@ func RunSuite(ctx context.Context, cluster *sim.Cluster, scenarios []Scenario, c
 		if err != nil {
 			return suite, fmt.Errorf("scenario %s: %w", chosen.Name, err)
 		}
-		if suite = append(suite, Outcome{chosen.Name, result}); outputDirectory != "" {
+		if suite = append(suite, Outcome{chosen.Name, result, chosen.requiresLocalReads}); outputDirectory != "" {
 			err = suite.writeLatestPages(outputDirectory)
 		}
 		if err != nil || len(result.Violations) > 0 {
@@ -89,7 +91,10 @@ func (s Suite) writeIndex(w io.Writer) error {
 
 // ListVerdicts returns the scenario's criteria and the result of its checks.
 func (o Outcome) ListVerdicts() []report.Criterion {
-	return append(slices.Clone(o.Criteria), report.Criterion{
+	criteria := slices.DeleteFunc(slices.Clone(o.Criteria), func(criterion report.Criterion) bool {
+		return criterion.Description == shop.LocalityCriterion && !o.requiresLocalReads
+	})
+	return append(criteria, report.Criterion{
 		Description: "every answer is correct", IsMet: len(o.Violations) == 0, Measured: fmt.Sprintf("%d kinds of violation", len(o.Violations))})
 }
 

@@ -21,7 +21,7 @@ func TestSelectPutsIrreversibleScenariosLast(t *testing.T) {
 
 func TestSuiteWritesLinkedPages(t *testing.T) {
 	outputDirectory := t.TempDir()
-	suite := Suite{{"overload", &report.Report{DurationSeconds: 1, Criteria: []report.Criterion{{Description: "<b>"}}}}}
+	suite := Suite{{Name: "overload", Report: &report.Report{DurationSeconds: 1, Criteria: []report.Criterion{{Description: "<b>"}}}}}
 	if err := suite.writeLatestPages(outputDirectory); err != nil {
 		t.Fatal(err)
 	}

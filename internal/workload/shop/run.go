@@ -20,6 +20,9 @@ import (
 	"regionsql/internal/workload/report"
 )
 
+// LocalityCriterion describes the part of the latency objective that is not a latency.
+const LocalityCriterion = "99% of reads need no cross-region round trip"
+
 const progressInterval = 5 * time.Second
 
 // run is the state of one call of Run.
@@ -244,7 +247,7 @@ func (r *run) buildReport() *report.Report {
 	result.SetRows(r.series)
 	if localCount, count := r.localProbeCount.Load(), r.probeCount.Load(); count > 0 {
 		isMet := localCount*100 >= count*99
-		r.recordCriterion("99% of reads need no cross-region round trip", isMet, "%d of %d sampled with EXPLAIN ANALYZE", localCount, count)
+		r.recordCriterion(LocalityCriterion, isMet, "%d of %d sampled with EXPLAIN ANALYZE", localCount, count)
 		result.IsObjectiveMet = result.IsObjectiveMet && isMet
 	}
 	result.Criteria = r.criteria

@@ -59,7 +59,7 @@ func newTrialRunner(ctx context.Context, target *client.Target, config Config) t
 		if misses := result.ListMisses(); len(misses) > 0 {
 			fmt.Fprintf(progress, " by %d rows, first %s in %s with p99 %v ms", len(misses), misses[0].Operation, misses[0].Region, misses[0].P99)
 		}
-		fmt.Fprintln(progress)
+		fmt.Fprintf(progress, "; start delay p99 %v ms\n", result.StartDelayP99)
 		return result, nil
 	}
 }
