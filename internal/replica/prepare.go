@@ -34,6 +34,7 @@ func (o *escrowOperation) Resume() {
 		return
 	}
 	owner := r.leader.locks.GetOrCreateOwner(request.Txn, now)
+	r.leader.locks.SetDeferred(owner, request.IsDeferred)
 	probe := mvcc.Probe{Columns: request.Write.Hold.GuardColumns(), Timestamp: now}
 	switch status, conflict := r.acquireEscrowLocked(owner, &request.Write, &o.fetched, &probe); {
 	case conflict != nil:
@@ -54,7 +55,8 @@ func (r *Replica) acquireEscrowLocked(owner *lock.Owner, write *protocol.Write, 
 		r.host.OnStorageError(probe.Err)
 		return protocol.NotLeader, nil
 	}
-	return r.leader.locks.AcquireEscrow(owner, write, r.leader.excludeUnsettledDeltas(write.Key, committed, probe.Timestamp))
+	r.leader.markEffectiveRounds(probe.Timestamp)
+	return r.leader.locks.AcquireEscrow(owner, write, committed)
 }
 
 // checkWritableLocked verifies the lease, the ownership of all keys and the memory budget.
@@ -110,6 +112,11 @@ func (o *prepareOperation) Resume() {
 		}
 	}
 	owner := r.leader.locks.GetOrCreateOwner(request.Txn, now)
+	if refusal := o.findPrecedenceRefusalLocked(owner, isLocal, now); refusal != nil {
+		r.replyLocked(o.responder, refusal)
+		return
+	}
+	r.leader.locks.SetDeferred(owner, request.Mode == protocol.Global)
 	status, conflict := r.lockWritesLocked(owner, request.Writes)
 	var sharedReads []protocol.Read
 	if status == protocol.OK {
@@ -182,7 +189,7 @@ func (o *prepareOperation) lockReadsLocked(owner *lock.Owner) (shared []protocol
 
 // isLockedSinceReadLocked reports whether owner has held the lock of read, here, ever since the read.
 func (r *Replica) isLockedSinceReadLocked(owner *lock.Owner, read protocol.Read) bool {
-	if read.Locked && owner != nil && owner.CreatedAt <= read.Timestamp {
+	if read.Locked && owner != nil && owner.CreatedAt <= read.Timestamp && !owner.HasPrecededIn(read.Span) {
 		owned, _ := r.owned.find(read.Span)
 		return owned.since <= read.Timestamp
 	}
@@ -195,7 +202,7 @@ func (r *Replica) validateReadLocked(owner *lock.Owner, read protocol.Read) (pro
 	if r.isLockedSinceReadLocked(owner, read) {
 		return protocol.OK, 0
 	}
-	if change := r.versions.FindNextChange(read.Span, read.Columns, read.Timestamp); change != hlc.MaxTimestamp {
+	if change := r.versions.FindNextChange(read.Span, read.Columns, read.Timestamp); change != hlc.MaxTimestamp && !precedesChange(owner, read, change) {
 		return protocol.Conflict, change
 	}
 	if !r.remembersChangesLocked(read.Span, read.Timestamp) {
@@ -229,6 +236,9 @@ func (r *Replica) finish(notice *protocol.Finish) {
 		case pending.Round < notice.Round:
 			r.resolveLocked(pending, 0)
 		}
+	}
+	if notice.IsDeferred {
+		r.deferHoldsLocked(notice.Txn)
 	}
 	if !notice.KeepLocks {
 		r.maybeReleaseLocksLocked(notice.Txn)

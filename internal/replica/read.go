@@ -276,6 +276,11 @@ func (o *readOperation) attemptLockingReadLocked(fetched *mvcc.Fetched) *protoco
 		o.waitLocked(owner, conflict, o)
 		return nil
 	}
+	if owner.HasPreceded() {
+		if o.response.StableThrough = r.checkPrecedenceLocked(owner, nil, now); o.response.StableThrough == 0 {
+			return r.newRefusal(protocol.Conflict)
+		}
+	}
 	// No locked row has an undecided write, so what remains are inserts into a scanned span, and
 	// the transaction's own logged deltas.
 	if len(request.Cursors) > 0 && request.LockRows != kv.LockSkipLocked && r.getDecidedTimestampLocked(&probe) < now {
@@ -316,7 +321,9 @@ func (o *readOperation) acquireLocksLocked(owner *lock.Owner, columns kv.ColumnS
 		keys = nil
 	}
 	for i, key := range keys {
-		if acquire(kv.Span{Start: key}, rowMode) {
+		if conflict == nil && request.MayPrecede {
+			conflict = o.replica.acquirePrecedingLocked(owner, key, o.response.Timestamp)
+		} else if acquire(kv.Span{Start: key}, rowMode) {
 			o.response.Rows[i] = nil
 		}
 		acquire(kv.Span{Start: key}, spanMode)

@@ -95,8 +95,8 @@ type leaderState struct {
 	sealed []sealedEntry
 	// unsettled is sorted by timestamp.
 	unsettled []settlement
-	// mixedRounds lists the unsettled rounds with deltas whose transactions also changed global rows.
-	mixedRounds []*round
+	// upcomingRounds lists the committed global rounds that have not taken effect, by commit timestamp.
+	upcomingRounds []*round
 	// lastActivity is the highest timestamp that this group's watermark must reach (report.go).
 	lastActivity hlc.Timestamp
 	// outgoing is the move that this leader is copying rows for, or nil.

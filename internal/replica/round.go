@@ -1,13 +1,11 @@
 package replica
 
 import (
-	"bytes"
 	"slices"
 	"sort"
 
 	"regionsql/internal/codec"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/replica/mvcc"
 	"regionsql/internal/replica/protocol"
 )
@@ -29,8 +27,6 @@ type round struct {
 	isDecided             bool
 	commitTimestamp       hlc.Timestamp
 	isResolving, isAsking bool
-	// hasGlobalWrites comes from the commit record.
-	hasGlobalWrites bool
 }
 
 func (*round) getKind() commandKind { return kindPrepare }
@@ -170,13 +166,12 @@ func (r *Replica) lookUpCommitRecordLocked(pending *round) {
 // learnCommitLocked commits the global rounds that record names, and aborts the others.
 func (r *Replica) learnCommitLocked(record *commitRecord) {
 	for _, pending := range r.rounds[record.txn] {
-		if slices.Contains(record.participants, protocol.Participant{Group: r.group.ID, Round: pending.Round}) {
-			r.decideLocked(pending, record.timestamp)
-			if pending.hasGlobalWrites = record.hasGlobalWrites; r.leader != nil {
-				r.leader.recordMixedRound(pending)
-			}
-		} else {
+		if !slices.Contains(record.participants, protocol.Participant{Group: r.group.ID, Round: pending.Round}) {
 			r.decideLocked(pending, 0)
+		} else if !pending.isDecided {
+			if r.decideLocked(pending, record.timestamp); r.leader != nil {
+				r.leader.addUpcomingRound(pending)
+			}
 		}
 	}
 	if r.leader != nil {
@@ -196,31 +191,6 @@ func (l *leaderState) countSettlementsThrough(timestamp hlc.Timestamp) int {
 
 func (l *leaderState) addSettlement(added settlement) {
 	l.unsettled = slices.Insert(l.unsettled, l.countSettlementsThrough(added.timestamp), added)
-}
-
-func (l *leaderState) recordMixedRound(committed *round) {
-	if committed.hasGlobalWrites && !committed.isResolving && !slices.Contains(l.mixedRounds, committed) &&
-		slices.ContainsFunc(committed.Writes, func(write protocol.Write) bool { return write.Kind == protocol.Add }) {
-		l.mixedRounds = append(l.mixedRounds, committed)
-	}
-}
-
-// excludeUnsettledDeltas returns row, which was read at timestamp, without the deltas of mixedRounds.
-// Their holds still cover them. A transaction that relied on such a delta could be acknowledged
-// while a node with a slow clock still reads the old global rows (S10).
-func (l *leaderState) excludeUnsettledDeltas(key []byte, row kv.Row, timestamp hlc.Timestamp) kv.Row {
-	for _, mixed := range l.mixedRounds {
-		for i := 0; i < len(mixed.Writes) && mixed.commitTimestamp <= timestamp && row != nil; i++ {
-			if write := &mixed.Writes[i]; write.Kind == protocol.Add && bytes.Equal(write.Key, key) {
-				inverse := kv.NewRow(nil)
-				for fields := write.Value.Fields(); fields.Next(); {
-					inverse = inverse.AppendInt(fields.Column, -fields.Int)
-				}
-				row = kv.AddDelta(nil, row, inverse)
-			}
-		}
-	}
-	return row
 }
 
 // releaseSettled resolves the global transactions whose timestamp every clock has passed.
@@ -244,7 +214,7 @@ func (r *Replica) releaseSettled() {
 		r.maybeReleaseLocksLocked(settled.txn)
 	}
 	leader.unsettled = slices.Delete(leader.unsettled, 0, count)
-	leader.mixedRounds = slices.DeleteFunc(leader.mixedRounds, func(mixed *round) bool { return mixed.isResolving })
+	leader.markEffectiveRounds(now)
 }
 
 // resolveLocked decides a round on the leader. The outcome is a fact that recovery would find
@@ -278,10 +248,12 @@ func (r *Replica) restoreRoundLocksLocked() {
 			r.resolveLocked(pending, pending.commitTimestamp)
 			continue
 		}
-		r.leader.locks.Restore(r.leader.locks.GetOrCreateOwner(pending.Txn, now), pending.Reads, pending.Writes)
+		owner := r.leader.locks.GetOrCreateOwner(pending.Txn, now)
+		r.leader.locks.Restore(owner, pending.Reads, pending.Writes)
+		r.leader.locks.SetDeferred(owner, pending.Mode == protocol.Global)
 		if pending.isDecided {
 			r.leader.addSettlement(settlement{pending.commitTimestamp, pending.Txn})
-			r.leader.recordMixedRound(pending)
+			r.leader.addUpcomingRound(pending)
 		}
 	}
 }

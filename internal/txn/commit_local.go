@@ -26,7 +26,7 @@ func (c *committer) attemptLocalCommit(ctx context.Context) (hlc.Timestamp, erro
 	now := host.Clock.Now()
 	window := minPrepareWindow + time.Duration(c.byteCount)*prepareWindowPerByte + c.getPrepareDelay()
 	window = min(window<<min(c.expiryCount, 8), maxPrepareWindow)
-	validThrough, status := host.ValidateGlobalReads(c.globalReads, now.Add(window))
+	validThrough, status := host.ValidateGlobalReads(c.globalReads, c.limitToStability(now.Add(window), now))
 	if err := host.Clock.Check(); err != nil {
 		return 0, err
 	}
@@ -74,6 +74,7 @@ func (c *committer) runLocalRound(calls []*call, query protocol.QueryRequest) (c
 	}
 	var silent []kv.GroupID
 	for _, sent := range calls {
+		c.recordStability(sent.response)
 		if commitTimestamp = max(commitTimestamp, sent.response.Timestamp); sent.response.Status == protocol.Unknown {
 			silent = append(silent, sent.group)
 		}

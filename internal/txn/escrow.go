@@ -57,14 +57,14 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 // delta as the returned round, so the commit needs no second one.
 func (t *transaction) requestEscrow(ctx context.Context, write protocol.Write) (*call, protocol.Round, error) {
 	home := kv.GetPartition(write.Key).Home
-	if err := t.gateway.awaitClock(ctx, t.snapshot); err != nil {
+	if err := cmp.Or(t.recordLockHome(home), t.gateway.awaitClock(ctx, t.snapshot)); err != nil {
 		return nil, 0, err
 	}
 	for retry := t.newRetryBudget(); ; {
 		attempt := &struct {
 			call
 			escrow protocol.EscrowRequest
-		}{escrow: protocol.EscrowRequest{Group: t.gateway.routeKey(write.Key), Txn: t.id, Write: write}}
+		}{escrow: protocol.EscrowRequest{Group: t.gateway.routeKey(write.Key), Txn: t.id, Write: write, IsDeferred: t.isDeferred()}}
 		if t.isRemote(home) {
 			t.assignEscrowRound(&attempt.escrow)
 		}

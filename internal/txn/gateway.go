@@ -35,12 +35,13 @@ type Config struct {
 
 // Gateway implements kv.Store.
 type Gateway struct {
-	host              *replica.Host
-	ensurePartitions  func(context.Context, []kv.Partition) error
-	memoryBudgetBytes int
-	registry          registry
-	batchGate         batchGate
-	forwardHandler    atomic.Pointer[kv.ForwardHandler]
+	host               *replica.Host
+	ensurePartitions   func(context.Context, []kv.Partition) error
+	memoryBudgetBytes  int
+	registry           registry
+	batchGate          batchGate
+	forwardHandler     atomic.Pointer[kv.ForwardHandler]
+	precedenceFailures precedenceFailures
 	// ctx bounds the steps of a commit that a client's cancellation must not interrupt.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -54,6 +55,7 @@ func NewGateway(config Config) *Gateway {
 	g.host.SetRegistry(&g.registry)
 	g.host.Transport.Handle(protocol.MethodForward, g.serveForward)
 	g.host.Transport.Handle(protocol.MethodListLocks, g.serveListLocks)
+	g.host.Transport.Handle(protocol.MethodPrecedenceFailure, g.servePrecedenceFailure)
 	return g
 }
 

@@ -22,6 +22,10 @@ const (
 // Get implements kv.Txn.
 func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kv.Row) error {
 	position := t.getVisiblePosition(options)
+	if t.canReuseRemoteLock(keys, options) {
+		rows[0] = t.writes.find(keys[0], position).apply(t.remoteLock.row)
+		return t.prepareToRead(ctx, true)
+	}
 	// sources holds the call of each key, or nil if the transaction has replaced the row.
 	sources := make([]*readCall, len(keys))
 	err := t.read(ctx, options, func(batch *readBatch) {
@@ -40,12 +44,28 @@ func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 			rows[i] = t.writes.find(keys[i], position).apply(stored)
 		}
 	})
+	if err != nil {
+		// The snapshot may not have followed the row.
+		t.remoteLock = remoteLock{}
+	}
 	if err != nil && options.Lock != kv.NoLock && pgerror.IsRetryable(err) {
 		for _, key := range keys {
 			t.addContendedKey(key)
 		}
 	}
 	return err
+}
+
+// remoteLock is the row of another region that the transaction last read with an exclusive lock.
+type remoteLock struct {
+	key []byte
+	row kv.Row
+}
+
+// canReuseRemoteLock spares the UPDATE after a SELECT ... FOR UPDATE a round trip between regions.
+// The recorded read is checked whenever the snapshot moves and at the commit, so the row is current.
+func (t *transaction) canReuseRemoteLock(keys [][]byte, options kv.ReadOptions) bool {
+	return t.remoteLock.key != nil && len(keys) == 1 && bytes.Equal(keys[0], t.remoteLock.key) && !options.LockShared && !t.isBulk()
 }
 
 func (t *transaction) consumeRow(source *readCall, options kv.ReadOptions) kv.Row {
@@ -65,6 +85,9 @@ func (t *transaction) consumeRow(source *readCall, options kv.ReadOptions) kv.Ro
 		}
 	case !source.read.LockSpans && (row != nil || source.read.LockRows != kv.LockSkipLocked):
 		t.recordRead(source, kv.Span{Start: source.read.Keys[index]})
+		if source.read.LockRows != kv.NoLock && t.isRemote(source.home) {
+			t.remoteLock = remoteLock{source.read.Keys[index], row}
+		}
 	}
 	return row
 }
@@ -191,7 +214,10 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 		if err := t.maybeForwardBatch(batch); err != nil {
 			return err
 		}
-		var err error
+		err := t.allowPrecedence(batch)
+		if err != nil {
+			return err
+		}
 		if t.snapshot < t.uncertaintyLimit && t.prefersReadReplicas(batch) {
 			err = t.moveSnapshot(ctx, t.uncertaintyLimit)
 		} else if err = t.runReadBatch(ctx, batch, &retry); err == nil && !batch.divideIfTooLarge() {
@@ -286,6 +312,7 @@ func (t *transaction) checkResponses(ctx context.Context, batch *readBatch, retr
 		}
 		switch status := c.response.Status; {
 		case status == protocol.OK:
+			t.recordStability(c.response)
 			lowest = min(lowest, c.response.Timestamp)
 		case status == protocol.NotOwner:
 			return false, retry.backOff(ctx, c.home)

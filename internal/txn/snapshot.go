@@ -145,6 +145,7 @@ func (t *transaction) restartStatement() error {
 		t.byteCount -= getReadSize(discarded)
 	}
 	t.reads = slices.Delete(t.reads, t.statement.firstRead, len(t.reads))
+	t.remoteLock = remoteLock{}
 	t.RollbackTo(kv.Savepoint(t.statement.firstWrite))
 	t.hasReadSchema = t.hasReadSchema && !t.statement.readsSchema
 	if t.restartCount++; t.restartCount >= restartsBeforeEscalation && !t.isStale() {

@@ -31,8 +31,9 @@ type session struct {
 	current transaction
 
 	// The conflicts of the immediately preceding transactions.
-	hadConflict         bool
-	globalConflictCount int
+	hadConflict            bool
+	globalConflictCount    int
+	precedenceFailureCount int
 	// contendedKeys are the keys that they wrote. A retry that took shared locks on those would
 	// deadlock with other retries when it upgrades them.
 	contendedKeys map[string]struct{}
@@ -119,6 +120,11 @@ type transaction struct {
 	restartCount   int
 	// leaveBatchGate is set once the transaction has passed the gate.
 	leaveBatchGate func()
+	remoteLock     remoteLock
+	// locksOtherHomes is set once a global row or a row of another region may be locked.
+	locksOtherHomes bool
+	// stableThrough is set once one of its locks has preceded escrow holds (precedence.go).
+	stableThrough hlc.Timestamp
 
 	failure           error
 	hasGlobalConflict bool
@@ -183,7 +189,9 @@ func (t *transaction) end(commitTimestamp hlc.Timestamp) {
 	if t.id.Start != 0 {
 		t.gateway.registry.remove(&t.registration)
 	}
-	if t.hadConflict = pgerror.IsRetryable(t.failure); t.hadConflict {
+	if t.hasPreceded() && pgerror.IsRetryable(t.failure) {
+		t.reportPrecedenceFailure()
+	} else if t.hadConflict = pgerror.IsRetryable(t.failure); t.hadConflict {
 		for _, written := range t.writes.entries {
 			if written.Kind == protocol.Replace {
 				t.addContendedKey(written.Key)
@@ -193,7 +201,7 @@ func (t *transaction) end(commitTimestamp hlc.Timestamp) {
 			t.globalConflictCount++
 		}
 	} else {
-		t.globalConflictCount, t.contendedKeys = 0, nil
+		t.globalConflictCount, t.precedenceFailureCount, t.contendedKeys = 0, 0, nil
 	}
 	if t.leaveBatchGate != nil {
 		t.leaveBatchGate()

@@ -17,6 +17,8 @@ const MaxEscrowMagnitude = 1 << 61
 type interval struct {
 	column    kv.ColumnID
 	low, high int64
+	// effective is the part of the change that the committed row already has.
+	effective int64
 }
 
 type intervals []interval
@@ -44,9 +46,15 @@ func (s intervals) set(replacement interval) intervals {
 func (s intervals) widen(delta kv.Row) intervals {
 	for fields := delta.Fields(); fields.Next(); {
 		bounds := s.get(fields.Column)
-		s = s.set(interval{fields.Column, min(bounds.low, fields.Int), max(bounds.high, fields.Int)})
+		s = s.set(interval{fields.Column, min(bounds.low, fields.Int), max(bounds.high, fields.Int), bounds.effective})
 	}
 	return s
+}
+
+func (s intervals) addEffective(column kv.ColumnID, change int64) intervals {
+	bounds := s.get(column)
+	bounds.effective += change
+	return s.set(bounds)
 }
 
 // getRange returns the lowest and highest change of sum(terms).
@@ -82,6 +90,8 @@ type linearForm struct {
 	thresholds []thresholdCount
 }
 
+func (f *linearForm) getHighestThreshold() int64 { return f.thresholds[len(f.thresholds)-1].threshold }
+
 type thresholdCount struct {
 	threshold int64
 	count     int64
@@ -94,7 +104,8 @@ func (s *escrowState) count(held *escrowHold, sign int64) {
 	}
 	for _, change := range held.changes {
 		total := s.changes.get(change.column)
-		s.changes = s.changes.set(interval{change.column, total.low + sign*change.low, total.high + sign*change.high})
+		s.changes = s.changes.set(interval{change.column, total.low + sign*change.low, total.high + sign*change.high,
+			total.effective + sign*change.effective})
 	}
 	for _, condition := range held.conditions {
 		formIndex := slices.IndexFunc(s.forms, func(form linearForm) bool { return slices.Equal(form.terms, condition.Terms) })
@@ -145,19 +156,25 @@ func (h *hold) extendEscrow(requested *protocol.Hold) {
 	h.row.escrow.count(h.escrow, 1)
 }
 
-// HoldsEscrow reports whether owner's escrow lock on the row of write already guarantees it.
+// HoldsEscrow reports whether owner's escrow lock on the row of write already guarantees it. A
+// hold that is no longer deferred does not while a lock precedes it (S16).
 func (t *Table) HoldsEscrow(owner *Owner, write *protocol.Write) bool {
 	own := t.findRow(write.Key).findHold(owner)
-	return own != nil && own.escrow != nil && write.Changed&^own.mode.Changed == 0 && own.escrow.covers(write.Hold)
+	return own != nil && own.escrow != nil && write.Changed&^own.mode.Changed == 0 && own.escrow.covers(write.Hold) &&
+		(own.mode.IsDeferred || !own.row.isHeldAgainst(own, Mode{Changed: write.Changed}))
 }
 
-// AcquireEscrow decides write under S11. committed is the row now. It may include the deltas of
-// holds that are not yet released: counting those twice only widens the bounds. The status is OK,
-// NoRow, Inapplicable, or Blocked with a conflict.
+// AcquireEscrow decides write under S11. committed is the row now, with the deltas that MarkEffective
+// has reported. It may include those of other holds that are not yet released: counting them twice
+// only widens the bounds. The status is OK, NoRow, Inapplicable, or Blocked with a conflict.
 func (t *Table) AcquireEscrow(owner *Owner, write *protocol.Write, committed kv.Row) (protocol.Status, *Conflict) {
-	mode := Mode{Changed: write.Changed}
 	row := t.findRow(write.Key)
 	own := row.findHold(owner)
+	mode := Mode{Changed: write.Changed, IsDeferred: owner.isDeferred && own == nil}
+	if row != nil && row.escrow == nil {
+		// Even if the request waits, the row now counts as one with escrow holds.
+		row.escrow = new(escrowState)
+	}
 	if conflict := t.findRowConflict(owner, write.Key, row, own, mode); conflict != nil {
 		return protocol.Blocked, conflict
 	}
@@ -165,7 +182,7 @@ func (t *Table) AcquireEscrow(owner *Owner, write *protocol.Write, committed kv.
 		return protocol.NoRow, nil
 	}
 	bounds := escrowBounds{committed: committed}
-	if row != nil && row.escrow != nil {
+	if row != nil {
 		bounds.others = row.escrow
 	} else {
 		bounds.others = &escrowState{}
@@ -205,8 +222,8 @@ func (b *escrowBounds) evaluate(terms []kv.Term) (worst, best int64, ok bool) {
 		if !isInteger {
 			return 0, 0, false
 		}
-		value += term.Coefficient * field
 		others, requested := b.others.changes.get(term.Column), b.requested.get(term.Column)
+		value += term.Coefficient * (field - others.effective)
 		width := float64(others.high) - float64(others.low) + float64(requested.high) - float64(requested.low)
 		magnitude += math.Abs(float64(term.Coefficient)) * (math.Abs(float64(field)) + width)
 	}
@@ -214,11 +231,17 @@ func (b *escrowBounds) evaluate(terms []kv.Term) (worst, best int64, ok bool) {
 	return value + lowest, value + highest, magnitude < MaxEscrowMagnitude/2
 }
 
+// canEvaluate reports whether each column of changes is an integer of a safe magnitude.
+func (b *escrowBounds) canEvaluate(changes intervals) bool {
+	return !slices.ContainsFunc(changes, func(change interval) bool {
+		_, _, ok := b.evaluate([]kv.Term{{Column: change.column, Coefficient: 1}})
+		return !ok
+	})
+}
+
 func (b *escrowBounds) decide(requested *protocol.Hold) protocol.Status {
-	for _, change := range b.requested {
-		if _, _, ok := b.evaluate([]kv.Term{{Column: change.column, Coefficient: 1}}); !ok {
-			return protocol.Inapplicable
-		}
+	if !b.canEvaluate(b.requested) {
+		return protocol.Inapplicable
 	}
 	if status := b.decideConditions(requested.Guards, protocol.NoRow); status != protocol.OK {
 		return status
@@ -232,7 +255,7 @@ func (b *escrowBounds) decide(requested *protocol.Hold) protocol.Status {
 			return protocol.Inapplicable
 		}
 		lowest, _ := b.requested.getRange(form.terms)
-		if lowest < 0 && worst+lowest < form.thresholds[len(form.thresholds)-1].threshold {
+		if lowest < 0 && worst+lowest < form.getHighestThreshold() {
 			return protocol.Blocked
 		}
 	}

@@ -87,6 +87,7 @@ func (t *Table) Wait(waiter *Waiter, owner *Owner, conflict *Conflict, continuat
 		t.waiters = map[*Waiter]struct{}{}
 	}
 	t.waiters[waiter] = struct{}{}
+	t.maybeStartDrain(waiter)
 }
 
 func removeWaiter(waiters []*Waiter, waiter *Waiter) []*Waiter {
@@ -128,12 +129,16 @@ func (t *Table) ResumeWaiters() {
 		t.dirty = t.dirty[:len(t.dirty)-1]
 		waiters := q.waiters
 		q.waiters = make([]*Waiter, 0, len(waiters))
-		for _, waiter := range orderForResumption(waiters) {
+		if q.row != nil && q.row.escrow != nil {
+			orderForResumption(waiters)
+		}
+		for _, waiter := range waiters {
 			if !slices.Contains(waiter.owner.waiters, waiter) {
 				continue
 			}
 			if q.row != nil && q.row.isHeldAgainst(q.row.findHold(waiter.owner), waiter.mode) {
 				q.waiters = append(q.waiters, waiter)
+				t.maybeStartDrain(waiter)
 				continue
 			}
 			t.unregister(waiter)
@@ -146,19 +151,25 @@ func (t *Table) ResumeWaiters() {
 	}
 }
 
-// orderForResumption moves escrow requests behind the others, unless they are starving. Draining the
-// holds of a hot row is slow, so one drain must serve every exclusive request that waits for it.
-func orderForResumption(waiters []*Waiter) []*Waiter {
-	var deferred []*Waiter
+// orderForResumption sorts the waiters of a row with escrow holds. After those that are starving
+// come local transactions, which keep the row for milliseconds. Deferred holds come last, so that
+// one drain serves every exclusive request that waits for it.
+func orderForResumption(waiters []*Waiter) {
 	starvingBefore := time.Now().Add(-maxBypass)
-	waiters = slices.DeleteFunc(waiters, func(waiter *Waiter) bool {
-		isDeferred := waiter.mode.isWriter() && !waiter.mode.IsExclusive && waiter.since.After(starvingBefore)
-		if isDeferred {
-			deferred = append(deferred, waiter)
+	getRank := func(waiter *Waiter) int {
+		switch {
+		case !waiter.since.After(starvingBefore):
+			return 0
+		case waiter.mode.IsPreceding:
+			return 1
+		case waiter.mode.IsDeferred:
+			return 4
+		case waiter.mode.isEscrow():
+			return 2
 		}
-		return isDeferred
-	})
-	return append(waiters, deferred...)
+		return 3
+	}
+	slices.SortStableFunc(waiters, func(a, b *Waiter) int { return getRank(a) - getRank(b) })
 }
 
 // IsWaiting reports whether one of the owner's requests is parked.
@@ -207,7 +218,7 @@ func (w *Waiter) appendEdges(edges []Edge) []Edge {
 		return append(edges, Edge{w.owner.Txn, w.queue.span.owner.Txn})
 	}
 	for _, held := range w.queue.row.holds {
-		if held.owner != w.owner && (held.mode.conflictsWith(w.mode) || w.awaitsEscrow && held.escrow != nil) {
+		if held.owner != w.owner && (w.mode.conflictsWith(held.mode) || w.awaitsEscrow && held.escrow != nil) {
 			edges = append(edges, Edge{w.owner.Txn, held.owner.Txn})
 		}
 	}

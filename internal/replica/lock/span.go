@@ -48,7 +48,7 @@ func (t *spanTree) remove(removed *spanLock) { t.root = mergeTreaps(t.root.split
 
 // findConflict returns a span lock of another owner that excludes mode from span.
 func (t *spanTree) findConflict(owner *Owner, span kv.Span, mode Mode) *Conflict {
-	if held := t.root.find(span, func(held *spanLock) bool { return held.owner != owner && held.mode.conflictsWith(mode) }); held != nil {
+	if held := t.root.find(span, func(held *spanLock) bool { return held.owner != owner && mode.conflictsWith(held.mode) }); held != nil {
 		return &Conflict{queue: &held.queue, mode: mode}
 	}
 	return nil

@@ -23,17 +23,29 @@ type Mode struct {
 	Changed kv.ColumnSet
 	// IsExclusive excludes every other writer. A lock with Changed but without it is an escrow lock.
 	IsExclusive bool
+	// IsDeferred marks the locks of a global transaction that has not taken effect (deferred.go).
+	IsDeferred bool
+	// IsPreceding makes an exclusive lock ignore the changes of deferred escrow holds.
+	IsPreceding bool
+	// IsDraining keeps new deferred escrow holds off the row. One owner has it at a time.
+	IsDraining bool
 }
 
 func (m Mode) isWriter() bool { return m.IsExclusive || m.Changed != 0 }
+func (m Mode) isEscrow() bool { return !m.IsExclusive && m.Changed != 0 }
 
-func (m Mode) conflictsWith(other Mode) bool {
-	return m.IsExclusive && other.isWriter() || other.IsExclusive && m.isWriter() ||
-		m.Shared&other.Changed != 0 || other.Shared&m.Changed != 0
+// conflictsWith reports whether a request for m must wait for held.
+func (m Mode) conflictsWith(held Mode) bool {
+	if m.IsPreceding && held.IsDeferred && held.isEscrow() {
+		held.Changed = 0
+	}
+	return m.IsExclusive && held.isWriter() || held.IsExclusive && m.isWriter() ||
+		m.Shared&held.Changed != 0 || held.Shared&m.Changed != 0 || held.IsDraining && m.IsDeferred
 }
 
 func (m Mode) union(other Mode) Mode {
-	return Mode{m.Shared | other.Shared, m.Changed | other.Changed, m.IsExclusive || other.IsExclusive}
+	return Mode{m.Shared | other.Shared, m.Changed | other.Changed, m.IsExclusive || other.IsExclusive,
+		m.IsDeferred || other.IsDeferred, m.IsPreceding || other.IsPreceding, m.IsDraining || other.IsDraining}
 }
 
 // Owner is a transaction's presence in one table. Its locks are released together or not at all.
@@ -47,6 +59,9 @@ type Owner struct {
 	holds   []*hold
 	spans   []*spanLock
 	waiters []*Waiter
+	// precededKeys are the rows of the holds with Mode.IsPreceding.
+	precededKeys            [][]byte
+	isDeferred, isEffective bool
 }
 
 type hold struct {
@@ -139,8 +154,9 @@ func (r *rowLock) findHold(owner *Owner) *hold {
 
 // isHeldAgainst reports whether a hold other than own conflicts with mode.
 func (r *rowLock) isHeldAgainst(own *hold, mode Mode) bool {
+	mode.IsPreceding = mode.IsPreceding || own != nil && own.mode.IsPreceding
 	for _, held := range r.modes {
-		if held.mode.conflictsWith(mode) && (held.count > 1 || own == nil || own.mode != held.mode) {
+		if mode.conflictsWith(held.mode) && (held.count > 1 || own == nil || own.mode != held.mode) {
 			return true
 		}
 	}
@@ -211,7 +227,7 @@ func (t *Table) grant(owner *Owner, key []byte, row *rowLock, own *hold, mode Mo
 		} else {
 			own = new(hold)
 		}
-		*own = hold{owner: owner, row: row, index: len(row.holds)}
+		*own = hold{owner: owner, row: row, mode: Mode{IsDeferred: owner.isDeferred}, index: len(row.holds)}
 		row.holds, owner.holds = append(row.holds, own), append(owner.holds, own)
 	}
 	own.mode = own.mode.union(mode)
@@ -306,8 +322,9 @@ func (t *Table) Describe() (descriptions []Description) {
 	return descriptions
 }
 
-// IsReplacing reports whether owner has an exclusive lock on key that names changed columns.
+// IsReplacing reports whether owner has an exclusive lock on key that names changed columns, and no
+// escrow hold: a new leader restores an exclusive lock from a replacement, but not from a delta.
 func (t *Table) IsReplacing(owner *Owner, key []byte) bool {
 	own := t.findRow(key).findHold(owner)
-	return own != nil && own.mode.IsExclusive && own.mode.Changed != 0
+	return own != nil && own.mode.IsExclusive && own.mode.Changed != 0 && own.escrow == nil
 }

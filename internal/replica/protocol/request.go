@@ -29,6 +29,7 @@ const (
 	MethodStage
 	MethodDuplicated
 	MethodListLocks
+	MethodPrecedenceFailure
 )
 
 // Request is a message to one group that gets one Response. It is immutable once sent, because a
@@ -106,6 +107,8 @@ type ReadRequest struct {
 	LockShared bool
 	// LockSpans makes both kinds of lock apply to whole spans: the covered ones, and kv.CoverKeys(Keys).
 	LockSpans bool
+	// MayPrecede lets the exclusive locks on Keys precede the escrow holds of global transactions (S16).
+	MayPrecede bool
 }
 
 // TakesLocks reports whether the request locks what it reads.
@@ -129,6 +132,7 @@ func (r *ReadRequest) Code(c *codec.Codec) {
 	codec.Uint(c, &r.LockRows)
 	codec.Bool(c, &r.LockShared)
 	codec.Bool(c, &r.LockSpans)
+	codec.Bool(c, &r.MayPrecede)
 }
 
 // Spans iterates over everything that the request examines.
@@ -155,6 +159,8 @@ type EscrowRequest struct {
 	Group kv.GroupID
 	Txn   TxnID
 	Write Write
+	// IsDeferred is set if the transaction will commit through the global log.
+	IsDeferred bool
 	// Round, if set, also logs Write as a prepare: a Dependent one if Coordinator is set, else a Global one.
 	Round        Round
 	Coordinator  kv.GroupID
@@ -178,6 +184,7 @@ func (r *EscrowRequest) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Group)
 	r.Txn.Code(c)
 	r.Write.Code(c)
+	codec.Bool(c, &r.IsDeferred)
 	codec.Uint(c, &r.Round)
 	codec.Uint(c, &r.Coordinator)
 	codec.Int(c, &r.ValidThrough)
@@ -338,6 +345,8 @@ type Finish struct {
 	CommitTimestamp hlc.Timestamp
 	// KeepLocks is set if the transaction will prepare again.
 	KeepLocks bool
+	// IsDeferred announces that the transaction will commit through the global log.
+	IsDeferred bool
 }
 
 // Code implements codec.Message.
@@ -347,4 +356,5 @@ func (f *Finish) Code(c *codec.Codec) {
 	codec.Uint(c, &f.Round)
 	codec.Int(c, &f.CommitTimestamp)
 	codec.Bool(c, &f.KeepLocks)
+	codec.Bool(c, &f.IsDeferred)
 }

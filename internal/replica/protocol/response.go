@@ -77,8 +77,10 @@ type Response struct {
 	LeaderTime hlc.Timestamp
 	// LastChange is at least the timestamp of every change that the result reflects.
 	LastChange hlc.Timestamp
-	Rows       []kv.Row
-	Pages      []Page
+	// StableThrough, if set, is the highest V at which the transaction's locks still precede holds (S16).
+	StableThrough hlc.Timestamp
+	Rows          []kv.Row
+	Pages         []Page
 }
 
 // CountBytes returns the size of the keys and rows.
@@ -101,6 +103,7 @@ func (r *Response) Code(c *codec.Codec) {
 	codec.Int(c, &r.Timestamp)
 	codec.Int(c, &r.LeaderTime)
 	codec.Int(c, &r.LastChange)
+	codec.Int(c, &r.StableThrough)
 	codec.Slice(c, &r.Rows, codec.Bytes)
 	codec.Messages(c, &r.Pages)
 }

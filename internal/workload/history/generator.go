@@ -136,6 +136,8 @@ func (c *workloadClient) readAndWrite(t *openTransaction, isLocal bool) error {
 		switch choice := c.random.IntN(10); {
 		case i == writeIndex || choice < 3:
 			err = c.write(t, isLocal)
+		case choice < 4 && c.random.IntN(3) == 0:
+			err = t.readRow(c.getCounter(c.drawRegion(isLocal)), " FOR UPDATE")
 		case choice < 4:
 			err = t.readRow(c.drawListKey(!isLocal, c.drawRegion(isLocal)), " FOR UPDATE")
 		default:
@@ -170,7 +172,7 @@ func (c *workloadClient) write(t *openTransaction, isLocal bool) error {
 	region := c.drawRegion(isLocal)
 	if c.random.IntN(3) == 0 {
 		if key, bit, ok := c.allocateReservation(region); ok {
-			return t.reserve(key, bit)
+			return t.reserve(key, bit, c.random.IntN(4) == 0)
 		}
 	}
 	return t.appendElement(c.drawListKey(!isLocal, region), c.allocateElement())

@@ -77,16 +77,27 @@ func (t *openTransaction) appendElement(key Key, element int) error {
 	return err
 }
 
-func (t *openTransaction) reserve(key Key, bit int) error {
+// reserve takes one unit. With returnsRow it also reads the counter, which needs an exclusive lock.
+func (t *openTransaction) reserve(key Key, bit int, returnsRow bool) error {
 	t.Operations = append(t.Operations, Operation{Action: Write, Key: key, Element: bit})
-	result, err := t.conn.Query(`UPDATE history_counters SET available = available - 1, reservations = reservations + $3
-		WHERE region = $1 AND id = $2 AND available >= 1`, key.Region, key.ID, 1<<bit)
+	sql := `UPDATE history_counters SET available = available - 1, reservations = reservations + $3
+		WHERE region = $1 AND id = $2 AND available >= 1`
+	if returnsRow {
+		sql += " RETURNING region, id, available, reservations"
+	}
+	result, err := t.conn.Query(sql, key.Region, key.ID, 1<<bit)
 	switch {
 	case err != nil:
 	case result.AffectedCount == 0:
 		t.Operations[len(t.Operations)-1].Action = SoldOut
 	case result.AffectedCount != 1:
 		return fmt.Errorf("the update of %v affected %d rows", key, result.AffectedCount)
+	case returnsRow:
+		rows, err := parseRows(Counters, result)
+		if err != nil {
+			return err
+		}
+		t.Operations = append(t.Operations, Operation{Action: Read, Key: key, Elements: rows[key]})
 	}
 	return err
 }
