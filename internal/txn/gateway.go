@@ -42,6 +42,7 @@ type Gateway struct {
 	batchGate          batchGate
 	forwardHandler     atomic.Pointer[kv.ForwardHandler]
 	precedenceFailures precedenceFailures
+	forwardWorkers     workerPool
 	// ctx bounds the steps of a commit that a client's cancellation must not interrupt.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -62,6 +63,7 @@ func NewGateway(config Config) *Gateway {
 // Close interrupts commits and forwarded statements.
 func (g *Gateway) Close() {
 	g.cancel(pgerror.New(pgerrcode.AdminShutdown, "the node is shutting down"))
+	g.forwardWorkers.close()
 }
 
 // Regions implements kv.Store.
@@ -104,7 +106,7 @@ func (g *Gateway) serveForward(request transport.Request) {
 		request.Reply(nil)
 		return
 	}
-	go func() { request.Reply(append((*handler)(g.ctx, request.Payload), 0)) }()
+	g.forwardWorkers.startTask(func() { request.Reply(append((*handler)(g.ctx, request.Payload), 0)) })
 }
 
 // Forward implements kv.Store.
