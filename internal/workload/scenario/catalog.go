@@ -61,14 +61,14 @@ var Scenarios = []Scenario{
 	{Name: "flash-sale-checkouts", Description: "The same by full checkouts", prepare: addFlashSale(shop.FlashSale{UnitCount: 200, HasFullCheckouts: true})},
 	{Name: "flash-sale-deep", Description: "Sell deep stock by single statements, at twice the highest rate", prepare: addFlashSale(shop.FlashSale{})},
 	{Name: "flash-sale-deep-checkouts", Description: "The same by full checkouts", prepare: addFlashSale(shop.FlashSale{HasFullCheckouts: true})},
-}
-
-func addFlashSale(sale shop.FlashSale) func(*run, context.Context) error {
-	return func(r *run, _ context.Context) error {
-		r.config.FlashSale = new(sale)
-		r.config.FlashSale.Rate = 2 * r.highestRate
-		return nil
-	}
+	{Name: "flash-sale-kill", Description: "Kill the home leader shortly before a sale by single statements sells out",
+		prepare: addInterruptedSale(shop.FlashSale{}), inject: (*run).killSaleLeader, evaluate: requireSaleRecovery(time.Second)},
+	{Name: "flash-sale-kill-checkouts", Description: "The same by full checkouts",
+		prepare: addInterruptedSale(shop.FlashSale{HasFullCheckouts: true}), inject: (*run).killSaleLeader, evaluate: requireSaleRecovery(time.Second)},
+	{Name: "flash-sale-isolate", Description: "Cut off a buying region shortly before a sale by single statements sells out",
+		prepare: addInterruptedSale(shop.FlashSale{}), inject: (*run).isolateBuyers, evaluate: requireSaleRecovery(3 * time.Second)},
+	{Name: "flash-sale-isolate-checkouts", Description: "The same by full checkouts",
+		prepare: addInterruptedSale(shop.FlashSale{HasFullCheckouts: true}), inject: (*run).isolateBuyers, evaluate: requireSaleRecovery(3 * time.Second)},
 }
 
 var (

@@ -12,6 +12,12 @@ import (
 	"regionsql/internal/workload/report"
 )
 
+// The names of a sale's attempts in reports. A failed attempt counts under the first.
+const (
+	FlashSaleConfirmed = "flash sale confirmed"
+	FlashSaleSoldOut   = "flash sale sold out"
+)
+
 // flashSalePageRate is the rate at which the home region reads the sale's product pages, per second.
 const flashSalePageRate = 200
 
@@ -103,8 +109,8 @@ func (s *flashSaleRun) addBuyer(ctx context.Context, driver *regionDriver) (err 
 			objective = crossRegionObjective
 		}
 	}
-	buyer.confirmedSeries = driver.addSeries("flash sale confirmed", objective)
-	buyer.soldOutSeries = driver.addSeries("flash sale sold out", report.Objective{P99: time.Second})
+	buyer.confirmedSeries = driver.addSeries(FlashSaleConfirmed, objective)
+	buyer.soldOutSeries = driver.addSeries(FlashSaleSoldOut, report.Objective{P99: time.Second})
 	buyer.pool, err = driver.openPool(ctx, driver.computePoolSize(rate*objective.P99.Seconds()), statements...)
 	driver.addStream(rate, s.config.getEventOffset(), buyer.buy)
 	return err

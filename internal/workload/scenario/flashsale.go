@@ -1,0 +1,72 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"regionsql/internal/ctxtime"
+	"regionsql/internal/workload/report"
+	"regionsql/internal/workload/shop"
+)
+
+func addFlashSale(sale shop.FlashSale) func(*run, context.Context) error {
+	return func(r *run, _ context.Context) error {
+		r.config.FlashSale = new(sale)
+		r.config.FlashSale.Rate = 2 * r.highestRate
+		return nil
+	}
+}
+
+// getSaleFaultDelay returns the time from the start of a sale to its fault: a third of the sale.
+func (r *run) getSaleFaultDelay() time.Duration { return r.config.Duration / 4 }
+
+// addInterruptedSale offers stock that runs out soon after the fault, so that the last units are
+// sold among the reservations that the fault has left behind.
+func addInterruptedSale(sale shop.FlashSale) func(*run, context.Context) error {
+	return func(r *run, ctx context.Context) error {
+		err := addFlashSale(sale)(r, ctx)
+		r.config.FlashSale.UnitCount = max(1, int(1.25*r.config.FlashSale.Rate*r.getSaleFaultDelay().Seconds()))
+		return err
+	}
+}
+
+// killSaleLeader kills the leader of the primary region's last range of stock, which has the sale's rows.
+func (r *run) killSaleLeader(ctx context.Context) (string, error) {
+	if err := ctxtime.Sleep(ctx, r.getSaleFaultDelay()); err != nil {
+		return "", err
+	}
+	const sql = `SELECT leader_node_id FROM regionsql.ranges WHERE table_name = 'stock' AND home_region = $1 AND end_key IS NULL`
+	if err := r.selectNode(ctx, r.target.Nodes, sql, r.target.PrimaryRegion); err != nil {
+		return "", err
+	}
+	return r.killNode(ctx)
+}
+
+func (r *run) isolateBuyers(ctx context.Context) (string, error) {
+	if err := ctxtime.Sleep(ctx, r.getSaleFaultDelay()); err != nil {
+		return "", err
+	}
+	return r.isolateRegion(ctx)
+}
+
+// requireSaleRecovery requires answers to the attempts, outside the region of the fault, in the
+// intervals of the timeline that start limit or more after the fault.
+func requireSaleRecovery(limit time.Duration) func(*run) []report.Criterion {
+	return func(r *run) []report.Criterion {
+		faultSeconds := r.result.Events[len(r.result.Events)-1].OffsetSeconds
+		firstInterval := int((faultSeconds+limit.Seconds())/report.TimelineInterval.Seconds()) + 1
+		var count, failureCount int
+		var worst report.Milliseconds
+		for _, row := range r.selectRows(false, shop.FlashSaleConfirmed, shop.FlashSaleSoldOut) {
+			for _, interval := range row.Timeline[min(firstInterval, len(row.Timeline)):] {
+				count, failureCount, worst = count+interval.Count, failureCount+interval.FailureCount, max(worst, interval.P99)
+			}
+		}
+		return []report.Criterion{{
+			Description: fmt.Sprintf("from %v after the fault, attempts outside %s are answered within 1 s", limit, r.region),
+			IsMet:       count > 0 && worst <= report.ConvertDuration(time.Second),
+			Measured:    fmt.Sprintf("p99 %v ms in the worst second; %d of %d failed", worst, failureCount, count),
+		}}
+	}
+}
