@@ -16,6 +16,15 @@ type testHold struct {
 	delta, sign, minimum int64
 }
 
+// drawHold returns a decrement with a lower bound, or an increment with an upper bound.
+func drawHold(random *rand.Rand, owner *Owner) testHold {
+	drawn := testHold{owner, -1 - random.Int64N(4), 1, random.Int64N(8)}
+	if random.IntN(2) == 0 {
+		return testHold{owner, -drawn.delta, -1, -8 - drawn.minimum}
+	}
+	return drawn
+}
+
 func (h testHold) newWrite() *protocol.Write {
 	delta := kv.NewRow(nil).AppendInt(1, h.delta)
 	guard := kv.Condition{Terms: []kv.Term{{Column: 1, Coefficient: h.sign}}, Minimum: h.minimum}
@@ -69,10 +78,7 @@ func TestS11MatchesEnumerationOfOutcomes(t *testing.T) {
 			continue
 		}
 		owner := table.GetOrCreateOwner(protocol.TxnID{Start: hlc.Timestamp(step)}, 0)
-		request := testHold{owner, -1 - random.Int64N(4), 1, random.Int64N(8)}
-		if random.IntN(2) == 0 {
-			request = testHold{owner, -request.delta, -1, -8 - request.minimum}
-		}
+		request := drawHold(random, owner)
 		status, _ := table.AcquireEscrow(owner, request.newWrite(), kv.NewRow(nil).AppendInt(1, value))
 		if expected := decideNaively(value, append(slices.Clip(holds), request)); status != expected {
 			t.Fatalf("value %d, holds %+v, request %+v: got status %d, expected %d", value, holds, request, status, expected)
