@@ -215,6 +215,10 @@ func (t *transaction) runCalls(ctx context.Context, calls []*call, options callO
 		} else {
 			retry.recordUsedTime()
 		}
+		if t.awaitsCutOffRegion = slices.ContainsFunc(calls, t.isCutOff); t.awaitsCutOffRegion {
+			// Its locks would stall the other regions for the whole timeout. A prepare takes them again (S7).
+			t.gateway.host.SendFinish(protocol.Finish{Groups: t.lockedGroups, Txn: t.id})
+		}
 		var failed *call
 		for _, c := range calls {
 			if status := c.response.Status; !status.IsTransient() || status == protocol.NotOwner {
@@ -241,6 +245,15 @@ func (t *transaction) runCalls(ctx context.Context, calls []*call, options callO
 			return err
 		}
 	}
+}
+
+// isCutOff reports whether c failed in another region, where no voter of its group is reachable.
+func (t *transaction) isCutOff(c *call) bool {
+	if !c.response.Status.IsTransient() || c.nearby != nil || !t.isRemote(c.home) {
+		return false
+	}
+	group := t.gateway.host.GetTopology().Groups[c.group]
+	return group != nil && len(group.Voters) > 0 && !slices.ContainsFunc(group.Voters, t.gateway.host.Transport.IsReachable)
 }
 
 // startCalls sends the calls that lack a response. Those to this node run last, as they run inline.

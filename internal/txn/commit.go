@@ -176,10 +176,11 @@ func (c *committer) startRound(shares []*share, mode protocol.PrepareMode) []*ca
 	return calls
 }
 
-// abortRounds abandons every round so far, none of which may be in doubt, and keeps the locks.
+// abortRounds abandons every round so far, none of which may be in doubt, and keeps the locks
+// unless a region is cut off.
 func (t *transaction) abortRounds() {
 	t.abortedThrough = t.lastRound
-	t.gateway.host.SendFinish(protocol.Finish{Groups: t.lockedGroups, Txn: t.id, Round: t.lastRound, KeepLocks: true})
+	t.gateway.host.SendFinish(protocol.Finish{Groups: t.lockedGroups, Txn: t.id, Round: t.lastRound, KeepLocks: !t.awaitsCutOffRegion})
 }
 
 // recoverFromRefusal prepares the next attempt after a refusal, or returns the commit's error.

@@ -77,3 +77,25 @@ func TestFailureDetectionCountsAgainstTheUnavailableTimeout(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitForACutOffRegionReleasesTheLocksInOthers(t *testing.T) {
+	const maxOutage = 3 * time.Second
+	localKey, remoteKey := newKey(partitionA, "row"), newKey(partitionW, "row")
+	for name, waitForRegion := range map[string]func(*client) error{
+		"statement": func(holder *client) error { return holder.tryPut(remoteKey, 1) },
+		"commit":    (*client).tryCommit,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, nil, func(c *testCluster) {
+				holder := c.begin(3).put(localKey, 1).put(newKey(partitionW, "other"), 1)
+				c.isolate(4)
+				c.isolate(5)
+				refused := startOperation(func() error { return waitForRegion(holder) })
+				if elapsed := measureDuration(func() { c.begin(3).put(localKey, 2).Rollback() }); elapsed > maxOutage {
+					c.Errorf("waited %v for the local row, expected at most %v", elapsed, maxOutage)
+				}
+				c.expectCode(<-refused, "58R01")
+			})
+		})
+	}
+}

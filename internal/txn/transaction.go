@@ -118,6 +118,8 @@ type transaction struct {
 	abortedThrough protocol.Round
 	dependent      dependentRound
 	restartCount   int
+	// awaitsCutOffRegion is set if the latest request found another region unreachable.
+	awaitsCutOffRegion bool
 	// leaveBatchGate is set once the transaction has passed the gate.
 	leaveBatchGate func()
 	remoteLock     remoteLock
