@@ -17,6 +17,7 @@ var mutations = []mutation{
 	{"replication", "TestS3VoterWithholdsItsVoteDuringALease", "replication/election.go", "m.manager.now < m.supportUntil &&", "false &&"},
 	{"replication", "TestS3VoterWithholdsItsVoteAcrossRestart", "replication/election.go", "m.supportUntil = regionalSupportDuration", ""},
 	{"replication", "TestS3NewLeaderWritesAbovePredecessor", "replication/leadership.go", ".Add(clock.MaxOffset())", ""},
+	{"faulttest", "TestS2DriftPastTheBoundStopsOnlyTheDriftingNodes", "hlc/monitor.go", "2*nearerCount > clockCount", "false"},
 	{"replication", "TestS3LeaseIsTimedFromTheRequest", "replication/leadership.go", "response.sentAt+leaseDuration", "now+leaseDuration"},
 	{"replication", "TestS3IsolatedLeaderStopsServingAndClosing", "replication/proposer.go", "!g.HasLease()", "false"},
 	{"replication", "TestS3FailedTransferNeverResumesTheLease", "replication/leadership.go",

@@ -28,10 +28,7 @@ const (
 // Read-only transactions are left out of the second test because they are not
 // promised to be strictly serializable; checkTiming covers their freshness.
 func (c *checker) checkSerializability() {
-	var edges []edge
-	for _, row := range c.rowList {
-		edges = c.appendDependencies(edges, row)
-	}
+	edges := c.listDependencies()
 	if cycle := findCycle(len(c.Transactions), edges); cycle != nil {
 		c.violations.Addf(notSerializable, "%s", c.formatCycle(cycle))
 		return
@@ -44,6 +41,13 @@ func (c *checker) checkSerializability() {
 	if cycle := findCycle(2*len(c.Transactions), c.appendRealTimeEdges(edges, isWriter)); cycle != nil {
 		c.violations.Addf(notStrict, "%s", c.formatCycle(cycle))
 	}
+}
+
+func (c *checker) listDependencies() (edges []edge) {
+	for _, row := range c.rowList {
+		edges = c.appendDependencies(edges, row)
+	}
+	return edges
 }
 
 func (c *checker) appendDependencies(edges []edge, row *row) []edge {

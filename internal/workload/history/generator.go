@@ -18,6 +18,11 @@ const (
 	// refusalBackoff is added to the think time after a refusal or a lost connection.
 	refusalBackoff = 50 * time.Millisecond
 
+	// A client at least minDistantRoundTrip from its region extends each timeout by the round trips of a
+	// probe that must prepare its statements.
+	minDistantRoundTrip = 10 * time.Millisecond
+	probeRoundTripCount = 6
+
 	maxStatementCount = 4
 )
 
@@ -118,7 +123,7 @@ func (c *workloadClient) runProbe(ctx context.Context) time.Duration {
 
 func (c *workloadClient) runTransaction(ctx context.Context, kind Kind, timeout time.Duration, body func(*openTransaction) error) error {
 	t := c.beginTransaction(kind, c.region)
-	err := c.session.Attempt(ctx, timeout, func(conn *client.Conn) error {
+	err := c.session.Attempt(ctx, timeout+probeRoundTripCount*c.roundTrips[c.region], func(conn *client.Conn) error {
 		t.conn = conn
 		return body(t)
 	})

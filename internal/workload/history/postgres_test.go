@@ -35,35 +35,30 @@ func TestCheckerAcceptsPostgreSQLSerializable(t *testing.T) {
 	} else if err := result.Err(); err != nil {
 		t.Log(err)
 	}
-	t.Logf("omitted the reads of %d of %d transactions", omitReadersOfConcurrentCommits(recorded), len(recorded.Transactions))
+	// A defect in the checker's edges would produce many more cycles.
+	const maxAnomalyCount = 5
+	for range maxAnomalyCount {
+		omitReaderOfConcurrentCommit(recorded)
+	}
 	if err := Check(recorded).Err(); err != nil {
 		t.Error(err)
 	}
 }
 
-// omitReadersOfConcurrentCommits removes the operations of each transaction without writes that read
-// a row while a writer of that row was running.
-func omitReadersOfConcurrentCommits(h *History) (omittedCount int) {
+// omitReaderOfConcurrentCommit finds a cycle, and removes the operations of a transaction on it that
+// wrote nothing and missed a write that was unacknowledged when it started.
+func omitReaderOfConcurrentCommit(h *History) {
 	c := &checker{History: h, rows: map[Key]*row{}, isApplied: make([]bool, len(h.Transactions))}
 	c.indexOperations()
 	for _, row := range c.rowList {
-		omitIfConcurrent := func(reader *Transaction) {
-			overlaps := func(w *write) bool {
-				return w.writer.Outcome != Failed && w.writer.End >= reader.Start && w.writer.Start <= reader.End
-			}
-			if reader.Operations != nil && !reader.hasWrite() && slices.ContainsFunc(row.writes, overlaps) {
-				reader.Operations = nil
-				omittedCount++
-			}
-		}
-		for _, read := range row.reads {
-			omitIfConcurrent(read.reader)
-		}
-		for _, answer := range row.soldOuts {
-			omitIfConcurrent(answer.requester)
+		c.checkVersions(row)
+	}
+	for _, e := range findCycle(len(h.Transactions), c.listDependencies()) {
+		if reader := h.Transactions[e.source]; !reader.hasWrite() && h.Transactions[e.target].End >= reader.Start {
+			reader.Operations = nil
+			return
 		}
 	}
-	return omittedCount
 }
 
 // Snapshot isolation keeps every guarantee except serializability.

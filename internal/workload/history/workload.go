@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -83,6 +84,8 @@ type Workload struct {
 	config       Config
 	firstID      int
 	counterCount int // per region
+	// roundTrips holds the round trip to each distant region.
+	roundTrips map[string]time.Duration
 
 	mutex             sync.Mutex
 	history           History
@@ -101,7 +104,8 @@ func Prepare(ctx context.Context, target *client.Target, config Config) (*Worklo
 	config.ClientsPerRegion, config.ThinkTime = cmp.Or(config.ClientsPerRegion, 4), cmp.Or(config.ThinkTime, 10*time.Millisecond)
 	w := &Workload{
 		target: target, config: config, counterCount: 1 + int(config.Duration.Seconds()*countersPerSecond), reservationCounts: map[string]int{},
-		lastWrites: map[string]Key{}, history: History{Regions: target.Regions, MaxClockOffset: target.MaxClockOffset()},
+		lastWrites: map[string]Key{}, roundTrips: map[string]time.Duration{},
+		history: History{Regions: target.Regions, MaxClockOffset: target.MaxClockOffset()},
 	}
 	err := target.Retry(ctx, target.PrimaryRegion, func(conn *client.Conn) error {
 		result, err := conn.QueryText("SELECT coalesce(max(id), -1) FROM " + string(Counters))
@@ -119,8 +123,28 @@ func Prepare(ctx context.Context, target *client.Target, config Config) (*Worklo
 			rows[i] = client.InlineArguments("($1, $2, $3, 0)", conn.Node.Region, w.firstID+i, counterStock)
 		}
 		_, err := conn.QueryText(fmt.Sprintf("INSERT INTO %s VALUES %s ON CONFLICT DO NOTHING", Counters, strings.Join(rows, ", ")))
-		return err
+		if err != nil {
+			return err
+		}
+		return w.measureRoundTrip(conn)
 	})
+}
+
+func (w *Workload) measureRoundTrip(conn *client.Conn) error {
+	var samples [5]time.Duration
+	for i := range samples {
+		start := time.Now()
+		if _, err := conn.Sync(nil); err != nil {
+			return err
+		}
+		samples[i] = time.Since(start)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if roundTrip := slices.Min(samples[:]); roundTrip >= minDistantRoundTrip {
+		w.roundTrips[conn.Node.Region] = roundTrip
+	}
+	return nil
 }
 
 // Run runs the clients for the configured duration, or until ctx ends. Errors are recorded, not returned.

@@ -48,3 +48,14 @@ func TestClusterWithSkewedClocksPassesTwoRuns(t *testing.T) {
 		}
 	})
 }
+
+func TestProbesCommitFromADistantClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}, NodesPerRegion: 1})
+		cluster.Network.SetRoundTrip(servertest.ClientHost, servertest.GetHost(1), 200*time.Millisecond)
+		result := recordAndCheck(t, workloadtest.DescribeCluster(cluster), Config{Duration: 10 * time.Second})
+		if outage := result.Regions[0].LongestOutage; outage > maxOutage || result.Err() != nil {
+			t.Errorf("longest outage %v and error %v, expected at most %v and none", outage, result.Err(), maxOutage)
+		}
+	})
+}
