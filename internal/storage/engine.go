@@ -34,6 +34,11 @@ const (
 	maxMemTableBytes = 64 << 20
 	bloomBitsPerKey  = 10
 	importDirectory  = "import"
+
+	// A compaction of level 0 rewrites the whole next level, so it waits for this many flushes. The page
+	// cache keeps most reads from paying for them. From backlogSublevelCount on, compactions are not paced.
+	targetSublevelCount  = 6
+	backlogSublevelCount = 10
 )
 
 // Options configure an Engine. The zero value is a small engine in memory.
@@ -57,6 +62,8 @@ type Engine struct {
 	db            *pebble.DB
 	pool          *pagePool
 	loader        *pageLoader
+	// isOpened publishes db to the compactions that Pebble starts while it opens.
+	isOpened atomic.Bool
 	// openLock is shared by each read of Pebble, and taken permanently by Close.
 	openLock sync.RWMutex
 	// lastSequence numbers temporary files.
@@ -94,6 +101,7 @@ func Open(options Options) (*Engine, error) {
 	if err := e.initialize(); err != nil {
 		return nil, errors.Join(err, e.db.Close())
 	}
+	e.isOpened.Store(true)
 	return e, nil
 }
 
@@ -115,16 +123,16 @@ func removeOptionsFiles(fileSystem vfs.FS, directory string) error {
 func (e *Engine) buildPebbleOptions() *pebble.Options {
 	memTableBytes := min(max(e.options.CacheBytes/32, minMemTableBytes), maxMemTableBytes)
 	options := &pebble.Options{
-		FS:                          e.options.FS,
+		FS:                          &pacedFS{FS: e.options.FS, hasBacklog: e.hasBacklog},
 		FormatMajorVersion:          pebbleFormat,
 		DisableWAL:                  true,
 		Merger:                      deltaMerger,
 		CacheSize:                   e.options.CacheBytes - e.getPageCacheBytes(),
 		MemTableSize:                uint64(memTableBytes),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       2 * targetSublevelCount, // Pebble counts each sublevel twice.
 		L0StopWritesThreshold:       100,
-		LBaseMaxBytes:               4 * memTableBytes,
+		LBaseMaxBytes:               memTableBytes,
 		MaxOpenFiles:                4096,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(3, 1+runtime.GOMAXPROCS(0)/4) },
 		Logger:                      pebbleLogger{e.options.Logger},
@@ -141,10 +149,22 @@ func (e *Engine) buildPebbleOptions() *pebble.Options {
 	options.Levels[1].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
 	// A flushable ingestion is made durable by the write-ahead log, which is off.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// At the default of 0.1, a table of short-lived rows pushes every file that it shares to the last
+	// level, which doubles the bytes that compactions write (journal/compaction.md).
+	options.Experimental.TombstoneDenseCompactionThreshold = 0.5
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.FileCacheShards = min(8, runtime.GOMAXPROCS(0))
 	options.EnsureDefaults()
 	return options
+}
+
+// hasBacklog reports whether flushes or compactions fall behind the writes.
+func (e *Engine) hasBacklog() bool {
+	if !e.isOpened.Load() {
+		return false
+	}
+	metrics := e.db.Metrics()
+	return metrics.Levels[0].Sublevels >= backlogSublevelCount || metrics.MemTable.Size > 2*e.pebbleOptions.MemTableSize
 }
 
 func (e *Engine) getPageCacheBytes() int64 { return e.options.CacheBytes / 4 * 3 }
