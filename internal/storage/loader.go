@@ -46,19 +46,28 @@ type loadRequest struct {
 func startPageLoader(pool *pagePool) *pageLoader {
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &pageLoader{pool: pool, requests: make(chan loadRequest, maxQueuedLoads), cancel: cancel}
-	l.goroutine.Go(func() {
-		for {
-			select {
-			case request := <-l.requests:
-				if startedAt := time.Now(); !l.load(request.index, request.target) {
-					_ = ctxtime.Sleep(ctx, failedLoadPauseFactor*time.Since(startedAt)) // The select sees a cancellation.
-				}
-			case <-ctx.Done():
-				return
-			}
-		}
-	})
+	l.goroutine.Go(func() { l.serveRequests(ctx) })
 	return l
+}
+
+// serveRequests sleeps as long as it works, for the reason given at pacedFS.
+func (l *pageLoader) serveRequests(ctx context.Context) {
+	var pause time.Duration
+	for {
+		select {
+		case request := <-l.requests:
+			if startedAt := time.Now(); l.load(request.index, request.target) {
+				pause += time.Since(startedAt)
+			} else {
+				pause += failedLoadPauseFactor * time.Since(startedAt)
+			}
+		case <-ctx.Done():
+			return
+		}
+		if pause >= pacingInterval && ctxtime.Sleep(ctx, pause) == nil {
+			pause = 0
+		}
+	}
 }
 
 func (l *pageLoader) stop() {
