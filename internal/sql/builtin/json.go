@@ -2,6 +2,7 @@ package builtin
 
 import (
 	"strconv"
+	"strings"
 
 	"regionsql/internal/sql/types"
 )
@@ -152,11 +153,19 @@ func hasJSONChild(node types.JSONNode, matches func(types.JSONNode) bool) bool {
 // containsJSON implements @> on shallow nodes. It is quadratic, so it watches for cancellation.
 func containsJSON(c *Context, outer, inner types.JSONNode) bool {
 	if outer.Type != inner.Type || outer.Type < types.JSONArray {
-		return types.CompareJSON(outer, inner) == 0
+		return areEqualJSONScalars(&outer, &inner)
 	}
 	return !hasJSONChild(inner, func(part types.JSONNode) bool {
 		return c.checkCancellation() != nil || !containsJSONChild(c, outer, part)
 	})
+}
+
+// areEqualJSONScalars relies on jsonb's canonical text, in which only a fraction has several spellings.
+func areEqualJSONScalars(a, b *types.JSONNode) bool {
+	if a.Type == types.JSONNumber && (strings.Contains(a.Text, ".") || strings.Contains(b.Text, ".")) {
+		return types.CompareJSON(*a, *b) == 0
+	}
+	return a.Type == b.Type && a.Text == b.Text
 }
 
 func containsJSONChild(c *Context, outer, part types.JSONNode) bool {

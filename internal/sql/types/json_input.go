@@ -47,19 +47,29 @@ func (p *jsonParser) newError() error {
 
 func (p *jsonParser) parseDocument() (JSONNode, error) {
 	node, err := p.parseValue(0)
-	if p.rest = p.skipSpace(); err == nil && p.rest != "" {
+	if p.skipSpace(); err == nil && p.rest != "" {
 		err = p.newError()
 	}
 	return node, err
 }
 
 func (p *jsonParser) skipSpace() string {
-	_, rest := cutWhile(p.rest, 0, func(c byte) bool { return c == ' ' || c == '\n' || c == '\t' || c == '\r' })
-	return rest
+	for p.rest != "" && p.rest[0] <= ' ' && (p.rest[0] == ' ' || p.rest[0] == '\n' || p.rest[0] == '\t' || p.rest[0] == '\r') {
+		p.rest = p.rest[1:]
+	}
+	return p.rest
 }
 
-func (p *jsonParser) consume(token string) (found bool) {
-	p.rest, found = strings.CutPrefix(p.skipSpace(), token)
+func (p *jsonParser) consume(delimiter byte) bool {
+	if p.skipSpace() == "" || p.rest[0] != delimiter {
+		return false
+	}
+	p.rest = p.rest[1:]
+	return true
+}
+
+func (p *jsonParser) consumeWord(word string) (found bool) {
+	p.rest, found = strings.CutPrefix(p.rest, word)
 	return found
 }
 
@@ -72,19 +82,19 @@ func (p *jsonParser) parseValue(depth int) (node JSONNode, err error) {
 	}
 	start := p.skipSpace()
 	switch {
-	case p.consume(`"`):
+	case p.consume('"'):
 		node.Type = JSONString
 		node.Text, err = p.parseString()
-	case p.consume("{"):
+	case p.consume('{'):
 		node.Type = JSONObject
-		if node.Children, err = p.parseChildren("}", depth); p.isJSONB {
+		if node.Children, err = p.parseChildren('}', depth); p.isJSONB {
 			node = NewJSONObject(node.Children)
 		}
-	case p.consume("["):
+	case p.consume('['):
 		node.Type = JSONArray
-		node.Children, err = p.parseChildren("]", depth)
-	case p.consume("null"):
-	case p.consume("true") || p.consume("false"):
+		node.Children, err = p.parseChildren(']', depth)
+	case p.consumeWord("null"):
+	case p.consumeWord("true") || p.consumeWord("false"):
 		node.Type, node.Text = JSONBoolean, start[:len(start)-len(p.rest)]
 	default:
 		node.Type = JSONNumber
@@ -94,13 +104,13 @@ func (p *jsonParser) parseValue(depth int) (node JSONNode, err error) {
 	return node, err
 }
 
-func (p *jsonParser) parseChildren(closer string, depth int) (children []JSONNode, err error) {
+func (p *jsonParser) parseChildren(closer byte, depth int) (children []JSONNode, err error) {
 	for !p.consume(closer) {
-		if children != nil && !p.consume(",") {
+		if children != nil && !p.consume(',') {
 			return nil, p.newError()
 		}
 		var key string
-		if closer == "}" {
+		if closer == '}' {
 			if key, err = p.parseKey(); err != nil {
 				return nil, err
 			}
@@ -116,11 +126,11 @@ func (p *jsonParser) parseChildren(closer string, depth int) (children []JSONNod
 }
 
 func (p *jsonParser) parseKey() (string, error) {
-	if !p.consume(`"`) {
+	if !p.consume('"') {
 		return "", p.newError()
 	}
 	key, err := p.parseString()
-	if err == nil && !p.consume(":") {
+	if err == nil && !p.consume(':') {
 		err = p.newError()
 	}
 	return key, err
@@ -162,7 +172,9 @@ func (p *jsonParser) parseString() (string, error) {
 		var run string
 		run, p.rest = cutWhile(p.rest, 0, func(c byte) bool { return c >= ' ' && c != '"' && c != '\\' })
 		if rest, ok := strings.CutPrefix(p.rest, `"`); ok {
-			p.rest = rest
+			if p.rest = rest; unescaped == nil {
+				return run, nil
+			}
 			return aliasString(unescaped) + run, nil
 		}
 		character, err := p.parseEscape()

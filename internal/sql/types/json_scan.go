@@ -28,7 +28,7 @@ func (n JSONNode) ScanChildren(yield func(JSONNode) bool) {
 	if n.Type < JSONArray {
 		return
 	}
-	for p := (jsonParser{rest: skipSpace(n.Source[1 : len(n.Source)-1])}); p.rest != ""; p.consume(",") {
+	for p := (jsonParser{rest: skipSpace(n.Source[1 : len(n.Source)-1])}); p.rest != ""; p.consume(',') {
 		var key string
 		if n.Type == JSONObject {
 			key, _ = p.parseKey() // The text is valid.
