@@ -56,7 +56,7 @@ avoiding the empty `read` that Go's poller makes per message.
 - **Reads of another region's row** wait one one-way delay + E + (the reader's clock minus the leader's HLC) + half a close interval.
   With skews of up to 20 ms either way, the third term alone can exceed the 15 ms that the median objective allows. With the default seed it
   does for readers in ap-northeast. Bounding the start time by the slowest neighbour's clock would help, but one wrong clock would then
-  make healthy nodes read stale data. We only halved the close interval.
+  make healthy nodes read stale data. We first only halved the close interval; [clock-bounds.md](clock-bounds.md) has the later fix.
 - **`FOR UPDATE` and `RETURNING available` on hot rows** must wait until no other region holds a reservation, and a cross-region
   one keeps the row for 600 ms. With 5% of checkouts in each of six other shapes, the ordinary checkout's p99 was 3.6 to 6 s, because each
   exclusive request forced its own drain. Serving all of them in one drain gave 1.6 to 1.8 s with 5% in each of these two shapes (so the

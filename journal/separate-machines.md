@@ -114,7 +114,7 @@ average; they were concentrated on the older nodes, and not counted per node.
 - **The first run collapsed.** At 25,000 offered, the first node of each region was restarted within 25 s, three global voters among them. The
   global group then changed leaders for about 3 minutes, also after the load had ended. Each new leader missed heartbeats by the thousand.
   The likely cause is that every node with stalled relays subscribed to the leader. Now only five per region do. The same faults were not
-  repeated, and these machines also delay first packets between peers, so the cause is not proven.
+  repeated, and these machines also delay first packets between peers, so the cause is not proven. [global-failover.md](global-failover.md) reproduces a collapse with another cause.
 - After that change all 300 were restarted at once, and 291 had a current global log within about 25 s.
 - At 12,000 offered, the global leader was killed for 18 s, and later eu-west was cut off for 20 s. No answer was wrong and the history
   passed. In each region's first driver, the worst 5 s outside the cut had 90% of the offered rate. The history's availability probes never

@@ -171,10 +171,14 @@ const surrenderIndex = math.MaxUint64
 func (r *Replica) buildAcknowledgement() acknowledgement {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return acknowledgement{r.host.holder, r.appliedIndex, r.global.closed, hlc.Timestamp(r.host.reliedThrough.Load())}
+	index := r.appliedIndex
+	if r.host.hasSurrenderedLease.Load() {
+		index = surrenderIndex
+	}
+	return acknowledgement{r.host.holder, index, r.global.closed, hlc.Timestamp(r.host.reliedThrough.Load())}
 }
 
-// sendAcknowledgement does not wait to share a message if isAwaited says that a write waits for it.
+// sendAcknowledgement is periodic, unless isAwaited says that an announced write waits for it.
 func (h *Host) sendAcknowledgement(isAwaited bool) {
 	h.sendToGlobalLeader(&leaderBatch{isAwaited: isAwaited, acknowledgements: []acknowledgement{h.getGlobal().buildAcknowledgement()}})
 }
@@ -186,9 +190,7 @@ func (h *Host) SurrenderReadLease() {
 	r.mutex.Lock() // waits for the reads that rely on the lease
 	h.hasSurrenderedLease.Store(true)
 	r.unlock()
-	final := r.buildAcknowledgement()
-	final.index = surrenderIndex
-	payload := codec.Append(nil, &leaderBatch{acknowledgements: []acknowledgement{final}})
+	payload := codec.Append(nil, &leaderBatch{acknowledgements: []acknowledgement{r.buildAcknowledgement()}})
 	ctx, cancel := context.WithTimeout(h.ctx, leaseDuration)
 	defer cancel()
 	var calls sync.WaitGroup
