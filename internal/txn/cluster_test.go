@@ -52,7 +52,7 @@ type testNode struct {
 }
 
 type testCluster struct {
-	*testing.T
+	testing.TB
 	network  *memnet.Network
 	topology *topology.Topology
 	nodes    map[kv.NodeID]*testNode
@@ -61,23 +61,25 @@ type testCluster struct {
 
 // runCluster runs test in virtual time. skews holds the clock offset of each node that has one.
 func runCluster(t *testing.T, skews map[kv.NodeID]time.Duration, test func(*testCluster)) {
-	synctest.Test(t, func(t *testing.T) {
-		c := &testCluster{T: t, network: memnet.New(1), topology: newTopology(),
-			nodes: map[kv.NodeID]*testNode{}, logs: map[kv.GroupID]*scriptedLog{}}
-		for id, node := range c.topology.Nodes {
-			c.startNode(node, skews[id])
-			for peerID, peer := range c.topology.Nodes {
-				if peer.Region != node.Region {
-					c.setRoundTrip(id, peerID, wanRoundTrip)
-				}
+	synctest.Test(t, func(t *testing.T) { test(startCluster(t, skews)) })
+}
+
+func startCluster(t testing.TB, skews map[kv.NodeID]time.Duration) *testCluster {
+	c := &testCluster{TB: t, network: memnet.New(1), topology: newTopology(),
+		nodes: map[kv.NodeID]*testNode{}, logs: map[kv.GroupID]*scriptedLog{}}
+	for id, node := range c.topology.Nodes {
+		c.startNode(node, skews[id])
+		for peerID, peer := range c.topology.Nodes {
+			if peer.Region != node.Region {
+				c.setRoundTrip(id, peerID, wanRoundTrip)
 			}
 		}
-		for id := kv.GlobalGroup; id <= groupW; id++ {
-			c.startLog(c.topology.Groups[id])
-		}
-		time.Sleep(time.Second)
-		test(c)
-	})
+	}
+	for id := kv.GlobalGroup; id <= groupW; id++ {
+		c.startLog(c.topology.Groups[id])
+	}
+	time.Sleep(time.Second)
+	return c
 }
 
 func newTopology() *topology.Topology {
@@ -110,7 +112,7 @@ func (c *testCluster) startNode(member *topology.Node, skew time.Duration) {
 	node.clock.SetSkew(skew)
 	node.host = replica.NewHost(replica.Config{
 		Node: member.ID, Region: member.Region, Clock: node.clock, Engine: engine,
-		Transport: transporttest.Start(c.T, c.network, member.ID, node.clock), Logger: slog.New(slog.DiscardHandler),
+		Transport: transporttest.Start(c.TB, c.network, member.ID, node.clock), Logger: slog.New(slog.DiscardHandler),
 		GetTopology: func() *topology.Topology { return c.topology }, OnTopologyWrite: func() {},
 		OnStorageError: func(err error) { c.Error(err) },
 	})
