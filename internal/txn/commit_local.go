@@ -55,6 +55,10 @@ func (c *committer) attemptLocalCommit(ctx context.Context) (hlc.Timestamp, erro
 		c.lastRound--
 		return 0, c.gateway.newUnknownOutcomeError(findUnanswered(calls).home)
 	case refused == nil:
+		if mode == protocol.OnePhase {
+			// The leader released the locks when it applied the commit, so it needs no notice.
+			c.lockedGroups = slices.DeleteFunc(c.lockedGroups, func(group kv.GroupID) bool { return group == calls[0].group })
+		}
 		return commitTimestamp, nil
 	case mode == protocol.Parallel || dependent != 0:
 		c.abortRounds()
