@@ -25,6 +25,7 @@ const (
 	kindMove
 	kindStage
 	kindTag
+	kindRound
 )
 
 var commandConstructors = [...]func() command{
@@ -41,6 +42,7 @@ var commandConstructors = [...]func() command{
 	kindMove:     func() command { return new(moveCommand) },
 	kindStage:    func() command { return new(stageCommand) },
 	kindTag:      func() command { return new(tagCommand) },
+	kindRound:    func() command { return new(roundCommand) },
 }
 
 // command is a state change that a leader has already validated, so applying it cannot fail.

@@ -15,6 +15,7 @@ func FuzzDecodeEntry(f *testing.F) {
 	writes := []protocol.Write{{Key: kv.SchemaVersionKey, Kind: protocol.Add, Hold: hold}}
 	for _, seed := range []command{
 		&round{PrepareRequest: protocol.PrepareRequest{Txn: txn, Writes: writes}, timestamp: 3},
+		&roundCommand{PrepareRequest: protocol.PrepareRequest{Txn: txn, Mode: protocol.Parallel, Dependent: 2}, encodedLocks: []byte{0}},
 		&resolveCommand{txn, 1, 4},
 		&commitCommand{record: &commitRecord{txn, 5, []protocol.Participant{{Group: 2, Round: 1}}, true}, writes: writes},
 		&report{node: 1, resolved: watermarks{2: 6}},

@@ -64,7 +64,7 @@ func (r *Replica) prepareFold(resolved watermarks) hlc.Timestamp {
 	if r.global != nil {
 		r.global.dropExpired()
 	}
-	if r.appliedIndex > r.checkpointIndex && len(r.checkpoints) < maxQueuedCheckpoints {
+	if r.appliedIndex > r.checkpointIndex && len(r.checkpoints) < maxQueuedCheckpoints && r.decodeRoundLocksLocked() {
 		r.checkpointIndex = r.appliedIndex
 		r.checkpoints = append(r.checkpoints, r.captureCheckpointLocked())
 	}

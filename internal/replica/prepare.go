@@ -218,7 +218,7 @@ func (r *Replica) proposeRoundLocked(proposed *round, responder Responder) {
 	}
 	proposed.isProposed = true
 	r.addRoundLocked(proposed)
-	r.proposeLocked(proposal{proposed, responder, &protocol.Response{Timestamp: proposed.timestamp}})
+	r.proposeLocked(proposal{(*roundCommand)(proposed), responder, &protocol.Response{Timestamp: proposed.timestamp}})
 }
 
 // finish acts on an outcome that the transaction's gateway knows.

@@ -10,16 +10,19 @@ import (
 	"regionsql/internal/replica/protocol"
 )
 
-// round is one prepare of a transaction in a regional group, and the command that logs it.
+// round is one prepare of a transaction in a regional group. Its own encoding is that of checkpoints,
+// and of logs older than roundCommand.
 //
 //	proposed (leader only) -> logged -> decided -> resolved
 //
 // A round is decided as soon as this node knows its outcome, which makes its writes visible. It
 // stays until the resolveCommand is applied, so that a checkpoint depends on the log alone.
 type round struct {
-	// The request and the prepare timestamp are immutable.
+	// The request and the prepare timestamp are immutable once encodedLocks is nil.
 	protocol.PrepareRequest
 	timestamp hlc.Timestamp
+	// encodedLocks, unless nil, stands in for the request's reads and holds. It is nil on a leader.
+	encodedLocks []byte
 
 	// intent is in the version table until the round is decided.
 	intent                mvcc.Intent
@@ -57,9 +60,9 @@ func (m *round) applyLocked(r *Replica, _ uint64) {
 	}
 }
 
-func (m *round) revertLocked(r *Replica) {
-	r.decideLocked(m, 0)
-	r.removeRoundLocked(m)
+func (m *roundCommand) revertLocked(r *Replica) {
+	r.decideLocked((*round)(m), 0)
+	r.removeRoundLocked((*round)(m))
 }
 
 // resolveCommand logs the outcome of a round. commitTimestamp is zero for an abort.
@@ -241,6 +244,9 @@ func (r *Replica) maybeReleaseLocksLocked(txn protocol.TxnID) {
 
 // restoreRoundLocksLocked rebuilds a new leader's locks and escrow bounds from the log (S11).
 func (r *Replica) restoreRoundLocksLocked() {
+	if !r.decodeRoundLocksLocked() {
+		return
+	}
 	now := r.host.Clock.Now()
 	for pending := range r.listRoundsLocked {
 		pending.isResolving = false

@@ -44,3 +44,19 @@ func TestRoundWithUnroutedParticipantIsResolved(t *testing.T) {
 		c.expectNothingPending()
 	})
 }
+
+func TestS11NewLeaderKnowsHoldsFromACheckpoint(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		stock := newKey(partitionA, "stock")
+		c.begin(1).put(stock, 1).commit()
+		buyer := c.begin(4)
+		buyer.reserve(stock, 1)
+		time.Sleep(6 * time.Second)
+		c.logs[groupA].restore(2)
+		c.logs[groupA].changeLeader(2)
+		contender := startOperation(func() kv.EscrowResult { return c.begin(1).reserve(stock, 1) })
+		time.Sleep(time.Second)
+		buyer.commit()
+		expectEqual(c, "contender", <-contender, kv.EscrowNoRow)
+	})
+}

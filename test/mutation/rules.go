@@ -41,6 +41,7 @@ var mutations = []mutation{
 	{"replica/lock", "TestS11MatchesEnumerationOfOutcomes", "replica/lock/escrow.go", "lowest < 0 && worst+lowest", "false && worst+lowest"},
 	{"replica/lock", "TestS11MatchesEnumerationOfOutcomes", "replica/lock/escrow.go", "case best < ", "case min(best, worst) < "},
 	{"txn", "TestS11NewLeaderKnowsLoggedHolds", "replica/replica.go", "r.restoreRoundLocksLocked()", ""},
+	{"txn", "TestS11NewLeaderKnowsHoldsFromACheckpoint", "replica/fold.go", " && r.decodeRoundLocksLocked()", ""},
 	{"replication", "TestS12VoterThatLostAWriteDoesNotVote", "replication/rollback.go", "incoming.startSequence < known.sequence", "false"},
 	{"replication", "TestS12VoterWaitsForTheVerdictOfASlowPeer", "replication/verification.go", "if m.isVerified {", "if true {"},
 	{"replication", "TestS12PeersRememberProgressAcrossTheirRestart", "replication/rollback.go", "p.progress != p.savedProgress", "false"},

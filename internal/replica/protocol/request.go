@@ -234,16 +234,16 @@ func (r *PrepareRequest) Route() (kv.GroupID, transport.Method) { return r.Group
 // Code implements codec.Message.
 func (r *PrepareRequest) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Group)
-	r.Txn.Code(c)
-	codec.Uint(c, &r.Round)
-	r.codeMode(c)
-	codec.Slice(c, &r.Participants, codec.Uint)
+	r.CodeIdentity(c)
 	codec.Int(c, &r.ValidThrough)
 	codec.Messages(c, &r.Reads)
 	codec.Messages(c, &r.Writes)
 }
 
-func (r *PrepareRequest) codeMode(c *codec.Codec) {
+// CodeIdentity codes the fields that name the round and say what decides it.
+func (r *PrepareRequest) CodeIdentity(c *codec.Codec) {
+	r.Txn.Code(c)
+	codec.Uint(c, &r.Round)
 	mode := r.Mode
 	if r.Dependent != 0 {
 		mode |= hasDependentFlag
@@ -254,6 +254,7 @@ func (r *PrepareRequest) codeMode(c *codec.Codec) {
 	if mode&hasDependentFlag != 0 {
 		codec.Uint(c, &r.Dependent)
 	}
+	codec.Slice(c, &r.Participants, codec.Uint)
 }
 
 // QueryRequest asks what became of a OnePhase or Parallel round. The leader answers Aborted only

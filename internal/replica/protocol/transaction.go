@@ -95,6 +95,13 @@ func (w *Write) GetSpan() kv.Span {
 
 // Code implements codec.Message.
 func (w *Write) Code(c *codec.Codec) {
+	if CodeWithoutHold(c, w); w.Kind == Add {
+		codec.Pointer(c, &w.Hold)
+	}
+}
+
+// CodeWithoutHold codes what a replica needs to apply w.
+func CodeWithoutHold(c *codec.Codec, w *Write) {
 	codec.Bytes(c, &w.Key)
 	codec.Uint(c, &w.Kind)
 	codeColumns(c, &w.Changed)
@@ -102,10 +109,7 @@ func (w *Write) Code(c *codec.Codec) {
 	if c.Decoding() && (len(w.Key) < kv.IndexPrefixLength || w.Kind > Patch) {
 		c.Fail()
 	}
-	switch w.Kind {
-	case Add:
-		codec.Pointer(c, &w.Hold)
-	case Bulk:
+	if w.Kind == Bulk {
 		codec.Pointer(c, &w.Run)
 	}
 }
