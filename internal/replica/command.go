@@ -63,7 +63,8 @@ func appendCommand(entry []byte, appended command) []byte {
 	return codec.Append(append(entry, byte(appended.getKind())), appended)
 }
 
-func decodeEntry(entry []byte) (proposals []proposal, err error) {
+// decodeEntry appends the commands of entry to proposals.
+func decodeEntry(proposals []proposal, entry []byte) (_ []proposal, err error) {
 	for len(entry) > 0 {
 		if entry[0] == 0 || int(entry[0]) >= len(commandConstructors) {
 			return nil, codec.ErrMalformed

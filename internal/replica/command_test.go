@@ -23,13 +23,13 @@ func FuzzDecodeEntry(f *testing.F) {
 		&announcement{txn: txn, spans: []kv.Span{kv.PrefixSpan(kv.SchemaVersionKey)}},
 	} {
 		entry := appendCommand(nil, seed)
-		if decoded, err := decodeEntry(entry); err != nil || !reflect.DeepEqual(decoded[0].command, seed) {
+		if decoded, err := decodeEntry(nil, entry); err != nil || !reflect.DeepEqual(decoded[0].command, seed) {
 			f.Errorf("%+v decoded as %+v with error %v", seed, decoded, err)
 		}
 		f.Add(entry)
 	}
 	f.Fuzz(func(t *testing.T, entry []byte) {
-		decoded, err := decodeEntry(entry)
+		decoded, err := decodeEntry(nil, entry)
 		if err != nil {
 			return
 		}
@@ -37,7 +37,7 @@ func FuzzDecodeEntry(f *testing.F) {
 		for _, proposed := range decoded {
 			encoded = appendCommand(encoded, proposed.command)
 		}
-		if again, err := decodeEntry(encoded); err != nil || !reflect.DeepEqual(again, decoded) {
+		if again, err := decodeEntry(nil, encoded); err != nil || !reflect.DeepEqual(again, decoded) {
 			t.Errorf("%+v decoded again as %+v with error %v", decoded, again, err)
 		}
 	})

@@ -55,6 +55,8 @@ type Replica struct {
 	// closed is the timestamp through which every write is known here, committed or as an intent.
 	closed   horizon
 	requests requestSampler
+	// spareProposals is an empty slice for Apply and Drain to reuse. They never overlap.
+	spareProposals []proposal
 
 	// foldMutex serializes the writers of store and guards checkpoints. It precedes mutex.
 	foldMutex   sync.Mutex
@@ -181,9 +183,6 @@ func (r *Replica) refuseLocked(responder Responder, status protocol.Status) {
 // entry by itself.
 func (r *Replica) proposeLocked(proposed proposal) {
 	leader := r.leader
-	if leader.batch == nil {
-		leader.batch = make([]byte, 0, initialBatchBytes)
-	}
 	leader.batch = appendCommand(leader.batch, proposed.command)
 	leader.proposals = append(leader.proposals, proposed)
 	leader.needsWake = leader.needsWake || proposed.responder != nil
@@ -197,14 +196,19 @@ func (r *Replica) proposeLocked(proposed proposal) {
 }
 
 const (
-	initialBatchBytes = 512
+	maxSpareProposals = 1024
 	// maxBatchBytes bounds a log entry, which may exceed it by one request.
 	maxBatchBytes = 1 << 20
 )
 
-func (r *Replica) sealBatchLocked() sealedEntry {
-	entry := sealedEntry{data: r.leader.batch, proposals: r.leader.proposals}
-	if r.leader.batch, r.leader.proposals = nil, nil; r.global == nil {
+func (r *Replica) sealBatchLocked() (entry sealedEntry) {
+	if leader := r.leader; len(leader.batch) > 0 {
+		entry.data, entry.proposals = leader.batch, leader.proposals
+		if leader.batch, leader.proposals = nil, nil; cap(entry.data) <= maxPooledBufferBytes {
+			entry.data, leader.batch = slices.Clone(entry.data), entry.data[:0]
+		}
+	}
+	if r.global == nil {
 		entry.closed = r.host.Clock.Now()
 	}
 	return entry
@@ -228,6 +232,9 @@ func (r *Replica) Drain() (data []byte, closed hlc.Timestamp) {
 		leader.sealed = slices.Delete(leader.sealed, 0, 1)
 	} else {
 		entry = r.sealBatchLocked()
+		if leader.proposals == nil {
+			leader.proposals, r.spareProposals = r.spareProposals, nil
+		}
 	}
 	if entry.data != nil {
 		leader.drained = append(leader.drained, entry.proposals)
@@ -245,7 +252,7 @@ func (r *Replica) Apply(index uint64, data []byte) {
 	var proposals []proposal
 	if !isOwnEntry {
 		var err error
-		if proposals, err = decodeEntry(data); err != nil {
+		if proposals, err = decodeEntry(r.spareProposals, data); err != nil {
 			r.fail(fmt.Errorf("log entry %d of group %d: %w", index, r.group.ID, err))
 		}
 	}
@@ -263,6 +270,9 @@ func (r *Replica) Apply(index uint64, data []byte) {
 		if applied.responder != nil {
 			r.replyLocked(applied.responder, applied.response)
 		}
+	}
+	if clear(proposals); cap(proposals) <= maxSpareProposals {
+		r.spareProposals = proposals[:0]
 	}
 	r.appliedIndex = index
 	if r.global != nil {

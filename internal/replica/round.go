@@ -24,6 +24,8 @@ type round struct {
 	// encodedLocks, unless nil, stands in for the request's reads and holds. It is nil on a leader.
 	encodedLocks []byte
 
+	// roundsArray holds the entry of Replica.rounds while the transaction has no other round.
+	roundsArray [1]*round
 	// intent is in the version table until the round is decided.
 	intent                mvcc.Intent
 	isProposed            bool
@@ -111,7 +113,11 @@ func (r *Replica) listRoundsLocked(yield func(*round) bool) {
 }
 
 func (r *Replica) addRoundLocked(added *round) {
-	r.rounds[added.Txn] = append(r.rounds[added.Txn], added)
+	rounds := r.rounds[added.Txn]
+	if rounds == nil {
+		rounds = added.roundsArray[:0]
+	}
+	r.rounds[added.Txn] = append(rounds, added)
 	added.intent.Writes, added.intent.Timestamp = added.Writes, added.timestamp
 	added.intent.IsGlobal = added.Mode == protocol.Global
 	r.versions.AddIntent(&added.intent)
