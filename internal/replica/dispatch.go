@@ -105,6 +105,24 @@ func (r *remoteResponder) Respond(response *protocol.Response) {
 	encodeTemporarily(response, r.caller.Reply)
 }
 
+// sendReplies makes one write for the replies that go to one node, such as those of a log entry.
+func sendReplies(replies []reply) {
+	setCorked := func(corked bool) {
+		for _, pending := range replies {
+			if remote, isRemote := pending.responder.(*remoteResponder); isRemote {
+				remote.caller.SetCorked(corked)
+			}
+		}
+	}
+	if len(replies) > 1 {
+		setCorked(true)
+		defer setCorked(false)
+	}
+	for _, pending := range replies {
+		pending.responder.Respond(pending.response)
+	}
+}
+
 var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // encodeTemporarily passes the encoding of message to use, which must not retain it.

@@ -152,7 +152,7 @@ func (r *Replica) unlock() {
 		r.leader.locks.ResumeWaiters()
 		needsWake, r.leader.needsWake = r.leader.needsWake, false
 	}
-	var buffer [4]reply
+	var buffer [16]reply
 	replies, resumptions := append(buffer[:0], r.replies...), r.resumptions
 	clear(r.replies)
 	r.replies, r.resumptions = r.replies[:0], nil
@@ -161,9 +161,7 @@ func (r *Replica) unlock() {
 	if needsWake {
 		(*r.log.Load()).Wake()
 	}
-	for _, pending := range replies {
-		pending.responder.Respond(pending.response)
-	}
+	sendReplies(replies)
 	resumeAll(resumptions)
 }
 

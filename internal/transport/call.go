@@ -33,6 +33,13 @@ func (r Request) Reply(payload []byte) {
 	}
 }
 
+// SetCorked(true) lets the replies on r's connection wait for SetCorked(false), and share one write.
+func (r Request) SetCorked(corked bool) {
+	if r.connection != nil {
+		r.connection.setCorked(corked)
+	}
+}
+
 // TryReply is Reply for a large payload. It sends nothing and returns false if the connection's
 // queue is half full, which leaves the rest to the replies that cannot be repeated.
 func (r Request) TryReply(payload []byte) bool {

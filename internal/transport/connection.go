@@ -52,7 +52,7 @@ type connection struct {
 	pending       []byte
 	spare         []byte // the previous write's buffer
 	writing       bool
-	corked        bool // the reader is delivering a batch of requests, and flushes after it
+	corked        bool // a batch of replies is under way, and its sender flushes after it
 	lazy          bool // registered with the lazyFlusher
 	calls         map[uint64]completion
 	lastCallID    uint64
