@@ -51,8 +51,9 @@ type copyLoad struct {
 	ordinals []int
 	options  *copyformat.Options
 	loader   *dml.Loader
-	// lines holds the input line of each row, as the loader reports a violation by row number.
-	lines []int64
+	// lines holds the input line of each row after checkedRowCount, as the loader reports a violation by row number.
+	lines           []int64
+	checkedRowCount int64
 }
 
 func (s *Session) newCopyLoad(node *pg_query.CopyStmt) (load *copyLoad, err error) {
@@ -118,6 +119,9 @@ func (l *copyLoad) addRows(reader *copyformat.Reader) error {
 				return l.locateError(err, reader.GetLine(), ", column "+column.Name)
 			}
 		}
+		if count := l.loader.CountCheckedRows(); count > l.checkedRowCount {
+			l.lines, l.checkedRowCount = l.lines[count-l.checkedRowCount:], count
+		}
 		l.lines = append(l.lines, reader.GetLine())
 		if err := l.loader.Add(values); err != nil {
 			return l.locateLoaderError(err)
@@ -127,8 +131,8 @@ func (l *copyLoad) addRows(reader *copyformat.Reader) error {
 }
 
 func (l *copyLoad) locateLoaderError(err error) error {
-	if row := l.loader.GetFailedRow(); err != nil && row > 0 {
-		return l.locateError(err, l.lines[row-1], "")
+	if row := l.loader.GetFailedRow(); err != nil && row > l.checkedRowCount {
+		return l.locateError(err, l.lines[row-1-l.checkedRowCount], "")
 	}
 	return err
 }

@@ -152,7 +152,8 @@ func (t *transaction) consumePage(scan *kv.Scan, source *readCall, cursor *proto
 		page.Boundary = groupBoundary
 	}
 	page = t.writes.overlay(page, cursor, t.getVisiblePosition(options))
-	covered, rest := cursor.Split(page.Boundary)
+	// The recorded read must not keep the whole response alive.
+	covered, rest := cursor.Split(bytes.Clone(page.Boundary))
 	if scan.Pairs, scan.Done = page.Pairs, page.Boundary == nil; !scan.Done {
 		scan.Span = rest
 	}

@@ -61,5 +61,8 @@ func (l *Loader) Finish() (rowCount int64, err error) {
 	return l.batch.rowCount, l.batch.Finish(l.batch.state)
 }
 
+// CountCheckedRows returns the number of leading rows that GetFailedRow can no longer return.
+func (l *Loader) CountCheckedRows() int64 { return l.batch.flushedRowCount }
+
 // GetFailedRow returns the 1-based number of the row that caused an error, or 0 if that is unknown.
 func (l *Loader) GetFailedRow() int64 { return l.batch.failedRow }
