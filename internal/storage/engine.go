@@ -23,6 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"regionsql/internal/background"
 	"regionsql/internal/kv"
 )
 
@@ -122,6 +123,7 @@ func removeOptionsFiles(fileSystem vfs.FS, directory string) error {
 
 func (e *Engine) buildPebbleOptions() *pebble.Options {
 	memTableBytes := min(max(e.options.CacheBytes/32, minMemTableBytes), maxMemTableBytes)
+	maxCompactionCount := min(3, 1+runtime.GOMAXPROCS(0)/4)
 	options := &pebble.Options{
 		FS:                          &pacedFS{FS: e.options.FS, hasBacklog: e.hasBacklog},
 		FormatMajorVersion:          pebbleFormat,
@@ -134,10 +136,14 @@ func (e *Engine) buildPebbleOptions() *pebble.Options {
 		L0StopWritesThreshold:       100,
 		LBaseMaxBytes:               memTableBytes,
 		MaxOpenFiles:                4096,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, min(3, 1+runtime.GOMAXPROCS(0)/4) },
+		CompactionConcurrencyRange:  func() (int, int) { return 1, maxCompactionCount },
 		Logger:                      pebbleLogger{e.options.Logger},
 		EventListener: &pebble.EventListener{
 			BackgroundError: e.fail,
+			CompactionBegin: func(pebble.CompactionInfo) { background.BeginTask() },
+			CompactionEnd:   func(pebble.CompactionInfo) { background.EndTask() },
+			FlushBegin:      func(pebble.FlushInfo) { background.BeginTask() },
+			FlushEnd:        func(pebble.FlushInfo) { background.EndTask() },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { e.fail(errors.Join(ErrCorrupt, info.Details)) },
 		},
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/tidwall/btree"
 
+	"regionsql/internal/background"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/pgerror"
@@ -69,6 +70,7 @@ func (b *writeBuffer) spill(engine *storage.Engine) error {
 		spilled.add(entry.Write)
 	}
 	*b = writeBuffer{spilled: spilled}
+	background.BeginTask()
 	return nil
 }
 
@@ -126,6 +128,10 @@ func (b *writeBuffer) truncate(position int) (byteCount int) {
 
 // listFinal iterates in key order over each key's last entry.
 func (b *writeBuffer) listFinal(yield func(*bufferedWrite) bool) {
+	if b.spilled != nil {
+		b.spilled.listFinal(yield)
+		return
+	}
 	b.listInSpan(storage.AllKeys, false, b.getPosition())(yield)
 }
 

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"sort"
 
+	"regionsql/internal/background"
 	"regionsql/internal/codec"
 	"regionsql/internal/kv"
 	"regionsql/internal/replica/protocol"
@@ -21,7 +22,11 @@ type spilledWrites struct {
 	discarded []positionRange
 	// covered has every written key. It answers most lookups, as large writes tend to be ordered.
 	covered kv.Cover
-	buffer  []byte
+	// indexes is sorted by prefix.
+	indexes []*spilledIndex
+	// entry and buffer are reused.
+	entry  spilledEntry
+	buffer []byte
 	// err is the first I/O error. It fails the transaction.
 	err error
 }
@@ -39,10 +44,15 @@ func (e *spilledEntry) Code(c *codec.Codec) {
 }
 
 func (s *spilledWrites) add(write protocol.Write) {
-	s.buffer = codec.Append(s.buffer[:0], &spilledEntry{s.count, write})
-	s.err = cmp.Or(s.err, s.scratch.Append(write.Key, s.buffer))
+	s.entry = spilledEntry{s.count, write}
+	s.storeEntry(&s.entry)
 	s.covered.Add(write.Key)
 	s.count++
+}
+
+func (s *spilledWrites) close() error {
+	background.EndTask()
+	return s.scratch.Close()
 }
 
 // discard hides the entries from position on.
@@ -72,6 +82,11 @@ func (s *spilledWrites) listInSpan(span kv.Span, reverse bool, position int) ite
 	return func(yield func(*bufferedWrite) bool) {
 		if position == 0 || !s.covered.Overlaps(span) {
 			return
+		}
+		for _, index := range s.indexes {
+			if !index.isKeyed && kv.PrefixSpan(index.prefix).Overlaps(span) {
+				s.convertToKeyed(index)
+			}
 		}
 		err := s.scratch.Scan(span, reverse, func(_, entries []byte) bool {
 			visible := s.combineEntries(bytes.Clone(entries), position)

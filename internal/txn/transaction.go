@@ -209,7 +209,7 @@ func (t *transaction) end(commitTimestamp hlc.Timestamp) {
 		t.leaveBatchGate()
 	}
 	if t.isBulk() {
-		if err := t.writes.spilled.scratch.Close(); err != nil {
+		if err := t.writes.spilled.close(); err != nil {
 			t.gateway.host.Logger.Warn("could not remove a transaction's temporary files", "error", err)
 		}
 	}
