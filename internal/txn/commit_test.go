@@ -194,7 +194,9 @@ func TestS11NewLeaderKnowsLoggedHolds(t *testing.T) {
 		c.logs[groupA].changeLeader(2)
 		contender := startOperation(func() kv.EscrowResult { return c.begin(1).reserve(stock, 1) })
 		time.Sleep(time.Second)
-		expectEqual(c, "answers while the hold is undecided", len(contender), 0)
+		if len(contender) > 0 {
+			c.Fatal("the contender got an answer while the hold was undecided")
+		}
 		buyer.commit()
 		expectEqual(c, "contender", <-contender, kv.EscrowNoRow)
 	})
