@@ -66,9 +66,8 @@ type Host struct {
 	// reliedThrough is the highest timestamp that a read lease has vouched for here.
 	reliedThrough       atomic.Int64
 	hasSurrenderedLease atomic.Bool
-	// preloadingBytes is the size of the payloads that are being preloaded.
-	preloadingBytes atomic.Int64
-	collector       collector
+	preloads            preloadLimiter
+	collector           collector
 	// watermarksSentAt is when maybeSendReport last included the watermarks.
 	watermarksSentAt time.Time
 

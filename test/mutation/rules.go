@@ -70,4 +70,8 @@ var mutations = []mutation{
 	{"txn", "TestS16NothingFollowsAnUnsettledHold", "replica/lock/deferred.go", "t.SetDeferred(owner, false)", ""},
 	{"txn", "TestS16NothingFollowsAnUnsettledHold", "replica/lock/escrow.go", " - others.effective", ""},
 	{"txn", "TestS15CommitNeedsAllItsChunks", "replica/prepare.go", "owner.CreatedAt > write.Run.StagedAt", "false"},
+	{"transport/sideload", "TestS15MessageWithLostPieceIsDroppedAndSentAgainInFull", "transport/sideload/receiver.go", "data == nil", "false"},
+	{"transport/sideload", "TestS15OnlyIdenticalBytesAreReplaced", "transport/sideload/sender.go", "!bytes.HasPrefix(data[start:], payload)", "false"},
+	{"replica/mvcc", "TestS15FoldsPinsAndRestartsPassUnfinishedRewrites", "replica/mvcc/fold.go", "len(earlierOverlays) > 0", "false"},
+	{"replica/mvcc", "TestS15FoldsPinsAndRestartsPassUnfinishedRewrites", "replica/mvcc/rewrite.go", "stagingSpan.Overlaps(span)", "stagingSpan.IsPoint()"},
 }
