@@ -98,13 +98,15 @@ func (s *Scheduler) Run(ctx context.Context, end time.Duration, streams []Stream
 }
 
 func (s *Scheduler) wakeWaiters(now time.Duration) {
+	due := make([]chan bool, 0, 64)
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	for ; s.nextTick <= int64(now/tickInterval); s.nextTick++ {
-		for _, wake := range s.waiters[s.nextTick] {
-			wake <- true
-		}
+		due = append(due, s.waiters[s.nextTick]...)
 		delete(s.waiters, s.nextTick)
+	}
+	s.mutex.Unlock()
+	for _, wake := range due {
+		wake <- true
 	}
 }
 

@@ -14,6 +14,8 @@ type arrival struct {
 // workerPool runs each arrival at once, on an idle goroutine if there is one, whose stack has already grown.
 type workerPool struct {
 	workers sync.WaitGroup
+	// claimed holds idle workers for the caller of start, which so rarely competes for mutex.
+	claimed []chan arrival
 
 	mutex    sync.Mutex
 	idle     []chan arrival // a stack, which keeps the working set small
@@ -21,19 +23,28 @@ type workerPool struct {
 }
 
 func (p *workerPool) start(next arrival) {
+	if len(p.claimed) == 0 {
+		p.claimWorkers()
+	}
+	last := len(p.claimed) - 1
+	p.claimed[last] <- next
+	p.claimed = p.claimed[:last]
+}
+
+func (p *workerPool) claimWorkers() {
+	const claimCount = 64
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if last := len(p.idle) - 1; last >= 0 {
-		p.idle[last] <- next
-		p.idle = p.idle[:last]
-	} else {
-		p.workers.Go(func() { p.runWorker(next) })
+	first := max(0, len(p.idle)-claimCount)
+	p.claimed, p.idle = append(p.claimed, p.idle[first:]...), p.idle[:first]
+	p.mutex.Unlock()
+	for len(p.claimed) < claimCount {
+		arrivals := make(chan arrival, 1)
+		p.claimed = append(p.claimed, arrivals)
+		p.workers.Go(func() { p.runWorker(arrivals) })
 	}
 }
 
-func (p *workerPool) runWorker(first arrival) {
-	arrivals := make(chan arrival, 1)
-	arrivals <- first
+func (p *workerPool) runWorker(arrivals chan arrival) {
 	for next := range arrivals {
 		next.run(next.scheduled, next.seed)
 		p.mutex.Lock()
@@ -50,7 +61,7 @@ func (p *workerPool) runWorker(first arrival) {
 func (p *workerPool) close() {
 	p.mutex.Lock()
 	p.isClosed = true
-	for _, arrivals := range p.idle {
+	for _, arrivals := range append(p.idle, p.claimed...) {
 		close(arrivals)
 	}
 	p.mutex.Unlock()
