@@ -30,8 +30,8 @@ const (
 	// admissionsPerProcessor transactions start per pass. Fewer would shrink the batches of the layers below.
 	admissionsPerProcessor = 32
 	// refusalsPerAdmission keeps clients that retry at once from taking the CPUs with refusals, each
-	// of which costs a fraction of a short query. A waiter that is not yet refused costs nothing.
-	refusalsPerAdmission = 2
+	// of which costs half as much as a short query. A waiter that is not yet refused costs nothing.
+	refusalsPerAdmission = 1
 
 	// A waiter is refused after burstTimeout, which lets the backlog of a stall drain. Once waiters have
 	// been left over for sustainedBacklogTime, the excess will not be served, and sustainedTimeout applies.

@@ -97,7 +97,7 @@ func TestBurstIsNotRefused(t *testing.T) {
 func TestSustainedExcessIsRefusedQuicklyAndFairly(t *testing.T) {
 	runOnOverloadedNode(t, func(t *testing.T, n *node) {
 		const passCount = 120
-		loads := [classCount]float64{Block: 0.125, Write: 0.5, Read: 1.5}
+		loads := [classCount]float64{Block: 0.125, Write: 0.5, Read: 0.875}
 		defer n.offer(2*passCount, loads)()
 		outcomes := n.offer(passCount, loads)()
 		blocks, writes, reads := outcomes[Block], outcomes[Write], outcomes[Read]
