@@ -3,6 +3,7 @@ package openloop
 import (
 	"os"
 	"runtime"
+	"time"
 )
 
 const (
@@ -12,6 +13,8 @@ const (
 	// reservedHeapBytes is never touched, and so not resident. It makes the collector, which delays
 	// operations by milliseconds, run once per that many allocated bytes.
 	reservedHeapBytes = 256 << 20
+	// timeSlice is the shortest that Linux allows.
+	timeSlice = 100 * time.Microsecond
 )
 
 // TuneRuntime prepares a process that only drives load for statementRate round trips a second, and
@@ -25,7 +28,9 @@ func TuneRuntime(statementRate float64) (restore func()) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(previousCount, max(minProcessorCount, 1+int(statementRate/statementsPerProcessor))))
 	}
+	setTimeSlice(timeSlice)
 	return func() {
+		setTimeSlice(0)
 		runtime.GOMAXPROCS(previousCount)
 		runtime.KeepAlive(reserved)
 	}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package openloop
+
+import "time"
+
+func setTimeSlice(time.Duration) {}
