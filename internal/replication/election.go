@@ -130,6 +130,7 @@ func (m *member) handleTick(t tick) {
 	m.campaignIfDue()
 	if t.now >= m.contactUntil && t.crosses(presenceInterval) {
 		m.announcePresence()
+		m.refreshLogEnds()
 	}
 	if m.group.isGlobal() && t.crosses(memberLivenessTimeout) {
 		// A new leader's first append, and its acknowledgement, would each wait for a handshake.

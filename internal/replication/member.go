@@ -54,7 +54,7 @@ type member struct {
 func (g *Group) startMember(log *raftLog) {
 	m := &member{group: g, manager: g.manager, id: log.member, log: log, lastLedTerm: log.hardState.Term}
 	g.member = m
-	m.logEnds = map[kv.NodeID]logEnd{}
+	m.logEnds, m.minVoterCount = map[kv.NodeID]logEnd{}, math.MaxInt
 	m.isVerified = log.getLastIndex() == 0 && log.requiredSequence > 0 // an identity drawn by this process
 	m.contactUntil = g.manager.now + sourceStallTimeout
 	m.restartNode()

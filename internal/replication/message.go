@@ -264,6 +264,8 @@ type logEndReply struct {
 	isComplete bool
 	// voters lists every node that the sender takes for a voter. An older disk may not know them.
 	voters []kv.NodeID
+	// voterCount is the number of voters in the configuration of its log.
+	voterCount int
 }
 
 func (*logEndReply) getKind() messageKind { return kindLogEndReply }
@@ -273,4 +275,5 @@ func (r *logEndReply) Code(c *codec.Codec) {
 	codec.Uint(c, &r.index)
 	codec.Bool(c, &r.isComplete)
 	codec.Slice(c, &r.voters, codec.Uint)
+	codec.Int(c, &r.voterCount)
 }

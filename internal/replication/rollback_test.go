@@ -326,3 +326,23 @@ func TestS12SnapshotWaitsForVotersThatItDoesNotKnow(t *testing.T) {
 		c.waitForReplicas(regionalGroup, 2, 3, 4)
 	})
 }
+
+func TestS12FiveRebootedVotersTolerateOneSilentVoterButNotTwo(t *testing.T) {
+	runCluster(t, 1, []int{5}, func(t *testing.T, c *cluster) {
+		c.createGroup(regionalGroup, c.listNodes())
+		c.waitForReplicas(regionalGroup, c.listNodes()...)
+		c.reboot(c.listNodes()...)
+		c.start(1, 2, 3, 4)
+		c.write(regionalGroup, 1, 10)
+		c.requireRecovery()
+
+		c.reboot(1, 3)
+		older := c.copyDisk(2)
+		c.write(regionalGroup, 3, 10)
+		c.reboot(2, 4, 5)
+		c.nodes[2].disk = older
+		c.start(1, 2, 3)
+		c.requireNoLeader(2 * logEndTimeout)
+		c.requireRecovery()
+	})
+}

@@ -25,8 +25,8 @@ const (
 type DiskCheck string
 
 const (
-	// DiskCheckAll, or the empty string, needs every voter: the silent one may be the only node that
-	// knows of a commit that a restored snapshot lacks.
+	// DiskCheckAll, or the empty string, needs an answer from all quorums that include the voter: any of
+	// them may have made a commit that a restored snapshot lacks.
 	DiskCheckAll DiskCheck = "all"
 	// DiskCheckMajority lets a group with a dead voter survive the reboot of another. It is not the default
 	// because a restored snapshot can then lose commits. Use it if the disk is known to be current
@@ -49,8 +49,9 @@ type verification struct {
 	verifiedAt time.Duration
 	// logEnds holds the reports of the nodes that have accepted this node's disk.
 	logEnds map[kv.NodeID]logEnd
-	// reportedVoters lists the voters that those nodes named.
+	// reportedVoters lists the voters that those nodes named. minVoterCount is their smallest configuration.
 	reportedVoters []kv.NodeID
+	minVoterCount  int
 }
 
 // logEnd identifies the last entry of a Raft log.
@@ -60,7 +61,7 @@ func (e logEnd) isBefore(other logEnd) bool {
 	return cmp.Or(cmp.Compare(e.term, other.term), cmp.Compare(e.index, other.index)) < 0
 }
 
-func (m *Manager) needsEveryVerdict() bool {
+func (m *Manager) isDiskSuspect() bool {
 	return m.provenProcess == 0 && m.config.DiskCheck != DiskCheckMajority
 }
 
@@ -88,7 +89,11 @@ func (m *Manager) handleLogEndRequest(from *peer, group kv.GroupID) {
 		}
 	}
 	if log != nil {
-		reply.logEnd, reply.voters = log.getEnd(), log.listVoterNodes()
+		reply.logEnd, reply.voters, reply.voterCount = log.getEnd(), log.listVoterNodes(), len(log.getVoters())
+		// A learner's log counts toward no commit, and cannot be elected however long it is.
+		if m.unstartedLogs[group] == nil && !log.hasVoter(log.member) {
+			reply.logEnd = logEnd{}
+		}
 	}
 	if placement := m.topology.Groups[group]; placement != nil {
 		reply.voters = append(reply.voters, placement.Voters...)
@@ -97,11 +102,18 @@ func (m *Manager) handleLogEndRequest(from *peer, group kv.GroupID) {
 }
 
 func (m *member) handleLogEndReply(from *peer, reply *logEndReply) {
-	if m.isVerified || !from.hasAcceptedDisk {
+	if !from.hasAcceptedDisk {
 		return
 	}
-	if m.manager.needsEveryVerdict() {
-		m.reportedVoters = mergeNodes(m.reportedVoters, reply.voters)
+	if m.isVerified {
+		// The sender may have restarted, and lost entries that it had reported before it synced them.
+		if reply.isBefore(m.logEnds[from.id]) {
+			m.logEnds[from.id] = reply.logEnd
+		}
+		return
+	}
+	if m.manager.isDiskSuspect() {
+		m.reportedVoters, m.minVoterCount = mergeNodes(m.reportedVoters, reply.voters), min(m.minVoterCount, reply.voterCount)
 	}
 	// A leader's report suffices, which matters if the voters that the member knows of have all been replaced.
 	if m.logEnds[from.id] = reply.logEnd; reply.isComplete {
@@ -142,7 +154,16 @@ func (m *member) requestVerdicts(t tick) {
 	if t.crosses(logEndTimeout) {
 		m.group.logger.Warn("not voting until other nodes confirm that this disk is current; if they are lost and the disk "+
 			"was not restored from a copy or snapshot, restart with --disk-check majority",
-			"silent_voters", silentNodes, "needs_every_voter", m.manager.needsEveryVerdict())
+			"silent_voters", silentNodes, "is_disk_suspect", m.manager.isDiskSuspect())
+	}
+}
+
+// refreshLogEnds asks the voters again whose logs keep this member from campaigning.
+func (m *member) refreshLogEnds() {
+	for node, reported := range m.logEnds {
+		if m.log.getEnd().isBefore(reported) {
+			m.group.sendControl(node, new(logEndRequest))
+		}
 	}
 }
 
@@ -159,15 +180,21 @@ func (m *member) verifyDisk() bool {
 	}
 	m.verifiedAt = m.manager.now
 	m.isVerified = m.manager.isNewDisk || verdictCount == len(voters) ||
-		2*verdictCount > len(voters) && m.manager.now >= verdictTimeout && !m.manager.needsEveryVerdict()
+		2*verdictCount > len(voters) && m.manager.now >= verdictTimeout && m.toleratesSilence(len(voters)-verdictCount)
 	return m.isVerified
+}
+
+// toleratesSilence reports whether silentCount voters can be ignored. For a suspect disk, they and this member
+// must not make a quorum, even after the removal of a voter that the others have not yet applied.
+func (m *member) toleratesSilence(silentCount int) bool {
+	return !m.manager.isDiskSuspect() || 2*(silentCount+1) < min(m.minVoterCount, len(m.log.getVoters()))
 }
 
 // canElect reports whether a log that ends at end has every entry that this member may have acknowledged and lost.
 // Any member's log passes once it has caught up with a leader.
 func (m *member) canElect(end logEnd) bool {
 	for _, reported := range m.logEnds {
-		if end.isBefore(reported) && (m.manager.needsEveryVerdict() || m.manager.now < m.verifiedAt+logEndTimeout) {
+		if end.isBefore(reported) && (m.manager.isDiskSuspect() || m.manager.now < m.verifiedAt+logEndTimeout) {
 			return false
 		}
 	}

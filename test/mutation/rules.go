@@ -47,6 +47,7 @@ var mutations = []mutation{
 	{"replication", "TestS12SuspectDiskWaitsForEveryVoter", "replication/marker.go", "sequence >= k.sequence.Load()", "true"},
 	{"replication", "TestS12SuspectDiskWaitsForEveryVoter", "replication/marker.go", "provenProcess == k.process.Load()", "true"},
 	{"replication", "TestS12SnapshotWaitsForVotersThatItDoesNotKnow", "replication/verification.go", "mergeNodes(nodes, m.reportedVoters)", "mergeNodes(nodes, nil)"},
+	{"replication", "TestS12FiveRebootedVotersTolerateOneSilentVoterButNotTwo", "replication/verification.go", "2*(silentCount+1) <", "2*silentCount <"},
 	{"storage/wal", "TestS12FlippedByteIsCorruptionUnlessInTheLastFrame", "storage/wal/format.go", "len(rest) >= frameHeaderSize", "false"},
 	{"txn", "TestS13WriteWaitsOutASilentHolder", "replica/read_lease.go", "max(bound, leased)", "max(bound, 0*leased)"},
 	{"txn", "TestS13WriteLandsAboveWhatHoldersReliedOn", "replica/global_commit.go", "floor = max(floor, o.wait.getBound()+1)", ""},
