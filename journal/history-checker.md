@@ -38,5 +38,6 @@ anomaly. The cause inside PostgreSQL was not established.
 
 A wrong guess was its optimization for declared `READ ONLY` transactions: with plain `BEGIN`, 3 of 120 runs still had the cycle.
 
-The reference test therefore accepts no violation at SERIALIZABLE except a cycle that needs a transaction without writes that ran
-concurrently with a writer of a row that it read. Without those readers the history must pass every check, strict serializability included.
+The reference test first omitted every transaction without writes that ran concurrently with a writer of a row that it read. That could
+not have exposed a wrong edge of such readers, however frequent. It now omits at most five, each on a cycle and each missing a write that was
+unacknowledged at its start. The rest must pass every check, strict serializability included.

@@ -147,8 +147,9 @@ a second start for the same reason. These machines' ephemeral ports overlap the 
 - **The stock mismatch** recurred once in repeats of its seed, with logs. A client in the affected region gave up on a `COMMIT` about 0.5 s before the check
   ended, and the server finished that statement one lead plus E later. The check reads orders and then stock, so a commit
   between the two looks like missing stock. We attribute the failure to that, from the timing alone. A second pass, accepted only if it found
-  further orders, was tried and reverted: it would hide stock that becomes visible before its order. The check needs one snapshot.
-- **The 3.5 s outage** was not diagnosed.
+  further orders, was tried and reverted: it would hide stock that becomes visible before its order. The check needs one snapshot;
+  [fault-simulation.md](fault-simulation.md) has the fix.
+- **The 3.5 s outage** was diagnosed later, in the same entry.
 - **The staleness report** was the checker's: it rejected a correct read from just before the run's restock. It now accepts that one
   value, within the same bound.
 - **Blocked goroutines** were forwarded statements that ignored shutdown. The simulator now also avoids the ephemeral ports.

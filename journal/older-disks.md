@@ -1,0 +1,35 @@
+# Detecting a restored snapshot by default
+
+## Problem
+
+The default recognized a copy of the data directory by the inode and change time of one file. A file system or block snapshot keeps
+both, so it was trusted once a majority and one outside witness had answered, and could lose an acknowledged commit
+([replication-review.md](replication-review.md)). Only `--disk-check all` was safe.
+
+## What is impossible
+
+Voters A, B and C. A and B sync a commit that has not reached C, and all three lose power. A stays dead, and B returns from a snapshot
+taken a millisecond before the commit. Every surviving bit equals that of a power loss a millisecond earlier, in which B and C should
+elect a leader. So a default either waits in both cases or loses the commit in one. Only a third synchronous copy, or evidence that
+survives outside the snapshot, separates them.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Witnesses outside the group suffice (the former default) | Available, but blind to the last 0.2 to 1.2 s, and to everything in a cluster of three. They still veto a disk |
+| Always wait for every voter | Safe, but killing two processes of three and restarting one stops the group |
+| A marker in shared memory (chosen) | Exact when only the process ended. Costs two memory stores per log frame |
+| Wait only for an answer from each quorum (chosen) | Exact. Five voters, as in the global group of five regions, survive a power loss of all with one dead |
+| A marker in `/tmp` or `/var/tmp` | A snapshot of the root file system would include it. Not built |
+| Remove a dead voter at once, leaving two | The two then survive reboots, but the loss of either's disk loses the group, even if the third returns. Not built |
+| Record at outside witnesses that a voter is excluded from quorums | Exact for a voter that died well before the reboot, but a second consensus protocol, and no help when all fail together. Not built |
+
+What remains is the case above: three voters, one lost, another rebooted before repair has replaced the first. We chose safety.
+The node logs what it waits for, and `--disk-check majority` is the operator's statement that no disk was restored.
+
+## A second hole
+
+A snapshot knows only the voters of its time. With one of them replaced, and the snapshot restarted until it had written as many
+frames as it had lost, the former voters accepted it even under `all`. Answers now name the voters that their sender knows, and those
+must answer too (`TestS12SnapshotWaitsForVotersThatItDoesNotKnow`).
