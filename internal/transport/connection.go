@@ -40,6 +40,7 @@ type connection struct {
 	remote      kv.NodeID                   // zero if anonymous
 	peer        *peer                       // nil unless this node dialed a member
 	slot        *atomic.Pointer[connection] // where peer holds this connection until it closes
+	isPaced     bool                        // its class is subject to the write interval
 	established atomic.Bool
 	traffic     *trafficCounters
 	done        chan struct{} // closed when the reader has delivered its last frame
@@ -96,7 +97,8 @@ func (c *connection) sendMessage(method Method, payload []byte, mode flushMode) 
 // scheduleFlushAndUnlock writes the pending frames now, or lets them wait for an expected reply or
 // for the lazy flush, whichever comes first.
 func (c *connection) scheduleFlushAndUnlock(mode flushMode) {
-	if mode == flushNow && c.awaitedCallID == 0 || len(c.pending) >= maxDeferredBytes {
+	isPacing := len(c.pending) > 0 && c.isPaced && c.transport.pacer.getInterval() > 0
+	if mode == flushNow && c.awaitedCallID == 0 && !isPacing || len(c.pending) >= maxDeferredBytes {
 		c.flushAndUnlock()
 		return
 	}
@@ -141,7 +143,7 @@ func (c *connection) sendReply(h header, payload []byte) {
 		c.mutex.Unlock()
 		return
 	}
-	c.flushAndUnlock()
+	c.scheduleFlushAndUnlock(flushNow)
 }
 
 func (c *connection) appendFrameLocked(h header, payload []byte) error {
@@ -169,7 +171,7 @@ func (c *connection) takeCall(callID uint64) completion {
 	delete(c.calls, callID)
 	if callID == c.awaitedCallID {
 		c.awaitedCallID = 0
-		c.flushAndUnlock()
+		c.scheduleFlushAndUnlock(flushNow)
 	} else {
 		c.mutex.Unlock()
 	}
@@ -179,7 +181,7 @@ func (c *connection) takeCall(callID uint64) completion {
 func (c *connection) setCorked(corked bool) {
 	c.mutex.Lock()
 	c.corked = corked
-	c.flushAndUnlock()
+	c.scheduleFlushAndUnlock(flushNow)
 }
 
 // flushAndUnlock makes sure that the pending frames get written. It never blocks.
@@ -263,7 +265,7 @@ func (f *lazyFlusher) register(c *connection) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.connections = append(f.connections, c); len(f.connections) == 1 {
-		time.AfterFunc(lazyFlushDelay, f.flushConnections)
+		time.AfterFunc(max(lazyFlushDelay, c.transport.pacer.getInterval()), f.flushConnections)
 	}
 }
 

@@ -173,6 +173,7 @@ func (t *Transport) serveConnection(connection net.Conn) {
 		return
 	}
 	c := t.newConnection(helloMessage.From)
+	c.isPaced = helloMessage.Class.isPaced()
 	c.attach(s)
 	if helloMessage.From != 0 && !helloMessage.Class.isStriped() {
 		t.replaceOrderedInput(orderedInput{c, helloMessage})

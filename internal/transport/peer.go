@@ -32,6 +32,8 @@ const (
 
 func (c Class) isStriped() bool { return c == Foreground || c == Bulk }
 
+func (c Class) isPaced() bool { return c != Control && c != Bulk }
+
 // peer holds the outgoing connections to one node.
 type peer struct {
 	transport        *Transport
@@ -52,6 +54,8 @@ type peer struct {
 	mutex          sync.Mutex
 	roundTrips     [roundTripWindow]time.Duration
 	roundTripCount int
+	// shortestRoundTrip is over all measurements, so a standing queue does not raise it.
+	shortestRoundTrip time.Duration
 }
 
 // setFlag avoids the write, and the contention for its cache line, when flag is already set.
@@ -91,8 +95,10 @@ func (p *peer) pickConnection(class Class) *connection {
 	if class == Bulk && p.isDistant() {
 		return p.pickBulkStripe()
 	}
+	// Calls that wait for the write interval are no backlog of the peer.
+	maxCallCount := maxStripeCallCount * int(1+p.transport.pacer.getInterval()/lazyFlushDelay)
 	for stripe := uint32(0); stripe < stripeCount && !p.isDistant(); stripe++ {
-		if c := p.getConnection(class, stripe); c.countCalls() < maxStripeCallCount {
+		if c := p.getConnection(class, stripe); c.countCalls() < maxCallCount {
 			return c
 		}
 	}
@@ -138,7 +144,7 @@ func (p *peer) getConnection(class Class, stripe uint32) *connection {
 			return c
 		}
 		c := p.transport.newConnection(p.node)
-		c.peer, c.slot = p, slot
+		c.peer, c.slot, c.isPaced = p, slot, class.isPaced()
 		if slot.CompareAndSwap(nil, c) {
 			helloMessage := hello{To: p.node, Class: class, Sequence: p.transport.dialCount.Add(1)}
 			if !p.transport.spawn(func() { p.runConnection(c, helloMessage) }) {
@@ -220,5 +226,8 @@ func (p *peer) recordRoundTrip(roundTrip time.Duration) {
 	defer p.mutex.Unlock()
 	p.roundTrips[p.roundTripCount%roundTripWindow] = max(roundTrip, 1) // Zero means unmeasured.
 	p.roundTripCount++
+	if p.shortestRoundTrip = min(cmp.Or(p.shortestRoundTrip, roundTrip), roundTrip); p.shortestRoundTrip < distantRoundTrip {
+		p.transport.pacer.recordQueueDelay(roundTrip - p.shortestRoundTrip)
+	}
 	p.roundTrip.Store(int64(slices.Min(p.roundTrips[:min(p.roundTripCount, roundTripWindow)])))
 }

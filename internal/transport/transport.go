@@ -114,6 +114,7 @@ type Transport struct {
 	peers            atomic.Pointer[map[kv.NodeID]*peer] // copied on write, under mutex
 	waiters          sync.Pool                           // of *waiter
 	lazy             lazyFlusher
+	pacer            writePacer
 	loopback         loopbackQueue
 
 	incarnation uint64

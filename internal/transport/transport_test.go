@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -243,6 +244,29 @@ func TestOccasionalPeersShareHeartbeatBudget(t *testing.T) {
 		start := time.Now()
 		if _, err := first.Call(t.Context(), 2, transport.Foreground, methodEcho, nil); err == nil || time.Since(start) > 700*millisecond {
 			t.Errorf("a call to a silent peer returned %v after %v", err, time.Since(start))
+		}
+	})
+}
+
+func TestWritesArePacedOnlyWhileMessagesQueue(t *testing.T) {
+	const callCount = 200
+	runWithPair(t, 2*millisecond, func(t *testing.T, network *memnet.Network, first, second testNode) {
+		countWrites := func() uint64 { return first.GetStats()[0].WriteCount + second.GetStats()[0].WriteCount }
+		for _, queueDelay := range []time.Duration{0, 4 * millisecond, 0} {
+			network.SetRoundTrip("node1", "node2", 2*millisecond+queueDelay)
+			expectEcho(t, first.Transport, 2, nil)
+			expectEcho(t, second.Transport, 1, nil)
+			time.Sleep(2 * time.Second)
+			before := countWrites()
+			var calls sync.WaitGroup
+			for range callCount {
+				calls.Go(func() { expectEcho(t, first.Transport, 2, nil) })
+				time.Sleep(millisecond / 4)
+			}
+			calls.Wait()
+			if count := countWrites() - before; (count < callCount/4) != (queueDelay > 0) {
+				t.Errorf("%d calls took %d writes at a queueing delay of %v", callCount, count, queueDelay)
+			}
 		}
 	})
 }

@@ -1,0 +1,46 @@
+package transport
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A write costs both machines far more than a frame does, and the more peers a node has, the fewer
+// frames share one by chance. So once messages queue for processors anyway, each connection is written
+// at most once per write interval, which equals that queueing delay. The load then falls
+// until the delay stops growing. An unloaded node has no interval. journal/write-pacing.md has the measurements.
+const (
+	// At a median delay of minWriteInterval, the slowest requests already take several milliseconds.
+	minWriteInterval = 1500 * time.Microsecond
+	maxWriteInterval = 8 * time.Millisecond
+	// The queueing delay is the median of queueDelayWindow heartbeats, which ignores single pauses.
+	queueDelayWindow = 15
+)
+
+// writePacer derives the write interval from the round trips to nearby peers.
+type writePacer struct {
+	interval atomic.Int64
+
+	mutex      sync.Mutex
+	delays     [queueDelayWindow]time.Duration
+	delayCount int
+}
+
+func (p *writePacer) getInterval() time.Duration { return time.Duration(p.interval.Load()) }
+
+// recordQueueDelay takes the excess of a heartbeat's round trip over the shortest one to its peer.
+func (p *writePacer) recordQueueDelay(delay time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.delays[p.delayCount%queueDelayWindow] = delay
+	p.delayCount++
+	sorted := p.delays
+	slices.Sort(sorted[:])
+	interval := min(sorted[queueDelayWindow/2], maxWriteInterval)
+	if interval < minWriteInterval {
+		interval = 0
+	}
+	p.interval.Store(int64(interval))
+}
