@@ -62,13 +62,17 @@ var Scenarios = []Scenario{
 	{Name: "flash-sale-deep", Description: "Sell deep stock by single statements, at twice the highest rate", prepare: addFlashSale(shop.FlashSale{})},
 	{Name: "flash-sale-deep-checkouts", Description: "The same by full checkouts", prepare: addFlashSale(shop.FlashSale{HasFullCheckouts: true})},
 	{Name: "flash-sale-kill", Description: "Kill the home leader shortly before a sale by single statements sells out",
-		prepare: addInterruptedSale(shop.FlashSale{}), inject: (*run).killSaleLeader, evaluate: requireSaleRecovery(time.Second)},
+		prepare: addInterruptedSale(shop.FlashSale{}, true), inject: injectInMidSale((*run).killNode),
+		evaluate: requireSaleRecovery(time.Second)},
 	{Name: "flash-sale-kill-checkouts", Description: "The same by full checkouts",
-		prepare: addInterruptedSale(shop.FlashSale{HasFullCheckouts: true}), inject: (*run).killSaleLeader, evaluate: requireSaleRecovery(time.Second)},
+		prepare: addInterruptedSale(shop.FlashSale{HasFullCheckouts: true}, true), inject: injectInMidSale((*run).killNode),
+		evaluate: requireSaleRecovery(time.Second)},
 	{Name: "flash-sale-isolate", Description: "Cut off a buying region shortly before a sale by single statements sells out",
-		prepare: addInterruptedSale(shop.FlashSale{}), inject: (*run).isolateBuyers, evaluate: requireSaleRecovery(3 * time.Second)},
+		prepare: addInterruptedSale(shop.FlashSale{}, false), inject: injectInMidSale((*run).isolateRegion),
+		evaluate: requireSaleRecovery(3 * time.Second)},
 	{Name: "flash-sale-isolate-checkouts", Description: "The same by full checkouts",
-		prepare: addInterruptedSale(shop.FlashSale{HasFullCheckouts: true}), inject: (*run).isolateBuyers, evaluate: requireSaleRecovery(3 * time.Second)},
+		prepare: addInterruptedSale(shop.FlashSale{HasFullCheckouts: true}, false), inject: injectInMidSale((*run).isolateRegion),
+		evaluate: requireSaleRecovery(3 * time.Second)},
 }
 
 var (

@@ -23,31 +23,26 @@ func (r *run) getSaleFaultDelay() time.Duration { return r.config.Duration / 4 }
 
 // addInterruptedSale offers stock that runs out soon after the fault, so that the last units are
 // sold among the reservations that the fault has left behind.
-func addInterruptedSale(sale shop.FlashSale) func(*run, context.Context) error {
+func addInterruptedSale(sale shop.FlashSale, targetsLeader bool) func(*run, context.Context) error {
 	return func(r *run, ctx context.Context) error {
 		err := addFlashSale(sale)(r, ctx)
 		r.config.FlashSale.UnitCount = max(1, int(1.25*r.config.FlashSale.Rate*r.getSaleFaultDelay().Seconds()))
-		return err
+		if err != nil || !targetsLeader {
+			return err
+		}
+		// The sale's rows are the last of the primary region's stock.
+		const sql = `SELECT leader_node_id FROM regionsql.ranges WHERE table_name = 'stock' AND home_region = $1 AND end_key IS NULL`
+		return r.selectNode(ctx, r.target.Nodes, sql, r.target.PrimaryRegion)
 	}
 }
 
-// killSaleLeader kills the leader of the primary region's last range of stock, which has the sale's rows.
-func (r *run) killSaleLeader(ctx context.Context) (string, error) {
-	if err := ctxtime.Sleep(ctx, r.getSaleFaultDelay()); err != nil {
-		return "", err
+func injectInMidSale(inject func(*run, context.Context) (string, error)) func(*run, context.Context) (string, error) {
+	return func(r *run, ctx context.Context) (string, error) {
+		if err := ctxtime.Sleep(ctx, r.getSaleFaultDelay()); err != nil {
+			return "", err
+		}
+		return inject(r, ctx)
 	}
-	const sql = `SELECT leader_node_id FROM regionsql.ranges WHERE table_name = 'stock' AND home_region = $1 AND end_key IS NULL`
-	if err := r.selectNode(ctx, r.target.Nodes, sql, r.target.PrimaryRegion); err != nil {
-		return "", err
-	}
-	return r.killNode(ctx)
-}
-
-func (r *run) isolateBuyers(ctx context.Context) (string, error) {
-	if err := ctxtime.Sleep(ctx, r.getSaleFaultDelay()); err != nil {
-		return "", err
-	}
-	return r.isolateRegion(ctx)
 }
 
 // requireSaleRecovery requires answers to the attempts, outside the region of the fault, in the
