@@ -147,10 +147,14 @@ func (h *Host) serve(request protocol.Request, responder Responder) {
 	common := operation{replica: r, responder: responder}
 	switch request := request.(type) {
 	case *protocol.ReadRequest:
+		common.mayYield = request.MayYield
 		(&readOperation{operation: common, request: request}).run()
 	case *protocol.EscrowRequest:
+		common.mayYield = request.MayYield
 		(&escrowOperation{operation: common, request: request}).run()
 	case *protocol.PrepareRequest:
+		// A prepare takes locks in no common order, while its transaction holds all its others.
+		common.mayYield = true
 		r.runExclusively(&prepareOperation{common, request})
 	case *protocol.CommitRequest:
 		r.startCommit(&commitOperation{operation: common, request: request})

@@ -269,6 +269,7 @@ func (o *readOperation) attemptLockingReadLocked(fetched *mvcc.Fetched) *protoco
 	}
 
 	owner := r.leader.locks.GetOrCreateOwner(request.Txn, now)
+	r.leader.locks.SetDeferred(owner, request.IsDeferred)
 	if conflict := o.acquireLocksLocked(owner, probe.Columns); conflict != nil {
 		if request.LockRows == kv.LockNoWait {
 			return r.newRefusal(protocol.Blocked)

@@ -343,6 +343,7 @@ type operation struct {
 	replica   *Replica
 	responder Responder
 	waiter    *lock.Waiter
+	mayYield  bool
 }
 
 // Cancel implements lock.Continuation.
@@ -350,7 +351,7 @@ func (o *operation) Cancel(status protocol.Status) { o.replica.refuseLocked(o.re
 
 func (o *operation) waitLocked(owner *lock.Owner, conflict *lock.Conflict, continuation lock.Continuation) {
 	if o.waiter == nil {
-		o.waiter = new(lock.Waiter)
+		o.waiter = &lock.Waiter{MayYield: o.mayYield}
 	}
 	o.replica.leader.locks.Wait(o.waiter, owner, conflict, continuation)
 }

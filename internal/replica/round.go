@@ -202,7 +202,8 @@ func (l *leaderState) addSettlement(added settlement) {
 	l.unsettled = slices.Insert(l.unsettled, l.countSettlementsThrough(added.timestamp), added)
 }
 
-// releaseSettled resolves the global transactions whose timestamp every clock has passed.
+// releaseSettled resolves the global transactions whose timestamp every clock has passed, and
+// reviews the lock waits.
 func (r *Replica) releaseSettled() {
 	r.mutex.Lock()
 	defer r.unlock()
@@ -224,6 +225,7 @@ func (r *Replica) releaseSettled() {
 	}
 	leader.unsettled = slices.Delete(leader.unsettled, 0, count)
 	leader.markEffectiveRounds(now)
+	leader.locks.ReviewWaiters()
 }
 
 // resolveLocked decides a round on the leader. The outcome is a fact that recovery would find

@@ -57,6 +57,9 @@ func (t *transaction) convertRefusal(refused *call) error {
 		return t.failWithConflict(refused.home)
 	case protocol.TooOld:
 		return t.fail(newSerializationError("a snapshot that is too old"))
+	case protocol.Contended:
+		t.hasYielded = true
+		return t.fail(newSerializationError("contention with cross-region transactions"))
 	case protocol.Deadlock:
 		return t.fail(pgerror.New(pgerrcode.DeadlockDetected, "deadlock detected"))
 	case protocol.Blocked:

@@ -60,11 +60,11 @@ func (t *transaction) requestEscrow(ctx context.Context, write protocol.Write) (
 	if err := cmp.Or(t.recordLockHome(home), t.gateway.awaitClock(ctx, t.snapshot)); err != nil {
 		return nil, 0, err
 	}
-	for retry := t.newRetryBudget(); ; {
+	for retry, mayYield := t.newRetryBudget(), t.mayYield(); ; {
 		attempt := &struct {
 			call
 			escrow protocol.EscrowRequest
-		}{escrow: protocol.EscrowRequest{Group: t.gateway.routeKey(write.Key), Txn: t.id, Write: write, IsDeferred: t.isDeferred()}}
+		}{escrow: protocol.EscrowRequest{Group: t.gateway.routeKey(write.Key), Txn: t.id, Write: write, IsDeferred: t.isDeferred(), MayYield: mayYield}}
 		if t.isRemote(home) {
 			t.assignEscrowRound(&attempt.escrow)
 		}
@@ -72,6 +72,11 @@ func (t *transaction) requestEscrow(ctx context.Context, write protocol.Write) (
 		t.recordLock(attempt.group)
 		if err := t.runCalls(ctx, []*call{&attempt.call}, callOptions{waitsForLocks: true, sendOnce: true}, &retry); err != nil {
 			return nil, 0, err
+		}
+		if attempt.response.Status == protocol.Contended {
+			t.yieldLocks()
+			mayYield = false
+			continue
 		}
 		if !attempt.response.Status.IsTransient() {
 			return &attempt.call, attempt.escrow.Round, nil

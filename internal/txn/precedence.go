@@ -47,8 +47,8 @@ func (t *transaction) recordLockHome(home kv.RegionID) error {
 func (t *transaction) isDeferred() bool  { return t.locksOtherHomes && !t.options.CommitsDirectly }
 func (t *transaction) hasPreceded() bool { return t.stableThrough != 0 }
 
-// allowPrecedence sets MayPrecede in the requests of batch whose locks may precede holds.
-func (t *transaction) allowPrecedence(batch *readBatch) error {
+// classifyLocks sets IsDeferred and MayPrecede in the requests of batch.
+func (t *transaction) classifyLocks(batch *readBatch) error {
 	for _, c := range batch.calls {
 		if c.read.TakesLocks() {
 			if err := t.recordLockHome(c.home); err != nil {
@@ -56,12 +56,11 @@ func (t *transaction) allowPrecedence(batch *readBatch) error {
 			}
 		}
 	}
-	if t.locksOtherHomes || t.isBulk() || t.precedenceFailureCount >= maxPrecedenceFailures {
-		return nil
-	}
+	mayPrecede := !t.locksOtherHomes && !t.isBulk() && t.precedenceFailureCount < maxPrecedenceFailures
 	for _, c := range batch.calls {
+		c.read.IsDeferred = t.isDeferred()
 		keys := c.read.Keys
-		c.read.MayPrecede = c.read.LockRows == kv.LockWait && len(keys) > 0 && len(keys) <= maxPrecedingKeys && !t.hasFailedElsewhere(keys)
+		c.read.MayPrecede = mayPrecede && c.read.LockRows == kv.LockWait && len(keys) > 0 && len(keys) <= maxPrecedingKeys && !t.hasFailedElsewhere(keys)
 	}
 	return nil
 }

@@ -202,7 +202,7 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 		return err
 	}
 	batch := &t.batch
-	batch.divisionCount = 0
+	batch.divisionCount, batch.mayYield = 0, t.mayYield()
 	for retry, isServed := t.newRetryBudget(), false; !isServed; {
 		batch.template, batch.calls = t.newReadTemplate(options), recycleSlice(batch.calls)
 		route(batch)
@@ -210,12 +210,13 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 			t.addRetryLocks(batch)
 		}
 		for _, c := range batch.calls {
+			c.read.MayYield = batch.mayYield
 			c.read.LockSpans = t.isBulk() && c.read.TakesLocks() && options.Lock != kv.LockSkipLocked
 		}
 		if err := t.maybeForwardBatch(batch); err != nil {
 			return err
 		}
-		err := t.allowPrecedence(batch)
+		err := t.classifyLocks(batch)
 		if err != nil {
 			return err
 		}
@@ -317,6 +318,10 @@ func (t *transaction) checkResponses(ctx context.Context, batch *readBatch, retr
 			lowest = min(lowest, c.response.Timestamp)
 		case status == protocol.NotOwner:
 			return false, retry.backOff(ctx, c.home)
+		case status == protocol.Contended:
+			t.yieldLocks()
+			batch.mayYield = false
+			return false, nil
 		case t.isStale():
 			// No replica can serve within the bound, so this becomes a default read.
 			return false, t.prepareToRead(ctx, true)

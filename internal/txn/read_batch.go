@@ -30,6 +30,7 @@ type readBatch struct {
 	// divisionCount is the number of times that responses were too large. Each divides the items of
 	// a request by eight, and from the first the requests run one at a time.
 	divisionCount int
+	mayYield      bool
 }
 
 var readCallPool = sync.Pool{New: func() any { return new(readCall) }}

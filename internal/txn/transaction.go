@@ -34,6 +34,7 @@ type session struct {
 	hadConflict            bool
 	globalConflictCount    int
 	precedenceFailureCount int
+	yieldFailureCount      int
 	// contendedKeys are the keys that they wrote. A retry that took shared locks on those would
 	// deadlock with other retries when it upgrades them.
 	contendedKeys map[string]struct{}
@@ -127,6 +128,7 @@ type transaction struct {
 	locksOtherHomes bool
 	// stableThrough is set once one of its locks has preceded escrow holds (precedence.go).
 	stableThrough hlc.Timestamp
+	hasYielded    bool
 
 	failure           error
 	hasGlobalConflict bool
@@ -191,20 +193,7 @@ func (t *transaction) end(commitTimestamp hlc.Timestamp) {
 	if t.id.Start != 0 {
 		t.gateway.registry.remove(&t.registration)
 	}
-	if t.hasPreceded() && pgerror.IsRetryable(t.failure) {
-		t.reportPrecedenceFailure()
-	} else if t.hadConflict = pgerror.IsRetryable(t.failure); t.hadConflict {
-		for _, written := range t.writes.entries {
-			if written.Kind == protocol.Replace {
-				t.addContendedKey(written.Key)
-			}
-		}
-		if t.hasGlobalConflict {
-			t.globalConflictCount++
-		}
-	} else {
-		t.globalConflictCount, t.precedenceFailureCount, t.contendedKeys = 0, 0, nil
-	}
+	t.recordOutcome()
 	if t.leaveBatchGate != nil {
 		t.leaveBatchGate()
 	}
@@ -215,6 +204,29 @@ func (t *transaction) end(commitTimestamp hlc.Timestamp) {
 	}
 	t.reads, t.writes = recycleSlice(t.reads), writeBuffer{entries: recycleSlice(t.writes.entries)}
 	t.hasEnded, t.failure = true, errEnded
+}
+
+// recordOutcome makes the session's next transaction less optimistic if this one failed on a conflict.
+func (t *transaction) recordOutcome() {
+	switch {
+	case !pgerror.IsRetryable(t.failure):
+		t.hadConflict, t.contendedKeys = false, nil
+		t.globalConflictCount, t.precedenceFailureCount, t.yieldFailureCount = 0, 0, 0
+	case t.hasPreceded() && (t.locksOtherHomes || !t.hasYielded):
+		t.reportPrecedenceFailure()
+	case t.hasYielded && t.yieldFailureCount < maxYieldFailures:
+		t.yieldFailureCount++
+	default:
+		t.hadConflict = true
+		for _, written := range t.writes.entries {
+			if written.Kind == protocol.Replace {
+				t.addContendedKey(written.Key)
+			}
+		}
+		if t.hasGlobalConflict {
+			t.globalConflictCount++
+		}
+	}
 }
 
 var errEnded = errors.New("txn: the transaction has ended")

@@ -18,7 +18,7 @@ const (
 	// maxPrecededRows bounds the preceding locks of one owner, which each of its prepares visits.
 	maxPrecededRows = 32
 	// maxPrecedenceWait is how long a request waits for a chance to precede before it drains the row.
-	maxPrecedenceWait = 250 * time.Millisecond
+	maxPrecedenceWait = time.Second
 )
 
 // SetDeferred says whether owner can commit only through the global log.
@@ -62,7 +62,7 @@ func (t *Table) AcquirePreceding(owner *Owner, key []byte, isStable func() bool)
 		return conflict
 	}
 	if conflict.mode.IsPreceding = true; !isStable() {
-		conflict.awaitsEscrow = true
+		conflict.awaitsEscrow = conflict.queue.row != nil && conflict.queue.row.escrow != nil
 	} else if conflict = t.acquireRow(owner, key, conflict.mode); conflict == nil {
 		owner.precededKeys = append(owner.precededKeys, key)
 	}
@@ -72,7 +72,7 @@ func (t *Table) AcquirePreceding(owner *Owner, key []byte, isStable func() bool)
 // maybeStartDrain keeps new deferred holds off the row on which waiter needs the holds to end.
 func (t *Table) maybeStartDrain(waiter *Waiter) {
 	row := waiter.queue.row
-	if row != nil && row.escrow != nil && !waiter.mode.isEscrow() && !row.isDraining() &&
+	if row != nil && row.escrow != nil && !waiter.mode.isEscrow() && !row.isDraining() && !row.isCoolingDown() &&
 		(!waiter.mode.IsPreceding || time.Since(waiter.since) >= maxPrecedenceWait) {
 		t.grant(waiter.owner, nil, row, row.findHold(waiter.owner), Mode{IsDraining: true})
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"regionsql/internal/kv"
 	"regionsql/internal/replica/protocol"
@@ -82,6 +83,10 @@ type escrowHold struct {
 type escrowState struct {
 	changes intervals
 	forms   []linearForm
+	// cooldownEnd is the earliest start of the next drain (convoy.go).
+	cooldownEnd time.Time
+	// followsGlobalLock is set from the start of a cooldown until the waiters are resumed.
+	followsGlobalLock bool
 }
 
 type linearForm struct {

@@ -10,8 +10,7 @@ import (
 )
 
 const (
-	// maxBypass is how long compatible requests may overtake a waiter. Stopping them drains the
-	// row, which stalls it for half a second if it has holds from other regions.
+	// maxBypass is how long compatible requests may overtake a waiter.
 	maxBypass = 2 * time.Second
 	// maxQueueLength bounds the waiters of one lock.
 	maxQueueLength = 16384
@@ -40,7 +39,7 @@ func (q *queue) findStarvingWaiter(mode Mode, self *Waiter) *Waiter {
 		if waiter == self || time.Since(waiter.since) < maxBypass {
 			break
 		}
-		if waiter.mode.conflictsWith(mode) {
+		if waiter.mode.conflictsWith(mode) && waiter.isStarving(time.Now()) {
 			return waiter
 		}
 	}
@@ -66,6 +65,8 @@ type Continuation interface {
 // Waiter is a request's position in a queue. The request reuses it for each of its waits.
 type Waiter struct {
 	Conflict
+	// MayYield is set if the transaction would release its other locks rather than keep them for a long wait.
+	MayYield     bool
 	owner        *Owner
 	continuation Continuation
 	since        time.Time
@@ -130,7 +131,7 @@ func (t *Table) ResumeWaiters() {
 		waiters := q.waiters
 		q.waiters = make([]*Waiter, 0, len(waiters))
 		if q.row != nil && q.row.escrow != nil {
-			orderForResumption(waiters)
+			q.row.orderForResumption(waiters)
 		}
 		for _, waiter := range waiters {
 			if !slices.Contains(waiter.owner.waiters, waiter) {
@@ -151,23 +152,27 @@ func (t *Table) ResumeWaiters() {
 	}
 }
 
-// orderForResumption sorts the waiters of a row with escrow holds. After those that are starving
-// come local transactions, which keep the row for milliseconds. Deferred holds come last, so that
-// one drain serves every exclusive request that waits for it.
-func orderForResumption(waiters []*Waiter) {
-	starvingBefore := time.Now().Add(-maxBypass)
+// orderForResumption sorts the waiters of a row with escrow holds. Local holds that have waited for a
+// global transaction's lock go first, since any exclusive request may turn out to be another such.
+// After the starving waiters come the other local ones, which keep the row for milliseconds. Deferred
+// holds come last, so that one drain serves every exclusive request that waits for it.
+func (r *rowLock) orderForResumption(waiters []*Waiter) {
+	now, followsGlobalLock := time.Now(), r.escrow.followsGlobalLock
+	r.escrow.followsGlobalLock = false
 	getRank := func(waiter *Waiter) int {
 		switch {
-		case !waiter.since.After(starvingBefore):
+		case waiter.mode.isEscrow() && !waiter.mode.IsDeferred && followsGlobalLock:
 			return 0
-		case waiter.mode.IsPreceding:
+		case waiter.isStarving(now):
 			return 1
-		case waiter.mode.IsDeferred:
-			return 4
-		case waiter.mode.isEscrow():
+		case waiter.mode.IsPreceding:
 			return 2
+		case waiter.mode.IsDeferred:
+			return 5
+		case waiter.mode.isEscrow():
+			return 3
 		}
-		return 3
+		return 4
 	}
 	slices.SortStableFunc(waiters, func(a, b *Waiter) int { return getRank(a) - getRank(b) })
 }

@@ -288,6 +288,9 @@ func (t *Table) Release(owner *Owner, status protocol.Status) {
 		row.holds = slices.Delete(row.holds, len(row.holds)-1, len(row.holds))
 		row.countMode(released.mode, -1)
 		row.escrow.count(released.escrow, -1)
+		if owner.isEffective && released.mode.IsExclusive && row.escrow != nil {
+			row.startCooldown()
+		}
 		t.markDirty(&row.queue)
 	}
 	for _, span := range owner.spans {

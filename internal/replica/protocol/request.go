@@ -109,6 +109,10 @@ type ReadRequest struct {
 	LockSpans bool
 	// MayPrecede lets the exclusive locks on Keys precede the escrow holds of global transactions (S16).
 	MayPrecede bool
+	// IsDeferred is set if the transaction will commit through the global log.
+	IsDeferred bool
+	// MayYield allows the status Contended.
+	MayYield bool
 }
 
 // TakesLocks reports whether the request locks what it reads.
@@ -133,6 +137,8 @@ func (r *ReadRequest) Code(c *codec.Codec) {
 	codec.Bool(c, &r.LockShared)
 	codec.Bool(c, &r.LockSpans)
 	codec.Bool(c, &r.MayPrecede)
+	codec.Bool(c, &r.IsDeferred)
+	codec.Bool(c, &r.MayYield)
 }
 
 // Spans iterates over everything that the request examines.
@@ -161,6 +167,8 @@ type EscrowRequest struct {
 	Write Write
 	// IsDeferred is set if the transaction will commit through the global log.
 	IsDeferred bool
+	// MayYield allows the status Contended.
+	MayYield bool
 	// Round, if set, also logs Write as a prepare: a Dependent one if Coordinator is set, else a Global one.
 	Round        Round
 	Coordinator  kv.GroupID
@@ -185,6 +193,7 @@ func (r *EscrowRequest) Code(c *codec.Codec) {
 	r.Txn.Code(c)
 	r.Write.Code(c)
 	codec.Bool(c, &r.IsDeferred)
+	codec.Bool(c, &r.MayYield)
 	codec.Uint(c, &r.Round)
 	codec.Uint(c, &r.Coordinator)
 	codec.Int(c, &r.ValidThrough)

@@ -41,6 +41,9 @@ const (
 	Aborted
 	// TooLarge means that the rows of a read exceed MaxResponseBytes. Fewer keys or cursors will not.
 	TooLarge
+	// Contended asks a request with MayYield to come again without it, after releasing its other locks.
+	// It also ends a prepare's long wait for a hot row.
+	Contended
 )
 
 // MaxResponseBytes bounds the keys and rows that one response carries to another node. It exceeds

@@ -1,0 +1,76 @@
+package lock
+
+import (
+	"slices"
+	"time"
+
+	"regionsql/internal/replica/protocol"
+)
+
+// A global transaction keeps an exclusive lock for hundreds of milliseconds, so a hot row can serve
+// only about one a second. These rules keep the excess from stalling everyone else: a transaction
+// that waits for such a row yields its other locks, and each such lock is followed by a cooldown in
+// which no drain starts. Neither affects safety, since a prepare takes its locks again (S7).
+const (
+	// minContenderCount is the number of holds and waiters from which a row's waiters yield.
+	minContenderCount = 4
+	// maxWaitBeforeYield is about two local transactions, and maxDrainBeforeYield one global one.
+	maxWaitBeforeYield  = 20 * time.Millisecond
+	maxDrainBeforeYield = 600 * time.Millisecond
+	// cooldownPerWaiter bounds the rate at which global transactions delay a row's escrow requests.
+	cooldownPerWaiter = 10 * time.Millisecond
+	maxCooldown       = 5 * time.Second
+)
+
+func (r *rowLock) hasDeferredHold() bool {
+	return slices.ContainsFunc(r.modes, func(held modeCount) bool { return held.mode.IsDeferred && held.mode.isWriter() })
+}
+
+func (r *rowLock) isCoolingDown() bool { return time.Now().Before(r.escrow.cooldownEnd) }
+
+// startCooldown follows the release of a committed global transaction's exclusive lock.
+func (r *rowLock) startCooldown() {
+	var cooldown time.Duration
+	for _, waiter := range r.queue.waiters {
+		if waiter.mode.isEscrow() {
+			cooldown += cooldownPerWaiter
+		}
+	}
+	r.escrow.cooldownEnd, r.escrow.followsGlobalLock = time.Now().Add(min(cooldown, maxCooldown)), true
+}
+
+// needsDrain reports whether the waiter conflicts with deferred holds, on a row that has had holds.
+func (w *Waiter) needsDrain() bool {
+	return w.queue.row != nil && w.queue.row.escrow != nil && !w.mode.isEscrow() && !w.mode.IsPreceding
+}
+
+// isStarving reports whether later requests may no longer overtake the waiter. Stopping local ones
+// is useless before a drain has ended.
+func (w *Waiter) isStarving(now time.Time) bool {
+	return now.Sub(w.since) >= maxBypass && !(w.needsDrain() && (w.queue.row.hasDeferredHold() || w.queue.row.isCoolingDown()))
+}
+
+func (w *Waiter) mustYield(now time.Time) bool {
+	row, limit := w.queue.row, maxWaitBeforeYield
+	if !w.MayYield || row == nil || row.escrow == nil || w.mode.isEscrow() && w.awaitsEscrow ||
+		len(row.holds)+len(row.queue.waiters) < minContenderCount || !row.hasDeferredHold() {
+		return false
+	}
+	if own := row.findHold(w.owner); own != nil && own.mode.IsDraining && w.mode == (Mode{IsExclusive: true}) {
+		limit = maxDrainBeforeYield
+	}
+	return now.Sub(w.since) >= limit
+}
+
+// ReviewWaiters applies the rules that depend on the time alone. The table's user calls it
+// periodically. A waiter that must yield is cancelled with protocol.Contended.
+func (t *Table) ReviewWaiters() {
+	now := time.Now()
+	for waiter := range t.waiters {
+		if waiter.mustYield(now) {
+			t.CancelWaiters(waiter.owner, protocol.Contended)
+		} else if waiter.needsDrain() && !waiter.queue.row.isDraining() || waiter.mode.IsPreceding && waiter.awaitsEscrow {
+			t.markDirty(waiter.queue)
+		}
+	}
+}

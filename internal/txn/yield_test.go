@@ -1,0 +1,72 @@
+package txn_test
+
+import (
+	"testing"
+	"time"
+)
+
+// startBuyers starts local transactions that each reserve one unit of stock.
+func (c *testCluster) startBuyers(stock []byte, count int) (results []chan error) {
+	for range count {
+		results = append(results, startOperation(func() error {
+			buyer := c.begin(3)
+			buyer.reserve(stock, 1)
+			return buyer.tryCommit()
+		}))
+	}
+	return results
+}
+
+func TestWaitForAGlobalLockDoesNotSpreadToOtherRows(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		first, second := newKey(partitionA, "first"), newKey(partitionA, "second")
+		c.begin(1).put(first, 10).put(second, 10).commit()
+		remoteWriter := c.begin(4)
+		committed := startOperation(remoteWriter.update(second, remoteWriter.lock(second)-1).tryCommit)
+		results := append(c.startBuyers(second, 2), committed, startOperation(func() error {
+			buyer := c.begin(2)
+			buyer.reserve(first, 1)
+			buyer.reserve(second, 1)
+			return buyer.tryCommit()
+		}))
+		time.Sleep(time.Millisecond)
+
+		writer := c.begin(2)
+		writer.update(first, writer.lock(first)-1)
+		failed := startOperation(func() error {
+			defer writer.Rollback()
+			return writer.tryPut(second, 0)
+		})
+		c.expectCode(<-c.startBuyers(first, 1)[0], "")
+		expectEqual(c, "global commits before the buyer of the first row is done", len(committed), 0)
+		c.expectCode(<-failed, "40001")
+		for _, result := range results {
+			c.expectCode(<-result, "")
+		}
+		expectEqual(c, "first row", c.read(1, first), 8)
+		expectEqual(c, "second row", c.read(1, second), 6)
+	})
+}
+
+func TestLocalBuyersWaitForOneOfManyGlobalLocks(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		const writerCount, initialStock = 20, 10_000
+		const minLockDuration = 2*wanRoundTrip + globalLead + maxOffset
+		stock := newKey(partitionA, "stock")
+		c.begin(1).put(stock, initialStock).commit()
+		committed, soldCount := make(chan error, writerCount), int64(writerCount)
+		for range writerCount {
+			go func() {
+				writer := c.begin(4)
+				committed <- writer.update(stock, writer.lock(stock)-1).tryCommit()
+			}()
+		}
+		for startedAt := time.Now(); len(committed) < writerCount && time.Since(startedAt) < time.Minute; soldCount++ {
+			time.Sleep(20 * time.Millisecond)
+			if wait := measureDuration(func() { c.expectCode(<-c.startBuyers(stock, 1)[0], "") }); wait > minLockDuration*3/2 {
+				c.Errorf("a buyer waited for %v", wait)
+			}
+		}
+		expectEqual(c, "stock", c.read(1, stock), initialStock-soldCount)
+	})
+}
