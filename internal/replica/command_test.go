@@ -17,7 +17,7 @@ func FuzzDecodeEntry(f *testing.F) {
 		&round{PrepareRequest: protocol.PrepareRequest{Txn: txn, Writes: writes}, timestamp: 3},
 		&roundCommand{PrepareRequest: protocol.PrepareRequest{Txn: txn, Mode: protocol.Parallel, Dependent: 2}, encodedLocks: []byte{0}},
 		&resolveCommand{txn, 1, 4},
-		&commitCommand{record: &commitRecord{txn, 5, []protocol.Participant{{Group: 2, Round: 1}}, true}, writes: writes},
+		&commitCommand{record: &commitRecord{txn, 5, []protocol.Participant{{Group: 2, Round: 1}}}, writes: writes},
 		&report{node: 1, resolved: watermarks{2: 6}},
 		&leaseCommand{[]holderID{{1, 7}}, 8},
 		&announcement{txn: txn, spans: []kv.Span{kv.PrefixSpan(kv.SchemaVersionKey)}},

@@ -127,7 +127,7 @@ func (o *commitOperation) proposeLocked(owner *lock.Owner) {
 		floor = max(floor, o.wait.getBound()+1)
 	}
 	timestamp := r.leader.global.takeTimestamp(floor)
-	commit := &commitCommand{record: &commitRecord{request.Txn, timestamp, request.Participants, len(request.Writes) > 0}, writes: request.Writes}
+	commit := &commitCommand{record: &commitRecord{request.Txn, timestamp, request.Participants}, writes: request.Writes}
 	if len(request.Writes) > 0 {
 		commit.intent = &mvcc.Intent{Writes: request.Writes, Timestamp: timestamp}
 		r.versions.AddIntent(commit.intent)

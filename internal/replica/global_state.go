@@ -50,15 +50,14 @@ type commitRecord struct {
 	txn          protocol.TxnID
 	timestamp    hlc.Timestamp
 	participants []protocol.Participant
-	// hasGlobalWrites is set if the transaction also changed global rows.
-	hasGlobalWrites bool
 }
 
 func (m *commitRecord) Code(c *codec.Codec) {
 	m.txn.Code(c)
 	codec.Int(c, &m.timestamp)
 	codec.Messages(c, &m.participants)
-	codec.Bool(c, &m.hasGlobalWrites)
+	// The stored format has a flag here that nothing reads.
+	codec.Bool(c, new(bool))
 }
 
 // isNeeded reports whether a participant may not have logged the outcome yet (S9).

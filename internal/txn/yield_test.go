@@ -70,3 +70,18 @@ func TestLocalBuyersWaitForOneOfManyGlobalLocks(t *testing.T) {
 		expectEqual(c, "stock", c.read(1, stock), initialStock-soldCount)
 	})
 }
+
+func TestGlobalWriterOfAContendedRowWaitsForItsReaders(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		stock := newKey(partitionA, "stock")
+		c.begin(1).put(stock, 10).commit()
+		writer, reader := c.begin(4).put(stock, 20), c.begin(2)
+		reader.put(newKey(partitionW, "order"), 1).get(stock)
+		results := append(c.startBuyers(stock, 3), startOperation(reader.tryCommit))
+		writer.commit()
+		for _, result := range results {
+			c.expectCode(<-result, "")
+		}
+		expectEqual(c, "stock", c.read(1, stock), 17)
+	})
+}

@@ -56,7 +56,10 @@ func (w *Waiter) mustYield(now time.Time) bool {
 		len(row.holds)+len(row.queue.waiters) < minContenderCount || !row.hasDeferredHold() {
 		return false
 	}
-	if own := row.findHold(w.owner); own != nil && own.mode.IsDraining && w.mode == (Mode{IsExclusive: true}) {
+	if own := row.findHold(w.owner); own != nil && own.mode.IsExclusive {
+		// It waits only for readers, which a retry would meet again.
+		return false
+	} else if own != nil && own.mode.IsDraining && w.mode == (Mode{IsExclusive: true}) {
 		limit = maxDrainBeforeYield
 	}
 	return now.Sub(w.since) >= limit
