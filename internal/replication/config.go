@@ -79,7 +79,6 @@ const (
 
 // Pacing of proposals and closed timestamps; journal/replication-pacing.md has the measurements.
 const (
-	proposalInterval          = time.Millisecond
 	globalProposalInterval    = 10 * time.Millisecond // with several regions
 	activeCloseInterval       = 5 * time.Millisecond
 	idleCloseInterval         = 100 * time.Millisecond

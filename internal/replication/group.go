@@ -53,6 +53,7 @@ type Group struct {
 // Wake requests a call to StateMachine.Drain.
 func (g *Group) Wake() {
 	if !g.isWoken.Load() && !g.isWoken.Swap(true) {
+		g.manager.hasNewCommand.Store(true)
 		g.manager.wakeProposer.notify()
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"regionsql/internal/kv"
@@ -20,12 +21,13 @@ type Manager struct {
 	config    Config
 	startTime time.Time // origin of the monotonic times in this package
 	// ctx is cancelled, with mu held, when the manager stops.
-	ctx          context.Context
-	cancel       context.CancelFunc
-	tasks        sync.WaitGroup
-	closeLog     func() error
-	wakeProposer signal
-	sideloader   *sideload.Endpoint
+	ctx           context.Context
+	cancel        context.CancelFunc
+	tasks         sync.WaitGroup
+	closeLog      func() error
+	wakeProposer  signal
+	hasNewCommand atomic.Bool // a group was woken since the last round
+	sideloader    *sideload.Endpoint
 	// reconcileToken is held while replicas are started or destroyed. It is a channel, not a mutex,
 	// because its holder waits for I/O.
 	reconcileToken chan struct{}
@@ -39,6 +41,7 @@ type Manager struct {
 
 	diskIdentity
 	writer logWriter
+	pacer  pacer
 	// unstartedLogs holds the Raft state of the groups that have not been started.
 	unstartedLogs map[kv.GroupID]*raftLog
 	// storedGroups holds the groups that have data in the engine and have not been started.

@@ -7,12 +7,10 @@ import (
 )
 
 // proposer drains the state machines of all led groups in rounds, so that their entries share one log
-// write and one envelope per peer. A round starts at once unless the last one with data was less than
-// proposalInterval ago.
+// write and one envelope per peer.
 type proposer struct {
-	manager        *Manager
-	nextProposalAt time.Duration
-	batches        []drainedBatch
+	manager *Manager
+	batches []drainedBatch
 }
 
 type drainedBatch struct {
@@ -44,8 +42,8 @@ func (m *Manager) runProposer() {
 	}
 }
 
-// getDrainTime returns when g is next due for a drain, if it is serving.
-func (p *proposer) getDrainTime(g *Group) (time.Duration, bool) {
+// getDrainTime returns when g is next due for a drain, if it is serving. Its commands wait until nextRoundAt.
+func (g *Group) getDrainTime(nextRoundAt time.Duration) (time.Duration, bool) {
 	l := g.machineLeadership
 	if l == nil || l != g.getLeadership() || l.phase != phaseServing || g.isDrainBlocked {
 		return 0, false
@@ -53,28 +51,36 @@ func (p *proposer) getDrainTime(g *Group) (time.Duration, bool) {
 	if !g.isWoken.Load() {
 		return l.nextCloseAt, true
 	}
-	return min(l.nextCloseAt, max(p.nextProposalAt, l.nextProposalAt)), true
+	return min(l.nextCloseAt, max(nextRoundAt, l.nextProposalAt)), true
 }
 
 func (p *proposer) getNextRoundTime() time.Duration {
 	next := getNextMultiple(p.manager.now, time.Hour)
 	for _, g := range p.manager.groups {
-		if drainAt, ok := p.getDrainTime(g); ok {
+		if drainAt, ok := g.getDrainTime(p.manager.pacer.nextRoundAt); ok {
 			next = min(next, drainAt)
 		}
 	}
 	return next
 }
 
+// runRound does nothing before a round is due. One that a close interval forces takes along the commands
+// that wait for the pacer.
 func (p *proposer) runRound() {
 	m := p.manager
+	if p.getNextRoundTime() > m.now {
+		return
+	}
 	for _, g := range m.groups {
-		if drainAt, ok := p.getDrainTime(g); ok && drainAt <= m.now {
+		if drainAt, ok := g.getDrainTime(m.now); ok && drainAt <= m.now {
 			p.claimForDrain(g)
 		}
 	}
 	if len(p.batches) == 0 {
 		return
+	}
+	if m.hasNewCommand.Swap(false) {
+		m.pacer.recordRound(m.now)
 	}
 	m.mu.Unlock()
 	for i := range p.batches {
@@ -88,9 +94,6 @@ func (p *proposer) runRound() {
 			batch.leadership.propose(batch.data, batch.closed)
 			g.isShipmentDue = g.isShipmentDue || batch.isClosing
 			g.markChanged()
-		}
-		if len(batch.data) > 0 {
-			p.nextProposalAt = m.now + proposalInterval
 		}
 		g.releaseMachine()
 	}
@@ -114,6 +117,9 @@ func (p *proposer) claimForDrain(g *Group) {
 	p.batches = append(p.batches, drainedBatch{leadership: l, isClosing: isClosing})
 	if g.isWoken.Load() {
 		g.activeUntil = m.now + activityRetentionDuration
+		if !g.isGlobal() && l.uncommittedSize > 0 {
+			m.pacer.recordOverlap(m.now)
+		}
 	}
 	switch {
 	case g.isGlobal() && m.now >= g.activeUntil:
