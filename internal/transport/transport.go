@@ -25,6 +25,7 @@ import (
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/transport/socket"
 )
 
 // Method selects a handler: 1-15 transport, 16-47 replication, 48-95 replica and txn, 96-127
@@ -76,11 +77,13 @@ type Network interface {
 type TCP struct{}
 
 // Listen implements Network.
-func (TCP) Listen(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+func (TCP) Listen(address string) (net.Listener, error) {
+	return (&net.ListenConfig{Control: socket.PreferBBR}).Listen(context.Background(), "tcp", address)
+}
 
 // Dial implements Network.
 func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
+	return (&net.Dialer{Control: socket.PreferBBR}).DialContext(ctx, "tcp", address)
 }
 
 // Config holds the dependencies of a Transport.
