@@ -55,19 +55,10 @@ func (r Request) TryReply(payload []byte) bool {
 
 // Send sends a one-way message, best effort, without blocking. Its handler must tolerate a late duplicate.
 func (t *Transport) Send(to kv.NodeID, class Class, method Method, payload []byte) {
-	t.sendMessage(to, class, method, payload, flushNow)
-}
-
-// SendLazily is Send, but the message may wait about a millisecond to share a write.
-func (t *Transport) SendLazily(to kv.NodeID, class Class, method Method, payload []byte) {
-	t.sendMessage(to, class, method, payload, flushLazily)
-}
-
-func (t *Transport) sendMessage(to kv.NodeID, class Class, method Method, payload []byte, mode flushMode) {
 	if t.isSelf(to) {
 		t.sendToSelf(method, payload)
 	} else if p := t.usePeer(to); !p.unreachable.Load() {
-		p.pickConnection(class).sendMessage(method, payload, mode)
+		p.pickConnection(class).sendMessage(method, payload)
 	}
 }
 

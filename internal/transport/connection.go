@@ -23,13 +23,6 @@ const (
 	lazyFlushDelay   = time.Millisecond
 )
 
-type flushMode bool
-
-const (
-	flushNow    flushMode = false
-	flushLazily flushMode = true
-)
-
 // connection is the sending half of one stream, and the calls that await replies on it.
 //
 // Senders append frames to pending. The one that finds no writer active becomes the writer, and
@@ -85,20 +78,20 @@ func (c *connection) attach(s *stream) {
 	c.flushAndUnlock()
 }
 
-func (c *connection) sendMessage(method Method, payload []byte, mode flushMode) {
+func (c *connection) sendMessage(method Method, payload []byte) {
 	c.mutex.Lock()
 	if c.appendFrameLocked(header{kind: kindMessage, method: method}, payload) != nil {
 		c.mutex.Unlock()
 		return
 	}
-	c.scheduleFlushAndUnlock(mode)
+	c.scheduleFlushAndUnlock()
 }
 
 // scheduleFlushAndUnlock writes the pending frames now, or lets them wait for an expected reply or
 // for the lazy flush, whichever comes first.
-func (c *connection) scheduleFlushAndUnlock(mode flushMode) {
+func (c *connection) scheduleFlushAndUnlock() {
 	isPacing := len(c.pending) > 0 && c.isPaced && c.transport.pacer.getInterval() > 0
-	if mode == flushNow && c.awaitedCallID == 0 && !isPacing || len(c.pending) >= maxDeferredBytes {
+	if c.awaitedCallID == 0 && !isPacing || len(c.pending) >= maxDeferredBytes {
 		c.flushAndUnlock()
 		return
 	}
@@ -128,7 +121,7 @@ func (c *connection) sendRequest(method Method, payload []byte, done completion)
 	if c.transport.coalescedMethods[method].Load() && c.peer != nil && c.peer.getRoundTrip() < lazyFlushDelay {
 		c.pendingCoalescedCallID = callID
 	}
-	c.scheduleFlushAndUnlock(flushNow)
+	c.scheduleFlushAndUnlock()
 	return callID
 }
 
@@ -143,7 +136,7 @@ func (c *connection) sendReply(h header, payload []byte) {
 		c.mutex.Unlock()
 		return
 	}
-	c.scheduleFlushAndUnlock(flushNow)
+	c.scheduleFlushAndUnlock()
 }
 
 func (c *connection) appendFrameLocked(h header, payload []byte) error {
@@ -171,7 +164,7 @@ func (c *connection) takeCall(callID uint64) completion {
 	delete(c.calls, callID)
 	if callID == c.awaitedCallID {
 		c.awaitedCallID = 0
-		c.scheduleFlushAndUnlock(flushNow)
+		c.scheduleFlushAndUnlock()
 	} else {
 		c.mutex.Unlock()
 	}
@@ -181,7 +174,7 @@ func (c *connection) takeCall(callID uint64) completion {
 func (c *connection) setCorked(corked bool) {
 	c.mutex.Lock()
 	c.corked = corked
-	c.scheduleFlushAndUnlock(flushNow)
+	c.scheduleFlushAndUnlock()
 }
 
 // flushAndUnlock makes sure that the pending frames get written. It never blocks.

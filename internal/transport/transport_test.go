@@ -117,12 +117,12 @@ func TestOrderedClassKeepsOrderAcrossLossAndResets(t *testing.T) {
 			if sequence%700 == 0 {
 				network.ResetConnections("node1")
 			}
-			first.SendLazily(2, transport.Log, methodRecord, binary.LittleEndian.AppendUint32(nil, sequence))
+			first.Send(2, transport.Log, methodRecord, binary.LittleEndian.AppendUint32(nil, sequence))
 			time.Sleep(millisecond / 10)
 		}
 		time.Sleep(time.Second)
-		if writeCount := first.GetStats()[0].WriteCount; last.Load() != 2000 || writeCount > 400 {
-			t.Errorf("last message = %d after %d writes, expected 2000 in shared writes", last.Load(), writeCount)
+		if last.Load() != 2000 {
+			t.Errorf("last message = %d, expected 2000", last.Load())
 		}
 	})
 }
