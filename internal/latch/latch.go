@@ -21,6 +21,7 @@ const (
 
 	// spinCount loads take about as long as parking and waking a goroutine.
 	spinCount           = 30_000
+	stalledSpinCount    = 2_000
 	maxYieldingAttempts = 4
 )
 
@@ -74,7 +75,12 @@ func (l *Latch) Unlock() {
 
 // spin adds increment to the state once none of blockers is set, and reports whether it did.
 func (l *Latch) spin(blockers, increment uint64) bool {
-	for range spinCount {
+	count := spinCount
+	if l.released.Load() != nil {
+		// The holder has outlasted another goroutine's spin, so it is probably not running.
+		count = stalledSpinCount
+	}
+	for range count {
 		if state := l.state.Load(); state&blockers == 0 && l.state.CompareAndSwap(state, state+increment) {
 			return true
 		}
