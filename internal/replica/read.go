@@ -53,7 +53,7 @@ func (o *readOperation) run() {
 	}
 }
 
-// Resume implements lock.Continuation. The first attempt has loaded the rows into the cache.
+// Resume implements lock.Continuation. The first attempt has loaded the rows into a cache.
 func (o *readOperation) Resume() { o.lockAndReadLocked(new(mvcc.Fetched)) }
 
 func (o *readOperation) fetch() (mvcc.Fetched, error) {

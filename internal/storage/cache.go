@@ -18,15 +18,20 @@ type indexPrefix [kv.IndexPrefixLength]byte
 // cachedIndex is the part of the page cache that holds one index of one group. Keys omit the prefix.
 //
 // Invariant: unless a write of the group is in progress, each page equals Pebble's rows in its span.
-// A writer commits to Pebble and then updates the pages. The loader adds pages only if no write
+// A writer commits to Pebble and then updates the pages. A load adds pages only if no write
 // overlapped its read of Pebble (GroupStore.writeSequence).
 type cachedIndex struct {
-	// mutex guards directory and its pages.
+	// mutex guards directory, its pages and loadingGaps.
 	mutex        latch.Latch
 	hits, misses atomic.Int64
 	directory    pageDirectory
 	store        *GroupStore
 	prefix       indexPrefix
+	// loadingGaps has the disjoint spans to which running loads may add pages.
+	loadingGaps []kv.Span
+	// isLarge is set if the index would take most of the cache.
+	isLarge   atomic.Bool
+	loadCount atomic.Int64
 }
 
 // get returns a copy of the value of key, which is nil if the key is absent.
@@ -50,7 +55,7 @@ func (c *cachedIndex) findForReadLocked(target keylist.Position) *page {
 	covering := c.directory.findCovering(target)
 	if covering == nil {
 		c.misses.Add(1)
-		c.store.engine.loader.requestLoad(c, target)
+		c.maybeStartLoad(target)
 		return nil
 	}
 	c.hits.Add(1)

@@ -18,9 +18,9 @@ import (
 	"regionsql/internal/testutil"
 )
 
-// loadPages caches the rows around key. The loader must be idle.
+// loadPages caches the rows around key.
 func loadPages(store *GroupStore, key []byte) {
-	store.engine.loader.load(store.getOrCreateIndex(key), keylist.Position{Key: key[kv.IndexPrefixLength:]})
+	store.getOrCreateIndex(key).load(keylist.Position{Key: key[kv.IndexPrefixLength:]})
 }
 
 func countCachedPages(engine *Engine) int { return len(engine.pool.pages) - engine.pool.countFree() }
@@ -125,7 +125,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 				testutil.RequireNoError(t, batch.Commit())
 				for range 50 {
 					checkRandomReads(t, random, store, model)
-					time.Sleep(time.Millisecond) // The loader finishes.
+					time.Sleep(time.Millisecond) // Loads finish.
 				}
 			}
 			if stats := engine.Stats(); stats.PageCacheHits < 1000 || stats.PageCacheMisses < 100 {
@@ -135,7 +135,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 	}
 }
 
-// Each batch adds 1 to rows that the loader is reading at that moment.
+// Each batch adds 1 to rows that loads are reading at that moment.
 func TestLoadsRacingWithDeltasStayCoherent(t *testing.T) {
 	const keyCount, batchCount = 200, 300
 	store := openEngine(t, Options{}).Group(1)
@@ -195,6 +195,30 @@ func TestConsumedQueueLeavesOnePage(t *testing.T) {
 	}
 	if testutil.RequireNoError(t, batch.Commit()); countCachedPages(engine) != 1 {
 		t.Fatalf("an empty index takes %d pages, expected 1", countCachedPages(engine))
+	}
+}
+
+func TestLoadsDoNotOverlap(t *testing.T) {
+	engine := openEngine(t, Options{})
+	index := engine.Group(1).getOrCreateIndex(makeKey(0))
+	gap, _ := index.claimGap(keylist.Position{Key: []byte("a")})
+	if loadPages(index.store, makeKey(0)); countCachedPages(engine) != 0 {
+		t.Fatal("a load added a page to the gap of another")
+	}
+	index.releaseGap(gap)
+	if loadPages(index.store, makeKey(0)); countCachedPages(engine) != 1 {
+		t.Fatal("a load added no page to a released gap")
+	}
+}
+
+func TestOnlySmallIndexesAreReadAhead(t *testing.T) {
+	for rowCount, expectedPageCount := range map[int]int{2000: readAheadPages, 40000: 1} {
+		engine := openEngine(t, Options{})
+		writeRows(t, engine.Group(1), rowCount, 1)
+		testutil.RequireNoError(t, engine.Flush())
+		if loadPages(engine.Group(1), makeKey(0)); countCachedPages(engine) != expectedPageCount {
+			t.Errorf("a load among %d rows added %d pages, expected %d", rowCount, countCachedPages(engine), expectedPageCount)
+		}
 	}
 }
 

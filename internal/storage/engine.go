@@ -19,7 +19,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -33,7 +32,6 @@ const (
 
 	minMemTableBytes = 1 << 20
 	maxMemTableBytes = 64 << 20
-	bloomBitsPerKey  = 10
 	importDirectory  = "import"
 
 	// A compaction of level 0 rewrites the whole next level, so it waits for this many flushes. The page
@@ -62,9 +60,7 @@ type Engine struct {
 	pebbleOptions *pebble.Options
 	db            *pebble.DB
 	pool          *pagePool
-	loader        *pageLoader
-	// isOpened publishes db to the compactions that Pebble starts while it opens.
-	isOpened atomic.Bool
+	loads         loadLimiter
 	// openLock is shared by each read of Pebble, and taken permanently by Close.
 	openLock sync.RWMutex
 	// lastSequence numbers temporary files.
@@ -88,10 +84,12 @@ func Open(options Options) (*Engine, error) {
 	}
 	options.CacheBytes = max(options.CacheBytes, MinCacheBytes)
 	e := &Engine{options: options, failed: make(chan struct{}), groups: map[kv.GroupID]*GroupStore{}}
-	e.pebbleOptions = e.buildPebbleOptions()
+	fileSystem := &pacedFS{FS: options.FS, hasBacklog: e.hasBacklog}
+	e.pebbleOptions = e.buildPebbleOptions(fileSystem)
 	err := removeOptionsFiles(options.FS, options.Directory)
 	if err == nil {
 		e.db, err = pebble.Open(options.Directory, e.pebbleOptions)
+		fileSystem.isOpened.Store(err == nil)
 	}
 	if errors.Is(err, fs.ErrNotExist) { // A table is lost, or a damaged manifest names a deleted one.
 		err = errors.Join(ErrCorrupt, err)
@@ -102,7 +100,6 @@ func Open(options Options) (*Engine, error) {
 	if err := e.initialize(); err != nil {
 		return nil, errors.Join(err, e.db.Close())
 	}
-	e.isOpened.Store(true)
 	return e, nil
 }
 
@@ -121,11 +118,11 @@ func removeOptionsFiles(fileSystem vfs.FS, directory string) error {
 	return err
 }
 
-func (e *Engine) buildPebbleOptions() *pebble.Options {
+func (e *Engine) buildPebbleOptions(fileSystem vfs.FS) *pebble.Options {
 	memTableBytes := min(max(e.options.CacheBytes/32, minMemTableBytes), maxMemTableBytes)
 	maxCompactionCount := min(3, 1+runtime.GOMAXPROCS(0)/4)
 	options := &pebble.Options{
-		FS:                          &pacedFS{FS: e.options.FS, hasBacklog: e.hasBacklog},
+		FS:                          fileSystem,
 		FormatMajorVersion:          pebbleFormat,
 		DisableWAL:                  true,
 		Merger:                      deltaMerger,
@@ -148,7 +145,7 @@ func (e *Engine) buildPebbleOptions() *pebble.Options {
 		},
 	}
 	options.TargetFileSizes[0] = 8 << 20
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	options.Levels[0].FilterPolicy = boundedFilterPolicy{bloomBitsPerKey}
 	options.Levels[0].IndexBlockSize = 64 << 10
 	// Level 0 is rewritten within seconds, so compressing it would only cost CPU.
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
@@ -166,9 +163,6 @@ func (e *Engine) buildPebbleOptions() *pebble.Options {
 
 // hasBacklog reports whether flushes or compactions fall behind the writes.
 func (e *Engine) hasBacklog() bool {
-	if !e.isOpened.Load() {
-		return false
-	}
 	metrics := e.db.Metrics()
 	return metrics.Levels[0].Sublevels >= backlogSublevelCount || metrics.MemTable.Size > 2*e.pebbleOptions.MemTableSize
 }
@@ -184,9 +178,7 @@ func (e *Engine) initialize() (err error) {
 	if err := errors.Join(e.options.FS.RemoveAll(directory), e.options.FS.MkdirAll(directory, 0o700)); err != nil {
 		return err
 	}
-	if e.pool, err = newPagePool(int(e.getPageCacheBytes())); err == nil {
-		e.loader = startPageLoader(e.pool)
-	}
+	e.pool, err = newPagePool(int(e.getPageCacheBytes()))
 	return err
 }
 
@@ -296,7 +288,6 @@ func (e *Engine) listIndexes() (indexes []*cachedIndex) {
 // Close releases the engine. Batches since the last flush are lost, as in a crash.
 func (e *Engine) Close() error {
 	e.openLock.Lock()
-	e.loader.stop()
 	for _, index := range e.listIndexes() {
 		index.clear()
 	}

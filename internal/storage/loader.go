@@ -2,125 +2,133 @@ package storage
 
 import (
 	"bytes"
-	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"regionsql/internal/ctxtime"
 	"regionsql/internal/keylist"
 	"regionsql/internal/kv"
 )
 
 const (
-	maxQueuedLoads = 8
-	// While the pool has room, every miss loads readAheadPages around its key. After that one miss
-	// in admissionInterval loads one page, so rows that are rarely read rarely evict any.
+	// While the pool has room, a miss loads readAheadPages around its key. After that, and in a large
+	// index, one miss in admissionInterval loads one page, so rows that are rarely read rarely evict any.
 	readAheadPages    = 16
 	admissionInterval = 16
-	// maxLoadBytes bounds a load of values that are too large to cache.
-	maxLoadBytes = 256 << 10
-	// After a load that a write invalidated, the loader pauses this many times as long. A span of
-	// tombstones that takes longer to read than the interval between writes cannot then occupy a processor.
-	failedLoadPauseFactor = 10
+	// sizeEstimateInterval is the number of loads between two estimates of an index's size.
+	sizeEstimateInterval = 256
+
+	maxConcurrentLoads = 8
+	// Each load postpones the next by loadInterval, and by stepInterval for each version or tombstone
+	// that it passes. That keeps loads to about half of a processor. Their elapsed time is no measure of
+	// this: it is longest when a cold cache overloads the node.
+	loadInterval = 200 * time.Microsecond
+	stepInterval = 500 * time.Nanosecond
 )
 
-// pageLoader fills the page cache in the background, so that no read waits for rows that it does not need.
-type pageLoader struct {
-	pool       *pagePool
-	requests   chan loadRequest
-	isPoolFull atomic.Bool
-	cancel     context.CancelFunc
-	goroutine  sync.WaitGroup
+// loadLimiter bounds the rate and the number of loads.
+type loadLimiter struct {
+	mutex        sync.Mutex
+	runningCount int
+	nextStartAt  time.Time
 }
 
-type loadRequest struct {
-	index  *cachedIndex
-	target keylist.Position
-}
-
-func startPageLoader(pool *pagePool) *pageLoader {
-	ctx, cancel := context.WithCancel(context.Background())
-	l := &pageLoader{pool: pool, requests: make(chan loadRequest, maxQueuedLoads), cancel: cancel}
-	l.goroutine.Go(func() { l.serveRequests(ctx) })
-	return l
-}
-
-// serveRequests sleeps as long as it works, for the reason given at pacedFS.
-func (l *pageLoader) serveRequests(ctx context.Context) {
-	var pause time.Duration
-	for {
-		select {
-		case request := <-l.requests:
-			if startedAt := time.Now(); l.load(request.index, request.target) {
-				pause += time.Since(startedAt)
-			} else {
-				pause += failedLoadPauseFactor * time.Since(startedAt)
-			}
-		case <-ctx.Done():
-			return
-		}
-		if pause >= pacingInterval && ctxtime.Sleep(ctx, pause) == nil {
-			pause = 0
-		}
+func (l *loadLimiter) tryBegin() bool {
+	now := time.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.runningCount == maxConcurrentLoads || now.Before(l.nextStartAt) {
+		return false
 	}
+	l.runningCount, l.nextStartAt = l.runningCount+1, now.Add(loadInterval)
+	return true
 }
 
-func (l *pageLoader) stop() {
-	l.cancel()
-	l.goroutine.Wait()
+func (l *loadLimiter) end(stepCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delay := max(time.Until(l.nextStartAt), 0) + time.Duration(stepCount)*stepInterval
+	l.runningCount, l.nextStartAt = l.runningCount-1, time.Now().Add(delay)
 }
 
-// requestLoad reports a miss. It does not block.
-func (l *pageLoader) requestLoad(index *cachedIndex, target keylist.Position) {
-	if len(target.Key) > maxCachedKeyBytes || l.isPoolFull.Load() && rand.IntN(admissionInterval) != 0 {
+// maybeStartLoad reacts to a miss. Loads run in the background, so that no read waits for rows that it does not need.
+func (c *cachedIndex) maybeStartLoad(target keylist.Position) {
+	engine := c.store.engine
+	if len(target.Key) > maxCachedKeyBytes || !c.shouldReadAhead() && rand.IntN(admissionInterval) != 0 || !engine.loads.tryBegin() {
 		return
 	}
-	select {
-	case l.requests <- loadRequest{index, keylist.Position{Key: bytes.Clone(target.Key), IsBefore: target.IsBefore}}:
-	default:
-	}
+	copied := keylist.Position{Key: bytes.Clone(target.Key), IsBefore: target.IsBefore}
+	go func() { engine.loads.end(c.load(copied)) }()
 }
 
-// load caches the rows around target. It returns false if it read Pebble in vain.
-func (l *pageLoader) load(index *cachedIndex, target keylist.Position) bool {
-	writeSequence := index.store.writeSequence.Load()
-	gap, isMissing := index.findGap(target)
-	if !isMissing || writeSequence%2 != 0 {
-		return true
+func (c *cachedIndex) shouldReadAhead() bool {
+	return !c.isLarge.Load() && c.store.engine.pool.countFree() >= readAheadPages
+}
+
+// load caches the rows around target, and returns the number of Pebble's entries that it passed. A
+// failure is left for a read of the same rows to report.
+func (c *cachedIndex) load(target keylist.Position) (stepCount int) {
+	engine, writeSequence := c.store.engine, c.store.writeSequence.Load()
+	if writeSequence%2 != 0 || !engine.openLock.TryRLock() {
+		return 0
 	}
-	builder := pageBuilder{pool: l.pool, maxPageCount: readAheadPages}
-	freeCount := l.pool.countFree()
-	if l.isPoolFull.Store(freeCount < readAheadPages); freeCount < readAheadPages {
-		builder.maxPageCount = 1
+	defer engine.openLock.RUnlock()
+	gap, isClaimed := c.claimGap(target)
+	if !isClaimed {
+		return 0
 	}
-	if freeCount == 0 {
-		l.pool.evict()
-	}
-	iterator, err := index.store.newRowIterator(kv.Span{Start: slices.Concat(index.prefix[:], gap.Start), End: slices.Concat(index.prefix[:], gap.End)})
+	defer c.releaseGap(gap)
+	builder := c.newPageBuilder()
+	iterator, err := c.store.newRowIterator(kv.Span{Start: slices.Concat(c.prefix[:], gap.Start), End: slices.Concat(c.prefix[:], gap.End)})
 	if err != nil {
-		return false
+		return 0
 	}
-	iterator.SeekLT(append(appendKey(nil, index.store.group, kindRow, index.prefix[:]), target.Key...))
+	iterator.SeekLT(append(appendKey(nil, c.store.group, kindRow, c.prefix[:]), target.Key...))
 	builder.readRows(iterator, gap, target)
-	// A failure is left for a read of the same rows to report.
-	if iterator.Close() != nil || !index.addPages(builder.pages, writeSequence) {
-		l.pool.release(builder.pages...)
-		return false
+	stats := iterator.Stats()
+	if iterator.Close() != nil || !c.addPages(builder.pages, writeSequence) {
+		engine.pool.release(builder.pages...)
 	}
-	return len(builder.pages) > 0
+	return stats.ForwardStepCount[pebble.InternalIterCall] + stats.ReverseStepCount[pebble.InternalIterCall]
 }
 
-// findGap returns the span between the pages on either side of target, and whether it contains target.
-func (c *cachedIndex) findGap(target keylist.Position) (gap kv.Span, containsTarget bool) {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
+// newPageBuilder decides the size of a load, and makes room for its first page.
+func (c *cachedIndex) newPageBuilder() pageBuilder {
+	pool := c.store.engine.pool
+	if c.loadCount.Add(1)%sizeEstimateInterval == 1 {
+		diskBytes, err := c.store.EstimateBytes(kv.PrefixSpan(c.prefix[:]))
+		c.isLarge.Store(err != nil || diskBytes > uint64(len(pool.memory)/2))
+	}
+	if c.shouldReadAhead() {
+		return pageBuilder{pool: pool, maxPageCount: readAheadPages}
+	}
+	if pool.countFree() == 0 {
+		pool.evict()
+	}
+	return pageBuilder{pool: pool, maxPageCount: 1}
+}
+
+// claimGap reserves the span between the pages on either side of target, unless target is cached or
+// another load has part of that span.
+func (c *cachedIndex) claimGap(target keylist.Position) (gap kv.Span, isClaimed bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	gap = c.directory.findGap(target)
-	return kv.Span{Start: bytes.Clone(gap.Start), End: bytes.Clone(gap.End)}, target.IsAtOrAbove(gap.Start) && !target.IsAtOrAbove(gap.End)
+	if !target.IsAtOrAbove(gap.Start) || target.IsAtOrAbove(gap.End) || slices.ContainsFunc(c.loadingGaps, gap.Overlaps) {
+		return kv.Span{}, false
+	}
+	gap = kv.Span{Start: bytes.Clone(gap.Start), End: bytes.Clone(gap.End)}
+	c.loadingGaps = append(c.loadingGaps, gap)
+	return gap, true
+}
+
+func (c *cachedIndex) releaseGap(gap kv.Span) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.loadingGaps = slices.DeleteFunc(c.loadingGaps, gap.Overlaps)
 }
 
 // addPages adds pages unless a write has begun since writeSequence was read. One that begins later finds them.
@@ -134,75 +142,4 @@ func (c *cachedIndex) addPages(pages []pageID, writeSequence uint64) bool {
 		c.addLocked(id)
 	}
 	return true
-}
-
-// pageBuilder fills adjacent pages that no directory lists yet.
-type pageBuilder struct {
-	pool         *pagePool
-	maxPageCount int
-	pages        []pageID
-	last         *page
-}
-
-// readRows builds pages for the part of gap around target. iterator is at the last row below target.
-func (b *pageBuilder) readRows(iterator *pebble.Iterator, gap kv.Span, target keylist.Position) {
-	if gap.Start = rewindIterator(iterator, gap.Start, target.Key, b.maxPageCount*pageBytes/3); gap.IsEmpty() || !b.addPage() {
-		return
-	}
-	b.last.reset(gap.Start, gap.End)
-	for byteCount := 0; iterator.Next(); {
-		value, err := getCheckedValue(iterator)
-		if byteCount += len(value); err != nil || byteCount > maxLoadBytes || !b.addRow(iterator.Key()[indexedRowPrefixLength:], value) {
-			b.endAtLastRow()
-			return
-		}
-	}
-}
-
-// rewindIterator moves back over at most byteCount bytes of rows from key, and returns a bound
-// between the iterator's row and the next one.
-func rewindIterator(iterator *pebble.Iterator, lowerBound, key []byte, byteCount int) (bound []byte) {
-	for bound = bytes.Clone(key); iterator.Valid(); iterator.Prev() {
-		previous, value := iterator.Key()[indexedRowPrefixLength:], iterator.LazyValue()
-		if byteCount -= slotBytes + entryHeaderBytes + len(previous) + value.Len(); byteCount < 0 || len(previous) > maxCachedKeyBytes {
-			return bound
-		}
-		bound = append(bound[:0], previous...)
-	}
-	return lowerBound
-}
-
-func (b *pageBuilder) addPage() bool {
-	if len(b.pages) == b.maxPageCount {
-		return false
-	}
-	id, ok := b.pool.allocate()
-	if ok {
-		b.pages, b.last = append(b.pages, id), b.pool.getPage(id)
-	}
-	return ok
-}
-
-func (b *pageBuilder) addRow(key, value []byte) bool {
-	if len(key) > maxCachedKeyBytes {
-		return false
-	}
-	for full := b.last; !b.last.insert(b.last.countRows(), key, value); {
-		if !b.addPage() {
-			return false
-		}
-		full.copyRows(b.last, full.countRows()-1, full.countRows())
-		full.truncate(full.countRows() - 1)
-	}
-	return true
-}
-
-// endAtLastRow shortens the last page, which so far extends to the end of the gap.
-func (b *pageBuilder) endAtLastRow() {
-	if lastIndex := len(b.pages) - 1; b.last.countRows() < 2 {
-		b.pool.release(b.pages[lastIndex])
-		b.pages = b.pages[:lastIndex]
-	} else {
-		b.last.truncate(b.last.countRows() - 1)
-	}
 }

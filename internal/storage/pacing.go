@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -15,6 +16,9 @@ const pacingInterval = 500 * time.Microsecond
 // 10 ms while none is idle. The pauses also spread the writes that compete with the log's syncs.
 type pacedFS struct {
 	vfs.FS
+	// Until isOpened is set, compactions are cancelled, and Pebble schedules them again. pebble.Open
+	// waits for those that it has started, which takes seconds in a large store.
+	isOpened atomic.Bool
 	// hasBacklog is asked at the start of each table. While its last answer is true, no table is paced.
 	hasBacklog  func() bool
 	isSuspended atomic.Bool
@@ -22,8 +26,12 @@ type pacedFS struct {
 
 // Create implements vfs.FS.
 func (p *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	isTable := strings.HasSuffix(name, ".sst")
+	if isTable && !p.isOpened.Load() {
+		return nil, pebble.ErrCancelledCompaction
+	}
 	file, err := p.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, ".sst") {
+	if err != nil || !isTable {
 		return file, err
 	}
 	p.isSuspended.Store(p.hasBacklog())

@@ -18,9 +18,8 @@ type pagePool struct {
 	memory []byte
 	pages  []page
 	// owners has the index whose directory lists each page. An element changes under that index's latch.
-	owners []atomic.Pointer[cachedIndex]
-	// clockHand belongs to the loader, which alone evicts.
-	clockHand int
+	owners    []atomic.Pointer[cachedIndex]
+	clockHand atomic.Uint64
 
 	mutex sync.Mutex
 	// The free pages are those in released, and those from usedCount on.
@@ -79,8 +78,7 @@ func (p *pagePool) release(ids ...pageID) {
 // evict frees a page that has not been read since the clock hand last passed it. The caller holds no latch.
 func (p *pagePool) evict() {
 	for range 2 * len(p.pages) {
-		p.clockHand = (p.clockHand + 1) % len(p.pages)
-		id := pageID(p.clockHand)
+		id := pageID(p.clockHand.Add(1) % uint64(len(p.pages)))
 		if owner := p.owners[id].Load(); owner != nil && !p.getPage(id).isReferenced.Swap(false) && owner.evict(id) {
 			return
 		}

@@ -49,6 +49,15 @@ type Fetched struct {
 
 // Fetch loads what storage has for a read at timestamp. The caller need not hold the mutex.
 func (t *Table) Fetch(keys [][]byte, cursors []protocol.Cursor, timestamp hlc.Timestamp) (Fetched, error) {
+	fetched, err := t.fetchOnce(keys, cursors, timestamp)
+	if err != nil || t.IsCurrent(&fetched) {
+		return fetched, err
+	}
+	// A fold most often overlaps the slowest reads, which would otherwise be repeated under the mutex.
+	return t.fetchOnce(keys, cursors, timestamp)
+}
+
+func (t *Table) fetchOnce(keys [][]byte, cursors []protocol.Cursor, timestamp hlc.Timestamp) (Fetched, error) {
 	fetched := Fetched{epoch: t.epoch.Load()}
 	var reader storage.Reader = t.store
 	pinned := t.pins.acquire(timestamp)
