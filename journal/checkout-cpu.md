@@ -45,8 +45,31 @@ same load. Single runs unless stated.
 | `GOGC=400` | Worse on the noisy machine, with twice the memory |
 | Folding 8 rows per hold of the latch, outcome pages, reused read calls | Not measured separately |
 
-Untried: letting followers of unread groups skip the version index, one round trip for an implicit upsert (2 of about 23 calls), and
-avoiding the empty `read` that Go's poller makes per message.
+## What this machine charges
+
+A pointer chase costs 8 ns within the core's 1 MB cache and 164 to 337 ns beyond it (226 ns at most with huge pages). A cache line
+that another virtual CPU wrote costs up to 280 ns. So a statement that takes 2 µs in a loop takes about 10 µs in a server, and
+microbenchmarks mislead. Each sleep and wake-up of a thread leaves the guest: at 1,000 checkouts a second in one region, 30% of all samples were
+in the two kernel functions that follow a context switch and a wake-up. That part shrinks as load rises, from 100 context
+switches per checkout at 600 a second to about 20 at 1,500. CPU per checkout therefore means little without its rate, and the objective is lost
+to run-queue delays at about 60% utilization, well before saturation.
+
+## Wake-ups
+
+Two one-region clusters side by side on the same 8 cores, at 500 or 600 checkouts a second each. Server CPU in ms per checkout, three runs.
+
+| Change | Without | With | Verdict |
+| --- | --- | --- | --- |
+| **Timer slack of 250 µs.** After each `fdatasync` the Go runtime's monitor thread polls every 70 µs | 5.92, 5.30, 6.29 | 5.44, 4.93, 5.94 | Adopted: 6 to 8%, and a lower p99 in each run. 600 µs saved 2% more, with a worse p99 |
+| **Proposals 2 ms apart** | 4.86, 4.81, 5.12 | 4.55, 4.61, 4.85 | Adopted: 4 to 6% ([replication-pacing.md](replication-pacing.md)) |
+| Appends to a bare quorum | 4.73, 4.97, 5.14 | 4.60, 4.74, 4.88 | Dropped (the same entry) |
+| Log writes by `io_submit` with `O_DIRECT`, completed through the network poller | 5.69, 5.60, 5.88 | 4.97, 4.77, 4.79 | Dropped. Half of the gain is the monitor thread again, part moves to kernel threads, and the read p99 was worse in each run (9.4, 7.4 and 21 against 6.3, 6.1 and 6.7 ms) |
+| An implicit upsert assumes that its key is absent, and skips the locking read. Measured without the check that the commit would need, as an upper bound | 5.46, 4.69, 5.03 | 5.28, 4.66, 4.98 | Dropped: 1 to 3% |
+| Profile-guided optimization | 5.40, 5.36, 4.85 | 5.64, 5.01, 5.35 | Dropped: within the noise of compactions |
+
+One scheduler per node (`GOMAXPROCS=1`, with the asynchronous log) cut context switches by a third, saved no CPU and raised the read p99
+to 17 ms. Six instead of three cost 2 to 9% more CPU on 15 nodes, but with three the busiest leader sometimes ran out, because a
+sync holds one: hence one more scheduler than processors. A 300 µs kernel time slice for the nodes made no clear difference.
 
 ## The tail
 

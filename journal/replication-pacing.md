@@ -11,11 +11,25 @@ CPU µs per command on all three nodes, then p50 in ms:
 | --- | --- | --- |
 | None | 358–466; 0.6–1.1 | 90–123; 0.8–1.4 |
 | 0.5 ms | 360–384; 1.0–1.1 | 68–85; 1.1–1.3 |
-| 1 ms (chosen) | 315–400; 1.1–1.3 | 55–61; 1.5 |
+| 1 ms (first choice) | 315–400; 1.1–1.3 | 55–61; 1.5 |
 | 2 ms | 252–284; 2.3–2.5 | 40–41; 2.6–2.7 |
 
 At 300 commands a second the interval makes no difference, because a round starts at once after a quiet period. 2 ms is cheaper,
 but a read that meets a prepared write waits for its commit, within a p99 budget of 5 ms.
+
+**The interval under the mix.** That worry was wrong. With 15 nodes on one otherwise idle machine at 3,500 checkouts a second, 2 ms
+*lowered* the worst region's product page p99 in each of three rounds (9.1 to 7.2, 6.3 to 5.4 and 10.3 to 8.0 ms), since every
+thread that does not wake leaves a processor to the others. In one region it saved 4 to 6% of the CPU. The cost falls on clients
+that write in a closed loop. Single-row inserts a second through `pgbench` on three nodes, two 3 s runs each:
+
+| Pacing | 1 client | 4 | 16 | 64 |
+| --- | --- | --- | --- | --- |
+| 1 ms (four runs) | 700–773 | 2,211–2,635 | 6,022–6,548 | 21,480–25,595 |
+| 2 ms if a command arrived over 1 ms after the last round | 710–716 | 1,371–1,383 | 5,433–5,462 | 15,144–15,372 |
+| 2 ms while commands arrive during a commit, else 1 ms or none (chosen) | 713–745 | 1,988–2,051 | 5,963–6,216 | 14,622–16,806 |
+
+The first rule failed because a closed loop's own cycle is longer than 1 ms here. Under the second, 64 clients still look like
+independent arrivals and lose 30%. We accepted that for the mix's tail.
 
 **No event loop.** The goroutine that receives an acknowledgement steps Raft and applies the entry itself. A single loop that also
 synced and applied would batch more simply, but one slow sync or large entry would then stop the heartbeats of every group.
@@ -40,5 +54,8 @@ changes landed between the two builds.
 An idle entry's timestamp has to cover the longer gap, so the first global write after 3 quiet seconds can take 80 ms longer.
 Regional groups slow down in the same way unless a read replica reports readers.
 
-**Not tried.** Sending appends at once to a bare quorum, and in batches to the remaining follower, would save up to a third of the
-syncs and half of the messages. A commit would then wait for two particular disks rather than the faster two of three.
+**Appends to a bare quorum.** We built it: a leader sent each append at once to the follower that last completed a quorum, and to
+the other one merged append per 10 ms. We expected a third fewer syncs and half the messages to save a tenth of the CPU. In one
+region it saved 3 to 5% (4.73, 4.97 and 5.14 ms against 4.60, 4.74 and 4.88), and on 15 nodes 1 to 3%, with a read p99 that was
+better in two rounds and worse in the quietest one. A commit then waits for two particular disks rather than the faster two of three, and the
+longer interval already takes most of the gain. Dropped.
