@@ -9,8 +9,8 @@ const (
 	// rateToleranceDivisor allows 2% for the difference between the rates of two clocks.
 	rateToleranceDivisor = 50
 	// referenceLifetime is how long after its request a reading of a peer's clock is extrapolated.
-	// A clock that steps forward serves nothing for as long, so it outlasts the earlier readings.
-	referenceLifetime = MaxLeaseDuration
+	// Whichever clocks step after the reading, it has expired before any of their new times is used.
+	referenceLifetime = confirmationDelay
 )
 
 // reference extrapolates one reading of a peer's clock. The zero value has expired.
@@ -51,14 +51,34 @@ type clockBounds struct {
 	highestBase Timestamp
 }
 
+// getMaxUndetectedStep is how far every clock can move after a reading without being confirmed anew.
+func (c *Clock) getMaxUndetectedStep() time.Duration { return 2 * c.stepTolerance }
+
 // GetUncertaintyLimit returns a timestamp at or above every node's HLC. No clock is more than E ahead
 // of any other, so this is E above the slowest clock that this node can bound, its own included.
 func (c *Clock) GetUncertaintyLimit() Timestamp {
 	base, elapsed := c.readAccepted()
 	bounds, physical := c.bounds.Load(), base.Add(elapsed)
-	limit := min(physical, bounds.slowest.getUpperBound(elapsed)).Add(c.maxOffset)
+	limit := min(physical, bounds.slowest.getUpperBound(elapsed)).Add(c.maxOffset + c.getMaxUndetectedStep())
 	// A peer that has drifted more than E behind some clock must not make this node's reads stale.
 	return min(max(limit, bounds.highestBase.Add(elapsed)), physical.Add(c.maxOffset))
+}
+
+// Spread is how far the clocks of a node's peers provably extend below and above its own. It tells a
+// distant node of clocks that it does not measure.
+type Spread struct{ Below, Above time.Duration }
+
+// GetSpread is relative to ReadWallClock, and zero unless the clock is trusted.
+func (c *Clock) GetSpread() (spread Spread) {
+	base, now := c.readAccepted()
+	bounds := c.bounds.Load()
+	if r := bounds.slowest; r.isValid(now) {
+		spread.Below = base.Add(r.sent).Sub(r.reading)
+	}
+	if r := bounds.fastest; r.isValid(now) {
+		spread.Above = r.reading.Sub(base.Add(r.received))
+	}
+	return spread
 }
 
 // IsReference reports whether a bound comes from peer, which should then be measured frequently.
@@ -89,7 +109,7 @@ func (c *Clock) updateBoundsLocked(next reference, isTrusted bool) {
 	bounds.highestBase = 0
 	for _, s := range c.samples {
 		if s.trusted {
-			bounds.highestBase = max(bounds.highestBase, s.base.Add(s.uncertainty/asymmetryDivisor))
+			bounds.highestBase = max(bounds.highestBase, s.base.Add(s.spread.Above+s.uncertainty/asymmetryDivisor))
 		}
 	}
 	c.bounds.Store(&bounds)

@@ -7,6 +7,8 @@ import (
 	"time"
 )
 
+const undetectedStep = 2 * maxOffset / stepToleranceDivisor
+
 var (
 	slowNeighbour = peerClock{offset: -30 * millisecond, roundTrip: millisecond}
 	fastNeighbour = peerClock{offset: 15 * millisecond, roundTrip: millisecond}
@@ -26,7 +28,7 @@ func TestS2BoundsIgnoreWrongClocks(t *testing.T) {
 		peers      []peerClock
 		now, limit time.Duration
 	}{
-		"correct neighbours": {[]peerClock{slowNeighbour, fastNeighbour}, 15 * millisecond, 20 * millisecond},
+		"correct neighbours": {[]peerClock{slowNeighbour, fastNeighbour}, 15*millisecond - undetectedStep, 20*millisecond + undetectedStep},
 		"untrusted neighbours": {[]peerClock{
 			{offset: -30 * millisecond, untrusted: true}, {offset: 15 * millisecond, untrusted: true}}, 0, maxOffset},
 		"a neighbour more than E behind": {[]peerClock{neighbour, neighbour, {offset: -60 * millisecond}}, 0, maxOffset},
@@ -48,14 +50,17 @@ func TestS2BoundsIgnoreWrongClocks(t *testing.T) {
 func TestS2BoundsEndWithTheirReadings(t *testing.T) {
 	recordBoth := func(clock *Clock, slowOffset, fastOffset time.Duration, isTrusted bool) {
 		for peer, offset := range []time.Duration{slowOffset, fastOffset} {
-			clock.RecordMeasurement(uint32(peer), Measurement{time.Now(), time.Now(), getTrueTime().Add(offset), isTrusted})
+			clock.RecordMeasurement(uint32(peer), Measurement{time.Now(), time.Now(), getTrueTime().Add(offset), isTrusted, Spread{}})
 		}
 	}
 	for name, invalidate := range map[string]func(*Clock){
 		"expiry":            func(*Clock) { time.Sleep(referenceLifetime) },
-		"local step":        func(clock *Clock) { clock.SetSkew(time.Hour) },
 		"peers stepped":     func(clock *Clock) { recordBoth(clock, 0, 0, true) },
 		"peers distrustful": func(clock *Clock) { recordBoth(clock, slowNeighbour.offset, fastNeighbour.offset, false) },
+		"local step": func(clock *Clock) {
+			clock.SetSkew(time.Hour)
+			_ = clock.Update(getTrueTime()) // Only messages advance it now.
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -82,10 +87,10 @@ func TestS1BoundsHoldUnderDriftAndAsymmetry(t *testing.T) {
 			readPeer := func() Timestamp { return getTrueTime().Add(offset + direction*time.Since(start)/rateToleranceDivisor) }
 			sleepAndCheck := func(limit time.Duration) {
 				time.Sleep(time.Microsecond + drawDuration(limit>>random.IntN(8)).Truncate(time.Microsecond))
-				if excess := clock.Now().Sub(max(readPeer(), getTrueTime())); excess > 0 {
+				if excess := clock.Now().Sub(max(readPeer().Add(-undetectedStep), getTrueTime())); excess > 0 {
 					t.Fatalf("Now is %v ahead of the fastest clock", excess)
 				}
-				if deficit := min(readPeer(), getTrueTime()).Add(maxOffset).Sub(clock.GetUncertaintyLimit()); deficit > 0 {
+				if deficit := min(readPeer().Add(undetectedStep), getTrueTime()).Add(maxOffset).Sub(clock.GetUncertaintyLimit()); deficit > 0 {
 					t.Fatalf("a third clock may be %v ahead of the limit", deficit)
 				}
 			}
@@ -94,7 +99,7 @@ func TestS1BoundsHoldUnderDriftAndAsymmetry(t *testing.T) {
 				sleepAndCheck(40 * millisecond)
 				reading := readPeer()
 				sleepAndCheck(40 * millisecond)
-				clock.RecordMeasurement(1, Measurement{sent, time.Now(), reading, true})
+				clock.RecordMeasurement(1, Measurement{sent, time.Now(), reading, true, Spread{}})
 				sleepAndCheck(400 * millisecond)
 			}
 		})

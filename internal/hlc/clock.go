@@ -10,8 +10,12 @@ import (
 	"regionsql/internal/ctxtime"
 )
 
-// minStepTolerance keeps the jitter between a wall and a monotonic reading from counting as a step.
-const minStepTolerance = 500 * time.Microsecond
+// A change of the base up to E / stepToleranceDivisor is no step. minStepTolerance covers the jitter
+// between a wall and a monotonic reading.
+const (
+	stepToleranceDivisor = 25
+	minStepTolerance     = 500 * time.Microsecond
+)
 
 // MaxLeaseDuration bounds a lease that is timed on the monotonic clock (S3).
 const MaxLeaseDuration = 500 * time.Millisecond
@@ -19,8 +23,9 @@ const MaxLeaseDuration = 500 * time.Millisecond
 // Clock is a hybrid logical clock that knows when it cannot be trusted.
 //
 // The wall clock minus the monotonic clock, called the base, is constant unless the wall clock
-// steps. Every reading compares its base with the accepted one. After a step, readings continue
-// from the accepted base and Check fails, until the peers confirm the new base (monitor.go).
+// steps. Every reading compares its base with the accepted one. After a step, Physical continues
+// from the accepted base, Now follows messages only and Check fails, until the peers confirm the
+// new base (monitor.go).
 type Clock struct {
 	maxOffset     time.Duration
 	stepTolerance time.Duration
@@ -31,16 +36,16 @@ type Clock struct {
 	suspect      atomic.Bool                 // set whenever Check may fail; written under mutex
 	bounds       atomic.Pointer[clockBounds] // never nil; written under mutex
 
-	mutex      sync.Mutex
-	state      state
-	floor      Timestamp // Check fails while the physical clock is below it
-	waitEnd    time.Time // Check fails until then
-	hasPeers   bool
-	isStarting bool // from RequireValidation to the first confirmation
+	mutex    sync.Mutex
+	state    state
+	floor    Timestamp // Check fails while the physical clock is below it
+	waitEnd  time.Time // Check fails until then
+	hasPeers bool
 	// hasSeveralPeers is set once two peers have been measured.
 	hasSeveralPeers bool
 	samples         map[uint32]sample
-	stepTime        time.Duration // monotonic time of the last step; earlier samples are void
+	stepTime        time.Duration // monotonic time of the last step or RequireValidation; earlier samples are void
+	stepBase        Timestamp     // the base after the last step, accepted or not
 
 	_      [64]byte // keeps writes to latest off the cache line of the read-mostly fields
 	latest atomic.Int64
@@ -51,11 +56,12 @@ type Clock struct {
 func NewClock(maxOffset time.Duration) *Clock {
 	c := &Clock{
 		maxOffset:     maxOffset,
-		stepTolerance: max(maxOffset/10, minStepTolerance),
+		stepTolerance: max(maxOffset/stepToleranceDivisor, minStepTolerance),
 		start:         time.Now(),
 		samples:       make(map[uint32]sample),
 	}
-	c.acceptedBase.Store(int64(c.measureBase()))
+	c.stepBase = c.measureBase()
+	c.acceptedBase.Store(int64(c.stepBase))
 	c.bounds.Store(new(clockBounds))
 	return c
 }
@@ -67,7 +73,10 @@ func (c *Clock) MaxOffset() time.Duration { return c.maxOffset }
 // fastest nearby clock between that node's messages too, and never passes it (S1).
 func (c *Clock) Now() Timestamp {
 	base, elapsed := c.readAccepted()
-	physical := int64(max(base.Add(elapsed), c.bounds.Load().fastest.getLowerBound(elapsed)))
+	physical := int64(max(base.Add(elapsed), c.bounds.Load().fastest.getLowerBound(elapsed).Add(-c.getMaxUndetectedStep())))
+	if !c.IsTrusted() {
+		physical = 0 // This node still sends messages, which would carry a wrong time to those that serve.
+	}
 	for {
 		latest := c.latest.Load()
 		next := max(physical, latest+1)
@@ -101,7 +110,7 @@ func (c *Clock) Update(remote Timestamp) error {
 	return nil
 }
 
-// WaitUntil blocks until Now is at least target, or ctx ends.
+// WaitUntil blocks until Now is at least target, ctx ends, or WaitUntilServing fails.
 func (c *Clock) WaitUntil(ctx context.Context, target Timestamp) error {
 	for {
 		// Messages can hold the HLC ahead of the physical clock, so remaining is the shortest
@@ -109,6 +118,12 @@ func (c *Clock) WaitUntil(ctx context.Context, target Timestamp) error {
 		remaining := target.Sub(c.Now())
 		if remaining <= 0 {
 			return nil
+		}
+		if !c.IsTrusted() {
+			if err := c.WaitUntilServing(ctx); err != nil {
+				return err
+			}
+			continue
 		}
 		remaining = max(remaining, min(target.Sub(c.Physical()), time.Millisecond))
 		if err := ctxtime.Sleep(ctx, remaining); err != nil {
@@ -130,6 +145,7 @@ func (c *Clock) AddDrift(amount time.Duration) {
 	defer c.mutex.Unlock()
 	c.skew.Add(int64(amount))
 	c.acceptedBase.Add(int64(amount))
+	c.stepBase = c.stepBase.Add(amount)
 	for peer, shifted := range c.samples {
 		shifted.base = shifted.base.Add(amount)
 		c.samples[peer] = shifted

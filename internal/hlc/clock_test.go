@@ -31,10 +31,14 @@ var (
 
 func runHeartbeatRound(clock *Clock, peers []peerClock) {
 	time.Sleep(time.Second)
+	measurePeers(clock, peers)
+}
+
+func measurePeers(clock *Clock, peers []peerClock) {
 	for i, peer := range peers {
 		now := time.Now()
 		physical := Timestamp(now.UnixNano()).Add(peer.offset - peer.roundTrip/2)
-		clock.RecordMeasurement(uint32(i), Measurement{now.Add(-peer.roundTrip), now, physical, !peer.untrusted})
+		clock.RecordMeasurement(uint32(i), Measurement{now.Add(-peer.roundTrip), now, physical, !peer.untrusted, Spread{}})
 	}
 	clock.EvaluateOffsets()
 }
@@ -105,15 +109,17 @@ func TestS2StepStopsServingAndNeverEntersTheClock(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			clock := NewClock(maxOffset)
 			runHeartbeatRound(clock, healthyPeers)
+			beforeStep := clock.Now()
 			clock.skew.Store(int64(step))
 			for range 3 {
-				if now := clock.Now(); now != getTrueTime() {
-					t.Fatalf("a step of %v moved the clock by %v", step, now.Sub(getTrueTime()))
+				if now, physical := clock.Now(), clock.Physical(); physical != getTrueTime() || now.Sub(beforeStep) > time.Microsecond {
+					t.Fatalf("a step of %v moved Physical by %v and Now by %v", step, physical.Sub(getTrueTime()), now.Sub(beforeStep))
 				}
 				expectServing(t, clock, false)
 				runHeartbeatRound(clock, healthyPeers)
 			}
 			clock.SetSkew(0)
+			clock.EvaluateOffsets()
 			runHeartbeatRound(clock, healthyPeers)
 			expectServing(t, clock, true)
 		})
@@ -124,13 +130,14 @@ func TestS1ConfirmedStepBackWaitsForIssuedTimestamps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		clock := NewClock(maxOffset)
 		runHeartbeatRound(clock, healthyPeers)
-		clock.SetSkew(-30 * millisecond)
-		time.AfterFunc(time.Second-1, func() { clock.Now() })
-		runHeartbeatRound(clock, healthyPeers)
+		clock.Now()
+		clock.SetSkew(-time.Minute)
+		runHeartbeatRound(clock, slices.Repeat([]peerClock{{offset: -time.Minute, roundTrip: millisecond}}, 2))
+		time.Sleep(time.Minute - time.Second - 1)
 		expectServing(t, clock, false)
-		time.Sleep(30 * millisecond)
+		time.Sleep(time.Nanosecond)
 		expectServing(t, clock, true)
-		if offset := clock.Physical().Sub(getTrueTime()); offset != -30*millisecond {
+		if offset := clock.Physical().Sub(getTrueTime()); offset != -time.Minute {
 			t.Fatalf("offset after the confirmed step = %v", offset)
 		}
 	})
@@ -207,11 +214,14 @@ func TestS3ConfirmedStepForwardOutlastsEarlierLeases(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		clock := NewClock(maxOffset)
 		runHeartbeatRound(clock, healthyPeers)
-		clock.SetSkew(time.Minute)
-		runHeartbeatRound(clock, slices.Repeat([]peerClock{{offset: time.Minute, roundTrip: millisecond}}, 2))
-		time.Sleep(MaxLeaseDuration - 1)
-		expectServing(t, clock, false)
+		for _, offset := range []time.Duration{time.Minute, time.Hour} {
+			clock.SetSkew(offset)
+			time.Sleep(MaxLeaseDuration - 1)
+			measurePeers(clock, slices.Repeat([]peerClock{{offset: offset, roundTrip: millisecond}}, 2))
+			expectServing(t, clock, false)
+		}
 		time.Sleep(time.Nanosecond)
+		clock.EvaluateOffsets()
 		expectServing(t, clock, true)
 	})
 }

@@ -1,9 +1,11 @@
 package hlc
 
 import (
+	"context"
 	"maps"
 	"time"
 
+	"regionsql/internal/ctxtime"
 	"regionsql/internal/pgerror"
 )
 
@@ -14,8 +16,19 @@ const (
 	preciseSampleLifetime = 3 * time.Second
 	// trustedPeerTimeout is how long after a step only peers that did not step can confirm it.
 	trustedPeerTimeout = time.Second
+	// awaitedPeerTimeout is how long after a start or a step an unmeasured peer delays the confirmation.
+	awaitedPeerTimeout = 3 * time.Second
 	// asymmetryDivisor gives the part of a sample's uncertainty that an ordinary path uses up.
 	asymmetryDivisor = 16
+	// confirmationAsymmetryDivisor replaces it for a clock that is not yet trusted, where any allowance
+	// admits a clock that far beyond E.
+	confirmationAsymmetryDivisor = 64
+	// confirmationDelay is the shortest time from a start or a step to the use of the new time. By then
+	// earlier readings have expired, and a lease that did not age during a suspension has ended (S3).
+	confirmationDelay = MaxLeaseDuration
+	// confirmationTimeout is how long after a step callers wait for the peers instead of failing.
+	confirmationTimeout      = trustedPeerTimeout + confirmationDelay
+	confirmationPollInterval = 10 * time.Millisecond
 )
 
 type state uint8
@@ -39,14 +52,31 @@ type sample struct {
 	uncertainty time.Duration // half the round trip
 	receiveTime time.Duration // monotonic
 	trusted     bool          // the peer trusted its own clock
+	spread      Spread
+}
+
+// getFarthestBase returns the end of the peer's spread that is farther from base.
+func (s sample) getFarthestBase(base Timestamp) Timestamp {
+	lowest, highest := s.base.Add(-s.spread.Below), s.base.Add(s.spread.Above)
+	if base.Sub(lowest) > highest.Sub(base) {
+		return lowest
+	}
+	return highest
+}
+
+// estimateDistance returns the distance from base to the farthest clock that the peer knows of, unless
+// the path to the peer is asymmetric.
+func (s sample) estimateDistance(base Timestamp) time.Duration {
+	return s.getFarthestBase(base).Sub(base).Abs() - s.uncertainty/confirmationAsymmetryDivisor
 }
 
 // Measurement is one heartbeat's reading of a peer's clock.
 type Measurement struct {
 	Sent, Received time.Time
-	// Physical and Trusted are the peer's ReadWallClock and IsTrusted.
+	// Physical, Trusted and Spread are the peer's ReadWallClock, IsTrusted and GetSpread.
 	Physical Timestamp
 	Trusted  bool
+	Spread   Spread
 }
 
 // Check returns a 58R01 error while this node must not serve (S2). Call it after taking the
@@ -70,6 +100,24 @@ func (c *Clock) Check() error {
 	return nil
 }
 
+// WaitUntilServing is Check, but gives the peers the time to confirm a recent step.
+func (c *Clock) WaitUntilServing(ctx context.Context) error {
+	for {
+		if err := c.Check(); err == nil || !c.hasSteppedRecently() {
+			return err
+		}
+		if err := ctxtime.Sleep(ctx, confirmationPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Clock) hasSteppedRecently() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.hasPeers && time.Since(c.start)-c.stepTime < confirmationTimeout
+}
+
 // ReadWallClock is Physical including a step that is not yet accepted, so that clocks which all
 // stepped together can confirm each other.
 func (c *Clock) ReadWallClock() Timestamp {
@@ -82,6 +130,9 @@ func (c *Clock) ReadWallClock() Timestamp {
 
 // IsTrusted reports whether peers should judge their clocks by this one.
 func (c *Clock) IsTrusted() bool {
+	if !c.suspect.Load() {
+		return true
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.state == stateTrusted
@@ -102,7 +153,7 @@ func (c *Clock) SetFloor(stored Timestamp) {
 func (c *Clock) RequireValidation() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.hasPeers, c.isStarting = true, true
+	c.hasPeers, c.stepTime = true, time.Since(c.start)
 	c.distrustLocked(stateUnvalidated)
 }
 
@@ -110,17 +161,20 @@ func (c *Clock) RequireValidation() {
 func (c *Clock) RecordMeasurement(peer uint32, measurement Measurement) {
 	sent, received := measurement.Sent.Sub(c.start), measurement.Received.Sub(c.start)
 	uncertainty := (received - sent) / 2
-	next := sample{measurement.Physical.Add(-sent - uncertainty), uncertainty, received, measurement.Trusted}
+	next := sample{measurement.Physical.Add(-sent - uncertainty), uncertainty, received, measurement.Trusted, measurement.Spread}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.hasPeers = true
-	if previous, found := c.samples[peer]; sent >= c.stepTime && !(found && previous.supersedes(next)) {
-		c.samples[peer] = next
+	if sent < c.stepTime {
+		return
 	}
+	if previous, found := c.samples[peer]; found && previous.supersedes(next) {
+		previous.spread = next.spread
+		next = previous
+	}
+	c.samples[peer] = next
 	c.hasSeveralPeers = c.hasSeveralPeers || len(c.samples) > 1
-	if sent >= c.stepTime {
-		c.updateBoundsLocked(reference{peer, measurement.Physical, sent, received}, measurement.Trusted)
-	}
+	c.updateBoundsLocked(reference{peer, measurement.Physical, sent, received}, measurement.Trusted)
 }
 
 // supersedes reports whether s is recent, more precise than next, and consistent with it.
@@ -144,7 +198,8 @@ func (c *Clock) GetOffsets() map[uint32]time.Duration {
 
 // EvaluateOffsets decides from the recorded measurements whether the clock is trusted. It is
 // called once per heartbeat round, so that the first reply of a round does not decide alone.
-func (c *Clock) EvaluateOffsets() {
+// A confirmation waits for the measurements of awaitedPeers.
+func (c *Clock) EvaluateOffsets(awaitedPeers ...uint32) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	base := c.detectStepLocked()
@@ -158,8 +213,13 @@ func (c *Clock) EvaluateOffsets() {
 		}
 		return
 	}
-	if isOutlier {
+	if isOutlier || now-c.stepTime < confirmationDelay {
 		return
+	}
+	for _, peer := range awaitedPeers {
+		if _, isMeasured := c.samples[peer]; !isMeasured && now-c.stepTime < awaitedPeerTimeout {
+			return // The neighbours answer first, and may all be within E of a clock that others are not.
+		}
 	}
 	if c.state == stateStepped && (votes.exceeded > 0 || votes.worsened > 0) {
 		return // The clock that stepped is the one at fault in any disagreement.
@@ -168,7 +228,7 @@ func (c *Clock) EvaluateOffsets() {
 		votes = c.countVotesLocked(base, false) // Most of the cluster restarted or stepped.
 	}
 	if votes.within > votes.exceeded || !c.isRefutedLocked(votes) && 2*votes.plausible > votes.total {
-		c.acceptBaseLocked(base)
+		c.acceptStepLocked()
 	}
 }
 
@@ -192,7 +252,7 @@ func (c *Clock) countVotesLocked(base Timestamp, onlyTrusted bool) voteCounts {
 		if offset <= c.maxOffset {
 			votes.plausible++
 		}
-		if offset-sample.uncertainty/asymmetryDivisor > max(c.maxOffset, sample.base.Sub(Timestamp(c.acceptedBase.Load())).Abs()) {
+		if sample.estimateDistance(base) > max(c.maxOffset, sample.estimateDistance(Timestamp(c.acceptedBase.Load()))) {
 			votes.worsened++
 		}
 		if offset-sample.uncertainty > c.maxOffset {
@@ -213,9 +273,14 @@ func (c *Clock) isRefutedLocked(votes voteCounts) bool {
 
 // isOutlierLocked reports whether a serving peer is provably more than E away, and most serving
 // clocks, this one included, are nearer to that peer's. Reads between the two can be stale, so one must stop.
+// A clock that does not serve yet yields to an estimate, and to a peer that may be confirmed at the same time.
 func (c *Clock) isOutlierLocked(base Timestamp) bool {
 	for _, divergent := range c.samples {
-		if !divergent.trusted || divergent.base.Sub(base).Abs()-divergent.uncertainty <= c.maxOffset {
+		divergentBase, isDivergent := divergent.getFarthestBase(base), divergent.estimateDistance(base) > c.maxOffset
+		if c.state == stateTrusted {
+			divergentBase, isDivergent = divergent.base, divergent.trusted && divergent.base.Sub(base).Abs()-divergent.uncertainty > c.maxOffset
+		}
+		if !isDivergent {
 			continue
 		}
 		clockCount, nearerCount := 1, 0
@@ -223,7 +288,7 @@ func (c *Clock) isOutlierLocked(base Timestamp) bool {
 			if !other.trusted {
 				continue
 			}
-			if clockCount++; other.base.Sub(divergent.base).Abs() < other.base.Sub(base).Abs() {
+			if clockCount++; other.base.Sub(divergentBase).Abs() < other.base.Sub(base).Abs() {
 				nearerCount++
 			}
 		}
@@ -237,15 +302,16 @@ func (c *Clock) isOutlierLocked(base Timestamp) bool {
 // detectStepLocked returns the current base, and stops trusting the clock if that is a step.
 func (c *Clock) detectStepLocked() Timestamp {
 	base := c.measureBase()
-	switch {
-	case !c.isStep(base):
-	case !c.hasPeers:
-		c.acceptBaseLocked(base)
-	case c.state != stateStepped:
+	if base.Sub(c.stepBase).Abs() <= c.stepTolerance {
+		return base
+	}
+	if c.stepBase = base; c.hasPeers {
 		// The monotonic clock may have stopped during a suspension, which voids the samples.
 		c.stepTime = time.Since(c.start)
 		clear(c.samples)
 		c.distrustLocked(stateStepped)
+	} else {
+		c.acceptStepLocked()
 	}
 	return base
 }
@@ -256,15 +322,11 @@ func (c *Clock) distrustLocked(reason state) {
 	c.bounds.Store(new(clockBounds))
 }
 
-// acceptBaseLocked trusts the clock at base. After a step back the HLC may be ahead of every
+// acceptStepLocked trusts the clock at stepBase. After a step back the HLC may be ahead of every
 // physical clock, which S1 forbids, so the node waits until its own has caught up.
-func (c *Clock) acceptBaseLocked(base Timestamp) {
+func (c *Clock) acceptStepLocked() {
 	c.suspect.Store(true)
 	c.floor = max(c.floor, c.Latest())
-	if c.hasPeers && !c.isStarting && base.Sub(Timestamp(c.acceptedBase.Load())) > c.stepTolerance {
-		// A step forward may be a suspension, during which no lease timed on the monotonic clock aged (S3).
-		c.waitEnd = time.Now().Add(max(MaxLeaseDuration, time.Until(c.waitEnd)))
-	}
-	c.acceptedBase.Store(int64(base))
-	c.state, c.isStarting = stateTrusted, false
+	c.acceptedBase.Store(int64(c.stepBase))
+	c.state = stateTrusted
 }

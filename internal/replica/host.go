@@ -84,7 +84,7 @@ type Host struct {
 
 // NewHost registers the transport handlers and starts the background work.
 func NewHost(config Config) *Host {
-	h := &Host{Config: config, holder: holderID{config.Node, config.Clock.Now()}}
+	h := &Host{Config: config, holder: holderID{config.Node, max(config.Clock.Now(), config.Clock.Physical())}}
 	h.OnStorageError = func(err error) {
 		// A read that was parked may resume after the node has closed its engine.
 		if !errors.Is(err, storage.ErrClosed) {

@@ -59,11 +59,14 @@ type failureDetector struct {
 type heartbeatReply struct {
 	Physical hlc.Timestamp
 	Trusted  bool
+	Spread   hlc.Spread
 }
 
 func (r *heartbeatReply) Code(c *codec.Codec) {
 	codec.Int(c, &r.Physical)
 	codec.Bool(c, &r.Trusted)
+	codec.Int(c, &r.Spread.Below)
+	codec.Int(c, &r.Spread.Above)
 }
 
 // ValidateClock blocks until the clock may be used: peers have confirmed it, unless there are
@@ -93,7 +96,11 @@ func (t *Transport) runHeartbeats() {
 	clock := t.config.Clock
 	wasTrusted, usedCount := true, 0
 	for ctxtime.Sleep(t.ctx, tickInterval) == nil {
-		clock.EvaluateOffsets()
+		var awaitedPeers []uint32
+		if !clock.IsTrusted() {
+			awaitedPeers = t.listReachablePeers()
+		}
+		clock.EvaluateOffsets(awaitedPeers...)
 		trusted := clock.IsTrusted()
 		if trusted && !wasTrusted {
 			t.config.Logger.Info("peers confirmed the clock")
@@ -112,6 +119,15 @@ func (t *Transport) runHeartbeats() {
 			}
 		}
 	}
+}
+
+func (t *Transport) listReachablePeers() (nodes []uint32) {
+	for _, p := range *t.peers.Load() {
+		if !p.unreachable.Load() {
+			nodes = append(nodes, uint32(p.node))
+		}
+	}
+	return nodes
 }
 
 func (p *peer) detectFailure() {
@@ -194,11 +210,11 @@ func (p *peer) sendHeartbeat() {
 		p.markReachable()
 		p.recordRoundTrip(received.Sub(sent))
 		p.transport.config.Clock.RecordMeasurement(uint32(p.node),
-			hlc.Measurement{Sent: sent, Received: received, Physical: reply.Physical, Trusted: reply.Trusted})
+			hlc.Measurement{Sent: sent, Received: received, Physical: reply.Physical, Trusted: reply.Trusted, Spread: reply.Spread})
 	})
 }
 
 func (t *Transport) handleHeartbeat(request Request) {
 	clock := t.config.Clock
-	request.Reply(codec.Append(nil, &heartbeatReply{clock.ReadWallClock(), clock.IsTrusted()}))
+	request.Reply(codec.Append(nil, &heartbeatReply{clock.ReadWallClock(), clock.IsTrusted(), clock.GetSpread()}))
 }

@@ -50,6 +50,9 @@ func (t *transaction) prepareToRead(ctx context.Context, needsFresh bool) error 
 
 func (t *transaction) takeSnapshot(ctx context.Context) error {
 	host := t.gateway.host
+	if err := host.Clock.WaitUntilServing(ctx); err != nil {
+		return err
+	}
 	now := host.Clock.Now()
 	limit := max(now, host.Clock.GetUncertaintyLimit())
 	if err := host.Clock.Check(); err != nil {
@@ -104,7 +107,7 @@ func (t *transaction) fixSnapshot(ctx context.Context) error {
 // ReadTimestamp implements kv.Txn.
 func (t *transaction) ReadTimestamp() hlc.Timestamp {
 	if t.snapshot == 0 {
-		// The first snapshot involves no wait. It fails only with the clock, which fails the commit too.
+		// The first snapshot waits, briefly, and fails only for the clock, which fails the commit too.
 		t.failure = t.takeSnapshot(context.Background())
 	}
 	t.statement.exposesSnapshot = true
@@ -175,5 +178,5 @@ func (g *Gateway) awaitClock(ctx context.Context, timestamp hlc.Timestamp) error
 	if timestamp <= clock.Latest() {
 		return nil
 	}
-	return cmp.Or(clock.WaitUntil(ctx, timestamp), clock.Check())
+	return cmp.Or(clock.WaitUntil(ctx, timestamp), clock.WaitUntilServing(ctx))
 }
