@@ -14,6 +14,8 @@ func TestPgLocksIdentifiesABlockerOnAnotherNode(t *testing.T) {
 		cluster := servertest.Start(t, servertest.Options{Regions: oneRegion})
 		holder, waiter, observer := cluster.Connect(1), cluster.Connect(2), cluster.Connect(3)
 		servertest.Execute(t, holder, "CREATE USER clerk; CREATE TABLE items (id int PRIMARY KEY, units int); INSERT INTO items VALUES (7, 0), (8, 0)")
+		// That global transaction keeps its locks until the leader's next sweep for settled commits.
+		servertest.WaitUntilTrue(t, observer, 100*time.Millisecond, "SELECT count(*) = 0 FROM pg_locks")
 		servertest.Execute(t, holder, "BEGIN; SELECT FROM items WHERE id = 7 FOR UPDATE; UPDATE items SET units = units + 1 WHERE id = 8")
 		waiterError := make(chan error, 1)
 		go func() {
@@ -25,8 +27,7 @@ func TestPgLocksIdentifiesABlockerOnAnotherNode(t *testing.T) {
 			holder.PgConn().PID(), "7 ExclusiveLock f f, 7 ExclusiveLock t t, 8 EscrowLock t t")
 
 		servertest.Execute(t, observer, "SET ROLE clerk")
-		// Placement may briefly hold locks of its own.
-		servertest.WaitUntilTrue(t, observer, time.Second, "SELECT count(*) = 3 AND count(key) = 0 FROM pg_locks")
+		servertest.WaitUntilTrue(t, observer, 0, "SELECT count(*) = 3 AND count(key) = 0 FROM pg_locks")
 		servertest.Execute(t, observer, "RESET ROLE; SELECT pg_terminate_backend(pid) FROM pg_locks WHERE key = '7' AND granted")
 		testutil.RequireNoError(t, <-waiterError)
 		servertest.WaitUntilTrue(t, observer, time.Second, "SELECT count(*) = 0 FROM pg_locks")
