@@ -123,6 +123,7 @@ func balanceUntilStable(t *testing.T, view *topology.Topology, rates map[kv.Grou
 			}
 			load.utilization, loads = load.ledRate, append(loads, load)
 		}
+		p.classifyLoads(loads) // Each round has two periods of the same load.
 		p.planBalancing(loads, false)
 		for _, planned := range p.divisions {
 			source := planned.request.group
