@@ -88,10 +88,13 @@ func (s *Scheduler) Run(ctx context.Context, end time.Duration, streams []Stream
 		if err := ticker.wait(); err != nil {
 			return err
 		}
-		now = min(s.Now(), end)
-		s.wakeWaiters(now)
-		for _, generator := range generators {
-			generator.startArrivals(now, &workers)
+		// Catching up tick by tick keeps the streams interleaved, so that a full pool favours none.
+		for target := min(s.Now(), end); now < target; {
+			now = min(now+tickInterval, target)
+			s.wakeWaiters(now)
+			for _, generator := range generators {
+				generator.startArrivals(now, &workers)
+			}
 		}
 	}
 	return ctx.Err()
