@@ -75,7 +75,7 @@ sync holds one: hence one more scheduler than processors. A 300 µs kernel time 
 
 - **Cross-region checkouts** take 375 to 590 ms at the median: a round trip to the stock's region, half of one to the global leader,
   the lead, and E. One lost packet put some regions' p99 at 800 to 950 ms, so a commit's small requests now travel on two connections.
-  Direct two-phase commit between regions was not built.
+  direct-commit.md has the breakdown, and the comparison with two-phase commit.
 - **Reads of another region's row** wait one one-way delay + E + (the reader's clock minus the leader's HLC) + half a close interval.
   With skews of up to 20 ms either way, the third term alone can exceed the 15 ms that the median objective allows. With the default seed it
   does for readers in ap-northeast. Bounding the start time by the slowest neighbour's clock would help, but one wrong clock would then
