@@ -149,6 +149,8 @@ func mergeNodes(first, second []kv.NodeID) []kv.NodeID {
 func (m *member) requestVerdicts(t tick) {
 	silentNodes := slices.DeleteFunc(m.listVoterNodes(), m.hasVerdict)
 	for _, node := range silentNodes {
+		// A node outside this member's configuration is not asked by exchangeVerdicts.
+		m.manager.sendAcceptance(m.manager.getPeer(node))
 		m.group.sendControl(node, new(logEndRequest))
 	}
 	if t.crosses(logEndTimeout) {

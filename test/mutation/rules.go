@@ -46,7 +46,7 @@ var mutations = []mutation{
 	{"replica/lock", "TestS11MatchesEnumerationOfOutcomes", "replica/lock/escrow.go", "case best < ", "case min(best, worst) < "},
 	{"txn", "TestS11NewLeaderKnowsLoggedHolds", "replica/round.go", "r.leader.locks.Restore(owner, pending.Reads, pending.Writes)", ""},
 	{"replication", "TestS12VoterThatLostAWriteDoesNotVote", "replication/rollback.go", "incoming.startSequence < known.sequence", "false"},
-	{"replication", "TestS12VoterWaitsForTheVerdictOfASlowPeer", "replication/verification.go", "if m.isVerified {", "if true {"},
+	{"replication", "TestS12VoterWaitsForTheVerdictOfASlowPeer", "replication/verification.go", "m.manager.isNewDisk ||", "true ||"},
 	{"replication", "TestS12PeersRememberProgressAcrossTheirRestart", "replication/rollback.go", "p.progress != p.savedProgress", "false"},
 	{"replication", "TestS12SuspectDiskWaitsForEveryVoter", "replication/marker.go", "sequence >= k.sequence.Load()", "true"},
 	{"replication", "TestS12SuspectDiskWaitsForEveryVoter", "replication/marker.go", "provenProcess == k.process.Load()", "true"},
