@@ -28,10 +28,11 @@ import (
 //
 // Every node replicates every group.
 const (
-	maxOffset    = 50 * time.Millisecond
-	globalLead   = 150 * time.Millisecond
-	wanRoundTrip = 80 * time.Millisecond
-	nodeCount    = 5
+	maxOffset     = 50 * time.Millisecond
+	globalLead    = 150 * time.Millisecond
+	wanRoundTrip  = 80 * time.Millisecond
+	drainInterval = 10 * time.Millisecond
+	nodeCount     = 5
 
 	groupA kv.GroupID = 2
 	groupB kv.GroupID = 3
@@ -212,7 +213,7 @@ func (c *testCluster) startLog(group *topology.Group) {
 		for ctx.Err() == nil {
 			select {
 			case <-log.wake:
-			case <-time.After(10 * time.Millisecond):
+			case <-time.After(drainInterval):
 			}
 			log.step()
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/replica/protocol"
 )
 
 func (c *client) lock(key []byte) int64 {
@@ -88,7 +89,8 @@ func TestS16SlowParticipantCannotPushTheCommitPastAHold(t *testing.T) {
 			expected := int64(6)
 			if err := writer.tryCommit(); err != nil {
 				c.expectCode(err, "40001")
-				expectEqual(c, "only a late commit fails", delay > globalLead-wanRoundTrip/2, true)
+				// The buyer's timestamp lies just above that of the previous log entry.
+				expectEqual(c, "the commit that failed after "+delay.String()+" was late", delay > globalLead-drainInterval-wanRoundTrip/2, true)
 				expected = 7
 			}
 			c.expectCode(<-committed, "")
@@ -241,5 +243,43 @@ func TestLockedRemoteRowIsReadOnce(t *testing.T) {
 		expectEqual(c, "virtual time of the second lock", measureDuration(func() { expectEqual(c, "stock", writer.lock(stock), 9) }), 0)
 		writer.update(stock, 5).commit()
 		expectEqual(c, "stock", c.read(4, stock), 5)
+	})
+}
+
+// A retry locks a contended row at its first read, which records only the columns that it uses.
+func TestS7RetryLockOfSomeColumnsDoesNotStandInForTheRow(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		stock := newKey(partitionW, "stock")
+		c.begin(4).put(stock, 11).commit()
+		writer := c.begin(1)
+		writer.get(stock)
+		c.begin(4).put(stock, 10).commit()
+		c.expectCode(writer.tryPut(stock, 0), "40001")
+		writer.Rollback()
+
+		_, err := writer.beginNext().tryGet(stock, kv.ReadOptions{Columns: otherColumn.Set()})
+		c.expectCode(err, "")
+		writer.update(stock, writer.lock(stock)-1)
+		c.logs[groupW].changeLeader(5)
+		buyer := c.begin(4)
+		buyer.reserve(stock, 3)
+		buyer.commit()
+		c.expectCode(writer.tryCommit(), "40001")
+		expectEqual(c, "stock", c.read(4, stock), 7)
+	})
+}
+
+// The notice is one that the buyer could have sent before it rolled back its work in another region.
+func TestS16LateNoticeDoesNotDeferALocalCommit(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		stock := newKey(partitionA, "stock")
+		c.begin(1).put(stock, 10).commit()
+		c.setRoundTrip(1, 2, 20*time.Millisecond)
+		buyer := c.begin(2).put(newKey(partitionB, "order"), 1)
+		buyer.reserve(stock, 3)
+		buyer.commit()
+		leader := c.nodes[1].host
+		leader.SendFinish(protocol.Finish{Groups: []kv.GroupID{groupA}, Txn: leader.ListLocks()[0].Txn, KeepLocks: true, IsDeferred: true})
+		expectEqual(c, "locked stock", c.begin(1).lock(stock), 7)
 	})
 }

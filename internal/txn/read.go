@@ -85,7 +85,8 @@ func (t *transaction) consumeRow(source *readCall, options kv.ReadOptions) kv.Ro
 		}
 	case !source.read.LockSpans && (row != nil || source.read.LockRows != kv.LockSkipLocked):
 		t.recordRead(source, kv.Span{Start: source.read.Keys[index]})
-		if source.read.LockRows != kv.NoLock && t.isRemote(source.home) {
+		// The lock of a retry's plain read may record only some columns (addRetryLocks).
+		if source.read.LockRows != kv.NoLock && source.read.Columns == kv.AllColumns && t.isRemote(source.home) {
 			t.remoteLock = remoteLock{source.read.Keys[index], row}
 		}
 	}
