@@ -1,6 +1,7 @@
 package lock
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -102,12 +103,18 @@ func TestEscrowLeavesNullAndHugeValuesToTheExclusivePath(t *testing.T) {
 	}
 }
 
-func BenchmarkEscrowWith10000Holds(b *testing.B) {
+func BenchmarkEscrow(b *testing.B) {
+	for _, holdCount := range []hlc.Timestamp{10, 10_000, 100_000} {
+		b.Run(fmt.Sprint(int(holdCount), " holds"), func(b *testing.B) { grantAndRelease(b, holdCount) })
+	}
+}
+
+func grantAndRelease(b *testing.B, holdCount hlc.Timestamp) {
 	var table Table
 	row, write := kv.NewRow(nil).AppendInt(1, 1<<40), testHold{nil, -1, 1, 1}.newWrite()
 	for step := hlc.Timestamp(0); b.Loop(); step++ {
 		table.AcquireEscrow(table.GetOrCreateOwner(protocol.TxnID{Start: step}, 0), write, row)
-		if oldest := table.FindOwner(protocol.TxnID{Start: step - 10_000}); oldest != nil {
+		if oldest := table.FindOwner(protocol.TxnID{Start: step - holdCount}); oldest != nil {
 			table.Release(oldest, protocol.NotReady)
 		}
 	}

@@ -1,0 +1,79 @@
+# Exclusive locks on hot rows
+
+## Problem
+
+`SELECT ... FOR UPDATE` and `UPDATE ... RETURNING available` need the exact value of a row, so they waited until it had no escrow
+holds. At 750 checkouts a second the best seller has a cross-region hold about 87% of the time, and each lasts half a second. The
+waiter kept its earlier rows locked meanwhile. With 5% of checkouts in each shape, the ordinary local checkout's p99 was seconds; the objective is 25 ms.
+
+## What no serializable system can do
+
+Let a cross-region transaction G read a row exactly and later change it. A checkout O that commits on the row in between is ordered after G, or
+G aborts. If O is acknowledged, a fresh read of the row must show O, and therefore G's outcome. So until G is decided, either the row's
+writers wait, or its readers do, or G aborts. G must not starve, so some attempt of it blocks the row for at least one round trip:
+the remote row until the decision comes back, and each local row that it read before its remote statement.
+
+With product probabilities p and 3 lines a cart, each such row delays by more than 25 ms a mean of 3 Σp² × (round trip − 25 ms) × the
+region's checkout rate. One checkout in 100 is such a G, and it blocks one remote and on average one local row. Computed to first order for
+400,000 products (highest p 0.070, Σp² 0.0081) and the default topology, as the range over the regions:
+
+| Checkouts/s | Ordinary checkouts above 25 ms | Time for which the best seller is blocked |
+| --- | --- | --- |
+| 750 | 0.7 to 1.0% | 3% |
+| 25,000 | About a quarter | 85 to 116% |
+
+So a protocol with no other cost would just miss the p99 at 750 a second (at about 1,050 with 4 million products), and at the
+peak it could not serve these transactions at all. The global log makes the lock last 0.5 to 0.8 s instead of one round trip. By the same formula
+7% of checkouts meet one at 750 a second, so **the p99 cannot be much less than the length of one such lock**. That is the target here. The other nine in ten exact
+checkouts are local, and need cost nobody anything.
+
+## Design
+
+1. **Precede** (S16). A global hold takes effect at a future W that every node learns ahead of time. A local transaction is
+   ordered before it: it locks the row beside the hold, and commits with V below W. No SQL changed: a replacement below later deltas is ordinary history.
+2. **Drain only the global holds.** A request that cannot precede stops new global holds at once, and local transactions carry on. A
+   local hold that turns global on a draining row is dropped and taken again by its prepare.
+3. **Recognize the retry.** A transaction that precedes and then touches another region fails at once with `40001`. Remembering that on the connection
+   is not enough: the driver, like most applications, retries on any pooled connection, where it would precede again. So gateways share fingerprints of failures.
+4. **Yield and cool down.** A transaction that has waited 20 ms for a row that global transactions contend for releases its other locks. A
+   prepare fails instead. After a global lock, local holds go first, and the next drain waits 10 ms for each delayed hold.
+5. The `UPDATE` after a remote `FOR UPDATE` reuses the row, which shortens the lock by a round trip.
+
+Preceding opens a hole in strict serializability. A transaction that follows H at W is acknowledged, and a later one on a slow clock then precedes H on
+another row. Requiring W > V + E closes it, but the farthest region knows the log only about 15 ms ahead. So nothing may follow H until W is
+settled: a lock waits, for at most E + 20 ms, and escrow grants leave out every unsettled delta, in constant time.
+
+Reading the code also found a wrong answer. A row that was locked and then changed in escrow did not log its read lock, so after a leader
+change another delta could commit below the reader (`TestS7NewLeaderKeepsTheReadLockOfAnEscrowRow`).
+
+## Each step
+
+All six shapes at 5%, in virtual time with the default round trips and one node per region, through a temporary test. Single runs; the ordinary
+checkouts' p99 in ms as the range over the regions. The catalogs are small, so their rows are hotter than in a real run.
+
+| Variant | 750/s on 50,000 products: local | Cross-region | 1,500/s on 20,000: local | Committed a second |
+| --- | --- | --- | --- | --- |
+| Before | 1,202 to 7,844 | 1,651 to 5,738 | | |
+| Steps 1 to 3 and 5 | 575 to 1,091 | 1,213 to 1,697 | Timeouts; medians up to 1,222 | 1,028 |
+| The same, if the two exact shapes never cross regions | **7.8 to 8.3** | 428 to 667 | | |
+| Statements yield; cooldown | 623 to 1,079 | 1,197 to 1,457 | 866 to timeouts | 1,338 |
+| Prepares fail rather than wait; local holds go first | 473 to 707 | 1,170 to 1,589 | 760 to 1,158; medians 6 | 1,476 |
+
+Our guess that yielding alone would end the collapse was wrong. The released locks were taken again at prepare, in no common order and
+with the hot row held, which gave deadlocks across regions and holds of 5 s. The price is `40001`: 150 retries in 30,000 checkouts instead of 15.
+
+## Real processes
+
+REAL
+
+With `--set direct_commit=on` the locks are shorter: the local p99 was 84 to 326 ms at 750 a second (one run before step 4, five nodes on 8 shared cores,
+200,000 products, data in memory). But readers then wait for the commits, and the product page's p99 was 42 to 132 ms.
+
+## Not built
+
+- Committing only the transactions with hot exclusive locks directly. It would still miss 25 ms, and a cut-off region would leave best sellers in doubt.
+- Evicting a holder after a timeout. Each failed attempt blocks the row as long as a successful one.
+- Draining all rows of a retry before it locks any. That stops the other cross-region checkouts for longer.
+
+A local lock needs a gap of about E between the timestamps of a row's global commits. By computation such gaps vanish from about 50 commits a
+second on one row, or 10,000 checkouts a second. It then drains the row after waiting 1 s. That rate was not measured.
