@@ -141,8 +141,7 @@ type history struct {
 
 	replacements versionList
 	deltas       *deltaList
-	// intents are the undecided writes that readers wait for.
-	intents []pendingWrite
+	intents      intentList
 	// globalIntentCount counts the undecided writes whose outcome readers learn from the global
 	// log. globalIntentColumns covers at least their columns.
 	globalIntentCount   int
@@ -158,7 +157,7 @@ type pendingWrite struct {
 
 func newHistory(parent *index, key []byte) *history {
 	h := &history{index: parent}
-	h.key, h.replacements, h.intents = kv.ViewKey(append(h.keyArray[:0], key...)), h.firstReplacement[:0], h.firstIntent[:0]
+	h.key, h.replacements, h.intents.writes = kv.ViewKey(append(h.keyArray[:0], key...)), h.firstReplacement[:0], h.firstIntent[:0]
 	return h
 }
 
@@ -166,7 +165,7 @@ func newHistory(parent *index, key []byte) *history {
 func (h *history) getSuffix() []byte { return viewAsBytes(h.key[kv.IndexPrefixLength:]) }
 
 func (h *history) isEmpty() bool {
-	return len(h.replacements) == 0 && h.deltas == nil && len(h.intents) == 0 && h.globalIntentCount == 0
+	return len(h.replacements) == 0 && h.deltas == nil && len(h.intents.writes) == 0 && h.globalIntentCount == 0
 }
 
 // listVersions returns the lists that can hold a change of columns.

@@ -186,8 +186,8 @@ func (p *Probe) Horizon() hlc.Timestamp {
 func (p *Probe) inspect(row *history) {
 	p.LastChange = max(p.LastChange, row.findLastChange(p.Columns, p.Timestamp))
 	p.MetGlobalIntent = p.MetGlobalIntent || row.globalIntentColumns&p.Columns != 0
-	for _, write := range row.intents {
-		p.inspectPending(write)
+	if oldest := row.intents.findOldest(p.Columns); oldest != nil {
+		p.inspectPending(*oldest)
 	}
 	for _, versions := range row.listVersions(p.Columns) {
 		for _, later := range versions[versions.countThrough(p.Timestamp):] {

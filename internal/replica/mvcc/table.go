@@ -155,7 +155,7 @@ func (t *Table) AddIntent(intent *Intent) {
 			row.globalIntentCount++
 			row.globalIntentColumns |= write.Changed
 		} else {
-			row.intents = append(row.intents, pendingWrite{intent, write.Changed})
+			row.intents.add(pendingWrite{intent, write.Changed})
 		}
 	}
 }
@@ -169,7 +169,7 @@ func (t *Table) RemoveIntent(intent *Intent) (waiters []func()) {
 		}
 		row := t.findHistory(intent.Writes[i].Key)
 		if !intent.IsGlobal {
-			row.intents = slices.DeleteFunc(row.intents, func(write pendingWrite) bool { return write.intent == intent })
+			row.intents.remove(intent)
 		} else if row.globalIntentCount--; row.globalIntentCount == 0 {
 			row.globalIntentColumns = 0
 		}
@@ -186,10 +186,8 @@ func (t *Table) FindNextChange(span kv.Span, columns kv.ColumnSet, after hlc.Tim
 	next := hlc.MaxTimestamp
 	for row := range t.listHistories(span, false) {
 		next = min(next, row.findNextChange(columns, after))
-		for _, write := range row.intents {
-			if write.changed&columns != 0 {
-				next = min(next, write.intent.Timestamp)
-			}
+		if oldest := row.intents.findOldest(columns); oldest != nil {
+			next = min(next, oldest.intent.Timestamp)
 		}
 	}
 	for _, o := range t.overlays {

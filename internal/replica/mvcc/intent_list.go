@@ -1,0 +1,44 @@
+package mvcc
+
+import (
+	"slices"
+
+	"regionsql/internal/kv"
+)
+
+// intentList holds the undecided writes of a row that readers wait for. A hot row has thousands
+// when its log falls behind, so no step visits them all: they mostly come and go in timestamp order.
+type intentList struct {
+	// writes is sorted by Intent.Timestamp, and columns covers at least theirs.
+	writes  []pendingWrite
+	columns kv.ColumnSet
+}
+
+func (l *intentList) add(added pendingWrite) {
+	index := len(l.writes)
+	for index > 0 && l.writes[index-1].intent.Timestamp > added.intent.Timestamp {
+		index--
+	}
+	l.writes, l.columns = slices.Insert(l.writes, index, added), l.columns|added.changed
+}
+
+// remove drops one write of intent.
+func (l *intentList) remove(intent *Intent) {
+	index := slices.IndexFunc(l.writes, func(write pendingWrite) bool { return write.intent == intent })
+	if index == 0 && len(l.writes) > 1 {
+		l.writes[0] = pendingWrite{}
+		l.writes = l.writes[1:]
+	} else if l.writes = slices.Delete(l.writes, index, index+1); len(l.writes) == 0 {
+		l.columns = 0
+	}
+}
+
+// findOldest returns the write of columns with the lowest timestamp, or nil.
+func (l *intentList) findOldest(columns kv.ColumnSet) *pendingWrite {
+	for i := 0; l.columns&columns != 0 && i < len(l.writes); i++ {
+		if l.writes[i].changed&columns != 0 {
+			return &l.writes[i]
+		}
+	}
+	return nil
+}
