@@ -83,4 +83,4 @@ sync holds one: hence one more scheduler than processors. A 300 µs kernel time 
 - **`FOR UPDATE` and `RETURNING available` on hot rows** must wait until no other region holds a reservation, and a cross-region
   one keeps the row for 600 ms. With 5% of checkouts in each of six other shapes, the ordinary checkout's p99 was 3.6 to 6 s, because each
   exclusive request forced its own drain. Serving all of them in one drain gave 1.6 to 1.8 s with 5% in each of these two shapes (so the
-  runs are not strictly comparable). Meeting 25 ms would need exact reads that are ordered before pending global commits by time rather than by locks.
+  runs are not strictly comparable). [hot-row-locks.md](hot-row-locks.md) continues from here.

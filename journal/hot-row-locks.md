@@ -64,8 +64,6 @@ with the hot row held, which gave deadlocks across regions and holds of 5 s. The
 
 ## Real processes
 
-REAL
-
 With `--set direct_commit=on` the locks are shorter: the local p99 was 84 to 326 ms at 750 a second (one run before step 4, five nodes on 8 shared cores,
 200,000 products, data in memory). But readers then wait for the commits, and the product page's p99 was 42 to 132 ms.
 
