@@ -58,9 +58,10 @@ type Replica struct {
 	// spareProposals is an empty slice for Apply and Drain to reuse. They never overlap.
 	spareProposals []proposal
 
-	// foldMutex serializes the writers of store and guards checkpoints. It precedes mutex.
+	// foldMutex serializes the writers of store and guards the next two fields. It precedes mutex.
 	foldMutex   sync.Mutex
 	checkpoints []*checkpoint
+	chunkScan   chunkScanState
 
 	// mutex guards the fields below. A regional replica's precedes the global replica's.
 	// Release an exclusive hold with unlock.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -108,11 +109,26 @@ func (r *Replica) rewriteNextChunks() (hadWork bool) {
 	return hadWork
 }
 
-// clearAbandonedChunks removes the stored chunks of transactions that can no longer commit.
+const chunkScanIntervalFactor = 100
+
+// chunkScanState schedules clearAbandonedChunks.
+type chunkScanState struct {
+	// emptyAt is the fold threshold of the staging span when that last held no chunk.
+	emptyAt hlc.Timestamp
+	nextAt  time.Time
+}
+
+// clearAbandonedChunks removes the stored chunks of transactions that can no longer commit. Its scan
+// passes the tombstone of every rewritten chunk, so it runs only while there may be chunks, and rarely if it is slow.
 func (r *Replica) clearAbandonedChunks() error {
-	if r.getLeaderHint() != r.host.Node {
+	r.mutex.RLock()
+	lastStagedAt := r.versions.GetThreshold(protocol.StagingSpan.Start)
+	r.mutex.RUnlock()
+	startedAt := time.Now()
+	if r.getLeaderHint() != r.host.Node || lastStagedAt == r.chunkScan.emptyAt || startedAt.Before(r.chunkScan.nextAt) {
 		return nil
 	}
+	defer func() { r.chunkScan.nextAt = startedAt.Add(chunkScanIntervalFactor * time.Since(startedAt)) }()
 	for rest := protocol.StagingSpan; ; {
 		var txn protocol.TxnID
 		err := r.store.BypassCache().Scan(rest, false, func(key []byte, _ kv.Row, _ hlc.Timestamp) bool {
@@ -120,6 +136,9 @@ func (r *Replica) clearAbandonedChunks() error {
 			return false
 		})
 		if err != nil || txn.Start == 0 {
+			if bytes.Equal(rest.Start, protocol.StagingSpan.Start) {
+				r.chunkScan.emptyAt = lastStagedAt
+			}
 			return err
 		}
 		chunks := protocol.GetStagingSpan(txn)
