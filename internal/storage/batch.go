@@ -79,7 +79,7 @@ func (b *Batch) commitThroughCache() error {
 	// Pebble detaches the contents of a large batch at commit, so they are referenced beforehand.
 	contents := b.batch.Reader()
 	if err := b.batch.Commit(pebble.NoSync); err != nil {
-		b.store.clearCache(AllKeys)
+		b.store.clearCache(allIndexes)
 		return err
 	}
 	for {

@@ -160,7 +160,7 @@ func TestLoadsRacingWithDeltasStayCoherent(t *testing.T) {
 			batch.Add(makeKey(number), hlc.Timestamp(step), makeDelta(1))
 		}
 		if step%3 == 0 {
-			store.clearCache(AllKeys)
+			store.clearCache(allIndexes)
 		}
 		for number := range step % 100 {
 			checkRow(number)
@@ -219,6 +219,18 @@ func TestOnlySmallIndexesAreReadAhead(t *testing.T) {
 		if loadPages(engine.Group(1), makeKey(0)); countCachedPages(engine) != expectedPageCount {
 			t.Errorf("a load among %d rows added %d pages, expected %d", rowCount, countCachedPages(engine), expectedPageCount)
 		}
+	}
+}
+
+func TestImportClearsPagesAboveAllKeys(t *testing.T) {
+	source, target := openEngine(t, Options{}).Group(2), openEngine(t, Options{}).Group(2)
+	key := append(kv.AppendIndexPrefix(nil, kv.Partition{Home: 0xFF}, 0, 0), 1)
+	batch := source.NewBatch()
+	batch.Put(key, 1, makeDelta(1))
+	loadPages(target, key)
+	testutil.RequireNoError(t, errors.Join(batch.Commit(), copyGroup(t, source, target).Commit()))
+	if row, _, err := target.Get(key); row == nil {
+		t.Fatalf("a page from before the import hides a row, error %v", err)
 	}
 }
 

@@ -84,6 +84,9 @@ func (g *GroupStore) Scan(span kv.Span, reverse bool, visit func([]byte, kv.Row,
 // BypassCache returns a Reader of the latest state for rows that will not be read again.
 func (g *GroupStore) BypassCache() Reader { return &g.view }
 
+// allIndexes, unlike AllKeys, also overlaps the indexes that belong to no region, such as staged chunks.
+var allIndexes = kv.Span{Start: []byte{}, End: bytes.Repeat([]byte{0xFF}, kv.IndexPrefixLength+1)}
+
 // clearCache frees the pages of every index that overlaps span.
 func (g *GroupStore) clearCache(span kv.Span) {
 	for index := range g.listIndexes {

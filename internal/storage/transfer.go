@@ -149,7 +149,7 @@ func (i *Import) Commit() error {
 		return err
 	}
 	return i.store.runWrite(func() error {
-		defer i.store.clearCache(AllKeys)
+		defer i.store.clearCache(allIndexes)
 		return i.store.engine.db.Ingest(context.Background(), i.paths)
 	})
 }
