@@ -25,6 +25,18 @@ retries a failed flush or compaction without a pause, which stopped virtual time
 | A node that restarted with its clock an hour ahead kept waiting after the correction. | 2 of 400 | See clock-monitor.md. |
 | The checker rejected a slow node's clock as the timestamp of a query with a bound below E. | 1 of 600 | The checker was wrong. It now accepts that timestamp only from a read that lags by nothing. |
 
+## Large batches
+
+Short seeds are `go test ./internal/faulttest -run Simulation -seeds 1 -seed N`; long ones add `-duration 2m -checkout-rate 10`. A stress run is
+`regionsql sim stress --duration 10m --checkout-rate 30` on three cores, four each with E of 5, 50 and 500 ms. The failures are explained below.
+
+| Commit | First seed | Short seeds failed | Long seeds failed | Stress runs failed |
+| --- | --- | --- | --- | --- |
+| 62d16cf | 100000 | 0 of 9,742 | 1 of 150 | 4 of 12 |
+| 479e47c, with the fixes and with duplicates | 300000 | 0 of 4,743 | 0 of 72 | 0 of 12 |
+
+The second batch also passed 144 seeds each of `TestDirectCommitUnderFaults` and `TestIsolationDuringFullScans`.
+
 ## Stock that did not match the orders
 
 Two long seeds reported a mismatch: 30088 too little stock, and 110024 too much, which looks like a lost update. 160 instrumented runs, half of

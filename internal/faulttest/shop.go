@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"regionsql/internal/ctxtime"
 	"regionsql/internal/workload/history"
 	"regionsql/internal/workload/report"
 	"regionsql/internal/workload/shop"
@@ -38,6 +39,10 @@ func startShop(ctx context.Context, config *Config) (finish func() error, err er
 	}
 	if err := shop.Init(ctx, config.Target, shop.NewDataset(shopProductCount), io.Discard); err != nil {
 		return nil, fmt.Errorf("load the shop: %w", err)
+	}
+	// Any sooner, a bounded-stale query might rightly find no stock.
+	if err := ctxtime.Sleep(ctx, history.MaxStaleness); err != nil {
+		return nil, err
 	}
 	go func() { result <- runShop(ctx, config, mix) }()
 	return func() error { close(faultsEnded); return <-result }, nil
