@@ -38,7 +38,9 @@ func (t *transaction) recordLockHome(home kv.RegionID) error {
 	if t.locksOtherHomes = true; t.hasPreceded() {
 		return t.fail(newSerializationError("pending updates of a locked row by cross-region transactions"))
 	}
-	if t.isDeferred() && slices.ContainsFunc(t.writes.entries, func(written bufferedWrite) bool { return written.Kind == protocol.Add }) {
+	// The notice yields the holds on a draining row, so a transaction that keeps its locks sends none.
+	isHold := func(written bufferedWrite) bool { return written.Kind == protocol.Add }
+	if t.isDeferred() && t.mayYield() && slices.ContainsFunc(t.writes.entries, isHold) {
 		t.gateway.host.SendFinish(protocol.Finish{Groups: t.lockedGroups, Txn: t.id, KeepLocks: true, IsDeferred: true})
 	}
 	return nil

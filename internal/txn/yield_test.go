@@ -85,3 +85,36 @@ func TestGlobalWriterOfAContendedRowWaitsForItsReaders(t *testing.T) {
 		expectEqual(c, "stock", c.read(1, stock), 17)
 	})
 }
+
+// Each attempt takes its hold as a local transaction, and turns global during the next drain.
+func TestRetriedCheckoutDoesNotStarveBehindGlobalLocks(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		const writerCount, maxAttemptCount = 60, 6
+		stock := newKey(partitionA, "stock")
+		c.begin(1).put(stock, writerCount+1).commit()
+		committed := make(chan error, writerCount)
+		for range writerCount {
+			go func() {
+				writer := c.begin(4)
+				committed <- writer.update(stock, writer.lock(stock)-1).tryCommit()
+			}()
+		}
+		time.Sleep(wanRoundTrip)
+		attemptCount := 1
+		for buyer := c.begin(2); ; buyer.beginNext() {
+			buyer.reserve(stock, 1)
+			time.Sleep(50 * time.Millisecond)
+			if buyer.put(newKey(partitionW, "order"), 1).tryCommit() == nil {
+				break
+			}
+			attemptCount++
+		}
+		if attemptCount > maxAttemptCount {
+			c.Errorf("the buyer needed %d attempts, expected at most %d", attemptCount, maxAttemptCount)
+		}
+		for range writerCount {
+			c.expectCode(<-committed, "")
+		}
+		expectEqual(c, "stock", c.read(1, stock), 0)
+	})
+}
