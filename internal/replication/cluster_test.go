@@ -116,12 +116,13 @@ func (c *cluster) start(ids ...kv.NodeID) {
 	}
 	for _, id := range ids {
 		if n := c.nodes[id]; n.manager == nil {
-			c.startNode(n)
+			c.startNode(n, c.topology)
+			n.manager.ConfirmTopology()
 		}
 	}
 }
 
-func (c *cluster) startNode(n *testNode) {
+func (c *cluster) startNode(n *testNode, view *topology.Topology) {
 	clock := hlc.NewClock(c.maxOffset)
 	clock.SetSkew(n.skew)
 	engine, err := storage.Open(storage.Options{FS: n.disk, Directory: "/store"})
@@ -146,7 +147,7 @@ func (c *cluster) startNode(n *testNode) {
 		},
 	})
 	c.requireNoError(err)
-	c.requireNoError(n.manager.SetTopology(c.topology))
+	c.requireNoError(n.manager.SetTopology(view))
 }
 
 func (n *testNode) injectDiskFault(operation errorfs.Op) error {

@@ -42,6 +42,8 @@ type Manager struct {
 	diskIdentity
 	writer logWriter
 	pacer  pacer
+	// isTopologyConfirmed is set by ConfirmTopology.
+	isTopologyConfirmed bool
 	// unstartedLogs holds the Raft state of the groups that have not been started.
 	unstartedLogs map[kv.GroupID]*raftLog
 	// storedGroups holds the groups that have data in the engine and have not been started.

@@ -12,8 +12,9 @@ type LogMarker struct {
 
 // updateMarker must run after each frame is synced, and before anything in that frame is acknowledged.
 func (m *Manager) updateMarker() {
-	m.config.LogMarker.sequence.Store(m.writer.log.GetLastSequence())
+	// In the other order, a kill in between could leave an older disk's sequence under a proven process.
 	m.config.LogMarker.process.Store(m.provenProcess)
+	m.config.LogMarker.sequence.Store(m.writer.log.GetLastSequence())
 }
 
 // isReachedBy reports whether a log that ends at sequence has every frame that provenProcess acknowledged.

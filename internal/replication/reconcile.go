@@ -41,6 +41,14 @@ func (m *Manager) SetTopology(current *topology.Topology) error {
 	return nil
 }
 
+// ConfirmTopology states that SetTopology has been given every group that existed when this process
+// started. Until then a suspect disk stays suspect: it may have lost a whole group (S12).
+func (m *Manager) ConfirmTopology() {
+	m.lock()
+	defer m.mu.Unlock()
+	m.isTopologyConfirmed = true
+}
+
 // loadStoredGroups makes SetTopology start, and so destroy, the replicas whose destruction a crash interrupted.
 func (m *Manager) loadStoredGroups() error {
 	groups, err := m.config.Engine.ListGroups()

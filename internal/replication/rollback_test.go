@@ -346,3 +346,26 @@ func TestS12FiveRebootedVotersTolerateOneSilentVoterButNotTwo(t *testing.T) {
 		c.requireRecovery()
 	})
 }
+
+// The snapshot predates the group, so it has nothing to check until node 2 learns that it is an initial voter.
+func TestS12SnapshotStaysSuspectForAGroupThatItDoesNotKnow(t *testing.T) {
+	runCluster(t, 1, []int{3}, func(t *testing.T, c *cluster) {
+		c.start()
+		olderDisk, olderTopology := c.copyDisk(2), c.topology
+		c.disconnect(2, 3)
+		c.createGroup(regionalGroup, threeVoters)
+		c.crash(3)
+		c.write(regionalGroup, 3, 10)
+		c.crash(1, 2)
+		c.network.ResetConnections("node2")
+		c.network.Heal()
+		c.nodes[2].disk = olderDisk
+		c.startNode(c.nodes[2], olderTopology)
+		c.start(3)
+		time.Sleep(2 * logEndTimeout)
+		c.requireNoError(c.nodes[2].manager.SetTopology(c.topology))
+		c.nodes[2].manager.ConfirmTopology()
+		c.requireNoLeader(2 * verdictTimeout)
+		c.requireRecovery()
+	})
+}

@@ -67,7 +67,7 @@ func (m *Manager) isDiskSuspect() bool {
 
 // maybeProveDisk records that the disk has proved to be current in every group.
 func (m *Manager) maybeProveDisk() {
-	if m.provenProcess != 0 || len(m.unstartedLogs) > 0 {
+	if m.provenProcess != 0 || !m.isTopologyConfirmed || len(m.unstartedLogs) > 0 {
 		return
 	}
 	for _, g := range m.groups {

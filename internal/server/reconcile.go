@@ -18,8 +18,11 @@ const (
 func (n *instance) joinAndServe() error {
 	announced := make(chan struct{})
 	n.startTask(func() error {
-		defer close(announced)
-		return n.announceUntilAdmitted()
+		err := n.announceUntilAdmitted()
+		if err == nil && n.ctx.Err() == nil {
+			close(announced)
+		}
+		return err
 	})
 	select {
 	case <-n.joined:
@@ -82,7 +85,12 @@ func (n *instance) followTopology(self *identity, l *layers, announced <-chan st
 				return err
 			}
 		case <-announced:
+			// The node that admitted this one has sent the current topology.
 			announced = nil
+			if err := n.applyTopology(self, l); err != nil {
+				return err
+			}
+			l.replication.ConfirmTopology()
 		case <-n.ctx.Done():
 			return nil
 		}
