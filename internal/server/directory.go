@@ -27,7 +27,12 @@ const (
 // membershipFiles are two copies of format version (1 byte) | membership | CRC-32 (4).
 var membershipFiles = []string{"membership", "membership.copy"}
 
-const directoryFormatVersion = 1
+// A node saves its membership, and with it directoryFormatVersion, before it opens the store or the log.
+// So the version covers their contents too. Version 2 added log commands and stored descriptors of bulk runs.
+const (
+	directoryFormatVersion       = 2
+	oldestDirectoryFormatVersion = 1
+)
 
 // membership is what a node needs to find its cluster before any log is readable.
 type membership struct {
@@ -74,9 +79,9 @@ func (c *Config) loadMembership() (*membership, error) {
 		if bodyLength < 1 || crc32.ChecksumIEEE(data[:bodyLength]) != binary.BigEndian.Uint32(data[bodyLength:]) {
 			continue
 		}
-		if data[0] != directoryFormatVersion {
-			return nil, fmt.Errorf("the data directory %q has format version %d; this release reads version %d",
-				c.DataDirectory, data[0], directoryFormatVersion)
+		if data[0] < oldestDirectoryFormatVersion || data[0] > directoryFormatVersion {
+			return nil, fmt.Errorf("the data directory %q has format version %d; this release reads versions %d to %d",
+				c.DataDirectory, data[0], oldestDirectoryFormatVersion, directoryFormatVersion)
 		}
 		member := new(membership)
 		return member, codec.Decode(data[1:bodyLength], member)
