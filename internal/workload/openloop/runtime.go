@@ -8,8 +8,8 @@ import (
 
 const (
 	minProcessorCount = 2
-	// statementsPerProcessor, per second, keeps each processor about half busy with useful work.
-	statementsPerProcessor = 25_000
+	// statementsPerProcessor, per second, keeps the processors about half busy. At three quarters, starts are 9 ms late.
+	statementsPerProcessor = 15_000
 	// reservedHeapBytes is never touched, and so not resident. It makes the collector, which delays
 	// operations by milliseconds, run once per that many allocated bytes.
 	reservedHeapBytes = 256 << 20
@@ -26,7 +26,7 @@ func TuneRuntime(statementRate float64) (restore func()) {
 	runtime.GC()
 	previousCount := runtime.GOMAXPROCS(0)
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(previousCount, max(minProcessorCount, 1+int(statementRate/statementsPerProcessor))))
+		runtime.GOMAXPROCS(min(previousCount, minProcessorCount+int(statementRate/statementsPerProcessor)))
 	}
 	setTimeSlice(timeSlice)
 	return func() {
