@@ -63,3 +63,12 @@ Three alternating runs each, on an overloaded machine.
   rows in key order went from 6.6, 6.0 and 5.7 s to 4.7, 5.2 and 5.1 s (PostgreSQL, once: 2.5).
 - `count(*)`, correlated and `LATERAL` subqueries remain 3.4 to 5 times slower than PostgreSQL, and a `jsonb` filter 2.6 to 3
   times. Storage reads take about half of their profile.
+
+## JSON scanning and coroutine stacks
+
+Three runs each at 200,000 rows, with both builds running at the same time.
+
+- Matching delimiters as bytes, and comparing `jsonb` scalars by their canonical text, took the `jsonb` filter from 156-162 ms to
+  116-127 ms (PostgreSQL: 63 to 76).
+- Stack growth is 13% of a correlated subquery's profile. Growing each coroutine's stack once, at its start, gained nothing
+  (131-164 ms before, 146-178 after) and was dropped. Half of the time is in the reads below the executor.
