@@ -17,9 +17,9 @@ const (
 	// maxReconnectsPerNode bounds the concurrent logins after an outage. Thousands at once would share
 	// this process's CPU time for SCRAM, all time out, and start again.
 	maxReconnectsPerNode = 2
-	// growthDelay is how long a waiter waits before it adds a connection, and the
-	// least time between additions, since authentication costs CPU time on both sides.
-	growthDelay = 10 * time.Millisecond
+	// sweepInterval is the resolution of a waiter's timeout. It is also how long a waiter waits before
+	// a connection is added, and the least time between additions, since authentication costs CPU time.
+	sweepInterval = 10 * time.Millisecond
 )
 
 // Priority orders the callers that wait for a connection.
@@ -46,11 +46,17 @@ type Pool struct {
 
 	mutex       sync.Mutex
 	nodes       []poolNode
-	nextIndex   int // rotates, to break ties
-	growthCount int // connections that may still be added
-	lastGrowth  time.Time
-	// waiters holds values of type chan *Conn, oldest first. It is empty while a connection is idle.
+	nextIndex   int       // rotates, to break ties
+	growthCount int       // connections that may still be added
+	sweepTime   time.Time // zero if no sweep is scheduled
+	// waiters holds values of type *waiter, oldest first. It is empty while a connection is idle.
 	waiters [priorityCount]list.List
+}
+
+type waiter struct {
+	start   time.Time
+	timeout time.Duration
+	granted chan *Conn // receives nil after timeout
 }
 
 type poolNode struct {
@@ -93,7 +99,8 @@ func (p *Pool) hasIdleConnection() bool {
 // Acquire is AcquireFor with NewWork.
 func (p *Pool) Acquire(timeout time.Duration) (*Conn, error) { return p.AcquireFor(NewWork, timeout) }
 
-// AcquireFor returns an idle connection, or ErrNoConnection after timeout.
+// AcquireFor returns an idle connection, or ErrNoConnection after timeout. NewWork times out in order
+// of arrival, so its concurrent callers must pass the same timeout.
 func (p *Pool) AcquireFor(priority Priority, timeout time.Duration) (*Conn, error) {
 	p.mutex.Lock()
 	if node := p.chooseNodeLocked(); node != nil {
@@ -103,18 +110,13 @@ func (p *Pool) AcquireFor(priority Priority, timeout time.Duration) (*Conn, erro
 		node.busyCount++
 		return conn, nil
 	}
-	granted := make(chan *Conn, 1)
-	element := p.waiters[priority].PushBack(granted)
+	added := &waiter{start: time.Now(), timeout: timeout, granted: make(chan *Conn, 1)}
+	p.waiters[priority].PushBack(added)
+	p.scheduleSweepLocked()
 	p.mutex.Unlock()
-	if conn := p.waitAndGrow(granted, timeout); conn != nil {
+	if conn := <-added.granted; conn != nil {
 		return conn, nil
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if len(granted) > 0 {
-		return <-granted, nil
-	}
-	p.waiters[priority].Remove(element)
 	return nil, ErrNoConnection
 }
 
@@ -130,38 +132,48 @@ func (p *Pool) chooseNodeLocked() (best *poolNode) {
 	return best
 }
 
-func (p *Pool) waitAndGrow(granted <-chan *Conn, timeout time.Duration) *Conn {
-	start := time.Now()
-	if conn := p.waitForGrant(granted, min(timeout, growthDelay)); conn != nil {
-		return conn
+func (p *Pool) scheduleSweepLocked() {
+	if p.sweepTime.IsZero() {
+		p.sweepTime = time.Now().Add(sweepInterval)
+		time.AfterFunc(sweepInterval, p.sweepWaiters)
 	}
-	// A late wake-up means that this process lacks CPU time, and logins would take more of it.
-	if time.Since(start) < growthDelay*3/2 {
-		p.maybeGrow()
-	}
-	return p.waitForGrant(granted, timeout-time.Since(start))
 }
 
-func (p *Pool) waitForGrant(granted <-chan *Conn, timeout time.Duration) *Conn {
-	timer := time.NewTimer(timeout)
-	defer timer.Stop()
-	select {
-	case conn := <-granted:
-		return conn
-	case <-timer.C:
-	case <-p.ctx.Done():
-	}
-	return nil
-}
-
-func (p *Pool) maybeGrow() {
+// sweepWaiters fails the expired waiters and adds a connection for the others. A timer for each
+// waiter would take most of the CPU time of a driver whose pools are exhausted.
+func (p *Pool) sweepWaiters() {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.growthCount == 0 || time.Since(p.lastGrowth) < growthDelay {
-		return
+	now, isClosed, isStarved := time.Now(), p.ctx.Err() != nil, false
+	var expired []*waiter
+	for priority := range priorityCount {
+		queue := &p.waiters[priority]
+		for element := queue.Front(); element != nil; {
+			next, w := element.Next(), element.Value.(*waiter)
+			isStarved = isStarved || now.Sub(w.start) >= sweepInterval
+			if isClosed || now.Sub(w.start) >= w.timeout {
+				expired = append(expired, w)
+				queue.Remove(element)
+			} else if priority == NewWork {
+				break
+			}
+			element = next
+		}
 	}
+	// A late sweep means that this process lacks CPU time, and logins would take more of it.
+	if isStarved && !isClosed && p.growthCount > 0 && now.Sub(p.sweepTime) < sweepInterval/2 {
+		p.growLocked()
+	}
+	if p.sweepTime = (time.Time{}); p.waiters[ContinuedWork].Len()+p.waiters[NewWork].Len() > 0 {
+		p.scheduleSweepLocked()
+	}
+	p.mutex.Unlock()
+	for _, w := range expired {
+		w.granted <- nil
+	}
+}
+
+func (p *Pool) growLocked() {
 	p.growthCount--
-	p.lastGrowth = time.Now()
 	nodeIndex := p.growthCount % len(p.nodes)
 	p.reconnects.Go(func() {
 		_ = p.addOrReconnect(nodeIndex) // The waiters report the lack of connections.
@@ -208,7 +220,7 @@ func (p *Pool) pushIdle(conn *Conn) {
 	for priority := range p.waiters {
 		if queue := &p.waiters[priority]; queue.Len() > 0 {
 			node.busyCount++
-			queue.Remove(queue.Front()).(chan *Conn) <- conn
+			queue.Remove(queue.Front()).(*waiter).granted <- conn
 			return
 		}
 	}

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -47,5 +48,33 @@ func TestPoolGrowsToItsLimitAndReconnects(t *testing.T) {
 		cluster.WaitUntilReady(3)
 		time.Sleep(10 * time.Second)
 		requireCounts([3]int{2, 2, 2})
+	})
+}
+
+func TestContinuedWorkGoesFirstAndNewWorkTimesOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}})
+		pool, err := workloadtest.DescribeCluster(cluster).OpenPool(t.Context(), "us-east", 3, 0, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer pool.Close()
+		// Three callers hold the pool for a second. Three of new work, then three of continued work, wait.
+		var callers sync.WaitGroup
+		for index := range 9 {
+			priority := [...]client.Priority{client.NewWork, client.NewWork, client.ContinuedWork}[index/3]
+			callers.Go(func() {
+				conn, err := pool.AcquireFor(priority, 1500*time.Millisecond)
+				if errors.Is(err, client.ErrNoConnection) != (index/3 == 1) {
+					t.Errorf("caller %d: error %v", index, err)
+				}
+				if err == nil {
+					time.Sleep(time.Second)
+					pool.Release(conn)
+				}
+			})
+			synctest.Wait()
+		}
+		callers.Wait()
 	})
 }

@@ -36,7 +36,15 @@ func newSystemTicker(origin time.Time) (ticker, error) {
 	return &systemTicker{file, raw}, err
 }
 
-func (t *systemTicker) wait() error { return t.raw.Read(consumeExpirations) }
+// wait parks even if a tick is overdue. The runtime polls the network only when it has nothing to
+// run, so a late scheduler that never parked would starve the replies.
+func (t *systemTicker) wait() error {
+	callCount := 0
+	return t.raw.Read(func(descriptor uintptr) bool {
+		callCount++
+		return consumeExpirations(descriptor) && callCount > 1
+	})
+}
 
 // consumeExpirations makes a raw system call, because an ordinary one wakes the runtime's monitor thread.
 func consumeExpirations(descriptor uintptr) (hasExpired bool) {
