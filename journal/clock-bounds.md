@@ -35,6 +35,7 @@ least P + 0.98 (t - r), whatever the network did. 2% is the rate difference that
 - **Old readings.** A reading is used for 500 ms, and the two peers in use are measured every 100 ms, so the drift allowance costs about
   1 ms on each side. The bound E must now hold between offsets taken up to 500 ms apart. That differs from before only if one clock steps
   and another moves beyond E of the old value within that time. A clock that steps forward serves nothing for 500 ms, though its messages carry the new time.
+  That weakened the guarantee, and [the review](protocol-review.md#clock-bounds-and-global-failover) restored it at a cost of 4 ms.
 - **S2.** A reading counts only while both nodes trust their clocks and it is within E. A local step discards both bounds.
 - **One wrong clock.** A neighbour may drift more than E behind a distant clock before anyone can prove it. So the limit is never below
   the estimate of any trusted peer's clock plus a sixteenth of its uncertainty (and never above the own clock + E). Such a neighbour makes

@@ -52,5 +52,5 @@ is within E, and rejects only frames more than 2E ahead.
 ## Not detected
 
 - An offset beyond E, reached by drift, that is within half a round trip of E, or where neither clock has a majority nearer to it.
-- A step smaller than E/10 (at least 0.5 ms), until several add up.
+- A step smaller than E/25 (at least 0.5 ms), until several add up.
 - A suspension that stops both the wall and the monotonic clock, until the next heartbeat round.

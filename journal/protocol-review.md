@@ -44,3 +44,45 @@ These come from reading and were not reproduced. Each costs time or a retry, not
 - Small reads run on the connection's reader goroutine, so a disk read delays the requests behind it.
 - Each release of a row lock visits all its waiters, of which there can be 16,384.
 - The decoders reject malformed bytes, but replicas trust the keys in a peer's well-formed request.
+
+## Clock bounds and global failover
+
+Another model reviewed [clock-bounds.md](clock-bounds.md) and [global-failover.md](global-failover.md). `TestS2StepsLeaveNoReadStale` compares
+every serving node's HLC with every other's uncertainty limit, every 3 ms of virtual time. All ten of its cases failed. The fault simulation had
+missed them because it keeps offsets within E/2 of true time, or puts them 2E and more away. The first two defects came with the bounds; the others are older.
+
+| Defect | Window of commits that a read could miss | Fix |
+| --- | --- | --- |
+| One extreme clock steps inward and dies, and the other steps outward. The old reading still sets a bound. | 14 to 18 ms | No start or step is confirmed for 500 ms, the lifetime of a reading. This replaces the wait after a step forward. |
+| Both extremes take steps too small to detect. | 3.5 ms | The tolerance is E/25 instead of E/10, and both bounds leave twice that. |
+| A node that had stopped serving still pushed its time into its peers' HLCs, indefinitely. | 16 to 38 ms | An untrusted HLC follows messages only. |
+| The neighbours confirmed a step or a restart before distant peers had answered. | 3 to 15 ms | A confirmation hears every reachable peer, and allows 1/128 of a round trip for asymmetry instead of 1/32 (1/2 after a restart). |
+| A step went beyond E of a distant node that is never measured. | 3 ms | Heartbeat replies report the extremes of the replier's neighbours. |
+
+The cost, in the runs of [clock-bounds.md](clock-bounds.md#result) but for 8 s: a remote read's median minus its objective in ms, worst / mean. One run each, alternating.
+
+| Seed | Before | After |
+| --- | --- | --- |
+| 1 | -18 / -34 | -15 / -30 |
+| 2 | -18 / -31 | -15 / -28 |
+| 3 | -14 / -29 | -9 / -24 |
+
+A step back now stops a node as long as a step forward, so new statements wait for the confirmation instead of failing. A start waits for it too.
+Two ways to avoid the 4 ms were rejected without building them. Delaying small steps forward in the HLC breaks settledness on a node that notices its
+step late. Relying on the estimate of the fastest clock assumes symmetric paths.
+
+The test first moved both extremes back at one instant, and still failed by 1 ms: an HLC needs as long as an undetected step to follow it back.
+Closing that window of at most 4 ms means adding 4 ms to E everywhere. The test now separates the two steps, and the guarantees list the case.
+
+`TestPgLocksIdentifiesABlockerOnAnotherNode` failed in 0 of 100 runs before global commits took the lowest possible timestamp, and in 28 after. The
+four extra locks were not placement's, as first assumed, but those of the test's own setup: two more `CREATE USER` made them six. The leader releases
+a settled commit's locks in a sweep every 20 ms, so the race was always there. The test waits for that sweep, and its count is instant again.
+
+Found sound:
+
+- **Elections.** None was spurious in 300 s of virtual time each at 1%, 5% and 10% loss, nor in one 40 s run of 15 processes and the driver on 2 cores at 4,000 offered checkouts a second.
+- **The global leader's lease** (490 ms) now outlasts the voters' support (300 ms). That is safe, since it answers no read above what the log has closed or leased. A deferred pre-vote passes the S3 check again.
+- **Merged and retained acknowledgements.** Each states a fact about one run of a holder and one log index, so delay, repetition and a change of leader do not matter. A surrender reads what was relied on after the last reliance.
+- **Calls abandoned at a change of leader.** A commit is fenced, never sent again. Of several parallel calls, the later ones can miss the notice and wait for the transport's timeout (from reading; not fixed).
+
+Slow category pages after the global leader was killed did not recur: 97 and 42 ms at most with the default pools, 38 and 76 ms with 600 read connections.
