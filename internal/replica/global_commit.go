@@ -89,7 +89,7 @@ func (o *commitOperation) Resume() {
 	// An announced commit has kept its locks.
 	if len(request.Writes) > 0 && (o.wait == nil || owner == nil) {
 		owner = r.leader.locks.GetOrCreateOwner(request.Txn, r.host.Clock.Now())
-		if status, conflict := r.lockWritesLocked(owner, request.Writes); conflict != nil {
+		if status, conflict := r.lockCommitLocked(owner, request); conflict != nil {
 			o.waitLocked(owner, conflict, o)
 			return
 		} else if status != protocol.OK {

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"bytes"
+	"slices"
 	"time"
 
 	"regionsql/internal/codec"
+	"regionsql/internal/replica/lock"
 	"regionsql/internal/replica/protocol"
 )
 
@@ -67,4 +70,31 @@ func (o *commitOperation) preloadAndRun() {
 		o.preloadTag = tag
 		o.replica.runExclusively(o)
 	})
+}
+
+// lockCommitLocked is lockWritesLocked, except that many writes inside a span that the transaction has
+// scanned with locks share one lock on that span. Readers wait while the locks are taken.
+func (r *Replica) lockCommitLocked(owner *lock.Owner, request *protocol.CommitRequest) (protocol.Status, *lock.Conflict) {
+	rest := request.Writes
+	for _, read := range request.Reads {
+		if len(rest) < minLargeCommitWrites || !read.Locked || read.Span.IsPoint() {
+			continue
+		}
+		first, _ := slices.BinarySearchFunc(rest, read.Span.Start, func(write protocol.Write, key []byte) int { return bytes.Compare(write.Key, key) })
+		end, mode := first, lock.Mode{IsExclusive: true}
+		for ; end < len(rest) && (rest[end].Kind == protocol.Patch || rest[end].Kind == protocol.Replace) && read.Span.Contains(rest[end].Key); end++ {
+			mode.Changed |= rest[end].Changed
+		}
+		if end-first < minLargeCommitWrites {
+			continue
+		}
+		if status, conflict := r.lockWritesLocked(owner, rest[:first]); status != protocol.OK {
+			return status, conflict
+		}
+		if conflict := r.leader.locks.Acquire(owner, read.Span, mode); conflict != nil {
+			return protocol.Blocked, conflict
+		}
+		rest = rest[end:]
+	}
+	return r.lockWritesLocked(owner, rest)
 }

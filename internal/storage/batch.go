@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -70,23 +71,31 @@ func (b *Batch) SetCheckpoint(index uint64, data []byte) {
 // Commit applies the batch atomically, without syncing it, and releases it.
 func (b *Batch) Commit() error {
 	if b.err == nil {
-		b.err = b.store.runWrite(b.commitThroughCache)
+		b.err = b.writeThroughCache(func() error { return b.batch.Commit(pebble.NoSync) })
 	}
 	return errors.Join(b.err, b.batch.Close())
 }
 
-func (b *Batch) commitThroughCache() error {
+// writeThroughCache runs write, which applies the batch to Pebble, and then updates the cached pages.
+func (b *Batch) writeThroughCache(write func() error) error {
 	// Pebble detaches the contents of a large batch at commit, so they are referenced beforehand.
 	contents := b.batch.Reader()
-	if err := b.batch.Commit(pebble.NoSync); err != nil {
-		b.store.clearCache(allIndexes)
-		return err
-	}
+	return b.store.runWrite(func() error {
+		if err := write(); err != nil {
+			b.store.clearCache(allIndexes)
+			return err
+		}
+		b.updateCache(contents)
+		return nil
+	})
+}
+
+func (b *Batch) updateCache(contents batchrepr.Reader) {
 	for {
 		kind, key, value, ok, _ := contents.Next() // This process encoded the contents.
 		switch {
 		case !ok:
-			return nil
+			return
 		case key[groupPrefixLength] != kindRow:
 		case kind == pebble.InternalKeyKindRangeDelete:
 			b.store.clearCache(kv.Span{Start: key[rowPrefixLength:], End: value[rowPrefixLength:]})

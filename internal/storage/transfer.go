@@ -93,18 +93,22 @@ func (g *GroupStore) NewImport() (*Import, error) {
 }
 
 func (i *Import) startFile(start []byte) error {
-	engine := i.store.engine
-	name := fmt.Sprintf("%d.sst", engine.lastSequence.Add(1))
-	path := engine.options.FS.PathJoin(engine.options.Directory, importDirectory, name)
-	file, err := engine.options.FS.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
+	writer, path, err := i.store.engine.createTable()
+	if err == nil {
+		i.writer, i.paths, i.fileStart = writer, append(i.paths, path), start
 	}
-	lastLevel := len(engine.pebbleOptions.Levels) - 1
-	options := engine.pebbleOptions.MakeWriterOptions(lastLevel, engine.db.TableFormat())
-	i.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
-	i.paths, i.fileStart = append(i.paths, path), start
-	return nil
+	return err
+}
+
+// createTable starts a file for ingestion.
+func (e *Engine) createTable() (writer *sstable.Writer, path string, err error) {
+	path = e.options.FS.PathJoin(e.options.Directory, importDirectory, fmt.Sprintf("%d.sst", e.lastSequence.Add(1)))
+	file, err := e.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, "", err
+	}
+	options := e.pebbleOptions.MakeWriterOptions(len(e.pebbleOptions.Levels)-1, e.db.TableFormat())
+	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), path, nil
 }
 
 func (i *Import) finishFile(end []byte) error {

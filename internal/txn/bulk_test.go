@@ -216,3 +216,31 @@ func TestConcurrentGlobalBatchesHoldFewLocksAndLetSmallOnesPass(t *testing.T) {
 		batches.Wait()
 	})
 }
+
+func TestS7BatchCommitWaitsForSharedLocksInsideItsSpan(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		const rowCount = 70
+		loader := c.begin(1)
+		for number := range 200 {
+			c.expectCode(loader.Put(newNumberedKey(kv.LeasedGlobal, number), newRow(1), kv.AllColumns), "")
+		}
+		loader.commit()
+		batch, reader := c.begin(1), c.begin(2)
+		c.expectCode(batch.runStatement(func() error {
+			return batch.Scan(c.Context(), []kv.Scan{{Span: kv.PrefixSpan(newKey(kv.LeasedGlobal, ""))}}, kv.ReadOptions{Lock: kv.LockWait})
+		}), "")
+		_, err := reader.tryGet(newNumberedKey(kv.LeasedGlobal, 7), kv.ReadOptions{LockShared: true})
+		c.expectCode(err, "")
+		for number := range rowCount {
+			c.expectCode(batch.Put(newNumberedKey(kv.LeasedGlobal, number), newRow(2), valueColumn.Set()), "")
+		}
+		committed := startOperation(batch.tryCommit)
+		select {
+		case err := <-committed:
+			c.Fatalf("the commit ended with error %v while a row was share-locked", err)
+		case <-time.After(2 * time.Second):
+		}
+		reader.Rollback()
+		c.expectCode(<-committed, "")
+	})
+}

@@ -212,7 +212,8 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 		}
 		for _, c := range batch.calls {
 			c.read.MayYield = batch.mayYield
-			c.read.LockSpans = t.isBulk() && c.read.TakesLocks() && options.Lock != kv.LockSkipLocked
+			isBatchScan := t.leaveBatchGate != nil && c.home == kv.GlobalHome && len(c.read.Cursors) > 0
+			c.read.LockSpans = (t.isBulk() || isBatchScan) && c.read.TakesLocks() && options.Lock != kv.LockSkipLocked
 		}
 		if err := t.maybeForwardBatch(batch); err != nil {
 			return err

@@ -84,4 +84,5 @@ var mutations = []mutation{
 	{"transport/sideload", "TestS15OnlyIdenticalBytesAreReplaced", "transport/sideload/sender.go", "!bytes.HasPrefix(data[start:], payload)", "false"},
 	{"replica/mvcc", "TestS15FoldsPinsAndRestartsPassUnfinishedRewrites", "replica/mvcc/fold.go", "len(earlierOverlays) > 0", "false"},
 	{"replica/mvcc", "TestS15FoldsPinsAndRestartsPassUnfinishedRewrites", "replica/mvcc/rewrite.go", "stagingSpan.Overlaps(span)", "stagingSpan.IsPoint()"},
+	{"replica/mvcc", "TestS15IngestedRowsNeverOutliveTheirFold", "storage/ingest.go", "folded >= through", "folded >= 0"},
 }

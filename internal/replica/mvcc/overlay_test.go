@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/latch"
@@ -14,8 +16,10 @@ import (
 	"regionsql/internal/storage"
 )
 
-func openTable(t testing.TB) *Table {
-	engine, err := storage.Open(storage.Options{})
+func openTable(t testing.TB) *Table { return openTableOn(t, vfs.NewMem()) }
+
+func openTableOn(t testing.TB, fileSystem vfs.FS) *Table {
+	engine, err := storage.Open(storage.Options{FS: fileSystem})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -152,6 +156,31 @@ func TestS15RestartBetweenRewriteAndDeletionOfChunks(t *testing.T) {
 	checkReads(t, table, expected, 3*end, random)
 	foldAndRewrite(t, table, 3*end)
 	checkReads(t, table, expected, 3*end, random)
+}
+
+// An ingested table survives a crash by itself. Folding earlier versions again would then overwrite its rows.
+func TestS15IngestedRowsNeverOutliveTheirFold(t *testing.T) {
+	const runTimestamp = 2 * bucketWidth
+	fileSystem := vfs.NewCrashableMem()
+	table := openTableOn(t, fileSystem)
+	var expected model
+	var run []protocol.Write
+	for index := range keyCount {
+		run = append(run, protocol.Write{Key: newKey(index), Changed: kv.AllColumns, Value: kv.NewRow(nil).AppendInt(1, 5).AppendBytes(2, make([]byte, maxBatchBytes/8))})
+		expected = append(expected, timedWrite{run[index], runTimestamp})
+	}
+	installRun(table, run, 1, runTimestamp)
+	foldAndRewrite(t, table, runTimestamp)
+
+	recovered := openTableOn(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
+	state, err := recovered.store.LoadState()
+	recovered.Reset(state.Folded)
+	if err = errors.Join(err, recovered.LoadOverlays()); err != nil || state.Folded != runTimestamp {
+		t.Fatalf("got fold timestamp %d and error %v, expected %d", state.Folded, err, runTimestamp)
+	}
+	random := rand.New(rand.NewPCG(1, 0))
+	checkReads(t, table, expected, runTimestamp, random)
+	checkReads(t, recovered, expected, runTimestamp, random)
 }
 
 // BenchmarkRewriteOverTombstones deletes 50,000 keys in one run and inserts them in the next.

@@ -18,10 +18,16 @@ import (
 //
 //	no row in the span of a stored chunk reflects a change that is later than the chunk's overlay.
 //
-// Applying a stored chunk again is therefore harmless (S15).
+// Applying a stored chunk again is therefore harmless (S15). The one exception is a later overlay whose
+// ingested rows outlived the deletion of both chunks. Then both are applied again, in order.
 
-// rewriteBatchChunks is the number of chunks that are applied in one storage batch.
-const rewriteBatchChunks = 32
+const (
+	// A storage batch holds the rows of at most maxBatchChunks, and ends once it has maxBatchBytes.
+	maxBatchChunks = 4096
+	maxBatchBytes  = 8 << 20
+	// minIngestedBytes is the size from which a background batch is ingested as a table.
+	minIngestedBytes = 256 << 10
+)
 
 // LoadOverlays restores, after Reset, the overlays that storage holds.
 func (t *Table) LoadOverlays() error {
@@ -52,37 +58,49 @@ func (t *Table) listFoldedOverlays() []*overlay {
 	return slices.Clone(t.overlays[:t.countOverlaysThrough(t.folded)])
 }
 
-// RewriteNextChunks does a few milliseconds of work on the oldest overlay, and reports whether there
-// was any. It is called like Fold.
+// RewriteNextChunks rewrites one batch of the oldest overlay, and reports whether there
+// was one. It is called like Fold.
 func (t *Table) RewriteNextChunks() (hadWork bool, err error) {
 	overlays := t.listFoldedOverlays()
 	if len(overlays) == 0 {
 		return false, nil
 	}
 	o := overlays[0]
+	for o.isRewritten[o.nextChunk] {
+		o.nextChunk++
+	}
 	var indexes []int
-	for ; o.nextChunk < len(o.isRewritten) && len(indexes) < rewriteBatchChunks; o.nextChunk++ {
-		if !o.isRewritten[o.nextChunk] {
-			indexes = append(indexes, o.nextChunk)
+	for index := o.nextChunk; index < len(o.isRewritten) && len(indexes) < maxBatchChunks; index++ {
+		if !o.isRewritten[index] {
+			indexes = append(indexes, index)
 		}
 	}
-	return true, t.rewriteChunks(o, indexes)
+	_, err = t.rewriteChunks(o, indexes, func(rows *storage.Batch) error {
+		if rows.CountBytes() >= minIngestedBytes {
+			return rows.Ingest(o.timestamp)
+		}
+		return rows.Commit()
+	})
+	return true, err
 }
 
 // rewriteSpans applies every chunk of overlays that must precede a later change of spans.
 func (t *Table) rewriteSpans(overlays []*overlay, spans []kv.Span) error {
 	for position, o := range overlays {
-		for indexes := range slices.Chunk(o.listAffectedChunks(spans), rewriteBatchChunks) {
-			chunkSpans := make([]kv.Span, len(indexes))
-			for i, index := range indexes {
-				chunkSpans[i] = o.getChunkSpan(index)
-			}
-			if err := t.rewriteSpans(overlays[:position], chunkSpans); err != nil {
-				return err
-			}
-			if err := t.rewriteChunks(o, indexes); err != nil {
-				return err
-			}
+		indexes := o.listAffectedChunks(spans)
+		if len(indexes) == 0 {
+			continue
+		}
+		chunkSpans := make([]kv.Span, len(indexes))
+		for i, index := range indexes {
+			chunkSpans[i] = o.getChunkSpan(index)
+		}
+		err := t.rewriteSpans(overlays[:position], chunkSpans)
+		for len(indexes) > 0 && err == nil {
+			indexes, err = t.rewriteChunks(o, indexes, (*storage.Batch).Commit)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
@@ -120,31 +138,31 @@ func (o *overlay) getChunkSpan(index int) kv.Span {
 	return kv.Span{Start: o.run.ChunkStarts[index], End: o.span.End}
 }
 
-// rewriteChunks applies and deletes chunks that overlap none of an earlier overlay. The overlay is
-// removed with its last chunk.
-func (t *Table) rewriteChunks(o *overlay, indexes []int) error {
-	rows, deletions := t.store.NewBatch(), t.store.NewBatch()
-	for _, index := range indexes {
-		if err := t.applyChunk(o, index, rows); err != nil {
-			return err
+// rewriteChunks applies and deletes one batch of chunks that overlap none of an earlier overlay, and
+// returns the rest. The overlay is removed with its last chunk.
+func (t *Table) rewriteChunks(o *overlay, indexes []int, commit func(*storage.Batch) error) (rest []int, err error) {
+	rows, deletions, count := t.store.NewBatch(), t.store.NewBatch(), 0
+	for ; count < min(len(indexes), maxBatchChunks) && rows.CountBytes() < maxBatchBytes; count++ {
+		if err := t.applyChunk(o, indexes[count], rows); err != nil {
+			return nil, err
 		}
-		deletions.Delete(o.getChunkKey(index))
+		deletions.Delete(o.getChunkKey(indexes[count]))
 	}
-	if err := rows.Commit(); err != nil {
-		return err
+	if err := commit(rows); err != nil {
+		return nil, err
 	}
 	// A read that fetched the old rows must not find their chunk gone.
 	t.mutex.Lock()
 	t.epoch.Add(1)
-	for _, index := range indexes {
+	for _, index := range indexes[:count] {
 		o.isRewritten[index] = true
 	}
-	if o.rewrittenCount += len(indexes); o.rewrittenCount == len(o.isRewritten) {
+	if o.rewrittenCount += count; o.rewrittenCount == len(o.isRewritten) {
 		t.overlays = slices.DeleteFunc(t.overlays, func(candidate *overlay) bool { return candidate == o })
 		deletions.Delete(o.run.GetDescriptorKey())
 	}
 	t.mutex.Unlock()
-	return deletions.Commit()
+	return indexes[count:], deletions.Commit()
 }
 
 func (t *Table) applyChunk(o *overlay, index int, batch *storage.Batch) error {
