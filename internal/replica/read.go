@@ -333,6 +333,9 @@ func (o *readOperation) acquireLocksLocked(owner *lock.Owner, columns kv.ColumnS
 		page := &o.response.Pages[i]
 		page.Pairs = slices.DeleteFunc(page.Pairs, func(pair kv.Pair) bool { return acquire(kv.Span{Start: pair.Key}, rowMode) })
 		covered, _ := request.Cursors[i].Split(page.Boundary)
+		if request.LockAhead {
+			covered = request.Cursors[i].Span
+		}
 		acquire(covered, spanMode)
 	}
 	return conflict

@@ -69,6 +69,39 @@ func (t *transaction) condenseReads() {
 	t.statement.firstRead = len(t.reads)
 }
 
+// maybeLockAhead locks the rest of a bulk transaction's scan of global rows in one request, and reports
+// whether that span is locked. The gateway's own replica then serves the pages, however far away the leader is.
+func (t *transaction) maybeLockAhead(ctx context.Context, scan kv.Scan) (isLocked bool, err error) {
+	if !t.isBulk() || scan.Done || scan.Limit > 0 || scan.Span.IsEmpty() || kv.GetPartition(scan.Span.Start).Home != kv.GlobalHome {
+		return false, nil
+	}
+	if locked := t.statement.lockedAhead; locked != nil && locked.Contains(scan.Span.Start) && bytes.Compare(scan.Span.End, locked.End) <= 0 {
+		return true, nil
+	}
+	// Most scans end with their first page.
+	if len(scan.Pairs) == 0 || t.statement.exposesSnapshot || t.isSnapshotFixed {
+		return false, nil
+	}
+	span := kv.Span{Start: bytes.Clone(scan.Span.Start), End: bytes.Clone(scan.Span.End)}
+	var source *readCall
+	var lockedAt hlc.Timestamp
+	err = t.read(ctx, kv.ReadOptions{Lock: kv.LockWait}, func(batch *readBatch) {
+		source = batch.findCall(kv.GlobalGroup, span.Start)
+		source.read.Cursors, source.read.LockAhead = []protocol.Cursor{{Span: span, Limit: 1}}, true
+	}, func() {
+		t.recordRead(source, span)
+		lockedAt = source.response.Timestamp
+	})
+	// The response does not show whether rows beyond its page have changed since the snapshot.
+	if err == nil && lockedAt > t.snapshot {
+		err = t.moveSnapshot(ctx, lockedAt)
+	}
+	if err == nil {
+		t.statement.lockedAhead = &span
+	}
+	return err == nil, err
+}
+
 // stager turns a bulk transaction's writes into staged runs.
 type stager struct {
 	*transaction

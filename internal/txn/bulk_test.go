@@ -229,7 +229,7 @@ func TestS7BatchCommitWaitsForSharedLocksInsideItsSpan(t *testing.T) {
 		c.expectCode(batch.runStatement(func() error {
 			return batch.Scan(c.Context(), []kv.Scan{{Span: kv.PrefixSpan(newKey(kv.LeasedGlobal, ""))}}, kv.ReadOptions{Lock: kv.LockWait})
 		}), "")
-		_, err := reader.tryGet(newNumberedKey(kv.LeasedGlobal, 7), kv.ReadOptions{LockShared: true})
+		_, err := reader.tryGet(newNumberedKey(kv.LeasedGlobal, 7), kv.ReadOptions{LockShared: true, Columns: kv.AllColumns})
 		c.expectCode(err, "")
 		for number := range rowCount {
 			c.expectCode(batch.Put(newNumberedKey(kv.LeasedGlobal, number), newRow(2), valueColumn.Set()), "")
@@ -242,5 +242,39 @@ func TestS7BatchCommitWaitsForSharedLocksInsideItsSpan(t *testing.T) {
 		}
 		reader.Rollback()
 		c.expectCode(<-committed, "")
+	})
+}
+
+func TestS15ScanThatLocksAheadSeesTheLatestRowsAndExcludesWriters(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		const rowCount = 2000
+		loader, last := c.begin(1), newNumberedKey(kv.LeasedGlobal, rowCount-1)
+		for number := range rowCount {
+			c.expectCode(loader.Put(newNumberedKey(kv.LeasedGlobal, number), newRow(1), kv.AllColumns), "")
+		}
+		loader.commit()
+		time.Sleep(10 * time.Second)
+
+		bulk, scans := c.begin(4), []kv.Scan{{Span: kv.PrefixSpan(newKey(kv.LeasedGlobal, ""))}}
+		bulk.BeginStatement(kv.StatementOptions{})
+		incrementPage := func() {
+			c.expectCode(bulk.Scan(c.Context(), scans, kv.ReadOptions{Lock: kv.LockWait}), "")
+			for _, pair := range scans[0].Pairs {
+				value, _ := pair.Row.GetInt(valueColumn)
+				c.expectCode(bulk.Put(pair.Key, newRow(value+1), valueColumn.Set()), "")
+			}
+		}
+		incrementPage()
+		c.begin(1).put(last, 10).commit()
+		incrementPage()
+		writer := c.begin(1)
+		_, err := writer.tryGet(last, kv.ReadOptions{Lock: kv.LockNoWait})
+		c.expectCode(err, "55P03")
+		writer.Rollback()
+		for !scans[0].Done {
+			incrementPage()
+		}
+		bulk.commit()
+		expectEqual(c, "last row", c.begin(5).get(last), 11)
 	})
 }

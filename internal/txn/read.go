@@ -105,6 +105,11 @@ func (t *transaction) Scan(ctx context.Context, scans []kv.Scan, options kv.Read
 		if err := t.maybeWaitAtBatchGate(ctx, scans[0]); err != nil {
 			return err
 		}
+		if isLocked, err := t.maybeLockAhead(ctx, scans[0]); err != nil {
+			return err
+		} else if isLocked {
+			options.Lock, options.LockShared, options.IsUntracked, options.Columns = kv.NoLock, false, true, kv.AllColumns
+		}
 	}
 	sources := make([]pageSource, len(scans))
 	for i := range scans {

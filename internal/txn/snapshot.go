@@ -144,6 +144,7 @@ func (t *transaction) moveSnapshot(ctx context.Context, target hlc.Timestamp) er
 }
 
 func (t *transaction) restartStatement() error {
+	t.statement.lockedAhead = nil
 	for _, discarded := range t.reads[t.statement.firstRead:] {
 		t.byteCount -= getReadSize(discarded)
 	}

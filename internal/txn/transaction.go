@@ -137,6 +137,8 @@ type transaction struct {
 
 type statementState struct {
 	kv.StatementOptions
+	// lockedAhead is a global span that is locked, recorded as read, and current at the snapshot.
+	lockedAhead *kv.Span
 	// firstRead and firstWrite are the numbers of reads and writes of earlier statements.
 	firstRead, firstWrite int
 	// oldestSnapshot is the bound of a bounded-stale statement, once it has read.

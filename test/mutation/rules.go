@@ -85,4 +85,5 @@ var mutations = []mutation{
 	{"replica/mvcc", "TestS15FoldsPinsAndRestartsPassUnfinishedRewrites", "replica/mvcc/fold.go", "len(earlierOverlays) > 0", "false"},
 	{"replica/mvcc", "TestS15FoldsPinsAndRestartsPassUnfinishedRewrites", "replica/mvcc/rewrite.go", "stagingSpan.Overlaps(span)", "stagingSpan.IsPoint()"},
 	{"replica/mvcc", "TestS15IngestedRowsNeverOutliveTheirFold", "storage/ingest.go", "folded >= through", "folded >= 0"},
+	{"txn", "TestS15ScanThatLocksAheadSeesTheLatestRowsAndExcludesWriters", "txn/bulk.go", "lockedAt > t.snapshot", "lockedAt == 0"},
 }

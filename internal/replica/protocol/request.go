@@ -107,6 +107,8 @@ type ReadRequest struct {
 	LockShared bool
 	// LockSpans makes both kinds of lock apply to whole spans: the covered ones, and kv.CoverKeys(Keys).
 	LockSpans bool
+	// LockAhead extends the span locks from the returned pages to the whole spans of Cursors.
+	LockAhead bool
 	// MayPrecede lets the exclusive locks on Keys precede the escrow holds of global transactions (S16).
 	MayPrecede bool
 	// IsDeferred is set if the transaction will commit through the global log.
@@ -136,6 +138,7 @@ func (r *ReadRequest) Code(c *codec.Codec) {
 	codec.Uint(c, &r.LockRows)
 	codec.Bool(c, &r.LockShared)
 	codec.Bool(c, &r.LockSpans)
+	codec.Bool(c, &r.LockAhead)
 	codec.Bool(c, &r.MayPrecede)
 	codec.Bool(c, &r.IsDeferred)
 	codec.Bool(c, &r.MayYield)
