@@ -72,14 +72,14 @@ func (t *transaction) condenseReads() {
 // maybeLockAhead locks the rest of a bulk transaction's scan of global rows in one request, and reports
 // whether that span is locked. The gateway's own replica then serves the pages, however far away the leader is.
 func (t *transaction) maybeLockAhead(ctx context.Context, scan kv.Scan) (isLocked bool, err error) {
-	if !t.isBulk() || scan.Done || scan.Limit > 0 || scan.Span.IsEmpty() || kv.GetPartition(scan.Span.Start).Home != kv.GlobalHome {
+	if !t.isBulk() || scan.Done || scan.Span.IsEmpty() || kv.GetPartition(scan.Span.Start).Home != kv.GlobalHome {
 		return false, nil
 	}
 	if locked := t.statement.lockedAhead; locked != nil && locked.Contains(scan.Span.Start) && bytes.Compare(scan.Span.End, locked.End) <= 0 {
 		return true, nil
 	}
-	// Most scans end with their first page.
-	if len(scan.Pairs) == 0 || t.statement.exposesSnapshot || t.isSnapshotFixed {
+	mayEndWithThisPage := len(scan.Pairs) == 0 || scan.Limit > 0 && scan.Limit <= maxPageRows
+	if mayEndWithThisPage || t.statement.exposesSnapshot || t.isSnapshotFixed {
 		return false, nil
 	}
 	span := kv.Span{Start: bytes.Clone(scan.Span.Start), End: bytes.Clone(scan.Span.End)}
