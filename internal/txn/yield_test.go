@@ -3,6 +3,8 @@ package txn_test
 import (
 	"testing"
 	"time"
+
+	"regionsql/internal/kv"
 )
 
 // startBuyers starts local transactions that each reserve one unit of stock.
@@ -115,6 +117,56 @@ func TestRetriedCheckoutDoesNotStarveBehindGlobalLocks(t *testing.T) {
 		for range writerCount {
 			c.expectCode(<-committed, "")
 		}
+		expectEqual(c, "stock", c.read(1, stock), 0)
+	})
+}
+
+func TestUpgradeOfADeferredHoldDoesNotStarveBehindLocalHolds(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		stock := newKey(partitionA, "stock")
+		c.begin(1).put(stock, 1000).commit()
+		// A writer of a global row never yields its hold.
+		writer, buyer := c.begin(4).put(newKey(kv.UnleasedGlobal, "price"), 1), c.begin(2)
+		writer.reserve(stock, 1)
+		buyer.reserve(stock, 1)
+		committed := startOperation(func() error { return writer.update(stock, writer.lock(stock)-1).tryCommit() })
+		// Each buyer commits only after the next has asked for its hold.
+		for startedAt := time.Now(); len(committed) == 0 && time.Since(startedAt) < 4*time.Second; {
+			previous := buyer
+			time.AfterFunc(50*time.Millisecond, previous.commit)
+			buyer = c.begin(2)
+			buyer.reserve(stock, 1)
+			time.Sleep(100 * time.Millisecond)
+		}
+		expectEqual(c, "commits of the writer while the buyers overlap", len(committed), 1)
+		buyer.commit()
+		c.expectCode(<-committed, "")
+	})
+}
+
+// A read of another region defers each buyer's hold only at its prepare, so the hold passes the drain.
+func TestDrainEndsDespiteHoldsThatTurnGlobal(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		const buyerCount = 50
+		stock := newKey(partitionA, "stock")
+		c.begin(1).put(stock, buyerCount+1).commit()
+		results := make(chan error, buyerCount)
+		writer := c.begin(4)
+		committed := startOperation(func() error { return writer.update(stock, writer.lock(stock)-1).tryCommit() })
+		for range buyerCount {
+			go func() {
+				buyer := c.begin(2)
+				buyer.reserve(stock, 1)
+				buyer.get(newKey(partitionW, "cart"))
+				results <- buyer.tryCommit()
+			}()
+			time.Sleep(100 * time.Millisecond)
+		}
+		expectEqual(c, "commits of the writer while buyers arrive", len(committed), 1)
+		for range buyerCount {
+			c.expectCode(<-results, "")
+		}
+		c.expectCode(<-committed, "")
 		expectEqual(c, "stock", c.read(1, stock), 0)
 	})
 }

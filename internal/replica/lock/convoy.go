@@ -22,8 +22,11 @@ const (
 	maxCooldown       = 5 * time.Second
 )
 
-func (r *rowLock) hasDeferredHold() bool {
-	return slices.ContainsFunc(r.modes, func(held modeCount) bool { return held.mode.IsDeferred && held.mode.isWriter() })
+// hasDeferredHold disregards ignored, which may be nil.
+func (r *rowLock) hasDeferredHold(ignored *hold) bool {
+	return slices.ContainsFunc(r.modes, func(held modeCount) bool {
+		return held.mode.IsDeferred && held.mode.isWriter() && held.includesOtherThan(ignored)
+	})
 }
 
 func (r *rowLock) isCoolingDown() bool { return time.Now().Before(r.escrow.cooldownEnd) }
@@ -47,13 +50,20 @@ func (w *Waiter) needsDrain() bool {
 // isStarving reports whether later requests may no longer overtake the waiter. Stopping local ones
 // is useless before a drain has ended.
 func (w *Waiter) isStarving(now time.Time) bool {
-	return now.Sub(w.since) >= maxBypass && !(w.needsDrain() && (w.queue.row.hasDeferredHold() || w.queue.row.isCoolingDown()))
+	return now.Sub(w.since) >= maxBypass && !(w.needsDrain() && (w.queue.row.isCoolingDown() || w.awaitsDrain(now)))
+}
+
+// awaitsDrain reports whether deferred holds of others remain, unless the drain has lasted for
+// maxBypass: holds that pass it as local ones and then turn global could prolong it without end.
+func (w *Waiter) awaitsDrain(now time.Time) bool {
+	row := w.queue.row
+	return row.hasDeferredHold(row.findHold(w.owner)) && (!row.isDraining() || now.Sub(row.escrow.drainStart) < maxBypass)
 }
 
 func (w *Waiter) mustYield(now time.Time) bool {
 	row, limit := w.queue.row, maxWaitBeforeYield
 	if !w.MayYield || row == nil || row.escrow == nil || w.mode.isEscrow() && w.awaitsEscrow ||
-		len(row.holds)+len(row.queue.waiters) < minContenderCount || !row.hasDeferredHold() {
+		len(row.holds)+len(row.queue.waiters) < minContenderCount || !row.hasDeferredHold(nil) {
 		return false
 	}
 	if own := row.findHold(w.owner); own != nil && own.mode.IsExclusive {

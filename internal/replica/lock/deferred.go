@@ -75,6 +75,7 @@ func (t *Table) maybeStartDrain(waiter *Waiter) {
 	if row != nil && row.escrow != nil && !waiter.mode.isEscrow() && !row.isDraining() && !row.isCoolingDown() &&
 		(!waiter.mode.IsPreceding || time.Since(waiter.since) >= maxPrecedenceWait) {
 		t.grant(waiter.owner, nil, row, row.findHold(waiter.owner), Mode{IsDraining: true})
+		row.escrow.drainStart = time.Now()
 	}
 }
 

@@ -83,8 +83,8 @@ type escrowHold struct {
 type escrowState struct {
 	changes intervals
 	forms   []linearForm
-	// cooldownEnd is the earliest start of the next drain (convoy.go).
-	cooldownEnd time.Time
+	// drainStart is that of the latest drain, and cooldownEnd the earliest start of the next (convoy.go).
+	drainStart, cooldownEnd time.Time
 	// followsGlobalLock is set from the start of a cooldown until the waiters are resumed.
 	followsGlobalLock bool
 }

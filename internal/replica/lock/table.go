@@ -91,6 +91,10 @@ type modeCount struct {
 	count int
 }
 
+func (c modeCount) includesOtherThan(own *hold) bool {
+	return c.count > 1 || own == nil || own.mode != c.mode
+}
+
 // Table holds the locks of one group. The zero value is empty. Keys passed to it are retained.
 type Table struct {
 	owners map[protocol.TxnID]*Owner
@@ -156,7 +160,7 @@ func (r *rowLock) findHold(owner *Owner) *hold {
 func (r *rowLock) isHeldAgainst(own *hold, mode Mode) bool {
 	mode.IsPreceding = mode.IsPreceding || own != nil && own.mode.IsPreceding
 	for _, held := range r.modes {
-		if mode.conflictsWith(held.mode) && (held.count > 1 || own == nil || own.mode != held.mode) {
+		if mode.conflictsWith(held.mode) && held.includesOtherThan(own) {
 			return true
 		}
 	}
