@@ -86,3 +86,28 @@ Found sound:
 - **Calls abandoned at a change of leader.** A commit is fenced, never sent again. Of several parallel calls, the later ones can miss the notice and wait for the transport's timeout (from reading; not fixed).
 
 Slow category pages after the global leader was killed did not recur: 97 and 42 ms at most with the default pools, 38 and 76 ms with 600 read connections.
+
+## Review of preceding locks, direct commit, preloading and the disk marker
+
+A model that wrote none of these read them against the promises. Each test below failed before its fix.
+
+| Defect | Fix | Test |
+| --- | --- | --- |
+| **Lost update.** A retry locks a contended remote row at a plain read, which records some columns. A later `UPDATE` reused that row, so once the lock was lost, a change of another column went unchecked. | Only a read of all columns is reused. | `TestS7RetryLockOfSomeColumnsDoesNotStandInForTheRow` |
+| **Lost commits.** A snapshot older than a group had nothing to check, and counted as current after 200 ms. It then became an empty initial voter and helped to elect a leader without the commits. | A disk stays suspect until the node has the current topology. | `TestS12SnapshotStaysSuspectForAGroupThatItDoesNotKnow` |
+| A checkout with a local hold and a remote write lost its hold to each drain: 59 attempts behind 60 remote writers. | After four failures it keeps the hold. | `TestRetriedCheckoutDoesNotStarveBehindGlobalLocks` |
+| Local holds overtook an exclusive request for as long as the row had a deferred hold: the request's own, or one of a stream of local holds that turn global. | The own hold does not count, and a drain stops local holds after 2 s. | `TestUpgradeOfADeferredHoldDoesNotStarveBehindLocalHolds`, `TestDrainEndsDespiteHoldsThatTurnGlobal` |
+
+The new log commands and run descriptors had kept format version 1, so an older binary would have accepted data that it cannot read. The
+version is now 2. Five clusters of six 0.1.0 processes were killed under checkouts, one before and four after the commit of a repricing of
+200,000 rows, and restarted on the new binary (data in memory). Each had every acknowledged order, all or none of the repricing on every node,
+and a clean history afterwards. The old binary then refused each directory, naming both versions.
+
+`TestS16SlowParticipantCannotPushTheCommitPastAHold` failed in 11 of 240 runs. Its bound on which commits may get `40001` assumed W at the
+end of its log entry, and is now one entry (10 ms) earlier. Its check of the stock is unchanged.
+
+Two guesses were wrong. A late notice can mark a locally prepared hold as deferred, but its intent still keeps locks from preceding it
+(`TestS16LateNoticeDoesNotDeferALocalCommit`). A coordinator cannot retire before its dependent group knows the outcome, since it keeps that outcome.
+
+Left as it is, from reading: a marker knows nothing of a later run from another path or machine. A copy that returns to the first one counts as
+current unless a reachable witness saw that run. [replication.md](../docs/replication.md#detecting-an-older-disk) gives the operator's step.
