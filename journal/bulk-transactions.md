@@ -11,11 +11,54 @@ the memory of every node. Transactions were limited to 128 MiB, which also stopp
 2. **Chunks outside the log**, on bulk connections. This was the plan. It needs its own durability, distribution, snapshots and a rule
    for a replica that lacks a chunk. Not built.
 3. **Chunks as ordinary rows in the log**, under staging keys. Chosen. Durability, shipping and snapshots come with the log, and S15 follows from
-   log order. A chunk has only prefix-coded keys and changed columns, and at most 1 MiB is in flight, so closed timestamps are
-   not queued behind much; read leases cover the rest. The cost: a global bulk write is limited to what the log's TCP connections
-   carry, which on a lossy WAN is far less than the simulator allows.
+   log order. A chunk has only prefix-coded keys and changed columns. At first the bytes also travelled on the log's connections,
+   with 1 MiB in flight; the next section removes that.
 
 For conflicts a run counts as a change of its whole span. That aborts the checkouts in flight once, and needs no lookup per key.
+
+## Keeping the bytes off the log's connections
+
+Only the WAN transfer needs to be outside the log, not the durability. So entries still contain their chunks, and
+`internal/transport/sideload` removes the bytes on the wire. Recovery, snapshots and reads need no rule for a missing chunk: a
+message whose pieces are lost is a lost message.
+
+`TestS15BulkWriteDoesNotDelayTheClosedTimestamp` inserts 13 MB of incompressible rows over 160 ms round trips, in virtual time, while another
+region reads a table without read leases. For this table it ran with 0.1% loss, once on the link model as it is (like BBR), and once with
+`link.WindowBytes` at 56 KiB (under 5.7 Mbit/s a connection, like CUBIC). Three runs each, before proposals were paced.
+
+| Design | BBR: write | BBR: slowest read | CUBIC: write | CUBIC: slowest read |
+| --- | --- | --- | --- | --- |
+| On the log's connections, 1 MiB in flight | 3.0–3.3 s | 80–135 ms | 21–22 s | 1,895 ms |
+| Compressed and striped while the log stream waits | 1.7–1.9 s | 235–335 ms | 2.3–2.5 s | 795–1,135 ms |
+| The same, acknowledged before the entry is proposed | 2.1–2.3 s | 0–5 ms | 3.1–3.8 s | 0 ms |
+
+Striping alone gives throughput, but the closed timestamp then waits for the slowest of many packets. Preloading costs a round trip and
+is chosen for chunks and large global commits. Striping alone serves catch-up and large local transactions, which must not wait for the WAN.
+Without loss, all preloads ended at once and reads waited up to 35 ms behind full entries; pacing the proposals at 50 MB/s made that 0.
+
+## The rewrite
+
+It used to stop its group's folding until it was complete. Now the fold stores the run's descriptor and goes on. The model test
+found one mistake: a late copy of a chunk, folded between the last rewrite and the removal of the descriptor, was applied again after a restart.
+
+Through the memtable, loading 4 million products on 15 nodes left so much work behind that 32 cores were still busy minutes later.
+Repricing on top of that took 24 to 31 s in one statement and 42 to 45 s in batches. Background rewrites now ingest tables.
+
+## The gateway
+
+- An insertion into the temporary store per key, and reading it back, were about half of a `COPY`'s gateway CPU. Ordered keys are now stored in blocks.
+- With the global leader in another region after a failover, each page of an `UPDATE` crossed the WAN: 100,000 rows took 16.5 s, with the
+  failover and a retry. The scan now locks its span in one request and reads the local replica.
+- Each recorded read kept its page's response alive: the gateway of an 8-million-row `UPDATE` reached 3,837 MiB, and 1,841 MiB after the fix.
+
+Peak resident MiB of the three nodes of one region, with `--cache-size 256MiB`, rows of 110 bytes, data on tmpfs, one run each:
+
+| Rows | `COPY` | `UPDATE` of all |
+| --- | --- | --- |
+| 4 million | 1,414; 1,967; 1,326 | 1,574; 2,298; 1,091 |
+| 16 million | 1,539; 2,083; 1,316 | 1,817; 2,797; 1,423 |
+
+Most of it is retained log, which has fixed limits. What still grows is the first key of each chunk, up to the limit of a transaction.
 
 ## Many small batches
 
@@ -28,4 +71,7 @@ For conflicts a run counts as a change of its whole span. That aborts the checko
 
 Treating such batches as bulk runs was rejected: scattered keys would make each batch lock and invalidate the whole catalog.
 We attributed the remaining stall to every node applying the burst at once while the announcements suspended its lease,
-so the global leader now paces large commits at 7 µs a row. docs/performance.md has the result.
+so the global leader now paces large commits at 7 µs a row.
+
+With 2,000 batches, the statements themselves ran all at once, and then held their locks and pins in the leader's queue. They now wait at
+a gate in the gateway before they lock anything, share their snapshots, and lock spans. Those three changes were not measured separately.
