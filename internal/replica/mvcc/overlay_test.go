@@ -166,7 +166,7 @@ func TestS15IngestedRowsNeverOutliveTheirFold(t *testing.T) {
 	var expected model
 	var run []protocol.Write
 	for index := range keyCount {
-		run = append(run, protocol.Write{Key: newKey(index), Changed: kv.AllColumns, Value: kv.NewRow(nil).AppendInt(1, 5).AppendBytes(2, make([]byte, maxBatchBytes/8))})
+		run = append(run, protocol.Write{Key: newKey(index), Changed: kv.AllColumns, Value: kv.NewRow(nil).AppendInt(1, 5).AppendBytes(2, make([]byte, minIngestedBytes/8))})
 		expected = append(expected, timedWrite{run[index], runTimestamp})
 	}
 	installRun(table, run, 1, runTimestamp)
