@@ -29,7 +29,7 @@ type cachedIndex struct {
 	prefix       indexPrefix
 	// loadingGaps has the disjoint spans to which running loads may add pages.
 	loadingGaps []kv.Span
-	// isLarge is set if the index would take most of the cache.
+	// isLarge is set if the index is larger on disk than the cache.
 	isLarge   atomic.Bool
 	loadCount atomic.Int64
 }

@@ -212,7 +212,8 @@ func TestLoadsDoNotOverlap(t *testing.T) {
 }
 
 func TestOnlySmallIndexesAreReadAhead(t *testing.T) {
-	for rowCount, expectedPageCount := range map[int]int{2000: readAheadPages, 40000: 1} {
+	// A single flush stays in level 0, which is not compressed.
+	for rowCount, expectedPageCount := range map[int]int{2000: readAheadPages, 70000: 1} {
 		engine := openEngine(t, Options{})
 		writeRows(t, engine.Group(1), rowCount, 1)
 		testutil.RequireNoError(t, engine.Flush())

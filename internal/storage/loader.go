@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// While the pool has room, a miss loads readAheadPages around its key. After that, and in a large
-	// index, one miss in admissionInterval loads one page, so rows that are rarely read rarely evict any.
+	// While the pool has room, a miss loads readAheadPages around its key, or one page of a large index.
+	// After that one miss in admissionInterval loads one page, so rows that are rarely read rarely evict any.
 	readAheadPages    = 16
 	admissionInterval = 16
 	// sizeEstimateInterval is the number of loads between two estimates of an index's size.
@@ -57,16 +57,14 @@ func (l *loadLimiter) end(stepCount int) {
 // maybeStartLoad reacts to a miss. Loads run in the background, so that no read waits for rows that it does not need.
 func (c *cachedIndex) maybeStartLoad(target keylist.Position) {
 	engine := c.store.engine
-	if len(target.Key) > maxCachedKeyBytes || !c.shouldReadAhead() && rand.IntN(admissionInterval) != 0 || !engine.loads.tryBegin() {
+	if len(target.Key) > maxCachedKeyBytes || engine.pool.isFull() && rand.IntN(admissionInterval) != 0 || !engine.loads.tryBegin() {
 		return
 	}
 	copied := keylist.Position{Key: bytes.Clone(target.Key), IsBefore: target.IsBefore}
 	go func() { engine.loads.end(c.load(copied)) }()
 }
 
-func (c *cachedIndex) shouldReadAhead() bool {
-	return !c.isLarge.Load() && c.store.engine.pool.countFree() >= readAheadPages
-}
+func (p *pagePool) isFull() bool { return p.countFree() < readAheadPages }
 
 // load caches the rows around target, and returns the number of Pebble's entries that it passed. A
 // failure is left for a read of the same rows to report.
@@ -100,9 +98,9 @@ func (c *cachedIndex) newPageBuilder() pageBuilder {
 	pool := c.store.engine.pool
 	if c.loadCount.Add(1)%sizeEstimateInterval == 1 {
 		diskBytes, err := c.store.EstimateBytes(kv.PrefixSpan(c.prefix[:]))
-		c.isLarge.Store(err != nil || diskBytes > uint64(len(pool.memory)/2))
+		c.isLarge.Store(err != nil || diskBytes > uint64(len(pool.memory)))
 	}
-	if c.shouldReadAhead() {
+	if !c.isLarge.Load() && !pool.isFull() {
 		return pageBuilder{pool: pool, maxPageCount: readAheadPages}
 	}
 	if pool.countFree() == 0 {
