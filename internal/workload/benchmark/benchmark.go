@@ -15,6 +15,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"regionsql/internal/workload/affinity"
 	"regionsql/internal/workload/postgres"
 	"regionsql/internal/workload/shop"
 )
@@ -45,7 +46,7 @@ type Result struct {
 
 // Run starts both systems, measures them and stops them. A wrong answer is an error.
 func Run(ctx context.Context, config Config) (_ *Result, err error) {
-	cores, err := listCores()
+	cores, err := affinity.ListCores(os.Getpid())
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +72,7 @@ func Run(ctx context.Context, config Config) (_ *Result, err error) {
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, cluster.KillAll(), pinProcesses(cores, os.Getpid())) }()
+	defer func() { err = errors.Join(err, cluster.KillAll(), affinity.PinProcesses(cores, os.Getpid())) }()
 
 	systems, err := listSystems(ctx, cluster, server)
 	if err != nil {
@@ -81,14 +82,14 @@ func Run(ctx context.Context, config Config) (_ *Result, err error) {
 		if err := shop.Init(ctx, system.target, config.Dataset, config.Mix.Progress); err != nil {
 			return nil, fmt.Errorf("loading %s: %w", system.System, err)
 		}
-		if err := pinProcesses(cores[:config.ServerCoreCount], system.target.ListProcessIDs()...); err != nil {
+		if err := affinity.PinProcesses(cores[:config.ServerCoreCount], system.target.ListProcessIDs()...); err != nil {
 			return nil, err
 		}
 	}
 	if err := preparePostgres(ctx, server); err != nil {
 		return nil, fmt.Errorf("preparing PostgreSQL: %w", err)
 	}
-	if err := pinProcesses(cores[config.ServerCoreCount:], os.Getpid()); err != nil {
+	if err := affinity.PinProcesses(cores[config.ServerCoreCount:], os.Getpid()); err != nil {
 		return nil, err
 	}
 	result := &Result{ServerCoreCount: config.ServerCoreCount, DriverCoreCount: len(cores) - config.ServerCoreCount}

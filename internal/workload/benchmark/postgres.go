@@ -60,7 +60,7 @@ func preparePostgres(ctx context.Context, server *postgres.Server) error {
 func runMaintenance(ctx context.Context, server *postgres.Server) error {
 	const waitForReplaySQL = `DO $$ DECLARE written pg_lsn := pg_current_wal_flush_lsn(); BEGIN
 		WHILE EXISTS (SELECT FROM pg_stat_replication WHERE replay_lsn < written) LOOP PERFORM pg_sleep(0.05); END LOOP; END $$`
-	if err := executeAt(ctx, server.URL, "VACUUM", "CHECKPOINT", waitForReplaySQL); err != nil {
+	if err := executeAt(ctx, server.URL, "VACUUM", waitForReplaySQL, "CHECKPOINT", waitForReplaySQL); err != nil {
 		return err
 	}
 	for _, url := range server.StandbyURLs {

@@ -107,7 +107,7 @@ func (s *Server) startAll(ctx context.Context, standbyCount int) error {
 	for i := range standbyCount {
 		name := "standby" + strconv.Itoa(i+1)
 		err := s.installation.run(ctx, s.directory, "pg_basebackup",
-			"--dbname", s.URL, "--pgdata", name, "--write-recovery-conf", "--checkpoint=fast", "--no-sync")
+			"--dbname", s.URL, "--pgdata", name, "--write-recovery-conf", "--create-slot", "--slot", name, "--checkpoint=fast", "--no-sync")
 		if err != nil {
 			return err
 		}

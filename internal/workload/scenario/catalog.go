@@ -45,7 +45,7 @@ var Scenarios = []Scenario{
 	{Name: "pause-read-replica", Description: "Pause a read replica of the primary region's stock",
 		requiresLocalReads: true, prepare: (*run).selectReadReplica, inject: (*run).pauseNode, evaluate: (*run).evaluatePausedReplica},
 	{Name: "packet-loss", Description: "Lose 1% of the packets between regions", inject: (*run).raisePacketLoss, evaluate: (*run).evaluatePacketLoss},
-	{Name: "overload", Description: "Offer twice the highest rate", rateFactor: 2, prepare: (*run).sizePoolsForOverload, evaluate: (*run).evaluateOverload},
+	{Name: "overload", Description: "Offer twice the highest rate", rateFactor: 2, prepare: (*run).prepareOverload, evaluate: (*run).evaluateOverload},
 	{Name: "many-ranges", Description: "Split each region's stock into 20,000 ranges and offer 90% of the highest rate",
 		rateFactor: 0.9, isIrreversible: true, requiresLocalReads: true, prepare: (*run).splitStock, evaluate: (*run).evaluateAllRows},
 	{Name: "reprice", Description: "Reprice half of the catalog in one UPDATE", prepare: repricing{}.prepare},

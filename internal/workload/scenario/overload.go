@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
+	"slices"
 	"time"
 
+	"regionsql/internal/workload/affinity"
 	"regionsql/internal/workload/report"
 	"regionsql/internal/workload/shop"
 )
@@ -18,16 +21,36 @@ const (
 	maxQueuedOperationCount = 6000
 	overloadPoolTimeout     = 100 * time.Millisecond
 
+	driverCoreDivisor = 4
+
 	minGoodputFraction = 0.8
 	// maxRefusalTime leaves room above the 500 ms for which a node holds a burst.
 	maxRefusalTime = time.Second
 )
 
-func (r *run) sizePoolsForOverload(context.Context) error {
+func (r *run) prepareOverload(context.Context) error {
 	maxQueueTime := time.Duration(maxQueuedOperationCount / (r.config.Rate * shop.OperationsPerCheckout) * float64(time.Second))
 	r.config.ServerQueueTime = min(overloadQueueTime, maxQueueTime)
 	r.config.PoolTimeout = cmp.Or(r.config.PoolTimeout, overloadPoolTimeout)
-	return nil
+	return r.reserveDriverCores()
+}
+
+// reserveDriverCores keeps the nodes off a part of the cores, where the system allows it. Saturated nodes
+// would otherwise leave the driver the share of one process, and it could not send the excess.
+func (r *run) reserveDriverCores() error {
+	cores, err := affinity.ListCores(os.Getpid())
+	if err != nil || len(cores) < driverCoreDivisor {
+		return nil
+	}
+	for _, id := range r.target.ListProcessIDs() {
+		if allowed, _ := affinity.ListCores(id); !slices.Equal(allowed, cores) {
+			return nil // The user has chosen the cores, or a node is down.
+		}
+	}
+	nodeCores := cores[:len(cores)-len(cores)/driverCoreDivisor]
+	fmt.Fprintf(r.config.Progress, "Restricting the nodes to %d of %d cores\n", len(nodeCores), len(cores))
+	r.config.EndFaults = func() error { return affinity.PinProcesses(cores, r.target.ListProcessIDs()...) }
+	return affinity.PinProcesses(nodeCores, r.target.ListProcessIDs()...)
 }
 
 // evaluateOverload also counts all operations, since refusing every query would leave more CPU for checkouts.

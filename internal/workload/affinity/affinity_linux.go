@@ -1,4 +1,4 @@
-package benchmark
+package affinity
 
 import (
 	"errors"
@@ -8,10 +8,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// listCores returns the cores that this process may run on.
-func listCores() ([]int, error) {
+// ListCores returns the cores that a process may run on.
+func ListCores(processID int) ([]int, error) {
 	var set unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &set); err != nil {
+	if err := unix.SchedGetaffinity(processID, &set); err != nil {
 		return nil, err
 	}
 	var cores []int
@@ -23,8 +23,8 @@ func listCores() ([]int, error) {
 	return cores, nil
 }
 
-// pinProcesses restricts every thread of the processes to cores. Later threads and children inherit that.
-func pinProcesses(cores []int, processIDs ...int) error {
+// PinProcesses restricts every thread of the processes to cores. Later threads and children inherit that.
+func PinProcesses(cores []int, processIDs ...int) error {
 	var set unix.CPUSet
 	for _, core := range cores {
 		set.Set(core)
