@@ -36,6 +36,46 @@ with the run, against 12 to 94 ms. With it, the committed checkouts were 57 to 8
 A likely reason, not measured, is that the driver drops a checkout when one of its cart writes is refused, which wastes the others.
 This needs repeating on a quiet machine and a whole cluster, where a refusal is a smaller share of a statement's cost.
 
+## Why a whole cluster gave 8%
+
+The overload scenario then reported 8% goodput, and no node refused anything. The causes were mostly in the driver.
+
+- Each of a session's four to seven steps waited about 3 s behind new arrivals in one queue, so few sessions ended within the run. Later
+  steps now go first, and the scenario drops an arrival that has no connection after 100 ms.
+- The pools held too few connections for the excess to reach a node.
+- On shared cores the driver has the CPU share of one process in 16 (see load-generator.md). With the first two fixed, 15 nodes and
+  the driver on 8 cores committed 846 and 875 of 3,000 checkouts a second, still without a refusal. With the nodes kept off 2 of the cores
+  they committed 1,705, 1,507 and 1,741. No election took place in those runs, and the largest node stayed below 540 MiB.
+
+## Changes in the node
+
+None of the first two was measured by itself.
+
+- **The probe includes the busiest nearby peer**, as a heartbeat behind that connection's requests. Otherwise an idle gateway feeds an
+  overloaded leader without limit.
+- **Classes.** A checkout needs about four transactions in a row, so refusing each with equal probability wastes most of the admitted ones.
+  Strict priority for writes would starve reads, and would only flatter a count of checkouts. Blocks, writes and reads share 1 : 1 : 2,
+  and the scenario also requires the goodput of all operations.
+- **50 ms instead of 500 once the backlog is sustained.** With 3,000 connections, a refusal's median fell from 652 to 83 ms, or 166 with the cap below.
+- **A cap on refusals.** With thousands of cold connections one costs about 50 µs, against 125 for an average operation.
+
+Three nodes on 2 cores, 40,000 products in memory-backed files, `workload run shop --pool-timeout 100ms --connections N`. Single runs on a
+shared machine whose speed drifted, so compare within a row. Committed checkouts a second, with the offered rate in parentheses:
+
+| Node | 300 connections (2,000) | 3,000 (1,800 or 2,000) | 9,000 (2,400) | 9,000 (6,000) |
+| --- | --- | --- | --- | --- |
+| Before | 1,228 | 1,054 | | 418, and a peer was declared unreachable |
+| Two refusals per admission | 1,162; 1,250 | 929 | 696 | 556; 655 |
+| One refusal per admission (chosen) | 962 | 860 | 874 | 774 |
+
+The price is that beyond about 1.7 times the saturation throughput, refusals slow down: their median was 0.9 to 1 s with 9,000 connections.
+Quick refusals and full goodput cannot both be had there.
+
+A quota of 8 admissions per processor and pass, instead of 32, committed 600 against 721 a second with 2,400 connections.
+
+On 10 cores and a disk, with 400,000 Zipf products (single runs): saturation was 3,598 a second, and 10,000 offered committed 2,953,
+with refusals after a median of 228 ms and a p99 of 946 ms.
+
 ## Not covered
 
-A gateway sees only its own CPUs. An overloaded leader or disk slows its clients, but no gateway refuses them for it.
+A saturated disk, or a leader in another region, slows its clients, but no gateway refuses them for it. Logins and `Parse` are not queued.

@@ -47,3 +47,26 @@ Arrivals are paced by a periodic 250 µs timerfd, because Go's timers fire about
   11 s. In one, the driver's threads ran for 12 s and waited on run queues for 47 s. A session of its own (`setsid`), 12 processors, and
   cores apart from the nodes each still collapsed at least once. Logins would add to such a driver's work, so a pool does not grow
   after a late wake-up.
+
+## Cheaper and more punctual
+
+A profile with the kernel, at 1,000 checkouts a second and one processor: `sendto` 28%, going idle 26%, `recvfrom` 5%, stack growth 4%,
+allocation 1%, checks and histograms under 2%. The runtime's monitor thread, which each read of the timerfd woke, accounted for 19%. So an
+event loop has little left to save, and none was built. The timerfd is now read with a raw system call, goroutines are reused, and 256 MiB of
+untouched heap makes collections rare. These were not measured separately, except that the heap made no clear difference.
+
+Three nodes on 10 cores and the driver on 22 others, otherwise idle, 4 s runs. Driver CPU per checkout / start delay p99, in ms:
+
+| Checkouts/s | Before (3, 5 and 9 processors) | After (2, 2 and 4 processors) | After (8 processors) |
+| --- | --- | --- | --- |
+| 1,200 | 1.22 / 0.6 | 0.88 / 0.6 | 1.40 / 0.5 |
+| 2,300, two runs | 1.08, 1.06 / 1.4, 1.3 | 0.68, 0.64 / **8.1, 9.2** | 1.09, 1.13 / 0.6, 0.6 |
+| 4,000 | 1.06 / 2.9 | 0.71 / 0.7 | 1.00 / 1.4 |
+
+Most of the saving is the processor count, and the middle column went too far: on a busy development machine its delay was hidden
+by noise. The count is now 3, 5 and 7 at these rates, which was not measured on an idle machine. The threads also request a 100 µs
+scheduler slice, so that they preempt a node on a shared core; that too is unmeasured.
+
+A driver that lacked CPU time collapsed. Its late scheduler never parked, and the runtime polls the network only when it has nothing to
+run, or every 10 ms. Each dropped arrival also cost two timers. With one processor and 112,000 arrivals a second, parking on each tick
+and one sweep per pool cut the start delay from 3.8-4.4 s to 0.16-0.18 s, and tripled the commits (two runs each).

@@ -51,6 +51,19 @@ No trial had a wrong answer. PostgreSQL's best pool had 30 write connections in 
   compactions, and one slow trial caps a search. The resolution is 7%.
 - CPU per checkout falls as the rate rises in every system, so the last column overstates the cost of a system that stopped at a low rate.
 
+### A fairer method
+
+After those runs the benchmark was changed.
+
+- PostgreSQL's WAL segments are created and recycled beforehand on all three servers. It also gets huge pages where the system has
+  them, a fill factor for `stock`, and no truncation of `cart_items`. Its pool size is searched from 1 to 32 connections per core.
+- A search repeats the failed trial that would end it.
+- Saturation is measured through one pool, since two pools would drop reads and checkouts in different proportions.
+
+Uniform products, 10 cores, at saturation: READ COMMITTED 3,452 and 3,805 a second with 320 connections (2,844 with 80), SERIALIZABLE
+2,382 with 80, and regionsql at commit 61c679c 4,540 and 4,311 with 160. That run's rates at the objective, 1,150 to 1,620 for all three
+systems, are void: the driver had too few processors (load-generator.md). The gain of each setting was not measured.
+
 ## Five regions
 
 Commit a402f13 and the baseline alternated three times, each on a new default simulated cluster: 15 nodes, 0.1% packet loss and 400,000
