@@ -98,6 +98,10 @@ A model that wrote none of these read them against the promises. Each test below
 | A checkout with a local hold and a remote write lost its hold to each drain: 59 attempts behind 60 remote writers. | After four failures it keeps the hold. | `TestRetriedCheckoutDoesNotStarveBehindGlobalLocks` |
 | Local holds overtook an exclusive request for as long as the row had a deferred hold: the request's own, or one of a stream of local holds that turn global. | The own hold does not count, and a drain stops local holds after 2 s. | `TestUpgradeOfADeferredHoldDoesNotStarveBehindLocalHolds`, `TestDrainEndsDespiteHoldsThatTurnGlobal` |
 
+The starvation fixes cost little. With `--shapes returning=5,for-update=5` at 750 checkouts a second on 50,000 products (five nodes and the
+driver on 10 shared cores, data in memory, three alternating pairs of 12 s), the worst region's p99 went from 633, 849 and 674 ms to 648, 793 and
+688 ms for local checkouts, and from 1,413, 1,577 and 1,664 ms to 1,450, 1,590 and 1,710 ms across regions.
+
 The new log commands and run descriptors had kept format version 1, so an older binary would have accepted data that it cannot read. The
 version is now 2. Five clusters of six 0.1.0 processes were killed under checkouts, one before and four after the commit of a repricing of
 200,000 rows, and restarted on the new binary (data in memory). Each had every acknowledged order, all or none of the repricing on every node,
