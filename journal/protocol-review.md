@@ -72,7 +72,7 @@ Two ways to avoid the 4 ms were rejected without building them. Delaying small s
 step late. Relying on the estimate of the fastest clock assumes symmetric paths.
 
 The test first moved both extremes back at one instant, and still failed by 1 ms: an HLC needs as long as an undetected step to follow it back.
-Closing that window of at most 4 ms means adding 4 ms to E everywhere. The test now separates the two steps, and the guarantees list the case.
+Separating the two steps in the test was wrong. [The audit](release-audit.md#clocks) restored the case and added 4 ms to E in every limit and wait.
 
 `TestPgLocksIdentifiesABlockerOnAnotherNode` failed in 0 of 100 runs before global commits took the lowest possible timestamp, and in 28 after. The
 four extra locks were not placement's, as first assumed, but those of the test's own setup: two more `CREATE USER` made them six. The leader releases

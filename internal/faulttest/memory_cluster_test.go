@@ -76,7 +76,7 @@ func (c *memoryCluster) configureNode(id int, config *server.Config) {
 	node := c.nodes[id]
 	if node == nil {
 		node = &memoryNode{region: config.Region, disk: vfs.NewCrashableMem(),
-			skew:        sim.DrawSkew(c.random, sim.GetSafeSkew(config.Clock.MaxOffset())),
+			skew:        sim.DrawSkew(c.random, sim.GetSafeSkew(config.Clock.ConfiguredMaxOffset())),
 			syncLatency: maxSyncLatency >> c.random.IntN(8)}
 		c.nodes[id] = node
 	}

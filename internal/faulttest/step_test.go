@@ -122,13 +122,8 @@ func TestS2StepsLeaveNoReadStale(t *testing.T) {
 func (c *steppingCluster) swingExtremes(amount time.Duration) {
 	for _, step := range []time.Duration{-amount, 2 * amount} {
 		c.checkClocks(time.Second)
-		inward, outward := 5, 8
-		if step < 0 {
-			inward, outward = outward, inward
-		}
-		c.setOffset(inward, c.offsets[inward]+step)
-		c.checkClocks(step.Abs()) // An HLC takes this long to follow its clock back.
-		c.setOffset(outward, c.offsets[outward]+step)
+		c.setOffset(5, c.offsets[5]+step)
+		c.setOffset(8, c.offsets[8]+step)
 	}
 }
 

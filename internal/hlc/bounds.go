@@ -54,14 +54,14 @@ type clockBounds struct {
 // getMaxUndetectedStep is how far every clock can move after a reading without being confirmed anew.
 func (c *Clock) getMaxUndetectedStep() time.Duration { return 2 * c.stepTolerance }
 
-// GetUncertaintyLimit returns a timestamp at or above every node's HLC. No clock is more than E ahead
-// of any other, so this is E above the slowest clock that this node can bound, its own included.
+// GetUncertaintyLimit returns a timestamp at or above every node's HLC. That is MaxOffset above
+// the slowest clock that this node can bound, its own included.
 func (c *Clock) GetUncertaintyLimit() Timestamp {
 	base, elapsed := c.readAccepted()
 	bounds, physical := c.bounds.Load(), base.Add(elapsed)
-	limit := min(physical, bounds.slowest.getUpperBound(elapsed)).Add(c.maxOffset + c.getMaxUndetectedStep())
+	limit := min(physical, bounds.slowest.getUpperBound(elapsed)).Add(c.MaxOffset())
 	// A peer that has drifted more than E behind some clock must not make this node's reads stale.
-	return min(max(limit, bounds.highestBase.Add(elapsed)), physical.Add(c.maxOffset))
+	return min(max(limit, bounds.highestBase.Add(elapsed)), physical.Add(c.MaxOffset()))
 }
 
 // Spread is how far the clocks of a node's peers provably extend below and above its own. It tells a

@@ -30,9 +30,9 @@ func TestS2BoundsIgnoreWrongClocks(t *testing.T) {
 	}{
 		"correct neighbours": {[]peerClock{slowNeighbour, fastNeighbour}, 15*millisecond - undetectedStep, 20*millisecond + undetectedStep},
 		"untrusted neighbours": {[]peerClock{
-			{offset: -30 * millisecond, untrusted: true}, {offset: 15 * millisecond, untrusted: true}}, 0, maxOffset},
-		"a neighbour more than E behind": {[]peerClock{neighbour, neighbour, {offset: -60 * millisecond}}, 0, maxOffset},
-		"a neighbour more than E ahead":  {[]peerClock{neighbour, neighbour, {offset: 60 * millisecond}}, 0, maxOffset},
+			{offset: -30 * millisecond, untrusted: true}, {offset: 15 * millisecond, untrusted: true}}, 0, maxOffset + undetectedStep},
+		"a neighbour more than E behind": {[]peerClock{neighbour, neighbour, {offset: -60 * millisecond}}, 0, maxOffset + undetectedStep},
+		"a neighbour more than E ahead":  {[]peerClock{neighbour, neighbour, {offset: 60 * millisecond}}, 0, maxOffset + undetectedStep},
 		"a neighbour more than E behind a distant peer": {[]peerClock{
 			slowNeighbour, {offset: 40 * millisecond, roundTrip: 160 * millisecond}}, 0, 45 * millisecond},
 	} {
@@ -70,7 +70,7 @@ func TestS2BoundsEndWithTheirReadings(t *testing.T) {
 					t.Error("the references are not peers 0 and 1")
 				}
 				invalidate(clock)
-				expectOffsets(t, clock, 0, maxOffset)
+				expectOffsets(t, clock, 0, maxOffset+undetectedStep)
 			})
 		})
 	}
@@ -90,7 +90,7 @@ func TestS1BoundsHoldUnderDriftAndAsymmetry(t *testing.T) {
 				if excess := clock.Now().Sub(max(readPeer().Add(-undetectedStep), getTrueTime())); excess > 0 {
 					t.Fatalf("Now is %v ahead of the fastest clock", excess)
 				}
-				if deficit := min(readPeer().Add(undetectedStep), getTrueTime()).Add(maxOffset).Sub(clock.GetUncertaintyLimit()); deficit > 0 {
+				if deficit := min(readPeer(), getTrueTime()).Add(maxOffset + undetectedStep).Sub(clock.GetUncertaintyLimit()); deficit > 0 {
 					t.Fatalf("a third clock may be %v ahead of the limit", deficit)
 				}
 			}

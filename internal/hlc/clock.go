@@ -36,11 +36,15 @@ type Clock struct {
 	suspect      atomic.Bool                 // set whenever Check may fail; written under mutex
 	bounds       atomic.Pointer[clockBounds] // never nil; written under mutex
 
-	mutex    sync.Mutex
-	state    state
-	floor    Timestamp // Check fails while the physical clock is below it
-	waitEnd  time.Time // Check fails until then
-	hasPeers bool
+	mutex   sync.Mutex
+	state   state
+	floor   Timestamp // Check fails while the physical clock is below it
+	waitEnd time.Time // Check fails until then
+	// stepCeiling is at or above every node's HLC when this clock last stepped from a trusted time.
+	stepCeiling Timestamp
+	// waitsAfterConfirmation is set by an EstablishFloor that could not use the current time.
+	waitsAfterConfirmation bool
+	hasPeers               bool
 	// hasSeveralPeers is set once two peers have been measured.
 	hasSeveralPeers bool
 	samples         map[uint32]sample
@@ -66,8 +70,12 @@ func NewClock(maxOffset time.Duration) *Clock {
 	return c
 }
 
-// MaxOffset returns E.
-func (c *Clock) MaxOffset() time.Duration { return c.maxOffset }
+// ConfiguredMaxOffset returns E.
+func (c *Clock) ConfiguredMaxOffset() time.Duration { return c.maxOffset }
+
+// MaxOffset bounds how far any HLC is ahead of a serving node's physical clock. It exceeds E, because
+// all clocks can take an undetected step back, which no HLC follows.
+func (c *Clock) MaxOffset() time.Duration { return c.maxOffset + c.getMaxUndetectedStep() }
 
 // Now returns a timestamp above every one that the clock has returned or accepted. It follows the
 // fastest nearby clock between that node's messages too, and never passes it (S1).

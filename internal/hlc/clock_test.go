@@ -133,7 +133,8 @@ func TestS1ConfirmedStepBackWaitsForIssuedTimestamps(t *testing.T) {
 		clock.Now()
 		clock.SetSkew(-time.Minute)
 		runHeartbeatRound(clock, slices.Repeat([]peerClock{{offset: -time.Minute, roundTrip: millisecond}}, 2))
-		time.Sleep(time.Minute - time.Second - 1)
+		// A node that sent no message may have issued timestamps up to MaxOffset higher than this one.
+		time.Sleep(time.Minute - time.Second + clock.MaxOffset() - 1)
 		expectServing(t, clock, false)
 		time.Sleep(time.Nanosecond)
 		expectServing(t, clock, true)
@@ -222,6 +223,25 @@ func TestS3ConfirmedStepForwardOutlastsEarlierLeases(t *testing.T) {
 		}
 		time.Sleep(time.Nanosecond)
 		clock.EvaluateOffsets()
+		expectServing(t, clock, true)
+	})
+}
+
+// All clocks step forward by 40 ms. The old leader's is confirmed first, and this one after its election.
+func TestS3FloorCoversAStepThatPeersAlreadyUse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clock := NewClock(maxOffset)
+		runHeartbeatRound(clock, healthyPeers)
+		clock.SetSkew(40 * millisecond)
+		time.Sleep(time.Second)
+		floor, served := clock.EstablishFloor(), getTrueTime().Add(85*millisecond)
+		measurePeers(clock, slices.Repeat([]peerClock{{offset: 40 * millisecond, roundTrip: millisecond}}, 2))
+		for range 100 {
+			if now := clock.Now(); now > floor && clock.Check() == nil && now <= served {
+				t.Fatalf("the new leader serves %v below its predecessor", served.Sub(now))
+			}
+			time.Sleep(millisecond)
+		}
 		expectServing(t, clock, true)
 	})
 }

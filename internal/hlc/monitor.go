@@ -149,6 +149,19 @@ func (c *Clock) SetFloor(stored Timestamp) {
 	c.suspect.Store(true)
 }
 
+// EstablishFloor returns a timestamp such that, once Now has passed it and Check succeeds, Now is above
+// every timestamp that any node issued before the call (S3).
+func (c *Clock) EstablishFloor() Timestamp {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	base := c.detectStepLocked()
+	if c.state != stateTrusted {
+		// Other clocks may have stepped along with this one, and have been confirmed already.
+		base, c.waitsAfterConfirmation = Timestamp(c.acceptedBase.Load()), true
+	}
+	return base.Add(time.Since(c.start) + c.MaxOffset())
+}
+
 // RequireValidation makes Check fail until peers have confirmed the clock.
 func (c *Clock) RequireValidation() {
 	c.mutex.Lock()
@@ -309,6 +322,9 @@ func (c *Clock) detectStepLocked() Timestamp {
 		// The monotonic clock may have stopped during a suspension, which voids the samples.
 		c.stepTime = time.Since(c.start)
 		clear(c.samples)
+		if c.state == stateTrusted {
+			c.stepCeiling = Timestamp(c.acceptedBase.Load()).Add(c.stepTime + c.MaxOffset())
+		}
 		c.distrustLocked(stateStepped)
 	} else {
 		c.acceptStepLocked()
@@ -322,11 +338,14 @@ func (c *Clock) distrustLocked(reason state) {
 	c.bounds.Store(new(clockBounds))
 }
 
-// acceptStepLocked trusts the clock at stepBase. After a step back the HLC may be ahead of every
+// acceptStepLocked trusts the clock at stepBase. After a step back any HLC may be ahead of every
 // physical clock, which S1 forbids, so the node waits until its own has caught up.
 func (c *Clock) acceptStepLocked() {
 	c.suspect.Store(true)
-	c.floor = max(c.floor, c.Latest())
+	c.floor = max(c.floor, c.Latest(), c.stepCeiling)
+	if c.waitsAfterConfirmation {
+		c.waitEnd, c.waitsAfterConfirmation = time.Now().Add(c.MaxOffset()), false
+	}
 	c.acceptedBase.Store(int64(c.stepBase))
 	c.state = stateTrusted
 }

@@ -75,8 +75,8 @@ func (m *member) startLeadership(term uint64) {
 	case term == m.inheritedTerm:
 		l.floor = m.inheritedCeiling
 	default:
-		// A quorum has voted, so the previous lease has ended, and no HLC is more than E ahead.
-		l.floor = clock.Physical().Add(clock.MaxOffset())
+		// A quorum has voted, so the previous lease has ended.
+		l.floor = clock.EstablishFloor()
 	}
 	m.leadership = l
 	m.group.updateLead()

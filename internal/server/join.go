@@ -25,7 +25,7 @@ const (
 func (n *instance) describeNode() *nodeDescription {
 	description := &nodeDescription{
 		region: n.Region, zone: n.Zone, address: n.AdvertiseAddress,
-		maxClockOffset: n.Clock.MaxOffset(), startTime: n.startTime, joinAddresses: n.JoinAddresses,
+		maxClockOffset: n.Clock.ConfiguredMaxOffset(), startTime: n.startTime, joinAddresses: n.JoinAddresses,
 	}
 	if self := n.identity.Load(); self != nil {
 		description.cluster, description.node = self.cluster, self.node
@@ -130,7 +130,7 @@ func (n *instance) admitNode(started *nodeDescription) (codec.Message, error) {
 		if err := running.checkSchemaReadable(ctx); err != nil {
 			return err
 		}
-		record, err := buildNodeRecord(started, self.registry.Get().Regions, n.Clock.MaxOffset())
+		record, err := buildNodeRecord(started, self.registry.Get().Regions, n.Clock.ConfiguredMaxOffset())
 		if err != nil {
 			return refusedError{err}
 		}

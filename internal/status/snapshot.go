@@ -55,7 +55,7 @@ type Activity struct {
 func (p *Page) takeSnapshot(ctx context.Context, user string) *Snapshot {
 	host, reports := p.Placement.Host, p.collectReports(ctx)
 	view, offsets := host.GetTopology(), host.Clock.GetOffsets()
-	snapshot := &Snapshot{ServingNode: host.Node, MaxClockOffsetMS: toMilliseconds(host.Clock.MaxOffset()), HotRows: p.listHotRows(ctx, reports, user)}
+	snapshot := &Snapshot{ServingNode: host.Node, MaxClockOffsetMS: toMilliseconds(host.Clock.ConfiguredMaxOffset()), HotRows: p.listHotRows(ctx, reports, user)}
 	for _, name := range view.Regions {
 		snapshot.Regions = append(snapshot.Regions, Region{name, map[string]float64{}, map[string]float64{}})
 	}

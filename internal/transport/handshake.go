@@ -182,7 +182,7 @@ func (t *Transport) serveConnection(connection net.Conn) {
 }
 
 func (t *Transport) checkHello(helloMessage hello) error {
-	local, maxOffset := t.identity.Load(), t.config.Clock.MaxOffset()
+	local, maxOffset := t.identity.Load(), t.config.Clock.ConfiguredMaxOffset()
 	switch {
 	case helloMessage.From == 0:
 		return nil

@@ -187,7 +187,7 @@ func (p *peer) dial(helloMessage hello) (*stream, error) {
 		return nil, errors.New("its address is unknown")
 	}
 	helloMessage.Cluster, helloMessage.From = local.cluster, local.node
-	helloMessage.Incarnation, helloMessage.MaxOffset = t.incarnation, t.config.Clock.MaxOffset()
+	helloMessage.Incarnation, helloMessage.MaxOffset = t.incarnation, t.config.Clock.ConfiguredMaxOffset()
 	s, roundTrip, err := t.dial(t.ctx, address, helloMessage)
 	if err == nil {
 		p.recordRoundTrip(roundTrip)

@@ -120,7 +120,7 @@ func (c *connection) applyTimestamp(timestamp hlc.Timestamp) error {
 	if c.remote == 0 || clock.Update(timestamp) == nil {
 		return nil
 	}
-	if excess := timestamp.Sub(clock.Physical()) - clock.MaxOffset(); excess <= clock.MaxOffset() {
+	if excess := timestamp.Sub(clock.Physical()) - clock.ConfiguredMaxOffset(); excess <= clock.ConfiguredMaxOffset() {
 		_ = ctxtime.Sleep(t.ctx, excess) // After an early return, Update rejects the timestamp.
 	}
 	t.usePeer(c.remote).offsetSuspect.Store(true)
