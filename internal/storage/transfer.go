@@ -108,6 +108,8 @@ func (e *Engine) createTable() (writer *sstable.Writer, path string, err error) 
 		return nil, "", err
 	}
 	options := e.pebbleOptions.MakeWriterOptions(len(e.pebbleOptions.Levels)-1, e.db.TableFormat())
+	// The table is ingested above older rows. Pebble's readers skip the deletions of one written for the last level.
+	options.WritingToLowestLevel = false
 	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), path, nil
 }
 
