@@ -117,7 +117,7 @@ func TestBackupKeepsItsSnapshotAfterTheLossOfALeader(t *testing.T) {
 		servertest.Execute(t, connection, createItems)
 		expectTrue(t, connection, "SELECT leader_node_id = 2 FROM regionsql.ranges")
 		data := takeSlowBackup(t, source.GetStore(3), sync.OnceFunc(func() {
-			time.Sleep(source.MaxClockOffset) // A fixed snapshot lies that far ahead of the clock.
+			time.Sleep(2 * source.MaxClockOffset) // A fixed snapshot lies a little over the bound ahead of the clock.
 			servertest.Execute(t, connection, "DELETE FROM items")
 			time.Sleep(10 * time.Second)
 			source.Kill(2)
