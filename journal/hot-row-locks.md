@@ -59,10 +59,23 @@ checkouts' p99 in ms as the range over the regions. The catalogs are small, so t
 | Statements yield; cooldown | 623 to 1,079 | 1,197 to 1,457 | 866 to timeouts | 1,338 |
 | Prepares fail rather than wait; local holds go first | 473 to 707 | 1,170 to 1,589 | 760 to 1,158; medians 6 | 1,476 |
 
-Our guess that yielding alone would end the collapse was wrong. The released locks were taken again at prepare, in no common order and
+Our guess that yielding alone would end the collapse in these runs was wrong. The released locks were taken again at prepare, in no common order and
 with the hot row held, which gave deadlocks across regions and holds of 5 s. The price is `40001`: 150 retries in 30,000 checkouts instead of 15.
 
 ## Real processes
+
+`workload run shop --rate N --shapes pipelined=5,cte=5,returning=5,for-update=5,guard=5,literals=5` on 15 nodes with 400,000 products, on an
+otherwise idle 32-vCPU machine. The worst region's p99 in ms, in three alternating runs. No answer was wrong.
+
+| Version and rate | Local checkout (25) | Cross-region checkout (750) | Cross-region `FOR UPDATE` checkout |
+| --- | --- | --- | --- |
+| Before, 750 for 20 s | 1,762, 2,417, 1,534 | 2,066, 2,331, 1,938 | 3,530, 2,929, 2,814 |
+| After, 750 for 20 s | 778, 961, 636 | 1,781, 3,037, 2,096 | 4,608, 2,288, 2,965 |
+| After, 2,000 for 12 s | **Timeouts**; medians of 0.4 s and more | Timeouts | Timeouts |
+
+**On 15 real nodes 2,000 a second still collapses**, although virtual time does not. Five real nodes committed 1,763 of 1,800 a second on 50,000 products
+(one run, data in memory). The cause is not established. Profiles show no CPU cost in the lock table. Our guess is that slower local commits leave the
+best seller no idle time between global locks, after which the driver's pools fill with its waiters.
 
 With `--set direct_commit=on` the locks are shorter: the local p99 was 84 to 326 ms at 750 a second (one run before step 4, five nodes on 8 shared cores,
 200,000 products, data in memory). But readers then wait for the commits, and the product page's p99 was 42 to 132 ms.
