@@ -11,12 +11,12 @@ import (
 
 // Few groups with few leaders batch best, so load is spread only from a node that is a bottleneck.
 const (
-	// A busy node sheds load to one whose pressure is at least minPressureGap lower. A division needs
-	// minDivisionGap and an overload of divisionPeriodCount periods, because transactions that span
-	// more groups cost the whole region more.
-	minPressureGap      = 0.1
-	minDivisionGap      = 0.2
-	divisionPeriodCount = 2
+	// A busy node sheds load to one whose pressure is at least minPressureGap lower. A step that copies rows
+	// needs minCopyGap and an overload of copyPeriodCount periods, because it also leaves more groups or
+	// more peers, which cost the whole region.
+	minPressureGap  = 0.1
+	minCopyGap      = 0.2
+	copyPeriodCount = 2
 	// A node gives up led requests only while it leads over maxLedRatio times the region's mean, and only
 	// to a node below the mean. One below underusedLedRatio gets them at once. Any other step needs an
 	// overload of persistentPeriodCount periods of measurement: noise, a hot key or a slow minute of one
@@ -124,10 +124,11 @@ func (p *planner) shedLedRequests(busy, spare *nodeLoad) bool {
 		return cmp.Compare(busy.groupRates[a.ID], busy.groupRates[b.ID])
 	})
 	isWhole := getError(closest) <= excess*3/4 || busy.groupRates[busiest.ID] <= excess
+	mayCopy := !p.isSpreading && gap > minCopyGap && p.overloadCounts[busy.node] >= copyPeriodCount
 	switch {
-	case isWhole && (slices.Contains(closest.Voters, spare.node) || !p.isSpreading && p.hasRoom(spare.node, p.getGroupBytes(closest))):
+	case isWhole && (slices.Contains(closest.Voters, spare.node) || mayCopy && p.hasRoom(spare.node, p.getGroupBytes(closest))):
 		p.moveLeader(closest, spare.node)
-	case !isWhole && !p.isSpreading && gap > minDivisionGap && p.overloadCounts[busy.node] >= divisionPeriodCount:
+	case !isWhole && mayCopy:
 		percent := int(100 * excess / busy.groupRates[busiest.ID])
 		p.divisions = append(p.divisions, division{keysRequest{busiest.ID, true}, percent, spare.node, "its leader's node is busy"})
 	default:
