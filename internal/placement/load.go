@@ -58,7 +58,7 @@ func computeLoads(earlier, later Reports) (loads regionLoad) {
 			if replica.Role == replication.RoleLeader && replica.Group != kv.GlobalGroup {
 				load.ledRate += rate
 				load.ledGroupCount++
-				load.isBulkLoading = load.isBulkLoading || isBulkLoad(max(previous.UnfoldedBytes, replica.UnfoldedBytes), rate)
+				load.isBulkLoading = load.isBulkLoading || replica.IsRewriting || isBulkLoad(max(previous.UnfoldedBytes, replica.UnfoldedBytes), rate)
 			}
 		}
 		loads = append(loads, load)

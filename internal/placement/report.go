@@ -36,6 +36,7 @@ type ReplicaReport struct {
 	ClosedLag     time.Duration
 	DiskBytes     uint64
 	UnfoldedBytes int
+	IsRewriting   bool
 	RequestCount  uint64
 	// PendingCount is the number of transactions with an unresolved prepare or announcement.
 	PendingCount int
@@ -65,6 +66,7 @@ func (r *ReplicaReport) Code(c *codec.Codec) {
 	codec.Int(c, &r.ClosedLag)
 	codec.Uint(c, &r.DiskBytes)
 	codec.Int(c, &r.UnfoldedBytes)
+	codec.Bool(c, &r.IsRewriting)
 	codec.Uint(c, &r.RequestCount)
 	codec.Int(c, &r.PendingCount)
 	codec.Int(c, &r.LockCount)
@@ -140,7 +142,7 @@ func (c *Controller) BuildReport() *NodeReport {
 			if machine.Group == status.Group {
 				replica.HasClosed, replica.ClosedLag = machine.Closed != 0, c.Host.Clock.Physical().Sub(machine.Closed)
 				replica.PendingCount, replica.LockCount = machine.PendingCount, machine.LockOwnerCount
-				replica.UnfoldedBytes = machine.UnfoldedBytes
+				replica.UnfoldedBytes, replica.IsRewriting = machine.UnfoldedBytes, machine.IsRewriting
 			}
 		}
 		report.Replicas = append(report.Replicas, replica)

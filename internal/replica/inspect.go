@@ -24,8 +24,10 @@ type Status struct {
 	AppliedIndex uint64
 	Closed       hlc.Timestamp
 	// PendingCount counts the unresolved prepares and announcements.
-	PendingCount   int
-	UnfoldedBytes  int
+	PendingCount  int
+	UnfoldedBytes int
+	// IsRewriting is set while rows of a committed bulk transaction are still in its chunks.
+	IsRewriting    bool
 	LockOwnerCount int
 }
 
@@ -33,7 +35,7 @@ type Status struct {
 func (h *Host) ListStatuses() (statuses []Status) {
 	for group, r := range h.getReplicas() {
 		r.mutex.RLock()
-		status := Status{group, r.leader != nil, r.appliedIndex, r.closed.get(), len(r.rounds), r.versions.ByteCount(), 0}
+		status := Status{group, r.leader != nil, r.appliedIndex, r.closed.get(), len(r.rounds), r.versions.ByteCount(), r.versions.CountOverlays() > 0, 0}
 		if r.leader != nil {
 			status.LockOwnerCount = r.leader.locks.CountOwners()
 		}
