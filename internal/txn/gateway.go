@@ -23,7 +23,10 @@ import (
 	"regionsql/internal/replica"
 	"regionsql/internal/replica/protocol"
 	"regionsql/internal/transport"
+	"regionsql/internal/workerpool"
 )
+
+const maxIdleForwardWorkers = 1024
 
 // Config is what a Gateway needs from its node.
 type Config struct {
@@ -42,7 +45,7 @@ type Gateway struct {
 	batchGate          batchGate
 	forwardHandler     atomic.Pointer[kv.ForwardHandler]
 	precedenceFailures precedenceFailures
-	forwardWorkers     workerPool
+	forwardWorkers     workerpool.Pool[transport.Request]
 	// ctx bounds the steps of a commit that a client's cancellation must not interrupt.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -53,6 +56,7 @@ func NewGateway(config Config) *Gateway {
 	g := &Gateway{host: config.Host, ensurePartitions: config.EnsurePartitions, batchGate: newBatchGate()}
 	g.memoryBudgetBytes = cmp.Or(config.MemoryBudgetBytes, defaultMemoryBudgetBytes)
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
+	g.forwardWorkers = workerpool.Pool[transport.Request]{RunTask: g.runForwarded, MaxIdleCount: maxIdleForwardWorkers, ClaimCount: 1}
 	g.host.SetRegistry(&g.registry)
 	g.host.Transport.Handle(protocol.MethodForward, g.serveForward)
 	g.host.Transport.Handle(protocol.MethodListLocks, g.serveListLocks)
@@ -63,7 +67,7 @@ func NewGateway(config Config) *Gateway {
 // Close interrupts commits and forwarded statements.
 func (g *Gateway) Close() {
 	g.cancel(pgerror.New(pgerrcode.AdminShutdown, "the node is shutting down"))
-	g.forwardWorkers.close()
+	g.forwardWorkers.Close()
 }
 
 // Regions implements kv.Store.
@@ -101,12 +105,15 @@ func (g *Gateway) SetForwardHandler(handler kv.ForwardHandler) { g.forwardHandle
 // serveForward replies with nothing if it did not run the request, and otherwise with the response
 // followed by one byte.
 func (g *Gateway) serveForward(request transport.Request) {
-	handler := g.forwardHandler.Load()
-	if handler == nil || g.ctx.Err() != nil {
+	if g.forwardHandler.Load() == nil || g.ctx.Err() != nil {
 		request.Reply(nil)
 		return
 	}
-	g.forwardWorkers.startTask(func() { request.Reply(append((*handler)(g.ctx, request.Payload), 0)) })
+	g.forwardWorkers.StartTask(request)
+}
+
+func (g *Gateway) runForwarded(request transport.Request) {
+	request.Reply(append((*g.forwardHandler.Load())(g.ctx, request.Payload), 0))
 }
 
 // Forward implements kv.Store.

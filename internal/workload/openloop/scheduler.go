@@ -4,9 +4,12 @@ package openloop
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"regionsql/internal/workerpool"
 )
 
 // tickInterval bounds how late an operation starts. The delay counts toward its
@@ -65,8 +68,8 @@ func (s *Scheduler) SleepUntil(offset time.Duration) bool {
 
 // Run starts every arrival before the offset end, or until ctx ends, and waits for them to return.
 func (s *Scheduler) Run(ctx context.Context, end time.Duration, streams []Stream) error {
-	var workers workerPool
-	defer workers.close()
+	workers := workerpool.Pool[arrival]{RunTask: arrival.run, MaxIdleCount: math.MaxInt, ClaimCount: workerClaimCount}
+	defer workers.CloseAndWait()
 	defer func() { s.stop(s.Now() < end) }()
 	newTicker := newRuntimeTicker
 	if s.ownsProcess {
@@ -141,8 +144,19 @@ func (g *generator) advance() {
 	g.next += time.Duration(min(g.random.ExpFloat64()/g.Rate, maxGapSeconds) * float64(time.Second))
 }
 
-func (g *generator) startArrivals(now time.Duration, workers *workerPool) {
+// workerClaimCount keeps the scheduler from waiting for the pool's mutex during a burst of arrivals.
+const workerClaimCount = 64
+
+type arrival struct {
+	stream    *Stream
+	scheduled time.Duration
+	seed      uint64
+}
+
+func (a arrival) run() { a.stream.Run(a.scheduled, a.seed) }
+
+func (g *generator) startArrivals(now time.Duration, workers *workerpool.Pool[arrival]) {
 	for ; g.next < now; g.advance() {
-		workers.start(arrival{g.Run, g.next, g.random.Uint64()})
+		workers.StartTask(arrival{&g.Stream, g.next, g.random.Uint64()})
 	}
 }
