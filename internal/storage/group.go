@@ -111,11 +111,17 @@ func (g *GroupStore) NewSnapshot() *Snapshot {
 // DurableIndex returns the checkpoint index that would survive a crash. The log may be truncated
 // up to it.
 func (g *GroupStore) DurableIndex() uint64 {
-	_, index, err := decodeRow(g.readValue(kindCheckpoint, nil, pebble.IterOptions{OnlyReadGuaranteedDurable: true}))
+	index, err := g.readDurableHeader(kindCheckpoint)
 	if err != nil {
 		g.engine.fail(err)
 	}
 	return uint64(index)
+}
+
+// readDurableHeader returns the header of the state value of kind that would survive a crash, or zero.
+func (g *GroupStore) readDurableHeader(kind byte) (hlc.Timestamp, error) {
+	_, header, err := decodeRow(g.readValue(kind, nil, pebble.IterOptions{OnlyReadGuaranteedDurable: true}))
+	return header, err
 }
 
 // EstimateBytes returns the approximate size on disk of the flushed rows of span, which is not a point.

@@ -26,7 +26,7 @@ func (b *Batch) Ingest(foldedThrough hlc.Timestamp) error {
 }
 
 func (g *GroupStore) ensureFoldIsDurable(through hlc.Timestamp) error {
-	_, folded, err := decodeRow(g.readValue(kindFolded, nil, pebble.IterOptions{OnlyReadGuaranteedDurable: true}))
+	folded, err := g.readDurableHeader(kindFolded)
 	if err != nil || folded >= through {
 		return err
 	}

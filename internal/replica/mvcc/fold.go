@@ -137,37 +137,15 @@ func (t *Table) foldStep(through hlc.Timestamp) error {
 	slices.SortFunc(rows, compareBucketEntries)
 	rows = slices.Compact(rows)
 	if len(earlierOverlays) > 0 {
-		changed := slices.Grow(slices.Clone(clears), len(rows))
-		for _, row := range rows {
-			changed = append(changed, kv.Span{Start: viewAsBytes(row.key)})
-		}
-		if err := t.rewriteSpans(earlierOverlays, changed); err != nil {
+		if err := t.rewriteSpans(earlierOverlays, listChangedSpans(rows, clears)); err != nil {
 			return err
 		}
 	}
 
 	batch := t.store.NewBatch()
-	thresholds := map[indexPrefix]hlc.Timestamp{}
-	var previous *history
-	changes := make([]foldedChange, 0, foldChunkSize)
-	for chunk := range listChunks(rows) {
-		t.mutex.RLock()
-		for _, row := range chunk {
-			prefetch.Object(row.deltas)
-		}
-		for _, row := range chunk {
-			if last := row.findLastVersion(through); last != 0 && row.history != previous {
-				changes, previous = append(changes, row.getNetChange(last)), row.history
-			}
-		}
-		t.mutex.RUnlock()
-		for _, change := range changes {
-			if err := change.writeTo(batch, t.store); err != nil {
-				return err
-			}
-			thresholds[indexPrefix(change.key)] = max(thresholds[indexPrefix(change.key)], change.timestamp)
-		}
-		changes = changes[:0]
+	thresholds, err := t.writeNetChanges(batch, rows, through)
+	if err != nil {
+		return err
 	}
 	for _, span := range clears {
 		batch.DeleteSpan(span)
@@ -189,6 +167,47 @@ func (t *Table) foldStep(through hlc.Timestamp) error {
 		return err
 	}
 	t.epoch.Add(1)
+	t.trimHistories(rows, through)
+	return nil
+}
+
+func listChangedSpans(rows []bucketEntry, clears []kv.Span) []kv.Span {
+	changed := slices.Grow(slices.Clone(clears), len(rows))
+	for _, row := range rows {
+		changed = append(changed, kv.Span{Start: viewAsBytes(row.key)})
+	}
+	return changed
+}
+
+// writeNetChanges adds one change for each of the sorted rows to batch, and returns the newest timestamp in each index.
+func (t *Table) writeNetChanges(batch *storage.Batch, rows []bucketEntry, through hlc.Timestamp) (map[indexPrefix]hlc.Timestamp, error) {
+	thresholds := map[indexPrefix]hlc.Timestamp{}
+	var previous *history
+	changes := make([]foldedChange, 0, foldChunkSize)
+	for chunk := range listChunks(rows) {
+		t.mutex.RLock()
+		for _, row := range chunk {
+			prefetch.Object(row.deltas)
+		}
+		for _, row := range chunk {
+			if last := row.findLastVersion(through); last != 0 && row.history != previous {
+				changes, previous = append(changes, row.getNetChange(last)), row.history
+			}
+		}
+		t.mutex.RUnlock()
+		for _, change := range changes {
+			if err := change.writeTo(batch, t.store); err != nil {
+				return nil, err
+			}
+			thresholds[indexPrefix(change.key)] = max(thresholds[indexPrefix(change.key)], change.timestamp)
+		}
+		changes = changes[:0]
+	}
+	return thresholds, nil
+}
+
+// trimHistories drops the versions at or below through from memory.
+func (t *Table) trimHistories(rows []bucketEntry, through hlc.Timestamp) {
 	for chunk := range listChunks(rows) {
 		// The cache misses are taken in shared mode, which also gives waiting requests a turn.
 		t.mutex.RLock()
@@ -203,7 +222,6 @@ func (t *Table) foldStep(through hlc.Timestamp) error {
 		}
 		t.mutex.Unlock()
 	}
-	return nil
 }
 
 // takeFoldWork advances the fold timestamp, and returns what may have changed below it.
