@@ -224,15 +224,7 @@ func (t *transaction) runCalls(ctx context.Context, calls []*call, options callO
 			if status := c.response.Status; !status.IsTransient() || status == protocol.NotOwner {
 				continue
 			}
-			retry.hasSeenOutage = retry.hasSeenOutage || c.nearby == nil
-			if c.response.Status == protocol.Throttled {
-				retry.recordThrottled()
-			}
-			if c.nearby == nil && !c.isLocalOnly {
-				t.gateway.host.NoteResponse(c.group, c.node, c.response)
-			} else if c.nearby != nil && !c.isUnanswered() {
-				c.nearby.recordRefusal(c.node)
-			}
+			t.recordTransientFailure(c, retry)
 			isExhausted := c.nearby != nil && c.nearby.fallbackDeadline.IsZero() && c.nearby.attemptCount >= len(c.nearby.nodes)
 			if !options.sendOnce && !isExhausted {
 				failed, c.response = c, nil
@@ -244,6 +236,19 @@ func (t *transaction) runCalls(ctx context.Context, calls []*call, options callO
 		if err := retry.backOff(ctx, failed.home); err != nil {
 			return err
 		}
+	}
+}
+
+// recordTransientFailure updates retry, and the choice of the node for c's next attempt.
+func (t *transaction) recordTransientFailure(c *call, retry *retryBudget) {
+	retry.hasSeenOutage = retry.hasSeenOutage || c.nearby == nil
+	if c.response.Status == protocol.Throttled {
+		retry.recordThrottled()
+	}
+	if c.nearby == nil && !c.isLocalOnly {
+		t.gateway.host.NoteResponse(c.group, c.node, c.response)
+	} else if c.nearby != nil && !c.isUnanswered() {
+		c.nearby.recordRefusal(c.node)
 	}
 }
 

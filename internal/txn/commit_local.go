@@ -79,7 +79,7 @@ func (c *committer) runLocalRound(calls []*call, query protocol.QueryRequest) (c
 	var silent []kv.GroupID
 	for _, sent := range calls {
 		c.recordStability(sent.response)
-		if commitTimestamp = max(commitTimestamp, sent.response.Timestamp); sent.response.Status == protocol.Unknown {
+		if commitTimestamp = max(commitTimestamp, sent.response.Timestamp); sent.isUnanswered() {
 			silent = append(silent, sent.group)
 		}
 	}
@@ -100,7 +100,7 @@ func (c *committer) runLocalRound(calls []*call, query protocol.QueryRequest) (c
 
 // findUnanswered returns a call without a definite response, or else the first call.
 func findUnanswered(calls []*call) *call {
-	return calls[max(0, slices.IndexFunc(calls, func(c *call) bool { return c.response == nil || c.response.Status == protocol.Unknown }))]
+	return calls[max(0, slices.IndexFunc(calls, func(c *call) bool { return c.response == nil || c.isUnanswered() }))]
 }
 
 // awaitLocks waits, with no prepare outstanding (S14), until the group that refused has a leader

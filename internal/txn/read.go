@@ -237,6 +237,11 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 		}
 	}
 	consume()
+	return t.finishRead(ctx, batch)
+}
+
+// finishRead releases a consumed batch, and waits until the client may see its rows.
+func (t *transaction) finishRead(ctx context.Context, batch *readBatch) error {
 	var latest hlc.Timestamp
 	for _, c := range batch.calls {
 		if c.home == kv.GlobalHome {

@@ -37,6 +37,17 @@ type Config struct {
 	PostgresBinDirectory string
 }
 
+func (c *Config) validate(coreCount int) error {
+	if c.ServerCoreCount < 1 || c.ServerCoreCount >= coreCount || c.RoundCount < 1 {
+		return fmt.Errorf("server core count %d must be between 1 and %d, and round count %d must be positive",
+			c.ServerCoreCount, coreCount-1, c.RoundCount)
+	}
+	if !slices.Contains([]string{"", "zipf", "uniform"}, c.Distribution) {
+		return fmt.Errorf(`distribution %q is neither "zipf" nor "uniform"`, c.Distribution)
+	}
+	return errors.Join(c.Mix.Validate(), c.Dataset.Validate())
+}
+
 // Result lists the contenders of each distribution, regionsql first.
 type Result struct {
 	ServerCoreCount int          `json:"server_core_count"`
@@ -51,14 +62,7 @@ func Run(ctx context.Context, config Config) (_ *Result, err error) {
 		return nil, err
 	}
 	config.ServerCoreCount = cmp.Or(config.ServerCoreCount, len(cores)/2)
-	if config.ServerCoreCount < 1 || config.ServerCoreCount >= len(cores) || config.RoundCount < 1 {
-		return nil, fmt.Errorf("server core count %d must be between 1 and %d, and round count %d must be positive",
-			config.ServerCoreCount, len(cores)-1, config.RoundCount)
-	}
-	if !slices.Contains([]string{"", "zipf", "uniform"}, config.Distribution) {
-		return nil, fmt.Errorf(`distribution %q is neither "zipf" nor "uniform"`, config.Distribution)
-	}
-	if err := errors.Join(config.Mix.Validate(), config.Dataset.Validate()); err != nil {
+	if err := config.validate(len(cores)); err != nil {
 		return nil, err
 	}
 	fmt.Fprintln(config.Mix.Progress, "Starting PostgreSQL and regionsql")
