@@ -35,7 +35,10 @@ type Status struct {
 func (h *Host) ListStatuses() (statuses []Status) {
 	for group, r := range h.getReplicas() {
 		r.mutex.RLock()
-		status := Status{group, r.leader != nil, r.appliedIndex, r.closed.get(), len(r.rounds), r.versions.ByteCount(), r.versions.CountOverlays() > 0, 0}
+		status := Status{
+			Group: group, IsLeader: r.leader != nil, AppliedIndex: r.appliedIndex, Closed: r.closed.get(),
+			PendingCount: len(r.rounds), UnfoldedBytes: r.versions.ByteCount(), IsRewriting: r.versions.CountOverlays() > 0,
+		}
 		if r.leader != nil {
 			status.LockOwnerCount = r.leader.locks.CountOwners()
 		}

@@ -152,29 +152,39 @@ func (t *Table) ResumeWaiters() {
 	}
 }
 
-// orderForResumption sorts the waiters of a row with escrow holds. Local holds that have waited for a
-// global transaction's lock go first, since any exclusive request may turn out to be another such.
-// After the starving waiters come the other local ones, which keep the row for milliseconds. Deferred
-// holds come last, so that one drain serves every exclusive request that waits for it.
+// The waiters of a row with escrow holds resume in this order.
+const (
+	// rankDelayedLocalHold has waited for a global transaction's lock. Any exclusive request may turn out to be another such.
+	rankDelayedLocalHold = iota
+	rankStarving
+	// rankPreceding and rankLocalHold keep the row for milliseconds.
+	rankPreceding
+	rankLocalHold
+	rankOther
+	// rankDeferred is last, so that one drain serves every exclusive request that waits for it.
+	rankDeferred
+)
+
 func (r *rowLock) orderForResumption(waiters []*Waiter) {
 	now, followsGlobalLock := time.Now(), r.escrow.followsGlobalLock
 	r.escrow.followsGlobalLock = false
-	getRank := func(waiter *Waiter) int {
-		switch {
-		case waiter.mode.isEscrow() && !waiter.mode.IsDeferred && followsGlobalLock:
-			return 0
-		case waiter.isStarving(now):
-			return 1
-		case waiter.mode.IsPreceding:
-			return 2
-		case waiter.mode.IsDeferred:
-			return 5
-		case waiter.mode.isEscrow():
-			return 3
-		}
-		return 4
+	slices.SortStableFunc(waiters, func(a, b *Waiter) int { return a.getRank(now, followsGlobalLock) - b.getRank(now, followsGlobalLock) })
+}
+
+func (w *Waiter) getRank(now time.Time, followsGlobalLock bool) int {
+	switch {
+	case w.mode.isEscrow() && !w.mode.IsDeferred && followsGlobalLock:
+		return rankDelayedLocalHold
+	case w.isStarving(now):
+		return rankStarving
+	case w.mode.IsPreceding:
+		return rankPreceding
+	case w.mode.IsDeferred:
+		return rankDeferred
+	case w.mode.isEscrow():
+		return rankLocalHold
 	}
-	slices.SortStableFunc(waiters, func(a, b *Waiter) int { return getRank(a) - getRank(b) })
+	return rankOther
 }
 
 // IsWaiting reports whether one of the owner's requests is parked.
