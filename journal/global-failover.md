@@ -48,9 +48,9 @@ Not built, since neither reaches 100 ms: closing a timestamp in the term's first
 ## Planned restarts
 
 In virtual time, for a drain and restart. The last entry before a transfer has four more round trips of lead, during which nothing
-could commit anyway. A draining node surrenders its lease to all voters, since the leader may change next.
+could commit anyway. A draining node releases its lease to all voters, since the leader may change next.
 
-| Slowest statement | Before | Without the surrender | Now |
+| Slowest statement | Before | Without the release | Now |
 | --- | --- | --- | --- |
 | Price change, any node restarts | 2,927 ms | 2,359 | 528 |
 | Price change, the global leader restarts | 2,740 | 2,199 | 1,429 to 1,590 |

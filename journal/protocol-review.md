@@ -82,7 +82,7 @@ Found sound:
 
 - **Elections.** None was spurious in 300 s of virtual time each at 1%, 5% and 10% loss, nor in one 40 s run of 15 processes and the driver on 2 cores at 4,000 offered checkouts a second.
 - **The global leader's lease** (490 ms) now outlasts the voters' support (300 ms). That is safe, since it answers no read above what the log has closed or leased. A deferred pre-vote passes the S3 check again.
-- **Merged and retained acknowledgements.** Each states a fact about one run of a holder and one log index, so delay, repetition and a change of leader do not matter. A surrender reads what was relied on after the last reliance.
+- **Merged and retained acknowledgements.** Each states a fact about one run of a holder and one log index, so delay, repetition and a change of leader do not matter. A release reads what was relied on after the last reliance.
 - **Calls abandoned at a change of leader.** A commit is fenced, never sent again. Of several parallel calls, the later ones can miss the notice and wait for the transport's timeout (from reading; not fixed).
 
 Slow category pages after the global leader was killed did not recur: 97 and 42 ms at most with the default pools, 38 and 76 ms with 600 read connections.

@@ -23,9 +23,9 @@ func reserveHeap(cacheBytes int64) (release func()) {
 // processorCount is the number of processors that the machine or the operator gave the process.
 var processorCount = runtime.GOMAXPROCS(0)
 
-// addLogScheduler keeps all processors serving while the log is synced: a goroutine in a system call
+// addLogProcessor keeps all processors serving while the log is synced: a goroutine in a system call
 // holds its scheduler until the runtime notices.
-func addLogScheduler() { runtime.GOMAXPROCS(processorCount + 1) }
+func addLogProcessor() { runtime.GOMAXPROCS(processorCount + 1) }
 
 // readProcessorTimes returns the cumulative CPU time of the process and idle time of the machine.
 func readProcessorTimes() placement.ProcessorTimes {

@@ -122,7 +122,7 @@ func (o *startOptions) runNode(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	addLogScheduler()
+	addLogProcessor()
 	memory.SetDefaultLimit()
 	defer reserveHeap(config.CacheBytes)()
 	go adviseHugePages(ctx)

@@ -44,8 +44,8 @@ type outcome struct {
 
 func getQuota() int { return admissionsPerProcessor * runtime.GOMAXPROCS(0) }
 
-// offer starts loads[class] quotas of transactions in each of passCount passes. The result waits for their outcomes.
-func (n *node) offer(passCount int, loads [classCount]float64) (waitForOutcomes func() [classCount]outcome) {
+// offerLoad starts loads[class] quotas of transactions in each of passCount passes. The result waits for their outcomes.
+func (n *node) offerLoad(passCount int, loads [classCount]float64) (waitForOutcomes func() [classCount]outcome) {
 	var clients sync.WaitGroup
 	var mutex sync.Mutex
 	var outcomes [classCount]outcome
@@ -80,7 +80,7 @@ func runOnOverloadedNode(t *testing.T, test func(*testing.T, *node)) {
 
 func TestSustainableLoadDoesNotWait(t *testing.T) {
 	runOnOverloadedNode(t, func(t *testing.T, n *node) {
-		if reads := n.offer(300, [classCount]float64{Read: 0.5})()[Read]; reads.refusedCount > 0 || reads.maxWait > 0 {
+		if reads := n.offerLoad(300, [classCount]float64{Read: 0.5})()[Read]; reads.refusedCount > 0 || reads.maxWait > 0 {
 			t.Errorf("at half of the capacity: %+v", reads)
 		}
 	})
@@ -88,7 +88,7 @@ func TestSustainableLoadDoesNotWait(t *testing.T) {
 
 func TestBurstIsNotRefused(t *testing.T) {
 	runOnOverloadedNode(t, func(t *testing.T, n *node) {
-		if reads := n.offer(1, [classCount]float64{Read: 40})()[Read]; reads.refusedCount > 0 || reads.maxWait < 37*passDuration {
+		if reads := n.offerLoad(1, [classCount]float64{Read: 40})()[Read]; reads.refusedCount > 0 || reads.maxWait < 37*passDuration {
 			t.Errorf("a burst of 40 quotas: %+v", reads)
 		}
 	})
@@ -98,8 +98,8 @@ func TestSustainedExcessIsRefusedQuicklyAndFairly(t *testing.T) {
 	runOnOverloadedNode(t, func(t *testing.T, n *node) {
 		const passCount = 120
 		loads := [classCount]float64{Block: 0.125, Write: 0.5, Read: 0.875}
-		defer n.offer(2*passCount, loads)()
-		outcomes := n.offer(passCount, loads)()
+		defer n.offerLoad(2*passCount, loads)()
+		outcomes := n.offerLoad(passCount, loads)()
 		blocks, writes, reads := outcomes[Block], outcomes[Write], outcomes[Read]
 		if total := blocks.admittedCount + writes.admittedCount + reads.admittedCount; total < (passCount-1)*getQuota() || total > (passCount+7)*getQuota() {
 			t.Errorf("%d admissions, expected about %d", total, passCount*getQuota())

@@ -64,10 +64,10 @@ type Host struct {
 	globalDecided horizon
 	holder        holderID
 	// reliedThrough is the highest timestamp that a read lease has vouched for here.
-	reliedThrough       atomic.Int64
-	hasSurrenderedLease atomic.Bool
-	preloads            preloadLimiter
-	collector           collector
+	reliedThrough    atomic.Int64
+	hasReleasedLease atomic.Bool
+	preloads         preloadLimiter
+	collector        collector
 	// watermarksSentAt is when maybeSendReport last included the watermarks.
 	watermarksSentAt time.Time
 

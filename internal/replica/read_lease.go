@@ -66,7 +66,7 @@ func (r *Replica) maybeRenewLeasesLocked() {
 	}
 	var holders []holderID
 	for holder, last := range r.acknowledgements {
-		if last.index != surrenderIndex && now.Sub(last.closed) <= maxHolderLag {
+		if last.index != releasedLeaseIndex && now.Sub(last.closed) <= maxHolderLag {
 			holders = append(holders, holder)
 		}
 	}
@@ -130,7 +130,7 @@ func getLeasedSpans(writes []protocol.Write) (spans []kv.Span) {
 func (r *Replica) extendClosedByLeaseLocked(spans iter.Seq[kv.Span], limit hlc.Timestamp) hlc.Timestamp {
 	closed := min(limit, r.closed.get())
 	leased := min(limit, r.global.leases[r.host.holder])
-	if leased <= closed || r.host.hasSurrenderedLease.Load() {
+	if leased <= closed || r.host.hasReleasedLease.Load() {
 		return closed
 	}
 	for span := range spans {
@@ -165,15 +165,15 @@ func (m *acknowledgement) Code(c *codec.Codec) {
 	codec.Int(c, &m.relied)
 }
 
-// surrenderIndex acknowledges every announcement, future ones included: the holder relies on no lease any more.
-const surrenderIndex = math.MaxUint64
+// releasedLeaseIndex acknowledges every announcement, future ones included: the holder relies on no lease any more.
+const releasedLeaseIndex = math.MaxUint64
 
 func (r *Replica) buildAcknowledgement() acknowledgement {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	index := r.appliedIndex
-	if r.host.hasSurrenderedLease.Load() {
-		index = surrenderIndex
+	if r.host.hasReleasedLease.Load() {
+		index = releasedLeaseIndex
 	}
 	return acknowledgement{r.host.holder, index, r.global.closed, hlc.Timestamp(r.host.reliedThrough.Load())}
 }
@@ -183,12 +183,12 @@ func (h *Host) sendAcknowledgement(isAwaited bool) {
 	h.sendToGlobalLeader(&leaderBatch{isAwaited: isAwaited, acknowledgements: []acknowledgement{h.getGlobal().buildAcknowledgement()}})
 }
 
-// SurrenderReadLease makes this process read only below its closed timestamp from now on, and tells the
+// ReleaseReadLease makes this process read only below its closed timestamp from now on, and tells the
 // voters of the global group, so that no write waits for it after it has stopped.
-func (h *Host) SurrenderReadLease() {
+func (h *Host) ReleaseReadLease() {
 	r := h.getGlobal()
 	r.mutex.Lock() // waits for the reads that rely on the lease
-	h.hasSurrenderedLease.Store(true)
+	h.hasReleasedLease.Store(true)
 	r.unlock()
 	payload := codec.Append(nil, &leaderBatch{acknowledgements: []acknowledgement{r.buildAcknowledgement()}})
 	ctx, cancel := context.WithTimeout(h.ctx, leaseDuration)

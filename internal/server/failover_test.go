@@ -175,8 +175,8 @@ func TestReadsBypassASilentReplica(t *testing.T) {
 	)
 	for name, test := range map[string]struct {
 		readReplicaCount int
-		// pickVictim chooses among the read replicas in ap-northeast and the voters, leader first.
-		pickVictim              func(readReplicas, voters []kv.NodeID) kv.NodeID
+		// pickIsolatedNode chooses among the read replicas in ap-northeast and the voters, leader first.
+		pickIsolatedNode        func(readReplicas, voters []kv.NodeID) kv.NodeID
 		firstLimit, steadyLimit time.Duration
 	}{
 		"one of two read replicas": {2, func(replicas, _ []kv.NodeID) kv.NodeID { return slices.Max(replicas) }, localLimit + hedgeMargin, localLimit},
@@ -190,20 +190,20 @@ func TestReadsBypassASilentReplica(t *testing.T) {
 				cluster := startFiveRegions(t, 4, nil)
 				createStock(t, cluster, test.readReplicaCount)
 				readers := cluster.ListNodes("ap-northeast")
-				var victim kv.NodeID
+				var isolatedNode kv.NodeID
 				for _, group := range cluster.GetServer(1).Placement().Host.GetTopology().Groups {
 					if group.Partition.Home == 2 && len(group.ReadReplicas) > 0 {
 						nearby := slices.DeleteFunc(slices.Clone(group.ReadReplicas), func(id kv.NodeID) bool { return !slices.Contains(readers, id) })
-						victim = test.pickVictim(nearby, group.Voters)
+						isolatedNode = test.pickIsolatedNode(nearby, group.Voters)
 					}
 				}
-				readers = slices.DeleteFunc(readers, func(id kv.NodeID) bool { return id == victim })
+				readers = slices.DeleteFunc(readers, func(id kv.NodeID) bool { return id == isolatedNode })
 				catalog, stock := startProbes(t, cluster, readers, readPrice), startProbes(t, cluster, readers, readStock)
 				warmUpProbes(catalog, stock)
 				time.Sleep(time.Second)
 				stock.expectMaxLatency("stock reads before the fault", localLimit)
 				before := countRemoteRoundTrips(t, cluster, readers)
-				cluster.Isolate(victim)
+				cluster.Isolate(isolatedNode)
 				time.Sleep(time.Second)
 				stock.expectMaxLatency("stock reads in the first second", test.firstLimit)
 				time.Sleep(2 * time.Second)

@@ -173,7 +173,7 @@ func (n *instance) drain(ctx context.Context) {
 		clients.Go(func() { running.sqlServer.Drain(ctx) })
 		err := running.replication.Drain(ctx)
 		clients.Wait()
-		running.host.SurrenderReadLease()
+		running.host.ReleaseReadLease()
 		// The flush shortens the log that the next start replays.
 		return errors.Join(err, running.storage.Flush())
 	})

@@ -34,10 +34,10 @@ const (
 	// unnecessary.
 	offsetInterval = time.Second
 	// A node that uses more than maxCloselyMonitoredCount peers uses most of them only now and then. It
-	// sends those that have replied since their last use about one heartbeat per crowdedHeartbeatGap
+	// sends those that have replied since their last use about one heartbeat per sharedHeartbeatInterval
 	// in total, and at least one per maxOffsetInterval each.
 	maxCloselyMonitoredCount = 16
-	crowdedHeartbeatGap      = 25 * time.Millisecond
+	sharedHeartbeatInterval  = 25 * time.Millisecond
 	maxOffsetInterval        = 3 * time.Second
 	// unusedAfter is the time without use after which a peer is monitored only loosely.
 	unusedAfter = 10 * time.Second
@@ -175,7 +175,7 @@ func (p *peer) isHeartbeatDue(usedPeerCount int) bool {
 	if d.sinceHeartbeat < interval {
 		return false
 	}
-	if d.sinceHeartbeat >= min(max(offsetInterval, time.Duration(usedPeerCount)*crowdedHeartbeatGap), maxOffsetInterval) {
+	if d.sinceHeartbeat >= min(max(offsetInterval, time.Duration(usedPeerCount)*sharedHeartbeatInterval), maxOffsetInterval) {
 		return true
 	}
 	return d.sinceTraffic >= interval &&

@@ -33,25 +33,25 @@ func newBatchGate() batchGate {
 	return batchGate{semaphore.NewWeighted(1), semaphore.NewWeighted(maxRunningBatches), semaphore.NewWeighted(1)}
 }
 
-// waitForTurn returns the function to call at the end of the transaction.
-func (g batchGate) waitForTurn(ctx context.Context) (leave func(), err error) {
+// acquireSlot returns the function to call at the end of the transaction.
+func (g batchGate) acquireSlot(ctx context.Context) (release func(), err error) {
 	if g.running.Acquire(ctx, 1) != nil {
 		return nil, context.Cause(ctx)
 	}
-	leave = sync.OnceFunc(func() { g.running.Release(1) })
+	release = sync.OnceFunc(func() { g.running.Release(1) })
 	if g.starting.Acquire(ctx, 1) != nil {
-		leave()
+		release()
 		return nil, context.Cause(ctx)
 	}
 	time.AfterFunc(batchStartInterval, func() { g.starting.Release(1) })
-	time.AfterFunc(maxBatchDuration, leave)
-	return leave, nil
+	time.AfterFunc(maxBatchDuration, release)
+	return release, nil
 }
 
 // maybeWaitAtBatchGate is called before scan runs with exclusive locks.
 func (t *transaction) maybeWaitAtBatchGate(ctx context.Context, scan kv.Scan) (err error) {
 	hasReadRows := len(t.reads) > 1 || len(t.reads) == 1 && !t.hasReadSchema
-	if hasReadRows || len(t.lockedGroups) > 0 || t.leaveBatchGate != nil || t.isSnapshotFixed ||
+	if hasReadRows || len(t.lockedGroups) > 0 || t.releaseBatchSlot != nil || t.isSnapshotFixed ||
 		scan.Done || scan.Span.IsEmpty() || kv.GetPartition(scan.Span.Start).Home != kv.GlobalHome {
 		return nil
 	}
@@ -61,7 +61,7 @@ func (t *transaction) maybeWaitAtBatchGate(ctx context.Context, scan kv.Scan) (e
 	for i := range t.pins {
 		t.pins[i].Store(0)
 	}
-	if t.leaveBatchGate, err = t.gateway.batchGate.waitForTurn(ctx); err != nil {
+	if t.releaseBatchSlot, err = t.gateway.batchGate.acquireSlot(ctx); err != nil {
 		return err
 	}
 	now := t.gateway.host.Clock.Now()

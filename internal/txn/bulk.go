@@ -134,13 +134,13 @@ func (t *transaction) stageWrites(ctx context.Context) ([]protocol.Write, error)
 	s := stager{transaction: t}
 	for written := range t.writes.listFinal {
 		if s.add(&written.Write); len(s.requests)-1 > s.startedCount {
-			if err := s.send(ctx, len(s.requests)-1, maxStageRequestsInFlight); err != nil {
+			if err := s.sendRequests(ctx, len(s.requests)-1, maxStageRequestsInFlight); err != nil {
 				return nil, err
 			}
 		}
 	}
 	s.closeRun()
-	return s.writes, s.send(ctx, len(s.requests), 0)
+	return s.writes, s.sendRequests(ctx, len(s.requests), 0)
 }
 
 func (s *stager) add(write *protocol.Write) {
@@ -190,8 +190,8 @@ func (s *stager) closeRun() {
 	}
 }
 
-// send starts the first completeCount requests, and waits until at most inFlightLimit are unanswered.
-func (s *stager) send(ctx context.Context, completeCount, inFlightLimit int) error {
+// sendRequests starts the first completeCount requests, and waits until at most inFlightLimit are unanswered.
+func (s *stager) sendRequests(ctx context.Context, completeCount, inFlightLimit int) error {
 	if s.runBytes > maxRunBytes {
 		err := pgerror.New(pgerrcode.ProgramLimitExceeded, "the transaction is too large: the keys of its %d chunks exceed %d MiB", s.chunkCount, maxRunBytes>>20)
 		err.Hint = "Split it into smaller transactions."

@@ -217,7 +217,7 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 		}
 		for _, c := range batch.calls {
 			c.read.MayYield = batch.mayYield
-			isBatchScan := t.leaveBatchGate != nil && c.home == kv.GlobalHome && len(c.read.Cursors) > 0
+			isBatchScan := t.releaseBatchSlot != nil && c.home == kv.GlobalHome && len(c.read.Cursors) > 0
 			c.read.LockSpans = (t.isBulk() || isBatchScan) && c.read.TakesLocks() && options.Lock != kv.LockSkipLocked
 		}
 		if err := t.maybeForwardBatch(batch); err != nil {

@@ -83,15 +83,15 @@ func TestS13NewLeaderWithdrawsAnnouncements(t *testing.T) {
 	})
 }
 
-func TestS13SurrenderedLeaseIsNeitherAwaitedNorUsed(t *testing.T) {
+func TestS13ReleasedLeaseIsNeitherAwaitedNorUsed(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		price := newKey(kv.LeasedGlobal, "price")
 		c.begin(1).put(price, 1).commit()
 		c.logs[kv.GlobalGroup].setStalled(true, 5)
-		c.nodes[5].host.SurrenderReadLease()
+		c.nodes[5].host.ReleaseReadLease()
 		c.logs[kv.GlobalGroup].changeLeader(1)
 		if elapsed := measureDuration(c.begin(1).put(price, 2).commit); elapsed > time.Second {
-			c.Errorf("the commit took %v although the silent holder had surrendered", elapsed)
+			c.Errorf("the commit took %v although the silent holder had released its lease", elapsed)
 		}
 		_, err := c.begin(5).tryGet(price, kv.ReadOptions{Columns: kv.AllColumns})
 		c.expectCode(err, "58R01")

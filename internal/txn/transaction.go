@@ -121,9 +121,9 @@ type transaction struct {
 	restartCount   int
 	// awaitsCutOffRegion is set if the latest request found another region unreachable.
 	awaitsCutOffRegion bool
-	// leaveBatchGate is set once the transaction has passed the gate.
-	leaveBatchGate func()
-	remoteLock     remoteLock
+	// releaseBatchSlot is set once the transaction has passed the gate.
+	releaseBatchSlot func()
+	remoteLock       remoteLock
 	// locksOtherHomes is set once a global row or a row of another region may be locked.
 	locksOtherHomes bool
 	// stableThrough is set once one of its locks has preceded escrow holds (precedence.go).
@@ -196,8 +196,8 @@ func (t *transaction) end(commitTimestamp hlc.Timestamp) {
 		t.gateway.registry.remove(&t.registration)
 	}
 	t.recordOutcome()
-	if t.leaveBatchGate != nil {
-		t.leaveBatchGate()
+	if t.releaseBatchSlot != nil {
+		t.releaseBatchSlot()
 	}
 	if t.isBulk() {
 		if err := t.writes.spilled.close(); err != nil {

@@ -61,7 +61,7 @@ var mutations = []mutation{
 	{"txn", "TestS13WriteLandsAboveWhatHoldersReliedOn", "replica/global_commit.go", "floor = max(floor, o.wait.getBound()+1)", ""},
 	{"txn", "TestS13AnnouncementSuspendsTheLease", "replica/read_lease.go", "announced.spans,", "announced.spans[:0],"},
 	{"txn", "TestS13WriteLandsAboveWhatHoldersReliedOn", "replica/read_lease.go", "w.relied = max(w.relied, received.relied)", ""},
-	{"txn", "TestS13SurrenderedLeaseIsNeitherAwaitedNorUsed", "replica/read_lease.go", " || r.host.hasSurrenderedLease.Load()", ""},
+	{"txn", "TestS13ReleasedLeaseIsNeitherAwaitedNorUsed", "replica/read_lease.go", " || r.host.hasReleasedLease.Load()", ""},
 	{"txn", "TestS13NewLeaderWithdrawsAnnouncements", "replica/replica.go", "r.proposeLocked(proposal{command: &withdrawCommand{txn}})", "_ = txn"},
 	{"txn", "TestS14BlockedPrepareIsAbandoned", "replica/prepare.go", "conflict != nil && !isLocal", "conflict != nil"},
 	{"txn", "TestS14ParticipantsFinishWithoutTheGateway", "replica/outcome.go", ", pending != nil && pending.isProposed", ""},

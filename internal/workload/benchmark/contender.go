@@ -77,10 +77,10 @@ func (c *Contender) runRound(ctx context.Context) error {
 func (c *Contender) measureSaturation(ctx context.Context) error {
 	measured := &c.AtSaturation
 	measured.ConnectionCount = cmp.Or(measured.ConnectionCount, initialConnectionsPerCore*c.coreCount)
-	best, err := c.saturate(ctx, measured.ConnectionCount)
+	best, err := c.runSaturationTrial(ctx, measured.ConnectionCount)
 	if err == nil && len(measured.Rates) == 0 {
 		measured.ConnectionCount, err = tunePoolSize(measured.ConnectionCount, c.coreCount, func(size int) (bool, error) {
-			result, err := c.saturate(ctx, size)
+			result, err := c.runSaturationTrial(ctx, size)
 			if err != nil || result.CheckoutRate <= best.CheckoutRate {
 				return false, err
 			}
@@ -94,7 +94,7 @@ func (c *Contender) measureSaturation(ctx context.Context) error {
 	return err
 }
 
-func (c *Contender) saturate(ctx context.Context, connectionCount int) (*report.Report, error) {
+func (c *Contender) runSaturationTrial(ctx context.Context, connectionCount int) (*report.Report, error) {
 	mix := c.mix
 	mix.SharedConnectionCount, mix.PoolTimeout, mix.Progress = connectionCount, saturationPoolTimeout, io.Discard
 	for mix.Rate = cmp.Or(c.saturatingRate, mix.Rate); ; mix.Rate *= 2 {

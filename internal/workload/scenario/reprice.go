@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// repricingAllowance is the time that the mix runs on for a repricing, besides its hold duration.
-	repricingAllowance = 20 * time.Second
+	// repricingDuration is the time that the mix runs on for a repricing, besides its hold duration.
+	repricingDuration = 20 * time.Second
 	// killDelay after a COMMIT is sent, its changes are on their way to the other regions.
 	killDelay = 200 * time.Millisecond
 )
@@ -31,7 +31,7 @@ func (p repricing) prepare(r *run, ctx context.Context) error {
 	}
 	if p.holdDuration > 0 {
 		// The repricing has the last three quarters of the run.
-		r.config.Duration = max(r.config.Duration, ((p.holdDuration + repricingAllowance) * 4 / 3).Round(time.Second))
+		r.config.Duration = max(r.config.Duration, ((p.holdDuration + repricingDuration) * 4 / 3).Round(time.Second))
 	}
 	if !p.killsLeader {
 		return nil
@@ -45,7 +45,7 @@ func (r *run) killNodeDuringRepricing(ctx context.Context) (string, error) {
 	select {
 	case <-r.repricingHalfway:
 	case <-ctx.Done():
-	case <-time.After(r.config.Duration + repricingAllowance):
+	case <-time.After(r.config.Duration + repricingDuration):
 		return "", errors.New("the repricing did not reach its commit during the run")
 	}
 	if err := ctxtime.Sleep(ctx, killDelay); err != nil {
