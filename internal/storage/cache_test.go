@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -244,5 +245,57 @@ func TestReadOfCachedRowFailsAfterClose(t *testing.T) {
 	testutil.RequireNoError(t, engine.Close())
 	if _, _, err := store.Get(makeKey(0)); !errors.Is(err, ErrClosed) {
 		t.Fatalf("Get returned %v, expected ErrClosed", err)
+	}
+}
+
+// Each batch resizes every row with an even number, and inserts or deletes the others, in a cache that is
+// too small for them. So pages split, merge, load and are evicted under the scans.
+func TestScansRacingWithWritesMissNoRow(t *testing.T) {
+	const keyCount, batchCount, cachedPageCount = 600, 100, 24
+	engine := openEngine(t, Options{})
+	for engine.pool.countFree() > cachedPageCount {
+		engine.pool.allocate()
+	}
+	store := engine.Group(1)
+	var committedStep atomic.Int64
+	checkScan := func(random *rand.Rand) {
+		first, count := 2*random.IntN(keyCount/4), 1+random.IntN(keyCount/4)
+		loadPages(store, makeKey(first))
+		lowest, visitedCount := hlc.Timestamp(committedStep.Load()), 0
+		err := store.Scan(kv.Span{Start: makeKey(first), End: makeKey(first + 2*count)}, random.IntN(2) == 0, func(key []byte, row kv.Row, timestamp hlc.Timestamp) bool {
+			number, _ := row.GetInt(1)
+			if visitedCount += int(1 - number%2); timestamp < lowest || !bytes.Equal(key, makeKey(int(number))) {
+				t.Errorf("key %q has row %d of batch %d after batch %d", key, number, timestamp, lowest)
+			}
+			return true
+		})
+		if err != nil || lowest > 0 && visitedCount != count {
+			t.Errorf("a scan visited %d permanent rows with error %v, expected %d", visitedCount, err, count)
+		}
+	}
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	for seed := range uint64(2) {
+		readers.Go(func() {
+			for random := rand.New(rand.NewPCG(2, seed)); committedStep.Load() < batchCount && !t.Failed(); runtime.Gosched() {
+				checkScan(random)
+			}
+		})
+	}
+	for random := rand.New(rand.NewPCG(1, 1)); committedStep.Load() < batchCount; checkScan(random) {
+		batch, step := store.NewBatch(), committedStep.Load()+1
+		for number := range keyCount {
+			if number%2 == 0 || random.IntN(2) == 0 {
+				batch.Put(makeKey(number), hlc.Timestamp(step), makeRow(int64(number), random.IntN(1+random.IntN(2000))))
+			} else {
+				batch.Delete(makeKey(number))
+			}
+		}
+		commit := batch.Commit
+		if step%10 == 0 {
+			commit = func() error { return batch.Ingest(0) }
+		}
+		testutil.RequireNoError(t, commit())
+		committedStep.Store(step)
 	}
 }
