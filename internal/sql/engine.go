@@ -6,7 +6,8 @@
 // and finds the plan, which all sessions share. Session.sendRows pulls rows from package exec into
 // the Client's buffer, and Session.finishStatement commits an implicit transaction and writes the
 // command tag. While the client has seen nothing, a conflict is retried by Session.replaySteps, and
-// a lone write to another region is shipped there by Session.forwardStatement.
+// a lone write to another region is shipped there by Session.forwardStatement, as is a long query
+// by Session.maybeForwardQuery.
 package sql
 
 import (
@@ -75,6 +76,8 @@ type Engine struct {
 	mutex             sync.Mutex
 	sessions          map[int32]*Session
 	lastSessionNumber uint32
+	// forwardedQueries holds the client's process ID for each proxy session that runs a query.
+	forwardedQueries map[*Session]int32
 }
 
 // NewEngine returns an engine that serves statements forwarded through config.Store. It must be
@@ -86,6 +89,7 @@ func NewEngine(config Config) *Engine {
 	e.schemaChanges = ddl.NewManager(config.Store, &e.catalogs, config.Logger)
 	e.sequences = table.NewSequences(config.Store)
 	e.metrics, e.statements.trees = newMetrics(e), new(treeBudget)
+	e.forwardedQueries = map[*Session]int32{}
 	e.sideSessions.New = func() any { return config.Store.NewSession() }
 	e.proxySessions.New = func() any { return e.newProxySession() }
 	e.background.Go(func() { e.admission.Run(e.ctx, e.measureQueueDelay) })

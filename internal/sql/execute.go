@@ -189,6 +189,9 @@ func (s *Session) runPlanned(st *step, p *prepared, parameters []types.Value) (c
 	} else if st.describesRows && p.plan.ReturnsRows {
 		s.client.WriteRowDescription(p.plan.Columns, nil)
 	}
+	if !p.plan.Writes {
+		return s.runQuery(st, p, values)
+	}
 	rowsStart := s.getWrittenOffset()
 	outcome, err := s.runPlanLocally(st, p, values)
 	if err == nil {

@@ -16,7 +16,7 @@ import (
 	"regionsql/internal/sql/types"
 )
 
-// maxForwardedDuration bounds a forwarded statement, which its client cannot cancel. One that
+// maxForwardedDuration bounds a forwarded write, which its client cannot cancel. One that
 // takes longer, such as in a lock wait, is rolled back and runs at the gateway instead.
 const maxForwardedDuration = 2 * time.Second
 
@@ -99,6 +99,20 @@ func canForward(p *prepared) bool {
 
 // forwardStatement runs p in the home region of target, in one round trip.
 func (s *Session) forwardStatement(st *step, p *prepared, values []types.Value, target *kv.ForwardError) (completion, error) {
+	// Cancelling the call would only make its outcome unknown, so it ends with the engine alone.
+	reply, err := s.sendForwardRequest(s.engine.ctx, p, values, target, s.getStatementOptions(0))
+	if err != nil {
+		return completion{}, err
+	}
+	r, err := s.decodeResponse(reply, p.plan)
+	if err != nil {
+		return completion{}, err
+	}
+	st.isIrreversible = true
+	return s.deliverResult(&r, st)
+}
+
+func (s *Session) sendForwardRequest(ctx context.Context, p *prepared, values []types.Value, target *kv.ForwardError, options kv.StatementOptions) ([]byte, error) {
 	if s.shippedSettings != s.settings {
 		s.shippedSettings, s.encodedSettings = s.settings, s.settings.encode()
 	}
@@ -115,20 +129,10 @@ func (s *Session) forwardStatement(st *step, p *prepared, values []types.Value, 
 	request.values = buffer
 	s.work.roundTripCount++
 	s.engine.metrics.forwards.Inc()
-	// Cancelling the call would only make its outcome unknown, so it ends with the engine alone.
-	reply, err := s.engine.config.Store.Forward(s.engine.ctx, target, s.getStatementOptions(0), func() []byte {
+	return s.engine.config.Store.Forward(ctx, target, options, func() []byte {
 		request.unavailableTime = s.unavailableTime.Total
 		return codec.Append(buffer[len(buffer):], &request)
 	})
-	if err != nil {
-		return completion{}, err
-	}
-	r, err := s.decodeResponse(reply, p.plan)
-	if err != nil {
-		return completion{}, err
-	}
-	st.isIrreversible = true
-	return s.deliverResult(&r, st)
 }
 
 func (s *Session) decodeResponse(reply []byte, plan *compiledPlan) (result, error) {
@@ -231,6 +235,9 @@ func (s *Session) runForwarded(encoded []byte) (err error) {
 	request := &s.proxy.request
 	if err := codec.Decode(encoded, request); err != nil {
 		return errNotForwardable
+	} else if string(request.text) == cancellationText {
+		s.engine.declineForwardedQueries(request.pid)
+		return nil
 	}
 	if !bytes.Equal(request.settings, s.proxy.encodedSettings) {
 		shipped, err := s.engine.defaultSettings.decode(request.settings)

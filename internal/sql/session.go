@@ -76,13 +76,14 @@ type Session struct {
 	simpleStatement prepared
 	literalValues   []types.Value
 	currentStep     step
+	forwardable     forwardableQuery
 }
 
 func (e *Engine) newSession(client Client) *Session {
 	store := e.config.Store
 	s := &Session{engine: e, client: client, store: store.NewSession(), statements: map[string]*prepared{}, portals: map[string]*portal{}}
 	s.execution = exec.Context{Regions: store.Regions(), LocalRegion: store.LocalRegion(), Sequences: e.sequences}
-	s.execution.Session, s.execution.Cluster = s, e.config.Cluster
+	s.execution.Session, s.execution.Cluster, s.execution.BeforeRemoteRead = s, e.config.Cluster, s.maybeForwardQuery
 	s.execution.Ctx, s.activity.cancel = context.WithCancelCause(context.Background())
 	s.execution.Catalog, s.execution.Names = &s.resolver, pgcatalog.NewNames(&s.execution.Context)
 	s.transaction.phase = phaseIdle

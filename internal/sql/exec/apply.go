@@ -96,6 +96,13 @@ type readRequest struct {
 	scans   []kv.Scan
 }
 
+func (r *readRequest) getKey(index int) (key []byte, isRead bool) {
+	if r.isScan {
+		return r.scans[index].Span.Start, !r.scans[index].Done
+	}
+	return r.keys[index], true
+}
+
 // worker runs Right for one left row. It is also the kv.Txn of its own State.
 type worker struct {
 	kv.Txn
@@ -229,7 +236,7 @@ func (it *applyIterator) startWorker(index int) *worker {
 		w.execution, w.state.heldBytes = s.execution, 0
 	}
 	w.Txn, w.context, w.state.Parameters = s.Txn, *s.Context, s.Parameters
-	w.context.Txn = w
+	w.context.Txn, w.context.BeforeRemoteRead = w, nil
 	copy(w.state.Slots, s.Slots)
 	it.batch.restore(w.state, index)
 	w.rows.reset(w.state, it.rightSlots)
@@ -262,6 +269,9 @@ func (it *applyIterator) serveRequests() error {
 }
 
 func (it *applyIterator) sendMerged(merged *readRequest) (err error) {
+	if err := it.s.announceRead(len(merged.keys)+len(merged.scans), merged.getKey); err != nil {
+		return err
+	}
 	if merged.rows = resizeSlice(merged.rows, len(merged.keys)); merged.isScan {
 		sharePageRows(merged.scans)
 		err = it.s.Txn.Scan(it.s.Ctx, merged.scans, merged.options)

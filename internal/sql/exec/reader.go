@@ -190,6 +190,9 @@ func (r *indexReader) fetchNextPages(start, end int) error {
 func (r *indexReader) fetch(bounds []int) (err error) {
 	start, end := bounds[0], bounds[len(bounds)-1]
 	scans, pages := r.scans[start:end], r.pages[start:end]
+	if err := r.s.announceRead(len(scans), func(i int) ([]byte, bool) { return scans[i].Span.Start, r.access.IsPoint || !scans[i].Done }); err != nil {
+		return err
+	}
 	options := kv.ReadOptions{Columns: r.read.decoder.Columns, IsUntracked: r.read.IsUntracked}
 	if r.read.primaryDecoder == nil {
 		options.Lock = r.read.Lock

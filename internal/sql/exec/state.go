@@ -43,9 +43,31 @@ type Context struct {
 	ConstraintModes ConstraintModes
 	// DeferredKeys belong to Txn, which must not commit while a row has one of them without a parent.
 	DeferredKeys []DeferredKey
+	// BeforeRemoteRead, unless nil, precedes each request whose keys all have the same other region as
+	// their home. key is one of them. An error ends the statement.
+	BeforeRemoteRead func(key []byte) error
 }
 
 func (c *Context) getMemoryLimit() int64 { return cmp.Or(c.MemoryLimit, DefaultMemoryLimit) }
+
+// announceRead calls BeforeRemoteRead, if that applies to a request for the keys that getKey marks as read.
+func (c *Context) announceRead(keyCount int, getKey func(index int) (key []byte, isRead bool)) error {
+	var remoteKey []byte
+	for i := range keyCount {
+		key, isRead := getKey(i)
+		if !isRead {
+			continue
+		}
+		if home := kv.GetPartition(key).Home; home == kv.GlobalHome || home == c.LocalRegion || remoteKey != nil && home != kv.GetPartition(remoteKey).Home {
+			return nil
+		}
+		remoteKey = key
+	}
+	if remoteKey == nil || c.BeforeRemoteRead == nil {
+		return nil
+	}
+	return c.BeforeRemoteRead(remoteKey)
+}
 
 // Layout is the size of a statement's State.
 type Layout struct{ SlotCount, LocalCount int }

@@ -54,6 +54,8 @@ type Statement struct {
 	// Writes is set if the statement changes or locks rows.
 	Writes   bool
 	Accesses []Access
+	// HasSideEffects is set if the statement has a volatile call or a locking clause.
+	HasSideEffects bool
 
 	Layout Layout
 	// Mutations run in order before Root opens. The statement's own mutation is the last.

@@ -144,6 +144,7 @@ func Compile(environment *Environment, statement *pg_query.Node, parameterTypes 
 		scope.declareParameters(parameterTypes)
 		scope.compileStatement(statement)
 		scope.finishParameters()
+		scope.statement.HasSideEffects = scope.sideEffectCount > 0
 		return scope.statement
 	})
 }

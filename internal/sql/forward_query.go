@@ -1,0 +1,128 @@
+package sql
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/codec"
+	"regionsql/internal/kv"
+	"regionsql/internal/pgerror"
+	"regionsql/internal/sql/types"
+)
+
+const (
+	// roundTripsBeforeForwarding is how many cross-region round trips a query makes before it is shipped.
+	roundTripsBeforeForwarding = 2
+	// maxForwardedQueryDuration bounds a forwarded query whose gateway can no longer cancel it.
+	maxForwardedQueryDuration = 10 * time.Minute
+	// maxLostReplyTime is the most that a lost reply counts against unavailable_timeout. The transport
+	// detects a failure sooner, so the node was working for the rest of the wait.
+	maxLostReplyTime = 2 * time.Second
+	// cancellationText, which is not SQL, makes a forwardRequest cancel the forwarded query of its pid.
+	cancellationText = "CANCEL"
+)
+
+// errQueryForwarded ends the local execution of a query that another region has answered.
+var errQueryForwarded = errors.New("sql: the home region has answered the query")
+
+// singleAttempt keeps kv.Store.Forward from waiting for an unreachable node.
+var singleAttempt = kv.StatementOptions{UnavailableTimeout: time.Nanosecond}
+
+// forwardableQuery is a running query that is alone in its transaction and has no side effects. It
+// may therefore run again, as a new transaction, in the region that holds its rows. The local
+// execution waits meanwhile, and continues if that region declines.
+type forwardableQuery struct {
+	// prepared is nil unless the query may still be forwarded.
+	prepared  *prepared
+	values    []types.Value
+	rowsStart int64
+	answer    *result
+}
+
+// runQuery runs p, which does not write, as the response to st.
+func (s *Session) runQuery(st *step, p *prepared, values []types.Value) (completion, error) {
+	q := &s.forwardable
+	defer func() { *q = forwardableQuery{} }()
+	if s.proxy != nil {
+		s.engine.setForwardedQuery(s, true)
+		defer s.engine.setForwardedQuery(s, false)
+		if err := s.extendTimeout(maxForwardedQueryDuration); err != nil {
+			return completion{}, err
+		}
+	}
+	if st.isAlone && canForward(p) && !p.plan.HasSideEffects && s.transaction.statementOptions.MaxStaleness == 0 {
+		*q = forwardableQuery{prepared: p, values: values, rowsStart: s.getWrittenOffset()}
+	}
+	outcome, err := s.runPlanLocally(st, p, values)
+	if !errors.Is(err, errQueryForwarded) {
+		return outcome, err
+	}
+	s.client.Retract(q.rowsStart)
+	return s.deliverResult(q.answer, st)
+}
+
+// maybeForwardQuery implements exec.Context.BeforeRemoteRead.
+func (s *Session) maybeForwardQuery(key []byte) error {
+	q := &s.forwardable
+	p := q.prepared
+	if p == nil {
+		return nil
+	}
+	if stats := s.execution.Txn.Stats(); stats.CrossRegionRoundTrips < roundTripsBeforeForwarding || stats.Regions&(1<<kv.GetPartition(key).Home) == 0 {
+		return nil
+	} else if s.proxy != nil {
+		return errNotForwardable
+	}
+	if q.prepared = nil; !s.isUnseen(q.rowsStart) {
+		return nil
+	}
+	ctx, target, startTime := s.execution.Ctx, &kv.ForwardError{Key: bytes.Clone(key)}, time.Now()
+	reply, err := s.sendForwardRequest(ctx, p, q.values, target, singleAttempt)
+	if err != nil {
+		s.engine.cancelForwardedQuery(target, s.pid)
+		s.unavailableTime = kv.UnavailableTime{Total: s.unavailableTime.Total + min(time.Since(startTime), maxLostReplyTime), UpdatedAt: time.Now()}
+		return context.Cause(ctx)
+	}
+	answer, err := s.decodeResponse(reply, p.plan)
+	switch code := pgerror.GetCode(err); {
+	case err == nil:
+		q.answer = &answer
+		return errQueryForwarded
+	case errors.Is(err, errNotForwardable), code == pgerrcode.StatementCompletionUnknown, code == pgerrcode.InsufficientResources, code == pgerrcode.AdminShutdown:
+		return nil
+	}
+	return err
+}
+
+// cancelForwardedQuery does not wait. Should its request reach a later query of the
+// session instead, the query continues at its gateway.
+func (e *Engine) cancelForwardedQuery(target *kv.ForwardError, pid int32) {
+	e.background.Go(func() {
+		// If the request is lost, maxForwardedQueryDuration applies.
+		_, _ = e.config.Store.Forward(e.ctx, target, singleAttempt, func() []byte { return codec.Append(nil, &forwardRequest{text: []byte(cancellationText), pid: pid}) })
+	})
+}
+
+func (e *Engine) setForwardedQuery(proxySession *Session, isRunning bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if isRunning {
+		e.forwardedQueries[proxySession] = proxySession.pid
+	} else {
+		delete(e.forwardedQueries, proxySession)
+	}
+}
+
+func (e *Engine) declineForwardedQueries(pid int32) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for proxySession, clientPID := range e.forwardedQueries {
+		if clientPID == pid {
+			proxySession.declineForwarded()
+		}
+	}
+}
