@@ -14,12 +14,17 @@ const (
 	maxReservedBytes    = 4 << 30
 )
 
+// GetReservedBytes returns the reserve of a disk of totalBytes.
+func GetReservedBytes(totalBytes uint64) uint64 {
+	return min(totalBytes/reservedDiskDivisor, maxReservedBytes)
+}
+
 // hasRoom reports whether node's disk can take byteCount more. It is true if the disk is unknown, as
 // are those of other regions, whose coordinators move a read replica that does not fit.
 func (a *allocator) hasRoom(node kv.NodeID, byteCount uint64) bool {
 	report := a.reports[node]
 	return report == nil || report.TotalBytes == 0 ||
-		report.FreeBytes >= byteCount+min(report.TotalBytes/reservedDiskDivisor, maxReservedBytes)
+		report.FreeBytes >= byteCount+GetReservedBytes(report.TotalBytes)
 }
 
 func (a *allocator) haveRoom(nodes []kv.NodeID, byteCount uint64) bool {

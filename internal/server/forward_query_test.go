@@ -70,12 +70,11 @@ func TestShippedQueryHonorsUnavailableTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, remote, _ := startClusterWithRemoteOrders(t)
 		const query = orderChain + "SELECT max(id) FROM chain"
-		startTime := time.Now()
 		servertest.Execute(t, remote, query)
-		// The last third of the query's duration is the forwarded request.
-		outageDelay := time.Since(startTime) * 3 / 4
+		// On open connections, the third round trip is the forwarded request.
+		outageDelay := cluster.RoundTrip * 9 / 4
 		time.AfterFunc(outageDelay, func() { cluster.Isolate(2) })
-		startTime = time.Now()
+		startTime := time.Now()
 		_, err := remote.Exec(t.Context(), query)
 		if elapsed := time.Since(startTime) - outageDelay; servertest.GetSQLState(err) != pgerror.RegionUnavailable || elapsed > 5100*time.Millisecond {
 			t.Errorf("error %v after %v, expected 58R01 within 5s", err, elapsed)

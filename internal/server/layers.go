@@ -12,6 +12,7 @@ import (
 	"regionsql/internal/replication"
 	"regionsql/internal/sql"
 	"regionsql/internal/sql/admin"
+	"regionsql/internal/sql/exec"
 	"regionsql/internal/status"
 	"regionsql/internal/storage"
 	"regionsql/internal/topology"
@@ -167,6 +168,10 @@ func (n *instance) openSQL(self *identity, l *layers) {
 	l.sqlEngine = sql.NewEngine(sql.Config{
 		Store: l.gateway, NodeID: self.node, Logger: n.Logger, Metrics: n.metrics, Version: n.Version, Cluster: l.placement,
 		Transport: n.transport,
+		CreateTemporaryFile: func() (exec.TemporaryFile, error) {
+			file, err := l.storage.CreateTemporaryFile()
+			return &boundedFile{file, n.measureDisk}, err
+		},
 	})
 	n.addCloser(l.sqlEngine.Close)
 	_, clientTLS := n.getTLSConfigs()

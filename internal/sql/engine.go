@@ -25,6 +25,7 @@ import (
 	"regionsql/internal/admission"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/ddl"
+	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/transport"
@@ -49,6 +50,8 @@ type Config struct {
 	Cluster any
 	// Transport carries cancellations to the sessions of other nodes.
 	Transport *transport.Transport
+	// CreateTemporaryFile lets statements spill to disk.
+	CreateTemporaryFile func() (exec.TemporaryFile, error)
 }
 
 // Engine holds what the sessions of one node share. It is safe for concurrent use.

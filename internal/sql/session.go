@@ -86,6 +86,9 @@ func (e *Engine) newSession(client Client) *Session {
 	s.execution.Session, s.execution.Cluster, s.execution.BeforeRemoteRead = s, e.config.Cluster, s.maybeForwardQuery
 	s.execution.Ctx, s.activity.cancel = context.WithCancelCause(context.Background())
 	s.execution.Catalog, s.execution.Names = &s.resolver, pgcatalog.NewNames(&s.execution.Context)
+	if create := e.config.CreateTemporaryFile; create != nil {
+		s.execution.TemporaryFiles = exec.NewTemporaryFiles(create)
+	}
 	s.transaction.phase = phaseIdle
 	s.setSettings(e.defaultSettings, e.defaultSettings)
 	return s

@@ -150,6 +150,7 @@ func (s *Session) rollBackTransaction() {
 func (s *Session) endTransaction(final *settings) {
 	s.setSettings(final, final)
 	s.transaction = transaction{phase: phaseIdle}
+	s.execution.TemporaryFiles.CloseAll()
 	if s.advisoryLocks != nil {
 		s.advisoryLocks.releaseTransactional()
 	}

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"bytes"
 	"slices"
 
 	"regionsql/internal/sql/builtin"
@@ -61,12 +62,17 @@ type Aggregate struct {
 	Input      Node
 	GroupSlots []int
 	Calls      []*AggregateCall
-	saved      SlotSet
+	// EmptySets are the indexes of the grouping sets without keys, which have a group even without
+	// rows. The last of GroupSlots holds the index.
+	EmptySets         []int
+	inputSlots, saved SlotSet
 }
 
 func (n *Aggregate) Prepare(needed SlotSet) SlotSet {
 	read, produced := prepareCalls(&n.Calls, needed)
-	n.saved = n.Input.Prepare(needed.Union(read).Union(n.GroupSlots)).Intersect(needed)
+	read = needed.Union(read).Union(n.GroupSlots)
+	n.inputSlots = n.Input.Prepare(read).Intersect(read)
+	n.saved = n.inputSlots.Intersect(needed)
 	return produced.Union(n.saved)
 }
 
@@ -78,12 +84,15 @@ func (n *Aggregate) Describe() Description {
 }
 
 func (n *Aggregate) NewIterator(s *State) Iterator {
-	it := &aggregateIterator{Aggregate: n, s: s, input: s.NewIterator(n.Input)}
+	return &aggregateIterator{Aggregate: n, s: s, input: s.NewIterator(n.Input), calls: n.newAggregators()}
+}
+
+func (n *Aggregate) newAggregators() (aggregators []*aggregator) {
 	for _, call := range n.Calls {
 		values := make([]types.Value, len(call.Arguments)+len(call.SortValues))
-		it.calls = append(it.calls, &aggregator{AggregateCall: call, sorter: sorter{orders: call.SortOrders}, values: values})
+		aggregators = append(aggregators, &aggregator{AggregateCall: call, sorter: sorter{orders: call.SortOrders}, values: values})
 	}
-	return it
+	return aggregators
 }
 
 type aggregateIterator struct {
@@ -94,21 +103,37 @@ type aggregateIterator struct {
 	groups   rowBuffer
 	calls    []*aggregator
 	position int
+	// overflow holds the rows of the groups that did not fit into the memory budget.
+	overflow *externalSorter
 }
 
-func (it *aggregateIterator) Open() error {
+func (it *aggregateIterator) Open() (err error) {
+	it.resetGroups()
+	it.overflow.close()
+	if it.overflow = nil; len(it.GroupSlots) == 0 {
+		err = it.addGroup()
+	}
+	for i := 0; err == nil && i < len(it.EmptySets); i++ {
+		it.s.setNull(it.GroupSlots)
+		it.s.Slots[it.GroupSlots[len(it.GroupSlots)-1]] = types.NewInt(int64(it.EmptySets[i]))
+		_, err = it.findOrAddGroup()
+	}
+	if err == nil {
+		err = forEachRow(it.input, it.addRow)
+	}
+	if err == nil && it.overflow != nil {
+		err = it.overflow.startMerge()
+	}
+	return err
+}
+
+func (it *aggregateIterator) resetGroups() {
 	it.position = 0
 	it.keys.reset(it.s)
 	it.groups.reset(it.s, it.saved)
 	for _, call := range it.calls {
 		call.reset(it.s)
 	}
-	if len(it.GroupSlots) == 0 {
-		if err := it.addGroup(); err != nil {
-			return err
-		}
-	}
-	return forEachRow(it.input, it.addRow)
 }
 
 func (it *aggregateIterator) addGroup() error {
@@ -120,22 +145,77 @@ func (it *aggregateIterator) addGroup() error {
 	return it.groups.save(it.s)
 }
 
+func (it *aggregateIterator) findOrAddGroup() (int, error) {
+	group, isNew, err := it.keys.add(it.s, it.s.encodeSlots(it.GroupSlots))
+	if !isNew || err != nil {
+		return group, err
+	}
+	if err = it.addGroup(); err == nil && group >= len(it.EmptySets) && it.s.shouldSpill(it.countHeldBytes()) {
+		it.overflow, err = newExternalSorter(it.s, it.inputSlots)
+	}
+	return group, err
+}
+
+func (it *aggregateIterator) countHeldBytes() int {
+	byteCount := it.keys.account.byteCount + it.groups.account.byteCount
+	for _, call := range it.calls {
+		byteCount += call.account.byteCount + call.seen.account.byteCount
+	}
+	return byteCount
+}
+
 func (it *aggregateIterator) addRow() (err error) {
-	group, isNew := 0, false
-	if len(it.GroupSlots) > 0 {
-		if group, isNew, err = it.keys.add(it.s, it.s.encodeSlots(it.GroupSlots)); isNew && err == nil {
-			err = it.addGroup()
+	group, isFound := 0, false
+	if it.overflow != nil {
+		key := it.s.encodeSlots(it.GroupSlots)
+		if group, isFound = it.keys.find(key); !isFound {
+			return it.overflow.addRow(key, it.overflow.copyCurrentRow())
+		}
+	} else if len(it.GroupSlots) > 0 {
+		if group, err = it.findOrAddGroup(); err != nil {
+			return err
 		}
 	}
+	return it.accumulateRow(group)
+}
+
+func (it *aggregateIterator) accumulateRow(group int) (err error) {
 	for i := 0; err == nil && i < len(it.calls); i++ {
 		err = it.calls[i].addRow(it.s, group)
 	}
 	return err
 }
 
+// loadOverflowGroup replaces the groups in memory with the next one of overflow.
+func (it *aggregateIterator) loadOverflowGroup() (bool, error) {
+	groupKey, ok := it.overflow.peekKey()
+	if it.resetGroups(); len(it.groups.chunks) > 1 {
+		it.keys, it.groups.chunks, it.calls = keyTable{}, nil, it.newAggregators()
+		it.resetGroups()
+	}
+	if !ok {
+		it.overflow.close()
+		return false, nil
+	}
+	var err error
+	for key := groupKey; err == nil && ok && bytes.Equal(key, groupKey); key, ok = it.overflow.peekKey() {
+		if _, err = it.overflow.restoreNextRow(); err == nil && it.groups.rowCount == 0 {
+			err = it.addGroup()
+		}
+		if err == nil {
+			err = it.accumulateRow(0)
+		}
+	}
+	return yieldRow(err)
+}
+
 func (it *aggregateIterator) Next() (ok bool, err error) {
 	if it.position == it.groups.rowCount {
-		return false, nil
+		if it.overflow == nil {
+			return false, nil
+		} else if ok, err := it.loadOverflowGroup(); !ok {
+			return false, err
+		}
 	}
 	it.groups.restore(it.s, it.position)
 	for _, call := range it.calls {

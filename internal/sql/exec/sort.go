@@ -124,6 +124,8 @@ type sortIterator struct {
 	rows, spareRows rowBuffer
 	sorter
 	position int
+	// external replaces rows once those have outgrown the memory budget.
+	external *externalSorter
 }
 
 func (it *sortIterator) Open() error {
@@ -133,12 +135,16 @@ func (it *sortIterator) Open() error {
 		return err
 	}
 	it.rows.reset(s, it.saved)
-	it.position = 0
+	it.external.close()
+	it.position, it.external = 0, nil
 	// cutoff is the last of rowLimit rows that precede or equal it.
 	var cutoff []types.Value
 	err = forEachRow(it.input, func() error {
 		if cutoff != nil && !it.precedes(cutoff) {
 			return nil
+		}
+		if it.external != nil || s.shouldSpill(it.rows.account.byteCount) {
+			return it.spillCurrentRow()
 		}
 		if err := it.rows.save(s); err != nil || it.rows.rowCount < 2*rowLimit+minDiscardedRows {
 			return err
@@ -149,10 +155,39 @@ func (it *sortIterator) Open() error {
 		cutoff = it.rows.getRow(rowLimit - 1)
 		return nil
 	})
-	if err == nil {
-		it.sortRows()
+	if err != nil {
+		return err
+	} else if it.external != nil {
+		return it.external.startMerge()
 	}
-	return err
+	it.sortRows()
+	return nil
+}
+
+// spillCurrentRow first spills the rows in memory, if there are any.
+func (it *sortIterator) spillCurrentRow() (err error) {
+	if it.external == nil {
+		it.external, err = newExternalSorter(it.s, it.saved)
+		for i := 0; err == nil && i < it.rows.rowCount; i++ {
+			err = it.spillRow(it.rows.getRow(i))
+		}
+		if err != nil {
+			return err
+		}
+		it.rows.reset(it.s, it.saved)
+		it.rows.chunks = nil
+	}
+	return it.spillRow(it.external.copyCurrentRow())
+}
+
+func (it *sortIterator) spillRow(values []types.Value) error {
+	s := it.s
+	s.key = s.key[:0]
+	for i, order := range it.orders {
+		types.RaiseIfTooLarge(len(s.key))
+		s.key = types.AppendKey(s.key, values[i], order)
+	}
+	return it.external.addRow(s.key, values)
 }
 
 // precedes reports whether the current row sorts before row.
@@ -185,6 +220,9 @@ func (it *sortIterator) truncate(rowCount int) error {
 func (it *sortIterator) sortRows() { it.sort(it.s, it.rows.rowCount, it.rows.getRow) }
 
 func (it *sortIterator) Next() (bool, error) {
+	if it.external != nil {
+		return it.external.restoreNextRow()
+	}
 	if it.position == len(it.entries) {
 		return false, nil
 	}

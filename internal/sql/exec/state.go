@@ -39,7 +39,9 @@ type Context struct {
 	LocalRegion kv.RegionID
 	Sequences   *table.Sequences
 	// MemoryLimit bounds the bytes that one statement buffers. Zero is DefaultMemoryLimit.
-	MemoryLimit     int64
+	MemoryLimit int64
+	// TemporaryFiles, unless nil, lets sorts and grouping exceed MemoryLimit.
+	TemporaryFiles  *TemporaryFiles
 	ConstraintModes ConstraintModes
 	// DeferredKeys belong to Txn, which must not commit while a row has one of them without a parent.
 	DeferredKeys []DeferredKey

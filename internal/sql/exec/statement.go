@@ -166,6 +166,7 @@ func (c *Cursor) RowCount() int64 { return c.rowCount }
 
 // Close ends the execution. Another session may then reuse c, so call it exactly once.
 func (c *Cursor) Close() {
+	c.state.TemporaryFiles.closeFiles(func(_ TemporaryFile, owner *State) bool { return owner == c.state })
 	c.state.Context = nil
 	if c.state.memoryPeak <= maxPooledBytes {
 		c.statement.cursors.Put(c)

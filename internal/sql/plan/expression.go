@@ -61,8 +61,8 @@ func (s *Scope) bindExpression(node *pg_query.Node) exec.Expr {
 		s.raiseAt(n.SetToDefault.Location, pgerrcode.SyntaxError, "DEFAULT is not allowed in this context")
 	case *pg_query.Node_NamedArgExpr:
 		pgerror.Raise(pgerror.Unsupported("named notation for function arguments"))
-	case *pg_query.Node_GroupingSet, *pg_query.Node_GroupingFunc:
-		pgerror.Raise(pgerror.Unsupported("grouping by GROUPING SETS, ROLLUP or CUBE"))
+	case *pg_query.Node_GroupingFunc:
+		return s.bindGroupingCall(n.GroupingFunc)
 	}
 	pgerror.Raise(pgerror.Unsupported("the expression %s", getNodeName(node)))
 	return nil

@@ -13,17 +13,23 @@ import (
 const groupByClause = "GROUP BY"
 
 // bindGrouping binds GROUP BY, and rewrites all that is evaluated after it in terms of the groups.
-func (s *Scope) bindGrouping(clause []*pg_query.Node) {
+func (s *Scope) bindGrouping(clause []*pg_query.Node, isDistinct bool) {
 	q := s.query
-	if q.isGrouped = clause != nil || q.aggregates != nil || q.having != nil; !q.isGrouped {
+	if q.isGrouped = q.isGrouped || clause != nil || q.aggregates != nil || q.having != nil; !q.isGrouped {
 		return
 	}
-	s.inClause(groupByClause, setReturningCalls).bindGroupKeys(clause)
+	if q.groupingSets = s.inClause(groupByClause, setReturningCalls).bindGroupKeys(clause); isDistinct {
+		slices.SortFunc(q.groupingSets, slices.Compare)
+		q.groupingSets = slices.CompactFunc(q.groupingSets, slices.Equal)
+	}
 	s.joinGroupedSetCalls()
+	if len(q.groupingSets) > 1 {
+		s.addGroupingSets()
+	}
 	ungrouped := q.from.listSlots().Subtract(q.listGroupedSlots())
 	for _, expression := range q.listGroupedExpressions() {
 		*expression = exec.Rewrite(*expression, func(e exec.Expr) exec.Expr {
-			reference := findProjection(q.groupInputs, e)
+			reference := q.findGroupedValue(e)
 			if reference == nil {
 				rejectUngrouped(e, ungrouped)
 			}
@@ -35,20 +41,6 @@ func (s *Scope) bindGrouping(clause []*pg_query.Node) {
 			if call.Filter == nil && shouldBatch(argument) {
 				call.Arguments[i] = s.project(&q.groupInputs, argument)
 			}
-		}
-	}
-}
-
-func (s *Scope) bindGroupKeys(nodes []*pg_query.Node) {
-	q := s.query
-	for _, node := range nodes {
-		if row := node.GetRowExpr(); row.GetRowFormat() == pg_query.CoercionForm_COERCE_IMPLICIT_CAST {
-			s.bindGroupKeys(row.Args)
-		} else if node.GetGroupingSet().GetKind() != pg_query.GroupingSetKind_GROUPING_SET_EMPTY {
-			key := s.bindKey(node)
-			requireComparable(key.Type(), "equality")
-			q.rejectLateValues(key)
-			q.groupKeys = append(q.groupKeys, s.project(&q.groupInputs, key))
 		}
 	}
 }
@@ -73,7 +65,7 @@ func (q *query) rejectLateValues(key exec.Expr) {
 	slots := exec.CollectSlots(key)
 	isUsed := func(call *exec.AggregateCall) bool { return slots.Contains(call.Slot) }
 	switch {
-	case slices.ContainsFunc(q.aggregates, isUsed):
+	case slices.ContainsFunc(q.aggregates, isUsed), exec.Contains(key, isGroupingCall):
 		pgerror.Raise(pgerror.New(pgerrcode.GroupingError, "aggregate functions are not allowed in GROUP BY"))
 	case slices.ContainsFunc(q.windows, func(w *window) bool { return slices.ContainsFunc(w.calls, isUsed) }):
 		pgerror.Raise(pgerror.New(pgerrcode.WindowingError, "window functions are not allowed in GROUP BY"))

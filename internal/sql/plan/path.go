@@ -141,8 +141,8 @@ func (f fixedSource) plan(_ *compiler, requested request) path {
 
 // embedQuery returns q as a FROM item. A simple query is merged into the graph that contains it,
 // and its columns stand for their expressions, unless an outer join has to make those NULL.
-func (c *compiler) embedQuery(q *query, alias string, isNullable bool) (*joinGraph, []column) {
-	canSubstitute := !slices.ContainsFunc(q.columns, func(output column) bool {
+func (s *Scope) embedQuery(q *query, alias string, isNullable bool) (*joinGraph, []column) {
+	canSubstitute := (s.query == nil || !s.query.hasGroupingSetSyntax) && !slices.ContainsFunc(q.columns, func(output column) bool {
 		reference, isReference := output.value.(*exec.ColumnRef)
 		return !isSmall(output.value) || isNullable && (!isReference || reference.Slot < q.firstSlot)
 	})
@@ -150,7 +150,7 @@ func (c *compiler) embedQuery(q *query, alias string, isNullable bool) (*joinGra
 		q.windows == nil && q.outputProjections == nil && q.correlatedTables == nil {
 		return q.from, q.columns
 	}
-	columns, slots := c.allocateColumns(alias, q.columns)
+	columns, slots := s.allocateColumns(alias, q.columns)
 	return newGraph(derivedSource{q, slots}, slots, q.dependencies), columns
 }
 
@@ -189,7 +189,7 @@ func (q *query) acceptsFilters() bool {
 // translateFilter returns filter as a term of the query's WHERE clause, or nil if that would change the result.
 func (d derivedSource) translateFilter(filter exec.Expr) exec.Expr {
 	q := d.query
-	if !q.acceptsFilters() || exec.IsVolatile(filter) || hasCorrelatedSubquery(filter) || q.isGrouped && q.groupKeys == nil {
+	if !q.acceptsFilters() || exec.IsVolatile(filter) || hasCorrelatedSubquery(filter) || q.hasEmptyGroupingSet() {
 		return nil
 	}
 	// The filter must remove whole groups, partitions and sets of duplicates.

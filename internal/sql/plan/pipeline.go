@@ -136,6 +136,9 @@ func (q *query) planExtrema(c *compiler, filters []exec.Expr, complete path) pat
 
 func (q *query) planGrouping(input path) path {
 	node := &exec.Aggregate{Input: addProjection(input.node, q.groupInputs, nil), GroupSlots: listSlots(q.groupKeys), Calls: q.aggregates}
+	if q.expansion != nil {
+		q.planGroupingSets(node)
+	}
 	result := path{node: node, rowCount: 1, cost: input.cost + input.rowCount}
 	if q.groupKeys != nil {
 		result.rowCount = max(minUncertainRowCount, input.rowCount/prefixRowCount)

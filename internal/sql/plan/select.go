@@ -28,6 +28,12 @@ type query struct {
 	groupKeys   []exec.Expr
 	aggregates  []*exec.AggregateCall
 	having      exec.Expr
+	// groupingSets hold slots of the input. With several of them, expansion is set, without its Input.
+	groupingSets         []exec.SlotSet
+	expansion            *exec.GroupingSets
+	groupingElementCount int
+	// hasGroupingSetSyntax keeps each column of a subquery in FROM distinct from equal expressions.
+	hasGroupingSetSyntax bool
 
 	namedWindows map[string]*pg_query.WindowDef
 	windowInputs []exec.Assignment
@@ -84,7 +90,7 @@ func (s *Scope) bindQuery(statement *pg_query.SelectStmt) *query {
 	if statement.IntoClause != nil {
 		pgerror.Raise(pgerror.Unsupported("SELECT INTO"))
 	}
-	q := &query{firstSlot: s.statement.Layout.SlotCount, from: &joinGraph{}}
+	q := &query{firstSlot: s.statement.Layout.SlotCount, from: &joinGraph{}, hasGroupingSetSyntax: slices.ContainsFunc(statement.GroupClause, isGroupingSet)}
 	q.dependencies = s.trackDependencies(func() {
 		scope, correlatedTables := s.bindWith(statement.WithClause, statement, s.parent == nil && s.viewDepth == 0)
 		scope = scope.newChild()
@@ -137,7 +143,7 @@ func (s *Scope) bindTrailingClauses(statement *pg_query.SelectStmt) {
 	}
 	s.bindOrdering(statement)
 	s.bindDistinct(statement.DistinctClause)
-	s.bindGrouping(statement.GroupClause)
+	s.bindGrouping(statement.GroupClause, statement.GroupDistinct)
 	s.finishWindows()
 	s.projectKeys()
 	q.offset, q.limit = s.bindRowCount(statement.LimitOffset, "OFFSET"), s.bindRowCount(statement.LimitCount, "LIMIT")

@@ -98,6 +98,8 @@ func inferColumnName(node *pg_query.Node) (name string, isStrong bool) {
 		}
 	case *pg_query.Node_AArrayExpr:
 		name = "array"
+	case *pg_query.Node_GroupingFunc:
+		name = "grouping"
 	case *pg_query.Node_RowExpr:
 		name = "row"
 	case *pg_query.Node_CoalesceExpr:
