@@ -19,7 +19,8 @@ const (
 	minJoinBackoff = 50 * time.Millisecond
 	maxJoinBackoff = time.Second
 	// joinWarningInterval separates the log records of a node that is still waiting.
-	joinWarningInterval = 10 * time.Second
+	joinWarningInterval   = 30 * time.Second
+	firstJoinWarningDelay = time.Second
 )
 
 func (n *instance) describeNode() *nodeDescription {
@@ -82,7 +83,8 @@ func (n *instance) adoptMembership(member *membership) error {
 // announceUntilAdmitted reports this start to some ready node. The reply gives a new or wiped node
 // its identity, and tells a restarted one about the peers that joined in its absence.
 func (n *instance) announceUntilAdmitted() error {
-	lastWarning := time.Now()
+	// Each address is reported on its own, so that one failure cannot hide another, such as a wrong certificate.
+	warningTimes := map[string]time.Time{}
 	for attempt, backoff := 0, minJoinBackoff; ; attempt, backoff = attempt+1, min(2*backoff, maxJoinBackoff) {
 		addresses := n.listJoinAddresses()
 		address := addresses[attempt%len(addresses)]
@@ -95,8 +97,10 @@ func (n *instance) announceUntilAdmitted() error {
 			return n.adoptMembership(&member)
 		case isRefused(err):
 			return fmt.Errorf("join the cluster through %s: %w", address, err)
-		case time.Since(lastWarning) > joinWarningInterval:
-			lastWarning = time.Now()
+		case warningTimes[address].IsZero():
+			warningTimes[address] = time.Now().Add(firstJoinWarningDelay)
+		case time.Now().After(warningTimes[address]):
+			warningTimes[address] = time.Now().Add(joinWarningInterval)
 			n.Logger.Warn("waiting to join the cluster", "address", address, "error", err)
 		}
 		if ctxtime.Sleep(n.ctx, backoff) != nil {
