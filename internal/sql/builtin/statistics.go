@@ -34,9 +34,19 @@ func init() {
 	defineMomentAggregate("corr(float8, float8) float8", func(m *floatMoments) Value {
 		return nullUnless(m.squaresX != 0 && m.squaresY != 0, types.NewFloat(m.products/math.Sqrt(m.squaresX*m.squaresY)))
 	})
+	// The dependent variable is the first argument, so its moments are those of X.
+	defineMomentAggregate("regr_slope(float8, float8) float8", func(m *floatMoments) Value {
+		return nullUnless(m.squaresY != 0, types.NewFloat(m.products/m.squaresY))
+	})
+	defineMomentAggregate("regr_intercept(float8, float8) float8", func(m *floatMoments) Value {
+		return nullUnless(m.squaresY != 0, types.NewFloat((m.sumX-m.sumY*m.products/m.squaresY)/m.count))
+	})
 	for signature, finish := range map[string]typedFunc{
-		"percentile_disc(float8, anyelement) anyelement": findDiscretePercentile, "mode(anyelement) anyelement": findMode,
-		"percentile_cont(float8, float8) float8": findContinuousPercentile,
+		"percentile_disc(float8, anyelement) anyelement": adaptPercentile(findDiscretePercentile),
+		"percentile_disc(float8[], anyelement) anyarray": adaptPercentile(findDiscretePercentile),
+		"percentile_cont(float8, float8) float8":         adaptPercentile(findContinuousPercentile),
+		"percentile_cont(float8[], float8) float8[]":     adaptPercentile(findContinuousPercentile),
+		"mode(anyelement) anyelement":                    findMode,
 	} {
 		function := newCollection(finish)
 		function.IsOrderedSet = true
@@ -113,27 +123,39 @@ func (m *exactMoments) Result(*Context) (Value, error) {
 	return types.RoundNumeric(deviation, variance.Scale(), types.RoundHalfAway), err
 }
 
-// getFraction validates the direct argument of a percentile, whose rows are (fraction, value).
-func getFraction(rows []Value) (float64, error) {
-	if fraction := rows[0].Float(); fraction >= 0 && fraction <= 1 {
-		return fraction, nil
+// adaptPercentile validates the fraction, or array of fractions, of an aggregate whose rows are (fraction, value).
+func adaptPercentile(find func(fraction float64, rows []Value) Value) typedFunc {
+	return func(_ *Context, _ []types.Type, rows []Value) (Value, error) {
+		fractions, array := rows[:1], rows[0].Array()
+		if array != nil {
+			fractions = array.Elements
+		}
+		results := make([]Value, len(fractions))
+		for i, fraction := range fractions {
+			if isInRange := fraction.Float() >= 0 && fraction.Float() <= 1; !isInRange {
+				return types.Null, pgerror.New(pgerrcode.NumericValueOutOfRange, "percentile value %g is not between 0 and 1", fraction.Float())
+			} else if !fraction.IsNull() {
+				results[i] = find(fraction.Float(), rows)
+			}
+		}
+		if array == nil {
+			return results[0], nil
+		}
+		return types.NewShapedArray(results, array.Dimensions), nil
 	}
-	return 0, pgerror.New(pgerrcode.NumericValueOutOfRange, "percentile value %g is not between 0 and 1", rows[0].Float())
 }
 
-func findDiscretePercentile(_ *Context, _ []types.Type, rows []Value) (Value, error) {
-	fraction, err := getFraction(rows)
-	return rows[2*max(1, int(math.Ceil(fraction*float64(len(rows)/2))))-1], err
+func findDiscretePercentile(fraction float64, rows []Value) Value {
+	return rows[2*max(1, int(math.Ceil(fraction*float64(len(rows)/2))))-1]
 }
 
-func findContinuousPercentile(_ *Context, _ []types.Type, rows []Value) (Value, error) {
-	fraction, err := getFraction(rows)
+func findContinuousPercentile(fraction float64, rows []Value) Value {
 	index, weight := math.Modf(fraction * float64(len(rows)/2-1))
 	lower := rows[2*int(index)+1].Float()
 	if weight > 0 {
 		lower += weight * (rows[2*int(index)+3].Float() - lower)
 	}
-	return types.NewFloat(lower), err
+	return types.NewFloat(lower)
 }
 
 func findMode(_ *Context, _ []types.Type, sorted []Value) (mode Value, _ error) {
