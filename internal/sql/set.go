@@ -34,6 +34,7 @@ func (s *Session) setSettings(current, committed *settings) {
 	if s.committedSettings = committed; s.settings != current {
 		s.settings, s.execution.Location, s.execution.FloatDigitsDropped = current, current.location, current.floatDigitsDropped
 		s.execution.HasISOIntervals, s.execution.ConstraintModes = current.hasISOIntervals, current.constraintModes
+		s.execution.IsDayFirst = current.isDayFirst
 		s.resolver.User, s.resolver.SearchPath, s.execution.MemoryLimit = current.getUser(), current.searchPath, current.memoryLimit
 	}
 }

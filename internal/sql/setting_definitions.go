@@ -38,6 +38,7 @@ var settingDefinitions = []settingDefinition{
 	{name: "application_name", apply: acceptText, isReported: true},
 	{name: "client_min_messages", defaultValue: "notice",
 		apply: acceptOneOf("debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice", "warning", "error")},
+	{name: "DateStyle", defaultValue: "ISO, MDY", apply: applyDateStyle, isReported: true},
 	{name: "default_transaction_isolation", defaultValue: "serializable", apply: applyIsolation},
 	{name: "default_transaction_read_only", defaultValue: "off", apply: acceptFlag(func(c *settings) *bool { return &c.isReadOnlyByDefault }), isReported: true},
 	// kv.TxnOptions.CommitsDirectly says what this gains, why it is off and when to turn it on (journal/direct-commit.md).
@@ -64,7 +65,6 @@ var settingDefinitions = []settingDefinition{
 	{name: "array_nulls", defaultValue: "on", apply: acceptOnly("array_nulls", "on", "true|yes|1")},
 	{name: "bytea_output", defaultValue: "hex", apply: acceptOnly("bytea_output", "hex", "")},
 	{name: "client_encoding", defaultValue: "UTF8", apply: acceptOnly("client_encoding", "UTF8", "'?(utf[-_]?8|unicode|sql_ascii)'?"), isReported: true},
-	{name: "DateStyle", defaultValue: "ISO, MDY", apply: acceptOnly("DateStyle", "ISO, MDY", "((iso|mdy|us)[, ]*)+"), isReported: true},
 	{name: "default_table_access_method", defaultValue: "heap", apply: acceptOnly("default_table_access_method", "heap", "")},
 	{name: "default_tablespace", apply: acceptOnly("default_tablespace", "", "pg_default")},
 	{name: "default_with_oids", defaultValue: "off", apply: acceptOnly("default_with_oids", "off", "false|no|0")},
@@ -164,6 +164,28 @@ func acceptFlag(getField func(*settings) *bool) applyFunc {
 		*getField(target) = canonical == "on"
 		return canonical, err
 	}
+}
+
+// applyDateStyle keeps the order of day and month unless value names one.
+func applyDateStyle(target *settings, value string) (string, error) {
+	hasOrder := false
+	for word := range strings.FieldsSeq(strings.ToLower(strings.ReplaceAll(value, ",", " "))) {
+		isDayFirst, isOrder := map[string]bool{"mdy": false, "us": false, "dmy": true, "euro": true, "european": true}[word]
+		switch {
+		case isOrder && hasOrder && isDayFirst != target.isDayFirst:
+			return "", errors.New("expected only one of MDY and DMY")
+		case isOrder:
+			target.isDayFirst, hasOrder = isDayFirst, true
+		case word != "iso":
+			err := pgerror.Unsupported(`DateStyle = "%s"`, value)
+			err.Hint = `The supported values are "ISO, MDY" and "ISO, DMY".`
+			return "", err
+		}
+	}
+	if target.isDayFirst {
+		return "ISO, DMY", nil
+	}
+	return "ISO, MDY", nil
 }
 
 func applyIntervalStyle(target *settings, value string) (string, error) {

@@ -40,7 +40,8 @@ type settings struct {
 	maxStaleness, slowStatementDuration               time.Duration
 
 	memoryLimit                              int64
-	hasISOIntervals, commitsDirectly         bool
+	hasISOIntervals, isDayFirst              bool
+	commitsDirectly                          bool
 	constraintModes                          exec.ConstraintModes
 	floatDigitsDropped                       int
 	isReadOnlyByDefault, hasAdmissionControl bool

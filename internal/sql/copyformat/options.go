@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
+	"golang.org/x/text/encoding/charmap"
 
 	"regionsql/internal/pgerror"
 	"regionsql/internal/sql/types"
@@ -27,6 +28,11 @@ const (
 	Binary Format = "binary"
 )
 
+// characterMaps holds the values of the ENCODING option. UTF-8 needs no conversion.
+var characterMaps = map[string]*charmap.Charmap{
+	"utf8": nil, "win1252": charmap.Windows1252, "windows1252": charmap.Windows1252, "latin1": charmap.ISO8859_1, "iso88591": charmap.ISO8859_1,
+}
+
 // Options are the options of one COPY statement.
 type Options struct {
 	Format Format
@@ -35,6 +41,7 @@ type Options struct {
 	delimiter, quote, escape byte
 	null                     string
 	hasHeader, matchesHeader bool
+	characterMap             *charmap.Charmap
 	// These are parallel to columns.
 	forceQuote, forceNotNull, forceNull []bool
 }
@@ -82,6 +89,9 @@ func ParseOptions(statement *pg_query.CopyStmt, columns []string) (*Options, err
 			return nil, err
 		}
 	}
+	if o.characterMap != nil && (!statement.IsFrom || o.Format == Binary) {
+		return nil, pgerror.Unsupported("an ENCODING other than UTF8 for COPY TO or the binary format")
+	}
 	if !isGiven["escape"] {
 		o.escape = o.quote
 	}
@@ -119,7 +129,8 @@ func (o *Options) applyOption(option *pg_query.DefElem) error {
 		}
 		o.hasHeader = o.matchesHeader || hasHeader.Bool()
 	case "encoding":
-		if !strings.EqualFold(strings.ReplaceAll(argument, "-", ""), "utf8") {
+		var isKnown bool
+		if o.characterMap, isKnown = characterMaps[strings.NewReplacer("-", "", "_", "").Replace(strings.ToLower(argument))]; !isKnown {
 			return pgerror.Unsupported("COPY with ENCODING '%s' (convert the file to UTF-8)", argument)
 		}
 	case "force_quote":

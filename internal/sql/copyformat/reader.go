@@ -41,6 +41,9 @@ type Reader struct {
 
 // NewReader returns a reader of input. Errors of input, other than io.EOF, are passed on.
 func NewReader(input io.Reader, options *Options) *Reader {
+	if options.characterMap != nil {
+		input = options.characterMap.NewDecoder().Reader(input)
+	}
 	r := &Reader{options: options, input: bufio.NewReaderSize(input, readBufferBytes), record: []byte{}, decoded: []byte{}}
 	r.isSpecial['\n'], r.isSpecial['\r'] = true, true
 	if options.Format == CSV {

@@ -3,7 +3,6 @@ package ddl
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -20,7 +19,7 @@ import (
 )
 
 // storeExpression returns the stored form of node, in which columns are unqualified and sequences
-// are OIDs. So neither search_path nor the renaming of a relation changes its meaning.
+// are OIDs. So no setting and no renaming of a relation changes its meaning.
 func (b *tableBuilder) storeExpression(node *pg_query.Node, usage string) string {
 	if len(parse.ListNodes[*pg_query.SubLink](node)) > 0 {
 		fail(pgerrcode.FeatureNotSupported, "cannot use subquery in %s", usage)
@@ -47,6 +46,12 @@ func (b *tableBuilder) storeExpression(node *pg_query.Node, usage string) string
 			}
 		}
 	}
+	// The caller validates the expression, once the columns and the expected type are known.
+	_ = pgerror.Catch(func() {
+		scope := plan.NewScope(b.newFreezingEnvironment())
+		scope.AddRow(b.table, b.table.Name)
+		pgerror.Must(scope.CompileExpression(node))
+	})
 	return formatExpression(node)
 }
 
@@ -94,8 +99,7 @@ func isFixedLiteral(expression exec.Expr) bool {
 		return ok
 	}
 	first, firstError := cast.Conversion.Eval(&builtin.Context{}, literal.Value)
-	other := types.Env{Location: time.FixedZone("", int(time.Hour.Seconds())), TransactionTime: time.Unix(1, 0)}
-	second, secondError := cast.Conversion.Eval(&builtin.Context{Env: other}, literal.Value)
+	second, secondError := cast.Conversion.Eval(&builtin.Context{Env: unusualEnv}, literal.Value)
 	pgerror.Raise(cmp.Or(firstError, secondError))
 	return types.Equal(first, second)
 }

@@ -24,7 +24,8 @@ func (s *statement) createView(create *pg_query.ViewStmt) {
 	rejectIf(create.WithCheckOption != pg_query.ViewCheckOption_NO_CHECK_OPTION, "WITH CHECK OPTION")
 	rejectIf(len(create.Options) > 0, "a view option")
 	rejectParameters(create.Query)
-	query := pgerror.Must(plan.Compile(s.Environment, create.Query, nil))
+	stored := proto.CloneOf(create.Query)
+	query := pgerror.Must(plan.Compile(s.newFreezingEnvironment(), stored, nil))
 	if len(query.Mutations) > 0 {
 		fail(pgerrcode.FeatureNotSupported, "views must not contain data-modifying statements in WITH")
 	}
@@ -37,7 +38,7 @@ func (s *statement) createView(create *pg_query.ViewStmt) {
 	}
 	view.Columns, view.NextColumnID = nil, 1
 	appendResultColumns(view, query.Columns, create.Aliases)
-	s.setViewQuery(view, proto.CloneOf(create.Query))
+	s.setViewQuery(view, stored)
 	for _, access := range query.Accesses {
 		if access.Table.OID == view.OID {
 			fail(pgerrcode.InvalidObjectDefinition, `infinite recursion detected in rules for relation "%s"`, view.Name)

@@ -99,13 +99,20 @@ func (c *compiler) tryCoerce(value exec.Expr, target types.Type, context builtin
 			return exec.NewConstant(target, types.Null)
 		}
 		checkLiteral(literal.Value.Text(), target)
+		if onUse := c.literalUses[value]; onUse != nil {
+			onUse(target.Base())
+		}
 	}
 	return converted
 }
 
 // checkLiteral rejects malformed input even if it is never evaluated. Object names need a session.
 func checkLiteral(text string, t types.Type) {
-	if !t.IsObjectIdentifier() && !t.Element().IsObjectIdentifier() {
+	if t.IsObjectIdentifier() || t.Element().IsObjectIdentifier() {
+		return
+	}
+	// A plan is shared by sessions of either DateStyle.
+	if _, err := types.ParseText(&types.Env{IsDayFirst: true}, t.Base(), text); err != nil {
 		pgerror.Must(types.ParseText(nil, t.Base(), text))
 	}
 }

@@ -51,6 +51,8 @@ type Environment struct {
 	CompileMutation func(*Scope, *pg_query.Node) (*Mutation, error)
 	// OnColumnUse, unless nil, is called for each column that the statement's own text refers to.
 	OnColumnUse func(tableOID uint32, number int16)
+	// OnLiteralUse, unless nil, is called for each string literal that is converted to t only at execution.
+	OnLiteralUse func(literal *pg_query.String, t types.Type)
 }
 
 // NewResolver returns the resolver of stored relations.
@@ -87,6 +89,8 @@ type compiler struct {
 	virtualLocals   map[string]int
 	// searchStepCount counts the relations and conditions that planning has considered.
 	searchStepCount int
+	// literalUses holds the call of Environment.OnLiteralUse for each string literal.
+	literalUses map[exec.Expr]func(types.Type)
 }
 
 // maxSearchSteps bounds planning time, which could otherwise be exponential in the nesting depth.

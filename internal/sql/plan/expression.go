@@ -16,7 +16,7 @@ import (
 func (s *Scope) bindExpression(node *pg_query.Node) exec.Expr {
 	switch n := node.Node.(type) {
 	case *pg_query.Node_AConst:
-		return bindConstant(n.AConst)
+		return s.bindLiteral(n.AConst)
 	case *pg_query.Node_ParamRef:
 		return s.bindParameter(n.ParamRef)
 	case *pg_query.Node_ColumnRef:
@@ -87,6 +87,17 @@ func (s *Scope) inConditional(construct string) *Scope {
 func newInteger(value int64) exec.Expr { return exec.NewConstant(types.Int8, types.NewInt(value)) }
 
 func newUntypedNull() exec.Expr { return exec.NewConstant(types.Unknown, types.Null) }
+
+func (s *Scope) bindLiteral(node *pg_query.A_Const) exec.Expr {
+	constant := bindConstant(node)
+	if onUse := s.Environment.OnLiteralUse; onUse != nil && node.GetSval() != nil {
+		if s.literalUses == nil {
+			s.literalUses = map[exec.Expr]func(types.Type){}
+		}
+		s.literalUses[constant] = func(t types.Type) { onUse(node.GetSval(), t) }
+	}
+	return constant
+}
 
 func bindConstant(constant *pg_query.A_Const) exec.Expr {
 	switch value := constant.Val.(type) {

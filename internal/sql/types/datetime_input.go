@@ -12,7 +12,7 @@ import (
 )
 
 // dateTimeParser collects the fields of a date, time or timestamp literal. It accepts ISO 8601,
-// month names, and the month-day-year order of PostgreSQL's default DateStyle.
+// month names, and the orders MDY and DMY of DateStyle.
 type dateTimeParser struct {
 	env           *Env
 	t             Type
@@ -231,6 +231,8 @@ func (p *dateTimeParser) buildDate() (time.Time, error) {
 	yearText, others := p.numbers[p.numberCount-1], p.numbers[:p.numberCount-1]
 	if len(p.numbers[0]) > 2 {
 		yearText, others = p.numbers[0], p.numbers[1:p.numberCount]
+	} else if p.env != nil && p.env.IsDayFirst && p.namedMonth == 0 {
+		others = []string{others[1], others[0]}
 	}
 	parseNumber := func(digits string) int {
 		number, _ := strconv.ParseInt(digits, 10, 32) // Saturates, and is then out of range.

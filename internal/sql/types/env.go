@@ -13,6 +13,8 @@ type Env struct {
 	FloatDigitsDropped int
 	// HasISOIntervals stands for IntervalStyle = iso_8601.
 	HasISOIntervals bool
+	// IsDayFirst stands for the order DMY of DateStyle.
+	IsDayFirst bool
 	// Names resolves the reg* types. If it is nil they behave as oid.
 	Names ObjectNames
 }
