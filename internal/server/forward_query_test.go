@@ -59,9 +59,21 @@ func TestQueryIsShippedToItsRows(t *testing.T) {
 		if text := servertest.QueryValue[string](t, remote, orderChain+"SELECT gateway_region() || max(id) + $1 FROM chain", 1); text != "a51" {
 			t.Errorf("the result is %q, expected a51", text)
 		}
-		results, err := remote.PgConn().Exec(t.Context(), orderChain+"SELECT o, ARRAY[o] FROM chain JOIN orders o USING (id) WHERE total = 7").ReadAll()
-		if err != nil || string(results[0].Rows[0][0])+string(results[0].Rows[0][1]) != `(49,paid,7.00){"(49,paid,7.00)"}` {
-			t.Errorf("the records are %q, and the error is %v", results[0].Rows, err)
+	})
+}
+
+func TestRemoteStatementReturnsRecords(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, remote, _ := startClusterWithRemoteOrders(t)
+		for statement, expected := range map[string]string{
+			orderChain + "SELECT o FROM chain JOIN orders o USING (id) WHERE total = 7": "(49,paid,7.00)",
+			"UPDATE orders SET total = 7 WHERE id = 49 RETURNING orders":                "(49,paid,7.00)",
+			"UPDATE orders SET total = 7 WHERE id = 49 RETURNING ARRAY[orders]":         `{"(49,paid,7.00)"}`,
+		} {
+			result := remote.PgConn().ExecParams(t.Context(), statement, nil, nil, nil, nil).Read()
+			if result.Err != nil || string(result.Rows[0][0]) != expected {
+				t.Errorf("%s: rows are %q and error is %v, expected %s", statement, result.Rows, result.Err, expected)
+			}
 		}
 	})
 }

@@ -202,7 +202,7 @@ func (s *Session) runPlanned(st *step, p *prepared, parameters []types.Value) (c
 		return outcome, err
 	}
 	s.discardTxn()
-	if s.isUnseen(rowsStart) && !st.isIrreversible {
+	if s.isUnseen(rowsStart) && !st.isIrreversible && !p.plan.returnsRecord() {
 		s.client.Retract(rowsStart)
 		if outcome, err = s.forwardStatement(st, p, values, target); !errors.Is(err, errNotForwardable) {
 			return outcome, err

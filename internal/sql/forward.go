@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -95,6 +96,13 @@ func (r *forwardResponse) Code(c *codec.Codec) {
 // counted from the wrong region.
 func canForward(p *prepared) bool {
 	return !p.statement.isInner && p.statement.Node.GetExplainStmt() == nil
+}
+
+// returnsRecord reports whether a forwardResponse would lose the field types of a result column.
+func (p *compiledPlan) returnsRecord() bool {
+	return slices.ContainsFunc(p.Columns, func(column exec.Column) bool {
+		return column.Type.Is(types.Record) || column.Type.IsArray() && column.Type.Element().Is(types.Record)
+	})
 }
 
 // forwardStatement runs p in the home region of target, in one round trip.

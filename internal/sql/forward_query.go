@@ -77,7 +77,7 @@ func (s *Session) maybeForwardQuery(key []byte) error {
 	} else if s.proxy != nil {
 		return errNotForwardable
 	}
-	if q.prepared = nil; !s.isUnseen(q.rowsStart) {
+	if q.prepared = nil; !s.isUnseen(q.rowsStart) || p.plan.returnsRecord() {
 		return nil
 	}
 	ctx, target, startTime := s.execution.Ctx, &kv.ForwardError{Key: bytes.Clone(key)}, time.Now()
