@@ -51,7 +51,7 @@ A sliding window frame first rebuilt its aggregate for each row, which is quadra
 aggregates, which also covers `min` and `max`: 1.2 times PostgreSQL with a frame of 1,000 rows.
 
 The floor under the remaining gaps is the scan below the executor: `count(*)` takes 300 to 420 ns a row against 50 to 80.
-Filters and aggregates are not pushed to the replica.
+Filters and aggregates are not pushed to the replica ([large-reports.md](large-reports.md) measures the cost).
 
 ## Hash tables and ordered loads
 
