@@ -50,6 +50,8 @@ func (n *node) offerLoad(passCount int, loads [classCount]float64) (waitForOutco
 	var mutex sync.Mutex
 	var outcomes [classCount]outcome
 	for range passCount {
+		// A pass starts at this same instant. It goes first, so that each finds the same number of arrivals.
+		synctest.Wait()
 		for class, load := range loads {
 			for range int(load * float64(getQuota())) {
 				clients.Go(func() {
