@@ -158,6 +158,21 @@ func (l *leadership) getQuorumExpiry() time.Duration {
 	return expiries[(len(expiries)-1)/2]
 }
 
+// isCutOff reports whether both the heartbeats and the transport show that this leader has no quorum.
+func (l *leadership) isCutOff() bool {
+	manager, voters := l.member.manager, l.member.log.getVoters()
+	if manager.now < max(l.getQuorumExpiry(), l.electedAt+memberLivenessTimeout) {
+		return false
+	}
+	reachableCount := 0
+	for _, voter := range voters {
+		if manager.config.Transport.IsReachable(getNode(voter)) {
+			reachableCount++
+		}
+	}
+	return 2*reachableCount <= len(voters)
+}
+
 func (l *leadership) publishLease() {
 	if l.isServing() && l.group.machineLeadership == l {
 		l.group.leaseExpiry.Store(int64(l.getLeaseExpiry()))
@@ -222,6 +237,10 @@ func (l *leadership) announceCommit() {
 
 func (l *leadership) handleTick(t tick) {
 	switch {
+	case l.group.isGlobal() && l.isCutOff():
+		// Raft's own check takes seconds, which waiting commits could not count against their timeout.
+		l.stepDown("most voters are unreachable")
+		return
 	case l.phase == phaseServing:
 		l.convergeMembership()
 		if l.successor = l.chooseSuccessor(); l.prepareTransfer() {

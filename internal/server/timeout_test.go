@@ -2,10 +2,12 @@ package server_test
 
 import (
 	"errors"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"regionsql/internal/kv"
@@ -13,37 +15,86 @@ import (
 	"regionsql/internal/server/servertest"
 )
 
+const unavailableTimeout, firstOutage, maxWorkDuration = 5 * time.Second, 3 * time.Second, 300 * time.Millisecond
+
+// startWithRemoteTables homes the table returns on node 4, and absent on node 5.
+func startWithRemoteTables(t *testing.T) *servertest.Cluster {
+	cluster := servertest.Start(t, servertest.Options{Regions: []string{"a", "b", "c", "d", "e"}, NodesPerRegion: 1})
+	connection := cluster.Connect(1)
+	servertest.Execute(t, connection, `
+		CREATE TABLE returns (id int PRIMARY KEY, next int) WITH (locality = 'regional', home_region = 'd', read_replicas = 0);
+		CREATE TABLE absent (id int PRIMARY KEY, next int) WITH (locality = 'regional', home_region = 'e', read_replicas = 0)`)
+	servertest.Execute(t, connection, "INSERT INTO returns VALUES (1, 1)")
+	return cluster
+}
+
+// setIsolated blocks or unblocks the links between node id and the nodes below it.
+func setIsolated(cluster *servertest.Cluster, id kv.NodeID, isIsolated bool) {
+	for _, other := range cluster.ListNodes()[:id-1] {
+		cluster.Network.SetBlocked(servertest.GetHost(id), servertest.GetHost(other), isIsolated)
+		cluster.Network.SetBlocked(servertest.GetHost(other), servertest.GetHost(id), isIsolated)
+	}
+}
+
 // Each statement waits for a region that returns, and then for one that does not.
 func TestUnavailableTimeoutBoundsTheSumOfAStatementsWaits(t *testing.T) {
-	const timeout, firstOutage, maxWorkDuration = 5 * time.Second, 3 * time.Second, 300 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
-		cluster := servertest.Start(t, servertest.Options{Regions: []string{"a", "b", "c", "d", "e"}, NodesPerRegion: 1})
-		setIsolated := func(id kv.NodeID, isIsolated bool) {
-			for _, other := range cluster.ListNodes()[:id-1] {
-				cluster.Network.SetBlocked(servertest.GetHost(id), servertest.GetHost(other), isIsolated)
-				cluster.Network.SetBlocked(servertest.GetHost(other), servertest.GetHost(id), isIsolated)
-			}
-		}
+		cluster := startWithRemoteTables(t)
 		connection := cluster.Connect(1)
-		servertest.Execute(t, connection, `
-			CREATE TABLE returns (id int PRIMARY KEY, next int) WITH (locality = 'regional', home_region = 'd', read_replicas = 0);
-			CREATE TABLE absent (id int PRIMARY KEY, next int) WITH (locality = 'regional', home_region = 'e', read_replicas = 0)`)
-		servertest.Execute(t, connection, "INSERT INTO returns VALUES (1, 1)")
-		setIsolated(5, true)
+		setIsolated(cluster, 5, true)
 		for _, statement := range []string{
 			"SELECT * FROM absent WHERE id = (SELECT next FROM returns WHERE id = 1)",
 			"UPDATE absent SET next = 2 WHERE id = (SELECT next FROM returns WHERE id = 1)",
 			"UPDATE absent SET next = 2 WHERE id = (SELECT next FROM returns WHERE id = 1 FOR UPDATE)",
 		} {
-			setIsolated(4, true)
-			time.Sleep(timeout)
-			time.AfterFunc(firstOutage, func() { setIsolated(4, false) })
-			start := time.Now()
-			_, err := connection.Exec(t.Context(), statement)
-			refusal, _ := errors.AsType[*pgconn.PgError](err)
-			if elapsed := time.Since(start); refusal == nil || refusal.Code != pgerror.RegionUnavailable || (elapsed-timeout).Abs() > maxWorkDuration {
-				t.Errorf("%s: error %v after %v, expected 58R01 after %v", statement, err, elapsed, timeout)
-			}
+			setIsolated(cluster, 4, true)
+			time.Sleep(unavailableTimeout)
+			time.AfterFunc(firstOutage, func() { setIsolated(cluster, 4, false) })
+			expectRefusalAtTimeout(t, connection, statement)
 		}
+	})
+}
+
+func expectRefusalAtTimeout(t *testing.T, connection *pgx.Conn, statement string) {
+	t.Helper()
+	start := time.Now()
+	_, err := connection.Exec(t.Context(), statement)
+	refusal, _ := errors.AsType[*pgconn.PgError](err)
+	if elapsed := time.Since(start); refusal == nil || refusal.Code != pgerror.RegionUnavailable || (elapsed-unavailableTimeout).Abs() > maxWorkDuration {
+		t.Errorf("%s: error %v after %v, expected 58R01 after %v", statement, err, elapsed, unavailableTimeout)
+	}
+}
+
+// The global leader accepts the request, and refuses it only once it notices that it has no quorum.
+func TestUnavailableTimeoutCountsTheWaitAtACutOffLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{})
+		connection := cluster.Connect(2)
+		servertest.Execute(t, connection, "CREATE TABLE prices (id int PRIMARY KEY) WITH (locality = 'global')")
+		cluster.Isolate(1, 2, 3)
+		expectRefusalAtTimeout(t, connection, "INSERT INTO prices VALUES (1)")
+	})
+}
+
+// No request fails during the first wait, which is for a direct commit whose other region returns.
+func TestUnavailableTimeoutCountsTheWaitForACommitInDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startWithRemoteTables(t)
+		reader, writer := cluster.Connect(1), cluster.Connect(4)
+		servertest.Execute(t, reader, "CREATE TABLE pending (id int PRIMARY KEY, next int); INSERT INTO pending VALUES (1, 0)")
+		servertest.Execute(t, writer, "SET direct_commit = on")
+		setIsolated(cluster, 5, true)
+		time.Sleep(unavailableTimeout)
+		servertest.Execute(t, writer, "BEGIN; UPDATE returns SET next = 2; UPDATE pending SET next = 2")
+		setIsolatedAfter := func(delay time.Duration, isIsolated bool) {
+			time.AfterFunc(delay, func() { setIsolated(cluster, 4, isIsolated) })
+		}
+		setIsolatedAfter(cluster.RoundTrip*3/4, true)
+		setIsolatedAfter(firstOutage, false)
+		var commit sync.WaitGroup
+		defer commit.Wait()
+		commit.Go(func() { _, _ = writer.Exec(t.Context(), "COMMIT") }) // Either outcome ends the reader's wait.
+		time.Sleep(cluster.RoundTrip)
+		expectRefusalAtTimeout(t, reader, "SELECT * FROM absent WHERE id = (SELECT next FROM pending WHERE id = 1)")
 	})
 }

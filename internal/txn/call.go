@@ -36,6 +36,10 @@ const (
 	minOutcomeTimeout = 2 * time.Second
 	// maxLocalReadDuration, plus E, is the longest read of this node's replica that shows no stalled log.
 	maxLocalReadDuration = 250 * time.Millisecond
+	// A response of up to maxSmallResponseBytes that takes maxSmallReadDuration plus E shows a wait,
+	// such as for a commit in doubt, rather than work.
+	maxSmallReadDuration  = 500 * time.Millisecond
+	maxSmallResponseBytes = 4 << 10
 )
 
 // retryBudget paces the attempts to reach a replica, and ends them with 58R01. The budgets of one
@@ -112,6 +116,21 @@ func (b *retryBudget) recordLockWait(startedAt time.Time, startsTimeout bool) {
 	b.deadline = b.deadline.Add(max(time.Since(startedAt)-maxFailureDetectionTime, 0))
 }
 
+// recordLostLeader starts the timeout after a lock wait that ended in protocol.NotLeader. The leader
+// may have lacked a quorum since startedAt, or have been available until now, so a failover still fits.
+func (b *retryBudget) recordLostLeader(startedAt time.Time) {
+	if b.deadline.IsZero() {
+		unused := b.getUnusedTimeout()
+		remaining := unused - min(time.Since(startedAt), maxFailureDetectionTime)
+		b.deadline = time.Now().Add(max(remaining, min(unused, minOutcomeTimeout)))
+	}
+}
+
+// isStalled reports whether the budget has run for maxSmallReadDuration beyond its recorded time.
+func (b *retryBudget) isStalled() bool {
+	return !b.deadline.IsZero() && b.timeout-b.used.Total-b.getRemaining() > maxSmallReadDuration+b.gateway.host.Clock.MaxOffset()
+}
+
 func (b *retryBudget) backOff(ctx context.Context, home kv.RegionID) error {
 	delay := replica.GetRetryDelay(b.failureCount)
 	if b.failureCount++; delay >= b.getRemaining() {
@@ -140,6 +159,10 @@ type call struct {
 }
 
 func (c *call) isUnanswered() bool { return c.response.Status == protocol.Unknown }
+
+func (c *call) hasMissedLeader() bool { return c.response.Status == protocol.NotLeader }
+
+func (c *call) hasLargeResponse() bool { return c.response.CountBytes() > maxSmallResponseBytes }
 
 func (c *call) abandonAttempt() {
 	c.response = cmp.Or(c.slot.response.Load(), &protocol.Response{Status: protocol.Unknown})
@@ -212,7 +235,11 @@ func (t *transaction) runCalls(ctx context.Context, calls []*call, options callO
 		}
 		if options.waitsForLocks {
 			retry.recordLockWait(startedAt, slices.ContainsFunc(calls, (*call).isUnanswered))
+			if slices.ContainsFunc(calls, (*call).hasMissedLeader) {
+				retry.recordLostLeader(startedAt)
+			}
 		} else {
+			retry.hasSeenOutage = retry.hasSeenOutage || retry.isStalled() && !slices.ContainsFunc(calls, (*call).hasLargeResponse)
 			retry.recordUsedTime()
 		}
 		if t.awaitsCutOffRegion = slices.ContainsFunc(calls, t.isCutOff); t.awaitsCutOffRegion {
