@@ -2,7 +2,6 @@ package storage
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -30,7 +29,7 @@ func (e *Engine) NewScratch() (*Scratch, error) {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
 	options.Experimental.FileCacheShards = 1
-	directory := e.options.FS.PathJoin(e.options.Directory, importDirectory, fmt.Sprintf("scratch%d", e.lastSequence.Add(1)))
+	directory := e.allocateTemporaryPath(".scratch")
 	db, err := pebble.Open(directory, options)
 	return &Scratch{e, directory, db}, err
 }

@@ -14,9 +14,14 @@ type TemporaryFile struct {
 	path       string
 }
 
+// allocateTemporaryPath returns an unused path, which the next Open removes.
+func (e *Engine) allocateTemporaryPath(extension string) string {
+	return e.options.FS.PathJoin(e.options.Directory, importDirectory, fmt.Sprintf("%d%s", e.lastSequence.Add(1), extension))
+}
+
 // CreateTemporaryFile returns an empty file.
 func (e *Engine) CreateTemporaryFile() (*TemporaryFile, error) {
-	path := e.options.FS.PathJoin(e.options.Directory, importDirectory, fmt.Sprintf("%d.tmp", e.lastSequence.Add(1)))
+	path := e.allocateTemporaryPath(".tmp")
 	file, err := e.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	return &TemporaryFile{file, e.options.FS, path}, err
 }

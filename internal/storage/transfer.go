@@ -102,7 +102,7 @@ func (i *Import) startFile(start []byte) error {
 
 // createTable starts a file for ingestion.
 func (e *Engine) createTable() (writer *sstable.Writer, path string, err error) {
-	path = e.options.FS.PathJoin(e.options.Directory, importDirectory, fmt.Sprintf("%d.sst", e.lastSequence.Add(1)))
+	path = e.allocateTemporaryPath(".sst")
 	file, err := e.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, "", err
