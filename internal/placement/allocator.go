@@ -39,7 +39,7 @@ func (a *allocator) computeWeights() map[kv.NodeID]int {
 }
 
 // chooseNode returns the best node of region for a further replica of group, or 0. It prefers a
-// disk with room, then a zone with fewer replicas, then a node that already exchanges logs with the
+// disk with free space, then a zone with fewer replicas, then a node that already exchanges logs with the
 // group's leader, so that messages and syncs are shared, then the least weight.
 func (a *allocator) chooseNode(group *topology.Group, region kv.RegionID) kv.NodeID {
 	candidates := slices.DeleteFunc(a.view.ListRegionNodes(region), func(node *topology.Node) bool {
@@ -48,7 +48,7 @@ func (a *allocator) chooseNode(group *topology.Group, region kv.RegionID) kv.Nod
 	zoneCounts, sharedCounts, weights := countZones(a.view, group, region), a.countSharedGroups(group), a.computeWeights()
 	groupBytes, fullDiskRanks := a.getGroupBytes(group), map[kv.NodeID]int{}
 	for _, candidate := range candidates {
-		if !a.hasRoom(candidate.ID, groupBytes) {
+		if !a.hasDiskSpace(candidate.ID, groupBytes) {
 			fullDiskRanks[candidate.ID] = 1
 		}
 	}

@@ -126,7 +126,7 @@ func (p *planner) shedLedRequests(busy, spare *nodeLoad) bool {
 	isWhole := getError(closest) <= excess*3/4 || busy.groupRates[busiest.ID] <= excess
 	mayCopy := !p.isSpreading && gap > minCopyGap && p.overloadCounts[busy.node] >= copyPeriodCount
 	switch {
-	case isWhole && (slices.Contains(closest.Voters, spare.node) || mayCopy && p.hasRoom(spare.node, p.getGroupBytes(closest))):
+	case isWhole && (slices.Contains(closest.Voters, spare.node) || mayCopy && p.hasDiskSpace(spare.node, p.getGroupBytes(closest))):
 		p.moveLeader(closest, spare.node)
 	case !isWhole && mayCopy:
 		percent := int(100 * excess / busy.groupRates[busiest.ID])
@@ -154,7 +154,7 @@ func (p *planner) moveLeader(group *topology.Group, node kv.NodeID) {
 
 func (p *planner) shedReplica(busy, spare *nodeLoad) bool {
 	groups := slices.DeleteFunc(p.listMovableReplicas(busy.node, spare.node), func(group *topology.Group) bool {
-		return group.Voters[0] == busy.node || !p.hasRoom(spare.node, p.getGroupBytes(group))
+		return group.Voters[0] == busy.node || !p.hasDiskSpace(spare.node, p.getGroupBytes(group))
 	})
 	if len(groups) == 0 || len(busy.groupRates) < len(spare.groupRates)+2 {
 		return false

@@ -19,16 +19,16 @@ func GetReservedBytes(totalBytes uint64) uint64 {
 	return min(totalBytes/reservedDiskDivisor, maxReservedBytes)
 }
 
-// hasRoom reports whether node's disk can take byteCount more. It is true if the disk is unknown, as
+// hasDiskSpace reports whether node's disk can take byteCount more. It is true if the disk is unknown, as
 // are those of other regions, whose coordinators move a read replica that does not fit.
-func (a *allocator) hasRoom(node kv.NodeID, byteCount uint64) bool {
+func (a *allocator) hasDiskSpace(node kv.NodeID, byteCount uint64) bool {
 	report := a.reports[node]
 	return report == nil || report.TotalBytes == 0 ||
 		report.FreeBytes >= byteCount+GetReservedBytes(report.TotalBytes)
 }
 
-func (a *allocator) haveRoom(nodes []kv.NodeID, byteCount uint64) bool {
-	return !slices.ContainsFunc(nodes, func(node kv.NodeID) bool { return !a.hasRoom(node, byteCount) })
+func (a *allocator) haveDiskSpace(nodes []kv.NodeID, byteCount uint64) bool {
+	return !slices.ContainsFunc(nodes, func(node kv.NodeID) bool { return !a.hasDiskSpace(node, byteCount) })
 }
 
 // getGroupBytes returns the size of the largest reported replica of group.
@@ -42,15 +42,15 @@ func (a *allocator) getGroupBytes(group *topology.Group) (byteCount uint64) {
 // balanceData takes at most one step towards groups of a bounded size on evenly filled disks.
 func (p *planner) balanceData(loads regionLoad, isIdle bool) {
 	slices.SortStableFunc(loads, func(a, b *nodeLoad) int { return cmp.Compare(a.diskBytes, b.diskBytes) })
-	if !p.relieveFullDisk(loads) && !p.divideLargeGroup(loads) && !p.balanceDisks(loads) && isIdle {
+	if !p.moveFromFullDisk(loads) && !p.divideLargeGroup(loads) && !p.balanceDisks(loads) && isIdle {
 		p.combineSmallGroups()
 	}
 }
 
-// relieveFullDisk moves one replica from a node without room. loads is ordered by size.
-func (p *planner) relieveFullDisk(loads regionLoad) bool {
+// moveFromFullDisk moves one replica from a node without free space. loads is ordered by size.
+func (p *planner) moveFromFullDisk(loads regionLoad) bool {
 	return slices.ContainsFunc(loads, func(full *nodeLoad) bool {
-		return !p.hasRoom(full.node, 0) && slices.ContainsFunc(loads, func(spare *nodeLoad) bool {
+		return !p.hasDiskSpace(full.node, 0) && slices.ContainsFunc(loads, func(spare *nodeLoad) bool {
 			return p.moveReplicaBySize(full.node, spare.node, full.diskBytes/16, full.diskBytes, "the node's disk is nearly full")
 		})
 	})
@@ -61,8 +61,8 @@ func (p *planner) balanceDisks(loads regionLoad) bool {
 	fullest := loads[len(loads)-1]
 	return slices.ContainsFunc(loads, func(spare *nodeLoad) bool {
 		gap := fullest.diskBytes - spare.diskBytes
-		// A small disk that has just been relieved must not get the replica back.
-		return gap > p.MaxGroupBytes && p.hasRoom(spare.node, 2*p.MaxGroupBytes) &&
+		// A small disk that has just shed a replica must not get it back.
+		return gap > p.MaxGroupBytes && p.hasDiskSpace(spare.node, 2*p.MaxGroupBytes) &&
 			p.moveReplicaBySize(fullest.node, spare.node, p.MaxGroupBytes/16, gap/2, "the node stores more data")
 	})
 }
@@ -79,7 +79,7 @@ func (p *planner) moveReplicaBySize(from, to kv.NodeID, minBytes, maxBytes uint6
 	}
 	for _, group := range p.listMovableReplicas(from, to) {
 		size := p.reports[from].FindReplica(group.ID).DiskBytes
-		if group.ID != kv.GlobalGroup && size > minBytes && size <= maxBytes && p.hasRoom(to, size) {
+		if group.ID != kv.GlobalGroup && size > minBytes && size <= maxBytes && p.hasDiskSpace(to, size) {
 			p.moveReplica(group, from, to, reason)
 			return true
 		}
@@ -92,7 +92,7 @@ func (p *planner) moveReplicaBySize(from, to kv.NodeID, minBytes, maxBytes uint6
 func (p *planner) divideLargeGroup(loads regionLoad) bool {
 	for _, group := range p.listHomeGroups() {
 		size := p.getGroupBytes(group)
-		index := slices.IndexFunc(loads, func(load *nodeLoad) bool { return p.hasRoom(load.node, size) })
+		index := slices.IndexFunc(loads, func(load *nodeLoad) bool { return p.hasDiskSpace(load.node, size) })
 		if p.isStable(group) && size > p.MaxGroupBytes && len(loads) > len(group.Voters) && index >= 0 {
 			p.divisions = append(p.divisions, division{keysRequest{group: group.ID}, 50, loads[index].node, "it is too large"})
 			return true
@@ -108,7 +108,7 @@ func (p *planner) combineSmallGroups() {
 		source := p.view.Groups[entry.Group]
 		for _, target := range groups[:max(0, slices.Index(groups, source))] {
 			if target.Partition == source.Partition && p.getGroupBytes(source)+p.getGroupBytes(target) < p.MaxGroupBytes/2 &&
-				!p.isNeededForSpread(source) && p.haveRoom(target.Voters, p.getGroupBytes(source)) {
+				!p.isNeededForSpread(source) && p.haveDiskSpace(target.Voters, p.getGroupBytes(source)) {
 				p.addMove(entry.Span, target, "both are small and the region is idle")
 				return
 			}

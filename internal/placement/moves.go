@@ -22,7 +22,7 @@ import (
 const moveRetryDelay = 2 * time.Second
 
 // MoveRange starts to move the regional range that contains routingKey to another group of its
-// partition, and returns that group. It creates a group if no other has room.
+// partition, and returns that group. It creates a group if no other has free space.
 func (c *Controller) MoveRange(ctx context.Context, routingKey []byte) (target kv.GroupID, err error) {
 	ranges, err := c.ListRanges(ctx, routingKey[:kv.KeyspacePrefixLength])
 	index := slices.IndexFunc(ranges, func(listed Range) bool { return listed.Span.Contains(routingKey) })

@@ -77,19 +77,19 @@ func runMovesWithFaults(t *testing.T, seed uint64) {
 		key := random.IntN(servertest.AccountCount)
 		servertest.WaitUntilTrue(t, connection, time.Minute, "SELECT regionsql.move_range('accounts', 'us-east', $1::int) > 0", key)
 		time.Sleep(time.Duration(random.IntN(600)) * time.Millisecond)
-		victims := []kv.NodeID{kv.NodeID(1 + random.IntN(3))}
+		faultyNodes := []kv.NodeID{kv.NodeID(1 + random.IntN(3))}
 		switch random.IntN(4) {
 		case 0:
-			cluster.Isolate(victims...)
+			cluster.Isolate(faultyNodes...)
 			time.Sleep(1500 * time.Millisecond)
 			cluster.Network.Heal()
 		case 1:
-			victims = []kv.NodeID{1, 2, 3, 5, 6}
+			faultyNodes = []kv.NodeID{1, 2, 3, 5, 6}
 			fallthrough
 		default:
-			cluster.Restart(victims...)
+			cluster.Restart(faultyNodes...)
 		}
-		cluster.WaitUntilReady(victims...)
+		cluster.WaitUntilReady(faultyNodes...)
 	}
 	waitForMoves(t, connection)
 	ledger.StopAndCheck(1, 4)

@@ -97,20 +97,20 @@ func (p *planner) isStable(group *topology.Group) bool {
 		p.isConverged(group) && p.reports.FindLeader(group.ID) == group.Voters[0]
 }
 
-// findOrAddTarget returns a group of source's partition that has room for source's rows, or nil if
+// findOrAddTarget returns a group of source's partition that has free space for source's rows, or nil if
 // the disks have none. leader, unless 0, leads it.
 func (p *planner) findOrAddTarget(source *topology.Group, leader kv.NodeID) *topology.Group {
 	sourceBytes := p.getGroupBytes(source)
 	for _, group := range p.listPartitionGroups(source.Partition) {
 		if group != source && (leader == 0 || group.Voters[0] == leader) &&
-			p.isStable(group) && p.getGroupBytes(group) < p.MaxGroupBytes/4 && p.haveRoom(group.Voters, sourceBytes) {
+			p.isStable(group) && p.getGroupBytes(group) < p.MaxGroupBytes/4 && p.haveDiskSpace(group.Voters, sourceBytes) {
 			return group
 		}
 	}
 	unrestricted, restricted := p.allocator, p.allocator
-	restricted.isLive = func(node kv.NodeID) bool { return p.isLive(node) && p.hasRoom(node, sourceBytes) }
+	restricted.isLive = func(node kv.NodeID) bool { return p.isLive(node) && p.hasDiskSpace(node, sourceBytes) }
 	voters := restricted.addGroup(source.Partition, leader).Voters
-	if len(voters) < len(unrestricted.addGroup(source.Partition, leader).Voters) || !p.haveRoom(voters, sourceBytes) {
+	if len(voters) < len(unrestricted.addGroup(source.Partition, leader).Voters) || !p.haveDiskSpace(voters, sourceBytes) {
 		return nil
 	}
 	return p.addTarget(source.Partition, voters)

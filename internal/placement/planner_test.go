@@ -266,11 +266,11 @@ func TestPlacementRespectsFreeDiskSpace(t *testing.T) {
 		p := startPlanner(groupBytes, small)
 		delete(p.reports, 5)
 		if p.planRepairs(map[kv.NodeID]bool{5: true}); !p.view.Groups[2].HasReplica(expected) {
-			t.Errorf("without room on node %d a repair chose the voters %v", small, p.view.Groups[2].Voters)
+			t.Errorf("without free space on node %d a repair chose the voters %v", small, p.view.Groups[2].Voters)
 		}
 	}
 	if target := startPlanner(groupBytes, 1, 2, 3, 4, 5, 6, 7).findOrAddTarget(group, 0); target != nil {
-		t.Errorf("with room on two nodes a move got the target %+v", target)
+		t.Errorf("with free space on two nodes a move got the target %+v", target)
 	}
 
 	p := startPlanner(1<<30, 2, 5)

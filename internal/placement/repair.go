@@ -70,7 +70,7 @@ func (p *planner) repairGroup(group *topology.Group, dead map[kv.NodeID]bool) {
 	for _, id := range slices.Backward(replicas) {
 		if zoneCounts[p.view.Nodes[id].Zone] > 1 {
 			replacement := p.chooseNode(group, p.region)
-			if replacement != 0 && p.hasRoom(replacement, p.getGroupBytes(group)) &&
+			if replacement != 0 && p.hasDiskSpace(replacement, p.getGroupBytes(group)) &&
 				zoneCounts[p.view.Nodes[replacement].Zone] < zoneCounts[p.view.Nodes[id].Zone]-1 {
 				p.moveReplica(group, id, replacement, "its zone has fewer replicas")
 				return

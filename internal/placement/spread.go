@@ -49,7 +49,7 @@ func (p *planner) listPartitionGroups(partition kv.Partition) []*topology.Group 
 func (p *planner) listFreeNodes(groups []*topology.Group) (nodes []kv.NodeID) {
 	for _, node := range p.view.ListRegionNodes(p.region) {
 		isVoter := slices.ContainsFunc(groups, func(group *topology.Group) bool { return slices.Contains(group.Voters, node.ID) })
-		if !isVoter && node.State == topology.Active && p.isLive(node.ID) && p.hasRoom(node.ID, 0) {
+		if !isVoter && node.State == topology.Active && p.isLive(node.ID) && p.hasDiskSpace(node.ID, 0) {
 			nodes = append(nodes, node.ID)
 		}
 	}
@@ -173,19 +173,19 @@ func (p *planner) moveUpperHalf(pieces []spreadPiece, targets []kv.GroupID) []sp
 		target = p.addTarget(source.Partition, voters)
 		targets[pieces[middle].target] = target.ID
 	}
-	if !p.haveRoom(target.Voters, p.getGroupBytes(source)) {
+	if !p.haveDiskSpace(target.Voters, p.getGroupBytes(source)) {
 		return nil
 	}
 	p.addMove(span, target, "spread the partition over the region's nodes")
 	return slices.Concat(pieces[:middle], pieces[middle+1:])
 }
 
-// chooseVoterSet returns nodes that are free for source's partition and have room for its rows, or
+// chooseVoterSet returns nodes that are free for source's partition and have free space for its rows, or
 // nil. It prefers the voters of another partition's group.
 func (p *planner) chooseVoterSet(source *topology.Group) []kv.NodeID {
 	free := p.listFreeNodes(p.listPartitionGroups(source.Partition))
 	isUsable := func(node kv.NodeID) bool {
-		return slices.Contains(free, node) && p.hasRoom(node, p.getGroupBytes(source))
+		return slices.Contains(free, node) && p.hasDiskSpace(node, p.getGroupBytes(source))
 	}
 	for _, group := range p.listHomeGroups() {
 		if !slices.ContainsFunc(group.Voters, func(node kv.NodeID) bool { return !isUsable(node) }) {

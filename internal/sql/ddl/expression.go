@@ -99,7 +99,7 @@ func isFixedLiteral(expression exec.Expr) bool {
 		return ok
 	}
 	first, firstError := cast.Conversion.Eval(&builtin.Context{}, literal.Value)
-	second, secondError := cast.Conversion.Eval(&builtin.Context{Env: unusualEnv}, literal.Value)
+	second, secondError := cast.Conversion.Eval(&builtin.Context{Env: nonDefaultEnv}, literal.Value)
 	pgerror.Raise(cmp.Or(firstError, secondError))
 	return types.Equal(first, second)
 }

@@ -10,8 +10,8 @@ import (
 	"regionsql/internal/sql/types"
 )
 
-// unusualEnv differs from the zero Env in everything on which the input of a date or time depends.
-var unusualEnv = types.Env{Location: time.FixedZone("", int(time.Hour.Seconds())), TransactionTime: time.Unix(1, 0), IsDayFirst: true}
+// nonDefaultEnv differs from the zero Env in everything on which the input of a date or time depends.
+var nonDefaultEnv = types.Env{Location: time.FixedZone("", int(time.Hour.Seconds())), TransactionTime: time.Unix(1, 0), IsDayFirst: true}
 
 // newFreezingEnvironment returns an environment in which compiling a syntax tree rewrites its date
 // and time literals, so that they mean in every session what they mean in this one now.
@@ -22,7 +22,7 @@ func (s *statement) newFreezingEnvironment() *plan.Environment {
 			return
 		}
 		value := pgerror.Must(types.ParseText(&s.Context.Env, t, literal.Sval))
-		for _, other := range [...]*types.Env{nil, &unusualEnv} {
+		for _, other := range [...]*types.Env{nil, &nonDefaultEnv} {
 			if otherValue, err := types.ParseText(other, t, literal.Sval); err != nil || !types.Equal(value, otherValue) {
 				literal.Sval = types.FormatText(&s.Context.Env, t, value)
 			}
