@@ -47,8 +47,9 @@ Repricing on top of that took 24 to 31 s in one statement and 42 to 45 s in batc
 ## The gateway
 
 - An insertion into the temporary store per key, and reading it back, were about half of a `COPY`'s gateway CPU. Ordered keys are now stored in blocks.
-- With the global leader in another region after a failover, each page of an `UPDATE` crossed the WAN: 100,000 rows took 16.5 s, with the
-  failover and a retry. The scan now locks its span in one request and reads the local replica.
+- Repricing 100,000 rows took 16.5 s with the global leader killed. We blamed each page's trip to the new leader, so the scan now locks its
+  span in one request and reads the local replica. That gave only 15.0 s. The log then showed 8.4 s spent repeating the failed stage
+  requests one at a time; they are now repeated together.
 - Each recorded read kept its page's response alive: the gateway of an 8-million-row `UPDATE` reached 3,837 MiB, and 1,841 MiB after the fix.
 
 Peak resident MiB of the three nodes of one region, with `--cache-size 256MiB`, rows of 110 bytes, data on tmpfs, one run each:
@@ -75,3 +76,27 @@ so the global leader now paces large commits at 7 µs a row.
 
 With 2,000 batches, the statements themselves ran all at once, and then held their locks and pins in the leader's queue. They now wait at
 a gate in the gateway before they lock anything, share their snapshots, and lock spans. Those three changes were not measured separately.
+
+## Full size
+
+15 nodes and the driver on one otherwise idle 32-vCPU machine, on disk. `workload init shop --products 4000000` took 102 s (138 s before
+ingestion). Then `workload run reprice --rate 750 --duration 32s` changed 2 million rows. These are single runs in sequence on the same data,
+before the two changes for a killed leader. Latencies are the worst region's; no answer was wrong.
+
+| Variant | Duration | Product page p99 | Local checkout p99 | Slowest catalog read |
+| --- | --- | --- | --- | --- |
+| One `UPDATE` | 7.7 s | 7.6 ms | 33 ms | 237 ms |
+| The same without added processors | 9.3 s | 8.4 ms | 40 ms | 61 ms |
+| `--rollback` (16 s) | 5.8 s | 5.3 ms | 29 ms | 48 ms |
+| `--hold 60s` (96 s) | 70.9 s | 5.5 ms | 33 ms | 117 ms |
+| `--batches 2000` | 16.5 s | 532 ms | 824 ms | 1,291 ms |
+| The same without added processors | 21.0 s | 298 ms | 615 ms | 1,232 ms |
+| `--batches 2000` again, last, after a restart | 44.8 s | 1,831 ms | 4,415 ms | Some failed |
+| `scenario reprice-batches-kill-leader` | 18.3 s | 557 ms | 753 ms | 1,127 ms |
+| `scenario reprice-kill-leader` | Stopped after 115 s | | | |
+
+The mix alone takes about half of that machine. In batches, every node installs, folds and compacts each row, and the driver's start delay
+shows that the machine then ran short of CPU. That is the likely cause of the misses, but no profile at this size confirms it.
+
+The added Go processors (`internal/background`) have no proven gain here. They were built because, on five nodes with 8 cores, the product page's p99
+during one `UPDATE` was 35 and 113 ms in two regions with 2 processors a node, and 17 and 14 ms with 6 (single runs, after different kinds of load).

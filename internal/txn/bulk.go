@@ -202,7 +202,7 @@ func (s *stager) sendRequests(ctx context.Context, completeCount, inFlightLimit 
 		s.startCalls([]*call{&s.requests[s.startedCount].call})
 	}
 	for ; s.startedCount > inFlightLimit; s.startedCount-- {
-		if err := s.awaitRequest(ctx, s.requests[0]); err != nil {
+		if err := s.awaitOldestRequest(ctx); err != nil {
 			return err
 		}
 		s.requests = slices.Delete(s.requests, 0, 1)
@@ -210,12 +210,22 @@ func (s *stager) sendRequests(ctx context.Context, completeCount, inFlightLimit 
 	return s.enforceMemoryBudget()
 }
 
-// awaitRequest waits for a started request, and repeats it after a transient failure. A slow preload
+// awaitOldestRequest waits for the oldest request, and repeats it after a transient failure. A slow preload
 // is no sign of an unavailable leader, so it counts as a lock wait.
-func (s *stager) awaitRequest(ctx context.Context, started *stageCall) error {
+func (s *stager) awaitOldestRequest(ctx context.Context) error {
+	started := s.requests[0]
 	calls, options, retry := []*call{&started.call}, callOptions{waitsForLocks: true}, s.newRetryBudget()
 	if err := s.awaitCalls(ctx, calls, options, &retry); err != nil {
 		return err
+	}
+	if started.response.Status.IsTransient() {
+		// The other started requests have usually failed too, so they are repeated in parallel.
+		for _, other := range s.requests[1:s.startedCount] {
+			calls = append(calls, &other.call)
+		}
+		if err := s.awaitCalls(ctx, calls, options, &retry); err != nil {
+			return err
+		}
 	}
 	if err := s.runCalls(ctx, calls, options, &retry); err != nil {
 		return err
