@@ -48,8 +48,8 @@ Repricing on top of that took 24 to 31 s in one statement and 42 to 45 s in batc
 
 - An insertion into the temporary store per key, and reading it back, were about half of a `COPY`'s gateway CPU. Ordered keys are now stored in blocks.
 - Repricing 100,000 rows took 16.5 s with the global leader killed. We blamed each page's trip to the new leader, so the scan now locks its
-  span in one request and reads the local replica. That gave only 15.0 s. The log then showed 8.4 s spent repeating the failed stage
-  requests one at a time; they are now repeated together.
+  span in one request and reads the local replica. That gave only 15.0 s. The failed commit had taken 8.4 s and 14 rounds of
+  requests. Repeating failed stage requests together instead of one at a time gave 11.5 s (single runs on 8 shared cores).
 - Each recorded read kept its page's response alive: the gateway of an 8-million-row `UPDATE` reached 3,837 MiB, and 1,841 MiB after the fix.
 
 Peak resident MiB of the three nodes of one region, with `--cache-size 256MiB`, rows of 110 bytes, data on tmpfs, one run each:
