@@ -18,6 +18,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"golang.org/x/sync/errgroup"
 
+	"regionsql/internal/admission"
 	"regionsql/internal/kv"
 	"regionsql/internal/pgerror"
 	"regionsql/internal/replica"
@@ -46,6 +47,7 @@ type Gateway struct {
 	forwardHandler     atomic.Pointer[kv.ForwardHandler]
 	precedenceFailures precedenceFailures
 	forwardWorkers     workerpool.Pool[transport.Request]
+	forwardPacer       admission.Pacer[transport.Request]
 	// ctx bounds the steps of a commit that a client's cancellation must not interrupt.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -57,8 +59,9 @@ func NewGateway(config Config) *Gateway {
 	g.memoryBudgetBytes = cmp.Or(config.MemoryBudgetBytes, defaultMemoryBudgetBytes)
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.forwardWorkers = workerpool.Pool[transport.Request]{RunTask: g.runForwarded, MaxIdleCount: maxIdleForwardWorkers, ClaimCount: 1}
+	g.forwardPacer.StartTask, g.forwardPacer.Probe = g.serveForward, admission.MeasureQueueDelay
 	g.host.SetRegistry(&g.registry)
-	g.host.Transport.Handle(protocol.MethodForward, g.serveForward)
+	g.host.Transport.Handle(protocol.MethodForward, g.forwardPacer.SubmitTask)
 	g.host.Transport.Handle(protocol.MethodListLocks, g.serveListLocks)
 	g.host.Transport.Handle(protocol.MethodPrecedenceFailure, g.servePrecedenceFailure)
 	return g
