@@ -39,8 +39,8 @@ func (t *transaction) recordLockHome(home kv.RegionID) error {
 		return t.fail(newSerializationError("pending updates of a locked row by cross-region transactions"))
 	}
 	// The notice yields the holds on a draining row, so a transaction that keeps its locks sends none.
-	isHold := func(written bufferedWrite) bool { return written.Kind == protocol.Add }
-	if t.isDeferred() && t.mayYield() && slices.ContainsFunc(t.writes.entries, isHold) {
+	// It also makes the waiters for the transaction's exclusive locks yield theirs.
+	if t.isDeferred() && t.mayYield() {
 		t.gateway.host.SendFinish(protocol.Finish{Groups: t.lockedGroups, Txn: t.id, KeepLocks: true, IsDeferred: true})
 	}
 	return nil

@@ -170,3 +170,31 @@ func TestDrainEndsDespiteHoldsThatTurnGlobal(t *testing.T) {
 		expectEqual(c, "stock", c.read(1, stock), 0)
 	})
 }
+
+func TestWaitersYieldOnceTheLockHolderTurnsGlobal(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		first, second, remote := newKey(partitionA, "first"), newKey(partitionA, "second"), newKey(partitionW, "remote")
+		c.begin(1).put(first, 10).put(second, 10).put(remote, 10).commit()
+		holder := c.begin(1)
+		holder.update(second, holder.lock(second)-1).lock(remote)
+		results := append(c.startBuyers(second, 2), startOperation(func() error {
+			buyer := c.begin(2)
+			buyer.reserve(first, 1)
+			buyer.reserve(second, 1)
+			return buyer.tryCommit()
+		}))
+		time.Sleep(100 * time.Millisecond)
+		written := startOperation(func() error {
+			writer := c.begin(2)
+			return writer.update(first, writer.lock(first)-1).tryCommit()
+		})
+		time.Sleep(100 * time.Millisecond)
+		expectEqual(c, "finished writers of the first row", len(written), 1)
+		holder.commit()
+		for _, result := range append(results, written) {
+			c.expectCode(<-result, "")
+		}
+		expectEqual(c, "first row", c.read(1, first), 8)
+		expectEqual(c, "second row", c.read(1, second), 6)
+	})
+}

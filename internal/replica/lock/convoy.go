@@ -9,8 +9,8 @@ import (
 
 // A global transaction keeps an exclusive lock for hundreds of milliseconds, so a hot row can serve
 // only about one a second. These rules keep the excess from stalling everyone else: a transaction
-// that waits for such a row yields its other locks, and each such lock is followed by a cooldown in
-// which no drain starts. Neither affects safety, since a prepare takes its locks again (S7).
+// that waits for such a row, or for a draining one, yields its other locks, and each such lock is followed
+// by a cooldown in which no drain starts. Neither affects safety, since a prepare takes its locks again (S7).
 const (
 	// minContenderCount is the number of holds and waiters from which a row's waiters yield.
 	minContenderCount = 4
@@ -18,8 +18,12 @@ const (
 	maxWaitBeforeYield  = 20 * time.Millisecond
 	maxDrainBeforeYield = 600 * time.Millisecond
 	// cooldownPerWaiter bounds the rate at which global transactions delay a row's escrow requests.
-	cooldownPerWaiter = 10 * time.Millisecond
+	cooldownPerWaiter = 25 * time.Millisecond
 	maxCooldown       = 5 * time.Second
+	// maxHoldDelay is how long exclusive locks may follow one another while an escrow request waits.
+	maxHoldDelay = 200 * time.Millisecond
+	// maxPriorityRows bounds the locks that hasPriority visits.
+	maxPriorityRows = 32
 )
 
 // hasDeferredHold disregards ignored, which may be nil.
@@ -31,15 +35,31 @@ func (r *rowLock) hasDeferredHold(ignored *hold) bool {
 
 func (r *rowLock) isCoolingDown() bool { return time.Now().Before(r.escrow.cooldownEnd) }
 
-// startCooldown follows the release of a committed global transaction's exclusive lock.
-func (r *rowLock) startCooldown() {
-	var cooldown time.Duration
+// recordExclusiveRelease gives the row to all waiting local holds, as one batch, if one has waited for
+// maxHoldDelay. In arrival order each exclusive request would split them, and a long queue would be
+// served more slowly than it grows. The lock of a committed global transaction also starts a cooldown.
+func (r *rowLock) recordExclusiveRelease(isGlobalCommit bool) {
+	now := time.Now()
+	var cooldown, longestWait time.Duration
 	for _, waiter := range r.queue.waiters {
 		if waiter.mode.isEscrow() {
-			cooldown += cooldownPerWaiter
+			cooldown, longestWait = cooldown+cooldownPerWaiter, max(longestWait, now.Sub(waiter.since))
 		}
 	}
-	r.escrow.cooldownEnd, r.escrow.followsGlobalLock = time.Now().Add(min(cooldown, maxCooldown)), true
+	r.escrow.lastExclusiveRelease = now
+	r.escrow.resumesHoldsFirst = longestWait >= maxHoldDelay || isGlobalCommit && cooldown > 0
+	if isGlobalCommit {
+		r.escrow.cooldownEnd = now.Add(min(cooldown, maxCooldown))
+	}
+}
+
+// hasPriority reports whether the owner's request for mode overtakes starving waiters: it is for a
+// local hold, and one of the owner's first rows has a starving waiter too. Otherwise each hot row would
+// stay closed for the sum of the waits at the others. That waiter stops the supply of such requests.
+func (o *Owner) hasPriority(mode Mode) bool {
+	return mode.isEscrow() && !mode.IsDeferred && slices.ContainsFunc(o.holds[:min(len(o.holds), maxPriorityRows)], func(held *hold) bool {
+		return held.row.queue.findStarvingWaiter(held.mode, nil) != nil
+	})
 }
 
 // needsDrain reports whether the waiter conflicts with deferred holds, on a row that has had holds.
@@ -63,7 +83,7 @@ func (w *Waiter) awaitsDrain(now time.Time) bool {
 func (w *Waiter) mustYield(now time.Time) bool {
 	row, limit := w.queue.row, maxWaitBeforeYield
 	if !w.MayYield || row == nil || row.escrow == nil || w.mode.isEscrow() && w.awaitsEscrow ||
-		len(row.holds)+len(row.queue.waiters) < minContenderCount || !row.hasDeferredHold(nil) {
+		len(row.holds)+len(row.queue.waiters) < minContenderCount || !row.hasDeferredHold(nil) && !row.isDraining() {
 		return false
 	}
 	if own := row.findHold(w.owner); own != nil && own.mode.IsExclusive {

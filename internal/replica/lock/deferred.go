@@ -18,6 +18,7 @@ const (
 	// maxPrecededRows bounds the preceding locks of one owner, which each of its prepares visits.
 	maxPrecededRows = 32
 	// maxPrecedenceWait is how long a request waits for a chance to precede before it drains the row.
+	// Each exclusive lock restarts that time, or a backlog of them would keep global holds out for good.
 	maxPrecedenceWait = time.Second
 )
 
@@ -73,7 +74,7 @@ func (t *Table) AcquirePreceding(owner *Owner, key []byte, isStable func() bool)
 func (t *Table) maybeStartDrain(waiter *Waiter) {
 	row := waiter.queue.row
 	if row != nil && row.escrow != nil && !waiter.mode.isEscrow() && !row.isDraining() && !row.isCoolingDown() &&
-		(!waiter.mode.IsPreceding || time.Since(waiter.since) >= maxPrecedenceWait) {
+		(!waiter.mode.IsPreceding || min(time.Since(waiter.since), time.Since(row.escrow.lastExclusiveRelease)) >= maxPrecedenceWait) {
 		t.grant(waiter.owner, nil, row, row.findHold(waiter.owner), Mode{IsDraining: true})
 		row.escrow.drainStart = time.Now()
 	}

@@ -85,8 +85,9 @@ type escrowState struct {
 	forms   []linearForm
 	// drainStart is that of the latest drain, and cooldownEnd the earliest start of the next (convoy.go).
 	drainStart, cooldownEnd time.Time
-	// followsGlobalLock is set from the start of a cooldown until the waiters are resumed.
-	followsGlobalLock bool
+	lastExclusiveRelease    time.Time
+	// resumesHoldsFirst may be set from the release of an exclusive lock until the waiters are resumed.
+	resumesHoldsFirst bool
 }
 
 type linearForm struct {

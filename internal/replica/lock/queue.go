@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxBypass is how long compatible requests may overtake a waiter.
-	maxBypass = 2 * time.Second
+	maxBypass = 700 * time.Millisecond
 	// maxQueueLength bounds the waiters of one lock.
 	maxQueueLength = 16384
 	// maxEdgesPerQueue bounds the holder edges reported for the waiters behind a queue's first.
@@ -154,7 +154,7 @@ func (t *Table) ResumeWaiters() {
 
 // The waiters of a row with escrow holds resume in this order.
 const (
-	// rankDelayedLocalHold has waited for a global transaction's lock. Any exclusive request may turn out to be another such.
+	// rankDelayedLocalHold has waited for a global transaction's lock, or for maxHoldDelay.
 	rankDelayedLocalHold = iota
 	rankStarving
 	// rankPreceding and rankLocalHold keep the row for milliseconds.
@@ -166,14 +166,14 @@ const (
 )
 
 func (r *rowLock) orderForResumption(waiters []*Waiter) {
-	now, followsGlobalLock := time.Now(), r.escrow.followsGlobalLock
-	r.escrow.followsGlobalLock = false
-	slices.SortStableFunc(waiters, func(a, b *Waiter) int { return a.getRank(now, followsGlobalLock) - b.getRank(now, followsGlobalLock) })
+	now, resumesHoldsFirst := time.Now(), r.escrow.resumesHoldsFirst
+	r.escrow.resumesHoldsFirst = false
+	slices.SortStableFunc(waiters, func(a, b *Waiter) int { return a.getRank(now, resumesHoldsFirst) - b.getRank(now, resumesHoldsFirst) })
 }
 
-func (w *Waiter) getRank(now time.Time, followsGlobalLock bool) int {
+func (w *Waiter) getRank(now time.Time, resumesHoldsFirst bool) int {
 	switch {
-	case w.mode.isEscrow() && !w.mode.IsDeferred && followsGlobalLock:
+	case w.mode.isEscrow() && !w.mode.IsDeferred && resumesHoldsFirst:
 		return rankDelayedLocalHold
 	case w.isStarving(now):
 		return rankStarving

@@ -176,16 +176,16 @@ func (r *rowLock) countMode(mode Mode, change int) {
 	}
 }
 
-// findConflict returns what keeps a transaction that holds own, which may be nil, from adding mode.
-func (r *rowLock) findConflict(own *hold, mode Mode) *Conflict {
-	if r != nil && (r.isHeldAgainst(own, mode) || own == nil && r.queue.findStarvingWaiter(mode, nil) != nil) {
+// findConflict returns what keeps owner, which holds own or nil, from adding mode.
+func (r *rowLock) findConflict(owner *Owner, own *hold, mode Mode) *Conflict {
+	if r != nil && (r.isHeldAgainst(own, mode) || own == nil && r.queue.findStarvingWaiter(mode, nil) != nil && !owner.hasPriority(mode)) {
 		return &Conflict{queue: &r.queue, mode: mode}
 	}
 	return nil
 }
 
 func (t *Table) findRowConflict(owner *Owner, key []byte, row *rowLock, own *hold, mode Mode) *Conflict {
-	if conflict := row.findConflict(own, mode); conflict != nil {
+	if conflict := row.findConflict(owner, own, mode); conflict != nil {
 		return conflict
 	}
 	return t.spans.findConflict(owner, kv.Span{Start: key}, mode)
@@ -292,8 +292,8 @@ func (t *Table) Release(owner *Owner, status protocol.Status) {
 		row.holds = slices.Delete(row.holds, len(row.holds)-1, len(row.holds))
 		row.countMode(released.mode, -1)
 		row.escrow.count(released.escrow, -1)
-		if owner.isEffective && released.mode.IsExclusive && row.escrow != nil {
-			row.startCooldown()
+		if released.mode.IsExclusive && row.escrow != nil {
+			row.recordExclusiveRelease(owner.isEffective)
 		}
 		t.markDirty(&row.queue)
 	}
