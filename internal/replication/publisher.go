@@ -47,12 +47,24 @@ func (g *Group) handleSubscription(from kv.NodeID, request *subscription) {
 	cursor.expiresAt, cursor.acknowledgedIndex = now+subscriptionTimeout, request.lastIndex
 	cursor.sentIndex = max(cursor.sentIndex, request.lastIndex)
 	if request.hasReaders {
-		g.readUntil = max(g.readUntil, now+2*subscriptionRenewalInterval)
+		g.recordSubscriberRead()
 	}
 	if !cursor.wasShipped {
 		g.sendShipment(cursor)
 	}
 	cursor.wasShipped = false
+}
+
+// recordSubscriberRead extends readUntil. A relay passes the first read on to its own sources at once.
+func (g *Group) recordSubscriberRead() {
+	now := g.manager.now
+	hadReaders := now < g.readUntil
+	g.readUntil = max(g.readUntil, now+2*subscriptionRenewalInterval)
+	if !hadReaders {
+		for _, s := range g.sources {
+			g.sendSubscription(s, actionRenew)
+		}
+	}
 }
 
 func (g *Group) expireSubscribers() {

@@ -3,6 +3,7 @@ package replication
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"regionsql/internal/kv"
@@ -53,9 +54,23 @@ func TestRegionalLogIsRelayedInsideARegion(t *testing.T) {
 		c.isolate(4)
 		time.Sleep(time.Second)
 		c.requireThroughout("the others replace their relay", time.Second, c.isFresh(regionalGroup, idleLag, 5, 6, 7))
+		synctest.Wait() // The heartbeat of this instant reaches both followers, so they campaign in their order.
 		c.isolate(1)
 		time.Sleep(1200 * time.Millisecond)
 		c.requireThroughout("the replicas follow the new leader", time.Second, c.isFresh(regionalGroup, idleLag, 5, 6, 7))
+	})
+}
+
+func TestRelayReportsAReaderWithoutWaitingForItsRenewal(t *testing.T) {
+	runCluster(t, 1, []int{3, 3}, func(t *testing.T, c *cluster) {
+		c.createGroup(regionalGroup, threeVoters, 4, 5, 6)
+		c.write(regionalGroup, 1, 10)
+		elapsed := time.Since(c.nodes[4].manager.startTime)
+		time.Sleep(getNextMultiple(elapsed+2*activityRetentionDuration, subscriptionRenewalInterval) + time.Millisecond - elapsed)
+		c.getMachine(6, regionalGroup).group.NoteRead()
+		time.Sleep(tickInterval + wanRoundTrip + idleCloseInterval)
+		activeLag := wanRoundTrip/2 + activeCloseInterval + time.Millisecond
+		c.requireThroughout("a read speeds up closing", time.Second, c.isFresh(regionalGroup, activeLag, 6))
 	})
 }
 
