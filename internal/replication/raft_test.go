@@ -3,6 +3,7 @@ package replication
 import (
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"regionsql/internal/kv"
@@ -173,6 +174,9 @@ func TestGroupsShareLogSyncs(t *testing.T) {
 func TestStorageErrorEndsLeadership(t *testing.T) {
 	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
 		c.nodes[1].isFull.Store(true)
+		// The followers can commit this entry before the leader's log writer has run.
+		c.write(regionalGroup, 1, 10)
+		synctest.Wait()
 		c.write(regionalGroup, 5, 10)
 		if leader := c.findLeader(regionalGroup); leader.node == 1 || !c.nodes[1].hasFailed.Load() {
 			t.Errorf("leader = %d, error reported = %t", leader.node, c.nodes[1].hasFailed.Load())
