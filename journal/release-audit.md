@@ -1,9 +1,91 @@
 # Release audit
 
-The auditor was a model that did not write the code. It checked the promises of the README and of
-[guarantees.md](../docs/guarantees.md) on 15 processes from `regionsql sim start`, on 12 cores of a shared machine.
+Each auditor was a model that did not write the code. It checked the promises of the README and of `docs/` on 15 processes from
+`regionsql sim start`, with its own client and checker. Those share no code with `internal/workload` and are not in the repository.
 
-## Method
+## Second audit
+
+### Clocks
+
+The audit began with a review of [the last changes to the clock](protocol-review.md#clock-bounds-and-global-failover). All three defects
+occur with every clock inside the bound. The last two come from reading, and are reproduced by unit tests only.
+
+| Defect | Fix |
+| --- | --- |
+| All clocks take an undetected step back, which no HLC follows. Reads missed 1 ms of commits in the restored test. | Every limit and wait uses E + 2E/25. Settling takes 4 ms longer, as do the remote reads of a region's slowest node. |
+| After all clocks stepped far back, a node waited only for the timestamps that it had heard of. | It also waits for its uncertainty limit at the step. |
+| A leader elected before its step forward was confirmed took its floor from the old time, while its predecessor had served at the new one. | It waits E after the confirmation. |
+
+The other exceptions in [guarantees.md](../docs/guarantees.md#detection-of-a-bad-clock) all need two clocks more than E apart.
+
+### Method
+
+All data is modelled as counters, and each write also inserts its id into a ledger, which gives the true outcome of every attempt. A hot row
+has one bit field per escrow client, so a read shows whose updates it saw. About 190 connections record each statement, its rows and its times.
+Before each run, the checker must reject 15 small histories that each break one promise.
+
+- **Writes:** read-modify-write, `FOR UPDATE` and `RETURNING`, local, across regions, with `direct_commit` and on global rows; the same on hot
+  rows beside escrow updates from five regions; a sale of 150 units every 15 s; a sliding window of inserts and deletes; a unique key contested by
+  all regions; bulk `UPDATE`, and `DELETE` with `COPY`, of 30,000 rows beside small updates; range moves. One block in 20 is rolled back.
+- **Reads:** by key, absent keys, forward, reverse and index scans, blocks, and bounds of 0.1, 1 and 5 s. Caches are 32 MiB.
+- **Faults**, in seeded order: the regional and the global leader killed and paused; a wiped disk; an older disk while the only other current
+  copy is paused; all nodes killed; the primary and another region cut off; one-way partitions; 5% loss; clock steps inside and past the bound;
+  a drain; overload; a backup during a failover, which is then restored.
+
+Data was in memory, and the machine was shared (load average 50 to 110 on 32 cores). A full run takes 312 s.
+
+| Seed | Code | Commits | Reads | Unknown outcomes / of which committed | Result |
+| --- | --- | --- | --- | --- | --- |
+| 1, backup only | Before the fixes | 9,538 | 23,776 | 4 / 2 | **Deleted rows returned** |
+| 1 | `9dd9caa` | 131,449 | 322,446 | 105 / 46 | No wrong answer; one false report of a late statement; no `53000` |
+| 2 | `d3199da` | 93,504 | 193,832 | 107 / 43 | No wrong answer; **two statements past their timeout**; no `53000` |
+| 3 | `3026bcf` | 79,672 | 194,148 | 115 / 45 | No violation; no `53000` |
+| 4, overload only | `c4e2f71` | 11,573 | 28,312 | 11 / 6 | No violation; no `53000` |
+| 4 | `c4e2f71` | 76,838 | 189,493 | 388 / 45 | Passed, with 1,248 refusals for overload |
+
+In the full runs, a cut-off region committed for at most 2.2 s, and local inserts elsewhere paused for at most 0.4 s.
+
+### Promises
+
+| Promise | Check |
+| --- | --- |
+| Durability; truthful errors; at most once | Acknowledged ids are in the ledger once, failed ones (`53000` included) are not, and all 15 nodes end with matching counters |
+| Strict serializability | No two commits replace one value, and the writers' dependencies have no cycle with real time |
+| Serializable snapshots; atomic bulk writes | No cycle among writers and readers, bounded-stale ones included; all rows of a bulk write agree |
+| No oversell or false sold-out | At most 150 commits; "0 rows" is a read of 150 |
+| Freshness; no going back in time | A read, in a failed transaction too, lies between the writes acknowledged before it and those begun before its end, and is not below an earlier read |
+| Bounded staleness | The timestamp is within the bound, and the value agrees with it to within E |
+| A cut-off region rejects writes | None from outside is acknowledged, and none from inside after 3 s |
+| The other regions keep committing | Gaps between their local commits are at most 3 s, and global tables take writes |
+| Unique keys hold across regions | One commit per value |
+| `unavailable_timeout` | The duration of each small statement that waits for no lock, with timeouts of 2 and 5 s |
+| A backup is one fresh snapshot | The restored cluster is checked as one default read that ran during the backup |
+| Documented errors; recovery | No other SQLSTATE, no statement over 40 s, no crash; every node answers at the end |
+
+The checks of the gaps and of the timeout allow 0.5 s for scheduling.
+
+### Findings
+
+- **Rows of a bulk `DELETE` came back**, in reads and in a backup, and a transaction then wrote on them. The rewrite's table was built with the
+  options of Pebble's last level, where deletions are marked obsolete and readers skip them. A compaction ended that, but pages cached meanwhile
+  kept the rows. `TestS15IngestedDeletionsHideFlushedRows` covers it.
+- **`58R01` came late** in two cases, in virtual time after 7.8 and 8.1 s instead of 5. A global leader that was cut off held a commit for about 3 s
+  before it stepped down, which counted as a lock wait. A read that waited for a direct commit in doubt, and succeeded, left the whole
+  timeout to the statement's next read. Both waits now count, and that leader steps down once most voters are unreachable.
+- One report was the checker's error: after `40001`, a block of reads takes locks, and lock waits do not count. The timed blocks are now `READ ONLY`.
+- 1,000 waiting clients drew no `53000` from a node that background work had raised to 6 processors, since the quota grows with those. The audit uses 3,500.
+  That sudden overload also gave 274 `40003` and 210 `58R01` in 7,152 attempts with seed 4. They were truthful. Not changed.
+
+### Not checked
+
+Rates and latency objectives; that reads stay in their region; power loss, since `kill` keeps unsynced writes; gradual drift; schema changes
+and decommissioning under faults; sequences, advisory locks and roles; limits, TLS and the deployment guide; the examples.
+
+## First audit
+
+It ran on 12 cores of a shared machine.
+
+### Method
 
 The auditor wrote its own client and checker, which share no code with `internal/workload` and are not in the repository. Every row
 is a counter, and every small write also inserts its unique id into a ledger, so the final ledger gives the true outcome of each attempt.
@@ -22,7 +104,7 @@ escrow updates, read-modify-write transactions, shipped statements, two-region t
 rollback and with the global leader killed. As a control, bounded-stale reads were recorded as default reads; the checker reported 25
 violations in 8 s.
 
-## Promises
+### Promises
 
 | Promise | How checked | Result |
 | --- | --- | --- |
@@ -42,7 +124,7 @@ violations in 8 s.
 | `58R01` within `unavailable_timeout` | Timed statements sent just after a cut | **Failed** at 6.1 s; 5.06 s after the fixes, with psql's start |
 | Examples | `demo`, `start --single-node`, `node status`, `backup`, `restore`, and the SQL of the README and of the schema, session and monitoring pages | One named a column that its table lacks; corrected |
 
-## Findings
+### Findings
 
 - A request that may wait for a lock started its timeout only once the transport had detected the failure. The first fix covered
   exclusive locks; timing it again on real processes showed that escrow requests still took 5.9 s.
@@ -55,7 +137,7 @@ Reading found no defect in duplicated requests, the latch, the history hash tabl
 resumed waiters, pooled read calls, write coalescing, the outlier clock rule or escrow with joins. Patches were also tried in SQL, before and
 after a fold, with NULLs, added columns with defaults, savepoints, a covering index and 130 columns.
 
-## Not checked
+### Not checked
 
 Peak rates and latency objectives; power loss, since the simulator's `kill` keeps unsynced writes; gradual clock drift; TLS and the
 deployment guide; the example service.
