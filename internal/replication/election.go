@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionsql/internal/transport"
@@ -96,17 +97,33 @@ func (m *member) campaignIfDue() {
 	if m.log.requiredSequence > m.manager.writer.durableSequence {
 		return // the previous campaign still waits for the disk
 	}
-	// An election takes two round trips and two syncs.
-	timeout := 2*(tickInterval+m.getMaxRoundTrip()+m.manager.writer.lastWriteDuration) + m.getElectionBackoff()
-	m.campaignAt = now + timeout + rand.N(timeout)
+	m.restartElectionTimeout()
 	m.step(raftpb.Message{Type: raftpb.MsgForgetLeader})
 	assertNoError(m.node.Campaign())
+}
+
+func (m *member) restartElectionTimeout() {
+	// An election takes two round trips and two syncs.
+	timeout := 2*(tickInterval+m.getMaxRoundTrip()+m.manager.writer.lastWriteDuration) + m.getElectionBackoff()
+	m.campaignAt = m.manager.now + timeout + rand.N(timeout)
+}
+
+// detectLateVote selects the longest backoff if response grants a vote that this member no longer awaits.
+// That voter is working but slow, and every shorter election timeout would cost another of its delays.
+func (m *member) detectLateVote(response *raftMessage) {
+	if status := m.node.BasicStatus(); !response.Reject && status.RaftState == raft.StatePreCandidate && response.Term == status.Term {
+		m.lateVoteTerm = response.Term
+		m.restartElectionTimeout()
+	}
 }
 
 // getElectionBackoff doubles with each term that has passed without a leader, so that an election
 // ends even if a voter's disk is slow.
 func (m *member) getElectionBackoff() time.Duration {
 	failureCount := min(m.log.hardState.Term-m.lastLedTerm, maxElectionBackoffDoublings)
+	if m.lateVoteTerm > m.lastLedTerm {
+		failureCount = maxElectionBackoffDoublings
+	}
 	return heartbeatInterval<<failureCount - heartbeatInterval
 }
 

@@ -35,6 +35,8 @@ type member struct {
 	// contactUntil is when the member stops counting on a leader to fill its feed.
 	contactUntil time.Duration
 	campaignAt   time.Duration
+	// lateVoteTerm is the last term in which a vote arrived after the election timeout.
+	lateVoteTerm uint64
 	lastLedTerm  uint64 // the last term with a known leader, or the term at start
 	// offeredBase is the base of the leader's log, if this member's log ends before it.
 	offeredBase uint64
@@ -117,6 +119,8 @@ func (m *member) receive(message *raftMessage) {
 	default:
 		if m.leadership != nil {
 			m.leadership.observeResponse(message)
+		} else if message.Type == raftpb.MsgVoteResp {
+			m.detectLateVote(message)
 		}
 		m.step(message.Message)
 	}
