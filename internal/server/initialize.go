@@ -77,11 +77,14 @@ func Initialize(ctx context.Context, config InitConfig) (*topology.Topology, err
 
 func discoverNodes(ctx context.Context, endpoint *transport.Transport, addresses []string) (nodes []*nodeDescription, err error) {
 	addresses = slices.Clone(addresses)
+	var described []*nodeDescription
 	for i := 0; i < len(addresses); i++ {
-		node := new(nodeDescription)
-		if err := callUntilAnswered(ctx, endpoint, addresses[i], methodDescribe, &emptyMessage{}, node); err != nil {
+		further, err := describeNodes(ctx, endpoint, addresses[len(described):])
+		if err != nil {
 			return nil, err
 		}
+		described = append(described, further...)
+		node := described[i]
 		if node.cluster != "" {
 			return nil, fmt.Errorf("node at %s: %w", addresses[i], ErrAlreadyInitialized)
 		}
@@ -96,6 +99,19 @@ func discoverNodes(ctx context.Context, endpoint *transport.Transport, addresses
 		}
 	}
 	return nodes, nil
+}
+
+// describeNodes asks all addresses at once: hundreds of round trips between regions would take minutes.
+func describeNodes(ctx context.Context, endpoint *transport.Transport, addresses []string) ([]*nodeDescription, error) {
+	nodes := make([]*nodeDescription, len(addresses))
+	calls, ctx := errgroup.WithContext(ctx)
+	for i, address := range addresses {
+		nodes[i] = new(nodeDescription)
+		calls.Go(func() error {
+			return callUntilAnswered(ctx, endpoint, address, methodDescribe, &emptyMessage{}, nodes[i])
+		})
+	}
+	return nodes, calls.Wait()
 }
 
 func planCluster(nodes []*nodeDescription, regions []string, voterCount int) (*topology.Topology, error) {

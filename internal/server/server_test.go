@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -119,5 +120,21 @@ func TestHTTPEndpoints(t *testing.T) {
 		checkResponse("http://root:secret@node1/debug/pprof/", http.StatusOK, "goroutine")
 		cluster.GetServer(1).Drain(t.Context())
 		checkResponse("http://node1/health/ready", http.StatusServiceUnavailable, "draining")
+	})
+}
+
+func TestInitializeContactsNodesConcurrently(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nodeCount, roundTrip = 15, 400 * time.Millisecond
+		cluster := servertest.StartUninitialized(t, servertest.Options{Regions: []string{"us-east"}, NodesPerRegion: nodeCount})
+		for _, id := range cluster.ListNodes() {
+			cluster.Network.SetRoundTrip(servertest.ClientHost, servertest.GetHost(id), roundTrip)
+		}
+		// Time is virtual. Asking the nodes in turn would take at least two round trips each.
+		ctx, cancel := context.WithTimeout(t.Context(), 2*nodeCount*roundTrip)
+		defer cancel()
+		if _, err := server.Initialize(ctx, cluster.GetInitConfig()); err != nil {
+			t.Fatal(err)
+		}
 	})
 }
