@@ -37,6 +37,26 @@ The scenarios `flash-sale-kill` and `flash-sale-isolate` met their objectives at
 (single runs, 8 shared cores, data in memory). A single statement whose reply is lost ends in `40003`, so there the count is exact only with those:
 5,938 of 6,000 units were confirmed, with 177 unknown outcomes. Full checkouts confirmed 4,000 of 4,000 through the kill.
 
+## Pacing
+
+The profile of a leader at 86% of two processors is flat: about 70 µs a statement, 15% of it in system calls and 2.5% spinning for the mutex. So we
+looked at the scheduler. A connection delivers forwarded statements in bursts, each becomes a runnable goroutine, and the runtime rarely polls sockets while
+any is runnable. A product page waits for that queue several times: on arrival, and at each step of the log entry whose prepared write it has met.
+Admission control reacts only after 100 ms.
+
+`admission.Pacer` now starts 6 statements per processor and then lets the other ready work run. No other quota was tried.
+The command above with `--attempt-rate 25000 --units 0`, 20,000 products and `--processors-per-node 2`, on 16 vCPUs shared with other jobs, data in memory.
+Three alternating runs; p99 in ms:
+
+| Version | Confirmed a second | The rows' product page (5) | Local checkout in their region (25) | Attempts from us-west (105) | Driver's start delay |
+| --- | --- | --- | --- | --- | --- |
+| Before | 23,372, 24,751, 23,227 | 2,689, 224, 325 | 5,464, 333, failures | Failures | 431, 22, 27 |
+| Paced | 24,888, 24,830, 24,984 | **93, 37, 153** | **321, 58, 417** | **445, 165, 417** | 32, 10, 33 |
+
+The paced version includes the lock queue changes of [hot-row-locks.md](hot-row-locks.md). A prototype of pacing alone gave product pages of 55, 50 and 47 ms against 153, 2,441
+and 107. Every objective is still missed, and the driver's start delay alone exceeds 5 ms. The attempts queue instead of being refused: their median was 97 to 270 ms,
+against 101 and 137 in the two old runs that had enough CPU. 50,000 a second was not measured again.
+
 ## What is left
 
 - Before the second change, an overloaded leader with 8 processors spent about 40% of its CPU spinning for the mutex. Untried: one goroutine that runs

@@ -36,7 +36,7 @@ checkouts are local, and need cost nobody anything.
 3. **Recognize the retry.** A transaction that precedes and then touches another region fails at once with `40001`. Remembering that on the connection
    is not enough: the driver, like most applications, retries on any pooled connection, where it would precede again. So gateways share fingerprints of failures.
 4. **Yield and cool down.** A transaction that has waited 20 ms for a row that global transactions contend for releases its other locks. A
-   prepare fails instead. After a global lock, local holds go first, and the next drain waits 10 ms for each delayed hold.
+   prepare fails instead. After a global lock, local holds go first, and the next drain waits 10 ms (now 25) for each delayed hold.
 5. The `UPDATE` after a remote `FOR UPDATE` reuses the row, which shortens the lock by a round trip.
 
 Preceding opens a hole in strict serializability. A transaction that follows H at W is acknowledged, and a later one on a slow clock then precedes H on
@@ -73,12 +73,56 @@ otherwise idle 32-vCPU machine. The worst region's p99 in ms, in three alternati
 | After, 750 for 20 s | 778, 961, 636 | 1,781, 3,037, 2,096 | 4,608, 2,288, 2,965 |
 | After, 2,000 for 12 s | **Timeouts**; medians of 0.4 s and more | Timeouts | Timeouts |
 
-**On 15 real nodes 2,000 a second still collapses**, although virtual time does not. Five real nodes committed 1,763 of 1,800 a second on 50,000 products
-(one run, data in memory). The cause is not established. Profiles show no CPU cost in the lock table. Our guess is that slower local commits leave the
-best seller no idle time between global locks, after which the driver's pools fill with its waiters.
+That version collapsed at 2,000 a second, although five real nodes committed 1,763 of 1,800 a second on 50,000 products (one run, data in memory).
+The next section has the cause.
 
 With `--set direct_commit=on` the locks are shorter: the local p99 was 84 to 326 ms at 750 a second (one run before step 4, five nodes on 8 shared cores,
 200,000 products, data in memory). But readers then wait for the commits, and the product page's p99 was 42 to 132 ms.
+
+## The collapse at 2,000 a second
+
+We printed the holders and waiters of each long queue every 200 ms. The trigger is a wait of 2 s, after which a request was starving and nothing could
+overtake it. A few global locks cause one, and so do slow local transactions, whose holds overlap without a gap. Then everyone behind it waits 2 s too:
+
+- The queue was served in arrival order, so each exclusive lock was followed by only a few holds.
+- Each of those batches lasted hundreds of milliseconds, because its transactions waited in the queues of other best sellers.
+- They did not yield, since that needed a deferred hold on the row. The old local requests kept it drained, which also starved cross-region checkouts.
+
+The row served less than arrived, and its 380 waiters used up the driver's pool, which failed "add to cart" as well. Our guess that this needs
+real processes was wrong: virtual time collapses at 2,000 a second too.
+
+1. Once exclusive locks have delayed a hold for 200 ms, all waiting local holds go next as one batch.
+2. A local hold overtakes a starving waiter if its transaction delays one on another row of the group.
+3. Waiters also yield on a draining row, and behind the exclusive lock of a transaction that has begun a remote statement.
+4. A local request drains a row only if no exclusive lock was released there for 1 s.
+5. The cooldown is 25 ms for each delayed hold, and a request starves after 700 ms, while the backlog is still small.
+
+Virtual time: 2,000 a second for 20 s in three regions on 50,000 products, without the reads, and with 1 ms of client delay per statement. One run per
+seed, through a temporary test. The runs are chaotic, so only large differences count. Changes 1 to 4 were not timed apart.
+
+| Variant | Seeds | Failed ordinary local checkouts of 25,000 | Their p90 in ms, over the regions | Failed local `FOR UPDATE` of 1,800 |
+| --- | --- | --- | --- | --- |
+| Before | 1 | 478 | 801 to 1,318 | 63 |
+| Changes 1 to 4 | 1, 2, 3 | 0 | 159 to 364 | 31, 40, 22 |
+| And a cooldown of 25 ms | 2, 3 | 0 | 148 to 376 | 19, 5 |
+| **And starving after 700 ms** | 2, 3 | 0 | 155 to 325 | 8, 5 |
+| And exclusive requests overtake too, and waiters yield after 70 ms | 2, 3 | 0 | 182 to 451 | 46, 46 |
+
+The longer cooldown costs the cross-region `FOR UPDATE` checkouts: 41 and 27 of about 200 timed out instead of 35 and 20. In one run each, a batch
+after 60 ms instead of 200 failed 66 local ones instead of 26. With 10 ms only one exclusive lock was granted between batches.
+
+The command above on 15 real nodes and 100,000 products, on 16 vCPUs shared with other jobs, data in memory. Three alternating runs; the
+ordinary local checkout in ms, as the range over runs and regions. No answer was wrong.
+
+| Version and rate | Committed a second | Failed, of 25,000 at 2,000 | p50 | p90 | p99 (25) |
+| --- | --- | --- | --- | --- | --- |
+| Before, 750 | 742, 734, 744 | 0 | 8 to 11 | 18 to 59 | 439 to 758 |
+| After, 750 | 756, 736, 749 | 0 | 7 to 11 | 12 to 31 | **424 to 653** |
+| Before, 2,000 | 1,914, 1,825, 1,396 | 7, 624, 5,492 | 16 to 2,941 | 295 to timeouts | 864 to timeouts |
+| After, 2,000 | 1,976, 1,937, 1,942 | 0 | 19 to 91 | 250 to 601 | **705 to 3,156** |
+
+The third old run was short of CPU. At 2,000 a second the excess now falls on the best seller's exact checkouts: in the busiest region **8 to 17% of the
+`FOR UPDATE` checkouts time out** after 10 s (before: 4 to 42%), and so do up to 1.8% of the ordinary cross-region ones. At 750 none did.
 
 ## Not built
 
