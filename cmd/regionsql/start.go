@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"regionsql/internal/background"
 	"regionsql/internal/hlc"
 	"regionsql/internal/memory"
 	"regionsql/internal/placement"
@@ -135,7 +134,6 @@ func (o *startOptions) runNode(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	go background.AdjustProcessors(ctx)
 	config.Logger.Info("listening", "version", config.Version, "address", node.Address(),
 		"sql", node.SQLAddress(), "http", node.HTTPAddress(), "tls", config.Certificates != nil)
 	select {

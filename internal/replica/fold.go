@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"regionsql/internal/background"
 	"regionsql/internal/hlc"
 	"regionsql/internal/replica/mvcc"
 )
@@ -21,8 +20,6 @@ const (
 
 // foldReplicas moves old versions to storage and drops expired outcomes and records.
 func (h *Host) foldReplicas() {
-	background.BeginTask()
-	defer background.EndTask()
 	// Pins travel in the global log, so no replica folds further than that log allows.
 	through := min(h.Clock.Now(), h.globalDecided.get()).Add(-foldDelay - 2*h.Clock.MaxOffset())
 	resolved, pinsByNode := h.getGlobal().getReportedState()

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"regionsql/internal/background"
 	"regionsql/internal/codec"
 	"regionsql/internal/ctxtime"
 	"regionsql/internal/hlc"
@@ -80,8 +79,6 @@ func (r *Replica) checkStageableLocked() protocol.Status {
 // rewriteRuns applies the committed chunks of all groups to their stored rows, on one goroutine.
 // Its pauses grow with its own delays, so it takes less of a busy node.
 func (h *Host) rewriteRuns() {
-	background.BeginTask()
-	defer background.EndTask()
 	for {
 		start, hadWork := time.Now(), false
 		for _, r := range h.getReplicas() {

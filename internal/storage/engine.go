@@ -22,7 +22,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"regionsql/internal/background"
 	"regionsql/internal/kv"
 )
 
@@ -137,10 +136,6 @@ func (e *Engine) buildPebbleOptions(fileSystem vfs.FS) *pebble.Options {
 		Logger:                      pebbleLogger{e.options.Logger},
 		EventListener: &pebble.EventListener{
 			BackgroundError: e.fail,
-			CompactionBegin: func(pebble.CompactionInfo) { background.BeginTask() },
-			CompactionEnd:   func(pebble.CompactionInfo) { background.EndTask() },
-			FlushBegin:      func(pebble.FlushInfo) { background.BeginTask() },
-			FlushEnd:        func(pebble.FlushInfo) { background.EndTask() },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { e.fail(errors.Join(ErrCorrupt, info.Details)) },
 		},
 	}

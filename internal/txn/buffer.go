@@ -8,7 +8,6 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/tidwall/btree"
 
-	"regionsql/internal/background"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/pgerror"
@@ -70,7 +69,6 @@ func (b *writeBuffer) spill(engine *storage.Engine) error {
 		spilled.add(entry.Write)
 	}
 	*b = writeBuffer{spilled: spilled}
-	background.BeginTask()
 	return nil
 }
 

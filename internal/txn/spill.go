@@ -6,7 +6,6 @@ import (
 	"iter"
 	"sort"
 
-	"regionsql/internal/background"
 	"regionsql/internal/codec"
 	"regionsql/internal/kv"
 	"regionsql/internal/replica/protocol"
@@ -51,7 +50,6 @@ func (s *spilledWrites) add(write protocol.Write) {
 }
 
 func (s *spilledWrites) close() error {
-	background.EndTask()
 	return s.scratch.Close()
 }
 
