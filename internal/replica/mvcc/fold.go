@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"errors"
 	"iter"
 	"slices"
 	"strings"
@@ -142,9 +143,9 @@ func (t *Table) foldStep(through hlc.Timestamp) error {
 		}
 	}
 
-	batch := t.store.NewBatch()
-	thresholds, err := t.writeNetChanges(batch, rows, through)
-	if err != nil {
+	batch, reader := t.store.NewBatch(), t.store.NewAscendingReader()
+	thresholds, err := t.writeNetChanges(batch, reader, rows, through)
+	if err := errors.Join(err, reader.Close()); err != nil {
 		return err
 	}
 	for _, span := range clears {
@@ -180,7 +181,7 @@ func listChangedSpans(rows []bucketEntry, clears []kv.Span) []kv.Span {
 }
 
 // writeNetChanges adds one change for each of the sorted rows to batch, and returns the newest timestamp in each index.
-func (t *Table) writeNetChanges(batch *storage.Batch, rows []bucketEntry, through hlc.Timestamp) (map[indexPrefix]hlc.Timestamp, error) {
+func (t *Table) writeNetChanges(batch *storage.Batch, reader *storage.AscendingReader, rows []bucketEntry, through hlc.Timestamp) (map[indexPrefix]hlc.Timestamp, error) {
 	thresholds := map[indexPrefix]hlc.Timestamp{}
 	var previous *history
 	changes := make([]foldedChange, 0, foldChunkSize)
@@ -196,7 +197,7 @@ func (t *Table) writeNetChanges(batch *storage.Batch, rows []bucketEntry, throug
 		}
 		t.mutex.RUnlock()
 		for _, change := range changes {
-			if err := change.writeTo(batch, t.store); err != nil {
+			if err := change.writeTo(batch, reader); err != nil {
 				return nil, err
 			}
 			thresholds[indexPrefix(change.key)] = max(thresholds[indexPrefix(change.key)], change.timestamp)
@@ -285,10 +286,10 @@ func (h *history) getNetChange(through hlc.Timestamp) foldedChange {
 	return change
 }
 
-func (c *foldedChange) writeTo(batch *storage.Batch, store *storage.GroupStore) (err error) {
+func (c *foldedChange) writeTo(batch *storage.Batch, reader *storage.AscendingReader) (err error) {
 	var stored kv.Row
 	if c.isPatch {
-		stored, _, err = store.Get(c.key)
+		stored, err = reader.Get(c.key)
 	}
 	switch row := c.applyTo(stored); {
 	case c.isDelta:
