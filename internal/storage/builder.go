@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -20,13 +21,15 @@ type pageBuilder struct {
 	last         *page
 }
 
-// readRows builds pages for the part of gap around target. iterator is at the last row below target.
-func (b *pageBuilder) readRows(iterator *pebble.Iterator, gap kv.Span, target keylist.Position) {
+// readRows builds pages for the part of gap around target. prefix precedes their keys in Pebble.
+func (b *pageBuilder) readRows(iterator *pebble.Iterator, prefix []byte, gap kv.Span, target keylist.Position) {
+	iterator.SeekLT(slices.Concat(prefix, target.Key))
 	if gap.Start = rewindIterator(iterator, gap.Start, target.Key, b.maxPageCount*pageBytes/3); gap.IsEmpty() || !b.addPage() {
 		return
 	}
 	b.last.reset(gap.Start, gap.End)
-	for byteCount := 0; iterator.Next(); {
+	// Next would change direction, which steps through a large unflushed batch from its first entry.
+	for byteCount, isValid := 0, iterator.SeekGE(slices.Concat(prefix, gap.Start)); isValid; isValid = iterator.Next() {
 		value, err := getCheckedValue(iterator)
 		if byteCount += len(value); err != nil || byteCount > maxLoadBytes || !b.addRow(iterator.Key()[indexedRowPrefixLength:], value) {
 			b.endAtLastRow()

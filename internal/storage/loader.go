@@ -84,8 +84,7 @@ func (c *cachedIndex) load(target keylist.Position) (stepCount int) {
 	if err != nil {
 		return 0
 	}
-	iterator.SeekLT(append(appendKey(nil, c.store.group, kindRow, c.prefix[:]), target.Key...))
-	builder.readRows(iterator, gap, target)
+	builder.readRows(iterator, appendKey(nil, c.store.group, kindRow, c.prefix[:]), gap, target)
 	stats := iterator.Stats()
 	if iterator.Close() != nil || !c.addPages(builder.pages, writeSequence) {
 		engine.pool.release(builder.pages...)
