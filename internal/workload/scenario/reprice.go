@@ -3,6 +3,7 @@ package scenario
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"regionsql/internal/ctxtime"
@@ -35,6 +36,10 @@ func (p repricing) prepare(r *run, ctx context.Context) error {
 	}
 	if !p.killsLeader {
 		return nil
+	}
+	// The killed node restarts only after the repricing, which needs another gateway until then.
+	if nodeCount := len(r.target.ListNodes(r.target.PrimaryRegion)); nodeCount < 2 {
+		return fmt.Errorf("this scenario needs at least 2 nodes in the primary region %s, which has %d: raise --nodes-per-region", r.target.PrimaryRegion, nodeCount)
 	}
 	r.repricingHalfway = make(chan struct{})
 	r.config.Repricing.OnHalfway = func() { close(r.repricingHalfway) }
