@@ -45,7 +45,10 @@ type orderLog struct {
 	writer *bufio.Writer
 }
 
-func getOrderLogPattern(dataset Dataset) string { return fmt.Sprintf("shop-%x-*.orders", dataset.id) }
+// getOrderLogPattern names the version of loggedOrder, so that a log with another layout is never read.
+func getOrderLogPattern(dataset Dataset) string {
+	return fmt.Sprintf("shop-v2-%x-*.orders", dataset.id)
+}
 
 func createOrderLog(directory string, dataset Dataset) (*orderLog, error) {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
