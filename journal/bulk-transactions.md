@@ -95,8 +95,46 @@ before the two changes for a killed leader. Latencies are the worst region's; no
 | `scenario reprice-batches-kill-leader` | 18.3 s | 557 ms | 753 ms | 1,127 ms |
 | `scenario reprice-kill-leader` | Stopped after 115 s | | | |
 
-The mix alone takes about half of that machine. In batches, every node installs, folds and compacts each row, and the driver's start delay
-shows that the machine then ran short of CPU. That is the likely cause of the misses, but no profile at this size confirms it.
+The mix alone takes about half of that machine, and the driver's start delay shows that the batches exhausted its CPU.
 
-The added Go processors (`internal/background`) have no proven gain here. They were built because, on five nodes with 8 cores, the product page's p99
-during one `UPDATE` was 35 and 113 ms in two regions with 2 processors a node, and 17 and 14 ms with 6 (single runs, after different kinds of load).
+The stopped run preceded locking ahead, so each of its 1,000 pages needed a round trip to the new leader. With that change, on the seven nodes
+described below, `workload scenario reprice-kill-leader --rate 600 --duration 32s` took 25.8 s: 6.0 s for the `UPDATE`, 7.6 s for a commit that
+ended in `40001`, and 7.8 s and 4.1 s for the retry (one run). A commit still stages every chunk before it learns that it cannot succeed.
+
+## Profile of 2,000 batches
+
+`workload run reprice --batches 2000 --rate 500 --duration 28s` on 4 million products, with five nodes and the driver on 16 cores of a shared
+machine (load average 75 to 115), data on tmpfs. We expected applying the entries to dominate. It took 3 to 4% of a node's CPU time.
+
+| Cost on a follower, in 6 s | Before | After | Change |
+| --- | --- | --- | --- |
+| Reading the rows that a fold patches | 1.7–2.3 s with the other point reads | 0.7–1.2 s | One iterator per fold instead of one per row |
+| Reversing the iterator of a page load | 0.2–1.7 s | Not in the profile | Seek instead: Pebble steps through a large unflushed batch from its start |
+| Compaction | 1.6–3.3 s | | None |
+
+The leader spent about a tenth of its time in `Drain`, which holds the latch, mostly to add intents. But single holds lasted up to 680 ms, in several groups of a node at once.
+In execution traces the longest scheduling delays, up to 520 ms, fell in the garbage collector's mark phases, which lasted 0.3 to 1.1 s.
+
+These runs had two more nodes in the primary region, and are listed in order. Each followed a restart, after which some read replicas take snapshots.
+The new binary timed its latches. No answer was wrong.
+
+| Binary | `GOGC` | Duration | Product page p99 by region |
+| --- | --- | --- | --- |
+| New | 100 | 26.8 s | 162–340 ms |
+| Old, with added processors | 100 | 25.7 s | 92–420 ms |
+| New | 300 | 19.6 s | 56–131 ms |
+| New | 100 | 27.3 s | 259–577 ms |
+| Old, with added processors | 100 | 30.9 s | 494–682 ms |
+| New | 300 | 25.1 s | 86–259 ms |
+| New | 100 | 23.9 s | Over 2 s: the global leader stalled for 1.1 s and was replaced |
+
+So the two changes save CPU time, but any effect on latency is within the noise. Fewer collections help, but the largest process grew from
+2.5–3.2 GiB to 4.1–4.9 GiB, so the default stays. Not tried: keeping a large commit's versions in one pointer-free block instead of a history per row.
+
+## Added processors (removed)
+
+Nodes used to raise `GOMAXPROCS` by one for each running compaction, fold or bulk transaction. On five nodes with 8 cores, the product page's p99
+during one `UPDATE` had been 35 and 113 ms in two regions with 2 processors a node, and 17 and 14 ms with 6 (single runs, after different kinds of load).
+Batches were faster with it in some comparisons (16.5 s against 21.0 s above; 22.1 and 17.5 s against 23.4 to 25.6 s on five nodes, where only the latter
+followed restarts), but not consistently in the alternating runs, and read latency showed no consistent gain. Each change stopped all
+goroutines, for 2 and 14 ms in the traces. So it was removed.
