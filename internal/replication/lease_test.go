@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"regionsql/internal/kv"
@@ -16,6 +17,8 @@ import (
 func (c *cluster) requireSingleLease(duration time.Duration) {
 	c.t.Helper()
 	c.requireThroughout("at most one replica has the lease", duration, func() bool {
+		// A transfer takes no virtual time, so it could otherwise happen between two of the reads.
+		synctest.Wait()
 		leaseCount := 0
 		for id := range c.nodes {
 			if machine := c.getMachine(id, regionalGroup); machine != nil && machine.read() {
