@@ -183,6 +183,9 @@ func (m *member) receiveHeartbeat(heartbeat *raftMessage) {
 // receiveVoteRequest enforces S3: no vote while a supported lease may be live. The leader that asks for
 // a planned transfer has released its lease permanently.
 func (m *member) receiveVoteRequest(request *raftMessage) {
+	if m.isRemoved {
+		m.announceRemoval(getNode(request.From))
+	}
 	if m.manager.now < m.supportUntil && string(request.Context) != transferContext || !m.canElect(logEnd{request.LogTerm, request.Index}) {
 		// The candidate may have noticed the leader's silence first, and its next attempt is an election timeout away.
 		if request.Type == raftpb.MsgPreVote && m.withheldPreVote == nil {

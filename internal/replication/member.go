@@ -126,12 +126,17 @@ func (m *member) receive(message *raftMessage) {
 	}
 }
 
+// handleCommitNotice interrupts a pre-vote only for a membership change (announceRemoval). That needs no
+// leader: a log that has a committed entry's index and term matches the committed log up to there.
 func (m *member) handleCommitNotice(notice *commitNotice) {
 	m.processReady()
-	status := m.node.BasicStatus()
-	if term, err := m.log.Term(notice.index); err == nil && term == notice.term && status.Term == term && status.Lead != raft.None {
+	if term, err := m.log.Term(notice.index); err != nil || term != notice.term {
+		return
+	}
+	if status := m.node.BasicStatus(); status.Term == notice.term && status.Lead != raft.None ||
+		status.RaftState == raft.StatePreCandidate && m.log.hasUncommittedMembershipChange(notice.index) {
 		// A heartbeat is the library's way to advance the commit index. Its response is not sent.
-		m.step(raftpb.Message{Type: raftpb.MsgHeartbeat, From: status.Lead, Term: term, Commit: notice.index})
+		m.step(raftpb.Message{Type: raftpb.MsgHeartbeat, From: status.Lead, Term: status.Term, Commit: notice.index})
 	}
 }
 

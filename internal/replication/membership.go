@@ -120,6 +120,15 @@ func (m *member) handlePresence(announcement *presence) {
 	}
 }
 
+// announceRemoval tells a candidate that this member's removal has committed, so that it stops counting on
+// this vote. A removed member with the longest log can neither grant that vote nor be elected.
+func (m *member) announceRemoval(candidate kv.NodeID) {
+	index := m.log.getConfigurationIndex()
+	if term, err := m.log.Term(index); err == nil {
+		m.group.sendControl(candidate, &commitNotice{index: index, term: term})
+	}
+}
+
 // isConfigurationReplicated reports whether the commit of the last membership change is on this disk and,
 // unless there is one voter, known to another. A voter that is unaware of it counts on the removed member's vote.
 func (m *member) isConfigurationReplicated() bool {

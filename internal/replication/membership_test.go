@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"regionsql/internal/kv"
@@ -143,4 +144,34 @@ func TestRemovedVoterStaysUntilAFollowerKnowsOfTheRemoval(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Only nodes 1 and 3 know of the removal of node 3, and their logs are the longest. After the loss of node 1,
+// the others can elect a leader only once they know that they do not need the vote of node 3.
+func TestRemovedVoterWithTheLongestLogDoesNotBlockElections(t *testing.T) {
+	runRegionalGroup(t, 4, func(t *testing.T, c *cluster) {
+		for _, follower := range []kv.NodeID{2, 4} {
+			c.network.SetRoundTrip("node1", transporttest.GetHostName(follower), 42*time.Millisecond)
+		}
+		voters, leader := []kv.NodeID{1, 2, 4}, c.getMachine(1, regionalGroup)
+		c.moveGroup(regionalGroup, voters)
+		c.waitUntil("the removal commits", 10*time.Second, func() bool {
+			synctest.Wait()
+			isRemoved := slices.Equal(c.getStatus(1, regionalGroup).Voters, voters)
+			if !isRemoved {
+				leader.write(10, 0)
+			}
+			return isRemoved
+		})
+		c.isolate(1, 3)
+		status := c.getStatus(1, regionalGroup)
+		c.inspectGroup(3, regionalGroup, func(g *Group) {
+			g.member.handleCommitNotice(&commitNotice{index: status.CommittedIndex, term: status.Term})
+		})
+		time.Sleep(6 * time.Second)
+		c.crash(1)
+		c.network.ResetConnections("node1")
+		c.network.Heal()
+		c.write(regionalGroup, 1, 10)
+	})
 }

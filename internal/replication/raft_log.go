@@ -73,6 +73,22 @@ func (l *raftLog) getConfiguration() *raftpb.ConfState {
 	return &l.base.ConfState
 }
 
+func (l *raftLog) hasUncommittedMembershipChange(throughIndex uint64) bool {
+	if throughIndex <= l.committedIndex {
+		return false
+	}
+	entries, err := l.Entries(l.committedIndex+1, throughIndex+1, math.MaxUint64)
+	return err == nil && slices.ContainsFunc(entries, func(entry raftpb.Entry) bool { return entry.Type == raftpb.EntryConfChange })
+}
+
+// getConfigurationIndex returns the lowest index of the log at which getConfiguration holds.
+func (l *raftLog) getConfigurationIndex() uint64 {
+	if count := len(l.configurations); count > 0 {
+		return l.configurations[count-1].Index
+	}
+	return l.base.Index
+}
+
 func (l *raftLog) getVoters() []uint64 { return l.getConfiguration().Voters }
 
 func (l *raftLog) hasVoter(member uint64) bool { return slices.Contains(l.getVoters(), member) }
