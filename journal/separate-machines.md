@@ -5,12 +5,38 @@
 Virtual machines with AMD EPYC processors, 4 GiB of memory a core and Linux with BBR. Between regions they had the round trips of the
 default topology and 0.1% loss each way. They are noisy, and they differ from a data centre in ways that dominate every speed below:
 
-- A round trip inside a region takes 2.2 ms when idle, also from a client to its node. A product page needs two, so the 5 ms objective
-  cannot be met at any rate.
-- Traffic passes through a single-threaded tunnel on each machine. Under load it took 0.4 to 0.9 of a core, and round trips grew to 4 to 29 ms.
+- A round trip inside a region takes 2.2 ms at the median and 5.7 ms at p99 when idle, so the 5 ms read objective cannot be met at any rate.
+- Traffic passes through a single-threaded tunnel on each machine. Under load it took 0.3 to 0.9 of a core, and round trips grew to 4 to 29 ms.
 - The hypervisor took up to a third of a machine's processor time.
+- Except in the TCP measurement, packets held up to 60,000 bytes, so a stream lost fewer of them than it would on Ethernet.
 
 Server CPU is the time of the `regionsql start` processes, without the tunnel. Figures are single runs unless stated.
+
+## TCP against the link shaper
+
+One connection with packets of 1,500 bytes, for 20 s. The shaper's figures are its model in simulated time (`go test -v ./internal/transport/link`).
+
+| Round trip, loss | BBR, Mbit/s | CUBIC | Shaper before | Shaper now |
+| --- | --- | --- | --- | --- |
+| 80 ms, 0.1% | 148 | 11.7 | 356 | 196 |
+| 240 ms, 0.1% | 57 | 4.8 | 119 | 65 |
+| 80 ms, 1% | 135 | 2.5 | 212 | 108 |
+| 240 ms, 1% | 40 | 0.8 | 64 | 44 |
+
+Delay beyond the shortest one-way time under BBR, p99 / p99.9 in ms, over 50 s:
+
+| Messages | 80 ms, 0.1% | 240 ms, 0.1% | 80 ms, 1% | 240 ms, 1% |
+| --- | --- | --- | --- | --- |
+| 200 bytes every second | 4 / 286 | 8 / 18 | 284 / 310 | 174 / 625 |
+| 200 bytes every 20 ms | 6 / 102 | 153 / 285 | 99 / 139 | 299 / 422 |
+| 200 bytes every 2 ms | 84 / 130 | 311 / 550 | 103 / 155 | 387 / 617 |
+| 4,000 bytes every 5 ms | 123 / 258 | 674 / 761 | 272 / 322 | 952 / 1,105 |
+
+- **Corrected:** the shaper freed its window when data arrived, not when it was acknowledged, so it carried about twice as much. A loss on a sparse
+  connection cost two round trips; in Linux it costs a round trip plus 200 ms.
+- **Agrees:** on a busy connection of small messages a loss costs about one round trip.
+- **Not modelled:** a stream of 6.4 Mbit/s needs up to three or four round trips to recover. After 2 s of silence, 200 KB take half a round trip
+  longer at 0.1% loss. Under CUBIC that stream fell 3 to 47 s behind, so nodes now ask for BBR.
 
 ## Power loss
 
@@ -52,41 +78,72 @@ TLS costs 3.5% of the server CPU (1.8 to 4.4% by pair). At this low rate a check
 
 ## The deployment guide
 
-It worked as written from the release archive, on three machines in three regions instead of nine. They run no systemd, so the unit was only
-checked by `systemd-analyze verify`, and its command was run directly as the user `regionsql`.
+It worked as written from the release archive of fe57e98, on nine machines and a workstation. They have no `sudo` and run no systemd, so commands
+ran as root, and the unit's command was run directly as the user `regionsql`; the unit itself was only checked by `systemd-analyze verify`.
+The guide lacked BBR and how to add nodes.
 
-## The peak: missed
+## The peak: held on 111 cores, outside the latency objective
 
-No run held 25,000 checkouts a second, none lasted 10 minutes, and none met the latency objective. All had 4 million products, Zipf
-draws and `--insecure`. `check shop` was not run on this cluster; the drivers' own checks found no wrong answer. From 40 nodes on,
-20 drivers shared the load (`--shard-count`).
+Commit 5b80719, 4 million products, `--insecure`, fsync on, clocks set to within 18 ms either way. 45 machines of 6 to 8 cores (12, 9, 12, 6 and 6 by
+region, 327 cores) each ran a node with `GOMAXPROCS=5` and a driver for that node. The run followed one of 40 s, which committed 24,357 a second while
+leaderships were still moving.
 
-| Nodes | Offered | Committed | Measured for | Server cores | Local checkout p50 / p99, ms | Note |
-| --- | --- | --- | --- | --- | --- | --- |
-| 15 of 8 cores | 9,000 | 7,075 | 30 s | 50.5 | 55 / 202 in the best region | Three regions fell behind |
-| 40, `GOMAXPROCS=4` | 14,000 | 12,232 | 30 s | 88.6 | 116 to 150 / 278 to 339 in four regions | us-east committed 2,513 of 4,200 |
-| The same, after more moves | 14,000 | 14,080 | 40 s | 98.4 | 156 to 214 / 439 to 655 in four regions | us-east dropped 460,000 operations for lack of a connection |
-| 300 | 25,000 | About 18,000 | First 45 s | | | Overloaded; us-east then fell further, see below |
-| 300 | 12,000 | 11,482 | 160 s | 267 | 94 to 158 / 577 to 967 outside the cut | With faults; the offered rate outside them |
+```sh
+regionsql workload run shop --cluster cluster.json --rate 25000 --duration 600s --warmup 10s \
+  --region REGION --shard-count N --shard-index I --start-at TIME
+```
 
-A checkout cost about 7 ms on 15 and on 40 nodes. In the leaders' profiles point reads of the store took 17 to 24% and system calls 13 to 19%.
+| Measure | Result |
+| --- | --- |
+| Checkouts a second | 24,737 committed and 249 sold out |
+| Cores used | **Servers 111 (4.5 ms per checkout; the goal is 60)**, tunnels 24, drivers 32, stolen 11 |
+| Answers | None wrong. `check shop` found all 16.3 million acknowledged orders of both runs, and the stock added up |
+| Failed operations | 0.05%, and 0.08% of checkouts. 19 of the 45 drivers had none |
+| Largest process | 3.7 GiB |
 
-| Problem | Change | Effect |
+| Operation | p50 / p99 of the median driver, ms | p99 objective | Drivers that met it |
+| --- | --- | --- | --- |
+| Local checkout | 87 / 224 | 25 | 0 of 45 |
+| Product page | 10 / 133 | 5 | 0 |
+| Category page | 0.8 / 64 | 5 | 6 |
+| Cross-region checkout | 563 / 702 | 750 | 29 |
+| Fresh stock of another region | 119 / 204 | By region | 176 of 180 pairs |
+| Price change | 554 / 661 | 650 | 0 of 1 |
+
+Half of the failures were `53000`. The other half came in the last 10 s: nothing disciplines these clocks, one had drifted to 54 ms from a
+neighbour's, and its node stopped serving as S2 requires. Its driver knew no other node of the region, and could not read the final state.
+
+We tried no smaller cluster at this rate. An earlier build committed 13,200 of 14,000 a second on 18 saturated nodes at 4.2 ms, so fewer nodes would
+not come near 60 cores. In the profiles of six busy nodes system calls take 20%, serving requests 19%, the Go scheduler 9%, allocation 6%, and
+spinning on latches, applying and folding about 4% each. While the catalog loaded, the nodes that relay it missed heartbeats for about 7 s.
+
+The first attempt, at an older commit, held only 14,000 a second for 40 s on 40 nodes and 98 cores, with drivers on machines of their own.
+The gain since then combines [placement](placement.md), [write pacing](write-pacing.md), work on storage and drivers on loopback; it was not separated here.
+
+| Problem in that attempt | Change | Effect |
 | --- | --- | --- |
 | Saturated machines never shed load, because the process had only 40% of the processors | Count the machine's idle time | Groups were divided within seconds |
-| A copy made one commit per 256 rows: 8,000 to 20,000 rows a second | 1,024 rows | 25,000 to 47,000, but 14,000 on a saturated leader |
-| That leader could shed nothing else for 135 s | Up to 8 pages per commit; other groups may move meanwhile | 39,000 on the same leader |
-| Behind 60 gateways, 12 leaders filled their tunnels at 50% CPU | Shed from 40% when a node leads twice the mean | Not measured by itself |
-| A guess: one goroutine serves a neighbour's connection | More connections under a backlog | None shown: 6,793 before and 7,075 after, with moves in between |
+| A copy made one commit per 256 rows: 8,000 to 20,000 rows a second | 1,024 rows, and up to 8 such pages per commit | 39,000 on a saturated leader |
+| A guess: one goroutine serves a neighbour's connection | More connections under a backlog | None shown: 6,793 before and 7,075 after |
 
-Placement does not settle near saturation: the last 300-node run logged 525 changes. Under that kind of load a hand-over refused all
-writes to its span for up to 400 ms.
+## Growth, decommissioning and loss of a node
 
-## Growth: 1.5 to 1.6 times, against a goal of 1.7
+The guide's cluster with TLS, machines of 2 cores and 400,000 products, at the change bbe227d. One driver loaded us-east, with `--pool-timeout 500ms`.
 
-One region, 400,000 products, nodes of 2 cores. Three nodes committed 486 to 503 checkouts a second in four runs at or above their limit.
-Three more nodes were started between runs, and took leaderships without a manual step. Six committed 685 in the first minute, then 727 to
-795 in seven runs. The load was even (0.61 to 0.78 of a core each), but a checkout cost about 5 ms. These are throughputs, not rates within the objective.
+| Nodes in us-east | Offered, for 15 s each | Committed a second |
+| --- | --- | --- |
+| 3 | 600, 700, 800, 900 | 490, 498, 517, 524 |
+| 6 | 1,100, 1,250, 1,400 | 872, 929, 906 |
+
+That is **1.79 times** by medians, and 1.66 from the best run to the worst. These are saturation throughputs, not rates within the objective, and on
+six nodes the failures were all waits for one of the driver's connections. The three nodes joined under a load of 450 a second, of which 379
+operations failed, and owned half of the rows about 20 s later. The first 30 s with clients on all six committed 816 a second. The only manual step was to give the
+driver their addresses. Without write pacing the gain was about 1.35 times.
+
+On six nodes at 400 checkouts a second for 210 s, one node that led two groups was decommissioned, which took 3.8 s. Then another was killed for
+good. Every group had three voters again 126 s later, of which 120 are `--dead-node-timeout`. **No operation failed** among 82,806 checkouts; the
+slowest local one took 1.1 s, and `check shop` passed. (A first check, run during the load and on order logs of two formats, reported orders with
+garbled identifiers as lost. Each set of logs passed with the build that wrote it.)
 
 ## One node with 21 GB
 
@@ -102,26 +159,53 @@ Three more nodes were started between runs, and took leaderships without a manua
 | 2,000 uniform point reads a second of the large table (pgbench) | p50 0.76, p99 12, p99.9 23, maximum 170 ms |
 
 The first attempt filled the disk: placement divided the group at 8 GiB, which copies rows on the same node. It now divides by size only when
-the region has a spare node. It still does not check free space, and a bulk transaction in the span restarts a move.
+the region has a spare node. It has since learned to check free space. A bulk transaction in the span restarts a move.
 
 ## 300 nodes
 
-The 40 nodes, plus 260 of 3 cores. Each region's stock had 111,120 manual splits. With 11 replicas that is 20,000 ranges per node on
-average; they were concentrated on the older nodes, and not counted per node.
+Commit 6e9cb40. 150 machines of 4 to 8 cores (900 in all) each ran **two nodes** of one zone, with `GOMAXPROCS` 2 or 3, and a driver for them.
+The shop had **400,000 products** and as many orders, and clocks were set to within 8 ms. `split_range` made each of the 2 million stock rows a range.
+Every node held 1 to 7 stock groups, each of about 20,000 ranges until load divided 23 of them; the mean was 73,000 ranges per node.
 
-- The 260 joined in about 100 s. They then queued for the catalog at each region's two relays, and sa-east had 15 of 60 copies after
-  2.5 minutes. With retries at random neighbours it had nearly all within 45 s.
-- **The first run collapsed.** At 25,000 offered, the first node of each region was restarted within 25 s, three global voters among them. The
-  global group then changed leaders for about 3 minutes, also after the load had ended. Each new leader missed heartbeats by the thousand.
-  The likely cause is that every node with stalled relays subscribed to the leader. Now only five per region do. The same faults were not
-  repeated, and these machines also delay first packets between peers, so the cause is not proven. [global-failover.md](global-failover.md) reproduces a collapse with another cause.
-- After that change all 300 were restarted at once, and 291 had a current global log within about 25 s.
-- At 12,000 offered, the global leader was killed for 18 s, and later eu-west was cut off for 20 s. No answer was wrong and the history
-  passed. In each region's first driver, the worst 5 s outside the cut had 90% of the offered rate. The history's availability probes never
-  committed in eu-west or sa-east; they ran from 140 and 180 ms away, and the cause was not examined.
-- Before the faults the servers used 274 cores, 23 ms per checkout at 40 checkouts a second per node. The matching run on 15 nodes was not
-  made. The nearest is the TLS baseline, 9 ms at 53 per node on a smaller catalog, which suggests about 40 to 50% of its efficiency; the goal is 80%.
-- The global leader, which also had regional replicas and clients, used 1.9 cores, and its tunnel 0.9. It sent 12 MB/s to other nodes in 14,500 writes.
+The drivers offered 25,000 checkouts a second for 200 s, with `--pool-timeout 1s`. The global leader was killed at 90 s and restarted at 108 s, and
+eu-west was cut off from 137 to 157 s. `workload run history` ran from 60 to 185 s.
+
+| Period | Committed a second | Failed operations |
+| --- | --- | --- |
+| Before the faults | 24,716 to 25,063 | 141, all by the fifth second |
+| Global leader killed; a successor was elected in about 1.3 s | At least 24,333 | None |
+| eu-west cut off | 17,505 to 17,919, none of them in eu-west | 72,000 elsewhere; we expect about 100,000 to need eu-west |
+| The 10 s after the cut healed | 13,516, then 28,838 | **412,000 outside eu-west** |
+| Afterwards | 24,459 to 25,336 | 363 |
+
+No answer was wrong, the history passed, and `check shop` found all 5.0 million acknowledged orders.
+
+**Healing disturbs the other regions.** Nodes of sa-east, on the smallest machines, missed their neighbours' heartbeats. The cluster held about 100
+elections, half of them there, and the history saw no commit in sa-east for 6.9 s (1.9 s or less in the other regions that were not cut off). On six sampled machines
+outside eu-west, server CPU was 15 to 50% higher around the heal than afterwards. The same cut on 15 nodes failed
+only operations with `58R01` outside eu-west and caused no election. The cause was not found.
+
+For the comparison, 15 of these machines then ran two clusters of 15 nodes, each at 1,250 checkouts a second with 20,000 stock ranges per region. First 85 s:
+
+| | 15 nodes | 300 nodes |
+| --- | --- | --- |
+| Server CPU per checkout | 8.1 ms | 9.2 ms (228 cores): **88% of the efficiency**; 90% on the same 15 machines |
+| Tunnel CPU per checkout | 3.2 ms | 3.5 ms |
+| Packets per checkout | 48 | 73 |
+| Local checkout p50 by region, whole run | 30 to 106 ms | 174 to 195 ms |
+
+The larger cluster had longer queues, so some of its efficiency may come from write pacing, at the cost of latency.
+The global leader, which also had clients and two regional replicas, used 0.98 of a core, against a mean of 0.76. It sent 3.3 MB/s in 10,000 writes.
+Before the load, the 300 nodes used 7% of a core each, with their clients connected.
+
+- `init` asked the nodes in turn and exceeded its minute. Asking all at once takes 3 s.
+- The rows were spread over all nodes about 65 s after the load. A query of `regionsql.ranges` took about 25 s with 200 groups, and may have
+  delayed that: hand-overs wait for long readers.
+- `go test ./internal/placement -run ManyNodes -regions 5 -nodes-per-region 60 -timeout 30m` runs 300 nodes in one process with the same faults, in 14 minutes
+  and about 6 GB. The median node made 503 writes a second, against 284 among 15 nodes, and the global leader 962 against 464.
+
+The first attempt, at an older commit on 300 machines, held only 12,000 a second at 23 ms each. At 25,000, with three global voters restarted within 25 s,
+its global group changed leaders for about 3 minutes; [global-failover.md](global-failover.md) reproduces such a collapse. Those faults were not repeated.
 
 ## Simulation and stress
 

@@ -21,3 +21,6 @@ sets an interval between writes of the request and log connections. Six nodes, T
 
 The paced variants all reached the offered rate, so the simplest one with the fewest packets was kept. The interval is zero below a median delay
 of 1.5 ms, so a node that meets the latency objective is not paced, and it is at most 8 ms. Heartbeats, votes and bulk transfers never wait.
+
+Stolen processor time also delays heartbeats, so a lightly loaded node on a noisy host may be paced, and then pays up to one interval per message.
+We did not measure that cost by itself.
