@@ -42,6 +42,7 @@ Data was in memory, and the machine was shared (load average 50 to 110 on 32 cor
 | 3 | `3026bcf` | 79,672 | 194,148 | 115 / 45 | No violation; no `53000` |
 | 4, overload only | `c4e2f71` | 11,573 | 28,312 | 11 / 6 | No violation; no `53000` |
 | 4 | `c4e2f71` | 76,838 | 189,493 | 388 / 45 | Passed, with 1,248 refusals for overload |
+| 5 | `27948c0` | 79,174 | 196,746 | 193 / 123 | **One transaction saw two snapshots**; one refusal 0.77 s after its timeout |
 
 In the full runs, a cut-off region committed for at most 2.2 s, and local inserts elsewhere paused for at most 0.4 s.
 
@@ -69,9 +70,14 @@ The checks of the gaps and of the timeout allow 0.5 s for scheduling.
 - **Rows of a bulk `DELETE` came back**, in reads and in a backup, and a transaction then wrote on them. The rewrite's table was built with the
   options of Pebble's last level, where deletions are marked obsolete and readers skip them. A compaction ended that, but pages cached meanwhile
   kept the rows. `TestS15IngestedDeletionsHideFlushedRows` covers it.
+- **A transaction read a row, and its `DELETE` then found none.** Another had deleted the row as its range began to move. The new owner had
+  no version of it, so a locking read or an escrow update did not move the snapshot, and earlier reads were not checked. Both now report the
+  start of the move as a possible change (`TestS4LockAfterMoveNoticesEarlierDeletion`).
 - **`58R01` came late** in two cases, in virtual time after 7.8 and 8.1 s instead of 5. A global leader that was cut off held a commit for about 3 s
   before it stepped down, which counted as a lock wait. A read that waited for a direct commit in doubt, and succeeded, left the whole
   timeout to the statement's next read. Both waits now count, and that leader steps down once most voters are unreachable.
+- Seed 5's late refusal made three other reads, on a node that was still starting, before the one that failed. The guarantees count such
+  reads as work if each takes under 0.5 s + E, which the record cannot show. Neither the system nor the check was changed.
 - One report was the checker's error: after `40001`, a block of reads takes locks, and lock waits do not count. The timed blocks are now `READ ONLY`.
 - 1,000 waiting clients drew no `53000` from a node that background work had raised to 6 processors, since the quota grows with those. The audit uses 3,500.
   That sudden overload also gave 274 `40003` and 210 `58R01` in 7,152 attempts with seed 4. They were truthful. Not changed.

@@ -158,6 +158,28 @@ func TestLongReaderDelaysHandOver(t *testing.T) {
 	})
 }
 
+// The new owner has no version of the deleted row, but must not report it absent at the old snapshot.
+func TestS4LockAfterMoveNoticesEarlierDeletion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, connection := prepareStock(t)
+		readers := map[string]*pgx.Conn{
+			"SELECT * FROM stock WHERE id = 2 FOR UPDATE":             cluster.Connect(2),
+			"UPDATE stock SET available = available - 1 WHERE id = 2": cluster.Connect(2),
+		}
+		for _, reader := range readers {
+			servertest.Execute(t, reader, "BEGIN; SELECT * FROM stock WHERE id = 2")
+		}
+		servertest.Execute(t, connection, "DELETE FROM stock WHERE id = 2")
+		moveStockRow(t, connection, 2)
+		for statement, reader := range readers {
+			if tag, err := reader.Exec(t.Context(), statement); servertest.GetSQLState(err) != "40001" {
+				t.Errorf("%s returned %q and the error %v, expected 40001", statement, tag, err)
+			}
+			servertest.Execute(t, reader, "ROLLBACK")
+		}
+	})
+}
+
 func TestS7DeletionBeforeMoveInvalidatesRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, connection := prepareStock(t)

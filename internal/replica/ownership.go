@@ -49,6 +49,12 @@ func (o ownership) find(span kv.Span) (owned ownedSpan, isOwned bool) {
 	return ownedSpan{}, false
 }
 
+// getChangesSince bounds the changes of span that a move brought without a version, such as deletions.
+func (o ownership) getChangesSince(span kv.Span) hlc.Timestamp {
+	owned, _ := o.find(span)
+	return owned.changesSince
+}
+
 // remove returns o without the routing keys of span.
 func (o ownership) remove(span kv.Span) (kept ownership) {
 	for _, owned := range o {

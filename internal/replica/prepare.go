@@ -42,6 +42,9 @@ func (o *escrowOperation) Resume() {
 	case status == protocol.OK && request.Round != 0:
 		r.proposeRoundLocked(&round{timestamp: now, PrepareRequest: request.GetPrepare()}, o.responder)
 	default:
+		if status == protocol.NoRow {
+			probe.LastChange = max(probe.LastChange, r.owned.getChangesSince(request.Write.GetSpan()))
+		}
 		r.replyLocked(o.responder, &protocol.Response{Status: status, Timestamp: now, LastChange: probe.LastChange})
 	}
 }

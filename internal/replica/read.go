@@ -230,8 +230,7 @@ func (r *Replica) verifyChecksLocked(request *protocol.ReadRequest, timestamp hl
 
 // remembersChangesLocked reports whether every change of span above timestamp is in memory.
 func (r *Replica) remembersChangesLocked(span kv.Span, timestamp hlc.Timestamp) bool {
-	owned, _ := r.owned.find(span)
-	return timestamp >= max(owned.changesSince, r.versions.GetThreshold(span.Start))
+	return timestamp >= max(r.owned.getChangesSince(span), r.versions.GetThreshold(span.Start))
 }
 
 // isUnchangedLocked reports whether span certainly has no version in (after, through].
@@ -264,6 +263,9 @@ func (o *readOperation) attemptLockingReadLocked(fetched *mvcc.Fetched) *protoco
 		return refusal
 	}
 	probe := mvcc.Probe{Columns: request.Columns | kv.Existence, Timestamp: now}
+	for span := range request.Spans {
+		probe.LastChange = max(probe.LastChange, r.owned.getChangesSince(span))
+	}
 	if o.evaluateLocked(fetched, &probe); probe.Err != nil {
 		return o.reportStorageError(probe.Err)
 	}
