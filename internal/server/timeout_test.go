@@ -98,3 +98,26 @@ func TestUnavailableTimeoutCountsTheWaitForACommitInDoubt(t *testing.T) {
 		expectRefusalAtTimeout(t, reader, "SELECT * FROM absent WHERE id = (SELECT next FROM pending WHERE id = 1)")
 	})
 }
+
+// The gateway has used only the leader of the remote group, so it does not yet monitor the other voters.
+func TestGatewayDetectsAllVotersOfACutOffRegionTogether(t *testing.T) {
+	const maxOutage = 2 * time.Second // One failure detection, not two.
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{Regions: []string{"a", "b", "c"}, NodesPerRegion: 4, RoundTrip: 240 * time.Millisecond})
+		holder, waiter := cluster.Connect(12), cluster.Connect(12)
+		servertest.Execute(t, holder, `
+			CREATE TABLE distant (id int PRIMARY KEY) WITH (locality = 'regional', home_region = 'b', read_replicas = 0);
+			CREATE TABLE nearby (id int PRIMARY KEY) WITH (locality = 'regional', home_region = 'c')`)
+		time.Sleep(15 * time.Second)
+		servertest.Execute(t, holder, "BEGIN; INSERT INTO nearby VALUES (1); INSERT INTO distant VALUES (1)")
+		cluster.Isolate(cluster.ListNodes("b")...)
+		var statement sync.WaitGroup
+		defer statement.Wait()
+		statement.Go(func() { expectRefusalAtTimeout(t, holder, "INSERT INTO distant VALUES (2)") })
+		start := time.Now()
+		servertest.Execute(t, waiter, "INSERT INTO nearby VALUES (1)")
+		if elapsed := time.Since(start); elapsed > maxOutage {
+			t.Errorf("waited %v for the local row, expected at most %v", elapsed, maxOutage)
+		}
+	})
+}

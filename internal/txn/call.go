@@ -281,11 +281,20 @@ func (t *transaction) recordTransientFailure(c *call, retry *retryBudget) {
 
 // isCutOff reports whether c failed in another region, where no voter of its group is reachable.
 func (t *transaction) isCutOff(c *call) bool {
-	if !c.response.Status.IsTransient() || c.nearby != nil || !t.isRemote(c.home) {
+	return c.response.Status.IsTransient() && c.nearby == nil && t.isRemote(c.home) && t.gateway.monitorVoters(c.group)
+}
+
+// monitorVoters has the transport watch every voter of a group, which it does only once asked about it.
+func (g *Gateway) monitorVoters(id kv.GroupID) (areAllUnreachable bool) {
+	group := g.host.GetTopology().Groups[id]
+	if group == nil {
 		return false
 	}
-	group := t.gateway.host.GetTopology().Groups[c.group]
-	return group != nil && len(group.Voters) > 0 && !slices.ContainsFunc(group.Voters, t.gateway.host.Transport.IsReachable)
+	areAllUnreachable = len(group.Voters) > 0
+	for _, voter := range group.Voters {
+		areAllUnreachable = !g.host.Transport.IsReachable(voter) && areAllUnreachable
+	}
+	return areAllUnreachable
 }
 
 // startCalls sends the calls that lack a response. Those to this node run last, as they run inline.
@@ -337,6 +346,10 @@ func (t *transaction) pickNode(c *call) kv.RegionID {
 		c.nearby = nil
 	}
 	if c.node = host.FindLeader(c.group); c.home != kv.GlobalHome {
+		if t.isRemote(c.home) && len(t.lockedGroups) > 0 {
+			// After a cut the locks stay until every voter has timed out, so those timeouts must overlap.
+			t.gateway.monitorVoters(c.group)
+		}
 		return c.home
 	}
 	if node := host.GetTopology().Nodes[c.node]; node != nil {
