@@ -98,6 +98,7 @@ func (m *member) campaignIfDue() {
 		return // the previous campaign still waits for the disk
 	}
 	m.restartElectionTimeout()
+	m.preVoteEndsAt = now + m.getMaxRoundTrip()
 	m.step(raftpb.Message{Type: raftpb.MsgForgetLeader})
 	assertNoError(m.node.Campaign())
 }
@@ -193,6 +194,9 @@ func (m *member) receiveVoteRequest(request *raftMessage) {
 		}
 		return
 	}
+	if m.winsTieAgainst(request) {
+		return
+	}
 	// A leader ignores both steps; it votes only after it has stepped down and cleared its lease.
 	m.step(raftpb.Message{Type: raftpb.MsgForgetLeader})
 	m.step(request.Message)
@@ -202,6 +206,13 @@ func (m *member) receiveVoteRequest(request *raftMessage) {
 			m.transferTerm = request.Term
 		}
 	}
+}
+
+// winsTieAgainst reports whether request is a pre-vote that crossed this member's own, from an equal log
+// and a higher id. Granting both would split the vote.
+func (m *member) winsTieAgainst(request *raftMessage) bool {
+	return request.Type == raftpb.MsgPreVote && m.manager.now <= m.preVoteEndsAt &&
+		request.From > m.id && m.log.getEnd() == logEnd{request.LogTerm, request.Index}
 }
 
 func (m *member) receiveTransfer(request *raftMessage) {

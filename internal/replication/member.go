@@ -35,6 +35,8 @@ type member struct {
 	// contactUntil is when the member stops counting on a leader to fill its feed.
 	contactUntil time.Duration
 	campaignAt   time.Duration
+	// preVoteEndsAt is one round trip after the start of the last campaign.
+	preVoteEndsAt time.Duration
 	// lateVoteTerm is the last term in which a vote arrived after the election timeout.
 	lateVoteTerm uint64
 	lastLedTerm  uint64 // the last term with a known leader, or the term at start

@@ -281,3 +281,20 @@ func TestLeaderWithAStalledDiskIsReplaced(t *testing.T) {
 		c.waitForPlacement(regionalGroup)
 	})
 }
+
+func TestSimultaneousCampaignsDoNotSplitTheVote(t *testing.T) {
+	runCluster(t, 1, []int{1, 1, 1}, func(t *testing.T, c *cluster) {
+		c.createGroup(kv.GlobalGroup, threeVoters)
+		c.write(kv.GlobalGroup, 5, 10)
+		time.Sleep(5*time.Second + idleCloseInterval*3/4) // No entry is in flight, so the logs are equal.
+		term := c.getStatus(1, kv.GlobalGroup).Term
+		c.isolate(1)
+		for _, id := range threeVoters[1:] {
+			c.inspectGroup(id, kv.GlobalGroup, func(g *Group) { g.member.campaignAt = g.manager.readMonotonicClock() + 2*time.Second })
+		}
+		time.Sleep(6 * time.Second)
+		if status := c.getStatus(2, kv.GlobalGroup); status.Term != term+1 || c.findLeader(kv.GlobalGroup) == nil {
+			t.Errorf("term = %d, expected a leader in term %d", status.Term, term+1)
+		}
+	})
+}
