@@ -40,7 +40,7 @@ same load. Single runs unless stated.
 | An open-addressing table for recent versions | 2.89 to 2.83 ms |
 | Ordering an index's versions only once it is scanned, together with huge pages | No change in CPU (5.0 to 5.3 against 5.0 to 5.1 ms). The worst read p99 at 4,000 a second fell from 109-3,871 to 25-57 ms. Three alternating runs on an idle machine. |
 | Huge pages alone | 3.6 to 2.8 ms on a noisy 8-core machine with the system setting; no gain in three runs on the shared one. Unproven. |
-| A proposal interval of 2 ms instead of 1 | 3% less CPU, and 11 to 21% less when 15 nodes overloaded one disk. Not adopted: reads of a hot row wait for its commits, and we have no quiet measurement of their p99. |
+| A proposal interval of 2 ms instead of 1 | 3% less CPU, and 11 to 21% less when 15 nodes overloaded one disk. Reads of a hot row wait for its commits, so it was adopted only after [their p99 was measured](replication-pacing.md). |
 | 16 MiB instead of 64 MiB memtables | 2 to 10% less CPU in three overloaded 12 s runs. Not adopted: such runs hide the extra compaction. |
 | `GOGC=400` | Worse on the noisy machine, with twice the memory |
 | Folding 8 rows per hold of the latch, outcome pages, reused read calls | Not measured separately |

@@ -1,8 +1,8 @@
 # Pacing and paths of replication
 
 **Problem.** The cost of a commit is system calls and wake-ups: three syncs and four messages, whatever the entry holds.
-All real-time figures here come from a machine with a load average of 38 to 78 on 32 vCPUs, so p99 values (3 to 22 ms in every
-variant) say nothing, and the choice of interval should be repeated on a quiet one.
+Unless stated, real-time figures come from a machine with a load average of 38 to 78 on 32 vCPUs, so p99 values (3 to 22 ms in every
+variant) say nothing.
 
 **Proposal interval.** The minimum time between two rounds of proposals on a node. `BenchmarkCommit`, three alternating runs;
 CPU µs per command on all three nodes, then p50 in ms:
