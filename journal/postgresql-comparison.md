@@ -1,18 +1,63 @@
-# Comparison with PostgreSQL and with the baseline
+# Comparison with PostgreSQL
 
 ## Problem
 
 Rates measured on a shared development machine describe its other load more than the database. This entry measures the highest
-checkout rate at the latency objective on an otherwise idle machine, for regionsql, for its baseline (commit 53d397a) and for
-PostgreSQL.
+checkout rate at the latency objective on an otherwise idle machine, for regionsql and for PostgreSQL.
+[baseline.md](baseline.md) compares regionsql with its baseline (commit 53d397a).
 
-Hardware: a 32-vCPU AMD EPYC virtual machine with 125 GiB of memory. All servers share one virtual disk. Transparent huge pages are
-set to `madvise`; regionsql requests them, and PostgreSQL had no huge pages configured.
+Hardware: a 32-vCPU AMD EPYC virtual machine with 125 GiB of memory. All servers share one virtual disk.
 
-## One region
+## Result
+
+Commit e522773 and conda-forge's PostgreSQL 18.6 alternated for three rounds. Each keeps three copies in one region on the same 10 cores,
+with 400,000 products; the driver has the other 22 cores. No trial had a wrong answer.
+
+```sh
+micromamba create -y -p /tmp/pg -c conda-forge postgresql=18
+sysctl vm.nr_hugepages=6600
+regionsql workload benchmark --server-cores 10 --distribution zipf --postgres-bin /tmp/pg/bin  # then uniform
+```
+
+At the latency objective:
+
+| Products | System | Checkouts/s in rounds 1, 2, 3 | Median | regionsql / this | Median server CPU ms per checkout | Last write pool size |
+| --- | --- | --- | --- | --- | --- | --- |
+| Zipf | regionsql | 2,645, 2,645, 2,478 | 2,645 | | 2.96 | on demand |
+| Zipf | READ COMMITTED | 1,565, 1,466, 1,374 | 1,466 | 1.80 | 3.46 | 80 |
+| Zipf | SERIALIZABLE | 1,004, 943, 943 | 943 | 2.80 | 4.33 | 160 |
+| Uniform | regionsql | 2,923, 3,559, 3,122 | 3,122 | | 2.68 | on demand |
+| Uniform | READ COMMITTED | 2,970, 2,970, 2,970 | 2,970 | 1.05 | 2.70 | 80 |
+| Uniform | SERIALIZABLE | 2,022, 1,894, 1,894 | 1,894 | 1.65 | 3.34 | 40 |
+
+At saturation:
+
+| Products | System | Checkouts/s in rounds 1, 2, 3 | Median | regionsql / this | Median server CPU ms per checkout | Pool size |
+| --- | --- | --- | --- | --- | --- | --- |
+| Zipf | regionsql | 4,290, 4,348, 4,576 | 4,348 | | 2.13 | 320 |
+| Zipf | READ COMMITTED | 1,502, 1,160, 1,217 | 1,217 | 3.57 | 4.11 | 160 |
+| Zipf | SERIALIZABLE | 961, 963, 1,020 | 963 | 4.52 | 8.09 | 320 |
+| Uniform | regionsql | 4,160, 4,426, 4,333 | 4,333 | | 2.06 | 160 |
+| Uniform | READ COMMITTED | 3,046, 3,221, 3,202 | 3,202 | 1.35 | 2.67 | 160 |
+| Uniform | SERIALIZABLE | 2,358, 2,365, 2,315 | 2,358 | 1.84 | 3.16 | 40 |
+
+- **With uniform products, regionsql and READ COMMITTED are equal at the objective**, in rate and in CPU cost. PostgreSQL's result lies
+  inside regionsql's range, and a search resolves only 7%.
+- **The Zipf ratio of 3.57 overstates the difference in capacity.** Overloaded, READ COMMITTED committed less than at its objective.
+  Against its best rate of either kind, 1,565, regionsql's median at saturation is 2.8 times as high.
+- **The driver limited no search.** Its start delay had a p99 of 0.6 to 0.8 ms against regionsql and 0.6 to 1.6 ms against
+  PostgreSQL, and did not grow with the rate. The latencies include it. Saturation trials do not print it.
+- With Zipf products regionsql is limited by the product page: it was the first miss in eight of nine failed trials, with a p99 of 5.3 to
+  7.3 ms against 5. PostgreSQL missed the local checkout's objective in every failed Zipf trial.
+- A trial measures 4 s after a 1.5 s warm-up, which is too short for PostgreSQL's checkpoints or a steady state of Pebble's compactions.
+  A rate counts if one of two trials meets the objective; READ COMMITTED's uniform 2,970 needed the second in rounds 2 and 3.
+  320 connections is the largest pool tried.
+
+## The first attempt
 
 Each system keeps three copies on the same 10 cores, with 400,000 products; the driver has the other 22 cores. Commit 84e5ff1 and the
 baseline alternated three times, on newly loaded data each time. The driver of 84e5ff1 drove both. PostgreSQL is conda-forge's 18.6.
+Transparent huge pages were set to `madvise`; regionsql requests them, and PostgreSQL had no huge pages configured.
 
 ```sh
 micromamba create -y -p /tmp/pg -c conda-forge postgresql
@@ -64,39 +109,4 @@ Uniform products, 10 cores, at saturation: READ COMMITTED 3,452 and 3,805 a seco
 2,382 with 80, and regionsql at commit 61c679c 4,540 and 4,311 with 160. That run's rates at the objective, 1,150 to 1,620 for all three
 systems, are void: the driver had too few processors (load-generator.md). The gain of each setting was not measured.
 
-## Five regions
-
-Commit a402f13 and the baseline alternated three times, each on a new default simulated cluster: 15 nodes, 0.1% packet loss and 400,000
-products. The nodes and the driver of a402f13 shared all 32 cores.
-
-```sh
-regionsql sim start --dir cluster
-regionsql workload init shop --cluster cluster/cluster.json
-regionsql workload run shop --cluster cluster/cluster.json --json --rate 1000 --duration 60s  # then 2000 and 4000 for 15s
-```
-
-Each cell has runs 1, 2 and 3. Latencies are the worst region's p99 in ms. Local reads is the worst of product page, category page,
-view cart, order history and bounded-stale stock.
-
-| Rate | System | Local checkout (25) | Local reads (5) | Cross-region checkout (750) | Server CPU ms per checkout | Rows missed, of 66 |
-| --- | --- | --- | --- | --- | --- | --- |
-| 1,000 | regionsql | 11.9, 13.4, 11.5 | 3.4, 3.7, 3.3 | 597, 600, 601 | 13.5, 13.8, 13.4 | 1, 1, 1 |
-| 1,000 | Baseline | 17.3, 11.1, 11.2 | 3.7, 2.1, 2.3 | 913, 617, 617 | 13.4, 13.4, 13.3 | 5, 4, 3 |
-| 2,000 | regionsql | 27.1, 21.1, 16.8 | 5.7, 5.4, 4.1 | 603, 603, 600 | 8.8, 8.7, 8.6 | 5, 2, 1 |
-| 2,000 | Baseline | 32.0, 20.8, 28.3 | 7.5, 4.7, 6.7 | 632, 822, 799 | 8.8, 8.6, 8.9 | 24, 5, 15 |
-| 4,000 | regionsql | 119, 73, 80 | 22, 16, 14 | 622, 850, 617 | 5.1, 4.9, 5.0 | 33, 35, 33 |
-| 4,000 | Baseline | 166, 110, 230 | 38, 25, 113 | 662, 638, 653 | 5.1, 5.1, 5.0 | 39, 37, 40 |
-
-No operation failed, every check passed, and no sampled read needed a cross-region round trip. At 4,000/s regionsql committed 3,943 to
-3,974 checkouts a second.
-
-- **No run met the whole objective.** One row of fresh reads of another region's stock missed in every run of regionsql, with a p99 of
-  231 to 233 ms; at 1,000/s it was the only miss. The saved output does not say which pair of regions it was, or whether its median or
-  its p99 missed. The baseline missed three or four such rows at 1,000/s.
-- At 2,000/s the other misses were bounded-stale stock in runs 1 and 2, and local checkout, product page and order history in run 1,
-  each in one region. At 4,000/s local checkouts and local reads missed in every region; the driver's start delay had a p99 of about
-  5 ms, so the machine was short of CPU.
-- **Server CPU did not improve over the baseline here**, although it did in one region. The nodes used about 13.5 cores at 1,000/s and 20
-  at 4,000/s, so most of their CPU time does not depend on the rate. Local reads at 1,000/s were slower than the baseline's in two runs.
-- The virtual CPUs waited 79 s in total for the host during the baseline's run 1, against 6 to 22 s in the other runs, which probably
-  inflates that run's latencies.
+With this method PostgreSQL's uniform medians doubled, so the ratios of the first attempt were too high.
