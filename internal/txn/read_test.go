@@ -161,6 +161,29 @@ func TestBoundedStaleRead(t *testing.T) {
 	})
 }
 
+// The second read goes to a replica that has not seen the change which the first read returned.
+func TestS4StaleStatementRereadsWhenItsSnapshotStepsBack(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		keys := [][]byte{newKey(partitionA, "first"), newKey(partitionA, "second")}
+		c.begin(1).put(keys[0], 1).put(keys[1], 1).commit()
+		time.Sleep(time.Second)
+		c.logs[groupA].setStalled(true, 5)
+		c.begin(1).put(keys[0], 2).put(keys[1], 2).commit()
+		time.Sleep(time.Second)
+
+		reader, rows, group := c.begin(5), make([]kv.Row, len(keys)), c.topology.Groups[groupA]
+		reader.options.MaxStaleness, group.ReadReplicas = 5*time.Second, []kv.NodeID{4}
+		c.expectCode(reader.runStatement(func() (err error) {
+			for i := 0; i < len(keys) && err == nil; i++ {
+				err = reader.Get(c.Context(), keys[i:i+1], kv.ReadOptions{Columns: valueColumn.Set()}, rows[i:i+1])
+				group.ReadReplicas = []kv.NodeID{5}
+			}
+			return err
+		}), "")
+		expectEqual(c, "first row, given the second", getValue(rows[0]), getValue(rows[1]))
+	})
+}
+
 func TestScanMergesOwnWrites(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		key := func(index int) []byte { return newKey(partitionA, fmt.Sprint(index)) }

@@ -129,8 +129,13 @@ func (t *transaction) moveSnapshot(ctx context.Context, target hlc.Timestamp) er
 	} else if changed != nil {
 		return t.failWithConflict(kv.GetPartition(changed.Span.Start).Home)
 	}
+	// S4: a step back is caused by a lagging replica, which knows nothing of the changes that another has
+	// returned. Global rows come from this node's replica alone.
+	mayBeNewer := target < t.snapshot && slices.ContainsFunc(t.reads[t.statement.firstRead:], func(read protocol.Read) bool {
+		return kv.GetPartition(read.Span.Start).Home != kv.GlobalHome
+	})
 	isValid := false
-	if !t.statement.exposesSnapshot {
+	if !t.statement.exposesSnapshot && !mayBeNewer {
 		changed, err := t.findChangedRead(ctx, t.reads[t.statement.firstRead:], target, needsCheck)
 		if err != nil {
 			return err

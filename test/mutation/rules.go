@@ -82,6 +82,7 @@ var mutations = []mutation{
 	{"txn", "TestS16HoldThatTurnsLocalWaitsForThePrecedingLock", "replica/lock/escrow.go", "own.mode.IsDeferred ||", "true ||"},
 	{"txn", "TestS16NothingFollowsAnUnsettledHold", "replica/lock/deferred.go", "t.SetDeferred(owner, false)", ""},
 	{"txn", "TestS16NothingFollowsAnUnsettledHold", "replica/lock/escrow.go", " - others.effective", ""},
+	{"txn", "TestS4StaleStatementRereadsWhenItsSnapshotStepsBack", "txn/snapshot.go", "mayBeNewer := target < t.snapshot", "mayBeNewer := false"},
 	{"placement", "TestS4LockAfterMoveNoticesEarlierDeletion", "replica/read.go", "max(probe.LastChange, r.owned.getChangesSince(span))", "min(0, r.owned.getChangesSince(span))"},
 	{"storage", "TestS15IngestedDeletionsHideFlushedRows", "storage/transfer.go", "options.WritingToLowestLevel = false", ""},
 	{"txn", "TestS15CommitNeedsAllItsChunks", "replica/prepare.go", "owner.CreatedAt > write.Run.StagedAt", "false"},
