@@ -161,7 +161,10 @@ func (g *Group) observeLeader(leader kv.NodeID, term uint64) {
 	} else if term < g.leaderTerm || leader == 0 {
 		return
 	}
-	g.leaderTerm = term
+	// A term without a leader may vanish with its candidate, so it must not outrank reports of an earlier one.
+	if leader != 0 {
+		g.leaderTerm = term
+	}
 	g.leaderHint.Store(uint32(leader))
 }
 

@@ -208,3 +208,13 @@ func TestStalledGlobalLogDrawsFewSubscriptionsFromARegion(t *testing.T) {
 		c.waitUntil("every replica is fresh", 15*time.Second, c.isFresh(kv.GlobalGroup, 0, c.listNodes()...))
 	})
 }
+
+// A candidate that crashes before its term is durable does not depose the leader of the previous term.
+func TestTermWithoutALeaderDoesNotHideTheCurrentLeader(t *testing.T) {
+	var g Group
+	g.observeLeader(1, 2)
+	g.observeLeader(0, 3)
+	if g.observeLeader(1, 2); g.Leader() != 1 || g.leaderTerm != 2 {
+		t.Errorf("leader %d in term %d, expected 1 in term 2", g.Leader(), g.leaderTerm)
+	}
+}
