@@ -43,6 +43,17 @@ Data was in memory, and the machine was shared (load average 50 to 110 on 32 cor
 | 4, overload only | `c4e2f71` | 11,573 | 28,312 | 11 / 6 | No violation; no `53000` |
 | 4 | `c4e2f71` | 76,838 | 189,493 | 388 / 45 | Passed, with 1,248 refusals for overload |
 | 5 | `27948c0` | 79,174 | 196,746 | 193 / 123 | **One transaction saw two snapshots**; one refusal 0.77 s after its timeout |
+| 127 | `33779a3` | 80,154 | 198,008 | 233 / 76 | Passed |
+| 128 | `33779a3` | 77,373 | 194,394 | 191 / 48 | No wrong answer; one read succeeded 0.56 s after its timeout |
+| 5 | `a0c4eb5` | 78,907 | 200,038 | 236 / 121 | Passed |
+| 6 | `a0c4eb5` | 79,300 | 200,519 | 103 / 44 | No violation; no `53000` |
+| 5 | `ad512e2` | 78,123 | 196,085 | 205 / 49 | Passed |
+| 6 | `ad512e2` | 76,439 | 194,673 | 280 / 199 | No wrong answer; one read succeeded 0.55 s after its timeout |
+| 5 | `08f2c6f` | 78,684 | 200,250 | 499 / 43 | No wrong answer; one refusal 0.57 s after its timeout |
+| 6 | `08f2c6f` | 77,552 | 198,072 | 177 / 49 | Passed |
+
+The runs from `33779a3` to `08f2c6f` each had a machine of 8 cores. Every late statement had several subqueries, whose own time does not count
+against the timeout. The check allows 0.5 s, and was not changed.
 
 In the full runs, a cut-off region committed for at most 2.2 s, and local inserts elsewhere paused for at most 0.4 s.
 

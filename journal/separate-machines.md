@@ -239,4 +239,4 @@ a second start for the same reason. These machines' ephemeral ports overlap the 
 - **Blocked goroutines** were forwarded statements that ignored shutdown. The simulator now also avoids the ephemeral ports.
 
 After these changes the 685 seeds that we ran from 40000 on passed, as did 30 repeats of the five short seeds with disagreeing columns.
-The 10,000 seeds were not repeated.
+[final-fault-runs.md](final-fault-runs.md) has the later runs.
