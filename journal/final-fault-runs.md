@@ -10,6 +10,7 @@ was stopped once it had led to a fix.
 | `a0c4eb5` | 5,694 | Direct 530293; long 520013; three scans | Split votes; a second fault; lock waits |
 | `ad512e2` | 4,221 | **Long 520038**; four scans | Two snapshots in one statement |
 | `08f2c6f` | About 9,900 | **Short 507741**; two scans | A lost leader hint |
+| `fed63fb` | 10,005, and no other kind | None | |
 
 ## Fixed
 

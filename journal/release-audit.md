@@ -51,6 +51,7 @@ Data was in memory, and the machine was shared (load average 50 to 110 on 32 cor
 | 6 | `ad512e2` | 76,439 | 194,673 | 280 / 199 | No wrong answer; one read succeeded 0.55 s after its timeout |
 | 5 | `08f2c6f` | 78,684 | 200,250 | 499 / 43 | No wrong answer; one refusal 0.57 s after its timeout |
 | 6 | `08f2c6f` | 77,552 | 198,072 | 177 / 49 | Passed |
+| 7 | `fed63fb` | 81,505 | 202,574 | 530 / 442 | No wrong answer; one refusal 0.50 s after its timeout |
 
 The runs from `33779a3` to `08f2c6f` each had a machine of 8 cores. Every late statement had several subqueries, whose own time does not count
 against the timeout. The check allows 0.5 s, and was not changed.
