@@ -80,6 +80,11 @@ type StatementOptions struct {
 	LockTimeout time.Duration
 }
 
+// MaxFailureDetectionTime is the most that one wait for a lock or a forwarded query counts against the
+// unavailable timeout. The transport fails a call to an unreachable node sooner, so the node was
+// available for the rest.
+const MaxFailureDetectionTime = 2 * time.Second
+
 // UnavailableTime is the part of StatementOptions.UnavailableTimeout that a statement has used.
 type UnavailableTime struct {
 	Total     time.Duration

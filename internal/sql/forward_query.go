@@ -19,9 +19,6 @@ const (
 	roundTripsBeforeForwarding = 2
 	// maxForwardedQueryDuration bounds a forwarded query whose gateway can no longer cancel it.
 	maxForwardedQueryDuration = 10 * time.Minute
-	// maxLostReplyTime is the most that a lost reply counts against unavailable_timeout. The transport
-	// detects a failure sooner, so the node was working for the rest of the wait.
-	maxLostReplyTime = 2 * time.Second
 	// cancellationText, which is not SQL, makes a forwardRequest cancel the forwarded query of its pid.
 	cancellationText = "CANCEL"
 )
@@ -84,7 +81,7 @@ func (s *Session) maybeForwardQuery(key []byte) error {
 	reply, err := s.sendForwardRequest(ctx, p, q.values, target, singleAttempt)
 	if err != nil {
 		s.engine.cancelForwardedQuery(target, s.pid)
-		s.unavailableTime = kv.UnavailableTime{Total: s.unavailableTime.Total + min(time.Since(startTime), maxLostReplyTime), UpdatedAt: time.Now()}
+		s.unavailableTime = kv.UnavailableTime{Total: s.unavailableTime.Total + min(time.Since(startTime), kv.MaxFailureDetectionTime), UpdatedAt: time.Now()}
 		return context.Cause(ctx)
 	}
 	answer, err := s.decodeResponse(reply, p.plan)

@@ -28,9 +28,6 @@ const (
 	// soleReplicaFallbackDelay, plus E, replaces that for a region's only replica, which may be paused.
 	// The hedges round it up to more than the close interval of an idle group.
 	soleReplicaFallbackDelay = 70 * time.Millisecond
-	// maxFailureDetectionTime is the most that one lock wait counts against the unavailable timeout.
-	// The transport fails a call to an unreachable node sooner, so the leader was available for the rest.
-	maxFailureDetectionTime = 2 * time.Second
 	// minOutcomeTimeout is how long a commit may wait for its outcome even if earlier waits have used
 	// up the unavailable timeout. It covers a failover, which would otherwise end in 40003.
 	minOutcomeTimeout = 2 * time.Second
@@ -104,7 +101,7 @@ func (b *retryBudget) recordThrottled() {
 	}
 }
 
-// recordLockWait counts at most maxFailureDetectionTime of the wait since startedAt against the
+// recordLockWait counts at most kv.MaxFailureDetectionTime of the wait since startedAt against the
 // timeout. startsTimeout starts it at startedAt if it is not running yet.
 func (b *retryBudget) recordLockWait(startedAt time.Time, startsTimeout bool) {
 	if b.deadline.IsZero() {
@@ -113,7 +110,7 @@ func (b *retryBudget) recordLockWait(startedAt time.Time, startsTimeout bool) {
 		}
 		b.deadline = startedAt.Add(b.getRemaining())
 	}
-	b.deadline = b.deadline.Add(max(time.Since(startedAt)-maxFailureDetectionTime, 0))
+	b.deadline = b.deadline.Add(max(time.Since(startedAt)-kv.MaxFailureDetectionTime, 0))
 }
 
 // recordLostLeader starts the timeout after a lock wait that ended in protocol.NotLeader. The leader
@@ -121,7 +118,7 @@ func (b *retryBudget) recordLockWait(startedAt time.Time, startsTimeout bool) {
 func (b *retryBudget) recordLostLeader(startedAt time.Time) {
 	if b.deadline.IsZero() {
 		unused := b.getUnusedTimeout()
-		remaining := unused - min(time.Since(startedAt), maxFailureDetectionTime)
+		remaining := unused - min(time.Since(startedAt), kv.MaxFailureDetectionTime)
 		b.deadline = time.Now().Add(max(remaining, min(unused, minOutcomeTimeout)))
 	}
 }
