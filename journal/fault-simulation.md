@@ -27,7 +27,7 @@ retries a failed flush or compaction without a pause, which stopped virtual time
 
 ## Large batches
 
-Short seeds are `go test ./internal/faulttest -run Simulation -seeds 1 -seed N`; long ones add `-duration 2m -checkout-rate 10`. A stress run is
+Short seeds are `go test ./internal/tools/faults -run Simulation -seeds 1 -seed N`; long ones add `-duration 2m -checkout-rate 10`. A stress run is
 `regionsql sim stress --duration 10m --checkout-rate 30` on three cores, four each with E of 5, 50 and 500 ms. The failures are explained below.
 
 | Commit | First seed | Short seeds failed | Long seeds failed | Stress runs failed |

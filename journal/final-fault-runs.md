@@ -1,6 +1,6 @@
 # Fault runs before 0.2.0
 
-Each batch ran the same seeds of `internal/faulttest`: up to 10,000 short ones from 500000, 150 long ones (`-duration 2m -checkout-rate 10`),
+Each batch ran the same seeds of `internal/tools/faults`: up to 10,000 short ones from 500000, 150 long ones (`-duration 2m -checkout-rate 10`),
 300 with direct commit and 300 with full scans. A seed does not fix goroutine scheduling, so each batch explored other interleavings. A batch
 was stopped once it had led to a fix.
 

@@ -16,7 +16,7 @@ the transport, the log and storage.
 | Each grant, read and commit visited all prepared writes of its row, so a backlog made itself worse | They are sorted, and only the oldest is examined |
 
 The lock table was not the limit. A grant and a release take 1.2, 1.8 and 2.0 µs with 10, 10,000 and 100,000 holds on the row
-(`go test ./internal/replica/lock -bench Escrow`, one run).
+(`go test ./internal/kv/lock -bench Escrow`, one run).
 
 ## Results
 

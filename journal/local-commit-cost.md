@@ -14,7 +14,7 @@ guessed that this was a large part of its CPU. It is about 13%, spread thin. Sha
 
 ## Counts
 
-`go test ./internal/txn -run '^$' -bench LocalCommit -benchtime 2000x` runs one transaction at a time, with remote leaders and five
+`go test ./internal/kv/txn -run '^$' -bench LocalCommit -benchtime 2000x` runs one transaction at a time, with remote leaders and five
 replicas. Allocations include the in-memory network's. Before the changes:
 
 | | Calls | Notices | Log entries | Log bytes | Allocations |

@@ -1,6 +1,6 @@
 # Review of the transaction protocols
 
-A model that did not write the code read `internal/txn` and `internal/replica`, with `mvcc`, `lock` and `protocol`, against the
+A model that did not write the code read `internal/kv/txn` and `internal/kv/replica`, with `mvcc`, `lock` and `protocol`, against the
 guarantees. Each defect in the table had a failing test before its fix.
 
 ## Found and fixed

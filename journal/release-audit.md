@@ -1,7 +1,7 @@
 # Release audit
 
 Each auditor was a model that did not write the code. It checked the promises of the README and of `docs/` on 15 processes from
-`regionsql sim start`, with its own client and checker. Those share no code with `internal/workload` and are not in the repository.
+`regionsql sim start`, with its own client and checker. Those share no code with `internal/tools/workload` and are not in the repository.
 
 ## Second audit
 
@@ -105,7 +105,7 @@ It ran on 12 cores of a shared machine.
 
 ### Method
 
-The auditor wrote its own client and checker, which share no code with `internal/workload` and are not in the repository. Every row
+The auditor wrote its own client and checker, which share no code with `internal/tools/workload` and are not in the repository. Every row
 is a counter, and every small write also inserts its unique id into a ledger, so the final ledger gives the true outcome of each attempt.
 The client offered about 120 writes and 300 reads a second to random nodes, and recorded each one's start, end and result. The writes were
 escrow updates, read-modify-write transactions, shipped statements, two-region transactions and updates of single columns of global rows.

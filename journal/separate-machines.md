@@ -209,7 +209,7 @@ its global group changed leaders for about 3 minutes; [global-failover.md](globa
 
 ## Simulation and stress
 
-At commit 27afd37, with `go test ./internal/faulttest -run Simulation -seeds 1 -seed N`. Seeds from 30000 also had
+At commit 27afd37, with `go test ./internal/tools/faults -run Simulation -seeds 1 -seed N`. Seeds from 30000 also had
 `-duration 2m -checkout-rate 10`. Of the seeds 20000 to 29999, 12 failed; of 30000 to 30167, 3.
 
 | Failure | Seeds |

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"regionsql/internal/sim"
-	"regionsql/internal/workload/client"
-	"regionsql/internal/workload/report"
-	"regionsql/internal/workload/shop"
+	"regionsql/internal/tools/localcluster"
+	"regionsql/internal/tools/workload/client"
+	"regionsql/internal/tools/workload/report"
+	"regionsql/internal/tools/workload/shop"
 )
 
 // The demo's size follows the number of cores, which the nodes and the driver share.
@@ -41,7 +41,7 @@ func newDemoCommand() *cobra.Command {
 		if err := mix.Validate(); err != nil {
 			return err
 		}
-		return temporary.run(func(cluster *sim.Cluster) error {
+		return temporary.run(func(cluster *localcluster.Cluster) error {
 			if err := runDemo(command, &mix, cluster); err != nil || !temporary.isKept {
 				return err
 			}
@@ -53,7 +53,7 @@ func newDemoCommand() *cobra.Command {
 	return command
 }
 
-func runDemo(command *cobra.Command, mix *mixFlags, cluster *sim.Cluster) error {
+func runDemo(command *cobra.Command, mix *mixFlags, cluster *localcluster.Cluster) error {
 	description, err := cluster.Describe()
 	if err != nil {
 		return err

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"regionsql/internal/sim"
+	"regionsql/internal/tools/localcluster"
 )
 
 func newSimCommand() *cobra.Command {
@@ -22,8 +22,8 @@ func newSimCommand() *cobra.Command {
 
 // addClusterFlags adds the flags that describe a simulated cluster. The returned function builds
 // the options once the flags are parsed.
-func addClusterFlags(command *cobra.Command, directory *string) func() (sim.Options, error) {
-	options := sim.NewDefaultOptions("")
+func addClusterFlags(command *cobra.Command, directory *string) func() (localcluster.Options, error) {
+	options := localcluster.NewDefaultOptions("")
 	flags := pflag.NewFlagSet("creation", pflag.ContinueOnError)
 	topologyPath := flags.String("topology", "", `JSON file with "regions" and "rtt_ms" (default: five regions, 80 to 240 ms apart)`)
 	flags.IntVar(&options.NodesPerRegion, "nodes-per-region", options.NodesPerRegion, "number of nodes in each region")
@@ -35,10 +35,10 @@ func addClusterFlags(command *cobra.Command, directory *string) func() (sim.Opti
 	command.Flags().AddFlagSet(flags)
 	command.Flags().IntVar(&options.ProcessorsPerNode, "processors-per-node", 0, "GOMAXPROCS of each node (default: a share of the machine)")
 
-	return func() (_ sim.Options, err error) {
+	return func() (_ localcluster.Options, err error) {
 		options.Directory = *directory
 		options.ReportProgress = func(message string) { command.PrintErrln(message) }
-		if _, err := sim.Open(*directory); err == nil {
+		if _, err := localcluster.Open(*directory); err == nil {
 			flags.VisitAll(func(flag *pflag.Flag) {
 				if flag.Changed {
 					command.PrintErrf("Ignoring --%s: the cluster exists and keeps its settings\n", flag.Name)
@@ -46,10 +46,10 @@ func addClusterFlags(command *cobra.Command, directory *string) func() (sim.Opti
 			})
 		}
 		if !flags.Changed("clock-skew") {
-			options.ClockSkew = min(options.ClockSkew, sim.GetSafeSkew(options.MaxClockOffset))
+			options.ClockSkew = min(options.ClockSkew, localcluster.GetSafeSkew(options.MaxClockOffset))
 		}
 		if *topologyPath != "" {
-			options.Topology, err = sim.LoadTopology(*topologyPath)
+			options.Topology, err = localcluster.LoadTopology(*topologyPath)
 		}
 		return options, err
 	}
@@ -68,7 +68,7 @@ func newSimStartCommand(directory *string) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		cluster, err := sim.Start(command.Context(), options)
+		cluster, err := localcluster.Start(command.Context(), options)
 		if err != nil {
 			return err
 		}
@@ -78,7 +78,7 @@ func newSimStartCommand(directory *string) *cobra.Command {
 }
 
 // printConnectionLines prints a psql command for the first node of each region.
-func printConnectionLines(output io.Writer, cluster *sim.Cluster) error {
+func printConnectionLines(output io.Writer, cluster *localcluster.Cluster) error {
 	description, err := cluster.Describe()
 	if err != nil {
 		return err
@@ -100,7 +100,7 @@ func newSimStopCommand(directory *string) *cobra.Command {
 		Short: "Stop the cluster's processes and keep its data",
 		Args:  cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			cluster, err := sim.Open(*directory)
+			cluster, err := localcluster.Open(*directory)
 			if err != nil {
 				return err
 			}

@@ -9,13 +9,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"regionsql/internal/sim"
+	"regionsql/internal/tools/localcluster"
 )
 
 // restartWaitTimeout is how long `sim fault restart` waits for the node to serve SQL.
 const restartWaitTimeout = 3 * time.Second
 
-type faultAction func(cluster *sim.Cluster, arguments []string) error
+type faultAction func(cluster *localcluster.Cluster, arguments []string) error
 
 func newSimFaultCommand(directory *string) *cobra.Command {
 	command := &cobra.Command{
@@ -28,7 +28,7 @@ func newSimFaultCommand(directory *string) *cobra.Command {
 	addAction := func(usage, summary string, run faultAction) *cobra.Command {
 		action := &cobra.Command{Use: usage, Short: summary, Args: cobra.ExactArgs(strings.Count(usage, " "))}
 		action.RunE = func(_ *cobra.Command, arguments []string) error {
-			cluster, err := sim.Open(*directory)
+			cluster, err := localcluster.Open(*directory)
 			if err != nil {
 				return err
 			}
@@ -37,21 +37,21 @@ func newSimFaultCommand(directory *string) *cobra.Command {
 		command.AddCommand(action)
 		return action
 	}
-	addAction("kill NODE", "End a node with SIGKILL", withNode((*sim.Cluster).Kill))
-	addAction("restart NODE", "Start a node again, after killing it if it runs", withNode(func(cluster *sim.Cluster, id int) error {
+	addAction("kill NODE", "End a node with SIGKILL", withNode((*localcluster.Cluster).Kill))
+	addAction("restart NODE", "Start a node again, after killing it if it runs", withNode(func(cluster *localcluster.Cluster, id int) error {
 		return restartNode(command, cluster, id)
 	}))
-	addAction("pause NODE", "Suspend a node with SIGSTOP", withNode((*sim.Cluster).Pause))
-	addAction("resume NODE", "Continue a paused node", withNode((*sim.Cluster).Resume))
-	addAction("wipe NODE", "Kill a node and empty its data directory", withNode((*sim.Cluster).Wipe))
-	addAction("isolate REGION", "Cut a region off from the others", func(cluster *sim.Cluster, arguments []string) error {
+	addAction("pause NODE", "Suspend a node with SIGSTOP", withNode((*localcluster.Cluster).Pause))
+	addAction("resume NODE", "Continue a paused node", withNode((*localcluster.Cluster).Resume))
+	addAction("wipe NODE", "Kill a node and empty its data directory", withNode((*localcluster.Cluster).Wipe))
+	addAction("isolate REGION", "Cut a region off from the others", func(cluster *localcluster.Cluster, arguments []string) error {
 		return cluster.Isolate(arguments[0])
 	})
 	var oneWay bool
-	addAction("partition REGION REGION", "Cut the link between two regions", func(cluster *sim.Cluster, arguments []string) error {
+	addAction("partition REGION REGION", "Cut the link between two regions", func(cluster *localcluster.Cluster, arguments []string) error {
 		return cluster.Partition(arguments[0], arguments[1], oneWay)
 	}).Flags().BoolVar(&oneWay, "one-way", false, "block only what the first region sends to the second")
-	addAction("heal", "End every isolation and partition", func(cluster *sim.Cluster, _ []string) error { return cluster.Heal() })
+	addAction("heal", "End every isolation and partition", func(cluster *localcluster.Cluster, _ []string) error { return cluster.Heal() })
 	allowNegativeArgument(addAction("skew NODE OFFSET", "Set a node's clock offset, such as 30ms or -2s", setClockSkew))
 	addAction("loss PERCENT", "Set the packet loss between regions", setPacketLoss)
 	return command
@@ -80,8 +80,8 @@ func allowNegativeArgument(command *cobra.Command) {
 }
 
 // withNode adapts an action whose first argument is a node id.
-func withNode(run func(cluster *sim.Cluster, id int) error) faultAction {
-	return func(cluster *sim.Cluster, arguments []string) error {
+func withNode(run func(cluster *localcluster.Cluster, id int) error) faultAction {
+	return func(cluster *localcluster.Cluster, arguments []string) error {
 		id, err := strconv.Atoi(arguments[0])
 		if err != nil {
 			return fmt.Errorf("NODE must be a node id from cluster.json, not %q", arguments[0])
@@ -90,7 +90,7 @@ func withNode(run func(cluster *sim.Cluster, id int) error) faultAction {
 	}
 }
 
-func restartNode(command *cobra.Command, cluster *sim.Cluster, id int) error {
+func restartNode(command *cobra.Command, cluster *localcluster.Cluster, id int) error {
 	if err := cluster.Restart(id); err != nil {
 		return err
 	}
@@ -102,15 +102,15 @@ func restartNode(command *cobra.Command, cluster *sim.Cluster, id int) error {
 	return cluster.CheckRunning(id)
 }
 
-func setClockSkew(cluster *sim.Cluster, arguments []string) error {
+func setClockSkew(cluster *localcluster.Cluster, arguments []string) error {
 	offset, err := time.ParseDuration(arguments[1])
 	if err != nil {
 		return fmt.Errorf("OFFSET must be a duration such as 30ms or -2s, not %q", arguments[1])
 	}
-	return withNode(func(cluster *sim.Cluster, id int) error { return cluster.SetSkew(id, offset) })(cluster, arguments)
+	return withNode(func(cluster *localcluster.Cluster, id int) error { return cluster.SetSkew(id, offset) })(cluster, arguments)
 }
 
-func setPacketLoss(cluster *sim.Cluster, arguments []string) error {
+func setPacketLoss(cluster *localcluster.Cluster, arguments []string) error {
 	percent, err := strconv.ParseFloat(strings.TrimSuffix(arguments[0], "%"), 64)
 	if err != nil {
 		return fmt.Errorf("PERCENT must be a number from 0 to 100, not %q", arguments[0])

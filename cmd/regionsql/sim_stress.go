@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"regionsql/internal/faulttest"
-	"regionsql/internal/sim"
-	"regionsql/internal/workload/client"
-	"regionsql/internal/workload/history"
+	"regionsql/internal/tools/faults"
+	"regionsql/internal/tools/localcluster"
+	"regionsql/internal/tools/workload/client"
+	"regionsql/internal/tools/workload/history"
 )
 
 func newSimStressCommand(directory *string) *cobra.Command {
@@ -25,23 +25,23 @@ The nodes' data and logs, and the clients' history in history.json, stay in --di
 		Example: "  regionsql sim stress --dir stress --duration 5m --faults kill,pause,isolate",
 		Args:    cobra.NoArgs,
 	}
-	var config faulttest.Config
+	var config faults.Config
 	buildOptions := addClusterFlags(command, directory)
 	command.Flags().DurationVar(&config.Workload.Duration, "duration", time.Minute, "how long to inject faults")
 	command.Flags().IntVar(&config.Workload.ClientsPerRegion, "clients-per-region", 8, "number of concurrent clients in each region")
 	command.Flags().Float64Var(&config.CheckoutRate, "checkout-rate", 0, "also run the shop workload at this many checkouts per second")
-	command.Flags().StringSliceVar(&config.Faults, "faults", nil, "faults to inject (default: "+strings.Join(faulttest.ListFaults(), ", ")+")")
+	command.Flags().StringSliceVar(&config.Faults, "faults", nil, "faults to inject (default: "+strings.Join(faults.ListFaults(), ", ")+")")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if _, err := sim.Open(*directory); err == nil {
+		if _, err := localcluster.Open(*directory); err == nil {
 			return fmt.Errorf("%s already holds a cluster; the faults damage disks, so choose a new directory", *directory)
 		}
 		options, err := buildOptions()
-		if err := errors.Join(err, faulttest.CheckFaultNames(config.Faults)); err != nil {
+		if err := errors.Join(err, faults.CheckFaultNames(config.Faults)); err != nil {
 			return err
 		}
 		options.TieToParent = true
 		config.Directory, config.Workload.Seed, config.PacketLossPercent = *directory, options.Seed, options.PacketLossPercent
-		cluster, err := sim.Start(command.Context(), options)
+		cluster, err := localcluster.Start(command.Context(), options)
 		if err != nil {
 			return err
 		}
@@ -50,13 +50,13 @@ The nodes' data and logs, and the clients' history in history.json, stay in --di
 	return command
 }
 
-func stressCluster(command *cobra.Command, cluster *sim.Cluster, config faulttest.Config) (err error) {
+func stressCluster(command *cobra.Command, cluster *localcluster.Cluster, config faults.Config) (err error) {
 	output := command.OutOrStdout()
 	config.Cluster, config.ReportEvent = cluster, func(message string) { fmt.Fprintln(output, message) }
 	if config.Target, err = client.LoadTarget(cluster.GetDescriptionPath()); err != nil {
 		return err
 	}
-	recorded, err := faulttest.Run(command.Context(), config)
+	recorded, err := faults.Run(command.Context(), config)
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"regionsql/internal/server/servertest"
-	"regionsql/internal/workload/client"
+	"regionsql/internal/tools/workload/client"
 )
 
 // runMainVariable makes the test binary act as regionsql, so that the simulator can start it.

@@ -10,13 +10,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"regionsql/internal/base/memory"
 	"regionsql/internal/hlc"
-	"regionsql/internal/memory"
 	"regionsql/internal/placement"
 	"regionsql/internal/replication"
 	"regionsql/internal/server"
-	"regionsql/internal/sim"
 	"regionsql/internal/storage"
+	"regionsql/internal/tools/localcluster"
 )
 
 const (
@@ -79,9 +79,9 @@ func (o *startOptions) addFlags(command *cobra.Command) {
 		"voters that must confirm after a reboot that the disk is current: all, or majority (unsafe if it was restored from a snapshot)")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	flags.BoolVar(&o.logsJSON, "log-json", false, "write the log as JSON lines")
-	flags.StringVar(&o.simDirectory, sim.DirectoryFlag, "", "")
-	flags.IntVar(&o.simNode, sim.NodeFlag, 0, "")
-	flags.Lookup(sim.DirectoryFlag).Hidden, flags.Lookup(sim.NodeFlag).Hidden = true, true
+	flags.StringVar(&o.simDirectory, localcluster.DirectoryFlag, "", "")
+	flags.IntVar(&o.simNode, localcluster.NodeFlag, 0, "")
+	flags.Lookup(localcluster.DirectoryFlag).Hidden, flags.Lookup(localcluster.NodeFlag).Hidden = true, true
 	o.security.addFlags(command)
 	command.MarkFlagsMutuallyExclusive("single-node", "join")
 }
@@ -107,7 +107,7 @@ func (o *startOptions) buildConfig() (config server.Config, err error) {
 	config.RootPassword = os.Getenv(rootPasswordVariable)
 	config.Placement.MeasureBusyTime = placement.NewBusyMeter(processorCount, readProcessorTimes)
 	if o.simDirectory != "" {
-		agent, err := sim.StartAgent(o.simDirectory, o.simNode, config.Clock, config.Logger)
+		agent, err := localcluster.StartAgent(o.simDirectory, o.simNode, config.Clock, config.Logger)
 		if err != nil {
 			return config, err
 		}

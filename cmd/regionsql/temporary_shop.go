@@ -7,15 +7,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"regionsql/internal/sim"
-	"regionsql/internal/workload/client"
-	"regionsql/internal/workload/shop"
+	"regionsql/internal/tools/localcluster"
+	"regionsql/internal/tools/workload/client"
+	"regionsql/internal/tools/workload/shop"
 )
 
 // temporaryShop is a simulated cluster with a loaded shop that lasts for one command.
 type temporaryShop struct {
 	command      *cobra.Command
-	buildOptions func() (sim.Options, error)
+	buildOptions func() (localcluster.Options, error)
 	directory    string
 	productCount int
 	// isKept leaves the cluster running if the command succeeds.
@@ -33,7 +33,7 @@ func addTemporaryShopFlags(command *cobra.Command, productCount, nodesPerRegion 
 }
 
 // run starts and loads the cluster, calls use, and removes the cluster.
-func (t *temporaryShop) run(use func(*sim.Cluster) error) (err error) {
+func (t *temporaryShop) run(use func(*localcluster.Cluster) error) (err error) {
 	dataset := shop.NewDataset(t.productCount)
 	if err := dataset.Validate(); err != nil {
 		return err
@@ -41,7 +41,7 @@ func (t *temporaryShop) run(use func(*sim.Cluster) error) (err error) {
 	if t.directory, err = os.MkdirTemp("", "regionsql-"+t.command.Name()+"-"); err != nil {
 		return err
 	}
-	var cluster *sim.Cluster
+	var cluster *localcluster.Cluster
 	defer func() {
 		if err == nil && t.isKept {
 			return
@@ -56,7 +56,7 @@ func (t *temporaryShop) run(use func(*sim.Cluster) error) (err error) {
 		return err
 	}
 	options.TieToParent = !t.isKept
-	if cluster, err = sim.Start(t.command.Context(), options); err != nil {
+	if cluster, err = localcluster.Start(t.command.Context(), options); err != nil {
 		return err
 	}
 	target, err := client.LoadTarget(cluster.GetDescriptionPath())

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"regionsql/internal/workload/client"
-	"regionsql/internal/workload/report"
+	"regionsql/internal/tools/workload/client"
+	"regionsql/internal/tools/workload/report"
 )
 
 var errViolations = errors.New("the checks found violations")

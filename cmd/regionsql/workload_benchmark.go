@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"regionsql/internal/workload/benchmark"
-	"regionsql/internal/workload/shop"
+	"regionsql/internal/tools/workload/benchmark"
+	"regionsql/internal/tools/workload/shop"
 )
 
 func newBenchmarkCommand() *cobra.Command {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"regionsql/internal/workload/client"
-	"regionsql/internal/workload/history"
+	"regionsql/internal/tools/workload/client"
+	"regionsql/internal/tools/workload/history"
 )
 
 func newHistoryInitCommand(flags *workloadFlags) *cobra.Command {

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"regionsql/internal/sim"
-	"regionsql/internal/workload/report"
-	"regionsql/internal/workload/scenario"
-	"regionsql/internal/workload/shop"
+	"regionsql/internal/tools/localcluster"
+	"regionsql/internal/tools/workload/report"
+	"regionsql/internal/tools/workload/scenario"
+	"regionsql/internal/tools/workload/shop"
 )
 
 type scenarioFlags struct {
@@ -39,7 +39,7 @@ func newScenarioCommand() *cobra.Command {
 	flags.register(command)
 	command.Flag("rate").Usage = "the cluster's highest checkout rate at the latency objective; most scenarios offer half of it"
 	addJSONFlag(command)
-	flags.temporary = addTemporaryShopFlags(command, defaultProductCount, sim.NewDefaultOptions("").NodesPerRegion)
+	flags.temporary = addTemporaryShopFlags(command, defaultProductCount, localcluster.NewDefaultOptions("").NodesPerRegion)
 	command.Flags().StringVar(&flags.clusterPath, "cluster", "", "cluster.json of a simulated cluster with a loaded shop (default: start a temporary one)")
 	command.Flags().StringVar(&flags.htmlDirectory, "html-dir", "", "also write each scenario's plots, and index.html, to this directory")
 	return command
@@ -62,9 +62,9 @@ func (f *scenarioFlags) run(command *cobra.Command, names []string) error {
 		}
 	}
 	if f.clusterPath == "" {
-		return f.temporary.run(func(cluster *sim.Cluster) error { return f.runOn(command, cluster, scenarios) })
+		return f.temporary.run(func(cluster *localcluster.Cluster) error { return f.runOn(command, cluster, scenarios) })
 	}
-	cluster, err := sim.Open(filepath.Dir(f.clusterPath))
+	cluster, err := localcluster.Open(filepath.Dir(f.clusterPath))
 	if err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func (f *scenarioFlags) run(command *cobra.Command, names []string) error {
 }
 
 // runOn prints a report for one scenario, and a list of reports for several.
-func (f *scenarioFlags) runOn(command *cobra.Command, cluster *sim.Cluster, scenarios []scenario.Scenario) error {
+func (f *scenarioFlags) runOn(command *cobra.Command, cluster *localcluster.Cluster, scenarios []scenario.Scenario) error {
 	logDirectory := getDefaultLogDirectory(cluster.GetDescriptionPath())
 	if len(scenarios) == 1 {
 		return f.runAndReport(command, logDirectory, func(config shop.Config) (*report.Report, error) {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"regionsql/internal/workload/client"
-	"regionsql/internal/workload/report"
-	"regionsql/internal/workload/shop"
+	"regionsql/internal/tools/workload/client"
+	"regionsql/internal/tools/workload/report"
+	"regionsql/internal/tools/workload/shop"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/workload/client"
+	"regionsql/internal/tools/workload/client"
 )
 
 const smallShopFlags = " --products 1000 --nodes-per-region 1 --rate 20 --warmup 0s"

@@ -9,9 +9,9 @@ import (
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/kvtest"
-	"regionsql/internal/pgerror"
 	"regionsql/internal/pgwire/pgwiretest"
 	"regionsql/internal/sql"
 )

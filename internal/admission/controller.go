@@ -16,8 +16,8 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/ctxtime"
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/pgerror"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"regionsql/internal/ctxtime"
+	"regionsql/internal/base/ctxtime"
 )
 
 // A change of the base up to E / stepToleranceDivisor is no step. minStepTolerance covers the jitter

@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/pgerror"
 )
 
 const (

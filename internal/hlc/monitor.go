@@ -5,8 +5,8 @@ import (
 	"maps"
 	"time"
 
-	"regionsql/internal/ctxtime"
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/pgerror"
 )
 
 const (

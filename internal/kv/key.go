@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"regionsql/internal/codec"
+	"regionsql/internal/base/codec"
 )
 
 // NodeID identifies a node. Zero means none.

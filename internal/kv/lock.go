@@ -3,7 +3,7 @@ package kv
 import (
 	"context"
 
-	"regionsql/internal/codec"
+	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
 )
 

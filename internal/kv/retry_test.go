@@ -4,7 +4,7 @@ import (
 	"context"
 	"testing"
 
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/pgerror"
 )
 
 // scriptedSession is its own transaction. Its commits return results in turn, and then the last one.

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/server/servertest"
 )
 

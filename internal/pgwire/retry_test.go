@@ -8,9 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/kvtest"
-	"regionsql/internal/pgerror"
 	"regionsql/internal/server/servertest"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/workload/postgres"
+	"regionsql/internal/tools/workload/postgres"
 )
 
 // TestScriptsMatchPostgreSQL checks the expected output of the scripts, and writes it with -rewrite.

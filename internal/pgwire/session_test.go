@@ -13,8 +13,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv/kvtest"
-	"regionsql/internal/pgerror"
 	"regionsql/internal/pgwire/pgwiretest"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/sql"

@@ -15,9 +15,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"regionsql/internal/ctxtime"
+	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/kv"
-	"regionsql/internal/replica"
+	"regionsql/internal/kv/replica"
 	"regionsql/internal/replication"
 	"regionsql/internal/transport"
 )

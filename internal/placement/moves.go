@@ -10,10 +10,10 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/codec"
-	"regionsql/internal/ctxtime"
+	"regionsql/internal/base/codec"
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
-	"regionsql/internal/pgerror"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport"
 )

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"regionsql/internal/ctxtime"
+	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/kv"
 	"regionsql/internal/topology"
 )

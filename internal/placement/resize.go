@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"regionsql/internal/ctxtime"
+	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/replication"

@@ -3,7 +3,7 @@ package replication
 import (
 	"sort"
 
-	"regionsql/internal/codec"
+	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
 )
 

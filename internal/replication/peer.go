@@ -1,7 +1,7 @@
 package replication
 
 import (
-	"regionsql/internal/codec"
+	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
 	"regionsql/internal/transport"
 )

@@ -3,7 +3,7 @@ package replication
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"regionsql/internal/codec"
+	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
 )
 

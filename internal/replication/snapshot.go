@@ -8,7 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"regionsql/internal/codec"
+	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
 	"regionsql/internal/storage"
 	"regionsql/internal/transport"

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"regionsql/internal/ctxtime"
+	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 )

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"regionsql/internal/codec"
+	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
 	"regionsql/internal/topology"
 )

@@ -12,7 +12,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
-	"regionsql/internal/sim"
+	"regionsql/internal/tools/localcluster"
 )
 
 // The latencies in this file are in virtual time, so they measure the protocol and not the machine.
@@ -31,7 +31,7 @@ const (
 
 // startFiveRegions starts a cluster with the round trips of the default topology, and two global tables.
 func startFiveRegions(t *testing.T, nodesPerRegion int, configure func(kv.NodeID, *server.Config)) *servertest.Cluster {
-	topology := sim.NewDefaultTopology()
+	topology := localcluster.NewDefaultTopology()
 	cluster := servertest.Start(t, servertest.Options{
 		Regions: topology.Regions, GetRoundTrip: topology.GetRoundTrip, NodesPerRegion: nodesPerRegion,
 		ClockSkew: 20 * time.Millisecond, Configure: configure,

@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"regionsql/internal/codec"
-	"regionsql/internal/ctxtime"
+	"regionsql/internal/base/codec"
+	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/placement"

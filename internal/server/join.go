@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"regionsql/internal/codec"
-	"regionsql/internal/ctxtime"
+	"regionsql/internal/base/codec"
+	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/kv"
 	"regionsql/internal/placement"
 	"regionsql/internal/topology"

@@ -6,9 +6,10 @@ import (
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/replica"
+	"regionsql/internal/kv/txn"
 	"regionsql/internal/pgwire"
 	"regionsql/internal/placement"
-	"regionsql/internal/replica"
 	"regionsql/internal/replication"
 	"regionsql/internal/sql"
 	"regionsql/internal/sql/admin"
@@ -16,7 +17,6 @@ import (
 	"regionsql/internal/status"
 	"regionsql/internal/storage"
 	"regionsql/internal/topology"
-	"regionsql/internal/txn"
 )
 
 // layers are the parts of a node that need its identity, from the bottom up.

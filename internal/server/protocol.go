@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"regionsql/internal/codec"
+	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/transport"

@@ -3,7 +3,7 @@ package server
 import (
 	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/placement"
 	"regionsql/internal/sql/exec"
 )

@@ -8,7 +8,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/pgerror"
 )
 
 // maxReportedQueryBytes bounds the text that an idle session keeps for pg_stat_activity.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"regionsql/internal/admission"
-	"regionsql/internal/ctxtime"
+	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/kv/kvtest"
 )
 

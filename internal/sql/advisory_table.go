@@ -11,10 +11,10 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/codec"
+	"regionsql/internal/base/codec"
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
-	"regionsql/internal/pgerror"
 	"regionsql/internal/sql/schema"
 )
 

@@ -6,8 +6,8 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/memory"
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/memory"
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/types"
 )

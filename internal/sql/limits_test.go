@@ -6,7 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/parse"
 )
 

@@ -13,8 +13,8 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
-	"regionsql/internal/pgerror"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )

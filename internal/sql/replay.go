@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"regionsql/internal/ctxtime"
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/types"
 )
 

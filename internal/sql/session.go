@@ -8,9 +8,9 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
-	"regionsql/internal/pgerror"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/pgcatalog"

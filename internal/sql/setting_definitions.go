@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/types"
 )

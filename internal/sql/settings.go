@@ -11,8 +11,8 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/codec"
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/codec"
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
 )

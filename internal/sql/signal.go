@@ -7,9 +7,9 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/codec"
+	"regionsql/internal/base/codec"
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
-	"regionsql/internal/pgerror"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"

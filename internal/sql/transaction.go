@@ -6,8 +6,8 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
-	"regionsql/internal/pgerror"
 )
 
 // maxSavepoints bounds the savepoints that exist at one time in a transaction.

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"regionsql/internal/kv"
-	"regionsql/internal/replica"
+	"regionsql/internal/kv/replica"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 )

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/replica"
 	"regionsql/internal/placement"
-	"regionsql/internal/replica"
 	"regionsql/internal/sql"
 	"regionsql/internal/transport"
 )

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"sync/atomic"
 
+	"regionsql/internal/base/keylist"
+	"regionsql/internal/base/latch"
 	"regionsql/internal/hlc"
-	"regionsql/internal/keylist"
 	"regionsql/internal/kv"
-	"regionsql/internal/latch"
 )
 
 // MaxPrefetchedKeys bounds the argument of GroupStore.Prefetch.

@@ -13,8 +13,8 @@ import (
 	"time"
 	"unsafe"
 
+	"regionsql/internal/base/keylist"
 	"regionsql/internal/hlc"
-	"regionsql/internal/keylist"
 	"regionsql/internal/kv"
 	"regionsql/internal/testutil"
 )

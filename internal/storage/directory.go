@@ -1,7 +1,7 @@
 package storage
 
 import (
-	"regionsql/internal/keylist"
+	"regionsql/internal/base/keylist"
 	"regionsql/internal/kv"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"regionsql/internal/keylist"
+	"regionsql/internal/base/keylist"
 	"regionsql/internal/kv"
 )
 

@@ -6,7 +6,7 @@ import (
 	"sort"
 	"sync/atomic"
 
-	"regionsql/internal/prefetch"
+	"regionsql/internal/base/prefetch"
 )
 
 const (

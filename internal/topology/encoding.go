@@ -1,7 +1,7 @@
 package topology
 
 import (
-	"regionsql/internal/codec"
+	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
 )
 

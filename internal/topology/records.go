@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"regionsql/internal/codec"
+	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
 )
 

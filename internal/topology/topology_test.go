@@ -4,7 +4,7 @@ import (
 	"reflect"
 	"testing"
 
-	"regionsql/internal/codec"
+	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
 )
 

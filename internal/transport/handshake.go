@@ -10,8 +10,8 @@ import (
 	"net"
 	"time"
 
-	"regionsql/internal/codec"
-	"regionsql/internal/ctxtime"
+	"regionsql/internal/base/codec"
+	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/kv"
 )
 

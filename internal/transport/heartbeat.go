@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"regionsql/internal/codec"
-	"regionsql/internal/ctxtime"
+	"regionsql/internal/base/codec"
+	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 )

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io"
 
-	"regionsql/internal/ctxtime"
+	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/hlc"
 )
 

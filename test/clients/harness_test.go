@@ -17,8 +17,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/sim"
-	"regionsql/internal/workload/postgres"
+	"regionsql/internal/tools/localcluster"
+	"regionsql/internal/tools/workload/postgres"
 )
 
 const topology = `{"primary_region": "us-east", "regions": ["us-east", "us-west", "eu-west"],
@@ -64,8 +64,8 @@ func runWithServers(ctx context.Context, m *testing.M) error {
 	return nil
 }
 
-func startCluster(ctx context.Context, directory string) (_ *sim.Cluster, err error) {
-	options := sim.NewDefaultOptions(filepath.Join(directory, "cluster"))
+func startCluster(ctx context.Context, directory string) (_ *localcluster.Cluster, err error) {
+	options := localcluster.NewDefaultOptions(filepath.Join(directory, "cluster"))
 	options.Binary, options.NodesPerRegion, options.TieToParent = filepath.Join(directory, "regionsql"), 1, true
 	if output, err := exec.Command("go", "build", "-o", options.Binary, "regionsql/cmd/regionsql").CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("building regionsql: %w\n%s", err, output)
@@ -74,10 +74,10 @@ func startCluster(ctx context.Context, directory string) (_ *sim.Cluster, err er
 	if err := os.WriteFile(topologyPath, []byte(topology), 0o644); err != nil {
 		return nil, err
 	}
-	if options.Topology, err = sim.LoadTopology(topologyPath); err != nil {
+	if options.Topology, err = localcluster.LoadTopology(topologyPath); err != nil {
 		return nil, err
 	}
-	return sim.Start(ctx, options)
+	return localcluster.Start(ctx, options)
 }
 
 func executeSQL(ctx context.Context, serverURL, statement string) error {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"regionsql/internal/workload/postgres"
+	"regionsql/internal/tools/workload/postgres"
 )
 
 func startPostgres(t testing.TB, settings map[string]string) (url string) {

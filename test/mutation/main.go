@@ -46,14 +46,24 @@ func main() {
 	}
 }
 
-func (m mutation) check() error {
-	path := filepath.Join("internal", m.file)
+// mutateFile returns the content of the file at path with the mutation applied.
+func (m mutation) mutateFile(path string) ([]byte, error) {
 	source, err := os.ReadFile(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if count := bytes.Count(source, []byte(m.original)); count != 1 {
-		return fmt.Errorf("%q occurs %d times", m.original, count)
+	count := bytes.Count(source, []byte(m.original))
+	if count != 1 {
+		return nil, fmt.Errorf("%q occurs %d times", m.original, count)
+	}
+	return bytes.Replace(source, []byte(m.original), []byte(m.replacement), 1), nil
+}
+
+func (m mutation) check() error {
+	path := filepath.Join("internal", m.file)
+	mutated, err := m.mutateFile(path)
+	if err != nil {
+		return err
 	}
 	directory, err := os.MkdirTemp("", "mutation")
 	if err != nil {
@@ -63,7 +73,7 @@ func (m mutation) check() error {
 	mutatedPath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: mutatedPath}})
 	if err := errors.Join(err,
-		os.WriteFile(mutatedPath, bytes.Replace(source, []byte(m.original), []byte(m.replacement), 1), 0o600),
+		os.WriteFile(mutatedPath, mutated, 0o600),
 		os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
 		return err
 	}

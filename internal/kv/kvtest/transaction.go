@@ -9,9 +9,9 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
-	"regionsql/internal/pgerror"
 )
 
 type read struct {

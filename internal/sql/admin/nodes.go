@@ -8,8 +8,8 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
-	"regionsql/internal/pgerror"
 	"regionsql/internal/placement"
 	"regionsql/internal/replication"
 	"regionsql/internal/sql/builtin"

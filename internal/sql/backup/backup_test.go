@@ -10,11 +10,11 @@ import (
 	"testing/iotest"
 	"time"
 
-	"regionsql/internal/replica"
+	"regionsql/internal/kv/replica"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
-	"regionsql/internal/workload/shop"
-	"regionsql/internal/workload/workloadtest"
+	"regionsql/internal/tools/workload/shop"
+	"regionsql/internal/tools/workload/workloadtest"
 )
 
 func TestBackupDuringTheShopMixRestoresConsistently(t *testing.T) {

@@ -23,8 +23,8 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/klauspost/compress/s2"
 
-	"regionsql/internal/codec"
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/codec"
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 )

@@ -9,9 +9,9 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/codec"
+	"regionsql/internal/base/codec"
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
-	"regionsql/internal/pgerror"
 	"regionsql/internal/sql/schema"
 )
 

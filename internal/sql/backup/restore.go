@@ -10,8 +10,8 @@ import (
 	"github.com/jackc/pgerrcode"
 	"golang.org/x/sync/errgroup"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
-	"regionsql/internal/pgerror"
 	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"

@@ -6,7 +6,7 @@ import (
 	"regexp"
 	"strings"
 
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/types"
 )
 

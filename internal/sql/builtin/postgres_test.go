@@ -9,7 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"regionsql/internal/workload/postgres"
+	"regionsql/internal/tools/workload/postgres"
 )
 
 var rewrite = flag.Bool("rewrite", false, "record PostgreSQL's results in testdata/*.txt")

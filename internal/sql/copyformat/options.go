@@ -14,7 +14,7 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 	"golang.org/x/text/encoding/charmap"
 
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/types"
 )
 

@@ -8,9 +8,9 @@ import (
 	"github.com/jackc/pgerrcode"
 	"golang.org/x/sync/errgroup"
 
-	"regionsql/internal/ctxtime"
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
-	"regionsql/internal/pgerror"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"regionsql/internal/ctxtime"
+	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"

@@ -8,9 +8,9 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/ctxtime"
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
-	"regionsql/internal/pgerror"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
-	"regionsql/internal/pgerror"
 	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"

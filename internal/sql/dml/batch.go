@@ -5,8 +5,8 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
-	"regionsql/internal/pgerror"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"

@@ -10,7 +10,7 @@ import (
 	"io"
 	"slices"
 
-	"regionsql/internal/codec"
+	"regionsql/internal/base/codec"
 	"regionsql/internal/sql/types"
 )
 

@@ -15,9 +15,9 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/memory"
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
-	"regionsql/internal/memory"
-	"regionsql/internal/pgerror"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"

@@ -3,7 +3,7 @@ package exec
 import (
 	"sync"
 
-	"regionsql/internal/memory"
+	"regionsql/internal/base/memory"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )

@@ -3,7 +3,7 @@ package exec
 import (
 	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/types"
 )

@@ -3,7 +3,7 @@ package parse
 import (
 	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/pgerror"
 )
 
 const (

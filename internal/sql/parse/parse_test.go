@@ -9,7 +9,7 @@ import (
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/pgerror"
 )
 
 func TestDeepTreesAreRefused(t *testing.T) {

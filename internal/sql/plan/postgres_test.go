@@ -11,7 +11,7 @@ import (
 
 	"regionsql/internal/sql/types"
 	"regionsql/internal/testutil"
-	"regionsql/internal/workload/postgres"
+	"regionsql/internal/tools/workload/postgres"
 )
 
 // TestSemanticsOnPostgres checks the expected output of TestSemantics, and records it with -rewrite.

@@ -7,7 +7,7 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/parse"
 )
 

@@ -3,7 +3,7 @@ package schema
 import (
 	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/types"
 )
 

@@ -3,7 +3,7 @@ package schema
 import (
 	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/pgerror"
 )
 
 // Resolver resolves names for one user of one database. Virtual schemas are the caller's concern.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
-	"regionsql/internal/pgerror"
 )
 
 // The indexes of kv.SchemaKeyspace. Descriptors are in kv.LeasedGlobal; package table and package

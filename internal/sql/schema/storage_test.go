@@ -3,9 +3,9 @@ package schema_test
 import (
 	"testing"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/kvtest"
-	"regionsql/internal/pgerror"
 	"regionsql/internal/sql/schema"
 )
 

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv/kvtest"
-	"regionsql/internal/pgerror"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 )

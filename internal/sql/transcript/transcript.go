@@ -19,7 +19,7 @@ import (
 
 	"regionsql/internal/pgwire/pgwiretest"
 	"regionsql/internal/server/servertest"
-	"regionsql/internal/workload/postgres"
+	"regionsql/internal/tools/workload/postgres"
 )
 
 var updatesScripts = flag.Bool("update", false, "write the actual output into the SQL scripts")

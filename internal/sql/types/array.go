@@ -9,7 +9,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/pgerror"
 )
 
 // Limits of an array, enforced with 54000.

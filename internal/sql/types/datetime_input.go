@@ -8,7 +8,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/pgerror"
 )
 
 // dateTimeParser collects the fields of a date, time or timestamp literal. It accepts ISO 8601,

@@ -7,7 +7,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/pgerror"
 )
 
 // Enum is the definition of an enum type. A value is the Rank of its label, as IntKind, so it is

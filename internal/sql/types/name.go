@@ -6,7 +6,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/pgerror"
 )
 
 var nameComponent = regexp.MustCompile(`^\s*("(?:[^"]|"")+"|[^\s."]+)\s*(\.|$)`)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/pgerror"
+	"regionsql/internal/base/pgerror"
 )
 
 // A numeric is coefficient * 10^-scale, where scale >= 0 is also the number of digits displayed.

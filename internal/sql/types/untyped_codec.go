@@ -5,7 +5,7 @@ import (
 	"slices"
 	"unsafe"
 
-	"regionsql/internal/codec"
+	"regionsql/internal/base/codec"
 )
 
 // UntypedRow encodes values without their types, for a temporary file. Only the UntypedRow that

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"time"
 
-	"regionsql/internal/codec"
+	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
 	"regionsql/internal/transport"
 )

@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"regionsql/internal/codec"
+	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
 	"regionsql/internal/transport"
 )

@@ -1,0 +1,285 @@
+package lock
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+// MaxEscrowMagnitude bounds every value, sum and Condition.Minimum that escrow computes with, so
+// that int64 arithmetic cannot overflow. Larger values take the exclusive path.
+const MaxEscrowMagnitude = 1 << 61
+
+// interval bounds the change of one column over all outcomes: low <= 0 <= high.
+type interval struct {
+	column    kv.ColumnID
+	low, high int64
+	// effective is the part of the change that the committed row already has.
+	effective int64
+}
+
+type intervals []interval
+
+func (s intervals) get(column kv.ColumnID) interval {
+	for _, candidate := range s {
+		if candidate.column == column {
+			return candidate
+		}
+	}
+	return interval{column: column}
+}
+
+func (s intervals) set(replacement interval) intervals {
+	for i := range s {
+		if s[i].column == replacement.column {
+			s[i] = replacement
+			return s
+		}
+	}
+	return append(s, replacement)
+}
+
+// widen extends s in place to include delta.
+func (s intervals) widen(delta kv.Row) intervals {
+	for fields := delta.Fields(); fields.Next(); {
+		bounds := s.get(fields.Column)
+		s = s.set(interval{fields.Column, min(bounds.low, fields.Int), max(bounds.high, fields.Int), bounds.effective})
+	}
+	return s
+}
+
+func (s intervals) addEffective(column kv.ColumnID, change int64) intervals {
+	bounds := s.get(column)
+	bounds.effective += change
+	return s.set(bounds)
+}
+
+// getRange returns the lowest and highest change of sum(terms).
+func (s intervals) getRange(terms []kv.Term) (lowest, highest int64) {
+	for _, term := range terms {
+		bounds := s.get(term.Column)
+		lowest += min(term.Coefficient*bounds.low, term.Coefficient*bounds.high)
+		highest += max(term.Coefficient*bounds.low, term.Coefficient*bounds.high)
+	}
+	return lowest, highest
+}
+
+// escrowHold covers every total that its transaction has asked for, since a savepoint may restore
+// an earlier one.
+type escrowHold struct {
+	changes    intervals
+	conditions []kv.Condition
+}
+
+// escrowState summarizes the holds of a row, so that a grant does not visit them.
+//
+// A hold h needs its condition f >= m to be true for the worst outcome of the other holds:
+// worst(f) - lowest(h, f) >= m, where worst(f) counts all holds. So each distinct f keeps the
+// multiset of thresholds m + lowest(h, f), and a grant compares worst(f) with the largest.
+type escrowState struct {
+	changes intervals
+	forms   []linearForm
+	// drainStart is that of the latest drain, and cooldownEnd the earliest start of the next (convoy.go).
+	drainStart, cooldownEnd time.Time
+	lastExclusiveRelease    time.Time
+	// resumesHoldsFirst may be set from the release of an exclusive lock until the waiters are resumed.
+	resumesHoldsFirst bool
+}
+
+type linearForm struct {
+	terms []kv.Term
+	// thresholds is sorted and not empty.
+	thresholds []thresholdCount
+}
+
+func (f *linearForm) getHighestThreshold() int64 { return f.thresholds[len(f.thresholds)-1].threshold }
+
+type thresholdCount struct {
+	threshold int64
+	count     int64
+}
+
+// count adds held to the summary if sign is 1, and removes it if sign is -1.
+func (s *escrowState) count(held *escrowHold, sign int64) {
+	if held == nil {
+		return
+	}
+	for _, change := range held.changes {
+		total := s.changes.get(change.column)
+		s.changes = s.changes.set(interval{change.column, total.low + sign*change.low, total.high + sign*change.high,
+			total.effective + sign*change.effective})
+	}
+	for _, condition := range held.conditions {
+		formIndex := slices.IndexFunc(s.forms, func(form linearForm) bool { return slices.Equal(form.terms, condition.Terms) })
+		if formIndex < 0 {
+			formIndex, s.forms = len(s.forms), append(s.forms, linearForm{terms: condition.Terms})
+		}
+		form := &s.forms[formIndex]
+		lowest, _ := held.changes.getRange(condition.Terms)
+		threshold := condition.Minimum + lowest
+		index, found := slices.BinarySearchFunc(form.thresholds, threshold, func(entry thresholdCount, target int64) int {
+			return cmp.Compare(entry.threshold, target)
+		})
+		if !found {
+			form.thresholds = slices.Insert(form.thresholds, index, thresholdCount{threshold, sign})
+		} else if form.thresholds[index].count += sign; form.thresholds[index].count == 0 {
+			if form.thresholds = slices.Delete(form.thresholds, index, index+1); len(form.thresholds) == 0 {
+				s.forms = slices.Delete(s.forms, formIndex, formIndex+1)
+			}
+		}
+	}
+}
+
+// covers reports whether the hold already guarantees requested.
+func (h *escrowHold) covers(requested *protocol.Hold) bool {
+	for fields := requested.Total.Fields(); fields.Next(); {
+		if bounds := h.changes.get(fields.Column); fields.Int < bounds.low || fields.Int > bounds.high {
+			return false
+		}
+	}
+	isMissing := func(condition kv.Condition) bool {
+		return !slices.ContainsFunc(h.conditions, func(held kv.Condition) bool {
+			return held.Minimum >= condition.Minimum && slices.Equal(held.Terms, condition.Terms)
+		})
+	}
+	return !slices.ContainsFunc(requested.Guards, isMissing) && !slices.ContainsFunc(requested.Constraints, isMissing)
+}
+
+func (h *hold) extendEscrow(requested *protocol.Hold) {
+	if h.row.escrow == nil {
+		h.row.escrow = new(escrowState)
+	}
+	h.row.escrow.count(h.escrow, -1)
+	if h.escrow == nil {
+		h.escrow = &escrowHold{conditions: make([]kv.Condition, 0, 2)}
+	}
+	h.escrow.changes = h.escrow.changes.widen(requested.Total)
+	h.escrow.conditions = protocol.AddConditions(protocol.AddConditions(h.escrow.conditions, requested.Guards), requested.Constraints)
+	h.row.escrow.count(h.escrow, 1)
+}
+
+// HoldsEscrow reports whether owner's escrow lock on the row of write already guarantees it. A
+// hold that is no longer deferred does not while a lock precedes it (S16).
+func (t *Table) HoldsEscrow(owner *Owner, write *protocol.Write) bool {
+	own := t.findRow(write.Key).findHold(owner)
+	return own != nil && own.escrow != nil && write.Changed&^own.mode.Changed == 0 && own.escrow.covers(write.Hold) &&
+		(own.mode.IsDeferred || !own.row.isHeldAgainst(own, Mode{Changed: write.Changed}))
+}
+
+// AcquireEscrow decides write under S11. committed is the row now, with the deltas that MarkEffective
+// has reported. It may include those of other holds that are not yet released: counting them twice
+// only widens the bounds. The status is OK, NoRow, Inapplicable, or Blocked with a conflict.
+func (t *Table) AcquireEscrow(owner *Owner, write *protocol.Write, committed kv.Row) (protocol.Status, *Conflict) {
+	row := t.findRow(write.Key)
+	own := row.findHold(owner)
+	mode := Mode{Changed: write.Changed, IsDeferred: owner.isDeferred && own == nil}
+	if row != nil && row.escrow == nil {
+		// Even if the request waits, the row now counts as one with escrow holds.
+		row.escrow = new(escrowState)
+	}
+	if conflict := t.findRowConflict(owner, write.Key, row, own, mode); conflict != nil {
+		return protocol.Blocked, conflict
+	}
+	if committed == nil {
+		return protocol.NoRow, nil
+	}
+	bounds := escrowBounds{committed: committed}
+	if row != nil {
+		bounds.others = row.escrow
+	} else {
+		bounds.others = &escrowState{}
+	}
+	var held *escrowHold
+	if own != nil && own.escrow != nil {
+		held, bounds.requested = own.escrow, slices.Clone(own.escrow.changes)
+	}
+	bounds.requested = bounds.requested.widen(write.Hold.Total)
+	bounds.others.count(held, -1)
+	status := bounds.decide(write.Hold)
+	bounds.others.count(held, 1)
+
+	switch status {
+	case protocol.Blocked:
+		return status, &Conflict{queue: &row.queue, mode: mode, awaitsEscrow: true}
+	case protocol.OK:
+		t.grant(owner, write.Key, row, own, mode).extendEscrow(write.Hold)
+	}
+	return status, nil
+}
+
+// escrowBounds is the range of values that one request can meet.
+type escrowBounds struct {
+	committed kv.Row
+	others    *escrowState
+	requested intervals
+}
+
+// evaluate returns the range of sum(terms) over the outcomes of the other holds. ok is false if a
+// column is NULL or the sum could exceed MaxEscrowMagnitude.
+func (b *escrowBounds) evaluate(terms []kv.Term) (worst, best int64, ok bool) {
+	var value int64
+	var magnitude float64
+	for _, term := range terms {
+		field, isInteger := b.committed.GetInt(term.Column)
+		if !isInteger {
+			return 0, 0, false
+		}
+		others, requested := b.others.changes.get(term.Column), b.requested.get(term.Column)
+		value += term.Coefficient * (field - others.effective)
+		width := float64(others.high) - float64(others.low) + float64(requested.high) - float64(requested.low)
+		magnitude += math.Abs(float64(term.Coefficient)) * (math.Abs(float64(field)) + width)
+	}
+	lowest, highest := b.others.changes.getRange(terms)
+	return value + lowest, value + highest, magnitude < MaxEscrowMagnitude/2
+}
+
+// canEvaluate reports whether each column of changes is an integer of a safe magnitude.
+func (b *escrowBounds) canEvaluate(changes intervals) bool {
+	return !slices.ContainsFunc(changes, func(change interval) bool {
+		_, _, ok := b.evaluate([]kv.Term{{Column: change.column, Coefficient: 1}})
+		return !ok
+	})
+}
+
+func (b *escrowBounds) decide(requested *protocol.Hold) protocol.Status {
+	if !b.canEvaluate(b.requested) {
+		return protocol.Inapplicable
+	}
+	if status := b.decideConditions(requested.Guards, protocol.NoRow); status != protocol.OK {
+		return status
+	}
+	if status := b.decideConditions(requested.Constraints, protocol.Inapplicable); status != protocol.OK {
+		return status
+	}
+	for _, form := range b.others.forms {
+		worst, _, ok := b.evaluate(form.terms)
+		if !ok {
+			return protocol.Inapplicable
+		}
+		lowest, _ := b.requested.getRange(form.terms)
+		if lowest < 0 && worst+lowest < form.getHighestThreshold() {
+			return protocol.Blocked
+		}
+	}
+	return protocol.OK
+}
+
+// decideConditions returns OK if all conditions hold in every outcome, and whenFalse if one holds in none.
+func (b *escrowBounds) decideConditions(conditions []kv.Condition, whenFalse protocol.Status) protocol.Status {
+	status := protocol.OK
+	for _, condition := range conditions {
+		switch worst, best, ok := b.evaluate(condition.Terms); {
+		case !ok:
+			return protocol.Inapplicable
+		case best < condition.Minimum:
+			return whenFalse
+		case worst < condition.Minimum:
+			status = protocol.Blocked
+		}
+	}
+	return status
+}

@@ -1,0 +1,303 @@
+package mvcc
+
+import (
+	"errors"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"regionsql/internal/base/keylist"
+	"regionsql/internal/base/prefetch"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/storage"
+)
+
+const (
+	bucketWidth = hlc.Timestamp(50 * time.Millisecond)
+	// foldChunkSize is the number of rows that a fold handles per hold of the mutex. Requests
+	// spin for that long.
+	foldChunkSize        = 16
+	versionOverheadBytes = 448
+	prefetchedValueBytes = 128
+)
+
+type bucket struct {
+	histories []bucketEntry
+	byteCount int
+}
+
+// bucketEntry repeats the leading bytes of a history's key, so that sorting rarely loads the history.
+type bucketEntry struct {
+	leadingWords [3]uint64
+	*history
+}
+
+func newBucketEntry(row *history) bucketEntry {
+	entry := bucketEntry{history: row}
+	for i := range entry.leadingWords {
+		entry.leadingWords[i] = keylist.Abbreviate(viewAsBytes(row.key[min(8*i, len(row.key)):]))
+	}
+	return entry
+}
+
+func compareBucketEntries(a, b bucketEntry) int {
+	if order := slices.Compare(a.leadingWords[:], b.leadingWords[:]); order != 0 || a.history == b.history {
+		return order
+	}
+	return strings.Compare(a.key, b.key)
+}
+
+// listChunks iterates over rows in chunks of foldChunkSize, and prefetches the histories of the next one.
+func listChunks(rows []bucketEntry) iter.Seq[[]bucketEntry] {
+	return func(yield func([]bucketEntry) bool) {
+		for rest := rows; len(rest) > 0; {
+			chunk := rest[:min(foldChunkSize, len(rest))]
+			rest = rest[len(chunk):]
+			for _, row := range rest[:min(foldChunkSize, len(rest))] {
+				prefetch.Object(row.history)
+			}
+			if !yield(chunk) {
+				return
+			}
+		}
+	}
+}
+
+// getOrCreateBucket returns bucket n, which covers ((n-1)*bucketWidth, n*bucketWidth], for timestamp.
+func (t *Table) getOrCreateBucket(timestamp hlc.Timestamp) (int64, *bucket) {
+	index := int64((timestamp + bucketWidth - 1) / bucketWidth)
+	found := t.buckets[index]
+	if found == nil {
+		found = new(bucket)
+		t.buckets[index] = found
+	}
+	return index, found
+}
+
+// AlignFoldTimestamp rounds timestamp down to one at which a fold visits only rows that it changes.
+func AlignFoldTimestamp(timestamp hlc.Timestamp) hlc.Timestamp {
+	return timestamp - timestamp%bucketWidth
+}
+
+type indexClear struct {
+	span      kv.Span
+	timestamp hlc.Timestamp
+}
+
+// Clear removes the rows of span, which lies in one index, when the fold timestamp reaches
+// timestamp. Until then they stay readable. Versions above timestamp are kept.
+func (t *Table) Clear(span kv.Span, timestamp hlc.Timestamp) {
+	if timestamp > t.folded {
+		t.clears = append(t.clears, indexClear{span, timestamp})
+		t.newest = max(t.newest, timestamp)
+	}
+}
+
+// IsClearing reports whether a Clear of span has yet to take effect.
+func (t *Table) IsClearing(span kv.Span) bool {
+	return slices.ContainsFunc(t.clears, func(pending indexClear) bool { return pending.span.Overlaps(span) })
+}
+
+// Fold moves the versions at or below through to storage. The caller guarantees that no more can
+// arrive there, does not hold the mutex, and runs one Fold or Reset at a time. pins is the sorted
+// list of timestamps that must stay readable.
+func (t *Table) Fold(through hlc.Timestamp, pins []hlc.Timestamp) error {
+	t.pins.retain(pins)
+	for t.folded <= through {
+		_, isPinned := slices.BinarySearch(pins, t.folded)
+		if isPinned && t.pins.newest.Load() != int64(t.folded) {
+			t.pins.add(t.folded, t.store.NewSnapshot(), t.listFoldedOverlays())
+			// A read that fetched before the pin existed must fetch again before the next step
+			// raises a threshold above it.
+			t.epoch.Add(1)
+		}
+		if t.folded == through {
+			break
+		}
+		step := through
+		if index, _ := slices.BinarySearch(pins, t.folded+1); index < len(pins) {
+			step = min(step, pins[index])
+		}
+		if err := t.foldStep(step); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// foldStep writes one atomic batch, which ends at through or at the first clear or overlay before it.
+func (t *Table) foldStep(through hlc.Timestamp) error {
+	earlierOverlays := t.listFoldedOverlays()
+	rows, clears, overlays := t.takeFoldWork(through)
+	if len(rows)+len(clears)+len(overlays) == 0 {
+		return nil
+	}
+	through = t.folded
+	slices.SortFunc(rows, compareBucketEntries)
+	rows = slices.Compact(rows)
+	if len(earlierOverlays) > 0 {
+		if err := t.rewriteSpans(earlierOverlays, listChangedSpans(rows, clears)); err != nil {
+			return err
+		}
+	}
+
+	batch, reader := t.store.NewBatch(), t.store.NewAscendingReader()
+	thresholds, err := t.writeNetChanges(batch, reader, rows, through)
+	if err := errors.Join(err, reader.Close()); err != nil {
+		return err
+	}
+	for _, span := range clears {
+		batch.DeleteSpan(span)
+		thresholds[indexPrefix(span.Start)] = through
+	}
+	for _, o := range overlays {
+		o.writeDescriptor(batch)
+		thresholds[indexPrefix(o.span.Start)] = through
+	}
+	batch.SetFolded(through)
+
+	// Thresholds rise before storage changes, and versions leave memory after it.
+	t.mutex.Lock()
+	for prefix, threshold := range thresholds {
+		t.getOrCreateIndex(prefix).threshold = threshold
+	}
+	t.mutex.Unlock()
+	if err := batch.Commit(); err != nil {
+		return err
+	}
+	t.epoch.Add(1)
+	t.trimHistories(rows, through)
+	return nil
+}
+
+func listChangedSpans(rows []bucketEntry, clears []kv.Span) []kv.Span {
+	changed := slices.Grow(slices.Clone(clears), len(rows))
+	for _, row := range rows {
+		changed = append(changed, kv.Span{Start: viewAsBytes(row.key)})
+	}
+	return changed
+}
+
+// writeNetChanges adds one change for each of the sorted rows to batch, and returns the newest timestamp in each index.
+func (t *Table) writeNetChanges(batch *storage.Batch, reader *storage.AscendingReader, rows []bucketEntry, through hlc.Timestamp) (map[indexPrefix]hlc.Timestamp, error) {
+	thresholds := map[indexPrefix]hlc.Timestamp{}
+	var previous *history
+	changes := make([]foldedChange, 0, foldChunkSize)
+	for chunk := range listChunks(rows) {
+		t.mutex.RLock()
+		for _, row := range chunk {
+			prefetch.Object(row.deltas)
+		}
+		for _, row := range chunk {
+			if last := row.findLastVersion(through); last != 0 && row.history != previous {
+				changes, previous = append(changes, row.getNetChange(last)), row.history
+			}
+		}
+		t.mutex.RUnlock()
+		for _, change := range changes {
+			if err := change.writeTo(batch, reader); err != nil {
+				return nil, err
+			}
+			thresholds[indexPrefix(change.key)] = max(thresholds[indexPrefix(change.key)], change.timestamp)
+		}
+		changes = changes[:0]
+	}
+	return thresholds, nil
+}
+
+// trimHistories drops the versions at or below through from memory.
+func (t *Table) trimHistories(rows []bucketEntry, through hlc.Timestamp) {
+	for chunk := range listChunks(rows) {
+		// The cache misses are taken in shared mode, which also gives waiting requests a turn.
+		t.mutex.RLock()
+		for _, row := range chunk {
+			row.prefetchForRemoval()
+		}
+		t.mutex.RUnlock()
+		t.mutex.Lock()
+		for _, row := range chunk {
+			row.trim(through)
+			row.maybeRemove()
+		}
+		t.mutex.Unlock()
+	}
+}
+
+// takeFoldWork advances the fold timestamp, and returns what may have changed below it.
+func (t *Table) takeFoldWork(through hlc.Timestamp) (rows []bucketEntry, clears []kv.Span, overlays []*overlay) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, candidate := range t.clears {
+		through = min(through, candidate.timestamp)
+	}
+	for _, o := range t.overlays {
+		if !o.isStored && o.timestamp <= through {
+			through, overlays = o.timestamp, append(overlays, o)
+		}
+	}
+	t.folded = through
+	t.clears = slices.DeleteFunc(t.clears, func(candidate indexClear) bool {
+		if candidate.timestamp == through {
+			clears = append(clears, candidate.span)
+		}
+		return candidate.timestamp == through
+	})
+	for index, candidate := range t.buckets {
+		end := hlc.Timestamp(index) * bucketWidth
+		if end-bucketWidth < through {
+			rows = append(rows, candidate.histories...)
+		}
+		if end <= through {
+			t.byteCount -= candidate.byteCount
+			delete(t.buckets, index)
+		}
+	}
+	return rows, clears, overlays
+}
+
+// findLastVersion returns the timestamp of the newest version at or below through, or zero.
+func (h *history) findLastVersion(through hlc.Timestamp) (last hlc.Timestamp) {
+	for _, versions := range h.listVersions(kv.AllColumns) {
+		if count := versions.countThrough(through); count > 0 {
+			last = max(last, versions[count-1].timestamp)
+		}
+	}
+	return last
+}
+
+// foldedChange is the net effect of a row's versions. Only a patch needs a read of storage.
+type foldedChange struct {
+	key []byte
+	version
+	isDelta bool
+}
+
+func (h *history) getNetChange(through hlc.Timestamp) foldedChange {
+	change := foldedChange{key: viewAsBytes(h.key), version: h.replacements.combine(0, through)}
+	if change.isDelta = change.timestamp == 0; change.isDelta {
+		change.row = h.deltas.sum(nil, 0, through)
+	} else if h.deltas != nil {
+		change.row = h.getRow(through, storedRow{})
+	}
+	change.timestamp = through
+	prefetch.Slice(change.row[:min(len(change.row), prefetchedValueBytes)])
+	return change
+}
+
+func (c *foldedChange) writeTo(batch *storage.Batch, reader *storage.AscendingReader) (err error) {
+	var stored kv.Row
+	if c.isPatch {
+		stored, err = reader.Get(c.key)
+	}
+	switch row := c.applyTo(stored); {
+	case c.isDelta:
+		batch.Add(c.key, c.timestamp, row)
+	case row != nil:
+		batch.Put(c.key, c.timestamp, row)
+	default:
+		batch.Delete(c.key)
+	}
+	return err
+}

@@ -1,0 +1,159 @@
+package mvcc
+
+import (
+	"bytes"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"regionsql/internal/base/keylist"
+	"regionsql/internal/base/prefetch"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+// prefetchedRowCount is about the number of cache misses that a processor overlaps.
+const prefetchedRowCount = 16
+
+type indexPrefix [kv.IndexPrefixLength]byte
+
+// index holds the histories of the keys with one indexPrefix.
+type index struct {
+	// threshold is the timestamp of the newest folded change.
+	threshold hlc.Timestamp
+	histories historyMap
+	// ordered is built by the first scan. Most replicas never scan most indexes, and maintaining
+	// the order costs more than the rest of a write.
+	ordered      atomic.Pointer[keylist.List[*history]]
+	orderingOnce sync.Once
+}
+
+func (i *index) buildOrder() {
+	ordered := keylist.New((*history).getSuffix)
+	for row := range i.histories.all {
+		ordered.Insert(row)
+	}
+	i.ordered.Store(&ordered)
+}
+
+// scan yields the histories of span, whose bounds lie in the index. It reports whether it finished.
+func (i *index) scan(span kv.Span, reverse bool, yield func(*history) bool) bool {
+	if i == nil {
+		return true
+	}
+	i.orderingOnce.Do(i.buildOrder)
+	ordered, start, end := i.ordered.Load(), span.Start[kv.IndexPrefixLength:], span.End[kv.IndexPrefixLength:]
+	count := 0
+	ordered.Scan(start, end, reverse, func(row *history) bool {
+		prefetch.Object(row)
+		count++
+		return count < prefetchedRowCount
+	})
+	return count == 0 || ordered.Scan(start, end, reverse, yield)
+}
+
+func (t *Table) getOrCreateIndex(prefix indexPrefix) *index {
+	found := t.indexes[prefix]
+	if found == nil {
+		found = new(index)
+		t.indexes[prefix] = found
+	}
+	return found
+}
+
+func (t *Table) findHistory(key []byte) *history {
+	if found := t.indexes[indexPrefix(key)]; found != nil {
+		return found.histories.find(key)
+	}
+	return nil
+}
+
+func (t *Table) getOrCreateHistory(key []byte) *history {
+	parent := t.getOrCreateIndex(indexPrefix(key))
+	row := parent.histories.find(key)
+	if row == nil {
+		row = newHistory(parent, key)
+		if parent.histories.add(row); parent.ordered.Load() != nil {
+			parent.ordered.Load().Insert(row)
+		}
+	}
+	return row
+}
+
+// prefetchHistories is called before each of writes is handled, with its position. It overlaps the
+// cache misses of the next few, which would otherwise add up under the exclusive mutex.
+func (t *Table) prefetchHistories(writes []protocol.Write, position int) {
+	if position%prefetchedRowCount != 0 {
+		return
+	}
+	writes = writes[position:min(position+prefetchedRowCount, len(writes))]
+	var parents [prefetchedRowCount]*index
+	var hashes [prefetchedRowCount]uint64
+	prefetch.Slice(writes)
+	for i := range writes {
+		prefetch.Slice(writes[i].Key)
+	}
+	for i := range writes {
+		if parents[i], hashes[i] = t.indexes[indexPrefix(writes[i].Key)], hashKey(writes[i].Key); parents[i] != nil {
+			parents[i].histories.prefetchSlot(hashes[i])
+		}
+	}
+	for i, parent := range parents[:len(writes)] {
+		if parent != nil {
+			parent.histories.prefetchHistory(hashes[i])
+		}
+	}
+}
+
+// prefetchForRemoval loads what trim and maybeRemove will touch.
+func (h *history) prefetchForRemoval() {
+	if prefetch.Object(h.deltas); h.index != nil {
+		h.index.histories.prefetchSlot(hashKey(viewAsBytes(h.key)))
+		if ordered := h.index.ordered.Load(); ordered != nil {
+			ordered.FindFloor(keylist.Position{Key: h.getSuffix()})
+		}
+	}
+}
+
+func (h *history) maybeRemove() {
+	if parent := h.index; parent != nil && h.isEmpty() {
+		if parent.histories.remove(h); parent.ordered.Load() != nil {
+			parent.ordered.Load().Remove(h.getSuffix())
+		}
+		h.index = nil
+	}
+}
+
+// listHistories iterates over the histories in span, which may cover several indexes.
+func (t *Table) listHistories(span kv.Span, reverse bool) iter.Seq[*history] {
+	return func(yield func(*history) bool) {
+		switch {
+		case span.IsPoint():
+			if row := t.findHistory(span.Start); row != nil {
+				yield(row)
+			}
+		case bytes.HasPrefix(span.End, span.Start[:kv.IndexPrefixLength]):
+			t.indexes[indexPrefix(span.Start)].scan(span, reverse, yield)
+		default:
+			t.scanIndexes(span, reverse, yield)
+		}
+	}
+}
+
+func (t *Table) scanIndexes(span kv.Span, reverse bool, yield func(*history) bool) {
+	prefixes := slices.SortedFunc(maps.Keys(t.indexes), func(a, b indexPrefix) int { return bytes.Compare(a[:], b[:]) })
+	if reverse {
+		slices.Reverse(prefixes)
+	}
+	for _, prefix := range prefixes {
+		if _, shared, _ := span.Cut(kv.PrefixSpan(prefix[:])); !shared.IsEmpty() && !t.indexes[prefix].scan(shared, reverse, yield) {
+			return
+		}
+	}
+}
+
+func viewAsBytes(key string) []byte { return unsafe.Slice(unsafe.StringData(key), len(key)) }

@@ -1,0 +1,189 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sort"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/storage"
+)
+
+// overlay is a committed run of a bulk transaction. Reads apply its chunks on the fly until its
+// rows are rewritten (rewrite.go). For conflicts it counts as a change of every key in its span.
+type overlay struct {
+	version
+	span kv.Span
+	run  *protocol.Run
+	// isRewritten marks the chunks that are known to be applied to storage. All below nextChunk are.
+	isRewritten               []bool
+	rewrittenCount, nextChunk int
+	// isStored is set once storage has the overlay's descriptor.
+	isStored bool
+}
+
+func newOverlay(write *protocol.Write, timestamp hlc.Timestamp) *overlay {
+	return &overlay{
+		version: version{timestamp: timestamp, preparedAt: timestamp, changed: write.Changed},
+		span:    write.GetSpan(), run: write.Run, isRewritten: make([]bool, len(write.Run.ChunkStarts)),
+	}
+}
+
+// addOverlay ignores an overlay that was loaded from storage before the log repeated it.
+func (t *Table) addOverlay(added *overlay) {
+	if !slices.ContainsFunc(t.overlays, func(o *overlay) bool {
+		return o.run.Txn == added.run.Txn && o.run.FirstChunkNumber == added.run.FirstChunkNumber
+	}) {
+		t.overlays = slices.Insert(t.overlays, t.countOverlaysThrough(added.timestamp), added)
+	}
+}
+
+func (t *Table) countOverlaysThrough(timestamp hlc.Timestamp) int {
+	return sort.Search(len(t.overlays), func(i int) bool { return t.overlays[i].timestamp > timestamp })
+}
+
+// overlayView applies overlays to the stored rows of the table or of a pin.
+type overlayView struct {
+	overlays []*overlay
+	chunks   storage.Reader
+	// table is nil for a pin.
+	table *Table
+}
+
+func (t *Table) getOverlayView() overlayView { return overlayView{t.overlays, t.store, t} }
+
+func (v overlayView) findHistory(key []byte) *history {
+	if v.table == nil {
+		return nil
+	}
+	return v.table.findHistory(key)
+}
+
+// pendingRun is a run of an Intent.
+type pendingRun struct {
+	pendingWrite
+	span kv.Span
+}
+
+// findChunk returns the index of the chunk whose keys surround key, or -1 if key precedes them all.
+func (o *overlay) findChunk(key []byte) int {
+	return sort.Search(len(o.run.ChunkStarts), func(i int) bool { return bytes.Compare(o.run.ChunkStarts[i], key) > 0 }) - 1
+}
+
+func (o *overlay) getChunkKey(index int) []byte {
+	return protocol.GetStagingKey(o.run.Txn, o.run.FirstChunkNumber+index)
+}
+
+// visitChunk calls visit for each change in a chunk until it returns false. A missing chunk has been
+// rewritten.
+func (v overlayView) visitChunk(o *overlay, index int, visit func(*protocol.ChunkReader) bool) error {
+	if v.table != nil && o.isRewritten[index] {
+		return nil
+	}
+	key := o.getChunkKey(index)
+	chunk, _, err := v.chunks.Get(key)
+	reader := protocol.ChunkReader{Rest: v.findHistory(key).getRow(o.timestamp, storedRow{row: chunk})}
+	for err == nil && len(reader.Rest) > 0 {
+		if !reader.Next() {
+			return codec.ErrMalformed
+		}
+		if !visit(&reader) {
+			break
+		}
+	}
+	return err
+}
+
+// getRow returns the row of key at probe.Timestamp. row may be nil.
+func (v overlayView) getRow(key []byte, row *history, stored storedRow, probe *Probe) kv.Row {
+	for _, o := range v.overlays {
+		if o.timestamp <= probe.Timestamp && o.span.Contains(key) {
+			probe.Err = cmp.Or(probe.Err, v.visitChunk(o, o.findChunk(key), func(change *protocol.ChunkReader) bool {
+				order := bytes.Compare(change.Key, key)
+				if order == 0 {
+					stored = o.apply(change, row, stored)
+				}
+				return order < 0
+			}))
+		}
+	}
+	return row.getRow(probe.Timestamp, stored)
+}
+
+func (o *overlay) apply(change *protocol.ChunkReader, row *history, stored storedRow) storedRow {
+	return storedRow{change.Apply(nil, row.getRow(o.timestamp, stored)), o.timestamp}
+}
+
+func (v overlayView) applyAllToPage(page storedPage, cursor *protocol.Cursor, probe *Probe) storedPage {
+	for _, o := range v.overlays {
+		page = v.applyToPage(o, page, cursor, probe)
+	}
+	return page
+}
+
+// applyToPage returns page as if o had been rewritten. A deleted row stays, as nil. If o adds many
+// rows, the result covers less than page.
+func (v overlayView) applyToPage(o *overlay, page storedPage, cursor *protocol.Cursor, probe *Probe) storedPage {
+	covered, _ := cursor.Split(page.boundary)
+	if o.timestamp > probe.Timestamp || !o.span.Overlaps(covered) {
+		return page
+	}
+	page.pairs = slices.Clone(page.pairs)
+	compareKeys := func(a, b storedPair) int {
+		if cursor.Reverse {
+			a, b = b, a
+		}
+		return bytes.Compare(a.key, b.key)
+	}
+	index, last, step := max(o.findChunk(covered.Start), 0), max(o.findChunk(covered.End), 0), 1
+	if cursor.Reverse {
+		index, last, step = last, index, -1
+	}
+	var added []storedPair
+	for ; index != last+step && len(added) <= cursor.Limit; index += step {
+		probe.Err = cmp.Or(probe.Err, v.visitChunk(o, index, func(change *protocol.ChunkReader) bool {
+			if !covered.Contains(change.Key) {
+				return bytes.Compare(change.Key, covered.End) < 0
+			}
+			row := v.findHistory(change.Key)
+			if position, found := slices.BinarySearchFunc(page.pairs, storedPair{key: change.Key}, compareKeys); found {
+				page.pairs[position].storedRow = o.apply(change, row, page.pairs[position].storedRow)
+			} else {
+				added = append(added, storedPair{bytes.Clone(change.Key), o.apply(change, row, storedRow{})})
+			}
+			return true
+		}))
+	}
+	page.pairs = append(page.pairs, added...)
+	slices.SortFunc(page.pairs, compareKeys)
+	if len(page.pairs) > cursor.Limit {
+		page.pairs = page.pairs[:cursor.Limit]
+		page.boundary = cursor.GetBoundaryAfter(page.pairs[cursor.Limit-1].key)
+	}
+	return page
+}
+
+// applyToFetched makes the rows and pages of a pinned read reflect the overlays.
+func (v overlayView) applyToFetched(keys [][]byte, cursors []protocol.Cursor, fetched *Fetched) error {
+	probe := Probe{Timestamp: hlc.MaxTimestamp}
+	for i, key := range keys {
+		stored := fetched.getRow(i)
+		stored.row = v.getRow(key, nil, *stored, &probe)
+	}
+	for i := range cursors {
+		fetched.pages[i] = v.applyAllToPage(fetched.pages[i], &cursors[i], &probe)
+	}
+	return probe.Err
+}
+
+// CountOverlays returns the number of committed runs that are not wholly rewritten.
+func (t *Table) CountOverlays() int { return len(t.overlays) }
+
+// UsesChunksOf reports whether a committed run of txn needs its chunks.
+func (t *Table) UsesChunksOf(txn protocol.TxnID) bool {
+	return slices.ContainsFunc(t.overlays, func(o *overlay) bool { return o.run.Txn == txn })
+}

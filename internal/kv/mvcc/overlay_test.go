@@ -1,0 +1,199 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regionsql/internal/base/latch"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/storage"
+)
+
+func openTable(t testing.TB) *Table { return openTableOn(t, vfs.NewMem()) }
+
+func openTableOn(t testing.TB, fileSystem vfs.FS) *Table {
+	engine, err := storage.Open(storage.Options{FS: fileSystem})
+	if err != nil {
+		t.Fatal(err)
+	}
+	table := NewTable(engine.Group(2), new(latch.Latch))
+	table.Reset(0)
+	t.Cleanup(func() { engine.Close() })
+	return table
+}
+
+// installRun stages the sorted writes just below timestamp, and commits them there as one run.
+func installRun(table *Table, writes []protocol.Write, rowsPerChunk int, timestamp hlc.Timestamp) {
+	run := stageRun(table, protocol.TxnID{Start: timestamp}, writes, rowsPerChunk, timestamp-1)
+	table.Install([]protocol.Write{{Key: writes[0].Key, Kind: protocol.Bulk, Changed: kv.AllColumns, Run: run}}, timestamp, timestamp)
+}
+
+func stageRun(table *Table, txn protocol.TxnID, writes []protocol.Write, rowsPerChunk int, timestamp hlc.Timestamp) *protocol.Run {
+	run := &protocol.Run{Txn: txn, End: kv.PrefixSpan(testPrefix).End}
+	for part := range slices.Chunk(writes, rowsPerChunk) {
+		staged := protocol.Write{Key: protocol.GetStagingKey(run.Txn, len(run.ChunkStarts)), Changed: kv.AllColumns}
+		for i := range part {
+			staged.Value = protocol.AppendToChunk(staged.Value, nil, &part[i])
+		}
+		table.Install([]protocol.Write{staged}, timestamp, timestamp)
+		run.ChunkStarts = append(run.ChunkStarts, part[0].Key)
+	}
+	return run
+}
+
+func foldAndRewrite(t testing.TB, table *Table, through hlc.Timestamp) {
+	err := table.Fold(through, nil)
+	for hadWork := true; hadWork && err == nil; {
+		hadWork, err = table.RewriteNextChunks()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// generateRun returns deletions, insertions and changes of one column, for most keys.
+func (m model) generateRun(random *rand.Rand, timestamp hlc.Timestamp) (run []protocol.Write) {
+	for index := 0; index < keyCount; index += 1 + random.IntN(4)/3 {
+		write := protocol.Write{Key: newKey(index), Changed: kv.AllColumns, Value: kv.NewRow(nil).AppendInt(1, random.Int64N(500)).AppendInt(2, 0)}
+		if row := m.getRow(write.Key, timestamp); random.IntN(4) == 0 {
+			write.Value = nil
+		} else if row != nil {
+			write.Changed = kv.ColumnID(1).Set()
+			write.Value = kv.ReplaceColumns(nil, row, write.Value, write.Changed)
+		}
+		run = append(run, write)
+	}
+	return run
+}
+
+// generateLog returns overlapping runs and small writes, one or the other per bucket, and a function that installs them.
+func generateLog(random *rand.Rand, end hlc.Timestamp) (expected model, replay func(*Table)) {
+	var entries []func(*Table)
+	for timestamp := bucketWidth; timestamp < end; timestamp += bucketWidth {
+		if random.IntN(3) != 0 {
+			write := expected.generateWrite(random, timestamp)
+			expected = append(expected, write)
+			entries = append(entries, func(table *Table) { table.Install([]protocol.Write{write.Write}, timestamp, timestamp) })
+			continue
+		}
+		run, rowsPerChunk, hasLateCopy := expected.generateRun(random, timestamp), 1+random.IntN(3), random.IntN(4) == 0
+		for _, write := range run {
+			expected = append(expected, timedWrite{write, timestamp})
+		}
+		entries = append(entries, func(table *Table) {
+			if installRun(table, run, rowsPerChunk, timestamp); hasLateCopy {
+				copied := stageRun(table, protocol.TxnID{Start: timestamp}, run, rowsPerChunk, timestamp+3*bucketWidth)
+				table.Clear(protocol.GetStagingSpan(copied.Txn), timestamp+6*bucketWidth)
+			}
+		})
+	}
+	return expected, func(table *Table) {
+		for _, install := range entries {
+			install(table)
+		}
+	}
+}
+
+func TestS15FoldsPinsAndRestartsPassUnfinishedRewrites(t *testing.T) {
+	const end = 30 * bucketWidth
+	for seed := range uint64(20) {
+		random, table := rand.New(rand.NewPCG(seed, 0)), openTable(t)
+		expected, replay := generateLog(random, end)
+		replay(table)
+		var pins []hlc.Timestamp
+		for folded := bucketWidth; folded < end; folded += bucketWidth * hlc.Timestamp(1+random.IntN(2)) {
+			pins = append(pins[max(len(pins)-2, 0):], folded)
+			err := table.Fold(folded, pins)
+			if choice := random.IntN(8); err == nil && choice == 0 {
+				_, err = table.RewriteNextChunks()
+			} else if err == nil && choice <= 2 {
+				table.Reset(folded)
+				pins, err = nil, table.LoadOverlays()
+				replay(table)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, timestamp := range append([]hlc.Timestamp{folded, end}, pins...) {
+				checkReads(t, table, expected, timestamp, random)
+			}
+		}
+		foldAndRewrite(t, table, 2*end)
+		checkReads(t, table, expected, 2*end, random)
+		if err := table.store.Scan(kv.Span{Start: protocol.StagingSpan.Start, End: protocol.RunDescriptorSpan.End}, false, func(key []byte, _ kv.Row, _ hlc.Timestamp) bool {
+			t.Errorf("seed %d: key %x remains after the rewrite", seed, key)
+			return false
+		}); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestS15RestartBetweenRewriteAndDeletionOfChunks(t *testing.T) {
+	const end = 10 * bucketWidth
+	random, table := rand.New(rand.NewPCG(1, 0)), openTable(t)
+	expected, replay := generateLog(random, end)
+	replay(table)
+	foldAndRewrite(t, table, end)
+	run := expected.generateRun(random, 2*end)
+	for _, write := range run {
+		expected = append(expected, timedWrite{write, 2 * end})
+	}
+	installRun(table, run, 3, 2*end)
+	batch := table.store.NewBatch()
+	err := errors.Join(table.Fold(3*end, nil), table.applyChunk(table.overlays[0], 1, batch), batch.Commit())
+	table.Reset(3 * end)
+	if err = errors.Join(err, table.LoadOverlays()); err != nil || table.CountOverlays() != 1 {
+		t.Fatalf("got %d overlays and error %v, expected 1 overlay", table.CountOverlays(), err)
+	}
+	checkReads(t, table, expected, 3*end, random)
+	foldAndRewrite(t, table, 3*end)
+	checkReads(t, table, expected, 3*end, random)
+}
+
+// An ingested table survives a crash by itself. Folding earlier versions again would then overwrite its rows.
+func TestS15IngestedRowsNeverOutliveTheirFold(t *testing.T) {
+	const runTimestamp = 2 * bucketWidth
+	fileSystem := vfs.NewCrashableMem()
+	table := openTableOn(t, fileSystem)
+	var expected model
+	var run []protocol.Write
+	for index := range keyCount {
+		run = append(run, protocol.Write{Key: newKey(index), Changed: kv.AllColumns, Value: kv.NewRow(nil).AppendInt(1, 5).AppendBytes(2, make([]byte, minIngestedBytes/8))})
+		expected = append(expected, timedWrite{run[index], runTimestamp})
+	}
+	installRun(table, run, 1, runTimestamp)
+	foldAndRewrite(t, table, runTimestamp)
+
+	recovered := openTableOn(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
+	state, err := recovered.store.LoadState()
+	recovered.Reset(state.Folded)
+	if err = errors.Join(err, recovered.LoadOverlays()); err != nil || state.Folded != runTimestamp {
+		t.Fatalf("got fold timestamp %d and error %v, expected %d", state.Folded, err, runTimestamp)
+	}
+	random := rand.New(rand.NewPCG(1, 0))
+	checkReads(t, table, expected, runTimestamp, random)
+	checkReads(t, recovered, expected, runTimestamp, random)
+}
+
+// BenchmarkRewriteOverTombstones deletes 50,000 keys in one run and inserts them in the next.
+func BenchmarkRewriteOverTombstones(b *testing.B) {
+	for b.Loop() {
+		table := openTable(b)
+		for i, value := range []kv.Row{nil, kv.NewRow(nil)} {
+			writes := make([]protocol.Write, 50_000)
+			for number := range writes {
+				writes[number] = protocol.Write{Key: binary.BigEndian.AppendUint32(testPrefix, uint32(number)), Changed: kv.AllColumns, Value: value}
+			}
+			installRun(table, writes, 100, hlc.Timestamp(i+1)*bucketWidth)
+		}
+		foldAndRewrite(b, table, 2*bucketWidth)
+	}
+}

@@ -1,0 +1,205 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/storage"
+)
+
+// The fold that reaches an overlay only stores its descriptor, and later folds pass it. Its chunks are
+// applied to storage in the background, or just before a fold changes a key among theirs. A chunk is
+// deleted once it is applied. So every state of storage, after a crash too, satisfies:
+//
+//	no row in the span of a stored chunk reflects a change that is later than the chunk's overlay.
+//
+// Applying a stored chunk again is therefore harmless (S15). The one exception is a later overlay whose
+// ingested rows outlived the deletion of both chunks. Then both are applied again, in order.
+
+const (
+	// A storage batch holds the rows of at most maxBatchChunks, and ends once it has maxBatchBytes.
+	maxBatchChunks = 4096
+	maxBatchBytes  = 8 << 20
+	// minIngestedBytes is the size from which a background batch is ingested as a table.
+	minIngestedBytes = 256 << 10
+)
+
+// LoadOverlays restores, after Reset, the overlays that storage holds.
+func (t *Table) LoadOverlays() error {
+	var decodeErr error
+	err := t.store.BypassCache().Scan(protocol.RunDescriptorSpan, false, func(_ []byte, descriptor kv.Row, timestamp hlc.Timestamp) bool {
+		var write protocol.Write
+		if decodeErr = codec.Decode(bytes.Clone(descriptor), &write); decodeErr != nil {
+			return false
+		}
+		loaded := newOverlay(&write, timestamp)
+		loaded.isStored = true
+		t.addOverlay(loaded)
+		return true
+	})
+	return cmp.Or(err, decodeErr)
+}
+
+func (o *overlay) writeDescriptor(batch *storage.Batch) {
+	write := protocol.Write{Key: o.span.Start, Kind: protocol.Bulk, Changed: o.changed, Run: o.run}
+	batch.Put(o.run.GetDescriptorKey(), o.timestamp, codec.Append(nil, &write))
+	o.isStored = true
+}
+
+// listFoldedOverlays returns the overlays at or below the fold timestamp, whose chunks are all stored.
+func (t *Table) listFoldedOverlays() []*overlay {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return slices.Clone(t.overlays[:t.countOverlaysThrough(t.folded)])
+}
+
+// RewriteNextChunks rewrites one batch of the oldest overlay, and reports whether there
+// was one. It is called like Fold.
+func (t *Table) RewriteNextChunks() (hadWork bool, err error) {
+	overlays := t.listFoldedOverlays()
+	if len(overlays) == 0 {
+		return false, nil
+	}
+	o := overlays[0]
+	for o.isRewritten[o.nextChunk] {
+		o.nextChunk++
+	}
+	var indexes []int
+	for index := o.nextChunk; index < len(o.isRewritten) && len(indexes) < maxBatchChunks; index++ {
+		if !o.isRewritten[index] {
+			indexes = append(indexes, index)
+		}
+	}
+	_, err = t.rewriteChunks(o, indexes, func(rows *storage.Batch) error {
+		if rows.CountBytes() >= minIngestedBytes {
+			return rows.Ingest(o.timestamp)
+		}
+		return rows.Commit()
+	})
+	return true, err
+}
+
+// rewriteSpans applies every chunk of overlays that must precede a later change of spans.
+func (t *Table) rewriteSpans(overlays []*overlay, spans []kv.Span) error {
+	for position, o := range overlays {
+		indexes := o.listAffectedChunks(spans)
+		if len(indexes) == 0 {
+			continue
+		}
+		chunkSpans := make([]kv.Span, len(indexes))
+		for i, index := range indexes {
+			chunkSpans[i] = o.getChunkSpan(index)
+		}
+		err := t.rewriteSpans(overlays[:position], chunkSpans)
+		for len(indexes) > 0 && err == nil {
+			indexes, err = t.rewriteChunks(o, indexes, (*storage.Batch).Commit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listAffectedChunks returns the sorted indexes of the remaining chunks that overlap spans.
+func (o *overlay) listAffectedChunks(spans []kv.Span) (indexes []int) {
+	stagingSpan := protocol.GetStagingSpan(o.run.Txn)
+	for _, span := range spans {
+		// A late copy of a StageRequest, or the clearing of one, must not bring back or remove a chunk in use.
+		affectsAll := stagingSpan.Overlaps(span)
+		if affectsAll {
+			span = o.span
+		} else if !o.span.Overlaps(span) {
+			continue
+		}
+		first := max(o.findChunk(span.Start), 0)
+		for index, last := first, max(first, o.findChunk(span.End)); index <= last; index++ {
+			if !o.isRewritten[index] {
+				indexes = append(indexes, index)
+			}
+		}
+		if affectsAll {
+			break
+		}
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
+}
+
+func (o *overlay) getChunkSpan(index int) kv.Span {
+	if starts := o.run.ChunkStarts; index+1 < len(starts) {
+		return kv.Span{Start: starts[index], End: starts[index+1]}
+	}
+	return kv.Span{Start: o.run.ChunkStarts[index], End: o.span.End}
+}
+
+// rewriteChunks applies and deletes one batch of chunks that overlap none of an earlier overlay, and
+// returns the rest. The overlay is removed with its last chunk.
+func (t *Table) rewriteChunks(o *overlay, indexes []int, commit func(*storage.Batch) error) (rest []int, err error) {
+	rows, deletions, count := t.store.NewBatch(), t.store.NewBatch(), 0
+	for ; count < min(len(indexes), maxBatchChunks) && rows.CountBytes() < maxBatchBytes; count++ {
+		if err := t.applyChunk(o, indexes[count], rows); err != nil {
+			return nil, err
+		}
+		deletions.Delete(o.getChunkKey(indexes[count]))
+	}
+	if err := commit(rows); err != nil {
+		return nil, err
+	}
+	// A read that fetched the old rows must not find their chunk gone.
+	t.mutex.Lock()
+	t.epoch.Add(1)
+	for _, index := range indexes[:count] {
+		o.isRewritten[index] = true
+	}
+	if o.rewrittenCount += count; o.rewrittenCount == len(o.isRewritten) {
+		t.overlays = slices.DeleteFunc(t.overlays, func(candidate *overlay) bool { return candidate == o })
+		deletions.Delete(o.run.GetDescriptorKey())
+	}
+	t.mutex.Unlock()
+	return indexes[count:], deletions.Commit()
+}
+
+func (t *Table) applyChunk(o *overlay, index int, batch *storage.Batch) error {
+	chunk, _, err := t.store.BypassCache().Get(o.getChunkKey(index))
+	if err != nil {
+		return err
+	}
+	reader, buffer := protocol.ChunkReader{Rest: chunk}, make([]byte, 0, 1<<10)
+	hasChange := reader.Next()
+	write := func(stored kv.Row) {
+		if row := reader.Apply(buffer, stored); row != nil {
+			batch.Put(reader.Key, o.timestamp, row)
+		} else {
+			batch.Delete(reader.Key)
+		}
+		hasChange = reader.Next()
+	}
+	for hasChange && reader.ReplacesRow() {
+		write(nil)
+	}
+	if hasChange {
+		// A wider span would make each chunk's scan skip the tombstones of the whole remaining run.
+		err = t.store.BypassCache().Scan(o.getChunkSpan(index), false, func(key []byte, stored kv.Row, _ hlc.Timestamp) bool {
+			for hasChange && bytes.Compare(reader.Key, key) < 0 {
+				write(nil)
+			}
+			if hasChange && bytes.Equal(reader.Key, key) {
+				write(stored)
+			}
+			return hasChange
+		})
+	}
+	for hasChange {
+		write(nil)
+	}
+	if err == nil && len(reader.Rest) > 0 {
+		return codec.ErrMalformed
+	}
+	return err
+}

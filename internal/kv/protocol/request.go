@@ -1,0 +1,373 @@
+package protocol
+
+import (
+	"bytes"
+	"slices"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/transport"
+)
+
+// The transport methods of the replica and transaction layers.
+const (
+	MethodRead transport.Method = iota + 48
+	MethodEscrow
+	MethodPrepare
+	MethodQuery
+	MethodCommit
+	MethodFence
+	MethodClear
+	MethodFinish
+	MethodCollect
+	MethodAcknowledge
+	MethodFindEnded
+	MethodDetectDeadlocks
+	MethodForward
+	MethodMove
+	MethodStage
+	MethodDuplicated
+	MethodListLocks
+	MethodPrecedenceFailure
+)
+
+// Request is a message to one group that gets one Response. It is immutable once sent, because a
+// replica on the sender's node uses it without a copy.
+type Request interface {
+	codec.Message
+	Route() (kv.GroupID, transport.Method)
+}
+
+// Cursor asks for one page of a span.
+type Cursor struct {
+	Span    kv.Span
+	Reverse bool
+	// Limit is the positive maximum number of rows.
+	Limit int
+}
+
+// Code implements codec.Message.
+func (s *Cursor) Code(c *codec.Codec) {
+	s.Span.Code(c)
+	codec.Bool(c, &s.Reverse)
+	codec.Int(c, &s.Limit)
+}
+
+// Split divides the span at a page's boundary. rest is the zero Span if boundary is nil.
+func (s *Cursor) Split(boundary []byte) (covered, rest kv.Span) {
+	if boundary == nil {
+		return s.Span, kv.Span{}
+	}
+	lower, upper := kv.Span{Start: s.Span.Start, End: boundary}, kv.Span{Start: boundary, End: s.Span.End}
+	if s.Reverse {
+		return upper, lower
+	}
+	return lower, upper
+}
+
+// GetBoundaryAfter returns the boundary of a page that ends with lastKey.
+func (s *Cursor) GetBoundaryAfter(lastKey []byte) []byte {
+	if s.Reverse {
+		return slices.Clip(lastKey)
+	}
+	return append(slices.Clip(lastKey), 0)
+}
+
+// Precedes reports whether the cursor reaches key before other.
+func (s *Cursor) Precedes(key, other []byte) bool {
+	if s.Reverse {
+		key, other = other, key
+	}
+	return bytes.Compare(key, other) < 0
+}
+
+// ReadRequest reads Keys and Cursors, and verifies that Checks are the same at Timestamp.
+// A request that locks ignores the timestamps and reads at the leader's clock.
+type ReadRequest struct {
+	Group   kv.GroupID
+	Keys    [][]byte
+	Cursors []Cursor
+	Checks  []Read
+	Columns kv.ColumnSet
+
+	Timestamp hlc.Timestamp
+	// OldestTimestamp, if set, lets the replica lower Timestamp that far instead of waiting.
+	OldestTimestamp hlc.Timestamp
+	// UncertaintyLimit bounds the timestamps of commits acknowledged before the transaction began.
+	// While it exceeds Timestamp only the leader can answer (S5).
+	UncertaintyLimit hlc.Timestamp
+	// FirstContact is Response.LeaderTime of the transaction's first read in Group, or zero.
+	FirstContact hlc.Timestamp
+
+	Txn TxnID
+	// LockRows takes an exclusive lock on each of Keys and on each row of a page.
+	LockRows kv.LockPolicy
+	// LockShared takes a shared lock on Columns of each of Keys and of each covered span.
+	LockShared bool
+	// LockSpans makes both kinds of lock apply to whole spans: the covered ones, and kv.CoverKeys(Keys).
+	LockSpans bool
+	// LockAhead extends the span locks from the returned pages to the whole spans of Cursors.
+	LockAhead bool
+	// MayPrecede lets the exclusive locks on Keys precede the escrow holds of global transactions (S16).
+	MayPrecede bool
+	// IsDeferred is set if the transaction will commit through the global log.
+	IsDeferred bool
+	// MayYield allows the status Contended.
+	MayYield bool
+}
+
+// TakesLocks reports whether the request locks what it reads.
+func (r *ReadRequest) TakesLocks() bool { return r.LockRows != kv.NoLock || r.LockShared }
+
+// Route implements Request.
+func (r *ReadRequest) Route() (kv.GroupID, transport.Method) { return r.Group, MethodRead }
+
+// Code implements codec.Message.
+func (r *ReadRequest) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Group)
+	codec.Slice(c, &r.Keys, codec.Bytes)
+	codec.Messages(c, &r.Cursors)
+	codec.Messages(c, &r.Checks)
+	codeColumns(c, &r.Columns)
+	codec.Int(c, &r.Timestamp)
+	codec.Int(c, &r.OldestTimestamp)
+	codec.Int(c, &r.UncertaintyLimit)
+	codec.Int(c, &r.FirstContact)
+	r.Txn.Code(c)
+	codec.Uint(c, &r.LockRows)
+	codec.Bool(c, &r.LockShared)
+	codec.Bool(c, &r.LockSpans)
+	codec.Bool(c, &r.LockAhead)
+	codec.Bool(c, &r.MayPrecede)
+	codec.Bool(c, &r.IsDeferred)
+	codec.Bool(c, &r.MayYield)
+}
+
+// Spans iterates over everything that the request examines.
+func (r *ReadRequest) Spans(yield func(kv.Span) bool) {
+	for _, key := range r.Keys {
+		if !yield(kv.Span{Start: key}) {
+			return
+		}
+	}
+	for i := range r.Cursors {
+		if !yield(r.Cursors[i].Span) {
+			return
+		}
+	}
+	for i := range r.Checks {
+		if !yield(r.Checks[i].Span) {
+			return
+		}
+	}
+}
+
+// EscrowRequest takes an escrow lock for Write (S11).
+type EscrowRequest struct {
+	Group kv.GroupID
+	Txn   TxnID
+	Write Write
+	// IsDeferred is set if the transaction will commit through the global log.
+	IsDeferred bool
+	// MayYield allows the status Contended.
+	MayYield bool
+	// Round, if set, also logs Write as a prepare: a Dependent one if Coordinator is set, else a Global one.
+	Round        Round
+	Coordinator  kv.GroupID
+	ValidThrough hlc.Timestamp
+}
+
+// GetPrepare returns the prepare that a request with a Round logs.
+func (r *EscrowRequest) GetPrepare() PrepareRequest {
+	prepare := PrepareRequest{Txn: r.Txn, Round: r.Round, Mode: Global, Writes: []Write{r.Write}}
+	if r.Coordinator != 0 {
+		prepare.Mode, prepare.Participants, prepare.ValidThrough = Dependent, []kv.GroupID{r.Coordinator}, r.ValidThrough
+	}
+	return prepare
+}
+
+// Route implements Request.
+func (r *EscrowRequest) Route() (kv.GroupID, transport.Method) { return r.Group, MethodEscrow }
+
+// Code implements codec.Message.
+func (r *EscrowRequest) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Group)
+	r.Txn.Code(c)
+	r.Write.Code(c)
+	codec.Bool(c, &r.IsDeferred)
+	codec.Bool(c, &r.MayYield)
+	codec.Uint(c, &r.Round)
+	codec.Uint(c, &r.Coordinator)
+	codec.Int(c, &r.ValidThrough)
+}
+
+// PrepareMode says what decides the outcome of a prepare.
+type PrepareMode uint8
+
+const (
+	// OnePhase commits with its own log entry.
+	OnePhase PrepareMode = iota
+	// Parallel commits once each of Participants has logged the round.
+	Parallel
+	// Global commits if a record in the global log names the round.
+	Global
+	// LockOnly waits for the locks, which OnePhase and Parallel never do (S14), and logs nothing.
+	LockOnly
+	// Dependent has the outcome of the round with the same number in Participants[0], its coordinator.
+	// That round is sent only after this one is logged, and with at most its ValidThrough.
+	Dependent
+)
+
+// hasDependentFlag is set in the encoded mode of a prepare whose Dependent follows.
+const hasDependentFlag PrepareMode = 1 << 7
+
+// IsDecidedByParticipants reports whether a logged round's outcome depends on the logs of Participants.
+func (m PrepareMode) IsDecidedByParticipants() bool { return m == Parallel || m == Dependent }
+
+// PrepareRequest locks and validates a transaction's share of a regional group, and logs it (S7).
+type PrepareRequest struct {
+	Group        kv.GroupID
+	Txn          TxnID
+	Round        Round
+	Mode         PrepareMode
+	Participants []kv.GroupID
+	// Dependent, if set, has logged the round in mode Dependent. It needs the outcome, but has no say in it.
+	Dependent kv.GroupID
+	// ValidThrough is V of S8: the highest prepare timestamp of a OnePhase or Parallel round.
+	ValidThrough hlc.Timestamp
+	Reads        []Read
+	Writes       []Write
+}
+
+// Route implements Request.
+func (r *PrepareRequest) Route() (kv.GroupID, transport.Method) { return r.Group, MethodPrepare }
+
+// Code implements codec.Message.
+func (r *PrepareRequest) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Group)
+	r.CodeIdentity(c)
+	codec.Int(c, &r.ValidThrough)
+	codec.Messages(c, &r.Reads)
+	codec.Messages(c, &r.Writes)
+}
+
+// CodeIdentity codes the fields that name the round and say what decides it.
+func (r *PrepareRequest) CodeIdentity(c *codec.Codec) {
+	r.Txn.Code(c)
+	codec.Uint(c, &r.Round)
+	mode := r.Mode
+	if r.Dependent != 0 {
+		mode |= hasDependentFlag
+	}
+	if codec.Uint(c, &mode); c.Decoding() {
+		r.Mode, r.Dependent = mode&^hasDependentFlag, 0
+	}
+	if mode&hasDependentFlag != 0 {
+		codec.Uint(c, &r.Dependent)
+	}
+	codec.Slice(c, &r.Participants, codec.Uint)
+}
+
+// QueryRequest asks what became of a OnePhase or Parallel round. The leader answers Aborted only
+// once its clock has passed ValidThrough, which fences a prepare that is still in transit (S14).
+type QueryRequest struct {
+	Group kv.GroupID
+	Txn   TxnID
+	Round Round
+	// SentAt precedes every prepare timestamp of the round.
+	SentAt       hlc.Timestamp
+	ValidThrough hlc.Timestamp
+	// NeedsOutcome turns the answer "prepared" into NotReady.
+	NeedsOutcome bool
+}
+
+// Route implements Request.
+func (r *QueryRequest) Route() (kv.GroupID, transport.Method) { return r.Group, MethodQuery }
+
+// Code implements codec.Message.
+func (r *QueryRequest) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Group)
+	r.Txn.Code(c)
+	codec.Uint(c, &r.Round)
+	codec.Int(c, &r.SentAt)
+	codec.Int(c, &r.ValidThrough)
+	codec.Bool(c, &r.NeedsOutcome)
+}
+
+// CommitRequest asks the global leader to commit a global transaction (S9). Reads and Writes are
+// those of global rows.
+type CommitRequest struct {
+	Txn          TxnID
+	Participants []Participant
+	// OldestPrepare is the lowest prepare timestamp of Participants, or the gateway's clock.
+	OldestPrepare hlc.Timestamp
+	Reads         []Read
+	Writes        []Write
+}
+
+// Route implements Request.
+func (*CommitRequest) Route() (kv.GroupID, transport.Method) { return kv.GlobalGroup, MethodCommit }
+
+// Code implements codec.Message.
+func (r *CommitRequest) Code(c *codec.Codec) {
+	r.Txn.Code(c)
+	codec.Messages(c, &r.Participants)
+	codec.Int(c, &r.OldestPrepare)
+	codec.Messages(c, &r.Reads)
+	codec.Messages(c, &r.Writes)
+}
+
+// FenceRequest makes the global log refuse every CommitRequest of Txn whose OldestPrepare is at
+// most Through. The response is Committed if one came first (S9).
+type FenceRequest struct {
+	Txn     TxnID
+	Through hlc.Timestamp
+}
+
+// Route implements Request.
+func (*FenceRequest) Route() (kv.GroupID, transport.Method) { return kv.GlobalGroup, MethodFence }
+
+// Code implements codec.Message.
+func (r *FenceRequest) Code(c *codec.Codec) {
+	r.Txn.Code(c)
+	codec.Int(c, &r.Through)
+}
+
+// ClearRequest removes a group's rows under an index prefix that is no longer used.
+type ClearRequest struct {
+	Group  kv.GroupID
+	Prefix []byte
+}
+
+// Route implements Request.
+func (r *ClearRequest) Route() (kv.GroupID, transport.Method) { return r.Group, MethodClear }
+
+// Code implements codec.Message.
+func (r *ClearRequest) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Group)
+	codec.Bytes(c, &r.Prefix)
+}
+
+// Finish is a gateway's one-way notice of a known outcome to the leader of Groups. Rounds up to
+// Round are aborted, except that Round itself is committed if CommitTimestamp is set.
+type Finish struct {
+	Groups          []kv.GroupID
+	Txn             TxnID
+	Round           Round
+	CommitTimestamp hlc.Timestamp
+	// KeepLocks is set if the transaction will prepare again.
+	KeepLocks bool
+	// IsDeferred announces that the transaction will commit through the global log.
+	IsDeferred bool
+}
+
+// Code implements codec.Message.
+func (f *Finish) Code(c *codec.Codec) {
+	codec.Slice(c, &f.Groups, codec.Uint)
+	f.Txn.Code(c)
+	codec.Uint(c, &f.Round)
+	codec.Int(c, &f.CommitTimestamp)
+	codec.Bool(c, &f.KeepLocks)
+	codec.Bool(c, &f.IsDeferred)
+}

@@ -1,0 +1,112 @@
+package protocol
+
+import (
+	"regionsql/internal/base/codec"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+)
+
+// Status is the outcome of a request. After any but OK, Committed and Unknown, it logged nothing.
+type Status uint8
+
+const (
+	OK Status = iota
+	// NotLeader also stands for an unreachable node and for one without a replica of the group.
+	NotLeader
+	// NotReady means that the same replica may be able to answer later.
+	NotReady
+	// Throttled is NotReady from a healthy leader whose recent versions fill their memory budget.
+	Throttled
+	// NotOwner means that the group does not own one of the keys.
+	NotOwner
+	// Unknown means that the request may have taken effect.
+	Unknown
+	// Uncertain asks the gateway to raise its snapshot to Response.Timestamp (S5).
+	Uncertain
+	// TooOld means that the history which the answer depends on has been discarded.
+	TooOld
+	// Conflict means that something which the transaction read has changed.
+	Conflict
+	// Blocked means that a request which must not wait met a lock.
+	Blocked
+	// Expired means that the leader's clock has passed ValidThrough, or that a fence came first.
+	Expired
+	Deadlock
+	Overloaded
+	// NoRow and Inapplicable answer an EscrowRequest; see kv.EscrowResult.
+	NoRow
+	Inapplicable
+	// Committed and Aborted answer a QueryRequest, for which OK means prepared, or a FenceRequest.
+	Committed
+	Aborted
+	// TooLarge means that the rows of a read exceed MaxResponseBytes. Fewer keys or cursors will not.
+	TooLarge
+	// Contended asks a request with MayYield to come again without it, after releasing its other locks.
+	// It also ends a prepare's long wait for a hot row.
+	Contended
+)
+
+// MaxResponseBytes bounds the keys and rows that one response carries to another node. It exceeds
+// any single row or page.
+const MaxResponseBytes = kv.MaxRowBytes + 4<<20
+
+// IsTransient reports whether the request may succeed unchanged, after a delay or on another node.
+func (s Status) IsTransient() bool { return s >= NotLeader && s <= Unknown }
+
+// Page is the answer to a Cursor.
+type Page struct {
+	Pairs []kv.Pair
+	// Boundary separates the covered part of the span from the rest. It is nil if all is covered.
+	Boundary []byte
+}
+
+// Code implements codec.Message.
+func (p *Page) Code(c *codec.Codec) {
+	codec.Slice(c, &p.Pairs, func(c *codec.Codec, pair *kv.Pair) {
+		codec.Bytes(c, &pair.Key)
+		codec.Bytes(c, &pair.Row)
+	})
+	codec.Bytes(c, &p.Boundary)
+}
+
+// Response answers any Request.
+type Response struct {
+	Status Status
+	// Leader is a hint that accompanies NotLeader.
+	Leader kv.NodeID
+	// Timestamp is that of the read, prepare, commit or conflicting write.
+	Timestamp hlc.Timestamp
+	// LeaderTime is the clock of the regional leader that served a read, or zero.
+	LeaderTime hlc.Timestamp
+	// LastChange is at least the timestamp of every change that the result reflects.
+	LastChange hlc.Timestamp
+	// StableThrough, if set, is the highest V at which the transaction's locks still precede holds (S16).
+	StableThrough hlc.Timestamp
+	Rows          []kv.Row
+	Pages         []Page
+}
+
+// CountBytes returns the size of the keys and rows.
+func (r *Response) CountBytes() (byteCount int) {
+	for _, row := range r.Rows {
+		byteCount += len(row)
+	}
+	for _, page := range r.Pages {
+		for _, pair := range page.Pairs {
+			byteCount += len(pair.Key) + len(pair.Row)
+		}
+	}
+	return byteCount
+}
+
+// Code implements codec.Message.
+func (r *Response) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Status)
+	codec.Uint(c, &r.Leader)
+	codec.Int(c, &r.Timestamp)
+	codec.Int(c, &r.LeaderTime)
+	codec.Int(c, &r.LastChange)
+	codec.Int(c, &r.StableThrough)
+	codec.Slice(c, &r.Rows, codec.Bytes)
+	codec.Messages(c, &r.Pages)
+}

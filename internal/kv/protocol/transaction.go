@@ -1,0 +1,173 @@
+// Package protocol defines the requests that gateways send to replicas, and their responses.
+package protocol
+
+import (
+	"cmp"
+	"slices"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+)
+
+// TxnID identifies one attempt of a transaction by its gateway and a reading of that node's clock.
+type TxnID struct {
+	Gateway kv.NodeID
+	Start   hlc.Timestamp
+}
+
+// Compare orders transactions from the oldest to the youngest.
+func (id TxnID) Compare(other TxnID) int {
+	return cmp.Or(cmp.Compare(id.Start, other.Start), cmp.Compare(id.Gateway, other.Gateway))
+}
+
+// Code implements codec.Message.
+func (id *TxnID) Code(c *codec.Codec) {
+	codec.Uint(c, &id.Gateway)
+	codec.Int(c, &id.Start)
+}
+
+// Round numbers the prepare attempts of a transaction, from 1.
+type Round uint32
+
+// Participant names one prepare of a transaction.
+type Participant struct {
+	Group kv.GroupID
+	Round Round
+}
+
+// Code implements codec.Message.
+func (p *Participant) Code(c *codec.Codec) {
+	codec.Uint(c, &p.Group)
+	codec.Uint(c, &p.Round)
+}
+
+// Read records that a transaction used Columns of the rows in Span as they were at Timestamp.
+type Read struct {
+	Span      kv.Span
+	Columns   kv.ColumnSet
+	Timestamp hlc.Timestamp
+	// Locked is set if a lock that was granted at Timestamp covers the read.
+	Locked bool
+}
+
+// Code implements codec.Message.
+func (r *Read) Code(c *codec.Codec) {
+	r.Span.Code(c)
+	codeColumns(c, &r.Columns)
+	codec.Int(c, &r.Timestamp)
+	codec.Bool(c, &r.Locked)
+}
+
+// WriteKind says how a write changes its row.
+type WriteKind uint8
+
+const (
+	// Replace sets the row to Value, which is nil for a deletion.
+	Replace WriteKind = iota
+	// Add adds the delta in Value under an escrow hold.
+	Add
+	// Bulk stands for the replacements in a Run.
+	Bulk
+	// Patch sets the Changed columns of an existing global row to those of Value. Global writes
+	// reach every node, so their size matters, and they never mix with deltas.
+	Patch
+)
+
+// Write is the change that a transaction makes to one row, or to a run of rows.
+type Write struct {
+	Key     []byte
+	Kind    WriteKind
+	Changed kv.ColumnSet
+	Value   kv.Row
+	// Hold is set if Kind is Add, and Run if it is Bulk.
+	Hold *Hold
+	Run  *Run
+}
+
+// GetSpan returns the keys that the write may change.
+func (w *Write) GetSpan() kv.Span {
+	if w.Kind == Bulk {
+		return kv.Span{Start: w.Key, End: w.Run.End}
+	}
+	return kv.Span{Start: w.Key}
+}
+
+// Code implements codec.Message.
+func (w *Write) Code(c *codec.Codec) {
+	if CodeWithoutHold(c, w); w.Kind == Add {
+		codec.Pointer(c, &w.Hold)
+	}
+}
+
+// CodeWithoutHold codes what a replica needs to apply w.
+func CodeWithoutHold(c *codec.Codec, w *Write) {
+	codec.Bytes(c, &w.Key)
+	codec.Uint(c, &w.Kind)
+	codeColumns(c, &w.Changed)
+	codec.Bytes(c, &w.Value)
+	if c.Decoding() && (len(w.Key) < kv.IndexPrefixLength || w.Kind > Patch) {
+		c.Fail()
+	}
+	if w.Kind == Bulk {
+		codec.Pointer(c, &w.Run)
+	}
+}
+
+// Hold is what an escrow lock must guarantee. The conditions are over the row without any of the
+// transaction's own deltas.
+type Hold struct {
+	// Total is the sum of the transaction's deltas on the row.
+	Total       kv.Row
+	Guards      []kv.Condition
+	Constraints []kv.Condition
+}
+
+// Code implements codec.Message.
+func (h *Hold) Code(c *codec.Codec) {
+	codec.Bytes(c, &h.Total)
+	codec.Slice(c, &h.Guards, codeCondition)
+	codec.Slice(c, &h.Constraints, codeCondition)
+}
+
+// GuardColumns returns the columns that a "0 rows" answer depends on.
+func (h *Hold) GuardColumns() kv.ColumnSet {
+	columns := kv.Existence
+	for _, guard := range h.Guards {
+		for _, term := range guard.Terms {
+			columns |= term.Column.Set()
+		}
+	}
+	return columns
+}
+
+// AddConditions extends the conjunction conditions in place. It keeps only the strictest condition
+// for each list of terms.
+func AddConditions(conditions, added []kv.Condition) []kv.Condition {
+	for _, condition := range added {
+		index := slices.IndexFunc(conditions, func(known kv.Condition) bool { return slices.Equal(known.Terms, condition.Terms) })
+		if index < 0 {
+			conditions = append(conditions, condition)
+		} else {
+			conditions[index].Minimum = max(conditions[index].Minimum, condition.Minimum)
+		}
+	}
+	return conditions
+}
+
+func codeCondition(c *codec.Codec, condition *kv.Condition) {
+	codec.Slice(c, &condition.Terms, func(c *codec.Codec, term *kv.Term) {
+		codec.Uint(c, &term.Column)
+		codec.Int(c, &term.Coefficient)
+	})
+	codec.Int(c, &condition.Minimum)
+}
+
+// codeColumns codes the set as a signed integer, so that kv.AllColumns takes one byte.
+func codeColumns(c *codec.Codec, columns *kv.ColumnSet) {
+	signed := int64(*columns)
+	codec.Int(c, &signed)
+	if c.Decoding() {
+		*columns = kv.ColumnSet(signed)
+	}
+}

@@ -1,0 +1,180 @@
+package replica
+
+import (
+	"sync"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/transport"
+)
+
+const (
+	// Requests beyond these sizes get a goroutine, so that they do not hold up their connection.
+	maxInlineRequestBytes = 4 << 10
+	// MaxInlineScanRows is also the size of the first page that a gateway asks for.
+	MaxInlineScanRows = 128
+	// maxPooledBufferBytes bounds the encoding buffers that are reused.
+	maxPooledBufferBytes = 64 << 10
+)
+
+func (h *Host) registerHandlers() {
+	h.Transport.EnableCoalescing(protocol.MethodRead)
+	h.Transport.EnableCoalescing(protocol.MethodEscrow)
+	handleRequest[protocol.ReadRequest](h)
+	handleRequest[protocol.EscrowRequest](h)
+	handleRequest[protocol.PrepareRequest](h)
+	handleRequest[protocol.QueryRequest](h)
+	handleRequest[protocol.CommitRequest](h)
+	handleRequest[protocol.FenceRequest](h)
+	handleRequest[protocol.ClearRequest](h)
+	handleRequest[protocol.MoveRequest](h)
+	handleRequest[protocol.StageRequest](h)
+	handleMessage(h, protocol.MethodDuplicated, h.serveDuplicated)
+	handleMessage(h, protocol.MethodFinish, func(_ transport.Request, notice *protocol.Finish) { h.finish(notice) })
+	handleMessage(h, protocol.MethodCollect, func(_ transport.Request, batch *leaderBatch) { h.collectBatch(batch) })
+	handleMessage(h, protocol.MethodAcknowledge, func(request transport.Request, batch *leaderBatch) {
+		h.getGlobal().receiveBatch(batch)
+		request.Reply(nil)
+	})
+	handleMessage(h, protocol.MethodFindEnded, func(request transport.Request, transactions *txnList) {
+		if registry := h.registry.Load(); registry != nil {
+			*transactions = (*registry).FilterEnded(*transactions)
+		}
+		encodeTemporarily(transactions, request.Reply)
+	})
+	handleMessage(h, protocol.MethodDetectDeadlocks, func(request transport.Request, waits *waitReport) {
+		victims := h.deadlocks[waits.scope].detector.update(request.From, waits.edges)
+		encodeTemporarily(&victims, request.Reply)
+	})
+}
+
+func handleMessage[T any, P interface {
+	*T
+	codec.Message
+}](h *Host, method transport.Method, handle func(transport.Request, P)) {
+	decodeAndHandle := func(request transport.Request) {
+		message := P(new(T))
+		if err := codec.Decode(request.Payload, message); err != nil {
+			h.Logger.Error("dropping a malformed message", "method", method, "from", request.From)
+			return
+		}
+		handle(request, message)
+	}
+	h.Transport.Handle(method, func(request transport.Request) {
+		if len(request.Payload) > maxInlineRequestBytes {
+			go decodeAndHandle(request)
+		} else {
+			decodeAndHandle(request)
+		}
+	})
+}
+
+func handleRequest[T any, P interface {
+	*T
+	protocol.Request
+}](h *Host) {
+	_, method := P(new(T)).Route()
+	handleMessage(h, method, func(caller transport.Request, request P) {
+		if isLargeScan(request) {
+			go h.serve(request, &remoteResponder{caller})
+		} else {
+			h.serve(request, &remoteResponder{caller})
+		}
+	})
+}
+
+func isLargeScan(request protocol.Request) bool {
+	read, isRead := request.(*protocol.ReadRequest)
+	return isRead && len(read.Cursors) > 0 && read.Cursors[0].Limit > MaxInlineScanRows/len(read.Cursors)
+}
+
+type remoteResponder struct{ caller transport.Request }
+
+// Respond refuses a read whose rows the connection has no room for. Sending them would close the
+// connection and fail every call on it. Only reads return rows, and they can be repeated.
+func (r *remoteResponder) Respond(response *protocol.Response) {
+	switch byteCount := response.CountBytes(); {
+	case byteCount > protocol.MaxResponseBytes:
+		response = &protocol.Response{Status: protocol.TooLarge}
+	case byteCount >= minBulkBytes:
+		if r.caller.TryReply(codec.Append(make([]byte, 0, byteCount+byteCount/8), response)) {
+			return
+		}
+		response = &protocol.Response{Status: protocol.NotReady}
+	}
+	encodeTemporarily(response, r.caller.Reply)
+}
+
+// sendReplies makes one write for the replies that go to one node, such as those of a log entry.
+func sendReplies(replies []reply) {
+	setCorked := func(corked bool) {
+		for _, pending := range replies {
+			if remote, isRemote := pending.responder.(*remoteResponder); isRemote {
+				remote.caller.SetCorked(corked)
+			}
+		}
+	}
+	if len(replies) > 1 {
+		setCorked(true)
+		defer setCorked(false)
+	}
+	for _, pending := range replies {
+		pending.responder.Respond(pending.response)
+	}
+}
+
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// encodeTemporarily passes the encoding of message to use, which must not retain it.
+func encodeTemporarily(message codec.Message, use func(payload []byte)) {
+	buffer := bufferPool.Get().(*[]byte)
+	*buffer = codec.Append((*buffer)[:0], message)
+	use(*buffer)
+	if cap(*buffer) <= maxPooledBufferBytes {
+		bufferPool.Put(buffer)
+	}
+}
+
+// serve runs a request on this node's replica of its group.
+func (h *Host) serve(request protocol.Request, responder Responder) {
+	group, _ := request.Route()
+	r := h.findReplica(group)
+	if r == nil {
+		responder.Respond(&protocol.Response{Status: protocol.NotLeader})
+		return
+	}
+	r.requests.maybeRecord(request)
+	common := operation{replica: r, responder: responder}
+	switch request := request.(type) {
+	case *protocol.ReadRequest:
+		common.mayYield = request.MayYield
+		(&readOperation{operation: common, request: request}).run()
+	case *protocol.EscrowRequest:
+		common.mayYield = request.MayYield
+		(&escrowOperation{operation: common, request: request}).run()
+	case *protocol.PrepareRequest:
+		// A prepare takes locks in no common order, while its transaction holds all its others.
+		common.mayYield = true
+		r.runExclusively(&prepareOperation{common, request})
+	case *protocol.CommitRequest:
+		r.startCommit(&commitOperation{operation: common, request: request})
+	case *protocol.QueryRequest:
+		responder.Respond(r.query(request))
+	case *protocol.FenceRequest:
+		r.fence(request, responder)
+	case *protocol.ClearRequest:
+		r.clearIndex(request, responder)
+	case *protocol.StageRequest:
+		r.stage(request, responder)
+	case *protocol.MoveRequest:
+		r.runMoveStep(request, responder)
+	}
+}
+
+func (h *Host) finish(notice *protocol.Finish) {
+	for _, group := range notice.Groups {
+		if r := h.findReplica(group); r != nil {
+			r.finish(notice)
+		}
+	}
+}

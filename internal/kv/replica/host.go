@@ -1,0 +1,183 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/mvcc"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/storage"
+	"regionsql/internal/topology"
+	"regionsql/internal/transport"
+)
+
+const (
+	// lockInterval paces the release of settled transactions and deadlock detection.
+	lockInterval = 20 * time.Millisecond
+	// recoveryInterval paces recovery, reports and lease acknowledgements.
+	recoveryInterval = 200 * time.Millisecond
+)
+
+// Config is what a Host needs from its node.
+type Config struct {
+	Node        kv.NodeID
+	Region      kv.RegionID
+	Clock       *hlc.Clock
+	Transport   *transport.Transport
+	Engine      *storage.Engine
+	Logger      *slog.Logger
+	GetTopology func() *topology.Topology
+	// OnTopologyWrite signals that a row of kv.TopologyKeyspace was applied or restored.
+	// OnStorageError reports data that cannot be read or written. Neither may block.
+	OnTopologyWrite func()
+	OnStorageError  func(error)
+}
+
+// Registry describes the transactions whose gateway is this node.
+type Registry interface {
+	// ListSnapshots returns the sorted, distinct timestamps that transactions with a snapshot below
+	// olderThan may still read at.
+	ListSnapshots(olderThan hlc.Timestamp) []hlc.Timestamp
+	// FilterEnded returns those of transactions that are not running.
+	FilterEnded(transactions []protocol.TxnID) []protocol.TxnID
+}
+
+// Host holds the replicas of one node.
+type Host struct {
+	Config
+	// replicas is copied on write, under replicasMutex.
+	replicas      atomic.Pointer[map[kv.GroupID]*Replica]
+	replicasMutex sync.Mutex
+	// global is never nil: while the node has no global replica it is one that is not loaded.
+	global   atomic.Pointer[Replica]
+	registry atomic.Pointer[Registry]
+
+	// globalDecided is the timestamp through which the regional replicas know all global commits.
+	globalDecided horizon
+	holder        holderID
+	// reliedThrough is the highest timestamp that a read lease has vouched for here.
+	reliedThrough    atomic.Int64
+	hasReleasedLease atomic.Bool
+	preloads         preloadLimiter
+	collector        collector
+	// watermarksSentAt is when maybeSendReport last included the watermarks.
+	watermarksSentAt time.Time
+
+	// leaders maps a kv.GroupID to the kv.NodeID to try next.
+	leaders     sync.Map
+	leaderWatch atomic.Pointer[leaderWatch] // never nil
+	duplicates  duplicateFilter
+	deadlocks   [scopeCount]deadlockScope
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// NewHost registers the transport handlers and starts the background work.
+func NewHost(config Config) *Host {
+	h := &Host{Config: config, holder: holderID{config.Node, max(config.Clock.Now(), config.Clock.Physical())}}
+	h.OnStorageError = func(err error) {
+		// A read that was parked may resume after the node has closed its engine.
+		if !errors.Is(err, storage.ErrClosed) {
+			config.OnStorageError(err)
+		}
+	}
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.replicas.Store(&map[kv.GroupID]*Replica{})
+	h.global.Store(h.newReplica(&topology.Group{ID: kv.GlobalGroup}))
+	h.leaderWatch.Store(&leaderWatch{replaced: make(chan struct{})})
+	h.duplicates.forgottenThrough = h.holder.startedAt
+	h.duplicates.rotate(h.Clock)
+	h.registerHandlers()
+	h.runPeriodically(duplicateGenerationInterval, func() { h.duplicates.rotate(h.Clock) })
+	h.runPeriodically(foldInterval, h.foldReplicas)
+	h.runPeriodically(foldInterval, h.rewriteRuns)
+	h.runPeriodically(lockInterval, func() {
+		for _, r := range h.getReplicas() {
+			r.releaseSettled()
+		}
+		h.reportLockWaits()
+		h.updateLeaderWatch()
+	})
+	h.runPeriodically(recoveryInterval, func() {
+		h.sendAcknowledgement(false)
+		h.getGlobal().dropExpiredAcknowledgements()
+		h.maybeSendReport()
+		for _, r := range h.getReplicas() {
+			r.recoverTransactions()
+		}
+	})
+	return h
+}
+
+func (h *Host) runPeriodically(interval time.Duration, work func()) {
+	h.goroutines.Go(func() {
+		for ctxtime.Sleep(h.ctx, interval) == nil {
+			work()
+		}
+	})
+}
+
+// Close stops the background work and removes all replicas. Replication must have stopped.
+func (h *Host) Close() {
+	h.cancel()
+	h.goroutines.Wait()
+	for group := range h.getReplicas() {
+		h.RemoveReplica(group)
+	}
+	h.globalDecided.reset()
+}
+
+// SetRegistry connects the host to this node's gateway.
+func (h *Host) SetRegistry(registry Registry) { h.registry.Store(&registry) }
+
+func (h *Host) newReplica(group *topology.Group) *Replica {
+	r := &Replica{host: h, group: group, store: h.Engine.Group(group.ID)}
+	r.versions = mvcc.NewTable(r.store, &r.mutex)
+	if group.ID == kv.GlobalGroup {
+		r.global, r.acknowledgements = newGlobalState(), map[holderID]acknowledgement{}
+	}
+	return r
+}
+
+// AddReplica creates this node's replica of group. It serves nothing before its first Restore.
+func (h *Host) AddReplica(group *topology.Group) *Replica {
+	r := h.newReplica(group)
+	h.updateReplicas(func(replicas map[kv.GroupID]*Replica) { replicas[group.ID] = r })
+	if group.ID == kv.GlobalGroup {
+		h.global.Store(r)
+	}
+	return r
+}
+
+// RemoveReplica drops a replica whose replication has stopped. It leaves the stored rows alone.
+func (h *Host) RemoveReplica(group kv.GroupID) {
+	if r := h.findReplica(group); r != nil {
+		h.updateReplicas(func(replicas map[kv.GroupID]*Replica) { delete(replicas, group) })
+		r.StopLeading()
+		r.foldMutex.Lock()
+		defer r.foldMutex.Unlock()
+		r.unload()
+	}
+}
+
+func (h *Host) updateReplicas(update func(map[kv.GroupID]*Replica)) {
+	h.replicasMutex.Lock()
+	defer h.replicasMutex.Unlock()
+	replicas := maps.Clone(h.getReplicas())
+	update(replicas)
+	h.replicas.Store(&replicas)
+}
+
+func (h *Host) getReplicas() map[kv.GroupID]*Replica  { return *h.replicas.Load() }
+func (h *Host) findReplica(group kv.GroupID) *Replica { return h.getReplicas()[group] }
+func (h *Host) getGlobal() *Replica                   { return h.global.Load() }

@@ -1,0 +1,90 @@
+package txn
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/replica"
+)
+
+// The global leader paces large commits, so thousands of concurrent batches gain nothing by running
+// early. They would take the gateway's processors, and then hold their locks, rows and pins while they
+// wait. So a transaction that starts by locking a large span of a global table waits at a gate first.
+// It holds nothing at that point, so the wait is part of no deadlock.
+const (
+	minBatchRows       = replica.MaxInlineScanRows
+	maxRunningBatches  = 128
+	batchStartInterval = 5 * time.Millisecond
+	// maxBatchDuration is when a transaction, such as one that is held open, stops counting as running.
+	maxBatchDuration = 5 * time.Second
+	// The batches that start in one snapshotAlignment share their snapshot, and so one pin.
+	snapshotAlignment = hlc.Timestamp(250 * time.Millisecond)
+)
+
+type batchGate struct{ probing, running, starting *semaphore.Weighted }
+
+func newBatchGate() batchGate {
+	return batchGate{semaphore.NewWeighted(1), semaphore.NewWeighted(maxRunningBatches), semaphore.NewWeighted(1)}
+}
+
+// acquireSlot returns the function to call at the end of the transaction.
+func (g batchGate) acquireSlot(ctx context.Context) (release func(), err error) {
+	if g.running.Acquire(ctx, 1) != nil {
+		return nil, context.Cause(ctx)
+	}
+	release = sync.OnceFunc(func() { g.running.Release(1) })
+	if g.starting.Acquire(ctx, 1) != nil {
+		release()
+		return nil, context.Cause(ctx)
+	}
+	time.AfterFunc(batchStartInterval, func() { g.starting.Release(1) })
+	time.AfterFunc(maxBatchDuration, release)
+	return release, nil
+}
+
+// maybeWaitAtBatchGate is called before scan runs with exclusive locks.
+func (t *transaction) maybeWaitAtBatchGate(ctx context.Context, scan kv.Scan) (err error) {
+	hasReadRows := len(t.reads) > 1 || len(t.reads) == 1 && !t.hasReadSchema
+	if hasReadRows || len(t.lockedGroups) > 0 || t.releaseBatchSlot != nil || t.isSnapshotFixed ||
+		scan.Done || scan.Span.IsEmpty() || kv.GetPartition(scan.Span.Start).Home != kv.GlobalHome {
+		return nil
+	}
+	if isLarge, err := t.isLargeScan(ctx, scan); !isLarge {
+		return err
+	}
+	for i := range t.pins {
+		t.pins[i].Store(0)
+	}
+	if t.releaseBatchSlot, err = t.gateway.batchGate.acquireSlot(ctx); err != nil {
+		return err
+	}
+	now := t.gateway.host.Clock.Now()
+	return t.moveSnapshot(ctx, max(t.snapshot, t.uncertaintyLimit, now-now%snapshotAlignment))
+}
+
+// isLargeScan counts the first rows of scan in this node's replica, without waiting for it. One probe
+// runs at a time, which leaves the other processors to other requests during a burst.
+func (t *transaction) isLargeScan(ctx context.Context, scan kv.Scan) (bool, error) {
+	if scan.Limit > 0 && scan.Limit < minBatchRows {
+		return false, nil
+	}
+	if err := t.prepareToRead(ctx, true); err != nil {
+		return false, err
+	}
+	probing := t.gateway.batchGate.probing
+	if probing.Acquire(ctx, 1) != nil {
+		return false, context.Cause(ctx)
+	}
+	defer probing.Release(1)
+	probe, retry := &call{group: kv.GlobalGroup, isLocalOnly: true, request: &protocol.ReadRequest{
+		Group: kv.GlobalGroup, Cursors: []protocol.Cursor{{Span: scan.Span, Limit: minBatchRows}}, Timestamp: t.snapshot, OldestTimestamp: 1,
+	}}, t.newRetryBudget()
+	err := t.runCalls(ctx, []*call{probe}, callOptions{sendOnce: true}, &retry)
+	return err == nil && probe.response.Status == protocol.OK && len(probe.response.Pages[0].Pairs) == minBatchRows, err
+}

@@ -1,0 +1,204 @@
+package txn
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/tidwall/btree"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/storage"
+)
+
+// bufferedWrite is the net effect on one key of a write and all earlier ones.
+type bufferedWrite struct {
+	protocol.Write
+	// previous is the index of the key's preceding entry, or -1.
+	previous int
+	// logged names the round in which this entry's own delta is already prepared, at loggedAt.
+	logged   protocol.Participant
+	loggedAt hlc.Timestamp
+}
+
+func (w *bufferedWrite) getSize() int { return len(w.Key) + len(w.Value) + entryOverheadBytes }
+
+// apply returns what the transaction sees in place of stored. w may be nil.
+func (w *bufferedWrite) apply(stored kv.Row) kv.Row {
+	switch {
+	case w != nil && w.Kind == protocol.Replace:
+		return w.Value
+	case w == nil || stored == nil:
+		return stored
+	}
+	return kv.AddDelta(nil, stored, w.Value)
+}
+
+// writeBuffer is the log of a transaction's writes. Savepoints and statements are positions in it.
+type writeBuffer struct {
+	entries []bufferedWrite
+	// latest holds the index of each key's last entry.
+	latest btree.Map[string, int]
+	// spilled, once set, replaces the fields above.
+	spilled *spilledWrites
+}
+
+// getPosition returns the position after all writes so far.
+func (b *writeBuffer) getPosition() int {
+	if b.spilled != nil {
+		return b.spilled.count
+	}
+	return len(b.entries)
+}
+
+// spill moves the buffer to disk, unless it is there.
+func (b *writeBuffer) spill(engine *storage.Engine) error {
+	if b.spilled != nil {
+		return nil
+	}
+	scratch, err := engine.NewScratch()
+	if err != nil {
+		return err
+	}
+	spilled := &spilledWrites{scratch: scratch}
+	for _, entry := range b.entries {
+		spilled.add(entry.Write)
+	}
+	*b = writeBuffer{spilled: spilled}
+	return nil
+}
+
+// find returns key's last entry before position, or nil.
+func (b *writeBuffer) find(key []byte, position int) *bufferedWrite {
+	if b.spilled != nil {
+		return b.spilled.find(key, position)
+	}
+	index, found := b.latest.Get(kv.ViewKey(key))
+	if !found {
+		return nil
+	}
+	return b.findBefore(index, position)
+}
+
+func (b *writeBuffer) findBefore(index, position int) *bufferedWrite {
+	for index >= position {
+		index = b.entries[index].previous
+	}
+	if index < 0 {
+		return nil
+	}
+	return &b.entries[index]
+}
+
+func (b *writeBuffer) add(added bufferedWrite) {
+	if b.spilled != nil {
+		b.spilled.add(added.Write)
+		return
+	}
+	added.previous = -1
+	if previous, replaced := b.latest.Set(kv.ViewKey(added.Key), len(b.entries)); replaced {
+		added.previous = previous
+		added.Changed |= b.entries[previous].Changed
+	}
+	b.entries = append(b.entries, added)
+}
+
+// truncate drops the entries from position on, and returns their size.
+func (b *writeBuffer) truncate(position int) (byteCount int) {
+	if b.spilled != nil {
+		b.spilled.discard(position)
+		return 0
+	}
+	for _, dropped := range slices.Backward(b.entries[position:]) {
+		if byteCount += dropped.getSize(); dropped.previous < 0 {
+			b.latest.Delete(kv.ViewKey(dropped.Key))
+		} else {
+			b.latest.Set(kv.ViewKey(dropped.Key), dropped.previous)
+		}
+	}
+	b.entries = slices.Delete(b.entries, position, len(b.entries))
+	return byteCount
+}
+
+// listFinal iterates in key order over each key's last entry.
+func (b *writeBuffer) listFinal(yield func(*bufferedWrite) bool) {
+	if b.spilled != nil {
+		b.spilled.listFinal(yield)
+		return
+	}
+	b.listInSpan(storage.AllKeys, false, b.getPosition())(yield)
+}
+
+// listInSpan iterates in scan order over each key's last entry before position.
+func (b *writeBuffer) listInSpan(span kv.Span, reverse bool, position int) iter.Seq[*bufferedWrite] {
+	return func(yield func(*bufferedWrite) bool) {
+		if b.spilled != nil {
+			b.spilled.listInSpan(span, reverse, position)(yield)
+		}
+		for index := range kv.IterateSpan(&b.latest, span, reverse) {
+			if visible := b.findBefore(index, position); visible != nil && !yield(visible) {
+				return
+			}
+		}
+	}
+}
+
+// overlay merges the writes before position into a page of cursor.
+func (b *writeBuffer) overlay(page protocol.Page, cursor *protocol.Cursor, position int) protocol.Page {
+	covered, _ := cursor.Split(page.Boundary)
+	stored := page.Pairs
+	var merged []kv.Pair
+	for written := range b.listInSpan(covered, cursor.Reverse, position) {
+		for ; len(stored) > 0 && cursor.Precedes(stored[0].Key, written.Key); stored = stored[1:] {
+			merged = append(merged, stored[0])
+		}
+		var row kv.Row
+		if len(stored) > 0 && bytes.Equal(stored[0].Key, written.Key) {
+			row, stored = stored[0].Row, stored[1:]
+		}
+		if row = written.apply(row); row != nil {
+			merged = append(merged, kv.Pair{Key: written.Key, Row: row})
+		}
+		if len(merged) > cursor.Limit {
+			break
+		}
+	}
+	if page.Pairs = stored; merged != nil {
+		page.Pairs = append(merged, stored...)
+	}
+	if len(page.Pairs) > cursor.Limit {
+		page.Pairs = page.Pairs[:cursor.Limit]
+		page.Boundary = cursor.GetBoundaryAfter(page.Pairs[cursor.Limit-1].Key)
+	}
+	return page
+}
+
+// Put implements kv.Txn.
+func (t *transaction) Put(key []byte, row kv.Row, changed kv.ColumnSet) error {
+	switch {
+	case len(key) > kv.MaxKeyBytes:
+		return pgerror.New(pgerrcode.ProgramLimitExceeded, "index key of %d bytes exceeds the maximum of %d", len(key), kv.MaxKeyBytes)
+	case len(row) > kv.MaxRowBytes:
+		return pgerror.New(pgerrcode.ProgramLimitExceeded, "row of %d bytes exceeds the maximum of %d", len(row), kv.MaxRowBytes)
+	}
+	return t.buffer(bufferedWrite{Write: protocol.Write{Key: t.copyBytes(key), Changed: changed, Value: t.copyBytes(row)}})
+}
+
+// Delete implements kv.Txn.
+func (t *transaction) Delete(key []byte) error { return t.Put(key, nil, kv.AllColumns) }
+
+func (t *transaction) buffer(added bufferedWrite) error {
+	if t.failure != nil {
+		return t.failure
+	}
+	if t.options.ReadOnly {
+		return pgerror.New(pgerrcode.ReadOnlySQLTransaction, "cannot write in a read-only transaction")
+	}
+	t.writes.add(added)
+	t.byteCount += added.getSize()
+	return t.enforceMemoryBudget()
+}

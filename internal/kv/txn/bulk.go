@@ -1,0 +1,238 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+// A transaction that outgrows its memory budget becomes a bulk transaction. Its writes move to the
+// gateway's disk, and it records and locks spans instead of keys. Its commit streams the writes to
+// their groups in chunks, and is then a global commit of the runs that name those (S15).
+const (
+	defaultMemoryBudgetBytes = 4 << 20
+	// chunkBytes bounds what a read decodes to find one change, and keeps most chunks in the page cache.
+	chunkBytes = 1280
+	// stageRequestBytes and maxStageRequestsInFlight bound the chunks that are on their way. A request
+	// can take two round trips between regions: one to preload it and one to log it.
+	stageRequestBytes        = 120 << 10
+	maxStageRequestsInFlight = 64
+	// maxRunBytes bounds the chunk lists in a commit, which allows about 6 GB of changes.
+	maxRunBytes = 128 << 20
+)
+
+func (t *transaction) isBulk() bool { return t.writes.spilled != nil }
+
+// enforceMemoryBudget spills and condenses the transaction's state if that is due.
+func (t *transaction) enforceMemoryBudget() error {
+	var err error
+	if t.byteCount > t.gateway.memoryBudgetBytes && !t.options.ReadOnly {
+		t.condenseReads()
+		t.byteCount, err = 0, t.writes.spill(t.gateway.host.Engine)
+	}
+	if t.isBulk() {
+		err = t.writes.spilled.err
+	}
+	if err != nil {
+		return t.fail(pgerror.New(pgerrcode.IOError, "could not use the transaction's temporary file: %v", err))
+	}
+	return nil
+}
+
+// condenseReads replaces the unlocked reads of single keys with one span per index and column set.
+// Locked reads need no such step: in a bulk transaction they are spans already.
+func (t *transaction) condenseReads() {
+	covers := map[kv.ColumnSet]*kv.Cover{}
+	t.reads = slices.DeleteFunc(t.reads, func(read protocol.Read) bool {
+		if read.Locked || !read.Span.IsPoint() {
+			return false
+		}
+		if covers[read.Columns] == nil {
+			covers[read.Columns] = new(kv.Cover)
+		}
+		covers[read.Columns].Add(read.Span.Start)
+		return true
+	})
+	for columns, cover := range covers {
+		for _, span := range cover.ListSpans() {
+			t.reads = append(t.reads, protocol.Read{Span: span, Columns: columns, Timestamp: t.snapshot})
+		}
+	}
+	// The reads of the current statement can no longer be told apart.
+	t.statement.firstRead = len(t.reads)
+}
+
+// maybeLockAhead locks the rest of a bulk transaction's scan of global rows in one request, and reports
+// whether that span is locked. The gateway's own replica then serves the pages, however far away the leader is.
+func (t *transaction) maybeLockAhead(ctx context.Context, scan kv.Scan) (isLocked bool, err error) {
+	if !t.isBulk() || scan.Done || scan.Span.IsEmpty() || kv.GetPartition(scan.Span.Start).Home != kv.GlobalHome {
+		return false, nil
+	}
+	if locked := t.statement.lockedAhead; locked != nil && locked.Contains(scan.Span.Start) && bytes.Compare(scan.Span.End, locked.End) <= 0 {
+		return true, nil
+	}
+	mayEndWithThisPage := len(scan.Pairs) == 0 || scan.Limit > 0 && scan.Limit <= maxPageRows
+	if mayEndWithThisPage || t.statement.exposesSnapshot || t.isSnapshotFixed {
+		return false, nil
+	}
+	span := kv.Span{Start: bytes.Clone(scan.Span.Start), End: bytes.Clone(scan.Span.End)}
+	var source *readCall
+	var lockedAt hlc.Timestamp
+	err = t.read(ctx, kv.ReadOptions{Lock: kv.LockWait}, func(batch *readBatch) {
+		source = batch.findCall(kv.GlobalGroup, span.Start)
+		source.read.Cursors, source.read.LockAhead = []protocol.Cursor{{Span: span, Limit: 1}}, true
+	}, func() {
+		t.recordRead(source, span)
+		lockedAt = source.response.Timestamp
+	})
+	// The response does not show whether rows beyond its page have changed since the snapshot.
+	if err == nil && lockedAt > t.snapshot {
+		err = t.moveSnapshot(ctx, lockedAt)
+	}
+	if err == nil {
+		t.statement.lockedAhead = &span
+	}
+	return err == nil, err
+}
+
+// stager turns a bulk transaction's writes into staged runs.
+type stager struct {
+	*transaction
+	// writes collects the runs, and the escrow changes, which are not staged.
+	writes   []protocol.Write
+	runBytes int
+
+	// run is the open run. It takes keys of the same index below limit, which lie in group.
+	run     protocol.Write
+	group   kv.GroupID
+	limit   []byte
+	chunk   []byte
+	lastKey []byte
+
+	chunkCount int
+	// requests holds those without a response, of which startedCount are sent. The last has requestBytes.
+	requests     []*stageCall
+	startedCount int
+	requestBytes int
+}
+
+type stageCall struct {
+	call
+	stage protocol.StageRequest
+	run   *protocol.Run
+}
+
+// stageWrites returns the writes that stand for the transaction in its commit.
+func (t *transaction) stageWrites(ctx context.Context) ([]protocol.Write, error) {
+	s := stager{transaction: t}
+	for written := range t.writes.listFinal {
+		if s.add(&written.Write); len(s.requests)-1 > s.startedCount {
+			if err := s.sendRequests(ctx, len(s.requests)-1, maxStageRequestsInFlight); err != nil {
+				return nil, err
+			}
+		}
+	}
+	s.closeRun()
+	return s.writes, s.sendRequests(ctx, len(s.requests), 0)
+}
+
+func (s *stager) add(write *protocol.Write) {
+	if write.Kind == protocol.Add {
+		s.writes = append(s.writes, *write)
+		return
+	}
+	if bytes.Compare(write.Key, s.limit) >= 0 {
+		s.closeRun()
+		rest := kv.Span{Start: write.Key, End: kv.PrefixSpan(write.Key[:kv.IndexPrefixLength]).End}
+		if s.group, s.limit = s.gateway.routeSpan(rest, false); s.limit == nil {
+			s.limit = rest.End
+		}
+		run := &protocol.Run{Group: s.group, Txn: s.id, FirstChunkNumber: s.chunkCount, StagedAt: hlc.MaxTimestamp}
+		s.run = protocol.Write{Key: write.Key, Kind: protocol.Bulk, Run: run}
+	}
+	if s.chunk == nil {
+		s.run.Run.ChunkStarts = append(s.run.Run.ChunkStarts, bytes.Clone(write.Key))
+		s.chunk, s.lastKey = make([]byte, 0, chunkBytes+chunkBytes/4), nil
+		s.runBytes += len(write.Key)
+	}
+	s.chunk, s.lastKey = protocol.AppendToChunk(s.chunk, s.lastKey, write), write.Key
+	if s.run.Changed |= write.Changed; len(s.chunk) >= chunkBytes {
+		s.closeChunk()
+	}
+}
+
+func (s *stager) closeChunk() {
+	if s.chunk == nil {
+		return
+	}
+	if len(s.requests) == 0 || s.requests[len(s.requests)-1].run != s.run.Run || s.requestBytes >= stageRequestBytes {
+		added := &stageCall{stage: protocol.StageRequest{Group: s.group, Txn: s.id, FirstChunkNumber: s.chunkCount}, run: s.run.Run}
+		added.request, added.group, added.home = &added.stage, s.group, kv.GetPartition(s.run.Key).Home
+		s.requests, s.requestBytes = append(s.requests, added), 0
+	}
+	request := &s.requests[len(s.requests)-1].stage
+	request.Chunks = append(request.Chunks, s.chunk)
+	s.requestBytes += len(s.chunk)
+	s.chunk, s.chunkCount = nil, s.chunkCount+1
+}
+
+func (s *stager) closeRun() {
+	if s.closeChunk(); s.run.Run != nil {
+		s.run.Run.End = append(bytes.Clone(s.lastKey), 0)
+		s.writes = append(s.writes, s.run)
+	}
+}
+
+// sendRequests starts the first completeCount requests, and waits until at most inFlightLimit are unanswered.
+func (s *stager) sendRequests(ctx context.Context, completeCount, inFlightLimit int) error {
+	if s.runBytes > maxRunBytes {
+		err := pgerror.New(pgerrcode.ProgramLimitExceeded, "the transaction is too large: the keys of its %d chunks exceed %d MiB", s.chunkCount, maxRunBytes>>20)
+		err.Hint = "Split it into smaller transactions."
+		return err
+	}
+	for ; s.startedCount < completeCount; s.startedCount++ {
+		s.recordLock(s.requests[s.startedCount].group)
+		s.startCalls([]*call{&s.requests[s.startedCount].call})
+	}
+	for ; s.startedCount > inFlightLimit; s.startedCount-- {
+		if err := s.awaitOldestRequest(ctx); err != nil {
+			return err
+		}
+		s.requests = slices.Delete(s.requests, 0, 1)
+	}
+	return s.enforceMemoryBudget()
+}
+
+// awaitOldestRequest waits for the oldest request, and repeats it after a transient failure. A slow preload
+// is no sign of an unavailable leader, so it counts as a lock wait.
+func (s *stager) awaitOldestRequest(ctx context.Context) error {
+	started := s.requests[0]
+	calls, options, retry := []*call{&started.call}, callOptions{waitsForLocks: true}, s.newRetryBudget()
+	if err := s.awaitCalls(ctx, calls, options, &retry); err != nil {
+		return err
+	}
+	if started.response.Status.IsTransient() {
+		// The other started requests have usually failed too, so they are repeated in parallel.
+		for _, other := range s.requests[1:s.startedCount] {
+			calls = append(calls, &other.call)
+		}
+		if err := s.awaitCalls(ctx, calls, options, &retry); err != nil {
+			return err
+		}
+	}
+	if err := s.runCalls(ctx, calls, options, &retry); err != nil {
+		return err
+	}
+	if started.response.Status != protocol.OK {
+		return s.fail(newSerializationError("a range move"))
+	}
+	started.run.StagedAt = min(started.run.StagedAt, started.response.Timestamp)
+	return nil
+}

@@ -1,0 +1,300 @@
+package txn_test
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/replica"
+	"regionsql/internal/kv/txn"
+	"regionsql/internal/storage"
+	"regionsql/internal/topology"
+	"regionsql/internal/transport/memnet"
+	"regionsql/internal/transport/transporttest"
+)
+
+// The tests run real gateways, replicas and storage over a scripted log, so that they can stall
+// delivery, hold commits and change leaders at exact points.
+//
+//	region "east": nodes 1 to 3; groups A (led by 1), B (led by 2) and the global group (led by 3)
+//	region "west": nodes 4 and 5; group W (led by 4)
+//
+// Every node replicates every group.
+const (
+	maxOffset     = 50 * time.Millisecond
+	globalLead    = 150 * time.Millisecond
+	wanRoundTrip  = 80 * time.Millisecond
+	drainInterval = 10 * time.Millisecond
+	nodeCount     = 5
+
+	groupA kv.GroupID = 2
+	groupB kv.GroupID = 3
+	groupW kv.GroupID = 4
+)
+
+var (
+	partitionA = kv.Partition{Home: 1, Class: 1}
+	partitionB = kv.Partition{Home: 1, Class: 2}
+	partitionW = kv.Partition{Home: 2, Class: 1}
+)
+
+type testNode struct {
+	clock   *hlc.Clock
+	engine  *storage.Engine
+	host    *replica.Host
+	gateway *txn.Gateway
+}
+
+type testCluster struct {
+	testing.TB
+	network  *memnet.Network
+	topology *topology.Topology
+	nodes    map[kv.NodeID]*testNode
+	logs     map[kv.GroupID]*scriptedLog
+}
+
+// runCluster runs test in virtual time. skews holds the clock offset of each node that has one.
+func runCluster(t *testing.T, skews map[kv.NodeID]time.Duration, test func(*testCluster)) {
+	synctest.Test(t, func(t *testing.T) { test(startCluster(t, skews)) })
+}
+
+func startCluster(t testing.TB, skews map[kv.NodeID]time.Duration) *testCluster {
+	c := &testCluster{TB: t, network: memnet.New(1), topology: newTopology(),
+		nodes: map[kv.NodeID]*testNode{}, logs: map[kv.GroupID]*scriptedLog{}}
+	for id, node := range c.topology.Nodes {
+		c.startNode(node, skews[id])
+		for peerID, peer := range c.topology.Nodes {
+			if peer.Region != node.Region {
+				c.setRoundTrip(id, peerID, wanRoundTrip)
+			}
+		}
+	}
+	for id := kv.GlobalGroup; id <= groupW; id++ {
+		c.startLog(c.topology.Groups[id])
+	}
+	time.Sleep(time.Second)
+	return c
+}
+
+func newTopology() *topology.Topology {
+	east, west := []kv.NodeID{1, 2, 3}, []kv.NodeID{4, 5}
+	built := &topology.Topology{Regions: []string{"east", "west"}, Nodes: map[kv.NodeID]*topology.Node{}, Groups: map[kv.GroupID]*topology.Group{
+		kv.GlobalGroup: {ID: kv.GlobalGroup, Voters: []kv.NodeID{3, 1, 4}},
+		groupA:         {ID: groupA, Partition: partitionA, Voters: east, ReadReplicas: west, OwnsPartitionInitially: true},
+		groupB:         {ID: groupB, Partition: partitionB, Voters: []kv.NodeID{2, 3, 1}, ReadReplicas: west, OwnsPartitionInitially: true},
+		groupW:         {ID: groupW, Partition: partitionW, Voters: west, ReadReplicas: east, OwnsPartitionInitially: true},
+	}}
+	for id := kv.NodeID(1); id <= nodeCount; id++ {
+		built.Nodes[id] = &topology.Node{ID: id, Region: 1}
+		if slices.Contains(west, id) {
+			built.Nodes[id].Region = 2
+		}
+	}
+	for id := groupA; id <= groupW; id++ {
+		built.Directory = append(built.Directory, topology.DirectoryEntry{Span: built.Groups[id].Partition.RoutingSpan(), Group: id})
+	}
+	return built
+}
+
+func (c *testCluster) startNode(member *topology.Node, skew time.Duration) {
+	engine, err := storage.Open(storage.Options{})
+	if err != nil {
+		c.Fatal(err)
+	}
+	c.Cleanup(func() { engine.Close() })
+	node := &testNode{clock: hlc.NewClock(maxOffset), engine: engine}
+	node.clock.SetSkew(skew)
+	node.host = replica.NewHost(replica.Config{
+		Node: member.ID, Region: member.Region, Clock: node.clock, Engine: engine,
+		Transport: transporttest.Start(c.TB, c.network, member.ID, node.clock), Logger: slog.New(slog.DiscardHandler),
+		GetTopology: func() *topology.Topology { return c.topology }, OnTopologyWrite: func() {},
+		OnStorageError: func(err error) { c.Error(err) },
+	})
+	node.gateway = txn.NewGateway(txn.Config{Host: node.host, MemoryBudgetBytes: 8 << 10})
+	c.Cleanup(func() {
+		node.gateway.Close()
+		node.host.Close()
+	})
+	c.nodes[member.ID] = node
+}
+
+func (c *testCluster) setRoundTrip(first, second kv.NodeID, roundTrip time.Duration) {
+	c.network.SetRoundTrip(transporttest.GetHostName(first), transporttest.GetHostName(second), roundTrip)
+}
+
+// setBlocked affects requests and replies, but not the scripted logs.
+func (c *testCluster) setBlocked(from, to kv.NodeID, isBlocked bool) {
+	c.network.SetBlocked(transporttest.GetHostName(from), transporttest.GetHostName(to), isBlocked)
+}
+
+func (c *testCluster) isolate(node kv.NodeID) {
+	for peer := range c.nodes {
+		c.setBlocked(node, peer, true)
+		c.setBlocked(peer, node, true)
+	}
+}
+
+func (c *testCluster) expectNothingPending() {
+	c.Helper()
+	for id, node := range c.nodes {
+		if locks := node.host.ListLocks(); len(locks) > 0 {
+			c.Errorf("node %d still has locks: %v", id, locks)
+		}
+		for _, status := range node.host.ListStatuses() {
+			if status.PendingCount > 0 {
+				c.Errorf("group %d on node %d has %d pending transactions", status.Group, id, status.PendingCount)
+			}
+		}
+	}
+}
+
+type logEntry struct {
+	data      []byte
+	closed    hlc.Timestamp
+	drainedAt time.Time
+}
+
+// scriptedLog replaces Raft and log shipping for one group.
+type scriptedLog struct {
+	cluster  *testCluster
+	wake     chan struct{}
+	leader   atomic.Uint32
+	hasLease atomic.Bool
+
+	mutex    sync.Mutex
+	replicas map[kv.NodeID]*replica.Replica
+	entries  []logEntry
+	// Entries beyond commitIndex exist only while holdsCommits is set.
+	commitIndex  int
+	holdsCommits bool
+	applied      map[kv.NodeID]int
+	stalled      map[kv.NodeID]bool
+}
+
+// logHandle is one replica's view of a scriptedLog.
+type logHandle struct {
+	*scriptedLog
+	node kv.NodeID
+}
+
+func (h logHandle) HasLease() bool        { return h.Leader() == h.node && h.hasLease.Load() }
+func (h logHandle) Leader() kv.NodeID     { return kv.NodeID(h.leader.Load()) }
+func (h logHandle) Lead() time.Duration   { return globalLead }
+func (h logHandle) NoteRead()             {}
+func (h logHandle) Preload([]byte) []byte { return []byte("tag") }
+
+func (h logHandle) Wake() {
+	select {
+	case h.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (c *testCluster) startLog(group *topology.Group) {
+	log := &scriptedLog{cluster: c, wake: make(chan struct{}, 1),
+		replicas: map[kv.NodeID]*replica.Replica{}, applied: map[kv.NodeID]int{}, stalled: map[kv.NodeID]bool{}}
+	c.logs[group.ID] = log
+	for id, node := range c.nodes {
+		log.replicas[id] = node.host.AddReplica(group)
+		log.replicas[id].SetLog(logHandle{log, id})
+		log.restore(id)
+	}
+	log.changeLeader(group.Voters[0])
+	ctx, cancel := context.WithCancel(context.Background())
+	var driver sync.WaitGroup
+	driver.Go(func() {
+		for ctx.Err() == nil {
+			select {
+			case <-log.wake:
+			case <-time.After(drainInterval):
+			}
+			log.step()
+		}
+	})
+	c.Cleanup(func() {
+		cancel()
+		driver.Wait()
+	})
+}
+
+func (l *scriptedLog) update(change func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	change()
+}
+
+func (l *scriptedLog) step() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	leader, members := kv.NodeID(l.leader.Load()), l.cluster.topology.Nodes
+	if l.hasLease.Load() {
+		data, closed := l.replicas[leader].Drain()
+		l.entries = append(l.entries, logEntry{data, closed, time.Now()})
+	}
+	if !l.holdsCommits {
+		l.commitIndex = len(l.entries)
+	}
+	for id := range l.replicas {
+		for !l.stalled[id] && l.applied[id] < l.commitIndex {
+			entry := l.entries[l.applied[id]]
+			if members[id].Region != members[leader].Region && time.Since(entry.drainedAt) < wanRoundTrip/2 {
+				break
+			}
+			l.applyNext(id)
+		}
+	}
+}
+
+// applyNext delivers one entry to node. The caller holds the mutex.
+func (l *scriptedLog) applyNext(node kv.NodeID) {
+	entry := l.entries[l.applied[node]]
+	l.applied[node]++
+	l.replicas[node].Apply(uint64(l.applied[node]), entry.data)
+	if entry.closed != 0 {
+		l.replicas[node].AdvanceClosed(entry.closed)
+	}
+}
+
+// changeLeader drops the uncommitted entries and elects leader after the wait of S3.
+func (l *scriptedLog) changeLeader(leader kv.NodeID) {
+	l.update(func() {
+		l.hasLease.Store(false)
+		if previous := kv.NodeID(l.leader.Swap(uint32(leader))); previous != 0 {
+			l.replicas[previous].StopLeading()
+		}
+		l.entries, l.holdsCommits = l.entries[:l.commitIndex], false
+	})
+	time.Sleep(2 * maxOffset)
+	l.update(func() {
+		l.replicas[leader].StartLeading()
+		l.hasLease.Store(true)
+	})
+}
+
+// restore makes node's replica forget its memory and replay the log from its checkpoint.
+func (l *scriptedLog) restore(node kv.NodeID) {
+	l.update(func() {
+		index, err := l.replicas[node].Restore(nil)
+		if err != nil {
+			l.cluster.Error(err)
+		}
+		l.applied[node] = int(index)
+	})
+}
+
+func (l *scriptedLog) setStalled(isStalled bool, nodes ...kv.NodeID) {
+	l.update(func() {
+		for _, node := range nodes {
+			l.stalled[node] = isStalled
+		}
+	})
+}
+
+func (l *scriptedLog) setHoldsCommits(holds bool) { l.update(func() { l.holdsCommits = holds }) }

@@ -1,0 +1,118 @@
+package txn
+
+import (
+	"context"
+	"slices"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/replica"
+)
+
+// attemptGlobalCommit logs the regional shares as pending and asks the global leader to commit
+// them. It returns the commit timestamp, or zero and no error if the commit needs another attempt.
+func (c *committer) attemptGlobalCommit(ctx context.Context) (hlc.Timestamp, error) {
+	request, refused, err := c.prepareGlobalRound(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if refused == nil {
+		decision := &call{request: request, group: kv.GlobalGroup}
+		isKnown, interruption := c.decideGlobalCommit(ctx, decision, request)
+		if !isKnown || decision.response.Status == protocol.OK {
+			return c.finishGlobalCommit(request, decision, isKnown)
+		} else if interruption != nil {
+			return 0, interruption
+		}
+		refused = decision
+	}
+	switch refused.response.Status {
+	case protocol.Conflict:
+		// A retry must see the conflicting version, which may lie in the future (S10).
+		c.gateway.host.SendFinish(protocol.Finish{Groups: c.lockedGroups, Txn: c.id, Round: c.lastRound})
+		c.lockedGroups = c.lockedGroups[:0]
+		if err := c.gateway.awaitSettled(ctx, refused.response.Timestamp); err != nil {
+			return 0, err
+		}
+	case protocol.Expired:
+		c.abortRounds()
+	}
+	return 0, c.recoverFromRefusal(ctx, refused)
+}
+
+// prepareGlobalRound returns the commit request, or a call that was refused.
+func (c *committer) prepareGlobalRound(ctx context.Context) (*protocol.CommitRequest, *call, error) {
+	host := c.gateway.host
+	now := host.Clock.Now()
+	request := &protocol.CommitRequest{Txn: c.id, OldestPrepare: hlc.MaxTimestamp, Reads: c.globalReads, Writes: c.globalWrites}
+	var unprepared []*share
+	for _, part := range c.shares {
+		// Asking again also refuses the commit if the share's region has been cut off meanwhile.
+		if part.needsPrepare || now.Sub(part.oldestLoggedAt) > replica.MaxGlobalRoundAge/2 ||
+			!host.Transport.IsReachable(host.FindLeader(part.group)) {
+			unprepared = append(unprepared, part)
+		} else {
+			request.Participants = append(request.Participants, part.logged...)
+			request.OldestPrepare = min(request.OldestPrepare, part.oldestLoggedAt)
+		}
+	}
+	calls := c.startRound(unprepared, protocol.Global)
+	if err := c.runCalls(ctx, calls, callOptions{waitsForLocks: true, sendOnce: true}, &c.retry); err != nil {
+		return nil, nil, err
+	}
+	if refused := findRefused(calls); refused != nil {
+		c.abortRounds()
+		return nil, refused, nil
+	}
+	for _, prepared := range calls {
+		request.Participants = append(request.Participants, protocol.Participant{Group: prepared.group, Round: c.lastRound})
+		request.OldestPrepare = min(request.OldestPrepare, prepared.response.Timestamp)
+	}
+	request.OldestPrepare = min(request.OldestPrepare, host.Clock.Now())
+	return request, nil, host.Clock.Check()
+}
+
+// decideGlobalCommit gives decision the global leader's answer, and reports whether it got one.
+// The request is never sent again after it may have arrived: a fence settles that case (S9).
+// interruption is the lock timeout or cancellation that ended the wait, if any.
+func (c *committer) decideGlobalCommit(ctx context.Context, decision *call, request *protocol.CommitRequest) (isKnown bool, interruption error) {
+	if len(request.Writes) > 0 {
+		c.recordLock(kv.GlobalGroup)
+	}
+	for {
+		interruption = c.runCalls(ctx, []*call{decision}, callOptions{waitsForLocks: true, sendOnce: true}, &c.retry)
+		if interruption != nil || decision.response.Status == protocol.Unknown {
+			break
+		}
+		if !decision.response.Status.IsTransient() || c.retry.backOff(ctx, kv.GlobalHome) != nil {
+			return true, nil
+		}
+		decision.response = nil
+	}
+	c.retry.recordUsedTime()
+	budget := c.startOutcomeBudget()
+	fenceContext, cancel := context.WithTimeout(c.gateway.ctx, budget.getRemaining())
+	defer cancel()
+	response, err := c.gateway.host.CallLeader(fenceContext, &protocol.FenceRequest{Txn: c.id, Through: request.OldestPrepare})
+	if err != nil || response.Status == protocol.TooOld {
+		return false, interruption
+	}
+	if decision.response = (&protocol.Response{Timestamp: response.Timestamp}); response.Status != protocol.Committed {
+		decision.response.Status = protocol.Expired
+	}
+	return true, interruption
+}
+
+// finishGlobalCommit acknowledges a commit once its timestamp is settled (S10).
+func (c *committer) finishGlobalCommit(request *protocol.CommitRequest, decision *call, isKnown bool) (hlc.Timestamp, error) {
+	// The participants learn the outcome from the global log. Other groups have only rounds to abort.
+	c.lockedGroups = slices.DeleteFunc(c.lockedGroups, func(group kv.GroupID) bool {
+		return slices.ContainsFunc(request.Participants, func(named protocol.Participant) bool { return named.Group == group })
+	})
+	c.lastRound++
+	if !isKnown || c.gateway.awaitSettled(c.gateway.ctx, decision.response.Timestamp) != nil {
+		return 0, c.gateway.newUnknownOutcomeError(kv.GlobalHome)
+	}
+	return decision.response.Timestamp, nil
+}

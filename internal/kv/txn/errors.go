@@ -1,0 +1,72 @@
+package txn
+
+import (
+	"fmt"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+func (g *Gateway) describeHome(home kv.RegionID) string {
+	if home == kv.GlobalHome {
+		return "the global log"
+	}
+	return fmt.Sprintf("region %q", g.Regions()[home-1])
+}
+
+func (g *Gateway) newUnavailableError(home kv.RegionID) error {
+	err := pgerror.New(pgerror.RegionUnavailable, "%s is unavailable from node %d in %s",
+		g.describeHome(home), g.host.Node, g.describeHome(g.host.Region))
+	err.Hint = "Nothing was committed. Retry later."
+	return err
+}
+
+func (g *Gateway) newUnknownOutcomeError(home kv.RegionID) error {
+	err := pgerror.New(pgerrcode.StatementCompletionUnknown, "the outcome of the commit is unknown: %s did not answer", g.describeHome(home))
+	err.Hint = "Look the write up before a retry."
+	return err
+}
+
+func newSerializationError(cause string) error {
+	err := pgerror.New(pgerrcode.SerializationFailure, "could not serialize access due to %s", cause)
+	err.Hint = "The transaction might succeed if retried."
+	return err
+}
+
+// fail makes err the result of every later operation.
+func (t *transaction) fail(err error) error {
+	t.failure = err
+	return err
+}
+
+// failWithConflict fails the transaction because a row homed in home changed after it was read.
+func (t *transaction) failWithConflict(home kv.RegionID) error {
+	if t.hasGlobalConflict = home == kv.GlobalHome; t.hasGlobalConflict {
+		return t.fail(newSerializationError("a concurrent change of a global table or of the schema"))
+	}
+	return t.fail(newSerializationError("concurrent update"))
+}
+
+// convertRefusal returns the error for a status that the caller cannot recover from.
+func (t *transaction) convertRefusal(refused *call) error {
+	switch refused.response.Status {
+	case protocol.Conflict:
+		return t.failWithConflict(refused.home)
+	case protocol.TooOld:
+		return t.fail(newSerializationError("a snapshot that is too old"))
+	case protocol.Contended:
+		t.hasYielded = true
+		return t.fail(newSerializationError("contention with cross-region transactions"))
+	case protocol.Deadlock:
+		return t.fail(pgerror.New(pgerrcode.DeadlockDetected, "deadlock detected"))
+	case protocol.Blocked:
+		return pgerror.New(pgerrcode.LockNotAvailable, "could not obtain lock on row")
+	case protocol.Overloaded:
+		return pgerror.New(pgerrcode.InsufficientResources, "too many transactions are waiting for one row in %s",
+			t.gateway.describeHome(refused.home))
+	}
+	return t.fail(pgerror.New(pgerrcode.InternalError, "unexpected status %d from group %d", refused.response.Status, refused.group))
+}

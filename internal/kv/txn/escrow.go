@@ -1,0 +1,118 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/lock"
+	"regionsql/internal/kv/protocol"
+)
+
+// Add implements kv.Txn.
+func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResult, error) {
+	earlier := t.writes.find(escrow.Key, t.writes.getPosition())
+	if kv.GetPartition(escrow.Key).Home == kv.GlobalHome || t.isBulk() || earlier != nil && earlier.Kind == protocol.Replace {
+		return kv.EscrowInapplicable, nil
+	}
+	if err := cmp.Or(t.MaybeForward(escrow.Key), t.prepareToRead(ctx, true)); err != nil {
+		return 0, err
+	}
+	write, isRepresentable := t.newEscrowWrite(escrow, earlier)
+	if !isRepresentable {
+		return kv.EscrowInapplicable, nil
+	}
+	granted, round, err := t.requestEscrow(ctx, write)
+	if err != nil {
+		return 0, err
+	}
+	switch response := granted.response; response.Status {
+	case protocol.OK:
+		// The buffer holds the net effect, which a prepare can take again after a leader change.
+		write.Value = write.Hold.Total
+		if earlier != nil {
+			write.Hold = &protocol.Hold{
+				Total:       write.Hold.Total,
+				Guards:      protocol.AddConditions(slices.Clone(earlier.Hold.Guards), write.Hold.Guards),
+				Constraints: protocol.AddConditions(slices.Clone(earlier.Hold.Constraints), write.Hold.Constraints),
+			}
+		}
+		logged := protocol.Participant{Group: granted.group, Round: round}
+		return kv.EscrowApplied, t.buffer(bufferedWrite{Write: write, logged: logged, loggedAt: response.Timestamp})
+	case protocol.NoRow:
+		t.addRead(protocol.Read{Span: kv.Span{Start: write.Key}, Columns: write.Hold.GuardColumns(), Timestamp: response.Timestamp})
+		if response.LastChange > t.snapshot {
+			err = t.moveSnapshot(ctx, response.Timestamp)
+		}
+		return kv.EscrowNoRow, err
+	case protocol.Inapplicable:
+		return kv.EscrowInapplicable, nil
+	}
+	return 0, t.convertRefusal(granted)
+}
+
+// requestEscrow asks the row's leader for a hold. In another region the same round trip logs the
+// delta as the returned round, so the commit needs no second one.
+func (t *transaction) requestEscrow(ctx context.Context, write protocol.Write) (*call, protocol.Round, error) {
+	home := kv.GetPartition(write.Key).Home
+	if err := cmp.Or(t.recordLockHome(home), t.gateway.awaitClock(ctx, t.snapshot)); err != nil {
+		return nil, 0, err
+	}
+	for retry, mayYield := t.newRetryBudget(), t.mayYield(); ; {
+		attempt := &struct {
+			call
+			escrow protocol.EscrowRequest
+		}{escrow: protocol.EscrowRequest{Group: t.gateway.routeKey(write.Key), Txn: t.id, Write: write, IsDeferred: t.isDeferred(), MayYield: mayYield}}
+		if t.isRemote(home) {
+			t.assignEscrowRound(&attempt.escrow)
+		}
+		attempt.request, attempt.group, attempt.home = &attempt.escrow, attempt.escrow.Group, home
+		t.recordLock(attempt.group)
+		if err := t.runCalls(ctx, []*call{&attempt.call}, callOptions{waitsForLocks: true, sendOnce: true}, &retry); err != nil {
+			return nil, 0, err
+		}
+		if attempt.response.Status == protocol.Contended {
+			t.yieldLocks()
+			mayYield = false
+			continue
+		}
+		if !attempt.response.Status.IsTransient() {
+			return &attempt.call, attempt.escrow.Round, nil
+		}
+		if err := retry.backOff(ctx, home); err != nil {
+			return nil, 0, err
+		}
+	}
+}
+
+// newEscrowWrite restates escrow over the row without the transaction's earlier delta, if any.
+func (t *transaction) newEscrowWrite(escrow *kv.Escrow, earlier *bufferedWrite) (write protocol.Write, isRepresentable bool) {
+	write = protocol.Write{Key: t.copyBytes(escrow.Key), Kind: protocol.Add, Value: t.copyBytes(escrow.Delta)}
+	for fields := write.Value.Fields(); fields.Next(); {
+		write.Changed |= fields.Column.Set()
+	}
+	conditions := slices.Concat(escrow.Guards, escrow.Constraints)
+	write.Hold = &protocol.Hold{Total: write.Value, Guards: conditions[:len(escrow.Guards)], Constraints: conditions[len(escrow.Guards):]}
+	var earlierDelta kv.Row
+	if earlier != nil {
+		earlierDelta, write.Hold.Total = earlier.Value, kv.AddDelta(nil, earlier.Value, write.Value)
+	}
+	for i := range conditions {
+		condition := &conditions[i]
+		condition.Terms = slices.Clone(condition.Terms)
+		// The leader's sums stay within half the magnitude, so clamping changes no answer.
+		condition.Minimum = min(max(condition.Minimum, -lock.MaxEscrowMagnitude), lock.MaxEscrowMagnitude)
+		var magnitude float64
+		for _, term := range condition.Terms {
+			change, _ := earlierDelta.GetInt(term.Column)
+			condition.Minimum -= term.Coefficient * change
+			magnitude += math.Abs(float64(term.Coefficient) * float64(change))
+		}
+		if magnitude >= lock.MaxEscrowMagnitude/4 {
+			return write, false
+		}
+	}
+	return write, write.Changed != 0
+}

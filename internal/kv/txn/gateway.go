@@ -1,0 +1,143 @@
+// Package txn is the gateway side of transactions. It implements kv.Store over the replicas.
+//
+// A transaction reads at a snapshot (read.go) and records what it used. When a read meets a newer
+// version that it must see, the snapshot moves and the recorded reads are checked (snapshot.go).
+// Writes lock at their leaders when they run, but stay in the gateway (buffer.go, escrow.go) until
+// the commit. That is local if all regional rows are in this region and no global row is written
+// (commit_local.go), and otherwise one entry in the global log (commit_global.go). An option
+// commits across regions without that log (commit_direct.go).
+package txn
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/jackc/pgerrcode"
+	"golang.org/x/sync/errgroup"
+
+	"regionsql/internal/admission"
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/base/workerpool"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/replica"
+	"regionsql/internal/transport"
+)
+
+const maxIdleForwardWorkers = 1024
+
+// Config is what a Gateway needs from its node.
+type Config struct {
+	Host             *replica.Host
+	EnsurePartitions func(context.Context, []kv.Partition) error
+	// MemoryBudgetBytes is the size at which a transaction becomes a bulk transaction. Zero is 4 MiB.
+	MemoryBudgetBytes int
+}
+
+// Gateway implements kv.Store.
+type Gateway struct {
+	host               *replica.Host
+	ensurePartitions   func(context.Context, []kv.Partition) error
+	memoryBudgetBytes  int
+	registry           registry
+	batchGate          batchGate
+	forwardHandler     atomic.Pointer[kv.ForwardHandler]
+	precedenceFailures precedenceFailures
+	forwardWorkers     workerpool.Pool[transport.Request]
+	forwardPacer       admission.Pacer[transport.Request]
+	// ctx bounds the steps of a commit that a client's cancellation must not interrupt.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+}
+
+// NewGateway returns the gateway of config.Host's node.
+func NewGateway(config Config) *Gateway {
+	g := &Gateway{host: config.Host, ensurePartitions: config.EnsurePartitions, batchGate: newBatchGate()}
+	g.memoryBudgetBytes = cmp.Or(config.MemoryBudgetBytes, defaultMemoryBudgetBytes)
+	g.ctx, g.cancel = context.WithCancelCause(context.Background())
+	g.forwardWorkers = workerpool.Pool[transport.Request]{RunTask: g.runForwarded, MaxIdleCount: maxIdleForwardWorkers, ClaimCount: 1}
+	g.forwardPacer.StartTask, g.forwardPacer.Probe = g.serveForward, admission.MeasureQueueDelay
+	g.host.SetRegistry(&g.registry)
+	g.host.Transport.Handle(protocol.MethodForward, g.forwardPacer.SubmitTask)
+	g.host.Transport.Handle(protocol.MethodListLocks, g.serveListLocks)
+	g.host.Transport.Handle(protocol.MethodPrecedenceFailure, g.servePrecedenceFailure)
+	return g
+}
+
+// Close interrupts commits and forwarded statements.
+func (g *Gateway) Close() {
+	g.cancel(pgerror.New(pgerrcode.AdminShutdown, "the node is shutting down"))
+	g.forwardWorkers.Close()
+}
+
+// Regions implements kv.Store.
+func (g *Gateway) Regions() []string { return g.host.GetTopology().Regions }
+
+// LocalRegion implements kv.Store.
+func (g *Gateway) LocalRegion() kv.RegionID { return g.host.Region }
+
+// EnsurePartitions implements kv.Store.
+func (g *Gateway) EnsurePartitions(ctx context.Context, partitions []kv.Partition) error {
+	return g.ensurePartitions(ctx, partitions)
+}
+
+// ClearIndex implements kv.Store.
+func (g *Gateway) ClearIndex(ctx context.Context, prefix []byte) error {
+	partition := kv.GetPartition(prefix)
+	ctx, cancel := context.WithTimeoutCause(ctx, defaultUnavailableTimeout, g.newUnavailableError(partition.Home))
+	defer cancel()
+	var clears errgroup.Group
+	for _, group := range g.host.GetTopology().ListGroups() {
+		if group.Partition == partition || group.ID == kv.GlobalGroup && partition.Home == kv.GlobalHome {
+			request := &protocol.ClearRequest{Group: group.ID, Prefix: bytes.Clone(prefix)}
+			clears.Go(func() error {
+				_, err := g.host.CallLeader(ctx, request)
+				return err
+			})
+		}
+	}
+	return clears.Wait()
+}
+
+// SetForwardHandler implements kv.Store.
+func (g *Gateway) SetForwardHandler(handler kv.ForwardHandler) { g.forwardHandler.Store(&handler) }
+
+// serveForward replies with nothing if it did not run the request, and otherwise with the response
+// followed by one byte.
+func (g *Gateway) serveForward(request transport.Request) {
+	if g.forwardHandler.Load() == nil || g.ctx.Err() != nil {
+		request.Reply(nil)
+		return
+	}
+	g.forwardWorkers.StartTask(request)
+}
+
+func (g *Gateway) runForwarded(request transport.Request) {
+	request.Reply(append((*g.forwardHandler.Load())(g.ctx, request.Payload), 0))
+}
+
+// Forward implements kv.Store.
+func (g *Gateway) Forward(ctx context.Context, target *kv.ForwardError, options kv.StatementOptions, encodeRequest func() []byte) ([]byte, error) {
+	home := kv.GetPartition(target.Key).Home
+	retry := g.newRetryBudget(options.UnavailableTimeout, cmp.Or(options.UnavailableTime, new(kv.UnavailableTime)))
+	retry.hasSeenOutage = true // Only an undelivered request is repeated.
+	for {
+		if group := g.routeKey(target.Key); group != 0 {
+			node := g.host.FindLeader(group)
+			reply, err := g.host.Transport.Call(ctx, node, transport.Foreground, protocol.MethodForward, encodeRequest())
+			if err != nil && !errors.Is(err, transport.ErrNotSent) {
+				return nil, g.newUnknownOutcomeError(home)
+			}
+			if len(reply) > 0 {
+				return reply[:len(reply)-1], nil
+			}
+			g.host.NoteResponse(group, node, &protocol.Response{Status: protocol.NotLeader})
+		}
+		if err := retry.backOff(ctx, home); err != nil {
+			return nil, err
+		}
+	}
+}

@@ -1,0 +1,396 @@
+package txn
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/replica"
+)
+
+const (
+	maxPageRows = 2048
+	// maxRemotePageRows is larger, because each page may cost a round trip between regions.
+	maxRemotePageRows = 16384
+)
+
+// Get implements kv.Txn.
+func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kv.Row) error {
+	position := t.getVisiblePosition(options)
+	if t.canReuseRemoteLock(keys, options) {
+		rows[0] = t.writes.find(keys[0], position).apply(t.remoteLock.row)
+		return t.prepareToRead(ctx, true)
+	}
+	// sources holds the call of each key, or nil if the transaction has replaced the row.
+	sources := make([]*readCall, len(keys))
+	err := t.read(ctx, options, func(batch *readBatch) {
+		for i, key := range keys {
+			if written := t.writes.find(key, position); written == nil || written.Kind == protocol.Add {
+				sources[i] = batch.findCall(t.gateway.routeKey(key), key)
+				sources[i].read.Keys = append(sources[i].read.Keys, t.copyBytes(key))
+			}
+		}
+	}, func() {
+		for i, source := range sources {
+			var stored kv.Row
+			if source != nil {
+				stored = t.consumeRow(source, options)
+			}
+			rows[i] = t.writes.find(keys[i], position).apply(stored)
+		}
+	})
+	if err != nil {
+		// The snapshot may not have followed the row.
+		t.remoteLock = remoteLock{}
+	}
+	if err != nil && options.Lock != kv.NoLock && pgerror.IsRetryable(err) {
+		for _, key := range keys {
+			t.addContendedKey(key)
+		}
+	}
+	return err
+}
+
+// remoteLock is the row of another region that the transaction last read with an exclusive lock.
+type remoteLock struct {
+	key []byte
+	row kv.Row
+}
+
+// canReuseRemoteLock spares the UPDATE after a SELECT ... FOR UPDATE a round trip between regions.
+// The recorded read is checked whenever the snapshot moves and at the commit, so the row is current.
+func (t *transaction) canReuseRemoteLock(keys [][]byte, options kv.ReadOptions) bool {
+	return t.remoteLock.key != nil && len(keys) == 1 && bytes.Equal(keys[0], t.remoteLock.key) && !options.LockShared && !t.isBulk()
+}
+
+func (t *transaction) consumeRow(source *readCall, options kv.ReadOptions) kv.Row {
+	index := source.consumedCount
+	source.consumedCount++
+	row := source.response.Rows[index]
+	switch {
+	case options.IsUntracked:
+	case source.read.LockSpans && index == 0:
+		for _, span := range kv.CoverKeys(source.read.Keys) {
+			// The lock covers only the parts that the answering group owns.
+			t.gateway.splitByGroup(protocol.Read{Span: span}, func(group kv.GroupID, part protocol.Read) {
+				if group == source.group || slices.ContainsFunc(source.read.Keys, part.Span.Contains) {
+					t.recordRead(source, part.Span)
+				}
+			})
+		}
+	case !source.read.LockSpans && (row != nil || source.read.LockRows != kv.LockSkipLocked):
+		t.recordRead(source, kv.Span{Start: source.read.Keys[index]})
+		// The lock of a retry's plain read may record only some columns (addRetryLocks).
+		if source.read.LockRows != kv.NoLock && source.read.Columns == kv.AllColumns && t.isRemote(source.home) {
+			t.remoteLock = remoteLock{source.read.Keys[index], row}
+		}
+	}
+	return row
+}
+
+// Scan implements kv.Txn.
+func (t *transaction) Scan(ctx context.Context, scans []kv.Scan, options kv.ReadOptions) error {
+	type pageSource struct {
+		call *readCall
+		// cursor has the scan's whole span, which groupBoundary, if set, divides between groups.
+		cursor        protocol.Cursor
+		groupBoundary []byte
+	}
+	if options.Lock == kv.LockWait && len(scans) == 1 {
+		if err := t.maybeWaitAtBatchGate(ctx, scans[0]); err != nil {
+			return err
+		}
+		if isLocked, err := t.maybeLockAhead(ctx, scans[0]); err != nil {
+			return err
+		} else if isLocked {
+			options.Lock, options.LockShared, options.IsUntracked, options.Columns = kv.NoLock, false, true, kv.AllColumns
+		}
+	}
+	sources := make([]pageSource, len(scans))
+	for i := range scans {
+		scan := &scans[i]
+		if scan.Done = scan.Done || bytes.Compare(scan.Span.Start, scan.Span.End) >= 0; !scan.Done {
+			span := kv.Span{Start: t.copyBytes(scan.Span.Start), End: t.copyBytes(scan.Span.End)}
+			sources[i].cursor = protocol.Cursor{Span: span, Reverse: scan.Reverse, Limit: t.getPageLimit(scan)}
+		}
+		scan.Pairs = nil
+	}
+	return t.read(ctx, options, func(batch *readBatch) {
+		for i := range sources {
+			if source := &sources[i]; !scans[i].Done {
+				clipped := source.cursor
+				group, boundary := t.gateway.routeSpan(clipped.Span, clipped.Reverse)
+				clipped.Span, _ = clipped.Split(boundary)
+				source.call, source.groupBoundary = batch.findCall(group, clipped.Span.Start), boundary
+				source.call.read.Cursors = append(source.call.read.Cursors, clipped)
+			}
+		}
+	}, func() {
+		for i := range sources {
+			if source := &sources[i]; source.call != nil {
+				t.consumePage(&scans[i], source.call, &source.cursor, source.groupBoundary, options)
+			}
+		}
+	})
+}
+
+// getPageLimit starts a scan with a small page, since most are short, and then takes larger ones.
+func (t *transaction) getPageLimit(scan *kv.Scan) int {
+	limit := min(max(8*len(scan.Pairs), replica.MaxInlineScanRows), maxPageRows)
+	if t.isRemote(kv.GetPartition(scan.Span.Start).Home) {
+		limit = maxRemotePageRows
+	}
+	if scan.Limit > 0 {
+		return min(scan.Limit, limit)
+	}
+	return limit
+}
+
+func (t *transaction) consumePage(scan *kv.Scan, source *readCall, cursor *protocol.Cursor, groupBoundary []byte, options kv.ReadOptions) {
+	page := source.response.Pages[source.consumedCount]
+	source.consumedCount++
+	if page.Boundary == nil {
+		page.Boundary = groupBoundary
+	}
+	page = t.writes.overlay(page, cursor, t.getVisiblePosition(options))
+	// The recorded read must not keep the whole response alive.
+	covered, rest := cursor.Split(bytes.Clone(page.Boundary))
+	if scan.Pairs, scan.Done = page.Pairs, page.Boundary == nil; !scan.Done {
+		scan.Span = rest
+	}
+	if options.IsUntracked {
+		return
+	}
+	if options.Lock != kv.LockSkipLocked {
+		t.recordRead(source, covered)
+		return
+	}
+	// The caller asked for an incomplete view, so it depends on the returned rows only.
+	for _, pair := range page.Pairs {
+		t.recordRead(source, kv.Span{Start: pair.Key})
+	}
+}
+
+func (t *transaction) getVisiblePosition(options kv.ReadOptions) int {
+	if options.SeeStatementWrites {
+		return t.writes.getPosition()
+	}
+	return t.statement.firstWrite
+}
+
+func (t *transaction) recordRead(source *readCall, span kv.Span) {
+	t.addRead(protocol.Read{
+		Span: span, Columns: source.read.Columns, Timestamp: source.response.Timestamp,
+		Locked: source.read.LockShared || source.read.LockRows != kv.NoLock && (span.IsPoint() || source.read.LockSpans),
+	})
+}
+
+func (t *transaction) addRead(read protocol.Read) {
+	if !t.omitsReads {
+		t.reads = append(t.reads, read)
+		t.byteCount += getReadSize(read)
+	}
+}
+
+func getReadSize(read protocol.Read) int {
+	return len(read.Span.Start) + len(read.Span.End) + entryOverheadBytes
+}
+
+// read runs the batch that route fills, again whenever the snapshot or a range moves, and then
+// lets consume use the responses.
+func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route func(*readBatch), consume func()) error {
+	if err := t.prepareToRead(ctx, options.Lock != kv.NoLock || options.LockShared); err != nil {
+		return err
+	}
+	batch := &t.batch
+	batch.divisionCount, batch.mayYield = 0, t.mayYield()
+	for retry, isServed := t.newRetryBudget(), false; !isServed; {
+		batch.template, batch.calls = t.newReadTemplate(options), recycleSlice(batch.calls)
+		route(batch)
+		if !options.IsUntracked {
+			t.addRetryLocks(batch)
+		}
+		for _, c := range batch.calls {
+			c.read.MayYield = batch.mayYield
+			isBatchScan := t.releaseBatchSlot != nil && c.home == kv.GlobalHome && len(c.read.Cursors) > 0
+			c.read.LockSpans = (t.isBulk() || isBatchScan) && c.read.TakesLocks() && options.Lock != kv.LockSkipLocked
+		}
+		if err := t.maybeForwardBatch(batch); err != nil {
+			return err
+		}
+		err := t.classifyLocks(batch)
+		if err != nil {
+			return err
+		}
+		if t.snapshot < t.uncertaintyLimit && t.prefersReadReplicas(batch) {
+			err = t.moveSnapshot(ctx, t.uncertaintyLimit)
+		} else if err = t.runReadBatch(ctx, batch, &retry); err == nil && !batch.divideIfTooLarge() {
+			isServed, err = t.checkResponses(ctx, batch, &retry)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	consume()
+	return t.finishRead(ctx, batch)
+}
+
+// finishRead releases a consumed batch, and waits until the client may see its rows.
+func (t *transaction) finishRead(ctx context.Context, batch *readBatch) error {
+	var latest hlc.Timestamp
+	for _, c := range batch.calls {
+		if c.home == kv.GlobalHome {
+			t.newestGlobalChange = max(t.newestGlobalChange, c.response.LastChange)
+		}
+		// A locking read returns the latest rows, so the snapshot follows it if they are newer.
+		if c.read.TakesLocks() && c.response.LastChange > t.snapshot {
+			latest = max(latest, c.response.Timestamp)
+		}
+	}
+	batch.release()
+	if latest != 0 {
+		if err := t.moveSnapshot(ctx, latest); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(t.enforceMemoryBudget(), t.awaitSettledReads(ctx))
+}
+
+func (t *transaction) newReadTemplate(options kv.ReadOptions) protocol.ReadRequest {
+	template := protocol.ReadRequest{
+		Columns: options.Columns | kv.Existence, Timestamp: t.snapshot, UncertaintyLimit: t.uncertaintyLimit,
+		Txn: t.id, LockRows: options.Lock, LockShared: options.LockShared,
+	}
+	if options.Lock != kv.NoLock {
+		template.Columns = kv.AllColumns
+	}
+	if t.isStale() && t.statement.firstRead == 0 && !t.isSnapshotFixed {
+		template.OldestTimestamp = t.statement.oldestSnapshot
+	}
+	return template
+}
+
+// addRetryLocks makes the plain reads of a transaction that follows a conflict take locks.
+func (t *transaction) addRetryLocks(batch *readBatch) {
+	if !t.locksReads || t.isStale() || batch.template.LockRows == kv.LockSkipLocked {
+		return
+	}
+	isContended := func(key []byte) bool {
+		_, found := t.contendedKeys[string(key)]
+		return found
+	}
+	for _, c := range batch.calls {
+		if c.home != kv.GlobalHome || t.globalConflictCount >= globalConflictsBeforeLocking {
+			c.read.LockShared = true
+			if c.read.LockRows == kv.NoLock && slices.ContainsFunc(c.read.Keys, isContended) {
+				c.read.LockRows = kv.LockWait
+			}
+		}
+	}
+}
+
+func (t *transaction) maybeForwardBatch(batch *readBatch) error {
+	for _, c := range batch.calls {
+		if !c.read.TakesLocks() || c.home != batch.calls[0].home {
+			return nil
+		}
+	}
+	for _, c := range batch.calls {
+		for span := range c.read.Spans {
+			return t.MaybeForward(span.Start)
+		}
+	}
+	return nil
+}
+
+// MaybeForward implements kv.Txn.
+func (t *transaction) MaybeForward(key []byte) error {
+	if t.options.Forwardable && len(t.lockedGroups) == 0 && t.isRemote(kv.GetPartition(key).Home) {
+		return &kv.ForwardError{Key: bytes.Clone(key)}
+	}
+	return nil
+}
+
+// checkResponses reports whether the batch was served at the snapshot. If not, it prepares the
+// next attempt.
+func (t *transaction) checkResponses(ctx context.Context, batch *readBatch, retry *retryBudget) (isServed bool, err error) {
+	lowest, highest := t.snapshot, t.snapshot
+	for _, c := range batch.calls {
+		if c.response.LeaderTime != 0 && !t.isStale() && t.findContact(c.group) == 0 {
+			t.contacts = append(t.contacts, contact{c.group, c.response.LeaderTime})
+		}
+		switch status := c.response.Status; {
+		case status == protocol.OK:
+			t.recordStability(c.response)
+			lowest = min(lowest, c.response.Timestamp)
+		case status == protocol.NotOwner:
+			return false, retry.backOff(ctx, c.home)
+		case status == protocol.Contended:
+			t.yieldLocks()
+			batch.mayYield = false
+			return false, nil
+		case t.isStale():
+			// No replica can serve within the bound, so this becomes a default read.
+			return false, t.prepareToRead(ctx, true)
+		case status == protocol.Uncertain:
+			highest = max(highest, c.response.Timestamp)
+		case status == protocol.TooOld:
+			highest = max(highest+1, t.gateway.host.Clock.Now())
+		default:
+			return false, t.convertRefusal(&c.call)
+		}
+	}
+	switch {
+	case highest > t.snapshot:
+		return false, t.moveSnapshot(ctx, highest)
+	case lowest < t.snapshot:
+		return false, t.moveSnapshot(ctx, lowest)
+	}
+	return true, nil
+}
+
+// schemaVersion is a session's last read of kv.SchemaVersionKey.
+type schemaVersion struct {
+	read       [1]protocol.Read
+	value      int64
+	lastChange hlc.Timestamp
+}
+
+// GetSchemaVersion implements kv.Txn.
+func (t *transaction) GetSchemaVersion(ctx context.Context) (int64, error) {
+	if written := t.writes.find(kv.SchemaVersionKey, t.writes.getPosition()); written != nil {
+		version, _ := written.Value.GetInt(1)
+		return version, t.failure
+	}
+	if err := t.prepareToRead(ctx, false); err != nil || t.hasReadSchema {
+		return t.schema.value, err
+	}
+	if t.isCachedSchemaCurrent() {
+		t.addRead(protocol.Read{Span: t.schema.read[0].Span, Columns: kv.AllColumns, Timestamp: t.snapshot})
+		t.newestGlobalChange = max(t.newestGlobalChange, t.schema.lastChange)
+	} else {
+		var rows [1]kv.Row
+		if err := t.Get(ctx, [][]byte{kv.SchemaVersionKey}, kv.ReadOptions{Columns: kv.AllColumns}, rows[:]); err != nil {
+			return 0, err
+		}
+		t.schema.read[0] = protocol.Read{Span: kv.Span{Start: kv.SchemaVersionKey}, Columns: kv.AllColumns, Timestamp: t.snapshot}
+		t.schema.value, _ = rows[0].GetInt(1)
+		t.schema.lastChange = t.newestGlobalChange
+	}
+	t.hasReadSchema, t.statement.readsSchema = true, true
+	return t.schema.value, t.awaitSettledReads(ctx)
+}
+
+func (t *transaction) isCachedSchemaCurrent() bool {
+	readAt := t.schema.read[0].Timestamp
+	if readAt == 0 || readAt > t.snapshot || t.globalConflictCount >= globalConflictsBeforeLocking {
+		return false
+	}
+	validThrough, _ := t.gateway.host.ValidateGlobalReads(t.schema.read[:], t.snapshot)
+	return validThrough == t.snapshot
+}

@@ -1,0 +1,170 @@
+package txn
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+// maxItemsPerRequest bounds how long one read holds a replica's mutex.
+const maxItemsPerRequest = 512
+
+// readCall is a call with its protocol.ReadRequest.
+type readCall struct {
+	call
+	read      protocol.ReadRequest
+	firstKeys [3][]byte
+	// consumedCount is the number of rows or pages of the response that have been used.
+	consumedCount int
+}
+
+// readBatch divides the keys, cursors or checks of one read among groups.
+type readBatch struct {
+	// template holds the fields that all requests share.
+	template protocol.ReadRequest
+	calls    []*readCall
+	// divisionCount is the number of times that responses were too large. Each divides the items of
+	// a request by eight, and from the first the requests run one at a time.
+	divisionCount int
+	mayYield      bool
+}
+
+var readCallPool = sync.Pool{New: func() any { return new(readCall) }}
+
+// release empties a batch that was served. A call with an abandoned attempt may still be in use.
+func (b *readBatch) release() {
+	for _, c := range b.calls {
+		if c.slot == &c.firstSlot {
+			*c = readCall{}
+			readCallPool.Put(c)
+		}
+	}
+	b.calls = recycleSlice(b.calls)
+}
+
+// findCall returns the call that takes the next item of group, whose keys start like key.
+func (b *readBatch) findCall(group kv.GroupID, key []byte) *readCall {
+	for _, c := range b.calls {
+		if c.group == group && len(c.read.Keys)+len(c.read.Cursors)+len(c.read.Checks) < maxItemsPerRequest>>(3*b.divisionCount) {
+			return c
+		}
+	}
+	c := readCallPool.Get().(*readCall)
+	c.read = b.template
+	c.request, c.group, c.home = &c.read, group, kv.GetPartition(key).Home
+	c.read.Group, c.read.Keys = group, c.firstKeys[:0]
+	b.calls = append(b.calls, c)
+	return c
+}
+
+// runReadBatch picks the replicas for the batch's requests and runs them.
+func (t *transaction) runReadBatch(ctx context.Context, batch *readBatch, retry *retryBudget) error {
+	var options callOptions
+	calls := make([]*call, 0, 4)
+	contactsLeader := false
+	for _, c := range batch.calls {
+		if t.isRemote(c.home) {
+			// The commit must prepare this read, and the read could wait for the round itself.
+			t.abortDependentRound()
+		}
+		if c.read.TakesLocks() {
+			options.waitsForLocks = true
+			t.recordLock(c.group)
+		} else {
+			t.pickReplicas(c)
+		}
+		contactsLeader = contactsLeader || c.nearby == nil && !c.isLocalOnly
+		calls = append(calls, &c.call)
+	}
+	// S1: a request carries this node's clock, which must cover the timestamp that it reads at.
+	if contactsLeader {
+		if err := t.gateway.awaitClock(ctx, batch.template.Timestamp); err != nil {
+			return err
+		}
+	}
+	if batch.divisionCount == 0 {
+		return t.runCalls(ctx, calls, options, retry)
+	}
+	for i := range calls {
+		budget := t.newRetryBudget()
+		if err := t.runCalls(ctx, calls[i:i+1], options, &budget); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// divideIfTooLarge reports whether the batch must run again, in smaller requests.
+func (b *readBatch) divideIfTooLarge() bool {
+	isTooLarge := b.findRefused(func(status protocol.Status) bool { return status == protocol.TooLarge }) != nil
+	if isTooLarge {
+		b.divisionCount++
+	}
+	return isTooLarge
+}
+
+// pickReplicas decides who serves a read without locks. The default is the group's leader.
+func (t *transaction) pickReplicas(c *readCall) {
+	host, read := t.gateway.host, &c.read
+	if t.isBulk() && len(read.Checks) > 0 {
+		// Only a leader knows that locks have lasted, which spares reading their spans again.
+		return
+	}
+	if c.home == kv.GlobalHome {
+		// An acknowledged global commit is settled, so it lies below every clock: none is uncertain.
+		read.UncertaintyLimit = 0
+		if c.isLocalOnly = read.OldestTimestamp == 0; !c.isLocalOnly {
+			c.nearby = &nearbyReplicas{nodes: []kv.NodeID{host.Node}}
+		}
+		return
+	}
+	if read.UncertaintyLimit > read.Timestamp {
+		read.FirstContact = t.findContact(c.group)
+		return
+	}
+	if c.home == host.Region && read.OldestTimestamp == 0 {
+		return
+	}
+	nodes := t.gateway.listNearbyReplicas(c.group)
+	if len(nodes) == 0 {
+		return
+	}
+	c.nearby = &nearbyReplicas{nodes: nodes}
+	if read.OldestTimestamp == 0 {
+		roundTrip := host.Transport.RoundTrip(host.FindLeader(c.group))
+		c.nearby.expectedWait = max(read.Timestamp.Sub(host.Clock.Latest())+roundTrip/2, 0)
+		delay := 2*roundTrip + homeFallbackDelay
+		if len(nodes) == 1 && nodes[0] != host.Node {
+			delay = min(delay, soleReplicaFallbackDelay+host.Clock.MaxOffset())
+		}
+		c.nearby.fallbackDeadline = time.Now().Add(c.nearby.expectedWait + delay)
+	}
+}
+
+// prefersReadReplicas reports whether the batch reads, without locks, rows of another region that
+// have a replica in this one. Those can serve only at the uncertainty limit or above.
+func (t *transaction) prefersReadReplicas(batch *readBatch) bool {
+	for _, c := range batch.calls {
+		if t.isRemote(c.home) && !c.read.TakesLocks() && len(t.gateway.listNearbyReplicas(c.group)) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *transaction) isRemote(home kv.RegionID) bool {
+	return home != kv.GlobalHome && home != t.gateway.host.Region
+}
+
+func (t *transaction) findContact(group kv.GroupID) hlc.Timestamp {
+	for _, known := range t.contacts {
+		if known.group == group {
+			return known.time
+		}
+	}
+	return 0
+}

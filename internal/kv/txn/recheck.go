@@ -1,0 +1,157 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+// splitByGroup calls visit with each part of read that lies in one group.
+func (g *Gateway) splitByGroup(read protocol.Read, visit func(kv.GroupID, protocol.Read)) {
+	for cursor := (protocol.Cursor{Span: read.Span}); cursor.Span.Start != nil; {
+		group, boundary := g.routeSpan(cursor.Span, false)
+		read.Span, cursor.Span = cursor.Split(boundary)
+		visit(group, read)
+	}
+}
+
+// findChangedRead returns a part of one of the selected reads that is, or may be, different at
+// target. If there is none, those without locks become reads at target.
+func (t *transaction) findChangedRead(ctx context.Context, reads []protocol.Read, target hlc.Timestamp,
+	isSelected func(*protocol.Read) bool) (*protocol.Read, error) {
+	batch, err := t.readAt(ctx, target, func(batch *readBatch) {
+		for i := range reads {
+			if isSelected(&reads[i]) {
+				t.gateway.splitByGroup(reads[i], func(group kv.GroupID, part protocol.Read) {
+					c := batch.findCall(group, part.Span.Start)
+					c.read.Checks = append(c.read.Checks, part)
+				})
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range batch.calls {
+		isSame := c.response.Status == protocol.OK
+		if c.response.Status == protocol.TooOld {
+			if isSame, err = t.compareReads(ctx, c.read.Checks, target); err != nil {
+				return nil, err
+			}
+		}
+		if !isSame {
+			return &c.read.Checks[0], nil
+		}
+	}
+	for i := range reads {
+		// A locked read keeps the time of its grant, by which the prepare recognizes a lost lock.
+		if isSelected(&reads[i]) && !reads[i].Locked {
+			reads[i].Timestamp = target
+		}
+	}
+	return nil, nil
+}
+
+// readAt runs the batch that route fills at exactly timestamp.
+func (t *transaction) readAt(ctx context.Context, timestamp hlc.Timestamp, route func(*readBatch)) (*readBatch, error) {
+	batch := &readBatch{template: protocol.ReadRequest{Timestamp: timestamp, Txn: t.id}}
+	for retry := t.newRetryBudget(); ; {
+		batch.calls = nil
+		route(batch)
+		if err := t.runReadBatch(ctx, batch, &retry); err != nil {
+			return nil, err
+		} else if batch.divideIfTooLarge() {
+			continue
+		}
+		moved := batch.findRefused(func(status protocol.Status) bool { return status == protocol.NotOwner })
+		if moved == nil {
+			return batch, nil
+		}
+		if err := retry.backOff(ctx, moved.home); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (b *readBatch) findRefused(isRefusal func(protocol.Status) bool) *readCall {
+	for _, c := range b.calls {
+		if isRefusal(c.response.Status) {
+			return c
+		}
+	}
+	return nil
+}
+
+// compareReads reports whether reads have the same values at the snapshot and at target. It serves
+// long transactions: the replicas have folded the changes in between, but both timestamps are pinned.
+func (t *transaction) compareReads(ctx context.Context, reads []protocol.Read, target hlc.Timestamp) (isSame bool, err error) {
+	for len(reads) > 0 {
+		before, isReadable, err := t.readFirstPages(ctx, reads, t.snapshot)
+		if err != nil || !isReadable {
+			return false, err
+		}
+		after, isReadable, err := t.readFirstPages(ctx, reads, target)
+		if err != nil || !isReadable {
+			return false, err
+		}
+		var unfinished []protocol.Read
+		for i, read := range reads {
+			boundary := before[i].Boundary
+			if boundary == nil || after[i].Boundary != nil && bytes.Compare(after[i].Boundary, boundary) < 0 {
+				boundary = after[i].Boundary
+			}
+			covered, rest := (&protocol.Cursor{Span: read.Span}).Split(boundary)
+			isOutside := func(pair kv.Pair) bool { return !covered.Contains(pair.Key) }
+			isEqual := func(a, b kv.Pair) bool {
+				return bytes.Equal(a.Key, b.Key) && kv.EqualColumns(a.Row, b.Row, read.Columns)
+			}
+			if !slices.EqualFunc(slices.DeleteFunc(before[i].Pairs, isOutside), slices.DeleteFunc(after[i].Pairs, isOutside), isEqual) {
+				return false, nil
+			}
+			if read.Span = rest; boundary != nil {
+				unfinished = append(unfinished, read)
+			}
+		}
+		reads = unfinished
+	}
+	return true, nil
+}
+
+// readFirstPages returns one page of each of reads at timestamp. A point yields a page of one pair.
+func (t *transaction) readFirstPages(ctx context.Context, reads []protocol.Read, timestamp hlc.Timestamp) (pages []protocol.Page, isReadable bool, err error) {
+	pages = make([]protocol.Page, len(reads))
+	sources := make([]*readCall, len(reads))
+	batch, err := t.readAt(ctx, timestamp, func(batch *readBatch) {
+		for i, read := range reads {
+			group, boundary := t.gateway.routeSpan(read.Span, false)
+			c := batch.findCall(group, read.Span.Start)
+			if c.read.Columns |= read.Columns; read.Span.IsPoint() {
+				c.read.Keys = append(c.read.Keys, read.Span.Start)
+			} else {
+				cursor := protocol.Cursor{Span: read.Span, Limit: maxPageRows}
+				cursor.Span, _ = cursor.Split(boundary)
+				c.read.Cursors = append(c.read.Cursors, cursor)
+			}
+			sources[i], pages[i].Boundary = c, boundary
+		}
+	})
+	if err != nil || batch.findRefused(func(status protocol.Status) bool { return status != protocol.OK }) != nil {
+		return nil, false, err
+	}
+	for i, c := range sources {
+		response := c.response
+		if reads[i].Span.IsPoint() {
+			pages[i].Pairs, response.Rows = []kv.Pair{{Key: reads[i].Span.Start, Row: response.Rows[0]}}, response.Rows[1:]
+			continue
+		}
+		if pages[i].Pairs = response.Pages[0].Pairs; response.Pages[0].Boundary != nil {
+			pages[i].Boundary = response.Pages[0].Boundary
+		}
+		response.Pages = response.Pages[1:]
+	}
+	return pages, true, nil
+}

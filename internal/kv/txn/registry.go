@@ -1,0 +1,84 @@
+package txn
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv/protocol"
+)
+
+// The timestamps that a transaction may need to read at.
+const (
+	snapshotPin = iota
+	uncertaintyLimitPin
+	// targetPin is where the snapshot is moving to.
+	targetPin
+	pinCount
+)
+
+// registration is the part of a running transaction that other goroutines read.
+type registration struct {
+	// id is constant while the transaction is registered, and zero otherwise.
+	id        protocol.TxnID
+	processID int32
+	pins      [pinCount]atomic.Int64
+	// index is the position in registry.running, guarded by its mutex.
+	index int
+}
+
+// registry lists the running transactions. It implements replica.Registry.
+type registry struct {
+	mutex   sync.Mutex
+	running []*registration
+}
+
+func (r *registry) add(added *registration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	added.index, r.running = len(r.running), append(r.running, added)
+}
+
+func (r *registry) remove(removed *registration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	lastIndex := len(r.running) - 1
+	r.running[lastIndex].index = removed.index
+	r.running[removed.index] = r.running[lastIndex]
+	r.running = slices.Delete(r.running, lastIndex, lastIndex+1)
+}
+
+func (r *registry) ListSnapshots(olderThan hlc.Timestamp) (timestamps []hlc.Timestamp) {
+	r.mutex.Lock()
+	for _, running := range r.running {
+		for i := range running.pins {
+			if timestamp := hlc.Timestamp(running.pins[i].Load()); timestamp != 0 && timestamp < olderThan {
+				timestamps = append(timestamps, timestamp)
+			}
+		}
+	}
+	r.mutex.Unlock()
+	slices.Sort(timestamps)
+	return slices.Compact(timestamps)
+}
+
+func (r *registry) FilterEnded(transactions []protocol.TxnID) []protocol.TxnID {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	isRunning := make(map[protocol.TxnID]bool, len(r.running))
+	for _, running := range r.running {
+		isRunning[running.id] = true
+	}
+	return slices.DeleteFunc(transactions, func(id protocol.TxnID) bool { return isRunning[id] })
+}
+
+func (r *registry) listProcessIDs() map[protocol.TxnID]int32 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	processIDs := make(map[protocol.TxnID]int32, len(r.running))
+	for _, running := range r.running {
+		processIDs[running.id] = running.processID
+	}
+	return processIDs
+}

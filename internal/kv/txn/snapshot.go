@@ -1,0 +1,188 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/replica"
+)
+
+const (
+	// restartsBeforeEscalation is the number of statement restarts after which a transaction fixes
+	// its snapshot if it is read-only, and otherwise locks as it reads.
+	restartsBeforeEscalation = 3
+	// maxReadOnlyReads is the number of recorded reads at which a read-only transaction fixes its
+	// snapshot, and so needs no more records.
+	maxReadOnlyReads = 100_000
+)
+
+func (t *transaction) isStale() bool { return t.uncertaintyLimit == 0 }
+
+func (t *transaction) setSnapshot(snapshot hlc.Timestamp) {
+	t.snapshot = snapshot
+	t.pins[snapshotPin].Store(int64(snapshot))
+}
+
+// prepareToRead establishes a snapshot that satisfies the statement's bound, or a fresh one if
+// needsFresh is set.
+func (t *transaction) prepareToRead(ctx context.Context, needsFresh bool) error {
+	if err := cmp.Or(t.failure, t.enforceMemoryBudget()); err != nil {
+		return err
+	}
+	if needsFresh {
+		t.statement.MaxStaleness, t.statement.oldestSnapshot = 0, 0
+	}
+	switch {
+	case t.isStale() && t.statement.oldestSnapshot == 0:
+		return t.takeSnapshot(ctx)
+	case t.options.ReadOnly && !t.omitsReads && len(t.reads) >= maxReadOnlyReads:
+		return t.fixSnapshot(ctx)
+	case t.snapshot < t.uncertaintyLimit && t.gateway.host.Clock.Latest().Sub(t.uncertaintyLimit) > replica.PinAge:
+		// Folded versions no longer tell whether they are uncertain, so none may be.
+		return t.moveSnapshot(ctx, t.uncertaintyLimit)
+	}
+	return nil
+}
+
+func (t *transaction) takeSnapshot(ctx context.Context) error {
+	host := t.gateway.host
+	if err := host.Clock.WaitUntilServing(ctx); err != nil {
+		return err
+	}
+	now := host.Clock.Now()
+	limit := max(now, host.Clock.GetUncertaintyLimit())
+	if err := host.Clock.Check(); err != nil {
+		return err
+	}
+	if t.id.Start == 0 {
+		t.id = protocol.TxnID{Gateway: host.Node, Start: now}
+		t.gateway.registry.add(&t.registration)
+	}
+	if bound := t.statement.MaxStaleness; bound > 0 && limit.Add(-bound) <= cmp.Or(t.snapshot, now) {
+		t.statement.oldestSnapshot = max(limit.Add(-bound), 1)
+		t.setSnapshot(cmp.Or(t.snapshot, now))
+		return nil
+	}
+	// A query with a staleness bound reports its timestamp, which should not lie in the future.
+	// One that falls back to a default read has dropped its bound, but already has a snapshot.
+	if t.hadConflict && t.options.ReadOnly && t.statement.MaxStaleness == 0 && t.snapshot == 0 {
+		now = limit
+	}
+	var err error
+	if t.snapshot == 0 {
+		t.setSnapshot(now)
+	} else {
+		err = t.moveSnapshot(ctx, now)
+	}
+	if t.snapshot >= now {
+		t.uncertaintyLimit = limit
+		t.pins[uncertaintyLimitPin].Store(int64(limit))
+	}
+	return err
+}
+
+// FixSnapshot implements kv.Txn.
+func (t *transaction) FixSnapshot(ctx context.Context) error {
+	if err := t.prepareToRead(ctx, false); err != nil {
+		return err
+	}
+	return t.fixSnapshot(ctx)
+}
+
+func (t *transaction) fixSnapshot(ctx context.Context) error {
+	if t.snapshot < t.uncertaintyLimit {
+		if err := t.moveSnapshot(ctx, t.uncertaintyLimit); err != nil {
+			return err
+		}
+	}
+	t.isSnapshotFixed = true
+	t.omitsReads = t.omitsReads || t.options.ReadOnly && len(t.reads) >= maxReadOnlyReads
+	return nil
+}
+
+// ReadTimestamp implements kv.Txn.
+func (t *transaction) ReadTimestamp() hlc.Timestamp {
+	if t.snapshot == 0 {
+		// The first snapshot waits, briefly, and fails only for the clock, which fails the commit too.
+		t.failure = t.takeSnapshot(context.Background())
+	}
+	t.statement.exposesSnapshot = true
+	return t.snapshot
+}
+
+// moveSnapshot makes target the snapshot if everything read so far is the same there. If only reads
+// of the current statement differ, it discards those and returns kv.ErrRestartStatement.
+func (t *transaction) moveSnapshot(ctx context.Context, target hlc.Timestamp) error {
+	if t.omitsReads {
+		return t.fail(newSerializationError("a snapshot that is no longer available"))
+	}
+	t.pins[targetPin].Store(int64(target))
+	// Locked reads are checked too. A leader change or an eviction may have dropped their locks, and
+	// although the prepare would notice, the client would have seen two snapshots by then.
+	needsCheck := func(read *protocol.Read) bool { return read.Timestamp < target || target < t.snapshot }
+	if changed, err := t.findChangedRead(ctx, t.reads[:t.statement.firstRead], target, needsCheck); err != nil {
+		return err
+	} else if changed != nil {
+		return t.failWithConflict(kv.GetPartition(changed.Span.Start).Home)
+	}
+	// S4: a step back is caused by a lagging replica, which knows nothing of the changes that another has
+	// returned. Global rows come from this node's replica alone.
+	mayBeNewer := target < t.snapshot && slices.ContainsFunc(t.reads[t.statement.firstRead:], func(read protocol.Read) bool {
+		return kv.GetPartition(read.Span.Start).Home != kv.GlobalHome
+	})
+	isValid := false
+	if !t.statement.exposesSnapshot && !mayBeNewer {
+		changed, err := t.findChangedRead(ctx, t.reads[t.statement.firstRead:], target, needsCheck)
+		if err != nil {
+			return err
+		}
+		isValid = changed == nil
+	}
+	if t.setSnapshot(target); isValid {
+		return nil
+	}
+	return t.restartStatement()
+}
+
+func (t *transaction) restartStatement() error {
+	t.statement.lockedAhead = nil
+	for _, discarded := range t.reads[t.statement.firstRead:] {
+		t.byteCount -= getReadSize(discarded)
+	}
+	t.reads = slices.Delete(t.reads, t.statement.firstRead, len(t.reads))
+	t.remoteLock = remoteLock{}
+	t.RollbackTo(kv.Savepoint(t.statement.firstWrite))
+	t.hasReadSchema = t.hasReadSchema && !t.statement.readsSchema
+	if t.restartCount++; t.restartCount >= restartsBeforeEscalation && !t.isStale() {
+		t.locksReads = !t.options.ReadOnly
+		if t.options.ReadOnly && len(t.reads) == 0 {
+			t.setSnapshot(max(t.snapshot, t.uncertaintyLimit))
+		}
+	}
+	return kv.ErrRestartStatement
+}
+
+// awaitSettledReads holds a default read until every clock has passed the global changes that it
+// reflects, so that no later read misses them (S6).
+func (t *transaction) awaitSettledReads(ctx context.Context) error {
+	if t.isStale() {
+		return nil
+	}
+	return t.gateway.awaitSettled(ctx, t.newestGlobalChange)
+}
+
+func (g *Gateway) awaitSettled(ctx context.Context, timestamp hlc.Timestamp) error {
+	return g.awaitClock(ctx, timestamp.Add(g.host.Clock.MaxOffset()))
+}
+
+func (g *Gateway) awaitClock(ctx context.Context, timestamp hlc.Timestamp) error {
+	clock := g.host.Clock
+	if timestamp <= clock.Latest() {
+		return nil
+	}
+	return cmp.Or(clock.WaitUntil(ctx, timestamp), clock.WaitUntilServing(ctx))
+}

@@ -1,0 +1,30 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"regionsql/internal/tools/workload/client"
+	"regionsql/internal/tools/workload/report"
+	"regionsql/internal/tools/workload/shop"
+)
+
+func TestIsolationCriteria(t *testing.T) {
+	// West is cut off at 2 s.
+	evaluate := func(westCommitOffset, eastLatency time.Duration) (isRejecting, isAvailable bool) {
+		west, east := &report.Series{Region: "west", Operation: shop.AddToCart}, &report.Series{Region: "east", Operation: shop.AddToCart}
+		west.Record(westCommitOffset, time.Millisecond)
+		west.RecordFailure(9 * time.Second)
+		east.Record(3*time.Second, eastLatency)
+		r := &run{region: "west", target: &client.Target{PrimaryRegion: "east"}, result: &report.Report{Events: []report.Event{{OffsetSeconds: 2}}}}
+		r.result.SetRows([]*report.Series{west, east})
+		criteria := r.evaluateIsolation()
+		return criteria[0].IsMet, criteria[1].IsMet
+	}
+	if isRejecting, isAvailable := evaluate(4*time.Second, 2*time.Second); !isRejecting || !isAvailable {
+		t.Errorf("within both limits: verdicts %t and %t", isRejecting, isAvailable)
+	}
+	if isRejecting, isAvailable := evaluate(6*time.Second, 4*time.Second); isRejecting || isAvailable {
+		t.Errorf("beyond both limits: verdicts %t and %t", isRejecting, isAvailable)
+	}
+}

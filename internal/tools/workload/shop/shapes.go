@@ -1,0 +1,247 @@
+package shop
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/tools/workload/client"
+)
+
+const (
+	beginSQL     = `BEGIN`
+	commitSQL    = `COMMIT`
+	priceCartSQL = `SELECT c.sku, c.quantity, p.price, p.price_version, s.warehouse_id
+		FROM cart_items c JOIN products p ON p.sku = c.sku
+		LEFT JOIN stock s ON s.region = c.region AND s.sku = c.sku
+		WHERE c.region = $1 AND c.shopper_id = $2 ORDER BY c.sku`
+	reserveSQL     = `UPDATE stock SET available = available - $3 WHERE region = $1 AND sku = $2 AND available >= $3`
+	insertOrderSQL = `INSERT INTO orders (region, shopper_id, order_id, total) VALUES ($1, $2, $3, $4)`
+	emptyCartSQL   = `DELETE FROM cart_items WHERE region = $1 AND shopper_id = $2`
+
+	reserveReturningSQL  = reserveSQL + ` RETURNING available`
+	reserveOtherGuardSQL = `UPDATE stock SET available = available - $3 WHERE region = $1 AND sku = $2 AND 0 <= available - $3`
+	// The line with SKU $4 is reserved in region $5. The CHECK constraint on stock reports "sold out".
+	singleStatementSQL = `WITH cart AS (
+			DELETE FROM cart_items WHERE region = $1 AND shopper_id = $2 RETURNING region, sku, quantity
+		), lines AS (
+			SELECT c.sku, c.quantity, p.price, p.price_version, s.warehouse_id,
+				CASE WHEN c.sku = $4 THEN $5::text ELSE c.region END AS stock_region
+			FROM cart c JOIN products p ON p.sku = c.sku LEFT JOIN stock s ON s.region = c.region AND s.sku = c.sku
+		), reserved AS (
+			UPDATE stock s SET available = s.available - l.quantity FROM lines l WHERE s.region = l.stock_region AND s.sku = l.sku
+		), new_order AS (
+			INSERT INTO orders (region, shopper_id, order_id, total)
+			SELECT $1, $2, $3::uuid, sum(price * quantity) FROM lines HAVING count(*) > 0
+		), new_lines AS (
+			INSERT INTO order_lines SELECT $1, $2, $3::uuid, sku, stock_region, quantity, price, price_version FROM lines
+		) SELECT sku, quantity, price, price_version, warehouse_id FROM lines ORDER BY sku`
+)
+
+// insertLinesSQL[n-1] inserts n lines.
+var insertLinesSQL = func() (statements [maxLineCount]string) {
+	var rows []string
+	for i := range statements {
+		n := 4 + 5*i
+		rows = append(rows, fmt.Sprintf("($1, $2, $3, $%d, $%d, $%d, $%d, $%d)", n, n+1, n+2, n+3, n+4))
+		statements[i] = "INSERT INTO order_lines VALUES " + strings.Join(rows, ", ")
+	}
+	return statements
+}()
+
+// listCheckoutStatements returns the statements of the default shape.
+func listCheckoutStatements() []string {
+	return append([]string{beginSQL, priceCartSQL, reserveSQL, insertOrderSQL, emptyCartSQL, commitSQL}, insertLinesSQL[:]...)
+}
+
+// shape is one way in which applications write the same checkout.
+type shape struct {
+	name string
+	// run makes one attempt. It may leave the transaction open after an error.
+	run func(*checkout, *client.Conn) error
+
+	// These vary runInteractive.
+	reserveSQL  string
+	hasLiterals bool
+}
+
+// shapes starts with the default shape.
+var shapes = []shape{
+	{name: "interactive", run: (*checkout).runInteractive, reserveSQL: reserveSQL},
+	{name: "pipelined", run: (*checkout).runPipelined},
+	{name: "cte", run: (*checkout).runSingleStatement},
+	{name: "returning", run: (*checkout).runInteractive, reserveSQL: reserveReturningSQL},
+	{name: "for-update", run: (*checkout).runInteractive, reserveSQL: lockStockSQL},
+	{name: "guard", run: (*checkout).runInteractive, reserveSQL: reserveOtherGuardSQL},
+	{name: "literals", run: (*checkout).runInteractive, reserveSQL: reserveSQL, hasLiterals: true},
+}
+
+// ListShapeNames returns the checkout shapes that can be mixed in with the default one.
+func ListShapeNames() []string {
+	var names []string
+	for _, shape := range shapes[1:] {
+		names = append(names, shape.name)
+	}
+	return names
+}
+
+func drawShapeIndex(random *rand.Rand, percentages map[string]int) int {
+	remainder := random.IntN(100)
+	for index, shape := range shapes {
+		if remainder -= percentages[shape.name]; remainder < 0 {
+			return index
+		}
+	}
+	return 0
+}
+
+func (c *checkout) query(conn *client.Conn, sql string, arguments ...any) (*client.Result, error) {
+	if c.shape.hasLiterals {
+		return conn.QueryText(client.InlineArguments(sql, arguments...))
+	}
+	return conn.Query(sql, arguments...)
+}
+
+// runInteractive takes one round trip for each statement.
+func (c *checkout) runInteractive(conn *client.Conn) error {
+	if _, err := c.query(conn, beginSQL); err != nil {
+		return err
+	}
+	result, err := c.query(conn, priceCartSQL, c.name, c.shopperID)
+	if err != nil {
+		return err
+	}
+	if err := c.priceCart(conn, result); err != nil {
+		return err
+	}
+	for _, line := range c.lines {
+		if err := c.reserveLine(conn, line); err != nil {
+			return err
+		}
+	}
+	for _, write := range c.listOrderWrites() {
+		result, err := c.query(conn, write.sql, write.arguments...)
+		if err := requireAffectedCount(conn, result, err, write.rowCount); err != nil {
+			return err
+		}
+	}
+	return c.commit(conn)
+}
+
+func (c *checkout) reserveLine(conn *client.Conn, line cartLine) error {
+	floor := c.soldUnits[line.stockIndex].getFloor()
+	if c.shape.reserveSQL == lockStockSQL {
+		return c.lockAndReserveLine(conn, line, floor)
+	}
+	result, err := c.query(conn, c.shape.reserveSQL, line.stockRegion, line.sku, line.quantity)
+	switch {
+	case err != nil:
+	case result.AffectedCount == 0:
+		c.checkSoldOut(conn.Node, line)
+		return errSoldOut
+	case c.shape.reserveSQL == reserveReturningSQL:
+		c.checkStock(conn.Node, line.stockIndex, floor, result.Int(0, 0)+line.quantity)
+	}
+	return requireAffectedCount(conn, result, err, 1)
+}
+
+// lockAndReserveLine computes the new stock in the client, so it relies on the row lock.
+func (c *checkout) lockAndReserveLine(conn *client.Conn, line cartLine, floor int) error {
+	result, err := conn.Query(lockStockSQL, line.stockRegion, line.sku)
+	if err != nil {
+		return err
+	}
+	available := result.Int(0, 0)
+	c.checkStock(conn.Node, line.stockIndex, floor, available)
+	if available < line.quantity {
+		return errSoldOut
+	}
+	result, err = conn.Query(setStockSQL, line.stockRegion, line.sku, available-line.quantity)
+	return requireAffectedCount(conn, result, err, 1)
+}
+
+// runPipelined takes three round trips: read the cart, write everything, commit.
+func (c *checkout) runPipelined(conn *client.Conn) error {
+	conn.Enqueue(beginSQL)
+	conn.Enqueue(priceCartSQL, c.name, c.shopperID)
+	result, err := conn.Sync(nil)
+	if err != nil {
+		return err
+	}
+	if err := c.priceCart(conn, result); err != nil {
+		return err
+	}
+	for _, line := range c.lines {
+		conn.Enqueue(reserveSQL, line.stockRegion, line.sku, line.quantity)
+	}
+	writes := c.listOrderWrites()
+	for _, write := range writes {
+		conn.Enqueue(write.sql, write.arguments...)
+	}
+	var firstErr error
+	index := 0
+	_, err = conn.Sync(func(result *client.Result) {
+		switch {
+		case firstErr != nil:
+		case index >= len(c.lines):
+			firstErr = requireAffectedCount(conn, result, nil, writes[index-len(c.lines)].rowCount)
+		case result.AffectedCount == 0:
+			c.checkSoldOut(conn.Node, c.lines[index])
+			firstErr = errSoldOut
+		default:
+			firstErr = requireAffectedCount(conn, result, nil, 1)
+		}
+		index++
+	})
+	if firstErr != nil {
+		return firstErr
+	} else if err != nil {
+		return err
+	}
+	return c.commit(conn)
+}
+
+func (c *checkout) runSingleStatement(conn *client.Conn) error {
+	remote := cartLine{stockRegion: c.name}
+	for _, line := range c.lines {
+		if line.stockRegion != c.name {
+			remote = line
+		}
+	}
+	c.beginCommit()
+	result, err := conn.Query(singleStatementSQL, c.name, c.shopperID, c.orderID, remote.sku, remote.stockRegion)
+	if client.GetSQLState(err) == pgerrcode.CheckViolation {
+		c.checkSoldOut(conn.Node, c.lines...)
+		return errSoldOut
+	} else if err != nil {
+		return err
+	}
+	return c.priceCart(conn, result)
+}
+
+func (c *checkout) commit(conn *client.Conn) error {
+	c.beginCommit()
+	_, err := c.query(conn, commitSQL)
+	return err
+}
+
+type orderWrite struct {
+	sql       string
+	arguments []any
+	rowCount  int
+}
+
+// listOrderWrites returns the statements that follow the reservations.
+func (c *checkout) listOrderWrites() [3]orderWrite {
+	arguments := append(make([]any, 0, 3+5*len(c.lines)), c.name, c.shopperID, c.orderID)
+	for _, line := range c.lines {
+		arguments = append(arguments, line.sku, line.stockRegion, line.quantity, line.price, line.priceVersion)
+	}
+	return [...]orderWrite{
+		{insertOrderSQL, append(arguments[:3:3], c.total), 1},
+		{insertLinesSQL[len(c.lines)-1], arguments, len(c.lines)},
+		{emptyCartSQL, arguments[:2], len(c.lines)},
+	}
+}

@@ -1,0 +1,14 @@
+package main
+
+var txnMutations = []mutation{
+	{"kv/txn", "TestS1FutureTimestampsStayOutOfClocks", "kv/txn/read_batch.go",
+		"t.gateway.awaitClock(ctx, batch.template.Timestamp)", "t.gateway.host.Clock.Update(batch.template.Timestamp)"},
+	{"kv/txn", "TestS6GlobalReadsNeverGoBackInTime", "kv/txn/snapshot.go", "t.gateway.awaitSettled(ctx, t.newestGlobalChange)", "nil"},
+	{"kv/txn", "TestS8LocalCommitNeedsCurrentGlobalReads", "kv/txn/commit_local.go", "ValidateGlobalReads(c.globalReads,", "ValidateGlobalReads(nil,"},
+	{"kv/txn", "TestS10CommitIsSettledBeforeAcknowledgementAndRelease", "kv/txn/commit_global.go",
+		"awaitSettled(c.gateway.ctx,", "awaitClock(c.gateway.ctx,"},
+	{"kv/txn", "TestS8DependentRoundBoundsItsLocalRound", "kv/txn/commit_direct.go", "min(validThrough, taken.validThrough)", "validThrough"},
+	{"kv/txn", "TestS7RetryLockOfSomeColumnsDoesNotStandInForTheRow", "kv/txn/read.go", " && source.read.Columns == kv.AllColumns", ""},
+	{"kv/txn", "TestS4StaleStatementRereadsWhenItsSnapshotStepsBack", "kv/txn/snapshot.go", "mayBeNewer := target < t.snapshot", "mayBeNewer := false"},
+	{"kv/txn", "TestS15ScanThatLocksAheadSeesTheLatestRowsAndExcludesWriters", "kv/txn/bulk.go", "lockedAt > t.snapshot", "lockedAt == 0"},
+}
