@@ -35,6 +35,15 @@ func (r *rowRules) listPrimaryKeyIDs() (ids []kv.ColumnID) {
 	return ids
 }
 
+// preservesPrimaryKey reports whether a row of source and its copy are located by the same values.
+// Converting the key of a delta would not suffice: a conversion can map two rows to one key, and
+// only an exclusive writer checks which of them owns the copy.
+func (r *rebuild) preservesPrimaryKey(source *rowRules) bool {
+	ids := source.listPrimaryKeyIDs()
+	isConverted := func(id kv.ColumnID) bool { return source.table.Change.Conversions[id] != "" }
+	return slices.Equal(ids, r.target.listPrimaryKeyIDs()) && !slices.ContainsFunc(ids, isConverted)
+}
+
 // listExclusiveOrdinals returns the columns of source that escrow cannot change during the rebuild.
 func (r *rebuild) listExclusiveOrdinals(source *rowRules) []int {
 	target := r.target
@@ -51,7 +60,7 @@ func (r *rebuild) listExclusiveOrdinals(source *rowRules) []int {
 		}
 	}
 	ordinals := source.listReadOrdinals(source.firstSlot, dependents...)
-	acceptsDeltas := target.table.Locality.Kind != schema.Global && slices.Equal(source.listPrimaryKeyIDs(), target.listPrimaryKeyIDs())
+	acceptsDeltas := target.table.Locality.Kind != schema.Global && r.preservesPrimaryKey(source)
 	for ordinal, column := range source.table.Columns {
 		isCopied := target.table.GetColumn(column.ID) != nil && source.table.Change.Conversions[column.ID] == ""
 		if r.rebuildsPrimaryIndex() && !(acceptsDeltas && isCopied) {
@@ -62,7 +71,7 @@ func (r *rebuild) listExclusiveOrdinals(source *rowRules) []int {
 }
 
 // addToBoth applies request to the source's row, whose key columns are in row, and to its copy if
-// the backfill has made one.
+// the backfill has made one. It requires preservesPrimaryKey.
 func (r *rebuild) addToBoth(b *batch, row []types.Value, request *kv.Escrow) (kv.EscrowResult, error) {
 	s, savepoint := b.state, b.state.Txn.Savepoint()
 	if result, err := s.Txn.Add(s.Ctx, request); err != nil || result != kv.EscrowApplied {
