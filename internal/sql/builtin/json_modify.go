@@ -45,7 +45,8 @@ func init() {
 func concatenateJSON(a, b Value) (Value, error) {
 	left, right := a.JSON(), b.JSON()
 	if left.Type == types.JSONObject && right.Type == types.JSONObject {
-		left = types.NewJSONObject(append(left.Children, right.Children...))
+		left.Children = append(left.Children, right.Children...)
+		left.SortMembers()
 	} else {
 		left = wrapInArray(left)
 		left.Children = append(left.Children, wrapInArray(right).Children...)
@@ -96,7 +97,7 @@ func (t jsonTarget) insert(document Value) {
 	child.Key = t.key
 	t.parent.Children = slices.Insert(t.parent.Children, min(max(t.index, 0), len(t.parent.Children)), child)
 	if t.parent.Type == types.JSONObject {
-		*t.parent = types.NewJSONObject(t.parent.Children)
+		t.parent.SortMembers()
 	}
 }
 

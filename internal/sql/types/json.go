@@ -53,11 +53,11 @@ func compareJSONKeys(a, b string) int {
 	return cmp.Or(cmp.Compare(len(a), len(b)), strings.Compare(a, b))
 }
 
-// NewJSONObject returns a jsonb object. It reorders members in place; the last duplicate wins.
-func NewJSONObject(members []JSONNode) JSONNode {
-	slices.Reverse(members)
-	slices.SortStableFunc(members, func(a, b JSONNode) int { return compareJSONKeys(a.Key, b.Key) })
-	return JSONNode{Type: JSONObject, Children: slices.CompactFunc(members, func(a, b JSONNode) bool { return a.Key == b.Key })}
+// SortMembers puts the members of an object in jsonb's order. The last duplicate of a key wins.
+func (n *JSONNode) SortMembers() {
+	slices.Reverse(n.Children)
+	slices.SortStableFunc(n.Children, func(a, b JSONNode) int { return compareJSONKeys(a.Key, b.Key) })
+	n.Children = slices.CompactFunc(n.Children, func(a, b JSONNode) bool { return a.Key == b.Key })
 }
 
 // FindMember returns the index of the last member of an object that is named key, or -1.

@@ -87,8 +87,9 @@ func (p *jsonParser) parseValue(depth int) (node JSONNode, err error) {
 		node.Text, err = p.parseString()
 	case p.consume('{'):
 		node.Type = JSONObject
-		if node.Children, err = p.parseChildren('}', depth); p.isJSONB {
-			node = NewJSONObject(node.Children)
+		node.Children, err = p.parseChildren('}', depth)
+		if p.isJSONB {
+			node.SortMembers()
 		}
 	case p.consume('['):
 		node.Type = JSONArray
