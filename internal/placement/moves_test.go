@@ -238,7 +238,7 @@ func TestImportOfEarlierAttemptIsDiscarded(t *testing.T) {
 			t.Fatal(err)
 		}
 		sendImport := func(expected protocol.Status) {
-			response, err := controller.Host.CallLeader(t.Context(), &protocol.MoveRequest{
+			response, err := controller.Host.Router.CallLeader(t.Context(), &protocol.MoveRequest{
 				Group: target, Position: protocol.MovePosition{Move: partition.Version + 1, Time: 1}, Writes: []protocol.Write{secondRow},
 			})
 			if err != nil || response.Status != expected {

@@ -158,7 +158,7 @@ func TestDrainAndRestartDelayNoGlobalReadOrWrite(t *testing.T) {
 			prices.expectMaxLatency(fmt.Sprintf("price changes around the restart of node %d", step.node), step.limit)
 			unleased.expectMaxLatency("unleased reads", 100*time.Millisecond)
 		}
-		if leader := cluster.GetServer(4).Placement().Host.FindLeader(kv.GlobalGroup); leader != 1 {
+		if leader := cluster.GetServer(4).Placement().Host.Router.FindLeader(kv.GlobalGroup); leader != 1 {
 			t.Errorf("node %d leads the global group, expected node 1", leader)
 		}
 	})

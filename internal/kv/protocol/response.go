@@ -110,3 +110,12 @@ func (r *Response) Code(c *codec.Codec) {
 	codec.Slice(c, &r.Rows, codec.Bytes)
 	codec.Messages(c, &r.Pages)
 }
+
+// Responder receives the response to a request, exactly once. It must not block.
+type Responder interface{ Respond(*Response) }
+
+// ResponseChannel is a Responder. Its capacity must cover the requests that it is given to.
+type ResponseChannel chan *Response
+
+// Respond implements Responder.
+func (c ResponseChannel) Respond(response *Response) { c <- response }

@@ -1,10 +1,9 @@
 package replica
 
 import (
-	"sync"
-
 	"regionsql/internal/base/codec"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/router"
 	"regionsql/internal/transport"
 )
 
@@ -13,8 +12,6 @@ const (
 	maxInlineRequestBytes = 4 << 10
 	// MaxInlineScanRows is also the size of the first page that a gateway asks for.
 	MaxInlineScanRows = 128
-	// maxPooledBufferBytes bounds the encoding buffers that are reused.
-	maxPooledBufferBytes = 64 << 10
 )
 
 func (h *Host) registerHandlers() {
@@ -29,7 +26,6 @@ func (h *Host) registerHandlers() {
 	handleRequest[protocol.ClearRequest](h)
 	handleRequest[protocol.MoveRequest](h)
 	handleRequest[protocol.StageRequest](h)
-	handleMessage(h, protocol.MethodDuplicated, h.serveDuplicated)
 	handleMessage(h, protocol.MethodFinish, func(_ transport.Request, notice *protocol.Finish) { h.finish(notice) })
 	handleMessage(h, protocol.MethodCollect, func(_ transport.Request, batch *leaderBatch) { h.collectBatch(batch) })
 	handleMessage(h, protocol.MethodAcknowledge, func(request transport.Request, batch *leaderBatch) {
@@ -40,11 +36,11 @@ func (h *Host) registerHandlers() {
 		if registry := h.registry.Load(); registry != nil {
 			*transactions = (*registry).FilterEnded(*transactions)
 		}
-		encodeTemporarily(transactions, request.Reply)
+		codec.EncodeTemporarily(transactions, request.Reply)
 	})
 	handleMessage(h, protocol.MethodDetectDeadlocks, func(request transport.Request, waits *waitReport) {
 		victims := h.deadlocks[waits.scope].detector.update(request.From, waits.edges)
-		encodeTemporarily(&victims, request.Reply)
+		codec.EncodeTemporarily(&victims, request.Reply)
 	})
 }
 
@@ -96,13 +92,13 @@ func (r *remoteResponder) Respond(response *protocol.Response) {
 	switch byteCount := response.CountBytes(); {
 	case byteCount > protocol.MaxResponseBytes:
 		response = &protocol.Response{Status: protocol.TooLarge}
-	case byteCount >= minBulkBytes:
+	case byteCount >= router.MinBulkBytes:
 		if r.caller.TryReply(codec.Append(make([]byte, 0, byteCount+byteCount/8), response)) {
 			return
 		}
 		response = &protocol.Response{Status: protocol.NotReady}
 	}
-	encodeTemporarily(response, r.caller.Reply)
+	codec.EncodeTemporarily(response, r.caller.Reply)
 }
 
 // sendReplies makes one write for the replies that go to one node, such as those of a log entry.
@@ -120,18 +116,6 @@ func sendReplies(replies []reply) {
 	}
 	for _, pending := range replies {
 		pending.responder.Respond(pending.response)
-	}
-}
-
-var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
-
-// encodeTemporarily passes the encoding of message to use, which must not retain it.
-func encodeTemporarily(message codec.Message, use func(payload []byte)) {
-	buffer := bufferPool.Get().(*[]byte)
-	*buffer = codec.Append((*buffer)[:0], message)
-	use(*buffer)
-	if cap(*buffer) <= maxPooledBufferBytes {
-		bufferPool.Put(buffer)
 	}
 }
 

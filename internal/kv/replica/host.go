@@ -14,6 +14,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/router"
 	"regionsql/internal/storage"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport"
@@ -53,6 +54,7 @@ type Registry interface {
 // Host holds the replicas of one node.
 type Host struct {
 	Config
+	Router *router.Router
 	// replicas is copied on write, under replicasMutex.
 	replicas      atomic.Pointer[map[kv.GroupID]*Replica]
 	replicasMutex sync.Mutex
@@ -71,11 +73,7 @@ type Host struct {
 	// watermarksSentAt is when maybeSendReport last included the watermarks.
 	watermarksSentAt time.Time
 
-	// leaders maps a kv.GroupID to the kv.NodeID to try next.
-	leaders     sync.Map
-	leaderWatch atomic.Pointer[leaderWatch] // never nil
-	duplicates  duplicateFilter
-	deadlocks   [scopeCount]deadlockScope
+	deadlocks [scopeCount]deadlockScope
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -94,11 +92,11 @@ func NewHost(config Config) *Host {
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.replicas.Store(&map[kv.GroupID]*Replica{})
 	h.global.Store(h.newReplica(&topology.Group{ID: kv.GlobalGroup}))
-	h.leaderWatch.Store(&leaderWatch{replaced: make(chan struct{})})
-	h.duplicates.forgottenThrough = h.holder.startedAt
-	h.duplicates.rotate(h.Clock)
+	h.Router = router.New(router.Config{
+		Node: h.Node, Region: h.Region, Clock: h.Clock, Transport: h.Transport, GetTopology: h.GetTopology,
+		ServeLocally: h.serve, FinishLocally: h.finish, GetLeaderHint: h.getLeaderHint,
+	})
 	h.registerHandlers()
-	h.runPeriodically(duplicateGenerationInterval, func() { h.duplicates.rotate(h.Clock) })
 	h.runPeriodically(foldInterval, h.foldReplicas)
 	h.runPeriodically(foldInterval, h.rewriteRuns)
 	h.runPeriodically(lockInterval, func() {
@@ -106,7 +104,6 @@ func NewHost(config Config) *Host {
 			r.releaseSettled()
 		}
 		h.reportLockWaits()
-		h.updateLeaderWatch()
 	})
 	h.runPeriodically(recoveryInterval, func() {
 		h.sendAcknowledgement(false)
@@ -131,6 +128,7 @@ func (h *Host) runPeriodically(interval time.Duration, work func()) {
 func (h *Host) Close() {
 	h.cancel()
 	h.goroutines.Wait()
+	h.Router.Close()
 	for group := range h.getReplicas() {
 		h.RemoveReplica(group)
 	}
@@ -181,3 +179,10 @@ func (h *Host) updateReplicas(update func(map[kv.GroupID]*Replica)) {
 func (h *Host) getReplicas() map[kv.GroupID]*Replica  { return *h.replicas.Load() }
 func (h *Host) findReplica(group kv.GroupID) *Replica { return h.getReplicas()[group] }
 func (h *Host) getGlobal() *Replica                   { return h.global.Load() }
+
+func (h *Host) getLeaderHint(group kv.GroupID) kv.NodeID {
+	if r := h.findReplica(group); r != nil {
+		return r.getLeaderHint()
+	}
+	return 0
+}

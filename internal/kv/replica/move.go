@@ -63,7 +63,7 @@ func (h *Host) HandOverSpan(ctx context.Context, move topology.Move) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, moveStepTimeout)
 	defer cancel()
-	_, err = h.CallLeader(ctx, &protocol.MoveRequest{
+	_, err = h.Router.CallLeader(ctx, &protocol.MoveRequest{
 		Group: move.Target, Step: protocol.MoveAcquire, Span: move.Span, ChangesSince: m.changesSince,
 		Position: protocol.MovePosition{Move: move.ID, Time: hlc.MaxTimestamp},
 	})
@@ -91,7 +91,7 @@ func (m *outgoingMove) copyAndRelease(ctx context.Context) error {
 			return err
 		}
 	}
-	responses := make(responseChannel, 1)
+	responses := make(protocol.ResponseChannel, 1)
 	m.proposeRelease(responses)
 	select {
 	case <-ctx.Done():
@@ -112,7 +112,7 @@ func (m *outgoingMove) sendStep(ctx context.Context, request protocol.MoveReques
 	}
 	ctx, cancel := context.WithTimeout(ctx, moveStepTimeout)
 	defer cancel()
-	if response, err = m.source.host.CallLeader(ctx, &request); err == nil && response.Status != protocol.OK {
+	if response, err = m.source.host.Router.CallLeader(ctx, &request); err == nil && response.Status != protocol.OK {
 		err = fmt.Errorf("group %d has applied a later step of a move", request.Group)
 	}
 	return response, err

@@ -27,7 +27,7 @@ func TestReadResumedAfterCloseReportsNoStorageError(t *testing.T) {
 			Node: 1, Clock: clock, Engine: engine, Transport: transporttest.Start(t, memnet.New(1), 1, clock),
 			Logger: slog.New(slog.DiscardHandler), OnStorageError: func(err error) { t.Error(err) },
 		})
-		responses := make(responseChannel, 1)
+		responses := make(protocol.ResponseChannel, 1)
 		parked := &readOperation{
 			operation: operation{replica: host.AddReplica(&topology.Group{ID: kv.GlobalGroup}), responder: responses},
 			request:   &protocol.ReadRequest{Keys: [][]byte{kv.SchemaVersionKey}, Timestamp: clock.Now()},

@@ -118,7 +118,7 @@ func (r *Replica) maybeStartInquiryLocked(pending *round, releaseOnAbort bool) {
 func (r *Replica) findOutcome(ctx context.Context, pending *round) (commitTimestamp hlc.Timestamp, isKnown bool) {
 	if pending.Mode == protocol.Global {
 		// If the commit came first, its record reaches this replica through the global log.
-		response, err := r.host.CallLeader(ctx, &protocol.FenceRequest{Txn: pending.Txn, Through: pending.timestamp})
+		response, err := r.host.Router.CallLeader(ctx, &protocol.FenceRequest{Txn: pending.Txn, Through: pending.timestamp})
 		return 0, err == nil && response.Status != protocol.Committed
 	}
 	query := protocol.QueryRequest{Txn: pending.Txn, Round: pending.Round, SentAt: pending.Txn.Start, ValidThrough: pending.ValidThrough}
@@ -140,7 +140,7 @@ func (h *Host) QueryRound(ctx context.Context, query protocol.QueryRequest, grou
 		}
 		request := query
 		request.Group = group
-		switch response, err := h.CallLeader(ctx, &request); {
+		switch response, err := h.Router.CallLeader(ctx, &request); {
 		case err != nil:
 			return 0, protocol.Unknown
 		case response.Status != protocol.OK:

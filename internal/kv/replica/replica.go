@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regionsql/internal/base/codec"
 	"regionsql/internal/base/latch"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -44,7 +45,7 @@ type Log interface {
 }
 
 // Responder receives the response to a request, exactly once. It must not block.
-type Responder interface{ Respond(*protocol.Response) }
+type Responder = protocol.Responder
 
 // Replica is one node's copy of a group. It implements replication.StateMachine.
 type Replica struct {
@@ -203,7 +204,7 @@ const (
 func (r *Replica) sealBatchLocked() (entry sealedEntry) {
 	if leader := r.leader; len(leader.batch) > 0 {
 		entry.data, entry.proposals = leader.batch, leader.proposals
-		if leader.batch, leader.proposals = nil, nil; cap(entry.data) <= maxPooledBufferBytes {
+		if leader.batch, leader.proposals = nil, nil; cap(entry.data) <= codec.MaxPooledBufferBytes {
 			entry.data, leader.batch = slices.Clone(entry.data), entry.data[:0]
 		}
 	}

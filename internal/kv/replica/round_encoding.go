@@ -24,7 +24,7 @@ func (m *roundCommand) Code(c *codec.Codec) {
 		return
 	}
 	if codec.Int(c, &m.ValidThrough); !c.Decoding() && m.encodedLocks == nil {
-		encodeTemporarily((*roundLocks)(m), func(encoded []byte) { codec.Bytes(c, &encoded) })
+		codec.EncodeTemporarily((*roundLocks)(m), func(encoded []byte) { codec.Bytes(c, &encoded) })
 	} else if codec.Bytes(c, &m.encodedLocks); m.encodedLocks == nil {
 		c.Fail()
 	}

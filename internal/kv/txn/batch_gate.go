@@ -11,6 +11,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
+	"regionsql/internal/kv/router"
 )
 
 // The global leader paces large commits, so thousands of concurrent batches gain nothing by running
@@ -82,9 +83,9 @@ func (t *transaction) isLargeScan(ctx context.Context, scan kv.Scan) (bool, erro
 		return false, context.Cause(ctx)
 	}
 	defer probing.Release(1)
-	probe, retry := &call{group: kv.GlobalGroup, isLocalOnly: true, request: &protocol.ReadRequest{
+	probe, retry := &call{Group: kv.GlobalGroup, IsLocalOnly: true, Request: &protocol.ReadRequest{
 		Group: kv.GlobalGroup, Cursors: []protocol.Cursor{{Span: scan.Span, Limit: minBatchRows}}, Timestamp: t.snapshot, OldestTimestamp: 1,
 	}}, t.newRetryBudget()
-	err := t.runCalls(ctx, []*call{probe}, callOptions{sendOnce: true}, &retry)
-	return err == nil && probe.response.Status == protocol.OK && len(probe.response.Pages[0].Pairs) == minBatchRows, err
+	err := t.runCalls(ctx, []*call{probe}, router.CallOptions{SendOnce: true}, &retry)
+	return err == nil && probe.Response.Status == protocol.OK && len(probe.Response.Pages[0].Pairs) == minBatchRows, err
 }

@@ -11,6 +11,7 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/router"
 )
 
 // A transaction that outgrows its memory budget becomes a bulk transaction. Its writes move to the
@@ -90,7 +91,7 @@ func (t *transaction) maybeLockAhead(ctx context.Context, scan kv.Scan) (isLocke
 		source.read.Cursors, source.read.LockAhead = []protocol.Cursor{{Span: span, Limit: 1}}, true
 	}, func() {
 		t.recordRead(source, span)
-		lockedAt = source.response.Timestamp
+		lockedAt = source.Response.Timestamp
 	})
 	// The response does not show whether rows beyond its page have changed since the snapshot.
 	if err == nil && lockedAt > t.snapshot {
@@ -151,7 +152,7 @@ func (s *stager) add(write *protocol.Write) {
 	if bytes.Compare(write.Key, s.limit) >= 0 {
 		s.closeRun()
 		rest := kv.Span{Start: write.Key, End: kv.PrefixSpan(write.Key[:kv.IndexPrefixLength]).End}
-		if s.group, s.limit = s.gateway.routeSpan(rest, false); s.limit == nil {
+		if s.group, s.limit = s.gateway.router.RouteSpan(rest, false); s.limit == nil {
 			s.limit = rest.End
 		}
 		run := &protocol.Run{Group: s.group, Txn: s.id, FirstChunkNumber: s.chunkCount, StagedAt: hlc.MaxTimestamp}
@@ -174,7 +175,7 @@ func (s *stager) closeChunk() {
 	}
 	if len(s.requests) == 0 || s.requests[len(s.requests)-1].run != s.run.Run || s.requestBytes >= stageRequestBytes {
 		added := &stageCall{stage: protocol.StageRequest{Group: s.group, Txn: s.id, FirstChunkNumber: s.chunkCount}, run: s.run.Run}
-		added.request, added.group, added.home = &added.stage, s.group, kv.GetPartition(s.run.Key).Home
+		added.Request, added.Group, added.Home = &added.stage, s.group, kv.GetPartition(s.run.Key).Home
 		s.requests, s.requestBytes = append(s.requests, added), 0
 	}
 	request := &s.requests[len(s.requests)-1].stage
@@ -198,7 +199,7 @@ func (s *stager) sendRequests(ctx context.Context, completeCount, inFlightLimit 
 		return err
 	}
 	for ; s.startedCount < completeCount; s.startedCount++ {
-		s.recordLock(s.requests[s.startedCount].group)
+		s.recordLock(s.requests[s.startedCount].Group)
 		s.startCalls([]*call{&s.requests[s.startedCount].call})
 	}
 	for ; s.startedCount > inFlightLimit; s.startedCount-- {
@@ -214,11 +215,11 @@ func (s *stager) sendRequests(ctx context.Context, completeCount, inFlightLimit 
 // is no sign of an unavailable leader, so it counts as a lock wait.
 func (s *stager) awaitOldestRequest(ctx context.Context) error {
 	started := s.requests[0]
-	calls, options, retry := []*call{&started.call}, callOptions{waitsForLocks: true}, s.newRetryBudget()
+	calls, options, retry := []*call{&started.call}, router.CallOptions{WaitsForLocks: true}, s.newRetryBudget()
 	if err := s.awaitCalls(ctx, calls, options, &retry); err != nil {
 		return err
 	}
-	if started.response.Status.IsTransient() {
+	if started.Response.Status.IsTransient() {
 		// The other started requests have usually failed too, so they are repeated in parallel.
 		for _, other := range s.requests[1:s.startedCount] {
 			calls = append(calls, &other.call)
@@ -230,9 +231,9 @@ func (s *stager) awaitOldestRequest(ctx context.Context) error {
 	if err := s.runCalls(ctx, calls, options, &retry); err != nil {
 		return err
 	}
-	if started.response.Status != protocol.OK {
+	if started.Response.Status != protocol.OK {
 		return s.fail(newSerializationError("a range move"))
 	}
-	started.run.StagedAt = min(started.run.StagedAt, started.response.Timestamp)
+	started.run.StagedAt = min(started.run.StagedAt, started.Response.Timestamp)
 	return nil
 }

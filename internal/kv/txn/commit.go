@@ -8,6 +8,7 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/router"
 )
 
 // maxRechecks bounds how often a commit compares old reads by value before it fails.
@@ -26,7 +27,7 @@ type share struct {
 // committer is the state of one Commit.
 type committer struct {
 	*transaction
-	retry        retryBudget
+	retry        router.RetryBudget
 	recheckCount int
 	expiryCount  int
 
@@ -114,7 +115,7 @@ func (c *committer) divide() {
 }
 
 func (c *committer) assignWrite(written *bufferedWrite) {
-	if group := c.gateway.routeKey(written.Key); group == kv.GlobalGroup {
+	if group := c.gateway.router.RouteKey(written.Key); group == kv.GlobalGroup {
 		write := written.Write
 		if write.Kind == protocol.Replace && write.Changed&kv.Existence == 0 {
 			write.Kind, write.Value = protocol.Patch, kv.ReplaceColumns(nil, nil, write.Value, write.Changed)
@@ -137,12 +138,12 @@ func reserveCapacity[T any](elements []T, count int) []T {
 
 func (c *committer) findShare(group kv.GroupID, key []byte) *share {
 	for _, candidate := range c.shares {
-		if candidate.group == group {
+		if candidate.Group == group {
 			return candidate
 		}
 	}
 	added := &share{prepare: protocol.PrepareRequest{Group: group, Txn: c.id}, oldestLoggedAt: hlc.MaxTimestamp}
-	added.request, added.group, added.home = &added.prepare, group, kv.GetPartition(key).Home
+	added.Request, added.Group, added.Home = &added.prepare, group, kv.GetPartition(key).Home
 	c.shares = append(c.shares, added)
 	return added
 }
@@ -150,7 +151,7 @@ func (c *committer) findShare(group kv.GroupID, key []byte) *share {
 // collectLoggedRounds adds the rounds of written and of its key's earlier entries to target.
 func (c *committer) collectLoggedRounds(target *share, written *bufferedWrite) {
 	for ; written != nil && !target.needsPrepare; written = c.writes.findBefore(written.previous, c.writes.getPosition()) {
-		if written.logged.Round <= c.abortedThrough || written.logged.Group != target.group {
+		if written.logged.Round <= c.abortedThrough || written.logged.Group != target.Group {
 			target.needsPrepare = true
 			return
 		}
@@ -162,7 +163,7 @@ func (c *committer) collectLoggedRounds(target *share, written *bufferedWrite) {
 func (c *committer) isGlobal() bool {
 	isDirect := c.options.CommitsDirectly && c.expiryCount < maxDirectExpiries
 	return c.isBulk() || len(c.globalWrites) > 0 || slices.Contains(c.lockedGroups, kv.GlobalGroup) ||
-		!isDirect && slices.ContainsFunc(c.shares, func(part *share) bool { return c.isRemote(part.home) })
+		!isDirect && slices.ContainsFunc(c.shares, func(part *share) bool { return c.isRemote(part.Home) })
 }
 
 // startRound makes shares the prepares of a new round, and returns their calls.
@@ -171,7 +172,7 @@ func (c *committer) startRound(shares []*share, mode protocol.PrepareMode) []*ca
 	calls := make([]*call, len(shares))
 	for i, part := range shares {
 		part.prepare.Round, part.prepare.Mode, calls[i] = c.lastRound, mode, &part.call
-		c.recordLock(part.group)
+		c.recordLock(part.Group)
 	}
 	return calls
 }
@@ -180,20 +181,20 @@ func (c *committer) startRound(shares []*share, mode protocol.PrepareMode) []*ca
 // unless a region is cut off.
 func (t *transaction) abortRounds() {
 	t.abortedThrough = t.lastRound
-	t.gateway.host.SendFinish(protocol.Finish{Groups: t.lockedGroups, Txn: t.id, Round: t.lastRound, KeepLocks: !t.awaitsCutOffRegion})
+	t.gateway.router.SendFinish(protocol.Finish{Groups: t.lockedGroups, Txn: t.id, Round: t.lastRound, KeepLocks: !t.awaitsPartitionedRegion})
 }
 
 // recoverFromRefusal prepares the next attempt after a refusal, or returns the commit's error.
 func (c *committer) recoverFromRefusal(ctx context.Context, refused *call) error {
-	switch status := refused.response.Status; {
+	switch status := refused.Response.Status; {
 	case status == protocol.TooOld && c.recheckCount < maxRechecks:
 		c.recheckCount++
 		return c.moveSnapshot(ctx, max(c.snapshot, c.gateway.host.Clock.Now()))
 	case status == protocol.Expired:
 		c.expiryCount++
-		return c.retry.backOff(ctx, refused.home)
+		return c.retry.BackOff(ctx, refused.Home)
 	case status.IsTransient():
-		return c.retry.backOff(ctx, refused.home)
+		return c.retry.BackOff(ctx, refused.Home)
 	}
 	return c.convertRefusal(refused)
 }
@@ -201,12 +202,12 @@ func (c *committer) recoverFromRefusal(ctx context.Context, refused *call) error
 // findRefused returns a call that was refused, preferring one whose refusal ends the transaction.
 func findRefused(calls []*call) (refused *call) {
 	for _, c := range calls {
-		switch c.response.Status {
+		switch c.Response.Status {
 		case protocol.OK:
 		case protocol.Conflict, protocol.Deadlock:
 			return c
 		default:
-			if refused == nil || refused.response.Status == protocol.Unknown {
+			if refused == nil || refused.Response.Status == protocol.Unknown {
 				refused = c
 			}
 		}

@@ -51,7 +51,7 @@ func (t *transaction) assignEscrowRound(request *protocol.EscrowRequest) {
 		return
 	}
 	host := t.gateway.host
-	validThrough := host.Clock.Now().Add(host.Transport.RoundTrip(host.FindLeader(request.Group)) + dependentRoundWindow)
+	validThrough := host.Clock.Now().Add(host.Transport.RoundTrip(host.Router.FindLeader(request.Group)) + dependentRoundWindow)
 	t.lastRound++
 	t.dependent = dependentRound{request.Group, coordinator, validThrough}
 	request.Round, request.Coordinator, request.ValidThrough = t.lastRound, coordinator, validThrough
@@ -72,7 +72,7 @@ func (t *transaction) pickCoordinator() kv.GroupID {
 		slices.ContainsFunc(t.writes.entries, func(written bufferedWrite) bool { return isRemoteKey(written.Key) }) || localKey == nil {
 		return 0
 	}
-	return t.gateway.routeKey(localKey)
+	return t.gateway.router.RouteKey(localKey)
 }
 
 // abortDependentRound aborts the dependent round, if there is one, and keeps its hold.
@@ -88,12 +88,12 @@ func (t *transaction) abortDependentRound() {
 func (c *committer) canCommitDependentRound() bool {
 	hasDependent, hasCoordinator := false, false
 	for _, part := range c.shares {
-		if part.group == c.dependent.group && !part.needsPrepare {
+		if part.Group == c.dependent.group && !part.needsPrepare {
 			hasDependent = true
-		} else if c.isRemote(part.home) {
+		} else if c.isRemote(part.Home) {
 			return false
 		}
-		hasCoordinator = hasCoordinator || part.group == c.dependent.coordinator
+		hasCoordinator = hasCoordinator || part.Group == c.dependent.coordinator
 	}
 	return hasDependent && hasCoordinator && !c.isGlobal() && c.gateway.host.Clock.Now() < c.dependent.validThrough
 }
@@ -106,7 +106,7 @@ func (c *committer) takeDependentRound(validThrough hlc.Timestamp) (kv.GroupID, 
 		return 0, validThrough
 	}
 	c.dependent = dependentRound{}
-	c.shares = slices.DeleteFunc(c.shares, func(part *share) bool { return part.group == taken.group })
+	c.shares = slices.DeleteFunc(c.shares, func(part *share) bool { return part.Group == taken.group })
 	// startRound must reuse the number.
 	c.lastRound--
 	return taken.group, min(validThrough, taken.validThrough)
@@ -116,8 +116,8 @@ func (c *committer) takeDependentRound(validThrough hlc.Timestamp) (kv.GroupID, 
 func (c *committer) getPrepareDelay() (delay time.Duration) {
 	host := c.gateway.host
 	for _, part := range c.shares {
-		if c.isRemote(part.home) && part.group != c.dependent.group {
-			delay = max(delay, host.Transport.RoundTrip(host.FindLeader(part.group))/2)
+		if c.isRemote(part.Home) && part.Group != c.dependent.group {
+			delay = max(delay, host.Transport.RoundTrip(host.Router.FindLeader(part.Group))/2)
 		}
 	}
 	return delay

@@ -8,6 +8,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
+	"regionsql/internal/kv/router"
 )
 
 // attemptGlobalCommit logs the regional shares as pending and asks the global leader to commit
@@ -18,21 +19,21 @@ func (c *committer) attemptGlobalCommit(ctx context.Context) (hlc.Timestamp, err
 		return 0, err
 	}
 	if refused == nil {
-		decision := &call{request: request, group: kv.GlobalGroup}
+		decision := &call{Request: request, Group: kv.GlobalGroup}
 		isKnown, interruption := c.decideGlobalCommit(ctx, decision, request)
-		if !isKnown || decision.response.Status == protocol.OK {
+		if !isKnown || decision.Response.Status == protocol.OK {
 			return c.finishGlobalCommit(request, decision, isKnown)
 		} else if interruption != nil {
 			return 0, interruption
 		}
 		refused = decision
 	}
-	switch refused.response.Status {
+	switch refused.Response.Status {
 	case protocol.Conflict:
 		// A retry must see the conflicting version, which may lie in the future (S10).
-		c.gateway.host.SendFinish(protocol.Finish{Groups: c.lockedGroups, Txn: c.id, Round: c.lastRound})
+		c.gateway.router.SendFinish(protocol.Finish{Groups: c.lockedGroups, Txn: c.id, Round: c.lastRound})
 		c.lockedGroups = c.lockedGroups[:0]
-		if err := c.gateway.awaitSettled(ctx, refused.response.Timestamp); err != nil {
+		if err := c.gateway.awaitSettled(ctx, refused.Response.Timestamp); err != nil {
 			return 0, err
 		}
 	case protocol.Expired:
@@ -50,7 +51,7 @@ func (c *committer) prepareGlobalRound(ctx context.Context) (*protocol.CommitReq
 	for _, part := range c.shares {
 		// Asking again also refuses the commit if the share's region has been cut off meanwhile.
 		if part.needsPrepare || now.Sub(part.oldestLoggedAt) > replica.MaxGlobalRoundAge/2 ||
-			!host.Transport.IsReachable(host.FindLeader(part.group)) {
+			!host.Transport.IsReachable(host.Router.FindLeader(part.Group)) {
 			unprepared = append(unprepared, part)
 		} else {
 			request.Participants = append(request.Participants, part.logged...)
@@ -58,7 +59,7 @@ func (c *committer) prepareGlobalRound(ctx context.Context) (*protocol.CommitReq
 		}
 	}
 	calls := c.startRound(unprepared, protocol.Global)
-	if err := c.runCalls(ctx, calls, callOptions{waitsForLocks: true, sendOnce: true}, &c.retry); err != nil {
+	if err := c.runCalls(ctx, calls, router.CallOptions{WaitsForLocks: true, SendOnce: true}, &c.retry); err != nil {
 		return nil, nil, err
 	}
 	if refused := findRefused(calls); refused != nil {
@@ -66,8 +67,8 @@ func (c *committer) prepareGlobalRound(ctx context.Context) (*protocol.CommitReq
 		return nil, refused, nil
 	}
 	for _, prepared := range calls {
-		request.Participants = append(request.Participants, protocol.Participant{Group: prepared.group, Round: c.lastRound})
-		request.OldestPrepare = min(request.OldestPrepare, prepared.response.Timestamp)
+		request.Participants = append(request.Participants, protocol.Participant{Group: prepared.Group, Round: c.lastRound})
+		request.OldestPrepare = min(request.OldestPrepare, prepared.Response.Timestamp)
 	}
 	request.OldestPrepare = min(request.OldestPrepare, host.Clock.Now())
 	return request, nil, host.Clock.Check()
@@ -81,25 +82,25 @@ func (c *committer) decideGlobalCommit(ctx context.Context, decision *call, requ
 		c.recordLock(kv.GlobalGroup)
 	}
 	for {
-		interruption = c.runCalls(ctx, []*call{decision}, callOptions{waitsForLocks: true, sendOnce: true}, &c.retry)
-		if interruption != nil || decision.response.Status == protocol.Unknown {
+		interruption = c.runCalls(ctx, []*call{decision}, router.CallOptions{WaitsForLocks: true, SendOnce: true}, &c.retry)
+		if interruption != nil || decision.Response.Status == protocol.Unknown {
 			break
 		}
-		if !decision.response.Status.IsTransient() || c.retry.backOff(ctx, kv.GlobalHome) != nil {
+		if !decision.Response.Status.IsTransient() || c.retry.BackOff(ctx, kv.GlobalHome) != nil {
 			return true, nil
 		}
-		decision.response = nil
+		decision.Response = nil
 	}
-	c.retry.recordUsedTime()
+	c.retry.RecordUsedTime()
 	budget := c.startOutcomeBudget()
-	fenceContext, cancel := context.WithTimeout(c.gateway.ctx, budget.getRemaining())
+	fenceContext, cancel := context.WithTimeout(c.gateway.ctx, budget.GetRemaining())
 	defer cancel()
-	response, err := c.gateway.host.CallLeader(fenceContext, &protocol.FenceRequest{Txn: c.id, Through: request.OldestPrepare})
+	response, err := c.gateway.router.CallLeader(fenceContext, &protocol.FenceRequest{Txn: c.id, Through: request.OldestPrepare})
 	if err != nil || response.Status == protocol.TooOld {
 		return false, interruption
 	}
-	if decision.response = (&protocol.Response{Timestamp: response.Timestamp}); response.Status != protocol.Committed {
-		decision.response.Status = protocol.Expired
+	if decision.Response = (&protocol.Response{Timestamp: response.Timestamp}); response.Status != protocol.Committed {
+		decision.Response.Status = protocol.Expired
 	}
 	return true, interruption
 }
@@ -111,8 +112,8 @@ func (c *committer) finishGlobalCommit(request *protocol.CommitRequest, decision
 		return slices.ContainsFunc(request.Participants, func(named protocol.Participant) bool { return named.Group == group })
 	})
 	c.lastRound++
-	if !isKnown || c.gateway.awaitSettled(c.gateway.ctx, decision.response.Timestamp) != nil {
-		return 0, c.gateway.newUnknownOutcomeError(kv.GlobalHome)
+	if !isKnown || c.gateway.awaitSettled(c.gateway.ctx, decision.Response.Timestamp) != nil {
+		return 0, c.gateway.router.NewUnknownOutcomeError(kv.GlobalHome)
 	}
-	return decision.response.Timestamp, nil
+	return decision.Response.Timestamp, nil
 }

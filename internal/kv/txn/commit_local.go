@@ -9,6 +9,7 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/router"
 )
 
 // A prepare must reach its leader within a window, which doubles each time that it does not. A
@@ -32,7 +33,7 @@ func (c *committer) attemptLocalCommit(ctx context.Context) (hlc.Timestamp, erro
 	}
 	if validThrough <= now {
 		status = cmp.Or(status, protocol.NotReady)
-		return 0, c.recoverFromRefusal(ctx, &call{group: kv.GlobalGroup, response: &protocol.Response{Status: status}})
+		return 0, c.recoverFromRefusal(ctx, &call{Group: kv.GlobalGroup, Response: &protocol.Response{Status: status}})
 	}
 
 	dependent, validThrough := c.takeDependentRound(validThrough)
@@ -41,7 +42,7 @@ func (c *committer) attemptLocalCommit(ctx context.Context) (hlc.Timestamp, erro
 	if len(c.shares) > 1 {
 		mode, participants = protocol.Parallel, make([]kv.GroupID, len(c.shares))
 		for i, part := range c.shares {
-			participants[i] = part.group
+			participants[i] = part.Group
 		}
 	}
 	for _, part := range c.shares {
@@ -53,17 +54,17 @@ func (c *committer) attemptLocalCommit(ctx context.Context) (hlc.Timestamp, erro
 	case !isKnown:
 		// The participants decide this round among themselves.
 		c.lastRound--
-		return 0, c.gateway.newUnknownOutcomeError(findUnanswered(calls).home)
+		return 0, c.gateway.router.NewUnknownOutcomeError(findUnanswered(calls).Home)
 	case refused == nil:
 		if mode == protocol.OnePhase {
 			// The leader released the locks when it applied the commit, so it needs no notice.
-			c.lockedGroups = slices.DeleteFunc(c.lockedGroups, func(group kv.GroupID) bool { return group == calls[0].group })
+			c.lockedGroups = slices.DeleteFunc(c.lockedGroups, func(group kv.GroupID) bool { return group == calls[0].Group })
 		}
 		return commitTimestamp, nil
 	case mode == protocol.Parallel || dependent != 0:
 		c.abortRounds()
 	}
-	if status := refused.response.Status; status == protocol.Blocked || status == protocol.NotLeader || status == protocol.NotReady || status == protocol.Throttled {
+	if status := refused.Response.Status; status == protocol.Blocked || status == protocol.NotLeader || status == protocol.NotReady || status == protocol.Throttled {
 		return 0, c.awaitLocks(ctx, refused)
 	}
 	return 0, c.recoverFromRefusal(ctx, refused)
@@ -73,22 +74,22 @@ func (c *committer) attemptLocalCommit(ctx context.Context) (hlc.Timestamp, erro
 func (c *committer) runLocalRound(calls []*call, query protocol.QueryRequest) (commitTimestamp hlc.Timestamp, refused *call, isKnown bool) {
 	// A client's cancellation would only turn a known outcome into an unknown one.
 	budget := c.startOutcomeBudget()
-	if c.runCalls(c.gateway.ctx, calls, callOptions{sendOnce: true}, &budget) != nil {
+	if c.runCalls(c.gateway.ctx, calls, router.CallOptions{SendOnce: true}, &budget) != nil {
 		return 0, nil, false
 	}
 	var silent []kv.GroupID
 	for _, sent := range calls {
-		c.recordStability(sent.response)
-		if commitTimestamp = max(commitTimestamp, sent.response.Timestamp); sent.isUnanswered() {
-			silent = append(silent, sent.group)
+		c.recordStability(sent.Response)
+		if commitTimestamp = max(commitTimestamp, sent.Response.Timestamp); sent.IsUnanswered() {
+			silent = append(silent, sent.Group)
 		}
 	}
-	if refused = findRefused(calls); refused == nil || refused.response.Status != protocol.Unknown {
+	if refused = findRefused(calls); refused == nil || refused.Response.Status != protocol.Unknown {
 		return commitTimestamp, refused, true
 	}
-	ctx, cancel := context.WithTimeout(c.gateway.ctx, budget.getRemaining())
+	ctx, cancel := context.WithTimeout(c.gateway.ctx, budget.GetRemaining())
 	defer cancel()
-	defer budget.recordUsedTime()
+	defer budget.RecordUsedTime()
 	switch timestamp, status := c.gateway.host.QueryRound(ctx, query, silent); status {
 	case protocol.Committed:
 		return max(commitTimestamp, timestamp), nil, true
@@ -100,19 +101,19 @@ func (c *committer) runLocalRound(calls []*call, query protocol.QueryRequest) (c
 
 // findUnanswered returns a call without a definite response, or else the first call.
 func findUnanswered(calls []*call) *call {
-	return calls[max(0, slices.IndexFunc(calls, func(c *call) bool { return c.response == nil || c.isUnanswered() }))]
+	return calls[max(0, slices.IndexFunc(calls, func(c *call) bool { return c.Response == nil || c.IsUnanswered() }))]
 }
 
 // awaitLocks waits, with no prepare outstanding (S14), until the group that refused has a leader
 // and has granted all locks. Preparing again at once would keep blocking readers in the others.
 func (c *committer) awaitLocks(ctx context.Context, refused *call) error {
-	request := *refused.request.(*protocol.PrepareRequest)
+	request := *refused.Request.(*protocol.PrepareRequest)
 	request.Mode, request.Round = protocol.LockOnly, c.lastRound+1
-	waiting := &call{request: &request, group: refused.group, home: refused.home}
-	if err := c.runCalls(ctx, []*call{waiting}, callOptions{waitsForLocks: true}, &c.retry); err != nil {
+	waiting := &call{Request: &request, Group: refused.Group, Home: refused.Home}
+	if err := c.runCalls(ctx, []*call{waiting}, router.CallOptions{WaitsForLocks: true}, &c.retry); err != nil {
 		return err
 	}
-	if waiting.response.Status != protocol.OK {
+	if waiting.Response.Status != protocol.OK {
 		return c.recoverFromRefusal(ctx, waiting)
 	}
 	return context.Cause(ctx)

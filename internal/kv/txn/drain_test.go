@@ -30,7 +30,7 @@ func TestS4LargeBatchIsCutBelowItsRemainingWrites(t *testing.T) {
 					if group == kv.GlobalGroup {
 						request = &protocol.CommitRequest{Txn: id, OldestPrepare: id.Start, Writes: writes}
 					}
-					leader.Start(leader.Node, request, responses)
+					leader.Router.Start(leader.Node, request, responses)
 				}
 			})
 			var commitTimestamps []hlc.Timestamp

@@ -1,34 +1,12 @@
 package txn
 
 import (
-	"fmt"
-
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
-
-func (g *Gateway) describeHome(home kv.RegionID) string {
-	if home == kv.GlobalHome {
-		return "the global log"
-	}
-	return fmt.Sprintf("region %q", g.Regions()[home-1])
-}
-
-func (g *Gateway) newUnavailableError(home kv.RegionID) error {
-	err := pgerror.New(pgerror.RegionUnavailable, "%s is unavailable from node %d in %s",
-		g.describeHome(home), g.host.Node, g.describeHome(g.host.Region))
-	err.Hint = "Nothing was committed. Retry later."
-	return err
-}
-
-func (g *Gateway) newUnknownOutcomeError(home kv.RegionID) error {
-	err := pgerror.New(pgerrcode.StatementCompletionUnknown, "the outcome of the commit is unknown: %s did not answer", g.describeHome(home))
-	err.Hint = "Look the write up before a retry."
-	return err
-}
 
 func newSerializationError(cause string) error {
 	err := pgerror.New(pgerrcode.SerializationFailure, "could not serialize access due to %s", cause)
@@ -52,9 +30,9 @@ func (t *transaction) failWithConflict(home kv.RegionID) error {
 
 // convertRefusal returns the error for a status that the caller cannot recover from.
 func (t *transaction) convertRefusal(refused *call) error {
-	switch refused.response.Status {
+	switch refused.Response.Status {
 	case protocol.Conflict:
-		return t.failWithConflict(refused.home)
+		return t.failWithConflict(refused.Home)
 	case protocol.TooOld:
 		return t.fail(newSerializationError("a snapshot that is too old"))
 	case protocol.Contended:
@@ -66,7 +44,7 @@ func (t *transaction) convertRefusal(refused *call) error {
 		return pgerror.New(pgerrcode.LockNotAvailable, "could not obtain lock on row")
 	case protocol.Overloaded:
 		return pgerror.New(pgerrcode.InsufficientResources, "too many transactions are waiting for one row in %s",
-			t.gateway.describeHome(refused.home))
+			t.gateway.router.DescribeHome(refused.Home))
 	}
-	return t.fail(pgerror.New(pgerrcode.InternalError, "unexpected status %d from group %d", refused.response.Status, refused.group))
+	return t.fail(pgerror.New(pgerrcode.InternalError, "unexpected status %d from group %d", refused.Response.Status, refused.Group))
 }

@@ -9,6 +9,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/router"
 )
 
 // Add implements kv.Txn.
@@ -28,7 +29,7 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 	if err != nil {
 		return 0, err
 	}
-	switch response := granted.response; response.Status {
+	switch response := granted.Response; response.Status {
 	case protocol.OK:
 		// The buffer holds the net effect, which a prepare can take again after a leader change.
 		write.Value = write.Hold.Total
@@ -39,7 +40,7 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 				Constraints: protocol.AddConditions(slices.Clone(earlier.Hold.Constraints), write.Hold.Constraints),
 			}
 		}
-		logged := protocol.Participant{Group: granted.group, Round: round}
+		logged := protocol.Participant{Group: granted.Group, Round: round}
 		return kv.EscrowApplied, t.buffer(bufferedWrite{Write: write, logged: logged, loggedAt: response.Timestamp})
 	case protocol.NoRow:
 		t.addRead(protocol.Read{Span: kv.Span{Start: write.Key}, Columns: write.Hold.GuardColumns(), Timestamp: response.Timestamp})
@@ -64,24 +65,24 @@ func (t *transaction) requestEscrow(ctx context.Context, write protocol.Write) (
 		attempt := &struct {
 			call
 			escrow protocol.EscrowRequest
-		}{escrow: protocol.EscrowRequest{Group: t.gateway.routeKey(write.Key), Txn: t.id, Write: write, IsDeferred: t.isDeferred(), MayYield: mayYield}}
+		}{escrow: protocol.EscrowRequest{Group: t.gateway.router.RouteKey(write.Key), Txn: t.id, Write: write, IsDeferred: t.isDeferred(), MayYield: mayYield}}
 		if t.isRemote(home) {
 			t.assignEscrowRound(&attempt.escrow)
 		}
-		attempt.request, attempt.group, attempt.home = &attempt.escrow, attempt.escrow.Group, home
-		t.recordLock(attempt.group)
-		if err := t.runCalls(ctx, []*call{&attempt.call}, callOptions{waitsForLocks: true, sendOnce: true}, &retry); err != nil {
+		attempt.Request, attempt.Group, attempt.Home = &attempt.escrow, attempt.escrow.Group, home
+		t.recordLock(attempt.Group)
+		if err := t.runCalls(ctx, []*call{&attempt.call}, router.CallOptions{WaitsForLocks: true, SendOnce: true}, &retry); err != nil {
 			return nil, 0, err
 		}
-		if attempt.response.Status == protocol.Contended {
+		if attempt.Response.Status == protocol.Contended {
 			t.yieldLocks()
 			mayYield = false
 			continue
 		}
-		if !attempt.response.Status.IsTransient() {
+		if !attempt.Response.Status.IsTransient() {
 			return &attempt.call, attempt.escrow.Round, nil
 		}
-		if err := retry.backOff(ctx, home); err != nil {
+		if err := retry.BackOff(ctx, home); err != nil {
 			return nil, 0, err
 		}
 	}

@@ -24,6 +24,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
+	"regionsql/internal/kv/router"
 	"regionsql/internal/transport"
 )
 
@@ -40,6 +41,7 @@ type Config struct {
 // Gateway implements kv.Store.
 type Gateway struct {
 	host               *replica.Host
+	router             *router.Router
 	ensurePartitions   func(context.Context, []kv.Partition) error
 	memoryBudgetBytes  int
 	registry           registry
@@ -56,6 +58,7 @@ type Gateway struct {
 // NewGateway returns the gateway of config.Host's node.
 func NewGateway(config Config) *Gateway {
 	g := &Gateway{host: config.Host, ensurePartitions: config.EnsurePartitions, batchGate: newBatchGate()}
+	g.router = config.Host.Router
 	g.memoryBudgetBytes = cmp.Or(config.MemoryBudgetBytes, defaultMemoryBudgetBytes)
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.forwardWorkers = workerpool.Pool[transport.Request]{RunTask: g.runForwarded, MaxIdleCount: maxIdleForwardWorkers, ClaimCount: 1}
@@ -87,14 +90,14 @@ func (g *Gateway) EnsurePartitions(ctx context.Context, partitions []kv.Partitio
 // ClearIndex implements kv.Store.
 func (g *Gateway) ClearIndex(ctx context.Context, prefix []byte) error {
 	partition := kv.GetPartition(prefix)
-	ctx, cancel := context.WithTimeoutCause(ctx, defaultUnavailableTimeout, g.newUnavailableError(partition.Home))
+	ctx, cancel := context.WithTimeoutCause(ctx, router.DefaultUnavailableTimeout, g.router.NewUnavailableError(partition.Home))
 	defer cancel()
 	var clears errgroup.Group
 	for _, group := range g.host.GetTopology().ListGroups() {
 		if group.Partition == partition || group.ID == kv.GlobalGroup && partition.Home == kv.GlobalHome {
 			request := &protocol.ClearRequest{Group: group.ID, Prefix: bytes.Clone(prefix)}
 			clears.Go(func() error {
-				_, err := g.host.CallLeader(ctx, request)
+				_, err := g.router.CallLeader(ctx, request)
 				return err
 			})
 		}
@@ -122,21 +125,21 @@ func (g *Gateway) runForwarded(request transport.Request) {
 // Forward implements kv.Store.
 func (g *Gateway) Forward(ctx context.Context, target *kv.ForwardError, options kv.StatementOptions, encodeRequest func() []byte) ([]byte, error) {
 	home := kv.GetPartition(target.Key).Home
-	retry := g.newRetryBudget(options.UnavailableTimeout, cmp.Or(options.UnavailableTime, new(kv.UnavailableTime)))
-	retry.hasSeenOutage = true // Only an undelivered request is repeated.
+	retry := g.router.NewRetryBudget(options.UnavailableTimeout, cmp.Or(options.UnavailableTime, new(kv.UnavailableTime)))
+	retry.HasSeenOutage = true // Only an undelivered request is repeated.
 	for {
-		if group := g.routeKey(target.Key); group != 0 {
-			node := g.host.FindLeader(group)
+		if group := g.router.RouteKey(target.Key); group != 0 {
+			node := g.router.FindLeader(group)
 			reply, err := g.host.Transport.Call(ctx, node, transport.Foreground, protocol.MethodForward, encodeRequest())
 			if err != nil && !errors.Is(err, transport.ErrNotSent) {
-				return nil, g.newUnknownOutcomeError(home)
+				return nil, g.router.NewUnknownOutcomeError(home)
 			}
 			if len(reply) > 0 {
 				return reply[:len(reply)-1], nil
 			}
-			g.host.NoteResponse(group, node, &protocol.Response{Status: protocol.NotLeader})
+			g.router.NoteResponse(group, node, &protocol.Response{Status: protocol.NotLeader})
 		}
-		if err := retry.backOff(ctx, home); err != nil {
+		if err := retry.BackOff(ctx, home); err != nil {
 			return nil, err
 		}
 	}

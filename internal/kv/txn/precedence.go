@@ -41,7 +41,7 @@ func (t *transaction) recordLockHome(home kv.RegionID) error {
 	// The notice yields the holds on a draining row, so a transaction that keeps its locks sends none.
 	// It also makes the waiters for the transaction's exclusive locks yield theirs.
 	if t.isDeferred() && t.mayYield() {
-		t.gateway.host.SendFinish(protocol.Finish{Groups: t.lockedGroups, Txn: t.id, KeepLocks: true, IsDeferred: true})
+		t.gateway.router.SendFinish(protocol.Finish{Groups: t.lockedGroups, Txn: t.id, KeepLocks: true, IsDeferred: true})
 	}
 	return nil
 }
@@ -53,7 +53,7 @@ func (t *transaction) hasPreceded() bool { return t.stableThrough != 0 }
 func (t *transaction) classifyLocks(batch *readBatch) error {
 	for _, c := range batch.calls {
 		if c.read.TakesLocks() {
-			if err := t.recordLockHome(c.home); err != nil {
+			if err := t.recordLockHome(c.Home); err != nil {
 				return err
 			}
 		}

@@ -279,7 +279,7 @@ func TestS16LateNoticeDoesNotDeferALocalCommit(t *testing.T) {
 		buyer.reserve(stock, 3)
 		buyer.commit()
 		leader := c.nodes[1].host
-		leader.SendFinish(protocol.Finish{Groups: []kv.GroupID{groupA}, Txn: leader.ListLocks()[0].Txn, KeepLocks: true, IsDeferred: true})
+		leader.Router.SendFinish(protocol.Finish{Groups: []kv.GroupID{groupA}, Txn: leader.ListLocks()[0].Txn, KeepLocks: true, IsDeferred: true})
 		expectEqual(c, "locked stock", c.begin(1).lock(stock), 7)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
+	"regionsql/internal/kv/router"
 )
 
 const (
@@ -31,7 +32,7 @@ func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 	err := t.read(ctx, options, func(batch *readBatch) {
 		for i, key := range keys {
 			if written := t.writes.find(key, position); written == nil || written.Kind == protocol.Add {
-				sources[i] = batch.findCall(t.gateway.routeKey(key), key)
+				sources[i] = batch.findCall(t.gateway.router.RouteKey(key), key)
 				sources[i].read.Keys = append(sources[i].read.Keys, t.copyBytes(key))
 			}
 		}
@@ -71,14 +72,14 @@ func (t *transaction) canReuseRemoteLock(keys [][]byte, options kv.ReadOptions) 
 func (t *transaction) consumeRow(source *readCall, options kv.ReadOptions) kv.Row {
 	index := source.consumedCount
 	source.consumedCount++
-	row := source.response.Rows[index]
+	row := source.Response.Rows[index]
 	switch {
 	case options.IsUntracked:
 	case source.read.LockSpans && index == 0:
 		for _, span := range kv.CoverKeys(source.read.Keys) {
 			// The lock covers only the parts that the answering group owns.
 			t.gateway.splitByGroup(protocol.Read{Span: span}, func(group kv.GroupID, part protocol.Read) {
-				if group == source.group || slices.ContainsFunc(source.read.Keys, part.Span.Contains) {
+				if group == source.Group || slices.ContainsFunc(source.read.Keys, part.Span.Contains) {
 					t.recordRead(source, part.Span)
 				}
 			})
@@ -86,7 +87,7 @@ func (t *transaction) consumeRow(source *readCall, options kv.ReadOptions) kv.Ro
 	case !source.read.LockSpans && (row != nil || source.read.LockRows != kv.LockSkipLocked):
 		t.recordRead(source, kv.Span{Start: source.read.Keys[index]})
 		// The lock of a retry's plain read may record only some columns (addRetryLocks).
-		if source.read.LockRows != kv.NoLock && source.read.Columns == kv.AllColumns && t.isRemote(source.home) {
+		if source.read.LockRows != kv.NoLock && source.read.Columns == kv.AllColumns && t.isRemote(source.Home) {
 			t.remoteLock = remoteLock{source.read.Keys[index], row}
 		}
 	}
@@ -124,7 +125,7 @@ func (t *transaction) Scan(ctx context.Context, scans []kv.Scan, options kv.Read
 		for i := range sources {
 			if source := &sources[i]; !scans[i].Done {
 				clipped := source.cursor
-				group, boundary := t.gateway.routeSpan(clipped.Span, clipped.Reverse)
+				group, boundary := t.gateway.router.RouteSpan(clipped.Span, clipped.Reverse)
 				clipped.Span, _ = clipped.Split(boundary)
 				source.call, source.groupBoundary = batch.findCall(group, clipped.Span.Start), boundary
 				source.call.read.Cursors = append(source.call.read.Cursors, clipped)
@@ -152,7 +153,7 @@ func (t *transaction) getPageLimit(scan *kv.Scan) int {
 }
 
 func (t *transaction) consumePage(scan *kv.Scan, source *readCall, cursor *protocol.Cursor, groupBoundary []byte, options kv.ReadOptions) {
-	page := source.response.Pages[source.consumedCount]
+	page := source.Response.Pages[source.consumedCount]
 	source.consumedCount++
 	if page.Boundary == nil {
 		page.Boundary = groupBoundary
@@ -185,7 +186,7 @@ func (t *transaction) getVisiblePosition(options kv.ReadOptions) int {
 
 func (t *transaction) recordRead(source *readCall, span kv.Span) {
 	t.addRead(protocol.Read{
-		Span: span, Columns: source.read.Columns, Timestamp: source.response.Timestamp,
+		Span: span, Columns: source.read.Columns, Timestamp: source.Response.Timestamp,
 		Locked: source.read.LockShared || source.read.LockRows != kv.NoLock && (span.IsPoint() || source.read.LockSpans),
 	})
 }
@@ -217,7 +218,7 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 		}
 		for _, c := range batch.calls {
 			c.read.MayYield = batch.mayYield
-			isBatchScan := t.releaseBatchSlot != nil && c.home == kv.GlobalHome && len(c.read.Cursors) > 0
+			isBatchScan := t.releaseBatchSlot != nil && c.Home == kv.GlobalHome && len(c.read.Cursors) > 0
 			c.read.LockSpans = (t.isBulk() || isBatchScan) && c.read.TakesLocks() && options.Lock != kv.LockSkipLocked
 		}
 		if err := t.maybeForwardBatch(batch); err != nil {
@@ -244,12 +245,12 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 func (t *transaction) finishRead(ctx context.Context, batch *readBatch) error {
 	var latest hlc.Timestamp
 	for _, c := range batch.calls {
-		if c.home == kv.GlobalHome {
-			t.newestGlobalChange = max(t.newestGlobalChange, c.response.LastChange)
+		if c.Home == kv.GlobalHome {
+			t.newestGlobalChange = max(t.newestGlobalChange, c.Response.LastChange)
 		}
 		// A locking read returns the latest rows, so the snapshot follows it if they are newer.
-		if c.read.TakesLocks() && c.response.LastChange > t.snapshot {
-			latest = max(latest, c.response.Timestamp)
+		if c.read.TakesLocks() && c.Response.LastChange > t.snapshot {
+			latest = max(latest, c.Response.Timestamp)
 		}
 	}
 	batch.release()
@@ -285,7 +286,7 @@ func (t *transaction) addRetryLocks(batch *readBatch) {
 		return found
 	}
 	for _, c := range batch.calls {
-		if c.home != kv.GlobalHome || t.globalConflictCount >= globalConflictsBeforeLocking {
+		if c.Home != kv.GlobalHome || t.globalConflictCount >= globalConflictsBeforeLocking {
 			c.read.LockShared = true
 			if c.read.LockRows == kv.NoLock && slices.ContainsFunc(c.read.Keys, isContended) {
 				c.read.LockRows = kv.LockWait
@@ -296,7 +297,7 @@ func (t *transaction) addRetryLocks(batch *readBatch) {
 
 func (t *transaction) maybeForwardBatch(batch *readBatch) error {
 	for _, c := range batch.calls {
-		if !c.read.TakesLocks() || c.home != batch.calls[0].home {
+		if !c.read.TakesLocks() || c.Home != batch.calls[0].Home {
 			return nil
 		}
 	}
@@ -318,18 +319,18 @@ func (t *transaction) MaybeForward(key []byte) error {
 
 // checkResponses reports whether the batch was served at the snapshot. If not, it prepares the
 // next attempt.
-func (t *transaction) checkResponses(ctx context.Context, batch *readBatch, retry *retryBudget) (isServed bool, err error) {
+func (t *transaction) checkResponses(ctx context.Context, batch *readBatch, retry *router.RetryBudget) (isServed bool, err error) {
 	lowest, highest := t.snapshot, t.snapshot
 	for _, c := range batch.calls {
-		if c.response.LeaderTime != 0 && !t.isStale() && t.findContact(c.group) == 0 {
-			t.contacts = append(t.contacts, contact{c.group, c.response.LeaderTime})
+		if c.Response.LeaderTime != 0 && !t.isStale() && t.findContact(c.Group) == 0 {
+			t.contacts = append(t.contacts, contact{c.Group, c.Response.LeaderTime})
 		}
-		switch status := c.response.Status; {
+		switch status := c.Response.Status; {
 		case status == protocol.OK:
-			t.recordStability(c.response)
-			lowest = min(lowest, c.response.Timestamp)
+			t.recordStability(c.Response)
+			lowest = min(lowest, c.Response.Timestamp)
 		case status == protocol.NotOwner:
-			return false, retry.backOff(ctx, c.home)
+			return false, retry.BackOff(ctx, c.Home)
 		case status == protocol.Contended:
 			t.yieldLocks()
 			batch.mayYield = false
@@ -338,7 +339,7 @@ func (t *transaction) checkResponses(ctx context.Context, batch *readBatch, retr
 			// No replica can serve within the bound, so this becomes a default read.
 			return false, t.prepareToRead(ctx, true)
 		case status == protocol.Uncertain:
-			highest = max(highest, c.response.Timestamp)
+			highest = max(highest, c.Response.Timestamp)
 		case status == protocol.TooOld:
 			highest = max(highest+1, t.gateway.host.Clock.Now())
 		default:

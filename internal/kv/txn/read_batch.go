@@ -3,11 +3,11 @@ package txn
 import (
 	"context"
 	"sync"
-	"time"
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/router"
 )
 
 // maxItemsPerRequest bounds how long one read holds a replica's mutex.
@@ -38,7 +38,7 @@ var readCallPool = sync.Pool{New: func() any { return new(readCall) }}
 // release empties a batch that was served. A call with an abandoned attempt may still be in use.
 func (b *readBatch) release() {
 	for _, c := range b.calls {
-		if c.slot == &c.firstSlot {
+		if c.IsReusable() {
 			*c = readCall{}
 			readCallPool.Put(c)
 		}
@@ -49,35 +49,35 @@ func (b *readBatch) release() {
 // findCall returns the call that takes the next item of group, whose keys start like key.
 func (b *readBatch) findCall(group kv.GroupID, key []byte) *readCall {
 	for _, c := range b.calls {
-		if c.group == group && len(c.read.Keys)+len(c.read.Cursors)+len(c.read.Checks) < maxItemsPerRequest>>(3*b.divisionCount) {
+		if c.Group == group && len(c.read.Keys)+len(c.read.Cursors)+len(c.read.Checks) < maxItemsPerRequest>>(3*b.divisionCount) {
 			return c
 		}
 	}
 	c := readCallPool.Get().(*readCall)
 	c.read = b.template
-	c.request, c.group, c.home = &c.read, group, kv.GetPartition(key).Home
+	c.Request, c.Group, c.Home = &c.read, group, kv.GetPartition(key).Home
 	c.read.Group, c.read.Keys = group, c.firstKeys[:0]
 	b.calls = append(b.calls, c)
 	return c
 }
 
 // runReadBatch picks the replicas for the batch's requests and runs them.
-func (t *transaction) runReadBatch(ctx context.Context, batch *readBatch, retry *retryBudget) error {
-	var options callOptions
+func (t *transaction) runReadBatch(ctx context.Context, batch *readBatch, retry *router.RetryBudget) error {
+	var options router.CallOptions
 	calls := make([]*call, 0, 4)
 	contactsLeader := false
 	for _, c := range batch.calls {
-		if t.isRemote(c.home) {
+		if t.isRemote(c.Home) {
 			// The commit must prepare this read, and the read could wait for the round itself.
 			t.abortDependentRound()
 		}
 		if c.read.TakesLocks() {
-			options.waitsForLocks = true
-			t.recordLock(c.group)
+			options.WaitsForLocks = true
+			t.recordLock(c.Group)
 		} else {
 			t.pickReplicas(c)
 		}
-		contactsLeader = contactsLeader || c.nearby == nil && !c.isLocalOnly
+		contactsLeader = contactsLeader || c.Nearby == nil && !c.IsLocalOnly
 		calls = append(calls, &c.call)
 	}
 	// S1: a request carries this node's clock, which must cover the timestamp that it reads at.
@@ -114,42 +114,29 @@ func (t *transaction) pickReplicas(c *readCall) {
 		// Only a leader knows that locks have lasted, which spares reading their spans again.
 		return
 	}
-	if c.home == kv.GlobalHome {
+	if c.Home == kv.GlobalHome {
 		// An acknowledged global commit is settled, so it lies below every clock: none is uncertain.
 		read.UncertaintyLimit = 0
-		if c.isLocalOnly = read.OldestTimestamp == 0; !c.isLocalOnly {
-			c.nearby = &nearbyReplicas{nodes: []kv.NodeID{host.Node}}
+		if c.IsLocalOnly = read.OldestTimestamp == 0; !c.IsLocalOnly {
+			c.Nearby = &router.NearbyReplicas{Nodes: []kv.NodeID{host.Node}}
 		}
 		return
 	}
 	if read.UncertaintyLimit > read.Timestamp {
-		read.FirstContact = t.findContact(c.group)
+		read.FirstContact = t.findContact(c.Group)
 		return
 	}
-	if c.home == host.Region && read.OldestTimestamp == 0 {
+	if c.Home == host.Region && read.OldestTimestamp == 0 {
 		return
 	}
-	nodes := t.gateway.listNearbyReplicas(c.group)
-	if len(nodes) == 0 {
-		return
-	}
-	c.nearby = &nearbyReplicas{nodes: nodes}
-	if read.OldestTimestamp == 0 {
-		roundTrip := host.Transport.RoundTrip(host.FindLeader(c.group))
-		c.nearby.expectedWait = max(read.Timestamp.Sub(host.Clock.Latest())+roundTrip/2, 0)
-		delay := 2*roundTrip + homeFallbackDelay
-		if len(nodes) == 1 && nodes[0] != host.Node {
-			delay = min(delay, soleReplicaFallbackDelay+host.Clock.MaxOffset())
-		}
-		c.nearby.fallbackDeadline = time.Now().Add(c.nearby.expectedWait + delay)
-	}
+	c.Nearby = t.gateway.router.PickNearbyReplicas(read)
 }
 
 // prefersReadReplicas reports whether the batch reads, without locks, rows of another region that
 // have a replica in this one. Those can serve only at the uncertainty limit or above.
 func (t *transaction) prefersReadReplicas(batch *readBatch) bool {
 	for _, c := range batch.calls {
-		if t.isRemote(c.home) && !c.read.TakesLocks() && len(t.gateway.listNearbyReplicas(c.group)) > 0 {
+		if t.isRemote(c.Home) && !c.read.TakesLocks() && len(t.gateway.router.ListNearbyReplicas(c.Group)) > 0 {
 			return true
 		}
 	}
@@ -157,7 +144,7 @@ func (t *transaction) prefersReadReplicas(batch *readBatch) bool {
 }
 
 func (t *transaction) isRemote(home kv.RegionID) bool {
-	return home != kv.GlobalHome && home != t.gateway.host.Region
+	return t.gateway.router.IsRemote(home)
 }
 
 func (t *transaction) findContact(group kv.GroupID) hlc.Timestamp {

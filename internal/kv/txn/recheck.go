@@ -13,7 +13,7 @@ import (
 // splitByGroup calls visit with each part of read that lies in one group.
 func (g *Gateway) splitByGroup(read protocol.Read, visit func(kv.GroupID, protocol.Read)) {
 	for cursor := (protocol.Cursor{Span: read.Span}); cursor.Span.Start != nil; {
-		group, boundary := g.routeSpan(cursor.Span, false)
+		group, boundary := g.router.RouteSpan(cursor.Span, false)
 		read.Span, cursor.Span = cursor.Split(boundary)
 		visit(group, read)
 	}
@@ -37,8 +37,8 @@ func (t *transaction) findChangedRead(ctx context.Context, reads []protocol.Read
 		return nil, err
 	}
 	for _, c := range batch.calls {
-		isSame := c.response.Status == protocol.OK
-		if c.response.Status == protocol.TooOld {
+		isSame := c.Response.Status == protocol.OK
+		if c.Response.Status == protocol.TooOld {
 			if isSame, err = t.compareReads(ctx, c.read.Checks, target); err != nil {
 				return nil, err
 			}
@@ -71,7 +71,7 @@ func (t *transaction) readAt(ctx context.Context, timestamp hlc.Timestamp, route
 		if moved == nil {
 			return batch, nil
 		}
-		if err := retry.backOff(ctx, moved.home); err != nil {
+		if err := retry.BackOff(ctx, moved.Home); err != nil {
 			return nil, err
 		}
 	}
@@ -79,7 +79,7 @@ func (t *transaction) readAt(ctx context.Context, timestamp hlc.Timestamp, route
 
 func (b *readBatch) findRefused(isRefusal func(protocol.Status) bool) *readCall {
 	for _, c := range b.calls {
-		if isRefusal(c.response.Status) {
+		if isRefusal(c.Response.Status) {
 			return c
 		}
 	}
@@ -127,7 +127,7 @@ func (t *transaction) readFirstPages(ctx context.Context, reads []protocol.Read,
 	sources := make([]*readCall, len(reads))
 	batch, err := t.readAt(ctx, timestamp, func(batch *readBatch) {
 		for i, read := range reads {
-			group, boundary := t.gateway.routeSpan(read.Span, false)
+			group, boundary := t.gateway.router.RouteSpan(read.Span, false)
 			c := batch.findCall(group, read.Span.Start)
 			if c.read.Columns |= read.Columns; read.Span.IsPoint() {
 				c.read.Keys = append(c.read.Keys, read.Span.Start)
@@ -143,7 +143,7 @@ func (t *transaction) readFirstPages(ctx context.Context, reads []protocol.Read,
 		return nil, false, err
 	}
 	for i, c := range sources {
-		response := c.response
+		response := c.Response
 		if reads[i].Span.IsPoint() {
 			pages[i].Pairs, response.Rows = []kv.Pair{{Key: reads[i].Span.Start, Row: response.Rows[0]}}, response.Rows[1:]
 			continue

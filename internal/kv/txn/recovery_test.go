@@ -20,7 +20,7 @@ func TestRoundLoggedAfterItsCommitRecordIsResolved(t *testing.T) {
 		}}
 		committed := startOperation(buyer.tryCommit)
 		time.Sleep(wanRoundTrip)
-		if response, err := leader.CallLeader(c.Context(), late); err != nil || response.Status != protocol.OK {
+		if response, err := leader.Router.CallLeader(c.Context(), late); err != nil || response.Status != protocol.OK {
 			c.Errorf("the late request returned %+v and error %v, expected it to be logged", response, err)
 		}
 		c.expectCode(<-committed, "")

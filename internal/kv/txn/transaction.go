@@ -3,12 +3,12 @@ package txn
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/router"
 )
 
 const (
@@ -44,15 +44,13 @@ type session struct {
 	batch readBatch
 	// arena is the unused rest of a chunk. Copies are never overwritten, as replicas keep them.
 	arena []byte
-	// responded and timer serve runCalls.
-	responded chan struct{}
-	timer     *time.Timer
+	calls *router.Session
 }
 
 // NewSession implements kv.Store.
 func (g *Gateway) NewSession() kv.Session {
-	s := &session{gateway: g, responded: make(chan struct{}, 1), timer: time.NewTimer(time.Hour)}
-	s.timer.Stop()
+	s := &session{gateway: g}
+	s.calls = g.router.NewSession(&s.current)
 	return s
 }
 
@@ -119,8 +117,8 @@ type transaction struct {
 	abortedThrough protocol.Round
 	dependent      dependentRound
 	restartCount   int
-	// awaitsCutOffRegion is set if the latest request found another region unreachable.
-	awaitsCutOffRegion bool
+	// awaitsPartitionedRegion is set if the latest request found another region unreachable.
+	awaitsPartitionedRegion bool
 	// releaseBatchSlot is set once the transaction has passed the gate.
 	releaseBatchSlot func()
 	remoteLock       remoteLock
@@ -190,7 +188,7 @@ func (t *transaction) Rollback() {
 // that is zero.
 func (t *transaction) end(commitTimestamp hlc.Timestamp) {
 	if len(t.lockedGroups) > 0 {
-		t.gateway.host.SendFinish(protocol.Finish{Groups: t.lockedGroups, Txn: t.id, Round: t.lastRound, CommitTimestamp: commitTimestamp})
+		t.gateway.router.SendFinish(protocol.Finish{Groups: t.lockedGroups, Txn: t.id, Round: t.lastRound, CommitTimestamp: commitTimestamp})
 	}
 	if t.id.Start != 0 {
 		t.gateway.registry.remove(&t.registration)

@@ -22,5 +22,5 @@ func (t *transaction) mayYield() bool {
 // if what they covered has changed (S7).
 func (t *transaction) yieldLocks() {
 	t.hasYielded, t.abortedThrough, t.dependent = true, t.lastRound, dependentRound{}
-	t.gateway.host.SendFinish(protocol.Finish{Groups: t.lockedGroups, Txn: t.id, Round: t.lastRound})
+	t.gateway.router.SendFinish(protocol.Finish{Groups: t.lockedGroups, Txn: t.id, Round: t.lastRound})
 }

@@ -1,4 +1,4 @@
-package replica
+package router
 
 import (
 	"cmp"
@@ -42,14 +42,14 @@ var duplicableRequests = map[transport.Method]func() protocol.Request{
 }
 
 // maybeStartTwice sends a request as two copies if it is small and node is distant, and reports whether it did.
-func (h *Host) maybeStartTwice(node kv.NodeID, method transport.Method, payload []byte, responder Responder) bool {
-	if len(payload) > maxDuplicatedBytes || duplicableRequests[method] == nil || h.Transport.RoundTrip(node) < minDuplicatedRoundTrip {
+func (r *Router) maybeStartTwice(node kv.NodeID, method transport.Method, payload []byte, responder protocol.Responder) bool {
+	if len(payload) > maxDuplicatedBytes || duplicableRequests[method] == nil || r.Transport.RoundTrip(node) < minDuplicatedRoundTrip {
 		return false
 	}
-	payload = codec.Append(nil, &duplicatedRequest{h.Clock.Now(), method, payload})
+	payload = codec.Append(nil, &duplicatedRequest{r.Clock.Now(), method, payload})
 	first := &firstResponder{responder: responder}
 	for range 2 {
-		h.startEncoded(node, protocol.MethodDuplicated, payload, first)
+		r.startEncoded(node, protocol.MethodDuplicated, payload, first)
 	}
 	return true
 }
@@ -57,7 +57,7 @@ func (h *Host) maybeStartTwice(node kv.NodeID, method transport.Method, payload 
 // firstResponder passes on the first of two responses, or the second if the first is a failure to deliver.
 type firstResponder struct {
 	mutex     sync.Mutex
-	responder Responder
+	responder protocol.Responder
 	failure   *protocol.Response
 }
 
@@ -89,24 +89,24 @@ type requestID struct {
 type duplicateFilter struct {
 	mutex             sync.Mutex
 	current, previous map[requestID]*sharedResponder
-	// Every request received after forgottenThrough is in one of the maps. A request is received
+	// Every request received after evictedThrough is in one of the maps. A request is received
 	// after its sentAt, so one sent earlier is refused. rotatedAt is when current was started.
-	forgottenThrough, rotatedAt hlc.Timestamp
+	evictedThrough, rotatedAt hlc.Timestamp
 }
 
 func (f *duplicateFilter) rotate(clock *hlc.Clock) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.previous, f.current = f.current, map[requestID]*sharedResponder{}
-	f.forgottenThrough, f.rotatedAt = max(f.forgottenThrough, f.rotatedAt), clock.Now()
+	f.evictedThrough, f.rotatedAt = max(f.evictedThrough, f.rotatedAt), clock.Now()
 }
 
-// admit returns the responder of a request, or nil if an earlier copy may have been forgotten.
+// admit returns the responder of a request, or nil if an earlier copy may have been evicted.
 func (f *duplicateFilter) admit(from kv.NodeID, sentAt hlc.Timestamp) (shared *sharedResponder, isFirst bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	id := requestID{from, sentAt}
-	if shared = cmp.Or(f.current[id], f.previous[id]); shared != nil || sentAt <= f.forgottenThrough {
+	if shared = cmp.Or(f.current[id], f.previous[id]); shared != nil || sentAt <= f.evictedThrough {
 		return shared, false
 	}
 	shared = new(sharedResponder)
@@ -143,10 +143,15 @@ func (s *sharedResponder) answerCallersLocked() {
 	s.callers = nil
 }
 
-func (h *Host) serveDuplicated(caller transport.Request, message *duplicatedRequest) {
-	shared, isFirst := h.duplicates.admit(caller.From, message.sentAt)
+func (r *Router) serveDuplicated(caller transport.Request) {
+	var message duplicatedRequest
+	if err := codec.Decode(caller.Payload, &message); err != nil {
+		codec.EncodeTemporarily(&protocol.Response{Status: protocol.Unknown}, caller.Reply)
+		return
+	}
+	shared, isFirst := r.duplicates.admit(caller.From, message.sentAt)
 	if shared == nil {
-		(&remoteResponder{caller}).Respond(&protocol.Response{Status: protocol.Unknown})
+		codec.EncodeTemporarily(&protocol.Response{Status: protocol.Unknown}, caller.Reply)
 		return
 	}
 	if shared.addCaller(caller); !isFirst {
@@ -154,7 +159,7 @@ func (h *Host) serveDuplicated(caller transport.Request, message *duplicatedRequ
 	}
 	if newRequest := duplicableRequests[message.method]; newRequest != nil {
 		if request := newRequest(); codec.Decode(message.payload, request) == nil {
-			h.serve(request, shared)
+			r.ServeLocally(request, shared)
 			return
 		}
 	}

@@ -1,4 +1,4 @@
-package replica
+package router
 
 import (
 	"testing"
@@ -33,7 +33,7 @@ func TestCopiesYieldOneTruthfulResponse(t *testing.T) {
 		{protocol.NotLeader, protocol.Unknown, protocol.Unknown},
 		{protocol.NotLeader, protocol.NotLeader, protocol.NotLeader},
 	} {
-		responses := make(responseChannel, 2)
+		responses := make(protocol.ResponseChannel, 2)
 		first := firstResponder{responder: responses}
 		first.Respond(&protocol.Response{Status: test.first})
 		first.Respond(&protocol.Response{Status: test.second})

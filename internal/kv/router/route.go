@@ -1,4 +1,4 @@
-package txn
+package router
 
 import (
 	"bytes"
@@ -7,16 +7,16 @@ import (
 	"regionsql/internal/kv"
 )
 
-// routeKey returns the group that the directory assigns key to, or zero if this node does not know
+// RouteKey returns the group that the directory assigns key to, or zero if this node does not know
 // of the partition yet. A request to group zero is answered with NotOwner.
-func (g *Gateway) routeKey(key []byte) kv.GroupID {
-	group, _ := g.routeSpan(kv.Span{Start: key}, false)
+func (r *Router) RouteKey(key []byte) kv.GroupID {
+	group, _ := r.RouteSpan(kv.Span{Start: key}, false)
 	return group
 }
 
-// routeSpan returns the group of the first keys of span in scan order, and the key at which another
+// RouteSpan returns the group of the first keys of span in scan order, and the key at which another
 // group takes over, or nil.
-func (g *Gateway) routeSpan(span kv.Span, reverse bool) (group kv.GroupID, boundary []byte) {
+func (r *Router) RouteSpan(span kv.Span, reverse bool) (group kv.GroupID, boundary []byte) {
 	if kv.GetPartition(span.Start).Home == kv.GlobalHome {
 		return kv.GlobalGroup, nil
 	}
@@ -26,7 +26,7 @@ func (g *Gateway) routeSpan(span kv.Span, reverse bool) (group kv.GroupID, bound
 	if !span.IsPoint() {
 		end = kv.AppendRoutingKey(endBuffer[:0], span.End)
 	}
-	topology := g.host.GetTopology()
+	topology := r.GetTopology()
 	entry := topology.FindEntry(start)
 	if reverse {
 		entry = topology.FindEntryBefore(end)
@@ -44,29 +44,31 @@ func (g *Gateway) routeSpan(span kv.Span, reverse bool) (group kv.GroupID, bound
 	return entry.Group, slices.Concat(span.Start[:kv.IndexPrefixLength], boundary[kv.KeyspacePrefixLength:])
 }
 
-// listNearbyReplicas returns the reachable replicas of group in this region, this node first.
-func (g *Gateway) listNearbyReplicas(group kv.GroupID) (nearby []kv.NodeID) {
-	host := g.host
-	topology := host.GetTopology()
+// ListNearbyReplicas returns the reachable replicas of group in this region, this node first.
+func (r *Router) ListNearbyReplicas(group kv.GroupID) (nearby []kv.NodeID) {
+	topology := r.GetTopology()
 	placed := topology.Groups[group]
 	if placed == nil {
 		return nil
 	}
 	candidates := placed.ReadReplicas
-	if placed.Partition.Home == host.Region {
+	if placed.Partition.Home == r.Region {
 		candidates = placed.Voters
 	}
 	for _, id := range candidates {
-		if node := topology.Nodes[id]; node != nil && node.Region == host.Region && host.Transport.IsReachable(id) {
+		if node := topology.Nodes[id]; node != nil && node.Region == r.Region && r.Transport.IsReachable(id) {
 			nearby = append(nearby, id)
 		}
 	}
 	if len(nearby) > 1 {
-		first := slices.Index(nearby, host.Node)
+		first := slices.Index(nearby, r.Node)
 		if first < 0 {
-			first = int(host.Node) % len(nearby)
+			first = int(r.Node) % len(nearby)
 		}
 		nearby[0], nearby[first] = nearby[first], nearby[0]
 	}
 	return nearby
 }
+
+// IsRemote reports whether home is a region other than this node's.
+func (r *Router) IsRemote(home kv.RegionID) bool { return home != kv.GlobalHome && home != r.Region }

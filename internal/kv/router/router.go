@@ -1,0 +1,234 @@
+// Package router delivers requests to the replicas that can answer them. It maps keys to groups
+// (route.go), tracks each group's leader (router.go), sends small cross-region requests twice
+// (duplicate.go), and repeats and hedges a statement's requests until its deadline (call.go).
+package router
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/topology"
+	"regionsql/internal/transport"
+)
+
+const (
+	maxRetryDelay = 50 * time.Millisecond
+	// leaderWatchInterval is how often the global leader is compared with the watched one.
+	leaderWatchInterval = 20 * time.Millisecond
+	// MinBulkBytes is the request size from which the bulk connections are used.
+	MinBulkBytes = 64 << 10
+)
+
+// Config is what a Router needs from its node.
+type Config struct {
+	Node        kv.NodeID
+	Region      kv.RegionID
+	Clock       *hlc.Clock
+	Transport   *transport.Transport
+	GetTopology func() *topology.Topology
+	// ServeLocally and FinishLocally deliver a message to this node's own replicas.
+	ServeLocally  func(protocol.Request, protocol.Responder)
+	FinishLocally func(*protocol.Finish)
+	// GetLeaderHint returns the leader known to this node's replica of a group, or zero.
+	GetLeaderHint func(kv.GroupID) kv.NodeID
+}
+
+// Router is the client side of one node's requests. It is safe for concurrent use.
+type Router struct {
+	Config
+	// leaders maps a kv.GroupID to the kv.NodeID to try next.
+	leaders     sync.Map
+	leaderWatch atomic.Pointer[leaderWatch] // never nil
+	duplicates  duplicateFilter
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// New registers the handler of duplicated requests and starts the background work.
+func New(config Config) *Router {
+	r := &Router{Config: config}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.leaderWatch.Store(&leaderWatch{replaced: make(chan struct{})})
+	// An earlier process may have run any request that was sent before this one started.
+	r.duplicates.evictedThrough = max(r.Clock.Now(), r.Clock.Physical())
+	r.duplicates.rotate(r.Clock)
+	r.Transport.Handle(protocol.MethodDuplicated, r.serveDuplicated)
+	r.runPeriodically(duplicateGenerationInterval, func() { r.duplicates.rotate(r.Clock) })
+	r.runPeriodically(leaderWatchInterval, r.updateLeaderWatch)
+	return r
+}
+
+func (r *Router) runPeriodically(interval time.Duration, work func()) {
+	r.goroutines.Go(func() {
+		for ctxtime.Sleep(r.ctx, interval) == nil {
+			work()
+		}
+	})
+}
+
+// Close stops the background work.
+func (r *Router) Close() {
+	r.cancel()
+	r.goroutines.Wait()
+}
+
+// Start sends request to node. A request to this node is a function call, and may respond before
+// Start returns. A transport failure becomes NotLeader if nothing was sent, and otherwise Unknown.
+func (r *Router) Start(node kv.NodeID, request protocol.Request, responder protocol.Responder) {
+	if node == r.Node {
+		r.ServeLocally(request, responder)
+		return
+	}
+	codec.EncodeTemporarily(request, func(payload []byte) {
+		if _, method := request.Route(); !r.maybeStartTwice(node, method, payload, responder) {
+			r.startEncoded(node, method, payload, responder)
+		}
+	})
+}
+
+func (r *Router) startEncoded(node kv.NodeID, method transport.Method, payload []byte, responder protocol.Responder) {
+	class := transport.Foreground
+	if len(payload) >= MinBulkBytes {
+		class = transport.Bulk
+	}
+	r.Transport.Start(node, class, method, payload, func(reply []byte, err error) {
+		response := new(protocol.Response)
+		if errors.Is(err, transport.ErrNotSent) {
+			response.Status = protocol.NotLeader
+		} else if err != nil || codec.Decode(reply, response) != nil {
+			*response = protocol.Response{Status: protocol.Unknown}
+		}
+		responder.Respond(response)
+	})
+}
+
+// SendFinish delivers notice to the leaders of its groups, with one message per node. It is best
+// effort: recovery covers a loss.
+func (r *Router) SendFinish(notice protocol.Finish) {
+	remaining := slices.Clone(notice.Groups)
+	for len(remaining) > 0 {
+		node, count := r.FindLeader(remaining[0]), 1
+		for i := 1; i < len(remaining); i++ {
+			if r.FindLeader(remaining[i]) == node {
+				remaining[count], remaining[i] = remaining[i], remaining[count]
+				count++
+			}
+		}
+		notice.Groups, remaining = remaining[:count], remaining[count:]
+		if node == r.Node {
+			r.FinishLocally(&notice)
+		} else {
+			codec.EncodeTemporarily(&notice, func(payload []byte) {
+				r.Transport.Send(node, transport.Foreground, protocol.MethodFinish, payload)
+			})
+		}
+	}
+}
+
+// FindLeader returns the node that most likely leads group. For an unknown group it returns this
+// node, which answers NotLeader.
+func (r *Router) FindLeader(group kv.GroupID) kv.NodeID {
+	if group == kv.GlobalGroup {
+		// Every node learns of a new leader from the log, sooner than by asking distant voters in turn.
+		return cmp.Or(r.GetLeaderHint(kv.GlobalGroup), r.Node)
+	}
+	if cached, ok := r.leaders.Load(group); ok {
+		return cached.(kv.NodeID)
+	}
+	if leader := r.GetLeaderHint(group); leader != 0 {
+		return leader
+	}
+	if placed := r.GetTopology().Groups[group]; placed != nil && len(placed.Voters) > 0 {
+		return placed.Voters[0]
+	}
+	return r.Node
+}
+
+// NoteResponse updates FindLeader after node, which it returned, gave response.
+func (r *Router) NoteResponse(group kv.GroupID, node kv.NodeID, response *protocol.Response) {
+	if response.Status != protocol.NotLeader && response.Status != protocol.Unknown || group == kv.GlobalGroup || r.FindLeader(group) != node {
+		return
+	}
+	candidates := []kv.NodeID{response.Leader, r.GetLeaderHint(group)}
+	if placed := r.GetTopology().Groups[group]; placed != nil && len(placed.Voters) > 0 {
+		// Hints can be wrong for as long as a node is cut off, so some attempts ignore them.
+		if rand.IntN(4) == 0 {
+			candidates = nil
+		}
+		next := rand.IntN(len(placed.Voters))
+		candidates = slices.Concat(candidates, placed.Voters[next:], placed.Voters[:next])
+	}
+	for _, candidate := range candidates {
+		if candidate != 0 && candidate != node && r.Transport.IsReachable(candidate) {
+			r.leaders.Store(group, candidate)
+			return
+		}
+	}
+}
+
+// leaderWatch belongs to the period in which this node takes one node for the global leader.
+type leaderWatch struct {
+	leader   kv.NodeID
+	replaced chan struct{}
+}
+
+func (r *Router) updateLeaderWatch() {
+	watch, leader := r.leaderWatch.Load(), r.GetLeaderHint(kv.GlobalGroup)
+	if leader != 0 && leader != watch.leader {
+		r.leaderWatch.Store(&leaderWatch{leader, make(chan struct{})})
+		close(watch.replaced)
+	}
+}
+
+// WatchLeader returns a channel that is closed once node is known to have a successor as the leader of
+// group, or nil. The global group elects one sooner than the transport gives up on a distant, silent node.
+func (r *Router) WatchLeader(group kv.GroupID, node kv.NodeID) <-chan struct{} {
+	if group == kv.GlobalGroup && node != r.Node {
+		if watch := r.leaderWatch.Load(); watch.leader == node {
+			return watch.replaced
+		}
+	}
+	return nil
+}
+
+// CallLeader repeats an idempotent request until its group's leader gives a final answer.
+func (r *Router) CallLeader(ctx context.Context, request protocol.Request) (*protocol.Response, error) {
+	group, _ := request.Route()
+	responses := make(protocol.ResponseChannel, 1)
+	for attempt := 0; ; attempt++ {
+		node := r.FindLeader(group)
+		r.Start(node, request, responses)
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-r.WatchLeader(group, node):
+			responses = make(protocol.ResponseChannel, 1)
+		case response := <-responses:
+			if !response.Status.IsTransient() {
+				return response, nil
+			}
+			r.NoteResponse(group, node, response)
+		}
+		if err := ctxtime.Sleep(ctx, GetRetryDelay(attempt)); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// GetRetryDelay returns the exponential backoff after the failure of attempt, which counts from 0.
+func GetRetryDelay(attempt int) time.Duration {
+	return min(time.Millisecond<<min(attempt, 10)-time.Millisecond, maxRetryDelay)
+}
