@@ -5,6 +5,7 @@ import "slices"
 // mutations lists every mutation, grouped by the layer whose code it changes.
 var mutations = slices.Concat(
 	txnMutations,
+	readSetMutations,
 	clockMutations,
 	replicaMutations,
 	replicationMutations,

@@ -141,12 +141,7 @@ func (h *escrowHold) covers(requested *protocol.Hold) bool {
 			return false
 		}
 	}
-	isMissing := func(condition kv.Condition) bool {
-		return !slices.ContainsFunc(h.conditions, func(held kv.Condition) bool {
-			return held.Minimum >= condition.Minimum && slices.Equal(held.Terms, condition.Terms)
-		})
-	}
-	return !slices.ContainsFunc(requested.Guards, isMissing) && !slices.ContainsFunc(requested.Constraints, isMissing)
+	return protocol.ImpliesAll(h.conditions, requested.Guards) && protocol.ImpliesAll(h.conditions, requested.Constraints)
 }
 
 func (h *hold) extendEscrow(requested *protocol.Hold) {

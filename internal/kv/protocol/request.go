@@ -168,6 +168,9 @@ type EscrowRequest struct {
 	Group kv.GroupID
 	Txn   TxnID
 	Write Write
+	// Snapshot is the transaction's. The Response.LastChange of a grant exceeds it unless the conditions
+	// of Write are certainly true there too.
+	Snapshot hlc.Timestamp
 	// IsDeferred is set if the transaction will commit through the global log.
 	IsDeferred bool
 	// MayYield allows the status Contended.
@@ -195,6 +198,7 @@ func (r *EscrowRequest) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Group)
 	r.Txn.Code(c)
 	r.Write.Code(c)
+	codec.Int(c, &r.Snapshot)
 	codec.Bool(c, &r.IsDeferred)
 	codec.Bool(c, &r.MayYield)
 	codec.Uint(c, &r.Round)

@@ -131,10 +131,45 @@ func (h *Hold) Code(c *codec.Codec) {
 }
 
 // GuardColumns returns the columns that a "0 rows" answer depends on.
-func (h *Hold) GuardColumns() kv.ColumnSet {
+func (h *Hold) GuardColumns() kv.ColumnSet { return getConditionColumns(h.Guards) }
+
+// GetColumns returns the columns that a grant depends on.
+func (h *Hold) GetColumns() kv.ColumnSet {
+	columns := getConditionColumns(h.Guards) | getConditionColumns(h.Constraints)
+	for fields := h.Total.Fields(); fields.Next(); {
+		columns |= fields.Column.Set()
+	}
+	return columns
+}
+
+// Implies reports whether every row that allows h also allows other. It may miss that it does.
+func (h *Hold) Implies(other *Hold) bool {
+	for fields := other.Total.Fields(); fields.Next(); {
+		if _, isChanged := h.Total.GetInt(fields.Column); !isChanged {
+			return false
+		}
+	}
+	conditions := slices.Concat(h.Guards, h.Constraints)
+	return ImpliesAll(conditions, other.Guards) && ImpliesAll(conditions, other.Constraints)
+}
+
+// ImpliesAll reports whether known has, for each of required, a condition at least as strict.
+func ImpliesAll(known, required []kv.Condition) bool {
+	for _, condition := range required {
+		isAsStrict := func(candidate kv.Condition) bool {
+			return candidate.Minimum >= condition.Minimum && slices.Equal(candidate.Terms, condition.Terms)
+		}
+		if !slices.ContainsFunc(known, isAsStrict) {
+			return false
+		}
+	}
+	return true
+}
+
+func getConditionColumns(conditions []kv.Condition) kv.ColumnSet {
 	columns := kv.Existence
-	for _, guard := range h.Guards {
-		for _, term := range guard.Terms {
+	for _, condition := range conditions {
+		for _, term := range condition.Terms {
 			columns |= term.Column.Set()
 		}
 	}

@@ -35,18 +35,34 @@ func (o *escrowOperation) Resume() {
 	}
 	owner := r.leader.locks.GetOrCreateOwner(request.Txn, now)
 	r.leader.locks.SetDeferred(owner, request.IsDeferred)
-	probe := mvcc.Probe{Columns: request.Write.Hold.GuardColumns(), Timestamp: now}
+	probe := mvcc.Probe{Columns: request.Write.Hold.GetColumns(), Timestamp: now}
 	switch status, conflict := r.acquireEscrowLocked(owner, &request.Write, &o.fetched, &probe); {
 	case conflict != nil:
 		o.waitLocked(owner, conflict, o)
 	case status == protocol.OK && request.Round != 0:
-		r.proposeRoundLocked(&round{timestamp: now, PrepareRequest: request.GetPrepare()}, o.responder)
+		proposed := &round{timestamp: now, PrepareRequest: request.GetPrepare()}
+		r.proposeRoundLocked(proposed, o.responder, o.newResponseLocked(owner, status, &probe))
 	default:
-		if status == protocol.NoRow {
-			probe.LastChange = max(probe.LastChange, r.owned.getChangesSince(request.Write.GetSpan()))
-		}
-		r.replyLocked(o.responder, &protocol.Response{Status: status, Timestamp: now, LastChange: probe.LastChange})
+		r.replyLocked(o.responder, o.newResponseLocked(owner, status, &probe))
 	}
+}
+
+// newResponseLocked returns the response for a decision on the row that latest has read. A grant that is
+// valid at the transaction's snapshot too reports no change, so buyers of a hot row keep their snapshots.
+func (o *escrowOperation) newResponseLocked(owner *lock.Owner, status protocol.Status, latest *mvcc.Probe) *protocol.Response {
+	r, write := o.replica, &o.request.Write
+	response := &protocol.Response{Status: status, Timestamp: latest.Timestamp}
+	owned, _ := r.owned.find(write.GetSpan())
+	response.LastChange = max(latest.LastChange, owned.changesSince)
+	snapshot := o.request.Snapshot
+	if status == protocol.OK && response.LastChange > snapshot && owned.since <= snapshot {
+		probe := mvcc.Probe{Columns: latest.Columns, Timestamp: snapshot}
+		row := r.versions.Get(write.Key, &o.fetched, 0, &probe)
+		if probe.Err == nil && !probe.IsTooOld && r.leader.locks.WouldGrantOn(owner, write, row) {
+			response.LastChange = 0
+		}
+	}
+	return response
 }
 
 func (r *Replica) acquireEscrowLocked(owner *lock.Owner, write *protocol.Write, fetched *mvcc.Fetched, probe *mvcc.Probe) (protocol.Status, *lock.Conflict) {
@@ -133,7 +149,7 @@ func (o *prepareOperation) Resume() {
 	default:
 		prepared := &round{PrepareRequest: *request, timestamp: now}
 		prepared.Reads = sharedReads
-		r.proposeRoundLocked(prepared, o.responder)
+		r.proposeRoundLocked(prepared, o.responder, &protocol.Response{Timestamp: now})
 	}
 }
 
@@ -214,14 +230,14 @@ func (r *Replica) validateReadLocked(owner *lock.Owner, read protocol.Read) (pro
 	return protocol.OK, 0
 }
 
-func (r *Replica) proposeRoundLocked(proposed *round, responder Responder) {
+func (r *Replica) proposeRoundLocked(proposed *round, responder Responder, response *protocol.Response) {
 	if r.isFrozenLocked(proposed) {
 		r.refuseLocked(responder, protocol.NotOwner)
 		return
 	}
 	proposed.isProposed = true
 	r.addRoundLocked(proposed)
-	r.proposeLocked(proposal{(*roundCommand)(proposed), responder, &protocol.Response{Timestamp: proposed.timestamp}})
+	r.proposeLocked(proposal{(*roundCommand)(proposed), responder, response})
 }
 
 // finish acts on an outcome that the transaction's gateway knows.

@@ -44,6 +44,9 @@ func (t *transaction) Commit(ctx context.Context) error {
 	if t.hasEnded {
 		return errEnded
 	}
+	if t.writes.getPosition() > 0 {
+		t.includeConditionsInCommit()
+	}
 	// Nothing can restart any more, so every read counts as one of an earlier statement.
 	t.statement.firstRead, t.statement.firstWrite, t.statement.exposesSnapshot = len(t.reads), t.writes.getPosition(), false
 	commitTimestamp, err := t.commit(ctx)

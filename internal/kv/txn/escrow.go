@@ -29,29 +29,31 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 	if err != nil {
 		return 0, err
 	}
-	switch response := granted.Response; response.Status {
-	case protocol.OK:
-		// The buffer holds the net effect, which a prepare can take again after a leader change.
-		write.Value = write.Hold.Total
-		if earlier != nil {
-			write.Hold = &protocol.Hold{
-				Total:       write.Hold.Total,
-				Guards:      protocol.AddConditions(slices.Clone(earlier.Hold.Guards), write.Hold.Guards),
-				Constraints: protocol.AddConditions(slices.Clone(earlier.Hold.Constraints), write.Hold.Constraints),
-			}
-		}
-		logged := protocol.Participant{Group: granted.Group, Round: round}
-		return kv.EscrowApplied, t.buffer(bufferedWrite{Write: write, logged: logged, loggedAt: response.Timestamp})
-	case protocol.NoRow:
-		t.addRead(protocol.Read{Span: kv.Span{Start: write.Key}, Columns: write.Hold.GuardColumns(), Timestamp: response.Timestamp})
-		if response.LastChange > t.snapshot {
-			err = t.moveSnapshot(ctx, response.Timestamp)
-		}
-		return kv.EscrowNoRow, err
-	case protocol.Inapplicable:
+	response := granted.Response
+	if response.Status == protocol.Inapplicable {
 		return kv.EscrowInapplicable, nil
 	}
-	return 0, t.convertRefusal(granted)
+	if response.Status != protocol.OK && response.Status != protocol.NoRow {
+		return 0, t.convertRefusal(granted)
+	}
+	// The leader decided on the latest row. The snapshot follows if the answer may be different there.
+	if response.LastChange > t.snapshot {
+		if err := t.moveSnapshot(ctx, response.Timestamp); err != nil {
+			return 0, err
+		}
+	}
+	if response.Status == protocol.NoRow {
+		t.addRead(protocol.Read{Span: write.GetSpan(), Columns: write.Hold.GuardColumns(), Timestamp: response.Timestamp})
+		return kv.EscrowNoRow, nil
+	}
+	t.conditions = append(t.conditions, conditionRead{
+		key: write.Key, hold: write.Hold, grantedAt: response.Timestamp, writePosition: t.writes.getPosition(),
+	})
+	return kv.EscrowApplied, t.buffer(bufferedWrite{
+		Write:    combineDeltas(earlier, write),
+		logged:   protocol.Participant{Group: granted.Group, Round: round},
+		loggedAt: response.Timestamp,
+	})
 }
 
 // requestEscrow asks the row's leader for a hold. In another region the same round trip logs the
@@ -66,6 +68,7 @@ func (t *transaction) requestEscrow(ctx context.Context, write protocol.Write) (
 			call
 			escrow protocol.EscrowRequest
 		}{escrow: protocol.EscrowRequest{Group: t.gateway.router.RouteKey(write.Key), Txn: t.id, Write: write, IsDeferred: t.isDeferred(), MayYield: mayYield}}
+		attempt.escrow.Snapshot = t.snapshot
 		if t.isRemote(home) {
 			t.assignEscrowRound(&attempt.escrow)
 		}

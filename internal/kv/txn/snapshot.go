@@ -121,6 +121,11 @@ func (t *transaction) moveSnapshot(ctx context.Context, target hlc.Timestamp) er
 		return t.fail(newSerializationError("a snapshot that is no longer available"))
 	}
 	t.pins[targetPin].Store(int64(target))
+	target, err := t.findSnapshotForConditions(ctx, target)
+	if err != nil {
+		return err
+	}
+	t.pins[targetPin].Store(int64(target))
 	// Locked reads are checked too. A leader change or an eviction may have dropped their locks, and
 	// although the prepare would notice, the client would have seen two snapshots by then.
 	needsCheck := func(read *protocol.Read) bool { return read.Timestamp < target || target < t.snapshot }
@@ -154,6 +159,7 @@ func (t *transaction) restartStatement() error {
 		t.byteCount -= getReadSize(discarded)
 	}
 	t.reads = slices.Delete(t.reads, t.statement.firstRead, len(t.reads))
+	t.conditions = slices.Delete(t.conditions, t.statement.firstCondition, len(t.conditions))
 	t.remoteLock = remoteLock{}
 	t.RollbackTo(kv.Savepoint(t.statement.firstWrite))
 	t.hasReadSchema = t.hasReadSchema && !t.statement.readsSchema

@@ -57,10 +57,12 @@ func (g *Gateway) NewSession() kv.Session {
 // Begin implements kv.Session.
 func (s *session) Begin(options kv.TxnOptions) kv.Txn {
 	t := &s.current
+	conditions := recycleSlice(t.conditions)
 	*t = transaction{
 		session: s, options: options, locksReads: s.hadConflict && !options.ReadOnly,
 		reads: t.reads, writes: writeBuffer{entries: t.writes.entries}, contacts: t.contacts[:0], lockedGroups: t.lockedGroups[:0],
 	}
+	t.conditions = conditions
 	t.processID = options.ProcessID
 	return t
 }
@@ -104,7 +106,9 @@ type transaction struct {
 	// newestGlobalChange is the latest change of a global row that a read has reflected.
 	newestGlobalChange hlc.Timestamp
 
-	reads []protocol.Read
+	// reads and conditions are the read set.
+	reads      []protocol.Read
+	conditions []conditionRead
 	// omitsReads is set once a read-only transaction with a fixed snapshot stops recording.
 	omitsReads bool
 	writes     writeBuffer
@@ -137,8 +141,8 @@ type statementState struct {
 	kv.StatementOptions
 	// lockedAhead is a global span that is locked, recorded as read, and current at the snapshot.
 	lockedAhead *kv.Span
-	// firstRead and firstWrite are the numbers of reads and writes of earlier statements.
-	firstRead, firstWrite int
+	// firstRead, firstCondition and firstWrite count the entries of earlier statements.
+	firstRead, firstCondition, firstWrite int
 	// oldestSnapshot is the bound of a bounded-stale statement, once it has read.
 	oldestSnapshot  hlc.Timestamp
 	exposesSnapshot bool
@@ -157,6 +161,7 @@ type contact struct {
 // BeginStatement implements kv.Txn.
 func (t *transaction) BeginStatement(options kv.StatementOptions) {
 	t.statement = statementState{StatementOptions: options, firstRead: len(t.reads), firstWrite: t.writes.getPosition()}
+	t.statement.firstCondition = len(t.conditions)
 }
 
 // Stats implements kv.Txn.
@@ -168,6 +173,7 @@ func (t *transaction) Savepoint() kv.Savepoint { return kv.Savepoint(t.writes.ge
 // RollbackTo implements kv.Txn.
 func (t *transaction) RollbackTo(savepoint kv.Savepoint) {
 	t.byteCount -= t.writes.truncate(int(savepoint))
+	t.markConditionsRolledBack(int(savepoint))
 	t.statement.firstWrite = min(t.statement.firstWrite, int(savepoint))
 }
 

@@ -1,0 +1,24 @@
+package lock
+
+import (
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+// IsSatisfiedBy reports whether requested would be granted on row if there were no other holds.
+func IsSatisfiedBy(requested *protocol.Hold, row kv.Row) bool {
+	bounds := escrowBounds{committed: row, others: &escrowState{}, requested: intervals{}.widen(requested.Total)}
+	return bounds.decide(requested) == protocol.OK
+}
+
+// WouldGrantOn reports whether write, which owner has just been granted, would also be granted on
+// olderRow. Any of the other holds may yet commit below the timestamp of olderRow.
+func (t *Table) WouldGrantOn(owner *Owner, write *protocol.Write, olderRow kv.Row) bool {
+	row := t.findRow(write.Key)
+	own := row.findHold(owner).escrow
+	row.escrow.count(own, -1)
+	defer row.escrow.count(own, 1)
+	// The conditions of the other holds do not concern this transaction's snapshot.
+	bounds := escrowBounds{committed: olderRow, others: &escrowState{changes: row.escrow.changes}, requested: own.changes}
+	return bounds.decide(write.Hold) == protocol.OK
+}
