@@ -92,7 +92,7 @@ func getSampleType(parameter types.Type) types.Type {
 func TestFunctionsSurviveExtremeArguments(t *testing.T) {
 	const callsPerFunction = 150
 	random, c := rand.New(rand.NewPCG(1, 0)), &Context{Ctx: context.Background()}
-	for _, declared := range append(ListFunctions(), listOverloads(operators)...) {
+	for _, declared := range append(ListFunctions(), ListOperators()...) {
 		needsSession := declared.Volatility == Volatile || len(declared.Arguments) == 0 || strings.HasPrefix(declared.Name, "current_")
 		if needsSession || declared.Kind == WindowKind || slices.Contains(declared.Arguments, types.Record) {
 			continue

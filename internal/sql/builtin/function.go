@@ -151,6 +151,9 @@ func GetKind(name string) (Kind, bool) {
 // ListFunctions returns all overloads, ordered by name. The caller must not modify them.
 func ListFunctions() []*Function { return listOverloads(functions) }
 
+// ListOperators is ListFunctions for the operators.
+func ListOperators() []*Function { return listOverloads(operators) }
+
 func listOverloads(registry map[string][]*Function) (all []*Function) {
 	for _, name := range slices.Sorted(maps.Keys(registry)) {
 		all = append(all, slices.SortedFunc(slices.Values(registry[name]), func(a, b *Function) int {
