@@ -308,9 +308,11 @@ func (e *escrowUpdate) buildChanges(s *exec.State, buffers *escrowBuffers) bool 
 		if change.maximum == math.MaxInt64 {
 			continue
 		}
-		var headroom affineForm
-		if headroom.coefficients[i], headroom.constant = 1, c.add(deltas[i], -change.minimum); deltas[i] > 0 {
+		headroom := affineForm{variables: 1 << i}
+		if deltas[i] > 0 {
 			headroom.coefficients[i], headroom.constant = -1, c.add(change.maximum, -deltas[i])
+		} else {
+			headroom.coefficients[i], headroom.constant = 1, c.add(deltas[i], -change.minimum)
 		}
 		buffers.addConstraint(e.buildCondition(&c, buffers, &headroom, false))
 	}
@@ -359,7 +361,7 @@ func (e *escrowUpdate) canBeNegative(form *affineForm) bool {
 func (e *escrowUpdate) buildCondition(c *calculator, buffers *escrowBuffers, form *affineForm, isStrict bool) kv.Condition {
 	start := len(buffers.terms)
 	for i, ordinal := range e.ordinals {
-		if form.coefficients[i] != 0 {
+		if form.variables&(1<<i) != 0 {
 			buffers.terms = append(buffers.terms, kv.Term{Column: e.rules.table.Columns[ordinal].ID, Coefficient: form.coefficients[i]})
 		}
 	}

@@ -152,6 +152,9 @@ type affineForm struct {
 	coefficients [maxEscrowColumns]int64
 	constant     int64
 	scale        int
+	// variables has bit i set if the expression reads variable i. A NULL there makes the result NULL,
+	// even if the coefficient is zero.
+	variables uint
 }
 
 // calculator evaluates linear expressions in 64-bit arithmetic.
@@ -216,6 +219,7 @@ func (c *calculator) evaluate(e *linearExpr, form *affineForm) {
 		form.constant, form.scale = c.evaluateConstant(e.constant)
 	case e.operator == 0:
 		form.coefficients[e.variable], form.scale = 1, e.scale
+		form.variables = 1 << e.variable
 	case e.operator == '*':
 		factor, scale := c.evaluateConstant(e.left.constant)
 		c.evaluate(e.right, form)
@@ -234,6 +238,7 @@ func (c *calculator) evaluate(e *linearExpr, form *affineForm) {
 			form.coefficients[i] = c.add(form.coefficients[i], right.coefficients[i])
 		}
 		form.constant = c.add(form.constant, right.constant)
+		form.variables |= right.variables
 	}
 }
 
