@@ -125,11 +125,15 @@ type Txn interface {
 	Delete(key []byte) error
 	// Add changes integer fields of one regional row under an escrow lock.
 	Add(ctx context.Context, escrow *Escrow) (EscrowResult, error)
+	// RequireLocks says that the client relies on the row locks that the transaction takes from now on.
+	// A commit without writes then fails with 40001 if one was lost, at the cost of a round trip.
+	RequireLocks()
 	// MaybeForward returns the *ForwardError that a lock on key would, or nil.
 	MaybeForward(key []byte) error
 	// Savepoint marks the writes so far.
 	Savepoint() Savepoint
-	// RollbackTo discards the writes after savepoint. Locks and reads are kept.
+	// RollbackTo discards the writes after savepoint. Locks and reads are kept, and so are the
+	// conditions of escrow updates, which are reads.
 	RollbackTo(savepoint Savepoint)
 	// FixSnapshot waits at most the clock bound, after which no unlocked read moves the snapshot.
 	// Call it before the client sees a part of an unfinished statement's output.

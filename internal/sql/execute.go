@@ -240,6 +240,10 @@ func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]t
 	case writes && s.transaction.isReadOnly:
 		return nil, s.checkWritable(p.plan.Command)
 	}
+	// The locks of a single statement end before the client can act on them.
+	if p.plan.HasLockingClause && !st.isAlone {
+		s.execution.Txn.RequireLocks()
+	}
 	return values, p.checkResultType()
 }
 

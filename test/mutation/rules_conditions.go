@@ -10,4 +10,13 @@ var readSetMutations = []mutation{
 		"isRolledBack = true", "isRolledBack = false"},
 	{"kv/txn", "TestGrantThatNeedsARestockMovesTheSnapshot", "kv/txn/escrow.go",
 		"response.LastChange > t.snapshot", "false"},
+	{"kv/txn", "TestCommitWithoutWritesVerifiesRequiredLocks", "kv/txn/required_locks.go",
+		"len(t.requiredLocks) == 0", "true"},
+	{"server", "TestLockingScanNoticesDeletionAndIdenticalInsertion", "kv/txn/recheck.go",
+		"t.aheadOfSnapshotFrom != 0", "false"},
+	{"server", "TestGuardIsNullEvenIfItsNullColumnCancelsOut", "sql/dml/escrow.go",
+		"form.variables&(1<<i) != 0", "form.coefficients[i] != 0"},
+	{"server", "TestBuyersThatUpdateTheRowAgainDoNotOversell", "kv/txn/escrow.go",
+		"t.conditions = append(", "_ = append("},
+	{"kv/txn", "TestS14GatewayTimeoutLeavesTheRoundToTheParticipants", "kv/txn/commit_local.go", "c.lastRound--", ""},
 }

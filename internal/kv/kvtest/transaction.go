@@ -138,6 +138,9 @@ func (t *transaction) tryLock(key string, willWait bool) (<-chan struct{}, error
 	return t.store.released, nil
 }
 
+// RequireLocks does nothing, since this store loses no lock.
+func (t *transaction) RequireLocks() {}
+
 func (t *transaction) MaybeForward(key []byte) error {
 	home := kv.GetPartition(key).Home
 	if t.options.Forwardable && len(t.lockedKeys) == 0 && home != t.store.region && t.store.getHandler(home) != nil {

@@ -115,10 +115,14 @@ type ReadRequest struct {
 	IsDeferred bool
 	// MayYield allows the status Contended.
 	MayYield bool
+	// VerifiesLocks asks only whether Txn has held the row locks in each of Checks since its timestamp.
+	VerifiesLocks bool
 }
 
-// TakesLocks reports whether the request locks what it reads.
-func (r *ReadRequest) TakesLocks() bool { return r.LockRows != kv.NoLock || r.LockShared }
+// TakesLocks reports whether the request needs the leader's lock table.
+func (r *ReadRequest) TakesLocks() bool {
+	return r.LockRows != kv.NoLock || r.LockShared || r.VerifiesLocks
+}
 
 // Route implements Request.
 func (r *ReadRequest) Route() (kv.GroupID, transport.Method) { return r.Group, MethodRead }
@@ -142,6 +146,7 @@ func (r *ReadRequest) Code(c *codec.Codec) {
 	codec.Bool(c, &r.MayPrecede)
 	codec.Bool(c, &r.IsDeferred)
 	codec.Bool(c, &r.MayYield)
+	codec.Bool(c, &r.VerifiesLocks)
 }
 
 // Spans iterates over everything that the request examines.

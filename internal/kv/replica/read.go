@@ -262,6 +262,9 @@ func (o *readOperation) attemptLockingReadLocked(fetched *mvcc.Fetched) *protoco
 	if refusal := o.checkReadableLocked(fetched, now); refusal != nil {
 		return refusal
 	}
+	if request.VerifiesLocks {
+		return &protocol.Response{Status: r.verifyLocksLocked(request, now)}
+	}
 	probe := mvcc.Probe{Columns: request.Columns | kv.Existence, Timestamp: now}
 	for span := range request.Spans {
 		probe.LastChange = max(probe.LastChange, r.owned.getChangesSince(span))
@@ -293,6 +296,22 @@ func (o *readOperation) attemptLockingReadLocked(fetched *mvcc.Fetched) *protoco
 		return o.waitForDecisionLocked(&probe)
 	}
 	return &o.response
+}
+
+// verifyLocksLocked answers a request with VerifiesLocks. An owner loses its locks together or not at all.
+func (r *Replica) verifyLocksLocked(request *protocol.ReadRequest, now hlc.Timestamp) protocol.Status {
+	owner := r.leader.locks.FindOwner(request.Txn)
+	for _, check := range request.Checks {
+		owned, _ := r.owned.find(check.Span)
+		if owner == nil || max(owner.CreatedAt, owned.since) > check.Timestamp {
+			return protocol.Conflict
+		}
+		// A hold that the lock precedes may have taken effect (S16).
+		if owner.HasPrecededIn(check.Span) && !r.isUnchangedLocked(check.Span, check.Timestamp, now) {
+			return protocol.Conflict
+		}
+	}
+	return protocol.OK
 }
 
 // acquireLocksLocked locks what o.response holds, and removes from it the rows that are skipped.

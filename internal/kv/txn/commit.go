@@ -60,7 +60,7 @@ func (t *transaction) commit(ctx context.Context) (hlc.Timestamp, error) {
 		return 0, t.failure
 	}
 	if t.writes.getPosition() == 0 && (!t.isBulk() || len(t.lockedGroups) == 0) {
-		return 0, nil
+		return 0, t.verifyRequiredLocks(ctx)
 	}
 	if t.isStale() {
 		if err := t.prepareToRead(ctx, true); err != nil {

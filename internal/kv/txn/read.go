@@ -2,7 +2,6 @@ package txn
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"slices"
 
@@ -66,7 +65,10 @@ type remoteLock struct {
 // canReuseRemoteLock spares the UPDATE after a SELECT ... FOR UPDATE a round trip between regions.
 // The recorded read is checked whenever the snapshot moves and at the commit, so the row is current.
 func (t *transaction) canReuseRemoteLock(keys [][]byte, options kv.ReadOptions) bool {
-	return t.remoteLock.key != nil && len(keys) == 1 && bytes.Equal(keys[0], t.remoteLock.key) && !options.LockShared && !t.isBulk()
+	if options.LockShared || t.isBulk() {
+		return false
+	}
+	return t.remoteLock.key != nil && len(keys) == 1 && bytes.Equal(keys[0], t.remoteLock.key)
 }
 
 func (t *transaction) consumeRow(source *readCall, options kv.ReadOptions) kv.Row {
@@ -185,6 +187,9 @@ func (t *transaction) getVisiblePosition(options kv.ReadOptions) int {
 }
 
 func (t *transaction) recordRead(source *readCall, span kv.Span) {
+	if source.read.LockRows != kv.NoLock && t.needsLockRecords() {
+		t.requiredLocks = append(t.requiredLocks, protocol.Read{Span: span, Timestamp: source.Response.Timestamp, Locked: true})
+	}
 	t.addRead(protocol.Read{
 		Span: span, Columns: source.read.Columns, Timestamp: source.Response.Timestamp,
 		Locked: source.read.LockShared || source.read.LockRows != kv.NoLock && (span.IsPoint() || source.read.LockSpans),
@@ -237,29 +242,40 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 			return err
 		}
 	}
+	earlierReadCount := len(t.reads)
 	consume()
-	return t.finishRead(ctx, batch)
+	return t.finishRead(ctx, batch, earlierReadCount)
 }
 
 // finishRead releases a consumed batch, and waits until the client may see its rows.
-func (t *transaction) finishRead(ctx context.Context, batch *readBatch) error {
-	var latest hlc.Timestamp
+func (t *transaction) finishRead(ctx context.Context, batch *readBatch, earlierReadCount int) error {
+	earliest, latest := hlc.MaxTimestamp, hlc.Timestamp(0)
 	for _, c := range batch.calls {
 		if c.Home == kv.GlobalHome {
 			t.newestGlobalChange = max(t.newestGlobalChange, c.Response.LastChange)
 		}
 		// A locking read returns the latest rows, so the snapshot follows it if they are newer.
 		if c.read.TakesLocks() && c.Response.LastChange > t.snapshot {
-			latest = max(latest, c.Response.Timestamp)
+			earliest, latest = min(earliest, c.Response.Timestamp), max(latest, c.Response.Timestamp)
 		}
 	}
 	batch.release()
 	if latest != 0 {
-		if err := t.moveSnapshot(ctx, latest); err != nil {
+		t.aheadOfSnapshotFrom = earliest
+		err := t.moveSnapshot(ctx, latest)
+		t.aheadOfSnapshotFrom = 0
+		if t.snapshot < latest && t.failure == nil {
+			// The transaction may continue from a savepoint, and the caller has not seen these rows.
+			t.discardReads(earlierReadCount)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	return cmp.Or(t.enforceMemoryBudget(), t.awaitSettledReads(ctx))
+	if err := t.enforceMemoryBudget(); err != nil {
+		return err
+	}
+	return t.awaitSettledReads(ctx)
 }
 
 func (t *transaction) newReadTemplate(options kv.ReadOptions) protocol.ReadRequest {

@@ -26,10 +26,7 @@ func (t *transaction) findChangedRead(ctx context.Context, reads []protocol.Read
 	batch, err := t.readAt(ctx, target, func(batch *readBatch) {
 		for i := range reads {
 			if isSelected(&reads[i]) {
-				t.gateway.splitByGroup(reads[i], func(group kv.GroupID, part protocol.Read) {
-					c := batch.findCall(group, part.Span.Start)
-					c.read.Checks = append(c.read.Checks, part)
-				})
+				t.addCheck(batch, reads[i])
 			}
 		}
 	})
@@ -38,7 +35,7 @@ func (t *transaction) findChangedRead(ctx context.Context, reads []protocol.Read
 	}
 	for _, c := range batch.calls {
 		isSame := c.Response.Status == protocol.OK
-		if c.Response.Status == protocol.TooOld {
+		if c.Response.Status == protocol.TooOld && !slices.ContainsFunc(c.read.Checks, t.mayDifferFromSnapshot) {
 			if isSame, err = t.compareReads(ctx, c.read.Checks, target); err != nil {
 				return nil, err
 			}
@@ -54,6 +51,12 @@ func (t *transaction) findChangedRead(ctx context.Context, reads []protocol.Read
 		}
 	}
 	return nil, nil
+}
+
+// mayDifferFromSnapshot reports whether read may have returned other rows than the snapshot has. Comparing
+// the snapshot with a later one then proves nothing about read.
+func (t *transaction) mayDifferFromSnapshot(read protocol.Read) bool {
+	return t.aheadOfSnapshotFrom != 0 && read.Timestamp >= t.aheadOfSnapshotFrom
 }
 
 // readAt runs the batch that route fills at exactly timestamp.

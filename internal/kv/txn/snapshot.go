@@ -153,12 +153,18 @@ func (t *transaction) moveSnapshot(ctx context.Context, target hlc.Timestamp) er
 	return t.restartStatement()
 }
 
-func (t *transaction) restartStatement() error {
-	t.statement.lockedAhead = nil
-	for _, discarded := range t.reads[t.statement.firstRead:] {
+// discardReads forgets the reads from index on.
+func (t *transaction) discardReads(index int) {
+	for _, discarded := range t.reads[index:] {
 		t.byteCount -= getReadSize(discarded)
 	}
-	t.reads = slices.Delete(t.reads, t.statement.firstRead, len(t.reads))
+	t.reads = slices.Delete(t.reads, index, len(t.reads))
+}
+
+func (t *transaction) restartStatement() error {
+	t.statement.lockedAhead = nil
+	t.discardReads(t.statement.firstRead)
+	t.requiredLocks = t.requiredLocks[:t.statement.firstRequiredLock]
 	t.conditions = slices.Delete(t.conditions, t.statement.firstCondition, len(t.conditions))
 	t.remoteLock = remoteLock{}
 	t.RollbackTo(kv.Savepoint(t.statement.firstWrite))

@@ -109,6 +109,11 @@ type transaction struct {
 	// reads and conditions are the read set.
 	reads      []protocol.Read
 	conditions []conditionRead
+	// aheadOfSnapshotFrom is set while the snapshot follows a locking read: the lowest timestamp of its results.
+	aheadOfSnapshotFrom hlc.Timestamp
+	// requiredLocks lists the rows locked since RequireLocks set requiresLocks, up to the first write.
+	requiredLocks []protocol.Read
+	requiresLocks bool
 	// omitsReads is set once a read-only transaction with a fixed snapshot stops recording.
 	omitsReads bool
 	writes     writeBuffer
@@ -141,8 +146,8 @@ type statementState struct {
 	kv.StatementOptions
 	// lockedAhead is a global span that is locked, recorded as read, and current at the snapshot.
 	lockedAhead *kv.Span
-	// firstRead, firstCondition and firstWrite count the entries of earlier statements.
-	firstRead, firstCondition, firstWrite int
+	// These count the entries of earlier statements.
+	firstRead, firstCondition, firstRequiredLock, firstWrite int
 	// oldestSnapshot is the bound of a bounded-stale statement, once it has read.
 	oldestSnapshot  hlc.Timestamp
 	exposesSnapshot bool
@@ -161,7 +166,7 @@ type contact struct {
 // BeginStatement implements kv.Txn.
 func (t *transaction) BeginStatement(options kv.StatementOptions) {
 	t.statement = statementState{StatementOptions: options, firstRead: len(t.reads), firstWrite: t.writes.getPosition()}
-	t.statement.firstCondition = len(t.conditions)
+	t.statement.firstCondition, t.statement.firstRequiredLock = len(t.conditions), len(t.requiredLocks)
 }
 
 // Stats implements kv.Txn.

@@ -52,8 +52,10 @@ type Statement struct {
 	// Command is SELECT, INSERT, UPDATE, DELETE or EXPLAIN.
 	Command string
 	// Writes is set if the statement changes or locks rows.
-	Writes   bool
-	Accesses []Access
+	Writes bool
+	// HasLockingClause is set if the statement has FOR UPDATE, FOR SHARE or a variant.
+	HasLockingClause bool
+	Accesses         []Access
 	// HasSideEffects is set if the statement has a volatile call or a locking clause.
 	HasSideEffects bool
 

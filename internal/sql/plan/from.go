@@ -175,7 +175,8 @@ func (s *Scope) bindTable(relation *schema.Table, name *pg_query.RangeVar) (from
 	item.lock = func(policy kv.LockPolicy) {
 		s.RequirePrivilege(relation, "UPDATE")
 		// Of several clauses, NOWAIT prevails over SKIP LOCKED, and that over waiting.
-		if s.statement.Writes = true; source.lock <= kv.LockWait || policy == kv.LockNoWait {
+		s.statement.Writes, s.statement.HasLockingClause = true, true
+		if source.lock <= kv.LockWait || policy == kv.LockNoWait {
 			source.lock = policy
 		}
 	}
