@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
+	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"regionsql/internal/tools/workload/client"
@@ -80,22 +82,40 @@ func (f *mixFlags) runAndReport(command *cobra.Command, logDirectory string, run
 	if err := f.Validate(); err != nil {
 		return err
 	}
-	var page *os.File
+	var page *renameio.PendingFile
 	if f.htmlPath != "" { // Created first, so that a bad path does not waste the run.
 		var err error
-		if page, err = os.Create(f.htmlPath); err != nil {
+		page, err = createPendingReport(f.htmlPath)
+		if err != nil {
 			return err
 		}
-		defer page.Close()
+		defer page.Cleanup()
 	}
 	result, err := run(f.buildConfig(command, logDirectory))
 	if err != nil {
 		return err
 	}
 	if page != nil {
-		err = errors.Join(result.WriteHTML(page), page.Close())
+		err = publishReport(page, result)
 	}
 	return errors.Join(printResult(command, result, result.Violations), err)
+}
+
+// createPendingReport returns a file that replaces the one at path only when it is complete.
+func createPendingReport(path string) (*renameio.PendingFile, error) {
+	info, err := os.Lstat(path)
+	if err == nil && !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("report path %q is not a regular file", path)
+	}
+	return renameio.NewPendingFile(path,
+		renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o666), renameio.WithExistingPermissions())
+}
+
+func publishReport(page *renameio.PendingFile, result *report.Report) error {
+	if err := result.WriteHTML(page); err != nil {
+		return err
+	}
+	return page.CloseAtomicallyReplace()
 }
 
 func newMixCommand(flags *workloadFlags, mix *mixFlags, name, description string) *cobra.Command {

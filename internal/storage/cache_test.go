@@ -118,7 +118,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 			store, model := engine.Group(2), newModel(random, 5000)
 			writeRows(t, engine.Group(1), 100, 1)
 			writeRows(t, engine.Group(3), 100, 1)
-			for range 200 {
+			for range 400 {
 				batch := store.NewBatch()
 				for range random.IntN(1 + random.IntN(400)) {
 					applyRandomChange(random, batch, model, maxPaddingLength)
@@ -129,7 +129,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 					time.Sleep(time.Millisecond) // Loads finish.
 				}
 			}
-			if stats := engine.Stats(); stats.PageCacheHits < 1000 || stats.PageCacheMisses < 100 {
+			if stats := engine.Stats(); stats.PageCacheHits < 5000 || stats.PageCacheMisses < 100 {
 				t.Fatalf("the page cache had %d hits and %d misses, expected many of both", stats.PageCacheHits, stats.PageCacheMisses)
 			}
 		})
@@ -138,7 +138,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 
 // Each batch adds 1 to rows that loads are reading at that moment.
 func TestLoadsRacingWithDeltasStayCoherent(t *testing.T) {
-	const keyCount, batchCount = 200, 300
+	const keyCount, batchCount = 200, 800
 	store := openEngine(t, Options{}).Group(1)
 	var committedCount atomic.Int64
 	checkRow := func(number int) bool {

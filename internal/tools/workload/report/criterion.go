@@ -27,9 +27,24 @@ func RequireMaxLatency(subject string, rows []Row, limit time.Duration) Criterio
 
 // RequireObjective requires that rows, which subject names, meet their latency objectives.
 func RequireObjective(subject string, rows []Row) Criterion {
-	metCount := len(slices.DeleteFunc(slices.Clone(rows), func(row Row) bool { return !row.IsObjectiveMet }))
+	metCount, objectiveCount := countObjectives(rows)
 	return Criterion{
 		Description: subject + " stay within the latency objective",
-		IsMet:       metCount > 0 && metCount == len(rows), Measured: fmt.Sprintf("%d of %d rows", metCount, len(rows)),
+		IsMet:       metCount > 0 && metCount == objectiveCount,
+		Measured:    fmt.Sprintf("%d of %d rows", metCount, objectiveCount),
 	}
+}
+
+// countObjectives counts the rows that have an objective, and those among them that met it.
+func countObjectives(rows []Row) (metCount, objectiveCount int) {
+	for _, row := range rows {
+		if row.P50Objective == 0 && row.P99Objective == 0 {
+			continue
+		}
+		objectiveCount++
+		if row.IsObjectiveMet {
+			metCount++
+		}
+	}
+	return metCount, objectiveCount
 }

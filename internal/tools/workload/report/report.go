@@ -160,8 +160,9 @@ func (r *Report) FormatSummary() []string {
 	if r.ServerCPUPerCheckout > 0 {
 		usage += fmt.Sprintf(", servers %.2f ms; largest server process %d MiB", float64(r.ServerCPUPerCheckout), r.MaxResidentBytes>>20)
 	}
+	metCount, objectiveCount := countObjectives(r.Rows)
 	lines = append(lines, usage, fmt.Sprintf("Latency objective: %s (met by %d of %d rows; latencies include the driver's start delay, p99 %v ms)",
-		FormatVerdict(r.IsObjectiveMet), len(r.Rows)-len(r.ListMisses()), len(r.Rows), r.StartDelayP99))
+		FormatVerdict(r.IsObjectiveMet), metCount, objectiveCount, r.StartDelayP99))
 	for _, event := range r.Events {
 		lines = append(lines, fmt.Sprintf("At %.1f s: %s", event.OffsetSeconds, event.Description))
 	}

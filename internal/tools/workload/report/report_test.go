@@ -68,3 +68,13 @@ func TestFormatsHandleInfinityAndMarkup(t *testing.T) {
 		t.Errorf("the text does not report the violation:\n%s", &text)
 	}
 }
+
+func TestRowsWithoutAnObjectiveAreNotCountedAsMet(t *testing.T) {
+	rows := []Row{{IsObjectiveMet: true}, {P99Objective: 5}, {P99Objective: 5, IsObjectiveMet: true}}
+	if criterion := RequireObjective("reads", rows); criterion.IsMet || criterion.Measured != "1 of 2 rows" {
+		t.Errorf("the criterion is %+v, expected a miss with 1 of 2 rows", criterion)
+	}
+	if criterion := RequireObjective("reads", rows[:1]); criterion.IsMet {
+		t.Errorf("the criterion is %+v, expected a miss, since no row has an objective", criterion)
+	}
+}

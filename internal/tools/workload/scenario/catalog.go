@@ -21,8 +21,6 @@ type Scenario struct {
 	rateFactor float64
 	// isIrreversible is set if the scenario would affect later ones on the same cluster.
 	isIrreversible bool
-	// requiresLocalReads makes shop.LocalityCriterion one of the objectives.
-	requiresLocalReads bool
 
 	prepare  func(*run, context.Context) error
 	inject   func(*run, context.Context) (description string, err error)
@@ -43,11 +41,11 @@ var Scenarios = []Scenario{
 		prepare: (*run).selectPrimaryRegion, inject: (*run).isolateRegion, evaluate: (*run).evaluateIsolation},
 	{Name: "isolate-region", Description: "Cut off another region", inject: (*run).isolateRegion, evaluate: (*run).evaluateIsolation},
 	{Name: "pause-read-replica", Description: "Pause a read replica of the primary region's stock",
-		requiresLocalReads: true, prepare: (*run).selectReadReplica, inject: (*run).pauseNode, evaluate: (*run).evaluatePausedReplica},
+		prepare: (*run).selectReadReplica, inject: (*run).pauseNode, evaluate: (*run).evaluatePausedReplica},
 	{Name: "packet-loss", Description: "Lose 1% of the packets between regions", inject: (*run).raisePacketLoss, evaluate: (*run).evaluatePacketLoss},
 	{Name: "overload", Description: "Offer twice the highest rate", rateFactor: 2, prepare: (*run).prepareOverload, evaluate: (*run).evaluateOverload},
 	{Name: "many-ranges", Description: "Split each region's stock into 20,000 ranges and offer 90% of the highest rate",
-		rateFactor: 0.9, isIrreversible: true, requiresLocalReads: true, prepare: (*run).splitStock, evaluate: (*run).evaluateAllRows},
+		rateFactor: 0.9, isIrreversible: true, prepare: (*run).splitStock, evaluate: (*run).evaluateAllRows},
 	{Name: "reprice", Description: "Reprice half of the catalog in one UPDATE", prepare: repricing{}.prepare},
 	{Name: "reprice-rollback", Description: "The same, rolled back", prepare: repricing{rollsBack: true}.prepare},
 	{Name: "reprice-held-open", Description: "The same, held open for a minute before the commit", prepare: repricing{holdDuration: time.Minute}.prepare},

@@ -24,8 +24,7 @@ const (
 	driverCoreDivisor = 4
 
 	minGoodputFraction = 0.8
-	// maxRefusalTime leaves room above the 500 ms for which a node holds a burst.
-	maxRefusalTime = time.Second
+	maxRefusalTime     = 500 * time.Millisecond
 )
 
 func (r *run) prepareOverload(context.Context) error {

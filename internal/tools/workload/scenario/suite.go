@@ -7,9 +7,10 @@ import (
 	"fmt"
 	"html/template"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/google/renameio/v2"
 
 	"regionsql/internal/tools/localcluster"
 	"regionsql/internal/tools/workload/report"
@@ -45,8 +46,6 @@ func Select(names []string) ([]Scenario, error) {
 type Outcome struct {
 	Name string `json:"scenario"`
 	*report.Report
-
-	requiresLocalReads bool
 }
 
 // Suite holds the outcomes of scenarios that ran in turn on one cluster.
@@ -61,7 +60,8 @@ func RunSuite(ctx context.Context, cluster *localcluster.Cluster, scenarios []Sc
 		if err != nil {
 			return suite, fmt.Errorf("scenario %s: %w", chosen.Name, err)
 		}
-		if suite = append(suite, Outcome{chosen.Name, result, chosen.requiresLocalReads}); outputDirectory != "" {
+		suite = append(suite, Outcome{chosen.Name, result})
+		if outputDirectory != "" {
 			err = suite.writeLatestPages(outputDirectory)
 		}
 		if err != nil || len(result.Violations) > 0 {
@@ -78,7 +78,7 @@ func (s Suite) writeLatestPages(outputDirectory string) error {
 		if err := write(&page); err != nil {
 			return err
 		}
-		if err := os.WriteFile(filepath.Join(outputDirectory, name+".html"), page.Bytes(), 0o666); err != nil {
+		if err := renameio.WriteFile(filepath.Join(outputDirectory, name+".html"), page.Bytes(), 0o666); err != nil {
 			return err
 		}
 	}
@@ -91,10 +91,7 @@ func (s Suite) writeIndex(w io.Writer) error {
 
 // ListVerdicts returns the scenario's criteria and the result of its checks.
 func (o Outcome) ListVerdicts() []report.Criterion {
-	criteria := slices.DeleteFunc(slices.Clone(o.Criteria), func(criterion report.Criterion) bool {
-		return criterion.Description == shop.LocalityCriterion && !o.requiresLocalReads
-	})
-	return append(criteria, report.Criterion{
+	return append(slices.Clone(o.Criteria), report.Criterion{
 		Description: "every answer is correct", IsMet: len(o.Violations) == 0, Measured: fmt.Sprintf("%d kinds of violation", len(o.Violations))})
 }
 

@@ -20,8 +20,8 @@ import (
 	"regionsql/internal/tools/workload/report"
 )
 
-// LocalityCriterion describes the part of the latency objective that is not a latency.
-const LocalityCriterion = "99% of reads need no cross-region round trip"
+// localityCriterion describes the part of the latency objective that is not a latency.
+const localityCriterion = "99% of reads need no cross-region round trip"
 
 const progressInterval = 5 * time.Second
 
@@ -247,7 +247,7 @@ func (r *run) buildReport() *report.Report {
 	result.SetRows(r.series)
 	if localCount, count := r.localProbeCount.Load(), r.probeCount.Load(); count > 0 {
 		isMet := localCount*100 >= count*99
-		r.recordCriterion(LocalityCriterion, isMet, "%d of %d sampled with EXPLAIN ANALYZE", localCount, count)
+		r.recordCriterion(localityCriterion, isMet, "%d of %d sampled with EXPLAIN ANALYZE", localCount, count)
 		result.IsObjectiveMet = result.IsObjectiveMet && isMet
 	}
 	result.Criteria = r.criteria
