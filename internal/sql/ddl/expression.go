@@ -18,7 +18,7 @@ import (
 	"regionsql/internal/sql/types"
 )
 
-// storeExpression returns the stored form of node, in which columns are unqualified and sequences
+// storeExpression returns the stored form of node, in which columns are unqualified and relations
 // are OIDs. So no setting and no renaming of a relation changes its meaning.
 func (b *tableBuilder) storeExpression(node *pg_query.Node, usage string) string {
 	if len(parse.ListNodes[*pg_query.SubLink](node)) > 0 {
@@ -35,17 +35,7 @@ func (b *tableBuilder) storeExpression(node *pg_query.Node, usage string) string
 			reference.Fields = reference.Fields[last:]
 		}
 	}
-	for _, call := range parse.ListNodes[*pg_query.FuncCall](node) {
-		if name := getLastString(call.Funcname); len(call.Args) == 1 && (name == "nextval" || name == "currval") {
-			argument := call.Args[0]
-			if cast := argument.GetTypeCast(); cast != nil && getLastString(cast.TypeName.Names) == "regclass" {
-				argument = cast.Arg
-			}
-			if text := argument.GetAConst().GetSval(); text != nil {
-				call.Args[0] = parseExpression(schema.FormatSequenceReference(b.resolveRelation(parseRelationName(text.Sval), schema.SequenceKind).OID))
-			}
-		}
-	}
+	b.bindRelationLiterals(node)
 	// The caller validates the expression, once the columns and the expected type are known.
 	_ = pgerror.Catch(func() {
 		scope := plan.NewScope(b.newFreezingEnvironment())

@@ -1,12 +1,16 @@
 package ddl
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
+	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
 
@@ -29,4 +33,44 @@ func (s *statement) newFreezingEnvironment() *plan.Environment {
 		}
 	}
 	return &environment
+}
+
+var sequenceFunctions = []string{"nextval", "currval", "setval"}
+
+// bindRelationLiterals replaces the relation names in the regclass literals of tree by OIDs, which
+// no search path and no renaming affects, and returns those.
+func (s *statement) bindRelationLiterals(tree *pg_query.Node) (oids []schema.OID) {
+	bind := func(node *pg_query.Node, relation *schema.Table) {
+		node.Node = parseExpression(schema.FormatSequenceReference(relation.OID)).Node
+		oids = append(oids, relation.OID)
+	}
+	for _, call := range parse.ListNodes[*pg_query.FuncCall](tree) {
+		if len(call.Args) == 0 || !slices.Contains(sequenceFunctions, getLastString(call.Funcname)) {
+			continue
+		}
+		if literal := cmp.Or(call.Args[0].GetAConst().GetSval(), getRegclassLiteral(call.Args[0])); literal != nil {
+			bind(call.Args[0], s.resolveRelation(parseRelationName(literal.Sval), schema.SequenceKind))
+		}
+	}
+	for _, node := range parse.ListNodes[*pg_query.Node](tree) {
+		literal := getRegclassLiteral(node)
+		if literal == nil {
+			continue
+		}
+		// An OID, an index or a system catalog stays as it was written.
+		name := parseRelationName(literal.Sval)
+		if relation, err := s.resolver.ResolveTable(name.Catalogname, name.Schemaname, name.Relname); err == nil {
+			bind(node, relation)
+		}
+	}
+	return oids
+}
+
+// getRegclassLiteral returns the string of node if that is 'string'::regclass, or else nil.
+func getRegclassLiteral(node *pg_query.Node) *pg_query.String {
+	cast := node.GetTypeCast()
+	if cast == nil || getLastString(cast.TypeName.Names) != "regclass" || len(cast.TypeName.ArrayBounds) > 0 {
+		return nil
+	}
+	return cast.Arg.GetAConst().GetSval()
 }

@@ -53,7 +53,7 @@ func (s *statement) createView(create *pg_query.ViewStmt) {
 // setViewQuery qualifies the relation names in query and records them as dependencies.
 func (s *statement) setViewQuery(view *schema.Table, query *pg_query.Node) {
 	s.qualifyTypeNames(query)
-	var dependencies []schema.OID
+	dependencies := s.bindRelationLiterals(query)
 	visitRelationNames(query, nil, func(node *pg_query.Node) {
 		name, find := node.GetRangeVar(), s.Environment.FindVirtualTable
 		if namespace := cmp.Or(name.Schemaname, "pg_catalog"); find != nil && find(namespace, name.Relname) != nil {

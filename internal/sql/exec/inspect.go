@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"regionsql/internal/sql/builtin"
+	"regionsql/internal/sql/types"
 )
 
 // GetArguments returns the operands of expression. The caller must not modify them.
@@ -96,18 +97,33 @@ func AreEqual(a, b Expr) bool {
 	if a == b {
 		return true
 	}
-	if reflect.TypeOf(a) != reflect.TypeOf(b) || !a.Type().Is(b.Type()) {
+	if reflect.TypeOf(a) != reflect.TypeOf(b) || !areEqualTypes(a.Type(), b.Type()) {
 		return false
 	}
 	switch a := a.(type) {
 	case *ColumnRef:
 		return a.Slot == b.(*ColumnRef).Slot
 	case *Subquery:
-		if other := b.(*Subquery); !slices.Equal(a.OuterSlots, other.OuterSlots) || !AreEqual(a.Test, other.Test) || a.GetText() != other.GetText() {
+		if !areEqualSubqueries(a, b.(*Subquery)) {
 			return false
 		}
 	}
 	return a.getLabel() == b.getLabel() && slices.EqualFunc(GetArguments(a), GetArguments(b), AreEqual)
+}
+
+// areEqualTypes also compares the field names of records, which conversions to JSON reveal.
+func areEqualTypes(a, b types.Type) bool {
+	if a.Record == nil || b.Record == nil {
+		return a.Is(b)
+	}
+	return a.Is(b) && slices.EqualFunc(a.Record.Fields, b.Record.Fields, func(a, b types.Field) bool {
+		return a.Name == b.Name && areEqualTypes(a.Type, b.Type)
+	})
+}
+
+func areEqualSubqueries(a, b *Subquery) bool {
+	hasSameInputs := a.Owner == b.Owner && slices.Equal(a.OuterSlots, b.OuterSlots)
+	return hasSameInputs && AreEqual(a.Test, b.Test) && a.GetFingerprint() == b.GetFingerprint()
 }
 
 // Rewrite returns a copy of expression in which each outermost expression for which replace does

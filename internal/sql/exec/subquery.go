@@ -41,9 +41,11 @@ type Subquery struct {
 	// OuterSlots are the slots of enclosing queries on which the rows depend.
 	OuterSlots SlotSet
 	IsVolatile bool
-	// GetText returns the normalized SQL text.
-	GetText func() string
-	Local   int
+	// Owner identifies the enclosing query, which gives the names in the subquery their meaning.
+	Owner any
+	// GetFingerprint returns parse.ComputeFingerprint of the syntax tree.
+	GetFingerprint func() string
+	Local          int
 
 	// Test compares the temporaries from LeftSlot, which receive the arguments, with those in
 	// RightSlots, which receive Outputs.

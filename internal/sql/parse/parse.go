@@ -7,7 +7,6 @@ package parse
 import (
 	"errors"
 	"strings"
-	"sync"
 	"unicode/utf8"
 
 	"github.com/jackc/pgerrcode"
@@ -78,30 +77,6 @@ func ParseExpression(source string) (*pg_query.Node, error) {
 		return nil, pgerror.New(pgerrcode.SyntaxError, "expected 1 expression, found %d", len(targets))
 	}
 	return targets[0].GetResTarget().Val, nil
-}
-
-// getTreeVersion returns the version that pg_query.Deparse requires of a tree.
-var getTreeVersion = sync.OnceValue(func() int32 {
-	empty, _ := pg_query.Parse("")
-	return empty.GetVersion()
-})
-
-// Deparse returns the SQL text of a statement that Parse produced.
-func Deparse(statement *pg_query.Node) (string, error) {
-	text, err := pg_query.Deparse(&pg_query.ParseResult{Version: getTreeVersion(), Stmts: []*pg_query.RawStmt{{Stmt: statement}}})
-	if err != nil {
-		return "", convertError(err)
-	}
-	return text, nil
-}
-
-// DeparseExpression returns the SQL text of an expression that Parse produced.
-func DeparseExpression(expression *pg_query.Node) (string, error) {
-	text, err := Deparse(&pg_query.Node{Node: &pg_query.Node_SelectStmt{SelectStmt: &pg_query.SelectStmt{
-		TargetList: []*pg_query.Node{pg_query.MakeResTargetNodeWithVal(expression, 0)},
-		Op:         pg_query.SetOperation_SETOP_NONE,
-	}}})
-	return strings.TrimPrefix(text, "SELECT "), err
 }
 
 // GetPosition converts a node's location in source to a pgerror.Error position.

@@ -30,12 +30,12 @@ func (s *Scope) bindSubLink(link *pg_query.SubLink) exec.Expr {
 	return s.cacheSubquery(s.newSubquery(exec.ScalarSubquery, t, q, link))
 }
 
-func (c *compiler) newExists(q *query, link *pg_query.SubLink) exec.Expr {
+func (s *Scope) newExists(q *query, link *pg_query.SubLink) exec.Expr {
 	q.columns = nil
-	return c.cacheSubquery(c.newSubquery(exec.ExistsSubquery, types.Bool, q, link))
+	return s.cacheSubquery(s.newSubquery(exec.ExistsSubquery, types.Bool, q, link))
 }
 
-func (c *compiler) newSubquery(kind exec.SubqueryKind, result types.Type, q *query, link *pg_query.SubLink) *exec.Subquery {
+func (s *Scope) newSubquery(kind exec.SubqueryKind, result types.Type, q *query, link *pg_query.SubLink) *exec.Subquery {
 	var rowGoal exec.Expr
 	switch kind {
 	case exec.ExistsSubquery:
@@ -44,9 +44,9 @@ func (c *compiler) newSubquery(kind exec.SubqueryKind, result types.Type, q *que
 		rowGoal = newInteger(2)
 	}
 	return &exec.Subquery{
-		Operation: exec.NewOperation(result), Kind: kind, Plan: c.planQuery(q, rowGoal), Outputs: q.listOutputs(),
-		OuterSlots: q.outerSlots, IsVolatile: q.hasSideEffects, Local: c.allocateLocal(),
-		GetText: func() string { return pgerror.Must(parse.Deparse(link.Subselect)) },
+		Operation: exec.NewOperation(result), Kind: kind, Plan: s.planQuery(q, rowGoal), Outputs: q.listOutputs(),
+		OuterSlots: q.outerSlots, IsVolatile: q.hasSideEffects, Local: s.allocateLocal(),
+		Owner: s.query, GetFingerprint: func() string { return parse.ComputeFingerprint(link.Subselect) },
 	}
 }
 
