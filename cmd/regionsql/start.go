@@ -121,6 +121,10 @@ func (o *startOptions) runNode(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := restrictDataDirectory(config.DataDirectory); err != nil {
+		return err
+	}
+	ignoreDisconnectionSignals()
 	addLogProcessor()
 	memory.SetDefaultLimit()
 	defer reserveHeap(config.CacheBytes)()

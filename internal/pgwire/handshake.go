@@ -132,7 +132,7 @@ func (c *connection) readParameters(fields fieldReader, version uint32) (map[str
 // no password, so that the exchange does not reveal whether the role exists.
 func (s *Server) getCredentials(login *sql.Login) (credentials scram.StoredCredentials, exist bool) {
 	if credentials, exist = schema.ParseVerifier(login.Verifier); !exist {
-		hash := hmac.New(sha256.New, []byte(s.mockSecret))
+		hash := hmac.New(sha256.New, []byte(s.config.MockSecret))
 		hash.Write([]byte(login.User))
 		key := hash.Sum(nil)
 		credentials.KeyFactors = scram.KeyFactors{Salt: string(key[:mockSaltBytes]), Iters: mockIterations}

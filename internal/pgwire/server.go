@@ -27,8 +27,8 @@ import (
 const (
 	// DefaultMaxConnections applies if Config.MaxConnections is zero.
 	DefaultMaxConnections = 16000
-	// maxHandshakes bounds the sockets beyond MaxConnections, which are logging in or cancelling.
-	maxHandshakes = 1024
+	// DefaultMaxHandshakes applies if Config.MaxHandshakes is zero.
+	DefaultMaxHandshakes = 1024
 	// handshakeTimeout bounds the time from accept to the end of authentication.
 	handshakeTimeout = 30 * time.Second
 	// disconnectCheckInterval is how often the clients of long statements are checked for a hang-up.
@@ -43,20 +43,23 @@ type Config struct {
 	TLS *tls.Config
 	// TrustRolesWithoutPassword lets a role that has no password log in. Others always need theirs.
 	TrustRolesWithoutPassword bool
+	// MockSecret derives the salts that are shown for unknown roles. It must be the same on every node and
+	// after a restart, as real salts are. The default is random.
+	MockSecret string
 	// MaxConnections bounds the authenticated connections.
 	MaxConnections int
-	Logger         *slog.Logger
+	// MaxHandshakes bounds the sockets beyond MaxConnections, which are logging in or cancelling.
+	MaxHandshakes int
+	Logger        *slog.Logger
 }
 
 // Server accepts client connections.
 type Server struct {
-	config Config
-	// mockSecret derives the salts that are shown for unknown roles.
-	mockSecret string
-	ctx        context.Context
-	cancel     context.CancelFunc
-	monitor    sync.WaitGroup
-	handlers   sync.WaitGroup
+	config   Config
+	ctx      context.Context
+	cancel   context.CancelFunc
+	monitor  sync.WaitGroup
+	handlers sync.WaitGroup
 
 	mutex sync.Mutex
 	// sessions maps each open socket to its session, which is nil during the handshake.
@@ -69,8 +72,10 @@ type Server struct {
 // NewServer returns a server that must be closed.
 func NewServer(config Config) *Server {
 	config.MaxConnections = min(cmp.Or(config.MaxConnections, DefaultMaxConnections), sql.MaxSessions)
+	config.MaxHandshakes = cmp.Or(config.MaxHandshakes, DefaultMaxHandshakes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	s := &Server{config: config, mockSecret: rand.Text(), sessions: map[net.Conn]*sql.Session{}}
+	config.MockSecret = cmp.Or(config.MockSecret, rand.Text())
+	s := &Server{config: config, sessions: map[net.Conn]*sql.Session{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.monitor.Go(s.watchDisconnects)
 	return s
@@ -100,7 +105,7 @@ func (s *Server) Serve(listener net.Listener) {
 func (s *Server) startHandler(socket net.Conn) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isDraining || len(s.sessions) >= s.config.MaxConnections+maxHandshakes {
+	if s.isDraining || len(s.sessions) >= s.config.MaxConnections+s.config.MaxHandshakes {
 		return false
 	}
 	s.sessions[socket] = nil

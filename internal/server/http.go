@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/status"
@@ -51,6 +52,7 @@ func (n *instance) serveHTTP(listener net.Listener) {
 		BaseContext: func(net.Listener) context.Context { return n.ctx },
 		ErrorLog:    slog.NewLogLogger(n.Logger.Handler(), slog.LevelDebug),
 	}
+	listener = netutil.LimitListener(listener, n.computeDescriptorBudget().httpConnections)
 	if _, clientTLS := n.getTLSConfigs(); clientTLS != nil {
 		listener = tls.NewListener(listener, clientTLS)
 	}

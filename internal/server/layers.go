@@ -175,9 +175,14 @@ func (n *instance) openSQL(self *identity, l *layers) {
 	})
 	n.addCloser(l.sqlEngine.Close)
 	_, clientTLS := n.getTLSConfigs()
+	descriptors := n.computeDescriptorBudget()
+	if descriptors.sessions < n.getRequestedConnections() {
+		n.Logger.Warn("the limit on open files lowers --max-connections", "max_connections", descriptors.sessions)
+	}
 	l.sqlServer = pgwire.NewServer(pgwire.Config{
 		Engine: l.sqlEngine, TLS: clientTLS, TrustRolesWithoutPassword: clientTLS == nil,
-		MaxConnections: n.MaxConnections, Logger: n.Logger,
+		MaxConnections: descriptors.sessions, MaxHandshakes: descriptors.handshakes,
+		MockSecret: self.cluster, Logger: n.Logger,
 	})
 	n.addCloser(l.sqlServer.Close)
 }
