@@ -121,6 +121,24 @@ func (r Row) appendField(field *FieldReader) Row {
 	return r.AppendInt(field.Column, field.Int)
 }
 
+// RetainColumns returns r without the fields that isRetained rejects. It copies r only if there are any.
+func (r Row) RetainColumns(isRetained func(ColumnID) bool) Row {
+	var retained Row
+	fields := r.Fields()
+	for unread := fields.rest; fields.Next(); unread = fields.rest {
+		switch isKept := isRetained(fields.Column); {
+		case isKept && retained != nil:
+			retained = retained.appendField(&fields)
+		case !isKept && retained == nil:
+			retained = bytes.Clone(r[:len(r)-len(unread)])
+		}
+	}
+	if retained == nil {
+		return r
+	}
+	return retained
+}
+
 // ReplaceColumns builds, in buffer's capacity, the row with columns from source and the rest from row.
 func ReplaceColumns(buffer []byte, row, source Row, columns ColumnSet) Row {
 	result := NewRow(buffer)

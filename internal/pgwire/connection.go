@@ -170,6 +170,8 @@ func (c *connection) handleMessage(kind byte, fields fieldReader) (err error) {
 		return c.handleClose(fields)
 	case syncMessage:
 		return c.session.Sync()
+	case flushMessage:
+		return c.session.StartBoundPortals()
 	case functionCallMessage:
 		return pgerror.Unsupported("the FunctionCall message")
 	}
@@ -247,13 +249,19 @@ func (c *connection) handleExecute(fields fieldReader) error {
 	if err := fields.checkEnd("Execute"); err != nil {
 		return err
 	}
-	// A client may expect no response before it sends Sync or Flush, so it is safe to wait for the
-	// next message. Sync makes this statement the last of its implicit transaction.
-	next := c.reader.peekKind()
-	if c.reader.err != nil {
-		return c.reader.err
+	// Sync makes this statement the last of its implicit transaction.
+	isLast, err := c.IsSyncNext()
+	if err != nil {
+		return err
 	}
-	return c.session.Execute(portal, int64(max(maxRows, 0)), next == syncMessage)
+	return c.session.Execute(portal, int64(max(maxRows, 0)), isLast)
+}
+
+// IsSyncNext implements sql.Client. A client of the extended protocol may expect no response before it
+// sends Sync or Flush, so it is safe to wait.
+func (c *connection) IsSyncNext() (bool, error) {
+	next := c.reader.peekKind()
+	return next == syncMessage, c.reader.err
 }
 
 func (c *connection) handleClose(fields fieldReader) error {

@@ -31,6 +31,8 @@ type Client interface {
 
 	// StartCopyIn flushes the output and returns the data that the client then sends.
 	StartCopyIn(isBinary bool, columnCount int) (io.Reader, error)
+	// IsSyncNext waits for the next message, and reports whether it is Sync.
+	IsSyncNext() (bool, error)
 	StartCopyOut(isBinary bool, columnCount int)
 	WriteCopyData(data []byte)
 	FinishCopyOut()

@@ -32,7 +32,7 @@ func (s *Session) runBackupCopy(st *step, node *pg_query.CopyStmt) (completion, 
 }
 
 func (s *Session) checkBackupPrivilege() error {
-	if !s.catalog.IsSuperuser(s.settings.getUser()) {
+	if !s.isSuperuser() {
 		return pgerror.New(pgerrcode.InsufficientPrivilege, "must be superuser to back up or restore a cluster")
 	}
 	return nil

@@ -101,7 +101,14 @@ func (s *Session) runCopyFrom(st *step, node *pg_query.CopyStmt) (completion, er
 		return completion{}, err
 	}
 	rowCount, err := load.loader.Finish()
-	return completion{command: "COPY", rowCount: rowCount}, load.locateLoaderError(err)
+	if err != nil {
+		return completion{}, load.locateLoaderError(err)
+	}
+	if st.portal != nil {
+		// The protocol ignores a Sync before CopyDone, so only one after it ends the transaction.
+		st.isLast, err = s.client.IsSyncNext()
+	}
+	return completion{command: "COPY", rowCount: rowCount}, err
 }
 
 func (l *copyLoad) addRows(reader *copyformat.Reader) error {

@@ -162,8 +162,7 @@ func (s *Session) finishStatement(st *step, outcome completion) error {
 	s.collectRoundTrips()
 	s.work.rowCount = max(outcome.rowCount, 0)
 	if outcome.staleTimestamp != 0 {
-		s.lastReadTimestamp = outcome.staleTimestamp
-		s.client.WriteParameterStatus("last_read_timestamp", s.formatLastReadTimestamp())
+		s.reportReadTimestamp(outcome.staleTimestamp)
 	}
 	switch {
 	case outcome.isSuspended:
@@ -174,6 +173,11 @@ func (s *Session) finishStatement(st *step, outcome completion) error {
 		s.client.WriteCommandTag(outcome.command, outcome.rowCount)
 	}
 	return nil
+}
+
+func (s *Session) reportReadTimestamp(timestamp hlc.Timestamp) {
+	s.lastReadTimestamp = timestamp
+	s.client.WriteParameterStatus("last_read_timestamp", s.formatLastReadTimestamp())
 }
 
 // runPlanned runs p, a query or DML statement, as the response to st.
@@ -291,7 +295,13 @@ func (s *Session) getStatementOptions(staleness time.Duration) kv.StatementOptio
 // beginStatement starts a statement that uses data, and reads the schema. The first one of a
 // transaction begins the kv.Txn, with options.
 func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness time.Duration) error {
-	if s.execution.Txn == nil {
+	if writes && !s.currentStep.isAlone && s.hasBoundPortals() {
+		if err := s.startBoundPortals(); err != nil {
+			return err
+		}
+	}
+	isFirst := s.execution.Txn == nil
+	if isFirst {
 		s.beginTxn(options)
 	} else if writes {
 		if err := s.bufferPortals(false); err != nil {
@@ -307,13 +317,22 @@ func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness t
 	if err != nil {
 		return err
 	}
+	if !t.hasChangedSchema {
+		t.baseCatalog = catalog
+	}
+	// A bounded-stale statement may have restarted at a snapshot before a REVOKE.
+	if !isFirst {
+		if catalog, err = s.applyAccessChanges(catalog, staleness); err != nil {
+			return err
+		}
+	}
 	return s.adoptCatalog(catalog, staleness)
 }
 
 func (s *Session) adoptCatalog(catalog *schema.Catalog, staleness time.Duration) error {
-	if s.setCatalog(catalog); s.isLoginUnverified {
-		s.isLoginUnverified = staleness > 0
-		return s.verifyLogin()
+	s.setCatalog(catalog)
+	if s.isLoginUnverified {
+		return s.verifyLogin(staleness)
 	}
 	return nil
 }

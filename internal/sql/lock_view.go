@@ -2,7 +2,6 @@ package sql
 
 import (
 	"regionsql/internal/kv"
-	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
 )
@@ -98,7 +97,7 @@ func (s *Session) describeLockedKey(row *lockRow, index *table.Index, key []byte
 	if home := kv.GetPartition(key).Home; home != kv.GlobalHome {
 		row.homeRegion = types.NewString(s.execution.Regions[home-1])
 	}
-	if s.catalog.HasPrivilege(s.settings.getUser(), relation, schema.Select) {
+	if s.catalog.CanReadRows(s.settings.getUser(), relation) {
 		row.key = types.NewString(index.FormatKeyValues(&s.execution.Env, key[kv.IndexPrefixLength:]))
 	}
 }

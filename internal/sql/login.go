@@ -20,8 +20,9 @@ import (
 )
 
 // A node that cannot read the current roles within freshLoginTimeout authenticates against roles at
-// most maxLoginStaleness old, so that a cut-off region still serves bounded-stale queries. The
-// session's statements check the role again, up to the first fresh one.
+// most maxLoginStaleness old, so that a cut-off region still serves bounded-stale queries. The setting
+// max_login_staleness, which those roles determine, is the actual bound. The session's statements check
+// it and the role again, up to the first fresh one.
 const (
 	freshLoginTimeout = 500 * time.Millisecond
 	maxLoginStaleness = time.Hour
@@ -112,15 +113,29 @@ func (l *Login) OpenSession(client Client, address net.Addr, maxConnections int)
 	if err := s.applyStartupSettings(l.parameters); err != nil {
 		return nil, err
 	}
+	if l.isStale {
+		if err := s.verifyLogin(maxLoginStaleness); err != nil {
+			return nil, err
+		}
+	}
 	rand.Read(s.cancelKey[:])
 	l.engine.addSession(s)
 	s.reportSettings()
 	return s, nil
 }
 
-// verifyLogin ends a session that logged in on stale roles if its password has since been changed.
-func (s *Session) verifyLogin() error {
-	if role := s.catalog.GetRole(s.loginRole.OID); role == nil || !role.CanLogin || role.Verifier != s.loginRole.Verifier {
+// verifyLogin checks a login on stale roles again, for a statement that allows staleness. It ends the
+// session if the role has since been dropped or its password changed. It returns 58R01 if this node
+// has been cut off for longer than max_login_staleness, and so cannot tell.
+func (s *Session) verifyLogin(staleness time.Duration) error {
+	staleness = min(staleness, s.settings.maxLoginStaleness)
+	catalog, err := s.engine.readCatalog(s.execution.Ctx, s.getStatementOptions(staleness))
+	if err != nil {
+		return err
+	}
+	s.isLoginUnverified = staleness > 0
+	role := catalog.GetRole(s.loginRole.OID)
+	if role == nil || !role.CanLogin || role.Verifier != s.loginRole.Verifier {
 		s.Terminate(NewPasswordError(s.loginRole.Name))
 	}
 	return s.GetTermination()

@@ -201,14 +201,99 @@ func (s *Session) bufferPortals(holdableOnly bool) error {
 	if !s.transaction.hasSuspendedPortals {
 		return nil
 	}
-	for _, p := range append(slices.Collect(maps.Values(s.portals)), &s.unnamedPortal) {
+	for _, p := range s.listPortals() {
 		if p.result.cursor != nil && (p.isHoldable || !holdableOnly) {
 			s.resumeResult(&p.result)
-			if err := s.bufferAllRows(&p.result); err != nil {
+			if err := s.bufferAllRows(&p.result); err != nil && !isRowError(err) {
 				return convertRestart(err)
 			}
 		}
 	}
 	s.transaction.hasSuspendedPortals = holdableOnly
 	return nil
+}
+
+// holdCursors prepares the WITH HOLD cursors for the commit, which fails if any of their rows does.
+func (s *Session) holdCursors() error {
+	if err := s.bufferPortals(true); err != nil || len(s.portals) == 0 {
+		return err
+	}
+	for _, p := range s.portals {
+		if p.isHoldable && isRowError(p.result.err) {
+			return p.result.err
+		}
+	}
+	return nil
+}
+
+func (s *Session) listPortals() []*portal {
+	return append(slices.Collect(maps.Values(s.portals)), &s.unnamedPortal)
+}
+
+// needsSnapshot reports whether p is a query of tables that has been bound but not started.
+func (p *portal) needsSnapshot() bool {
+	if p.hasRun || p.prepared == nil || p.prepared.plan == nil {
+		return false
+	}
+	return !p.prepared.plan.Writes && len(p.prepared.plan.Accesses) > 0
+}
+
+// StartBoundPortals gives each query that has been bound but not executed its snapshot, which in
+// PostgreSQL is that of the Bind. Execute usually follows at once, so this is put off until the
+// difference could be observed: before a write, and before the client learns that the Bind has completed.
+func (s *Session) StartBoundPortals() error {
+	if !s.hasBoundPortals() || s.transaction.phase == phaseFailed {
+		return nil
+	}
+	if err := s.markActive(s.activity.query); err != nil {
+		return err
+	}
+	defer s.stopTimer()
+	if s.transaction.phase == phaseIdle {
+		s.startTransaction()
+	}
+	return s.startBoundPortals()
+}
+
+func (s *Session) hasBoundPortals() bool {
+	if len(s.portals) == 0 {
+		return s.unnamedPortal.needsSnapshot()
+	}
+	return slices.ContainsFunc(s.listPortals(), (*portal).needsSnapshot)
+}
+
+func (s *Session) startBoundPortals() error {
+	s.replay.reset(true) // A replay would not compute their rows again.
+	for _, p := range s.listPortals() {
+		if !p.needsSnapshot() {
+			continue
+		}
+		p.hasRun = true
+		if err := repeatOnRestart(func() error { return s.startPortal(p) }); err != nil {
+			p.result.close()
+			p.result = result{err: err}
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Session) startPortal(p *portal) error {
+	p.result.close()
+	values, err := s.openPlan(&step{}, p.prepared, p.parameters)
+	if err != nil {
+		return err
+	}
+	if p.result, err = s.startPlan(p.prepared, values); err != nil {
+		return err
+	}
+	if p.prepared.plan.HasSideEffects {
+		err = s.pinResult(&p.result)
+	} else {
+		err = s.suspendResult(&p.result, false)
+	}
+	if err == nil && p.result.options.MaxStaleness > 0 {
+		s.reportReadTimestamp(s.execution.Txn.ReadTimestamp())
+	}
+	return err
 }

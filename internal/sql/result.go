@@ -89,13 +89,29 @@ func (s *Session) bufferAllRows(r *result) error {
 	return r.err
 }
 
+// isRowError reports whether err arose from evaluating one row. A portal that reads ahead keeps such an
+// error until the client fetches that row, as the client may never do so.
+func isRowError(err error) bool {
+	code := pgerror.GetCode(err)
+	return pgerrcode.IsDataException(code) || pgerrcode.IsCardinalityViolation(code) ||
+		pgerrcode.IsSyntaxErrororAccessRuleViolation(code) || pgerrcode.IsFeatureNotSupported(code)
+}
+
 // suspendResult prepares r to be read during later statements.
 func (s *Session) suspendResult(r *result, writes bool) error {
 	if writes {
 		return s.bufferAllRows(r)
 	}
-	if err := r.bufferRows(prefetchBytes); err != nil || r.cursor == nil {
+	if err := r.bufferRows(prefetchBytes); err != nil && !isRowError(err) {
 		return err
+	}
+	return s.pinResult(r)
+}
+
+// pinResult makes the rows that r has yet to compute those of the current snapshot.
+func (s *Session) pinResult(r *result) error {
+	if r.cursor == nil {
+		return nil
 	}
 	s.transaction.hasSuspendedPortals = true
 	return s.execution.Txn.FixSnapshot(s.execution.Ctx)

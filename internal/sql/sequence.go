@@ -20,7 +20,7 @@ type sequenceValue struct {
 
 // sequenceMark is a state of sessionSequences to which a retry returns.
 type sequenceMark struct {
-	// values holds currval by sequence, and lastval at 0.
+	// values holds currval by sequence. At 0 it holds the OID of the latest nextval, whose currval is lastval.
 	values    map[schema.OID]int64
 	usedDraws int
 }
@@ -99,13 +99,16 @@ func (s *Session) NextSequenceValue(ctx context.Context, oid schema.OID) (int64,
 	value, err := s.drawValue(ctx, relation)
 	if err == nil {
 		s.sequences.setValue(oid, value)
-		s.sequences.setValue(0, value)
+		s.sequences.setValue(0, int64(oid))
 	}
 	return value, err
 }
 
 // GetSequenceValue implements builtin.Session.
 func (s *Session) GetSequenceValue(oid schema.OID) (int64, error) {
+	if latest := schema.OID(s.sequences.values[0]); oid == 0 && s.catalog.GetTable(latest) != nil {
+		oid = latest
+	}
 	subject := "lastval"
 	if oid != 0 {
 		relation, err := s.getSequence(oid, schema.Usage|schema.Select)
@@ -114,7 +117,7 @@ func (s *Session) GetSequenceValue(oid schema.OID) (int64, error) {
 		}
 		subject = `currval of sequence "` + relation.Name + `"`
 	}
-	if value, ok := s.sequences.values[oid]; ok {
+	if value, ok := s.sequences.values[oid]; ok && oid != 0 {
 		return value, nil
 	} else if s.proxy != nil {
 		return 0, errNotForwardable

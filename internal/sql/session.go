@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -163,8 +164,16 @@ func (s *Session) SessionUser() string { return s.getRoleName(s.settings.session
 
 // SearchPath implements builtin.Session.
 func (s *Session) SearchPath() (names []string) {
-	for _, namespace := range s.resolver.ListSearchedNamespaces() {
-		names = append(names, namespace.Name)
+	searched := s.resolver.ListSearchedNamespaces()
+	for _, name := range s.settings.searchPath {
+		isSystem := schema.IsSystemNamespace(name)
+		if name == "$user" {
+			name = s.CurrentUser()
+		}
+		isUsable := isSystem || slices.Contains(searched, s.catalog.FindNamespace(s.database.OID, name))
+		if isUsable && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
 	}
 	return names
 }

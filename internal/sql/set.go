@@ -61,6 +61,8 @@ func (s *Session) formatSetting(values *settings, name string) (string, error) {
 		return s.engine.config.Version, nil
 	case "session_authorization":
 		return s.getRoleName(values.sessionRole), nil
+	case "transaction_deferrable":
+		return formatBoolean(s.transaction.isDeferrable), nil
 	case "transaction_read_only":
 		return formatBoolean(s.transaction.isReadOnly), nil
 	}
@@ -103,15 +105,31 @@ func (s *Session) SetSetting(name, value string, isLocal bool) error {
 	return s.changeSetting(name, value, getScope(isLocal))
 }
 
-// checkStoredSetting validates ALTER ROLE ... SET and ALTER DATABASE ... SET.
+// checkStoredSetting validates ALTER ROLE ... SET and ALTER DATABASE ... SET. Only a superuser may
+// store a value that it could not SET.
 func (s *Session) checkStoredSetting(name, value string) error {
 	definition, err := findSetting(strings.ToLower(name))
 	if err != nil {
 		return err
-	} else if definition.isRestricted && !s.catalog.IsSuperuser(s.settings.getUser()) {
-		return s.checkScope(definition, s.settings, scopeSession)
 	}
-	_, err = s.settings.withValue(definition, value)
+	changed, err := s.settings.withValue(definition, value)
+	if err != nil || s.isSuperuser() {
+		return err
+	}
+	return s.checkScope(definition, changed, scopeSession)
+}
+
+// checkStoredSettingReset keeps a role from removing a limit that a superuser has set.
+func (s *Session) checkStoredSettingReset(name string) error {
+	if definition := settingsByName[name]; definition != nil && definition.isRestricted && !s.isSuperuser() {
+		return newRestrictedSettingError(name)
+	}
+	return nil
+}
+
+func newRestrictedSettingError(name string) error {
+	err := pgerror.New(pgerrcode.InsufficientPrivilege, `permission denied to set parameter "%s"`, name)
+	err.Hint = "A superuser can set it for new connections with ALTER ROLE ... SET."
 	return err
 }
 
@@ -127,8 +145,11 @@ func (s *Session) changeSetting(name, value string, scope settingScope) error {
 	if err := s.checkScope(definition, current, scope); err != nil {
 		return err
 	}
-	if definition.name == "transaction_read_only" {
+	switch definition.name {
+	case "transaction_read_only":
 		return s.setReadOnly(current.values[definition.name] == "on")
+	case "transaction_deferrable":
+		return s.setDeferrable(current.values[definition.name] == "on")
 	}
 	committed := current
 	if scope == scopeTransaction {
@@ -142,21 +163,31 @@ func (s *Session) changeSetting(name, value string, scope settingScope) error {
 	return nil
 }
 
+// checkScope returns 42501 if the user may not give the setting its value in changed for scope.
 func (s *Session) checkScope(definition *settingDefinition, changed *settings, scope settingScope) error {
-	var err *pgerror.Error
 	switch {
 	case scope == scopeStored:
-		return nil
 	case definition.isRestricted:
-		err = pgerror.New(pgerrcode.InsufficientPrivilege, `permission denied to set parameter "%s"`, definition.name)
-		err.Hint = "A superuser can set it for new connections with ALTER ROLE ... SET."
-	case definition.name == "max_staleness" && scope == scopeSession && changed.maxStaleness > 0 && changed.values["allow_connection_staleness"] != "on":
-		err = pgerror.New(pgerrcode.InsufficientPrivilege, "max_staleness for a whole connection needs the role setting allow_connection_staleness = on")
-		err.Hint = "A transaction pooler would hand the setting to other clients. Use SET LOCAL or the hint /*+ max_staleness(5s) */."
-	default:
-		return nil
+		return newRestrictedSettingError(definition.name)
+	case definition.name == admissionControlSetting:
+		if !changed.hasAdmissionControl && s.settings.hasAdmissionControl && !s.mayDisableAdmissionControl() {
+			return newRestrictedSettingError(definition.name)
+		}
+	case definition.name == "max_staleness" && scope == scopeSession:
+		if changed.maxStaleness > 0 && changed.values["allow_connection_staleness"] != "on" {
+			return &pgerror.Error{
+				Code:    pgerrcode.InsufficientPrivilege,
+				Message: "max_staleness for a whole connection needs the role setting allow_connection_staleness = on",
+				Hint: "A transaction pooler would hand the setting to other clients. " +
+					"Use SET LOCAL or the hint /*+ max_staleness(5s) */.",
+			}
+		}
 	}
-	return err
+	return nil
+}
+
+func (s *Session) mayDisableAdmissionControl() bool {
+	return s.isSuperuser() || s.startupSettings != nil && !s.startupSettings.hasAdmissionControl
 }
 
 func isRoleSetting(name string) bool { return name == "role" || name == "session_authorization" }
@@ -206,8 +237,8 @@ func (s *Session) resetAllSettings() error {
 func (s *Session) applyTransactionModes(modes []*pg_query.Node, prefix string, scope settingScope) error {
 	for _, node := range modes {
 		mode := node.GetDefElem()
-		if mode.GetDefname() != "transaction_read_only" {
-			continue // Every transaction is serializable, and a read-only one never fails in a conflict.
+		if mode.GetDefname() == "transaction_isolation" {
+			continue // Every transaction is serializable.
 		}
 		if err := s.changeSetting(prefix+mode.Defname, formatBoolean(mode.Arg.GetAConst().GetIval().GetIval() != 0), scope); err != nil {
 			return err
@@ -221,7 +252,7 @@ func (s *Session) runSet(st *step, node *pg_query.VariableSetStmt) (completion, 
 	if node.IsLocal && st.isAlone {
 		s.writeNotice("WARNING", newNoBlockError("SET LOCAL"))
 	}
-	if isRoleSetting(name) {
+	if isRoleSetting(name) || name == admissionControlSetting {
 		if err := s.refreshCatalog(0); err != nil {
 			return completion{}, err
 		}

@@ -30,10 +30,13 @@ type settingDefinition struct {
 	isRestricted bool
 }
 
+// admissionControlSetting may be turned off by a superuser only.
+const admissionControlSetting = "admission_control"
+
 var isolationLevels = []string{"serializable", "repeatable read", "read committed", "read uncommitted"}
 
 var settingDefinitions = []settingDefinition{
-	{name: "admission_control", defaultValue: "on", apply: acceptFlag(func(c *settings) *bool { return &c.hasAdmissionControl })},
+	{name: admissionControlSetting, defaultValue: "on", apply: acceptFlag(func(c *settings) *bool { return &c.hasAdmissionControl })},
 	{name: "allow_connection_staleness", defaultValue: "off", apply: acceptBoolean, isRestricted: true},
 	{name: "application_name", apply: acceptText, isReported: true},
 	{name: "client_min_messages", defaultValue: "notice",
@@ -50,6 +53,8 @@ var settingDefinitions = []settingDefinition{
 	{name: "lock_timeout", defaultValue: "0", apply: acceptDuration(func(c *settings) *time.Duration { return &c.lockTimeout })},
 	{name: "log_min_duration_statement", defaultValue: "2s", isRestricted: true,
 		apply: acceptDuration(func(c *settings) *time.Duration { return &c.slowStatementDuration })},
+	{name: "max_login_staleness", defaultValue: "5min", isRestricted: true,
+		apply: acceptDuration(func(c *settings) *time.Duration { return &c.maxLoginStaleness })},
 	{name: "max_staleness", defaultValue: "0", apply: acceptDuration(func(c *settings) *time.Duration { return &c.maxStaleness })},
 	{name: "role", defaultValue: "none", apply: acceptText},
 	{name: "search_path", defaultValue: `"$user", public`, apply: applySearchPath},
@@ -73,7 +78,8 @@ var settingDefinitions = []settingDefinition{
 
 	// Settings for features that do not exist here, so that any value holds.
 	{name: "check_function_bodies", defaultValue: "on", apply: acceptBoolean},
-	{name: "default_transaction_deferrable", defaultValue: "off", apply: acceptBoolean},
+	{name: "default_transaction_deferrable", defaultValue: "off",
+		apply: acceptFlag(func(c *settings) *bool { return &c.isDeferrableByDefault })},
 	{name: "escape_string_warning", defaultValue: "on", apply: acceptBoolean},
 	{name: "jit", defaultValue: "off", apply: acceptBoolean},
 	{name: "maintenance_work_mem", defaultValue: "64MB", apply: acceptText},

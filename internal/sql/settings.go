@@ -37,10 +37,12 @@ type settings struct {
 
 	statementTimeout, lockTimeout, unavailableTimeout time.Duration
 	idleTransactionTimeout, idleSessionTimeout        time.Duration
+	maxLoginStaleness                                 time.Duration
 	maxStaleness, slowStatementDuration               time.Duration
 
 	memoryLimit                              int64
 	hasISOIntervals, isDayFirst              bool
+	isDeferrableByDefault                    bool
 	commitsDirectly                          bool
 	constraintModes                          exec.ConstraintModes
 	floatDigitsDropped                       int

@@ -8,6 +8,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/sql/schema"
 )
 
 // maxSavepoints bounds the savepoints that exist at one time in a transaction.
@@ -29,6 +30,8 @@ const (
 type transaction struct {
 	phase      phase
 	isReadOnly bool
+	// isDeferrable is only reported: a read-only transaction never fails in a conflict.
+	isDeferrable bool
 	// initialSettings are restored by a rollback.
 	initialSettings *settings
 	// savepoints is shared with the replayLog, so its elements are never overwritten.
@@ -38,6 +41,11 @@ type transaction struct {
 	statementOptions                                                 kv.StatementOptions
 	// countedRoundTrips is the part of Txn.Stats that Session.work already includes.
 	countedRoundTrips int
+
+	// baseCatalog is the committed schema at the snapshot: it lacks the transaction's own changes.
+	baseCatalog      *schema.Catalog
+	hasChangedSchema bool
+	overlay          accessOverlay
 }
 
 // restorableState is the session state that a rollback to a savepoint restores.
@@ -62,7 +70,10 @@ func (s *Session) restoreState(state restorableState) {
 }
 
 func (s *Session) startTransaction() {
-	s.transaction = transaction{phase: phaseImplicit, isReadOnly: s.settings.isReadOnlyByDefault, initialSettings: s.settings}
+	s.transaction = transaction{
+		phase: phaseImplicit, initialSettings: s.settings,
+		isReadOnly: s.settings.isReadOnlyByDefault, isDeferrable: s.settings.isDeferrableByDefault,
+	}
 }
 
 func (s *Session) beginTxn(options kv.TxnOptions) {
@@ -71,7 +82,7 @@ func (s *Session) beginTxn(options kv.TxnOptions) {
 	options.ReadOnly = options.ReadOnly || t.isReadOnly && len(t.savepoints) == 0
 	options.ProcessID, options.CommitsDirectly = s.pid, s.settings.commitsDirectly
 	s.execution.Txn = s.store.Begin(options)
-	t.countedRoundTrips = 0
+	t.countedRoundTrips, t.hasChangedSchema = 0, false
 	for i := range t.savepoints {
 		t.savepoints[i].position = s.execution.Txn.Savepoint()
 	}
@@ -108,7 +119,7 @@ func (s *Session) commitTransaction() error {
 	t := &s.transaction
 	t.phase = phaseImplicit
 	if txn := s.execution.Txn; txn != nil {
-		if err := s.bufferPortals(true); err != nil {
+		if err := s.holdCursors(); err != nil {
 			return err
 		}
 		if err := s.verifyDeferredKeys(noDeferral); err != nil {
@@ -161,6 +172,8 @@ func (s *Session) Sync() error {
 	switch s.transaction.phase {
 	case phaseImplicit:
 		return s.runStep(step{})
+	case phaseExplicit:
+		return s.StartBoundPortals()
 	case phaseIdle:
 		s.closePortals(func(p *portal) bool { return !p.isHeld })
 	}
@@ -239,7 +252,20 @@ func (s *Session) setReadOnly(isReadOnly bool) error {
 	if s.transaction.isReadOnly && !isReadOnly && s.execution.Txn != nil {
 		return pgerror.New(pgerrcode.ActiveSQLTransaction, "transaction read-write mode must be set before any query")
 	}
+	if s.transaction.isReadOnly && !isReadOnly && len(s.transaction.savepoints) > 0 {
+		return pgerror.New(pgerrcode.ActiveSQLTransaction,
+			"cannot set transaction read-write mode inside a read-only transaction")
+	}
 	s.transaction.isReadOnly = isReadOnly
+	return nil
+}
+
+func (s *Session) setDeferrable(isDeferrable bool) error {
+	if s.execution.Txn != nil || len(s.transaction.savepoints) > 0 {
+		return pgerror.New(pgerrcode.ActiveSQLTransaction,
+			"SET TRANSACTION [NOT] DEFERRABLE must be called before any query or savepoint")
+	}
+	s.transaction.isDeferrable = isDeferrable
 	return nil
 }
 
@@ -249,7 +275,7 @@ func (s *Session) endBlock(commits, chains bool) error {
 	} else if s.transaction.phase == phaseImplicit {
 		s.writeNotice("WARNING", pgerror.New(pgerrcode.NoActiveSQLTransaction, "there is no transaction in progress"))
 	}
-	isReadOnly := s.transaction.isReadOnly
+	isReadOnly, isDeferrable := s.transaction.isReadOnly, s.transaction.isDeferrable
 	if !commits {
 		s.rollBackTransaction()
 	} else if err := s.commitTransaction(); err != nil {
@@ -257,7 +283,8 @@ func (s *Session) endBlock(commits, chains bool) error {
 	}
 	if chains {
 		s.startTransaction()
-		s.transaction.phase, s.transaction.isReadOnly, s.execution.TransactionTime = phaseExplicit, isReadOnly, s.execution.StatementTime
+		s.transaction.isReadOnly, s.transaction.isDeferrable = isReadOnly, isDeferrable
+		s.transaction.phase, s.execution.TransactionTime = phaseExplicit, s.execution.StatementTime
 	}
 	return nil
 }
@@ -302,6 +329,7 @@ func (s *Session) releaseSavepoint(name string) error {
 	if err != nil {
 		return err
 	}
+	s.transaction.isReadOnly = s.transaction.savepoints[index].state.isReadOnly
 	s.truncateSavepoints(index)
 	for _, p := range s.portals {
 		p.savepointCount = min(p.savepointCount, index)

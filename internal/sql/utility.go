@@ -116,11 +116,12 @@ func (s *Session) runSchemaChange(st *step, node *pg_query.Node) (completion, er
 	}
 	change, err := s.engine.schemaChanges.Execute(&ddl.Request{
 		Context: &s.execution, Environment: s.newEnvironment(st.prepared.statement.Source), Statement: node,
-		IsImplicit: st.isAlone, CheckSetting: s.checkStoredSetting,
+		IsImplicit: st.isAlone, CheckSetting: s.checkStoredSetting, CheckSettingReset: s.checkStoredSettingReset,
 	})
 	if err != nil {
 		return completion{}, err
 	}
+	s.transaction.hasChangedSchema = true
 	for _, notice := range change.Notices {
 		s.writeNotice("NOTICE", notice)
 	}

@@ -106,7 +106,7 @@ func (s *Session) listActivity() (rows [][]types.Value) {
 
 // listStatistics shows the statements of all roles, so it is empty for all but superusers.
 func (s *Session) listStatistics() (rows [][]types.Value) {
-	if !s.catalog.IsSuperuser(s.settings.getUser()) {
+	if !s.isSuperuser() {
 		return nil
 	}
 	for _, t := range s.engine.statistics.list() {

@@ -28,7 +28,7 @@ func listRanges(c *exec.Context) (rows [][]types.Value, err error) {
 	resolver, reports := getResolver(&c.Context), getController(&c.Context).CollectReports(c.Ctx)
 	for _, relation := range resolver.Catalog.ListTables(resolver.Database) {
 		// Boundaries are values of rows.
-		if relation.Kind != schema.TableKind || !resolver.Catalog.HasPrivilege(resolver.User, relation, schema.Select) {
+		if relation.Kind != schema.TableKind || !resolver.Catalog.CanReadRows(resolver.User, relation) {
 			continue
 		}
 		layout := table.NewLayout(relation, c.Regions)

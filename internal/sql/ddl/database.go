@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -112,8 +113,11 @@ func (s *statement) applySetting(settings map[string]string, set *pg_query.Varia
 	name, values := strings.ToLower(set.Name), listStrings(set.Args)
 	switch set.Kind {
 	case pg_query.VariableSetKind_VAR_RESET_ALL:
-		return nil
+		// As in PostgreSQL, the settings that the user may not change stay.
+		maps.DeleteFunc(settings, func(name, _ string) bool { return s.CheckSettingReset(name) == nil })
+		return settings
 	case pg_query.VariableSetKind_VAR_RESET, pg_query.VariableSetKind_VAR_SET_DEFAULT:
+		pgerror.Raise(s.CheckSettingReset(name))
 		delete(settings, name)
 		return settings
 	}

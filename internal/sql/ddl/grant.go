@@ -11,6 +11,7 @@ import (
 	"regionsql/internal/sql/schema"
 )
 
+// checkGrantor checks the GRANTED BY of a membership, which records no grantor.
 func (s *statement) checkGrantor(grantor *pg_query.RoleSpec) {
 	rejectIf(grantor != nil && s.resolveRole(grantor).OID != s.user && !s.getUser().Superuser, "GRANTED BY another role")
 }
@@ -64,19 +65,33 @@ func resolvePrivileges(grant *pg_query.GrantStmt, target schema.Descriptor) (pri
 }
 
 func (s *statement) grantPrivileges(grant *pg_query.GrantStmt) {
-	s.checkGrantor(grant.Grantor)
+	rejectIf(grant.Grantor != nil && s.resolveRole(grant.Grantor).OID != s.user, "GRANTED BY another role")
 	for _, target := range s.listGrantTargets(grant) {
 		privileges := resolvePrivileges(grant, target)
 		grantor := s.chooseGrantor(target, privileges)
 		updateDescriptor(s, target, func(d schema.Descriptor) {
 			object := d.GetObject()
-			object.Grants = s.applyGrant(object.Grants, grant, grantor, privileges)
-			object.Grants = slices.DeleteFunc(object.Grants, func(g schema.Grant) bool { return g.Grantee == object.Owner })
+			all := schema.GetAllPrivileges(d)
+			ownerGrant := schema.Grant{Grantee: object.Owner, Privileges: all &^ object.RevokedFromOwner}
+			object.Grants = s.applyGrant(mergeGrant(object.Grants, ownerGrant), grant, grantor, privileges)
+			object.RevokedFromOwner = all
+			foldOwnerGrants(object)
 			if removeUnsupportedGrants(object) && !isCascade(grant.Behavior) {
 				pgerror.Raise(&pgerror.Error{Code: pgerrcode.DependentObjectsStillExist, Message: "dependent privileges exist", Hint: "Use CASCADE to revoke them too."})
 			}
 		})
 	}
+}
+
+// foldOwnerGrants moves the privileges that object.Grants gives to the owner out of RevokedFromOwner.
+func foldOwnerGrants(object *schema.Object) {
+	isForOwner := func(grant schema.Grant) bool { return grant.Grantee == object.Owner }
+	for _, grant := range object.Grants {
+		if isForOwner(grant) {
+			object.RevokedFromOwner &^= grant.Privileges
+		}
+	}
+	object.Grants = slices.DeleteFunc(object.Grants, isForOwner)
 }
 
 // chooseGrantor returns 0 if the user acts as the owner, or else the role whose grant option it uses.
@@ -122,12 +137,20 @@ func editGrant(grants []schema.Grant, grantee, grantor schema.OID, modify func(*
 	return slices.DeleteFunc(grants, func(g schema.Grant) bool { return g.Privileges == 0 })
 }
 
-func (s *statement) applyGrant(grants []schema.Grant, grant *pg_query.GrantStmt, grantor schema.OID, privileges schema.Privileges) []schema.Grant {
+func (s *statement) listGrantees(grant *pg_query.GrantStmt) (grantees []schema.OID) {
 	for _, node := range grant.Grantees {
 		grantee := schema.PublicRole
 		if node.GetRoleSpec().Roletype != pg_query.RoleSpecType_ROLESPEC_PUBLIC {
 			grantee = s.resolveRole(node.GetRoleSpec()).OID
-		} else if grant.IsGrant && grant.GrantOption {
+		}
+		grantees = append(grantees, grantee)
+	}
+	return grantees
+}
+
+func (s *statement) applyGrant(grants []schema.Grant, grant *pg_query.GrantStmt, grantor schema.OID, privileges schema.Privileges) []schema.Grant {
+	for _, grantee := range s.listGrantees(grant) {
+		if grantee == schema.PublicRole && grant.IsGrant && grant.GrantOption {
 			fail(pgerrcode.InvalidGrantOperation, "grant options can only be granted to roles")
 		}
 		grants = editGrant(grants, grantee, grantor, func(g *schema.Grant) {
@@ -160,6 +183,8 @@ func (s *statement) alterDefaultPrivileges(alter *pg_query.AlterDefaultPrivilege
 	updateDescriptor(s, s.getDatabase(), func(d *schema.Database) {
 		for _, creator := range creators {
 			for _, namespace := range namespaces {
+				revokesFromOwner := !alter.Action.IsGrant && slices.Contains(s.listGrantees(alter.Action), creator)
+				rejectIf(revokesFromOwner && namespace == 0, "revoking a default privilege from the owner")
 				rule := getDefaultGrant(d, schema.DefaultGrant{Creator: creator, Namespace: namespace, Kind: kind})
 				rule.Grants = s.applyGrant(rule.Grants, alter.Action, 0, privileges)
 			}
@@ -201,6 +226,7 @@ func (s *statement) applyDefaultGrants(created *schema.Table) {
 			created.Grants = mergeGrant(created.Grants, grant)
 		}
 	}
+	foldOwnerGrants(&created.Object)
 }
 
 func mergeGrant(grants []schema.Grant, added schema.Grant) []schema.Grant {

@@ -56,6 +56,8 @@ type Request struct {
 	IsImplicit bool
 	// CheckSetting validates the value of ALTER ROLE or ALTER DATABASE ... SET.
 	CheckSetting func(name, value string) error
+	// CheckSettingReset returns 42501 if the user may not remove the stored setting name.
+	CheckSettingReset func(name string) error
 }
 
 // Result is the outcome of Execute.

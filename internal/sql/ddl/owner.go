@@ -28,10 +28,9 @@ func (s *statement) setOwner(descriptor schema.Descriptor, owner *schema.Role) {
 			if grant.Grantor == owner.OID {
 				grant.Grantor = 0
 			}
-			if grant.Grantee != owner.OID {
-				object.Grants = mergeGrant(object.Grants, grant)
-			}
+			object.Grants = mergeGrant(object.Grants, grant)
 		}
+		foldOwnerGrants(object)
 	})
 	old := descriptor.GetObject()
 	for _, sequence := range s.editor.ListOwnedSequences(old.OID) {

@@ -15,16 +15,22 @@ import (
 // addOwnerGrant returns the grants of descriptor, preceded by its owner's implicit one.
 func addOwnerGrant(descriptor schema.Descriptor) []schema.Grant {
 	object := descriptor.GetObject()
-	return append([]schema.Grant{{Grantee: object.Owner, Privileges: schema.GetAllPrivileges(descriptor)}}, object.Grants...)
+	held := schema.GetAllPrivileges(descriptor) &^ object.RevokedFromOwner
+	if held == 0 {
+		return object.Grants
+	}
+	return append([]schema.Grant{{Grantee: object.Owner, Privileges: held}}, object.Grants...)
 }
 
-// listACL returns the aclitems of descriptor. An empty list means the default privileges, which
-// for a database include some for PUBLIC.
-func (s snapshot) listACL(descriptor schema.Descriptor) []string {
-	if _, isDatabase := descriptor.(*schema.Database); !isDatabase && len(descriptor.GetObject().Grants) == 0 {
-		return nil
+// listACL returns the aclitems of descriptor. NULL means the default privileges, which for a database
+// include some for PUBLIC.
+func (s snapshot) listACL(descriptor schema.Descriptor) types.Value {
+	object := descriptor.GetObject()
+	_, isDatabase := descriptor.(*schema.Database)
+	if !isDatabase && len(object.Grants) == 0 && object.RevokedFromOwner == 0 {
+		return types.Null
 	}
-	return s.formatGrants(addOwnerGrant(descriptor), descriptor.GetObject().Owner)
+	return types.NewArray(mapSlice(s.formatGrants(addOwnerGrant(descriptor), object.Owner), types.NewString))
 }
 
 func (s snapshot) formatGrants(grants []schema.Grant, grantor schema.OID) []string {

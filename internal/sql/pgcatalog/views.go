@@ -14,8 +14,8 @@ var systemViews = []struct{ name, query string }{
 		JOIN pg_catalog.pg_index ON indexrelid = c.oid JOIN pg_catalog.pg_class t ON t.oid = indrelid`},
 	{"pg_catalog.pg_sequences", `SELECT nspname AS schemaname, relname AS sequencename, pg_get_userbyid(relowner) AS sequenceowner,
 		seqtypid::regtype AS data_type, seqstart AS start_value, seqmin AS min_value, seqmax AS max_value,
-		seqincrement AS increment_by, seqcycle AS cycle, seqcache AS cache_size, NULL::int8 AS last_value` + classesWithNamespaces + `
-		JOIN pg_catalog.pg_sequence ON seqrelid = c.oid`},
+		seqincrement AS increment_by, seqcycle AS cycle, seqcache AS cache_size, last_value` + classesWithNamespaces + `
+		JOIN pg_catalog.pg_sequence ON seqrelid = c.oid LEFT JOIN regionsql.sequence_values ON sequence_id = c.oid`},
 	{"pg_catalog.pg_user", `SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,
 		rolreplication AS userepl, rolbypassrls AS usebypassrls, rolpassword AS passwd, rolvaliduntil AS valuntil,
 		rolconfig AS useconfig FROM pg_catalog.pg_roles WHERE rolcanlogin`},

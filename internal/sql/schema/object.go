@@ -29,8 +29,10 @@ type Object struct {
 	Name    string
 	Owner   OID    `json:",omitempty"`
 	Comment string `json:",omitempty"`
-	// Grants lists the privileges of roles other than Owner, who always has all of them.
+	// Grants lists the privileges of roles other than Owner.
 	Grants []Grant `json:",omitempty"`
+	// RevokedFromOwner are the privileges that Owner lacks. Owner always has all grant options.
+	RevokedFromOwner Privileges `json:",omitempty"`
 }
 
 // Descriptor is a *Database, *Namespace, *Table, *Enum or *Role.

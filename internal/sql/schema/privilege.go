@@ -135,8 +135,12 @@ func (c *Catalog) GetPrivileges(role OID, descriptor Descriptor) (held, grantabl
 	if c.GetRole(role) == nil {
 		return 0, 0
 	}
+	all := GetAllPrivileges(descriptor)
+	if c.IsSuperuser(role) {
+		return all, all
+	}
 	if c.HasPrivilegesOf(role, object.Owner) {
-		return GetAllPrivileges(descriptor), GetAllPrivileges(descriptor)
+		held, grantable = all&^object.RevokedFromOwner, all
 	}
 	for _, grant := range object.Grants {
 		if grant.Grantee == PublicRole || c.HasPrivilegesOf(role, grant.Grantee) {
@@ -150,6 +154,14 @@ func (c *Catalog) GetPrivileges(role OID, descriptor Descriptor) (held, grantabl
 func (c *Catalog) HasPrivilege(role OID, descriptor Descriptor, privileges Privileges) bool {
 	held, _ := c.GetPrivileges(role, descriptor)
 	return held&privileges != 0
+}
+
+// CanReadRows reports whether role could connect to the database of table and query it. Diagnostic
+// views show keys, which are values of rows, only to such a role.
+func (c *Catalog) CanReadRows(role OID, table *Table) bool {
+	namespace := c.GetNamespace(table.Namespace)
+	return c.HasPrivilege(role, table, Select) && c.HasPrivilege(role, namespace, Usage) &&
+		c.HasPrivilege(role, c.GetDatabase(namespace.Database), Connect)
 }
 
 // CheckPrivilege returns 42501 unless role holds at least one of privileges on descriptor.
