@@ -24,7 +24,7 @@ func Deparse(statement *pg_query.Node) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if err := checkLimits(text); err != nil {
+	if _, err := checkLimits(text); err != nil {
 		return "", err
 	}
 	parsed, err := ParseOne(text)
@@ -65,13 +65,13 @@ var getTreeVersion = sync.OnceValue(func() int32 {
 	return empty.GetVersion()
 })
 
-func deparseTree(statement *pg_query.Node) (string, error) {
+func deparseTree(statement *pg_query.Node) (text string, err error) {
 	tree := &pg_query.ParseResult{Version: getTreeVersion(), Stmts: []*pg_query.RawStmt{{Stmt: statement}}}
-	text, err := pg_query.Deparse(tree)
-	if err != nil {
-		return "", convertError(err)
-	}
-	return text, nil
+	err = callWithStack(measureDepth(tree)*deparserStackBytesPerLevel, func() (err error) {
+		text, err = pg_query.Deparse(tree)
+		return convertError(err)
+	})
+	return text, err
 }
 
 // getBuiltinName returns NAME if names is pg_catalog.NAME, or else "".

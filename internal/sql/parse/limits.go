@@ -1,6 +1,8 @@
 package parse
 
 import (
+	"strings"
+
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
@@ -11,8 +13,8 @@ const (
 	MaxSourceBytes = 16 << 20
 	// MaxTokens bounds the tokens of one query string, and so the memory of its syntax trees.
 	MaxTokens = 1 << 20
-	// MaxDepth bounds the tokens on any path from a statement's root to a leaf. The C stack
-	// overflows above 20,000.
+	// MaxDepth bounds the tokens on any path from a statement's root to a leaf, because encoding a
+	// tree takes time that is quadratic in its depth.
 	MaxDepth = 3000
 )
 
@@ -70,9 +72,11 @@ func (e *depthEstimator) addToken(current token) {
 		top.openBetweens--
 	case current.isSymbol(','), current.isWord("and"), current.isWord("or"), top.isCase && current.isWord("when"):
 		top.endSegment()
-	case current.isWord("union"), current.isWord("intersect"), current.isWord("except"), current.isWord("join"):
+	case current.isWord("union"), current.isWord("intersect"), current.isWord("except"):
 		e.chainLinks++
 		top.endSegment()
+	case current.isWord("join"):
+		e.chainLinks++ // It ends no segment, because it can also name a function or a type.
 	case current.isWord("between"):
 		top.openBetweens++
 		top.segmentTokens++
@@ -101,14 +105,26 @@ func CheckLength(source string) error {
 	return nil
 }
 
-func checkLimits(source string) error {
+// canNest reports whether t may add a level to a syntax tree other than by opening a bracket.
+func (t token) canNest() bool {
+	return t.kind == tokenWord || t.kind == tokenSymbol && !strings.Contains(",()[]", t.text)
+}
+
+// checkLimits refuses a source that exceeds a limit. The depth of the syntax tree is at most
+// proportional to nestingTokenCount, which unlike depthEstimator relies on no keyword's meaning.
+func checkLimits(source string) (nestingTokenCount int, err error) {
 	if err := CheckLength(source); err != nil {
-		return err
+		return 0, err
 	}
 	scanner, estimator := lexer{source: source}, depthEstimator{levels: make([]nestingLevel, 1, 16)}
 	var previous token
+	bracketDepth := 0
 	for range MaxTokens {
 		current, depth := scanner.next(), len(estimator.levels)
+		bracketDepth = max(bracketDepth, depth)
+		if current.canNest() {
+			nestingTokenCount++
+		}
 		switch {
 		case current.kind == tokenComment:
 			continue
@@ -121,12 +137,13 @@ func checkLimits(source string) error {
 			estimator.addToken(current)
 		}
 		if depth > MaxDepth {
-			return pgerror.New(pgerrcode.StatementTooComplex, "statement exceeds the nesting limit of %d tokens", MaxDepth)
+			return 0, pgerror.New(pgerrcode.StatementTooComplex,
+				"statement exceeds the nesting limit of %d tokens", MaxDepth)
 		}
 		if current.kind == tokenEnd {
-			return nil
+			return nestingTokenCount + bracketDepth, nil
 		}
 		previous = current
 	}
-	return pgerror.New(pgerrcode.ProgramLimitExceeded, "query string exceeds the limit of %d tokens", MaxTokens)
+	return 0, pgerror.New(pgerrcode.ProgramLimitExceeded, "query string exceeds the limit of %d tokens", MaxTokens)
 }

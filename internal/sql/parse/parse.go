@@ -1,7 +1,7 @@
 // Package parse turns SQL text into PostgreSQL's own syntax trees.
 //
 // The grammar runs in C, where a stack overflow ends the process, so all SQL text must pass through
-// this package: it validates the encoding and bounds the size and depth of the tree first.
+// this package: it validates the encoding, bounds the tree and provides a stack that is large enough.
 package parse
 
 import (
@@ -33,12 +33,9 @@ func Parse(source string) ([]Statement, error) {
 	if err := types.ValidateText(source); err != nil {
 		return nil, err
 	}
-	if err := checkLimits(source); err != nil {
-		return nil, err
-	}
-	tree, err := pg_query.Parse(source)
+	tree, err := parseTree(source)
 	if err != nil {
-		return nil, convertError(err)
+		return nil, err
 	}
 	statements := make([]Statement, len(tree.Stmts))
 	for i, raw := range tree.Stmts {
@@ -52,6 +49,18 @@ func Parse(source string) ([]Statement, error) {
 		}
 	}
 	return statements, nil
+}
+
+func parseTree(source string) (tree *pg_query.ParseResult, err error) {
+	nestingTokenCount, err := checkLimits(source)
+	if err != nil {
+		return nil, err
+	}
+	err = callWithStack(nestingTokenCount*parserStackBytesPerToken, func() (err error) {
+		tree, err = pg_query.Parse(source)
+		return convertError(err)
+	})
+	return tree, err
 }
 
 // ParseOne parses a source that holds exactly one statement.
@@ -88,6 +97,9 @@ func GetPosition(source string, location int32) int {
 }
 
 func convertError(err error) error {
+	if err == nil {
+		return nil
+	}
 	syntaxError, ok := errors.AsType[*parser.Error](err)
 	switch {
 	case ok && strings.HasPrefix(syntaxError.Message, "invalid byte sequence"), !ok && strings.Contains(err.Error(), "UTF-8"):

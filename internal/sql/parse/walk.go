@@ -38,3 +38,13 @@ func ListNodes[T proto.Message](root proto.Message) (found []T) {
 	})
 	return found
 }
+
+// measureDepth returns the number of messages on the longest path from root to a leaf.
+func measureDepth(root proto.Message) int {
+	childDepth := 0
+	WalkChildren(root, func(child proto.Message) bool {
+		childDepth = max(childDepth, measureDepth(child))
+		return false
+	})
+	return childDepth + 1
+}
