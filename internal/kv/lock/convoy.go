@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv/protocol"
 )
 
@@ -33,13 +34,12 @@ func (r *rowLock) hasDeferredHold(ignored *hold) bool {
 	})
 }
 
-func (r *rowLock) isCoolingDown() bool { return time.Now().Before(r.escrow.cooldownEnd) }
+func (r *rowLock) isCoolingDown(now hlc.Timestamp) bool { return now < r.escrow.cooldownEnd }
 
 // recordExclusiveRelease gives the row to all waiting local holds, as one batch, if one has waited for
 // maxHoldDelay. In arrival order each exclusive request would split them, and a long queue would be
 // served more slowly than it grows. The lock of a committed global transaction also starts a cooldown.
-func (r *rowLock) recordExclusiveRelease(isGlobalCommit bool) {
-	now := time.Now()
+func (r *rowLock) recordExclusiveRelease(isGlobalCommit bool, now hlc.Timestamp) {
 	var cooldown, longestWait time.Duration
 	for _, waiter := range r.queue.waiters {
 		if waiter.mode.isEscrow() {
@@ -58,7 +58,7 @@ func (r *rowLock) recordExclusiveRelease(isGlobalCommit bool) {
 // stay closed for the sum of the waits at the others. That waiter stops the supply of such requests.
 func (o *Owner) hasPriority(mode Mode) bool {
 	return mode.isEscrow() && !mode.IsDeferred && slices.ContainsFunc(o.holds[:min(len(o.holds), maxPriorityRows)], func(held *hold) bool {
-		return held.row.queue.findStarvingWaiter(held.mode, nil) != nil
+		return held.row.queue.findStarvingWaiter(held.mode, nil, o.LastRequestAt) != nil
 	})
 }
 
@@ -69,18 +69,18 @@ func (w *Waiter) needsDrain() bool {
 
 // isStarving reports whether later requests may no longer overtake the waiter. Stopping local ones
 // is useless before a drain has ended.
-func (w *Waiter) isStarving(now time.Time) bool {
-	return now.Sub(w.since) >= maxBypass && !(w.needsDrain() && (w.queue.row.isCoolingDown() || w.awaitsDrain(now)))
+func (w *Waiter) isStarving(now hlc.Timestamp) bool {
+	return now.Sub(w.since) >= maxBypass && !(w.needsDrain() && (w.queue.row.isCoolingDown(now) || w.awaitsDrain(now)))
 }
 
 // awaitsDrain reports whether deferred holds of others remain, unless the drain has lasted for
 // maxBypass: holds that pass it as local ones and then turn global could prolong it without end.
-func (w *Waiter) awaitsDrain(now time.Time) bool {
+func (w *Waiter) awaitsDrain(now hlc.Timestamp) bool {
 	row := w.queue.row
 	return row.hasDeferredHold(row.findHold(w.owner)) && (!row.isDraining() || now.Sub(row.escrow.drainStart) < maxBypass)
 }
 
-func (w *Waiter) mustYield(now time.Time) bool {
+func (w *Waiter) mustYield(now hlc.Timestamp) bool {
 	row, limit := w.queue.row, maxWaitBeforeYield
 	if !w.MayYield || row == nil || row.escrow == nil || w.mode.isEscrow() && w.awaitsEscrow ||
 		len(row.holds)+len(row.queue.waiters) < minContenderCount || !row.hasDeferredHold(nil) && !row.isDraining() {
@@ -97,8 +97,7 @@ func (w *Waiter) mustYield(now time.Time) bool {
 
 // ReviewWaiters applies the rules that depend on the time alone. The table's user calls it
 // periodically. A waiter that must yield is cancelled with protocol.Contended.
-func (t *Table) ReviewWaiters() {
-	now := time.Now()
+func (t *Table) ReviewWaiters(now hlc.Timestamp) {
 	for waiter := range t.waiters {
 		if waiter.mustYield(now) {
 			t.CancelWaiters(waiter.owner, protocol.Contended)

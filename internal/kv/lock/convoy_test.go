@@ -2,7 +2,6 @@ package lock
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"regionsql/internal/hlc"
@@ -22,7 +21,8 @@ type stockRequest struct {
 
 func (r *stockRequest) Cancel(status protocol.Status) { r.status = status }
 
-func (r *stockRequest) Resume() {
+func (r *stockRequest) resume(now hlc.Timestamp) {
+	r.table.GetOrCreateOwner(r.owner.Txn, now)
 	var conflict *Conflict
 	if r.isExclusive {
 		conflict = r.table.AcquirePreceding(r.owner, r.key, func() bool { return true })
@@ -40,16 +40,17 @@ func (r *stockRequest) Resume() {
 type convoyTest struct {
 	*testing.T
 	table Table
+	now   hlc.Timestamp
 }
 
 func runConvoyTest(t *testing.T, test func(*convoyTest)) {
-	synctest.Test(t, func(t *testing.T) { test(&convoyTest{T: t}) })
+	test(&convoyTest{T: t, now: hlc.Timestamp(time.Hour)})
 }
 
 func (c *convoyTest) sendRequest(txn hlc.Timestamp, key string, isExclusive bool) *stockRequest {
-	owner := c.table.GetOrCreateOwner(protocol.TxnID{Start: txn}, 0)
+	owner := c.table.GetOrCreateOwner(protocol.TxnID{Start: txn}, c.now)
 	request := &stockRequest{table: &c.table, owner: owner, key: []byte(key), isExclusive: isExclusive, waiter: Waiter{MayYield: len(owner.holds) > 0}}
-	request.Resume()
+	request.resume(c.now)
 	return request
 }
 
@@ -63,15 +64,15 @@ func (c *convoyTest) requestLock(txn hlc.Timestamp, key string) *stockRequest {
 
 func (c *convoyTest) releaseOwners(requests ...*stockRequest) {
 	for _, request := range requests {
-		c.table.Release(request.owner, protocol.NotReady)
-		c.table.ResumeWaiters()
+		c.table.Release(request.owner, protocol.NotReady, c.now)
+		resumeWaiters(&c.table, c.now)
 	}
 }
 
 func (c *convoyTest) advanceTime(duration time.Duration) {
-	time.Sleep(duration)
-	c.table.ReviewWaiters()
-	c.table.ResumeWaiters()
+	c.now = c.now.Add(duration)
+	c.table.ReviewWaiters(c.now)
+	resumeWaiters(&c.table, c.now)
 }
 
 func (c *convoyTest) expectStatus(expected protocol.Status, requests ...*stockRequest) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
@@ -71,13 +72,19 @@ func (t *Table) AcquirePreceding(owner *Owner, key []byte, isStable func() bool)
 }
 
 // maybeStartDrain keeps new deferred holds off the row on which waiter needs the holds to end.
-func (t *Table) maybeStartDrain(waiter *Waiter) {
+func (t *Table) maybeStartDrain(waiter *Waiter, now hlc.Timestamp) {
 	row := waiter.queue.row
-	if row != nil && row.escrow != nil && !waiter.mode.isEscrow() && !row.isDraining() && !row.isCoolingDown() &&
-		(!waiter.mode.IsPreceding || min(time.Since(waiter.since), time.Since(row.escrow.lastExclusiveRelease)) >= maxPrecedenceWait) {
-		t.grant(waiter.owner, nil, row, row.findHold(waiter.owner), Mode{IsDraining: true})
-		row.escrow.drainStart = time.Now()
+	if row == nil || row.escrow == nil || waiter.mode.isEscrow() {
+		return
 	}
+	if row.isDraining() || row.isCoolingDown(now) {
+		return
+	}
+	if waiter.mode.IsPreceding && now.Sub(max(waiter.since, row.escrow.lastExclusiveRelease)) < maxPrecedenceWait {
+		return
+	}
+	t.grant(waiter.owner, nil, row, row.findHold(waiter.owner), Mode{IsDraining: true})
+	row.escrow.drainStart = now
 }
 
 func (r *rowLock) isDraining() bool {

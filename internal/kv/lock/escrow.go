@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
@@ -84,8 +84,8 @@ type escrowState struct {
 	changes intervals
 	forms   []linearForm
 	// drainStart is that of the latest drain, and cooldownEnd the earliest start of the next (convoy.go).
-	drainStart, cooldownEnd time.Time
-	lastExclusiveRelease    time.Time
+	drainStart, cooldownEnd hlc.Timestamp
+	lastExclusiveRelease    hlc.Timestamp
 	// resumesHoldsFirst may be set from the release of an exclusive lock until the waiters are resumed.
 	resumesHoldsFirst bool
 }

@@ -1,10 +1,14 @@
 package lock
 
 import (
+	"cmp"
+	"iter"
 	"slices"
 	"time"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/base/invariant"
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
@@ -34,12 +38,12 @@ func (q *queue) getSpan() kv.Span {
 }
 
 // findStarvingWaiter returns a waiter ahead of self that mode may no longer overtake.
-func (q *queue) findStarvingWaiter(mode Mode, self *Waiter) *Waiter {
+func (q *queue) findStarvingWaiter(mode Mode, self *Waiter, now hlc.Timestamp) *Waiter {
 	for _, waiter := range q.waiters {
-		if waiter == self || time.Since(waiter.since) < maxBypass {
+		if waiter == self || now.Sub(waiter.since) < maxBypass {
 			break
 		}
-		if waiter.mode.conflictsWith(mode) && waiter.isStarving(time.Now()) {
+		if waiter.mode.conflictsWith(mode) && waiter.isStarving(now) {
 			return waiter
 		}
 	}
@@ -54,10 +58,9 @@ type Conflict struct {
 	awaitsEscrow bool
 }
 
-// Continuation is the rest of a request that waits. Exactly one method is called for each Wait.
+// Continuation is the rest of a request that waits. After each Wait it is either cancelled or
+// returned by TakeResumable.
 type Continuation interface {
-	// Resume tries the request again.
-	Resume()
 	// Cancel fails the request.
 	Cancel(status protocol.Status)
 }
@@ -69,7 +72,7 @@ type Waiter struct {
 	MayYield     bool
 	owner        *Owner
 	continuation Continuation
-	since        time.Time
+	since        hlc.Timestamp
 }
 
 // Wait parks waiter on conflict. It cancels continuation instead if the queue is full.
@@ -79,7 +82,7 @@ func (t *Table) Wait(waiter *Waiter, owner *Owner, conflict *Conflict, continuat
 		return
 	}
 	if waiter.queue != conflict.queue {
-		waiter.since = time.Now()
+		waiter.since = owner.LastRequestAt
 	}
 	waiter.Conflict, waiter.owner, waiter.continuation = *conflict, owner, continuation
 	waiter.queue.waiters = append(waiter.queue.waiters, waiter)
@@ -88,7 +91,7 @@ func (t *Table) Wait(waiter *Waiter, owner *Owner, conflict *Conflict, continuat
 		t.waiters = map[*Waiter]struct{}{}
 	}
 	t.waiters[waiter] = struct{}{}
-	t.maybeStartDrain(waiter)
+	t.maybeStartDrain(waiter, owner.LastRequestAt)
 }
 
 func removeWaiter(waiters []*Waiter, waiter *Waiter) []*Waiter {
@@ -122,33 +125,45 @@ func (t *Table) markDirty(q *queue) {
 	}
 }
 
-// ResumeWaiters resumes the waiters of locks that were released. The table's
-// user calls it before unlocking its mutex, so that no new request takes such a lock first.
-func (t *Table) ResumeWaiters() {
-	for len(t.dirty) > 0 {
-		q := t.dirty[len(t.dirty)-1]
-		t.dirty = t.dirty[:len(t.dirty)-1]
-		waiters := q.waiters
-		q.waiters = make([]*Waiter, 0, len(waiters))
-		if q.row != nil && q.row.escrow != nil {
-			q.row.orderForResumption(waiters)
+// HasResumable reports whether TakeResumable has work to do.
+func (t *Table) HasResumable() bool { return len(t.dirty) > 0 }
+
+// TakeResumable removes the waiters of locks that were released, and yields their continuations. The
+// loop tries each request again before it takes the next, and must not break. The table's user runs it
+// before unlocking its mutex, so that no new request takes such a lock first.
+func (t *Table) TakeResumable(now hlc.Timestamp) iter.Seq[Continuation] {
+	return func(yield func(Continuation) bool) {
+		for len(t.dirty) > 0 {
+			q := t.dirty[len(t.dirty)-1]
+			t.dirty = t.dirty[:len(t.dirty)-1]
+			t.resumeQueue(q, now, yield)
 		}
-		for _, waiter := range waiters {
-			if !slices.Contains(waiter.owner.waiters, waiter) {
-				continue
-			}
-			if q.row != nil && q.row.isHeldAgainst(q.row.findHold(waiter.owner), waiter.mode) {
-				q.waiters = append(q.waiters, waiter)
-				t.maybeStartDrain(waiter)
-				continue
-			}
-			t.unregister(waiter)
-			waiter.continuation.Resume()
+	}
+}
+
+func (t *Table) resumeQueue(q *queue, now hlc.Timestamp, yield func(Continuation) bool) {
+	waiters := q.waiters
+	q.waiters = make([]*Waiter, 0, len(waiters))
+	if q.row != nil && q.row.escrow != nil {
+		q.row.orderForResumption(waiters, now)
+	}
+	for _, waiter := range waiters {
+		if !slices.Contains(waiter.owner.waiters, waiter) {
+			continue
 		}
-		slices.SortStableFunc(q.waiters, func(a, b *Waiter) int { return a.since.Compare(b.since) })
-		if q.isDirty = false; len(q.waiters) == 0 {
-			t.markDirty(q)
+		if q.row != nil && q.row.isHeldAgainst(q.row.findHold(waiter.owner), waiter.mode) {
+			q.waiters = append(q.waiters, waiter)
+			t.maybeStartDrain(waiter, now)
+			continue
 		}
+		t.unregister(waiter)
+		continues := yield(waiter.continuation)
+		invariant.Assert(continues, "a loop over TakeResumable runs to its end")
+	}
+	slices.SortStableFunc(q.waiters, func(a, b *Waiter) int { return cmp.Compare(a.since, b.since) })
+	q.isDirty = false
+	if len(q.waiters) == 0 {
+		t.markDirty(q)
 	}
 }
 
@@ -165,13 +180,15 @@ const (
 	rankDeferred
 )
 
-func (r *rowLock) orderForResumption(waiters []*Waiter) {
-	now, resumesHoldsFirst := time.Now(), r.escrow.resumesHoldsFirst
+func (r *rowLock) orderForResumption(waiters []*Waiter, now hlc.Timestamp) {
+	resumesHoldsFirst := r.escrow.resumesHoldsFirst
 	r.escrow.resumesHoldsFirst = false
-	slices.SortStableFunc(waiters, func(a, b *Waiter) int { return a.getRank(now, resumesHoldsFirst) - b.getRank(now, resumesHoldsFirst) })
+	slices.SortStableFunc(waiters, func(a, b *Waiter) int {
+		return a.getRank(now, resumesHoldsFirst) - b.getRank(now, resumesHoldsFirst)
+	})
 }
 
-func (w *Waiter) getRank(now time.Time, resumesHoldsFirst bool) int {
+func (w *Waiter) getRank(now hlc.Timestamp, resumesHoldsFirst bool) int {
 	switch {
 	case w.mode.isEscrow() && !w.mode.IsDeferred && resumesHoldsFirst:
 		return rankDelayedLocalHold
@@ -207,28 +224,28 @@ func (e *Edge) Code(c *codec.Codec) {
 }
 
 // AppendEdges appends the edges of the requests that have waited for at least minimumWait.
-func (t *Table) AppendEdges(edges []Edge, minimumWait time.Duration) []Edge {
+func (t *Table) AppendEdges(edges []Edge, minimumWait time.Duration, now hlc.Timestamp) []Edge {
 	for first := range t.waiters {
 		if first != first.queue.waiters[0] {
 			continue
 		}
 		limit := len(edges) + maxEdgesPerQueue
 		for _, waiter := range first.queue.waiters {
-			if time.Since(waiter.since) < minimumWait {
+			if now.Sub(waiter.since) < minimumWait {
 				break
 			}
 			if len(edges) > limit && waiter.Conflict == first.Conflict {
 				// The first waiter has the same blockers and stands in for them.
 				edges = append(edges, Edge{waiter.owner.Txn, first.owner.Txn})
 			} else {
-				edges = waiter.appendEdges(edges)
+				edges = waiter.appendEdges(edges, now)
 			}
 		}
 	}
 	return edges
 }
 
-func (w *Waiter) appendEdges(edges []Edge) []Edge {
+func (w *Waiter) appendEdges(edges []Edge, now hlc.Timestamp) []Edge {
 	if w.queue.span != nil {
 		return append(edges, Edge{w.owner.Txn, w.queue.span.owner.Txn})
 	}
@@ -237,7 +254,8 @@ func (w *Waiter) appendEdges(edges []Edge) []Edge {
 			edges = append(edges, Edge{w.owner.Txn, held.owner.Txn})
 		}
 	}
-	if ahead := w.queue.findStarvingWaiter(w.mode, w); ahead != nil && ahead.owner != w.owner && w.queue.row.findHold(w.owner) == nil {
+	ahead := w.queue.findStarvingWaiter(w.mode, w, now)
+	if ahead != nil && ahead.owner != w.owner && w.queue.row.findHold(w.owner) == nil {
 		edges = append(edges, Edge{w.owner.Txn, ahead.owner.Txn})
 	}
 	return edges

@@ -1,12 +1,12 @@
 // Package lock is a leader's table of row, column, span and escrow locks.
 //
 // It is a passive data structure under its owner's mutex: a request that cannot be granted gets a
-// Conflict, its caller parks a Waiter on that, and ResumeWaiters runs the caller's code again.
+// Conflict, its caller parks a Waiter on that, and TakeResumable returns the request for another try.
+// The table reads no clock. The time of a request is the now of its GetOrCreateOwner.
 package lock
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tidwall/btree"
 
@@ -178,10 +178,18 @@ func (r *rowLock) countMode(mode Mode, change int) {
 
 // findConflict returns what keeps owner, which holds own or nil, from adding mode.
 func (r *rowLock) findConflict(owner *Owner, own *hold, mode Mode) *Conflict {
-	if r != nil && (r.isHeldAgainst(own, mode) || own == nil && r.queue.findStarvingWaiter(mode, nil) != nil && !owner.hasPriority(mode)) {
+	if r == nil {
+		return nil
+	}
+	if r.isHeldAgainst(own, mode) || own == nil && r.mustQueue(owner, mode) {
 		return &Conflict{queue: &r.queue, mode: mode}
 	}
 	return nil
+}
+
+// mustQueue reports whether owner's request for mode may not overtake the row's waiters.
+func (r *rowLock) mustQueue(owner *Owner, mode Mode) bool {
+	return r.queue.findStarvingWaiter(mode, nil, owner.LastRequestAt) != nil && !owner.hasPriority(mode)
 }
 
 func (t *Table) findRowConflict(owner *Owner, key []byte, row *rowLock, own *hold, mode Mode) *Conflict {
@@ -282,7 +290,7 @@ func (t *Table) Restore(owner *Owner, reads []protocol.Read, writes []protocol.W
 }
 
 // Release drops owner with its locks, and cancels its waiters with status.
-func (t *Table) Release(owner *Owner, status protocol.Status) {
+func (t *Table) Release(owner *Owner, status protocol.Status, now hlc.Timestamp) {
 	delete(t.owners, owner.Txn)
 	t.CancelWaiters(owner, status)
 	for _, released := range owner.holds {
@@ -293,7 +301,7 @@ func (t *Table) Release(owner *Owner, status protocol.Status) {
 		row.countMode(released.mode, -1)
 		row.escrow.count(released.escrow, -1)
 		if released.mode.IsExclusive && row.escrow != nil {
-			row.recordExclusiveRelease(owner.isEffective)
+			row.recordExclusiveRelease(owner.isEffective, now)
 		}
 		t.markDirty(&row.queue)
 	}
@@ -310,7 +318,7 @@ type Description struct {
 	Span kv.Span
 	Mode Mode
 	// WaitingSince is zero for a held lock.
-	WaitingSince time.Time
+	WaitingSince hlc.Timestamp
 }
 
 // Describe lists every lock and waiter.

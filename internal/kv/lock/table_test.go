@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"regionsql/internal/hlc"
@@ -23,7 +22,7 @@ func TestConflictsMatchLinearSearch(t *testing.T) {
 		mode := Mode{Shared: columns}
 		switch random.IntN(6) {
 		case 0:
-			table.Release(owner, protocol.NotReady)
+			table.Release(owner, protocol.NotReady, 0)
 			continue
 		case 3, 4:
 			mode = Mode{IsExclusive: true, Changed: columns &^ 1}
@@ -40,7 +39,7 @@ func TestConflictsMatchLinearSearch(t *testing.T) {
 		}
 	}
 	for owner := range table.Owners {
-		table.Release(owner, protocol.NotReady)
+		table.Release(owner, protocol.NotReady, 0)
 	}
 	if table.rows.Len() > 0 || table.spans.root != nil {
 		t.Error("locks remain after all owners were released")
@@ -57,41 +56,47 @@ type testRequest struct {
 
 func (r *testRequest) Cancel(protocol.Status) {}
 
-func (r *testRequest) Resume() {
+func (r *testRequest) resume(now hlc.Timestamp) {
+	r.table.GetOrCreateOwner(r.owner.Txn, now)
 	conflict := r.table.Acquire(r.owner, kv.Span{Start: []byte("key")}, r.mode)
 	if r.isGranted = conflict == nil; !r.isGranted {
 		r.table.Wait(&r.waiter, r.owner, conflict, r)
 	}
 }
 
+func resumeWaiters(table *Table, now hlc.Timestamp) {
+	for continuation := range table.TakeResumable(now) {
+		continuation.(interface{ resume(hlc.Timestamp) }).resume(now)
+	}
+}
+
 func TestBypassIsBounded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var table Table
-		var requests []*testRequest
-		request := func(mode Mode) {
-			owner := table.GetOrCreateOwner(protocol.TxnID{Start: hlc.Timestamp(len(requests))}, 0)
-			requests = append(requests, &testRequest{table: &table, owner: owner, mode: mode})
-			requests[len(requests)-1].Resume()
-		}
-		expectGrants := func(expected ...bool) {
-			t.Helper()
-			table.ResumeWaiters()
-			for index, sent := range requests {
-				if sent.isGranted != expected[index] {
-					t.Errorf("request %d: granted is %t", index, sent.isGranted)
-				}
+	now := hlc.Timestamp(time.Hour)
+	var table Table
+	var requests []*testRequest
+	request := func(mode Mode) {
+		owner := table.GetOrCreateOwner(protocol.TxnID{Start: hlc.Timestamp(len(requests))}, now)
+		requests = append(requests, &testRequest{table: &table, owner: owner, mode: mode})
+		requests[len(requests)-1].resume(now)
+	}
+	expectGrants := func(expected ...bool) {
+		t.Helper()
+		resumeWaiters(&table, now)
+		for index, sent := range requests {
+			if sent.isGranted != expected[index] {
+				t.Errorf("request %d: granted is %t", index, sent.isGranted)
 			}
 		}
-		request(Mode{Shared: 1})
-		request(Mode{IsExclusive: true, Changed: 1})
-		request(Mode{Shared: 1})
-		time.Sleep(maxBypass)
-		request(Mode{Shared: 1})
-		expectGrants(true, false, true, false)
-		table.Release(requests[0].owner, protocol.NotReady)
-		table.Release(requests[2].owner, protocol.NotReady)
-		expectGrants(true, true, true, false)
-		table.Release(requests[1].owner, protocol.NotReady)
-		expectGrants(true, true, true, true)
-	})
+	}
+	request(Mode{Shared: 1})
+	request(Mode{IsExclusive: true, Changed: 1})
+	request(Mode{Shared: 1})
+	now = now.Add(maxBypass)
+	request(Mode{Shared: 1})
+	expectGrants(true, false, true, false)
+	table.Release(requests[0].owner, protocol.NotReady, now)
+	table.Release(requests[2].owner, protocol.NotReady, now)
+	expectGrants(true, true, true, false)
+	table.Release(requests[1].owner, protocol.NotReady, now)
+	expectGrants(true, true, true, true)
 }

@@ -61,7 +61,7 @@ func (h *Host) reportLockWaits() {
 		for _, r := range h.getReplicas() {
 			r.mutex.RLock()
 			if r.leader != nil {
-				edges = r.leader.locks.AppendEdges(edges, minimumReportedWait[index])
+				edges = r.leader.locks.AppendEdges(edges, minimumReportedWait[index], h.Clock.Now())
 			}
 			r.mutex.RUnlock()
 		}

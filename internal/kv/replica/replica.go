@@ -151,7 +151,11 @@ func (r *Replica) hasLeaseLocked() bool {
 func (r *Replica) unlock() {
 	needsWake := false
 	if r.leader != nil {
-		r.leader.locks.ResumeWaiters()
+		if r.leader.locks.HasResumable() {
+			for continuation := range r.leader.locks.TakeResumable(r.host.Clock.Now()) {
+				continuation.(interface{ Resume() }).Resume()
+			}
+		}
 		needsWake, r.leader.needsWake = r.leader.needsWake, false
 	}
 	var buffer [16]reply
@@ -359,7 +363,7 @@ func (o *operation) waitLocked(owner *lock.Owner, conflict *lock.Conflict, conti
 }
 
 // runExclusively makes the first attempt of a leader's request.
-func (r *Replica) runExclusively(request lock.Continuation) {
+func (r *Replica) runExclusively(request interface{ Resume() }) {
 	r.mutex.Lock()
 	defer r.unlock()
 	request.Resume()

@@ -225,7 +225,7 @@ func (r *Replica) releaseSettled() {
 	}
 	leader.unsettled = slices.Delete(leader.unsettled, 0, count)
 	leader.markEffectiveRounds(now)
-	leader.locks.ReviewWaiters()
+	leader.locks.ReviewWaiters(now)
 }
 
 // resolveLocked decides a round on the leader. The outcome is a fact that recovery would find
@@ -247,7 +247,7 @@ func (r *Replica) maybeReleaseLocksLocked(txn protocol.TxnID) {
 		slices.ContainsFunc(r.rounds[txn], func(pending *round) bool { return !pending.isResolving }) {
 		return
 	}
-	r.leader.locks.Release(owner, protocol.NotReady)
+	r.leader.locks.Release(owner, protocol.NotReady, r.host.Clock.Now())
 }
 
 // restoreRoundLocksLocked rebuilds a new leader's locks and escrow bounds from the log (S11).

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
 	"regionsql/internal/kv/protocol"
@@ -50,17 +49,14 @@ func (g *Gateway) ListLocks(ctx context.Context) (locks []kv.Lock) {
 func (g *Gateway) serveListLocks(request transport.Request) {
 	descriptions := g.host.ListLocks()
 	slices.SortFunc(descriptions, func(a, b lock.Description) int {
-		return cmp.Or(b.WaitingSince.Compare(a.WaitingSince), a.Txn.Compare(b.Txn))
+		return cmp.Or(cmp.Compare(b.WaitingSince, a.WaitingSince), a.Txn.Compare(b.Txn))
 	})
 	report := lockReport{processIDs: g.registry.listProcessIDs()}
 	for _, description := range descriptions[:min(len(descriptions), maxReportedLocks)] {
 		mode := description.Mode
 		reported := kv.Lock{
 			Span: description.Span, IsExclusive: mode.IsExclusive, IsEscrow: !mode.IsExclusive && mode.Changed != 0,
-			Transaction: formatTxnID(description.Txn),
-		}
-		if !description.WaitingSince.IsZero() {
-			reported.WaitStart = hlc.Timestamp(description.WaitingSince.UnixNano())
+			Transaction: formatTxnID(description.Txn), WaitStart: description.WaitingSince,
 		}
 		report.locks = append(report.locks, reported)
 	}
