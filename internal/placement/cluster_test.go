@@ -81,7 +81,7 @@ func TestSingleNodeGrowsToThreeVoters(t *testing.T) {
 }
 
 func flushStores(t *testing.T, cluster *servertest.Cluster) {
-	time.Sleep(5 * time.Second) // Rows reach the store when they are folded.
+	time.Sleep(5 * time.Second) // Rows reach the store when they are flushed.
 	for _, id := range cluster.ListNodes() {
 		if err := cluster.GetServer(id).Placement().Host.Engine.Flush(); err != nil {
 			t.Fatal(err)

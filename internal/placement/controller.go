@@ -17,6 +17,7 @@ import (
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
 	"regionsql/internal/replication"
 	"regionsql/internal/transport"
@@ -29,12 +30,6 @@ const (
 	pollInterval   = time.Second
 	moveInterval   = 250 * time.Millisecond
 	resizeInterval = 10 * time.Second
-)
-
-const (
-	methodGetReport transport.Method = 112 + iota
-	methodNotifyHandOver
-	methodWeighKeys
 )
 
 // Policy holds the thresholds of placement. Zero values select the defaults.
@@ -97,9 +92,9 @@ func NewController(config Config) *Controller {
 		Config: config, startTime: time.Now(),
 		admissionSlot: make(chan struct{}, 1), keysCalls: make(chan transport.Request, 1),
 	}
-	c.Host.Transport.Handle(methodGetReport, c.serveReport)
-	c.Host.Transport.Handle(methodNotifyHandOver, c.receiveHandOver)
-	c.Host.Transport.Handle(methodWeighKeys, c.enqueueKeysCall)
+	c.Host.Transport.Handle(protocol.MethodGetPlacementReport, c.serveReport)
+	c.Host.Transport.Handle(protocol.MethodNotifyHandOver, c.receiveHandOver)
+	c.Host.Transport.Handle(protocol.MethodWeighKeys, c.enqueueKeysCall)
 	return c
 }
 

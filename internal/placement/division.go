@@ -8,6 +8,7 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport"
 )
@@ -67,7 +68,7 @@ func (k weightedKeys) getSpan(view *topology.Topology, index int) kv.Span {
 func (c *Controller) requestKeys(ctx context.Context, view *topology.Topology, request keysRequest) (keys weightedKeys, err error) {
 	ctx, cancel := context.WithTimeout(ctx, weighKeysTimeout)
 	defer cancel()
-	reply, err := c.Host.Transport.Call(ctx, view.Groups[request.group].Voters[0], transport.Bulk, methodWeighKeys, codec.Append(nil, &request))
+	reply, err := c.Host.Transport.Call(ctx, view.Groups[request.group].Voters[0], transport.Bulk, protocol.MethodWeighKeys, codec.Append(nil, &request))
 	if err == nil {
 		err = codec.Decode(reply, &keys)
 	}

@@ -20,7 +20,7 @@ const (
 	// Requests from many gateways share no packets, so its network can saturate before its processors do.
 	concentratedUtilization = 0.4
 	// bulkLoadBytesPerRequest separates a bulk load from ordinary traffic. It is compared with a group's
-	// unfolded bytes, which are the writes of a few seconds, over its requests of one second.
+	// unflushed bytes, which are the writes of a few seconds, over its requests of one second.
 	bulkLoadBytesPerRequest = 16 << 10
 )
 
@@ -58,7 +58,7 @@ func computeLoads(earlier, later Reports) (loads regionLoad) {
 			if replica.Role == replication.RoleLeader && replica.Group != kv.GlobalGroup {
 				load.ledRate += rate
 				load.ledGroupCount++
-				load.isBulkLoading = load.isBulkLoading || replica.IsRewriting || isBulkLoad(max(previous.UnfoldedBytes, replica.UnfoldedBytes), rate)
+				load.isBulkLoading = load.isBulkLoading || replica.IsRewriting || isBulkLoad(max(previous.UnflushedBytes, replica.UnflushedBytes), rate)
 			}
 		}
 		loads = append(loads, load)
@@ -66,10 +66,10 @@ func computeLoads(earlier, later Reports) (loads regionLoad) {
 	return loads
 }
 
-func isBulkLoad(unfoldedBytes int, requestRate float64) bool {
+func isBulkLoad(unflushedBytes int, requestRate float64) bool {
 	// Requests are sampled, so a lower rate may be measured as 0.
 	const minRequestRate = 64
-	return float64(unfoldedBytes) > bulkLoadBytesPerRequest*max(requestRate, minRequestRate)
+	return float64(unflushedBytes) > bulkLoadBytesPerRequest*max(requestRate, minRequestRate)
 }
 
 // getPressure returns the utilization of the node's scarcest resource.

@@ -14,6 +14,7 @@ import (
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport"
 )
@@ -80,7 +81,7 @@ func (c *Controller) runMove(ctx context.Context, move topology.Move) error {
 	// The directory changes after a round trip across regions, for which requests should not wait.
 	notice := codec.Append(nil, &move)
 	for _, node := range c.Registry.Get().ListNodes() {
-		c.Host.Transport.Send(node.ID, transport.Control, methodNotifyHandOver, notice)
+		c.Host.Transport.Send(node.ID, transport.Control, protocol.MethodNotifyHandOver, notice)
 	}
 	err := c.updateMove(ctx, move, func(partition *topology.Partition) {
 		partition.Entries = topology.AssignSpan(partition.Entries, move.Span, move.Target)

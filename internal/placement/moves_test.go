@@ -227,7 +227,7 @@ func TestImportOfEarlierAttemptIsDiscarded(t *testing.T) {
 		controller := cluster.GetServer(1).Placement()
 		partition := controller.Registry.Get().Partitions[kv.Partition{Home: 1, Class: 1}]
 		source, target := partition.Entries[0].Group, partition.Entries[1].Group
-		time.Sleep(5 * time.Second) // Rows reach the store when they are folded.
+		time.Sleep(5 * time.Second) // Rows reach the store when they are flushed.
 		var secondRow protocol.Write
 		err := controller.Host.Engine.Group(source).Scan(storage.AllKeys, false, func(key []byte, row kv.Row, _ hlc.Timestamp) bool {
 			isFirst := secondRow.Key == nil

@@ -7,6 +7,7 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/replication"
 	"regionsql/internal/storage"
 	"regionsql/internal/topology"
@@ -32,12 +33,12 @@ type ReplicaReport struct {
 	Voters       []kv.NodeID
 	AppliedIndex uint64
 	// ClosedLag is the node's clock minus the closed timestamp, if HasClosed.
-	HasClosed     bool
-	ClosedLag     time.Duration
-	DiskBytes     uint64
-	UnfoldedBytes int
-	IsRewriting   bool
-	RequestCount  uint64
+	HasClosed      bool
+	ClosedLag      time.Duration
+	DiskBytes      uint64
+	UnflushedBytes int
+	IsRewriting    bool
+	RequestCount   uint64
 	// PendingCount is the number of transactions with an unresolved prepare or announcement.
 	PendingCount int
 	// LockCount is the number of transactions that hold or await a lock.
@@ -65,7 +66,7 @@ func (r *ReplicaReport) Code(c *codec.Codec) {
 	codec.Bool(c, &r.HasClosed)
 	codec.Int(c, &r.ClosedLag)
 	codec.Uint(c, &r.DiskBytes)
-	codec.Int(c, &r.UnfoldedBytes)
+	codec.Int(c, &r.UnflushedBytes)
 	codec.Bool(c, &r.IsRewriting)
 	codec.Uint(c, &r.RequestCount)
 	codec.Int(c, &r.PendingCount)
@@ -105,7 +106,7 @@ func (c *Controller) CollectReports(ctx context.Context) Reports {
 
 func (c *Controller) pollNodes(ctx context.Context, nodes []*topology.Node, request reportRequest) Reports {
 	reports := Reports{}
-	for node, reply := range c.Host.PollNodes(ctx, nodes, methodGetReport, codec.Append(nil, &request)) {
+	for node, reply := range c.Host.PollNodes(ctx, nodes, protocol.MethodGetPlacementReport, codec.Append(nil, &request)) {
 		if report := new(NodeReport); codec.Decode(reply, report) == nil {
 			reports[node] = report
 		}
@@ -142,7 +143,7 @@ func (c *Controller) BuildReport() *NodeReport {
 			if machine.Group == status.Group {
 				replica.HasClosed, replica.ClosedLag = machine.Closed != 0, c.Host.Clock.Physical().Sub(machine.Closed)
 				replica.PendingCount, replica.LockCount = machine.PendingCount, machine.LockOwnerCount
-				replica.UnfoldedBytes, replica.IsRewriting = machine.UnfoldedBytes, machine.IsRewriting
+				replica.UnflushedBytes, replica.IsRewriting = machine.UnflushedBytes, machine.IsRewriting
 			}
 		}
 		report.Replicas = append(report.Replicas, replica)

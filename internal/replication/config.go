@@ -42,14 +42,6 @@ type Config struct {
 	OnStorageError func(error)
 }
 
-const (
-	methodEnvelope transport.Method = 16 + iota
-	methodGetMemberID
-	methodReadChunk
-	methodPiece
-	methodCondensedEnvelope
-)
-
 // Elections and leases.
 const (
 	tickInterval      = 50 * time.Millisecond

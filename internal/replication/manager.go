@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport/sideload"
 )
@@ -92,16 +93,16 @@ func Open(config Config) (*Manager, error) {
 	m.closeLog = sync.OnceValue(m.writer.log.Close)
 	var err error
 	if m.sideloader, err = sideload.NewEndpoint(m.ctx, sideload.Config{
-		Transport: config.Transport, PieceMethod: methodPiece, CondensedMethod: methodCondensedEnvelope, Deliver: m.handleEnvelope,
+		Transport: config.Transport, PieceMethod: protocol.MethodPiece, CondensedMethod: protocol.MethodCondensedEnvelope, Deliver: m.handleEnvelope,
 	}); err != nil {
 		return nil, errors.Join(err, m.closeLog())
 	}
 	for _, run := range []func(){m.runWriter, m.runProposer, m.runTicker, m.runMaintenance} {
 		m.tasks.Go(run)
 	}
-	config.Transport.Handle(methodEnvelope, m.handleEnvelope)
-	config.Transport.Handle(methodGetMemberID, m.handleGetMemberID)
-	config.Transport.Handle(methodReadChunk, m.handleChunkRequest)
+	config.Transport.Handle(protocol.MethodEnvelope, m.handleEnvelope)
+	config.Transport.Handle(protocol.MethodGetMemberID, m.handleGetMemberID)
+	config.Transport.Handle(protocol.MethodReadChunk, m.handleChunkRequest)
 	return m, nil
 }
 

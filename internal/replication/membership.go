@@ -13,6 +13,7 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/transport"
 )
 
@@ -24,7 +25,7 @@ func (m *Manager) CollectMembers(ctx context.Context, voters []kv.NodeID) ([]uin
 	var calls sync.WaitGroup
 	for i, voter := range voters {
 		calls.Go(func() {
-			reply, err := m.config.Transport.Call(ctx, voter, transport.Control, methodGetMemberID, nil)
+			reply, err := m.config.Transport.Call(ctx, voter, transport.Control, protocol.MethodGetMemberID, nil)
 			if err == nil && len(reply) != 8 {
 				err = codec.ErrMalformed
 			}

@@ -3,6 +3,7 @@ package replication
 import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/transport"
 )
 
@@ -80,10 +81,10 @@ func (m *Manager) flushOutbox(box *outbox) {
 	clear(box.messages)
 	box.messages, box.dataSize = box.messages[:0], 0
 
-	method, classes := methodEnvelope, streamClasses[box.stream]
+	method, classes := protocol.MethodEnvelope, streamClasses[box.stream]
 	if hasEntries && !m.isInLocalRegion(box.peer.id) {
 		if condensed := m.sideloader.Condense(box.peer.id, payload, len(classes)); condensed != nil {
-			method, payload = methodCondensedEnvelope, condensed
+			method, payload = protocol.MethodCondensedEnvelope, condensed
 		}
 	}
 	for _, class := range classes {

@@ -17,6 +17,7 @@ import (
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/placement"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport"
@@ -72,7 +73,7 @@ func Initialize(ctx context.Context, config InitConfig) (*topology.Topology, err
 		return nil, err
 	}
 	request := &catalogRequest{config.RootPassword}
-	return view, callUntilAnswered(ctx, endpoint, nodes[0].address, methodCreateCatalog, request, &emptyMessage{})
+	return view, callUntilAnswered(ctx, endpoint, nodes[0].address, protocol.MethodCreateCatalog, request, &emptyMessage{})
 }
 
 func discoverNodes(ctx context.Context, endpoint *transport.Transport, addresses []string) (nodes []*nodeDescription, err error) {
@@ -108,7 +109,7 @@ func describeNodes(ctx context.Context, endpoint *transport.Transport, addresses
 	for i, address := range addresses {
 		nodes[i] = new(nodeDescription)
 		calls.Go(func() error {
-			return callUntilAnswered(ctx, endpoint, address, methodDescribe, &emptyMessage{}, nodes[i])
+			return callUntilAnswered(ctx, endpoint, address, protocol.MethodDescribe, &emptyMessage{}, nodes[i])
 		})
 	}
 	return nodes, calls.Wait()
@@ -143,7 +144,7 @@ func distributeMemberships(ctx context.Context, endpoint *transport.Transport, v
 	cluster := rand.Text()
 	initializeNode := func(node *topology.Node) error {
 		member := &membership{cluster: cluster, node: node.ID, isBootstrapPending: true, view: *view}
-		return callUntilAnswered(ctx, endpoint, node.Address, methodInitialize, member, &emptyMessage{})
+		return callUntilAnswered(ctx, endpoint, node.Address, protocol.MethodInitialize, member, &emptyMessage{})
 	}
 	// Of two concurrent runs of one command, only the one that gets the first node continues.
 	nodes := view.ListNodes()
@@ -170,7 +171,7 @@ func callUntilAnswered(ctx context.Context, endpoint *transport.Transport, addre
 	}
 }
 
-// createCatalog serves methodCreateCatalog.
+// createCatalog serves protocol.MethodCreateCatalog.
 func (n *instance) createCatalog(rootPassword string) error {
 	ctx, cancel := context.WithTimeout(n.ctx, createCatalogTimeout)
 	defer cancel()

@@ -11,6 +11,7 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/placement"
 	"regionsql/internal/topology"
 )
@@ -90,7 +91,7 @@ func (n *instance) announceUntilAdmitted() error {
 		address := addresses[attempt%len(addresses)]
 		var member membership
 		ctx, cancel := context.WithTimeout(n.ctx, joinTimeout)
-		err := callAddress(ctx, n.transport, address, methodJoin, n.describeNode(), &member)
+		err := callAddress(ctx, n.transport, address, protocol.MethodJoin, n.describeNode(), &member)
 		cancel()
 		switch {
 		case err == nil:
@@ -119,7 +120,7 @@ func (n *instance) listJoinAddresses() (addresses []string) {
 	return slices.Concat(n.JoinAddresses, addresses, []string{n.AdvertiseAddress})
 }
 
-// admitNode serves methodJoin. Only a node that can read the global group answers. Its topology is
+// admitNode serves protocol.MethodJoin. Only a node that can read the global group answers. Its topology is
 // therefore current, and no initial voter can join in place of being initialized before a majority
 // of them has created that group.
 func (n *instance) admitNode(started *nodeDescription) (codec.Message, error) {

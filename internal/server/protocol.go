@@ -8,19 +8,8 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/transport"
-)
-
-// The methods that work before a node has an identity.
-const (
-	// methodDescribe returns the receiver's nodeDescription.
-	methodDescribe transport.Method = 96 + iota
-	// methodJoin takes the sender's nodeDescription and returns its membership.
-	methodJoin
-	// methodInitialize takes the receiver's membership in a new cluster.
-	methodInitialize
-	// methodCreateCatalog takes a catalogRequest.
-	methodCreateCatalog
 )
 
 const (
@@ -73,12 +62,12 @@ type emptyMessage struct{}
 func (*emptyMessage) Code(*codec.Codec) {}
 
 func (n *instance) registerHandlers() {
-	registerHandler(n, methodDescribe, func(*emptyMessage) (codec.Message, error) { return n.describeNode(), nil })
-	registerHandler(n, methodJoin, n.admitNode)
-	registerHandler(n, methodInitialize, func(member *membership) (codec.Message, error) {
+	registerHandler(n, protocol.MethodDescribe, func(*emptyMessage) (codec.Message, error) { return n.describeNode(), nil })
+	registerHandler(n, protocol.MethodJoin, n.admitNode)
+	registerHandler(n, protocol.MethodInitialize, func(member *membership) (codec.Message, error) {
 		return &emptyMessage{}, n.adoptMembership(member)
 	})
-	registerHandler(n, methodCreateCatalog, func(request *catalogRequest) (codec.Message, error) {
+	registerHandler(n, protocol.MethodCreateCatalog, func(request *catalogRequest) (codec.Message, error) {
 		return &emptyMessage{}, n.createCatalog(request.rootPassword)
 	})
 }

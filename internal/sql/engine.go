@@ -24,6 +24,7 @@ import (
 
 	"regionsql/internal/admission"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
@@ -98,7 +99,7 @@ func NewEngine(config Config) *Engine {
 	e.background.Go(func() { e.admission.Run(e.ctx, e.measureQueueDelay) })
 	config.Store.SetForwardHandler(e.schemaChanges.WrapForwardHandler(e.serveForwarded))
 	if config.Transport != nil {
-		config.Transport.Handle(methodSignal, e.serveSignal)
+		config.Transport.Handle(protocol.MethodSignal, e.serveSignal)
 	}
 	return e
 }

@@ -10,14 +10,12 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 	"regionsql/internal/transport"
 )
-
-// methodSignal takes a signal and returns its signalOutcome as one byte.
-const methodSignal transport.Method = 128
 
 func init() {
 	builtin.Define("pg_cancel_backend(int4) bool volatile", newSignalFunction(false))
@@ -61,7 +59,7 @@ func (e *Engine) sendSignal(ctx context.Context, message *signal) (signalOutcome
 	if outcome := e.applySignal(message); outcome != signalUnknownPID || e.config.Transport == nil || node == e.config.NodeID {
 		return outcome, nil
 	}
-	reply, err := e.config.Transport.Call(ctx, node, transport.Control, methodSignal, codec.Append(nil, message))
+	reply, err := e.config.Transport.Call(ctx, node, transport.Control, protocol.MethodSignal, codec.Append(nil, message))
 	if err != nil || len(reply) != 1 {
 		return signalUnknownPID, context.Cause(ctx)
 	}

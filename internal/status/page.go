@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"path"
 
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/placement"
 	"regionsql/internal/sql"
 )
@@ -31,7 +32,7 @@ type Page struct{ Config }
 // NewPage returns the page of a node, which from then on also reports to the pages of other nodes.
 func NewPage(config Config) *Page {
 	p := &Page{config}
-	config.Placement.Host.Transport.Handle(methodGetReport, p.serveReport)
+	config.Placement.Host.Transport.Handle(protocol.MethodGetStatusReport, p.serveReport)
 	return p
 }
 

@@ -6,17 +6,15 @@ import (
 	"time"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
 	"regionsql/internal/placement"
 	"regionsql/internal/sql"
 	"regionsql/internal/transport"
 )
 
-const (
-	methodGetReport transport.Method = 104
-	// maxReportedKeys bounds the hot keys of one node.
-	maxReportedKeys = 100
-)
+// maxReportedKeys bounds the hot keys of one node.
+const maxReportedKeys = 100
 
 // nodeReport is what one node contributes to the page. It travels as JSON, so that releases may add
 // fields during a rolling upgrade.
@@ -40,7 +38,7 @@ func (p *Page) serveReport(request transport.Request) {
 
 func (p *Page) collectReports(ctx context.Context) map[kv.NodeID]*nodeReport {
 	host, reports := p.Placement.Host, map[kv.NodeID]*nodeReport{}
-	for node, reply := range host.PollNodes(ctx, host.GetTopology().ListNodes(), methodGetReport, nil) {
+	for node, reply := range host.PollNodes(ctx, host.GetTopology().ListNodes(), protocol.MethodGetStatusReport, nil) {
 		if report := new(nodeReport); json.Unmarshal(reply, report) == nil {
 			reports[node] = report
 		}

@@ -28,8 +28,7 @@ import (
 	"regionsql/internal/transport/socket"
 )
 
-// Method selects a handler: 1-15 transport, 16-47 replication, 48-95 replica and txn, 96-127
-// placement and server, 128-143 sql.
+// Method selects a handler. The transport reserves 1 to 15, and kv/protocol numbers the others.
 type Method uint8
 
 // Class selects the connections that carry a message, so that one kind of traffic never queues

@@ -35,6 +35,6 @@ var replicaMutations = []mutation{
 	{"kv/txn", "TestS16GlobalTransactionDoesNotPrecede", "kv/replica/precedence.go", "stableThrough != hlc.MaxTimestamp &&", "false &&"},
 	{"placement", "TestS4LockAfterMoveNoticesEarlierDeletion", "kv/replica/read.go", "max(probe.LastChange, r.owned.getChangesSince(span))", "min(0, r.owned.getChangesSince(span))"},
 	{"kv/txn", "TestS15CommitNeedsAllItsChunks", "kv/replica/prepare.go", "owner.CreatedAt > write.Run.StagedAt", "false"},
-	{"kv/mvcc", "TestS15FoldsPinsAndRestartsPassUnfinishedRewrites", "kv/mvcc/fold.go", "len(earlierOverlays) > 0", "false"},
-	{"kv/mvcc", "TestS15FoldsPinsAndRestartsPassUnfinishedRewrites", "kv/mvcc/rewrite.go", "stagingSpan.Overlaps(span)", "stagingSpan.IsPoint()"},
+	{"kv/mvcc", "TestS15FlushesPinsAndRestartsPassUnfinishedRewrites", "kv/mvcc/flush.go", "len(earlierOverlays) > 0", "false"},
+	{"kv/mvcc", "TestS15FlushesPinsAndRestartsPassUnfinishedRewrites", "kv/mvcc/rewrite.go", "stagingSpan.Overlaps(span)", "stagingSpan.IsPoint()"},
 }

@@ -129,7 +129,7 @@ func (d *deltaList) sum(buffer []byte, after, through hlc.Timestamp) kv.Row {
 	return total
 }
 
-// history is the part of a row's state that is not yet folded into storage.
+// history is the part of a row's state that is not yet flushed into storage.
 type history struct {
 	key string
 	// The arrays hold a short key, one version and one intent without further allocations.
@@ -146,7 +146,7 @@ type history struct {
 	// log. globalIntentColumns covers at least their columns.
 	globalIntentCount   int
 	globalIntentColumns kv.ColumnSet
-	// lastBucket is the fold bucket that most recently received this history.
+	// lastBucket is the flush bucket that most recently received this history.
 	lastBucket int64
 }
 
@@ -176,7 +176,7 @@ func (h *history) listVersions(columns kv.ColumnSet) [2]versionList {
 	return [2]versionList{h.replacements, h.deltas.versions}
 }
 
-// getRow returns the row at timestamp, given the stored one. A fold in progress may already have
+// getRow returns the row at timestamp, given the stored one. A flush in progress may already have
 // stored some of the versions, which stored.timestamp tells. h may be nil.
 func (h *history) getRow(timestamp hlc.Timestamp, stored storedRow) kv.Row {
 	if h == nil {

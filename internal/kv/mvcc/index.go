@@ -23,7 +23,7 @@ type indexPrefix [kv.IndexPrefixLength]byte
 
 // index holds the histories of the keys with one indexPrefix.
 type index struct {
-	// threshold is the timestamp of the newest folded change.
+	// threshold is the timestamp of the newest flushed change.
 	threshold hlc.Timestamp
 	histories historyMap
 	// ordered is built by the first scan. Most replicas never scan most indexes, and maintaining

@@ -48,8 +48,8 @@ func stageRun(table *Table, txn protocol.TxnID, writes []protocol.Write, rowsPer
 	return run
 }
 
-func foldAndRewrite(t testing.TB, table *Table, through hlc.Timestamp) {
-	err := table.Fold(through, nil)
+func flushAndRewrite(t testing.TB, table *Table, through hlc.Timestamp) {
+	err := table.Flush(through, nil)
 	for hadWork := true; hadWork && err == nil; {
 		hadWork, err = table.RewriteNextChunks()
 	}
@@ -101,31 +101,31 @@ func generateLog(random *rand.Rand, end hlc.Timestamp) (expected model, replay f
 	}
 }
 
-func TestS15FoldsPinsAndRestartsPassUnfinishedRewrites(t *testing.T) {
+func TestS15FlushesPinsAndRestartsPassUnfinishedRewrites(t *testing.T) {
 	const end = 30 * bucketWidth
 	for seed := range uint64(20) {
 		random, table := rand.New(rand.NewPCG(seed, 0)), openTable(t)
 		expected, replay := generateLog(random, end)
 		replay(table)
 		var pins []hlc.Timestamp
-		for folded := bucketWidth; folded < end; folded += bucketWidth * hlc.Timestamp(1+random.IntN(2)) {
-			pins = append(pins[max(len(pins)-2, 0):], folded)
-			err := table.Fold(folded, pins)
+		for flushed := bucketWidth; flushed < end; flushed += bucketWidth * hlc.Timestamp(1+random.IntN(2)) {
+			pins = append(pins[max(len(pins)-2, 0):], flushed)
+			err := table.Flush(flushed, pins)
 			if choice := random.IntN(8); err == nil && choice == 0 {
 				_, err = table.RewriteNextChunks()
 			} else if err == nil && choice <= 2 {
-				table.Reset(folded)
+				table.Reset(flushed)
 				pins, err = nil, table.LoadOverlays()
 				replay(table)
 			}
 			if err != nil {
 				t.Fatal(err)
 			}
-			for _, timestamp := range append([]hlc.Timestamp{folded, end}, pins...) {
+			for _, timestamp := range append([]hlc.Timestamp{flushed, end}, pins...) {
 				checkReads(t, table, expected, timestamp, random)
 			}
 		}
-		foldAndRewrite(t, table, 2*end)
+		flushAndRewrite(t, table, 2*end)
 		checkReads(t, table, expected, 2*end, random)
 		if err := table.store.Scan(kv.Span{Start: protocol.StagingSpan.Start, End: protocol.RunDescriptorSpan.End}, false, func(key []byte, _ kv.Row, _ hlc.Timestamp) bool {
 			t.Errorf("seed %d: key %x remains after the rewrite", seed, key)
@@ -141,25 +141,25 @@ func TestS15RestartBetweenRewriteAndDeletionOfChunks(t *testing.T) {
 	random, table := rand.New(rand.NewPCG(1, 0)), openTable(t)
 	expected, replay := generateLog(random, end)
 	replay(table)
-	foldAndRewrite(t, table, end)
+	flushAndRewrite(t, table, end)
 	run := expected.generateRun(random, 2*end)
 	for _, write := range run {
 		expected = append(expected, timedWrite{write, 2 * end})
 	}
 	installRun(table, run, 3, 2*end)
 	batch := table.store.NewBatch()
-	err := errors.Join(table.Fold(3*end, nil), table.applyChunk(table.overlays[0], 1, batch), batch.Commit())
+	err := errors.Join(table.Flush(3*end, nil), table.applyChunk(table.overlays[0], 1, batch), batch.Commit())
 	table.Reset(3 * end)
 	if err = errors.Join(err, table.LoadOverlays()); err != nil || table.CountOverlays() != 1 {
 		t.Fatalf("got %d overlays and error %v, expected 1 overlay", table.CountOverlays(), err)
 	}
 	checkReads(t, table, expected, 3*end, random)
-	foldAndRewrite(t, table, 3*end)
+	flushAndRewrite(t, table, 3*end)
 	checkReads(t, table, expected, 3*end, random)
 }
 
-// An ingested table survives a crash by itself. Folding earlier versions again would then overwrite its rows.
-func TestS15IngestedRowsNeverOutliveTheirFold(t *testing.T) {
+// An ingested table survives a crash by itself. Flushing earlier versions again would then overwrite its rows.
+func TestS15IngestedRowsNeverOutliveTheirFlush(t *testing.T) {
 	const runTimestamp = 2 * bucketWidth
 	fileSystem := vfs.NewCrashableMem()
 	table := openTableOn(t, fileSystem)
@@ -170,13 +170,13 @@ func TestS15IngestedRowsNeverOutliveTheirFold(t *testing.T) {
 		expected = append(expected, timedWrite{run[index], runTimestamp})
 	}
 	installRun(table, run, 1, runTimestamp)
-	foldAndRewrite(t, table, runTimestamp)
+	flushAndRewrite(t, table, runTimestamp)
 
 	recovered := openTableOn(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
 	state, err := recovered.store.LoadState()
 	recovered.Reset(state.Folded)
 	if err = errors.Join(err, recovered.LoadOverlays()); err != nil || state.Folded != runTimestamp {
-		t.Fatalf("got fold timestamp %d and error %v, expected %d", state.Folded, err, runTimestamp)
+		t.Fatalf("got flush timestamp %d and error %v, expected %d", state.Folded, err, runTimestamp)
 	}
 	random := rand.New(rand.NewPCG(1, 0))
 	checkReads(t, table, expected, runTimestamp, random)
@@ -194,6 +194,6 @@ func BenchmarkRewriteOverTombstones(b *testing.B) {
 			}
 			installRun(table, writes, 100, hlc.Timestamp(i+1)*bucketWidth)
 		}
-		foldAndRewrite(b, table, 2*bucketWidth)
+		flushAndRewrite(b, table, 2*bucketWidth)
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"regionsql/internal/storage"
 )
 
-// pin is a storage snapshot taken when the fold timestamp equalled a long reader's timestamp.
+// pin is a storage snapshot taken when the flush timestamp equalled a long reader's timestamp.
 type pin struct {
 	snapshot *storage.Snapshot
 	// overlays may have chunks in the snapshot.

@@ -53,7 +53,7 @@ func (t *Table) Fetch(keys [][]byte, cursors []protocol.Cursor, timestamp hlc.Ti
 	if err != nil || t.IsCurrent(&fetched) {
 		return fetched, err
 	}
-	// A fold most often overlaps the slowest reads, which would otherwise be repeated under the mutex.
+	// A flush most often overlaps the slowest reads, which would otherwise be repeated under the mutex.
 	return t.fetchOnce(keys, cursors, timestamp)
 }
 
@@ -294,12 +294,12 @@ func (t *Table) Scan(cursor *protocol.Cursor, fetched *Fetched, index int, probe
 					return page
 				}
 			}
-			var folded storedRow
+			var flushed storedRow
 			if len(stored) > 0 && bytes.Equal(stored[0].key, key) {
-				folded, stored = stored[0].storedRow, stored[1:]
+				flushed, stored = stored[0].storedRow, stored[1:]
 			}
 			probe.inspect(row)
-			if addPair(key, row.getRow(probe.Timestamp, folded)) {
+			if addPair(key, row.getRow(probe.Timestamp, flushed)) {
 				return page
 			}
 		}

@@ -12,8 +12,8 @@ import (
 	"regionsql/internal/storage"
 )
 
-// The fold that reaches an overlay only stores its descriptor, and later folds pass it. Its chunks are
-// applied to storage in the background, or just before a fold changes a key among theirs. A chunk is
+// The flush that reaches an overlay only stores its descriptor, and later flushes pass it. Its chunks are
+// applied to storage in the background, or just before a flush changes a key among theirs. A chunk is
 // deleted once it is applied. So every state of storage, after a crash too, satisfies:
 //
 //	no row in the span of a stored chunk reflects a change that is later than the chunk's overlay.
@@ -51,17 +51,17 @@ func (o *overlay) writeDescriptor(batch *storage.Batch) {
 	o.isStored = true
 }
 
-// listFoldedOverlays returns the overlays at or below the fold timestamp, whose chunks are all stored.
-func (t *Table) listFoldedOverlays() []*overlay {
+// listFlushedOverlays returns the overlays at or below the flush timestamp, whose chunks are all stored.
+func (t *Table) listFlushedOverlays() []*overlay {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return slices.Clone(t.overlays[:t.countOverlaysThrough(t.folded)])
+	return slices.Clone(t.overlays[:t.countOverlaysThrough(t.flushed)])
 }
 
 // RewriteNextChunks rewrites one batch of the oldest overlay, and reports whether there
-// was one. It is called like Fold.
+// was one. It is called like Flush.
 func (t *Table) RewriteNextChunks() (hadWork bool, err error) {
-	overlays := t.listFoldedOverlays()
+	overlays := t.listFlushedOverlays()
 	if len(overlays) == 0 {
 		return false, nil
 	}

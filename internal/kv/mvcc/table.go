@@ -1,13 +1,13 @@
 // Package mvcc holds the versions of one group's rows.
 //
-// Storage has one version of each row: its state at the fold timestamp, a few seconds ago. Newer
+// Storage has one version of each row: its state at the flush timestamp, a few seconds ago. Newer
 // versions and undecided writes are in memory, and the log recovers them.
 //
 //	storage: row at 100 | memory: -1 at 103, -2 at 107, intent at 109
 //	a read at 105 returns the stored row - 1; a read at 110 waits for the intent
 //
-// Folding moves versions to storage with blind writes, which is all the garbage collection there
-// is. A reader older than the fold timestamp needs a pin: a storage snapshot at exactly its timestamp.
+// Flushing moves versions to storage with blind writes, which is all the garbage collection there
+// is. A reader older than the flush timestamp needs a pin: a storage snapshot at exactly its timestamp.
 // journal/single-version-storage.md has the alternatives.
 package mvcc
 
@@ -39,9 +39,9 @@ type Table struct {
 	// byteCount estimates the memory of the versions.
 	byteCount int
 
-	// folded is the timestamp through which storage is complete; newest bounds every version.
-	folded, newest hlc.Timestamp
-	// restoredAt stands in for the thresholds of the folds before the last Reset.
+	// flushed is the timestamp through which storage is complete; newest bounds every version.
+	flushed, newest hlc.Timestamp
+	// restoredAt stands in for the thresholds of the flushes before the last Reset.
 	restoredAt hlc.Timestamp
 	// epoch increases before versions leave memory.
 	epoch atomic.Uint64
@@ -54,19 +54,19 @@ func NewTable(store *storage.GroupStore, mutex *latch.Latch) *Table {
 	return &Table{mutex: mutex, store: store}
 }
 
-// Reset discards everything in memory. Storage is complete through folded.
-func (t *Table) Reset(folded hlc.Timestamp) {
+// Reset discards everything in memory. Storage is complete through flushed.
+func (t *Table) Reset(flushed hlc.Timestamp) {
 	t.epoch.Add(1)
 	t.indexes, t.overlays, t.pendingRuns = map[indexPrefix]*index{}, nil, nil
 	t.buckets, t.clears, t.byteCount = map[int64]*bucket{}, nil, 0
-	t.folded, t.newest, t.restoredAt = folded, folded, folded
+	t.flushed, t.newest, t.restoredAt = flushed, flushed, flushed
 	t.pins.retain(nil)
 }
 
 // Newest returns a timestamp at or above every version.
 func (t *Table) Newest() hlc.Timestamp { return t.newest }
 
-// ByteCount estimates the memory that unfolded versions use.
+// ByteCount estimates the memory that unflushed versions use.
 func (t *Table) ByteCount() int { return t.byteCount }
 
 // GetThreshold returns the lowest timestamp above which all changes of key's index are in memory.
@@ -86,10 +86,10 @@ func (t *Table) Install(writes []protocol.Write, timestamp, preparedAt hlc.Times
 		added := version{timestamp: timestamp, preparedAt: preparedAt, changed: write.Changed}
 		t.newest = max(t.newest, timestamp)
 		switch {
-		case write.Kind == protocol.Bulk && timestamp >= t.folded:
-			// Storage of format version 1 may lack the descriptor of a run at the fold timestamp itself.
+		case write.Kind == protocol.Bulk && timestamp >= t.flushed:
+			// Storage of format version 1 may lack the descriptor of a run at the flush timestamp itself.
 			t.addOverlay(newOverlay(write, timestamp))
-		case timestamp > t.folded:
+		case timestamp > t.flushed:
 			t.installVersion(write, added)
 		}
 	}

@@ -88,7 +88,7 @@ func checkReads(t *testing.T, table *Table, expected model, timestamp hlc.Timest
 	}
 }
 
-// TestTableMatchesModel installs writes out of order, folds, pins, and replays as after a restart.
+// TestTableMatchesModel installs writes out of order, flushes, pins, and replays as after a restart.
 func TestTableMatchesModel(t *testing.T) {
 	engine, err := storage.Open(storage.Options{})
 	if err != nil {
@@ -106,7 +106,7 @@ func TestTableMatchesModel(t *testing.T) {
 			}
 		}
 		var expected model
-		var now, folded hlc.Timestamp
+		var now, flushed hlc.Timestamp
 		var pins []hlc.Timestamp
 		for range 60 {
 			first := len(expected)
@@ -127,16 +127,16 @@ func TestTableMatchesModel(t *testing.T) {
 				install(expected)
 				pins = nil
 			}
-			folded += hlc.Timestamp(random.Int64N(int64(now - folded)))
-			if err := table.Fold(folded, pins); err != nil {
+			flushed += hlc.Timestamp(random.Int64N(int64(now - flushed)))
+			if err := table.Flush(flushed, pins); err != nil {
 				t.Fatal(err)
 			}
-			for _, timestamp := range append([]hlc.Timestamp{folded, (folded + now) / 2, now}, pins...) {
+			for _, timestamp := range append([]hlc.Timestamp{flushed, (flushed + now) / 2, now}, pins...) {
 				checkReads(t, table, expected, timestamp, random)
 			}
 		}
-		if err := table.Fold(now+bucketWidth, nil); err != nil || table.indexes[indexPrefix(testPrefix)].histories.count > 0 || table.ByteCount() != 0 {
-			t.Fatalf("after the last fold: error %v, %d histories, %d bytes", err, table.indexes[indexPrefix(testPrefix)].histories.count, table.ByteCount())
+		if err := table.Flush(now+bucketWidth, nil); err != nil || table.indexes[indexPrefix(testPrefix)].histories.count > 0 || table.ByteCount() != 0 {
+			t.Fatalf("after the last flush: error %v, %d histories, %d bytes", err, table.indexes[indexPrefix(testPrefix)].histories.count, table.ByteCount())
 		}
 	}
 }

@@ -10,28 +10,6 @@ import (
 	"regionsql/internal/transport"
 )
 
-// The transport methods of the replica and transaction layers.
-const (
-	MethodRead transport.Method = iota + 48
-	MethodEscrow
-	MethodPrepare
-	MethodQuery
-	MethodCommit
-	MethodFence
-	MethodClear
-	MethodFinish
-	MethodCollect
-	MethodAcknowledge
-	MethodFindEnded
-	MethodDetectDeadlocks
-	MethodForward
-	MethodMove
-	MethodStage
-	MethodDuplicated
-	MethodListLocks
-	MethodPrecedenceFailure
-)
-
 // Request is a message to one group that gets one Response. It is immutable once sent, because a
 // replica on the sender's node uses it without a copy.
 type Request interface {

@@ -12,11 +12,11 @@ import (
 )
 
 // checkpoint is the replicated state at a log index, except the rows. It is stored once the rows
-// are folded past every version of the entries up to that index, so that storage and the later
+// are flushed past every version of the entries up to that index, so that storage and the later
 // entries together recover the replica.
 type checkpoint struct {
 	index uint64
-	// newest is the timestamp that the fold must reach first.
+	// newest is the timestamp that the flush must reach first.
 	newest hlc.Timestamp
 	// outcomePages holds the candidates for outcomes.
 	outcomePages [][]outcome
@@ -91,8 +91,8 @@ func filterSlice[T any](elements []T, keep func(T) bool) (kept []T) {
 
 // Restore implements replication.StateMachine.
 func (r *Replica) Restore(install func() error) (uint64, error) {
-	r.foldMutex.Lock()
-	defer r.foldMutex.Unlock()
+	r.flushMutex.Lock()
+	defer r.flushMutex.Unlock()
 	r.unload()
 	if install != nil {
 		if err := install(); err != nil {
@@ -131,7 +131,7 @@ func newGlobalState() *globalState {
 	}
 }
 
-// unload makes the replica refuse requests and releases its versions. The caller holds foldMutex.
+// unload makes the replica refuse requests and releases its versions. The caller holds flushMutex.
 func (r *Replica) unload() {
 	r.mutex.Lock()
 	defer r.unlock()
@@ -144,10 +144,10 @@ func (r *Replica) unload() {
 	r.closed.reset()
 }
 
-func (r *Replica) load(loaded *checkpoint, folded hlc.Timestamp) error {
+func (r *Replica) load(loaded *checkpoint, flushed hlc.Timestamp) error {
 	r.mutex.Lock()
 	defer r.unlock()
-	r.versions.Reset(folded)
+	r.versions.Reset(flushed)
 	if err := r.versions.LoadOverlays(); err != nil {
 		return err
 	}

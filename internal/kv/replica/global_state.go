@@ -5,7 +5,6 @@ import (
 	"maps"
 	"runtime"
 	"slices"
-	"time"
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
@@ -15,8 +14,6 @@ import (
 )
 
 const (
-	// recordRetention is how long commit records and fences outlive their timestamps, at least.
-	recordRetention = 20 * time.Second
 	// installChunkSize is the number of global writes that are installed per hold of the mutex.
 	installChunkSize = 256
 )
@@ -178,7 +175,7 @@ func (r *Replica) findCommitRecord(txn protocol.TxnID, group kv.GroupID, prepare
 }
 
 func (g *globalState) dropExpired() {
-	expired := g.closed.Add(-recordRetention)
+	expired := g.closed.Add(-protocol.RecordRetention)
 	g.droppedThrough = max(g.droppedThrough, expired)
 	maps.DeleteFunc(g.fences, func(_ protocol.TxnID, through hlc.Timestamp) bool { return through <= expired })
 	maps.DeleteFunc(g.leases, func(_ holderID, leased hlc.Timestamp) bool { return leased <= g.closed })

@@ -23,8 +23,6 @@ import (
 const (
 	// lockInterval paces the release of settled transactions and deadlock detection.
 	lockInterval = 20 * time.Millisecond
-	// recoveryInterval paces recovery, reports and lease acknowledgements.
-	recoveryInterval = 200 * time.Millisecond
 )
 
 // Config is what a Host needs from its node.
@@ -97,15 +95,15 @@ func NewHost(config Config) *Host {
 		ServeLocally: h.serve, FinishLocally: h.finish, GetLeaderHint: h.getLeaderHint,
 	})
 	h.registerHandlers()
-	h.runPeriodically(foldInterval, h.foldReplicas)
-	h.runPeriodically(foldInterval, h.rewriteRuns)
+	h.runPeriodically(flushInterval, h.flushReplicas)
+	h.runPeriodically(flushInterval, h.rewriteRuns)
 	h.runPeriodically(lockInterval, func() {
 		for _, r := range h.getReplicas() {
 			r.releaseSettled()
 		}
 		h.reportLockWaits()
 	})
-	h.runPeriodically(recoveryInterval, func() {
+	h.runPeriodically(protocol.ReportInterval, func() {
 		h.sendAcknowledgement(false)
 		h.getGlobal().dropExpiredAcknowledgements()
 		h.maybeSendReport()
@@ -162,8 +160,8 @@ func (h *Host) RemoveReplica(group kv.GroupID) {
 	if r := h.findReplica(group); r != nil {
 		h.updateReplicas(func(replicas map[kv.GroupID]*Replica) { delete(replicas, group) })
 		r.StopLeading()
-		r.foldMutex.Lock()
-		defer r.foldMutex.Unlock()
+		r.flushMutex.Lock()
+		defer r.flushMutex.Unlock()
 		r.unload()
 	}
 }

@@ -24,8 +24,8 @@ type Status struct {
 	AppliedIndex uint64
 	Closed       hlc.Timestamp
 	// PendingCount counts the unresolved prepares and announcements.
-	PendingCount  int
-	UnfoldedBytes int
+	PendingCount   int
+	UnflushedBytes int
 	// IsRewriting is set while rows of a committed bulk transaction are still in its chunks.
 	IsRewriting    bool
 	LockOwnerCount int
@@ -37,7 +37,7 @@ func (h *Host) ListStatuses() (statuses []Status) {
 		r.mutex.RLock()
 		status := Status{
 			Group: group, IsLeader: r.leader != nil, AppliedIndex: r.appliedIndex, Closed: r.closed.get(),
-			PendingCount: len(r.rounds), UnfoldedBytes: r.versions.ByteCount(), IsRewriting: r.versions.CountOverlays() > 0,
+			PendingCount: len(r.rounds), UnflushedBytes: r.versions.ByteCount(), IsRewriting: r.versions.CountOverlays() > 0,
 		}
 		if r.leader != nil {
 			status.LockOwnerCount = r.leader.locks.CountOwners()

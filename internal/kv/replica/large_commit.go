@@ -19,8 +19,6 @@ const (
 	pacePerWrite         = 7 * time.Microsecond
 	// maxEntryWrites is the size at which a log entry takes no further large commit that was announced.
 	maxEntryWrites = 3000
-	// maxPacingDelay keeps a delayed commit well within recordRetention.
-	maxPacingDelay = recordRetention / 2
 )
 
 // writeList is encoded like the writes of a commitCommand.
@@ -57,7 +55,7 @@ func (r *Replica) startCommit(o *commitOperation) {
 	}
 	state, now := r.leader.global, r.host.Clock.Now()
 	delay := max(state.pacedThrough.Sub(now), 0)
-	if delay > maxPacingDelay {
+	if delay > protocol.MaxCommitPacingDelay {
 		time.AfterFunc(time.Second, func() { o.responder.Respond(r.newRefusal(protocol.Throttled)) })
 		return
 	}

@@ -247,7 +247,7 @@ func (m *outgoingMove) freezeAndDrain(ctx context.Context, level freezeLevel, ti
 func (h *Host) hasLongReader() bool {
 	_, pinsByNode := h.getGlobal().getReportedState()
 	for _, pins := range pinsByNode {
-		if len(pins.timestamps) > 0 && h.Clock.Now().Sub(pins.timestamps[0]) > foldDelay {
+		if len(pins.timestamps) > 0 && h.Clock.Now().Sub(pins.timestamps[0]) > protocol.FlushDelay {
 			return true
 		}
 	}

@@ -16,7 +16,7 @@ import (
 // for a commit, which takes tens of milliseconds on the busy nodes that need moves most.
 const maxMovePageRows = 1024
 
-// moveCommand logs a step of a move. Its rows become ordinary versions at timestamp, so folding,
+// moveCommand logs a step of a move. Its rows become ordinary versions at timestamp, so flushing,
 // recovery and snapshots need nothing special; they are invisible while the group does not own them.
 type moveCommand struct {
 	protocol.MoveRequest
@@ -77,7 +77,7 @@ func (r *Replica) runMoveStep(request *protocol.MoveRequest, responder Responder
 	switch {
 	case err != nil || r.leader != leader || !r.hasLeaseLocked():
 		r.refuseLocked(responder, protocol.NotLeader)
-	case len(step.Writes) > 0 && r.versions.ByteCount() > maxUnfoldedBytes/2,
+	case len(step.Writes) > 0 && r.versions.ByteCount() > maxUnflushedBytes/2,
 		step.Step == protocol.MoveAcquire && step.Position.Compare(r.lastMoveStep) > 0 && !r.releaseMovedLocksLocked(step.Span):
 		r.refuseLocked(responder, protocol.NotReady)
 	default:

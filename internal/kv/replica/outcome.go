@@ -3,16 +3,12 @@ package replica
 import (
 	"slices"
 	"sort"
-	"time"
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
-
-// outcomeRetention is how long a gateway that lost a reply can still learn whether it committed.
-const outcomeRetention = 10 * time.Second
 
 const outcomePageSize = 128
 
@@ -78,7 +74,7 @@ func (l *outcomeLog) dropExpired(now hlc.Timestamp, resolved watermarks) {
 	for len(l.pages) > 0 {
 		page := l.pages[0]
 		newest := page[len(page)-1].loggedAfter
-		if now.Sub(newest) <= outcomeRetention || slices.ContainsFunc(page, resolved.needsOutcome) {
+		if now.Sub(newest) <= protocol.OutcomeRetention || slices.ContainsFunc(page, resolved.needsOutcome) {
 			return
 		}
 		l.droppedThrough, l.pages = max(l.droppedThrough, newest), slices.Delete(l.pages, 0, 1)

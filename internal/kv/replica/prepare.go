@@ -7,8 +7,8 @@ import (
 	"regionsql/internal/kv/protocol"
 )
 
-// maxUnfoldedBytes bounds the memory of one group's recent versions. Writes wait while it is exceeded.
-const maxUnfoldedBytes = 512 << 20
+// maxUnflushedBytes bounds the memory of one group's recent versions. Writes wait while it is exceeded.
+const maxUnflushedBytes = 512 << 20
 
 // escrowOperation serves a protocol.EscrowRequest.
 type escrowOperation struct {
@@ -98,7 +98,7 @@ func (r *Replica) checkWritableLocked(reads []protocol.Read, writes []protocol.W
 			return protocol.NotOwner
 		}
 	}
-	if len(writes) > 0 && r.versions.ByteCount() > maxUnfoldedBytes {
+	if len(writes) > 0 && r.versions.ByteCount() > maxUnflushedBytes {
 		return protocol.Throttled
 	}
 	return protocol.OK

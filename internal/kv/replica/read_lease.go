@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"time"
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
@@ -20,11 +19,6 @@ import (
 // X, while the global log stalls. In exchange a write is announced before it commits, and takes a
 // timestamp above whatever each holder has relied on, or above X of a holder that stays silent.
 const (
-	// leaseDuration is twice a failover of the global leader. A holder that fails delays writes by as much.
-	leaseDuration        = 2400 * time.Millisecond
-	leaseRenewalInterval = 200 * time.Millisecond
-	// maxHolderLag is how far a node's last acknowledged closed timestamp may lag for a renewal.
-	maxHolderLag = time.Second
 	// maxAnnouncedKeys is the size above which a write announces one span per index.
 	maxAnnouncedKeys = 32
 )
@@ -61,18 +55,18 @@ func (m *leaseCommand) applyLocked(r *Replica, _ uint64) {
 func (r *Replica) maybeRenewLeasesLocked() {
 	state, clock := r.leader.global, r.host.Clock
 	now := clock.Physical()
-	if now.Sub(state.lastLeaseAt).Abs() < leaseRenewalInterval || clock.Check() != nil {
+	if now.Sub(state.lastLeaseAt).Abs() < protocol.ReadLeaseRenewalInterval || clock.Check() != nil {
 		return
 	}
 	var holders []holderID
 	for holder, last := range r.acknowledgements {
-		if last.index != releasedLeaseIndex && now.Sub(last.closed) <= maxHolderLag {
+		if last.index != releasedLeaseIndex && now.Sub(last.closed) <= protocol.MaxHolderLag {
 			holders = append(holders, holder)
 		}
 	}
 	if len(holders) > 0 {
 		state.lastLeaseAt = now
-		r.proposeLocked(proposal{command: &leaseCommand{holders, now.Add(leaseDuration - clock.MaxOffset())}})
+		r.proposeLocked(proposal{command: &leaseCommand{holders, now.Add(protocol.ReadLeaseDuration - clock.MaxOffset())}})
 	}
 }
 
@@ -191,7 +185,7 @@ func (h *Host) ReleaseReadLease() {
 	h.hasReleasedLease.Store(true)
 	r.unlock()
 	payload := codec.Append(nil, &leaderBatch{acknowledgements: []acknowledgement{r.buildAcknowledgement()}})
-	ctx, cancel := context.WithTimeout(h.ctx, leaseDuration)
+	ctx, cancel := context.WithTimeout(h.ctx, protocol.ReadLeaseDuration)
 	defer cancel()
 	var calls sync.WaitGroup
 	for _, voter := range h.GetTopology().Groups[kv.GlobalGroup].Voters {
@@ -217,7 +211,7 @@ func (r *Replica) receiveAcknowledgementLocked(received acknowledgement) {
 func (r *Replica) dropExpiredAcknowledgements() {
 	r.mutex.Lock()
 	defer r.unlock()
-	expired := r.host.Clock.Physical().Add(-maxHolderLag - leaseDuration)
+	expired := r.host.Clock.Physical().Add(-protocol.MaxHolderLag - protocol.ReadLeaseDuration)
 	maps.DeleteFunc(r.acknowledgements, func(_ holderID, last acknowledgement) bool { return last.closed < expired })
 }
 

@@ -16,13 +16,6 @@ const (
 	idleOwnerTimeout = 800 * time.Millisecond
 	// idleHoldTimeout is the silence after which escrow holds that others wait for are dropped.
 	idleHoldTimeout = 5 * time.Second
-	// MaxGlobalRoundAge bounds how long a global round stays logged, and with it how long it holds
-	// back the group's watermark. A transaction that takes longer prepares again.
-	MaxGlobalRoundAge = 10 * time.Second
-	// parallelRoundGrace is the time past ValidThrough that a gateway has to report an outcome.
-	parallelRoundGrace = 100 * time.Millisecond
-	// inquiryTimeout bounds one attempt to learn the outcome of a round.
-	inquiryTimeout = 5 * time.Second
 )
 
 type txnList []protocol.TxnID
@@ -56,8 +49,8 @@ func (r *Replica) startRecovery() map[kv.NodeID]txnList {
 	}
 	now := r.host.Clock.Now()
 	for pending := range r.listRoundsLocked {
-		if pending.Mode.IsDecidedByParticipants() && now.Sub(pending.ValidThrough) > parallelRoundGrace ||
-			pending.Mode == protocol.Global && now.Sub(pending.timestamp) > MaxGlobalRoundAge {
+		if pending.Mode.IsDecidedByParticipants() && now.Sub(pending.ValidThrough) > protocol.OutcomeNoticeTimeout ||
+			pending.Mode == protocol.Global && now.Sub(pending.timestamp) > protocol.MaxGlobalAttemptAge {
 			r.maybeStartInquiryLocked(pending, false)
 		}
 	}
@@ -96,7 +89,7 @@ func (r *Replica) maybeStartInquiryLocked(pending *round, releaseOnAbort bool) {
 	}
 	pending.isAsking = true
 	go func() {
-		ctx, cancel := context.WithTimeout(r.host.ctx, inquiryTimeout)
+		ctx, cancel := context.WithTimeout(r.host.ctx, protocol.OutcomeQueryTimeout)
 		defer cancel()
 		commitTimestamp, isKnown := r.findOutcome(ctx, pending)
 

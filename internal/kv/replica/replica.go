@@ -5,7 +5,7 @@
 // timestamp and proposes a command, all under the replica's mutex. Replication collects the
 // commands with Drain and delivers them to every replica with Apply (command.go). Any replica whose
 // closed timestamp allows it serves a read (read.go). The Host owns a node's replicas and runs
-// their background work: recovery, deadlock detection and folding. The safety rules S1 to S16 are
+// their background work: recovery, deadlock detection and flushing. The safety rules S1 to S16 are
 // stated in docs/architecture.md.
 package replica
 
@@ -59,8 +59,8 @@ type Replica struct {
 	// spareProposals is an empty slice for Apply and Drain to reuse. They never overlap.
 	spareProposals []proposal
 
-	// foldMutex serializes the writers of store and guards the next two fields. It precedes mutex.
-	foldMutex   sync.Mutex
+	// flushMutex serializes the writers of store and guards the next two fields. It precedes mutex.
+	flushMutex  sync.Mutex
 	checkpoints []*checkpoint
 	chunkScan   chunkScanState
 

@@ -8,12 +8,10 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
 )
 
 const (
-	// PinAge is the age at which a snapshot is pinned. The rest of foldDelay is the time that the
-	// pin has to reach the global log.
-	PinAge = 750 * time.Millisecond
 	// pinLifetime is how long a node's pins outlive its last report.
 	pinLifetime = time.Minute
 	// watermarkInterval paces the reports without new pins, each of which every node must apply.
@@ -77,7 +75,7 @@ func (h *Host) maybeSendReport() {
 	now := h.Clock.Now()
 	message := report{node: h.Node, pins: pinList{reportedAt: now}, resolved: watermarks{}}
 	if registry := h.registry.Load(); registry != nil {
-		message.pins.timestamps = (*registry).ListSnapshots(now.Add(-PinAge))
+		message.pins.timestamps = (*registry).ListSnapshots(now.Add(-protocol.PinAge))
 	}
 	for _, r := range h.getReplicas() {
 		if watermark := r.getWatermark(resolved[r.group.ID]); watermark > resolved[r.group.ID] {

@@ -70,7 +70,7 @@ func (r *Replica) checkStageableLocked() protocol.Status {
 	switch {
 	case !r.hasLeaseLocked():
 		return protocol.NotLeader
-	case r.versions.ByteCount() > maxUnfoldedBytes/2 || r.versions.CountOverlays() > maxOverlayCount:
+	case r.versions.ByteCount() > maxUnflushedBytes/2 || r.versions.CountOverlays() > maxOverlayCount:
 		return protocol.Throttled
 	}
 	return protocol.OK
@@ -97,8 +97,8 @@ func (r *Replica) rewriteNextChunks() (hadWork bool) {
 	if !hasOverlays {
 		return false
 	}
-	r.foldMutex.Lock()
-	defer r.foldMutex.Unlock()
+	r.flushMutex.Lock()
+	defer r.flushMutex.Unlock()
 	hadWork, err := r.versions.RewriteNextChunks()
 	if err != nil {
 		r.fail(fmt.Errorf("rewriting a bulk transaction of group %d: %w", r.group.ID, err))
@@ -110,7 +110,7 @@ const chunkScanIntervalFactor = 100
 
 // chunkScanState schedules clearAbandonedChunks.
 type chunkScanState struct {
-	// emptyAt is the fold threshold of the staging span when that last held no chunk.
+	// emptyAt is the flush threshold of the staging span when that last held no chunk.
 	emptyAt hlc.Timestamp
 	nextAt  time.Time
 }

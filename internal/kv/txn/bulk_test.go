@@ -79,7 +79,7 @@ func (c *client) expectRows(partition kv.Partition, model map[int]int64, random 
 	}
 }
 
-// TestBulkTransactionsMatchModel mixes bulk and small transactions with folds and restarts.
+// TestBulkTransactionsMatchModel mixes bulk and small transactions with flushes and restarts.
 func TestBulkTransactionsMatchModel(t *testing.T) {
 	for _, partition := range []kv.Partition{partitionA, kv.LeasedGlobal} {
 		runCluster(t, slowClocks, func(c *testCluster) {

@@ -7,7 +7,6 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
-	"regionsql/internal/kv/replica"
 	"regionsql/internal/kv/router"
 )
 
@@ -50,7 +49,7 @@ func (c *committer) prepareGlobalRound(ctx context.Context) (*protocol.CommitReq
 	var unprepared []*share
 	for _, part := range c.shares {
 		// Asking again also refuses the commit if the share's region has been cut off meanwhile.
-		if part.needsPrepare || now.Sub(part.oldestLoggedAt) > replica.MaxGlobalRoundAge/2 ||
+		if part.needsPrepare || now.Sub(part.oldestLoggedAt) > protocol.MaxGlobalAttemptAge/2 ||
 			!host.Transport.IsReachable(host.Router.FindLeader(part.Group)) {
 			unprepared = append(unprepared, part)
 		} else {

@@ -16,7 +16,6 @@ import (
 // short one keeps recovery quick and does not delay writes to leased global rows.
 const (
 	minPrepareWindow     = 60 * time.Millisecond
-	maxPrepareWindow     = 2 * time.Second
 	prepareWindowPerByte = 20 * time.Nanosecond
 )
 
@@ -26,7 +25,7 @@ func (c *committer) attemptLocalCommit(ctx context.Context) (hlc.Timestamp, erro
 	host := c.gateway.host
 	now := host.Clock.Now()
 	window := minPrepareWindow + time.Duration(c.byteCount)*prepareWindowPerByte + c.getPrepareDelay()
-	window = min(window<<min(c.expiryCount, 8), maxPrepareWindow)
+	window = min(window<<min(c.expiryCount, 8), protocol.MaxPrepareWindow)
 	validThrough, status := host.ValidateGlobalReads(c.globalReads, c.limitToStability(now.Add(window), now))
 	if err := host.Clock.Check(); err != nil {
 		return 0, err

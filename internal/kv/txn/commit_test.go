@@ -317,7 +317,7 @@ func TestReplicasRecoverFromCheckpoints(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		c.expectNothingPending()
 		for _, status := range c.nodes[5].host.ListStatuses() {
-			expectEqual(c, "unfolded bytes", status.UnfoldedBytes, 0)
+			expectEqual(c, "unflushed bytes", status.UnflushedBytes, 0)
 		}
 	})
 }

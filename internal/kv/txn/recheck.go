@@ -90,7 +90,7 @@ func (b *readBatch) findRefused(isRefusal func(protocol.Status) bool) *readCall 
 }
 
 // compareReads reports whether reads have the same values at the snapshot and at target. It serves
-// long transactions: the replicas have folded the changes in between, but both timestamps are pinned.
+// long transactions: the replicas have flushed the changes in between, but both timestamps are pinned.
 func (t *transaction) compareReads(ctx context.Context, reads []protocol.Read, target hlc.Timestamp) (isSame bool, err error) {
 	for len(reads) > 0 {
 		before, isReadable, err := t.readFirstPages(ctx, reads, t.snapshot)

@@ -8,7 +8,6 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
-	"regionsql/internal/kv/replica"
 )
 
 const (
@@ -41,8 +40,8 @@ func (t *transaction) prepareToRead(ctx context.Context, needsFresh bool) error 
 		return t.takeSnapshot(ctx)
 	case t.options.ReadOnly && !t.omitsReads && len(t.reads) >= maxReadOnlyReads:
 		return t.fixSnapshot(ctx)
-	case t.snapshot < t.uncertaintyLimit && t.gateway.host.Clock.Latest().Sub(t.uncertaintyLimit) > replica.PinAge:
-		// Folded versions no longer tell whether they are uncertain, so none may be.
+	case t.snapshot < t.uncertaintyLimit && t.gateway.host.Clock.Latest().Sub(t.uncertaintyLimit) > protocol.PinAge:
+		// Flushed versions no longer tell whether they are uncertain, so none may be.
 		return t.moveSnapshot(ctx, t.uncertaintyLimit)
 	}
 	return nil

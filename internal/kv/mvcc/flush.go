@@ -16,9 +16,9 @@ import (
 
 const (
 	bucketWidth = hlc.Timestamp(50 * time.Millisecond)
-	// foldChunkSize is the number of rows that a fold handles per hold of the mutex. Requests
+	// flushChunkSize is the number of rows that a flush handles per hold of the mutex. Requests
 	// spin for that long.
-	foldChunkSize        = 16
+	flushChunkSize       = 16
 	versionOverheadBytes = 448
 	prefetchedValueBytes = 128
 )
@@ -49,13 +49,13 @@ func compareBucketEntries(a, b bucketEntry) int {
 	return strings.Compare(a.key, b.key)
 }
 
-// listChunks iterates over rows in chunks of foldChunkSize, and prefetches the histories of the next one.
+// listChunks iterates over rows in chunks of flushChunkSize, and prefetches the histories of the next one.
 func listChunks(rows []bucketEntry) iter.Seq[[]bucketEntry] {
 	return func(yield func([]bucketEntry) bool) {
 		for rest := rows; len(rest) > 0; {
-			chunk := rest[:min(foldChunkSize, len(rest))]
+			chunk := rest[:min(flushChunkSize, len(rest))]
 			rest = rest[len(chunk):]
-			for _, row := range rest[:min(foldChunkSize, len(rest))] {
+			for _, row := range rest[:min(flushChunkSize, len(rest))] {
 				prefetch.Object(row.history)
 			}
 			if !yield(chunk) {
@@ -76,8 +76,8 @@ func (t *Table) getOrCreateBucket(timestamp hlc.Timestamp) (int64, *bucket) {
 	return index, found
 }
 
-// AlignFoldTimestamp rounds timestamp down to one at which a fold visits only rows that it changes.
-func AlignFoldTimestamp(timestamp hlc.Timestamp) hlc.Timestamp {
+// AlignFlushTimestamp rounds timestamp down to one at which a flush visits only rows that it changes.
+func AlignFlushTimestamp(timestamp hlc.Timestamp) hlc.Timestamp {
 	return timestamp - timestamp%bucketWidth
 }
 
@@ -86,10 +86,10 @@ type indexClear struct {
 	timestamp hlc.Timestamp
 }
 
-// Clear removes the rows of span, which lies in one index, when the fold timestamp reaches
+// Clear removes the rows of span, which lies in one index, when the flush timestamp reaches
 // timestamp. Until then they stay readable. Versions above timestamp are kept.
 func (t *Table) Clear(span kv.Span, timestamp hlc.Timestamp) {
-	if timestamp > t.folded {
+	if timestamp > t.flushed {
 		t.clears = append(t.clears, indexClear{span, timestamp})
 		t.newest = max(t.newest, timestamp)
 	}
@@ -100,41 +100,41 @@ func (t *Table) IsClearing(span kv.Span) bool {
 	return slices.ContainsFunc(t.clears, func(pending indexClear) bool { return pending.span.Overlaps(span) })
 }
 
-// Fold moves the versions at or below through to storage. The caller guarantees that no more can
-// arrive there, does not hold the mutex, and runs one Fold or Reset at a time. pins is the sorted
+// Flush moves the versions at or below through to storage. The caller guarantees that no more can
+// arrive there, does not hold the mutex, and runs one Flush or Reset at a time. pins is the sorted
 // list of timestamps that must stay readable.
-func (t *Table) Fold(through hlc.Timestamp, pins []hlc.Timestamp) error {
+func (t *Table) Flush(through hlc.Timestamp, pins []hlc.Timestamp) error {
 	t.pins.retain(pins)
-	for t.folded <= through {
-		_, isPinned := slices.BinarySearch(pins, t.folded)
-		if isPinned && t.pins.newest.Load() != int64(t.folded) {
-			t.pins.add(t.folded, t.store.NewSnapshot(), t.listFoldedOverlays())
+	for t.flushed <= through {
+		_, isPinned := slices.BinarySearch(pins, t.flushed)
+		if isPinned && t.pins.newest.Load() != int64(t.flushed) {
+			t.pins.add(t.flushed, t.store.NewSnapshot(), t.listFlushedOverlays())
 			// A read that fetched before the pin existed must fetch again before the next step
 			// raises a threshold above it.
 			t.epoch.Add(1)
 		}
-		if t.folded == through {
+		if t.flushed == through {
 			break
 		}
 		step := through
-		if index, _ := slices.BinarySearch(pins, t.folded+1); index < len(pins) {
+		if index, _ := slices.BinarySearch(pins, t.flushed+1); index < len(pins) {
 			step = min(step, pins[index])
 		}
-		if err := t.foldStep(step); err != nil {
+		if err := t.flushStep(step); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// foldStep writes one atomic batch, which ends at through or at the first clear or overlay before it.
-func (t *Table) foldStep(through hlc.Timestamp) error {
-	earlierOverlays := t.listFoldedOverlays()
-	rows, clears, overlays := t.takeFoldWork(through)
+// flushStep writes one atomic batch, which ends at through or at the first clear or overlay before it.
+func (t *Table) flushStep(through hlc.Timestamp) error {
+	earlierOverlays := t.listFlushedOverlays()
+	rows, clears, overlays := t.takeFlushWork(through)
 	if len(rows)+len(clears)+len(overlays) == 0 {
 		return nil
 	}
-	through = t.folded
+	through = t.flushed
 	slices.SortFunc(rows, compareBucketEntries)
 	rows = slices.Compact(rows)
 	if len(earlierOverlays) > 0 {
@@ -184,7 +184,7 @@ func listChangedSpans(rows []bucketEntry, clears []kv.Span) []kv.Span {
 func (t *Table) writeNetChanges(batch *storage.Batch, reader *storage.AscendingReader, rows []bucketEntry, through hlc.Timestamp) (map[indexPrefix]hlc.Timestamp, error) {
 	thresholds := map[indexPrefix]hlc.Timestamp{}
 	var previous *history
-	changes := make([]foldedChange, 0, foldChunkSize)
+	changes := make([]flushedChange, 0, flushChunkSize)
 	for chunk := range listChunks(rows) {
 		t.mutex.RLock()
 		for _, row := range chunk {
@@ -225,8 +225,8 @@ func (t *Table) trimHistories(rows []bucketEntry, through hlc.Timestamp) {
 	}
 }
 
-// takeFoldWork advances the fold timestamp, and returns what may have changed below it.
-func (t *Table) takeFoldWork(through hlc.Timestamp) (rows []bucketEntry, clears []kv.Span, overlays []*overlay) {
+// takeFlushWork advances the flush timestamp, and returns what may have changed below it.
+func (t *Table) takeFlushWork(through hlc.Timestamp) (rows []bucketEntry, clears []kv.Span, overlays []*overlay) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, candidate := range t.clears {
@@ -237,7 +237,7 @@ func (t *Table) takeFoldWork(through hlc.Timestamp) (rows []bucketEntry, clears 
 			through, overlays = o.timestamp, append(overlays, o)
 		}
 	}
-	t.folded = through
+	t.flushed = through
 	t.clears = slices.DeleteFunc(t.clears, func(candidate indexClear) bool {
 		if candidate.timestamp == through {
 			clears = append(clears, candidate.span)
@@ -267,15 +267,15 @@ func (h *history) findLastVersion(through hlc.Timestamp) (last hlc.Timestamp) {
 	return last
 }
 
-// foldedChange is the net effect of a row's versions. Only a patch needs a read of storage.
-type foldedChange struct {
+// flushedChange is the net effect of a row's versions. Only a patch needs a read of storage.
+type flushedChange struct {
 	key []byte
 	version
 	isDelta bool
 }
 
-func (h *history) getNetChange(through hlc.Timestamp) foldedChange {
-	change := foldedChange{key: viewAsBytes(h.key), version: h.replacements.combine(0, through)}
+func (h *history) getNetChange(through hlc.Timestamp) flushedChange {
+	change := flushedChange{key: viewAsBytes(h.key), version: h.replacements.combine(0, through)}
 	if change.isDelta = change.timestamp == 0; change.isDelta {
 		change.row = h.deltas.sum(nil, 0, through)
 	} else if h.deltas != nil {
@@ -286,7 +286,7 @@ func (h *history) getNetChange(through hlc.Timestamp) foldedChange {
 	return change
 }
 
-func (c *foldedChange) writeTo(batch *storage.Batch, reader *storage.AscendingReader) (err error) {
+func (c *flushedChange) writeTo(batch *storage.Batch, reader *storage.AscendingReader) (err error) {
 	var stored kv.Row
 	if c.isPatch {
 		stored, err = reader.Get(c.key)

@@ -8,20 +8,19 @@ import (
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv/mvcc"
+	"regionsql/internal/kv/protocol"
 )
 
 const (
-	// foldDelay is how long, beyond twice the clock bound, versions stay in memory.
-	foldDelay    = 3 * time.Second
-	foldInterval = 500 * time.Millisecond
-	// maxQueuedCheckpoints spaces checkpoints out, and bounds their memory while folding stalls.
+	flushInterval = 500 * time.Millisecond
+	// maxQueuedCheckpoints spaces checkpoints out, and bounds their memory while flushing stalls.
 	maxQueuedCheckpoints = 2
 )
 
-// foldReplicas moves old versions to storage and drops expired outcomes and records.
-func (h *Host) foldReplicas() {
-	// Pins travel in the global log, so no replica folds further than that log allows.
-	through := min(h.Clock.Now(), h.globalDecided.get()).Add(-foldDelay - 2*h.Clock.MaxOffset())
+// flushReplicas moves old versions to storage and drops expired outcomes and records.
+func (h *Host) flushReplicas() {
+	// Pins travel in the global log, so no replica flushes further than that log allows.
+	through := min(h.Clock.Now(), h.globalDecided.get()).Add(-protocol.FlushDelay - 2*h.Clock.MaxOffset())
 	resolved, pinsByNode := h.getGlobal().getReportedState()
 	var pins []hlc.Timestamp
 	for _, reported := range pinsByNode {
@@ -29,20 +28,20 @@ func (h *Host) foldReplicas() {
 	}
 	slices.Sort(pins)
 	for _, r := range h.getReplicas() {
-		if err := r.fold(through, pins, resolved); err != nil {
-			r.fail(fmt.Errorf("folding group %d: %w", r.group.ID, err))
+		if err := r.flush(through, pins, resolved); err != nil {
+			r.fail(fmt.Errorf("flushing group %d: %w", r.group.ID, err))
 		}
 	}
 }
 
-func (r *Replica) fold(through hlc.Timestamp, pins []hlc.Timestamp, resolved watermarks) error {
-	r.foldMutex.Lock()
-	defer r.foldMutex.Unlock()
-	through = mvcc.AlignFoldTimestamp(min(through, r.prepareFold(resolved)))
+func (r *Replica) flush(through hlc.Timestamp, pins []hlc.Timestamp, resolved watermarks) error {
+	r.flushMutex.Lock()
+	defer r.flushMutex.Unlock()
+	through = mvcc.AlignFlushTimestamp(min(through, r.prepareFlush(resolved)))
 	if through <= 0 {
 		return nil
 	}
-	if err := cmp.Or(r.versions.Fold(through, pins), r.clearAbandonedChunks()); err != nil {
+	if err := cmp.Or(r.versions.Flush(through, pins), r.clearAbandonedChunks()); err != nil {
 		return err
 	}
 	if len(r.checkpoints) == 0 || r.checkpoints[0].newest > through {
@@ -53,8 +52,8 @@ func (r *Replica) fold(through hlc.Timestamp, pins []hlc.Timestamp, resolved wat
 	return r.storeCheckpoint(stored, resolved)
 }
 
-// prepareFold queues a checkpoint, and returns the timestamp at or below which no version can arrive.
-func (r *Replica) prepareFold(resolved watermarks) hlc.Timestamp {
+// prepareFlush queues a checkpoint, and returns the timestamp at or below which no version can arrive.
+func (r *Replica) prepareFlush(resolved watermarks) hlc.Timestamp {
 	r.mutex.Lock()
 	defer r.unlock()
 	if !r.isLoaded {

@@ -1,0 +1,89 @@
+package protocol
+
+import "regionsql/internal/transport"
+
+// This file numbers every RPC method of a node, except the transport's own, 1 to 15. Each layer has a
+// range, and adds a method at the end of it.
+const (
+	firstReplicationMethod transport.Method = 16
+	firstTransactionMethod transport.Method = 48
+	firstServerMethod      transport.Method = 96
+	firstStatusMethod      transport.Method = 104
+	firstPlacementMethod   transport.Method = 112
+	firstSQLMethod         transport.Method = 128
+)
+
+// The methods of package replication.
+const (
+	MethodEnvelope = firstReplicationMethod + iota
+	MethodGetMemberID
+	MethodReadChunk
+	MethodPiece
+	MethodCondensedEnvelope
+	replicationMethodLimit
+)
+
+// The methods of the packages under kv.
+const (
+	MethodRead = firstTransactionMethod + iota
+	MethodEscrow
+	MethodPrepare
+	MethodQuery
+	MethodCommit
+	MethodFence
+	MethodClear
+	MethodFinish
+	MethodCollect
+	MethodAcknowledge
+	MethodFindEnded
+	MethodDetectDeadlocks
+	MethodForward
+	MethodMove
+	MethodStage
+	MethodDuplicated
+	MethodListLocks
+	MethodPrecedenceFailure
+	transactionMethodLimit
+)
+
+// The methods of package server, which work before a node has an identity.
+const (
+	// MethodDescribe returns the receiver's description.
+	MethodDescribe = firstServerMethod + iota
+	// MethodJoin takes the sender's description and returns its membership.
+	MethodJoin
+	// MethodInitialize takes the receiver's membership in a new cluster.
+	MethodInitialize
+	// MethodCreateCatalog creates the catalog of a new cluster.
+	MethodCreateCatalog
+	serverMethodLimit
+)
+
+// The methods of package status.
+const (
+	MethodGetStatusReport = firstStatusMethod + iota
+	statusMethodLimit
+)
+
+// The methods of package placement.
+const (
+	MethodGetPlacementReport = firstPlacementMethod + iota
+	MethodNotifyHandOver
+	MethodWeighKeys
+	placementMethodLimit
+)
+
+// The methods of package sql.
+const (
+	// MethodSignal takes a signal for a session and returns its outcome as one byte.
+	MethodSignal = firstSQLMethod + iota
+)
+
+// A range that reaches into the next one makes its difference negative, which does not compile.
+const (
+	_ = firstTransactionMethod - replicationMethodLimit
+	_ = firstServerMethod - transactionMethodLimit
+	_ = firstStatusMethod - serverMethodLimit
+	_ = firstPlacementMethod - statusMethodLimit
+	_ = firstSQLMethod - placementMethodLimit
+)
