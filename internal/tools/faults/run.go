@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -83,28 +82,42 @@ type runner struct {
 // Run returns the recorded history, ready for history.Check. It returns an error if a node
 // crashes, if the cluster does not recover from a fault, or if a lock or pending write is left.
 func Run(ctx context.Context, config Config) (*history.History, error) {
-	faults, err := selectFaults(config.Faults)
+	r, err := newRunner(ctx, config)
 	if err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(config.Target.Regions, func(region string) bool { return len(config.Target.ListNodes(region)) < 3 }) {
-		return nil, errors.New("every region needs at least 3 nodes to survive the loss of a disk")
-	}
-	r := &runner{Config: config, random: rand.New(rand.NewPCG(config.Workload.Seed, 1)), faults: faults, mayBeDown: make(map[int]bool)}
+	defer r.cancel()
 	if r.workload, err = prepareWorkload(ctx, &config); err != nil {
 		return nil, err
 	}
-	r.ctx, r.cancel = context.WithCancel(ctx)
-	defer r.cancel()
 	finishShop, err := startShop(r.ctx, &config)
 	if err != nil {
 		return nil, err
 	}
-	r.injectFaultsUnderLoad()
+	// Any sooner, a bounded-stale query might rightly find that the tables do not exist.
+	r.err = ctxtime.Sleep(r.ctx, history.MaxStaleness)
+	r.injectFaultsUnderLoad(r.workload.Run)
 	if err := cmp.Or(r.err, finishShop()); err != nil {
 		return nil, err
 	}
 	return r.finish()
+}
+
+// newRunner returns a runner that the caller must cancel.
+func newRunner(ctx context.Context, config Config) (*runner, error) {
+	faults, err := selectFaults(config.Faults)
+	if err != nil {
+		return nil, err
+	}
+	for _, region := range config.Target.Regions {
+		if len(config.Target.ListNodes(region)) < minVoterCount {
+			return nil, errors.New("every region needs at least 3 nodes to survive the loss of a disk")
+		}
+	}
+	random := rand.New(rand.NewPCG(config.Workload.Seed, 1))
+	r := &runner{Config: config, random: random, faults: faults, mayBeDown: make(map[int]bool)}
+	r.ctx, r.cancel = context.WithCancel(ctx)
+	return r, nil
 }
 
 func prepareWorkload(ctx context.Context, config *Config) (*history.Workload, error) {
@@ -116,13 +129,11 @@ func prepareWorkload(ctx context.Context, config *Config) (*history.Workload, er
 	return history.Prepare(ctx, config.Target, config.Workload)
 }
 
-func (r *runner) injectFaultsUnderLoad() {
-	// Any sooner, a bounded-stale query might rightly find that the tables do not exist.
-	r.err = ctxtime.Sleep(r.ctx, history.MaxStaleness)
+func (r *runner) injectFaultsUnderLoad(runClients func(context.Context)) {
 	r.start = time.Now()
 	var clients sync.WaitGroup
 	defer clients.Wait()
-	clients.Go(func() { r.workload.Run(r.ctx) })
+	clients.Go(func() { runClients(r.ctx) })
 	for r.waitForRecovery(); r.err == nil && r.getRemainingTime() > minRoundDuration; r.waitForRecovery() {
 		r.runRound()
 	}

@@ -41,13 +41,18 @@ func TestSimulation(t *testing.T) { runSeeds(t, func(*Config) {}) }
 
 // runSeeds runs the seeds that the flags select, each with the configuration that configure makes of the default.
 func runSeeds(t *testing.T, configure func(*Config)) {
+	forEachSeed(t, func(t *testing.T, seed uint64) { runSimulation(t, seed, configure) })
+}
+
+// forEachSeed calls run in virtual time for the seeds that the flags select, in parallel.
+func forEachSeed(t *testing.T, run func(t *testing.T, seed uint64)) {
 	testName := t.Name()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			t.Logf("to repeat: go test ./internal/tools/faults -run %s -count 20 -failfast -seeds 1 -seed %d -duration %v -checkout-rate %v -faults=%s",
 				testName, seed, *duration, *checkoutRate, *faultNames)
-			synctest.Test(t, func(t *testing.T) { runSimulation(t, seed, configure) })
+			synctest.Test(t, func(t *testing.T) { run(t, seed) })
 		})
 	}
 }
@@ -78,15 +83,20 @@ func drawOptions(t *testing.T, seed uint64) servertest.Options {
 	return options
 }
 
-func runSimulation(t *testing.T, seed uint64, configure func(*Config)) {
-	cluster := startMemoryCluster(t, drawOptions(t, seed), basePacketLossPercent)
-	config := Config{
+// startSimulation starts a cluster, and returns the configuration that the flags select for it.
+func startSimulation(t *testing.T, options servertest.Options) Config {
+	cluster := startMemoryCluster(t, options, basePacketLossPercent)
+	return Config{
 		Cluster: cluster, Target: workloadtest.DescribeCluster(cluster.servers), Faults: strings.Fields(strings.ReplaceAll(*faultNames, ",", " ")),
-		Workload:     history.Config{Seed: seed, Duration: *duration, ClientsPerRegion: 5},
+		Workload:     history.Config{Seed: options.Seed, Duration: *duration, ClientsPerRegion: 5},
 		CheckoutRate: *checkoutRate, Directory: t.TempDir(),
 		PacketLossPercent: basePacketLossPercent,
 		ReportEvent:       func(message string) { fmt.Fprintln(t.Output(), message) },
 	}
+}
+
+func runSimulation(t *testing.T, seed uint64, configure func(*Config)) {
+	config := startSimulation(t, drawOptions(t, seed))
 	configure(&config)
 	recorded, err := Run(t.Context(), config)
 	if err != nil {

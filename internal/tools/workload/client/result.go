@@ -38,6 +38,9 @@ func (r *Result) appendRow(values [][]byte) {
 	}
 }
 
+// CountColumns returns the number of values in each row.
+func (r *Result) CountColumns() int { return r.columnCount }
+
 // Bytes returns a value's text, which is empty if it is NULL or out of range.
 func (r *Result) Bytes(row, column int) []byte {
 	index := row*r.columnCount + column

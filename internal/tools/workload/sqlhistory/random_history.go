@@ -1,0 +1,221 @@
+package sqlhistory
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// maxWriterCount bounds the checker's search, which may try every order of the writers.
+	maxWriterCount = 8
+	maxReaderCount = 6
+	// maxShapesPerTransaction does not count savepoint commands.
+	maxShapesPerTransaction = 4
+	// slowClientDelay exceeds the time after which a leader drops an idle escrow hold.
+	slowClientDelay = 5500 * time.Millisecond
+	// firstNote exceeds every available count, which buildCopy also stores as a note.
+	firstNote = 100
+)
+
+// generator draws one history. Each history has its own rows, subset of the shapes and time scale:
+// a uniform mix would rarely run, say, six escrow updates without an exclusive lock among them.
+type generator struct {
+	builder
+	random *rand.Rand
+	// A choice is repeated in these lists in proportion to its probability.
+	hotRows       []rowID
+	clientRegions []string
+	protocols     []protocol
+	shapes        []shape
+
+	initialCount int32
+	// One in assignmentOdds deltas also assigns a value, and likewise for savepoints and slow clients.
+	assignmentOdds, savepointOdds, slowClientOdds int
+	// Transactions start within startWindow, and wait up to maxThinkTime before a statement.
+	startWindow, maxThinkTime time.Duration
+
+	lastNote int32
+	// steps belong to the transaction that is being drawn.
+	steps []step
+}
+
+func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+// drawDuration draws log-uniformly, so that races of every time scale occur.
+func drawDuration(random *rand.Rand, shortest, longest time.Duration) time.Duration {
+	return time.Duration(float64(shortest) * math.Pow(float64(longest)/float64(shortest), random.Float64()))
+}
+
+func (g *generator) drawOneIn(odds int) bool { return g.random.IntN(odds) == 0 }
+
+// drawHistory depends only on its arguments. homes has at least two values for the column region.
+func drawHistory(seed uint64, id int, homes []string) *history {
+	g := newGenerator(seed, id, homes)
+	h := &history{id: id, setup: g.drawSetup()}
+	for range 3 + g.random.IntN(maxWriterCount-2) {
+		h.concurrent = append(h.concurrent, g.drawWriter())
+	}
+	for range g.random.IntN(maxReaderCount + 1) {
+		reader := g.drawReader()
+		reader.region = pick(g.random, reader.region, pick(g.random, homes...))
+		h.concurrent = append(h.concurrent, reader)
+	}
+	h.final = g.drawFinalRead()
+	return h
+}
+
+func newGenerator(seed uint64, id int, regions []string) *generator {
+	random := rand.New(rand.NewPCG(seed, uint64(id)))
+	order := random.Perm(len(regions))
+	g := &generator{
+		builder:        builder{historyID: id, homes: [2]string{regions[order[0]], regions[order[1]]}},
+		random:         random,
+		protocols:      []protocol{interactive, recovering, pipelined, implicit},
+		initialCount:   pick[int32](random, 1, 2, 3, 6, 20),
+		assignmentOdds: pick(random, 1, 4, 4, 100),
+		savepointOdds:  pick(random, 2, 8, 100),
+		slowClientOdds: pick(random, 8, 1000, 1000, 1000, 1000),
+		startWindow:    drawDuration(random, 5*time.Millisecond, 2*time.Second),
+		maxThinkTime:   drawDuration(random, time.Millisecond, 400*time.Millisecond),
+		lastNote:       firstNote,
+	}
+	g.protocols = append(g.protocols, slices.Repeat([]protocol{pick(random, g.protocols...)}, 4)...)
+	g.clientRegions = slices.Concat(regions, slices.Repeat(g.homes[:1], pick(random, 0, 3, 6, 30)))
+	g.drawHotRows()
+	keptOdds := pick(random, 1, 2, 4, 8)
+	g.shapes = []shape{writeShapes[0]}
+	for _, candidate := range slices.Concat(writeShapes[1:], readShapes) {
+		if g.drawOneIn(keptOdds) {
+			g.shapes = append(g.shapes, candidate)
+		}
+	}
+	return g
+}
+
+// drawHotRows draws a row of the first home, and up to three less frequent ones.
+func (g *generator) drawHotRows() {
+	drawTable := func() table {
+		return pick(g.random, stockTable, stockTable, stockTable, countersTable, countersTable, countersTable, catalogTable)
+	}
+	hottest := rowID(drawTable()*rowsPerTable) + rowID(g.random.IntN(int(regionBit)))
+	g.hotRows = slices.Repeat([]rowID{hottest}, 1+g.random.IntN(3))
+	for range 1 + g.random.IntN(3) {
+		otherTable := pick(g.random, hottest.getTable(), drawTable())
+		keyCount := pick(g.random, int(regionBit), rowsPerTable, rowsPerTable)
+		g.hotRows = append(g.hotRows, rowID(otherTable*rowsPerTable)+rowID(g.random.IntN(keyCount)))
+	}
+}
+
+func (g *generator) drawRow() rowID { return pick(g.random, g.hotRows...) }
+
+func (g *generator) drawShape(shapes []shape) (drawn shape) {
+	totalWeight := 0
+	for _, candidate := range shapes {
+		totalWeight += candidate.weight
+		if g.random.IntN(totalWeight) < candidate.weight {
+			drawn = candidate
+		}
+	}
+	return drawn
+}
+
+func (g *generator) drawThinkTime() time.Duration {
+	if g.drawOneIn(g.slowClientOdds) {
+		return slowClientDelay
+	}
+	return pick(g.random, 0, time.Duration(g.random.Int64N(int64(g.maxThinkTime))))
+}
+
+func (g *generator) appendStatement(s statement) {
+	g.steps = append(g.steps, step{statement: g.finishStatement(s), thinkTime: g.drawThinkTime()})
+}
+
+// finishTransaction returns a transaction of the statements that were appended since the last call.
+func (g *generator) finishTransaction(sentAs protocol) *transaction {
+	t := &transaction{
+		region:         pick(g.random, g.clientRegions...),
+		protocol:       sentAs,
+		usesParameters: g.drawOneIn(2),
+		begin:          "BEGIN",
+		end:            "COMMIT",
+		endThinkTime:   g.drawThinkTime(),
+		steps:          g.steps,
+	}
+	g.steps = nil
+	return t
+}
+
+func (g *generator) drawSetup() *transaction {
+	inserted := g.hotRows[0].toSet()
+	for _, id := range g.hotRows {
+		if !g.drawOneIn(8) {
+			inserted |= id.toSet()
+		}
+	}
+	for id := range inserted.iterateIDs() {
+		g.appendStatement(g.buildInsert(id, g.initialCount))
+		if id.getTable() == stockTable && g.drawOneIn(2) {
+			g.appendStatement(buildLineInsert(id, 0, fmt.Sprintf("VALUES (%s, 0)", g.formatKey(id))))
+		}
+	}
+	return g.finishTransaction(implicit)
+}
+
+func (g *generator) drawWriter() *transaction {
+	sentAs, shapeCount := pick(g.random, g.protocols...), 1+g.random.IntN(maxShapesPerTransaction)
+	if sentAs == implicit {
+		shapeCount = pick(g.random, 1, 1, shapeCount)
+	}
+	id, hasSavepoint := g.drawRow(), false
+	for range shapeCount {
+		if sentAs != implicit && g.drawOneIn(g.savepointOdds) {
+			g.appendStatement(savepointStatement)
+			hasSavepoint = true
+		}
+		g.drawShape(g.shapes).append(g, id)
+		if hasSavepoint && g.drawOneIn(3) {
+			g.appendStatement(rollbackStatement)
+		}
+		id = pick(g.random, id, g.drawRow(), g.drawRow())
+	}
+	t := g.finishTransaction(sentAs)
+	t.startDelay = time.Duration(g.random.Int64N(int64(g.startWindow)))
+	if sentAs != implicit && g.drawOneIn(12) {
+		t.end = "ROLLBACK"
+	}
+	return t
+}
+
+// drawReader returns a transaction of plain reads. Half read one whole row, to find reads that go back in time.
+func (g *generator) drawReader() *transaction {
+	sentAs := implicit
+	if g.drawOneIn(2) {
+		g.appendStatement(g.buildSelect(g.selectByKey(g.hotRows[0], wholeKey), wholeRow))
+	} else {
+		sentAs = pick(g.random, interactive, interactive, pipelined, implicit)
+		for range 1 + g.random.IntN(maxShapesPerTransaction) {
+			g.drawShape(readShapes).append(g, g.drawRow())
+		}
+	}
+	t := g.finishTransaction(sentAs)
+	t.begin = pick(g.random, "BEGIN", "BEGIN READ ONLY")
+	// Commits across regions end well after the last writer has started.
+	t.startDelay = time.Duration(g.random.Int64N(int64(g.startWindow + pick(g.random, 0, time.Second))))
+	return t
+}
+
+// drawFinalRead reads every row by its primary key, and again through each index.
+func (g *generator) drawFinalRead() *transaction {
+	for t := range tableCount {
+		g.appendStatement(g.buildSelect(g.selectByKeyList(rowID(t*rowsPerTable), 0), wholeRow))
+		g.appendStatement(g.buildSelect(g.selectTable(t), projection{hasKey: true, columns: []column{capacity}}))
+		g.appendStatement(g.buildSelect(g.selectTable(t).addCondition(inStock), projection{hasKey: true}))
+	}
+	hasToken := g.selectTable(stockTable).addCondition(g.requireMinimum(token, 0))
+	g.appendStatement(g.buildSelect(hasToken, projection{hasKey: true, columns: []column{token}}))
+	g.appendStatement(g.buildLineSelect(g.selectByKeyList(0, 0)))
+	return g.finishTransaction(implicit)
+}

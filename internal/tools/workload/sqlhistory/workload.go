@@ -1,0 +1,219 @@
+// Package sqlhistory runs many small histories of random SQL transactions, each on a few rows of its
+// own, and searches for the serial orders that the guarantees promise. A model of the tables gives the
+// answers that a serial execution would. journal/sql-histories.md explains the design.
+package sqlhistory
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"golang.org/x/sync/errgroup"
+
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/tools/workload/client"
+)
+
+const (
+	// DefaultConcurrency is a Config.Concurrency at which histories, not idle nodes, use most of the CPU time.
+	DefaultConcurrency = 32
+	// transactionTimeout is when a client gives up and closes its connection.
+	transactionTimeout = 40 * time.Second
+	retryInterval      = 200 * time.Millisecond
+	// finalReadAttempts is how often a final read is tried before it is left to Finish.
+	finalReadAttempts = 2
+)
+
+// Config describes one run.
+type Config struct {
+	Seed     uint64
+	Duration time.Duration
+	// Concurrency is the number of histories that run at a time.
+	Concurrency int
+	// ReportEvent receives a line for each schema change and range move.
+	ReportEvent func(message string)
+}
+
+// Workload is one run: Prepare it, Run it, end any faults, and Finish it.
+type Workload struct {
+	target *client.Target
+	config Config
+	// homes are the values of the column region.
+	homes []string
+
+	lastHistoryID, lastSequence atomic.Int64
+
+	mutex  sync.Mutex
+	result Result
+	// unread holds the histories whose final read has not succeeded yet.
+	unread []*history
+}
+
+// Prepare replaces the workload's schema with empty tables.
+func Prepare(ctx context.Context, target *client.Target, config Config) (*Workload, error) {
+	if config.Duration <= 0 || config.Concurrency <= 0 {
+		return nil, fmt.Errorf("duration %v and concurrency %d must be positive", config.Duration, config.Concurrency)
+	}
+	w := &Workload{
+		target: addSettings(target, map[string]string{"search_path": schemaName}),
+		config: config,
+		homes:  target.Regions,
+		result: Result{OutcomeCounts: map[string]int{}, ErrorCounts: map[string]int{}},
+	}
+	if target.IsPostgreSQL {
+		w.homes = []string{"first", "second"}
+	} else if len(w.homes) < 2 {
+		return nil, fmt.Errorf("rows move between regions, so the target needs at least 2, but has only %q", w.homes)
+	}
+	if err := w.target.ExecuteAll(ctx, drawSchema(rand.New(rand.NewPCG(config.Seed, 0)), target)); err != nil {
+		return nil, fmt.Errorf("creating the tables: %w", err)
+	}
+	return w, nil
+}
+
+// addSettings returns a copy of target whose connections also have settings.
+func addSettings(target *client.Target, settings map[string]string) *client.Target {
+	extended := *target
+	extended.Settings = maps.Clone(settings)
+	maps.Copy(extended.Settings, target.Settings)
+	return &extended
+}
+
+// Run starts histories for the configured duration, or until ctx ends, and waits for them.
+func (w *Workload) Run(ctx context.Context) {
+	starting, cancel := context.WithTimeout(ctx, w.config.Duration)
+	defer cancel()
+	random := rand.New(rand.NewPCG(0, w.config.Seed))
+	forkRandom := func() *rand.Rand { return rand.New(rand.NewPCG(random.Uint64(), 0)) }
+	var tasks sync.WaitGroup
+	allowsDirectCommit := random.IntN(3) == 0 && !w.target.IsPostgreSQL
+	// A schema change aborts open transactions, so some runs have few.
+	maxChangeInterval := pick(random, time.Second, 8*time.Second, time.Minute)
+	if !w.target.IsPostgreSQL {
+		changes, moves := forkRandom(), forkRandom()
+		drawMove := func(random *rand.Rand) []string { return drawRangeMove(random, w.homes) }
+		tasks.Go(func() { w.runOperations(starting, changes, maxChangeInterval, drawSchemaChange) })
+		tasks.Go(func() { w.runOperations(starting, moves, 2*time.Second, drawMove) })
+	}
+	for range w.config.Concurrency {
+		sessions := newSessionPool(w.target, forkRandom(), allowsDirectCommit)
+		tasks.Go(func() {
+			defer sessions.close()
+			for starting.Err() == nil {
+				w.runHistory(ctx, sessions, drawHistory(w.config.Seed, int(w.lastHistoryID.Add(1)), w.homes))
+			}
+		})
+	}
+	tasks.Wait()
+}
+
+// runOperations runs an operator's statements until ctx ends. They may fail, but not with an internal error.
+func (w *Workload) runOperations(ctx context.Context, random *rand.Rand, maxInterval time.Duration,
+	drawStatements func(*rand.Rand) []string) {
+	session := w.target.NewSession(pick(random, w.target.Regions...), random.IntN(len(w.target.Nodes)))
+	defer session.Close()
+	for ctxtime.Sleep(ctx, time.Duration(random.Int64N(int64(maxInterval)))) == nil {
+		for _, sql := range drawStatements(random) {
+			start := time.Now()
+			err := session.Attempt(ctx, transactionTimeout, func(conn *client.Conn) error {
+				_, err := conn.QueryText(sql)
+				return err
+			})
+			event := fmt.Sprintf("%s to %s  %s: error %v", start.Format(timeLayout), time.Now().Format(timeLayout), sql, err)
+			w.config.ReportEvent(event)
+			w.updateResult(func(result *Result) {
+				if err == nil {
+					result.OperationCount++
+				} else if pgerrcode.IsInternalError(client.GetSQLState(err)) {
+					result.addViolation(unexpectedError, event)
+				}
+			})
+		}
+	}
+}
+
+func (w *Workload) runHistory(ctx context.Context, sessions *sessionPool, h *history) {
+	w.runTransaction(ctx, sessions.getDefaultSession(h.setup.region), h.setup)
+	if h.setup.outcome != committed {
+		w.updateResult(func(result *Result) { result.addErrors(h, h.setup) })
+		_ = ctxtime.Sleep(ctx, retryInterval) // The caller handles cancellation.
+		return
+	}
+	var clients sync.WaitGroup
+	for i, assigned := range sessions.assignSessions(h.concurrent) {
+		clients.Go(func() {
+			_ = ctxtime.Sleep(ctx, h.concurrent[i].startDelay) // After a cancellation the transaction fails.
+			w.runTransaction(ctx, assigned, h.concurrent[i])
+		})
+	}
+	clients.Wait()
+	for range finalReadAttempts {
+		w.runTransaction(ctx, sessions.getDefaultSession(h.final.region), h.final)
+		if h.final.outcome == committed {
+			w.recordHistory(h)
+			return
+		}
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.unread = append(w.unread, h)
+}
+
+func (w *Workload) readClock() instant { return instant{w.lastSequence.Add(1), time.Now()} }
+
+func (w *Workload) runTransaction(ctx context.Context, assigned *session, t *transaction) {
+	t.startedAt = w.readClock()
+	err := assigned.Attempt(ctx, transactionTimeout, func(conn *client.Conn) error {
+		t.session = fmt.Sprintf("node %d in %s%s", conn.Node.ID, conn.Node.Region, assigned.description)
+		t.startedAt = w.readClock()
+		return t.execute(ctx, conn)
+	})
+	t.endedAt = w.readClock()
+	t.recordOutcome(err)
+	if slices.ContainsFunc(t.errors, isOutdatedStatement) {
+		assigned.Close()
+	}
+}
+
+func (w *Workload) updateResult(update func(*Result)) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	update(&w.result)
+}
+
+// recordHistory checks a history whose final read has succeeded.
+func (w *Workload) recordHistory(h *history) {
+	w.updateResult(func(result *Result) { result.addHistory(h) })
+	if unsolved := checkHistory(h); unsolved != nil {
+		explanation := unsolved.explain(h.id)
+		w.updateResult(func(result *Result) { result.addViolation(unsolved.violation, explanation) })
+	}
+}
+
+// Finish checks the histories whose final read a fault prevented. It retries until ctx ends.
+func (w *Workload) Finish(ctx context.Context) (*Result, error) {
+	var readers errgroup.Group
+	readers.SetLimit(w.config.Concurrency)
+	for _, h := range w.unread {
+		readers.Go(func() error {
+			reader := openSession(w.target, h.final.region, h.id, map[string]string{})
+			defer reader.Close()
+			for h.final.outcome != committed {
+				if err := ctxtime.Sleep(ctx, retryInterval); err != nil {
+					lastErr := h.final.errors[len(h.final.errors)-1]
+					return fmt.Errorf("reading the final state of history %d: %w after %w", h.id, err, lastErr)
+				}
+				w.runTransaction(ctx, reader, h.final)
+			}
+			w.recordHistory(h)
+			return nil
+		})
+	}
+	return &w.result, readers.Wait()
+}
