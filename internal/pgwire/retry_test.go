@@ -84,6 +84,23 @@ func TestFirstStatementOfBlockSurvivesDeadlock(t *testing.T) {
 	})
 }
 
+// The first ROLLBACK TO ran before the portals were bound, so its replay must not close them.
+func TestReplayedSavepointRollbackKeepsLaterPortals(t *testing.T) {
+	store := &faultyStore{Store: kvtest.NewStore()}
+	connection := startNode(t, store).Connect(t)
+	createCounters(t, connection)
+	servertest.Execute(t, connection, "TABLE t")
+	servertest.Execute(t, connection, "BEGIN; SAVEPOINT a")
+	store.failScan(2, func() error { return pgerror.New("40001", "injected") })
+	expectResponse(t, connection, "Parse u UPDATE t SET v = $1 RETURNING v | Parse r ROLLBACK TO a | "+
+		"Bind _ u 1 | Execute _ | Bind _ r | Execute _ | Bind _ u 2 | Bind p u 3 | Execute _ | Execute p | Sync",
+		`ParseComplete | ParseComplete | BindComplete | ["1"] | ["1"] | UPDATE 2 | BindComplete | ROLLBACK | `+
+			`BindComplete | BindComplete | ["2"] | ["2"] | UPDATE 2 | ["3"] | ["3"] | UPDATE 2 | Ready T`)
+	if store.scansUntilFault.Load() > 0 {
+		t.Error("no conflict was injected")
+	}
+}
+
 // faultyStore fails a chosen Scan, and counts the calls of FixSnapshot.
 type faultyStore struct {
 	*kvtest.Store

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -136,11 +137,24 @@ func (s *Session) replaySteps(failed *step, conflict error) error {
 }
 
 func (s *Session) attemptSteps(separators [][]byte, last *step) error {
+	if err := s.attemptRecordedSteps(separators); err != nil {
+		return err
+	}
+	return s.attemptStep(last)
+}
+
+// attemptRecordedSteps hides the transaction's portals from the steps, whose first run has already had its
+// effect on them. Otherwise a ROLLBACK TO would close those bound since, and clear the failed step's parameters.
+func (s *Session) attemptRecordedSteps(separators [][]byte) error {
+	unnamed, named := s.unnamedPortal, s.portals
+	defer func() { s.unnamedPortal, s.portals = unnamed, named }()
+	s.unnamedPortal, s.portals = portal{}, maps.Clone(named)
+	maps.DeleteFunc(s.portals, func(_ string, p *portal) bool { return !p.isHeld })
 	for i, separator := range separators {
 		if err := s.attemptStep(&s.replay.steps[i]); err != nil {
 			return err
 		}
 		s.client.Restore(separator)
 	}
-	return s.attemptStep(last)
+	return nil
 }
