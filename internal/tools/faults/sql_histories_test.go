@@ -3,13 +3,31 @@ package faults
 import (
 	"sync/atomic"
 	"testing"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/server"
+	"regionsql/internal/server/servertest"
 )
+
+// drawSQLHistoryOptions keeps the small memory budget on only one seed in six, because a bulk transaction
+// uses no escrow.
+func drawSQLHistoryOptions(t *testing.T, seed uint64) servertest.Options {
+	options := drawOptions(t, seed)
+	configure := options.Configure
+	options.Configure = func(id kv.NodeID, config *server.Config) {
+		configure(id, config)
+		if seed/6%3 != 1 {
+			config.TransactionMemoryBytes = 0
+		}
+	}
+	return options
+}
 
 func TestSQLHistories(t *testing.T) {
 	var historyCount, violationCount atomic.Int64
 	t.Cleanup(func() { t.Logf("in all: %d histories, %d violations", historyCount.Load(), violationCount.Load()) })
 	forEachSeed(t, func(t *testing.T, seed uint64) {
-		result, err := RunSQLHistories(t.Context(), startSimulation(t, drawOptions(t, seed)))
+		result, err := RunSQLHistories(t.Context(), startSimulation(t, drawSQLHistoryOptions(t, seed)))
 		if err != nil {
 			t.Fatal(err)
 		}

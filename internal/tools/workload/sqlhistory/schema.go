@@ -78,8 +78,8 @@ func drawSchemaChange(random *rand.Rand) []string {
 }
 
 // drawRangeMove returns statements that move one shard of a table to another group.
-func drawRangeMove(random *rand.Rand, regions []string) []string {
-	prefix := fmt.Sprintf("'%s', '%s'", pick(random, "stock", "stock", "counters", "counters", "lines"), pick(random, regions...))
+func drawRangeMove(random *rand.Rand, region string) []string {
+	prefix := fmt.Sprintf("'%s', '%s'", pick(random, "stock", "stock", "counters", "counters", "lines"), region)
 	return []string{
 		fmt.Sprintf("SELECT regionsql.split_range(%s, 1)", prefix),
 		fmt.Sprintf("SELECT regionsql.move_range(%s, %d)", prefix, random.IntN(2)),

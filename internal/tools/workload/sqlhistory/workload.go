@@ -22,9 +22,10 @@ import (
 
 const (
 	// DefaultConcurrency is a Config.Concurrency at which histories, not idle nodes, use most of the CPU time.
-	DefaultConcurrency = 32
+	DefaultConcurrency = 100
 	// transactionTimeout is when a client gives up and closes its connection.
 	transactionTimeout = 40 * time.Second
+	maxMoveInterval    = 6 * time.Second
 	retryInterval      = 200 * time.Millisecond
 	// finalReadAttempts is how often a final read is tried before it is left to Finish.
 	finalReadAttempts = 2
@@ -96,10 +97,13 @@ func (w *Workload) Run(ctx context.Context) {
 	// A schema change aborts open transactions, so some runs have few.
 	maxChangeInterval := pick(random, time.Second, 8*time.Second, time.Minute)
 	if !w.target.IsPostgreSQL {
-		changes, moves := forkRandom(), forkRandom()
-		drawMove := func(random *rand.Rand) []string { return drawRangeMove(random, w.homes) }
+		changes := forkRandom()
 		tasks.Go(func() { w.runOperations(starting, changes, maxChangeInterval, drawSchemaChange) })
-		tasks.Go(func() { w.runOperations(starting, moves, 2*time.Second, drawMove) })
+		for _, region := range w.homes {
+			moves := forkRandom()
+			drawMove := func(random *rand.Rand) []string { return drawRangeMove(random, region) }
+			tasks.Go(func() { w.runOperations(starting, moves, maxMoveInterval, drawMove) })
+		}
 	}
 	for range w.config.Concurrency {
 		sessions := newSessionPool(w.target, forkRandom(), allowsDirectCommit)
