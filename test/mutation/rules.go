@@ -10,4 +10,5 @@ var mutations = slices.Concat(
 	replicaMutations,
 	replicationMutations,
 	lockMutations,
+	sqlHistoryMutations,
 )

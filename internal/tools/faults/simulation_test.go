@@ -50,8 +50,9 @@ func forEachSeed(t *testing.T, run func(t *testing.T, seed uint64)) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			t.Logf("to repeat: go test ./internal/tools/faults -run %s -count 20 -failfast -seeds 1 -seed %d -duration %v -checkout-rate %v -faults=%s",
-				testName, seed, *duration, *checkoutRate, *faultNames)
+			t.Logf("to repeat: go test ./internal/tools/faults -run %s -count 20 -failfast -seeds 1 -seed %d "+
+				"-duration %v -checkout-rate %v -concurrency %d -faults=%s",
+				testName, seed, *duration, *checkoutRate, *concurrency, *faultNames)
 			synctest.Test(t, func(t *testing.T) { run(t, seed) })
 		})
 	}

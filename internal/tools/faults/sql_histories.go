@@ -8,9 +8,9 @@ import (
 	"regionsql/internal/tools/workload/sqlhistory"
 )
 
-// RunSQLHistories is Run with random SQL histories as the load. Of config.Workload it uses the seed
-// and the duration. The caller must check the violations of the result.
-func RunSQLHistories(ctx context.Context, config Config) (*sqlhistory.Result, error) {
+// RunSQLHistories is Run with concurrency random SQL histories at a time as the load. Of config.Workload
+// it uses the seed and the duration. The caller must check the violations of the result.
+func RunSQLHistories(ctx context.Context, config Config, concurrency int) (*sqlhistory.Result, error) {
 	r, err := newRunner(ctx, config)
 	if err != nil {
 		return nil, err
@@ -25,7 +25,7 @@ func RunSQLHistories(ctx context.Context, config Config) (*sqlhistory.Result, er
 	workload, err := sqlhistory.Prepare(ctx, config.Target, sqlhistory.Config{
 		Seed:        config.Workload.Seed,
 		Duration:    config.Workload.Duration,
-		Concurrency: sqlhistory.DefaultConcurrency,
+		Concurrency: concurrency,
 		ReportEvent: config.ReportEvent,
 	})
 	if err != nil {

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"flag"
 	"sync/atomic"
 	"testing"
 
@@ -8,6 +9,9 @@ import (
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 )
+
+// At the default, idle nodes use most of the CPU time. At 100, a history costs a third as much.
+var concurrency = flag.Int("concurrency", 20, "SQL histories that run at a time in each seed")
 
 // drawSQLHistoryOptions keeps the small memory budget on only one seed in six, because a bulk transaction
 // uses no escrow.
@@ -27,7 +31,7 @@ func TestSQLHistories(t *testing.T) {
 	var historyCount, violationCount atomic.Int64
 	t.Cleanup(func() { t.Logf("in all: %d histories, %d violations", historyCount.Load(), violationCount.Load()) })
 	forEachSeed(t, func(t *testing.T, seed uint64) {
-		result, err := RunSQLHistories(t.Context(), startSimulation(t, drawSQLHistoryOptions(t, seed)))
+		result, err := RunSQLHistories(t.Context(), startSimulation(t, drawSQLHistoryOptions(t, seed)), *concurrency)
 		if err != nil {
 			t.Fatal(err)
 		}

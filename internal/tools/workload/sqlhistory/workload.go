@@ -21,8 +21,6 @@ import (
 )
 
 const (
-	// DefaultConcurrency is a Config.Concurrency at which histories, not idle nodes, use most of the CPU time.
-	DefaultConcurrency = 100
 	// transactionTimeout is when a client gives up and closes its connection.
 	transactionTimeout = 40 * time.Second
 	maxMoveInterval    = 6 * time.Second

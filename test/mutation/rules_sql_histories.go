@@ -1,0 +1,7 @@
+package main
+
+// sqlHistoryMutations restore defects that random SQL histories find.
+var sqlHistoryMutations = []mutation{
+	{"pgwire", "TestReplayedSavepointRollbackKeepsLaterPortals", "sql/replay.go",
+		"portal{}, maps.Clone(named)", "unnamed, maps.Clone(named)"},
+}
