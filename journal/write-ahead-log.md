@@ -27,3 +27,8 @@ election, if its state machine never checkpoints past it; empty entries therefor
 
 **Wrong guess.** The zero-fill reused one buffer. `vfs.File.Write` may modify its argument, and Pebble's in-memory file system does
 so in race builds, which filled the spare segments with `0xff`.
+
+**A failed sync.** Recovery used to sync each segment before reading it. After a failed `fdatasync`, Linux keeps the pages readable
+but marks them clean, so that sync stored nothing. The frame was replayed, later frames were acknowledged, and the log had a gap once
+the page was evicted. Recovery now writes the last frame of each segment again. Dropping the cached pages (`POSIX_FADV_DONTNEED`)
+would also work, but it is only advice, and `vfs.FS` does not offer it.

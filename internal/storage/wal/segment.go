@@ -58,16 +58,12 @@ func (l *Log) listFiles() error {
 	return l.directory.Sync() // a killed process may have left an unsynced rename
 }
 
-// syncAndRead syncs first because a killed process may have left a complete but unsynced frame.
-func (l *Log) syncAndRead(path string) (data []byte, err error) {
-	file, err := l.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+func (l *Log) readSegment(path string) (data []byte, err error) {
+	file, err := l.options.FS.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	if err := file.SyncData(); err != nil {
-		return nil, err
-	}
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -75,6 +71,20 @@ func (l *Log) syncAndRead(path string) (data []byte, err error) {
 	data = make([]byte, info.Size())
 	_, err = io.ReadFull(file, data)
 	return data, err
+}
+
+// rewriteFrame makes the frame at offset durable. A sync alone does not: after a failed sync, Linux
+// keeps the unwritten pages in its cache and marks them clean.
+func (l *Log) rewriteFrame(path string, offset int, frame []byte) (err error) {
+	file, err := l.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	if _, err := file.WriteAt(frame, int64(offset)); err != nil {
+		return err
+	}
+	return file.SyncData()
 }
 
 // startSegment makes a spare, or else an empty file, the segment that starts at nextSequence. The

@@ -76,16 +76,8 @@ func (l *Log) recoverSegments(replay func(payload []byte) error) error {
 		l.nextSequence = l.segments[0]
 	}
 	for _, firstSequence := range l.segments {
-		path := l.getPath(firstSequence, segmentSuffix)
-		data, err := l.syncAndRead(path)
-		if err != nil {
+		if err := l.recoverSegment(l.getPath(firstSequence, segmentSuffix), replay); err != nil {
 			return err
-		}
-		l.nextSequence, err = decodeSegment(data, l.nextSequence, func(payload []byte) error {
-			return replay(bytes.Clone(payload))
-		})
-		if err != nil {
-			return fmt.Errorf("%s: %w", path, err)
 		}
 	}
 	if err := l.PrepareSpare(); err != nil {
@@ -93,6 +85,24 @@ func (l *Log) recoverSegments(replay func(payload []byte) error) error {
 	}
 	// A new segment has a new salt, so no part of a torn frame can combine with a later write.
 	return l.startSegment()
+}
+
+func (l *Log) recoverSegment(path string, replay func(payload []byte) error) error {
+	data, err := l.readSegment(path)
+	if err != nil {
+		return err
+	}
+	lastFrameOffset, endOffset := segmentHeaderSize, segmentHeaderSize
+	l.nextSequence, err = decodeSegment(data, l.nextSequence, func(payload []byte) error {
+		lastFrameOffset = endOffset
+		endOffset += getFrameSize(len(payload))
+		return replay(bytes.Clone(payload))
+	})
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	// A frame is written only after its predecessor is synced, so only the last may be missing from the disk.
+	return l.rewriteFrame(path, lastFrameOffset, data[lastFrameOffset:endOffset])
 }
 
 // Append writes payload as the next frame and returns once it is durable. After a write error,

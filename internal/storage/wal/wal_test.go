@@ -115,7 +115,7 @@ func TestUnknownVersionIsRefusedButNotCorrupt(t *testing.T) {
 	}
 }
 
-func TestAppendFailsForGoodAfterAFailedSync(t *testing.T) {
+func TestAppendFailsPermanentlyAfterAFailedSync(t *testing.T) {
 	var injected error
 	log, _, err := openLog(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error { return injected })))
 	testutil.RequireNoError(t, err)
