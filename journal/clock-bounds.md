@@ -52,3 +52,18 @@ The median minus its objective, in ms, over the 20 pairs of regions. One run eac
 | 2 | -4 / -16 / 0 | -18 / -31 / 0 |
 | 3 | -4 / -16 / 0 | -13 / -27 / 0 |
 | 15, the worst of the first 30 | +14 / -12 / 5 | +10 / -20 / 2 |
+
+## Slewed clocks
+
+The 2% above was a wrong guess. By default chrony slews by up to 1/12, and Linux applies a slew to `CLOCK_MONOTONIC` too. Two rates can
+so have the ratio 13/11, and a lease of 490 ms could outlast its voters' 500 ms by 73 ms. The extrapolated bounds had the same flaw.
+
+| Option | Outcome |
+| --- | --- |
+| Require a lower `maxslewrate` | Unsafe by default. |
+| `CLOCK_MONOTONIC_RAW` | Fixes leases, but not the bounds, which follow a peer's slewed clock. Go has no fast path for it, and virtual time does not cover it. |
+| **Allow 20%** | Chosen. The lease is 417 ms. Failover is unchanged, since voters still wait 500 ms. |
+
+At one reading per 100 ms, 20% would loosen each bound by 10 ms on average instead of 1 ms (computed). So a node that reads remote rows,
+waits for a commit or closes an active group measures its two reference peers every 25 ms. That leaves 2.5 ms, and costs at most 60
+more calls a second. An idle node sends no more than before.

@@ -5,13 +5,9 @@ import (
 	"time"
 )
 
-const (
-	// rateToleranceDivisor allows 2% for the difference between the rates of two clocks.
-	rateToleranceDivisor = 50
-	// referenceLifetime is how long after its request a reading of a peer's clock is extrapolated.
-	// Whichever clocks step after the reading, it has expired before any of their new times is used.
-	referenceLifetime = confirmationDelay
-)
+// referenceLifetime is how long after its request a reading of a peer's clock is extrapolated. Whichever
+// clocks step after the reading, it expires within their confirmationDelay, before a new time is used.
+const referenceLifetime = LeaseDuration
 
 // reference extrapolates one reading of a peer's clock. The zero value has expired.
 type reference struct {
@@ -40,7 +36,7 @@ func (r *reference) getLowerBound(now time.Duration) Timestamp {
 		return 0
 	}
 	age := now - r.received
-	return r.reading.Add(age - age/rateToleranceDivisor)
+	return r.reading.Add(age * rateToleranceDivisor / (rateToleranceDivisor + 1))
 }
 
 // clockBounds holds the peers that are provably slowest and fastest. It is immutable once published.
@@ -88,6 +84,17 @@ func (c *Clock) IsReference(peer uint32) bool {
 		return r.peer == peer && r.isValid(now)
 	})
 }
+
+// RequestTightBounds asks for frequent measurements of the reference peers. A bound loosens by a fifth
+// of its age, which lengthens commit waits and reads of other regions' rows.
+func (c *Clock) RequestTightBounds() {
+	if !c.needsTightBounds.Load() {
+		c.needsTightBounds.Store(true)
+	}
+}
+
+// TakeTightBoundsRequest reports whether RequestTightBounds was called since the previous call.
+func (c *Clock) TakeTightBoundsRequest() bool { return c.needsTightBounds.Swap(false) }
 
 // updateBoundsLocked publishes the bounds that follow from the samples and from a new reading.
 func (c *Clock) updateBoundsLocked(next reference, isTrusted bool) {

@@ -76,15 +76,19 @@ func TestS2BoundsEndWithTheirReadings(t *testing.T) {
 	}
 }
 
-// The peer's clock runs up to 2% fast or slow, and each message takes an arbitrary time.
+// The peer's clock is slewed by 1/12 one way and this one the other way, or neither is. Each message
+// takes an arbitrary time.
 func TestS1BoundsHoldUnderDriftAndAsymmetry(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	drawDuration := func(limit time.Duration) time.Duration { return time.Duration(random.Int64N(int64(limit))) }
 	for range 200 {
 		synctest.Test(t, func(t *testing.T) {
 			clock, start := NewClock(maxOffset), time.Now()
-			offset, direction := drawDuration(maxOffset)-maxOffset/2, time.Duration(random.IntN(3)-1)
-			readPeer := func() Timestamp { return getTrueTime().Add(offset + direction*time.Since(start)/rateToleranceDivisor) }
+			offset := drawDuration(maxOffset) - maxOffset/2
+			relativeRate := []float64{11.0 / 13, 1, 13.0 / 11}[random.IntN(3)]
+			readPeer := func() Timestamp {
+				return getTrueTime().Add(offset + time.Duration((relativeRate-1)*float64(time.Since(start))))
+			}
 			sleepAndCheck := func(limit time.Duration) {
 				time.Sleep(time.Microsecond + drawDuration(limit>>random.IntN(8)).Truncate(time.Microsecond))
 				if excess := clock.Now().Sub(max(readPeer().Add(-undetectedStep), getTrueTime())); excess > 0 {

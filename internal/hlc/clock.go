@@ -17,8 +17,15 @@ const (
 	minStepTolerance     = 500 * time.Microsecond
 )
 
-// MaxLeaseDuration bounds a lease that is timed on the monotonic clock (S3).
-const MaxLeaseDuration = 500 * time.Millisecond
+const (
+	// rateToleranceDivisor lets one clock run up to a fifth faster than another. By default chrony slews
+	// the wall and the monotonic clock by up to 1/12, so two rates can have the ratio 13/11.
+	rateToleranceDivisor = 5
+	// MaxLeaseDuration bounds a lease on the monotonic clock of any node (S3).
+	MaxLeaseDuration = 500 * time.Millisecond
+	// LeaseDuration is the time on the slowest clock in which the fastest advances by MaxLeaseDuration.
+	LeaseDuration = MaxLeaseDuration * rateToleranceDivisor / (rateToleranceDivisor + 1)
+)
 
 // Clock is a hybrid logical clock that knows when it cannot be trusted.
 //
@@ -31,10 +38,11 @@ type Clock struct {
 	stepTolerance time.Duration
 	start         time.Time // origin of monotonic readings
 
-	skew         atomic.Int64
-	acceptedBase atomic.Int64
-	suspect      atomic.Bool                 // set whenever Check may fail; written under mutex
-	bounds       atomic.Pointer[clockBounds] // never nil; written under mutex
+	skew             atomic.Int64
+	acceptedBase     atomic.Int64
+	suspect          atomic.Bool                 // set whenever Check may fail; written under mutex
+	bounds           atomic.Pointer[clockBounds] // never nil; written under mutex
+	needsTightBounds atomic.Bool
 
 	mutex   sync.Mutex
 	state   state
@@ -133,6 +141,7 @@ func (c *Clock) WaitUntil(ctx context.Context, target Timestamp) error {
 			}
 			continue
 		}
+		c.RequestTightBounds()
 		remaining = max(remaining, min(target.Sub(c.Physical()), time.Millisecond))
 		if err := ctxtime.Sleep(ctx, remaining); err != nil {
 			return err

@@ -52,8 +52,8 @@ const (
 	globalSupportDuration   = 3 * heartbeatInterval
 	// Each global leader that fell silent within leaderLossRetention extends the support by as much again.
 	leaderLossRetention = 20 * time.Second
-	// leaseDuration leaves 2% for the difference between the rates of two monotonic clocks.
-	leaseDuration = regionalSupportDuration - regionalSupportDuration/50
+	// leaseDuration allows for the difference between the rates of two monotonic clocks.
+	leaseDuration = hlc.LeaseDuration
 	// A leader steps down if no quorum answers during this many heartbeats.
 	quorumCheckHeartbeats       = 20
 	maxElectionBackoffDoublings = 4

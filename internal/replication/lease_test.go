@@ -135,3 +135,22 @@ func TestS3FailedTransferNeverResumesTheLease(t *testing.T) {
 		c.waitForPlacement(regionalGroup)
 	})
 }
+
+// By default chrony slews a monotonic clock by up to 1/12. The worst case is a slow leader and fast voters.
+func TestS3LeaseEndsBeforeAnElectionWhenClocksAreSlewed(t *testing.T) {
+	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
+		c.waitForReplicas(regionalGroup, threeVoters...)
+		synctest.Wait()
+		c.isolate(1)
+		var heartbeatAt time.Time
+		c.inspectGroup(2, regionalGroup, func(g *Group) {
+			heartbeatAt = g.manager.startTime.Add(g.member.supportUntil - regionalSupportDuration)
+		})
+		c.waitUntil("the lease ends", time.Second, func() bool { return !c.getMachine(1, regionalGroup).read() })
+		leaseEnd := time.Since(heartbeatAt) * 12 / 11
+		c.waitUntil("node 2 is elected", time.Second, func() bool { return c.getStatus(2, regionalGroup).Leader == 2 })
+		if election := time.Since(heartbeatAt) * 12 / 13; election < leaseEnd {
+			t.Errorf("an election after %v precedes the end of the lease after %v", election, leaseEnd)
+		}
+	})
+}

@@ -132,6 +132,7 @@ func (p *proposer) claimForDrain(g *Group) {
 		}
 	case len(g.subscribers) > 0 && m.now < max(g.activeUntil, g.readUntil):
 		l.nextCloseAt = getNextMultiple(m.now, activeCloseInterval)
+		m.config.Clock.RequestTightBounds()
 	default:
 		l.nextCloseAt = getNextMultiple(m.now, idleCloseInterval)
 	}

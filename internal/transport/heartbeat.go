@@ -39,6 +39,10 @@ const (
 	maxCloselyMonitoredCount = 16
 	sharedHeartbeatInterval  = 25 * time.Millisecond
 	maxOffsetInterval        = 3 * time.Second
+	// referenceInterval is the time between measurements of a nearby peer that bounds the clock, for
+	// tightBoundsDuration after hlc.Clock.RequestTightBounds.
+	referenceInterval   = tickInterval / 4
+	tightBoundsDuration = 3 * time.Second
 	// unusedAfter is the time without use after which a peer is monitored only loosely.
 	unusedAfter = 10 * time.Second
 	// validationPollInterval is how often ValidateClock checks the clock.
@@ -95,6 +99,7 @@ func (t *Transport) ValidateClock(ctx context.Context, peers []kv.NodeID) error 
 func (t *Transport) runHeartbeats() {
 	clock := t.config.Clock
 	wasTrusted, usedCount := true, 0
+	var tightBoundsUntil time.Time
 	for ctxtime.Sleep(t.ctx, tickInterval) == nil {
 		var awaitedPeers []uint32
 		if !clock.IsTrusted() {
@@ -117,6 +122,30 @@ func (t *Transport) runHeartbeats() {
 			if p.offsetSuspect.Swap(false) || !trusted || p.isHeartbeatDue(previousUsedCount) || clock.IsReference(uint32(p.node)) {
 				p.sendHeartbeat()
 			}
+		}
+		if clock.TakeTightBoundsRequest() {
+			tightBoundsUntil = time.Now().Add(tightBoundsDuration)
+		}
+		if time.Now().Before(tightBoundsUntil) {
+			t.spawn(t.measureReferences)
+		}
+	}
+}
+
+// measureReferences measures the nearby peers that bound the clock, until the next tick.
+func (t *Transport) measureReferences() {
+	var references []*peer
+	for _, p := range *t.peers.Load() {
+		if !p.isDistant() && !p.unreachable.Load() && t.config.Clock.IsReference(uint32(p.node)) {
+			references = append(references, p)
+		}
+	}
+	for range tickInterval/referenceInterval - 1 {
+		if len(references) == 0 || ctxtime.Sleep(t.ctx, referenceInterval) != nil {
+			return
+		}
+		for _, p := range references {
+			p.measureClock()
 		}
 	}
 }
@@ -196,6 +225,10 @@ func (p *peer) hasOutstandingCall() bool {
 // sendHeartbeat also redials an unreachable peer.
 func (p *peer) sendHeartbeat() {
 	p.detector.sinceHeartbeat, p.detector.waiting = 0, true
+	p.measureClock()
+}
+
+func (p *peer) measureClock() {
 	c := p.getConnection(Control, 0)
 	if !c.established.Load() {
 		return // The handshake serves as the heartbeat.

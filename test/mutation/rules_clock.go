@@ -7,7 +7,7 @@ var clockMutations = []mutation{
 	{"hlc", "TestS2StepStopsServingAndNeverEntersTheClock", "hlc/clock.go", "base = c.handleStep()", ""},
 	{"hlc", "TestS2OffsetVerdicts", "hlc/monitor.go", "c.distrustLocked(stateExceeded)", ""},
 	{"hlc", "TestS2OffsetVerdicts", "hlc/monitor.go", "votes.exceeded > 1", "votes.exceeded > 0"},
-	{"hlc", "TestS1BoundsHoldUnderDriftAndAsymmetry", "hlc/bounds.go", "age - age/rateToleranceDivisor", "age"},
+	{"hlc", "TestS1BoundsHoldUnderDriftAndAsymmetry", "hlc/bounds.go", "age * rateToleranceDivisor / (rateToleranceDivisor + 1)", "age"},
 	{"hlc", "TestS1BoundsHoldUnderDriftAndAsymmetry", "hlc/bounds.go", "now-r.sent", "now-r.received"},
 	{"hlc", "TestS2BoundsIgnoreWrongClocks", "hlc/bounds.go", "max(limit, bounds.highestBase.Add(elapsed))", "limit"},
 	{"transport", "TestS2FramesCarryTheClockWithinMaxOffset", "transport/reader.go", "return clock.Update(timestamp)", "return nil"},

@@ -1,6 +1,9 @@
 package main
 
 var replicationMutations = []mutation{
+	{"storage/wal", "TestRecoveryStoresAFrameWhoseSyncFailed", "storage/wal/segment.go", "WriteAt(frame,", "WriteAt(frame[:0],"},
+	{"replication", "TestS3LeaseEndsBeforeAnElectionWhenClocksAreSlewed", "hlc/clock.go", "rateToleranceDivisor = 5", "rateToleranceDivisor = 50"},
+	{"hlc", "TestS1BoundsHoldUnderDriftAndAsymmetry", "hlc/clock.go", "rateToleranceDivisor = 5", "rateToleranceDivisor = 50"},
 	{"replication", "TestS3VoterWithholdsItsVoteDuringALease", "replication/election.go", "m.manager.now < m.supportUntil &&", "false &&"},
 	{"replication", "TestS3VoterWithholdsItsVoteAcrossRestart", "replication/election.go", "m.supportUntil = regionalSupportDuration", ""},
 	{"replication", "TestS3NewLeaderWritesAbovePredecessor", "replication/leadership.go", "clock.EstablishFloor()", "clock.Physical()"},

@@ -181,6 +181,7 @@ func (r *Router) PickNearbyReplicas(read *protocol.ReadRequest) *NearbyReplicas 
 	}
 	nearby := &NearbyReplicas{Nodes: nodes}
 	if read.OldestTimestamp == 0 {
+		r.Clock.RequestTightBounds()
 		roundTrip := r.Transport.RoundTrip(r.FindLeader(read.Group))
 		nearby.ExpectedWait = max(read.Timestamp.Sub(r.Clock.Latest())+roundTrip/2, 0)
 		delay := 2*roundTrip + homeFallbackDelay

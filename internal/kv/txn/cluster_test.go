@@ -235,6 +235,7 @@ func (l *scriptedLog) step() {
 	defer l.mutex.Unlock()
 	leader, members := kv.NodeID(l.leader.Load()), l.cluster.topology.Nodes
 	if l.hasLease.Load() {
+		l.cluster.nodes[leader].clock.RequestTightBounds() // as replication does for an active group
 		data, closed := l.replicas[leader].Drain()
 		l.entries = append(l.entries, logEntry{data, closed, time.Now()})
 	}
