@@ -65,5 +65,5 @@ so have the ratio 13/11, and a lease of 490 ms could outlast its voters' 500 ms 
 | **Allow 20%** | Chosen. The lease is 417 ms. Failover is unchanged, since voters still wait 500 ms. |
 
 At one reading per 100 ms, 20% would loosen each bound by 10 ms on average instead of 1 ms (computed). So a node that reads remote rows,
-waits for a commit or closes an active group measures its two reference peers every 25 ms. That leaves 2.5 ms, and costs at most 60
+waits for a commit or closes an active group measures its two reference peers every 20 ms. That leaves 2 ms, and costs at most 80
 more calls a second. An idle node sends no more than before.

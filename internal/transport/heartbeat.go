@@ -41,7 +41,7 @@ const (
 	maxOffsetInterval        = 3 * time.Second
 	// referenceInterval is the time between measurements of a nearby peer that bounds the clock, for
 	// tightBoundsDuration after hlc.Clock.RequestTightBounds.
-	referenceInterval   = tickInterval / 4
+	referenceInterval   = tickInterval / 5
 	tightBoundsDuration = 3 * time.Second
 	// unusedAfter is the time without use after which a peer is monitored only loosely.
 	unusedAfter = 10 * time.Second
