@@ -115,16 +115,22 @@ func (r *reference) changesChildren() bool {
 func (r *reference) deletesChildren() bool { return r.isDelete && r.action == schema.Cascade }
 
 // appendRemovedKey appends the key that change takes from a parent row, if any.
-func (r *reference) appendRemovedKey(s *exec.State, removed []removedKey, change *rowChange) ([]removedKey, error) {
-	if change.oldRow == nil || r.isDelete != (change.newRow == nil) || change.keepsColumns(r.parentOrdinals) ||
-		countNulls(change.oldRow, r.parentOrdinals) > 0 {
+// A key is also taken if it becomes an equal value of another representation, which a cascade must copy.
+func (r *reference) appendRemovedKey(b *batch, removed []removedKey, change *rowChange) ([]removedKey, error) {
+	if change.oldRow == nil || r.isDelete != (change.newRow == nil) || countNulls(change.oldRow, r.parentOrdinals) > 0 {
+		return removed, nil
+	}
+	isChanged := func(ordinal int) bool {
+		return !b.areIdentical(b.table.Columns[ordinal].Type, change.oldRow[ordinal], change.newRow[ordinal])
+	}
+	if !r.isDelete && !slices.ContainsFunc(r.parentOrdinals, isChanged) {
 		return removed, nil
 	}
 	key := removedKey{oldValues: appendProjection(nil, change.oldRow, r.parentOrdinals)}
 	if !r.isDelete {
 		key.newValues = appendProjection(nil, change.newRow, r.parentOrdinals)
 	}
-	return append(removed, key), s.Reserve(measureRemovedKeys(key))
+	return append(removed, key), b.state.Reserve(measureRemovedKeys(key))
 }
 
 func measureRemovedKeys(keys ...removedKey) (byteCount int) {

@@ -157,7 +157,7 @@ func (b *batch) writeCompleted(change rowChange) (err error) {
 		}
 	}
 	for i, r := range b.references {
-		if b.removedKeys[i], err = r.appendRemovedKey(b.state, b.removedKeys[i], &change); err != nil {
+		if b.removedKeys[i], err = r.appendRemovedKey(b, b.removedKeys[i], &change); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"reflect"
 	"strconv"
 
 	"regionsql/internal/sql/builtin"
@@ -31,6 +32,13 @@ func NewOperation(result types.Type, arguments ...Expr) Operation {
 func (o *Operation) Type() types.Type { return o.Result }
 
 func (o *Operation) getOperation() *Operation { return o }
+
+// Clone returns a copy of expression that shares its operands.
+func Clone(expression Expr) Expr {
+	clone := reflect.New(reflect.TypeOf(expression).Elem())
+	clone.Elem().Set(reflect.ValueOf(expression).Elem())
+	return clone.Interface().(Expr)
+}
 
 // Constant is a value known at compile time.
 type Constant struct {

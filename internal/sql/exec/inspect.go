@@ -145,9 +145,7 @@ func Rewrite(expression Expr, replace func(Expr) Expr) Expr {
 	if cast, ok := expression.(*Cast); ok {
 		return NewCast(arguments[0], cast.Result, cast.Conversion)
 	}
-	clone := reflect.New(reflect.TypeOf(expression).Elem())
-	clone.Elem().Set(reflect.ValueOf(expression).Elem())
-	result := clone.Interface().(Expr)
+	result := Clone(expression)
 	result.getOperation().Arguments = arguments
 	return result
 }

@@ -186,6 +186,9 @@ func (n *Project) Describe() Description {
 }
 
 func (n *Project) NewIterator(s *State) Iterator {
+	if len(n.Assignments) == 0 {
+		return s.NewIterator(n.Input)
+	}
 	return &projectIterator{n, s.NewIterator(n.Input), s}
 }
 

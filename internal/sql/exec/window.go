@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"math"
 	"sort"
 
 	"github.com/jackc/pgerrcode"
@@ -68,6 +69,8 @@ type windowIterator struct {
 	orderSlots []int
 	functions  []*windowFunction
 	offsets    [2]int
+	// offsetErrors are those of invalid offsets, which a RANGE frame reports at its first value that is not NULL.
+	offsetErrors [2]error
 	// lookahead holds the first row of the next partition, if there is one.
 	partition, lookahead  rowBuffer
 	partitionKey, peerKey []byte
@@ -104,8 +107,14 @@ func (it *windowIterator) evalOffsets() error {
 			return err
 		case value.IsNull():
 			return pgerror.New(pgerrcode.NullValueNotAllowedDataException, "frame %s offset must not be null", name)
-		case isNegative(value):
-			return pgerror.New(pgerrcode.InvalidPrecedingOrFollowingSize, "frame %s offset must not be negative", name)
+		}
+		it.offsetErrors[i] = nil
+		if isNegative(value) || isNaN(value) {
+			it.offsetErrors[i] = pgerror.New(pgerrcode.InvalidPrecedingOrFollowingSize,
+				"frame %s offset must not be negative or NaN", name)
+			if it.Unit != RangeUnit {
+				return it.offsetErrors[i]
+			}
 		}
 		const maxOffset = 1 << 40
 		if it.offsets[i] = int(min(value.Int(), maxOffset)); bound.IsPreceding {
@@ -123,6 +132,16 @@ func isNegative(value types.Value) bool {
 	}
 	return false
 }
+
+// convertFloat returns number as a numeric if kind is types.NumericKind, and otherwise as a float.
+func convertFloat(number float64, kind types.Kind) types.Value {
+	if kind == types.NumericKind {
+		return types.FloatToNumeric(number, 1)
+	}
+	return types.NewFloat(number)
+}
+
+func isNaN(value types.Value) bool { return types.Equal(value, convertFloat(math.NaN(), value.Kind())) }
 
 // loadPartition reads the partition that starts with the lookahead row.
 func (it *windowIterator) loadPartition() error {
@@ -218,9 +237,21 @@ func (it *windowIterator) locateBound(side int) (int, error) {
 	case bound.Threshold == nil:
 		return it.peerBounds[max(0, min(row.PeerGroup+it.offsets[side]+side, len(it.peerBounds)-1))], nil
 	}
+	current := it.sortValues[side][row.Index]
+	if it.offsetErrors[side] != nil && !current.IsNull() {
+		return 0, it.offsetErrors[side]
+	}
 	threshold, err := bound.Threshold.Eval(it.s)
 	if err != nil {
 		return 0, err
+	}
+	if isNaN(threshold) && !isNaN(current) {
+		// An infinite offset cancelled an infinite value. The bound then excludes no number.
+		sign := 2*side - 1
+		if it.Order[0].Descending {
+			sign = -sign
+		}
+		threshold = convertFloat(math.Inf(sign), threshold.Kind())
 	}
 	return sort.Search(row.RowCount, func(i int) bool {
 		return compareInOrder(it.sortValues[side][i], threshold, it.Order[0].KeyOrder) >= side

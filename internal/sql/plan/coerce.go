@@ -46,6 +46,13 @@ func isConstant(expression exec.Expr) bool {
 	return ok
 }
 
+// finishOperation derives the collation of a new call or cast, and simplifies it.
+func (c *compiler) finishOperation(expression exec.Expr) exec.Expr {
+	collation := c.mergeCollations(expression)
+	restrictToCollation(expression, collation)
+	return c.setCollation(c.simplify(expression), collation)
+}
+
 // simplify computes a new expression now if it is constant, or once per execution if that is worth
 // it. An error is left for the execution, which may never evaluate the expression.
 func (c *compiler) simplify(expression exec.Expr) exec.Expr {
@@ -69,7 +76,7 @@ func (c *compiler) evalOnce(expression exec.Expr) exec.Expr {
 
 // newCall calls function on arguments that already have its argument types.
 func (c *compiler) newCall(function *builtin.Function, arguments ...exec.Expr) exec.Expr {
-	return c.simplify(&exec.Call{Operation: exec.NewOperation(function.Result, arguments...), Function: function})
+	return c.finishOperation(&exec.Call{Operation: exec.NewOperation(function.Result, arguments...), Function: function})
 }
 
 // tryCoerce converts value to target, or returns nil if context allows no such cast. It gives an
@@ -93,7 +100,7 @@ func (c *compiler) tryCoerce(value exec.Expr, target types.Type, context builtin
 	if !ok {
 		return nil
 	}
-	converted := c.simplify(exec.NewCast(value, target, conversion))
+	converted := c.finishOperation(exec.NewCast(value, target, conversion))
 	if literal, ok := value.(*exec.Constant); ok && source.Is(types.Unknown) && !isConstant(converted) {
 		if literal.Value.IsNull() {
 			return exec.NewConstant(target, types.Null)

@@ -91,6 +91,8 @@ type compiler struct {
 	searchStepCount int
 	// literalUses holds the call of Environment.OnLiteralUse for each string literal.
 	literalUses map[exec.Expr]func(types.Type)
+	// collations holds the explicit collation of each expression that has one.
+	collations map[exec.Expr]string
 }
 
 // maxSearchSteps bounds planning time, which could otherwise be exponential in the nesting depth.

@@ -87,9 +87,21 @@ func (c *compiler) selectField(record exec.Expr, index int) exec.Expr {
 	return c.newCall(function, record)
 }
 
+// bindIndirectionBase binds the operand of a field selection, which sees the column aliases of a whole row.
+func (s *Scope) bindIndirectionBase(base *pg_query.Node) exec.Expr {
+	if base.GetColumnRef() == nil {
+		return s.bindExpression(base)
+	}
+	resolved := s.resolveColumn(base.GetColumnRef())
+	if resolved.wholeRow == nil {
+		return resolved.value
+	}
+	return s.newRecord(resolved.wholeRow.columns)
+}
+
 // bindIndirection binds a sequence of subscripts and field selections.
 func (s *Scope) bindIndirection(base *pg_query.Node, steps []*pg_query.Node) exec.Expr {
-	value := s.bindExpression(base)
+	value := s.bindIndirectionBase(base)
 	for len(steps) > 0 {
 		count := 0
 		for count < len(steps) && steps[count].GetAIndices() != nil {

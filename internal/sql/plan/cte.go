@@ -25,8 +25,7 @@ type commonTable struct {
 	columns  []column
 	rowCount float64
 	// isRecursing is set while the terms of a recursive query are bound.
-	isRecursing    bool
-	referenceCount int
+	isRecursing bool
 }
 
 // bindWith returns a scope that defines the queries of clause, which belongs to statement, and the
@@ -48,7 +47,7 @@ func (s *Scope) bindWith(clause *pg_query.WithClause, statement proto.Message, i
 			s.raiseAt(definition.Location, pgerrcode.FeatureNotSupported, "WITH clause containing a data-modifying statement must be at the top level")
 		case selection == nil:
 			cte.bindMutation()
-		case clause.Recursive && countRelationNames(selection)[definition.Ctename] > 0:
+		case clause.Recursive && listFreeRelationNames(selection)[definition.Ctename] != nil:
 			cte.materialize(scope.bindRecursiveQuery(cte, selection))
 		case referenceCounts[definition.Ctename] == 1 && definition.Ctematerialized != pg_query.CTEMaterialize_CTEMaterializeAlways:
 			cte.isInlined = true
@@ -64,7 +63,8 @@ func (s *Scope) bindWith(clause *pg_query.WithClause, statement proto.Message, i
 
 // orderDefinitions returns the queries of clause so that each follows those that it refers to.
 func (s *Scope) orderDefinitions(clause *pg_query.WithClause) (ordered []*pg_query.CommonTableExpr) {
-	pending, references := mapSlice(clause.Ctes, (*pg_query.Node).GetCommonTableExpr), map[string]map[string]int{}
+	pending := mapSlice(clause.Ctes, (*pg_query.Node).GetCommonTableExpr)
+	references := map[string]map[string][]*pg_query.RangeVar{}
 	if len(pending) > maxRelationCount {
 		s.raiseAt(clause.Location, pgerrcode.StatementTooComplex, "WITH clause has more than %d queries", maxRelationCount)
 	}
@@ -73,13 +73,13 @@ func (s *Scope) orderDefinitions(clause *pg_query.WithClause) (ordered []*pg_que
 			s.raiseAt(definition.Location, pgerrcode.DuplicateAlias, `WITH query name "%s" specified more than once`, definition.Ctename)
 		}
 		if references[definition.Ctename] = nil; clause.Recursive {
-			references[definition.Ctename] = countRelationNames(definition.Ctequery)
+			references[definition.Ctename] = listFreeRelationNames(definition.Ctequery)
 		}
 	}
 	for len(pending) > 0 {
 		index := slices.IndexFunc(pending, func(candidate *pg_query.CommonTableExpr) bool {
 			return !slices.ContainsFunc(pending, func(other *pg_query.CommonTableExpr) bool {
-				return other != candidate && references[candidate.Ctename][other.Ctename] > 0
+				return other != candidate && references[candidate.Ctename][other.Ctename] != nil
 			})
 		})
 		if index < 0 {
@@ -127,6 +127,7 @@ func (s *Scope) bindRecursiveQuery(cte *commonTable, statement *pg_query.SelectS
 	if statement.SortClause != nil || statement.LimitCount != nil || statement.LimitOffset != nil || statement.LockingClause != nil {
 		pgerror.Raise(pgerror.Unsupported("ORDER BY, LIMIT, OFFSET or FOR UPDATE in a recursive query"))
 	}
+	s.checkRecursiveReferences(statement, name)
 	q, source := &query{}, &recursiveSource{isDistinct: !statement.All}
 	cte.isRecursing = true
 	q.dependencies = s.trackDependencies(func() {
@@ -146,9 +147,6 @@ func (s *Scope) bindRecursiveQuery(cte *commonTable, statement *pg_query.SelectS
 			s.raiseAt(location, pgerrcode.DatatypeMismatch, `recursive query "%s" column %d has type %s in non-recursive term but type %s overall`,
 				name, i+1, initialType, result.value.Type())
 		}
-	}
-	if cte.referenceCount == 0 {
-		pgerror.Raise(pgerror.Unsupported(`a WITH query that hides the recursive query "%s" around it`, name))
 	}
 	q.from = newGraph(source, source.workingTable.Slots, q.dependencies)
 	return q
@@ -176,9 +174,8 @@ func (s *Scope) findCommonTable(name *pg_query.RangeVar) *commonTable {
 }
 
 func (s *Scope) bindCommonTableReference(cte *commonTable, name *pg_query.RangeVar, isNullable bool) fromItem {
-	if cte.referenceCount++; cte.isRecursing && (cte.table == nil || cte.referenceCount > 1 || isNullable) {
-		s.raiseAt(name.Location, pgerrcode.InvalidRecursion,
-			`recursive reference to query "%s" must appear once, in the recursive term, and not within an outer join`, name.Relname)
+	if cte.isRecursing {
+		s.query.readsWorkingTable = true
 	}
 	if cte.isInlined {
 		q := cte.bindQuery()

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -45,7 +44,8 @@ func (s *Scope) bindExpression(node *pg_query.Node) exec.Expr {
 		return s.inConditional("CASE").bindCase(n.CaseExpr)
 	case *pg_query.Node_CoalesceExpr:
 		arguments := s.inConditional("COALESCE").bindExpressions(n.CoalesceExpr.Args)
-		return &exec.Coalesce{Operation: exec.NewOperation(s.unifyTypes("COALESCE", arguments), arguments...)}
+		resultType := s.unifyTypes("COALESCE", arguments)
+		return s.inheritCollation(&exec.Coalesce{Operation: exec.NewOperation(resultType, arguments...)})
 	case *pg_query.Node_MinMaxExpr:
 		name, arguments := strings.TrimPrefix(n.MinMaxExpr.Op.String(), "IS_"), s.bindExpressions(n.MinMaxExpr.Args)
 		return s.newCall(newExtremum(name, s.unifyTypes(name, arguments)), arguments...)
@@ -151,22 +151,6 @@ func (s *Scope) bindCast(cast *pg_query.TypeCast) exec.Expr {
 	return s.coerce(s.bindExpression(cast.Arg), target, builtin.Explicit)
 }
 
-// bindCollation accepts the collations that order by code point, as all text does here.
-func (s *Scope) bindCollation(clause *pg_query.CollateClause) exec.Expr {
-	value := s.bindExpression(clause.Arg)
-	t := value.Type()
-	if t.IsArray() {
-		t = t.Element()
-	}
-	if t.Category() != types.StringCategory && !t.Is(types.Unknown) {
-		s.raiseAt(clause.Location, pgerrcode.DatatypeMismatch, "collations are not supported by type %s", value.Type().Base())
-	}
-	if name := getBuiltinName(clause.Collname); !slices.Contains([]string{"default", "C", "POSIX", "ucs_basic", "C.utf8"}, name) {
-		s.checkAt(clause.Location, pgerror.Unsupported(`collation "%s"`, name))
-	}
-	return value
-}
-
 func (s *Scope) bindCase(expression *pg_query.CaseExpr) exec.Expr {
 	if expression.Arg == nil {
 		return s.bindCaseArms(expression, func(arm *pg_query.CaseWhen) exec.Expr { return s.bindExpression(arm.Expr) })
@@ -193,7 +177,7 @@ func (s *Scope) bindCaseArms(expression *pg_query.CaseExpr, bindCondition func(*
 	for i, condition := range conditions {
 		arguments = append(arguments, condition, results[i+1])
 	}
-	return &exec.Case{Operation: exec.NewOperation(resultType, append(arguments, results[0])...)}
+	return s.inheritCollation(&exec.Case{Operation: exec.NewOperation(resultType, append(arguments, results[0])...)})
 }
 
 // maxRepeatedNodes bounds an expression that is evaluated in several places, so that nesting cannot

@@ -69,7 +69,10 @@ func (s *Scope) bindFromItem(node *pg_query.Node, isNullable bool) (bound fromIt
 	default:
 		pgerror.Raise(pgerror.Unsupported("the FROM item %s", getNodeName(node)))
 	}
-	bound.items[len(bound.items)-1].isNullable = isNullable
+	// As in PostgreSQL 15, the whole row of a join is never NULL.
+	if isNullable && node.GetJoinExpr() == nil {
+		bound.items[0].presence = s.addPresenceMarker(bound.graph)
+	}
 	return bound
 }
 
@@ -109,14 +112,24 @@ func (s *Scope) bindRelationName(name *pg_query.RangeVar, isNullable bool) fromI
 	if definition := s.findCommonTable(name); definition != nil {
 		return s.bindCommonTableReference(definition, name, isNullable)
 	}
-	var bound fromItem
+	bound := s.bindCatalogRelation(name, isNullable)
+	item := bound.items[0]
+	item.fieldNames = mapSlice(item.columns, func(c column) string { return c.name })
+	item.columns = renameColumns(item.alias, item.columns, listNames(name.Alias.GetColnames()))
+	return bound
+}
+
+func getAlias(name *pg_query.RangeVar) string { return cmp.Or(name.Alias.GetAliasname(), name.Relname) }
+
+// bindCatalogRelation binds a table, view or sequence, without the column aliases of name.
+func (s *Scope) bindCatalogRelation(name *pg_query.RangeVar, isNullable bool) (bound fromItem) {
 	namespace := cmp.Or(name.Schemaname, "pg_catalog")
 	switch virtual := s.findVirtualTable(name); {
 	case virtual == nil:
 		relation := pgerror.Must(s.ResolveTable(name, "SELECT"))
 		bound, namespace = s.bindStoredRelation(relation, name, isNullable), s.Environment.Catalog.GetNamespace(relation.Namespace).Name
 	case virtual.Query != "":
-		bound = s.newSubqueryItem(s.bindViewQuery(virtual.Query, virtual.OID, s.view), name.Relname, name.Alias, isNullable)
+		bound = s.newSubqueryItem(s.bindViewQuery(virtual.Query, virtual.OID, s.view), getAlias(name), nil, isNullable)
 	default:
 		bound = s.bindVirtualTable(virtual, name)
 	}
@@ -132,7 +145,7 @@ func (s *Scope) bindStoredRelation(relation *schema.Table, name *pg_query.RangeV
 		q := s.bindViewQuery(relation.Query, relation.OID, relation)
 		names := mapSlice(relation.Columns, func(c schema.Column) string { return c.Name })
 		q.columns = renameColumns(relation.Name, q.columns, names)[:len(names)]
-		bound := s.newSubqueryItem(q, name.Relname, name.Alias, isNullable)
+		bound := s.newSubqueryItem(q, getAlias(name), nil, isNullable)
 		lockQuery := bound.items[0].lock
 		bound.items[0].lock = func(policy kv.LockPolicy) {
 			s.RequirePrivilege(relation, "UPDATE")
@@ -169,9 +182,8 @@ func (s *Scope) bindViewQuery(text string, oid uint32, privileged *schema.Table)
 }
 
 func (s *Scope) bindTable(relation *schema.Table, name *pg_query.RangeVar) (fromItem, *tableSource) {
-	source := s.newTableSource(relation, cmp.Or(name.Alias.GetAliasname(), name.Relname))
+	source := s.newTableSource(relation, getAlias(name))
 	item := s.newTableItem(relation, source.alias, source.firstSlot)
-	item.columns = renameColumns(item.alias, item.columns, listNames(name.Alias.GetColnames()))
 	item.lock = func(policy kv.LockPolicy) {
 		s.RequirePrivilege(relation, "UPDATE")
 		// Of several clauses, NOWAIT prevails over SKIP LOCKED, and that over waiting.
@@ -195,7 +207,7 @@ func newSequenceTable(relation *schema.Table) *VirtualTable {
 }
 
 func (s *Scope) bindVirtualTable(virtual *VirtualTable, name *pg_query.RangeVar) fromItem {
-	columns, slots := s.allocateColumns(cmp.Or(name.Alias.GetAliasname(), name.Relname), mapSlice(virtual.Columns, newTemplate))
+	columns, slots := s.allocateColumns(getAlias(name), mapSlice(virtual.Columns, newTemplate))
 	for i := range columns {
 		columns[i].tableOID, columns[i].number = virtual.OID, int16(i+1)
 	}
@@ -204,7 +216,7 @@ func (s *Scope) bindVirtualTable(virtual *VirtualTable, name *pg_query.RangeVar)
 		s.virtualLocals[qualifiedName] = s.allocateLocal()
 	}
 	node := &exec.VirtualScan{Name: name.Relname, ListRows: virtual.ListRows, Slots: slots, Local: s.virtualLocals[qualifiedName]}
-	bound := s.newItem(newGraph(fixedSource{node, computedRowCount}, slots, dependencies{}), name.Relname, name.Alias, columns)
+	bound := s.newItem(newGraph(fixedSource{node, computedRowCount}, slots, dependencies{}), getAlias(name), nil, columns)
 	bound.items[0].tableOID = virtual.OID
 	return bound
 }

@@ -71,18 +71,23 @@ func (g *joinGraph) join(kind exec.JoinKind, other *joinGraph, condition exec.Ex
 // visitTables visits the tables whose columns are part of the joined row.
 func (g *joinGraph) visitTables(isNullable bool, visit func(table *tableSource, isNullable bool)) {
 	for _, r := range g.relations {
-		if r.kind == exec.SemiJoin || r.kind == exec.AntiJoin {
-			continue
+		if r.kind != exec.SemiJoin && r.kind != exec.AntiJoin {
+			visitSourceTables(r.source, isNullable || r.kind == exec.LeftJoin, visit)
 		}
-		switch source := r.source.(type) {
-		case *tableSource:
-			visit(source, isNullable || r.kind == exec.LeftJoin)
-		case *joinGraph:
-			source.visitTables(isNullable || r.kind == exec.LeftJoin, visit)
-		case *fullJoinSource:
-			source.left.visitTables(true, visit)
-			source.right.visitTables(true, visit)
-		}
+	}
+}
+
+func visitSourceTables(from source, isNullable bool, visit func(table *tableSource, isNullable bool)) {
+	switch source := from.(type) {
+	case *tableSource:
+		visit(source, isNullable)
+	case *joinGraph:
+		source.visitTables(isNullable, visit)
+	case *markedSource:
+		visitSourceTables(source.input, isNullable, visit)
+	case *fullJoinSource:
+		source.left.visitTables(true, visit)
+		source.right.visitTables(true, visit)
 	}
 }
 
@@ -100,6 +105,9 @@ func (g *joinGraph) plan(c *compiler, requested request) path {
 	rowGoal := requested.rowGoal
 	if len(late) > 0 || len(g.relations) > 1 {
 		requested.isFiltered, requested.rowGoal = true, widenRowGoal(rowGoal)
+	}
+	if slices.ContainsFunc(late, exec.IsVolatile) {
+		requested.mayLock = false // The condition may wait, as for an advisory lock, and must hold no row lock then.
 	}
 	result := newJoinPlanner(c, g, requested).search().addFilters(late, rowGoal)
 	if len(oneTime) > 0 {

@@ -18,6 +18,11 @@ func (s *Scope) bindGrouping(clause []*pg_query.Node, isDistinct bool) {
 	if q.isGrouped = q.isGrouped || clause != nil || q.aggregates != nil || q.having != nil; !q.isGrouped {
 		return
 	}
+	if q.readsWorkingTable && q.aggregates != nil {
+		s.raiseAt(noLocation, pgerrcode.InvalidRecursion,
+			"aggregate functions are not allowed in a recursive query's recursive term")
+	}
+	q.groupedOutputs = map[int]int{}
 	if q.groupingSets = s.inClause(groupByClause, setReturningCalls).bindGroupKeys(clause); isDistinct {
 		slices.SortFunc(q.groupingSets, slices.Compare)
 		q.groupingSets = slices.CompactFunc(q.groupingSets, slices.Equal)

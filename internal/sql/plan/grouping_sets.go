@@ -90,8 +90,17 @@ func (s *Scope) bindGroupingElement(node *pg_query.Node) []exec.SlotSet {
 	key := s.bindKey(node)
 	requireComparable(key.Type(), "equality")
 	q.rejectLateValues(key)
-	if key = s.project(&q.groupInputs, key); !containsEqual(q.groupKeys, key) {
+	outputIndex := s.findOutputColumn(node)
+	if outputIndex < 0 {
+		outputIndex = slices.IndexFunc(q.columns, func(output column) bool { return exec.AreEqual(output.value, key) })
+	}
+	key = s.project(&q.groupInputs, key)
+	if !containsEqual(q.groupKeys, key) {
 		q.groupKeys = append(q.groupKeys, key)
+		q.groupedOutputs[getSlot(key)] = outputIndex
+	} else if q.hasGroupingSetSyntax && q.groupedOutputs[getSlot(key)] != outputIndex {
+		// PostgreSQL makes them two keys, of which a grouping set may have only one.
+		pgerror.Raise(pgerror.Unsupported("grouping sets over two output columns with the same expression"))
 	}
 	return []exec.SlotSet{{getSlot(key)}}
 }

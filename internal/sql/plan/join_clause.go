@@ -10,14 +10,19 @@ import (
 	"regionsql/internal/sql/exec"
 )
 
-func (s *Scope) bindJoin(join *pg_query.JoinExpr, isNullable bool) fromItem {
+// getNullableSides reports which inputs of join may be absent from its rows.
+func getNullableSides(join *pg_query.JoinExpr) (isLeftNullable, isRightNullable bool) {
 	isFull := join.Jointype == pg_query.JoinType_JOIN_FULL
-	isLeftNullable := isFull || join.Jointype == pg_query.JoinType_JOIN_RIGHT
+	return isFull || join.Jointype == pg_query.JoinType_JOIN_RIGHT, isFull || join.Jointype == pg_query.JoinType_JOIN_LEFT
+}
+
+func (s *Scope) bindJoin(join *pg_query.JoinExpr, isNullable bool) fromItem {
+	isLeftNullable, isRightNullable := getNullableSides(join)
 	left, lateralScope := s.bindFromItem(join.Larg, isNullable || isLeftNullable), s
 	if !isLeftNullable {
 		lateralScope = s.withItems(slices.Concat(s.items, left.items))
 	}
-	right := lateralScope.bindFromItem(join.Rarg, isNullable || isFull || join.Jointype == pg_query.JoinType_JOIN_LEFT)
+	right := lateralScope.bindFromItem(join.Rarg, isNullable || isRightNullable)
 	inputs := s.concatenateItems(left.items, right.items)
 
 	usingNames := listUsingNames(join, left.listColumns(), right.listColumns())

@@ -80,10 +80,11 @@ func (s *Scope) findOutputColumn(node *pg_query.Node) int {
 		if output.name != name {
 			continue
 		}
-		if index >= 0 && !exec.AreEqual(columns[index].value, output.value) {
+		if index < 0 {
+			index = i
+		} else if !exec.AreEqual(columns[index].value, output.value) {
 			s.raiseAt(reference.Location, pgerrcode.AmbiguousColumn, `%s "%s" is ambiguous`, s.clause, name)
 		}
-		index = i
 	}
 	return index
 }

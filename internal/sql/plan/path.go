@@ -146,6 +146,9 @@ func (s *Scope) embedQuery(q *query, alias string, isNullable bool) (*joinGraph,
 		reference, isReference := output.value.(*exec.ColumnRef)
 		return !isSmall(output.value) || isNullable && (!isReference || reference.Slot < q.firstSlot)
 	})
+	if isNullable && q.from.findInnerRelation() == nil {
+		canSubstitute = false // No relation of q could tell whether its row is present.
+	}
 	if canSubstitute && q.acceptsFilters() && !q.isGrouped && q.setCalls == nil && q.distinctKeys == nil && q.ordering == nil &&
 		q.windows == nil && q.outputProjections == nil && q.correlatedTables == nil {
 		return q.from, q.columns

@@ -28,14 +28,11 @@ func (q *query) plan(c *compiler, requested request) path {
 		result = q.planGrouping(result)
 	}
 	result.node = q.planWindows(result.node)
-	for _, calls := range q.setCalls {
-		result = q.planSetCalls(c, result, calls)
-	}
 	lockedTables := q.listLockedTables(result)
-	if len(lockedTables) > 0 {
-		result = q.planSorting(result, nil)
+	if len(lockedTables) > 0 || q.postponesSetCalls() {
+		result = q.planSetCalls(c, q.planSorting(result, nil))
 	} else {
-		result = q.planSorting(result, rowLimit)
+		result = q.planSorting(q.planSetCalls(c, result), rowLimit)
 	}
 	for _, table := range lockedTables {
 		result.node = &exec.LockRows{Input: result.node, Layout: table.layout, FirstSlot: table.firstSlot, Policy: table.lock, RowLimit: rowLimit, Recheck: table.recheck}
@@ -146,10 +143,29 @@ func (q *query) planGrouping(input path) path {
 	return result.addFilters(exec.SplitConjuncts(q.having), nil)
 }
 
-func (q *query) planSetCalls(c *compiler, input path, calls []*exec.SetCall) path {
-	loop := &exec.NestedLoop{Join: exec.Join{Left: input.node}}
-	loop.Right, loop.OuterSlots = c.newFunctionScan(calls)
-	input.node, input.rowCount = loop, input.rowCount*prefixRowCount
+// postponesSetCalls reports whether the set-returning calls run after ORDER BY and DISTINCT ON. As in
+// PostgreSQL, they do if the query has an ORDER BY and no key depends on any of them.
+func (q *query) postponesSetCalls() bool {
+	if q.setCalls == nil || q.ordering == nil {
+		return false
+	}
+	keySlots := exec.CollectSlots(q.distinctKeys...)
+	for _, key := range q.ordering {
+		keySlots = keySlots.With(key.value)
+	}
+	for _, assignment := range q.keyProjections {
+		keySlots = keySlots.With(assignment.Value)
+	}
+	isKey := func(call *exec.SetCall) bool { return call.Slots.Overlaps(keySlots) }
+	return !slices.ContainsFunc(slices.Concat(q.setCalls...), isKey)
+}
+
+func (q *query) planSetCalls(c *compiler, input path) path {
+	for _, calls := range q.setCalls {
+		loop := &exec.NestedLoop{Join: exec.Join{Left: input.node}}
+		loop.Right, loop.OuterSlots = c.newFunctionScan(calls)
+		input.node, input.rowCount = loop, input.rowCount*prefixRowCount
+	}
 	return input
 }
 

@@ -53,6 +53,8 @@ type column struct {
 	// tableOID and number identify the table column that the value is, or are 0.
 	tableOID uint32
 	number   int16
+	// wholeRow is the FROM item whose whole row the value is, or nil.
+	wholeRow *rangeItem
 }
 
 // rangeItem is a FROM item as names refer to it.
@@ -66,12 +68,12 @@ type rangeItem struct {
 	tableOID uint32
 	// needsQualifier marks an input of a join, whose columns the join's own item offers.
 	needsQualifier bool
-	// isNullable marks the side of an outer join that may be absent.
-	isNullable bool
+	// fieldNames are the column names of a table or view, which its whole row keeps under column aliases.
+	fieldNames []string
 	// isScalar marks a function with one column, whose whole row is that column.
 	isScalar bool
-	// notNull, unless nil, is a value that is NULL only if the row is absent.
-	notNull exec.Expr
+	// presence is set on the nullable side of an outer join. It is NULL only if the row is absent.
+	presence exec.Expr
 	// lock, unless nil, applies a locking clause.
 	lock func(kv.LockPolicy)
 }
@@ -104,10 +106,8 @@ func (s *Scope) newTableItem(relation *schema.Table, alias string, firstSlot int
 	for ordinal, definition := range relation.Columns {
 		value := newNamedRef(definition.Type, firstSlot+ordinal, alias+"."+definition.Name)
 		if !definition.Hidden {
-			item.columns = append(item.columns, column{definition.Name, value, relation.OID, int16(definition.ID)})
-		}
-		if definition.NotNull {
-			item.notNull = value
+			item.columns = append(item.columns,
+				column{name: definition.Name, value: value, tableOID: relation.OID, number: int16(definition.ID)})
 		}
 	}
 	return item
@@ -221,27 +221,6 @@ func (s *Scope) resolveColumn(reference *pg_query.ColumnRef) column {
 		s.raiseAt(location, pgerrcode.UndefinedColumn, `column "%s" does not exist`, name)
 	}
 	return s.bindWholeRow(item)
-}
-
-func (s *Scope) bindWholeRow(item *rangeItem) column {
-	if item.isScalar {
-		return s.useColumns(item.columns...)[0]
-	}
-	return column{name: item.alias, value: s.nullifyIfAbsent(item, s.newRecord(s.useColumns(item.columns...)))}
-}
-
-// nullifyIfAbsent returns value, or NULL where an outer join found no row of item. Without a
-// notNull value, a row whose columns are all NULL counts as absent.
-func (s *Scope) nullifyIfAbsent(item *rangeItem, value exec.Expr) exec.Expr {
-	if !item.isNullable {
-		return value
-	}
-	witness := column{value: item.notNull}
-	if item.notNull == nil {
-		witness.value = s.newRecord(item.columns)
-	}
-	isAbsent := s.newCall(isNullFunction, s.useColumns(witness)[0].value)
-	return &exec.Case{Operation: exec.NewOperation(value.Type(), isAbsent, exec.NewConstant(value.Type(), types.Null), value)}
 }
 
 // expandStar returns the columns of *, name.* or (record).*. ok is false for any other node.

@@ -22,6 +22,8 @@ type query struct {
 	correlatedTables []*exec.CommonTable
 	from             *joinGraph
 	items            []*rangeItem
+	// readsWorkingTable is set if FROM has the reference of a recursive query to itself.
+	readsWorkingTable bool
 
 	isGrouped   bool
 	groupInputs []exec.Assignment
@@ -32,10 +34,14 @@ type query struct {
 	groupingSets         []exec.SlotSet
 	expansion            *exec.GroupingSets
 	groupingElementCount int
+	// groupedOutputs maps the slot of each group key to the index of the output column that it names, or -1.
+	groupedOutputs map[int]int
 	// hasGroupingSetSyntax keeps each column of a subquery in FROM distinct from equal expressions.
 	hasGroupingSetSyntax bool
 
 	namedWindows map[string]*pg_query.WindowDef
+	// usedWindows holds the names that an OVER clause refers to.
+	usedWindows  []string
 	windowInputs []exec.Assignment
 	windows      []*window
 	// setCalls holds the set-returning calls of the select list, innermost first.
@@ -81,7 +87,9 @@ func (q *query) describeColumns() []exec.Column {
 // bindTypedQuery is bindQuery with untyped output columns resolved to text.
 func (s *Scope) bindTypedQuery(statement *pg_query.SelectStmt) *query {
 	q := s.bindQuery(statement)
-	s.resolveUnknowns(q.columns)
+	for _, output := range s.resolveUnknowns(q.columns) {
+		delete(s.collations, output.value) // Outside q the collation is implicit, and conflicts with none.
+	}
 	return q
 }
 
@@ -118,8 +126,9 @@ func (s *Scope) bindTargets(targets []*pg_query.Node) (columns []column) {
 		if expanded, ok := s.expandStar(target.Val); ok {
 			columns = append(columns, expanded...)
 		} else if reference := target.Val.GetColumnRef(); reference != nil {
-			columns = append(columns, s.resolveColumn(reference))
-			columns[len(columns)-1].name = getTargetName(target)
+			resolved := s.resolveColumn(reference)
+			resolved.name, resolved.wholeRow = getTargetName(target), nil
+			columns = append(columns, resolved)
 		} else {
 			columns = append(columns, column{name: getTargetName(target), value: s.bindExpression(target.Val)})
 		}
@@ -143,6 +152,7 @@ func (s *Scope) bindTrailingClauses(statement *pg_query.SelectStmt) {
 	}
 	s.bindOrdering(statement)
 	s.bindDistinct(statement.DistinctClause)
+	s.checkUnusedWindows(statement.WindowClause)
 	s.bindGrouping(statement.GroupClause, statement.GroupDistinct)
 	s.finishWindows()
 	s.projectKeys()

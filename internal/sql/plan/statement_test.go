@@ -52,6 +52,7 @@ func TestRejectedStatements(t *testing.T) {
 		"SELECT FROM " + strings.Join(manyTables, ", "):                               pgerrcode.StatementTooComplex,
 		"SELECT sum(random()) FROM employees GROUP BY ROLLUP (id)":                    pgerrcode.FeatureNotSupported,
 		"SELECT 1 AS one, count(*) + 1 FROM employees GROUP BY ROLLUP (one)":          pgerrcode.FeatureNotSupported,
+		"SELECT id AS a, id AS b FROM employees GROUP BY a, ROLLUP (b)":               pgerrcode.FeatureNotSupported,
 		"SELECT (SELECT id) FROM employees GROUP BY ROLLUP (id)":                      pgerrcode.FeatureNotSupported,
 		"SELECT id FROM employees TABLESAMPLE SYSTEM (1)":                             pgerrcode.FeatureNotSupported,
 		"SELECT (SELECT max(e.id)) FROM employees e":                                  pgerrcode.FeatureNotSupported,
@@ -243,6 +244,18 @@ func TestExplainAnalyze(t *testing.T) {
 		output, err := database.runStatement(step.prefix+" DELETE FROM employees WHERE id < $1", "3")
 		if actual := output.format(true); err != nil || !strings.Contains(actual, step.expected) {
 			t.Errorf("%s: error is %v and output lacks %q:\n%s", step.prefix, err, step.expected, actual)
+		}
+	}
+}
+
+func TestCollationCRefusesCaseConversionOfNonASCIILetters(t *testing.T) {
+	database := newTestDatabase(t, "company.sql")
+	if _, err := database.runStatement(`SELECT upper('e漢' COLLATE "C"), upper('é') COLLATE "C"`); err != nil {
+		t.Error(err)
+	}
+	for _, text := range []string{`SELECT upper('é' COLLATE "C")`, `SELECT 'É' ILIKE 'é' COLLATE "POSIX"`} {
+		if _, err := database.runStatement(text); pgerror.GetCode(err) != pgerrcode.FeatureNotSupported {
+			t.Errorf("%s: error is %v, expected SQLSTATE 0A000", text, err)
 		}
 	}
 }

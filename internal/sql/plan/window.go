@@ -76,6 +76,16 @@ func (s *Scope) bindWindowClause(nodes []*pg_query.Node) {
 	}
 }
 
+// checkUnusedWindows reports the errors in the definitions of a WINDOW clause that no call has bound.
+func (s *Scope) checkUnusedWindows(nodes []*pg_query.Node) {
+	for _, node := range nodes {
+		definition := node.GetWindowDef()
+		if !slices.Contains(s.query.usedWindows, definition.Name) {
+			s.inClause("window definitions", aggregateCalls).bindWindow(definition)
+		}
+	}
+}
+
 func (s *Scope) findWindow(name string, location int32) *pg_query.WindowDef {
 	definition := s.query.namedWindows[name]
 	if definition == nil {
@@ -99,6 +109,7 @@ func (s *Scope) inheritWindow(definition *pg_query.WindowDef) *pg_query.WindowDe
 }
 
 func (s *Scope) bindWindow(definition *pg_query.WindowDef) *window {
+	s.query.usedWindows = append(s.query.usedWindows, definition.Name, definition.Refname)
 	if definition.Name != "" {
 		definition = s.findWindow(definition.Name, definition.Location)
 	}
@@ -140,6 +151,8 @@ func (s *Scope) bindFrameOffset(w *window, node *pg_query.Node) exec.Expr {
 	switch category := sortType.Category(); {
 	case sortType.IsInteger():
 		offsetType = types.Int8
+	case sortType.Is(types.Float4):
+		offsetType = types.Float8
 	case category == types.DateTimeCategory:
 		offsetType = types.Interval
 	case category != types.NumericCategory && category != types.TimespanCategory:

@@ -121,3 +121,20 @@ UPDATE forest SET id = id + 10, parent = 1;
 SELECT id, parent FROM forest ORDER BY id;
 --> 11 | 11
 --> 12 | 11
+CREATE TABLE rates (rate numeric PRIMARY KEY);
+--> CREATE TABLE
+CREATE TABLE loans (id int PRIMARY KEY, copied numeric REFERENCES rates ON UPDATE CASCADE, cleared numeric REFERENCES rates ON UPDATE SET NULL, kept numeric REFERENCES rates, restricted numeric REFERENCES rates ON UPDATE RESTRICT $LOCALITY;
+--> CREATE TABLE
+INSERT INTO rates VALUES (1.0), (2.0);
+--> INSERT 0 2
+INSERT INTO loans VALUES (1, 1.0, 1.0, 1.0, 2.0);
+--> INSERT 0 1
+UPDATE rates SET rate = 1.000 WHERE rate = 1;
+--> UPDATE 1
+UPDATE rates SET rate = 2.0 WHERE rate = 2;
+--> UPDATE 1
+UPDATE rates SET rate = 2.000 WHERE rate = 2;
+--> ERROR 23503: update or delete on table "rates" violates foreign key constraint "loans_restricted_fkey" on table "loans"
+--> Key (rate)=(2.0) is still referenced from table "loans".
+SELECT copied, cleared, kept, restricted FROM loans;
+--> 1.000 | NULL | 1.0 | 2.0
