@@ -67,9 +67,9 @@ func TestConditionOfADroppedHoldIsValidated(t *testing.T) {
 }
 
 func TestBuyersThatUpdateTheRowAgainDoNotOversell(t *testing.T) {
-	const unitCount, buyerCount, saleCount = 5, 24, 5
+	const unitCount, buyerCount, saleCount = 5, 24, 10
 	synctest.Test(t, func(t *testing.T) {
-		cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east", "us-west", "eu-west"}})
+		cluster := servertest.Start(t, servertest.Options{})
 		admin, nodes, random := cluster.Connect(1), cluster.ListNodes(), rand.New(rand.NewPCG(1, 0))
 		servertest.Execute(t, admin, createGuardedStock+"; INSERT INTO stock VALUES ('us-east', 1, 0)")
 		for range saleCount {
@@ -101,6 +101,7 @@ func tryBuyFirstSKU(t *testing.T, buyer *pgx.Conn) bool {
 	if err != nil || tag.RowsAffected() == 0 {
 		return false
 	}
+	time.Sleep(30 * time.Millisecond)
 	if _, err := buyer.Exec(t.Context(), setFirstSKUNote); err != nil {
 		return false
 	}
@@ -146,7 +147,7 @@ func TestGuardIsNullEvenIfItsNullColumnCancelsOut(t *testing.T) {
 // the deletion and an identical insertion. Its old and new snapshots are equal, but it has seen neither.
 func TestLockingScanNoticesDeletionAndIdenticalInsertion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east", "us-west", "eu-west"}})
+		cluster := servertest.Start(t, servertest.Options{})
 		updater, inserter, blocker := cluster.Connect(1), cluster.Connect(2), cluster.Connect(cluster.ListNodes("us-west")[0])
 		servertest.Execute(t, updater, createGuardedStock)
 		servertest.Execute(t, updater, "INSERT INTO stock VALUES ('us-east', 1, 10), ('us-east', 2, 10), ('us-west', 3, 10)")
@@ -170,7 +171,7 @@ func TestLockingScanNoticesDeletionAndIdenticalInsertion(t *testing.T) {
 
 func TestCommitWithoutWritesFailsAfterItsRowLockIsLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east", "us-west", "eu-west"}})
+		cluster := servertest.Start(t, servertest.Options{})
 		first, second := cluster.Connect(1), cluster.Connect(2)
 		servertest.Execute(t, first, `CREATE TABLE jobs (id int PRIMARY KEY, is_done bool) WITH (home_region = 'us-west');
 			INSERT INTO jobs VALUES (1, false)`)
