@@ -24,8 +24,8 @@ Only the chosen ones were built; the others were rejected by reasoning.
 | A grant on a row that is newer than the snapshot | Always move the snapshot: a recheck for every buyer of a hot row. Move it only when that row is read: other rows of the restock stay invisible | The leader evaluates the conditions at the snapshot too, for the worst outcome of the other holds. The snapshot moves only if they may be false there |
 
 **What failed.** The first version prepared every rolled-back guard again, and a remote checkout with a rolled-back line took 3
-round trips instead of 2. A guard that the remaining hold implies now needs nothing. The first version of the test with 24 buyers
-passed without the fix: in virtual time its clients sent their second statements with no delay.
+round trips instead of 2. A guard that the remaining hold implies now needs nothing. The race of 24 buyers did not oversell in
+virtual time without the fix, in seven variants of delays and regions. The tests that detect the defect drop the hold at a fixed point.
 
 ## Three other reads that were not what they seemed
 

@@ -80,7 +80,7 @@ func TestBuyersThatUpdateTheRowAgainDoNotOversell(t *testing.T) {
 				buyer, delay := cluster.Connect(nodes[i%len(nodes)]), time.Duration(random.IntN(300))*time.Millisecond
 				buyers.Go(func() {
 					time.Sleep(delay)
-					if tryBuyFirstSKU(t, buyer) {
+					if tryBuyFirstSKU(t, buyer, time.Duration(i%4)*100*time.Millisecond) {
 						soldCount.Add(1)
 					}
 				})
@@ -95,13 +95,13 @@ func TestBuyersThatUpdateTheRowAgainDoNotOversell(t *testing.T) {
 }
 
 // tryBuyFirstSKU reports whether buyer committed a reservation, and closes it.
-func tryBuyFirstSKU(t *testing.T, buyer *pgx.Conn) bool {
+func tryBuyFirstSKU(t *testing.T, buyer *pgx.Conn, thinkTime time.Duration) bool {
 	defer buyer.Close(t.Context())
 	tag, err := buyer.Exec(t.Context(), "BEGIN; "+reserveFirstSKU)
 	if err != nil || tag.RowsAffected() == 0 {
 		return false
 	}
-	time.Sleep(30 * time.Millisecond)
+	time.Sleep(thinkTime)
 	if _, err := buyer.Exec(t.Context(), setFirstSKUNote); err != nil {
 		return false
 	}

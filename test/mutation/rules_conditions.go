@@ -16,7 +16,7 @@ var readSetMutations = []mutation{
 		"t.aheadOfSnapshotFrom != 0", "false"},
 	{"server", "TestGuardIsNullEvenIfItsNullColumnCancelsOut", "sql/dml/escrow.go",
 		"form.variables&(1<<i) != 0", "form.coefficients[i] != 0"},
-	{"server", "TestBuyersThatUpdateTheRowAgainDoNotOversell", "kv/txn/escrow.go",
+	{"server", "TestConditionOfADroppedHoldIsValidated", "kv/txn/escrow.go",
 		"t.conditions = append(", "_ = append("},
 	{"kv/txn", "TestS14GatewayTimeoutLeavesTheRoundToTheParticipants", "kv/txn/commit_local.go", "c.lastRound--", ""},
 }
