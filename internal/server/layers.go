@@ -168,6 +168,14 @@ func (n *instance) openSQL(self *identity, l *layers) {
 	l.sqlEngine = sql.NewEngine(sql.Config{
 		Store: l.gateway, NodeID: self.node, Logger: n.Logger, Metrics: n.metrics, Version: n.Version, Cluster: l.placement,
 		Transport: n.transport,
+		ListPeers: func() (peers []kv.NodeID) {
+			for _, peer := range self.registry.Get().ListNodes() {
+				if peer.ID != self.node {
+					peers = append(peers, peer.ID)
+				}
+			}
+			return peers
+		},
 		CreateTemporaryFile: func() (exec.TemporaryFile, error) {
 			file, err := l.storage.CreateTemporaryFile()
 			return &boundedFile{file, n.measureDisk}, err

@@ -51,6 +51,8 @@ type Config struct {
 	Cluster any
 	// Transport carries cancellations to the sessions of other nodes.
 	Transport *transport.Transport
+	// ListPeers returns the other nodes of the cluster. It requires Transport.
+	ListPeers func() []kv.NodeID
 	// CreateTemporaryFile lets statements spill to disk.
 	CreateTemporaryFile func() (exec.TemporaryFile, error)
 }
@@ -100,6 +102,7 @@ func NewEngine(config Config) *Engine {
 	config.Store.SetForwardHandler(e.schemaChanges.WrapForwardHandler(e.serveForwarded))
 	if config.Transport != nil {
 		config.Transport.Handle(protocol.MethodSignal, e.serveSignal)
+		config.Transport.Handle(protocol.MethodListSessions, e.serveListSessions)
 	}
 	return e
 }

@@ -94,18 +94,27 @@ func (s *Session) canInspect(role schema.OID) bool {
 	return s.catalog.IsSuperuser(user) || s.catalog.HasPrivilegesOf(user, role) && !s.catalog.IsSuperuser(role)
 }
 
+func (s *Session) newSignal(pid int32, terminates bool) *signal {
+	user := s.settings.getUser()
+	isProtected := func(role schema.OID) bool { return !s.canInspect(role) }
+	return &signal{pid: pid, terminates: terminates, isSuperuser: s.catalog.IsSuperuser(user),
+		roles: slices.DeleteFunc(s.catalog.ListMemberships(user, true), isProtected)}
+}
+
+func newSignalDeniedError(pid int32) error {
+	return pgerror.New(pgerrcode.InsufficientPrivilege, "permission denied to signal the session with PID %d", pid)
+}
+
 func newSignalFunction(terminates bool) builtin.EvalFunc {
 	return func(c *builtin.Context, arguments []types.Value) (types.Value, error) {
 		s, err := getSession(c)
 		if err != nil {
 			return types.Null, err
 		}
-		user := s.settings.getUser()
-		message := signal{pid: int32(arguments[0].Int()), terminates: terminates, isSuperuser: s.catalog.IsSuperuser(user),
-			roles: slices.DeleteFunc(s.catalog.ListMemberships(user, true), func(role schema.OID) bool { return !s.canInspect(role) })}
-		outcome, err := s.engine.sendSignal(c.Ctx, &message)
+		message := s.newSignal(int32(arguments[0].Int()), terminates)
+		outcome, err := s.engine.sendSignal(c.Ctx, message)
 		if outcome == signalDenied {
-			return types.Null, pgerror.New(pgerrcode.InsufficientPrivilege, "permission denied to signal the session with PID %d", message.pid)
+			return types.Null, newSignalDeniedError(message.pid)
 		} else if outcome == signalUnknownPID {
 			s.writeNotice("WARNING", pgerror.New(pgerrcode.Warning, "PID %d is not a session of a reachable node", message.pid))
 		}

@@ -114,6 +114,11 @@ func (s *Session) runSchemaChange(st *step, node *pg_query.Node) (completion, er
 	if err := s.beginStatement(kv.TxnOptions{}, true, 0); err != nil {
 		return completion{}, err
 	}
+	if isRefused := node.GetDropdbStmt() != nil && !st.isAlone; !isRefused {
+		if err := s.requireUnusedDatabase(node); err != nil {
+			return completion{}, err
+		}
+	}
 	change, err := s.engine.schemaChanges.Execute(&ddl.Request{
 		Context: &s.execution, Environment: s.newEnvironment(st.prepared.statement.Source), Statement: node,
 		IsImplicit: st.isAlone, CheckSetting: s.checkStoredSetting, CheckSettingReset: s.checkStoredSettingReset,

@@ -77,6 +77,8 @@ const (
 const (
 	// MethodSignal takes a signal for a session and returns its outcome as one byte.
 	MethodSignal = firstSQLMethod + iota
+	// MethodListSessions returns the process IDs of a database's sessions.
+	MethodListSessions
 )
 
 // A range that reaches into the next one makes its difference negative, which does not compile.
