@@ -65,14 +65,18 @@ func TestPgDumpRestoresInBothDirections(t *testing.T) {
 			WITH (locality = 'regional_by_row', region_column = 'region', colocate_with = 'carts')`)
 	exported := copyDatabase(imported, postgresURL, "exported")
 	exported.runPsql("--command", "DROP TABLE carts, cart_items")
+	copied := copyDatabase(imported, clusterURL, "copied")
 	imported.environment = append(imported.environment, "PGOPTIONS=-c regionsql.dump_locality=on")
 	cloned := copyDatabase(imported, clusterURL, "cloned")
 
 	// PostgreSQL itself respells some expressions when it restores them.
 	requireEqualOutput(t, copyDatabase(original, postgresURL, "reference").runScript("describe.psql"), exported.runScript("describe.psql"))
 	requireEqualOutput(t, "{locality=global}\n", cloned.runPsql("--tuples-only", "--command", "SELECT reloptions FROM pg_class WHERE relname = 'products'"))
+	const localityQuery = `SELECT relname, reloptions, ARRAY(SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = c.oid)
+		FROM pg_class c WHERE reloptions IS NOT NULL ORDER BY 1`
+	requireEqualOutput(t, cloned.runPsql("--command", localityQuery), copied.runPsql("--command", localityQuery))
 	expected := original.runScript("contents.psql")
-	for _, restored := range []database{imported, exported, cloned} {
+	for _, restored := range []database{imported, exported, copied, cloned} {
 		requireEqualOutput(t, expected, restored.runScript("contents.psql"))
 	}
 }

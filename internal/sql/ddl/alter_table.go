@@ -76,7 +76,7 @@ func (b *tableBuilder) applyCommands(commands []*pg_query.AlterTableCmd) {
 		case pg_query.AlterTableType_AT_AddColumn:
 			column := command.Def.GetColumnDef()
 			if !b.skipOn(command.MissingOk, duplicateCodes, func() { requireUnusedColumnName(b.table, column.Colname) }) {
-				b.freezeViewColumns(b.original, "", column.Colname)
+				b.hideNewColumnFromViews(b.table, column.Colname)
 				constraints = append(constraints, b.addColumn(column)...)
 			}
 		case pg_query.AlterTableType_AT_AddConstraint:
@@ -85,6 +85,10 @@ func (b *tableBuilder) applyCommands(commands []*pg_query.AlterTableCmd) {
 			validated = append(validated, command.Name)
 		case pg_query.AlterTableType_AT_SetRelOptions:
 			set = append(set, command.Def.GetList().Items...)
+		case pg_query.AlterTableType_AT_SetOptions, pg_query.AlterTableType_AT_ResetOptions:
+			resolveColumn(b.table, command.Name)
+			checkColumnOptions(command.Def.GetList().Items)
+			set = append(set, b.readLocalityHint(command.Def.GetList().Items)...)
 		case pg_query.AlterTableType_AT_ResetRelOptions:
 			reset = append(reset, command.Def.GetList().Items...)
 		default:

@@ -30,16 +30,32 @@ func checkColumnType(column *schema.Column) {
 }
 
 // checkCollation accepts the names of the one collation, which compares bytes.
-func checkCollation(name []*pg_query.Node) {
-	if len(name) > 0 {
-		collation := getLastString(name)
-		rejectIf(!slices.Contains([]string{"default", "C", "POSIX", "ucs_basic"}, collation), `collation "%s"`, collation)
+func checkCollation(name []*pg_query.Node, t types.Type) {
+	if len(name) == 0 {
+		return
+	}
+	collation := getLastString(name)
+	rejectIf(!slices.Contains([]string{"default", "C", "POSIX", "ucs_basic"}, collation), `collation "%s"`, collation)
+	scalar := t
+	if t.IsArray() {
+		scalar = t.Element()
+	}
+	if scalar.Category() != types.StringCategory {
+		fail(pgerrcode.DatatypeMismatch, "collations are not supported by type %s", t.Base())
+	}
+}
+
+// checkColumnOptions accepts the options of a column, which only tune PostgreSQL's planner.
+func checkColumnOptions(options []*pg_query.Node) {
+	for name := range indexOptions(options) {
+		if name != "n_distinct" && name != "n_distinct_inherited" {
+			fail(pgerrcode.InvalidParameterValue, `unrecognized parameter "%s"`, name)
+		}
 	}
 }
 
 // addColumn adds a column, and returns its other constraints in the form of table constraints.
 func (b *tableBuilder) addColumn(definition *pg_query.ColumnDef) (constraints []*pg_query.Constraint) {
-	checkCollation(definition.CollClause.GetCollname())
 	column := appendColumn(b.table, schema.Column{Name: definition.Colname})
 	if serialType, ok := serialTypes[getLastString(definition.TypeName.Names)]; ok {
 		rejectIf(len(definition.TypeName.ArrayBounds) > 0, "an array of serial")
@@ -49,6 +65,7 @@ func (b *tableBuilder) addColumn(definition *pg_query.ColumnDef) (constraints []
 		column.Type = pgerror.Must(plan.ResolveType(b.resolver, definition.TypeName))
 	}
 	checkColumnType(column)
+	checkCollation(definition.CollClause.GetCollname(), column.Type)
 	isNullable := false
 	for _, node := range definition.Constraints {
 		switch constraint := node.GetConstraint(); constraint.Contype {
@@ -214,6 +231,7 @@ func (b *tableBuilder) dropColumn(column schema.Column, cascades bool) {
 			b.removeIndex(index.OID, d)
 		}
 	}
+	b.dropColumnFromViews(b.table, column.Name)
 	b.table.Columns = slices.DeleteFunc(b.table.Columns, func(c schema.Column) bool { return c.ID == column.ID })
 	b.dropOwnedSequences(column.ID, d)
 }
@@ -238,7 +256,6 @@ func (b *tableBuilder) isPlainConversion(using *pg_query.Node, column *schema.Co
 }
 
 func (b *tableBuilder) alterColumnType(name string, definition *pg_query.ColumnDef) {
-	checkCollation(definition.CollClause.GetCollname())
 	column, old := resolveColumn(b.table, name), resolveColumn(b.original, name)
 	if _, isConverted := b.change.Conversions[column.ID]; isConverted || !column.Type.IsExactly(old.Type) {
 		fail(pgerrcode.FeatureNotSupported, `cannot alter type of column "%s" twice`, name)
@@ -251,6 +268,7 @@ func (b *tableBuilder) alterColumnType(name string, definition *pg_query.ColumnD
 	}
 	column.Type = pgerror.Must(plan.ResolveType(b.resolver, definition.TypeName))
 	checkColumnType(column)
+	checkCollation(definition.CollClause.GetCollname(), column.Type)
 	if using := definition.RawDefault; !b.isPlainConversion(using, column) || !hasSameEncoding(old.Type, column.Type) {
 		b.addConversion(column, using)
 	}

@@ -26,6 +26,7 @@ func (b *tableBuilder) storeExpression(node *pg_query.Node, usage string) string
 	}
 	rejectParameters(node)
 	node = proto.CloneOf(node)
+	b.restoreGatewayRegion(node)
 	b.qualifyTypeNames(node)
 	for _, reference := range parse.ListNodes[*pg_query.ColumnRef](node) {
 		names := listStrings(reference.Fields)

@@ -51,7 +51,6 @@ func (s *statement) createIndex(create *pg_query.IndexStmt) {
 }
 
 func (b *tableBuilder) resolveIndexElement(element *pg_query.IndexElem) (column schema.IndexColumn) {
-	checkCollation(element.Collation)
 	if len(element.Opclass) > 0 {
 		// These classes compare bytes, as the default does here.
 		class := getLastString(element.Opclass)
@@ -72,6 +71,7 @@ func (b *tableBuilder) resolveIndexElement(element *pg_query.IndexElem) (column 
 	} else {
 		column.Expression = b.storeExpression(element.Expr, "index expression")
 	}
+	checkCollation(element.Collation, b.resolveKeyType(column))
 	return column
 }
 
@@ -89,6 +89,18 @@ func (b *tableBuilder) listNameParts(index *schema.Index) (parts []string) {
 	return append(parts, b.listColumnNames(index.Include)...)
 }
 
+// resolveKeyType returns the type of part, and validates its expression.
+func (b *tableBuilder) resolveKeyType(part schema.IndexColumn) types.Type {
+	if part.Expression == "" {
+		return b.table.GetColumn(part.Column).Type
+	}
+	value := pgerror.Must(b.newRowScope().CompileExpression(parseExpression(part.Expression)))
+	if !isImmutable(value) {
+		fail(pgerrcode.InvalidObjectDefinition, "functions in index expression must be marked IMMUTABLE")
+	}
+	return value.Type()
+}
+
 // resolveIndexTypes validates the expressions and the types of index, and records the former's types.
 func (b *tableBuilder) resolveIndexTypes(index *schema.Index) {
 	if index.Predicate != "" && !isImmutable(b.compileCondition(index.Predicate, "WHERE")) {
@@ -96,13 +108,9 @@ func (b *tableBuilder) resolveIndexTypes(index *schema.Index) {
 	}
 	for i := range index.Columns {
 		part := &index.Columns[i]
-		var keyType types.Type
-		if part.Expression == "" {
-			keyType = b.table.GetColumn(part.Column).Type
-		} else if value := pgerror.Must(b.newRowScope().CompileExpression(parseExpression(part.Expression))); isImmutable(value) {
-			keyType, part.Type = value.Type(), value.Type()
-		} else {
-			fail(pgerrcode.InvalidObjectDefinition, "functions in index expression must be marked IMMUTABLE")
+		keyType := b.resolveKeyType(*part)
+		if part.Expression != "" {
+			part.Type = keyType
 		}
 		if !keyType.IsOrdered() || !keyType.IsStorable() {
 			fail(pgerrcode.UndefinedObject, `data type %s has no default operator class for access method "btree"`, keyType.Base())

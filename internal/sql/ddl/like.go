@@ -23,6 +23,9 @@ func (b *tableBuilder) copyDefinition(like *pg_query.TableLikeClause) {
 	source := schema.Clone(b.resolveRelation(like.Relation, anyKind))
 	rejectIf(source.OID == b.table.OID, "LIKE on the table being created")
 	b.requirePrivilege(source, schema.Select)
+	if like.Options&likeComments == 0 {
+		clearComments(source)
+	}
 	ids := map[kv.ColumnID]kv.ColumnID{}
 	for _, column := range source.Columns {
 		if !column.Hidden {
@@ -33,6 +36,7 @@ func (b *tableBuilder) copyDefinition(like *pg_query.TableLikeClause) {
 		if like.Options&likeConstraints != 0 {
 			b.requireUnusedConstraintName(check.Name)
 			b.addCheck(&pg_query.Constraint{Conname: check.Name, RawExpr: parseExpression(check.Expression)})
+			b.table.Checks[len(b.table.Checks)-1].Comment = check.Comment
 		}
 	}
 	for i, index := range source.Indexes {
@@ -42,11 +46,21 @@ func (b *tableBuilder) copyDefinition(like *pg_query.TableLikeClause) {
 	}
 }
 
+func clearComments(source *schema.Table) {
+	for i := range source.Columns {
+		source.Columns[i].Comment = ""
+	}
+	for i := range source.Checks {
+		source.Checks[i].Comment = ""
+	}
+	for i := range source.Indexes {
+		source.Indexes[i].Comment = ""
+	}
+}
+
 func (b *tableBuilder) copyColumn(source *schema.Column, options uint32) *schema.Column {
 	column := appendColumn(b.table, schema.Column{Name: source.Name, Type: source.Type, NotNull: source.NotNull})
-	if options&likeComments != 0 {
-		column.Comment = source.Comment
-	}
+	column.Comment = source.Comment
 	if options&likeGenerated != 0 {
 		column.Generated = source.Generated
 	}
@@ -67,7 +81,8 @@ func (b *tableBuilder) copyColumn(source *schema.Column, options uint32) *schema
 
 // copyIndex adds index, a private copy, after translating its columns through ids.
 func (b *tableBuilder) copyIndex(index schema.Index, isPrimary bool, ids map[kv.ColumnID]kv.ColumnID) {
-	copied := schema.Index{Columns: index.Columns, Unique: index.Unique, NullsNotDistinct: index.NullsNotDistinct, Predicate: index.Predicate}
+	copied := schema.Index{Columns: index.Columns, Unique: index.Unique, NullsNotDistinct: index.NullsNotDistinct,
+		Predicate: index.Predicate, Comment: index.Comment}
 	for i, part := range index.Columns {
 		copied.Columns[i].Column = ids[part.Column]
 	}

@@ -141,12 +141,22 @@ func appendColumn(relation *schema.Table, column schema.Column) *schema.Column {
 	if !column.Hidden && relation.FindColumn(column.Name) >= 0 {
 		fail(pgerrcode.DuplicateColumn, `column "%s" specified more than once`, column.Name)
 	}
+	checkColumnName(relation, column.Name)
 	if relation.NextColumnID > schema.MaxColumnID {
 		fail(pgerrcode.TooManyColumns, "tables can have at most %d columns", schema.MaxColumnID)
 	}
 	column.ID = relation.NextColumnID
 	relation.Columns, relation.NextColumnID = append(relation.Columns, column), column.ID+1
 	return &relation.Columns[len(relation.Columns)-1]
+}
+
+var systemColumnNames = []string{"tableoid", "xmin", "cmin", "xmax", "cmax", "ctid"}
+
+// checkColumnName refuses the names that PostgreSQL reserves, so that a dump restores there.
+func checkColumnName(relation *schema.Table, name string) {
+	if relation.Kind != schema.ViewKind && slices.Contains(systemColumnNames, name) {
+		fail(pgerrcode.DuplicateColumn, `column name "%s" conflicts with a system column name`, name)
+	}
 }
 
 func resolveColumn(relation *schema.Table, name string) *schema.Column {

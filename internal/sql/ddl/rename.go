@@ -98,7 +98,8 @@ func (s *statement) renameColumn(relation *schema.Table, oldName, newName string
 	}
 	id := resolveColumn(relation, oldName).ID
 	requireUnusedColumnName(relation, newName)
-	s.freezeViewColumns(relation, oldName, newName)
+	checkColumnName(relation, newName)
+	s.renameColumnInViews(relation, oldName, newName)
 	updateDescriptor(s, relation, func(t *schema.Table) {
 		t.GetColumn(id).Name = newName
 		for i, parameter := range t.Parameters {

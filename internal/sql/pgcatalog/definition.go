@@ -75,7 +75,7 @@ func (s snapshot) formatExpression(expression string, isPretty bool) string {
 			return token
 		})
 	}
-	if strings.Contains(expression, "gateway_region") && s.hidesLocality() {
+	if strings.Contains(expression, "gateway_region") && s.getLocalityForm() != nativeForm {
 		expression = s.inlineGatewayRegion(expression)
 	}
 	if isPretty || expression == "" || primaryOutline.MatchString(getOutline(expression)) {

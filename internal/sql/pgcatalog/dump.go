@@ -9,8 +9,19 @@ import (
 )
 
 // pg_dump copies storage parameters and expressions verbatim, and PostgreSQL rejects those that
-// concern locality. The catalog therefore hides them from pg_dump, unless the setting
-// regionsql.dump_locality asks for a dump that restores into regionsql only.
+// concern locality. The catalog therefore shows them to pg_dump in another form.
+
+// localityForm is how the catalog presents locality parameters and gateway_region().
+type localityForm int
+
+const (
+	// nativeForm is for all clients but pg_dump, and for regionsql.dump_locality = on.
+	nativeForm localityForm = iota
+	// hintForm uses the comments of schema/dump_hint.go.
+	hintForm
+	// omittedForm is for regionsql.dump_locality = off, whose dump suits a cluster with other regions.
+	omittedForm
+)
 
 var (
 	localityParameters = []string{"locality", "region_column", "home_region", "read_replicas", "colocate_with", "read_lease"}
@@ -23,21 +34,27 @@ func (s snapshot) isDumping() bool {
 	return application == "pg_dump"
 }
 
-func (s snapshot) hidesLocality() bool {
+func (s snapshot) getLocalityForm() localityForm {
 	if !s.isDumping() {
-		return false
+		return nativeForm
 	}
-	setting, _ := s.session.GetSetting("regionsql.dump_locality") // An unset parameter means off.
-	isRequested, _ := types.ParseBool(setting)
-	return !isRequested
+	setting, _ := s.session.GetSetting("regionsql.dump_locality") // The error means that it is unset.
+	if setting == "" {
+		return hintForm
+	}
+	if isOn, _ := types.ParseBool(setting); isOn {
+		return nativeForm
+	}
+	return omittedForm
 }
 
-// listStorageOptions returns pg_class.reloptions.
-func (s snapshot) listStorageOptions(table *schema.Table) (options []string) {
+func isLocalityParameter(parameter schema.Parameter) bool {
+	return slices.Contains(localityParameters, parameter.Name)
+}
+
+// listParameters returns a new slice of the storage parameters of table.
+func (s snapshot) listParameters(table *schema.Table) (parameters []schema.Parameter) {
 	for _, parameter := range table.Parameters {
-		if slices.Contains(localityParameters, parameter.Name) && s.hidesLocality() {
-			continue
-		}
 		if parameter.Name == "colocate_with" && s.isDumping() { // A dump restores with an empty search path.
 			target := s.findColocationTarget(table)
 			if target == nil {
@@ -45,9 +62,29 @@ func (s snapshot) listStorageOptions(table *schema.Table) (options []string) {
 			}
 			parameter.Value = qualifyName(s.getNamespaceName(target), target.Name)
 		}
-		options = append(options, parameter.Name+"="+parameter.Value)
+		parameters = append(parameters, parameter)
+	}
+	return parameters
+}
+
+// listStorageOptions returns pg_class.reloptions.
+func (s snapshot) listStorageOptions(table *schema.Table) (options []string) {
+	for _, parameter := range s.listParameters(table) {
+		if !isLocalityParameter(parameter) || s.getLocalityForm() == nativeForm {
+			options = append(options, parameter.Name+"="+parameter.Value)
+		}
 	}
 	return options
+}
+
+// listFirstColumnOptions returns pg_attribute.attoptions of the first column of table.
+func (s snapshot) listFirstColumnOptions(table *schema.Table) []string {
+	isPortable := func(parameter schema.Parameter) bool { return !isLocalityParameter(parameter) }
+	parameters := slices.DeleteFunc(s.listParameters(table), isPortable)
+	if len(parameters) == 0 || s.getLocalityForm() != hintForm {
+		return nil
+	}
+	return []string{schema.FormatLocalityHint(parameters)}
 }
 
 // findColocationTarget returns the table that the parameter colocate_with of table names, or nil.
@@ -58,14 +95,22 @@ func (s snapshot) findColocationTarget(table *schema.Table) *schema.Table {
 	}
 	parts, _ := types.SplitQualifiedName(table.Parameters[index].Value) // A malformed name matches no table.
 	targets := s.Catalog.FilterTables(func(other *schema.Table) bool {
-		return other.Name == parts[2] && other != table && other.Kind == schema.TableKind && other.PrimaryIndex().Keyspace == table.PrimaryIndex().Keyspace
+		if other.Name != parts[2] || other == table || other.Kind != schema.TableKind {
+			return false
+		}
+		hasSameGroups := other.Locality.Kind == table.Locality.Kind && other.Locality.Partition == table.Locality.Partition
+		return hasSameGroups && other.PrimaryIndex().Keyspace == table.PrimaryIndex().Keyspace
 	})
 	return append(targets, nil)[0]
 }
 
 // inlineGatewayRegion replaces each call of gateway_region in expression by its result.
 func (s snapshot) inlineGatewayRegion(expression string) string {
+	constant := types.QuoteLiteral(s.session.GatewayRegion()) + "::text"
+	if s.getLocalityForm() == hintForm {
+		constant = schema.FormatGatewayRegionHint(s.session.GatewayRegion())
+	}
 	return gatewayRegionCall.ReplaceAllStringFunc(expression, func(token string) string {
-		return chooseValue(token[len(token)-1] == ')', types.QuoteLiteral(s.session.GatewayRegion())+"::text", token)
+		return chooseValue(token[len(token)-1] == ')', constant, token)
 	})
 }

@@ -75,6 +75,7 @@ func addAttributes(s *rowSet) {
 		addFields(r.OID, r.Columns)
 	}
 	for _, table := range s.listTables() {
+		options := s.listFirstColumnOptions(table)
 		for number := 1; number <= countAttributes(table); number++ {
 			column := table.GetColumn(kv.ColumnID(number))
 			if column == nil || column.Hidden { // pg_dump requires consecutive numbers.
@@ -82,7 +83,9 @@ func addAttributes(s *rowSet) {
 				continue
 			}
 			addAttribute(table.OID, int(column.ID), column.Name, column.Type).set("attnotnull", column.NotNull,
-				"atthasdef", getDefaultExpression(*column) != "", "attidentity", column.Identity, "attgenerated", chooseValue(column.Generated != "", "s", ""))
+				"atthasdef", getDefaultExpression(*column) != "", "attidentity", column.Identity,
+				"attgenerated", chooseValue(column.Generated != "", "s", ""), "attoptions", options)
+			options = nil
 		}
 		for _, index := range listVisibleIndexes(table) {
 			addFields(index.OID, listIndexAttributes(table, index))

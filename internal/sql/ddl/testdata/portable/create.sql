@@ -217,3 +217,44 @@ SELECT indexname FROM pg_indexes WHERE tablename IN ('twin', 'bare') ORDER BY 1;
 --> twin_lower_id_idx
 --> twin_name_key
 --> twin_pkey
+
+-- Definitions that PostgreSQL could not restore.
+CREATE TABLE bounds (xmin int);
+--> ERROR 42701: column name "xmin" conflicts with a system column name
+CREATE TABLE bounds AS SELECT 1 AS ctid;
+--> ERROR 42701: column name "ctid" conflicts with a system column name
+CREATE TABLE bounds (n int COLLATE "C");
+--> ERROR 42804: collations are not supported by type integer
+CREATE TABLE bounds (n int PRIMARY KEY CONSTRAINT positive CHECK (n > 0), names text[] COLLATE "C");
+--> CREATE TABLE
+CREATE VIEW extents AS SELECT n AS xmin FROM bounds;
+--> CREATE VIEW
+DROP VIEW extents;
+--> DROP VIEW
+ALTER TABLE bounds ADD tableoid int;
+--> ERROR 42701: column name "tableoid" conflicts with a system column name
+ALTER TABLE bounds RENAME n TO xmax;
+--> ERROR 42701: column name "xmax" conflicts with a system column name
+ALTER TABLE bounds ALTER n TYPE bigint COLLATE "C";
+--> ERROR 42804: collations are not supported by type bigint
+CREATE INDEX ON bounds ((n + 1) COLLATE "C");
+--> ERROR 42804: collations are not supported by type integer
+ALTER TABLE bounds ALTER n SET (n_distinct = 5);
+--> ALTER TABLE
+ALTER TABLE bounds ALTER n SET (distinct_count = 5);
+--> ERROR 22023: unrecognized parameter "distinct_count"
+
+-- LIKE copies the comments of indexes and constraints.
+COMMENT ON INDEX bounds_pkey IS 'key';
+--> COMMENT
+COMMENT ON CONSTRAINT positive ON bounds IS 'check';
+--> COMMENT
+CREATE TABLE commented (LIKE bounds INCLUDING ALL);
+--> CREATE TABLE
+CREATE TABLE uncommented (LIKE bounds INCLUDING ALL EXCLUDING COMMENTS);
+--> CREATE TABLE
+SELECT obj_description('commented_pkey'::regclass, 'pg_class'), obj_description('uncommented_pkey'::regclass, 'pg_class');
+--> key | NULL
+SELECT conrelid::regclass, obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE conname = 'positive' AND conrelid::regclass::text LIKE '%commented' ORDER BY conrelid;
+--> commented | check
+--> uncommented | NULL
