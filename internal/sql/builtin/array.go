@@ -71,8 +71,7 @@ func defineArrayShapeFunctions() {
 
 func defineArraySearchFunctions() {
 	for _, optional := range []string{"", ", int4"} {
-		Define("array_position(anycompatiblearray, anycompatible"+optional+") int4 nonstrict",
-			mapResult(findPositions, func(positions Value) Value { return getOptional(getElements(positions), 0, types.Null) }))
+		Define("array_position(anycompatiblearray, anycompatible"+optional+") int4 nonstrict", findFirstPosition)
 	}
 	Define("array_positions(anycompatiblearray, anycompatible) int4[] nonstrict", findPositions)
 	defineBinary("array_remove(anycompatiblearray, anycompatible) anycompatiblearray nonstrict", func(_ *Context, array, target Value) (Value, error) {
@@ -184,6 +183,11 @@ func findPositions(_ *Context, arguments []Value) (Value, error) {
 		}
 	}
 	return nullUnless(!arguments[0].IsNull(), types.NewArray(positions)), requireOneDimension(arguments[0])
+}
+
+func findFirstPosition(c *Context, arguments []Value) (Value, error) {
+	positions, err := findPositions(c, arguments)
+	return getOptional(getElements(positions), 0, types.Null), err
 }
 
 func fillArray(element, lengths Value) (Value, error) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"time"
 
+	"regionsql/internal/sql/regex"
 	"regionsql/internal/sql/types"
 )
 
@@ -23,7 +24,7 @@ type Context struct {
 	// Cluster is the node's placement controller, for the functions of package admin.
 	Cluster any
 
-	patterns  map[patternKey]*compiledPattern
+	patterns  map[patternKey]*regex.Pattern
 	templates map[string][]templateItem
 }
 

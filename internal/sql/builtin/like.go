@@ -104,26 +104,68 @@ func convertLikeEscape(pattern, escape string) (string, error) {
 
 var similarReplacements = map[rune]string{'%': ".*", '_': ".", '(': "(?:", '.': `\.`, '^': `\^`, '$': `\$`}
 
+// similarSeparators replace the escaped double quotes, which enclose the part that substring returns.
+// The part before them takes as little as it can, and the part between them as much.
+var similarSeparators = []string{"){1,1}?(", "){1,1}(?:"}
+
 // convertSimilarPattern translates a SIMILAR TO pattern into a regular expression.
 func convertSimilarPattern(pattern, escape string) (string, error) {
 	escapeCharacter, err := parseEscapeCharacter(escape)
+	if err != nil {
+		return "", err
+	}
 	var result strings.Builder
-	isEscaped, isInClass := false, false
+	var brackets bracketTracker
+	isEscaped, separators := false, similarSeparators
 	for _, character := range pattern {
 		replacement := string(character)
 		switch {
-		case isEscaped && character == '"':
-			return "", pgerror.Unsupported("a quote separator in a SIMILAR TO pattern")
+		case isEscaped && character == '"' && brackets.depth == 0:
+			if len(separators) == 0 {
+				return "", pgerror.New(pgerrcode.InvalidUseOfEscapeCharacter,
+					"SQL regular expression may not contain more than two escape-double-quote separators")
+			}
+			isEscaped, replacement, separators = false, separators[0], separators[1:]
 		case !isEscaped && character == escapeCharacter:
 			isEscaped, replacement = true, ""
 		case isEscaped || character == '\\':
 			isEscaped, replacement = false, `\`+replacement
-		case isInClass || character == '[':
-			isInClass = character != ']' || strings.HasSuffix(result.String(), ":")
+			brackets.position = afterMember
+		case brackets.depth > 0 || character == '[':
+			brackets.trackCharacter(character)
 		case similarReplacements[character] != "":
 			replacement = similarReplacements[character]
 		}
 		result.WriteString(replacement)
 	}
-	return "^(?:" + result.String() + ")$", err
+	return "^(?:" + result.String() + ")$", nil
+}
+
+// bracketTracker follows the nesting of bracket expressions, in which a leading "]" is a member.
+type bracketTracker struct {
+	depth    int
+	position bracketPosition
+}
+
+type bracketPosition uint8
+
+const (
+	afterOpeningBracket bracketPosition = iota
+	afterNegation
+	afterMember
+)
+
+func (b *bracketTracker) trackCharacter(character rune) {
+	previous := b.position
+	b.position = afterMember
+	switch {
+	case character == '[' && b.depth == 0:
+		b.depth, b.position = 1, afterOpeningBracket
+	case character == '[':
+		b.depth++
+	case character == ']' && previous == afterMember:
+		b.depth--
+	case character == '^' && previous == afterOpeningBracket:
+		b.position = afterNegation
+	}
 }

@@ -1,0 +1,74 @@
+package regex
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/pgerror"
+)
+
+func TestPreferencesChooseExtentAndGroups(t *testing.T) {
+	for _, test := range []struct{ pattern, text, expected string }{
+		{`(.*?)(\d+)`, "key123", "[{0 4} {0 3} {3 4}]"},
+		{`\s*<.*?>`, "<p> <q>!", "[{0 7}]"},
+		{`(a|ab)(c|bcd)?`, "abcd", "[{0 4} {0 1} {1 4}]"},
+		{`(a*)*(b)?`, "c", "[{0 0} {0 0} {-1 -1}]"},
+		{`(a+?)*b`, "xaaab", "[{1 5} {3 4}]"},
+		{`\ycaf\y`, "café caf", "[{6 9}]"},
+	} {
+		pattern := pgerror.Must(Compile(test.pattern, ""))
+		match := pgerror.Must(pattern.Find(t.Context(), test.text, 0))
+		groups := pgerror.Must(pattern.FindGroups(t.Context(), test.text, match))
+		if actual := fmt.Sprint(groups); actual != test.expected {
+			t.Errorf("%q in %q matched %s, expected %s", test.pattern, test.text, actual, test.expected)
+		}
+	}
+}
+
+func TestCancellationEndsLongSearches(t *testing.T) {
+	cause := errors.New("statement timeout")
+	ctx, cancel := context.WithCancelCause(t.Context())
+	cancel(cause)
+	pattern, text := pgerror.Must(Compile(`(a*b|a)*$`, "")), strings.Repeat("a", 1<<20)
+	_, findErr := pattern.Find(ctx, text, 0)
+	_, matchErr := pattern.HasMatch(ctx, text)
+	_, groupsErr := pattern.FindGroups(ctx, text, Span{0, len(text)})
+	if findErr != cause || matchErr != cause || groupsErr != cause {
+		t.Errorf("Find, HasMatch and FindGroups returned %v, %v and %v, expected %v", findErr, matchErr, groupsErr, cause)
+	}
+}
+
+func TestHugePatternsAreRefused(t *testing.T) {
+	for _, pattern := range []string{
+		"((a{255}){255}){255}", "(((){255}){255}){255}", strings.Repeat("(", 5000) + strings.Repeat(")", 5000),
+	} {
+		if _, err := Compile(pattern, ""); pgerror.GetCode(err) != pgerrcode.InvalidRegularExpression {
+			t.Errorf("compiling %.30q returned %v, expected 2201B", pattern, err)
+		}
+	}
+}
+
+func BenchmarkHasMatch(b *testing.B) {
+	const text = "Order 48213 for someone.else@example.com was shipped on 2024-05-06 from the warehouse"
+	for name, source := range map[string]string{
+		"literal": "warehouse", "anchored": `^Order [0-9]+ `, "email": `[a-z.]+@[a-z]+\.(com|org)`, "absent": `(?i)refund`,
+	} {
+		pattern, standard := pgerror.Must(Compile(source, "")), regexp.MustCompile(source)
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				pgerror.Must(pattern.HasMatch(b.Context(), text))
+			}
+		})
+		b.Run(name+"/regexp", func(b *testing.B) {
+			for b.Loop() {
+				standard.MatchString(text)
+			}
+		})
+	}
+}
