@@ -30,6 +30,7 @@ func newShopInitCommand(flags *workloadFlags) *cobra.Command {
 	command := flags.newCommand("shop", "Replace the shop's tables and load products, stock and order history",
 		func(command *cobra.Command, target *client.Target) error {
 			dataset := shop.NewDataset(requested.ProductCount)
+			dataset.DesignName = requested.DesignName
 			if command.Flags().Changed("shoppers") {
 				dataset.ShopperCount = requested.ShopperCount
 			}
@@ -39,10 +40,16 @@ func newShopInitCommand(flags *workloadFlags) *cobra.Command {
 			return shop.Init(command.Context(), target, dataset, command.ErrOrStderr())
 		})
 	command.Aliases = shopVariants
+	addDesignFlag(command, &requested.DesignName)
 	command.Flags().IntVar(&requested.ProductCount, "products", defaultProductCount, "number of products; the full catalog has 4000000")
 	command.Flags().IntVar(&requested.ShopperCount, "shoppers", 0, "number of shopper ids (default: 22.5 per product)")
 	command.Flags().IntVar(&requested.OrderCount, "orders", 0, "number of preloaded orders (default: 1 per 4 products)")
 	return command
+}
+
+func addDesignFlag(command *cobra.Command, name *string) {
+	names := shop.ListDesignNames()
+	command.Flags().StringVar(name, "design", names[0], "the shop's tables and statements: "+strings.Join(names, ", "))
 }
 
 // mixFlags are the flags of every command that runs the checkout mix.
@@ -124,7 +131,7 @@ func newMixCommand(flags *workloadFlags, mix *mixFlags, name, description string
 			if isSearch, _ := command.Flags().GetBool("search"); !isSearch { // Only shop has the flag.
 				return shop.Run(command.Context(), target, config)
 			}
-			result, err := shop.FindHighestRate(command.Context(), target, config)
+			result, err := shop.FindSustainedRate(command.Context(), target, config)
 			if err == nil {
 				result.Title = fmt.Sprintf("Highest rate at the latency objective: %.0f checkouts/s. %s", result.GetRateAtObjective(), result.Title)
 			}

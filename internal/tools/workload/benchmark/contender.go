@@ -3,13 +3,14 @@ package benchmark
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
 	"time"
 
+	"regionsql/internal/tools/workload/affinity"
 	"regionsql/internal/tools/workload/client"
-	"regionsql/internal/tools/workload/postgres"
 	"regionsql/internal/tools/workload/report"
 	"regionsql/internal/tools/workload/shop"
 )
@@ -51,26 +52,33 @@ type Contender struct {
 	// AtSaturation has the committed rates while one pool for the whole mix was exhausted.
 	AtSaturation Measurements `json:"at_saturation"`
 
-	target    *client.Target
-	postgres  *postgres.Server // nil for regionsql
+	system    system
+	target    *client.Target // valid during a round
 	mix       shop.Config
 	coreCount int
 	// saturatingRate is the offered rate of the next saturation trial.
 	saturatingRate float64
 }
 
-// runRound adds one measurement at saturation and one at the objective.
-func (c *Contender) runRound(ctx context.Context) error {
-	if err := c.measureSaturation(ctx); err != nil {
+// runRound adds one measurement at the objective, and optionally one at saturation.
+func (c *Contender) runRound(ctx context.Context, serverCores []int, measuresSaturation bool) (err error) {
+	c.target, err = c.system.resume(ctx)
+	if err != nil {
 		return err
 	}
-	if len(c.AtObjective.Rates) == 0 {
-		c.mix.Rate = math.Ceil(firstSearchFraction * c.AtSaturation.Rates[0])
-	}
-	if err := c.measureAtObjective(ctx); err != nil || c.postgres == nil {
+	defer func() { err = errors.Join(err, c.system.suspend(ctx)) }()
+	if err := affinity.PinProcesses(serverCores, c.target.ListProcessIDs()...); err != nil {
 		return err
 	}
-	return runMaintenance(ctx, c.postgres)
+	if measuresSaturation {
+		if err := c.measureSaturation(ctx); err != nil {
+			return err
+		}
+		if len(c.AtObjective.Rates) == 0 {
+			c.mix.Rate = math.Ceil(firstSearchFraction * c.AtSaturation.Rates[0])
+		}
+	}
+	return c.measureAtObjective(ctx)
 }
 
 // measureSaturation chooses the pool size in the first round.
@@ -95,7 +103,7 @@ func (c *Contender) measureSaturation(ctx context.Context) error {
 }
 
 func (c *Contender) runSaturationTrial(ctx context.Context, connectionCount int) (*report.Report, error) {
-	mix := c.mix
+	mix := shop.ShortenForSteering(c.mix)
 	mix.SharedConnectionCount, mix.PoolTimeout, mix.Progress = connectionCount, saturationPoolTimeout, io.Discard
 	for mix.Rate = cmp.Or(c.saturatingRate, mix.Rate); ; mix.Rate *= 2 {
 		result, err := requireCorrectAnswers(shop.Run(ctx, c.target, mix))
@@ -110,31 +118,49 @@ func (c *Contender) runSaturationTrial(ctx context.Context, connectionCount int)
 	}
 }
 
-// measureAtObjective continues PostgreSQL's search with each adjacent pool size that meets the objective at a higher rate.
+// measureAtObjective finds a rate in short trials, and lowers it until it holds for the whole duration.
 func (c *Contender) measureAtObjective(ctx context.Context) error {
 	measured, mix := &c.AtObjective, c.mix
-	if c.postgres != nil {
-		measured.ConnectionCount = cmp.Or(measured.ConnectionCount, max(c.coreCount, c.AtSaturation.ConnectionCount/2))
-		mix.ReadConnectionCount, mix.WriteConnectionCount = readConnectionsPerCore*c.coreCount, measured.ConnectionCount
+	if c.target.IsPostgreSQL {
+		initialCount := cmp.Or(c.AtSaturation.ConnectionCount, initialConnectionsPerCore*c.coreCount) / 2
+		measured.ConnectionCount = cmp.Or(measured.ConnectionCount, max(c.coreCount, initialCount))
+		mix.ReadConnectionCount = readConnectionsPerCore * c.coreCount
 	}
-	best, err := requireCorrectAnswers(shop.FindHighestRate(ctx, c.target, mix))
-	if err == nil && c.postgres != nil {
-		measured.ConnectionCount, err = tunePoolSize(measured.ConnectionCount, c.coreCount, func(size int) (bool, error) {
-			fmt.Fprintf(mix.Progress, "With %d write connections:\n", size)
-			mix.WriteConnectionCount = size
-			result, err := requireCorrectAnswers(shop.FindHigherRate(ctx, c.target, mix, best))
-			if err != nil || result == best {
-				return false, err
-			}
-			best = result
-			return true, nil
-		})
+	best, err := c.steerSearch(ctx, shop.ShortenForSteering(mix))
+	if err != nil {
+		return err
 	}
-	if err == nil {
+	if best.IsObjectiveMet {
 		c.mix.Rate = best.OfferedRate
-		measured.add(best.GetRateAtObjective(), best)
+		mix.Rate, mix.WriteConnectionCount = best.OfferedRate, measured.ConnectionCount
+		best, err = requireCorrectAnswers(shop.ConfirmRate(ctx, c.target, mix))
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	measured.add(best.GetRateAtObjective(), best)
+	return nil
+}
+
+// steerSearch continues PostgreSQL's search with each adjacent pool size that meets the objective at a higher rate.
+func (c *Contender) steerSearch(ctx context.Context, mix shop.Config) (*report.Report, error) {
+	measured := &c.AtObjective
+	mix.WriteConnectionCount = measured.ConnectionCount
+	best, err := requireCorrectAnswers(shop.FindHighestRate(ctx, c.target, mix))
+	if err != nil || !c.target.IsPostgreSQL {
+		return best, err
+	}
+	measured.ConnectionCount, err = tunePoolSize(measured.ConnectionCount, c.coreCount, func(size int) (bool, error) {
+		fmt.Fprintf(mix.Progress, "With %d write connections:\n", size)
+		mix.WriteConnectionCount = size
+		result, err := requireCorrectAnswers(shop.FindHigherRate(ctx, c.target, mix, best))
+		if err != nil || result == best {
+			return false, err
+		}
+		best = result
+		return true, nil
+	})
+	return best, err
 }
 
 // tunePoolSize doubles size, or failing that halves it, for as long as isBetter reports an improvement.

@@ -8,6 +8,7 @@ import (
 
 	"regionsql/internal/tools/workload/client"
 	"regionsql/internal/tools/workload/postgres"
+	"regionsql/internal/tools/workload/shop"
 )
 
 // walSegmentCount segments of 16 MiB hold the WAL of one contender's round.
@@ -42,12 +43,13 @@ func getPostgresSettings(coreCount int) map[string]string {
 
 // preparePostgres tunes the loaded tables and creates the WAL segments that a server has after
 // running for a while. Creating one during a trial would stall every commit while 16 MiB are synced.
-func preparePostgres(ctx context.Context, server *postgres.Server) error {
+func preparePostgres(ctx context.Context, server *postgres.Server, dataset shop.Dataset) error {
+	stockTable, cartTable := dataset.GetBusiestTables()
 	statements := append([]string{
 		// Free space in each page lets an update skip the index.
-		"ALTER TABLE stock SET (fillfactor = 80)", "VACUUM FULL stock",
+		"ALTER TABLE " + stockTable + " SET (fillfactor = 80)", "VACUUM FULL " + stockTable,
 		// Truncation locks the whole table.
-		"ALTER TABLE cart_items SET (vacuum_truncate = off)",
+		"ALTER TABLE " + cartTable + " SET (vacuum_truncate = off)",
 	}, slices.Repeat([]string{"SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal()"}, walSegmentCount)...)
 	if err := executeAt(ctx, server.URL, statements...); err != nil {
 		return err

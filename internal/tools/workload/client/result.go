@@ -58,6 +58,15 @@ func (r *Result) Int(row, column int) int {
 	return parseInt(r.Bytes(row, column))
 }
 
+// KeyNumber returns the number of a Key with the given prefix, or InvalidNumber.
+func (r *Result) KeyNumber(row, column int, prefix string) int {
+	text := r.Bytes(row, column)
+	if len(text) < len(prefix) || string(text[:len(prefix)]) != prefix {
+		return InvalidNumber
+	}
+	return parseInt(text[len(prefix):])
+}
+
 // Cents returns a non-negative numeric value of scale 2, or InvalidNumber.
 func (r *Result) Cents(row, column int) Cents {
 	wholeText, fractionText, _ := bytes.Cut(r.Bytes(row, column), []byte("."))

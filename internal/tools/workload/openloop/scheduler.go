@@ -16,10 +16,19 @@ import (
 // latency. A shorter interval costs a wake-up of the process for each tick.
 const tickInterval = 250 * time.Microsecond
 
+// A stream with bursts runs at burstFactor times its mean rate for the first burstDuration of each burstPeriod.
+const (
+	burstPeriod   = 5 * time.Second
+	burstDuration = 500 * time.Millisecond
+	burstFactor   = 1.5
+)
+
 // Stream is a Poisson process.
 type Stream struct {
 	// Rate is the mean number of arrivals per second.
 	Rate float64
+	// HasBursts concentrates the arrivals in periodic bursts, at the same mean rate.
+	HasBursts bool
 	// Start is the offset at which arrivals begin.
 	Start time.Duration
 	// Seed determines the arrival times and the seeds passed to Run.
@@ -141,7 +150,18 @@ func newGenerator(stream Stream) *generator {
 
 func (g *generator) advance() {
 	const maxGapSeconds = 1e9 // keeps the conversion from overflowing at a tiny rate
-	g.next += time.Duration(min(g.random.ExpFloat64()/g.Rate, maxGapSeconds) * float64(time.Second))
+	g.next += time.Duration(min(g.random.ExpFloat64()/g.getRateAt(g.next), maxGapSeconds) * float64(time.Second))
+}
+
+func (s *Stream) getRateAt(offset time.Duration) float64 {
+	const burstFraction = float64(burstDuration) / float64(burstPeriod)
+	switch {
+	case !s.HasBursts:
+		return s.Rate
+	case offset%burstPeriod < burstDuration:
+		return s.Rate * burstFactor
+	}
+	return s.Rate * (1 - burstFraction*burstFactor) / (1 - burstFraction)
 }
 
 // workerClaimCount keeps the scheduler from waiting for the pool's mutex during a burst of arrivals.

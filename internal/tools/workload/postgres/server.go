@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"syscall"
 	"time"
@@ -150,15 +151,18 @@ func (s *Server) startProcess(ctx context.Context, name string, options []string
 
 	command := s.installation.newCommand(context.Background(), s.directory, "postgres", arguments...)
 	command.Stdout, command.Stderr = logFile, logFile
-	if err := command.Start(); err != nil {
-		return "", err
-	}
 	started := &process{command: command, exited: make(chan struct{})}
-	s.processes = append(s.processes, started)
+	startErr := make(chan error)
 	go func() {
+		runtime.LockOSThread() // The parent-death signal fires when the starting thread ends.
+		startErr <- command.Start()
 		_ = command.Wait() // The log explains a failure.
 		close(started.exited)
 	}()
+	if err := <-startErr; err != nil {
+		return "", err
+	}
+	s.processes = append(s.processes, started)
 
 	url := fmt.Sprintf("postgres://postgres:%s@127.0.0.1:%d/postgres?sslmode=disable", s.password, port)
 	if err := started.waitUntilReady(ctx, url); err != nil {

@@ -78,3 +78,17 @@ func TestRowsWithoutAnObjectiveAreNotCountedAsMet(t *testing.T) {
 		t.Errorf("the criterion is %+v, expected a miss, since no row has an objective", criterion)
 	}
 }
+
+func TestObjectiveIsExhaustedOnlyWhenTheRestOfTheRunCannotMeetIt(t *testing.T) {
+	series := &Series{Objective: Objective{P99: 5 * time.Millisecond}}
+	for i := range 1000 {
+		latency := time.Millisecond
+		if i < 50 {
+			latency = time.Second
+		}
+		series.Record(0, latency)
+	}
+	if series.HasExhaustedObjective(0.1) || !series.HasExhaustedObjective(0.5) {
+		t.Error("50 slow operations must be within the objective of 10,000 operations, and outside that of 2,000")
+	}
+}

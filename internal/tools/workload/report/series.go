@@ -31,6 +31,8 @@ type Series struct {
 	mutex     sync.Mutex
 	total     distribution
 	intervals []distribution
+	// slowCount is the number of successful operations above Objective.P99.
+	slowCount int
 }
 
 // Record adds a successful operation that was scheduled at offset from the start of the measurement.
@@ -39,6 +41,21 @@ func (s *Series) Record(offset, latency time.Duration) {
 	defer s.mutex.Unlock()
 	s.total.record(latency, totalDigits)
 	s.getIntervalLocked(offset).record(latency, timelineDigits)
+	if latency > s.Objective.P99 {
+		s.slowCount++
+	}
+}
+
+// HasExhaustedObjective reports whether the operations so far, which are elapsedFraction of the run, include
+// more slow ones than the p99 objective allows the whole run.
+func (s *Series) HasExhaustedObjective(elapsedFraction float64) bool {
+	// The margins cover the random number of arrivals in the rest of the run.
+	const allowedFraction, countMargin = 0.012, 5
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	expectedCount := float64(s.total.successCount+s.total.failureCount) / elapsedFraction
+	missCount := float64(s.slowCount + s.total.failureCount)
+	return s.Objective.P99 > 0 && missCount > allowedFraction*expectedCount+countMargin
 }
 
 // RecordFailure adds a refusal or timeout, which counts as infinite latency.

@@ -11,13 +11,7 @@ import (
 // scanChunkRowCount is about the number of rows that one scanning statement examines.
 const scanChunkRowCount = 20_000
 
-const (
-	scanStockSQL        = `SELECT sku, available FROM stock WHERE region = $1 AND sku >= $2 AND sku < $3 AND available <> $4 ORDER BY sku`
-	scanVersionsSQL     = `SELECT sku, price_version FROM products WHERE sku >= $1 AND sku < $2 AND price_version <> 0 ORDER BY sku`
-	lockStockSQL        = `SELECT available FROM stock WHERE region = $1 AND sku = $2 FOR UPDATE`
-	setStockSQL         = `UPDATE stock SET available = $3 WHERE region = $1 AND sku = $2`
-	insertAdjustmentSQL = `INSERT INTO stock_adjustments VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING`
-)
+const insertAdjustmentSQL = `INSERT INTO stock_adjustments VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING`
 
 // resetAndReadBaseline lets a run follow earlier runs on the same data: it
 // empties abandoned carts, restocks the products that sell out, and initializes
@@ -61,9 +55,9 @@ func (r *run) listScanTasks(visitStock, visitVersion func(node client.Node, inde
 	for regionIndex, region := range r.regions {
 		for first, end := range splitRange(1, r.dataset.getLimitedSKU(0), scanChunkRowCount) {
 			tasks = append(tasks, task{region: region, run: func(conn *client.Conn) error {
-				result, err := conn.Query(scanStockSQL, region, first, end, initialStock)
+				result, err := conn.Query(r.design.scanStockSQL, region, r.design.encodeSKU(first), r.design.encodeSKU(end), initialStock)
 				if err == nil {
-					visitEachSKU(result, first, end, initialStock, func(sku, available int) {
+					r.visitEachSKU(result, first, end, initialStock, func(sku, available int) {
 						visitStock(conn.Node, r.dataset.getStockIndex(regionIndex, sku), available)
 					})
 				}
@@ -71,11 +65,13 @@ func (r *run) listScanTasks(visitStock, visitVersion func(node client.Node, inde
 			}})
 		}
 	}
+	scanVersionsSQL := `SELECT sku, price_version FROM ` + r.design.productsSource + `
+		WHERE sku >= $1 AND sku < $2 AND price_version <> 0 ORDER BY sku`
 	for first, end := range splitRange(1, r.dataset.ProductCount+1, scanChunkRowCount) {
 		tasks = append(tasks, task{region: r.target.PrimaryRegion, run: func(conn *client.Conn) error {
-			result, err := conn.Query(scanVersionsSQL, first, end)
+			result, err := conn.Query(scanVersionsSQL, r.design.encodeSKU(first), r.design.encodeSKU(end))
 			if err == nil {
-				visitEachSKU(result, first, end, 0, func(sku, version int) { visitVersion(conn.Node, sku, version) })
+				r.visitEachSKU(result, first, end, 0, func(sku, version int) { visitVersion(conn.Node, sku, version) })
 			}
 			return err
 		}})
@@ -84,10 +80,10 @@ func (r *run) listScanTasks(visitStock, visitVersion func(node client.Node, inde
 }
 
 // visitEachSKU expands sorted rows of (sku, value) that omit the SKUs with defaultValue.
-func visitEachSKU(result *client.Result, firstSKU, endSKU, defaultValue int, visit func(sku, value int)) {
+func (r *run) visitEachSKU(result *client.Result, firstSKU, endSKU, defaultValue int, visit func(sku, value int)) {
 	for sku, row := firstSKU, 0; sku < endSKU; sku++ {
 		value := defaultValue
-		if result.Int(row, 0) == sku {
+		if r.design.decodeSKU(result, row, 0) == sku {
 			value = result.Int(row, 1)
 			row++
 		}
@@ -96,7 +92,7 @@ func visitEachSKU(result *client.Result, firstSKU, endSKU, defaultValue int, vis
 }
 
 func (r *run) resetRegion(conn *client.Conn, regionIndex int) error {
-	if _, err := conn.Query(`DELETE FROM cart_items WHERE region = $1`, r.regions[regionIndex]); err != nil {
+	if _, err := conn.Query(`DELETE FROM `+r.design.cartTable+` WHERE region = $1`, r.regions[regionIndex]); err != nil {
 		return err
 	}
 	// The limited products sell out at evenly spaced instants of the measured interval.
@@ -123,7 +119,7 @@ func (r *run) restock(conn *client.Conn, regionIndex, sku, available int) error 
 	if _, err := conn.Query(beginSQL); err != nil {
 		return err
 	}
-	result, err := conn.Query(lockStockSQL, region, sku)
+	result, err := conn.Query(r.design.lockStockSQL, region, r.design.encodeSKU(sku))
 	if err != nil {
 		return err
 	}
@@ -132,7 +128,7 @@ func (r *run) restock(conn *client.Conn, regionIndex, sku, available int) error 
 	if _, err := conn.Query(insertAdjustmentSQL, region, adjustmentID, sku, available-previousAvailable, 0); err != nil {
 		return err
 	}
-	if _, err := conn.Query(setStockSQL, region, sku, available); err != nil {
+	if _, err := conn.Query(r.design.setStockSQL, region, r.design.encodeSKU(sku), available); err != nil {
 		return err
 	}
 	acknowledge := r.beginRestock(r.dataset.getStockIndex(regionIndex, sku), previousAvailable, available)

@@ -54,6 +54,7 @@ func (r *CheckResult) WriteText(w io.Writer) {
 type audit struct {
 	target     *client.Target
 	dataset    Dataset
+	design     *design
 	violations report.Tally
 
 	mutex        sync.Mutex
@@ -74,7 +75,8 @@ func Check(ctx context.Context, target *client.Target, logDirectory string, prog
 	if err != nil {
 		return nil, err
 	}
-	a := &audit{target: target, dataset: dataset, soldUnits: make([]int, dataset.ProductCount*len(target.Regions)), unknownUnits: map[int]int{}}
+	a := &audit{target: target, dataset: dataset, design: dataset.getDesign(),
+		soldUnits: make([]int, dataset.ProductCount*len(target.Regions)), unknownUnits: map[int]int{}}
 	if a.unseenOrders, a.result.OrderLogCount, err = readOrderLogs(logDirectory, dataset); err != nil {
 		return nil, err
 	}
@@ -83,7 +85,9 @@ func Check(ctx context.Context, target *client.Target, logDirectory string, prog
 	for id, order := range a.unseenOrders {
 		if counts[order.Outcome]++; order.Outcome == orderUnknown && int(order.RegionIndex) < len(target.Regions) {
 			region := target.Regions[order.RegionIndex]
-			a.unknownKeys[region] = append(a.unknownKeys[region], client.InlineArguments("($1::bigint, $2::uuid)", int(order.ShopperID), id))
+			shopper := a.design.encodeShopper(int(order.ShopperID))
+			key := client.InlineArguments("($1::"+a.design.getShopperType()+", $2::uuid)", shopper, id)
+			a.unknownKeys[region] = append(a.unknownKeys[region], key)
 		}
 	}
 	a.result.AcknowledgedCount, a.result.RejectedCount, a.result.UnknownCount = counts[orderAcknowledged], counts[orderRejected], counts[orderUnknown]
@@ -145,7 +149,8 @@ func (a *audit) checkOrders(conn *client.Conn, regionIndex, firstShopperID, endS
 	if _, err := conn.QueryText(beginSnapshot); err != nil {
 		return err
 	}
-	result, err := conn.Query(`SELECT order_id, total FROM orders`+predicate, region, firstShopperID, endShopperID)
+	first, end := a.design.encodeShopper(firstShopperID), a.design.encodeShopper(endShopperID)
+	result, err := conn.Query(`SELECT order_id, total FROM `+a.design.ordersSource+predicate, region, first, end)
 	if err != nil {
 		return err
 	}
@@ -153,8 +158,8 @@ func (a *audit) checkOrders(conn *client.Conn, regionIndex, firstShopperID, endS
 	for row := range result.RowCount {
 		orders[client.ParseUUID(result.Bytes(row, 0))] = &storedOrder{total: result.Cents(row, 1)}
 	}
-	result, err = conn.Query(`SELECT order_id, shopper_id, sku, stock_region, quantity, unit_price, price_version FROM order_lines`+predicate,
-		region, firstShopperID, endShopperID)
+	result, err = conn.Query(`SELECT order_id, shopper_id, sku, stock_region, quantity, unit_price, price_version
+		FROM `+a.design.linesSource+predicate, region, first, end)
 	if err != nil {
 		return err
 	}
@@ -170,7 +175,7 @@ func (a *audit) checkOrders(conn *client.Conn, regionIndex, firstShopperID, endS
 }
 
 func (a *audit) addLineLocked(regionIndex int, orders map[client.UUID]*storedOrder, lines *client.Result, row int) {
-	id, sku, quantity, price := client.ParseUUID(lines.Bytes(row, 0)), lines.Int(row, 2), lines.Int(row, 4), lines.Cents(row, 5)
+	id, sku, quantity, price := client.ParseUUID(lines.Bytes(row, 0)), a.design.decodeSKU(lines, row, 2), lines.Int(row, 4), lines.Cents(row, 5)
 	stockRegionIndex := slices.Index(a.target.Regions, string(lines.Bytes(row, 3)))
 	order := orders[id]
 	if order == nil || stockRegionIndex < 0 || sku < 1 || sku > a.dataset.ProductCount {
@@ -182,7 +187,7 @@ func (a *audit) addLineLocked(regionIndex int, orders map[client.UUID]*storedOrd
 	}
 	stockIndex := a.dataset.getStockIndex(stockRegionIndex, sku)
 	order.lineTotal += price * client.Cents(quantity)
-	order.digest += digestLine(regionIndex, lines.Int(row, 1), stockIndex, quantity)
+	order.digest += digestLine(regionIndex, lines.KeyNumber(row, 1, a.design.shopperPrefix), stockIndex, quantity)
 	if !isPreloadedOrder(id) {
 		a.soldUnits[stockIndex] += quantity
 	}
@@ -227,12 +232,14 @@ func (a *audit) checkStock(conn *client.Conn, regionIndex, firstSKU, endSKU int)
 	if _, err := conn.QueryText(beginSnapshot); err != nil {
 		return err
 	}
-	result, err := conn.Query(`SELECT sku, available FROM stock WHERE region = $1 AND sku >= $2 AND sku < $3 ORDER BY sku`, region, firstSKU, endSKU)
+	const omittedUnits = math.MinInt32 // A row with this value is reported as missing.
+	result, err := conn.Query(a.design.scanStockSQL,
+		region, a.design.encodeSKU(firstSKU), a.design.encodeSKU(endSKU), omittedUnits)
 	if err != nil {
 		return err
 	}
 	rowCount, availableUnits := result.RowCount, make([]int, 0, result.RowCount)
-	for row := 0; row < rowCount && result.Int(row, 0) == firstSKU+row; row++ {
+	for row := 0; row < rowCount && a.design.decodeSKU(result, row, 0) == firstSKU+row; row++ {
 		availableUnits = append(availableUnits, result.Int(row, 1))
 	}
 	var lateUnits map[int]int
@@ -260,14 +267,16 @@ func (a *audit) readLateUnits(conn *client.Conn, stockRegion string, firstSKU, e
 	for region, keys := range a.unknownKeys {
 		for batch := range slices.Chunk(keys, lookupBatchSize) {
 			result, err := conn.QueryText(client.InlineArguments(`SELECT order_id, sku, quantity
-				FROM (VALUES `+strings.Join(batch, ", ")+`) AS keys (shopper_id, order_id) JOIN order_lines USING (shopper_id, order_id)
-				WHERE region = $1 AND stock_region = $2 AND sku >= $3 AND sku < $4`, region, stockRegion, firstSKU, endSKU))
+				FROM (VALUES `+strings.Join(batch, ", ")+`) AS keys (shopper_id, order_id)
+				JOIN `+a.design.linesSource+` USING (shopper_id, order_id)
+				WHERE region = $1 AND stock_region = $2 AND sku >= $3 AND sku < $4`,
+				region, stockRegion, a.design.encodeSKU(firstSKU), a.design.encodeSKU(endSKU)))
 			if err != nil {
 				return nil, err
 			}
 			for row := range result.RowCount {
 				if _, isLate := a.unseenOrders[client.ParseUUID(result.Bytes(row, 0))]; isLate {
-					units[result.Int(row, 1)] += result.Int(row, 2)
+					units[a.design.decodeSKU(result, row, 1)] += result.Int(row, 2)
 				}
 			}
 		}

@@ -33,6 +33,7 @@ const (
 // Its methods are safe for concurrent use.
 type checker struct {
 	dataset        Dataset
+	design         *design
 	regions        []string
 	maxClockOffset time.Duration
 	// hasOtherWriters is set when other processes drive other regions. The ceilings then bound nothing.
@@ -55,7 +56,8 @@ type restockRecord struct {
 
 func newChecker(target *client.Target, dataset Dataset, hasOtherWriters bool) *checker {
 	return &checker{
-		dataset: dataset, regions: target.Regions, maxClockOffset: target.MaxClockOffset(), hasOtherWriters: hasOtherWriters,
+		dataset: dataset, design: dataset.getDesign(),
+		regions: target.Regions, maxClockOffset: target.MaxClockOffset(), hasOtherWriters: hasOtherWriters,
 		origin:        time.Now(),
 		priceVersions: make([]counter, dataset.ProductCount+1),
 		soldUnits:     make([]counter, dataset.ProductCount*len(target.Regions)),

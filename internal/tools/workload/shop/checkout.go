@@ -11,8 +11,6 @@ import (
 	"regionsql/internal/tools/workload/client"
 )
 
-const findOrderSQL = `SELECT total FROM orders WHERE region = $1 AND shopper_id = $2 AND order_id = $3`
-
 var errSoldOut = errors.New("sold out")
 
 // checkout tracks the attempts to commit one order. They all use the same order
@@ -77,7 +75,8 @@ func (c *checkout) attempt(conn *client.Conn) error {
 
 // findOrder acknowledges the order if it exists. Its absence proves nothing yet.
 func (c *checkout) findOrder(conn *client.Conn) error {
-	result, err := conn.Query(findOrderSQL, c.name, c.shopperID, c.orderID)
+	sql := `SELECT total FROM ` + c.design.ordersSource + ` WHERE region = $1 AND shopper_id = $2 AND order_id = $3`
+	result, err := conn.Query(sql, c.name, c.getShopperKey(), c.orderID)
 	if err == nil && result.RowCount > 0 {
 		c.total = result.Cents(0, 0)
 		c.acknowledge(conn.Node)
@@ -113,11 +112,15 @@ func (c *checkout) cancelReservations() {
 // priceCart verifies the checkout's read of the cart and computes the total.
 func (c *checkout) priceCart(conn *client.Conn, result *client.Result) error {
 	err := c.checkCart(conn, result, func(row, sku int) bool { return result.Int(row, 4) == computeWarehouseID(c.index, sku) })
+	c.computeTotal()
+	return err
+}
+
+func (c *checkout) computeTotal() {
 	c.total = 0
 	for _, line := range c.lines {
 		c.total += line.price * client.Cents(line.quantity)
 	}
-	return err
 }
 
 // newOrderID returns a version 7 UUID, which sorts by createdAt.

@@ -2,6 +2,7 @@ package shop
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -20,6 +21,8 @@ type Config struct {
 	// Warmup precedes Duration. Its answers are checked, but its latencies are not recorded.
 	Warmup   time.Duration
 	Duration time.Duration
+	// StopsAtMiss ends the run as soon as it can no longer meet the latency objective.
+	StopsAtMiss bool
 	// IsUniform draws products uniformly instead of from the Zipf distribution.
 	IsUniform bool
 	// Seed determines the arrivals and their parameters. Zero derives one from the start time.
@@ -100,6 +103,15 @@ func (c *Config) validateFor(target *client.Target) error {
 		}
 	}
 	return c.Validate()
+}
+
+func (c *Config) validateWith(dataset Dataset) error {
+	needsStandardDesign := c.FlashSale != nil || c.Repricing != nil || len(c.ShapePercentages) > 0
+	if needsStandardDesign && dataset.getDesign() != standardDesign {
+		return fmt.Errorf("flash sales, repricing and shapes need the %s shop, but the %s shop is loaded",
+			standardDesign.name, dataset.DesignName)
+	}
+	return errors.Join(c.FlashSale.validate(), c.Repricing.validate(dataset))
 }
 
 func (c *Config) isDriven(region string) bool {

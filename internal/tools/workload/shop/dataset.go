@@ -38,6 +38,8 @@ var regionShares = []float64{30, 20, 25, 10, 15}
 
 // Dataset is the size of a loaded shop.
 type Dataset struct {
+	// DesignName is one of ListDesignNames. Empty means the first.
+	DesignName string
 	// ProductCount is the highest SKU; the lowest is 1.
 	ProductCount int
 	// ShopperCount is the number of shopper ids over all regions.
@@ -56,6 +58,8 @@ func NewDataset(productCount int) Dataset {
 // Validate checks the counts.
 func (d Dataset) Validate() error {
 	switch {
+	case d.getDesign() == nil:
+		return fmt.Errorf("shop design %q is not one of %q", d.DesignName, ListDesignNames())
 	case d.ProductCount < minProductCount || d.ProductCount > maxProductCount:
 		return fmt.Errorf("product count %d is not between %d and %d", d.ProductCount, minProductCount, maxProductCount)
 	case d.ShopperCount < 1:
@@ -70,13 +74,14 @@ func (d Dataset) Validate() error {
 func ReadDataset(ctx context.Context, target *client.Target, region string) (Dataset, error) {
 	var dataset Dataset
 	err := target.Retry(ctx, region, func(conn *client.Conn) error {
-		result, err := conn.QueryText("SELECT id, product_count, shopper_count, order_count FROM shop_dataset")
+		result, err := conn.QueryText("SELECT * FROM shop_dataset")
 		if client.GetSQLState(err) == pgerrcode.UndefinedTable || err == nil && result.RowCount != 1 {
 			return fmt.Errorf("the shop is not loaded: run `regionsql workload init shop` first")
 		} else if err != nil {
 			return err
 		}
-		dataset = Dataset{id: result.Int(0, 0), ProductCount: result.Int(0, 1), ShopperCount: result.Int(0, 2), OrderCount: result.Int(0, 3)}
+		dataset = Dataset{id: result.Int(0, 0), ProductCount: result.Int(0, 1), ShopperCount: result.Int(0, 2),
+			OrderCount: result.Int(0, 3), DesignName: string(result.Bytes(0, 4))}
 		return dataset.Validate()
 	})
 	return dataset, err

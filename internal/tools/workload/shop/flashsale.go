@@ -104,7 +104,7 @@ func (s *flashSaleRun) addBuyer(ctx context.Context, driver *regionDriver) (err 
 	objective := report.Objective{P99: s.target.RoundTrip(driver.name, s.target.PrimaryRegion) + localWriteObjective.P99}
 	statements := []string{reserveSQL}
 	if s.HasFullCheckouts {
-		statements = listCheckoutStatements()
+		statements = s.design.listCheckoutStatements()
 		if s.isMultiRegion() {
 			objective = crossRegionObjective
 		}
@@ -200,7 +200,7 @@ func (s *flashSaleRun) finishRow(conn *client.Conn, rowIndex int, adjustmentID c
 	}
 	stockIndex := s.dataset.getStockIndex(s.homeIndex, sku)
 	floor := s.soldUnits[stockIndex].getFloor()
-	result, err := conn.Query(stockSQL, region, sku)
+	result, err := conn.Query(s.design.stockSQL, region, sku)
 	if err == nil {
 		s.checkStock(conn.Node, stockIndex, floor, result.Int(0, 0))
 	}

@@ -25,4 +25,11 @@ func TestEveryShapePassesTheChecksOnPostgreSQL(t *testing.T) {
 		t.Errorf("violations: %v", result.Violations)
 	}
 	s.requireConsistency()
+	for _, name := range ListDesignNames()[1:] {
+		s.loadDesign(name)
+		if result := s.runMix(Config{Duration: 2 * time.Second}); len(result.Violations) > 0 {
+			t.Errorf("violations in the %s shop: %v", name, result.Violations)
+		}
+		s.requireConsistency()
+	}
 }

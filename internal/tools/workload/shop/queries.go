@@ -15,13 +15,6 @@ import (
 const (
 	categoryPageSize = 20
 	maxStaleness     = 5 * time.Second
-
-	productPageSQL = `SELECT p.name, p.description, p.price, p.price_version, s.available
-		FROM products p JOIN stock s ON s.sku = p.sku WHERE s.region = $1 AND p.sku = $2`
-	categoryPageSQL = `SELECT sku, name, price, price_version FROM products WHERE category_id = $1 AND sku >= $2 ORDER BY sku LIMIT 20`
-	stockSQL        = `SELECT available FROM stock WHERE region = $1 AND sku = $2`
-	staleStockSQL   = `SELECT /*+ max_staleness(5s) */ available FROM stock WHERE region = $1 AND sku = $2`
-	changePriceSQL  = `UPDATE products SET price = price + 0.01, price_version = price_version + 1 WHERE sku = $1 RETURNING price, price_version`
 )
 
 var errWrongResult = errors.New(wrongResult)
@@ -41,7 +34,7 @@ func (d *regionDriver) readProductPage(series *report.Series, scheduled time.Dur
 	stockIndex := d.dataset.getStockIndex(d.index, sku)
 	d.execute(series, d.readPool, scheduled, func(conn *client.Conn) error {
 		versionFloor, soldFloor := d.priceVersions[sku].getFloor(), d.soldUnits[stockIndex].getFloor()
-		result, err := conn.Query(productPageSQL, d.name, sku)
+		result, err := conn.Query(d.design.productPageSQL, d.name, d.design.encodeSKU(sku))
 		if err != nil {
 			return err
 		}
@@ -65,13 +58,13 @@ func (d *regionDriver) readCategoryPage(scheduled time.Duration, random *rand.Ra
 		for row := range floors {
 			floors[row] = d.priceVersions[firstSKU+row*stride].getFloor()
 		}
-		result, err := conn.Query(categoryPageSQL, firstSKU%stride, firstSKU)
+		result, err := conn.Query(d.design.categoryPageSQL, d.design.encodeCategory(firstSKU%stride), d.design.encodeSKU(firstSKU))
 		if err != nil {
 			return err
 		}
 		for row, floor := range floors {
 			sku := firstSKU + row*stride
-			if result.RowCount != categoryPageSize || result.Int(row, 0) != sku || !isName(result.Bytes(row, 1), sku) {
+			if result.RowCount != categoryPageSize || d.design.decodeSKU(result, row, 0) != sku || !isName(result.Bytes(row, 1), sku) {
 				return newResultError(conn, result, "%d products from %d in steps of %d", categoryPageSize, firstSKU, stride)
 			}
 			d.checkPrice(conn.Node, sku, floor, result.Cents(row, 2), result.Int(row, 3))
@@ -84,20 +77,20 @@ func (d *regionDriver) readCategoryPage(scheduled time.Duration, random *rand.Ra
 func (d *regionDriver) readPeerStock(scheduled time.Duration, random *rand.Rand) {
 	home, sku := d.peers[random.IntN(len(d.peers))], d.sampler.drawSKU(random, scheduled)
 	stockIndex := d.dataset.getStockIndex(home.index, sku)
-	series, sql := home.stockRead, stockSQL
+	series, sql := home.stockRead, d.design.stockSQL
 	if d.isMultiRegion() && random.IntN(2) == 0 {
-		series, sql = d.staleStockRead, staleStockSQL
+		series, sql = d.staleStockRead, d.design.staleStockSQL
 	}
 	d.execute(series, home.pool, scheduled, func(conn *client.Conn) error {
 		start, floor := time.Now(), d.soldUnits[stockIndex].getFloor()
-		result, err := conn.Query(sql, d.regions[home.index], sku)
+		result, err := conn.Query(sql, d.regions[home.index], d.design.encodeSKU(sku))
 		if err != nil {
 			return err
 		}
 		if result.RowCount != 1 {
 			return newResultError(conn, result, "%s", d.describeStock(stockIndex))
 		}
-		if sql == stockSQL {
+		if sql == d.design.stockSQL {
 			d.checkStock(conn.Node, stockIndex, floor, result.Int(0, 0))
 			return nil
 		}
@@ -112,11 +105,11 @@ func (d *regionDriver) readPeerStock(scheduled time.Duration, random *rand.Rand)
 // probeLocality samples where reads are answered, which their results do not show.
 func (d *regionDriver) probeLocality(scheduled time.Duration, random *rand.Rand) {
 	home := d.peers[random.IntN(len(d.peers))]
-	sql, region := []string{productPageSQL, stockSQL, staleStockSQL}[random.IntN(3)], d.regions[home.index]
-	if sql == productPageSQL {
+	sql, region := []string{d.design.productPageSQL, d.design.stockSQL, d.design.staleStockSQL}[random.IntN(3)], d.regions[home.index]
+	if sql == d.design.productPageSQL {
 		region = d.name
 	}
-	sql = client.InlineArguments("EXPLAIN ANALYZE "+sql, region, d.sampler.drawSKU(random, scheduled))
+	sql = client.InlineArguments("EXPLAIN ANALYZE "+sql, region, d.design.encodeSKU(d.sampler.drawSKU(random, scheduled)))
 	err := d.retry(home.pool, client.NewWork, func(conn *client.Conn) error {
 		result, err := conn.QueryText(sql)
 		if err != nil {
@@ -139,7 +132,7 @@ func (d *regionDriver) changePrice(series *report.Series, pool *client.Pool, sch
 	}
 	d.execute(series, pool, scheduled, func(conn *client.Conn) error {
 		change := d.priceVersions[sku].beginIncrement(1)
-		result, err := conn.Query(changePriceSQL, sku)
+		result, err := conn.Query(d.design.changePriceSQL, d.design.encodeSKU(sku))
 		if isDefiniteFailure(err) {
 			change.cancel()
 		} else if err == nil {

@@ -112,7 +112,7 @@ func (r *run) addRegionDriver(ctx context.Context, index int) error {
 }
 
 func (d *regionDriver) openLocalPools(ctx context.Context) (err error) {
-	reads, writes := []string{productPageSQL, categoryPageSQL, viewCartSQL, orderHistorySQL}, append(listCheckoutStatements(), addToCartSQL)
+	reads, writes := []string{d.design.productPageSQL, d.design.categoryPageSQL, d.design.viewCartSQL, d.design.orderHistorySQL}, append(d.design.listCheckoutStatements(), d.design.addToCartSQL)
 	if size := d.config.SharedConnectionCount; size > 0 {
 		d.readPool, err = d.openPool(ctx, size, append(reads, writes...)...)
 		d.writePool = d.readPool
@@ -164,7 +164,7 @@ func (d *regionDriver) addPeers(ctx context.Context) error {
 		}
 		busySeconds := objective.P50.Seconds()/2 + crossRegionProbability*(crossRegionObjective.P99+d.maxClockOffset).Seconds()
 		size := d.computePoolSize(d.rate / float64(len(d.regions)-1) * (busySeconds + d.config.ServerQueueTime.Seconds()))
-		pool, err := d.openPool(ctx, size, append(listCheckoutStatements(), stockSQL, staleStockSQL)...)
+		pool, err := d.openPool(ctx, size, append(d.design.listCheckoutStatements(), d.design.stockSQL, d.design.staleStockSQL)...)
 		if err != nil {
 			return err
 		}
@@ -174,7 +174,7 @@ func (d *regionDriver) addPeers(ctx context.Context) error {
 }
 
 func (d *regionDriver) addPriceChanges(ctx context.Context) error {
-	pool, err := d.openPool(ctx, d.computePoolSize(uniformPriceChangeRate*(priceChangeObjective.P99+d.maxClockOffset).Seconds()), changePriceSQL)
+	pool, err := d.openPool(ctx, d.computePoolSize(uniformPriceChangeRate*(priceChangeObjective.P99+d.maxClockOffset).Seconds()), d.design.changePriceSQL)
 	if err != nil {
 		return err
 	}

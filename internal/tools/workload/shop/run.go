@@ -71,7 +71,7 @@ func Run(ctx context.Context, target *client.Target, config Config) (*report.Rep
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(config.FlashSale.validate(), config.Repricing.validate(dataset)); err != nil {
+	if err := config.validateWith(dataset); err != nil {
 		return nil, err
 	}
 	config.Seed = cmp.Or(config.Seed, uint64(cmp.Or(config.StartTime, time.Now()).UnixMilli()))
@@ -152,7 +152,21 @@ func (r *run) drive(ctx context.Context, reprice func()) error {
 		}
 		return r.config.InjectFaults(r.recordEvent)
 	})
-	return group.Wait()
+	err := group.Wait()
+	if errors.Is(err, errObjectiveExhausted) {
+		r.config.Duration = r.scheduler.Now() - r.config.Warmup
+		return nil
+	}
+	return err
+}
+
+var errObjectiveExhausted = errors.New("the run can no longer meet the latency objective")
+
+func (r *run) hasExhaustedObjective(elapsed time.Duration) bool {
+	elapsedFraction := elapsed.Seconds() / r.config.Duration.Seconds()
+	return elapsed > 0 && slices.ContainsFunc(r.series, func(series *report.Series) bool {
+		return series.HasExhaustedObjective(elapsedFraction)
+	})
 }
 
 // estimateStatementRate returns about the number of round trips a second that this process makes.
@@ -189,13 +203,16 @@ func (r *run) monitor(ctx context.Context) error {
 		if elapsed == r.config.Duration {
 			return nil
 		}
+		if r.config.StopsAtMiss && r.hasExhaustedObjective(elapsed) {
+			return errObjectiveExhausted
+		}
 	}
 }
 
 // addStream adds Poisson arrivals to the run. Each gets its own generator, so
 // its parameters do not depend on the order in which goroutines run.
 func (d *regionDriver) addStream(rate float64, start time.Duration, operation func(scheduled time.Duration, random *rand.Rand)) {
-	d.streams = append(d.streams, openloop.Stream{Rate: rate, Start: start, Seed: d.streamSeeds.Uint64(),
+	d.streams = append(d.streams, openloop.Stream{Rate: rate, HasBursts: d.design.hasBursts, Start: start, Seed: d.streamSeeds.Uint64(),
 		Run: func(scheduled time.Duration, seed uint64) {
 			if scheduled >= d.config.Warmup {
 				d.startDelays.Record(0, d.scheduler.Now()-scheduled)
@@ -225,8 +242,8 @@ func (r *run) recordCriterion(description string, isMet bool, measuredFormat str
 func (r *run) buildReport() *report.Report {
 	checkoutCount := r.checkoutCount.Load()
 	result := &report.Report{
-		Title: fmt.Sprintf("Checkout mix on %d products, %s (regions: %d, nodes: %d)",
-			r.dataset.ProductCount, r.config.GetDistributionName(), len(r.target.Regions), len(r.target.Nodes)),
+		Title: fmt.Sprintf("Checkout mix of the %s shop on %d products, %s (regions: %d, nodes: %d)",
+			r.design.name, r.dataset.ProductCount, r.config.GetDistributionName(), len(r.target.Regions), len(r.target.Nodes)),
 		Seed: r.config.Seed, DurationSeconds: r.config.Duration.Seconds(),
 		CheckoutRate:  float64(checkoutCount) / r.config.Duration.Seconds(),
 		CheckoutCount: int(checkoutCount), SoldOutCount: int(r.soldOutCount.Load()), RetryCount: int(r.retryCount.Load()),

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"time"
 
 	"regionsql/internal/tools/workload/client"
 	"regionsql/internal/tools/workload/report"
@@ -20,7 +21,45 @@ const (
 	// SearchPrecision is the ratio of the lowest failing rate to the highest passing one that ends a search.
 	SearchPrecision = 1.07
 	minSearchRate   = 50
+
+	steeringDuration = 5 * time.Second
 )
+
+// FindSustainedRate is FindHighestRate with fewer long trials: trials of steeringDuration find the rate from which
+// ConfirmRate starts.
+func FindSustainedRate(ctx context.Context, target *client.Target, config Config) (*report.Report, error) {
+	steered, err := FindHighestRate(ctx, target, ShortenForSteering(config))
+	if err != nil || config.Duration <= steeringDuration || steered.GetRateAtObjective() == 0 {
+		return steered, err
+	}
+	config.Rate = steered.OfferedRate
+	return ConfirmRate(ctx, target, config)
+}
+
+// ShortenForSteering returns config for short trials. Those mostly leave out garbage collection and compaction,
+// so they overstate the rate.
+func ShortenForSteering(config Config) Config {
+	config.Duration = min(config.Duration, steeringDuration)
+	return config
+}
+
+// ConfirmRate lowers config.Rate until a trial meets the objective for all of config.Duration. It returns the
+// last trial's report.
+func ConfirmRate(ctx context.Context, target *client.Target, config Config) (*report.Report, error) {
+	return lowerRateUntilMet(config.Rate, newTrialRunner(ctx, target, config))
+}
+
+func lowerRateUntilMet(rate float64, runTrial trialRunner) (*report.Report, error) {
+	for ; ; rate /= SearchPrecision {
+		result, err := runTrial(math.Round(rate))
+		if err != nil {
+			return nil, err
+		}
+		if result.IsObjectiveMet || len(result.Violations) > 0 || rate < minSearchRate {
+			return result, nil
+		}
+	}
+}
 
 // FindHighestRate runs trials, starting at config.Rate, to find the highest rate
 // that meets the latency objective, and returns that trial's report. It returns
@@ -46,7 +85,7 @@ type trialRunner func(rate float64) (*report.Report, error)
 
 func newTrialRunner(ctx context.Context, target *client.Target, config Config) trialRunner {
 	progress := config.Progress
-	config.Progress = io.Discard
+	config.Progress, config.StopsAtMiss = io.Discard, true
 	return func(rate float64) (*report.Report, error) {
 		config.Rate = rate
 		fmt.Fprintf(progress, "Trying %g checkouts/s for %v: ", rate, config.Duration)
@@ -59,7 +98,8 @@ func newTrialRunner(ctx context.Context, target *client.Target, config Config) t
 		if misses := result.ListMisses(); len(misses) > 0 {
 			fmt.Fprintf(progress, " by %d rows, first %s in %s with p99 %v ms", len(misses), misses[0].Operation, misses[0].Region, misses[0].P99)
 		}
-		fmt.Fprintf(progress, "; start delay p99 %v ms\n", result.StartDelayP99)
+		fmt.Fprintf(progress, "; %.0f s, server CPU %.2f ms, start delay p99 %v ms\n",
+			result.DurationSeconds, float64(result.ServerCPUPerCheckout), result.StartDelayP99)
 		return result, nil
 	}
 }

@@ -36,3 +36,14 @@ func TestOneDisturbedTrialDoesNotEndASearch(t *testing.T) {
 		}
 	}
 }
+
+func TestConfirmationReportsOnlyARateThatHeld(t *testing.T) {
+	const highestRate = 800
+	result, err := lowerRateUntilMet(1000, func(rate float64) (*report.Report, error) {
+		return &report.Report{OfferedRate: rate, IsObjectiveMet: rate <= highestRate}, nil
+	})
+	rate := result.GetRateAtObjective()
+	if err != nil || rate > highestRate || rate < highestRate/SearchPrecision {
+		t.Errorf("confirmed %g with error %v, expected a rate just below %d", rate, err, highestRate)
+	}
+}

@@ -19,12 +19,6 @@ const (
 	orderHistorySize       = 10
 	// The steps of a session are scheduled between one and two times this apart.
 	minThinkTime = 100 * time.Millisecond
-
-	addToCartSQL = `INSERT INTO cart_items (region, shopper_id, sku, quantity) VALUES ($1, $2, $3, $4)
-		ON CONFLICT (region, shopper_id, sku) DO UPDATE SET quantity = excluded.quantity, updated_at = now()`
-	viewCartSQL = `SELECT c.sku, c.quantity, p.price, p.price_version, p.name
-		FROM cart_items c JOIN products p ON p.sku = c.sku WHERE c.region = $1 AND c.shopper_id = $2 ORDER BY c.sku`
-	orderHistorySQL = `SELECT order_id, total, created_at FROM orders WHERE region = $1 AND shopper_id = $2 ORDER BY order_id DESC LIMIT 10`
 )
 
 type cartLine struct {
@@ -64,7 +58,7 @@ func (d *regionDriver) newCartLine(regionIndex, sku, quantity int) cartLine {
 func (d *regionDriver) runShopperSession(scheduled time.Duration, random *rand.Rand) {
 	shapeIndex := drawShapeIndex(random, d.config.ShapePercentages)
 	s := &session{
-		regionDriver: d, random: random, scheduled: scheduled, lines: d.drawCart(random, scheduled), shape: shapes[shapeIndex],
+		regionDriver: d, random: random, scheduled: scheduled, lines: d.drawCart(random, scheduled), shape: d.design.shapes[shapeIndex],
 		checkoutPool: d.writePool, checkoutSeries: d.localCheckouts[shapeIndex], soldOutSeries: d.soldOutCheckout,
 	}
 	if d.isMultiRegion() && random.Float64() < crossRegionProbability {
@@ -146,6 +140,8 @@ func (s *session) acquireShopper() {
 	}
 }
 
+func (s *session) getShopperKey() client.Key { return s.design.encodeShopper(s.shopperID) }
+
 // releaseShopper lets later sessions use the shopper if the cart is certainly empty.
 func (s *session) releaseShopper(order *checkout) {
 	if order.outcome == orderAcknowledged && !s.mayAddLater {
@@ -154,14 +150,14 @@ func (s *session) releaseShopper(order *checkout) {
 }
 
 func (s *session) addLine(conn *client.Conn, line cartLine) error {
-	result, err := conn.Query(addToCartSQL, s.name, s.shopperID, line.sku, line.quantity)
+	result, err := conn.Query(s.design.addToCartSQL, s.name, s.getShopperKey(), s.design.encodeSKU(line.sku), line.quantity)
 	s.mayAddLater = s.mayAddLater || client.ClassifyError(err) == client.Unknown
 	return requireAffectedCount(conn, result, err, 1)
 }
 
 func (s *session) readCart(conn *client.Conn) error {
 	s.loadVersionFloors()
-	result, err := conn.Query(viewCartSQL, s.name, s.shopperID)
+	result, err := conn.Query(s.design.viewCartSQL, s.name, s.getShopperKey())
 	if err != nil {
 		return err
 	}
@@ -178,7 +174,7 @@ func (s *session) loadVersionFloors() {
 func (s *session) checkCart(conn *client.Conn, result *client.Result, isDetailCorrect func(row, sku int) bool) error {
 	for row := range s.lines {
 		line := &s.lines[row]
-		if result.RowCount != len(s.lines) || result.Int(row, 0) != line.sku || result.Int(row, 1) != line.quantity || !isDetailCorrect(row, line.sku) {
+		if result.RowCount != len(s.lines) || s.design.decodeSKU(result, row, 0) != line.sku || result.Int(row, 1) != line.quantity || !isDetailCorrect(row, line.sku) {
 			return newResultError(conn, result, "the %d lines of shopper %d, with %d units of product %d", len(s.lines), s.shopperID, line.quantity, line.sku)
 		}
 		line.price, line.priceVersion = result.Cents(row, 2), result.Int(row, 3)
@@ -189,7 +185,7 @@ func (s *session) checkCart(conn *client.Conn, result *client.Result, isDetailCo
 
 // readHistory verifies that the shopper's history starts with the order if and only if it was committed.
 func (c *checkout) readHistory(conn *client.Conn) error {
-	result, err := conn.Query(orderHistorySQL, c.name, c.shopperID)
+	result, err := conn.Query(c.design.orderHistorySQL, c.name, c.getShopperKey())
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,8 @@ const (
 	insertOrderSQL = `INSERT INTO orders (region, shopper_id, order_id, total) VALUES ($1, $2, $3, $4)`
 	emptyCartSQL   = `DELETE FROM cart_items WHERE region = $1 AND shopper_id = $2`
 
+	lockStockSQL         = `SELECT available FROM stock WHERE region = $1 AND sku = $2 FOR UPDATE`
+	setStockSQL          = `UPDATE stock SET available = $3 WHERE region = $1 AND sku = $2`
 	reserveReturningSQL  = reserveSQL + ` RETURNING available`
 	reserveOtherGuardSQL = `UPDATE stock SET available = available - $3 WHERE region = $1 AND sku = $2 AND 0 <= available - $3`
 	// The line with SKU $4 is reserved in region $5. The CHECK constraint on stock reports "sold out".
@@ -51,11 +53,6 @@ var insertLinesSQL = func() (statements [maxLineCount]string) {
 	return statements
 }()
 
-// listCheckoutStatements returns the statements of the default shape.
-func listCheckoutStatements() []string {
-	return append([]string{beginSQL, priceCartSQL, reserveSQL, insertOrderSQL, emptyCartSQL, commitSQL}, insertLinesSQL[:]...)
-}
-
 // shape is one way in which applications write the same checkout.
 type shape struct {
 	name string
@@ -67,7 +64,7 @@ type shape struct {
 	hasLiterals bool
 }
 
-// shapes starts with the default shape.
+// shapes are those of standardDesign, the default first.
 var shapes = []shape{
 	{name: "interactive", run: (*checkout).runInteractive, reserveSQL: reserveSQL},
 	{name: "pipelined", run: (*checkout).runPipelined},
@@ -203,13 +200,18 @@ func (c *checkout) runPipelined(conn *client.Conn) error {
 	return c.commit(conn)
 }
 
-func (c *checkout) runSingleStatement(conn *client.Conn) error {
-	remote := cartLine{stockRegion: c.name}
+// findRemoteLine returns the line that another region supplies, or else a local line without a product.
+func (c *checkout) findRemoteLine() cartLine {
 	for _, line := range c.lines {
 		if line.stockRegion != c.name {
-			remote = line
+			return line
 		}
 	}
+	return cartLine{stockRegion: c.name}
+}
+
+func (c *checkout) runSingleStatement(conn *client.Conn) error {
+	remote := c.findRemoteLine()
 	c.beginCommit()
 	result, err := conn.Query(singleStatementSQL, c.name, c.shopperID, c.orderID, remote.sku, remote.stockRegion)
 	if client.GetSQLState(err) == pgerrcode.CheckViolation {
