@@ -65,6 +65,9 @@ type TxnOptions struct {
 	CommitsDirectly bool
 	// ProcessID names the client's session in each Lock of the transaction.
 	ProcessID int32
+	// OnDecided, unless nil, is called if Commit has a durable commit in the global log and only waits
+	// for its timestamp to settle (S10). Conflicting commits already fail, but reads may miss the writes.
+	OnDecided func()
 }
 
 // StatementOptions apply until the next BeginStatement.
@@ -138,6 +141,9 @@ type Txn interface {
 	// FixSnapshot waits at most the clock bound, after which no unlocked read moves the snapshot.
 	// Call it before the client sees a part of an unfinished statement's output.
 	FixSnapshot(ctx context.Context) error
+	// RefreshSnapshot, at the start of a statement, makes later reads see every commit that has been
+	// acknowledged so far. It fails with 40001 if an earlier read has changed.
+	RefreshSnapshot(ctx context.Context) error
 	// ReadTimestamp returns the snapshot. If that moves later in the statement, it restarts.
 	ReadTimestamp() hlc.Timestamp
 	// Stats describes the work since BeginStatement. It is also valid after Commit.

@@ -28,3 +28,20 @@ func TestScriptsMatchPostgreSQL(t *testing.T) {
 		runScript(t, path, connection)
 	})
 }
+
+func TestTableLockConflictsMatchPostgreSQL(t *testing.T) {
+	server, err := postgres.Start(t.Context(), postgres.Config{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Stop()
+	var connections [2]*pgx.Conn
+	for i := range connections {
+		connections[i], err = pgx.Connect(t.Context(), server.URL)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer connections[i].Close(t.Context())
+	}
+	checkTableLockConflicts(t, connections[0], connections[1])
+}

@@ -88,6 +88,11 @@ func (s *Session) runCopyFrom(st *step, node *pg_query.CopyStmt) (completion, er
 	if err != nil {
 		return completion{}, err
 	}
+	tableLocks := s.newTableLockSet()
+	tableLocks.addWrite(load.relation, schema.Insert)
+	if err := s.useTables(tableLocks.locks); err != nil {
+		return completion{}, err
+	}
 	if st.copyIn == nil {
 		source, err := s.client.StartCopyIn(load.options.Format == copyformat.Binary, len(load.ordinals))
 		if err != nil {

@@ -28,6 +28,7 @@ import (
 	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/sessionlock"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/transport"
 )
@@ -67,6 +68,7 @@ type Engine struct {
 	catalogs        schema.Cache
 	schemaChanges   *ddl.Manager
 	sequences       *table.Sequences
+	locks           *sessionlock.Manager
 	statements      statementCache
 	statistics      statisticsTable
 	admission       *admission.Controller
@@ -94,6 +96,10 @@ func NewEngine(config Config) *Engine {
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.schemaChanges = ddl.NewManager(config.Store, &e.catalogs, config.Logger)
 	e.sequences = table.NewSequences(config.Store)
+	e.locks = sessionlock.NewManager(e.ctx, sessionlock.Config{
+		Store: config.Store, Logger: config.Logger, NodeID: config.NodeID,
+		Transport: config.Transport, ListPeers: config.ListPeers, FindNode: getSessionNode,
+	})
 	e.metrics, e.statements.trees = newMetrics(e), new(treeBudget)
 	e.forwardedQueries = map[*Session]int32{}
 	e.sideSessions.New = func() any { return config.Store.NewSession() }
@@ -151,6 +157,8 @@ func (e *Engine) readCatalog(ctx context.Context, options kv.StatementOptions) (
 	})
 	return catalog, err
 }
+
+func getSessionNode(pid int32) kv.NodeID { return kv.NodeID(uint32(pid) >> sessionNumberBits) }
 
 // addSession assigns session a free process ID.
 func (e *Engine) addSession(session *Session) {

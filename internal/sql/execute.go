@@ -248,6 +248,9 @@ func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]t
 	if p.plan.HasLockingClause && !st.isAlone {
 		s.execution.Txn.RequireLocks()
 	}
+	if err := s.useTables(p.plan.tableLocks); err != nil {
+		return nil, err
+	}
 	return values, p.checkResultType()
 }
 
@@ -271,7 +274,7 @@ func (s *Session) runPlanLocally(st *step, p *prepared, values []types.Value) (o
 	if isStale {
 		outcome.staleTimestamp = s.execution.Txn.ReadTimestamp()
 	}
-	if s.work.tookAdvisoryLock {
+	if s.transaction.isSnapshotOutdated {
 		s.renewUnusedSnapshot()
 	}
 	return outcome, err
@@ -313,6 +316,12 @@ func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness t
 	t.statementOptions, t.countedRoundTrips = s.getStatementOptions(staleness), 0
 	t.hasAccessedTables = t.hasAccessedTables || writes
 	s.execution.Txn.BeginStatement(t.statementOptions)
+	if t.isSnapshotOutdated {
+		if err := s.execution.Txn.RefreshSnapshot(s.execution.Ctx); err != nil {
+			return err
+		}
+		t.isSnapshotOutdated = false
+	}
 	catalog, err := s.engine.catalogs.GetCatalog(s.execution.Ctx, s.execution.Txn)
 	if err != nil {
 		return err

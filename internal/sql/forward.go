@@ -14,6 +14,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/sessionlock"
 	"regionsql/internal/sql/types"
 )
 
@@ -200,7 +201,7 @@ func (p *proxy) Retract(offset int64) []byte {
 func (e *Engine) newProxySession() *Session {
 	client := new(proxy)
 	s := e.newSession(client)
-	s.proxy, s.database = client, &client.database
+	s.proxy, s.database, s.locks = client, &client.database, new(sessionlock.Holder)
 	return s
 }
 

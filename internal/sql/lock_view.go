@@ -2,6 +2,7 @@ package sql
 
 import (
 	"regionsql/internal/kv"
+	"regionsql/internal/sql/sessionlock"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
 )
@@ -32,9 +33,9 @@ func getLockModeName(isExclusive bool) string {
 
 // listLocks returns the advisory and table locks of this node, and the row locks of all nodes.
 func (s *Session) listLocks() (rows [][]types.Value) {
-	for _, other := range s.engine.listSessions() {
-		for _, lock := range other.listHeldLocks() {
-			rows = append(rows, other.describeAdvisoryLock(lock).listValues())
+	for _, holder := range s.engine.locks.ListHolders() {
+		for _, lock := range holder.ListLocks() {
+			rows = append(rows, describeSessionLock(holder, lock).listValues())
 		}
 	}
 	if lister, ok := s.engine.config.Store.(kv.LockLister); ok {
@@ -46,24 +47,16 @@ func (s *Session) listLocks() (rows [][]types.Value) {
 	return rows
 }
 
-// listHeldLocks may be called from any goroutine.
-func (s *Session) listHeldLocks() (locks []lockMode) {
-	s.activity.mutex.Lock()
-	defer s.activity.mutex.Unlock()
-	if s.advisoryLocks != nil {
-		locks, _ = s.advisoryLocks.listHolds()
-	}
-	return locks
-}
-
-func (s *Session) describeAdvisoryLock(lock lockMode) lockRow {
-	row := lockRow{mode: getLockModeName(!lock.isShared), database: types.NewInt(int64(s.database.OID)), pid: types.NewInt(int64(s.pid))}
-	if lock.space == tableLockSpace {
-		row.lockType, row.relation = "relation", types.NewInt(lock.key)
+func describeSessionLock(holder *sessionlock.Holder, lock sessionlock.Status) lockRow {
+	row := lockRow{mode: lock.Mode.String()}
+	row.database, row.pid = types.NewInt(int64(holder.Database)), types.NewInt(int64(holder.PID))
+	row.waitStart = newOptionalTimestamp(lock.WaitStart)
+	if lock.Space == sessionlock.TableSpace {
+		row.lockType, row.relation = "relation", types.NewInt(lock.Key)
 		return row
 	}
-	row.lockType, row.keySpace = "advisory", types.NewInt(int64(lock.space))
-	row.classID, row.objectID = types.NewInt(int64(uint32(lock.key>>32))), types.NewInt(int64(uint32(lock.key)))
+	row.lockType, row.keySpace = "advisory", types.NewInt(int64(lock.Space))
+	row.classID, row.objectID = types.NewInt(int64(uint32(lock.Key>>32))), types.NewInt(int64(uint32(lock.Key)))
 	return row
 }
 

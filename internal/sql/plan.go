@@ -12,6 +12,7 @@ import (
 	"regionsql/internal/sql/pgcatalog"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/sessionlock"
 	"regionsql/internal/sql/types"
 )
 
@@ -33,6 +34,7 @@ type compiledPlan struct {
 	denial error
 	// needsLiterals is set if the planner may match the statement's constants against an index.
 	needsLiterals bool
+	tableLocks    []sessionlock.Lock
 }
 
 func (s *Session) getPlanKey() planKey {
@@ -53,6 +55,7 @@ func (s *Session) compilePlan(node *pg_query.Node, source string, declaredTypes 
 		return nil, err
 	}
 	result := &compiledPlan{Statement: compiled, key: s.getPlanKey(), declaredTypes: slices.Clone(declaredTypes)}
+	result.tableLocks = s.listPlanLocks(compiled)
 	for _, access := range compiled.Accesses {
 		role := result.key.user
 		if access.View != nil {

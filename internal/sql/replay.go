@@ -2,12 +2,14 @@ package sql
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/sessionlock"
 	"regionsql/internal/sql/types"
 )
 
@@ -106,7 +108,7 @@ func (s *Session) recordStep(st *step) {
 // its results. The messages between the outputs of the steps, such as BindComplete, are kept.
 func (s *Session) replaySteps(failed *step, conflict error) error {
 	l := &s.replay
-	if l.isBroken || failed.isIrreversible {
+	if !s.canReplay(failed, conflict) {
 		return conflict
 	}
 	start := failed.start
@@ -122,7 +124,7 @@ func (s *Session) replaySteps(failed *step, conflict error) error {
 		separators[i] = output[l.steps[i].end-start : end-start]
 	}
 	err := conflict
-	for attempt := 0; attempt < maxReplays && pgerror.IsRetryable(err) && !l.isBroken && !failed.isIrreversible && s.isUnseen(start); attempt++ {
+	for attempt := 0; attempt < maxReplays && s.canReplay(failed, err) && s.isUnseen(start); attempt++ {
 		s.client.Retract(start)
 		s.discardTxn()
 		s.transaction.phase, s.transaction.savepoints = l.phase, l.savepoints
@@ -134,6 +136,11 @@ func (s *Session) replaySteps(failed *step, conflict error) error {
 		}
 	}
 	return err
+}
+
+func (s *Session) canReplay(failed *step, err error) bool {
+	isResolvable := pgerror.IsRetryable(err) && !errors.Is(err, sessionlock.ErrDeadlock)
+	return isResolvable && !s.replay.isBroken && !failed.isIrreversible
 }
 
 func (s *Session) attemptSteps(separators [][]byte, last *step) error {

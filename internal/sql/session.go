@@ -16,6 +16,7 @@ import (
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/pgcatalog"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/sessionlock"
 	"regionsql/internal/sql/types"
 )
 
@@ -68,7 +69,8 @@ type Session struct {
 
 	lastReadTimestamp hlc.Timestamp
 	sequences         sessionSequences
-	advisoryLocks     *advisoryLocks
+	// locks stays empty in a session that runs forwarded statements.
+	locks *sessionlock.Holder
 	// proxy is set in a session that runs forwarded statements.
 	proxy *proxy
 
@@ -100,9 +102,7 @@ func (s *Session) Close() {
 	s.rollBackTransaction()
 	s.markIdle()
 	s.stopTimer()
-	if s.advisoryLocks != nil {
-		s.advisoryLocks.close()
-	}
+	s.locks.Close()
 	s.engine.removeSession(s)
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/schema"
@@ -55,7 +54,7 @@ func (e *Engine) CancelRequest(pid int32, key []byte) {
 }
 
 func (e *Engine) sendSignal(ctx context.Context, message *signal) (signalOutcome, error) {
-	node := kv.NodeID(uint32(message.pid) >> sessionNumberBits)
+	node := getSessionNode(message.pid)
 	if outcome := e.applySignal(message); outcome != signalUnknownPID || e.config.Transport == nil || node == e.config.NodeID {
 		return outcome, nil
 	}

@@ -29,7 +29,6 @@ const (
 // statementWork is what one statement did, over all of its attempts.
 type statementWork struct {
 	rowCount, retryCount, roundTripCount int64
-	tookAdvisoryLock                     bool
 	endTime                              time.Time
 }
 

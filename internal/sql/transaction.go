@@ -42,6 +42,10 @@ type transaction struct {
 	// countedRoundTrips is the part of Txn.Stats that Session.work already includes.
 	countedRoundTrips int
 
+	// isSnapshotOutdated is set by an advisory or table lock: the next statement must see what the
+	// previous holder committed.
+	isSnapshotOutdated bool
+
 	// baseCatalog is the committed schema at the snapshot: it lacks the transaction's own changes.
 	baseCatalog      *schema.Catalog
 	hasChangedSchema bool
@@ -58,6 +62,8 @@ type savepoint struct {
 	name     string
 	position kv.Savepoint
 	state    restorableState
+	// lockCount is the number of advisory and table locks that the transaction held.
+	lockCount int
 }
 
 func (s *Session) getRestorableState() restorableState {
@@ -82,7 +88,7 @@ func (s *Session) beginTxn(options kv.TxnOptions) {
 	options.ReadOnly = options.ReadOnly || t.isReadOnly && len(t.savepoints) == 0
 	options.ProcessID, options.CommitsDirectly = s.pid, s.settings.commitsDirectly
 	s.execution.Txn = s.store.Begin(options)
-	t.countedRoundTrips, t.hasChangedSchema = 0, false
+	t.countedRoundTrips, t.hasChangedSchema, t.isSnapshotOutdated = 0, false, false
 	for i := range t.savepoints {
 		t.savepoints[i].position = s.execution.Txn.Savepoint()
 	}
@@ -97,8 +103,8 @@ func (s *Session) discardTxn() {
 	}
 }
 
-// renewUnusedSnapshot lets a transaction that began by waiting for an advisory or table lock see
-// what the previous holder committed.
+// renewUnusedSnapshot spares a transaction that began with an advisory lock the 40001 that a schema
+// change by the previous holder would cause.
 func (s *Session) renewUnusedSnapshot() {
 	if !s.transaction.hasAccessedTables && !s.transaction.hasSuspendedPortals {
 		s.discardTxn()
@@ -125,7 +131,7 @@ func (s *Session) commitTransaction() error {
 		if err := s.verifyDeferredKeys(noDeferral); err != nil {
 			return err
 		}
-		if err := s.advisoryLocks.checkLease(); err != nil {
+		if err := s.locks.CheckBeforeCommit(s.execution.Ctx, s.getStatementOptions(0)); err != nil {
 			return err
 		}
 		if s.proxy != nil {
@@ -162,9 +168,7 @@ func (s *Session) endTransaction(final *settings) {
 	s.setSettings(final, final)
 	s.transaction = transaction{phase: phaseIdle}
 	s.execution.TemporaryFiles.CloseAll()
-	if s.advisoryLocks != nil {
-		s.advisoryLocks.releaseTransactional()
-	}
+	s.locks.ReleaseAfter(0)
 }
 
 // Sync commits an implicit transaction.
@@ -186,10 +190,16 @@ func (s *Session) Fail(err error) {
 	s.engine.recordError(err, s.activity.query)
 	s.replay.reset(true)
 	s.stopTimer()
-	if t := &s.transaction; t.phase == phaseIdle || t.phase == phaseImplicit {
+	switch t := &s.transaction; {
+	case t.phase == phaseIdle || t.phase == phaseImplicit:
 		s.rollBackTransaction()
-	} else if t.phase = phaseFailed; len(t.savepoints) == 0 {
+	case len(t.savepoints) == 0:
+		t.phase = phaseFailed
 		s.discardTxn()
+		s.locks.ReleaseAfter(0)
+	default:
+		t.phase = phaseFailed
+		s.locks.ReleaseAfter(t.savepoints[len(t.savepoints)-1].lockCount)
 	}
 }
 
@@ -296,7 +306,7 @@ func (s *Session) defineSavepoint(name string) error {
 	} else if len(t.savepoints) == maxSavepoints {
 		return pgerror.New(pgerrcode.ProgramLimitExceeded, "a transaction may have at most %d savepoints", maxSavepoints)
 	}
-	defined := savepoint{name: name, state: s.getRestorableState()}
+	defined := savepoint{name: name, state: s.getRestorableState(), lockCount: s.locks.CountTransactionLocks()}
 	if s.execution.Txn != nil {
 		defined.position = s.execution.Txn.Savepoint()
 	}
@@ -348,6 +358,7 @@ func (s *Session) rollBackToSavepoint(name string) error {
 	if s.execution.Txn != nil {
 		s.execution.Txn.RollbackTo(target.position)
 	}
+	s.locks.ReleaseAfter(target.lockCount)
 	s.restoreState(target.state)
 	s.transaction.phase = phaseExplicit
 	return nil

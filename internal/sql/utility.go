@@ -119,11 +119,16 @@ func (s *Session) runSchemaChange(st *step, node *pg_query.Node) (completion, er
 			return completion{}, err
 		}
 	}
+	start := s.execution.Txn.Savepoint()
 	change, err := s.engine.schemaChanges.Execute(&ddl.Request{
 		Context: &s.execution, Environment: s.newEnvironment(st.prepared.statement.Source), Statement: node,
 		IsImplicit: st.isAlone, CheckSetting: s.checkStoredSetting, CheckSettingReset: s.checkStoredSettingReset,
 	})
 	if err != nil {
+		return completion{}, err
+	}
+	if err := s.useChangedTables(node, change.ChangedRelations); err != nil {
+		s.execution.Txn.RollbackTo(start) // The statement may restart.
 		return completion{}, err
 	}
 	s.transaction.hasChangedSchema = true
@@ -169,49 +174,4 @@ func (s *Session) runVacuum(_ *step, node *pg_query.VacuumStmt) (completion, err
 		return newCompletion("VACUUM"), nil
 	}
 	return newCompletion("ANALYZE"), nil
-}
-
-// The values of LockStmt.Mode that runLock distinguishes, in PostgreSQL's numbering.
-const (
-	accessShareLock  = 1
-	rowExclusiveLock = 3
-	shareLock        = 5
-)
-
-// runLock makes the modes above ROW EXCLUSIVE exclude each other. Other statements take no table
-// locks: serializability already orders the transaction with respect to them.
-func (s *Session) runLock(st *step, node *pg_query.LockStmt) (completion, error) {
-	if st.isAlone {
-		return completion{}, newNoBlockError("LOCK TABLE")
-	}
-	if err := s.refreshCatalog(0); err != nil {
-		return completion{}, err
-	}
-	for _, name := range node.Relations {
-		if err := s.lockTable(name.GetRangeVar(), node); err != nil {
-			return completion{}, err
-		}
-	}
-	return newCompletion("LOCK TABLE"), nil
-}
-
-func (s *Session) lockTable(name *pg_query.RangeVar, node *pg_query.LockStmt) error {
-	relation, err := s.resolveTable(name)
-	if err != nil {
-		return err
-	}
-	privileges := schema.Update | schema.Delete | schema.Truncate
-	if node.Mode == accessShareLock {
-		privileges |= schema.Select
-	} else if node.Mode == rowExclusiveLock {
-		privileges |= schema.Insert
-	}
-	if err := s.catalog.CheckPrivilege(s.settings.getUser(), relation, privileges); err != nil || node.Mode <= rowExclusiveLock {
-		return err
-	}
-	lock := lockMode{lockID{tableLockSpace, int64(relation.OID)}, node.Mode == shareLock}
-	if isLocked, err := s.acquireLock(s.execution.Ctx, lock, true, !node.Nowait); err != nil || isLocked {
-		return err
-	}
-	return pgerror.New(pgerrcode.LockNotAvailable, `could not obtain lock on relation "%s"`, relation.Name)
 }

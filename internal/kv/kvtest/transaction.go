@@ -340,6 +340,8 @@ func (t *transaction) RollbackTo(savepoint kv.Savepoint) {
 
 func (t *transaction) FixSnapshot(context.Context) error { return nil }
 
+func (t *transaction) RefreshSnapshot(context.Context) error { return t.advanceSnapshot() }
+
 func (t *transaction) ReadTimestamp() hlc.Timestamp {
 	t.getView(false)
 	return t.timestamp

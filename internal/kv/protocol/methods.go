@@ -79,6 +79,10 @@ const (
 	MethodSignal = firstSQLMethod + iota
 	// MethodListSessions returns the process IDs of a database's sessions.
 	MethodListSessions
+	// MethodListTableUsers takes a table lock and returns the sessions that it has to wait for.
+	MethodListTableUsers
+	// MethodGetLockWait takes a session and returns the sessions that it is waiting for.
+	MethodGetLockWait
 )
 
 // A range that reaches into the next one makes its difference negative, which does not compile.

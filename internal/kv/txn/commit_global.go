@@ -111,6 +111,9 @@ func (c *committer) finishGlobalCommit(request *protocol.CommitRequest, decision
 		return slices.ContainsFunc(request.Participants, func(named protocol.Participant) bool { return named.Group == group })
 	})
 	c.lastRound++
+	if isKnown && c.options.OnDecided != nil {
+		c.options.OnDecided()
+	}
 	if !isKnown || c.gateway.awaitSettled(c.gateway.ctx, decision.Response.Timestamp) != nil {
 		return 0, c.gateway.router.NewUnknownOutcomeError(kv.GlobalHome)
 	}

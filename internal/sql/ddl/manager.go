@@ -64,6 +64,8 @@ type Request struct {
 type Result struct {
 	Tag     string
 	Notices []*pgerror.Error
+	// ChangedRelations existed before the statement, which altered or dropped them.
+	ChangedRelations []schema.OID
 	// Job, unless nil, completes the statement. The caller commits and then runs it.
 	Job *Job
 }

@@ -113,6 +113,8 @@ func (s *statement) checkNoChangeInProgress() {
 
 func (s *statement) save() {
 	s.ensurePartitions()
+	isNew := func(oid schema.OID) bool { return s.base.GetTable(oid) == nil }
+	s.result.ChangedRelations = slices.DeleteFunc(s.editor.ListChanged(), isNew)
 	pgerror.Raise(s.manager.saveEdits(s.Context.Txn, s.base, s.editor))
 }
 

@@ -1,0 +1,26 @@
+package txn
+
+import "context"
+
+// RefreshSnapshot implements kv.Txn.
+func (t *transaction) RefreshSnapshot(ctx context.Context) error {
+	if t.failure != nil || t.isStale() {
+		return t.failure // The first fresh read takes a new snapshot.
+	}
+	clock := t.gateway.host.Clock
+	target := clock.Now()
+	limit := max(target, clock.GetUncertaintyLimit())
+	if err := clock.Check(); err != nil {
+		return err
+	}
+	// S5 applies anew: a write that was prepared after the earlier contacts can now be uncertain.
+	t.uncertaintyLimit, t.contacts = limit, t.contacts[:0]
+	t.pins[uncertaintyLimitPin].Store(int64(limit))
+	if t.isSnapshotFixed {
+		target = limit
+	}
+	if target <= t.snapshot {
+		return nil
+	}
+	return t.moveSnapshot(ctx, target)
+}

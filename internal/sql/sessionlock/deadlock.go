@@ -1,0 +1,222 @@
+package sessionlock
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/transport"
+)
+
+const (
+	// pollInterval is how often a waiter tries again. Finding a lock held is a local read.
+	pollInterval = 25 * time.Millisecond
+	// deadlockCheckInterval is PostgreSQL's default deadlock_timeout.
+	deadlockCheckInterval = time.Second
+)
+
+var (
+	// ErrNotAvailable answers a request with Options.NoWait.
+	ErrNotAvailable = pgerror.New(pgerrcode.LockNotAvailable, "could not obtain lock")
+	// ErrDeadlock means that another session waits for an advisory or table lock of this one. A server-side
+	// retry keeps those, and so cannot help. It does resolve any other 40P01, by releasing the row locks.
+	ErrDeadlock = pgerror.New(pgerrcode.DeadlockDetected, "deadlock detected")
+
+	errRowDeadlock = pgerror.New(pgerrcode.DeadlockDetected, "deadlock detected")
+	errLockTimeout = pgerror.New(pgerrcode.LockNotAvailable, "canceling statement due to lock timeout")
+)
+
+// wait describes what a session is waiting for.
+type wait struct {
+	// lock is not sent to other nodes.
+	lock Lock
+	// start is zero if the session is not waiting.
+	start    hlc.Timestamp
+	blockers []owner
+	// isForRow is set if the session runs a long statement, which can only be waiting for a row lock.
+	isForRow bool
+}
+
+func (w *wait) Code(c *codec.Codec) {
+	codec.Int(c, &w.start)
+	codec.Slice(c, &w.blockers, codec.Uint)
+	codec.Bool(c, &w.isForRow)
+}
+
+func (h *Holder) setWait(current wait) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.wait = current
+}
+
+// waitUntilUnblocked repeats attempt until it returns no blockers.
+func (h *Holder) waitUntilUnblocked(ctx context.Context, lock Lock, options Options, attempt func() ([]owner, error)) error {
+	defer h.setWait(wait{})
+	start := time.Now()
+	checkTime := start
+	for {
+		blockers, err := attempt()
+		switch {
+		case err != nil || len(blockers) == 0:
+			return err
+		case options.NoWait:
+			return ErrNotAvailable
+		case options.LockTimeout > 0 && time.Since(start) >= options.LockTimeout:
+			return errLockTimeout
+		}
+		h.setWait(wait{lock: lock, start: hlc.Timestamp(start.UnixNano()), blockers: blockers})
+		if time.Since(checkTime) >= deadlockCheckInterval {
+			isUnblocked, err := h.checkDeadlock(ctx, attempt)
+			if isUnblocked || err != nil {
+				return err
+			}
+			checkTime = time.Now()
+		}
+		if err := ctxtime.Sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// checkDeadlock returns 40P01 if the session is the victim of a deadlock. The waits of a cycle are read at
+// different times, so it counts only if the same waits, this session's included, are found a second time.
+func (h *Holder) checkDeadlock(ctx context.Context, attempt func() ([]owner, error)) (isUnblocked bool, err error) {
+	cycle := h.findCycle(ctx, time.Now().Add(-deadlockCheckInterval))
+	if cycle == nil {
+		return false, nil
+	}
+	blockers, err := attempt()
+	if err != nil || !slices.Contains(blockers, cycle[0].blocker) {
+		return len(blockers) == 0, err
+	}
+	switch {
+	case !slices.Equal(cycle, h.findCycle(ctx, time.Now())):
+		return false, nil
+	case cycle[len(cycle)-1].isForRow:
+		return false, errRowDeadlock
+	}
+	return false, ErrDeadlock
+}
+
+// edge is one wait within a cycle.
+type edge struct {
+	blocker  owner
+	start    hlc.Timestamp
+	isForRow bool
+}
+
+// findCycle returns a path of waits from this session back to it, or nil. It does not pass through a session
+// that began to wait for an advisory or table lock later, so only the latest waiter of a cycle finds it.
+// Row locks are as of notBefore or later.
+func (h *Holder) findCycle(ctx context.Context, notBefore time.Time) []edge {
+	isVisited := map[int32]bool{}
+	var search func(current wait) []edge
+	search = func(current wait) []edge {
+		for _, blocker := range slices.Sorted(slices.Values(current.blockers)) {
+			path := []edge{{blocker, current.start, current.isForRow}}
+			if blocker.matches(h.store.owner) {
+				return path
+			}
+			if isVisited[blocker.getPID()] {
+				continue
+			}
+			isVisited[blocker.getPID()] = true
+			next := h.manager.fetchWait(ctx, blocker, notBefore)
+			isLater := cmp.Or(cmp.Compare(next.start, h.wait.start), cmp.Compare(blocker.getPID(), h.PID)) > 0
+			if isLater && !next.isForRow {
+				continue
+			}
+			if rest := search(next); rest != nil {
+				return append(path, rest...)
+			}
+		}
+		return nil
+	}
+	return search(h.wait)
+}
+
+// fetchWait returns the wait of a session on any node. One that cannot be reached counts as not waiting.
+func (m *Manager) fetchWait(ctx context.Context, session owner, notBefore time.Time) (current wait) {
+	if node := m.config.FindNode(session.getPID()); m.isLocal(node) {
+		current = m.getLocalWait(session)
+	} else if err := m.callNode(ctx, node, protocol.MethodGetLockWait, &session, &current); err != nil {
+		return wait{}
+	}
+	if current.isForRow {
+		return findRowWait(m.listRowLocks(ctx, notBefore), session.getPID())
+	}
+	return current
+}
+
+func (m *Manager) getLocalWait(session owner) wait {
+	h := m.findHolder(session.getPID())
+	if h == nil || !session.matches(h.store.owner) {
+		return wait{}
+	}
+	h.mutex.Lock()
+	current := h.wait
+	h.mutex.Unlock()
+	current.isForRow = current.start == 0 && h.session.IsActiveSince(time.Now().Add(-deadlockCheckInterval/2))
+	return current
+}
+
+func (m *Manager) serveGetWait(request transport.Request) {
+	var session owner
+	var current wait
+	if err := codec.Decode(request.Payload, &session); err == nil {
+		current = m.getLocalWait(session)
+	}
+	request.Reply(codec.Append(nil, &current))
+}
+
+// rowLocks is an immutable list of the cluster's row locks, which the node's waiters share.
+type rowLocks struct {
+	locks    []kv.Lock
+	readTime time.Time
+}
+
+func (m *Manager) listRowLocks(ctx context.Context, notBefore time.Time) []kv.Lock {
+	lister, ok := m.config.Store.(kv.LockLister)
+	if !ok {
+		return nil
+	}
+	listed := m.rowLocks.Load()
+	if listed == nil || !listed.readTime.After(notBefore) {
+		listed = &rowLocks{readTime: time.Now()}
+		listed.locks = lister.ListLocks(ctx)
+		m.rowLocks.Store(listed)
+	}
+	return listed.locks
+}
+
+// findRowWait returns the wait of session pid for the holders of a row lock, and for the waiters ahead of it.
+func findRowWait(locks []kv.Lock, pid int32) wait {
+	found := wait{isForRow: true}
+	for _, awaited := range locks {
+		if awaited.ProcessID != pid || awaited.WaitStart == 0 {
+			continue
+		}
+		found.start = max(found.start, awaited.WaitStart)
+		for _, other := range locks {
+			isAhead := other.ProcessID != pid && other.WaitStart < awaited.WaitStart
+			if isAhead && mayConflict(awaited, other) {
+				found.blockers = append(found.blockers, owner(other.ProcessID))
+			}
+		}
+	}
+	return found
+}
+
+func mayConflict(a, b kv.Lock) bool {
+	isShared := func(lock kv.Lock) bool { return !lock.IsExclusive && !lock.IsEscrow }
+	return a.Span.Overlaps(b.Span) && !(isShared(a) && isShared(b))
+}

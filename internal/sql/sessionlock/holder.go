@@ -1,0 +1,306 @@
+package sessionlock
+
+import (
+	"context"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/schema"
+)
+
+// maxGrants bounds the distinct advisory locks and strong table locks of one session.
+const maxGrants = 1000
+
+var errLeaseLost = pgerror.New(pgerror.RegionUnavailable,
+	"terminating connection because its advisory or table locks could not be renewed in the global log")
+
+// owner is a session's process ID in the low half. The high half is random and not zero, because
+// process IDs repeat after a restart, or zero where only the process ID is known.
+type owner uint64
+
+func (o owner) getPID() int32 { return int32(o) }
+
+func (o owner) matches(actual owner) bool { return o == actual || o == owner(actual.getPID()) }
+
+func (o *owner) Code(c *codec.Codec) { codec.Uint(c, o) }
+
+// Session is what a Holder needs of its session. Any goroutine may call it.
+type Session interface {
+	Terminate(cause error)
+	// IsActiveSince reports whether a statement that began before start is still running.
+	IsActiveSince(start time.Time) bool
+}
+
+// Options say how a request waits.
+type Options struct {
+	kv.StatementOptions
+	// NoWait fails with ErrNotAvailable instead of waiting.
+	NoWait bool
+}
+
+// Holder is the locks of one session. Only that session's goroutine may call it, unless a method says otherwise.
+type Holder struct {
+	PID      int32
+	Database schema.OID
+
+	manager *Manager
+	session Session
+	store   grantStore
+	// stopRenewal stops the goroutine that renews the leases. It is nil while there are no grants.
+	stopRenewal func()
+
+	// Only the session's goroutine writes transactional and granted, so it reads them without the mutex.
+	mutex sync.Mutex
+	// transactional lists the locks of the open transaction in the order of their acquisition.
+	transactional []Lock
+	// candidate is the table lock that is about to join transactional unless a grant conflicts with it.
+	candidate Lock
+	// granted maps each lock that has a grant to the number of its session-level acquisitions. A lock
+	// whose number is zero is in transactional.
+	granted map[Lock]int
+	// validUntil is when the session must stop relying on its grants, unless they are renewed.
+	validUntil time.Time
+	wait       wait
+}
+
+// NewHolder registers a session. The holder must be closed.
+func (m *Manager) NewHolder(session Session, pid int32, database schema.OID) *Holder {
+	id := owner(1+rand.Uint64N(math.MaxUint32))<<32 | owner(pid)
+	h := &Holder{
+		PID: pid, Database: database, manager: m, session: session,
+		store: grantStore{manager: m, database: database, owner: id}, granted: map[Lock]int{},
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.holders[pid] = h
+	return h
+}
+
+// Close releases all locks.
+func (h *Holder) Close() {
+	h.ReleaseAfter(0)
+	h.ReleaseSessionLocks()
+	h.manager.mutex.Lock()
+	defer h.manager.mutex.Unlock()
+	delete(h.manager.holders, h.PID)
+}
+
+// AcquireForSession takes an advisory lock until as many calls of ReleaseSessionLock.
+func (h *Holder) AcquireForSession(ctx context.Context, lock Lock, options Options) error {
+	if err := h.obtainGrant(ctx, lock, options); err != nil {
+		return err
+	}
+	h.setSessionCount(lock, h.granted[lock]+1)
+	return nil
+}
+
+// AcquireForTransaction takes an advisory lock until ReleaseAfter.
+func (h *Holder) AcquireForTransaction(ctx context.Context, lock Lock, options Options) error {
+	if err := h.obtainGrant(ctx, lock, options); err != nil {
+		return err
+	}
+	if !h.HasTransactionLock(lock) {
+		h.setTransactional(append(h.transactional, lock))
+	}
+	return nil
+}
+
+// HasTransactionLock reports whether the open transaction holds lock.
+func (h *Holder) HasTransactionLock(lock Lock) bool { return slices.Contains(h.transactional, lock) }
+
+// CountTransactionLocks returns a position for ReleaseAfter.
+func (h *Holder) CountTransactionLocks() int { return len(h.transactional) }
+
+// ReleaseAfter releases the transaction's locks except for the first keptCount.
+func (h *Holder) ReleaseAfter(keptCount int) {
+	if keptCount < len(h.transactional) {
+		h.setTransactional(h.transactional[:keptCount])
+		h.revokeUnusedGrants()
+	}
+}
+
+// ReleaseSessionLock undoes one AcquireForSession, and reports whether there was one.
+func (h *Holder) ReleaseSessionLock(lock Lock) bool {
+	count := h.granted[lock]
+	if count > 0 {
+		h.setSessionCount(lock, count-1)
+		h.revokeUnusedGrants()
+	}
+	return count > 0
+}
+
+// ReleaseSessionLocks undoes every AcquireForSession.
+func (h *Holder) ReleaseSessionLocks() {
+	for lock := range h.granted {
+		h.setSessionCount(lock, 0)
+	}
+	h.revokeUnusedGrants()
+}
+
+// Status is a held or awaited lock.
+type Status struct {
+	Lock
+	// WaitStart is zero for a held lock.
+	WaitStart time.Time
+}
+
+// ListLocks returns the locks that have a grant, and the awaited one. Any goroutine may call it.
+func (h *Holder) ListLocks() (locks []Status) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	isWaiting := h.wait.start != 0
+	if isWaiting {
+		locks = append(locks, Status{h.wait.lock, h.wait.start.Time()})
+	}
+	for lock := range h.granted {
+		if !isWaiting || lock != h.wait.lock {
+			locks = append(locks, Status{Lock: lock})
+		}
+	}
+	return locks
+}
+
+func (h *Holder) setSessionCount(lock Lock, count int) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.granted[lock] = count
+}
+
+func (h *Holder) setTransactional(locks []Lock) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.transactional = locks
+}
+
+func (h *Holder) obtainGrant(ctx context.Context, lock Lock, options Options) error {
+	if _, isGranted := h.granted[lock]; isGranted {
+		return nil
+	}
+	if len(h.granted) == maxGrants {
+		return pgerror.New(pgerrcode.ProgramLimitExceeded,
+			"a session may hold at most %d advisory and table locks", maxGrants)
+	}
+	var attemptTime time.Time
+	err := h.waitUntilUnblocked(ctx, lock, options, func() ([]owner, error) {
+		attemptTime = time.Now()
+		return h.store.tryGrant(ctx, lock, h.listBlockers)
+	})
+	if err != nil {
+		return err
+	}
+	// A later grant outlasts validUntil of an earlier one.
+	if len(h.granted) == 0 {
+		h.extendValidity(attemptTime.Add(leaseValidity))
+		h.startRenewal()
+	}
+	h.setSessionCount(lock, 0)
+	return nil
+}
+
+// listBlockers returns the owners of those grants of lock's row for which lock has to wait.
+func (h *Holder) listBlockers(lock Lock, grants grantList) (blockers []owner) {
+	for _, g := range grants {
+		if g.owner == h.store.owner || !g.mode.conflictsWith(lock.Mode) {
+			continue
+		}
+		// As in PostgreSQL, a transaction goes ahead of a table locker that is waiting for it.
+		waitsForSelf := lock.Space == TableSpace && slices.ContainsFunc(h.transactional, Lock{lock.ID, g.mode}.conflictsWith)
+		if g.isFencing || !waitsForSelf {
+			blockers = append(blockers, g.owner)
+		}
+	}
+	return blockers
+}
+
+func (h *Holder) revokeUnusedGrants() {
+	if len(h.granted) == 0 {
+		return
+	}
+	var unused []Lock
+	for lock, sessionCount := range h.granted {
+		if sessionCount == 0 && !h.HasTransactionLock(lock) {
+			unused = append(unused, lock)
+		}
+	}
+	if len(unused) > 0 {
+		h.revokeGrants(unused)
+	}
+}
+
+func (h *Holder) revokeGrants(locks []Lock) {
+	h.mutex.Lock()
+	for _, lock := range locks {
+		delete(h.granted, lock)
+	}
+	h.mutex.Unlock()
+	if len(h.granted) == 0 {
+		h.stopRenewal()
+		h.stopRenewal = nil
+	}
+	h.store.revokeGrants(locks)
+}
+
+func (h *Holder) listGrants() (locks []Lock, validUntil time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.Collect(maps.Keys(h.granted)), h.validUntil
+}
+
+// CheckBeforeCommit returns an error if another session may have taken a lock of this one.
+func (h *Holder) CheckBeforeCommit(ctx context.Context, options kv.StatementOptions) error {
+	if err := h.checkFences(ctx, options); err != nil || len(h.granted) == 0 {
+		return err
+	}
+	return h.checkLease()
+}
+
+// checkLease ends the session if its grants may have expired, as after a pause of the process.
+func (h *Holder) checkLease() error {
+	if locks, validUntil := h.listGrants(); len(locks) > 0 && time.Now().After(validUntil) {
+		h.session.Terminate(errLeaseLost)
+		return errLeaseLost
+	}
+	return nil
+}
+
+func (h *Holder) startRenewal() {
+	ctx, cancel := context.WithCancel(h.manager.ctx)
+	var renewal sync.WaitGroup
+	renewal.Go(func() {
+		for ctxtime.Sleep(ctx, renewalInterval) == nil && h.checkLease() == nil {
+			h.renewLeases(ctx)
+		}
+	})
+	h.stopRenewal = func() {
+		cancel()
+		renewal.Wait()
+	}
+}
+
+func (h *Holder) renewLeases(ctx context.Context) {
+	// A grant that is in progress is not renewed, and began at most this much earlier.
+	start := time.Now().Add(-operationTimeout)
+	locks, _ := h.listGrants()
+	if err := h.store.renewGrants(ctx, locks); err != nil {
+		return
+	}
+	if err := h.checkLease(); err == nil {
+		h.extendValidity(start.Add(leaseValidity))
+	}
+}
+
+func (h *Holder) extendValidity(validUntil time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.validUntil = validUntil
+}

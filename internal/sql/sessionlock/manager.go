@@ -1,0 +1,89 @@
+package sessionlock
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/transport"
+)
+
+// Config configures a Manager.
+type Config struct {
+	Store  kv.Store
+	Logger *slog.Logger
+	NodeID kv.NodeID
+	// Transport is nil if there are no other nodes.
+	Transport *transport.Transport
+	// ListPeers returns the other nodes of the cluster, and FindNode the node that runs a session.
+	ListPeers func() []kv.NodeID
+	FindNode  func(pid int32) kv.NodeID
+}
+
+// Manager holds the lock state of one node. It is safe for concurrent use.
+type Manager struct {
+	config Config
+	ctx    context.Context
+	// tableGrants is valid only while its generation is tableGeneration.
+	tableGrants     atomic.Pointer[tableGrants]
+	tableGeneration atomic.Uint64
+	rowLocks        atomic.Pointer[rowLocks]
+
+	mutex   sync.Mutex
+	holders map[int32]*Holder
+}
+
+// NewManager returns a manager whose work ends with ctx.
+func NewManager(ctx context.Context, config Config) *Manager {
+	m := &Manager{config: config, ctx: ctx, holders: map[int32]*Holder{}}
+	if config.Transport != nil {
+		config.Transport.Handle(protocol.MethodListTableUsers, m.serveListTableUsers)
+		config.Transport.Handle(protocol.MethodGetLockWait, m.serveGetWait)
+	}
+	return m
+}
+
+// ListHolders returns the holders of all sessions of the node.
+func (m *Manager) ListHolders() []*Holder {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.Collect(maps.Values(m.holders))
+}
+
+func (m *Manager) findHolder(pid int32) *Holder {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.holders[pid]
+}
+
+func (m *Manager) listNodes() []kv.NodeID {
+	if m.config.Transport == nil {
+		return []kv.NodeID{m.config.NodeID}
+	}
+	return append(m.config.ListPeers(), m.config.NodeID)
+}
+
+func (m *Manager) isLocal(node kv.NodeID) bool {
+	return m.config.Transport == nil || node == m.config.NodeID
+}
+
+func (m *Manager) callNode(ctx context.Context, node kv.NodeID, method transport.Method,
+	request, response codec.Message) error {
+	ctx, cancel := context.WithTimeout(ctx, kv.MaxFailureDetectionTime)
+	defer cancel()
+	reply, err := m.config.Transport.Call(ctx, node, transport.Foreground, method, codec.Append(nil, request))
+	if err != nil {
+		return err
+	}
+	return codec.Decode(reply, response)
+}
+
+func (m *Manager) runTransaction(ctx context.Context, options kv.TxnOptions, body func(kv.Txn) error) error {
+	return kv.RunTransaction(ctx, m.config.Store.NewSession(), options, body)
+}

@@ -1,0 +1,191 @@
+package sql
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/sessionlock"
+)
+
+// tableLockSet collects the table locks that PostgreSQL takes for a statement.
+type tableLockSet struct {
+	catalog *schema.Catalog
+	locks   []sessionlock.Lock
+	// writes holds the commands that addWrite has followed for each table.
+	writes map[schema.OID]schema.Privileges
+}
+
+func (s *Session) newTableLockSet() *tableLockSet {
+	return &tableLockSet{catalog: s.catalog, writes: map[schema.OID]schema.Privileges{}}
+}
+
+func (l *tableLockSet) addLock(relation schema.OID, mode sessionlock.Mode) {
+	if lock := sessionlock.NewTableLock(relation, mode); !slices.Contains(l.locks, lock) {
+		l.locks = append(l.locks, lock)
+	}
+}
+
+// addWrite adds the locks of command, which is Insert, Update or Delete, with those of its foreign-key
+// checks and referential actions.
+func (l *tableLockSet) addWrite(relation *schema.Table, command schema.Privileges) {
+	if l.writes[relation.OID]&command != 0 {
+		return
+	}
+	l.writes[relation.OID] |= command
+	l.addLock(relation.OID, sessionlock.RowExclusive)
+	if command != schema.Delete {
+		for _, key := range relation.ListEnforcedForeignKeys() {
+			l.addLock(key.Parent, sessionlock.RowShare)
+		}
+	}
+	if command == schema.Insert {
+		return
+	}
+	for _, reference := range l.catalog.ListReferences(relation.OID) {
+		action := reference.ForeignKey.OnUpdate
+		if command == schema.Delete {
+			action = reference.ForeignKey.OnDelete
+		}
+		switch action {
+		case schema.Cascade:
+			l.addWrite(reference.Child, command)
+		case schema.SetNull, schema.SetDefault:
+			l.addWrite(reference.Child, schema.Update)
+		default:
+			l.addLock(reference.Child.OID, sessionlock.RowShare)
+		}
+	}
+}
+
+func (s *Session) listPlanLocks(compiled *exec.Statement) []sessionlock.Lock {
+	set := s.newTableLockSet()
+	for _, access := range compiled.Accesses {
+		switch command := schema.ParsePrivilege(access.Privilege); {
+		case command == schema.Select:
+		case len(compiled.Mutations) == 0 && compiled.Command == "SELECT":
+			set.addLock(access.Table.OID, sessionlock.RowShare)
+		default:
+			set.addWrite(access.Table, command)
+		}
+	}
+	// Any other mode implies ACCESS SHARE.
+	for _, access := range compiled.Accesses {
+		lock := sessionlock.NewTableLock(access.Table.OID, sessionlock.AccessShare)
+		if !slices.ContainsFunc(set.locks, func(other sessionlock.Lock) bool { return other.ID == lock.ID }) {
+			set.locks = append(set.locks, lock)
+		}
+	}
+	return set.locks
+}
+
+// useChangedTables is useTables for the relations that the schema change statement alters or drops.
+func (s *Session) useChangedTables(statement *pg_query.Node, relations []schema.OID) error {
+	mode := sessionlock.AccessExclusive
+	switch statement.Node.(type) {
+	case *pg_query.Node_GrantStmt:
+		return nil
+	case *pg_query.Node_CommentStmt:
+		mode = sessionlock.ShareUpdateExclusive
+	case *pg_query.Node_IndexStmt:
+		mode = sessionlock.Share
+	}
+	set := s.newTableLockSet()
+	for _, relation := range relations {
+		set.addLock(relation, mode)
+	}
+	return s.useTables(set.locks)
+}
+
+// useTables waits for every LOCK TABLE that conflicts with locks. After a wait the statement restarts, so
+// that it sees what the locker committed.
+func (s *Session) useTables(locks []sessionlock.Lock) error {
+	// The gateway holds the locks of a forwarded statement. A bounded-stale one must not need the global log.
+	if s.proxy != nil || s.transaction.statementOptions.MaxStaleness > 0 {
+		return nil
+	}
+	for _, lock := range locks {
+		hasWaited, err := s.locks.UseTable(s.execution.Ctx, lock, s.getLockOptions(false))
+		if err != nil {
+			return err
+		} else if hasWaited {
+			s.transaction.isSnapshotOutdated = true
+			return kv.ErrRestartStatement
+		}
+	}
+	return nil
+}
+
+func (s *Session) runLock(st *step, node *pg_query.LockStmt) (completion, error) {
+	if st.isAlone {
+		return completion{}, newNoBlockError("LOCK TABLE")
+	}
+	if err := s.refreshCatalog(0); err != nil {
+		return completion{}, err
+	}
+	for _, name := range node.Relations {
+		relation, err := s.resolveTable(name.GetRangeVar())
+		if err != nil {
+			return completion{}, err
+		} else if relation.Kind == schema.SequenceKind {
+			return completion{}, pgerror.New(pgerrcode.WrongObjectType, `cannot lock relation "%s"`, relation.Name)
+		}
+		if err := s.lockRelation(relation, s.settings.getUser(), node, map[schema.OID]bool{}); err != nil {
+			return completion{}, err
+		}
+	}
+	return newCompletion("LOCK TABLE"), nil
+}
+
+// lockRelation locks relation with the privileges of role, and for a view also the relations that it reads.
+func (s *Session) lockRelation(relation *schema.Table, role schema.OID, node *pg_query.LockStmt,
+	isVisited map[schema.OID]bool) error {
+	mode := sessionlock.ModesByStrength[node.Mode-1]
+	privileges := schema.Update | schema.Delete | schema.Truncate
+	switch mode {
+	case sessionlock.AccessShare:
+		privileges |= schema.Select
+	case sessionlock.RowExclusive:
+		privileges |= schema.Insert
+	}
+	if err := s.catalog.CheckPrivilege(role, relation, privileges); err != nil {
+		return err
+	}
+	if isVisited[relation.OID] {
+		return nil
+	}
+	isVisited[relation.OID] = true
+	err := s.acquireTableLock(sessionlock.NewTableLock(relation.OID, mode), s.getLockOptions(node.Nowait))
+	if errors.Is(err, sessionlock.ErrNotAvailable) {
+		return pgerror.New(pgerrcode.LockNotAvailable, `could not obtain lock on relation "%s"`, relation.Name)
+	} else if err != nil || relation.Kind != schema.ViewKind {
+		return err
+	}
+	for _, oid := range relation.Dependencies {
+		if source := s.catalog.GetTable(oid); source != nil && source.Kind != schema.SequenceKind {
+			if err := s.lockRelation(source, relation.Owner, node, isVisited); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Session) acquireTableLock(lock sessionlock.Lock, options sessionlock.Options) (err error) {
+	mayFollowHolder := true
+	if lock.Mode.IsWeak() {
+		mayFollowHolder, err = s.locks.UseTable(s.execution.Ctx, lock, options)
+	} else {
+		err = s.locks.LockTable(s.execution.Ctx, lock, options)
+	}
+	if err == nil && mayFollowHolder {
+		s.transaction.isSnapshotOutdated = true
+	}
+	return err
+}
