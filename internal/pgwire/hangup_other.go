@@ -2,7 +2,15 @@
 
 package pgwire
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 // hasHungUp needs POLLRDHUP. Without it a hang-up is noticed when the statement ends.
 func hasHungUp(net.Conn) bool { return false }
+
+// hasVanished needs TCP_INFO. Without it only keepalive probes find a client that has vanished.
+func hasVanished(net.Conn, time.Duration) bool { return false }
+
+func clearUserTimeout(net.Conn) {}

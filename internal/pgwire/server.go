@@ -31,9 +31,7 @@ const (
 	DefaultMaxHandshakes = 1024
 	// handshakeTimeout bounds the time from accept to the end of authentication.
 	handshakeTimeout = 30 * time.Second
-	// disconnectCheckInterval is how often the clients of long statements are checked for a hang-up.
-	disconnectCheckInterval = time.Second
-	acceptRetryDelay        = 50 * time.Millisecond
+	acceptRetryDelay = 50 * time.Millisecond
 )
 
 // Config configures a Server.
@@ -50,6 +48,8 @@ type Config struct {
 	MaxConnections int
 	// MaxHandshakes bounds the sockets beyond MaxConnections, which are logging in or cancelling.
 	MaxHandshakes int
+	// ClientTimeout is the silence of a client's TCP stack after which its session ends. The default is 30 s.
+	ClientTimeout time.Duration
 	Logger        *slog.Logger
 }
 
@@ -73,6 +73,7 @@ type Server struct {
 func NewServer(config Config) *Server {
 	config.MaxConnections = min(cmp.Or(config.MaxConnections, DefaultMaxConnections), sql.MaxSessions)
 	config.MaxHandshakes = cmp.Or(config.MaxHandshakes, DefaultMaxHandshakes)
+	config.ClientTimeout = cmp.Or(config.ClientTimeout, defaultClientTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.MockSecret = cmp.Or(config.MockSecret, rand.Text())
 	s := &Server{config: config, sessions: map[net.Conn]*sql.Session{}}
@@ -112,6 +113,7 @@ func (s *Server) startHandler(socket net.Conn) bool {
 	s.handlers.Go(func() {
 		defer socket.Close()
 		defer s.removeSocket(socket)
+		enableKeepAlive(socket, s.config.ClientTimeout)
 		newConnection(s, socket).serve()
 	})
 	return true
@@ -138,37 +140,6 @@ func (s *Server) removeSocket(socket net.Conn) {
 		s.sessionCount--
 	}
 	delete(s.sessions, socket)
-}
-
-// watchDisconnects ends the sessions whose client hung up during a long statement, such as a lock
-// wait. Their goroutines are not reading, and would keep their locks until the statement ends.
-func (s *Server) watchDisconnects() {
-	ticker := time.NewTicker(disconnectCheckInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-s.ctx.Done():
-			return
-		case now := <-ticker.C:
-			for socket, session := range s.listSessionsActiveSince(now.Add(-disconnectCheckInterval)) {
-				if inMemory, ok := socket.(interface{ HasPeerClosed() bool }); ok && inMemory.HasPeerClosed() || hasHungUp(socket) {
-					session.Terminate(pgerror.New(pgerrcode.ConnectionFailure, "connection to client lost"))
-				}
-			}
-		}
-	}
-}
-
-func (s *Server) listSessionsActiveSince(start time.Time) map[net.Conn]*sql.Session {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	active := map[net.Conn]*sql.Session{}
-	for socket, session := range s.sessions {
-		if session != nil && session.IsActiveSince(start) {
-			active[socket] = session
-		}
-	}
-	return active
 }
 
 // stopAccepting closes the listeners and the sockets without a session, and returns the sessions.
