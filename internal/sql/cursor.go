@@ -58,10 +58,19 @@ func (s *Session) openCursor(st *step, cursor *portal) error {
 		return err
 	}
 	cursor.prepared, p.returnsRows, p.columns = p, true, p.plan.Columns
+	switch {
+	case len(p.plan.Mutations) > 0:
+		return pgerror.Unsupported("DECLARE CURSOR with a data-modifying statement in WITH")
+	case p.plan.Writes && cursor.isHoldable:
+		return pgerror.Unsupported("DECLARE CURSOR WITH HOLD ... FOR UPDATE")
+	case p.plan.Writes:
+		cursor.result, err = s.startLockingCursor(p, values)
+		return err
+	}
 	if cursor.result, err = s.startPlan(p, values); err != nil {
 		return err
 	}
-	return s.suspendResult(&cursor.result, p.plan.Writes)
+	return s.suspendResult(&cursor.result, false)
 }
 
 func (s *Session) describeFetch(node *pg_query.FetchStmt) (Description, error) {
@@ -85,15 +94,18 @@ func (s *Session) runFetch(st *step, node *pg_query.FetchStmt) (outcome completi
 		return outcome, pgerror.Unsupported("FETCH of more rows than the limit of the Execute message")
 	}
 	st.isIrreversible = true
-	if s.resumeResult(&cursor.result); node.Ismove {
-		return skipRows(&cursor.result, node.HowMany)
+	rows, err := s.prepareFetch(&cursor.result, node.HowMany)
+	if err != nil {
+		return outcome, err
+	} else if node.Ismove {
+		return skipRows(rows, node.HowMany)
 	}
 	if st.describesRows {
 		st.formats = cursor.formats
 		s.client.WriteRowDescription(cursor.prepared.columns, st.formats)
 	}
 	outcome.command = "FETCH"
-	outcome.rowCount, err = s.sendRows(&cursor.result, st, node.HowMany)
+	outcome.rowCount, err = s.sendRows(rows, st, node.HowMany)
 	return outcome, err
 }
 

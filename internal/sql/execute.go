@@ -314,7 +314,10 @@ func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness t
 	s.collectRoundTrips()
 	t := &s.transaction
 	t.statementOptions, t.countedRoundTrips = s.getStatementOptions(staleness), 0
-	t.hasAccessedTables = t.hasAccessedTables || writes
+	if writes {
+		t.hasAccessedTables = true
+		t.writeCount++
+	}
 	s.execution.Txn.BeginStatement(t.statementOptions)
 	if t.isSnapshotOutdated {
 		if err := s.execution.Txn.RefreshSnapshot(s.execution.Ctx); err != nil {

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -31,6 +32,8 @@ type result struct {
 	options kv.StatementOptions
 	// rowCount is the count of the command tag. It is set when cursor ends.
 	rowCount int64
+	// locked is set for a FOR UPDATE cursor.
+	locked *lockedRows
 	// err is the failure that ended cursor.
 	err error
 }
@@ -123,6 +126,15 @@ func (s *Session) resumeResult(r *result) {
 	}
 }
 
+// prepareFetch returns the result from which to read the next count rows of r, which is suspended.
+func (s *Session) prepareFetch(r *result, count int64) (*result, error) {
+	if r.locked != nil {
+		return s.takeUnchangedRows(r, count)
+	}
+	s.resumeResult(r)
+	return r, nil
+}
+
 // sendRows writes the rows of r, at most maxRows of them if that is positive.
 func (s *Session) sendRows(r *result, st *step, maxRows int64) (rowCount int64, err error) {
 	for maxRows == 0 || rowCount < maxRows {
@@ -178,7 +190,10 @@ func (s *Session) resumePortal(st *step) (completion, error) {
 	if description, err := s.describeResult(st.prepared); err != nil || !description.ReturnsRows {
 		return completion{}, pgerror.New(pgerrcode.ObjectNotInPrerequisiteState, "the portal has completed and cannot be run again")
 	}
+	r, err := s.prepareFetch(r, cmp.Or(st.maxRows, math.MaxInt64))
+	if err != nil {
+		return completion{}, err
+	}
 	r.command = cmp.Or(r.command, "SELECT")
-	s.resumeResult(r)
 	return s.deliverResult(r, st)
 }

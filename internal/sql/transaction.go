@@ -42,6 +42,8 @@ type transaction struct {
 	// countedRoundTrips is the part of Txn.Stats that Session.work already includes.
 	countedRoundTrips int
 
+	// writeCount counts the statements that may have written.
+	writeCount int
 	// isSnapshotOutdated is set by an advisory or table lock: the next statement must see what the
 	// previous holder committed.
 	isSnapshotOutdated bool
