@@ -26,7 +26,8 @@ func newWorkloadCommand() *cobra.Command {
 	flags := new(workloadFlags)
 	initCommand := newCommandGroup("init", "Create and load a workload's tables", newShopInitCommand(flags), newHistoryInitCommand(flags))
 	runCommand := newCommandGroup("run", "Drive a workload and check every answer",
-		newShopRunCommand(flags), newFlashSaleRunCommand(flags), newRepriceRunCommand(flags), newHistoryRunCommand(flags))
+		newShopRunCommand(flags), newFlashSaleRunCommand(flags), newRepriceRunCommand(flags), newHistoryRunCommand(flags),
+		newSQLHistoryRunCommand(flags))
 	checkCommand := newCommandGroup("check", "Verify what earlier runs recorded", newShopCheckCommand(flags), newHistoryCheckCommand(flags))
 	for _, command := range []*cobra.Command{initCommand, runCommand, checkCommand} {
 		command.PersistentFlags().StringVar(&flags.clusterPath, "cluster", "", "path of the cluster's cluster.json")

@@ -96,7 +96,10 @@ func Run(ctx context.Context, config Config) (*history.History, error) {
 	}
 	// Any sooner, a bounded-stale query might rightly find that the tables do not exist.
 	r.err = ctxtime.Sleep(r.ctx, history.MaxStaleness)
-	r.injectFaultsUnderLoad(r.workload.Run)
+	var clients sync.WaitGroup
+	clients.Go(func() { r.workload.Run(r.ctx) })
+	r.injectFaults()
+	clients.Wait()
 	if err := cmp.Or(r.err, finishShop()); err != nil {
 		return nil, err
 	}
@@ -129,11 +132,9 @@ func prepareWorkload(ctx context.Context, config *Config) (*history.Workload, er
 	return history.Prepare(ctx, config.Target, config.Workload)
 }
 
-func (r *runner) injectFaultsUnderLoad(runClients func(context.Context)) {
+// injectFaults returns once the cluster has recovered from the last fault. After a failure it cancels the clients.
+func (r *runner) injectFaults() {
 	r.start = time.Now()
-	var clients sync.WaitGroup
-	defer clients.Wait()
-	clients.Go(func() { runClients(r.ctx) })
 	for r.waitForRecovery(); r.err == nil && r.getRemainingTime() > minRoundDuration; r.waitForRecovery() {
 		r.runRound()
 	}

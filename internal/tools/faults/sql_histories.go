@@ -31,7 +31,7 @@ func RunSQLHistories(ctx context.Context, config Config, concurrency int) (*sqlh
 	if err != nil {
 		return nil, err
 	}
-	r.injectFaultsUnderLoad(workload.Run)
+	workload.Run(r.ctx, r.injectFaults)
 	r.waitUntil("locks or pending writes remain", r.checkQuiescent)
 	if r.err != nil {
 		return nil, r.err

@@ -11,6 +11,7 @@ const (
 	notStrict       = "no serial order of the transactions that write agrees with real time"
 	notFresh        = "a transaction without writes saw no fresh, serializable snapshot"
 	notSerializable = "no serial order of all transactions exists in which reads of a row never go back in time"
+	noProgress      = "no client received an answer for a long time after the last fault"
 	unexpectedError = "unexpected error"
 )
 
@@ -40,6 +41,7 @@ func classifyTransactions(h *history) (writers, readers []*transaction) {
 		switch {
 		case t.mayHaveWritten():
 			writers = append(writers, t)
+		case t.mayBeStale():
 		case t.outcome == committed:
 			readers = append(readers, t)
 		default:
@@ -65,6 +67,13 @@ func (t *transaction) mayHaveWritten() bool {
 		}
 	}
 	return hasWrite && t.outcome != aborted
+}
+
+// mayBeStale reports whether t began with a bounded-stale read, and no fresh statement has succeeded since.
+func (t *transaction) mayBeStale() bool {
+	return t.steps[0].kind == staleRead && !slices.ContainsFunc(t.steps[1:], func(next step) bool {
+		return !next.isSavepointCommand() && next.hasSucceeded()
+	})
 }
 
 // extractSnapshotReads returns the part of an uncommitted transaction whose answers hold without a commit:
@@ -110,7 +119,7 @@ func isRereadBy(first, second *transaction) bool {
 		}
 	}
 	for _, next := range second.steps {
-		if next.readsWholeRows && next.observed != nil && !next.observed.hasFailed() {
+		if next.readsWholeRows && next.hasSucceeded() {
 			rereadRows |= next.rows
 		}
 	}

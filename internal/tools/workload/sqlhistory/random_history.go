@@ -16,6 +16,7 @@ const (
 	maxShapesPerTransaction = 4
 	// slowClientDelay exceeds the time after which a leader drops an idle escrow hold.
 	slowClientDelay = 5500 * time.Millisecond
+	maxStaleness    = time.Second
 	// firstNote exceeds every available count, which buildCopy also stores as a note.
 	firstNote = 100
 )
@@ -170,6 +171,9 @@ func (g *generator) drawWriter() *transaction {
 		shapeCount = pick(g.random, 1, 1, shapeCount)
 	}
 	id, hasSavepoint := g.drawRow(), false
+	if g.drawOneIn(12) {
+		g.appendStatement(addStalenessBound(g.buildSelect(g.selectByKey(g.drawRow(), wholeKey), g.drawProjection())))
+	}
 	for range shapeCount {
 		if sentAs != implicit && g.drawOneIn(g.savepointOdds) {
 			g.appendStatement(savepointStatement)

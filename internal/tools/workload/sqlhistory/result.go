@@ -7,7 +7,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgerrcode"
 
@@ -29,9 +28,6 @@ type Result struct {
 	// OperationCount is the number of schema changes, range splits and range moves that succeeded.
 	OperationCount int              `json:"operation_count"`
 	Violations     []report.Finding `json:"violations"`
-	// LongestWait is the longest time that a transaction sent at once took, and Slowest describes that one.
-	LongestWait time.Duration `json:"longest_wait_ns"`
-	Slowest     string        `json:"slowest"`
 }
 
 // WriteText prints the counts and the violations.
@@ -39,7 +35,6 @@ func (r *Result) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "Checked %d histories beside %d schema changes, splits and moves\n", r.HistoryCount, r.OperationCount)
 	fmt.Fprintf(output, "Transactions by outcome: %s\n", strings.TrimPrefix(fmt.Sprint(r.OutcomeCounts), "map"))
 	fmt.Fprintf(output, "Errors by SQLSTATE: %s\n", strings.TrimPrefix(fmt.Sprint(r.ErrorCounts), "map"))
-	fmt.Fprintf(output, "The slowest transaction without think time took %v, in %s\n", r.LongestWait, r.Slowest)
 	report.WriteFindings(output, "VIOLATION", r.Violations)
 }
 
@@ -50,12 +45,6 @@ func (r *Result) addHistory(h *history) {
 		r.addErrors(h, t)
 	}
 	r.addErrors(h, h.final)
-	for _, t := range append([]*transaction{h.setup}, h.concurrent...) {
-		duration := t.endedAt.time.Sub(t.startedAt.time)
-		if duration > r.LongestWait && (t.protocol == implicit || t.protocol == pipelined) {
-			r.LongestWait, r.Slowest = duration, formatTransactions(h.id, []*transaction{t})
-		}
-	}
 }
 
 // addErrors counts the errors of t, and reports those that neither a fault nor the rows can explain.

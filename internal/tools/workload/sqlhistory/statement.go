@@ -14,6 +14,8 @@ type statementKind int
 
 const (
 	plainRead statementKind = iota
+	// staleRead has a staleness bound. A later statement of the transaction must refresh it.
+	staleRead
 	lockingRead
 	mutation
 	setSavepoint
@@ -242,6 +244,12 @@ func (b *builder) buildSelect(from selection, output projection) statement {
 func addLockingClause(query statement, clause string) statement {
 	query.kind = lockingRead
 	query.sql += " " + clause
+	return query
+}
+
+func addStalenessBound(query statement) statement {
+	query.kind = staleRead
+	query.sql = fmt.Sprintf("/*+ max_staleness(%v) */ %s", maxStaleness, query.sql)
 	return query
 }
 

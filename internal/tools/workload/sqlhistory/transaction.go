@@ -1,11 +1,9 @@
 package sqlhistory
 
 import (
-	"context"
 	"slices"
 	"time"
 
-	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/tools/workload/client"
 )
 
@@ -53,6 +51,8 @@ type step struct {
 	observed *result
 }
 
+func (s *step) hasSucceeded() bool { return s.observed != nil && !s.observed.hasFailed() }
+
 type transaction struct {
 	region   string
 	protocol protocol
@@ -71,11 +71,11 @@ type transaction struct {
 	errors []error
 }
 
-// execute sends the transaction, and records the answers to its steps.
-func (t *transaction) execute(ctx context.Context, conn *client.Conn) error {
+// execute sends the transaction, and records the answers to its steps. It calls sleep between round trips.
+func (t *transaction) execute(conn *client.Conn, sleep func(time.Duration) error) error {
 	switch {
 	case t.protocol == interactive, t.protocol == recovering:
-		return t.executeInteractively(ctx, conn)
+		return t.executeInteractively(conn, sleep)
 	case t.protocol == implicit && len(t.steps) == 1:
 		t.isCommitSent = true
 		return t.executeStep(conn, &t.steps[0])
@@ -83,7 +83,7 @@ func (t *transaction) execute(ctx context.Context, conn *client.Conn) error {
 	return t.executePipeline(conn)
 }
 
-func (t *transaction) executeInteractively(ctx context.Context, conn *client.Conn) error {
+func (t *transaction) executeInteractively(conn *client.Conn, sleep func(time.Duration) error) error {
 	if _, err := conn.QueryText(t.begin); err != nil {
 		return err
 	}
@@ -92,14 +92,14 @@ func (t *transaction) executeInteractively(ctx context.Context, conn *client.Con
 		if t.protocol == recovering && !next.isSavepointCommand() {
 			execute = t.executeStepWithRecovery
 		}
-		if err := ctxtime.Sleep(ctx, next.thinkTime); err != nil {
+		if err := sleep(next.thinkTime); err != nil {
 			return err
 		}
 		if err := execute(conn, next); err != nil {
 			return err
 		}
 	}
-	if err := ctxtime.Sleep(ctx, t.endThinkTime); err != nil {
+	if err := sleep(t.endThinkTime); err != nil {
 		return err
 	}
 	t.isCommitSent = t.end == "COMMIT"

@@ -22,7 +22,7 @@ import (
 
 const (
 	// transactionTimeout is when a client gives up and closes its connection.
-	transactionTimeout = 40 * time.Second
+	transactionTimeout = time.Minute
 	maxMoveInterval    = 6 * time.Second
 	retryInterval      = 200 * time.Millisecond
 	// finalReadAttempts is how often a final read is tried before it is left to Finish.
@@ -39,7 +39,7 @@ type Config struct {
 	ReportEvent func(message string)
 }
 
-// Workload is one run: Prepare it, Run it, end any faults, and Finish it.
+// Workload is one run: Prepare it, Run it, and Finish it.
 type Workload struct {
 	target *client.Target
 	config Config
@@ -47,6 +47,10 @@ type Workload struct {
 	homes []string
 
 	lastHistoryID, lastSequence atomic.Int64
+	// answerCount counts the round trips of the histories' clients.
+	answerCount atomic.Int64
+	// stalledLocks is set once answerCount has stood still for stallTimeout. It lists the locks at that time.
+	stalledLocks atomic.Pointer[string]
 
 	mutex  sync.Mutex
 	result Result
@@ -73,7 +77,8 @@ func Prepare(ctx context.Context, target *client.Target, config Config) (*Worklo
 	if err := w.target.ExecuteAll(ctx, drawSchema(rand.New(rand.NewPCG(config.Seed, 0)), target)); err != nil {
 		return nil, fmt.Errorf("creating the tables: %w", err)
 	}
-	return w, nil
+	// Any sooner, a bounded-stale query might rightly find that the tables do not exist.
+	return w, ctxtime.Sleep(ctx, maxStaleness)
 }
 
 // addSettings returns a copy of target whose connections also have settings.
@@ -84,8 +89,9 @@ func addSettings(target *client.Target, settings map[string]string) *client.Targ
 	return &extended
 }
 
-// Run starts histories for the configured duration, or until ctx ends, and waits for them.
-func (w *Workload) Run(ctx context.Context) {
+// Run starts histories for the configured duration, or until ctx ends, and waits for them. Meanwhile it
+// calls injectFaults, which must leave the cluster healthy.
+func (w *Workload) Run(ctx context.Context, injectFaults func()) {
 	starting, cancel := context.WithTimeout(ctx, w.config.Duration)
 	defer cancel()
 	random := rand.New(rand.NewPCG(0, w.config.Seed))
@@ -112,6 +118,13 @@ func (w *Workload) Run(ctx context.Context) {
 			}
 		})
 	}
+	injectFaults()
+	running, stopWatching := context.WithCancel(ctx)
+	go func() {
+		tasks.Wait()
+		stopWatching()
+	}()
+	w.watchProgress(running)
 	tasks.Wait()
 }
 
@@ -155,6 +168,10 @@ func (w *Workload) runHistory(ctx context.Context, sessions *sessionPool, h *his
 		})
 	}
 	clients.Wait()
+	if locks := w.stalledLocks.Load(); locks != nil {
+		explanation := formatTransactions(h.id, append([]*transaction{h.setup}, h.concurrent...)) + *locks
+		w.updateResult(func(result *Result) { result.addViolation(noProgress, explanation) })
+	}
 	for range finalReadAttempts {
 		w.runTransaction(ctx, sessions.getDefaultSession(h.final.region), h.final)
 		if h.final.outcome == committed {
@@ -174,9 +191,13 @@ func (w *Workload) runTransaction(ctx context.Context, assigned *session, t *tra
 	err := assigned.Attempt(ctx, transactionTimeout, func(conn *client.Conn) error {
 		t.session = fmt.Sprintf("node %d in %s%s", conn.Node.ID, conn.Node.Region, assigned.description)
 		t.startedAt = w.readClock()
-		return t.execute(ctx, conn)
+		return t.execute(conn, func(thinkTime time.Duration) error {
+			w.answerCount.Add(1)
+			return ctxtime.Sleep(ctx, thinkTime)
+		})
 	})
 	t.endedAt = w.readClock()
+	w.answerCount.Add(1)
 	t.recordOutcome(err)
 	if slices.ContainsFunc(t.errors, isOutdatedStatement) {
 		assigned.Close()
