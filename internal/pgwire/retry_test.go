@@ -101,6 +101,22 @@ func TestReplayedSavepointRollbackKeepsLaterPortals(t *testing.T) {
 	}
 }
 
+// The first statement returns more bytes in each attempt, which moves the messages that follow it.
+func TestSecondReplayKeepsTheMessagesBetweenSteps(t *testing.T) {
+	store := &faultyStore{Store: kvtest.NewStore()}
+	node := startNode(t, store)
+	connection, writer := node.Connect(t), node.Connect(t)
+	createCounters(t, connection)
+	servertest.Execute(t, connection, "TABLE t")
+	store.failScan(2, func() error {
+		servertest.Execute(t, writer, "UPDATE t SET v = 1000000")
+		failCommits(store.Store, 1, "40001")
+		return pgerror.New("40001", "injected")
+	})
+	expectResponse(t, connection, "SELECT v FROM t; UPDATE t SET v = 1; UPDATE t SET v = 2",
+		`Columns[v:23] | ["1000000"] | ["1000000"] | SELECT 2 | UPDATE 2 | UPDATE 2 | Ready I`)
+}
+
 // faultyStore fails a chosen Scan, and counts the calls of FixSnapshot.
 type faultyStore struct {
 	*kvtest.Store

@@ -158,9 +158,12 @@ func (s *Session) attemptRecordedSteps(separators [][]byte) error {
 	s.unnamedPortal, s.portals = portal{}, maps.Clone(named)
 	maps.DeleteFunc(s.portals, func(_ string, p *portal) bool { return !p.isHeld })
 	for i, separator := range separators {
-		if err := s.attemptStep(&s.replay.steps[i]); err != nil {
+		recorded := &s.replay.steps[i]
+		if err := s.attemptStep(recorded); err != nil {
 			return err
 		}
+		// The output may have another length now, and a later step may need another replay.
+		recorded.end = s.getWrittenOffset()
 		s.client.Restore(separator)
 	}
 	return nil
