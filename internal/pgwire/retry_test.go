@@ -103,18 +103,33 @@ func TestReplayedSavepointRollbackKeepsLaterPortals(t *testing.T) {
 
 // The first statement returns more bytes in each attempt, which moves the messages that follow it.
 func TestSecondReplayKeepsTheMessagesBetweenSteps(t *testing.T) {
-	store := &faultyStore{Store: kvtest.NewStore()}
-	node := startNode(t, store)
-	connection, writer := node.Connect(t), node.Connect(t)
-	createCounters(t, connection)
-	servertest.Execute(t, connection, "TABLE t")
-	store.failScan(2, func() error {
-		servertest.Execute(t, writer, "UPDATE t SET v = 1000000")
-		failCommits(store.Store, 1, "40001")
-		return pgerror.New("40001", "injected")
+	synctest.Test(t, func(t *testing.T) {
+		store := &faultyStore{Store: kvtest.NewStore()}
+		node := startNode(t, store)
+		connection, writer := node.Connect(t), node.Connect(t)
+		createCounters(t, connection)
+		servertest.Execute(t, connection, "TABLE t")
+		// The client would wait forever for the rest of a corrupt message.
+		defer time.AfterFunc(time.Minute, func() { _ = connection.PgConn().Conn().Close() }).Stop()
+		store.failScan(2, func() error {
+			servertest.Execute(t, writer, "UPDATE t SET v = 1000000")
+			failCommits(store.Store, 1, "40001")
+			return pgerror.New("40001", "injected")
+		})
+		expectResponse(t, connection, "SELECT v FROM t; UPDATE t SET v = 1; UPDATE t SET v = 2",
+			`Columns[v:23] | ["1000000"] | ["1000000"] | SELECT 2 | UPDATE 2 | UPDATE 2 | Ready I`)
 	})
-	expectResponse(t, connection, "SELECT v FROM t; UPDATE t SET v = 1; UPDATE t SET v = 2",
-		`Columns[v:23] | ["1000000"] | ["1000000"] | SELECT 2 | UPDATE 2 | UPDATE 2 | Ready I`)
+}
+
+// The client learns from the error that the row exists. A new transaction would not validate that read.
+func TestTransactionIsNotReplayedAfterAFailedStatement(t *testing.T) {
+	store := kvtest.NewStore()
+	connection := startNode(t, store).Connect(t)
+	createCounters(t, connection)
+	servertest.Execute(t, connection, "BEGIN; SAVEPOINT a")
+	expectResponse(t, connection, "INSERT INTO t VALUES (1, 0)", "ERROR 23505 | Ready E")
+	failCommits(store, 1, "40001")
+	expectResponse(t, connection, "ROLLBACK TO a; UPDATE t SET v = 1; COMMIT", "ROLLBACK | UPDATE 2 | ERROR 40001 | Ready I")
 }
 
 // faultyStore fails a chosen Scan, and counts the calls of FixSnapshot.

@@ -118,9 +118,12 @@ func (c *Conn) Query(sql string, arguments ...any) (*Result, error) {
 }
 
 // QueryText executes sql with the simple protocol.
-func (c *Conn) QueryText(sql string) (*Result, error) {
+func (c *Conn) QueryText(sql string) (*Result, error) { return c.QueryScript(sql, nil) }
+
+// QueryScript is QueryText that also calls visit, if not nil, with the result of each statement in sql.
+func (c *Conn) QueryScript(sql string, visit func(*Result)) (*Result, error) {
 	c.frontend.SendQuery(&pgproto3.Query{String: sql})
-	return c.exchange(nil, nil)
+	return c.exchange(visit, nil)
 }
 
 // CopyFrom executes a COPY FROM STDIN statement with data as its input.

@@ -69,11 +69,15 @@ func (t *transaction) mayHaveWritten() bool {
 	return hasWrite && t.outcome != aborted
 }
 
+// listAccesses returns the steps that access rows.
+func (t *transaction) listAccesses() []step {
+	return slices.DeleteFunc(slices.Clone(t.steps), func(next step) bool { return !next.accessesRows() })
+}
+
 // mayBeStale reports whether t began with a bounded-stale read, and no fresh statement has succeeded since.
 func (t *transaction) mayBeStale() bool {
-	return t.steps[0].kind == staleRead && !slices.ContainsFunc(t.steps[1:], func(next step) bool {
-		return !next.isSavepointCommand() && next.hasSucceeded()
-	})
+	accesses := t.listAccesses()
+	return accesses[0].kind == staleRead && !slices.ContainsFunc(accesses[1:], step.hasSucceeded)
 }
 
 // extractSnapshotReads returns the part of an uncommitted transaction whose answers hold without a commit:
@@ -82,12 +86,12 @@ func (t *transaction) mayBeStale() bool {
 func (t *transaction) extractSnapshotReads() *transaction {
 	reader := *t
 	reader.outcome, reader.steps = aborted, nil
-	for i, next := range t.steps {
-		if next.observed == nil || !next.observed.dependsOnData() {
+	for i, next := range t.listAccesses() {
+		if next.kind == staleRead || next.observed == nil || !next.observed.dependsOnData() {
 			break
 		}
 		if next.kind == plainRead || i == 0 && next.observed.rowCount == 0 {
-			reader.steps = t.steps[:i+1]
+			reader.steps = append(reader.steps, next)
 		}
 		if next.kind != plainRead {
 			break

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
-	"regionsql/internal/tools/workload/client"
 )
 
 const timeLayout = "15:04:05.000"
@@ -31,7 +29,7 @@ func (p *problem) minimize() {
 }
 
 func (s *step) mayHaveEffect() bool {
-	return s.isSavepointCommand() || s.kind == mutation && (s.observed == nil || s.observed.rowCount > 0)
+	return !s.accessesRows() || s.kind == mutation && (s.observed == nil || s.observed.rowCount > 0)
 }
 
 // isolateTables removes from an unsolvable problem the statements on each table that the contradiction
@@ -71,18 +69,29 @@ func formatTransactions(historyID int, transactions []*transaction) string {
 	fmt.Fprintf(&text, "history %d", historyID)
 	compareStarts := func(a, b *transaction) int { return cmp.Compare(a.startedAt.sequence, b.startedAt.sequence) }
 	for _, t := range slices.SortedFunc(slices.Values(transactions), compareStarts) {
-		if !slices.ContainsFunc(t.steps, func(s step) bool { return !s.isSavepointCommand() }) {
+		if len(t.listAccesses()) == 0 {
 			continue
 		}
-		fmt.Fprintf(&text, "\n  %s to %s, %s, %s, %s",
-			t.startedAt.time.Format(timeLayout), t.endedAt.time.Format(timeLayout), t.outcome, t.protocol, t.session)
+		fmt.Fprintf(&text, "\n  %s to %s, %s, %s, parameters %v",
+			t.startedAt.time.Format(timeLayout), t.endedAt.time.Format(timeLayout), t.outcome, t.session, t.usesParameters)
 		for _, next := range t.steps {
-			sql := client.InlineArguments(next.sql, next.arguments...)
-			fmt.Fprintf(&text, "\n      %s", strings.ReplaceAll(sql, fmt.Sprintf("history = %d AND ", historyID), ""))
-			if next.observed != nil && !next.isSavepointCommand() {
-				fmt.Fprintf(&text, "  -> %s", next.observed)
-			}
+			text.WriteString(strings.ReplaceAll(next.formatLine(), fmt.Sprintf("history = %d AND ", historyID), ""))
 		}
 	}
 	return text.String()
+}
+
+// formatLine marks a batched step with a plus sign. It omits recovery points, which an ignored error implies.
+func (s *step) formatLine() string {
+	if s.sql == setRecoveryPoint.sql || s.sql == rollBackToRecoveryPoint.sql {
+		return ""
+	}
+	line := "\n      " + s.inlineArguments()
+	if s.isBatched {
+		line = "\n    + " + s.inlineArguments()
+	}
+	if s.observed != nil && (s.accessesRows() || s.observed.hasFailed()) {
+		line += "  -> " + s.observed.String()
+	}
+	return line
 }

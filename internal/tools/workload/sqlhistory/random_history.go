@@ -21,6 +21,20 @@ const (
 	firstNote = 100
 )
 
+// protocol is how a client sends a transaction.
+type protocol int
+
+const (
+	// interactive takes one round trip for each statement.
+	interactive protocol = iota
+	// partlyPipelined sends batches of random lengths.
+	partlyPipelined
+	// pipelined sends everything from BEGIN to COMMIT at once.
+	pipelined
+	// implicit sends the statements at once, without BEGIN and COMMIT.
+	implicit
+)
+
 // generator draws one history. Each history has its own rows, subset of the shapes and time scale:
 // a uniform mix would rarely run, say, six escrow updates without an exclusive lock among them.
 type generator struct {
@@ -39,8 +53,9 @@ type generator struct {
 	startWindow, maxThinkTime time.Duration
 
 	lastNote int32
-	// steps belong to the transaction that is being drawn.
-	steps []step
+	// The fields below belong to the transaction that is being drawn.
+	steps              []step
+	recoversFromErrors bool
 }
 
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -74,7 +89,7 @@ func newGenerator(seed uint64, id int, regions []string) *generator {
 	g := &generator{
 		builder:        builder{historyID: id, homes: [2]string{regions[order[0]], regions[order[1]]}},
 		random:         random,
-		protocols:      []protocol{interactive, recovering, pipelined, implicit},
+		protocols:      []protocol{interactive, interactive, partlyPipelined, pipelined, implicit},
 		initialCount:   pick[int32](random, 1, 2, 3, 6, 20),
 		assignmentOdds: pick(random, 1, 4, 4, 100),
 		savepointOdds:  pick(random, 2, 8, 100),
@@ -131,20 +146,22 @@ func (g *generator) drawThinkTime() time.Duration {
 }
 
 func (g *generator) appendStatement(s statement) {
-	g.steps = append(g.steps, step{statement: g.finishStatement(s), thinkTime: g.drawThinkTime()})
+	if g.recoversFromErrors && s.accessesRows() {
+		g.steps = append(g.steps, step{statement: setRecoveryPoint})
+	}
+	g.steps = append(g.steps, step{statement: g.finishStatement(s)})
 }
 
 // finishTransaction returns a transaction of the statements that were appended since the last call.
 func (g *generator) finishTransaction(sentAs protocol) *transaction {
-	t := &transaction{
-		region:         pick(g.random, g.clientRegions...),
-		protocol:       sentAs,
-		usesParameters: g.drawOneIn(2),
-		begin:          "BEGIN",
-		end:            "COMMIT",
-		endThinkTime:   g.drawThinkTime(),
-		steps:          g.steps,
+	for i := 1; i < len(g.steps); i++ {
+		isBatched := sentAs == implicit || sentAs == pipelined || sentAs == partlyPipelined && g.drawOneIn(2)
+		g.steps[i].isBatched = isBatched
+		if !isBatched && g.steps[i-1].accessesRows() {
+			g.steps[i].thinkTime = g.drawThinkTime()
+		}
 	}
+	t := &transaction{region: pick(g.random, g.clientRegions...), usesParameters: g.drawOneIn(2), steps: g.steps}
 	g.steps = nil
 	return t
 }
@@ -168,14 +185,30 @@ func (g *generator) drawSetup() *transaction {
 func (g *generator) drawWriter() *transaction {
 	sentAs, shapeCount := pick(g.random, g.protocols...), 1+g.random.IntN(maxShapesPerTransaction)
 	if sentAs == implicit {
-		shapeCount = pick(g.random, 1, 1, shapeCount)
+		g.appendWrites(pick(g.random, 1, 1, shapeCount), false)
+	} else {
+		g.recoversFromErrors = g.drawOneIn(3)
+		g.appendStatement(beginBlock)
+		g.appendWrites(shapeCount, true)
+		g.recoversFromErrors = false
+		if g.drawOneIn(12) {
+			g.appendStatement(rollBackBlock)
+		} else {
+			g.appendStatement(commitBlock)
+		}
 	}
-	id, hasSavepoint := g.drawRow(), false
+	t := g.finishTransaction(sentAs)
+	t.startDelay = time.Duration(g.random.Int64N(int64(g.startWindow)))
+	return t
+}
+
+func (g *generator) appendWrites(shapeCount int, allowsSavepoints bool) {
 	if g.drawOneIn(12) {
 		g.appendStatement(addStalenessBound(g.buildSelect(g.selectByKey(g.drawRow(), wholeKey), g.drawProjection())))
 	}
+	id, hasSavepoint := g.drawRow(), false
 	for range shapeCount {
-		if sentAs != implicit && g.drawOneIn(g.savepointOdds) {
+		if allowsSavepoints && g.drawOneIn(g.savepointOdds) {
 			g.appendStatement(savepointStatement)
 			hasSavepoint = true
 		}
@@ -185,30 +218,31 @@ func (g *generator) drawWriter() *transaction {
 		}
 		id = pick(g.random, id, g.drawRow(), g.drawRow())
 	}
-	t := g.finishTransaction(sentAs)
-	t.startDelay = time.Duration(g.random.Int64N(int64(g.startWindow)))
-	if sentAs != implicit && g.drawOneIn(12) {
-		t.end = "ROLLBACK"
-	}
-	return t
 }
 
 // drawReader returns a transaction of plain reads. Half read one whole row, to find reads that go back in time.
 func (g *generator) drawReader() *transaction {
-	sentAs := implicit
-	if g.drawOneIn(2) {
+	sentAs := pick(g.random, implicit, implicit, implicit, interactive, pick(g.random, g.protocols...))
+	switch {
+	case sentAs != implicit:
+		g.appendStatement(pick(g.random, beginBlock, beginReadOnlyBlock))
+		g.appendReads()
+		g.appendStatement(commitBlock)
+	case g.drawOneIn(4):
+		g.appendReads()
+	default:
 		g.appendStatement(g.buildSelect(g.selectByKey(g.hotRows[0], wholeKey), wholeRow))
-	} else {
-		sentAs = pick(g.random, interactive, interactive, pipelined, implicit)
-		for range 1 + g.random.IntN(maxShapesPerTransaction) {
-			g.drawShape(readShapes).append(g, g.drawRow())
-		}
 	}
 	t := g.finishTransaction(sentAs)
-	t.begin = pick(g.random, "BEGIN", "BEGIN READ ONLY")
 	// Commits across regions end well after the last writer has started.
 	t.startDelay = time.Duration(g.random.Int64N(int64(g.startWindow + pick(g.random, 0, time.Second))))
 	return t
+}
+
+func (g *generator) appendReads() {
+	for range 1 + g.random.IntN(maxShapesPerTransaction) {
+		g.drawShape(readShapes).append(g, g.drawRow())
+	}
 }
 
 // drawFinalRead reads every row by its primary key, and again through each index.

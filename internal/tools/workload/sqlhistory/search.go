@@ -91,6 +91,7 @@ func (t *transaction) replay(state *database) bool {
 	var savepoint database
 	for i := range t.steps {
 		switch next := &t.steps[i]; next.kind {
+		case control:
 		case setSavepoint:
 			savepoint = *state
 		case rollBackToSavepoint:

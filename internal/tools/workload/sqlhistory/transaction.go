@@ -2,6 +2,7 @@ package sqlhistory
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"regionsql/internal/tools/workload/client"
@@ -14,20 +15,6 @@ type history struct {
 	setup, final *transaction
 	concurrent   []*transaction
 }
-
-// protocol is how a client sends a transaction.
-type protocol string
-
-const (
-	// interactive takes one round trip for each statement, and rolls back after an error.
-	interactive protocol = "interactive"
-	// recovering also sets a savepoint before each statement, and continues from it after an error.
-	recovering protocol = "interactive with a savepoint per statement"
-	// pipelined sends everything from BEGIN to COMMIT at once.
-	pipelined protocol = "pipelined"
-	// implicit sends the statements at once, without BEGIN and COMMIT.
-	implicit protocol = "implicit"
-)
 
 type outcome string
 
@@ -46,121 +33,102 @@ type instant struct {
 
 type step struct {
 	statement
+	// isBatched means that the step is sent together with the preceding one. Otherwise the client waits
+	// for that one's answer, and then for thinkTime.
+	isBatched bool
 	thinkTime time.Duration
 	// observed is nil if no answer arrived.
 	observed *result
 }
 
-func (s *step) hasSucceeded() bool { return s.observed != nil && !s.observed.hasFailed() }
+func (s step) hasSucceeded() bool { return s.observed != nil && !s.observed.hasFailed() }
 
 type transaction struct {
-	region   string
-	protocol protocol
-	// usesParameters selects prepared statements over literals. A pipeline always uses them.
-	usesParameters           bool
-	begin, end               string
-	steps                    []step
-	startDelay, endThinkTime time.Duration
+	region     string
+	startDelay time.Duration
+	// steps run from BEGIN to COMMIT or ROLLBACK, or are one batch without those.
+	steps []step
+	// usesParameters selects prepared statements and pipelines over literals and multi-statement queries.
+	usesParameters bool
 
 	// The fields below record the execution.
 	session            string
 	startedAt, endedAt instant
-	isCommitSent       bool
-	outcome            outcome
+	// isCommitSent is set unless the client knows that the server has not run the commit.
+	isCommitSent bool
+	outcome      outcome
 	// errors holds every error that the client received.
 	errors []error
 }
 
-// execute sends the transaction, and records the answers to its steps. It calls sleep between round trips.
+// execute sends the transaction, and records the answers to its steps. It calls sleep before each batch.
 func (t *transaction) execute(conn *client.Conn, sleep func(time.Duration) error) error {
-	switch {
-	case t.protocol == interactive, t.protocol == recovering:
-		return t.executeInteractively(conn, sleep)
-	case t.protocol == implicit && len(t.steps) == 1:
-		t.isCommitSent = true
-		return t.executeStep(conn, &t.steps[0])
-	}
-	return t.executePipeline(conn)
-}
-
-func (t *transaction) executeInteractively(conn *client.Conn, sleep func(time.Duration) error) error {
-	if _, err := conn.QueryText(t.begin); err != nil {
+	if err := t.prepareStatements(conn); err != nil {
 		return err
 	}
-	for i := range t.steps {
-		next, execute := &t.steps[i], t.executeStep
-		if t.protocol == recovering && !next.isSavepointCommand() {
-			execute = t.executeStepWithRecovery
-		}
-		if err := sleep(next.thinkTime); err != nil {
+	for start := 0; start < len(t.steps); {
+		if err := sleep(t.steps[start].thinkTime); err != nil {
 			return err
 		}
-		if err := execute(conn, next); err != nil {
+		end, err := t.executeBatch(conn, start)
+		start = end
+		if err == nil {
+			continue
+		}
+		if client.GetSQLState(err) == "" || end == 0 || t.steps[end-1].sql != setRecoveryPoint.sql {
 			return err
 		}
+		// The server has skipped the rest of the batch.
+		t.isCommitSent = false
+		t.errors = append(t.errors, err)
+		start++
+		t.steps = slices.Insert(t.steps, start, step{statement: rollBackToRecoveryPoint})
 	}
-	if err := sleep(t.endThinkTime); err != nil {
-		return err
-	}
-	t.isCommitSent = t.end == "COMMIT"
-	_, err := conn.QueryText(t.end)
-	return err
-}
-
-func (t *transaction) executeStepWithRecovery(conn *client.Conn, next *step) error {
-	if _, err := conn.QueryText("SAVEPOINT recovery"); err != nil {
-		return err
-	}
-	err := t.executeStep(conn, next)
-	if client.GetSQLState(err) == "" {
-		return err
-	}
-	t.errors = append(t.errors, err)
-	_, err = conn.QueryText("ROLLBACK TO recovery")
-	return err
-}
-
-func (t *transaction) executeStep(conn *client.Conn, next *step) (err error) {
-	var answer *client.Result
-	if t.usesParameters {
-		answer, err = conn.Query(next.sql, next.arguments...)
-	} else {
-		answer, err = conn.QueryText(client.InlineArguments(next.sql, next.arguments...))
-	}
-	if err != nil {
-		next.recordError(err)
-		return err
-	}
-	next.recordAnswer(answer)
 	return nil
 }
 
-func (t *transaction) executePipeline(conn *client.Conn) error {
-	var pending []*step
-	for i := range t.steps {
-		pending = append(pending, &t.steps[i])
+// prepareStatements comes first, because nothing can be prepared in a failed transaction.
+func (t *transaction) prepareStatements(conn *client.Conn) error {
+	if !t.usesParameters {
+		return nil
 	}
-	if t.protocol == pipelined {
-		pending = slices.Insert(pending, 0, &step{statement: statement{sql: t.begin}})
-		pending = append(pending, &step{statement: statement{sql: t.end}})
+	texts := listTexts(t.steps, func(s *statement) string { return s.sql })
+	return conn.Prepare(append(texts, rollBackToRecoveryPoint.sql)...)
+}
+
+func listTexts(steps []step, format func(*statement) string) []string {
+	texts := make([]string, len(steps))
+	for i := range steps {
+		texts[i] = format(&steps[i].statement)
 	}
-	for _, next := range pending {
-		if err := conn.Prepare(next.sql); err != nil {
-			return err
+	return texts
+}
+
+// executeBatch sends the batch that begins at index start. It returns the index after the last successful step.
+func (t *transaction) executeBatch(conn *client.Conn, start int) (index int, err error) {
+	end := start + 1
+	for end < len(t.steps) && t.steps[end].isBatched {
+		end++
+	}
+	t.isCommitSent = end == len(t.steps) && t.steps[end-1].sql != rollBackBlock.sql
+	index = start
+	recordAnswer := func(answer *client.Result) {
+		t.steps[index].recordAnswer(answer)
+		index++
+	}
+	if t.usesParameters {
+		for _, next := range t.steps[start:end] {
+			conn.Enqueue(next.sql, next.arguments...)
 		}
+		_, err = conn.Sync(recordAnswer)
+	} else {
+		texts := listTexts(t.steps[start:end], (*statement).inlineArguments)
+		_, err = conn.QueryScript(strings.Join(texts, "; "), recordAnswer)
 	}
-	for _, next := range pending {
-		conn.Enqueue(next.sql, next.arguments...)
+	if err != nil && index < end {
+		t.steps[index].recordError(err)
 	}
-	t.isCommitSent = t.end == "COMMIT"
-	_, err := conn.Sync(func(answer *client.Result) {
-		pending[0].recordAnswer(answer)
-		pending = pending[1:]
-	})
-	if err != nil && len(pending) > 0 {
-		pending[0].recordError(err)
-	}
-	return err
+	return index, err
 }
 
 func (s *step) recordAnswer(answer *client.Result) {
