@@ -2,7 +2,6 @@ package builtin
 
 import (
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -19,6 +18,9 @@ func init() {
 	defineTimeConstructors()
 	for from, to := range map[types.Type]types.Type{types.Timestamp: types.TimestampTZ, types.TimestampTZ: types.Timestamp} {
 		defineBinary("timezone(text, "+from.Name()+") "+to.Name(), func(_ *Context, zone, v Value) (Value, error) {
+			if !v.IsFiniteTimestamp() {
+				return v, nil
+			}
 			location, err := types.LookupZone(zone.Text())
 			if err != nil {
 				return types.Null, err
@@ -27,7 +29,7 @@ func init() {
 		})
 		defineBinary("timezone(interval, "+from.Name()+") "+to.Name(), func(_ *Context, zone, v Value) (Value, error) {
 			offset := zone.Interval()
-			if offset.Months != 0 || offset.Days != 0 {
+			if v.IsFiniteTimestamp() && (offset.Months != 0 || offset.Days != 0) {
 				return types.Null, newParameterError("interval time zone must not include months or days")
 			}
 			return convertDateTime(&types.Env{Location: time.FixedZone("", int(offset.Microseconds/types.MicrosecondsPerSecond))}, from, to, v)
@@ -92,6 +94,7 @@ func defineDateArithmetic() {
 		return addToDate(c, date, types.NewInterval(types.Duration{Microseconds: clock.Int()}))
 	})
 	defineIntervalShift("time", "time", adaptBinary(addToTime))
+	defineOverlaps(types.Time, adaptBinary(addToTime))
 	defineOperator("-(time, time) interval", adaptBinary(func(a, b int64) types.Duration { return types.Duration{Microseconds: a - b} }))
 	Define("isfinite(date) bool", adaptUnary(Value.IsFiniteDate))
 }
@@ -123,7 +126,7 @@ func defineTimestampFunctions(t types.Type) {
 		return truncateTimestamp(&c.Env, t, unit.Text(), v)
 	})
 	Define(expand("date_bin(interval, T, T) T"), binTimestamp)
-	Define(expand("overlaps(T, T, T, T) bool nonstrict"), checkOverlap)
+	defineOverlaps(t, newTimestampAddition(t))
 }
 
 func countDaysInMonth(year int, month time.Month) int {
@@ -179,10 +182,10 @@ func truncateTimestamp(env *types.Env, t types.Type, unitName string, v Value) (
 	unit, length := types.LookupTimeUnit(unitName)
 	civil, isFinite := types.ToCivilTime(env, t, v)
 	switch {
-	case length == types.Duration{}:
-		return types.Null, newUnitError(unit, t)
 	case !isFinite:
 		return v, nil
+	case length == types.Duration{}:
+		return types.Null, newUnitError(unit, t)
 	case length.Microseconds != 0:
 		return types.NewInt(v.Int() - getTimeOfDay(civil)%length.Microseconds), nil
 	}
@@ -203,21 +206,52 @@ func truncateTimestamp(env *types.Env, t types.Type, unitName string, v Value) (
 func binTimestamp(_ *Context, arguments []Value) (Value, error) {
 	stride, v, origin := arguments[0].Interval(), arguments[1], arguments[2]
 	width, widthFits := types.MultiplyInt64(int64(stride.Days), types.MicrosecondsPerDay)
-	switch width += stride.Microseconds; {
+	width, sumFits := types.AddInt64(width, stride.Microseconds)
+	switch {
 	case !v.IsFiniteTimestamp():
 		return v, nil
+	case !origin.IsFiniteTimestamp():
+		return types.Null, pgerror.New(pgerrcode.DatetimeFieldOverflow, "origin out of range")
 	case stride.Months != 0:
 		return types.Null, pgerror.Unsupported("binning timestamps into intervals that contain months or years")
-	case width <= 0 || !widthFits:
+	case width <= 0 || !widthFits || !sumFits:
 		return types.Null, pgerror.New(pgerrcode.DatetimeFieldOverflow, "stride must be greater than zero")
 	}
 	elapsed, fits := types.SubtractInt64(v.Int(), origin.Int())
 	_, excess := types.DivideFloor(elapsed, width)
-	return types.CheckTimestamp(v.Int()-excess, fits && origin.IsFiniteTimestamp())
+	return types.CheckTimestamp(v.Int()-excess, fits)
+}
+
+// defineOverlaps defines OVERLAPS for periods of t, each of which has an end or a length.
+func defineOverlaps(t types.Type, addInterval BinaryFunc) {
+	interval := types.Interval
+	for _, ends := range [][2]types.Type{{t, t}, {t, interval}, {interval, t}, {interval, interval}} {
+		signature := fmt.Sprintf("overlaps(%s, %s, %[1]s, %[3]s) bool nonstrict", t.Name(), ends[0].Name(), ends[1].Name())
+		if ends != [2]types.Type{t, t} {
+			signature += getZoneVolatility(t)
+		}
+		Define(signature, func(c *Context, arguments []Value) (_ Value, err error) {
+			endpoints := [4]Value(arguments)
+			for period, endType := range ends {
+				start, end := endpoints[2*period], &endpoints[2*period+1]
+				switch {
+				case endType == t || end.IsNull():
+				case start.IsNull():
+					*end = types.Null
+				default:
+					*end, err = addInterval(c, start, *end)
+				}
+				if err != nil {
+					return types.Null, err
+				}
+			}
+			return checkOverlap(endpoints[:]), nil
+		})
+	}
 }
 
 // checkOverlap implements OVERLAPS on half-open periods. A NULL endpoint is an unknown end.
-func checkOverlap(_ *Context, arguments []Value) (Value, error) {
+func checkOverlap(arguments []Value) Value {
 	sortPair := func(a, b Value) [2]Value {
 		if types.Compare(a, b) > 0 {
 			return [2]Value{b, a}
@@ -230,9 +264,9 @@ func checkOverlap(_ *Context, arguments []Value) (Value, error) {
 		first, second = second, first
 	}
 	if order != 0 && !first[1].IsNull() && types.Compare(second[0], first[1]) < 0 {
-		return types.True, nil
+		return types.True
 	}
-	return nullUnless(countNulls(arguments) == 0, types.NewBool(order == 0)), nil
+	return nullUnless(countNulls(arguments) == 0, types.NewBool(order == 0))
 }
 
 func defineTimeConstructors() {
@@ -252,7 +286,10 @@ func defineTimeConstructors() {
 		return types.CheckTimestamp(roundToInt64((seconds - types.EpochUnixSeconds) * types.MicrosecondsPerSecond))
 	}))
 	Define("date_trunc(text, timestamptz, text) timestamptz", func(_ *Context, arguments []Value) (Value, error) {
-		location, err := types.LookupZone(arguments[2].Text())
+		if !arguments[1].IsFiniteTimestamp() {
+			return arguments[1], nil
+		}
+		location, err := types.LookupCivilZone(arguments[2].Text())
 		if err != nil {
 			return types.Null, err
 		}
@@ -262,8 +299,10 @@ func defineTimeConstructors() {
 
 func makeTime(fields []Value) (Value, error) {
 	hour, minute, second := fields[0].Int(), fields[1].Int(), fields[2].Float()
-	microseconds := hour*types.MicrosecondsPerHour + minute*types.MicrosecondsPerMinute + int64(math.RoundToEven(second*types.MicrosecondsPerSecond))
-	if hour < 0 || minute < 0 || minute > 59 || !(second >= 0 && second <= 60) || microseconds > types.MicrosecondsPerDay {
+	microseconds, fits := roundToInt64(second * types.MicrosecondsPerSecond)
+	isSecondValid := fits && uint64(microseconds) <= types.MicrosecondsPerMinute
+	microseconds += hour*types.MicrosecondsPerHour + minute*types.MicrosecondsPerMinute
+	if hour < 0 || uint64(minute) > 59 || !isSecondValid || microseconds > types.MicrosecondsPerDay {
 		return types.Null, types.NewFieldOverflowError(fmt.Sprintf("%d:%02d:%02g", hour, minute, second))
 	}
 	return types.NewInt(microseconds), nil
@@ -277,7 +316,8 @@ func makeTimestamp(c *Context, t types.Type, fields []Value) (clock Value, err e
 		astronomicalYear++
 	}
 	date, ok := types.MakeDate(astronomicalYear, time.Month(month), day)
-	if !ok || year == 0 {
+	const firstYear = -4714
+	if !ok || year == 0 || year < firstYear {
 		return types.Null, types.NewFieldOverflowError(fmt.Sprintf("%d-%02d-%02d", year, month, day))
 	}
 	if len(fields) > 3 {

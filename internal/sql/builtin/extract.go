@@ -17,16 +17,25 @@ func init() {
 			return extractField(c, t, unit.Text(), v)
 		})
 		defineBinary("date_part(text, "+t.Name()+") float8"+getZoneVolatility(t), func(c *Context, unit, v Value) (Value, error) {
-			if _, length := types.LookupTimeUnit(unit.Text()); t.Is(types.Date) && length.Microseconds != 0 {
-				return nullUnless(v.IsFiniteDate(), types.NewFloat(0)), nil
-			}
-			field, err := extractField(c, t, unit.Text(), v)
-			if err != nil || field.IsNull() {
-				return field, err
-			}
-			return convertToFloat(types.Float8, field)
+			return extractFloatField(c, t, unit.Text(), v)
 		})
 	}
+}
+
+// extractFloatField implements date_part, which takes a date as the timestamp of its midnight.
+func extractFloatField(c *Context, t types.Type, unit string, v Value) (_ Value, err error) {
+	if t.Is(types.Date) {
+		t = types.Timestamp
+		v, err = convertDateTime(nil, types.Date, t, v)
+		if err != nil {
+			return types.Null, err
+		}
+	}
+	field, err := extractField(c, t, unit, v)
+	if err != nil || field.IsNull() {
+		return field, err
+	}
+	return convertToFloat(types.Float8, field)
 }
 
 // getZoneVolatility returns the signature attribute of a function that reads the fields of t.
@@ -85,9 +94,21 @@ func getEraOrdinal(year, yearCount int) int {
 }
 
 func newUnitError(unit string, t types.Type) error {
-	if _, length := types.LookupTimeUnit(unit); length == (types.Duration{}) && calendarFields[unit] == nil && zoneFields[unit] == nil {
+	if _, length := types.LookupTimeUnit(unit); length == (types.Duration{}) && zoneFields[unit] == nil {
 		return newParameterError(`unit "%s" not recognized for type %s`, unit, t)
 	}
+	return newUnsupportedUnitError(unit, t)
+}
+
+// newFieldError is newUnitError for extract, which also knows fields that are no units.
+func newFieldError(unit string, t types.Type) error {
+	if calendarFields[unit] != nil {
+		return newUnsupportedUnitError(unit, t)
+	}
+	return newUnitError(unit, t)
+}
+
+func newUnsupportedUnitError(unit string, t types.Type) error {
 	return pgerror.New(pgerrcode.FeatureNotSupported, `unit "%s" not supported for type %s`, unit, t)
 }
 
@@ -118,11 +139,11 @@ func extractField(c *Context, t types.Type, unitName string, v Value) (Value, er
 		field, err = newSeconds(0, v.Int())
 	case unit == "epoch":
 		field, err = newSeconds(civil.Unix(), int64(civil.Nanosecond()/1000))
-	case zoneFields[unit] != nil && t.Is(types.TimestampTZ):
+	case zoneFields[unit] != nil && (t.Is(types.TimestampTZ) || t.Is(types.Timestamp) && !isFinite):
 		_, offset := civil.Zone()
 		field = newWholeNumeric(zoneFields[unit](offset))
 	case calendarFields[unit] == nil || t.Is(types.Time):
-		return types.Null, newUnitError(unit, t)
+		return types.Null, newFieldError(unit, t)
 	case unit == "julian" && !t.Is(types.Date):
 		fraction, _ := types.DivideNumerics(newWholeNumeric(getTimeOfDay(civil)), newWholeNumeric(types.MicrosecondsPerDay))
 		field, err = types.AddNumerics(newWholeNumeric(calendarFields[unit](civil)), fraction)
@@ -164,5 +185,5 @@ func extractIntervalField(unit string, length, d types.Duration) (Value, error) 
 		days := int64(d.Months%12)*types.DaysPerMonth + int64(d.Days)
 		return newSeconds(int64(d.Months/12)*secondsPerYear+days*types.SecondsPerDay, d.Microseconds)
 	}
-	return types.Null, newUnitError(unit, types.Interval)
+	return types.Null, newFieldError(unit, types.Interval)
 }

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -96,6 +97,13 @@ func (c *compiler) tryCoerce(value exec.Expr, target types.Type, context builtin
 	if source.Is(target) && source.Modifier == target.Modifier {
 		return value
 	}
+	if target.Is(types.Interval) && target.Modifier != types.NoModifier && source.Category() == types.StringCategory {
+		// The fields of the type decide the unit of a bare number only in a literal.
+		value, source = c.tryCoerce(value, types.Interval, context), types.Interval
+		if value == nil {
+			return nil
+		}
+	}
 	conversion, ok := builtin.FindCast(source, target, context)
 	if !ok {
 		return nil
@@ -118,9 +126,12 @@ func checkLiteral(text string, t types.Type) {
 	if t.IsObjectIdentifier() || t.Element().IsObjectIdentifier() {
 		return
 	}
+	if !t.Is(types.Interval) { // The fields of an interval type decide what its literal means.
+		t = t.Base()
+	}
 	// A plan is shared by sessions of either DateStyle.
-	if _, err := types.ParseText(&types.Env{IsDayFirst: true}, t.Base(), text); err != nil {
-		pgerror.Must(types.ParseText(nil, t.Base(), text))
+	if _, err := types.ParseText(&types.Env{IsDayFirst: true}, t, text); err != nil {
+		pgerror.Must(types.ParseText(nil, t, text))
 	}
 }
 
@@ -143,9 +154,27 @@ func (c *compiler) coerceOperand(value exec.Expr, target types.Type) exec.Expr {
 func (c *compiler) coerceArguments(function *builtin.Function, arguments ...exec.Expr) []exec.Expr {
 	converted := make([]exec.Expr, len(arguments))
 	for i, argument := range arguments {
-		converted[i] = c.coerceOperand(argument, function.Arguments[i])
+		if function.IsComparison && argument.Type().Is(types.Date) && !function.Arguments[i].Is(types.Date) {
+			converted[i] = c.widenComparedDate(argument, function.Arguments[i])
+		} else {
+			converted[i] = c.coerceOperand(argument, function.Arguments[i])
+		}
 	}
 	return converted
+}
+
+// widenComparedDate casts date to a timestamp type. A date after the last timestamp sorts just before infinity.
+func (c *compiler) widenComparedDate(date exec.Expr, target types.Type) exec.Expr {
+	conversion, _ := builtin.FindCast(types.Date, target, builtin.Implicit)
+	convert := conversion.Eval
+	conversion.Eval = func(context *builtin.Context, value types.Value) (types.Value, error) {
+		timestamp, err := convert(context, value)
+		if err != nil {
+			return types.NewInt(int64(value.Sign()) * (math.MaxInt64 - 1)), nil
+		}
+		return timestamp, nil
+	}
+	return c.finishOperation(exec.NewCast(date, target, conversion))
 }
 
 // coerceClause converts the argument of a clause that requires the type target.

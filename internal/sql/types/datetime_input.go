@@ -1,260 +1,358 @@
 package types
 
 import (
-	"math"
-	"strconv"
 	"strings"
 	"time"
-
-	"github.com/jackc/pgerrcode"
-
-	"regionsql/internal/base/pgerror"
 )
 
-// dateTimeParser collects the fields of a date, time or timestamp literal. It accepts ISO 8601,
-// month names, and the orders MDY and DMY of DateStyle.
-type dateTimeParser struct {
-	env           *Env
-	t             Type
-	literal, rest string
+// literalFields is a set of the parts of a date or time literal. Each may occur once.
+type literalFields uint16
 
-	// numbers are the digit strings of the date, in order of appearance.
-	numbers     [3]string
-	numberCount int
-	namedMonth  time.Month
-	// relativeDay is set by today, tomorrow and yesterday.
-	relativeDay  time.Time
-	hasClock     bool
-	microseconds int64
-	isBC         bool
-	location     *time.Location
+const (
+	hasYear literalFields = 1 << iota
+	hasMonth
+	hasDay
+	hasDayOfYear
+	hasClock
+	hasZone
+	// hasZoneName marks a zone that is neither an offset nor an abbreviation.
+	hasZoneName
+	hasMeridiem
+	hasEra
+	hasWeekday
+	hasConstant
+	hasJulianDay
+	hasDate = hasYear | hasMonth | hasDay
+)
+
+func (f literalFields) containsAll(other literalFields) bool { return f&other == other }
+func (f literalFields) containsAny(other literalFields) bool { return f&other != 0 }
+
+// dateTimeParser collects the fields of a date, time or timestamp literal. What a number means depends on
+// its length and on the fields before it.
+type dateTimeParser struct {
+	env        *Env
+	isTimeOnly bool
+	fields     literalFields
+	// label is the keyword T or J until the token that it applies to.
+	label keywordKind
+
+	year, month, day           int
+	hasShortYear, hasMonthName bool
+	clock                      clockFields
+	isAfternoon, isBC          bool
+	location                   *time.Location
+	// infinitySign is 0 for the constant epoch.
+	infinitySign int
 }
 
 func parseDateTime(env *Env, t Type, text string) (Value, error) {
-	if v, ok := parseSpecialTime(env, t, trimSpace(text)); ok {
-		return v, nil
+	p := dateTimeParser{env: env, isTimeOnly: t.OID == TimeOID, location: env.GetLocation()}
+	if err := p.parseLiteral(text); err != nil {
+		return Null, describeLiteralError(err, t, text)
 	}
-	p := dateTimeParser{env: env, t: t, literal: text, rest: text}
-	for {
-		for consumeByte(&p.rest, ',') {
-		}
-		if p.rest == "" {
-			return p.buildValue()
-		}
-		if err := p.parseField(); err != nil {
-			return Null, err
-		}
+	return p.buildValue(t)
+}
+
+func (p *dateTimeParser) parseLiteral(text string) error {
+	tokens, err := appendTimeTokens(make([]timeToken, 0, 8), text)
+	if err != nil {
+		return err
 	}
-}
-
-func parseSpecialTime(env *Env, t Type, text string) (Value, bool) {
-	var civil time.Time
-	switch {
-	case strings.EqualFold(text, "now"):
-		civil = env.GetNow()
-	case t.OID == TimeOID:
-		return NewInt(0), strings.EqualFold(text, "allballs")
-	case strings.EqualFold(text, "epoch"):
-		civil = time.Unix(0, 0).UTC()
-	case strings.EqualFold(text, "-infinity"):
-		return NewInfiniteTime(t, -1), true
-	default:
-		return NewInfiniteTime(t, 1), strings.EqualFold(strings.TrimPrefix(text, "+"), "infinity")
-	}
-	v, err := FromCivilTime(t, civil)
-	return v, err == nil
-}
-
-func (p *dateTimeParser) newSyntaxError() error { return newSyntaxError(p.t, p.literal) }
-
-// NewFieldOverflowError reports that a field of the date or time literal is out of range.
-func NewFieldOverflowError(literal string) error {
-	return pgerror.New(pgerrcode.DatetimeFieldOverflow, `date/time field value out of range: "%s"`, literal)
-}
-
-func isLetter(c byte) bool { return (c|0x20)-'a' < 26 }
-
-// cutWhile splits text before the first byte from start on that accept rejects.
-func cutWhile(text string, start int, accept func(byte) bool) (prefix, rest string) {
-	for start < len(text) && accept(text[start]) {
-		start++
-	}
-	return text[:start], text[start:]
-}
-
-func (p *dateTimeParser) parseField() error {
-	switch first := p.rest[0]; {
-	case isDigit(first):
-		return p.parseDigits()
-	case isLetter(first):
-		return p.parseWord()
-	case (first == '+' || first == '-') && p.location == nil && len(p.rest) > 1 && isDigit(p.rest[1]):
-		var field string
-		field, p.rest = cutWhile(p.rest, 1, func(c byte) bool { return isDigit(c) || c == ':' })
-		offset, ok := parseZoneOffset(field)
-		if !ok {
-			return pgerror.New(pgerrcode.InvalidTimeZoneDisplacementValue, `time zone displacement out of range: "%s"`, p.literal)
-		}
-		p.location = time.FixedZone("", offset)
-		return nil
-	}
-	return p.newSyntaxError()
-}
-
-func (p *dateTimeParser) hasDate() bool {
-	return p.numberCount == 3 || p.numberCount == 2 && p.namedMonth != 0 || !p.relativeDay.IsZero()
-}
-
-// skipDateSeparator consumes the punctuation between two parts of a date.
-func (p *dateTimeParser) skipDateSeparator() {
-	if !p.hasDate() && p.rest != "" && strings.IndexByte("-/.", p.rest[0]) >= 0 {
-		p.rest = p.rest[1:]
-	}
-}
-
-func (p *dateTimeParser) parseDigits() error {
-	digits, rest := cutDigits(p.rest)
-	length, isCompact := len(digits), rest == "" || rest[0] != '-' && rest[0] != '/'
-	switch {
-	case strings.HasPrefix(rest, ":"):
-		return p.parseClock()
-	case (p.hasDate() || p.t.OID == TimeOID && isCompact) && (length == 4 || length == 6):
-		p.rest = digits[:2] + ":" + digits[2:4] + ":0" + digits[4:] + rest
-		return p.parseClock()
-	case p.hasDate():
-		return p.newSyntaxError()
-	case length >= 6 && isCompact && p.numberCount == 0:
-		p.numbers, p.numberCount = [3]string{digits[:length-4], digits[length-4 : length-2], digits[length-2:]}, 3
-	default:
-		p.numbers[p.numberCount] = digits
-		p.numberCount++
-	}
-	p.rest = rest
-	p.skipDateSeparator()
-	return nil
-}
-
-// cutClock parses H:M[:S[.F]], or M:S.F. isValid is false if a field is out of range.
-func cutClock(text string) (microseconds int64, rest string, isValid bool) {
-	var fields [3]int64
-	count := 0
-	for hasMore := true; hasMore; count++ {
-		var digits string
-		digits, text = cutDigits(text)
-		fields[count], _ = strconv.ParseInt(digits, 10, 64) // Saturates; a missing field is 0.
-		if hasMore = count < 2 && strings.HasPrefix(text, ":"); hasMore {
-			text = text[1:]
+	for index := range tokens {
+		if err := p.parseToken(tokens, index); err != nil {
+			return err
 		}
 	}
-	if strings.HasPrefix(text, ".") {
-		var fractionText string
-		fractionText, text = cutWhile(text, 1, isDigit)
-		fraction, _ := strconv.ParseFloat(fractionText, 64) // A point without digits is 0.
-		microseconds = int64(math.RoundToEven(fraction * MicrosecondsPerSecond))
-		if count == 2 {
-			fields = [3]int64{0, fields[0], fields[1]}
-		}
+	if err := p.resolveFields(); err != nil {
+		return err
 	}
-	hours, hoursFit := MultiplyInt64(fields[0], MicrosecondsPerHour)
-	microseconds, sumFits := AddInt64(hours, fields[1]*MicrosecondsPerMinute+fields[2]*MicrosecondsPerSecond+microseconds)
-	return microseconds, text, hoursFit && sumFits && fields[1] < 60 && fields[2] <= 60
-}
-
-func (p *dateTimeParser) parseClock() error {
-	if p.hasClock {
-		return p.newSyntaxError()
-	}
-	if p.microseconds, p.rest, p.hasClock = cutClock(p.rest); !p.hasClock || p.microseconds > MicrosecondsPerDay {
-		return NewFieldOverflowError(p.literal)
+	if !p.isComplete() {
+		return errMalformedLiteral
 	}
 	return nil
 }
 
-// isAbbreviationOf reports whether word is at least three leading letters of name.
-func isAbbreviationOf(word, name string) bool {
-	return len(word) >= 3 && len(word) <= len(name) && strings.EqualFold(word, name[:len(word)])
+func (p *dateTimeParser) addFields(fields literalFields) error {
+	if p.fields.containsAny(fields) {
+		return errMalformedLiteral
+	}
+	p.fields |= fields
+	return nil
 }
 
-var relativeDays = map[string]int{"yesterday": -1, "today": 0, "tomorrow": 1}
+func (p *dateTimeParser) setDate(date time.Time) error {
+	p.year, p.month, p.day = date.Year(), int(date.Month()), date.Day()
+	return p.addFields(hasDate)
+}
 
-func (p *dateTimeParser) parseWord() error {
-	start := p.rest
-	word, rest := cutWhile(p.rest, 0, isLetter)
-	p.rest, word = rest, strings.ToLower(word)
-	switch word {
-	case "t", "at", "on", "ad":
-		return nil
-	case "bc":
-		p.isBC = true
-		return nil
-	case "am", "pm":
-		if p.microseconds >= 13*MicrosecondsPerHour {
-			return NewFieldOverflowError(p.literal)
-		}
-		if p.microseconds %= 12 * MicrosecondsPerHour; word == "pm" {
-			p.microseconds += 12 * MicrosecondsPerHour
-		}
-		return nil
+func (p *dateTimeParser) parseToken(tokens []timeToken, index int) error {
+	token, label := tokens[index], p.label
+	switch token.kind {
+	case wordToken:
+		return p.parseWord(token.text, tokens[index+1:])
+	case signedToken:
+		return p.parseOffset(token.text)
 	}
-	if days, ok := relativeDays[word]; ok && p.numberCount == 0 {
-		p.relativeDay = StripZone(p.env.GetNow()).Truncate(24*time.Hour).AddDate(0, 0, days)
-		return nil
+	p.label = noKeyword
+	switch {
+	case label == julianLabelKeyword:
+		return p.parseJulianDay(token)
+	case token.kind == clockToken:
+		return p.parseClock(token.text)
+	case label == noKeyword && p.isSeparatedDate(tokens, index):
+		return p.parseSeparatedDate(token.text)
+	case token.kind == numberToken && (label == clockLabelKeyword || p.isTimeOnly):
+		return p.parseCompactClock(token.text)
+	case token.kind == numberToken:
+		return p.parseNumber(token.text)
+	case label == clockLabelKeyword || isDigit(token.text[0]):
+		return p.parseCompactWithOffset(token.text)
 	}
-	for i := range 12 {
-		if month := time.Month(i + 1); p.namedMonth == 0 && !p.hasDate() && isAbbreviationOf(word, month.String()) {
-			p.namedMonth = month
-			p.skipDateSeparator()
-			return nil
-		}
-		if isAbbreviationOf(word, time.Weekday(i%7).String()) {
-			return nil
-		}
+	return p.parseZoneName(token.text)
+}
+
+// isSeparatedDate reports whether the number or compound token at index is a date such as 2024-05-06 or 2024.127.
+func (p *dateTimeParser) isSeparatedDate(tokens []timeToken, index int) bool {
+	token := tokens[index]
+	switch {
+	case token.kind == numberToken && !strings.Contains(token.text, "."):
+		return false
+	case p.isTimeOnly && (index > 0 || len(tokens) == 1):
+		return false
+	case p.isTimeOnly:
+		return tokens[len(tokens)-1].kind == compoundToken || token.kind == compoundToken && tokens[1].kind == clockToken
+	case token.kind == numberToken:
+		return !p.fields.containsAny(hasDate)
 	}
-	var zone string
-	zone, p.rest = cutWhile(start, 0, func(c byte) bool { return !isSpace(c) && c != ',' })
-	location, err := LookupZone(zone)
-	if p.location != nil || err != nil && !strings.Contains(zone, "/") {
-		return p.newSyntaxError()
+	return !p.fields.containsAll(hasMonth | hasDay)
+}
+
+func (p *dateTimeParser) parseOffset(text string) error {
+	offset, err := parseZoneOffset(text)
+	if err != nil {
+		return err
 	}
-	p.location = location
+	p.location = time.FixedZone("", offset)
+	return p.addFields(hasZone)
+}
+
+func (p *dateTimeParser) parseClock(text string) (err error) {
+	p.clock, err = parseClock(text, false)
+	if err != nil {
+		return err
+	}
+	if !p.isTimeOnly && !p.clock.isTimeOfDay() {
+		return errFieldOverflow
+	}
+	return p.addFields(hasClock)
+}
+
+func (p *dateTimeParser) parseJulianDay(token timeToken) error {
+	day, rest, fits := CutInteger(token.text, 32)
+	if !fits {
+		return errFieldOverflow
+	}
+	p.fields |= hasJulianDay
+	if err := p.setDate(ConvertJulianDay(int(day))); err != nil || rest == "" {
+		return err
+	}
+	if err := p.addFields(hasClock); err != nil {
+		return err
+	}
+	if token.kind == compoundToken {
+		return p.parseOffset(rest)
+	}
+	fraction, err := parseFraction(rest)
+	p.clock.hour, p.clock.microsecond = DivideFloor(int64(fraction*MicrosecondsPerDay), MicrosecondsPerHour)
 	return err
 }
 
-// buildDate returns midnight UTC of the parsed date.
-func (p *dateTimeParser) buildDate() (time.Time, error) {
-	if !p.relativeDay.IsZero() {
-		return p.relativeDay, nil
+// parseSeparatedDate reads a month name first, because that decides what the numbers mean.
+func (p *dateTimeParser) parseSeparatedDate(text string) error {
+	numbers, hasMonthName := make([]string, 0, 3), false
+	for text != "" {
+		var part string
+		_, text = cutWhile(text, 0, func(c byte) bool { return !isAlphanumeric(c) })
+		if isDigit(peekByte(text)) {
+			part, text = cutDigits(text)
+			numbers = append(numbers, part)
+		} else {
+			part, text = cutWhile(text, 0, isLetter)
+			keyword := timeKeywords[part]
+			if keyword.kind != monthKeyword || p.fields.containsAny(hasMonth) {
+				return errMalformedLiteral
+			}
+			p.fields |= hasMonth
+			p.month, hasMonthName = keyword.index+1, true
+		}
+		text = text[min(1, len(text)):] // Any character ends a part.
 	}
-	if !p.hasDate() {
-		return time.Time{}, p.newSyntaxError()
+	for _, number := range numbers {
+		if err := p.parseDateField(number, hasMonthName); err != nil {
+			return err
+		}
 	}
-	yearText, others := p.numbers[p.numberCount-1], p.numbers[:p.numberCount-1]
-	if len(p.numbers[0]) > 2 {
-		yearText, others = p.numbers[0], p.numbers[1:p.numberCount]
-	} else if p.env != nil && p.env.IsDayFirst && p.namedMonth == 0 {
-		others = []string{others[1], others[0]}
+	if p.fields&^(hasDayOfYear|hasZone|hasZoneName) != hasDate {
+		return errMalformedLiteral
 	}
-	parseNumber := func(digits string) int {
-		number, _ := strconv.ParseInt(digits, 10, 32) // Saturates, and is then out of range.
-		return int(number)
+	return nil
+}
+
+// minCompactDateLength is the length of YYMMDD.
+const minCompactDateLength = 6
+
+func (p *dateTimeParser) parseNumber(text string) error {
+	hasDateAndClock := p.fields.containsAny(hasDate) && p.fields.containsAny(hasClock)
+	if strings.IndexByte(text, '.') > 2 || len(text) >= minCompactDateLength && !hasDateAndClock {
+		return p.parseCompact(text)
 	}
-	year, month, day := parseNumber(yearText), p.namedMonth, parseNumber(others[len(others)-1])
-	if month == 0 {
-		month = time.Month(parseNumber(others[0]))
-	}
+	return p.parseDateField(text, p.hasMonthName)
+}
+
+func (p *dateTimeParser) parseDateField(text string, hasMonthName bool) (err error) {
+	parsed, fraction, fits := CutInteger(text, 32)
 	switch {
-	case len(yearText) <= 2 && !p.isBC:
-		year = 1970 + (year+30)%100
-	case year == 0:
-		return time.Time{}, NewFieldOverflowError(p.literal)
+	case !fits:
+		return errFieldOverflow
+	case fraction == text:
+		return errMalformedLiteral
+	case fraction != "":
+		p.clock.microsecond, err = parseMicroseconds(fraction)
+		if err != nil {
+			return err
+		}
+	}
+	number, known, isLong := int(parsed), p.fields&hasDate, len(text) > 2
+	mayStartWithYear := known == 0 || known == hasMonth && hasMonthName
+	switch {
+	case known == hasDate:
+		return p.parseCompactClock(text)
+	case known == hasYear && len(text) == 3 && number >= 1 && number <= 366:
+		p.month, p.day = 1, number
+		return p.addFields(hasDayOfYear | hasMonth | hasDay)
+	case known == hasMonth|hasDay, isLong && mayStartWithYear:
+		p.year, p.hasShortYear = number, !isLong
+		return p.addFields(hasYear)
+	case known == hasYear, known == hasDay, known == 0 && (p.env == nil || !p.env.IsDayFirst):
+		p.month = number
+		return p.addFields(hasMonth)
+	}
+	p.day = number
+	return p.addFields(hasDay)
+}
+
+// parseDigits saturates, so that a number that is too long is out of range.
+func parseDigits(digits string) int64 {
+	number, _, _ := CutInteger(digits, 32)
+	return number
+}
+
+// parseCompact parses YYYYMMDD if the date is still missing, and otherwise a time of day.
+func (p *dateTimeParser) parseCompact(text string) error {
+	if p.isTimeOnly || p.fields.containsAll(hasDate) || len(text) < minCompactDateLength || strings.Contains(text, ".") {
+		return p.parseCompactClock(text)
+	}
+	year, monthAndDay := text[:len(text)-4], int(parseDigits(text[len(text)-4:]))
+	p.year, p.month, p.day = int(parseDigits(year)), monthAndDay/100, monthAndDay%100
+	p.hasShortYear = len(year) == 2
+	return p.addFields(hasDate)
+}
+
+// parseCompactClock parses HHMM[SS][.F].
+func (p *dateTimeParser) parseCompactClock(text string) error {
+	digits, fraction := cutDigits(text)
+	microsecond, err := parseMicroseconds(fraction)
+	if err != nil || len(digits) != len("HHMM") && len(digits) != len("HHMMSS") {
+		return errMalformedLiteral
+	}
+	p.clock.hour = parseDigits(digits[:2])
+	p.clock.minute = parseDigits(digits[2:4])
+	p.clock.second = parseDigits(digits[4:])
+	if fraction != "" {
+		p.clock.microsecond = microsecond
+	}
+	return p.addFields(hasClock)
+}
+
+// parseCompactWithOffset parses HHMMSS-ZZ.
+func (p *dateTimeParser) parseCompactWithOffset(text string) error {
+	signIndex := strings.IndexByte(text, '-')
+	if signIndex < 0 || p.fields.containsAny(hasClock) {
+		return errMalformedLiteral
+	}
+	if err := p.parseOffset(text[signIndex:]); err != nil {
+		return err
+	}
+	return p.parseCompact(text[:signIndex])
+}
+
+// resolveYear converts the year as written to an astronomical one, and reports whether it exists.
+func (p *dateTimeParser) resolveYear() bool {
+	switch {
+	case !p.fields.containsAny(hasYear) || p.fields.containsAny(hasJulianDay):
+	case p.hasShortYear && !p.isBC:
+		p.year = ExpandShortYear(p.year)
+	case p.year == 0:
+		return false
 	case p.isBC:
-		year = 1 - year
+		p.year = 1 - p.year
 	}
-	date, ok := MakeDate(year, month, day)
-	if !ok {
-		return time.Time{}, NewFieldOverflowError(p.literal)
+	return true
+}
+
+// ExpandShortYear returns the year from 1970 to 2069 that ends in two given digits.
+func ExpandShortYear(year int) int {
+	if year < 70 {
+		return 2000 + year
 	}
-	return date, nil
+	return 1900 + year
+}
+
+func (p *dateTimeParser) hasValidDay() bool {
+	switch {
+	case p.fields.containsAny(hasDayOfYear):
+		return true
+	case p.fields.containsAll(hasDate):
+		_, exists := MakeDate(p.year, time.Month(p.month), p.day)
+		return exists
+	case p.fields.containsAny(hasMonth) && (p.month < 1 || p.month > 12):
+		return false
+	}
+	return !p.fields.containsAny(hasDay) || p.day >= 1 && p.day <= 31
+}
+
+// resolveFields applies the era and the meridiem, and checks the range of each field.
+func (p *dateTimeParser) resolveFields() error {
+	yearExists := p.resolveYear()
+	if !yearExists || !p.hasValidDay() {
+		return errFieldOverflow
+	}
+	if p.fields.containsAny(hasMeridiem) {
+		if p.clock.hour > 12 {
+			return errFieldOverflow
+		}
+		p.clock.hour %= 12
+		if p.isAfternoon {
+			p.clock.hour += 12
+		}
+	}
+	if p.isTimeOnly && !p.clock.isTimeOfDay() {
+		return errFieldOverflow
+	}
+	return nil
+}
+
+func (p *dateTimeParser) isComplete() bool {
+	switch {
+	case p.fields.containsAny(hasConstant):
+		return true
+	case !p.isTimeOnly:
+		return p.fields.containsAll(hasDate)
+	}
+	// A time drops its zone, but the offset must still be determinable.
+	needsDate := p.fields.containsAny(hasDate) || p.fields.containsAny(hasZoneName) && !hasFixedOffset(p.location)
+	return p.fields.containsAny(hasClock) && (!needsDate || p.fields.containsAll(hasDate))
 }
 
 // MakeDate returns midnight UTC of a day, and whether the calendar has that day. Year 0 is 1 BC.
@@ -264,25 +362,27 @@ func MakeDate(year int, month time.Month, day int) (time.Time, bool) {
 	return date, actualMonth == month && actualDay == day
 }
 
-func (p *dateTimeParser) buildValue() (Value, error) {
-	if p.t.OID == TimeOID {
-		if !p.hasClock || p.numberCount > 0 && !p.hasDate() {
-			return Null, p.newSyntaxError()
-		}
-		return NewInt(p.microseconds), nil
+// ConvertJulianDay returns midnight UTC of the day with a Julian day number.
+func ConvertJulianDay(number int) time.Time {
+	return time.Date(-4713, time.November, 24+number, 0, 0, 0, 0, time.UTC)
+}
+
+func (p *dateTimeParser) buildValue(t Type) (Value, error) {
+	timeOfDay, _ := p.clock.sumMicroseconds() // The hour is below 100.
+	switch {
+	case p.isTimeOnly:
+		return NewInt(timeOfDay), nil
+	case p.infinitySign != 0:
+		return NewInfiniteTime(t, p.infinitySign), nil
+	case p.fields.containsAny(hasConstant):
+		return FromCivilTime(t, time.Unix(0, 0).UTC())
 	}
-	civil, err := p.buildDate()
-	if err != nil {
-		return Null, err
+	civil := time.Date(p.year, time.Month(p.month), p.day, 0, 0, 0, 0, time.UTC)
+	if t.OID != DateOID {
+		civil = civil.Add(time.Duration(timeOfDay) * time.Microsecond)
 	}
-	if p.t.OID != DateOID {
-		civil = civil.Add(time.Duration(p.microseconds) * time.Microsecond)
-	}
-	if p.t.OID == TimestampTZOID {
-		if p.location == nil {
-			p.location = p.env.GetLocation()
-		}
+	if t.OID == TimestampTZOID {
 		civil = InterpretInZone(civil, p.location)
 	}
-	return FromCivilTime(p.t, civil)
+	return FromCivilTime(t, civil)
 }

@@ -2,12 +2,10 @@ package types
 
 import (
 	"math"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/jackc/pgerrcode"
-
-	"regionsql/internal/base/pgerror"
 )
 
 var unitLengths = map[string]Duration{
@@ -17,153 +15,295 @@ var unitLengths = map[string]Duration{
 	"decade": {Months: 120}, "century": {Months: 1200}, "millennium": {Months: 12000},
 }
 
+// significantUnitLength is the number of leading letters by which PostgreSQL recognizes a unit.
+const significantUnitLength = 10
+
 var unitAliases = map[string]string{
-	"us": "microsecond", "usec": "microsecond", "usecond": "microsecond", "ms": "millisecond", "msec": "millisecond",
-	"msecond": "millisecond", "s": "second", "sec": "second", "m": "minute", "min": "minute", "h": "hour", "hr": "hour",
-	"d": "day", "w": "week", "mon": "month", "qtr": "quarter", "y": "year", "yr": "year", "dec": "decade",
-	"c": "century", "cent": "century", "centuries": "century", "mil": "millennium", "millennia": "millennium",
+	"microsecon": "microsecond", "us": "microsecond", "usec": "microsecond", "usecs": "microsecond",
+	"usecond": "microsecond", "useconds": "microsecond",
+	"millisecon": "millisecond", "ms": "millisecond", "msec": "millisecond", "msecs": "millisecond",
+	"msecond": "millisecond", "mseconds": "millisecond",
+	"s": "second", "sec": "second", "secs": "second", "seconds": "second",
+	"m": "minute", "min": "minute", "mins": "minute", "minutes": "minute",
+	"h": "hour", "hr": "hour", "hrs": "hour", "hours": "hour", "d": "day", "days": "day", "w": "week", "weeks": "week",
+	"mon": "month", "mons": "month", "months": "month", "qtr": "quarter",
+	"y": "year", "yr": "year", "yrs": "year", "years": "year", "dec": "decade", "decs": "decade", "decades": "decade",
+	"c": "century", "cent": "century", "centuries": "century",
+	"mil": "millennium", "mils": "millennium", "millennia": "millennium",
+	"timezone_h": "timezone_hour", "timezone_m": "timezone_minute",
 }
 
 // LookupTimeUnit returns the singular name and the length of a unit such as "Mins". For any other
 // word it returns the word in lower case and a zero length.
 func LookupTimeUnit(word string) (name string, length Duration) {
-	word = strings.ToLower(word)
-	for _, name := range [...]string{word, strings.TrimSuffix(word, "s")} {
-		if alias, ok := unitAliases[name]; ok {
-			name = alias
-		}
-		if length, ok := unitLengths[name]; ok {
-			return name, length
-		}
+	name = strings.ToLower(word)
+	if unit, ok := unitAliases[name[:min(len(name), significantUnitLength)]]; ok {
+		name = unit
 	}
-	return word, Duration{}
+	return name, unitLengths[name]
 }
 
-// intervalParser sums the parts of an interval literal.
-type intervalParser struct {
-	months, days, microseconds int64
-	seenUnits                  map[string]bool
-	isMalformed, hasOverflow   bool
+// intervalSum adds up the parts of an interval literal.
+type intervalSum struct {
+	years, months, days, microseconds int64
+	hasOverflow                       bool
+}
+
+func (s *intervalSum) addProduct(part *int64, count, unit int64) {
+	product, productFits := MultiplyInt64(count, unit)
+	total, totalFits := AddInt64(*part, product)
+	if part != &s.microseconds {
+		totalFits = int64(int32(product)) == product && int64(int32(total)) == total
+	}
+	*part = total
+	s.hasOverflow = s.hasOverflow || !productFits || !totalFits
+}
+
+// addQuantity adds a number of units. The fraction spills into the next smaller part.
+func (s *intervalSum) addQuantity(whole int64, fraction float64, unit string) {
+	length := unitLengths[unit]
+	if length.Months > 1 {
+		s.addProduct(&s.years, whole, int64(length.Months/12))
+		s.addProduct(&s.months, int64(math.RoundToEven(fraction*float64(length.Months/12)*12)), 1)
+		return
+	}
+	s.addProduct(&s.months, whole, int64(length.Months))
+	s.addProduct(&s.days, whole, int64(length.Days))
+	s.addProduct(&s.microseconds, whole, length.Microseconds)
+	days, dayFraction := math.Modf(fraction * float64(length.Months*DaysPerMonth+length.Days))
+	s.addProduct(&s.days, int64(days), 1)
+	microseconds, remainder := math.Modf(dayFraction*MicrosecondsPerDay + fraction*float64(length.Microseconds))
+	s.addProduct(&s.microseconds, int64(microseconds+math.RoundToEven(remainder)), 1)
 }
 
 func parseInterval(text string, modifier int32) (Value, error) {
-	p := intervalParser{seenUnits: map[string]bool{}}
-	if designators, ok := strings.CutPrefix(text, "P"); ok {
-		datePart, timePart, _ := strings.Cut(designators, "T")
-		p.parseDesignators(datePart, map[byte]string{'Y': "year", 'M': "month", 'W': "week", 'D': "day"})
-		p.parseDesignators(timePart, map[byte]string{'H': "hour", 'M': "minute", 'S': "second"})
-	} else {
-		p.parseWords(text, modifier)
+	var p intervalParser
+	err := p.parseWords(text, modifier)
+	if err == errMalformedLiteral && !p.hasOverflow && strings.HasPrefix(text, "P") {
+		p.intervalSum = intervalSum{}
+		err = p.parseISODuration(text[1:])
 	}
-	if p.isMalformed || len(p.seenUnits) == 0 {
-		return Null, newSyntaxError(Interval, text)
+	if p.hasOverflow {
+		err = errFieldOverflow
 	}
-	if p.hasOverflow || int64(int32(p.days)) != p.days {
-		return Null, pgerror.New(pgerrcode.IntervalFieldOverflow, `interval field value out of range: "%s"`, text)
+	if err != nil {
+		return Null, describeLiteralError(err, Interval, text)
 	}
-	return CheckInterval(p.months, p.days, p.microseconds, true)
+	return CheckInterval(12*p.years+p.months, p.days, p.microseconds, true)
 }
 
-func isNumberByte(c byte) bool { return isDigit(c) || c == '.' }
-
-// parseDesignators parses one half of an ISO 8601 duration.
-func (p *intervalParser) parseDesignators(text string, units map[byte]string) {
-	for text != "" && !p.isMalformed {
-		isNegative, rest := cutSign(text)
-		number, rest := cutWhile(rest, 0, isNumberByte)
-		if p.isMalformed = rest == ""; !p.isMalformed {
-			p.addQuantity(isNegative, number, units[rest[0]])
-			text = rest[1:]
-		}
-	}
+// intervalParser reads the tokens of a literal from right to left, so that a unit precedes its number.
+type intervalParser struct {
+	intervalSum
+	// unit is that of the next number.
+	unit      string
+	seenUnits []string
 }
 
 // parseWords parses the PostgreSQL and SQL standard forms, such as "1 day 2:30 ago" and "1-2".
-func (p *intervalParser) parseWords(text string, modifier int32) {
-	text, isAgo := strings.CutSuffix(strings.ToLower(trimSpace(text)), "ago")
-	for text = strings.TrimPrefix(text, "@"); !p.isMalformed; {
-		if text = strings.TrimLeft(text, whitespace+","); text == "" {
-			break
+func (p *intervalParser) parseWords(text string, modifier int32) error {
+	tokens, err := appendTimeTokens(nil, text)
+	if err != nil {
+		return err
+	}
+	p.unit = getSmallestUnit(modifier)
+	for _, token := range slices.Backward(tokens) {
+		switch {
+		case token.kind == wordToken:
+			err = p.parseUnit(token.text)
+		case token.kind != compoundToken && strings.Contains(token.text, ":"):
+			err = p.parseClock(token, modifier)
+		default:
+			err = p.parseQuantity(token.text)
 		}
-		text = p.parsePart(text, modifier)
+		if err != nil {
+			return err
+		}
 	}
-	if isAgo {
-		p.months, p.days, p.microseconds = -p.months, -p.days, -p.microseconds
+	if p.seenUnits == nil {
+		return errMalformedLiteral
 	}
+	if slices.Contains(tokens, timeToken{wordToken, "ago"}) {
+		for _, part := range [...]*int64{&p.years, &p.months, &p.days, &p.microseconds} {
+			count := *part
+			*part = 0
+			p.addProduct(part, count, -1)
+		}
+	}
+	return nil
 }
 
-func (p *intervalParser) parsePart(text string, modifier int32) (rest string) {
-	isNegative, text := cutSign(text)
-	text = skipSpace(text)
-	number, rest := cutWhile(text, 0, isNumberByte)
-	if number != "" && strings.HasPrefix(rest, ":") {
-		return p.addClock(isNegative, text, modifier)
+func (p *intervalParser) parseUnit(word string) error {
+	unit, length := LookupTimeUnit(word)
+	if length == (Duration{}) && word != "ago" {
+		return errMalformedLiteral
 	}
-	if strings.HasPrefix(rest, "-") {
-		months, rest := cutDigits(rest[1:])
-		count, _ := strconv.Atoi(months) // addQuantity rejects a malformed count.
-		p.hasOverflow, p.isMalformed = p.hasOverflow || count >= 12, strings.HasPrefix(rest, "-")
-		p.addQuantity(isNegative, number, "year")
-		p.addQuantity(isNegative, months, "month")
-		return rest
-	}
-	unit, rest := cutWhile(skipSpace(rest), 0, isLetter)
-	if next, _, _ := strings.Cut(rest, " "); unit == "" && strings.Contains(next, ":") {
-		unit = "day"
-	} else if unit == "" && rest == "" {
-		unit = getSmallestUnit(modifier)
-	}
-	p.addQuantity(isNegative, number, unit)
-	return rest
+	p.unit = unit
+	return nil
 }
 
-func (p *intervalParser) markSeen(units ...string) {
+func (p *intervalParser) markSeen(units ...string) error {
 	for _, unit := range units {
-		p.isMalformed = p.isMalformed || p.seenUnits[unit]
-		p.seenUnits[unit] = true
+		if slices.Contains(p.seenUnits, unit) {
+			return errMalformedLiteral
+		}
 	}
+	p.seenUnits = append(p.seenUnits, units...)
+	return nil
 }
 
-func (p *intervalParser) addClock(isNegative bool, text string, modifier int32) string {
-	microseconds, rest, isValid := cutClock(text)
-	if clock := text[:len(text)-len(rest)]; modifier>>16 == minuteField|secondField && strings.Count(clock, ":") == 1 && !strings.Contains(clock, ".") {
-		microseconds /= 60
-	}
-	if isNegative {
+func (p *intervalParser) parseClock(token timeToken, modifier int32) error {
+	isNegative, text := cutSign(token.text)
+	clock, err := parseClock(text, modifier>>16 == minuteField|secondField)
+	microseconds, fits := clock.sumMicroseconds()
+	switch {
+	case token.kind == signedToken && (err != nil || !fits):
+		return errMalformedLiteral
+	case err != nil:
+		return err
+	case !fits:
+		return errFieldOverflow
+	case isNegative:
 		microseconds = -microseconds
 	}
-	p.hasOverflow = p.hasOverflow || !isValid
-	p.markSeen("hour", "minute", "second")
-	p.addProduct(&p.microseconds, microseconds, 1)
-	return rest
+	// As in PostgreSQL, this replaces the fraction of a day that follows the clock.
+	p.microseconds, p.unit = microseconds, "day"
+	return p.markSeen("hour", "minute", "second", "millisecond", "microsecond")
 }
 
-func (p *intervalParser) addProduct(sum *int64, count, unit int64) {
-	product, productFits := MultiplyInt64(count, unit)
-	total, totalFits := AddInt64(*sum, product)
-	*sum, p.hasOverflow = total, p.hasOverflow || !productFits || !totalFits
+// parseQuantity parses a decimal number, or years-months.
+func (p *intervalParser) parseQuantity(text string) error {
+	whole, rest, fits := CutInteger(text, 64)
+	if !fits {
+		return errFieldOverflow
+	}
+	sign := int64(1)
+	if text[0] == '-' {
+		sign = -1
+	}
+	if monthText, hasMonths := strings.CutPrefix(rest, "-"); hasMonths {
+		return p.parseYearsAndMonths(whole, sign, monthText)
+	}
+	fraction, err := parseFraction(rest)
+	unit := p.unit
+	if err != nil || unit == "ago" || unit == "quarter" {
+		return errMalformedLiteral
+	}
+	p.addQuantity(whole, float64(sign)*fraction, unit)
+	if unit == "hour" {
+		p.unit = "day"
+	}
+	if unit == "second" && fraction != 0 {
+		return p.markSeen("second", "millisecond", "microsecond")
+	}
+	return p.markSeen(unit)
 }
 
-// addQuantity adds a decimal number of units. A fraction spills into the next smaller part.
-func (p *intervalParser) addQuantity(isNegative bool, number, unit string) {
-	unit, length := LookupTimeUnit(unit)
-	wholeText, fractionText := cutDigits(number)
-	whole, wholeErr := strconv.ParseInt("0"+wholeText, 10, 64)
-	fraction, fractionErr := strconv.ParseFloat("0"+fractionText, 64)
-	p.isMalformed = p.isMalformed || number == "" || fractionErr != nil || length == Duration{} || unit == "quarter"
-	p.markSeen(unit)
-	if isNegative {
-		whole, fraction = -whole, -fraction
+func (p *intervalParser) parseYearsAndMonths(years, sign int64, monthText string) error {
+	months, rest, _ := CutInteger(monthText, 32)
+	if months < 0 || months >= 12 {
+		return errFieldOverflow
 	}
-	p.hasOverflow = p.hasOverflow || wholeErr != nil || length.Microseconds == 0 && int64(int32(whole)) != whole
-	p.addProduct(&p.months, whole, int64(length.Months))
-	p.addProduct(&p.days, whole, int64(length.Days))
-	p.addProduct(&p.microseconds, whole, length.Microseconds)
-	if length.Months > 1 {
-		p.months += int64(math.RoundToEven(fraction * float64(length.Months)))
-		return
+	if rest != "" {
+		return errMalformedLiteral
 	}
-	days, dayFraction := math.Modf(fraction * float64(length.Months*DaysPerMonth+length.Days))
-	p.days += int64(days)
-	p.addProduct(&p.microseconds, int64(math.RoundToEven(dayFraction*MicrosecondsPerDay+fraction*float64(length.Microseconds))), 1)
+	p.addProduct(&p.months, years, 12)
+	p.addProduct(&p.months, months, sign)
+	p.unit = "month"
+	return p.markSeen(p.unit)
+}
+
+// isoSection describes the part of an ISO 8601 duration before or after T.
+type isoSection struct {
+	// designators and units are parallel. The first three are the fields of the alternative format.
+	designators string
+	units       []string
+	// separator and compactLength describe the alternative formats, such as 04:05:06 and 040506.
+	separator     string
+	compactLength int
+	// compactFractionUnit is the unit of a fraction after the compact format.
+	compactFractionUnit string
+}
+
+var (
+	isoDateSection   = isoSection{"YMDW", []string{"year", "month", "day", "week"}, "-", len("YYYYMMDD"), "day"}
+	isoTimeSection   = isoSection{"HMS", []string{"hour", "minute", "second"}, ":", len("HHMMSS"), "microsecond"}
+	isoNumberPattern = regexp.MustCompile(`^-?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?`)
+)
+
+func (s *intervalSum) parseISODuration(text string) error {
+	if text == "" {
+		return errMalformedLiteral
+	}
+	parts := strings.SplitN(text, "T", maxTimeTokens)
+	if err := s.parseISOSection(parts[0], isoDateSection, true); err != nil {
+		return err
+	}
+	for i := 1; i < len(parts); i++ {
+		if err := s.parseISOSection(parts[i], isoTimeSection, i+1 == len(parts)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func cutISONumber(text string) (whole int64, fraction float64, rest string, err error) {
+	const maxExactNumber = 1e15
+	numberText := isoNumberPattern.FindString(text)
+	number, err := strconv.ParseFloat(numberText, 64)
+	if err != nil {
+		return 0, 0, "", errMalformedLiteral
+	}
+	if math.Abs(number) > maxExactNumber {
+		return 0, 0, "", errFieldOverflow
+	}
+	integral, fraction := math.Modf(number)
+	return int64(integral), fraction, text[len(numberText):], nil
+}
+
+func (s *intervalSum) parseISOSection(text string, section isoSection, allowsAlternative bool) error {
+	afterNumber := text[len(isoNumberPattern.FindString(text)):]
+	lacksDesignator := afterNumber == "" || strings.HasPrefix(afterNumber, section.separator)
+	if text != "" && lacksDesignator && allowsAlternative {
+		return s.parseISOAlternative(text, section)
+	}
+	for text != "" {
+		whole, fraction, rest, err := cutISONumber(text)
+		if err != nil {
+			return err
+		}
+		index := strings.IndexByte(section.designators, peekByte(rest))
+		if index < 0 {
+			return errMalformedLiteral
+		}
+		s.addQuantity(whole, fraction, section.units[index])
+		text = rest[1:]
+	}
+	return nil
+}
+
+func (s *intervalSum) parseISOAlternative(text string, section isoSection) error {
+	for index, unit := range section.units[:3] {
+		whole, fraction, rest, err := cutISONumber(text)
+		if err != nil {
+			return err
+		}
+		digits, _ := cutDigits(strings.TrimPrefix(text, "-"))
+		if index == 0 && rest == "" && len(digits) == section.compactLength {
+			s.addQuantity(whole/10000, 0, section.units[0])
+			s.addQuantity(whole/100%100, 0, section.units[1])
+			s.addQuantity(whole%100, 0, section.units[2])
+			s.addQuantity(0, fraction, section.compactFractionUnit)
+			return nil
+		}
+		s.addQuantity(whole, fraction, unit)
+		if rest == "" {
+			return nil
+		}
+		if !strings.HasPrefix(rest, section.separator) {
+			break
+		}
+		text = rest[1:]
+	}
+	return errMalformedLiteral
 }

@@ -1,6 +1,8 @@
 package types
 
 import (
+	"fmt"
+	"math"
 	"regexp"
 	"strconv"
 	"strings"
@@ -14,68 +16,121 @@ import (
 	"regionsql/internal/base/pgerror"
 )
 
-// zoneAbbreviations holds offsets east of UTC, in minutes.
-var zoneAbbreviations = map[string]int{
-	"z": 0, "zulu": 0, "ut": 0, "utc": 0, "gmt": 0, "wet": 0, "bst": 60, "cet": 60, "cest": 120, "met": 60,
-	"eet": 120, "eest": 180, "msk": 180, "ist": 120, "sast": 120, "wat": 60, "eat": 180, "pkt": 300, "hkt": 480,
-	"sgt": 480, "awst": 480, "jst": 540, "kst": 540, "acst": 570, "acdt": 630, "aest": 600, "aedt": 660,
-	"nzst": 720, "nzdt": 780, "brt": -180, "nst": -210, "ndt": -150, "ast": -240, "adt": -180, "est": -300,
-	"edt": -240, "cst": -360, "cdt": -300, "mst": -420, "mdt": -360, "pst": -480, "pdt": -420, "akst": -540,
-	"akdt": -480, "hst": -600,
-}
-
 var (
 	// namedZones caches the zones of the IANA database by lower-case name.
-	namedZones       sync.Map
-	zoneNamePattern  = regexp.MustCompile(`^[A-Za-z][\w+-]*(/[\w+-]+)*$`)
-	posixZonePattern = regexp.MustCompile(`^([A-Za-z]*|<[^>]*>)([+-]?\d{1,2}(?::\d\d){0,2})$`)
+	namedZones      sync.Map
+	zoneNamePattern = regexp.MustCompile(`^[A-Za-z][\w+-]*(/[\w+-]+)*$`)
+	// posixZonePattern matches the abbreviation, sign, hours, minutes, seconds and daylight-saving rule.
+	posixZonePattern = regexp.MustCompile(`^([^\d,+<-]*|<[^>]*>)([+-]?)(\d+)(?::(\d+))?(?::(\d+))?([^\d,+:-].*)?$`)
+)
+
+// irregularZoneNames are the IANA names whose case findNamedZone cannot derive.
+var irregularZoneNames = []string{
+	"Africa/Dar_es_Salaam", "America/Argentina/ComodRivadavia", "America/Knox_IN", "America/Port-au-Prince",
+	"America/Port_of_Spain", "Antarctica/DumontDUrville", "Antarctica/McMurdo", "Brazil/DeNoronha",
+	"Chile/EasterIsland", "Europe/Isle_of_Man", "GB-Eire", "Mexico/BajaNorte", "Mexico/BajaSur",
+}
+
+const (
+	// MaxOffsetHours bounds the offset in a timestamp, and maxZoneHours that of a POSIX zone.
+	MaxOffsetHours    = 15
+	maxZoneHours      = 167
+	maxZoneNameLength = 255
 )
 
 // LoadLocation resolves a value of the TimeZone setting: an IANA name, a number of hours east of
 // UTC, or a POSIX specification without daylight saving such as "UTC-3", whose sign points west.
+// The name of the result resolves to the same zone.
 func LoadLocation(name string) (*time.Location, error) {
-	if hours, err := strconv.ParseFloat(name, 64); err == nil && hours > -168 && hours < 168 {
-		offset := int(hours * 3600)
-		return time.FixedZone(string(AppendZoneOffset(nil, offset, false)), offset), nil
+	if hours, err := strconv.ParseFloat(name, 64); err == nil && math.Abs(hours) <= maxZoneHours+59.0/60 {
+		offset := int(math.Round(hours*MicrosecondsPerHour) / MicrosecondsPerSecond)
+		east, westSign := AppendZoneOffset(nil, offset, false), "-"
+		if offset < 0 {
+			westSign = "+"
+		}
+		return findZone(fmt.Sprintf("<%s>%s%s", east, westSign, east[1:]))
 	}
-	if location := findZone(name); location != nil {
-		return location, nil
+	location, err := findZone(name)
+	if location == nil && err == nil {
+		err = pgerror.New(pgerrcode.InvalidParameterValue, `invalid value for parameter "TimeZone": "%s"`, name)
 	}
-	return nil, pgerror.New(pgerrcode.InvalidParameterValue, `invalid value for parameter "TimeZone": "%s"`, name)
+	return location, err
+}
+
+// LookupCivilZone is LookupZone, except that MSK stands for Moscow's zone with its daylight saving.
+func LookupCivilZone(name string) (*time.Location, error) {
+	if strings.EqualFold(name, moscowStandardTime.String()) {
+		name = "Europe/Moscow"
+	}
+	return LookupZone(name)
 }
 
 // LookupZone resolves the zone of AT TIME ZONE or of a timestamp, which may also be an abbreviation.
 func LookupZone(name string) (*time.Location, error) {
-	if minutes, ok := zoneAbbreviations[strings.ToLower(name)]; ok {
-		return time.FixedZone("", minutes*60), nil
-	}
-	if location := findZone(name); location != nil {
+	if location := findAbbreviation(strings.ToLower(name)); location != nil {
 		return location, nil
+	}
+	if location, err := findZone(name); location != nil || err != nil {
+		return location, err
 	}
 	return nil, pgerror.New(pgerrcode.InvalidParameterValue, `time zone "%s" not recognized`, name)
 }
 
-func findZone(name string) *time.Location {
+// findZone returns nil if name is neither an IANA name nor a POSIX specification.
+func findZone(name string) (*time.Location, error) {
+	if len(name) > maxZoneNameLength {
+		return nil, nil
+	}
+	if location := findNamedZone(name); location != nil {
+		return location, nil
+	}
+	name = strings.Clone(strings.ToUpper(name)) // The zone must not retain a client's buffer.
+	match := posixZonePattern.FindStringSubmatch(name)
+	if match == nil {
+		return nil, nil
+	}
+	clock := clockFields{hour: parseDigits(match[3]), minute: parseDigits(match[4]), second: parseDigits(match[5])}
+	if clock.hour > maxZoneHours || !clock.isValid() {
+		return nil, nil
+	}
+	if match[6] != "" {
+		return nil, pgerror.Unsupported(`the daylight-saving rule of the POSIX time zone "%s"`, name)
+	}
+	offset := int(clock.hour*3600 + clock.minute*60 + clock.second)
+	if match[2] != "-" {
+		offset = -offset
+	}
+	return buildLocation(name, strings.Trim(match[1], "<>"), []int{offset}), nil
+}
+
+// findNamedZone returns the IANA zone with name in any case, or nil.
+func findNamedZone(name string) *time.Location {
 	name = strings.Clone(name) // The cache must not retain a client's buffer.
 	lowerName := strings.ToLower(name)
 	if cached, ok := namedZones.Load(lowerName); ok {
 		return cached.(*time.Location)
 	}
-	if zoneNamePattern.MatchString(name) && lowerName != "local" {
-		area, city, _ := strings.Cut(name, "/")
-		for _, spelling := range []string{name, CapitalizeWords(name), strings.ToUpper(name), CapitalizeWords(area) + "/" + strings.ToUpper(city)} {
-			if location, err := time.LoadLocation(spelling); err == nil {
-				namedZones.Store(lowerName, location)
-				return location
-			}
-		}
+	if !zoneNamePattern.MatchString(name) || lowerName == "local" {
+		return nil
 	}
-	if match := posixZonePattern.FindStringSubmatch(name); match != nil {
-		if offset, ok := parseZoneOffset(match[2]); ok {
-			return time.FixedZone(name, -offset)
+	area, city, _ := strings.Cut(name, "/")
+	spellings := []string{name, CapitalizeWords(name), strings.ToUpper(name),
+		CapitalizeWords(area) + "/" + strings.ToUpper(city), strings.ToUpper(area) + "/" + CapitalizeWords(city)}
+	for _, spelling := range append(spellings, irregularZoneNames...) {
+		if !strings.EqualFold(spelling, name) {
+			continue
+		}
+		if location, err := time.LoadLocation(spelling); err == nil {
+			namedZones.Store(lowerName, location)
+			return location
 		}
 	}
 	return nil
+}
+
+func hasFixedOffset(location *time.Location) bool {
+	start, end := time.Unix(0, 0).In(location).ZoneBounds()
+	return start.IsZero() && end.IsZero()
 }
 
 // CapitalizeWords converts the first character of each alphanumeric run to upper case and the others
@@ -91,24 +146,31 @@ func CapitalizeWords(text string) string {
 	}, text)
 }
 
-// parseZoneOffset parses [+-]H[H][[:]MM[:SS]] into seconds.
-func parseZoneOffset(text string) (int, bool) {
+// parseZoneOffset parses {+|-}H[H][[:]MM[:SS]] into seconds.
+func parseZoneOffset(text string) (int, error) {
 	isNegative, rest := cutSign(text)
-	if len(rest) > 2 && !strings.Contains(rest, ":") {
-		rest = rest[:len(rest)-2] + ":" + rest[len(rest)-2:]
+	if rest == text {
+		return 0, errMalformedLiteral
 	}
-	offset, unit, limit := 0, 3600, uint64(15)
-	for part := range strings.SplitSeq(rest, ":") {
-		number, err := strconv.ParseUint(part, 10, 8)
-		if err != nil || number > limit || unit == 0 {
-			return 0, false
-		}
-		offset, unit, limit = offset+int(number)*unit, unit/60, 59
+	// A number that does not fit saturates, and is then out of range.
+	var parts [3]int64
+	parts[0], rest, _ = CutInteger(rest, 32)
+	if rest == "" && len(text) > len("+HH") {
+		parts[0], parts[1] = parts[0]/100, parts[0]%100
 	}
-	if isNegative {
-		offset = -offset
+	for i := 1; i < len(parts) && peekByte(rest) == ':'; i++ {
+		parts[i], rest, _ = CutInteger(rest[1:], 32)
 	}
-	return offset, true
+	offset := int(parts[0]*3600 + parts[1]*60 + parts[2])
+	switch {
+	case uint64(parts[0]) > MaxOffsetHours || uint64(parts[1]) >= 60 || uint64(parts[2]) >= 60:
+		return 0, errZoneOverflow
+	case rest != "":
+		return 0, errMalformedLiteral
+	case isNegative:
+		return -offset, nil
+	}
+	return offset, nil
 }
 
 // StripZone returns the time in UTC that has the calendar and clock fields of civil.
@@ -133,8 +195,12 @@ func InterpretInZone(civil time.Time, location *time.Location) time.Time {
 
 // LookupZoneOrOffset is LookupZone, except that a signed number is an offset east of UTC.
 func LookupZoneOrOffset(name string) (*time.Location, error) {
-	if offset, ok := parseZoneOffset(name); ok && !isDigit(name[0]) {
+	offset, err := parseZoneOffset(name)
+	if err == nil {
 		return time.FixedZone("", offset), nil
+	}
+	if err == errZoneOverflow || isDigit(peekByte(name)) {
+		return nil, pgerror.New(pgerrcode.InvalidParameterValue, `invalid numeric time zone "%s"`, name)
 	}
 	return LookupZone(name)
 }

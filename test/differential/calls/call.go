@@ -57,7 +57,7 @@ func listTargets() (targets []target) {
 			target{"input of " + t.Name(), func(g *generator) string { return g.generateInput(t) }},
 			target{"cast from " + t.Name(), func(g *generator) string { return g.generateCast(t) }})
 	}
-	return append(targets, syntaxTargets...)
+	return slices.Concat(targets, syntaxTargets, dateTimeTargets)
 }
 
 // generateQueries yields count queries with the names of their targets. Every other query takes the next
