@@ -17,8 +17,8 @@ import (
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/protocol"
-	"regionsql/internal/kv/replica"
 	"regionsql/internal/replication"
 	"regionsql/internal/transport"
 )
@@ -66,7 +66,7 @@ type Config struct {
 	Policy
 	Registry    *Registry
 	Store       kv.Store
-	Host        *replica.Host
+	Host        *host.Host
 	Replication *replication.Manager
 	// AlignSplitKey shortens a routing key to one that separates no colocated rows. It returns nil
 	// if no table uses the key's keyspace.

@@ -6,7 +6,7 @@ import (
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
-	"regionsql/internal/kv/replica"
+	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/txn"
 	"regionsql/internal/pgwire"
 	"regionsql/internal/placement"
@@ -22,7 +22,7 @@ import (
 // layers are the parts of a node that need its identity, from the bottom up.
 type layers struct {
 	storage     *storage.Engine
-	host        *replica.Host
+	host        *host.Host
 	replication *replication.Manager
 	gateway     *txn.Gateway
 	placement   *placement.Controller
@@ -111,7 +111,7 @@ func listNearPeers(view *topology.Topology, node kv.NodeID) []*topology.Node {
 }
 
 func (n *instance) openReplication(self *identity, l *layers) (err error) {
-	l.host = replica.NewHost(replica.Config{
+	l.host = host.NewHost(host.Config{
 		Node: self.node, Region: self.registry.Get().Nodes[self.node].Region,
 		Clock: n.Clock, Transport: n.transport, Engine: l.storage, Logger: n.Logger,
 		GetTopology: self.registry.Get, OnStorageError: n.stop,

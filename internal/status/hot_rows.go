@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"regionsql/internal/kv"
-	"regionsql/internal/kv/replica"
+	"regionsql/internal/kv/host"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 )
@@ -27,8 +27,8 @@ type HotRow struct {
 	RequestsPerSecond float64 `json:"requestsPerSecond"`
 }
 
-func sumKeyLoads(reports map[kv.NodeID]*nodeReport) map[string]replica.KeyLoad {
-	sums := map[string]replica.KeyLoad{}
+func sumKeyLoads(reports map[kv.NodeID]*nodeReport) map[string]host.KeyLoad {
+	sums := map[string]host.KeyLoad{}
 	for _, report := range reports {
 		for _, load := range report.HotKeys {
 			sums[string(load.Key)] = load.Add(sums[string(load.Key)])

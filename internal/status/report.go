@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/protocol"
-	"regionsql/internal/kv/replica"
 	"regionsql/internal/placement"
 	"regionsql/internal/sql"
 	"regionsql/internal/transport"
@@ -23,7 +23,7 @@ type nodeReport struct {
 	Version string
 	SQL     sql.Totals
 	Peers   []transport.PeerStats
-	HotKeys []replica.KeyLoad
+	HotKeys []host.KeyLoad
 }
 
 func (p *Page) serveReport(request transport.Request) {

@@ -78,7 +78,9 @@ func (m mutation) check() error {
 		return err
 	}
 	output, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlayPath, "-run", "^"+m.test+"$", "./internal/"+m.testPackage).CombinedOutput()
-	if !bytes.Contains(output, []byte("--- FAIL: "+m.test)) {
+	// An assertion that fails on a goroutine of the server ends the process before the test reports.
+	violatesInvariant := bytes.Contains(output, []byte("panic: invariant violated"))
+	if !violatesInvariant && !bytes.Contains(output, []byte("--- FAIL: "+m.test)) {
 		return fmt.Errorf("the test did not fail without %q:\n%s", m.original, output)
 	}
 	return nil

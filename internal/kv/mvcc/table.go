@@ -12,6 +12,7 @@
 package mvcc
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -92,6 +93,20 @@ func (t *Table) Install(writes []protocol.Write, timestamp, preparedAt hlc.Times
 		case timestamp > t.flushed:
 			t.installVersion(write, added)
 		}
+	}
+}
+
+// installChunkSize is the number of writes that InstallInChunks installs per hold of the mutex.
+const installChunkSize = 256
+
+// InstallInChunks is Install for a global commit. It releases the mutex after each chunk, so that a large
+// commit does not delay readers. None of them may read these keys at or above timestamp meanwhile.
+func (t *Table) InstallInChunks(writes []protocol.Write, timestamp hlc.Timestamp) {
+	for chunk := range slices.Chunk(writes, installChunkSize) {
+		t.Install(chunk, timestamp, timestamp)
+		t.mutex.Unlock()
+		runtime.Gosched()
+		t.mutex.Lock()
 	}
 }
 

@@ -17,6 +17,10 @@ type Request interface {
 	Route() (kv.GroupID, transport.Method)
 }
 
+// MaxInlineScanRows is the size of the first page that a gateway asks for. A larger scan gets a goroutine,
+// so that it does not delay its connection.
+const MaxInlineScanRows = 128
+
 // Cursor asks for one page of a span.
 type Cursor struct {
 	Span    kv.Span

@@ -27,6 +27,12 @@ func (id *TxnID) Code(c *codec.Codec) {
 	codec.Int(c, &id.Start)
 }
 
+// TxnList is a message of transaction identifiers.
+type TxnList []TxnID
+
+// Code implements codec.Message.
+func (l *TxnList) Code(c *codec.Codec) { codec.Messages(c, (*[]TxnID)(l)) }
+
 // Round numbers the prepare attempts of a transaction, from 1.
 type Round uint32
 
@@ -40,6 +46,22 @@ type Participant struct {
 func (p *Participant) Code(c *codec.Codec) {
 	codec.Uint(c, &p.Group)
 	codec.Uint(c, &p.Round)
+}
+
+// CommitRecord says that a global transaction committed the prepares of Participants at Timestamp (S9).
+type CommitRecord struct {
+	Txn          TxnID
+	Timestamp    hlc.Timestamp
+	Participants []Participant
+}
+
+// Code implements codec.Message.
+func (r *CommitRecord) Code(c *codec.Codec) {
+	r.Txn.Code(c)
+	codec.Int(c, &r.Timestamp)
+	codec.Messages(c, &r.Participants)
+	// The stored format has a flag here that nothing reads.
+	codec.Bool(c, new(bool))
 }
 
 // Read records that a transaction used Columns of the rows in Span as they were at Timestamp.

@@ -10,7 +10,6 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
-	"regionsql/internal/kv/replica"
 	"regionsql/internal/kv/router"
 )
 
@@ -19,7 +18,7 @@ import (
 // wait. So a transaction that starts by locking a large span of a global table waits at a gate first.
 // It holds nothing at that point, so the wait is part of no deadlock.
 const (
-	minBatchRows       = replica.MaxInlineScanRows
+	minBatchRows       = protocol.MaxInlineScanRows
 	maxRunningBatches  = 128
 	batchStartInterval = 5 * time.Millisecond
 	// maxBatchDuration is when a transaction, such as one that is held open, stops counting as running.

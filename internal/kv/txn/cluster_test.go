@@ -12,7 +12,7 @@ import (
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
-	"regionsql/internal/kv/replica"
+	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/txn"
 	"regionsql/internal/storage"
 	"regionsql/internal/topology"
@@ -48,7 +48,7 @@ var (
 type testNode struct {
 	clock   *hlc.Clock
 	engine  *storage.Engine
-	host    *replica.Host
+	host    *host.Host
 	gateway *txn.Gateway
 }
 
@@ -111,7 +111,7 @@ func (c *testCluster) startNode(member *topology.Node, skew time.Duration) {
 	c.Cleanup(func() { engine.Close() })
 	node := &testNode{clock: hlc.NewClock(maxOffset), engine: engine}
 	node.clock.SetSkew(skew)
-	node.host = replica.NewHost(replica.Config{
+	node.host = host.NewHost(host.Config{
 		Node: member.ID, Region: member.Region, Clock: node.clock, Engine: engine,
 		Transport: transporttest.Start(c.TB, c.network, member.ID, node.clock), Logger: slog.New(slog.DiscardHandler),
 		GetTopology: func() *topology.Topology { return c.topology }, OnTopologyWrite: func() {},
@@ -169,7 +169,7 @@ type scriptedLog struct {
 	hasLease atomic.Bool
 
 	mutex    sync.Mutex
-	replicas map[kv.NodeID]*replica.Replica
+	replicas map[kv.NodeID]*host.Replica
 	entries  []logEntry
 	// Entries beyond commitIndex exist only while holdsCommits is set.
 	commitIndex  int
@@ -199,7 +199,7 @@ func (h logHandle) Wake() {
 
 func (c *testCluster) startLog(group *topology.Group) {
 	log := &scriptedLog{cluster: c, wake: make(chan struct{}, 1),
-		replicas: map[kv.NodeID]*replica.Replica{}, applied: map[kv.NodeID]int{}, stalled: map[kv.NodeID]bool{}}
+		replicas: map[kv.NodeID]*host.Replica{}, applied: map[kv.NodeID]int{}, stalled: map[kv.NodeID]bool{}}
 	c.logs[group.ID] = log
 	for id, node := range c.nodes {
 		log.replicas[id] = node.host.AddReplica(group)

@@ -22,8 +22,8 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/base/workerpool"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/protocol"
-	"regionsql/internal/kv/replica"
 	"regionsql/internal/kv/router"
 	"regionsql/internal/transport"
 )
@@ -32,7 +32,7 @@ const maxIdleForwardWorkers = 1024
 
 // Config is what a Gateway needs from its node.
 type Config struct {
-	Host             *replica.Host
+	Host             *host.Host
 	EnsurePartitions func(context.Context, []kv.Partition) error
 	// MemoryBudgetBytes is the size at which a transaction becomes a bulk transaction. Zero is 4 MiB.
 	MemoryBudgetBytes int
@@ -40,7 +40,7 @@ type Config struct {
 
 // Gateway implements kv.Store.
 type Gateway struct {
-	host               *replica.Host
+	host               *host.Host
 	router             *router.Router
 	ensurePartitions   func(context.Context, []kv.Partition) error
 	memoryBudgetBytes  int

@@ -9,7 +9,6 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
-	"regionsql/internal/kv/replica"
 	"regionsql/internal/kv/router"
 )
 
@@ -144,7 +143,7 @@ func (t *transaction) Scan(ctx context.Context, scans []kv.Scan, options kv.Read
 
 // getPageLimit starts a scan with a small page, since most are short, and then takes larger ones.
 func (t *transaction) getPageLimit(scan *kv.Scan) int {
-	limit := min(max(8*len(scan.Pairs), replica.MaxInlineScanRows), maxPageRows)
+	limit := min(max(8*len(scan.Pairs), protocol.MaxInlineScanRows), maxPageRows)
 	if t.isRemote(kv.GetPartition(scan.Span.Start).Home) {
 		limit = maxRemotePageRows
 	}

@@ -28,7 +28,7 @@ type registration struct {
 	index int
 }
 
-// registry lists the running transactions. It implements replica.Registry.
+// registry lists the running transactions. It implements host.Registry.
 type registry struct {
 	mutex   sync.Mutex
 	running []*registration

@@ -10,7 +10,7 @@ import (
 	"testing/iotest"
 	"time"
 
-	"regionsql/internal/kv/replica"
+	"regionsql/internal/kv/host"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
 	"regionsql/internal/tools/workload/shop"
@@ -191,7 +191,7 @@ func TestRestoreOfFullBatchesSurvivesTheLossOfALeader(t *testing.T) {
 		connection := cluster.Connect(3)
 		err := tryRestore(t, connection, insertHook(data, func() {
 			// The leader stops while the first batch is being staged.
-			isStaging := func(status replica.Status) bool { return status.IsLeader && status.UnflushedBytes > 1<<20 }
+			isStaging := func(status host.Status) bool { return status.IsLeader && status.UnflushedBytes > 1<<20 }
 			for deadline := time.Now().Add(time.Minute); !slices.ContainsFunc(cluster.GetServer(2).Placement().Host.ListStatuses(), isStaging); {
 				if time.Sleep(time.Millisecond); time.Now().After(deadline) {
 					t.Fatal("node 2 staged no batch")

@@ -1,0 +1,112 @@
+// Package deadlock finds cycles in the wait-for edges that leaders report. It reads no clock and does no I/O.
+package deadlock
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/lock"
+	"regionsql/internal/kv/protocol"
+)
+
+// waitReportLifetime is how long the edges of a node count without a new report.
+const waitReportLifetime = 5 * time.Second
+
+// Detector combines the latest report of each node. The zero value is ready, and safe for concurrent use.
+type Detector struct {
+	mutex   sync.Mutex
+	reports map[kv.NodeID]*nodeWaits
+}
+
+type nodeWaits struct {
+	receivedAt time.Time
+	// firstSeen holds the start of each edge's unbroken run of reports.
+	firstSeen map[lock.Edge]time.Time
+	// broken holds the edges whose waiter is cancelled with the node's next report.
+	broken map[lock.Edge]bool
+}
+
+// Update records the edges of node, and returns the waiters that it must cancel.
+//
+// Reports are not simultaneous, so edges that never coexisted could form a cycle. Only edges that
+// were reported both before and after one instant, the node's previous report, are combined.
+func (d *Detector) Update(node kv.NodeID, edges []lock.Edge, now time.Time) (victims protocol.TxnList) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.reports == nil {
+		d.reports = map[kv.NodeID]*nodeWaits{}
+	}
+	maps.DeleteFunc(d.reports, func(_ kv.NodeID, waits *nodeWaits) bool {
+		return now.Sub(waits.receivedAt) > waitReportLifetime
+	})
+	previous := cmp.Or(d.reports[node], new(nodeWaits))
+	current := &nodeWaits{now, make(map[lock.Edge]time.Time, len(edges)), map[lock.Edge]bool{}}
+	for _, edge := range edges {
+		current.firstSeen[edge] = cmp.Or(previous.firstSeen[edge], now)
+		if previous.broken[edge] {
+			current.broken[edge] = true
+		}
+	}
+	d.reports[node] = current
+
+	graph := map[protocol.TxnID][]protocol.TxnID{}
+	for _, waits := range d.reports {
+		for edge, firstSeen := range waits.firstSeen {
+			spansInstant := !firstSeen.After(previous.receivedAt) && !waits.receivedAt.Before(previous.receivedAt)
+			if spansInstant && !waits.broken[edge] {
+				graph[edge.Waiter] = append(graph[edge.Waiter], edge.Blocker)
+			}
+		}
+	}
+	for _, edge := range breakCycles(graph) {
+		for _, waits := range d.reports {
+			waits.broken[edge] = true
+		}
+	}
+	for _, edge := range edges {
+		if current.broken[edge] {
+			victims = append(victims, edge.Waiter)
+		}
+	}
+	return victims
+}
+
+// breakCycles removes the youngest transaction of each cycle from graph, and returns the edges by
+// which those transactions were part of their cycles.
+func breakCycles(graph map[protocol.TxnID][]protocol.TxnID) (broken []lock.Edge) {
+	var path []protocol.TxnID
+	depths := map[protocol.TxnID]int{}
+	// visit returns true once it has broken a cycle. It deletes the vertices that reach none.
+	var visit func(txn protocol.TxnID) bool
+	visit = func(txn protocol.TxnID) bool {
+		if depth, isOnPath := depths[txn]; isOnPath {
+			cycle := path[depth:]
+			youngest := slices.MaxFunc(cycle, protocol.TxnID.Compare)
+			blocker := cycle[(slices.Index(cycle, youngest)+1)%len(cycle)]
+			broken = append(broken, lock.Edge{Waiter: youngest, Blocker: blocker})
+			delete(graph, youngest)
+			return true
+		}
+		if len(graph[txn]) == 0 {
+			return false
+		}
+		depths[txn] = len(path)
+		path = append(path, txn)
+		foundCycle := slices.ContainsFunc(graph[txn], visit)
+		delete(depths, txn)
+		path = path[:len(path)-1]
+		if !foundCycle {
+			delete(graph, txn)
+		}
+		return foundCycle
+	}
+	for txn := range graph {
+		for visit(txn) {
+		}
+	}
+	return broken
+}

@@ -1,0 +1,105 @@
+package global
+
+import (
+	"maps"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/replica"
+	"regionsql/internal/storage"
+)
+
+// replicatedState is the state that the log determines, beside the rows.
+type replicatedState struct {
+	// closed is the timestamp of the latest applied entry. Config.Closed follows it.
+	closed hlc.Timestamp
+	// recordLog lists records in timestamp order. Its elements are immutable.
+	records   map[protocol.TxnID]*protocol.CommitRecord
+	recordLog []*protocol.CommitRecord
+	fences    map[protocol.TxnID]hlc.Timestamp
+	// droppedThrough is at least the timestamp of every dropped record and fence.
+	droppedThrough hlc.Timestamp
+	resolved       replica.Watermarks
+	pins           map[kv.NodeID]PinList
+	// leases holds each holder's highest lease expiry.
+	leases        map[holderID]hlc.Timestamp
+	announcements map[protocol.TxnID]*announcement
+}
+
+func newReplicatedState() replicatedState {
+	return replicatedState{
+		records:       map[protocol.TxnID]*protocol.CommitRecord{},
+		fences:        map[protocol.TxnID]hlc.Timestamp{},
+		resolved:      replica.Watermarks{},
+		pins:          map[kv.NodeID]PinList{},
+		leases:        map[holderID]hlc.Timestamp{},
+		announcements: map[protocol.TxnID]*announcement{},
+	}
+}
+
+// checkpointBody implements replica.CheckpointBody.
+type checkpointBody replicatedState
+
+func (b *checkpointBody) Code(c *codec.Codec) {
+	replica.CodeEmptyFields(c, replica.RegionalFieldCount)
+	codec.Int(c, &b.closed)
+	codec.Slice(c, &b.recordLog, codec.Pointer)
+	b.resolved.Code(c)
+	codec.Map(c, &b.pins, codec.Uint, codec.Nested)
+	codec.Map(c, &b.leases, codec.Nested, codec.Int)
+	codec.Map(c, &b.announcements, codec.Nested, codec.Pointer)
+}
+
+func (b *checkpointBody) DropResolved(resolved replica.Watermarks) {
+	// The machine still uses the array of recordLog.
+	var needed []*protocol.CommitRecord
+	for _, record := range b.recordLog {
+		if isRecordNeeded(record, resolved) {
+			needed = append(needed, record)
+		}
+	}
+	b.recordLog = needed
+	b.resolved = resolved
+}
+
+// CaptureCheckpoint implements replica.Machine.
+func (m *Machine) CaptureCheckpoint() *replica.Checkpoint {
+	captured := m.NewCheckpoint(&checkpointBody{
+		closed:        m.closed,
+		recordLog:     m.recordLog,
+		pins:          maps.Clone(m.pins),
+		leases:        maps.Clone(m.leases),
+		announcements: maps.Clone(m.announcements),
+	})
+	captured.Newest = max(captured.Newest, m.closed)
+	return captured
+}
+
+// Load implements replica.Machine.
+func (m *Machine) Load(stored storage.State) error {
+	loaded := newReplicatedState()
+	if err := m.LoadCheckpoint(stored, (*checkpointBody)(&loaded)); err != nil {
+		return err
+	}
+	loaded.droppedThrough = loaded.closed
+	for _, record := range loaded.recordLog {
+		loaded.records[record.Txn] = record
+	}
+	m.replicatedState = loaded
+	return nil
+}
+
+// DropExpired implements replica.Machine. The global log has its own time and watermarks.
+func (m *Machine) DropExpired(replica.Watermarks, hlc.Timestamp) {
+	expired := m.closed.Add(-protocol.RecordRetention)
+	m.droppedThrough = max(m.droppedThrough, expired)
+	m.dropRecordsThrough(expired)
+	maps.DeleteFunc(m.fences, func(_ protocol.TxnID, through hlc.Timestamp) bool { return through <= expired })
+	maps.DeleteFunc(m.leases, func(_ holderID, expiry hlc.Timestamp) bool { return expiry <= m.closed })
+	maps.DeleteFunc(m.pins, func(_ kv.NodeID, pins PinList) bool { return m.closed.Sub(pins.ReportedAt) > pinLifetime })
+}
+
+// GetFlushLimit implements replica.Machine.
+func (m *Machine) GetFlushLimit() hlc.Timestamp { return m.Closed.Get() }

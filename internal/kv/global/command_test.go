@@ -1,0 +1,21 @@
+package global
+
+import (
+	"testing"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/replica"
+	"regionsql/internal/kv/replica/replicatest"
+)
+
+func FuzzDecodeEntry(f *testing.F) {
+	txn := protocol.TxnID{Gateway: 1, Start: 2}
+	record := &protocol.CommitRecord{Txn: txn, Timestamp: 5, Participants: []protocol.Participant{{Group: 2, Round: 1}}}
+	replicatest.FuzzEntries(f, new(Machine),
+		&commitCommand{record: record, writes: []protocol.Write{{Key: kv.SchemaVersionKey, Value: kv.NewRow(nil)}}},
+		&Report{Node: 1, Resolved: replica.Watermarks{2: 6}},
+		&leaseCommand{[]holderID{{1, 7}}, 8},
+		&announcement{txn: txn, spans: []kv.Span{kv.PrefixSpan(kv.SchemaVersionKey)}},
+	)
+}

@@ -1,0 +1,260 @@
+// Package global is the state machine of the global group: global tables, commit records, fences, read
+// leases and the nodes' reports. Package replica describes how a machine is run.
+//
+// A commit enters at the leader (commit.go), which validates it and gives it a timestamp above all others
+// in the log. Each entry ends with a closeCommand, whose timestamp lies ahead of the clocks.
+package global
+
+import (
+	"time"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/base/invariant"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/mvcc"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/replica"
+)
+
+// Machine implements replica.Machine.
+type Machine struct {
+	replica.State
+	replicatedState
+	holder *Holder
+	// acknowledgements holds each holder's latest. They may arrive before this replica starts to lead.
+	acknowledgements map[holderID]Acknowledgement
+	// applied collects the effects of the entry that is being applied.
+	applied AppliedEntry
+	// leadership is nil exactly when State.Leader is.
+	leadership *leadership
+}
+
+// leadership is what the global leader keeps beside its replica.Leader.
+type leadership struct {
+	// lastTimestamp is the highest timestamp in the log, proposals included.
+	lastTimestamp hlc.Timestamp
+	// inheritedThrough bounds the versions of earlier leaders, whose locks are lost. No lock is
+	// granted before the clock passes it, so a lock holder has seen the latest version.
+	inheritedThrough hlc.Timestamp
+	// committing holds the transactions whose locks stay until their commit fails or its commit wait ends.
+	committing map[protocol.TxnID]bool
+	// announced holds the commits that wait for read-lease holders.
+	announced map[protocol.TxnID]*commitOperation
+	// pacedThrough is when the next large commit may start.
+	pacedThrough hlc.Timestamp
+	lastLeaseAt  hlc.Timestamp
+	// lastReportTimes keeps the second copy of a report out of the log.
+	lastReportTimes map[kv.NodeID]hlc.Timestamp
+}
+
+// AppliedEntry is the effect of one log entry on the rest of the node.
+type AppliedEntry struct {
+	// Closed is the new closed timestamp. Regional readers may rely on it once their replicas have Records.
+	Closed  hlc.Timestamp
+	Records []*protocol.CommitRecord
+	// NeedsAcknowledgement is set if a write waits for this node's acknowledgement.
+	NeedsAcknowledgement bool
+	ChangesTopology      bool
+}
+
+// NewMachine returns a machine that serves nothing before Load.
+func NewMachine(config replica.Config, holder *Holder) *Machine {
+	m := &Machine{
+		replicatedState: newReplicatedState(), holder: holder, acknowledgements: map[holderID]Acknowledgement{},
+	}
+	m.State = replica.NewState(config, m)
+	return m
+}
+
+// NewCommand implements replica.Machine.
+func (*Machine) NewCommand(kind replica.CommandKind) replica.Command {
+	switch kind {
+	case replica.KindClose:
+		return new(closeCommand)
+	case replica.KindCommit:
+		return new(commitCommand)
+	case replica.KindFence:
+		return new(fenceCommand)
+	case replica.KindReport:
+		return new(Report)
+	case replica.KindLease:
+		return new(leaseCommand)
+	case replica.KindAnnounce:
+		return new(announcement)
+	case replica.KindWithdraw:
+		return new(withdrawCommand)
+	}
+	return nil
+}
+
+// ApplyCommand implements replica.Machine.
+func (m *Machine) ApplyCommand(command replica.Command, index uint64, _ hlc.Timestamp) {
+	switch command := command.(type) {
+	case *closeCommand:
+		invariant.Assert(command.timestamp >= m.closed, "the closed timestamp of the global log never decreases")
+		m.closed = command.timestamp
+	case *commitCommand:
+		m.applyCommit(command)
+	case *fenceCommand:
+		m.applyFence(command)
+	case *Report:
+		m.applyReport(command)
+	case *leaseCommand:
+		m.applyLease(command)
+	case *announcement:
+		m.applyAnnouncement(command, index)
+	case *withdrawCommand:
+		delete(m.announcements, command.txn)
+	default:
+		invariant.Failf("the global group applies a command of kind %d", command.GetKind())
+	}
+}
+
+// TakeAppliedEntry returns the effects of the last ApplyEntry.
+func (m *Machine) TakeAppliedEntry() AppliedEntry {
+	applied := m.applied
+	applied.Closed = m.closed
+	m.applied = AppliedEntry{}
+	return applied
+}
+
+// GetAppliedTimestamp returns the closed timestamp of the latest applied entry. It only reads.
+func (m *Machine) GetAppliedTimestamp() hlc.Timestamp { return m.closed }
+
+// closeCommand ends each entry of the global log.
+type closeCommand struct{ timestamp hlc.Timestamp }
+
+func (*closeCommand) GetKind() replica.CommandKind { return replica.KindClose }
+func (m *closeCommand) Code(c *codec.Codec)        { codec.Int(c, &m.timestamp) }
+
+// CloseEntry implements replica.Machine. The closed timestamp is part of the entry, so it needs no lease.
+func (m *Machine) CloseEntry(hlc.Timestamp) hlc.Timestamp {
+	m.AppendCommand(&closeCommand{m.leadership.lastTimestamp})
+	return 0
+}
+
+// TakeWriteTimestamp implements replica.Machine. It returns the lowest timestamp that is at least floor
+// and above all others in the log.
+func (m *Machine) TakeWriteTimestamp(floor hlc.Timestamp) hlc.Timestamp {
+	m.leadership.lastTimestamp = max(m.leadership.lastTimestamp+1, floor)
+	return m.leadership.lastTimestamp
+}
+
+// CompleteEntry precedes TakeEntry on a leader with a lease. It adds the commands that are due, and closes
+// leadTime ahead of now: every healthy region applies the entry before its clocks get that far. physical
+// is the node's own clock, which unlike now no message has advanced.
+func (m *Machine) CompleteEntry(leadTime time.Duration, physical hlc.Timestamp, now replica.Instant) {
+	closed := max(m.leadership.lastTimestamp+1, now.Timestamp.Add(leadTime))
+	entryWriteCount := 0
+	for _, waiting := range m.leadership.announced {
+		writeCount := len(waiting.request.Writes)
+		fitsEntry := writeCount < minLargeCommitWrites || entryWriteCount < maxEntryWrites
+		if fitsEntry && waiting.wait.getBound() < closed {
+			entryWriteCount += writeCount
+			waiting.Resume(now)
+		}
+	}
+	m.TakeWriteTimestamp(closed)
+	m.maybeRenewLeases(physical)
+}
+
+// StartLeading implements replica.Machine.
+func (m *Machine) StartLeading(hlc.Timestamp) {
+	m.BeginLeadership()
+	m.leadership = &leadership{
+		lastTimestamp:    m.closed,
+		inheritedThrough: m.closed,
+		committing:       map[protocol.TxnID]bool{},
+		announced:        map[protocol.TxnID]*commitOperation{},
+		lastReportTimes:  map[kv.NodeID]hlc.Timestamp{},
+	}
+	// Only the leader that announced a write can commit it (S13).
+	for txn := range m.announcements {
+		m.AppendCommand(&withdrawCommand{txn})
+	}
+}
+
+// StopLeading implements replica.Machine.
+func (m *Machine) StopLeading() {
+	lost := m.EndLeadership()
+	for _, command := range lost {
+		if commit, isCommit := command.(*commitCommand); isCommit && commit.intent != nil {
+			m.RemoveIntent(commit.intent)
+		}
+	}
+	for _, waiting := range m.leadership.announced {
+		m.Refuse(waiting.Responder, protocol.NotLeader)
+	}
+	m.leadership = nil
+}
+
+// ReadSnapshot implements replica.Machine. It does not depend on the time.
+func (m *Machine) ReadSnapshot(read *replica.Read, fetched mvcc.Fetched, _ replica.Instant) replica.ReadResult {
+	closed := m.extendClosedByLease(read.Request.Spans, read.Request.Timestamp)
+	return read.ReadClosed(&fetched, closed, 0)
+}
+
+// LockAndRead implements replica.Machine.
+func (m *Machine) LockAndRead(read *replica.Read, fetched mvcc.Fetched, now replica.Instant) {
+	switch {
+	case !now.HasLease:
+		read.Cancel(protocol.NotLeader)
+	case now.Timestamp <= m.leadership.inheritedThrough, now.Timestamp > m.Closed.Get():
+		read.Cancel(protocol.NotReady)
+	default:
+		read.ReadWithLocks(&fetched, nil, now.Timestamp)
+	}
+}
+
+// ValidateReads returns the ValidThrough of a local prepare (S8): the highest timestamp, at most limit,
+// through which this replica shows reads unchanged. The status is Conflict if a change bounds that
+// timestamp, TooOld if a read is too old to check, and otherwise OK. It only reads.
+func (m *Machine) ValidateReads(reads []protocol.Read, limit hlc.Timestamp) (hlc.Timestamp, protocol.Status) {
+	if !m.IsLoaded {
+		return 0, protocol.OK
+	}
+	change := hlc.MaxTimestamp
+	for _, read := range reads {
+		if read.Timestamp < m.Versions.GetThreshold(read.Span.Start) {
+			return 0, protocol.TooOld
+		}
+		change = min(change, m.Versions.FindNextChange(read.Span, read.Columns, read.Timestamp))
+	}
+	spans := func(yield func(kv.Span) bool) {
+		for i := range reads {
+			if !yield(reads[i].Span) {
+				return
+			}
+		}
+	}
+	validThrough := m.extendClosedByLease(spans, min(limit, change-1))
+	if validThrough == change-1 {
+		return validThrough, protocol.Conflict
+	}
+	return validThrough, protocol.OK
+}
+
+// Finish implements replica.Machine.
+func (m *Machine) Finish(notice *protocol.Finish, now hlc.Timestamp) {
+	if !notice.KeepLocks {
+		m.MaybeReleaseLocks(notice.Txn, now)
+	}
+}
+
+// MaybeReleaseLocks implements replica.Machine.
+func (m *Machine) MaybeReleaseLocks(txn protocol.TxnID, now hlc.Timestamp) {
+	owner := m.Leader.Locks.FindOwner(txn)
+	if owner != nil && !m.leadership.committing[txn] {
+		m.Leader.Locks.Release(owner, protocol.NotReady, now)
+	}
+}
+
+// EndCommitWait implements replica.Machine.
+func (m *Machine) EndCommitWait(txn protocol.TxnID, now hlc.Timestamp) {
+	delete(m.leadership.committing, txn)
+	m.MaybeReleaseLocks(txn, now)
+}
+
+// CountPending implements replica.Machine.
+func (m *Machine) CountPending() int { return len(m.announcements) }

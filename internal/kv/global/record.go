@@ -1,0 +1,136 @@
+package global
+
+import (
+	"bytes"
+	"slices"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/base/invariant"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/mvcc"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/replica"
+)
+
+var topologyPrefix = kv.AppendIndexPrefix(nil, kv.UnleasedGlobal, kv.TopologyKeyspace, 0)[:kv.KeyspacePrefixLength]
+
+// commitCommand commits a global transaction.
+type commitCommand struct {
+	record *protocol.CommitRecord
+	writes []protocol.Write
+	// intent shows the writes to validation on the leader until they are applied.
+	intent *mvcc.Intent
+}
+
+func (*commitCommand) GetKind() replica.CommandKind { return replica.KindCommit }
+
+func (m *commitCommand) Code(c *codec.Codec) {
+	codec.Pointer(c, &m.record)
+	codec.Messages(c, &m.writes)
+}
+
+func (m *Machine) applyCommit(command *commitCommand) {
+	record := command.record
+	m.AssertAboveClosed(record.Timestamp)
+	if earlier := m.records[record.Txn]; earlier != nil {
+		invariant.Failf("transaction %v commits at %d and at %d", record.Txn, earlier.Timestamp, record.Timestamp)
+	}
+	if count := len(m.recordLog); count > 0 {
+		invariant.Assert(record.Timestamp > m.recordLog[count-1].Timestamp, "commit timestamps increase along the log")
+	}
+	// Readers may run meanwhile: the timestamp is not closed, and the announcement is not resolved.
+	m.Versions.InstallInChunks(command.writes, record.Timestamp)
+	if command.intent != nil {
+		m.RemoveIntent(command.intent)
+	}
+	if slices.ContainsFunc(command.writes, isTopologyWrite) {
+		m.applied.ChangesTopology = true
+	}
+	delete(m.announcements, record.Txn)
+	m.records[record.Txn] = record
+	m.recordLog = append(m.recordLog, record)
+	m.applied.Records = append(m.applied.Records, record)
+	if m.leadership != nil && m.leadership.committing[record.Txn] {
+		m.Leader.AddCommitWait(record.Txn, record.Timestamp)
+	}
+}
+
+func isTopologyWrite(write protocol.Write) bool { return bytes.HasPrefix(write.Key, topologyPrefix) }
+
+// FindCommitRecord returns the record of txn. Without one, mayBeDropped tells whether there can
+// have been one for an attempt that group prepared at preparedAt. It only reads.
+func (m *Machine) FindCommitRecord(txn protocol.TxnID, group kv.GroupID, preparedAt hlc.Timestamp) (
+	record *protocol.CommitRecord, mayBeDropped bool,
+) {
+	return m.records[txn], preparedAt <= min(m.droppedThrough, m.resolved[group])
+}
+
+// isRecordNeeded reports whether a participant may not have logged the outcome yet (S9).
+func isRecordNeeded(record *protocol.CommitRecord, resolved replica.Watermarks) bool {
+	return slices.ContainsFunc(record.Participants, func(participant protocol.Participant) bool {
+		return resolved[participant.Group] < record.Timestamp
+	})
+}
+
+// dropRecordsThrough keeps the records that an unreachable group needs, but not the later ones of others.
+func (m *Machine) dropRecordsThrough(expired hlc.Timestamp) {
+	var needed []*protocol.CommitRecord
+	for len(m.recordLog) > 0 && m.recordLog[0].Timestamp <= expired {
+		record := m.recordLog[0]
+		m.recordLog = m.recordLog[1:]
+		if isRecordNeeded(record, m.resolved) {
+			needed = append(needed, record)
+		} else {
+			delete(m.records, record.Txn)
+		}
+	}
+	if needed != nil {
+		m.recordLog = append(needed, m.recordLog...)
+	}
+}
+
+// fenceCommand logs a protocol.FenceRequest.
+type fenceCommand struct {
+	protocol.FenceRequest
+	// response is set on the proposing leader. It is filled in once all earlier commits are applied.
+	response *protocol.Response
+}
+
+func (*fenceCommand) GetKind() replica.CommandKind { return replica.KindFence }
+
+// Fence serves a protocol.FenceRequest.
+func (m *Machine) Fence(request *protocol.FenceRequest, responder protocol.Responder, now replica.Instant) {
+	if !now.HasLease {
+		m.Refuse(responder, protocol.NotLeader)
+		return
+	}
+	// The fence binds later proposals at once. If its entry is lost it only refuses needlessly.
+	m.addFence(request)
+	waiting := m.leadership.announced[request.Txn]
+	if waiting != nil && waiting.request.OldestPrepare <= request.Through {
+		waiting.Cancel(protocol.Expired)
+	}
+	command := &fenceCommand{*request, new(protocol.Response)}
+	m.Propose(replica.Proposal{Command: command, Responder: responder, Response: command.response}, now.Timestamp)
+}
+
+func (m *Machine) addFence(request *protocol.FenceRequest) {
+	m.fences[request.Txn] = max(m.fences[request.Txn], request.Through)
+}
+
+func (m *Machine) applyFence(command *fenceCommand) {
+	m.addFence(&command.FenceRequest)
+	if command.response == nil {
+		return
+	}
+	record := m.records[command.Txn]
+	switch {
+	case record != nil:
+		*command.response = protocol.Response{Status: protocol.Committed, Timestamp: record.Timestamp}
+	case command.Through <= m.droppedThrough:
+		command.response.Status = protocol.TooOld
+	default:
+		command.response.Status = protocol.Aborted
+	}
+}

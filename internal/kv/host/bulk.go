@@ -1,0 +1,105 @@
+package host
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+// A rewrite pauses for this fraction of the time that it works.
+const rewritePauseDivisor = 2
+
+// serveStage preloads the chunks of request, and then logs them.
+func (r *Replica) serveStage(request *protocol.StageRequest, responder protocol.Responder) {
+	r.mutex.RLock()
+	status := r.state.CheckStageable(r.readTimeLocked())
+	r.mutex.RUnlock()
+	if status != protocol.OK {
+		r.refuse(responder, status)
+		return
+	}
+	r.startPreload(request, responder, func(tag []byte) {
+		now := r.beginStep()
+		defer r.finishStep()
+		r.state.Stage(request, tag, responder, now)
+	})
+}
+
+// rewriteRuns applies the committed chunks of all groups to their stored rows, on one goroutine.
+// Its pauses grow with its own delays, so it takes less of a busy node.
+func (h *Host) rewriteRuns() {
+	for {
+		start, hadWork := time.Now(), false
+		for _, r := range h.getReplicas() {
+			hadWork = r.rewriteNextChunks() || hadWork
+		}
+		if !hadWork {
+			return
+		}
+		pause := time.Since(start)/rewritePauseDivisor + time.Millisecond
+		if err := ctxtime.Sleep(h.ctx, pause); err != nil {
+			return
+		}
+	}
+}
+
+func (r *Replica) rewriteNextChunks() (hadWork bool) {
+	r.mutex.RLock()
+	hasOverlays := r.state.IsLoaded && r.state.Versions.CountOverlays() > 0
+	r.mutex.RUnlock()
+	if !hasOverlays {
+		return false
+	}
+	r.flushMutex.Lock()
+	defer r.flushMutex.Unlock()
+	hadWork, err := r.state.Versions.RewriteNextChunks()
+	if err != nil {
+		r.fail(fmt.Errorf("rewriting a bulk transaction of group %d: %w", r.state.Group.ID, err))
+	}
+	return hadWork
+}
+
+const chunkScanIntervalFactor = 100
+
+// chunkScanState schedules clearAbandonedChunks.
+type chunkScanState struct {
+	// emptyAt is the flush threshold of the staging span when that last held no chunk.
+	emptyAt hlc.Timestamp
+	nextAt  time.Time
+}
+
+// clearAbandonedChunks removes the stored chunks of transactions that can no longer commit. Its scan
+// passes the tombstone of every rewritten chunk, so it runs only while there may be chunks, and
+// rarely if it is slow.
+func (r *Replica) clearAbandonedChunks() error {
+	r.mutex.RLock()
+	lastStagedAt := r.state.Versions.GetThreshold(protocol.StagingSpan.Start)
+	r.mutex.RUnlock()
+	startedAt := time.Now()
+	if r.getLeaderHint() != r.host.Node || lastStagedAt == r.chunkScan.emptyAt || startedAt.Before(r.chunkScan.nextAt) {
+		return nil
+	}
+	defer func() { r.chunkScan.nextAt = startedAt.Add(chunkScanIntervalFactor * time.Since(startedAt)) }()
+	for rest := protocol.StagingSpan; ; {
+		var txn protocol.TxnID
+		err := r.store.BypassCache().Scan(rest, false, func(key []byte, _ kv.Row, _ hlc.Timestamp) bool {
+			txn = protocol.ParseStagingKey(key)
+			return false
+		})
+		if err != nil || txn.Start == 0 {
+			if bytes.Equal(rest.Start, protocol.StagingSpan.Start) {
+				r.chunkScan.emptyAt = lastStagedAt
+			}
+			return err
+		}
+		now := r.beginStep()
+		r.state.ClearChunksIfAbandoned(txn, now)
+		r.finishStep()
+		rest.Start = protocol.GetStagingSpan(txn).End
+	}
+}

@@ -1,0 +1,126 @@
+package host
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/global"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/topology"
+	"regionsql/internal/transport"
+)
+
+// Every node acknowledges each announcement and reports to the global leader. In a large region two
+// collectors merge those messages, so the leader's traffic and connections grow with the number of
+// regions only. Any node can be a collector, and nodes need not agree on which.
+const (
+	collectorCount = 2
+	// maxDirectRegionSize is the largest region whose nodes send to the leader themselves.
+	maxDirectRegionSize = 3
+	// A collector holds a message for this long. The nodes of a region apply an announcement almost together.
+	awaitedCollectionDelay = 4 * time.Millisecond
+	collectionDelay        = 100 * time.Millisecond
+	// maxCollectedCount bounds a collector's batch. Senders repeat what it drops.
+	maxCollectedCount = 16384
+)
+
+// leaderBatch holds messages for the global leader. Each may be lost, repeated or reordered.
+type leaderBatch struct {
+	// isAwaited is set if a write waits for one of the acknowledgements.
+	isAwaited        bool
+	acknowledgements []global.Acknowledgement
+	reports          []global.Report
+}
+
+func (b *leaderBatch) Code(c *codec.Codec) {
+	codec.Bool(c, &b.isAwaited)
+	codec.Messages(c, &b.acknowledgements)
+	codec.Messages(c, &b.reports)
+}
+
+func (b *leaderBatch) countMessages() int { return len(b.acknowledgements) + len(b.reports) }
+
+// collector is this node's state as a sender to collectors, and as one of them.
+type collector struct {
+	mutex sync.Mutex
+	// candidates is derived from topology, and is empty in a small region.
+	topology   *topology.Topology
+	candidates []kv.NodeID
+	pending    leaderBatch
+}
+
+// listCollectorCandidates omits the voters of the global group, which the collectors relieve.
+func (h *Host) listCollectorCandidates() []kv.NodeID {
+	c, current := &h.collector, h.GetTopology()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.topology != current {
+		c.topology, c.candidates = current, nil
+		nodes := current.ListRegionNodes(h.Region)
+		for _, node := range nodes {
+			if len(nodes) > maxDirectRegionSize && !slices.Contains(current.Groups[kv.GlobalGroup].Voters, node.ID) {
+				c.candidates = append(c.candidates, node.ID)
+			}
+		}
+	}
+	return c.candidates
+}
+
+// sendToGlobalLeader sends acknowledgements on two paths: a write waits for the slowest holder, so
+// neither a lost packet nor a paused collector may delay them.
+func (h *Host) sendToGlobalLeader(batch *leaderBatch) {
+	var collectors []kv.NodeID
+	for _, node := range h.listCollectorCandidates() {
+		if len(collectors) < collectorCount && h.Transport.IsReachable(node) {
+			collectors = append(collectors, node)
+		}
+	}
+	if len(collectors) < collectorCount {
+		h.deliverBatch(batch, transport.Log, transport.LogAlternate)
+		return
+	}
+	payload := codec.Append(nil, batch)
+	for _, node := range collectors {
+		h.Transport.Send(node, transport.Control, protocol.MethodCollect, payload)
+	}
+}
+
+func (h *Host) collectBatch(received *leaderBatch) {
+	c := &h.collector
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch count := c.pending.countMessages(); {
+	case count >= maxCollectedCount:
+		return
+	case received.isAwaited && !c.pending.isAwaited:
+		c.pending.isAwaited = true
+		time.AfterFunc(awaitedCollectionDelay, h.flushCollected)
+	case count == 0:
+		time.AfterFunc(collectionDelay, h.flushCollected)
+	}
+	c.pending.acknowledgements = append(c.pending.acknowledgements, received.acknowledgements...)
+	c.pending.reports = append(c.pending.reports, received.reports...)
+}
+
+func (h *Host) flushCollected() {
+	c := &h.collector
+	c.mutex.Lock()
+	batch := c.pending
+	c.pending = leaderBatch{}
+	c.mutex.Unlock()
+	if batch.countMessages() > 0 {
+		h.deliverBatch(&batch, transport.Log)
+	}
+}
+
+func (h *Host) deliverBatch(batch *leaderBatch, classes ...transport.Class) {
+	if leader := h.getGlobal().getLeaderHint(); leader != 0 {
+		payload := codec.Append(nil, batch)
+		for _, class := range classes {
+			h.Transport.Send(leader, class, protocol.MethodAcknowledge, payload)
+		}
+	}
+}

@@ -1,0 +1,120 @@
+package host
+
+import (
+	"time"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/replica"
+	"regionsql/internal/kv/router"
+	"regionsql/internal/transport"
+)
+
+// maxInlineRequestBytes is the size beyond which a request gets a goroutine, so that it does not delay
+// its connection.
+const maxInlineRequestBytes = 4 << 10
+
+func (h *Host) registerHandlers() {
+	h.Transport.EnableCoalescing(protocol.MethodRead)
+	h.Transport.EnableCoalescing(protocol.MethodEscrow)
+	handleRequest[protocol.ReadRequest](h)
+	handleRequest[protocol.EscrowRequest](h)
+	handleRequest[protocol.PrepareRequest](h)
+	handleRequest[protocol.QueryRequest](h)
+	handleRequest[protocol.CommitRequest](h)
+	handleRequest[protocol.FenceRequest](h)
+	handleRequest[protocol.ClearRequest](h)
+	handleRequest[protocol.MoveRequest](h)
+	handleRequest[protocol.StageRequest](h)
+	handleMessage(h, protocol.MethodFinish, func(_ transport.Request, notice *protocol.Finish) { h.finish(notice) })
+	handleMessage(h, protocol.MethodCollect, func(_ transport.Request, batch *leaderBatch) { h.collectBatch(batch) })
+	handleMessage(h, protocol.MethodAcknowledge, func(request transport.Request, batch *leaderBatch) {
+		h.receiveBatch(batch)
+		request.Reply(nil)
+	})
+	handleMessage(h, protocol.MethodFindEnded, func(request transport.Request, transactions *protocol.TxnList) {
+		if registry := h.registry.Load(); registry != nil {
+			*transactions = (*registry).FilterEnded(*transactions)
+		}
+		codec.EncodeTemporarily(transactions, request.Reply)
+	})
+	handleMessage(h, protocol.MethodDetectDeadlocks, func(request transport.Request, waits *waitReport) {
+		victims := h.deadlocks[waits.scope].detector.Update(request.From, waits.edges, time.Now())
+		codec.EncodeTemporarily(&victims, request.Reply)
+	})
+}
+
+func handleMessage[T any, P interface {
+	*T
+	codec.Message
+}](h *Host, method transport.Method, handle func(transport.Request, P)) {
+	decodeAndHandle := func(request transport.Request) {
+		message := P(new(T))
+		if err := codec.Decode(request.Payload, message); err != nil {
+			h.Logger.Error("dropping a malformed message", "method", method, "from", request.From)
+			return
+		}
+		handle(request, message)
+	}
+	h.Transport.Handle(method, func(request transport.Request) {
+		if len(request.Payload) > maxInlineRequestBytes {
+			go decodeAndHandle(request)
+		} else {
+			decodeAndHandle(request)
+		}
+	})
+}
+
+func handleRequest[T any, P interface {
+	*T
+	protocol.Request
+}](h *Host) {
+	_, method := P(new(T)).Route()
+	handleMessage(h, method, func(caller transport.Request, request P) {
+		if isLargeScan(request) {
+			go h.serve(request, &remoteResponder{caller})
+		} else {
+			h.serve(request, &remoteResponder{caller})
+		}
+	})
+}
+
+func isLargeScan(request protocol.Request) bool {
+	read, isRead := request.(*protocol.ReadRequest)
+	return isRead && len(read.Cursors) > 0 && read.Cursors[0].Limit > protocol.MaxInlineScanRows/len(read.Cursors)
+}
+
+type remoteResponder struct{ caller transport.Request }
+
+// Respond refuses a read whose rows the connection has no room for. Sending them would close the
+// connection and fail every call on it. Only reads return rows, and they can be repeated.
+func (r *remoteResponder) Respond(response *protocol.Response) {
+	switch byteCount := response.CountBytes(); {
+	case byteCount > protocol.MaxResponseBytes:
+		response = &protocol.Response{Status: protocol.TooLarge}
+	case byteCount >= router.MinBulkBytes:
+		if r.caller.TryReply(codec.Append(make([]byte, 0, byteCount+byteCount/8), response)) {
+			return
+		}
+		response = &protocol.Response{Status: protocol.NotReady}
+	}
+	codec.EncodeTemporarily(response, r.caller.Reply)
+}
+
+// sendReplies makes one write for the replies that go to one node, such as those of a log entry.
+func (r *Replica) sendReplies(replies []replica.Reply) {
+	setCorked := func(corked bool) {
+		for _, pending := range replies {
+			if remote, isRemote := pending.Responder.(*remoteResponder); isRemote {
+				remote.caller.SetCorked(corked)
+			}
+		}
+	}
+	if len(replies) > 1 {
+		setCorked(true)
+		defer setCorked(false)
+	}
+	for _, pending := range replies {
+		r.respond(pending.Responder, pending.Response)
+	}
+}

@@ -1,0 +1,80 @@
+package host
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv/mvcc"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/replica"
+)
+
+const (
+	flushInterval = 500 * time.Millisecond
+	// maxQueuedCheckpoints spaces checkpoints out, and bounds their memory while flushing stalls.
+	maxQueuedCheckpoints = 2
+)
+
+// flushReplicas moves old versions to storage and drops expired outcomes and records.
+func (h *Host) flushReplicas() {
+	// Pins travel in the global log, so no replica flushes further than that log allows.
+	through := min(h.Clock.Now(), h.globalDecided.Get()).Add(-protocol.FlushDelay - 2*h.Clock.MaxOffset())
+	resolved, pinsByNode := h.getReportedState()
+	var pins []hlc.Timestamp
+	for _, reported := range pinsByNode {
+		pins = append(pins, reported.Timestamps...)
+	}
+	slices.Sort(pins)
+	for group, r := range h.getReplicas() {
+		if err := r.flush(through, pins, resolved); err != nil {
+			r.fail(fmt.Errorf("flushing group %d: %w", group, err))
+		}
+	}
+}
+
+func (r *Replica) flush(through hlc.Timestamp, pins []hlc.Timestamp, resolved replica.Watermarks) error {
+	r.flushMutex.Lock()
+	defer r.flushMutex.Unlock()
+	limit := r.prepareFlush(resolved)
+	through = mvcc.AlignFlushTimestamp(min(through, limit))
+	if through <= 0 {
+		return nil
+	}
+	if err := r.state.Versions.Flush(through, pins); err != nil {
+		return err
+	}
+	if err := r.clearAbandonedChunks(); err != nil {
+		return err
+	}
+	if len(r.checkpoints) == 0 || r.checkpoints[0].Newest > through {
+		return nil
+	}
+	checkpoint := r.checkpoints[0]
+	r.checkpoints = slices.Delete(r.checkpoints, 0, 1)
+	checkpoint.Body.DropResolved(resolved)
+	batch := r.store.NewBatch()
+	batch.SetCheckpoint(checkpoint.Index, codec.Append(nil, checkpoint))
+	return batch.Commit()
+}
+
+// prepareFlush queues a checkpoint, and returns the timestamp at or below which no version can arrive.
+func (r *Replica) prepareFlush(resolved replica.Watermarks) hlc.Timestamp {
+	now := r.beginStep()
+	defer r.finishStep()
+	if !r.state.IsLoaded {
+		return 0
+	}
+	r.machine.DropExpired(resolved, now.Timestamp)
+	if r.state.AppliedIndex > r.checkpointIndex && len(r.checkpoints) < maxQueuedCheckpoints {
+		checkpoint := r.machine.CaptureCheckpoint()
+		if checkpoint == nil {
+			return 0
+		}
+		r.checkpointIndex = checkpoint.Index
+		r.checkpoints = append(r.checkpoints, checkpoint)
+	}
+	return r.machine.GetFlushLimit()
+}

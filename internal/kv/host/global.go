@@ -1,0 +1,137 @@
+package host
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/global"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/transport"
+)
+
+// serveCommit delays and preloads a large commit before it runs.
+func (r *Replica) serveCommit(request *protocol.CommitRequest, responder protocol.Responder) {
+	writes := (*global.WriteList)(&request.Writes)
+	if !writes.IsLarge() {
+		r.runOperation(r.global.NewCommit(request, nil, responder))
+		return
+	}
+	now := r.beginStep()
+	delay, status := r.global.ScheduleLargeCommit(*writes, now)
+	r.finishStep()
+	commit := func(preloadTag []byte) { r.runOperation(r.global.NewCommit(request, preloadTag, responder)) }
+	time.AfterFunc(delay, func() {
+		switch {
+		case status != protocol.OK:
+			r.refuse(responder, status)
+		case writes.NeedsPreload():
+			r.startPreload(writes, responder, commit)
+		default:
+			commit(nil)
+		}
+	})
+}
+
+// publishGlobalEntry hands an applied entry's commits to this node's regional replicas, and only then
+// lets their readers rely on its timestamp.
+func (h *Host) publishGlobalEntry(applied global.AppliedEntry) {
+	for _, record := range applied.Records {
+		for _, participant := range record.Participants {
+			if r := h.findRegional(participant.Group); r != nil {
+				r.mutex.Lock()
+				r.regional.LearnCommit(record)
+				r.finishStep()
+			}
+		}
+	}
+	h.globalDecided.advance(applied.Closed)
+	if applied.NeedsAcknowledgement {
+		h.sendAcknowledgement(true)
+	}
+}
+
+// publishGlobalCheckpoint is publishGlobalEntry for the entries that a loaded checkpoint stands for.
+func (h *Host) publishGlobalCheckpoint(closed hlc.Timestamp) {
+	for _, r := range h.getReplicas() {
+		if r.regional != nil {
+			r.mutex.Lock()
+			r.regional.LookUpCommitRecords()
+			r.finishStep()
+		}
+	}
+	h.globalDecided.advance(closed)
+	h.OnTopologyWrite()
+}
+
+// FindCommitRecord implements regional.GlobalLog.
+func (h *Host) FindCommitRecord(txn protocol.TxnID, group kv.GroupID, preparedAt hlc.Timestamp) (
+	record *protocol.CommitRecord, mayBeDropped bool,
+) {
+	r := h.getGlobal()
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.global.FindCommitRecord(txn, group, preparedAt)
+}
+
+// ValidateGlobalReads runs global.Machine.ValidateReads on this node's replica.
+func (h *Host) ValidateGlobalReads(reads []protocol.Read, limit hlc.Timestamp) (hlc.Timestamp, protocol.Status) {
+	r := h.getGlobal()
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.global.ValidateReads(reads, limit)
+}
+
+func (h *Host) buildAcknowledgement() *leaderBatch {
+	r := h.getGlobal()
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return &leaderBatch{acknowledgements: []global.Acknowledgement{r.global.BuildAcknowledgement()}}
+}
+
+// sendAcknowledgement is periodic, unless isAwaited says that an announced write waits for it.
+func (h *Host) sendAcknowledgement(isAwaited bool) {
+	batch := h.buildAcknowledgement()
+	batch.isAwaited = isAwaited
+	h.sendToGlobalLeader(batch)
+}
+
+func (h *Host) receiveBatch(batch *leaderBatch) {
+	r := h.getGlobal()
+	r.mutex.Lock()
+	defer r.finishStep()
+	for _, received := range batch.acknowledgements {
+		r.global.ReceiveAcknowledgement(received)
+	}
+	for i := range batch.reports {
+		r.global.ReceiveReport(&batch.reports[i])
+	}
+}
+
+func (h *Host) dropExpiredAcknowledgements() {
+	r := h.getGlobal()
+	r.mutex.Lock()
+	defer r.finishStep()
+	r.global.DropExpiredAcknowledgements(h.Clock.Physical())
+}
+
+// ReleaseReadLease makes this process read only below its closed timestamp from now on, and tells the
+// voters of the global group, so that no write waits for it after it has stopped.
+func (h *Host) ReleaseReadLease() {
+	r := h.getGlobal()
+	r.mutex.Lock()
+	r.global.ReleaseLease()
+	r.finishStep()
+	payload := codec.Append(nil, h.buildAcknowledgement())
+	ctx, cancel := context.WithTimeout(h.ctx, protocol.ReadLeaseDuration)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, voter := range h.GetTopology().Groups[kv.GlobalGroup].Voters {
+		// A leader that misses the message waits until the lease ends.
+		calls.Go(func() { _, _ = h.Transport.Call(ctx, voter, transport.Control, protocol.MethodAcknowledge, payload) })
+	}
+	calls.Wait()
+}

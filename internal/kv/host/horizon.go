@@ -1,0 +1,82 @@
+package host
+
+import (
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv/replica"
+)
+
+// horizon is a timestamp that only increases, with the reads that wait for it.
+type horizon struct {
+	value atomic.Int64
+	mutex sync.Mutex
+	// waiters is sorted by timestamp.
+	waiters []horizonWaiter
+}
+
+type horizonWaiter struct {
+	timestamp hlc.Timestamp
+	resume    func()
+}
+
+// Get implements replica.Horizon.
+func (h *horizon) Get() hlc.Timestamp { return hlc.Timestamp(h.value.Load()) }
+
+func (h *horizon) countWaitersThroughLocked(timestamp hlc.Timestamp) int {
+	return sort.Search(len(h.waiters), func(i int) bool { return h.waiters[i].timestamp > timestamp })
+}
+
+// wait arranges for resume to run on another goroutine once the horizon reaches timestamp. It
+// returns false if too many reads wait already.
+func (h *horizon) wait(timestamp hlc.Timestamp, resume func()) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	switch {
+	case h.Get() >= timestamp:
+		go resume()
+	case len(h.waiters) >= replica.MaxWaitingReads:
+		return false
+	default:
+		h.waiters = slices.Insert(h.waiters, h.countWaitersThroughLocked(timestamp), horizonWaiter{timestamp, resume})
+	}
+	return true
+}
+
+func (h *horizon) advance(timestamp hlc.Timestamp) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.value.Store(int64(max(h.Get(), timestamp)))
+	h.resumeWaitersLocked(h.countWaitersThroughLocked(timestamp))
+}
+
+// reset returns the horizon to zero and resumes every waiter.
+func (h *horizon) reset() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.value.Store(0)
+	h.resumeWaitersLocked(len(h.waiters))
+}
+
+func (h *horizon) resumeWaitersLocked(count int) {
+	retries := make([]func(), count)
+	for i := range retries {
+		retries[i] = h.waiters[i].resume
+	}
+	h.waiters = slices.Delete(h.waiters, 0, count)
+	startRetries(retries)
+}
+
+// startRetries retries reads on one new goroutine, which keeps storage reads out of the apply loop.
+func startRetries(retries []func()) {
+	if len(retries) > 0 {
+		go func() {
+			for _, resume := range retries {
+				resume()
+			}
+		}()
+	}
+}

@@ -1,0 +1,189 @@
+// Package host runs the state machines of one node's replicas (packages regional and global). It owns
+// everything that they leave out: mutexes, the clock, RPC handlers, timers, goroutines and writes to storage.
+//
+// A request arrives in dispatch.go, and serve.go runs it as one step of its group's machine, between
+// beginStep and finishStep (replica.go). Replication collects the proposed commands with Drain and
+// delivers them to every replica with Apply. NewHost lists the background work.
+package host
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/global"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/router"
+	"regionsql/internal/storage"
+	"regionsql/internal/topology"
+	"regionsql/internal/transport"
+)
+
+// tickInterval paces replica.Machine.Tick and deadlock detection.
+const tickInterval = 20 * time.Millisecond
+
+// Config is what a Host needs from its node.
+type Config struct {
+	Node        kv.NodeID
+	Region      kv.RegionID
+	Clock       *hlc.Clock
+	Transport   *transport.Transport
+	Engine      *storage.Engine
+	Logger      *slog.Logger
+	GetTopology func() *topology.Topology
+	// OnTopologyWrite signals that a row of kv.TopologyKeyspace was applied or restored.
+	// OnStorageError reports data that cannot be read or written. Neither may block.
+	OnTopologyWrite func()
+	OnStorageError  func(error)
+}
+
+// Registry describes the transactions whose gateway is this node.
+type Registry interface {
+	// ListSnapshots returns the sorted, distinct timestamps that transactions with a snapshot below
+	// olderThan may still read at.
+	ListSnapshots(olderThan hlc.Timestamp) []hlc.Timestamp
+	// FilterEnded returns those of transactions that are not running.
+	FilterEnded(transactions []protocol.TxnID) []protocol.TxnID
+}
+
+// Host holds the replicas of one node.
+type Host struct {
+	Config
+	Router *router.Router
+	// replicas is copied on write, under replicasMutex.
+	replicas      atomic.Pointer[map[kv.GroupID]*Replica]
+	replicasMutex sync.Mutex
+	// global is never nil: while the node has no global replica it is one that is not loaded.
+	global   atomic.Pointer[Replica]
+	registry atomic.Pointer[Registry]
+
+	// globalDecided is the timestamp through which the regional replicas know all global commits.
+	globalDecided horizon
+	holder        *global.Holder
+	preloads      preloadLimiter
+	collector     collector
+	// watermarksSentAt is when maybeSendReport last included the watermarks.
+	watermarksSentAt time.Time
+
+	deadlocks [scopeCount]deadlockScope
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// NewHost registers the transport handlers and starts the background work.
+func NewHost(config Config) *Host {
+	startedAt := max(config.Clock.Now(), config.Clock.Physical())
+	h := &Host{Config: config, holder: global.NewHolder(config.Node, startedAt)}
+	h.OnStorageError = func(err error) {
+		// A read that waited may be retried after the node has closed its engine.
+		if !errors.Is(err, storage.ErrClosed) {
+			config.OnStorageError(err)
+		}
+	}
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.replicas.Store(&map[kv.GroupID]*Replica{})
+	h.global.Store(h.newReplica(&topology.Group{ID: kv.GlobalGroup}))
+	h.Router = router.New(router.Config{
+		Node: h.Node, Region: h.Region, Clock: h.Clock, Transport: h.Transport, GetTopology: h.GetTopology,
+		ServeLocally: h.serve, FinishLocally: h.finish, GetLeaderHint: h.getLeaderHint,
+	})
+	h.registerHandlers()
+	h.runPeriodically(flushInterval, h.flushReplicas)
+	h.runPeriodically(flushInterval, h.rewriteRuns)
+	h.runPeriodically(tickInterval, func() {
+		for _, r := range h.getReplicas() {
+			now := r.beginStep()
+			r.machine.Tick(now)
+			r.finishStep()
+		}
+		h.reportLockWaits()
+	})
+	h.runPeriodically(protocol.ReportInterval, func() {
+		h.sendAcknowledgement(false)
+		h.dropExpiredAcknowledgements()
+		h.maybeSendReport()
+		for _, r := range h.getReplicas() {
+			r.recoverTransactions()
+		}
+	})
+	return h
+}
+
+func (h *Host) runPeriodically(interval time.Duration, work func()) {
+	h.goroutines.Go(func() {
+		for ctxtime.Sleep(h.ctx, interval) == nil {
+			work()
+		}
+	})
+}
+
+// Close stops the background work and removes all replicas. Replication must have stopped.
+func (h *Host) Close() {
+	h.cancel()
+	h.goroutines.Wait()
+	h.Router.Close()
+	for group := range h.getReplicas() {
+		h.RemoveReplica(group)
+	}
+	h.globalDecided.reset()
+}
+
+// SetRegistry connects the host to this node's gateway.
+func (h *Host) SetRegistry(registry Registry) { h.registry.Store(&registry) }
+
+// AddReplica creates this node's replica of group. It serves nothing before its first Restore.
+func (h *Host) AddReplica(group *topology.Group) *Replica {
+	r := h.newReplica(group)
+	h.updateReplicas(func(replicas map[kv.GroupID]*Replica) { replicas[group.ID] = r })
+	if group.ID == kv.GlobalGroup {
+		h.global.Store(r)
+	}
+	return r
+}
+
+// RemoveReplica drops a replica whose replication has stopped. It leaves the stored rows alone.
+func (h *Host) RemoveReplica(group kv.GroupID) {
+	if r := h.findReplica(group); r != nil {
+		h.updateReplicas(func(replicas map[kv.GroupID]*Replica) { delete(replicas, group) })
+		r.StopLeading()
+		r.flushMutex.Lock()
+		defer r.flushMutex.Unlock()
+		r.unload()
+	}
+}
+
+func (h *Host) updateReplicas(update func(map[kv.GroupID]*Replica)) {
+	h.replicasMutex.Lock()
+	defer h.replicasMutex.Unlock()
+	replicas := maps.Clone(h.getReplicas())
+	update(replicas)
+	h.replicas.Store(&replicas)
+}
+
+func (h *Host) getReplicas() map[kv.GroupID]*Replica  { return *h.replicas.Load() }
+func (h *Host) findReplica(group kv.GroupID) *Replica { return h.getReplicas()[group] }
+func (h *Host) getGlobal() *Replica                   { return h.global.Load() }
+
+// findRegional is findReplica, but returns nil for the global group.
+func (h *Host) findRegional(group kv.GroupID) *Replica {
+	if group == kv.GlobalGroup {
+		return nil
+	}
+	return h.findReplica(group)
+}
+
+func (h *Host) getLeaderHint(group kv.GroupID) kv.NodeID {
+	if r := h.findReplica(group); r != nil {
+		return r.getLeaderHint()
+	}
+	return 0
+}

@@ -1,0 +1,108 @@
+package host
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/lock"
+	"regionsql/internal/kv/mvcc"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/topology"
+	"regionsql/internal/transport"
+)
+
+const pollTimeout = 2 * time.Second
+
+// Status describes one replica, for diagnosis.
+type Status struct {
+	Group        kv.GroupID
+	IsLeader     bool
+	AppliedIndex uint64
+	Closed       hlc.Timestamp
+	// PendingCount counts the unresolved prepares and announcements.
+	PendingCount   int
+	UnflushedBytes int
+	// IsRewriting is set while rows of a committed bulk transaction are still in its chunks.
+	IsRewriting    bool
+	LockOwnerCount int
+}
+
+// ListStatuses describes this node's replicas, in no particular order.
+func (h *Host) ListStatuses() (statuses []Status) {
+	for group, r := range h.getReplicas() {
+		r.mutex.RLock()
+		status := Status{
+			Group:          group,
+			IsLeader:       r.state.Leader != nil,
+			AppliedIndex:   r.state.AppliedIndex,
+			Closed:         r.closed.Get(),
+			PendingCount:   r.machine.CountPending(),
+			UnflushedBytes: r.state.Versions.ByteCount(),
+			IsRewriting:    r.state.Versions.CountOverlays() > 0,
+		}
+		if r.state.Leader != nil {
+			status.LockOwnerCount = r.state.Leader.Locks.CountOwners()
+		}
+		r.mutex.RUnlock()
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+// ListLocks describes the held and awaited locks of the groups that this node leads.
+func (h *Host) ListLocks() (locks []lock.Description) {
+	for _, r := range h.getReplicas() {
+		r.mutex.RLock()
+		if r.state.Leader != nil {
+			locks = append(locks, r.state.Leader.Locks.Describe()...)
+		}
+		r.mutex.RUnlock()
+	}
+	return locks
+}
+
+// ScanLatestGlobal returns the newest applied rows of a global span, future ones included. It
+// returns no rows while the global replica is not loaded.
+func (h *Host) ScanLatestGlobal(span kv.Span) (pairs []kv.Pair, err error) {
+	r := h.getGlobal()
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	probe := mvcc.Probe{Timestamp: r.global.GetAppliedTimestamp()}
+	cursors := []protocol.Cursor{{Span: span, Limit: math.MaxInt}}
+	for r.state.IsLoaded && cursors[0].Span.Start != nil {
+		fetched, err := r.state.Versions.Fetch(nil, cursors, hlc.MaxTimestamp)
+		if err != nil {
+			return nil, err
+		}
+		page := r.state.Versions.Scan(&cursors[0], &fetched, 0, &probe)
+		pairs = append(pairs, page.Pairs...)
+		_, cursors[0].Span = cursors[0].Split(page.Boundary)
+	}
+	return pairs, probe.Err
+}
+
+// PollNodes calls nodes in parallel, and returns the replies that arrive within pollTimeout.
+func (h *Host) PollNodes(
+	ctx context.Context, nodes []*topology.Node, method transport.Method, payload []byte,
+) map[kv.NodeID][]byte {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	var mutex sync.Mutex
+	replies := map[kv.NodeID][]byte{}
+	for _, node := range nodes {
+		calls.Go(func() {
+			if reply, err := h.Transport.Call(ctx, node.ID, transport.Bulk, method, payload); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				replies[node.ID] = reply
+			}
+		})
+	}
+	calls.Wait()
+	return replies
+}

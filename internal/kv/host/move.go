@@ -1,0 +1,150 @@
+package host
+
+import (
+	"context"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/move"
+	"regionsql/internal/kv/mvcc"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/regional"
+	"regionsql/internal/topology"
+)
+
+// HandOverSpan runs move.Mover.HandOver on this node, which must lead the source of planned.
+func (h *Host) HandOverSpan(ctx context.Context, planned topology.Move) error {
+	mover, err := h.newMover(planned)
+	if err != nil {
+		return err
+	}
+	return mover.HandOver(ctx)
+}
+
+// PurgeSource deletes the rows that HandOverSpan left in the source of planned.
+func (h *Host) PurgeSource(ctx context.Context, planned topology.Move) error {
+	mover, err := h.newMover(planned)
+	if err != nil {
+		return err
+	}
+	return mover.PurgeGroup(ctx, planned.Source)
+}
+
+func (h *Host) newMover(planned topology.Move) (*move.Mover, error) {
+	r := h.findRegional(planned.Source)
+	if r == nil {
+		return nil, regional.ErrLostLease
+	}
+	source := moveSource{r, r.regional.NewOutgoingMove(planned)}
+	return &move.Mover{
+		Move: planned, Leader: source, Router: h.Router, Logger: h.Logger, MaxOffset: h.Clock.MaxOffset(),
+	}, nil
+}
+
+// moveSource implements move.SourceLeader, by running the steps of outgoing under the replica's mutex.
+type moveSource struct {
+	*Replica
+	outgoing *regional.OutgoingMove
+}
+
+func (s moveSource) Begin() (changesSince hlc.Timestamp, isReleased bool, err error) {
+	now := s.beginStep()
+	defer s.finishStep()
+	return s.outgoing.Begin(now)
+}
+
+func (s moveSource) Abandon() {
+	s.mutex.Lock()
+	defer s.finishStep()
+	s.outgoing.Abandon()
+}
+
+func (s moveSource) GetPosition() (protocol.MovePosition, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.outgoing.GetPosition(s.readTimeLocked())
+}
+
+func (s moveSource) TakeChanges(minCount int) []protocol.Write {
+	now := s.beginStep()
+	defer s.finishStep()
+	return s.outgoing.TakeChanges(minCount, now.Timestamp)
+}
+
+func (s moveSource) Freeze(level regional.FreezeLevel) (hasPending bool) {
+	s.mutex.Lock()
+	defer s.finishStep()
+	return s.outgoing.Freeze(level)
+}
+
+func (s moveSource) ProposeRelease(responder protocol.Responder) {
+	now := s.beginStep()
+	defer s.finishStep()
+	s.outgoing.ProposeRelease(responder, now)
+}
+
+func (s moveSource) HasLongReader() bool {
+	_, pinsByNode := s.host.getReportedState()
+	for _, pins := range pinsByNode {
+		if len(pins.Timestamps) > 0 && s.host.Clock.Now().Sub(pins.Timestamps[0]) > protocol.FlushDelay {
+			return true
+		}
+	}
+	return false
+}
+
+// ReadNewest implements move.Reader.
+func (r *Replica) ReadNewest(keys [][]byte, cursors ...protocol.Cursor) (page protocol.Page, rows []kv.Row, err error) {
+	versions := r.state.Versions
+	fetched, err := versions.Fetch(keys, cursors, hlc.MaxTimestamp)
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	if err == nil && !versions.IsCurrent(&fetched) {
+		fetched, err = versions.Fetch(keys, cursors, hlc.MaxTimestamp)
+	}
+	if err != nil {
+		r.host.OnStorageError(err)
+		return page, nil, err
+	}
+	probe := mvcc.Probe{Timestamp: hlc.MaxTimestamp}
+	for i, key := range keys {
+		rows = append(rows, versions.Get(key, &fetched, i, &probe))
+	}
+	for i := range cursors {
+		page = versions.Scan(&cursors[i], &fetched, i, &probe)
+	}
+	return page, rows, probe.Err
+}
+
+// serveMoveStep reads the rows that a purge deletes before it takes the mutex exclusively.
+func (r *Replica) serveMoveStep(request *protocol.MoveRequest, responder protocol.Responder) {
+	r.mutex.RLock()
+	leader := r.state.Leader
+	r.mutex.RUnlock()
+	var purged protocol.Page
+	var err error
+	if request.Step == protocol.MovePurge && leader != nil {
+		purged, err = move.ReadPage(r, request.Span, request.Resume)
+	}
+
+	now := r.beginStep()
+	defer r.finishStep()
+	if err != nil || r.state.Leader != leader {
+		r.state.Refuse(responder, protocol.NotLeader)
+		return
+	}
+	r.regional.ProposeMoveStep(request, purged, responder, now)
+}
+
+// IsRetirable reports whether this node leads group, the group owns nothing, and no transaction's
+// recovery can need it any more.
+func (h *Host) IsRetirable(group kv.GroupID) bool {
+	r := h.findRegional(group)
+	if r == nil {
+		return false
+	}
+	resolved, _ := h.getReportedState()
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.regional.IsRetirable(resolved[group], r.readTimeLocked())
+}

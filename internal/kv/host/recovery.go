@@ -1,0 +1,108 @@
+package host
+
+import (
+	"context"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/regional"
+	"regionsql/internal/transport"
+)
+
+// recoverTransactions finishes the prepare attempts and releases the locks that gateways have left behind.
+func (r *Replica) recoverTransactions() {
+	idle := r.startRecovery()
+	for gateway, transactions := range idle {
+		evictEnded := func(reply []byte, err error) {
+			// Evicting a running transaction is safe, so an unreachable gateway counts as failed.
+			ended := transactions
+			if err == nil {
+				if err := codec.Decode(reply, &ended); err != nil {
+					return
+				}
+			}
+			now := r.beginStep()
+			defer r.finishStep()
+			r.evictLocked(ended, now.Timestamp)
+		}
+		payload := codec.Append(nil, &transactions)
+		r.host.Transport.Start(gateway, transport.Foreground, protocol.MethodFindEnded, payload, evictEnded)
+	}
+}
+
+// startRecovery starts the outcome queries that are due, and returns the idle transactions by gateway.
+func (r *Replica) startRecovery() map[kv.NodeID]protocol.TxnList {
+	now := r.beginStep()
+	defer r.finishStep()
+	if r.state.Leader == nil {
+		return nil
+	}
+	if r.regional != nil {
+		r.startQueries(r.regional.QueryOverdue(now.Timestamp))
+	}
+	expired, idle := r.state.ListIdleOwners(now.Timestamp, r.host.Transport.IsReachable)
+	r.evictLocked(expired, now.Timestamp)
+	return idle
+}
+
+// evictLocked releases the locks of transactions, after aborting their global attempts if they can still be.
+func (r *Replica) evictLocked(transactions protocol.TxnList, now hlc.Timestamp) {
+	if r.state.Leader == nil {
+		return
+	}
+	for _, txn := range transactions {
+		if r.regional != nil {
+			r.startQueries(r.regional.QueryEvicted(txn))
+		}
+		r.machine.MaybeReleaseLocks(txn, now)
+	}
+}
+
+func (r *Replica) startQueries(queries []regional.OutcomeQuery) {
+	for _, query := range queries {
+		go func() {
+			commitTimestamp, isKnown := r.host.findOutcome(query)
+			now := r.beginStep()
+			defer r.finishStep()
+			r.regional.FinishQuery(query, commitTimestamp, isKnown, now)
+		}()
+	}
+}
+
+// findOutcome returns the commit timestamp of query's attempt, or zero if it can never commit.
+func (h *Host) findOutcome(query regional.OutcomeQuery) (commitTimestamp hlc.Timestamp, isKnown bool) {
+	ctx, cancel := context.WithTimeout(h.ctx, protocol.OutcomeQueryTimeout)
+	defer cancel()
+	if query.Fence != nil {
+		response, err := h.Router.CallLeader(ctx, query.Fence)
+		return 0, err == nil && response.Status != protocol.Committed
+	}
+	commitTimestamp, status := h.QueryRound(ctx, query.Request, query.Groups)
+	return commitTimestamp, status != protocol.Unknown
+}
+
+// QueryRound asks groups about the round of query. The status is Committed if all have prepared it,
+// with the highest of their timestamps. It is Aborted or TooOld if one says so, and Unknown if ctx
+// ends first.
+func (h *Host) QueryRound(ctx context.Context, query protocol.QueryRequest, groups []kv.GroupID) (hlc.Timestamp, protocol.Status) {
+	var commitTimestamp hlc.Timestamp
+	for _, group := range groups {
+		if placed := h.GetTopology().Groups[group]; group == 0 || placed != nil && len(placed.Voters) == 0 {
+			// The gateway's directory lacked the partition, or named a group that has since retired.
+			return 0, protocol.TooOld
+		}
+		request := query
+		request.Group = group
+		switch response, err := h.Router.CallLeader(ctx, &request); {
+		case err != nil:
+			return 0, protocol.Unknown
+		case response.Status != protocol.OK:
+			return response.Timestamp, response.Status
+		default:
+			commitTimestamp = max(commitTimestamp, response.Timestamp)
+		}
+	}
+	return commitTimestamp, protocol.Committed
+}

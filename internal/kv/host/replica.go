@@ -1,0 +1,260 @@
+package host
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regionsql/internal/base/latch"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/global"
+	"regionsql/internal/kv/mvcc"
+	"regionsql/internal/kv/regional"
+	"regionsql/internal/kv/replica"
+	"regionsql/internal/storage"
+	"regionsql/internal/topology"
+)
+
+// Log is what a replica needs from the replication of its group. Only Preload blocks.
+type Log interface {
+	// Wake asks for a Drain soon.
+	Wake()
+	// HasLease reports whether this node leads the group at this instant (S3).
+	HasLease() bool
+	// Leader returns the presumed leader, or zero.
+	Leader() kv.NodeID
+	// Lead returns how far ahead of its clock the global leader stamps entries.
+	Lead() time.Duration
+	// NoteRead tells the leader that reads wait for this replica's closed timestamp.
+	NoteRead()
+	// Preload sends payload to the other regions on bulk connections. An entry in which the returned
+	// tag precedes the same bytes then delays no closed timestamp. The tag may be nil.
+	Preload(payload []byte) (tag []byte)
+}
+
+// Replica runs one node's copy of a group's state machine. It implements replication.StateMachine.
+type Replica struct {
+	host  *Host
+	store *storage.GroupStore
+	log   atomic.Pointer[Log]
+	// closed is replica.Config.Closed.
+	closed   horizon
+	requests requestSampler
+
+	// flushMutex serializes the writers of store and guards the next three fields. It precedes mutex.
+	flushMutex      sync.Mutex
+	checkpoints     []*replica.Checkpoint
+	checkpointIndex uint64
+	chunkScan       chunkScanState
+
+	// mutex guards the machine. A regional replica's precedes the global replica's. Release an exclusive
+	// hold with finishStep.
+	mutex   latch.Latch
+	machine replica.Machine
+	// state is the shared part of machine. Either regional or global is machine, and the other is nil.
+	state    *replica.State
+	regional *regional.Machine
+	global   *global.Machine
+}
+
+func (h *Host) newReplica(group *topology.Group) *Replica {
+	r := &Replica{host: h, store: h.Engine.Group(group.ID)}
+	config := replica.Config{
+		Group:         group,
+		Versions:      mvcc.NewTable(r.store, &r.mutex),
+		MaxOffset:     h.Clock.MaxOffset(),
+		Closed:        &r.closed,
+		GlobalDecided: &h.globalDecided,
+		RetryRead:     r.runRead,
+	}
+	if group.ID == kv.GlobalGroup {
+		r.global = global.NewMachine(config, h.holder)
+		r.machine, r.state = r.global, &r.global.State
+	} else {
+		r.regional = regional.NewMachine(config, h)
+		r.machine, r.state = r.regional, &r.regional.State
+	}
+	return r
+}
+
+// SetLog connects the replica to its replication. Until then it serves nothing as a leader.
+func (r *Replica) SetLog(log Log) { r.log.Store(&log) }
+
+func (r *Replica) getLog() Log { return *r.log.Load() }
+
+func (r *Replica) getLeaderHint() kv.NodeID {
+	if log := r.log.Load(); log != nil {
+		return (*log).Leader()
+	}
+	return 0
+}
+
+// readTimeLocked returns the time for a step. It checks the lease and the clock after the reading (S2, S3).
+func (r *Replica) readTimeLocked() replica.Instant {
+	now := replica.Instant{Timestamp: r.host.Clock.Now()}
+	// A failed machine may lack log entries, so it must not answer or close timestamps as the leader.
+	if log := r.log.Load(); log != nil && r.state.Leader != nil && r.state.IsLoaded {
+		now.HasLease = (*log).HasLease() && r.host.Clock.Check() == nil
+	}
+	return now
+}
+
+// beginStep takes the mutex exclusively, and returns the time for a step of the machine.
+func (r *Replica) beginStep() replica.Instant {
+	r.mutex.Lock()
+	return r.readTimeLocked()
+}
+
+// finishStep resumes the requests whose locks the step has released, releases the mutex, and performs the effects.
+func (r *Replica) finishStep() {
+	if leader := r.state.Leader; leader != nil && leader.Locks.HasResumable() {
+		r.resumeLockWaitersLocked()
+	}
+	var buffer [16]replica.Reply
+	replies, effects := r.state.TakeEffects(buffer[:0])
+	r.mutex.Unlock()
+
+	if effects.NeedsEntry {
+		r.getLog().Wake()
+	}
+	if effects.StorageError != nil {
+		r.host.OnStorageError(effects.StorageError)
+	}
+	r.sendReplies(replies)
+	startRetries(effects.Retries)
+}
+
+func (r *Replica) resumeLockWaitersLocked() {
+	for waiting := range r.state.Leader.Locks.TakeResumable(r.host.Clock.Now()) {
+		waiting.(replica.Operation).Resume(r.readTimeLocked())
+	}
+}
+
+// runOperation makes the first try of a request that may wait for a lock.
+func (r *Replica) runOperation(operation replica.Operation) {
+	now := r.beginStep()
+	defer r.finishStep()
+	operation.Resume(now)
+}
+
+// Drain implements replication.StateMachine.
+func (r *Replica) Drain() (data []byte, closed hlc.Timestamp) {
+	var physical hlc.Timestamp
+	if r.global != nil {
+		// The step's check of the clock must follow this reading too (S2).
+		physical = r.host.Clock.Physical()
+	}
+	now := r.beginStep()
+	defer r.finishStep()
+	if r.state.Leader == nil {
+		return nil, 0
+	}
+	if r.global != nil && now.HasLease {
+		r.global.CompleteEntry(r.getLog().Lead(), physical, now)
+	}
+	return r.state.TakeEntry(now)
+}
+
+// Apply implements replication.StateMachine.
+func (r *Replica) Apply(index uint64, data []byte) {
+	// Only the methods of replication.StateMachine, which never overlap, change the leadership.
+	entry, err := r.state.DecodeEntry(data)
+	if err != nil {
+		r.fail(fmt.Errorf("log entry %d of group %d: %w", index, r.state.Group.ID, err))
+		return
+	}
+	r.mutex.Lock()
+	if !r.state.IsLoaded {
+		r.finishStep()
+		return
+	}
+	var now hlc.Timestamp
+	if r.state.Leader != nil {
+		now = r.host.Clock.Now()
+	}
+	r.state.ApplyEntry(entry, index, now)
+	if r.global == nil {
+		r.finishStep()
+		return
+	}
+	applied := r.global.TakeAppliedEntry()
+	r.closed.advance(applied.Closed)
+	if applied.ChangesTopology {
+		r.host.OnTopologyWrite()
+	}
+	r.finishStep()
+	r.host.publishGlobalEntry(applied)
+}
+
+// AdvanceClosed implements replication.StateMachine.
+func (r *Replica) AdvanceClosed(timestamp hlc.Timestamp) { r.closed.advance(timestamp) }
+
+// StartLeading implements replication.StateMachine.
+func (r *Replica) StartLeading() {
+	now := r.beginStep()
+	defer r.finishStep()
+	r.machine.StartLeading(now.Timestamp)
+}
+
+// StopLeading implements replication.StateMachine.
+func (r *Replica) StopLeading() {
+	r.mutex.Lock()
+	defer r.finishStep()
+	if r.state.Leader != nil {
+		r.machine.StopLeading()
+	}
+}
+
+// Restore implements replication.StateMachine.
+func (r *Replica) Restore(install func() error) (uint64, error) {
+	r.flushMutex.Lock()
+	defer r.flushMutex.Unlock()
+	r.unload()
+	if install != nil {
+		if err := install(); err != nil {
+			return 0, err
+		}
+	}
+	stored, err := r.store.LoadState()
+	if err != nil {
+		return 0, err
+	}
+	if err := r.load(stored); err != nil {
+		return 0, err
+	}
+	r.checkpointIndex = stored.Index
+	if r.global != nil {
+		r.host.publishGlobalCheckpoint(r.closed.Get())
+	}
+	return stored.Index, nil
+}
+
+func (r *Replica) load(stored storage.State) error {
+	r.mutex.Lock()
+	defer r.finishStep()
+	if err := r.machine.Load(stored); err != nil {
+		return err
+	}
+	if r.global != nil {
+		r.closed.advance(r.global.GetAppliedTimestamp())
+	}
+	return nil
+}
+
+// unload makes the replica refuse requests and releases its versions. The caller holds flushMutex.
+func (r *Replica) unload() {
+	r.checkpoints = nil
+	r.mutex.Lock()
+	defer r.finishStep()
+	r.machine.Unload()
+	r.closed.reset()
+}
+
+// fail stops the replica after an error that leaves its state incomplete.
+func (r *Replica) fail(err error) {
+	r.mutex.Lock()
+	defer r.finishStep()
+	r.state.Fail(err)
+}

@@ -1,0 +1,52 @@
+package host
+
+import (
+	"time"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/global"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/replica"
+)
+
+// watermarkInterval paces the reports without new pins, each of which every node must apply.
+const watermarkInterval = time.Second
+
+// getReportedState returns a copy of the watermarks and of every node's pins.
+func (h *Host) getReportedState() (replica.Watermarks, map[kv.NodeID]global.PinList) {
+	r := h.getGlobal()
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.global.GetReportedState()
+}
+
+// maybeSendReport reports whatever the applied global log does not show yet, so a lost report is
+// simply repeated and an idle node sends none.
+func (h *Host) maybeSendReport() {
+	resolved, pinsByNode := h.getReportedState()
+	now := h.Clock.Now()
+	report := global.Report{Node: h.Node, Pins: global.PinList{ReportedAt: now}, Resolved: replica.Watermarks{}}
+	if registry := h.registry.Load(); registry != nil {
+		report.Pins.Timestamps = (*registry).ListSnapshots(now.Add(-protocol.PinAge))
+	}
+	for group, r := range h.getReplicas() {
+		if watermark := r.getWatermark(resolved[group]); watermark > resolved[group] {
+			report.Resolved[group] = watermark
+		}
+	}
+	areWatermarksDue := len(report.Resolved) > 0 && time.Since(h.watermarksSentAt) >= watermarkInterval
+	if areWatermarksDue || report.Pins.NeedsReport(pinsByNode[h.Node]) {
+		h.watermarksSentAt = time.Now()
+		h.sendToGlobalLeader(&leaderBatch{reports: []global.Report{report}})
+	}
+}
+
+func (r *Replica) getWatermark(logged hlc.Timestamp) hlc.Timestamp {
+	if r.regional == nil {
+		return 0
+	}
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.regional.GetWatermark(logged, r.readTimeLocked())
+}

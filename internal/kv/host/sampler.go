@@ -1,0 +1,130 @@
+package host
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+const (
+	requestsPerSample = 32
+	maxSampledKeys    = 512
+	// hotKeyWindow is the age up to which a sample counts in ListHotKeys.
+	hotKeyWindow = 30 * time.Second
+)
+
+// requestSampler estimates a replica's request count, and keeps the keys of recent requests.
+type requestSampler struct {
+	mutex       sync.Mutex
+	sampleCount uint64
+	samples     [maxSampledKeys]keySample
+}
+
+type keySample struct {
+	key []byte
+	// isPoint is false if key is the start of a scan.
+	isPoint bool
+	time    time.Time
+}
+
+func (s *requestSampler) maybeRecord(request protocol.Request) {
+	if rand.Uint32N(requestsPerSample) != 0 {
+		return
+	}
+	if key, isPoint := drawKey(request); key != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		slot := &s.samples[s.sampleCount%maxSampledKeys]
+		*slot = keySample{append(slot.key[:0], key...), isPoint, time.Now()}
+		s.sampleCount++
+	}
+}
+
+// drawKey returns a random key of request, or nil.
+func drawKey(request protocol.Request) (key []byte, isPoint bool) {
+	switch request := request.(type) {
+	case *protocol.EscrowRequest:
+		return request.Write.Key, true
+	case *protocol.PrepareRequest:
+		if count := len(request.Writes); count > 0 {
+			return request.Writes[rand.IntN(count)].Key, true
+		}
+	case *protocol.ReadRequest:
+		if count := len(request.Keys); count > 0 {
+			return request.Keys[rand.IntN(count)], true
+		} else if count := len(request.Cursors); count > 0 {
+			return request.Cursors[rand.IntN(count)].Span.Start, false
+		}
+	}
+	return nil, false
+}
+
+// CountRequests estimates how many requests this node's replica of group has received.
+func (h *Host) CountRequests(group kv.GroupID) uint64 {
+	r := h.findReplica(group)
+	if r == nil {
+		return 0
+	}
+	r.requests.mutex.Lock()
+	defer r.requests.mutex.Unlock()
+	return r.requests.sampleCount * requestsPerSample
+}
+
+// ListSampledKeys returns routing keys of recent requests to this node's replica of group.
+func (h *Host) ListSampledKeys(group kv.GroupID) (keys [][]byte) {
+	r := h.findReplica(group)
+	if r == nil {
+		return nil
+	}
+	r.requests.mutex.Lock()
+	defer r.requests.mutex.Unlock()
+	for _, sample := range r.requests.samples[:min(r.requests.sampleCount, maxSampledKeys)] {
+		keys = append(keys, kv.AppendRoutingKey(nil, sample.key))
+	}
+	return keys
+}
+
+// KeyLoad estimates the recent requests for one key. A request for several keys counts for one of them.
+type KeyLoad struct {
+	Key               []byte
+	SampleCount       int
+	RequestsPerSecond float64
+}
+
+// Add returns the sum of two loads of l.Key.
+func (l KeyLoad) Add(other KeyLoad) KeyLoad {
+	return KeyLoad{l.Key, l.SampleCount + other.SampleCount, l.RequestsPerSecond + other.RequestsPerSecond}
+}
+
+func (s *requestSampler) addLoads(loads map[string]KeyLoad) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// The next slot holds the oldest sample, or the zero time.
+	now := time.Now()
+	window := max(min(hotKeyWindow, now.Sub(s.samples[s.sampleCount%maxSampledKeys].time)), time.Millisecond)
+	for _, sample := range s.samples[:] {
+		if sample.isPoint && now.Sub(sample.time) <= window {
+			load := KeyLoad{bytes.Clone(sample.key), 1, requestsPerSample / window.Seconds()}
+			loads[string(sample.key)] = load.Add(loads[string(sample.key)])
+		}
+	}
+}
+
+// ListHotKeys returns at most limit keys of this node's replicas, the most requested first.
+func (h *Host) ListHotKeys(limit int) []KeyLoad {
+	loads := map[string]KeyLoad{}
+	for _, r := range h.getReplicas() {
+		r.requests.addLoads(loads)
+	}
+	sorted := slices.SortedFunc(maps.Values(loads), func(a, b KeyLoad) int {
+		return cmp.Compare(b.RequestsPerSecond, a.RequestsPerSecond)
+	})
+	return sorted[:min(len(sorted), limit)]
+}

@@ -1,0 +1,98 @@
+package regional
+
+import (
+	"slices"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/replica"
+	"regionsql/internal/storage"
+)
+
+// checkpointBody implements replica.CheckpointBody.
+type checkpointBody struct {
+	// outcomePages holds the candidates for outcomes.
+	outcomePages [][]outcome
+
+	lastMoveStep protocol.MovePosition
+	attempts     []*attempt
+	outcomes     []outcome
+	lastPrepare  hlc.Timestamp
+}
+
+func (b *checkpointBody) Code(c *codec.Codec) {
+	b.lastMoveStep.Code(c)
+	codec.Slice(c, &b.attempts, codec.Pointer)
+	codec.Messages(c, &b.outcomes)
+	codec.Int(c, &b.lastPrepare)
+	replica.CodeEmptyFields(c, replica.GlobalFieldCount)
+}
+
+func (b *checkpointBody) DropResolved(resolved replica.Watermarks) {
+	for _, page := range b.outcomePages {
+		for i := range page {
+			if page[i].isNeeded(resolved) {
+				b.outcomes = append(b.outcomes, page[i])
+			}
+		}
+	}
+}
+
+// CaptureCheckpoint implements replica.Machine.
+func (m *Machine) CaptureCheckpoint() *replica.Checkpoint {
+	if err := m.decodeLocks(); err != nil {
+		m.Fail(err)
+		return nil
+	}
+	body := &checkpointBody{
+		outcomePages: slices.Clone(m.outcomes.pages),
+		lastMoveStep: m.lastMoveStep,
+		lastPrepare:  m.outcomes.lastPrepare,
+	}
+	for pending := range m.listAttempts {
+		if pending.isLogged {
+			body.attempts = append(body.attempts, pending)
+		}
+	}
+	return m.NewCheckpoint(body)
+}
+
+// Load implements replica.Machine.
+func (m *Machine) Load(stored storage.State) error {
+	var body checkpointBody
+	if err := m.LoadCheckpoint(stored, &body); err != nil {
+		return err
+	}
+	m.lastMoveStep = body.lastMoveStep
+	pages := slices.Collect(slices.Chunk(body.outcomes, outcomePageSize))
+	m.outcomes = outcomeLog{pages: pages, lastPrepare: body.lastPrepare, droppedThrough: body.lastPrepare}
+	for _, pending := range body.attempts {
+		m.addLoggedAttempt(pending)
+	}
+	return nil
+}
+
+// Unload implements replica.Machine.
+func (m *Machine) Unload() {
+	for _, pending := range slices.Collect(m.listAttempts) {
+		m.discardAttempt(pending)
+	}
+	m.State.Unload()
+}
+
+// DropExpired implements replica.Machine.
+func (m *Machine) DropExpired(resolved replica.Watermarks, now hlc.Timestamp) {
+	m.outcomes.dropExpired(resolved, now)
+}
+
+// GetFlushLimit implements replica.Machine.
+func (m *Machine) GetFlushLimit() hlc.Timestamp {
+	limit := m.Closed.Get()
+	for pending := range m.listAttempts {
+		if !pending.isDecided() && !pending.intent.IsGlobal {
+			limit = min(limit, pending.timestamp-1)
+		}
+	}
+	return limit
+}

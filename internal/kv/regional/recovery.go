@@ -1,0 +1,92 @@
+package regional
+
+import (
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/replica"
+)
+
+// OutcomeQuery asks the host to find the outcome of an attempt whose gateway has not reported it, and
+// then to call FinishQuery.
+type OutcomeQuery struct {
+	// Fence is set for a global attempt. If the commit came first, its record arrives through the global log.
+	Fence *protocol.FenceRequest
+	// Otherwise Request goes to each of Groups.
+	Request protocol.QueryRequest
+	Groups  []kv.GroupID
+
+	attempt *attempt
+	// isEviction is set if an abort also releases the transaction's locks.
+	isEviction bool
+}
+
+// QueryOverdue returns the leader's queries for the attempts that have been undecided for too long.
+func (m *Machine) QueryOverdue(now hlc.Timestamp) (queries []OutcomeQuery) {
+	for pending := range m.listAttempts {
+		if pending.isOverdue(now) {
+			queries = m.appendQuery(queries, OutcomeQuery{attempt: pending})
+		}
+	}
+	return queries
+}
+
+func (a *attempt) isOverdue(now hlc.Timestamp) bool {
+	if a.Mode.IsDecidedByParticipants() {
+		return now.Sub(a.ValidThrough) > protocol.OutcomeNoticeTimeout
+	}
+	return a.Mode == protocol.Global && now.Sub(a.timestamp) > protocol.MaxGlobalAttemptAge
+}
+
+// QueryEvicted returns the leader's queries that abort the global attempts of txn, if they can still be.
+func (m *Machine) QueryEvicted(txn protocol.TxnID) (queries []OutcomeQuery) {
+	for _, pending := range m.attempts[txn] {
+		if pending.Mode == protocol.Global {
+			queries = m.appendQuery(queries, OutcomeQuery{attempt: pending, isEviction: true})
+		}
+	}
+	return queries
+}
+
+// appendQuery completes query and appends it, unless its attempt needs none.
+func (m *Machine) appendQuery(queries []OutcomeQuery, query OutcomeQuery) []OutcomeQuery {
+	pending := query.attempt
+	if pending.Mode == protocol.Global && !pending.isDecided() {
+		// An abandoned request may have arrived after its transaction's commit record.
+		m.lookUpCommitRecord(pending)
+	}
+	if !pending.isLogged || pending.state != undecided {
+		return queries
+	}
+	pending.state = querying
+	if pending.Mode == protocol.Global {
+		query.Fence = &protocol.FenceRequest{Txn: pending.Txn, Through: pending.timestamp}
+		return append(queries, query)
+	}
+	query.Groups = pending.Participants
+	query.Request = protocol.QueryRequest{
+		Txn: pending.Txn, Round: pending.Round, SentAt: pending.Txn.Start, ValidThrough: pending.ValidThrough,
+		// A coordinator that has prepared may still abort, because of participants that a dependent attempt
+		// does not list.
+		NeedsOutcome: pending.Mode == protocol.Dependent,
+	}
+	return append(queries, query)
+}
+
+// FinishQuery takes the result of query. If isKnown is set, commitTimestamp is the outcome.
+func (m *Machine) FinishQuery(query OutcomeQuery, commitTimestamp hlc.Timestamp, isKnown bool, now replica.Instant) {
+	pending := query.attempt
+	if pending.state != querying {
+		return
+	}
+	pending.state = undecided
+	// Under the lease an unresolved attempt proves that the watermark has not passed it. So no participant
+	// has dropped its outcome, and one that knew nothing of the attempt had not prepared it.
+	if !isKnown || !now.HasLease {
+		return
+	}
+	m.resolve(pending, commitTimestamp)
+	if commitTimestamp != 0 || query.isEviction {
+		m.MaybeReleaseLocks(pending.Txn, now.Timestamp)
+	}
+}

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"regionsql/internal/base/codec"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+// maxOverlayCount bounds a group's committed runs that await their rewrite, since each read checks them all.
+const maxOverlayCount = 128
+
+// stageCommand stores chunks of a bulk transaction. It precedes the commit in the same log, so a
+// replica that knows of the commit has every chunk (S15).
+type stageCommand struct {
+	protocol.StageRequest
+	timestamp hlc.Timestamp
+}
+
+func (*stageCommand) GetKind() CommandKind { return KindStage }
+
+func (m *stageCommand) Code(c *codec.Codec) {
+	m.StageRequest.Code(c)
+	codec.Int(c, &m.timestamp)
+}
+
+func (s *State) applyStage(command *stageCommand) {
+	s.AssertAboveClosed(command.timestamp)
+	writes := make([]protocol.Write, len(command.Chunks))
+	for i, chunk := range command.Chunks {
+		key := protocol.GetStagingKey(command.Txn, command.FirstChunkNumber+i)
+		writes[i] = protocol.Write{Key: key, Changed: kv.AllColumns, Value: chunk}
+	}
+	s.Versions.Install(writes, command.timestamp, command.timestamp)
+}
+
+// tagCommand precedes a command that was preloaded. It has no effect on the state.
+type tagCommand struct{ tag []byte }
+
+func (*tagCommand) GetKind() CommandKind  { return KindTag }
+func (m *tagCommand) Code(c *codec.Codec) { codec.Bytes(c, &m.tag) }
+
+// AppendPreloadTag marks the next command as preloaded, unless tag is nil.
+func (s *State) AppendPreloadTag(tag []byte) {
+	if tag != nil {
+		s.AppendCommand(&tagCommand{tag})
+	}
+}
+
+// HasBackgroundMemory reports whether a bulk transaction or a move may add versions. They leave half of
+// the memory to other transactions.
+func (s *State) HasBackgroundMemory() bool { return s.Versions.ByteCount() <= maxUnflushedBytes/2 }
+
+// CheckStageable returns the status with which to refuse chunks before they are preloaded, or OK. It only reads.
+func (s *State) CheckStageable(now Instant) protocol.Status {
+	switch {
+	case !now.HasLease:
+		return protocol.NotLeader
+	case !s.HasBackgroundMemory() || s.Versions.CountOverlays() > maxOverlayCount:
+		return protocol.Throttled
+	}
+	return protocol.OK
+}
+
+// Stage logs a request that was preloaded with tag. The transaction's lock owner keeps the chunks from
+// being cleared, and LockExclusively refuses a run whose owner has not lasted.
+func (s *State) Stage(request *protocol.StageRequest, tag []byte, responder protocol.Responder, now Instant) {
+	if !now.HasLease {
+		s.Refuse(responder, protocol.NotLeader)
+		return
+	}
+	s.Leader.Locks.GetOrCreateOwner(request.Txn, now.Timestamp)
+	s.AppendPreloadTag(tag)
+	command := &stageCommand{*request, s.machine.TakeWriteTimestamp(now.Timestamp)}
+	s.Propose(Proposal{command, responder, &protocol.Response{Timestamp: now.Timestamp}}, now.Timestamp)
+}
+
+// ClearChunksIfAbandoned removes the stored chunks of txn if it can no longer commit.
+func (s *State) ClearChunksIfAbandoned(txn protocol.TxnID, now Instant) {
+	if !now.HasLease || s.Leader.Locks.FindOwner(txn) != nil {
+		return
+	}
+	chunks := protocol.GetStagingSpan(txn)
+	if !s.Versions.UsesChunksOf(txn) && !s.Versions.IsClearing(chunks) {
+		s.AppendCommand(&clearCommand{chunks, s.machine.TakeWriteTimestamp(now.Timestamp)})
+	}
+}

@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/lock"
+	"regionsql/internal/kv/protocol"
+)
+
+const (
+	// idleOwnerTimeout is the time without a request after which a leader asks whether a transaction still runs.
+	idleOwnerTimeout = 800 * time.Millisecond
+	// idleHoldTimeout is the time without a request after which escrow holds that others wait for are dropped.
+	idleHoldTimeout = 5 * time.Second
+)
+
+// Leader is the unreplicated state of one period of leadership.
+type Leader struct {
+	Locks lock.Table
+	log   proposalLog
+	// commitWaits is sorted by timestamp.
+	commitWaits []commitWait
+}
+
+// BeginLeadership is the shared part of Machine.StartLeading.
+func (s *State) BeginLeadership() { s.Leader = new(Leader) }
+
+// EndLeadership is the shared part of Machine.StopLeading. It answers every waiting request, and returns
+// the commands that were proposed but not applied.
+func (s *State) EndLeadership() (lost []Command) {
+	for _, proposal := range s.Leader.log.listUnapplied() {
+		lost = append(lost, proposal.Command)
+		if proposal.Responder != nil {
+			s.Refuse(proposal.Responder, protocol.Unknown)
+		}
+	}
+	for owner := range s.Leader.Locks.Owners {
+		s.Leader.Locks.CancelWaiters(owner, protocol.NotLeader)
+	}
+	s.Leader = nil
+	return lost
+}
+
+// Operation is a request that can wait for a lock. The host resumes it for its first try, and again
+// each time that the lock table returns it.
+type Operation interface {
+	lock.Continuation
+	Resume(now Instant)
+}
+
+// Caller is the common part of the operations: where to answer, and the position in a lock queue.
+type Caller struct {
+	State     *State
+	Responder protocol.Responder
+	// MayYield becomes lock.Waiter.MayYield.
+	MayYield bool
+	waiter   *lock.Waiter
+}
+
+// Cancel implements lock.Continuation.
+func (c *Caller) Cancel(status protocol.Status) { c.State.Refuse(c.Responder, status) }
+
+// Wait queues operation, which embeds c, for the lock that conflict names.
+func (c *Caller) Wait(owner *lock.Owner, conflict *lock.Conflict, operation Operation) {
+	if c.waiter == nil {
+		c.waiter = &lock.Waiter{MayYield: c.MayYield}
+	}
+	c.State.Leader.Locks.Wait(c.waiter, owner, conflict, operation)
+}
+
+// commitWait is a global transaction that keeps its locks until every clock has passed timestamp (S10).
+type commitWait struct {
+	timestamp hlc.Timestamp
+	txn       protocol.TxnID
+}
+
+func (l *Leader) countCommitWaitsThrough(timestamp hlc.Timestamp) int {
+	return sort.Search(len(l.commitWaits), func(i int) bool { return l.commitWaits[i].timestamp > timestamp })
+}
+
+// AddCommitWait schedules Machine.EndCommitWait for txn.
+func (l *Leader) AddCommitWait(txn protocol.TxnID, commitTimestamp hlc.Timestamp) {
+	index := l.countCommitWaitsThrough(commitTimestamp)
+	l.commitWaits = slices.Insert(l.commitWaits, index, commitWait{commitTimestamp, txn})
+}
+
+// Tick applies the rules that depend on the time alone: it ends commit waits and reviews lock waits.
+func (s *State) Tick(now Instant) {
+	if !now.HasLease {
+		return
+	}
+	leader := s.Leader
+	count := leader.countCommitWaitsThrough(now.Timestamp.Add(-s.MaxOffset))
+	for _, ended := range leader.commitWaits[:count] {
+		s.machine.EndCommitWait(ended.txn, now.Timestamp)
+	}
+	leader.commitWaits = slices.Delete(leader.commitWaits, 0, count)
+	leader.Locks.ReviewWaiters(now.Timestamp)
+}
+
+// ListIdleOwners returns the leader's transactions that must be evicted, and by gateway those that must
+// be if they have ended. It only reads.
+func (s *State) ListIdleOwners(now hlc.Timestamp, isReachable func(kv.NodeID) bool) (
+	expired protocol.TxnList, idle map[kv.NodeID]protocol.TxnList,
+) {
+	idle = map[kv.NodeID]protocol.TxnList{}
+	for owner := range s.Leader.Locks.Owners {
+		idleTime := now.Sub(owner.LastRequestAt)
+		gateway := owner.Txn.Gateway
+		switch {
+		case idleTime > idleHoldTimeout && !owner.IsWaiting() && owner.BlocksOthersByEscrow():
+			expired = append(expired, owner.Txn)
+		case idleTime > idleOwnerTimeout || !isReachable(gateway):
+			idle[gateway] = append(idle[gateway], owner.Txn)
+		}
+	}
+	return expired, idle
+}
+
+// CancelDeadlocked fails the waiting requests of victims.
+func (l *Leader) CancelDeadlocked(victims protocol.TxnList) {
+	for _, victim := range victims {
+		if owner := l.Locks.FindOwner(victim); owner != nil {
+			l.Locks.CancelWaiters(owner, protocol.Deadlock)
+		}
+	}
+}

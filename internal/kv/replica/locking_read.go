@@ -1,0 +1,159 @@
+package replica
+
+import (
+	"slices"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/lock"
+	"regionsql/internal/kv/mvcc"
+	"regionsql/internal/kv/protocol"
+)
+
+// maxLockingScanWaits bounds the waits of a locking scan for prepared inserts. It reads the
+// present, so a steady stream of inserts would otherwise starve it.
+const maxLockingScanWaits = 8
+
+// Precedence orders a local transaction's locks before the escrow holds of global transactions (S16).
+type Precedence interface {
+	// AcquirePreceding takes an exclusive lock on key, or returns what prevents that.
+	AcquirePreceding(owner *lock.Owner, key []byte, now hlc.Timestamp) *lock.Conflict
+	// CheckPrecedence returns the highest timestamp at which owner can commit writes before all holds that
+	// its locks precede: hlc.MaxTimestamp if none is left, and zero if it is too late.
+	CheckPrecedence(owner *lock.Owner, writes []protocol.Write, now hlc.Timestamp) hlc.Timestamp
+}
+
+// Resume implements Operation. The first try has loaded the rows into a cache.
+func (r *Read) Resume(now Instant) { r.State.machine.LockAndRead(r, mvcc.Fetched{}, now) }
+
+// ReadWithLocks is the shared part of Machine.LockAndRead, for a leader with a lease. precedence is nil
+// in a group without escrow holds.
+func (r *Read) ReadWithLocks(fetched *mvcc.Fetched, precedence Precedence, now hlc.Timestamp) {
+	result := r.tryWithLocks(fetched, precedence, now)
+	if result.StorageError != nil {
+		r.State.ReportStorageError(result.StorageError)
+	}
+	switch result.State {
+	case Answered:
+		r.State.Reply(r.Responder, result.Response)
+	case AwaitsGlobalDecided:
+		// The gateway takes any wait of a locking read for a lock wait, which has no timeout by default.
+		r.Cancel(protocol.NotReady)
+	}
+}
+
+func (r *Read) tryWithLocks(fetched *mvcc.Fetched, precedence Precedence, now hlc.Timestamp) ReadResult {
+	s, request := r.State, r.Request
+	refusal := r.checkReadable(fetched, now, now)
+	if refusal.Response != nil {
+		return refusal
+	}
+	if request.VerifiesLocks {
+		return ReadResult{Response: &protocol.Response{Status: s.verifyLocks(request, now)}}
+	}
+	probe := r.newProbe(now)
+	for span := range request.Spans {
+		probe.LastChange = max(probe.LastChange, s.Owned.GetChangesSince(span))
+	}
+	r.evaluate(fetched, &probe)
+	if probe.Err != nil {
+		return failRead(probe.Err)
+	}
+
+	owner := s.Leader.Locks.GetOrCreateOwner(request.Txn, now)
+	s.Leader.Locks.SetDeferred(owner, request.IsDeferred)
+	conflict := r.acquireLocks(owner, probe.Columns, precedence)
+	if conflict != nil {
+		if request.LockRows == kv.LockNoWait {
+			return refuseRead(protocol.Blocked)
+		}
+		r.Wait(owner, conflict, r)
+		return ReadResult{State: awaitsLock}
+	}
+	if owner.HasPreceded() {
+		r.response.StableThrough = precedence.CheckPrecedence(owner, nil, now)
+		if r.response.StableThrough == 0 {
+			return refuseRead(protocol.Conflict)
+		}
+	}
+	// No locked row has an undecided write, so what remains are inserts into a scanned span, and
+	// the transaction's own logged deltas.
+	if len(request.Cursors) > 0 && request.LockRows != kv.LockSkipLocked && s.getDecidedTimestamp(&probe) < now {
+		r.waitCount++
+		if r.waitCount > maxLockingScanWaits {
+			return refuseRead(protocol.Conflict)
+		}
+		return r.waitForDecision(&probe)
+	}
+	return ReadResult{Response: &r.response}
+}
+
+// verifyLocks answers a request with VerifiesLocks. An owner loses its locks together or not at all.
+func (s *State) verifyLocks(request *protocol.ReadRequest, now hlc.Timestamp) protocol.Status {
+	owner := s.Leader.Locks.FindOwner(request.Txn)
+	for _, check := range request.Checks {
+		owned, _ := s.Owned.Find(check.Span)
+		if owner == nil || max(owner.CreatedAt, owned.Since) > check.Timestamp {
+			return protocol.Conflict
+		}
+		// A hold that the lock precedes may have taken effect (S16).
+		if owner.HasPrecededIn(check.Span) && !s.isUnchanged(check.Span, check.Timestamp, now) {
+			return protocol.Conflict
+		}
+	}
+	return protocol.OK
+}
+
+// acquireLocks locks what r.response holds, and removes from it the rows that are skipped.
+func (r *Read) acquireLocks(owner *lock.Owner, columns kv.ColumnSet, precedence Precedence) (conflict *lock.Conflict) {
+	request, locks := r.Request, &r.State.Leader.Locks
+	rowMode, spanMode := lock.Mode{IsExclusive: request.LockRows != kv.NoLock}, lock.Mode{}
+	if request.LockSpans {
+		rowMode, spanMode = spanMode, rowMode
+	}
+	if request.LockShared {
+		spanMode.Shared = columns
+	}
+	// acquire reports whether span is skipped. After a conflict it does nothing.
+	acquire := func(span kv.Span, mode lock.Mode) (isSkipped bool) {
+		if conflict != nil || mode == (lock.Mode{}) {
+			return false
+		}
+		blocker := locks.Acquire(owner, span, mode)
+		if request.LockRows != kv.LockSkipLocked {
+			conflict = blocker
+		}
+		return blocker != nil
+	}
+	keys := request.Keys
+	if request.LockSpans {
+		for _, span := range kv.CoverKeys(keys) {
+			acquire(span, spanMode)
+		}
+		keys = nil
+	}
+	mayPrecede := request.MayPrecede && precedence != nil
+	for i, key := range keys {
+		if conflict == nil && mayPrecede {
+			conflict = precedence.AcquirePreceding(owner, key, r.response.Timestamp)
+		} else {
+			isSkipped := acquire(kv.Span{Start: key}, rowMode)
+			if isSkipped {
+				r.response.Rows[i] = nil
+			}
+		}
+		acquire(kv.Span{Start: key}, spanMode)
+	}
+	for i := range request.Cursors {
+		page := &r.response.Pages[i]
+		page.Pairs = slices.DeleteFunc(page.Pairs, func(pair kv.Pair) bool {
+			return acquire(kv.Span{Start: pair.Key}, rowMode)
+		})
+		covered, _ := request.Cursors[i].Split(page.Boundary)
+		if request.LockAhead {
+			covered = request.Cursors[i].Span
+		}
+		acquire(covered, spanMode)
+	}
+	return conflict
+}
