@@ -83,15 +83,12 @@ type StatementOptions struct {
 	LockTimeout time.Duration
 }
 
-// MaxFailureDetectionTime is the most that one wait for a lock or a forwarded query counts against the
-// unavailable timeout. The transport fails a call to an unreachable node sooner, so the node was
-// available for the rest.
-const MaxFailureDetectionTime = 2 * time.Second
-
 // UnavailableTime is the part of StatementOptions.UnavailableTimeout that a statement has used.
 type UnavailableTime struct {
-	Total     time.Duration
-	UpdatedAt time.Time
+	Total time.Duration
+	// RoundTrips is how much network time of answered requests has been added to Total.
+	RoundTrips time.Duration
+	UpdatedAt  time.Time
 }
 
 // ErrRestartStatement reports that the snapshot moved and invalidated reads of the current

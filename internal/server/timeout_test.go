@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -118,6 +119,42 @@ func TestGatewayDetectsAllVotersOfACutOffRegionTogether(t *testing.T) {
 		servertest.Execute(t, waiter, "INSERT INTO nearby VALUES (1)")
 		if elapsed := time.Since(start); elapsed > maxOutage {
 			t.Errorf("waited %v for the local row, expected at most %v", elapsed, maxOutage)
+		}
+	})
+}
+
+// The round trips of the subqueries are no waits, but the statement must still end at its timeout.
+func TestUnavailableTimeoutCoversTheRoundTripsOfSubqueries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startWithRemoteTables(t)
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, "INSERT INTO returns SELECT id, id + 1 FROM generate_series(2, 200) id")
+		setIsolated(cluster, 5, true)
+		time.Sleep(unavailableTimeout)
+		servertest.Execute(t, connection, "BEGIN")
+		expectRefusalAtTimeout(t, connection, formatChainQuery(12))
+	})
+}
+
+// formatChainQuery reads length rows of returns, one after the other, and then a row of absent.
+func formatChainQuery(length int) string {
+	return fmt.Sprintf(`WITH RECURSIVE chain(id) AS (
+		SELECT 2 UNION ALL SELECT (SELECT next FROM returns WHERE id = chain.id) FROM chain WHERE id < 2 + %d)
+		SELECT * FROM absent WHERE id = (SELECT max(id) FROM chain)`, length)
+}
+
+func TestStatementOfManyRoundTripsSurvivesAFailover(t *testing.T) {
+	const failoverDuration = time.Second
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startWithRemoteTables(t)
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, "INSERT INTO returns SELECT id, id + 1 FROM generate_series(2, 200) id")
+		for _, workDuration := range []time.Duration{unavailableTimeout - cluster.RoundTrip, 2 * unavailableTimeout} {
+			setIsolated(cluster, 5, true)
+			time.AfterFunc(workDuration+failoverDuration, func() { setIsolated(cluster, 5, false) })
+			servertest.Execute(t, connection, "BEGIN")
+			servertest.Execute(t, connection, formatChainQuery(int(workDuration/cluster.RoundTrip)))
+			servertest.Execute(t, connection, "COMMIT")
 		}
 	})
 }

@@ -84,7 +84,7 @@ func (s *Session) runStep(next step) error {
 	s.stopTimer()
 	s.recordStatistics(st, err)
 	if *st = (step{}); s.proxy == nil {
-		s.unavailableTime.Total = 0
+		s.unavailableTime = kv.UnavailableTime{}
 	}
 	return err
 }

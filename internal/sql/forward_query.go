@@ -77,11 +77,13 @@ func (s *Session) maybeForwardQuery(key []byte) error {
 	if q.prepared = nil; !s.isUnseen(q.rowsStart) || p.plan.returnsRecord() {
 		return nil
 	}
-	ctx, target, startTime := s.execution.Ctx, &kv.ForwardError{Key: bytes.Clone(key)}, time.Now()
-	reply, err := s.sendForwardRequest(ctx, p, q.values, target, singleAttempt)
+	ctx, target := s.execution.Ctx, &kv.ForwardError{Key: bytes.Clone(key)}
+	reply, err := s.sendForwardRequest(ctx, p, q.values, target, s.getStatementOptions(0))
+	if pgerror.GetCode(err) == pgerror.RegionUnavailable {
+		return err
+	}
 	if err != nil {
 		s.engine.cancelForwardedQuery(target, s.pid)
-		s.unavailableTime = kv.UnavailableTime{Total: s.unavailableTime.Total + min(time.Since(startTime), kv.MaxFailureDetectionTime), UpdatedAt: time.Now()}
 		return context.Cause(ctx)
 	}
 	answer, err := s.decodeResponse(reply, p.plan)

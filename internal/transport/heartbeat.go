@@ -49,6 +49,9 @@ const (
 	validationPollInterval = 10 * time.Millisecond
 )
 
+// MaxFailureDetectionTime bounds the time until a call to a dead peer fails, at round trips of up to 300 ms.
+const MaxFailureDetectionTime = 2 * time.Second
+
 // failureDetector belongs to the heartbeat goroutine. Its durations advance by tickInterval per
 // tick, not with the clock, so time during which this process did not run counts against no peer.
 type failureDetector struct {
@@ -170,7 +173,13 @@ func (p *peer) detectFailure() {
 	if p.answeredCall.Swap(false) {
 		d.sinceTraffic = 0
 	}
-	if p.replied.Swap(false) || p.unreachable.Load() {
+	hasReplied := p.replied.Swap(false)
+	if hasReplied {
+		p.sinceReply.Store(int64(2 * tickInterval)) // the past tick and the next
+	} else {
+		p.sinceReply.Add(int64(tickInterval))
+	}
+	if hasReplied || p.unreachable.Load() {
 		d.awaitsReply, d.waiting, d.waitTime = false, false, 0
 	} else if d.waiting {
 		if d.waitTime += tickInterval; d.waitTime >= p.getTimeout() {

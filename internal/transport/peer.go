@@ -43,6 +43,8 @@ type peer struct {
 	nextStripe       atomic.Uint32
 	unreachable      atomic.Bool
 	roundTrip        atomic.Int64
+	// sinceReply bounds the time since the last reply. It advances with the heartbeat ticks.
+	sinceReply atomic.Int64
 
 	// Events since the last heartbeat tick.
 	used          atomic.Bool

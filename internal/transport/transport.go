@@ -216,6 +216,14 @@ func (t *Transport) RoundTrip(node kv.NodeID) time.Duration {
 	return t.usePeer(node).getRoundTrip()
 }
 
+// GetTimeSinceReply returns an upper bound on the time since node last replied to this one.
+func (t *Transport) GetTimeSinceReply(node kv.NodeID) time.Duration {
+	if t.isSelf(node) {
+		return 0
+	}
+	return time.Duration(t.usePeer(node).sinceReply.Load())
+}
+
 type trafficCounters struct{ sentBytes, receivedBytes, writeCount atomic.Uint64 }
 
 func (t *Transport) getTrafficCounters(node kv.NodeID) *trafficCounters {

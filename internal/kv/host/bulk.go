@@ -23,6 +23,8 @@ func (r *Replica) serveStage(request *protocol.StageRequest, responder protocol.
 		r.refuse(responder, status)
 		return
 	}
+	// A preload queues behind those of other transactions, which is no sign of an unavailable leader.
+	responder = protocol.ReportWait(responder, protocol.LockWait)
 	r.startPreload(request, responder, func(tag []byte) {
 		now := r.beginStep()
 		defer r.finishStep()

@@ -105,7 +105,7 @@ func (r *remoteResponder) Respond(response *protocol.Response) {
 func (r *Replica) sendReplies(replies []replica.Reply) {
 	setCorked := func(corked bool) {
 		for _, pending := range replies {
-			if remote, isRemote := pending.Responder.(*remoteResponder); isRemote {
+			if remote, isRemote := protocol.UnwrapResponder(pending.Responder).(*remoteResponder); isRemote {
 				remote.caller.SetCorked(corked)
 			}
 		}

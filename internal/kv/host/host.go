@@ -95,6 +95,7 @@ func NewHost(config Config) *Host {
 	h.Router = router.New(router.Config{
 		Node: h.Node, Region: h.Region, Clock: h.Clock, Transport: h.Transport, GetTopology: h.GetTopology,
 		ServeLocally: h.serve, FinishLocally: h.finish, GetLeaderHint: h.getLeaderHint,
+		GetGlobalClosed: func() hlc.Timestamp { return h.getGlobal().closed.Get() },
 	})
 	h.registerHandlers()
 	h.runPeriodically(flushInterval, h.flushReplicas)

@@ -11,6 +11,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/global"
 	"regionsql/internal/kv/mvcc"
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/regional"
 	"regionsql/internal/kv/replica"
 	"regionsql/internal/storage"
@@ -68,6 +69,7 @@ func (h *Host) newReplica(group *topology.Group) *Replica {
 		Closed:        &r.closed,
 		GlobalDecided: &h.globalDecided,
 		RetryRead:     r.runRead,
+		ReportWait:    protocol.ReportWait,
 	}
 	if group.ID == kv.GlobalGroup {
 		r.global = global.NewMachine(config, h.holder)

@@ -123,6 +123,7 @@ func (r *Replica) runRead(read *replica.Read) {
 func (r *Replica) waitForHorizonLocked(read *replica.Read, awaited *horizon, target hlc.Timestamp) *protocol.Response {
 	isNear := target.Sub(awaited.Get()) < maxAwaitedLag+2*r.host.Clock.MaxOffset()
 	if isNear && read.Request.OldestTimestamp == 0 {
+		read.Responder = protocol.ReportWait(read.Responder, protocol.LagWait)
 		isWaiting := awaited.wait(target, func() { r.runRead(read) })
 		if isWaiting {
 			return nil

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -82,8 +84,11 @@ type Response struct {
 	LastChange hlc.Timestamp
 	// StableThrough, if set, is the highest V at which the transaction's locks still precede holds (S16).
 	StableThrough hlc.Timestamp
-	Rows          []kv.Row
-	Pages         []Page
+	// LockWait is how long the request waited for locks, and LagWait for a closed timestamp or for the
+	// outcome of a commit. Only LagWait counts against the statement's unavailable timeout.
+	LockWait, LagWait time.Duration
+	Rows              []kv.Row
+	Pages             []Page
 }
 
 // CountBytes returns the size of the keys and rows.
@@ -107,6 +112,8 @@ func (r *Response) Code(c *codec.Codec) {
 	codec.Int(c, &r.LeaderTime)
 	codec.Int(c, &r.LastChange)
 	codec.Int(c, &r.StableThrough)
+	codec.Int(c, &r.LockWait)
+	codec.Int(c, &r.LagWait)
 	codec.Slice(c, &r.Rows, codec.Bytes)
 	codec.Messages(c, &r.Pages)
 }

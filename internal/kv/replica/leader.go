@@ -68,6 +68,7 @@ func (c *Caller) Cancel(status protocol.Status) { c.State.Refuse(c.Responder, st
 func (c *Caller) Wait(owner *lock.Owner, conflict *lock.Conflict, operation Operation) {
 	if c.waiter == nil {
 		c.waiter = &lock.Waiter{MayYield: c.MayYield}
+		c.Responder = c.State.ReportWait(c.Responder, protocol.LockWait)
 	}
 	c.State.Leader.Locks.Wait(c.waiter, owner, conflict, operation)
 }

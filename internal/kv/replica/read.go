@@ -221,6 +221,11 @@ func (r *Read) waitForDecision(probe *mvcc.Probe) ReadResult {
 	if probe.Blocker == nil {
 		return ReadResult{State: AwaitsGlobalDecided, Awaited: probe.Horizon()}
 	}
+	kind := protocol.LagWait
+	if r.Request.TakesLocks() {
+		kind = protocol.LockWait // The write's lock is the next that the read needs.
+	}
+	r.Responder = r.State.ReportWait(r.Responder, kind)
 	isWaiting := probe.Blocker.AddWaiter(func() { r.State.RetryRead(r) }, MaxWaitingReads)
 	if !isWaiting {
 		return refuseRead(protocol.NotReady)

@@ -88,6 +88,8 @@ type Config struct {
 	GlobalDecided Horizon
 	// RetryRead starts a read again. It is called only by the functions in Effects.Retries.
 	RetryRead func(*Read)
+	// ReportWait is protocol.ReportWait, which reads the clock.
+	ReportWait func(protocol.Responder, protocol.WaitKind) protocol.Responder
 }
 
 // State is the part of a Machine that every group has.

@@ -1,6 +1,7 @@
 // Package router delivers requests to the replicas that can answer them. It maps keys to groups
 // (route.go), tracks each group's leader (router.go), sends small cross-region requests twice
-// (duplicate.go), and repeats and hedges a statement's requests until its deadline (call.go).
+// (duplicate.go), and repeats and hedges a statement's requests (session.go, nearby.go) until its
+// deadline (deadline.go).
 package router
 
 import (
@@ -23,7 +24,6 @@ import (
 )
 
 const (
-	maxRetryDelay = 50 * time.Millisecond
 	// leaderWatchInterval is how often the global leader is compared with the watched one.
 	leaderWatchInterval = 20 * time.Millisecond
 	// MinBulkBytes is the request size from which the bulk connections are used.
@@ -42,6 +42,8 @@ type Config struct {
 	FinishLocally func(*protocol.Finish)
 	// GetLeaderHint returns the leader known to this node's replica of a group, or zero.
 	GetLeaderHint func(kv.GroupID) kv.NodeID
+	// GetGlobalClosed returns the closed timestamp of this node's replica of the global group.
+	GetGlobalClosed func() hlc.Timestamp
 }
 
 // Router is the client side of one node's requests. It is safe for concurrent use.
@@ -51,6 +53,7 @@ type Router struct {
 	leaders     sync.Map
 	leaderWatch atomic.Pointer[leaderWatch] // never nil
 	duplicates  duplicateFilter
+	sessions    sync.Pool // of *Session, for RunCall
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -61,6 +64,7 @@ type Router struct {
 func New(config Config) *Router {
 	r := &Router{Config: config}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.sessions.New = func() any { return r.NewSession(noTransaction{}) }
 	r.leaderWatch.Store(&leaderWatch{replaced: make(chan struct{})})
 	// An earlier process may have run any request that was sent before this one started.
 	r.duplicates.evictedThrough = max(r.Clock.Now(), r.Clock.Physical())
@@ -88,12 +92,14 @@ func (r *Router) Close() {
 // Start sends request to node. A request to this node is a function call, and may respond before
 // Start returns. A transport failure becomes NotLeader if nothing was sent, and otherwise Unknown.
 func (r *Router) Start(node kv.NodeID, request protocol.Request, responder protocol.Responder) {
-	if node == r.Node {
+	_, method := request.Route()
+	// The gateway serves a forwarded statement, not a replica.
+	if node == r.Node && method != protocol.MethodForward {
 		r.ServeLocally(request, responder)
 		return
 	}
 	codec.EncodeTemporarily(request, func(payload []byte) {
-		if _, method := request.Route(); !r.maybeStartTwice(node, method, payload, responder) {
+		if !r.maybeStartTwice(node, method, payload, responder) {
 			r.startEncoded(node, method, payload, responder)
 		}
 	})
@@ -157,8 +163,8 @@ func (r *Router) FindLeader(group kv.GroupID) kv.NodeID {
 	return r.Node
 }
 
-// NoteResponse updates FindLeader after node, which it returned, gave response.
-func (r *Router) NoteResponse(group kv.GroupID, node kv.NodeID, response *protocol.Response) {
+// updateLeader updates FindLeader after node, which it returned, gave response.
+func (r *Router) updateLeader(group kv.GroupID, node kv.NodeID, response *protocol.Response) {
 	if response.Status != protocol.NotLeader && response.Status != protocol.Unknown || group == kv.GlobalGroup || r.FindLeader(group) != node {
 		return
 	}
@@ -193,42 +199,13 @@ func (r *Router) updateLeaderWatch() {
 	}
 }
 
-// WatchLeader returns a channel that is closed once node is known to have a successor as the leader of
+// watchLeader returns a channel that is closed once node is known to have a successor as the leader of
 // group, or nil. The global group elects one sooner than the transport gives up on a distant, silent node.
-func (r *Router) WatchLeader(group kv.GroupID, node kv.NodeID) <-chan struct{} {
+func (r *Router) watchLeader(group kv.GroupID, node kv.NodeID) <-chan struct{} {
 	if group == kv.GlobalGroup && node != r.Node {
 		if watch := r.leaderWatch.Load(); watch.leader == node {
 			return watch.replaced
 		}
 	}
 	return nil
-}
-
-// CallLeader repeats an idempotent request until its group's leader gives a final answer.
-func (r *Router) CallLeader(ctx context.Context, request protocol.Request) (*protocol.Response, error) {
-	group, _ := request.Route()
-	responses := make(protocol.ResponseChannel, 1)
-	for attempt := 0; ; attempt++ {
-		node := r.FindLeader(group)
-		r.Start(node, request, responses)
-		select {
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
-		case <-r.WatchLeader(group, node):
-			responses = make(protocol.ResponseChannel, 1)
-		case response := <-responses:
-			if !response.Status.IsTransient() {
-				return response, nil
-			}
-			r.NoteResponse(group, node, response)
-		}
-		if err := ctxtime.Sleep(ctx, GetRetryDelay(attempt)); err != nil {
-			return nil, err
-		}
-	}
-}
-
-// GetRetryDelay returns the exponential backoff after the failure of attempt, which counts from 0.
-func GetRetryDelay(attempt int) time.Duration {
-	return min(time.Millisecond<<min(attempt, 10)-time.Millisecond, maxRetryDelay)
 }

@@ -82,9 +82,9 @@ func (t *transaction) isLargeScan(ctx context.Context, scan kv.Scan) (bool, erro
 		return false, context.Cause(ctx)
 	}
 	defer probing.Release(1)
-	probe, retry := &call{Group: kv.GlobalGroup, IsLocalOnly: true, Request: &protocol.ReadRequest{
+	probe := &call{Group: kv.GlobalGroup, IsLocalOnly: true, Request: &protocol.ReadRequest{
 		Group: kv.GlobalGroup, Cursors: []protocol.Cursor{{Span: scan.Span, Limit: minBatchRows}}, Timestamp: t.snapshot, OldestTimestamp: 1,
-	}}, t.newRetryBudget()
-	err := t.runCalls(ctx, []*call{probe}, router.CallOptions{SendOnce: true}, &retry)
+	}}
+	err := t.calls.RunCalls(ctx, []*call{probe}, router.CallOptions{Retry: router.RetryNever})
 	return err == nil && probe.Response.Status == protocol.OK && len(probe.Response.Pages[0].Pairs) == minBatchRows, err
 }

@@ -200,7 +200,7 @@ func (s *stager) sendRequests(ctx context.Context, completeCount, inFlightLimit 
 	}
 	for ; s.startedCount < completeCount; s.startedCount++ {
 		s.recordLock(s.requests[s.startedCount].Group)
-		s.startCalls([]*call{&s.requests[s.startedCount].call})
+		s.calls.StartCalls([]*call{&s.requests[s.startedCount].call})
 	}
 	for ; s.startedCount > inFlightLimit; s.startedCount-- {
 		if err := s.awaitOldestRequest(ctx); err != nil {
@@ -211,24 +211,19 @@ func (s *stager) sendRequests(ctx context.Context, completeCount, inFlightLimit 
 	return s.enforceMemoryBudget()
 }
 
-// awaitOldestRequest waits for the oldest request, and repeats it after a transient failure. A slow preload
-// is no sign of an unavailable leader, so it counts as a lock wait.
+// awaitOldestRequest waits for the oldest request, and repeats it after a transient failure.
 func (s *stager) awaitOldestRequest(ctx context.Context) error {
 	started := s.requests[0]
-	calls, options, retry := []*call{&started.call}, router.CallOptions{WaitsForLocks: true}, s.newRetryBudget()
-	if err := s.awaitCalls(ctx, calls, options, &retry); err != nil {
-		return err
-	}
-	if started.Response.Status.IsTransient() {
+	calls := []*call{&started.call}
+	err := s.calls.RunCalls(ctx, calls, router.CallOptions{WaitsForLocks: true, Retry: router.RetryNever})
+	if err == nil && started.Response.Status.IsTransient() {
 		// The other started requests have usually failed too, so they are repeated in parallel.
 		for _, other := range s.requests[1:s.startedCount] {
 			calls = append(calls, &other.call)
 		}
-		if err := s.awaitCalls(ctx, calls, options, &retry); err != nil {
-			return err
-		}
+		err = s.calls.RunCalls(ctx, calls, router.CallOptions{WaitsForLocks: true})
 	}
-	if err := s.runCalls(ctx, calls, options, &retry); err != nil {
+	if err != nil {
 		return err
 	}
 	if started.Response.Status != protocol.OK {

@@ -8,7 +8,6 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
-	"regionsql/internal/kv/router"
 )
 
 // maxRechecks bounds how often a commit compares old reads by value before it fails.
@@ -27,7 +26,6 @@ type share struct {
 // committer is the state of one Commit.
 type committer struct {
 	*transaction
-	retry        router.RetryBudget
 	recheckCount int
 	expiryCount  int
 
@@ -70,7 +68,7 @@ func (t *transaction) commit(ctx context.Context) (hlc.Timestamp, error) {
 	if err := cmp.Or(t.enforceMemoryBudget(), t.awaitSettledReads(ctx), t.gateway.awaitClock(ctx, t.snapshot)); err != nil {
 		return 0, err
 	}
-	c := committer{transaction: t, retry: t.newRetryBudget()}
+	c := committer{transaction: t}
 	if t.isBulk() {
 		var err error
 		if c.stagedWrites, err = t.stageWrites(ctx); err != nil {
@@ -195,9 +193,9 @@ func (c *committer) recoverFromRefusal(ctx context.Context, refused *call) error
 		return c.moveSnapshot(ctx, max(c.snapshot, c.gateway.host.Clock.Now()))
 	case status == protocol.Expired:
 		c.expiryCount++
-		return c.retry.BackOff(ctx, refused.Home)
+		return c.calls.BackOff(ctx, refused.Home)
 	case status.IsTransient():
-		return c.retry.BackOff(ctx, refused.Home)
+		return c.calls.BackOff(ctx, refused.Home)
 	}
 	return c.convertRefusal(refused)
 }

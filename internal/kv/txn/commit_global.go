@@ -58,7 +58,7 @@ func (c *committer) prepareGlobalRound(ctx context.Context) (*protocol.CommitReq
 		}
 	}
 	calls := c.startRound(unprepared, protocol.Global)
-	if err := c.runCalls(ctx, calls, router.CallOptions{WaitsForLocks: true, SendOnce: true}, &c.retry); err != nil {
+	if err := c.calls.RunCalls(ctx, calls, router.CallOptions{WaitsForLocks: true, Retry: router.RetryNever}); err != nil {
 		return nil, nil, err
 	}
 	if refused := findRefused(calls); refused != nil {
@@ -80,20 +80,13 @@ func (c *committer) decideGlobalCommit(ctx context.Context, decision *call, requ
 	if len(request.Writes) > 0 {
 		c.recordLock(kv.GlobalGroup)
 	}
-	for {
-		interruption = c.runCalls(ctx, []*call{decision}, router.CallOptions{WaitsForLocks: true, SendOnce: true}, &c.retry)
-		if interruption != nil || decision.Response.Status == protocol.Unknown {
-			break
-		}
-		if !decision.Response.Status.IsTransient() || c.retry.BackOff(ctx, kv.GlobalHome) != nil {
-			return true, nil
-		}
-		decision.Response = nil
+	options := router.CallOptions{WaitsForLocks: true, Retry: router.RetryIfRefused}
+	interruption = c.calls.RunCalls(ctx, []*call{decision}, options)
+	if decision.Response != nil && !decision.IsUnanswered() {
+		return true, interruption
 	}
-	c.retry.RecordUsedTime()
-	budget := c.startOutcomeBudget()
-	fenceContext, cancel := context.WithTimeout(c.gateway.ctx, budget.GetRemaining())
-	defer cancel()
+	fenceContext, endWait := c.calls.BeginWait(c.gateway.ctx, c.calls.GetOutcomeDeadline())
+	defer endWait()
 	response, err := c.gateway.router.CallLeader(fenceContext, &protocol.FenceRequest{Txn: c.id, Through: request.OldestPrepare})
 	if err != nil || response.Status == protocol.TooOld {
 		return false, interruption

@@ -72,8 +72,8 @@ func (c *committer) attemptLocalCommit(ctx context.Context) (hlc.Timestamp, erro
 // runLocalRound sends the prepares. The round is committed unless one is refused or isKnown is false.
 func (c *committer) runLocalRound(calls []*call, query protocol.QueryRequest) (commitTimestamp hlc.Timestamp, refused *call, isKnown bool) {
 	// A client's cancellation would only turn a known outcome into an unknown one.
-	budget := c.startOutcomeBudget()
-	if c.runCalls(c.gateway.ctx, calls, router.CallOptions{SendOnce: true}, &budget) != nil {
+	options := router.CallOptions{Retry: router.RetryNever, Deadline: c.calls.GetOutcomeDeadline()}
+	if c.calls.RunCalls(c.gateway.ctx, calls, options) != nil {
 		return 0, nil, false
 	}
 	var silent []kv.GroupID
@@ -86,9 +86,8 @@ func (c *committer) runLocalRound(calls []*call, query protocol.QueryRequest) (c
 	if refused = findRefused(calls); refused == nil || refused.Response.Status != protocol.Unknown {
 		return commitTimestamp, refused, true
 	}
-	ctx, cancel := context.WithTimeout(c.gateway.ctx, budget.GetRemaining())
-	defer cancel()
-	defer budget.RecordUsedTime()
+	ctx, endWait := c.calls.BeginWait(c.gateway.ctx, options.Deadline)
+	defer endWait()
 	switch timestamp, status := c.gateway.host.QueryRound(ctx, query, silent); status {
 	case protocol.Committed:
 		return max(commitTimestamp, timestamp), nil, true
@@ -109,7 +108,7 @@ func (c *committer) awaitLocks(ctx context.Context, refused *call) error {
 	request := *refused.Request.(*protocol.PrepareRequest)
 	request.Mode, request.Round = protocol.LockOnly, c.lastRound+1
 	waiting := &call{Request: &request, Group: refused.Group, Home: refused.Home}
-	if err := c.runCalls(ctx, []*call{waiting}, router.CallOptions{WaitsForLocks: true}, &c.retry); err != nil {
+	if err := c.calls.RunCalls(ctx, []*call{waiting}, router.CallOptions{WaitsForLocks: true}); err != nil {
 		return err
 	}
 	if waiting.Response.Status != protocol.OK {

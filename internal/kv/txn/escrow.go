@@ -63,32 +63,40 @@ func (t *transaction) requestEscrow(ctx context.Context, write protocol.Write) (
 	if err := cmp.Or(t.recordLockHome(home), t.gateway.awaitClock(ctx, t.snapshot)); err != nil {
 		return nil, 0, err
 	}
-	for retry, mayYield := t.newRetryBudget(), t.mayYield(); ; {
-		attempt := &struct {
-			call
-			escrow protocol.EscrowRequest
-		}{escrow: protocol.EscrowRequest{Group: t.gateway.router.RouteKey(write.Key), Txn: t.id, Write: write, IsDeferred: t.isDeferred(), MayYield: mayYield}}
-		attempt.escrow.Snapshot = t.snapshot
-		if t.isRemote(home) {
-			t.assignEscrowRound(&attempt.escrow)
-		}
-		attempt.Request, attempt.Group, attempt.Home = &attempt.escrow, attempt.escrow.Group, home
-		t.recordLock(attempt.Group)
-		if err := t.runCalls(ctx, []*call{&attempt.call}, router.CallOptions{WaitsForLocks: true, SendOnce: true}, &retry); err != nil {
-			return nil, 0, err
-		}
-		if attempt.Response.Status == protocol.Contended {
-			t.yieldLocks()
-			mayYield = false
-			continue
-		}
-		if !attempt.Response.Status.IsTransient() {
-			return &attempt.call, attempt.escrow.Round, nil
-		}
-		if err := retry.BackOff(ctx, home); err != nil {
-			return nil, 0, err
-		}
+	hold := &escrowCall{transaction: t, write: write, mayYield: t.mayYield()}
+	hold.Home, hold.Builder = home, hold
+	calls, options := []*call{&hold.call}, router.CallOptions{WaitsForLocks: true}
+	err := t.calls.RunCalls(ctx, calls, options)
+	if err == nil && hold.Response.Status == protocol.Contended {
+		t.yieldLocks()
+		hold.mayYield, hold.Response = false, nil
+		err = t.calls.RunCalls(ctx, calls, options)
 	}
+	if err != nil {
+		return nil, 0, err
+	}
+	return &hold.call, hold.Request.(*protocol.EscrowRequest).Round, nil
+}
+
+// escrowCall implements router.RequestBuilder: each attempt has its own round.
+type escrowCall struct {
+	call
+	transaction *transaction
+	write       protocol.Write
+	mayYield    bool
+}
+
+func (c *escrowCall) BuildRequest() protocol.Request {
+	t := c.transaction
+	request := &protocol.EscrowRequest{
+		Group: t.gateway.router.RouteKey(c.write.Key), Txn: t.id, Write: c.write, Snapshot: t.snapshot,
+		IsDeferred: t.isDeferred(), MayYield: c.mayYield,
+	}
+	if t.isRemote(c.Home) {
+		t.assignEscrowRound(request)
+	}
+	t.recordLock(request.Group)
+	return request
 }
 
 // newEscrowWrite restates escrow over the row without the transaction's earlier delta, if any.

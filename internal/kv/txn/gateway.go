@@ -12,13 +12,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"sync/atomic"
 
 	"github.com/jackc/pgerrcode"
 	"golang.org/x/sync/errgroup"
 
 	"regionsql/internal/admission"
+	"regionsql/internal/base/codec"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/base/workerpool"
 	"regionsql/internal/kv"
@@ -108,39 +108,48 @@ func (g *Gateway) ClearIndex(ctx context.Context, prefix []byte) error {
 // SetForwardHandler implements kv.Store.
 func (g *Gateway) SetForwardHandler(handler kv.ForwardHandler) { g.forwardHandler.Store(&handler) }
 
-// serveForward replies with nothing if it did not run the request, and otherwise with the response
-// followed by one byte.
 func (g *Gateway) serveForward(request transport.Request) {
 	if g.forwardHandler.Load() == nil || g.ctx.Err() != nil {
-		request.Reply(nil)
+		codec.EncodeTemporarily(&protocol.Response{Status: protocol.NotLeader}, request.Reply)
 		return
 	}
 	g.forwardWorkers.StartTask(request)
 }
 
-func (g *Gateway) runForwarded(request transport.Request) {
-	request.Reply(append((*g.forwardHandler.Load())(g.ctx, request.Payload), 0))
+func (g *Gateway) runForwarded(caller transport.Request) {
+	var request protocol.ForwardRequest
+	response := protocol.Response{Status: protocol.Unknown}
+	if codec.Decode(caller.Payload, &request) == nil {
+		response = protocol.Response{Rows: []kv.Row{(*g.forwardHandler.Load())(g.ctx, request.Statement)}}
+	}
+	codec.EncodeTemporarily(&response, caller.Reply)
+}
+
+// forwardCall implements router.RequestBuilder: each attempt carries the time that the statement has used.
+type forwardCall struct {
+	call
+	router          *router.Router
+	key             []byte
+	encodeStatement func() []byte
+}
+
+func (c *forwardCall) BuildRequest() protocol.Request {
+	return &protocol.ForwardRequest{Group: c.router.RouteKey(c.key), Statement: c.encodeStatement()}
 }
 
 // Forward implements kv.Store.
-func (g *Gateway) Forward(ctx context.Context, target *kv.ForwardError, options kv.StatementOptions, encodeRequest func() []byte) ([]byte, error) {
-	home := kv.GetPartition(target.Key).Home
-	retry := g.router.NewRetryBudget(options.UnavailableTimeout, cmp.Or(options.UnavailableTime, new(kv.UnavailableTime)))
-	retry.HasSeenOutage = true // Only an undelivered request is repeated.
-	for {
-		if group := g.router.RouteKey(target.Key); group != 0 {
-			node := g.router.FindLeader(group)
-			reply, err := g.host.Transport.Call(ctx, node, transport.Foreground, protocol.MethodForward, encodeRequest())
-			if err != nil && !errors.Is(err, transport.ErrNotSent) {
-				return nil, g.router.NewUnknownOutcomeError(home)
-			}
-			if len(reply) > 0 {
-				return reply[:len(reply)-1], nil
-			}
-			g.router.NoteResponse(group, node, &protocol.Response{Status: protocol.NotLeader})
-		}
-		if err := retry.BackOff(ctx, home); err != nil {
-			return nil, err
-		}
+func (g *Gateway) Forward(
+	ctx context.Context, target *kv.ForwardError, options kv.StatementOptions, encodeRequest func() []byte,
+) ([]byte, error) {
+	c := &forwardCall{router: g.router, key: target.Key, encodeStatement: encodeRequest}
+	c.Home, c.Builder = kv.GetPartition(target.Key).Home, c
+	options.LockTimeout = 0 // The receiver enforces it.
+	err := g.router.RunCall(ctx, &c.call, options, router.CallOptions{WaitsForLocks: true, Retry: router.RetryIfRefused})
+	if c.Response == nil || c.IsUnanswered() {
+		return nil, g.router.NewUnknownOutcomeError(c.Home)
 	}
+	if err != nil {
+		return nil, err
+	}
+	return c.Response.Rows[0], nil
 }

@@ -9,7 +9,6 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
-	"regionsql/internal/kv/router"
 )
 
 const (
@@ -214,7 +213,7 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 	}
 	batch := &t.batch
 	batch.divisionCount, batch.mayYield = 0, t.mayYield()
-	for retry, isServed := t.newRetryBudget(), false; !isServed; {
+	for isServed := false; !isServed; {
 		batch.template, batch.calls = t.newReadTemplate(options), recycleSlice(batch.calls)
 		route(batch)
 		if !options.IsUntracked {
@@ -234,8 +233,8 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 		}
 		if t.snapshot < t.uncertaintyLimit && t.prefersReadReplicas(batch) {
 			err = t.moveSnapshot(ctx, t.uncertaintyLimit)
-		} else if err = t.runReadBatch(ctx, batch, &retry); err == nil && !batch.divideIfTooLarge() {
-			isServed, err = t.checkResponses(ctx, batch, &retry)
+		} else if err = t.runReadBatch(ctx, batch); err == nil && !batch.divideIfTooLarge() {
+			isServed, err = t.checkResponses(ctx, batch)
 		}
 		if err != nil {
 			return err
@@ -334,7 +333,7 @@ func (t *transaction) MaybeForward(key []byte) error {
 
 // checkResponses reports whether the batch was served at the snapshot. If not, it prepares the
 // next attempt.
-func (t *transaction) checkResponses(ctx context.Context, batch *readBatch, retry *router.RetryBudget) (isServed bool, err error) {
+func (t *transaction) checkResponses(ctx context.Context, batch *readBatch) (isServed bool, err error) {
 	lowest, highest := t.snapshot, t.snapshot
 	for _, c := range batch.calls {
 		if c.Response.LeaderTime != 0 && !t.isStale() && t.findContact(c.Group) == 0 {
@@ -345,7 +344,7 @@ func (t *transaction) checkResponses(ctx context.Context, batch *readBatch, retr
 			t.recordStability(c.Response)
 			lowest = min(lowest, c.Response.Timestamp)
 		case status == protocol.NotOwner:
-			return false, retry.BackOff(ctx, c.Home)
+			return false, t.calls.BackOff(ctx, c.Home)
 		case status == protocol.Contended:
 			t.yieldLocks()
 			batch.mayYield = false

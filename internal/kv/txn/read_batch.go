@@ -62,7 +62,7 @@ func (b *readBatch) findCall(group kv.GroupID, key []byte) *readCall {
 }
 
 // runReadBatch picks the replicas for the batch's requests and runs them.
-func (t *transaction) runReadBatch(ctx context.Context, batch *readBatch, retry *router.RetryBudget) error {
+func (t *transaction) runReadBatch(ctx context.Context, batch *readBatch) error {
 	var options router.CallOptions
 	calls := make([]*call, 0, 4)
 	contactsLeader := false
@@ -87,11 +87,10 @@ func (t *transaction) runReadBatch(ctx context.Context, batch *readBatch, retry 
 		}
 	}
 	if batch.divisionCount == 0 {
-		return t.runCalls(ctx, calls, options, retry)
+		return t.calls.RunCalls(ctx, calls, options)
 	}
 	for i := range calls {
-		budget := t.newRetryBudget()
-		if err := t.runCalls(ctx, calls[i:i+1], options, &budget); err != nil {
+		if err := t.calls.RunCalls(ctx, calls[i:i+1], options); err != nil {
 			return err
 		}
 	}

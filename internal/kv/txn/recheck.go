@@ -62,10 +62,10 @@ func (t *transaction) mayDifferFromSnapshot(read protocol.Read) bool {
 // readAt runs the batch that route fills at exactly timestamp.
 func (t *transaction) readAt(ctx context.Context, timestamp hlc.Timestamp, route func(*readBatch)) (*readBatch, error) {
 	batch := &readBatch{template: protocol.ReadRequest{Timestamp: timestamp, Txn: t.id}}
-	for retry := t.newRetryBudget(); ; {
+	for {
 		batch.calls = nil
 		route(batch)
-		if err := t.runReadBatch(ctx, batch, &retry); err != nil {
+		if err := t.runReadBatch(ctx, batch); err != nil {
 			return nil, err
 		} else if batch.divideIfTooLarge() {
 			continue
@@ -74,7 +74,7 @@ func (t *transaction) readAt(ctx context.Context, timestamp hlc.Timestamp, route
 		if moved == nil {
 			return batch, nil
 		}
-		if err := retry.BackOff(ctx, moved.Home); err != nil {
+		if err := t.calls.BackOff(ctx, moved.Home); err != nil {
 			return nil, err
 		}
 	}

@@ -64,6 +64,7 @@ func (s *session) Begin(options kv.TxnOptions) kv.Txn {
 	}
 	t.conditions = conditions
 	t.processID = options.ProcessID
+	t.calls.BeginStatement(kv.StatementOptions{}, &t.statement.stats)
 	return t
 }
 
@@ -153,8 +154,6 @@ type statementState struct {
 	exposesSnapshot bool
 	readsSchema     bool
 	stats           kv.Stats
-	// unavailableTime stands in for a nil StatementOptions.UnavailableTime.
-	unavailableTime kv.UnavailableTime
 }
 
 // contact is a leader's clock at the transaction's first read in its group (S5).
@@ -166,6 +165,7 @@ type contact struct {
 // BeginStatement implements kv.Txn.
 func (t *transaction) BeginStatement(options kv.StatementOptions) {
 	t.statement = statementState{StatementOptions: options, firstRead: len(t.reads), firstWrite: t.writes.getPosition()}
+	t.calls.BeginStatement(options, &t.statement.stats)
 	t.statement.firstCondition, t.statement.firstRequiredLock = len(t.conditions), len(t.requiredLocks)
 }
 

@@ -75,7 +75,7 @@ func (m *Manager) isLocal(node kv.NodeID) bool {
 
 func (m *Manager) callNode(ctx context.Context, node kv.NodeID, method transport.Method,
 	request, response codec.Message) error {
-	ctx, cancel := context.WithTimeout(ctx, kv.MaxFailureDetectionTime)
+	ctx, cancel := context.WithTimeout(ctx, transport.MaxFailureDetectionTime)
 	defer cancel()
 	reply, err := m.config.Transport.Call(ctx, node, transport.Foreground, method, codec.Append(nil, request))
 	if err != nil {

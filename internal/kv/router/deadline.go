@@ -1,0 +1,123 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+const (
+	// DefaultUnavailableTimeout stands in for a zero kv.StatementOptions.UnavailableTimeout.
+	DefaultUnavailableTimeout = 5 * time.Second
+	// noTimeout is for a call that only its context ends.
+	noTimeout = 1000 * time.Hour
+	// maxThrottleDuration is how long a leader may throttle writes before it counts as unavailable.
+	maxThrottleDuration = 2 * time.Minute
+	// minOutcomeTimeout is how long a commit may wait for its outcome even if earlier waits have used
+	// up the unavailable timeout. It covers a failover, which would otherwise end in 40003.
+	minOutcomeTimeout = 2 * time.Second
+)
+
+// statementDeadline is the one deadline of a statement, kept as the part of its timeout that is used.
+// Failed attempts, backoffs and reported lag use it. Lock waits and work do not.
+type statementDeadline struct {
+	timeout time.Duration
+	// used points to ownUsed unless the caller keeps the sum across attempts of the statement.
+	used    *kv.UnavailableTime
+	ownUsed kv.UnavailableTime
+	// throttledSince is zero unless a leader throttled the latest attempt.
+	throttledSince time.Time
+}
+
+func (d *statementDeadline) reset(options kv.StatementOptions) {
+	*d = statementDeadline{timeout: cmp.Or(options.UnavailableTimeout, DefaultUnavailableTimeout)}
+	d.used = cmp.Or(options.UnavailableTime, &d.ownUsed)
+}
+
+// expireWaits starts a new sum after a whole timeout without a wait, so that a long statement
+// survives any number of separate failovers.
+func (d *statementDeadline) expireWaits(now time.Time) {
+	if d.used.Total > 0 && now.Sub(d.used.UpdatedAt) > d.timeout {
+		d.used.Total = 0
+	}
+}
+
+func (d *statementDeadline) getRemaining() time.Duration { return d.timeout - d.used.Total }
+
+// addWait counts a wait that has just ended.
+func (d *statementDeadline) addWait(wait time.Duration) {
+	isThrottled := !d.throttledSince.IsZero() && time.Since(d.throttledSince) < maxThrottleDuration
+	if wait > 0 && !isThrottled {
+		d.used.Total += wait
+		d.used.UpdatedAt = time.Now()
+	}
+}
+
+// addRoundTrip counts the network time of an answered request, so that a statement of a few round trips
+// ends within the timeout of its start. A long statement keeps half of the timeout for a failover.
+func (d *statementDeadline) addRoundTrip(roundTrip time.Duration) {
+	roundTrip = min(roundTrip, d.timeout/2-d.used.RoundTrips)
+	if roundTrip <= 0 {
+		return
+	}
+	if d.used.Total == 0 {
+		d.used.UpdatedAt = time.Now()
+	}
+	d.used.Total += roundTrip
+	d.used.RoundTrips += roundTrip
+}
+
+// recordAttempt counts one attempt of calls, which ran in parallel since startedAt, against the deadline.
+func (s *Session) recordAttempt(calls []*Call, options CallOptions, startedAt time.Time) {
+	var lockWait, lagWait, roundTrip time.Duration
+	var hasFailed, isThrottled bool
+	for _, c := range calls {
+		lockWait, lagWait = max(lockWait, c.Response.LockWait), max(lagWait, c.Response.LagWait)
+		roundTrip = max(roundTrip, s.router.Transport.RoundTrip(c.node))
+		if c.IsUnanswered() && c.waitsForLocks(options) {
+			// There is no report, but the node was available until its last reply to any request.
+			lockWait = max(lockWait, time.Since(startedAt)-s.router.Transport.GetTimeSinceReply(c.node))
+		}
+		hasFailed = hasFailed || c.hasFailed()
+		isThrottled = isThrottled || c.Response.Status == protocol.Throttled
+	}
+	d := &s.deadline
+	if isThrottled {
+		d.throttledSince = cmp.Or(d.throttledSince, startedAt)
+	} else {
+		d.throttledSince = time.Time{}
+	}
+	if hasFailed {
+		d.addWait(time.Since(startedAt) - lockWait)
+	} else {
+		d.addWait(lagWait)
+		d.addRoundTrip(roundTrip)
+	}
+}
+
+// hasFailed reports whether c's attempt found its group unavailable. One nearby replica's refusal does not show that.
+func (c *Call) hasFailed() bool {
+	if c.Nearby != nil {
+		return c.IsUnanswered()
+	}
+	return c.Response.Status.IsTransient() || c.Response.Status == protocol.Expired
+}
+
+// GetOutcomeDeadline returns the deadline for learning the outcome of a commit that is sent now.
+func (s *Session) GetOutcomeDeadline() time.Time {
+	return time.Now().Add(max(s.deadline.getRemaining(), min(s.deadline.timeout, minOutcomeTimeout)))
+}
+
+// BeginWait returns a context that ends at deadline. endWait cancels it, and counts the time that has
+// passed against the statement's deadline.
+func (s *Session) BeginWait(parent context.Context, deadline time.Time) (ctx context.Context, endWait func()) {
+	startedAt := time.Now()
+	ctx, cancel := context.WithDeadline(parent, deadline)
+	return ctx, func() {
+		cancel()
+		s.deadline.addWait(time.Since(startedAt))
+	}
+}

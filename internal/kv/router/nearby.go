@@ -1,0 +1,75 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+const (
+	// hedgeDelay is how much longer than expected a nearby replica may take before another is asked.
+	hedgeDelay = 20 * time.Millisecond
+	// homeFallbackDelay is how long, beyond two round trips, the nearby replicas may lag before a
+	// read goes to the home region.
+	homeFallbackDelay = 250 * time.Millisecond
+	// soleReplicaFallbackDelay, plus E, replaces that for a region's only replica, which may be paused.
+	// The hedges round it up to more than the close interval of an idle group.
+	soleReplicaFallbackDelay = 70 * time.Millisecond
+)
+
+// NearbyReplicas is the state of a read that replicas in the gateway's region should answer.
+type NearbyReplicas struct {
+	Nodes []kv.NodeID
+	// expectedWait is the time until the read's timestamp should be closed in this region.
+	expectedWait time.Duration
+	// fallbackDeadline is zero for a read that does not wait, which asks each node once and never the leader.
+	fallbackDeadline time.Time
+	attemptCount     int
+	hedgeAt          time.Time
+}
+
+// PickNearbyReplicas returns the replicas in this region that should answer read, or nil if there is none.
+func (r *Router) PickNearbyReplicas(read *protocol.ReadRequest) *NearbyReplicas {
+	nodes := r.ListNearbyReplicas(read.Group)
+	if len(nodes) == 0 {
+		return nil
+	}
+	nearby := &NearbyReplicas{Nodes: nodes}
+	if read.OldestTimestamp == 0 {
+		r.Clock.RequestTightBounds()
+		roundTrip := r.Transport.RoundTrip(r.FindLeader(read.Group))
+		nearby.expectedWait = max(read.Timestamp.Sub(r.Clock.Latest())+roundTrip/2, 0)
+		delay := 2*roundTrip + homeFallbackDelay
+		if len(nodes) == 1 && nodes[0] != r.Node {
+			delay = min(delay, soleReplicaFallbackDelay+r.Clock.MaxOffset())
+		}
+		nearby.fallbackDeadline = time.Now().Add(nearby.expectedWait + delay)
+	}
+	return nearby
+}
+
+// pickNext returns the node to ask, or zero once the nearby replicas are exhausted.
+func (n *NearbyReplicas) pickNext() kv.NodeID {
+	now := time.Now()
+	if len(n.Nodes) == 0 || n.attemptCount >= len(n.Nodes) && !now.Before(n.fallbackDeadline) {
+		return 0
+	}
+	n.hedgeAt = now.Add(n.expectedWait + hedgeDelay<<min(n.attemptCount, 4))
+	n.expectedWait = 0
+	n.attemptCount++
+	return n.Nodes[(n.attemptCount-1)%len(n.Nodes)]
+}
+
+// recordRefusal stops a waiting read from asking node again: it is unreachable, not loaded or far behind.
+func (n *NearbyReplicas) recordRefusal(node kv.NodeID) {
+	if !n.fallbackDeadline.IsZero() {
+		n.Nodes = slices.DeleteFunc(slices.Clone(n.Nodes), func(listed kv.NodeID) bool { return listed == node })
+	}
+}
+
+// isExhausted reports whether a read that does not wait has asked every node. n may be nil.
+func (n *NearbyReplicas) isExhausted() bool {
+	return n != nil && n.fallbackDeadline.IsZero() && n.attemptCount >= len(n.Nodes)
+}

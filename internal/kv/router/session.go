@@ -1,0 +1,314 @@
+package router
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/transport"
+)
+
+const maxRetryDelay = 50 * time.Millisecond
+
+// Transaction is the owner of a Session.
+type Transaction interface {
+	HoldsLocks() bool
+	// SetPartitioned reports, after each attempt, whether it found another region unreachable.
+	SetPartitioned(bool)
+}
+
+// noTransaction owns the session of a single request.
+type noTransaction struct{}
+
+func (noTransaction) HoldsLocks() bool    { return false }
+func (noTransaction) SetPartitioned(bool) {}
+
+// Session runs the calls of one statement at a time, on one goroutine.
+type Session struct {
+	router      *Router
+	transaction Transaction
+	responded   chan struct{}
+	timer       *time.Timer
+
+	// The fields below belong to the current statement.
+	deadline     statementDeadline
+	lockTimeout  time.Duration
+	stats        *kv.Stats
+	backOffCount int
+}
+
+// NewSession returns a session that runs calls for transaction.
+func (r *Router) NewSession(transaction Transaction) *Session {
+	s := &Session{router: r, transaction: transaction, responded: make(chan struct{}, 1)}
+	s.timer = time.NewTimer(time.Hour)
+	s.timer.Stop()
+	return s
+}
+
+// BeginStatement sets the timeouts of the calls that follow, and where their round trips are counted.
+func (s *Session) BeginStatement(options kv.StatementOptions, stats *kv.Stats) {
+	s.deadline.reset(options)
+	s.lockTimeout, s.stats, s.backOffCount = options.LockTimeout, stats, 0
+}
+
+// CallOptions describe the requests of one RunCalls.
+type CallOptions struct {
+	// WaitsForLocks lets a request that a leader has accepted outlast the statement's deadline.
+	WaitsForLocks bool
+	Retry         RetryPolicy
+	// Deadline, if set, replaces the statement's deadline for the responses.
+	Deadline time.Time
+}
+
+// RunCall runs a call that belongs to no transaction.
+func (r *Router) RunCall(ctx context.Context, c *Call, statement kv.StatementOptions, options CallOptions) error {
+	s := r.sessions.Get().(*Session)
+	defer r.sessions.Put(s)
+	s.BeginStatement(statement, new(kv.Stats))
+	return s.RunCalls(ctx, []*Call{c}, options)
+}
+
+// CallLeader repeats an idempotent request until its group's leader gives a final answer, or ctx ends.
+func (r *Router) CallLeader(ctx context.Context, request protocol.Request) (*protocol.Response, error) {
+	c := &Call{Builder: fixedRequest{request}}
+	if err := r.RunCall(ctx, c, kv.StatementOptions{UnavailableTimeout: noTimeout}, CallOptions{}); err != nil {
+		return nil, err
+	}
+	return c.Response, nil
+}
+
+type fixedRequest struct{ request protocol.Request }
+
+func (f fixedRequest) BuildRequest() protocol.Request { return f.request }
+
+// RunCalls runs calls in parallel until each has a response. It is the only loop that looks for a leader.
+func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptions) error {
+	for attempt := 0; ; attempt++ {
+		startedAt := time.Now()
+		s.deadline.expireWaits(startedAt)
+		s.StartCalls(calls)
+		if err := s.awaitCalls(ctx, calls, options, startedAt); err != nil {
+			return err
+		}
+		s.recordAttempt(calls, options, startedAt)
+		s.transaction.SetPartitioned(slices.ContainsFunc(calls, s.isPartitioned))
+		var failed *Call
+		for _, c := range calls {
+			s.updateNextNode(c)
+			if c.needsRetry(options.Retry) {
+				failed = c
+			}
+		}
+		if failed == nil {
+			return nil
+		}
+		if err := s.waitBeforeRetry(ctx, failed.Home, attempt); err != nil {
+			return err
+		}
+		for _, c := range calls {
+			if c.needsRetry(options.Retry) {
+				c.Response = nil
+			}
+		}
+	}
+}
+
+// BackOff paces a caller that must build new calls after a refusal from home. It fails with 58R01 at
+// the statement's deadline.
+func (s *Session) BackOff(ctx context.Context, home kv.RegionID) error {
+	s.backOffCount++
+	return s.waitBeforeRetry(ctx, home, s.backOffCount-1)
+}
+
+func (s *Session) waitBeforeRetry(ctx context.Context, home kv.RegionID, attempt int) error {
+	delay := min(time.Millisecond<<min(attempt, 10)-time.Millisecond, maxRetryDelay)
+	if delay >= s.deadline.getRemaining() {
+		return s.failAsUnavailable(home)
+	}
+	startedAt := time.Now()
+	err := ctxtime.Sleep(ctx, delay)
+	s.deadline.addWait(time.Since(startedAt))
+	return err
+}
+
+func (s *Session) failAsUnavailable(home kv.RegionID) error {
+	*s.deadline.used = kv.UnavailableTime{} // The statement ends here.
+	return s.router.NewUnavailableError(home)
+}
+
+// updateNextNode updates the choice of the node for c's next attempt.
+func (s *Session) updateNextNode(c *Call) {
+	switch {
+	case !c.Response.Status.IsTransient() || c.IsLocalOnly:
+	case c.Nearby == nil:
+		s.router.updateLeader(c.Group, c.node, c.Response)
+	case !c.IsUnanswered():
+		c.Nearby.recordRefusal(c.node)
+	}
+}
+
+// isPartitioned reports whether c failed in another region, where no voter of its group is reachable.
+func (s *Session) isPartitioned(c *Call) bool {
+	return c.Response.Status.IsTransient() && c.Nearby == nil && s.router.IsRemote(c.Home) && s.router.monitorVoters(c.Group)
+}
+
+// monitorVoters has the transport watch every voter of a group, which it does only once asked about it.
+func (r *Router) monitorVoters(id kv.GroupID) (areAllUnreachable bool) {
+	group := r.GetTopology().Groups[id]
+	if group == nil {
+		return false
+	}
+	areAllUnreachable = len(group.Voters) > 0
+	for _, voter := range group.Voters {
+		areAllUnreachable = !r.Transport.IsReachable(voter) && areAllUnreachable
+	}
+	return areAllUnreachable
+}
+
+// StartCalls sends the calls that are neither in flight nor answered. RunCalls then awaits them.
+func (s *Session) StartCalls(calls []*Call) {
+	r := s.router
+	var regions uint64
+	localCalls := make([]*Call, 0, 4)
+	for _, c := range calls {
+		if c.isInFlight || c.Response != nil {
+			continue
+		}
+		if c.Builder != nil {
+			c.Request = c.Builder.BuildRequest()
+			c.Group, _ = c.Request.Route()
+		}
+		if c.Group == 0 {
+			c.node, c.Response = r.Node, &protocol.Response{Status: protocol.NotOwner}
+			continue
+		}
+		regions |= 1 << s.pickNode(c)
+		if c.slot == nil {
+			c.slot = &c.firstSlot
+		} else {
+			c.slot = new(responseSlot)
+		}
+		c.slot.responded, c.isInFlight = s.responded, true
+		if c.node == r.Node {
+			localCalls = append(localCalls, c)
+		} else {
+			r.Start(c.node, c.Request, c.slot)
+		}
+	}
+	// These come last, because they run inline.
+	for _, c := range localCalls {
+		r.Start(c.node, c.Request, c.slot)
+	}
+	s.stats.Regions |= regions
+	if regions&^(1<<r.Region) != 0 {
+		s.stats.CrossRegionRoundTrips++
+	}
+}
+
+// pickNode sets the node of c's next attempt, and returns its region.
+func (s *Session) pickNode(c *Call) kv.RegionID {
+	r := s.router
+	if c.IsLocalOnly {
+		c.node = r.Node
+		return r.Region
+	}
+	if c.Nearby != nil {
+		if c.Nearby.attemptCount == len(c.Nearby.Nodes) {
+			// Every replica has been late, so the handshake for a fallback starts now.
+			r.Transport.Connect(r.FindLeader(c.Group), transport.Foreground)
+		}
+		if c.node = c.Nearby.pickNext(); c.node != 0 {
+			return r.Region
+		}
+		c.Nearby = nil
+	}
+	if c.node = r.FindLeader(c.Group); c.Home != kv.GlobalHome {
+		if s.router.IsRemote(c.Home) && s.transaction.HoldsLocks() {
+			// After a cut the locks stay until every voter has timed out, so those timeouts must overlap.
+			s.router.monitorVoters(c.Group)
+		}
+		return c.Home
+	}
+	if node := r.GetTopology().Nodes[c.node]; node != nil {
+		return node.Region
+	}
+	return kv.PrimaryRegion
+}
+
+// awaitCalls gives each call a response. An attempt that it abandons gets protocol.Unknown.
+func (s *Session) awaitCalls(ctx context.Context, calls []*Call, options CallOptions, startedAt time.Time) error {
+	for _, c := range calls {
+		waitsForLocks := c.waitsForLocks(options)
+		for c.isPending() {
+			var timeout time.Duration
+			var err error
+			if waitsForLocks {
+				timeout, err = s.checkLockWait(startedAt)
+			} else {
+				timeout = s.getResponseTimeout(c, options, startedAt)
+			}
+			if err != nil {
+				return err
+			}
+			s.timer.Reset(timeout)
+			select {
+			case <-s.responded:
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			case <-s.router.watchLeader(c.Group, c.node):
+				c.abandonAttempt()
+			case <-s.timer.C:
+				if !waitsForLocks {
+					c.abandonAttempt()
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// getResponseTimeout returns the time until c's attempt, which began at startedAt, is abandoned.
+func (s *Session) getResponseTimeout(c *Call, options CallOptions, startedAt time.Time) time.Duration {
+	deadline := options.Deadline
+	if deadline.IsZero() {
+		deadline = startedAt.Add(s.deadline.getRemaining())
+	}
+	if c.Nearby != nil && c.Nearby.hedgeAt.Before(deadline) {
+		deadline = c.Nearby.hedgeAt
+	}
+	return time.Until(deadline)
+}
+
+// checkLockWait returns the error that ends a lock wait which began at startedAt, or else the time until
+// the next check. While the global log does not reach this node, the wait counts against the deadline:
+// the holder of the lock may be a global transaction, whose outcome this region cannot learn.
+func (s *Session) checkLockWait(startedAt time.Time) (time.Duration, error) {
+	elapsed := time.Since(startedAt)
+	remaining := s.deadline.getRemaining()
+	if elapsed >= remaining {
+		lag := s.router.getGlobalLogLag()
+		if lag > 0 && lag >= remaining {
+			return 0, s.failAsUnavailable(kv.GlobalHome)
+		}
+		remaining = max(remaining-max(lag, 0), maxRetryDelay)
+	} else {
+		remaining -= elapsed
+	}
+	switch {
+	case s.lockTimeout <= 0:
+		return remaining, nil
+	case elapsed < s.lockTimeout:
+		return min(remaining, s.lockTimeout-elapsed), nil
+	}
+	return 0, pgerror.New(pgerrcode.LockNotAvailable, "canceling statement due to lock timeout")
+}
+
+// getGlobalLogLag returns how far this node's replica of the global log is behind the present. It is
+// negative while the log flows.
+func (r *Router) getGlobalLogLag() time.Duration { return r.Clock.Physical().Sub(r.GetGlobalClosed()) }
