@@ -230,12 +230,33 @@ func TestAdvisoryLockInTheFilterOfALockingQueryDoesNotHang(t *testing.T) {
 func TestAdvisoryLocksExcludeWithoutAClockWait(t *testing.T) {
 	runOnTwoNodes(t, func(t *testing.T, holder, other *pgx.Conn) {
 		start := time.Now()
-		servertest.Execute(t, holder, "SELECT pg_advisory_lock(n) FROM generate_series(1, 100) n")
+		servertest.Execute(t, holder, "SELECT pg_try_advisory_lock(n) FROM generate_series(1, 100) n")
 		if elapsed := time.Since(start); elapsed > time.Second {
 			t.Errorf("100 locks took %s of virtual time, expected at most 1s", elapsed)
 		}
 		expectValue(t, other, "SELECT pg_try_advisory_lock(100)", false)
 		servertest.Execute(t, holder, "SELECT pg_advisory_lock(0), pg_advisory_unlock(0)")
 		expectValue(t, other, "SELECT pg_try_advisory_lock(0)", true)
+	})
+}
+
+func TestLocksOfOneQueryShareACommitAndKeepTheirOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1})
+		first, second := cluster.Connect(1), cluster.Connect(3)
+		for _, function := range []string{"pg_advisory_xact_lock", "pg_advisory_lock", "pg_advisory_unlock"} {
+			start := time.Now()
+			servertest.Execute(t, second, "SELECT "+function+"(n / 2) FROM generate_series(1, 200) n")
+			if elapsed := time.Since(start); elapsed > 2*time.Second {
+				t.Errorf("%s took %s of virtual time, expected at most 2s", function, elapsed)
+			}
+		}
+		expectValue(t, first, "SELECT pg_try_advisory_lock(2)", true)
+		done := startWaiting(t, second, "SELECT pg_advisory_lock(n) FROM generate_series(1, 3) n")
+		expectValue(t, first, "SELECT concat(pg_try_advisory_xact_lock(1), pg_try_advisory_xact_lock(3))", "ft")
+		servertest.Execute(t, first, "SELECT pg_advisory_lock(4), pg_advisory_unlock(4), pg_advisory_unlock(2)")
+		expectCode(t, <-done, success)
+		expectValue(t, first, "SELECT pg_try_advisory_lock(3)", false)
+		expectValue(t, second, "SELECT pg_try_advisory_lock(4)", true)
 	})
 }

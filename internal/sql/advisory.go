@@ -3,10 +3,13 @@ package sql
 import (
 	"context"
 	"errors"
+	"regexp"
 
 	"github.com/jackc/pgerrcode"
+	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/sessionlock"
 )
@@ -26,26 +29,86 @@ func (s *Session) getLockOptions(noWait bool) sessionlock.Options {
 	return sessionlock.Options{StatementOptions: s.getStatementOptions(0), NoWait: noWait}
 }
 
+// maxBatchedLocks bounds lockBatch.requests.
+const maxBatchedLocks = 1000
+
+// lockBatch lets a query that only takes or releases advisory locks do so in one commit of the global log.
+// The client learns nothing before the end of such a query, so the commit can wait until then.
+type lockBatch struct {
+	isOpen   bool
+	requests []sessionlock.Request
+}
+
+var batchedFunctionPattern = regexp.MustCompile(`^pg_advisory_(xact_lock|lock|unlock)(_shared)?$`)
+
+// canBatchLocks reports whether statement is a query of which every column takes or releases a lock.
+func canBatchLocks(statement *pg_query.Node) bool {
+	targets := statement.GetSelectStmt().GetTargetList()
+	for _, target := range targets {
+		name := target.GetResTarget().GetVal().GetFuncCall().GetFuncname()
+		if len(name) == 0 || !batchedFunctionPattern.MatchString(name[len(name)-1].GetString_().GetSval()) {
+			return false
+		}
+	}
+	return len(targets) > 0
+}
+
+// sendRowsInLockBatch is sendRows for a whole result for which canBatchLocks holds.
+func (s *Session) sendRowsInLockBatch(r *result, st *step) (int64, error) {
+	s.lockBatch.isOpen = true
+	defer func() { s.lockBatch = lockBatch{} }()
+	rowCount, rowError := s.sendRows(r, st, 0)
+	if errors.Is(rowError, kv.ErrRestartStatement) || pgerror.IsRetryable(rowError) {
+		s.lockBatch.requests = nil
+	}
+	// As in PostgreSQL, the rows before an error have had their effect.
+	if err := s.flushLockBatch(); err != nil {
+		return rowCount, err
+	}
+	return rowCount, rowError
+}
+
+// flushLockBatch applies the pending releases, and then the requests, which are all later.
+func (s *Session) flushLockBatch() error {
+	s.locks.RevokeUnusedGrants()
+	requests := s.lockBatch.requests
+	s.lockBatch.requests = nil
+	return s.acquireAdvisoryLocks(requests, s.getLockOptions(false))
+}
+
+func (s *Session) acquireAdvisoryLocks(requests []sessionlock.Request, options sessionlock.Options) error {
+	err := s.locks.Acquire(s.execution.Ctx, requests, options)
+	if errors.Is(err, sessionlock.ErrNotAvailable) {
+		return err
+	}
+	// After another error the session may hold some of the locks.
+	for _, request := range requests {
+		s.transaction.isSnapshotOutdated = true
+		if !request.IsTransactional {
+			s.currentStep.isIrreversible = true
+		}
+	}
+	return err
+}
+
 // AcquireAdvisoryLock implements builtin.Session.
-func (s *Session) AcquireAdvisoryLock(ctx context.Context, lock builtin.AdvisoryLock, wait bool) (bool, error) {
+func (s *Session) AcquireAdvisoryLock(_ context.Context, lock builtin.AdvisoryLock, wait bool) (bool, error) {
 	if s.proxy != nil {
 		return false, errNotForwardable
 	}
-	acquire := s.locks.AcquireForSession
-	if lock.IsTransactional {
-		acquire = s.locks.AcquireForTransaction
+	request := sessionlock.Request{Lock: convertAdvisoryLock(lock), IsTransactional: lock.IsTransactional}
+	if batch := &s.lockBatch; batch.isOpen && wait && len(batch.requests) < maxBatchedLocks {
+		batch.requests = append(batch.requests, request)
+		return true, nil
 	}
-	err := acquire(ctx, convertAdvisoryLock(lock), s.getLockOptions(!wait))
-	if errors.Is(err, sessionlock.ErrNotAvailable) {
-		return false, nil
-	} else if err != nil {
+	if err := s.flushLockBatch(); err != nil {
 		return false, err
 	}
-	if !lock.IsTransactional {
-		s.currentStep.isIrreversible = true
+	err := s.acquireAdvisoryLocks([]sessionlock.Request{request}, s.getLockOptions(!wait))
+	if errors.Is(err, sessionlock.ErrNotAvailable) {
+		return false, nil
 	}
-	s.transaction.isSnapshotOutdated = true
-	return true, nil
+	return err == nil, err
 }
 
 // ReleaseAdvisoryLock implements builtin.Session.
@@ -53,7 +116,15 @@ func (s *Session) ReleaseAdvisoryLock(_ context.Context, lock builtin.AdvisoryLo
 	if s.proxy != nil {
 		return false, errNotForwardable
 	}
+	if len(s.lockBatch.requests) > 0 {
+		if err := s.flushLockBatch(); err != nil {
+			return false, err
+		}
+	}
 	wasHeld := s.locks.ReleaseSessionLock(convertAdvisoryLock(lock))
+	if !s.lockBatch.isOpen {
+		s.locks.RevokeUnusedGrants()
+	}
 	if wasHeld {
 		s.currentStep.isIrreversible = true
 	} else {
@@ -67,6 +138,7 @@ func (s *Session) ReleaseAdvisoryLocks(context.Context) error {
 	if s.proxy != nil {
 		return errNotForwardable
 	}
+	err := s.flushLockBatch()
 	s.locks.ReleaseSessionLocks()
-	return nil
+	return err
 }

@@ -262,6 +262,7 @@ func (s *Session) startPlan(p *prepared, values []types.Value) (result, error) {
 
 func (s *Session) runPlanLocally(st *step, p *prepared, values []types.Value) (outcome completion, err error) {
 	r, err := s.startPlan(p, values)
+	r.batchesLocks = p.plan.batchesLocks && st.maxRows == 0
 	isStale := r.options.MaxStaleness > 0
 	// The commit drops a portal, so one that is suspended by the last step needs no snapshot.
 	if isFinal := st.isLast && s.transaction.phase == phaseImplicit; err == nil && st.maxRows > 0 && !isFinal {

@@ -35,6 +35,7 @@ type compiledPlan struct {
 	// needsLiterals is set if the planner may match the statement's constants against an index.
 	needsLiterals bool
 	tableLocks    []sessionlock.Lock
+	batchesLocks  bool
 }
 
 func (s *Session) getPlanKey() planKey {
@@ -55,7 +56,7 @@ func (s *Session) compilePlan(node *pg_query.Node, source string, declaredTypes 
 		return nil, err
 	}
 	result := &compiledPlan{Statement: compiled, key: s.getPlanKey(), declaredTypes: slices.Clone(declaredTypes)}
-	result.tableLocks = s.listPlanLocks(compiled)
+	result.tableLocks, result.batchesLocks = s.listPlanLocks(compiled), canBatchLocks(node)
 	for _, access := range compiled.Accesses {
 		role := result.key.user
 		if access.View != nil {

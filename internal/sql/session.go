@@ -70,7 +70,8 @@ type Session struct {
 	lastReadTimestamp hlc.Timestamp
 	sequences         sessionSequences
 	// locks stays empty in a session that runs forwarded statements.
-	locks *sessionlock.Holder
+	locks     *sessionlock.Holder
+	lockBatch lockBatch
 	// proxy is set in a session that runs forwarded statements.
 	proxy *proxy
 

@@ -10,5 +10,6 @@ var mutations = slices.Concat(
 	replicaMutations,
 	replicationMutations,
 	lockMutations,
+	sessionMutations,
 	sqlHistoryMutations,
 )

@@ -59,7 +59,8 @@ func (h *Holder) setWait(current wait) {
 }
 
 // waitUntilUnblocked repeats attempt until it returns no blockers.
-func (h *Holder) waitUntilUnblocked(ctx context.Context, lock Lock, options Options, attempt func() ([]owner, error)) error {
+func (h *Holder) waitUntilUnblocked(ctx context.Context, lock Lock, options Options,
+	attempt func() ([]owner, error)) error {
 	defer h.setWait(wait{})
 	start := time.Now()
 	checkTime := start

@@ -129,27 +129,40 @@ func (s *grantStore) writeGrants(txn kv.Txn, lock Lock, own *grant, others grant
 	return txn.Put(s.getKey(lock.ID), kv.NewRow(nil).AppendBytes(grantsColumn, codec.Append(nil, &grants)), kv.AllColumns)
 }
 
-// tryGrant grants lock unless listBlockers finds any among the other grants.
-func (s *grantStore) tryGrant(ctx context.Context, lock Lock, listBlockers func(Lock, grantList) []owner) ([]owner, error) {
-	var blockers []owner
-	err := s.commitGrant(ctx, func(ctx context.Context, txn kv.Txn) error {
-		_, others, err := s.readGrants(ctx, txn, lock)
-		blockers = listBlockers(lock, others)
-		if err != nil || len(blockers) > 0 {
-			return err
+// tryGrants grants locks in one commit, up to the first for which listBlockers finds any among the other
+// grants. It returns blockers only if it has granted none.
+func (s *grantStore) tryGrants(ctx context.Context, locks []Lock,
+	listBlockers func(Lock, grantList) []owner) (granted []Lock, blockers []owner, err error) {
+	err = s.commitGrants(ctx, func(ctx context.Context, txn kv.Txn) error {
+		granted = nil
+		for _, lock := range locks {
+			_, others, err := s.readGrants(ctx, txn, lock)
+			blockers = listBlockers(lock, others)
+			if err != nil || len(blockers) > 0 {
+				return err
+			}
+			if err := s.writeGrants(txn, lock, &grant{owner: s.owner, mode: lock.Mode}, others); err != nil {
+				return err
+			}
+			granted = append(granted, lock)
 		}
-		return s.writeGrants(txn, lock, &grant{owner: s.owner, mode: lock.Mode}, others)
+		return nil
 	})
-	if pgerror.GetCode(err) == pgerrcode.StatementCompletionUnknown {
-		s.revokeGrants([]Lock{lock})
-		err = cmp.Or(context.Cause(ctx), error(errOperationTimeout))
+	switch {
+	case pgerror.GetCode(err) == pgerrcode.StatementCompletionUnknown:
+		s.revokeGrants(granted)
+		return nil, nil, cmp.Or(context.Cause(ctx), error(errOperationTimeout))
+	case err != nil:
+		return nil, nil, err
+	case len(granted) > 0:
+		return granted, nil, nil
 	}
-	return blockers, err
+	return nil, blockers, nil
 }
 
-// commitGrant runs a transaction, but does not wait for its commit timestamp to settle. Exclusion does
+// commitGrants runs a transaction, but does not wait for its commit timestamp to settle. Exclusion does
 // not need that: a rival that misses the grant writes the same row, and the log's order refuses it (S9).
-func (s *grantStore) commitGrant(ctx context.Context, body func(context.Context, kv.Txn) error) error {
+func (s *grantStore) commitGrants(ctx context.Context, body func(context.Context, kv.Txn) error) error {
 	outcomes := make(chan error, 2)
 	s.unsettled.Go(func() {
 		ctx, cancel := context.WithTimeoutCause(ctx, operationTimeout, errOperationTimeout)

@@ -95,24 +95,48 @@ func (h *Holder) Close() {
 	delete(h.manager.holders, h.PID)
 }
 
-// AcquireForSession takes an advisory lock until as many calls of ReleaseSessionLock.
-func (h *Holder) AcquireForSession(ctx context.Context, lock Lock, options Options) error {
-	if err := h.obtainGrant(ctx, lock, options); err != nil {
-		return err
+// Request asks for an advisory lock. A transaction-level one lasts until ReleaseAfter, and a
+// session-level one until as many calls of ReleaseSessionLock as it had requests.
+type Request struct {
+	Lock
+	IsTransactional bool
+}
+
+// Acquire takes locks in order. Consecutive locks that are free share one commit.
+func (h *Holder) Acquire(ctx context.Context, requests []Request, options Options) error {
+	for i, request := range requests {
+		if !h.hasGrant(request.Lock) {
+			if err := h.obtainGrants(ctx, h.listMissingGrants(requests[i:]), options); err != nil {
+				return err
+			}
+		}
+		if request.IsTransactional {
+			h.addTransactionLock(request.Lock)
+		} else {
+			h.setSessionCount(request.Lock, h.granted[request.Lock]+1)
+		}
 	}
-	h.setSessionCount(lock, h.granted[lock]+1)
 	return nil
 }
 
-// AcquireForTransaction takes an advisory lock until ReleaseAfter.
-func (h *Holder) AcquireForTransaction(ctx context.Context, lock Lock, options Options) error {
-	if err := h.obtainGrant(ctx, lock, options); err != nil {
-		return err
+func (h *Holder) hasGrant(lock Lock) bool {
+	_, isGranted := h.granted[lock]
+	return isGranted
+}
+
+func (h *Holder) listMissingGrants(requests []Request) (locks []Lock) {
+	for _, request := range requests {
+		if !h.hasGrant(request.Lock) && !slices.Contains(locks, request.Lock) {
+			locks = append(locks, request.Lock)
+		}
 	}
+	return locks
+}
+
+func (h *Holder) addTransactionLock(lock Lock) {
 	if !h.HasTransactionLock(lock) {
 		h.setTransactional(append(h.transactional, lock))
 	}
-	return nil
 }
 
 // HasTransactionLock reports whether the open transaction holds lock.
@@ -125,26 +149,26 @@ func (h *Holder) CountTransactionLocks() int { return len(h.transactional) }
 func (h *Holder) ReleaseAfter(keptCount int) {
 	if keptCount < len(h.transactional) {
 		h.setTransactional(h.transactional[:keptCount])
-		h.revokeUnusedGrants()
+		h.RevokeUnusedGrants()
 	}
 }
 
-// ReleaseSessionLock undoes one AcquireForSession, and reports whether there was one.
+// ReleaseSessionLock undoes one session-level request, and reports whether there was one. Other sessions
+// can take the lock after RevokeUnusedGrants.
 func (h *Holder) ReleaseSessionLock(lock Lock) bool {
 	count := h.granted[lock]
 	if count > 0 {
 		h.setSessionCount(lock, count-1)
-		h.revokeUnusedGrants()
 	}
 	return count > 0
 }
 
-// ReleaseSessionLocks undoes every AcquireForSession.
+// ReleaseSessionLocks undoes every session-level request.
 func (h *Holder) ReleaseSessionLocks() {
 	for lock := range h.granted {
 		h.setSessionCount(lock, 0)
 	}
-	h.revokeUnusedGrants()
+	h.RevokeUnusedGrants()
 }
 
 // Status is a held or awaited lock.
@@ -182,18 +206,19 @@ func (h *Holder) setTransactional(locks []Lock) {
 	h.transactional = locks
 }
 
-func (h *Holder) obtainGrant(ctx context.Context, lock Lock, options Options) error {
-	if _, isGranted := h.granted[lock]; isGranted {
-		return nil
-	}
-	if len(h.granted) == maxGrants {
+// obtainGrants waits for a grant of the first of locks, and takes those after it that need no wait.
+func (h *Holder) obtainGrants(ctx context.Context, locks []Lock, options Options) error {
+	locks = locks[:min(len(locks), maxGrants-len(h.granted))]
+	if len(locks) == 0 {
 		return pgerror.New(pgerrcode.ProgramLimitExceeded,
 			"a session may hold at most %d advisory and table locks", maxGrants)
 	}
 	var attemptTime time.Time
-	err := h.waitUntilUnblocked(ctx, lock, options, func() ([]owner, error) {
+	var granted []Lock
+	err := h.waitUntilUnblocked(ctx, locks[0], options, func() (blockers []owner, err error) {
 		attemptTime = time.Now()
-		return h.store.tryGrant(ctx, lock, h.listBlockers)
+		granted, blockers, err = h.store.tryGrants(ctx, locks, h.listBlockers)
+		return blockers, err
 	})
 	if err != nil {
 		return err
@@ -203,7 +228,9 @@ func (h *Holder) obtainGrant(ctx context.Context, lock Lock, options Options) er
 		h.extendValidity(attemptTime.Add(leaseValidity))
 		h.startRenewal()
 	}
-	h.setSessionCount(lock, 0)
+	for _, lock := range granted {
+		h.setSessionCount(lock, 0)
+	}
 	return nil
 }
 
@@ -222,7 +249,8 @@ func (h *Holder) listBlockers(lock Lock, grants grantList) (blockers []owner) {
 	return blockers
 }
 
-func (h *Holder) revokeUnusedGrants() {
+// RevokeUnusedGrants passes on the locks that have been released, in one commit.
+func (h *Holder) RevokeUnusedGrants() {
 	if len(h.granted) == 0 {
 		return
 	}

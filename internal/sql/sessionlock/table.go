@@ -37,7 +37,8 @@ type tableGrants struct {
 	readTime   time.Time
 }
 
-func (m *Manager) getTableGrants(ctx context.Context, options kv.StatementOptions, maxAge time.Duration) (*tableGrants, error) {
+func (m *Manager) getTableGrants(ctx context.Context, options kv.StatementOptions,
+	maxAge time.Duration) (*tableGrants, error) {
 	cached, generation := m.tableGrants.Load(), m.tableGeneration.Load()
 	if cached != nil && cached.generation == generation && time.Since(cached.readTime) < maxAge {
 		return cached, nil
@@ -84,7 +85,7 @@ func (h *Holder) tryUseTable(ctx context.Context, lock Lock, options Options, ma
 	}
 	blockers := h.listBlockers(lock, grants.byRelation[lock.Key])
 	if len(blockers) == 0 {
-		h.setTransactional(append(h.transactional, lock))
+		h.addTransactionLock(lock)
 	}
 	return blockers, nil
 }
@@ -117,10 +118,10 @@ func (h *Holder) checkFences(ctx context.Context, options kv.StatementOptions) e
 
 // LockTable takes lock for the transaction, once no other transaction uses the table in a conflicting mode.
 func (h *Holder) LockTable(ctx context.Context, lock Lock, options Options) error {
-	if _, isGranted := h.granted[lock]; isGranted {
+	if h.hasGrant(lock) {
 		return nil
 	}
-	if err := h.obtainGrant(ctx, lock, options); err != nil {
+	if err := h.obtainGrants(ctx, []Lock{lock}, options); err != nil {
 		return err
 	}
 	h.store.unsettled.Wait()
@@ -128,7 +129,8 @@ func (h *Holder) LockTable(ctx context.Context, lock Lock, options Options) erro
 		h.revokeGrants([]Lock{lock})
 		return err
 	}
-	return h.AcquireForTransaction(ctx, lock, options)
+	h.addTransactionLock(lock)
+	return nil
 }
 
 func (h *Holder) waitForTableUsers(ctx context.Context, lock Lock, options Options) error {

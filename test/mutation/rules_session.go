@@ -1,0 +1,16 @@
+package main
+
+var sessionMutations = []mutation{
+	{"pgwire", "TestLockHolderSeesThePreviousHoldersCommit", "sql/execute.go",
+		"s.execution.Txn.RefreshSnapshot(s.execution.Ctx)", "error(nil)"},
+	{"pgwire", "TestTableLockConflicts", "sql/sessionlock/table.go", "m.tableGeneration.Add(1)", ""},
+	{"pgwire", "TestTableLockWaitsForOpenTransactions", "sql/sessionlock/table.go",
+		" || slices.ContainsFunc(h.transactional, lock.conflictsWith)", ""},
+	{"pgwire", "TestTableLockFencesTheWritersOfAnUnreachableNode", "sql/sessionlock/grant.go",
+		"own.isFencing = true", ""},
+	{"pgwire", "TestAdvisoryLocksExcludeWithoutAClockWait", "sql/sessionlock/grant.go", "s.unsettled.Wait()", ""},
+	{"pgwire", "TestOpenTransactionLosesRevokedPrivileges", "sql/access_control.go",
+		"return t.overlay.merged, nil", "return snapshot, nil"},
+	{"pgwire", "TestCutOffNodeStopsTrustingItsRoles", "sql/login.go",
+		"staleness = min(staleness, s.settings.maxLoginStaleness)", ""},
+}
