@@ -55,3 +55,4 @@ A 1 MB statement of a million tokens took a node to 860 MB. Large statements the
 
 Holding a row lock in a side transaction would be quick, but a leader change drops it silently, and two migrations would run
 at once. They are leased rows in the global group instead: 290 ms to lock and 350 ms to unlock, in one run on the default topology.
+[table-and-advisory-locks.md](table-and-advisory-locks.md) continues this.
