@@ -1,0 +1,142 @@
+package commit
+
+import (
+	"slices"
+
+	"regionsql/internal/base/invariant"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+// Attempts is what a gateway knows of a transaction's locks and prepare attempts. They are numbered
+// from 1, and are started by the commit or by an escrow update that its own statement logs.
+//
+// The operations that return a protocol.Finish are the only source of such notices. A notice's Groups
+// is valid until the next operation.
+type Attempts struct {
+	txn protocol.TxnID
+	// groups lists the groups in which the transaction may have locks or attempts.
+	groups []kv.GroupID
+	// The attempts in (abortedThrough, last] may be logged.
+	abortedThrough, last protocol.Round
+	// inDoubt, unless zero, is an attempt that its participants may have committed without the gateway
+	// knowing. Aborting it in one group could contradict its commit in another (S14).
+	inDoubt   protocol.Round
+	dependent dependentAttempt
+	// awaitsPartitionedRegion is set if the latest request found another region unreachable.
+	awaitsPartitionedRegion bool
+}
+
+// dependentAttempt describes the last attempt if it has the mode protocol.Dependent. If the only work of a
+// direct commit in another region is one escrow update, that statement logs its delta as such an attempt.
+// The commit gives its local attempt the same number, and needs no round trip between regions:
+//
+//	gateway ---- escrow, attempt n ----> remote group    logged, in doubt
+//	gateway ---- prepare, attempt n ---> local groups    committed once all have logged it
+//	gateway ---- finish -------------> remote group    or it asks the coordinator, a local group
+type dependentAttempt struct {
+	// group is zero unless the attempt may be logged and is neither aborted nor continued by the commit.
+	group, coordinator kv.GroupID
+	// validThrough bounds the prepares that can commit the attempt, since group may abort it afterwards.
+	validThrough hlc.Timestamp
+}
+
+// Reset makes r describe txn, which has no lock yet. It keeps r's memory.
+func (r *Attempts) Reset(txn protocol.TxnID) { *r = Attempts{txn: txn, groups: r.groups[:0]} }
+
+// AddGroup records that a request is about to take locks in group.
+func (r *Attempts) AddGroup(group kv.GroupID) {
+	if !r.HasLocksIn(group) {
+		r.groups = append(r.groups, group)
+	}
+}
+
+// HasLocks reports whether the transaction may have a lock.
+func (r *Attempts) HasLocks() bool { return len(r.groups) > 0 }
+
+// HasLocksIn reports whether the transaction may have a lock in group.
+func (r *Attempts) HasLocksIn(group kv.GroupID) bool { return slices.Contains(r.groups, group) }
+
+// CanCommit reports whether attempt, which may be zero for none, has not been aborted.
+func (r *Attempts) CanCommit(attempt protocol.Round) bool { return attempt > r.abortedThrough }
+
+// StartGlobalAttempt returns a new attempt, which commits only if a record in the global log names it.
+func (r *Attempts) StartGlobalAttempt() protocol.Round { return r.startAttempt() }
+
+// StartDependentAttempt returns a new attempt for group, which will have the outcome of an attempt in
+// coordinator that is prepared by validThrough.
+func (r *Attempts) StartDependentAttempt(group, coordinator kv.GroupID, validThrough hlc.Timestamp) protocol.Round {
+	attempt := r.startAttempt()
+	r.dependent = dependentAttempt{group, coordinator, validThrough}
+	return attempt
+}
+
+// HasDependentAttempt reports whether the last attempt is a dependent one that a commit can still use.
+func (r *Attempts) HasDependentAttempt() bool { return r.dependent.group != 0 }
+
+func (r *Attempts) startAttempt() protocol.Round {
+	// A participant takes a higher number as proof that the earlier attempts have failed.
+	invariant.Assert(r.inDoubt == 0 && !r.HasDependentAttempt(), "no attempt starts while another may commit by itself")
+	r.last++
+	return r.last
+}
+
+// startLocalAttempt returns an attempt that commits as soon as all its participants have logged it, and is
+// therefore in doubt. It continues the dependent attempt, if there is one.
+func (r *Attempts) startLocalAttempt() protocol.Round {
+	if !r.HasDependentAttempt() {
+		r.startAttempt()
+	}
+	r.inDoubt, r.dependent = r.last, dependentAttempt{}
+	return r.last
+}
+
+// recordRefusal records that one participant will never log the attempt in doubt.
+func (r *Attempts) recordRefusal() { r.inDoubt = 0 }
+
+// removeGroup excludes a group that needs no notice.
+func (r *Attempts) removeGroup(removed kv.GroupID) {
+	r.groups = slices.DeleteFunc(r.groups, func(group kv.GroupID) bool { return group == removed })
+}
+
+// SetPartitioned records whether the latest request found another region unreachable.
+func (r *Attempts) SetPartitioned(isPartitioned bool) { r.awaitsPartitionedRegion = isPartitioned }
+
+// ReleaseLocks releases the locks in each group that has no logged attempt. A prepare takes them again (S7).
+func (r *Attempts) ReleaseLocks() protocol.Finish {
+	return protocol.Finish{Groups: r.groups, Txn: r.txn}
+}
+
+// AnnounceGlobalCommit tells the groups that the transaction will commit through the global log.
+func (r *Attempts) AnnounceGlobalCommit() protocol.Finish {
+	return protocol.Finish{Groups: r.groups, Txn: r.txn, KeepLocks: true, IsDeferred: true}
+}
+
+// Abort aborts every attempt so far and releases the locks.
+func (r *Attempts) Abort() protocol.Finish {
+	invariant.Assert(r.inDoubt == 0, "a gateway aborts no attempt in doubt")
+	r.abortedThrough, r.dependent = r.last, dependentAttempt{}
+	return protocol.Finish{Groups: r.groups, Txn: r.txn, Round: r.last}
+}
+
+// AbortForRetry aborts every attempt so far. It keeps the locks, unless they would make the reachable
+// regions wait for a partitioned one.
+func (r *Attempts) AbortForRetry() protocol.Finish {
+	notice := r.Abort()
+	notice.KeepLocks = !r.awaitsPartitionedRegion
+	return notice
+}
+
+// commitLocalAttempt commits the attempt in doubt, aborts the earlier ones and releases the locks.
+func (r *Attempts) commitLocalAttempt(timestamp hlc.Timestamp) protocol.Finish {
+	invariant.Assert(r.inDoubt != 0 && timestamp != 0, "a local commit has an attempt and a timestamp")
+	return protocol.Finish{Groups: r.groups, Txn: r.txn, Round: r.inDoubt, CommitTimestamp: timestamp}
+}
+
+// leaveToParticipants aborts only the attempts before the one in doubt, which its participants decide by
+// asking one another.
+func (r *Attempts) leaveToParticipants() protocol.Finish {
+	invariant.Assert(r.inDoubt != 0, "only an attempt in doubt is left to its participants")
+	return protocol.Finish{Groups: r.groups, Txn: r.txn, Round: r.inDoubt - 1}
+}

@@ -1,0 +1,122 @@
+package commit
+
+import (
+	"regionsql/internal/base/invariant"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+// A global attempt logs the regional participants as pending, and asks the global leader to commit them.
+
+func (m *Machine) startGlobalAttempt(now hlc.Timestamp) {
+	m.decision = &protocol.CommitRequest{
+		Txn: m.attempts.txn, OldestPrepare: hlc.MaxTimestamp, Reads: m.plan.GlobalReads, Writes: m.plan.GlobalWrites,
+	}
+	attempt := m.attempts.StartGlobalAttempt()
+	m.clearMessages()
+	for _, participant := range m.plan.Participants {
+		if participant.needsPrepare(now) {
+			m.addPrepare(participant, attempt, protocol.Global)
+			named := protocol.Participant{Group: participant.Prepare.Group, Round: attempt}
+			m.decision.Participants = append(m.decision.Participants, named)
+		} else {
+			m.decision.Participants = append(m.decision.Participants, participant.LoggedAttempts...)
+			m.decision.OldestPrepare = min(m.decision.OldestPrepare, participant.OldestLoggedAt)
+		}
+	}
+	m.effects.State = PreparingGlobal
+}
+
+// needsPrepare reports whether LoggedAttempts cannot stand in for a prepare. Preparing again also refuses
+// the commit if the participant's region has been partitioned since.
+func (p *Participant) needsPrepare(now hlc.Timestamp) bool {
+	isExpiring := now.Sub(p.OldestLoggedAt) > protocol.MaxGlobalAttemptAge/2
+	return len(p.LoggedAttempts) == 0 || isExpiring || !p.IsLeaderReachable
+}
+
+func (m *Machine) handleGlobalPrepares(event *Event, now hlc.Timestamp) {
+	refusal := m.findRefusal(event.Results)
+	if refusal.Status != protocol.OK {
+		m.effects.Notice = m.attempts.AbortForRetry()
+		m.recoverFromRefusal(refusal)
+		return
+	}
+	m.decision.OldestPrepare = min(m.decision.OldestPrepare, now)
+	for _, result := range event.Results {
+		m.decision.OldestPrepare = min(m.decision.OldestPrepare, result.Timestamp)
+	}
+	if len(m.decision.Writes) > 0 {
+		m.attempts.AddGroup(kv.GlobalGroup)
+	}
+	m.sendMessage(Deciding, Message{m.decision, kv.GlobalGroup, kv.GlobalHome})
+}
+
+func (m *Machine) handleDecision(event *Event) {
+	if event.Results[0].Status == protocol.Unknown {
+		// The request may have arrived, so it is never sent again. A fence decides instead (S9).
+		m.interruption = event.Err
+		fence := &protocol.FenceRequest{Txn: m.attempts.txn, Through: m.decision.OldestPrepare}
+		m.sendMessage(Fencing, Message{fence, kv.GlobalGroup, kv.GlobalHome})
+		return
+	}
+	refusal := m.findRefusal(event.Results)
+	m.effects.Refusal = refusal
+	switch {
+	case refusal.Status == protocol.OK:
+		m.startCommitWait(event.Results[0].Timestamp)
+	case event.Err != nil:
+		m.abort(event.Err)
+	case refusal.Status == protocol.Conflict:
+		// The conflicting version may lie in the future. The locks need not wait for it.
+		m.effects.Notice = m.attempts.Abort()
+		m.effects.State, m.effects.Timestamp = ConflictWait, refusal.Timestamp
+	case refusal.Status == protocol.Expired:
+		m.retryFencedAttempt()
+	default:
+		m.recoverFromRefusal(refusal)
+	}
+}
+
+func (m *Machine) handleFence(event *Event) {
+	switch {
+	case event.Err != nil || event.Results[0].Status == protocol.TooOld:
+		m.leaveToGlobalLog(Unknown)
+	case event.Results[0].Status == protocol.Committed:
+		m.startCommitWait(event.Results[0].Timestamp)
+	case m.interruption != nil:
+		m.abort(m.interruption)
+	default:
+		m.retryFencedAttempt()
+	}
+}
+
+// retryFencedAttempt aborts the attempts so far, since the fence refuses every commit that names one.
+func (m *Machine) retryFencedAttempt() {
+	m.effects.Notice = m.attempts.AbortForRetry()
+	m.recoverFromRefusal(Refusal{Result{Status: protocol.Expired}, kv.GlobalGroup, kv.GlobalHome})
+}
+
+func (m *Machine) startCommitWait(timestamp hlc.Timestamp) {
+	invariant.Assert(timestamp != 0, "a global commit has a timestamp")
+	m.effects.State, m.effects.Timestamp = CommitWait, timestamp
+}
+
+func (m *Machine) handleCommitWait(event *Event) {
+	if event.Err != nil {
+		// The commit must not be acknowledged before every clock has passed it.
+		m.leaveToGlobalLog(Unknown)
+		return
+	}
+	m.leaveToGlobalLog(Committed)
+}
+
+// leaveToGlobalLog ends in outcome. The groups that the decision names learn theirs from the global
+// log. In the others no attempt can commit.
+func (m *Machine) leaveToGlobalLog(outcome State) {
+	for _, named := range m.decision.Participants {
+		m.attempts.removeGroup(named.Group)
+	}
+	m.effects.State, m.effects.Refusal = outcome, Refusal{Home: kv.GlobalHome}
+	m.effects.Notice = m.attempts.Abort()
+}

@@ -1,0 +1,173 @@
+package commit
+
+import (
+	"cmp"
+	"time"
+
+	"regionsql/internal/base/invariant"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+// A local attempt commits once every participant has logged it. A direct commit runs
+// it across regions. The safety rules do not depend on distance, but a reader of a prepared
+// row waits for the outcome, which then crosses regions.
+
+const (
+	// A prepare must reach its leader within a window, which doubles each time that it does not. A
+	// short one keeps recovery quick and does not delay writes to leased global rows.
+	minPrepareWindow     = 60 * time.Millisecond
+	prepareWindowPerByte = 20 * time.Nanosecond
+	// maxDirectExpiries is the number of expired attempts after which the global log commits instead.
+	// Without a read lease, ValidThrough may never lie far enough ahead for a prepare to cross regions.
+	maxDirectExpiries = 2
+)
+
+func (m *Machine) startLocalAttempt(now hlc.Timestamp) {
+	var delay time.Duration
+	for _, participant := range m.plan.Participants {
+		if participant.Prepare.Group != m.attempts.dependent.group {
+			delay = max(delay, participant.OneWayDelay)
+		}
+	}
+	window := minPrepareWindow + time.Duration(m.plan.ByteCount)*prepareWindowPerByte + delay
+	window = min(window<<min(m.expiryCount, 8), protocol.MaxPrepareWindow)
+	m.attemptStart = now
+	m.effects.State, m.effects.GlobalReads, m.effects.Timestamp = Validating, m.plan.GlobalReads, now.Add(window)
+}
+
+// canCommitDependentAttempt reports whether a local attempt that includes the coordinator, together with
+// the dependent attempt, is exactly the transaction.
+func (m *Machine) canCommitDependentAttempt(now hlc.Timestamp) bool {
+	attempt := m.attempts.dependent
+	dependent := m.plan.FindParticipant(attempt.group)
+	if dependent == nil || len(dependent.LoggedAttempts) == 0 || m.plan.FindParticipant(attempt.coordinator) == nil {
+		return false
+	}
+	for _, participant := range m.plan.Participants {
+		if participant != dependent && m.isRemote(participant) {
+			return false
+		}
+	}
+	return now < attempt.validThrough && !m.needsGlobalLog()
+}
+
+func (m *Machine) handleValidation(result Result) {
+	if result.Timestamp <= m.attemptStart {
+		result.Status = cmp.Or(result.Status, protocol.NotReady)
+		m.recoverFromRefusal(Refusal{result, kv.GlobalGroup, kv.GlobalHome})
+		return
+	}
+	m.validThrough = result.Timestamp
+	dependent := m.attempts.dependent
+	if dependent.group != 0 {
+		m.plan.removeParticipant(dependent.group)
+		m.validThrough = min(m.validThrough, dependent.validThrough)
+	}
+	invariant.Assert(len(m.plan.Participants) > 0, "a local attempt has a participant")
+	mode := protocol.OnePhase
+	var groups []kv.GroupID
+	if len(m.plan.Participants) > 1 {
+		mode, groups = protocol.Parallel, make([]kv.GroupID, len(m.plan.Participants))
+		for i, participant := range m.plan.Participants {
+			groups[i] = participant.Prepare.Group
+		}
+	}
+	attempt := m.attempts.startLocalAttempt()
+	m.clearMessages()
+	for _, participant := range m.plan.Participants {
+		prepare := &participant.Prepare
+		prepare.ValidThrough, prepare.Participants, prepare.Dependent = m.validThrough, groups, dependent.group
+		m.addPrepare(participant, attempt, mode)
+	}
+	m.effects.State = Preparing
+}
+
+func (m *Machine) handleLocalPrepares(event *Event) {
+	if event.Err != nil {
+		m.effects.Refusal = Refusal{Home: m.effects.Messages[0].Home}
+		m.leaveInDoubt()
+		return
+	}
+	m.commitTimestamp = 0
+	for _, result := range event.Results {
+		m.commitTimestamp = max(m.commitTimestamp, result.Timestamp)
+	}
+	m.effects.Refusal = m.findRefusal(event.Results)
+	switch m.effects.Refusal.Status {
+	case protocol.OK:
+		m.commitLocally()
+	case protocol.Unknown:
+		m.queryParticipants(event.Results)
+	default:
+		m.abandonLocalAttempt()
+	}
+}
+
+// queryParticipants asks those whose result is Unknown whether they have logged the attempt.
+func (m *Machine) queryParticipants(results []Result) {
+	m.effects.State, m.effects.QueriedGroups = InDoubt, nil
+	m.effects.Query = &protocol.QueryRequest{
+		Txn: m.attempts.txn, Round: m.attempts.inDoubt, SentAt: m.attemptStart, ValidThrough: m.validThrough,
+	}
+	for i, result := range results {
+		if result.Status == protocol.Unknown {
+			m.effects.QueriedGroups = append(m.effects.QueriedGroups, m.effects.Messages[i].Group)
+		}
+	}
+}
+
+func (m *Machine) handleQueries(event *Event) {
+	result := event.Results[0]
+	switch result.Status {
+	case protocol.Committed:
+		m.commitTimestamp = max(m.commitTimestamp, result.Timestamp)
+		m.commitLocally()
+	case protocol.Aborted:
+		m.abandonLocalAttempt()
+	default:
+		m.leaveInDoubt()
+	}
+}
+
+func (m *Machine) commitLocally() {
+	if prepare := &m.plan.Participants[0].Prepare; prepare.Mode == protocol.OnePhase {
+		// The leader released the locks when it applied the commit.
+		m.attempts.removeGroup(prepare.Group)
+	}
+	m.effects.State, m.effects.Timestamp = Committed, m.commitTimestamp
+	m.effects.Notice = m.attempts.commitLocalAttempt(m.commitTimestamp)
+}
+
+func (m *Machine) leaveInDoubt() {
+	m.effects.State, m.effects.Notice = Unknown, m.attempts.leaveToParticipants()
+}
+
+// abandonLocalAttempt follows Effects.Refusal, which proves that the attempt cannot commit.
+func (m *Machine) abandonLocalAttempt() {
+	m.attempts.recordRefusal()
+	refusal := m.effects.Refusal
+	prepare := m.plan.FindParticipant(refusal.Group).Prepare
+	if prepare.Mode == protocol.Parallel || prepare.Dependent != 0 {
+		m.effects.Notice = m.attempts.AbortForRetry()
+	}
+	switch refusal.Status {
+	case protocol.Blocked, protocol.NotLeader, protocol.NotReady, protocol.Throttled:
+		// Wait, with no prepare outstanding (S14), until the group has a leader and has granted all
+		// locks. Preparing again at once would keep blocking readers in the other groups.
+		prepare.Mode, prepare.Round = protocol.LockOnly, m.attempts.startAttempt()
+		m.sendMessage(Locking, Message{&prepare, refusal.Group, refusal.Home})
+	default:
+		m.recoverFromRefusal(refusal)
+	}
+}
+
+func (m *Machine) handleLocks(event *Event) {
+	refusal := m.findRefusal(event.Results)
+	if refusal.Status != protocol.OK {
+		m.recoverFromRefusal(refusal)
+		return
+	}
+	m.effects.State = Planning
+}

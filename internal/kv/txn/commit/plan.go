@@ -1,0 +1,50 @@
+package commit
+
+import (
+	"slices"
+	"time"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+// Plan is a transaction's reads and writes, partitioned by group. Each attempt needs a new one, since
+// ranges move and a replica may still hold the requests of the previous attempt.
+type Plan struct {
+	Participants []*Participant
+	GlobalReads  []protocol.Read
+	GlobalWrites []protocol.Write
+	// ByteCount estimates the size of all reads and writes.
+	ByteCount int
+}
+
+// Participant is the part of a transaction that lies in one regional group.
+type Participant struct {
+	// Prepare has Group, Reads and Writes. The Machine fills in the rest.
+	Prepare protocol.PrepareRequest
+	Home    kv.RegionID
+	// LoggedAttempts, unless empty, lists the attempts in which statements have already logged the whole part.
+	// OldestLoggedAt is their lowest prepare timestamp.
+	LoggedAttempts []protocol.Participant
+	OldestLoggedAt hlc.Timestamp
+	// IsLeaderReachable is needed only with LoggedAttempts, and OneWayDelay only for a direct commit.
+	IsLeaderReachable bool
+	OneWayDelay       time.Duration
+}
+
+// FindParticipant returns the participant in group, or nil.
+func (p *Plan) FindParticipant(group kv.GroupID) *Participant {
+	for _, participant := range p.Participants {
+		if participant.Prepare.Group == group {
+			return participant
+		}
+	}
+	return nil
+}
+
+func (p *Plan) removeParticipant(group kv.GroupID) {
+	p.Participants = slices.DeleteFunc(p.Participants, func(participant *Participant) bool {
+		return participant.Prepare.Group == group
+	})
+}
