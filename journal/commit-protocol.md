@@ -23,3 +23,18 @@ that sits idle with a row locked does not block the commit of one that merely re
 
 **Global reads are locked only after two conflicts in a row.** Locking them turns a checkout into a global transaction of
 several hundred milliseconds, while a plain retry after a price change almost always succeeds in a few.
+
+## The gateway's side as a state machine
+
+**Problem.** "Do not abort an attempt whose outcome is unknown" was written as `lastRound--`. With that line deleted all tests passed,
+although one group then committed and the other aborted. Six places built a `Finish` whose zero values chose the operation.
+The code now calls a round a prepare attempt.
+
+Package `txn/commit` has the protocol without I/O. `Attempts` is the only source of notices, and asserts that no attempt in doubt is aborted or
+followed by another. A test times out the gateway at 21 moments while the participants query each other.
+
+- **One event per operation, not per response.** A step for each response would allow an abort before the slowest reply, but
+  the machine would then own timeouts and leader retries, which belong to the router. Not built.
+- **The `lastRound++` after a global commit did nothing,** which is why no test missed it. It kept the notice's commit timestamp from matching
+  a logged round, but every group with the last round is named by the commit and gets no notice. The other groups now get a plain abort.
+- **A wait for locks takes an attempt number** instead of borrowing the next one. Numbers need not be consecutive.

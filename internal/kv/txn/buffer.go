@@ -100,7 +100,8 @@ func (b *writeBuffer) add(added bufferedWrite) {
 		return
 	}
 	added.previous = -1
-	if previous, replaced := b.latest.Set(kv.ViewKey(added.Key), len(b.entries)); replaced {
+	previous, replaced := b.latest.Set(kv.ViewKey(added.Key), len(b.entries))
+	if replaced {
 		added.previous = previous
 		added.Changed |= b.entries[previous].Changed
 	}
@@ -114,7 +115,8 @@ func (b *writeBuffer) truncate(position int) (byteCount int) {
 		return 0
 	}
 	for _, dropped := range slices.Backward(b.entries[position:]) {
-		if byteCount += dropped.getSize(); dropped.previous < 0 {
+		byteCount += dropped.getSize()
+		if dropped.previous < 0 {
 			b.latest.Delete(kv.ViewKey(dropped.Key))
 		} else {
 			b.latest.Set(kv.ViewKey(dropped.Key), dropped.previous)
@@ -160,14 +162,16 @@ func (b *writeBuffer) overlay(page protocol.Page, cursor *protocol.Cursor, posit
 		if len(stored) > 0 && bytes.Equal(stored[0].Key, written.Key) {
 			row, stored = stored[0].Row, stored[1:]
 		}
-		if row = written.apply(row); row != nil {
+		row = written.apply(row)
+		if row != nil {
 			merged = append(merged, kv.Pair{Key: written.Key, Row: row})
 		}
 		if len(merged) > cursor.Limit {
 			break
 		}
 	}
-	if page.Pairs = stored; merged != nil {
+	page.Pairs = stored
+	if merged != nil {
 		page.Pairs = append(merged, stored...)
 	}
 	if len(page.Pairs) > cursor.Limit {
@@ -181,17 +185,20 @@ func (b *writeBuffer) overlay(page protocol.Page, cursor *protocol.Cursor, posit
 func (t *transaction) Put(key []byte, row kv.Row, changed kv.ColumnSet) error {
 	switch {
 	case len(key) > kv.MaxKeyBytes:
-		return pgerror.New(pgerrcode.ProgramLimitExceeded, "index key of %d bytes exceeds the maximum of %d", len(key), kv.MaxKeyBytes)
+		return pgerror.New(pgerrcode.ProgramLimitExceeded,
+			"index key of %d bytes exceeds the maximum of %d", len(key), kv.MaxKeyBytes)
 	case len(row) > kv.MaxRowBytes:
-		return pgerror.New(pgerrcode.ProgramLimitExceeded, "row of %d bytes exceeds the maximum of %d", len(row), kv.MaxRowBytes)
+		return pgerror.New(pgerrcode.ProgramLimitExceeded,
+			"row of %d bytes exceeds the maximum of %d", len(row), kv.MaxRowBytes)
 	}
-	return t.buffer(bufferedWrite{Write: protocol.Write{Key: t.copyBytes(key), Changed: changed, Value: t.copyBytes(row)}})
+	write := protocol.Write{Key: t.session.copyBytes(key), Changed: changed, Value: t.session.copyBytes(row)}
+	return t.bufferWrite(bufferedWrite{Write: write})
 }
 
 // Delete implements kv.Txn.
 func (t *transaction) Delete(key []byte) error { return t.Put(key, nil, kv.AllColumns) }
 
-func (t *transaction) buffer(added bufferedWrite) error {
+func (t *transaction) bufferWrite(added bufferedWrite) error {
 	if t.failure != nil {
 		return t.failure
 	}

@@ -76,7 +76,8 @@ func (t *transaction) maybeLockAhead(ctx context.Context, scan kv.Scan) (isLocke
 	if !t.isBulk() || scan.Done || scan.Span.IsEmpty() || kv.GetPartition(scan.Span.Start).Home != kv.GlobalHome {
 		return false, nil
 	}
-	if locked := t.statement.lockedAhead; locked != nil && locked.Contains(scan.Span.Start) && bytes.Compare(scan.Span.End, locked.End) <= 0 {
+	locked := t.statement.lockedAhead
+	if locked != nil && locked.Contains(scan.Span.Start) && bytes.Compare(scan.Span.End, locked.End) <= 0 {
 		return true, nil
 	}
 	mayEndWithThisPage := len(scan.Pairs) == 0 || scan.Limit > 0 && scan.Limit <= maxPageRows
@@ -105,7 +106,7 @@ func (t *transaction) maybeLockAhead(ctx context.Context, scan kv.Scan) (isLocke
 
 // stager turns a bulk transaction's writes into staged runs.
 type stager struct {
-	*transaction
+	txn *transaction
 	// writes collects the runs, and the escrow changes, which are not staged.
 	writes   []protocol.Write
 	runBytes int
@@ -132,9 +133,10 @@ type stageCall struct {
 
 // stageWrites returns the writes that stand for the transaction in its commit.
 func (t *transaction) stageWrites(ctx context.Context) ([]protocol.Write, error) {
-	s := stager{transaction: t}
+	s := stager{txn: t}
 	for written := range t.writes.listFinal {
-		if s.add(&written.Write); len(s.requests)-1 > s.startedCount {
+		s.add(&written.Write)
+		if len(s.requests)-1 > s.startedCount {
 			if err := s.sendRequests(ctx, len(s.requests)-1, maxStageRequestsInFlight); err != nil {
 				return nil, err
 			}
@@ -152,10 +154,11 @@ func (s *stager) add(write *protocol.Write) {
 	if bytes.Compare(write.Key, s.limit) >= 0 {
 		s.closeRun()
 		rest := kv.Span{Start: write.Key, End: kv.PrefixSpan(write.Key[:kv.IndexPrefixLength]).End}
-		if s.group, s.limit = s.gateway.router.RouteSpan(rest, false); s.limit == nil {
+		s.group, s.limit = s.txn.gateway.router.RouteSpan(rest, false)
+		if s.limit == nil {
 			s.limit = rest.End
 		}
-		run := &protocol.Run{Group: s.group, Txn: s.id, FirstChunkNumber: s.chunkCount, StagedAt: hlc.MaxTimestamp}
+		run := &protocol.Run{Group: s.group, Txn: s.txn.id, FirstChunkNumber: s.chunkCount, StagedAt: hlc.MaxTimestamp}
 		s.run = protocol.Write{Key: write.Key, Kind: protocol.Bulk, Run: run}
 	}
 	if s.chunk == nil {
@@ -164,7 +167,8 @@ func (s *stager) add(write *protocol.Write) {
 		s.runBytes += len(write.Key)
 	}
 	s.chunk, s.lastKey = protocol.AppendToChunk(s.chunk, s.lastKey, write), write.Key
-	if s.run.Changed |= write.Changed; len(s.chunk) >= chunkBytes {
+	s.run.Changed |= write.Changed
+	if len(s.chunk) >= chunkBytes {
 		s.closeChunk()
 	}
 }
@@ -174,7 +178,8 @@ func (s *stager) closeChunk() {
 		return
 	}
 	if len(s.requests) == 0 || s.requests[len(s.requests)-1].run != s.run.Run || s.requestBytes >= stageRequestBytes {
-		added := &stageCall{stage: protocol.StageRequest{Group: s.group, Txn: s.id, FirstChunkNumber: s.chunkCount}, run: s.run.Run}
+		added := &stageCall{run: s.run.Run}
+		added.stage = protocol.StageRequest{Group: s.group, Txn: s.txn.id, FirstChunkNumber: s.chunkCount}
 		added.Request, added.Group, added.Home = &added.stage, s.group, kv.GetPartition(s.run.Key).Home
 		s.requests, s.requestBytes = append(s.requests, added), 0
 	}
@@ -185,7 +190,8 @@ func (s *stager) closeChunk() {
 }
 
 func (s *stager) closeRun() {
-	if s.closeChunk(); s.run.Run != nil {
+	s.closeChunk()
+	if s.run.Run != nil {
 		s.run.Run.End = append(bytes.Clone(s.lastKey), 0)
 		s.writes = append(s.writes, s.run)
 	}
@@ -194,13 +200,14 @@ func (s *stager) closeRun() {
 // sendRequests starts the first completeCount requests, and waits until at most inFlightLimit are unanswered.
 func (s *stager) sendRequests(ctx context.Context, completeCount, inFlightLimit int) error {
 	if s.runBytes > maxRunBytes {
-		err := pgerror.New(pgerrcode.ProgramLimitExceeded, "the transaction is too large: the keys of its %d chunks exceed %d MiB", s.chunkCount, maxRunBytes>>20)
+		err := pgerror.New(pgerrcode.ProgramLimitExceeded,
+			"the transaction is too large: the keys of its %d chunks exceed %d MiB", s.chunkCount, maxRunBytes>>20)
 		err.Hint = "Split it into smaller transactions."
 		return err
 	}
 	for ; s.startedCount < completeCount; s.startedCount++ {
-		s.recordLock(s.requests[s.startedCount].Group)
-		s.calls.StartCalls([]*call{&s.requests[s.startedCount].call})
+		s.txn.attempts.AddGroup(s.requests[s.startedCount].Group)
+		s.txn.calls.StartCalls([]*call{&s.requests[s.startedCount].call})
 	}
 	for ; s.startedCount > inFlightLimit; s.startedCount-- {
 		if err := s.awaitOldestRequest(ctx); err != nil {
@@ -208,26 +215,26 @@ func (s *stager) sendRequests(ctx context.Context, completeCount, inFlightLimit 
 		}
 		s.requests = slices.Delete(s.requests, 0, 1)
 	}
-	return s.enforceMemoryBudget()
+	return s.txn.enforceMemoryBudget()
 }
 
 // awaitOldestRequest waits for the oldest request, and repeats it after a transient failure.
 func (s *stager) awaitOldestRequest(ctx context.Context) error {
 	started := s.requests[0]
 	calls := []*call{&started.call}
-	err := s.calls.RunCalls(ctx, calls, router.CallOptions{WaitsForLocks: true, Retry: router.RetryNever})
+	err := s.txn.calls.RunCalls(ctx, calls, router.CallOptions{WaitsForLocks: true, Retry: router.RetryNever})
 	if err == nil && started.Response.Status.IsTransient() {
 		// The other started requests have usually failed too, so they are repeated in parallel.
 		for _, other := range s.requests[1:s.startedCount] {
 			calls = append(calls, &other.call)
 		}
-		err = s.calls.RunCalls(ctx, calls, router.CallOptions{WaitsForLocks: true})
+		err = s.txn.calls.RunCalls(ctx, calls, router.CallOptions{WaitsForLocks: true})
 	}
 	if err != nil {
 		return err
 	}
 	if started.Response.Status != protocol.OK {
-		return s.fail(newSerializationError("a range move"))
+		return s.txn.fail(newSerializationError("a range move"))
 	}
 	started.run.StagedAt = min(started.run.StagedAt, started.Response.Timestamp)
 	return nil

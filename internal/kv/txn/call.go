@@ -1,20 +1,19 @@
 package txn
 
 import (
-	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/router"
 )
 
 type call = router.Call
 
 // HoldsLocks implements router.Transaction.
-func (t *transaction) HoldsLocks() bool { return len(t.lockedGroups) > 0 }
+func (t *transaction) HoldsLocks() bool { return t.attempts.HasLocks() }
 
 // SetPartitioned implements router.Transaction.
 func (t *transaction) SetPartitioned(isPartitioned bool) {
-	t.awaitsPartitionedRegion = isPartitioned
+	t.attempts.SetPartitioned(isPartitioned)
 	if isPartitioned {
 		// Its locks would stall the other regions for the whole timeout. A prepare takes them again (S7).
-		t.gateway.router.SendFinish(protocol.Finish{Groups: t.lockedGroups, Txn: t.id})
+		t.sendNotice(t.attempts.ReleaseLocks())
 	}
 }

@@ -1,217 +1,196 @@
 package txn
 
 import (
-	"cmp"
 	"context"
-	"slices"
+	"time"
 
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/router"
+	"regionsql/internal/kv/txn/commit"
 )
-
-// maxRechecks bounds how often a commit compares old reads by value before it fails.
-const maxRechecks = 2
-
-// share is the part of a transaction that lies in one regional group, with the call that prepares it.
-type share struct {
-	call
-	prepare protocol.PrepareRequest
-	// logged lists the rounds that already hold the whole share, unless needsPrepare is set.
-	logged         []protocol.Participant
-	oldestLoggedAt hlc.Timestamp
-	needsPrepare   bool
-}
-
-// committer is the state of one Commit.
-type committer struct {
-	*transaction
-	recheckCount int
-	expiryCount  int
-
-	stagedWrites []protocol.Write
-
-	// The division of the transaction for the current attempt.
-	shares       []*share
-	globalReads  []protocol.Read
-	globalWrites []protocol.Write
-}
 
 // Commit implements kv.Txn.
 func (t *transaction) Commit(ctx context.Context) error {
-	if t.hasEnded {
-		return errEnded
+	// This does nothing once the commit protocol has run.
+	defer t.Rollback()
+	if t.failure != nil {
+		return t.failure
 	}
-	if t.writes.getPosition() > 0 {
-		t.includeConditionsInCommit()
+	// A bulk transaction locks spans, which only a prepare can verify.
+	needsPrepares := t.writes.getPosition() > 0 || t.isBulk() && t.attempts.HasLocks()
+	if !needsPrepares {
+		return t.verifyRequiredLocks(ctx)
 	}
+	stagedWrites, err := t.prepareToCommit(ctx)
+	if err != nil {
+		return err
+	}
+	defer t.releaseResources()
+	return t.session.committer.runCommit(ctx, t, stagedWrites)
+}
+
+// prepareToCommit completes the read and write sets. It returns the writes that stand for a bulk transaction.
+func (t *transaction) prepareToCommit(ctx context.Context) (stagedWrites []protocol.Write, err error) {
+	t.includeConditionsInCommit()
 	// Nothing can restart any more, so every read counts as one of an earlier statement.
-	t.statement.firstRead, t.statement.firstWrite, t.statement.exposesSnapshot = len(t.reads), t.writes.getPosition(), false
-	commitTimestamp, err := t.commit(ctx)
-	t.end(commitTimestamp)
+	t.markStatementStart()
+	if t.isStale() {
+		if err := t.prepareToRead(ctx, true); err != nil {
+			return nil, err
+		}
+	}
+	if err := t.enforceMemoryBudget(); err != nil {
+		return nil, err
+	}
+	if err := t.commitWaitForReads(ctx); err != nil {
+		return nil, err
+	}
+	if err := t.gateway.awaitClock(ctx, t.snapshot); err != nil {
+		return nil, err
+	}
+	if t.isBulk() {
+		return t.stageWrites(ctx)
+	}
+	return nil, nil
+}
+
+// committer performs the I/O of a commit.Machine. A session reuses it.
+type committer struct {
+	machine commit.Machine
+	calls   []*call
+	results []commit.Result
+	// outcomeDeadline bounds the prepares of a local attempt together with the queries about them.
+	outcomeDeadline time.Time
+}
+
+func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites []protocol.Write) error {
+	clock := t.gateway.host.Clock
+	effects := c.machine.Start(&t.attempts, commit.Options{
+		Region: t.gateway.host.Region, CommitsDirectly: t.options.CommitsDirectly, IsBulk: t.isBulk(),
+	})
+	var now hlc.Timestamp
+	for !effects.State.IsFinal() {
+		var event commit.Event
+		state := effects.State
+		if state == commit.Planning {
+			event.Plan = t.partitionByGroup(stagedWrites)
+		} else {
+			c.results = c.results[:0]
+			event.Err = c.performEffects(ctx, t, effects)
+			event.Results = c.results
+		}
+		if state == commit.Planning || state == commit.PreparingGlobal {
+			now = clock.Now()
+		}
+		// S2: the requests that follow these states depend on that reading.
+		if event.Err == nil && (state == commit.Validating || state == commit.PreparingGlobal) {
+			event.Err = clock.Check()
+		}
+		effects = c.machine.Step(&event, now)
+		t.sendNotice(effects.Notice)
+	}
+	switch {
+	case effects.State == commit.Committed:
+		return nil
+	case effects.State == commit.Unknown:
+		return t.gateway.router.NewUnknownOutcomeError(effects.Refusal.Home)
+	case effects.Err != nil:
+		return effects.Err
+	}
+	return t.convertStatus(effects.Refusal.Status, effects.Refusal.Group, effects.Refusal.Home)
+}
+
+// performEffects runs the operation that effects.State awaits, and appends to c.results. The states that
+// learn an outcome use the gateway's context: a client's cancellation would only make the outcome unknown.
+func (c *committer) performEffects(ctx context.Context, t *transaction, effects *commit.Effects) error {
+	g := t.gateway
+	switch effects.State {
+	case commit.Validating:
+		limit := t.limitToStability(effects.Timestamp, g.host.Clock.Latest())
+		validThrough, status := g.host.ValidateGlobalReads(effects.GlobalReads, limit)
+		c.addResult(status, validThrough)
+	case commit.Preparing:
+		c.outcomeDeadline = t.calls.GetOutcomeDeadline()
+		options := router.CallOptions{Retry: router.RetryNever, Deadline: c.outcomeDeadline}
+		return c.sendMessages(g.ctx, t, effects, options)
+	case commit.InDoubt:
+		c.queryParticipants(t, effects)
+	case commit.Locking:
+		if err := c.sendMessages(ctx, t, effects, router.CallOptions{WaitsForLocks: true}); err != nil {
+			return err
+		}
+		return context.Cause(ctx)
+	case commit.PreparingGlobal:
+		return c.sendMessages(ctx, t, effects, router.CallOptions{WaitsForLocks: true, Retry: router.RetryNever})
+	case commit.Deciding:
+		return c.sendMessages(ctx, t, effects, router.CallOptions{WaitsForLocks: true, Retry: router.RetryIfRefused})
+	case commit.Fencing:
+		return c.sendFence(t, effects.Messages[0].Request)
+	case commit.CommitWait:
+		if t.options.OnDecided != nil {
+			t.options.OnDecided()
+		}
+		return g.commitWait(g.ctx, effects.Timestamp)
+	case commit.ConflictWait:
+		return g.commitWait(ctx, effects.Timestamp)
+	case commit.Rechecking:
+		return t.moveSnapshot(ctx, max(t.snapshot, g.host.Clock.Now()))
+	case commit.BackingOff:
+		return t.calls.BackOff(ctx, effects.Refusal.Home)
+	default:
+		invariant.Failf("commit state %d has no operation", effects.State)
+	}
+	return nil
+}
+
+func (c *committer) addResult(status protocol.Status, timestamp hlc.Timestamp) {
+	c.results = append(c.results, commit.Result{Status: status, Timestamp: timestamp})
+}
+
+// sendMessages gives each of effects.Messages a result, also after an error.
+func (c *committer) sendMessages(ctx context.Context, t *transaction, effects *commit.Effects,
+	options router.CallOptions) error {
+	// The calls are new, because a late response may still reach an earlier one.
+	calls := make([]call, len(effects.Messages))
+	for i, message := range effects.Messages {
+		calls[i].Request, calls[i].Group, calls[i].Home = message.Request, message.Group, message.Home
+		c.calls = append(c.calls, &calls[i])
+	}
+	err := t.calls.RunCalls(ctx, c.calls, options)
+	for _, sent := range c.calls {
+		if sent.Response == nil {
+			c.addResult(protocol.Unknown, 0)
+			continue
+		}
+		t.recordStability(sent.Response)
+		c.addResult(sent.Response.Status, sent.Response.Timestamp)
+	}
+	c.calls = recycleSlice(c.calls)
 	return err
 }
 
-// commit returns the timestamp to send to lockedGroups.
-func (t *transaction) commit(ctx context.Context) (hlc.Timestamp, error) {
-	if t.failure != nil {
-		return 0, t.failure
-	}
-	if t.writes.getPosition() == 0 && (!t.isBulk() || len(t.lockedGroups) == 0) {
-		return 0, t.verifyRequiredLocks(ctx)
-	}
-	if t.isStale() {
-		if err := t.prepareToRead(ctx, true); err != nil {
-			return 0, err
-		}
-	}
-	if err := cmp.Or(t.enforceMemoryBudget(), t.awaitSettledReads(ctx), t.gateway.awaitClock(ctx, t.snapshot)); err != nil {
-		return 0, err
-	}
-	c := committer{transaction: t}
-	if t.isBulk() {
-		var err error
-		if c.stagedWrites, err = t.stageWrites(ctx); err != nil {
-			return 0, err
-		}
-	}
-	for {
-		if c.divide(); c.dependent.group != 0 && !c.canCommitDependentRound() {
-			c.abortDependentRound()
-			continue
-		}
-		attempt := c.attemptLocalCommit
-		if c.isGlobal() {
-			attempt = c.attemptGlobalCommit
-		}
-		if commitTimestamp, err := attempt(ctx); commitTimestamp != 0 || err != nil {
-			return commitTimestamp, err
-		}
-	}
+func (c *committer) queryParticipants(t *transaction, effects *commit.Effects) {
+	ctx, endWait := t.calls.BeginWait(t.gateway.ctx, c.outcomeDeadline)
+	defer endWait()
+	timestamp, status := t.gateway.host.QueryRound(ctx, *effects.Query, effects.QueriedGroups)
+	c.addResult(status, timestamp)
 }
 
-// divide assigns the reads and writes to groups. Each attempt has its own copy, since a replica may
-// still hold the previous one.
-func (c *committer) divide() {
-	c.shares, c.globalReads, c.globalWrites = nil, nil, nil
-	for i, read := range c.reads {
-		if kv.GetPartition(read.Span.Start).Home == kv.GlobalHome {
-			c.globalReads = append(reserveCapacity(c.globalReads, len(c.reads)-i), read)
-			continue
-		}
-		c.gateway.splitByGroup(read, func(group kv.GroupID, part protocol.Read) {
-			target := c.findShare(group, part.Span.Start)
-			target.prepare.Reads, target.needsPrepare = append(reserveCapacity(target.prepare.Reads, len(c.reads)-i), part), true
-		})
+func (c *committer) sendFence(t *transaction, fence protocol.Request) error {
+	ctx, endWait := t.calls.BeginWait(t.gateway.ctx, t.calls.GetOutcomeDeadline())
+	defer endWait()
+	response, err := t.gateway.router.CallLeader(ctx, fence)
+	if err == nil {
+		c.addResult(response.Status, response.Timestamp)
 	}
-	if c.isBulk() {
-		for i := range c.stagedWrites {
-			c.assignWrite(&bufferedWrite{Write: c.stagedWrites[i]})
-		}
-		return
-	}
-	for written := range c.writes.listFinal {
-		c.assignWrite(written)
-	}
+	return err
 }
 
-func (c *committer) assignWrite(written *bufferedWrite) {
-	if group := c.gateway.router.RouteKey(written.Key); group == kv.GlobalGroup {
-		write := written.Write
-		if write.Kind == protocol.Replace && write.Changed&kv.Existence == 0 {
-			write.Kind, write.Value = protocol.Patch, kv.ReplaceColumns(nil, nil, write.Value, write.Changed)
-		}
-		c.globalWrites = append(c.globalWrites, write)
-	} else {
-		target := c.findShare(group, written.Key)
-		target.prepare.Writes = append(reserveCapacity(target.prepare.Writes, c.writes.getPosition()), written.Write)
-		c.collectLoggedRounds(target, written)
+// sendNotice sends a notice of commit.Attempts, and does not wait.
+func (t *transaction) sendNotice(notice protocol.Finish) {
+	if len(notice.Groups) > 0 {
+		t.gateway.router.SendFinish(notice)
 	}
-}
-
-// reserveCapacity gives a nil slice room for a typical share of at most count elements.
-func reserveCapacity[T any](elements []T, count int) []T {
-	if elements == nil {
-		return make([]T, 0, min(count, 8))
-	}
-	return elements
-}
-
-func (c *committer) findShare(group kv.GroupID, key []byte) *share {
-	for _, candidate := range c.shares {
-		if candidate.Group == group {
-			return candidate
-		}
-	}
-	added := &share{prepare: protocol.PrepareRequest{Group: group, Txn: c.id}, oldestLoggedAt: hlc.MaxTimestamp}
-	added.Request, added.Group, added.Home = &added.prepare, group, kv.GetPartition(key).Home
-	c.shares = append(c.shares, added)
-	return added
-}
-
-// collectLoggedRounds adds the rounds of written and of its key's earlier entries to target.
-func (c *committer) collectLoggedRounds(target *share, written *bufferedWrite) {
-	for ; written != nil && !target.needsPrepare; written = c.writes.findBefore(written.previous, c.writes.getPosition()) {
-		if written.logged.Round <= c.abortedThrough || written.logged.Group != target.Group {
-			target.needsPrepare = true
-			return
-		}
-		target.logged = append(target.logged, written.logged)
-		target.oldestLoggedAt = min(target.oldestLoggedAt, written.loggedAt)
-	}
-}
-
-func (c *committer) isGlobal() bool {
-	isDirect := c.options.CommitsDirectly && c.expiryCount < maxDirectExpiries
-	return c.isBulk() || len(c.globalWrites) > 0 || slices.Contains(c.lockedGroups, kv.GlobalGroup) ||
-		!isDirect && slices.ContainsFunc(c.shares, func(part *share) bool { return c.isRemote(part.Home) })
-}
-
-// startRound makes shares the prepares of a new round, and returns their calls.
-func (c *committer) startRound(shares []*share, mode protocol.PrepareMode) []*call {
-	c.lastRound++
-	calls := make([]*call, len(shares))
-	for i, part := range shares {
-		part.prepare.Round, part.prepare.Mode, calls[i] = c.lastRound, mode, &part.call
-		c.recordLock(part.Group)
-	}
-	return calls
-}
-
-// abortRounds abandons every round so far, none of which may be in doubt, and keeps the locks
-// unless a region is cut off.
-func (t *transaction) abortRounds() {
-	t.abortedThrough = t.lastRound
-	t.gateway.router.SendFinish(protocol.Finish{Groups: t.lockedGroups, Txn: t.id, Round: t.lastRound, KeepLocks: !t.awaitsPartitionedRegion})
-}
-
-// recoverFromRefusal prepares the next attempt after a refusal, or returns the commit's error.
-func (c *committer) recoverFromRefusal(ctx context.Context, refused *call) error {
-	switch status := refused.Response.Status; {
-	case status == protocol.TooOld && c.recheckCount < maxRechecks:
-		c.recheckCount++
-		return c.moveSnapshot(ctx, max(c.snapshot, c.gateway.host.Clock.Now()))
-	case status == protocol.Expired:
-		c.expiryCount++
-		return c.calls.BackOff(ctx, refused.Home)
-	case status.IsTransient():
-		return c.calls.BackOff(ctx, refused.Home)
-	}
-	return c.convertRefusal(refused)
-}
-
-// findRefused returns a call that was refused, preferring one whose refusal ends the transaction.
-func findRefused(calls []*call) (refused *call) {
-	for _, c := range calls {
-		switch c.Response.Status {
-		case protocol.OK:
-		case protocol.Conflict, protocol.Deadlock:
-			return c
-		default:
-			if refused == nil || refused.Response.Status == protocol.Unknown {
-				refused = c
-			}
-		}
-	}
-	return refused
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
@@ -68,6 +69,10 @@ func (t *transaction) findSnapshotForConditions(ctx context.Context, target hlc.
 // markConditionsRolledBack records that the writes from position on are discarded.
 func (t *transaction) markConditionsRolledBack(position int) {
 	for i := len(t.conditions) - 1; i >= 0 && t.conditions[i].writePosition >= position; i-- {
+		if !t.conditions[i].isRolledBack {
+			// The write no longer accounts for the condition's memory.
+			t.byteCount += len(t.conditions[i].key) + entryOverheadBytes
+		}
 		t.conditions[i].isRolledBack = true
 	}
 }
@@ -110,6 +115,7 @@ func newZeroDelta(condition *conditionRead, earlier *bufferedWrite) protocol.Wri
 func combineDeltas(earlier *bufferedWrite, write protocol.Write) protocol.Write {
 	write.Value = write.Hold.Total
 	if earlier != nil {
+		invariant.Assert(earlier.Kind == protocol.Add, "no delta follows a replacement")
 		write.Hold = &protocol.Hold{
 			Total:       write.Hold.Total,
 			Guards:      protocol.AddConditions(slices.Clone(earlier.Hold.Guards), write.Hold.Guards),

@@ -22,7 +22,8 @@ func (t *transaction) fail(err error) error {
 
 // failWithConflict fails the transaction because a row homed in home changed after it was read.
 func (t *transaction) failWithConflict(home kv.RegionID) error {
-	if t.hasGlobalConflict = home == kv.GlobalHome; t.hasGlobalConflict {
+	t.hasGlobalConflict = home == kv.GlobalHome
+	if t.hasGlobalConflict {
 		return t.fail(newSerializationError("a concurrent change of a global table or of the schema"))
 	}
 	return t.fail(newSerializationError("concurrent update"))
@@ -30,9 +31,13 @@ func (t *transaction) failWithConflict(home kv.RegionID) error {
 
 // convertRefusal returns the error for a status that the caller cannot recover from.
 func (t *transaction) convertRefusal(refused *call) error {
-	switch refused.Response.Status {
+	return t.convertStatus(refused.Response.Status, refused.Group, refused.Home)
+}
+
+func (t *transaction) convertStatus(status protocol.Status, group kv.GroupID, home kv.RegionID) error {
+	switch status {
 	case protocol.Conflict:
-		return t.failWithConflict(refused.Home)
+		return t.failWithConflict(home)
 	case protocol.TooOld:
 		return t.fail(newSerializationError("a snapshot that is too old"))
 	case protocol.Contended:
@@ -44,7 +49,7 @@ func (t *transaction) convertRefusal(refused *call) error {
 		return pgerror.New(pgerrcode.LockNotAvailable, "could not obtain lock on row")
 	case protocol.Overloaded:
 		return pgerror.New(pgerrcode.InsufficientResources, "too many transactions are waiting for one row in %s",
-			t.gateway.router.DescribeHome(refused.Home))
+			t.gateway.router.DescribeHome(home))
 	}
-	return t.fail(pgerror.New(pgerrcode.InternalError, "unexpected status %d from group %d", refused.Response.Status, refused.Group))
+	return t.fail(pgerror.New(pgerrcode.InternalError, "unexpected status %d from group %d", status, group))
 }

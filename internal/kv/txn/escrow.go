@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -15,10 +14,14 @@ import (
 // Add implements kv.Txn.
 func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResult, error) {
 	earlier := t.writes.find(escrow.Key, t.writes.getPosition())
-	if kv.GetPartition(escrow.Key).Home == kv.GlobalHome || t.isBulk() || earlier != nil && earlier.Kind == protocol.Replace {
+	isReplaced := earlier != nil && earlier.Kind == protocol.Replace
+	if kv.GetPartition(escrow.Key).Home == kv.GlobalHome || t.isBulk() || isReplaced {
 		return kv.EscrowInapplicable, nil
 	}
-	if err := cmp.Or(t.MaybeForward(escrow.Key), t.prepareToRead(ctx, true)); err != nil {
+	if err := t.MaybeForward(escrow.Key); err != nil {
+		return 0, err
+	}
+	if err := t.prepareToRead(ctx, true); err != nil {
 		return 0, err
 	}
 	write, isRepresentable := t.newEscrowWrite(escrow, earlier)
@@ -43,13 +46,15 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 		}
 	}
 	if response.Status == protocol.NoRow {
-		t.addRead(protocol.Read{Span: write.GetSpan(), Columns: write.Hold.GuardColumns(), Timestamp: response.Timestamp})
+		t.addRead(protocol.Read{
+			Span: write.GetSpan(), Columns: write.Hold.GuardColumns(), Timestamp: response.Timestamp,
+		})
 		return kv.EscrowNoRow, nil
 	}
 	t.conditions = append(t.conditions, conditionRead{
 		key: write.Key, hold: write.Hold, grantedAt: response.Timestamp, writePosition: t.writes.getPosition(),
 	})
-	return kv.EscrowApplied, t.buffer(bufferedWrite{
+	return kv.EscrowApplied, t.bufferWrite(bufferedWrite{
 		Write:    combineDeltas(earlier, write),
 		logged:   protocol.Participant{Group: granted.Group, Round: round},
 		loggedAt: response.Timestamp,
@@ -57,10 +62,13 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 }
 
 // requestEscrow asks the row's leader for a hold. In another region the same round trip logs the
-// delta as the returned round, so the commit needs no second one.
+// delta as the returned attempt, so the commit needs no second one.
 func (t *transaction) requestEscrow(ctx context.Context, write protocol.Write) (*call, protocol.Round, error) {
 	home := kv.GetPartition(write.Key).Home
-	if err := cmp.Or(t.recordLockHome(home), t.gateway.awaitClock(ctx, t.snapshot)); err != nil {
+	if err := t.recordLockHome(home); err != nil {
+		return nil, 0, err
+	}
+	if err := t.gateway.awaitClock(ctx, t.snapshot); err != nil {
 		return nil, 0, err
 	}
 	hold := &escrowCall{transaction: t, write: write, mayYield: t.mayYield()}
@@ -93,20 +101,26 @@ func (c *escrowCall) BuildRequest() protocol.Request {
 		IsDeferred: t.isDeferred(), MayYield: c.mayYield,
 	}
 	if t.isRemote(c.Home) {
-		t.assignEscrowRound(request)
+		t.assignEscrowAttempt(request)
 	}
-	t.recordLock(request.Group)
+	t.attempts.AddGroup(request.Group)
 	return request
 }
 
 // newEscrowWrite restates escrow over the row without the transaction's earlier delta, if any.
-func (t *transaction) newEscrowWrite(escrow *kv.Escrow, earlier *bufferedWrite) (write protocol.Write, isRepresentable bool) {
-	write = protocol.Write{Key: t.copyBytes(escrow.Key), Kind: protocol.Add, Value: t.copyBytes(escrow.Delta)}
+// It returns false if the result could overflow or changes no column.
+func (t *transaction) newEscrowWrite(escrow *kv.Escrow, earlier *bufferedWrite) (protocol.Write, bool) {
+	write := protocol.Write{
+		Key: t.session.copyBytes(escrow.Key), Kind: protocol.Add, Value: t.session.copyBytes(escrow.Delta),
+	}
 	for fields := write.Value.Fields(); fields.Next(); {
 		write.Changed |= fields.Column.Set()
 	}
 	conditions := slices.Concat(escrow.Guards, escrow.Constraints)
-	write.Hold = &protocol.Hold{Total: write.Value, Guards: conditions[:len(escrow.Guards)], Constraints: conditions[len(escrow.Guards):]}
+	guardCount := len(escrow.Guards)
+	write.Hold = &protocol.Hold{
+		Total: write.Value, Guards: conditions[:guardCount], Constraints: conditions[guardCount:],
+	}
 	var earlierDelta kv.Row
 	if earlier != nil {
 		earlierDelta, write.Hold.Total = earlier.Value, kv.AddDelta(nil, earlier.Value, write.Value)

@@ -45,7 +45,7 @@ type Gateway struct {
 	ensurePartitions   func(context.Context, []kv.Partition) error
 	memoryBudgetBytes  int
 	registry           registry
-	batchGate          batchGate
+	batchLimiter       batchLimiter
 	forwardHandler     atomic.Pointer[kv.ForwardHandler]
 	precedenceFailures precedenceFailures
 	forwardWorkers     workerpool.Pool[transport.Request]
@@ -57,7 +57,7 @@ type Gateway struct {
 
 // NewGateway returns the gateway of config.Host's node.
 func NewGateway(config Config) *Gateway {
-	g := &Gateway{host: config.Host, ensurePartitions: config.EnsurePartitions, batchGate: newBatchGate()}
+	g := &Gateway{host: config.Host, ensurePartitions: config.EnsurePartitions, batchLimiter: newBatchLimiter()}
 	g.router = config.Host.Router
 	g.memoryBudgetBytes = cmp.Or(config.MemoryBudgetBytes, defaultMemoryBudgetBytes)
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())

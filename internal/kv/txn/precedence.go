@@ -41,7 +41,7 @@ func (t *transaction) recordLockHome(home kv.RegionID) error {
 	// The notice yields the holds on a draining row, so a transaction that keeps its locks sends none.
 	// It also makes the waiters for the transaction's exclusive locks yield theirs.
 	if t.isDeferred() && t.mayYield() {
-		t.gateway.router.SendFinish(protocol.Finish{Groups: t.lockedGroups, Txn: t.id, KeepLocks: true, IsDeferred: true})
+		t.sendNotice(t.attempts.AnnounceGlobalCommit())
 	}
 	return nil
 }
@@ -58,7 +58,7 @@ func (t *transaction) classifyLocks(batch *readBatch) error {
 			}
 		}
 	}
-	mayPrecede := !t.locksOtherHomes && !t.isBulk() && t.precedenceFailureCount < maxPrecedenceFailures
+	mayPrecede := !t.locksOtherHomes && !t.isBulk() && t.session.precedenceFailureCount < maxPrecedenceFailures
 	for _, c := range batch.calls {
 		c.read.IsDeferred = t.isDeferred()
 		keys := c.read.Keys
@@ -109,7 +109,7 @@ func (t *transaction) limitToStability(validThrough, now hlc.Timestamp) hlc.Time
 
 // reportPrecedenceFailure tells the region's gateways, since a connection pool may hand the retry to any.
 func (t *transaction) reportPrecedenceFailure() {
-	t.precedenceFailureCount++
+	t.session.precedenceFailureCount++
 	report := precedenceFailureReport{count: 1}
 	if t.locksOtherHomes {
 		report.count = maxPrecedenceFailures

@@ -30,7 +30,7 @@ func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 		for i, key := range keys {
 			if written := t.writes.find(key, position); written == nil || written.Kind == protocol.Add {
 				sources[i] = batch.findCall(t.gateway.router.RouteKey(key), key)
-				sources[i].read.Keys = append(sources[i].read.Keys, t.copyBytes(key))
+				sources[i].read.Keys = append(sources[i].read.Keys, t.session.copyBytes(key))
 			}
 		}
 	}, func() {
@@ -48,7 +48,7 @@ func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 	}
 	if err != nil && options.Lock != kv.NoLock && pgerror.IsRetryable(err) {
 		for _, key := range keys {
-			t.addContendedKey(key)
+			t.session.addContendedKey(key)
 		}
 	}
 	return err
@@ -103,20 +103,22 @@ func (t *transaction) Scan(ctx context.Context, scans []kv.Scan, options kv.Read
 		groupBoundary []byte
 	}
 	if options.Lock == kv.LockWait && len(scans) == 1 {
-		if err := t.maybeWaitAtBatchGate(ctx, scans[0]); err != nil {
+		if err := t.maybeWaitForBatchSlot(ctx, scans[0]); err != nil {
 			return err
 		}
 		if isLocked, err := t.maybeLockAhead(ctx, scans[0]); err != nil {
 			return err
 		} else if isLocked {
-			options.Lock, options.LockShared, options.IsUntracked, options.Columns = kv.NoLock, false, true, kv.AllColumns
+			options.Lock, options.LockShared = kv.NoLock, false
+			options.IsUntracked, options.Columns = true, kv.AllColumns
 		}
 	}
 	sources := make([]pageSource, len(scans))
 	for i := range scans {
 		scan := &scans[i]
-		if scan.Done = scan.Done || bytes.Compare(scan.Span.Start, scan.Span.End) >= 0; !scan.Done {
-			span := kv.Span{Start: t.copyBytes(scan.Span.Start), End: t.copyBytes(scan.Span.End)}
+		scan.Done = scan.Done || scan.Span.IsEmpty()
+		if !scan.Done {
+			span := kv.Span{Start: t.session.copyBytes(scan.Span.Start), End: t.session.copyBytes(scan.Span.End)}
 			sources[i].cursor = protocol.Cursor{Span: span, Reverse: scan.Reverse, Limit: t.getPageLimit(scan)}
 		}
 		scan.Pairs = nil
@@ -152,7 +154,8 @@ func (t *transaction) getPageLimit(scan *kv.Scan) int {
 	return limit
 }
 
-func (t *transaction) consumePage(scan *kv.Scan, source *readCall, cursor *protocol.Cursor, groupBoundary []byte, options kv.ReadOptions) {
+func (t *transaction) consumePage(scan *kv.Scan, source *readCall, cursor *protocol.Cursor, groupBoundary []byte,
+	options kv.ReadOptions) {
 	page := source.Response.Pages[source.consumedCount]
 	source.consumedCount++
 	if page.Boundary == nil {
@@ -161,7 +164,8 @@ func (t *transaction) consumePage(scan *kv.Scan, source *readCall, cursor *proto
 	page = t.writes.overlay(page, cursor, t.getVisiblePosition(options))
 	// The recorded read must not keep the whole response alive.
 	covered, rest := cursor.Split(bytes.Clone(page.Boundary))
-	if scan.Pairs, scan.Done = page.Pairs, page.Boundary == nil; !scan.Done {
+	scan.Pairs, scan.Done = page.Pairs, page.Boundary == nil
+	if !scan.Done {
 		scan.Span = rest
 	}
 	if options.IsUntracked {
@@ -185,12 +189,15 @@ func (t *transaction) getVisiblePosition(options kv.ReadOptions) int {
 }
 
 func (t *transaction) recordRead(source *readCall, span kv.Span) {
-	if source.read.LockRows != kv.NoLock && t.needsLockRecords() {
-		t.requiredLocks = append(t.requiredLocks, protocol.Read{Span: span, Timestamp: source.Response.Timestamp, Locked: true})
+	locksRows := source.read.LockRows != kv.NoLock
+	if locksRows && t.needsLockRecords() {
+		t.requiredLocks = append(t.requiredLocks, protocol.Read{
+			Span: span, Timestamp: source.Response.Timestamp, Locked: true,
+		})
 	}
 	t.addRead(protocol.Read{
 		Span: span, Columns: source.read.Columns, Timestamp: source.Response.Timestamp,
-		Locked: source.read.LockShared || source.read.LockRows != kv.NoLock && (span.IsPoint() || source.read.LockSpans),
+		Locked: source.read.LockShared || (locksRows && (span.IsPoint() || source.read.LockSpans)),
 	})
 }
 
@@ -211,7 +218,7 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 	if err := t.prepareToRead(ctx, options.Lock != kv.NoLock || options.LockShared); err != nil {
 		return err
 	}
-	batch := &t.batch
+	batch := &t.session.batch
 	batch.divisionCount, batch.mayYield = 0, t.mayYield()
 	for isServed := false; !isServed; {
 		batch.template, batch.calls = t.newReadTemplate(options), recycleSlice(batch.calls)
@@ -273,7 +280,7 @@ func (t *transaction) finishRead(ctx context.Context, batch *readBatch, earlierR
 	if err := t.enforceMemoryBudget(); err != nil {
 		return err
 	}
-	return t.awaitSettledReads(ctx)
+	return t.commitWaitForReads(ctx)
 }
 
 func (t *transaction) newReadTemplate(options kv.ReadOptions) protocol.ReadRequest {
@@ -296,11 +303,11 @@ func (t *transaction) addRetryLocks(batch *readBatch) {
 		return
 	}
 	isContended := func(key []byte) bool {
-		_, found := t.contendedKeys[string(key)]
+		_, found := t.session.contendedKeys[string(key)]
 		return found
 	}
 	for _, c := range batch.calls {
-		if c.Home != kv.GlobalHome || t.globalConflictCount >= globalConflictsBeforeLocking {
+		if c.Home != kv.GlobalHome || t.session.globalConflictCount >= globalConflictsBeforeLocking {
 			c.read.LockShared = true
 			if c.read.LockRows == kv.NoLock && slices.ContainsFunc(c.read.Keys, isContended) {
 				c.read.LockRows = kv.LockWait
@@ -325,7 +332,7 @@ func (t *transaction) maybeForwardBatch(batch *readBatch) error {
 
 // MaybeForward implements kv.Txn.
 func (t *transaction) MaybeForward(key []byte) error {
-	if t.options.Forwardable && len(t.lockedGroups) == 0 && t.isRemote(kv.GetPartition(key).Home) {
+	if t.options.Forwardable && !t.attempts.HasLocks() && t.isRemote(kv.GetPartition(key).Home) {
 		return &kv.ForwardError{Key: bytes.Clone(key)}
 	}
 	return nil
@@ -336,8 +343,8 @@ func (t *transaction) MaybeForward(key []byte) error {
 func (t *transaction) checkResponses(ctx context.Context, batch *readBatch) (isServed bool, err error) {
 	lowest, highest := t.snapshot, t.snapshot
 	for _, c := range batch.calls {
-		if c.Response.LeaderTime != 0 && !t.isStale() && t.findContact(c.Group) == 0 {
-			t.contacts = append(t.contacts, contact{c.Group, c.Response.LeaderTime})
+		if c.Response.LeaderTime != 0 && !t.isStale() && t.findObservedTimestamp(c.Group) == 0 {
+			t.observedTimestamps = append(t.observedTimestamps, observedTimestamp{c.Group, c.Response.LeaderTime})
 		}
 		switch status := c.Response.Status; {
 		case status == protocol.OK:
@@ -383,29 +390,32 @@ func (t *transaction) GetSchemaVersion(ctx context.Context) (int64, error) {
 		return version, t.failure
 	}
 	if err := t.prepareToRead(ctx, false); err != nil || t.hasReadSchema {
-		return t.schema.value, err
+		return t.session.schema.value, err
 	}
 	if t.isCachedSchemaCurrent() {
-		t.addRead(protocol.Read{Span: t.schema.read[0].Span, Columns: kv.AllColumns, Timestamp: t.snapshot})
-		t.newestGlobalChange = max(t.newestGlobalChange, t.schema.lastChange)
+		t.addRead(protocol.Read{Span: t.session.schema.read[0].Span, Columns: kv.AllColumns, Timestamp: t.snapshot})
+		t.newestGlobalChange = max(t.newestGlobalChange, t.session.schema.lastChange)
 	} else {
 		var rows [1]kv.Row
-		if err := t.Get(ctx, [][]byte{kv.SchemaVersionKey}, kv.ReadOptions{Columns: kv.AllColumns}, rows[:]); err != nil {
+		keys := [][]byte{kv.SchemaVersionKey}
+		if err := t.Get(ctx, keys, kv.ReadOptions{Columns: kv.AllColumns}, rows[:]); err != nil {
 			return 0, err
 		}
-		t.schema.read[0] = protocol.Read{Span: kv.Span{Start: kv.SchemaVersionKey}, Columns: kv.AllColumns, Timestamp: t.snapshot}
-		t.schema.value, _ = rows[0].GetInt(1)
-		t.schema.lastChange = t.newestGlobalChange
+		t.session.schema.read[0] = protocol.Read{
+			Span: kv.Span{Start: kv.SchemaVersionKey}, Columns: kv.AllColumns, Timestamp: t.snapshot,
+		}
+		t.session.schema.value, _ = rows[0].GetInt(1)
+		t.session.schema.lastChange = t.newestGlobalChange
 	}
 	t.hasReadSchema, t.statement.readsSchema = true, true
-	return t.schema.value, t.awaitSettledReads(ctx)
+	return t.session.schema.value, t.commitWaitForReads(ctx)
 }
 
 func (t *transaction) isCachedSchemaCurrent() bool {
-	readAt := t.schema.read[0].Timestamp
-	if readAt == 0 || readAt > t.snapshot || t.globalConflictCount >= globalConflictsBeforeLocking {
+	readAt := t.session.schema.read[0].Timestamp
+	if readAt == 0 || readAt > t.snapshot || t.session.globalConflictCount >= globalConflictsBeforeLocking {
 		return false
 	}
-	validThrough, _ := t.gateway.host.ValidateGlobalReads(t.schema.read[:], t.snapshot)
+	validThrough, _ := t.gateway.host.ValidateGlobalReads(t.session.schema.read[:], t.snapshot)
 	return validThrough == t.snapshot
 }

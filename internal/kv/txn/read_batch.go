@@ -68,12 +68,12 @@ func (t *transaction) runReadBatch(ctx context.Context, batch *readBatch) error 
 	contactsLeader := false
 	for _, c := range batch.calls {
 		if t.isRemote(c.Home) {
-			// The commit must prepare this read, and the read could wait for the round itself.
-			t.abortDependentRound()
+			// The commit must prepare this read, and the read could wait for the attempt itself.
+			t.abortDependentAttempt()
 		}
 		if c.read.TakesLocks() {
 			options.WaitsForLocks = true
-			t.recordLock(c.Group)
+			t.attempts.AddGroup(c.Group)
 		} else {
 			t.pickReplicas(c)
 		}
@@ -122,7 +122,7 @@ func (t *transaction) pickReplicas(c *readCall) {
 		return
 	}
 	if read.UncertaintyLimit > read.Timestamp {
-		read.FirstContact = t.findContact(c.Group)
+		read.FirstContact = t.findObservedTimestamp(c.Group)
 		return
 	}
 	if c.Home == host.Region && read.OldestTimestamp == 0 {
@@ -146,8 +146,8 @@ func (t *transaction) isRemote(home kv.RegionID) bool {
 	return t.gateway.router.IsRemote(home)
 }
 
-func (t *transaction) findContact(group kv.GroupID) hlc.Timestamp {
-	for _, known := range t.contacts {
+func (t *transaction) findObservedTimestamp(group kv.GroupID) hlc.Timestamp {
+	for _, known := range t.observedTimestamps {
 		if known.group == group {
 			return known.time
 		}

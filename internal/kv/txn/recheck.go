@@ -91,7 +91,8 @@ func (b *readBatch) findRefused(isRefusal func(protocol.Status) bool) *readCall 
 
 // compareReads reports whether reads have the same values at the snapshot and at target. It serves
 // long transactions: the replicas have flushed the changes in between, but both timestamps are pinned.
-func (t *transaction) compareReads(ctx context.Context, reads []protocol.Read, target hlc.Timestamp) (isSame bool, err error) {
+func (t *transaction) compareReads(ctx context.Context, reads []protocol.Read,
+	target hlc.Timestamp) (isSame bool, err error) {
 	for len(reads) > 0 {
 		before, isReadable, err := t.readFirstPages(ctx, reads, t.snapshot)
 		if err != nil || !isReadable {
@@ -112,10 +113,13 @@ func (t *transaction) compareReads(ctx context.Context, reads []protocol.Read, t
 			isEqual := func(a, b kv.Pair) bool {
 				return bytes.Equal(a.Key, b.Key) && kv.EqualColumns(a.Row, b.Row, read.Columns)
 			}
-			if !slices.EqualFunc(slices.DeleteFunc(before[i].Pairs, isOutside), slices.DeleteFunc(after[i].Pairs, isOutside), isEqual) {
+			oldPairs := slices.DeleteFunc(before[i].Pairs, isOutside)
+			newPairs := slices.DeleteFunc(after[i].Pairs, isOutside)
+			if !slices.EqualFunc(oldPairs, newPairs, isEqual) {
 				return false, nil
 			}
-			if read.Span = rest; boundary != nil {
+			if boundary != nil {
+				read.Span = rest
 				unfinished = append(unfinished, read)
 			}
 		}
@@ -125,7 +129,8 @@ func (t *transaction) compareReads(ctx context.Context, reads []protocol.Read, t
 }
 
 // readFirstPages returns one page of each of reads at timestamp. A point yields a page of one pair.
-func (t *transaction) readFirstPages(ctx context.Context, reads []protocol.Read, timestamp hlc.Timestamp) (pages []protocol.Page, isReadable bool, err error) {
+func (t *transaction) readFirstPages(ctx context.Context, reads []protocol.Read,
+	timestamp hlc.Timestamp) (pages []protocol.Page, isReadable bool, err error) {
 	pages = make([]protocol.Page, len(reads))
 	sources := make([]*readCall, len(reads))
 	batch, err := t.readAt(ctx, timestamp, func(batch *readBatch) {
@@ -148,10 +153,12 @@ func (t *transaction) readFirstPages(ctx context.Context, reads []protocol.Read,
 	for i, c := range sources {
 		response := c.Response
 		if reads[i].Span.IsPoint() {
-			pages[i].Pairs, response.Rows = []kv.Pair{{Key: reads[i].Span.Start, Row: response.Rows[0]}}, response.Rows[1:]
+			pages[i].Pairs = []kv.Pair{{Key: reads[i].Span.Start, Row: response.Rows[0]}}
+			response.Rows = response.Rows[1:]
 			continue
 		}
-		if pages[i].Pairs = response.Pages[0].Pairs; response.Pages[0].Boundary != nil {
+		pages[i].Pairs = response.Pages[0].Pairs
+		if response.Pages[0].Boundary != nil {
 			pages[i].Boundary = response.Pages[0].Boundary
 		}
 		response.Pages = response.Pages[1:]

@@ -13,8 +13,8 @@ func (t *transaction) RefreshSnapshot(ctx context.Context) error {
 	if err := clock.Check(); err != nil {
 		return err
 	}
-	// S5 applies anew: a write that was prepared after the earlier contacts can now be uncertain.
-	t.uncertaintyLimit, t.contacts = limit, t.contacts[:0]
+	// S5 applies anew: a write that was prepared after the observed timestamps can now be uncertain.
+	t.uncertaintyLimit, t.observedTimestamps = limit, t.observedTimestamps[:0]
 	t.pins[uncertaintyLimitPin].Store(int64(limit))
 	if t.isSnapshotFixed {
 		target = limit

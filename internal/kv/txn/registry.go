@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv/protocol"
 )
@@ -43,6 +44,7 @@ func (r *registry) add(added *registration) {
 func (r *registry) remove(removed *registration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	invariant.Assert(r.running[removed.index] == removed, "a removed transaction is registered")
 	lastIndex := len(r.running) - 1
 	r.running[lastIndex].index = removed.index
 	r.running[removed.index] = r.running[lastIndex]

@@ -29,7 +29,10 @@ func (t *transaction) setSnapshot(snapshot hlc.Timestamp) {
 // prepareToRead establishes a snapshot that satisfies the statement's bound, or a fresh one if
 // needsFresh is set.
 func (t *transaction) prepareToRead(ctx context.Context, needsFresh bool) error {
-	if err := cmp.Or(t.failure, t.enforceMemoryBudget()); err != nil {
+	if t.failure != nil {
+		return t.failure
+	}
+	if err := t.enforceMemoryBudget(); err != nil {
 		return err
 	}
 	if needsFresh {
@@ -59,6 +62,7 @@ func (t *transaction) takeSnapshot(ctx context.Context) error {
 	}
 	if t.id.Start == 0 {
 		t.id = protocol.TxnID{Gateway: host.Node, Start: now}
+		t.attempts.Reset(t.id)
 		t.gateway.registry.add(&t.registration)
 	}
 	if bound := t.statement.MaxStaleness; bound > 0 && limit.Add(-bound) <= cmp.Or(t.snapshot, now) {
@@ -68,7 +72,7 @@ func (t *transaction) takeSnapshot(ctx context.Context) error {
 	}
 	// A query with a staleness bound reports its timestamp, which should not lie in the future.
 	// One that falls back to a default read has dropped its bound, but already has a snapshot.
-	if t.hadConflict && t.options.ReadOnly && t.statement.MaxStaleness == 0 && t.snapshot == 0 {
+	if t.session.hadConflict && t.options.ReadOnly && t.statement.MaxStaleness == 0 && t.snapshot == 0 {
 		now = limit
 	}
 	var err error
@@ -128,16 +132,17 @@ func (t *transaction) moveSnapshot(ctx context.Context, target hlc.Timestamp) er
 	// Locked reads are checked too. A leader change or an eviction may have dropped their locks, and
 	// although the prepare would notice, the client would have seen two snapshots by then.
 	needsCheck := func(read *protocol.Read) bool { return read.Timestamp < target || target < t.snapshot }
-	if changed, err := t.findChangedRead(ctx, t.reads[:t.statement.firstRead], target, needsCheck); err != nil {
+	changed, err := t.findChangedRead(ctx, t.reads[:t.statement.firstRead], target, needsCheck)
+	if err != nil {
 		return err
-	} else if changed != nil {
+	}
+	if changed != nil {
 		return t.failWithConflict(kv.GetPartition(changed.Span.Start).Home)
 	}
 	// S4: a step back is caused by a lagging replica, which knows nothing of the changes that another has
 	// returned. Global rows come from this node's replica alone.
-	mayBeNewer := target < t.snapshot && slices.ContainsFunc(t.reads[t.statement.firstRead:], func(read protocol.Read) bool {
-		return kv.GetPartition(read.Span.Start).Home != kv.GlobalHome
-	})
+	isRegional := func(read protocol.Read) bool { return kv.GetPartition(read.Span.Start).Home != kv.GlobalHome }
+	mayBeNewer := target < t.snapshot && slices.ContainsFunc(t.reads[t.statement.firstRead:], isRegional)
 	isValid := false
 	if !t.statement.exposesSnapshot && !mayBeNewer {
 		changed, err := t.findChangedRead(ctx, t.reads[t.statement.firstRead:], target, needsCheck)
@@ -146,7 +151,8 @@ func (t *transaction) moveSnapshot(ctx context.Context, target hlc.Timestamp) er
 		}
 		isValid = changed == nil
 	}
-	if t.setSnapshot(target); isValid {
+	t.setSnapshot(target)
+	if isValid {
 		return nil
 	}
 	return t.restartStatement()
@@ -168,7 +174,8 @@ func (t *transaction) restartStatement() error {
 	t.remoteLock = remoteLock{}
 	t.RollbackTo(kv.Savepoint(t.statement.firstWrite))
 	t.hasReadSchema = t.hasReadSchema && !t.statement.readsSchema
-	if t.restartCount++; t.restartCount >= restartsBeforeEscalation && !t.isStale() {
+	t.restartCount++
+	if t.restartCount >= restartsBeforeEscalation && !t.isStale() {
 		t.locksReads = !t.options.ReadOnly
 		if t.options.ReadOnly && len(t.reads) == 0 {
 			t.setSnapshot(max(t.snapshot, t.uncertaintyLimit))
@@ -177,16 +184,17 @@ func (t *transaction) restartStatement() error {
 	return kv.ErrRestartStatement
 }
 
-// awaitSettledReads holds a default read until every clock has passed the global changes that it
+// commitWaitForReads holds a default read until every clock has passed the global changes that it
 // reflects, so that no later read misses them (S6).
-func (t *transaction) awaitSettledReads(ctx context.Context) error {
+func (t *transaction) commitWaitForReads(ctx context.Context) error {
 	if t.isStale() {
 		return nil
 	}
-	return t.gateway.awaitSettled(ctx, t.newestGlobalChange)
+	return t.gateway.commitWait(ctx, t.newestGlobalChange)
 }
 
-func (g *Gateway) awaitSettled(ctx context.Context, timestamp hlc.Timestamp) error {
+// commitWait waits until every clock has passed timestamp.
+func (g *Gateway) commitWait(ctx context.Context, timestamp hlc.Timestamp) error {
 	return g.awaitClock(ctx, timestamp.Add(g.host.Clock.MaxOffset()))
 }
 
@@ -195,5 +203,8 @@ func (g *Gateway) awaitClock(ctx context.Context, timestamp hlc.Timestamp) error
 	if timestamp <= clock.Latest() {
 		return nil
 	}
-	return cmp.Or(clock.WaitUntil(ctx, timestamp), clock.WaitUntilServing(ctx))
+	if err := clock.WaitUntil(ctx, timestamp); err != nil {
+		return err
+	}
+	return clock.WaitUntilServing(ctx)
 }

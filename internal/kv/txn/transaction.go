@@ -2,97 +2,34 @@ package txn
 
 import (
 	"errors"
-	"slices"
 
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/router"
+	"regionsql/internal/kv/txn/commit"
 )
 
 const (
-	arenaChunkBytes = 1 << 10
 	// maxRetainedEntries bounds the slices that a session reuses.
 	maxRetainedEntries = 64
 	// entryOverheadBytes is the memory of a recorded read or write besides its key and row.
 	entryOverheadBytes = 64
-	// maxContendedKeys bounds what a session remembers of failed transactions.
-	maxContendedKeys = 256
 	// globalConflictsBeforeLocking is how many transactions in a row fail on a global row before the
 	// next locks its global reads. That makes it a global transaction, which is much slower than a
 	// plain retry, and a row that has just changed rarely changes again at once.
 	globalConflictsBeforeLocking = 2
 )
 
-// session implements kv.Session. It holds what outlives a transaction.
-type session struct {
-	gateway *Gateway
-	current transaction
-
-	// The conflicts of the immediately preceding transactions.
-	hadConflict            bool
-	globalConflictCount    int
-	precedenceFailureCount int
-	yieldFailureCount      int
-	// contendedKeys are the keys that they wrote. A retry that took shared locks on those would
-	// deadlock with other retries when it upgrades them.
-	contendedKeys map[string]struct{}
-
-	schema schemaVersion
-	// batch is the scratch space of read.
-	batch readBatch
-	// arena is the unused rest of a chunk. Copies are never overwritten, as replicas keep them.
-	arena []byte
-	calls *router.Session
-}
-
-// NewSession implements kv.Store.
-func (g *Gateway) NewSession() kv.Session {
-	s := &session{gateway: g}
-	s.calls = g.router.NewSession(&s.current)
-	return s
-}
-
-// Begin implements kv.Session.
-func (s *session) Begin(options kv.TxnOptions) kv.Txn {
-	t := &s.current
-	conditions := recycleSlice(t.conditions)
-	*t = transaction{
-		session: s, options: options, locksReads: s.hadConflict && !options.ReadOnly,
-		reads: t.reads, writes: writeBuffer{entries: t.writes.entries}, contacts: t.contacts[:0], lockedGroups: t.lockedGroups[:0],
-	}
-	t.conditions = conditions
-	t.processID = options.ProcessID
-	t.calls.BeginStatement(kv.StatementOptions{}, &t.statement.stats)
-	return t
-}
-
-func (s *session) copyBytes(data []byte) []byte {
-	if data == nil || len(data) > arenaChunkBytes/4 {
-		return slices.Clone(data)
-	}
-	if len(data) > len(s.arena) {
-		s.arena = make([]byte, arenaChunkBytes)
-	}
-	copied := s.arena[:len(data):len(data)]
-	s.arena = s.arena[copy(copied, data):]
-	return copied
-}
-
-func (s *session) addContendedKey(key []byte) {
-	if s.contendedKeys == nil {
-		s.contendedKeys = map[string]struct{}{}
-	}
-	if len(s.contendedKeys) < maxContendedKeys {
-		s.contendedKeys[string(key)] = struct{}{}
-	}
-}
-
 // transaction implements kv.Txn.
 type transaction struct {
-	*session
 	registration
+	session *session
+	// gateway and calls are those of session.
+	gateway   *Gateway
+	calls     *router.Session
 	options   kv.TxnOptions
 	statement statementState
 
@@ -100,10 +37,10 @@ type transaction struct {
 	snapshot hlc.Timestamp
 	// uncertaintyLimit bounds the timestamps of the commits acknowledged before the first fresh
 	// read. It is zero while the transaction is bounded-stale.
-	uncertaintyLimit hlc.Timestamp
-	contacts         []contact
-	isSnapshotFixed  bool
-	hasReadSchema    bool
+	uncertaintyLimit   hlc.Timestamp
+	observedTimestamps []observedTimestamp
+	isSnapshotFixed    bool
+	hasReadSchema      bool
 	// newestGlobalChange is the latest change of a global row that a read has reflected.
 	newestGlobalChange hlc.Timestamp
 
@@ -121,15 +58,9 @@ type transaction struct {
 	byteCount  int
 
 	locksReads   bool
-	lockedGroups []kv.GroupID
-	lastRound    protocol.Round
-	// abortedThrough is the last round that abortRounds has abandoned.
-	abortedThrough protocol.Round
-	dependent      dependentRound
-	restartCount   int
-	// awaitsPartitionedRegion is set if the latest request found another region unreachable.
-	awaitsPartitionedRegion bool
-	// releaseBatchSlot is set once the transaction has passed the gate.
+	attempts     commit.Attempts
+	restartCount int
+	// releaseBatchSlot is set once the transaction has passed the batchLimiter.
 	releaseBatchSlot func()
 	remoteLock       remoteLock
 	// locksOtherHomes is set once a global row or a row of another region may be locked.
@@ -156,17 +87,24 @@ type statementState struct {
 	stats           kv.Stats
 }
 
-// contact is a leader's clock at the transaction's first read in its group (S5).
-type contact struct {
+// observedTimestamp is a leader's clock at the transaction's first read in its group (S5).
+type observedTimestamp struct {
 	group kv.GroupID
 	time  hlc.Timestamp
 }
 
 // BeginStatement implements kv.Txn.
 func (t *transaction) BeginStatement(options kv.StatementOptions) {
-	t.statement = statementState{StatementOptions: options, firstRead: len(t.reads), firstWrite: t.writes.getPosition()}
+	t.statement = statementState{StatementOptions: options}
 	t.calls.BeginStatement(options, &t.statement.stats)
-	t.statement.firstCondition, t.statement.firstRequiredLock = len(t.conditions), len(t.requiredLocks)
+	t.markStatementStart()
+}
+
+// markStatementStart puts the reads and writes so far out of reach of a statement restart.
+func (t *transaction) markStatementStart() {
+	t.statement.firstRead, t.statement.firstCondition = len(t.reads), len(t.conditions)
+	t.statement.firstRequiredLock, t.statement.firstWrite = len(t.requiredLocks), t.writes.getPosition()
+	t.statement.exposesSnapshot = false
 }
 
 // Stats implements kv.Txn.
@@ -182,25 +120,17 @@ func (t *transaction) RollbackTo(savepoint kv.Savepoint) {
 	t.statement.firstWrite = min(t.statement.firstWrite, int(savepoint))
 }
 
-func (t *transaction) recordLock(group kv.GroupID) {
-	if !slices.Contains(t.lockedGroups, group) {
-		t.lockedGroups = append(t.lockedGroups, group)
-	}
-}
-
 // Rollback implements kv.Txn.
 func (t *transaction) Rollback() {
 	if !t.hasEnded {
-		t.end(0)
+		t.sendNotice(t.attempts.Abort())
+		t.releaseResources()
 	}
 }
 
-// end releases the locks in lockedGroups. lastRound is committed at commitTimestamp, or aborted if
-// that is zero.
-func (t *transaction) end(commitTimestamp hlc.Timestamp) {
-	if len(t.lockedGroups) > 0 {
-		t.gateway.router.SendFinish(protocol.Finish{Groups: t.lockedGroups, Txn: t.id, Round: t.lastRound, CommitTimestamp: commitTimestamp})
-	}
+// releaseResources ends a transaction whose groups have been sent its outcome.
+func (t *transaction) releaseResources() {
+	invariant.Assert(!t.hasEnded, "a transaction ends once")
 	if t.id.Start != 0 {
 		t.gateway.registry.remove(&t.registration)
 	}
@@ -213,7 +143,8 @@ func (t *transaction) end(commitTimestamp hlc.Timestamp) {
 			t.gateway.host.Logger.Warn("could not remove a transaction's temporary files", "error", err)
 		}
 	}
-	t.reads, t.writes = recycleSlice(t.reads), writeBuffer{entries: recycleSlice(t.writes.entries)}
+	t.reads, t.conditions, t.requiredLocks = recycleSlice(t.reads), recycleSlice(t.conditions), nil
+	t.writes = writeBuffer{entries: recycleSlice(t.writes.entries)}
 	t.hasEnded, t.failure = true, errEnded
 }
 
@@ -221,21 +152,21 @@ func (t *transaction) end(commitTimestamp hlc.Timestamp) {
 func (t *transaction) recordOutcome() {
 	switch {
 	case !pgerror.IsRetryable(t.failure):
-		t.hadConflict, t.contendedKeys = false, nil
-		t.globalConflictCount, t.precedenceFailureCount, t.yieldFailureCount = 0, 0, 0
+		t.session.hadConflict, t.session.contendedKeys = false, nil
+		t.session.globalConflictCount, t.session.precedenceFailureCount, t.session.yieldFailureCount = 0, 0, 0
 	case t.hasPreceded() && (t.locksOtherHomes || !t.hasYielded):
 		t.reportPrecedenceFailure()
-	case t.hasYielded && t.yieldFailureCount < maxYieldFailures:
-		t.yieldFailureCount++
+	case t.hasYielded && t.session.yieldFailureCount < maxYieldFailures:
+		t.session.yieldFailureCount++
 	default:
-		t.hadConflict = true
+		t.session.hadConflict = true
 		for _, written := range t.writes.entries {
 			if written.Kind == protocol.Replace {
-				t.addContendedKey(written.Key)
+				t.session.addContendedKey(written.Key)
 			}
 		}
 		if t.hasGlobalConflict {
-			t.globalConflictCount++
+			t.session.globalConflictCount++
 		}
 	}
 }

@@ -64,7 +64,9 @@ func (s *script) runCommand(t *testing.T, data *datadriven.TestData) string {
 		for _, group := range parseNumbers(t, data, "locked") {
 			s.attempts.AddGroup(kv.GroupID(group))
 		}
-		s.machine.Start(&s.attempts, Options{Region: 1, CommitsDirectly: data.HasArg("direct"), IsBulk: data.HasArg("bulk")})
+		s.machine.Start(&s.attempts, Options{
+			Region: 1, CommitsDirectly: data.HasArg("direct"), IsBulk: data.HasArg("bulk"),
+		})
 		return ""
 	case "escrow":
 		return s.logDelta(t, data)
@@ -191,7 +193,8 @@ func formatRequest(request protocol.Request) string {
 		}
 		return output
 	case *protocol.CommitRequest:
-		return fmt.Sprintf("commit {group attempt} %v, oldest prepare %s", request.Participants, formatTime(request.OldestPrepare))
+		return fmt.Sprintf("commit {group attempt} %v, oldest prepare %s",
+			request.Participants, formatTime(request.OldestPrepare))
 	case *protocol.FenceRequest:
 		return "fence through " + formatTime(request.Through)
 	}

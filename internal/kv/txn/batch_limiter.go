@@ -27,14 +27,14 @@ const (
 	snapshotAlignment = hlc.Timestamp(250 * time.Millisecond)
 )
 
-type batchGate struct{ probing, running, starting *semaphore.Weighted }
+type batchLimiter struct{ probing, running, starting *semaphore.Weighted }
 
-func newBatchGate() batchGate {
-	return batchGate{semaphore.NewWeighted(1), semaphore.NewWeighted(maxRunningBatches), semaphore.NewWeighted(1)}
+func newBatchLimiter() batchLimiter {
+	return batchLimiter{semaphore.NewWeighted(1), semaphore.NewWeighted(maxRunningBatches), semaphore.NewWeighted(1)}
 }
 
 // acquireSlot returns the function to call at the end of the transaction.
-func (g batchGate) acquireSlot(ctx context.Context) (release func(), err error) {
+func (g batchLimiter) acquireSlot(ctx context.Context) (release func(), err error) {
 	if g.running.Acquire(ctx, 1) != nil {
 		return nil, context.Cause(ctx)
 	}
@@ -48,10 +48,10 @@ func (g batchGate) acquireSlot(ctx context.Context) (release func(), err error) 
 	return release, nil
 }
 
-// maybeWaitAtBatchGate is called before scan runs with exclusive locks.
-func (t *transaction) maybeWaitAtBatchGate(ctx context.Context, scan kv.Scan) (err error) {
+// maybeWaitForBatchSlot is called before scan runs with exclusive locks.
+func (t *transaction) maybeWaitForBatchSlot(ctx context.Context, scan kv.Scan) (err error) {
 	hasReadRows := len(t.reads) > 1 || len(t.reads) == 1 && !t.hasReadSchema
-	if hasReadRows || len(t.lockedGroups) > 0 || t.releaseBatchSlot != nil || t.isSnapshotFixed ||
+	if hasReadRows || t.attempts.HasLocks() || t.releaseBatchSlot != nil || t.isSnapshotFixed ||
 		scan.Done || scan.Span.IsEmpty() || kv.GetPartition(scan.Span.Start).Home != kv.GlobalHome {
 		return nil
 	}
@@ -61,7 +61,7 @@ func (t *transaction) maybeWaitAtBatchGate(ctx context.Context, scan kv.Scan) (e
 	for i := range t.pins {
 		t.pins[i].Store(0)
 	}
-	if t.releaseBatchSlot, err = t.gateway.batchGate.acquireSlot(ctx); err != nil {
+	if t.releaseBatchSlot, err = t.gateway.batchLimiter.acquireSlot(ctx); err != nil {
 		return err
 	}
 	now := t.gateway.host.Clock.Now()
@@ -77,7 +77,7 @@ func (t *transaction) isLargeScan(ctx context.Context, scan kv.Scan) (bool, erro
 	if err := t.prepareToRead(ctx, true); err != nil {
 		return false, err
 	}
-	probing := t.gateway.batchGate.probing
+	probing := t.gateway.batchLimiter.probing
 	if probing.Acquire(ctx, 1) != nil {
 		return false, context.Cause(ctx)
 	}

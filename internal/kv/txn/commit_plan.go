@@ -1,0 +1,103 @@
+package txn
+
+import (
+	"regionsql/internal/base/invariant"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/txn/commit"
+)
+
+// partitionByGroup assigns the reads and writes to the groups that own them now.
+func (t *transaction) partitionByGroup(stagedWrites []protocol.Write) commit.Plan {
+	plan := commit.Plan{ByteCount: t.byteCount}
+	for i, read := range t.reads {
+		remainingCount := len(t.reads) - i
+		if kv.GetPartition(read.Span.Start).Home == kv.GlobalHome {
+			plan.GlobalReads = append(reserveCapacity(plan.GlobalReads, remainingCount), read)
+			continue
+		}
+		t.gateway.splitByGroup(read, func(group kv.GroupID, part protocol.Read) {
+			prepare := getOrAddPrepare(&plan, group, part.Span.Start)
+			prepare.Reads = append(reserveCapacity(prepare.Reads, remainingCount), part)
+		})
+	}
+	if t.isBulk() {
+		for _, write := range stagedWrites {
+			t.assignWrite(&plan, write)
+		}
+	} else {
+		for written := range t.writes.listFinal {
+			t.assignWrite(&plan, written.Write)
+		}
+	}
+	for _, participant := range plan.Participants {
+		if t.isRemote(participant.Home) {
+			t.describeRemoteParticipant(participant)
+		}
+	}
+	return plan
+}
+
+func (t *transaction) assignWrite(plan *commit.Plan, write protocol.Write) {
+	group := t.gateway.router.RouteKey(write.Key)
+	if group != kv.GlobalGroup {
+		prepare := getOrAddPrepare(plan, group, write.Key)
+		prepare.Writes = append(reserveCapacity(prepare.Writes, t.writes.getPosition()), write)
+		return
+	}
+	invariant.Assert(write.Kind != protocol.Add, "a global row has no deltas")
+	if write.Kind == protocol.Replace && write.Changed&kv.Existence == 0 {
+		write.Kind, write.Value = protocol.Patch, kv.ReplaceColumns(nil, nil, write.Value, write.Changed)
+	}
+	plan.GlobalWrites = append(plan.GlobalWrites, write)
+}
+
+// reserveCapacity gives a nil slice room for a typical participant's part of at most count elements.
+func reserveCapacity[T any](elements []T, count int) []T {
+	if elements == nil {
+		return make([]T, 0, min(count, 8))
+	}
+	return elements
+}
+
+// getOrAddPrepare returns the prepare for group, which owns key.
+func getOrAddPrepare(plan *commit.Plan, group kv.GroupID, key []byte) *protocol.PrepareRequest {
+	participant := plan.FindParticipant(group)
+	if participant == nil {
+		participant = &commit.Participant{
+			Prepare: protocol.PrepareRequest{Group: group}, Home: kv.GetPartition(key).Home,
+		}
+		plan.Participants = append(plan.Participants, participant)
+	}
+	return &participant.Prepare
+}
+
+// describeRemoteParticipant fills in what can spare participant a round trip, or says how long that takes.
+func (t *transaction) describeRemoteParticipant(participant *commit.Participant) {
+	transport, leader := t.gateway.host.Transport, t.gateway.router.FindLeader(participant.Prepare.Group)
+	if !t.isBulk() && len(participant.Prepare.Reads) == 0 {
+		participant.LoggedAttempts, participant.OldestLoggedAt = t.listLoggedAttempts(&participant.Prepare)
+		participant.IsLeaderReachable = transport.IsReachable(leader)
+	}
+	if t.options.CommitsDirectly {
+		participant.OneWayDelay = transport.RoundTrip(leader) / 2
+	}
+}
+
+// listLoggedAttempts returns the attempts in which statements have logged the deltas that the writes of
+// prepare sum, and their lowest timestamp. It returns nil if one is missing or aborted, or if its row has moved.
+func (t *transaction) listLoggedAttempts(prepare *protocol.PrepareRequest) ([]protocol.Participant, hlc.Timestamp) {
+	var attempts []protocol.Participant
+	oldest, end := hlc.MaxTimestamp, t.writes.getPosition()
+	for _, write := range prepare.Writes {
+		for entry := t.writes.find(write.Key, end); entry != nil; entry = t.writes.findBefore(entry.previous, end) {
+			if !t.attempts.CanCommit(entry.logged.Round) || entry.logged.Group != prepare.Group {
+				return nil, 0
+			}
+			attempts = append(attempts, entry.logged)
+			oldest = min(oldest, entry.loggedAt)
+		}
+	}
+	return attempts, oldest
+}

@@ -1,0 +1,82 @@
+package txn
+
+import (
+	"slices"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/router"
+)
+
+const (
+	arenaChunkBytes = 1 << 10
+	// maxContendedKeys bounds what a session remembers of failed transactions.
+	maxContendedKeys = 256
+)
+
+// session implements kv.Session. It holds what outlives a transaction.
+type session struct {
+	gateway *Gateway
+	current transaction
+
+	// The conflicts of the immediately preceding transactions.
+	hadConflict            bool
+	globalConflictCount    int
+	precedenceFailureCount int
+	yieldFailureCount      int
+	// contendedKeys are the keys that they wrote. A retry that took shared locks on those would
+	// deadlock with other retries when it upgrades them.
+	contendedKeys map[string]struct{}
+
+	schema schemaVersion
+	// batch is the scratch space of read.
+	batch readBatch
+	// arena is the unused rest of a chunk. Copies are never overwritten, as replicas keep them.
+	arena     []byte
+	calls     *router.Session
+	committer committer
+}
+
+// NewSession implements kv.Store.
+func (g *Gateway) NewSession() kv.Session {
+	s := &session{gateway: g}
+	s.calls = g.router.NewSession(&s.current)
+	return s
+}
+
+// Begin implements kv.Session.
+func (s *session) Begin(options kv.TxnOptions) kv.Txn {
+	t := &s.current
+	*t = transaction{
+		session: s, gateway: s.gateway, calls: s.calls, options: options,
+		locksReads: s.hadConflict && !options.ReadOnly,
+		// Only the memory of these is reused.
+		reads: t.reads, conditions: t.conditions, writes: writeBuffer{entries: t.writes.entries},
+		observedTimestamps: t.observedTimestamps[:0], attempts: t.attempts,
+	}
+	t.attempts.Reset(protocol.TxnID{})
+	t.processID = options.ProcessID
+	t.calls.BeginStatement(kv.StatementOptions{}, &t.statement.stats)
+	return t
+}
+
+func (s *session) copyBytes(data []byte) []byte {
+	if data == nil || len(data) > arenaChunkBytes/4 {
+		return slices.Clone(data)
+	}
+	if len(data) > len(s.arena) {
+		s.arena = make([]byte, arenaChunkBytes)
+	}
+	copied := s.arena[:len(data):len(data)]
+	s.arena = s.arena[copy(copied, data):]
+	return copied
+}
+
+func (s *session) addContendedKey(key []byte) {
+	if s.contendedKeys == nil {
+		s.contendedKeys = map[string]struct{}{}
+	}
+	if len(s.contendedKeys) < maxContendedKeys {
+		s.contendedKeys[string(key)] = struct{}{}
+	}
+}
