@@ -183,3 +183,25 @@ func TestCommitWithoutWritesFailsAfterItsRowLockIsLost(t *testing.T) {
 		expectSerializationFailure(t, first, "COMMIT")
 	})
 }
+
+// Locks that are not logged stay behind when their range moves.
+func TestConditionsAndRequiredLocksAreValidatedAfterARangeMove(t *testing.T) {
+	const reserve = "UPDATE stock SET available = available - 1 WHERE sku = 1 AND available >= 1"
+	cases := []struct{ beforeMove, afterMove string }{
+		{reserve, "UPDATE stock SET note = 'sold' WHERE sku = 1; COMMIT"},
+		{"SAVEPOINT s; " + reserve + "; ROLLBACK TO s", "INSERT INTO stock VALUES (2, 0); COMMIT"},
+		{"SELECT FROM stock WHERE sku = 1 FOR UPDATE", "COMMIT"},
+	}
+	for _, test := range cases {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := servertest.Start(t, servertest.Options{Regions: oneRegion})
+			first, second := cluster.Connect(1), cluster.Connect(2)
+			servertest.Execute(t, first, `CREATE TABLE stock (sku int PRIMARY KEY, available int, note text);
+				INSERT INTO stock VALUES (1, 1)`)
+			servertest.Execute(t, first, "BEGIN; "+test.beforeMove)
+			servertest.Execute(t, second, "SELECT regionsql.move_range('stock', 1)")
+			servertest.Execute(t, second, reserve)
+			expectSerializationFailure(t, first, test.afterMove)
+		})
+	}
+}
