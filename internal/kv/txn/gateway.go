@@ -3,9 +3,9 @@
 // A transaction reads at a snapshot (read.go) and records what it used. When a read meets a newer
 // version that it must see, the snapshot moves and the recorded reads are checked (snapshot.go).
 // Writes lock at their leaders when they run, but stay in the gateway (buffer.go, escrow.go) until
-// the commit. That is local if all regional rows are in this region and no global row is written
-// (commit_local.go), and otherwise one entry in the global log (commit_global.go). An option
-// commits across regions without that log (commit_direct.go).
+// the commit. That is local if all regional rows are in this region and no global row is written,
+// and otherwise one entry in the global log. Package commit has the protocol, and commit.go its I/O.
+// The guards of escrow updates are reads too (conditions.go).
 package txn
 
 import (
