@@ -38,16 +38,10 @@ func checkHistory(h *history) *problem {
 // classifyTransactions returns the concurrent transactions that may have written, and those that only read.
 func classifyTransactions(h *history) (writers, readers []*transaction) {
 	for _, t := range h.concurrent {
-		switch {
-		case t.mayHaveWritten():
+		if t.mayHaveWritten() {
 			writers = append(writers, t)
-		case t.mayBeStale():
-		case t.outcome == committed:
-			readers = append(readers, t)
-		default:
-			if reader := t.extractSnapshotReads(); len(reader.steps) > 0 {
-				readers = append(readers, reader)
-			}
+		} else if reader := t.extractFreshReads(); len(reader.steps) > 0 {
+			readers = append(readers, reader)
 		}
 	}
 	return writers, readers
@@ -74,30 +68,32 @@ func (t *transaction) listAccesses() []step {
 	return slices.DeleteFunc(slices.Clone(t.steps), func(next step) bool { return !next.accessesRows() })
 }
 
-// mayBeStale reports whether t began with a bounded-stale read, and no fresh statement has succeeded since.
-func (t *transaction) mayBeStale() bool {
-	accesses := t.listAccesses()
-	return accesses[0].kind == staleRead && !slices.ContainsFunc(accesses[1:], step.hasSucceeded)
-}
-
-// extractSnapshotReads returns the part of an uncommitted transaction whose answers hold without a commit:
-// the plain reads before its first lock, or else a first statement that changed nothing. Later answers may
-// rest on a lock that was lost.
-func (t *transaction) extractSnapshotReads() *transaction {
+// extractFreshReads returns the part of a transaction without writes that a fresh snapshot must explain.
+// That excludes a bounded-stale read, which only a commit with writes validates.
+func (t *transaction) extractFreshReads() *transaction {
 	reader := *t
-	reader.outcome, reader.steps = aborted, nil
-	for i, next := range t.listAccesses() {
-		if next.kind == staleRead || next.observed == nil || !next.observed.dependsOnData() {
-			break
-		}
-		if next.kind == plainRead || i == 0 && next.observed.rowCount == 0 {
-			reader.steps = append(reader.steps, next)
-		}
-		if next.kind != plainRead {
-			break
-		}
+	reader.steps = slices.DeleteFunc(slices.Clone(t.steps), func(next step) bool { return next.kind == staleRead })
+	if t.outcome != committed {
+		reader.outcome, reader.steps = aborted, selectUnlockedPrefix(reader.listAccesses())
 	}
 	return &reader
+}
+
+// selectUnlockedPrefix returns the accesses whose answers hold without a commit: the plain reads before the
+// first lock, or else a first statement that changed nothing. Later answers may rest on a lock that was lost.
+func selectUnlockedPrefix(accesses []step) []step {
+	for i, next := range accesses {
+		switch {
+		case next.observed == nil || !next.observed.dependsOnData():
+			return accesses[:i]
+		case next.kind == plainRead:
+		case i == 0 && next.observed.rowCount == 0:
+			return accesses[:1]
+		default:
+			return accesses[:i]
+		}
+	}
+	return accesses
 }
 
 func endsBefore(first, second *transaction) bool {

@@ -28,10 +28,11 @@ func (w *Workload) watchProgress(ctx context.Context) {
 }
 
 func (w *Workload) describeLocks(ctx context.Context) string {
-	text := "\n  pg_locks at " + time.Now().Format(timeLayout)
+	text := "\n  contended locks at " + time.Now().Format(timeLayout)
 	err := w.target.Retry(ctx, w.target.PrimaryRegion, func(conn *client.Conn) error {
 		locks, err := conn.QueryText(`SELECT concat_ws(' ', virtualtransaction, mode, relation::regclass, home_region,
-			locktype, key, 'waits since ' || waitstart) FROM pg_locks ORDER BY relation, key, granted LIMIT 100`)
+			locktype, key, 'waits since ' || waitstart) FROM pg_locks
+			WHERE key IN (SELECT key FROM pg_locks WHERE NOT granted) ORDER BY relation, key, granted LIMIT 40`)
 		if err != nil {
 			return err
 		}

@@ -10,7 +10,7 @@ type statementKind int
 
 const (
 	plainRead statementKind = iota
-	// staleRead has a staleness bound. A later statement of the transaction must refresh it.
+	// staleRead has a staleness bound. A transaction that writes must not commit on its stale result.
 	staleRead
 	lockingRead
 	mutation

@@ -41,7 +41,7 @@ type step struct {
 	observed *result
 }
 
-func (s step) hasSucceeded() bool { return s.observed != nil && !s.observed.hasFailed() }
+func (s *step) hasSucceeded() bool { return s.observed != nil && !s.observed.hasFailed() }
 
 type transaction struct {
 	region     string
