@@ -17,12 +17,10 @@ func init() {
 	Declare("count(any) int8", Function{NewAccumulator: newCount})
 	for name, order := range map[string]int{"min": -1, "max": 1} {
 		for _, signature := range expandSignature(name+"(T) T", orderedTypes+" anyenum") {
-			defineFold(signature, func(_ *Context, state, v Value) (Value, error) {
-				if types.Compare(state, v) == order {
-					return state, nil
-				}
-				return v, nil
-			}, nil)
+			extreme := &fold{combine: func(_ *Context, state, v Value) (Value, error) {
+				return selectExtreme(state, v, order), nil
+			}}
+			Declare(signature, Function{NewAccumulator: extreme.newAccumulator, Specialize: requireOrdering})
 		}
 	}
 	and := adaptBinary(func(a, b int64) int64 { return a & b })
@@ -39,17 +37,38 @@ func init() {
 		return types.NewArray(values), nil
 	})
 	defineCollection("array_agg(anyarray) anyarray nonstrict", func(_ *Context, _ []types.Type, values []Value) (Value, error) {
-		if countNulls(values) > 0 {
-			return types.Null, pgerror.New(pgerrcode.NullValueNotAllowedDataException, "cannot accumulate null arrays")
-		}
-		if len(getElements(values[0])) == 0 {
-			return types.Null, pgerror.New(pgerrcode.ArraySubscriptError, "cannot accumulate empty arrays")
+		for _, array := range values {
+			if err := checkAccumulatedArray(array, values[0]); err != nil {
+				return types.Null, err
+			}
 		}
 		return BuildArray(values, true)
 	})
 	for _, signature := range expandSignature("string_agg(T, T) T nonstrict", "text bytea") {
 		Declare(signature, Function{RetainsInput: true, NewAccumulator: func() Accumulator { return new(stringAccumulator) }})
 	}
+}
+
+// selectExtreme returns state if it compares to v as order. Of equal values, which may print differently,
+// PostgreSQL keeps the first for character(n) and the last for other types.
+func selectExtreme(state, v Value, order int) Value {
+	comparison := types.Compare(state, v)
+	if comparison == order || comparison == 0 && v.Kind() == types.PaddedStringKind {
+		return state
+	}
+	return v
+}
+
+func checkAccumulatedArray(array, first Value) error {
+	switch {
+	case array.IsNull():
+		return pgerror.New(pgerrcode.NullValueNotAllowedDataException, "cannot accumulate null arrays")
+	case len(getElements(first)) == 0:
+		return pgerror.New(pgerrcode.ArraySubscriptError, "cannot accumulate empty arrays")
+	case !slices.Equal(array.Array().Dimensions, first.Array().Dimensions):
+		return pgerror.New(pgerrcode.ArraySubscriptError, "cannot accumulate arrays of different dimensionality")
+	}
+	return nil
 }
 
 func defineSums() {
@@ -64,14 +83,11 @@ func defineSums() {
 			return types.DivideNumerics(convertToNumeric(types.Int8, sum), newWholeNumeric(count))
 		})
 	}
-	newFloatAddition := func(t types.Type) BinaryFunc {
-		return func(_ *Context, a, b Value) (Value, error) { return addFloats(t, a.Float(), b.Float()) }
-	}
 	for _, t := range []types.Type{types.Float4, types.Float8} {
-		defineFold("sum("+t.Name()+") "+t.Name(), newFloatAddition(t), nil)
-		defineFold("avg("+t.Name()+") float8", newFloatAddition(types.Float8), func(sum Value, count int64) (Value, error) {
-			return types.NewFloat(sum.Float() / float64(count)), nil
-		})
+		sum := &fold{combine: func(_ *Context, a, b Value) (Value, error) { return addFloats(t, a.Float(), b.Float()) }}
+		// Float addition is not associative, so the wrapper hides Merge.
+		newSum := func() Accumulator { return struct{ Accumulator }{sum.newAccumulator()} }
+		Declare("sum("+t.Name()+") "+t.Name(), Function{NewAccumulator: newSum})
 	}
 	defineFold("sum(interval) interval", adaptCheckedBinary(addIntervals), nil)
 	defineFold("avg(interval) interval", adaptCheckedBinary(addIntervals), func(sum Value, count int64) (Value, error) {
@@ -115,8 +131,10 @@ type foldAccumulator struct {
 
 func defineFold(signature string, combine BinaryFunc, finish func(state Value, count int64) (Value, error)) {
 	definition := &fold{combine, finish}
-	Declare(signature, Function{NewAccumulator: func() Accumulator { return &foldAccumulator{fold: definition} }})
+	Declare(signature, Function{NewAccumulator: definition.newAccumulator})
 }
+
+func (f *fold) newAccumulator() Accumulator { return &foldAccumulator{fold: f} }
 
 func (a *foldAccumulator) Add(c *Context, arguments []Value) error {
 	return a.addState(c, arguments[0], 1)

@@ -25,9 +25,10 @@ func init() {
 		defineOperator("||"+function.arguments+" anycompatiblearray nonstrict", function.binary)
 	}
 	contains := adaptBinary(func(outer, inner Value) bool { return countContained(outer, inner) == len(getElements(inner)) })
-	defineOperator("@>(anyarray, anyarray) bool", contains)
-	defineOperator("<@(anyarray, anyarray) bool", swapArguments(contains))
-	defineOperator("&&(anyarray, anyarray) bool", adaptBinary(func(outer, inner Value) bool { return countContained(outer, inner) > 0 }))
+	overlaps := adaptBinary(func(outer, inner Value) bool { return countContained(outer, inner) > 0 })
+	for name, test := range map[string]BinaryFunc{"@>": contains, "<@": swapArguments(contains), "&&": overlaps} {
+		declareIn(operators, name+"(anyarray, anyarray) bool", Function{Binary: test, Specialize: requireOrdering})
+	}
 	defineArrayShapeFunctions()
 	defineArraySearchFunctions()
 
@@ -70,26 +71,45 @@ func defineArrayShapeFunctions() {
 }
 
 func defineArraySearchFunctions() {
-	for _, optional := range []string{"", ", int4"} {
-		Define("array_position(anycompatiblearray, anycompatible"+optional+") int4 nonstrict", findFirstPosition)
+	for signature, search := range map[string]EvalFunc{
+		"array_position(anycompatiblearray, anycompatible) int4":                             findFirstPosition,
+		"array_position(anycompatiblearray, anycompatible, int4) int4":                       findFirstPosition,
+		"array_positions(anycompatiblearray, anycompatible) int4[]":                          findPositions,
+		"array_remove(anycompatiblearray, anycompatible) anycompatiblearray":                 removeElements,
+		"array_replace(anycompatiblearray, anycompatible, anycompatible) anycompatiblearray": replaceElements,
+	} {
+		Declare(signature+" nonstrict", Function{Eval: search, Specialize: requireOrdering})
 	}
-	Define("array_positions(anycompatiblearray, anycompatible) int4[] nonstrict", findPositions)
-	defineBinary("array_remove(anycompatiblearray, anycompatible) anycompatiblearray nonstrict", func(_ *Context, array, target Value) (Value, error) {
-		kept := slices.DeleteFunc(slices.Clone(getElements(array)), func(v Value) bool { return types.Equal(v, target) })
-		return nullUnless(!array.IsNull(), types.NewArrayFrom(getDimension(array, 1).LowerBound, kept)), requireOneDimension(array)
-	})
-	Define("array_replace(anycompatiblearray, anycompatible, anycompatible) anycompatiblearray nonstrict", func(_ *Context, arguments []Value) (Value, error) {
-		if arguments[0].IsNull() {
-			return types.Null, nil
+}
+
+func removeElements(_ *Context, arguments []Value) (Value, error) {
+	array, target := arguments[0], arguments[1]
+	if array.IsNull() {
+		return types.Null, nil
+	}
+	kept := slices.DeleteFunc(slices.Clone(getElements(array)), func(v Value) bool { return types.Equal(v, target) })
+	return types.NewArrayFrom(getDimension(array, 1).LowerBound, kept), requireOneDimension(array)
+}
+
+func replaceElements(_ *Context, arguments []Value) (Value, error) {
+	if arguments[0].IsNull() {
+		return types.Null, nil
+	}
+	elements := slices.Clone(getElements(arguments[0]))
+	for i, element := range elements {
+		if types.Equal(element, arguments[1]) {
+			elements[i] = arguments[2]
 		}
-		elements := slices.Clone(getElements(arguments[0]))
-		for i, element := range elements {
-			if types.Equal(element, arguments[1]) {
-				elements[i] = arguments[2]
-			}
-		}
-		return types.NewShapedArray(elements, arguments[0].Array().Dimensions), nil
-	})
+	}
+	return types.NewShapedArray(elements, arguments[0].Array().Dimensions), nil
+}
+
+// getList returns the elements of an argument that must not have several dimensions.
+func getList(array Value) ([]Value, error) {
+	if getDimension(array, 2).Length > 0 {
+		return nil, pgerror.New(pgerrcode.ArraySubscriptError, "wrong number of array subscripts")
+	}
+	return getElements(array), nil
 }
 
 // getElements treats a NULL array as empty.
@@ -190,12 +210,16 @@ func findFirstPosition(c *Context, arguments []Value) (Value, error) {
 	return getOptional(getElements(positions), 0, types.Null), err
 }
 
-func fillArray(element, lengths Value) (Value, error) {
-	if lengths.IsNull() || countNulls(getElements(lengths)) > 0 {
+func fillArray(element, shape Value) (Value, error) {
+	lengths, err := getList(shape)
+	if err != nil {
+		return types.Null, err
+	}
+	if shape.IsNull() || countNulls(lengths) > 0 {
 		return types.Null, pgerror.New(pgerrcode.NullValueNotAllowedDataException, "dimension values cannot be null")
 	}
 	var dimensions []types.Dimension
-	for _, length := range getElements(lengths) {
+	for _, length := range lengths {
 		dimensions = append(dimensions, types.Dimension{Length: int32(length.Int()), LowerBound: 1})
 	}
 	count, err := types.CountElements(dimensions)

@@ -102,7 +102,7 @@ func decodeBytes(text, format string) (Value, error) {
 	case "escape":
 		return types.DecodeEscapedBytes(text)
 	case "base64":
-		data, err := base64.StdEncoding.DecodeString(strings.Join(strings.Fields(text), ""))
+		data, err := base64.StdEncoding.DecodeString(strings.Join(strings.FieldsFunc(text, types.IsEncodingSpace), ""))
 		if err != nil {
 			return types.Null, newParameterError("%v", err)
 		}

@@ -176,6 +176,9 @@ func findCastToString(from, to types.Type) (Cast, CastContext) {
 	if cast.Volatility = getFormatVolatility(from); from.Enum != nil || from.Is(types.Interval) || from.Element().Is(types.Interval) {
 		cast.Volatility = Stable // A label can be renamed, and IntervalStyle can change.
 	}
+	if from.Info().Kind == types.FloatKind || from.Element().Info().Kind == types.FloatKind {
+		cast.Volatility = FloatFormatted
+	}
 	if from.Category() == types.InternalCategory && to.Is(types.Text) {
 		return cast, Implicit
 	}

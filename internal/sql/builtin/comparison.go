@@ -16,7 +16,7 @@ var comparisonOutcomes = map[string][3]int64{
 
 // comparableFamilies lists the types that compare with one another without a cast.
 var comparableFamilies = []string{integerTypes, "float4 float8", "text name", "numeric", "bpchar", "char", "bool",
-	"bytea", "uuid", "date", "time", "timestamp", "timestamptz", "interval", "jsonb", "oid", "xid", "anyarray", "anyenum"}
+	"bytea", "uuid", "date", "time", "timestamp", "timestamptz", "interval", "jsonb", "oid", "anyarray", "anyenum"}
 
 func init() {
 	for name, outcomes := range comparisonOutcomes {
@@ -30,12 +30,13 @@ func init() {
 				}
 			}
 		}
-		defineOperator(name+"(record, record) bool", func(c *Context, left, right Value) (Value, error) {
-			if err := checkSimilarRecords(left.Record().Fields, right.Record().Fields); err != nil {
-				return types.Null, err
-			}
-			return compare(c, left, right)
+		defineOperator(name+"(record, record) bool", func(_ *Context, left, right Value) (Value, error) {
+			order, err := compareRecords(left.Record(), right.Record())
+			return types.NewInt(outcomes[order+1]), err
 		})
+		if name == "=" || name == "<>" { // Transaction identifiers wrap around, so they have no order.
+			declareIn(operators, name+"(xid, xid) bool", Function{Binary: compare, IsComparison: true})
+		}
 	}
 	Define("num_nulls(any...) int4 nonstrict", func(_ *Context, arguments []Value) (Value, error) {
 		return newInt(countNulls(arguments)), nil
@@ -45,24 +46,35 @@ func init() {
 	})
 }
 
-func requireOrdering(f *Function) error {
-	if !f.Arguments[0].IsOrdered() {
-		return pgerror.New(pgerrcode.UndefinedFunction, "could not identify an equality operator for type %s", f.Arguments[0])
+// requireOrdering specializes a function that compares its first argument, or the elements of that.
+func requireOrdering(f *Function) error { return checkOrdering(f.Arguments[0]) }
+
+func checkOrdering(t types.Type) error {
+	if !t.IsOrdered() {
+		return pgerror.New(pgerrcode.UndefinedFunction, "could not identify an equality operator for type %s", t)
 	}
 	return nil
 }
 
-func checkSimilarRecords(left, right []types.Field) error {
-	if len(left) != len(right) {
-		return pgerror.New(pgerrcode.DatatypeMismatch, "cannot compare record types with different numbers of columns")
-	}
-	for i := range left {
-		if !left[i].Type.Is(right[i].Type) {
-			return pgerror.New(pgerrcode.DatatypeMismatch, "cannot compare dissimilar column types %s and %s at record column %d",
-				left[i].Type, right[i].Type, i+1)
+// compareRecords checks the types of the fields only up to the first pair that differs.
+func compareRecords(left, right *types.RecordValue) (int, error) {
+	for i := range min(len(left.Fields), len(right.Fields)) {
+		leftType, rightType := left.Fields[i].Type, right.Fields[i].Type
+		if !leftType.Is(rightType) {
+			return 0, pgerror.New(pgerrcode.DatatypeMismatch,
+				"cannot compare dissimilar column types %s and %s at record column %d", leftType, rightType, i+1)
+		}
+		if err := checkOrdering(leftType); err != nil {
+			return 0, err
+		}
+		if order := types.Compare(left.Values[i], right.Values[i]); order != 0 {
+			return order, nil
 		}
 	}
-	return nil
+	if len(left.Fields) != len(right.Fields) {
+		return 0, pgerror.New(pgerrcode.DatatypeMismatch, "cannot compare record types with different numbers of columns")
+	}
+	return 0, nil
 }
 
 func countNulls(values []Value) (count int) {

@@ -27,9 +27,7 @@ func init() {
 	}
 	unaryFunctions := map[string]func(float64) float64{
 		"ceil ceiling": math.Ceil, "floor": math.Floor, "round": math.RoundToEven, "trunc": math.Trunc,
-		"cot":     func(x float64) float64 { return 1 / libmFunctions["tan"](x) },
-		"degrees": func(x float64) float64 { return x / radiansPerDegree },
-		"radians": func(x float64) float64 { return x * radiansPerDegree },
+		"cot": func(x float64) float64 { return 1 / libmFunctions["tan"](x) },
 	}
 	maps.Copy(unaryFunctions, libmFunctions)
 	for names, function := range unaryFunctions {
@@ -41,6 +39,12 @@ func init() {
 			return result, nil
 		}))
 	}
+	Define("degrees(float8) float8", adaptCheckedUnary(func(x float64) (Value, error) {
+		return checkFloat(types.Float8, x/radiansPerDegree, isInfinite(x), x == 0)
+	}))
+	Define("radians(float8) float8", adaptCheckedUnary(func(x float64) (Value, error) {
+		return checkFloat(types.Float8, x*radiansPerDegree, isInfinite(x), x == 0)
+	}))
 	Define("sign(float8) float8", adaptUnary(func(x float64) float64 { return float64(getFloatSign(x, 0)) }))
 	squareRoot := adaptCheckedUnary(func(x float64) (float64, error) { return math.Sqrt(x), checkSquareRoot(getFloatSign(x, 1)) })
 	Define("sqrt(float8) float8", squareRoot)
@@ -56,7 +60,6 @@ func init() {
 	defineBinary("atan2(float8, float8) float8", adaptBinary(computeAtan2))
 	Define("pi() float8", ReturnConstant(types.NewFloat(math.Pi)))
 	Define("random() float8 volatile", func(*Context, []Value) (Value, error) { return types.NewFloat(rand.Float64()), nil })
-	Define("width_bucket(float8, float8, float8, int4) int4", findBucket)
 }
 
 // ReturnConstant implements a function that always returns v.
@@ -137,14 +140,4 @@ func raiseFloat(base, exponent float64) (Value, error) {
 	}
 	hasInfinity := isInfinite(base) || isInfinite(exponent)
 	return checkFloat(types.Float8, computePower(base, exponent), hasInfinity, hasInfinity || base == 0)
-}
-
-func findBucket(_ *Context, arguments []Value) (Value, error) {
-	operand, low, high, count := arguments[0].Float(), arguments[1].Float(), arguments[2].Float(), arguments[3].Int()
-	if count <= 0 || low == high || math.IsNaN(operand+low+high) || isInfinite(high-low) {
-		return types.Null, pgerror.New(pgerrcode.InvalidArgumentForWidthBucketFunction,
-			"width_bucket needs a positive count, distinct finite bounds and an operand other than NaN")
-	}
-	bucket := math.Floor(float64(count) * ((operand - low) / (high - low)))
-	return checkInteger(types.Int4, int64(min(max(bucket, -1), float64(count)))+1, true)
 }

@@ -29,6 +29,10 @@ const (
 	Stable
 	// Volatile functions must run once for each evaluation.
 	Volatile
+	// FloatFormatted results depend on extra_float_digits, so a plan must not fold the call. As in
+	// PostgreSQL, indexes and generated columns accept them like Immutable ones. Only a resolved
+	// function or cast has this volatility.
+	FloatFormatted
 )
 
 // Function is one overload of a function or operator. In the result of ResolveFunction or

@@ -1,7 +1,6 @@
 package builtin
 
 import (
-	"strconv"
 	"strings"
 
 	"regionsql/internal/sql/types"
@@ -17,9 +16,10 @@ func init() {
 			elements, err := getJSONChildren(v, types.JSONArray)
 			return len(elements), err
 		}))
-		defineJSONSet(expand("T_object_keys(T) text"), types.JSONObject, func(rows []Value, member types.JSONNode) []Value {
-			return append(rows, types.NewString(member.Key))
-		})
+		defineMemberSet(expand("T_object_keys(T) text"),
+			func(rows []Value, member types.JSONNode) []Value {
+				return append(rows, types.NewString(member.Key))
+			})
 	}
 	contains := func(c *Context, outer, inner Value) (Value, error) {
 		container, part := outer.ShallowJSON(), inner.ShallowJSON()
@@ -51,32 +51,52 @@ func defineJSONAccessors(t, result types.Type, operatorSuffix, functionSuffix st
 		if t.Is(types.JSONB) && node.Type < types.JSONArray && step.Kind() == types.IntKind {
 			return nullUnless(step.Int() == 0 || step.Int() == -1, convertJSONNode(node, result)), nil // jsonb stores a scalar as an array of one element.
 		}
-		return nullUnless(isApplicable, followJSONPath(node, []Value{step}, result)), nil
+		return nullUnless(isApplicable, followJSONPath(node, []Value{step}, result)), document.CheckJSONEscapes()
 	}
 	defineOperator(expand("->"+operatorSuffix+"(T, text)"), getChild)
 	defineOperator(expand("->"+operatorSuffix+"(T, int4)"), getChild)
 	defineOperator(expand("#>"+operatorSuffix+"(T, text[])"), func(_ *Context, document, path Value) (Value, error) {
-		return followJSONPath(document.JSON(), getElements(path), result), nil
+		return extractJSONPath(document, getElements(path), result)
 	})
 	Define(expand("T_extract_path"+functionSuffix+"(T, text...)"), func(_ *Context, arguments []Value) (Value, error) {
-		return followJSONPath(arguments[0].JSON(), arguments[1:], result), nil
+		return extractJSONPath(arguments[0], arguments[1:], result)
 	})
-	defineJSONSet(expand("T_array_elements"+functionSuffix+"(T) table value"), types.JSONArray, func(rows []Value, element types.JSONNode) []Value {
-		return append(rows, convertJSONNode(element, result))
+	listElements := getJSONChildren
+	if result.Is(types.Text) {
+		listElements = decodeJSONChildren
+	}
+	elementsSignature := expand("T_array_elements" + functionSuffix + "(T) table value")
+	DefineSet(elementsSignature, func(_ *Context, arguments []Value) (rows []Value, _ error) {
+		elements, err := listElements(arguments[0], types.JSONArray)
+		for _, element := range elements {
+			rows = append(rows, convertJSONNode(element, result))
+		}
+		return rows, err
 	})
-	defineJSONSet(expand("T_each"+functionSuffix+"(T) table key text value"), types.JSONObject, func(rows []Value, member types.JSONNode) []Value {
-		return append(rows, types.NewString(member.Key), convertJSONNode(member, result))
-	})
+	defineMemberSet(expand("T_each"+functionSuffix+"(T) table key text value"),
+		func(rows []Value, member types.JSONNode) []Value {
+			return append(rows, types.NewString(member.Key), convertJSONNode(member, result))
+		})
 }
 
-func defineJSONSet(signature string, expected types.JSONType, appendRow func([]Value, types.JSONNode) []Value) {
+func defineMemberSet(signature string, appendRow func([]Value, types.JSONNode) []Value) {
 	DefineSet(signature, func(_ *Context, arguments []Value) (rows []Value, err error) {
-		children, err := getJSONChildren(arguments[0], expected)
+		children, err := decodeJSONChildren(arguments[0], types.JSONObject)
 		for _, child := range children {
 			rows = appendRow(rows, child)
 		}
 		return rows, err
 	})
+}
+
+// decodeJSONChildren is getJSONChildren for a function that reads keys or strings.
+func decodeJSONChildren(document Value, expected types.JSONType) ([]types.JSONNode, error) {
+	if rootType := document.ShallowJSON().Type; rootType == expected || rootType == types.JSONString {
+		if err := document.CheckJSONEscapes(); err != nil {
+			return nil, err
+		}
+	}
+	return getJSONChildren(document, expected)
 }
 
 func getJSONChildren(document Value, expected types.JSONType) ([]types.JSONNode, error) {
@@ -96,6 +116,14 @@ func convertJSONNode(node types.JSONNode, result types.Type) Value {
 		return nullUnless(node.Type == types.JSONString, types.NewString(node.Text))
 	}
 	return types.NewString(node.Source)
+}
+
+func extractJSONPath(document Value, path []Value, result types.Type) (Value, error) {
+	root := document.ShallowJSON()
+	if root.Type < types.JSONArray { // PostgreSQL keeps the white space before a scalar.
+		root.Source = strings.TrimRight(document.Text(), " \t\r\n")
+	}
+	return followJSONPath(root, path, result), document.CheckJSONEscapes()
 }
 
 // followJSONPath descends from a shallow node by keys and array indexes.
@@ -137,8 +165,8 @@ func parseJSONIndex(step Value) (int, bool) {
 	if step.Kind() == types.IntKind {
 		return int(step.Int()), true
 	}
-	index, err := strconv.Atoi(step.Text())
-	return index, err == nil
+	index, rest, hasDigits := types.CutInteger(step.Text())
+	return int(index), hasDigits && rest == "" && int64(int32(index)) == index
 }
 
 func hasJSONChild(node types.JSONNode, matches func(types.JSONNode) bool) bool {

@@ -3,6 +3,9 @@ package builtin
 import (
 	"slices"
 
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/types"
 )
 
@@ -17,11 +20,33 @@ func init() {
 		defineCollection(expand("T_agg(any) T stable nonstrict"), newJSONBuilder(t, "[", "]"))
 		defineCollection(expand("T_object_agg(any, any) T stable nonstrict"), newJSONBuilder(t, "{ ", " }"))
 		Define(expand("T_object(text[]) T"), func(c *Context, arguments []Value) (Value, error) {
+			if err := checkKeyValueArray(arguments[0]); err != nil {
+				return types.Null, err
+			}
 			return newJSONBuilder(t, "{", "}")(c, []types.Type{types.Text}, getElements(arguments[0]))
 		})
 	}
 	defineTyped("row_to_json(record) json stable", newJSONBuilder(types.JSON, "", ""))
 	defineTyped("array_to_json(anyarray) json stable", newJSONBuilder(types.JSON, "", ""))
+}
+
+// checkKeyValueArray accepts a list of alternating keys and values, or a list of pairs.
+func checkKeyValueArray(array Value) error {
+	elements, columnCount := getElements(array), getDimension(array, 2).Length
+	switch {
+	case getDimension(array, 3).Length > 0:
+		return pgerror.New(pgerrcode.ArraySubscriptError, "wrong number of array subscripts")
+	case columnCount != 0 && columnCount != 2:
+		return pgerror.New(pgerrcode.ArraySubscriptError, "array must have two columns")
+	case len(elements)%2 != 0:
+		return pgerror.New(pgerrcode.ArraySubscriptError, "array must have even number of elements")
+	}
+	for pair := range slices.Chunk(elements, 2) {
+		if pair[0].IsNull() {
+			return pgerror.New(pgerrcode.NullValueNotAllowedDataException, "null value not allowed for object key")
+		}
+	}
+	return nil
 }
 
 // newJSON enforces the limits on size and depth for a document that a function has built.

@@ -14,17 +14,21 @@ import (
 func init() {
 	defineOperator("||(jsonb, jsonb) jsonb", adaptCheckedBinary(concatenateJSON))
 	defineOperator("-(jsonb, text) jsonb", func(_ *Context, document, key Value) (Value, error) { return deleteJSONKeys(document, key) })
-	defineOperator("-(jsonb, text[]) jsonb", func(_ *Context, document, keys Value) (Value, error) {
-		return deleteJSONKeys(document, getElements(keys)...)
+	defineOperator("-(jsonb, text[]) jsonb", func(_ *Context, document, array Value) (Value, error) {
+		keys, err := getList(array)
+		if err != nil {
+			return types.Null, err
+		}
+		return deleteJSONKeys(document, keys...)
 	})
 	defineOperator("-(jsonb, int4) jsonb", func(_ *Context, document, index Value) (Value, error) {
 		if _, err := getJSONChildren(document, types.JSONArray); err != nil {
 			return types.Null, err
 		}
-		return editJSON(document, []Value{index}, deleteJSONTarget)
+		return editJSON(document, types.NewArray([]Value{index}), deleteJSONTarget)
 	})
 	defineOperator("#-(jsonb, text[]) jsonb", func(_ *Context, document, path Value) (Value, error) {
-		return editJSON(document, getElements(path), deleteJSONTarget)
+		return editExistingJSON(document, path, deleteJSONTarget)
 	})
 	for _, arguments := range []string{"(jsonb, text[], jsonb) jsonb", "(jsonb, text[], jsonb, bool) jsonb"} {
 		Define("jsonb_set"+arguments, setJSONPath)
@@ -32,6 +36,9 @@ func init() {
 	}
 	Define("jsonb_strip_nulls(jsonb) jsonb", adaptUnary(func(v Value) Value { return types.NewJSONB(stripJSONNulls(v.JSON())) }))
 	Define("json_strip_nulls(json) json", adaptCheckedUnary(func(v Value) ([]byte, error) {
+		if err := v.CheckJSONEscapes(); err != nil {
+			return nil, err
+		}
 		var compact bytes.Buffer
 		err := json.Compact(&compact, types.NewJSONB(stripJSONNulls(v.JSON())).Bytes())
 		return compact.Bytes(), err
@@ -109,7 +116,11 @@ func deleteJSONTarget(t jsonTarget) error {
 }
 
 // editJSON applies edit at path. The document is unchanged if a step before the last is missing.
-func editJSON(document Value, path []Value, edit func(jsonTarget) error) (Value, error) {
+func editJSON(document, pathArray Value, edit func(jsonTarget) error) (Value, error) {
+	path, err := getList(pathArray)
+	if err != nil {
+		return types.Null, err
+	}
 	root := document.JSON()
 	if root.Type < types.JSONArray {
 		return types.Null, newParameterError("cannot change a path in a scalar")
@@ -135,9 +146,22 @@ func editJSON(document Value, path []Value, edit func(jsonTarget) error) (Value,
 	return document, nil
 }
 
+// editExistingJSON is editJSON for an edit that adds nothing. It ignores the steps of a path into an empty document.
+func editExistingJSON(document, pathArray Value, edit func(jsonTarget) error) (Value, error) {
+	if document.Text() == "[]" || document.Text() == "{}" {
+		_, err := getList(pathArray)
+		return document, err
+	}
+	return editJSON(document, pathArray, edit)
+}
+
 func setJSONPath(_ *Context, arguments []Value) (Value, error) {
 	createIfMissing := getOptional(arguments, 3, types.True).Bool()
-	return editJSON(arguments[0], getElements(arguments[1]), func(target jsonTarget) (err error) {
+	editPath := editExistingJSON
+	if createIfMissing {
+		editPath = editJSON
+	}
+	return editPath(arguments[0], arguments[1], func(target jsonTarget) (err error) {
 		if target.exists() || createIfMissing {
 			err = deleteJSONTarget(target)
 			target.insert(arguments[2])
@@ -148,7 +172,7 @@ func setJSONPath(_ *Context, arguments []Value) (Value, error) {
 
 func insertJSONPath(_ *Context, arguments []Value) (Value, error) {
 	insertAfter := getOptional(arguments, 3, types.False).Bool()
-	return editJSON(arguments[0], getElements(arguments[1]), func(target jsonTarget) error {
+	return editJSON(arguments[0], arguments[1], func(target jsonTarget) error {
 		if target.parent.Type == types.JSONObject && target.exists() {
 			return newParameterError("cannot replace existing key")
 		}

@@ -9,11 +9,16 @@ import (
 
 func init() {
 	for _, t := range []types.Type{types.JSON, types.JSONB} {
-		defineRecordReader(t.Name()+"_to_record("+t.Name()+")", func(document Value) ([]types.JSONNode, error) {
-			return []types.JSONNode{document.JSON()}, nil
+		expand := func(signature string) string { return expandSignature(signature, t.Name())[0] }
+		defineRecordReader(expand("T_to_record(T) nonstrict"), func(document Value) ([]types.JSONNode, error) {
+			if document.IsNull() { // The function returns one record, not a set, so NULL is a row of NULLs.
+				return []types.JSONNode{{Type: types.JSONObject}}, nil
+			}
+			members, err := decodeJSONChildren(document, types.JSONObject)
+			return []types.JSONNode{{Type: types.JSONObject, Children: members}}, err
 		})
-		defineRecordReader(t.Name()+"_to_recordset("+t.Name()+")", func(document Value) ([]types.JSONNode, error) {
-			return getJSONChildren(document, types.JSONArray)
+		defineRecordReader(expand("T_to_recordset(T)"), func(document Value) ([]types.JSONNode, error) {
+			return decodeJSONChildren(document, types.JSONArray)
 		})
 	}
 }
@@ -58,18 +63,35 @@ func readJSONField(c *Context, node types.JSONNode, t types.Type) (_ Value, err 
 		return types.Null, nil
 	case node.Type == types.JSONString && !t.Is(types.JSON) && !t.Is(types.JSONB):
 		return types.ParseText(&c.Env, t, node.Text)
-	case node.Type != types.JSONArray || !t.IsArray():
+	case !t.IsArray():
 		return types.ParseText(&c.Env, t, node.Source)
 	}
-	elements := make([]Value, len(node.Children))
-	isNested := len(elements) > 0 && node.Children[0].Type == types.JSONArray
-	if !isNested {
-		t = t.Element()
+	return readJSONArray(c, node, t.Element())
+}
+
+// readJSONArray takes the dimensions from the first element of each level. A deeper array elsewhere is an element.
+func readJSONArray(c *Context, root types.JSONNode, elementType types.Type) (_ Value, err error) {
+	var dimensions []types.Dimension
+	level := []types.JSONNode{root}
+	for dimensions == nil || len(level) > 0 && level[0].Type == types.JSONArray {
+		length := len(level[0].Children)
+		var children []types.JSONNode
+		for _, node := range level {
+			if node.Type != types.JSONArray || len(node.Children) != length {
+				return types.Null, pgerror.New(pgerrcode.InvalidTextRepresentation,
+					"expected a JSON array whose sub-arrays have matching dimensions")
+			}
+			children = append(children, node.Children...)
+		}
+		dimensions = append(dimensions, types.Dimension{Length: int32(length), LowerBound: 1})
+		level = children
 	}
-	for i, child := range node.Children {
-		if elements[i], err = readJSONField(c, child, t); err != nil {
+	elements := make([]Value, len(level))
+	for i, node := range level {
+		elements[i], err = readJSONField(c, node, elementType)
+		if err != nil {
 			return types.Null, err
 		}
 	}
-	return BuildArray(elements, isNested)
+	return newCheckedArray(elements, dimensions...)
 }

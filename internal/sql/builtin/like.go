@@ -48,7 +48,7 @@ func matchLike(c *Context, text, pattern string) (bool, error) {
 		case pattern == "%":
 			return true, nil
 		case pattern == `\`:
-			return false, pgerror.New(pgerrcode.InvalidEscapeSequence, "LIKE pattern must not end with escape character")
+			return false, newTrailingEscapeError()
 		case strings.HasPrefix(pattern, "%"):
 			pattern = pattern[1:]
 			retryText, retryPattern, canRetry = text, pattern, true
@@ -63,7 +63,15 @@ func matchLike(c *Context, text, pattern string) (bool, error) {
 			return false, nil
 		}
 	}
-	return strings.TrimLeft(pattern, "%") == "", nil
+	pattern = strings.TrimLeft(pattern, "%")
+	if pattern == `\` && strings.TrimLeft(retryPattern, "%_") == `\` {
+		return false, newTrailingEscapeError()
+	}
+	return pattern == "", nil
+}
+
+func newTrailingEscapeError() error {
+	return pgerror.New(pgerrcode.InvalidEscapeSequence, "LIKE pattern must not end with escape character")
 }
 
 func skipCharacter(text string) string {

@@ -13,9 +13,6 @@ func init() {
 			})
 		}
 		defineSeries(expandSignature(arguments, "numeric")[0], types.NewNumeric(0, 0), types.NewNumeric(1, 0), func(_ *Context, current, step Value) (Value, error) {
-			if !current.IsFinite() || !step.IsFinite() {
-				return types.Null, newParameterError("start value and step size must be finite")
-			}
 			return types.AddNumerics(current, step)
 		})
 	}
@@ -28,6 +25,11 @@ func init() {
 func defineSeries(signature string, zero, defaultStep Value, advance BinaryFunc) {
 	Declare("generate_series"+signature, Function{Generate: func(c *Context, arguments []Value) (Generator, error) {
 		current, last, step := arguments[0], arguments[1], getOptional(arguments, 2, defaultStep)
+		for _, v := range arguments {
+			if v.Kind() == types.NumericKind && !v.IsFinite() {
+				return nil, newParameterError("start value, stop value and step size cannot be NaN or infinity")
+			}
+		}
 		direction := types.Compare(step, zero)
 		if direction == 0 {
 			return nil, newParameterError("step size cannot equal zero")

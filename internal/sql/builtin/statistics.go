@@ -2,9 +2,9 @@ package builtin
 
 import (
 	"cmp"
+	"errors"
 	"math"
 
-	"github.com/cockroachdb/apd/v3"
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
@@ -32,15 +32,20 @@ func init() {
 	defineMomentAggregate("covar_pop(float8, float8) float8", dispersion{0, false}.computeFloat)
 	defineMomentAggregate("covar_samp(float8, float8) float8", dispersion{1, false}.computeFloat)
 	defineMomentAggregate("corr(float8, float8) float8", func(m *floatMoments) Value {
-		return nullUnless(m.squaresX != 0 && m.squaresY != 0, types.NewFloat(m.products/math.Sqrt(m.squaresX*m.squaresY)))
+		correlation := m.products / math.Sqrt(m.x.squares*m.y.squares)
+		return nullUnless(m.x.squares != 0 && m.y.squares != 0, types.NewFloat(correlation))
 	})
-	// The dependent variable is the first argument, so its moments are those of X.
 	defineMomentAggregate("regr_slope(float8, float8) float8", func(m *floatMoments) Value {
-		return nullUnless(m.squaresY != 0, types.NewFloat(m.products/m.squaresY))
+		return nullUnless(m.x.squares != 0, types.NewFloat(m.products/m.x.squares))
 	})
 	defineMomentAggregate("regr_intercept(float8, float8) float8", func(m *floatMoments) Value {
-		return nullUnless(m.squaresY != 0, types.NewFloat((m.sumX-m.sumY*m.products/m.squaresY)/m.count))
+		return nullUnless(m.x.squares != 0, types.NewFloat((m.y.sum-m.x.sum*m.products/m.x.squares)/m.count))
 	})
+	for _, signature := range expandSignature("avg(T) float8", "float4 float8") {
+		defineMomentAggregate(signature, func(m *floatMoments) Value {
+			return nullUnless(m.count > 0, types.NewFloat(m.y.sum/m.count))
+		})
+	}
 	for signature, finish := range map[string]typedFunc{
 		"percentile_disc(float8, anyelement) anyelement": adaptPercentile(findDiscretePercentile),
 		"percentile_disc(float8[], anyelement) anyarray": adaptPercentile(findDiscretePercentile),
@@ -54,11 +59,37 @@ func init() {
 	}
 }
 
-// floatMoments holds centred sums, updated by the numerically stable Youngs-Cramer method.
+// floatMoments holds centred sums of the arguments (y) or (y, x), updated by the numerically stable
+// Youngs-Cramer method. The order of operations decides the last digit, so it is PostgreSQL's.
 type floatMoments struct {
-	finish                       func(*floatMoments) Value
-	count, sumX, sumY            float64
-	squaresX, squaresY, products float64
+	finish          func(*floatMoments) Value
+	count, products float64
+	y, x            variableMoments
+}
+
+type variableMoments struct{ sum, squares float64 }
+
+// addValue adds row number count. It returns count times the value's distance from the new mean, and
+// whether all values so far are finite.
+func (v *variableMoments) addValue(value, count float64) (deviation float64, isFinite bool) {
+	isFinite = !isInfinite(v.sum) && !isInfinite(value)
+	v.sum += value
+	return float64(value*count) - v.sum, isFinite // The conversion prevents a fused multiply-add.
+}
+
+func (v *variableMoments) checkSum(hasFiniteInputs bool) error {
+	_, err := checkFloat(types.Float8, v.sum, !hasFiniteInputs, true)
+	return err
+}
+
+// addMoment makes an infinite moment NaN if an infinite input explains it, and an error otherwise.
+func addMoment(moment *float64, term float64, hasFiniteInputs bool) error {
+	*moment += term
+	_, err := checkFloat(types.Float8, *moment, !hasFiniteInputs, true)
+	if isInfinite(*moment) {
+		*moment = math.NaN()
+	}
+	return err
 }
 
 func defineMomentAggregate(signature string, finish func(*floatMoments) Value) {
@@ -66,13 +97,19 @@ func defineMomentAggregate(signature string, finish func(*floatMoments) Value) {
 }
 
 func (m *floatMoments) Add(_ *Context, arguments []Value) error {
-	x, y := arguments[0].Float(), arguments[len(arguments)-1].Float()
-	m.count, m.sumX, m.sumY = m.count+1, m.sumX+x, m.sumY+y
-	deltaX, deltaY, divisor := x*m.count-m.sumX, y*m.count-m.sumY, max(1, m.count*(m.count-1))
-	m.squaresX += deltaX * deltaX / divisor
-	m.squaresY += deltaY * deltaY / divisor
-	m.products += deltaX * deltaY / divisor
-	return nil
+	m.count++
+	divisor := max(1, m.count*(m.count-1))
+	deviationY, isFiniteY := m.y.addValue(arguments[0].Float(), m.count)
+	if len(arguments) == 1 {
+		err := addMoment(&m.products, deviationY*deviationY/divisor, isFiniteY)
+		return errors.Join(err, m.y.checkSum(isFiniteY))
+	}
+	deviationX, isFiniteX := m.x.addValue(arguments[1].Float(), m.count)
+	factor := 1 / divisor
+	return errors.Join(m.y.checkSum(isFiniteY), m.x.checkSum(isFiniteX),
+		addMoment(&m.y.squares, deviationY*deviationY*factor, isFiniteY),
+		addMoment(&m.x.squares, deviationX*deviationX*factor, isFiniteX),
+		addMoment(&m.products, deviationX*deviationY*factor, isFiniteX && isFiniteY))
 }
 
 func (m *floatMoments) Result(*Context) (Value, error) { return m.finish(m), nil }
@@ -116,11 +153,7 @@ func (m *exactMoments) Result(*Context) (Value, error) {
 	case !m.isDeviation || !variance.IsFinite():
 		return variance, nil
 	}
-	weight, _ := variance.GetLeadingGroup()
-	deviation, err := computeInexact(float64(2*weight+1), variance.Scale()+guardDigits, func(e *apd.ErrDecimal, result *apd.Decimal) {
-		e.Sqrt(result, variance.Decimal())
-	})
-	return types.RoundNumeric(deviation, variance.Scale(), types.RoundHalfAway), err
+	return types.ComputeSquareRoot(variance, variance.Scale()), nil
 }
 
 // adaptPercentile validates the fraction, or array of fractions, of an aggregate whose rows are (fraction, value).

@@ -41,7 +41,10 @@ func init() {
 	}
 	defineSubstringFunctions("text", types.GetCharacterOffset, utf8.RuneCountInString)
 	defineBinary("left(text, int4) text", adaptBinary(func(text string, count int) string { return text[:findSplitOffset(text, count, count < 0)] }))
-	defineBinary("right(text, int4) text", adaptBinary(func(text string, count int) string { return text[findSplitOffset(text, -count, count >= 0):] }))
+	defineBinary("right(text, int4) text", adaptBinary(func(text string, count int) string {
+		position := int(-int32(count)) // The smallest count wraps around, as in PostgreSQL, and keeps the whole text.
+		return text[findSplitOffset(text, position, count >= 0):]
+	}))
 	defineBinary("starts_with(text, text) bool", adaptBinary(strings.HasPrefix))
 	defineOperator("^@(text, text) bool", adaptBinary(strings.HasPrefix))
 	defineBinary("repeat(text, int4) text", adaptCheckedBinary(repeatString))
@@ -100,17 +103,24 @@ func defineSubstringFunctions(typeName string, getOffset func(text string, count
 			return types.Null, lengthError()
 		}
 		count := int(getOptional(arguments, 3, newInt(getLength(replacement))).Int())
+		if _, err := checkInteger(types.Int4, int64(kept+1+count), true); err != nil {
+			return types.Null, err
+		}
 		result := text[:getOffset(text, kept)] + replacement + text[getOffset(text, kept+count):]
 		return types.NewString(result), types.CheckValueSize(len(result))
 	}
 	Define(expand("overlay(T, T, int4) T"), overlay)
 	Define(expand("overlay(T, T, int4, int4) T"), overlay)
-	defineBinary(expand("position strpos(T, T) int4"), adaptBinary(func(text, substring string) int {
+	findPosition := adaptBinary(func(text, substring string) int {
 		if offset := strings.Index(text, substring); offset >= 0 {
 			return getLength(text[:offset]) + 1
 		}
 		return 0
-	}))
+	})
+	defineBinary(expand("position(T, T) int4"), findPosition)
+	if typeName == "text" {
+		defineBinary("strpos(text, text) int4", findPosition)
+	}
 }
 
 // findSplitOffset returns the byte offset of a character position, relative to the end if fromEnd.

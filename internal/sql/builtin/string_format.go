@@ -2,7 +2,6 @@ package builtin
 
 import (
 	"regexp"
-	"strconv"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -51,48 +50,90 @@ func joinValues(c *Context, valueTypes []types.Type, values []Value, separator s
 }
 
 // formatSpecifier matches what follows "%": position, flags, width or width argument, and type.
-var formatSpecifier = regexp.MustCompile(`^(?:(\d+)\$)?(-*)(?:(\d+)|(\*)(?:(\d+)\$)?)?([sIL])`)
+var formatSpecifier = regexp.MustCompile(`^(?:(0*[1-9]\d*)\$)?(?:(-*)(?:(\d+)|(\*)(?:(0*[1-9]\d*)\$)?)?)([sIL])`)
+
+// formatter holds the arguments of one call of format.
+type formatter struct {
+	context       *Context
+	argumentTypes []types.Type
+	arguments     []Value
+	// index is that of the argument used last.
+	index int
+}
 
 func formatString(c *Context, argumentTypes []types.Type, arguments []Value) (Value, error) {
+	f := formatter{context: c, argumentTypes: argumentTypes, arguments: arguments}
 	var buffer []byte
-	index := 0
-	selectArgument := func(position string) bool {
-		if index++; position != "" {
-			index, _ = strconv.Atoi(position) // Saturates.
-		}
-		return index >= 1 && index < len(arguments)
-	}
 	for rest := arguments[0].Text(); ; {
 		literal, specifier, found := strings.Cut(rest, "%")
-		if buffer = append(buffer, literal...); !found || len(buffer) > types.MaxValueBytes {
+		buffer = append(buffer, literal...)
+		if !found || len(buffer) > types.MaxValueBytes {
 			return nullUnless(!arguments[0].IsNull(), types.NewBytes(buffer)), types.CheckValueSize(len(buffer))
 		}
-		if rest, found = strings.CutPrefix(specifier, "%"); found {
-			buffer = append(buffer, '%')
+		if strings.HasPrefix(specifier, "%") {
+			buffer, rest = append(buffer, '%'), specifier[1:]
 			continue
 		}
 		match := formatSpecifier.FindStringSubmatch(specifier)
 		if match == nil {
 			return types.Null, newParameterError(`unrecognized format() type specifier "%.1s"`, specifier)
 		}
-		width, _ := strconv.ParseInt(match[3], 10, 32) // 0 if absent.
-		if match[4] != "" && selectArgument(match[5]) {
-			if width = arguments[index].Int(); !argumentTypes[index].IsInteger() && !arguments[index].IsNull() {
-				return types.Null, newParameterError("width argument of format() must be an integer")
-			}
-		}
-		if !selectArgument(match[1]) {
-			return types.Null, newParameterError("too few arguments for format()")
-		}
-		text, err := formatArgument(c, match[6], argumentTypes[index], arguments[index])
-		if err == nil {
-			text, err = padString(text, int(min(max(width, -width, 0), 2*types.MaxValueBytes)), " ", match[2] == "" && width > 0)
-		}
+		text, err := f.formatSpecifier(match)
 		if err != nil {
 			return types.Null, err
 		}
 		buffer, rest = append(buffer, text...), specifier[len(match[0]):]
 	}
+}
+
+// selectArgument returns the argument at position, or the next one if position is empty.
+func (f *formatter) selectArgument(position string) (types.Type, Value, error) {
+	f.index++
+	if position != "" {
+		index, err := types.ParseText(nil, types.Int4, position)
+		if err != nil {
+			return types.Type{}, types.Null, err
+		}
+		f.index = int(index.Int())
+	}
+	if f.index >= len(f.arguments) {
+		return types.Type{}, types.Null, newParameterError("too few arguments for format()")
+	}
+	return f.argumentTypes[f.index], f.arguments[f.index], nil
+}
+
+func (f *formatter) formatSpecifier(match []string) (string, error) {
+	position, flags, conversion := match[1], match[2], match[6]
+	widthText, star, widthPosition := match[3], match[4], match[5]
+	if star != "" {
+		t, v, err := f.selectArgument(widthPosition)
+		if err != nil {
+			return "", err
+		}
+		widthText = "0"
+		if !v.IsNull() {
+			widthText = types.FormatText(&f.context.Env, t, v)
+		}
+	} else if widthText == "" {
+		widthText = "0"
+	}
+	width, err := types.ParseText(nil, types.Int4, widthText)
+	if err != nil {
+		return "", err
+	}
+	t, v, err := f.selectArgument(position)
+	if err != nil {
+		return "", err
+	}
+	text, err := formatArgument(f.context, conversion, t, v)
+	if err != nil {
+		return "", err
+	}
+	length, err := checkInteger(types.Int4, max(width.Int(), -width.Int()), true)
+	if err != nil {
+		return "", err
+	}
+	return padString(text, int(length.Int()), " ", flags == "" && width.Int() > 0)
 }
 
 func formatArgument(c *Context, conversion string, t types.Type, v Value) (string, error) {

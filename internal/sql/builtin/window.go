@@ -64,6 +64,8 @@ func getNthValue(row *WindowRow) (Value, error) {
 func findTile(row *WindowRow) (Value, error) {
 	tileCount := row.GetArgument(0, 0)
 	switch {
+	case tileCount.IsNull() && !row.GetArgument(row.Index, 0).IsNull():
+		return types.Null, pgerror.Unsupported("an argument of ntile that is NULL in only some rows of a partition")
 	case tileCount.IsNull():
 		return types.Null, nil
 	case tileCount.Int() <= 0:

@@ -75,7 +75,10 @@ func compileValue(scope *plan.Scope, text string, column *schema.Column) exec.Ex
 
 // isImmutable reports whether expression depends on the row only.
 func isImmutable(expression exec.Expr) bool {
-	return !exec.Contains(expression, func(e exec.Expr) bool { return exec.GetOwnVolatility(e) != builtin.Immutable && !isFixedLiteral(e) })
+	return !exec.Contains(expression, func(e exec.Expr) bool {
+		volatility := exec.GetOwnVolatility(e)
+		return volatility != builtin.Immutable && volatility != builtin.FloatFormatted && !isFixedLiteral(e)
+	})
 }
 
 // isFixedLiteral reports whether expression is a literal, such as a date, that has the same value

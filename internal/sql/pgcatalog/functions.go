@@ -157,6 +157,9 @@ func defineHelperFunctions() {
 	})
 	builtin.DefineSet("pg_options_to_table(text[]) table option_name text option_value text", func(_ *builtin.Context, arguments []types.Value) (rows []types.Value, _ error) {
 		for _, option := range arguments[0].Array().Elements {
+			if option.IsNull() {
+				return nil, pgerror.New(pgerrcode.NullValueNotAllowedDataException, "an option must not be null")
+			}
 			name, value, hasValue := strings.Cut(option.Text(), "=")
 			rows = append(rows, toValue(name), chooseValue(hasValue, toValue(value), types.Null))
 		}

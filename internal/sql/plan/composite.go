@@ -180,7 +180,13 @@ func (s *Scope) bindJSONSubscripts(document exec.Expr, subscripts []*pg_query.A_
 		if subscript.IsSlice {
 			s.raiseAt(noLocation, pgerrcode.DatatypeMismatch, "jsonb subscript does not support slices")
 		}
-		return s.coerce(s.bindExpression(subscript.Uidx), types.Text, builtin.Assignment)
+		step := s.bindExpression(subscript.Uidx)
+		_, isIndex := builtin.FindCast(step.Type(), types.Int4, builtin.Implicit)
+		_, isKey := builtin.FindCast(step.Type(), types.Text, builtin.Implicit)
+		if !isIndex && !isKey {
+			s.raiseAt(noLocation, pgerrcode.DatatypeMismatch, "subscript type %s is not supported", step.Type())
+		}
+		return s.coerce(step, types.Text, builtin.Assignment)
 	})
 	return s.applyOperator("#>", document, s.newArray(types.Text, path), noLocation)
 }

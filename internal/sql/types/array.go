@@ -118,12 +118,16 @@ func appendArrayText(buffer []byte, env *Env, t Type, array *Array) []byte {
 
 func parseVector(element Type, text string) (Value, error) {
 	var elements []Value
-	for field := range strings.FieldsSeq(text) {
-		v, err := parseBaseText(nil, element, field)
+	for text = skipSpace(text); text != ""; text = skipSpace(text) {
+		_, rest, _ := CutInteger(text)
+		v, err := parseBaseText(nil, element, text[:len(text)-len(rest)])
 		if err != nil {
 			return Null, err
 		}
-		elements = append(elements, v)
+		if element.Is(Int2) && rest != "" && rest[0] != ' ' { // Only int2vector requires a separator.
+			return Null, newSyntaxError(element, text)
+		}
+		elements, text = append(elements, v), rest
 	}
 	return NewArrayFrom(0, elements), CheckArrayLength(len(elements))
 }

@@ -17,7 +17,8 @@ func BenchmarkLineTotal(b *testing.B) {
 		}
 	})
 	b.Run("apd", func(b *testing.B) {
-		total, price, quantity, calculator := total.Decimal(), price.Decimal(), quantity.Decimal(), apd.MakeErrDecimal(&apd.BaseContext)
+		total, price, quantity := apd.New(123456, -2), apd.New(1990, -2), apd.New(3, 0)
+		calculator := apd.MakeErrDecimal(&apd.BaseContext)
 		var results [2]*apd.Decimal // An executor keeps each result, so they are allocated on the heap.
 		for b.Loop() {
 			results[0] = calculator.Mul(new(apd.Decimal), price, quantity)

@@ -21,16 +21,28 @@ const (
 // jsonParser exists beside encoding/json because json functions return the exact source text of a
 // node, and keep duplicate keys and their order.
 type jsonParser struct {
-	rest                   string
-	isJSONB                bool
+	rest    string
+	isJSONB bool
+	// decodesStrings rejects the escapes that text cannot hold, which the input of json accepts.
+	decodesStrings         bool
 	numberBytes, nodeCount int
 }
 
 // ParseJSON parses a json document, keeping its order, duplicate keys and number spellings.
 func ParseJSON(text string) (JSONNode, error) { return (&jsonParser{rest: text}).parseDocument() }
 
+// CheckJSONEscapes returns an error if a json value holds \u0000 or half of a surrogate pair. A function
+// that reads the keys or strings of a json value calls it first.
+func (v Value) CheckJSONEscapes() error {
+	if v.kind == JSONBKind || !strings.Contains(v.Text(), `\u`) {
+		return nil
+	}
+	_, err := (&jsonParser{rest: v.Text(), decodesStrings: true}).parseDocument()
+	return err
+}
+
 func parseJSONB(text string) (Value, error) {
-	node, err := (&jsonParser{rest: text, isJSONB: true}).parseDocument()
+	node, err := (&jsonParser{rest: text, isJSONB: true, decodesStrings: true}).parseDocument()
 	if err != nil {
 		return Null, err
 	}
@@ -197,15 +209,13 @@ func (p *jsonParser) parseEscape() (rune, error) {
 	if ok && utf16.IsSurrogate(character) {
 		low, _ := p.parseCodeUnit()
 		character = utf16.DecodeRune(character, low)
-		ok = character != utf8.RuneError || !p.isJSONB
+		ok = character != utf8.RuneError || !p.decodesStrings
 	}
 	switch {
 	case !ok:
 		return 0, p.newError()
-	case character == 0 && p.isJSONB:
+	case character == 0 && p.decodesStrings:
 		return 0, withDetail(pgerror.New(pgerrcode.UntranslatableCharacter, "unsupported Unicode escape sequence"), `\u0000 cannot be converted to text.`)
-	case character == 0:
-		return utf8.RuneError, nil // Text cannot hold NUL.
 	}
 	return character, nil
 }

@@ -54,10 +54,18 @@ func newBigNumeric(coefficient *big.Int, scale int) Value {
 }
 
 func newCheckedNumeric(coefficient *big.Int, scale int) (Value, error) {
-	if scale > MaxNumericScale || int(float64(coefficient.BitLen())*math.Log10(2))-scale > MaxNumericDigits {
+	return CheckNumericRange(newBigNumeric(coefficient, scale))
+}
+
+// CheckNumericRange returns v, or 22003 if it exceeds MaxNumericScale or MaxNumericDigits.
+func CheckNumericRange(v Value) (Value, error) {
+	const minBitsPerDigit = 3
+	maxDigitCount := MaxNumericDigits + v.Scale()
+	isNearLimit := v.pointer != nil && v.getCoefficient().BitLen() > minBitsPerDigit*maxDigitCount
+	if v.Scale() > MaxNumericScale || isNearLimit && v.getCoefficient().CmpAbs(getPowerOfTen(maxDigitCount)) >= 0 {
 		return Null, NewNumericOverflowError()
 	}
-	return newBigNumeric(coefficient, scale), nil
+	return v, nil
 }
 
 // NewNumericOverflowError reports a numeric beyond MaxNumericDigits or MaxNumericScale.

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/cockroachdb/apd/v3"
 )
 
 // appendDigits appends the decimal digits of the coefficient's magnitude.
@@ -66,6 +64,16 @@ func cutSign(text string) (isNegative bool, rest string) {
 	return false, strings.TrimPrefix(text, "+")
 }
 
+// CutInteger reads white space, a sign and digits from the start of text, as C's strtol does. A number
+// beyond int64 saturates.
+func CutInteger(text string) (number int64, rest string, hasDigits bool) {
+	text = skipSpace(text)
+	_, unsigned := cutSign(text)
+	digits, rest := cutDigits(unsigned)
+	number, _ = strconv.ParseInt(text[:len(text)-len(rest)], 10, 64) // 0 without digits.
+	return number, rest, digits != ""
+}
+
 // ParseNumeric parses the text format of numeric.
 func ParseNumeric(text string) (Value, error) {
 	isNegative, rest := cutSign(trimSpace(text))
@@ -82,8 +90,12 @@ func ParseNumeric(text string) (Value, error) {
 	}
 	scale := len(fraction)
 	if rest != "" {
-		exponent, err := strconv.ParseInt(rest[1:], 10, 48)
-		if rest[0]|0x20 != 'e' || err != nil {
+		exponent, tail, hasDigits := CutInteger(rest[1:])
+		hasExponent := rest[0]|0x20 == 'e' && hasDigits
+		if hasExponent && getMagnitude(exponent) >= math.MaxInt32/2 {
+			return Null, NewNumericOverflowError()
+		}
+		if !hasExponent || tail != "" {
 			return Null, newSyntaxError(Numeric, text)
 		}
 		scale -= int(exponent)
@@ -131,20 +143,6 @@ func FloatToNumeric(value float64, significantDigits int) Value {
 	}
 	v, _ := ParseNumeric(strconv.FormatFloat(value, 'g', significantDigits, 64)) // Every finite float is in range.
 	return v
-}
-
-// Decimal converts a finite numeric for the transcendental functions of apd.
-func (v Value) Decimal() *apd.Decimal {
-	return apd.NewWithBigInt(new(apd.BigInt).SetMathBigInt(v.getCoefficient()), int32(-v.Scale()))
-}
-
-// DecimalToNumeric is the inverse of Value.Decimal.
-func DecimalToNumeric(decimal *apd.Decimal) Value {
-	coefficient := decimal.Coeff.MathBigInt()
-	if decimal.Negative {
-		coefficient.Neg(coefficient)
-	}
-	return newBigNumeric(coefficient, int(-decimal.Exponent))
 }
 
 // The binary format is four 16-bit fields (group count, weight of the first group, sign, scale)

@@ -96,6 +96,10 @@ func parseBaseText(env *Env, t Type, text string) (Value, error) {
 		return NewString(text), err
 	case JSONBOID:
 		return parseJSONB(text)
+	case XIDOID:
+		if !isPlainDecimal(text) { // PostgreSQL reads octal and hexadecimal too, and takes any other text for 0.
+			return Null, pgerror.Unsupported(`the input "%s" for type xid`, text)
+		}
 	case VoidOID:
 		return VoidValue, nil
 	case Int2VectorOID, OidVectorOID:
@@ -123,6 +127,12 @@ func ParseBool(text string) (value, ok bool) {
 		return false, true
 	}
 	return false, false
+}
+
+// isPlainDecimal reports whether text is the text format of a uint32.
+func isPlainDecimal(text string) bool {
+	number, err := strconv.ParseUint(text, 10, 32)
+	return err == nil && strconv.FormatUint(number, 10) == text
 }
 
 func newInputRangeError(t Type, text string) error {
@@ -210,16 +220,24 @@ func parseBytea(text string) (Value, error) {
 	return DecodeEscapedBytes(text)
 }
 
-// DecodeHex converts pairs of hexadecimal digits, with optional whitespace, to a bytea.
-func DecodeHex(digits string) (Value, error) {
-	data, err := hex.DecodeString(strings.Join(strings.Fields(digits), ""))
-	if invalid, ok := errors.AsType[hex.InvalidByteError](err); ok {
-		return Null, pgerror.New(pgerrcode.InvalidParameterValue, `invalid hexadecimal digit: "%c"`, byte(invalid))
-	}
-	if err != nil {
-		return Null, pgerror.New(pgerrcode.InvalidParameterValue, "invalid hexadecimal data: odd number of digits")
+// DecodeHex converts pairs of hexadecimal digits, with optional whitespace between the pairs, to a bytea.
+func DecodeHex(text string) (_ Value, err error) {
+	data := make([]byte, 0, len(text)/2)
+	for digits := range strings.FieldsFuncSeq(text, IsEncodingSpace) {
+		data, err = hex.AppendDecode(data, NewString(digits).Bytes())
+		if invalid, ok := errors.AsType[hex.InvalidByteError](err); ok {
+			return Null, pgerror.New(pgerrcode.InvalidParameterValue, `invalid hexadecimal digit: "%c"`, byte(invalid))
+		}
+		if err != nil {
+			return Null, pgerror.New(pgerrcode.InvalidParameterValue, "invalid hexadecimal data: odd number of digits")
+		}
 	}
 	return NewBytes(data), nil
+}
+
+// IsEncodingSpace reports whether hexadecimal and base64 input skip character.
+func IsEncodingSpace(character rune) bool {
+	return character == ' ' || character == '\n' || character == '\t' || character == '\r'
 }
 
 // DecodeEscapedBytes converts bytea's escape format.

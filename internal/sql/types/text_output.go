@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
+	"math/big"
 	"strconv"
 	"strings"
 )
@@ -87,14 +88,41 @@ func appendFloatText(buffer []byte, env *Env, t Type, value float64) []byte {
 	if env != nil && env.FloatDigitsDropped > 0 {
 		return strconv.AppendFloat(buffer, value, 'g', max(1, t.FloatDigits()+1-env.FloatDigitsDropped), 64)
 	}
-	format, bitSize, smallestFixed := byte('f'), 64, 1e-4
+	format, bitSize, smallestFixed, largestExactInteger := byte('f'), 64, 1e-4, 0x1p53
 	if t.OID == Float4OID {
-		bitSize, smallestFixed = 32, float64(float32(1e-4))
+		bitSize, smallestFixed, largestExactInteger = 32, float64(float32(1e-4)), 0x1p24
 	}
 	if magnitude := math.Abs(value); value != 0 && (magnitude < smallestFixed || magnitude >= math.Pow10(t.FloatDigits())) {
 		format = 'e'
 	}
+	if math.Abs(value) > largestExactInteger {
+		return append(buffer, formatLargeFloat(value, bitSize)...)
+	}
 	return strconv.AppendFloat(buffer, value, format, -1, bitSize)
+}
+
+// formatLargeFloat returns the shortest text that is nearer to value than to any other float. Package
+// strconv also accepts a text exactly halfway between two floats, which only a large float can have.
+func formatLargeFloat(value float64, bitSize int) string {
+	text := strconv.FormatFloat(value, 'e', -1, bitSize)
+	mantissa, _, _ := strings.Cut(text, "e")
+	_, fraction, _ := strings.Cut(mantissa, ".")
+	for precision := len(fraction); !identifiesFloat(text, value, bitSize); precision++ {
+		text = strconv.FormatFloat(value, 'e', precision, bitSize)
+	}
+	return text
+}
+
+// identifiesFloat reports whether the numbers on both sides of text, an integer, round to value.
+func identifiesFloat(text string, value float64, bitSize int) bool {
+	number, _ := new(big.Rat).SetString(text)
+	for _, offset := range []*big.Rat{big.NewRat(-1, 2), big.NewRat(1, 2)} {
+		neighbor := offset.Add(offset, number).FloatString(1)
+		if rounded, _ := strconv.ParseFloat(neighbor, bitSize); rounded != value {
+			return false
+		}
+	}
+	return true
 }
 
 var recordFieldEscaper = strings.NewReplacer(`"`, `""`, `\`, `\\`)

@@ -93,6 +93,8 @@ func (t Type) Element() Type {
 func ArrayOf(element Type) (Type, error) {
 	if array := element.Info().Array; array != 0 {
 		element.OID = array
+	} else if element.Is(Int2Vector) || element.Is(OidVector) {
+		return Type{}, pgerror.Unsupported("an array of %s", element)
 	} else if !element.IsArray() {
 		return Type{}, pgerror.New(pgerrcode.UndefinedObject, "could not find array type for data type %s", element)
 	}
