@@ -97,7 +97,8 @@ func defineSums() {
 
 // addExactly adds integers or numerics. A sum of integers stays an integer until it overflows.
 func addExactly(_ *Context, sum, v Value) (Value, error) {
-	if total, fits := types.AddInt64(sum.Int(), v.Int()); fits && sum.Kind() == types.IntKind {
+	areIntegers := sum.Kind() == types.IntKind && v.Kind() == types.IntKind
+	if total, fits := types.AddInt64(sum.Int(), v.Int()); fits && areIntegers {
 		return types.NewInt(total), nil
 	}
 	return types.AddNumerics(convertToNumeric(types.Int8, sum), convertToNumeric(types.Int8, v))

@@ -54,16 +54,15 @@ func defineArrayShapeFunctions() {
 		"array_upper":  types.Dimension.UpperBound,
 	} {
 		defineBinary(name+"(anyarray, int4) int4", adaptBinary(func(array Value, axis int) Value {
-			dimension := getDimension(array, axis)
-			return nullUnless(dimension.Length > 0, newInt(measure(dimension)))
+			return nullUnless(axis >= 1 && axis <= countDimensions(array), newInt(measure(getDimension(array, axis))))
 		}))
 	}
 	Define("cardinality(anyarray) int4", adaptUnary(func(array Value) int { return len(getElements(array)) }))
 	Define("array_ndims(anyarray) int4", adaptUnary(func(array Value) Value {
-		return nullUnless(len(getElements(array)) > 0, newInt(len(array.Array().Dimensions)))
+		return nullUnless(countDimensions(array) > 0, newInt(countDimensions(array)))
 	}))
 	Define("array_dims(anyarray) text", adaptUnary(func(array Value) Value {
-		return nullUnless(len(getElements(array)) > 0, types.NewBytes(array.Array().AppendBounds(nil)))
+		return nullUnless(countDimensions(array) > 0, types.NewBytes(array.Array().AppendBounds(nil)))
 	}))
 	defineBinary("array_fill(anynonarray, int4[]) anyarray nonstrict", adaptCheckedBinary(fillArray))
 	DefineSet("generate_subscripts(anyarray, int4) int4", listSubscripts)
@@ -120,9 +119,16 @@ func getElements(array Value) []Value {
 	return array.Array().Elements
 }
 
+func countDimensions(array Value) int {
+	if array.IsNull() {
+		return 0
+	}
+	return len(array.Array().Dimensions)
+}
+
 // getDimension returns the 1-based axis of array, or an empty dimension if there is none.
 func getDimension(array Value, axis int) types.Dimension {
-	if array.IsNull() || axis < 1 || axis > len(array.Array().Dimensions) {
+	if axis < 1 || axis > countDimensions(array) {
 		return types.Dimension{LowerBound: 1}
 	}
 	return array.Array().Dimensions[axis-1]
@@ -158,9 +164,9 @@ func insertElement(array Value, index int, element Value) (Value, error) {
 
 func concatenateArrays(left, right Value) (Value, error) {
 	switch {
-	case len(getElements(right)) == 0 && !left.IsNull():
+	case countDimensions(right) == 0 && !left.IsNull():
 		return left, nil
-	case len(getElements(left)) == 0:
+	case countDimensions(left) == 0:
 		return right, nil
 	}
 	outer, inner := left.Array().Dimensions, right.Array().Dimensions
@@ -191,18 +197,22 @@ func countContained(outer, inner Value) (count int) {
 }
 
 func findPositions(_ *Context, arguments []Value) (Value, error) {
-	lowerBound := int64(getDimension(arguments[0], 1).LowerBound)
+	if err := requireOneDimension(arguments[0]); err != nil {
+		return types.Null, err
+	}
+	elements, lowerBound := getElements(arguments[0]), int64(getDimension(arguments[0], 1).LowerBound)
 	start := getOptional(arguments, 2, types.NewInt(lowerBound))
-	if start.IsNull() && !arguments[0].IsNull() {
+	canMatch := countDimensions(arguments[0]) > 0 && (!arguments[1].IsNull() || countNulls(elements) > 0)
+	if start.IsNull() && canMatch {
 		return types.Null, pgerror.New(pgerrcode.NullValueNotAllowedDataException, "initial position must not be null")
 	}
 	var positions []Value
-	for i, element := range getElements(arguments[0]) {
+	for i, element := range elements {
 		if position := lowerBound + int64(i); position >= start.Int() && types.Equal(element, arguments[1]) {
 			positions = append(positions, types.NewInt(position))
 		}
 	}
-	return nullUnless(!arguments[0].IsNull(), types.NewArray(positions)), requireOneDimension(arguments[0])
+	return nullUnless(!arguments[0].IsNull(), types.NewArray(positions)), nil
 }
 
 func findFirstPosition(c *Context, arguments []Value) (Value, error) {

@@ -166,7 +166,18 @@ func findCastFromString(from, to types.Type) (Cast, CastContext) {
 	return cast, Explicit
 }
 
+// convertCharToPadded refuses the zero byte and bytes beyond ASCII, from which PostgreSQL makes invalid text.
+func convertCharToPadded(_ *Context, v Value) (Value, error) {
+	if v.Text() == "" || types.ValidateText(v.Text()) != nil {
+		return types.Null, pgerror.Unsupported(`a cast of an empty or non-ASCII "char" to character`)
+	}
+	return types.NewPaddedString(v.Text()), nil
+}
+
 func findCastToString(from, to types.Type) (Cast, CastContext) {
+	if from.Is(types.Char) && to.Is(types.BPChar) {
+		return Cast{Eval: convertCharToPadded}, Assignment
+	}
 	cast := newTextualCast(to, func(c *Context, v Value) string {
 		if from.Is(types.Bool) && !to.Is(types.Name) {
 			return formatBool(v)

@@ -26,7 +26,7 @@ func init() {
 		for _, family := range comparableFamilies {
 			for left := range strings.FieldsSeq(family) {
 				for _, signature := range expandSignature(name+"("+left+", T) bool", family) {
-					declareIn(operators, signature, Function{Binary: compare, IsComparison: true, Specialize: requireOrdering})
+					declareIn(operators, signature, Function{Binary: compare, IsComparison: true, Specialize: specializeComparison})
 				}
 			}
 		}
@@ -44,6 +44,11 @@ func init() {
 	Define("num_nonnulls(any...) int4 nonstrict", func(_ *Context, arguments []Value) (Value, error) {
 		return newInt(len(arguments) - countNulls(arguments)), nil
 	})
+}
+
+func specializeComparison(f *Function) error {
+	f.IsComparison = f.Name == "=" || f.Name == "<>" || f.Arguments[0].HasOrderedKeys()
+	return requireOrdering(f)
 }
 
 // requireOrdering specializes a function that compares its first argument, or the elements of that.

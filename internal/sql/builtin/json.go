@@ -119,6 +119,9 @@ func convertJSONNode(node types.JSONNode, result types.Type) Value {
 }
 
 func extractJSONPath(document Value, path []Value, result types.Type) (Value, error) {
+	if countNulls(path) > 0 {
+		return types.Null, nil
+	}
 	root := document.ShallowJSON()
 	if root.Type < types.JSONArray { // PostgreSQL keeps the white space before a scalar.
 		root.Source = strings.TrimRight(document.Text(), " \t\r\n")
@@ -128,24 +131,32 @@ func extractJSONPath(document Value, path []Value, result types.Type) (Value, er
 
 // followJSONPath descends from a shallow node by keys and array indexes.
 func followJSONPath(node types.JSONNode, path []Value, result types.Type) Value {
-	for _, step := range path {
-		if node = scanJSONChild(node, step); node.Source == "" || step.IsNull() {
-			return types.Null
-		}
-	}
-	return convertJSONNode(node, result)
+	found := findJSONDescendant(node, path)
+	return nullUnless(found.Source != "", convertJSONNode(found, result))
 }
 
-// scanJSONChild returns the child of a shallow node that step addresses, or the zero node.
-func scanJSONChild(node types.JSONNode, step Value) (found types.JSONNode) {
-	if node.Type != types.JSONArray {
-		for member := range node.ScanChildren {
-			if member.Key == step.Text() {
-				found = member // The last duplicate wins.
-			}
-		}
-		return found
+// findJSONDescendant returns the zero node if path leads nowhere. Among duplicate keys, the last one
+// under which the rest of path exists wins.
+func findJSONDescendant(node types.JSONNode, path []Value) (found types.JSONNode) {
+	switch {
+	case len(path) == 0:
+		return node
+	case node.Type == types.JSONArray:
+		return findJSONDescendant(scanJSONElement(node, path[0]), path[1:])
 	}
+	for member := range node.ScanChildren {
+		if member.Key != path[0].Text() {
+			continue
+		}
+		if descendant := findJSONDescendant(member, path[1:]); descendant.Source != "" {
+			found = descendant
+		}
+	}
+	return found
+}
+
+// scanJSONElement returns the element of a shallow array that step addresses, or the zero node.
+func scanJSONElement(node types.JSONNode, step Value) (found types.JSONNode) {
 	index, isValid := parseJSONIndex(step)
 	if index < 0 {
 		for range node.ScanChildren {

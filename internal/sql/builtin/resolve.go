@@ -173,8 +173,9 @@ func narrowByUnknownCategories(candidates []*Function, arguments []types.Type) [
 
 func isPolymorphic(t types.Type) bool { return t.Info().Kind == types.NullKind }
 
-// polymorphicBinding holds the element types of the anyelement and anycompatible families.
-type polymorphicBinding struct{ element, compatible types.Type }
+// polymorphicBinding holds the element types of the anyelement and anycompatible families, and the type
+// of the anyarray arguments, which may be a vector.
+type polymorphicBinding struct{ element, compatible, array types.Type }
 
 func bindPolymorphicTypes(f *Function, arguments []types.Type) (binding polymorphicBinding, ok bool) {
 	var compatible []types.Type
@@ -187,6 +188,12 @@ func bindPolymorphicTypes(f *Function, arguments []types.Type) (binding polymorp
 		if needsArray && !argument.IsArray() || parameter.Is(types.AnyNonArray) && argument.IsArray() ||
 			parameter.OID == types.AnyEnumOID && argument.Category() != types.EnumCategory {
 			return binding, false
+		}
+		if parameter.Is(types.AnyArray) {
+			if binding.array.OID != 0 && !binding.array.Is(argument) {
+				return binding, false
+			}
+			binding.array = argument.Base()
 		}
 		if needsArray {
 			argument = argument.Element()
@@ -210,7 +217,10 @@ func (b polymorphicBinding) substitute(t *types.Type) (err error) {
 	case types.AnyElementOID, types.AnyNonArrayOID, types.AnyEnumOID:
 		*t = b.element
 	case types.AnyArrayOID:
-		*t, err = types.ArrayOf(b.element)
+		*t = b.array
+		if t.OID == 0 {
+			*t, err = types.ArrayOf(b.element)
+		}
 	case types.AnyCompatibleOID:
 		*t = b.compatible
 	case types.AnyCompatibleArrayOID:

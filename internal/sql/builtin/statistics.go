@@ -1,7 +1,6 @@
 package builtin
 
 import (
-	"cmp"
 	"errors"
 	"math"
 
@@ -131,27 +130,26 @@ type exactMoments struct {
 
 func (m *exactMoments) Add(_ *Context, arguments []Value) error {
 	v := convertToNumeric(types.Int8, arguments[0])
-	square, squareErr := types.MultiplyNumerics(v, v)
-	sumOfSquares, squaresErr := types.AddNumerics(m.sumOfSquares, square)
-	sum, sumErr := types.AddNumerics(m.sum, v)
-	m.count, m.sum, m.sumOfSquares = m.count+1, sum, sumOfSquares
-	return cmp.Or(squareErr, squaresErr, sumErr)
+	m.count++
+	m.sum = types.AddUnbounded(m.sum, v)
+	m.sumOfSquares = types.AddUnbounded(m.sumOfSquares, types.MultiplyUnbounded(v, v))
+	return nil
 }
 
 func (m *exactMoments) Result(*Context) (Value, error) {
 	if m.count <= m.correction {
 		return types.Null, nil
 	}
-	scaledSquares, scaleErr := types.MultiplyNumerics(newWholeNumeric(m.count), m.sumOfSquares)
-	squaredSum, squareErr := types.MultiplyNumerics(m.sum, m.sum)
-	numerator, numeratorErr := types.SubtractNumerics(scaledSquares, squaredSum)
-	denominator, denominatorErr := types.MultiplyNumerics(newWholeNumeric(m.count), newWholeNumeric(m.count-m.correction))
+	count := newWholeNumeric(m.count)
+	squaredSum := types.MultiplyUnbounded(m.sum, m.sum)
+	numerator := types.AddUnbounded(types.MultiplyUnbounded(count, m.sumOfSquares), types.NegateNumeric(squaredSum))
+	if numerator.Sign() <= 0 {
+		return newWholeNumeric(0), nil
+	}
+	denominator := types.MultiplyUnbounded(count, newWholeNumeric(m.count-m.correction))
 	variance, err := types.DivideNumerics(numerator, denominator)
-	switch err = cmp.Or(scaleErr, squareErr, numeratorErr, denominatorErr, err); {
-	case err != nil || numerator.Sign() <= 0:
-		return newWholeNumeric(0), err
-	case !m.isDeviation || !variance.IsFinite():
-		return variance, nil
+	if err != nil || !m.isDeviation || !variance.IsFinite() {
+		return variance, err
 	}
 	return types.ComputeSquareRoot(variance, variance.Scale()), nil
 }

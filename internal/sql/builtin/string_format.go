@@ -28,8 +28,10 @@ func init() {
 		text, err := formatArgument(c, "L", t, v)
 		return types.NewString(text), err
 	}
-	defineTyped("quote_literal(any) text stable", quote)
-	defineTyped("quote_nullable(any) text stable nonstrict", quote)
+	for _, signature := range []string{"(text) text", "(anyelement) text stable"} {
+		defineTyped("quote_literal"+signature, quote)
+		defineTyped("quote_nullable"+signature+" nonstrict", quote)
+	}
 }
 
 // joinValues joins the text formats of values. The last of valueTypes applies to all further values.

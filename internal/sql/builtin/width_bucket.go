@@ -39,13 +39,12 @@ func findFloatBucket(operand, first, last Value, count int64) (Value, error) {
 	return convertToInteger(types.Int4, types.NewFloat(math.Trunc(offset+1)))
 }
 
-func findNumericBucket(operand, first, last Value, count int64) (bucket Value, _ error) {
-	err := pgerror.Catch(func() {
-		distance := pgerror.Must(types.SubtractNumerics(operand, first))
-		width := pgerror.Must(types.SubtractNumerics(last, first))
-		scaled := pgerror.Must(types.MultiplyNumerics(distance, types.NewNumeric(count, 0)))
-		offset := pgerror.Must(types.DivideNumericsToScale(scaled, width, 0, types.RoundTowardZero))
-		bucket = types.NewInt(pgerror.Must(convertToInteger(types.Int4, offset)).Int() + 1)
-	})
-	return bucket, err
+func findNumericBucket(operand, first, last Value, count int64) (Value, error) {
+	distance := types.AddUnbounded(operand, types.NegateNumeric(first))
+	width := types.AddUnbounded(last, types.NegateNumeric(first))
+	offset, err := types.DivideNumerics(types.MultiplyUnbounded(distance, types.NewNumeric(count, 0)), width)
+	if err != nil {
+		return types.Null, err
+	}
+	return convertToInteger(types.Int4, types.AddUnbounded(types.RoundNumeric(offset, 0, types.RoundFloor), numericOne))
 }

@@ -56,7 +56,7 @@ func (o *sorter) sort(s *State, rowCount int, getRow func(int) []types.Value) {
 		var prefix [16]byte
 		key, values := s.key[:0], getRow(row)
 		for i := 0; i < len(o.orders) && len(key) <= len(prefix); i++ {
-			key = types.AppendKey(key, values[i], o.orders[i])
+			key = types.AppendSortKey(key, values[i], o.orders[i])
 		}
 		isTruncated := copy(prefix[:], key) < len(key)
 		o.entries[row], s.key = sortEntry{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:]), int32(row), isTruncated}, key
@@ -185,7 +185,7 @@ func (it *sortIterator) spillRow(values []types.Value) error {
 	s.key = s.key[:0]
 	for i, order := range it.orders {
 		types.RaiseIfTooLarge(len(s.key))
-		s.key = types.AppendKey(s.key, values[i], order)
+		s.key = types.AppendSortKey(s.key, values[i], order)
 	}
 	return it.external.addRow(s.key, values)
 }

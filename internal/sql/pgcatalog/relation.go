@@ -187,7 +187,7 @@ func toValue(native any) types.Value {
 
 // toVector returns an int2vector or oidvector.
 func toVector[T ~int | ~uint32](numbers []T) types.Value {
-	return types.NewArrayFrom(0, mapSlice(numbers, func(number T) types.Value { return toValue(number) }))
+	return types.NewVector(mapSlice(numbers, func(number T) types.Value { return toValue(number) }))
 }
 
 func nullIfEmpty(text string) types.Value {

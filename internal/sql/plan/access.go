@@ -251,6 +251,9 @@ func (a *accessPath) matchOrdering(t *tableSource, index *boundIndex, r *restric
 		if isFixed(key) {
 			continue
 		}
+		if !key.Type().HasOrderedKeys() {
+			return
+		}
 		if !hasDirection {
 			isReverse, hasDirection = requested.Descending != stored.Descending, true
 		}

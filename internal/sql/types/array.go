@@ -35,6 +35,9 @@ func CountElements(dimensions []Dimension) (int, error) {
 	count := min(1, len(dimensions))
 	for _, dimension := range dimensions {
 		count *= int(dimension.Length)
+		if dimension.Length < 0 {
+			count = -1 // Even after an empty dimension.
+		}
 		if err := CheckArrayLength(count); err != nil {
 			return 0, err
 		}
@@ -99,7 +102,8 @@ func appendArrayText(buffer []byte, env *Env, t Type, array *Array) []byte {
 		}
 		return buffer
 	}
-	if slices.ContainsFunc(array.Dimensions, func(d Dimension) bool { return d.LowerBound != 1 }) {
+	hasBounds := slices.ContainsFunc(array.Dimensions, func(d Dimension) bool { return d.LowerBound != 1 })
+	if hasBounds && len(array.Elements) > 0 {
 		buffer = append(array.AppendBounds(buffer), '=')
 	}
 	return array.AppendNested(buffer, "{}", func(buffer []byte, element Value) []byte {
@@ -129,7 +133,7 @@ func parseVector(element Type, text string) (Value, error) {
 		}
 		elements, text = append(elements, v), rest
 	}
-	return NewArrayFrom(0, elements), CheckArrayLength(len(elements))
+	return NewVector(elements), CheckArrayLength(len(elements))
 }
 
 // arrayParser collects the element texts and the shape of an array literal.
@@ -193,15 +197,15 @@ func consumeByte(text *string, expected byte) bool {
 
 func (p *arrayParser) parseBounds() (dimensions []Dimension, err error) {
 	for p.consume('[') {
-		var bounds string
-		bounds, p.rest, _ = strings.Cut(p.rest, "]")
+		bounds, rest, isClosed := strings.Cut(p.rest, "]")
+		p.rest = rest
 		lowerText, upperText, hasLower := strings.Cut(bounds, ":")
 		if !hasLower {
 			lowerText, upperText = "1", lowerText
 		}
-		lower, lowerErr := strconv.ParseInt(lowerText, 10, 32)
-		upper, upperErr := strconv.ParseInt(upperText, 10, 32)
-		if lowerErr != nil || upperErr != nil {
+		lower, hasLowerBound := parseBound(lowerText)
+		upper, hasUpperBound := parseBound(upperText)
+		if !hasLowerBound || !hasUpperBound || !isClosed {
 			return nil, p.newError("Missing array dimension value.")
 		}
 		if upper < lower {
@@ -213,6 +217,12 @@ func (p *arrayParser) parseBounds() (dimensions []Dimension, err error) {
 		return nil, p.newError(`Missing "=" after array dimensions.`)
 	}
 	return dimensions, nil
+}
+
+// parseBound accepts any sequence of digits and signs, as PostgreSQL does, and reads the number at its start.
+func parseBound(text string) (bound int64, isValid bool) {
+	bound, _, _ = CutInteger(text)
+	return bound, text != "" && strings.Trim(text, "+-0123456789") == "" && int64(int32(bound)) == bound
 }
 
 // parseList parses what follows an opening brace at depth.

@@ -32,7 +32,7 @@ func Compare(a, b Value) int {
 		rightDays, rightMicroseconds := b.Interval().normalize()
 		return cmp.Or(cmp.Compare(leftDays, rightDays), cmp.Compare(leftMicroseconds, rightMicroseconds))
 	case JSONBKind:
-		return CompareJSON(a.JSON(), b.JSON())
+		return compareDocuments(a, b)
 	case ArrayKind:
 		if order := slices.CompareFunc(a.getChildren(), b.getChildren(), Compare); order != 0 {
 			return order
@@ -43,6 +43,18 @@ func Compare(a, b Value) int {
 		return slices.CompareFunc(a.getChildren(), b.getChildren(), Compare)
 	}
 	return 0
+}
+
+func compareDocuments(a, b Value) int {
+	switch {
+	case a.Text() == b.Text():
+		return 0
+	case isEmptyJSONArray(a):
+		return -1
+	case isEmptyJSONArray(b):
+		return 1
+	}
+	return CompareJSON(a.JSON(), b.JSON())
 }
 
 // Equal reports whether a IS NOT DISTINCT FROM b.
@@ -77,6 +89,9 @@ func getOrderedFloatBits(value float64) uint64 {
 // appendShape appends what orders arrays with equal elements: the dimension count, the lengths and
 // the lower bounds.
 func (a *Array) appendShape(shape []int64) []int64 {
+	if len(a.Elements) == 0 {
+		return append(shape, 0)
+	}
 	shape = append(shape, int64(len(a.Dimensions)))
 	for _, dimension := range a.Dimensions {
 		shape = append(shape, int64(dimension.Length))

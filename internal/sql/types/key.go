@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 	"strings"
 )
 
@@ -42,7 +43,8 @@ const (
 
 var specialNumericTags = []byte{tagNegativeInfinity, tagInfinity, tagNaN}
 
-// AppendKey appends v so that keys compare bytewise as their values do under order.
+// AppendKey appends v so that keys compare bytewise as their values do under order, if their type
+// HasOrderedKeys.
 func AppendKey(buffer []byte, v Value, order KeyOrder) []byte {
 	if v.IsNull() {
 		if order.NullsFirst {
@@ -56,6 +58,36 @@ func AppendKey(buffer []byte, v Value, order KeyOrder) []byte {
 		complementBytes(buffer[start:])
 	}
 	return buffer
+}
+
+// AppendSortKey is AppendKey for a key that is not stored. It follows Compare for every type.
+func AppendSortKey(buffer []byte, v Value, order KeyOrder) []byte {
+	return AppendKey(buffer, replaceEmptyJSONArrays(v), order)
+}
+
+// HasOrderedKeys reports whether the stored keys of t sort as Compare does. PostgreSQL sorts the jsonb
+// document [] before all others, but the stored format has it among the arrays.
+func (t Type) HasOrderedKeys() bool { return t.OID != JSONBOID && t.Element().OID != JSONBOID }
+
+func isEmptyJSONArray(v Value) bool { return v.kind == JSONBKind && v.Text() == "[]" }
+
+func containsEmptyJSONArray(v Value) bool {
+	return isEmptyJSONArray(v) || slices.ContainsFunc(v.getChildren(), containsEmptyJSONArray)
+}
+
+// replaceEmptyJSONArrays substitutes an empty record, whose key precedes that of any document.
+func replaceEmptyJSONArrays(v Value) Value {
+	if !containsEmptyJSONArray(v) {
+		return v
+	}
+	children := slices.Clone(v.getChildren())
+	for i, child := range children {
+		children[i] = replaceEmptyJSONArrays(child)
+	}
+	if v.kind == ArrayKind {
+		return NewShapedArray(children, v.Array().Dimensions)
+	}
+	return NewRecord(nil, children)
 }
 
 // IsNullKey reports whether the first value of key is NULL.

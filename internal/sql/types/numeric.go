@@ -53,10 +53,6 @@ func newBigNumeric(coefficient *big.Int, scale int) Value {
 	return Value{kind: NumericKind, pointer: unsafe.Pointer(coefficient), first: int64(coefficient.Sign()), second: int64(scale)}
 }
 
-func newCheckedNumeric(coefficient *big.Int, scale int) (Value, error) {
-	return CheckNumericRange(newBigNumeric(coefficient, scale))
-}
-
 // CheckNumericRange returns v, or 22003 if it exceeds MaxNumericScale or MaxNumericDigits.
 func CheckNumericRange(v Value) (Value, error) {
 	const minBitsPerDigit = 3
@@ -209,17 +205,20 @@ func NegateNumeric(v Value) Value {
 }
 
 // AddNumerics returns a + b.
-func AddNumerics(a, b Value) (Value, error) {
+func AddNumerics(a, b Value) (Value, error) { return CheckNumericRange(AddUnbounded(a, b)) }
+
+// AddUnbounded returns a + b as an intermediate result, which may exceed the limits of numeric.
+func AddUnbounded(a, b Value) Value {
 	if left, right, ok := alignInline(a, b); ok {
 		if sum, fits := AddInt64(left, right); fits {
-			return NewNumeric(sum, max(a.Scale(), b.Scale())), nil
+			return NewNumeric(sum, max(a.Scale(), b.Scale()))
 		}
 	}
 	if !a.IsFinite() || !b.IsFinite() {
-		return FloatToNumeric(a.reduceToFloat()+b.reduceToFloat(), 1), nil
+		return FloatToNumeric(a.reduceToFloat()+b.reduceToFloat(), 1)
 	}
 	left, right, scale := alignBig(a, b)
-	return newCheckedNumeric(left.Add(left, right), scale)
+	return newBigNumeric(left.Add(left, right), scale)
 }
 
 // SubtractNumerics returns a - b.
@@ -227,18 +226,23 @@ func SubtractNumerics(a, b Value) (Value, error) { return AddNumerics(a, NegateN
 
 // MultiplyNumerics returns a * b.
 func MultiplyNumerics(a, b Value) (Value, error) {
+	product := MultiplyUnbounded(a, b)
+	if product.Scale() > MaxNumericScale {
+		product = RoundNumeric(product, MaxNumericScale, RoundHalfAway)
+	}
+	return CheckNumericRange(product)
+}
+
+// MultiplyUnbounded returns a * b as an intermediate result, which may exceed the limits of numeric.
+func MultiplyUnbounded(a, b Value) Value {
 	if !a.IsFinite() || !b.IsFinite() {
-		return FloatToNumeric(a.reduceToFloat()*b.reduceToFloat(), 1), nil
+		return FloatToNumeric(a.reduceToFloat()*b.reduceToFloat(), 1)
 	}
 	scale := a.Scale() + b.Scale()
-	if product, fits := MultiplyInt64(a.first, b.first); fits && a.isInline() && b.isInline() && scale <= MaxNumericScale {
-		return NewNumeric(product, scale), nil
+	if product, fits := MultiplyInt64(a.first, b.first); fits && a.isInline() && b.isInline() {
+		return NewNumeric(product, scale)
 	}
-	product := new(big.Int).Mul(a.getCoefficient(), b.getCoefficient())
-	if scale > MaxNumericScale {
-		product, scale = divideRounded(product, getPowerOfTen(scale-MaxNumericScale), RoundHalfAway), MaxNumericScale
-	}
-	return newCheckedNumeric(product, scale)
+	return newBigNumeric(new(big.Int).Mul(a.getCoefficient(), b.getCoefficient()), scale)
 }
 
 // GetLeadingGroup returns the exponent and value of the first base-10000 digit of a finite numeric.
@@ -285,7 +289,7 @@ func DivideNumericsToScale(a, b Value, scale int, rounding Rounding) (Value, err
 		return FloatToNumeric(a.reduceToFloat()/b.reduceToFloat(), 1), nil
 	}
 	left, right, _ := alignBig(a, b)
-	return newCheckedNumeric(divideRounded(shiftDecimal(left, scale), right, rounding), scale)
+	return CheckNumericRange(newBigNumeric(divideRounded(shiftDecimal(left, scale), right, rounding), scale))
 }
 
 // ModuloNumerics returns the remainder of a / b, which has the sign of a.

@@ -110,7 +110,14 @@ func TestKeyOrderEqualsValueOrder(t *testing.T) {
 			expected = -expected
 		}
 		key, description := AppendKey(nil, a, order), FormatText(nil, sqlType, a)+" and "+FormatText(nil, sqlType, b)
-		if actual := bytes.Compare(key, AppendKey(nil, b, order)); actual != expected || key[0] == 0xFF {
+		if actual := bytes.Compare(AppendSortKey(nil, a, order), AppendSortKey(nil, b, order)); actual != expected {
+			t.Fatalf("sort keys of %s under %+v compare %d, expected %d", description, order, actual, expected)
+		}
+		actual := bytes.Compare(key, AppendKey(nil, b, order))
+		if !sqlType.HasOrderedKeys() && (containsEmptyJSONArray(a) || containsEmptyJSONArray(b)) {
+			actual, expected = actual*actual, expected*expected // Only equality is promised.
+		}
+		if actual != expected || key[0] == 0xFF {
 			t.Fatalf("keys of %s under %+v compare %d, expected %d; first key %x", description, order, actual, expected, key)
 		}
 		if nullKey := AppendKey(nil, Null, order); (bytes.Compare(nullKey, key) < 0) != order.NullsFirst || !IsNullKey(nullKey) || IsNullKey(key) {

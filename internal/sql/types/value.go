@@ -150,7 +150,7 @@ func (v Value) Interval() Duration {
 type Array struct {
 	// Elements are in row-major order.
 	Elements []Value
-	// Dimensions is empty for an array without elements.
+	// Dimensions is empty for an array without elements, unless NewVector made it.
 	Dimensions []Dimension
 }
 
@@ -168,6 +168,11 @@ func NewArrayFrom(lowerBound int32, elements []Value) Value {
 	}{dimensions: [1]Dimension{{int32(len(elements)), lowerBound}}}
 	storage.array = Array{elements, storage.dimensions[:min(1, len(elements))]}
 	return Value{kind: ArrayKind, pointer: unsafe.Pointer(&storage.array)}
+}
+
+// NewVector returns an int2vector or oidvector, which has a dimension even if it is empty. It keeps elements.
+func NewVector(elements []Value) Value {
+	return Value{kind: ArrayKind, pointer: unsafe.Pointer(&Array{elements, []Dimension{{Length: int32(len(elements))}}})}
 }
 
 // NewShapedArray returns an array whose dimensions multiply to len(elements). It keeps both slices.

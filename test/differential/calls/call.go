@@ -115,6 +115,12 @@ var syntaxTargets = []target{
 		name := g.pickWord("greatest least nullif coalesce")
 		return fmt.Sprintf("%s(%s, %s)", name, g.generateValue(t), g.generateValue(t))
 	}},
+	{"sort", func(g *generator) string {
+		t := pick(g, elementTypes...)
+		t = pick(g, t, t, types.JSONB, getArrayType(t))
+		rows := g.generateRows("sort", []types.Type{t})
+		return "n " + rows + " ORDER BY a" + pick(g, "", " DESC") + ", n"
+	}},
 	{"similar to", func(g *generator) string {
 		format := pick(g, "%s SIMILAR TO %s ESCAPE '#'", "substring(%s SIMILAR %s ESCAPE '#')")
 		return fmt.Sprintf(format, quote(g.generateSubject()), quote(g.generateSimilarPattern()))
@@ -146,15 +152,30 @@ func (g *generator) bindParameters(f *builtin.Function) []types.Type {
 
 func (g *generator) generateArguments(name string, parameters []types.Type) []string {
 	arguments := make([]string, len(parameters))
+	mixesTypes := g.drawOneIn(4)
 	for i, parameter := range parameters {
-		generate := findDomain(name, parameters, i)
-		if generate == nil {
-			arguments[i] = g.generateValue(parameter)
-		} else {
+		switch generate := findDomain(name, parameters, i); {
+		case generate != nil:
 			arguments[i] = g.formatLiteral(generate(g), parameter)
+		case mixesTypes:
+			arguments[i] = g.generateValue(g.pickSourceType(parameter))
+		default:
+			arguments[i] = g.generateValue(parameter)
 		}
 	}
 	return arguments
+}
+
+// pickSourceType returns a type that casts implicitly to t. PostgreSQL may have an overload for it, with
+// other results, that the registry lacks.
+func (g *generator) pickSourceType(t types.Type) types.Type {
+	sources := []types.Type{t}
+	for _, source := range castTypes {
+		if _, isImplicit := builtin.FindCast(source, t, builtin.Implicit); isImplicit {
+			sources = append(sources, source)
+		}
+	}
+	return pick(g, sources...)
 }
 
 func (g *generator) generateOperation(f *builtin.Function) string {
@@ -190,15 +211,26 @@ var windowFrames = []string{
 	"ORDER BY n ROWS BETWEEN 1 FOLLOWING AND 3 FOLLOWING", "ORDER BY n ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING",
 }
 
-// generateCallOverRows calls an aggregate or window function on a VALUES list whose rows n numbers.
-func (g *generator) generateCallOverRows(f *builtin.Function, parameters []types.Type) string {
-	columns := []string{"n", "a", "b", "c"}[:1+len(parameters)]
+var columnNames = []string{"n", "a", "b", "c"}
+
+// generateRows returns a FROM clause whose columns are the number of the row and the arguments.
+func (g *generator) generateRows(name string, parameters []types.Type) string {
+	rowCount := 1 + g.IntN(5)
+	if g.drawOneIn(20) {
+		rowCount = 50 // Long window frames are computed in another way.
+	}
 	var rows []string
-	for index := range 1 + g.IntN(5) {
-		values := append([]string{fmt.Sprint(index)}, g.generateArguments(f.Name, parameters)...)
+	for index := range rowCount {
+		values := append([]string{fmt.Sprint(index)}, g.generateArguments(name, parameters)...)
 		rows = append(rows, "("+strings.Join(values, ", ")+")")
 	}
-	source := fmt.Sprintf("FROM (VALUES %s) v (%s)", strings.Join(rows, ", "), strings.Join(columns, ", "))
+	columns := strings.Join(columnNames[:1+len(parameters)], ", ")
+	return fmt.Sprintf("FROM (VALUES %s) v (%s)", strings.Join(rows, ", "), columns)
+}
+
+// generateCallOverRows calls an aggregate or window function.
+func (g *generator) generateCallOverRows(f *builtin.Function, parameters []types.Type) string {
+	columns, source := columnNames[:1+len(parameters)], g.generateRows(f.Name, parameters)
 	call := f.Name + "(" + strings.Join(columns[1:], ", ") + ")"
 	switch {
 	case f.IsOrderedSet:

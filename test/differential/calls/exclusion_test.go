@@ -2,16 +2,48 @@
 
 package calls
 
+import (
+	"regexp"
+	"strings"
+)
+
+const doublyInvalid = "input that is invalid in two ways reports the other SQLSTATE"
+
 // exclusions are the differences that the fuzzer counts without failing. docs/sql-types.md lists them.
-var exclusions = []struct {
-	reason  string
-	applies func(name string, c comparison) bool
-}{}
+// Each field but reason is a regular expression; an outcome is matched as its result and its message.
+var exclusions = []struct{ reason, name, expected, actual string }{
+	{
+		reason: "PostgreSQL 15 misses an overflow and returns a wrapped value",
+		name:   `^(make_interval|timestamp(tz)? -|width_bucket)$`, expected: `^(interval|int4 '-2147483648')`,
+		actual: `^error 2200[38]`,
+	},
+	{
+		reason: doublyInvalid,
+		name:   `^input of _?float`, expected: `^error 22003`, actual: `^error 22P02`,
+	},
+	{reason: doublyInvalid, name: `^json_to_record`, expected: `^error 22`, actual: `^error 22P0. .*(Unicode|type json)`},
+	{
+		reason: "comparing json elements fails when the statement is planned, not at the first comparison",
+		actual: `^error 42883 could not identify an equality operator for type json\[\]`,
+	},
+	{
+		reason: "a percentile of no rows is NULL even if its fraction is invalid",
+		name:   `^percentile_`, expected: `^error 22003`, actual: `^\w* ?NULL $`,
+	},
+	{
+		reason:   "PostgreSQL finds a regular expression too complex",
+		expected: `^error 2201B .* too complex`,
+	},
+}
 
 // findExclusion returns the reason for which a difference is accepted, or "".
 func findExclusion(name string, c comparison) string {
+	matches := func(pattern string, parts ...string) bool {
+		return regexp.MustCompile(pattern).MatchString(strings.Join(parts, " "))
+	}
 	for _, exclusion := range exclusions {
-		if exclusion.applies(name, c) {
+		if matches(exclusion.name, name) && matches(exclusion.expected, c.expected.result, c.expected.message) &&
+			matches(exclusion.actual, c.actual.result, c.actual.message) {
 			return exclusion.reason
 		}
 	}

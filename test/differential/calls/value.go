@@ -74,7 +74,7 @@ func (g *generator) generateText(t types.Type) string {
 		return g.pickWord("t f true FALSE yes off 1 0")
 	case types.Int2OID, types.Int4OID, types.Int8OID:
 		return g.generateInteger(8 * int(t.Size()))
-	case types.OidOID, builtin.MustLookupType("xid").OID:
+	case types.OidOID, types.XIDOID:
 		return g.pickWord("0 1 2 3 23 2147483647 2147483648 4294967295")
 	case types.NumericOID:
 		return g.generateNumeric()
