@@ -24,6 +24,8 @@ type Context struct {
 	// Cluster is the node's placement controller, for the functions of package admin.
 	Cluster any
 
+	// alphabet follows the collation of the call that is running.
+	alphabet  regex.Alphabet
 	patterns  map[patternKey]*regex.Pattern
 	templates map[string][]templateItem
 }

@@ -176,7 +176,7 @@ func parseJSONIndex(step Value) (int, bool) {
 	if step.Kind() == types.IntKind {
 		return int(step.Int()), true
 	}
-	index, rest, hasDigits := types.CutInteger(step.Text())
+	index, rest, hasDigits := types.CutPaddedInteger(step.Text())
 	return int(index), hasDigits && rest == "" && int64(int32(index)) == index
 }
 

@@ -13,7 +13,7 @@ import (
 func init() {
 	defineMatchOperators("~~", matchLike)
 	defineMatchOperators("~~*", func(c *Context, text, pattern string) (bool, error) {
-		return matchLike(c, strings.ToLower(text), strings.ToLower(pattern))
+		return matchLike(c, c.convertToLower(text), c.convertToLower(pattern))
 	})
 	defineBinary("like_escape(text, text) text", adaptCheckedBinary(convertLikeEscape))
 	defineBinary("similar_to_escape(text, text) text", adaptCheckedBinary(convertSimilarPattern))

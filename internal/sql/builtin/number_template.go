@@ -15,6 +15,13 @@ import (
 
 func init() {
 	Define("pg_size_pretty(int8) text", adaptUnary(formatByteCount))
+	Define("pg_size_pretty(numeric) text", adaptCheckedUnary(func(v Value) (string, error) {
+		size, isExact := v.ScaledInt(0)
+		if !isExact || v.Scale() > 0 {
+			return "", pgerror.Unsupported("pg_size_pretty of a size that is not a bigint")
+		}
+		return formatByteCount(size), nil
+	}))
 	for _, t := range []types.Type{types.Int4, types.Int8, types.Numeric, types.Float4, types.Float8} {
 		format := func(v Value, template string) (string, error) { return formatNumber(t, v, template) }
 		defineBinary("to_char("+t.Name()+", text) text stable", adaptCheckedBinary(format))

@@ -20,7 +20,10 @@ const (
 	maxMatchSteps = 1 << 31
 )
 
-type patternKey struct{ pattern, flags string }
+type patternKey struct {
+	pattern, flags string
+	alphabet       regex.Alphabet
+}
 
 func init() {
 	for name, flags := range map[string]string{"~": "", "~*": "i"} {
@@ -66,16 +69,16 @@ type patternSearch struct {
 }
 
 func (c *Context) startSearch(text, pattern, flags string) (_ patternSearch, err error) {
-	compiled := c.patterns[patternKey{pattern, flags}]
+	compiled := c.patterns[patternKey{pattern, flags, c.alphabet}]
 	if compiled == nil {
-		compiled, err = regex.Compile(pattern, strings.ReplaceAll(flags, "g", ""))
+		compiled, err = regex.Compile(pattern, strings.ReplaceAll(flags, "g", ""), c.alphabet)
 		if err != nil {
 			return patternSearch{}, err
 		}
 		if compiled.Size() > maxSharedPatternSize {
 			clear(c.patterns)
 		}
-		storeInCache(&c.patterns, patternKey{strings.Clone(pattern), strings.Clone(flags)}, compiled)
+		storeInCache(&c.patterns, patternKey{strings.Clone(pattern), strings.Clone(flags), c.alphabet}, compiled)
 	}
 	if compiled.Size()*len(text) > maxMatchSteps {
 		return patternSearch{}, pgerror.New(pgerrcode.ProgramLimitExceeded,

@@ -16,12 +16,8 @@ func init() {
 	for _, signature := range []string{"||(text, anynonarray) text stable", "||(anynonarray, text) text stable"} {
 		declareIn(operators, signature, Function{Specialize: specializeMixedConcatenation})
 	}
-	for name, function := range map[string]func(string) string{
-		"lower": strings.ToLower, "upper": strings.ToUpper, "initcap": types.CapitalizeWords,
-		"quote_ident": types.QuoteIdentifier, "reverse": reverseString,
-	} {
-		Define(name+"(text) text", adaptUnary(function))
-	}
+	Define("quote_ident(text) text", adaptUnary(types.QuoteIdentifier))
+	Define("reverse(text) text", adaptUnary(reverseString))
 	Define("length char_length character_length(text) int4", adaptUnary(utf8.RuneCountInString))
 	for _, signature := range expandSignature("(T) int4", "text bpchar bytea") {
 		Define("octet_length"+signature, adaptUnary(func(text string) int { return len(text) }))

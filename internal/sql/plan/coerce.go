@@ -50,7 +50,9 @@ func isConstant(expression exec.Expr) bool {
 // finishOperation derives the collation of a new call or cast, and simplifies it.
 func (c *compiler) finishOperation(expression exec.Expr) exec.Expr {
 	collation := c.mergeCollations(expression)
-	restrictToCollation(expression, collation)
+	if call, isCall := expression.(*exec.Call); isCall {
+		call.Function = selectForCollation(call.Function, collation)
+	}
 	return c.setCollation(c.simplify(expression), collation)
 }
 

@@ -2,8 +2,6 @@ package plan
 
 import (
 	"slices"
-	"strings"
-	"unicode"
 
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -19,6 +17,9 @@ var (
 	asciiCollations   = []string{"C", "POSIX", "ucs_basic"}
 	unicodeCollations = []string{"default", "C.utf8"}
 )
+
+// nameCollation is "C" as a value of type name carries it: an explicit collation overrides it.
+const nameCollation = "implicit C"
 
 func isCollatable(t types.Type) bool {
 	if t.IsArray() {
@@ -53,48 +54,42 @@ func (c *compiler) setCollation(value exec.Expr, name string) exec.Expr {
 	return value
 }
 
-// mergeCollations returns the explicit collation of the operands of expression, or "". They must agree.
-func (c *compiler) mergeCollations(expression exec.Expr) (merged string) {
-	if c.collations == nil || expression.Type().Is(types.Record) {
+// mergeCollations returns the collation of the operands of expression, or "" for the default.
+func (c *compiler) mergeCollations(expression exec.Expr) string {
+	if expression.Type().Is(types.Record) {
 		return ""
 	}
-	for _, operand := range exec.GetArguments(expression) {
-		name := c.collations[operand]
-		if merged == "" {
-			merged = name
-		} else if name != "" && name != merged {
+	return c.mergeOperandCollations(exec.GetArguments(expression))
+}
+
+// mergeOperandCollations requires explicit collations to agree.
+func (c *compiler) mergeOperandCollations(operands []exec.Expr) string {
+	var explicit, implicit string
+	for _, operand := range operands {
+		switch name := c.collations[operand]; {
+		case name == nameCollation || name == "" && operand.Type().Is(types.Name):
+			implicit = nameCollation
+		case explicit == "":
+			explicit = name
+		case name != "" && name != explicit:
 			pgerror.Raise(pgerror.New(pgerrcode.CollationMismatch,
-				`collation mismatch between explicit collations "%s" and "%s"`, merged, name))
+				`collation mismatch between explicit collations "%s" and "%s"`, explicit, name))
 		}
 	}
-	return merged
+	if explicit == "" {
+		return implicit
+	}
+	return explicit
 }
 
 func (c *compiler) inheritCollation(expression exec.Expr) exec.Expr {
 	return c.setCollation(expression, c.mergeCollations(expression))
 }
 
-var caseFoldingFunctions = []string{"lower", "upper", "initcap", "~~*", "!~~*", "~*", "!~*"}
-
-// restrictToCollation makes a call that folds case refuse the letters that have no case in collation.
-func restrictToCollation(expression exec.Expr, collation string) {
-	call, ok := expression.(*exec.Call)
-	if !ok || !slices.Contains(asciiCollations, collation) || !slices.Contains(caseFoldingFunctions, call.Function.Name) {
-		return
+// selectForCollation returns function as it behaves under collation.
+func selectForCollation(function *builtin.Function, collation string) *builtin.Function {
+	if collation == nameCollation || slices.Contains(asciiCollations, collation) {
+		return builtin.ApplyASCIICollation(function)
 	}
-	call.Arguments = mapSlice(call.Arguments, func(argument exec.Expr) exec.Expr {
-		return &exec.Call{Operation: exec.NewOperation(argument.Type(), argument), Function: requireASCIIFunction}
-	})
-}
-
-var requireASCIIFunction = &builtin.Function{Name: "require_ascii", Eval: requireASCIILetters}
-
-func requireASCIILetters(_ *builtin.Context, arguments []types.Value) (types.Value, error) {
-	isOtherLetter := func(character rune) bool {
-		return character > unicode.MaxASCII && unicode.ToLower(character) != unicode.ToUpper(character)
-	}
-	if strings.ContainsFunc(arguments[0].Text(), isOtherLetter) {
-		return types.Null, pgerror.Unsupported(`case conversion of a non-ASCII letter under COLLATE "C"`)
-	}
-	return arguments[0], nil
+	return function
 }

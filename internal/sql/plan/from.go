@@ -236,7 +236,7 @@ func (s *Scope) bindRangeFunction(node *pg_query.RangeFunction) fromItem {
 		}
 	})
 	name := getLastName(calls[0].Funcname)
-	if len(columns) == 1 && columns[0].name == scan.Calls[0].Function.Name {
+	if len(columns) == 1 && columns[0].name == getBuiltinName(calls[0].Funcname) {
 		columns[0].name = cmp.Or(node.Alias.GetAliasname(), name)
 	}
 	if scan.OrdinalitySlot = s.allocateSlots(1); node.Ordinality {

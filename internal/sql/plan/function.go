@@ -175,6 +175,7 @@ func (c *compiler) newSetCall(function *builtin.Function, arguments []exec.Expr)
 	if len(fields) == 0 {
 		fields = []types.Field{{Name: function.Name, Type: function.Result}}
 	}
+	function = selectForCollation(function, c.mergeOperandCollations(arguments))
 	if function.Kind == builtin.ScalarKind {
 		function = wrapScalarAsSet(*function)
 	}

@@ -110,6 +110,7 @@ func (s *Scope) compareWithArray(name string, left, array exec.Expr, isAll bool,
 	}
 	isEquality := operator.IsComparison && (name == "=" && !isAll || name == "<>" && isAll)
 	_, isOnce := array.(*exec.Once)
+	operator = selectForCollation(operator, s.mergeOperandCollations([]exec.Expr{left, array}))
 	return &exec.ArrayComparison{
 		Operation: exec.NewOperation(types.Bool, s.coerceOperand(left, operator.Arguments[0]), array),
 		Operator:  operator, IsAll: isAll, IsHashable: isEquality && (isOnce || exec.IsStatementConstant(array)), Local: s.allocateLocal(),

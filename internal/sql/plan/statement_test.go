@@ -247,15 +247,3 @@ func TestExplainAnalyze(t *testing.T) {
 		}
 	}
 }
-
-func TestCollationCRefusesCaseConversionOfNonASCIILetters(t *testing.T) {
-	database := newTestDatabase(t, "company.sql")
-	if _, err := database.runStatement(`SELECT upper('e漢' COLLATE "C"), upper('é') COLLATE "C"`); err != nil {
-		t.Error(err)
-	}
-	for _, text := range []string{`SELECT upper('é' COLLATE "C")`, `SELECT 'É' ILIKE 'é' COLLATE "POSIX"`} {
-		if _, err := database.runStatement(text); pgerror.GetCode(err) != pgerrcode.FeatureNotSupported {
-			t.Errorf("%s: error is %v, expected SQLSTATE 0A000", text, err)
-		}
-	}
-}

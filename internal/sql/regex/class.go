@@ -11,6 +11,7 @@ type characterRange struct{ first, last rune }
 
 // class is a set of characters: the union of ranges and predicates, or its complement.
 type class struct {
+	alphabet   Alphabet
 	ranges     []characterRange
 	predicates []func(rune) bool
 	isNegated  bool
@@ -23,8 +24,8 @@ func (c *class) addCharacter(character rune, ignoresCase bool) {
 		c.addRange(character, character, false)
 		return
 	}
-	c.addCharacter(unicode.ToLower(character), false)
-	c.addCharacter(unicode.ToUpper(character), false)
+	c.addCharacter(c.alphabet.ToLower(character), false)
+	c.addCharacter(c.alphabet.ToUpper(character), false)
 }
 
 func (c *class) addRange(first, last rune, ignoresCase bool) {
@@ -34,7 +35,7 @@ func (c *class) addRange(first, last rune, ignoresCase bool) {
 	}
 	for _, cased := range unicode.CaseRanges {
 		for character := max(first, rune(cased.Lo)); character <= min(last, rune(cased.Hi)); character++ {
-			for _, variant := range [...]rune{unicode.ToLower(character), unicode.ToUpper(character)} {
+			for _, variant := range [...]rune{c.alphabet.ToLower(character), c.alphabet.ToUpper(character)} {
 				if variant < first || variant > last {
 					c.addCharacter(variant, false)
 				}
@@ -68,14 +69,14 @@ func (c *class) contains(character rune) bool {
 
 func (c *class) computeMembership(character rune) bool {
 	isInRange := func(r characterRange) bool { return r.first <= character && character <= r.last }
-	isAccepted := func(predicate func(rune) bool) bool { return predicate(character) }
+	isAccepted := func(predicate func(rune) bool) bool { return c.alphabet.classify(character, predicate) }
 	isListed := slices.ContainsFunc(c.ranges, isInRange) || slices.ContainsFunc(c.predicates, isAccepted)
 	return isListed != c.isNegated
 }
 
 // namedClasses classify characters as PostgreSQL does under the GNU C library's UTF-8 locales.
 var namedClasses = map[string]func(rune) bool{
-	"alnum": IsAlphanumeric,
+	"alnum": isAlphanumeric,
 	"alpha": isAlphabetic,
 	"ascii": func(c rune) bool { return c < utf8.RuneSelf },
 	"blank": func(c rune) bool { return c == ' ' || c == '\t' },
@@ -86,7 +87,7 @@ var namedClasses = map[string]func(rune) bool{
 		return unicode.ToUpper(c) != c || unicode.In(c, unicode.Ll, unicode.Other_Lowercase)
 	},
 	"print": isPrintable,
-	"punct": func(c rune) bool { return isVisible(c) && !IsAlphanumeric(c) },
+	"punct": func(c rune) bool { return isVisible(c) && !isAlphanumeric(c) },
 	"space": isSpace,
 	"upper": func(c rune) bool {
 		return unicode.ToLower(c) != c || unicode.In(c, unicode.Lu, unicode.Other_Uppercase)
@@ -98,17 +99,16 @@ var namedClasses = map[string]func(rune) bool{
 func isDigit(c rune) bool { return '0' <= c && c <= '9' }
 
 // isAlphabetic includes the digits beyond ASCII, which POSIX keeps out of the class digit.
-func isAlphabetic(c rune) bool { return IsAlphanumeric(c) && !isDigit(c) }
+func isAlphabetic(c rune) bool { return isAlphanumeric(c) && !isDigit(c) }
 
-// IsAlphanumeric reports whether c belongs to the class alnum.
-func IsAlphanumeric(c rune) bool {
+func isAlphanumeric(c rune) bool {
 	if c < utf8.RuneSelf {
 		return unicode.IsLetter(c) || isDigit(c)
 	}
 	return unicode.In(c, unicode.L, unicode.Nd, unicode.Nl, unicode.Other_Alphabetic)
 }
 
-func isWordCharacter(c rune) bool { return c == '_' || IsAlphanumeric(c) }
+func isWordCharacter(c rune) bool { return c == '_' || isAlphanumeric(c) }
 
 // isSpace excludes the next-line control and the no-break spaces.
 func isSpace(c rune) bool {
@@ -138,7 +138,7 @@ const (
 	noWordBoundary
 )
 
-func (c constraint) holdsAt(text string, offset int) bool {
+func (c constraint) holdsAt(text string, offset int, alphabet Alphabet) bool {
 	switch c {
 	case textStart, lineStart:
 		return offset == 0 || c == lineStart && text[offset-1] == '\n'
@@ -148,7 +148,7 @@ func (c constraint) holdsAt(text string, offset int) bool {
 	// At either end of text these are utf8.RuneError, which is no word character.
 	previous, _ := utf8.DecodeLastRuneInString(text[:offset])
 	next, _ := utf8.DecodeRuneInString(text[offset:])
-	followsWord, precedesWord := isWordCharacter(previous), isWordCharacter(next)
+	followsWord, precedesWord := alphabet.classify(previous, isWordCharacter), alphabet.classify(next, isWordCharacter)
 	switch c {
 	case wordStart:
 		return !followsWord && precedesWord

@@ -67,6 +67,7 @@ func (n *node) addChild(child *node) {
 // parser raises its errors with pgerror.Raise.
 type parser struct {
 	options
+	alphabet          Alphabet
 	rest              string
 	groupCount, depth int
 }
@@ -265,7 +266,7 @@ func (p *parser) parseAtom() *node {
 	case '[':
 		return p.parseBrackets()
 	case '.':
-		return p.newNegatedNode(&class{})
+		return p.newNegatedNode(p.newClass())
 	case '^':
 		return p.newAnchorNode(textStart, lineStart)
 	case '$':

@@ -32,8 +32,10 @@ var (
 
 func (p *parser) peekByte() string { return p.rest[:min(1, len(p.rest))] }
 
+func (p *parser) newClass() *class { return &class{alphabet: p.alphabet} }
+
 func (p *parser) newCharacterNode(character rune) *node {
-	single := &class{}
+	single := p.newClass()
 	single.addCharacter(character, p.ignoresCase)
 	return newClassNode(single)
 }
@@ -60,7 +62,9 @@ func (p *parser) parseEscape() *node {
 	}
 	if predicate := classEscapes[letter]; predicate != nil {
 		p.consume(letter)
-		return newClassNode(&class{predicates: []func(rune) bool{predicate}})
+		members := p.newClass()
+		members.predicates = append(members.predicates, predicate)
+		return newClassNode(members)
 	}
 	return p.newCharacterNode(p.parseCharacterEscape())
 }
@@ -131,7 +135,7 @@ func (p *parser) parseBrackets() *node {
 		return &node{kind: constraintNode, constraint: wordEnd}
 	}
 	isNegated := p.consume("^")
-	members := &class{}
+	members := p.newClass()
 	p.parseBracketItem(members) // The first item may start with "]" or "-".
 	for !p.consume("]") {
 		if p.startsWithRangeDash() {

@@ -30,23 +30,24 @@ type Pattern struct {
 	automaton
 	root       fragment
 	groupCount int
+	alphabet   Alphabet
 	// prefix is the text with which every match starts.
 	prefix string
 	simulation
 }
 
 // Compile parses pattern. flags are the option letters of PostgreSQL's functions, without "g".
-func Compile(pattern, flags string) (compiled *Pattern, _ error) {
-	err := pgerror.Catch(func() { compiled = buildPattern(pattern, flags) })
+func Compile(pattern, flags string, alphabet Alphabet) (compiled *Pattern, _ error) {
+	err := pgerror.Catch(func() { compiled = buildPattern(pattern, flags, alphabet) })
 	return compiled, err
 }
 
-func buildPattern(pattern, flags string) *Pattern {
+func buildPattern(pattern, flags string, alphabet Alphabet) *Pattern {
 	if len(pattern)+len(flags) > maxPatternBytes {
 		const format = "regular expression exceeds the maximum of %d bytes"
 		pgerror.Raise(pgerror.New(pgerrcode.ProgramLimitExceeded, format, maxPatternBytes))
 	}
-	p := &parser{rest: pattern}
+	p := &parser{rest: pattern, alphabet: alphabet}
 	for _, flag := range flags {
 		isValid := p.setOption(flag)
 		if !isValid {
@@ -54,7 +55,7 @@ func buildPattern(pattern, flags string) *Pattern {
 		}
 	}
 	tree := p.parsePattern()
-	compiled := &Pattern{groupCount: p.groupCount}
+	compiled := &Pattern{groupCount: p.groupCount, alphabet: alphabet}
 	compiled.root = compiled.addNode(tree, compiled.addState(), true)
 	compiled.prefix = compiled.findPrefix()
 	compiled.visitedSteps = make([]uint64, len(compiled.edges[forward]))

@@ -22,7 +22,7 @@ func TestPreferencesChooseExtentAndGroups(t *testing.T) {
 		{`(a+?)*b`, "xaaab", "[{1 5} {3 4}]"},
 		{`\ycaf\y`, "café caf", "[{6 9}]"},
 	} {
-		pattern := pgerror.Must(Compile(test.pattern, ""))
+		pattern := pgerror.Must(Compile(test.pattern, "", Unicode))
 		match := pgerror.Must(pattern.Find(t.Context(), test.text, 0))
 		groups := pgerror.Must(pattern.FindGroups(t.Context(), test.text, match))
 		if actual := fmt.Sprint(groups); actual != test.expected {
@@ -35,7 +35,7 @@ func TestCancellationEndsLongSearches(t *testing.T) {
 	cause := errors.New("statement timeout")
 	ctx, cancel := context.WithCancelCause(t.Context())
 	cancel(cause)
-	pattern, text := pgerror.Must(Compile(`(a*b|a)*$`, "")), strings.Repeat("a", 1<<20)
+	pattern, text := pgerror.Must(Compile(`(a*b|a)*$`, "", Unicode)), strings.Repeat("a", 1<<20)
 	_, findErr := pattern.Find(ctx, text, 0)
 	_, matchErr := pattern.HasMatch(ctx, text)
 	_, groupsErr := pattern.FindGroups(ctx, text, Span{0, len(text)})
@@ -48,7 +48,7 @@ func TestHugePatternsAreRefused(t *testing.T) {
 	for _, pattern := range []string{
 		"((a{255}){255}){255}", "(((){255}){255}){255}", strings.Repeat("(", 5000) + strings.Repeat(")", 5000),
 	} {
-		if _, err := Compile(pattern, ""); pgerror.GetCode(err) != pgerrcode.InvalidRegularExpression {
+		if _, err := Compile(pattern, "", Unicode); pgerror.GetCode(err) != pgerrcode.InvalidRegularExpression {
 			t.Errorf("compiling %.30q returned %v, expected 2201B", pattern, err)
 		}
 	}
@@ -59,7 +59,7 @@ func BenchmarkHasMatch(b *testing.B) {
 	for name, source := range map[string]string{
 		"literal": "warehouse", "anchored": `^Order [0-9]+ `, "email": `[a-z.]+@[a-z]+\.(com|org)`, "absent": `(?i)refund`,
 	} {
-		pattern, standard := pgerror.Must(Compile(source, "")), regexp.MustCompile(source)
+		pattern, standard := pgerror.Must(Compile(source, "", Unicode)), regexp.MustCompile(source)
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				pgerror.Must(pattern.HasMatch(b.Context(), text))

@@ -37,11 +37,10 @@ type simulation struct {
 
 // pass runs one fragment over text in one direction. It raises the cause of ctx's cancellation.
 type pass struct {
-	*simulation
+	*Pattern
 	ctx       context.Context
 	text      string
 	direction direction
-	edges     [][]edge
 	goal      state
 	offset    int
 	// matchStart is the start of the thread that reached goal at offset, or -1.
@@ -50,7 +49,7 @@ type pass struct {
 
 func (p *Pattern) startPass(ctx context.Context, text string, d direction, goal state, offset int) pass {
 	p.threads = p.threads[:0]
-	r := pass{simulation: &p.simulation, ctx: ctx, text: text, direction: d, edges: p.edges[d], goal: goal}
+	r := pass{Pattern: p, ctx: ctx, text: text, direction: d, goal: goal}
 	r.moveTo(offset)
 	return r
 }
@@ -80,10 +79,10 @@ func (r *pass) addThreads(origin state, start int) {
 			r.matchStart = start
 			continue
 		}
-		for _, e := range r.edges[current] {
+		for _, e := range r.edges[r.direction][current] {
 			if e.class != nil {
 				r.threads = append(r.threads, thread{e.class, e.target, start})
-			} else if e.constraint == noConstraint || e.constraint.holdsAt(r.text, r.offset) {
+			} else if e.constraint == noConstraint || e.constraint.holdsAt(r.text, r.offset, r.alphabet) {
 				pending = append(pending, e.target)
 			}
 		}

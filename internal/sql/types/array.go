@@ -123,7 +123,7 @@ func appendArrayText(buffer []byte, env *Env, t Type, array *Array) []byte {
 func parseVector(element Type, text string) (Value, error) {
 	var elements []Value
 	for text = skipSpace(text); text != ""; text = skipSpace(text) {
-		_, rest, _ := CutInteger(text)
+		_, rest, _ := CutPaddedInteger(text)
 		v, err := parseBaseText(nil, element, text[:len(text)-len(rest)])
 		if err != nil {
 			return Null, err
@@ -221,7 +221,7 @@ func (p *arrayParser) parseBounds() (dimensions []Dimension, err error) {
 
 // parseBound accepts any sequence of digits and signs, as PostgreSQL does, and reads the number at its start.
 func parseBound(text string) (bound int64, isValid bool) {
-	bound, _, _ = CutInteger(text)
+	bound, _, _ = CutPaddedInteger(text)
 	return bound, text != "" && strings.Trim(text, "+-0123456789") == "" && int64(int32(bound)) == bound
 }
 

@@ -64,14 +64,11 @@ func cutSign(text string) (isNegative bool, rest string) {
 	return false, strings.TrimPrefix(text, "+")
 }
 
-// CutInteger reads white space, a sign and digits from the start of text, as C's strtol does. A number
-// beyond int64 saturates.
-func CutInteger(text string) (number int64, rest string, hasDigits bool) {
+// CutPaddedInteger parses the integer after any white space at the start of text. Beyond int64 it saturates.
+func CutPaddedInteger(text string) (number int64, rest string, hasDigits bool) {
 	text = skipSpace(text)
-	_, unsigned := cutSign(text)
-	digits, rest := cutDigits(unsigned)
-	number, _ = strconv.ParseInt(text[:len(text)-len(rest)], 10, 64) // 0 without digits.
-	return number, rest, digits != ""
+	number, rest, _ = CutInteger(text, 64)
+	return number, rest, len(rest) < len(text)
 }
 
 // ParseNumeric parses the text format of numeric.
@@ -90,7 +87,7 @@ func ParseNumeric(text string) (Value, error) {
 	}
 	scale := len(fraction)
 	if rest != "" {
-		exponent, tail, hasDigits := CutInteger(rest[1:])
+		exponent, tail, hasDigits := CutPaddedInteger(rest[1:])
 		hasExponent := rest[0]|0x20 == 'e' && hasDigits
 		if hasExponent && getMagnitude(exponent) >= math.MaxInt32/2 {
 			return Null, NewNumericOverflowError()

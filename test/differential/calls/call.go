@@ -162,6 +162,9 @@ func (g *generator) generateArguments(name string, parameters []types.Type) []st
 		default:
 			arguments[i] = g.generateValue(parameter)
 		}
+		if parameter.Is(types.Text) && g.drawOneIn(20) {
+			arguments[i] = "(" + arguments[i] + ` COLLATE "C")`
+		}
 	}
 	return arguments
 }
