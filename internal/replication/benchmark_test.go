@@ -48,7 +48,7 @@ func (m *latencyMachine) addCommand() {
 	m.group.Wake()
 }
 
-func (m *latencyMachine) Drain() ([]byte, hlc.Timestamp) {
+func (m *latencyMachine) TakeProposals() ([]byte, hlc.Timestamp) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	count := len(m.arrivals) - m.drained

@@ -91,7 +91,7 @@ const (
 	relayFanOut = 3
 )
 
-// MaxEntrySize is the most that StateMachine.Drain may return, in bytes: an entry must fit one frame.
+// MaxEntrySize is the most that StateMachine.TakeProposals may return, in bytes: an entry must fit one frame.
 const MaxEntrySize = transport.MaxPayloadBytes - 4*maxEnvelopeSize
 
 // Limits, in bytes.

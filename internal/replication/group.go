@@ -29,7 +29,7 @@ type Group struct {
 	leaseExpiry       atomic.Int64 // monotonic time; zero unless the state machine leads
 	leaderHint        atomic.Uint32
 	lead              atomic.Int64
-	idleLeadExtension atomic.Int64 // non-zero during a Drain that the next follows after idleCloseInterval
+	idleLeadExtension atomic.Int64 // non-zero during a TakeProposals that the next follows after idleCloseInterval
 
 	// The fields below are guarded by Manager.mu.
 	placement  *topology.Group
@@ -50,7 +50,7 @@ type Group struct {
 	leadEstimator leadEstimator
 }
 
-// Wake requests a call to StateMachine.Drain.
+// Wake requests a call to StateMachine.TakeProposals.
 func (g *Group) Wake() {
 	if !g.isWoken.Load() && !g.isWoken.Swap(true) {
 		g.manager.hasNewCommand.Store(true)
@@ -67,9 +67,9 @@ func (g *Group) HasLease() bool {
 // Leader returns the last known leader, or zero.
 func (g *Group) Leader() kv.NodeID { return kv.NodeID(g.leaderHint.Load()) }
 
-// Lead returns how far ahead of its HLC the leader of the global group must stamp an entry for
+// LeadTime returns how far ahead of its HLC the leader of the global group must stamp an entry for
 // every healthy replica to apply the next one before its own HLC passes that stamp.
-func (g *Group) Lead() time.Duration {
+func (g *Group) LeadTime() time.Duration {
 	return time.Duration(g.lead.Load() + g.idleLeadExtension.Load())
 }
 

@@ -204,14 +204,14 @@ func (m *testMachine) StopLeading() {
 	m.queued, m.queuedSize, m.drainedByStamp = nil, 0, nil
 }
 
-func (m *testMachine) Drain() (data []byte, closed hlc.Timestamp) {
+func (m *testMachine) TakeProposals() (data []byte, closed hlc.Timestamp) {
 	defer m.enterCall()()
 	if !m.isLeading {
 		m.history.t.Errorf("node %d is drained while not leading", m.node)
 	}
 	timestamp := m.clock.Now()
 	if closed = timestamp; m.group.isGlobal() {
-		timestamp, closed = max(timestamp.Add(m.group.Lead()), m.lastDrainedStamp+1), 0
+		timestamp, closed = max(timestamp.Add(m.group.LeadTime()), m.lastDrainedStamp+1), 0
 	} else if len(m.queued) == 0 {
 		return nil, closed
 	}

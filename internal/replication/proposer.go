@@ -141,7 +141,7 @@ func (p *proposer) claimForDrain(g *Group) {
 func (b *drainedBatch) drain() {
 	g := b.leadership.group
 	g.isWoken.Store(false)
-	b.data, b.closed = g.machine.Drain()
+	b.data, b.closed = g.machine.TakeProposals()
 	g.idleLeadExtension.Store(0)
 	if !g.HasLease() {
 		b.closed = 0 // S3: a successor may already be writing below it

@@ -30,8 +30,8 @@ type StateMachine interface {
 	// StopLeading leaves the outcome of drained but unapplied entries unknown. It is also called before
 	// a planned transfer, before Restore, and when the replica stops.
 	StopLeading()
-	// Drain is called only while leading: after Group.Wake, and once per close interval. data, unless
+	// TakeProposals is called only while leading: after Group.Wake, and once per close interval. data, unless
 	// empty, becomes one entry of this term; if that fails, StopLeading follows. closed, unless zero, is
-	// published with the last proposed index once that commits, if the lease is valid after Drain.
-	Drain() (data []byte, closed hlc.Timestamp)
+	// published with the last proposed index once that commits, if the lease is valid after TakeProposals.
+	TakeProposals() (data []byte, closed hlc.Timestamp)
 }

@@ -37,4 +37,12 @@ var replicaMutations = []mutation{
 	{"kv/txn", "TestS15CommitNeedsAllItsChunks", "kv/replica/validate.go", "owner.CreatedAt > write.Run.StagedAt", "false"},
 	{"kv/mvcc", "TestS15FlushesPinsAndRestartsPassUnfinishedRewrites", "kv/mvcc/flush.go", "len(earlierOverlays) > 0", "false"},
 	{"kv/mvcc", "TestS15FlushesPinsAndRestartsPassUnfinishedRewrites", "kv/mvcc/rewrite.go", "stagingSpan.Overlaps(span)", "stagingSpan.IsPoint()"},
+	{"kv/regional", "TestS4DroppedCommitRecordProvesNoAbort", "kv/regional/commit_record.go",
+		"case mayBeDropped &&", "case false && mayBeDropped &&"},
+	{"kv/global", "TestS9RecordIsKeptUntilItsParticipantsHaveResolvedIt", "kv/global/record.go",
+		"isRecordNeeded(record, m.resolved)", "false"},
+	{"kv/global", "TestS9RecordIsKeptUntilItsParticipantsHaveResolvedIt", "kv/global/record.go",
+		"preparedAt <= min(m.droppedThrough, m.resolved[group])", "false"},
+	{"kv/host", "TestS4ReplicaThatLacksAnEntryServesAndClosesNothing", "kv/host/replica.go",
+		" && r.state.IsLoaded", ""},
 }

@@ -2,7 +2,7 @@
 // everything that they leave out: mutexes, the clock, RPC handlers, timers, goroutines and writes to storage.
 //
 // A request arrives in dispatch.go, and serve.go runs it as one step of its group's machine, between
-// beginStep and finishStep (replica.go). Replication collects the proposed commands with Drain and
+// beginStep and finishStep (replica.go). Replication collects the proposed commands with TakeProposals and
 // delivers them to every replica with Apply. NewHost lists the background work.
 package host
 

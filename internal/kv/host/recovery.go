@@ -83,10 +83,12 @@ func (h *Host) findOutcome(query regional.OutcomeQuery) (commitTimestamp hlc.Tim
 	return commitTimestamp, status != protocol.Unknown
 }
 
-// QueryRound asks groups about the round of query. The status is Committed if all have prepared it,
+// QueryRound asks groups about the attempt of query. The status is Committed if all have prepared it,
 // with the highest of their timestamps. It is Aborted or TooOld if one says so, and Unknown if ctx
 // ends first.
-func (h *Host) QueryRound(ctx context.Context, query protocol.QueryRequest, groups []kv.GroupID) (hlc.Timestamp, protocol.Status) {
+func (h *Host) QueryRound(
+	ctx context.Context, query protocol.QueryRequest, groups []kv.GroupID,
+) (hlc.Timestamp, protocol.Status) {
 	var commitTimestamp hlc.Timestamp
 	for _, group := range groups {
 		if placed := h.GetTopology().Groups[group]; group == 0 || placed != nil && len(placed.Voters) == 0 {

@@ -20,14 +20,14 @@ import (
 
 // Log is what a replica needs from the replication of its group. Only Preload blocks.
 type Log interface {
-	// Wake asks for a Drain soon.
+	// Wake asks for a TakeProposals soon.
 	Wake()
 	// HasLease reports whether this node leads the group at this instant (S3).
 	HasLease() bool
 	// Leader returns the presumed leader, or zero.
 	Leader() kv.NodeID
-	// Lead returns how far ahead of its clock the global leader stamps entries.
-	Lead() time.Duration
+	// LeadTime returns how far ahead of its clock the global leader stamps entries.
+	LeadTime() time.Duration
 	// NoteRead tells the leader that reads wait for this replica's closed timestamp.
 	NoteRead()
 	// Preload sends payload to the other regions on bulk connections. An entry in which the returned
@@ -141,8 +141,8 @@ func (r *Replica) runOperation(operation replica.Operation) {
 	operation.Resume(now)
 }
 
-// Drain implements replication.StateMachine.
-func (r *Replica) Drain() (data []byte, closed hlc.Timestamp) {
+// TakeProposals implements replication.StateMachine.
+func (r *Replica) TakeProposals() (data []byte, closed hlc.Timestamp) {
 	var physical hlc.Timestamp
 	if r.global != nil {
 		// The step's check of the clock must follow this reading too (S2).
@@ -154,7 +154,7 @@ func (r *Replica) Drain() (data []byte, closed hlc.Timestamp) {
 		return nil, 0
 	}
 	if r.global != nil && now.HasLease {
-		r.global.CompleteEntry(r.getLog().Lead(), physical, now)
+		r.global.CompleteEntry(r.getLog().LeadTime(), physical, now)
 	}
 	return r.state.TakeEntry(now)
 }

@@ -10,14 +10,15 @@ import (
 
 // A global transaction keeps an exclusive lock for hundreds of milliseconds, so a hot row can serve
 // only about one a second. These rules keep the excess from stalling everyone else: a transaction
-// that waits for such a row, or for a draining one, yields its other locks, and each such lock is followed
-// by a cooldown in which no drain starts. Neither affects safety, since a prepare takes its locks again (S7).
+// that waits for such a row, or for one that blocks global holds, releases its other locks, and each such
+// lock is followed by a cooldown in which global holds are not blocked.
+// Neither affects safety, since a prepare takes its locks again (S7).
 const (
 	// minContenderCount is the number of holds and waiters from which a row's waiters yield.
 	minContenderCount = 4
-	// maxWaitBeforeYield is about two local transactions, and maxDrainBeforeYield one global one.
-	maxWaitBeforeYield  = 20 * time.Millisecond
-	maxDrainBeforeYield = 600 * time.Millisecond
+	// maxWaitBeforeYield is about two local transactions, and maxGlobalWaitBeforeYield one global one.
+	maxWaitBeforeYield       = 20 * time.Millisecond
+	maxGlobalWaitBeforeYield = 600 * time.Millisecond
 	// cooldownPerWaiter bounds the rate at which global transactions delay a row's escrow requests.
 	cooldownPerWaiter = 25 * time.Millisecond
 	maxCooldown       = 5 * time.Second
@@ -27,10 +28,10 @@ const (
 	maxPriorityRows = 32
 )
 
-// hasDeferredHold disregards ignored, which may be nil.
-func (r *rowLock) hasDeferredHold(ignored *hold) bool {
+// hasGlobalHold disregards ignored, which may be nil.
+func (r *rowLock) hasGlobalHold(ignored *hold) bool {
 	return slices.ContainsFunc(r.modes, func(held modeCount) bool {
-		return held.mode.IsDeferred && held.mode.isWriter() && held.includesOtherThan(ignored)
+		return held.mode.IsGlobalTxn && held.mode.isWriter() && held.includesOtherThan(ignored)
 	})
 }
 
@@ -55,42 +56,42 @@ func (r *rowLock) recordExclusiveRelease(isGlobalCommit bool, now hlc.Timestamp)
 
 // hasPriority reports whether the owner's request for mode overtakes starving waiters: it is for a
 // local hold, and one of the owner's first rows has a starving waiter too. Otherwise each hot row would
-// stay closed for the sum of the waits at the others. That waiter stops the supply of such requests.
+// stay closed for the sum of the waits at the others. That waiter blocks further such requests.
 func (o *Owner) hasPriority(mode Mode) bool {
-	return mode.isEscrow() && !mode.IsDeferred && slices.ContainsFunc(o.holds[:min(len(o.holds), maxPriorityRows)], func(held *hold) bool {
+	return mode.isEscrow() && !mode.IsGlobalTxn && slices.ContainsFunc(o.holds[:min(len(o.holds), maxPriorityRows)], func(held *hold) bool {
 		return held.row.queue.findStarvingWaiter(held.mode, nil, o.LastRequestAt) != nil
 	})
 }
 
-// needsDrain reports whether the waiter conflicts with deferred holds, on a row that has had holds.
-func (w *Waiter) needsDrain() bool {
+// conflictsWithGlobalHolds reports whether the waiter conflicts with global holds, on a row that has had holds.
+func (w *Waiter) conflictsWithGlobalHolds() bool {
 	return w.queue.row != nil && w.queue.row.escrow != nil && !w.mode.isEscrow() && !w.mode.IsPreceding
 }
 
 // isStarving reports whether later requests may no longer overtake the waiter. Stopping local ones
-// is useless before a drain has ended.
+// is useless while global holds remain.
 func (w *Waiter) isStarving(now hlc.Timestamp) bool {
-	return now.Sub(w.since) >= maxBypass && !(w.needsDrain() && (w.queue.row.isCoolingDown(now) || w.awaitsDrain(now)))
+	return now.Sub(w.since) >= maxBypass && !(w.conflictsWithGlobalHolds() && (w.queue.row.isCoolingDown(now) || w.awaitsGlobalHolds(now)))
 }
 
-// awaitsDrain reports whether deferred holds of others remain, unless the drain has lasted for
-// maxBypass: holds that pass it as local ones and then turn global could prolong it without end.
-func (w *Waiter) awaitsDrain(now hlc.Timestamp) bool {
+// awaitsGlobalHolds reports whether global holds of others remain, unless new ones have been blocked for
+// maxBypass: holds that are granted as local ones and then turn global could prolong the wait without end.
+func (w *Waiter) awaitsGlobalHolds(now hlc.Timestamp) bool {
 	row := w.queue.row
-	return row.hasDeferredHold(row.findHold(w.owner)) && (!row.isDraining() || now.Sub(row.escrow.drainStart) < maxBypass)
+	return row.hasGlobalHold(row.findHold(w.owner)) && (!row.blocksGlobalEscrow() || now.Sub(row.escrow.globalEscrowBlockedAt) < maxBypass)
 }
 
 func (w *Waiter) mustYield(now hlc.Timestamp) bool {
 	row, limit := w.queue.row, maxWaitBeforeYield
 	if !w.MayYield || row == nil || row.escrow == nil || w.mode.isEscrow() && w.awaitsEscrow ||
-		len(row.holds)+len(row.queue.waiters) < minContenderCount || !row.hasDeferredHold(nil) && !row.isDraining() {
+		len(row.holds)+len(row.queue.waiters) < minContenderCount || !row.hasGlobalHold(nil) && !row.blocksGlobalEscrow() {
 		return false
 	}
 	if own := row.findHold(w.owner); own != nil && own.mode.IsExclusive {
 		// It waits only for readers, which a retry would meet again.
 		return false
-	} else if own != nil && own.mode.IsDraining && w.mode == (Mode{IsExclusive: true}) {
-		limit = maxDrainBeforeYield
+	} else if own != nil && own.mode.BlocksGlobalEscrow && w.mode == (Mode{IsExclusive: true}) {
+		limit = maxGlobalWaitBeforeYield
 	}
 	return now.Sub(w.since) >= limit
 }
@@ -101,7 +102,7 @@ func (t *Table) ReviewWaiters(now hlc.Timestamp) {
 	for waiter := range t.waiters {
 		if waiter.mustYield(now) {
 			t.CancelWaiters(waiter.owner, protocol.Contended)
-		} else if waiter.needsDrain() && !waiter.queue.row.isDraining() || waiter.mode.IsPreceding && waiter.awaitsEscrow {
+		} else if waiter.conflictsWithGlobalHolds() && !waiter.queue.row.blocksGlobalEscrow() || waiter.mode.IsPreceding && waiter.awaitsEscrow {
 			t.markDirty(waiter.queue)
 		}
 	}

@@ -107,7 +107,7 @@ func TestBlockerOfAStarvingLockOvertakesOnOtherRows(t *testing.T) {
 	})
 }
 
-func TestWaiterYieldsOnADrainingRowWithoutGlobalHolds(t *testing.T) {
+func TestWaiterYieldsOnARowThatBlocksButHasNoGlobalHolds(t *testing.T) {
 	runConvoyTest(t, func(c *convoyTest) {
 		shortHold := c.requestHold(3, "b")
 		c.expectStatus(protocol.OK, c.requestHold(1, "a"), c.requestHold(2, "b"), shortHold)
@@ -121,14 +121,14 @@ func TestWaiterYieldsOnADrainingRowWithoutGlobalHolds(t *testing.T) {
 	})
 }
 
-func TestAdvancingQueueOfLocalLocksStartsNoDrain(t *testing.T) {
+func TestAdvancingQueueOfLocalLocksBlocksNoGlobalHolds(t *testing.T) {
 	runConvoyTest(t, func(c *convoyTest) {
 		hold, first, second, third := c.requestHold(1, "a"), c.requestLock(2, "a"), c.requestLock(3, "a"), c.requestLock(4, "a")
 		c.releaseOwners(hold)
 		c.advanceTime(maxPrecedenceWait)
 		c.releaseOwners(first)
 		c.expectStatus(protocol.OK, second)
-		if c.table.findRow(third.key).isDraining() {
+		if c.table.findRow(third.key).blocksGlobalEscrow() {
 			c.Error("the third request keeps global holds off the row")
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -83,9 +84,9 @@ type escrowHold struct {
 type escrowState struct {
 	changes intervals
 	forms   []linearForm
-	// drainStart is that of the latest drain, and cooldownEnd the earliest start of the next (convoy.go).
-	drainStart, cooldownEnd hlc.Timestamp
-	lastExclusiveRelease    hlc.Timestamp
+	// globalEscrowBlockedAt is when global holds were last blocked. They are not again before cooldownEnd.
+	globalEscrowBlockedAt, cooldownEnd hlc.Timestamp
+	lastExclusiveRelease               hlc.Timestamp
 	// resumesHoldsFirst may be set from the release of an exclusive lock until the waiters are resumed.
 	resumesHoldsFirst bool
 }
@@ -110,27 +111,39 @@ func (s *escrowState) count(held *escrowHold, sign int64) {
 	}
 	for _, change := range held.changes {
 		total := s.changes.get(change.column)
-		s.changes = s.changes.set(interval{change.column, total.low + sign*change.low, total.high + sign*change.high,
-			total.effective + sign*change.effective})
+		total.low += sign * change.low
+		total.high += sign * change.high
+		total.effective += sign * change.effective
+		invariant.Assert(total.low <= 0 && 0 <= total.high, "escrow bounds include the abort of all holds")
+		s.changes = s.changes.set(total)
 	}
 	for _, condition := range held.conditions {
-		formIndex := slices.IndexFunc(s.forms, func(form linearForm) bool { return slices.Equal(form.terms, condition.Terms) })
-		if formIndex < 0 {
-			formIndex, s.forms = len(s.forms), append(s.forms, linearForm{terms: condition.Terms})
-		}
-		form := &s.forms[formIndex]
 		lowest, _ := held.changes.getRange(condition.Terms)
-		threshold := condition.Minimum + lowest
-		index, found := slices.BinarySearchFunc(form.thresholds, threshold, func(entry thresholdCount, target int64) int {
-			return cmp.Compare(entry.threshold, target)
-		})
-		if !found {
-			form.thresholds = slices.Insert(form.thresholds, index, thresholdCount{threshold, sign})
-		} else if form.thresholds[index].count += sign; form.thresholds[index].count == 0 {
-			if form.thresholds = slices.Delete(form.thresholds, index, index+1); len(form.thresholds) == 0 {
-				s.forms = slices.Delete(s.forms, formIndex, formIndex+1)
-			}
-		}
+		s.countThreshold(condition.Terms, condition.Minimum+lowest, sign)
+	}
+}
+
+func (s *escrowState) countThreshold(terms []kv.Term, threshold, sign int64) {
+	formIndex := slices.IndexFunc(s.forms, func(form linearForm) bool { return slices.Equal(form.terms, terms) })
+	if formIndex < 0 {
+		formIndex = len(s.forms)
+		s.forms = append(s.forms, linearForm{terms: terms})
+	}
+	form := &s.forms[formIndex]
+	index, found := slices.BinarySearchFunc(form.thresholds, threshold, func(entry thresholdCount, target int64) int {
+		return cmp.Compare(entry.threshold, target)
+	})
+	if !found {
+		invariant.Assert(sign > 0, "only a condition that is counted is removed")
+		form.thresholds = slices.Insert(form.thresholds, index, thresholdCount{threshold, sign})
+		return
+	}
+	form.thresholds[index].count += sign
+	if form.thresholds[index].count == 0 {
+		form.thresholds = slices.Delete(form.thresholds, index, index+1)
+	}
+	if len(form.thresholds) == 0 {
+		s.forms = slices.Delete(s.forms, formIndex, formIndex+1)
 	}
 }
 
@@ -141,7 +154,8 @@ func (h *escrowHold) covers(requested *protocol.Hold) bool {
 			return false
 		}
 	}
-	return protocol.ImpliesAll(h.conditions, requested.Guards) && protocol.ImpliesAll(h.conditions, requested.Constraints)
+	return protocol.ImpliesAll(h.conditions, requested.Guards) &&
+		protocol.ImpliesAll(h.conditions, requested.Constraints)
 }
 
 func (h *hold) extendEscrow(requested *protocol.Hold) {
@@ -153,16 +167,17 @@ func (h *hold) extendEscrow(requested *protocol.Hold) {
 		h.escrow = &escrowHold{conditions: make([]kv.Condition, 0, 2)}
 	}
 	h.escrow.changes = h.escrow.changes.widen(requested.Total)
-	h.escrow.conditions = protocol.AddConditions(protocol.AddConditions(h.escrow.conditions, requested.Guards), requested.Constraints)
+	h.escrow.conditions = protocol.AddConditions(h.escrow.conditions, requested.Guards)
+	h.escrow.conditions = protocol.AddConditions(h.escrow.conditions, requested.Constraints)
 	h.row.escrow.count(h.escrow, 1)
 }
 
 // HoldsEscrow reports whether owner's escrow lock on the row of write already guarantees it. A
-// hold that is no longer deferred does not while a lock precedes it (S16).
+// hold that has lost Mode.IsGlobalTxn does not while a lock precedes it (S16).
 func (t *Table) HoldsEscrow(owner *Owner, write *protocol.Write) bool {
 	own := t.findRow(write.Key).findHold(owner)
 	return own != nil && own.escrow != nil && write.Changed&^own.mode.Changed == 0 && own.escrow.covers(write.Hold) &&
-		(own.mode.IsDeferred || !own.row.isHeldAgainst(own, Mode{Changed: write.Changed}))
+		(own.mode.IsGlobalTxn || !own.row.isHeldAgainst(own, Mode{Changed: write.Changed}))
 }
 
 // AcquireEscrow decides write under S11. committed is the row now, with the deltas that MarkEffective
@@ -171,7 +186,7 @@ func (t *Table) HoldsEscrow(owner *Owner, write *protocol.Write) bool {
 func (t *Table) AcquireEscrow(owner *Owner, write *protocol.Write, committed kv.Row) (protocol.Status, *Conflict) {
 	row := t.findRow(write.Key)
 	own := row.findHold(owner)
-	mode := Mode{Changed: write.Changed, IsDeferred: owner.isDeferred && own == nil}
+	mode := Mode{Changed: write.Changed, IsGlobalTxn: owner.isGlobalTxn && own == nil}
 	if row != nil && row.escrow == nil {
 		// Even if the request waits, the row now counts as one with escrow holds.
 		row.escrow = new(escrowState)

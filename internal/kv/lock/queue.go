@@ -91,7 +91,7 @@ func (t *Table) Wait(waiter *Waiter, owner *Owner, conflict *Conflict, continuat
 		t.waiters = map[*Waiter]struct{}{}
 	}
 	t.waiters[waiter] = struct{}{}
-	t.maybeStartDrain(waiter, owner.LastRequestAt)
+	t.maybeBlockGlobalEscrow(waiter, owner.LastRequestAt)
 }
 
 func removeWaiter(waiters []*Waiter, waiter *Waiter) []*Waiter {
@@ -153,7 +153,7 @@ func (t *Table) resumeQueue(q *queue, now hlc.Timestamp, yield func(Continuation
 		}
 		if q.row != nil && q.row.isHeldAgainst(q.row.findHold(waiter.owner), waiter.mode) {
 			q.waiters = append(q.waiters, waiter)
-			t.maybeStartDrain(waiter, now)
+			t.maybeBlockGlobalEscrow(waiter, now)
 			continue
 		}
 		t.unregister(waiter)
@@ -176,8 +176,8 @@ const (
 	rankPreceding
 	rankLocalHold
 	rankOther
-	// rankDeferred is last, so that one drain serves every exclusive request that waits for it.
-	rankDeferred
+	// rankGlobalTxn is last, so that global holds are blocked once for all waiting exclusive requests.
+	rankGlobalTxn
 )
 
 func (r *rowLock) orderForResumption(waiters []*Waiter, now hlc.Timestamp) {
@@ -190,14 +190,14 @@ func (r *rowLock) orderForResumption(waiters []*Waiter, now hlc.Timestamp) {
 
 func (w *Waiter) getRank(now hlc.Timestamp, resumesHoldsFirst bool) int {
 	switch {
-	case w.mode.isEscrow() && !w.mode.IsDeferred && resumesHoldsFirst:
+	case w.mode.isEscrow() && !w.mode.IsGlobalTxn && resumesHoldsFirst:
 		return rankDelayedLocalHold
 	case w.isStarving(now):
 		return rankStarving
 	case w.mode.IsPreceding:
 		return rankPreceding
-	case w.mode.IsDeferred:
-		return rankDeferred
+	case w.mode.IsGlobalTxn:
+		return rankGlobalTxn
 	case w.mode.isEscrow():
 		return rankLocalHold
 	}

@@ -48,7 +48,8 @@ func (t *spanTree) remove(removed *spanLock) { t.root = mergeTreaps(t.root.split
 
 // findConflict returns a span lock of another owner that excludes mode from span.
 func (t *spanTree) findConflict(owner *Owner, span kv.Span, mode Mode) *Conflict {
-	if held := t.root.find(span, func(held *spanLock) bool { return held.owner != owner && mode.conflictsWith(held.mode) }); held != nil {
+	conflicts := func(held *spanLock) bool { return held.owner != owner && mode.conflictsWith(held.mode) }
+	if held := t.root.find(span, conflicts); held != nil {
 		return &Conflict{queue: &held.queue, mode: mode}
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -23,12 +24,12 @@ type Mode struct {
 	Changed kv.ColumnSet
 	// IsExclusive excludes every other writer. A lock with Changed but without it is an escrow lock.
 	IsExclusive bool
-	// IsDeferred marks the locks of a global transaction that has not taken effect (deferred.go).
-	IsDeferred bool
-	// IsPreceding makes an exclusive lock ignore the changes of deferred escrow holds.
+	// IsGlobalTxn marks the locks of a global transaction that has not taken effect (global_txn.go).
+	IsGlobalTxn bool
+	// IsPreceding makes an exclusive lock ignore the changes of global escrow holds.
 	IsPreceding bool
-	// IsDraining keeps new deferred escrow holds off the row. One owner has it at a time.
-	IsDraining bool
+	// BlocksGlobalEscrow keeps new global escrow holds off the row. One owner has it at a time.
+	BlocksGlobalEscrow bool
 }
 
 func (m Mode) isWriter() bool { return m.IsExclusive || m.Changed != 0 }
@@ -36,16 +37,23 @@ func (m Mode) isEscrow() bool { return !m.IsExclusive && m.Changed != 0 }
 
 // conflictsWith reports whether a request for m must wait for held.
 func (m Mode) conflictsWith(held Mode) bool {
-	if m.IsPreceding && held.IsDeferred && held.isEscrow() {
+	if m.IsPreceding && held.IsGlobalTxn && held.isEscrow() {
 		held.Changed = 0
 	}
-	return m.IsExclusive && held.isWriter() || held.IsExclusive && m.isWriter() ||
-		m.Shared&held.Changed != 0 || held.Shared&m.Changed != 0 || held.IsDraining && m.IsDeferred
+	writersConflict := (m.IsExclusive && held.isWriter()) || (held.IsExclusive && m.isWriter())
+	columnsConflict := m.Shared&held.Changed != 0 || held.Shared&m.Changed != 0
+	return writersConflict || columnsConflict || (held.BlocksGlobalEscrow && m.IsGlobalTxn)
 }
 
 func (m Mode) union(other Mode) Mode {
-	return Mode{m.Shared | other.Shared, m.Changed | other.Changed, m.IsExclusive || other.IsExclusive,
-		m.IsDeferred || other.IsDeferred, m.IsPreceding || other.IsPreceding, m.IsDraining || other.IsDraining}
+	return Mode{
+		Shared:             m.Shared | other.Shared,
+		Changed:            m.Changed | other.Changed,
+		IsExclusive:        m.IsExclusive || other.IsExclusive,
+		IsGlobalTxn:        m.IsGlobalTxn || other.IsGlobalTxn,
+		IsPreceding:        m.IsPreceding || other.IsPreceding,
+		BlocksGlobalEscrow: m.BlocksGlobalEscrow || other.BlocksGlobalEscrow,
+	}
 }
 
 // Owner is a transaction's presence in one table. Its locks are released together or not at all.
@@ -60,8 +68,8 @@ type Owner struct {
 	spans   []*spanLock
 	waiters []*Waiter
 	// precededKeys are the rows of the holds with Mode.IsPreceding.
-	precededKeys            [][]byte
-	isDeferred, isEffective bool
+	precededKeys             [][]byte
+	isGlobalTxn, isEffective bool
 }
 
 type hold struct {
@@ -167,11 +175,22 @@ func (r *rowLock) isHeldAgainst(own *hold, mode Mode) bool {
 	return false
 }
 
+// hasExclusiveHold disregards ignored. Both r and ignored may be nil.
+func (r *rowLock) hasExclusiveHold(ignored *hold) bool {
+	return r != nil && slices.ContainsFunc(r.modes, func(held modeCount) bool {
+		return held.mode.IsExclusive && held.includesOtherThan(ignored)
+	})
+}
+
 func (r *rowLock) countMode(mode Mode, change int) {
 	index := slices.IndexFunc(r.modes, func(held modeCount) bool { return held.mode == mode })
 	if index < 0 {
+		invariant.Assert(change > 0, "only a mode that is held is released")
 		r.modes = append(r.modes, modeCount{mode, change})
-	} else if r.modes[index].count += change; r.modes[index].count == 0 {
+		return
+	}
+	r.modes[index].count += change
+	if r.modes[index].count == 0 {
 		r.modes = slices.Delete(r.modes, index, index+1)
 	}
 }
@@ -227,7 +246,13 @@ func (t *Table) acquireRow(owner *Owner, key []byte, mode Mode) *Conflict {
 	return conflict
 }
 
+// grant adds mode, which no other hold conflicts with, to owner's lock on key. row and own may be nil.
 func (t *Table) grant(owner *Owner, key []byte, row *rowLock, own *hold, mode Mode) *hold {
+	invariant.Assert(row == nil || !row.isHeldAgainst(own, mode), "incompatible locks are never both held")
+	return t.addMode(owner, key, row, own, mode)
+}
+
+func (t *Table) addMode(owner *Owner, key []byte, row *rowLock, own *hold, mode Mode) *hold {
 	if own != nil {
 		row.countMode(own.mode, -1)
 	} else {
@@ -239,7 +264,7 @@ func (t *Table) grant(owner *Owner, key []byte, row *rowLock, own *hold, mode Mo
 		} else {
 			own = new(hold)
 		}
-		*own = hold{owner: owner, row: row, mode: Mode{IsDeferred: owner.isDeferred}, index: len(row.holds)}
+		*own = hold{owner: owner, row: row, mode: Mode{IsGlobalTxn: owner.isGlobalTxn}, index: len(row.holds)}
 		row.holds, owner.holds = append(row.holds, own), append(owner.holds, own)
 	}
 	own.mode = own.mode.union(mode)
@@ -253,7 +278,8 @@ func (t *Table) FindConflict(owner *Owner, span kv.Span, mode Mode) (conflict *C
 		row := t.findRow(span.Start)
 		return t.findRowConflict(owner, span.Start, row, row.findHold(owner), mode)
 	}
-	if conflict = t.spans.findConflict(owner, span, mode); conflict != nil {
+	conflict = t.spans.findConflict(owner, span, mode)
+	if conflict != nil {
 		return conflict
 	}
 	t.rows.Ascend(kv.ViewKey(span.Start), func(key string, row *rowLock) bool {
@@ -276,7 +302,10 @@ func (t *Table) Restore(owner *Owner, reads []protocol.Read, writes []protocol.W
 			return nil
 		}
 		row := t.findRow(span.Start)
-		return t.grant(owner, span.Start, row, row.findHold(owner), mode)
+		own := row.findHold(owner)
+		// The log does not say which locks preceded escrow holds, so other modes may seem to conflict.
+		invariant.Assert(!mode.IsExclusive || !row.hasExclusiveHold(own), "a row has one exclusive lock")
+		return t.addMode(owner, span.Start, row, own, mode)
 	}
 	for _, read := range reads {
 		grant(read.Span, Mode{Shared: read.Columns})
@@ -291,6 +320,7 @@ func (t *Table) Restore(owner *Owner, reads []protocol.Read, writes []protocol.W
 
 // Release drops owner with its locks, and cancels its waiters with status.
 func (t *Table) Release(owner *Owner, status protocol.Status, now hlc.Timestamp) {
+	invariant.Assert(t.owners[owner.Txn] == owner, "an owner is released once")
 	delete(t.owners, owner.Txn)
 	t.CancelWaiters(owner, status)
 	for _, released := range owner.holds {

@@ -186,7 +186,8 @@ func (m *Mover) copyPages(ctx context.Context, resume []byte, minDelay time.Dura
 			writes = append(writes, protocol.Write{Key: pair.Key, Changed: kv.AllColumns, Value: pair.Row})
 			delay += moveDelayPerRow + time.Duration(len(pair.Key)+len(pair.Row))*moveDelayPerByte
 		}
-		if resume = page.Boundary; resume == nil || delay > minDelay {
+		resume = page.Boundary
+		if resume == nil || delay > minDelay {
 			break
 		}
 	}

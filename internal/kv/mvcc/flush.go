@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/keylist"
 	"regionsql/internal/base/prefetch"
 	"regionsql/internal/hlc"
@@ -181,7 +182,9 @@ func listChangedSpans(rows []bucketEntry, clears []kv.Span) []kv.Span {
 }
 
 // writeNetChanges adds one change for each of the sorted rows to batch, and returns the newest timestamp in each index.
-func (t *Table) writeNetChanges(batch *storage.Batch, reader *storage.AscendingReader, rows []bucketEntry, through hlc.Timestamp) (map[indexPrefix]hlc.Timestamp, error) {
+func (t *Table) writeNetChanges(
+	batch *storage.Batch, reader *storage.AscendingReader, rows []bucketEntry, through hlc.Timestamp,
+) (map[indexPrefix]hlc.Timestamp, error) {
 	thresholds := map[indexPrefix]hlc.Timestamp{}
 	var previous *history
 	changes := make([]flushedChange, 0, flushChunkSize)
@@ -237,6 +240,7 @@ func (t *Table) takeFlushWork(through hlc.Timestamp) (rows []bucketEntry, clears
 			through, overlays = o.timestamp, append(overlays, o)
 		}
 	}
+	invariant.Assert(through >= t.flushed, "the flush timestamp never decreases")
 	t.flushed = through
 	t.clears = slices.DeleteFunc(t.clears, func(candidate indexClear) bool {
 		if candidate.timestamp == through {
@@ -276,7 +280,8 @@ type flushedChange struct {
 
 func (h *history) getNetChange(through hlc.Timestamp) flushedChange {
 	change := flushedChange{key: viewAsBytes(h.key), version: h.replacements.combine(0, through)}
-	if change.isDelta = change.timestamp == 0; change.isDelta {
+	change.isDelta = change.timestamp == 0
+	if change.isDelta {
 		change.row = h.deltas.sum(nil, 0, through)
 	} else if h.deltas != nil {
 		change.row = h.getRow(through, storedRow{})

@@ -57,7 +57,8 @@ func (m *historyMap) prefetchHistory(hash uint64) {
 
 // add inserts a history whose key is absent.
 func (m *historyMap) add(row *history) {
-	if m.count++; 2*m.count > len(m.slots) {
+	m.count++
+	if 2*m.count > len(m.slots) {
 		m.resize(max(2*len(m.slots), minHashSlots))
 	}
 	m.insertSlot(hashSlot{hashKey(viewAsBytes(row.key)), row})
@@ -94,7 +95,8 @@ func (m *historyMap) remove(row *history) {
 		}
 	}
 	m.slots[emptyPosition&mask] = hashSlot{}
-	if m.count--; len(m.slots) > max(16*m.count, minHashSlots) {
+	m.count--
+	if len(m.slots) > max(16*m.count, minHashSlots) {
 		m.resize(len(m.slots) / 2)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 )
@@ -104,6 +105,7 @@ func (d *deltaList) insert(added version, delta kv.Row) {
 		sums := &d.sums[i]
 		change, _ := delta.GetInt(sums.column)
 		sums.prefix = slices.Insert(sums.prefix, index+1, sums.prefix[index])
+		invariant.Assert(len(sums.prefix) == len(d.versions)+1, "each delta has a prefix sum")
 		for j := index + 1; j < len(sums.prefix); j++ {
 			sums.prefix[j] += change
 		}
@@ -157,7 +159,9 @@ type pendingWrite struct {
 
 func newHistory(parent *index, key []byte) *history {
 	h := &history{index: parent}
-	h.key, h.replacements, h.intents.writes = kv.ViewKey(append(h.keyArray[:0], key...)), h.firstReplacement[:0], h.firstIntent[:0]
+	h.key = kv.ViewKey(append(h.keyArray[:0], key...))
+	h.replacements = h.firstReplacement[:0]
+	h.intents.writes = h.firstIntent[:0]
 	return h
 }
 
@@ -166,6 +170,14 @@ func (h *history) getSuffix() []byte { return viewAsBytes(h.key[kv.IndexPrefixLe
 
 func (h *history) isEmpty() bool {
 	return len(h.replacements) == 0 && h.deltas == nil && len(h.intents.writes) == 0 && h.globalIntentCount == 0
+}
+
+func (h *history) removeGlobalIntent() {
+	invariant.Assert(h.globalIntentCount > 0, "an intent is removed once")
+	h.globalIntentCount--
+	if h.globalIntentCount == 0 {
+		h.globalIntentColumns = 0
+	}
 }
 
 // listVersions returns the lists that can hold a change of columns.

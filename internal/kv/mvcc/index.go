@@ -77,7 +77,8 @@ func (t *Table) getOrCreateHistory(key []byte) *history {
 	row := parent.histories.find(key)
 	if row == nil {
 		row = newHistory(parent, key)
-		if parent.histories.add(row); parent.ordered.Load() != nil {
+		parent.histories.add(row)
+		if parent.ordered.Load() != nil {
 			parent.ordered.Load().Insert(row)
 		}
 	}
@@ -98,7 +99,8 @@ func (t *Table) prefetchHistories(writes []protocol.Write, position int) {
 		prefetch.Slice(writes[i].Key)
 	}
 	for i := range writes {
-		if parents[i], hashes[i] = t.indexes[indexPrefix(writes[i].Key)], hashKey(writes[i].Key); parents[i] != nil {
+		parents[i], hashes[i] = t.indexes[indexPrefix(writes[i].Key)], hashKey(writes[i].Key)
+		if parents[i] != nil {
 			parents[i].histories.prefetchSlot(hashes[i])
 		}
 	}
@@ -111,7 +113,8 @@ func (t *Table) prefetchHistories(writes []protocol.Write, position int) {
 
 // prefetchForRemoval loads what trim and maybeRemove will touch.
 func (h *history) prefetchForRemoval() {
-	if prefetch.Object(h.deltas); h.index != nil {
+	prefetch.Object(h.deltas)
+	if h.index != nil {
 		h.index.histories.prefetchSlot(hashKey(viewAsBytes(h.key)))
 		if ordered := h.index.ordered.Load(); ordered != nil {
 			ordered.FindFloor(keylist.Position{Key: h.getSuffix()})
@@ -121,7 +124,8 @@ func (h *history) prefetchForRemoval() {
 
 func (h *history) maybeRemove() {
 	if parent := h.index; parent != nil && h.isEmpty() {
-		if parent.histories.remove(h); parent.ordered.Load() != nil {
+		parent.histories.remove(h)
+		if parent.ordered.Load() != nil {
 			parent.ordered.Load().Remove(h.getSuffix())
 		}
 		h.index = nil

@@ -78,14 +78,16 @@ func (t *Table) fetchOnce(keys [][]byte, cursors []protocol.Cursor, timestamp hl
 			continue
 		}
 		stored := fetched.getRow(i)
-		if stored.row, stored.timestamp, err = reader.Get(key); err != nil {
+		stored.row, stored.timestamp, err = reader.Get(key)
+		if err != nil {
 			return fetched, err
 		}
 	}
 	fetched.pages = make([]storedPage, len(cursors))
 	fetched.pageBytes = min(maxPageBytes, maxRequestBytes/max(len(cursors), 1))
 	for i := range cursors {
-		if fetched.pages[i], err = fetchPage(reader, &cursors[i], fetched.pageBytes); err != nil {
+		fetched.pages[i], err = fetchPage(reader, &cursors[i], fetched.pageBytes)
+		if err != nil {
 			return fetched, err
 		}
 	}
@@ -277,7 +279,8 @@ func (t *Table) Scan(cursor *protocol.Cursor, fetched *Fetched, index int, probe
 		}
 		page.Pairs = append(page.Pairs, kv.Pair{Key: key, Row: row})
 		byteCount += len(key) + len(row)
-		if isFull = len(page.Pairs) >= cursor.Limit || byteCount >= fetched.pageBytes; isFull {
+		isFull = len(page.Pairs) >= cursor.Limit || byteCount >= fetched.pageBytes
+		if isFull {
 			page.Boundary = cursor.GetBoundaryAfter(key)
 		}
 		return isFull

@@ -34,7 +34,8 @@ func (t *Table) LoadOverlays() error {
 	var decodeErr error
 	err := t.store.BypassCache().Scan(protocol.RunDescriptorSpan, false, func(_ []byte, descriptor kv.Row, timestamp hlc.Timestamp) bool {
 		var write protocol.Write
-		if decodeErr = codec.Decode(bytes.Clone(descriptor), &write); decodeErr != nil {
+		decodeErr = codec.Decode(bytes.Clone(descriptor), &write)
+		if decodeErr != nil {
 			return false
 		}
 		loaded := newOverlay(&write, timestamp)
@@ -157,7 +158,8 @@ func (t *Table) rewriteChunks(o *overlay, indexes []int, commit func(*storage.Ba
 	for _, index := range indexes[:count] {
 		o.isRewritten[index] = true
 	}
-	if o.rewrittenCount += count; o.rewrittenCount == len(o.isRewritten) {
+	o.rewrittenCount += count
+	if o.rewrittenCount == len(o.isRewritten) {
 		t.overlays = slices.DeleteFunc(t.overlays, func(candidate *overlay) bool { return candidate == o })
 		deletions.Delete(o.run.GetDescriptorKey())
 	}

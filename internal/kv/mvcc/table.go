@@ -17,6 +17,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/latch"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -120,7 +121,12 @@ func (t *Table) installVersion(write *protocol.Write, added version) {
 		row.deltas.insert(added, write.Value)
 	} else {
 		added.row, added.isPatch = write.Value, write.Kind == protocol.Patch
-		row.replacements = slices.Insert(row.replacements, row.replacements.countThrough(added.timestamp), added)
+		index := row.replacements.countThrough(added.timestamp)
+		// Only deltas commute, so only they may share a timestamp.
+		if index > 0 && row.replacements[index-1].timestamp >= added.timestamp {
+			invariant.Failf("a row has two replacements at timestamp %d", added.timestamp)
+		}
+		row.replacements = slices.Insert(row.replacements, index, added)
 	}
 	if row.lastBucket != bucketIndex {
 		row.lastBucket = bucketIndex
@@ -183,10 +189,11 @@ func (t *Table) RemoveIntent(intent *Intent) (waiters []func()) {
 			continue
 		}
 		row := t.findHistory(intent.Writes[i].Key)
-		if !intent.IsGlobal {
+		invariant.Assert(row != nil, "a row with an intent stays in memory")
+		if intent.IsGlobal {
+			row.removeGlobalIntent()
+		} else {
 			row.intents.remove(intent)
-		} else if row.globalIntentCount--; row.globalIntentCount == 0 {
-			row.globalIntentColumns = 0
 		}
 		row.maybeRemove()
 	}

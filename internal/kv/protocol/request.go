@@ -251,7 +251,8 @@ func (r *PrepareRequest) CodeIdentity(c *codec.Codec) {
 	if r.Dependent != 0 {
 		mode |= hasDependentFlag
 	}
-	if codec.Uint(c, &mode); c.Decoding() {
+	codec.Uint(c, &mode)
+	if c.Decoding() {
 		r.Mode, r.Dependent = mode&^hasDependentFlag, 0
 	}
 	if mode&hasDependentFlag != 0 {

@@ -117,7 +117,8 @@ func (w *Write) GetSpan() kv.Span {
 
 // Code implements codec.Message.
 func (w *Write) Code(c *codec.Codec) {
-	if CodeWithoutHold(c, w); w.Kind == Add {
+	CodeWithoutHold(c, w)
+	if w.Kind == Add {
 		codec.Pointer(c, &w.Hold)
 	}
 }

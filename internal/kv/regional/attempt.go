@@ -244,7 +244,7 @@ func (m *Machine) restoreLocks(pending *attempt, now hlc.Timestamp) {
 	locks := &m.Leader.Locks
 	owner := locks.GetOrCreateOwner(pending.Txn, now)
 	locks.Restore(owner, pending.Reads, pending.Writes)
-	locks.SetDeferred(owner, pending.Mode == protocol.Global)
+	locks.SetGlobalTxn(owner, pending.Mode == protocol.Global)
 	if needsCommitWait {
 		m.Leader.AddCommitWait(pending.Txn, pending.commitTimestamp)
 		m.leadership.addUpcoming(pending)

@@ -33,7 +33,7 @@ func (o *escrowOperation) Resume(now replica.Instant) {
 		return
 	}
 	owner := m.Leader.Locks.GetOrCreateOwner(request.Txn, now.Timestamp)
-	m.Leader.Locks.SetDeferred(owner, request.IsDeferred)
+	m.Leader.Locks.SetGlobalTxn(owner, request.IsDeferred)
 	probe := mvcc.Probe{Columns: request.Write.Hold.GetColumns(), Timestamp: now.Timestamp}
 	status, conflict := m.acquireEscrow(owner, &request.Write, &o.fetched, &probe)
 	switch {

@@ -54,9 +54,9 @@ func (m *Machine) markGlobalTxn(txn protocol.TxnID, now hlc.Timestamp) {
 	if owner == nil {
 		return
 	}
-	m.Leader.Locks.SetDeferred(owner, true)
+	m.Leader.Locks.SetGlobalTxn(owner, true)
 	// Such holds were granted as local ones on a row that blocks global ones. The prepare takes them again.
-	if owner.DelaysDrain() {
+	if owner.DelaysGlobalEscrowBlocker() {
 		m.MaybeReleaseLocks(txn, now)
 	}
 }

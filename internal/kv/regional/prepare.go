@@ -50,7 +50,7 @@ func (o *prepareOperation) Resume(now replica.Instant) {
 		m.Reply(o.Responder, refusal)
 		return
 	}
-	m.Leader.Locks.SetDeferred(owner, request.Mode == protocol.Global)
+	m.Leader.Locks.SetGlobalTxn(owner, request.Mode == protocol.Global)
 	status, conflict := m.lockWrites(owner, request.Writes)
 	var sharedReads []protocol.Read
 	if status == protocol.OK {

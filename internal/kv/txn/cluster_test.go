@@ -184,11 +184,11 @@ type logHandle struct {
 	node kv.NodeID
 }
 
-func (h logHandle) HasLease() bool        { return h.Leader() == h.node && h.hasLease.Load() }
-func (h logHandle) Leader() kv.NodeID     { return kv.NodeID(h.leader.Load()) }
-func (h logHandle) Lead() time.Duration   { return globalLead }
-func (h logHandle) NoteRead()             {}
-func (h logHandle) Preload([]byte) []byte { return []byte("tag") }
+func (h logHandle) HasLease() bool          { return h.Leader() == h.node && h.hasLease.Load() }
+func (h logHandle) Leader() kv.NodeID       { return kv.NodeID(h.leader.Load()) }
+func (h logHandle) LeadTime() time.Duration { return globalLead }
+func (h logHandle) NoteRead()               {}
+func (h logHandle) Preload([]byte) []byte   { return []byte("tag") }
 
 func (h logHandle) Wake() {
 	select {
@@ -236,7 +236,7 @@ func (l *scriptedLog) step() {
 	leader, members := kv.NodeID(l.leader.Load()), l.cluster.topology.Nodes
 	if l.hasLease.Load() {
 		l.cluster.nodes[leader].clock.RequestTightBounds() // as replication does for an active group
-		data, closed := l.replicas[leader].Drain()
+		data, closed := l.replicas[leader].TakeProposals()
 		l.entries = append(l.entries, logEntry{data, closed, time.Now()})
 	}
 	if !l.holdsCommits {

@@ -9,31 +9,32 @@ import (
 	"regionsql/internal/kv/protocol"
 )
 
-// The escrow holds of a global transaction are deferred: they last for hundreds of milliseconds, and
+// The escrow holds of a global transaction, global holds for short, last for hundreds of milliseconds, and
 // take effect at a timestamp that the global log announces ahead of time. A hot row always has some.
 // An exclusive lock on it therefore either precedes them, if its transaction commits before any of
-// them takes effect (S16), or drains them. Neither stops the holds of local transactions meanwhile.
-// journal/hot-row-locks.md has the alternatives.
+// them takes effect (S16), or blocks new ones and waits for the rest. Neither stops the holds of
+// local transactions meanwhile. journal/hot-row-locks.md has the alternatives.
 
 const (
 	// maxPrecededRows bounds the preceding locks of one owner, which each of its prepares visits.
 	maxPrecededRows = 32
-	// maxPrecedenceWait is how long a request waits for a chance to precede before it drains the row.
-	// Each exclusive lock restarts that time, or a backlog of them would keep global holds out for good.
+	// maxPrecedenceWait is how long a request waits for a chance to precede before it blocks global holds.
+	// Each exclusive lock restarts that time, or a backlog of them would keep global holds out indefinitely.
 	maxPrecedenceWait = time.Second
 )
 
-// SetDeferred says whether owner can commit only through the global log.
-func (t *Table) SetDeferred(owner *Owner, isDeferred bool) {
-	if isDeferred = isDeferred && !owner.isEffective; isDeferred == owner.isDeferred {
+// SetGlobalTxn says whether owner can commit only through the global log.
+func (t *Table) SetGlobalTxn(owner *Owner, isGlobalTxn bool) {
+	isGlobalTxn = isGlobalTxn && !owner.isEffective
+	if isGlobalTxn == owner.isGlobalTxn {
 		return
 	}
-	owner.isDeferred = isDeferred
+	owner.isGlobalTxn = isGlobalTxn
 	for _, held := range owner.holds {
 		held.row.countMode(held.mode, -1)
-		held.mode.IsDeferred = isDeferred
+		held.mode.IsGlobalTxn = isGlobalTxn
 		held.row.countMode(held.mode, 1)
-		if isDeferred {
+		if isGlobalTxn {
 			t.markDirty(&held.row.queue)
 		}
 	}
@@ -43,7 +44,7 @@ func (t *Table) SetDeferred(owner *Owner, isDeferred bool) {
 // reached. Until that is settled no lock precedes them, and no hold relies on their deltas (S10).
 func (t *Table) MarkEffective(owner *Owner, writes []protocol.Write) {
 	owner.isEffective = true
-	t.SetDeferred(owner, false)
+	t.SetGlobalTxn(owner, false)
 	for i := range writes {
 		if writes[i].Kind != protocol.Add {
 			continue
@@ -57,13 +58,14 @@ func (t *Table) MarkEffective(owner *Owner, writes []protocol.Write) {
 }
 
 // AcquirePreceding takes an exclusive lock on key, or returns what prevents that. The lock precedes
-// deferred holds if isStable reports that none is about to take effect.
+// global holds if isStable reports that none is about to take effect.
 func (t *Table) AcquirePreceding(owner *Owner, key []byte, isStable func() bool) *Conflict {
 	conflict := t.acquireRow(owner, key, Mode{IsExclusive: true})
 	if conflict == nil || len(owner.precededKeys) >= maxPrecededRows {
 		return conflict
 	}
-	if conflict.mode.IsPreceding = true; !isStable() {
+	conflict.mode.IsPreceding = true
+	if !isStable() {
 		conflict.awaitsEscrow = conflict.queue.row != nil && conflict.queue.row.escrow != nil
 	} else if conflict = t.acquireRow(owner, key, conflict.mode); conflict == nil {
 		owner.precededKeys = append(owner.precededKeys, key)
@@ -71,27 +73,27 @@ func (t *Table) AcquirePreceding(owner *Owner, key []byte, isStable func() bool)
 	return conflict
 }
 
-// maybeStartDrain keeps new deferred holds off the row on which waiter needs the holds to end.
-func (t *Table) maybeStartDrain(waiter *Waiter, now hlc.Timestamp) {
+// maybeBlockGlobalEscrow keeps new global holds off the row on which waiter needs the holds to end.
+func (t *Table) maybeBlockGlobalEscrow(waiter *Waiter, now hlc.Timestamp) {
 	row := waiter.queue.row
 	if row == nil || row.escrow == nil || waiter.mode.isEscrow() {
 		return
 	}
-	if row.isDraining() || row.isCoolingDown(now) {
+	if row.blocksGlobalEscrow() || row.isCoolingDown(now) {
 		return
 	}
 	if waiter.mode.IsPreceding && now.Sub(max(waiter.since, row.escrow.lastExclusiveRelease)) < maxPrecedenceWait {
 		return
 	}
-	t.grant(waiter.owner, nil, row, row.findHold(waiter.owner), Mode{IsDraining: true})
-	row.escrow.drainStart = now
+	t.grant(waiter.owner, nil, row, row.findHold(waiter.owner), Mode{BlocksGlobalEscrow: true})
+	row.escrow.globalEscrowBlockedAt = now
 }
 
-func (r *rowLock) isDraining() bool {
-	return slices.ContainsFunc(r.modes, func(held modeCount) bool { return held.mode.IsDraining })
+func (r *rowLock) blocksGlobalEscrow() bool {
+	return slices.ContainsFunc(r.modes, func(held modeCount) bool { return held.mode.BlocksGlobalEscrow })
 }
 
-// HasPreceded reports whether one of the owner's locks was granted beside deferred holds.
+// HasPreceded reports whether one of the owner's locks was granted beside global holds.
 func (o *Owner) HasPreceded() bool { return len(o.precededKeys) > 0 }
 
 // HasPrecededIn is HasPreceded for the rows of span, which can change although they are locked.
@@ -100,7 +102,7 @@ func (o *Owner) HasPrecededIn(span kv.Span) bool {
 }
 
 // ListPrecededKeys returns the rows on which owner's locks still precede holds. isIntact is false
-// if one of those holds is no longer deferred.
+// if one of those holds has lost Mode.IsGlobalTxn.
 func (t *Table) ListPrecededKeys(owner *Owner) (keys [][]byte, isIntact bool) {
 	for _, key := range owner.precededKeys {
 		row := t.findRow(key)
@@ -128,9 +130,10 @@ func (t *Table) AllowsReplacement(owner *Owner, write *protocol.Write) bool {
 	})
 }
 
-// DelaysDrain reports whether the owner has only escrow holds, of which one is on a draining row.
-func (o *Owner) DelaysDrain() bool {
-	isOnDrainingRow := func(held *hold) bool { return held.row.isDraining() }
-	return len(o.spans) == 0 && !o.IsWaiting() && slices.ContainsFunc(o.holds, isOnDrainingRow) &&
+// DelaysGlobalEscrowBlocker reports whether the owner has only escrow holds, of which one is on a row that
+// blocks global holds.
+func (o *Owner) DelaysGlobalEscrowBlocker() bool {
+	isOnBlockingRow := func(held *hold) bool { return held.row.blocksGlobalEscrow() }
+	return len(o.spans) == 0 && !o.IsWaiting() && slices.ContainsFunc(o.holds, isOnBlockingRow) &&
 		!slices.ContainsFunc(o.holds, func(held *hold) bool { return !held.mode.isEscrow() || held.mode.Shared != 0 })
 }

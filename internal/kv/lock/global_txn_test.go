@@ -9,11 +9,11 @@ import (
 	"regionsql/internal/kv/protocol"
 )
 
-// grantDeferredHolds returns those of six random requests that a row with value can grant.
-func grantDeferredHolds(table *Table, random *rand.Rand, value int64) (holds []testHold) {
+// grantGlobalHolds returns those of six random requests that a row with value can grant.
+func grantGlobalHolds(table *Table, random *rand.Rand, value int64) (holds []testHold) {
 	for index := range 6 {
 		request := drawHold(random, table.GetOrCreateOwner(protocol.TxnID{Start: hlc.Timestamp(1 + index)}, 0))
-		table.SetDeferred(request.owner, true)
+		table.SetGlobalTxn(request.owner, true)
 		if status, _ := table.AcquireEscrow(request.owner, request.newWrite(), kv.NewRow(nil).AppendInt(1, value)); status == protocol.OK {
 			holds = append(holds, request)
 		}
@@ -26,11 +26,11 @@ func TestS16ReplacementMatchesEnumerationOfOutcomes(t *testing.T) {
 	counts := map[bool]int{}
 	for range 5000 {
 		var table Table
-		holds, replacement := grantDeferredHolds(&table, random, 8), random.Int64N(20)
+		holds, replacement := grantGlobalHolds(&table, random, 8), random.Int64N(20)
 		writer := table.GetOrCreateOwner(protocol.TxnID{}, 0)
 		write := &protocol.Write{Key: []byte("key"), Value: kv.NewRow(nil).AppendInt(1, replacement)}
 		if table.AcquirePreceding(writer, write.Key, func() bool { return true }) != nil {
-			t.Fatalf("the lock waits for the deferred holds %+v", holds)
+			t.Fatalf("the lock waits for the global holds %+v", holds)
 		}
 		expected := true
 		for index := range holds {
@@ -51,12 +51,12 @@ func TestS16EffectiveHoldsCountAsUndecided(t *testing.T) {
 	for range 5000 {
 		var table Table
 		const settledValue = 8
-		holds, value := grantDeferredHolds(&table, random, settledValue), int64(settledValue)
+		holds, value := grantGlobalHolds(&table, random, settledValue), int64(settledValue)
 		for _, committed := range holds[:1+random.IntN(len(holds))] {
 			value += committed.delta
 			table.MarkEffective(committed.owner, []protocol.Write{*committed.newWrite()})
-			// A late copy of one of its requests must not make the hold deferred again.
-			table.SetDeferred(committed.owner, true)
+			// A late copy of one of its requests must not make the hold a global one again.
+			table.SetGlobalTxn(committed.owner, true)
 		}
 		request := drawHold(random, table.GetOrCreateOwner(protocol.TxnID{}, 0))
 		if table.AcquirePreceding(request.owner, []byte("key"), func() bool { return true }) == nil {
