@@ -38,3 +38,11 @@ followed by another. A test times out the gateway at 21 moments while the partic
 - **The `lastRound++` after a global commit did nothing,** which is why no test missed it. It kept the notice's commit timestamp from matching
   a logged round, but every group with the last round is named by the commit and gets no notice. The other groups now get a plain abort.
 - **A wait for locks takes an attempt number** instead of borrowing the next one. Numbers need not be consecutive.
+
+`go test ./internal/kv/txn -run XXX -bench LocalCommit -benchmem -benchtime 5000x -cpu 1`, 11 alternating runs on a heavily loaded
+machine, as median (range). The time differences are within the noise.
+
+| Transaction | Before | With the state machine | Allocations |
+| --- | --- | --- | --- |
+| One group | 40.9 µs (35.0 to 46.1) | 41.8 µs (31.1 to 52.8) | 59 and 59 |
+| Checkout | 275 µs (246 to 515) | 267 µs (239 to 348) | 344 and 344 |
