@@ -1,8 +1,8 @@
 // Package differential generates random schemas, queries and mutations whose results SQL defines
 // exactly, so that two servers can be compared on them.
 //
-// The statements avoid what depends on the plan: a limit always follows a total order, numerics
-// have one scale so that equal values print alike, and no query can fail on some rows only.
+// The statements avoid what depends on the plan: a limit always follows a total order, no result
+// chooses among equal values that print differently, and no query can fail on some rows only.
 package differential
 
 import (
@@ -115,12 +115,16 @@ func (g *Generator) GenerateTables() (tables []Table) {
 	return tables
 }
 
+var indexPredicates = []string{"f", "a IS NOT NULL", "b IS NULL", "a > 1", "b <> 3", "c IN (0, 1)", "a < 3 OR f"}
+
 func (g *Generator) generateIndex(table string) string {
 	keys := g.generateList(3, ", ", func() string {
 		return pick(g, "a", "a", "b", "b", "c", "id", "n", "s", "v", "f", "d", "region", "lower(s)", "(a + b)") + g.generateDirection()
 	})
-	return fmt.Sprintf("CREATE INDEX ON %s (%s)%s%s", table, keys, g.emitSometimes(15, " INCLUDE (n)"),
-		g.emitSometimes(15, " WHERE "+pick(g, "f", "a IS NOT NULL", "b IS NULL")))
+	// The added columns include the table's key, so the unique index rejects no further row.
+	format := pick(g, "INDEX ON %s (%s)", "INDEX ON %s (%s)", "UNIQUE INDEX ON %s (%s, region, c, id)")
+	return fmt.Sprintf("CREATE "+format+"%s%s", table, keys, g.emitSometimes(15, " INCLUDE (n)"),
+		g.emitSometimes(15, " WHERE "+pick(g, indexPredicates...)))
 }
 
 // generateSplits splits a range, and sometimes moves the upper part to another Raft group.
@@ -166,4 +170,29 @@ func (g *Generator) generateColumnLiteral(c column) string {
 		return fmt.Sprint(g.random.IntN(3))
 	}
 	return g.generateLiteral(c.typ)
+}
+
+// Workload is tables and the statements to run on them in order.
+type Workload struct {
+	Tables     []Table
+	Statements []Statement
+}
+
+// GenerateQueryWorkload returns nested queries and mutations on tables of each locality.
+func (g *Generator) GenerateQueryWorkload(statementCount int) Workload {
+	workload := Workload{Tables: g.GenerateTables()}
+	for _, table := range workload.Tables {
+		workload.Statements = append(workload.Statements, g.GenerateLoad(table.Name))
+	}
+	for i := range statementCount {
+		statement := g.GenerateQuery()
+		if i%4 == 3 {
+			statement = g.GenerateMutation()
+		}
+		if i%5 < 2 {
+			statement = statement.Parameterize()
+		}
+		workload.Statements = append(workload.Statements, statement)
+	}
+	return workload
 }

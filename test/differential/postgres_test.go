@@ -30,14 +30,25 @@ func connectTo(t testing.TB, url string) *pgconn.PgConn {
 	return connection
 }
 
-func compareWithPostgres(t *testing.T, defaultSeedCount uint64, replay func(*trace, *testing.T, uint64)) {
-	url := startPostgres(t, map[string]string{"fsync": "off", "jit": "off", "max_connections": "500"})
+func compareWithPostgres(t *testing.T, generate workloadGenerator, defaultSeedCount uint64, replay replayFunc) {
+	// PostgreSQL's merge join of timestamp with timestamptz loses rows in the hour that daylight saving skips.
+	settings := map[string]string{"fsync": "off", "jit": "off", "max_connections": "500", "enable_mergejoin": "off"}
+	url := startPostgres(t, settings)
 	runSeeds(t, defaultSeedCount, func(t *testing.T, seed uint64) {
 		reference := connectTo(t, url)
 		runSetup(t, reference, fmt.Sprintf("CREATE SCHEMA seed%d; SET search_path = seed%[1]d", seed))
-		replay(recordTrace(t, seed, reference), t, seed)
+		replay(recordTrace(t, generate, seed, reference), t, seed)
 	})
 }
 
-func TestEngineAgainstPostgres(t *testing.T)  { compareWithPostgres(t, 50, (*trace).replayInMemory) }
-func TestClusterAgainstPostgres(t *testing.T) { compareWithPostgres(t, 3, (*trace).replayOnCluster) }
+func TestEngineAgainstPostgres(t *testing.T) {
+	compareWithPostgres(t, queryWorkload, 50, (*trace).replayInMemory)
+}
+
+func TestClusterAgainstPostgres(t *testing.T) {
+	compareWithPostgres(t, queryWorkload, 3, (*trace).replayOnCluster)
+}
+
+func TestBoundaryValuesAgainstPostgres(t *testing.T) {
+	compareWithPostgres(t, boundaryWorkload, 50, (*trace).replayInMemory)
+}

@@ -155,7 +155,8 @@ func (g *Generator) generateSelect(outer scope, outputTypes []valueType) string 
 // generateGrouping returns GROUP BY and HAVING, and the keys and aggregates as columns.
 func (g *Generator) generateGrouping(input []column, outputTypes []valueType) (clauses string, columns []column) {
 	if g.isChosen(65) {
-		clauses = " GROUP BY " + g.generateList(2, ", ", func() string {
+		format := pick(g, "%s", "%s", "%s", "ROLLUP (%s)", "CUBE (%s)", "GROUPING SETS (%s)")
+		keys := g.generateList(2, ", ", func() string {
 			key := pick(g, input...)
 			if key.typ == integerType && g.isChosen(30) {
 				key.name = "(" + key.name + " % 3)"
@@ -163,6 +164,7 @@ func (g *Generator) generateGrouping(input []column, outputTypes []valueType) (c
 			columns = append(columns, key)
 			return key.name
 		})
+		clauses = " GROUP BY " + fmt.Sprintf(format, keys)
 	}
 	for _, typ := range outputTypes {
 		columns = append(columns, column{g.generateGroupAggregate(typ, input), typ})
@@ -227,7 +229,17 @@ func (g *Generator) generateFromItem(outer scope) (string, []column) {
 		return fmt.Sprintf("(VALUES %s) %s (k, p)", g.generateList(4, ", ", func() string { return g.expandTemplate("(@i, @i)", "", scope{columns: outer.columns}) }), alias), pair
 	case choice == 7:
 		key := pick(g, "a", "b", "c")
-		return fmt.Sprintf("(SELECT DISTINCT ON (%s) %[1]s, id FROM %s ORDER BY 1, 2%s) %s (k, p)", key, pick(g, g.tables...), g.generateDirection(), alias), pair
+		// PostgreSQL takes the key itself for unique in a join, even if a set-returning function repeats it.
+		outputs := key + pick(g, ", id", ", id", " + 0, generate_series(1, id % 3)")
+		return fmt.Sprintf("(SELECT DISTINCT ON (%s) %s FROM %s ORDER BY %s, id%s) %s (k, p)",
+			key, outputs, pick(g, g.tables...), key, g.generateDirection(), alias), pair
+	case choice == 8:
+		return fmt.Sprintf("(SELECT a, id FROM %s ORDER BY 1%s FETCH FIRST %d ROWS WITH TIES) %s (k, p)",
+			pick(g, g.tables...), g.generateDirection(), g.random.IntN(6), alias), pair
+	case choice == 9:
+		join := pick(g, "JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN")
+		return fmt.Sprintf("((SELECT u AS k FROM %s) l %s (SELECT id AS k, b AS p FROM %s) r USING (k)) %s",
+			pick(g, g.tables...), join, pick(g, g.tables...), alias), pair
 	}
 	// The columns of keys occur twice, which favours them.
 	return pick(g, g.tables...) + " " + alias, qualifyColumns(alias, slices.Concat(tableColumns, tableColumns[:5]))
@@ -238,6 +250,9 @@ func (g *Generator) generateDerivedTable(outer scope) (string, []column) {
 	columns := make([]column, len(outputTypes))
 	for i, typ := range outputTypes {
 		columns[i] = column{fmt.Sprintf("%s.c%d", alias, i+1), typ}
+	}
+	if g.isChosen(30) {
+		columns = append(columns, column{"(" + alias + "::text)", textType})
 	}
 	return "(" + g.generateSubquery(outer, outputTypes...) + ") " + alias, columns
 }

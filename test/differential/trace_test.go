@@ -92,31 +92,25 @@ func runSetup(t testing.TB, connection *pgconn.PgConn, texts ...string) {
 
 // trace is the statements of one seed with their outcomes on a reference server.
 type trace struct {
-	tables     []Table
-	statements []Statement
-	outcomes   []outcome
+	Workload
+	outcomes []outcome
 }
 
+type workloadGenerator func(g *Generator, statementCount int) Workload
+
+var (
+	queryWorkload    = (*Generator).GenerateQueryWorkload
+	boundaryWorkload = (*Generator).GenerateBoundaryWorkload
+)
+
 // recordTrace runs the statements of seed on tables without locality or secondary indexes.
-func recordTrace(t *testing.T, seed uint64, reference *pgconn.PgConn) *trace {
-	generator := NewGenerator(seed, regions)
-	recorded := &trace{tables: generator.GenerateTables()}
-	for _, table := range recorded.tables {
+func recordTrace(t *testing.T, generate workloadGenerator, seed uint64, reference *pgconn.PgConn) *trace {
+	recorded := &trace{Workload: generate(NewGenerator(seed, regions), statementsPerSeed)}
+	for _, table := range recorded.Tables {
 		runSetup(t, reference, table.Create)
-		recorded.statements = append(recorded.statements, generator.GenerateLoad(table.Name))
-	}
-	for i := range statementsPerSeed {
-		statement := generator.GenerateQuery()
-		if i%4 == 3 {
-			statement = generator.GenerateMutation()
-		}
-		if i%5 < 2 {
-			statement = statement.Parameterize()
-		}
-		recorded.statements = append(recorded.statements, statement)
 	}
 	rowCount, errorCount := 0, 0
-	for _, statement := range recorded.statements {
+	for _, statement := range recorded.Statements {
 		observed := runStatement(t, reference, statement)
 		recorded.outcomes, rowCount = append(recorded.outcomes, observed), rowCount+len(observed.rows)
 		if observed.code != "" && !pgerrcode.IsIntegrityConstraintViolation(observed.code) {
@@ -131,7 +125,7 @@ func recordTrace(t *testing.T, seed uint64, reference *pgconn.PgConn) *trace {
 
 // replay runs the statements on connections in turn, and stops at the first outcome that differs.
 func (r *trace) replay(t *testing.T, connections []*pgconn.PgConn, splitsRanges bool) {
-	for _, table := range r.tables {
+	for _, table := range r.Tables {
 		setup := append([]string{table.Create + table.Locality}, table.Indexes...)
 		if splitsRanges {
 			setup = append(setup, table.Splits...)
@@ -139,7 +133,7 @@ func (r *trace) replay(t *testing.T, connections []*pgconn.PgConn, splitsRanges 
 		t.Log(strings.Join(setup, ";\n"))
 		runSetup(t, connections[0], setup...)
 	}
-	for i, statement := range r.statements {
+	for i, statement := range r.Statements {
 		actual, expected := runStatement(t, connections[i%len(connections)], statement), r.outcomes[i]
 		if !actual.equals(expected) {
 			t.Fatalf("statement %d: %s\nactual:   %.600s\nexpected: %.600s", i, statement.Text, fmt.Sprint(actual), fmt.Sprint(expected))
@@ -167,15 +161,24 @@ func (r *trace) replayOnCluster(t *testing.T, seed uint64) {
 	})
 }
 
-// Localities, indexes, range splits and the choice of gateway must not change any result.
-func TestClusterAgainstPlainTables(t *testing.T) {
-	runSeeds(t, 1, func(t *testing.T, seed uint64) {
-		recordTrace(t, seed, pgwiretest.Start(t, pgwiretest.Options{}).Connect(t).PgConn()).replayOnCluster(t, seed)
+type replayFunc func(r *trace, t *testing.T, seed uint64)
+
+func compareWithPlainTables(t *testing.T, generate workloadGenerator, defaultSeedCount uint64, replay replayFunc) {
+	runSeeds(t, defaultSeedCount, func(t *testing.T, seed uint64) {
+		reference := pgwiretest.Start(t, pgwiretest.Options{}).Connect(t).PgConn()
+		replay(recordTrace(t, generate, seed, reference), t, seed)
 	})
 }
 
+// Localities, indexes, range splits and the choice of gateway must not change any result.
+func TestClusterAgainstPlainTables(t *testing.T) {
+	compareWithPlainTables(t, queryWorkload, 1, (*trace).replayOnCluster)
+}
+
 func TestIndexesAgainstPlainTables(t *testing.T) {
-	runSeeds(t, 10, func(t *testing.T, seed uint64) {
-		recordTrace(t, seed, pgwiretest.Start(t, pgwiretest.Options{}).Connect(t).PgConn()).replayInMemory(t, seed)
-	})
+	compareWithPlainTables(t, queryWorkload, 10, (*trace).replayInMemory)
+}
+
+func TestBoundaryValuesAgainstPlainTables(t *testing.T) {
+	compareWithPlainTables(t, boundaryWorkload, 20, (*trace).replayInMemory)
 }

@@ -226,7 +226,8 @@ func binTimestamp(_ *Context, arguments []Value) (Value, error) {
 func defineOverlaps(t types.Type, addInterval BinaryFunc) {
 	interval := types.Interval
 	for _, ends := range [][2]types.Type{{t, t}, {t, interval}, {interval, t}, {interval, interval}} {
-		signature := fmt.Sprintf("overlaps(%s, %s, %[1]s, %[3]s) bool nonstrict", t.Name(), ends[0].Name(), ends[1].Name())
+		signature := fmt.Sprintf("overlaps(%s, %s, %[1]s, %[3]s) bool nonstrict",
+			t.Name(), ends[0].Name(), ends[1].Name())
 		if ends != [2]types.Type{t, t} {
 			signature += getZoneVolatility(t)
 		}

@@ -72,8 +72,8 @@ type templateItem struct {
 const templateKeywords = `HH24|HH12|HH|MI|SSSSS?|SS|MS|US|FF[1-6]|[AP]M|[AP]\.M\.|BC|AD|B\.C\.|A\.D\.|` +
 	`Y,YYY|Y{1,4}|MONTH|MON|MM|RM|DAY|DY|D{1,3}|IDDD|ID|IW|IY{0,3}|WW?|CC|J|Q|TZH|TZM|TZ|OF|FX`
 
-var templatePattern = regexp.MustCompile(
-	`^(FM|fm|TM|tm)?(?:(Month|Mon|Day|Dy|` + templateKeywords + `|` + strings.ToLower(templateKeywords) + `)(TH|th|SP)?)?`)
+var templatePattern = regexp.MustCompile(`^(FM|fm|TM|tm)?(?:(Month|Mon|Day|Dy|` +
+	templateKeywords + `|` + strings.ToLower(templateKeywords) + `)(TH|th|SP)?)?`)
 
 func (c *Context) parseTemplate(template string) (items []templateItem, err error) {
 	if cached, ok := c.templates[template]; ok {

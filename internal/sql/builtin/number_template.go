@@ -185,7 +185,8 @@ func formatNumber(t types.Type, v Value, text string) (string, error) {
 const endOfDigits = "\x00"
 
 func newNumberWriter(t *numberTemplate, decimal string) *numberWriter {
-	w := &numberWriter{numberTemplate: t, lastSignificant: -1, needsSign: t.sign == implicitSign || t.sign == leadingSign}
+	w := &numberWriter{numberTemplate: t, lastSignificant: -1}
+	w.needsSign = t.sign == implicitSign || t.sign == leadingSign
 	w.digits, w.isNegative = strings.CutPrefix(decimal, "-")
 	whole, _, _ := strings.Cut(w.digits, ".")
 	w.firstIndex = max(0, t.wholeWidth-len(whole))

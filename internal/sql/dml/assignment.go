@@ -20,7 +20,7 @@ type setList struct {
 	scope *plan.Scope
 	// oldValue reads the column of the current item.
 	oldValue exec.Expr
-	// record holds the row of the latest SET (a, b) = (SELECT ...).
+	// record holds the row of the latest SET (a, b) = (SELECT ...) or ROW(alias.*).
 	record *exec.Temporary
 }
 
@@ -28,16 +28,21 @@ type setList struct {
 func (w *writer) compileAssignments(scope *plan.Scope, firstSlot int, targets []*pg_query.Node) (assignments []assignment, err error) {
 	list := setList{scope: scope}
 	var ordinals []int
+	lastIndexes := map[int]int{} // The latest assignment to each column.
 	for _, node := range targets {
 		target := node.GetResTarget()
 		ordinal, err := resolveColumn(w.table, target)
 		if err != nil {
 			return nil, err
 		}
-		if slices.Contains(ordinals, ordinal) {
-			return nil, pgerror.New(pgerrcode.SyntaxError, `multiple assignments to same column "%s"`, target.Name)
-		}
 		list.oldValue = exec.NewColumnRef(w.table.Columns[ordinal].Type, firstSlot+ordinal)
+		if index, isRepeated := lastIndexes[ordinal]; isRepeated {
+			if len(target.Indirection) == 0 || len(targets[index].GetResTarget().Indirection) == 0 {
+				return nil, pgerror.New(pgerrcode.SyntaxError, `multiple assignments to same column "%s"`, target.Name)
+			}
+			list.continueFrom(&assignments[index])
+		}
+		lastIndexes[ordinal] = len(assignments)
 		value, err := list.compileValue(target, &w.table.Columns[ordinal])
 		if err != nil {
 			return nil, err
@@ -47,13 +52,20 @@ func (w *writer) compileAssignments(scope *plan.Scope, firstSlot int, targets []
 	return assignments, w.addReferences(scope, false, ordinals)
 }
 
+// continueFrom makes the result of an earlier assignment to the same column the old value.
+func (l *setList) continueFrom(previous *assignment) {
+	t, slot := previous.value.Type(), l.scope.AllocateSlots(1)
+	previous.value = &exec.Temporary{Operation: exec.NewOperation(t, previous.value), Slot: slot}
+	l.oldValue = &exec.Temporary{Operation: exec.NewOperation(t), Slot: slot}
+}
+
 func (l *setList) compileValue(target *pg_query.ResTarget, column *schema.Column) (exec.Expr, error) {
 	node, multiple := target.Val, target.Val.GetMultiAssignRef()
-	if row := multiple.GetSource().GetRowExpr(); row != nil {
+	if row := multiple.GetSource().GetRowExpr(); row != nil && !slices.ContainsFunc(row.Args, plan.IsStar) {
 		if len(row.Args) != int(multiple.Ncolumns) {
 			return nil, newColumnCountError()
 		}
-		node, multiple = row.Args[multiple.Colno-1], nil
+		node = row.Args[multiple.Colno-1]
 	}
 	switch {
 	case node.GetSetToDefault() != nil && len(target.Indirection) == 0:
@@ -62,10 +74,21 @@ func (l *setList) compileValue(target *pg_query.ResTarget, column *schema.Column
 		return nil, newGeneratedAlwaysError(`column "%s" can only be updated to DEFAULT`, column)
 	case len(target.Indirection) > 0:
 		return l.compileElement(target.Indirection, node, column)
-	case multiple != nil:
-		return l.compileSubqueryField(multiple, column)
 	}
-	return l.scope.CompileAssignment(node, column.Type, column.Name)
+	return l.compileSource(node, column.Type, column.Name)
+}
+
+// compileSource compiles the right side of one assignment as a value of type t.
+func (l *setList) compileSource(node *pg_query.Node, t types.Type, columnName string) (exec.Expr, error) {
+	multiple := node.GetMultiAssignRef()
+	if multiple == nil {
+		return l.scope.CompileAssignment(node, t, columnName)
+	}
+	field, err := l.compileRecordField(multiple)
+	if err != nil {
+		return nil, err
+	}
+	return l.scope.CoerceAssignment(field, t, columnName)
 }
 
 // compileElement compiles SET column[subscripts] = node.
@@ -74,7 +97,7 @@ func (l *setList) compileElement(subscripts []*pg_query.Node, node *pg_query.Nod
 	if !column.Type.IsArray() || slices.ContainsFunc(subscripts, isSliceOrField) {
 		return nil, pgerror.Unsupported(`assignment to a part of column "%s" other than an array element`, column.Name)
 	}
-	element, err := l.scope.CompileAssignment(node, column.Type.Element(), column.Name)
+	element, err := l.compileSource(node, column.Type.Element(), column.Name)
 	if err != nil {
 		return nil, err
 	}
@@ -98,11 +121,11 @@ func newColumnCountError() error {
 	return pgerror.New(pgerrcode.SyntaxError, "number of columns does not match number of values")
 }
 
-// compileSubqueryField runs the subquery for the first column, and keeps its row for the others.
-func (l *setList) compileSubqueryField(multiple *pg_query.MultiAssignRef, column *schema.Column) (exec.Expr, error) {
+// compileRecordField evaluates the source for the first column, and keeps its row for the others.
+func (l *setList) compileRecordField(multiple *pg_query.MultiAssignRef) (exec.Expr, error) {
 	if multiple.Colno > 1 {
 		l.record = &exec.Temporary{Operation: exec.NewOperation(l.record.Type()), Slot: l.record.Slot}
-	} else if err := l.compileSubquery(multiple); err != nil {
+	} else if err := l.compileRecord(multiple); err != nil {
 		return nil, err
 	}
 	field := l.record.Type().Record.Fields[multiple.Colno-1]
@@ -110,20 +133,33 @@ func (l *setList) compileSubqueryField(multiple *pg_query.MultiAssignRef, column
 		Eval: func(_ *builtin.Context, arguments []types.Value) (types.Value, error) {
 			return arguments[0].Record().Values[multiple.Colno-1], nil
 		}}
-	return l.scope.CoerceAssignment(&exec.Call{Operation: exec.NewOperation(field.Type, l.record), Function: selectField}, column.Type, column.Name)
+	return &exec.Call{Operation: exec.NewOperation(field.Type, l.record), Function: selectField}, nil
 }
 
-func (l *setList) compileSubquery(multiple *pg_query.MultiAssignRef) error {
-	link := multiple.Source.GetSubLink()
+// convertToRecord returns an expression whose value is the row of a ROW constructor or subquery.
+func convertToRecord(source *pg_query.Node) (*pg_query.Node, error) {
+	if source.GetRowExpr() != nil {
+		return source, nil
+	}
+	link := source.GetSubLink()
 	if link.GetSubLinkType() != pg_query.SubLinkType_EXPR_SUBLINK {
-		return pgerror.New(pgerrcode.FeatureNotSupported, "source for a multiple-column UPDATE item must be a sub-SELECT or ROW() expression")
+		return nil, pgerror.New(pgerrcode.FeatureNotSupported,
+			"source for a multiple-column UPDATE item must be a sub-SELECT or ROW() expression")
 	}
 	wrapper, err := parse.ParseExpression("(SELECT ROW(source.*) FROM (SELECT) source)")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	wrapper.GetSubLink().Subselect.GetSelectStmt().FromClause[0].GetRangeSubselect().Subquery = link.Subselect
-	row, err := l.scope.CompileExpression(wrapper)
+	return wrapper, nil
+}
+
+func (l *setList) compileRecord(multiple *pg_query.MultiAssignRef) error {
+	source, err := convertToRecord(multiple.Source)
+	if err != nil {
+		return err
+	}
+	row, err := l.scope.CompileExpression(source)
 	if err != nil {
 		return err
 	}

@@ -91,6 +91,11 @@ func resolveInsertColumns(target *schema.Table, columns []*pg_query.Node, valueC
 }
 
 func isPlainValues(query *pg_query.SelectStmt) bool {
+	for _, list := range query.ValuesLists {
+		if slices.ContainsFunc(list.GetList().Items, plan.IsStar) {
+			return false
+		}
+	}
 	return len(query.ValuesLists) > 0 && query.WithClause == nil && len(query.SortClause) == 0 &&
 		query.LimitCount == nil && query.LimitOffset == nil && len(query.LockingClause) == 0
 }

@@ -90,7 +90,7 @@ func (n *insertion) inferArbiters(scope *plan.Scope, alias string, infer *pg_que
 }
 
 // compileInference returns a test for the indexes on exactly the elements of infer, whose
-// predicate's conjuncts all occur in infer's WHERE clause.
+// predicate follows from infer's WHERE clause.
 func (n *insertion) compileInference(scope *plan.Scope, infer *pg_query.InferClause) (func(*indexRule) bool, error) {
 	var elements, conjuncts []exec.Expr
 	for _, node := range infer.IndexElems {
@@ -118,7 +118,8 @@ func (n *insertion) compileInference(scope *plan.Scope, infer *pg_query.InferCla
 				declared = append(declared, exec.NewColumnRef(n.table.Columns[ordinal].Type, n.rowRules.firstSlot+ordinal))
 			}
 		}
-		return isSubset(declared, elements) && isSubset(elements, declared) && isSubset(exec.SplitConjuncts(index.predicate), conjuncts)
+		return isSubset(declared, elements) && isSubset(elements, declared) &&
+			plan.ImplyAll(conjuncts, exec.SplitConjuncts(index.predicate))
 	}, nil
 }
 

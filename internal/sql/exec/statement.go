@@ -60,6 +60,8 @@ type Statement struct {
 	HasSideEffects bool
 
 	Layout Layout
+	// EagerConstants are evaluated first, so that one such as 1/0 fails the statement even if no row needs it.
+	EagerConstants []Expr
 	// Mutations run in order before Root opens. The statement's own mutation is the last.
 	Mutations []MutationStep
 	// Root is nil unless ReturnsRows is set. Outputs are evaluated on each of its rows.
@@ -112,6 +114,11 @@ func (c *Cursor) start(context *Context, parameters []types.Value) error {
 	s.execution++
 	s.memoryUsed, s.memoryPeak, s.meter = 0, 0, memory.Meter{}
 	c.rowCount, c.isExhausted = 0, c.root == nil
+	for _, constant := range c.statement.EagerConstants {
+		if _, err := constant.Eval(s); err != nil {
+			return err
+		}
+	}
 	for i := range steps {
 		if c.step = &steps[i]; c.step.Output != nil {
 			c.step.Output.reset(s)

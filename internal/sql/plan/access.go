@@ -56,13 +56,6 @@ func (r *restrictions) excludeNull(subject exec.Expr) bool {
 	return r.find(subject, isNotNullOperator, "=", inListOperator, "<>", "<", "<=", ">", ">=") != nil
 }
 
-func (r *restrictions) implyAll(conditions []exec.Expr) bool {
-	return !slices.ContainsFunc(conditions, func(condition exec.Expr) bool {
-		terms := listComparisons(condition)
-		return !containsEqual(r.filters, condition) && !(len(terms) > 0 && terms[0].operator == isNotNullOperator && r.excludeNull(terms[0].subject))
-	})
-}
-
 // matchPrefix returns alternatives for the longest run of leading keys that are restricted to
 // listed values, and the restrictions that all alternatives enforce.
 func (r *restrictions) matchPrefix(keys []exec.Expr) (prefixes [][]exec.KeyValue, enforced []*restriction) {

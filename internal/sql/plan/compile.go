@@ -159,6 +159,9 @@ func (s *Scope) compileStatement(node *pg_query.Node) {
 	statement := s.statement
 	if selection := node.GetSelectStmt(); selection != nil {
 		q := s.bindTypedQuery(selection)
+		for _, expression := range append(q.listOutputs(), exec.NewAnd(q.from.conjuncts...), q.having) {
+			s.requireConstants(expression)
+		}
 		statement.Command, statement.ReturnsRows = "SELECT", true
 		statement.Columns, statement.Outputs, statement.Root = q.describeColumns(), q.listOutputs(), s.planQuery(q, nil)
 		return

@@ -41,8 +41,8 @@ func (c *compiler) newArray(elementType types.Type, elements []exec.Expr) exec.E
 		}}, elements...)
 }
 
-func (s *Scope) bindRowFields(row *pg_query.RowExpr) (fields []column) {
-	for _, node := range row.Args {
+func (s *Scope) bindRowFields(nodes []*pg_query.Node) (fields []column) {
+	for _, node := range nodes {
 		if expanded, ok := s.expandStar(node); ok {
 			fields = append(fields, expanded...)
 		} else {
@@ -63,7 +63,9 @@ func listValues(columns []column) []exec.Expr {
 func (c *compiler) newRecord(columns []column) exec.Expr {
 	columns = c.resolveUnknowns(slices.Clone(columns))
 	fields := mapSlice(columns, func(c column) types.Field { return types.Field{Name: c.name, Type: c.value.Type()} })
-	return c.newCall(newPrimitive("ROW", types.NewRecordType(fields), func(values []types.Value) types.Value {
+	// The name tells apart two records that differ only in their field names.
+	name := fmt.Sprintf("ROW%q", mapSlice(fields, func(field types.Field) string { return field.Name }))
+	return c.newCall(newPrimitive(name, types.NewRecordType(fields), func(values []types.Value) types.Value {
 		return types.NewRecord(fields, slices.Clone(values))
 	}), listValues(columns)...)
 }
@@ -198,7 +200,7 @@ func isRowOperand(node *pg_query.Node) bool {
 // bindRowOperand returns the fields of a row constructor or of a subquery's only row.
 func (s *Scope) bindRowOperand(node *pg_query.Node) (fields []exec.Expr) {
 	if row := node.GetRowExpr(); row != nil {
-		return listValues(s.bindRowFields(row))
+		return listValues(s.bindRowFields(row.Args))
 	}
 	link := node.GetSubLink()
 	q := s.bindTypedQuery(link.Subselect.GetSelectStmt())

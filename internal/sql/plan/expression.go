@@ -52,7 +52,7 @@ func (s *Scope) bindExpression(node *pg_query.Node) exec.Expr {
 	case *pg_query.Node_AArrayExpr:
 		return s.bindArray(n.AArrayExpr, types.Type{})
 	case *pg_query.Node_RowExpr:
-		return s.newRecord(s.bindRowFields(n.RowExpr))
+		return s.newRecord(s.bindRowFields(n.RowExpr.Args))
 	case *pg_query.Node_AIndirection:
 		return s.bindIndirection(n.AIndirection.Arg, n.AIndirection.Indirection)
 	case *pg_query.Node_CollateClause:

@@ -114,7 +114,12 @@ func (s *Scope) CompileCondition(node *pg_query.Node, clause string) (exec.Expr,
 func (s *Scope) CompileAssignment(node *pg_query.Node, t types.Type, columnName string) (exec.Expr, error) {
 	return catchError(func() exec.Expr {
 		value := pgerror.Must(s.CoerceAssignment(pgerror.Must(s.CompileExpression(node)), t, columnName))
-		if s.source != nil && shouldBatch(value) {
+		if s.source == nil {
+			return value
+		}
+		value = foldNulls(value)
+		s.requireConstants(value)
+		if shouldBatch(value) {
 			return s.project(&s.source.query.outputProjections, value)
 		}
 		return value
@@ -177,6 +182,7 @@ func (s *Scope) BindSource(target *schema.Table, name *pg_query.RangeVar, from [
 		s.bindFrom(from, bound.graph)
 		relationCount, conjunctCount := len(bound.graph.relations), len(bound.graph.conjuncts)
 		s.bindWhere(where, bound.graph)
+		s.requireConstants(exec.NewAnd(bound.graph.conjuncts...))
 		conjuncts := slices.Clone(bound.graph.conjuncts[conjunctCount:])
 		for _, joined := range bound.graph.relations[relationCount:] {
 			conjuncts = append(conjuncts, &exec.Subquery{Operation: exec.NewOperation(types.Bool), Kind: exec.ExistsSubquery,

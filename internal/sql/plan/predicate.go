@@ -138,7 +138,7 @@ func replaceExpression(within, old, replacement exec.Expr) exec.Expr {
 
 // listConjuncts splits condition, drops TRUE, and adds the terms that all arms of an OR share.
 func listConjuncts(condition exec.Expr) (conjuncts []exec.Expr) {
-	for _, conjunct := range exec.SplitConjuncts(condition) {
+	for _, conjunct := range exec.SplitConjuncts(foldNulls(condition)) {
 		if or, ok := conjunct.(*exec.Or); ok && !exec.IsVolatile(or) {
 			common := exec.SplitConjuncts(or.Arguments[0])
 			common = common[:min(len(common), maxDerivedConjuncts)]

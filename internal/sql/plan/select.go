@@ -154,6 +154,9 @@ func (s *Scope) bindTrailingClauses(statement *pg_query.SelectStmt) {
 	s.bindDistinct(statement.DistinctClause)
 	s.checkUnusedWindows(statement.WindowClause)
 	s.bindGrouping(statement.GroupClause, statement.GroupDistinct)
+	for _, expression := range q.listGroupedExpressions() {
+		*expression = foldNulls(*expression)
+	}
 	s.finishWindows()
 	s.projectKeys()
 	q.offset, q.limit = s.bindRowCount(statement.LimitOffset, "OFFSET"), s.bindRowCount(statement.LimitCount, "LIMIT")

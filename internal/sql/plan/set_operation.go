@@ -24,8 +24,9 @@ func (s *Scope) bindValues(lists []*pg_query.Node) {
 	node := &exec.Values{}
 	dependencies := s.trackDependencies(func() {
 		for _, list := range lists {
-			node.Rows = append(node.Rows, s.inClause("VALUES", 0).bindExpressions(list.GetList().Items))
-			if len(list.GetList().Items) != len(node.Rows[0]) {
+			row := listValues(s.inClause("VALUES", 0).bindRowFields(list.GetList().Items))
+			node.Rows = append(node.Rows, row)
+			if len(row) != len(node.Rows[0]) {
 				s.raiseAt(noLocation, pgerrcode.SyntaxError, "VALUES lists must all be the same length")
 			}
 		}
@@ -39,8 +40,8 @@ func (s *Scope) bindValues(lists []*pg_query.Node) {
 			node.Rows[rowIndex][i] = value
 		}
 	}
-	columns, slots := s.allocateColumns("", templates)
-	node.FirstSlot = slots[0]
+	node.FirstSlot = s.statement.Layout.SlotCount
+	columns, _ := s.allocateColumns("", templates)
 	s.selectAll(fixedSource{node, float64(len(node.Rows))}, columns, dependencies)
 }
 

@@ -59,6 +59,11 @@ func endsWithStar(nodes []*pg_query.Node) bool {
 	return len(nodes) > 0 && nodes[len(nodes)-1].GetAStar() != nil
 }
 
+// IsStar reports whether node is *, name.* or (record).*, which a list expands to its columns.
+func IsStar(node *pg_query.Node) bool {
+	return endsWithStar(node.GetColumnRef().GetFields()) || endsWithStar(node.GetAIndirection().GetIndirection())
+}
+
 func getNodeName(node *pg_query.Node) string {
 	return strings.TrimPrefix(reflect.TypeOf(node.Node).Elem().Name(), "Node_")
 }

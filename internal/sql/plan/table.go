@@ -53,7 +53,7 @@ func (s *Scope) newTableSource(relation *schema.Table, alias string) *tableSourc
 			}
 		}
 		if index.Predicate != "" {
-			bound.predicate = exec.SplitConjuncts(bindStored(index.Predicate))
+			bound.predicate = exec.SplitConjuncts(foldNulls(bindStored(index.Predicate)))
 		}
 		t.indexes = append(t.indexes, bound)
 	}
@@ -140,7 +140,7 @@ func (t *tableSource) selectAccess(requested request) (best *accessPath) {
 	rowCount := float64(tableRowCount)
 	for i := range t.indexes {
 		index := &t.indexes[i]
-		if !restrictions.implyAll(index.predicate) {
+		if !ImplyAll(requested.filters, index.predicate) {
 			continue
 		}
 		candidate := t.newAccessPath(index, restrictions, requested.ordering)

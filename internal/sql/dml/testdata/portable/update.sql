@@ -74,3 +74,30 @@ UPDATE u SET list[4] = '1' WHERE id = 2 RETURNING list;
 UPDATE u SET (v, list) = (SELECT 1, u.list WHERE false) WHERE id = 2 RETURNING v, list;
 --> NULL | NULL
 --> UPDATE 1
+CREATE TABLE vectors (id int PRIMARY KEY, items int[], a int, b int $LOCALITY;
+--> CREATE TABLE
+INSERT INTO vectors VALUES (1, '{1,2}', 0, 0);
+--> INSERT 0 1
+UPDATE vectors SET items[1] = items[2], a = 7, items[2] = items[1], items[4] = 6 RETURNING items, a;
+--> {2,1,NULL,6} | 7
+--> UPDATE 1
+UPDATE vectors SET items = '{}', items[2] = 6;
+--> ERROR 42601: multiple assignments to same column "items"
+UPDATE vectors SET items[2] = 6, items = '{}';
+--> ERROR 42601: multiple assignments to same column "items"
+UPDATE vectors SET (a, b) = ROW(source.*) FROM (SELECT 1, 2) source (x, y) RETURNING a, b;
+--> 1 | 2
+--> UPDATE 1
+UPDATE vectors SET (a, b) = ROW(source.*, 3) FROM (SELECT 1, 2) source (x, y);
+--> ERROR 42601: number of columns does not match number of values
+UPDATE vectors SET a = 1 / 0 WHERE id = 2;
+--> ERROR 22012: division by zero
+UPDATE vectors SET (items[1], a) = (SELECT 8, 9), items[2] = 0 RETURNING items, a;
+--> {8,0,NULL,6} | 9
+--> UPDATE 1
+UPDATE vectors SET items[2] = 5, (a, items[1]) = (SELECT 3, 4) RETURNING items, a;
+--> {4,5,NULL,6} | 3
+--> UPDATE 1
+INSERT INTO vectors (id, a) VALUES ((ROW(5, 6)).*) RETURNING id, a;
+--> 5 | 6
+--> INSERT 0 1

@@ -80,3 +80,15 @@ INSERT INTO t (id) SELECT 100 + n % 9000 FROM generate_series(0, 9000) n ON CONF
 --> ERROR 21000: ON CONFLICT DO UPDATE command cannot affect row a second time
 SELECT count(*), sum(n) FROM t;
 --> 9106 | 9016
+CREATE TABLE sized_slots (id int, size int, state text);
+--> CREATE TABLE
+CREATE UNIQUE INDEX ON sized_slots (id) WHERE size > 0 AND state IN ('open', 'held');
+--> CREATE INDEX
+INSERT INTO sized_slots VALUES (1, 9, 'open'), (1, 2, 'held') ON CONFLICT (id) WHERE size > 5 AND state = 'open' DO NOTHING;
+--> INSERT 0 1
+INSERT INTO sized_slots VALUES (1, 9, 'open') ON CONFLICT (id) WHERE (size = 1 OR 3 <= size) AND state IN ('held', 'open') DO NOTHING;
+--> INSERT 0 0
+INSERT INTO sized_slots VALUES (1, 9, 'open') ON CONFLICT (id) WHERE size >= 0 AND state = 'open' DO NOTHING;
+--> ERROR 42P10: there is no unique or exclusion constraint matching the ON CONFLICT specification
+INSERT INTO sized_slots VALUES (1, 9, 'open') ON CONFLICT (id) WHERE size > 0 AND state IN ('open', 'sold') DO NOTHING;
+--> ERROR 42P10: there is no unique or exclusion constraint matching the ON CONFLICT specification

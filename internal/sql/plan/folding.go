@@ -1,0 +1,105 @@
+package plan
+
+import (
+	"slices"
+
+	"regionsql/internal/sql/builtin"
+	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/types"
+)
+
+// PostgreSQL's planner folds constants, which decides whether a statement fails. This file has the same effect.
+
+func isNullConstant(expression exec.Expr) bool {
+	constant, ok := expression.(*exec.Constant)
+	return ok && constant.Value.IsNull()
+}
+
+// foldNulls replaces each strict operation on a constant NULL by NULL, so that its other operands cannot fail.
+// It must follow the checks of grouping, which apply to those operands too.
+func foldNulls(expression exec.Expr) exec.Expr {
+	if !exec.Contains(expression, isNullConstant) {
+		return expression
+	}
+	isNull := map[exec.Expr]bool{}
+	markNulls(expression, isNull)
+	return exec.Rewrite(expression, func(e exec.Expr) exec.Expr {
+		if isNull[e] && !isConstant(e) {
+			return exec.NewConstant(e.Type(), types.Null)
+		}
+		return nil
+	})
+}
+
+func markNulls(expression exec.Expr, isNull map[exec.Expr]bool) {
+	hasNullOperand := false
+	for _, operand := range exec.GetArguments(expression) {
+		markNulls(operand, isNull)
+		hasNullOperand = hasNullOperand || isNull[operand]
+	}
+	switch e := expression.(type) {
+	case *exec.Constant:
+		isNull[e] = e.Value.IsNull()
+	case *exec.Cast:
+		isNull[e] = hasNullOperand
+	case *exec.Call:
+		isNull[e] = hasNullOperand && !e.Function.CalledOnNull
+	}
+}
+
+// requireConstants adds to the statement's EagerConstants the operations on constants and parameters within
+// expression, unless another constant may make them unreachable. expression may be nil.
+func (c *compiler) requireConstants(expression exec.Expr) {
+	if expression == nil {
+		return
+	}
+	if isFoldable(expression) {
+		c.statement.EagerConstants = append(c.statement.EagerConstants, expression)
+		return
+	}
+	_, isCase := expression.(*exec.Case)
+	for i, operand := range exec.GetArguments(expression) {
+		c.requireConstants(operand)
+		isCaseResult := isCase && i%2 == 1
+		if isConditional(expression) && !isCaseResult && mayFold(operand) {
+			return
+		}
+	}
+}
+
+// isFoldable counts a parameter as a constant, because a session replaces literals with parameters. It excludes a
+// cast of a parameter, which is too common to evaluate twice.
+func isFoldable(expression exec.Expr) bool {
+	if exec.GetOwnVolatility(expression) != builtin.Immutable {
+		return false
+	}
+	switch e := expression.(type) {
+	case *exec.Cast:
+		return isConstant(e.Input)
+	case *exec.Call:
+		return matchAll(e.Arguments, func(operand exec.Expr) bool {
+			_, isParameter := operand.(*exec.Parameter)
+			return isParameter || isConstant(operand)
+		})
+	}
+	return false
+}
+
+func isConditional(expression exec.Expr) bool {
+	switch expression.(type) {
+	case *exec.And, *exec.Or, *exec.Case, *exec.Coalesce:
+		return true
+	}
+	return false
+}
+
+// mayFold reports whether expression may have one value for all rows.
+func mayFold(expression exec.Expr) bool {
+	if _, isColumn := expression.(*exec.ColumnRef); isColumn {
+		return false
+	}
+	if isConditional(expression) {
+		return slices.ContainsFunc(exec.GetArguments(expression), mayFold)
+	}
+	return matchAll(exec.GetArguments(expression), mayFold)
+}
