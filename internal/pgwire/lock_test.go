@@ -173,7 +173,8 @@ func TestLockHolderSeesThePreviousHoldersCommit(t *testing.T) {
 	runOnTwoNodes(t, func(t *testing.T, first, second *pgx.Conn) {
 		createCounters(t, first)
 		servertest.Execute(t, first, "CREATE TABLE mutex ()")
-		for i, lock := range []string{"SELECT pg_advisory_xact_lock(1)", "SELECT pg_try_advisory_xact_lock(1)", "LOCK mutex"} {
+		locks := []string{"SELECT pg_advisory_xact_lock(1)", "SELECT pg_try_advisory_xact_lock(1)", "LOCK mutex"}
+		for i, lock := range locks {
 			increment := "BEGIN; " + lock + "; UPDATE t SET v = v + 1 WHERE k = 2; COMMIT"
 			servertest.Execute(t, second, "BEGIN; SELECT v FROM t WHERE k = 1")
 			servertest.Execute(t, first, increment)
@@ -221,7 +222,8 @@ func TestAdvisoryLockInTheFilterOfALockingQueryDoesNotHang(t *testing.T) {
 	runOnTwoNodes(t, func(t *testing.T, holder, waiter *pgx.Conn) {
 		createCounters(t, holder)
 		servertest.Execute(t, holder, "SET lock_timeout = '10s'; SELECT pg_advisory_lock(9)")
-		done := startWaiting(t, waiter, "SELECT k FROM t WHERE k = 1 AND pg_advisory_xact_lock(9) IS NOT NULL FOR UPDATE")
+		done := startWaiting(t, waiter,
+			"SELECT k FROM t WHERE k = 1 AND pg_advisory_xact_lock(9) IS NOT NULL FOR UPDATE")
 		servertest.Execute(t, holder, "UPDATE t SET v = 1 WHERE k = 1; SELECT pg_advisory_unlock(9)")
 		expectCode(t, <-done, success)
 	})

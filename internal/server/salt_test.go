@@ -32,7 +32,8 @@ func readSalt(t *testing.T, address string, authorities *x509.CertPool, user str
 	frontend = pgproto3.NewFrontend(encrypted, encrypted)
 	var response pgproto3.BackendMessage
 	for _, request := range []pgproto3.FrontendMessage{
-		&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: map[string]string{"user": user}},
+		&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion30,
+			Parameters: map[string]string{"user": user}},
 		&pgproto3.SASLInitialResponse{AuthMechanism: "SCRAM-SHA-256", Data: []byte("n,,n=,r=nonce")},
 	} {
 		frontend.Send(request)

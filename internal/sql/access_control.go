@@ -25,4 +25,4 @@ func (s *Session) applyAccessChanges(snapshot *schema.Catalog, staleness time.Du
 	return t.overlay.merged, nil
 }
 
-func (s *Session) isSuperuser() bool { return s.catalog.IsSuperuser(s.settings.getUser()) }
+func (s *Session) isSuperuser() bool { return s.catalog.IsSuperuser(s.settings.GetUser()) }

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/settings"
 )
 
 // maxReportedQueryBytes bounds the text that an idle session keeps for pg_stat_activity.
@@ -44,7 +45,7 @@ type activityReport struct {
 	isActive                                  bool
 	phase                                     phase
 	query                                     string
-	settings                                  *settings
+	settings                                  *settings.Values
 	transactionStart, queryStart, stateChange time.Time
 }
 
@@ -64,7 +65,7 @@ func (s *Session) markActive(text string) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.isActive, a.query, a.transactionStart, a.queryStart, a.stateChange = true, text, s.execution.TransactionTime, now, now
-	s.setTimerLocked(s.settings.statementTimeout, errStatementTimeout)
+	s.setTimerLocked(s.settings.StatementTimeout, errStatementTimeout)
 	if a.isCancelled {
 		return context.Cause(s.execution.Ctx)
 	}
@@ -78,17 +79,17 @@ func (s *Session) markIdle() {
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.isActive, a.phase, a.settings, a.stateChange = false, s.transaction.phase, s.settings, s.work.endTime
+	a.isActive, a.phase, a.settings, a.stateChange = false, s.transaction.phase, s.settings.Values, s.work.endTime
 	if a.isCancelled && a.termination == nil {
 		s.execution.Ctx, a.cancel = context.WithCancelCause(context.Background())
 		a.isCancelled = false
 	}
 	if a.phase != phaseIdle {
-		s.setTimerLocked(s.settings.idleTransactionTimeout, errIdleTransactionTimeout)
+		s.setTimerLocked(s.settings.IdleTransactionTimeout, errIdleTransactionTimeout)
 	} else if a.idleTermination != nil {
 		s.terminateLocked(a.idleTermination)
 	} else {
-		s.setTimerLocked(s.settings.idleSessionTimeout, errIdleSessionTimeout)
+		s.setTimerLocked(s.settings.IdleSessionTimeout, errIdleSessionTimeout)
 	}
 }
 

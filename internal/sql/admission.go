@@ -29,7 +29,7 @@ func (s *Session) admitTransaction(st *step) error {
 	if s.transaction.isAdmitted || st.prepared == nil || st.prepared.statement == nil || st.prepared.statement.utility != nil {
 		return nil
 	}
-	if s.transaction.isAdmitted = true; s.execution.Txn != nil || !s.settings.hasAdmissionControl {
+	if s.transaction.isAdmitted = true; s.execution.Txn != nil || !s.settings.HasAdmissionControl {
 		return nil
 	}
 	class := admission.Read

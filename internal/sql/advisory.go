@@ -128,7 +128,8 @@ func (s *Session) ReleaseAdvisoryLock(_ context.Context, lock builtin.AdvisoryLo
 	if wasHeld {
 		s.currentStep.isIrreversible = true
 	} else {
-		s.writeNotice("WARNING", pgerror.New(pgerrcode.Warning, "this session does not hold advisory lock %d", lock.Key))
+		s.writeNotice("WARNING",
+			pgerror.New(pgerrcode.Warning, "this session does not hold advisory lock %d", lock.Key))
 	}
 	return wasHeld, nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/parse"
+	"regionsql/internal/sql/settings"
 	"regionsql/internal/sql/types"
 )
 
@@ -95,7 +96,7 @@ func (e *Engine) findStatement(text string) (*statement, error) {
 	}
 	result := &statement{Statement: parsed, tokenCount: tokenCount, utility: findUtility(parsed.Node), statistics: e.statistics.find(text)}
 	if parsed.MaxStaleness != "" {
-		if result.maxStaleness, err = parseDuration(parsed.MaxStaleness); err != nil {
+		if result.maxStaleness, err = settings.ParseDuration(parsed.MaxStaleness); err != nil {
 			return nil, pgerror.New(pgerrcode.InvalidParameterValue, `invalid max_staleness hint "%s": %v`, parsed.MaxStaleness, err)
 		}
 		if result.utility != nil && !result.utility.acceptsHint {

@@ -103,7 +103,8 @@ func (s *Session) isUnseen(offset int64) bool {
 
 // writeNotice sends notice unless client_min_messages suppresses its severity.
 func (s *Session) writeNotice(severity string, notice *pgerror.Error) {
-	if level := s.settings.values["client_min_messages"]; level != "error" && (level != "warning" || severity == "WARNING") {
+	level := s.settings.GetText("client_min_messages")
+	if level != "error" && (level != "warning" || severity == "WARNING") {
 		s.client.WriteNotice(severity, notice)
 	}
 }

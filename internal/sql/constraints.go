@@ -24,7 +24,7 @@ func (s *Session) runSetConstraints(_ *step, node *pg_query.ConstraintsSetStmt) 
 	} else if err := s.refreshCatalog(0); err != nil {
 		return completion{}, err
 	} else {
-		maps.Copy(modes, s.settings.constraintModes)
+		maps.Copy(modes, s.settings.ConstraintModes)
 	}
 	for _, name := range node.Constraints {
 		oids, err := s.resolveDeferrableKeys(name.GetRangeVar(), node.Deferred)
@@ -35,9 +35,9 @@ func (s *Session) runSetConstraints(_ *step, node *pg_query.ConstraintsSetStmt) 
 			modes[oid] = node.Deferred
 		}
 	}
-	changed := *s.settings
-	changed.constraintModes = modes
-	s.setSettings(&changed, s.committedSettings)
+	changed := *s.settings.Values
+	changed.ConstraintModes = modes
+	s.settings.Replace(&changed, s.settings.Committed)
 	return newCompletion("SET CONSTRAINTS"), s.verifyDeferredKeys(modes)
 }
 

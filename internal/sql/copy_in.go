@@ -14,6 +14,8 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/copyformat"
 	"regionsql/internal/sql/dml"
+	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
@@ -46,24 +48,26 @@ func (r *rewindableReader) Read(buffer []byte) (int, error) {
 
 // copyLoad is one attempt of COPY FROM.
 type copyLoad struct {
-	session  *Session
-	relation *schema.Table
-	ordinals []int
-	options  *copyformat.Options
-	loader   *dml.Loader
+	execution *exec.Context
+	relation  *schema.Table
+	ordinals  []int
+	options   *copyformat.Options
+	loader    *dml.Loader
 	// lines holds the input line of each row after checkedRowCount, as the loader reports a violation by row number.
 	lines           []int64
 	checkedRowCount int64
 }
 
-func (s *Session) newCopyLoad(node *pg_query.CopyStmt) (load *copyLoad, err error) {
-	load = &copyLoad{session: s}
-	if load.relation, err = s.resolveTable(node.Relation); err != nil {
+func newCopyLoad(environment *plan.Environment, execution *exec.Context, node *pg_query.CopyStmt) (*copyLoad, error) {
+	name := node.Relation
+	relation, err := environment.NewResolver().ResolveTable(name.Catalogname, name.Schemaname, name.Relname)
+	load := &copyLoad{execution: execution, relation: relation}
+	if err != nil {
 		return nil, err
 	} else if load.relation.Kind != schema.TableKind {
 		return nil, pgerror.New(pgerrcode.WrongObjectType, `cannot copy to %s "%s"`, load.relation.Kind, load.relation.Name)
 	}
-	if err := s.catalog.CheckPrivilege(s.settings.getUser(), load.relation, schema.Insert); err != nil {
+	if err := environment.Catalog.CheckPrivilege(environment.User, load.relation, schema.Insert); err != nil {
 		return nil, err
 	}
 	var names []string
@@ -73,7 +77,7 @@ func (s *Session) newCopyLoad(node *pg_query.CopyStmt) (load *copyLoad, err erro
 	if load.options, err = copyformat.ParseOptions(node, names); err != nil {
 		return nil, err
 	}
-	load.loader, err = dml.NewLoader(s.newEnvironment(""), &s.execution, load.relation, load.ordinals)
+	load.loader, err = dml.NewLoader(environment, execution, load.relation, load.ordinals)
 	return load, err
 }
 
@@ -84,7 +88,7 @@ func (s *Session) runCopyFrom(st *step, node *pg_query.CopyStmt) (completion, er
 	if err := s.beginStatement(kv.TxnOptions{}, true, 0); err != nil {
 		return completion{}, err
 	}
-	load, err := s.newCopyLoad(node)
+	load, err := newCopyLoad(s.newEnvironment(""), &s.execution, node)
 	if err != nil {
 		return completion{}, err
 	}
@@ -117,7 +121,7 @@ func (s *Session) runCopyFrom(st *step, node *pg_query.CopyStmt) (completion, er
 }
 
 func (l *copyLoad) addRows(reader *copyformat.Reader) error {
-	values, execution := make([]types.Value, len(l.ordinals)), &l.session.execution
+	values, execution := make([]types.Value, len(l.ordinals)), l.execution
 	for execution.Ctx.Err() == nil {
 		fields, err := reader.ReadRow()
 		if err == io.EOF {

@@ -65,15 +65,14 @@ type Engine struct {
 	cancel     context.CancelFunc
 	background sync.WaitGroup
 
-	catalogs        schema.Cache
-	schemaChanges   *ddl.Manager
-	sequences       *table.Sequences
-	locks           *sessionlock.Manager
-	statements      statementCache
-	statistics      statisticsTable
-	admission       *admission.Controller
-	metrics         metrics
-	defaultSettings *settings
+	catalogs      schema.Cache
+	schemaChanges *ddl.Manager
+	sequences     *table.Sequences
+	locks         *sessionlock.Manager
+	statements    statementCache
+	statistics    statisticsTable
+	admission     *admission.Controller
+	metrics       metrics
 	// activeCount is the number of sessions that are running a request.
 	activeCount atomic.Int64
 	// sideSessions pools the kv.Session values of transactions that are not a client's.
@@ -92,7 +91,7 @@ type Engine struct {
 // closed after all of its sessions.
 func NewEngine(config Config) *Engine {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	e := &Engine{config: config, sessions: map[int32]*Session{}, defaultSettings: newDefaultSettings(), admission: admission.NewController()}
+	e := &Engine{config: config, sessions: map[int32]*Session{}, admission: admission.NewController()}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.schemaChanges = ddl.NewManager(config.Store, &e.catalogs, config.Logger)
 	e.sequences = table.NewSequences(config.Store)

@@ -288,12 +288,12 @@ func (s *Session) getStaleness(st *statement, writes bool) time.Duration {
 	} else if st.MaxStaleness != "" {
 		return st.maxStaleness
 	}
-	return s.settings.maxStaleness
+	return s.settings.MaxStaleness
 }
 
 func (s *Session) getStatementOptions(staleness time.Duration) kv.StatementOptions {
-	return kv.StatementOptions{MaxStaleness: staleness, LockTimeout: s.settings.lockTimeout,
-		UnavailableTimeout: s.settings.unavailableTimeout, UnavailableTime: &s.unavailableTime}
+	return kv.StatementOptions{MaxStaleness: staleness, LockTimeout: s.settings.LockTimeout,
+		UnavailableTimeout: s.settings.UnavailableTimeout, UnavailableTime: &s.unavailableTime}
 }
 
 // beginStatement starts a statement that uses data, and reads the schema. The first one of a

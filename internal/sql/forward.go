@@ -15,6 +15,7 @@ import (
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/sessionlock"
+	"regionsql/internal/sql/settings"
 	"regionsql/internal/sql/types"
 )
 
@@ -37,7 +38,7 @@ type forwardRequest struct {
 	values        []byte
 	schemaVersion int64
 	database      schema.OID
-	// settings is the encoding of a shippedSettings.
+	// settings is the result of settings.State.Encode.
 	settings      []byte
 	gatewayRegion kv.RegionID
 	pid           int32
@@ -122,13 +123,10 @@ func (s *Session) forwardStatement(st *step, p *prepared, values []types.Value, 
 }
 
 func (s *Session) sendForwardRequest(ctx context.Context, p *prepared, values []types.Value, target *kv.ForwardError, options kv.StatementOptions) ([]byte, error) {
-	if s.shippedSettings != s.settings {
-		s.shippedSettings, s.encodedSettings = s.settings, s.settings.encode()
-	}
 	source := p.statement.Source
 	request := forwardRequest{
 		text: types.NewString(source).Bytes(), declaredTypes: p.plan.declaredTypes, schemaVersion: s.catalog.Version,
-		database: s.database.OID, settings: s.encodedSettings, gatewayRegion: s.execution.LocalRegion, pid: s.pid,
+		database: s.database.OID, settings: s.settings.Encode(), gatewayRegion: s.execution.LocalRegion, pid: s.pid,
 		draws: s.sequences.draws,
 	}
 	buffer := make([]byte, 0, len(source)+len(request.settings)+32*(len(values)+1))
@@ -249,14 +247,15 @@ func (s *Session) runForwarded(encoded []byte) (err error) {
 		return nil
 	}
 	if !bytes.Equal(request.settings, s.proxy.encodedSettings) {
-		shipped, err := s.engine.defaultSettings.decode(request.settings)
+		shipped, err := settings.Decode(request.settings)
 		if err != nil {
 			return errNotForwardable
 		}
-		if shipped.idleSessionTimeout = 0; shipped.statementTimeout == 0 || shipped.statementTimeout > maxForwardedDuration {
-			shipped.statementTimeout = maxForwardedDuration
+		shipped.IdleSessionTimeout = 0
+		if shipped.StatementTimeout == 0 || shipped.StatementTimeout > maxForwardedDuration {
+			shipped.StatementTimeout = maxForwardedDuration
 		}
-		s.setSettings(shipped, shipped)
+		s.settings.Replace(shipped, shipped)
 		s.proxy.encodedSettings = bytes.Clone(request.settings)
 	}
 	s.pid, s.database.OID, s.sequences.draws = request.pid, request.database, request.draws

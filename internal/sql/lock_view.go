@@ -90,7 +90,7 @@ func (s *Session) describeLockedKey(row *lockRow, index *table.Index, key []byte
 	if home := kv.GetPartition(key).Home; home != kv.GlobalHome {
 		row.homeRegion = types.NewString(s.execution.Regions[home-1])
 	}
-	if s.catalog.CanReadRows(s.settings.getUser(), relation) {
+	if s.catalog.CanReadRows(s.settings.GetUser(), relation) {
 		row.key = types.NewString(index.FormatKeyValues(&s.execution.Env, key[kv.IndexPrefixLength:]))
 	}
 }

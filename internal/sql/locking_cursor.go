@@ -84,7 +84,8 @@ func (s *Session) takeUnchangedRows(r *result, count int64) (*result, error) {
 	hasWritten := s.transaction.writeCount != l.writeCount
 	for _, relation := range l.untracked {
 		if hasWritten && s.locks.HasTransactionLock(sessionlock.NewTableLock(relation, sessionlock.RowExclusive)) {
-			return nil, pgerror.Unsupported("FETCH from a cursor that locks a subquery or view, after a write to its table")
+			return nil, pgerror.Unsupported(
+				"FETCH from a cursor that locks a subquery or view, after a write to its table")
 		}
 	}
 	s.execution.Txn.BeginStatement(r.options)

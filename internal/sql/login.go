@@ -16,6 +16,7 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/settings"
 	"regionsql/internal/sql/types"
 )
 
@@ -129,7 +130,7 @@ func (l *Login) OpenSession(client Client, address net.Addr, maxConnections int)
 // session if the role has since been dropped or its password changed. It returns 58R01 if this node
 // has been cut off for longer than max_login_staleness, and so cannot tell.
 func (s *Session) verifyLogin(staleness time.Duration) error {
-	staleness = min(staleness, s.settings.maxLoginStaleness)
+	staleness = min(staleness, s.settings.MaxLoginStaleness)
 	catalog, err := s.engine.readCatalog(s.execution.Ctx, s.getStatementOptions(staleness))
 	if err != nil {
 		return err
@@ -153,23 +154,26 @@ func (s *Session) applyStartupSettings(parameters map[string]string) error {
 	}
 	parameters = maps.Clone(parameters)
 	maps.DeleteFunc(parameters, func(name, _ string) bool { return name == "user" || name == "database" || name == "options" })
-	initial := *s.settings
-	initial.sessionRole = s.loginRole.OID
-	s.setSettings(&initial, &initial)
+	initial := *s.settings.Values
+	initial.SessionRole = s.loginRole.OID
+	s.settings.Replace(&initial, &initial)
 	for _, layer := range []struct {
 		values map[string]string
-		scope  settingScope
-	}{{s.database.Settings, scopeStored}, {s.loginRole.Settings, scopeStored}, {options, scopeSession}, {parameters, scopeSession}} {
+		scope  settings.Scope
+	}{
+		{s.database.Settings, settings.ScopeStored}, {s.loginRole.Settings, settings.ScopeStored},
+		{options, settings.ScopeSession}, {parameters, settings.ScopeSession},
+	} {
 		for _, name := range slices.Sorted(maps.Keys(layer.values)) {
 			err := s.changeSetting(name, layer.values[name], layer.scope)
-			if err != nil && layer.scope == scopeSession {
+			if err != nil && layer.scope == settings.ScopeSession {
 				return err
 			} else if err != nil {
 				s.writeNotice("WARNING", pgerror.New(pgerrcode.Warning, "ignoring the stored setting %s: %v", name, err))
 			}
 		}
 	}
-	s.startupSettings = s.settings
+	s.settings.Startup = s.settings.Values
 	return nil
 }
 

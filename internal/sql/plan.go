@@ -39,12 +39,12 @@ type compiledPlan struct {
 }
 
 func (s *Session) getPlanKey() planKey {
-	return planKey{s.catalog.Version, s.database.OID, s.settings.getUser(), s.settings.searchPathText}
+	return planKey{s.catalog.Version, s.database.OID, s.settings.GetUser(), s.settings.SearchPathText}
 }
 
 func (s *Session) newEnvironment(source string) *plan.Environment {
 	return &plan.Environment{
-		Catalog: s.catalog, Database: s.CurrentDatabase(), User: s.settings.getUser(), SearchPath: s.settings.searchPath,
+		Catalog: s.catalog, Database: s.CurrentDatabase(), User: s.settings.GetUser(), SearchPath: s.settings.SearchPath,
 		Regions: s.execution.Regions, Source: source, CompileMutation: dml.Compile, FindVirtualTable: pgcatalog.FindVirtualTable,
 	}
 }

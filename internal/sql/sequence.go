@@ -73,7 +73,7 @@ func (s *Session) getSequence(oid schema.OID, privileges schema.Privileges) (*sc
 	} else if relation.Kind != schema.SequenceKind {
 		return nil, pgerror.New(pgerrcode.WrongObjectType, `"%s" is not a sequence`, relation.Name)
 	}
-	return relation, s.catalog.CheckPrivilege(s.settings.getUser(), relation, privileges)
+	return relation, s.catalog.CheckPrivilege(s.settings.GetUser(), relation, privileges)
 }
 
 // canFillIdentity reports whether sequence belongs to an identity column that the user may write,
@@ -84,7 +84,7 @@ func (s *Session) canFillIdentity(sequence *schema.Sequence) bool {
 		return false
 	}
 	column := owner.GetColumn(sequence.OwnerColumn)
-	return column != nil && column.Identity != 0 && s.catalog.HasPrivilege(s.settings.getUser(), owner, schema.Insert|schema.Update)
+	return column != nil && column.Identity != 0 && s.catalog.HasPrivilege(s.settings.GetUser(), owner, schema.Insert|schema.Update)
 }
 
 // NextSequenceValue implements builtin.Session.

@@ -17,6 +17,7 @@ import (
 	"regionsql/internal/sql/pgcatalog"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/sessionlock"
+	"regionsql/internal/sql/settings"
 	"regionsql/internal/sql/types"
 )
 
@@ -47,12 +48,9 @@ type Session struct {
 	resolver          schema.Resolver
 	isLoginUnverified bool
 
-	// settings are in force. committedSettings lack the effects of SET LOCAL. startupSettings are
-	// what RESET restores, and reportedSettings what the client was last told.
-	settings, committedSettings, startupSettings, reportedSettings *settings
-	// encodedSettings caches the form in which shippedSettings go with a forwarded statement.
-	shippedSettings *settings
-	encodedSettings []byte
+	settings settings.State
+	// reportedSettings are what the client was last told.
+	reportedSettings *settings.Values
 
 	transaction transaction
 	replay      replayLog
@@ -94,7 +92,7 @@ func (e *Engine) newSession(client Client) *Session {
 		s.execution.TemporaryFiles = exec.NewTemporaryFiles(create)
 	}
 	s.transaction.phase = phaseIdle
-	s.setSettings(e.defaultSettings, e.defaultSettings)
+	s.settings = settings.NewState(s.applySettings)
 	return s
 }
 
@@ -158,15 +156,15 @@ func (s *Session) CurrentDatabase() string {
 }
 
 // CurrentUser implements builtin.Session.
-func (s *Session) CurrentUser() string { return s.getRoleName(s.settings.getUser()) }
+func (s *Session) CurrentUser() string { return s.getRoleName(s.settings.GetUser()) }
 
 // SessionUser implements builtin.Session.
-func (s *Session) SessionUser() string { return s.getRoleName(s.settings.sessionRole) }
+func (s *Session) SessionUser() string { return s.getRoleName(s.settings.SessionRole) }
 
 // SearchPath implements builtin.Session.
 func (s *Session) SearchPath() (names []string) {
 	searched := s.resolver.ListSearchedNamespaces()
-	for _, name := range s.settings.searchPath {
+	for _, name := range s.settings.SearchPath {
 		isSystem := schema.IsSystemNamespace(name)
 		if name == "$user" {
 			name = s.CurrentUser()

@@ -5,38 +5,31 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/settings"
 	"regionsql/internal/sql/types"
 )
 
-// settingScope says where a change of a setting comes from, and so how long it lasts.
-type settingScope uint8
-
-const (
-	// scopeStored is ALTER ROLE or ALTER DATABASE, applied at login.
-	scopeStored settingScope = iota
-	scopeSession
-	scopeTransaction
-)
-
-func getScope(isLocal bool) settingScope {
+func getScope(isLocal bool) settings.Scope {
 	if isLocal {
-		return scopeTransaction
+		return settings.ScopeTransaction
 	}
-	return scopeSession
+	return settings.ScopeSession
 }
 
-func (s *Session) setSettings(current, committed *settings) {
-	if s.committedSettings = committed; s.settings != current {
-		s.settings, s.execution.Location, s.execution.FloatDigitsDropped = current, current.location, current.floatDigitsDropped
-		s.execution.HasISOIntervals, s.execution.ConstraintModes = current.hasISOIntervals, current.constraintModes
-		s.execution.IsDayFirst = current.isDayFirst
-		s.resolver.User, s.resolver.SearchPath, s.execution.MemoryLimit = current.getUser(), current.searchPath, current.memoryLimit
-	}
+// applySettings copies the settings that statements read to where they read them.
+func (s *Session) applySettings(current *settings.Values) {
+	s.execution.Location, s.execution.FloatDigitsDropped = current.Location, current.FloatDigitsDropped
+	s.execution.HasISOIntervals, s.execution.IsDayFirst = current.HasISOIntervals, current.IsDayFirst
+	s.execution.ConstraintModes, s.execution.MemoryLimit = current.ConstraintModes, current.MemoryLimit
+	s.resolver.User, s.resolver.SearchPath = current.GetUser(), current.SearchPath
+}
+
+func (s *Session) getAuthority() settings.Authority {
+	return settings.Authority{Catalog: s.catalog, LoginRole: s.loginRole.OID}
 }
 
 // GetSetting implements builtin.Session.
@@ -44,13 +37,13 @@ func (s *Session) GetSetting(name string) (string, error) {
 	if name = strings.ToLower(name); s.proxy != nil && (name == "last_read_timestamp" || name == "max_connections") {
 		return "", errNotForwardable
 	}
-	return s.formatSetting(s.settings, name)
+	return s.formatSetting(s.settings.Values, name)
 }
 
-func (s *Session) formatSetting(values *settings, name string) (string, error) {
+func (s *Session) formatSetting(values *settings.Values, name string) (string, error) {
 	switch name {
 	case "is_superuser":
-		return formatBoolean(s.catalog.IsSuperuser(values.getUser())), nil
+		return settings.FormatBoolean(s.catalog.IsSuperuser(values.GetUser())), nil
 	case "last_read_timestamp":
 		return s.formatLastReadTimestamp(), nil
 	case "max_connections":
@@ -60,16 +53,13 @@ func (s *Session) formatSetting(values *settings, name string) (string, error) {
 	case "regionsql_version":
 		return s.engine.config.Version, nil
 	case "session_authorization":
-		return s.getRoleName(values.sessionRole), nil
+		return s.getRoleName(values.SessionRole), nil
 	case "transaction_deferrable":
-		return formatBoolean(s.transaction.isDeferrable), nil
+		return settings.FormatBoolean(s.transaction.isDeferrable), nil
 	case "transaction_read_only":
-		return formatBoolean(s.transaction.isReadOnly), nil
+		return settings.FormatBoolean(s.transaction.isReadOnly), nil
 	}
-	if value, ok := values.getValue(name); ok {
-		return value, nil
-	}
-	return "", newUnknownSettingError(name)
+	return values.FindText(name)
 }
 
 func (s *Session) formatLastReadTimestamp() string {
@@ -81,20 +71,21 @@ func (s *Session) formatLastReadTimestamp() string {
 
 // reportSettings writes a ParameterStatus for each reported setting that the client has yet to learn.
 func (s *Session) reportSettings() {
-	if s.reportedSettings == s.settings {
+	if s.reportedSettings == s.settings.Values {
 		return
 	}
-	for _, definition := range settingDefinitions {
-		if !definition.isReported {
+	for _, definition := range settings.Definitions {
+		if !definition.IsReported {
 			continue
 		}
-		name := strings.ToLower(definition.name)
-		value, _ := s.formatSetting(s.settings, name)
-		if previous, _ := s.formatSetting(cmp.Or(s.reportedSettings, s.settings), name); s.reportedSettings == nil || previous != value {
-			s.client.WriteParameterStatus(definition.name, value)
+		name := strings.ToLower(definition.Name)
+		value, _ := s.formatSetting(s.settings.Values, name)
+		previous, _ := s.formatSetting(cmp.Or(s.reportedSettings, s.settings.Values), name)
+		if s.reportedSettings == nil || previous != value {
+			s.client.WriteParameterStatus(definition.Name, value)
 		}
 	}
-	s.reportedSettings = s.settings
+	s.reportedSettings = s.settings.Values
 }
 
 // SetSetting implements builtin.Session.
@@ -105,142 +96,39 @@ func (s *Session) SetSetting(name, value string, isLocal bool) error {
 	return s.changeSetting(name, value, getScope(isLocal))
 }
 
-// checkStoredSetting validates ALTER ROLE ... SET and ALTER DATABASE ... SET. Only a superuser may
-// store a value that it could not SET.
-func (s *Session) checkStoredSetting(name, value string) error {
-	definition, err := findSetting(strings.ToLower(name))
-	if err != nil {
-		return err
-	}
-	changed, err := s.settings.withValue(definition, value)
-	if err != nil || s.isSuperuser() {
-		return err
-	}
-	return s.checkScope(definition, changed, scopeSession)
-}
-
-// checkStoredSettingReset keeps a role from removing a limit that a superuser has set.
-func (s *Session) checkStoredSettingReset(name string) error {
-	if definition := settingsByName[name]; definition != nil && definition.isRestricted && !s.isSuperuser() {
-		return newRestrictedSettingError(name)
-	}
-	return nil
-}
-
-func newRestrictedSettingError(name string) error {
-	err := pgerror.New(pgerrcode.InsufficientPrivilege, `permission denied to set parameter "%s"`, name)
-	err.Hint = "A superuser can set it for new connections with ALTER ROLE ... SET."
-	return err
-}
-
-func (s *Session) changeSetting(name, value string, scope settingScope) error {
-	definition, err := findSetting(strings.ToLower(name))
-	if err != nil {
-		return err
-	}
-	current, err := s.deriveSettings(s.settings, definition, value)
-	if err != nil {
-		return err
-	}
-	if err := s.checkScope(definition, current, scope); err != nil {
-		return err
-	}
-	switch definition.name {
+// changeSetting also handles the two settings that are modes of the transaction.
+func (s *Session) changeSetting(name, value string, scope settings.Scope) error {
+	var setMode func(bool) error
+	name = strings.ToLower(name)
+	switch name {
 	case "transaction_read_only":
-		return s.setReadOnly(current.values[definition.name] == "on")
+		setMode = s.setReadOnly
 	case "transaction_deferrable":
-		return s.setDeferrable(current.values[definition.name] == "on")
-	}
-	committed := current
-	if scope == scopeTransaction {
-		committed = s.committedSettings
-	} else if s.committedSettings != s.settings {
-		if committed, err = s.deriveSettings(s.committedSettings, definition, value); err != nil {
-			return err
-		}
-	}
-	s.setSettings(current, committed)
-	return nil
-}
-
-// checkScope returns 42501 if the user may not give the setting its value in changed for scope.
-func (s *Session) checkScope(definition *settingDefinition, changed *settings, scope settingScope) error {
-	switch {
-	case scope == scopeStored:
-	case definition.isRestricted:
-		return newRestrictedSettingError(definition.name)
-	case definition.name == admissionControlSetting:
-		if !changed.hasAdmissionControl && s.settings.hasAdmissionControl && !s.mayDisableAdmissionControl() {
-			return newRestrictedSettingError(definition.name)
-		}
-	case definition.name == "max_staleness" && scope == scopeSession:
-		if changed.maxStaleness > 0 && changed.values["allow_connection_staleness"] != "on" {
-			return &pgerror.Error{
-				Code:    pgerrcode.InsufficientPrivilege,
-				Message: "max_staleness for a whole connection needs the role setting allow_connection_staleness = on",
-				Hint: "A transaction pooler would hand the setting to other clients. " +
-					"Use SET LOCAL or the hint /*+ max_staleness(5s) */.",
-			}
-		}
-	}
-	return nil
-}
-
-func (s *Session) mayDisableAdmissionControl() bool {
-	return s.isSuperuser() || s.startupSettings != nil && !s.startupSettings.hasAdmissionControl
-}
-
-func isRoleSetting(name string) bool { return name == "role" || name == "session_authorization" }
-
-// deriveSettings is settings.withValue, and also resolves the two settings that name a role.
-func (s *Session) deriveSettings(base *settings, definition *settingDefinition, value string) (*settings, error) {
-	derived, err := base.withValue(definition, value)
-	if err != nil || !isRoleSetting(definition.name) {
-		return derived, err
-	}
-	target, isSessionRole := s.catalog.FindRole(value), definition.name != "role"
-	switch derived.role = 0; {
-	case value == definition.defaultValue && isSessionRole:
-		derived.sessionRole = s.loginRole.OID
-	case value == definition.defaultValue:
-	case target == nil:
-		return nil, pgerror.New(pgerrcode.InvalidParameterValue, `role "%s" does not exist`, value)
-	case isSessionRole && (target.OID == s.loginRole.OID || s.catalog.IsSuperuser(s.loginRole.OID)):
-		derived.sessionRole = target.OID
-	case !isSessionRole && s.catalog.CanSetRole(derived.sessionRole, target.OID):
-		derived.role = target.OID
+		setMode = s.setDeferrable
 	default:
-		return nil, pgerror.New(pgerrcode.InsufficientPrivilege, `permission denied to set %s "%s"`, definition.name, value)
+		return s.settings.Set(s.getAuthority(), name, value, scope)
 	}
-	return derived, nil
+	parsed, err := s.settings.With(name, value)
+	if err != nil {
+		return err
+	}
+	return setMode(parsed.GetText(name) == "on")
 }
 
-func (s *Session) resetSetting(name string, scope settingScope) error {
-	value, _ := s.startupSettings.getValue(name)
-	return s.changeSetting(name, value, scope)
-}
-
-// resetAllSettings restores the startup settings, except that it keeps the roles.
-func (s *Session) resetAllSettings() error {
-	for name, value := range s.settings.values {
-		if !isRoleSetting(name) && value != s.startupSettings.values[name] {
-			if err := s.resetSetting(name, scopeSession); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+func (s *Session) resetSetting(name string, scope settings.Scope) error {
+	return s.changeSetting(name, s.settings.Startup.GetText(name), scope)
 }
 
 // applyTransactionModes applies ISOLATION LEVEL, READ ONLY and DEFERRABLE. The grammar names each
 // mode after its setting, to which prefix is prepended.
-func (s *Session) applyTransactionModes(modes []*pg_query.Node, prefix string, scope settingScope) error {
+func (s *Session) applyTransactionModes(modes []*pg_query.Node, prefix string, scope settings.Scope) error {
 	for _, node := range modes {
 		mode := node.GetDefElem()
 		if mode.GetDefname() == "transaction_isolation" {
 			continue // Every transaction is serializable.
 		}
-		if err := s.changeSetting(prefix+mode.Defname, formatBoolean(mode.Arg.GetAConst().GetIval().GetIval() != 0), scope); err != nil {
+		value := settings.FormatBoolean(mode.Arg.GetAConst().GetIval().GetIval() != 0)
+		if err := s.changeSetting(prefix+mode.Defname, value, scope); err != nil {
 			return err
 		}
 	}
@@ -252,7 +140,7 @@ func (s *Session) runSet(st *step, node *pg_query.VariableSetStmt) (completion, 
 	if node.IsLocal && st.isAlone {
 		s.writeNotice("WARNING", newNoBlockError("SET LOCAL"))
 	}
-	if isRoleSetting(name) || name == admissionControlSetting {
+	if settings.NamesRole(name) || name == settings.AdmissionControl {
 		if err := s.refreshCatalog(0); err != nil {
 			return completion{}, err
 		}
@@ -265,9 +153,9 @@ func (s *Session) runSet(st *step, node *pg_query.VariableSetStmt) (completion, 
 	case node.Kind == pg_query.VariableSetKind_VAR_RESET:
 		return newCompletion("RESET"), s.resetSetting(name, scope)
 	case node.Kind == pg_query.VariableSetKind_VAR_RESET_ALL:
-		return newCompletion("RESET"), s.resetAllSettings()
+		return newCompletion("RESET"), s.settings.ResetAll(s.getAuthority())
 	case name == "transaction":
-		return newCompletion("SET"), s.applyTransactionModes(node.Args, "", scopeTransaction)
+		return newCompletion("SET"), s.applyTransactionModes(node.Args, "", settings.ScopeTransaction)
 	case name == "session characteristics":
 		return newCompletion("SET"), s.applyTransactionModes(node.Args, "default_", scope)
 	case name == "transaction snapshot":
@@ -316,9 +204,9 @@ func newTextRow(texts ...string) (row []types.Value) {
 
 // listSettings returns a row with the name, value and default of each built-in setting.
 func (s *Session) listSettings() (rows [][]types.Value) {
-	for _, definition := range settingDefinitions {
-		value, _ := s.formatSetting(s.settings, strings.ToLower(definition.name))
-		rows = append(rows, newTextRow(definition.name, value, definition.defaultValue))
+	for _, definition := range settings.Definitions {
+		value, _ := s.formatSetting(s.settings.Values, strings.ToLower(definition.Name))
+		rows = append(rows, newTextRow(definition.Name, value, definition.DefaultValue))
 	}
 	return rows
 }
@@ -338,8 +226,8 @@ func (s *Session) computeShow(node *pg_query.VariableShowStmt) (result, error) {
 		if err != nil {
 			return r, err
 		}
-		definition, _ := findSetting(name)
-		r.columns, r.buffered = newTextColumns(definition.name), [][]types.Value{newTextRow(value)}
+		definition, _ := settings.Find(name)
+		r.columns, r.buffered = newTextColumns(definition.Name), [][]types.Value{newTextRow(value)}
 	}
 	return r, nil
 }

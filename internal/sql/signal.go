@@ -89,12 +89,12 @@ func (e *Engine) applySignal(message *signal) signalOutcome {
 
 // canInspect reports whether the user may see and signal the sessions of role.
 func (s *Session) canInspect(role schema.OID) bool {
-	user := s.settings.getUser()
+	user := s.settings.GetUser()
 	return s.catalog.IsSuperuser(user) || s.catalog.HasPrivilegesOf(user, role) && !s.catalog.IsSuperuser(role)
 }
 
 func (s *Session) newSignal(pid int32, terminates bool) *signal {
-	user := s.settings.getUser()
+	user := s.settings.GetUser()
 	isProtected := func(role schema.OID) bool { return !s.canInspect(role) }
 	return &signal{pid: pid, terminates: terminates, isSuperuser: s.catalog.IsSuperuser(user),
 		roles: slices.DeleteFunc(s.catalog.ListMemberships(user, true), isProtected)}

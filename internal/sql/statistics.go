@@ -136,7 +136,7 @@ func (s *Session) recordStatistics(st *step, err error) {
 		totals.roundTrips.Add(work.roundTripCount)
 		e.metrics.roundTrips.Add(float64(work.roundTripCount))
 	}
-	if duration >= s.settings.slowStatementDuration && e.statistics.allowSlowLog(work.endTime) {
+	if duration >= s.settings.SlowStatementDuration && e.statistics.allowSlowLog(work.endTime) {
 		e.config.Logger.Warn("slow statement", "duration", duration, "statement", getFingerprint(st.prepared.text), "user", s.loginRole.Name, "pid", s.pid,
 			"rows", work.rowCount, "retries", work.retryCount, "cross_region_round_trips", work.roundTripCount, "sqlstate", pgerror.GetCode(err))
 	}

@@ -136,7 +136,7 @@ func (s *Session) runLock(st *step, node *pg_query.LockStmt) (completion, error)
 		} else if relation.Kind == schema.SequenceKind {
 			return completion{}, pgerror.New(pgerrcode.WrongObjectType, `cannot lock relation "%s"`, relation.Name)
 		}
-		if err := s.lockRelation(relation, s.settings.getUser(), node, map[schema.OID]bool{}); err != nil {
+		if err := s.lockRelation(relation, s.settings.GetUser(), node, map[schema.OID]bool{}); err != nil {
 			return completion{}, err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/settings"
 )
 
 // maxSavepoints bounds the savepoints that exist at one time in a transaction.
@@ -33,7 +34,7 @@ type transaction struct {
 	// isDeferrable is only reported: a read-only transaction never fails in a conflict.
 	isDeferrable bool
 	// initialSettings are restored by a rollback.
-	initialSettings *settings
+	initialSettings *settings.Values
 	// savepoints is shared with the replayLog, so its elements are never overwritten.
 	savepoints []savepoint
 
@@ -56,7 +57,7 @@ type transaction struct {
 
 // restorableState is the session state that a rollback to a savepoint restores.
 type restorableState struct {
-	settings, committedSettings *settings
+	settings, committedSettings *settings.Values
 	isReadOnly                  bool
 }
 
@@ -69,18 +70,18 @@ type savepoint struct {
 }
 
 func (s *Session) getRestorableState() restorableState {
-	return restorableState{s.settings, s.committedSettings, s.transaction.isReadOnly}
+	return restorableState{s.settings.Values, s.settings.Committed, s.transaction.isReadOnly}
 }
 
 func (s *Session) restoreState(state restorableState) {
-	s.setSettings(state.settings, state.committedSettings)
+	s.settings.Replace(state.settings, state.committedSettings)
 	s.transaction.isReadOnly = state.isReadOnly
 }
 
 func (s *Session) startTransaction() {
 	s.transaction = transaction{
-		phase: phaseImplicit, initialSettings: s.settings,
-		isReadOnly: s.settings.isReadOnlyByDefault, isDeferrable: s.settings.isDeferrableByDefault,
+		phase: phaseImplicit, initialSettings: s.settings.Values,
+		isReadOnly: s.settings.IsReadOnlyByDefault, isDeferrable: s.settings.IsDeferrableByDefault,
 	}
 }
 
@@ -88,7 +89,7 @@ func (s *Session) beginTxn(options kv.TxnOptions) {
 	t := &s.transaction
 	// A rollback to a savepoint can make the transaction writable again.
 	options.ReadOnly = options.ReadOnly || t.isReadOnly && len(t.savepoints) == 0
-	options.ProcessID, options.CommitsDirectly = s.pid, s.settings.commitsDirectly
+	options.ProcessID, options.CommitsDirectly = s.pid, s.settings.CommitsDirectly
 	s.execution.Txn = s.store.Begin(options)
 	t.countedRoundTrips, t.hasChangedSchema, t.isSnapshotOutdated = 0, false, false
 	for i := range t.savepoints {
@@ -153,7 +154,7 @@ func (s *Session) commitTransaction() error {
 		p.isHeld = p.isHoldable
 		return !p.isHeld
 	})
-	s.endTransaction(s.committedSettings)
+	s.endTransaction(s.settings.Committed)
 	return nil
 }
 
@@ -166,8 +167,8 @@ func (s *Session) rollBackTransaction() {
 	}
 }
 
-func (s *Session) endTransaction(final *settings) {
-	s.setSettings(final, final)
+func (s *Session) endTransaction(final *settings.Values) {
+	s.settings.Replace(final, final)
 	s.transaction = transaction{phase: phaseIdle}
 	s.execution.TemporaryFiles.CloseAll()
 	s.locks.ReleaseAfter(0)
@@ -257,7 +258,7 @@ func (s *Session) beginBlock(modes []*pg_query.Node) error {
 		s.writeNotice("WARNING", pgerror.New(pgerrcode.ActiveSQLTransaction, "there is already a transaction in progress"))
 	}
 	s.transaction.phase = phaseExplicit
-	return s.applyTransactionModes(modes, "", scopeTransaction)
+	return s.applyTransactionModes(modes, "", settings.ScopeTransaction)
 }
 
 func (s *Session) setReadOnly(isReadOnly bool) error {

@@ -122,7 +122,11 @@ func (s *Session) runSchemaChange(st *step, node *pg_query.Node) (completion, er
 	start := s.execution.Txn.Savepoint()
 	change, err := s.engine.schemaChanges.Execute(&ddl.Request{
 		Context: &s.execution, Environment: s.newEnvironment(st.prepared.statement.Source), Statement: node,
-		IsImplicit: st.isAlone, CheckSetting: s.checkStoredSetting, CheckSettingReset: s.checkStoredSettingReset,
+		IsImplicit: st.isAlone,
+		CheckSetting: func(name, value string) error {
+			return s.settings.CheckStored(s.getAuthority(), name, value)
+		},
+		CheckSettingReset: func(name string) error { return s.settings.CheckStoredReset(s.getAuthority(), name) },
 	})
 	if err != nil {
 		return completion{}, err
@@ -149,7 +153,7 @@ func (s *Session) runDiscard(st *step, node *pg_query.DiscardStmt) (completion, 
 		}
 		s.closePortals(func(*portal) bool { return true })
 		s.deallocateAll()
-		s.setSettings(s.startupSettings, s.startupSettings)
+		s.settings.Replace(s.settings.Startup, s.settings.Startup)
 		s.sequences, s.lastReadTimestamp = sessionSequences{}, 0
 		return outcome, s.ReleaseAdvisoryLocks(s.execution.Ctx)
 	}

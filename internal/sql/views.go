@@ -98,7 +98,7 @@ func (s *Session) listActivity() (rows [][]types.Value) {
 			private[len(private)-1] = types.NewString("<insufficient privilege>")
 		}
 		rows = append(rows, append([]types.Value{types.NewInt(int64(other.database.OID)), types.NewString(other.database.Name), types.NewInt(int64(other.pid)),
-			types.NewInt(int64(other.loginRole.OID)), types.NewString(other.loginRole.Name), types.NewString(report.settings.values["application_name"]),
+			types.NewInt(int64(other.loginRole.OID)), types.NewString(other.loginRole.Name), types.NewString(report.settings.GetText("application_name")),
 			types.NewString("client backend")}, private...))
 	}
 	return rows

@@ -47,7 +47,8 @@ func (p *Page) listHotRows(ctx context.Context, reports map[kv.NodeID]*nodeRepor
 	indexes := table.NewIndexDirectory(catalog, view.Regions)
 	for _, load := range sumKeyLoads(reports) {
 		index := indexes.FindIndex(load.Key)
-		if load.SampleCount < minHotRowSamples || index == nil || role == nil || !catalog.CanReadRows(role.OID, index.Layout.Table) {
+		if load.SampleCount < minHotRowSamples || index == nil || role == nil ||
+			!catalog.CanReadRows(role.OID, index.Layout.Table) {
 			continue
 		}
 		row := HotRow{

@@ -12,5 +12,5 @@ var sessionMutations = []mutation{
 	{"pgwire", "TestOpenTransactionLosesRevokedPrivileges", "sql/access_control.go",
 		"return t.overlay.merged, nil", "return snapshot, nil"},
 	{"pgwire", "TestCutOffNodeStopsTrustingItsRoles", "sql/login.go",
-		"staleness = min(staleness, s.settings.maxLoginStaleness)", ""},
+		"staleness = min(staleness, s.settings.MaxLoginStaleness)", ""},
 }

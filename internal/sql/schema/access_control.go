@@ -32,7 +32,8 @@ func (c *Catalog) WithAccessChanges(base, latest *Catalog) *Catalog {
 }
 
 func (o *Object) hasSameAccess(other *Object) bool {
-	return o.Owner == other.Owner && o.RevokedFromOwner == other.RevokedFromOwner && slices.Equal(o.Grants, other.Grants)
+	return o.Owner == other.Owner && o.RevokedFromOwner == other.RevokedFromOwner &&
+		slices.Equal(o.Grants, other.Grants)
 }
 
 func (o *Object) copyAccess(source *Object) {

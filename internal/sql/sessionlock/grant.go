@@ -126,7 +126,8 @@ func (s *grantStore) writeGrants(txn kv.Txn, lock Lock, own *grant, others grant
 	if len(grants) == 0 {
 		return txn.Delete(s.getKey(lock.ID))
 	}
-	return txn.Put(s.getKey(lock.ID), kv.NewRow(nil).AppendBytes(grantsColumn, codec.Append(nil, &grants)), kv.AllColumns)
+	row := kv.NewRow(nil).AppendBytes(grantsColumn, codec.Append(nil, &grants))
+	return txn.Put(s.getKey(lock.ID), row, kv.AllColumns)
 }
 
 // tryGrants grants locks in one commit, up to the first for which listBlockers finds any among the other

@@ -241,7 +241,8 @@ func (h *Holder) listBlockers(lock Lock, grants grantList) (blockers []owner) {
 			continue
 		}
 		// As in PostgreSQL, a transaction goes ahead of a table locker that is waiting for it.
-		waitsForSelf := lock.Space == TableSpace && slices.ContainsFunc(h.transactional, Lock{lock.ID, g.mode}.conflictsWith)
+		waitsForSelf := lock.Space == TableSpace &&
+			slices.ContainsFunc(h.transactional, Lock{lock.ID, g.mode}.conflictsWith)
 		if g.isFencing || !waitsForSelf {
 			blockers = append(blockers, g.owner)
 		}

@@ -48,7 +48,8 @@ func (m *Manager) getTableGrants(ctx context.Context, options kv.StatementOption
 		txn.BeginStatement(options)
 		loaded.byRelation = map[int64]grantList{}
 		scans := []kv.Scan{{Span: kv.PrefixSpan(getKeyPrefix(TableSpace)[:kv.IndexPrefixLength])}}
-		return table.VisitPairs(ctx, txn, scans, kv.ReadOptions{Columns: kv.AllColumns}, func(pair kv.Pair) (err error) {
+		readOptions := kv.ReadOptions{Columns: kv.AllColumns}
+		return table.VisitPairs(ctx, txn, scans, readOptions, func(pair kv.Pair) (err error) {
 			loaded.byRelation[decodeKey(pair.Key)], err = decodeGrants(pair.Row, txn.ReadTimestamp())
 			return err
 		})
@@ -161,7 +162,9 @@ func (h *Holder) pollTableUsers(ctx context.Context, lock Lock, poll *userPoll) 
 		if h.manager.isLocal(node) {
 			replies[i] = h.manager.listTableUsers(lock)
 		} else {
-			calls.Go(func() { failures[i] = h.manager.callNode(ctx, node, protocol.MethodListTableUsers, &lock, &replies[i]) })
+			calls.Go(func() {
+				failures[i] = h.manager.callNode(ctx, node, protocol.MethodListTableUsers, &lock, &replies[i])
+			})
 		}
 	}
 	calls.Wait()

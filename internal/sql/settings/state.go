@@ -1,0 +1,186 @@
+// Package settings defines the session settings, and the rules by which SET changes them.
+package settings
+
+import (
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/schema"
+)
+
+// Scope says where a change of a setting comes from, and so how long it lasts.
+type Scope uint8
+
+const (
+	// ScopeStored is ALTER ROLE or ALTER DATABASE, applied at login.
+	ScopeStored Scope = iota
+	// ScopeSession is SET.
+	ScopeSession
+	// ScopeTransaction is SET LOCAL.
+	ScopeTransaction
+)
+
+// Authority determines which changes a session may make.
+type Authority struct {
+	Catalog   *schema.Catalog
+	LoginRole schema.OID
+}
+
+// State is the settings of one session.
+type State struct {
+	// Values are in force. Committed lacks the effects of SET LOCAL, and Startup is what RESET restores.
+	*Values
+	Committed, Startup *Values
+
+	onChange func(*Values)
+	// encoded caches the encoding of encodedValues.
+	encoded       []byte
+	encodedValues *Values
+}
+
+// NewState returns the default settings. It calls onChange with those, and after each change.
+func NewState(onChange func(*Values)) State {
+	onChange(defaults)
+	return State{Values: defaults, Committed: defaults, Startup: defaults, onChange: onChange}
+}
+
+// Replace puts current in force, and keeps committed for after the transaction.
+func (s *State) Replace(current, committed *Values) {
+	s.Committed = committed
+	if s.Values != current {
+		s.Values = current
+		s.onChange(current)
+	}
+}
+
+// Encode returns the values in force as the argument of Decode.
+func (s *State) Encode() []byte {
+	if s.encodedValues != s.Values {
+		s.encodedValues, s.encoded = s.Values, s.encode()
+	}
+	return s.encoded
+}
+
+// Set changes the setting name, which is in lower case.
+func (s *State) Set(authority Authority, name, value string, scope Scope) error {
+	definition, err := Find(name)
+	if err != nil {
+		return err
+	}
+	current, err := authority.deriveValues(s.Values, definition, value)
+	if err != nil {
+		return err
+	}
+	if err := s.checkScope(authority, definition, current, scope); err != nil {
+		return err
+	}
+	committed := current
+	if scope == ScopeTransaction {
+		committed = s.Committed
+	} else if s.Committed != s.Values {
+		committed, err = authority.deriveValues(s.Committed, definition, value)
+	}
+	if err == nil {
+		s.Replace(current, committed)
+	}
+	return err
+}
+
+// ResetAll restores the startup settings, except that it keeps the roles.
+func (s *State) ResetAll(authority Authority) error {
+	for name, value := range s.texts {
+		if !NamesRole(name) && value != s.Startup.texts[name] {
+			if err := s.Set(authority, name, s.Startup.GetText(name), ScopeSession); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// CheckStored validates ALTER ROLE ... SET and ALTER DATABASE ... SET. Only a superuser may store a value
+// that it could not SET.
+func (s *State) CheckStored(authority Authority, name, value string) error {
+	definition, err := Find(strings.ToLower(name))
+	if err != nil {
+		return err
+	}
+	changed, err := s.withValue(definition, value)
+	if err != nil || s.isSuperuser(authority) {
+		return err
+	}
+	return s.checkScope(authority, definition, changed, ScopeSession)
+}
+
+// CheckStoredReset keeps a role from removing a limit that a superuser has set.
+func (s *State) CheckStoredReset(authority Authority, name string) error {
+	definition := definitionsByName[name]
+	if definition != nil && definition.isRestricted && !s.isSuperuser(authority) {
+		return newRestrictedSettingError(name)
+	}
+	return nil
+}
+
+func (s *State) isSuperuser(authority Authority) bool {
+	return authority.Catalog.IsSuperuser(s.GetUser())
+}
+
+func newRestrictedSettingError(name string) error {
+	err := pgerror.New(pgerrcode.InsufficientPrivilege, `permission denied to set parameter "%s"`, name)
+	err.Hint = "A superuser can set it for new connections with ALTER ROLE ... SET."
+	return err
+}
+
+// checkScope returns 42501 if the user may not give the setting its value in changed for scope.
+func (s *State) checkScope(authority Authority, definition *Definition, changed *Values, scope Scope) error {
+	switch {
+	case scope == ScopeStored:
+	case definition.isRestricted:
+		return newRestrictedSettingError(definition.Name)
+	case definition.Name == AdmissionControl:
+		mayDisable := s.isSuperuser(authority) || !s.Startup.HasAdmissionControl
+		if !changed.HasAdmissionControl && s.HasAdmissionControl && !mayDisable {
+			return newRestrictedSettingError(definition.Name)
+		}
+	case definition.Name == "max_staleness" && scope == ScopeSession:
+		if changed.MaxStaleness > 0 && changed.texts["allow_connection_staleness"] != "on" {
+			return &pgerror.Error{
+				Code:    pgerrcode.InsufficientPrivilege,
+				Message: "max_staleness for a whole connection needs the role setting allow_connection_staleness = on",
+				Hint: "A transaction pooler would hand the setting to other clients. " +
+					"Use SET LOCAL or the hint /*+ max_staleness(5s) */.",
+			}
+		}
+	}
+	return nil
+}
+
+// NamesRole reports whether the value of the setting name is a role.
+func NamesRole(name string) bool { return name == "role" || name == "session_authorization" }
+
+// deriveValues is Values.withValue, and also resolves the two settings that name a role.
+func (a Authority) deriveValues(base *Values, definition *Definition, value string) (*Values, error) {
+	derived, err := base.withValue(definition, value)
+	if err != nil || !NamesRole(definition.Name) {
+		return derived, err
+	}
+	target, isSessionRole := a.Catalog.FindRole(value), definition.Name != "role"
+	derived.role = 0
+	switch {
+	case value == definition.DefaultValue && isSessionRole:
+		derived.SessionRole = a.LoginRole
+	case value == definition.DefaultValue:
+	case target == nil:
+		return nil, pgerror.New(pgerrcode.InvalidParameterValue, `role "%s" does not exist`, value)
+	case isSessionRole && (target.OID == a.LoginRole || a.Catalog.IsSuperuser(a.LoginRole)):
+		derived.SessionRole = target.OID
+	case !isSessionRole && a.Catalog.CanSetRole(derived.SessionRole, target.OID):
+		derived.role = target.OID
+	default:
+		return nil, pgerror.New(pgerrcode.InsufficientPrivilege,
+			`permission denied to set %s "%s"`, definition.Name, value)
+	}
+	return derived, nil
+}
