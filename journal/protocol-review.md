@@ -8,8 +8,8 @@ guarantees. Each defect in the table had a failing test before its fix.
 | Defect | Fix | Test |
 | --- | --- | --- |
 | **Strict serializability.** T1 restocks and changes a price at W. Before W is settled, T2 gets a hold on the new stock and is acknowledged. T3 then starts on a slow clock and reads the old price. | Grants exclude unsettled deltas of transactions with global writes. | `TestS10HoldDoesNotRelyOnAnUnsettledDelta` |
-| A late escrow request was logged after its transaction's commit record. Each fence answered "committed", so the round kept its locks and its group's watermark forever. | An inquiry looks the record up first. | `TestRoundLoggedAfterItsCommitRecordIsResolved` |
-| A round named a participant without a group, and the gateway failed. The inquiry never ended. | That participant, or a retired one, counts as having no trace of the round. | `TestRoundWithUnroutedParticipantIsResolved` (not the retired case) |
+| A late escrow request was logged after its transaction's commit record. Each fence answered "committed", so the round kept its locks and its group's watermark forever. | An inquiry looks the record up first. | `TestAttemptLoggedAfterItsCommitRecordIsResolved` |
+| A round named a participant without a group, and the gateway failed. The inquiry never ended. | That participant, or a retired one, counts as having no trace of the round. | `TestAttemptWithUnroutedParticipantIsResolved` (not the retired case) |
 | A burst of large commits became one log entry of any size. | Entries are cut near 1 MiB; each closes the time of its cut. | `TestS4LargeBatchIsCutBelowItsRemainingWrites` |
 | Read responses above the frame or queue limit closed the connection. The read could fail for good, and unrelated calls ended in `40003`. | The replica refuses; the gateway divides or repeats the read. | `TestLargeReadDoesNotBreakTheConnection` |
 | A locking read waited without a timeout while the global log stalled. | It is refused, and retried under the unavailable timeout. | `TestLockingReadTimesOutWhileTheGlobalLogStalls` |

@@ -92,7 +92,7 @@ func (n *instance) validateClock(self *identity, engine *storage.Engine) error {
 			return err
 		}
 		if group != kv.GlobalGroup {
-			floor = max(floor, state.Folded)
+			floor = max(floor, state.FlushedThrough)
 		}
 	}
 	n.Clock.SetFloor(floor)

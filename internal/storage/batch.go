@@ -58,9 +58,9 @@ func (b *Batch) DeleteSpan(span kv.Span) {
 	b.recordError(b.batch.DeleteRange(b.encodeKey(kindRow, span.Start), end, nil))
 }
 
-// SetFolded sets State.Folded.
-func (b *Batch) SetFolded(timestamp hlc.Timestamp) {
-	b.recordError(b.batch.Set(b.encodeKey(kindFolded, nil), b.encodeValue(uint64(timestamp), nil), nil))
+// SetFlushedThrough sets State.FlushedThrough.
+func (b *Batch) SetFlushedThrough(timestamp hlc.Timestamp) {
+	b.recordError(b.batch.Set(b.encodeKey(kindFlushed, nil), b.encodeValue(uint64(timestamp), nil), nil))
 }
 
 // SetCheckpoint sets State.Index and State.Checkpoint.

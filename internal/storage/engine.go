@@ -1,4 +1,4 @@
-// Package storage keeps the folded state of a node's groups in one Pebble database.
+// Package storage keeps the flushed state of a node's groups in one Pebble database.
 //
 // Pebble holds one version of each row and runs without its own write-ahead log. A crash loses a
 // suffix of the committed batches, which the owner recovers by replaying its replicated log from

@@ -15,11 +15,11 @@ import (
 
 // A Pebble key is group (4 bytes) | kind (1) | key of the row, if any. Values by kind:
 //
-//	kindFolded      timestamp (8)
+//	kindFlushed     timestamp (8)
 //	kindCheckpoint  log index (8) | the owner's data
 //	kindRow         timestamp (8) | row, or a delta in a merge operand
 const (
-	kindFolded byte = iota + 1
+	kindFlushed byte = iota + 1
 	kindCheckpoint
 	kindRow
 )

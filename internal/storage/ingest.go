@@ -14,10 +14,10 @@ func (b *Batch) CountBytes() int { return b.batch.Len() }
 
 // Ingest is Commit for a large batch of Put and Delete in increasing key order. It writes the batch as
 // a table, which spares the rows the memtable and most compactions. Such a table survives a crash
-// that loses earlier batches, so Ingest first makes the fold through foldedThrough durable.
-func (b *Batch) Ingest(foldedThrough hlc.Timestamp) error {
+// that loses earlier batches, so Ingest first makes the flush of versions through flushedThrough durable.
+func (b *Batch) Ingest(flushedThrough hlc.Timestamp) error {
 	if b.err == nil {
-		b.err = b.store.ensureFoldIsDurable(foldedThrough)
+		b.err = b.store.ensureVersionsAreDurable(flushedThrough)
 	}
 	if b.err == nil {
 		b.err = b.ingestAsTable()
@@ -25,9 +25,9 @@ func (b *Batch) Ingest(foldedThrough hlc.Timestamp) error {
 	return errors.Join(b.err, b.batch.Close())
 }
 
-func (g *GroupStore) ensureFoldIsDurable(through hlc.Timestamp) error {
-	folded, err := g.readDurableHeader(kindFolded)
-	if err != nil || folded >= through {
+func (g *GroupStore) ensureVersionsAreDurable(through hlc.Timestamp) error {
+	flushed, err := g.readDurableHeader(kindFlushed)
+	if err != nil || flushed >= through {
 		return err
 	}
 	return g.engine.Flush()

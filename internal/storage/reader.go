@@ -127,8 +127,8 @@ func (v *view) newRowIterator(span kv.Span) (*pebble.Iterator, error) {
 
 // State is what a group stores besides its rows.
 type State struct {
-	// Folded is the timestamp through which the rows reflect the log.
-	Folded hlc.Timestamp
+	// FlushedThrough is the timestamp through which the rows reflect the log.
+	FlushedThrough hlc.Timestamp
 	// Index and Checkpoint are the arguments of the last Batch.SetCheckpoint.
 	Index      uint64
 	Checkpoint []byte
@@ -136,9 +136,9 @@ type State struct {
 
 // LoadState returns the state, which is zero for a new group.
 func (v *view) LoadState() (State, error) {
-	_, folded, foldedErr := decodeRow(v.readValue(kindFolded, nil, pebble.IterOptions{}))
+	_, flushed, flushedErr := decodeRow(v.readValue(kindFlushed, nil, pebble.IterOptions{}))
 	checkpoint, index, err := decodeRow(v.readValue(kindCheckpoint, nil, pebble.IterOptions{}))
-	return State{Folded: folded, Index: uint64(index), Checkpoint: checkpoint}, errors.Join(foldedErr, err)
+	return State{FlushedThrough: flushed, Index: uint64(index), Checkpoint: checkpoint}, errors.Join(flushedErr, err)
 }
 
 // Snapshot is a Reader of a fixed state. Later batches, imports and Destroy do not affect it.

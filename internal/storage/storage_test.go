@@ -43,7 +43,7 @@ func writeRows(t testing.TB, store *GroupStore, rowCount int, index uint64) {
 	for number := range rowCount {
 		batch.Put(makeKey(2*number), hlc.Timestamp(index), makeRow(int64(number), 100))
 	}
-	batch.SetFolded(hlc.Timestamp(index))
+	batch.SetFlushedThrough(hlc.Timestamp(index))
 	batch.SetCheckpoint(index, []byte("checkpoint"))
 	testutil.RequireNoError(t, batch.Commit())
 }
@@ -76,7 +76,7 @@ func TestCrashKeepsDurableCheckpointWithItsRows(t *testing.T) {
 		state, err := recovered.LoadState()
 		testutil.RequireNoError(t, err)
 		rowCount := len(scanRows(t, recovered, AllKeys, false))
-		if state.Index != 5 || state.Folded != 5 || string(state.Checkpoint) != "checkpoint" || rowCount != 10 {
+		if state.Index != 5 || state.FlushedThrough != 5 || string(state.Checkpoint) != "checkpoint" || rowCount != 10 {
 			t.Fatalf("recovered %+v with %d rows, expected index 5 with 10 rows", state, rowCount)
 		}
 	})
@@ -225,7 +225,7 @@ func checkStoredRows(fileSystem vfs.FS) error {
 	state, err := engine.Group(1).LoadState()
 	for number := 0; number < 3 && err == nil && state.Index > 0; number++ {
 		row, timestamp, getErr := engine.Group(1).Get(makeKey(2 * number))
-		if err = getErr; err == nil && (timestamp != state.Folded || !bytes.Equal(row, makeRow(int64(number), 100))) {
+		if err = getErr; err == nil && (timestamp != state.FlushedThrough || !bytes.Equal(row, makeRow(int64(number), 100))) {
 			err = fmt.Errorf("row %d does not match checkpoint %d", number, state.Index)
 		}
 	}

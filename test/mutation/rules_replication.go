@@ -23,5 +23,5 @@ var replicationMutations = []mutation{
 	{"storage", "TestS15IngestedDeletionsHideFlushedRows", "storage/transfer.go", "options.WritingToLowestLevel = false", ""},
 	{"transport/sideload", "TestS15MessageWithLostPieceIsDroppedAndSentAgainInFull", "transport/sideload/receiver.go", "data == nil", "false"},
 	{"transport/sideload", "TestS15OnlyIdenticalBytesAreReplaced", "transport/sideload/sender.go", "!bytes.HasPrefix(data[start:], payload)", "false"},
-	{"kv/mvcc", "TestS15IngestedRowsNeverOutliveTheirFlush", "storage/ingest.go", "folded >= through", "folded >= 0"},
+	{"kv/mvcc", "TestS15IngestedRowsNeverOutliveTheirFlush", "storage/ingest.go", "flushed >= through", "flushed >= 0"},
 }

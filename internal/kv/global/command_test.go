@@ -11,7 +11,7 @@ import (
 
 func FuzzDecodeEntry(f *testing.F) {
 	txn := protocol.TxnID{Gateway: 1, Start: 2}
-	record := &protocol.CommitRecord{Txn: txn, Timestamp: 5, Participants: []protocol.Participant{{Group: 2, Round: 1}}}
+	record := &protocol.CommitRecord{Txn: txn, Timestamp: 5, Participants: []protocol.Participant{{Group: 2, Attempt: 1}}}
 	replicatest.FuzzEntries(f, new(Machine),
 		&commitCommand{record: record, writes: []protocol.Write{{Key: kv.SchemaVersionKey, Value: kv.NewRow(nil)}}},
 		&Report{Node: 1, Resolved: replica.Watermarks{2: 6}},

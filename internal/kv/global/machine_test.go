@@ -28,7 +28,7 @@ func newTestLeader(t *testing.T) *Machine {
 
 // commitPrepared asks leader to commit an attempt of testTxn that was prepared at 100.
 func commitPrepared(leader *Machine, now hlc.Timestamp) {
-	participants := []protocol.Participant{{Group: participantGroup, Round: 1}}
+	participants := []protocol.Participant{{Group: participantGroup, Attempt: 1}}
 	request := &protocol.CommitRequest{Txn: testTxn, Participants: participants, OldestPrepare: 100}
 	leader.NewCommit(request, nil, replicatest.Responder).Resume(replicatest.WithLease(now))
 }

@@ -83,7 +83,7 @@ func (h *Host) findOutcome(query regional.OutcomeQuery) (commitTimestamp hlc.Tim
 	return commitTimestamp, status != protocol.Unknown
 }
 
-// QueryRound asks groups about the attempt of query. The status is Committed if all have prepared it,
+// QueryAttempt asks groups about the attempt of query. The status is Committed if all have prepared it,
 // with the highest of their timestamps. It is Aborted or TooOld if one says so, and Unknown if ctx
 // ends first.
 func (h *Host) QueryRound(

@@ -157,7 +157,7 @@ func (t *Table) flushStep(through hlc.Timestamp) error {
 		o.writeDescriptor(batch)
 		thresholds[indexPrefix(o.span.Start)] = through
 	}
-	batch.SetFolded(through)
+	batch.SetFlushedThrough(through)
 
 	// Thresholds rise before storage changes, and versions leave memory after it.
 	t.mutex.Lock()

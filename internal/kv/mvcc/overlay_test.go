@@ -174,9 +174,9 @@ func TestS15IngestedRowsNeverOutliveTheirFlush(t *testing.T) {
 
 	recovered := openTableOn(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
 	state, err := recovered.store.LoadState()
-	recovered.Reset(state.Folded)
-	if err = errors.Join(err, recovered.LoadOverlays()); err != nil || state.Folded != runTimestamp {
-		t.Fatalf("got flush timestamp %d and error %v, expected %d", state.Folded, err, runTimestamp)
+	recovered.Reset(state.FlushedThrough)
+	if err = errors.Join(err, recovered.LoadOverlays()); err != nil || state.FlushedThrough != runTimestamp {
+		t.Fatalf("got flush timestamp %d and error %v, expected %d", state.FlushedThrough, err, runTimestamp)
 	}
 	random := rand.New(rand.NewPCG(1, 0))
 	checkReads(t, table, expected, runTimestamp, random)

@@ -164,8 +164,8 @@ func (t *Table) IsCurrent(fetched *Fetched) bool {
 type Probe struct {
 	Columns   kv.ColumnSet
 	Timestamp hlc.Timestamp
-	// A write in (Timestamp, UncertaintyLimit] that was prepared by FirstContact is uncertain (S5).
-	UncertaintyLimit, FirstContact hlc.Timestamp
+	// A write in (Timestamp, UncertaintyLimit] that was prepared by ObservedTimestamp is uncertain (S5).
+	UncertaintyLimit, ObservedTimestamp hlc.Timestamp
 
 	// LastChange is at least the timestamp of every change that the result reflects.
 	LastChange  hlc.Timestamp
@@ -182,7 +182,7 @@ type Probe struct {
 
 // Horizon returns the highest timestamp at which a prepared write matters to the read.
 func (p *Probe) Horizon() hlc.Timestamp {
-	return max(p.Timestamp, min(p.FirstContact, p.UncertaintyLimit))
+	return max(p.Timestamp, min(p.ObservedTimestamp, p.UncertaintyLimit))
 }
 
 func (p *Probe) inspect(row *history) {
@@ -216,7 +216,7 @@ func (p *Probe) inspectVersion(inspected version) {
 	case inspected.changed&p.Columns == 0:
 	case inspected.timestamp <= p.Timestamp:
 		p.LastChange = max(p.LastChange, inspected.timestamp)
-	case inspected.timestamp <= p.UncertaintyLimit && inspected.preparedAt <= p.FirstContact:
+	case inspected.timestamp <= p.UncertaintyLimit && inspected.preparedAt <= p.ObservedTimestamp:
 		p.IsUncertain = true
 	}
 }

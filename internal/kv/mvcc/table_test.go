@@ -123,7 +123,7 @@ func TestTableMatchesModel(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				table.Reset(state.Folded)
+				table.Reset(state.FlushedThrough)
 				install(expected)
 				pins = nil
 			}

@@ -79,8 +79,8 @@ type ReadRequest struct {
 	// UncertaintyLimit bounds the timestamps of commits acknowledged before the transaction began.
 	// While it exceeds Timestamp only the leader can answer (S5).
 	UncertaintyLimit hlc.Timestamp
-	// FirstContact is Response.LeaderTime of the transaction's first read in Group, or zero.
-	FirstContact hlc.Timestamp
+	// ObservedTimestamp is Response.LeaderTime of the transaction's first read in Group, or zero.
+	ObservedTimestamp hlc.Timestamp
 
 	Txn TxnID
 	// LockRows takes an exclusive lock on each of Keys and on each row of a page.
@@ -93,8 +93,8 @@ type ReadRequest struct {
 	LockAhead bool
 	// MayPrecede lets the exclusive locks on Keys precede the escrow holds of global transactions (S16).
 	MayPrecede bool
-	// IsDeferred is set if the transaction will commit through the global log.
-	IsDeferred bool
+	// IsGlobalTxn is set if the transaction will commit through the global log.
+	IsGlobalTxn bool
 	// MayYield allows the status Contended.
 	MayYield bool
 	// VerifiesLocks asks only whether Txn has held the row locks in each of Checks since its timestamp.
@@ -119,14 +119,14 @@ func (r *ReadRequest) Code(c *codec.Codec) {
 	codec.Int(c, &r.Timestamp)
 	codec.Int(c, &r.OldestTimestamp)
 	codec.Int(c, &r.UncertaintyLimit)
-	codec.Int(c, &r.FirstContact)
+	codec.Int(c, &r.ObservedTimestamp)
 	r.Txn.Code(c)
 	codec.Uint(c, &r.LockRows)
 	codec.Bool(c, &r.LockShared)
 	codec.Bool(c, &r.LockSpans)
 	codec.Bool(c, &r.LockAhead)
 	codec.Bool(c, &r.MayPrecede)
-	codec.Bool(c, &r.IsDeferred)
+	codec.Bool(c, &r.IsGlobalTxn)
 	codec.Bool(c, &r.MayYield)
 	codec.Bool(c, &r.VerifiesLocks)
 }
@@ -158,19 +158,19 @@ type EscrowRequest struct {
 	// Snapshot is the transaction's. The Response.LastChange of a grant exceeds it unless the conditions
 	// of Write are certainly true there too.
 	Snapshot hlc.Timestamp
-	// IsDeferred is set if the transaction will commit through the global log.
-	IsDeferred bool
+	// IsGlobalTxn is set if the transaction will commit through the global log.
+	IsGlobalTxn bool
 	// MayYield allows the status Contended.
 	MayYield bool
-	// Round, if set, also logs Write as a prepare: a Dependent one if Coordinator is set, else a Global one.
-	Round        Round
+	// Attempt, if set, also logs Write as a prepare: a Dependent one if Coordinator is set, else a Global one.
+	Attempt      AttemptNumber
 	Coordinator  kv.GroupID
 	ValidThrough hlc.Timestamp
 }
 
-// GetPrepare returns the prepare that a request with a Round logs.
+// GetPrepare returns the prepare that a request with an Attempt logs.
 func (r *EscrowRequest) GetPrepare() PrepareRequest {
-	prepare := PrepareRequest{Txn: r.Txn, Round: r.Round, Mode: Global, Writes: []Write{r.Write}}
+	prepare := PrepareRequest{Txn: r.Txn, Attempt: r.Attempt, Mode: Global, Writes: []Write{r.Write}}
 	if r.Coordinator != 0 {
 		prepare.Mode, prepare.Participants, prepare.ValidThrough = Dependent, []kv.GroupID{r.Coordinator}, r.ValidThrough
 	}
@@ -186,9 +186,9 @@ func (r *EscrowRequest) Code(c *codec.Codec) {
 	r.Txn.Code(c)
 	r.Write.Code(c)
 	codec.Int(c, &r.Snapshot)
-	codec.Bool(c, &r.IsDeferred)
+	codec.Bool(c, &r.IsGlobalTxn)
 	codec.Bool(c, &r.MayYield)
-	codec.Uint(c, &r.Round)
+	codec.Uint(c, &r.Attempt)
 	codec.Uint(c, &r.Coordinator)
 	codec.Int(c, &r.ValidThrough)
 }
@@ -199,33 +199,33 @@ type PrepareMode uint8
 const (
 	// OnePhase commits with its own log entry.
 	OnePhase PrepareMode = iota
-	// Parallel commits once each of Participants has logged the round.
+	// Parallel commits once each of Participants has logged the attempt.
 	Parallel
-	// Global commits if a record in the global log names the round.
+	// Global commits if a record in the global log names the attempt.
 	Global
 	// LockOnly waits for the locks, which OnePhase and Parallel never do (S14), and logs nothing.
 	LockOnly
-	// Dependent has the outcome of the round with the same number in Participants[0], its coordinator.
-	// That round is sent only after this one is logged, and with at most its ValidThrough.
+	// Dependent has the outcome of the attempt with the same number in Participants[0], its coordinator.
+	// That attempt is sent only after this one is logged, and with at most its ValidThrough.
 	Dependent
 )
 
 // hasDependentFlag is set in the encoded mode of a prepare whose Dependent follows.
 const hasDependentFlag PrepareMode = 1 << 7
 
-// IsDecidedByParticipants reports whether a logged round's outcome depends on the logs of Participants.
+// IsDecidedByParticipants reports whether a logged attempt's outcome depends on the logs of Participants.
 func (m PrepareMode) IsDecidedByParticipants() bool { return m == Parallel || m == Dependent }
 
 // PrepareRequest locks and validates a transaction's share of a regional group, and logs it (S7).
 type PrepareRequest struct {
 	Group        kv.GroupID
 	Txn          TxnID
-	Round        Round
+	Attempt      AttemptNumber
 	Mode         PrepareMode
 	Participants []kv.GroupID
-	// Dependent, if set, has logged the round in mode Dependent. It needs the outcome, but has no say in it.
+	// Dependent, if set, has logged the attempt in mode Dependent. It needs the outcome, but has no say in it.
 	Dependent kv.GroupID
-	// ValidThrough is V of S8: the highest prepare timestamp of a OnePhase or Parallel round.
+	// ValidThrough is the highest prepare timestamp of a OnePhase or Parallel attempt (S8).
 	ValidThrough hlc.Timestamp
 	Reads        []Read
 	Writes       []Write
@@ -243,10 +243,10 @@ func (r *PrepareRequest) Code(c *codec.Codec) {
 	codec.Messages(c, &r.Writes)
 }
 
-// CodeIdentity codes the fields that name the round and say what decides it.
+// CodeIdentity codes the fields that name the attempt and say what decides it.
 func (r *PrepareRequest) CodeIdentity(c *codec.Codec) {
 	r.Txn.Code(c)
-	codec.Uint(c, &r.Round)
+	codec.Uint(c, &r.Attempt)
 	mode := r.Mode
 	if r.Dependent != 0 {
 		mode |= hasDependentFlag
@@ -261,13 +261,13 @@ func (r *PrepareRequest) CodeIdentity(c *codec.Codec) {
 	codec.Slice(c, &r.Participants, codec.Uint)
 }
 
-// QueryRequest asks what became of a OnePhase or Parallel round. The leader answers Aborted only
+// QueryRequest asks what became of a OnePhase or Parallel attempt. The leader answers Aborted only
 // once its clock has passed ValidThrough, which fences a prepare that is still in transit (S14).
 type QueryRequest struct {
-	Group kv.GroupID
-	Txn   TxnID
-	Round Round
-	// SentAt precedes every prepare timestamp of the round.
+	Group   kv.GroupID
+	Txn     TxnID
+	Attempt AttemptNumber
+	// SentAt precedes every prepare timestamp of the attempt.
 	SentAt       hlc.Timestamp
 	ValidThrough hlc.Timestamp
 	// NeedsOutcome turns the answer "prepared" into NotReady.
@@ -281,7 +281,7 @@ func (r *QueryRequest) Route() (kv.GroupID, transport.Method) { return r.Group, 
 func (r *QueryRequest) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Group)
 	r.Txn.Code(c)
-	codec.Uint(c, &r.Round)
+	codec.Uint(c, &r.Attempt)
 	codec.Int(c, &r.SentAt)
 	codec.Int(c, &r.ValidThrough)
 	codec.Bool(c, &r.NeedsOutcome)
@@ -341,25 +341,25 @@ func (r *ClearRequest) Code(c *codec.Codec) {
 	codec.Bytes(c, &r.Prefix)
 }
 
-// Finish is a gateway's one-way notice of a known outcome to the leader of Groups. Rounds up to
-// Round are aborted, except that Round itself is committed if CommitTimestamp is set.
+// Finish is a gateway's one-way notice of a known outcome to the leader of Groups. Attempts up to
+// Attempt are aborted, except that Attempt itself is committed if CommitTimestamp is set.
 type Finish struct {
 	Groups          []kv.GroupID
 	Txn             TxnID
-	Round           Round
+	Attempt         AttemptNumber
 	CommitTimestamp hlc.Timestamp
 	// KeepLocks is set if the transaction will prepare again.
 	KeepLocks bool
-	// IsDeferred announces that the transaction will commit through the global log.
-	IsDeferred bool
+	// IsGlobalTxn announces that the transaction will commit through the global log.
+	IsGlobalTxn bool
 }
 
 // Code implements codec.Message.
 func (f *Finish) Code(c *codec.Codec) {
 	codec.Slice(c, &f.Groups, codec.Uint)
 	f.Txn.Code(c)
-	codec.Uint(c, &f.Round)
+	codec.Uint(c, &f.Attempt)
 	codec.Int(c, &f.CommitTimestamp)
 	codec.Bool(c, &f.KeepLocks)
-	codec.Bool(c, &f.IsDeferred)
+	codec.Bool(c, &f.IsGlobalTxn)
 }

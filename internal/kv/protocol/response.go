@@ -82,7 +82,7 @@ type Response struct {
 	LeaderTime hlc.Timestamp
 	// LastChange is at least the timestamp of every change that the result reflects.
 	LastChange hlc.Timestamp
-	// StableThrough, if set, is the highest V at which the transaction's locks still precede holds (S16).
+	// StableThrough, if set, is the highest ValidThrough at which the locks still precede holds (S16).
 	StableThrough hlc.Timestamp
 	// LockWait is how long the request waited for locks, and LagWait for a closed timestamp or for the
 	// outcome of a commit. Only LagWait counts against the statement's unavailable timeout.

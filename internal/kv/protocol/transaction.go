@@ -33,19 +33,19 @@ type TxnList []TxnID
 // Code implements codec.Message.
 func (l *TxnList) Code(c *codec.Codec) { codec.Messages(c, (*[]TxnID)(l)) }
 
-// Round numbers the prepare attempts of a transaction, from 1.
-type Round uint32
+// AttemptNumber numbers the prepare attempts of a transaction, from 1.
+type AttemptNumber uint32
 
 // Participant names one prepare of a transaction.
 type Participant struct {
-	Group kv.GroupID
-	Round Round
+	Group   kv.GroupID
+	Attempt AttemptNumber
 }
 
 // Code implements codec.Message.
 func (p *Participant) Code(c *codec.Codec) {
 	codec.Uint(c, &p.Group)
-	codec.Uint(c, &p.Round)
+	codec.Uint(c, &p.Attempt)
 }
 
 // CommitRecord says that a global transaction committed the prepares of Participants at Timestamp (S9).

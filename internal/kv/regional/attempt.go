@@ -55,9 +55,9 @@ func (a *attempt) isDecided() bool { return a.state >= decided }
 // needsLocks is false once the outcome precedes, in the log, whatever the next holder of the locks writes.
 func (a *attempt) needsLocks() bool { return a.state != resolving }
 
-func (m *Machine) findAttempt(txn protocol.TxnID, number protocol.Round) *attempt {
+func (m *Machine) findAttempt(txn protocol.TxnID, number protocol.AttemptNumber) *attempt {
 	for _, candidate := range m.attempts[txn] {
-		if candidate.Round == number {
+		if candidate.Attempt == number {
 			return candidate
 		}
 	}
@@ -170,7 +170,7 @@ func (m *Machine) decide(pending *attempt, commitTimestamp hlc.Timestamp) {
 	if pending.isDecided() {
 		if commitTimestamp != pending.commitTimestamp {
 			invariant.Failf("attempt %d of transaction %v in group %d has the outcomes %d and %d",
-				pending.Round, pending.Txn, m.Group.ID, pending.commitTimestamp, commitTimestamp)
+				pending.Attempt, pending.Txn, m.Group.ID, pending.commitTimestamp, commitTimestamp)
 		}
 		return
 	}
@@ -203,22 +203,22 @@ func (m *Machine) resolve(pending *attempt, commitTimestamp hlc.Timestamp) {
 	}
 	pending.state = resolving
 	m.leadership.lastActivity = max(m.leadership.lastActivity, commitTimestamp)
-	m.AppendCommand(&resolveCommand{pending.Txn, pending.Round, commitTimestamp})
+	m.AppendCommand(&resolveCommand{pending.Txn, pending.Attempt, commitTimestamp})
 }
 
 // Finish implements replica.Machine.
 func (m *Machine) Finish(notice *protocol.Finish, now hlc.Timestamp) {
 	for _, pending := range m.attempts[notice.Txn] {
-		if pending.Mode == protocol.OnePhase || pending.Round > notice.Round {
+		if pending.Mode == protocol.OnePhase || pending.Attempt > notice.Attempt {
 			continue
 		}
 		var commitTimestamp hlc.Timestamp
-		if pending.Round == notice.Round {
+		if pending.Attempt == notice.Attempt {
 			commitTimestamp = notice.CommitTimestamp
 		}
 		m.resolve(pending, commitTimestamp)
 	}
-	if notice.IsDeferred {
+	if notice.IsGlobalTxn {
 		m.markGlobalTxn(notice.Txn, now)
 	}
 	if !notice.KeepLocks {

@@ -71,7 +71,7 @@ func (m *Machine) decodeLocks() error {
 // resolveCommand logs the outcome of an attempt. commitTimestamp is zero for an abort.
 type resolveCommand struct {
 	txn             protocol.TxnID
-	attempt         protocol.Round
+	attempt         protocol.AttemptNumber
 	commitTimestamp hlc.Timestamp
 }
 

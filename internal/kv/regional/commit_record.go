@@ -13,7 +13,7 @@ import (
 // LearnCommit commits the global attempts that record names, and aborts the transaction's others.
 func (m *Machine) LearnCommit(record *protocol.CommitRecord) {
 	for _, pending := range m.attempts[record.Txn] {
-		if !slices.Contains(record.Participants, protocol.Participant{Group: m.Group.ID, Round: pending.Round}) {
+		if !slices.Contains(record.Participants, protocol.Participant{Group: m.Group.ID, Attempt: pending.Attempt}) {
 			m.decide(pending, 0)
 			continue
 		}

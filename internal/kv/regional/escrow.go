@@ -33,13 +33,13 @@ func (o *escrowOperation) Resume(now replica.Instant) {
 		return
 	}
 	owner := m.Leader.Locks.GetOrCreateOwner(request.Txn, now.Timestamp)
-	m.Leader.Locks.SetGlobalTxn(owner, request.IsDeferred)
+	m.Leader.Locks.SetGlobalTxn(owner, request.IsGlobalTxn)
 	probe := mvcc.Probe{Columns: request.Write.Hold.GetColumns(), Timestamp: now.Timestamp}
 	status, conflict := m.acquireEscrow(owner, &request.Write, &o.fetched, &probe)
 	switch {
 	case conflict != nil:
 		o.Wait(owner, conflict, o)
-	case status == protocol.OK && request.Round != 0:
+	case status == protocol.OK && request.Attempt != 0:
 		proposed := &attempt{timestamp: now.Timestamp, PrepareRequest: request.GetPrepare()}
 		m.proposeAttempt(proposed, o.Responder, o.newResponse(owner, status, &probe))
 	default:

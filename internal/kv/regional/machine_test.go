@@ -49,7 +49,7 @@ func newTestLeader(t *testing.T) *testReplica {
 // prepareWrite runs the first prepare of testTxn, which inserts the row at testKey.
 func (r *testReplica) prepareWrite(mode protocol.PrepareMode, now hlc.Timestamp) {
 	request := &protocol.PrepareRequest{
-		Txn: testTxn, Round: 1, Mode: mode, ValidThrough: now + 1000,
+		Txn: testTxn, Attempt: 1, Mode: mode, ValidThrough: now + 1000,
 		Writes: []protocol.Write{{Key: testKey, Changed: kv.AllColumns, Value: kv.NewRow(nil).AppendInt(1, 7)}},
 	}
 	r.NewPrepare(request, replicatest.Responder).Resume(replicatest.WithLease(now))
@@ -78,7 +78,7 @@ func TestS4DroppedCommitRecordProvesNoAbort(t *testing.T) {
 		t.Errorf("got flush limit %d, expected 99", limit)
 	}
 
-	participants := []protocol.Participant{{Group: testGroup.ID, Round: 1}}
+	participants := []protocol.Participant{{Group: testGroup.ID, Attempt: 1}}
 	leader.LearnCommit(&protocol.CommitRecord{Txn: testTxn, Timestamp: 200, Participants: participants})
 	commitWaitEnd := hlc.Timestamp(200).Add(replicatest.MaxOffset)
 	leader.Tick(replicatest.WithLease(commitWaitEnd))
@@ -94,7 +94,7 @@ func TestS4DroppedCommitRecordProvesNoAbort(t *testing.T) {
 func TestAttemptAbortedBeforeItIsLogged(t *testing.T) {
 	leader, follower := newTestLeader(t), newTestReplica(t)
 	leader.prepareWrite(protocol.Parallel, 100)
-	leader.Finish(&protocol.Finish{Txn: testTxn, Round: 1}, 105)
+	leader.Finish(&protocol.Finish{Txn: testTxn, Attempt: 1}, 105)
 	if count := leader.Leader.Locks.CountOwners(); count != 0 {
 		t.Errorf("%d owners keep their locks after the abort", count)
 	}
@@ -111,7 +111,7 @@ func TestOutcomeLostWithTheLeadershipIsLoggedAgain(t *testing.T) {
 	leader, follower := newTestLeader(t), newTestReplica(t)
 	leader.prepareWrite(protocol.Parallel, 100)
 	replicatest.Replicate(t, 110, &leader.State, &follower.State)
-	leader.Finish(&protocol.Finish{Txn: testTxn, Round: 1, CommitTimestamp: 105}, 120)
+	leader.Finish(&protocol.Finish{Txn: testTxn, Attempt: 1, CommitTimestamp: 105}, 120)
 	leader.StopLeading()
 	leader.StartLeading(130)
 	replicatest.Replicate(t, 140, &leader.State, &follower.State)
@@ -159,11 +159,11 @@ func TestSecondDifferentOutcomeViolatesAnInvariant(t *testing.T) {
 	leader := newTestLeader(t)
 	leader.prepareWrite(protocol.Parallel, 100)
 	replicatest.Replicate(t, 110, &leader.State)
-	commit := &protocol.Finish{Txn: testTxn, Round: 1, CommitTimestamp: 105}
+	commit := &protocol.Finish{Txn: testTxn, Attempt: 1, CommitTimestamp: 105}
 	leader.Finish(commit, 120)
 	leader.Finish(commit, 121)
 	replicatest.ExpectViolation(t, "outcomes 105 and 0", func() {
-		leader.Finish(&protocol.Finish{Txn: testTxn, Round: 1}, 122)
+		leader.Finish(&protocol.Finish{Txn: testTxn, Attempt: 1}, 122)
 	})
 }
 

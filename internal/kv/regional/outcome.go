@@ -16,7 +16,7 @@ const outcomePageSize = 128
 // outcome records that a local transaction committed.
 type outcome struct {
 	txn             protocol.TxnID
-	attempt         protocol.Round
+	attempt         protocol.AttemptNumber
 	commitTimestamp hlc.Timestamp
 	participants    []kv.GroupID
 	// loggedAfter is outcomeLog.lastPrepare at the time of the append.
@@ -58,7 +58,7 @@ func (l *outcomeLog) add(committed *attempt) {
 	if committed.Dependent != 0 {
 		participants = append(slices.Clip(participants), committed.Dependent)
 	}
-	added := outcome{committed.Txn, committed.Round, committed.commitTimestamp, participants, l.lastPrepare}
+	added := outcome{committed.Txn, committed.Attempt, committed.commitTimestamp, participants, l.lastPrepare}
 	*last = append(*last, added)
 }
 
@@ -66,7 +66,7 @@ func (l *outcomeLog) find(request *protocol.QueryRequest) *outcome {
 	first := sort.Search(len(l.pages), func(i int) bool { return l.pages[i][0].loggedAfter >= request.SentAt })
 	for _, page := range l.pages[max(first-1, 0):] {
 		for i := range page {
-			if page[i].txn == request.Txn && page[i].attempt == request.Round {
+			if page[i].txn == request.Txn && page[i].attempt == request.Attempt {
 				return &page[i]
 			}
 		}
@@ -95,7 +95,7 @@ func (m *Machine) Query(request *protocol.QueryRequest, now replica.Instant) *pr
 	if committed := m.outcomes.find(request); committed != nil {
 		return &protocol.Response{Status: protocol.Committed, Timestamp: committed.commitTimestamp}
 	}
-	if pending := m.findAttempt(request.Txn, request.Round); pending != nil {
+	if pending := m.findAttempt(request.Txn, request.Attempt); pending != nil {
 		return pending.answerQuery(request)
 	}
 	switch {

@@ -40,7 +40,7 @@ func (o *prepareOperation) Resume(now replica.Instant) {
 	}
 	for _, earlier := range m.attempts[request.Txn] {
 		// A gateway starts an attempt only after the previous one failed, but its notice may be late.
-		if earlier.Mode.IsDecidedByParticipants() && earlier.Round < request.Round {
+		if earlier.Mode.IsDecidedByParticipants() && earlier.Attempt < request.Attempt {
 			m.resolve(earlier, 0)
 		}
 	}

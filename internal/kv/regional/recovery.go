@@ -65,7 +65,7 @@ func (m *Machine) appendQuery(queries []OutcomeQuery, query OutcomeQuery) []Outc
 	}
 	query.Groups = pending.Participants
 	query.Request = protocol.QueryRequest{
-		Txn: pending.Txn, Round: pending.Round, SentAt: pending.Txn.Start, ValidThrough: pending.ValidThrough,
+		Txn: pending.Txn, Attempt: pending.Attempt, SentAt: pending.Txn.Start, ValidThrough: pending.ValidThrough,
 		// A coordinator that has prepared may still abort, because of participants that a dependent attempt
 		// does not list.
 		NeedsOutcome: pending.Mode == protocol.Dependent,

@@ -66,7 +66,7 @@ func (s *State) LoadCheckpoint(stored storage.State, body CheckpointBody) error 
 			return fmt.Errorf("checkpoint %d of group %d: %w", stored.Index, s.Group.ID, err)
 		}
 	}
-	s.Versions.Reset(stored.Folded)
+	s.Versions.Reset(stored.FlushedThrough)
 	if err := s.Versions.LoadOverlays(); err != nil {
 		return fmt.Errorf("bulk transactions of group %d: %w", s.Group.ID, err)
 	}

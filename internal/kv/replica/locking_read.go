@@ -61,7 +61,7 @@ func (r *Read) tryWithLocks(fetched *mvcc.Fetched, precedence Precedence, now hl
 	}
 
 	owner := s.Leader.Locks.GetOrCreateOwner(request.Txn, now)
-	s.Leader.Locks.SetGlobalTxn(owner, request.IsDeferred)
+	s.Leader.Locks.SetGlobalTxn(owner, request.IsGlobalTxn)
 	conflict := r.acquireLocks(owner, probe.Columns, precedence)
 	if conflict != nil {
 		if request.LockRows == kv.LockNoWait {

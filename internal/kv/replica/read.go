@@ -78,10 +78,10 @@ func (r *Read) Fetch() (mvcc.Fetched, error) {
 // that later writes land above the read.
 func (r *Read) ReadAtLeader(fetched *mvcc.Fetched, now Instant) ReadResult {
 	request := r.Request
-	r.observedTimestamp = cmp.Or(request.FirstContact, r.observedTimestamp, now.Timestamp)
+	r.observedTimestamp = cmp.Or(request.ObservedTimestamp, r.observedTimestamp, now.Timestamp)
 	probe := r.newProbe(request.Timestamp)
 	probe.UncertaintyLimit = request.UncertaintyLimit
-	probe.FirstContact = r.observedTimestamp
+	probe.ObservedTimestamp = r.observedTimestamp
 	result, isDecided := r.evaluateDecided(fetched, &probe, now.Timestamp)
 	switch {
 	case !isDecided:

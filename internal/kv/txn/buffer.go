@@ -20,7 +20,7 @@ type bufferedWrite struct {
 	protocol.Write
 	// previous is the index of the key's preceding entry, or -1.
 	previous int
-	// logged names the round in which this entry's own delta is already prepared, at loggedAt.
+	// logged names the attempt in which this entry's own delta is already prepared, at loggedAt.
 	logged   protocol.Participant
 	loggedAt hlc.Timestamp
 }

@@ -31,7 +31,7 @@ const (
 	maxOffset     = 50 * time.Millisecond
 	globalLead    = 150 * time.Millisecond
 	wanRoundTrip  = 80 * time.Millisecond
-	drainInterval = 10 * time.Millisecond
+	closeInterval = 10 * time.Millisecond
 	nodeCount     = 5
 
 	groupA kv.GroupID = 2
@@ -156,9 +156,9 @@ func (c *testCluster) expectNothingPending() {
 }
 
 type logEntry struct {
-	data      []byte
-	closed    hlc.Timestamp
-	drainedAt time.Time
+	data       []byte
+	closed     hlc.Timestamp
+	proposedAt time.Time
 }
 
 // scriptedLog replaces Raft and log shipping for one group.
@@ -213,7 +213,7 @@ func (c *testCluster) startLog(group *topology.Group) {
 		for ctx.Err() == nil {
 			select {
 			case <-log.wake:
-			case <-time.After(drainInterval):
+			case <-time.After(closeInterval):
 			}
 			log.step()
 		}
@@ -245,7 +245,7 @@ func (l *scriptedLog) step() {
 	for id := range l.replicas {
 		for !l.stalled[id] && l.applied[id] < l.commitIndex {
 			entry := l.entries[l.applied[id]]
-			if members[id].Region != members[leader].Region && time.Since(entry.drainedAt) < wanRoundTrip/2 {
+			if members[id].Region != members[leader].Region && time.Since(entry.proposedAt) < wanRoundTrip/2 {
 				break
 			}
 			l.applyNext(id)

@@ -39,7 +39,7 @@ func TestDirectCheckoutTakesOneRoundTripWithoutTheGlobalLog(t *testing.T) {
 	})
 }
 
-func TestDirectCommitPreparesWhatTheDependentRoundLacks(t *testing.T) {
+func TestDirectCommitPreparesWhatTheDependentAttemptLacks(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		for name, variant := range map[string]struct {
 			continueCheckout func(buyer *client, stock []byte)
@@ -113,8 +113,8 @@ func TestS8DirectCommitUsesTheGlobalLogIfNoPrepareCanArriveInTime(t *testing.T) 
 	})
 }
 
-// The dependent group may abort once the coordinator's clock has passed the round's limit.
-func TestS8DependentRoundBoundsItsLocalRound(t *testing.T) {
+// The dependent group may abort once the coordinator's clock has passed the attempt's limit.
+func TestS8DependentAttemptBoundsItsLocalRound(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		stock := c.createRemoteStock("stock")
 		c.startDirectCheckout("opens the connections", stock).Rollback()
@@ -128,7 +128,7 @@ func TestS8DependentRoundBoundsItsLocalRound(t *testing.T) {
 	})
 }
 
-func TestS14DependentRoundFollowsItsCoordinator(t *testing.T) {
+func TestS14DependentAttemptFollowsItsCoordinator(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		for name, isCommitted := range map[string]bool{"logged": true, "lost": false} {
 			stock, expectedStock, expectedOrder := c.createRemoteStock(name), int64(9), int64(1)
@@ -174,7 +174,7 @@ func TestS14OutcomeIsKeptForTheDependentGroup(t *testing.T) {
 	})
 }
 
-func TestS14DependentRoundDoesNotDeadlockWithAReader(t *testing.T) {
+func TestS14DependentAttemptDoesNotDeadlockWithAReader(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		stock, total := c.createRemoteStock("stock"), newKey(partitionA, "total")
 		buyer := c.startDirectCheckout("order", stock)

@@ -92,7 +92,7 @@ func (t *transaction) listLoggedAttempts(prepare *protocol.PrepareRequest) ([]pr
 	oldest, end := hlc.MaxTimestamp, t.writes.getPosition()
 	for _, write := range prepare.Writes {
 		for entry := t.writes.find(write.Key, end); entry != nil; entry = t.writes.findBefore(entry.previous, end) {
-			if !t.attempts.CanCommit(entry.logged.Round) || entry.logged.Group != prepare.Group {
+			if !t.attempts.CanCommit(entry.logged.Attempt) || entry.logged.Group != prepare.Group {
 				return nil, 0
 			}
 			attempts = append(attempts, entry.logged)

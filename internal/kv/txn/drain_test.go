@@ -26,7 +26,7 @@ func TestS4LargeBatchIsCutBelowItsRemainingWrites(t *testing.T) {
 				for number := range commitCount {
 					id := protocol.TxnID{Gateway: leader.Node, Start: leader.Clock.Now()}
 					writes := []protocol.Write{{Key: newNumberedKey(partition, number), Changed: kv.AllColumns, Value: newLargeRow(1, rowBytes)}}
-					var request protocol.Request = &protocol.PrepareRequest{Group: group, Txn: id, Round: 1, ValidThrough: hlc.MaxTimestamp, Writes: writes}
+					var request protocol.Request = &protocol.PrepareRequest{Group: group, Txn: id, Attempt: 1, ValidThrough: hlc.MaxTimestamp, Writes: writes}
 					if group == kv.GlobalGroup {
 						request = &protocol.CommitRequest{Txn: id, OldestPrepare: id.Start, Writes: writes}
 					}

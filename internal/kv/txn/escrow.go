@@ -28,7 +28,7 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 	if !isRepresentable {
 		return kv.EscrowInapplicable, nil
 	}
-	granted, round, err := t.requestEscrow(ctx, write)
+	granted, attempt, err := t.requestEscrow(ctx, write)
 	if err != nil {
 		return 0, err
 	}
@@ -56,14 +56,14 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 	})
 	return kv.EscrowApplied, t.bufferWrite(bufferedWrite{
 		Write:    combineDeltas(earlier, write),
-		logged:   protocol.Participant{Group: granted.Group, Round: round},
+		logged:   protocol.Participant{Group: granted.Group, Attempt: attempt},
 		loggedAt: response.Timestamp,
 	})
 }
 
 // requestEscrow asks the row's leader for a hold. In another region the same round trip logs the
 // delta as the returned attempt, so the commit needs no second one.
-func (t *transaction) requestEscrow(ctx context.Context, write protocol.Write) (*call, protocol.Round, error) {
+func (t *transaction) requestEscrow(ctx context.Context, write protocol.Write) (*call, protocol.AttemptNumber, error) {
 	home := kv.GetPartition(write.Key).Home
 	if err := t.recordLockHome(home); err != nil {
 		return nil, 0, err
@@ -83,10 +83,10 @@ func (t *transaction) requestEscrow(ctx context.Context, write protocol.Write) (
 	if err != nil {
 		return nil, 0, err
 	}
-	return &hold.call, hold.Request.(*protocol.EscrowRequest).Round, nil
+	return &hold.call, hold.Request.(*protocol.EscrowRequest).Attempt, nil
 }
 
-// escrowCall implements router.RequestBuilder: each attempt has its own round.
+// escrowCall implements router.RequestBuilder: each request that it builds has its own attempt number.
 type escrowCall struct {
 	call
 	transaction *transaction
@@ -98,7 +98,7 @@ func (c *escrowCall) BuildRequest() protocol.Request {
 	t := c.transaction
 	request := &protocol.EscrowRequest{
 		Group: t.gateway.router.RouteKey(c.write.Key), Txn: t.id, Write: c.write, Snapshot: t.snapshot,
-		IsDeferred: t.isDeferred(), MayYield: c.mayYield,
+		IsGlobalTxn: t.isGlobalTxn(), MayYield: c.mayYield,
 	}
 	if t.isRemote(c.Home) {
 		t.assignEscrowAttempt(request)

@@ -16,7 +16,7 @@ const dependentAttemptWindow = 100 * time.Millisecond
 func (t *transaction) assignEscrowAttempt(request *protocol.EscrowRequest) {
 	if !t.options.CommitsDirectly {
 		// A request with a lost reply may be logged too. No commit record will name its attempt.
-		request.Round = t.attempts.StartGlobalAttempt()
+		request.Attempt = t.attempts.StartGlobalAttempt()
 		return
 	}
 	t.abortDependentAttempt()
@@ -28,7 +28,7 @@ func (t *transaction) assignEscrowAttempt(request *protocol.EscrowRequest) {
 	roundTrip := host.Transport.RoundTrip(t.gateway.router.FindLeader(request.Group))
 	request.Coordinator = coordinator
 	request.ValidThrough = host.Clock.Now().Add(roundTrip + dependentAttemptWindow)
-	request.Round = t.attempts.StartDependentAttempt(request.Group, coordinator, request.ValidThrough)
+	request.Attempt = t.attempts.StartDependentAttempt(request.Group, coordinator, request.ValidThrough)
 }
 
 // pickCoordinator returns a group of this region that the transaction has used, or zero if there is

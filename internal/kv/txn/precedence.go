@@ -40,16 +40,16 @@ func (t *transaction) recordLockHome(home kv.RegionID) error {
 	}
 	// The notice yields the holds on a draining row, so a transaction that keeps its locks sends none.
 	// It also makes the waiters for the transaction's exclusive locks yield theirs.
-	if t.isDeferred() && t.mayYield() {
+	if t.isGlobalTxn() && t.mayYield() {
 		t.sendNotice(t.attempts.AnnounceGlobalCommit())
 	}
 	return nil
 }
 
-func (t *transaction) isDeferred() bool  { return t.locksOtherHomes && !t.options.CommitsDirectly }
+func (t *transaction) isGlobalTxn() bool { return t.locksOtherHomes && !t.options.CommitsDirectly }
 func (t *transaction) hasPreceded() bool { return t.stableThrough != 0 }
 
-// classifyLocks sets IsDeferred and MayPrecede in the requests of batch.
+// classifyLocks sets IsGlobalTxn and MayPrecede in the requests of batch.
 func (t *transaction) classifyLocks(batch *readBatch) error {
 	for _, c := range batch.calls {
 		if c.read.TakesLocks() {
@@ -60,7 +60,7 @@ func (t *transaction) classifyLocks(batch *readBatch) error {
 	}
 	mayPrecede := !t.locksOtherHomes && !t.isBulk() && t.session.precedenceFailureCount < maxPrecedenceFailures
 	for _, c := range batch.calls {
-		c.read.IsDeferred = t.isDeferred()
+		c.read.IsGlobalTxn = t.isGlobalTxn()
 		keys := c.read.Keys
 		c.read.MayPrecede = mayPrecede && c.read.LockRows == kv.LockWait && len(keys) > 0 && len(keys) <= maxPrecedingKeys && !t.hasFailedElsewhere(keys)
 	}

@@ -90,7 +90,7 @@ func TestS16SlowParticipantCannotPushTheCommitPastAHold(t *testing.T) {
 			if err := writer.tryCommit(); err != nil {
 				c.expectCode(err, "40001")
 				// The buyer's timestamp lies just above that of the previous log entry.
-				expectEqual(c, "the commit that failed after "+delay.String()+" was late", delay > globalLead-drainInterval-wanRoundTrip/2, true)
+				expectEqual(c, "the commit that failed after "+delay.String()+" was late", delay > globalLead-closeInterval-wanRoundTrip/2, true)
 				expected = 7
 			}
 			c.expectCode(<-committed, "")
@@ -279,7 +279,7 @@ func TestS16LateNoticeDoesNotDeferALocalCommit(t *testing.T) {
 		buyer.reserve(stock, 3)
 		buyer.commit()
 		leader := c.nodes[1].host
-		leader.Router.SendFinish(protocol.Finish{Groups: []kv.GroupID{groupA}, Txn: leader.ListLocks()[0].Txn, KeepLocks: true, IsDeferred: true})
+		leader.Router.SendFinish(protocol.Finish{Groups: []kv.GroupID{groupA}, Txn: leader.ListLocks()[0].Txn, KeepLocks: true, IsGlobalTxn: true})
 		expectEqual(c, "locked stock", c.begin(1).lock(stock), 7)
 	})
 }

@@ -122,7 +122,7 @@ func (t *transaction) pickReplicas(c *readCall) {
 		return
 	}
 	if read.UncertaintyLimit > read.Timestamp {
-		read.FirstContact = t.findObservedTimestamp(c.Group)
+		read.ObservedTimestamp = t.findObservedTimestamp(c.Group)
 		return
 	}
 	if c.Home == host.Region && read.OldestTimestamp == 0 {

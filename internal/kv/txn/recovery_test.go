@@ -9,13 +9,13 @@ import (
 )
 
 // The test plays an abandoned escrow attempt that reaches the leader after the commit record.
-func TestRoundLoggedAfterItsCommitRecordIsResolved(t *testing.T) {
+func TestAttemptLoggedAfterItsCommitRecordIsResolved(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		stock, leader := newKey(partitionA, "stock"), c.nodes[1].host
 		c.begin(1).put(stock, 10).commit()
 		buyer := c.begin(4)
 		buyer.reserve(stock, 1)
-		late := &protocol.EscrowRequest{Group: groupA, Txn: leader.ListLocks()[0].Txn, Round: 99, Write: protocol.Write{
+		late := &protocol.EscrowRequest{Group: groupA, Txn: leader.ListLocks()[0].Txn, Attempt: 99, Write: protocol.Write{
 			Key: stock, Kind: protocol.Add, Changed: valueColumn.Set(), Value: newRow(-1), Hold: &protocol.Hold{Total: newRow(-1)},
 		}}
 		committed := startOperation(buyer.tryCommit)
@@ -30,7 +30,7 @@ func TestRoundLoggedAfterItsCommitRecordIsResolved(t *testing.T) {
 	})
 }
 
-func TestRoundWithUnroutedParticipantIsResolved(t *testing.T) {
+func TestAttemptWithUnroutedParticipantIsResolved(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		writer := c.begin(3).put(newKey(partitionA, "row"), 1)
 		c.expectCode(writer.Put(newKey(kv.Partition{Home: 1, Class: 9}, "row"), newRow(1), kv.AllColumns), "")

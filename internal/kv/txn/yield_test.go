@@ -121,7 +121,7 @@ func TestRetriedCheckoutDoesNotStarveBehindGlobalLocks(t *testing.T) {
 	})
 }
 
-func TestUpgradeOfADeferredHoldDoesNotStarveBehindLocalHolds(t *testing.T) {
+func TestUpgradeOfAGlobalHoldDoesNotStarveBehindLocalHolds(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		stock := newKey(partitionA, "stock")
 		c.begin(1).put(stock, 1000).commit()

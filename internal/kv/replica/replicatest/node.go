@@ -48,6 +48,7 @@ func NewNode(t testing.TB, group *topology.Group) *Node {
 		MaxOffset:     MaxOffset,
 		Closed:        &node.Closed,
 		GlobalDecided: &node.GlobalDecided,
+		ReportWait:    func(responder protocol.Responder, _ protocol.WaitKind) protocol.Responder { return responder },
 	}
 	return node
 }

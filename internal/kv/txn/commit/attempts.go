@@ -19,10 +19,10 @@ type Attempts struct {
 	// groups lists the groups in which the transaction may have locks or attempts.
 	groups []kv.GroupID
 	// The attempts in (abortedThrough, last] may be logged.
-	abortedThrough, last protocol.Round
+	abortedThrough, last protocol.AttemptNumber
 	// inDoubt, unless zero, is an attempt that its participants may have committed without the gateway
 	// knowing. Aborting it in one group could contradict its commit in another (S14).
-	inDoubt   protocol.Round
+	inDoubt   protocol.AttemptNumber
 	dependent dependentAttempt
 	// awaitsPartitionedRegion is set if the latest request found another region unreachable.
 	awaitsPartitionedRegion bool
@@ -59,14 +59,16 @@ func (r *Attempts) HasLocks() bool { return len(r.groups) > 0 }
 func (r *Attempts) HasLocksIn(group kv.GroupID) bool { return slices.Contains(r.groups, group) }
 
 // CanCommit reports whether attempt, which may be zero for none, has not been aborted.
-func (r *Attempts) CanCommit(attempt protocol.Round) bool { return attempt > r.abortedThrough }
+func (r *Attempts) CanCommit(attempt protocol.AttemptNumber) bool { return attempt > r.abortedThrough }
 
 // StartGlobalAttempt returns a new attempt, which commits only if a record in the global log names it.
-func (r *Attempts) StartGlobalAttempt() protocol.Round { return r.startAttempt() }
+func (r *Attempts) StartGlobalAttempt() protocol.AttemptNumber { return r.startAttempt() }
 
 // StartDependentAttempt returns a new attempt for group, which will have the outcome of an attempt in
 // coordinator that is prepared by validThrough.
-func (r *Attempts) StartDependentAttempt(group, coordinator kv.GroupID, validThrough hlc.Timestamp) protocol.Round {
+func (r *Attempts) StartDependentAttempt(
+	group, coordinator kv.GroupID, validThrough hlc.Timestamp,
+) protocol.AttemptNumber {
 	attempt := r.startAttempt()
 	r.dependent = dependentAttempt{group, coordinator, validThrough}
 	return attempt
@@ -75,7 +77,7 @@ func (r *Attempts) StartDependentAttempt(group, coordinator kv.GroupID, validThr
 // HasDependentAttempt reports whether the last attempt is a dependent one that a commit can still use.
 func (r *Attempts) HasDependentAttempt() bool { return r.dependent.group != 0 }
 
-func (r *Attempts) startAttempt() protocol.Round {
+func (r *Attempts) startAttempt() protocol.AttemptNumber {
 	// A participant takes a higher number as proof that the earlier attempts have failed.
 	invariant.Assert(r.inDoubt == 0 && !r.HasDependentAttempt(), "no attempt starts while another may commit by itself")
 	r.last++
@@ -84,7 +86,7 @@ func (r *Attempts) startAttempt() protocol.Round {
 
 // startLocalAttempt returns an attempt that commits as soon as all its participants have logged it, and is
 // therefore in doubt. It continues the dependent attempt, if there is one.
-func (r *Attempts) startLocalAttempt() protocol.Round {
+func (r *Attempts) startLocalAttempt() protocol.AttemptNumber {
 	if !r.HasDependentAttempt() {
 		r.startAttempt()
 	}
@@ -110,14 +112,14 @@ func (r *Attempts) ReleaseLocks() protocol.Finish {
 
 // AnnounceGlobalCommit tells the groups that the transaction will commit through the global log.
 func (r *Attempts) AnnounceGlobalCommit() protocol.Finish {
-	return protocol.Finish{Groups: r.groups, Txn: r.txn, KeepLocks: true, IsDeferred: true}
+	return protocol.Finish{Groups: r.groups, Txn: r.txn, KeepLocks: true, IsGlobalTxn: true}
 }
 
 // Abort aborts every attempt so far and releases the locks.
 func (r *Attempts) Abort() protocol.Finish {
 	invariant.Assert(r.inDoubt == 0, "a gateway aborts no attempt in doubt")
 	r.abortedThrough, r.dependent = r.last, dependentAttempt{}
-	return protocol.Finish{Groups: r.groups, Txn: r.txn, Round: r.last}
+	return protocol.Finish{Groups: r.groups, Txn: r.txn, Attempt: r.last}
 }
 
 // AbortForRetry aborts every attempt so far. It keeps the locks, unless they would make the reachable
@@ -131,12 +133,12 @@ func (r *Attempts) AbortForRetry() protocol.Finish {
 // commitLocalAttempt commits the attempt in doubt, aborts the earlier ones and releases the locks.
 func (r *Attempts) commitLocalAttempt(timestamp hlc.Timestamp) protocol.Finish {
 	invariant.Assert(r.inDoubt != 0 && timestamp != 0, "a local commit has an attempt and a timestamp")
-	return protocol.Finish{Groups: r.groups, Txn: r.txn, Round: r.inDoubt, CommitTimestamp: timestamp}
+	return protocol.Finish{Groups: r.groups, Txn: r.txn, Attempt: r.inDoubt, CommitTimestamp: timestamp}
 }
 
 // leaveToParticipants aborts only the attempts before the one in doubt, which its participants decide by
 // asking one another.
 func (r *Attempts) leaveToParticipants() protocol.Finish {
 	invariant.Assert(r.inDoubt != 0, "only an attempt in doubt is left to its participants")
-	return protocol.Finish{Groups: r.groups, Txn: r.txn, Round: r.inDoubt - 1}
+	return protocol.Finish{Groups: r.groups, Txn: r.txn, Attempt: r.inDoubt - 1}
 }

@@ -18,7 +18,7 @@ func (m *Machine) startGlobalAttempt(now hlc.Timestamp) {
 	for _, participant := range m.plan.Participants {
 		if participant.needsPrepare(now) {
 			m.addPrepare(participant, attempt, protocol.Global)
-			named := protocol.Participant{Group: participant.Prepare.Group, Round: attempt}
+			named := protocol.Participant{Group: participant.Prepare.Group, Attempt: attempt}
 			m.decision.Participants = append(m.decision.Participants, named)
 		} else {
 			m.decision.Participants = append(m.decision.Participants, participant.LoggedAttempts...)

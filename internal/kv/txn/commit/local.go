@@ -109,7 +109,7 @@ func (m *Machine) handleLocalPrepares(event *Event) {
 func (m *Machine) queryParticipants(results []Result) {
 	m.effects.State, m.effects.QueriedGroups = InDoubt, nil
 	m.effects.Query = &protocol.QueryRequest{
-		Txn: m.attempts.txn, Round: m.attempts.inDoubt, SentAt: m.attemptStart, ValidThrough: m.validThrough,
+		Txn: m.attempts.txn, Attempt: m.attempts.inDoubt, SentAt: m.attemptStart, ValidThrough: m.validThrough,
 	}
 	for i, result := range results {
 		if result.Status == protocol.Unknown {
@@ -156,7 +156,7 @@ func (m *Machine) abandonLocalAttempt() {
 	case protocol.Blocked, protocol.NotLeader, protocol.NotReady, protocol.Throttled:
 		// Wait, with no prepare outstanding (S14), until the group has a leader and has granted all
 		// locks. Preparing again at once would keep blocking readers in the other groups.
-		prepare.Mode, prepare.Round = protocol.LockOnly, m.attempts.startAttempt()
+		prepare.Mode, prepare.Attempt = protocol.LockOnly, m.attempts.startAttempt()
 		m.sendMessage(Locking, Message{&prepare, refusal.Group, refusal.Home})
 	default:
 		m.recoverFromRefusal(refusal)

@@ -231,9 +231,9 @@ func (m *Machine) sendMessage(state State, message Message) {
 }
 
 // addPrepare completes the prepare of participant and adds it to the messages.
-func (m *Machine) addPrepare(participant *Participant, attempt protocol.Round, mode protocol.PrepareMode) {
+func (m *Machine) addPrepare(participant *Participant, attempt protocol.AttemptNumber, mode protocol.PrepareMode) {
 	prepare := &participant.Prepare
-	prepare.Txn, prepare.Round, prepare.Mode = m.attempts.txn, attempt, mode
+	prepare.Txn, prepare.Attempt, prepare.Mode = m.attempts.txn, attempt, mode
 	m.attempts.AddGroup(prepare.Group)
 	m.effects.Messages = append(m.effects.Messages, Message{prepare, prepare.Group, participant.Home})
 }

@@ -86,12 +86,12 @@ func (s *script) logDelta(t *testing.T, data *datadriven.TestData) string {
 	s.attempts.AddGroup(delta.Group)
 	if data.HasArg("coordinator") {
 		coordinator := kv.GroupID(parseNumbers(t, data, "coordinator")[0])
-		delta.Round = s.attempts.StartDependentAttempt(delta.Group, coordinator, parseTime(t, data, "valid-through"))
+		delta.Attempt = s.attempts.StartDependentAttempt(delta.Group, coordinator, parseTime(t, data, "valid-through"))
 	} else {
-		delta.Round = s.attempts.StartGlobalAttempt()
+		delta.Attempt = s.attempts.StartGlobalAttempt()
 	}
 	s.deltas = append(s.deltas, delta)
-	return fmt.Sprintln("attempt", delta.Round)
+	return fmt.Sprintln("attempt", delta.Attempt)
 }
 
 func (s *script) buildPlan(t *testing.T, data *datadriven.TestData) (plan Plan) {
@@ -99,7 +99,7 @@ func (s *script) buildPlan(t *testing.T, data *datadriven.TestData) (plan Plan) 
 		participant := &Participant{Home: kv.RegionID(group / 2), IsLeaderReachable: !data.HasArg("unreachable")}
 		participant.Prepare.Group = kv.GroupID(group)
 		for _, delta := range s.deltas {
-			if delta.Group == kv.GroupID(group) && s.attempts.CanCommit(delta.Round) {
+			if delta.Group == kv.GroupID(group) && s.attempts.CanCommit(delta.Attempt) {
 				participant.LoggedAttempts = []protocol.Participant{delta.Participant}
 				participant.OldestLoggedAt = delta.timestamp
 			}
@@ -157,7 +157,7 @@ func formatEffects(effects *Effects) string {
 			output += fmt.Sprintf("\n  to %d: %s", message.Group, formatRequest(message.Request))
 		}
 	case InDoubt:
-		output += fmt.Sprintf("\n  to %v: query attempt %d", effects.QueriedGroups, effects.Query.Round)
+		output += fmt.Sprintf("\n  to %v: query attempt %d", effects.QueriedGroups, effects.Query.Attempt)
 	case BackingOff, Aborted:
 		if effects.Err != nil {
 			return output + ": " + effects.Err.Error()
@@ -171,9 +171,9 @@ func formatNotice(notice protocol.Finish) string {
 	if len(notice.Groups) == 0 {
 		return ""
 	}
-	action := fmt.Sprint("abort through attempt ", notice.Round)
+	action := fmt.Sprint("abort through attempt ", notice.Attempt)
 	if notice.CommitTimestamp != 0 {
-		action = fmt.Sprintf("commit attempt %d at %s", notice.Round, formatTime(notice.CommitTimestamp))
+		action = fmt.Sprintf("commit attempt %d at %s", notice.Attempt, formatTime(notice.CommitTimestamp))
 	}
 	if notice.KeepLocks {
 		action += ", keep locks"
@@ -184,7 +184,7 @@ func formatNotice(notice protocol.Finish) string {
 func formatRequest(request protocol.Request) string {
 	switch request := request.(type) {
 	case *protocol.PrepareRequest:
-		output := fmt.Sprintf("prepare attempt %d, %s", request.Round, modeNames[request.Mode])
+		output := fmt.Sprintf("prepare attempt %d, %s", request.Attempt, modeNames[request.Mode])
 		if request.Mode == protocol.OnePhase || request.Mode == protocol.Parallel {
 			output += ", valid through " + formatTime(request.ValidThrough)
 		}
