@@ -30,8 +30,7 @@ func newWorkloadCommand() *cobra.Command {
 		newSQLHistoryRunCommand(flags))
 	checkCommand := newCommandGroup("check", "Verify what earlier runs recorded", newShopCheckCommand(flags), newHistoryCheckCommand(flags))
 	for _, command := range []*cobra.Command{initCommand, runCommand, checkCommand} {
-		command.PersistentFlags().StringVar(&flags.clusterPath, "cluster", "", "path of the cluster's cluster.json")
-		command.PersistentFlags().StringVar(&flags.url, "url", "", "connection URL of one regionsql node or PostgreSQL server, instead of --cluster")
+		flags.addTargetFlags(command)
 		if command != initCommand {
 			command.PersistentFlags().StringVar(&flags.logDirectory, "log-dir", "",
 				`directory of the records that run writes and check reads (default "workload", beside cluster.json)`)
@@ -39,7 +38,13 @@ func newWorkloadCommand() *cobra.Command {
 		}
 	}
 	return newCommandGroup("workload", "Load, drive and verify workloads over the PostgreSQL protocol",
-		initCommand, runCommand, checkCommand, newScenarioCommand(), newBenchmarkCommand())
+		initCommand, runCommand, checkCommand, newScenarioCommand(), newBenchmarkCommand(), newContentionCommand(flags))
+}
+
+func (f *workloadFlags) addTargetFlags(command *cobra.Command) {
+	command.PersistentFlags().StringVar(&f.clusterPath, "cluster", "", "path of the cluster's cluster.json")
+	command.PersistentFlags().StringVar(&f.url, "url", "",
+		"connection URL of one regionsql node or PostgreSQL server, instead of --cluster")
 }
 
 // newCommandGroup returns a command that rejects an unknown subcommand, for which cobra would print help and succeed.
