@@ -91,7 +91,7 @@ func (s *testShop) requireConsistency() {
 func mixAllShapes() map[string]int {
 	percentages := map[string]int{}
 	for _, name := range ListShapeNames() {
-		percentages[name] = 15
+		percentages[name] = 100 / len(shapes)
 	}
 	return percentages
 }

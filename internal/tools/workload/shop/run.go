@@ -96,6 +96,9 @@ func (r *run) prepareAndDrive(ctx context.Context) error {
 			pool.Close()
 		}
 	}()
+	if err := r.setUpShapes(ctx); err != nil {
+		return err
+	}
 	if err := r.resetAndReadBaseline(ctx); err != nil {
 		return err
 	}

@@ -26,6 +26,8 @@ type cartLine struct {
 	quantity    int
 	stockRegion string
 	stockIndex  int
+	// soldFloor counts the sales that precede the checkout's snapshot. Only a shape that reads the stock sets it.
+	soldFloor int
 
 	// These describe the latest read of the cart.
 	versionFloor int

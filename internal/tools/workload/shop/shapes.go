@@ -1,6 +1,7 @@
 package shop
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -21,10 +22,15 @@ const (
 	insertOrderSQL = `INSERT INTO orders (region, shopper_id, order_id, total) VALUES ($1, $2, $3, $4)`
 	emptyCartSQL   = `DELETE FROM cart_items WHERE region = $1 AND shopper_id = $2`
 
-	lockStockSQL         = `SELECT available FROM stock WHERE region = $1 AND sku = $2 FOR UPDATE`
+	readStockSQL         = `SELECT available FROM stock WHERE region = $1 AND sku = $2`
+	lockStockSQL         = readStockSQL + ` FOR UPDATE`
 	setStockSQL          = `UPDATE stock SET available = $3 WHERE region = $1 AND sku = $2`
 	reserveReturningSQL  = reserveSQL + ` RETURNING available`
 	reserveOtherGuardSQL = `UPDATE stock SET available = available - $3 WHERE region = $1 AND sku = $2 AND 0 <= available - $3`
+	reserveUnguardedSQL  = `UPDATE stock SET available = available - $3 WHERE region = $1 AND sku = $2`
+	reserveUpdatedAtSQL  = `UPDATE stock SET available = available - $3, updated_at = now()
+		WHERE region = $1 AND sku = $2 AND available >= $3`
+	addUpdatedAtSQL = `ALTER TABLE stock ADD COLUMN IF NOT EXISTS updated_at timestamptz`
 	// The line with SKU $4 is reserved in region $5. The CHECK constraint on stock reports "sold out".
 	singleStatementSQL = `WITH cart AS (
 			DELETE FROM cart_items WHERE region = $1 AND shopper_id = $2 RETURNING region, sku, quantity
@@ -59,9 +65,13 @@ type shape struct {
 	// run makes one attempt. It may leave the transaction open after an error.
 	run func(*checkout, *client.Conn) error
 
+	// setupSQL, unless empty, adds what the shape needs to the schema. It is idempotent.
+	setupSQL string
+
 	// These vary runInteractive.
-	reserveSQL  string
-	hasLiterals bool
+	reserveSQL      string
+	readsStockFirst bool
+	hasLiterals     bool
 }
 
 // shapes are those of standardDesign, the default first.
@@ -73,6 +83,9 @@ var shapes = []shape{
 	{name: "for-update", run: (*checkout).runInteractive, reserveSQL: lockStockSQL},
 	{name: "guard", run: (*checkout).runInteractive, reserveSQL: reserveOtherGuardSQL},
 	{name: "literals", run: (*checkout).runInteractive, reserveSQL: reserveSQL, hasLiterals: true},
+	{name: "updated-at", run: (*checkout).runInteractive, reserveSQL: reserveUpdatedAtSQL, setupSQL: addUpdatedAtSQL},
+	{name: "check", run: (*checkout).runInteractive, reserveSQL: reserveUnguardedSQL},
+	{name: "read-first", run: (*checkout).runInteractive, reserveSQL: reserveSQL, readsStockFirst: true},
 }
 
 // ListShapeNames returns the checkout shapes that can be mixed in with the default one.
@@ -83,6 +96,21 @@ func ListShapeNames() []string {
 	}
 	return names
 }
+
+// setUpShapes changes the schema for the shapes of the run.
+func (r *run) setUpShapes(ctx context.Context) error {
+	for _, shape := range shapes {
+		if shape.setupSQL == "" || !r.config.usesShape(shape.name) {
+			continue
+		}
+		if err := r.target.ExecuteAll(ctx, shape.setupSQL); err != nil {
+			return fmt.Errorf("changing the schema for shape %s: %w", shape.name, err)
+		}
+	}
+	return nil
+}
+
+func (c *Config) usesShape(name string) bool { return c.ShapePercentages[name] > 0 }
 
 func drawShapeIndex(random *rand.Rand, percentages map[string]int) int {
 	remainder := random.IntN(100)
@@ -103,6 +131,11 @@ func (c *checkout) query(conn *client.Conn, sql string, arguments ...any) (*clie
 
 // runInteractive takes one round trip for each statement.
 func (c *checkout) runInteractive(conn *client.Conn) error {
+	if c.shape.readsStockFirst {
+		for i := range c.lines {
+			c.lines[i].soldFloor = c.soldUnits[c.lines[i].stockIndex].getFloor()
+		}
+	}
 	if _, err := c.query(conn, beginSQL); err != nil {
 		return err
 	}
@@ -132,31 +165,51 @@ func (c *checkout) reserveLine(conn *client.Conn, line cartLine) error {
 	if c.shape.reserveSQL == lockStockSQL {
 		return c.lockAndReserveLine(conn, line, floor)
 	}
+	if c.shape.readsStockFirst {
+		if _, err := c.readAvailable(conn, readStockSQL, line, line.soldFloor); err != nil {
+			return err
+		}
+	}
 	result, err := c.query(conn, c.shape.reserveSQL, line.stockRegion, line.sku, line.quantity)
 	switch {
-	case err != nil:
-	case result.AffectedCount == 0:
+	case c.shape.isSoldOut(result, err):
 		c.checkSoldOut(conn.Node, line)
 		return errSoldOut
-	case c.shape.reserveSQL == reserveReturningSQL:
+	case err == nil && c.shape.reserveSQL == reserveReturningSQL:
 		c.checkStock(conn.Node, line.stockIndex, floor, result.Int(0, 0)+line.quantity)
 	}
 	return requireAffectedCount(conn, result, err, 1)
 }
 
-// lockAndReserveLine computes the new stock in the client, so it relies on the row lock.
-func (c *checkout) lockAndReserveLine(conn *client.Conn, line cartLine, floor int) error {
-	result, err := conn.Query(lockStockSQL, line.stockRegion, line.sku)
+// isSoldOut interprets the outcome of reserveSQL. Only a statement without a guard may violate the CHECK constraint.
+func (s *shape) isSoldOut(result *client.Result, err error) bool {
+	if s.reserveSQL == reserveUnguardedSQL {
+		return client.GetSQLState(err) == pgerrcode.CheckViolation
+	}
+	return err == nil && result.AffectedCount == 0
+}
+
+// readAvailable returns the stock of line according to sql, or errSoldOut if that is too low.
+func (c *checkout) readAvailable(conn *client.Conn, sql string, line cartLine, floor int) (int, error) {
+	result, err := conn.Query(sql, line.stockRegion, line.sku)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	available := result.Int(0, 0)
 	c.checkStock(conn.Node, line.stockIndex, floor, available)
 	if available < line.quantity {
-		return errSoldOut
+		return 0, errSoldOut
 	}
-	result, err = conn.Query(setStockSQL, line.stockRegion, line.sku, available-line.quantity)
-	return requireAffectedCount(conn, result, err, 1)
+	return available, nil
+}
+
+// lockAndReserveLine computes the new stock in the client, so it relies on the row lock.
+func (c *checkout) lockAndReserveLine(conn *client.Conn, line cartLine, floor int) error {
+	available, err := c.readAvailable(conn, lockStockSQL, line, floor)
+	if err != nil {
+		return err
+	}
+	return executeWrite(conn, 1, setStockSQL, line.stockRegion, line.sku, available-line.quantity)
 }
 
 // runPipelined takes three round trips: read the cart, write everything, commit.
