@@ -36,14 +36,7 @@ func init() {
 	defineCollection("array_agg(anynonarray) anyarray nonstrict", func(_ *Context, _ []types.Type, values []Value) (Value, error) {
 		return types.NewArray(values), nil
 	})
-	defineCollection("array_agg(anyarray) anyarray nonstrict", func(_ *Context, _ []types.Type, values []Value) (Value, error) {
-		for _, array := range values {
-			if err := checkAccumulatedArray(array, values[0]); err != nil {
-				return types.Null, err
-			}
-		}
-		return BuildArray(values, true)
-	})
+	defineCollection("array_agg(anyarray) anyarray nonstrict", aggregateArrays)
 	for _, signature := range expandSignature("string_agg(T, T) T nonstrict", "text bytea") {
 		Declare(signature, Function{RetainsInput: true, NewAccumulator: func() Accumulator { return new(stringAccumulator) }})
 	}
@@ -57,6 +50,18 @@ func selectExtreme(state, v Value, order int) Value {
 		return state
 	}
 	return v
+}
+
+func aggregateArrays(_ *Context, argumentTypes []types.Type, arrays []Value) (Value, error) {
+	if _, err := types.ArrayOf(argumentTypes[0]); err != nil {
+		return types.Null, err
+	}
+	for _, array := range arrays {
+		if err := checkAccumulatedArray(array, arrays[0]); err != nil {
+			return types.Null, err
+		}
+	}
+	return BuildArray(arrays, true)
 }
 
 func checkAccumulatedArray(array, first Value) error {

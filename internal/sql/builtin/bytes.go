@@ -102,13 +102,32 @@ func decodeBytes(text, format string) (Value, error) {
 	case "escape":
 		return types.DecodeEscapedBytes(text)
 	case "base64":
-		data, err := base64.StdEncoding.DecodeString(strings.Join(strings.FieldsFunc(text, types.IsEncodingSpace), ""))
-		if err != nil {
-			return types.Null, newParameterError("%v", err)
-		}
-		return types.NewBytes(data), nil
+		return decodeBase64(text)
 	}
 	return types.Null, newParameterError(`unrecognized encoding: "%s"`, format)
+}
+
+// decodeBase64 accepts groups after the padding, as PostgreSQL does. Each is as short as the padded one.
+func decodeBase64(text string) (Value, error) {
+	const groupLength = 4
+	text = strings.Join(strings.FieldsFunc(text, types.IsEncodingSpace), "")
+	decoded, err := base64.StdEncoding.DecodeString(strings.ReplaceAll(text, "=", "A"))
+	if err != nil {
+		return types.Null, newParameterError("%v", err)
+	}
+	paddingOffset := strings.IndexByte(text, '=')
+	if paddingOffset < 0 {
+		return types.NewBytes(decoded), nil
+	}
+	fullByteCount, bytesPerGroup := paddingOffset/groupLength*3, paddingOffset%groupLength-1
+	if bytesPerGroup < 1 {
+		return types.Null, newParameterError(`unexpected "=" while decoding base64 sequence`)
+	}
+	data := decoded[:fullByteCount]
+	for group := range slices.Chunk(decoded[fullByteCount:], 3) {
+		data = append(data, group[:bytesPerGroup]...)
+	}
+	return types.NewBytes(data), nil
 }
 
 func convertEncoding(text, encoding string) (string, error) {

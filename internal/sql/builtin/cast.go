@@ -85,12 +85,15 @@ func findBaseCast(from, to types.Type) (Cast, CastContext) {
 
 func findArrayCast(from, to types.Type) (Cast, CastContext) {
 	cast, context := findBaseCast(from.Element(), to.Element())
+	if cast.Eval == nil && from.IsVector() && !from.Element().Is(to.Element()) {
+		cast.Eval = func(_ *Context, v Value) (Value, error) { return v, nil } // MapArray drops an empty dimension.
+	}
 	if convert := cast.Eval; convert != nil {
 		cast.Eval = func(c *Context, array Value) (Value, error) {
 			return types.MapArray(array, func(v Value) (Value, error) { return convert(c, v) })
 		}
 	}
-	if to.Is(types.Int2Vector) || to.Is(types.OidVector) {
+	if to.IsVector() {
 		context = forbidden
 	}
 	return cast, context
@@ -151,7 +154,7 @@ func newTextualCast(to types.Type, format func(*Context, Value) string) Cast {
 
 func findCastFromString(from, to types.Type) (Cast, CastContext) {
 	cast := newInputCast(to)
-	if from.Is(types.BPChar) && !to.Is(types.Bytea) {
+	if from.Is(types.BPChar) && to.Category() == types.StringCategory {
 		cast = newTextualCast(to, func(_ *Context, v Value) string { return strings.TrimRight(v.Text(), " ") })
 	}
 	if to.Enum != nil {

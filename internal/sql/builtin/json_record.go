@@ -63,6 +63,8 @@ func readJSONField(c *Context, node types.JSONNode, t types.Type) (_ Value, err 
 		return types.Null, nil
 	case node.Type == types.JSONString && !t.Is(types.JSON) && !t.Is(types.JSONB):
 		return types.ParseText(&c.Env, t, node.Text)
+	case node.Type == types.JSONString:
+		return newJSON(t, types.AppendJSONString(nil, node.Text))
 	case !t.IsArray():
 		return types.ParseText(&c.Env, t, node.Source)
 	}

@@ -193,7 +193,7 @@ func findMode(_ *Context, _ []types.Type, sorted []Value) (mode Value, _ error) 
 	longestRun := 0
 	for i, v := range sorted {
 		if types.Equal(v, sorted[i-longestRun]) {
-			mode, longestRun = v, longestRun+1
+			mode, longestRun = sorted[i-longestRun], longestRun+1
 		}
 	}
 	return mode, nil

@@ -1,8 +1,10 @@
 package plan
 
 import (
+	"context"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -62,7 +64,7 @@ func (c *compiler) simplify(expression exec.Expr) exec.Expr {
 	volatility := exec.GetOwnVolatility(expression)
 	hasVariable := slices.ContainsFunc(exec.GetArguments(expression), func(e exec.Expr) bool { return !isConstant(e) })
 	if volatility == builtin.Immutable && !hasVariable {
-		value, err := expression.Eval(exec.NewState(&exec.Context{}, exec.Layout{}))
+		value, err := expression.Eval(newFoldingState())
 		if err == nil && value.MemorySize() <= maxFoldedBytes {
 			return exec.NewConstant(expression.Type(), value)
 		}
@@ -72,6 +74,18 @@ func (c *compiler) simplify(expression exec.Expr) exec.Expr {
 	}
 	return expression
 }
+
+// newFoldingState returns a state that is already cancelled. A function checks for cancellation when it may
+// run for long, so such a call fails here and is left for the execution, where statement_timeout applies.
+func newFoldingState() *exec.State {
+	return exec.NewState(&exec.Context{Context: builtin.Context{Ctx: getCancelledContext()}}, exec.Layout{})
+}
+
+var getCancelledContext = sync.OnceValue(func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+})
 
 func (c *compiler) evalOnce(expression exec.Expr) exec.Expr {
 	return &exec.Once{Operation: exec.NewOperation(expression.Type(), expression), Local: c.allocateLocal()}

@@ -96,7 +96,7 @@ func (a *Array) AppendNested(buffer []byte, brackets string, appendElement func(
 var arrayElementEscaper = strings.NewReplacer(`"`, `\"`, `\`, `\\`)
 
 func appendArrayText(buffer []byte, env *Env, t Type, array *Array) []byte {
-	if t.OID == Int2VectorOID || t.OID == OidVectorOID {
+	if t.IsVector() {
 		for i, element := range array.Elements {
 			buffer = strconv.AppendInt(append(buffer, " "[:min(i, 1)]...), element.Int(), 10)
 		}

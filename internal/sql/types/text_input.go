@@ -141,13 +141,17 @@ func newInputRangeError(t Type, text string) error {
 
 func parseInteger(t Type, text string, bitSize int) (Value, error) {
 	number, err := strconv.ParseInt(trimSpace(text), 10, bitSize)
-	switch {
-	case err == nil:
+	if err == nil {
 		return NewInt(number), nil
-	case errors.Is(err, strconv.ErrRange):
-		return Null, newInputRangeError(t, text)
 	}
-	return Null, newSyntaxError(t, text)
+	// PostgreSQL reads the digits as a negative number, and reports its overflow before any text after it.
+	_, unsigned := cutSign(trimSpace(text))
+	digits, rest := cutDigits(unsigned)
+	_, _, fitsIfNegative := CutInteger("-"+digits, bitSize)
+	if digits == "" || rest != "" && fitsIfNegative {
+		return Null, newSyntaxError(t, text)
+	}
+	return Null, newInputRangeError(t, text)
 }
 
 func parseObjectIdentifier(env *Env, t Type, text string) (Value, error) {
@@ -165,8 +169,21 @@ func parseObjectIdentifier(env *Env, t Type, text string) (Value, error) {
 	return NewInt(int64(uint32(v.first))), err
 }
 
+// normalizeFloatText rewrites what C accepts and package strconv does not: a sign before NaN, and a
+// hexadecimal number without an exponent.
+func normalizeFloatText(text string) string {
+	_, unsigned := cutSign(text)
+	switch {
+	case strings.EqualFold(unsigned, "nan"):
+		return unsigned
+	case len(unsigned) > 1 && unsigned[1]|0x20 == 'x' && !strings.ContainsAny(text, "pP"):
+		return text + "p0"
+	}
+	return text
+}
+
 func parseFloat(t Type, text string) (Value, error) {
-	number, err := strconv.ParseFloat(trimSpace(text), 8*int(t.Size()))
+	number, err := strconv.ParseFloat(normalizeFloatText(trimSpace(text)), 8*int(t.Size()))
 	if errors.Is(err, strconv.ErrSyntax) || strings.Contains(text, "_") {
 		return Null, newSyntaxError(t, text)
 	}

@@ -72,6 +72,9 @@ func (t Type) Category() Category { return t.Info().Category }
 // IsArray reports whether the values of t are arrays. That includes int2vector and oidvector.
 func (t Type) IsArray() bool { return t.Info().Element != 0 }
 
+// IsVector reports whether t is int2vector or oidvector.
+func (t Type) IsVector() bool { return t.OID == Int2VectorOID || t.OID == OidVectorOID }
+
 // IsInteger reports whether t is smallint, integer or bigint.
 func (t Type) IsInteger() bool { return t.OID == Int2OID || t.OID == Int4OID || t.OID == Int8OID }
 
@@ -93,7 +96,7 @@ func (t Type) Element() Type {
 func ArrayOf(element Type) (Type, error) {
 	if array := element.Info().Array; array != 0 {
 		element.OID = array
-	} else if element.Is(Int2Vector) || element.Is(OidVector) {
+	} else if element.IsVector() {
 		return Type{}, pgerror.Unsupported("an array of %s", element)
 	} else if !element.IsArray() {
 		return Type{}, pgerror.New(pgerrcode.UndefinedObject, "could not find array type for data type %s", element)

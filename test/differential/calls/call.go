@@ -118,7 +118,7 @@ var syntaxTargets = []target{
 	{"sort", func(g *generator) string {
 		t := pick(g, elementTypes...)
 		t = pick(g, t, t, types.JSONB, getArrayType(t))
-		rows := g.generateRows("sort", []types.Type{t})
+		rows := g.generateRows("sort", []types.Type{t}, 1+g.IntN(12))
 		return "n " + rows + " ORDER BY a" + pick(g, "", " DESC") + ", n"
 	}},
 	{"similar to", func(g *generator) string {
@@ -157,8 +157,12 @@ func (g *generator) generateArguments(name string, parameters []types.Type) []st
 		switch generate := findDomain(name, parameters, i); {
 		case generate != nil:
 			arguments[i] = g.formatLiteral(generate(g), parameter)
+		case mixesTypes && i > 0 && g.drawOneIn(2) && !parameter.Is(types.Record):
+			arguments[i] = quote(g.generateText(parameter)) // Applications rarely give a literal its type.
 		case mixesTypes:
 			arguments[i] = g.generateValue(g.pickSourceType(parameter))
+		case nestedFunctions[parameter.OID] != nil && g.drawOneIn(12):
+			arguments[i] = g.generateCall(pick(g, nestedFunctions[parameter.OID]...))
 		default:
 			arguments[i] = g.generateValue(parameter)
 		}
@@ -167,6 +171,22 @@ func (g *generator) generateArguments(name string, parameters []types.Type) []st
 		}
 	}
 	return arguments
+}
+
+// nestedFunctions holds, by result type, the functions that also compute arguments. A computed value can
+// differ from a parsed one in ways that its text does not show.
+var nestedFunctions = groupNestedFunctions()
+
+func groupNestedFunctions() map[types.OID][]*builtin.Function {
+	groups := map[types.OID][]*builtin.Function{}
+	resultTypes := lookupTypes("text text[] bytea jsonb")
+	for _, f := range builtin.ListFunctions() {
+		isComparable := f.Kind == builtin.ScalarKind && !isEnvironmentFunction(f)
+		if isComparable && slices.Contains(resultTypes, f.Result) && !slices.Contains(f.Arguments, types.JSON) {
+			groups[f.Result.OID] = append(groups[f.Result.OID], f)
+		}
+	}
+	return groups
 }
 
 // pickSourceType returns a type that casts implicitly to t. PostgreSQL may have an overload for it, with
@@ -217,11 +237,7 @@ var windowFrames = []string{
 var columnNames = []string{"n", "a", "b", "c"}
 
 // generateRows returns a FROM clause whose columns are the number of the row and the arguments.
-func (g *generator) generateRows(name string, parameters []types.Type) string {
-	rowCount := 1 + g.IntN(5)
-	if g.drawOneIn(20) {
-		rowCount = 50 // Long window frames are computed in another way.
-	}
+func (g *generator) generateRows(name string, parameters []types.Type, rowCount int) string {
 	var rows []string
 	for index := range rowCount {
 		values := append([]string{fmt.Sprint(index)}, g.generateArguments(name, parameters)...)
@@ -233,7 +249,13 @@ func (g *generator) generateRows(name string, parameters []types.Type) string {
 
 // generateCallOverRows calls an aggregate or window function.
 func (g *generator) generateCallOverRows(f *builtin.Function, parameters []types.Type) string {
-	columns, source := columnNames[:1+len(parameters)], g.generateRows(f.Name, parameters)
+	// Long window frames are computed in another way. An ordered set stays short, because PostgreSQL sorts
+	// equal values that print differently, such as 0 and -0, in a predictable order only below 7 rows.
+	rowCount := 1 + g.IntN(6)
+	if !f.IsOrderedSet && g.drawOneIn(20) {
+		rowCount = 50
+	}
+	columns, source := columnNames[:1+len(parameters)], g.generateRows(f.Name, parameters, rowCount)
 	call := f.Name + "(" + strings.Join(columns[1:], ", ") + ")"
 	switch {
 	case f.IsOrderedSet:

@@ -11,10 +11,10 @@ const doublyInvalid = "input that is invalid in two ways reports the other SQLST
 
 // exclusions are the differences that the fuzzer counts without failing. docs/sql-types.md lists them.
 // Each field but reason is a regular expression; an outcome is matched as its result and its message.
-var exclusions = []struct{ reason, name, expected, actual string }{
+var exclusions = []struct{ reason, name, query, expected, actual string }{
 	{
 		reason: "PostgreSQL 15 misses an overflow and returns a wrapped value",
-		name:   `^(make_interval|timestamp(tz)? -|width_bucket)$`, expected: `^(interval|int4 '-2147483648')`,
+		name:   `^(age|make_interval|timestamp(tz)? -|width_bucket)$`, expected: `^(interval|int4 '-2147483648')`,
 		actual: `^error 2200[38]`,
 	},
 	{
@@ -22,6 +22,12 @@ var exclusions = []struct{ reason, name, expected, actual string }{
 		name:   `^input of _?float`, expected: `^error 22003`, actual: `^error 22P02`,
 	},
 	{reason: doublyInvalid, name: `^json_to_record`, expected: `^error 22`, actual: `^error 22P0. .*(Unicode|type json)`},
+	{reason: doublyInvalid, name: `^jsonb_(object_agg|build_object)$`, expected: `^error 22P0`, actual: `^error 22023`},
+	{
+		reason: "PostgreSQL counts a negative index in a json path from the end of another array at the same depth",
+		name:   `^json( #>|_extract_path)`, query: `(?s)\[.*\[.*::json.*, ?'?-\d`, expected: `^(json|text) `,
+		actual: `^(json|text) `,
+	},
 	{
 		reason: "comparing json elements fails when the statement is planned, not at the first comparison",
 		actual: `^error 42883 could not identify an equality operator for type json\[\]`,
@@ -42,7 +48,8 @@ func findExclusion(name string, c comparison) string {
 		return regexp.MustCompile(pattern).MatchString(strings.Join(parts, " "))
 	}
 	for _, exclusion := range exclusions {
-		if matches(exclusion.name, name) && matches(exclusion.expected, c.expected.result, c.expected.message) &&
+		isSelected := matches(exclusion.name, name) && matches(exclusion.query, c.query)
+		if isSelected && matches(exclusion.expected, c.expected.result, c.expected.message) &&
 			matches(exclusion.actual, c.actual.result, c.actual.message) {
 			return exclusion.reason
 		}

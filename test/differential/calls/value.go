@@ -170,7 +170,13 @@ func (g *generator) generateString() string {
 	if g.drawOneIn(100) {
 		length = 60
 	}
-	return generateList(length, "", func() string { return pick(g, stringFragments...) })
+	return generateList(length, "", func() string {
+		if g.drawOneIn(20) {
+			// These blocks (Latin, Greek, Cyrillic and punctuation) are equal in all recent versions of Unicode.
+			return string(pick(g, 1+g.Int32N(0x17F), 0x370+g.Int32N(0x190), 0x2000+g.Int32N(0x70)))
+		}
+		return pick(g, stringFragments...)
+	})
 }
 
 // mutateText deletes, inserts or replaces one character.
