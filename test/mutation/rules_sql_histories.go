@@ -1,9 +1,13 @@
 package main
 
-// sqlHistoryMutations restore defects that random SQL histories find.
+// sqlHistoryMutations restore defects of transactions and online schema changes.
 var sqlHistoryMutations = []mutation{
 	{"pgwire", "TestReplayedSavepointRollbackKeepsLaterPortals", "sql/replay.go",
 		"portal{}, maps.Clone(named)", "unnamed, maps.Clone(named)"},
 	{"pgwire", "TestSecondReplayKeepsTheMessagesBetweenSteps", "sql/replay.go",
 		"recorded.end = s.getWrittenOffset()", ""},
+	{"sql/ddl", "TestNoOrphanEscapesOnlineValidation", "sql/dml/foreignkey.go",
+		" && !key.evadesValidation(change)", ""},
+	{"sql/ddl", "TestNoOrphanEscapesOnlineValidation", "sql/dml/deferred.go",
+		"child.ListEnforcedForeignKeys()", "child.ForeignKeys"},
 }

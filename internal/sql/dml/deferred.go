@@ -33,7 +33,8 @@ func deferChecks(s *exec.State, missing []parentCheck) (immediate []parentCheck,
 func VerifyDeferredKeys(environment *plan.Environment, c *exec.Context, modes exec.ConstraintModes) error {
 	scope, foreignKeys := plan.NewScope(environment), map[schema.OID]*foreignKey{}
 	for _, deferred := range c.DeferredKeys {
-		if child := environment.Catalog.GetTable(deferred.Child); child != nil && foreignKeys[deferred.Constraint] == nil && len(child.ForeignKeys) > 0 {
+		child := environment.Catalog.GetTable(deferred.Child)
+		if child != nil && foreignKeys[deferred.Constraint] == nil && len(child.ListEnforcedForeignKeys()) > 0 {
 			w, err := getWriter(scope, child)
 			if err != nil {
 				return err

@@ -148,9 +148,19 @@ func (p *parentChecks) startExecution(execution uint64) {
 	}
 }
 
+// evadesValidation reports whether an update changes the primary key of a row while a schema change
+// validates k. The validation visits the keys that it has listed, so it may miss that row.
+func (k *foreignKey) evadesValidation(update *rowChange) bool {
+	child := k.child.table
+	if child.Change == nil || child.HasValidForeignKey(k.OID) || !child.Change.Target.HasValidForeignKey(k.OID) {
+		return false
+	}
+	return !update.keepsColumns(k.child.layout.ListPrimaryKeyOrdinals())
+}
+
 // addChild requires the parent of the new row of change.
 func (p *parentChecks) addChild(s *exec.State, key *foreignKey, change *rowChange) error {
-	if change.newRow == nil || change.keepsColumns(key.childOrdinals) {
+	if change.newRow == nil || change.keepsColumns(key.childOrdinals) && !key.evadesValidation(change) {
 		return nil
 	}
 	if nullCount := countNulls(change.newRow, key.childOrdinals); nullCount > 0 {

@@ -296,6 +296,11 @@ func (t *Table) HasValidCheck(oid OID) bool {
 	return slices.ContainsFunc(t.Checks, func(check Check) bool { return check.OID == oid && !check.NotValid })
 }
 
+// HasValidForeignKey reports whether every row satisfies the foreign key oid.
+func (t *Table) HasValidForeignKey(oid OID) bool {
+	return slices.ContainsFunc(t.ForeignKeys, func(key ForeignKey) bool { return key.OID == oid && !key.NotValid })
+}
+
 // ListEnforcedForeignKeys returns ForeignKeys and those of the change in progress.
 func (t *Table) ListEnforcedForeignKeys() []ForeignKey {
 	if t.Change == nil {

@@ -1,0 +1,64 @@
+package ddl_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/kvtest"
+	"regionsql/internal/server/servertest"
+)
+
+// interleavingStore calls beforeSession, once it is set, before each transaction of a job.
+type interleavingStore struct {
+	*kvtest.Store
+	beforeSession atomic.Pointer[func()]
+}
+
+func (s *interleavingStore) NewSession() kv.Session {
+	if callback := s.beforeSession.Load(); callback != nil {
+		(*callback)()
+	}
+	return s.Store.NewSession()
+}
+
+// Each write gives a row without a parent a key that the validation has not listed.
+func TestNoOrphanEscapesOnlineValidation(t *testing.T) {
+	const addKey = "ALTER TABLE t ADD CONSTRAINT valid_code FOREIGN KEY (code) REFERENCES codes"
+	const moveOrphan = "UPDATE t SET id = id + 1 WHERE code = 99"
+	for name, test := range map[string]struct{ setup, change, write string }{
+		"new key, moved row":      {"", addKey, moveOrphan},
+		"existing key, moved row": {addKey + " NOT VALID", "ALTER TABLE t VALIDATE CONSTRAINT valid_code", moveOrphan},
+		"deferred key, new row": {"", addKey + " DEFERRABLE INITIALLY DEFERRED",
+			"WITH old AS (DELETE FROM t WHERE code = 99) INSERT INTO t SELECT max(id) + 1, 99 FROM t"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store := kvtest.NewStore()
+				interleaving := &interleavingStore{Store: store.NewGateway(kv.PrimaryRegion)}
+				writer, changer := connect(t, store), connect(t, interleaving)
+				servertest.Execute(t, writer, `CREATE TABLE t (id int PRIMARY KEY, code int);
+					INSERT INTO t VALUES (1, 10), (2, 99);
+					CREATE TABLE codes (code int PRIMARY KEY); INSERT INTO codes VALUES (10); `+test.setup)
+				synctest.Wait()
+				refusalCount := 0
+				interleaving.beforeSession.Store(new(func() {
+					_, err := writer.Exec(t.Context(), test.write)
+					if servertest.GetSQLState(err) == pgerrcode.ForeignKeyViolation {
+						refusalCount++
+					}
+				}))
+				_, err := changer.Exec(t.Context(), test.change)
+				interleaving.beforeSession.Store(nil)
+				if servertest.GetSQLState(err) != pgerrcode.ForeignKeyViolation || refusalCount == 0 {
+					orphanCount := servertest.QueryValue[int](t, writer, "SELECT count(*) FROM t WHERE code = 99")
+					t.Errorf("error %v, %d refused writes and %d orphans; expected SQLSTATE 23503 and a refusal",
+						err, refusalCount, orphanCount)
+				}
+			})
+		})
+	}
+}
