@@ -1,13 +1,18 @@
 package faults
 
 import (
+	"context"
 	"flag"
+	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"regionsql/internal/kv"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/tools/workload/sqlhistory"
+	"regionsql/internal/tools/workload/workloadtest"
 )
 
 // At the default, idle nodes use most of the CPU time. At 100, a history costs a third as much.
@@ -28,10 +33,34 @@ func drawSQLHistoryOptions(t *testing.T, seed uint64) servertest.Options {
 }
 
 func TestSQLHistories(t *testing.T) {
+	checkSQLHistories(t, func(t *testing.T, seed uint64) (*sqlhistory.Result, error) {
+		return RunSQLHistories(t.Context(), startSimulation(t, drawSQLHistoryOptions(t, seed)), *concurrency)
+	})
+}
+
+// On three healthy nodes a history is cheaper, and more schema changes complete.
+func TestHealthyClusterWithRandomSQL(t *testing.T) {
+	checkSQLHistories(t, func(t *testing.T, seed uint64) (*sqlhistory.Result, error) {
+		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1, ClockSkew: 20 * time.Millisecond, Seed: seed})
+		workload, err := sqlhistory.Prepare(t.Context(), workloadtest.DescribeCluster(cluster), sqlhistory.Config{
+			Seed: seed, Duration: *duration, Concurrency: 100,
+			ReportEvent: func(message string) { fmt.Fprintln(t.Output(), message) },
+		})
+		if err != nil {
+			return nil, err
+		}
+		workload.Run(t.Context(), func() {})
+		ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
+		defer cancel()
+		return workload.Finish(ctx)
+	})
+}
+
+func checkSQLHistories(t *testing.T, run func(t *testing.T, seed uint64) (*sqlhistory.Result, error)) {
 	var historyCount, violationCount atomic.Int64
 	t.Cleanup(func() { t.Logf("in all: %d histories, %d violations", historyCount.Load(), violationCount.Load()) })
 	forEachSeed(t, func(t *testing.T, seed uint64) {
-		result, err := RunSQLHistories(t.Context(), startSimulation(t, drawSQLHistoryOptions(t, seed)), *concurrency)
+		result, err := run(t, seed)
 		if err != nil {
 			t.Fatal(err)
 		}

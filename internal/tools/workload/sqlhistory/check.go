@@ -40,7 +40,7 @@ func classifyTransactions(h *history) (writers, readers []*transaction) {
 	for _, t := range h.concurrent {
 		if t.mayHaveWritten() {
 			writers = append(writers, t)
-		} else if reader := t.extractFreshReads(); len(reader.steps) > 0 {
+		} else if reader := t.extractFreshReads(); len(reader.listAccesses()) > 0 {
 			readers = append(readers, reader)
 		}
 	}
@@ -68,32 +68,17 @@ func (t *transaction) listAccesses() []step {
 	return slices.DeleteFunc(slices.Clone(t.steps), func(next step) bool { return !next.accessesRows() })
 }
 
-// extractFreshReads returns the part of a transaction without writes that a fresh snapshot must explain.
-// That excludes a bounded-stale read, which only a commit with writes validates.
+// extractFreshReads returns the answers of a transaction without committed writes that one fresh snapshot must
+// explain, even if it aborted. That excludes a bounded-stale read, which only a commit with writes validates.
 func (t *transaction) extractFreshReads() *transaction {
 	reader := *t
-	reader.steps = slices.DeleteFunc(slices.Clone(t.steps), func(next step) bool { return next.kind == staleRead })
-	if t.outcome != committed {
-		reader.outcome, reader.steps = aborted, selectUnlockedPrefix(reader.listAccesses())
+	reader.steps = slices.DeleteFunc(slices.Clone(t.steps), func(next step) bool {
+		return next.kind == staleRead || next.observed == nil
+	})
+	if t.outcome == unknown {
+		reader.outcome = aborted
 	}
 	return &reader
-}
-
-// selectUnlockedPrefix returns the accesses whose answers hold without a commit: the plain reads before the
-// first lock, or else a first statement that changed nothing. Later answers may rest on a lock that was lost.
-func selectUnlockedPrefix(accesses []step) []step {
-	for i, next := range accesses {
-		switch {
-		case next.observed == nil || !next.observed.dependsOnData():
-			return accesses[:i]
-		case next.kind == plainRead:
-		case i == 0 && next.observed.rowCount == 0:
-			return accesses[:1]
-		default:
-			return accesses[:i]
-		}
-	}
-	return accesses
 }
 
 func endsBefore(first, second *transaction) bool {
@@ -119,6 +104,9 @@ func isRereadBy(first, second *transaction) bool {
 		}
 	}
 	for _, next := range second.steps {
+		if next.kind == mutation {
+			break
+		}
 		if next.readsWholeRows && next.hasSucceeded() {
 			rereadRows |= next.rows
 		}

@@ -47,8 +47,8 @@ type generator struct {
 	shapes        []shape
 
 	initialCount int32
-	// One in assignmentOdds deltas also assigns a value, and likewise for savepoints and slow clients.
-	assignmentOdds, savepointOdds, slowClientOdds int
+	// One in assignmentOdds deltas also assigns a value, and likewise for savepoints.
+	assignmentOdds, savepointOdds int
 	// Transactions start within startWindow, and wait up to maxThinkTime before a statement.
 	startWindow, maxThinkTime time.Duration
 
@@ -70,9 +70,17 @@ func (g *generator) drawOneIn(odds int) bool { return g.random.IntN(odds) == 0 }
 // drawHistory depends only on its arguments. homes has at least two values for the column region.
 func drawHistory(seed uint64, id int, homes []string) *history {
 	g := newGenerator(seed, id, homes)
+	hasSlowWriter := g.drawOneIn(4)
+	if hasSlowWriter {
+		// A leader drops an idle hold only for a request that has to wait for it.
+		g.initialCount = pick[int32](g.random, 1, 2, 2)
+	}
 	h := &history{id: id, setup: g.drawSetup()}
 	for range 3 + g.random.IntN(maxWriterCount-2) {
-		h.concurrent = append(h.concurrent, g.drawWriter())
+		h.concurrent = append(h.concurrent, g.drawWriter(pick(g.random, g.protocols...)))
+	}
+	if hasSlowWriter {
+		h.concurrent[0] = g.drawSlowWriter()
 	}
 	for range g.random.IntN(maxReaderCount + 1) {
 		reader := g.drawReader()
@@ -90,10 +98,9 @@ func newGenerator(seed uint64, id int, regions []string) *generator {
 		builder:        builder{historyID: id, homes: [2]string{regions[order[0]], regions[order[1]]}},
 		random:         random,
 		protocols:      []protocol{interactive, interactive, partlyPipelined, pipelined, implicit},
-		initialCount:   pick[int32](random, 1, 2, 3, 6, 20),
-		assignmentOdds: pick(random, 1, 4, 4, 100),
+		initialCount:   pick[int32](random, 1, 2, 2, 3, 4, 6, 20),
+		assignmentOdds: pick(random, 1, 4, 4, 100, 100),
 		savepointOdds:  pick(random, 2, 8, 100),
-		slowClientOdds: pick(random, 8, 1000, 1000, 1000, 1000),
 		startWindow:    drawDuration(random, 5*time.Millisecond, 2*time.Second),
 		maxThinkTime:   drawDuration(random, time.Millisecond, 400*time.Millisecond),
 		lastNote:       firstNote,
@@ -102,7 +109,8 @@ func newGenerator(seed uint64, id int, regions []string) *generator {
 	g.clientRegions = slices.Concat(regions, slices.Repeat(g.homes[:1], pick(random, 0, 3, 6, 30)))
 	g.drawHotRows()
 	keptOdds := pick(random, 1, 2, 4, 8)
-	g.shapes = []shape{writeShapes[0]}
+	// Every history has plain reservations, and one other shape that is as frequent.
+	g.shapes = []shape{writeShapes[0], {writeShapes[0].weight, g.drawShape(writeShapes).append}}
 	for _, candidate := range slices.Concat(writeShapes[1:], readShapes) {
 		if g.drawOneIn(keptOdds) {
 			g.shapes = append(g.shapes, candidate)
@@ -138,13 +146,6 @@ func (g *generator) drawShape(shapes []shape) (drawn shape) {
 	return drawn
 }
 
-func (g *generator) drawThinkTime() time.Duration {
-	if g.drawOneIn(g.slowClientOdds) {
-		return slowClientDelay
-	}
-	return pick(g.random, 0, time.Duration(g.random.Int64N(int64(g.maxThinkTime))))
-}
-
 func (g *generator) appendStatement(s statement) {
 	if g.recoversFromErrors && s.accessesRows() {
 		g.steps = append(g.steps, step{statement: setRecoveryPoint})
@@ -158,7 +159,7 @@ func (g *generator) finishTransaction(sentAs protocol) *transaction {
 		isBatched := sentAs == implicit || sentAs == pipelined || sentAs == partlyPipelined && g.drawOneIn(2)
 		g.steps[i].isBatched = isBatched
 		if !isBatched && g.steps[i-1].accessesRows() {
-			g.steps[i].thinkTime = g.drawThinkTime()
+			g.steps[i].thinkTime = pick(g.random, 0, time.Duration(g.random.Int64N(int64(g.maxThinkTime))))
 		}
 	}
 	t := &transaction{region: pick(g.random, g.clientRegions...), usesParameters: g.drawOneIn(2), steps: g.steps}
@@ -182,8 +183,22 @@ func (g *generator) drawSetup() *transaction {
 	return g.finishTransaction(implicit)
 }
 
-func (g *generator) drawWriter() *transaction {
-	sentAs, shapeCount := pick(g.random, g.protocols...), 1+g.random.IntN(maxShapesPerTransaction)
+// drawSlowWriter returns a transaction that starts first, and pauses after an early write while the others run.
+func (g *generator) drawSlowWriter() *transaction {
+	t := g.drawWriter(interactive)
+	t.startDelay = 0
+	for i, next := range t.steps {
+		if next.kind == mutation && !g.drawOneIn(4) {
+			t.steps[i+1].thinkTime = slowClientDelay
+			break
+		}
+	}
+	return t
+}
+
+func (g *generator) drawWriter(sentAs protocol) *transaction {
+	// Each statement adds reads that can abort a transaction, and so hide one that was not validated.
+	shapeCount := 1 + min(g.random.IntN(maxShapesPerTransaction), g.random.IntN(maxShapesPerTransaction))
 	if sentAs == implicit {
 		g.appendWrites(pick(g.random, 1, 1, shapeCount), false)
 	} else {

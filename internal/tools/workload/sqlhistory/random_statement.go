@@ -51,6 +51,14 @@ var writeShapes = []shape{
 		g.appendPointRead(id)
 		g.appendStatement(g.drawReservation(id, projection{}))
 	}},
+	{6, func(g *generator, id rowID) {
+		g.appendStatement(g.drawReservation(id, projection{}))
+		g.appendPointUpdate(id, g.drawIndependentAssignment())
+	}},
+	{3, func(g *generator, id rowID) {
+		g.appendStatement(g.drawReservation(id, projection{}))
+		g.appendPointRead(id)
+	}},
 	{2, func(g *generator, id rowID) {
 		g.appendPointRead(id)
 		g.appendOverwrite(id)

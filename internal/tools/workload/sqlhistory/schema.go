@@ -50,31 +50,33 @@ func formatPartialIndex(t table) string {
 }
 
 // drawSchemaChange returns statements that run online, one after the other, and change no answer.
-func drawSchemaChange(random *rand.Rand) []string {
-	changed := pick(random, stockTable, stockTable, countersTable, countersTable, catalogTable)
-	alter := func(t table, actions ...string) (statements []string) {
+func (t table) drawSchemaChange(random *rand.Rand) []string {
+	alter := func(actions ...string) (statements []string) {
 		for _, action := range actions {
 			statements = append(statements, fmt.Sprintf("ALTER TABLE %s %s", t, action))
 		}
 		return statements
 	}
-	// The foreign key fixes the key types of stockTable.
-	changeKey := alter(pick(random, countersTable, countersTable, countersTable, catalogTable),
-		pick(random, "ALTER item TYPE text", "ALTER item TYPE numeric(9, 0) USING item::numeric"),
-		"ALTER item TYPE int USING item::int")
-	dropPartialIndex := fmt.Sprintf("DROP INDEX IF EXISTS %s_in_stock", changed)
-	const dropColumn, dropCheck = "DROP COLUMN IF EXISTS extra", "DROP CONSTRAINT IF EXISTS bounded"
+	dropPartialIndex := fmt.Sprintf("DROP INDEX IF EXISTS %s_in_stock", t)
 	extraType := pick(random, "uuid DEFAULT gen_random_uuid()", "int DEFAULT 7",
 		"int GENERATED ALWAYS AS (reserved * 2) STORED")
-	return pick(random, changeKey, changeKey,
-		[]string{dropPartialIndex, formatPartialIndex(changed)},
+	common := pick(random,
+		[]string{dropPartialIndex, formatPartialIndex(t)},
 		[]string{dropPartialIndex},
-		alter(changed, "ALTER available TYPE "+pick(random, "int", "bigint", "numeric(12, 0)")),
-		alter(changed, dropColumn, "ADD COLUMN IF NOT EXISTS extra "+extraType),
-		alter(changed, dropCheck, "ADD CONSTRAINT bounded CHECK (available < 1000)"),
-		alter(stockTable, fmt.Sprintf("SET (read_replicas = %d)", random.IntN(3))),
-		alter(countersTable, "SET (locality = "+pick(random, "'global'", "'regional'")+")", "SET ("+regionalByRow+")"),
-	)
+		alter("ALTER available TYPE "+pick(random, "int", "bigint", "numeric(12, 0)")),
+		alter("DROP COLUMN IF EXISTS extra", "ADD COLUMN IF NOT EXISTS extra "+extraType),
+		alter("DROP CONSTRAINT IF EXISTS bounded", "ADD CONSTRAINT bounded CHECK (available < 1000)"))
+	changeKey := alter(pick(random, "ALTER item TYPE text", "ALTER item TYPE numeric(9, 0) USING item::numeric"),
+		"ALTER item TYPE int USING item::int")
+	switch t {
+	case stockTable:
+		// The foreign key fixes the types of the key.
+		return pick(random, common, common, alter(fmt.Sprintf("SET (read_replicas = %d)", random.IntN(3))))
+	case countersTable:
+		changeLocality := alter("SET (locality = "+pick(random, "'global'", "'regional'")+")", "SET ("+regionalByRow+")")
+		return pick(random, common, changeKey, changeKey, changeLocality)
+	}
+	return pick(random, common, common, changeKey)
 }
 
 // drawRangeMove returns statements that move one shard of a table to another group.

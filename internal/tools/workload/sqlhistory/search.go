@@ -61,9 +61,9 @@ func (p *problem) canComplete(current prefix, visited map[prefix]bool) bool {
 	// A reader changes nothing, so ordering it as early as possible excludes no solution.
 	for i := range p.transactions {
 		if p.writers&(1<<i) == 0 && p.isReady(i, current.ordered) {
-			next := prefix{current.ordered | 1<<i, current.state}
-			if p.transactions[i].replay(&next.state) {
-				return p.canComplete(next, visited)
+			discarded := current.state
+			if p.transactions[i].replay(&discarded) {
+				return p.canComplete(prefix{current.ordered | 1<<i, current.state}, visited)
 			}
 		}
 	}

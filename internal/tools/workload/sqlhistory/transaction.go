@@ -14,6 +14,7 @@ type history struct {
 	// setup commits before the concurrent transactions start, and final starts after they have ended.
 	setup, final *transaction
 	concurrent   []*transaction
+	finalReadAt  time.Time
 }
 
 type outcome string

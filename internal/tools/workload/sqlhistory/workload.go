@@ -5,6 +5,7 @@ package sqlhistory
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -14,7 +15,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgerrcode"
-	"golang.org/x/sync/errgroup"
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/tools/workload/client"
@@ -25,9 +25,16 @@ const (
 	transactionTimeout = time.Minute
 	maxMoveInterval    = 6 * time.Second
 	retryInterval      = 200 * time.Millisecond
-	// finalReadAttempts is how often a final read is tried before it is left to Finish.
-	finalReadAttempts = 2
+	maxChangeInterval  = 2 * time.Second
+	// finalReadDelay exposes the rows of a history to later faults, moves and schema changes before their final read.
+	finalReadDelay = time.Minute
 )
+
+// changedTables gives the tables whose schemas change, for successive seeds. Some runs have none, because a
+// schema change aborts the slow transactions. The length is coprime to the periods of the simulation's options.
+var changedTables = [7][]table{
+	{stockTable, countersTable, catalogTable}, {}, {countersTable}, {stockTable}, {}, {countersTable, catalogTable}, {},
+}
 
 // Config describes one run.
 type Config struct {
@@ -98,11 +105,11 @@ func (w *Workload) Run(ctx context.Context, injectFaults func()) {
 	forkRandom := func() *rand.Rand { return rand.New(rand.NewPCG(random.Uint64(), 0)) }
 	var tasks sync.WaitGroup
 	allowsDirectCommit := random.IntN(3) == 0 && !w.target.IsPostgreSQL
-	// A schema change aborts open transactions, so some runs have few.
-	maxChangeInterval := pick(random, time.Second, 8*time.Second, time.Minute)
 	if !w.target.IsPostgreSQL {
-		changes := forkRandom()
-		tasks.Go(func() { w.runOperations(starting, changes, maxChangeInterval, drawSchemaChange) })
+		for _, changed := range changedTables[w.config.Seed%uint64(len(changedTables))] {
+			changes := forkRandom()
+			tasks.Go(func() { w.runOperations(starting, changes, maxChangeInterval, changed.drawSchemaChange) })
+		}
 		for _, region := range w.homes {
 			moves := forkRandom()
 			drawMove := func(random *rand.Rand) []string { return drawRangeMove(random, region) }
@@ -114,7 +121,13 @@ func (w *Workload) Run(ctx context.Context, injectFaults func()) {
 		tasks.Go(func() {
 			defer sessions.close()
 			for starting.Err() == nil {
-				w.runHistory(ctx, sessions, drawHistory(w.config.Seed, int(w.lastHistoryID.Add(1)), w.homes))
+				unread := w.takeUnreadHistory(time.Now())
+				if unread != nil {
+					w.runFinalRead(ctx, sessions, unread)
+					continue
+				}
+				id := int(w.lastHistoryID.Add(1))
+				w.runHistory(ctx, sessions, drawHistory(w.config.Seed, id, w.homes))
 			}
 		})
 	}
@@ -172,16 +185,37 @@ func (w *Workload) runHistory(ctx context.Context, sessions *sessionPool, h *his
 		explanation := formatTransactions(h.id, append([]*transaction{h.setup}, h.concurrent...)) + *locks
 		w.updateResult(func(result *Result) { result.addViolation(noProgress, explanation) })
 	}
-	for range finalReadAttempts {
-		w.runTransaction(ctx, sessions.getDefaultSession(h.final.region), h.final)
-		if h.final.outcome == committed {
-			w.recordHistory(h)
-			return
-		}
-	}
+	w.queueFinalRead(h)
+}
+
+func (w *Workload) queueFinalRead(h *history) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	h.finalReadAt = time.Now().Add(finalReadDelay)
 	w.unread = append(w.unread, h)
+}
+
+// takeUnreadHistory returns a history whose final read is due by deadline, or nil.
+func (w *Workload) takeUnreadHistory(deadline time.Time) *history {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(w.unread) == 0 || w.unread[0].finalReadAt.After(deadline) {
+		return nil
+	}
+	h := w.unread[0]
+	w.unread = w.unread[1:]
+	return h
+}
+
+// runFinalRead checks h if the read succeeds, and otherwise queues it again.
+func (w *Workload) runFinalRead(ctx context.Context, sessions *sessionPool, h *history) {
+	w.runTransaction(ctx, sessions.getDefaultSession(h.final.region), h.final)
+	if h.final.outcome == committed {
+		w.recordHistory(h)
+		return
+	}
+	w.queueFinalRead(h)
+	_ = ctxtime.Sleep(ctx, retryInterval) // The caller handles cancellation.
 }
 
 func (w *Workload) readClock() instant { return instant{w.lastSequence.Add(1), time.Now()} }
@@ -219,24 +253,26 @@ func (w *Workload) recordHistory(h *history) {
 	}
 }
 
-// Finish checks the histories whose final read a fault prevented. It retries until ctx ends.
+// Finish reads and checks the remaining histories. It retries until ctx ends.
 func (w *Workload) Finish(ctx context.Context) (*Result, error) {
-	var readers errgroup.Group
-	readers.SetLimit(w.config.Concurrency)
-	for _, h := range w.unread {
-		readers.Go(func() error {
-			reader := openSession(w.target, h.final.region, h.id, map[string]string{})
-			defer reader.Close()
-			for h.final.outcome != committed {
-				if err := ctxtime.Sleep(ctx, retryInterval); err != nil {
-					lastErr := h.final.errors[len(h.final.errors)-1]
-					return fmt.Errorf("reading the final state of history %d: %w after %w", h.id, err, lastErr)
+	var readers sync.WaitGroup
+	for i := range w.config.Concurrency {
+		readers.Go(func() {
+			sessions := newSessionPool(w.target, rand.New(rand.NewPCG(w.config.Seed, uint64(i))), false)
+			defer sessions.close()
+			for ctx.Err() == nil {
+				h := w.takeUnreadHistory(time.Now().Add(finalReadDelay))
+				if h == nil {
+					return
 				}
-				w.runTransaction(ctx, reader, h.final)
+				w.runFinalRead(ctx, sessions, h)
 			}
-			w.recordHistory(h)
-			return nil
 		})
 	}
-	return &w.result, readers.Wait()
+	readers.Wait()
+	if len(w.unread) > 0 {
+		lastErr := errors.Join(w.unread[len(w.unread)-1].final.errors...)
+		return nil, fmt.Errorf("the final state of %d histories could not be read: %v", len(w.unread), lastErr)
+	}
+	return &w.result, nil
 }
