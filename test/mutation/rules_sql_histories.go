@@ -10,4 +10,6 @@ var sqlHistoryMutations = []mutation{
 		" && !key.evadesValidation(change)", ""},
 	{"sql/ddl", "TestNoOrphanEscapesOnlineValidation", "sql/dml/deferred.go",
 		"child.ListEnforcedForeignKeys()", "child.ForeignKeys"},
+	{"tools/faults", "TestHealthyClusterWithRandomSQL", "sql/dml/escrow_rebuild.go",
+		"!slices.ContainsFunc(ids, isConverted)", "!slices.ContainsFunc(ids[:0], isConverted)"},
 }

@@ -43,7 +43,7 @@ func TestHealthyClusterWithRandomSQL(t *testing.T) {
 	checkSQLHistories(t, func(t *testing.T, seed uint64) (*sqlhistory.Result, error) {
 		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1, ClockSkew: 20 * time.Millisecond, Seed: seed})
 		workload, err := sqlhistory.Prepare(t.Context(), workloadtest.DescribeCluster(cluster), sqlhistory.Config{
-			Seed: seed, Duration: *duration, Concurrency: 100,
+			Seed: seed, Duration: *duration, Concurrency: 2 * *concurrency,
 			ReportEvent: func(message string) { fmt.Fprintln(t.Output(), message) },
 		})
 		if err != nil {

@@ -132,7 +132,9 @@ func (t *transaction) runOnModel(state *database, start int64) {
 	t.startedAt.sequence, t.endedAt.sequence, t.outcome = start, start+1, committed
 	initial := *state
 	for i := range t.steps {
-		if next := &t.steps[i]; next.accessesRows() {
+		next := &t.steps[i]
+		next.observed = new(result)
+		if next.accessesRows() {
 			next.observed = new(next.apply(state))
 		}
 		*state = initial
