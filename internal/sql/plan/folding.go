@@ -31,6 +31,18 @@ func foldNulls(expression exec.Expr) exec.Expr {
 	})
 }
 
+// foldResultNulls folds all that follows WHERE. A set-returning call that is folded away adds no rows.
+func (q *query) foldResultNulls() {
+	for _, expression := range q.listGroupedExpressions() {
+		*expression = foldNulls(*expression)
+	}
+	for depth, calls := range slices.Backward(q.setCalls) {
+		used := exec.CollectSlots(mapSlice(q.listGroupedExpressions(), func(e *exec.Expr) exec.Expr { return *e })...)
+		q.setCalls[depth] = filterSlice(calls, func(call *exec.SetCall) bool { return call.Slots.Overlaps(used) })
+	}
+	q.setCalls = filterSlice(q.setCalls, func(calls []*exec.SetCall) bool { return calls != nil })
+}
+
 func markNulls(expression exec.Expr, isNull map[exec.Expr]bool) {
 	hasNullOperand := false
 	for _, operand := range exec.GetArguments(expression) {

@@ -25,6 +25,10 @@ type fromItem struct {
 
 func (f fromItem) listColumns() []column { return f.items[len(f.items)-1].columns }
 
+func (f fromItem) readsAny(slots exec.SlotSet) bool {
+	return f.graph.getDependencies().outerSlots.With(listValues(f.listColumns())...).Overlaps(slots)
+}
+
 // bindFrom adds the elements of a FROM list to s and to graph.
 func (s *Scope) bindFrom(nodes []*pg_query.Node, graph *joinGraph) {
 	for _, node := range nodes {
@@ -244,7 +248,7 @@ func (s *Scope) bindRangeFunction(node *pg_query.RangeFunction) fromItem {
 	}
 	graph := newGraph(fixedSource{scan, computedRowCount}, exec.CollectSlots(listValues(columns)...), dependencies)
 	bound := s.newItem(graph, name, node.Alias, columns)
-	bound.items[0].isScalar = len(columns) == 1
+	bound.items[0].isScalar = len(columns) == 1 && node.Coldeflist == nil
 	return bound
 }
 

@@ -32,6 +32,11 @@ func isGroupingCall(expression exec.Expr) bool {
 
 func isGroupingSet(node *pg_query.Node) bool { return node.GetGroupingSet() != nil }
 
+// isKeyList recognizes (a, b), which in GROUP BY is two keys and not a record.
+func isKeyList(node *pg_query.Node) bool {
+	return node.GetRowExpr().GetRowFormat() == pg_query.CoercionForm_COERCE_IMPLICIT_CAST
+}
+
 func (s *Scope) bindGroupingCall(node *pg_query.GroupingFunc) exec.Expr {
 	if len(node.Args) > maxGroupingArguments {
 		s.raiseAt(node.Location, pgerrcode.TooManyArguments, "GROUPING must have at most %d arguments", maxGroupingArguments)
@@ -82,8 +87,8 @@ func (s *Scope) bindGroupingElement(node *pg_query.Node) []exec.SlotSet {
 	q := s.query
 	q.groupingElementCount++
 	checkColumnCount(q.groupingElementCount)
-	if row := node.GetRowExpr(); row.GetRowFormat() == pg_query.CoercionForm_COERCE_IMPLICIT_CAST {
-		return s.bindGroupKeys(row.Args)
+	if isKeyList(node) {
+		return s.bindGroupKeys(node.GetRowExpr().Args)
 	} else if isGroupingSet(node) {
 		return s.bindGroupingSet(node.GetGroupingSet())
 	}
@@ -99,7 +104,7 @@ func (s *Scope) bindGroupingElement(node *pg_query.Node) []exec.SlotSet {
 		q.groupKeys = append(q.groupKeys, key)
 		q.groupedOutputs[getSlot(key)] = outputIndex
 	} else if q.hasGroupingSetSyntax && q.groupedOutputs[getSlot(key)] != outputIndex {
-		// PostgreSQL makes them two keys, of which a grouping set may have only one.
+		// These are two keys, but separateDuplicateKeys finds only those that are given by name or position.
 		pgerror.Raise(pgerror.Unsupported("grouping sets over two output columns with the same expression"))
 	}
 	return []exec.SlotSet{{getSlot(key)}}

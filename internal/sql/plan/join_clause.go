@@ -18,11 +18,12 @@ func getNullableSides(join *pg_query.JoinExpr) (isLeftNullable, isRightNullable 
 
 func (s *Scope) bindJoin(join *pg_query.JoinExpr, isNullable bool) fromItem {
 	isLeftNullable, isRightNullable := getNullableSides(join)
-	left, lateralScope := s.bindFromItem(join.Larg, isNullable || isLeftNullable), s
-	if !isLeftNullable {
-		lateralScope = s.withItems(slices.Concat(s.items, left.items))
+	left := s.bindFromItem(join.Larg, isNullable || isLeftNullable)
+	right := s.withItems(slices.Concat(s.items, left.items)).bindFromItem(join.Rarg, isNullable || isRightNullable)
+	if isLeftNullable && right.readsAny(left.graph.listSlots()) {
+		s.raiseAt(noLocation, pgerrcode.InvalidColumnReference,
+			"a LATERAL reference to the left side of a join requires an INNER or LEFT join")
 	}
-	right := lateralScope.bindFromItem(join.Rarg, isNullable || isRightNullable)
 	inputs := s.concatenateItems(left.items, right.items)
 
 	usingNames := listUsingNames(join, left.listColumns(), right.listColumns())

@@ -169,6 +169,9 @@ func (s *Scope) bindBetween(e *pg_query.A_Expr, isSymmetric bool) exec.Expr {
 
 func (s *Scope) bindDistinctTest(e *pg_query.A_Expr) exec.Expr {
 	left, right := s.bindOperands(e.Lexpr, e.Rexpr, e.Location)
+	if e.Lexpr.GetAConst().GetIsnull() || e.Rexpr.GetAConst().GetIsnull() {
+		return s.newCall(isDistinctFunction, left[0], right[0], newUntypedNull()) // The type needs no equality.
+	}
 	tests := make([]exec.Expr, len(left))
 	for i := range left {
 		tests[i] = s.shareValues([]exec.Expr{left[i], right[i]}, func(pair []exec.Expr) exec.Expr {

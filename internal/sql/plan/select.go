@@ -150,13 +150,12 @@ func (s *Scope) bindTrailingClauses(statement *pg_query.SelectStmt) {
 	if statement.HavingClause != nil {
 		q.having = s.inClause("HAVING", aggregateCalls).bindCondition(statement.HavingClause, "HAVING")
 	}
+	s.separateDuplicateKeys(statement)
 	s.bindOrdering(statement)
 	s.bindDistinct(statement.DistinctClause)
 	s.checkUnusedWindows(statement.WindowClause)
 	s.bindGrouping(statement.GroupClause, statement.GroupDistinct)
-	for _, expression := range q.listGroupedExpressions() {
-		*expression = foldNulls(*expression)
-	}
+	q.foldResultNulls()
 	s.finishWindows()
 	s.projectKeys()
 	q.offset, q.limit = s.bindRowCount(statement.LimitOffset, "OFFSET"), s.bindRowCount(statement.LimitCount, "LIMIT")

@@ -52,7 +52,7 @@ func TestRejectedStatements(t *testing.T) {
 		"SELECT FROM " + strings.Join(manyTables, ", "):                               pgerrcode.StatementTooComplex,
 		"SELECT sum(random()) FROM employees GROUP BY ROLLUP (id)":                    pgerrcode.FeatureNotSupported,
 		"SELECT 1 AS one, count(*) + 1 FROM employees GROUP BY ROLLUP (one)":          pgerrcode.FeatureNotSupported,
-		"SELECT id AS a, id AS b FROM employees GROUP BY a, ROLLUP (b)":               pgerrcode.FeatureNotSupported,
+		"SELECT id AS a, id AS b FROM employees GROUP BY id, ROLLUP (b)":              pgerrcode.FeatureNotSupported,
 		"SELECT (SELECT id) FROM employees GROUP BY ROLLUP (id)":                      pgerrcode.FeatureNotSupported,
 		"SELECT id FROM employees TABLESAMPLE SYSTEM (1)":                             pgerrcode.FeatureNotSupported,
 		"SELECT (SELECT max(e.id)) FROM employees e":                                  pgerrcode.FeatureNotSupported,
