@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math/rand/v2"
+	"slices"
 
 	"regionsql/internal/kv"
 )
@@ -53,6 +54,27 @@ func (t *spanTree) findConflict(owner *Owner, span kv.Span, mode Mode) *Conflict
 		return &Conflict{queue: &held.queue, mode: mode}
 	}
 	return nil
+}
+
+// findOvertakenWriter returns the queue of a span lock on which a transaction waits that is older
+// than both owner and maxBypass, and that mode would delay further. Without this rule, deadlock
+// victims whose retries lock the span again one by one keep the oldest transaction waiting forever.
+func (t *Table) findOvertakenWriter(owner *Owner, span kv.Span, mode Mode) *Conflict {
+	if len(t.waiters) == 0 || len(owner.spans) > 0 {
+		return nil // The waiter may already be waiting for an owner of spans.
+	}
+	isOvertaken := func(waiter *Waiter) bool {
+		txn := waiter.owner.Txn
+		isOld := txn.Compare(owner.Txn) < 0 && owner.LastRequestAt.Sub(txn.Start) >= maxBypass
+		return isOld && waiter.mode.conflictsWith(mode)
+	}
+	held := t.spans.root.find(span, func(held *spanLock) bool {
+		return slices.ContainsFunc(held.queue.waiters, isOvertaken)
+	})
+	if held == nil {
+		return nil
+	}
+	return &Conflict{queue: &held.queue, mode: mode}
 }
 
 // find returns a lock of the subtree that overlaps span and satisfies matches.

@@ -224,6 +224,9 @@ func (t *Table) Acquire(owner *Owner, span kv.Span, mode Mode) *Conflict {
 	if span.IsPoint() {
 		return t.acquireRow(owner, span.Start, mode)
 	}
+	if conflict := t.findOvertakenWriter(owner, span, mode); conflict != nil {
+		return conflict
+	}
 	conflict := t.FindConflict(owner, span, mode)
 	if conflict == nil {
 		t.grantSpan(owner, span, mode)
