@@ -97,7 +97,8 @@ func (m *Manager) readKeys(ctx context.Context, position *kv.Scan) (keys [][]byt
 
 func (j *Job) runBatch(ctx context.Context, keys [][]byte, token chan struct{}) error {
 	work := j.staged.rowWork
-	b := &batch{work.rowPass, work.source.OID, work.source.Change.ID, j.environment.User, keys}
+	b := &batch{rowPass: work.rowPass, Table: work.source.OID, ChangeID: work.source.Change.ID,
+		User: j.environment.User, Keys: keys}
 	return retryWhileUnavailable(ctx, func() error {
 		if work.needsSession {
 			return j.manager.runBatch(ctx, b, &j.context, token)

@@ -30,26 +30,46 @@ type batch struct {
 	ChangeID int64
 	User     schema.OID
 	Keys     [][]byte
+	// locksExclusively is set after repeated conflicts. A shared lock does not wait for a writer that
+	// has not prepared, and then deadlocks with it on the row's new entries.
+	locksExclusively bool
 }
 
 const (
 	// A batch that conflicts with writers is split into batchSplitFactor parts. Only one of at most
-	// maxLockingBatchRows is retried, which locks its rows.
-	batchSplitFactor    = 8
-	maxLockingBatchRows = 32
+	// maxLockingBatchRows is first retried, which locks its rows. It can then deadlock with any writer
+	// of several rows and be the victim each time, so only a single row is retried without limit.
+	batchSplitFactor        = 8
+	maxLockingBatchRows     = 32
+	maxLockingBatchAttempts = 3
 )
+
+// getPartRowCount returns the size of the parts that replace b after failureCount conflicts, or 0
+// if b should run again.
+func (b *batch) getPartRowCount(failureCount int) int {
+	switch rowCount := len(b.Keys); {
+	case rowCount > maxLockingBatchRows && failureCount > 0:
+		return max(maxLockingBatchRows, rowCount/batchSplitFactor)
+	case rowCount > 1 && failureCount >= maxLockingBatchAttempts:
+		return max(1, rowCount/batchSplitFactor)
+	}
+	return 0
+}
 
 // runBatch runs b on this node. It evaluates expressions in session, which is nil if they need none.
 // The token protects the session's state from concurrent batches, and paces them to about one core.
 func (m *Manager) runBatch(ctx context.Context, b *batch, session *exec.Context, token chan struct{}) error {
-	isSplit := len(b.Keys) > maxLockingBatchRows
-	if !isSplit && session == nil {
+	if len(b.Keys) <= maxLockingBatchRows && session == nil {
 		token = make(chan struct{}, 1) // A retry holds locks from its first read.
 	}
 	attemptCount := 0
 	err := kv.RunTransaction(ctx, m.store.NewSession(), kv.TxnOptions{ReadOnly: !b.WritesRows}, func(txn kv.Txn) error {
-		if attemptCount++; attemptCount > 1 && isSplit {
+		if b.getPartRowCount(attemptCount) > 0 {
 			return errContendedBatch
+		}
+		attemptCount++
+		if attemptCount >= maxLockingBatchAttempts && b.WritesRows {
+			b.locksExclusively = true
 		}
 		return m.processRows(ctx, b, session, &yieldingTxn{Txn: txn, token: token, needsToken: session != nil})
 	})
@@ -57,7 +77,7 @@ func (m *Manager) runBatch(ctx context.Context, b *batch, session *exec.Context,
 		return err
 	}
 	parts, ctx := errgroup.WithContext(ctx)
-	for keys := range slices.Chunk(b.Keys, max(maxLockingBatchRows, len(b.Keys)/batchSplitFactor)) {
+	for keys := range slices.Chunk(b.Keys, b.getPartRowCount(attemptCount)) {
 		part := *b
 		part.Keys = keys
 		parts.Go(func() error { return m.runBatch(ctx, &part, session, token) })
@@ -85,6 +105,9 @@ func (m *Manager) processRows(ctx context.Context, b *batch, session *exec.Conte
 		database := catalog.GetDatabase(catalog.GetNamespace(source.Namespace).Database)
 		environment := &plan.Environment{Catalog: catalog, Database: database.Name, User: b.User, Regions: m.store.Regions()}
 		pgerror.Raise(b.run(environment, &execution, source, func(options kv.ReadOptions, visit func(kv.Pair) error) error {
+			if b.locksExclusively {
+				options.Lock = kv.LockWait
+			}
 			rows := make([]kv.Row, len(b.Keys))
 			err := txn.Get(ctx, b.Keys, options, rows)
 			if options.Lock == kv.NoLock {
