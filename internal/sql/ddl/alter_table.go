@@ -72,6 +72,7 @@ func (b *tableBuilder) applyCommands(commands []*pg_query.AlterTableCmd) {
 	var set, reset []*pg_query.Node
 	var validated []string
 	for _, command := range commands {
+		b.checkCancellation()
 		switch command.Subtype {
 		case pg_query.AlterTableType_AT_AddColumn:
 			column := command.Def.GetColumnDef()

@@ -18,6 +18,8 @@ type tableBuilder struct {
 	change schema.Change
 	// fillDefaults has the default with which each column of change.Fill was added.
 	fillDefaults map[kv.ColumnID]string
+	// constraintNames is valid during addConstraints, which frees no name.
+	constraintNames nameGenerator
 	// needsRewrite means that all indexes are built anew.
 	needsRewrite bool
 	// needsOneTransaction means that concurrent writers could not reproduce the conversions.

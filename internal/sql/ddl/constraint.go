@@ -18,7 +18,9 @@ import (
 func (b *tableBuilder) addConstraints(constraints []*pg_query.Constraint) {
 	b.checkGeneratedColumns()
 	slices.SortStableFunc(constraints, func(first, second *pg_query.Constraint) int { return int(first.Contype - second.Contype) })
+	b.constraintNames = nameGenerator{}
 	for _, constraint := range constraints {
+		b.checkCancellation()
 		rejectIf(constraint.Deferrable && constraint.Contype != pg_query.ConstrType_CONSTR_FOREIGN, "a DEFERRABLE constraint other than a foreign key")
 		rejectIf(constraint.Contype == pg_query.ConstrType_CONSTR_EXCLUSION, "an EXCLUDE constraint")
 		if constraint.Conname != "" {
@@ -44,7 +46,7 @@ func (b *tableBuilder) requireUnusedConstraintName(name string) {
 func (b *tableBuilder) newConstraint(definition *pg_query.Constraint, columns []kv.ColumnID, nameParts []string, label string) schema.Constraint {
 	name := definition.Conname
 	if name == "" {
-		name = generateName(b.table.Name, nameParts, label, b.isConstraintNameUsed)
+		name = b.constraintNames.generateName(b.table.Name, nameParts, label, b.isConstraintNameUsed)
 	}
 	return schema.Constraint{OID: b.allocateOID(), Name: name, Columns: columns, NotValid: definition.SkipValidation && b.original != nil}
 }

@@ -54,6 +54,7 @@ func rejectParameters(node *pg_query.Node) {
 
 // newScope returns a scope without columns, for stored text, whose locations are not in the statement.
 func (s *statement) newScope() *plan.Scope {
+	s.checkCancellation()
 	environment := *s.Environment
 	environment.Source = ""
 	return plan.NewScope(&environment)
@@ -102,11 +103,8 @@ func isFixedLiteral(expression exec.Expr) bool {
 func listUsedColumns(owner *schema.Table, texts ...string) []kv.ColumnID {
 	var ids []kv.ColumnID
 	for _, text := range texts {
-		if text == "" {
-			continue
-		}
-		for _, reference := range parse.ListNodes[*pg_query.ColumnRef](parseExpression(text)) {
-			if ordinal := owner.FindColumn(getLastString(reference.Fields)); ordinal >= 0 {
+		for _, name := range pgerror.Must(parse.ListColumnNames(text)) {
+			if ordinal := owner.FindColumn(name); ordinal >= 0 {
 				ids = append(ids, owner.Columns[ordinal].ID)
 			}
 		}

@@ -175,23 +175,37 @@ func requireUnusedColumnName(relation *schema.Table, name string) {
 
 // generateName returns PostgreSQL's name table_columns_label, shortened to fit and numbered if it is in use.
 func generateName(tableName string, columnNames []string, label string, isUsed func(string) bool) string {
-	for attempt := 0; ; attempt++ {
-		parts := []string{tableName, strings.Join(columnNames, "_"), label}
-		if attempt > 0 {
-			parts[2] += strconv.Itoa(attempt)
-		}
-		join := func() string {
-			return strings.Join(slices.DeleteFunc(slices.Clone(parts), func(part string) bool { return part == "" }), "_")
-		}
-		for len(join()) > maxNameBytes {
-			longer := &parts[1]
-			if len(parts[0]) > len(parts[1]) {
-				longer = &parts[0]
-			}
-			*longer = (*longer)[:len(*longer)-1]
-		}
-		if name := strings.ToValidUTF8(join(), ""); !isUsed(name) {
+	return nameGenerator{}.generateName(tableName, columnNames, label, isUsed)
+}
+
+// nameGenerator holds the next number for each unnumbered name, so that it tries no name twice.
+type nameGenerator map[string]int
+
+func (g nameGenerator) generateName(table string, columns []string, label string, isUsed func(string) bool) string {
+	unnumbered := formatName(table, columns, label, 0)
+	for {
+		name := formatName(table, columns, label, g[unnumbered])
+		g[unnumbered]++
+		if !isUsed(name) {
 			return name
 		}
 	}
+}
+
+func formatName(tableName string, columnNames []string, label string, number int) string {
+	parts := []string{tableName, strings.Join(columnNames, "_"), label}
+	if number > 0 {
+		parts[2] += strconv.Itoa(number)
+	}
+	join := func() string {
+		return strings.Join(slices.DeleteFunc(slices.Clone(parts), func(part string) bool { return part == "" }), "_")
+	}
+	for len(join()) > maxNameBytes {
+		longer := &parts[1]
+		if len(parts[0]) > len(parts[1]) {
+			longer = &parts[0]
+		}
+		*longer = (*longer)[:len(*longer)-1]
+	}
+	return strings.ToValidUTF8(join(), "")
 }

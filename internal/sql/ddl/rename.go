@@ -108,6 +108,7 @@ func (s *statement) renameColumn(relation *schema.Table, oldName, newName string
 			}
 		}
 		for _, text := range listRowExpressions(t) {
+			s.checkCancellation()
 			expression := parseExpression(*text)
 			for _, reference := range parse.ListNodes[*pg_query.ColumnRef](expression) {
 				if getLastString(reference.Fields) == oldName {

@@ -59,6 +59,9 @@ func choose[T any](s *statement, generate func() T) T {
 	return value
 }
 
+// checkCancellation belongs in each loop whose length the user controls.
+func (s *statement) checkCancellation() { pgerror.Raise(context.Cause(s.Context.Ctx)) }
+
 func (s *statement) allocateOID() schema.OID { return choose(s, s.editor.AllocateOID) }
 
 func (s *statement) addNotice(code, format string, arguments ...any) {
@@ -89,6 +92,7 @@ var (
 
 // updateDescriptor replaces the current version of descriptor by a copy that modify has changed.
 func updateDescriptor[T schema.Descriptor](s *statement, descriptor T, modify func(T)) T {
+	s.checkCancellation()
 	clone := schema.Clone(s.editor.GetDescriptor(descriptor.GetObject().OID)).(T)
 	modify(clone)
 	s.editor.Put(clone)

@@ -6,6 +6,7 @@ package parse
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -86,6 +87,22 @@ func ParseExpression(source string) (*pg_query.Node, error) {
 		return nil, pgerror.New(pgerrcode.SyntaxError, "expected 1 expression, found %d", len(targets))
 	}
 	return targets[0].GetResTarget().Val, nil
+}
+
+// ListColumnNames returns the distinct columns that a stored expression, which may be empty, names.
+func ListColumnNames(source string) (names []string, err error) {
+	if source == "" {
+		return nil, nil
+	}
+	expression, err := ParseExpression(source)
+	if err != nil {
+		return nil, err
+	}
+	for _, reference := range ListNodes[*pg_query.ColumnRef](expression) {
+		names = append(names, reference.Fields[len(reference.Fields)-1].GetString_().GetSval())
+	}
+	slices.Sort(names)
+	return slices.Compact(names), nil
 }
 
 // GetPosition converts a node's location in source to a pgerror.Error position.
