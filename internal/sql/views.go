@@ -13,7 +13,8 @@ import (
 // The views of this file describe the sessions of one node.
 func init() {
 	registerView("pg_catalog.pg_settings", "name text, setting text, boot_val text", (*Session).listSettings)
-	registerView("pg_catalog.pg_prepared_statements", "name text, statement text, parameter_types regtype[], from_sql bool", (*Session).listPreparedStatements)
+	registerView("pg_catalog.pg_prepared_statements", "name text, statement text, prepare_time timestamptz, "+
+		"parameter_types regtype[], from_sql bool, generic_plans int8, custom_plans int8", (*Session).listPreparedStatements)
 	registerView("pg_catalog.pg_cursors", "name text, statement text, is_holdable bool, is_binary bool, is_scrollable bool", (*Session).listCursors)
 	registerView("pg_catalog.pg_stat_activity", "datid oid, datname name, pid int4, usesysid oid, usename name, application_name text, backend_type text, "+
 		"client_addr text, client_port int4, backend_start timestamptz, xact_start timestamptz, query_start timestamptz, state_change timestamptz, "+
@@ -47,7 +48,9 @@ func (s *Session) listPreparedStatements() (rows [][]types.Value) {
 			parameterTypes = append(parameterTypes, types.NewInt(int64(parameterType.OID)))
 		}
 		if name != "" {
-			rows = append(rows, append(newTextRow(name, p.text), types.NewArray(parameterTypes), types.NewBool(p.statement != nil && p.statement.isInner)))
+			isFromSQL := types.NewBool(p.statement != nil && p.statement.isInner)
+			row := append(newTextRow(name, p.text), types.Null, types.NewArray(parameterTypes), isFromSQL)
+			rows = append(rows, append(row, types.Null, types.Null))
 		}
 	}
 	return rows

@@ -9,7 +9,7 @@ import (
 	"regionsql/internal/sql/types"
 )
 
-// OIDs of built-in objects. All but the last two equal PostgreSQL's.
+// OIDs of built-in objects. All but the last three equal PostgreSQL's.
 const (
 	heapMethodOID           = 2
 	btreeMethodOID          = 403
@@ -21,6 +21,7 @@ const (
 	arrayInputOID           = 750
 	defaultOperatorClassOID = 10000
 	firstProcedureOID       = 7000
+	firstOperatorOID        = 4000
 )
 
 // arrayInputName is the one input function that pg_type names, because drivers recognize array
@@ -74,6 +75,18 @@ func addProcedures(s *rowSet) {
 				"proretset", function.Kind == builtin.SetReturningKind, "proisstrict", !function.CalledOnNull, "provolatile", "isv"[function.Volatility],
 				"prorettype", function.Result.OID, "pronargs", len(function.Arguments),
 				"proargtypes", toVector(mapSlice(function.Arguments, func(t types.Type) types.OID { return t.OID })))
+		}
+	}
+}
+
+func addOperators(s *rowSet) {
+	for i, operator := range builtin.ListOperators() {
+		operands := operator.Arguments
+		added := s.add("oid", firstOperatorOID+i, "oprname", operator.Name, "oprowner", schema.RootRoleOID,
+			"oprnamespace", systemNamespaceOIDs[catalogNamespace], "oprkind", "l",
+			"oprright", operands[len(operands)-1].OID, "oprresult", operator.Result.OID)
+		if len(operands) == 2 {
+			added.set("oprkind", "b", "oprleft", operands[0].OID)
 		}
 	}
 }

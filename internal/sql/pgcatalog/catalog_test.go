@@ -50,8 +50,16 @@ func runQuery(t *testing.T, connection *pgx.Conn, query string) string {
 func TestEveryVirtualRelationIsReadable(t *testing.T) {
 	connection := connectToSample(t)
 	for name := range strings.SplitSeq(runQuery(t, connection, "SELECT oid::regclass FROM pg_class WHERE oid < 16384"), "|") {
-		if content := runQuery(t, connection, "SELECT * FROM "+name); strings.HasPrefix(content, "error ") || strings.Contains(content, "SCRAM-SHA-256$") {
-			t.Errorf("%s failed or exposed a password verifier: %.200s", name, content)
+		hasVerifiers := name == "pg_authid" || name == "pg_shadow"
+		for _, role := range []string{"root", "clerk"} {
+			content := runQuery(t, connection, "SET LOCAL ROLE "+role+"; SELECT * FROM "+name)
+			isCorrect := !strings.HasPrefix(content, "error ") && strings.Contains(content, "SCRAM-SHA-256$") == hasVerifiers
+			if hasVerifiers && role == "clerk" {
+				isCorrect = content == "error 42501"
+			}
+			if !isCorrect {
+				t.Errorf("%s failed or mishandled password verifiers for %s: %.200s", name, role, content)
+			}
 		}
 	}
 }
@@ -74,6 +82,14 @@ func TestCatalogDescribesSchema(t *testing.T) {
 		{"SET LOCAL ROLE clerk; SELECT table_name FROM information_schema.tables", "parents"},
 		{options, "{locality=global,fillfactor=90}"},
 		{"SET LOCAL application_name = pg_dump; " + options, "{fillfactor=90}"},
+		{"SET LOCAL application_name = pg_dump; SELECT attname, unnest(attoptions) FROM pg_attribute",
+			"id|n_distinct=0 /*+ table_parameters(locality=global) */"},
+		{"SET LOCAL application_name = pg_dump; SET LOCAL regionsql.dump_locality = off; " +
+			"SELECT count(attoptions) FROM pg_attribute", "0"},
+		{`CREATE TABLE carts ("*/" text DEFAULT 'a' /*+ gateway_region() */::text);
+			ALTER TABLE carts ALTER "*/" SET (n_distinct=0 /*+ table_parameters(locality=regional_by_row, region_column=%2A%2F) */);
+			SELECT reloptions, adbin FROM pg_class c JOIN pg_attrdef ON adrelid = c.oid WHERE relname = 'carts'`,
+			"{locality=regional_by_row,region_column=*/}|gateway_region()"},
 		{"SELECT 'missing'::regclass", "error 42P01"},
 		{"SELECT 'a..b'::regclass", "error 42602"},
 		{"SELECT 'int; SELECT 1'::regtype", "error 42601"},

@@ -4,6 +4,9 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/schema"
 )
 
@@ -26,11 +29,24 @@ func listSettings(settings map[string]string) []string {
 	return mapSlice(slices.Sorted(maps.Keys(settings)), func(name string) string { return name + "=" + settings[name] })
 }
 
-// addRoles never exposes password verifiers, so there is no pg_authid.
+func (s *rowSet) addRole(role *schema.Role) row {
+	return s.add("oid", role.OID, "rolname", role.Name, "rolsuper", role.Superuser, "rolinherit", role.Inherit,
+		"rolcanlogin", role.CanLogin, "rolcreaterole", role.CanCreateRole, "rolcreatedb", role.CanCreateDatabase)
+}
+
 func addRoles(s *rowSet) {
 	for _, role := range s.Catalog.ListRoles() {
-		s.add("oid", role.OID, "rolname", role.Name, "rolsuper", role.Superuser, "rolinherit", role.Inherit, "rolcanlogin", role.CanLogin,
-			"rolcreaterole", role.CanCreateRole, "rolcreatedb", role.CanCreateDatabase, "rolconfig", listSettings(role.Settings))
+		s.addRole(role).set("rolconfig", listSettings(role.Settings))
+	}
+}
+
+// addRolesWithVerifiers is the only row source that exposes password verifiers.
+func addRolesWithVerifiers(s *rowSet) {
+	if !s.Catalog.IsSuperuser(s.User) {
+		pgerror.Raise(pgerror.New(pgerrcode.InsufficientPrivilege, "permission denied for table pg_authid"))
+	}
+	for _, role := range s.Catalog.ListRoles() {
+		s.addRole(role).set("rolpassword", nullIfEmpty(role.Verifier))
 	}
 }
 

@@ -1,10 +1,13 @@
 package pgcatalog
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
 
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
@@ -127,7 +130,24 @@ func (s *rowSet) setConstraintName(r row, c constraint) row {
 	return s.setName(r, "constraint", c.table, c.Name)
 }
 
+// listNotNullConstraints returns the check constraints that the standard sees in NOT NULL.
+func (s snapshot) listNotNullConstraints() (checks []constraint) {
+	for _, table := range s.listAccessibleTables(schema.TableKind) {
+		for _, column := range listVisibleColumns(table) {
+			if column.NotNull {
+				check := constraint{table: table, expression: column.Name + " IS NOT NULL"}
+				check.Name = fmt.Sprintf("%d_%d_%d_not_null", table.Namespace, table.OID, column.ID)
+				checks = append(checks, check)
+			}
+		}
+	}
+	return checks
+}
+
 func addTableConstraints(s *rowSet) {
+	for _, c := range s.listNotNullConstraints() {
+		s.setConstraintName(s.addTableRow(c.table, "constraint_type", "CHECK"), c)
+	}
 	for _, c := range s.listAccessibleConstraints(primaryKeyConstraint, uniqueConstraint, foreignKeyConstraint, checkConstraint) {
 		if added := s.setConstraintName(s.addTableRow(c.table, "constraint_type", constraintKeywords[c.kind]), c); c.kind == uniqueConstraint {
 			added.set("nulls_distinct", formatYesOrNo(!c.index.NullsNotDistinct))
@@ -168,7 +188,37 @@ func addReferentialConstraints(s *rowSet) {
 	}
 }
 
+func addConstraintTableUsage(s *rowSet) {
+	for _, c := range s.listAccessibleConstraints(primaryKeyConstraint, uniqueConstraint, foreignKeyConstraint) {
+		s.setConstraintName(s.addTableRow(chooseValue(c.foreignKey != nil, c.parent, c.table)), c)
+	}
+}
+
+func addViewTableUsage(s *rowSet) {
+	relations := s.listAccessibleTables(schema.TableKind, schema.ViewKind)
+	for _, view := range s.listAccessibleTables(schema.ViewKind) {
+		for _, used := range relations {
+			if slices.Contains(view.Dependencies, used.OID) {
+				s.setName(s.addTableRow(used), "view", view, view.Name)
+			}
+		}
+	}
+}
+
+func addColumnColumnUsage(s *rowSet) {
+	for _, table := range s.listAccessibleTables(schema.TableKind) {
+		for _, column := range table.Columns {
+			for _, name := range pgerror.Must(parse.ListColumnNames(column.Generated)) {
+				s.addTableRow(table, "column_name", name, "dependent_column", column.Name)
+			}
+		}
+	}
+}
+
 func addCheckConstraints(s *rowSet) {
+	for _, c := range s.listNotNullConstraints() {
+		s.setConstraintName(s.add("check_clause", c.expression), c)
+	}
 	for _, c := range s.listAccessibleConstraints(checkConstraint) {
 		s.setConstraintName(s.add("check_clause", "("+s.formatExpression(c.expression, false)+")"), c)
 	}

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
@@ -53,11 +54,14 @@ var rowSources = map[string]func(*rowSet){
 	"pg_database": addDatabases, "pg_roles": addRoles, "pg_auth_members": addMemberships, "pg_db_role_setting": addRoleSettings,
 	"pg_default_acl": addDefaultPrivileges, "pg_type": addTypes, "pg_enum": addEnumLabels, "pg_proc": addProcedures, "pg_am": addAccessMethods,
 	"pg_collation": addCollations, "pg_tablespace": addTablespaces, "pg_language": addLanguages, "pg_opclass": addOperatorClasses,
+	"pg_authid": addRolesWithVerifiers, "pg_operator": addOperators,
 
 	"schemata": addStandardSchemata, "tables": addStandardTables, "columns": addStandardColumns, "views": addStandardViews,
 	"sequences": addStandardSequences, "table_constraints": addTableConstraints, "key_column_usage": addKeyColumnUsage,
 	"constraint_column_usage": addConstraintColumnUsage, "referential_constraints": addReferentialConstraints,
 	"check_constraints": addCheckConstraints, "table_privileges": addTablePrivileges, "role_table_grants": addTablePrivileges,
+	"column_column_usage": addColumnColumnUsage, "constraint_table_usage": addConstraintTableUsage,
+	"view_table_usage": addViewTableUsage,
 }
 
 func init() {
@@ -69,15 +73,18 @@ func init() {
 		r := addRelation(header, columns)
 		r.ListRows = func(c *exec.Context) ([][]types.Value, error) {
 			rows := rowSet{snapshot: getSnapshot(&c.Context), relation: r}
-			if addRows := rowSources[r.name]; addRows != nil {
-				addRows(&rows)
+			addRows := rowSources[r.name]
+			if addRows == nil {
+				return nil, nil
 			}
-			return rows.rows, nil
+			err := pgerror.Catch(func() { addRows(&rows) })
+			return rows.rows, err
 		}
 	}
 	for _, view := range systemViews {
 		addRelation(view.name, "").Query = view.query
 	}
+	addStatisticsViews()
 }
 
 // Register adds the virtual table qualifiedName with columns such as "name text, pid int4". Call it

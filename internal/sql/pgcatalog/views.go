@@ -16,6 +16,8 @@ var systemViews = []struct{ name, query string }{
 		seqtypid::regtype AS data_type, seqstart AS start_value, seqmin AS min_value, seqmax AS max_value,
 		seqincrement AS increment_by, seqcycle AS cycle, seqcache AS cache_size, last_value` + classesWithNamespaces + `
 		JOIN pg_catalog.pg_sequence ON seqrelid = c.oid LEFT JOIN regionsql.sequence_values ON sequence_id = c.oid`},
+	{"pg_catalog.pg_shadow", `SELECT usename, usesysid, usecreatedb, usesuper, userepl, usebypassrls,
+		rolpassword AS passwd, valuntil, useconfig FROM pg_catalog.pg_user JOIN pg_catalog.pg_authid ON oid = usesysid`},
 	{"pg_catalog.pg_user", `SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,
 		rolreplication AS userepl, rolbypassrls AS usebypassrls, rolpassword AS passwd, rolvaliduntil AS valuntil,
 		rolconfig AS useconfig FROM pg_catalog.pg_roles WHERE rolcanlogin`},

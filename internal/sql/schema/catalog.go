@@ -40,12 +40,15 @@ func newCatalog() *Catalog {
 		names: map[qualifiedName]Descriptor{}, indexTables: map[OID]*Table{}, enumsByType: map[OID]*Enum{}}
 }
 
-// NewInitialCatalog returns version 0: the superuser root, without a password, and an empty defaultdb.
+// NewInitialCatalog returns version 0: the superuser root, without a password, and two empty databases.
 func NewInitialCatalog() *Catalog {
 	c := newCatalog()
 	c.add(&Role{Object: Object{OID: RootRoleOID, Name: RootRoleName},
 		Superuser: true, CanLogin: true, CanCreateDatabase: true, CanCreateRole: true, Inherit: true})
 	database, public := NewDatabase(DefaultDatabaseName, DefaultDatabaseOID, PublicNamespaceOID, RootRoleOID)
+	c.add(database)
+	c.add(public)
+	database, public = NewDatabase("postgres", maintenanceDatabaseOID, maintenanceNamespaceOID, RootRoleOID)
 	c.add(database)
 	c.add(public)
 	return c

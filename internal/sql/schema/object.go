@@ -15,6 +15,8 @@ const (
 	DefaultDatabaseOID OID = 5
 	// PublicNamespaceOID is the namespace "public" of the default database.
 	PublicNamespaceOID OID = 2200
+	// The database "postgres" exists because tools such as createdb connect to it by default.
+	maintenanceDatabaseOID, maintenanceNamespaceOID OID = 6, 2201
 	// FirstUserOID is the first OID that a schema change allocates.
 	FirstUserOID OID = 16384
 
