@@ -10,6 +10,7 @@ var mutations = slices.Concat(
 	replicaMutations,
 	replicationMutations,
 	lockMutations,
+	ddlMutations,
 	sessionMutations,
 	sqlHistoryMutations,
 )

@@ -51,7 +51,7 @@ func readRows(t *testing.T, txn kv.Txn, index *table.Index) map[string][]types.V
 }
 
 // checkIndexes compares the stored entries of t with those that its rows imply. A partial index must
-// be on the rows with an even code.
+// be on the rows with an even code, and an index expression must be -code.
 func checkIndexes(t *testing.T, store kv.Store) {
 	t.Helper()
 	readTable(t, store, func(txn kv.Txn, descriptor *schema.Table) {
@@ -60,7 +60,11 @@ func checkIndexes(t *testing.T, store kv.Store) {
 		for _, index := range layout.Indexes {
 			expected, actual := map[string][]types.Value{}, readRows(t, txn, index)
 			for _, row := range rows {
-				if index.Predicate == "" || row[descriptor.FindColumn("code")].Int()%2 == 0 {
+				code := row[descriptor.FindColumn("code")].Int()
+				for ordinal := len(descriptor.Columns); ordinal < layout.Width; ordinal++ {
+					row[ordinal] = types.NewInt(-code)
+				}
+				if index.Predicate == "" || code%2 == 0 {
 					expected[string(index.AppendKey(nil, pgerror.Must(layout.GetHome(row)), row))] = row
 				}
 			}
