@@ -13,4 +13,5 @@ var mutations = slices.Concat(
 	ddlMutations,
 	sessionMutations,
 	sqlHistoryMutations,
+	functionMutations,
 )

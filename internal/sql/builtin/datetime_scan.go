@@ -401,6 +401,10 @@ func (s *templateScanner) applyDayOfYear(date partialDate, dayOfYear int) partia
 		return newPartialDate(getISOWeekDate(date.year, 1, dayOfYear-1))
 	}
 	derived := newPartialDate(time.Date(date.year, time.January, dayOfYear, 0, 0, 0, 0, time.UTC))
+	if derived.year > date.year { // The surplus days form a month 13, which an explicit month overrides.
+		yearLength := time.Date(date.year, time.December, 31, 0, 0, 0, 0, time.UTC).YearDay()
+		derived = partialDate{year: date.year, month: 13, day: dayOfYear - yearLength}
+	}
 	s.requireRange(derived.year, date.year, date.year)
 	if date.month <= 1 {
 		date.month = derived.month

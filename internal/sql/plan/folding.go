@@ -15,10 +15,15 @@ func isNullConstant(expression exec.Expr) bool {
 	return ok && constant.Value.IsNull()
 }
 
+// isUnfoldedConstant reports an operation on constants that simplify left in place, as it does if that fails.
+func isUnfoldedConstant(expression exec.Expr) bool {
+	return isFoldable(expression) && matchAll(exec.GetArguments(expression), isConstant)
+}
+
 // foldNulls replaces each strict operation on a constant NULL by NULL, so that its other operands cannot fail.
 // It must follow the checks of grouping, which apply to those operands too.
 func foldNulls(expression exec.Expr) exec.Expr {
-	if !exec.Contains(expression, isNullConstant) {
+	if !exec.Contains(expression, isNullConstant) || exec.Contains(expression, isUnfoldedConstant) {
 		return expression
 	}
 	isNull := map[exec.Expr]bool{}

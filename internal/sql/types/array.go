@@ -253,6 +253,9 @@ func (p *arrayParser) parseList(depth int) error {
 			return err
 		}
 	}
+	if length == 0 && depth > 0 {
+		return p.newError("A sub-array must not be empty.")
+	}
 	if expected := p.dimensions[depth].Length; expected != 0 && expected != length {
 		return p.newError(mismatchedSubArrays)
 	}

@@ -17,6 +17,9 @@ const (
 	hasZone
 	// hasZoneName marks a zone that is neither an offset nor an abbreviation.
 	hasZoneName
+	// hasNonstandardAbbreviation marks daylight saving time or a varying offset. PostgreSQL rejects those
+	// before a date such as 2024-05-06.
+	hasNonstandardAbbreviation
 	hasMeridiem
 	hasEra
 	hasWeekday
@@ -93,6 +96,10 @@ func (p *dateTimeParser) parseToken(tokens []timeToken, index int) error {
 		return p.parseWord(token.text, tokens[index+1:])
 	case signedToken:
 		return p.parseOffset(token.text)
+	case clockToken:
+		if p.isTimeOnly && label == julianLabelKeyword { // The label waits for the next number.
+			return p.parseClock(token.text)
+		}
 	}
 	p.label = noKeyword
 	switch {
@@ -153,7 +160,8 @@ func (p *dateTimeParser) parseJulianDay(token timeToken) error {
 	if !fits {
 		return errFieldOverflow
 	}
-	p.fields |= hasJulianDay
+	p.fields = p.fields&^hasConstant | hasJulianDay // It overrides an earlier epoch or infinity.
+	p.infinitySign = 0
 	if err := p.setDate(ConvertJulianDay(int(day))); err != nil || rest == "" {
 		return err
 	}

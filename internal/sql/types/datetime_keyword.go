@@ -1,6 +1,7 @@
 package types
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -130,6 +131,11 @@ func (p *dateTimeParser) setCurrentTime() error {
 	return p.addFields(hasClock | hasZone)
 }
 
+var daylightAbbreviations = strings.Fields(`
+	acdt acsst adt aedt aesst akdt almst awsst azost bdst brst bst cadt cdt cest cetdst chadt clst edt eest eetdst
+	egst fjst fnst idt kdt kgst mdt mest mesz metdst msd must ndt nzdt pdt pkst pmdt pyst sadt ulast uyst uzst
+	wadt wdt wetdst wgst yekst`)
+
 func (p *dateTimeParser) parseZoneWord(word string) error {
 	p.location = findAbbreviation(word)
 	if p.location == nil {
@@ -137,6 +143,9 @@ func (p *dateTimeParser) parseZoneWord(word string) error {
 			return errMalformedLiteral
 		}
 		return nil
+	}
+	if !hasFixedOffset(p.location) || varyingAbbreviations[word] != "" || slices.Contains(daylightAbbreviations, word) {
+		p.fields |= hasNonstandardAbbreviation
 	}
 	return p.addFields(hasZone)
 }

@@ -181,7 +181,9 @@ func groupNestedFunctions() map[types.OID][]*builtin.Function {
 	groups := map[types.OID][]*builtin.Function{}
 	resultTypes := lookupTypes("text text[] bytea jsonb")
 	for _, f := range builtin.ListFunctions() {
-		isComparable := f.Kind == builtin.ScalarKind && !isEnvironmentFunction(f)
+		// PostgreSQL computes stable functions after the others, which decides the first of two errors.
+		isImmutable := f.Volatility == builtin.Immutable && !strings.HasPrefix(f.Name, "convert_")
+		isComparable := f.Kind == builtin.ScalarKind && isImmutable && !isEnvironmentFunction(f)
 		if isComparable && slices.Contains(resultTypes, f.Result) && !slices.Contains(f.Arguments, types.JSON) {
 			groups[f.Result.OID] = append(groups[f.Result.OID], f)
 		}

@@ -23,6 +23,7 @@ var exclusions = []struct{ reason, name, query, expected, actual string }{
 	},
 	{reason: doublyInvalid, name: `^json_to_record`, expected: `^error 22`, actual: `^error 22P0. .*(Unicode|type json)`},
 	{reason: doublyInvalid, name: `^jsonb_(object_agg|build_object)$`, expected: `^error 22P0`, actual: `^error 22023`},
+	{reason: doublyInvalid, query: `DateStyle=DMY`, expected: `^error 2200[78]`, actual: `^error 2200[78]`},
 	{
 		reason: "PostgreSQL counts a negative index in a json path from the end of another array at the same depth",
 		name:   `^json( #>|_extract_path)`, query: `(?s)\[.*\[.*::json.*, ?'?-\d`, expected: `^(json|text) `,
