@@ -30,11 +30,20 @@ pg_dump prints `pg_class.reloptions` verbatim, and PostgreSQL rejects `WITH (loc
 | --- | --- |
 | Always show the parameters | No dump restores into PostgreSQL, which is the rollback plan. |
 | Never show them | `\d+` hides the locality, and no dump can keep it. |
-| Hide them from pg_dump unless a setting asks (chosen) | The result depends on `application_name`, and a default dump loses the locality. |
+| Hide them from pg_dump unless a setting asks (0.2.0) | A default dump, restored into regionsql, silently moved every row to the primary region. |
+| Put them in `COMMENT ON TABLE` | Lost with `--no-comments`, visible in PostgreSQL, and `COMMENT` would rewrite a table. Not built. |
+| Put them in SQL comments within text that pg_dump copies verbatim (chosen) | The result depends on `application_name`. PostgreSQL keeps a column option, `n_distinct=0`, which is its default. |
 
 The first version hid only the parameters. A trial with a `regional_by_row` table showed two more obstacles:
 `DEFAULT gateway_region()` does not exist in PostgreSQL, and an unqualified `colocate_with` does not resolve under the empty
 search path of a restore.
+
+pg_dump quotes `reloptions`, so no comment can pass there. It does not quote `attoptions` or expressions.
+
+## Statistics views and verifiers
+
+The counters of `pg_stat_user_indexes` and its relatives are NULL, because tools advise dropping an index with `idx_scan = 0`.
+No catalog used to show password verifiers. PgBouncer's `auth_query` needs them, so `pg_authid` shows them to superusers, who can already read them in a backup.
 
 ## Tests compare with PostgreSQL
 

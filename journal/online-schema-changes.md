@@ -63,3 +63,36 @@ unique index, 2.3 s for a check, 1.9 s for a foreign key and 42 s for a rewrite 
 
 - `INSERT` evaluated the default of a hidden column, and so called a sequence that did not exist yet.
 - Removing the mirrored delta loses 13 of 1,974 deposits in `TestSchemaChangesUnderWriteLoad`, so the test covers it.
+
+## Lost increments during a key conversion
+
+The mirrored delta went to the copy under the unconverted key, where no row was: 248 of 372 increments survived
+`ALTER sku TYPE text`. Converting the delta's key was rejected. A conversion can map two rows to one key, and the delta would then change
+the other row's copy. Increments now take exclusive locks while a key column is converted, so a hot row is slow during that change.
+
+## Random writes during random changes
+
+`TestRandomWritesSurviveRandomSchemaChanges` runs 30 changes a seed under nine writers, and compares every row count, the table and
+each index with a model. Its first version missed the lost increments in its two seeds, probably because the writers mostly waited in
+cross-region operations. With some writers that only increment it found them in 4 of 10 seeds, and with each key conversion undone by another, in 9 of 10.
+
+It found no further wrong answer, but changes that failed after a batch had been the deadlock victim 100 times.
+
+| Version (each includes those above it) | Failed seeds |
+| --- | --- |
+| Before | 2 of 8 |
+| Split a batch down to single rows | 5 of 24 |
+| A new span lock queues behind an older waiting writer | 5 of 30 |
+| After two conflicts a batch locks its rows exclusively | 0 of 30 |
+| The same with the final test | 0 of 30 |
+| The final test without the span rule | 2 of 30 |
+
+Wrong guess: that lock order within a batch was the cause. `pg_locks` showed two livelocks. In one, three cascading scans were victims in
+turn, and each locked its span again before the next let go, so the oldest writer never ran. In the other, a batch's shared lock
+did not wait for a writer that had not prepared; the two deadlocked on the new entries, and the retry took the lock again while the writer
+waited for a scan. The splitting was not measured by itself after the other two changes.
+
+## Many constraints
+
+Each unnamed check tried every earlier number, and each try searched all checks: 10,000 checks took over 25 s and ignored
+`statement_timeout`. Remembering the next number gives 3.1 to 3.4 s of CPU in three runs, and 0.2 to 0.35 s for 1,000.

@@ -25,9 +25,10 @@ func TestKeyConversionKeepsConcurrentIncrements(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1})
 				connection := cluster.Connect(1)
-				servertest.Execute(t, connection, `CREATE TABLE t (region text, sku int, sold int, PRIMARY KEY (region, sku))
-					WITH (locality = 'regional_by_row', region_column = 'region')`)
-				servertest.Execute(t, connection, "INSERT INTO t SELECT 'us-east', generate_series(1, $1::int), 0", rowCount)
+				servertest.Execute(t, connection, `CREATE TABLE t (region text, sku int, sold int,
+					PRIMARY KEY (region, sku)) WITH (locality = 'regional_by_row', region_column = 'region')`)
+				servertest.Execute(t, connection,
+					"INSERT INTO t SELECT 'us-east', generate_series(1, $1::int), 0", rowCount)
 
 				var acknowledgedCount atomic.Int64
 				var isStopped atomic.Bool

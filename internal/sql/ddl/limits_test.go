@@ -17,7 +17,8 @@ func TestManyChecksTakeLinearTimeAndCanBeCanceled(t *testing.T) {
 	connection := pgwiretest.Start(t, pgwiretest.Options{}).Connect(t)
 	createTable := func(name string, checkCount int) (cpuTime time.Duration, err error) {
 		startTime := testutil.GetCPUTime(t)
-		_, err = connection.Exec(t.Context(), "CREATE TABLE "+name+" (n int"+strings.Repeat(", CHECK (n > 0)", checkCount)+")")
+		checks := strings.Repeat(", CHECK (n > 0)", checkCount)
+		_, err = connection.Exec(t.Context(), "CREATE TABLE "+name+" (n int"+checks+")")
 		return testutil.GetCPUTime(t) - startTime, err
 	}
 	shortTime, err := createTable("few", 1000)

@@ -55,7 +55,8 @@ var schemaChanges = [][]string{
 		"ALTER TABLE t SET (locality = 'regional_by_row', region_column = 'region', read_replicas = 0)",
 		"ALTER TABLE t SET (locality = 'regional', home_region = 'eu-west')",
 		"ALTER TABLE t SET (locality = 'global')",
-		"ALTER TABLE groups SET (locality = 'regional_by_row', region_column = 'region'); ALTER TABLE groups RESET (locality)"},
+		"ALTER TABLE groups SET (locality = 'regional_by_row', region_column = 'region'); " +
+			"ALTER TABLE groups RESET (locality)"},
 	{"CREATE INDEX partial ON t (parent) WHERE code % 2 = 0; DROP INDEX partial",
 		"CREATE UNIQUE INDEX covering ON t (code) INCLUDE (balance); DROP INDEX covering",
 		"CREATE UNIQUE INDEX negated ON t ((-code)); DROP INDEX negated",
@@ -67,7 +68,8 @@ var schemaChanges = [][]string{
 		"ALTER TABLE t ADD constant int DEFAULT 5; ALTER TABLE t DROP constant"},
 	{"ALTER TABLE t ADD CONSTRAINT covered CHECK (balance >= shift); ALTER TABLE t DROP CONSTRAINT covered",
 		"ALTER TABLE t ALTER balance SET NOT NULL; ALTER TABLE t ALTER balance DROP NOT NULL",
-		"ALTER TABLE t ADD CONSTRAINT member FOREIGN KEY (parent) REFERENCES groups; ALTER TABLE t DROP CONSTRAINT member",
+		"ALTER TABLE t ADD CONSTRAINT member FOREIGN KEY (parent) REFERENCES groups; " +
+			"ALTER TABLE t DROP CONSTRAINT member",
 		"ALTER TABLE t ADD CONSTRAINT violated CHECK (code > 1)",
 		"ALTER TABLE t ADD CONSTRAINT violated UNIQUE NULLS NOT DISTINCT (parent)"},
 }
@@ -122,7 +124,8 @@ func (w *modelWriter) updateAccount(id int, change func(*account)) bool {
 
 func (w *modelWriter) generateIncrement(id int) modelStatement {
 	return newModelStatement(w.updateAccount(id, func(a *account) { a.amount += 2 }),
-		"UPDATE t SET balance = balance + 2 WHERE id = '%d' AND region = '%s'", id, cmp.Or(w.accounts[id].region, "us-east"))
+		"UPDATE t SET balance = balance + 2 WHERE id = '%d' AND region = '%s'",
+		id, cmp.Or(w.accounts[id].region, "us-east"))
 }
 
 func (w *modelWriter) generateUpsert(id int) modelStatement {
@@ -191,7 +194,8 @@ func (w *modelWriter) generateOperation() []modelStatement {
 		if isCovered {
 			w.updateAccount(id, func(a *account) { a.amount -= 3 })
 		}
-		statement = newModelStatement(isCovered, "UPDATE t SET balance = balance - 3 WHERE id = '%d' AND balance >= shift + 3", id)
+		statement = newModelStatement(isCovered,
+			"UPDATE t SET balance = balance - 3 WHERE id = '%d' AND balance >= shift + 3", id)
 	case 8, 9, 10, 11:
 		statement = w.generateIncrement(id)
 	default:
@@ -266,12 +270,14 @@ func compareWithModel(t *testing.T, connection *pgx.Conn, writers []*modelWriter
 	var actual account
 	var hasValidAddedColumns bool
 	rows, _ := connection.Query(t.Context(), `SELECT id::int, region::text, code, (balance - shift)::int,
-		COALESCE(parent, 0)::int, jsonb_strip_nulls(added) = added AND COALESCE((added -> 'doubled')::int = code * 2, true)
+		COALESCE(parent, 0)::int,
+		jsonb_strip_nulls(added) = added AND COALESCE((added -> 'doubled')::int = code * 2, true)
 		FROM t, LATERAL (SELECT to_jsonb(t) - 'parent') a (added)`)
 	fields := []any{&id, &actual.region, &actual.code, &actual.amount, &actual.parent, &hasValidAddedColumns}
 	_, err := pgx.ForEachRow(rows, fields, func() error {
 		if actual != expected[id] || !hasValidAddedColumns {
-			t.Errorf("account %d is %+v, expected %+v; valid added columns: %v", id, actual, expected[id], hasValidAddedColumns)
+			t.Errorf("account %d is %+v, expected %+v; valid added columns: %v",
+				id, actual, expected[id], hasValidAddedColumns)
 		}
 		delete(expected, id)
 		return nil
@@ -296,7 +302,8 @@ func runUnderLoad(t *testing.T, connection *pgx.Conn, change string, writers []*
 	_, err := connection.Exec(t.Context(), change)
 	isStopped.Store(true)
 	running.Wait()
-	if mustFail := strings.Contains(change, violatedName); mustFail && !isExpectedViolation(err) || !mustFail && err != nil {
+	mustFail := strings.Contains(change, violatedName)
+	if mustFail && !isExpectedViolation(err) || !mustFail && err != nil {
 		t.Errorf("the change returned %v", err)
 	}
 }

@@ -141,7 +141,8 @@ const (
 	// A wrong value in a unique index makes the two copies of a row collide.
 	storeExpressions = `CREATE TABLE t AS TABLE results;
 		ALTER TABLE t ADD converted bool, ADD generated $TYPE GENERATED ALWAYS AS ($EXPRESSION) STORED,
-			ADD defaulted $DEFAULT_TYPE DEFAULT ($CONSTANT), ADD CHECK (COALESCE($EXPRESSION) IS NOT DISTINCT FROM expected);
+			ADD defaulted $DEFAULT_TYPE DEFAULT ($CONSTANT),
+			ADD CHECK (COALESCE($EXPRESSION) IS NOT DISTINCT FROM expected);
 		ALTER TABLE t ALTER converted TYPE $TYPE USING $EXPRESSION;
 		CREATE INDEX ON t (($EXPRESSION));
 		CREATE UNIQUE INDEX ON t (id) WHERE COALESCE($EXPRESSION) IS DISTINCT FROM expected;
@@ -163,7 +164,8 @@ const (
 		WHERE attrelid = 't'::regclass AND NOT attisdropped`
 	insertRows     = "INSERT INTO t SELECT *, expected FROM results"
 	listMismatches = `SELECT COALESCE(min(to_json(v)::text), '') FROM v
-		WHERE (selected, generated, converted, defaulted) IS DISTINCT FROM (expected, expected, expected, expected_default)`
+		WHERE (selected, generated, converted, defaulted)
+			IS DISTINCT FROM (expected, expected, expected, expected_default)`
 )
 
 func TestRandomExpressionsKeepTheirValueWhenStored(t *testing.T) {

@@ -53,7 +53,8 @@ func TestEveryVirtualRelationIsReadable(t *testing.T) {
 		hasVerifiers := name == "pg_authid" || name == "pg_shadow"
 		for _, role := range []string{"root", "clerk"} {
 			content := runQuery(t, connection, "SET LOCAL ROLE "+role+"; SELECT * FROM "+name)
-			isCorrect := !strings.HasPrefix(content, "error ") && strings.Contains(content, "SCRAM-SHA-256$") == hasVerifiers
+			isCorrect := !strings.HasPrefix(content, "error ") &&
+				strings.Contains(content, "SCRAM-SHA-256$") == hasVerifiers
 			if hasVerifiers && role == "clerk" {
 				isCorrect = content == "error 42501"
 			}
@@ -87,7 +88,8 @@ func TestCatalogDescribesSchema(t *testing.T) {
 		{"SET LOCAL application_name = pg_dump; SET LOCAL regionsql.dump_locality = off; " +
 			"SELECT count(attoptions) FROM pg_attribute", "0"},
 		{`CREATE TABLE carts ("*/" text DEFAULT 'a' /*+ gateway_region() */::text);
-			ALTER TABLE carts ALTER "*/" SET (n_distinct=0 /*+ table_parameters(locality=regional_by_row, region_column=%2A%2F) */);
+			ALTER TABLE carts ALTER "*/"
+				SET (n_distinct=0 /*+ table_parameters(locality=regional_by_row, region_column=%2A%2F) */);
 			SELECT reloptions, adbin FROM pg_class c JOIN pg_attrdef ON adrelid = c.oid WHERE relname = 'carts'`,
 			"{locality=regional_by_row,region_column=*/}|gateway_region()"},
 		{"SELECT 'missing'::regclass", "error 42P01"},

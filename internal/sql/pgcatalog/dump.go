@@ -98,7 +98,8 @@ func (s snapshot) findColocationTarget(table *schema.Table) *schema.Table {
 		if other.Name != parts[2] || other == table || other.Kind != schema.TableKind {
 			return false
 		}
-		hasSameGroups := other.Locality.Kind == table.Locality.Kind && other.Locality.Partition == table.Locality.Partition
+		hasSameGroups := other.Locality.Kind == table.Locality.Kind &&
+			other.Locality.Partition == table.Locality.Partition
 		return hasSameGroups && other.PrimaryIndex().Keyspace == table.PrimaryIndex().Keyspace
 	})
 	return append(targets, nil)[0]

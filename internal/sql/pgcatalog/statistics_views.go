@@ -34,7 +34,8 @@ func addStatisticsViews() {
 	for _, view := range statisticsViews {
 		query := "SELECT " + view.names
 		for counter := range strings.FieldsSeq(view.counters) {
-			query += ", NULL::" + chooseValue(strings.HasPrefix(counter, "last_"), "timestamptz", "int8") + " AS " + counter
+			typeName := chooseValue(strings.HasPrefix(counter, "last_"), "timestamptz", "int8")
+			query += ", NULL::" + typeName + " AS " + counter
 		}
 		for _, scope := range statisticsScopes {
 			name := catalogNamespace + "." + strings.Replace(view.name, "*", scope.name, 1)
