@@ -4,6 +4,7 @@ import "slices"
 
 // mutations lists every mutation, grouped by the layer whose code it changes.
 var mutations = slices.Concat(
+	queryMutations,
 	txnMutations,
 	readSetMutations,
 	clockMutations,

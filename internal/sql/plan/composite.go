@@ -63,9 +63,7 @@ func listValues(columns []column) []exec.Expr {
 func (c *compiler) newRecord(columns []column) exec.Expr {
 	columns = c.resolveUnknowns(slices.Clone(columns))
 	fields := mapSlice(columns, func(c column) types.Field { return types.Field{Name: c.name, Type: c.value.Type()} })
-	// The name tells apart two records that differ only in their field names.
-	name := fmt.Sprintf("ROW%q", mapSlice(fields, func(field types.Field) string { return field.Name }))
-	return c.newCall(newPrimitive(name, types.NewRecordType(fields), func(values []types.Value) types.Value {
+	return c.newCall(newPrimitive("ROW", types.NewRecordType(fields), func(values []types.Value) types.Value {
 		return types.NewRecord(fields, slices.Clone(values))
 	}), listValues(columns)...)
 }

@@ -22,7 +22,16 @@ func (s *Scope) separateDuplicateKeys(statement *pg_query.SelectStmt) {
 	keyIndexes = append(keyIndexes, s.inClause("DISTINCT ON", 0).listOutputIndexes(statement.DistinctClause)...)
 	areAllKeys := statement.DistinctClause != nil && statement.DistinctClause[0].Node == nil
 	s.separateOutputs(func(index int) bool {
-		return (areAllKeys || slices.Contains(keyIndexes, index)) && exec.IsVolatile(q.columns[index].value)
+		return (areAllKeys || slices.Contains(keyIndexes, index)) && hasVolatileCall(q.columns[index].value)
+	})
+}
+
+// hasVolatileCall reports whether two copies of expression may differ. Unlike exec.IsVolatile, it includes a
+// subquery that each copy evaluates only once.
+func hasVolatileCall(expression exec.Expr) bool {
+	return exec.IsVolatile(expression) || exec.Contains(expression, func(e exec.Expr) bool {
+		subquery, ok := e.(*exec.Subquery)
+		return ok && subquery.IsVolatile
 	})
 }
 

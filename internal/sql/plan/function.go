@@ -163,7 +163,7 @@ func (c *compiler) addCall(calls *[]*exec.AggregateCall, call *exec.AggregateCal
 		return other.Function.Name == call.Function.Name && other.IsDistinct == call.IsDistinct && slices.Equal(other.SortOrders, call.SortOrders) &&
 			slices.EqualFunc(other.ListExpressions(), call.ListExpressions(), exec.AreEqual)
 	})
-	if index < 0 || slices.ContainsFunc(call.ListExpressions(), exec.IsVolatile) {
+	if index < 0 || slices.ContainsFunc(call.ListExpressions(), hasVolatileCall) {
 		call.Slot, index, *calls = c.allocateSlots(1), len(*calls), append(*calls, call)
 	}
 	return newNamedRef(call.Function.Result, (*calls)[index].Slot, call.Function.Name)

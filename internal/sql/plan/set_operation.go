@@ -80,9 +80,20 @@ type setOperationSource struct {
 	slots       exec.SlotSet
 }
 
-// plan applies the filters to both inputs, which is valid for every set operation.
+// canFilterInputs reports whether filter may apply to both inputs in place of the result. Under EXCEPT it must
+// treat equal values such as 1.0 and 1.00 alike, and must not fail on a row that the result lacks.
+func (o *setOperationSource) canFilterInputs(filter exec.Expr) bool {
+	if o.operation != pg_query.SetOperation_SETOP_EXCEPT {
+		return true
+	}
+	return slices.ContainsFunc(listComparisons(filter), func(term comparison) bool {
+		return !term.isLossy && o.slots.Contains(getSlot(term.subject)) && !readsAny(term.operand, o.slots)
+	})
+}
+
 func (o *setOperationSource) plan(c *compiler, requested request) path {
-	inputRequest := request{filters: requested.filters}
+	inputFilters, resultFilters := partitionSlice(requested.filters, o.canFilterInputs)
+	inputRequest := request{filters: inputFilters}
 	if o.operation == pg_query.SetOperation_SETOP_UNION {
 		inputRequest.rowGoal = requested.rowGoal
 	}
@@ -97,5 +108,5 @@ func (o *setOperationSource) plan(c *compiler, requested request) path {
 	if o.operation != pg_query.SetOperation_SETOP_UNION {
 		result.node = &exec.SetOperation{Left: result.node, Right: right.node, Slots: o.slots, IsExcept: o.operation == pg_query.SetOperation_SETOP_EXCEPT}
 	}
-	return result
+	return result.addFilters(resultFilters, requested.rowGoal)
 }

@@ -1,0 +1,13 @@
+package main
+
+// queryMutations remove the rules that keep a result independent of the plan.
+var queryMutations = []mutation{
+	{"../test/differential", "TestBoundaryValuesAgainstPlainTables", "sql/plan/implication.go",
+		"possible&^operatorOrders[goalOperator] == 0", "possible&operatorOrders[goalOperator] != 0"},
+	{"../test/differential", "TestBoundaryValuesAgainstPlainTables", "sql/plan/access.go",
+		"term.filter == filter && !term.isLossy", "term.filter == filter"},
+	{"../test/differential", "TestBoundaryValuesAgainstPlainTables", "sql/exec/access.go",
+		"isAfter = bound.IsInclusive == isEnd", "isAfter = isEnd"},
+	{"../test/differential", "TestBoundaryValuesAgainstPlainTables", "sql/exec/access.go",
+		"order.NullsFirst != isEnd", "false"},
+}
