@@ -5,7 +5,7 @@ var lockMutations = []mutation{
 	{"kv/lock", "TestS11MatchesEnumerationOfOutcomes", "kv/lock/escrow.go", "case best < ", "case min(best, worst) < "},
 	{"kv/txn", "TestS7NewLeaderKeepsTheReadLockOfAnEscrowRow", "kv/lock/table.go", " && own.escrow == nil", ""},
 	{"kv/txn", "TestS16ReplacementKeepsPrecededHoldsValid", "kv/lock/global_txn.go", "worst < form.", "false && worst < form."},
-	{"kv/txn", "TestS16HoldThatTurnsLocalWaitsForThePrecedingLock", "kv/lock/escrow.go", "own.mode.IsGlobalTxn ||", "true ||"},
+	{"kv/lock", "TestS16PrecededHoldCoversNoLocalPrepare", "kv/lock/escrow.go", "own.mode.IsGlobalTxn ||", "true ||"},
 	{"kv/txn", "TestS16NothingFollowsAnUnsettledHold", "kv/lock/global_txn.go", "t.SetGlobalTxn(owner, false)", ""},
 	{"kv/txn", "TestS16NothingFollowsAnUnsettledHold", "kv/lock/escrow.go", " - others.effective", ""},
 }
