@@ -16,6 +16,7 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/placement"
+	"regionsql/internal/topology"
 	"regionsql/internal/transport"
 )
 
@@ -95,6 +96,7 @@ func startInstance(ctx context.Context, config *Config, opened listeners) *insta
 	peerTLS, _ := n.getTLSConfigs()
 	n.transport = transport.New(transport.Config{
 		Clock: n.Clock, Network: n.Network, TLS: peerTLS, Resolve: n.resolveNode, Logger: n.Logger,
+		GetRegion: n.getMemberRegion, MeasureBusyTime: n.Placement.MeasureBusyTime,
 	})
 	n.serveHTTP(opened.http)
 	if err := n.restoreIdentity(); err != nil {
@@ -108,13 +110,25 @@ func startInstance(ctx context.Context, config *Config, opened listeners) *insta
 	return n
 }
 
-func (n *instance) resolveNode(id kv.NodeID) string {
+func (n *instance) findNode(id kv.NodeID) *topology.Node {
 	if self := n.identity.Load(); self != nil {
-		if node := self.registry.Get().Nodes[id]; node != nil {
-			return node.Address
-		}
+		return self.registry.Get().Nodes[id]
+	}
+	return nil
+}
+
+func (n *instance) resolveNode(id kv.NodeID) string {
+	if node := n.findNode(id); node != nil {
+		return node.Address
 	}
 	return ""
+}
+
+func (n *instance) getMemberRegion(id kv.NodeID) kv.RegionID {
+	if node := n.findNode(id); node != nil && node.State != topology.Decommissioned {
+		return node.Region
+	}
+	return 0
 }
 
 // beginTask reports whether the instance is still open, and if so keeps it open until tasks.Done.

@@ -33,6 +33,13 @@ func (r Request) Reply(payload []byte) {
 	}
 }
 
+// reject tells the caller, if any, that no handler has run.
+func (r Request) reject(cause error) {
+	if r.connection != nil {
+		r.connection.sendReply(header{kind: kindRejection, method: r.method, callID: r.callID}, []byte(cause.Error()))
+	}
+}
+
 // SetCorked(true) lets the replies on r's connection wait for SetCorked(false), and share one write.
 func (r Request) SetCorked(corked bool) {
 	if r.connection != nil {
@@ -57,7 +64,18 @@ func (r Request) TryReply(payload []byte) bool {
 func (t *Transport) Send(to kv.NodeID, class Class, method Method, payload []byte) {
 	if t.isSelf(to) {
 		t.sendToSelf(method, payload)
-	} else if p := t.usePeer(to); !p.unreachable.Load() {
+		return
+	}
+	p := t.usePeer(to)
+	if current := p.getRoute(); current != nil {
+		p.sendRelayedMessage(current.relay, class, method, payload)
+	} else {
+		p.sendDirectMessage(class, method, payload)
+	}
+}
+
+func (p *peer) sendDirectMessage(class Class, method Method, payload []byte) {
+	if !p.unreachable.Load() {
 		p.pickConnection(class).sendMessage(method, payload)
 	}
 }
@@ -77,6 +95,13 @@ func (t *Transport) startCall(to kv.NodeID, class Class, method Method, payload 
 		return nil, 0
 	}
 	p := t.usePeer(to)
+	if current := p.getRoute(); current != nil {
+		return p.startRelayedCall(current.relay, class, method, payload, done)
+	}
+	return p.startDirectCall(class, method, payload, done)
+}
+
+func (p *peer) startDirectCall(class Class, method Method, payload []byte, done completion) (*connection, uint64) {
 	if p.unreachable.Load() {
 		done(nil, p.unreachableError)
 		return nil, 0

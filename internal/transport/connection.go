@@ -39,6 +39,9 @@ type connection struct {
 	done        chan struct{} // closed when the reader has delivered its last frame
 	// receivedCallID is the id of the latest request. It belongs to the reader.
 	receivedCallID uint64
+	reads          activityCounter
+	hasWritten     atomic.Bool // since the last checkActivity
+	keepaliveState
 
 	mutex         sync.Mutex
 	stream        *stream // nil until the handshake is complete
@@ -199,6 +202,7 @@ func (c *connection) writePendingLocked() (backlogged bool) {
 	c.mutex.Unlock()
 	c.traffic.sentBytes.Add(uint64(len(buffer)))
 	c.traffic.writeCount.Add(1)
+	setFlag(&c.hasWritten)
 	backlogged = c.stream.write(buffer)
 	c.mutex.Lock()
 	if cap(buffer) <= maxRetainedBufferBytes {

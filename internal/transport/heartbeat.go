@@ -12,7 +12,12 @@ import (
 	"regionsql/internal/kv"
 )
 
-const methodHeartbeat Method = 1
+const (
+	methodHeartbeat Method = iota + 1
+	methodProbe            // a heartbeat that counts as traffic, and so replaces most others
+	methodRelay            // from the source to the relay
+	methodRelayed          // from the relay to the destination
+)
 
 const (
 	tickInterval = 100 * time.Millisecond
@@ -67,6 +72,8 @@ type heartbeatReply struct {
 	Physical hlc.Timestamp
 	Trusted  bool
 	Spread   hlc.Spread
+	Latency  time.Duration
+	IsSlow   bool
 }
 
 func (r *heartbeatReply) Code(c *codec.Codec) {
@@ -74,6 +81,8 @@ func (r *heartbeatReply) Code(c *codec.Codec) {
 	codec.Bool(c, &r.Trusted)
 	codec.Int(c, &r.Spread.Below)
 	codec.Int(c, &r.Spread.Above)
+	codec.Int(c, &r.Latency)
+	codec.Bool(c, &r.IsSlow)
 }
 
 // ValidateClock blocks until the clock may be used: peers have confirmed it, unless there are
@@ -119,13 +128,16 @@ func (t *Transport) runHeartbeats() {
 		previousUsedCount := usedCount
 		usedCount = 0
 		for _, p := range *t.peers.Load() {
-			if p.detectFailure(); p.detector.sinceUse < unusedAfter {
+			p.detectFailure()
+			p.maintainRoute()
+			if p.detector.sinceUse < unusedAfter {
 				usedCount++
 			}
 			if p.offsetSuspect.Swap(false) || !trusted || p.isHeartbeatDue(previousUsedCount) || clock.IsReference(uint32(p.node)) {
 				p.sendHeartbeat()
 			}
 		}
+		t.updateSlowness()
 		if clock.TakeTightBoundsRequest() {
 			tightBoundsUntil = time.Now().Add(tightBoundsDuration)
 		}
@@ -173,8 +185,8 @@ func (p *peer) detectFailure() {
 	if p.answeredCall.Swap(false) {
 		d.sinceTraffic = 0
 	}
-	hasReplied := p.replied.Swap(false)
-	if hasReplied {
+	hasReplied, hasRepliedThroughRelay := p.replied.Swap(false), p.repliedThroughRelay.Swap(false)
+	if hasReplied || hasRepliedThroughRelay {
 		p.sinceReply.Store(int64(2 * tickInterval)) // the past tick and the next
 	} else {
 		p.sinceReply.Add(int64(tickInterval))
@@ -250,7 +262,7 @@ func (p *peer) measureClock() {
 		}
 		received := time.Now()
 		p.markReachable()
-		p.recordRoundTrip(received.Sub(sent))
+		p.recordLatency(received.Sub(sent), &reply)
 		p.transport.config.Clock.RecordMeasurement(uint32(p.node),
 			hlc.Measurement{Sent: sent, Received: received, Physical: reply.Physical, Trusted: reply.Trusted, Spread: reply.Spread})
 	})
@@ -258,5 +270,7 @@ func (p *peer) measureClock() {
 
 func (t *Transport) handleHeartbeat(request Request) {
 	clock := t.config.Clock
-	request.Reply(codec.Append(nil, &heartbeatReply{clock.ReadWallClock(), clock.IsTrusted(), clock.GetSpread()}))
+	request.Reply(codec.Append(nil, &heartbeatReply{
+		clock.ReadWallClock(), clock.IsTrusted(), clock.GetSpread(), t.latency.getLatency(), t.latency.isSlow.Load(),
+	}))
 }

@@ -41,7 +41,7 @@ type peer struct {
 	unreachableError error
 	connections      [classCount][maxBulkStripeCount]atomic.Pointer[connection]
 	nextStripe       atomic.Uint32
-	unreachable      atomic.Bool
+	unreachable      atomic.Bool // on the direct link
 	roundTrip        atomic.Int64
 	// sinceReply bounds the time since the last reply. It advances with the heartbeat ticks.
 	sinceReply atomic.Int64
@@ -52,6 +52,12 @@ type peer struct {
 	answeredCall  atomic.Bool // replied to anything but a heartbeat
 	offsetSuspect atomic.Bool // sent a timestamp more than E ahead
 	detector      failureDetector
+
+	relayState
+	repliedThroughRelay atomic.Bool
+	// What the peer reported of itself in its last heartbeat.
+	reportedLatency atomic.Int64
+	isSlow          atomic.Bool
 
 	mutex          sync.Mutex
 	roundTrips     [roundTripWindow]time.Duration
@@ -221,6 +227,15 @@ func (p *peer) markUnreachable(cause error) {
 
 func (p *peer) getRoundTrip() time.Duration { return time.Duration(p.roundTrip.Load()) }
 
+func (p *peer) getRoutedRoundTrip() time.Duration {
+	if current := p.getRoute(); current != nil {
+		return current.roundTrip
+	}
+	return p.getRoundTrip()
+}
+
+func (p *peer) isReachable() bool { return !p.unreachable.Load() || p.getRoute() != nil }
+
 func (p *peer) isDistant() bool { return p.getRoundTrip() >= distantRoundTrip }
 
 func (p *peer) recordRoundTrip(roundTrip time.Duration) {
@@ -228,7 +243,9 @@ func (p *peer) recordRoundTrip(roundTrip time.Duration) {
 	defer p.mutex.Unlock()
 	p.roundTrips[p.roundTripCount%roundTripWindow] = max(roundTrip, 1) // Zero means unmeasured.
 	p.roundTripCount++
-	if p.shortestRoundTrip = min(cmp.Or(p.shortestRoundTrip, roundTrip), roundTrip); p.shortestRoundTrip < distantRoundTrip {
+	p.shortestRoundTrip = min(cmp.Or(p.shortestRoundTrip, roundTrip), roundTrip)
+	// One peer's slow network is no reason to delay the writes to the others.
+	if p.shortestRoundTrip < distantRoundTrip && !p.isSlow.Load() {
 		p.transport.pacer.recordQueueDelay(roundTrip - p.shortestRoundTrip)
 	}
 	p.roundTrip.Store(int64(slices.Min(p.roundTrips[:min(p.roundTripCount, roundTripWindow)])))

@@ -17,7 +17,12 @@ const readBufferBytes = 32 << 10
 func (c *connection) readFrames() {
 	defer close(c.done)
 	defer context.AfterFunc(c.transport.ctx, c.stream.close)()
-	reader := bufio.NewReaderSize(c.stream, readBufferBytes)
+	if c.remote != 0 {
+		c.transport.openConnections.Store(c, nil)
+		defer c.transport.openConnections.Delete(c)
+	}
+	c.reads.reader = c.stream
+	reader := bufio.NewReaderSize(&c.reads, readBufferBytes)
 	corked := false
 	for {
 		h, payload, err := readFrame(reader)
@@ -88,8 +93,8 @@ func (c *connection) deliverFrame(h header, payload []byte) {
 	if err == nil {
 		err = c.transport.dispatch(h.method, request)
 	}
-	if err != nil && h.kind == kindRequest {
-		c.sendReply(header{kind: kindRejection, method: h.method, callID: h.callID}, []byte(err.Error()))
+	if err != nil {
+		request.reject(err)
 	}
 }
 

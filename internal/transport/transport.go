@@ -7,6 +7,9 @@
 //
 // A call costs no goroutine hand-off beyond waking its caller: the sender writes to the socket
 // itself (connection.go), and handlers and completions run on the reader (reader.go).
+//
+// The transport detects a dead peer (heartbeat.go), a dead connection (keepalive.go) and a slow network
+// (latency.go), and routes around a failed link (relay.go). A change of route can reorder any class.
 package transport
 
 import (
@@ -94,7 +97,11 @@ type Config struct {
 	TLS *tls.Config
 	// Resolve returns the address of a node, or "" if it is unknown. It is called for each dial.
 	Resolve func(kv.NodeID) string
-	Logger  *slog.Logger
+	// GetRegion returns the region of a member, or 0 for any other node. Without it nothing is relayed.
+	GetRegion func(kv.NodeID) kv.RegionID
+	// MeasureBusyTime returns the node's cumulative CPU time per processor. Nil reports an idle node.
+	MeasureBusyTime func() time.Duration
+	Logger          *slog.Logger
 }
 
 type identity struct {
@@ -118,6 +125,8 @@ type Transport struct {
 	lazy             lazyFlusher
 	pacer            writePacer
 	loopback         loopbackQueue
+	latency          latencyMonitor
+	openConnections  sync.Map // the established connections between members, as keys
 
 	incarnation uint64
 	dialCount   atomic.Uint64
@@ -139,6 +148,12 @@ func New(config Config) *Transport {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
+	if config.GetRegion == nil {
+		config.GetRegion = func(kv.NodeID) kv.RegionID { return 0 }
+	}
+	if config.MeasureBusyTime == nil {
+		config.MeasureBusyTime = func() time.Duration { return 0 }
+	}
 	if config.Clock == nil {
 		config.Clock = hlc.NewClock(0)
 	}
@@ -153,7 +168,14 @@ func New(config Config) *Transport {
 	t.identity.Store(&identity{})
 	t.peers.Store(&map[kv.NodeID]*peer{})
 	t.Handle(methodHeartbeat, t.handleHeartbeat)
+	t.Handle(methodProbe, t.handleHeartbeat)
+	t.Handle(methodRelay, t.handleRelay)
+	t.Handle(methodRelayed, t.handleRelayed)
 	t.spawn(t.runHeartbeats)
+	t.spawn(t.runKeepalives)
+	for i := range t.latency.neighbours {
+		t.spawn(func() { t.probeNeighbour(&t.latency.neighbours[i]) })
+	}
 	return t
 }
 
@@ -195,15 +217,15 @@ func (t *Transport) spawn(task func()) bool {
 
 func (t *Transport) isSelf(node kv.NodeID) bool { return node == t.identity.Load().node }
 
-// IsReachable reports whether node answers heartbeats. A node is presumed reachable when it is
-// first mentioned, and is monitored from then on.
+// IsReachable reports whether node answers, directly or through a relay. A node is presumed reachable
+// when it is first mentioned, and is monitored from then on.
 func (t *Transport) IsReachable(node kv.NodeID) bool {
-	return t.isSelf(node) || !t.usePeer(node).unreachable.Load()
+	return t.isSelf(node) || t.usePeer(node).isReachable()
 }
 
 // Connect begins to dial node, unless it is unreachable or a connection of class exists.
 func (t *Transport) Connect(node kv.NodeID, class Class) {
-	if !t.isSelf(node) && t.IsReachable(node) {
+	if !t.isSelf(node) && !t.usePeer(node).unreachable.Load() {
 		t.usePeer(node).getConnection(class, 0)
 	}
 }
@@ -213,7 +235,7 @@ func (t *Transport) RoundTrip(node kv.NodeID) time.Duration {
 	if t.isSelf(node) {
 		return 0
 	}
-	return t.usePeer(node).getRoundTrip()
+	return t.usePeer(node).getRoutedRoundTrip()
 }
 
 // GetTimeSinceReply returns an upper bound on the time since node last replied to this one.
@@ -243,6 +265,10 @@ type PeerStats struct {
 	WriteCount    uint64
 	RoundTrip     time.Duration
 	Reachable     bool
+	// Relay is the node that carries the traffic while the direct link is down, or zero.
+	Relay kv.NodeID
+	// IsSlow is what Transport.IsSlow reports.
+	IsSlow bool
 }
 
 // GetStats returns the statistics of every node contacted so far, ordered by node.
@@ -258,7 +284,11 @@ func (t *Transport) GetStats() []PeerStats {
 		stats := PeerStats{Node: node, Reachable: true, SentBytes: counters.sentBytes.Load(),
 			ReceivedBytes: counters.receivedBytes.Load(), WriteCount: counters.writeCount.Load()}
 		if p := (*t.peers.Load())[node]; p != nil {
-			stats.RoundTrip, stats.Reachable = p.getRoundTrip(), !p.unreachable.Load()
+			stats.RoundTrip, stats.Reachable = p.getRoutedRoundTrip(), p.isReachable()
+			stats.IsSlow = p.isSlow.Load()
+			if current := p.getRoute(); current != nil {
+				stats.Relay = current.relay.node
+			}
 		}
 		all = append(all, stats)
 	}

@@ -1,6 +1,7 @@
 package main
 
 var replicationMutations = []mutation{
+	{"transport", "TestRelayedCallWithALostReplyMayHaveRun", "transport/relay.go", "status = relayUnanswered", "status = relayNotSent"},
 	{"storage/wal", "TestRecoveryStoresAFrameWhoseSyncFailed", "storage/wal/segment.go", "WriteAt(frame,", "WriteAt(frame[:0],"},
 	{"replication", "TestS3LeaseEndsBeforeAnElectionWhenClocksAreSlewed", "hlc/clock.go", "rateToleranceDivisor = 5", "rateToleranceDivisor = 50"},
 	{"hlc", "TestS1BoundsHoldUnderDriftAndAsymmetry", "hlc/clock.go", "rateToleranceDivisor = 5", "rateToleranceDivisor = 50"},

@@ -12,9 +12,12 @@ import (
 
 // pipe is one direction of a connection. The network's mutex guards it.
 type pipe struct {
-	network            *Network
-	path               path
-	queue              link.Queue
+	network *Network
+	path    path
+	queue   link.Queue
+	// port is that of the dialing end, and so identifies the connection.
+	port               int
+	isBlackholed       bool
 	readable, writable condition
 	readErr, writeErr  error
 	endArrival         time.Time // when the reader learns that the writer has closed; zero until then
@@ -52,11 +55,13 @@ func (c *condition) setDeadline(deadline time.Time) error {
 }
 
 func (n *Network) newPipeLocked(path path) *pipe {
-	p := &pipe{network: n, path: path}
+	p := &pipe{network: n, path: path, port: n.nextPort}
 	p.readable.L, p.writable.L = &n.mutex, &n.mutex
 	n.pipes[p] = struct{}{}
 	return p
 }
+
+func (p *pipe) isBlocked() bool { return p.isBlackholed || p.network.conditions[p.path].Blocked }
 
 // breakLocked fails both ends of p with err.
 func (p *pipe) breakLocked(err error) {
@@ -91,7 +96,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 			return 0, p.readErr
 		case p.readable.isExpired():
 			return 0, os.ErrDeadlineExceeded
-		case arrival.IsZero() || p.network.conditions[p.path].Blocked:
+		case arrival.IsZero() || p.isBlocked():
 			p.readable.waitUntil(time.Time{})
 		case arrival.After(time.Now()):
 			p.readable.waitUntil(arrival)
@@ -113,6 +118,7 @@ func (p *pipe) write(data []byte, blocking bool) (written int, err error) {
 	n := p.network
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	n.maybeBlackholeLocked(p)
 	for {
 		switch {
 		case p.writeErr != nil:
@@ -155,7 +161,7 @@ func (c *connection) HasPeerClosed() bool {
 	p := c.input
 	p.network.mutex.Lock()
 	defer p.network.mutex.Unlock()
-	return p.readErr != nil || !p.endArrival.IsZero() && !p.endArrival.After(time.Now()) && !p.network.conditions[p.path].Blocked
+	return p.readErr != nil || !p.endArrival.IsZero() && !p.endArrival.After(time.Now()) && !p.isBlocked()
 }
 
 func (c *connection) LocalAddr() net.Addr  { return c.local }

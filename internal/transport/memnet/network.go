@@ -32,16 +32,19 @@ type Network struct {
 	listeners  map[address]*listener
 	pipes      map[*pipe]struct{}
 	nextPort   int
+	// writesUntilBlackhole holds the arguments of BlackholeConnection.
+	writesUntilBlackhole map[string]int
 }
 
 // New returns an empty network whose loss and jitter are drawn from seed.
 func New(seed uint64) *Network {
 	return &Network{
-		random:     rand.New(rand.NewPCG(seed, 0)),
-		conditions: make(map[path]link.Conditions),
-		listeners:  make(map[address]*listener),
-		pipes:      make(map[*pipe]struct{}),
-		nextPort:   firstEphemeralPort,
+		random:               rand.New(rand.NewPCG(seed, 0)),
+		conditions:           make(map[path]link.Conditions),
+		listeners:            make(map[address]*listener),
+		pipes:                make(map[*pipe]struct{}),
+		nextPort:             firstEphemeralPort,
+		writesUntilBlackhole: make(map[string]int),
 	}
 }
 
@@ -93,6 +96,29 @@ func (n *Network) ResetConnections(host string) {
 		if p.path.from == host || p.path.to == host {
 			p.breakLocked(syscall.ECONNRESET)
 		}
+	}
+}
+
+// BlackholeConnection makes the connection that carries the writeCount-th next write of host drop all
+// its data, in both directions and without an error. Paths without a delay, such as clients', do not count.
+func (n *Network) BlackholeConnection(host string, writeCount int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.writesUntilBlackhole[host] = writeCount
+}
+
+func (n *Network) maybeBlackholeLocked(written *pipe) {
+	host := written.path.from
+	if len(n.writesUntilBlackhole) == 0 || n.writesUntilBlackhole[host] == 0 || n.conditions[written.path].Delay == 0 {
+		return
+	}
+	n.writesUntilBlackhole[host]--
+	if n.writesUntilBlackhole[host] > 0 {
+		return
+	}
+	delete(n.writesUntilBlackhole, host)
+	for p := range n.pipes {
+		p.isBlackholed = p.isBlackholed || p.port == written.port
 	}
 }
 

@@ -21,12 +21,19 @@ func GetAddress(node kv.NodeID) string { return GetHostName(node) + ":1" }
 // node, close its transport and call Start again.
 func Start(t testing.TB, network *memnet.Network, node kv.NodeID, clock *hlc.Clock) *transport.Transport {
 	t.Helper()
+	return StartWithConfig(t, network, node, transport.Config{Clock: clock})
+}
+
+// StartWithConfig is Start with a config, whose Network and Resolve it sets.
+func StartWithConfig(t testing.TB, network *memnet.Network, node kv.NodeID, config transport.Config) *transport.Transport {
+	t.Helper()
 	host := network.Host(GetHostName(node))
 	listener, err := host.Listen(GetAddress(node))
 	if err != nil {
 		t.Fatal(err)
 	}
-	endpoint := transport.New(transport.Config{Clock: clock, Network: host, Resolve: GetAddress})
+	config.Network, config.Resolve = host, GetAddress
+	endpoint := transport.New(config)
 	endpoint.SetIdentity("test", node)
 	endpoint.Serve(listener)
 	t.Cleanup(endpoint.Close)
