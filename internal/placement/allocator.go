@@ -117,12 +117,11 @@ func listRegionReplicas(view *topology.Topology, group *topology.Group, region k
 	})
 }
 
-// getTargetCount returns the intended number of group's replicas in region. The global group has a
-// voter in each region, and further ones in the first regions until it has VoterCount.
+// getTargetCount returns the intended number of group's replicas in region.
 func getTargetCount(view *topology.Topology, group *topology.Group, region kv.RegionID) int {
-	switch regionCount := len(view.Regions); {
+	switch {
 	case group.ID == kv.GlobalGroup:
-		return max(1, (view.VoterCount+regionCount-int(region))/regionCount)
+		return planGlobalVoters(view)[region-1]
 	case group.Partition.Home == region:
 		return view.VoterCount
 	default:
@@ -137,6 +136,12 @@ func (a *allocator) fillRegion(group *topology.Group, region kv.RegionID) (isCha
 		if node := a.chooseNode(group, region); node != 0 {
 			*list, isChanged = append(*list, node), true
 		}
+	}
+	if group.ID == kv.GlobalGroup {
+		// The order is the preference for leadership, which should stay in the primary region.
+		slices.SortStableFunc(group.Voters, func(x, y kv.NodeID) int {
+			return cmp.Compare(a.view.Nodes[x].Region, a.view.Nodes[y].Region)
+		})
 	}
 	return isChanged
 }

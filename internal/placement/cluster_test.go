@@ -18,12 +18,13 @@ import (
 
 var oneRegion = []string{"us-east"}
 
-// waitForThreeVoters waits until every group has three live voters, and no other.
-func waitForThreeVoters(t *testing.T, connection *pgx.Conn) {
+// waitForVoters waits until the global group has globalCount live voters, every other has three, and none has more.
+func waitForVoters(t *testing.T, connection *pgx.Conn, globalCount int) {
 	t.Helper()
 	servertest.WaitUntilTrue(t, connection, time.Minute, `SELECT bool_and(is_complete) FROM (
-		SELECT count(*) = 3 AND bool_and(cardinality(voters) = 3) AS is_complete
-		FROM regionsql.replicas WHERE role IN ('leader', 'follower') GROUP BY group_id) groups`)
+		SELECT count(*) = expected AND bool_and(cardinality(voters) = expected) AS is_complete
+		FROM (SELECT *, CASE group_id WHEN 1 THEN $1::int ELSE 3 END AS expected FROM regionsql.replicas) replicas
+		WHERE role IN ('leader', 'follower') GROUP BY group_id, expected) groups`, globalCount)
 }
 
 // Node 1 is also the region's coordinator and the global leader.
@@ -33,13 +34,14 @@ func TestDeadNodeIsReplaced(t *testing.T) {
 		ledger, connection := cluster.StartLedger(), cluster.Connect(4)
 		added := cluster.AddNode("us-east")
 		cluster.Kill(1)
-		waitForThreeVoters(t, connection)
+		cluster.AddNode("us-east") // Its first four nodes all vote in the global group.
+		waitForVoters(t, connection, 7)
 		cluster.Kill(2)
 		ledger.StopAndCheck(added, 4)
 
 		cluster.Restart(1, 2)
 		servertest.WaitUntilTrue(t, connection, time.Minute, "SELECT count(*) = 2 FROM regionsql.nodes WHERE node_id <= 2 AND is_live")
-		waitForThreeVoters(t, connection)
+		waitForVoters(t, connection, 7)
 	})
 }
 
@@ -61,7 +63,7 @@ func TestDecommissionUnderLoad(t *testing.T) {
 				t.Fatalf("the restart of decommissioned node %d returned %v", id, err)
 			}
 		}
-		waitForThreeVoters(t, connection)
+		waitForVoters(t, connection, 5)
 		if stats := ledger.StopAndCheck(added, 4); stats.FailureCount > 0 {
 			t.Errorf("transactions failed during the decommissions: %+v", stats)
 		}
@@ -73,7 +75,7 @@ func TestSingleNodeGrowsToThreeVoters(t *testing.T) {
 		cluster := startCluster(t, servertest.Options{Regions: oneRegion, NodesPerRegion: 1}, placement.Policy{})
 		ledger := cluster.StartLedger()
 		cluster.AddNode("us-east")
-		waitForThreeVoters(t, cluster.Connect(cluster.AddNode("us-east")))
+		waitForVoters(t, cluster.Connect(cluster.AddNode("us-east")), 3)
 		cluster.Wipe(1)
 		time.Sleep(3 * time.Second)
 		ledger.StopAndCheck(2)

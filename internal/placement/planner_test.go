@@ -54,7 +54,7 @@ func checkReplicaRules(t *testing.T, view *topology.Topology) {
 	for _, group := range view.ListGroups() {
 		for region := range kv.RegionID(len(view.Regions)) {
 			expected := getTargetCount(view, group, region+1)
-			if len(countZones(view, group, region+1)) != expected || len(listRegionReplicas(view, group, region+1)) != expected {
+			if len(countZones(view, group, region+1)) != min(expected, 3) || len(listRegionReplicas(view, group, region+1)) != expected {
 				t.Fatalf("%+v does not have %d replicas in different zones of region %d", group, expected, region+1)
 			}
 		}
@@ -62,7 +62,9 @@ func checkReplicaRules(t *testing.T, view *topology.Topology) {
 }
 
 func TestGlobalGroupHasVoterInEachRegion(t *testing.T) {
-	for regionCount, expected := range map[int][]kv.NodeID{1: {1, 2, 3}, 2: {1, 2, 4}, 3: {1, 4, 7}, 5: {1, 4, 7, 10, 13}} {
+	for regionCount, expected := range map[int][]kv.NodeID{
+		1: {1, 2, 3}, 2: {1, 2, 3, 4, 5}, 3: {1, 2, 3, 4, 5, 7, 8}, 5: {1, 2, 4, 5, 7, 8, 10, 11, 13},
+	} {
 		if voters := buildTopology(regionCount, 3).Groups[kv.GlobalGroup].Voters; !slices.Equal(voters, expected) {
 			t.Errorf("with %d regions the voters are %v, expected %v", regionCount, voters, expected)
 		}
@@ -254,7 +256,9 @@ func TestSaturatedRegionIgnoresBriefImbalance(t *testing.T) {
 func TestPlacementRespectsFreeDiskSpace(t *testing.T) {
 	const groupBytes = 10 << 30
 	view := buildTopology(1, 9, kv.Partition{Home: 1})
-	group := view.Groups[2] // Its voters are nodes 4, 5 and 6; nodes 2 and 8 share the zone of node 5.
+	group := view.Groups[2].Edit()
+	group.Voters = []kv.NodeID{4, 5, 6} // Nodes 2 and 8 share the zone of node 5.
+	view = view.Merge(group)
 	startPlanner := func(freeBytes uint64, nodes ...kv.NodeID) *planner {
 		p := newConvergedPlanner(view, groupBytes)
 		for _, node := range nodes {

@@ -52,19 +52,29 @@ func (p *planner) maybeRetireGroup(group *topology.Group) {
 // repairGroup changes at most one of group's existing replicas in the region.
 func (p *planner) repairGroup(group *topology.Group, dead map[kv.NodeID]bool) {
 	replicas := listRegionReplicas(p.view, group, p.region)
-	if edited := group.Edit(); p.fillRegion(edited, p.region) {
+	edited := group.Edit()
+	isChanged := p.fillRegion(edited, p.region)
+	if isChanged {
 		p.addChange(edited)
 		p.addReason("add replicas to group %d", group.ID)
 		return
 	}
+	hasSurplus := len(replicas) > getTargetCount(p.view, group, p.region)
 	for _, id := range replicas {
 		if isLeaving := p.view.Nodes[id].IsLeaving(); isLeaving || dead[id] {
-			replacement := p.chooseNode(replaceReplica(group, id, 0), p.region)
-			if replacement != 0 || isLeaving && !hasVotersIn(group, p.region) {
+			var replacement kv.NodeID
+			if !hasSurplus {
+				replacement = p.chooseNode(replaceReplica(group, id, 0), p.region)
+			}
+			if replacement != 0 || hasSurplus || isLeaving && !hasVotersIn(group, p.region) {
 				p.moveReplica(group, id, replacement, "the node is dead or leaving")
 			}
 			return
 		}
+	}
+	if hasSurplus {
+		p.moveReplica(group, replicas[len(replicas)-1], 0, "the region needs fewer")
+		return
 	}
 	zoneCounts := countZones(p.view, group, p.region)
 	for _, id := range slices.Backward(replicas) {

@@ -84,7 +84,9 @@ func TestAddedVoterSetTakesRowsFromEveryGroup(t *testing.T) {
 	for _, node := range buildTopology(1, 9).ListNodes() {
 		view = view.Merge(node)
 	}
-	view, _ = spreadUntilDone(view, 1<<20)
+	repairs := newConvergedPlanner(view, 0)
+	repairs.planRepairs(nil) // The global group grows too.
+	view, _ = spreadUntilDone(repairs.view, 1<<20)
 	checkEvenSpread(t, view, partition, 3)
 
 	p := newConvergedPlanner(view, 200<<20)
