@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -42,16 +43,17 @@ type cluster struct {
 }
 
 type testNode struct {
-	id        kv.NodeID
-	disk      *vfs.MemFS
-	skew      time.Duration
-	marker    LogMarker // survives crash, but not reboot
-	diskCheck DiskCheck
-	syncDelay atomic.Int64 // of the write-ahead log
-	syncCount atomic.Int64
-	isFull    atomic.Bool
-	hasFailed atomic.Bool
-	machines  sync.Map // kv.GroupID to *testMachine
+	id             kv.NodeID
+	disk           *vfs.MemFS
+	skew           time.Duration
+	marker         LogMarker // survives crash, but not reboot
+	diskCheck      DiskCheck
+	syncDelay      atomic.Int64 // of the write-ahead log
+	syncCount      atomic.Int64
+	tableSyncDelay atomic.Int64 // of the store
+	isFull         atomic.Bool
+	hasFailed      atomic.Bool
+	machines       sync.Map // kv.GroupID to *testMachine
 
 	// nil while the node is down
 	manager   *Manager
@@ -125,7 +127,8 @@ func (c *cluster) start(ids ...kv.NodeID) {
 func (c *cluster) startNode(n *testNode, view *topology.Topology) {
 	clock := hlc.NewClock(c.maxOffset)
 	clock.SetSkew(n.skew)
-	engine, err := storage.Open(storage.Options{FS: n.disk, Directory: "/store"})
+	storeDisk := errorfs.Wrap(n.disk, errorfs.InjectorFunc(n.delayTableSync))
+	engine, err := storage.Open(storage.Options{FS: storeDisk, Directory: "/store"})
 	c.requireNoError(err)
 	n.engine, n.transport = engine, transporttest.Start(c.t, c.network, n.id, clock)
 	n.manager, err = Open(Config{
@@ -158,6 +161,13 @@ func (n *testNode) injectDiskFault(operation errorfs.Op) error {
 	time.Sleep(time.Duration(n.syncDelay.Load()))
 	if n.isFull.Load() {
 		return errorfs.ErrInjected
+	}
+	return nil
+}
+
+func (n *testNode) delayTableSync(operation errorfs.Op) error {
+	if operation.Kind == errorfs.OpFileSyncData && strings.HasSuffix(operation.Path, ".sst") {
+		time.Sleep(time.Duration(n.tableSyncDelay.Load()))
 	}
 	return nil
 }

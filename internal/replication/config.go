@@ -61,8 +61,6 @@ const (
 	maxTickDelay = 150 * time.Millisecond
 	// A member counts as live for this long after it answers a heartbeat.
 	memberLivenessTimeout = time.Second
-	// A node transfers its leaderships once a write to its log has taken this long.
-	diskStallTimeout = 5 * time.Second
 	// A leader, or a preferred leader, must be up for this long before a removal or a transfer.
 	stabilizationDelay = time.Second
 	transferTimeout    = time.Second

@@ -76,7 +76,7 @@ func (m *member) postponeCampaign(delay time.Duration) {
 		stagger = 4 * tickInterval
 	}
 	for _, voter := range m.group.placement.Voters {
-		if voter == getNode(m.id) && !m.manager.isUnfitToLead() {
+		if voter == getNode(m.id) && m.manager.getEligibility() == eligible {
 			break
 		}
 		if voter != m.group.Leader() {
@@ -175,9 +175,9 @@ func (m *member) receiveHeartbeat(heartbeat *raftMessage) {
 	m.supportLeader()
 	g.pendingClosed.push(heartbeat.closed)
 	m.send(&raftMessage{
-		Message: raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: m.id, To: heartbeat.From, Term: heartbeat.Term},
-		sentAt:  heartbeat.sentAt,
-		canLead: !m.manager.isUnfitToLead() && !m.isCatchingUp() && g.getUnappliedSize() <= maxBatchSize,
+		Message:     raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: m.id, To: heartbeat.From, Term: heartbeat.Term},
+		sentAt:      heartbeat.sentAt,
+		eligibility: m.getEligibility(),
 	})
 }
 

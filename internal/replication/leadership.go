@@ -57,6 +57,7 @@ type leadership struct {
 type follower struct {
 	leaseExpiry time.Duration // of the lease that it supports
 	liveUntil   time.Duration
+	eligibility eligibility
 	// eligibleSince is the start of the period in which it could have led, or zero.
 	eligibleSince time.Duration
 	// needsProbe lets one empty append through, to find or repair a gap in its log.
@@ -127,7 +128,8 @@ func (l *leadership) observeResponse(response *raftMessage) {
 		f.needsProbe = f.needsProbe || response.Reject
 		return
 	}
-	if !response.canLead {
+	f.eligibility = response.eligibility
+	if f.eligibility == ineligible {
 		f.eligibleSince = 0
 	} else if f.eligibleSince == 0 || now >= f.liveUntil {
 		f.eligibleSince = now
@@ -158,8 +160,8 @@ func (l *leadership) getQuorumExpiry() time.Duration {
 	return expiries[(len(expiries)-1)/2]
 }
 
-// isCutOff reports whether both the heartbeats and the transport show that this leader has no quorum.
-func (l *leadership) isCutOff() bool {
+// isPartitioned reports whether both the heartbeats and the transport show that this leader has no quorum.
+func (l *leadership) isPartitioned() bool {
 	manager, voters := l.member.manager, l.member.log.getVoters()
 	if manager.now < max(l.getQuorumExpiry(), l.electedAt+memberLivenessTimeout) {
 		return false
@@ -237,7 +239,7 @@ func (l *leadership) announceCommit() {
 
 func (l *leadership) handleTick(t tick) {
 	switch {
-	case l.group.isGlobal() && l.isCutOff():
+	case l.group.isGlobal() && l.isPartitioned():
 		// Raft's own check takes seconds, which waiting commits could not count against their timeout.
 		l.stepDown("most voters are unreachable")
 		return
@@ -247,7 +249,7 @@ func (l *leadership) handleTick(t tick) {
 			l.phase, l.transferDeadline = phaseFinishing, t.now+transferTimeout
 		}
 	case l.phase == phaseFinishing && t.now >= l.transferDeadline:
-		if l.member.manager.isDiskStalled() && l.chooseSuccessor() != 0 {
+		if l.member.manager.isDiskStalled && l.chooseSuccessor() != 0 {
 			l.stepDown("the disk has stalled") // and with it the state machine, which a transfer waits for
 			return
 		}
@@ -304,24 +306,4 @@ func (l *leadership) isCaughtUp(member uint64) bool {
 	progress, feed := l.getProgress(member), &l.group.feed
 	return l.isLive(member) && progress.State == tracker.StateReplicate &&
 		progress.Match >= max(feed.base, l.membershipIndex) && feed.getSizeAfter(progress.Match) <= maxBatchSize
-}
-
-// chooseSuccessor returns the first eligible voter that the topology prefers to this one, or zero.
-func (l *leadership) chooseSuccessor() uint64 {
-	m := l.member
-	for _, node := range l.group.placement.Voters {
-		if node == getNode(m.id) && !m.manager.isUnfitToLead() {
-			break
-		}
-		voter := findMember(m.log.getVoters(), node)
-		if voter == 0 || voter == m.id {
-			continue
-		}
-		since := l.getFollower(voter).eligibleSince
-		if since != 0 && (m.manager.isUnfitToLead() || m.manager.now >= since+stabilizationDelay) &&
-			m.manager.config.Transport.IsReachable(node) && l.isCaughtUp(voter) {
-			return voter
-		}
-	}
-	return 0
 }

@@ -39,6 +39,9 @@ type Manager struct {
 	groups     map[kv.GroupID]*Group
 	peers      map[kv.NodeID]*peer
 	isDraining bool
+	// These are set by detectDiskStall.
+	isDiskStalled     bool
+	diskDegradedUntil time.Duration
 
 	diskIdentity
 	writer logWriter
@@ -185,6 +188,7 @@ func (m *Manager) runTicker() {
 		}
 		current := tick{previous: previous, now: m.now}
 		previous = m.now
+		m.detectDiskStall(current)
 		for _, g := range m.groups {
 			g.handleTick(current)
 		}

@@ -4,6 +4,7 @@ import (
 	"io"
 	"log"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -292,16 +293,26 @@ func (m *member) deliver(message *raftpb.Message) {
 }
 
 func (m *member) send(message *raftMessage) {
-	to, stream, dataSize := getNode(message.To), controlStream, 0
-	if isLogMessage(message.Type) {
-		if stream = logStream; m.group.isGlobal() && !m.manager.isInLocalRegion(to) {
-			stream = mirroredStream
-		}
-	}
+	dataSize := 0
 	for i := range message.Entries {
 		dataSize += len(message.Entries[i].Data)
 	}
-	m.manager.send(to, stream, m.group.id, message, dataSize)
+	m.manager.send(getNode(message.To), m.pickStream(message), m.group.id, message, dataSize)
+}
+
+// pickStream gives the global log two paths between regions. For an acknowledgement, that of the region's
+// other voter is the second.
+func (m *member) pickStream(message *raftMessage) streamKind {
+	isOtherLocalNode := func(node kv.NodeID) bool { return node != getNode(m.id) && m.manager.isInLocalRegion(node) }
+	switch {
+	case !isLogMessage(message.Type):
+		return controlStream
+	case !m.group.isGlobal() || m.manager.isInLocalRegion(getNode(message.To)):
+		return logStream
+	case message.Type == raftpb.MsgAppResp && slices.ContainsFunc(m.group.placement.Voters, isOtherLocalNode):
+		return logStream
+	}
+	return mirroredStream
 }
 
 // discardMember deletes the Raft state. The replica keeps its committed data, and joins under a new

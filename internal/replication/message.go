@@ -86,8 +86,8 @@ type raftMessage struct {
 	sentAt time.Duration
 	// closed is the leader's closed timestamp, in a heartbeat.
 	closed closedTimestamp
-	// canLead is set in a heartbeat response if the sender would accept a transfer.
-	canLead bool
+	// eligibility is the sender's, in a heartbeat response.
+	eligibility eligibility
 	// ceiling is at or above every timestamp that the leader served or closed, in MsgTimeoutNow.
 	ceiling hlc.Timestamp
 }
@@ -115,7 +115,7 @@ func (m *raftMessage) Code(c *codec.Codec) {
 		m.closed.Code(c)
 	case raftpb.MsgHeartbeatResp:
 		codec.Int(c, &m.sentAt)
-		codec.Bool(c, &m.canLead)
+		codec.Uint(c, &m.eligibility)
 	case raftpb.MsgTimeoutNow:
 		codec.Int(c, &m.ceiling)
 	case raftpb.MsgSnap:

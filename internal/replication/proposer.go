@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"regionsql/internal/hlc"
@@ -71,6 +72,7 @@ func (p *proposer) runRound() {
 	if p.getNextRoundTime() > m.now {
 		return
 	}
+	pacerBefore := m.pacer
 	for _, g := range m.groups {
 		if drainAt, ok := g.getDrainTime(m.now); ok && drainAt <= m.now {
 			p.claimForDrain(g)
@@ -87,6 +89,7 @@ func (p *proposer) runRound() {
 		p.batches[i].drain()
 	}
 	m.lock()
+	p.discardStaleWakes(pacerBefore)
 	for _, batch := range p.batches {
 		g := batch.leadership.group
 		batch.leadership.isDrainInProgress = false
@@ -99,6 +102,24 @@ func (p *proposer) runRound() {
 	}
 	clear(p.batches)
 	p.batches = p.batches[:0]
+}
+
+// discardStaleWakes corrects the pacer for a Wake that raced with the taking of its own command. It would
+// count as a second writer, and so delay a single one for 100 ms.
+func (p *proposer) discardStaleWakes(pacerBefore pacer) {
+	m := p.manager
+	if !slices.ContainsFunc(p.batches, func(batch drainedBatch) bool { return len(batch.data) > 0 }) {
+		m.pacer = pacerBefore
+	}
+	wasWoken := m.hasNewCommand.Swap(false)
+	if !wasWoken {
+		return
+	}
+	for _, g := range m.groups {
+		if g.isWoken.Load() {
+			m.hasNewCommand.Store(true)
+		}
+	}
 }
 
 func (p *proposer) claimForDrain(g *Group) {

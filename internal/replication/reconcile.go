@@ -22,6 +22,7 @@ func (m *Manager) SetTopology(current *topology.Topology) error {
 		return ErrStopped
 	}
 	m.topology, m.witnessNodes = current, listWitnessNodes(current, m.config.Node)
+	m.config.Transport.SetNeighbours(m.listNeighbours())
 	var missing []*topology.Group
 	for _, id := range slices.Sorted(maps.Keys(current.Groups)) {
 		placement := current.Groups[id]

@@ -94,10 +94,3 @@ func (m *Manager) Drain(ctx context.Context) error {
 		}
 	}
 }
-
-// isUnfitToLead reports whether this node is shutting down, cannot write, or may not use its clock (S2).
-func (m *Manager) isUnfitToLead() bool {
-	return m.isDraining || m.isDiskStalled() || m.config.Clock.Check() != nil
-}
-
-func (m *Manager) isDiskStalled() bool { return m.writer.stallsAt != 0 && m.now >= m.writer.stallsAt }

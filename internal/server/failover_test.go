@@ -4,10 +4,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"regionsql/internal/kv"
 	"regionsql/internal/server"
@@ -64,10 +67,14 @@ func startProbes(t *testing.T, cluster *servertest.Cluster, nodes []kv.NodeID, s
 	var clients sync.WaitGroup
 	for number, node := range nodes {
 		connection := cluster.Connect(node)
+		arguments := []any{number}
+		if strings.HasPrefix(statement, "BEGIN;") {
+			arguments = []any{pgx.QueryExecModeSimpleProtocol, number}
+		}
 		clients.Go(func() {
 			for ctx := t.Context(); ctx.Err() == nil; time.Sleep(time.Duration(1+number) * probeInterval) {
 				p.recordLatency(number, func() {
-					if _, err := connection.Exec(context.WithoutCancel(ctx), statement, number); err != nil && ctx.Err() == nil {
+					if _, err := connection.Exec(context.WithoutCancel(ctx), statement, arguments...); err != nil && ctx.Err() == nil {
 						t.Errorf("%s on node %d: %v", statement, node, err)
 					}
 				})

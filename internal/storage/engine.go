@@ -60,6 +60,7 @@ type Engine struct {
 	db            *pebble.DB
 	pool          *pagePool
 	loads         loadLimiter
+	monitor       monitoredFS
 	// openLock is shared by each read of Pebble, and taken permanently by Close.
 	openLock sync.RWMutex
 	// lastSequence numbers temporary files.
@@ -83,7 +84,8 @@ func Open(options Options) (*Engine, error) {
 	}
 	options.CacheBytes = max(options.CacheBytes, MinCacheBytes)
 	e := &Engine{options: options, failed: make(chan struct{}), groups: map[kv.GroupID]*GroupStore{}}
-	fileSystem := &pacedFS{FS: options.FS, hasBacklog: e.hasBacklog}
+	e.monitor.FS = options.FS
+	fileSystem := &pacedFS{FS: &e.monitor, hasBacklog: e.hasBacklog}
 	e.pebbleOptions = e.buildPebbleOptions(fileSystem)
 	err := removeOptionsFiles(options.FS, options.Directory)
 	if err == nil {

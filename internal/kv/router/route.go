@@ -65,6 +65,9 @@ func (r *Router) ListNearbyReplicas(group kv.GroupID) (nearby []kv.NodeID) {
 		if first < 0 {
 			first = int(r.Node) % len(nearby)
 		}
+		if nearby[first] != r.Node && r.Transport.IsSlow(nearby[first]) {
+			first = (first + 1) % len(nearby)
+		}
 		nearby[0], nearby[first] = nearby[first], nearby[0]
 	}
 	return nearby

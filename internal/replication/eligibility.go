@@ -1,0 +1,100 @@
+package replication
+
+import (
+	"time"
+
+	"regionsql/internal/kv"
+)
+
+// This file decides which voter should lead: the first in the topology among the most eligible.
+
+const (
+	// A node is ineligible once a write to its log, or to its store, has taken this long.
+	diskStallTimeout = 2 * time.Second
+	// It counts as degraded for this long afterwards, since stalls tend to recur.
+	diskStallHoldDown = 10 * time.Second
+)
+
+// eligibility ranks a node as a leader.
+type eligibility uint8
+
+const (
+	// An ineligible node is shutting down, cannot write, may not use its clock (S2), or lacks entries.
+	ineligible eligibility = iota
+	// A degraded node works, but has a slow network or had a stalled disk.
+	degraded
+	eligible
+)
+
+func (m *Manager) getEligibility() eligibility {
+	switch {
+	case m.isDraining || m.isDiskStalled || m.config.Clock.Check() != nil:
+		return ineligible
+	case m.now < m.diskDegradedUntil || m.config.Transport.IsSlow(m.config.Node):
+		return degraded
+	}
+	return eligible
+}
+
+func (m *member) getEligibility() eligibility {
+	if m.isCatchingUp() || m.group.getUnappliedSize() > maxBatchSize {
+		return ineligible
+	}
+	return m.manager.getEligibility()
+}
+
+// detectDiskStall ignores a late tick: a write that spans a pause of the process is about to end.
+func (m *Manager) detectDiskStall(t tick) {
+	if t.isLate() {
+		return
+	}
+	isLogStalled := m.writer.stallsAt != 0 && m.now >= m.writer.stallsAt
+	isStoreStalled := m.config.Engine.MeasureStall() >= diskStallTimeout
+	wasStalled := m.isDiskStalled
+	m.isDiskStalled = isLogStalled || isStoreStalled
+	if m.isDiskStalled && !wasStalled {
+		m.config.Logger.Error("the disk has stalled; handing over leaderships", "log", isLogStalled, "store", isStoreStalled)
+	} else if wasStalled && !m.isDiskStalled {
+		m.config.Logger.Info("the disk has resumed")
+		m.diskDegradedUntil = m.now + diskStallHoldDown
+	}
+}
+
+// listNeighbours returns the nodes of this region with which this node compares its latency.
+func (m *Manager) listNeighbours() (neighbours []kv.NodeID) {
+	for _, node := range m.witnessNodes {
+		if m.isInLocalRegion(node) {
+			neighbours = append(neighbours, node)
+		}
+	}
+	return neighbours
+}
+
+// chooseSuccessor returns a voter that is more eligible than this one, or equally eligible and preferred
+// by the topology. It returns zero if there is none.
+func (l *leadership) chooseSuccessor() (successor uint64) {
+	m := l.member
+	own, best := m.manager.getEligibility(), ineligible
+	var bestRegion kv.RegionID
+	for _, node := range l.group.placement.Voters {
+		region := m.manager.getRegion(node)
+		if best > ineligible && region != bestRegion {
+			break // A degraded global leader is still nearer to the writers than one in another region.
+		}
+		switch voter := findMember(m.log.getVoters(), node); {
+		case voter == m.id && own > best:
+			successor, best, bestRegion = 0, own, region
+		case voter == m.id || voter == 0:
+		case l.getFollower(voter).eligibility > best && l.canTakeOver(voter, own):
+			successor, best, bestRegion = voter, l.getFollower(voter).eligibility, region
+		}
+	}
+	return successor
+}
+
+// canTakeOver makes a voter wait for stabilizationDelay, unless the leader is ineligible.
+func (l *leadership) canTakeOver(voter uint64, leaderEligibility eligibility) bool {
+	manager, since := l.member.manager, l.getFollower(voter).eligibleSince
+	isStable := since != 0 && (leaderEligibility == ineligible || manager.now >= since+stabilizationDelay)
+	return isStable && manager.config.Transport.IsReachable(getNode(voter)) && l.isCaughtUp(voter)
+}

@@ -1,0 +1,65 @@
+package replication
+
+import (
+	"maps"
+	"slices"
+
+	"regionsql/internal/kv"
+)
+
+// Health describes the faults that this node's replication knows of. The zero value is healthy.
+type Health struct {
+	// IsDiskStalled is set while a write to the log or to the store has taken over diskStallTimeout.
+	IsDiskStalled bool
+	// IsNetworkSlow is set while this node's network is much slower than that of its neighbours.
+	IsNetworkSlow bool
+	// Groups lists the groups that have a fault, in order.
+	Groups []GroupHealth
+}
+
+// GroupHealth describes the faults of a group, as this node's replica sees them.
+type GroupHealth struct {
+	Group kv.GroupID
+	// IsUnavailable is set while the replica neither leads with a quorum nor receives the group's log.
+	IsUnavailable bool
+	// WithholdsVote is set while the member waits for a check of its disk (S12), which AwaitedNodes have not answered.
+	WithholdsVote bool
+	AwaitedNodes  []kv.NodeID
+	// MissingVoters lists the voters of the topology that are not live members. Only a leader knows them.
+	MissingVoters []kv.NodeID
+}
+
+// GetHealth returns the faults of this node and of its groups. transport.Transport.GetStats has those of its links.
+func (m *Manager) GetHealth() Health {
+	m.lock()
+	defer m.mu.Unlock()
+	health := Health{IsDiskStalled: m.isDiskStalled, IsNetworkSlow: m.config.Transport.IsSlow(m.config.Node)}
+	for _, id := range slices.Sorted(maps.Keys(m.groups)) {
+		group := m.groups[id].getHealth()
+		if group.IsUnavailable || group.WithholdsVote || len(group.MissingVoters) > 0 {
+			health.Groups = append(health.Groups, group)
+		}
+	}
+	return health
+}
+
+func (g *Group) getHealth() GroupHealth {
+	health, now := GroupHealth{Group: g.id}, g.manager.now
+	if l := g.getLeadership(); l != nil {
+		health.IsUnavailable = now-memberLivenessTimeout >= max(l.getQuorumExpiry(), l.electedAt)
+		for _, node := range g.placement.Voters {
+			if voter := findMember(g.member.log.getVoters(), node); voter == 0 || !l.isLive(voter) {
+				health.MissingVoters = append(health.MissingVoters, node)
+			}
+		}
+		return health
+	}
+	hasLeader := g.member != nil && now < g.member.contactUntil
+	hasSource := slices.ContainsFunc(g.sources, func(s *source) bool { return now < s.stallsAt })
+	health.IsUnavailable = !hasLeader && !hasSource && g.manager.isListed(g.placement)
+	if m := g.member; m != nil && !m.isVerified {
+		health.WithholdsVote = true
+		health.AwaitedNodes = slices.DeleteFunc(m.listVoterNodes(), m.hasVerdict)
+	}
+	return health
+}

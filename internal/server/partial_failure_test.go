@@ -1,0 +1,139 @@
+package server_test
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/server"
+	"regionsql/internal/server/servertest"
+	"regionsql/internal/transport/link"
+)
+
+// Every probe of these statements updates the same row of a region.
+const (
+	reserveLocally = "UPDATE stock SET available = available - 1 WHERE region = gateway_region() AND id = 0 * $1"
+	lockLocally    = "UPDATE stock SET available = 0 WHERE region = gateway_region() AND id = 0 * $1"
+	reserveAcross  = `BEGIN;
+		UPDATE stock SET available = available - 1 WHERE region = gateway_region() AND id = 0 * $1;
+		UPDATE stock SET available = available - 1 WHERE region = '%s' AND id = 0;
+		COMMIT`
+)
+
+func setBlocked(cluster *servertest.Cluster, senders, receivers []kv.NodeID) {
+	for _, from := range senders {
+		for _, to := range receivers {
+			cluster.Network.SetBlocked(servertest.GetHost(from), servertest.GetHost(to), true)
+		}
+	}
+}
+
+func findStockLeader(t *testing.T, cluster *servertest.Cluster, region string) kv.NodeID {
+	return kv.NodeID(servertest.QueryValue[int](t, cluster.Connect(15),
+		"SELECT leader_node_id FROM regionsql.ranges WHERE table_name = 'stock' AND home_region = $1", region))
+}
+
+func TestEveryRegionCommitsWhileOneLinkIsDown(t *testing.T) {
+	for _, test := range []struct {
+		from, to string
+		isOneWay bool
+	}{{"us-east", "eu-west", false}, {"us-east", "us-west", true}, {"ap-northeast", "us-east", true}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				cluster, gateways := startFiveRegions(t, 3, nil), []kv.NodeID{3, 6, 9, 12, 15}
+				createStock(t, cluster, 1)
+				senders, receivers := cluster.ListNodes(test.from), cluster.ListNodes(test.to)
+				local := startProbes(t, cluster, gateways, reserveLocally)
+				across := startProbes(t, cluster, gateways, fmt.Sprintf(reserveAcross, test.to))
+				reverse := startProbes(t, cluster, gateways, fmt.Sprintf(reserveAcross, test.from))
+				prices := startProbes(t, cluster, gateways, changePrice)
+				warmUpProbes(local, across, reverse, prices)
+				setBlocked(cluster, senders, receivers)
+				if !test.isOneWay {
+					setBlocked(cluster, receivers, senders)
+				}
+				time.Sleep(5 * time.Second)
+				local.expectMaxLatency("local reservations", 25*time.Millisecond)
+				across.expectMaxLatency("reservations in "+test.to, 3*time.Second)
+				reverse.expectMaxLatency("reservations in "+test.from, 3*time.Second)
+				prices.expectMaxLatency("price changes", 3*time.Second)
+				// An exclusive lock waits for every hold, so it would show one that is left unresolved.
+				exclusive := startProbes(t, cluster, gateways, lockLocally)
+				time.Sleep(4 * time.Second)
+				exclusive.expectMaxLatency("exclusive updates", 3*time.Second)
+			})
+		})
+	}
+}
+
+func TestClusterSurvivesThreeDeadMachinesAndRepairsTheGlobalGroup(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startFiveRegions(t, 3, func(_ kv.NodeID, config *server.Config) {
+			config.Placement.DeadNodeTimeout = 3 * time.Second
+		})
+		createStock(t, cluster, 0)
+		gateways := []kv.NodeID{3, 6, 9, 12, 15}
+		local, across := startProbes(t, cluster, gateways, reserveLocally), startProbes(t, cluster, gateways, reserveStock)
+		warmUpProbes(local, across)
+		cluster.Kill(1, 4, 7)
+		time.Sleep(4 * time.Second)
+		local.expectMaxLatency("local reservations", time.Second)
+		across.expectMaxLatency("cross-region reservations", 3*time.Second)
+		servertest.WaitUntilTrue(t, cluster.Connect(15), 30*time.Second, `SELECT count(*) = 9 FROM regionsql.replicas
+			WHERE group_id = 1 AND role IN ('leader', 'follower') AND cardinality(voters) = 9`)
+	})
+}
+
+func TestSlowLeaderHandsOver(t *testing.T) {
+	for name, degrade := range map[string]func(*link.Conditions){
+		"delay": func(conditions *link.Conditions) { conditions.Delay += 60 * time.Millisecond },
+		"loss":  func(conditions *link.Conditions) { conditions.Loss = 0.1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				cluster := startFiveRegions(t, 3, nil)
+				createStock(t, cluster, 0)
+				leader := findStockLeader(t, cluster, "us-west")
+				others := slices.DeleteFunc(cluster.ListNodes("us-west"), func(id kv.NodeID) bool { return id == leader })
+				local := startProbes(t, cluster, others, reserveLocally)
+				warmUpProbes(local)
+				for _, to := range cluster.ListNodes() {
+					cluster.Network.UpdateConditions(servertest.GetHost(leader), servertest.GetHost(to), degrade)
+				}
+				time.Sleep(5 * time.Second)
+				local.takeMaxLatency()
+				time.Sleep(15 * time.Second)
+				local.expectMaxLatency("later local reservations", 10*time.Millisecond)
+			})
+		})
+	}
+}
+
+func TestLockWaitsEndInARegionThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startFiveRegions(t, 1, nil)
+		createStock(t, cluster, 0)
+		holder, first, queued := cluster.Connect(1), cluster.Connect(3), cluster.Connect(3)
+		const reserveLastUnit = "UPDATE stock SET available = available - 1 WHERE region = 'eu-west' AND id = 0 AND available >= 1"
+		servertest.Execute(t, queued, "UPDATE stock SET available = 1 WHERE region = 'eu-west' AND id = 0")
+		servertest.Execute(t, holder, "BEGIN; "+reserveLastUnit)
+		cluster.Isolate(3)
+		var waiters sync.WaitGroup
+		for _, connection := range []*pgx.Conn{first, queued} {
+			waiters.Go(func() {
+				expectRefusalAtTimeout(t, connection, "SET statement_timeout = '20s'; "+reserveLastUnit)
+			})
+		}
+		waiters.Wait()
+	})
+}
