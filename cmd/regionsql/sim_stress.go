@@ -26,10 +26,15 @@ The nodes' data and logs, and the clients' history in history.json, stay in --di
 		Args:    cobra.NoArgs,
 	}
 	var config faults.Config
+	var sqlHistoryCount int
 	buildOptions := addClusterFlags(command, directory)
 	command.Flags().DurationVar(&config.Workload.Duration, "duration", time.Minute, "how long to inject faults")
 	command.Flags().IntVar(&config.Workload.ClientsPerRegion, "clients-per-region", 8, "number of concurrent clients in each region")
 	command.Flags().Float64Var(&config.CheckoutRate, "checkout-rate", 0, "also run the shop workload at this many checkouts per second")
+	command.Flags().IntVar(&sqlHistoryCount, "sql-histories", 0,
+		"run this many random SQL histories at a time, instead of the other workloads")
+	command.MarkFlagsMutuallyExclusive("sql-histories", "checkout-rate")
+	command.MarkFlagsMutuallyExclusive("sql-histories", "clients-per-region")
 	command.Flags().StringSliceVar(&config.Faults, "faults", nil, "faults to inject (default: "+strings.Join(faults.ListFaults(), ", ")+")")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if _, err := localcluster.Open(*directory); err == nil {
@@ -45,16 +50,24 @@ The nodes' data and logs, and the clients' history in history.json, stay in --di
 		if err != nil {
 			return err
 		}
-		return errors.Join(stressCluster(command, cluster, config), cluster.Stop())
+		return errors.Join(stressCluster(command, cluster, config, sqlHistoryCount), cluster.Stop())
 	}
 	return command
 }
 
-func stressCluster(command *cobra.Command, cluster *localcluster.Cluster, config faults.Config) (err error) {
+func stressCluster(command *cobra.Command, cluster *localcluster.Cluster, config faults.Config,
+	sqlHistoryCount int) (err error) {
 	output := command.OutOrStdout()
 	config.Cluster, config.ReportEvent = cluster, func(message string) { fmt.Fprintln(output, message) }
 	if config.Target, err = client.LoadTarget(cluster.GetDescriptionPath()); err != nil {
 		return err
+	}
+	if sqlHistoryCount != 0 {
+		result, err := faults.RunSQLHistories(command.Context(), config, sqlHistoryCount)
+		if err != nil {
+			return err
+		}
+		return printResult(command, result, result.Violations)
 	}
 	recorded, err := faults.Run(command.Context(), config)
 	if err != nil {

@@ -95,28 +95,52 @@ func (c *pathComparison) compareCounterUpdate(g *Generator) (usedEscrow bool) {
 	return !strings.HasPrefix(actual.summary, "UPDATE 0") && strings.Contains(fmt.Sprint(plan.rows), "escrow")
 }
 
+// compareOtherStatements runs statements that read, replace or discard the transaction's pending deltas.
+func (c *pathComparison) compareOtherStatements(g *Generator) {
+	texts := pick(g,
+		"SAVEPOINT earlier",
+		"ROLLBACK TO earlier",
+		"SELECT * FROM counters ORDER BY id DESC FOR UPDATE",
+		"UPDATE counters SET id = 3 WHERE id = 1",
+		"INSERT INTO counters (id, l) VALUES (1, 7) ON CONFLICT (id) DO UPDATE SET note = counters.l",
+		"DELETE FROM counters WHERE id = 1 RETURNING *; INSERT INTO counters VALUES "+g.generateCounterRow(1),
+		"TRUNCATE counters; INSERT INTO counters VALUES "+g.generateCounterRow(1),
+		"CREATE INDEX by_value ON counters (l, d); SELECT l, d FROM counters WHERE l > 0; DROP INDEX by_value",
+		"ALTER TABLE counters ALTER m TYPE numeric(18, 4) USING m / 2",
+		"ALTER TABLE counters ADD CONSTRAINT small CHECK (d <= 3); ALTER TABLE counters DROP CONSTRAINT small")
+	for text := range strings.SplitSeq(texts, "; ") {
+		if c.compareStatement(Statement{Text: text}).code != "" {
+			c.compareTexts("ROLLBACK TO earlier")
+			return
+		}
+	}
+}
+
 // The reference is a global table, whose rows are always locked exclusively.
 func TestEscrowChangesNoResult(t *testing.T) {
 	runVirtualSeeds(t, 2, func(t *testing.T, g *Generator) {
-		const transactionCount, maxUpdateCount = 500, 6
-		cluster := servertest.Start(t, servertest.Options{
-			Regions: regions[:1], NodesPerRegion: 1, MaxClockOffset: time.Millisecond,
-		})
-		c := newPathComparison(t, cluster, 1, 1)
+		const transactionCount, maxUpdateCount = 250, 6
+		// In one cluster, the two open transactions could not both change the schema.
+		options := servertest.Options{Regions: regions[:1], NodesPerRegion: 1, MaxClockOffset: time.Millisecond}
+		c := newPathComparison(t, servertest.Start(t, options).Connect(1), servertest.Start(t, options).Connect(1))
 		runSetup(t, c.fast, createCounters)
 		runSetup(t, c.reference, createCounters+" WITH (locality = 'global')")
 		escrowCount := 0
 		for i := range transactionCount {
 			if i%50 == 0 {
 				// The existing rows store no value for the new column.
-				c.runSetup("ALTER TABLE counters DROP COLUMN IF EXISTS d", "ALTER TABLE counters ADD COLUMN d int DEFAULT 3")
+				c.runSetup("ALTER TABLE counters DROP COLUMN IF EXISTS d",
+					"ALTER TABLE counters ADD COLUMN d int DEFAULT 3")
 			} else if g.isChosen(70) {
 				c.compareTexts("DELETE FROM counters",
 					"INSERT INTO counters VALUES "+g.generateCounterRow(1)+", "+g.generateCounterRow(2))
 			}
 			rows := c.compareStatement(Statement{Text: "TABLE counters"}).rows
-			c.compareTexts(fmt.Sprintf("BEGIN /* %s */", rows))
+			c.compareTexts(fmt.Sprintf("BEGIN /* %s */", rows), "SAVEPOINT earlier")
 			for range 1 + g.random.IntN(maxUpdateCount) {
+				if g.isChosen(20) {
+					c.compareOtherStatements(g)
+				}
 				if c.compareCounterUpdate(g) {
 					escrowCount++
 				}
@@ -124,7 +148,8 @@ func TestEscrowChangesNoResult(t *testing.T) {
 			c.compareTexts("TABLE counters", "COMMIT", "TABLE counters")
 		}
 		if escrowCount < transactionCount/4 {
-			t.Errorf("only %d updates in %d transactions changed a row with an escrow plan", escrowCount, transactionCount)
+			t.Errorf("only %d updates in %d transactions changed a row with an escrow plan",
+				escrowCount, transactionCount)
 		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"regionsql/internal/kv"
@@ -26,8 +27,8 @@ type pathComparison struct {
 	script []string
 }
 
-func newPathComparison(t *testing.T, cluster *servertest.Cluster, fast, reference kv.NodeID) *pathComparison {
-	c := &pathComparison{t: t, fast: cluster.Connect(fast).PgConn(), reference: cluster.Connect(reference).PgConn()}
+func newPathComparison(t *testing.T, fast, reference *pgx.Conn) *pathComparison {
+	c := &pathComparison{t: t, fast: fast.PgConn(), reference: reference.PgConn()}
 	runSetup(t, c.fast, "CREATE SCHEMA fast; SET search_path = fast")
 	runSetup(t, c.reference, "CREATE SCHEMA reference; SET search_path = reference")
 	return c
@@ -130,9 +131,11 @@ func TestForwardingChangesNoResult(t *testing.T) {
 	runVirtualSeeds(t, 2, func(t *testing.T, g *Generator) {
 		const remoteNode, homeNode = 2, 1
 		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1, RoundTrip: 10 * time.Millisecond})
-		c, tables := newPathComparison(t, cluster, remoteNode, homeNode), g.GenerateTables()
+		c := newPathComparison(t, cluster.Connect(remoteNode), cluster.Connect(homeNode))
+		tables := g.GenerateTables()
 		for i := range tables {
-			tables[i].Locality = fmt.Sprintf(" WITH (home_region = '%s', read_replicas = %d)", regions[0], pick(g, 0, 1))
+			tables[i].Locality = fmt.Sprintf(" WITH (home_region = '%s', read_replicas = %d)",
+				regions[0], pick(g, 0, 1))
 		}
 		c.createTables(g, tables)
 		for range statementsPerSeed {
@@ -159,7 +162,7 @@ func startBulkComparison(t *testing.T, budgetBytes int) *pathComparison {
 			}
 		},
 	})
-	c := newPathComparison(t, cluster, bulkNode, referenceNode)
+	c := newPathComparison(t, cluster.Connect(bulkNode), cluster.Connect(referenceNode))
 	// Only a bulk transaction commits local rows through the global log.
 	c.runSetup("CREATE TABLE probe (id int PRIMARY KEY, padding text)")
 	for connection, expectsBulk := range map[*pgconn.PgConn]bool{c.fast: true, c.reference: false} {
@@ -223,8 +226,8 @@ func TestBulkModeChangesNoResultOfLargeWrites(t *testing.T) {
 			"CREATE TABLE accounts (id int PRIMARY KEY, balance int, tag int, padding text) WITH (locality = "+
 				pick(g, "'global'", "'regional'")+")",
 			"CREATE INDEX ON accounts (tag)",
-			fmt.Sprintf("INSERT INTO accounts SELECT n, 100, n %% 7, repeat('x', n %% 97) FROM generate_series(1, %d) n",
-				accountCount))
+			fmt.Sprintf(`INSERT INTO accounts SELECT n, 100, n %% 7, repeat('x', n %% 97)
+				FROM generate_series(1, %d) n`, accountCount))
 		for range transactionCount {
 			statements := make([]Statement, statementCount)
 			for i := range statements {

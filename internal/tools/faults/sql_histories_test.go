@@ -41,7 +41,9 @@ func TestSQLHistories(t *testing.T) {
 // On three healthy nodes a history is cheaper, and more schema changes complete.
 func TestHealthyClusterWithRandomSQL(t *testing.T) {
 	checkSQLHistories(t, func(t *testing.T, seed uint64) (*sqlhistory.Result, error) {
-		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1, ClockSkew: 20 * time.Millisecond, Seed: seed})
+		cluster := servertest.Start(t, servertest.Options{
+			NodesPerRegion: 1, ClockSkew: 20 * time.Millisecond, Seed: seed,
+		})
 		workload, err := sqlhistory.Prepare(t.Context(), workloadtest.DescribeCluster(cluster), sqlhistory.Config{
 			Seed: seed, Duration: *duration, Concurrency: 2 * *concurrency,
 			ReportEvent: func(message string) { fmt.Fprintln(t.Output(), message) },

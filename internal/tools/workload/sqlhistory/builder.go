@@ -182,7 +182,8 @@ func (b *builder) buildDelete(target selection, output projection) statement {
 }
 
 func (b *builder) buildInsert(id rowID, availableCount int32) statement {
-	sql := fmt.Sprintf("INSERT INTO %s VALUES (%s, %s)", id.getTable(), b.formatKey(id), b.bindArgument(int(availableCount)))
+	sql := fmt.Sprintf("INSERT INTO %s VALUES (%s, %s)",
+		id.getTable(), b.formatKey(id), b.bindArgument(int(availableCount)))
 	return statement{kind: mutation, sql: sql, rows: id.toSet(), apply: func(d *database) result {
 		if d[id].exists {
 			return result{sqlState: pgerrcode.UniqueViolation}
@@ -221,7 +222,8 @@ func (b *builder) buildMove(source, keyBit rowID) statement {
 		itemBit:   fmt.Sprintf("item = '%d'", destination.getKeyValue(itemBit)),
 	}[keyBit]
 	sql := fmt.Sprintf("UPDATE %s SET %s WHERE %s", source.getTable(), change, b.selectByKey(source, wholeKey).sql)
-	return statement{kind: mutation, sql: sql, rows: source.toSet() | destination.toSet(), apply: func(d *database) result {
+	rows := source.toSet() | destination.toSet()
+	return statement{kind: mutation, sql: sql, rows: rows, apply: func(d *database) result {
 		if !d[source].exists {
 			return result{}
 		}
@@ -237,7 +239,8 @@ func (b *builder) buildMove(source, keyBit rowID) statement {
 func (b *builder) buildCopy(source, destination rowID) statement {
 	sql := fmt.Sprintf("UPDATE %s SET note = (SELECT available FROM %s WHERE %s) WHERE %s", destination.getTable(),
 		source.getTable(), b.selectByKey(source, wholeKey).sql, b.selectByKey(destination, wholeKey).sql)
-	return statement{kind: mutation, sql: sql, rows: source.toSet() | destination.toSet(), apply: func(d *database) result {
+	rows := source.toSet() | destination.toSet()
+	return statement{kind: mutation, sql: sql, rows: rows, apply: func(d *database) result {
 		if !d[destination].exists {
 			return result{}
 		}

@@ -27,7 +27,8 @@ func parseTransaction(text string) *transaction {
 // write or a read, or the row count of a reservation.
 func parseStep(fields []string) step {
 	if len(fields) == 1 {
-		return step{statement: map[string]statement{"savepoint": savepointStatement, "rollback": rollbackStatement}[fields[0]]}
+		commands := map[string]statement{"savepoint": savepointStatement, "rollback": rollbackStatement}
+		return step{statement: commands[fields[0]]}
 	}
 	b, id := &builder{historyID: 1, homes: [2]string{"a", "b"}}, scriptedRows[fields[1]]
 	number, _ := strconv.Atoi(fields[2])
@@ -38,7 +39,8 @@ func parseStep(fields []string) step {
 	case "write":
 		built = b.buildUpdate(b.selectByKey(id, wholeKey), b.assignConstant(available, int32(number)), projection{})
 	case "reserve":
-		built = b.buildUpdate(b.selectByKey(id, wholeKey).addCondition(inStock), b.assignSum(available, -1), projection{})
+		target := b.selectByKey(id, wholeKey).addCondition(inStock)
+		built = b.buildUpdate(target, b.assignSum(available, -1), projection{})
 		observed.rowCount = number
 	case "read":
 		built = b.buildSelect(b.selectByKey(id, wholeKey), wholeRow)
@@ -97,7 +99,8 @@ func TestCheckerClassifiesScriptedHistories(t *testing.T) {
 		{"reader sees only the later of two overlapping commits", valid,
 			"2 3 committed: write x 2 | 4 5 committed: write y 2 | 1 6 committed: read x 1; read y 2", "read x 2"},
 		{"writer sees only the later of two overlapping commits", notStrict,
-			"2 3 committed: write x 2 | 4 5 committed: write y 2 | 1 6 committed: read x 1; read y 2; write y 3", "read y 3"},
+			"2 3 committed: write x 2 | 4 5 committed: write y 2 | 1 6 committed: read x 1; read y 2; write y 3",
+			"read y 3"},
 		{"long fork", notSerializable, "1 8 committed: write x 2 | 2 7 committed: write y 2 | " +
 			"3 5 committed: read x 2; read y 1 | 4 6 committed: read x 1; read y 2", "read x 2; read y 2"},
 		{"row goes back in time", notSerializable,

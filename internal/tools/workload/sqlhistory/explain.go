@@ -73,7 +73,8 @@ func formatTransactions(historyID int, transactions []*transaction) string {
 			continue
 		}
 		fmt.Fprintf(&text, "\n  %s to %s, %s, %s, parameters %v",
-			t.startedAt.time.Format(timeLayout), t.endedAt.time.Format(timeLayout), t.outcome, t.session, t.usesParameters)
+			t.startedAt.time.Format(timeLayout), t.endedAt.time.Format(timeLayout),
+			t.outcome, t.session, t.usesParameters)
 		for _, next := range t.steps {
 			text.WriteString(strings.ReplaceAll(next.formatLine(), fmt.Sprintf("history = %d AND ", historyID), ""))
 		}

@@ -122,7 +122,10 @@ func newGenerator(seed uint64, id int, regions []string) *generator {
 // drawHotRows draws a row of the first home, and up to three less frequent ones.
 func (g *generator) drawHotRows() {
 	drawTable := func() table {
-		return pick(g.random, stockTable, stockTable, stockTable, countersTable, countersTable, countersTable, catalogTable)
+		if g.drawOneIn(7) {
+			return catalogTable
+		}
+		return pick(g.random, stockTable, countersTable)
 	}
 	hottest := rowID(drawTable()*rowsPerTable) + rowID(g.random.IntN(int(regionBit)))
 	g.hotRows = slices.Repeat([]rowID{hottest}, 1+g.random.IntN(3))

@@ -168,7 +168,9 @@ func (g *generator) drawIndependentAssignment() assignment {
 func (g *generator) drawCondition() condition {
 	switch g.random.IntN(8) {
 	case 0:
-		return condition{"reserved + 1 <= available", func(r row) bool { return r.values[reserved] < r.values[available] }}
+		return condition{"reserved + 1 <= available", func(r row) bool {
+			return r.values[reserved] < r.values[available]
+		}}
 	case 1:
 		return condition{"capacity % 2 = 1", func(r row) bool { return r.values[capacity]%2 == 1 }}
 	case 2:

@@ -32,7 +32,8 @@ type Result struct {
 
 // WriteText prints the counts and the violations.
 func (r *Result) WriteText(output io.Writer) {
-	fmt.Fprintf(output, "Checked %d histories beside %d schema changes, splits and moves\n", r.HistoryCount, r.OperationCount)
+	fmt.Fprintf(output, "Checked %d histories beside %d schema changes, splits and moves\n",
+		r.HistoryCount, r.OperationCount)
 	fmt.Fprintf(output, "Transactions by outcome: %s\n", strings.TrimPrefix(fmt.Sprint(r.OutcomeCounts), "map"))
 	fmt.Fprintf(output, "Errors by SQLSTATE: %s\n", strings.TrimPrefix(fmt.Sprint(r.ErrorCounts), "map"))
 	report.WriteFindings(output, "VIOLATION", r.Violations)

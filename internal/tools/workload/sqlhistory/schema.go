@@ -73,7 +73,8 @@ func (t table) drawSchemaChange(random *rand.Rand) []string {
 		// The foreign key fixes the types of the key.
 		return pick(random, common, common, alter(fmt.Sprintf("SET (read_replicas = %d)", random.IntN(3))))
 	case countersTable:
-		changeLocality := alter("SET (locality = "+pick(random, "'global'", "'regional'")+")", "SET ("+regionalByRow+")")
+		locality := pick(random, "'global'", "'regional'")
+		changeLocality := alter("SET (locality = "+locality+")", "SET ("+regionalByRow+")")
 		return pick(random, common, changeKey, changeKey, changeLocality)
 	}
 	return pick(random, common, common, changeKey)

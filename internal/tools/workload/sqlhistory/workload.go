@@ -148,12 +148,16 @@ func (w *Workload) runOperations(ctx context.Context, random *rand.Rand, maxInte
 	defer session.Close()
 	for ctxtime.Sleep(ctx, time.Duration(random.Int64N(int64(maxInterval)))) == nil {
 		for _, sql := range drawStatements(random) {
+			if ctx.Err() != nil {
+				return
+			}
 			start := time.Now()
 			err := session.Attempt(ctx, transactionTimeout, func(conn *client.Conn) error {
 				_, err := conn.QueryText(sql)
 				return err
 			})
-			event := fmt.Sprintf("%s to %s  %s: error %v", start.Format(timeLayout), time.Now().Format(timeLayout), sql, err)
+			event := fmt.Sprintf("%s to %s  %s: error %v",
+				start.Format(timeLayout), time.Now().Format(timeLayout), sql, err)
 			w.config.ReportEvent(event)
 			w.updateResult(func(result *Result) {
 				if err == nil {
