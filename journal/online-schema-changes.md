@@ -84,7 +84,7 @@ It found no further wrong answer, but changes that failed after a batch had been
 | Split a batch down to single rows | 5 of 24 |
 | A new span lock queues behind an older waiting writer | 5 of 30 |
 | After two conflicts a batch locks its rows exclusively | 0 of 30 |
-| The same with the final test | 0 of 30 |
+| The same with the final test | 0 of 100 |
 | The final test without the span rule | 2 of 30 |
 
 Wrong guess: that lock order within a batch was the cause. `pg_locks` showed two livelocks. In one, three cascading scans were victims in

@@ -18,9 +18,9 @@ with the same expression inline.
 
 A tree has no node for parentheses, but an implicit row of one field prints as `(x)` and parses as `x`.
 
-Wrong guess: that parentheses were the only defect. The comparison also refused `x::pg_catalog.bpchar`, printed as `char`, which
-truncates; `'t'::boolean[]`, printed as `true`; and window names, argument names and `USING` aliases, printed without quotes. Those
-are now respelled. Of 623 queries (the test scripts, PostgreSQL's installed SQL files and model-written corner cases), four stay refused:
+Wrong guess: that parentheses were the only defect. The deparser's source shows that `x::pg_catalog.bpchar` prints as `char`, which
+truncates, and `'t'::boolean[]` as `true`. The comparison found window names, argument names and `USING` aliases without quotes. Those
+are now respelled. Of 762 queries (the test scripts, PostgreSQL's installed SQL files and model-written corner cases), four stay refused:
 `TRIM` with three arguments, `pg_catalog.bpchar` in a column definition list, a frame offset that is a column named `unbounded`, and
 `GROUP BY` of a function named `rollup`.
 
@@ -51,5 +51,5 @@ Not built: `pthread_setattr_default_np` at startup, which does not cover the mai
 ## Tests
 
 `TestRandomExpressionsKeepTheirValueWhenStored` compares an expression inline with all seven stored forms, again after renames, and
-again after a restore from the catalog's definitions. With the plain deparser it fails within its two default seeds. It has found
-nothing since. It sees what an index stores through uniqueness: each row occurs twice, and a wrong value makes the copies collide.
+again after a restore from the catalog's definitions. With the plain deparser it fails within its two default seeds. With the fix, 100 seeds found only an error of
+the test, an index on an untyped literal, which PostgreSQL refuses too. It sees what an index stores through uniqueness: each row occurs twice, and a wrong value makes the copies collide.

@@ -71,7 +71,9 @@ func (b *tableBuilder) resolveIndexElement(element *pg_query.IndexElem) (column 
 	} else {
 		column.Expression = b.storeExpression(element.Expr, "index expression")
 	}
-	checkCollation(element.Collation, b.resolveKeyType(column))
+	keyType := b.resolveKeyType(column)
+	checkCollation(element.Collation, keyType)
+	checkCollation(element.Expr.GetCollateClause().GetCollname(), keyType)
 	return column
 }
 

@@ -78,7 +78,9 @@ var genericForms = []string{
 
 var (
 	expressionTypeNames = slices.Sorted(maps.Keys(expressionTypes))
-	operandPattern      = regexp.MustCompile(`<[a-z]+(\[\])?>`)
+	// untypedLiteral matches the expressions that PostgreSQL cannot index either.
+	untypedLiteral = regexp.MustCompile(`^\(*E?'([^']|'')*'(\)| COLLATE "C")*$`)
+	operandPattern = regexp.MustCompile(`<[a-z]+(\[\])?>`)
 )
 
 type expressionGenerator struct {
@@ -177,6 +179,9 @@ func TestRandomExpressionsKeepTheirValueWhenStored(t *testing.T) {
 		validCount := 0
 		for range expressionCount {
 			expression := expressions.generateExpression(expressions.pickType(), depth)
+			if untypedLiteral.MatchString(expression) {
+				expression = "(" + expression + ")::text"
+			}
 			constant := constants.generateExpression(constants.pickType(), depth)
 			macros := []string{"$EXPRESSION", expression, "$CONSTANT", constant}
 			_, err := connection.Exec(t.Context(), strings.NewReplacer(macros...).Replace(evaluateInline))

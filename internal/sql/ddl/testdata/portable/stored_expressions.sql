@@ -64,3 +64,7 @@ SELECT * FROM numbered;
 --> 1 | old_flags | pg_class
 DROP SEQUENCE old_numbers;
 --> ERROR 2BP01: cannot drop sequence old_numbers because other objects depend on it
+
+-- A literal has no type to index.
+CREATE INDEX ON visits (('a' COLLATE "C"));
+--> ERROR 42804: collations are not supported by type unknown
