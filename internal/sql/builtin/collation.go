@@ -60,7 +60,9 @@ func ApplyASCIICollation(f *Function) *Function {
 		collated.Eval = restrictToASCII(f.Eval)
 	}
 	if f.Binary != nil {
-		collated.Binary = func(c *Context, left, right Value) (Value, error) { return collated.Eval(c, []Value{left, right}) }
+		collated.Binary = func(c *Context, left, right Value) (Value, error) {
+			return collated.Eval(c, []Value{left, right})
+		}
 	}
 	return &collated
 }

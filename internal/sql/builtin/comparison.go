@@ -23,10 +23,11 @@ func init() {
 		compare := func(_ *Context, left, right Value) (Value, error) {
 			return types.NewInt(outcomes[types.Compare(left, right)+1]), nil
 		}
+		operator := Function{Binary: compare, IsComparison: true, Specialize: specializeComparison}
 		for _, family := range comparableFamilies {
 			for left := range strings.FieldsSeq(family) {
 				for _, signature := range expandSignature(name+"("+left+", T) bool", family) {
-					declareIn(operators, signature, Function{Binary: compare, IsComparison: true, Specialize: specializeComparison})
+					declareIn(operators, signature, operator)
 				}
 			}
 		}
@@ -35,7 +36,7 @@ func init() {
 			return types.NewInt(outcomes[order+1]), err
 		})
 		if name == "=" || name == "<>" { // Transaction identifiers wrap around, so they have no order.
-			declareIn(operators, name+"(xid, xid) bool", Function{Binary: compare, IsComparison: true})
+			declareIn(operators, name+"(xid, xid) bool", operator)
 		}
 	}
 	Define("num_nulls(any...) int4 nonstrict", func(_ *Context, arguments []Value) (Value, error) {
@@ -77,7 +78,8 @@ func compareRecords(left, right *types.RecordValue) (int, error) {
 		}
 	}
 	if len(left.Fields) != len(right.Fields) {
-		return 0, pgerror.New(pgerrcode.DatatypeMismatch, "cannot compare record types with different numbers of columns")
+		return 0, pgerror.New(pgerrcode.DatatypeMismatch,
+			"cannot compare record types with different numbers of columns")
 	}
 	return 0, nil
 }

@@ -20,9 +20,9 @@ func defineWidthBucket(t types.Type, findBucket func(operand, first, last Value,
 	Define(signature, func(_ *Context, arguments []Value) (Value, error) {
 		operand, first, last, count := arguments[0], arguments[1], arguments[2], arguments[3].Int()
 		direction := types.Compare(last, first)
-		hasValidBounds := direction != 0 && convertToNumeric(t, first).IsFinite() && convertToNumeric(t, last).IsFinite()
+		hasFiniteBounds := convertToNumeric(t, first).IsFinite() && convertToNumeric(t, last).IsFinite()
 		switch {
-		case count <= 0 || !hasValidBounds || convertToNumeric(t, operand).IsNaN():
+		case count <= 0 || direction == 0 || !hasFiniteBounds || convertToNumeric(t, operand).IsNaN():
 			return types.Null, pgerror.New(pgerrcode.InvalidArgumentForWidthBucketFunction,
 				"width_bucket needs a positive count, distinct finite bounds and an operand other than NaN")
 		case types.Compare(first, operand) == direction:

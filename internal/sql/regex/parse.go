@@ -38,9 +38,10 @@ type traits struct {
 
 // combineTraits returns the traits of first followed by second. The first preference wins.
 func combineTraits(first, second traits) traits {
+	hasConflict := first.preference|second.preference == prefersLongest|prefersShortest
 	return traits{
 		preference: cmp.Or(first.preference, second.preference),
-		isMixed:    first.isMixed || second.isMixed || first.preference|second.preference == prefersLongest|prefersShortest,
+		isMixed:    first.isMixed || second.isMixed || hasConflict,
 		hasGroup:   first.hasGroup || second.hasGroup,
 	}
 }

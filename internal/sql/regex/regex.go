@@ -34,6 +34,7 @@ type Pattern struct {
 	// prefix is the text with which every match starts.
 	prefix string
 	simulation
+	dfaStates []*dfaState
 }
 
 // Compile parses pattern. flags are the option letters of PostgreSQL's functions, without "g".

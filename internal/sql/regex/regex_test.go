@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"regexp"
 	"strings"
 	"testing"
@@ -31,16 +32,40 @@ func TestPreferencesChooseExtentAndGroups(t *testing.T) {
 	}
 }
 
+// Unlike the differential fuzzer, this reuses each pattern and so its cached transitions.
+func TestCachedTransitionsAgreeWithSearch(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	join := func(maxCount int, parts []string) (text string) {
+		for range random.IntN(maxCount + 1) {
+			text += parts[random.IntN(len(parts))]
+		}
+		return text
+	}
+	pieces := strings.Fields(`a b . a* [^a]+ (a|b\n)? \s ^ $ \A \Z \m \M \y \Y | a.{8}`)
+	for range 1000 {
+		source, flags := join(5, pieces), join(1, []string{"n", "w"})
+		pattern := pgerror.Must(Compile(source, flags, Unicode))
+		for range 100 {
+			text := join(12, strings.Split("aaaaaabbbb   \n\n\né", ""))
+			expected := pgerror.Must(pattern.Find(t.Context(), text, 0)) != NoMatch
+			if actual := pgerror.Must(pattern.HasMatch(t.Context(), text)); actual != expected {
+				t.Fatalf("HasMatch of %q with flags %q in %q is %t, expected %t", source, flags, text, actual, expected)
+			}
+		}
+	}
+}
+
 func TestCancellationEndsLongSearches(t *testing.T) {
 	cause := errors.New("statement timeout")
 	ctx, cancel := context.WithCancelCause(t.Context())
 	cancel(cause)
 	pattern, text := pgerror.Must(Compile(`(a*b|a)*$`, "", Unicode)), strings.Repeat("a", 1<<20)
 	_, findErr := pattern.Find(ctx, text, 0)
-	_, matchErr := pattern.HasMatch(ctx, text)
+	_, matchErr := pattern.HasMatch(ctx, "é"+text) // Cached transitions on ASCII need no check.
 	_, groupsErr := pattern.FindGroups(ctx, text, Span{0, len(text)})
 	if findErr != cause || matchErr != cause || groupsErr != cause {
-		t.Errorf("Find, HasMatch and FindGroups returned %v, %v and %v, expected %v", findErr, matchErr, groupsErr, cause)
+		t.Errorf("Find, HasMatch and FindGroups returned %v, %v and %v, expected %v",
+			findErr, matchErr, groupsErr, cause)
 	}
 }
 
@@ -57,7 +82,8 @@ func TestHugePatternsAreRefused(t *testing.T) {
 func BenchmarkHasMatch(b *testing.B) {
 	const text = "Order 48213 for someone.else@example.com was shipped on 2024-05-06 from the warehouse"
 	for name, source := range map[string]string{
-		"literal": "warehouse", "anchored": `^Order [0-9]+ `, "email": `[a-z.]+@[a-z]+\.(com|org)`, "absent": `(?i)refund`,
+		"literal": "warehouse", "anchored": `^Order [0-9]+ `,
+		"email": `[a-z.]+@[a-z]+\.(com|org)`, "absent": `(?i)refund`,
 	} {
 		pattern, standard := pgerror.Must(Compile(source, "", Unicode)), regexp.MustCompile(source)
 		b.Run(name, func(b *testing.B) {

@@ -113,12 +113,6 @@ func (p *Pattern) Find(ctx context.Context, text string, offset int) (match Span
 	return match, err
 }
 
-// HasMatch reports whether Find would succeed.
-func (p *Pattern) HasMatch(ctx context.Context, text string) (hasMatch bool, _ error) {
-	err := pgerror.Catch(func() { hasMatch = p.findLeftmost(ctx, text, 0, prefersShortest) != NoMatch })
-	return hasMatch, err
-}
-
 func (p *Pattern) findLeftmost(ctx context.Context, text string, offset int, extent preference) Span {
 	r := p.startPass(ctx, text, forward, p.root.end, offset)
 	match := NoMatch

@@ -172,7 +172,8 @@ func NewArrayFrom(lowerBound int32, elements []Value) Value {
 
 // NewVector returns an int2vector or oidvector, which has a dimension even if it is empty. It keeps elements.
 func NewVector(elements []Value) Value {
-	return Value{kind: ArrayKind, pointer: unsafe.Pointer(&Array{elements, []Dimension{{Length: int32(len(elements))}}})}
+	dimensions := []Dimension{{Length: int32(len(elements))}}
+	return Value{kind: ArrayKind, pointer: unsafe.Pointer(&Array{elements, dimensions})}
 }
 
 // NewShapedArray returns an array whose dimensions multiply to len(elements). It keeps both slices.

@@ -233,7 +233,8 @@ func (g *generator) generateCall(f *builtin.Function) string {
 
 var windowFrames = []string{
 	"ORDER BY n", "ORDER BY n DESC", "PARTITION BY n % 2 ORDER BY n", "ORDER BY n ROWS 1 PRECEDING",
-	"ORDER BY n ROWS BETWEEN 1 FOLLOWING AND 3 FOLLOWING", "ORDER BY n ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING",
+	"ORDER BY n ROWS BETWEEN 1 FOLLOWING AND 3 FOLLOWING",
+	"ORDER BY n ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING",
 }
 
 var columnNames = []string{"n", "a", "b", "c"}

@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -22,6 +23,7 @@ const (
 	regexpFunctions        = flaggedRegexpFunctions + " regexp_replace regexp_count regexp_substr substring ~ ~* !~ !~*"
 	likeFunctions          = "~~ ~~* !~~ !~~*"
 	pathFunctions          = "json_extract_path json_extract_path_text jsonb_extract_path jsonb_extract_path_text"
+	nestedPathFunctions    = pathFunctions + " #> #>> #- jsonb_set jsonb_insert"
 )
 
 var domains = []domain{
@@ -51,8 +53,10 @@ var domains = []domain{
 	{"-> ->> - ? jsonb_exists " + pathFunctions, 1, "text", (*generator).generatePathStep},
 	{pathFunctions, 2, "text", (*generator).generatePathStep},
 	{"#> #>> #- - ?| ?& jsonb_set jsonb_insert", 1, "_text", func(g *generator) string {
-		return g.generateArray(g.generatePathStep)
+		return pick(g, g.generateArray(g.generatePathStep), g.pickWord("{a,a} {a,b} {b,c} {a,0} {b,-1,a} {0,a} {1,b,b}"))
 	}},
+	{nestedPathFunctions, 0, "jsonb", func(g *generator) string { return g.generateDenseJSON(types.JSONB, g.IntN(4)) }},
+	{nestedPathFunctions, 0, "json", func(g *generator) string { return g.generateDenseJSON(types.JSON, g.IntN(4)) }},
 	{"extract date_part date_trunc", 0, "text", pickFromWords(`microseconds milliseconds second minute hour day week
 		month quarter year decade century millennium epoch dow isodow doy isoyear julian timezone timezone_hour
 		timezone_minute DAYS mon other`)},
@@ -64,7 +68,8 @@ var domains = []domain{
 		return pick(g, text, text, strings.ReplaceAll(text, "-", ""), g.mutateText(text))
 	}},
 	{"to_date to_timestamp", 1, "text", func(g *generator) string {
-		date := g.pickWord("YYYY-MM-DD YYYY-MM-DD YYYY-MM-DD YYYYMMDD YYYY/DD/MM YY-MM-DD YYYY-DDD FXYYYY-MM-DD YYYY-Mon")
+		date := g.pickWord(`YYYY-MM-DD YYYY-MM-DD YYYY-MM-DD YYYYMMDD YYYY/DD/MM YY-MM-DD YYYY-DDD
+			FXYYYY-MM-DD YYYY-Mon`)
 		clock := g.pickWord("HH24:MI:SS HH24:MI:SS.US HH24:MI:SS.MS HH24:MI:SS.FF3 HH12:MI HH24:MI:SSTZH:TZM")
 		return pick(g, date, date+" "+clock)
 	}},
@@ -123,6 +128,15 @@ func (g *generator) generatePathStep() string {
 	return g.pickWord("a a a b b 0 0 1 -1")
 }
 
+// generateDenseJSON returns a document in which most short paths exist.
+func (g *generator) generateDenseJSON(t types.Type, depth int) string {
+	if depth == 0 {
+		return g.generateJSON(t, g.IntN(3))
+	}
+	format := pick(g, `{"a": %s, "b": %s}`, `{"b": %s, "a": %s}`, "[%s, %s]")
+	return fmt.Sprintf(format, g.generateDenseJSON(t, depth-1), g.generateDenseJSON(t, depth-1))
+}
+
 // generateSubject returns a text that random patterns often match.
 func (g *generator) generateSubject() string {
 	if g.drawOneIn(4) {
@@ -162,9 +176,9 @@ func (g *generator) generatePiece(depth int) string {
 	case choice == 0:
 		return g.pickWord(`^ $ \y \Y \m \M \A \Z [[:<:]] [[:>:]]`)
 	case choice == 1:
-		atom = g.pickWord(`c A é É σ ß \d \D \s \S \W \n \. \x61 \u00e9 \141 [a-c] [A-Z] [^\W] [\d_] []a] [a-] [[.a.]]
-			[[=a=]] [[:alpha:]] [[:alnum:]] [[:upper:]] [[:lower:]] [[:punct:]] [[:space:]] [[:blank:]] [[:graph:]]
-			[[:print:]] [[:cntrl:]] [[:xdigit:]] [^[:ascii:]] [[:word:]]`)
+		atom = g.pickWord(`c A é É σ ß \d \D \s \S \W \n \. \x61 \u00e9 \141 [a-c] [A-Z] [^\W] [\d_] []a] [a-]
+			[[.a.]] [[=a=]] [[:alpha:]] [[:alnum:]] [[:upper:]] [[:lower:]] [[:punct:]] [[:space:]] [[:blank:]]
+			[[:graph:]] [[:print:]] [[:cntrl:]] [[:xdigit:]] [^[:ascii:]] [[:word:]]`)
 	case choice < 6 && depth > 0:
 		atom = pick(g, "(", "(", "(?:") + g.generateAlternatives(depth-1) + ")"
 	}

@@ -21,17 +21,24 @@ var exclusions = []struct{ reason, name, query, expected, actual string }{
 		reason: doublyInvalid,
 		name:   `^input of _?float`, expected: `^error 22003`, actual: `^error 22P02`,
 	},
-	{reason: doublyInvalid, name: `^json_to_record`, expected: `^error 22`, actual: `^error 22P0. .*(Unicode|type json)`},
+	{
+		reason: doublyInvalid,
+		name:   `^json_to_record`, expected: `^error 22`, actual: `^error 22P0. .*(Unicode|type json)`,
+	},
 	{reason: doublyInvalid, name: `^jsonb_(object_agg|build_object)$`, expected: `^error 22P0`, actual: `^error 22023`},
 	{reason: doublyInvalid, query: `DateStyle=DMY`, expected: `^error 2200[78]`, actual: `^error 2200[78]`},
 	{
 		reason: "PostgreSQL counts a negative index in a json path from the end of another array at the same depth",
-		name:   `^json( #>|_extract_path)`, query: `(?s)\[.*\[.*::json.*, ?'?-\d`, expected: `^(json|text) `,
+		name:   `^json( #>|_extract_path)`, query: `(?s)\[.*\[.*::json.*, ?\(?'?-\d`, expected: `^(json|text) `,
 		actual: `^(json|text) `,
 	},
 	{
 		reason: "comparing json elements fails when the statement is planned, not at the first comparison",
 		actual: `^error 42883 could not identify an equality operator for type json\[\]`,
+	},
+	{
+		reason: "an empty int2vector equals an empty array",
+		query:  `(?s)''::int2vector.*'\{\}'|'\{\}'.*''::int2vector`, expected: `^(_int2|int4) `, actual: `^(_int2|int4) `,
 	},
 	{
 		reason: "a percentile of no rows is NULL even if its fraction is invalid",

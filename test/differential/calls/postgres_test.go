@@ -69,8 +69,8 @@ type comparison struct {
 
 // report collects the comparisons of all seeds.
 type report struct {
-	mutex                  sync.Mutex
-	valueCount, errorCount int
+	mutex                                sync.Mutex
+	valueCount, errorCount, refusalCount int
 	// refusalCounts and differences are keyed by the name of the target, exclusionCounts by the reason.
 	refusalCounts, exclusionCounts map[string]int
 	differences                    map[string][]comparison
@@ -89,6 +89,7 @@ func (r *report) addComparison(name string, c comparison) {
 	}
 	switch reason := findExclusion(name, c); {
 	case c.actual.result == "error "+pgerrcode.FeatureNotSupported:
+		r.refusalCount++
 		r.refusalCounts[name]++
 	case reason != "":
 		r.exclusionCounts[reason]++
@@ -152,7 +153,7 @@ func TestRandomCallsAgainstPostgres(t *testing.T) {
 		appendToFile(t, *recordPath, cases)
 	}
 	t.Logf("%d targets: %d equal results, %d equal errors", len(targets), r.valueCount, r.errorCount)
-	t.Logf("refused with 0A000: %v", r.refusalCounts)
+	t.Logf("%d refused with 0A000: %v", r.refusalCount, r.refusalCounts)
 	t.Logf("excluded: %v", r.exclusionCounts)
 }
 

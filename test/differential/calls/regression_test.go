@@ -77,7 +77,8 @@ func checkRecordedResults(t *testing.T, connection *pgconn.PgConn, rewrite bool)
 			actual := runQuery(t, connection, query)
 			rewritten = append(rewritten, formatCase(query, actual)...)
 			if actual.result != expected && !rewrite {
-				t.Errorf("%s\n  expected: %.300s\n  actual:   %.300s %s", query, expected, actual.result, actual.message)
+				t.Errorf("%s\n  expected: %.300s\n  actual:   %.300s %s",
+					query, expected, actual.result, actual.message)
 			}
 		}
 		if rewrite {

@@ -84,7 +84,9 @@ func (g *generator) generateText(t types.Type) string {
 		return g.generateString()
 	case types.ByteaOID:
 		length := pick(g, 0, 1, 1, 2, 3, 4, 5, 57, 60)
-		return `\x` + generateList(length, "", func() string { return g.pickWord("00 61 61 62 20 27 5c 7f 80 c3a9 ff") })
+		return `\x` + generateList(length, "", func() string {
+			return g.pickWord("00 61 61 62 20 27 5c 7f 80 c3a9 ff")
+		})
 	case types.UUIDOID:
 		return fmt.Sprintf("%08x-0000-4000-A000-%012x", pick(g, 0, math.MaxUint32, g.Uint32()), g.IntN(2))
 	case types.DateOID, types.TimeOID, types.TimestampOID, types.TimestampTZOID:
@@ -161,8 +163,8 @@ func (g *generator) generateFloat(bitCount int) string {
 
 var stringFragments = []string{
 	"a", "a", "a", "b", "b", "c", "ab", "A", "B", "x", "0", "1", "12", "-1", " ", " ", "  ", ",", ".", "_", "%", "-",
-	"'", `"`, `\`, "{", "}", "(", "\n", "\t", "é", "É", "ß", "İ", "ǆ", "σ", "Σ", "ж", "漢", "😀", "e\u0301", "\u00a0",
-	"\u2003", "٣", "NULL", "null", "select", "true",
+	"'", `"`, `\`, "{", "}", "(", "\n", "\t", "é", "É", "ß", "İ", "ǆ", "σ", "Σ", "ж", "漢", "😀", "e\u0301",
+	"\u00a0", "\u2003", "٣", "NULL", "null", "select", "true",
 }
 
 func (g *generator) generateString() string {
@@ -243,7 +245,8 @@ func (g *generator) generateJSONScalar(t types.Type) string {
 }
 
 func (g *generator) generateDateTime(t types.Type) string {
-	clock := fmt.Sprintf("%02d:%02d:%02d%s", g.IntN(24), g.IntN(60), g.IntN(60), pick(g, "", "", ".5", ".025", ".123456"))
+	clock := fmt.Sprintf("%02d:%02d:%02d%s", g.IntN(24), g.IntN(60), g.IntN(60),
+		pick(g, "", "", ".5", ".025", ".123456"))
 	if g.drawOneIn(4) {
 		clock = g.pickWord("00:00:00 12:00 23:59:59.999999 24:00:00 01:30:00 02:30:00")
 	}
