@@ -161,6 +161,10 @@ func (g *Generator) generateGrouping(input []column, outputTypes []valueType) (c
 			if key.typ == integerType && g.isChosen(30) {
 				key.name = "(" + key.name + " % 3)"
 			}
+			if format != "%s" {
+				// PostgreSQL 15 takes a key with an equality in WHERE for constant, even where a set makes it NULL.
+				key.name = "coalesce(" + key.name + ")"
+			}
 			columns = append(columns, key)
 			return key.name
 		})
