@@ -38,11 +38,11 @@ func TestSQLHistories(t *testing.T) {
 	})
 }
 
-// On three healthy nodes a history is cheaper, and more schema changes complete.
+// On six healthy nodes a history is cheaper, and more schema changes complete.
 func TestHealthyClusterWithRandomSQL(t *testing.T) {
 	checkSQLHistories(t, func(t *testing.T, seed uint64) (*sqlhistory.Result, error) {
 		cluster := servertest.Start(t, servertest.Options{
-			NodesPerRegion: 1, ClockSkew: 20 * time.Millisecond, Seed: seed,
+			NodesPerRegion: 2, ClockSkew: 20 * time.Millisecond, Seed: seed,
 		})
 		workload, err := sqlhistory.Prepare(t.Context(), workloadtest.DescribeCluster(cluster), sqlhistory.Config{
 			Seed: seed, Duration: *duration, Concurrency: 2 * *concurrency,

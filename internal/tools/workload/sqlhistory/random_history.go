@@ -10,8 +10,8 @@ import (
 
 const (
 	// maxWriterCount bounds the checker's search, which may try every order of the writers.
-	maxWriterCount = 8
-	maxReaderCount = 6
+	maxWriterCount       = 8
+	maxRandomReaderCount = 3
 	// maxShapesPerTransaction does not count savepoint commands.
 	maxShapesPerTransaction = 4
 	// slowClientDelay exceeds the time after which a leader drops an idle escrow hold.
@@ -54,8 +54,8 @@ type generator struct {
 
 	lastNote int32
 	// The fields below belong to the transaction that is being drawn.
-	steps              []step
-	recoversFromErrors bool
+	steps                         []step
+	isInBlock, recoversFromErrors bool
 }
 
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -82,11 +82,7 @@ func drawHistory(seed uint64, id int, homes []string) *history {
 	if hasSlowWriter {
 		h.concurrent[0] = g.drawSlowWriter()
 	}
-	for range g.random.IntN(maxReaderCount + 1) {
-		reader := g.drawReader()
-		reader.region = pick(g.random, reader.region, pick(g.random, homes...))
-		h.concurrent = append(h.concurrent, reader)
-	}
+	h.concurrent = append(h.concurrent, g.drawReaders(h.concurrent, homes)...)
 	h.final = g.drawFinalRead()
 	return h
 }
@@ -122,7 +118,7 @@ func newGenerator(seed uint64, id int, regions []string) *generator {
 // drawHotRows draws a row of the first home, and up to three less frequent ones.
 func (g *generator) drawHotRows() {
 	drawTable := func() table {
-		if g.drawOneIn(7) {
+		if g.drawOneIn(5) {
 			return catalogTable
 		}
 		return pick(g.random, stockTable, countersTable)
@@ -137,6 +133,15 @@ func (g *generator) drawHotRows() {
 }
 
 func (g *generator) drawRow() rowID { return pick(g.random, g.hotRows...) }
+
+// drawOtherRow returns a hot row other than excluded, if there is one.
+func (g *generator) drawOtherRow(excluded rowID) rowID {
+	others := slices.DeleteFunc(slices.Clone(g.hotRows), func(id rowID) bool { return id == excluded })
+	if len(others) == 0 {
+		return excluded ^ regionBit
+	}
+	return pick(g.random, others...)
+}
 
 func (g *generator) drawShape(shapes []shape) (drawn shape) {
 	totalWeight := 0
@@ -202,12 +207,13 @@ func (g *generator) drawSlowWriter() *transaction {
 func (g *generator) drawWriter(sentAs protocol) *transaction {
 	// Each statement adds reads that can abort a transaction, and so hide one that was not validated.
 	shapeCount := 1 + min(g.random.IntN(maxShapesPerTransaction), g.random.IntN(maxShapesPerTransaction))
+	g.isInBlock = sentAs != implicit
 	if sentAs == implicit {
-		g.appendWrites(pick(g.random, 1, 1, shapeCount), false)
+		g.appendWrites(pick(g.random, 1, 1, shapeCount))
 	} else {
 		g.recoversFromErrors = g.drawOneIn(3)
 		g.appendStatement(beginBlock)
-		g.appendWrites(shapeCount, true)
+		g.appendWrites(shapeCount)
 		g.recoversFromErrors = false
 		if g.drawOneIn(12) {
 			g.appendStatement(rollBackBlock)
@@ -220,13 +226,13 @@ func (g *generator) drawWriter(sentAs protocol) *transaction {
 	return t
 }
 
-func (g *generator) appendWrites(shapeCount int, allowsSavepoints bool) {
+func (g *generator) appendWrites(shapeCount int) {
 	if g.drawOneIn(12) {
 		g.appendStatement(addStalenessBound(g.buildSelect(g.selectByKey(g.drawRow(), wholeKey), g.drawProjection())))
 	}
 	id, hasSavepoint := g.drawRow(), false
 	for range shapeCount {
-		if allowsSavepoints && g.drawOneIn(g.savepointOdds) {
+		if g.isInBlock && g.drawOneIn(g.savepointOdds) {
 			g.appendStatement(savepointStatement)
 			hasSavepoint = true
 		}
@@ -238,18 +244,45 @@ func (g *generator) appendWrites(shapeCount int, allowsSavepoints bool) {
 	}
 }
 
-// drawReader returns a transaction of plain reads. Half read one whole row, to find reads that go back in time.
+// drawReaders aims at the instants when a stale answer is most likely: just after a commit was
+// acknowledged, and just after another reader first saw it.
+func (g *generator) drawReaders(writers []*transaction, regions []string) (readers []*transaction) {
+	for range g.random.IntN(maxRandomReaderCount + 1) {
+		readers = append(readers, g.drawReader())
+	}
+	for _, writer := range writers {
+		if g.drawOneIn(2) {
+			readers = append(readers, g.drawRowReader(writer, g.hotRows))
+		}
+	}
+	if g.drawOneIn(4) || g.hotRows[0].getTable() == catalogTable {
+		poller := g.drawRowReader(nil, g.hotRows[:1])
+		poller.isPolled = true
+		readers = append(readers, poller, g.drawRowReader(poller, g.hotRows[:1]), g.drawRowReader(poller, g.hotRows))
+	}
+	for _, reader := range readers {
+		reader.region = pick(g.random, reader.region, pick(g.random, regions...))
+	}
+	return readers
+}
+
+func (g *generator) drawRowReader(trigger *transaction, ids []rowID) *transaction {
+	for _, id := range slices.Compact(slices.Clone(ids)) {
+		g.appendStatement(g.buildSelect(g.selectByKey(id, wholeKey), wholeRow))
+	}
+	t := g.finishTransaction(implicit)
+	t.trigger = trigger
+	return t
+}
+
 func (g *generator) drawReader() *transaction {
-	sentAs := pick(g.random, implicit, implicit, implicit, interactive, pick(g.random, g.protocols...))
-	switch {
-	case sentAs != implicit:
+	sentAs := pick(g.random, interactive, pick(g.random, g.protocols...))
+	if sentAs == implicit {
+		g.appendReads()
+	} else {
 		g.appendStatement(pick(g.random, beginBlock, beginReadOnlyBlock))
 		g.appendReads()
 		g.appendStatement(commitBlock)
-	case g.drawOneIn(4):
-		g.appendReads()
-	default:
-		g.appendStatement(g.buildSelect(g.selectByKey(g.hotRows[0], wholeKey), wholeRow))
 	}
 	t := g.finishTransaction(sentAs)
 	// Commits across regions end well after the last writer has started.

@@ -51,6 +51,19 @@ var writeShapes = []shape{
 		g.appendPointRead(id)
 		g.appendStatement(g.drawReservation(id, projection{}))
 	}},
+	// In the next two shapes no lock protects the read at the commit, as in write skew.
+	{8, func(g *generator, id rowID) {
+		g.appendStatement(g.buildSelect(g.selectByKey(id, wholeKey), wholeRow))
+		g.appendStatement(g.drawReservation(g.drawOtherRow(id), projection{}))
+	}},
+	{4, func(g *generator, id rowID) {
+		if g.isInBlock {
+			g.appendStatement(savepointStatement)
+			g.appendStatement(g.drawReservation(id, projection{}))
+			g.appendStatement(rollbackStatement)
+		}
+		g.appendStatement(g.drawReservation(g.drawOtherRow(id), projection{}))
+	}},
 	{6, func(g *generator, id rowID) {
 		g.appendStatement(g.drawReservation(id, projection{}))
 		g.appendPointUpdate(id, g.drawIndependentAssignment())
@@ -116,10 +129,7 @@ func (g *generator) appendOverwrite(id rowID) {
 
 // appendTransfer reserves units of source and, if that succeeds, adds to another row in the same statement.
 func (g *generator) appendTransfer(source rowID) {
-	destination := g.drawRow()
-	if destination == source {
-		destination ^= regionBit
-	}
+	destination := g.drawOtherRow(source)
 	output := pick(g.random, projection{hasKey: true}, g.drawProjection())
 	target := g.selectByKey(destination, wholeKey)
 	target.sql += " AND EXISTS (SELECT FROM changed)"

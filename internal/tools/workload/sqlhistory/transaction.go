@@ -45,8 +45,12 @@ type step struct {
 func (s *step) hasSucceeded() bool { return s.observed != nil && !s.observed.hasFailed() }
 
 type transaction struct {
-	region     string
+	region string
+	// The transaction starts startDelay after the history, or after the end of trigger unless that is nil.
 	startDelay time.Duration
+	trigger    *transaction
+	// isPolled repeats a single read until its answer changes. Only the last execution is recorded.
+	isPolled bool
 	// steps run from BEGIN to COMMIT or ROLLBACK, or are one batch without those.
 	steps []step
 	// usesParameters selects prepared statements and pipelines over literals and multi-statement queries.
@@ -60,6 +64,14 @@ type transaction struct {
 	outcome      outcome
 	// errors holds every error that the client received.
 	errors []error
+}
+
+// clearAnswers prepares a transaction without writes for another execution.
+func (t *transaction) clearAnswers() {
+	t.isCommitSent = false
+	for i := range t.steps {
+		t.steps[i].observed = nil
+	}
 }
 
 // execute sends the transaction, and records the answers to its steps. It calls sleep before each batch.

@@ -24,6 +24,8 @@ const (
 	// transactionTimeout is when a client gives up and closes its connection.
 	transactionTimeout = time.Minute
 	maxMoveInterval    = 6 * time.Second
+	pollInterval       = 20 * time.Millisecond
+	maxPollCount       = 50
 	retryInterval      = 200 * time.Millisecond
 	maxChangeInterval  = 2 * time.Second
 	// finalReadDelay exposes the rows of a history to later faults, moves and schema changes before their final read.
@@ -178,10 +180,22 @@ func (w *Workload) runHistory(ctx context.Context, sessions *sessionPool, h *his
 		return
 	}
 	var clients sync.WaitGroup
+	ended := map[*transaction]chan struct{}{}
+	for _, t := range h.concurrent {
+		ended[t] = make(chan struct{})
+	}
 	for i, assigned := range sessions.assignSessions(h.concurrent) {
 		clients.Go(func() {
-			_ = ctxtime.Sleep(ctx, h.concurrent[i].startDelay) // After a cancellation the transaction fails.
-			w.runTransaction(ctx, assigned, h.concurrent[i])
+			t := h.concurrent[i]
+			defer close(ended[t])
+			if t.trigger != nil {
+				<-ended[t.trigger]
+			}
+			_ = ctxtime.Sleep(ctx, t.startDelay) // After a cancellation the transaction fails.
+			w.runTransaction(ctx, assigned, t)
+			if t.isPolled {
+				w.pollUntilChanged(ctx, assigned, t)
+			}
 		})
 	}
 	clients.Wait()
@@ -190,6 +204,17 @@ func (w *Workload) runHistory(ctx context.Context, sessions *sessionPool, h *his
 		w.updateResult(func(result *Result) { result.addViolation(noProgress, explanation) })
 	}
 	w.queueFinalRead(h)
+}
+
+func (w *Workload) pollUntilChanged(ctx context.Context, assigned *session, t *transaction) {
+	first := t.steps[0].observed
+	for range maxPollCount {
+		if t.outcome != committed || *t.steps[0].observed != *first {
+			return
+		}
+		_ = ctxtime.Sleep(ctx, pollInterval) // After a cancellation the transaction fails.
+		w.runTransaction(ctx, assigned, t)
+	}
 }
 
 func (w *Workload) queueFinalRead(h *history) {
@@ -225,6 +250,7 @@ func (w *Workload) runFinalRead(ctx context.Context, sessions *sessionPool, h *h
 func (w *Workload) readClock() instant { return instant{w.lastSequence.Add(1), time.Now()} }
 
 func (w *Workload) runTransaction(ctx context.Context, assigned *session, t *transaction) {
+	t.clearAnswers()
 	t.startedAt = w.readClock()
 	err := assigned.Attempt(ctx, transactionTimeout, func(conn *client.Conn) error {
 		t.session = fmt.Sprintf("node %d in %s%s", conn.Node.ID, conn.Node.Region, assigned.description)
