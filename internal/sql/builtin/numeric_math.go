@@ -141,6 +141,9 @@ func raiseNumeric(base, exponent Value) (Value, error) {
 	if err := checkPower(base.Sign(), exponent.Sign(), isWholeNumeric(exponent)); err != nil {
 		return types.Null, err
 	}
+	if exponent.IsNaN() {
+		return raiseWithSpecialOperand(base, exponent), nil // 1 for the base 1, but not for -1.
+	}
 	power, err := raiseMagnitude(getAbsoluteNumeric(base), exponent)
 	if err == nil && base.Sign() < 0 && isOddNumeric(exponent) {
 		power = types.NegateNumeric(power)
