@@ -25,7 +25,7 @@ func (id ColumnID) Set() ColumnSet { return 2 << ((id - 1) % 63) }
 // Row is an encoded row, or nil for an absent one: a format byte, then its non-NULL fields in
 // increasing column order. A field is uvarint(column<<1 | isBytes), then a zigzag varint or
 // length-prefixed bytes. Escrow applies to integer fields, so exact numerics that fit are stored as
-// scaled integers. A delta is a Row of integer fields.
+// scaled integers.
 type Row []byte
 
 const rowFormat = 1
@@ -40,8 +40,12 @@ func (r Row) AppendInt(column ColumnID, value int64) Row {
 
 // AppendBytes appends an opaque field.
 func (r Row) AppendBytes(column ColumnID, value []byte) Row {
+	return append(r.appendBytesHeader(column, len(value)), value...)
+}
+
+func (r Row) appendBytesHeader(column ColumnID, length int) Row {
 	r = binary.AppendUvarint(r, uint64(column)<<1|1)
-	return append(binary.AppendUvarint(r, uint64(len(value))), value...)
+	return binary.AppendUvarint(r, uint64(length))
 }
 
 // FieldReader iterates over a row. Its exported fields describe the current field.
@@ -154,26 +158,4 @@ func ReplaceColumns(buffer []byte, row, source Row, columns ColumnSet) Row {
 		}
 	}
 	return result
-}
-
-// AddDelta builds row + delta in buffer's capacity, which must overlap neither. A field that row
-// lacks counts as zero, so the function also sums two deltas.
-func AddDelta(buffer []byte, row, delta Row) Row {
-	sum := NewRow(buffer)
-	fields, changes := row.Fields(), delta.Fields()
-	hasChange := changes.Next()
-	for fields.Next() {
-		for ; hasChange && changes.Column < fields.Column; hasChange = changes.Next() {
-			sum = sum.AppendInt(changes.Column, changes.Int)
-		}
-		if hasChange && changes.Column == fields.Column {
-			fields.Int += changes.Int
-			hasChange = changes.Next()
-		}
-		sum = sum.appendField(&fields)
-	}
-	for ; hasChange; hasChange = changes.Next() {
-		sum = sum.AppendInt(changes.Column, changes.Int)
-	}
-	return sum
 }

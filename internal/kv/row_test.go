@@ -70,8 +70,8 @@ func TestRowOperationsMatchModel(t *testing.T) {
 			value, _ := left[column].(int64)
 			sum[column] = value + change.(int64)
 		}
-		if !bytes.Equal(AddDelta(nil, left.encode(), right.encode()), sum.encode()) {
-			t.Fatalf("AddDelta(%v, %v) is not %v", left, right, sum)
+		if !bytes.Equal(ApplyDelta(nil, left.encode(), right.encode()), sum.encode()) {
+			t.Fatalf("ApplyDelta(%v, %v) is not %v", left, right, sum)
 		}
 	}
 }

@@ -123,8 +123,11 @@ type Txn interface {
 	Put(key []byte, row Row, changed ColumnSet) error
 	// Delete buffers the removal of key.
 	Delete(key []byte) error
-	// Add changes integer fields of one regional row under an escrow lock.
+	// Add applies a delta to one regional row under an escrow lock.
 	Add(ctx context.Context, escrow *Escrow) (EscrowResult, error)
+	// PrefersEscrow reports whether an update of key should try Add before an exclusive lock. One without an
+	// increment only joins an earlier Add, because applications use such updates to lock a row.
+	PrefersEscrow(key []byte, hasIncrement bool) bool
 	// RequireLocks says that the client relies on the row locks that the transaction takes from now on.
 	// A commit without writes then fails with 40001 if one was lost, at the cost of a round trip.
 	RequireLocks()
@@ -179,6 +182,10 @@ type ReadOptions struct {
 	IsUntracked bool
 	// SeeStatementWrites includes the current statement's own writes, as constraint checks need.
 	SeeStatementWrites bool
+	// Update, unless nil, has the Guards and Constraints of the update that follows a locking Get of one key.
+	// Where Add would return EscrowNoRow or EscrowViolated, Get may take no lock and return no row. In the
+	// second case it sets ViolatingRow. The caller must still check a row that is returned.
+	Update *Escrow
 }
 
 // Scan is a cursor over a span. Txn.Scan replaces Pairs with the next page and shrinks Span to the
@@ -211,7 +218,7 @@ type Condition struct {
 	Minimum int64
 }
 
-// Escrow is an update that adds Delta to the row at Key if all Guards hold.
+// Escrow is an update that applies Delta to the row at Key if all Guards hold.
 type Escrow struct {
 	Key    []byte
 	Delta  Row
@@ -219,6 +226,10 @@ type Escrow struct {
 	// Constraints are the CHECK constraints and type ranges of the changed columns, rewritten
 	// over the values before the update. The range of int64 is implied.
 	Constraints []Condition
+	// Thresholds must each be true both before and after the update, or false both times.
+	Thresholds []Condition
+	// ViolatingRow is set with EscrowViolated, to the row before the update.
+	ViolatingRow Row
 }
 
 // EscrowResult is the outcome of Txn.Add.
@@ -229,9 +240,12 @@ const (
 	EscrowApplied EscrowResult = iota
 	// EscrowNoRow means that the row is absent or a guard is false.
 	EscrowNoRow
-	// EscrowInapplicable means that nothing was done, because of a NULL, a violated constraint, an
-	// overflow, a global row or an earlier Put. The caller runs the update under an exclusive lock.
+	// EscrowInapplicable means that nothing was done, and that the caller must run the update under an
+	// exclusive lock. The reasons are a NULL, an overflow, a crossed threshold, a global row, an earlier
+	// Put, the assignment of a column that holds compute with, or assignments that join no increment.
 	EscrowInapplicable
+	// EscrowViolated means that nothing was done, because the guards are true and a constraint is false.
+	EscrowViolated
 )
 
 // Stats is what EXPLAIN ANALYZE and statement statistics report.

@@ -39,8 +39,8 @@ func (b *Batch) Put(key []byte, timestamp hlc.Timestamp, row kv.Row) {
 	b.recordError(b.batch.Set(b.encodeKey(kindRow, key), b.encodeValue(uint64(timestamp), row), nil))
 }
 
-// Add adds delta to the row at key, which must exist, without reading it. The row's timestamp
-// becomes the larger of the two.
+// Add adds delta, which has no assignments, to the existing row at key without reading it. The row's
+// timestamp becomes the larger of the two.
 func (b *Batch) Add(key []byte, timestamp hlc.Timestamp, delta kv.Row) {
 	b.recordError(b.batch.Merge(b.encodeKey(kindRow, key), b.encodeValue(uint64(timestamp), delta), nil))
 }

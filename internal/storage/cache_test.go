@@ -74,7 +74,7 @@ func applyRandomChange(random *rand.Rand, batch *Batch, model []modelRow, maxPad
 	case choice < 6000 && entry.row != nil:
 		delta := makeDelta(random.Int64N(400) - 200)
 		batch.Add(entry.key, timestamp, delta)
-		entry.row, entry.timestamp = kv.AddDelta(nil, entry.row, delta), max(timestamp, entry.timestamp)
+		entry.row, entry.timestamp = kv.ApplyDelta(nil, entry.row, delta), max(timestamp, entry.timestamp)
 	default:
 		entry.row, entry.timestamp = makeRow(random.Int64N(100), random.IntN(1+random.IntN(maxPaddingLength))), timestamp
 		batch.Put(entry.key, timestamp, entry.row)

@@ -72,7 +72,7 @@ func mergeValues(buffer, older, newer []byte) []byte {
 	row, rowTimestamp := splitValue(older)
 	delta, deltaTimestamp := splitValue(newer)
 	buffer = appendValue(slices.Grow(buffer[:0], len(older)+len(newer)), max(rowTimestamp, deltaTimestamp), nil)
-	return append(buffer, kv.AddDelta(buffer[valueHeaderLength:], row, delta)...)
+	return append(buffer, kv.ApplyDelta(buffer[valueHeaderLength:], row, delta)...)
 }
 
 var deltaMerger = &pebble.Merger{

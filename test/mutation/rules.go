@@ -7,6 +7,7 @@ var mutations = slices.Concat(
 	queryMutations,
 	txnMutations,
 	readSetMutations,
+	escrowMutations,
 	clockMutations,
 	replicaMutations,
 	replicationMutations,

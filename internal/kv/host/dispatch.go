@@ -20,6 +20,7 @@ func (h *Host) registerHandlers() {
 	handleRequest[protocol.ReadRequest](h)
 	handleRequest[protocol.EscrowRequest](h)
 	handleRequest[protocol.PrepareRequest](h)
+	handleRequest[protocol.DependencyRequest](h)
 	handleRequest[protocol.QueryRequest](h)
 	handleRequest[protocol.CommitRequest](h)
 	handleRequest[protocol.FenceRequest](h)

@@ -53,6 +53,10 @@ func (r *Replica) serveRegional(request protocol.Request, responder protocol.Res
 		r.runOperation(r.regional.NewEscrow(request, fetched, responder))
 	case *protocol.PrepareRequest:
 		r.runOperation(r.regional.NewPrepare(request, responder))
+	case *protocol.DependencyRequest:
+		now := r.beginStep()
+		r.regional.AwaitDependencies(request, responder, now)
+		r.finishStep()
 	case *protocol.QueryRequest:
 		r.mutex.RLock()
 		response := r.regional.Query(request, r.readTimeLocked())

@@ -317,15 +317,30 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 	if isDefined && !guardsHold {
 		return kv.EscrowNoRow, nil
 	}
-	if constraintsHold, _ := evaluateConditions(rows[0], escrow.Constraints); !isDefined || !constraintsHold {
+	if constraintsHold, _ := evaluateConditions(rows[0], escrow.Constraints); !isDefined {
 		return kv.EscrowInapplicable, nil
+	} else if !constraintsHold {
+		escrow.ViolatingRow = rows[0]
+		return kv.EscrowViolated, nil
 	}
-	for change := escrow.Delta.Fields(); change.Next(); {
+	updated := kv.ApplyDelta(nil, rows[0], escrow.Delta)
+	for i := range escrow.Thresholds {
+		wasTrue, isDefined := evaluateConditions(rows[0], escrow.Thresholds[i:i+1])
+		if isTrue, _ := evaluateConditions(updated, escrow.Thresholds[i:i+1]); !isDefined || isTrue != wasTrue {
+			return kv.EscrowInapplicable, nil
+		}
+	}
+	for change := escrow.Delta.Fields(); change.NextIncrement(); {
 		if value, ok := rows[0].GetInt(change.Column); !ok || (value+change.Int < value) != (change.Int < 0) {
 			return kv.EscrowInapplicable, nil
 		}
 	}
-	return kv.EscrowApplied, t.bufferWrite(escrow.Key, kv.AddDelta(nil, rows[0], escrow.Delta))
+	return kv.EscrowApplied, t.bufferWrite(escrow.Key, updated)
+}
+
+// PrefersEscrow does not tell deltas from other writes, since Add can follow any.
+func (t *transaction) PrefersEscrow(key []byte, hasIncrement bool) bool {
+	return hasIncrement || slices.ContainsFunc(t.writes, func(write kv.Pair) bool { return bytes.Equal(write.Key, key) })
 }
 
 func (t *transaction) Savepoint() kv.Savepoint { return kv.Savepoint(len(t.writes)) }

@@ -22,3 +22,22 @@ func (t *Table) WouldGrantOn(owner *Owner, write *protocol.Write, olderRow kv.Ro
 	bounds := escrowBounds{committed: olderRow, others: &escrowState{changes: row.escrow.changes}, requested: own.changes}
 	return bounds.decide(write.Hold) == protocol.OK
 }
+
+// CheckConditions returns NoRow or Violated if that is the answer to an update of key in every outcome of the
+// row's holds, so that the update needs no lock (S11). Otherwise it returns OK. committed is as for AcquireEscrow.
+func (t *Table) CheckConditions(owner *Owner, key []byte, update *protocol.Hold, committed kv.Row) protocol.Status {
+	row := t.findRow(key)
+	// An exclusive lock may stand for a replacement that is undecided or not yet settled.
+	spanConflict := t.spans.findConflict(owner, kv.Span{Start: key}, Mode{IsExclusive: true})
+	if spanConflict != nil || row.hasExclusiveHold(row.findHold(owner)) {
+		return protocol.OK
+	}
+	bounds := escrowBounds{committed: committed, others: &escrowState{}}
+	if row != nil && row.escrow != nil {
+		bounds.others = row.escrow
+	}
+	if status := bounds.decide(update); status == protocol.NoRow || status == protocol.Violated {
+		return status
+	}
+	return protocol.OK
+}

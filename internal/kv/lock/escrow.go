@@ -46,7 +46,7 @@ func (s intervals) set(replacement interval) intervals {
 
 // widen extends s in place to include delta.
 func (s intervals) widen(delta kv.Row) intervals {
-	for fields := delta.Fields(); fields.Next(); {
+	for fields := delta.Fields(); fields.NextIncrement(); {
 		bounds := s.get(fields.Column)
 		s = s.set(interval{fields.Column, min(bounds.low, fields.Int), max(bounds.high, fields.Int), bounds.effective})
 	}
@@ -74,6 +74,7 @@ func (s intervals) getRange(terms []kv.Term) (lowest, highest int64) {
 type escrowHold struct {
 	changes    intervals
 	conditions []kv.Condition
+	assigned   kv.ColumnSet
 }
 
 // escrowState summarizes the holds of a row, so that a grant does not visit them.
@@ -84,6 +85,10 @@ type escrowHold struct {
 type escrowState struct {
 	changes intervals
 	forms   []linearForm
+	// assignedCounts counts the holds that assign each set of columns. operands covers every column that a
+	// request has added to or named in a condition while the row has had locks. No new hold assigns one.
+	assignedCounts map[kv.ColumnSet]int64
+	operands       kv.ColumnSet
 	// globalEscrowBlockedAt is when global holds were last blocked. They are not again before cooldownEnd.
 	globalEscrowBlockedAt, cooldownEnd hlc.Timestamp
 	lastExclusiveRelease               hlc.Timestamp
@@ -121,6 +126,29 @@ func (s *escrowState) count(held *escrowHold, sign int64) {
 		lowest, _ := held.changes.getRange(condition.Terms)
 		s.countThreshold(condition.Terms, condition.Minimum+lowest, sign)
 	}
+	if held.assigned != 0 {
+		s.countAssigned(held.assigned, sign)
+	}
+}
+
+func (s *escrowState) countAssigned(columns kv.ColumnSet, sign int64) {
+	if s.assignedCounts == nil {
+		s.assignedCounts = map[kv.ColumnSet]int64{}
+	}
+	s.assignedCounts[columns] += sign
+	if s.assignedCounts[columns] == 0 {
+		delete(s.assignedCounts, columns)
+	}
+}
+
+// assignsAny reports whether a hold assigns one of columns, whose value then has no bounds.
+func (s *escrowState) assignsAny(columns kv.ColumnSet) bool {
+	for assigned := range s.assignedCounts {
+		if assigned&columns != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *escrowState) countThreshold(terms []kv.Term, threshold, sign int64) {
@@ -149,7 +177,10 @@ func (s *escrowState) countThreshold(terms []kv.Term, threshold, sign int64) {
 
 // covers reports whether the hold already guarantees requested.
 func (h *escrowHold) covers(requested *protocol.Hold) bool {
-	for fields := requested.Total.Fields(); fields.Next(); {
+	if _, assigned := requested.Total.GetDeltaColumns(); assigned&^h.assigned != 0 {
+		return false
+	}
+	for fields := requested.Total.Fields(); fields.NextIncrement(); {
 		if bounds := h.changes.get(fields.Column); fields.Int < bounds.low || fields.Int > bounds.high {
 			return false
 		}
@@ -166,6 +197,9 @@ func (h *hold) extendEscrow(requested *protocol.Hold) {
 	if h.escrow == nil {
 		h.escrow = &escrowHold{conditions: make([]kv.Condition, 0, 2)}
 	}
+	_, assigned := requested.Total.GetDeltaColumns()
+	h.escrow.assigned |= assigned
+	h.row.escrow.operands |= requested.GetColumns()
 	h.escrow.changes = h.escrow.changes.widen(requested.Total)
 	h.escrow.conditions = protocol.AddConditions(h.escrow.conditions, requested.Guards)
 	h.escrow.conditions = protocol.AddConditions(h.escrow.conditions, requested.Constraints)
@@ -182,7 +216,7 @@ func (t *Table) HoldsEscrow(owner *Owner, write *protocol.Write) bool {
 
 // AcquireEscrow decides write under S11. committed is the row now, with the deltas that MarkEffective
 // has reported. It may include those of other holds that are not yet released: counting them twice
-// only widens the bounds. The status is OK, NoRow, Inapplicable, or Blocked with a conflict.
+// only widens the bounds. The status is OK, NoRow, Inapplicable, Violated, or Blocked with a conflict.
 func (t *Table) AcquireEscrow(owner *Owner, write *protocol.Write, committed kv.Row) (protocol.Status, *Conflict) {
 	row := t.findRow(write.Key)
 	own := row.findHold(owner)
@@ -214,6 +248,8 @@ func (t *Table) AcquireEscrow(owner *Owner, write *protocol.Write, committed kv.
 
 	switch status {
 	case protocol.Blocked:
+		// New assignments of these columns would starve the request.
+		row.escrow.operands |= write.Hold.GetColumns()
 		return status, &Conflict{queue: &row.queue, mode: mode, awaitsEscrow: true}
 	case protocol.OK:
 		t.grant(owner, write.Key, row, own, mode).extendEscrow(write.Hold)
@@ -256,13 +292,20 @@ func (b *escrowBounds) canEvaluate(changes intervals) bool {
 }
 
 func (b *escrowBounds) decide(requested *protocol.Hold) protocol.Status {
+	operands := requested.GetColumns()
+	if _, assigned := requested.Total.GetDeltaColumns(); assigned&(operands|b.others.operands) != 0 {
+		return protocol.Inapplicable
+	}
+	if b.others.assignsAny(operands) {
+		return protocol.Blocked
+	}
 	if !b.canEvaluate(b.requested) {
 		return protocol.Inapplicable
 	}
 	if status := b.decideConditions(requested.Guards, protocol.NoRow); status != protocol.OK {
 		return status
 	}
-	if status := b.decideConditions(requested.Constraints, protocol.Inapplicable); status != protocol.OK {
+	if status := b.decideConditions(requested.Constraints, protocol.Violated); status != protocol.OK {
 		return status
 	}
 	for _, form := range b.others.forms {

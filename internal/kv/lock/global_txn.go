@@ -50,7 +50,7 @@ func (t *Table) MarkEffective(owner *Owner, writes []protocol.Write) {
 			continue
 		}
 		own := t.findRow(writes[i].Key).findHold(owner)
-		for fields := writes[i].Value.Fields(); fields.Next(); {
+		for fields := writes[i].Value.Fields(); fields.NextIncrement(); {
 			own.escrow.changes = own.escrow.changes.addEffective(fields.Column, fields.Int)
 			own.row.escrow.changes = own.row.escrow.changes.addEffective(fields.Column, fields.Int)
 		}

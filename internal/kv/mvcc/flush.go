@@ -271,7 +271,7 @@ func (h *history) findLastVersion(through hlc.Timestamp) (last hlc.Timestamp) {
 	return last
 }
 
-// flushedChange is the net effect of a row's versions. Only a patch needs a read of storage.
+// flushedChange is the net effect of a row's versions. Only patches and assignments need a read of storage.
 type flushedChange struct {
 	key []byte
 	version
@@ -293,10 +293,15 @@ func (h *history) getNetChange(through hlc.Timestamp) flushedChange {
 
 func (c *flushedChange) writeTo(batch *storage.Batch, reader *storage.AscendingReader) (err error) {
 	var stored kv.Row
-	if c.isPatch {
+	assigns := c.isDelta && c.row.HasAssignments()
+	if c.isPatch || assigns {
 		stored, err = reader.Get(c.key)
 	}
 	switch row := c.applyTo(stored); {
+	case assigns && stored == nil:
+		// The row's index has been cleared.
+	case assigns:
+		batch.Put(c.key, c.timestamp, kv.ApplyDelta(nil, stored, row))
 	case c.isDelta:
 		batch.Add(c.key, c.timestamp, row)
 	case row != nil:

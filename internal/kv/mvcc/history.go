@@ -8,6 +8,7 @@ import (
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
 )
 
 // version is one committed change of a row.
@@ -66,7 +67,8 @@ type deltaList struct {
 	versions versionList
 	columns  kv.ColumnSet
 	// sums is sorted by column.
-	sums []columnSums
+	sums        []columnSums
+	assignments assignmentList
 	// Most rows get one delta of one column, which these hold without further allocations.
 	firstVersion [1]version
 	firstSums    [1]columnSums
@@ -85,8 +87,12 @@ type columnSums struct {
 	prefix []int64
 }
 
-func (d *deltaList) insert(added version, delta kv.Row) {
+func (d *deltaList) insert(added version, txn protocol.TxnID, delta kv.Row) {
 	for fields := delta.Fields(); fields.Next(); {
+		if fields.IsBytes {
+			d.assignments = d.assignments.insert(CommitOrder{added.timestamp, txn}, &fields)
+			continue
+		}
 		index, found := slices.BinarySearchFunc(d.sums, fields.Column, func(sums columnSums, column kv.ColumnID) int {
 			return cmp.Compare(sums.column, column)
 		})
@@ -112,7 +118,7 @@ func (d *deltaList) insert(added version, delta kv.Row) {
 	}
 }
 
-// sum builds the total of the deltas in (after, through] in buffer. It returns nil if there are none.
+// sum returns the net effect of the deltas in (after, through], or nil if there are none. It may use buffer.
 func (d *deltaList) sum(buffer []byte, after, through hlc.Timestamp) kv.Row {
 	if d == nil {
 		return nil
@@ -123,12 +129,21 @@ func (d *deltaList) sum(buffer []byte, after, through hlc.Timestamp) kv.Row {
 	}
 	total := kv.NewRow(buffer)
 	for _, sums := range d.sums {
+		start := first
+		if last := d.assignments.findColumn(sums.column).findLast(after, through); last != nil {
+			start = d.versions.countThrough(last.Timestamp)
+		}
 		// A column that only earlier deltas changed may be NULL by now.
-		if change := sums.prefix[end] - sums.prefix[first]; change != 0 {
+		if change := sums.prefix[end] - sums.prefix[start]; change != 0 {
 			total = total.AppendInt(sums.column, change)
 		}
 	}
-	return total
+	if len(d.assignments) == 0 {
+		return total
+	}
+	var assignmentBuffer [32]byte
+	assigned := d.assignments.combine(assignmentBuffer[:], after, through)
+	return kv.CombineDeltas(make([]byte, 0, len(assigned)+len(total)), assigned, total)
 }
 
 // history is the part of a row's state that is not yet flushed into storage.
@@ -202,7 +217,7 @@ func (h *history) getRow(timestamp hlc.Timestamp, stored storedRow) kv.Row {
 	if delta == nil || stored.row == nil {
 		return stored.row
 	}
-	return kv.AddDelta(make([]byte, 0, len(stored.row)+len(delta)), stored.row, delta)
+	return kv.ApplyDelta(make([]byte, 0, len(stored.row)+len(delta)), stored.row, delta)
 }
 
 // findLastChange returns the timestamp of the newest change of columns at or below through, or zero.
@@ -244,6 +259,7 @@ func (h *history) trim(through hlc.Timestamp) {
 		return
 	}
 	h.deltas.versions = h.deltas.versions[count:]
+	h.deltas.assignments.trim(through)
 	for i := range h.deltas.sums {
 		h.deltas.sums[i].prefix = h.deltas.sums[i].prefix[count:]
 	}

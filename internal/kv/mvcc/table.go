@@ -79,9 +79,15 @@ func (t *Table) GetThreshold(key []byte) hlc.Timestamp {
 	return t.restoredAt
 }
 
-// Install adds committed writes. It ignores them if they are already in storage, which happens
-// when the log is replayed from a checkpoint.
+// Install is InstallCommit for writes without assignments, which need no order within their timestamp.
 func (t *Table) Install(writes []protocol.Write, timestamp, preparedAt hlc.Timestamp) {
+	t.InstallCommit(writes, CommitOrder{Timestamp: timestamp}, preparedAt)
+}
+
+// InstallCommit adds committed writes. It ignores them if they are already in storage, which happens
+// when the log is replayed from a checkpoint.
+func (t *Table) InstallCommit(writes []protocol.Write, order CommitOrder, preparedAt hlc.Timestamp) {
+	timestamp := order.Timestamp
 	for i := range writes {
 		t.prefetchHistories(writes, i)
 		write := &writes[i]
@@ -92,7 +98,7 @@ func (t *Table) Install(writes []protocol.Write, timestamp, preparedAt hlc.Times
 			// Storage of format version 1 may lack the descriptor of a run at the flush timestamp itself.
 			t.addOverlay(newOverlay(write, timestamp))
 		case timestamp > t.flushed:
-			t.installVersion(write, added)
+			t.installVersion(write, added, order.Txn)
 		}
 	}
 }
@@ -111,18 +117,18 @@ func (t *Table) InstallInChunks(writes []protocol.Write, timestamp hlc.Timestamp
 	}
 }
 
-func (t *Table) installVersion(write *protocol.Write, added version) {
+func (t *Table) installVersion(write *protocol.Write, added version, txn protocol.TxnID) {
 	bucketIndex, target := t.getOrCreateBucket(added.timestamp)
 	row := t.getOrCreateHistory(write.Key)
 	if write.Kind == protocol.Add {
 		if row.deltas == nil {
 			row.deltas = newDeltaList()
 		}
-		row.deltas.insert(added, write.Value)
+		row.deltas.insert(added, txn, write.Value)
 	} else {
 		added.row, added.isPatch = write.Value, write.Kind == protocol.Patch
 		index := row.replacements.countThrough(added.timestamp)
-		// Only deltas commute, so only they may share a timestamp.
+		// Only deltas are concurrent, so only they may share a timestamp.
 		if index > 0 && row.replacements[index-1].timestamp >= added.timestamp {
 			invariant.Failf("a row has two replacements at timestamp %d", added.timestamp)
 		}

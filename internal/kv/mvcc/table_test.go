@@ -32,7 +32,7 @@ func (m model) getRow(key []byte, timestamp hlc.Timestamp) (row kv.Row) {
 		switch {
 		case write.timestamp > timestamp || !bytes.Equal(write.Key, key):
 		case write.Kind == protocol.Add:
-			row = kv.AddDelta(nil, row, write.Value)
+			row = kv.ApplyDelta(nil, row, write.Value)
 		case write.Kind == protocol.Patch:
 			row = kv.ReplaceColumns(nil, row, write.Value, write.Changed)
 		default:

@@ -41,6 +41,7 @@ const (
 	MethodMove
 	MethodStage
 	MethodDuplicated
+	MethodDependency
 	MethodListLocks
 	MethodPrecedenceFailure
 	transactionMethodLimit

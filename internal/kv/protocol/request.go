@@ -85,6 +85,9 @@ type ReadRequest struct {
 	Txn TxnID
 	// LockRows takes an exclusive lock on each of Keys and on each row of a page.
 	LockRows kv.LockPolicy
+	// Guards and Constraints may accompany LockRows on one key. If one is certainly false, the response may be
+	// NoRow or Violated, as for an EscrowRequest, without a lock.
+	Guards, Constraints []kv.Condition
 	// LockShared takes a shared lock on Columns of each of Keys and of each covered span.
 	LockShared bool
 	// LockSpans makes both kinds of lock apply to whole spans: the covered ones, and kv.CoverKeys(Keys).
@@ -122,6 +125,8 @@ func (r *ReadRequest) Code(c *codec.Codec) {
 	codec.Int(c, &r.ObservedTimestamp)
 	r.Txn.Code(c)
 	codec.Uint(c, &r.LockRows)
+	codec.Slice(c, &r.Guards, codeCondition)
+	codec.Slice(c, &r.Constraints, codeCondition)
 	codec.Bool(c, &r.LockShared)
 	codec.Bool(c, &r.LockSpans)
 	codec.Bool(c, &r.LockAhead)
@@ -155,6 +160,9 @@ type EscrowRequest struct {
 	Group kv.GroupID
 	Txn   TxnID
 	Write Write
+	// Thresholds become constraints of the hold, as Hold.AddThresholds says. Response.Rows has the row that
+	// decided them, or that is Violated.
+	Thresholds []kv.Condition
 	// Snapshot is the transaction's. The Response.LastChange of a grant exceeds it unless the conditions
 	// of Write are certainly true there too.
 	Snapshot hlc.Timestamp
@@ -185,6 +193,7 @@ func (r *EscrowRequest) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Group)
 	r.Txn.Code(c)
 	r.Write.Code(c)
+	codec.Slice(c, &r.Thresholds, codeCondition)
 	codec.Int(c, &r.Snapshot)
 	codec.Bool(c, &r.IsGlobalTxn)
 	codec.Bool(c, &r.MayYield)
@@ -348,7 +357,7 @@ type Finish struct {
 	Txn             TxnID
 	Attempt         AttemptNumber
 	CommitTimestamp hlc.Timestamp
-	// KeepLocks is set if the transaction will prepare again.
+	// KeepLocks is set if the transaction will prepare again, or has committed with dependencies (S17).
 	KeepLocks bool
 	// IsGlobalTxn announces that the transaction will commit through the global log.
 	IsGlobalTxn bool

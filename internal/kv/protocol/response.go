@@ -35,9 +35,10 @@ const (
 	Expired
 	Deadlock
 	Overloaded
-	// NoRow and Inapplicable answer an EscrowRequest; see kv.EscrowResult.
+	// NoRow, Inapplicable and Violated answer an EscrowRequest; see kv.EscrowResult.
 	NoRow
 	Inapplicable
+	Violated
 	// Committed and Aborted answer a QueryRequest, for which OK means prepared, or a FenceRequest.
 	Committed
 	Aborted

@@ -87,7 +87,7 @@ type WriteKind uint8
 const (
 	// Replace sets the row to Value, which is nil for a deletion.
 	Replace WriteKind = iota
-	// Add adds the delta in Value under an escrow hold.
+	// Add applies the delta in Value under an escrow hold.
 	Add
 	// Bulk stands for the replacements in a Run.
 	Bulk
@@ -140,7 +140,7 @@ func CodeWithoutHold(c *codec.Codec, w *Write) {
 // Hold is what an escrow lock must guarantee. The conditions are over the row without any of the
 // transaction's own deltas.
 type Hold struct {
-	// Total is the sum of the transaction's deltas on the row.
+	// Total is the net effect of the transaction's deltas on the row.
 	Total       kv.Row
 	Guards      []kv.Condition
 	Constraints []kv.Condition
@@ -154,20 +154,51 @@ func (h *Hold) Code(c *codec.Codec) {
 }
 
 // GuardColumns returns the columns that a "0 rows" answer depends on.
-func (h *Hold) GuardColumns() kv.ColumnSet { return getConditionColumns(h.Guards) }
+func (h *Hold) GuardColumns() kv.ColumnSet { return GetConditionColumns(h.Guards) }
 
 // GetColumns returns the columns that a grant depends on.
 func (h *Hold) GetColumns() kv.ColumnSet {
-	columns := getConditionColumns(h.Guards) | getConditionColumns(h.Constraints)
-	for fields := h.Total.Fields(); fields.Next(); {
+	columns := GetConditionColumns(h.Guards) | GetConditionColumns(h.Constraints)
+	for fields := h.Total.Fields(); fields.NextIncrement(); {
 		columns |= fields.Column.Set()
 	}
 	return columns
 }
 
+// AddThresholds returns a copy of h whose constraints keep each of thresholds as true or false as it is on
+// row, both before and after delta.
+func (h *Hold) AddThresholds(thresholds []kv.Condition, row, delta kv.Row) *Hold {
+	extended := &Hold{Total: h.Total, Guards: h.Guards, Constraints: slices.Clone(h.Constraints)}
+	for _, threshold := range thresholds {
+		if sumTerms(threshold.Terms, row) < threshold.Minimum {
+			threshold = negateCondition(threshold)
+		}
+		threshold.Minimum -= min(sumTerms(threshold.Terms, delta), 0)
+		extended.Constraints = append(extended.Constraints, threshold)
+	}
+	return extended
+}
+
+// sumTerms treats NULL as zero, and may overflow. The lock table grants no hold in either case.
+func sumTerms(terms []kv.Term, row kv.Row) (sum int64) {
+	for _, term := range terms {
+		value, _ := row.GetInt(term.Column)
+		sum += term.Coefficient * value
+	}
+	return sum
+}
+
+func negateCondition(condition kv.Condition) kv.Condition {
+	negated := kv.Condition{Terms: slices.Clone(condition.Terms), Minimum: 1 - condition.Minimum}
+	for i := range negated.Terms {
+		negated.Terms[i].Coefficient *= -1
+	}
+	return negated
+}
+
 // Implies reports whether every row that allows h also allows other. It may miss that it does.
 func (h *Hold) Implies(other *Hold) bool {
-	for fields := other.Total.Fields(); fields.Next(); {
+	for fields := other.Total.Fields(); fields.NextIncrement(); {
 		if _, isChanged := h.Total.GetInt(fields.Column); !isChanged {
 			return false
 		}
@@ -189,7 +220,8 @@ func ImpliesAll(known, required []kv.Condition) bool {
 	return true
 }
 
-func getConditionColumns(conditions []kv.Condition) kv.ColumnSet {
+// GetConditionColumns returns the columns that conditions read.
+func GetConditionColumns(conditions []kv.Condition) kv.ColumnSet {
 	columns := kv.Existence
 	for _, condition := range conditions {
 		for _, term := range condition.Terms {

@@ -42,7 +42,9 @@ type attempt struct {
 	// isLogged is false on the leader from the proposal until it is applied. It is independent of state,
 	// since a gateway can abort an attempt in that time.
 	isLogged bool
-	state    attemptState
+	// mayHaveDependencies is set once a local attempt has committed without releasing its locks (S17).
+	mayHaveDependencies bool
+	state               attemptState
 	// commitTimestamp is zero for an abort.
 	commitTimestamp hlc.Timestamp
 	intent          mvcc.Intent
@@ -51,6 +53,10 @@ type attempt struct {
 }
 
 func (a *attempt) isDecided() bool { return a.state >= decided }
+
+func (a *attempt) getCommitOrder() mvcc.CommitOrder {
+	return mvcc.CommitOrder{Timestamp: a.commitTimestamp, Txn: a.Txn}
+}
 
 // needsLocks is false once the outcome precedes, in the log, whatever the next holder of the locks writes.
 func (a *attempt) needsLocks() bool { return a.state != resolving }
@@ -147,7 +153,7 @@ func (m *Machine) commitOnePhase(applied *attempt, wasProposedHere bool, now hlc
 		m.MaybeReleaseLocks(applied.Txn, now)
 	} else {
 		applied.commitTimestamp = applied.timestamp
-		m.Versions.Install(applied.Writes, applied.timestamp, applied.timestamp)
+		m.installWrites(applied)
 	}
 	m.outcomes.add(applied)
 }
@@ -180,6 +186,7 @@ func (m *Machine) decide(pending *attempt, commitTimestamp hlc.Timestamp) {
 		m.installWrites(pending)
 	}
 	m.RemoveIntent(&pending.intent)
+	m.wakeDependents(pending)
 }
 
 func (m *Machine) installWrites(committed *attempt) {
@@ -188,7 +195,7 @@ func (m *Machine) installWrites(committed *attempt) {
 	if committed.Mode == protocol.Global {
 		preparedAt = committed.commitTimestamp
 	}
-	m.Versions.Install(committed.Writes, committed.commitTimestamp, preparedAt)
+	m.Versions.InstallCommit(committed.Writes, committed.getCommitOrder(), preparedAt)
 	if m.leadership != nil && m.leadership.outgoing != nil {
 		m.leadership.outgoing.recordWrites(committed.Writes, committed.commitTimestamp)
 	}
@@ -202,6 +209,7 @@ func (m *Machine) resolve(pending *attempt, commitTimestamp hlc.Timestamp) {
 		return
 	}
 	pending.state = resolving
+	m.wakeDependents(pending)
 	m.leadership.lastActivity = max(m.leadership.lastActivity, commitTimestamp)
 	m.AppendCommand(&resolveCommand{pending.Txn, pending.Attempt, commitTimestamp})
 }
@@ -212,11 +220,14 @@ func (m *Machine) Finish(notice *protocol.Finish, now hlc.Timestamp) {
 		if pending.Mode == protocol.OnePhase || pending.Attempt > notice.Attempt {
 			continue
 		}
-		var commitTimestamp hlc.Timestamp
-		if pending.Attempt == notice.Attempt {
-			commitTimestamp = notice.CommitTimestamp
+		switch {
+		case pending.Attempt < notice.Attempt:
+			m.resolve(pending, 0)
+		case notice.CommitTimestamp != 0 && notice.KeepLocks:
+			m.commitAndKeepLocks(pending, notice.CommitTimestamp)
+		default:
+			m.resolve(pending, notice.CommitTimestamp)
 		}
-		m.resolve(pending, commitTimestamp)
 	}
 	if notice.IsGlobalTxn {
 		m.markGlobalTxn(notice.Txn, now)
@@ -224,6 +235,7 @@ func (m *Machine) Finish(notice *protocol.Finish, now hlc.Timestamp) {
 	if !notice.KeepLocks {
 		m.MaybeReleaseLocks(notice.Txn, now)
 	}
+	m.resumeDependents(now)
 }
 
 // MaybeReleaseLocks implements replica.Machine.
@@ -236,7 +248,7 @@ func (m *Machine) MaybeReleaseLocks(txn protocol.TxnID, now hlc.Timestamp) {
 
 // restoreLocks gives a new leader the locks of a logged attempt, unless its outcome makes them unnecessary.
 func (m *Machine) restoreLocks(pending *attempt, now hlc.Timestamp) {
-	needsCommitWait := pending.Mode == protocol.Global && pending.commitTimestamp != 0
+	needsCommitWait := pending.mayHaveDependencies || pending.Mode == protocol.Global && pending.commitTimestamp != 0
 	if pending.isDecided() && !needsCommitWait {
 		m.resolve(pending, pending.commitTimestamp)
 		return

@@ -2,6 +2,7 @@ package regional
 
 import (
 	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
 	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
@@ -34,51 +35,88 @@ func (o *escrowOperation) Resume(now replica.Instant) {
 	}
 	owner := m.Leader.Locks.GetOrCreateOwner(request.Txn, now.Timestamp)
 	m.Leader.Locks.SetGlobalTxn(owner, request.IsGlobalTxn)
-	probe := mvcc.Probe{Columns: request.Write.Hold.GetColumns(), Timestamp: now.Timestamp}
-	status, conflict := m.acquireEscrow(owner, &request.Write, &o.fetched, &probe)
-	switch {
-	case conflict != nil:
-		o.Wait(owner, conflict, o)
-	case status == protocol.OK && request.Attempt != 0:
-		proposed := &attempt{timestamp: now.Timestamp, PrepareRequest: request.GetPrepare()}
-		m.proposeAttempt(proposed, o.Responder, o.newResponse(owner, status, &probe))
-	default:
-		m.Reply(o.Responder, o.newResponse(owner, status, &probe))
+	probe := mvcc.Probe{
+		Columns:   request.Write.Hold.GetColumns() | protocol.GetConditionColumns(request.Thresholds),
+		Timestamp: now.Timestamp,
 	}
+	committed := m.readCommitted(request.Write.Key, &o.fetched, &probe)
+	if probe.Err != nil {
+		o.Cancel(protocol.NotLeader)
+		return
+	}
+	write := request.Write
+	if len(request.Thresholds) > 0 {
+		write.Hold = write.Hold.AddThresholds(request.Thresholds, committed, write.Value)
+	}
+	status, conflict := m.Leader.Locks.AcquireEscrow(owner, &write, committed)
+	if conflict != nil {
+		o.Wait(owner, conflict, o)
+		return
+	}
+	response := o.newResponse(status, committed, &probe)
+	if status == protocol.OK && response.LastChange > request.Snapshot && o.isValidAtSnapshot(owner, &write) {
+		// Buyers of a hot row keep their snapshots.
+		response.LastChange = 0
+	}
+	if status != protocol.OK || request.Attempt == 0 {
+		m.Reply(o.Responder, response)
+		return
+	}
+	proposed := &attempt{timestamp: now.Timestamp, PrepareRequest: request.GetPrepare()}
+	proposed.Writes[0].Hold = write.Hold
+	m.proposeAttempt(proposed, o.Responder, response)
 }
 
-// newResponse returns the response for a decision on the row that latest has read. A grant that is
-// valid at the transaction's snapshot too reports no change, so buyers of a hot row keep their snapshots.
-func (o *escrowOperation) newResponse(
-	owner *lock.Owner, status protocol.Status, latest *mvcc.Probe,
-) *protocol.Response {
+// newResponse returns the response for a decision on committed, which latest has read.
+func (o *escrowOperation) newResponse(status protocol.Status, committed kv.Row, latest *mvcc.Probe) *protocol.Response {
 	m, write := o.machine, &o.request.Write
 	response := &protocol.Response{Status: status, Timestamp: latest.Timestamp}
-	owned, _ := m.Owned.Find(write.GetSpan())
-	response.LastChange = max(latest.LastChange, owned.ChangesSince)
-	snapshot := o.request.Snapshot
-	if status == protocol.OK && response.LastChange > snapshot && owned.Since <= snapshot {
-		probe := mvcc.Probe{Columns: latest.Columns, Timestamp: snapshot}
-		row := m.Versions.Get(write.Key, &o.fetched, 0, &probe)
-		if probe.Err == nil && !probe.IsTooOld && m.Leader.Locks.WouldGrantOn(owner, write, row) {
-			response.LastChange = 0
-		}
+	switch {
+	case status == protocol.Violated && lock.IsSatisfiedBy(write.Hold, committed):
+		// The update only crosses a threshold.
+		response.Status = protocol.Inapplicable
+	case status == protocol.Violated:
+		// The error shows the whole row.
+		latest.Columns = kv.AllColumns
+		m.Versions.Inspect(write.GetSpan(), latest)
+		response.Rows = []kv.Row{committed}
+	case status == protocol.OK && len(o.request.Thresholds) > 0:
+		response.Rows = []kv.Row{kv.ReplaceColumns(nil, nil, committed, latest.Columns)}
 	}
+	response.LastChange = max(latest.LastChange, m.Owned.GetChangesSince(write.GetSpan()))
 	return response
 }
 
-// acquireEscrow reads the row of write with probe, and asks the lock table for a hold on it (S11).
-func (m *Machine) acquireEscrow(
-	owner *lock.Owner, write *protocol.Write, fetched *mvcc.Fetched, probe *mvcc.Probe,
-) (protocol.Status, *lock.Conflict) {
-	if !m.Versions.IsCurrent(fetched) {
-		*fetched, probe.Err = m.Versions.Fetch([][]byte{write.Key}, nil, hlc.MaxTimestamp)
+// isValidAtSnapshot reports whether the conditions of write, which is granted, are true at the snapshot too.
+func (o *escrowOperation) isValidAtSnapshot(owner *lock.Owner, write *protocol.Write) bool {
+	m := o.machine
+	if owned, _ := m.Owned.Find(write.GetSpan()); owned.Since > o.request.Snapshot {
+		return false
 	}
-	committed := m.Versions.Get(write.Key, fetched, 0, probe)
+	probe := mvcc.Probe{Timestamp: o.request.Snapshot}
+	row := m.Versions.Get(write.Key, &o.fetched, 0, &probe)
+	return probe.Err == nil && !probe.IsTooOld && m.Leader.Locks.WouldGrantOn(owner, write, row)
+}
+
+// acquireEscrow asks the lock table for the hold of a prepared write (S11).
+func (m *Machine) acquireEscrow(owner *lock.Owner, write *protocol.Write) (protocol.Status, *lock.Conflict) {
+	probe := mvcc.Probe{Timestamp: owner.LastRequestAt}
+	committed := m.readCommitted(write.Key, new(mvcc.Fetched), &probe)
 	if probe.Err != nil {
-		m.ReportStorageError(probe.Err)
 		return protocol.NotLeader, nil
 	}
-	m.markEffective(probe.Timestamp)
 	return m.Leader.Locks.AcquireEscrow(owner, write, committed)
+}
+
+// readCommitted returns the row at key as the lock table needs it at probe.Timestamp, or sets probe.Err.
+func (m *Machine) readCommitted(key []byte, fetched *mvcc.Fetched, probe *mvcc.Probe) kv.Row {
+	if !m.Versions.IsCurrent(fetched) {
+		*fetched, probe.Err = m.Versions.Fetch([][]byte{key}, nil, hlc.MaxTimestamp)
+	}
+	committed := m.Versions.Get(key, fetched, 0, probe)
+	if probe.Err != nil {
+		m.ReportStorageError(probe.Err)
+	}
+	m.markEffective(probe.Timestamp)
+	return committed
 }

@@ -35,12 +35,13 @@ type Machine struct {
 
 // leadership is what a regional leader keeps beside its replica.Leader.
 type leadership struct {
-	// upcoming lists the committed global attempts that have not taken effect, by commit timestamp.
+	// upcoming lists the commits that keep their locks and have not taken effect, by commit timestamp.
 	upcoming []*attempt
 	// lastActivity is the highest timestamp that this group's watermark must reach.
 	lastActivity hlc.Timestamp
 	// outgoing is the move that this leader is copying rows for, or nil.
-	outgoing *OutgoingMove
+	outgoing        *OutgoingMove
+	dependencyWaits dependencyWaits
 }
 
 // NewMachine returns a machine that serves nothing before Load.
@@ -91,6 +92,7 @@ func (*Machine) TakeWriteTimestamp(now hlc.Timestamp) hlc.Timestamp { return now
 func (m *Machine) StartLeading(now hlc.Timestamp) {
 	m.BeginLeadership()
 	m.leadership = &leadership{lastActivity: now}
+	m.leadership.dependencyWaits.blocked = map[*mvcc.Intent][]dependencyWait{}
 	if err := m.decodeLocks(); err != nil {
 		m.Fail(err)
 		return
@@ -102,6 +104,7 @@ func (m *Machine) StartLeading(now hlc.Timestamp) {
 
 // StopLeading implements replica.Machine.
 func (m *Machine) StopLeading() {
+	m.refuseDependents()
 	lost := m.EndLeadership()
 	m.leadership = nil
 	for _, command := range lost {
@@ -132,15 +135,18 @@ func (m *Machine) LockAndRead(read *replica.Read, fetched mvcc.Fetched, now repl
 		read.Cancel(protocol.NotLeader)
 		return
 	}
+	m.markEffective(now.Timestamp)
 	read.ReadWithLocks(&fetched, m, now.Timestamp)
 }
 
 // Tick implements replica.Machine.
 func (m *Machine) Tick(now replica.Instant) {
-	if now.HasLease {
-		m.markEffective(now.Timestamp)
+	if !now.HasLease {
+		return
 	}
+	m.markEffective(now.Timestamp)
 	m.State.Tick(now)
+	m.resumeDependents(now.Timestamp)
 }
 
 // CountPending implements replica.Machine.

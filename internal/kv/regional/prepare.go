@@ -2,7 +2,6 @@ package regional
 
 import (
 	"regionsql/internal/kv/lock"
-	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
 )
@@ -88,8 +87,8 @@ func (m *Machine) lockWrite(owner *lock.Owner, write *protocol.Write) (protocol.
 	if m.Leader.Locks.HoldsEscrow(owner, write) {
 		return protocol.OK, nil
 	}
-	status, conflict := m.acquireEscrow(owner, write, new(mvcc.Fetched), &mvcc.Probe{Timestamp: owner.LastRequestAt})
-	if status == protocol.NoRow || status == protocol.Inapplicable {
+	status, conflict := m.acquireEscrow(owner, write)
+	if status == protocol.NoRow || status == protocol.Inapplicable || status == protocol.Violated {
 		return protocol.Conflict, nil
 	}
 	return status, conflict

@@ -85,6 +85,11 @@ func (m *Machine) FinishQuery(query OutcomeQuery, commitTimestamp hlc.Timestamp,
 	if !isKnown || !now.HasLease {
 		return
 	}
+	if !m.isSettled(commitTimestamp, now.Timestamp) {
+		// Only the gateway knows whether the commit's dependencies have ended (S17).
+		m.commitAndKeepLocks(pending, commitTimestamp)
+		return
+	}
 	m.resolve(pending, commitTimestamp)
 	if commitTimestamp != 0 || query.isEviction {
 		m.MaybeReleaseLocks(pending.Txn, now.Timestamp)

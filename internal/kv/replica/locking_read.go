@@ -62,6 +62,10 @@ func (r *Read) tryWithLocks(fetched *mvcc.Fetched, precedence Precedence, now hl
 
 	owner := s.Leader.Locks.GetOrCreateOwner(request.Txn, now)
 	s.Leader.Locks.SetGlobalTxn(owner, request.IsGlobalTxn)
+	r.response.Status = r.checkConditions(owner)
+	if r.response.Status != protocol.OK {
+		return ReadResult{Response: &r.response}
+	}
 	conflict := r.acquireLocks(owner, probe.Columns, precedence)
 	if conflict != nil {
 		if request.LockRows == kv.LockNoWait {
@@ -86,6 +90,16 @@ func (r *Read) tryWithLocks(fetched *mvcc.Fetched, precedence Precedence, now hl
 		return r.waitForDecision(&probe)
 	}
 	return ReadResult{Response: &r.response}
+}
+
+// checkConditions returns OK unless the request's conditions reject its row, which r.response holds.
+func (r *Read) checkConditions(owner *lock.Owner) protocol.Status {
+	request := r.Request
+	if len(request.Guards)+len(request.Constraints) == 0 || len(request.Keys) != 1 {
+		return protocol.OK
+	}
+	update := protocol.Hold{Guards: request.Guards, Constraints: request.Constraints}
+	return r.State.Leader.Locks.CheckConditions(owner, request.Keys[0], &update, r.response.Rows[0])
 }
 
 // verifyLocks answers a request with VerifiesLocks. An owner loses its locks together or not at all.

@@ -35,7 +35,7 @@ func (w *bufferedWrite) apply(stored kv.Row) kv.Row {
 	case w == nil || stored == nil:
 		return stored
 	}
-	return kv.AddDelta(nil, stored, w.Value)
+	return kv.ApplyDelta(nil, stored, w.Value)
 }
 
 // writeBuffer is the log of a transaction's writes. Savepoints and statements are positions in it.

@@ -117,6 +117,9 @@ func (c *committer) performEffects(ctx context.Context, t *transaction, effects 
 		return c.sendMessages(g.ctx, t, effects, options)
 	case commit.InDoubt:
 		c.queryParticipants(t, effects)
+	case commit.AwaitingDependencies:
+		options := router.CallOptions{Retry: router.RetryNever, Deadline: time.Now().Add(g.host.Clock.MaxOffset())}
+		return c.sendMessages(g.ctx, t, effects, options)
 	case commit.Locking:
 		if err := c.sendMessages(ctx, t, effects, router.CallOptions{WaitsForLocks: true}); err != nil {
 			return err
@@ -128,8 +131,8 @@ func (c *committer) performEffects(ctx context.Context, t *transaction, effects 
 		return c.sendMessages(ctx, t, effects, router.CallOptions{WaitsForLocks: true, Retry: router.RetryIfRefused})
 	case commit.Fencing:
 		return c.sendFence(t, effects.Messages[0].Request)
-	case commit.CommitWait:
-		if t.options.OnDecided != nil {
+	case commit.CommitWait, commit.DependencyWait:
+		if effects.State == commit.CommitWait && t.options.OnDecided != nil {
 			t.options.OnDecided()
 		}
 		return g.commitWait(g.ctx, effects.Timestamp)

@@ -99,13 +99,13 @@ func (t *transaction) includeConditionsInCommit() {
 func newZeroDelta(condition *conditionRead, earlier *bufferedWrite) protocol.Write {
 	hold := *condition.hold
 	write := protocol.Write{Key: condition.key, Kind: protocol.Add, Value: kv.NewRow(nil), Hold: &hold}
-	for fields := hold.Total.Fields(); fields.Next(); {
+	for fields := hold.Total.Fields(); fields.NextIncrement(); {
 		write.Value = write.Value.AppendInt(fields.Column, 0)
 		write.Changed |= fields.Column.Set()
 	}
 	hold.Total = write.Value
 	if earlier != nil {
-		hold.Total = kv.AddDelta(nil, earlier.Value, write.Value)
+		hold.Total = kv.CombineDeltas(nil, earlier.Value, write.Value)
 	}
 	return write
 }
@@ -123,4 +123,21 @@ func combineDeltas(earlier *bufferedWrite, write protocol.Write) protocol.Write 
 		}
 	}
 	return write
+}
+
+// recordRejection records the read behind the response NoRow or Violated. For the latter it returns the row.
+func (t *transaction) recordRejection(key []byte, guards []kv.Condition, response *protocol.Response) kv.Row {
+	read := protocol.Read{Span: kv.Span{Start: key}, Columns: kv.AllColumns, Timestamp: response.Timestamp}
+	if response.Status == protocol.Violated {
+		t.addRead(read)
+		return response.Rows[0]
+	}
+	read.Columns = protocol.GetConditionColumns(guards)
+	t.addRead(read)
+	return nil
+}
+
+// canSendConditions reports whether a leader could evaluate the conditions of a locking read of keys.
+func (t *transaction) canSendConditions(keys [][]byte) bool {
+	return len(keys) == 1 && t.writes.find(keys[0], t.writes.getPosition()) == nil
 }

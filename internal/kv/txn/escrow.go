@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"context"
 	"math"
 	"slices"
@@ -14,8 +15,7 @@ import (
 // Add implements kv.Txn.
 func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResult, error) {
 	earlier := t.writes.find(escrow.Key, t.writes.getPosition())
-	isReplaced := earlier != nil && earlier.Kind == protocol.Replace
-	if kv.GetPartition(escrow.Key).Home == kv.GlobalHome || t.isBulk() || isReplaced {
+	if !t.canUseEscrow(escrow, earlier) {
 		return kv.EscrowInapplicable, nil
 	}
 	if err := t.MaybeForward(escrow.Key); err != nil {
@@ -25,18 +25,20 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 		return 0, err
 	}
 	write, isRepresentable := t.newEscrowWrite(escrow, earlier)
-	if !isRepresentable {
+	thresholds, areRepresentable := restateConditions(escrow.Thresholds, earlier)
+	if !isRepresentable || !areRepresentable {
 		return kv.EscrowInapplicable, nil
 	}
-	granted, attempt, err := t.requestEscrow(ctx, write)
+	granted, attempt, err := t.requestEscrow(ctx, write, thresholds)
 	if err != nil {
 		return 0, err
 	}
 	response := granted.Response
-	if response.Status == protocol.Inapplicable {
+	switch response.Status {
+	case protocol.OK, protocol.NoRow, protocol.Violated:
+	case protocol.Inapplicable:
 		return kv.EscrowInapplicable, nil
-	}
-	if response.Status != protocol.OK && response.Status != protocol.NoRow {
+	default:
 		return 0, t.convertRefusal(granted)
 	}
 	// The leader decided on the latest row. The snapshot follows if the answer may be different there.
@@ -45,11 +47,16 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 			return 0, err
 		}
 	}
-	if response.Status == protocol.NoRow {
-		t.addRead(protocol.Read{
-			Span: write.GetSpan(), Columns: write.Hold.GuardColumns(), Timestamp: response.Timestamp,
-		})
+	switch {
+	case response.Status == protocol.NoRow:
+		t.recordRejection(write.Key, write.Hold.Guards, response)
 		return kv.EscrowNoRow, nil
+	case response.Status == protocol.Violated:
+		stored := t.recordRejection(write.Key, write.Hold.Guards, response)
+		escrow.ViolatingRow = earlier.apply(stored)
+		return kv.EscrowViolated, nil
+	case len(thresholds) > 0:
+		write.Hold = write.Hold.AddThresholds(thresholds, response.Rows[0], write.Value)
 	}
 	t.conditions = append(t.conditions, conditionRead{
 		key: write.Key, hold: write.Hold, grantedAt: response.Timestamp, writePosition: t.writes.getPosition(),
@@ -61,9 +68,37 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 	})
 }
 
+// canUseEscrow reports whether escrow may follow earlier, the buffered write of its key or nil.
+func (t *transaction) canUseEscrow(escrow *kv.Escrow, earlier *bufferedWrite) bool {
+	added, assigned := escrow.Delta.GetDeltaColumns()
+	switch {
+	case kv.GetPartition(escrow.Key).Home == kv.GlobalHome || t.isBulk():
+		return false
+	case earlier == nil:
+		// Only a hold's counter keeps a preceding lock from deleting the row (S16).
+		return added != 0
+	}
+	return earlier.Kind == protocol.Add && assigned&earlier.Hold.GetColumns() == 0
+}
+
+// PrefersEscrow implements kv.Txn.
+func (t *transaction) PrefersEscrow(key []byte, hasIncrement bool) bool {
+	if bytes.Equal(key, t.remoteLock.key) {
+		// The row is locked and known, so the exclusive path needs no round trip.
+		return false
+	}
+	if hasIncrement || len(t.conditions) == 0 {
+		return hasIncrement
+	}
+	written := t.writes.find(key, t.writes.getPosition())
+	return written != nil && written.Kind == protocol.Add
+}
+
 // requestEscrow asks the row's leader for a hold. In another region the same round trip logs the
 // delta as the returned attempt, so the commit needs no second one.
-func (t *transaction) requestEscrow(ctx context.Context, write protocol.Write) (*call, protocol.AttemptNumber, error) {
+func (t *transaction) requestEscrow(
+	ctx context.Context, write protocol.Write, thresholds []kv.Condition,
+) (*call, protocol.AttemptNumber, error) {
 	home := kv.GetPartition(write.Key).Home
 	if err := t.recordLockHome(home); err != nil {
 		return nil, 0, err
@@ -71,7 +106,7 @@ func (t *transaction) requestEscrow(ctx context.Context, write protocol.Write) (
 	if err := t.gateway.awaitClock(ctx, t.snapshot); err != nil {
 		return nil, 0, err
 	}
-	hold := &escrowCall{transaction: t, write: write, mayYield: t.mayYield()}
+	hold := &escrowCall{transaction: t, write: write, thresholds: thresholds, mayYield: t.mayYield()}
 	hold.Home, hold.Builder = home, hold
 	calls, options := []*call{&hold.call}, router.CallOptions{WaitsForLocks: true}
 	err := t.calls.RunCalls(ctx, calls, options)
@@ -91,6 +126,7 @@ type escrowCall struct {
 	call
 	transaction *transaction
 	write       protocol.Write
+	thresholds  []kv.Condition
 	mayYield    bool
 }
 
@@ -98,6 +134,7 @@ func (c *escrowCall) BuildRequest() protocol.Request {
 	t := c.transaction
 	request := &protocol.EscrowRequest{
 		Group: t.gateway.router.RouteKey(c.write.Key), Txn: t.id, Write: c.write, Snapshot: t.snapshot,
+		Thresholds:  c.thresholds,
 		IsGlobalTxn: t.isGlobalTxn(), MayYield: c.mayYield,
 	}
 	if t.isRemote(c.Home) {
@@ -116,14 +153,22 @@ func (t *transaction) newEscrowWrite(escrow *kv.Escrow, earlier *bufferedWrite) 
 	for fields := write.Value.Fields(); fields.Next(); {
 		write.Changed |= fields.Column.Set()
 	}
-	conditions := slices.Concat(escrow.Guards, escrow.Constraints)
-	guardCount := len(escrow.Guards)
-	write.Hold = &protocol.Hold{
-		Total: write.Value, Guards: conditions[:guardCount], Constraints: conditions[guardCount:],
+	guards, areGuardsValid := restateConditions(escrow.Guards, earlier)
+	constraints, areConstraintsValid := restateConditions(escrow.Constraints, earlier)
+	write.Hold = &protocol.Hold{Total: write.Value, Guards: guards, Constraints: constraints}
+	if earlier != nil {
+		write.Hold.Total = kv.CombineDeltas(nil, earlier.Value, write.Value)
 	}
+	return write, areGuardsValid && areConstraintsValid && write.Changed != 0
+}
+
+// restateConditions returns a copy of conditions over the row without the delta of earlier, which may be
+// nil. It returns false if that could overflow.
+func restateConditions(conditions []kv.Condition, earlier *bufferedWrite) ([]kv.Condition, bool) {
+	conditions = slices.Clone(conditions)
 	var earlierDelta kv.Row
 	if earlier != nil {
-		earlierDelta, write.Hold.Total = earlier.Value, kv.AddDelta(nil, earlier.Value, write.Value)
+		earlierDelta = earlier.Value
 	}
 	for i := range conditions {
 		condition := &conditions[i]
@@ -137,8 +182,8 @@ func (t *transaction) newEscrowWrite(escrow *kv.Escrow, earlier *bufferedWrite) 
 			magnitude += math.Abs(float64(term.Coefficient) * float64(change))
 		}
 		if magnitude >= lock.MaxEscrowMagnitude/4 {
-			return write, false
+			return nil, false
 		}
 	}
-	return write, write.Changed != 0
+	return conditions, true
 }

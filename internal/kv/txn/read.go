@@ -33,6 +33,10 @@ func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 				sources[i].read.Keys = append(sources[i].read.Keys, t.session.copyBytes(key))
 			}
 		}
+		if options.Update != nil && t.canSendConditions(keys) {
+			sources[0].read.Guards, _ = restateConditions(options.Update.Guards, nil)
+			sources[0].read.Constraints, _ = restateConditions(options.Update.Constraints, nil)
+		}
 	}, func() {
 		for i, source := range sources {
 			var stored kv.Row
@@ -75,6 +79,9 @@ func (t *transaction) consumeRow(source *readCall, options kv.ReadOptions) kv.Ro
 	row := source.Response.Rows[index]
 	switch {
 	case options.IsUntracked:
+	case source.Response.Status != protocol.OK:
+		options.Update.ViolatingRow = t.recordRejection(source.read.Keys[index], source.read.Guards, source.Response)
+		return nil
 	case source.read.LockSpans && index == 0:
 		for _, span := range kv.CoverKeys(source.read.Keys) {
 			// The lock covers only the parts that the answering group owns.
@@ -347,7 +354,7 @@ func (t *transaction) checkResponses(ctx context.Context, batch *readBatch) (isS
 			t.observedTimestamps = append(t.observedTimestamps, observedTimestamp{c.Group, c.Response.LeaderTime})
 		}
 		switch status := c.Response.Status; {
-		case status == protocol.OK:
+		case status == protocol.OK, status == protocol.NoRow, status == protocol.Violated:
 			t.recordStability(c.Response)
 			lowest = min(lowest, c.Response.Timestamp)
 		case status == protocol.NotOwner:

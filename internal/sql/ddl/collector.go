@@ -145,7 +145,7 @@ func (m *Manager) claimExpiredRows(ctx context.Context) (claimed []kv.Pair, err 
 				return nil
 			}
 			claimed = append(claimed, pair)
-			postponed := kv.AddDelta(nil, pair.Row, kv.NewRow(nil).AppendInt(deadlineColumn, int64(overdue+garbageDelay)))
+			postponed := kv.ApplyDelta(nil, pair.Row, kv.NewRow(nil).AppendInt(deadlineColumn, int64(overdue+garbageDelay)))
 			return txn.Put(pair.Key, postponed, kv.AllColumns)
 		})
 	})

@@ -6,7 +6,6 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
-	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
 )
 
@@ -25,9 +24,8 @@ var errNeedsExclusiveLocks = errors.New("the update needs exclusive locks")
 type escrowCandidates struct {
 	source rowSource
 	// slots are those that source sets.
-	slots       exec.SlotSet
-	fullDecoder *table.Decoder
-	local       int
+	slots exec.SlotSet
+	local int
 }
 
 // candidateBuffers is the memory that executions reuse.
@@ -38,29 +36,42 @@ type candidateBuffers struct {
 	updatedKeys keySet
 }
 
-// planCandidates leaves e.candidates nil if there is no suitable plan.
-func (e *escrowUpdate) planCandidates(scope *plan.Scope, source *plan.Source, returning []exec.Expr) error {
+// planCandidates makes e, with its candidates, m.escrow. Without a suitable plan it sets m.exclusiveReason.
+func (m *modification) planCandidates(
+	e *escrowUpdate, scope *plan.Scope, source *plan.Source, returning []exec.Expr,
+) error {
+	if len(e.increments) == 0 {
+		m.exclusiveReason = noCounterReason
+		return nil
+	}
 	var needed, unread exec.SlotSet
-	if targetSlots := exec.NewSlotRange(e.firstSlot, len(e.rules.table.Columns)); e.key != nil {
+	targetSlots := exec.NewSlotRange(e.firstSlot, len(e.rules.table.Columns))
+	if e.key != nil {
 		unread = targetSlots
 	} else {
-		needed = exec.CollectSlots(returning...).Intersect(targetSlots).Union(exec.ListKeySlots(e.rules.layout, e.firstSlot))
-		for _, ordinal := range e.ordinals[:len(e.increments)] {
-			unread = append(unread, e.firstSlot+ordinal)
+		for ordinal := range e.rules.table.Columns {
+			if e.isCounter(ordinal) || e.isAssigned(ordinal) {
+				unread = append(unread, e.firstSlot+ordinal)
+			}
 		}
+		needed = exec.CollectSlots(returning...).Intersect(targetSlots).Subtract(unread)
+		needed = needed.Union(exec.ListKeySlots(e.rules.layout, e.firstSlot))
 	}
 	node, slots, err := source.PlanCandidates(e.conjuncts, needed, unread)
-	if node != nil {
-		e.candidates = &escrowCandidates{newRowSource(scope, node), slots, e.rules.layout.Primary().NewFullDecoder(), scope.AllocateLocal()}
+	if node == nil {
+		m.exclusiveReason = "the rows are not found by their keys"
+		return err
 	}
-	return err
+	e.candidates = &escrowCandidates{newRowSource(scope, node), slots, scope.AllocateLocal()}
+	m.escrow, m.exclusiveReason = e.finishCompiling(scope), ""
+	return nil
 }
 
 // runEscrow returns isDone = false, having changed nothing, if the update has to run under exclusive locks.
 func (m *modification) runEscrow(b *batch, emit func() error) (rowCount int64, isDone bool, err error) {
 	e, s := m.escrow, b.state
 	if e.candidates == nil {
-		return e.run(b, emit)
+		return m.updateInEscrow(b, emit)
 	}
 	buffers := exec.GetLocal[candidateBuffers](s, e.candidates.local)
 	defer func() { clear(buffers.values) }()
@@ -104,21 +115,12 @@ func (m *modification) updateCandidate(b *batch, updatedKeys *keySet, emit func(
 	if err := applyAssignments(b.state, m.escrow.key, row); err != nil || updatedKeys.find(b.getPrimaryKey(row)) >= 0 || b.hasWritten(row) {
 		return err
 	}
-	rowCount, isDone, err := m.escrow.run(b, emit)
+	rowCount, isDone, err := m.updateInEscrow(b, emit)
 	if !isDone && err == nil {
-		rowCount, err = m.updateCandidateExclusively(b, row, emit)
+		rowCount, err = m.lockAndUpdate(m.escrow, b, emit)
 	}
 	if rowCount > 0 {
 		updatedKeys.add(b.getPrimaryKey(row))
 	}
 	return err
-}
-
-// updateCandidateExclusively locks and updates the one row whose key columns are in row.
-func (m *modification) updateCandidateExclusively(b *batch, row []types.Value, emit func() error) (rowCount int64, err error) {
-	if matches, err := readMatchingRow(b.state, m.escrow.candidates.fullDecoder, kv.LockWait, b.getPrimaryKey(row), row, m.escrow.conjuncts); !matches {
-		return 0, err
-	}
-	copy(b.oldRow, row)
-	return 1, b.updateRow(m.assignments, m.firstSlot, emit)
 }

@@ -131,12 +131,17 @@ func (l *linearizer) convertComparison(condition exec.Expr, firstSlot int) []lin
 	if !ok || !call.Function.IsComparison {
 		return nil
 	}
-	left, right := l.convert(call.Arguments[0], firstSlot), l.convert(call.Arguments[1], firstSlot)
+	return l.convertOperator(call.Function.Name, call.Arguments, firstSlot)
+}
+
+// convertOperator is convertComparison for the comparison name of two arguments.
+func (l *linearizer) convertOperator(name string, arguments []exec.Expr, firstSlot int) []linearComparison {
+	left, right := l.convert(arguments[0], firstSlot), l.convert(arguments[1], firstSlot)
 	if left == nil || right == nil {
 		return nil
 	}
 	excess, shortfall := combineLinear('-', left, right), combineLinear('-', right, left)
-	switch name := call.Function.Name; name {
+	switch name {
 	case ">", ">=":
 		return []linearComparison{{excess, name == ">"}}
 	case "<", "<=":

@@ -146,11 +146,20 @@ func (r *rowRules) listReadOrdinals(firstSlot int, expressions ...exec.Expr) []i
 	return ordinals
 }
 
-// listIndexedOrdinals returns the columns on which a key, or a secondary index's entry, depends.
+// listIndexedOrdinals returns the columns of listEntryOrdinals and those of index predicates.
 func (r *rowRules) listIndexedOrdinals() []int {
+	ordinals := r.listEntryOrdinals()
+	for _, index := range r.indexes {
+		ordinals = append(ordinals, r.listReadOrdinals(r.firstSlot, index.predicate)...)
+	}
+	return ordinals
+}
+
+// listEntryOrdinals returns the columns on which a key, or the value of a secondary index's entry, depends.
+func (r *rowRules) listEntryOrdinals() []int {
 	var ordinals []int
 	for _, index := range r.indexes {
-		ordinals = append(ordinals, r.listReadOrdinals(r.firstSlot, append(listValues(index.expressions), index.predicate)...)...)
+		ordinals = append(ordinals, r.listReadOrdinals(r.firstSlot, listValues(index.expressions)...)...)
 		for ordinal, column := range r.table.Columns {
 			isKey := ordinal == r.layout.RegionOrdinal || slices.Contains(index.ListColumnIDs(), column.ID)
 			if isKey || !index.IsPrimary() && index.HasColumn(ordinal) {

@@ -20,8 +20,11 @@ type modification struct {
 	source      rowSource
 	firstSlot   int
 	assignments []assignment
-	// escrow, unless nil, is tried before source.
-	escrow *escrowUpdate
+	// escrow, unless nil, is tried first. Otherwise exclusiveReason says why an UPDATE has none.
+	escrow          *escrowUpdate
+	exclusiveReason string
+	// guarded, unless nil, is tried before source. Only its key, guards and constraints are used.
+	guarded *escrowUpdate
 }
 
 func compileUpdate(scope *plan.Scope, statement *pg_query.UpdateStmt) (*plan.Mutation, error) {
@@ -59,8 +62,12 @@ func compileModification(scope *plan.Scope, command string, statement *pg_query.
 		scope.RequirePrivilege(w.table, "SELECT")
 	}
 	if len(m.assignments) > 0 {
-		if m.escrow, err = m.compileEscrow(scope, source, len(statement.FromClause) > 0, mutation.Returning); err != nil {
+		hasFrom := len(statement.FromClause) > 0
+		if err := m.compileEscrow(scope, source, hasFrom, mutation.Returning); err != nil {
 			return nil, err
+		}
+		if !hasFrom {
+			m.compileGuardedLock(scope, source)
 		}
 	}
 	node, err := source.Plan()
@@ -73,6 +80,11 @@ func (m *modification) Run(s *exec.State, emit func() error) (int64, error) {
 	b := m.getBatch(s)
 	if m.escrow != nil {
 		if rowCount, isDone, err := m.runEscrow(b, emit); isDone || err != nil {
+			return rowCount, err
+		}
+	}
+	if m.guarded != nil {
+		if rowCount, isDone, err := m.runGuardedLock(b, emit); isDone {
 			return rowCount, err
 		}
 	}
@@ -126,13 +138,27 @@ func (m *modification) Describe() exec.Description {
 	description := exec.Description{Title: "Delete on " + m.table.Name, Inputs: []exec.Node{m.source.node}, Expressions: listValues(m.assignments)}
 	if len(m.assignments) > 0 {
 		description.Title = "Update on " + m.table.Name
+		description.Details = []string{"Lock: " + m.describeLock()}
 	}
-	if m.escrow != nil {
-		description.Details = []string{"Lock: escrow"}
-		if m.escrow.candidates != nil {
-			description.Details = []string{fmt.Sprintf("Lock: escrow for up to %d rows of the first input, else exclusive", maxEscrowRows)}
-			description.Inputs = []exec.Node{m.escrow.candidates.source.node, m.source.node}
-		}
+	if m.escrow != nil && m.escrow.candidates != nil {
+		description.Inputs = []exec.Node{m.escrow.candidates.source.node, m.source.node}
 	}
 	return description
+}
+
+const noCounterReason = "the statement adds to no counter"
+
+// describeLock says whether an UPDATE runs concurrently with others of its rows, and if not, why.
+func (m *modification) describeLock() string {
+	switch {
+	case m.escrow == nil:
+		return "exclusive, because " + m.exclusiveReason
+	case len(m.escrow.increments) == 0:
+		return "exclusive, because " + noCounterReason + "; escrow after an escrow update of the row"
+	case m.escrow.candidates != nil:
+		return fmt.Sprintf("escrow for up to %d rows of the first input, else exclusive", maxEscrowRows)
+	case len(m.escrow.thresholds) > 0:
+		return "escrow, or exclusive if the row may enter or leave a partial index"
+	}
+	return "escrow"
 }

@@ -204,6 +204,9 @@ func (s *Source) IsTargetRead() bool {
 	return slices.ContainsFunc(s.compiler.references, s.target.slots.Contains)
 }
 
+// HasProjections reports whether an assignment compiled so far reads a value that only Plan's operator computes.
+func (s *Source) HasProjections() bool { return len(s.query.outputProjections) > 0 }
+
 // Plan returns the operator that yields each target row once, locked and with all its columns.
 // Call it after compiling every expression that reads the other relations.
 func (s *Source) Plan() (exec.Node, error) {
@@ -228,7 +231,7 @@ func (s *Source) PlanCandidates(omitted []exec.Expr, needed, unread exec.SlotSet
 		relations: filterSlice(s.query.from.relations, func(r *relation) bool { return r.source != s.target || !r.slots.IsSubset(unread) }),
 		conjuncts: filterSlice(s.query.from.conjuncts, func(conjunct exec.Expr) bool { return !slices.Contains(omitted, conjunct) }),
 	}
-	if len(s.query.outputProjections) > 0 || graph.getDependencies().hasSideEffects || exec.CollectSlots(graph.conjuncts...).Overlaps(unread) ||
+	if s.HasProjections() || graph.getDependencies().hasSideEffects || exec.CollectSlots(graph.conjuncts...).Overlaps(unread) ||
 		slices.ContainsFunc(graph.relations, func(r *relation) bool { return r.listDependencies().Overlaps(unread) }) {
 		return nil, nil, nil
 	}

@@ -82,15 +82,26 @@ func (x *Index) AppendKey(buffer []byte, home kv.RegionID, row []types.Value) []
 func (x *Index) EncodeValue(buffer []byte, row []types.Value) kv.Row {
 	encoded := kv.NewRow(buffer)
 	for i := range x.fields {
-		switch f := &x.fields[i]; {
-		case !row[f.ordinal].IsNull():
-			encoded = types.AppendField(encoded, f.id, f.typ, row[f.ordinal])
-			types.RaiseIfTooLarge(len(encoded))
-		case f.hasIntegerNullMarker():
-			encoded = encoded.AppendInt(f.id, 0)
-		case !f.missing.IsNull():
-			encoded = encoded.AppendBytes(f.id, nil)
-		}
+		encoded = x.fields[i].appendValue(encoded, row[x.fields[i].ordinal])
+	}
+	return encoded
+}
+
+// EncodeColumn builds, in buffer's capacity, the part of an entry's value that holds the column at ordinal.
+func (x *Index) EncodeColumn(buffer []byte, ordinal int, value types.Value) kv.Row {
+	index := slices.IndexFunc(x.fields, func(f field) bool { return f.ordinal == ordinal })
+	return x.fields[index].appendValue(kv.NewRow(buffer), value)
+}
+
+func (f *field) appendValue(encoded kv.Row, value types.Value) kv.Row {
+	switch {
+	case !value.IsNull():
+		encoded = types.AppendField(encoded, f.id, f.typ, value)
+		types.RaiseIfTooLarge(len(encoded))
+	case f.hasIntegerNullMarker():
+		encoded = encoded.AppendInt(f.id, 0)
+	case !f.missing.IsNull():
+		encoded = encoded.AppendBytes(f.id, nil)
 	}
 	return encoded
 }

@@ -68,7 +68,8 @@ func (m *Machine) handleValidation(result Result) {
 	invariant.Assert(len(m.plan.Participants) > 0, "a local attempt has a participant")
 	mode := protocol.OnePhase
 	var groups []kv.GroupID
-	if len(m.plan.Participants) > 1 {
+	// A one-phase attempt releases its locks when it is applied, whatever its dependencies.
+	if len(m.plan.Participants) > 1 || m.plan.hasAssignments() {
 		mode, groups = protocol.Parallel, make([]kv.GroupID, len(m.plan.Participants))
 		for i, participant := range m.plan.Participants {
 			groups[i] = participant.Prepare.Group
@@ -132,10 +133,18 @@ func (m *Machine) handleQueries(event *Event) {
 }
 
 func (m *Machine) commitLocally() {
+	if m.plan.hasAssignments() {
+		m.startAwaitingDependencies()
+		return
+	}
 	if prepare := &m.plan.Participants[0].Prepare; prepare.Mode == protocol.OnePhase {
 		// The leader released the locks when it applied the commit.
 		m.attempts.removeGroup(prepare.Group)
 	}
+	m.acknowledgeLocalCommit()
+}
+
+func (m *Machine) acknowledgeLocalCommit() {
 	m.effects.State, m.effects.Timestamp = Committed, m.commitTimestamp
 	m.effects.Notice = m.attempts.commitLocalAttempt(m.commitTimestamp)
 }

@@ -7,7 +7,7 @@
 //	                                                  `-> Fencing --> CommitWait or Unknown
 //
 // After a refusal the machine goes back to Planning through Locking, Rechecking or BackingOff, or ends in
-// Aborted. testdata/ has a script for each path.
+// Aborted. A local commit with assignments also passes AwaitingDependencies. testdata/ has a script for each path.
 package commit
 
 import (
@@ -34,6 +34,10 @@ const (
 	// InDoubt sends Effects.Query to Effects.QueriedGroups. It awaits one Result: Committed, with the
 	// highest timestamp, if all have logged the attempt, Aborted if one never will, and else any other status.
 	InDoubt
+	// AwaitingDependencies sends Messages once, and waits for at most the clock bound. It and DependencyWait,
+	// which waits until every clock has passed Effects.Timestamp, follow a commit: a client cannot cancel them.
+	AwaitingDependencies
+	DependencyWait
 	// Locking sends one message until a leader answers it. It waits for locks.
 	Locking
 	// PreparingGlobal sends Messages, if any, once. They wait for locks.
@@ -147,6 +151,10 @@ func (m *Machine) Step(event *Event, now hlc.Timestamp) *Effects {
 		m.handleLocalPrepares(event)
 	case InDoubt:
 		m.handleQueries(event)
+	case AwaitingDependencies:
+		m.handleDependencies(event)
+	case DependencyWait:
+		m.handleDependencyWait(event)
 	case Deciding:
 		m.handleDecision(event)
 	case Fencing:

@@ -21,7 +21,7 @@ import (
 //
 //	begin [direct] [bulk] [locked=(GROUP,...)]            start a transaction
 //	escrow group=G at=T [coordinator=G valid-through=T]   a statement logs its delta in G
-//	plan groups=(G,...) now=T [global-write] [unreachable]
+//	plan groups=(G,...) now=T [assigns=(G,...)] [global-write] [unreachable]
 //	reply STATUS[=T]... [error] [now=T]                   the results of the awaited operation
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -29,8 +29,8 @@ func TestScripts(t *testing.T) {
 	})
 }
 
-var stateNames = strings.Fields(`Planning Validating Preparing InDoubt Locking PreparingGlobal Deciding Fencing
-	CommitWait ConflictWait Rechecking BackingOff Committed Aborted Unknown`)
+var stateNames = strings.Fields(`Planning Validating Preparing InDoubt AwaitingDependencies DependencyWait
+	Locking PreparingGlobal Deciding Fencing CommitWait ConflictWait Rechecking BackingOff Committed Aborted Unknown`)
 
 var modeNames = map[protocol.PrepareMode]string{
 	protocol.OnePhase: "one-phase", protocol.Parallel: "parallel",
@@ -98,6 +98,10 @@ func (s *script) buildPlan(t *testing.T, data *datadriven.TestData) (plan Plan) 
 	for _, group := range parseNumbers(t, data, "groups") {
 		participant := &Participant{Home: kv.RegionID(group / 2), IsLeaderReachable: !data.HasArg("unreachable")}
 		participant.Prepare.Group = kv.GroupID(group)
+		if slices.Contains(parseNumbers(t, data, "assigns"), group) {
+			delta := kv.NewRow(nil).AppendAssignment(1, nil)
+			participant.Prepare.Writes = []protocol.Write{{Kind: protocol.Add, Value: delta}}
+		}
 		for _, delta := range s.deltas {
 			if delta.Group == kv.GroupID(group) && s.attempts.CanCommit(delta.Attempt) {
 				participant.LoggedAttempts = []protocol.Participant{delta.Participant}
@@ -150,9 +154,9 @@ func formatTime(timestamp hlc.Timestamp) string { return fmt.Sprint(timestamp.Su
 func formatEffects(effects *Effects) string {
 	output := formatNotice(effects.Notice) + stateNames[effects.State]
 	switch effects.State {
-	case Validating, CommitWait, ConflictWait, Committed:
+	case Validating, DependencyWait, CommitWait, ConflictWait, Committed:
 		output += " at " + formatTime(effects.Timestamp)
-	case Preparing, Locking, PreparingGlobal, Deciding, Fencing:
+	case Preparing, AwaitingDependencies, Locking, PreparingGlobal, Deciding, Fencing:
 		for _, message := range effects.Messages {
 			output += fmt.Sprintf("\n  to %d: %s", message.Group, formatRequest(message.Request))
 		}
@@ -195,6 +199,9 @@ func formatRequest(request protocol.Request) string {
 	case *protocol.CommitRequest:
 		return fmt.Sprintf("commit {group attempt} %v, oldest prepare %s",
 			request.Participants, formatTime(request.OldestPrepare))
+	case *protocol.DependencyRequest:
+		return fmt.Sprintf("commit attempt %d at %s, await dependencies, release locks: %v",
+			request.Attempt, formatTime(request.CommitTimestamp), request.ReleasesLocks)
 	case *protocol.FenceRequest:
 		return "fence through " + formatTime(request.Through)
 	}

@@ -160,6 +160,10 @@ func (g *generator) drawDelta(amount int32) assignment {
 	if g.drawOneIn(g.assignmentOdds) {
 		change = joinAssignments(change, g.drawIndependentAssignment())
 	}
+	if g.drawOneIn(4 * g.assignmentOdds) {
+		// Other statements use this column as a counter.
+		change = joinAssignments(change, g.assignConstant(points, pick[int32](g.random, 0, 20000)))
+	}
 	return change
 }
 

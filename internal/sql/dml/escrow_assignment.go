@@ -1,0 +1,48 @@
+package dml
+
+import (
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/types"
+)
+
+// maxAssignedBytes bounds the assignments of an escrow update, which cannot check the size of the new row.
+// Even assignments of all columns leave a row within protocol.MaxResponseBytes.
+const maxAssignedBytes = 2 << 10
+
+// buildAssignments adds the assignments to the delta of the request. It returns false if they are too
+// large or may be an error, which the exclusive path reports only for a row that matches.
+func (e *escrowUpdate) buildAssignments(b *batch, buffers *escrowBuffers) bool {
+	if len(e.assignments) == 0 {
+		return true
+	}
+	buffers.assigned, buffers.assignedValues = kv.NewRow(buffers.assigned), buffers.assignedValues[:0]
+	for _, a := range e.assignments {
+		column := &e.rules.table.Columns[a.ordinal]
+		value, err := a.value.Eval(b.state)
+		// A schema change may be adding NOT NULL.
+		allowsNull := !column.NotNull && b.rebuild == nil
+		if err != nil || value.MemorySize() > maxAssignedBytes || value.IsNull() && !allowsNull {
+			return false
+		}
+		buffers.assignedValues = append(buffers.assignedValues, value)
+		buffers.field = e.rules.layout.Primary().EncodeColumn(buffers.field, a.ordinal, value)
+		buffers.assigned = buffers.assigned.AppendAssignment(column.ID, buffers.field)
+	}
+	e.storeAssignedValues(e.rules.getSlots(b.state, e.rules.firstSlot), buffers)
+	for _, condition := range e.assignmentChecks {
+		result, err := condition.Eval(b.state)
+		if err != nil || !result.IsNull() && !result.Bool() {
+			return false
+		}
+	}
+	increments := buffers.request.Delta
+	buffers.request.Delta = kv.CombineDeltas(buffers.spare, increments, buffers.assigned)
+	buffers.spare = increments
+	return len(buffers.assigned) <= maxAssignedBytes
+}
+
+func (e *escrowUpdate) storeAssignedValues(row []types.Value, buffers *escrowBuffers) {
+	for i, a := range e.assignments {
+		row[a.ordinal] = buffers.assignedValues[i]
+	}
+}
