@@ -120,6 +120,7 @@ func (b *builder) assignConstant(target column, value int32) assignment {
 
 func (b *builder) buildSelect(from selection, output projection) statement {
 	return statement{
+		kind:           plainRead,
 		sql:            fmt.Sprintf("SELECT %s FROM %s WHERE %s", output, from.table, from.sql),
 		rows:           from.rows,
 		readsWholeRows: from.matches == nil && len(output.columns) == len(allColumns),
@@ -147,7 +148,7 @@ func addStalenessBound(query statement) statement {
 
 func buildCount(from selection) statement {
 	sql := fmt.Sprintf("SELECT count(*) FROM %s WHERE %s", from.table, from.sql)
-	return statement{sql: sql, rows: from.rows, apply: func(d *database) result {
+	return statement{kind: plainRead, sql: sql, rows: from.rows, apply: func(d *database) result {
 		return newResult(1, []string{formatRow(strconv.Itoa(from.findRows(d).countRows()))})
 	}}
 }
@@ -287,7 +288,7 @@ func buildLineInsert(parent rowID, line int, source string) statement {
 // buildLineSelect reads the children of parents, which has conditions on key columns only.
 func (b *builder) buildLineSelect(parents selection) statement {
 	sql := "SELECT region, shard, item, line FROM lines WHERE " + parents.sql
-	return statement{sql: sql, rows: parents.rows, readsLines: true, apply: func(d *database) result {
+	return statement{kind: plainRead, sql: sql, rows: parents.rows, readsLines: true, apply: func(d *database) result {
 		var rows []string
 		for id := range parents.rows.iterateIDs() {
 			for line, exists := range d[id].hasLine {
