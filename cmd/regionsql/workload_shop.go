@@ -161,6 +161,9 @@ func newFlashSaleRunCommand(flags *workloadFlags) *cobra.Command {
 	command.Flags().Float64Var(&sale.Rate, "attempt-rate", 5000, "attempts per second")
 	command.Flags().IntVar(&sale.UnitCount, "units", 200, "units on sale; 0 for stock that does not run out")
 	command.Flags().BoolVar(&sale.HasFullCheckouts, "full-checkouts", false, "make each attempt a checkout instead of one UPDATE")
+	command.Flags().StringVar(&sale.Shape, "sale-shape", "", "shape of the full checkouts, as in --shapes")
+	command.Flags().IntVar(&sale.CancelledPercentage, "cancelled-percentage", 0,
+		"percentage of the full checkouts that roll back or disconnect instead of committing")
 	return command
 }
 

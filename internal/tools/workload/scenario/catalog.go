@@ -59,6 +59,12 @@ var Scenarios = []Scenario{
 	{Name: "flash-sale-checkouts", Description: "The same by full checkouts", prepare: addFlashSale(shop.FlashSale{UnitCount: 200, HasFullCheckouts: true})},
 	{Name: "flash-sale-deep", Description: "Sell deep stock by single statements, at twice the highest rate", prepare: addFlashSale(shop.FlashSale{})},
 	{Name: "flash-sale-deep-checkouts", Description: "The same by full checkouts", prepare: addFlashSale(shop.FlashSale{HasFullCheckouts: true})},
+	newShapedSale("check", 200), newShapedSale("check", 0),
+	newShapedSale("updated-at", 200), newShapedSale("updated-at", 0),
+	newShapedSale("pipelined", 200), newShapedSale("pipelined", 0),
+	newShapedSale("cte", 200), newShapedSale("cte", 0),
+	// A row serves only a few exact values a second to other regions, so each has one unit.
+	newShapedSale("returning", 5),
 	{Name: "flash-sale-kill", Description: "Kill the home leader shortly before a sale by single statements sells out",
 		prepare: addInterruptedSale(shop.FlashSale{}, true), inject: injectInMidSale((*run).killNode),
 		evaluate: requireSaleRecovery(time.Second)},

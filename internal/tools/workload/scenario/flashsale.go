@@ -18,6 +18,20 @@ func addFlashSale(sale shop.FlashSale) func(*run, context.Context) error {
 	}
 }
 
+// newShapedSale returns a sale by full checkouts of shape. A unitCount of zero means deep stock.
+func newShapedSale(shape string, unitCount int) Scenario {
+	name, stock := "flash-sale-"+shape, fmt.Sprint(unitCount, " units")
+	if unitCount == 0 {
+		name, stock = "flash-sale-deep-"+shape, "deep stock"
+	}
+	sale := shop.FlashSale{UnitCount: unitCount, HasFullCheckouts: true, Shape: shape, CancelledPercentage: 10}
+	return Scenario{
+		Name:        name,
+		Description: fmt.Sprintf("Sell %s by checkouts of shape %s, a tenth of which are cancelled", stock, shape),
+		prepare:     addFlashSale(sale),
+	}
+}
+
 // getSaleFaultDelay returns the time from the start of a sale to its fault: a third of the sale.
 func (r *run) getSaleFaultDelay() time.Duration { return r.config.Duration / 4 }
 

@@ -11,7 +11,19 @@ import (
 	"regionsql/internal/tools/workload/client"
 )
 
-var errSoldOut = errors.New("sold out")
+var (
+	errSoldOut   = errors.New("sold out")
+	errCancelled = errors.New("checkout cancelled")
+)
+
+// checkoutEnding is what a shopper does once every line is reserved.
+type checkoutEnding uint8
+
+const (
+	endWithCommit checkoutEnding = iota
+	endWithRollback
+	endWithDisconnect
+)
 
 // checkout tracks the attempts to commit one order. They all use the same order
 // id, so at most one commits, even if an earlier one is still in doubt.
@@ -31,8 +43,11 @@ func (s *session) checkOut() *checkout {
 	c := &checkout{session: s, orderID: newOrderID(time.Now(), rand.Uint64(), rand.Uint64()), outcome: orderRejected}
 	err := s.retry(s.checkoutPool, client.ContinuedWork, c.attempt)
 	series := s.checkoutSeries
-	if c.isSoldOut {
+	switch {
+	case c.isSoldOut:
 		series = s.soldOutSeries
+	case errors.Is(err, errCancelled):
+		series, err = s.cancelledSeries, nil
 	}
 	s.record(series, s.scheduled, err)
 	entry := loggedOrder{ID: c.orderID, Outcome: c.outcome, Total: int64(c.total), RegionIndex: uint8(s.index), ShopperID: int64(s.shopperID)}

@@ -152,6 +152,21 @@ func TestSeveralDrivers(t *testing.T) {
 	})
 }
 
+func TestFlashSaleOfEveryConcurrentShapeAnswersAllBuyers(t *testing.T) {
+	runWithShop(t, servertest.Options{NodesPerRegion: 1}, func(s *testShop) {
+		for _, shape := range []string{"check", "updated-at", "pipelined", "cte"} {
+			sale := &FlashSale{Rate: 100, UnitCount: 52, HasFullCheckouts: true, Shape: shape, CancelledPercentage: 20}
+			result := s.requireCorrectRun(Config{Rate: 10, FlashSale: sale})
+			isMissed := slices.ContainsFunc(result.Criteria, func(c report.Criterion) bool { return !c.IsMet })
+			isCancelled := func(row report.Row) bool { return row.Operation == flashSaleCancelled && row.Count > 0 }
+			if isMissed || !slices.ContainsFunc(result.Rows, isCancelled) {
+				s.Errorf("shape %s: criteria %+v; expected all to be met, and cancelled checkouts", shape, result.Criteria)
+			}
+		}
+		s.requireConsistency()
+	})
+}
+
 func TestFlashSaleAndRepricingComplete(t *testing.T) {
 	runWithShop(t, servertest.Options{NodesPerRegion: 1}, func(s *testShop) {
 		for _, config := range []Config{

@@ -2,6 +2,7 @@ package shop
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -16,7 +17,11 @@ import (
 const (
 	FlashSaleConfirmed = "flash sale confirmed"
 	FlashSaleSoldOut   = "flash sale sold out"
+	flashSaleCancelled = "flash sale cancelled"
 )
+
+// maxBuyerLatency is the objective for every buyer of a sale with a Shape.
+const maxBuyerLatency = 2 * time.Second
 
 // flashSalePageRate is the rate at which the home region reads the sale's product pages, per second.
 const flashSalePageRate = 200
@@ -30,6 +35,11 @@ type FlashSale struct {
 	UnitCount int
 	// HasFullCheckouts makes each attempt a shopper's session instead of one UPDATE.
 	HasFullCheckouts bool
+	// Shape is that of the full checkouts: one of ListShapeNames, or "" for the interactive one.
+	Shape string
+	// CancelledPercentage of the full checkouts reserve their unit and do not commit. Half of those roll
+	// back, and half disconnect.
+	CancelledPercentage int
 }
 
 func (f *FlashSale) validate() error {
@@ -39,8 +49,48 @@ func (f *FlashSale) validate() error {
 		return fmt.Errorf("flash sale rate %g is not in (0, %d]", f.Rate, maxRate)
 	case f.UnitCount < 0 || f.UnitCount > initialStock:
 		return fmt.Errorf("flash sale unit count %d is not between 0 and %d", f.UnitCount, initialStock)
+	case f.Shape != "" && !slices.Contains(ListShapeNames(), f.Shape):
+		return fmt.Errorf("flash sale shape %q is not one of %q", f.Shape, ListShapeNames())
+	case f.CancelledPercentage < 0 || f.CancelledPercentage > 99:
+		return fmt.Errorf("flash sale cancelled percentage %d is not between 0 and 99", f.CancelledPercentage)
+	case !f.HasFullCheckouts && (f.Shape != "" || f.CancelledPercentage > 0):
+		return errors.New("a flash sale with a shape or cancelled checkouts needs full checkouts")
 	}
 	return nil
+}
+
+func (f *FlashSale) getShape() shape { return shapes[1+slices.Index(ListShapeNames(), f.Shape)] }
+
+func (f *FlashSale) drawEnding(random *rand.Rand) checkoutEnding {
+	switch {
+	case f.CancelledPercentage == 0 || random.IntN(100) >= f.CancelledPercentage:
+		return endWithCommit
+	case random.IntN(2) == 0:
+		return endWithRollback
+	}
+	return endWithDisconnect
+}
+
+// evaluateBuyers returns the criteria that every checkout of a sale with a Shape must meet.
+func (f *FlashSale) evaluateBuyers(rows []report.Row) []report.Criterion {
+	if f == nil || f.Shape == "" {
+		return nil
+	}
+	rows = slices.DeleteFunc(slices.Clone(rows), func(row report.Row) bool {
+		return !slices.Contains([]string{FlashSaleConfirmed, FlashSaleSoldOut, flashSaleCancelled}, row.Operation)
+	})
+	failureCount, count := 0, 0
+	for _, row := range rows {
+		failureCount += row.FailureCount
+		count += row.Count
+	}
+	return []report.Criterion{
+		{
+			Description: "every checkout commits, unless it is cancelled or sold out",
+			IsMet:       failureCount == 0, Measured: fmt.Sprintf("%d of %d failed", failureCount, count),
+		},
+		report.RequireMaxLatency("the sale's checkouts", rows, maxBuyerLatency),
+	}
 }
 
 func (f *FlashSale) getRowStock(rowIndex int) int {
@@ -66,9 +116,9 @@ type flashSaleRow struct {
 // flashSaleBuyer generates the attempts of one region.
 type flashSaleBuyer struct {
 	*regionDriver
-	sale                           *flashSaleRun
-	pool                           *client.Pool
-	confirmedSeries, soldOutSeries *report.Series
+	sale                                            *flashSaleRun
+	pool                                            *client.Pool
+	confirmedSeries, soldOutSeries, cancelledSeries *report.Series
 }
 
 // prepareFlashSale adds the sale's streams. It returns nil if the run has no sale.
@@ -111,6 +161,9 @@ func (s *flashSaleRun) addBuyer(ctx context.Context, driver *regionDriver) (err 
 	}
 	buyer.confirmedSeries = driver.addSeries(FlashSaleConfirmed, objective)
 	buyer.soldOutSeries = driver.addSeries(FlashSaleSoldOut, report.Objective{P99: time.Second})
+	if s.CancelledPercentage > 0 {
+		buyer.cancelledSeries = driver.addSeries(flashSaleCancelled, report.Objective{P99: maxBuyerLatency})
+	}
 	buyer.pool, err = driver.openPool(ctx, driver.computePoolSize(rate*objective.P99.Seconds()), statements...)
 	driver.addStream(rate, s.config.getEventOffset(), buyer.buy)
 	return err
@@ -124,7 +177,8 @@ func (b *flashSaleBuyer) buy(scheduled time.Duration, random *rand.Rand) {
 		return
 	}
 	s := &session{
-		regionDriver: b.regionDriver, random: random, scheduled: scheduled, lines: []cartLine{line}, shape: shapes[0],
+		regionDriver: b.regionDriver, random: random, scheduled: scheduled, lines: []cartLine{line},
+		shape: b.sale.getShape(), ending: b.sale.drawEnding(random), cancelledSeries: b.cancelledSeries,
 		checkoutPool: b.pool, checkoutSeries: b.confirmedSeries, soldOutSeries: b.soldOutSeries,
 	}
 	switch order := s.fillCartAndCheckOut(); {
@@ -182,7 +236,9 @@ func (s *flashSaleRun) finish(ctx context.Context) error {
 	switch unitCount := int64(s.UnitCount); {
 	case s.hasOtherWriters: // The totals are spread over several processes.
 	case unitCount == 0:
-		s.recordCriterion(fmt.Sprintf("95%% of %g attempts a second are confirmed", s.Rate), rate >= 0.95*s.Rate, "%s", measured)
+		expectedRate := s.Rate * float64(100-s.CancelledPercentage) / 100
+		description := fmt.Sprintf("95%% of %g attempts a second are confirmed", expectedRate)
+		s.recordCriterion(description, rate >= 0.95*expectedRate, "%s", measured)
 	default:
 		isMet := confirmedCount <= unitCount && confirmedCount+unknownCount >= unitCount
 		s.recordCriterion(fmt.Sprintf("exactly %d units are sold", unitCount), isMet, "%s", measured)

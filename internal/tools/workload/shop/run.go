@@ -270,7 +270,7 @@ func (r *run) buildReport() *report.Report {
 		r.recordCriterion(localityCriterion, isMet, "%d of %d sampled with EXPLAIN ANALYZE", localCount, count)
 		result.IsObjectiveMet = result.IsObjectiveMet && isMet
 	}
-	result.Criteria = r.criteria
+	result.Criteria = append(r.criteria, r.config.FlashSale.evaluateBuyers(result.Rows)...)
 	if r.config.Repricing != nil {
 		result.Criteria = append(result.Criteria, r.evaluateRepricing(result.Rows)...)
 	}

@@ -49,6 +49,9 @@ type session struct {
 	checkoutPool   *client.Pool
 	checkoutSeries *report.Series
 	soldOutSeries  *report.Series
+	// cancelledSeries is needed unless ending is endWithCommit.
+	ending          checkoutEnding
+	cancelledSeries *report.Series
 	// mayAddLater is set if an add with an unknown outcome could still be applied.
 	mayAddLater bool
 }

@@ -110,7 +110,9 @@ func (r *run) setUpShapes(ctx context.Context) error {
 	return nil
 }
 
-func (c *Config) usesShape(name string) bool { return c.ShapePercentages[name] > 0 }
+func (c *Config) usesShape(name string) bool {
+	return c.ShapePercentages[name] > 0 || c.FlashSale != nil && c.FlashSale.Shape == name
+}
 
 func drawShapeIndex(random *rand.Rand, percentages map[string]int) int {
 	remainder := random.IntN(100)
@@ -265,7 +267,11 @@ func (c *checkout) findRemoteLine() cartLine {
 
 func (c *checkout) runSingleStatement(conn *client.Conn) error {
 	remote := c.findRemoteLine()
-	c.beginCommit()
+	if c.ending == endWithCommit {
+		c.beginCommit()
+	} else if _, err := conn.Query(beginSQL); err != nil {
+		return err
+	}
 	result, err := conn.Query(singleStatementSQL, c.name, c.shopperID, c.orderID, remote.sku, remote.stockRegion)
 	if client.GetSQLState(err) == pgerrcode.CheckViolation {
 		c.checkSoldOut(conn.Node, c.lines...)
@@ -273,10 +279,24 @@ func (c *checkout) runSingleStatement(conn *client.Conn) error {
 	} else if err != nil {
 		return err
 	}
-	return c.priceCart(conn, result)
+	if err := c.priceCart(conn, result); err != nil || c.ending == endWithCommit {
+		return err
+	}
+	return c.cancel(conn)
+}
+
+// cancel leaves the transaction to the rollback that precedes the release of a connection.
+func (c *checkout) cancel(conn *client.Conn) error {
+	if c.ending == endWithDisconnect {
+		conn.Close()
+	}
+	return errCancelled
 }
 
 func (c *checkout) commit(conn *client.Conn) error {
+	if c.ending != endWithCommit {
+		return c.cancel(conn)
+	}
 	c.beginCommit()
 	_, err := c.query(conn, commitSQL)
 	return err
