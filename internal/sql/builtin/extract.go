@@ -3,6 +3,7 @@ package builtin
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -34,6 +35,11 @@ func extractFloatField(c *Context, t types.Type, unit string, v Value) (_ Value,
 	field, err := extractField(c, t, unit, v)
 	if err != nil || field.IsNull() {
 		return field, err
+	}
+	microseconds, fits := field.ScaledInt(6)
+	if fits && strings.EqualFold(unit, "epoch") && !t.Is(types.Interval) {
+		// PostgreSQL rounds to a float before it divides.
+		return types.NewFloat(float64(microseconds) / types.MicrosecondsPerSecond), nil
 	}
 	return convertToFloat(types.Float8, field)
 }

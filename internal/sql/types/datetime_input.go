@@ -160,20 +160,22 @@ func (p *dateTimeParser) parseJulianDay(token timeToken) error {
 	if !fits {
 		return errFieldOverflow
 	}
-	p.fields = p.fields&^hasConstant | hasJulianDay // It overrides an earlier epoch or infinity.
-	p.infinitySign = 0
+	p.fields |= hasJulianDay
 	if err := p.setDate(ConvertJulianDay(int(day))); err != nil || rest == "" {
 		return err
 	}
-	if err := p.addFields(hasClock); err != nil {
+	var fraction float64
+	var err error
+	if token.kind == compoundToken {
+		err = p.parseOffset(rest)
+	} else {
+		fraction, err = parseFraction(rest)
+	}
+	if err != nil {
 		return err
 	}
-	if token.kind == compoundToken {
-		return p.parseOffset(rest)
-	}
-	fraction, err := parseFraction(rest)
 	p.clock.hour, p.clock.microsecond = DivideFloor(int64(fraction*MicrosecondsPerDay), MicrosecondsPerHour)
-	return err
+	return p.addFields(hasClock)
 }
 
 // parseSeparatedDate reads a month name first, because that decides what the numbers mean.

@@ -62,8 +62,17 @@ func indexTimeKeywords(lists map[keywordKind]string) map[string]timeKeyword {
 	return keywords
 }
 
+// overridingKeywords cancel an earlier epoch or infinity.
+var overridingKeywords = []keywordKind{
+	relativeDayKeyword, nowKeyword, midnightKeyword, clockLabelKeyword, julianLabelKeyword,
+}
+
 func (p *dateTimeParser) parseWord(word string, following []timeToken) error {
 	keyword := timeKeywords[word]
+	if slices.Contains(overridingKeywords, keyword.kind) {
+		p.fields &^= hasConstant
+		p.infinitySign = 0
+	}
 	switch keyword.kind {
 	case noKeyword:
 		return p.parseZoneWord(word)
