@@ -45,7 +45,8 @@ type dateTimeParser struct {
 	clock                      clockFields
 	isAfternoon, isBC          bool
 	location                   *time.Location
-	// infinitySign is 0 for the constant epoch.
+	// isConstant is set if the value is epoch or an infinity. infinitySign is 0 for epoch.
+	isConstant   bool
 	infinitySign int
 }
 
@@ -355,7 +356,7 @@ func (p *dateTimeParser) resolveFields() error {
 
 func (p *dateTimeParser) isComplete() bool {
 	switch {
-	case p.fields.containsAny(hasConstant):
+	case p.isConstant:
 		return true
 	case !p.isTimeOnly:
 		return p.fields.containsAll(hasDate)
@@ -384,7 +385,7 @@ func (p *dateTimeParser) buildValue(t Type) (Value, error) {
 		return NewInt(timeOfDay), nil
 	case p.infinitySign != 0:
 		return NewInfiniteTime(t, p.infinitySign), nil
-	case p.fields.containsAny(hasConstant):
+	case p.isConstant:
 		return FromCivilTime(t, time.Unix(0, 0).UTC())
 	}
 	civil := time.Date(p.year, time.Month(p.month), p.day, 0, 0, 0, 0, time.UTC)

@@ -70,7 +70,7 @@ var overridingKeywords = []keywordKind{
 func (p *dateTimeParser) parseWord(word string, following []timeToken) error {
 	keyword := timeKeywords[word]
 	if slices.Contains(overridingKeywords, keyword.kind) {
-		p.fields &^= hasConstant
+		p.isConstant = false
 		p.infinitySign = 0
 	}
 	switch keyword.kind {
@@ -115,6 +115,7 @@ func (p *dateTimeParser) applyDateKeyword(keyword timeKeyword) error {
 	case relativeDayKeyword:
 		return p.setDate(StripZone(p.env.GetNow()).AddDate(0, 0, keyword.index-1))
 	case constantKeyword:
+		p.isConstant = true
 		p.infinitySign = keyword.index - 1
 		return p.addFields(hasConstant)
 	}
