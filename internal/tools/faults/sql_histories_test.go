@@ -45,7 +45,7 @@ func TestHealthyClusterWithRandomSQL(t *testing.T) {
 			NodesPerRegion: 2, ClockSkew: 20 * time.Millisecond, Seed: seed,
 		})
 		workload, err := sqlhistory.Prepare(t.Context(), workloadtest.DescribeCluster(cluster), sqlhistory.Config{
-			Seed: seed, Duration: *duration, Concurrency: 2 * *concurrency,
+			Seed: seed, Duration: *duration, Concurrency: 3 * *concurrency,
 			ReportEvent: func(message string) { fmt.Fprintln(t.Output(), message) },
 		})
 		if err != nil {
