@@ -137,3 +137,29 @@ func TestLockWaitsEndInARegionThatIsCutOff(t *testing.T) {
 		waiters.Wait()
 	})
 }
+
+func TestStaleReadsOfAPartitionedRegionSurviveWritesAndSchemaChanges(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startFiveRegions(t, 1, nil)
+		createStock(t, cluster, 1)
+		connection := cluster.Connect(2)
+		time.Sleep(time.Second)
+		cluster.Isolate(3)
+		time.Sleep(5 * time.Second)
+		servertest.Execute(t, connection, "UPDATE stock SET available = 1 WHERE region = 'us-west'")
+		servertest.Execute(t, connection, "UPDATE prices SET price = 1")
+		servertest.Execute(t, connection, "CREATE TABLE later (id int PRIMARY KEY) WITH (locality = 'global')")
+		time.Sleep(90 * time.Second) // Longer than a pin lasts without a renewal.
+		for query, expected := range map[string]int{
+			"SELECT count(*) FROM stock WHERE region = 'eu-west'":                                 10,
+			"SELECT count(*) FROM stock JOIN prices USING (id) WHERE available = 0 AND price = 0": 50,
+		} {
+			for _, reader := range []*pgx.Conn{connection, cluster.Connect(5)} {
+				if count := servertest.QueryValue[int](t, reader, "/*+ max_staleness(10m) */ "+query); count != expected {
+					t.Errorf("%s returned %d, expected %d", query, count, expected)
+				}
+			}
+		}
+	})
+}

@@ -41,8 +41,10 @@ type Replica struct {
 	store *storage.GroupStore
 	log   atomic.Pointer[Log]
 	// closed is replica.Config.Closed.
-	closed   horizon
-	requests requestSampler
+	closed horizon
+	// closedAtLastReport belongs to maybeSendReport.
+	closedAtLastReport hlc.Timestamp
+	requests           requestSampler
 
 	// flushMutex serializes the writers of store and guards the next three fields. It precedes mutex.
 	flushMutex      sync.Mutex

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"time"
 
 	"regionsql/internal/hlc"
@@ -12,6 +13,9 @@ import (
 
 // watermarkInterval paces the reports without new pins, each of which every node must apply.
 const watermarkInterval = time.Second
+
+// maxStalledPinAge bounds how long a partitioned region keeps the others from reclaiming overwritten rows.
+const maxStalledPinAge = 6 * time.Hour
 
 // getReportedState returns a copy of the watermarks and of every node's pins.
 func (h *Host) getReportedState() (replica.Watermarks, map[kv.NodeID]global.PinList) {
@@ -31,15 +35,33 @@ func (h *Host) maybeSendReport() {
 		report.Pins.Timestamps = (*registry).ListSnapshots(now.Add(-protocol.PinAge))
 	}
 	for group, r := range h.getReplicas() {
+		if stalled := r.detectStalledClosed(now); stalled != 0 {
+			report.Pins.Timestamps = append(report.Pins.Timestamps, stalled)
+		}
 		if watermark := r.getWatermark(resolved[group]); watermark > resolved[group] {
 			report.Resolved[group] = watermark
 		}
 	}
+	slices.Sort(report.Pins.Timestamps)
+	report.Pins.Timestamps = slices.Compact(report.Pins.Timestamps)
 	areWatermarksDue := len(report.Resolved) > 0 && time.Since(h.watermarksSentAt) >= watermarkInterval
 	if areWatermarksDue || report.Pins.NeedsReport(pinsByNode[h.Node]) {
 		h.watermarksSentAt = time.Now()
 		h.sendToGlobalLeader(&leaderBatch{reports: []global.Report{report}})
 	}
+}
+
+// detectStalledClosed returns the closed timestamp of a regional replica if it has not advanced since the
+// previous call, or else zero. Bounded-stale reads of a partitioned region's rows run at that timestamp,
+// and need the schema and the other rows that they join at it.
+func (r *Replica) detectStalledClosed(now hlc.Timestamp) hlc.Timestamp {
+	closed, previous := r.closed.Get(), r.closedAtLastReport
+	r.closedAtLastReport = closed
+	age := now.Sub(closed)
+	if r.regional == nil || closed != previous || age < protocol.PinAge || age > maxStalledPinAge {
+		return 0
+	}
+	return closed
 }
 
 func (r *Replica) getWatermark(logged hlc.Timestamp) hlc.Timestamp {
