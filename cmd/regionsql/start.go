@@ -146,6 +146,7 @@ func (o *startOptions) runNode(ctx context.Context) error {
 		drainCtx, cancel := context.WithTimeout(context.Background(), server.DefaultDrainTimeout)
 		defer cancel()
 		node.Drain(drainCtx)
+		node.RecordStop()
 	}
 	// A decommissioned node exits with status 0, so that its service manager does not restart it.
 	if err = node.Close(); errors.Is(err, server.ErrDecommissioned) {

@@ -43,17 +43,18 @@ type cluster struct {
 }
 
 type testNode struct {
-	id             kv.NodeID
-	disk           *vfs.MemFS
-	skew           time.Duration
-	marker         LogMarker // survives crash, but not reboot
-	diskCheck      DiskCheck
-	syncDelay      atomic.Int64 // of the write-ahead log
-	syncCount      atomic.Int64
-	tableSyncDelay atomic.Int64 // of the store
-	isFull         atomic.Bool
-	hasFailed      atomic.Bool
-	machines       sync.Map // kv.GroupID to *testMachine
+	id              kv.NodeID
+	disk            *vfs.MemFS
+	skew            time.Duration
+	marker          LogMarker // survives crash, but not reboot
+	diskCheck       DiskCheck
+	usesStopRecords bool
+	syncDelay       atomic.Int64 // of the write-ahead log
+	syncCount       atomic.Int64
+	tableSyncDelay  atomic.Int64 // of the store
+	isFull          atomic.Bool
+	hasFailed       atomic.Bool
+	machines        sync.Map // kv.GroupID to *testMachine
 
 	// nil while the node is down
 	manager   *Manager
@@ -135,7 +136,7 @@ func (c *cluster) startNode(n *testNode, view *topology.Topology) {
 		Node: n.id, Clock: clock, Transport: n.transport, Engine: engine,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.id),
 		FS:     errorfs.Wrap(n.disk, errorfs.InjectorFunc(n.injectDiskFault)), Directory: "/wal", SegmentSize: 32 << 10,
-		LogMarker: &n.marker, DiskCheck: n.diskCheck,
+		LogMarker: &n.marker, DiskCheck: n.diskCheck, UsesStopRecords: n.usesStopRecords,
 		OpenStateMachine: func(placement *topology.Group, group *Group) StateMachine {
 			machine := &testMachine{node: n.id, clock: clock, group: group, store: engine.Group(placement.ID), history: c.histories[placement.ID]}
 			n.machines.Store(placement.ID, machine)

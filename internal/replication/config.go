@@ -29,6 +29,8 @@ type Config struct {
 	// LogMarker is what the previous process on this machine left, or the zero value. It must not be nil.
 	LogMarker *LogMarker
 	DiskCheck DiskCheck
+	// UsesStopRecords states that the caller may use Manager.StopCleanly, and will call Manager.ConsumeStopRecord.
+	UsesStopRecords bool
 
 	// OpenStateMachine creates the state machine of a replica that is starting.
 	OpenStateMachine func(*topology.Group, *Group) StateMachine

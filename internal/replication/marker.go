@@ -10,14 +10,22 @@ type LogMarker struct {
 	process, sequence atomic.Uint64
 }
 
+// markerHasStopRecord is set in LogMarker.process while a StopRecord may be stored.
+const markerHasStopRecord = 1 << 63
+
 // updateMarker must run after each frame is synced, and before anything in that frame is acknowledged.
 func (m *Manager) updateMarker() {
+	process := m.provenProcess
+	if m.stopRecord == stopRecordPending {
+		process |= markerHasStopRecord
+	}
 	// In the other order, a kill in between could leave an older disk's sequence under a proven process.
-	m.config.LogMarker.process.Store(m.provenProcess)
+	m.config.LogMarker.process.Store(process)
 	m.config.LogMarker.sequence.Store(m.writer.log.GetLastSequence())
 }
 
-// isReachedBy reports whether a log that ends at sequence has every frame that provenProcess acknowledged.
-func (k *LogMarker) isReachedBy(provenProcess, sequence uint64) bool {
-	return provenProcess != 0 && provenProcess == k.process.Load() && sequence >= k.sequence.Load()
+// load returns the end of the log that the marker records, and whether a StopRecord may be stored.
+func (k *LogMarker) load() (end StopRecord, mayHaveStopRecord bool) {
+	process := k.process.Load()
+	return StopRecord{process &^ markerHasStopRecord, k.sequence.Load()}, process&markerHasStopRecord != 0
 }

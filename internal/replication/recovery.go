@@ -70,10 +70,16 @@ func (m *Manager) adoptRecovery(r *recovery, log *wal.Log) (err error) {
 		disk: r.disk.disk, process: drawIdentity(),
 		startSequence: log.GetLastSequence(), joinedGroups: r.joinedGroups,
 	}
+	m.recoveredEnd = StopRecord{r.disk.provenProcess, m.startSequence}
+	markedEnd, mayHaveStopRecord := m.config.LogMarker.load()
+	isCurrent := markedEnd.isReachedBy(m.recoveredEnd)
 	if m.disk == 0 {
 		m.drawDiskIdentity()
-	} else if m.config.LogMarker.isReachedBy(r.disk.provenProcess, m.startSequence) {
+	} else if isCurrent {
 		m.provenProcess = uint64(m.process)
+	}
+	if m.config.UsesStopRecords && (mayHaveStopRecord || !isCurrent) {
+		m.stopRecord = stopRecordPending
 	}
 	m.peers = map[kv.NodeID]*peer{}
 	for node, saved := range r.witnesses {

@@ -39,7 +39,10 @@ type diskIdentity struct {
 	joinedGroups map[kv.GroupID]bool
 	// provenProcess equals process once the log is known to be current, and is zero until then.
 	provenProcess uint64
-	witnessNodes  []kv.NodeID
+	// recoveredEnd is the end of the log that this process found.
+	recoveredEnd StopRecord
+	stopRecord   stopRecordState
+	witnessNodes []kv.NodeID
 	// witnessedPeers lists the peers whose progress this node saves.
 	witnessedPeers []*peer
 }

@@ -61,10 +61,6 @@ func (e logEnd) isBefore(other logEnd) bool {
 	return cmp.Or(cmp.Compare(e.term, other.term), cmp.Compare(e.index, other.index)) < 0
 }
 
-func (m *Manager) isDiskSuspect() bool {
-	return m.provenProcess == 0 && m.config.DiskCheck != DiskCheckMajority
-}
-
 // maybeProveDisk records that the disk has proved to be current in every group.
 func (m *Manager) maybeProveDisk() {
 	if m.provenProcess != 0 || !m.isTopologyConfirmed || len(m.unstartedLogs) > 0 {
@@ -102,7 +98,7 @@ func (m *Manager) handleLogEndRequest(from *peer, group kv.GroupID) {
 }
 
 func (m *member) handleLogEndReply(from *peer, reply *logEndReply) {
-	if !from.hasAcceptedDisk {
+	if !from.hasAcceptedDisk || m.awaitsStopRecord() {
 		return
 	}
 	if m.isVerified {
@@ -112,7 +108,7 @@ func (m *member) handleLogEndReply(from *peer, reply *logEndReply) {
 		}
 		return
 	}
-	if m.manager.isDiskSuspect() {
+	if m.isDiskSuspect() {
 		m.reportedVoters, m.minVoterCount = mergeNodes(m.reportedVoters, reply.voters), min(m.minVoterCount, reply.voterCount)
 	}
 	// A leader's report suffices, which matters if the voters that the member knows of have all been replaced.
@@ -153,10 +149,14 @@ func (m *member) requestVerdicts(t tick) {
 		m.manager.sendAcceptance(m.manager.getPeer(node))
 		m.group.sendControl(node, new(logEndRequest))
 	}
-	if t.crosses(logEndTimeout) {
+	switch {
+	case !t.crosses(logEndTimeout):
+	case m.awaitsStopRecord():
+		m.group.logger.Warn("not voting until the global group has recorded this start")
+	default:
 		m.group.logger.Warn("not voting until other nodes confirm that this disk is current; if they are lost and the disk "+
 			"was not restored from a copy or snapshot, restart with --disk-check majority",
-			"silent_voters", silentNodes, "is_disk_suspect", m.manager.isDiskSuspect())
+			"silent_voters", silentNodes, "is_disk_suspect", m.isDiskSuspect())
 	}
 }
 
@@ -174,6 +174,9 @@ func (m *member) verifyDisk() bool {
 	if m.isVerified {
 		return true
 	}
+	if m.awaitsStopRecord() {
+		return false
+	}
 	voters, verdictCount := m.listVoterNodes(), 0
 	for _, node := range voters {
 		if m.hasVerdict(node) {
@@ -189,14 +192,14 @@ func (m *member) verifyDisk() bool {
 // toleratesSilence reports whether silentCount voters can be ignored. For a suspect disk, they and this member
 // must not make a quorum, even after the removal of a voter that the others have not yet applied.
 func (m *member) toleratesSilence(silentCount int) bool {
-	return !m.manager.isDiskSuspect() || 2*(silentCount+1) < min(m.minVoterCount, len(m.log.getVoters()))
+	return !m.isDiskSuspect() || 2*(silentCount+1) < min(m.minVoterCount, len(m.log.getVoters()))
 }
 
 // canElect reports whether a log that ends at end has every entry that this member may have acknowledged and lost.
 // Any member's log passes once it has caught up with a leader.
 func (m *member) canElect(end logEnd) bool {
 	for _, reported := range m.logEnds {
-		if end.isBefore(reported) && (m.manager.isDiskSuspect() || m.manager.now < m.verifiedAt+logEndTimeout) {
+		if end.isBefore(reported) && (m.isDiskSuspect() || m.manager.now < m.verifiedAt+logEndTimeout) {
 			return false
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
@@ -31,6 +32,7 @@ type instance struct {
 	// stop ends the instance for a reason. It does not block.
 	stop        context.CancelCauseFunc
 	startTime   hlc.Timestamp
+	run         uint64 // identifies the instance in the global group
 	sqlListener net.Listener
 	transport   *transport.Transport
 	httpServer  *http.Server
@@ -92,7 +94,7 @@ func startInstance(ctx context.Context, config *Config, opened listeners) *insta
 	n := &instance{Config: config, sqlListener: opened.sql, metrics: newMetricsRegistry()}
 	n.joined, n.started = make(chan struct{}), make(chan struct{})
 	n.ctx, n.stop = context.WithCancelCause(ctx)
-	n.startTime = n.Clock.Physical()
+	n.startTime, n.run = n.Clock.Physical(), rand.Uint64()
 	peerTLS, _ := n.getTLSConfigs()
 	n.transport = transport.New(transport.Config{
 		Clock: n.Clock, Network: n.Network, TLS: peerTLS, Resolve: n.resolveNode, Logger: n.Logger,

@@ -2,8 +2,10 @@ package server
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"regionsql/internal/replication"
 	"regionsql/internal/topology"
 )
 
@@ -45,6 +47,10 @@ func (n *instance) joinAndServe() error {
 	}
 	n.running.Store(l)
 	close(n.started)
+	n.startTask(func() error {
+		n.consumeStopRecord(l)
+		return nil
+	})
 	n.startTask(func() error {
 		l.placement.Run(n.ctx)
 		return nil
@@ -116,7 +122,11 @@ func (n *instance) applyTopology(self *identity, l *layers) error {
 	if err := n.saveMembership(&membership{cluster: self.cluster, node: self.node, view: *view}); err != nil {
 		return err
 	}
-	return l.replication.SetTopology(view)
+	err := l.replication.SetTopology(view)
+	if errors.Is(err, replication.ErrStopped) {
+		return nil // The node is stopping already, cleanly or for a storage error.
+	}
+	return err
 }
 
 func (n *instance) drainWithTimeout() {

@@ -57,6 +57,8 @@ const (
 	MethodInitialize
 	// MethodCreateCatalog creates the catalog of a new cluster.
 	MethodCreateCatalog
+	// MethodRecordStop saves the record of the sender's clean stop in the global group.
+	MethodRecordStop
 	serverMethodLimit
 )
 
