@@ -76,7 +76,7 @@ func (m *member) postponeCampaign(delay time.Duration) {
 		stagger = 4 * tickInterval
 	}
 	for _, voter := range m.group.placement.Voters {
-		if voter == getNode(m.id) && m.manager.getEligibility() == eligible {
+		if voter == getNode(m.id) && m.manager.getEligibility(m.group) == eligible {
 			break
 		}
 		if voter != m.group.Leader() {

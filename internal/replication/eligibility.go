@@ -10,9 +10,11 @@ import (
 
 const (
 	// A node is ineligible once a write to its log, or to its store, has taken this long.
-	diskStallTimeout = 2 * time.Second
+	diskStallTimeout = 3 * time.Second
 	// It counts as degraded for this long afterwards, since stalls tend to recur.
 	diskStallHoldDown = 10 * time.Second
+	// A slow node keeps the global leadership up to this latency, since a transfer stalls commits for a second.
+	maxGlobalLeaderLatency = 50 * time.Millisecond
 )
 
 // eligibility ranks a node as a leader.
@@ -26,11 +28,15 @@ const (
 	eligible
 )
 
-func (m *Manager) getEligibility() eligibility {
+func (m *Manager) getEligibility(g *Group) eligibility {
+	var toleratedLatency time.Duration
+	if g.isGlobal() {
+		toleratedLatency = maxGlobalLeaderLatency
+	}
 	switch {
 	case m.isDraining || m.isDiskStalled || m.config.Clock.Check() != nil:
 		return ineligible
-	case m.now < m.diskDegradedUntil || m.config.Transport.IsSlow(m.config.Node):
+	case m.now < m.diskDegradedUntil || m.config.Transport.GetSlowLatency() > toleratedLatency:
 		return degraded
 	}
 	return eligible
@@ -40,7 +46,7 @@ func (m *member) getEligibility() eligibility {
 	if m.isCatchingUp() || m.group.getUnappliedSize() > maxBatchSize {
 		return ineligible
 	}
-	return m.manager.getEligibility()
+	return m.manager.getEligibility(m.group)
 }
 
 // detectDiskStall ignores a late tick: a write that spans a pause of the process is about to end.
@@ -74,7 +80,7 @@ func (m *Manager) listNeighbours() (neighbours []kv.NodeID) {
 // by the topology. It returns zero if there is none.
 func (l *leadership) chooseSuccessor() (successor uint64) {
 	m := l.member
-	own, best := m.manager.getEligibility(), ineligible
+	own, best := m.manager.getEligibility(m.group), ineligible
 	var bestRegion kv.RegionID
 	for _, node := range l.group.placement.Voters {
 		region := m.manager.getRegion(node)
@@ -92,8 +98,12 @@ func (l *leadership) chooseSuccessor() (successor uint64) {
 	return successor
 }
 
-// canTakeOver makes a voter wait for stabilizationDelay, unless the leader is ineligible.
+// canTakeOver makes a voter wait for stabilizationDelay, and refuses a degraded one, unless the leader must leave.
 func (l *leadership) canTakeOver(voter uint64, leaderEligibility eligibility) bool {
+	isListed := l.group.isListedAsVoter(getNode(l.member.id))
+	if l.getFollower(voter).eligibility == degraded && leaderEligibility != ineligible && isListed {
+		return false
+	}
 	manager, since := l.member.manager, l.getFollower(voter).eligibleSince
 	isStable := since != 0 && (leaderEligibility == ineligible || manager.now >= since+stabilizationDelay)
 	return isStable && manager.config.Transport.IsReachable(getNode(voter)) && l.isCaughtUp(voter)

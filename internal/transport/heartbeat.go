@@ -271,6 +271,6 @@ func (p *peer) measureClock() {
 func (t *Transport) handleHeartbeat(request Request) {
 	clock := t.config.Clock
 	request.Reply(codec.Append(nil, &heartbeatReply{
-		clock.ReadWallClock(), clock.IsTrusted(), clock.GetSpread(), t.latency.getLatency(), t.latency.isSlow.Load(),
+		clock.ReadWallClock(), clock.IsTrusted(), clock.GetSpread(), t.latency.getLatency(), t.latency.isSlow(),
 	}))
 }

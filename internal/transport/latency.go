@@ -42,7 +42,8 @@ const (
 // latencyMonitor holds this node's measurements of its neighbours.
 type latencyMonitor struct {
 	neighbours [NeighbourCount]neighbour
-	isSlow     atomic.Bool
+	// slowLatency is the highest latency since this node became slow, or zero if it is not slow.
+	slowLatency atomic.Int64
 
 	// These belong to the heartbeat goroutine.
 	excessSince    time.Time // zero unless the latency is excessive
@@ -71,10 +72,17 @@ func (t *Transport) SetNeighbours(nodes []kv.NodeID) {
 // IsSlow reports whether node, which may be this one, has found its network much slower than its neighbours'.
 func (t *Transport) IsSlow(node kv.NodeID) bool {
 	if t.isSelf(node) {
-		return t.latency.isSlow.Load()
+		return t.latency.isSlow()
 	}
 	return t.usePeer(node).isSlow.Load()
 }
+
+// GetSlowLatency returns this node's highest latency since it became slow, or zero if it is not slow.
+func (t *Transport) GetSlowLatency() time.Duration {
+	return time.Duration(t.latency.slowLatency.Load())
+}
+
+func (m *latencyMonitor) isSlow() bool { return m.slowLatency.Load() != 0 }
 
 // probeNeighbour measures the latency of n until the transport closes.
 func (t *Transport) probeNeighbour(n *neighbour) {
@@ -172,22 +180,22 @@ func (t *Transport) updateSlowness() {
 			t.markSlow(now)
 		}
 	}
-	if m.isSlow.Load() && now.After(m.slowUntil) {
-		m.isSlow.Store(false)
+	if m.isSlow() && now.After(m.slowUntil) {
+		m.slowLatency.Store(0)
 		t.config.Logger.Info("this node's network is no longer slow")
 	}
 }
 
 func (t *Transport) markSlow(now time.Time) {
 	m := &t.latency
-	if !m.isSlow.Load() {
+	if !m.isSlow() {
 		if now.Sub(m.slowUntil) > maxHoldDown {
 			m.holdDown = minHoldDown
 		} else {
 			m.holdDown = min(2*m.holdDown, maxHoldDown)
 		}
-		m.isSlow.Store(true)
 		t.config.Logger.Warn("this node's network is much slower than its neighbours'", "latency", m.getLatency())
 	}
+	m.slowLatency.Store(max(m.slowLatency.Load(), int64(m.getLatency())))
 	m.slowUntil = now.Add(m.holdDown)
 }

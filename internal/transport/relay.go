@@ -64,7 +64,7 @@ type relayState struct {
 	hasSearched atomic.Bool
 	// These belong to the heartbeat goroutine.
 	sinceSearch time.Duration
-	loggedRelay *peer
+	relayedFor  time.Duration
 }
 
 // getRoute returns the route that replaces the direct link to p, or nil.
@@ -83,7 +83,7 @@ func (p *peer) maintainRoute() {
 	if !p.unreachable.Load() && p.detector.waitTime < p.getTimeout()/2 {
 		p.route.Store(nil)
 		p.hasSearched.Store(false)
-		p.loggedRelay = nil
+		p.relayedFor = 0
 		return
 	}
 	if !p.hasSearched.Swap(true) {
@@ -102,9 +102,12 @@ func (p *peer) maintainRoute() {
 			p.probeThrough(candidates[int(p.sinceSearch/relaySearchInterval)%len(candidates)])
 		}
 	}
-	if current := p.getRoute(); current != nil && current.relay != p.loggedRelay {
-		p.loggedRelay = current.relay
-		p.transport.config.Logger.Warn("the link to a peer is down; using a relay", "peer", p.node, "relay", current.relay.node)
+	if current := p.getRoute(); current != nil {
+		p.relayedFor += tickInterval
+		// A restarted peer is often relayed for a moment, until it has been dialed again.
+		if p.relayedFor == 2*maxRedialInterval {
+			p.transport.config.Logger.Warn("the link to a peer is down; using a relay", "peer", p.node, "relay", current.relay.node)
+		}
 	}
 }
 
