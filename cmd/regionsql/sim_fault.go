@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -54,7 +55,67 @@ func newSimFaultCommand(directory *string) *cobra.Command {
 	addAction("heal", "End every isolation and partition", func(cluster *localcluster.Cluster, _ []string) error { return cluster.Heal() })
 	allowNegativeArgument(addAction("skew NODE OFFSET", "Set a node's clock offset, such as 30ms or -2s", setClockSkew))
 	addAction("loss PERCENT", "Set the packet loss between regions", setPacketLoss)
+	addAction("isolate-node NODE", "Cut a node off from all others", withNode((*localcluster.Cluster).IsolateNode))
+	addAction("partition-nodes NODE NODE", "Cut the link between two nodes", partitionNodes(&oneWay)).
+		Flags().BoolVar(&oneWay, "one-way", false, "block only what the first node sends to the second")
+	addAction("node-delay NODE DELAY", "Delay what a node sends, such as by 60ms; 0 ends it", setNodeDelay)
+	addAction("node-loss NODE PERCENT", "Set the packet loss of what a node sends; 0 ends it", setNodeLoss)
+	addAction("blackhole NODE", "Make one connection of a node drop its packets silently",
+		withNode((*localcluster.Cluster).BlackholeConnection))
+	addAction("stall-store NODE", "Block the syncs of a node's store", setStoreStalled(true))
+	addAction("resume-store NODE", "End the stall of a node's store", setStoreStalled(false))
 	return command
+}
+
+func partitionNodes(oneWay *bool) faultAction {
+	return func(cluster *localcluster.Cluster, arguments []string) error {
+		source, sourceErr := parseNodeArgument(arguments[0])
+		destination, destinationErr := parseNodeArgument(arguments[1])
+		if err := errors.Join(sourceErr, destinationErr); err != nil {
+			return err
+		}
+		return cluster.PartitionNodes(source, destination, *oneWay)
+	}
+}
+
+func updateDegradation(update func(*localcluster.Degradation)) faultAction {
+	return withNode(func(cluster *localcluster.Cluster, id int) error { return cluster.UpdateDegradation(id, update) })
+}
+
+func setNodeDelay(cluster *localcluster.Cluster, arguments []string) error {
+	delay, err := time.ParseDuration(arguments[1])
+	if err != nil {
+		return fmt.Errorf("DELAY must be a duration such as 60ms, not %q", arguments[1])
+	}
+	return updateDegradation(func(d *localcluster.Degradation) { d.Delay = delay })(cluster, arguments)
+}
+
+func setNodeLoss(cluster *localcluster.Cluster, arguments []string) error {
+	percent, err := parsePercentArgument(arguments[1])
+	if err != nil {
+		return err
+	}
+	return updateDegradation(func(d *localcluster.Degradation) { d.LossPercent = percent })(cluster, arguments)
+}
+
+func setStoreStalled(isStalled bool) faultAction {
+	return updateDegradation(func(d *localcluster.Degradation) { d.IsStoreStalled = isStalled })
+}
+
+func parseNodeArgument(argument string) (int, error) {
+	id, err := strconv.Atoi(argument)
+	if err != nil {
+		return 0, fmt.Errorf("NODE must be a node id from cluster.json, not %q", argument)
+	}
+	return id, nil
+}
+
+func parsePercentArgument(argument string) (float64, error) {
+	percent, err := strconv.ParseFloat(strings.TrimSuffix(argument, "%"), 64)
+	if err != nil {
+		return 0, fmt.Errorf("PERCENT must be a number from 0 to 100, not %q", argument)
+	}
+	return percent, nil
 }
 
 // allowNegativeArgument lets the second of two arguments begin with a minus sign, and still parses
@@ -82,9 +143,9 @@ func allowNegativeArgument(command *cobra.Command) {
 // withNode adapts an action whose first argument is a node id.
 func withNode(run func(cluster *localcluster.Cluster, id int) error) faultAction {
 	return func(cluster *localcluster.Cluster, arguments []string) error {
-		id, err := strconv.Atoi(arguments[0])
+		id, err := parseNodeArgument(arguments[0])
 		if err != nil {
-			return fmt.Errorf("NODE must be a node id from cluster.json, not %q", arguments[0])
+			return err
 		}
 		return run(cluster, id)
 	}
@@ -111,9 +172,9 @@ func setClockSkew(cluster *localcluster.Cluster, arguments []string) error {
 }
 
 func setPacketLoss(cluster *localcluster.Cluster, arguments []string) error {
-	percent, err := strconv.ParseFloat(strings.TrimSuffix(arguments[0], "%"), 64)
+	percent, err := parsePercentArgument(arguments[0])
 	if err != nil {
-		return fmt.Errorf("PERCENT must be a number from 0 to 100, not %q", arguments[0])
+		return err
 	}
 	return cluster.SetLoss(percent)
 }

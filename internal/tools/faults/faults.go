@@ -39,7 +39,7 @@ var allFaults = []fault{
 	{name: "kill-all", inject: func(r *runner) func() { return r.killNodes(r.listNodes(r.Target.Regions...)...) }},
 	{name: "shutdown", inject: (*runner).shutDownNode},
 	{name: "pause", inject: (*runner).pauseNode},
-	{name: "partition-node", inject: (*runner).partitionNode},
+	{name: "partition-node", inject: func(r *runner) func() { return r.cutNode(r.pickNode()) }},
 	{name: "partition-region", inject: (*runner).partitionRegion},
 	{name: "stall", inject: (*runner).stallPaths},
 	{name: "reset", inject: (*runner).resetConnections},
@@ -50,6 +50,13 @@ var allFaults = []fault{
 	{name: "move-range", inject: (*runner).moveRange},
 	{name: "rebuild-index", inject: (*runner).rebuildIndex},
 	{name: "isolate", runAlone: (*runner).isolateRegion},
+	{name: "link", runAlone: (*runner).cutLink},
+	{name: "kill-three", runAlone: (*runner).killThreeNodes},
+	{name: "cut-node", runAlone: withProgressCheck((*runner).cutNode)},
+	{name: "blackhole", runAlone: (*runner).blackholeConnection},
+	{name: "node-delay", runAlone: degradeNode(localcluster.Degradation{Delay: 60 * time.Millisecond})},
+	{name: "node-loss", runAlone: degradeNode(localcluster.Degradation{LossPercent: 10})},
+	{name: "stall-store", runAlone: degradeNode(localcluster.Degradation{IsStoreStalled: true})},
 	{name: "wipe", runAlone: func(r *runner) { r.alterDisk(r.pickNode(), wipeDisk) }},
 	{name: "corrupt", runAlone: func(r *runner) { r.alterDisk(r.pickNode(), r.flipByte) }},
 	{name: "rollback", runAlone: (*runner).rollBackDisk},
@@ -164,9 +171,9 @@ func (r *runner) fillDisk() (undo func()) {
 	return func() { r.restartNodes(id) }
 }
 
-// partitionNode separates a node from all others, or from about half of them.
-func (r *runner) partitionNode() (undo func()) {
-	id, isPartial := r.pickNode(), r.random.IntN(2) == 0
+// cutNode separates a node from all others, or from about half of them.
+func (r *runner) cutNode(id int) (undo func()) {
+	isPartial := r.random.IntN(2) == 0
 	return r.partition([]int{id}, slices.DeleteFunc(r.listNodes(r.Target.Regions...), func(other int) bool {
 		return r.random.IntN(2) == 0 && isPartial || other == id
 	}))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"golang.org/x/sync/errgroup"
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -42,6 +43,7 @@ type memoryCluster struct {
 	// localLoss, inside regions, lets the connections between two nodes overtake each other.
 	localLoss float64
 	blocked   map[[2]int]bool
+	flushes   errgroup.Group
 }
 
 type memoryNode struct {
@@ -52,6 +54,8 @@ type memoryNode struct {
 	marker      *replication.LogMarker
 	syncLatency time.Duration
 	diskFull    localcluster.DiskFull
+	storeStall  localcluster.StoreStall
+	degradation localcluster.Degradation
 
 	lastCreationTime, creationCount atomic.Int64
 
@@ -100,6 +104,7 @@ func (n *memoryNode) interceptOperation(operation errorfs.Op) error {
 			time.Sleep(maxSyncLatency)
 		}
 	}
+	n.storeStall.DelayOperation(operation)
 	return n.diskFull.CheckOperation(operation)
 }
 
@@ -125,6 +130,7 @@ func (c *memoryCluster) updateNetwork() {
 			if from.region != to.region {
 				conditions.Delay, conditions.Loss = c.topology.GetRoundTrip(from.region, to.region)/2, c.lossPercent/100
 			}
+			conditions = from.degradation.DegradeLink(conditions)
 			network.UpdateConditions(getHost(fromID), getHost(toID), func(current *link.Conditions) { *current = conditions })
 		}
 		network.SetBlocked(getHost(fromID), servertest.ClientHost, from.paused.Load())
@@ -159,6 +165,7 @@ func (c *memoryCluster) Shutdown(id int) error {
 		ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 		defer cancel()
 		running.Drain(ctx)
+		running.RecordStop()
 	}
 	return c.KillNodes([]int{id})
 }
@@ -220,6 +227,25 @@ func (c *memoryCluster) changeNetwork(change func()) error {
 
 func (c *memoryCluster) ResetConnections(id int) error {
 	c.servers.Network.ResetConnections(getHost(id))
+	return nil
+}
+
+func (c *memoryCluster) BlackholeConnection(id int) error {
+	const maxWriteCount = 50
+	c.servers.Network.BlackholeConnection(getHost(id), 1+c.random.IntN(maxWriteCount))
+	return nil
+}
+
+// UpdateDegradation starts a flush of a stalled store, since a short run may not need one.
+func (c *memoryCluster) UpdateDegradation(id int, update func(*localcluster.Degradation)) error {
+	node := c.nodes[id]
+	update(&node.degradation)
+	c.updateNetwork()
+	node.storeStall.Store(node.degradation.IsStoreStalled)
+	if !node.degradation.IsStoreStalled {
+		return c.flushes.Wait()
+	}
+	c.flushes.Go(c.servers.GetServer(kv.NodeID(id)).Placement().Host.Engine.Flush)
 	return nil
 }
 

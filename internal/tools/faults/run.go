@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/tools/localcluster"
 	"regionsql/internal/tools/workload/client"
 	"regionsql/internal/tools/workload/history"
 )
@@ -38,6 +39,8 @@ type Cluster interface {
 	Block(isBlocked func(from, to int) bool) error
 	Heal() error
 	ResetConnections(id int) error
+	BlackholeConnection(id int) error
+	UpdateDegradation(id int, update func(*localcluster.Degradation)) error
 	SetLoss(percent float64) error
 	SetSkew(id int, skew time.Duration) error
 	SetDiskFull(id int, full bool) error
@@ -116,6 +119,9 @@ func newRunner(ctx context.Context, config Config) (*runner, error) {
 		if len(config.Target.ListNodes(region)) < minVoterCount {
 			return nil, errors.New("every region needs at least 3 nodes to survive the loss of a disk")
 		}
+	}
+	if err := createProgressTable(ctx, config.Target); err != nil {
+		return nil, err
 	}
 	random := rand.New(rand.NewPCG(config.Workload.Seed, 1))
 	r := &runner{Config: config, random: random, faults: faults, mayBeDown: make(map[int]bool)}

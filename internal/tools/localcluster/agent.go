@@ -30,10 +30,11 @@ type Agent struct {
 	Network *shaper.Shaper
 	FS      vfs.FS
 
-	cluster  *Cluster
-	id       int
-	clock    *hlc.Clock
-	diskFull DiskFull
+	cluster    *Cluster
+	id         int
+	clock      *hlc.Clock
+	diskFull   DiskFull
+	storeStall StoreStall
 }
 
 // StartAgent applies the faults in force for node id of the cluster in directory, and follows
@@ -42,7 +43,10 @@ func StartAgent(directory string, id int, clock *hlc.Clock, logger *slog.Logger)
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, reloadSignal)
 	a := &Agent{cluster: &Cluster{directory: directory}, id: id, clock: clock}
-	a.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(a.diskFull.CheckOperation))
+	a.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		a.storeStall.DelayOperation(operation)
+		return a.diskFull.CheckOperation(operation)
+	}))
 	if err := a.applyState(); err != nil {
 		return nil, err
 	}
@@ -76,15 +80,15 @@ func (a *Agent) applyState() error {
 }
 
 func (s *state) buildRoutes(from *nodeState) shaper.Routes {
-	routes := shaper.Routes{Nodes: make(map[string]int), Conditions: make([]link.Conditions, len(s.Nodes)+1), ResetCount: from.ResetCount}
+	routes := shaper.Routes{Nodes: make(map[string]int), Conditions: make([]link.Conditions, len(s.Nodes)+1)}
+	routes.ResetCount, routes.BlackholeCount = from.ResetCount, from.BlackholeCount
 	for _, to := range s.Nodes {
 		routes.Nodes[to.Address] = to.ID
 		conditions := link.Conditions{Delay: s.Topology.GetRoundTrip(from.Region, to.Region) / 2, Blocked: from.Blocked[to.ID]}
 		if from.Region != to.Region {
 			conditions.Loss = s.PacketLossPercent / 100
-			conditions.Blocked = conditions.Blocked || conditions.Loss == 1
 		}
-		routes.Conditions[to.ID] = conditions
+		routes.Conditions[to.ID] = from.Degradation.DegradeLink(conditions)
 	}
 	return routes
 }

@@ -129,7 +129,7 @@ func (c *Cluster) discardIfUninitialized(s *state) error {
 // clearFaults also waits for the exit of any node that was just killed, since that cannot acknowledge.
 func (c *Cluster) clearFaults(s *state) error {
 	for _, node := range s.Nodes {
-		node.Paused, node.DiskFull = false, false
+		node.Paused, node.DiskFull, node.Degradation = false, false, Degradation{}
 		clear(node.Blocked)
 		if err := c.signalNode(node, syscall.SIGCONT); err != nil {
 			return err

@@ -70,7 +70,8 @@ type nodeState struct {
 	PID                              int
 	Skew                             time.Duration
 	Paused, DiskFull                 bool
-	ResetCount                       int
+	ResetCount, BlackholeCount       int
+	Degradation                      Degradation
 	// Blocked holds the nodes that do not receive what this node sends.
 	Blocked map[int]bool
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -27,6 +28,7 @@ type connection struct {
 	socket.Conn
 	shaper          *Shaper
 	resetCount      int
+	isBlackholed    atomic.Bool
 	expectsPreamble bool      // belongs to the reader
 	arrival         time.Time // guarded by the shaper's mutex
 
@@ -55,7 +57,12 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		c.remote = int(binary.LittleEndian.Uint16(node[:]))
 		c.mutex.Unlock()
 	}
-	return c.Conn.Read(buffer)
+	for {
+		count, err := c.Conn.Read(buffer)
+		if err != nil || !c.isBlackholed.Load() {
+			return count, err
+		}
+	}
 }
 
 func (c *connection) Write(data []byte) (int, error) {
@@ -81,6 +88,12 @@ func (c *connection) writeLocked(data []byte) (written int, err error) {
 	}
 	if c.err != nil || len(data) == 0 {
 		return 0, c.err
+	}
+	if c.remote != 0 && c.shaper.isBlackholeDue.Load() && !c.isBlackholed.Load() {
+		c.isBlackholed.Store(c.shaper.isBlackholeDue.Swap(false))
+	}
+	if c.isBlackholed.Load() {
+		return len(data), nil
 	}
 	conditions := c.shaper.getConditions(c.remote)
 	if conditions == (link.Conditions{}) && !c.scheduled {

@@ -35,14 +35,17 @@ type Routes struct {
 	Conditions []link.Conditions
 	// A change of ResetCount breaks each open connection at its next write.
 	ResetCount int
+	// A change of BlackholeCount makes the next connection that writes drop all its data.
+	BlackholeCount int
 }
 
 // Shaper is a transport.Network for one node.
 type Shaper struct {
-	node    int
-	routes  atomic.Pointer[Routes]
-	timer   timer
-	stopped chan struct{}
+	node           int
+	routes         atomic.Pointer[Routes]
+	timer          timer
+	stopped        chan struct{}
+	isBlackholeDue atomic.Bool
 
 	mutex    sync.Mutex // acquired after a connection's
 	random   *rand.Rand
@@ -76,7 +79,10 @@ func (s *Shaper) Close() {
 func (s *Shaper) SetRoutes(routes Routes) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.routes.Store(&routes)
+	previous := s.routes.Swap(&routes)
+	if previous.BlackholeCount != routes.BlackholeCount {
+		s.isBlackholeDue.Store(true)
+	}
 	for c := range s.blocked {
 		s.scheduleLocked(c, time.Now())
 	}

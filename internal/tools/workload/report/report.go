@@ -47,12 +47,14 @@ func (m Milliseconds) MarshalJSON() ([]byte, error) {
 
 // Summary describes a latency distribution. Count includes the failures.
 type Summary struct {
-	Count        int          `json:"count"`
-	FailureCount int          `json:"failure_count"`
-	P50          Milliseconds `json:"p50_ms"`
-	P99          Milliseconds `json:"p99_ms"`
-	P999         Milliseconds `json:"p999_ms"`
-	Max          Milliseconds `json:"max_ms"`
+	Count        int `json:"count"`
+	FailureCount int `json:"failure_count"`
+	// SlowCount is the number of successful operations above the p99 objective, if there is one.
+	SlowCount int          `json:"slow_count"`
+	P50       Milliseconds `json:"p50_ms"`
+	P99       Milliseconds `json:"p99_ms"`
+	P999      Milliseconds `json:"p999_ms"`
+	Max       Milliseconds `json:"max_ms"`
 }
 
 // Row is the latency of one operation in one region.

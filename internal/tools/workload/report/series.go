@@ -31,8 +31,6 @@ type Series struct {
 	mutex     sync.Mutex
 	total     distribution
 	intervals []distribution
-	// slowCount is the number of successful operations above Objective.P99.
-	slowCount int
 }
 
 // Record adds a successful operation that was scheduled at offset from the start of the measurement.
@@ -41,8 +39,9 @@ func (s *Series) Record(offset, latency time.Duration) {
 	defer s.mutex.Unlock()
 	s.total.record(latency, totalDigits)
 	s.getIntervalLocked(offset).record(latency, timelineDigits)
-	if latency > s.Objective.P99 {
-		s.slowCount++
+	if s.Objective.P99 > 0 && latency > s.Objective.P99 {
+		s.total.slowCount++
+		s.getIntervalLocked(offset).slowCount++
 	}
 }
 
@@ -54,7 +53,7 @@ func (s *Series) HasExhaustedObjective(elapsedFraction float64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	expectedCount := float64(s.total.successCount+s.total.failureCount) / elapsedFraction
-	missCount := float64(s.slowCount + s.total.failureCount)
+	missCount := float64(s.total.slowCount + s.total.failureCount)
 	return s.Objective.P99 > 0 && missCount > allowedFraction*expectedCount+countMargin
 }
 
@@ -94,6 +93,7 @@ type distribution struct {
 	max          time.Duration
 	successCount int
 	failureCount int
+	slowCount    int
 }
 
 func (d *distribution) record(latency time.Duration, significantDigits int) {
@@ -107,7 +107,7 @@ func (d *distribution) record(latency time.Duration, significantDigits int) {
 
 func (d *distribution) summarize() Summary {
 	return Summary{
-		Count: d.successCount + d.failureCount, FailureCount: d.failureCount,
+		Count: d.successCount + d.failureCount, FailureCount: d.failureCount, SlowCount: d.slowCount,
 		P50: d.getPermille(500), P99: d.getPermille(990), P999: d.getPermille(999), Max: d.getPermille(1000),
 	}
 }

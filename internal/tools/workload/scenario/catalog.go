@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"regionsql/internal/tools/localcluster"
 	"regionsql/internal/tools/workload/report"
 	"regionsql/internal/tools/workload/shop"
 )
@@ -43,6 +44,23 @@ var Scenarios = []Scenario{
 	{Name: "pause-read-replica", Description: "Pause a read replica of the primary region's stock",
 		prepare: (*run).selectReadReplica, inject: (*run).pauseNode, evaluate: (*run).evaluatePausedReplica},
 	{Name: "packet-loss", Description: "Lose 1% of the packets between regions", inject: (*run).raisePacketLoss, evaluate: (*run).evaluatePacketLoss},
+	{Name: "cut-link", Description: "Cut the link between the primary region and another",
+		inject: cutLink(false), evaluate: (*run).evaluateRecovery},
+	{Name: "cut-link-one-way", Description: "The same, only for what the primary region sends",
+		inject: cutLink(true), evaluate: (*run).evaluateRecovery},
+	{Name: "kill-three-nodes", Description: "Kill the global leader and a global voter in each of two other regions",
+		inject: (*run).killThreeVoters, evaluate: (*run).evaluateRecovery},
+	{Name: "slow-leader-delay", Description: "Delay what a leader of one region's stock sends by 60 ms",
+		prepare: (*run).selectSlowLeader, evaluate: (*run).evaluateSlowLeader,
+		inject: degradeNode("delays what it sends by 60 ms", localcluster.Degradation{Delay: 60 * time.Millisecond})},
+	{Name: "slow-leader-loss", Description: "Lose 10% of its packets",
+		prepare: (*run).selectSlowLeader, evaluate: (*run).evaluateSlowLeader,
+		inject: degradeNode("loses 10% of its packets", localcluster.Degradation{LossPercent: 10})},
+	{Name: "slow-leader-connection", Description: "Make one of its connections drop its packets silently",
+		prepare: (*run).selectSlowLeader, inject: (*run).blackholeConnection, evaluate: (*run).evaluateSlowLeader},
+	{Name: "slow-leader-store", Description: "Block the syncs of its store",
+		prepare: (*run).selectSlowLeader, evaluate: (*run).evaluateSlowLeader,
+		inject: degradeNode("has a stalled store", localcluster.Degradation{IsStoreStalled: true})},
 	{Name: "overload", Description: "Offer twice the highest rate", rateFactor: 2, prepare: (*run).prepareOverload, evaluate: (*run).evaluateOverload},
 	{Name: "many-ranges", Description: "Split each region's stock into 20,000 ranges and offer 90% of the highest rate",
 		rateFactor: 0.9, isIrreversible: true, prepare: (*run).splitStock, evaluate: (*run).evaluateAllRows},

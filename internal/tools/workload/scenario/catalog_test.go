@@ -28,3 +28,18 @@ func TestIsolationCriteria(t *testing.T) {
 		t.Errorf("beyond both limits: verdicts %t and %t", isRejecting, isAvailable)
 	}
 }
+
+func TestSlowLeaderCriterionIgnoresOnlyTheHandover(t *testing.T) {
+	// The leader slows down at 2 s.
+	for slowOffset, isMet := range map[time.Duration]bool{6 * time.Second: true, 7 * time.Second: false} {
+		series := &report.Series{Region: "west", Operation: shop.LocalCheckout}
+		series.Objective.P99 = 25 * time.Millisecond
+		series.Record(slowOffset, time.Second)
+		series.Record(9*time.Second, time.Millisecond)
+		r := &run{region: "west", result: &report.Report{Events: []report.Event{{OffsetSeconds: 2}}}}
+		r.result.SetRows([]*report.Series{series})
+		if criterion := r.evaluateSlowLeader()[0]; criterion.IsMet != isMet {
+			t.Errorf("with a slow checkout at %v: %+v", slowOffset, criterion)
+		}
+	}
+}
