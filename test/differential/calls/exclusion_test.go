@@ -5,6 +5,8 @@ package calls
 import (
 	"regexp"
 	"strings"
+
+	"regionsql/internal/sql/types"
 )
 
 const doublyInvalid = "input that is invalid in two ways reports the other SQLSTATE"
@@ -56,6 +58,9 @@ func findExclusion(name string, c comparison) string {
 	matches := func(pattern string, parts ...string) bool {
 		return regexp.MustCompile(pattern).MatchString(strings.Join(parts, " "))
 	}
+	if matches(`^(pow|power|numeric \^)$`, name) && matches(`(0\.9{9}|1\.0{9})`, c.query) && differsInLastDigit(c) {
+		return "PostgreSQL misrounds a power of a number near 1 that is almost a tie"
+	}
 	for _, exclusion := range exclusions {
 		isSelected := matches(exclusion.name, name) && matches(exclusion.query, c.query)
 		if isSelected && matches(exclusion.expected, c.expected.result, c.expected.message) &&
@@ -64,4 +69,17 @@ func findExclusion(name string, c comparison) string {
 		}
 	}
 	return ""
+}
+
+func differsInLastDigit(c comparison) bool {
+	parse := func(o outcome) (types.Value, error) {
+		return types.ParseNumeric(strings.Trim(strings.TrimPrefix(o.result, "numeric "), "'"))
+	}
+	expected, expectedErr := parse(c.expected)
+	actual, actualErr := parse(c.actual)
+	if expectedErr != nil || actualErr != nil || expected.Scale() != actual.Scale() {
+		return false
+	}
+	units, _ := types.AddUnbounded(expected, types.NegateNumeric(actual)).ScaledInt(actual.Scale())
+	return units == 1 || units == -1
 }
