@@ -97,12 +97,12 @@ func (p *dateTimeParser) parseToken(tokens []timeToken, index int) error {
 		return p.parseWord(token.text, tokens[index+1:])
 	case signedToken:
 		return p.parseOffset(token.text)
-	case clockToken:
-		if p.isTimeOnly && label == julianLabelKeyword { // The label waits for the next number.
-			return p.parseClock(token.text)
-		}
 	}
-	p.label = noKeyword
+	if p.isTimeOnly && label == julianLabelKeyword && token.kind != numberToken {
+		label = noKeyword // The label waits for the next number.
+	} else {
+		p.label = noKeyword
+	}
 	switch {
 	case label == julianLabelKeyword:
 		return p.parseJulianDay(token)
