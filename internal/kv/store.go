@@ -131,7 +131,7 @@ type Txn interface {
 	// RequireLocks says that the client relies on the row locks that the transaction takes from now on.
 	// A commit without writes then fails with 40001 if one was lost, at the cost of a round trip.
 	RequireLocks()
-	// MaybeForward returns the *ForwardError that a lock on key would, or nil.
+	// MaybeForward returns the *ForwardError that a lock on key would. After nil, the transaction stays here.
 	MaybeForward(key []byte) error
 	// Savepoint marks the writes so far.
 	Savepoint() Savepoint

@@ -69,7 +69,8 @@ func TestS17AssignmentsApplyInCommitOrder(t *testing.T) {
 		}
 		installedCount = len(expected)
 		flushed += hlc.Timestamp(random.Int64N(int64(now - flushed)))
-		testutil.RequireNoError(t, table.Flush(flushed, nil))
+		// A pinned read bypasses the page cache.
+		testutil.RequireNoError(t, table.Flush(flushed, []hlc.Timestamp{flushed}))
 		for _, timestamp := range []hlc.Timestamp{flushed, (flushed + now) / 2, now} {
 			checkReads(t, table, expected, timestamp, random)
 		}

@@ -342,6 +342,7 @@ func (t *transaction) MaybeForward(key []byte) error {
 	if t.options.Forwardable && !t.attempts.HasLocks() && t.isRemote(kv.GetPartition(key).Home) {
 		return &kv.ForwardError{Key: bytes.Clone(key)}
 	}
+	t.options.Forwardable = false
 	return nil
 }
 

@@ -26,6 +26,8 @@ type insertion struct {
 	// forwardingKey, unless nil, is a key in the one home of all rows of an INSERT that calls nextval.
 	// Such a statement is forwarded before it draws values that the other gateway would draw again.
 	forwardingKey []byte
+	// hasConstantRegion is set if the region of the first row depends on no other row.
+	hasConstantRegion bool
 	// conflict is nil without ON CONFLICT.
 	conflict *conflictClause
 	// firstSlot is where RETURNING reads the row.
@@ -42,6 +44,7 @@ func compileInsert(scope *plan.Scope, statement *pg_query.InsertStmt) (*plan.Mut
 		return nil, err
 	}
 	n.findRandomIndexes()
+	w.group.addInsertion(n)
 	if w.table.Locality.Kind == schema.Regional && slices.ContainsFunc(n.rows[0], func(e exec.Expr) bool { return containsCall(e, "nextval") }) {
 		n.forwardingKey = w.layout.Primary().AppendPrefix(nil, w.layout.Homes[0])
 	}
@@ -236,6 +239,9 @@ func (n *insertion) visitProposedRows(s *exec.State, row []types.Value, visit fu
 
 // Run implements exec.Mutation.
 func (n *insertion) Run(s *exec.State, emit func() error) (int64, error) {
+	if err := n.group.preventUselessForwarding(s); err != nil {
+		return 0, err
+	}
 	if n.forwardingKey != nil {
 		if err := s.Txn.MaybeForward(n.forwardingKey); err != nil {
 			return 0, err

@@ -77,6 +77,9 @@ func compileModification(scope *plan.Scope, command string, statement *pg_query.
 
 // Run implements exec.Mutation.
 func (m *modification) Run(s *exec.State, emit func() error) (int64, error) {
+	if err := m.group.preventUselessForwarding(s); err != nil {
+		return 0, err
+	}
 	b := m.getBatch(s)
 	if m.escrow != nil {
 		if rowCount, isDone, err := m.runEscrow(b, emit); isDone || err != nil {

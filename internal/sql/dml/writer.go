@@ -30,7 +30,8 @@ type writer struct {
 
 // writerGroup is the writers of one statement.
 type writerGroup struct {
-	writers []*writer
+	writers    []*writer
+	insertions []*insertion
 	// local holds the parentChecks.
 	local int
 }
