@@ -7,6 +7,7 @@ import (
 	"errors"
 	"time"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/hlc"
 )
 
@@ -19,7 +20,7 @@ const (
 // Store is a node's gateway to the cluster's data. It is safe for concurrent use.
 //
 // Errors of Store and Txn are *pgerror.Error values, context.Cause of a cancelled context,
-// ErrRestartStatement or *ForwardError.
+// ErrRestartStatement, *ForwardError or *ConflictError.
 type Store interface {
 	// NewSession returns the transaction state of one client connection.
 	NewSession() Session
@@ -43,8 +44,8 @@ type Store interface {
 // ForwardHandler executes a statement that another gateway shipped here.
 type ForwardHandler func(ctx context.Context, request []byte) (response []byte)
 
-// Session runs one transaction at a time, from one goroutine at a time. It remembers conflicts:
-// the transaction after a 40001 or 40P01 locks as it reads, so a retry loop does not starve.
+// Session runs one transaction at a time, from one goroutine at a time. After a 40001 or 40P01, a
+// transaction that begins with the same statement counts as the retry: it keeps its age, and does not starve.
 type Session interface {
 	// Begin starts a transaction without blocking. The previous one must have ended, and its Txn
 	// is invalid from here on.
@@ -63,6 +64,8 @@ type TxnOptions struct {
 	// trip on popular rows, and until the link heals if a region is cut off, which breaks promise 5.
 	// Turn it on where cross-region writes go to rows that few others read. See journal/direct-commit.md.
 	CommitsDirectly bool
+	// IsInteractive is set if a client runs the transaction statement by statement. It allows 53400.
+	IsInteractive bool
 	// ProcessID names the client's session in each Lock of the transaction.
 	ProcessID int32
 	// OnDecided, unless nil, is called if Commit has a durable commit in the global log and only waits
@@ -81,6 +84,8 @@ type StatementOptions struct {
 	UnavailableTime *UnavailableTime
 	// LockTimeout, if positive, bounds each lock wait (55P03).
 	LockTimeout time.Duration
+	// Profile identifies the statement, and holds the locks that it has learned. Nil is one for the Session.
+	Profile *StatementProfile
 }
 
 // UnavailableTime is the part of StatementOptions.UnavailableTimeout that a statement has used.
@@ -101,6 +106,15 @@ var ErrRestartStatement = errors.New("kv: the statement must restart at a new sn
 type ForwardError struct{ Key []byte }
 
 func (*ForwardError) Error() string { return "kv: the statement must run in its rows' home region" }
+
+// ConflictError is a 40001, 40P01 or 53400 with the keys that caused it.
+type ConflictError struct {
+	Err  *pgerror.Error
+	Span Span
+}
+
+func (e *ConflictError) Error() string { return e.Err.Error() }
+func (e *ConflictError) Unwrap() error { return e.Err }
 
 // Txn is a serializable transaction. It copies the keys and rows that it keeps, so callers may
 // reuse their buffers. Keys and rows that it returns are immutable and stay valid indefinitely.

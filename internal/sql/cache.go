@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/settings"
 	"regionsql/internal/sql/types"
@@ -32,6 +33,8 @@ type statement struct {
 	// maxStaleness is the bound of the hint, if there is one.
 	maxStaleness time.Duration
 	statistics   *statementStatistics
+	// ownProfile serves a statement that shares its statistics with unrelated ones.
+	ownProfile kv.StatementProfile
 	// isInner marks the query within a utility statement, which has no text of its own.
 	isInner bool
 

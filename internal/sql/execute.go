@@ -80,6 +80,8 @@ func (s *Session) runStep(next step) error {
 	}
 	if err == nil {
 		s.recordStep(st)
+	} else {
+		err = s.describeConflict(err)
 	}
 	s.stopTimer()
 	s.recordStatistics(st, err)
@@ -315,6 +317,7 @@ func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness t
 	s.collectRoundTrips()
 	t := &s.transaction
 	t.statementOptions, t.countedRoundTrips = s.getStatementOptions(staleness), 0
+	t.statementOptions.Profile = s.currentStep.getProfile()
 	if writes {
 		t.hasAccessedTables = true
 		t.writeCount++

@@ -14,6 +14,7 @@ import (
 	model "github.com/prometheus/client_model/go"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
 	"regionsql/internal/sql/parse"
 )
 
@@ -36,6 +37,19 @@ type statementWork struct {
 type statementStatistics struct {
 	fingerprint                                           string
 	calls, errors, rows, retries, roundTrips, nanoseconds atomic.Int64
+	profile                                               kv.StatementProfile
+}
+
+// getProfile returns the locks that the statements like that of st have learned, or nil.
+func (st *step) getProfile() *kv.StatementProfile {
+	if st.prepared == nil || st.prepared.statement == nil {
+		return nil
+	}
+	statement := st.prepared.statement
+	if statement.statistics.fingerprint == otherFingerprint {
+		return &statement.ownProfile
+	}
+	return &statement.statistics.profile
 }
 
 type statisticsTable struct {

@@ -90,6 +90,7 @@ func (s *Session) beginTxn(options kv.TxnOptions) {
 	// A rollback to a savepoint can make the transaction writable again.
 	options.ReadOnly = options.ReadOnly || t.isReadOnly && len(t.savepoints) == 0
 	options.ProcessID, options.CommitsDirectly = s.pid, s.settings.CommitsDirectly
+	options.IsInteractive = t.phase == phaseExplicit
 	s.execution.Txn = s.store.Begin(options)
 	t.countedRoundTrips, t.hasChangedSchema, t.isSnapshotOutdated = 0, false, false
 	for i := range t.savepoints {

@@ -12,6 +12,7 @@ var mutations = slices.Concat(
 	replicaMutations,
 	replicationMutations,
 	lockMutations,
+	contentionMutations,
 	ddlMutations,
 	sessionMutations,
 	sqlHistoryMutations,

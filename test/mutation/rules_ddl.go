@@ -9,8 +9,6 @@ var ddlMutations = []mutation{
 		"|| ComputeFingerprint(parsed.Node)", "|| false && ComputeFingerprint(parsed.Node)"},
 	{"sql/parse", "TestDeepestTreesFitUnderAnyStackLimit", "sql/parse/stack.go",
 		"if stackBytes <= ", "if true || stackBytes <= "},
-	{"kv/lock", "TestYoungerScansStopOvertakingAnOldWriter", "kv/lock/span.go",
-		"return isOld && ", "return false && isOld && "},
 	{"sql/pgcatalog", "TestEveryVirtualRelationIsReadable", "sql/pgcatalog/cluster_rows.go",
 		"if !s.Catalog.IsSuperuser(s.User)", "if false"},
 }

@@ -6,6 +6,6 @@ var lockMutations = []mutation{
 	{"kv/txn", "TestS7NewLeaderKeepsTheReadLockOfAnEscrowRow", "kv/lock/table.go", " && own.escrow == nil", ""},
 	{"kv/txn", "TestS16ReplacementKeepsPrecededHoldsValid", "kv/lock/global_txn.go", "worst < form.", "false && worst < form."},
 	{"kv/lock", "TestS16PrecededHoldCoversNoLocalPrepare", "kv/lock/escrow.go", "own.mode.IsGlobalTxn ||", "true ||"},
-	{"kv/txn", "TestS16NothingFollowsAnUnsettledHold", "kv/lock/global_txn.go", "t.SetGlobalTxn(owner, false)", ""},
+	{"kv/txn", "TestS16NothingFollowsAnUnsettledHold", "kv/lock/global_txn.go", "owner.updateHeldModes()", ""},
 	{"kv/txn", "TestS16NothingFollowsAnUnsettledHold", "kv/lock/escrow.go", " - others.effective", ""},
 }

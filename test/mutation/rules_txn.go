@@ -8,7 +8,6 @@ var txnMutations = []mutation{
 	{"kv/txn", "TestS10CommitIsSettledBeforeAcknowledgementAndRelease", "kv/txn/commit.go",
 		"g.commitWait(g.ctx, effects.Timestamp)", "nil"},
 	{"kv/txn", "TestS8DependentAttemptBoundsItsLocalAttempt", "kv/txn/commit/local.go", "min(m.validThrough, dependent.validThrough)", "result.Timestamp"},
-	{"kv/txn", "TestS7RetryLockOfSomeColumnsDoesNotStandInForTheRow", "kv/txn/read.go", " && source.read.Columns == kv.AllColumns", ""},
 	{"kv/txn", "TestS4StaleStatementRereadsWhenItsSnapshotStepsBack", "kv/txn/snapshot.go", "mayBeNewer := target < t.snapshot", "mayBeNewer := false"},
 	{"kv/txn", "TestS15ScanThatLocksAheadSeesTheLatestRowsAndExcludesWriters", "kv/txn/bulk.go", "lockedAt > t.snapshot", "lockedAt == 0"},
 }

@@ -11,6 +11,9 @@ import (
 // RegionUnavailable is the one SQLSTATE that PostgreSQL lacks; the others are in pgerrcode.
 const RegionUnavailable = "58R01"
 
+// HotRowBudgetExceeded refuses a cross-region transaction an exact lock that would stall a hot row.
+const HotRowBudgetExceeded = pgerrcode.ConfigurationLimitExceeded
+
 // Error holds the fields of an ErrorResponse.
 type Error struct {
 	Code       string

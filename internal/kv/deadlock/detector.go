@@ -4,7 +4,6 @@ package deadlock
 import (
 	"cmp"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -53,12 +52,12 @@ func (d *Detector) Update(node kv.NodeID, edges []lock.Edge, now time.Time) (vic
 	}
 	d.reports[node] = current
 
-	graph := map[protocol.TxnID][]protocol.TxnID{}
+	graph := map[protocol.TxnID][]lock.Edge{}
 	for _, waits := range d.reports {
 		for edge, firstSeen := range waits.firstSeen {
 			spansInstant := !firstSeen.After(previous.receivedAt) && !waits.receivedAt.Before(previous.receivedAt)
 			if spansInstant && !waits.broken[edge] {
-				graph[edge.Waiter] = append(graph[edge.Waiter], edge.Blocker)
+				graph[edge.Waiter] = append(graph[edge.Waiter], edge)
 			}
 		}
 	}
@@ -75,34 +74,32 @@ func (d *Detector) Update(node kv.NodeID, edges []lock.Edge, now time.Time) (vic
 	return victims
 }
 
-// breakCycles removes the youngest transaction of each cycle from graph, and returns the edges by
-// which those transactions were part of their cycles.
-func breakCycles(graph map[protocol.TxnID][]protocol.TxnID) (broken []lock.Edge) {
-	var path []protocol.TxnID
+// breakCycles removes one waiter of each cycle from graph, and returns the edges by which those were part
+// of their cycles.
+func breakCycles(graph map[protocol.TxnID][]lock.Edge) (broken []lock.Edge) {
+	var path []lock.Edge
 	depths := map[protocol.TxnID]int{}
 	// visit returns true once it has broken a cycle. It deletes the vertices that reach none.
 	var visit func(txn protocol.TxnID) bool
 	visit = func(txn protocol.TxnID) bool {
 		if depth, isOnPath := depths[txn]; isOnPath {
-			cycle := path[depth:]
-			youngest := slices.MaxFunc(cycle, protocol.TxnID.Compare)
-			blocker := cycle[(slices.Index(cycle, youngest)+1)%len(cycle)]
-			broken = append(broken, lock.Edge{Waiter: youngest, Blocker: blocker})
-			delete(graph, youngest)
+			edge := lock.PickEdgeToBreak(path[depth:])
+			broken = append(broken, edge)
+			delete(graph, edge.Waiter)
 			return true
 		}
-		if len(graph[txn]) == 0 {
-			return false
-		}
 		depths[txn] = len(path)
-		path = append(path, txn)
-		foundCycle := slices.ContainsFunc(graph[txn], visit)
-		delete(depths, txn)
-		path = path[:len(path)-1]
-		if !foundCycle {
-			delete(graph, txn)
+		defer delete(depths, txn)
+		for _, edge := range graph[txn] {
+			path = append(path, edge)
+			foundCycle := visit(edge.Blocker)
+			path = path[:len(path)-1]
+			if foundCycle {
+				return true
+			}
 		}
-		return foundCycle
+		delete(graph, txn)
+		return false
 	}
 	for txn := range graph {
 		for visit(txn) {

@@ -59,7 +59,7 @@ func (o *commitOperation) Resume(now replica.Instant) {
 	}
 	for _, read := range request.Reads {
 		if status, change := m.ValidateRead(owner, read); status != protocol.OK {
-			o.refuse(&protocol.Response{Status: status, Timestamp: change})
+			o.refuse(&protocol.Response{Status: status, Timestamp: change, Contested: new(read)})
 			return
 		}
 	}
@@ -107,7 +107,7 @@ func (o *commitOperation) propose(now hlc.Timestamp) {
 
 // Cancel implements lock.Continuation.
 func (o *commitOperation) Cancel(status protocol.Status) {
-	o.refuse(&protocol.Response{Status: status})
+	o.refuse(o.NewRefusal(status))
 }
 
 func (o *commitOperation) refuse(response *protocol.Response) {

@@ -246,7 +246,7 @@ func (m *Machine) Finish(notice *protocol.Finish, now hlc.Timestamp) {
 func (m *Machine) MaybeReleaseLocks(txn protocol.TxnID, now hlc.Timestamp) {
 	owner := m.Leader.Locks.FindOwner(txn)
 	if owner != nil && !m.leadership.committing[txn] {
-		m.Leader.Locks.Release(owner, protocol.NotReady, now)
+		m.Leader.Locks.Release(owner, protocol.NotReady)
 	}
 }
 

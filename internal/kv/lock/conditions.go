@@ -28,8 +28,8 @@ func (t *Table) WouldGrantOn(owner *Owner, write *protocol.Write, olderRow kv.Ro
 func (t *Table) CheckConditions(owner *Owner, key []byte, update *protocol.Hold, committed kv.Row) protocol.Status {
 	row := t.findRow(key)
 	// An exclusive lock may stand for a replacement that is undecided or not yet settled.
-	spanConflict := t.spans.findConflict(owner, kv.Span{Start: key}, Mode{IsExclusive: true})
-	if spanConflict != nil || row.hasExclusiveHold(row.findHold(owner)) {
+	isInLockedSpan := t.spans.isHeldAgainst(owner, kv.Span{Start: key}, Mode{IsExclusive: true})
+	if isInLockedSpan || row.hasExclusiveHold(row.findHold(owner)) {
 		return protocol.OK
 	}
 	bounds := escrowBounds{committed: committed, others: &escrowState{}}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"regionsql/internal/base/invariant"
-	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
@@ -89,11 +88,6 @@ type escrowState struct {
 	// request has added to or named in a condition while the row has had locks. No new hold assigns one.
 	assignedCounts map[kv.ColumnSet]int64
 	operands       kv.ColumnSet
-	// globalEscrowBlockedAt is when global holds were last blocked. They are not again before cooldownEnd.
-	globalEscrowBlockedAt, cooldownEnd hlc.Timestamp
-	lastExclusiveRelease               hlc.Timestamp
-	// resumesHoldsFirst may be set from the release of an exclusive lock until the waiters are resumed.
-	resumesHoldsFirst bool
 }
 
 type linearForm struct {

@@ -74,7 +74,7 @@ func TestS11MatchesEnumerationOfOutcomes(t *testing.T) {
 		if len(holds) > random.IntN(7) {
 			index := random.IntN(len(holds))
 			value += holds[index].delta * random.Int64N(2)
-			table.Release(holds[index].owner, protocol.NotReady, 0)
+			table.Release(holds[index].owner, protocol.NotReady)
 			holds = slices.Delete(holds, index, index+1)
 			continue
 		}
@@ -115,7 +115,7 @@ func grantAndRelease(b *testing.B, holdCount hlc.Timestamp) {
 	for step := hlc.Timestamp(0); b.Loop(); step++ {
 		table.AcquireEscrow(table.GetOrCreateOwner(protocol.TxnID{Start: step}, 0), write, row)
 		if oldest := table.FindOwner(protocol.TxnID{Start: step - holdCount}); oldest != nil {
-			table.Release(oldest, protocol.NotReady, 0)
+			table.Release(oldest, protocol.NotReady)
 		}
 	}
 }

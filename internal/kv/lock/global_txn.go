@@ -2,9 +2,7 @@ package lock
 
 import (
 	"slices"
-	"time"
 
-	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
@@ -12,39 +10,55 @@ import (
 // The escrow holds of a global transaction, global holds for short, last for hundreds of milliseconds, and
 // take effect at a timestamp that the global log announces ahead of time. A hot row always has some.
 // An exclusive lock on it therefore either precedes them, if its transaction commits before any of
-// them takes effect (S16), or blocks new ones and waits for the rest. Neither stops the holds of
+// them takes effect (S16), or waits for them, which stops new ones. Neither stops the holds of
 // local transactions meanwhile. journal/hot-row-locks.md has the alternatives.
 
 const (
 	// maxPrecededRows bounds the preceding locks of one owner, which each of its prepares visits.
 	maxPrecededRows = 32
-	// maxPrecedenceWait is how long a request waits for a chance to precede before it blocks global holds.
-	// Each exclusive lock restarts that time, or a backlog of them would keep global holds out indefinitely.
-	maxPrecedenceWait = time.Second
+	// maxPrecedenceFailures is the number of failures in a row after which a row's next exclusive request,
+	// which is most likely the retry, waits for the holds. That works on whichever connection a pool picks.
+	maxPrecedenceFailures = 3
 )
 
-// SetGlobalTxn says whether owner can commit only through the global log.
+// SetGlobalTxn says whether the locks of owner last as long as those of a commit through the global log.
+// A prepare must set that from its own mode before it relies on them.
 func (t *Table) SetGlobalTxn(owner *Owner, isGlobalTxn bool) {
-	isGlobalTxn = isGlobalTxn && !owner.isEffective
-	if isGlobalTxn == owner.isGlobalTxn {
-		return
+	if isGlobalTxn && !owner.isGlobalTxn {
+		t.wakeWaitersOf(owner)
 	}
-	owner.isGlobalTxn = isGlobalTxn
-	for _, held := range owner.holds {
+	owner.setGlobalTxn(isGlobalTxn)
+}
+
+func (o *Owner) setGlobalTxn(isGlobalTxn bool) {
+	if isGlobalTxn != o.isGlobalTxn && !o.isEffective {
+		o.isGlobalTxn = isGlobalTxn
+		o.updateHeldModes()
+	}
+}
+
+func (o *Owner) isCrossRegion() bool { return o.isGlobalTxn || o.isEffective }
+
+func (o *Owner) updateHeldModes() {
+	for _, held := range o.holds {
 		held.row.countMode(held.mode, -1)
-		held.mode.IsGlobalTxn = isGlobalTxn
+		held.mode.IsGlobalTxn, held.mode.IsEffective = o.isGlobalTxn, o.isEffective
 		held.row.countMode(held.mode, 1)
-		if isGlobalTxn {
-			t.markDirty(&held.row.queue)
-		}
+	}
+}
+
+func (t *Table) wakeWaitersOf(owner *Owner) {
+	for _, held := range owner.holds {
+		t.markDirty(&held.row.queue)
 	}
 }
 
 // MarkEffective records that owner committed writes at a timestamp that the leader's clock has
 // reached. Until that is settled no lock precedes them, and no hold relies on their deltas (S10).
 func (t *Table) MarkEffective(owner *Owner, writes []protocol.Write) {
-	owner.isEffective = true
-	t.SetGlobalTxn(owner, false)
+	owner.isGlobalTxn, owner.isEffective = false, true
+	owner.updateHeldModes()
+	t.wakeWaitersOf(owner)
 	for i := range writes {
 		if writes[i].Kind != protocol.Add {
 			continue
@@ -61,40 +75,61 @@ func (t *Table) MarkEffective(owner *Owner, writes []protocol.Write) {
 // global holds if isStable reports that none is about to take effect.
 func (t *Table) AcquirePreceding(owner *Owner, key []byte, isStable func() bool) *Conflict {
 	conflict := t.acquireRow(owner, key, Mode{IsExclusive: true})
-	if conflict == nil || len(owner.precededKeys) >= maxPrecededRows {
+	if conflict == nil || conflict.queue.row == nil {
 		return conflict
 	}
-	conflict.mode.IsPreceding = true
-	if !isStable() {
-		conflict.awaitsEscrow = conflict.queue.row != nil && conflict.queue.row.escrow != nil
-	} else if conflict = t.acquireRow(owner, key, conflict.mode); conflict == nil {
-		owner.precededKeys = append(owner.precededKeys, key)
+	row := conflict.queue.row
+	if row.precedenceFailureCount >= maxPrecedenceFailures && row.queue.resumed != owner {
+		row.precedenceFailureCount, owner.mayNotPrecede = 0, true
 	}
-	return conflict
+	if owner.mayNotPrecede || len(owner.precededKeys) >= maxPrecededRows {
+		return conflict
+	}
+	own, mode := row.findHold(owner), Mode{IsExclusive: true, IsPreceding: true}
+	conflict = t.findRowConflict(owner, key, row, own, mode)
+	switch {
+	case conflict != nil:
+		return conflict
+	case !isStable():
+		return &Conflict{queue: &row.queue, mode: mode, awaitsEscrow: true}
+	}
+	t.grant(owner, key, row, own, mode)
+	owner.precededKeys = append(owner.precededKeys, key)
+	return nil
 }
 
-// maybeBlockGlobalEscrow keeps new global holds off the row on which waiter needs the holds to end.
-func (t *Table) maybeBlockGlobalEscrow(waiter *Waiter, now hlc.Timestamp) {
-	row := waiter.queue.row
-	if row == nil || row.escrow == nil || waiter.mode.isEscrow() {
-		return
-	}
-	if row.blocksGlobalEscrow() || row.isCoolingDown(now) {
-		return
-	}
-	if waiter.mode.IsPreceding && now.Sub(max(waiter.since, row.escrow.lastExclusiveRelease)) < maxPrecedenceWait {
-		return
-	}
-	t.grant(waiter.owner, nil, row, row.findHold(waiter.owner), Mode{BlocksGlobalEscrow: true})
-	row.escrow.globalEscrowBlockedAt = now
-}
+// PrecedenceOutcome says what became of the preceding locks of a transaction.
+type PrecedenceOutcome uint8
 
-func (r *rowLock) blocksGlobalEscrow() bool {
-	return slices.ContainsFunc(r.modes, func(held modeCount) bool { return held.mode.BlocksGlobalEscrow })
+const (
+	// PrecedenceKept means that the transaction has prepared ahead of the holds.
+	PrecedenceKept PrecedenceOutcome = iota
+	// PrecedenceLost means that it failed, but that a retry may succeed.
+	PrecedenceLost
+	// PrecedenceImpossible means that it turned out to be a global transaction itself.
+	PrecedenceImpossible
+)
+
+// RecordPrecedence counts outcome for the rows on which owner has preceded holds.
+func (t *Table) RecordPrecedence(owner *Owner, outcome PrecedenceOutcome) {
+	for _, key := range owner.precededKeys {
+		row := t.findRow(key)
+		switch outcome {
+		case PrecedenceKept:
+			row.precedenceFailureCount = 0
+		case PrecedenceLost:
+			row.precedenceFailureCount++
+		case PrecedenceImpossible:
+			row.precedenceFailureCount = maxPrecedenceFailures
+		}
+	}
 }
 
 // HasPreceded reports whether one of the owner's locks was granted beside global holds.
 func (o *Owner) HasPreceded() bool { return len(o.precededKeys) > 0 }
+
+// GetFirstPrecededKey requires HasPreceded.
+func (o *Owner) GetFirstPrecededKey() []byte { return o.precededKeys[0] }
 
 // HasPrecededIn is HasPreceded for the rows of span, which can change although they are locked.
 func (o *Owner) HasPrecededIn(span kv.Span) bool {
@@ -128,12 +163,4 @@ func (t *Table) AllowsReplacement(owner *Owner, write *protocol.Write) bool {
 		worst, _, ok := bounds.evaluate(form.terms)
 		return !ok || worst < form.getHighestThreshold()
 	})
-}
-
-// DelaysGlobalEscrowBlocker reports whether the owner has only escrow holds, of which one is on a row that
-// blocks global holds.
-func (o *Owner) DelaysGlobalEscrowBlocker() bool {
-	isOnBlockingRow := func(held *hold) bool { return held.row.blocksGlobalEscrow() }
-	return len(o.spans) == 0 && !o.IsWaiting() && slices.ContainsFunc(o.holds, isOnBlockingRow) &&
-		!slices.ContainsFunc(o.holds, func(held *hold) bool { return !held.mode.isEscrow() || held.mode.Shared != 0 })
 }

@@ -26,7 +26,7 @@ func TestS16PrecededHoldCoversNoLocalPrepare(t *testing.T) {
 	if table.HoldsEscrow(buyer, write) {
 		t.Error("the hold covers a local prepare while a lock precedes it")
 	}
-	table.Release(writer, protocol.NotReady, 3)
+	table.Release(writer, protocol.NotReady)
 	if !table.HoldsEscrow(buyer, write) {
 		t.Error("the hold covers no prepare after the preceding lock is released")
 	}

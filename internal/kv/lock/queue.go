@@ -1,59 +1,67 @@
 package lock
 
 import (
-	"cmp"
 	"iter"
 	"slices"
-	"time"
 
-	"regionsql/internal/base/codec"
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
 
-const (
-	// maxBypass is how long compatible requests may overtake a waiter.
-	maxBypass = 700 * time.Millisecond
-	// maxQueueLength bounds the waiters of one lock.
-	maxQueueLength = 16384
-	// maxEdgesPerQueue bounds the holder edges reported for the waiters behind a queue's first.
-	maxEdgesPerQueue = 4096
-)
+// maxQueueLength bounds the waiters of one queue.
+const maxQueueLength = 16384
 
-// queue lists, in arrival order, the waiters of either a row lock or a span lock.
+// queue lists waiters in the order in which they are served (policy.go). Each row has one, and the table
+// has one for all waits for span locks.
 type queue struct {
+	// row is nil in Table.spanQueue.
 	row     *rowLock
-	span    *spanLock
 	waiters []*Waiter
-	isDirty bool
+	// exactCount counts the waiters that ask for more than an escrow hold.
+	exactCount int
+	// resumed is the owner whose request is being tried again. waiters then has only those ahead of it.
+	resumed *Owner
+	// isDirty is set while the queue is in Table.dirty, and isContended while it is in Table.contended.
+	isDirty, isContended bool
 }
 
-func (q *queue) getSpan() kv.Span {
-	if q.span != nil {
-		return q.span.span
+func (q *queue) insert(position int, waiter *Waiter) {
+	q.waiters = slices.Insert(q.waiters, position, waiter)
+	if !waiter.mode.isEscrow() {
+		q.exactCount++
 	}
-	return kv.Span{Start: []byte(q.row.key)}
 }
 
-// findStarvingWaiter returns a waiter ahead of self that mode may no longer overtake.
-func (q *queue) findStarvingWaiter(mode Mode, self *Waiter, now hlc.Timestamp) *Waiter {
-	for _, waiter := range q.waiters {
-		if waiter == self || now.Sub(waiter.since) < maxBypass {
-			break
-		}
-		if waiter.mode.conflictsWith(mode) && waiter.isStarving(now) {
-			return waiter
-		}
+func (q *queue) remove(waiter *Waiter) {
+	position := slices.Index(q.waiters, waiter)
+	if position < 0 {
+		return // resumeQueue has yet to reach it.
 	}
-	return nil
+	q.waiters = slices.Delete(q.waiters, position, position+1)
+	if !waiter.mode.isEscrow() {
+		q.exactCount--
+	}
+}
+
+// request is what an owner asks of one queue.
+type request struct {
+	owner *Owner
+	span  kv.Span
+	mode  Mode
+	// isCrossRegion is set if the transaction will commit through the global log.
+	isCrossRegion bool
+	// isUpgrade is set if the owner already has a lock there.
+	isUpgrade bool
 }
 
 // Conflict names the lock that a request must wait for.
 type Conflict struct {
 	queue *queue
-	mode  Mode
+	// span is set only for Table.spanQueue.
+	span kv.Span
+	mode Mode
 	// awaitsEscrow is set if the answer depends on the outcomes of other escrow holds.
 	awaitsEscrow bool
 }
@@ -67,68 +75,99 @@ type Continuation interface {
 
 // Waiter is a request's position in a queue. The request reuses it for each of its waits.
 type Waiter struct {
-	Conflict
-	// MayYield is set if the transaction would release its other locks rather than keep them for a long wait.
-	MayYield     bool
-	owner        *Owner
+	// ReportsStall asks for protocol.Stalled instead of a wait for a cross-region transaction.
+	ReportsStall bool
+
+	request
+	awaitsEscrow bool
 	continuation Continuation
-	since        hlc.Timestamp
+	// queue is nil unless the waiter is parked.
+	queue *queue
+	// since is the start of the first wait, and deferredSince that of a wait for the row's budget.
+	since, deferredSince hlc.Timestamp
+	// isCharged is set once the wait counts against a budget.
+	isCharged bool
 }
 
-// Wait parks waiter on conflict. It cancels continuation instead if the queue is full.
+// DescribeAwaited returns the keys of the latest wait, with the columns that the request reads.
+func (w *Waiter) DescribeAwaited() *protocol.Read {
+	return &protocol.Read{Span: w.span, Columns: w.mode.Shared}
+}
+
+// Wait parks waiter on conflict, unless it cancels continuation at once: because the queue is full, for
+// a rule of the policy, or as the victim of a deadlock.
 func (t *Table) Wait(waiter *Waiter, owner *Owner, conflict *Conflict, continuation Continuation) {
-	if len(conflict.queue.waiters) >= maxQueueLength {
+	q := conflict.queue
+	if len(q.waiters) >= maxQueueLength {
 		continuation.Cancel(protocol.Overloaded)
 		return
 	}
-	if waiter.queue != conflict.queue {
+	if q.row != nil {
+		waiter.request = q.row.newRequest(owner, q.row.findHold(owner), conflict.mode)
+	} else {
+		waiter.request = t.newSpanRequest(owner, conflict.span, conflict.mode)
+	}
+	if waiter.since == 0 {
 		waiter.since = owner.LastRequestAt
 	}
-	waiter.Conflict, waiter.owner, waiter.continuation = *conflict, owner, continuation
-	waiter.queue.waiters = append(waiter.queue.waiters, waiter)
+	waiter.queue, waiter.awaitsEscrow, waiter.continuation = q, conflict.awaitsEscrow, continuation
+	q.insert(t.findPosition(q, &waiter.request), waiter)
 	owner.waiters = append(owner.waiters, waiter)
-	if t.waiters == nil {
-		t.waiters = map[*Waiter]struct{}{}
+	if !q.isContended {
+		q.isContended = true
+		t.contended = append(t.contended, q)
 	}
-	t.waiters[waiter] = struct{}{}
-	t.maybeBlockGlobalEscrow(waiter, owner.LastRequestAt)
+	t.reviewWaiter(waiter, owner.LastRequestAt)
+	t.breakCyclesThrough(waiter)
 }
 
-func removeWaiter(waiters []*Waiter, waiter *Waiter) []*Waiter {
-	return slices.DeleteFunc(waiters, func(candidate *Waiter) bool { return candidate == waiter })
+func (w *Waiter) unpark() {
+	w.owner.waiters = slices.DeleteFunc(w.owner.waiters, func(candidate *Waiter) bool { return candidate == w })
+	w.queue = nil
 }
 
-func (t *Table) unregister(waiter *Waiter) {
-	delete(t.waiters, waiter)
-	waiter.owner.waiters = removeWaiter(waiter.owner.waiters, waiter)
+func (t *Table) cancelWaiter(waiter *Waiter, status protocol.Status) {
+	q := waiter.queue
+	waiter.unpark()
+	q.remove(waiter)
+	t.markDirty(q)
+	waiter.continuation.Cancel(status)
 }
 
 // CancelWaiters fails owner's parked requests with status.
 func (t *Table) CancelWaiters(owner *Owner, status protocol.Status) {
 	for owner.IsWaiting() {
-		waiter := owner.waiters[0]
-		t.unregister(waiter)
-		waiter.queue.waiters = removeWaiter(waiter.queue.waiters, waiter)
-		t.markDirty(waiter.queue)
-		waiter.continuation.Cancel(status)
+		t.cancelWaiter(owner.waiters[0], status)
 	}
 }
 
-// markDirty schedules q's waiters, or removes its row lock if nothing refers to that any more.
+// markDirty schedules another try for the waiters of q.
 func (t *Table) markDirty(q *queue) {
-	switch {
-	case q.isDirty:
-	case len(q.waiters) > 0:
-		q.isDirty, t.dirty = true, append(t.dirty, q)
-	case q.row != nil && len(q.row.holds) == 0:
-		t.rows.Delete(q.row.key)
+	if len(q.waiters) > 0 && !q.isDirty {
+		q.isDirty = true
+		t.dirty = append(t.dirty, q)
 	}
+}
+
+// ReviewWaiters applies the rules that depend on the time alone, and forgets idle rows. The table's user
+// calls it periodically.
+func (t *Table) ReviewWaiters(now hlc.Timestamp) {
+	for _, q := range t.contended {
+		if q.exactCount > 0 {
+			t.markDirty(q)
+		}
+		q.isContended = len(q.waiters) > 0 || q.isDirty || (q.row != nil && q.row.budget.needsRetention(now))
+		if q.row != nil {
+			t.maybeRemoveRow(q.row)
+		}
+	}
+	t.contended = slices.DeleteFunc(t.contended, func(q *queue) bool { return !q.isContended })
 }
 
 // HasResumable reports whether TakeResumable has work to do.
 func (t *Table) HasResumable() bool { return len(t.dirty) > 0 }
 
-// TakeResumable removes the waiters of locks that were released, and yields their continuations. The
+// TakeResumable removes the waiters whose turn may have come, and yields their continuations. The
 // loop tries each request again before it takes the next, and must not break. The table's user runs it
 // before unlocking its mutex, so that no new request takes such a lock first.
 func (t *Table) TakeResumable(now hlc.Timestamp) iter.Seq[Continuation] {
@@ -136,72 +175,49 @@ func (t *Table) TakeResumable(now hlc.Timestamp) iter.Seq[Continuation] {
 		for len(t.dirty) > 0 {
 			q := t.dirty[len(t.dirty)-1]
 			t.dirty = t.dirty[:len(t.dirty)-1]
+			q.isDirty = false
 			t.resumeQueue(q, now, yield)
 		}
 	}
 }
 
 func (t *Table) resumeQueue(q *queue, now hlc.Timestamp, yield func(Continuation) bool) {
-	waiters := q.waiters
-	q.waiters = make([]*Waiter, 0, len(waiters))
-	if q.row != nil && q.row.escrow != nil {
-		q.row.orderForResumption(waiters, now)
-	}
-	for _, waiter := range waiters {
-		if !slices.Contains(waiter.owner.waiters, waiter) {
+	t.resuming = append(t.resuming[:0], q.waiters...)
+	clear(q.waiters)
+	q.waiters, q.exactCount = q.waiters[:0], 0
+	for _, waiter := range t.resuming {
+		if waiter.queue == nil {
 			continue
 		}
-		if q.row != nil && q.row.isHeldAgainst(q.row.findHold(waiter.owner), waiter.mode) {
-			q.waiters = append(q.waiters, waiter)
-			t.maybeBlockGlobalEscrow(waiter, now)
+		if t.mustKeepWaiting(waiter) {
+			q.insert(len(q.waiters), waiter)
+			t.reviewWaiter(waiter, now)
 			continue
 		}
-		t.unregister(waiter)
+		waiter.unpark()
+		q.resumed = waiter.owner
 		continues := yield(waiter.continuation)
 		invariant.Assert(continues, "a loop over TakeResumable runs to its end")
+		q.resumed = nil
 	}
-	slices.SortStableFunc(q.waiters, func(a, b *Waiter) int { return cmp.Compare(a.since, b.since) })
-	q.isDirty = false
-	if len(q.waiters) == 0 {
-		t.markDirty(q)
-	}
+	clear(t.resuming)
 }
 
-// The waiters of a row with escrow holds resume in this order.
-const (
-	// rankDelayedLocalHold has waited for a global transaction's lock, or for maxHoldDelay.
-	rankDelayedLocalHold = iota
-	rankStarving
-	// rankPreceding and rankLocalHold keep the row for milliseconds.
-	rankPreceding
-	rankLocalHold
-	rankOther
-	// rankGlobalTxn is last, so that global holds are blocked once for all waiting exclusive requests.
-	rankGlobalTxn
-)
-
-func (r *rowLock) orderForResumption(waiters []*Waiter, now hlc.Timestamp) {
-	resumesHoldsFirst := r.escrow.resumesHoldsFirst
-	r.escrow.resumesHoldsFirst = false
-	slices.SortStableFunc(waiters, func(a, b *Waiter) int {
-		return a.getRank(now, resumesHoldsFirst) - b.getRank(now, resumesHoldsFirst)
-	})
+// mustKeepWaiting spares resumeQueue the tries that cannot succeed.
+func (t *Table) mustKeepWaiting(waiter *Waiter) bool {
+	if t.isHeldAgainst(waiter) {
+		waiter.awaitsEscrow = false
+		return true
+	}
+	return t.findPredecessor(waiter.queue, len(waiter.queue.waiters), &waiter.request) != nil
 }
 
-func (w *Waiter) getRank(now hlc.Timestamp, resumesHoldsFirst bool) int {
-	switch {
-	case w.mode.isEscrow() && !w.mode.IsGlobalTxn && resumesHoldsFirst:
-		return rankDelayedLocalHold
-	case w.isStarving(now):
-		return rankStarving
-	case w.mode.IsPreceding:
-		return rankPreceding
-	case w.mode.IsGlobalTxn:
-		return rankGlobalTxn
-	case w.mode.isEscrow():
-		return rankLocalHold
+// isHeldAgainst reports whether a lock of another owner conflicts with waiter.
+func (t *Table) isHeldAgainst(waiter *Waiter) bool {
+	if row := waiter.queue.row; row != nil {
+		return row.isHeldAgainst(row.findHold(waiter.owner), waiter.mode)
 	}
-	return rankOther
+	return t.spans.isHeldAgainst(waiter.owner, waiter.span, waiter.mode)
 }
 
 // IsWaiting reports whether one of the owner's requests is parked.
@@ -212,51 +228,4 @@ func (o *Owner) BlocksOthersByEscrow() bool {
 	return slices.ContainsFunc(o.holds, func(held *hold) bool {
 		return held.escrow != nil && len(held.row.queue.waiters) > 0
 	})
-}
-
-// Edge says that Waiter cannot proceed before Blocker does.
-type Edge struct{ Waiter, Blocker protocol.TxnID }
-
-// Code implements codec.Message.
-func (e *Edge) Code(c *codec.Codec) {
-	e.Waiter.Code(c)
-	e.Blocker.Code(c)
-}
-
-// AppendEdges appends the edges of the requests that have waited for at least minimumWait.
-func (t *Table) AppendEdges(edges []Edge, minimumWait time.Duration, now hlc.Timestamp) []Edge {
-	for first := range t.waiters {
-		if first != first.queue.waiters[0] {
-			continue
-		}
-		limit := len(edges) + maxEdgesPerQueue
-		for _, waiter := range first.queue.waiters {
-			if now.Sub(waiter.since) < minimumWait {
-				break
-			}
-			if len(edges) > limit && waiter.Conflict == first.Conflict {
-				// The first waiter has the same blockers and stands in for them.
-				edges = append(edges, Edge{waiter.owner.Txn, first.owner.Txn})
-			} else {
-				edges = waiter.appendEdges(edges, now)
-			}
-		}
-	}
-	return edges
-}
-
-func (w *Waiter) appendEdges(edges []Edge, now hlc.Timestamp) []Edge {
-	if w.queue.span != nil {
-		return append(edges, Edge{w.owner.Txn, w.queue.span.owner.Txn})
-	}
-	for _, held := range w.queue.row.holds {
-		if held.owner != w.owner && (w.mode.conflictsWith(held.mode) || w.awaitsEscrow && held.escrow != nil) {
-			edges = append(edges, Edge{w.owner.Txn, held.owner.Txn})
-		}
-	}
-	ahead := w.queue.findStarvingWaiter(w.mode, w, now)
-	if ahead != nil && ahead.owner != w.owner && w.queue.row.findHold(w.owner) == nil {
-		edges = append(edges, Edge{w.owner.Txn, ahead.owner.Txn})
-	}
-	return edges
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"math/rand/v2"
-	"slices"
 
 	"regionsql/internal/kv"
 )
@@ -14,7 +13,6 @@ type spanLock struct {
 	owner *Owner
 	span  kv.Span
 	mode  Mode
-	queue queue
 
 	left, right *spanLock
 	priority    uint64
@@ -39,7 +37,7 @@ func (t *Table) grantSpan(owner *Owner, span kv.Span, mode Mode) {
 	}
 	granted := &spanLock{owner: owner, span: span, mode: mode, priority: t.spans.random.Uint64(), maxEnd: span.End}
 	t.spans.lastSequence++
-	granted.sequence, granted.queue.span = t.spans.lastSequence, granted
+	granted.sequence = t.spans.lastSequence
 	owner.spans = append(owner.spans, granted)
 	lower, upper := t.spans.root.split(granted)
 	t.spans.root = mergeTreaps(mergeTreaps(lower, granted), upper)
@@ -47,34 +45,34 @@ func (t *Table) grantSpan(owner *Owner, span kv.Span, mode Mode) {
 
 func (t *spanTree) remove(removed *spanLock) { t.root = mergeTreaps(t.root.split(removed)) }
 
-// findConflict returns a span lock of another owner that excludes mode from span.
-func (t *spanTree) findConflict(owner *Owner, span kv.Span, mode Mode) *Conflict {
-	conflicts := func(held *spanLock) bool { return held.owner != owner && mode.conflictsWith(held.mode) }
-	if held := t.root.find(span, conflicts); held != nil {
-		return &Conflict{queue: &held.queue, mode: mode}
-	}
-	return nil
+func (r *request) conflictsWithSpan(held *spanLock) bool {
+	return held.owner != r.owner && r.mode.conflictsWith(held.mode)
 }
 
-// findOvertakenWriter returns the queue of a span lock on which a transaction waits that is older
-// than both owner and maxBypass, and that mode would delay further. Without this rule, deadlock
-// victims whose retries lock the span again one by one keep the oldest transaction waiting forever.
-func (t *Table) findOvertakenWriter(owner *Owner, span kv.Span, mode Mode) *Conflict {
-	if len(t.waiters) == 0 || len(owner.spans) > 0 {
-		return nil // The waiter may already be waiting for an owner of spans.
+// isHeldAgainst reports whether a span lock of another owner excludes mode from span.
+func (t *spanTree) isHeldAgainst(owner *Owner, span kv.Span, mode Mode) bool {
+	asked := request{owner: owner, mode: mode}
+	return t.root.find(span, asked.conflictsWithSpan) != nil
+}
+
+func (t *Table) newSpanRequest(owner *Owner, span kv.Span, mode Mode) request {
+	isUpgrade := span.IsPoint() && t.findRow(span.Start).findHold(owner) != nil
+	if !isUpgrade && len(owner.spans) > 0 {
+		isUpgrade = t.spans.root.find(span, func(held *spanLock) bool { return held.owner == owner }) != nil
 	}
-	isOvertaken := func(waiter *Waiter) bool {
-		txn := waiter.owner.Txn
-		isOld := txn.Compare(owner.Txn) < 0 && owner.LastRequestAt.Sub(txn.Start) >= maxBypass
-		return isOld && waiter.mode.conflictsWith(mode)
-	}
-	held := t.spans.root.find(span, func(held *spanLock) bool {
-		return slices.ContainsFunc(held.queue.waiters, isOvertaken)
-	})
-	if held == nil {
+	return request{owner, span, mode, owner.isGlobalTxn, isUpgrade}
+}
+
+// findSpanConflict returns what, among span locks and their waiters, keeps owner from adding mode to span.
+func (t *Table) findSpanConflict(owner *Owner, span kv.Span, mode Mode) *Conflict {
+	if t.spans.root == nil && len(t.spanQueue.waiters) == 0 {
 		return nil
 	}
-	return &Conflict{queue: &held.queue, mode: mode}
+	asked := t.newSpanRequest(owner, span, mode)
+	if t.spans.isHeldAgainst(owner, span, mode) || t.mustQueue(&t.spanQueue, &asked) {
+		return &Conflict{queue: &t.spanQueue, span: span, mode: mode}
+	}
+	return nil
 }
 
 // find returns a lock of the subtree that overlaps span and satisfies matches.

@@ -3,15 +3,16 @@
 // It is a passive data structure under its owner's mutex: a request that cannot be granted gets a
 // Conflict, its caller parks a Waiter on that, and TakeResumable returns the request for another try.
 // The table reads no clock. The time of a request is the now of its GetOrCreateOwner.
+// policy.go has every rule about who goes first.
 package lock
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/tidwall/btree"
 
 	"regionsql/internal/base/invariant"
-	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
@@ -26,14 +27,15 @@ type Mode struct {
 	IsExclusive bool
 	// IsGlobalTxn marks the locks of a global transaction that has not taken effect (global_txn.go).
 	IsGlobalTxn bool
-	// IsPreceding makes an exclusive lock ignore the changes of global escrow holds.
+	// IsPreceding makes a request ignore the changes of global escrow holds. Only an exclusive lock keeps it.
 	IsPreceding bool
-	// BlocksGlobalEscrow keeps new global escrow holds off the row. One owner has it at a time.
-	BlocksGlobalEscrow bool
+	// IsEffective replaces IsGlobalTxn once that transaction has taken effect.
+	IsEffective bool
 }
 
-func (m Mode) isWriter() bool { return m.IsExclusive || m.Changed != 0 }
-func (m Mode) isEscrow() bool { return !m.IsExclusive && m.Changed != 0 }
+func (m Mode) isCrossRegion() bool { return m.IsGlobalTxn || m.IsEffective }
+func (m Mode) isWriter() bool      { return m.IsExclusive || m.Changed != 0 }
+func (m Mode) isEscrow() bool      { return !m.IsExclusive && m.Changed != 0 }
 
 // conflictsWith reports whether a request for m must wait for held.
 func (m Mode) conflictsWith(held Mode) bool {
@@ -42,34 +44,30 @@ func (m Mode) conflictsWith(held Mode) bool {
 	}
 	writersConflict := (m.IsExclusive && held.isWriter()) || (held.IsExclusive && m.isWriter())
 	columnsConflict := m.Shared&held.Changed != 0 || held.Shared&m.Changed != 0
-	return writersConflict || columnsConflict || (held.BlocksGlobalEscrow && m.IsGlobalTxn)
+	return writersConflict || columnsConflict
 }
 
 func (m Mode) union(other Mode) Mode {
 	return Mode{
-		Shared:             m.Shared | other.Shared,
-		Changed:            m.Changed | other.Changed,
-		IsExclusive:        m.IsExclusive || other.IsExclusive,
-		IsGlobalTxn:        m.IsGlobalTxn || other.IsGlobalTxn,
-		IsPreceding:        m.IsPreceding || other.IsPreceding,
-		BlocksGlobalEscrow: m.BlocksGlobalEscrow || other.BlocksGlobalEscrow,
+		Shared:      m.Shared | other.Shared,
+		Changed:     m.Changed | other.Changed,
+		IsExclusive: m.IsExclusive || other.IsExclusive,
+		IsGlobalTxn: m.IsGlobalTxn || other.IsGlobalTxn,
+		IsPreceding: m.IsPreceding || other.IsPreceding,
+		IsEffective: m.IsEffective || other.IsEffective,
 	}
 }
 
-// Owner is a transaction's presence in one table. Its locks are released together or not at all.
-type Owner struct {
-	Txn protocol.TxnID
-	// CreatedAt precedes the grant of each of the owner's locks.
-	CreatedAt hlc.Timestamp
-	// LastRequestAt is the time of the latest GetOrCreateOwner.
-	LastRequestAt hlc.Timestamp
+// extendedBy returns the mode of a request for m by the owner of own, which may be nil.
+func (m Mode) extendedBy(own *hold) Mode {
+	m.IsPreceding = m.IsPreceding || (own != nil && own.mode.IsPreceding)
+	return m
+}
 
-	holds   []*hold
-	spans   []*spanLock
-	waiters []*Waiter
-	// precededKeys are the rows of the holds with Mode.IsPreceding.
-	precededKeys             [][]byte
-	isGlobalTxn, isEffective bool
+// getHeld returns the mode that a grant of m leaves. A later request must not inherit the precedence of a read.
+func (m Mode) getHeld() Mode {
+	m.IsPreceding = m.IsPreceding && m.IsExclusive
+	return m
 }
 
 type hold struct {
@@ -82,14 +80,16 @@ type hold struct {
 }
 
 type rowLock struct {
-	key   string
+	key   []byte
 	holds []*hold
 	// modes counts holds by mode, so a conflict check does not depend on the number of holds.
 	modes  []modeCount
 	escrow *escrowState
 	queue  queue
-	// Most rows have one hold; these spare it three allocations.
-	firstHold  hold
+	budget budget
+	// precedenceFailureCount counts the locks in a row that failed to precede the row's holds.
+	precedenceFailureCount int
+	// Most rows have one hold; these spare it two allocations.
 	holdsArray [1]*hold
 	modesArray [1]modeCount
 }
@@ -103,42 +103,33 @@ func (c modeCount) includesOtherThan(own *hold) bool {
 	return c.count > 1 || own == nil || own.mode != c.mode
 }
 
+// excludes reports whether one of the counted holds conflicts with a request for mode by the owner of own.
+func (c modeCount) excludes(own *hold, mode Mode) bool {
+	return mode.extendedBy(own).conflictsWith(c.mode) && c.includesOtherThan(own)
+}
+
 // Table holds the locks of one group. The zero value is empty. Keys passed to it are retained.
 type Table struct {
-	owners map[protocol.TxnID]*Owner
-	rows   btree.Map[string, *rowLock]
-	spans  spanTree
-	// waiters holds every parked waiter, and dirty the queues whose waiters may now proceed.
-	waiters map[*Waiter]struct{}
-	dirty   []*queue
+	owners    map[protocol.TxnID]*Owner
+	rows      btree.Map[string, *rowLock]
+	spans     spanTree
+	spanQueue queue
+	// contended lists the queues that have waiters or a budget in use, and those that had until recently.
+	// dirty lists those whose waiters may now proceed.
+	contended, dirty []*queue
+	// resuming is the scratch space of resumeQueue.
+	resuming []*Waiter
+
+	freeOwners freeList[Owner]
+	freeRows   freeList[rowLock]
+	freeHolds  freeList[hold]
 }
 
-// FindOwner returns the owner for txn, or nil.
-func (t *Table) FindOwner(txn protocol.TxnID) *Owner { return t.owners[txn] }
-
-// GetOrCreateOwner returns the owner for txn.
-func (t *Table) GetOrCreateOwner(txn protocol.TxnID, now hlc.Timestamp) *Owner {
-	owner := t.owners[txn]
-	if owner == nil {
-		if t.owners == nil {
-			t.owners = map[protocol.TxnID]*Owner{}
-		}
-		owner = &Owner{Txn: txn, CreatedAt: now, holds: make([]*hold, 0, 4)}
-		t.owners[txn] = owner
-	}
-	owner.LastRequestAt = now
-	return owner
-}
-
-// CountOwners returns the number of owners.
-func (t *Table) CountOwners() int { return len(t.owners) }
-
-// Owners iterates over all owners. The loop may release them.
-func (t *Table) Owners(yield func(*Owner) bool) {
-	for _, owner := range t.owners {
-		if !yield(owner) {
-			return
-		}
+// maybeRemoveRow removes a row lock that nothing refers to any more.
+func (t *Table) maybeRemoveRow(row *rowLock) {
+	if len(row.holds) == 0 && !row.queue.isContended {
+		t.rows.Delete(kv.ViewKey(row.key))
+		t.freeRows.put(row)
 	}
 }
 
@@ -166,9 +157,8 @@ func (r *rowLock) findHold(owner *Owner) *hold {
 
 // isHeldAgainst reports whether a hold other than own conflicts with mode.
 func (r *rowLock) isHeldAgainst(own *hold, mode Mode) bool {
-	mode.IsPreceding = mode.IsPreceding || own != nil && own.mode.IsPreceding
 	for _, held := range r.modes {
-		if mode.conflictsWith(held.mode) && held.includesOtherThan(own) {
+		if held.excludes(own, mode) {
 			return true
 		}
 	}
@@ -195,27 +185,28 @@ func (r *rowLock) countMode(mode Mode, change int) {
 	}
 }
 
-// findConflict returns what keeps owner, which holds own or nil, from adding mode.
-func (r *rowLock) findConflict(owner *Owner, own *hold, mode Mode) *Conflict {
-	if r == nil {
+func (r *rowLock) newRequest(owner *Owner, own *hold, mode Mode) request {
+	return request{owner, kv.Span{Start: r.key}, mode, owner.isGlobalTxn, own != nil}
+}
+
+// findConflictOnRow returns what, on row, keeps owner from adding mode. row and own may be nil.
+func (t *Table) findConflictOnRow(owner *Owner, row *rowLock, own *hold, mode Mode) *Conflict {
+	if row == nil {
 		return nil
 	}
-	if r.isHeldAgainst(own, mode) || own == nil && r.mustQueue(owner, mode) {
-		return &Conflict{queue: &r.queue, mode: mode}
+	asked := row.newRequest(owner, own, mode)
+	isRefused := row.defers(&asked) && row.budget.hasRecentHold(owner.LastRequestAt)
+	if isRefused || row.isHeldAgainst(own, mode) || t.mustQueue(&row.queue, &asked) {
+		return &Conflict{queue: &row.queue, mode: mode}
 	}
 	return nil
 }
 
-// mustQueue reports whether owner's request for mode may not overtake the row's waiters.
-func (r *rowLock) mustQueue(owner *Owner, mode Mode) bool {
-	return r.queue.findStarvingWaiter(mode, nil, owner.LastRequestAt) != nil && !owner.hasPriority(mode)
-}
-
 func (t *Table) findRowConflict(owner *Owner, key []byte, row *rowLock, own *hold, mode Mode) *Conflict {
-	if conflict := row.findConflict(owner, own, mode); conflict != nil {
+	if conflict := t.findConflictOnRow(owner, row, own, mode); conflict != nil {
 		return conflict
 	}
-	return t.spans.findConflict(owner, kv.Span{Start: key}, mode)
+	return t.findSpanConflict(owner, kv.Span{Start: key}, mode)
 }
 
 // Acquire adds mode to owner's lock on span, absent keys included, or returns what prevents that.
@@ -224,22 +215,26 @@ func (t *Table) Acquire(owner *Owner, span kv.Span, mode Mode) *Conflict {
 	if span.IsPoint() {
 		return t.acquireRow(owner, span.Start, mode)
 	}
-	if conflict := t.findOvertakenWriter(owner, span, mode); conflict != nil {
+	conflict := t.findSpanConflict(owner, span, mode)
+	if conflict != nil {
 		return conflict
 	}
-	conflict := t.FindConflict(owner, span, mode)
-	if conflict == nil {
-		t.grantSpan(owner, span, mode)
-	} else if row := conflict.queue.row; row != nil {
-		t.grantSpan(owner, kv.Span{Start: span.Start, End: []byte(row.key)}, mode)
+	for row := range t.listRows(span) {
+		conflict = t.findConflictOnRow(owner, row, row.findHold(owner), mode)
+		if conflict != nil {
+			span.End = row.key
+			break
+		}
 	}
+	t.grantSpan(owner, span, mode.getHeld())
 	return conflict
 }
 
 func (t *Table) acquireRow(owner *Owner, key []byte, mode Mode) *Conflict {
 	row := t.findRow(key)
 	own := row.findHold(owner)
-	if own != nil && own.mode.union(mode) == own.mode {
+	// A shared lock may have been granted beside global holds, which this request need not precede.
+	if own != nil && own.mode.union(mode) == own.mode && (mode.isWriter() || !row.isHeldAgainst(own, mode)) {
 		return nil
 	}
 	conflict := t.findRowConflict(owner, key, row, own, mode)
@@ -252,7 +247,7 @@ func (t *Table) acquireRow(owner *Owner, key []byte, mode Mode) *Conflict {
 // grant adds mode, which no other hold conflicts with, to owner's lock on key. row and own may be nil.
 func (t *Table) grant(owner *Owner, key []byte, row *rowLock, own *hold, mode Mode) *hold {
 	invariant.Assert(row == nil || !row.isHeldAgainst(own, mode), "incompatible locks are never both held")
-	return t.addMode(owner, key, row, own, mode)
+	return t.addMode(owner, key, row, own, mode.getHeld())
 }
 
 func (t *Table) addMode(owner *Owner, key []byte, row *rowLock, own *hold, mode Mode) *hold {
@@ -260,14 +255,14 @@ func (t *Table) addMode(owner *Owner, key []byte, row *rowLock, own *hold, mode 
 		row.countMode(own.mode, -1)
 	} else {
 		if row == nil {
-			row = &rowLock{key: kv.ViewKey(key)}
-			row.holds, row.modes, row.queue.row = row.holdsArray[:0], row.modesArray[:0], row
-			t.rows.Set(row.key, row)
-			own = &row.firstHold
-		} else {
-			own = new(hold)
+			row = t.freeRows.take()
+			row.key, row.holds, row.modes, row.queue.row = key, row.holdsArray[:0], row.modesArray[:0], row
+			t.rows.Set(kv.ViewKey(key), row)
 		}
-		*own = hold{owner: owner, row: row, mode: Mode{IsGlobalTxn: owner.isGlobalTxn}, index: len(row.holds)}
+		row.budget.recordGrant(owner, mode)
+		own = t.freeHolds.take()
+		own.owner, own.row, own.index = owner, row, len(row.holds)
+		own.mode.IsGlobalTxn, own.mode.IsEffective = owner.isGlobalTxn, owner.isEffective
 		row.holds, owner.holds = append(row.holds, own), append(owner.holds, own)
 	}
 	own.mode = own.mode.union(mode)
@@ -275,26 +270,26 @@ func (t *Table) addMode(owner *Owner, key []byte, row *rowLock, own *hold, mode 
 	return own
 }
 
-// FindConflict returns what would prevent Acquire.
-func (t *Table) FindConflict(owner *Owner, span kv.Span, mode Mode) (conflict *Conflict) {
-	if span.IsPoint() {
-		row := t.findRow(span.Start)
-		return t.findRowConflict(owner, span.Start, row, row.findHold(owner), mode)
+// listRows iterates over the row locks in span.
+func (t *Table) listRows(span kv.Span) iter.Seq[*rowLock] {
+	return func(yield func(*rowLock) bool) {
+		t.rows.Ascend(kv.ViewKey(span.Start), func(_ string, row *rowLock) bool {
+			return span.Contains(row.key) && yield(row)
+		})
 	}
-	conflict = t.spans.findConflict(owner, span, mode)
-	if conflict != nil {
-		return conflict
+}
+
+// IsLockedAgainst reports whether a lock of another owner excludes mode from span. It disregards waiters.
+func (t *Table) IsLockedAgainst(owner *Owner, span kv.Span, mode Mode) bool {
+	if t.spans.isHeldAgainst(owner, span, mode) {
+		return true
 	}
-	t.rows.Ascend(kv.ViewKey(span.Start), func(key string, row *rowLock) bool {
-		if key >= kv.ViewKey(span.End) {
-			return false
-		}
+	for row := range t.listRows(span) {
 		if row.isHeldAgainst(row.findHold(owner), mode) {
-			conflict = &Conflict{queue: &row.queue, mode: mode}
+			return true
 		}
-		return conflict == nil
-	})
-	return conflict
+	}
+	return false
 }
 
 // Restore grants the locks of a logged prepare without checks: a former leader made those.
@@ -319,55 +314,6 @@ func (t *Table) Restore(owner *Owner, reads []protocol.Read, writes []protocol.W
 			granted.extendEscrow(write.Hold)
 		}
 	}
-}
-
-// Release drops owner with its locks, and cancels its waiters with status.
-func (t *Table) Release(owner *Owner, status protocol.Status, now hlc.Timestamp) {
-	invariant.Assert(t.owners[owner.Txn] == owner, "an owner is released once")
-	delete(t.owners, owner.Txn)
-	t.CancelWaiters(owner, status)
-	for _, released := range owner.holds {
-		row := released.row
-		last := row.holds[len(row.holds)-1]
-		row.holds[released.index], last.index = last, released.index
-		row.holds = slices.Delete(row.holds, len(row.holds)-1, len(row.holds))
-		row.countMode(released.mode, -1)
-		row.escrow.count(released.escrow, -1)
-		if released.mode.IsExclusive && row.escrow != nil {
-			row.recordExclusiveRelease(owner.isEffective, now)
-		}
-		t.markDirty(&row.queue)
-	}
-	for _, span := range owner.spans {
-		t.spans.remove(span)
-		t.markDirty(&span.queue)
-	}
-	owner.holds, owner.spans = nil, nil
-}
-
-// Description is one held or awaited lock, for diagnosis.
-type Description struct {
-	Txn  protocol.TxnID
-	Span kv.Span
-	Mode Mode
-	// WaitingSince is zero for a held lock.
-	WaitingSince hlc.Timestamp
-}
-
-// Describe lists every lock and waiter.
-func (t *Table) Describe() (descriptions []Description) {
-	for txn, owner := range t.owners {
-		for _, held := range owner.holds {
-			descriptions = append(descriptions, Description{Txn: txn, Span: held.row.queue.getSpan(), Mode: held.mode})
-		}
-		for _, held := range owner.spans {
-			descriptions = append(descriptions, Description{Txn: txn, Span: held.span, Mode: held.mode})
-		}
-		for _, waiter := range owner.waiters {
-			descriptions = append(descriptions, Description{txn, waiter.queue.getSpan(), waiter.mode, waiter.since})
-		}
-	}
-	return descriptions
 }
 
 // IsReplacing reports whether owner has an exclusive lock on key that names changed columns, and no

@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -22,7 +21,7 @@ func TestConflictsMatchLinearSearch(t *testing.T) {
 		mode := Mode{Shared: columns}
 		switch random.IntN(6) {
 		case 0:
-			table.Release(owner, protocol.NotReady, 0)
+			table.Release(owner, protocol.NotReady)
 			continue
 		case 3, 4:
 			mode = Mode{IsExclusive: true, Changed: columns &^ 1}
@@ -39,64 +38,28 @@ func TestConflictsMatchLinearSearch(t *testing.T) {
 		}
 	}
 	for owner := range table.Owners {
-		table.Release(owner, protocol.NotReady, 0)
+		table.Release(owner, protocol.NotReady)
 	}
 	if table.rows.Len() > 0 || table.spans.root != nil {
 		t.Error("locks remain after all owners were released")
 	}
 }
 
-type testRequest struct {
-	table     *Table
-	owner     *Owner
-	mode      Mode
-	waiter    Waiter
-	isGranted bool
-}
-
-func (r *testRequest) Cancel(protocol.Status) {}
-
-func (r *testRequest) resume(now hlc.Timestamp) {
-	r.table.GetOrCreateOwner(r.owner.Txn, now)
-	conflict := r.table.Acquire(r.owner, kv.Span{Start: []byte("key")}, r.mode)
-	if r.isGranted = conflict == nil; !r.isGranted {
-		r.table.Wait(&r.waiter, r.owner, conflict, r)
-	}
-}
-
-func resumeWaiters(table *Table, now hlc.Timestamp) {
-	for continuation := range table.TakeResumable(now) {
-		continuation.(interface{ resume(hlc.Timestamp) }).resume(now)
-	}
-}
-
-func TestBypassIsBounded(t *testing.T) {
-	now := hlc.Timestamp(time.Hour)
+func TestUncontendedRowLocksAllocateNothing(t *testing.T) {
 	var table Table
-	var requests []*testRequest
-	request := func(mode Mode) {
-		owner := table.GetOrCreateOwner(protocol.TxnID{Start: hlc.Timestamp(len(requests))}, now)
-		requests = append(requests, &testRequest{table: &table, owner: owner, mode: mode})
-		requests[len(requests)-1].resume(now)
-	}
-	expectGrants := func(expected ...bool) {
-		t.Helper()
-		resumeWaiters(&table, now)
-		for index, sent := range requests {
-			if sent.isGranted != expected[index] {
-				t.Errorf("request %d: granted is %t", index, sent.isGranted)
+	keys := [][]byte{[]byte("a"), []byte("b"), []byte("c"), []byte("d")}
+	// An empty tree would allocate its root each time.
+	table.Acquire(table.GetOrCreateOwner(protocol.TxnID{}, 0), kv.Span{Start: keys[0]}, Mode{Shared: 1})
+	allocationCount := testing.AllocsPerRun(100, func() {
+		owner := table.GetOrCreateOwner(protocol.TxnID{Start: 1}, 0)
+		for _, key := range keys {
+			if table.Acquire(owner, kv.Span{Start: key}, Mode{IsExclusive: true, Changed: 2}) != nil {
+				t.Fatalf("the lock on %s has to wait", key)
 			}
 		}
+		table.Release(owner, protocol.NotReady)
+	})
+	if allocationCount != 0 {
+		t.Errorf("a transaction made %v allocations", allocationCount)
 	}
-	request(Mode{Shared: 1})
-	request(Mode{IsExclusive: true, Changed: 1})
-	request(Mode{Shared: 1})
-	now = now.Add(maxBypass)
-	request(Mode{Shared: 1})
-	expectGrants(true, false, true, false)
-	table.Release(requests[0].owner, protocol.NotReady, now)
-	table.Release(requests[2].owner, protocol.NotReady, now)
-	expectGrants(true, true, true, false)
-	table.Release(requests[1].owner, protocol.NotReady, now)
-	expectGrants(true, true, true, true)
 }

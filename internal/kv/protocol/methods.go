@@ -43,7 +43,6 @@ const (
 	MethodDuplicated
 	MethodDependency
 	MethodListLocks
-	MethodPrecedenceFailure
 	transactionMethodLimit
 )
 

@@ -94,12 +94,13 @@ type ReadRequest struct {
 	LockSpans bool
 	// LockAhead extends the span locks from the returned pages to the whole spans of Cursors.
 	LockAhead bool
-	// MayPrecede lets the exclusive locks on Keys precede the escrow holds of global transactions (S16).
+	// MayPrecede lets row locks and shared locks precede the escrow holds of global transactions (S16).
 	MayPrecede bool
 	// IsGlobalTxn is set if the transaction will commit through the global log.
 	IsGlobalTxn bool
-	// MayYield allows the status Contended.
-	MayYield bool
+	// ReportsStall allows the status Stalled.
+	ReportsStall bool
+	Priority     Priority
 	// VerifiesLocks asks only whether Txn has held the row locks in each of Checks since its timestamp.
 	VerifiesLocks bool
 }
@@ -132,8 +133,17 @@ func (r *ReadRequest) Code(c *codec.Codec) {
 	codec.Bool(c, &r.LockAhead)
 	codec.Bool(c, &r.MayPrecede)
 	codec.Bool(c, &r.IsGlobalTxn)
-	codec.Bool(c, &r.MayYield)
+	codec.Bool(c, &r.ReportsStall)
+	r.Priority.Code(c)
 	codec.Bool(c, &r.VerifiesLocks)
+}
+
+// GetFirstKey returns the start of the first of Spans.
+func (r *ReadRequest) GetFirstKey() []byte {
+	for span := range r.Spans {
+		return span.Start
+	}
+	return nil
 }
 
 // Spans iterates over everything that the request examines.
@@ -168,8 +178,9 @@ type EscrowRequest struct {
 	Snapshot hlc.Timestamp
 	// IsGlobalTxn is set if the transaction will commit through the global log.
 	IsGlobalTxn bool
-	// MayYield allows the status Contended.
-	MayYield bool
+	// ReportsStall allows the status Stalled.
+	ReportsStall bool
+	Priority     Priority
 	// Attempt, if set, also logs Write as a prepare: a Dependent one if Coordinator is set, else a Global one.
 	Attempt      AttemptNumber
 	Coordinator  kv.GroupID
@@ -196,7 +207,8 @@ func (r *EscrowRequest) Code(c *codec.Codec) {
 	codec.Slice(c, &r.Thresholds, codeCondition)
 	codec.Int(c, &r.Snapshot)
 	codec.Bool(c, &r.IsGlobalTxn)
-	codec.Bool(c, &r.MayYield)
+	codec.Bool(c, &r.ReportsStall)
+	r.Priority.Code(c)
 	codec.Uint(c, &r.Attempt)
 	codec.Uint(c, &r.Coordinator)
 	codec.Int(c, &r.ValidThrough)
@@ -238,6 +250,7 @@ type PrepareRequest struct {
 	ValidThrough hlc.Timestamp
 	Reads        []Read
 	Writes       []Write
+	Priority     Priority
 }
 
 // Route implements Request.
@@ -245,6 +258,12 @@ func (r *PrepareRequest) Route() (kv.GroupID, transport.Method) { return r.Group
 
 // Code implements codec.Message.
 func (r *PrepareRequest) Code(c *codec.Codec) {
+	r.CodeStored(c)
+	r.Priority.Code(c)
+}
+
+// CodeStored codes the fields that a checkpoint holds.
+func (r *PrepareRequest) CodeStored(c *codec.Codec) {
 	codec.Uint(c, &r.Group)
 	r.CodeIdentity(c)
 	codec.Int(c, &r.ValidThrough)
@@ -359,7 +378,7 @@ type Finish struct {
 	CommitTimestamp hlc.Timestamp
 	// KeepLocks is set if the transaction will prepare again, or has committed with dependencies (S17).
 	KeepLocks bool
-	// IsGlobalTxn announces that the transaction will commit through the global log.
+	// IsGlobalTxn announces that the transaction needs the global log, or waits for one that does.
 	IsGlobalTxn bool
 }
 

@@ -44,9 +44,11 @@ const (
 	Aborted
 	// TooLarge means that the rows of a read exceed MaxResponseBytes. Fewer keys or cursors will not.
 	TooLarge
-	// Contended asks a request with MayYield to come again without it, after releasing its other locks.
-	// It also ends a prepare's long wait for a hot row.
-	Contended
+	// Stalled means that a local request with ReportsStall would wait for a cross-region transaction. The
+	// gateway tells the groups of its other locks, and sends the request again without that flag.
+	Stalled
+	// OverBudget refuses an interactive cross-region transaction the exact value of a hot row.
+	OverBudget
 )
 
 // MaxResponseBytes bounds the keys and rows that one response carries to another node. It exceeds
@@ -88,8 +90,12 @@ type Response struct {
 	// LockWait is how long the request waited for locks, and LagWait for a closed timestamp or for the
 	// outcome of a commit. Only LagWait counts against the statement's unavailable timeout.
 	LockWait, LagWait time.Duration
-	Rows              []kv.Row
-	Pages             []Page
+	// Contested, if set, names the keys that caused a Conflict, Deadlock or OverBudget. Its Columns are
+	// those of the transaction's read, or empty if it was writing. With OK it names a row past its budget, whose
+	// lock the transaction must not keep if it turns global.
+	Contested *Read
+	Rows      []kv.Row
+	Pages     []Page
 }
 
 // CountBytes returns the size of the keys and rows.
@@ -115,6 +121,11 @@ func (r *Response) Code(c *codec.Codec) {
 	codec.Int(c, &r.StableThrough)
 	codec.Int(c, &r.LockWait)
 	codec.Int(c, &r.LagWait)
+	hasContested := r.Contested != nil
+	codec.Bool(c, &hasContested)
+	if hasContested {
+		codec.Pointer(c, &r.Contested)
+	}
 	codec.Slice(c, &r.Rows, codec.Bytes)
 	codec.Messages(c, &r.Pages)
 }

@@ -27,6 +27,20 @@ func (id *TxnID) Code(c *codec.Codec) {
 	codec.Int(c, &id.Start)
 }
 
+// Priority is what lock queues know of a transaction besides its TxnID.
+type Priority struct {
+	// FirstStart is TxnID.Start of the first attempt if the transaction is a retry, and otherwise zero.
+	FirstStart hlc.Timestamp
+	// IsInteractive is set if a client runs the transaction statement by statement. It allows OverBudget.
+	IsInteractive bool
+}
+
+// Code implements codec.Message.
+func (p *Priority) Code(c *codec.Codec) {
+	codec.Int(c, &p.FirstStart)
+	codec.Bool(c, &p.IsInteractive)
+}
+
 // TxnList is a message of transaction identifiers.
 type TxnList []TxnID
 

@@ -230,7 +230,7 @@ func (m *Machine) Finish(notice *protocol.Finish, now hlc.Timestamp) {
 		}
 	}
 	if notice.IsGlobalTxn {
-		m.markGlobalTxn(notice.Txn, now)
+		m.markGlobalTxn(notice, now)
 	}
 	if !notice.KeepLocks {
 		m.MaybeReleaseLocks(notice.Txn, now)
@@ -242,7 +242,7 @@ func (m *Machine) Finish(notice *protocol.Finish, now hlc.Timestamp) {
 func (m *Machine) MaybeReleaseLocks(txn protocol.TxnID, now hlc.Timestamp) {
 	owner := m.Leader.Locks.FindOwner(txn)
 	if owner != nil && !slices.ContainsFunc(m.attempts[txn], (*attempt).needsLocks) {
-		m.Leader.Locks.Release(owner, protocol.NotReady, now)
+		m.Leader.Locks.Release(owner, protocol.NotReady)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 func (*attempt) GetKind() replica.CommandKind { return replica.KindPrepareV1 }
 
 func (a *attempt) Code(c *codec.Codec) {
-	a.PrepareRequest.Code(c)
+	a.CodeStored(c)
 	codec.Int(c, &a.timestamp)
 }
 

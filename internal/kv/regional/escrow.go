@@ -22,7 +22,7 @@ type escrowOperation struct {
 func (m *Machine) NewEscrow(
 	request *protocol.EscrowRequest, fetched mvcc.Fetched, responder protocol.Responder,
 ) replica.Operation {
-	caller := replica.Caller{State: &m.State, Responder: responder, MayYield: request.MayYield}
+	caller := replica.Caller{State: &m.State, Responder: responder, ReportsStall: request.ReportsStall}
 	return &escrowOperation{caller, m, request, fetched}
 }
 
@@ -34,6 +34,7 @@ func (o *escrowOperation) Resume(now replica.Instant) {
 		return
 	}
 	owner := m.Leader.Locks.GetOrCreateOwner(request.Txn, now.Timestamp)
+	owner.Priority = request.Priority
 	m.Leader.Locks.SetGlobalTxn(owner, request.IsGlobalTxn)
 	probe := mvcc.Probe{
 		Columns:   request.Write.Hold.GetColumns() | protocol.GetConditionColumns(request.Thresholds),

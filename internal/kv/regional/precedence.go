@@ -48,17 +48,28 @@ func (m *Machine) markEffective(now hlc.Timestamp) {
 	leadership.upcoming = leadership.upcoming[count:]
 }
 
-// markGlobalTxn acts on a gateway's notice that txn has become a global transaction.
-func (m *Machine) markGlobalTxn(txn protocol.TxnID, now hlc.Timestamp) {
-	owner := m.Leader.Locks.FindOwner(txn)
+// markGlobalTxn acts on a notice with IsGlobalTxn.
+func (m *Machine) markGlobalTxn(notice *protocol.Finish, now hlc.Timestamp) {
+	owner := m.Leader.Locks.FindOwner(notice.Txn)
 	if owner == nil {
 		return
 	}
-	m.Leader.Locks.SetGlobalTxn(owner, true)
-	// Such holds were granted as local ones on a row that blocks global ones. The prepare takes them again.
-	if owner.DelaysGlobalEscrowBlocker() {
-		m.MaybeReleaseLocks(txn, now)
+	if !notice.KeepLocks {
+		m.Leader.Locks.RecordPrecedence(owner, lock.PrecedenceImpossible)
+		return
 	}
+	m.setGlobalTxn(owner, true)
+	if owner.FindRowPastBudget() != nil {
+		m.MaybeReleaseLocks(notice.Txn, now)
+	}
+}
+
+// setGlobalTxn also makes the holds that turn global wait for their turn, unless a prepare relies on them.
+func (m *Machine) setGlobalTxn(owner *lock.Owner, isGlobalTxn bool) {
+	if isGlobalTxn && !slices.ContainsFunc(m.attempts[owner.Txn], (*attempt).needsLocks) {
+		m.Leader.Locks.ReleasePassingHolds(owner)
+	}
+	m.Leader.Locks.SetGlobalTxn(owner, isGlobalTxn)
 }
 
 // getStableTimestamp returns the timestamp through which no hold of a global transaction changes key.
@@ -112,11 +123,14 @@ func (m *Machine) findPrecedenceRefusal(
 	}
 	stableThrough := m.CheckPrecedence(owner, request.Writes, now)
 	switch {
-	case stableThrough == 0, stableThrough != hlc.MaxTimestamp && crossesRegions(request.Mode):
-		return &protocol.Response{Status: protocol.Conflict}
+	case stableThrough != hlc.MaxTimestamp && crossesRegions(request.Mode):
+		return m.RefusePrecedence(owner, lock.PrecedenceImpossible)
+	case stableThrough == 0:
+		return m.RefusePrecedence(owner, lock.PrecedenceLost)
 	case isLocalMode(request.Mode) && request.ValidThrough > stableThrough:
 		return &protocol.Response{Status: protocol.Expired, StableThrough: stableThrough}
 	}
+	m.Leader.Locks.RecordPrecedence(owner, lock.PrecedenceKept)
 	return nil
 }
 

@@ -15,9 +15,7 @@ type prepareOperation struct {
 
 // NewPrepare returns the operation for request. It needs no mutex.
 func (m *Machine) NewPrepare(request *protocol.PrepareRequest, responder protocol.Responder) replica.Operation {
-	// A prepare takes locks in no common order, while its transaction holds all its others.
-	caller := replica.Caller{State: &m.State, Responder: responder, MayYield: true}
-	return &prepareOperation{caller, m, request}
+	return &prepareOperation{replica.Caller{State: &m.State, Responder: responder}, m, request}
 }
 
 // isLocalMode reports whether a prepare belongs to a local transaction, and so never waits for a lock (S14).
@@ -44,22 +42,22 @@ func (o *prepareOperation) Resume(now replica.Instant) {
 		}
 	}
 	owner := m.Leader.Locks.GetOrCreateOwner(request.Txn, now.Timestamp)
+	owner.Priority = request.Priority
 	refusal := m.findPrecedenceRefusal(owner, request, now.Timestamp)
 	if refusal != nil {
 		m.Reply(o.Responder, refusal)
 		return
 	}
-	m.Leader.Locks.SetGlobalTxn(owner, request.Mode == protocol.Global)
+	m.setGlobalTxn(owner, request.Mode == protocol.Global)
 	status, conflict := m.lockWrites(owner, request.Writes)
-	var sharedReads []protocol.Read
-	if status == protocol.OK {
-		sharedReads, status, conflict = m.lockReads(owner, request)
+	if status != protocol.OK {
+		o.waitOrRefuse(owner, conflict, &protocol.Response{Status: status})
+		return
 	}
+	sharedReads, conflict, refusal := m.lockReads(owner, request)
 	switch {
-	case conflict != nil && !isLocal:
-		o.Wait(owner, conflict, o)
-	case status != protocol.OK:
-		o.Cancel(status)
+	case refusal != nil:
+		o.waitOrRefuse(owner, conflict, refusal)
 	case request.Mode == protocol.LockOnly:
 		m.Reply(o.Responder, new(protocol.Response))
 	default:
@@ -67,6 +65,21 @@ func (o *prepareOperation) Resume(now replica.Instant) {
 		prepared.Reads = sharedReads
 		m.proposeAttempt(prepared, o.Responder, &protocol.Response{Timestamp: now.Timestamp})
 	}
+}
+
+// waitOrRefuse waits for conflict, which may be nil, if the prepare may wait and can still succeed.
+func (o *prepareOperation) waitOrRefuse(owner *lock.Owner, conflict *lock.Conflict, refusal *protocol.Response) {
+	if conflict == nil || isLocalMode(o.request.Mode) {
+		o.machine.Reply(o.Responder, refusal)
+		return
+	}
+	for _, read := range o.request.Reads {
+		if !read.Locked && o.machine.IsOverwritten(read, owner.LastRequestAt) {
+			o.machine.Reply(o.Responder, &protocol.Response{Status: protocol.Conflict, Contested: new(read)})
+			return
+		}
+	}
+	o.Wait(owner, conflict, o)
 }
 
 // lockWrites takes the locks of writes that owner lacks, and names their changed columns.
@@ -92,34 +105,4 @@ func (m *Machine) lockWrite(owner *lock.Owner, write *protocol.Write) (protocol.
 		return protocol.Conflict, nil
 	}
 	return status, conflict
-}
-
-// lockReads share-locks and validates the reads of request (S7). It returns those whose locks a new
-// leader could not derive from the writes.
-func (m *Machine) lockReads(owner *lock.Owner, request *protocol.PrepareRequest) (
-	shared []protocol.Read, status protocol.Status, conflict *lock.Conflict,
-) {
-	locks := &m.Leader.Locks
-	for i, read := range request.Reads {
-		switch {
-		case read.Span.IsPoint() && locks.IsReplacing(owner, read.Span.Start):
-		case request.Mode == protocol.OnePhase:
-			// The commit is ordered in this step: a later writer follows it in this log.
-			conflict = locks.FindConflict(owner, read.Span, lock.Mode{Shared: read.Columns})
-		default:
-			conflict = locks.Acquire(owner, read.Span, lock.Mode{Shared: read.Columns})
-			if shared == nil {
-				shared = make([]protocol.Read, 0, min(len(request.Reads)-i, 4))
-			}
-			shared = append(shared, protocol.Read{Span: read.Span, Columns: read.Columns})
-		}
-		if conflict != nil {
-			return nil, protocol.Blocked, conflict
-		}
-		status, _ = m.ValidateRead(owner, read)
-		if status != protocol.OK {
-			return nil, status, nil
-		}
-	}
-	return shared, protocol.OK, nil
 }

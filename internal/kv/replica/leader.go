@@ -56,18 +56,27 @@ type Operation interface {
 type Caller struct {
 	State     *State
 	Responder protocol.Responder
-	// MayYield becomes lock.Waiter.MayYield.
-	MayYield bool
-	waiter   *lock.Waiter
+	// ReportsStall becomes lock.Waiter.ReportsStall.
+	ReportsStall bool
+	waiter       *lock.Waiter
 }
 
 // Cancel implements lock.Continuation.
-func (c *Caller) Cancel(status protocol.Status) { c.State.Refuse(c.Responder, status) }
+func (c *Caller) Cancel(status protocol.Status) { c.State.Reply(c.Responder, c.NewRefusal(status)) }
+
+// NewRefusal returns the response for status. It names the awaited keys if the lock table ended the wait.
+func (c *Caller) NewRefusal(status protocol.Status) *protocol.Response {
+	response := &protocol.Response{Status: status}
+	if status == protocol.Deadlock || status == protocol.OverBudget {
+		response.Contested = c.waiter.DescribeAwaited()
+	}
+	return response
+}
 
 // Wait queues operation, which embeds c, for the lock that conflict names.
 func (c *Caller) Wait(owner *lock.Owner, conflict *lock.Conflict, operation Operation) {
 	if c.waiter == nil {
-		c.waiter = &lock.Waiter{MayYield: c.MayYield}
+		c.waiter = &lock.Waiter{ReportsStall: c.ReportsStall}
 		c.Responder = c.State.ReportWait(c.Responder, protocol.LockWait)
 	}
 	c.State.Leader.Locks.Wait(c.waiter, owner, conflict, operation)
@@ -122,11 +131,11 @@ func (s *State) ListIdleOwners(now hlc.Timestamp, isReachable func(kv.NodeID) bo
 	return expired, idle
 }
 
-// CancelDeadlocked fails the waiting requests of victims.
+// CancelDeadlocked ends the waits by which victims are part of cycles.
 func (l *Leader) CancelDeadlocked(victims protocol.TxnList) {
 	for _, victim := range victims {
 		if owner := l.Locks.FindOwner(victim); owner != nil {
-			l.Locks.CancelWaiters(owner, protocol.Deadlock)
+			l.Locks.BreakWait(owner)
 		}
 	}
 }

@@ -61,6 +61,7 @@ func (r *Read) tryWithLocks(fetched *mvcc.Fetched, precedence Precedence, now hl
 	}
 
 	owner := s.Leader.Locks.GetOrCreateOwner(request.Txn, now)
+	owner.Priority = request.Priority
 	s.Leader.Locks.SetGlobalTxn(owner, request.IsGlobalTxn)
 	r.response.Status = r.checkConditions(owner)
 	if r.response.Status != protocol.OK {
@@ -74,10 +75,13 @@ func (r *Read) tryWithLocks(fetched *mvcc.Fetched, precedence Precedence, now hl
 		r.Wait(owner, conflict, r)
 		return ReadResult{State: awaitsLock}
 	}
+	if key := owner.FindRowPastBudget(); key != nil && !request.IsGlobalTxn {
+		r.response.Contested = &protocol.Read{Span: kv.Span{Start: key}}
+	}
 	if owner.HasPreceded() {
 		r.response.StableThrough = precedence.CheckPrecedence(owner, nil, now)
 		if r.response.StableThrough == 0 {
-			return refuseRead(protocol.Conflict)
+			return ReadResult{Response: s.RefusePrecedence(owner, lock.PrecedenceLost)}
 		}
 	}
 	// No locked row has an undecided write, so what remains are inserts into a scanned span, and
@@ -102,7 +106,14 @@ func (r *Read) checkConditions(owner *lock.Owner) protocol.Status {
 	return r.State.Leader.Locks.CheckConditions(owner, request.Keys[0], &update, r.response.Rows[0])
 }
 
-// verifyLocks answers a request with VerifiesLocks. An owner loses its locks together or not at all.
+// RefusePrecedence returns the response that ends a transaction whose locks cannot stay ahead of the holds.
+func (s *State) RefusePrecedence(owner *lock.Owner, outcome lock.PrecedenceOutcome) *protocol.Response {
+	s.Leader.Locks.RecordPrecedence(owner, outcome)
+	contested := &protocol.Read{Span: kv.Span{Start: owner.GetFirstPrecededKey()}}
+	return &protocol.Response{Status: protocol.Conflict, Contested: contested}
+}
+
+// verifyLocks answers a request with VerifiesLocks. An owner loses its exclusive locks together or not at all.
 func (s *State) verifyLocks(request *protocol.ReadRequest, now hlc.Timestamp) protocol.Status {
 	owner := s.Leader.Locks.FindOwner(request.Txn)
 	for _, check := range request.Checks {
@@ -125,12 +136,17 @@ func (r *Read) acquireLocks(owner *lock.Owner, columns kv.ColumnSet, precedence 
 	if request.LockSpans {
 		rowMode, spanMode = spanMode, rowMode
 	}
+	mayPrecede := request.MayPrecede && precedence != nil && !request.LockSpans
 	if request.LockShared {
-		spanMode.Shared = columns
+		spanMode.Shared, spanMode.IsPreceding = columns, mayPrecede
 	}
 	// acquire reports whether span is skipped. After a conflict it does nothing.
 	acquire := func(span kv.Span, mode lock.Mode) (isSkipped bool) {
 		if conflict != nil || mode == (lock.Mode{}) {
+			return false
+		}
+		if mayPrecede && mode.IsExclusive {
+			conflict = precedence.AcquirePreceding(owner, span.Start, r.response.Timestamp)
 			return false
 		}
 		blocker := locks.Acquire(owner, span, mode)
@@ -146,15 +162,10 @@ func (r *Read) acquireLocks(owner *lock.Owner, columns kv.ColumnSet, precedence 
 		}
 		keys = nil
 	}
-	mayPrecede := request.MayPrecede && precedence != nil
 	for i, key := range keys {
-		if conflict == nil && mayPrecede {
-			conflict = precedence.AcquirePreceding(owner, key, r.response.Timestamp)
-		} else {
-			isSkipped := acquire(kv.Span{Start: key}, rowMode)
-			if isSkipped {
-				r.response.Rows[i] = nil
-			}
+		isSkipped := acquire(kv.Span{Start: key}, rowMode)
+		if isSkipped {
+			r.response.Rows[i] = nil
 		}
 		acquire(kv.Span{Start: key}, spanMode)
 	}

@@ -28,7 +28,8 @@ type Read struct {
 
 // NewRead returns the operation for request. It needs no mutex.
 func (s *State) NewRead(request *protocol.ReadRequest, responder protocol.Responder) *Read {
-	return &Read{Caller: Caller{State: s, Responder: responder, MayYield: request.MayYield}, Request: request}
+	caller := Caller{State: s, Responder: responder, ReportsStall: request.ReportsStall}
+	return &Read{Caller: caller, Request: request}
 }
 
 // ReadState says how one try of a read ended.
@@ -153,7 +154,7 @@ func (r *Read) finishSnapshot(probe *mvcc.Probe, now hlc.Timestamp) ReadResult {
 	case probe.IsUncertain:
 		r.response = protocol.Response{Status: protocol.Uncertain, Timestamp: now}
 	default:
-		r.response.Status = r.State.verifyChecks(r.Request, probe.Timestamp)
+		r.response.Status, r.response.Contested = r.State.verifyChecks(r.Request, probe.Timestamp)
 	}
 	r.response.LeaderTime = r.observedTimestamp
 	return ReadResult{Response: &r.response}
@@ -233,8 +234,8 @@ func (r *Read) waitForDecision(probe *mvcc.Probe) ReadResult {
 	return ReadResult{State: AwaitsIntent}
 }
 
-// verifyChecks reports whether each of request.Checks has the same result at timestamp.
-func (s *State) verifyChecks(request *protocol.ReadRequest, timestamp hlc.Timestamp) protocol.Status {
+// verifyChecks reports whether each of request.Checks has the same result at timestamp, or else which has not.
+func (s *State) verifyChecks(request *protocol.ReadRequest, timestamp hlc.Timestamp) (protocol.Status, *protocol.Read) {
 	status := protocol.OK
 	var owner *lock.Owner
 	if s.Leader != nil {
@@ -243,11 +244,11 @@ func (s *State) verifyChecks(request *protocol.ReadRequest, timestamp hlc.Timest
 	for _, check := range request.Checks {
 		older, newer := min(check.Timestamp, timestamp), max(check.Timestamp, timestamp)
 		if s.Versions.FindNextChange(check.Span, check.Columns, older) <= newer {
-			return protocol.Conflict
+			return protocol.Conflict, new(check)
 		}
 		if !s.hasChangesInMemory(check.Span, older) && (older < check.Timestamp || !s.isLockedSinceRead(owner, check)) {
 			status = protocol.TooOld
 		}
 	}
-	return status
+	return status, nil
 }

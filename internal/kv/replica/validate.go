@@ -4,6 +4,7 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
+	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
 )
 
@@ -58,26 +59,36 @@ func (s *State) isLockedSinceRead(owner *lock.Owner, read protocol.Read) bool {
 	return owner.CreatedAt <= read.Timestamp && owned.Since <= read.Timestamp
 }
 
-// ValidateRead checks that read is still the latest. With Conflict it returns the timestamp of the
-// change. owner may be nil.
+// ValidateRead checks that read is still the latest, future versions included. With Conflict it returns
+// the timestamp of the change. owner may be nil.
 func (s *State) ValidateRead(owner *lock.Owner, read protocol.Read) (protocol.Status, hlc.Timestamp) {
+	return s.ValidateReadThrough(owner, read, hlc.MaxTimestamp-1)
+}
+
+// ValidateReadThrough checks that read does not change at or below through. It also returns the timestamp
+// of the next change, which is hlc.MaxTimestamp if none is known.
+func (s *State) ValidateReadThrough(owner *lock.Owner, read protocol.Read, through hlc.Timestamp) (
+	protocol.Status, hlc.Timestamp,
+) {
 	if s.isLockedSinceRead(owner, read) {
-		return protocol.OK, 0
+		return protocol.OK, hlc.MaxTimestamp
 	}
 	change := s.Versions.FindNextChange(read.Span, read.Columns, read.Timestamp)
-	if change != hlc.MaxTimestamp && !precedesChange(owner, read, change) {
+	if change <= through {
 		return protocol.Conflict, change
 	}
 	if !s.hasChangesInMemory(read.Span, read.Timestamp) {
 		return protocol.TooOld, 0
 	}
-	return protocol.OK, 0
+	return protocol.OK, change
 }
 
-// precedesChange reports whether change is the future commit of a hold that the lock of read precedes.
-// A regional prepare compares those with its ValidThrough (S16).
-func precedesChange(owner *lock.Owner, read protocol.Read, change hlc.Timestamp) bool {
-	return owner != nil && read.Span.IsPoint() && owner.HasPrecededIn(read.Span) && change > owner.LastRequestAt
+// IsOverwritten reports whether a commit at or below now has certainly changed read. A prepared write does
+// not count, since it may abort.
+func (s *State) IsOverwritten(read protocol.Read, now hlc.Timestamp) bool {
+	probe := mvcc.Probe{Columns: read.Columns, Timestamp: now}
+	s.Versions.Inspect(read.Span, &probe)
+	return probe.LastChange > read.Timestamp && s.hasChangesInMemory(read.Span, read.Timestamp)
 }
 
 // hasChangesInMemory reports whether every change of span above timestamp is in memory.

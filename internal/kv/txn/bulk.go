@@ -68,6 +68,7 @@ func (t *transaction) condenseReads() {
 	}
 	// The reads of the current statement can no longer be told apart.
 	t.statement.firstRead = len(t.reads)
+	t.forgetStatementExtents()
 }
 
 // maybeLockAhead locks the rest of a bulk transaction's scan of global rows in one request, and reports

@@ -33,6 +33,8 @@ func (t *transaction) Commit(ctx context.Context) error {
 
 // prepareToCommit completes the read and write sets. It returns the writes that stand for a bulk transaction.
 func (t *transaction) prepareToCommit(ctx context.Context) (stagedWrites []protocol.Write, err error) {
+	t.addStatementExtent(nil)
+	t.statement.lastWrittenKey = nil
 	t.includeConditionsInCommit()
 	// Nothing can restart any more, so every read counts as one of an earlier statement.
 	t.markStatementStart()
@@ -69,6 +71,7 @@ func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites 
 	clock := t.gateway.host.Clock
 	effects := c.machine.Start(&t.attempts, commit.Options{
 		Region: t.gateway.host.Region, CommitsDirectly: t.options.CommitsDirectly, IsBulk: t.isBulk(),
+		Priority: t.getPriority(),
 	})
 	var now hlc.Timestamp
 	for !effects.State.IsFinal() {
@@ -99,7 +102,8 @@ func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites 
 	case effects.Err != nil:
 		return effects.Err
 	}
-	return t.convertStatus(effects.Refusal.Status, effects.Refusal.Group, effects.Refusal.Home)
+	refusal := &effects.Refusal
+	return t.convertStatus(refusal.Status, refusal.Group, refusal.Home, refusal.Contested)
 }
 
 // performEffects runs the operation that effects.State awaits, and appends to c.results. The states that
@@ -111,6 +115,9 @@ func (c *committer) performEffects(ctx context.Context, t *transaction, effects 
 		limit := t.limitToStability(effects.Timestamp, g.host.Clock.Latest())
 		validThrough, status := g.host.ValidateGlobalReads(effects.GlobalReads, limit)
 		c.addResult(status, validThrough)
+		if status == protocol.Conflict {
+			c.results[0].Contested = g.findChangedGlobalRead(effects.GlobalReads, validThrough+1)
+		}
 	case commit.Preparing:
 		c.outcomeDeadline = t.calls.GetOutcomeDeadline()
 		options := router.CallOptions{Retry: router.RetryNever, Deadline: c.outcomeDeadline}
@@ -148,6 +155,17 @@ func (c *committer) performEffects(ctx context.Context, t *transaction, effects 
 	return nil
 }
 
+// findChangedGlobalRead returns one of reads that changes at or below timestamp, or nil.
+func (g *Gateway) findChangedGlobalRead(reads []protocol.Read, timestamp hlc.Timestamp) *protocol.Read {
+	for i := range reads {
+		_, status := g.host.ValidateGlobalReads(reads[i:i+1], timestamp)
+		if status == protocol.Conflict {
+			return new(reads[i])
+		}
+	}
+	return nil
+}
+
 func (c *committer) addResult(status protocol.Status, timestamp hlc.Timestamp) {
 	c.results = append(c.results, commit.Result{Status: status, Timestamp: timestamp})
 }
@@ -169,6 +187,7 @@ func (c *committer) sendMessages(ctx context.Context, t *transaction, effects *c
 		}
 		t.recordStability(sent.Response)
 		c.addResult(sent.Response.Status, sent.Response.Timestamp)
+		c.results[len(c.results)-1].Contested = sent.Response.Contested
 	}
 	c.calls = recycleSlice(c.calls)
 	return err

@@ -8,7 +8,7 @@ import (
 	"regionsql/internal/kv/protocol"
 )
 
-func newSerializationError(cause string) error {
+func newSerializationError(cause string) *pgerror.Error {
 	err := pgerror.New(pgerrcode.SerializationFailure, "could not serialize access due to %s", cause)
 	err.Hint = "The transaction might succeed if retried."
 	return err
@@ -20,31 +20,49 @@ func (t *transaction) fail(err error) error {
 	return err
 }
 
+// failOn is fail for an error that the keys of contested, which may be nil, have caused.
+func (t *transaction) failOn(contested *protocol.Read, err *pgerror.Error) error {
+	if contested == nil {
+		return t.fail(err)
+	}
+	t.contested = new(*contested)
+	return t.fail(&kv.ConflictError{Err: err, Span: contested.Span})
+}
+
 // failWithConflict fails the transaction because a row homed in home changed after it was read.
-func (t *transaction) failWithConflict(home kv.RegionID) error {
+func (t *transaction) failWithConflict(home kv.RegionID, changed *protocol.Read) error {
 	t.hasGlobalConflict = home == kv.GlobalHome
 	if t.hasGlobalConflict {
-		return t.fail(newSerializationError("a concurrent change of a global table or of the schema"))
+		return t.failOn(changed, newSerializationError("a concurrent change of a global table or of the schema"))
 	}
-	return t.fail(newSerializationError("concurrent update"))
+	return t.failOn(changed, newSerializationError("concurrent update"))
+}
+
+func newBudgetError() *pgerror.Error {
+	err := pgerror.New(pgerror.HotRowBudgetExceeded,
+		"a cross-region transaction cannot use the exact value of this hot row now, as it would stall the row's other writers")
+	err.Hint = "Change the row without reading it: UPDATE ... SET n = n - $1 WHERE ... AND n >= $1, " +
+		"with no SELECT or RETURNING of n. Or use a single statement, or only rows of the connection's region."
+	return err
 }
 
 // convertRefusal returns the error for a status that the caller cannot recover from.
 func (t *transaction) convertRefusal(refused *call) error {
-	return t.convertStatus(refused.Response.Status, refused.Group, refused.Home)
+	return t.convertStatus(refused.Response.Status, refused.Group, refused.Home, refused.Response.Contested)
 }
 
-func (t *transaction) convertStatus(status protocol.Status, group kv.GroupID, home kv.RegionID) error {
+func (t *transaction) convertStatus(
+	status protocol.Status, group kv.GroupID, home kv.RegionID, contested *protocol.Read,
+) error {
 	switch status {
 	case protocol.Conflict:
-		return t.failWithConflict(home)
+		return t.failWithConflict(home, contested)
 	case protocol.TooOld:
-		return t.fail(newSerializationError("a snapshot that is too old"))
-	case protocol.Contended:
-		t.hasYielded = true
-		return t.fail(newSerializationError("contention with cross-region transactions"))
+		return t.failOn(contested, newSerializationError("a snapshot that is too old"))
+	case protocol.OverBudget:
+		return t.failOn(contested, newBudgetError())
 	case protocol.Deadlock:
-		return t.fail(pgerror.New(pgerrcode.DeadlockDetected, "deadlock detected"))
+		return t.failOn(contested, pgerror.New(pgerrcode.DeadlockDetected, "deadlock detected"))
 	case protocol.Blocked:
 		return pgerror.New(pgerrcode.LockNotAvailable, "could not obtain lock on row")
 	case protocol.Overloaded:

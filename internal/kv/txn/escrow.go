@@ -24,6 +24,9 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 	if err := t.prepareToRead(ctx, true); err != nil {
 		return 0, err
 	}
+	if t.prefersLockToHold(escrow.Key) {
+		return kv.EscrowInapplicable, nil
+	}
 	write, isRepresentable := t.newEscrowWrite(escrow, earlier)
 	thresholds, areRepresentable := restateConditions(escrow.Thresholds, earlier)
 	if !isRepresentable || !areRepresentable {
@@ -106,13 +109,14 @@ func (t *transaction) requestEscrow(
 	if err := t.gateway.awaitClock(ctx, t.snapshot); err != nil {
 		return nil, 0, err
 	}
-	hold := &escrowCall{transaction: t, write: write, thresholds: thresholds, mayYield: t.mayYield()}
+	t.statement.lastWrittenKey, t.statement.isLastWriteEscrow = write.Key, true
+	hold := &escrowCall{transaction: t, write: write, thresholds: thresholds, reportsStall: t.shouldReportStall()}
 	hold.Home, hold.Builder = home, hold
 	calls, options := []*call{&hold.call}, router.CallOptions{WaitsForLocks: true}
 	err := t.calls.RunCalls(ctx, calls, options)
-	if err == nil && hold.Response.Status == protocol.Contended {
-		t.yieldLocks()
-		hold.mayYield, hold.Response = false, nil
+	if err == nil && hold.Response.Status == protocol.Stalled {
+		t.announceStall()
+		hold.reportsStall, hold.Response = false, nil
 		err = t.calls.RunCalls(ctx, calls, options)
 	}
 	if err != nil {
@@ -124,10 +128,10 @@ func (t *transaction) requestEscrow(
 // escrowCall implements router.RequestBuilder: each request that it builds has its own attempt number.
 type escrowCall struct {
 	call
-	transaction *transaction
-	write       protocol.Write
-	thresholds  []kv.Condition
-	mayYield    bool
+	transaction  *transaction
+	write        protocol.Write
+	thresholds   []kv.Condition
+	reportsStall bool
 }
 
 func (c *escrowCall) BuildRequest() protocol.Request {
@@ -135,7 +139,7 @@ func (c *escrowCall) BuildRequest() protocol.Request {
 	request := &protocol.EscrowRequest{
 		Group: t.gateway.router.RouteKey(c.write.Key), Txn: t.id, Write: c.write, Snapshot: t.snapshot,
 		Thresholds:  c.thresholds,
-		IsGlobalTxn: t.isGlobalTxn(), MayYield: c.mayYield,
+		IsGlobalTxn: t.isGlobalTxn(), ReportsStall: c.reportsStall, Priority: t.getPriority(),
 	}
 	if t.isRemote(c.Home) {
 		t.assignEscrowAttempt(request)

@@ -40,16 +40,15 @@ type Config struct {
 
 // Gateway implements kv.Store.
 type Gateway struct {
-	host               *host.Host
-	router             *router.Router
-	ensurePartitions   func(context.Context, []kv.Partition) error
-	memoryBudgetBytes  int
-	registry           registry
-	batchLimiter       batchLimiter
-	forwardHandler     atomic.Pointer[kv.ForwardHandler]
-	precedenceFailures precedenceFailures
-	forwardWorkers     workerpool.Pool[transport.Request]
-	forwardPacer       admission.Pacer[transport.Request]
+	host              *host.Host
+	router            *router.Router
+	ensurePartitions  func(context.Context, []kv.Partition) error
+	memoryBudgetBytes int
+	registry          registry
+	batchLimiter      batchLimiter
+	forwardHandler    atomic.Pointer[kv.ForwardHandler]
+	forwardWorkers    workerpool.Pool[transport.Request]
+	forwardPacer      admission.Pacer[transport.Request]
 	// ctx bounds the steps of a commit that a client's cancellation must not interrupt.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -66,7 +65,6 @@ func NewGateway(config Config) *Gateway {
 	g.host.SetRegistry(&g.registry)
 	g.host.Transport.Handle(protocol.MethodForward, g.forwardPacer.SubmitTask)
 	g.host.Transport.Handle(protocol.MethodListLocks, g.serveListLocks)
-	g.host.Transport.Handle(protocol.MethodPrecedenceFailure, g.servePrecedenceFailure)
 	return g
 }
 

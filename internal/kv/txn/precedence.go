@@ -1,46 +1,32 @@
 package txn
 
 import (
-	"cmp"
-	"hash/crc32"
-	"maps"
-	"slices"
-	"sync"
-	"sync/atomic"
-	"time"
-
-	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
-	"regionsql/internal/transport"
 )
 
-// A local transaction's exclusive locks may precede the escrow holds of global transactions (S16).
-// That is optimistic: the transaction fails if one of those takes effect before it commits, or if it
-// turns out to be global itself. Its retries must then wait for the holds instead.
-const (
-	// maxPrecedingKeys is the size from which a request is unlikely to be part of a short transaction.
-	maxPrecedingKeys = 16
-	// maxPrecedenceFailures is the number of failed attempts after which a transaction waits.
-	maxPrecedenceFailures = 3
-	// precedenceFailureLifetime is how long a gateway expects the retry of another connection's transaction.
-	precedenceFailureLifetime = 5 * time.Second
-	maxFailedFingerprints     = 1 << 16
-)
+// A local transaction's locks may precede the escrow holds of global transactions (S16). That is
+// optimistic: the transaction fails if one of those takes effect before it commits, or if it turns out to
+// be global itself. Its retries must then wait for the holds instead.
+
+// maxPrecedingKeys is the size from which a request is unlikely to be part of a short transaction.
+const maxPrecedingKeys = 16
 
 // recordLockHome notes that the transaction is about to lock a row homed in home. The first such
 // row outside this region makes it a global transaction.
 func (t *transaction) recordLockHome(home kv.RegionID) error {
-	if t.locksOtherHomes || home == t.gateway.host.Region {
-		return nil
-	}
-	if t.locksOtherHomes = true; t.hasPreceded() {
-		return t.fail(newSerializationError("pending updates of a locked row by cross-region transactions"))
-	}
-	// The notice yields the holds on a draining row, so a transaction that keeps its locks sends none.
-	// It also makes the waiters for the transaction's exclusive locks yield theirs.
-	if t.isGlobalTxn() && t.mayYield() {
+	isFirstOther := !t.locksOtherHomes && home != t.gateway.host.Region
+	t.locksOtherHomes = t.locksOtherHomes || isFirstOther
+	switch {
+	case t.isRefused():
+		return t.failOn(t.pastBudget, newBudgetError())
+	case !isFirstOther:
+	case t.hasPreceded():
+		t.sendNotice(t.attempts.AbortAsGlobal())
+		preceded := &protocol.Read{Span: kv.Span{Start: t.precededKey}}
+		return t.failOn(preceded, newSerializationError("pending updates of a locked row by cross-region transactions"))
+	case t.isGlobalTxn() && t.attempts.HasLocks():
 		t.sendNotice(t.attempts.AnnounceGlobalCommit())
 	}
 	return nil
@@ -49,7 +35,23 @@ func (t *transaction) recordLockHome(home kv.RegionID) error {
 func (t *transaction) isGlobalTxn() bool { return t.locksOtherHomes && !t.options.CommitsDirectly }
 func (t *transaction) hasPreceded() bool { return t.stableThrough != 0 }
 
-// classifyLocks sets IsGlobalTxn and MayPrecede in the requests of batch.
+// isRefused reports whether the transaction can only read from now on, because of a row's budget.
+func (t *transaction) isRefused() bool { return t.pastBudget != nil && t.isGlobalTxn() }
+
+// shouldReportStall reports whether the transaction has locks that must not make others wait while it
+// waits for a cross-region transaction.
+func (t *transaction) shouldReportStall() bool { return t.attempts.HasLocks() && t.isOptimistic() }
+
+// announceStall answers protocol.Stalled. Others may then precede the transaction's holds, and it loses
+// its locks in a group where one is on a row past its budget. Its next request to a group ends that state.
+func (t *transaction) announceStall() { t.sendNotice(t.attempts.AnnounceGlobalCommit()) }
+
+// isOptimistic reports whether the transaction is local and accepts a risk of 40001 to avoid long waits.
+func (t *transaction) isOptimistic() bool {
+	return !t.locksOtherHomes && !t.isBulk() && t.history.failureCount < failuresBeforeWaiting
+}
+
+// classifyLocks tells the locking requests of batch what kind of transaction they belong to.
 func (t *transaction) classifyLocks(batch *readBatch) error {
 	for _, c := range batch.calls {
 		if c.read.TakesLocks() {
@@ -58,42 +60,48 @@ func (t *transaction) classifyLocks(batch *readBatch) error {
 			}
 		}
 	}
-	mayPrecede := !t.locksOtherHomes && !t.isBulk() && t.session.precedenceFailureCount < maxPrecedenceFailures
 	for _, c := range batch.calls {
-		c.read.IsGlobalTxn = t.isGlobalTxn()
-		keys := c.read.Keys
-		c.read.MayPrecede = mayPrecede && c.read.LockRows == kv.LockWait && len(keys) > 0 && len(keys) <= maxPrecedingKeys && !t.hasFailedElsewhere(keys)
+		if !c.read.TakesLocks() {
+			continue
+		}
+		if !c.hasOptionalLocks {
+			t.statement.lastWrittenKey, t.statement.isLastWriteEscrow = c.read.GetFirstKey(), false
+			t.locksSchema = t.locksSchema || kv.GetIndexID(c.read.GetFirstKey()).IsInternal()
+		}
+		c.read.IsGlobalTxn, c.read.Priority = t.isGlobalTxn(), t.getPriority()
+		c.read.MayPrecede = t.isOptimistic() && c.canPrecede()
+		c.read.ReportsStall = !batch.hasStalled && t.shouldReportStall()
 	}
 	return nil
 }
 
-// hasFailedElsewhere reports whether the transaction looks like the retry of one that has used up
-// its attempts on other connections.
-func (t *transaction) hasFailedElsewhere(keys [][]byte) bool {
-	failures, now := &t.gateway.precedenceFailures, t.gateway.host.Clock.Latest()
-	return now < hlc.Timestamp(failures.lastExpiry.Load()) && slices.ContainsFunc(keys, func(key []byte) bool {
-		return failures.count(computeFingerprint(t.reads, key), now) >= maxPrecedenceFailures
-	})
-}
-
-// computeFingerprint identifies a lock on key across the attempts of a transaction, by the first
-// regional span in reads that it did not lock exclusively. A collision only makes a request wait.
-func computeFingerprint(reads []protocol.Read, key []byte) uint32 {
-	fingerprint := crc32.ChecksumIEEE(key)
-	index := slices.IndexFunc(reads, func(read protocol.Read) bool { return kv.GetPartition(read.Span.Start).Home != kv.GlobalHome })
-	if index < 0 || isExclusive(reads[index]) {
-		return fingerprint
+func (c *readCall) canPrecede() bool {
+	if c.hasOptionalLocks {
+		return true
 	}
-	return crc32.Update(fingerprint, crc32.IEEETable, reads[index].Span.Start)
+	keyCount := len(c.read.Keys)
+	return c.read.LockRows == kv.LockWait && keyCount > 0 && keyCount <= maxPrecedingKeys
 }
 
-func isExclusive(read protocol.Read) bool {
-	return read.Locked && read.Span.IsPoint() && read.Columns == kv.AllColumns
+// recordGrant keeps what the response of c says about the transaction's locks.
+func (t *transaction) recordGrant(c *readCall) {
+	response := c.Response
+	if response.StableThrough != 0 && t.precededKey == nil {
+		t.precededKey = c.read.GetFirstKey()
+	}
+	t.recordStability(response)
+	if response.Contested != nil {
+		t.pastBudget = response.Contested
+	}
+	if response.LockWait > 0 {
+		t.recordLockWait(c)
+	}
 }
 
 // recordStability keeps the lowest bound on V that a leader has reported and that is still ahead.
 func (t *transaction) recordStability(response *protocol.Response) {
-	if reported := response.StableThrough; reported != 0 && (reported < t.stableThrough || t.stableThrough <= t.gateway.host.Clock.Latest()) {
+	reported := response.StableThrough
+	if reported != 0 && (reported < t.stableThrough || t.stableThrough <= t.gateway.host.Clock.Latest()) {
 		t.stableThrough = reported
 	}
 }
@@ -105,85 +113,4 @@ func (t *transaction) limitToStability(validThrough, now hlc.Timestamp) hlc.Time
 		return validThrough
 	}
 	return min(validThrough, t.stableThrough)
-}
-
-// reportPrecedenceFailure tells the region's gateways, since a connection pool may hand the retry to any.
-func (t *transaction) reportPrecedenceFailure() {
-	t.session.precedenceFailureCount++
-	report := precedenceFailureReport{count: 1}
-	if t.locksOtherHomes {
-		report.count = maxPrecedenceFailures
-	}
-	for _, read := range t.reads {
-		if isExclusive(read) && len(report.fingerprints) < maxContendedKeys {
-			report.fingerprints = append(report.fingerprints, computeFingerprint(t.reads, read.Span.Start))
-		}
-	}
-	host, payload := t.gateway.host, codec.Append(nil, &report)
-	t.gateway.precedenceFailures.add(&report, host.Clock.Now())
-	for _, node := range host.GetTopology().ListRegionNodes(host.Region) {
-		if node.ID != host.Node {
-			host.Transport.Send(node.ID, transport.Foreground, protocol.MethodPrecedenceFailure, payload)
-		}
-	}
-}
-
-func (g *Gateway) servePrecedenceFailure(request transport.Request) {
-	if report := new(precedenceFailureReport); codec.Decode(request.Payload, report) == nil {
-		g.precedenceFailures.add(report, g.host.Clock.Now())
-	}
-}
-
-type precedenceFailureReport struct {
-	fingerprints []uint32
-	count        int
-}
-
-func (r *precedenceFailureReport) Code(c *codec.Codec) {
-	codec.Slice(c, &r.fingerprints, codec.Uint)
-	codec.Int(c, &r.count)
-}
-
-// precedenceFailures counts the region's recent failures by fingerprint.
-type precedenceFailures struct {
-	lastExpiry atomic.Int64
-
-	mutex       sync.Mutex
-	entries     map[uint32]precedenceFailure
-	nextSweepAt hlc.Timestamp
-}
-
-type precedenceFailure struct {
-	count     int
-	expiresAt hlc.Timestamp
-}
-
-func (f *precedenceFailures) count(fingerprint uint32, now hlc.Timestamp) int {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.findLocked(fingerprint, now).count
-}
-
-func (f *precedenceFailures) findLocked(fingerprint uint32, now hlc.Timestamp) precedenceFailure {
-	if entry := f.entries[fingerprint]; now < entry.expiresAt {
-		return entry
-	}
-	return precedenceFailure{}
-}
-
-func (f *precedenceFailures) add(report *precedenceFailureReport, now hlc.Timestamp) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	expiresAt := now.Add(precedenceFailureLifetime)
-	f.lastExpiry.Store(int64(expiresAt))
-	if f.entries == nil || len(f.entries) >= maxFailedFingerprints {
-		f.entries = map[uint32]precedenceFailure{}
-	} else if now >= f.nextSweepAt {
-		f.nextSweepAt = expiresAt
-		maps.DeleteFunc(f.entries, func(_ uint32, entry precedenceFailure) bool { return now >= entry.expiresAt })
-	}
-	for _, fingerprint := range report.fingerprints {
-		entry := f.findLocked(fingerprint, now)
-		f.entries[fingerprint] = precedenceFailure{entry.count + report.count, cmp.Or(entry.expiresAt, expiresAt)}
-	}
 }

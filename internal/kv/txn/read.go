@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"regionsql/internal/base/pgerror"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -31,6 +30,8 @@ func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 			if written := t.writes.find(key, position); written == nil || written.Kind == protocol.Add {
 				sources[i] = batch.findCall(t.gateway.router.RouteKey(key), key)
 				sources[i].read.Keys = append(sources[i].read.Keys, t.session.copyBytes(key))
+			} else {
+				t.recordReadOfOwnWrite(key)
 			}
 		}
 		if options.Update != nil && t.canSendConditions(keys) {
@@ -49,11 +50,6 @@ func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 	if err != nil {
 		// The snapshot may not have followed the row.
 		t.remoteLock = remoteLock{}
-	}
-	if err != nil && options.Lock != kv.NoLock && pgerror.IsRetryable(err) {
-		for _, key := range keys {
-			t.session.addContendedKey(key)
-		}
 	}
 	return err
 }
@@ -93,7 +89,6 @@ func (t *transaction) consumeRow(source *readCall, options kv.ReadOptions) kv.Ro
 		}
 	case !source.read.LockSpans && (row != nil || source.read.LockRows != kv.LockSkipLocked):
 		t.recordRead(source, kv.Span{Start: source.read.Keys[index]})
-		// The lock of a retry's plain read may record only some columns (addRetryLocks).
 		if source.read.LockRows != kv.NoLock && source.read.Columns == kv.AllColumns && t.isRemote(source.Home) {
 			t.remoteLock = remoteLock{source.read.Keys[index], row}
 		}
@@ -202,9 +197,11 @@ func (t *transaction) recordRead(source *readCall, span kv.Span) {
 			Span: span, Timestamp: source.Response.Timestamp, Locked: true,
 		})
 	}
+	// A shared lock that precedes global holds does not keep those from changing the rows (S16).
+	isShareLocked := source.read.LockShared && !source.read.MayPrecede
 	t.addRead(protocol.Read{
 		Span: span, Columns: source.read.Columns, Timestamp: source.Response.Timestamp,
-		Locked: source.read.LockShared || (locksRows && (span.IsPoint() || source.read.LockSpans)),
+		Locked: isShareLocked || (locksRows && (span.IsPoint() || source.read.LockSpans)),
 	})
 }
 
@@ -226,17 +223,18 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 		return err
 	}
 	batch := &t.session.batch
-	batch.divisionCount, batch.mayYield = 0, t.mayYield()
+	batch.divisionCount, batch.hasStalled = 0, false
 	for isServed := false; !isServed; {
 		batch.template, batch.calls = t.newReadTemplate(options), recycleSlice(batch.calls)
 		route(batch)
-		if !options.IsUntracked {
-			t.addRetryLocks(batch)
-		}
 		for _, c := range batch.calls {
-			c.read.MayYield = batch.mayYield
+			if !options.IsUntracked {
+				t.addReadLocks(c)
+			}
 			isBatchScan := t.releaseBatchSlot != nil && c.Home == kv.GlobalHome && len(c.read.Cursors) > 0
-			c.read.LockSpans = (t.isBulk() || isBatchScan) && c.read.TakesLocks() && options.Lock != kv.LockSkipLocked
+			if t.isBulk() || isBatchScan {
+				c.read.LockSpans = c.read.TakesLocks() && options.Lock != kv.LockSkipLocked
+			}
 		}
 		if err := t.maybeForwardBatch(batch); err != nil {
 			return err
@@ -304,25 +302,6 @@ func (t *transaction) newReadTemplate(options kv.ReadOptions) protocol.ReadReque
 	return template
 }
 
-// addRetryLocks makes the plain reads of a transaction that follows a conflict take locks.
-func (t *transaction) addRetryLocks(batch *readBatch) {
-	if !t.locksReads || t.isStale() || batch.template.LockRows == kv.LockSkipLocked {
-		return
-	}
-	isContended := func(key []byte) bool {
-		_, found := t.session.contendedKeys[string(key)]
-		return found
-	}
-	for _, c := range batch.calls {
-		if c.Home != kv.GlobalHome || t.session.globalConflictCount >= globalConflictsBeforeLocking {
-			c.read.LockShared = true
-			if c.read.LockRows == kv.NoLock && slices.ContainsFunc(c.read.Keys, isContended) {
-				c.read.LockRows = kv.LockWait
-			}
-		}
-	}
-}
-
 func (t *transaction) maybeForwardBatch(batch *readBatch) error {
 	for _, c := range batch.calls {
 		if !c.read.TakesLocks() || c.Home != batch.calls[0].Home {
@@ -356,13 +335,17 @@ func (t *transaction) checkResponses(ctx context.Context, batch *readBatch) (isS
 		}
 		switch status := c.Response.Status; {
 		case status == protocol.OK, status == protocol.NoRow, status == protocol.Violated:
-			t.recordStability(c.Response)
+			t.recordGrant(c)
 			lowest = min(lowest, c.Response.Timestamp)
 		case status == protocol.NotOwner:
 			return false, t.calls.BackOff(ctx, c.Home)
-		case status == protocol.Contended:
-			t.yieldLocks()
-			batch.mayYield = false
+		case status == protocol.Stalled:
+			t.announceStall()
+			batch.hasStalled = true
+			return false, nil
+		case status == protocol.OverBudget && c.hasOptionalLocks:
+			// The read runs again without them. Only a write makes the transaction fail.
+			t.pastBudget = c.Response.Contested
 			return false, nil
 		case t.isStale():
 			// No replica can serve within the bound, so this becomes a default read.
@@ -421,7 +404,7 @@ func (t *transaction) GetSchemaVersion(ctx context.Context) (int64, error) {
 
 func (t *transaction) isCachedSchemaCurrent() bool {
 	readAt := t.session.schema.read[0].Timestamp
-	if readAt == 0 || readAt > t.snapshot || t.session.globalConflictCount >= globalConflictsBeforeLocking {
+	if readAt == 0 || readAt > t.snapshot || t.history.globalConflictCount >= globalConflictsBeforeLocking {
 		return false
 	}
 	validThrough, _ := t.gateway.host.ValidateGlobalReads(t.session.schema.read[:], t.snapshot)

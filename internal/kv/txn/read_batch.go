@@ -20,6 +20,8 @@ type readCall struct {
 	firstKeys [3][]byte
 	// consumedCount is the number of rows or pages of the response that have been used.
 	consumedCount int
+	// hasOptionalLocks is set if the caller asked for none of the locks of read.
+	hasOptionalLocks bool
 }
 
 // readBatch divides the keys, cursors or checks of one read among groups.
@@ -30,7 +32,8 @@ type readBatch struct {
 	// divisionCount is the number of times that responses were too large. Each divides the items of
 	// a request by eight, and from the first the requests run one at a time.
 	divisionCount int
-	mayYield      bool
+	// hasStalled is set once the transaction has announced that the batch waits for a cross-region one.
+	hasStalled bool
 }
 
 var readCallPool = sync.Pool{New: func() any { return new(readCall) }}

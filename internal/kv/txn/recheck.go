@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -41,7 +42,7 @@ func (t *transaction) findChangedRead(ctx context.Context, reads []protocol.Read
 			}
 		}
 		if !isSame {
-			return &c.read.Checks[0], nil
+			return cmp.Or(c.Response.Contested, &c.read.Checks[0]), nil
 		}
 	}
 	for i := range reads {

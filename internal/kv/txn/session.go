@@ -8,25 +8,17 @@ import (
 	"regionsql/internal/kv/router"
 )
 
-const (
-	arenaChunkBytes = 1 << 10
-	// maxContendedKeys bounds what a session remembers of failed transactions.
-	maxContendedKeys = 256
-)
+const arenaChunkBytes = 1 << 10
 
 // session implements kv.Session. It holds what outlives a transaction.
 type session struct {
 	gateway *Gateway
 	current transaction
 
-	// The conflicts of the immediately preceding transactions.
-	hadConflict            bool
-	globalConflictCount    int
-	precedenceFailureCount int
-	yieldFailureCount      int
-	// contendedKeys are the keys that they wrote. A retry that took shared locks on those would
-	// deadlock with other retries when it upgrades them.
-	contendedKeys map[string]struct{}
+	// lastFailure describes the previous transaction if it failed in a conflict.
+	lastFailure retryHistory
+	// defaultProfile serves the statements without one.
+	defaultProfile kv.StatementProfile
 
 	schema schemaVersion
 	// batch is the scratch space of read.
@@ -49,10 +41,9 @@ func (s *session) Begin(options kv.TxnOptions) kv.Txn {
 	t := &s.current
 	*t = transaction{
 		session: s, gateway: s.gateway, calls: s.calls, options: options,
-		locksReads: s.hadConflict && !options.ReadOnly,
 		// Only the memory of these is reused.
 		reads: t.reads, conditions: t.conditions, writes: writeBuffer{entries: t.writes.entries},
-		observedTimestamps: t.observedTimestamps[:0], attempts: t.attempts,
+		observedTimestamps: t.observedTimestamps[:0], attempts: t.attempts, statements: t.statements,
 	}
 	t.attempts.Reset(protocol.TxnID{})
 	t.processID = options.ProcessID
@@ -70,13 +61,4 @@ func (s *session) copyBytes(data []byte) []byte {
 	copied := s.arena[:len(data):len(data)]
 	s.arena = s.arena[copy(copied, data):]
 	return copied
-}
-
-func (s *session) addContendedKey(key []byte) {
-	if s.contendedKeys == nil {
-		s.contendedKeys = map[string]struct{}{}
-	}
-	if len(s.contendedKeys) < maxContendedKeys {
-		s.contendedKeys[string(key)] = struct{}{}
-	}
 }

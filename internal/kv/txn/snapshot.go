@@ -72,7 +72,7 @@ func (t *transaction) takeSnapshot(ctx context.Context) error {
 	}
 	// A query with a staleness bound reports its timestamp, which should not lie in the future.
 	// One that falls back to a default read has dropped its bound, but already has a snapshot.
-	if t.session.hadConflict && t.options.ReadOnly && t.statement.MaxStaleness == 0 && t.snapshot == 0 {
+	if t.history.failureCount > 0 && t.options.ReadOnly && t.statement.MaxStaleness == 0 && t.snapshot == 0 {
 		now = limit
 	}
 	var err error
@@ -137,7 +137,7 @@ func (t *transaction) moveSnapshot(ctx context.Context, target hlc.Timestamp) er
 		return err
 	}
 	if changed != nil {
-		return t.failWithConflict(kv.GetPartition(changed.Span.Start).Home)
+		return t.failWithConflict(kv.GetPartition(changed.Span.Start).Home, changed)
 	}
 	// S4: a step back is caused by a lagging replica, which knows nothing of the changes that another has
 	// returned. Global rows come from this node's replica alone.

@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"regionsql/internal/base/invariant"
-	"regionsql/internal/base/pgerror"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -17,10 +16,6 @@ const (
 	maxRetainedEntries = 64
 	// entryOverheadBytes is the memory of a recorded read or write besides its key and row.
 	entryOverheadBytes = 64
-	// globalConflictsBeforeLocking is how many transactions in a row fail on a global row before the
-	// next locks its global reads. That makes it a global transaction, which is much slower than a
-	// plain retry, and a row that has just changed rarely changes again at once.
-	globalConflictsBeforeLocking = 2
 )
 
 // transaction implements kv.Txn.
@@ -47,6 +42,9 @@ type transaction struct {
 	// reads and conditions are the read set.
 	reads      []protocol.Read
 	conditions []conditionRead
+	// statements divides the read set by statement (learning.go).
+	statements   []statementExtent
+	learnedLocks []learnedLock
 	// aheadOfSnapshotFrom is set while the snapshot follows a locking read: the lowest timestamp of its results.
 	aheadOfSnapshotFrom hlc.Timestamp
 	// requiredLocks lists the rows locked since RequireLocks set requiresLocks, up to the first write.
@@ -57,9 +55,10 @@ type transaction struct {
 	writes     writeBuffer
 	byteCount  int
 
-	locksReads   bool
-	attempts     commit.Attempts
-	restartCount int
+	history                 retryHistory
+	locksReads, locksSchema bool
+	attempts                commit.Attempts
+	restartCount            int
 	// releaseBatchSlot is set once the transaction has passed the batchLimiter.
 	releaseBatchSlot func()
 	remoteLock       remoteLock
@@ -67,9 +66,14 @@ type transaction struct {
 	locksOtherHomes bool
 	// stableThrough is set once one of its locks has preceded escrow holds (precedence.go).
 	stableThrough hlc.Timestamp
-	hasYielded    bool
+	// precededKey is the first key of the request that did.
+	precededKey []byte
+	// pastBudget is a row whose exact value the transaction has used, which it may only while it is local.
+	pastBudget *protocol.Read
 
-	failure           error
+	failure error
+	// contested names the keys that caused failure, if they are known.
+	contested         *protocol.Read
 	hasGlobalConflict bool
 	hasEnded          bool
 }
@@ -84,7 +88,10 @@ type statementState struct {
 	oldestSnapshot  hlc.Timestamp
 	exposesSnapshot bool
 	readsSchema     bool
-	stats           kv.Stats
+	// lastWrittenKey is the first key of the latest request for a hold or an explicit lock.
+	lastWrittenKey    []byte
+	isLastWriteEscrow bool
+	stats             kv.Stats
 }
 
 // observedTimestamp is a leader's clock at the transaction's first read in its group (S5).
@@ -95,6 +102,13 @@ type observedTimestamp struct {
 
 // BeginStatement implements kv.Txn.
 func (t *transaction) BeginStatement(options kv.StatementOptions) {
+	if options.Profile == nil {
+		options.Profile = &t.session.defaultProfile
+	}
+	if len(t.statements) == 0 {
+		t.recognizeRetry(options.Profile)
+	}
+	t.addStatementExtent(options.Profile)
 	t.statement = statementState{StatementOptions: options}
 	t.calls.BeginStatement(options, &t.statement.stats)
 	t.markStatementStart()
@@ -145,30 +159,8 @@ func (t *transaction) releaseResources() {
 	}
 	t.reads, t.conditions, t.requiredLocks = recycleSlice(t.reads), recycleSlice(t.conditions), nil
 	t.writes = writeBuffer{entries: recycleSlice(t.writes.entries)}
+	t.statements, t.learnedLocks = recycleSlice(t.statements), nil
 	t.hasEnded, t.failure = true, errEnded
-}
-
-// recordOutcome makes the session's next transaction less optimistic if this one failed on a conflict.
-func (t *transaction) recordOutcome() {
-	switch {
-	case !pgerror.IsRetryable(t.failure):
-		t.session.hadConflict, t.session.contendedKeys = false, nil
-		t.session.globalConflictCount, t.session.precedenceFailureCount, t.session.yieldFailureCount = 0, 0, 0
-	case t.hasPreceded() && (t.locksOtherHomes || !t.hasYielded):
-		t.reportPrecedenceFailure()
-	case t.hasYielded && t.session.yieldFailureCount < maxYieldFailures:
-		t.session.yieldFailureCount++
-	default:
-		t.session.hadConflict = true
-		for _, written := range t.writes.entries {
-			if written.Kind == protocol.Replace {
-				t.session.addContendedKey(written.Key)
-			}
-		}
-		if t.hasGlobalConflict {
-			t.session.globalConflictCount++
-		}
-	}
 }
 
 var errEnded = errors.New("txn: the transaction has ended")

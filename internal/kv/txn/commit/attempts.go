@@ -110,7 +110,7 @@ func (r *Attempts) ReleaseLocks() protocol.Finish {
 	return protocol.Finish{Groups: r.groups, Txn: r.txn}
 }
 
-// AnnounceGlobalCommit tells the groups that the transaction will commit through the global log.
+// AnnounceGlobalCommit tells the groups that the transaction needs the global log, or waits for one that does.
 func (r *Attempts) AnnounceGlobalCommit() protocol.Finish {
 	return protocol.Finish{Groups: r.groups, Txn: r.txn, KeepLocks: true, IsGlobalTxn: true}
 }
@@ -120,6 +120,13 @@ func (r *Attempts) Abort() protocol.Finish {
 	invariant.Assert(r.inDoubt == 0, "a gateway aborts no attempt in doubt")
 	r.abortedThrough, r.dependent = r.last, dependentAttempt{}
 	return protocol.Finish{Groups: r.groups, Txn: r.txn, Attempt: r.last}
+}
+
+// AbortAsGlobal is Abort for a transaction whose locks preceded holds before it turned out to be global (S16).
+func (r *Attempts) AbortAsGlobal() protocol.Finish {
+	notice := r.Abort()
+	notice.IsGlobalTxn = true
+	return notice
 }
 
 // AbortForRetry aborts every attempt so far. It keeps the locks, unless they would make the reachable

@@ -71,7 +71,8 @@ type Options struct {
 	// CommitsDirectly is kv.TxnOptions.CommitsDirectly.
 	CommitsDirectly bool
 	// IsBulk is set if the writes are staged runs, which only the global log can commit (S15).
-	IsBulk bool
+	IsBulk   bool
+	Priority protocol.Priority
 }
 
 // Event is the result of the operation that a state awaits.
@@ -87,6 +88,8 @@ type Event struct {
 type Result struct {
 	Status    protocol.Status
 	Timestamp hlc.Timestamp
+	// Contested only reaches Effects.Refusal.
+	Contested *protocol.Read
 }
 
 // Message is a request for the leader of a group.
@@ -242,6 +245,7 @@ func (m *Machine) sendMessage(state State, message Message) {
 func (m *Machine) addPrepare(participant *Participant, attempt protocol.AttemptNumber, mode protocol.PrepareMode) {
 	prepare := &participant.Prepare
 	prepare.Txn, prepare.Attempt, prepare.Mode = m.attempts.txn, attempt, mode
+	prepare.Priority = m.options.Priority
 	m.attempts.AddGroup(prepare.Group)
 	m.effects.Messages = append(m.effects.Messages, Message{prepare, prepare.Group, participant.Home})
 }
@@ -265,7 +269,7 @@ func getDecisiveness(status protocol.Status) int {
 		return 0
 	case protocol.Unknown:
 		return 1
-	case protocol.Conflict, protocol.Deadlock:
+	case protocol.Conflict, protocol.Deadlock, protocol.OverBudget:
 		return 3
 	}
 	return 2

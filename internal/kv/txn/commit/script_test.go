@@ -121,7 +121,7 @@ func parseReply(t *testing.T, data *datadriven.TestData) (event Event) {
 		for status, name := range statusNames {
 			if name == argument.Key {
 				single := &datadriven.TestData{CmdArgs: []datadriven.CmdArg{argument}}
-				event.Results = append(event.Results, Result{status, parseTime(t, single, name)})
+				event.Results = append(event.Results, Result{Status: status, Timestamp: parseTime(t, single, name)})
 			}
 		}
 	}

@@ -19,10 +19,57 @@ func (c *testCluster) startBuyers(stock []byte, count int) (results []chan error
 	return results
 }
 
+func (c *testCluster) beginInteractive(node kv.NodeID) *client {
+	started := &client{cluster: c, session: c.nodes[node].gateway.NewSession()}
+	started.Txn = started.session.Begin(kv.TxnOptions{IsInteractive: true})
+	return started
+}
+
+// exceedBudget has one lock of the west delay five buyers of stock. It sells six units.
+func (c *testCluster) exceedBudget(stock []byte) {
+	writer := c.beginInteractive(4)
+	writer.update(stock, writer.lock(stock)-1)
+	results := c.startBuyers(stock, 5)
+	writer.commit()
+	for _, result := range results {
+		c.expectCode(<-result, "")
+	}
+}
+
+func TestRowPastItsBudgetRefusesOnlyInteractiveCrossRegionExactReads(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		stock := newKey(partitionA, "stock")
+		c.begin(1).put(stock, 20).commit()
+		c.exceedBudget(stock)
+		elapsed := measureDuration(func() { c.expectCode(c.beginInteractive(4).tryPut(stock, 0), "53400") })
+		expectEqual(c, "virtual time of the refusal", elapsed, wanRoundTrip)
+
+		exporter := c.beginInteractive(2).put(stock, 0)
+		c.expectCode(exporter.tryPut(newKey(partitionW, "order"), 1), "53400")
+		exporter.Rollback()
+		reader := c.beginInteractive(4).put(newKey(partitionW, "order"), 1)
+		reader.get(stock)
+		c.expectCode(reader.tryCommit(), "53400")
+
+		c.beginInteractive(2).put(stock, 10).commit()
+		buyer := c.beginInteractive(4)
+		buyer.reserve(stock, 1)
+		buyer.commit()
+		writer := c.begin(4)
+		writer.update(stock, writer.lock(stock)-1).commit()
+
+		time.Sleep(2 * time.Second)
+		writer = c.beginInteractive(4)
+		writer.update(stock, writer.lock(stock)-1).commit()
+		expectEqual(c, "stock", c.read(1, stock), 7)
+	})
+}
+
 func TestWaitForAGlobalLockDoesNotSpreadToOtherRows(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
-		first, second := newKey(partitionA, "first"), newKey(partitionA, "second")
-		c.begin(1).put(first, 10).put(second, 10).commit()
+		first, second := newKey(partitionB, "first"), newKey(partitionA, "second")
+		c.begin(1).put(first, 16).put(second, 10).commit()
+		c.exceedBudget(first)
 		remoteWriter := c.begin(4)
 		committed := startOperation(remoteWriter.update(second, remoteWriter.lock(second)-1).tryCommit)
 		results := append(c.startBuyers(second, 2), committed, startOperation(func() error {
@@ -33,7 +80,7 @@ func TestWaitForAGlobalLockDoesNotSpreadToOtherRows(t *testing.T) {
 		}))
 		time.Sleep(time.Millisecond)
 
-		writer := c.begin(2)
+		writer := c.beginInteractive(2)
 		writer.update(first, writer.lock(first)-1)
 		failed := startOperation(func() error {
 			defer writer.Rollback()
@@ -171,7 +218,7 @@ func TestDrainEndsDespiteHoldsThatTurnGlobal(t *testing.T) {
 	})
 }
 
-func TestWaitersYieldOnceTheLockHolderTurnsGlobal(t *testing.T) {
+func TestWaitersStallOnceTheLockHolderTurnsGlobal(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		first, second, remote := newKey(partitionA, "first"), newKey(partitionA, "second"), newKey(partitionW, "remote")
 		c.begin(1).put(first, 10).put(second, 10).put(remote, 10).commit()

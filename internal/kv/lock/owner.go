@@ -1,0 +1,125 @@
+package lock
+
+import (
+	"cmp"
+	"slices"
+
+	"regionsql/internal/base/invariant"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+// Owner is a transaction's presence in one table. Its shared and exclusive locks are released together
+// or not at all. The table reuses an Owner after Release, so none may be kept beyond a step.
+type Owner struct {
+	Txn protocol.TxnID
+	// Priority is that of the latest request.
+	Priority protocol.Priority
+	// CreatedAt precedes the grant of each of the owner's locks.
+	CreatedAt hlc.Timestamp
+	// LastRequestAt is the time of the latest GetOrCreateOwner.
+	LastRequestAt hlc.Timestamp
+
+	holds   []*hold
+	spans   []*spanLock
+	waiters []*Waiter
+	// precededKeys are the rows of the holds with Mode.IsPreceding.
+	precededKeys [][]byte
+	// isGlobalTxn and isEffective are also in the Mode of each hold.
+	isGlobalTxn, isEffective bool
+	// mayNotPrecede is set for the presumed retry of a transaction that failed to precede holds.
+	mayNotPrecede bool
+	// passesWaiters is set once the order of a queue has put the owner in a cycle.
+	passesWaiters bool
+	holdsArray    [8]*hold
+}
+
+func (o *Owner) getFirstStart() hlc.Timestamp { return cmp.Or(o.Priority.FirstStart, o.Txn.Start) }
+
+func (o *Owner) isOlderThan(other *Owner) bool {
+	return cmp.Or(cmp.Compare(o.getFirstStart(), other.getFirstStart()), o.Txn.Compare(other.Txn)) < 0
+}
+
+// FindOwner returns the owner for txn, or nil.
+func (t *Table) FindOwner(txn protocol.TxnID) *Owner { return t.owners[txn] }
+
+// GetOrCreateOwner returns the owner for txn.
+func (t *Table) GetOrCreateOwner(txn protocol.TxnID, now hlc.Timestamp) *Owner {
+	owner := t.owners[txn]
+	if owner == nil {
+		if t.owners == nil {
+			t.owners = map[protocol.TxnID]*Owner{}
+		}
+		owner = t.freeOwners.take()
+		owner.Txn, owner.CreatedAt, owner.holds = txn, now, owner.holdsArray[:0]
+		t.owners[txn] = owner
+	}
+	owner.LastRequestAt = now
+	return owner
+}
+
+// CountOwners returns the number of owners.
+func (t *Table) CountOwners() int { return len(t.owners) }
+
+// Owners iterates over all owners. The loop may release them.
+func (t *Table) Owners(yield func(*Owner) bool) {
+	for _, owner := range t.owners {
+		if !yield(owner) {
+			return
+		}
+	}
+}
+
+// Release drops owner with its locks, and cancels its waiters with status.
+func (t *Table) Release(owner *Owner, status protocol.Status) {
+	invariant.Assert(t.owners[owner.Txn] == owner, "an owner is released once")
+	delete(t.owners, owner.Txn)
+	t.CancelWaiters(owner, status)
+	for _, released := range owner.holds {
+		t.releaseHold(released)
+	}
+	for _, span := range owner.spans {
+		t.spans.remove(span)
+		t.markDirty(&t.spanQueue)
+	}
+	t.freeOwners.put(owner)
+}
+
+// releaseHold leaves released in the holds of its owner.
+func (t *Table) releaseHold(released *hold) {
+	row := released.row
+	last := row.holds[len(row.holds)-1]
+	row.holds[released.index], last.index = last, released.index
+	row.holds = slices.Delete(row.holds, len(row.holds)-1, len(row.holds))
+	row.countMode(released.mode, -1)
+	row.escrow.count(released.escrow, -1)
+	t.freeHolds.put(released)
+	t.markDirty(&row.queue)
+	t.maybeRemoveRow(row)
+}
+
+// Description is one held or awaited lock, for diagnosis.
+type Description struct {
+	Txn  protocol.TxnID
+	Span kv.Span
+	Mode Mode
+	// WaitingSince is zero for a held lock.
+	WaitingSince hlc.Timestamp
+}
+
+// Describe lists every lock and waiter.
+func (t *Table) Describe() (descriptions []Description) {
+	for txn, owner := range t.owners {
+		for _, held := range owner.holds {
+			descriptions = append(descriptions, Description{Txn: txn, Span: kv.Span{Start: held.row.key}, Mode: held.mode})
+		}
+		for _, held := range owner.spans {
+			descriptions = append(descriptions, Description{Txn: txn, Span: held.span, Mode: held.mode})
+		}
+		for _, waiter := range owner.waiters {
+			descriptions = append(descriptions, Description{txn, waiter.span, waiter.mode, waiter.since})
+		}
+	}
+	return descriptions
+}

@@ -1,0 +1,288 @@
+package lock
+
+import (
+	"slices"
+	"time"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv/protocol"
+)
+
+// This file decides who goes next. Safety depends on none of it: a prepare takes its locks again (S7).
+//
+// A request is for an escrow hold, or is exact: shared or exclusive. It is local, and keeps its lock for
+// milliseconds, or cross-region, and keeps it a hundred times as long. No request passes a waiter that it
+// conflicts with, unless a rule says so:
+//
+//  1. Cross-region requests are served oldest first, so a waiting exact one stops new cross-region holds.
+//  2. Local requests pass a waiter while a cross-region transaction delays it: until only they do.
+//  3. Holds go in batches. A hold joins those that wait, and the exact requests that arrive meanwhile follow.
+//  4. Cross-region exact locks may delay one in requestsPerDelay of a row's other requests. Past that
+//     budget, those of interactive transactions get the row only while it is idle, and are otherwise refused.
+//
+// For progress, an upgrade goes first, and a shared request passes younger waiters but no older upgrade.
+// So that a long wait does not spread to other rows, the locks of a local transaction that waits for a
+// cross-region one count as cross-region. journal/hot-row-locks.md has the effect of each rule.
+const (
+	// requestsPerDelay is the budget. A checkout of three rows then meets a delay less often than once in 100.
+	requestsPerDelay = 500
+	// delayAllowance is the number of delays beyond the budget that a row accepts, so that a coincidence
+	// on a quiet row refuses nobody.
+	delayAllowance = 4
+	// idleTimeout is the time without a request for a hold after which a row that is not locked is idle. It
+	// also bounds the wait for a row to become idle.
+	idleTimeout = 2 * time.Second
+)
+
+// findPosition returns the number of waiters of q that are ahead of r.
+func (t *Table) findPosition(q *queue, r *request) int {
+	switch {
+	case q.resumed == r.owner:
+		return len(q.waiters)
+	case r.isUpgrade:
+		return 0
+	case r.mode.isEscrow() && q.exactCount == 0:
+		return len(q.waiters)
+	case r.isCrossRegion:
+		return q.joinBatch(r, q.findCrossRegionPosition(r))
+	}
+	return q.joinBatch(r, t.findLocalPosition(q, r))
+}
+
+// findCrossRegionPosition implements rule 1.
+func (q *queue) findCrossRegionPosition(r *request) int {
+	for position, waiter := range slices.Backward(q.waiters) {
+		isAhead := !waiter.isCrossRegion || waiter.isUpgrade || waiter.owner.isOlderThan(r.owner)
+		if isAhead && waiter.span.Overlaps(r.span) {
+			return position + 1
+		}
+	}
+	return 0
+}
+
+// findLocalPosition implements rule 2. A cross-region waiter shares the delay of the waiters ahead of it.
+func (t *Table) findLocalPosition(q *queue, r *request) (position int) {
+	isDelayed := false
+	for index, waiter := range q.waiters {
+		if !waiter.span.Overlaps(r.span) {
+			continue
+		}
+		isDelayed = isDelayed || t.letsLocalRequestsPass(waiter)
+		if !waiter.isCrossRegion || waiter.isUpgrade || !isDelayed {
+			position = index + 1
+		}
+		isDelayed = isDelayed || waiter.isCrossRegion
+	}
+	return position
+}
+
+// joinBatch implements rule 3 for a request that would otherwise wait at position.
+func (q *queue) joinBatch(r *request, position int) int {
+	if !r.mode.isEscrow() || q.row == nil {
+		return position
+	}
+	for index, waiter := range slices.Backward(q.waiters[:position]) {
+		if waiter.mode.isEscrow() && !waiter.awaitsEscrow {
+			return index + 1
+		}
+		if r.isCrossRegion && !waiter.mode.IsPreceding {
+			break
+		}
+	}
+	return position
+}
+
+// mustQueue reports whether r, which conflicts with no held lock, must wait for its turn in q.
+func (t *Table) mustQueue(q *queue, r *request) bool {
+	return len(q.waiters) > 0 && t.findPredecessor(q, t.findPosition(q, r), r) != nil
+}
+
+// findPredecessor returns one of the first position waiters of q that r may not pass, or nil.
+func (t *Table) findPredecessor(q *queue, position int, r *request) *Waiter {
+	if r.isUpgrade || r.owner.passesWaiters || (r.mode.isEscrow() && q.exactCount == 0) {
+		return nil
+	}
+	passesCrossRegion := false
+	for _, waiter := range q.waiters[:position] {
+		if !waiter.span.Overlaps(r.span) || (passesCrossRegion && waiter.isCrossRegion && !waiter.isUpgrade) {
+			continue
+		}
+		if !t.mayPass(r, waiter) {
+			return waiter
+		}
+		passesCrossRegion = passesCrossRegion || (!r.isCrossRegion && t.letsLocalRequestsPass(waiter))
+	}
+	return nil
+}
+
+func (t *Table) mayPass(r *request, waiter *Waiter) bool {
+	// A preceding lock ignores the holds that are granted, but still delays those that wait.
+	mode := Mode{Shared: r.mode.Shared, Changed: r.mode.Changed, IsExclusive: r.mode.IsExclusive}
+	isShared := !mode.isWriter()
+	switch {
+	case waiter.owner == r.owner || !mode.conflictsWith(waiter.mode):
+		return true
+	case isShared && r.owner.isOlderThan(waiter.owner):
+		return true
+	case isShared && waiter.isUpgrade:
+		return false
+	}
+	return !r.isCrossRegion && t.letsLocalRequestsPass(waiter)
+}
+
+// letsLocalRequestsPass reports whether stopping local requests would not help waiter, or is not owed to it.
+func (t *Table) letsLocalRequestsPass(waiter *Waiter) bool {
+	return waiter.awaitsEscrow || t.findDelay(waiter) != delayedLocally || waiter.queue.row.defers(&waiter.request)
+}
+
+// delay names the slowest kind of lock that a waiter waits for.
+type delay uint8
+
+const (
+	delayedLocally delay = iota
+	delayedByCrossRegionHold
+	delayedByCrossRegionExactLock
+)
+
+func (t *Table) findDelay(waiter *Waiter) delay {
+	row := waiter.queue.row
+	if row == nil {
+		isSlow := func(held *spanLock) bool { return held.owner.isCrossRegion() && waiter.conflictsWithSpan(held) }
+		if t.spans.root.find(waiter.span, isSlow) != nil {
+			return delayedByCrossRegionExactLock
+		}
+		return delayedLocally
+	}
+	slowest := delayedLocally
+	if waiter.mode.IsPreceding && waiter.awaitsEscrow {
+		slowest = delayedByCrossRegionHold
+	}
+	own := row.findHold(waiter.owner)
+	for _, held := range row.modes {
+		if !held.mode.isCrossRegion() || !held.excludes(own, waiter.mode) {
+			continue
+		}
+		if !held.mode.isEscrow() || held.mode.Shared != 0 {
+			return delayedByCrossRegionExactLock
+		}
+		slowest = delayedByCrossRegionHold
+	}
+	return slowest
+}
+
+// reviewWaiter applies the rules that depend on what a parked waiter waits for. It may cancel the waiter.
+func (t *Table) reviewWaiter(waiter *Waiter, now hlc.Timestamp) {
+	row, delay := waiter.queue.row, t.findDelay(waiter)
+	isProtected := !waiter.isCrossRegion || waiter.mode.isEscrow()
+	if row != nil && isProtected && delay == delayedByCrossRegionExactLock {
+		row.budget.recordDelay(waiter, now)
+	}
+	isDeferred := row.defers(&waiter.request)
+	if !isDeferred || delay != delayedLocally || waiter.deferredSince == 0 {
+		waiter.deferredSince = now
+	}
+	switch {
+	case isDeferred && !row.budget.mayBecomeIdle(waiter.deferredSince, now):
+		t.cancelWaiter(waiter, protocol.OverBudget)
+	case waiter.isCrossRegion || delay == delayedLocally:
+	case waiter.ReportsStall:
+		t.cancelWaiter(waiter, protocol.Stalled)
+	default:
+		// Each try of the request undoes this, so waking the waiters of those locks could repeat without end.
+		waiter.owner.setGlobalTxn(true)
+	}
+}
+
+// budget is a row's account for rule 4.
+type budget struct {
+	// debt grows by requestsPerDelay with each delayed request, and shrinks by one with each granted one. A
+	// cross-region exact lock cancels one delay: refusing it to spare a single other request gains nothing.
+	debt                    int
+	lastGrantAt, lastHoldAt hlc.Timestamp
+}
+
+func (b *budget) isExceeded() bool { return b.debt > delayAllowance*requestsPerDelay }
+
+// recordGrant accounts for the first lock of owner on the row.
+func (b *budget) recordGrant(owner *Owner, mode Mode) {
+	if mode.isEscrow() {
+		b.lastHoldAt = owner.LastRequestAt
+	}
+	if owner.isGlobalTxn && !mode.isEscrow() {
+		b.debt = max(b.debt-requestsPerDelay, 0)
+		return
+	}
+	b.debt = max(b.debt-1, 0)
+	b.lastGrantAt = owner.LastRequestAt
+}
+
+func (b *budget) recordDelay(waiter *Waiter, now hlc.Timestamp) {
+	if waiter.mode.isEscrow() {
+		b.lastHoldAt = now
+	}
+	// A request that reports its stall comes again.
+	if !waiter.isCharged && !waiter.ReportsStall {
+		waiter.isCharged = true
+		b.debt += requestsPerDelay
+	}
+}
+
+func (b *budget) hasRecentHold(now hlc.Timestamp) bool {
+	return b.lastHoldAt != 0 && now.Sub(b.lastHoldAt) < idleTimeout
+}
+
+// mayBecomeIdle reports whether a request that has been deferred since then should go on waiting.
+func (b *budget) mayBecomeIdle(since, now hlc.Timestamp) bool {
+	return !b.hasRecentHold(now) && b.lastGrantAt.Sub(since) < idleTimeout
+}
+
+// needsRetention reports whether the account must outlast the row's locks.
+func (b *budget) needsRetention(now hlc.Timestamp) bool { return b.debt > 0 && b.hasRecentHold(now) }
+
+// defers reports whether rule 4 grants asked only while the row, which may be nil, is idle.
+func (r *rowLock) defers(asked *request) bool {
+	if r == nil || !r.budget.isExceeded() {
+		return false
+	}
+	if !asked.isCrossRegion || asked.mode.isEscrow() || !asked.owner.Priority.IsInteractive {
+		return false
+	}
+	own := r.findHold(asked.owner)
+	return own == nil || !own.mode.IsExclusive
+}
+
+// FindRowPastBudget returns the key of an exclusive lock of the owner that rule 4 would now refuse to a
+// cross-region transaction, or nil. It examines the first locks only, so that its cost is bounded.
+func (o *Owner) FindRowPastBudget() []byte {
+	if !o.Priority.IsInteractive {
+		return nil
+	}
+	for _, held := range o.holds[:min(len(o.holds), maxPrecededRows)] {
+		budget := &held.row.budget
+		if held.mode.IsExclusive && budget.isExceeded() && budget.hasRecentHold(o.LastRequestAt) {
+			return held.row.key
+		}
+	}
+	return nil
+}
+
+// ReleasePassingHolds precedes the SetGlobalTxn of an owner without a logged prepare. Its holds may have passed
+// an older waiter only because they were local (rule 2). The prepare asks for them again, under rule 1.
+func (t *Table) ReleasePassingHolds(owner *Owner) {
+	if owner.isCrossRegion() {
+		return
+	}
+	wasPassed := func(waiter *Waiter) bool {
+		return !waiter.mode.isEscrow() && !waiter.mode.IsPreceding && waiter.owner.isOlderThan(owner)
+	}
+	kept := owner.holds[:0]
+	for _, held := range owner.holds {
+		q := &held.row.queue
+		if held.mode.isEscrow() && held.mode.Shared == 0 && q.exactCount > 0 && slices.ContainsFunc(q.waiters, wasPassed) {
+			t.releaseHold(held)
+		} else {
+			kept = append(kept, held)
+		}
+	}
+	owner.holds = kept
+}

@@ -1,0 +1,190 @@
+package lock
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+var rewritesScripts = flag.Bool("rewrite", false, "replace the expected output in testdata/")
+
+// TestScripts runs testdata/*.txt. A line is a comment, a command, or, if indented, the expected output of
+// the command before it. Transactions are numbers, and a lower one is older.
+//
+//	TXN hold|lock|precede|write|read KEYS [OPTION...]   a request; KEYS is a key or START-END
+//	TXN end                                             releases its locks
+//	TXN global                                          it turns out to be a cross-region transaction
+//	traffic COUNT hold|lock KEY                         that many local transactions, one after another
+//	tick DURATION
+//
+// "lock" is exclusive, "precede" too but beside global holds, and "write" also excludes readers. The options
+// are global, interactive, reports-stall and retry-of=TXN.
+func TestScripts(t *testing.T) {
+	paths, _ := filepath.Glob("testdata/*.txt")
+	if len(paths) == 0 {
+		t.Fatal("testdata/ has no script")
+	}
+	for _, path := range paths {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".txt"), func(t *testing.T) {
+			expected, err := os.ReadFile(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			s := &script{T: t, now: hlc.Timestamp(time.Hour)}
+			actual := s.run(string(expected))
+			if *rewritesScripts {
+				err = os.WriteFile(path, []byte(actual), 0o644)
+			} else if actual != string(expected) {
+				err = fmt.Errorf("%s differs from the output:\n%s", path, actual)
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+type script struct {
+	*testing.T
+	table  Table
+	now    hlc.Timestamp
+	output strings.Builder
+}
+
+func (s *script) run(text string) string {
+	for line := range strings.Lines(text) {
+		if strings.HasPrefix(line, " ") {
+			continue
+		}
+		s.output.WriteString(line)
+		if words := strings.Fields(line); len(words) > 0 && words[0] != "#" {
+			s.runCommand(words)
+			for continuation := range s.table.TakeResumable(s.now) {
+				continuation.(*scriptRequest).resume()
+			}
+		}
+	}
+	return s.output.String()
+}
+
+func (s *script) parseNumber(text string) int {
+	number, err := strconv.Atoi(text)
+	if err != nil {
+		s.Fatal(err)
+	}
+	return number
+}
+
+func (s *script) runCommand(words []string) {
+	switch words[0] {
+	case "tick":
+		duration, err := time.ParseDuration(words[1])
+		if err != nil {
+			s.Fatal(err)
+		}
+		s.now = s.now.Add(duration)
+		s.table.ReviewWaiters(s.now)
+		return
+	case "traffic":
+		s.runTraffic(s.parseNumber(words[1]), &scriptRequest{script: s, verb: words[2], keys: words[3]})
+		return
+	}
+	txn := protocol.TxnID{Start: hlc.Timestamp(s.parseNumber(words[0]))}
+	switch words[1] {
+	case "end":
+		s.table.Release(s.table.FindOwner(txn), protocol.NotReady)
+	case "global":
+		s.table.ReleasePassingHolds(s.table.FindOwner(txn))
+		s.table.SetGlobalTxn(s.table.FindOwner(txn), true)
+	default:
+		r := &scriptRequest{script: s, txn: txn, verb: words[1], keys: words[2], options: words[3:]}
+		r.waiter.ReportsStall = slices.Contains(r.options, "reports-stall")
+		r.resume()
+		if r.waiter.queue != nil {
+			r.report("waits")
+		}
+	}
+}
+
+func (s *script) runTraffic(count int, r *scriptRequest) {
+	for range count {
+		owner := s.table.GetOrCreateOwner(protocol.TxnID{Start: s.now}, s.now)
+		if r.acquire(owner) != nil {
+			s.Fatalf("the traffic on %s has to wait", r.keys)
+		}
+		s.table.Release(owner, protocol.NotReady)
+	}
+}
+
+type scriptRequest struct {
+	*script
+	txn        protocol.TxnID
+	verb, keys string
+	options    []string
+	waiter     Waiter
+}
+
+func (r *scriptRequest) report(event string) {
+	fmt.Fprintf(&r.output, "  %d %s\n", int64(r.txn.Start), event)
+}
+
+func (r *scriptRequest) Cancel(status protocol.Status) {
+	r.report(map[protocol.Status]string{
+		protocol.Deadlock: "is a deadlock victim", protocol.OverBudget: "is refused", protocol.Stalled: "is stalled",
+		protocol.NotReady: "is cancelled",
+	}[status])
+}
+
+func (r *scriptRequest) resume() {
+	owner := r.table.GetOrCreateOwner(r.txn, r.now)
+	owner.Priority.IsInteractive = slices.Contains(r.options, "interactive")
+	for _, option := range r.options {
+		if first, isRetry := strings.CutPrefix(option, "retry-of="); isRetry {
+			owner.Priority.FirstStart = hlc.Timestamp(r.parseNumber(first))
+		}
+	}
+	r.table.SetGlobalTxn(owner, slices.Contains(r.options, "global"))
+	conflict := r.acquire(owner)
+	if conflict == nil {
+		r.report("is granted")
+		return
+	}
+	r.table.Wait(&r.waiter, owner, conflict, r)
+}
+
+func (r *scriptRequest) acquire(owner *Owner) *Conflict {
+	const column kv.ColumnID = 1
+	span := kv.Span{Start: []byte(r.keys)}
+	if start, end, isSpan := strings.Cut(r.keys, "-"); isSpan {
+		span = kv.Span{Start: []byte(start), End: []byte(end)}
+	}
+	switch r.verb {
+	case "hold":
+		delta := kv.NewRow(nil).AppendInt(column, -1)
+		write := &protocol.Write{
+			Key: span.Start, Kind: protocol.Add, Changed: column.Set(), Value: delta, Hold: &protocol.Hold{Total: delta},
+		}
+		_, conflict := r.table.AcquireEscrow(owner, write, kv.NewRow(nil).AppendInt(column, 100))
+		return conflict
+	case "precede":
+		return r.table.AcquirePreceding(owner, span.Start, func() bool { return true })
+	case "lock":
+		return r.table.Acquire(owner, span, Mode{IsExclusive: true})
+	case "write":
+		return r.table.Acquire(owner, span, Mode{IsExclusive: true, Changed: column.Set()})
+	case "read":
+		return r.table.Acquire(owner, span, Mode{Shared: column.Set()})
+	}
+	r.Fatalf("unknown request %q", r.verb)
+	return nil
+}

@@ -1,0 +1,172 @@
+package lock
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv/protocol"
+)
+
+// A table breaks a cycle of its own waits as it forms. Package deadlock finds the others from AppendEdges.
+
+const (
+	// maxSearchedEdges bounds the search for a cycle through a new waiter.
+	maxSearchedEdges = 256
+	// maxEdgesPerQueue bounds the holder edges reported for the waiters behind a queue's first.
+	maxEdgesPerQueue = 4096
+)
+
+// Edge says that Waiter cannot proceed before Blocker does.
+type Edge struct {
+	Waiter, Blocker protocol.TxnID
+	// WaiterStart is the start of the first attempt of Waiter.
+	WaiterStart hlc.Timestamp
+	// IsQueueOrder is set if Blocker holds nothing that Waiter needs, and is only ahead of it in a queue.
+	IsQueueOrder bool
+}
+
+// Code implements codec.Message.
+func (e *Edge) Code(c *codec.Codec) {
+	e.Waiter.Code(c)
+	e.Blocker.Code(c)
+	codec.Int(c, &e.WaiterStart)
+	codec.Bool(c, &e.IsQueueOrder)
+}
+
+// PickEdgeToBreak returns the edge of cycle for whose waiter BreakWait does the least harm: one that can
+// pass its queue, or else the youngest. So the oldest transaction is never a victim.
+func PickEdgeToBreak(cycle []Edge) Edge {
+	for _, edge := range cycle {
+		if edge.IsQueueOrder {
+			return edge
+		}
+	}
+	return slices.MaxFunc(cycle, func(a, b Edge) int {
+		return cmp.Or(cmp.Compare(a.WaiterStart, b.WaiterStart), a.Waiter.Compare(b.Waiter))
+	})
+}
+
+// BreakWait ends the part of owner in a cycle. If it only waits for its turn, it passes the queue.
+// Otherwise its requests fail with protocol.Deadlock.
+func (t *Table) BreakWait(owner *Owner) {
+	for _, waiter := range owner.waiters {
+		if !owner.passesWaiters && !waiter.awaitsEscrow && !t.isHeldAgainst(waiter) {
+			owner.passesWaiters = true
+			t.markDirty(waiter.queue)
+			return
+		}
+	}
+	t.CancelWaiters(owner, protocol.Deadlock)
+}
+
+func (t *Table) breakCyclesThrough(waiter *Waiter) {
+	owner := waiter.owner
+	for waiter.queue != nil && len(owner.holds)+len(owner.spans) > 0 {
+		search := cycleSearch{table: t, start: owner.Txn, remainingCount: maxSearchedEdges}
+		if !search.extendPath(owner) {
+			return
+		}
+		t.BreakWait(t.owners[PickEdgeToBreak(search.path).Waiter])
+	}
+}
+
+// cycleSearch is a depth-first search for a path from start to itself.
+type cycleSearch struct {
+	table          *Table
+	start          protocol.TxnID
+	path           []Edge
+	visited        []*Owner
+	remainingCount int
+}
+
+// extendPath reports whether a path leads from owner to s.start, and then leaves it in s.path.
+func (s *cycleSearch) extendPath(owner *Owner) bool {
+	if !owner.IsWaiting() || slices.Contains(s.visited, owner) {
+		return false
+	}
+	s.visited = append(s.visited, owner)
+	for _, waiter := range owner.waiters {
+		// The outcome of any one hold may end a wait for escrow holds, so such a cycle gets time to resolve itself.
+		if waiter.awaitsEscrow {
+			continue
+		}
+		for edge := range s.table.listEdges(waiter, waiter.findPosition) {
+			s.remainingCount--
+			if s.remainingCount < 0 {
+				return false
+			}
+			s.path = append(s.path, edge)
+			if edge.Blocker == s.start || s.extendPath(s.table.owners[edge.Blocker]) {
+				return true
+			}
+			s.path = s.path[:len(s.path)-1]
+		}
+	}
+	return false
+}
+
+// findPosition returns the number of waiters ahead of w, also while its queue is being resumed.
+func (w *Waiter) findPosition() int {
+	position := slices.Index(w.queue.waiters, w)
+	if position < 0 {
+		return len(w.queue.waiters)
+	}
+	return position
+}
+
+// AppendEdges appends the edges of the requests that have waited for at least minimumWait.
+func (t *Table) AppendEdges(edges []Edge, minimumWait time.Duration, now hlc.Timestamp) []Edge {
+	for _, q := range t.contended {
+		limit := len(edges) + maxEdgesPerQueue
+		for position, waiter := range q.waiters {
+			first := q.waiters[0]
+			switch {
+			case now.Sub(waiter.since) < minimumWait:
+			case len(edges) > limit && waiter.hasSameBlockersAs(first):
+				edges = append(edges, waiter.newEdge(first.owner))
+			default:
+				edges = slices.AppendSeq(edges, t.listEdges(waiter, func() int { return position }))
+			}
+		}
+	}
+	return edges
+}
+
+func (w *Waiter) hasSameBlockersAs(other *Waiter) bool {
+	return w.queue.row != nil && w.mode == other.mode && w.awaitsEscrow == other.awaitsEscrow
+}
+
+func (w *Waiter) newEdge(blocker *Owner) Edge {
+	return Edge{Waiter: w.owner.Txn, Blocker: blocker.Txn, WaiterStart: w.owner.getFirstStart()}
+}
+
+// listEdges iterates over the edges to the holders that waiter waits for, or else to a waiter ahead of it.
+func (t *Table) listEdges(waiter *Waiter, getPosition func() int) func(yield func(Edge) bool) {
+	return func(yield func(Edge) bool) {
+		row := waiter.queue.row
+		switch {
+		case !waiter.awaitsEscrow && !t.isHeldAgainst(waiter):
+			ahead := t.findPredecessor(waiter.queue, getPosition(), &waiter.request)
+			if ahead != nil {
+				edge := waiter.newEdge(ahead.owner)
+				edge.IsQueueOrder = true
+				yield(edge)
+			}
+		case row == nil:
+			t.spans.root.find(waiter.span, func(held *spanLock) bool {
+				return waiter.conflictsWithSpan(held) && !yield(waiter.newEdge(held.owner))
+			})
+		default:
+			mode := waiter.mode.extendedBy(row.findHold(waiter.owner))
+			for _, held := range row.holds {
+				isAwaited := mode.conflictsWith(held.mode) || (waiter.awaitsEscrow && held.escrow != nil)
+				if isAwaited && held.owner != waiter.owner && !yield(waiter.newEdge(held.owner)) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package kv
+
+import (
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regionsql/internal/hlc"
+)
+
+// ReadLock is what a plain read locks so that it is still valid at the commit. A higher one covers more.
+type ReadLock uint8
+
+const (
+	NoReadLock ReadLock = iota
+	// SharedReadLock suits a transaction that writes elsewhere.
+	SharedReadLock
+	// RowUpdateLock is an exclusive lock on the rows, for a transaction that goes on to change one. Shared
+	// locks would deadlock when their holders all upgrade them.
+	RowUpdateLock
+	// SpanUpdateLock also covers absent keys, for a transaction that goes on to insert one.
+	SpanUpdateLock
+)
+
+// A statement has a score for each index. A conflict adds conflictScore. A contended lock adds one if the
+// transaction needed it, and otherwise subtracts one.
+const (
+	conflictScore = 4
+	// minLockingScore takes two conflicts to reach.
+	minLockingScore = conflictScore + 1
+	maxScore        = 8 * conflictScore
+	// profileLifetime is the time without contention after which a score is forgotten.
+	profileLifetime = 30 * time.Second
+)
+
+// StatementProfile is what a gateway has learned about the conflicts of the statements with one
+// fingerprint. The zero value is ready, and safe for concurrent use.
+type StatementProfile struct {
+	// lastExpiry spares the statements without conflicts the mutex.
+	lastExpiry atomic.Int64
+	mutex      sync.Mutex
+	indexes    map[IndexID]indexProfile
+}
+
+type indexProfile struct {
+	lock      ReadLock
+	score     int
+	expiresAt hlc.Timestamp
+}
+
+// IndexID identifies an index in all partitions.
+type IndexID uint64
+
+// GetIndexID returns the index of key.
+func GetIndexID(key []byte) IndexID {
+	return IndexID(binary.BigEndian.Uint64(key[IndexPrefixLength-8 : IndexPrefixLength]))
+}
+
+// IsInternal reports whether the index holds the cluster's own rows.
+func (id IndexID) IsInternal() bool { return uint32(id>>32) < FirstUserKeyspace }
+
+// GetReadLock returns the lock that the statement's reads of index take. A retry acts on a single conflict.
+func (p *StatementProfile) GetReadLock(index IndexID, isRetry bool, now hlc.Timestamp) ReadLock {
+	if now >= hlc.Timestamp(p.lastExpiry.Load()) {
+		return NoReadLock
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	learned := p.findLocked(index, now)
+	if learned.score < minLockingScore && !isRetry {
+		return NoReadLock
+	}
+	return learned.lock
+}
+
+func (p *StatementProfile) findLocked(index IndexID, now hlc.Timestamp) indexProfile {
+	learned := p.indexes[index]
+	if now >= learned.expiresAt || learned.score <= 0 {
+		return indexProfile{}
+	}
+	return learned
+}
+
+// RecordConflict records that a transaction failed, which the lock needed on index would have prevented.
+func (p *StatementProfile) RecordConflict(index IndexID, needed ReadLock, now hlc.Timestamp) {
+	p.addScore(index, conflictScore, needed, now)
+}
+
+// RecordNeededLock records that a transaction needed the contended lock that it took on index, or a higher one.
+func (p *StatementProfile) RecordNeededLock(index IndexID, needed ReadLock, now hlc.Timestamp) {
+	p.addScore(index, 1, needed, now)
+}
+
+// RecordUnneededLock records that a lock on index only cost a transaction time.
+func (p *StatementProfile) RecordUnneededLock(index IndexID, now hlc.Timestamp) {
+	p.addScore(index, -1, NoReadLock, now)
+}
+
+func (p *StatementProfile) addScore(index IndexID, change int, needed ReadLock, now hlc.Timestamp) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if now >= hlc.Timestamp(p.lastExpiry.Load()) {
+		p.indexes = map[IndexID]indexProfile{}
+	}
+	learned := p.findLocked(index, now)
+	learned.lock, learned.score = max(learned.lock, needed), min(learned.score+change, maxScore)
+	if change > 0 {
+		learned.expiresAt = now.Add(profileLifetime)
+		p.lastExpiry.Store(int64(learned.expiresAt))
+	}
+	p.indexes[index] = learned
+}

@@ -1,0 +1,82 @@
+package regional
+
+import (
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv/lock"
+	"regionsql/internal/kv/protocol"
+)
+
+// lockReads share-locks and validates the reads of request (S7). It returns those whose locks a new
+// leader could not derive from the writes, or a refusal with the conflict to wait for, if there is one.
+func (m *Machine) lockReads(owner *lock.Owner, request *protocol.PrepareRequest) (
+	shared []protocol.Read, conflict *lock.Conflict, refusal *protocol.Response,
+) {
+	locks, now := &m.Leader.Locks, owner.LastRequestAt
+	// A local transaction needs its reads unchanged only through its own timestamp (S16).
+	validatedThrough, stableThrough := now, hlc.MaxTimestamp
+	if crossesRegions(request.Mode) {
+		validatedThrough = hlc.MaxTimestamp - 1
+	}
+	for i, read := range request.Reads {
+		if !read.Span.IsPoint() || !locks.IsReplacing(owner, read.Span.Start) {
+			mode := lock.Mode{Shared: read.Columns}
+			isGranted, conflict := m.tryReadLock(owner, request, read, mode)
+			if !isGranted && m.mayReadsPrecede(request, now) {
+				m.markEffective(now)
+				// Commits reach this replica, under its mutex, before the horizon passes them.
+				stableThrough = min(stableThrough, m.GlobalDecided.Get())
+				mode.IsPreceding = true
+				isGranted, conflict = m.tryReadLock(owner, request, read, mode)
+			}
+			if !isGranted {
+				return nil, conflict, &protocol.Response{Status: protocol.Blocked}
+			}
+			shared = appendSharedRead(shared, request, i)
+		}
+		status, nextChange := m.ValidateReadThrough(owner, read, validatedThrough)
+		if status != protocol.OK {
+			return nil, nil, &protocol.Response{Status: status, Contested: new(read)}
+		}
+		stableThrough = min(stableThrough, nextChange)
+	}
+	if isLocalMode(request.Mode) && getHighestCommitTimestamp(request, now) >= stableThrough {
+		return nil, nil, &protocol.Response{Status: protocol.Expired, StableThrough: stableThrough - 1}
+	}
+	return shared, nil, nil
+}
+
+func (m *Machine) tryReadLock(
+	owner *lock.Owner, request *protocol.PrepareRequest, read protocol.Read, mode lock.Mode,
+) (isGranted bool, conflict *lock.Conflict) {
+	if request.Mode == protocol.OnePhase {
+		// The commit is ordered in this step: a later writer follows it in this log.
+		return !m.Leader.Locks.IsLockedAgainst(owner, read.Span, mode), nil
+	}
+	conflict = m.Leader.Locks.Acquire(owner, read.Span, mode)
+	return conflict == nil, conflict
+}
+
+// mayReadsPrecede reports whether request can be ordered before the global holds on the rows that it read.
+func (m *Machine) mayReadsPrecede(request *protocol.PrepareRequest, now hlc.Timestamp) bool {
+	return !crossesRegions(request.Mode) && m.GlobalDecided.Get() >= now.Add(minStableDuration)
+}
+
+// appendSharedRead appends the read of request at index, if its lock outlasts the step.
+func appendSharedRead(shared []protocol.Read, request *protocol.PrepareRequest, index int) []protocol.Read {
+	if request.Mode == protocol.OnePhase {
+		return nil
+	}
+	if shared == nil {
+		shared = make([]protocol.Read, 0, min(len(request.Reads)-index, 4))
+	}
+	read := &request.Reads[index]
+	return append(shared, protocol.Read{Span: read.Span, Columns: read.Columns})
+}
+
+// getHighestCommitTimestamp bounds the commit timestamp of a local attempt that this group prepares at now.
+func getHighestCommitTimestamp(request *protocol.PrepareRequest, now hlc.Timestamp) hlc.Timestamp {
+	if request.Mode == protocol.OnePhase {
+		return now
+	}
+	return request.ValidThrough
+}
