@@ -33,6 +33,8 @@ type step struct {
 	isLast, isAlone bool
 	// isLocal forbids forwarding, and isIrreversible a second attempt.
 	isLocal, isIrreversible bool
+	// needsFreshSchema is set once a bounded-stale statement could not be planned at its snapshot.
+	needsFreshSchema bool
 
 	copyIn  *rewindableReader
 	copyOut *copyEncoder
@@ -223,13 +225,18 @@ func (s *Session) runPlanned(st *step, p *prepared, parameters []types.Value) (c
 func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]types.Value, error) {
 	writes := p.predictWrites()
 	options := kv.TxnOptions{ReadOnly: st.isAlone && !writes, Forwardable: st.isAlone && writes && !st.isLocal && canForward(p)}
-	if err := s.beginStatement(options, writes, s.getStaleness(p.statement, writes)); err != nil {
+	staleness := s.getStaleness(p.statement, writes)
+	if st.needsFreshSchema {
+		// Only a fresh snapshot satisfies the smallest bound, and the query still reports its timestamp.
+		staleness = min(staleness, time.Nanosecond)
+	}
+	if err := s.beginStatement(options, writes, staleness); err != nil {
 		return nil, err
 	}
 	values, err := s.updatePlan(p, parameters)
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, s.retryOnFreshSchema(st, err)
 	case p.plan.Writes != writes:
 		if st.isAlone {
 			s.discardTxn()
@@ -238,7 +245,7 @@ func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]t
 	case len(values) < len(p.plan.ParameterTypes):
 		return nil, pgerror.New(pgerrcode.UndefinedParameter, "there is no parameter $%d", len(p.plan.ParameterTypes))
 	case p.plan.denial != nil:
-		return nil, p.plan.denial
+		return nil, s.retryOnFreshSchema(st, p.plan.denial)
 	case writes && p.statement.MaxStaleness != "":
 		return nil, newMisplacedHintError()
 	case writes && s.transaction.isReadOnly && p.plan.Command == "SELECT":
@@ -254,6 +261,17 @@ func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]t
 		return nil, err
 	}
 	return values, p.checkResultType()
+}
+
+// retryOnFreshSchema returns the error for a statement whose planning failed with planErr. A bounded-stale one
+// restarts at a lagging replica's snapshot, which may precede the table, column or grant that it needs.
+func (s *Session) retryOnFreshSchema(st *step, planErr error) error {
+	isStale := s.transaction.statementOptions.MaxStaleness > 0
+	if !isStale || s.work.retryCount == 0 || st.needsFreshSchema {
+		return planErr
+	}
+	st.needsFreshSchema = true
+	return kv.ErrRestartStatement
 }
 
 func (s *Session) startPlan(p *prepared, values []types.Value) (result, error) {
