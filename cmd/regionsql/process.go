@@ -10,16 +10,6 @@ import (
 	"regionsql/internal/placement"
 )
 
-const maxReservedHeapBytes = 256 << 20
-
-// reserveHeap counts an allocation that is never touched, and so not resident, as live until
-// release is called. The caches are outside the Go heap, whose live part is therefore so small that
-// the collector would otherwise run many times a second.
-func reserveHeap(cacheBytes int64) (release func()) {
-	reserved := make([]byte, min(cacheBytes/4, maxReservedHeapBytes))
-	return func() { runtime.KeepAlive(reserved) }
-}
-
 // processorCount is the number of processors that the machine or the operator gave the process.
 var processorCount = runtime.GOMAXPROCS(0)
 

@@ -127,7 +127,7 @@ func (o *startOptions) runNode(ctx context.Context) error {
 	ignoreDisconnectionSignals()
 	addLogProcessor()
 	memory.SetDefaultLimit()
-	defer reserveHeap(config.CacheBytes)()
+	memory.KeepHeadroom(ctx, config.CacheBytes)
 	go adviseHugePages(ctx)
 	if !config.SingleNode {
 		if config.LogMarker, err = server.OpenLogMarker(config.DataDirectory); err != nil {

@@ -11,6 +11,9 @@ import (
 	"regionsql/internal/kv"
 )
 
+// rowsPerYield spaces the calls of GroupStore.Yield, each of which reads the clock.
+const rowsPerYield = 32
+
 // Batch is an ordered list of changes to one group. It copies its arguments.
 type Batch struct {
 	store      *GroupStore
@@ -91,7 +94,10 @@ func (b *Batch) writeThroughCache(write func() error) error {
 }
 
 func (b *Batch) updateCache(contents batchrepr.Reader) {
-	for {
+	for count := 0; ; count++ {
+		if count%rowsPerYield == 0 {
+			b.store.Yield()
+		}
 		kind, key, value, ok, _ := contents.Next() // This process encoded the contents.
 		switch {
 		case !ok:

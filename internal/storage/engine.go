@@ -21,7 +21,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
+	"regionsql/internal/base/background"
 	"regionsql/internal/kv"
 )
 
@@ -55,11 +57,15 @@ var ErrClosed = errors.New("storage: the engine is closed")
 
 // Engine is safe for concurrent use. Only the methods of Reader may overlap or follow Close.
 type Engine struct {
+	// CPU is the node's bucket for background work.
+	CPU *background.CPUBucket
+
 	options       Options
 	pebbleOptions *pebble.Options
 	db            *pebble.DB
 	pool          *pagePool
-	loads         loadLimiter
+	loadSlots     *semaphore.Weighted
+	pacer         pacedFS
 	monitor       monitoredFS
 	// openLock is shared by each read of Pebble, and taken permanently by Close.
 	openLock sync.RWMutex
@@ -85,12 +91,13 @@ func Open(options Options) (*Engine, error) {
 	options.CacheBytes = max(options.CacheBytes, MinCacheBytes)
 	e := &Engine{options: options, failed: make(chan struct{}), groups: map[kv.GroupID]*GroupStore{}}
 	e.monitor.FS = options.FS
-	fileSystem := &pacedFS{FS: &e.monitor, hasBacklog: e.hasBacklog}
-	e.pebbleOptions = e.buildPebbleOptions(fileSystem)
+	e.CPU, e.loadSlots = background.NewCPUBucket(), semaphore.NewWeighted(maxConcurrentLoads)
+	e.pacer = pacedFS{FS: &e.monitor, computePause: e.computeTablePause, cpu: e.CPU}
+	e.pebbleOptions = e.buildPebbleOptions(&e.pacer)
 	err := removeOptionsFiles(options.FS, options.Directory)
 	if err == nil {
 		e.db, err = pebble.Open(options.Directory, e.pebbleOptions)
-		fileSystem.isOpened.Store(err == nil)
+		e.pacer.isOpened.Store(err == nil)
 	}
 	if errors.Is(err, fs.ErrNotExist) { // A table is lost, or a damaged manifest names a deleted one.
 		err = errors.Join(ErrCorrupt, err)
@@ -156,12 +163,6 @@ func (e *Engine) buildPebbleOptions(fileSystem vfs.FS) *pebble.Options {
 	options.Experimental.FileCacheShards = min(8, runtime.GOMAXPROCS(0))
 	options.EnsureDefaults()
 	return options
-}
-
-// hasBacklog reports whether flushes or compactions fall behind the writes.
-func (e *Engine) hasBacklog() bool {
-	metrics := e.db.Metrics()
-	return metrics.Levels[0].Sublevels >= backlogSublevelCount || metrics.MemTable.Size > 2*e.pebbleOptions.MemTableSize
 }
 
 func (e *Engine) getPageCacheBytes() int64 { return e.options.CacheBytes / 4 * 3 }
@@ -235,7 +236,9 @@ func (e *Engine) ListGroups() ([]kv.GroupID, error) {
 }
 
 // Flush makes every committed batch durable.
-func (e *Engine) Flush() error {
+func (e *Engine) Flush() error { return e.pacer.runAwaitingFlush(e.flushMemTable) }
+
+func (e *Engine) flushMemTable() error {
 	flushed, err := e.db.AsyncFlush()
 	if err != nil {
 		return err

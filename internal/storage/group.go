@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"regionsql/internal/base/background"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 )
@@ -20,6 +22,9 @@ type GroupStore struct {
 	writeSequence atomic.Uint64
 	// indexes maps an indexPrefix to its *cachedIndex, from the first read on.
 	indexes sync.Map
+	// slicer and slicingDeadline belong to the writer (pacing.go).
+	slicer          background.Slicer
+	slicingDeadline time.Time
 }
 
 func (g *GroupStore) findIndex(key []byte) *cachedIndex {

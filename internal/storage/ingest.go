@@ -39,7 +39,11 @@ func (b *Batch) ingestAsTable() error {
 	if err != nil {
 		return err
 	}
-	for contents := b.batch.Reader(); len(contents) > 0 && err == nil; {
+	contents := b.batch.Reader()
+	for count := 0; len(contents) > 0 && err == nil; count++ {
+		if count%rowsPerYield == 0 {
+			b.store.Yield()
+		}
 		// This process encoded the contents.
 		if kind, key, value, _, _ := contents.Next(); kind == pebble.InternalKeyKindDelete {
 			err = writer.Delete(key)
@@ -51,5 +55,7 @@ func (b *Batch) ingestAsTable() error {
 	if err = errors.Join(err, writer.Close()); err != nil {
 		return err
 	}
-	return b.writeThroughCache(func() error { return engine.db.Ingest(context.Background(), []string{path}) })
+	ingest := func() error { return engine.db.Ingest(context.Background(), []string{path}) }
+	// Pebble first flushes a memtable that overlaps the table.
+	return b.writeThroughCache(func() error { return engine.pacer.runAwaitingFlush(ingest) })
 }

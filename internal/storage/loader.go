@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,46 +21,31 @@ const (
 	sizeEstimateInterval = 256
 
 	maxConcurrentLoads = 8
-	// Each load postpones the next by loadInterval, and by stepInterval for each version or tombstone
-	// that it passes. That keeps loads to about half of a processor. Their elapsed time is no measure of
-	// this: it is longest when a cold cache overloads the node.
-	loadInterval = 200 * time.Microsecond
-	stepInterval = 500 * time.Nanosecond
+	// A load is charged loadCost, and stepCost for each version or tombstone that it passes. That is about
+	// twice its CPU time. Its elapsed time is no measure: that is longest when a cold cache overloads the node.
+	loadCost = 200 * time.Microsecond
+	stepCost = 500 * time.Nanosecond
 )
-
-// loadLimiter bounds the rate and the number of loads.
-type loadLimiter struct {
-	mutex        sync.Mutex
-	runningCount int
-	nextStartAt  time.Time
-}
-
-func (l *loadLimiter) tryBegin() bool {
-	now := time.Now()
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.runningCount == maxConcurrentLoads || now.Before(l.nextStartAt) {
-		return false
-	}
-	l.runningCount, l.nextStartAt = l.runningCount+1, now.Add(loadInterval)
-	return true
-}
-
-func (l *loadLimiter) end(stepCount int) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	delay := max(time.Until(l.nextStartAt), 0) + time.Duration(stepCount)*stepInterval
-	l.runningCount, l.nextStartAt = l.runningCount-1, time.Now().Add(delay)
-}
 
 // maybeStartLoad reacts to a miss. Loads run in the background, so that no read waits for rows that it does not need.
 func (c *cachedIndex) maybeStartLoad(target keylist.Position) {
 	engine := c.store.engine
-	if len(target.Key) > maxCachedKeyBytes || engine.pool.isFull() && rand.IntN(admissionInterval) != 0 || !engine.loads.tryBegin() {
+	if len(target.Key) > maxCachedKeyBytes || engine.pool.isFull() && rand.IntN(admissionInterval) != 0 {
+		return
+	}
+	if !engine.loadSlots.TryAcquire(1) {
+		return
+	}
+	if !engine.CPU.TryTakeTokens(loadCost) {
+		engine.loadSlots.Release(1)
 		return
 	}
 	copied := keylist.Position{Key: bytes.Clone(target.Key), IsBefore: target.IsBefore}
-	go func() { engine.loads.end(c.load(copied)) }()
+	go func() {
+		defer engine.loadSlots.Release(1)
+		stepCount := c.load(copied)
+		engine.CPU.TakeTokens(time.Duration(stepCount) * stepCost)
+	}()
 }
 
 func (p *pagePool) isFull() bool { return p.countFree() < readAheadPages }

@@ -7,21 +7,47 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regionsql/internal/base/background"
 )
 
-const pacingInterval = 500 * time.Microsecond
-
-// pacedFS makes flushes and compactions alternate between working and sleeping for pacingInterval.
-// Each would otherwise hold a processor for seconds, and the Go scheduler polls the network only every
-// 10 ms while none is idle. The pauses also spread the writes that compete with the log's syncs.
+// pacedFS runs Pebble's flushes and compactions in slices. The replicas of a group hold the same rows and
+// so compact at the same time, which at full speed takes a processor of each for seconds. The pauses also
+// spread the writes that compete with the log's syncs.
 type pacedFS struct {
 	vfs.FS
 	// Until isOpened is set, compactions are cancelled, and Pebble schedules them again. pebble.Open
 	// waits for those that it has started, which takes seconds in a large store.
 	isOpened atomic.Bool
-	// hasBacklog is asked at the start of each table. While its last answer is true, no table is paced.
-	hasBacklog  func() bool
-	isSuspended atomic.Bool
+	// computePause is asked at the start of each table. pause holds its last answer, for all tables.
+	computePause func() time.Duration
+	pause        atomic.Int64
+	// waiterCount is the number of callers that wait for a flush, and so shorten the pauses.
+	waiterCount atomic.Int32
+	// cpu is charged, but never waited for: the debt of the store alone sets the pauses.
+	cpu *background.CPUBucket
+}
+
+// getTablePause returns the pause between the slices of a flush or compaction. It halves with each sublevel
+// of level 0 above the target, from a ninth of a processor to no pause, so the work takes as much of a
+// processor as keeps its debt from growing.
+func getTablePause(sublevelCount int, hasQueuedMemTable bool) time.Duration {
+	if hasQueuedMemTable || sublevelCount >= backlogSublevelCount {
+		return 0
+	}
+	return background.MinPause << (backlogSublevelCount - 1 - max(sublevelCount, targetSublevelCount))
+}
+
+func (e *Engine) computeTablePause() time.Duration {
+	metrics := e.db.Metrics()
+	return getTablePause(int(metrics.Levels[0].Sublevels), metrics.MemTable.Size > 2*e.pebbleOptions.MemTableSize)
+}
+
+// runAwaitingFlush runs wait, which may block until a flush ends.
+func (p *pacedFS) runAwaitingFlush(wait func() error) error {
+	p.waiterCount.Add(1)
+	defer p.waiterCount.Add(-1)
+	return wait()
 }
 
 // Create implements vfs.FS.
@@ -34,8 +60,8 @@ func (p *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	if err != nil || !isTable {
 		return file, err
 	}
-	p.isSuspended.Store(p.hasBacklog())
-	return &pacedFile{File: file, fileSystem: p, resumedAt: time.Now()}, nil
+	p.pause.Store(int64(p.computePause()))
+	return &pacedFile{File: file, fileSystem: p}, nil
 }
 
 // Unwrap implements vfs.FS.
@@ -44,13 +70,29 @@ func (p *pacedFS) Unwrap() vfs.FS { return p.FS }
 type pacedFile struct {
 	vfs.File
 	fileSystem *pacedFS
-	resumedAt  time.Time
+	slicer     background.Slicer
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
-	if time.Since(f.resumedAt) >= pacingInterval && !f.fileSystem.isSuspended.Load() {
-		time.Sleep(pacingInterval)
-		f.resumedAt = time.Now()
+	pause := time.Duration(f.fileSystem.pause.Load())
+	if f.fileSystem.waiterCount.Load() > 0 {
+		pause = min(pause, background.MinPause)
+	}
+	if f.slicer.Yield(pause) {
+		f.fileSystem.cpu.TryTakeTokens(background.SliceDuration)
 	}
 	return f.File.Write(data)
+}
+
+// SliceWritesUntil makes Yield pause until deadline. After that the writer has fallen behind, and runs
+// at full speed. Like Yield, it belongs to the store's writer.
+func (g *GroupStore) SliceWritesUntil(deadline time.Time) {
+	g.slicer, g.slicingDeadline = background.Slicer{}, deadline
+}
+
+// Yield is called often by a writer, at points where it holds no mutex that a request needs.
+func (g *GroupStore) Yield() {
+	if time.Until(g.slicingDeadline) > 0 && g.slicer.Yield(background.MinPause) {
+		g.engine.CPU.TryTakeTokens(background.SliceDuration)
+	}
 }

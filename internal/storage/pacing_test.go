@@ -11,32 +11,62 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"regionsql/internal/base/background"
 	"regionsql/internal/testutil"
 )
 
-func TestOnlyTablesArePacedAndOnlyWithoutBacklog(t *testing.T) {
+func TestOnlyTablesArePacedAndLessAsDebtGrows(t *testing.T) {
 	for _, test := range []struct {
-		name               string
-		hasBacklog         bool
-		expectedPauseCount time.Duration
-	}{{"1.sst", false, 5}, {"1.sst", true, 0}, {"MANIFEST", false, 0}} {
+		name                       string
+		sublevelCount, waiterCount int
+		hasQueuedMemTable          bool
+		expectedPause              time.Duration
+	}{
+		{name: "1.sst", expectedPause: 8 * background.MinPause},
+		{name: "1.sst", sublevelCount: targetSublevelCount + 1, expectedPause: 4 * background.MinPause},
+		{name: "1.sst", sublevelCount: backlogSublevelCount - 1, expectedPause: background.MinPause},
+		{name: "1.sst", waiterCount: 1, expectedPause: background.MinPause},
+		{name: "1.sst", sublevelCount: backlogSublevelCount, waiterCount: 1},
+		{name: "1.sst", hasQueuedMemTable: true},
+		{name: "MANIFEST"},
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			fileSystem := &pacedFS{FS: vfs.NewMem(), hasBacklog: func() bool { return test.hasBacklog }}
+			fileSystem := &pacedFS{FS: vfs.NewMem(), cpu: background.NewCPUBucket(), computePause: func() time.Duration {
+				return getTablePause(test.sublevelCount, test.hasQueuedMemTable)
+			}}
 			fileSystem.isOpened.Store(true)
+			fileSystem.waiterCount.Store(int32(test.waiterCount))
 			file, err := fileSystem.Create(test.name, vfs.WriteCategoryUnspecified)
 			testutil.RequireNoError(t, err)
 			var paused time.Duration
-			for range 10 {
-				time.Sleep(pacingInterval / 2)
+			for range 11 {
+				time.Sleep(background.SliceDuration / 2)
 				startedAt := time.Now()
-				_, writeErr := file.Write([]byte("block"))
-				paused, err = paused+time.Since(startedAt), errors.Join(err, writeErr)
+				_, err := file.Write([]byte("block"))
+				testutil.RequireNoError(t, err)
+				paused += time.Since(startedAt)
 			}
-			if testutil.RequireNoError(t, errors.Join(err, file.Close())); paused != test.expectedPauseCount*pacingInterval {
-				t.Errorf("%+v: the writes paused for %v", test, paused)
+			testutil.RequireNoError(t, file.Close())
+			if paused != 5*test.expectedPause {
+				t.Errorf("%+v: five slices paused for %v", test, paused)
 			}
 		})
 	}
+}
+
+func TestWriterPausesOnlyUntilItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, startedAt := openEngine(t, Options{}).Group(1), time.Now()
+		store.SliceWritesUntil(startedAt.Add(3 * (background.SliceDuration + background.MinPause)))
+		for range 10 {
+			store.Yield()
+			time.Sleep(background.SliceDuration)
+		}
+		paused := time.Since(startedAt) - 10*background.SliceDuration
+		if paused != 3*background.MinPause {
+			t.Errorf("the writer paused for %v, expected three times %v", paused, background.MinPause)
+		}
+	})
 }
 
 func TestOpenDoesNotWaitForCompactions(t *testing.T) {

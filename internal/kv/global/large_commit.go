@@ -3,13 +3,11 @@ package global
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
 	"regionsql/internal/kv/protocol"
-	"regionsql/internal/kv/replica"
 )
 
 // Every node receives and applies a global write before it can rely on the entries behind it. So the
@@ -18,11 +16,8 @@ import (
 const (
 	minLargeCommitWrites = 64
 	minLargeCommitBytes  = 8 << 10
-	pacePerWrite         = 7 * time.Microsecond
 	// maxEntryWrites is the size at which a log entry takes no further large commit that was announced.
 	maxEntryWrites = 3000
-	// throttledRefusalDelay keeps a gateway from sending a large commit again at once.
-	throttledRefusalDelay = time.Second
 )
 
 // WriteList is encoded like the writes of a commit in the log.
@@ -31,7 +26,7 @@ type WriteList []protocol.Write
 // Code implements codec.Message.
 func (l *WriteList) Code(c *codec.Codec) { codec.Messages(c, (*[]protocol.Write)(l)) }
 
-// IsLarge reports whether a commit of the writes needs ScheduleLargeCommit.
+// IsLarge reports whether a commit of the writes is paced.
 func (l WriteList) IsLarge() bool { return len(l) >= minLargeCommitWrites || l.NeedsPreload() }
 
 // NeedsPreload reports whether the writes are sent to the other regions before their commit is proposed.
@@ -44,20 +39,6 @@ func (l WriteList) NeedsPreload() bool {
 		}
 	}
 	return byteCount >= minLargeCommitBytes
-}
-
-// ScheduleLargeCommit returns the delay after which to start the commit of writes, or to refuse it
-// if the status is not OK.
-func (m *Machine) ScheduleLargeCommit(writes WriteList, now replica.Instant) (time.Duration, protocol.Status) {
-	if status := m.CheckWritable(nil, writes[:1], now); status != protocol.OK {
-		return 0, status
-	}
-	delay := max(m.leadership.pacedThrough.Sub(now.Timestamp), 0)
-	if delay > protocol.MaxCommitPacingDelay {
-		return throttledRefusalDelay, protocol.Throttled
-	}
-	m.leadership.pacedThrough = now.Timestamp.Add(delay + time.Duration(len(writes))*pacePerWrite)
-	return delay, protocol.OK
 }
 
 // lockCommit locks the writes of request. Many writes inside a span that the transaction has scanned with

@@ -40,10 +40,8 @@ type leadership struct {
 	// committing holds the transactions whose locks stay until their commit fails or its commit wait ends.
 	committing map[protocol.TxnID]bool
 	// announced holds the commits that wait for read-lease holders.
-	announced map[protocol.TxnID]*commitOperation
-	// pacedThrough is when the next large commit may start.
-	pacedThrough hlc.Timestamp
-	lastLeaseAt  hlc.Timestamp
+	announced   map[protocol.TxnID]*commitOperation
+	lastLeaseAt hlc.Timestamp
 	// lastReportTimes keeps the second copy of a report out of the log.
 	lastReportTimes map[kv.NodeID]hlc.Timestamp
 }

@@ -5,14 +5,18 @@ import (
 	"fmt"
 	"time"
 
+	"regionsql/internal/base/background"
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
 
-// A rewrite pauses for this fraction of the time that it works.
-const rewritePauseDivisor = 2
+const (
+	rewriteInterval = 500 * time.Millisecond
+	// maxSlicedRewriteDuration is when one batch of a rewrite stops pausing. Its replica flushes nothing meanwhile.
+	maxSlicedRewriteDuration = time.Second
+)
 
 // serveStage preloads the chunks of request, and then logs them.
 func (r *Replica) serveStage(request *protocol.StageRequest, responder protocol.Responder) {
@@ -25,7 +29,7 @@ func (r *Replica) serveStage(request *protocol.StageRequest, responder protocol.
 	}
 	// A preload queues behind those of other transactions, which is no sign of an unavailable leader.
 	responder = protocol.ReportWait(responder, protocol.LockWait)
-	r.startPreload(request, responder, func(tag []byte) {
+	r.startPreload(request, 0, responder, func(tag []byte) {
 		now := r.beginStep()
 		defer r.finishStep()
 		r.state.Stage(request, tag, responder, now)
@@ -33,18 +37,17 @@ func (r *Replica) serveStage(request *protocol.StageRequest, responder protocol.
 }
 
 // rewriteRuns applies the committed chunks of all groups to their stored rows, on one goroutine.
-// Its pauses grow with its own delays, so it takes less of a busy node.
 func (h *Host) rewriteRuns() {
 	for {
-		start, hadWork := time.Now(), false
+		hadWork := false
 		for _, r := range h.getReplicas() {
 			hadWork = r.rewriteNextChunks() || hadWork
 		}
 		if !hadWork {
 			return
 		}
-		pause := time.Since(start)/rewritePauseDivisor + time.Millisecond
-		if err := ctxtime.Sleep(h.ctx, pause); err != nil {
+		h.flushReplicas()
+		if err := ctxtime.Sleep(h.ctx, background.MinPause); err != nil {
 			return
 		}
 	}
@@ -59,6 +62,7 @@ func (r *Replica) rewriteNextChunks() (hadWork bool) {
 	}
 	r.flushMutex.Lock()
 	defer r.flushMutex.Unlock()
+	r.store.SliceWritesUntil(time.Now().Add(maxSlicedRewriteDuration))
 	hadWork, err := r.state.Versions.RewriteNextChunks()
 	if err != nil {
 		r.fail(fmt.Errorf("rewriting a bulk transaction of group %d: %w", r.state.Group.ID, err))

@@ -13,7 +13,10 @@ import (
 )
 
 const (
-	flushInterval = 500 * time.Millisecond
+	// flushInterval keeps short the steps of a flush that cannot pause: its sort and its commit.
+	flushInterval = 100 * time.Millisecond
+	// maxSlicedFlushDuration is when a pass over the replicas stops pausing, so that versions do not accumulate.
+	maxSlicedFlushDuration = 250 * time.Millisecond
 	// maxQueuedCheckpoints spaces checkpoints out, and bounds their memory while flushing stalls.
 	maxQueuedCheckpoints = 2
 )
@@ -28,16 +31,22 @@ func (h *Host) flushReplicas() {
 		pins = append(pins, reported.Timestamps...)
 	}
 	slices.Sort(pins)
+	slicingDeadline := time.Now().Add(maxSlicedFlushDuration)
 	for group, r := range h.getReplicas() {
-		if err := r.flush(through, pins, resolved); err != nil {
+		// A rewrite or a restore of one replica must not delay the others. rewriteRuns flushes between its batches.
+		if !r.flushMutex.TryLock() {
+			continue
+		}
+		r.store.SliceWritesUntil(slicingDeadline)
+		err := r.flushLocked(through, pins, resolved)
+		r.flushMutex.Unlock()
+		if err != nil {
 			r.fail(fmt.Errorf("flushing group %d: %w", group, err))
 		}
 	}
 }
 
-func (r *Replica) flush(through hlc.Timestamp, pins []hlc.Timestamp, resolved replica.Watermarks) error {
-	r.flushMutex.Lock()
-	defer r.flushMutex.Unlock()
+func (r *Replica) flushLocked(through hlc.Timestamp, pins []hlc.Timestamp, resolved replica.Watermarks) error {
 	limit := r.prepareFlush(resolved)
 	through = mvcc.AlignFlushTimestamp(min(through, limit))
 	if through <= 0 {

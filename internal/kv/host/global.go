@@ -13,6 +13,14 @@ import (
 	"regionsql/internal/transport"
 )
 
+const (
+	// globalWriteCostBytes is what a write of a large commit takes from the WAN bucket, at least. It stands
+	// for the 7 µs in which every node applies and flushes the write.
+	globalWriteCostBytes = 350
+	// throttledRefusalDelay keeps a gateway from sending a large commit again at once.
+	throttledRefusalDelay = time.Second
+)
+
 // serveCommit delays and preloads a large commit before it runs.
 func (r *Replica) serveCommit(request *protocol.CommitRequest, responder protocol.Responder) {
 	writes := (*global.WriteList)(&request.Writes)
@@ -21,19 +29,20 @@ func (r *Replica) serveCommit(request *protocol.CommitRequest, responder protoco
 		return
 	}
 	now := r.beginStep()
-	delay, status := r.global.ScheduleLargeCommit(*writes, now)
+	status := r.global.CheckWritable(nil, request.Writes[:1], now)
 	r.finishStep()
 	commit := func(preloadTag []byte) { r.runOperation(r.global.NewCommit(request, preloadTag, responder)) }
-	time.AfterFunc(delay, func() {
-		switch {
-		case status != protocol.OK:
-			r.refuse(responder, status)
-		case writes.NeedsPreload():
-			r.startPreload(writes, responder, commit)
-		default:
-			commit(nil)
-		}
-	})
+	byteCount := len(request.Writes) * globalWriteCostBytes
+	switch {
+	case status != protocol.OK:
+		r.refuse(responder, status)
+	case r.host.wan.GetBacklog() > protocol.MaxCommitPacingDelay:
+		time.AfterFunc(throttledRefusalDelay, func() { r.refuse(responder, protocol.Throttled) })
+	case writes.NeedsPreload():
+		r.startPreload(writes, byteCount, responder, commit)
+	default:
+		time.AfterFunc(r.host.wan.TakeTokens(byteCount), func() { commit(nil) })
+	}
 }
 
 // publishGlobalEntry hands an applied entry's commits to this node's regional replicas, and only then

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regionsql/internal/base/background"
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -67,8 +68,10 @@ type Host struct {
 	// globalDecided is the timestamp through which the regional replicas know all global commits.
 	globalDecided horizon
 	holder        *global.Holder
-	preloads      preloadLimiter
 	collector     collector
+	// wan paces the bulk writes of this node's leaders, and preloadingByteCount is the size of those that wait.
+	wan                 *background.WANBucket
+	preloadingByteCount atomic.Int64
 	// watermarksSentAt is when maybeSendReport last included the watermarks.
 	watermarksSentAt time.Time
 
@@ -82,7 +85,7 @@ type Host struct {
 // NewHost registers the transport handlers and starts the background work.
 func NewHost(config Config) *Host {
 	startedAt := max(config.Clock.Now(), config.Clock.Physical())
-	h := &Host{Config: config, holder: global.NewHolder(config.Node, startedAt)}
+	h := &Host{Config: config, holder: global.NewHolder(config.Node, startedAt), wan: background.NewWANBucket()}
 	h.OnStorageError = func(err error) {
 		// A read that waited may be retried after the node has closed its engine.
 		if !errors.Is(err, storage.ErrClosed) {
@@ -99,7 +102,7 @@ func NewHost(config Config) *Host {
 	})
 	h.registerHandlers()
 	h.runPeriodically(flushInterval, h.flushReplicas)
-	h.runPeriodically(flushInterval, h.rewriteRuns)
+	h.runPeriodically(rewriteInterval, h.rewriteRuns)
 	h.runPeriodically(tickInterval, func() {
 		for _, r := range h.getReplicas() {
 			now := r.beginStep()

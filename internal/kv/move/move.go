@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"regionsql/internal/base/background"
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -31,9 +32,9 @@ const (
 
 	catchUpInterval       = 10 * time.Millisecond
 	frozenCatchUpInterval = time.Millisecond
-	// A page of a copy or a purge takes at least these times.
-	moveDelayPerRow  = 10 * time.Microsecond
-	moveDelayPerByte = 30 * time.Nanosecond
+	// A page of a copy or a purge takes these times from the CPU bucket.
+	moveCostPerRow  = 10 * time.Microsecond
+	moveCostPerByte = 30 * time.Nanosecond
 	// maxMoveBatchPages bounds the pages that a copy imports at once.
 	maxMoveBatchPages = 8
 )
@@ -57,6 +58,7 @@ type Mover struct {
 	Leader SourceLeader
 	Router *router.Router
 	Logger *slog.Logger
+	CPU    *background.CPUBucket
 	// MaxOffset bounds the difference between any two clocks.
 	MaxOffset time.Duration
 
@@ -142,14 +144,13 @@ func (m *Mover) PurgeGroup(ctx context.Context, group kv.GroupID) error {
 	// Once this empty step is applied, no import of an earlier try can land behind the purge.
 	_, err := m.sendStep(ctx, protocol.MoveRequest{Group: group, Step: protocol.MoveImport})
 	for resume := []byte(nil); err == nil; {
-		start := time.Now()
 		var response *protocol.Response
 		response, err = m.sendStep(ctx, protocol.MoveRequest{Group: group, Step: protocol.MovePurge, Resume: resume})
 		if err != nil || response.Pages[0].Boundary == nil {
 			return err
 		}
 		resume = response.Pages[0].Boundary
-		err = ctxtime.Sleep(ctx, maxMovePageRows*moveDelayPerRow-time.Since(start))
+		err = m.CPU.Wait(ctx, maxMovePageRows*moveCostPerRow)
 	}
 	return err
 }
@@ -161,20 +162,20 @@ func (m *Mover) copyRows(ctx context.Context) error {
 	var resume []byte
 	for lastDuration := time.Duration(0); err == nil; {
 		start := time.Now()
-		var delay time.Duration
-		resume, delay, err = m.copyPages(ctx, resume, lastDuration/2)
+		var cost time.Duration
+		resume, cost, err = m.copyPages(ctx, resume, lastDuration/2)
 		if resume == nil {
 			break
 		}
 		lastDuration = time.Since(start)
-		err = errors.Join(err, ctxtime.Sleep(ctx, delay-lastDuration))
+		err = errors.Join(err, m.CPU.Wait(ctx, cost-lastDuration))
 	}
 	return err
 }
 
-// copyPages copies pages until their pacing delay exceeds minDelay. next is nil after the last page.
-func (m *Mover) copyPages(ctx context.Context, resume []byte, minDelay time.Duration) (
-	next []byte, delay time.Duration, err error,
+// copyPages copies pages until their cost exceeds minCost. next is nil after the last page.
+func (m *Mover) copyPages(ctx context.Context, resume []byte, minCost time.Duration) (
+	next []byte, cost time.Duration, err error,
 ) {
 	var writes []protocol.Write
 	for range maxMoveBatchPages {
@@ -184,17 +185,17 @@ func (m *Mover) copyPages(ctx context.Context, resume []byte, minDelay time.Dura
 		}
 		for _, pair := range page.Pairs {
 			writes = append(writes, protocol.Write{Key: pair.Key, Changed: kv.AllColumns, Value: pair.Row})
-			delay += moveDelayPerRow + time.Duration(len(pair.Key)+len(pair.Row))*moveDelayPerByte
+			cost += moveCostPerRow + time.Duration(len(pair.Key)+len(pair.Row))*moveCostPerByte
 		}
 		resume = page.Boundary
-		if resume == nil || delay > minDelay {
+		if resume == nil || cost > minCost {
 			break
 		}
 	}
 	if err := m.importWrites(ctx, writes); err != nil {
 		return nil, 0, err
 	}
-	return resume, delay, m.copyChanges(ctx, maxMovePageRows)
+	return resume, cost, m.copyChanges(ctx, maxMovePageRows)
 }
 
 // copyChanges copies the changed rows, if there are at least minCount.

@@ -189,6 +189,7 @@ func (t *Table) writeNetChanges(
 	var previous *history
 	changes := make([]flushedChange, 0, flushChunkSize)
 	for chunk := range listChunks(rows) {
+		t.store.Yield()
 		t.mutex.RLock()
 		for _, row := range chunk {
 			prefetch.Object(row.deltas)
@@ -213,6 +214,7 @@ func (t *Table) writeNetChanges(
 // trimHistories drops the versions at or below through from memory.
 func (t *Table) trimHistories(rows []bucketEntry, through hlc.Timestamp) {
 	for chunk := range listChunks(rows) {
+		t.store.Yield()
 		// The cache misses are taken in shared mode, which also gives waiting requests a turn.
 		t.mutex.RLock()
 		for _, row := range chunk {

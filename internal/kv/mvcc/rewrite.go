@@ -148,6 +148,7 @@ func (t *Table) rewriteChunks(o *overlay, indexes []int, commit func(*storage.Ba
 			return nil, err
 		}
 		deletions.Delete(o.getChunkKey(indexes[count]))
+		t.store.Yield()
 	}
 	if err := commit(rows); err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"regionsql/internal/base/background"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -18,32 +19,32 @@ import (
 // wait. So a transaction that starts by locking a large span of a global table waits at a gate first.
 // It holds nothing at that point, so the wait is part of no deadlock.
 const (
-	minBatchRows       = protocol.MaxInlineScanRows
-	maxRunningBatches  = 128
-	batchStartInterval = 5 * time.Millisecond
+	minBatchRows      = protocol.MaxInlineScanRows
+	maxRunningBatches = 128
+	// batchCost is the CPU time that the gateway spends on a typical batch.
+	batchCost = 3 * time.Millisecond
 	// maxBatchDuration is when a transaction, such as one that is held open, stops counting as running.
 	maxBatchDuration = 5 * time.Second
 	// The batches that start in one snapshotAlignment share their snapshot, and so one pin.
 	snapshotAlignment = hlc.Timestamp(250 * time.Millisecond)
 )
 
-type batchLimiter struct{ probing, running, starting *semaphore.Weighted }
+type batchLimiter struct{ probing, running *semaphore.Weighted }
 
 func newBatchLimiter() batchLimiter {
-	return batchLimiter{semaphore.NewWeighted(1), semaphore.NewWeighted(maxRunningBatches), semaphore.NewWeighted(1)}
+	return batchLimiter{semaphore.NewWeighted(1), semaphore.NewWeighted(maxRunningBatches)}
 }
 
 // acquireSlot returns the function to call at the end of the transaction.
-func (g batchLimiter) acquireSlot(ctx context.Context) (release func(), err error) {
+func (g batchLimiter) acquireSlot(ctx context.Context, cpu *background.CPUBucket) (release func(), err error) {
 	if g.running.Acquire(ctx, 1) != nil {
 		return nil, context.Cause(ctx)
 	}
 	release = sync.OnceFunc(func() { g.running.Release(1) })
-	if g.starting.Acquire(ctx, 1) != nil {
+	if err := cpu.Wait(ctx, batchCost); err != nil {
 		release()
-		return nil, context.Cause(ctx)
+		return nil, err
 	}
-	time.AfterFunc(batchStartInterval, func() { g.starting.Release(1) })
 	time.AfterFunc(maxBatchDuration, release)
 	return release, nil
 }
@@ -61,7 +62,8 @@ func (t *transaction) maybeWaitForBatchSlot(ctx context.Context, scan kv.Scan) (
 	for i := range t.pins {
 		t.pins[i].Store(0)
 	}
-	if t.releaseBatchSlot, err = t.gateway.batchLimiter.acquireSlot(ctx); err != nil {
+	t.releaseBatchSlot, err = t.gateway.batchLimiter.acquireSlot(ctx, t.gateway.host.Engine.CPU)
+	if err != nil {
 		return err
 	}
 	now := t.gateway.host.Clock.Now()
