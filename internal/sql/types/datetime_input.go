@@ -104,6 +104,8 @@ func (p *dateTimeParser) parseToken(tokens []timeToken, index int) error {
 		p.label = noKeyword
 	}
 	switch {
+	case label == julianLabelKeyword && token.kind == clockToken:
+		return errMalformedLiteral
 	case label == julianLabelKeyword:
 		return p.parseJulianDay(token)
 	case token.kind == clockToken:
