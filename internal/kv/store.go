@@ -56,6 +56,9 @@ type Session interface {
 type TxnOptions struct {
 	// ReadOnly promises no write and no lock. Set it for every implicit plain SELECT.
 	ReadOnly bool
+	// IsSingleQuery says that the transaction is one read-only statement, whose reads then need not wait
+	// for commits that cannot have been acknowledged. A further statement would conflict with those.
+	IsSingleQuery bool
 	// Forwardable allows a *ForwardError. Set it for an implicit single-statement write.
 	Forwardable bool
 	// CommitsDirectly commits rows of several regions by two-phase commit between their groups instead

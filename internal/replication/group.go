@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/storage"
 	"regionsql/internal/topology"
@@ -28,6 +29,7 @@ type Group struct {
 	wasRead           atomic.Bool
 	leaseExpiry       atomic.Int64 // monotonic time; zero unless the state machine leads
 	leaderHint        atomic.Uint32
+	publishedClosed   atomic.Int64 // the timestamp of closed
 	lead              atomic.Int64
 	idleLeadExtension atomic.Int64 // non-zero during a TakeProposals that the next follows after idleCloseInterval
 
@@ -63,6 +65,10 @@ func (g *Group) Wake() {
 func (g *Group) HasLease() bool {
 	return int64(g.manager.readMonotonicClock()) < g.leaseExpiry.Load()
 }
+
+// GetPublishedClosed returns, on a leader, a bound on the closed timestamps that it has sent to other
+// replicas (S18). It may be ahead of the leader's own state machine.
+func (g *Group) GetPublishedClosed() hlc.Timestamp { return hlc.Timestamp(g.publishedClosed.Load()) }
 
 // Leader returns the last known leader, or zero.
 func (g *Group) Leader() kv.NodeID { return kv.NodeID(g.leaderHint.Load()) }
@@ -123,6 +129,7 @@ func (g *Group) advance() {
 	}
 	if closed := g.pendingClosed.popThrough(g.feed.getLastIndex()); closed.timestamp > g.closed.timestamp {
 		g.closed = closed
+		g.publishedClosed.Store(int64(closed.timestamp))
 		g.unappliedClosed.push(closed)
 	}
 	// A regional leader ships once per close interval. The input of any other replica is already paced.

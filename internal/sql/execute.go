@@ -225,6 +225,7 @@ func (s *Session) runPlanned(st *step, p *prepared, parameters []types.Value) (c
 func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]types.Value, error) {
 	writes := p.predictWrites()
 	options := kv.TxnOptions{ReadOnly: st.isAlone && !writes, Forwardable: st.isAlone && writes && !st.isLocal && canForward(p)}
+	options.IsSingleQuery = options.ReadOnly
 	staleness := s.getStaleness(p.statement, writes)
 	if st.needsFreshSchema {
 		// Only a fresh snapshot satisfies the smallest bound, and the query still reports its timestamp.

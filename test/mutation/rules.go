@@ -8,6 +8,7 @@ var mutations = slices.Concat(
 	txnMutations,
 	readSetMutations,
 	escrowMutations,
+	skippedPrepareMutations,
 	clockMutations,
 	replicaMutations,
 	replicationMutations,

@@ -19,7 +19,7 @@ var escrowMutations = []mutation{
 	{"kv/regional", "TestS17CommitKeepsItsLocksUntilItIsSettled", "kv/regional/recovery.go",
 		"!m.isSettled(commitTimestamp, now.Timestamp)", "false"},
 	{"kv/txn/commit", "TestScripts", "kv/txn/commit/dependency.go", "awaited = m.commitTimestamp", ""},
-	{"kv/txn/commit", "TestScripts", "kv/txn/commit/local.go", "|| m.plan.hasAssignments()", ""},
+	{"kv/txn/commit", "TestScripts", "kv/txn/commit/local.go", "|| hasAssignments", ""},
 	{"kv/lock", "TestS11NoHoldComputesWithAColumnThatAnotherAssigns", "kv/lock/escrow.go",
 		"(operands|b.others.operands)", "operands"},
 	{"kv/lock", "TestS11NoHoldComputesWithAColumnThatAnotherAssigns", "kv/lock/escrow.go",

@@ -34,7 +34,7 @@ var replicaMutations = []mutation{
 	{"kv/txn", "TestS16SlowParticipantCannotPushTheCommitPastAHold", "kv/regional/precedence.go", "request.ValidThrough > stableThrough", "false"},
 	{"kv/txn", "TestS16LockDoesNotPrecedeBeyondTheGlobalLog", "kv/regional/precedence.go", "m.GlobalDecided.Get(), ", ""},
 	{"kv/txn", "TestS16GlobalTransactionDoesNotPrecede", "kv/regional/precedence.go", "stableThrough != hlc.MaxTimestamp &&", "false &&"},
-	{"placement", "TestS4LockAfterMoveNoticesEarlierDeletion", "kv/replica/locking_read.go", "max(probe.LastChange, s.Owned.", "min(0, s.Owned."},
+	{"placement", "TestS4LockAfterMoveNoticesEarlierDeletion", "kv/replica/read.go", "max(probe.LastChange, owned.", "min(0, owned."},
 	{"kv/txn", "TestS15CommitNeedsAllItsChunks", "kv/replica/validate.go", "owner.CreatedAt > write.Run.StagedAt", "false"},
 	{"kv/mvcc", "TestS15FlushesPinsAndRestartsPassUnfinishedRewrites", "kv/mvcc/flush.go", "len(earlierOverlays) > 0", "false"},
 	{"kv/mvcc", "TestS15FlushesPinsAndRestartsPassUnfinishedRewrites", "kv/mvcc/rewrite.go", "stagingSpan.Overlaps(span)", "stagingSpan.IsPoint()"},

@@ -24,6 +24,8 @@ type Log interface {
 	Wake()
 	// HasLease reports whether this node leads the group at this instant (S3).
 	HasLease() bool
+	// GetPublishedClosed bounds the closed timestamps that this leader has sent to other replicas.
+	GetPublishedClosed() hlc.Timestamp
 	// Leader returns the presumed leader, or zero.
 	Leader() kv.NodeID
 	// LeadTime returns how far ahead of its clock the global leader stamps entries.
@@ -101,6 +103,7 @@ func (r *Replica) readTimeLocked() replica.Instant {
 	// A failed machine may lack log entries, so it must not answer or close timestamps as the leader.
 	if log := r.log.Load(); log != nil && r.state.Leader != nil && r.state.IsLoaded {
 		now.HasLease = (*log).HasLease() && r.host.Clock.Check() == nil
+		now.PublishedClosed = (*log).GetPublishedClosed()
 	}
 	return now
 }

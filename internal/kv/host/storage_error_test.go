@@ -30,12 +30,13 @@ var (
 // leasedLog is the log of a leader whose lease never ends.
 type leasedLog struct{}
 
-func (leasedLog) Wake()                   {}
-func (leasedLog) HasLease() bool          { return true }
-func (leasedLog) Leader() kv.NodeID       { return 1 }
-func (leasedLog) LeadTime() time.Duration { return 0 }
-func (leasedLog) NoteRead()               {}
-func (leasedLog) Preload([]byte) []byte   { return nil }
+func (leasedLog) Wake()                             {}
+func (leasedLog) HasLease() bool                    { return true }
+func (leasedLog) Leader() kv.NodeID                 { return 1 }
+func (leasedLog) LeadTime() time.Duration           { return 0 }
+func (leasedLog) GetPublishedClosed() hlc.Timestamp { return 0 }
+func (leasedLog) NoteRead()                         {}
+func (leasedLog) Preload([]byte) []byte             { return nil }
 
 // testLeader is a host that leads testGroup. Virtual time does not advance, so no background work runs.
 type testLeader struct {

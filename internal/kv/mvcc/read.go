@@ -166,14 +166,18 @@ type Probe struct {
 	Timestamp hlc.Timestamp
 	// A write in (Timestamp, UncertaintyLimit] that was prepared by ObservedTimestamp is uncertain (S5).
 	UncertaintyLimit, ObservedTimestamp hlc.Timestamp
+	// SkipsFrom, if set, is the lowest timestamp of an intent that the read may skip (S18).
+	SkipsFrom hlc.Timestamp
 
 	// LastChange is at least the timestamp of every change that the result reflects.
 	LastChange  hlc.Timestamp
 	IsUncertain bool
 	// IsTooOld is set if Timestamp lies below the threshold and has no pin.
 	IsTooOld bool
-	// Blocker is the oldest non-global intent at or below Horizon.
+	// Blocker is the oldest non-global intent at or below Horizon that the read may not skip.
 	Blocker *Intent
+	// Skipped is the oldest skipped intent at or below Timestamp.
+	Skipped *Intent
 	// MetGlobalIntent is set if the result stands only once the global log has passed Horizon.
 	MetGlobalIntent bool
 	// Err is set if a chunk of a bulk transaction could not be read.
@@ -188,9 +192,7 @@ func (p *Probe) Horizon() hlc.Timestamp {
 func (p *Probe) inspect(row *history) {
 	p.LastChange = max(p.LastChange, row.findLastChange(p.Columns, p.Timestamp))
 	p.MetGlobalIntent = p.MetGlobalIntent || row.globalIntentColumns&p.Columns != 0
-	if oldest := row.intents.findOldest(p.Columns); oldest != nil {
-		p.inspectPending(*oldest)
-	}
+	p.inspectIntents(&row.intents)
 	for _, versions := range row.listVersions(p.Columns) {
 		for _, later := range versions[versions.countThrough(p.Timestamp):] {
 			if later.timestamp > p.UncertaintyLimit || p.IsUncertain {
@@ -201,14 +203,42 @@ func (p *Probe) inspect(row *history) {
 	}
 }
 
-func (p *Probe) inspectPending(write pendingWrite) {
-	switch {
-	case write.changed&p.Columns == 0:
-	case write.intent.IsGlobal:
-		p.MetGlobalIntent = true
-	case write.intent.Timestamp <= p.Horizon() && (p.Blocker == nil || write.intent.Timestamp < p.Blocker.Timestamp):
-		p.Blocker = write.intent
+func (p *Probe) inspectIntents(intents *intentList) {
+	if intents.columns&p.Columns == 0 {
+		return
 	}
+	for _, write := range intents.writes {
+		timestamp := write.intent.Timestamp
+		if timestamp > p.Horizon() || (p.Blocker != nil && timestamp >= p.Blocker.Timestamp) {
+			return
+		}
+		p.inspectPending(write)
+	}
+}
+
+func (p *Probe) inspectPending(write pendingWrite) {
+	switch intent := write.intent; {
+	case write.changed&p.Columns == 0:
+	case intent.IsGlobal:
+		p.MetGlobalIntent = true
+	case intent.Timestamp > p.Horizon():
+	case !p.maySkip(intent):
+		p.Blocker = getOlderIntent(p.Blocker, intent)
+	case intent.Timestamp <= p.Timestamp:
+		p.Skipped = getOlderIntent(p.Skipped, intent)
+	}
+}
+
+func (p *Probe) maySkip(intent *Intent) bool {
+	return p.SkipsFrom != 0 && intent.Timestamp >= p.SkipsFrom && p.Timestamp <= intent.SkippableThrough
+}
+
+// getOlderIntent returns candidate if known is nil.
+func getOlderIntent(known, candidate *Intent) *Intent {
+	if known == nil || candidate.Timestamp < known.Timestamp {
+		return candidate
+	}
+	return known
 }
 
 func (p *Probe) inspectVersion(inspected version) {
@@ -221,8 +251,11 @@ func (p *Probe) inspectVersion(inspected version) {
 	}
 }
 
-// inspectPin accounts for a read from a pin, which cannot rule out uncertain versions.
-func (p *Probe) inspectPin() { p.IsUncertain = p.UncertaintyLimit > p.Timestamp }
+// inspectPin accounts for a read from a pin, which can rule out neither uncertain versions nor recent ones.
+func (p *Probe) inspectPin() {
+	p.IsUncertain = p.UncertaintyLimit > p.Timestamp
+	p.LastChange = p.Timestamp
+}
 
 // inspectIndex updates probe with what concerns span besides its histories.
 func (t *Table) inspectIndex(span kv.Span, probe *Probe) {

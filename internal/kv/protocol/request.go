@@ -81,6 +81,8 @@ type ReadRequest struct {
 	UncertaintyLimit hlc.Timestamp
 	// ObservedTimestamp is Response.LeaderTime of the transaction's first read in Group, or zero.
 	ObservedTimestamp hlc.Timestamp
+	// MaySkipPrepares lets a leader answer below prepares that cannot have been acknowledged (S18).
+	MaySkipPrepares bool
 
 	Txn TxnID
 	// LockRows takes an exclusive lock on each of Keys and on each row of a page.
@@ -124,6 +126,7 @@ func (r *ReadRequest) Code(c *codec.Codec) {
 	codec.Int(c, &r.OldestTimestamp)
 	codec.Int(c, &r.UncertaintyLimit)
 	codec.Int(c, &r.ObservedTimestamp)
+	codec.Bool(c, &r.MaySkipPrepares)
 	r.Txn.Code(c)
 	codec.Uint(c, &r.LockRows)
 	codec.Slice(c, &r.Guards, codeCondition)
@@ -251,6 +254,8 @@ type PrepareRequest struct {
 	Reads        []Read
 	Writes       []Write
 	Priority     Priority
+	// IsSkippable is set if only locks and ValidThrough order later transactions after this one (S18).
+	IsSkippable bool
 }
 
 // Route implements Request.
@@ -260,6 +265,7 @@ func (r *PrepareRequest) Route() (kv.GroupID, transport.Method) { return r.Group
 func (r *PrepareRequest) Code(c *codec.Codec) {
 	r.CodeStored(c)
 	r.Priority.Code(c)
+	codec.Bool(c, &r.IsSkippable)
 }
 
 // CodeStored codes the fields that a checkpoint holds.

@@ -85,6 +85,8 @@ type Response struct {
 	LeaderTime hlc.Timestamp
 	// LastChange is at least the timestamp of every change that the result reflects.
 	LastChange hlc.Timestamp
+	// SkippedPrepare, if set, is the lowest timestamp at which the result may lack a write (S18).
+	SkippedPrepare hlc.Timestamp
 	// StableThrough, if set, is the highest ValidThrough at which the locks still precede holds (S16).
 	StableThrough hlc.Timestamp
 	// LockWait is how long the request waited for locks, and LagWait for a closed timestamp or for the
@@ -118,6 +120,7 @@ func (r *Response) Code(c *codec.Codec) {
 	codec.Int(c, &r.Timestamp)
 	codec.Int(c, &r.LeaderTime)
 	codec.Int(c, &r.LastChange)
+	codec.Int(c, &r.SkippedPrepare)
 	codec.Int(c, &r.StableThrough)
 	codec.Int(c, &r.LockWait)
 	codec.Int(c, &r.LagWait)

@@ -124,7 +124,9 @@ func (m *Machine) StopLeading() {
 // so it waits to be closed.
 func (m *Machine) ReadSnapshot(read *replica.Read, fetched mvcc.Fetched, now replica.Instant) replica.ReadResult {
 	if m.Leader != nil && now.Timestamp >= read.Request.Timestamp {
-		return read.ReadAtLeader(&fetched, now)
+		// S18: a prepare is revealed by this leader's reply, or by a replica that applies it first.
+		revealedThrough := max(m.outcomes.lastPrepare, now.PublishedClosed)
+		return read.ReadAtLeader(&fetched, revealedThrough, now)
 	}
 	return read.ReadClosed(&fetched, m.Closed.Get(), now.Timestamp)
 }

@@ -54,7 +54,7 @@ func (o *prepareOperation) Resume(now replica.Instant) {
 		o.waitOrRefuse(owner, conflict, &protocol.Response{Status: status})
 		return
 	}
-	sharedReads, conflict, refusal := m.lockReads(owner, request)
+	reads, conflict, refusal := m.lockReads(owner, request)
 	switch {
 	case refusal != nil:
 		o.waitOrRefuse(owner, conflict, refusal)
@@ -62,7 +62,10 @@ func (o *prepareOperation) Resume(now replica.Instant) {
 		m.Reply(o.Responder, new(protocol.Response))
 	default:
 		prepared := &attempt{PrepareRequest: *request, timestamp: now.Timestamp}
-		prepared.Reads = sharedReads
+		prepared.Reads = reads.shared
+		if request.IsSkippable {
+			prepared.intent.SkippableThrough = min(request.ValidThrough, reads.nextChange-1)
+		}
 		m.proposeAttempt(prepared, o.Responder, &protocol.Response{Timestamp: now.Timestamp})
 	}
 }

@@ -6,10 +6,18 @@ import (
 	"regionsql/internal/kv/protocol"
 )
 
-// lockReads share-locks and validates the reads of request (S7). It returns those whose locks a new
-// leader could not derive from the writes, or a refusal with the conflict to wait for, if there is one.
+// lockedReads describes the validated reads of a prepare.
+type lockedReads struct {
+	// shared lists those whose locks a new leader could not derive from the writes.
+	shared []protocol.Read
+	// nextChange is the lowest timestamp at which a transaction that they precede may commit (S16).
+	nextChange hlc.Timestamp
+}
+
+// lockReads share-locks and validates the reads of request (S7). A refusal comes with the conflict to
+// wait for, if there is one.
 func (m *Machine) lockReads(owner *lock.Owner, request *protocol.PrepareRequest) (
-	shared []protocol.Read, conflict *lock.Conflict, refusal *protocol.Response,
+	locked lockedReads, conflict *lock.Conflict, refusal *protocol.Response,
 ) {
 	locks, now := &m.Leader.Locks, owner.LastRequestAt
 	// A local transaction needs its reads unchanged only through its own timestamp (S16).
@@ -29,20 +37,21 @@ func (m *Machine) lockReads(owner *lock.Owner, request *protocol.PrepareRequest)
 				isGranted, conflict = m.tryReadLock(owner, request, read, mode)
 			}
 			if !isGranted {
-				return nil, conflict, &protocol.Response{Status: protocol.Blocked}
+				return locked, conflict, &protocol.Response{Status: protocol.Blocked}
 			}
-			shared = appendSharedRead(shared, request, i)
+			locked.shared = appendSharedRead(locked.shared, request, i)
 		}
 		status, nextChange := m.ValidateReadThrough(owner, read, validatedThrough)
 		if status != protocol.OK {
-			return nil, nil, &protocol.Response{Status: status, Contested: new(read)}
+			return locked, nil, &protocol.Response{Status: status, Contested: new(read)}
 		}
 		stableThrough = min(stableThrough, nextChange)
 	}
 	if isLocalMode(request.Mode) && getHighestCommitTimestamp(request, now) >= stableThrough {
-		return nil, nil, &protocol.Response{Status: protocol.Expired, StableThrough: stableThrough - 1}
+		return locked, nil, &protocol.Response{Status: protocol.Expired, StableThrough: stableThrough - 1}
 	}
-	return shared, nil, nil
+	locked.nextChange = stableThrough
+	return locked, nil, nil
 }
 
 func (m *Machine) tryReadLock(

@@ -44,16 +44,13 @@ func (r *Read) ReadWithLocks(fetched *mvcc.Fetched, precedence Precedence, now h
 
 func (r *Read) tryWithLocks(fetched *mvcc.Fetched, precedence Precedence, now hlc.Timestamp) ReadResult {
 	s, request := r.State, r.Request
-	refusal := r.checkReadable(fetched, now, now)
+	probe := r.newProbe(now)
+	refusal := r.checkReadable(fetched, &probe, now)
 	if refusal.Response != nil {
 		return refusal
 	}
 	if request.VerifiesLocks {
 		return ReadResult{Response: &protocol.Response{Status: s.verifyLocks(request, now)}}
-	}
-	probe := r.newProbe(now)
-	for span := range request.Spans {
-		probe.LastChange = max(probe.LastChange, s.Owned.GetChangesSince(span))
 	}
 	r.evaluate(fetched, &probe)
 	if probe.Err != nil {

@@ -22,8 +22,10 @@ type Read struct {
 	// observedTimestamp is the leader's clock at the transaction's first read here. It outlasts a wait, or a
 	// read of a hot row would meet new prepares each time.
 	observedTimestamp hlc.Timestamp
-	response          protocol.Response
-	firstRow          [1]kv.Row
+	// skipsFrom is the lowest timestamp of a prepare that nobody knew of at the first try, or zero (S18).
+	skipsFrom hlc.Timestamp
+	response  protocol.Response
+	firstRow  [1]kv.Row
 }
 
 // NewRead returns the operation for request. It needs no mutex.
@@ -76,11 +78,15 @@ func (r *Read) Fetch() (mvcc.Fetched, error) {
 }
 
 // ReadAtLeader serves a snapshot read on a regional leader whose clock has reached its timestamp, so
-// that later writes land above the read.
-func (r *Read) ReadAtLeader(fetched *mvcc.Fetched, now Instant) ReadResult {
+// that later writes land above the read. No prepare above revealedThrough has been acknowledged or read.
+func (r *Read) ReadAtLeader(fetched *mvcc.Fetched, revealedThrough hlc.Timestamp, now Instant) ReadResult {
 	request := r.Request
 	r.observedTimestamp = cmp.Or(request.ObservedTimestamp, r.observedTimestamp, now.Timestamp)
+	if request.MaySkipPrepares && now.HasLease && r.skipsFrom == 0 {
+		r.skipsFrom = revealedThrough + 1
+	}
 	probe := r.newProbe(request.Timestamp)
+	probe.SkipsFrom = r.skipsFrom
 	probe.UncertaintyLimit = request.UncertaintyLimit
 	probe.ObservedTimestamp = r.observedTimestamp
 	result, isDecided := r.evaluateDecided(fetched, &probe, now.Timestamp)
@@ -126,7 +132,7 @@ func (r *Read) evaluateDecided(fetched *mvcc.Fetched, probe *mvcc.Probe, now hlc
 ) {
 	initial := *probe
 	for {
-		refusal := r.checkReadable(fetched, probe.Timestamp, now)
+		refusal := r.checkReadable(fetched, probe, now)
 		if refusal.Response != nil {
 			return refusal, false
 		}
@@ -161,9 +167,9 @@ func (r *Read) finishSnapshot(probe *mvcc.Probe, now hlc.Timestamp) ReadResult {
 }
 
 // checkReadable makes fetched current, and refuses a read of keys that the group does not own now, or
-// that may have changed between timestamp and their move here (S4, S5). Otherwise it returns no Response.
-func (r *Read) checkReadable(fetched *mvcc.Fetched, timestamp, now hlc.Timestamp) ReadResult {
-	s := r.State
+// that may have changed between probe.Timestamp and their move here (S4, S5). Otherwise it returns no Response.
+func (r *Read) checkReadable(fetched *mvcc.Fetched, probe *mvcc.Probe, now hlc.Timestamp) ReadResult {
+	s, timestamp := r.State, probe.Timestamp
 	if !s.IsLoaded {
 		return refuseRead(protocol.NotLeader)
 	}
@@ -176,6 +182,7 @@ func (r *Read) checkReadable(fetched *mvcc.Fetched, timestamp, now hlc.Timestamp
 			uncertain := &protocol.Response{Status: protocol.Uncertain, Timestamp: max(owned.Since, now)}
 			return ReadResult{Response: uncertain}
 		}
+		probe.LastChange = max(probe.LastChange, owned.ChangesSince)
 	}
 	if !s.Versions.IsCurrent(fetched) {
 		current, err := r.Fetch()
@@ -203,6 +210,14 @@ func (r *Read) evaluate(fetched *mvcc.Fetched, probe *mvcc.Probe) {
 		versions.Inspect(check.Span, probe)
 	}
 	r.response = protocol.Response{Timestamp: probe.Timestamp, LastChange: probe.LastChange, Rows: rows, Pages: pages}
+	switch skipped := probe.Skipped; {
+	case skipped == nil || probe.Blocker != nil:
+	case skipped.Timestamp <= probe.LastChange:
+		// No timestamp has these rows. The gateway would notice too, but would have to restart its statement.
+		probe.Blocker = skipped
+	default:
+		r.response.SkippedPrepare = skipped.Timestamp
+	}
 }
 
 // getDecidedTimestamp returns the timestamp through which no write that probe met is undecided.

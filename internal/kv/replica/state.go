@@ -71,6 +71,8 @@ type Instant struct {
 	Timestamp hlc.Timestamp
 	// HasLease is set if the replica leads, and its lease and clock were valid after Timestamp was read (S2, S3).
 	HasLease bool
+	// PublishedClosed bounds the timestamps at which other replicas have served reads. It needs HasLease.
+	PublishedClosed hlc.Timestamp
 }
 
 // Horizon is a timestamp that the host raises, also while a step runs.

@@ -167,6 +167,8 @@ type scriptedLog struct {
 	wake     chan struct{}
 	leader   atomic.Uint32
 	hasLease atomic.Bool
+	// publishedClosed is the highest closed timestamp of a committed entry.
+	publishedClosed atomic.Int64
 
 	mutex    sync.Mutex
 	replicas map[kv.NodeID]*host.Replica
@@ -189,6 +191,8 @@ func (h logHandle) Leader() kv.NodeID       { return kv.NodeID(h.leader.Load()) 
 func (h logHandle) LeadTime() time.Duration { return globalLead }
 func (h logHandle) NoteRead()               {}
 func (h logHandle) Preload([]byte) []byte   { return []byte("tag") }
+
+func (h logHandle) GetPublishedClosed() hlc.Timestamp { return hlc.Timestamp(h.publishedClosed.Load()) }
 
 func (h logHandle) Wake() {
 	select {
@@ -240,6 +244,9 @@ func (l *scriptedLog) step() {
 		l.entries = append(l.entries, logEntry{data, closed, time.Now()})
 	}
 	if !l.holdsCommits {
+		for _, entry := range l.entries[l.commitIndex:] {
+			l.publishedClosed.Store(max(l.publishedClosed.Load(), int64(entry.closed)))
+		}
 		l.commitIndex = len(l.entries)
 	}
 	for id := range l.replicas {

@@ -261,6 +261,7 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 func (t *transaction) finishRead(ctx context.Context, batch *readBatch, earlierReadCount int) error {
 	earliest, latest := hlc.MaxTimestamp, hlc.Timestamp(0)
 	for _, c := range batch.calls {
+		t.narrowValidity(c.Response, t.reads[earlierReadCount:])
 		if c.Home == kv.GlobalHome {
 			t.newestGlobalChange = max(t.newestGlobalChange, c.Response.LastChange)
 		}
@@ -282,6 +283,9 @@ func (t *transaction) finishRead(ctx context.Context, batch *readBatch, earlierR
 			return err
 		}
 	}
+	if err := t.maybeAwaitSkippedPrepares(ctx); err != nil {
+		return err
+	}
 	if err := t.enforceMemoryBudget(); err != nil {
 		return err
 	}
@@ -299,6 +303,7 @@ func (t *transaction) newReadTemplate(options kv.ReadOptions) protocol.ReadReque
 	if t.isStale() && t.statement.firstRead == 0 && !t.isSnapshotFixed {
 		template.OldestTimestamp = t.statement.oldestSnapshot
 	}
+	template.MaySkipPrepares = t.maySkipPrepares() && !options.IsUntracked
 	return template
 }
 
@@ -399,6 +404,9 @@ func (t *transaction) GetSchemaVersion(ctx context.Context) (int64, error) {
 		t.session.schema.lastChange = t.newestGlobalChange
 	}
 	t.hasReadSchema, t.statement.readsSchema = true, true
+	if err := t.maybeAwaitSkippedPrepares(ctx); err != nil {
+		return 0, err
+	}
 	return t.session.schema.value, t.commitWaitForReads(ctx)
 }
 

@@ -57,6 +57,9 @@ func (t *transaction) findChangedRead(ctx context.Context, reads []protocol.Read
 // mayDifferFromSnapshot reports whether read may have returned other rows than the snapshot has. Comparing
 // the snapshot with a later one then proves nothing about read.
 func (t *transaction) mayDifferFromSnapshot(read protocol.Read) bool {
+	if t.validity.hasSkipped() && read.Timestamp < t.snapshot {
+		return true
+	}
 	return t.aheadOfSnapshotFrom != 0 && read.Timestamp >= t.aheadOfSnapshotFrom
 }
 

@@ -97,8 +97,8 @@ func (t *transaction) FixSnapshot(ctx context.Context) error {
 }
 
 func (t *transaction) fixSnapshot(ctx context.Context) error {
-	if t.snapshot < t.uncertaintyLimit {
-		if err := t.moveSnapshot(ctx, t.uncertaintyLimit); err != nil {
+	if t.snapshot < t.uncertaintyLimit || t.validity.hasSkipped() {
+		if err := t.moveSnapshot(ctx, max(t.snapshot, t.uncertaintyLimit)); err != nil {
 			return err
 		}
 	}
@@ -114,6 +114,9 @@ func (t *transaction) ReadTimestamp() hlc.Timestamp {
 		t.failure = t.takeSnapshot(context.Background())
 	}
 	t.statement.exposesSnapshot = true
+	if t.validity.hasSkipped() {
+		return t.validity.skippedPrepare - 1
+	}
 	return t.snapshot
 }
 
@@ -152,6 +155,7 @@ func (t *transaction) moveSnapshot(ctx context.Context, target hlc.Timestamp) er
 		isValid = changed == nil
 	}
 	t.setSnapshot(target)
+	t.validity.skippedPrepare = 0
 	if isValid {
 		return nil
 	}

@@ -38,6 +38,7 @@ type transaction struct {
 	hasReadSchema      bool
 	// newestGlobalChange is the latest change of a global row that a read has reflected.
 	newestGlobalChange hlc.Timestamp
+	validity           validityInterval
 
 	// reads and conditions are the read set.
 	reads      []protocol.Read

@@ -69,7 +69,8 @@ func (m *Machine) handleValidation(result Result) {
 	mode := protocol.OnePhase
 	var groups []kv.GroupID
 	// A one-phase attempt releases its locks when it is applied, whatever its dependencies.
-	if len(m.plan.Participants) > 1 || m.plan.hasAssignments() {
+	hasAssignments := m.plan.hasAssignments()
+	if len(m.plan.Participants) > 1 || hasAssignments {
 		mode, groups = protocol.Parallel, make([]kv.GroupID, len(m.plan.Participants))
 		for i, participant := range m.plan.Participants {
 			groups[i] = participant.Prepare.Group
@@ -80,6 +81,7 @@ func (m *Machine) handleValidation(result Result) {
 	for _, participant := range m.plan.Participants {
 		prepare := &participant.Prepare
 		prepare.ValidThrough, prepare.Participants, prepare.Dependent = m.validThrough, groups, dependent.group
+		prepare.IsSkippable = !hasAssignments && dependent.group == 0
 		m.addPrepare(participant, attempt, mode)
 	}
 	m.effects.State = Preparing
