@@ -199,6 +199,8 @@ type ReadOptions struct {
 	IsUntracked bool
 	// SeeStatementWrites includes the current statement's own writes, as constraint checks need.
 	SeeStatementWrites bool
+	// ReportsPartition returns a PartitionedError instead of waiting for a region that is unreachable.
+	ReportsPartition bool
 	// Update, unless nil, has the Guards and Constraints of the update that follows a locking Get of one key.
 	// Where Add would return EscrowNoRow or EscrowViolated, Get may take no lock and return no row. In the
 	// second case it sets ViolatingRow. The caller must still check a row that is returned.

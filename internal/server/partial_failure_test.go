@@ -163,3 +163,36 @@ func TestStaleReadsOfAPartitionedRegionSurviveWritesAndSchemaChanges(t *testing.
 		}
 	})
 }
+
+func TestUniqueRowIsFoundWithoutAPartitionedRegion(t *testing.T) {
+	for readReplicaCount := range 2 {
+		t.Run(fmt.Sprint("read_replicas=", readReplicaCount), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				cluster := startFiveRegions(t, 1, nil)
+				connection := cluster.Connect(2)
+				locality := fmt.Sprintf("WITH (locality = 'regional_by_row', region_column = 'region', read_replicas = %d)", readReplicaCount)
+				servertest.Execute(t, connection, "CREATE TABLE users (region text, id int PRIMARY KEY, email text UNIQUE, visits int)"+locality)
+				servertest.Execute(t, connection, "CREATE TABLE carts (region text, id int REFERENCES users, PRIMARY KEY (region, id))"+locality)
+				servertest.Execute(t, connection, "INSERT INTO users VALUES ('us-west', 1, 'a', 1), ('sa-east', 2, 'b', 2), ('eu-west', 3, 'c', 3)")
+				cluster.Isolate(3)
+				for _, statement := range []string{
+					"SELECT visits FROM users WHERE id = 2",
+					"SELECT visits FROM users WHERE email = 'b'",
+					"UPDATE users SET visits = id WHERE email = 'b' RETURNING visits",
+					"INSERT INTO carts VALUES ('us-west', 2) RETURNING id",
+					"INSERT INTO users VALUES ('us-west', 9, 'a') ON CONFLICT (email) DO UPDATE SET visits = users.visits + 1 RETURNING visits",
+					"WITH new AS (INSERT INTO users VALUES ('us-west', 9, 'a') ON CONFLICT DO NOTHING RETURNING 1) SELECT 2 + count(*) FROM new",
+					"SELECT count((SELECT visits FROM users WHERE id = 2 + 0 * n)) / 5000 FROM generate_series(1, 10000) n",
+				} {
+					if value := servertest.QueryValue[int](t, connection, statement); value != 2 {
+						t.Errorf("%s returned %d, expected 2", statement, value)
+					}
+				}
+				expectRefusalAtTimeout(t, connection, "SELECT visits FROM users WHERE id IN (2, 3)")
+				expectRefusalAtTimeout(t, connection, "INSERT INTO carts VALUES ('us-west', 3)")
+				expectRefusalAtTimeout(t, connection, "INSERT INTO users VALUES ('us-west', 9, 'c') ON CONFLICT DO NOTHING")
+			})
+		})
+	}
+}

@@ -62,6 +62,8 @@ type CallOptions struct {
 	// WaitsForLocks lets a request that a leader has accepted outlast the statement's deadline.
 	WaitsForLocks bool
 	Retry         RetryPolicy
+	// ReportsPartition returns a kv.PartitionedError once another region is found unreachable.
+	ReportsPartition bool
 	// Deadline, if set, replaces the statement's deadline for the responses.
 	Deadline time.Time
 }
@@ -89,6 +91,9 @@ func (f fixedRequest) BuildRequest() protocol.Request { return f.request }
 
 // RunCalls runs calls in parallel until each has a response. It is the only loop that looks for a leader.
 func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptions) error {
+	if err := s.maybeReportPartition(calls, options); err != nil {
+		return err
+	}
 	for attempt := 0; ; attempt++ {
 		startedAt := time.Now()
 		s.deadline.expireWaits(startedAt)
@@ -97,6 +102,9 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 			return err
 		}
 		s.recordAttempt(calls, options, startedAt)
+		if err := s.maybeReportPartition(calls, options); err != nil {
+			return err
+		}
 		s.transaction.SetPartitioned(slices.ContainsFunc(calls, s.isPartitioned))
 		var failed *Call
 		for _, c := range calls {
@@ -153,9 +161,20 @@ func (s *Session) updateNextNode(c *Call) {
 	}
 }
 
-// isPartitioned reports whether c failed in another region, where no voter of its group is reachable.
+func (s *Session) maybeReportPartition(calls []*Call, options CallOptions) error {
+	if !options.ReportsPartition {
+		return nil
+	}
+	if index := slices.IndexFunc(calls, s.isPartitioned); index >= 0 {
+		return &kv.PartitionedError{Home: calls[index].Home}
+	}
+	return nil
+}
+
+// isPartitioned reports whether c still needs another region, where no voter of its group is reachable.
 func (s *Session) isPartitioned(c *Call) bool {
-	return c.Response.Status.IsTransient() && c.Nearby == nil && s.router.IsRemote(c.Home) && s.router.monitorVoters(c.Group)
+	isUnserved := c.Response == nil || c.Response.Status.IsTransient()
+	return isUnserved && c.Nearby == nil && s.router.IsRemote(c.Home) && s.router.monitorVoters(c.Group)
 }
 
 // monitorVoters has the transport watch every voter of a group, which it does only once asked about it.

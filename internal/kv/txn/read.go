@@ -224,6 +224,7 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 	}
 	batch := &t.session.batch
 	batch.divisionCount, batch.hasStalled = 0, false
+	batch.reportsPartition = options.ReportsPartition
 	for isServed := false; !isServed; {
 		batch.template, batch.calls = t.newReadTemplate(options), recycleSlice(batch.calls)
 		route(batch)

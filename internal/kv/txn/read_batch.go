@@ -33,7 +33,8 @@ type readBatch struct {
 	// a request by eight, and from the first the requests run one at a time.
 	divisionCount int
 	// hasStalled is set once the transaction has announced that the batch waits for a cross-region one.
-	hasStalled bool
+	hasStalled       bool
+	reportsPartition bool
 }
 
 var readCallPool = sync.Pool{New: func() any { return new(readCall) }}
@@ -66,7 +67,7 @@ func (b *readBatch) findCall(group kv.GroupID, key []byte) *readCall {
 
 // runReadBatch picks the replicas for the batch's requests and runs them.
 func (t *transaction) runReadBatch(ctx context.Context, batch *readBatch) error {
-	var options router.CallOptions
+	options := router.CallOptions{ReportsPartition: batch.reportsPartition}
 	calls := make([]*call, 0, 4)
 	contactsLeader := false
 	for _, c := range batch.calls {

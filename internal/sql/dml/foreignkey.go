@@ -266,26 +266,46 @@ func findOrphan(s *exec.State, missing []parentCheck) error {
 	return nil
 }
 
-// searchOtherHomes returns copies of the checks whose parent is neither in rows nor in another home.
-func (p *parentChecks) searchOtherHomes(s *exec.State, rows []kv.Row) (missing []parentCheck, err error) {
-	var others keySet
-	visitCandidates := func(visit func(position int, key []byte)) {
-		for i := range rows {
-			if index := p.checks[i].foreignKey.parentIndex; rows[i] == nil && index.SpansHomes {
-				visitCompetingKeys(index, slices.Clone(p.keys.keys[i]), false, func(key []byte) bool { visit(i, key); return true })
-			}
+// fetchMissingParents looks for the nil elements of rows in the homes that isSelected accepts.
+func (p *parentChecks) fetchMissingParents(
+	s *exec.State, rows []kv.Row, options kv.ReadOptions, isSelected func(kv.RegionID) bool,
+) error {
+	var keys [][]byte
+	var positions []int
+	for i, row := range rows {
+		if index := p.checks[i].foreignKey.parentIndex; row == nil && index.SpansHomes {
+			visitCompetingKeys(index, slices.Clone(p.keys.keys[i]), false, func(key []byte) bool {
+				if isSelected(kv.GetPartition(key).Home) {
+					keys, positions = append(keys, slices.Clone(key)), append(positions, i)
+				}
+				return true
+			})
 		}
 	}
-	visitCandidates(func(_ int, key []byte) { others.add(key) })
-	otherRows, err := others.fetch(s, 0, kv.NoLock)
+	if len(keys) == 0 {
+		return nil
+	}
+	found := make([]kv.Row, len(keys))
+	if err := s.Txn.Get(s.Ctx, keys, options, found); err != nil {
+		return err
+	}
+	for i, row := range found {
+		if row != nil {
+			rows[positions[i]] = row
+		}
+	}
+	return nil
+}
+
+// searchOtherHomes returns copies of the checks whose parent is neither in rows nor in another home.
+func (p *parentChecks) searchOtherHomes(s *exec.State, rows []kv.Row) (missing []parentCheck, err error) {
+	options := kv.ReadOptions{SeeStatementWrites: true}
+	err = kv.SearchHomes(options, func(options kv.ReadOptions, isSelected func(kv.RegionID) bool) error {
+		return p.fetchMissingParents(s, rows, options, isSelected)
+	})
 	if err != nil {
 		return nil, err
 	}
-	visitCandidates(func(position int, key []byte) {
-		if row := otherRows[others.find(key)]; row != nil {
-			rows[position] = row
-		}
-	})
 	for i, check := range p.checks {
 		if rows[i] == nil {
 			check.values, check.others = slices.Clone(check.values), nil

@@ -166,7 +166,7 @@ func (n *insertion) runUpsert(b *batch, emit func() error) error {
 	return n.upsertRows(b, *proposed, emit)
 }
 
-// requestUniqueKeys completes a proposed row and adds its unique keys to the next locking Get.
+// requestUniqueKeys completes a proposed row and adds its unique keys in its own home to the next locking Get.
 func (n *insertion) requestUniqueKeys(b *batch, row []types.Value) error {
 	if err := b.completeRow(row); err != nil {
 		return err
@@ -175,13 +175,52 @@ func (n *insertion) requestUniqueKeys(b *batch, row []types.Value) error {
 	if err != nil {
 		return err
 	}
+	n.requestCompetingKeys(b, row, home, true)
+	return nil
+}
+
+// lockKeysInOtherHomes locks the unique keys of the proposed rows in the other homes, except those of a row
+// that conflicts in its own: a unique key that was found is in no other region.
+func (n *insertion) lockKeysInOtherHomes(b *batch, proposed []types.Value) error {
+	if !slices.ContainsFunc(b.indexes, func(index indexRule) bool { return index.SpansHomes }) {
+		return nil
+	}
+	for row := range slices.Chunk(proposed, len(b.newRow)) {
+		home, err := b.layout.GetHome(row)
+		if err != nil {
+			return err
+		}
+		hasConflict, err := n.conflict.isDecidedByKnownKeys(b, row)
+		if err != nil {
+			return err
+		}
+		if !hasConflict {
+			n.requestCompetingKeys(b, row, home, false)
+		}
+	}
+	return b.lockKeys()
+}
+
+// isDecidedByKnownKeys reports whether row has a conflict that no key in another home could change.
+func (c *conflictClause) isDecidedByKnownKeys(b *batch, row []types.Value) (bool, error) {
+	if len(c.assignments) > 0 && len(c.arbiters) > 1 {
+		return false, nil // The first arbiter with a conflict selects the row to update.
+	}
+	for i := range c.arbiters {
+		if _, isFound, err := c.arbiters[i].findConflict(b, row); isFound || err != nil {
+			return isFound, err
+		}
+	}
+	return false, nil
+}
+
+func (n *insertion) requestCompetingKeys(b *batch, row []types.Value, home kv.RegionID, ownHomeOnly bool) {
 	for i := range b.indexes {
 		if index := &b.indexes[i]; index.hasRow(row) && index.IsUniqueKey(row) {
 			b.newKey = index.AppendKey(b.newKey[:0], home, row)
-			visitCompetingKeys(index.Index, b.newKey, n.randomIndexes>>i&1 != 0, b.requestKey)
+			visitCompetingKeys(index.Index, b.newKey, ownHomeOnly || n.randomIndexes>>i&1 != 0, b.requestKey)
 		}
 	}
-	return nil
 }
 
 // requestKey adds key to the next locking Get, unless it is known. It always returns true.
@@ -195,6 +234,9 @@ func (b *batch) requestKey(key []byte) bool {
 func (n *insertion) upsertRows(b *batch, proposed []types.Value, emit func() error) error {
 	c, width := n.conflict, len(b.newRow)
 	if err := b.lockKeys(); err != nil {
+		return err
+	}
+	if err := n.lockKeysInOtherHomes(b, proposed); err != nil {
 		return err
 	}
 	if len(c.assignments) > 0 && !c.arbiters[len(c.arbiters)-1].IsPrimary() {
@@ -245,6 +287,9 @@ func (a *arbiter) findConflict(b *batch, row []types.Value) (primaryKey []byte, 
 	b.newKey = a.AppendKey(b.newKey[:0], home, row)
 	visitCompetingKeys(a.Index, b.newKey, a.isRandom, func(key []byte) bool {
 		position := b.uniqueKeys.find(key)
+		if position < 0 {
+			return false // The other homes were not needed.
+		}
 		entry := &b.uniqueEntries[position]
 		if isFound = entry.isPresent; entry.stored != nil {
 			if primaryKey = b.uniqueKeys.keys[position]; !a.IsPrimary() {

@@ -114,10 +114,11 @@ type worker struct {
 	// err is reported after rows, so that a consumer that stops earlier never sees it.
 	err error
 
-	request readRequest
-	suspend func(struct{}) bool
-	resume  func() (struct{}, bool)
-	stop    func()
+	request    readRequest
+	requestErr error
+	suspend    func(struct{}) bool
+	resume     func() (struct{}, bool)
+	stop       func()
 }
 
 var errWorkerStopped = errors.New("exec: the merged storage request failed")
@@ -131,10 +132,11 @@ func (w *worker) Scan(_ context.Context, scans []kv.Scan, options kv.ReadOptions
 }
 
 func (w *worker) submit(request readRequest) error {
-	if w.request = request; !w.suspend(struct{}{}) {
+	w.request, w.requestErr = request, nil
+	if !w.suspend(struct{}{}) {
 		return errWorkerStopped
 	}
-	return nil
+	return w.requestErr
 }
 
 func (w *worker) run(suspend func(struct{}) bool) {
@@ -281,6 +283,10 @@ func (it *applyIterator) sendMerged(merged *readRequest) (err error) {
 	rows, scans := merged.rows, merged.scans
 	for _, w := range it.merged {
 		rows, scans = rows[copy(w.request.rows, rows):], scans[copy(w.request.scans, scans):]
+		w.requestErr = err
+	}
+	if _, isPartitioned := errors.AsType[*kv.PartitionedError](err); isPartitioned {
+		return nil // The workers have asked for this error, and continue in other regions.
 	}
 	return err
 }

@@ -285,7 +285,20 @@ func (r *indexReader) getLocalFirst(scans []kv.Scan, options kv.ReadOptions) err
 	if options.Lock != kv.NoLock {
 		unlocked = kv.ReadOptions{}
 	}
-	err := r.getPoints(scans, unlocked, func(i int) bool { return i != getLocalIndex(i) && len(scans[getLocalIndex(i)].Pairs) == 0 })
+	for i := range scans {
+		if i != getLocalIndex(i) {
+			scans[i].Pairs = scans[i].Pairs[:0]
+		}
+	}
+	isMissing := func(index int) bool {
+		group := scans[index-index%len(r.homes):][:len(r.homes)]
+		return !slices.ContainsFunc(group, func(scan kv.Scan) bool { return len(scan.Pairs) > 0 })
+	}
+	err := kv.SearchHomes(unlocked, func(options kv.ReadOptions, isSelected func(kv.RegionID) bool) error {
+		return r.getPoints(scans, options, func(i int) bool {
+			return i != getLocalIndex(i) && isMissing(i) && isSelected(kv.GetPartition(scans[i].Span.Start).Home)
+		})
+	})
 	if err != nil || options.Lock == kv.NoLock {
 		return err
 	}

@@ -1,0 +1,34 @@
+package kv
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// PartitionedError ends a read with ReadOptions.ReportsPartition. The transaction stays usable.
+type PartitionedError struct{ Home RegionID }
+
+func (e *PartitionedError) Error() string { return fmt.Sprintf("kv: region %d is unreachable", e.Home) }
+
+// SearchHomes looks for keys that each exist in at most one home. It waits for a partitioned region only
+// if some key is in no other. search must read, with the options that it gets, the keys that it has not
+// found yet in the homes that isSelected accepts.
+func SearchHomes(options ReadOptions, search func(options ReadOptions, isSelected func(RegionID) bool) error) error {
+	var partitioned []RegionID
+	isPartitioned := func(home RegionID) bool { return slices.Contains(partitioned, home) }
+	reporting := options
+	reporting.ReportsPartition = true
+	for {
+		err := search(reporting, func(home RegionID) bool { return !isPartitioned(home) })
+		failure, hasFoundPartition := errors.AsType[*PartitionedError](err)
+		switch {
+		case hasFoundPartition && !isPartitioned(failure.Home):
+			partitioned = append(partitioned, failure.Home)
+		case err != nil || len(partitioned) == 0:
+			return err
+		default:
+			return search(options, isPartitioned)
+		}
+	}
+}
