@@ -168,7 +168,7 @@ func (item templateItem) isFraction() bool {
 func (f *formatFields) formatNumber(item templateItem) string {
 	digitCount := templateWidths[item.keyword]
 	number, width := f.getNumber(item.keyword), digitCount
-	if number < 0 {
+	if number < 0 || strings.HasPrefix(item.keyword, "HH") && f.getNumber("HH24") < 0 { // -12 hours print as 012.
 		width++
 	}
 	switch item.keyword {

@@ -98,7 +98,7 @@ func (p *dateTimeParser) parseToken(tokens []timeToken, index int) error {
 	case signedToken:
 		return p.parseOffset(token.text)
 	}
-	if p.isTimeOnly && label == julianLabelKeyword && token.kind != numberToken {
+	if p.isTimeOnly && token.kind != numberToken {
 		label = noKeyword // The label waits for the next number.
 	} else {
 		p.label = noKeyword
@@ -113,6 +113,9 @@ func (p *dateTimeParser) parseToken(tokens []timeToken, index int) error {
 	case label == noKeyword && p.isSeparatedDate(tokens, index):
 		return p.parseSeparatedDate(token.text)
 	case token.kind == numberToken && (label == clockLabelKeyword || p.isTimeOnly):
+		if _, _, fits := CutInteger(token.text, 32); !fits && label == clockLabelKeyword {
+			return errFieldOverflow
+		}
 		return p.parseCompactClock(token.text)
 	case token.kind == numberToken:
 		return p.parseNumber(token.text)
@@ -164,9 +167,6 @@ func (p *dateTimeParser) parseJulianDay(token timeToken) error {
 		return errFieldOverflow
 	}
 	p.fields |= hasJulianDay
-	if err := p.setDate(ConvertJulianDay(int(day))); err != nil || rest == "" {
-		return err
-	}
 	var fraction float64
 	var err error
 	if token.kind == compoundToken {
@@ -175,6 +175,9 @@ func (p *dateTimeParser) parseJulianDay(token timeToken) error {
 		fraction, err = parseFraction(rest)
 	}
 	if err != nil {
+		return err
+	}
+	if err := p.setDate(ConvertJulianDay(int(day))); err != nil || rest == "" {
 		return err
 	}
 	p.clock.hour, p.clock.microsecond = DivideFloor(int64(fraction*MicrosecondsPerDay), MicrosecondsPerHour)

@@ -158,7 +158,7 @@ func (p *intervalParser) parseClock(token timeToken, modifier int32) error {
 	microseconds, fits := clock.sumMicroseconds()
 	switch {
 	case token.kind == signedToken && (err != nil || !fits):
-		return errMalformedLiteral
+		return p.parseQuantity(token.text) // This fails too, with the error that PostgreSQL reports.
 	case err != nil:
 		return err
 	case !fits:

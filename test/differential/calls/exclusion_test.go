@@ -32,7 +32,7 @@ var exclusions = []struct{ reason, name, query, expected, actual string }{
 	{reason: doublyInvalid, query: `DateStyle=DMY`, expected: `^error 2200[78]`, actual: `^error 2200[78]`},
 	{
 		reason: "PostgreSQL counts a negative index in a json path from the end of another array at the same depth",
-		name:   `^json( #>|_extract_path)`, query: `(?s)\[.*\[.*::json.*, ?\(?'?-\d`, expected: `^(json|text) `,
+		name:   `^json( #>|_extract_path)`, query: `(?s)\[.*\[.*::json.*[,{] ?\(?'?-\d`, expected: `^(json|text) `,
 		actual: `^(json|text) `,
 	},
 	{
@@ -58,8 +58,8 @@ func findExclusion(name string, c comparison) string {
 	matches := func(pattern string, parts ...string) bool {
 		return regexp.MustCompile(pattern).MatchString(strings.Join(parts, " "))
 	}
-	if matches(`^(pow|power|numeric \^)$`, name) && matches(`(0\.9{9}|1\.0{9})`, c.query) && differsInLastDigit(c) {
-		return "PostgreSQL misrounds a power of a number near 1 that is almost a tie"
+	if matches(`^(pow|power|numeric \^)$`, name) && matches(`(9{9}|1\.?0{9})`, c.query) && differsInLastDigit(c) {
+		return "PostgreSQL misrounds a power of a number near a power of ten that is almost a tie"
 	}
 	for _, exclusion := range exclusions {
 		isSelected := matches(exclusion.name, name) && matches(exclusion.query, c.query)
