@@ -29,7 +29,7 @@ const (
 	// delayAllowance is the number of delays beyond the budget that a row accepts, so that a coincidence
 	// on a quiet row refuses nobody.
 	delayAllowance = 4
-	// idleTimeout is the time without a request for a hold after which a row that is not locked is idle. It
+	// idleTimeout is the time without a committed hold after which a row that is not locked is idle. It
 	// also bounds the wait for a row to become idle.
 	idleTimeout = 2 * time.Second
 )
@@ -162,7 +162,7 @@ func (t *Table) findDelay(waiter *Waiter) delay {
 		if !held.mode.isCrossRegion() || !held.excludes(own, waiter.mode) {
 			continue
 		}
-		if !held.mode.isEscrow() || held.mode.Shared != 0 {
+		if !held.mode.isOnlyEscrow() {
 			return delayedByCrossRegionExactLock
 		}
 		slowest = delayedByCrossRegionHold
@@ -175,7 +175,7 @@ func (t *Table) reviewWaiter(waiter *Waiter, now hlc.Timestamp) {
 	row, delay := waiter.queue.row, t.findDelay(waiter)
 	isProtected := !waiter.isCrossRegion || waiter.mode.isEscrow()
 	if row != nil && isProtected && delay == delayedByCrossRegionExactLock {
-		row.budget.recordDelay(waiter, now)
+		row.budget.recordDelay(waiter)
 	}
 	isDeferred := row.defers(&waiter.request)
 	if !isDeferred || delay != delayedLocally || waiter.deferredSince == 0 {
@@ -205,9 +205,6 @@ func (b *budget) isExceeded() bool { return b.debt > delayAllowance*requestsPerD
 
 // recordGrant accounts for the first lock of owner on the row.
 func (b *budget) recordGrant(owner *Owner, mode Mode) {
-	if mode.isEscrow() {
-		b.lastHoldAt = owner.LastRequestAt
-	}
 	if owner.isGlobalTxn && !mode.isEscrow() {
 		b.debt = max(b.debt-requestsPerDelay, 0)
 		return
@@ -216,10 +213,15 @@ func (b *budget) recordGrant(owner *Owner, mode Mode) {
 	b.lastGrantAt = owner.LastRequestAt
 }
 
-func (b *budget) recordDelay(waiter *Waiter, now hlc.Timestamp) {
-	if waiter.mode.isEscrow() {
-		b.lastHoldAt = now
+// recordRelease counts only committed holds. Refused transactions would otherwise keep the row from
+// becoming idle with the holds of their retries.
+func (b *budget) recordRelease(released *hold) {
+	if released.owner.HasCommitted && released.mode.isOnlyEscrow() {
+		b.lastHoldAt = max(b.lastHoldAt, released.owner.LastRequestAt)
 	}
+}
+
+func (b *budget) recordDelay(waiter *Waiter) {
 	// A request that reports its stall comes again.
 	if !waiter.isCharged && !waiter.ReportsStall {
 		waiter.isCharged = true
@@ -278,7 +280,7 @@ func (t *Table) ReleasePassingHolds(owner *Owner) {
 	kept := owner.holds[:0]
 	for _, held := range owner.holds {
 		q := &held.row.queue
-		if held.mode.isEscrow() && held.mode.Shared == 0 && q.exactCount > 0 && slices.ContainsFunc(q.waiters, wasPassed) {
+		if held.mode.isOnlyEscrow() && q.exactCount > 0 && slices.ContainsFunc(q.waiters, wasPassed) {
 			t.releaseHold(held)
 		} else {
 			kept = append(kept, held)

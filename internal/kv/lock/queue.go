@@ -113,12 +113,16 @@ func (t *Table) Wait(waiter *Waiter, owner *Owner, conflict *Conflict, continuat
 	waiter.queue, waiter.awaitsEscrow, waiter.continuation = q, conflict.awaitsEscrow, continuation
 	q.insert(t.findPosition(q, &waiter.request), waiter)
 	owner.waiters = append(owner.waiters, waiter)
+	t.markContended(q)
+	t.reviewWaiter(waiter, owner.LastRequestAt)
+	t.breakCyclesThrough(waiter)
+}
+
+func (t *Table) markContended(q *queue) {
 	if !q.isContended {
 		q.isContended = true
 		t.contended = append(t.contended, q)
 	}
-	t.reviewWaiter(waiter, owner.LastRequestAt)
-	t.breakCyclesThrough(waiter)
 }
 
 func (w *Waiter) unpark() {

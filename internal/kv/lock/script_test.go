@@ -22,7 +22,7 @@ var rewritesScripts = flag.Bool("rewrite", false, "replace the expected output i
 // the command before it. Transactions are numbers, and a lower one is older.
 //
 //	TXN hold|lock|precede|write|read KEYS [OPTION...]   a request; KEYS is a key or START-END
-//	TXN end                                             releases its locks
+//	TXN end|abort                                       commits or aborts, and releases its locks
 //	TXN global                                          it turns out to be a cross-region transaction
 //	traffic COUNT hold|lock KEY                         that many local transactions, one after another
 //	tick DURATION
@@ -101,7 +101,8 @@ func (s *script) runCommand(words []string) {
 	}
 	txn := protocol.TxnID{Start: hlc.Timestamp(s.parseNumber(words[0]))}
 	switch words[1] {
-	case "end":
+	case "end", "abort":
+		s.table.FindOwner(txn).HasCommitted = words[1] == "end"
 		s.table.Release(s.table.FindOwner(txn), protocol.NotReady)
 	case "global":
 		s.table.ReleasePassingHolds(s.table.FindOwner(txn))
@@ -122,6 +123,7 @@ func (s *script) runTraffic(count int, r *scriptRequest) {
 		if r.acquire(owner) != nil {
 			s.Fatalf("the traffic on %s has to wait", r.keys)
 		}
+		owner.HasCommitted = true
 		s.table.Release(owner, protocol.NotReady)
 	}
 }

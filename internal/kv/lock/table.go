@@ -36,6 +36,7 @@ type Mode struct {
 func (m Mode) isCrossRegion() bool { return m.IsGlobalTxn || m.IsEffective }
 func (m Mode) isWriter() bool      { return m.IsExclusive || m.Changed != 0 }
 func (m Mode) isEscrow() bool      { return !m.IsExclusive && m.Changed != 0 }
+func (m Mode) isOnlyEscrow() bool  { return m.isEscrow() && m.Shared == 0 }
 
 // conflictsWith reports whether a request for m must wait for held.
 func (m Mode) conflictsWith(held Mode) bool {

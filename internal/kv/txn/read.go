@@ -12,15 +12,16 @@ import (
 
 const (
 	maxPageRows = 2048
-	// maxRemotePageRows is larger, because each page may cost a round trip between regions.
+	// maxRemotePageRows is larger, because each page may cost a round trip, while others wait.
 	maxRemotePageRows = 16384
 )
 
 // Get implements kv.Txn.
 func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kv.Row) error {
 	position := t.getVisiblePosition(options)
-	if t.canReuseRemoteLock(keys, options) {
-		rows[0] = t.writes.find(keys[0], position).apply(t.remoteLock.row)
+	if t.canReuseLockedRow(keys, options) {
+		t.recordReadOfOwnWrite(keys[0])
+		rows[0] = t.writes.find(keys[0], position).apply(t.lockedRow.row)
 		return t.prepareToRead(ctx, true)
 	}
 	// sources holds the call of each key, or nil if the transaction has replaced the row.
@@ -49,24 +50,24 @@ func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 	})
 	if err != nil {
 		// The snapshot may not have followed the row.
-		t.remoteLock = remoteLock{}
+		t.lockedRow = lockedRow{}
 	}
 	return err
 }
 
-// remoteLock is the row of another region that the transaction last read with an exclusive lock.
-type remoteLock struct {
+// lockedRow is the row that the transaction last read with an exclusive lock.
+type lockedRow struct {
 	key []byte
 	row kv.Row
 }
 
-// canReuseRemoteLock spares the UPDATE after a SELECT ... FOR UPDATE a round trip between regions.
+// canReuseLockedRow spares the UPDATE after a SELECT ... FOR UPDATE a round trip between regions.
 // The recorded read is checked whenever the snapshot moves and at the commit, so the row is current.
-func (t *transaction) canReuseRemoteLock(keys [][]byte, options kv.ReadOptions) bool {
+func (t *transaction) canReuseLockedRow(keys [][]byte, options kv.ReadOptions) bool {
 	if options.LockShared || t.isBulk() {
 		return false
 	}
-	return t.remoteLock.key != nil && len(keys) == 1 && bytes.Equal(keys[0], t.remoteLock.key)
+	return t.lockedRow.key != nil && len(keys) == 1 && bytes.Equal(keys[0], t.lockedRow.key)
 }
 
 func (t *transaction) consumeRow(source *readCall, options kv.ReadOptions) kv.Row {
@@ -89,8 +90,8 @@ func (t *transaction) consumeRow(source *readCall, options kv.ReadOptions) kv.Ro
 		}
 	case !source.read.LockSpans && (row != nil || source.read.LockRows != kv.LockSkipLocked):
 		t.recordRead(source, kv.Span{Start: source.read.Keys[index]})
-		if source.read.LockRows != kv.NoLock && source.read.Columns == kv.AllColumns && t.isRemote(source.Home) {
-			t.remoteLock = remoteLock{source.read.Keys[index], row}
+		if source.read.LockRows != kv.NoLock && source.read.Columns == kv.AllColumns {
+			t.lockedRow = lockedRow{source.read.Keys[index], row}
 		}
 	}
 	return row

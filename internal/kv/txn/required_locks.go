@@ -11,7 +11,7 @@ import (
 func (t *transaction) RequireLocks() {
 	if !t.requiresLocks {
 		// That lock is not in requiredLocks, so a locking read must not reuse it.
-		t.remoteLock = remoteLock{}
+		t.lockedRow = lockedRow{}
 	}
 	t.requiresLocks = true
 }

@@ -175,7 +175,7 @@ func (t *transaction) restartStatement() error {
 	t.discardReads(t.statement.firstRead)
 	t.requiredLocks = t.requiredLocks[:t.statement.firstRequiredLock]
 	t.conditions = slices.Delete(t.conditions, t.statement.firstCondition, len(t.conditions))
-	t.remoteLock = remoteLock{}
+	t.lockedRow = lockedRow{}
 	t.RollbackTo(kv.Savepoint(t.statement.firstWrite))
 	t.hasReadSchema = t.hasReadSchema && !t.statement.readsSchema
 	t.restartCount++

@@ -62,7 +62,7 @@ type transaction struct {
 	restartCount            int
 	// releaseBatchSlot is set once the transaction has passed the batchLimiter.
 	releaseBatchSlot func()
-	remoteLock       remoteLock
+	lockedRow        lockedRow
 	// locksOtherHomes is set once a global row or a row of another region may be locked.
 	locksOtherHomes bool
 	// stableThrough is set once one of its locks has preceded escrow holds (precedence.go).
