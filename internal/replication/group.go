@@ -70,6 +70,13 @@ func (g *Group) HasLease() bool {
 // replicas (S18). It may be ahead of the leader's own state machine.
 func (g *Group) GetPublishedClosed() hlc.Timestamp { return hlc.Timestamp(g.publishedClosed.Load()) }
 
+// WakeUrgently is Wake for a command that is not paced, because other transactions wait for its locks.
+func (g *Group) WakeUrgently() {
+	g.isWoken.Store(true)
+	g.manager.hasUrgentCommand.Store(true)
+	g.manager.wakeProposer.notify()
+}
+
 // Leader returns the last known leader, or zero.
 func (g *Group) Leader() kv.NodeID { return kv.NodeID(g.leaderHint.Load()) }
 

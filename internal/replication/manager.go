@@ -29,6 +29,8 @@ type Manager struct {
 	wakeProposer  signal
 	hasNewCommand atomic.Bool // a group was woken since the last round
 	sideloader    *sideload.Endpoint
+	// hasUrgentCommand makes the next round due at once.
+	hasUrgentCommand atomic.Bool
 	// reconcileToken is held while replicas are started or destroyed. It is a channel, not a mutex,
 	// because its holder waits for I/O.
 	reconcileToken chan struct{}

@@ -69,6 +69,9 @@ func (p *proposer) getNextRoundTime() time.Duration {
 // that wait for the pacer.
 func (p *proposer) runRound() {
 	m := p.manager
+	if m.hasUrgentCommand.Swap(false) {
+		m.pacer.nextRoundAt = m.now
+	}
 	if p.getNextRoundTime() > m.now {
 		return
 	}

@@ -22,6 +22,8 @@ import (
 type Log interface {
 	// Wake asks for a TakeProposals soon.
 	Wake()
+	// WakeUrgently asks for one at once.
+	WakeUrgently()
 	// HasLease reports whether this node leads the group at this instant (S3).
 	HasLease() bool
 	// GetPublishedClosed bounds the closed timestamps that this leader has sent to other replicas.
@@ -123,7 +125,9 @@ func (r *Replica) finishStep() {
 	replies, effects := r.state.TakeEffects(buffer[:0])
 	r.mutex.Unlock()
 
-	if effects.NeedsEntry {
+	if effects.IsEntryUrgent {
+		r.getLog().WakeUrgently()
+	} else if effects.NeedsEntry {
 		r.getLog().Wake()
 	}
 	if effects.StorageError != nil {

@@ -37,6 +37,7 @@ func (leasedLog) LeadTime() time.Duration           { return 0 }
 func (leasedLog) GetPublishedClosed() hlc.Timestamp { return 0 }
 func (leasedLog) NoteRead()                         {}
 func (leasedLog) Preload([]byte) []byte             { return nil }
+func (leasedLog) WakeUrgently()                     {}
 
 // testLeader is a host that leads testGroup. Virtual time does not advance, so no background work runs.
 type testLeader struct {

@@ -33,12 +33,15 @@ type Priority struct {
 	FirstStart hlc.Timestamp
 	// IsInteractive is set if a client runs the transaction statement by statement. It allows OverBudget.
 	IsInteractive bool
+	// IsContended is set once the transaction has waited for an exact lock, so that others likely wait for it.
+	IsContended bool
 }
 
 // Code implements codec.Message.
 func (p *Priority) Code(c *codec.Codec) {
 	codec.Int(c, &p.FirstStart)
 	codec.Bool(c, &p.IsInteractive)
+	codec.Bool(c, &p.IsContended)
 }
 
 // TxnList is a message of transaction identifiers.

@@ -66,6 +66,9 @@ func (o *prepareOperation) Resume(now replica.Instant) {
 		if request.IsSkippable {
 			prepared.intent.SkippableThrough = min(request.ValidThrough, reads.nextChange-1)
 		}
+		if request.Priority.IsContended {
+			m.ExpediteEntry()
+		}
 		m.proposeAttempt(prepared, o.Responder, &protocol.Response{Timestamp: now.Timestamp})
 	}
 }

@@ -56,6 +56,9 @@ func (l *proposalLog) add(proposal Proposal) {
 // RequestEntry asks the host to log the proposals without waiting for the periodic entry.
 func (s *State) RequestEntry() { s.effects.NeedsEntry = true }
 
+// ExpediteEntry asks the host not to delay the requested entry for the sake of a larger batch.
+func (s *State) ExpediteEntry() { s.effects.IsEntryUrgent = true }
+
 // Propose adds a proposal to the next log entry, and requests that entry.
 func (s *State) Propose(proposal Proposal, now hlc.Timestamp) {
 	s.AppendProposal(proposal, now)

@@ -122,8 +122,8 @@ type Reply struct {
 
 // Effects is the work, other than replies, that steps leave for the host to do without the mutex.
 type Effects struct {
-	// NeedsEntry asks for a TakeEntry soon.
-	NeedsEntry bool
+	// NeedsEntry asks for a TakeEntry soon, and IsEntryUrgent for one at once.
+	NeedsEntry, IsEntryUrgent bool
 	// Retries restart the reads that waited for an intent.
 	Retries []func()
 	// StorageError reports data that could not be read.

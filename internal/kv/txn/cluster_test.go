@@ -194,6 +194,8 @@ func (h logHandle) Preload([]byte) []byte   { return []byte("tag") }
 
 func (h logHandle) GetPublishedClosed() hlc.Timestamp { return hlc.Timestamp(h.publishedClosed.Load()) }
 
+func (h logHandle) WakeUrgently() { h.Wake() }
+
 func (h logHandle) Wake() {
 	select {
 	case h.wake <- struct{}{}:

@@ -130,6 +130,7 @@ func (t *transaction) findRecordedLock(key []byte) *learnedLock {
 
 // recordLockWait notes that the lock of c, which was granted, is contended.
 func (t *transaction) recordLockWait(c *readCall) {
+	t.hasWaited = true
 	if learned := t.findRecordedLock(c.read.GetFirstKey()); learned != nil {
 		learned.hasWaited = true
 	}

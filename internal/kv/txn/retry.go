@@ -58,5 +58,5 @@ func (t *transaction) recordOutcome() {
 func (t *transaction) getPriority() protocol.Priority {
 	// Neither a schema change nor a bulk write has a concurrent form that a refusal could point to.
 	isInteractive := t.options.IsInteractive && !t.locksSchema && !t.isBulk()
-	return protocol.Priority{FirstStart: t.history.firstStart, IsInteractive: isInteractive}
+	return protocol.Priority{FirstStart: t.history.firstStart, IsInteractive: isInteractive, IsContended: t.hasWaited}
 }

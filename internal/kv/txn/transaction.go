@@ -67,7 +67,9 @@ type transaction struct {
 	locksOtherHomes bool
 	// stableThrough is set once one of its locks has preceded escrow holds (precedence.go).
 	stableThrough hlc.Timestamp
-	// precededKey is the first key of the request that did.
+	// hasWaited is set once a locking read has waited.
+	hasWaited bool
+	// precededKey is the first key of the request that first preceded holds.
 	precededKey []byte
 	// pastBudget is a row whose exact value the transaction has used, which it may only while it is local.
 	pastBudget *protocol.Read
