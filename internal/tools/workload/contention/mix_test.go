@@ -2,60 +2,241 @@ package contention
 
 import (
 	"flag"
-	"io"
-	"strings"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/server/servertest"
-	"regionsql/internal/tools/localcluster"
-	"regionsql/internal/tools/workload/shop"
+	"regionsql/internal/tools/workload/client"
 	"regionsql/internal/tools/workload/workloadtest"
 )
 
 var (
-	mixRate         = flag.Float64("rate", 200, "checkouts per second of TestMixOfAllShapes")
-	mixProductCount = flag.Int("products", 2000, "products of TestMixOfAllShapes")
-	mixDuration     = flag.Duration("mix-duration", 4*time.Second, "virtual time of TestMixOfAllShapes")
-	mixSeed         = flag.Uint64("seed", 1, "seed of TestMixOfAllShapes")
+	mixRate     = flag.Float64("rate", 150, "checkouts per second in each region of TestMixedCarts")
+	mixDuration = flag.Duration("mix-duration", 8*time.Second, "measured virtual time of TestMixedCarts")
+	mixSeed     = flag.Uint64("seed", 1, "seed of TestMixedCarts")
 )
 
-// With -v and its flags, this test is the benchmark for waits that spread from row to row. It runs the
-// shop with 5% of the checkouts in each shape, in the default topology.
-func TestMixOfAllShapes(t *testing.T) {
+const (
+	// Products are drawn with a probability inverse to their rank. Those beyond storedProductCount are too rare
+	// to be contended, so their lines only take time.
+	productCount, storedProductCount = 400_000, 5000
+	statementDelay                   = 700 * time.Microsecond
+	checkoutTimeout                  = 10 * time.Second
+
+	readLineSQL    = "SELECT available FROM stock WHERE region = $1 AND sku = $2"
+	reserveLineSQL = "UPDATE stock SET available = available - 1 WHERE region = $1 AND sku = $2 AND available >= 1"
+)
+
+// exactShapes each have 5% of the checkouts.
+var exactShapes = [][]string{
+	{reserveLineSQL + " RETURNING available"}, {readLineSQL + " FOR UPDATE", reserveLineSQL}, {readLineSQL, reserveLineSQL},
+}
+
+type cartLine struct {
+	region string
+	sku    int
+}
+
+type cart struct {
+	class      string
+	lines      []cartLine
+	statements []string
+}
+
+// cartOutcomes describes the checkouts of one class.
+type cartOutcomes struct {
+	latencies, refusalLatencies []time.Duration
+	retryCount, failureCount    int
+}
+
+type cartMix struct {
+	*testing.T
+	target    *client.Target
+	start     time.Time
+	running   sync.WaitGroup
+	mutex     sync.Mutex
+	outcomes  map[string]*cartOutcomes
+	soldCount int
+}
+
+// With -v and its flags, this test is the benchmark for waits that spread from row to row. It has the
+// arrivals, carts and skew of the shop in two regions, without the statements that touch no hot row.
+func TestMixedCarts(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		topology := localcluster.NewDefaultTopology()
 		target := workloadtest.DescribeCluster(servertest.Start(t, servertest.Options{
-			Regions: topology.Regions, GetRoundTrip: topology.GetRoundTrip, NodesPerRegion: 3,
-			ClockSkew: 20 * time.Millisecond, Seed: *mixSeed, LocalRoundTrip: 600 * time.Microsecond,
+			NodesPerRegion: 1, RoundTrip: 140 * time.Millisecond, ClockSkew: 20 * time.Millisecond, Seed: *mixSeed,
 		}))
-		target.RoundTripsMS = topology.RoundTripsMS
-		if err := shop.Init(t.Context(), target, shop.NewDataset(*mixProductCount), io.Discard); err != nil {
-			t.Fatal(err)
-		}
-		config := shop.Config{
-			Rate: *mixRate, Warmup: *mixDuration / 4, Duration: *mixDuration, Seed: *mixSeed,
-			ShapePercentages: map[string]int{}, LogDirectory: t.TempDir(), Progress: io.Discard,
-		}
-		for _, name := range shop.ListShapeNames() {
-			config.ShapePercentages[name] = 5
-		}
-		result, err := shop.Run(t.Context(), target, config)
+		m := &cartMix{T: t, target: target, outcomes: map[string]*cartOutcomes{}}
+		m.createStock()
+		m.start = time.Now().Add(*mixDuration / 6)
+		m.running.Go(func() { m.runArrivals(0) })
+		m.running.Go(func() { m.runArrivals(1) })
+		m.running.Wait()
+		m.checkOutcomes()
+	})
+}
+
+func (m *cartMix) createStock() {
+	statements := []string{`CREATE TABLE stock (region text, sku int, available int, PRIMARY KEY (region, sku))
+		WITH (locality = 'regional_by_row', region_column = 'region')`}
+	for _, region := range m.target.Regions[:2] {
+		const insertSQL = "INSERT INTO stock SELECT $1, generate_series(1, $2), $3"
+		statements = append(statements, client.InlineArguments(insertSQL, region, storedProductCount, deepStockUnits))
+	}
+	if err := m.target.ExecuteAll(m.Context(), statements...); err != nil {
+		m.Fatal(err)
+	}
+}
+
+func (m *cartMix) runArrivals(regionIndex int) {
+	home, other := m.target.Regions[regionIndex], m.target.Regions[1-regionIndex]
+	// The pool is first in, first out, so a retry never gets its previous connection.
+	pool := make(chan *client.Conn, int(*mixRate))
+	for range cap(pool) {
+		conn, err := m.target.Connect(m.Context(), m.target.ListNodes(home)[0])
 		if err != nil {
-			t.Fatal(err)
+			m.Error(err)
+			return
 		}
-		result.WriteText(t.Output())
-		if len(result.Violations) > 0 || result.CheckoutCount == 0 {
-			t.Fail()
+		m.Cleanup(conn.Close)
+		pool <- conn
+	}
+	random := rand.New(rand.NewPCG(*mixSeed, uint64(regionIndex)))
+	skus := rand.New(rand.NewPCG(*mixSeed, 2)).Perm(storedProductCount)
+	for time.Since(m.start) < *mixDuration {
+		time.Sleep(time.Duration(random.ExpFloat64() / *mixRate * float64(time.Second)))
+		drawn := drawCart(random, skus, home, other)
+		m.running.Go(func() { m.checkOut(pool, drawn) })
+	}
+}
+
+// drawCart returns lines in the order of their SKUs, which is zero for a product that is not stored.
+func drawCart(random *rand.Rand, skus []int, home, other string) cart {
+	drawn := cart{class: "ordinary", statements: []string{reserveLineSQL}}
+	if index := random.IntN(20); index < len(exactShapes) {
+		drawn = cart{class: "exact", statements: exactShapes[index]}
+	}
+	for range 1 + random.IntN(5) {
+		line := cartLine{region: home}
+		// This inverts the harmonic sum, whose limit is ln(rank + 0.5) + 0.5772.
+		rank := int(math.Exp(random.Float64()*(math.Log(productCount)+0.5772)-0.5772) - 0.5)
+		if rank < storedProductCount {
+			line.sku = skus[rank] + 1
 		}
-		for _, failure := range result.Errors {
-			isRefusal := failure.Kind == pgerror.HotRowBudgetExceeded
-			if !isRefusal || !strings.HasPrefix(failure.Examples[0], shop.CrossRegionCheckout+" (") {
-				t.Errorf("%d operations failed with %s", failure.Count, failure.Kind)
+		if line.sku == 0 || !slices.Contains(drawn.lines, line) {
+			drawn.lines = append(drawn.lines, line)
+		}
+	}
+	slices.SortFunc(drawn.lines, func(a, b cartLine) int { return a.sku - b.sku })
+	if random.IntN(10) != 0 {
+		drawn.class += " local"
+		return drawn
+	}
+	drawn.class += " cross-region"
+	remote := &drawn.lines[random.IntN(len(drawn.lines))]
+	remote.region = other
+	if remote.sku == 0 {
+		remote.sku = skus[storedProductCount/2+random.IntN(storedProductCount/2)] + 1
+	}
+	return drawn
+}
+
+func (m *cartMix) checkOut(pool chan *client.Conn, drawn cart) {
+	start, retryCount := time.Now(), -1
+	var err error
+	for retryCount < 0 || (client.ClassifyError(err) == client.Conflict && time.Since(start) < checkoutTimeout) {
+		conn := <-pool
+		err = drawn.attempt(conn)
+		conn.Rollback()
+		pool <- conn
+		retryCount++
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, line := range drawn.lines {
+		if err == nil && line.sku != 0 {
+			m.soldCount++
+		}
+	}
+	if !start.Before(m.start) {
+		m.recordOutcome(drawn.class, time.Since(start), retryCount, err)
+	}
+}
+
+func (c *cart) attempt(conn *client.Conn) error {
+	if _, err := conn.Query("BEGIN"); err != nil {
+		return err
+	}
+	for _, line := range c.lines {
+		for _, statement := range c.statements {
+			time.Sleep(statementDelay)
+			if line.sku == 0 {
+				continue
+			}
+			if _, err := conn.Query(statement, line.region, line.sku); err != nil {
+				return err
 			}
 		}
+	}
+	// This stands for the three statements that store the order, and for replication.
+	time.Sleep(5 * statementDelay)
+	_, err := conn.Query("COMMIT")
+	return err
+}
+
+func (m *cartMix) recordOutcome(class string, latency time.Duration, retryCount int, err error) {
+	if m.outcomes[class] == nil {
+		m.outcomes[class] = new(cartOutcomes)
+	}
+	outcomes := m.outcomes[class]
+	outcomes.retryCount += retryCount
+	switch {
+	case err == nil && latency < checkoutTimeout:
+		outcomes.latencies = append(outcomes.latencies, latency)
+	case client.GetSQLState(err) == pgerror.HotRowBudgetExceeded && class == "exact cross-region":
+		outcomes.refusalLatencies = append(outcomes.refusalLatencies, latency)
+	default:
+		outcomes.failureCount++
+	}
+}
+
+func (m *cartMix) checkOutcomes() {
+	for _, class := range slices.Sorted(maps.Keys(m.outcomes)) {
+		outcomes := m.outcomes[class]
+		m.Logf("%-21s committed %s; refused %s; %d retries", class,
+			formatLatencies(outcomes.latencies), formatLatencies(outcomes.refusalLatencies), outcomes.retryCount)
+		if outcomes.failureCount > 0 {
+			m.Errorf("%d %s checkouts failed or timed out", outcomes.failureCount, class)
+		}
+	}
+	err := m.target.Retry(m.Context(), m.target.PrimaryRegion, func(conn *client.Conn) error {
+		sold, err := conn.Query("SELECT sum($1 - available) FROM stock", deepStockUnits)
+		if err == nil && sold.Int(0, 0) != m.soldCount {
+			return fmt.Errorf("%d units are gone, but %d were sold", sold.Int(0, 0), m.soldCount)
+		}
+		return err
 	})
+	if err != nil {
+		m.Error(err)
+	}
+}
+
+func formatLatencies(latencies []time.Duration) string {
+	count := len(latencies)
+	if count == 0 {
+		return "0"
+	}
+	slices.Sort(latencies)
+	fastCount, _ := slices.BinarySearch(latencies, 25*time.Millisecond)
+	return fmt.Sprintf("%d (p50 %d ms, p99 %d ms, %.2f%% over 25 ms)", count, latencies[count/2].Milliseconds(),
+		latencies[count*99/100].Milliseconds(), 100*float64(count-fastCount)/float64(count))
 }
