@@ -37,6 +37,9 @@ const (
 // StatementProfile is what a gateway has learned about the conflicts of the statements with one
 // fingerprint. The zero value is ready, and safe for concurrent use.
 type StatementProfile struct {
+	// HasWaited is set if the latest locking read of the statement had to wait.
+	HasWaited atomic.Bool
+
 	// lastExpiry spares the statements without conflicts the mutex.
 	lastExpiry atomic.Int64
 	mutex      sync.Mutex

@@ -17,7 +17,7 @@ const maxInlineRequestBytes = 4 << 10
 func (h *Host) registerHandlers() {
 	h.Transport.EnableCoalescing(protocol.MethodRead)
 	h.Transport.EnableCoalescing(protocol.MethodEscrow)
-	handleRequest[protocol.ReadRequest](h)
+	handleRequest[protocol.ReadRequest](h, protocol.MethodContendedRead)
 	handleRequest[protocol.EscrowRequest](h)
 	handleRequest[protocol.PrepareRequest](h)
 	handleRequest[protocol.DependencyRequest](h)
@@ -66,18 +66,22 @@ func handleMessage[T any, P interface {
 	})
 }
 
+// handleRequest serves the method of T, and otherMethods.
 func handleRequest[T any, P interface {
 	*T
 	protocol.Request
-}](h *Host) {
-	_, method := P(new(T)).Route()
-	handleMessage(h, method, func(caller transport.Request, request P) {
+}](h *Host, otherMethods ...transport.Method) {
+	serve := func(caller transport.Request, request P) {
 		if isLargeScan(request) {
 			go h.serve(request, &remoteResponder{caller})
 		} else {
 			h.serve(request, &remoteResponder{caller})
 		}
-	})
+	}
+	_, ownMethod := P(new(T)).Route()
+	for _, method := range append(otherMethods, ownMethod) {
+		handleMessage(h, method, serve)
+	}
 }
 
 func isLargeScan(request protocol.Request) bool {

@@ -43,6 +43,8 @@ const (
 	MethodDuplicated
 	MethodDependency
 	MethodListLocks
+	// MethodContendedRead is MethodRead for a request that no other on its connection should wait for.
+	MethodContendedRead
 	transactionMethodLimit
 )
 

@@ -103,6 +103,8 @@ type ReadRequest struct {
 	// ReportsStall allows the status Stalled.
 	ReportsStall bool
 	Priority     Priority
+	// ExpectsWait is set if the locks are likely held. It only selects the method.
+	ExpectsWait bool
 	// VerifiesLocks asks only whether Txn has held the row locks in each of Checks since its timestamp.
 	VerifiesLocks bool
 }
@@ -113,7 +115,12 @@ func (r *ReadRequest) TakesLocks() bool {
 }
 
 // Route implements Request.
-func (r *ReadRequest) Route() (kv.GroupID, transport.Method) { return r.Group, MethodRead }
+func (r *ReadRequest) Route() (kv.GroupID, transport.Method) {
+	if r.ExpectsWait {
+		return r.Group, MethodContendedRead
+	}
+	return r.Group, MethodRead
+}
 
 // Code implements codec.Message.
 func (r *ReadRequest) Code(c *codec.Codec) {
@@ -138,6 +145,7 @@ func (r *ReadRequest) Code(c *codec.Codec) {
 	codec.Bool(c, &r.IsGlobalTxn)
 	codec.Bool(c, &r.ReportsStall)
 	r.Priority.Code(c)
+	codec.Bool(c, &r.ExpectsWait)
 	codec.Bool(c, &r.VerifiesLocks)
 }
 

@@ -128,8 +128,16 @@ func (t *transaction) findRecordedLock(key []byte) *learnedLock {
 	return nil
 }
 
-// recordLockWait notes that the lock of c, which was granted, is contended.
+// recordLockWait notes whether the locks of c, which were granted, are contended.
 func (t *transaction) recordLockWait(c *readCall) {
+	hasWaited := c.Response.LockWait > 0
+	// All cores share the profile, so it is written only when it changes.
+	if hasWaited != c.read.ExpectsWait && t.statement.Profile != nil {
+		t.statement.Profile.HasWaited.Store(hasWaited)
+	}
+	if !hasWaited {
+		return
+	}
 	t.hasWaited = true
 	if learned := t.findRecordedLock(c.read.GetFirstKey()); learned != nil {
 		learned.hasWaited = true

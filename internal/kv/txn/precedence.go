@@ -70,6 +70,7 @@ func (t *transaction) classifyLocks(batch *readBatch) error {
 		}
 		c.read.IsGlobalTxn, c.read.Priority = t.isGlobalTxn(), t.getPriority()
 		c.read.MayPrecede = t.isOptimistic() && c.canPrecede()
+		c.read.ExpectsWait = t.statement.Profile != nil && t.statement.Profile.HasWaited.Load()
 		c.read.ReportsStall = !batch.hasStalled && t.shouldReportStall()
 	}
 	return nil
@@ -93,7 +94,7 @@ func (t *transaction) recordGrant(c *readCall) {
 	if response.Contested != nil {
 		t.pastBudget = response.Contested
 	}
-	if response.LockWait > 0 {
+	if c.read.TakesLocks() {
 		t.recordLockWait(c)
 	}
 }
