@@ -88,7 +88,7 @@ func (m *member) postponeCampaign(delay time.Duration) {
 
 func (m *member) campaignIfDue() {
 	now := m.manager.now
-	if now < max(m.campaignAt, m.supportUntil) || !m.log.hasVoter(m.id) || m.isCatchingUp() || !m.verifyDisk() {
+	if now < max(m.campaignAt, m.supportUntil) || !m.log.hasVoter(m.id) || m.isCatchingUp() || !m.mayParticipate() {
 		return
 	}
 	if !m.canElect(m.log.getEnd()) {
@@ -133,7 +133,7 @@ func (m *member) handleTick(t tick) {
 		m.leadership.handleTick(t)
 		return
 	}
-	if !m.verifyDisk() {
+	if !m.mayParticipate() {
 		m.requestVerdicts(t)
 	}
 	if t.isLate() && m.campaignAt > t.previous {

@@ -1,9 +1,11 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/transport"
 )
 
 // This file decides which voter should lead: the first in the topology among the most eligible.
@@ -21,7 +23,8 @@ const (
 type eligibility uint8
 
 const (
-	// An ineligible node is shutting down, cannot write, may not use its clock (S2), or lacks entries.
+	// An ineligible node is shutting down, cannot write, may not use its clock (S2), lacks entries,
+	// or is partitioned from its region.
 	ineligible eligibility = iota
 	// A degraded node works, but has a slow network or had a stalled disk.
 	degraded
@@ -34,7 +37,7 @@ func (m *Manager) getEligibility(g *Group) eligibility {
 		toleratedLatency = maxGlobalLeaderLatency
 	}
 	switch {
-	case m.isDraining || m.isDiskStalled || m.config.Clock.Check() != nil:
+	case m.isDraining || m.isDiskStalled || m.isPartitionedFromRegion || m.config.Clock.Check() != nil:
 		return ineligible
 	case m.now < m.diskDegradedUntil || m.config.Transport.GetSlowLatency() > toleratedLatency:
 		return degraded
@@ -64,6 +67,14 @@ func (m *Manager) detectDiskStall(t tick) {
 		m.config.Logger.Info("the disk has resumed")
 		m.diskDegradedUntil = m.now + diskStallHoldDown
 	}
+}
+
+// detectRegionPartition finds a node that the rest of its region cannot reach. Other regions may still
+// give it a quorum of the global group, and nothing relays for its neighbours.
+func (m *Manager) detectRegionPartition() {
+	neighbours := m.listNeighbours()
+	m.isPartitionedFromRegion = len(neighbours) >= transport.NeighbourCount &&
+		!slices.ContainsFunc(neighbours, m.config.Transport.IsReachable)
 }
 
 // listNeighbours returns the nodes of this region with which this node compares its latency.

@@ -57,7 +57,7 @@ func (g *Group) getHealth() GroupHealth {
 	hasLeader := g.member != nil && now < g.member.contactUntil
 	hasSource := slices.ContainsFunc(g.sources, func(s *source) bool { return now < s.stallsAt })
 	health.IsUnavailable = !hasLeader && !hasSource && g.manager.isListed(g.placement)
-	if m := g.member; m != nil && !m.isVerified {
+	if m := g.member; m != nil && m.withholdsVote() {
 		health.WithholdsVote = true
 		health.AwaitedNodes = slices.DeleteFunc(m.listVoterNodes(), m.hasVerdict)
 	}

@@ -41,9 +41,10 @@ type Manager struct {
 	groups     map[kv.GroupID]*Group
 	peers      map[kv.NodeID]*peer
 	isDraining bool
-	// These are set by detectDiskStall.
-	isDiskStalled     bool
-	diskDegradedUntil time.Duration
+	// These are updated at each tick (eligibility.go).
+	isPartitionedFromRegion bool
+	isDiskStalled           bool
+	diskDegradedUntil       time.Duration
 
 	diskIdentity
 	writer logWriter
@@ -191,6 +192,7 @@ func (m *Manager) runTicker() {
 		current := tick{previous: previous, now: m.now}
 		previous = m.now
 		m.detectDiskStall(current)
+		m.detectRegionPartition()
 		for _, g := range m.groups {
 			g.handleTick(current)
 		}

@@ -60,7 +60,8 @@ func (g *Group) startMember(log *raftLog) {
 	m := &member{group: g, manager: g.manager, id: log.member, log: log, lastLedTerm: log.hardState.Term}
 	g.member = m
 	m.logEnds, m.minVoterCount = map[kv.NodeID]logEnd{}, math.MaxInt
-	m.isVerified = log.getLastIndex() == 0 && log.requiredSequence > 0 // an identity drawn by this process
+	m.isNewIdentity = log.getLastIndex() == 0 && log.requiredSequence > 0
+	m.isVerified = m.isNewIdentity
 	m.contactUntil = g.manager.now + sourceStallTimeout
 	m.restartNode()
 	m.processReady() // replays the committed membership changes
@@ -95,7 +96,7 @@ func isLogMessage(messageType raftpb.MessageType) bool {
 }
 
 func (m *member) receive(message *raftMessage) {
-	if !m.verifyDisk() {
+	if !m.mayParticipate() {
 		if message.Type == raftpb.MsgHeartbeat {
 			m.group.sendControl(getNode(message.From), new(logEndRequest))
 		}

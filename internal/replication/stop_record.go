@@ -56,7 +56,8 @@ func (m *Manager) ConsumeStopRecord(record StopRecord) {
 }
 
 func (m *member) awaitsStopRecord() bool {
-	return m.manager.stopRecord == stopRecordPending && !m.manager.isNewDisk && !m.group.isGlobal()
+	isRecovered := !m.manager.isNewDisk && !m.isNewIdentity
+	return m.manager.stopRecord == stopRecordPending && isRecovered && !m.group.isGlobal()
 }
 
 // isDiskSuspect reports whether the member's state may be older than what it has acknowledged.

@@ -45,8 +45,9 @@ func (c DiskCheck) Validate() error {
 // verification is a member's progress in checking its recovered state.
 type verification struct {
 	// Until isVerified is set, the member sends and receives no Raft message.
-	isVerified bool
-	verifiedAt time.Duration
+	isVerified    bool
+	verifiedAt    time.Duration
+	isNewIdentity bool // drawn by this process
 	// logEnds holds the reports of the nodes that have accepted this node's disk.
 	logEnds map[kv.NodeID]logEnd
 	// reportedVoters lists the voters that those nodes named. minVoterCount is their smallest configuration.
@@ -98,7 +99,7 @@ func (m *Manager) handleLogEndRequest(from *peer, group kv.GroupID) {
 }
 
 func (m *member) handleLogEndReply(from *peer, reply *logEndReply) {
-	if !from.hasAcceptedDisk || m.awaitsStopRecord() {
+	if !from.hasAcceptedDisk {
 		return
 	}
 	if m.isVerified {
@@ -169,13 +170,16 @@ func (m *member) refreshLogEnds() {
 	}
 }
 
-// verifyDisk reports whether the member may take part in Raft.
+// mayParticipate reports whether the member may send and receive Raft messages.
+func (m *member) mayParticipate() bool { return m.verifyDisk() && !m.awaitsStopRecord() }
+
+// withholdsVote is the opposite of mayParticipate, as of its last call.
+func (m *member) withholdsVote() bool { return !m.isVerified || m.awaitsStopRecord() }
+
+// verifyDisk reports whether enough voters have checked the member's disk.
 func (m *member) verifyDisk() bool {
 	if m.isVerified {
 		return true
-	}
-	if m.awaitsStopRecord() {
-		return false
 	}
 	voters, verdictCount := m.listVoterNodes(), 0
 	for _, node := range voters {

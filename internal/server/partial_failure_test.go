@@ -196,3 +196,16 @@ func TestUniqueRowIsFoundWithoutAPartitionedRegion(t *testing.T) {
 		})
 	}
 }
+
+func TestGlobalLeaderThatItsOwnRegionCannotReachHandsOver(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster, leader, neighbours := startFiveRegions(t, 3, nil), []kv.NodeID{1}, []kv.NodeID{2, 3}
+		createStock(t, cluster, 0)
+		across := startProbes(t, cluster, neighbours, fmt.Sprintf(reserveAcross, "eu-west"))
+		warmUpProbes(across)
+		setBlocked(cluster, neighbours, leader)
+		time.Sleep(5 * time.Second)
+		across.expectMaxLatency("cross-region reservations", 3*time.Second)
+	})
+}

@@ -6,7 +6,7 @@ var replicationMutations = []mutation{
 	{"server", "TestLockWaitsEndInARegionThatIsCutOff", "kv/router/session.go", "lag > 0 && lag >= remaining", "false"},
 	{"server", "TestUnavailableTimeoutCoversTheRoundTripsOfSubqueries", "kv/router/deadline.go", "d.used.Total += roundTrip", ""},
 	{"replication", "TestS12MemberAcknowledgesNothingBeforeItsStopRecordIsConsumed", "replication/verification.go",
-		" || m.awaitsStopRecord()", ""},
+		" && !m.awaitsStopRecord()", ""},
 	{"replication", "TestS12MemberAcknowledgesNothingBeforeItsStopRecordIsConsumed", "replication/stop_record.go",
 		"Or(markerHasStopRecord)", "Or(0)"},
 	{"replication", "TestS12MemberAcknowledgesNothingBeforeItsStopRecordIsConsumed", "replication/marker.go",
