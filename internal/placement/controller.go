@@ -34,7 +34,7 @@ const (
 
 // Policy holds the thresholds of placement. Zero values select the defaults.
 type Policy struct {
-	// DeadNodeTimeout is the silence after which a node's replicas are replaced.
+	// DeadNodeTimeout is the time without a reply after which a node's replicas are replaced.
 	DeadNodeTimeout time.Duration
 	// DisableBalancing leaves only repairs, splits, merges and moves on request.
 	DisableBalancing bool

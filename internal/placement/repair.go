@@ -22,7 +22,7 @@ func (p *planner) planRepairs(dead map[kv.NodeID]bool) {
 		p.maybeRetireGroup(group)
 	}
 	for _, group := range p.view.ListGroups() {
-		// Without a leader a group cannot add a voter, and needs its silent ones back.
+		// Without a leader a group cannot add a voter, and needs its unresponsive ones back.
 		if group.Partition.Home != p.region || p.reports.FindLeader(group.ID) != 0 {
 			p.repairGroup(group, dead)
 		}

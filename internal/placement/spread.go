@@ -73,14 +73,14 @@ func (p *planner) listSpreadInputs() map[kv.Partition]spreadInput {
 			}
 		}
 		input.usedSetCount = max(1, len(voters)/p.view.VoterCount)
-		if input.isWorthSpreading() && input.diskBytes < p.MaxGroupBytes/2*uint64(input.usedSetCount+input.freeSetCount) {
+		if input.shouldRebalance() && input.diskBytes < p.MaxGroupBytes/2*uint64(input.usedSetCount+input.freeSetCount) {
 			inputs[partition] = input
 		}
 	}
 	return inputs
 }
 
-func (s spreadInput) isWorthSpreading() bool {
+func (s spreadInput) shouldRebalance() bool {
 	return s.freeSetCount > 0 && 100*s.freeSetCount >= minSpreadPercent*(s.usedSetCount+s.freeSetCount)
 }
 
@@ -96,7 +96,7 @@ func buildSpreadPlan(view *topology.Topology, input spreadInput, groupKeys []wei
 		totalBytes += keys.sumWeights()
 	}
 	input.freeSetCount = min(input.freeSetCount, int(totalBytes/int64(minBytes))-input.usedSetCount)
-	if !input.isWorthSpreading() {
+	if !input.shouldRebalance() {
 		return plan
 	}
 	setCount := int64(input.usedSetCount + input.freeSetCount)

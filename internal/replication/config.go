@@ -52,7 +52,7 @@ const (
 	// lease, that only protects a working leader from elections, and a pre-vote between regions adds a round trip to it.
 	regionalSupportDuration = hlc.MaxLeaseDuration
 	globalSupportDuration   = 3 * heartbeatInterval
-	// Each global leader that fell silent within leaderLossRetention extends the support by as much again.
+	// Each global leader that became unresponsive within leaderLossRetention extends the support by as much again.
 	leaderLossRetention = 20 * time.Second
 	// leaseDuration allows for the difference between the rates of two monotonic clocks.
 	leaseDuration = hlc.LeaseDuration

@@ -16,7 +16,7 @@ func FuzzEnvelope(f *testing.F) {
 	for _, body := range []messageBody{
 		&raftMessage{Message: raftpb.Message{Type: raftpb.MsgApp, Index: 4, Entries: []raftpb.Entry{{Term: 2, Data: []byte("entry")}}}},
 		&raftMessage{Message: raftpb.Message{Type: raftpb.MsgSnap, Snapshot: &raftpb.Snapshot{}}},
-		&shipment{entries: [][]byte{nil, []byte("entry")}}, &subscription{}, &presence{}, &removal{}, &lagReport{}, &verdict{}, &commitNotice{},
+		&shipment{entries: [][]byte{nil, []byte("entry")}}, &subscription{}, &presence{}, &removal{}, &lagReport{}, &diskCheckResult{}, &commitNotice{},
 	} {
 		seed.messages = append(seed.messages, message{body.getKind(), regionalGroup, body})
 	}
@@ -39,7 +39,7 @@ func FuzzLogRecords(f *testing.F) {
 		&baseRecord{group: regionalGroup, member: 1, base: raftpb.SnapshotMetadata{Index: 1, Term: 1}},
 		&entriesRecord{group: regionalGroup, previousIndex: 1, entries: make([]raftpb.Entry, 3)},
 		&entriesRecord{group: regionalGroup, hardState: raftpb.HardState{Commit: 3}, previousIndex: 2, entries: make([]raftpb.Entry, 1)},
-		&witnessRecord{node: 2}, &discardRecord{3},
+		&progressRecord{node: 2}, &discardRecord{3},
 	} {
 		seed.addRecord(r)
 	}

@@ -17,7 +17,7 @@ const transferContext = "CampaignTransfer"
 // maxElectionRoundTrip bounds the round trip that an election timeout allows for.
 const maxElectionRoundTrip = 300 * time.Millisecond
 
-// getSupportDuration grows while global leaders keep falling silent: if all voters are starved,
+// getSupportDuration grows while global leaders keep becoming unresponsive: if all voters are starved,
 // another election only adds to their load.
 func (m *member) getSupportDuration() time.Duration {
 	duration := regionalSupportDuration
@@ -134,7 +134,7 @@ func (m *member) handleTick(t tick) {
 		return
 	}
 	if !m.mayParticipate() {
-		m.requestVerdicts(t)
+		m.requestDiskChecks(t)
 	}
 	if t.isLate() && m.campaignAt > t.previous {
 		// Heartbeats may be waiting in the socket, or the leader may share the starved machine.
@@ -188,7 +188,7 @@ func (m *member) receiveVoteRequest(request *raftMessage) {
 		m.announceRemoval(getNode(request.From))
 	}
 	if m.manager.now < m.supportUntil && string(request.Context) != transferContext || !m.canElect(logEnd{request.LogTerm, request.Index}) {
-		// The candidate may have noticed the leader's silence first, and its next attempt is an election timeout away.
+		// The candidate may have noticed the leader's failure first, and its next attempt is an election timeout away.
 		if request.Type == raftpb.MsgPreVote && m.withheldPreVote == nil {
 			m.withheldPreVote = &raftMessage{Message: request.Message}
 		}

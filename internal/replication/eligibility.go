@@ -79,7 +79,7 @@ func (m *Manager) detectRegionPartition() {
 
 // listNeighbours returns the nodes of this region with which this node compares its latency.
 func (m *Manager) listNeighbours() (neighbours []kv.NodeID) {
-	for _, node := range m.witnessNodes {
+	for _, node := range m.observerNodes {
 		if m.isInLocalRegion(node) {
 			neighbours = append(neighbours, node)
 		}

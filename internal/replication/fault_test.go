@@ -74,7 +74,7 @@ func (c *cluster) drawNode() kv.NodeID { return kv.NodeID(1 + c.random.IntN(len(
 func (c *cluster) damageRandomDisk() {
 	id := c.drawNode()
 	older := c.copyDisk(id)
-	time.Sleep(2 * witnessSaveInterval)
+	time.Sleep(2 * progressSaveInterval)
 	if c.wipe(id); c.random.IntN(2) == 0 {
 		c.nodes[id].disk = older
 	}

@@ -59,7 +59,7 @@ func (g *Group) getHealth() GroupHealth {
 	health.IsUnavailable = !hasLeader && !hasSource && g.manager.isListed(g.placement)
 	if m := g.member; m != nil && m.withholdsVote() {
 		health.WithholdsVote = true
-		health.AwaitedNodes = slices.DeleteFunc(m.listVoterNodes(), m.hasVerdict)
+		health.AwaitedNodes = slices.DeleteFunc(m.listVoterNodes(), m.hasDiskCheckResult)
 	}
 	return health
 }

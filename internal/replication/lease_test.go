@@ -73,7 +73,7 @@ func TestS3VoterWithholdsItsVoteAcrossRestart(t *testing.T) {
 		c.disconnect(1, 2)
 		c.crash(2)
 		c.start(2)
-		// The wait for node 1's verdict on the disk would hide a missing wait for the lease.
+		// The wait for node 1's check result on the disk would hide a missing wait for the lease.
 		c.inspectGroup(2, regionalGroup, func(g *Group) { g.member.isVerified = true })
 		c.requireThroughout("no election ends during the lease", time.Second, func() bool {
 			hasSuccessor := c.getStatus(2, regionalGroup).Role == RoleLeader || c.getStatus(3, regionalGroup).Role == RoleLeader

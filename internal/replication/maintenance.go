@@ -114,7 +114,7 @@ func (m *Manager) compactLogs(t tick) error {
 	// Everything but the entries is written again, since its last record may be in a truncated segment.
 	m.addDiskRecord()
 	for _, p := range m.peers {
-		m.addWitnessRecord(p)
+		m.addProgressRecord(p)
 	}
 	for _, log := range logs {
 		m.writer.addRecord(log.getBaseRecord())

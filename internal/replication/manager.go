@@ -196,7 +196,7 @@ func (m *Manager) runTicker() {
 		for _, g := range m.groups {
 			g.handleTick(current)
 		}
-		m.exchangeVerdicts(current)
+		m.exchangeDiskChecks(current)
 		m.dispatchAndUnlock(applyInBackground)
 	})
 }

@@ -36,23 +36,23 @@ const (
 	kindPresence
 	kindRemoval
 	kindLagReport
-	kindVerdict
+	kindDiskCheckResult
 	kindCommitNotice
 	kindLogEndRequest
 	kindLogEndReply
 )
 
 var messageConstructors = [...]func() messageBody{
-	kindRaft:          func() messageBody { return new(raftMessage) },
-	kindShipment:      func() messageBody { return new(shipment) },
-	kindSubscription:  func() messageBody { return new(subscription) },
-	kindPresence:      func() messageBody { return new(presence) },
-	kindRemoval:       func() messageBody { return new(removal) },
-	kindLagReport:     func() messageBody { return new(lagReport) },
-	kindVerdict:       func() messageBody { return new(verdict) },
-	kindCommitNotice:  func() messageBody { return new(commitNotice) },
-	kindLogEndRequest: func() messageBody { return new(logEndRequest) },
-	kindLogEndReply:   func() messageBody { return new(logEndReply) },
+	kindRaft:            func() messageBody { return new(raftMessage) },
+	kindShipment:        func() messageBody { return new(shipment) },
+	kindSubscription:    func() messageBody { return new(subscription) },
+	kindPresence:        func() messageBody { return new(presence) },
+	kindRemoval:         func() messageBody { return new(removal) },
+	kindLagReport:       func() messageBody { return new(lagReport) },
+	kindDiskCheckResult: func() messageBody { return new(diskCheckResult) },
+	kindCommitNotice:    func() messageBody { return new(commitNotice) },
+	kindLogEndRequest:   func() messageBody { return new(logEndRequest) },
+	kindLogEndReply:     func() messageBody { return new(logEndReply) },
 }
 
 type messageBody interface {
@@ -62,7 +62,7 @@ type messageBody interface {
 
 type message struct {
 	kind  messageKind
-	group kv.GroupID // zero in a verdict
+	group kv.GroupID // zero in a check result
 	body  messageBody
 }
 
@@ -233,21 +233,21 @@ func (*lagReport) getKind() messageKind { return kindLagReport }
 
 func (r *lagReport) Code(c *codec.Codec) { codec.Int(c, &r.lag) }
 
-// verdict tells a process whether its disk is older than the sender remembers (S12).
-type verdict struct {
-	process      uint32
-	isRolledBack bool
-	needsReply   bool // the sender waits for the recipient's verdict
-	needsWitness bool // the recipient must save the sender's progress
+// diskCheckResult tells a process whether its disk is older than the sender remembers (S12).
+type diskCheckResult struct {
+	process       uint32
+	isRolledBack  bool
+	needsReply    bool // the sender waits for the recipient's check result
+	needsObserver bool // the recipient must save the sender's progress
 }
 
-func (*verdict) getKind() messageKind { return kindVerdict }
+func (*diskCheckResult) getKind() messageKind { return kindDiskCheckResult }
 
-func (v *verdict) Code(c *codec.Codec) {
+func (v *diskCheckResult) Code(c *codec.Codec) {
 	codec.Uint(c, &v.process)
 	codec.Bool(c, &v.isRolledBack)
 	codec.Bool(c, &v.needsReply)
-	codec.Bool(c, &v.needsWitness)
+	codec.Bool(c, &v.needsObserver)
 }
 
 // logEndRequest is sent by a recovered member that is not yet verified.

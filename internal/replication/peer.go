@@ -29,7 +29,7 @@ type peer struct {
 	sentMirrorSequence     uint64
 	receivedMirrorSequence uint64
 
-	witness
+	observation
 }
 
 // outbox collects the messages of one event, for one peer and stream.
@@ -122,8 +122,8 @@ func (p *peer) isDuplicate(incoming *envelope) bool {
 // connection never calls a state machine, which could delay a heartbeat.
 func (m *Manager) handleMessage(from *peer, message message) applyMode {
 	switch body := message.body.(type) {
-	case *verdict:
-		m.handleVerdict(from, body)
+	case *diskCheckResult:
+		m.handleDiskCheckResult(from, body)
 	case *logEndRequest:
 		m.handleLogEndRequest(from, message.group)
 	}

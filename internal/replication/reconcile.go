@@ -21,7 +21,7 @@ func (m *Manager) SetTopology(current *topology.Topology) error {
 	if !m.lockIfRunning() {
 		return ErrStopped
 	}
-	m.topology, m.witnessNodes = current, listWitnessNodes(current, m.config.Node)
+	m.topology, m.observerNodes = current, listObserverNodes(current, m.config.Node)
 	m.config.Transport.SetNeighbours(m.listNeighbours())
 	var missing []*topology.Group
 	for _, id := range slices.Sorted(maps.Keys(current.Groups)) {

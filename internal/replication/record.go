@@ -15,15 +15,15 @@ const (
 	recordBase
 	recordDiscard
 	recordDisk
-	recordWitness
+	recordProgress
 )
 
 var recordConstructors = [...]func() record{
-	recordEntries: func() record { return new(entriesRecord) },
-	recordBase:    func() record { return new(baseRecord) },
-	recordDiscard: func() record { return new(discardRecord) },
-	recordDisk:    func() record { return new(diskRecord) },
-	recordWitness: func() record { return new(witnessRecord) },
+	recordEntries:  func() record { return new(entriesRecord) },
+	recordBase:     func() record { return new(baseRecord) },
+	recordDiscard:  func() record { return new(discardRecord) },
+	recordDisk:     func() record { return new(diskRecord) },
+	recordProgress: func() record { return new(progressRecord) },
 }
 
 type record interface {
@@ -100,16 +100,16 @@ func (r *diskRecord) Code(c *codec.Codec) {
 	codec.Slice(c, &r.joinedGroups, codec.Uint)
 }
 
-// witnessRecord holds what this node remembers of a peer's disk.
-type witnessRecord struct {
+// progressRecord holds what this node remembers of a peer's disk.
+type progressRecord struct {
 	node          kv.NodeID
 	progress      diskProgress
 	previousDisks []diskProgress
 }
 
-func (*witnessRecord) getKind() recordKind { return recordWitness }
+func (*progressRecord) getKind() recordKind { return recordProgress }
 
-func (r *witnessRecord) Code(c *codec.Codec) {
+func (r *progressRecord) Code(c *codec.Codec) {
 	codec.Uint(c, &r.node)
 	r.progress.Code(c)
 	codec.Messages(c, &r.previousDisks)

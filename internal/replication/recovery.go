@@ -17,7 +17,7 @@ type recovery struct {
 	disk         diskRecord
 	joinedGroups map[kv.GroupID]bool
 	groups       map[kv.GroupID]*recoveredGroup
-	witnesses    map[kv.NodeID]*witnessRecord
+	observations map[kv.NodeID]*progressRecord
 }
 
 type recoveredGroup struct {
@@ -26,7 +26,7 @@ type recoveredGroup struct {
 }
 
 func newRecovery() *recovery {
-	return &recovery{joinedGroups: map[kv.GroupID]bool{}, groups: map[kv.GroupID]*recoveredGroup{}, witnesses: map[kv.NodeID]*witnessRecord{}}
+	return &recovery{joinedGroups: map[kv.GroupID]bool{}, groups: map[kv.GroupID]*recoveredGroup{}, observations: map[kv.NodeID]*progressRecord{}}
 }
 
 // recoverLog opens the write-ahead log. A corrupt log is set aside, and the node continues as one
@@ -82,8 +82,8 @@ func (m *Manager) adoptRecovery(r *recovery, log *wal.Log) (err error) {
 		m.stopRecord = stopRecordPending
 	}
 	m.peers = map[kv.NodeID]*peer{}
-	for node, saved := range r.witnesses {
-		m.getPeer(node).witness = witness{progress: saved.progress, savedProgress: saved.progress, previousDisks: saved.previousDisks}
+	for node, saved := range r.observations {
+		m.getPeer(node).observation = observation{progress: saved.progress, savedProgress: saved.progress, previousDisks: saved.previousDisks}
 	}
 	m.writer = logWriter{log: log, wake: newSignal()}
 	m.addDiskRecord()
@@ -129,8 +129,8 @@ func (r *recovery) replayRecord(decoded record) {
 		for _, group := range decoded.joinedGroups {
 			r.joinedGroups[group] = true
 		}
-	case *witnessRecord:
-		r.witnesses[decoded.node] = decoded
+	case *progressRecord:
+		r.observations[decoded.node] = decoded
 	}
 }
 

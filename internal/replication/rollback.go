@@ -15,16 +15,16 @@ import (
 // This file detects a node that restarts from an older copy of its disk (S12). Every envelope carries
 // the sender's last durable log frame, and the frame that its process found at start. A peer that
 // remembers a later frame from an earlier process drops the envelope and tells the sender, which
-// discards all its Raft state. The node's witnesses save its progress: the other members of its groups, and a
-// few further nodes. A recovered member is silent until they have checked it (verification.go).
+// discards all its Raft state. The node's observers save its progress: the other members of its groups, and a
+// few further nodes. A recovered member takes no part in Raft until they have checked it (verification.go).
 
 const (
-	verdictInterval = 2 * heartbeatInterval
+	diskCheckInterval = 2 * heartbeatInterval
 	// A peer's progress is saved with the next log frame, and at least this often.
-	witnessSaveInterval = time.Second
-	// Besides the members of its groups, a node has witnesses in its own region, and one in each of some others.
-	localWitnessCount    = 4
-	remoteWitnessCount   = 2
+	progressSaveInterval = time.Second
+	// Besides the members of its groups, a node has observers in its own region, and one in each of some others.
+	localObserverCount   = 4
+	remoteObserverCount  = 2
 	maxPreviousDiskCount = 16
 )
 
@@ -40,11 +40,11 @@ type diskIdentity struct {
 	// provenProcess equals process once the log is known to be current, and is zero until then.
 	provenProcess uint64
 	// recoveredEnd is the end of the log that this process found.
-	recoveredEnd StopRecord
-	stopRecord   stopRecordState
-	witnessNodes []kv.NodeID
-	// witnessedPeers lists the peers whose progress this node saves.
-	witnessedPeers []*peer
+	recoveredEnd  StopRecord
+	stopRecord    stopRecordState
+	observerNodes []kv.NodeID
+	// observedPeers lists the peers whose progress this node saves.
+	observedPeers []*peer
 }
 
 // diskProgress is how far a node's durable state had advanced when it sent an envelope.
@@ -59,14 +59,14 @@ func (p *diskProgress) Code(c *codec.Codec) {
 	codec.Uint(c, &p.sequence)
 }
 
-// witness is what this node remembers of a peer's disk, and the peer's verdict on this node's.
-type witness struct {
+// observation is what this node remembers of a peer's disk, and the peer's check result on this node's.
+type observation struct {
 	progress, savedProgress diskProgress
 	previousDisks           []diskProgress // least recently used first
 	admittedAt              time.Duration  // of the first envelope of progress.process
-	isWitnessed             bool
+	isObserved              bool
 	hasAcceptedDisk         bool
-	verdictSentAt           time.Duration
+	resultSentAt            time.Duration
 }
 
 // drawIdentity returns a random number other than zero.
@@ -87,9 +87,9 @@ func (m *Manager) admitEnvelope(from *peer, incoming *envelope) bool {
 	if index := slices.IndexFunc(from.previousDisks, isSenderDisk); index >= 0 {
 		known = from.previousDisks[index]
 	}
-	// A delayed envelope of a dead process also gets this verdict, which its successor ignores.
+	// A delayed envelope of a dead process also gets this check result, which its successor ignores.
 	isRolledBack := sender.disk == known.disk && incoming.startSequence < known.sequence
-	m.send(from.id, controlStream, 0, &verdict{process: sender.process, isRolledBack: isRolledBack}, 0)
+	m.send(from.id, controlStream, 0, &diskCheckResult{process: sender.process, isRolledBack: isRolledBack}, 0)
 	if isRolledBack {
 		return false
 	}
@@ -101,30 +101,30 @@ func (m *Manager) admitEnvelope(from *peer, incoming *envelope) bool {
 	return true
 }
 
-// listWitnessNodes returns the successors of self in its region, and the nodes of its rank in the next regions.
-func listWitnessNodes(view *topology.Topology, self kv.NodeID) (witnesses []kv.NodeID) {
+// listObserverNodes returns the successors of self in its region, and the nodes of its rank in the next regions.
+func listObserverNodes(view *topology.Topology, self kv.NodeID) (observers []kv.NodeID) {
 	if view.Nodes[self] == nil {
 		return nil
 	}
 	region := view.Nodes[self].Region
 	local := view.ListRegionNodes(region)
 	rank := max(0, slices.Index(local, view.Nodes[self]))
-	for offset := 1; offset <= min(localWitnessCount, len(local)-1); offset++ {
-		witnesses = append(witnesses, local[(rank+offset)%len(local)].ID)
+	for offset := 1; offset <= min(localObserverCount, len(local)-1); offset++ {
+		observers = append(observers, local[(rank+offset)%len(local)].ID)
 	}
-	for range min(remoteWitnessCount, len(view.Regions)-1) {
+	for range min(remoteObserverCount, len(view.Regions)-1) {
 		region = region%kv.RegionID(len(view.Regions)) + 1
 		if remote := view.ListRegionNodes(region); len(remote) > 0 {
-			witnesses = append(witnesses, remote[rank%len(remote)].ID)
+			observers = append(observers, remote[rank%len(remote)].ID)
 		}
 	}
-	return witnesses
+	return observers
 }
 
-// exchangeVerdicts keeps this node's witnesses informed of its progress.
-func (m *Manager) exchangeVerdicts(t tick) {
+// exchangeDiskChecks keeps this node's observers informed of its progress.
+func (m *Manager) exchangeDiskChecks(t tick) {
 	for _, g := range m.groups {
-		if g.member == nil || g.member.isVerified && !t.crosses(verdictInterval) {
+		if g.member == nil || g.member.isVerified && !t.crosses(diskCheckInterval) {
 			continue
 		}
 		configuration := g.member.log.getConfiguration()
@@ -134,31 +134,31 @@ func (m *Manager) exchangeVerdicts(t tick) {
 			}
 		}
 	}
-	if t.crosses(verdictInterval) {
-		for _, node := range m.witnessNodes {
+	if t.crosses(diskCheckInterval) {
+		for _, node := range m.observerNodes {
 			m.sendAcceptance(m.getPeer(node))
 		}
 		m.maybeProveDisk()
 	}
-	if t.crosses(witnessSaveInterval) {
-		m.addWitnessRecords()
+	if t.crosses(progressSaveInterval) {
+		m.addProgressRecords()
 	}
 }
 
 func (m *Manager) sendAcceptance(to *peer) {
-	if to.verdictSentAt == m.now || to.id == m.config.Node {
+	if to.resultSentAt == m.now || to.id == m.config.Node {
 		return
 	}
-	to.verdictSentAt = m.now
-	m.send(to.id, controlStream, 0, &verdict{process: to.progress.process, needsReply: !to.hasAcceptedDisk, needsWitness: true}, 0)
+	to.resultSentAt = m.now
+	m.send(to.id, controlStream, 0, &diskCheckResult{process: to.progress.process, needsReply: !to.hasAcceptedDisk, needsObserver: true}, 0)
 }
 
-func (m *Manager) handleVerdict(from *peer, incoming *verdict) {
-	if incoming.needsWitness && !from.isWitnessed {
-		from.isWitnessed, m.witnessedPeers = true, append(m.witnessedPeers, from)
+func (m *Manager) handleDiskCheckResult(from *peer, incoming *diskCheckResult) {
+	if incoming.needsObserver && !from.isObserved {
+		from.isObserved, m.observedPeers = true, append(m.observedPeers, from)
 	}
 	if incoming.needsReply {
-		m.send(from.id, controlStream, 0, &verdict{process: from.progress.process}, 0)
+		m.send(from.id, controlStream, 0, &diskCheckResult{process: from.progress.process}, 0)
 	}
 	if incoming.process != m.process {
 		return
@@ -170,8 +170,8 @@ func (m *Manager) handleVerdict(from *peer, incoming *verdict) {
 
 // abandonDisk discards the Raft state of every group, since it may lack votes and entries that this
 // node has acknowledged. The state machines hold only committed entries, so they stay.
-func (m *Manager) abandonDisk(reason string, witness kv.NodeID) {
-	m.config.Logger.Error("the disk is an older copy; this node rejoins its groups under new identities", "reason", reason, "witness", witness)
+func (m *Manager) abandonDisk(reason string, observer kv.NodeID) {
+	m.config.Logger.Error("the disk is an older copy; this node rejoins its groups under new identities", "reason", reason, "observer", observer)
 	for _, g := range m.groups {
 		if g.member != nil {
 			g.discardMember(reason)
@@ -194,16 +194,16 @@ func (m *Manager) addDiskRecord() {
 	m.writer.addRecord(&diskRecord{m.config.Node, m.disk, m.provenProcess, slices.Sorted(maps.Keys(m.joinedGroups))})
 }
 
-// addWitnessRecords saves the witnessed peers' progress that has changed.
-func (m *Manager) addWitnessRecords() {
-	for _, p := range m.witnessedPeers {
+// addProgressRecords saves the observed peers' progress that has changed.
+func (m *Manager) addProgressRecords() {
+	for _, p := range m.observedPeers {
 		if p.progress != p.savedProgress {
-			m.addWitnessRecord(p)
+			m.addProgressRecord(p)
 		}
 	}
 }
 
-func (m *Manager) addWitnessRecord(p *peer) {
+func (m *Manager) addProgressRecord(p *peer) {
 	p.savedProgress = p.progress
-	m.writer.addRecord(&witnessRecord{p.id, p.progress, p.previousDisks})
+	m.writer.addRecord(&progressRecord{p.id, p.progress, p.previousDisks})
 }

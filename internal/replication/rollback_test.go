@@ -42,7 +42,7 @@ func TestS12VoterThatLostAWriteDoesNotVote(t *testing.T) {
 				member, older := c.getMemberID(2, regionalGroup), c.copyDisk(2)
 				c.disconnect(1, 3)
 				c.write(regionalGroup, 3, 10)
-				time.Sleep(2*witnessSaveInterval + witnessSaveInterval/2)
+				time.Sleep(2*progressSaveInterval + progressSaveInterval/2)
 				c.crash(1, 2)
 				c.network.ResetConnections("node3")
 				c.network.Heal()
@@ -67,7 +67,7 @@ func TestS12PeersRememberProgressAcrossTheirRestart(t *testing.T) {
 	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
 		member, older := c.getMemberID(2, regionalGroup), c.copyDisk(2)
 		c.write(regionalGroup, 3, 10)
-		time.Sleep(2 * witnessSaveInterval)
+		time.Sleep(2 * progressSaveInterval)
 		c.crash(threeVoters...)
 		c.nodes[2].disk = older
 		c.start(2, 3)
@@ -78,7 +78,7 @@ func TestS12PeersRememberProgressAcrossTheirRestart(t *testing.T) {
 }
 
 // Node 3 is down during the lost writes, so it accepts the older disk. Node 1 answers later.
-func TestS12VoterWaitsForTheVerdictOfASlowPeer(t *testing.T) {
+func TestS12VoterWaitsForTheDiskCheckOfASlowPeer(t *testing.T) {
 	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
 		c.crash(3)
 		older := c.copyDisk(2)
@@ -88,7 +88,7 @@ func TestS12VoterWaitsForTheVerdictOfASlowPeer(t *testing.T) {
 		c.isolate(1)
 		c.moveGroup(regionalGroup, []kv.NodeID{3, 2, 1})
 		c.start()
-		c.requireThroughout("node 3 is not elected", verdictTimeout-tickInterval, func() bool { return c.getStatus(3, regionalGroup).Role == RoleFollower })
+		c.requireThroughout("node 3 is not elected", diskCheckTimeout-tickInterval, func() bool { return c.getStatus(3, regionalGroup).Role == RoleFollower })
 		c.crash(3)
 		c.network.Heal()
 		c.waitUntil("node 2 discards its Raft state", 5*time.Second, func() bool { return c.getStatus(2, regionalGroup).Role == RoleLearner })
@@ -192,12 +192,12 @@ func TestS12NodeOutsideTheGroupDetectsAnOlderDisk(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 1, regionSizes, func(t *testing.T, c *cluster) {
 				c.createGroup(regionalGroup, threeVoters)
-				c.rollBackUnobserved(3, 2*witnessSaveInterval)
+				c.rollBackUnobserved(3, 2*progressSaveInterval)
 				c.crash(4)
 				c.start(2, 3)
-				c.requireNoLeader(3 * verdictTimeout)
+				c.requireNoLeader(3 * diskCheckTimeout)
 				c.start(4)
-				c.requireNoLeader(3 * verdictTimeout)
+				c.requireNoLeader(3 * diskCheckTimeout)
 				c.requireRecovery()
 			})
 		})
@@ -212,12 +212,12 @@ func TestS12SameOlderDiskIsDetectedRepeatedly(t *testing.T) {
 		}
 		c.disconnect(1, 3)
 		c.write(regionalGroup, 3, 10)
-		time.Sleep(2 * witnessSaveInterval)
+		time.Sleep(2 * progressSaveInterval)
 		for _, older := range copies {
 			c.crash(1, 2)
 			c.nodes[2].disk = older
 			c.start(2)
-			c.requireNoLeader(2 * verdictTimeout)
+			c.requireNoLeader(2 * diskCheckTimeout)
 		}
 		c.network.Heal()
 		c.requireRecovery()
@@ -266,7 +266,7 @@ func TestDiskIsProvedAgainAfterAReboot(t *testing.T) {
 	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
 		c.reboot(threeVoters...)
 		c.requireRecovery()
-		time.Sleep(2 * verdictInterval)
+		time.Sleep(2 * diskCheckInterval)
 		c.crash(threeVoters...)
 		c.start(2, 3)
 		c.write(regionalGroup, 1, 10)
@@ -300,7 +300,7 @@ func TestS12CopyFromBeforeJoiningIsChecked(t *testing.T) {
 		c.network.Heal()
 		c.nodes[2].disk = older
 		c.start(2, 3)
-		c.requireNoLeader(2 * verdictTimeout)
+		c.requireNoLeader(2 * diskCheckTimeout)
 		c.requireRecovery()
 	})
 }
@@ -327,7 +327,7 @@ func TestS12SnapshotWaitsForVotersThatItDoesNotKnow(t *testing.T) {
 	})
 }
 
-func TestS12FiveRebootedVotersTolerateOneSilentVoterButNotTwo(t *testing.T) {
+func TestS12FiveRebootedVotersTolerateOneUnresponsiveVoterButNotTwo(t *testing.T) {
 	runCluster(t, 1, []int{5}, func(t *testing.T, c *cluster) {
 		c.createGroup(regionalGroup, c.listNodes())
 		c.waitForReplicas(regionalGroup, c.listNodes()...)
@@ -365,7 +365,7 @@ func TestS12SnapshotStaysSuspectForAGroupThatItDoesNotKnow(t *testing.T) {
 		time.Sleep(2 * logEndTimeout)
 		c.requireNoError(c.nodes[2].manager.SetTopology(c.topology))
 		c.nodes[2].manager.ConfirmTopology()
-		c.requireNoLeader(2 * verdictTimeout)
+		c.requireNoLeader(2 * diskCheckTimeout)
 		c.requireRecovery()
 	})
 }

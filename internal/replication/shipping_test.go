@@ -154,7 +154,7 @@ func TestGlobalLogSurvivesTheLossOfEitherRelay(t *testing.T) {
 	})
 }
 
-func TestGlobalQuorumRidesOutPacketLoss(t *testing.T) {
+func TestGlobalQuorumToleratesPacketLoss(t *testing.T) {
 	runGlobalGroup(t, func(t *testing.T, c *cluster) {
 		c.crash(3, 4, 5) // every commit now needs node 2
 		setLoss := func(conditions *link.Conditions) { conditions.Loss = 0.01 }

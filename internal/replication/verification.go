@@ -10,18 +10,18 @@ import (
 )
 
 // This file decides when a member that was recovered from the disk may take part in Raft (S12). It needs the
-// verdicts of rollback.go, and the ends of the other voters' logs: a voter that crashed may have forgotten this
+// check results of rollback.go, and the ends of the other voters' logs: a voter that crashed may have forgotten this
 // node's latest progress, but it still has the entries that they acknowledged together.
 
 const (
-	// verdictTimeout is the time since the start after which a DiskCheck may do without some voters.
-	verdictTimeout = 3 * time.Second
+	// diskCheckTimeout is the time since the start after which a DiskCheck may do without some voters.
+	diskCheckTimeout = 3 * time.Second
 	// logEndTimeout bounds the wait for a voter that reported a longer log and is not elected.
 	logEndTimeout = 10 * time.Second
 )
 
-// DiskCheck says whose verdicts suffice for a restarted voter when the group has no leader, some voter is
-// silent, and the LogMarker does not prove the disk current. With that proof a majority always suffices.
+// DiskCheck says whose check results suffice for a restarted voter when the group has no leader, some voter is
+// unresponsive, and the LogMarker does not prove the disk current. With that proof a majority always suffices.
 type DiskCheck string
 
 const (
@@ -118,7 +118,7 @@ func (m *member) handleLogEndReply(from *peer, reply *logEndReply) {
 	}
 }
 
-func (m *member) hasVerdict(node kv.NodeID) bool {
+func (m *member) hasDiskCheckResult(node kv.NodeID) bool {
 	_, hasReported := m.logEnds[node]
 	return hasReported || node == getNode(m.id)
 }
@@ -143,10 +143,10 @@ func mergeNodes(first, second []kv.NodeID) []kv.NodeID {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
 }
 
-func (m *member) requestVerdicts(t tick) {
-	silentNodes := slices.DeleteFunc(m.listVoterNodes(), m.hasVerdict)
-	for _, node := range silentNodes {
-		// A node outside this member's configuration is not asked by exchangeVerdicts.
+func (m *member) requestDiskChecks(t tick) {
+	unresponsiveNodes := slices.DeleteFunc(m.listVoterNodes(), m.hasDiskCheckResult)
+	for _, node := range unresponsiveNodes {
+		// A node outside this member's configuration is not asked by exchangeDiskChecks.
 		m.manager.sendAcceptance(m.manager.getPeer(node))
 		m.group.sendControl(node, new(logEndRequest))
 	}
@@ -157,7 +157,7 @@ func (m *member) requestVerdicts(t tick) {
 	default:
 		m.group.logger.Warn("not voting until other nodes confirm that this disk is current; if they are lost and the disk "+
 			"was not restored from a copy or snapshot, restart with --disk-check majority",
-			"silent_voters", silentNodes, "is_disk_suspect", m.isDiskSuspect())
+			"unresponsive_voters", unresponsiveNodes, "is_disk_suspect", m.isDiskSuspect())
 	}
 }
 
@@ -181,22 +181,22 @@ func (m *member) verifyDisk() bool {
 	if m.isVerified {
 		return true
 	}
-	voters, verdictCount := m.listVoterNodes(), 0
+	voters, resultCount := m.listVoterNodes(), 0
 	for _, node := range voters {
-		if m.hasVerdict(node) {
-			verdictCount++
+		if m.hasDiskCheckResult(node) {
+			resultCount++
 		}
 	}
 	m.verifiedAt = m.manager.now
-	m.isVerified = m.manager.isNewDisk || verdictCount == len(voters) ||
-		2*verdictCount > len(voters) && m.manager.now >= verdictTimeout && m.toleratesSilence(len(voters)-verdictCount)
+	m.isVerified = m.manager.isNewDisk || resultCount == len(voters) ||
+		2*resultCount > len(voters) && m.manager.now >= diskCheckTimeout && m.toleratesUnresponsive(len(voters)-resultCount)
 	return m.isVerified
 }
 
-// toleratesSilence reports whether silentCount voters can be ignored. For a suspect disk, they and this member
+// toleratesUnresponsive reports whether unresponsiveCount voters can be ignored. For a suspect disk, they and this member
 // must not make a quorum, even after the removal of a voter that the others have not yet applied.
-func (m *member) toleratesSilence(silentCount int) bool {
-	return !m.isDiskSuspect() || 2*(silentCount+1) < min(m.minVoterCount, len(m.log.getVoters()))
+func (m *member) toleratesUnresponsive(unresponsiveCount int) bool {
+	return !m.isDiskSuspect() || 2*(unresponsiveCount+1) < min(m.minVoterCount, len(m.log.getVoters()))
 }
 
 // canElect reports whether a log that ends at end has every entry that this member may have acknowledged and lost.

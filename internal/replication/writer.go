@@ -95,7 +95,7 @@ func (m *Manager) runWriter() {
 		if !m.lockIfRunning() {
 			return
 		}
-		m.addWitnessRecords()
+		m.addProgressRecords()
 		waiters, startedAt := w.waiters, m.now
 		frame, w.pending, w.waiters = w.pending, frame[:0], nil
 		w.pendingSequence++

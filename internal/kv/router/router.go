@@ -200,7 +200,7 @@ func (r *Router) updateLeaderWatch() {
 }
 
 // watchLeader returns a channel that is closed once node is known to have a successor as the leader of
-// group, or nil. The global group elects one sooner than the transport gives up on a distant, silent node.
+// group, or nil. The global group elects one sooner than the transport gives up on a distant, unresponsive node.
 func (r *Router) watchLeader(group kv.GroupID, node kv.NodeID) <-chan struct{} {
 	if group == kv.GlobalGroup && node != r.Node {
 		if watch := r.leaderWatch.Load(); watch.leader == node {
