@@ -50,6 +50,7 @@ func init() {
 		if err != nil {
 			return types.Null, err
 		}
+		c.alphabet = regex.Unicode // PostgreSQL ignores the collation in this form.
 		return adaptSearch(findFirstGroup)(c, []Value{arguments[0], types.NewString(pattern)})
 	})
 	Define("regexp_count(text, text) int4", adaptSearch(countMatches))

@@ -103,6 +103,9 @@ func ParseNumeric(text string) (Value, error) {
 // newNumericFromDigits builds the numeric whose coefficient is the digits of high followed by low.
 func newNumericFromDigits(isNegative bool, high, low string, scale int) (v Value, err error) {
 	high = strings.TrimLeft(high, "0")
+	if scale < 0 && high == "" && strings.Trim(low, "0") == "" { // Zero with any exponent.
+		return NewNumeric(0, 0), nil
+	}
 	digitCount := len(high) + len(low)
 	switch {
 	case scale > MaxNumericScale || digitCount-scale > MaxNumericDigits:
