@@ -25,6 +25,21 @@ func RequireMaxLatency(subject string, rows []Row, limit time.Duration) Criterio
 	return criterion
 }
 
+// RequireP99 is met if no row's p99 exceeds limit.
+func RequireP99(subject string, rows []Row, limit time.Duration) Criterion {
+	var worst Row
+	for _, row := range rows {
+		if row.P99 >= worst.P99 {
+			worst = row
+		}
+	}
+	return Criterion{
+		Description: fmt.Sprintf("%s have a p99 of at most %v", subject, limit),
+		IsMet:       len(rows) > 0 && worst.P99 <= ConvertDuration(limit),
+		Measured:    fmt.Sprintf("%v ms for %s in %s", worst.P99, worst.Operation, worst.Region),
+	}
+}
+
 // RequireObjective requires that rows, which subject names, meet their latency objectives.
 func RequireObjective(subject string, rows []Row) Criterion {
 	metCount, objectiveCount := countObjectives(rows)

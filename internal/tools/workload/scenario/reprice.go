@@ -46,6 +46,28 @@ func (p repricing) prepare(r *run, ctx context.Context) error {
 	return r.selectGlobalLeader(ctx)
 }
 
+func (r *run) addSmallRepricings(context.Context) error {
+	const batchSize, connectionCount = 25, 1500
+	r.config.Repricing = &shop.Repricing{
+		BatchCount: r.dataset.ProductCount / 2 / batchSize, BatchSize: batchSize, UsesCategoryIndex: true,
+		ConnectionCount: connectionCount, Region: r.region,
+	}
+	return nil
+}
+
+// addPriceChurn also mixes in every shape of checkout, unless the caller has chosen some.
+func (r *run) addPriceChurn(context.Context) error {
+	const shapePercentage = 5
+	r.config.HasPriceChurn = true
+	if len(r.config.ShapePercentages) == 0 {
+		r.config.ShapePercentages = map[string]int{}
+		for _, name := range shop.ListShapeNames() {
+			r.config.ShapePercentages[name] = shapePercentage
+		}
+	}
+	return nil
+}
+
 func (r *run) killNodeDuringRepricing(ctx context.Context) (string, error) {
 	select {
 	case <-r.repricingHalfway:

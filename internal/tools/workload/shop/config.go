@@ -29,6 +29,8 @@ type Config struct {
 	Seed uint64
 	// ShapePercentages gives the share of checkouts in each shape of ListShapeNames. The rest are interactive.
 	ShapePercentages map[string]int
+	// HasPriceChurn changes the price of each of the 16 best sellers every 2 s.
+	HasPriceChurn bool
 	// Settings, if not empty, replaces the session settings of the target.
 	Settings map[string]string
 

@@ -70,6 +70,9 @@ type regionDriver struct {
 	addToCart, viewCart, orderHistory, productPage, categoryPage, staleStockRead, soldOutCheckout *report.Series
 	localCheckouts, crossRegionCheckouts                                                          []*report.Series // by shape
 
+	// priceChange is set in the one driver that changes prices.
+	priceChange *report.Series
+
 	// busyShopperIDs holds the shoppers whose carts may not be empty.
 	busyShopperIDs sync.Map
 }
@@ -178,12 +181,12 @@ func (d *regionDriver) addPriceChanges(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	series := d.addSeries(PriceChange, priceChangeObjective)
+	d.priceChange = d.addSeries(PriceChange, priceChangeObjective)
 	d.addStream(uniformPriceChangeRate, 0, func(scheduled time.Duration, random *rand.Rand) {
-		d.changePrice(series, pool, scheduled, d.sampler.drawUniformSKU(random))
+		d.changePrice(d.priceChange, pool, scheduled, d.sampler.drawUniformSKU(random))
 	})
 	d.addStream(popularPriceChangeRate, 0, func(scheduled time.Duration, random *rand.Rand) {
-		d.changePrice(series, pool, scheduled, d.sampler.drawSKU(random, scheduled))
+		d.changePrice(d.priceChange, pool, scheduled, d.sampler.drawSKU(random, scheduled))
 	})
 	return nil
 }

@@ -1,6 +1,7 @@
 package shop
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -22,16 +23,23 @@ const (
 	// atomicityProbeRate is the rate at which each region reads both ends of a batch, per second.
 	atomicityProbeRate = 100
 
-	repriceSQL   = `UPDATE products SET price = price + 0.01, price_version = price_version + 1 WHERE sku >= $1 AND sku <= $2`
-	batchEndsSQL = `SELECT sku, price, price_version FROM products WHERE sku IN ($1, $2) ORDER BY sku`
+	repriceSQL         = `UPDATE products SET price = price + 0.01, price_version = price_version + 1 WHERE sku >= $1 AND sku <= $2`
+	repriceCategorySQL = repriceSQL + ` AND category_id = $3`
+	batchEndsSQL       = `SELECT sku, price, price_version FROM products WHERE sku IN ($1, $2) ORDER BY sku`
 )
 
-// Repricing changes the price of the first BatchCount * BatchSize products from
-// the primary region, as concurrent transactions of one UPDATE each.
+// Repricing changes the price of BatchCount * BatchSize products, as concurrent transactions of one UPDATE each.
 type Repricing struct {
 	BatchCount int
 	// BatchSize is the number of rows in a batch. Zero divides half of the catalog among the batches.
 	BatchSize int
+	// UsesCategoryIndex takes each batch from one category, so that the secondary index finds its rows.
+	// Otherwise a batch has consecutive SKUs.
+	UsesCategoryIndex bool
+	// ConnectionCount is the number of concurrent transactions. Zero means all.
+	ConnectionCount int
+	// Region is that of the connections. Empty means the primary region.
+	Region string
 	// HoldDuration is how long each transaction stays open after its UPDATE.
 	HoldDuration time.Duration
 	// RollsBack ends the transactions with ROLLBACK. No read may then see a new price.
@@ -39,6 +47,8 @@ type Repricing struct {
 	// OnHalfway, if set, is called once, when half of the transactions have reached their end.
 	OnHalfway func()
 
+	// stride is the distance between the SKUs of a batch.
+	stride      int
 	endingCount atomic.Int64
 }
 
@@ -52,7 +62,15 @@ func (p *Repricing) recordEnding() {
 	}
 }
 
-func (p *Repricing) getObjective() time.Duration { return repricingObjective + p.HoldDuration }
+func (p *Repricing) countConnections() int {
+	return min(cmp.Or(p.ConnectionCount, p.BatchCount), p.BatchCount)
+}
+
+// getObjective allows a connection that runs many transactions in turn the time of one price change for each.
+func (p *Repricing) getObjective() time.Duration {
+	sequentialCount := time.Duration(p.BatchCount / p.countConnections())
+	return max(repricingObjective, sequentialCount*maxPriceChangeLatency) + p.HoldDuration
+}
 
 // validate also replaces a zero BatchSize.
 func (p *Repricing) validate(dataset Dataset) error {
@@ -68,17 +86,31 @@ func (p *Repricing) validate(dataset Dataset) error {
 	if p.BatchCount < 1 || p.BatchSize < 2 || p.BatchSize > dataset.ProductCount/p.BatchCount {
 		return fmt.Errorf("cannot reprice %d batches of %d rows: a batch needs at least 2 of the %d products", p.BatchCount, p.BatchSize, dataset.ProductCount)
 	}
+	p.stride = 1
+	if p.UsesCategoryIndex {
+		p.stride = dataset.getCategoryCount()
+	}
+	_, lastSKU := p.getBatchBounds(p.BatchCount - 1)
+	if lastSKU > dataset.ProductCount {
+		return fmt.Errorf("%d batches of %d rows do not fit into the categories", p.BatchCount, p.BatchSize)
+	}
 	return nil
 }
 
 func (p *Repricing) getBatchBounds(batchIndex int) (firstSKU, lastSKU int) {
-	return batchIndex*p.BatchSize + 1, (batchIndex + 1) * p.BatchSize
+	firstSKU = 1 + batchIndex%p.stride + batchIndex/p.stride*p.stride*p.BatchSize
+	return firstSKU, firstSKU + (p.BatchSize-1)*p.stride
 }
 
 // isBatchBoundary reports whether sku is the first or last of a batch. Only the
 // repricing changes those, so the difference of their versions is constant.
 func (p *Repricing) isBatchBoundary(sku int) bool {
-	return p != nil && sku <= p.BatchCount*p.BatchSize && sku%p.BatchSize <= 1
+	if p == nil {
+		return false
+	}
+	position := (sku - 1) / p.stride
+	batchIndex := position/p.BatchSize*p.stride + (sku-1)%p.stride
+	return batchIndex < p.BatchCount && (position+1)%p.BatchSize <= 1
 }
 
 // prepareRepricing adds the atomicity probes. It returns the function that
@@ -99,8 +131,8 @@ func (r *run) prepareRepricing(ctx context.Context) (reprice func(), err error) 
 			i := random.IntN(len(differences))
 			r.execute(series, driver.readPool, scheduled, func(conn *client.Conn) error { return r.probeBatch(conn, i, differences[i]) })
 		})
-		if driver.name == r.target.PrimaryRegion {
-			pool, err := driver.openPool(ctx, repricing.BatchCount, repriceSQL)
+		if driver.name == cmp.Or(repricing.Region, r.target.PrimaryRegion) {
+			pool, err := driver.openPool(ctx, repricing.countConnections(), repriceSQL, repriceCategorySQL)
 			if err != nil {
 				return nil, err
 			}
@@ -116,8 +148,11 @@ func (r *run) repriceAll(ctx context.Context, series *report.Series, pool *clien
 	r.recordEvent("repricing starts")
 	var batches sync.WaitGroup
 	var completedCount atomic.Int64
-	for i := range repricing.BatchCount {
+	connections := make(chan struct{}, repricing.countConnections())
+	for i := 0; i < repricing.BatchCount && ctx.Err() == nil; i++ {
+		connections <- struct{}{}
 		batches.Go(func() {
+			defer func() { <-connections }()
 			err := r.newPriceBatch(i).complete(ctx, pool)
 			if r.record(series, start, err); err == nil {
 				completedCount.Add(1)

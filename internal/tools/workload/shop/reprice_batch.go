@@ -93,16 +93,21 @@ func (b *priceBatch) runTransaction(ctx context.Context, conn *client.Conn) erro
 }
 
 func (b *priceBatch) updatePrices(conn *client.Conn) error {
-	result, err := conn.Query(repriceSQL, b.firstSKU, b.lastSKU)
-	return requireAffectedCount(conn, result, err, b.lastSKU-b.firstSKU+1)
+	repricing := b.config.Repricing
+	sql, arguments := repriceSQL, []any{b.firstSKU, b.lastSKU}
+	if repricing.UsesCategoryIndex {
+		sql, arguments = repriceCategorySQL, append(arguments, b.firstSKU%repricing.stride)
+	}
+	result, err := conn.Query(sql, arguments...)
+	return requireAffectedCount(conn, result, err, repricing.BatchSize)
 }
 
 func (b *priceBatch) beginChanges() {
 	if b.changes != nil {
 		return
 	}
-	b.changes = make([]increment, b.lastSKU-b.firstSKU+1)
+	b.changes = make([]increment, b.config.Repricing.BatchSize)
 	for i := range b.changes {
-		b.changes[i] = b.priceVersions[b.firstSKU+i].beginIncrement(1)
+		b.changes[i] = b.priceVersions[b.firstSKU+i*b.config.Repricing.stride].beginIncrement(1)
 	}
 }

@@ -117,10 +117,14 @@ func (r *run) prepareAndDrive(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	churnPrices, err := r.preparePriceChurn(ctx)
+	if err != nil {
+		return err
+	}
 	if delay := time.Since(r.config.StartTime); !r.config.StartTime.IsZero() && delay > 0 {
 		return fmt.Errorf("preparation ended %v after the start time: choose a later one", delay.Round(time.Millisecond))
 	}
-	err = r.drive(ctx, reprice)
+	err = r.drive(ctx, reprice, churnPrices)
 	if r.config.EndFaults != nil {
 		err = errors.Join(err, r.config.EndFaults())
 	}
@@ -134,7 +138,7 @@ func (r *run) prepareAndDrive(ctx context.Context) error {
 	return err
 }
 
-func (r *run) drive(ctx context.Context, reprice func()) error {
+func (r *run) drive(ctx context.Context, reprice, churnPrices func()) error {
 	if r.config.OwnsProcess {
 		defer openloop.TuneRuntime(r.estimateStatementRate())()
 	}
@@ -143,6 +147,12 @@ func (r *run) drive(ctx context.Context, reprice func()) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.scheduler.Run(ctx, end, r.streams) })
 	group.Go(func() error { return r.monitor(ctx) })
+	group.Go(func() error {
+		if churnPrices != nil {
+			churnPrices()
+		}
+		return nil
+	})
 	group.Go(func() error {
 		if reprice != nil && r.scheduler.SleepUntil(r.config.getEventOffset()) {
 			reprice()
@@ -271,6 +281,9 @@ func (r *run) buildReport() *report.Report {
 		result.IsObjectiveMet = result.IsObjectiveMet && isMet
 	}
 	result.Criteria = append(r.criteria, r.config.FlashSale.evaluateBuyers(result.Rows)...)
+	if r.config.HasPriceChurn {
+		result.Criteria = append(result.Criteria, r.evaluatePriceChurn(result.Rows)...)
+	}
 	if r.config.Repricing != nil {
 		result.Criteria = append(result.Criteria, r.evaluateRepricing(result.Rows)...)
 	}

@@ -49,6 +49,12 @@ func (s *productSampler) drawSKU(random *rand.Rand, offset time.Duration) int {
 		return s.drawUniformSKU(random)
 	}
 	rank, _ := slices.BinarySearch(s.cumulativeWeights, random.Float64()*s.cumulativeWeights[count-1])
+	return s.getSKUAtRank(rank, offset)
+}
+
+// getSKUAtRank returns the product with the given popularity at offset. The best seller has rank 0.
+func (s *productSampler) getSKUAtRank(rank int, offset time.Duration) int {
+	count := s.dataset.getOrdinaryProductCount()
 	shift := int(rand.NewPCG(s.seed, uint64(offset/shiftInterval)).Uint64() % uint64(count))
 	return 1 + (rank*permutationStride+shift)%count
 }
