@@ -59,6 +59,7 @@ func (o *commitOperation) Resume(now replica.Instant) {
 	}
 	for _, read := range request.Reads {
 		if status, change := m.ValidateRead(owner, read); status != protocol.OK {
+			m.leadership.grouping.recordFailure(request, read.Span, now.Timestamp)
 			o.refuse(&protocol.Response{Status: status, Timestamp: change, Contested: new(read)})
 			return
 		}

@@ -41,6 +41,7 @@ type leadership struct {
 	committing map[protocol.TxnID]bool
 	// announced holds the commits that wait for read-lease holders.
 	announced   map[protocol.TxnID]*commitOperation
+	grouping    writeGrouping
 	lastLeaseAt hlc.Timestamp
 	// lastReportTimes keeps the second copy of a report out of the log.
 	lastReportTimes map[kv.NodeID]hlc.Timestamp

@@ -21,13 +21,28 @@ const (
 	throttledRefusalDelay = time.Second
 )
 
-// serveCommit delays and preloads a large commit before it runs.
 func (r *Replica) serveCommit(request *protocol.CommitRequest, responder protocol.Responder) {
-	writes := (*global.WriteList)(&request.Writes)
-	if !writes.IsLarge() {
-		r.runOperation(r.global.NewCommit(request, nil, responder))
+	if global.WriteList(request.Writes).IsLarge() {
+		r.serveLargeCommit(request, responder)
 		return
 	}
+	now := r.beginStep()
+	defer r.finishStep()
+	var delay time.Duration
+	if now.HasLease {
+		delay = r.global.ScheduleCommit(request, r.getLog().LeadTime(), now.Timestamp)
+	}
+	if delay == 0 {
+		r.global.NewCommit(request, nil, responder).Resume(now)
+		return
+	}
+	commit := r.global.NewCommit(request, nil, protocol.ReportWait(responder, protocol.LockWait))
+	time.AfterFunc(delay, func() { r.runOperation(commit) })
+}
+
+// serveLargeCommit preloads and paces a commit before it runs.
+func (r *Replica) serveLargeCommit(request *protocol.CommitRequest, responder protocol.Responder) {
+	writes := (*global.WriteList)(&request.Writes)
 	now := r.beginStep()
 	status := r.global.CheckWritable(nil, request.Writes[:1], now)
 	r.finishStep()
