@@ -15,6 +15,7 @@ var mutations = slices.Concat(
 	lockMutations,
 	contentionMutations,
 	ddlMutations,
+	globalMutations,
 	sessionMutations,
 	sqlHistoryMutations,
 	functionMutations,

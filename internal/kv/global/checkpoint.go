@@ -26,16 +26,19 @@ type replicatedState struct {
 	// leases holds each holder's highest lease expiry.
 	leases        map[holderID]hlc.Timestamp
 	announcements map[protocol.TxnID]*announcement
+	// announcedSpans is derived from announcements.
+	announcedSpans *announcementIndex
 }
 
 func newReplicatedState() replicatedState {
 	return replicatedState{
-		records:       map[protocol.TxnID]*protocol.CommitRecord{},
-		fences:        map[protocol.TxnID]hlc.Timestamp{},
-		resolved:      replica.Watermarks{},
-		pins:          map[kv.NodeID]PinList{},
-		leases:        map[holderID]hlc.Timestamp{},
-		announcements: map[protocol.TxnID]*announcement{},
+		records:        map[protocol.TxnID]*protocol.CommitRecord{},
+		fences:         map[protocol.TxnID]hlc.Timestamp{},
+		resolved:       replica.Watermarks{},
+		pins:           map[kv.NodeID]PinList{},
+		leases:         map[holderID]hlc.Timestamp{},
+		announcements:  map[protocol.TxnID]*announcement{},
+		announcedSpans: new(announcementIndex),
 	}
 }
 
@@ -86,6 +89,9 @@ func (m *Machine) Load(stored storage.State) error {
 	loaded.droppedThrough = loaded.closed
 	for _, record := range loaded.recordLog {
 		loaded.records[record.Txn] = record
+	}
+	for _, announced := range loaded.announcements {
+		loaded.announcedSpans.add(announced)
 	}
 	m.replicatedState = loaded
 	return nil

@@ -13,9 +13,10 @@ type commitOperation struct {
 	replica.Caller
 	machine *Machine
 	request *protocol.CommitRequest
-	// wait is set once the leased writes are announced.
-	wait       *holderWait
-	preloadTag []byte
+	// isAnnounced is set once the announcement of the leased writes is proposed, and wait once it is applied.
+	isAnnounced bool
+	wait        *holderWait
+	preloadTag  []byte
 }
 
 // NewCommit returns the operation for request, and needs no mutex. preloadTag is nil unless the writes
@@ -27,13 +28,11 @@ func (m *Machine) NewCommit(
 	return &commitOperation{Caller: caller, machine: m, request: request, preloadTag: preloadTag}
 }
 
-func (o *commitOperation) isAnnounced() bool { return o.wait != nil }
-
 // Resume implements replica.Operation. A commit with leased writes runs it once to announce them,
 // and again, with the same validation, when no lease is in the way any more.
 func (o *commitOperation) Resume(now replica.Instant) {
 	m, request := o.machine, o.request
-	if !o.isAnnounced() {
+	if !o.isAnnounced {
 		if status := m.CheckWritable(nil, request.Writes, now); status != protocol.OK {
 			o.Cancel(status)
 			return
@@ -44,7 +43,7 @@ func (o *commitOperation) Resume(now replica.Instant) {
 		return
 	}
 	owner := m.Leader.Locks.FindOwner(request.Txn)
-	hasKeptLocks := o.isAnnounced() && owner != nil
+	hasKeptLocks := o.isAnnounced && owner != nil
 	if len(request.Writes) > 0 && !hasKeptLocks {
 		owner = m.Leader.Locks.GetOrCreateOwner(request.Txn, now.Timestamp)
 		status, conflict := m.lockCommit(owner, request)
@@ -70,7 +69,7 @@ func (o *commitOperation) Resume(now replica.Instant) {
 		// the periodic entry.
 		m.RequestEntry()
 	}
-	if !o.isAnnounced() {
+	if !o.isAnnounced {
 		if spans := getLeasedSpans(request.Writes); len(spans) > 0 {
 			o.announce(spans)
 			return
@@ -80,9 +79,9 @@ func (o *commitOperation) Resume(now replica.Instant) {
 }
 
 func (o *commitOperation) announce(spans []kv.Span) {
-	o.wait = new(holderWait)
+	o.isAnnounced = true
 	o.machine.leadership.announced[o.request.Txn] = o
-	o.machine.AppendCommand(&announcement{txn: o.request.Txn, spans: spans, wait: o.wait})
+	o.machine.AppendCommand(&announcement{txn: o.request.Txn, spans: spans, commit: o})
 }
 
 func (o *commitOperation) propose(now hlc.Timestamp) {
@@ -91,8 +90,8 @@ func (o *commitOperation) propose(now hlc.Timestamp) {
 	// The client waits for the commit timestamp, so that lies just above the previous entry rather than at
 	// the end of this one. The request carried a clock above the transaction's snapshot and prepares (S9).
 	floor := now
-	if o.isAnnounced() {
-		floor = max(floor, o.wait.getBound()+1)
+	if o.isAnnounced {
+		floor = max(floor, o.wait.bound+1)
 	}
 	timestamp := m.TakeWriteTimestamp(floor)
 	record := &protocol.CommitRecord{Txn: request.Txn, Timestamp: timestamp, Participants: request.Participants}
@@ -113,7 +112,7 @@ func (o *commitOperation) Cancel(status protocol.Status) {
 
 func (o *commitOperation) refuse(response *protocol.Response) {
 	m, txn := o.machine, o.request.Txn
-	if o.isAnnounced() {
+	if o.isAnnounced {
 		delete(m.leadership.announced, txn)
 		delete(m.leadership.committing, txn)
 		m.AppendCommand(&withdrawCommand{txn})

@@ -14,6 +14,8 @@ import (
 // writes of a large commit are preloaded, and such commits start at a pace that the nodes can follow
 // while they serve reads.
 const (
+	// minPacedWrites exempts ordinary transactions, which would otherwise queue behind a repricing.
+	minPacedWrites       = 8
 	minLargeCommitWrites = 64
 	minLargeCommitBytes  = 8 << 10
 	// maxEntryWrites is the size at which a log entry takes no further large commit that was announced.
@@ -26,8 +28,8 @@ type WriteList []protocol.Write
 // Code implements codec.Message.
 func (l *WriteList) Code(c *codec.Codec) { codec.Messages(c, (*[]protocol.Write)(l)) }
 
-// IsLarge reports whether a commit of the writes is paced.
-func (l WriteList) IsLarge() bool { return len(l) >= minLargeCommitWrites || l.NeedsPreload() }
+// IsPaced reports whether a commit of the writes waits for its turn, even if it needs no preload.
+func (l WriteList) IsPaced() bool { return len(l) >= minPacedWrites }
 
 // NeedsPreload reports whether the writes are sent to the other regions before their commit is proposed.
 func (l WriteList) NeedsPreload() bool {

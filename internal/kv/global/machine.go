@@ -40,7 +40,10 @@ type leadership struct {
 	// committing holds the transactions whose locks stay until their commit fails or its commit wait ends.
 	committing map[protocol.TxnID]bool
 	// announced holds the commits that wait for read-lease holders.
-	announced   map[protocol.TxnID]*commitOperation
+	announced map[protocol.TxnID]*commitOperation
+	// holderWaits lists the waits that still delay a commit. The next announcement may share sharedWait.
+	holderWaits []*holderWait
+	sharedWait  *holderWait
 	grouping    writeGrouping
 	lastLeaseAt hlc.Timestamp
 	// lastReportTimes keeps the second copy of a report out of the log.
@@ -104,7 +107,7 @@ func (m *Machine) ApplyCommand(command replica.Command, index uint64, _ hlc.Time
 	case *announcement:
 		m.applyAnnouncement(command, index)
 	case *withdrawCommand:
-		delete(m.announcements, command.txn)
+		m.resolveAnnouncement(command.txn)
 	default:
 		invariant.Failf("the global group applies a command of kind %d", command.GetKind())
 	}
@@ -145,15 +148,7 @@ func (m *Machine) TakeWriteTimestamp(floor hlc.Timestamp) hlc.Timestamp {
 // is the node's own clock, which unlike now no message has advanced.
 func (m *Machine) CompleteEntry(leadTime time.Duration, physical hlc.Timestamp, now replica.Instant) {
 	closed := max(m.leadership.lastTimestamp+1, now.Timestamp.Add(leadTime))
-	entryWriteCount := 0
-	for _, waiting := range m.leadership.announced {
-		writeCount := len(waiting.request.Writes)
-		fitsEntry := writeCount < minLargeCommitWrites || entryWriteCount < maxEntryWrites
-		if fitsEntry && waiting.wait.getBound() < closed {
-			entryWriteCount += writeCount
-			waiting.Resume(now)
-		}
-	}
+	m.resumeAnnounced(closed, now)
 	m.TakeWriteTimestamp(closed)
 	m.maybeRenewLeases(physical)
 }

@@ -4,7 +4,6 @@ import (
 	"iter"
 	"maps"
 	"math"
-	"slices"
 	"sync/atomic"
 
 	"regionsql/internal/base/codec"
@@ -18,9 +17,6 @@ import (
 // expiry, while the global log stalls. In exchange a write is announced before it commits. It takes a
 // timestamp above every read that a holder has served under its lease, or above the expiry of a holder
 // that does not respond.
-
-// maxAnnouncedKeys is the size above which a write announces one span per index.
-const maxAnnouncedKeys = 32
 
 // holderID names one run of a node: a restart forgets which reads it has served.
 type holderID struct {
@@ -76,6 +72,9 @@ func (m *Machine) applyLease(command *leaseCommand) {
 	for _, holder := range command.holders {
 		m.leases[holder] = max(m.leases[holder], command.expiry)
 	}
+	if m.leadership != nil {
+		m.leadership.sharedWait = nil
+	}
 }
 
 func (m *Machine) maybeRenewLeases(physical hlc.Timestamp) {
@@ -84,62 +83,16 @@ func (m *Machine) maybeRenewLeases(physical hlc.Timestamp) {
 	}
 	var holders []holderID
 	for holder, last := range m.acknowledgements {
-		if last.index != releasedLeaseIndex && physical.Sub(last.closed) <= protocol.MaxHolderLag {
+		if !last.isRenewed && last.index != releasedLeaseIndex && physical.Sub(last.closed) <= protocol.MaxHolderLag {
 			holders = append(holders, holder)
+			last.isRenewed = true
+			m.acknowledgements[holder] = last
 		}
 	}
 	if len(holders) > 0 {
 		m.leadership.lastLeaseAt = physical
 		m.AppendCommand(&leaseCommand{holders, physical.Add(protocol.ReadLeaseDuration - m.MaxOffset)})
 	}
-}
-
-// announcement suspends the leases on spans until the transaction's commit or withdrawal.
-type announcement struct {
-	txn   protocol.TxnID
-	spans []kv.Span
-	// wait is set on the proposing leader.
-	wait *holderWait
-}
-
-func (*announcement) GetKind() replica.CommandKind { return replica.KindAnnounce }
-
-func (a *announcement) Code(c *codec.Codec) {
-	a.txn.Code(c)
-	codec.Messages(c, &a.spans)
-}
-
-func (m *Machine) applyAnnouncement(announced *announcement, index uint64) {
-	m.announcements[announced.txn] = announced
-	m.applied.NeedsAcknowledgement = true
-	if announced.wait == nil {
-		return
-	}
-	announced.wait.index = index
-	announced.wait.unacknowledged = maps.Clone(m.leases)
-	for _, received := range m.acknowledgements {
-		announced.wait.acknowledge(received)
-	}
-}
-
-type withdrawCommand struct{ txn protocol.TxnID }
-
-func (*withdrawCommand) GetKind() replica.CommandKind { return replica.KindWithdraw }
-func (w *withdrawCommand) Code(c *codec.Codec)        { w.txn.Code(c) }
-
-// getLeasedSpans returns spans that cover the leased keys among writes.
-func getLeasedSpans(writes []protocol.Write) (spans []kv.Span) {
-	var cover kv.Cover
-	for _, write := range writes {
-		switch {
-		case kv.GetPartition(write.Key) != kv.LeasedGlobal:
-		case write.Kind == protocol.Bulk || len(writes) <= maxAnnouncedKeys:
-			spans = append(spans, write.GetSpan())
-		default:
-			cover.Add(write.Key)
-		}
-	}
-	return append(spans, cover.ListSpans()...)
 }
 
 // extendClosedByLease returns the highest timestamp, at most limit, through which every write to spans is
@@ -154,21 +107,12 @@ func (m *Machine) extendClosedByLease(spans iter.Seq[kv.Span], limit hlc.Timesta
 		return closed
 	}
 	for span := range spans {
-		if kv.GetPartition(span.Start) != kv.LeasedGlobal || m.isAnnounced(span) {
+		if kv.GetPartition(span.Start) != kv.LeasedGlobal || m.announcedSpans.overlaps(span) {
 			return closed
 		}
 	}
 	m.holder.recordLeasedRead(leased)
 	return leased
-}
-
-func (m *Machine) isAnnounced(span kv.Span) bool {
-	for _, announced := range m.announcements {
-		if slices.ContainsFunc(announced.spans, span.Overlaps) {
-			return true
-		}
-	}
-	return false
 }
 
 // Acknowledgement says that a holder has applied the log through index, and which reads it served under
@@ -178,6 +122,9 @@ type Acknowledgement struct {
 	index                  uint64
 	closed                 hlc.Timestamp
 	maxLeasedReadTimestamp hlc.Timestamp
+	// isRenewed is not sent. An acknowledgement renews a lease once, so that writes wait for a holder
+	// that has failed for one lease, and not for MaxHolderLag on top.
+	isRenewed bool
 }
 
 // Code implements codec.Message.
@@ -197,7 +144,10 @@ func (m *Machine) BuildAcknowledgement() Acknowledgement {
 	if m.holder.hasReleased.Load() {
 		index = releasedLeaseIndex
 	}
-	return Acknowledgement{m.holder.id, index, m.closed, hlc.Timestamp(m.holder.maxLeasedReadTimestamp.Load())}
+	return Acknowledgement{
+		holder: m.holder.id, index: index, closed: m.closed,
+		maxLeasedReadTimestamp: hlc.Timestamp(m.holder.maxLeasedReadTimestamp.Load()),
+	}
 }
 
 // ReceiveAcknowledgement records an acknowledgement, which may be repeated or out of order.
@@ -207,8 +157,8 @@ func (m *Machine) ReceiveAcknowledgement(received Acknowledgement) {
 	}
 	m.acknowledgements[received.holder] = received
 	if m.leadership != nil {
-		for _, waiting := range m.leadership.announced {
-			waiting.wait.acknowledge(received)
+		for _, wait := range m.leadership.holderWaits {
+			wait.acknowledge(received)
 		}
 	}
 }
@@ -217,31 +167,4 @@ func (m *Machine) ReceiveAcknowledgement(received Acknowledgement) {
 func (m *Machine) DropExpiredAcknowledgements(physical hlc.Timestamp) {
 	expired := physical.Add(-protocol.MaxHolderLag - protocol.ReadLeaseDuration)
 	maps.DeleteFunc(m.acknowledgements, func(_ holderID, last Acknowledgement) bool { return last.closed < expired })
-}
-
-// holderWait tracks which timestamp an announced write must exceed.
-type holderWait struct {
-	// index is that of the announcement, or zero until it is applied.
-	index uint64
-	// unacknowledged holds the lease expiry of each holder that has not acknowledged.
-	unacknowledged         map[holderID]hlc.Timestamp
-	maxLeasedReadTimestamp hlc.Timestamp
-}
-
-func (w *holderWait) acknowledge(received Acknowledgement) {
-	if _, isAwaited := w.unacknowledged[received.holder]; isAwaited && received.index >= w.index {
-		delete(w.unacknowledged, received.holder)
-		w.maxLeasedReadTimestamp = max(w.maxLeasedReadTimestamp, received.maxLeasedReadTimestamp)
-	}
-}
-
-func (w *holderWait) getBound() hlc.Timestamp {
-	if w.index == 0 {
-		return hlc.MaxTimestamp
-	}
-	bound := w.maxLeasedReadTimestamp
-	for _, expiry := range w.unacknowledged {
-		bound = max(bound, expiry)
-	}
-	return bound
 }

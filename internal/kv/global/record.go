@@ -47,7 +47,7 @@ func (m *Machine) applyCommit(command *commitCommand) {
 	if slices.ContainsFunc(command.writes, isTopologyWrite) {
 		m.applied.ChangesTopology = true
 	}
-	delete(m.announcements, record.Txn)
+	m.resolveAnnouncement(record.Txn)
 	m.records[record.Txn] = record
 	m.recordLog = append(m.recordLog, record)
 	m.applied.Records = append(m.applied.Records, record)

@@ -76,7 +76,7 @@ func (g *writeGrouping) isContested(write protocol.Write, now hlc.Timestamp) boo
 	})
 }
 
-// ScheduleCommit returns the delay after which to start request, which is not large.
+// ScheduleCommit returns the delay after which to start request, which needs no preload.
 func (m *Machine) ScheduleCommit(request *protocol.CommitRequest, leadTime time.Duration, now hlc.Timestamp) (
 	delay time.Duration,
 ) {

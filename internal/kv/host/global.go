@@ -14,50 +14,61 @@ import (
 )
 
 const (
-	// globalWriteCostBytes is what a write of a large commit takes from the WAN bucket, at least. It stands
-	// for the 7 µs in which every node applies and flushes the write.
-	globalWriteCostBytes = 350
-	// throttledRefusalDelay keeps a gateway from sending a large commit again at once.
+	// preloadedWriteCostBytes is what a preloaded write takes from the WAN bucket, at least. It stands for
+	// the 7 µs in which every node applies and flushes the write.
+	preloadedWriteCostBytes = 350
+	// Any other write costs more: it is locked and announced by itself, and it travels on the connections
+	// of the closed timestamp, which each lost packet stalls.
+	inlineWriteCostBytes = 1250
+	// throttledRefusalDelay keeps a gateway from sending a paced commit again at once.
 	throttledRefusalDelay = time.Second
 )
 
+// serveCommit runs a commit, after the delays and the preload that its writes need.
 func (r *Replica) serveCommit(request *protocol.CommitRequest, responder protocol.Responder) {
-	if global.WriteList(request.Writes).IsLarge() {
-		r.serveLargeCommit(request, responder)
+	if len(request.Writes) == 0 {
+		r.runCommitAfter(0, request, responder)
 		return
 	}
-	now := r.beginStep()
-	defer r.finishStep()
-	var delay time.Duration
-	if now.HasLease {
-		delay = r.global.ScheduleCommit(request, r.getLog().LeadTime(), now.Timestamp)
+	writes := (*global.WriteList)(&request.Writes)
+	delay, status := r.scheduleCommit(request)
+	switch {
+	case status != protocol.OK:
+		r.refuse(responder, status)
+	case writes.IsPaced() && r.host.wan.GetBacklog() > protocol.MaxCommitPacingDelay:
+		time.AfterFunc(throttledRefusalDelay, func() { r.refuse(responder, protocol.Throttled) })
+	case writes.NeedsPreload():
+		r.startPreload(writes, len(*writes)*preloadedWriteCostBytes, responder, func(tag []byte) {
+			r.runOperation(r.global.NewCommit(request, tag, responder))
+		})
+	case writes.IsPaced():
+		pacingDelay := r.host.wan.TakeTokens(len(*writes) * inlineWriteCostBytes)
+		r.runCommitAfter(max(delay, pacingDelay), request, responder)
+	default:
+		r.runCommitAfter(delay, request, responder)
 	}
+}
+
+func (r *Replica) runCommitAfter(delay time.Duration, request *protocol.CommitRequest, responder protocol.Responder) {
 	if delay == 0 {
-		r.global.NewCommit(request, nil, responder).Resume(now)
+		r.runOperation(r.global.NewCommit(request, nil, responder))
 		return
 	}
+	// The delay is no sign of an unavailable leader.
 	commit := r.global.NewCommit(request, nil, protocol.ReportWait(responder, protocol.LockWait))
 	time.AfterFunc(delay, func() { r.runOperation(commit) })
 }
 
-// serveLargeCommit preloads and paces a commit before it runs.
-func (r *Replica) serveLargeCommit(request *protocol.CommitRequest, responder protocol.Responder) {
-	writes := (*global.WriteList)(&request.Writes)
+// scheduleCommit returns the wait of request for its group of writes, or the status with which to refuse it.
+func (r *Replica) scheduleCommit(request *protocol.CommitRequest) (time.Duration, protocol.Status) {
+	needsPreload := global.WriteList(request.Writes).NeedsPreload()
 	now := r.beginStep()
+	defer r.finishStep()
 	status := r.global.CheckWritable(nil, request.Writes[:1], now)
-	r.finishStep()
-	commit := func(preloadTag []byte) { r.runOperation(r.global.NewCommit(request, preloadTag, responder)) }
-	byteCount := len(request.Writes) * globalWriteCostBytes
-	switch {
-	case status != protocol.OK:
-		r.refuse(responder, status)
-	case r.host.wan.GetBacklog() > protocol.MaxCommitPacingDelay:
-		time.AfterFunc(throttledRefusalDelay, func() { r.refuse(responder, protocol.Throttled) })
-	case writes.NeedsPreload():
-		r.startPreload(writes, byteCount, responder, commit)
-	default:
-		time.AfterFunc(r.host.wan.TakeTokens(byteCount), func() { commit(nil) })
+	if status != protocol.OK || needsPreload {
+		return 0, status
 	}
+	return r.global.ScheduleCommit(request, r.getLog().LeadTime(), now.Timestamp), protocol.OK
 }
 
 // publishGlobalEntry hands an applied entry's commits to this node's regional replicas, and only then

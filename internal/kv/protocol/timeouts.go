@@ -62,6 +62,6 @@ const (
 
 	// A partitioned region stops writing when its lease on the schema ends.
 	_ = uint64(MaxPartitionedWriteDuration - (ReadLeaseDuration + ReadLeaseRenewalInterval))
-	// A holder keeps its renewals although two of its acknowledgements in a row are lost.
+	// An acknowledgement still renews a lease after a delay of two further intervals.
 	_ = uint64(MaxHolderLag - 3*ReportInterval)
 )

@@ -21,8 +21,9 @@ import (
 const (
 	minBatchRows      = protocol.MaxInlineScanRows
 	maxRunningBatches = 128
-	// batchCost is the CPU time that the gateway spends on a typical batch.
-	batchCost = 3 * time.Millisecond
+	// These are the CPU times that the gateway spends on a typical batch of each size.
+	smallBatchCost = 500 * time.Microsecond
+	batchCost      = 3 * time.Millisecond
 	// maxBatchDuration is when a transaction, such as one that is held open, stops counting as running.
 	maxBatchDuration = 5 * time.Second
 	// The batches that start in one snapshotAlignment share their snapshot, and so one pin.
@@ -49,19 +50,25 @@ func (g batchLimiter) acquireSlot(ctx context.Context, cpu *background.CPUBucket
 	return release, nil
 }
 
+// startsWithGlobalLock reports whether a lock on key is a global one, and the transaction holds nothing yet.
+func (t *transaction) startsWithGlobalLock(key []byte) bool {
+	hasReadRows := len(t.reads) > 1 || (len(t.reads) == 1 && !t.hasReadSchema)
+	hasStarted := hasReadRows || t.attempts.HasLocks() || t.releaseBatchSlot != nil || t.isSnapshotFixed
+	return !hasStarted && kv.GetPartition(key).Home == kv.GlobalHome
+}
+
 // maybeWaitForBatchSlot is called before scan runs with exclusive locks.
 func (t *transaction) maybeWaitForBatchSlot(ctx context.Context, scan kv.Scan) (err error) {
-	hasReadRows := len(t.reads) > 1 || len(t.reads) == 1 && !t.hasReadSchema
-	if hasReadRows || t.attempts.HasLocks() || t.releaseBatchSlot != nil || t.isSnapshotFixed ||
-		scan.Done || scan.Span.IsEmpty() || kv.GetPartition(scan.Span.Start).Home != kv.GlobalHome {
+	if scan.Done || scan.Span.IsEmpty() || !t.startsWithGlobalLock(scan.Span.Start) {
 		return nil
+	}
+	if err := t.gateway.host.Engine.CPU.Wait(ctx, smallBatchCost); err != nil {
+		return err
 	}
 	if isLarge, err := t.isLargeScan(ctx, scan); !isLarge {
 		return err
 	}
-	for i := range t.pins {
-		t.pins[i].Store(0)
-	}
+	t.releasePins()
 	t.releaseBatchSlot, err = t.gateway.batchLimiter.acquireSlot(ctx, t.gateway.host.Engine.CPU)
 	if err != nil {
 		return err

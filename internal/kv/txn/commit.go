@@ -139,6 +139,7 @@ func (c *committer) performEffects(ctx context.Context, t *transaction, effects 
 	case commit.Fencing:
 		return c.sendFence(t, effects.Messages[0].Request)
 	case commit.CommitWait, commit.DependencyWait:
+		t.releasePins()
 		if effects.State == commit.CommitWait && t.options.OnDecided != nil {
 			t.options.OnDecided()
 		}

@@ -29,6 +29,13 @@ type registration struct {
 	index int
 }
 
+// releasePins is called when the transaction will not read at its present timestamps again.
+func (r *registration) releasePins() {
+	for i := range r.pins {
+		r.pins[i].Store(0)
+	}
+}
+
 // registry lists the running transactions. It implements host.Registry.
 type registry struct {
 	mutex   sync.Mutex

@@ -1,0 +1,19 @@
+package main
+
+var globalMutations = []mutation{
+	{"kv/global", "TestS13IndexAgreesWithTheAnnouncements", "kv/global/announcement.go", "previousCount > 0", "false"},
+	{"kv/global", "TestS13IndexAgreesWithTheAnnouncements", "kv/global/announcement.go", "previousCount > 1", "false"},
+	{"kv/global", "TestS13IndexAgreesWithTheAnnouncements", "kv/global/announcement.go", "r.source == announced", "true"},
+	{"kv/global", "TestS13AnnouncementSurvivesACheckpoint", "kv/global/checkpoint.go",
+		"loaded.announcedSpans.add(announced)", "_ = announced"},
+	{"kv/global", "TestS13WriteWaitsForALeaseEarlierInItsEntry", "kv/global/read_lease.go",
+		"m.leadership.sharedWait = nil", ""},
+	{"kv/global", "TestS13AcknowledgementCoversOnlyItsEntries", "kv/global/announcement.go",
+		" || l.sharedWait.index != index", ""},
+	{"kv/global", "TestS13AcknowledgementCoversOnlyItsEntries", "kv/global/announcement.go",
+		"received.index < w.index", "false"},
+	{"server", "TestWriteWaitsForALostRegionsLeasesForUnderThreeSeconds", "kv/global/read_lease.go",
+		"!last.isRenewed && ", ""},
+	{"kv/global", "TestContestedWritesStartInGroups", "kv/global/write_grouping.go", "g.groupStart = start", ""},
+	{"kv/global", "TestContestedWritesStartInGroups", "kv/global/write_grouping.go", "start > deadline", "false"},
+}
