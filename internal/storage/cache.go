@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"sync/atomic"
 
+	"regionsql/internal/base/arena"
 	"regionsql/internal/base/keylist"
 	"regionsql/internal/base/latch"
 	"regionsql/internal/hlc"
@@ -35,7 +36,7 @@ type cachedIndex struct {
 }
 
 // get returns a copy of the value of key, which is nil if the key is absent.
-func (c *cachedIndex) get(key []byte) (value []byte, isCached bool) {
+func (c *cachedIndex) get(key []byte, memory *arena.Arena[byte]) (value []byte, isCached bool) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	covering := c.findForReadLocked(keylist.Position{Key: key})
@@ -47,7 +48,7 @@ func (c *cachedIndex) get(key []byte) (value []byte, isCached bool) {
 		return nil, true
 	}
 	_, value = covering.getRow(row)
-	return bytes.Clone(value), len(value) > 0
+	return memory.Clone(value), len(value) > 0
 }
 
 // findForReadLocked returns the page that contains target, or asks the loader for it and returns nil.

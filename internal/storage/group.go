@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"regionsql/internal/base/arena"
 	"regionsql/internal/base/background"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -51,9 +52,12 @@ func (g *GroupStore) listIndexes(yield func(*cachedIndex) bool) {
 }
 
 // Get implements Reader, through the page cache.
-func (g *GroupStore) Get(key []byte) (kv.Row, hlc.Timestamp, error) {
+func (g *GroupStore) Get(key []byte) (kv.Row, hlc.Timestamp, error) { return g.GetInArena(key, nil) }
+
+// GetInArena is Get for a row that may be allocated in memory.
+func (g *GroupStore) GetInArena(key []byte, memory *arena.Arena[byte]) (kv.Row, hlc.Timestamp, error) {
 	if index := g.getOrCreateIndex(key); index != nil {
-		if value, isCached := index.get(key[kv.IndexPrefixLength:]); isCached {
+		if value, isCached := index.get(key[kv.IndexPrefixLength:], memory); isCached {
 			return decodeRow(value, nil)
 		}
 	}

@@ -19,9 +19,10 @@ type Message interface{ Code(c *Codec) }
 
 // Codec appends fields to a buffer or consumes them from one.
 type Codec struct {
-	buffer   []byte
-	decoding bool
-	failed   bool
+	buffer       []byte
+	decoding     bool
+	failed       bool
+	reusesSlices bool
 }
 
 var pool = sync.Pool{New: func() any { return new(Codec) }}
@@ -48,6 +49,16 @@ func Decode(data []byte, message Message) error {
 		return ErrMalformed
 	}
 	return err
+}
+
+// DecodeReusing is Decode for a message whose lists nothing else refers to. It reuses their capacity, so an
+// empty list may not be nil.
+func DecodeReusing(data []byte, message Message) error {
+	final := codeMessage(Codec{buffer: data, decoding: true, reusesSlices: true}, message)
+	if final.failed || len(final.buffer) != 0 {
+		return ErrMalformed
+	}
+	return nil
 }
 
 // DecodePrefix decodes message from the start of data and returns the remaining bytes.
@@ -148,13 +159,24 @@ func String[T ~string](c *Codec, field *T) {
 func Slice[T any](c *Codec, field *[]T, codeElement func(*Codec, *T)) {
 	if !c.decoding {
 		c.buffer = binary.AppendUvarint(c.buffer, uint64(len(*field)))
-	} else if length := c.readLength(); length > 0 {
-		*field = make([]T, length)
 	} else {
-		*field = nil
+		*field = prepareSlice(c, *field)
 	}
 	for i := range *field {
 		codeElement(c, &(*field)[i])
+	}
+}
+
+// prepareSlice reads the length of a list, and returns that many zero values.
+func prepareSlice[T any](c *Codec, previous []T) []T {
+	switch length := c.readLength(); {
+	case c.reusesSlices && length <= cap(previous):
+		clear(previous[:max(length, len(previous))])
+		return previous[:length]
+	case length == 0:
+		return nil
+	default:
+		return make([]T, length)
 	}
 }
 

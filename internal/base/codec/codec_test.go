@@ -87,3 +87,15 @@ func TestAppendToDecodedBytesLeavesTheInputUnchanged(t *testing.T) {
 		t.Errorf("got capacity %d for length %d, and error %v", cap(decoded.data), len(decoded.data), err)
 	}
 }
+
+func TestDecodeReusingKeepsCapacityButNoElement(t *testing.T) {
+	decoded, expected := newFullSample(), newFullSample()
+	reused := &decoded.numbers[0]
+	expected.numbers, expected.leaves = []int32{7}, []leaf{{5}, {6}, {7}}
+	if err := DecodeReusing(Append(nil, expected), decoded); err != nil || !reflect.DeepEqual(decoded, expected) {
+		t.Errorf("got %+v and error %v, expected %+v", decoded, err, expected)
+	}
+	if &decoded.numbers[0] != reused {
+		t.Error("a list with enough capacity was allocated again")
+	}
+}

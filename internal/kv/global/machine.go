@@ -12,7 +12,6 @@ import (
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
-	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
 )
@@ -184,20 +183,20 @@ func (m *Machine) StopLeading() {
 }
 
 // ReadSnapshot implements replica.Machine. It does not depend on the time.
-func (m *Machine) ReadSnapshot(read *replica.Read, fetched mvcc.Fetched, _ replica.Instant) replica.ReadResult {
-	closed := m.extendClosedByLease(read.Request.Spans, read.Request.Timestamp)
-	return read.ReadClosed(&fetched, closed, 0)
+func (m *Machine) ReadSnapshot(read *replica.Read, _ replica.Instant) replica.ReadResult {
+	closed := m.extendClosedByLease(read.Request, read.Request.Timestamp)
+	return read.ReadClosed(closed, 0)
 }
 
 // LockAndRead implements replica.Machine.
-func (m *Machine) LockAndRead(read *replica.Read, fetched mvcc.Fetched, now replica.Instant) {
+func (m *Machine) LockAndRead(read *replica.Read, now replica.Instant) {
 	switch {
 	case !now.HasLease:
 		read.Cancel(protocol.NotLeader)
 	case now.Timestamp <= m.leadership.inheritedThrough, now.Timestamp > m.Closed.Get():
 		read.Cancel(protocol.NotReady)
 	default:
-		read.ReadWithLocks(&fetched, nil, now.Timestamp)
+		read.ReadWithLocks(nil, now.Timestamp)
 	}
 }
 
@@ -215,14 +214,7 @@ func (m *Machine) ValidateReads(reads []protocol.Read, limit hlc.Timestamp) (hlc
 		}
 		change = min(change, m.Versions.FindNextChange(read.Span, read.Columns, read.Timestamp))
 	}
-	spans := func(yield func(kv.Span) bool) {
-		for i := range reads {
-			if !yield(reads[i].Span) {
-				return
-			}
-		}
-	}
-	validThrough := m.extendClosedByLease(spans, min(limit, change-1))
+	validThrough := m.extendClosedByLease(&protocol.ReadRequest{Checks: reads}, min(limit, change-1))
 	if validThrough == change-1 {
 		return validThrough, protocol.Conflict
 	}

@@ -1,7 +1,6 @@
 package global
 
 import (
-	"iter"
 	"maps"
 	"math"
 	"sync/atomic"
@@ -97,7 +96,7 @@ func (m *Machine) maybeRenewLeases(physical hlc.Timestamp) {
 
 // extendClosedByLease returns the highest timestamp, at most limit, through which every write to spans is
 // known here. The mutex makes the check and recordLeasedRead atomic with respect to an announcement.
-func (m *Machine) extendClosedByLease(spans iter.Seq[kv.Span], limit hlc.Timestamp) hlc.Timestamp {
+func (m *Machine) extendClosedByLease(request *protocol.ReadRequest, limit hlc.Timestamp) hlc.Timestamp {
 	closed := m.Closed.Get()
 	if closed >= limit {
 		return limit
@@ -106,7 +105,7 @@ func (m *Machine) extendClosedByLease(spans iter.Seq[kv.Span], limit hlc.Timesta
 	if leased <= closed || !m.IsLoaded || m.holder.hasReleased.Load() {
 		return closed
 	}
-	for span := range spans {
+	for span := range request.Spans {
 		if kv.GetPartition(span.Start) != kv.LeasedGlobal || m.announcedSpans.overlaps(span) {
 			return closed
 		}

@@ -17,7 +17,10 @@ const maxInlineRequestBytes = 4 << 10
 func (h *Host) registerHandlers() {
 	h.Transport.EnableCoalescing(protocol.MethodRead)
 	h.Transport.EnableCoalescing(protocol.MethodEscrow)
-	handleRequest[protocol.ReadRequest](h, protocol.MethodContendedRead)
+	serveRead := func(caller transport.Request, read *protocol.ReadRequest) { h.serve(read, &remoteResponder{caller}) }
+	for _, method := range []transport.Method{protocol.MethodRead, protocol.MethodContendedRead} {
+		h.handleBySize(method, h.handleSmallRead, newDecodingHandler(h, method, serveRead))
+	}
 	handleRequest[protocol.EscrowRequest](h)
 	handleRequest[protocol.PrepareRequest](h)
 	handleRequest[protocol.DependencyRequest](h)
@@ -49,19 +52,34 @@ func handleMessage[T any, P interface {
 	*T
 	codec.Message
 }](h *Host, method transport.Method, handle func(transport.Request, P)) {
-	decodeAndHandle := func(request transport.Request) {
+	decodeAndHandle := newDecodingHandler(h, method, handle)
+	h.handleBySize(method, decodeAndHandle, decodeAndHandle)
+}
+
+func newDecodingHandler[T any, P interface {
+	*T
+	codec.Message
+}](h *Host, method transport.Method, handle func(transport.Request, P)) func(transport.Request) {
+	return func(request transport.Request) {
 		message := P(new(T))
 		if err := codec.Decode(request.Payload, message); err != nil {
-			h.Logger.Error("dropping a malformed message", "method", method, "from", request.From)
+			h.logMalformedMessage(method, request)
 			return
 		}
 		handle(request, message)
 	}
+}
+
+func (h *Host) logMalformedMessage(method transport.Method, request transport.Request) {
+	h.Logger.Error("dropping a malformed message", "method", method, "from", request.From)
+}
+
+func (h *Host) handleBySize(method transport.Method, handleSmall, handleLarge func(transport.Request)) {
 	h.Transport.Handle(method, func(request transport.Request) {
 		if len(request.Payload) > maxInlineRequestBytes {
-			go decodeAndHandle(request)
+			go handleLarge(request)
 		} else {
-			decodeAndHandle(request)
+			handleSmall(request)
 		}
 	})
 }
@@ -70,23 +88,11 @@ func handleMessage[T any, P interface {
 func handleRequest[T any, P interface {
 	*T
 	protocol.Request
-}](h *Host, otherMethods ...transport.Method) {
-	serve := func(caller transport.Request, request P) {
-		if isLargeScan(request) {
-			go h.serve(request, &remoteResponder{caller})
-		} else {
-			h.serve(request, &remoteResponder{caller})
-		}
-	}
-	_, ownMethod := P(new(T)).Route()
-	for _, method := range append(otherMethods, ownMethod) {
-		handleMessage(h, method, serve)
-	}
-}
-
-func isLargeScan(request protocol.Request) bool {
-	read, isRead := request.(*protocol.ReadRequest)
-	return isRead && len(read.Cursors) > 0 && read.Cursors[0].Limit > protocol.MaxInlineScanRows/len(read.Cursors)
+}](h *Host) {
+	_, method := P(new(T)).Route()
+	handleMessage(h, method, func(caller transport.Request, request P) {
+		h.serve(request, &remoteResponder{caller})
+	})
 }
 
 type remoteResponder struct{ caller transport.Request }

@@ -74,8 +74,8 @@ func (h *Host) ScanLatestGlobal(span kv.Span) (pairs []kv.Pair, err error) {
 	probe := mvcc.Probe{Timestamp: r.global.GetAppliedTimestamp()}
 	cursors := []protocol.Cursor{{Span: span, Limit: math.MaxInt}}
 	for r.state.IsLoaded && cursors[0].Span.Start != nil {
-		fetched, err := r.state.Versions.Fetch(nil, cursors, hlc.MaxTimestamp)
-		if err != nil {
+		var fetched mvcc.Fetched
+		if err := r.state.Versions.Fetch(&fetched, nil, cursors, hlc.MaxTimestamp); err != nil {
 			return nil, err
 		}
 		page := r.state.Versions.Scan(&cursors[0], &fetched, 0, &probe)

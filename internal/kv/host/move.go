@@ -97,11 +97,12 @@ func (s moveSource) HasLongReader() bool {
 // ReadNewest implements move.Reader.
 func (r *Replica) ReadNewest(keys [][]byte, cursors ...protocol.Cursor) (page protocol.Page, rows []kv.Row, err error) {
 	versions := r.state.Versions
-	fetched, err := versions.Fetch(keys, cursors, hlc.MaxTimestamp)
+	var fetched mvcc.Fetched
+	err = versions.Fetch(&fetched, keys, cursors, hlc.MaxTimestamp)
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	if err == nil && !versions.IsCurrent(&fetched) {
-		fetched, err = versions.Fetch(keys, cursors, hlc.MaxTimestamp)
+		err = versions.Fetch(&fetched, keys, cursors, hlc.MaxTimestamp)
 	}
 	if err != nil {
 		r.host.OnStorageError(err)

@@ -74,7 +74,7 @@ func (h *Host) newReplica(group *topology.Group) *Replica {
 		MaxOffset:     h.Clock.MaxOffset(),
 		Closed:        &r.closed,
 		GlobalDecided: &h.globalDecided,
-		RetryRead:     r.runRead,
+		RetryRead:     r.retryRead,
 		ReportWait:    protocol.ReportWait,
 	}
 	if group.ID == kv.GlobalGroup {
@@ -143,11 +143,12 @@ func (r *Replica) resumeLockWaitersLocked() {
 	}
 }
 
-// runOperation makes the first try of a request that may wait for a lock.
-func (r *Replica) runOperation(operation replica.Operation) {
+// runOperation makes one try of a request that may wait for a lock, and reports whether it never waited.
+func (r *Replica) runOperation(operation replica.Operation) (hasEnded bool) {
 	now := r.beginStep()
 	defer r.finishStep()
 	operation.Resume(now)
+	return !operation.HasWaited()
 }
 
 // TakeProposals implements replication.StateMachine.

@@ -286,7 +286,7 @@ func (h *history) getNetChange(through hlc.Timestamp) flushedChange {
 	if change.isDelta {
 		change.row = h.deltas.sum(nil, 0, through)
 	} else if h.deltas != nil {
-		change.row = h.getRow(through, storedRow{})
+		change.row = h.getRow(through, storedRow{}, nil)
 	}
 	change.timestamp = through
 	prefetch.Slice(change.row[:min(len(change.row), prefetchedValueBytes)])

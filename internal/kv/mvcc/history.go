@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"regionsql/internal/base/arena"
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -205,7 +206,7 @@ func (h *history) listVersions(columns kv.ColumnSet) [2]versionList {
 
 // getRow returns the row at timestamp, given the stored one. A flush in progress may already have
 // stored some of the versions, which stored.timestamp tells. h may be nil.
-func (h *history) getRow(timestamp hlc.Timestamp, stored storedRow) kv.Row {
+func (h *history) getRow(timestamp hlc.Timestamp, stored storedRow, memory *arena.Arena[byte]) kv.Row {
 	if h == nil {
 		return stored.row
 	}
@@ -217,7 +218,7 @@ func (h *history) getRow(timestamp hlc.Timestamp, stored storedRow) kv.Row {
 	if delta == nil || stored.row == nil {
 		return stored.row
 	}
-	return kv.ApplyDelta(make([]byte, 0, len(stored.row)+len(delta)), stored.row, delta)
+	return kv.ApplyDelta(memory.Make(len(stored.row)+len(delta)), stored.row, delta)
 }
 
 // findLastChange returns the timestamp of the newest change of columns at or below through, or zero.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"regionsql/internal/base/arena"
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -86,7 +87,7 @@ func (v overlayView) visitChunk(o *overlay, index int, visit func(*protocol.Chun
 	}
 	key := o.getChunkKey(index)
 	chunk, _, err := v.chunks.Get(key)
-	reader := protocol.ChunkReader{Rest: v.findHistory(key).getRow(o.timestamp, storedRow{row: chunk})}
+	reader := protocol.ChunkReader{Rest: v.findHistory(key).getRow(o.timestamp, storedRow{row: chunk}, nil)}
 	for err == nil && len(reader.Rest) > 0 {
 		if !reader.Next() {
 			return codec.ErrMalformed
@@ -99,7 +100,7 @@ func (v overlayView) visitChunk(o *overlay, index int, visit func(*protocol.Chun
 }
 
 // getRow returns the row of key at probe.Timestamp. row may be nil.
-func (v overlayView) getRow(key []byte, row *history, stored storedRow, probe *Probe) kv.Row {
+func (v overlayView) getRow(key []byte, row *history, stored storedRow, probe *Probe, memory *arena.Arena[byte]) kv.Row {
 	for _, o := range v.overlays {
 		if o.timestamp <= probe.Timestamp && o.span.Contains(key) {
 			probe.Err = cmp.Or(probe.Err, v.visitChunk(o, o.findChunk(key), func(change *protocol.ChunkReader) bool {
@@ -111,11 +112,11 @@ func (v overlayView) getRow(key []byte, row *history, stored storedRow, probe *P
 			}))
 		}
 	}
-	return row.getRow(probe.Timestamp, stored)
+	return row.getRow(probe.Timestamp, stored, memory)
 }
 
 func (o *overlay) apply(change *protocol.ChunkReader, row *history, stored storedRow) storedRow {
-	return storedRow{change.Apply(nil, row.getRow(o.timestamp, stored)), o.timestamp}
+	return storedRow{change.Apply(nil, row.getRow(o.timestamp, stored, nil)), o.timestamp}
 }
 
 func (v overlayView) applyAllToPage(page storedPage, cursor *protocol.Cursor, probe *Probe) storedPage {
@@ -171,8 +172,8 @@ func (v overlayView) applyToPage(o *overlay, page storedPage, cursor *protocol.C
 func (v overlayView) applyToFetched(keys [][]byte, cursors []protocol.Cursor, fetched *Fetched) error {
 	probe := Probe{Timestamp: hlc.MaxTimestamp}
 	for i, key := range keys {
-		stored := fetched.getRow(i)
-		stored.row = v.getRow(key, nil, *stored, &probe)
+		stored := &fetched.rows[i]
+		stored.row = v.getRow(key, nil, *stored, &probe, nil)
 	}
 	for i := range cursors {
 		fetched.pages[i] = v.applyAllToPage(fetched.pages[i], &cursors[i], &probe)

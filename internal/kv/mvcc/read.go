@@ -2,163 +2,11 @@ package mvcc
 
 import (
 	"bytes"
-	"slices"
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
-	"regionsql/internal/storage"
 )
-
-const (
-	// maxPageBytes bounds one page, and maxRequestBytes the pages of one request. A page may
-	// exceed its share by one row.
-	maxPageBytes    = 1 << 20
-	maxRequestBytes = 8 << 20
-	// maxChunkBytes bounds the allocations that scanned rows share.
-	maxChunkBytes = 32 << 10
-	smallPageRows = 32
-)
-
-type storedRow struct {
-	row       kv.Row
-	timestamp hlc.Timestamp
-}
-
-type storedPair struct {
-	key []byte
-	storedRow
-}
-
-type storedPage struct {
-	pairs    []storedPair
-	boundary []byte
-}
-
-// Fetched is the stored half of a read. It is loaded without the mutex, so that a disk read delays
-// no other request.
-type Fetched struct {
-	epoch     uint64
-	isPinned  bool
-	pageBytes int
-	// first holds the first row, which saves most reads an allocation.
-	first storedRow
-	rest  []storedRow
-	pages []storedPage
-}
-
-// Fetch loads what storage has for a read at timestamp. The caller need not hold the mutex.
-func (t *Table) Fetch(keys [][]byte, cursors []protocol.Cursor, timestamp hlc.Timestamp) (Fetched, error) {
-	fetched, err := t.fetchOnce(keys, cursors, timestamp)
-	if err != nil || t.IsCurrent(&fetched) {
-		return fetched, err
-	}
-	// A flush most often overlaps the slowest reads, which would otherwise be repeated under the mutex.
-	return t.fetchOnce(keys, cursors, timestamp)
-}
-
-func (t *Table) fetchOnce(keys [][]byte, cursors []protocol.Cursor, timestamp hlc.Timestamp) (Fetched, error) {
-	fetched := Fetched{epoch: t.epoch.Load()}
-	var reader storage.Reader = t.store
-	pinned := t.pins.acquire(timestamp)
-	if pinned != nil {
-		defer pinned.release()
-		reader, fetched.isPinned = pinned.snapshot, true
-	}
-	emptySpans, err := listEmptySpans(reader, keys)
-	if err != nil {
-		return fetched, err
-	}
-	fetched.rest = make([]storedRow, max(len(keys)-1, 0))
-	for i, key := range keys {
-		if i%storage.MaxPrefetchedKeys == 0 && i+1 < len(keys) && !fetched.isPinned && len(emptySpans) == 0 {
-			t.store.Prefetch(keys[i:min(i+storage.MaxPrefetchedKeys, len(keys))])
-		}
-		if slices.ContainsFunc(emptySpans, func(span kv.Span) bool { return span.Contains(key) }) {
-			continue
-		}
-		stored := fetched.getRow(i)
-		stored.row, stored.timestamp, err = reader.Get(key)
-		if err != nil {
-			return fetched, err
-		}
-	}
-	fetched.pages = make([]storedPage, len(cursors))
-	fetched.pageBytes = min(maxPageBytes, maxRequestBytes/max(len(cursors), 1))
-	for i := range cursors {
-		fetched.pages[i], err = fetchPage(reader, &cursors[i], fetched.pageBytes)
-		if err != nil {
-			return fetched, err
-		}
-	}
-	if pinned != nil && len(pinned.overlays) > 0 {
-		err = overlayView{overlays: pinned.overlays, chunks: reader}.applyToFetched(keys, cursors, &fetched)
-	}
-	return fetched, err
-}
-
-// minProbedKeys is the size from which a read of keys first probes the spans that cover them.
-const minProbedKeys = 256
-
-// listEmptySpans returns the spans around keys that have no stored row. The uniqueness check of a
-// load in key order then takes one seek instead of one per row.
-func listEmptySpans(reader storage.Reader, keys [][]byte) (emptySpans []kv.Span, err error) {
-	if len(keys) < minProbedKeys {
-		return nil, nil
-	}
-	for _, span := range kv.CoverKeys(keys) {
-		page, err := fetchPage(reader, &protocol.Cursor{Span: span, Limit: 1}, maxPageBytes)
-		if err != nil {
-			return nil, err
-		}
-		if len(page.pairs) == 0 {
-			emptySpans = append(emptySpans, span)
-		}
-	}
-	return emptySpans, nil
-}
-
-func (f *Fetched) getRow(index int) *storedRow {
-	if index == 0 {
-		return &f.first
-	}
-	return &f.rest[index-1]
-}
-
-func fetchPage(reader storage.Reader, cursor *protocol.Cursor, pageBytes int) (storedPage, error) {
-	var state struct {
-		page      storedPage
-		chunk     []byte
-		byteCount int
-	}
-	err := reader.Scan(cursor.Span, cursor.Reverse, func(key []byte, row kv.Row, timestamp hlc.Timestamp) bool {
-		size := len(key) + len(row)
-		state.byteCount += size
-		if size > cap(state.chunk) {
-			// A small limit is usually reached. Otherwise the page grows geometrically.
-			expectedCount := cursor.Limit - len(state.page.pairs)
-			if expectedCount > smallPageRows {
-				expectedCount = min(expectedCount, max(4, 2*len(state.page.pairs)))
-			}
-			state.chunk = make([]byte, 0, max(size, min(expectedCount*size, maxChunkBytes)))
-			state.page.pairs = slices.Grow(state.page.pairs, expectedCount)
-		}
-		data := append(append(state.chunk, key...), row...)
-		state.chunk = data[size:]
-		state.page.pairs = append(state.page.pairs,
-			storedPair{data[:len(key):len(key)], storedRow{data[len(key):size:size], timestamp}})
-		if len(state.page.pairs) >= cursor.Limit || state.byteCount >= pageBytes {
-			state.page.boundary = cursor.GetBoundaryAfter(data[:len(key)])
-		}
-		return state.page.boundary == nil
-	})
-	return state.page, err
-}
-
-// IsCurrent reports whether memory still has every version that fetched lacks.
-func (t *Table) IsCurrent(fetched *Fetched) bool {
-	return fetched.isPinned || fetched.epoch == t.epoch.Load()
-}
 
 // Probe describes a read, and collects the reasons why its result may not be final.
 type Probe struct {
@@ -284,7 +132,7 @@ func (t *Table) Inspect(span kv.Span, probe *Probe) {
 
 // Get returns the row of key, which was at index in the keys of a current Fetch.
 func (t *Table) Get(key []byte, fetched *Fetched, index int, probe *Probe) kv.Row {
-	stored := fetched.getRow(index)
+	stored := fetched.rows[index]
 	if fetched.isPinned {
 		probe.inspectPin()
 		return stored.row
@@ -294,8 +142,11 @@ func (t *Table) Get(key []byte, fetched *Fetched, index int, probe *Probe) kv.Ro
 	if row != nil {
 		probe.inspect(row)
 	}
-	return t.getOverlayView().getRow(key, row, *stored, probe)
+	return t.getOverlayView().getRow(key, row, stored, probe, fetched.Memory.Bytes)
 }
+
+// spareScanRows is the room in a page for rows that are not yet stored.
+const spareScanRows = 5
 
 // Scan returns the page of cursor, which was at index in the cursors of a current Fetch.
 func (t *Table) Scan(cursor *protocol.Cursor, fetched *Fetched, index int, probe *Probe) protocol.Page {
@@ -303,8 +154,8 @@ func (t *Table) Scan(cursor *protocol.Cursor, fetched *Fetched, index int, probe
 	if !fetched.isPinned {
 		base = t.getOverlayView().applyAllToPage(base, cursor, probe)
 	}
-	stored := base.pairs
-	page := protocol.Page{Pairs: make([]kv.Pair, 0, len(stored)), Boundary: base.boundary}
+	stored, memory := base.pairs, &fetched.Memory
+	page := protocol.Page{Pairs: memory.Pairs.Make(len(stored) + spareScanRows), Boundary: base.boundary}
 	byteCount := 0
 	addPair := func(key []byte, row kv.Row) (isFull bool) {
 		if row == nil {
@@ -335,7 +186,7 @@ func (t *Table) Scan(cursor *protocol.Cursor, fetched *Fetched, index int, probe
 				flushed, stored = stored[0].storedRow, stored[1:]
 			}
 			probe.inspect(row)
-			if addPair(key, row.getRow(probe.Timestamp, flushed)) {
+			if addPair(key, row.getRow(probe.Timestamp, flushed, memory.Bytes)) {
 				return page
 			}
 		}

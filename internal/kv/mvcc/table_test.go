@@ -64,7 +64,8 @@ func checkReads(t *testing.T, table *Table, expected model, timestamp hlc.Timest
 	cursors := []protocol.Cursor{{Span: kv.PrefixSpan(testPrefix), Reverse: random.IntN(2) == 0, Limit: 1 + random.IntN(5)}}
 	var lastKey []byte
 	for cursor := &cursors[0]; cursor.Span.Start != nil; {
-		fetched, err := table.Fetch(nil, cursors, timestamp)
+		var fetched Fetched
+		err := table.Fetch(&fetched, nil, cursors, timestamp)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -79,7 +80,8 @@ func checkReads(t *testing.T, table *Table, expected model, timestamp hlc.Timest
 	}
 	for index := range keyCount {
 		key := newKey(index)
-		fetched, err := table.Fetch([][]byte{key}, nil, timestamp)
+		var fetched Fetched
+		err := table.Fetch(&fetched, [][]byte{key}, nil, timestamp)
 		row, expectedRow := table.Get(key, &fetched, 0, &probe), expected.getRow(key, timestamp)
 		if err != nil || probe.IsTooOld || !bytes.Equal(row, expectedRow) || !bytes.Equal(scanned[string(key)], expectedRow) {
 			t.Fatalf("key %d at %d: got %v, scanned %v, expected %v (error %v, probe %+v)",

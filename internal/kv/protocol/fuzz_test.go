@@ -20,6 +20,9 @@ func newMessage(typeIndex uint8) codec.Message {
 
 // fillRandomly makes every field non-zero, so a round trip reveals one that a Code method omits.
 func fillRandomly(value reflect.Value, random *rand.Rand) {
+	if value.Type() == reflect.TypeFor[*ReadMemory]() {
+		return // It is not sent.
+	}
 	switch kind := value.Kind(); {
 	case value.CanInt():
 		value.SetInt(1 + random.Int64N(100))

@@ -107,6 +107,9 @@ type ReadRequest struct {
 	ExpectsWait bool
 	// VerifiesLocks asks only whether Txn has held the row locks in each of Checks since its timestamp.
 	VerifiesLocks bool
+
+	// Memory, unless nil, is where a replica on the same node builds the response. It is not sent.
+	Memory *ReadMemory
 }
 
 // TakesLocks reports whether the request needs the leader's lock table.

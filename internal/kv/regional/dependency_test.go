@@ -138,7 +138,7 @@ func TestS17CommitKeepsItsLocksUntilItIsSettled(t *testing.T) {
 			// This guard relies on the commit's increment of 7.
 			guard := kv.Condition{Terms: []kv.Term{{Column: 1, Coefficient: 1}}, Minimum: 8}
 			request := &protocol.EscrowRequest{Txn: getTxnID(2), Write: newDeltaWrite(kv.NewRow(nil).AppendInt(1, -8), guard)}
-			s.NewEscrow(request, mvcc.Fetched{}, replicatest.Responder).Resume(replicatest.WithLease(origin + 120))
+			s.NewEscrow(request, replicatest.Responder).Resume(replicatest.WithLease(origin + 120))
 			s.expectReplies()
 			s.Tick(replicatest.WithLease((origin + 100).Add(replicatest.MaxOffset)))
 			s.expectLocks(1, false)

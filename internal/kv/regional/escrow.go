@@ -1,6 +1,11 @@
 package regional
 
 import (
+	"slices"
+	"sync"
+
+	"regionsql/internal/base/arena"
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
@@ -9,25 +14,42 @@ import (
 	"regionsql/internal/kv/replica"
 )
 
-// escrowOperation serves a protocol.EscrowRequest.
-type escrowOperation struct {
+// EscrowOperation serves a protocol.EscrowRequest.
+type EscrowOperation struct {
 	replica.Caller
-	machine *Machine
-	request *protocol.EscrowRequest
-	fetched mvcc.Fetched
+	machine  *Machine
+	request  *protocol.EscrowRequest
+	fetched  mvcc.Fetched
+	rowBytes arena.Arena[byte]
 }
 
-// NewEscrow returns the operation for request, and needs no mutex. fetched holds the stored row, or is
-// the zero value.
-func (m *Machine) NewEscrow(
-	request *protocol.EscrowRequest, fetched mvcc.Fetched, responder protocol.Responder,
-) replica.Operation {
-	caller := replica.Caller{State: &m.State, Responder: responder, ReportsStall: request.ReportsStall}
-	return &escrowOperation{caller, m, request, fetched}
+var escrowOperationPool = sync.Pool{New: func() any {
+	o := new(EscrowOperation)
+	o.fetched.Memory.Bytes = &o.rowBytes
+	return o
+}}
+
+// NewEscrow returns the operation for request, with its stored row. It needs no mutex.
+func (m *Machine) NewEscrow(request *protocol.EscrowRequest, responder protocol.Responder) *EscrowOperation {
+	o := escrowOperationPool.Get().(*EscrowOperation)
+	o.Caller = replica.Caller{State: &m.State, Responder: responder, ReportsStall: request.ReportsStall}
+	o.machine, o.request = m, request
+	// After an error Resume fetches again and reports it, unless the replica has been removed.
+	_ = m.Versions.Fetch(&o.fetched, [][]byte{request.Write.Key}, nil, hlc.MaxTimestamp)
+	return o
+}
+
+// Release lets NewEscrow reuse an operation that ended without a wait. It needs no mutex.
+func (o *EscrowOperation) Release() {
+	invariant.Assert(!o.HasWaited(), "nothing refers to a released operation")
+	o.Caller, o.machine, o.request = replica.Caller{}, nil, nil
+	o.fetched.Reset()
+	o.rowBytes.Reset()
+	escrowOperationPool.Put(o)
 }
 
 // Resume implements replica.Operation.
-func (o *escrowOperation) Resume(now replica.Instant) {
+func (o *EscrowOperation) Resume(now replica.Instant) {
 	m, request := o.machine, o.request
 	if status := m.CheckWritable(nil, []protocol.Write{request.Write}, now); status != protocol.OK {
 		o.Cancel(status)
@@ -69,7 +91,7 @@ func (o *escrowOperation) Resume(now replica.Instant) {
 }
 
 // newResponse returns the response for a decision on committed, which latest has read.
-func (o *escrowOperation) newResponse(status protocol.Status, committed kv.Row, latest *mvcc.Probe) *protocol.Response {
+func (o *EscrowOperation) newResponse(status protocol.Status, committed kv.Row, latest *mvcc.Probe) *protocol.Response {
 	m, write := o.machine, &o.request.Write
 	response := &protocol.Response{Status: status, Timestamp: latest.Timestamp}
 	switch {
@@ -80,7 +102,7 @@ func (o *escrowOperation) newResponse(status protocol.Status, committed kv.Row, 
 		// The error shows the whole row.
 		latest.Columns = kv.AllColumns
 		m.Versions.Inspect(write.GetSpan(), latest)
-		response.Rows = []kv.Row{committed}
+		response.Rows = []kv.Row{slices.Clone(committed)}
 	case status == protocol.OK && len(o.request.Thresholds) > 0:
 		response.Rows = []kv.Row{kv.ReplaceColumns(nil, nil, committed, latest.Columns)}
 	}
@@ -89,7 +111,7 @@ func (o *escrowOperation) newResponse(status protocol.Status, committed kv.Row, 
 }
 
 // isValidAtSnapshot reports whether the conditions of write, which is granted, are true at the snapshot too.
-func (o *escrowOperation) isValidAtSnapshot(owner *lock.Owner, write *protocol.Write) bool {
+func (o *EscrowOperation) isValidAtSnapshot(owner *lock.Owner, write *protocol.Write) bool {
 	m := o.machine
 	if owned, _ := m.Owned.Find(write.GetSpan()); owned.Since > o.request.Snapshot {
 		return false
@@ -112,9 +134,12 @@ func (m *Machine) acquireEscrow(owner *lock.Owner, write *protocol.Write) (proto
 // readCommitted returns the row at key as the lock table needs it at probe.Timestamp, or sets probe.Err.
 func (m *Machine) readCommitted(key []byte, fetched *mvcc.Fetched, probe *mvcc.Probe) kv.Row {
 	if !m.Versions.IsCurrent(fetched) {
-		*fetched, probe.Err = m.Versions.Fetch([][]byte{key}, nil, hlc.MaxTimestamp)
+		probe.Err = m.Versions.Fetch(fetched, [][]byte{key}, nil, hlc.MaxTimestamp)
 	}
-	committed := m.Versions.Get(key, fetched, 0, probe)
+	var committed kv.Row
+	if probe.Err == nil {
+		committed = m.Versions.Get(key, fetched, 0, probe)
+	}
 	if probe.Err != nil {
 		m.ReportStorageError(probe.Err)
 	}

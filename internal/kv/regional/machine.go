@@ -122,23 +122,23 @@ func (m *Machine) StopLeading() {
 
 // ReadSnapshot implements replica.Machine. A future timestamp must not advance the leader's clock (S1),
 // so it waits to be closed.
-func (m *Machine) ReadSnapshot(read *replica.Read, fetched mvcc.Fetched, now replica.Instant) replica.ReadResult {
+func (m *Machine) ReadSnapshot(read *replica.Read, now replica.Instant) replica.ReadResult {
 	if m.Leader != nil && now.Timestamp >= read.Request.Timestamp {
 		// S18: a prepare is revealed by this leader's reply, or by a replica that applies it first.
 		revealedThrough := max(m.outcomes.lastPrepare, now.PublishedClosed)
-		return read.ReadAtLeader(&fetched, revealedThrough, now)
+		return read.ReadAtLeader(revealedThrough, now)
 	}
-	return read.ReadClosed(&fetched, m.Closed.Get(), now.Timestamp)
+	return read.ReadClosed(m.Closed.Get(), now.Timestamp)
 }
 
 // LockAndRead implements replica.Machine.
-func (m *Machine) LockAndRead(read *replica.Read, fetched mvcc.Fetched, now replica.Instant) {
+func (m *Machine) LockAndRead(read *replica.Read, now replica.Instant) {
 	if !now.HasLease {
 		read.Cancel(protocol.NotLeader)
 		return
 	}
 	m.markEffective(now.Timestamp)
-	read.ReadWithLocks(&fetched, m, now.Timestamp)
+	read.ReadWithLocks(m, now.Timestamp)
 }
 
 // Tick implements replica.Machine.

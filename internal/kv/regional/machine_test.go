@@ -6,7 +6,6 @@ import (
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
-	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
 	"regionsql/internal/kv/replica/replicatest"
@@ -58,7 +57,7 @@ func (r *testReplica) prepareWrite(mode protocol.PrepareMode, now hlc.Timestamp)
 func (r *testReplica) readRow(timestamp hlc.Timestamp) replica.ReadResult {
 	request := &protocol.ReadRequest{Keys: [][]byte{testKey}, Timestamp: timestamp}
 	read := r.NewRead(request, replicatest.Responder)
-	return r.ReadSnapshot(read, mvcc.Fetched{}, replica.Instant{Timestamp: timestamp})
+	return r.ReadSnapshot(read, replica.Instant{Timestamp: timestamp})
 }
 
 // A global transaction prepares at 100 and commits at 200. Its group logs the outcome only after the commit

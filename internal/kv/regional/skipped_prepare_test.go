@@ -6,7 +6,6 @@ import (
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
-	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
 	"regionsql/internal/kv/replica/replicatest"
@@ -25,7 +24,7 @@ func TestS18PrepareIsNotSkippedAboveACommitThatItPrecedes(t *testing.T) {
 	for now, expected := range map[hlc.Timestamp]replica.ReadState{499: replica.Answered, 500: replica.AwaitsIntent} {
 		request := &protocol.ReadRequest{Keys: [][]byte{testKey}, Timestamp: now, MaySkipPrepares: true}
 		read := leader.NewRead(request, replicatest.Responder)
-		if result := leader.ReadSnapshot(read, mvcc.Fetched{}, replicatest.WithLease(now)); result.State != expected {
+		if result := leader.ReadSnapshot(read, replicatest.WithLease(now)); result.State != expected {
 			t.Errorf("a read at %d has state %d, expected %d", now, result.State, expected)
 		}
 	}

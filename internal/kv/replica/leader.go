@@ -50,6 +50,8 @@ func (s *State) EndLeadership() (lost []Command) {
 type Operation interface {
 	lock.Continuation
 	Resume(now Instant)
+	// HasWaited is false if the first try has ended the operation, so that the machine no longer refers to it.
+	HasWaited() bool
 }
 
 // Caller is the common part of the operations: where to answer, and the position in a lock queue.
@@ -58,7 +60,18 @@ type Caller struct {
 	Responder protocol.Responder
 	// ReportsStall becomes lock.Waiter.ReportsStall.
 	ReportsStall bool
+	hasWaited    bool
 	waiter       *lock.Waiter
+}
+
+// HasWaited implements Operation.
+func (c *Caller) HasWaited() bool { return c.hasWaited }
+
+func (c *Caller) reportWait(kind protocol.WaitKind) {
+	if !c.hasWaited {
+		c.hasWaited = true
+		c.Responder = c.State.ReportWait(c.Responder, kind)
+	}
 }
 
 // Cancel implements lock.Continuation.
@@ -77,7 +90,7 @@ func (c *Caller) NewRefusal(status protocol.Status) *protocol.Response {
 func (c *Caller) Wait(owner *lock.Owner, conflict *lock.Conflict, operation Operation) {
 	if c.waiter == nil {
 		c.waiter = &lock.Waiter{ReportsStall: c.ReportsStall}
-		c.Responder = c.State.ReportWait(c.Responder, protocol.LockWait)
+		c.reportWait(protocol.LockWait)
 	}
 	c.State.Leader.Locks.Wait(c.waiter, owner, conflict, operation)
 }

@@ -6,7 +6,6 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
-	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
 )
 
@@ -23,13 +22,13 @@ type Precedence interface {
 	CheckPrecedence(owner *lock.Owner, writes []protocol.Write, now hlc.Timestamp) hlc.Timestamp
 }
 
-// Resume implements Operation. The first try has loaded the rows into a cache.
-func (r *Read) Resume(now Instant) { r.State.machine.LockAndRead(r, mvcc.Fetched{}, now) }
+// Resume implements Operation.
+func (r *Read) Resume(now Instant) { r.State.machine.LockAndRead(r, now) }
 
 // ReadWithLocks is the shared part of Machine.LockAndRead, for a leader with a lease. precedence is nil
 // in a group without escrow holds.
-func (r *Read) ReadWithLocks(fetched *mvcc.Fetched, precedence Precedence, now hlc.Timestamp) {
-	result := r.tryWithLocks(fetched, precedence, now)
+func (r *Read) ReadWithLocks(precedence Precedence, now hlc.Timestamp) {
+	result := r.tryWithLocks(precedence, now)
 	if result.StorageError != nil {
 		r.State.ReportStorageError(result.StorageError)
 	}
@@ -42,17 +41,17 @@ func (r *Read) ReadWithLocks(fetched *mvcc.Fetched, precedence Precedence, now h
 	}
 }
 
-func (r *Read) tryWithLocks(fetched *mvcc.Fetched, precedence Precedence, now hlc.Timestamp) ReadResult {
+func (r *Read) tryWithLocks(precedence Precedence, now hlc.Timestamp) ReadResult {
 	s, request := r.State, r.Request
 	probe := r.newProbe(now)
-	refusal := r.checkReadable(fetched, &probe, now)
+	refusal := r.checkReadable(&probe, now)
 	if refusal.Response != nil {
 		return refusal
 	}
 	if request.VerifiesLocks {
 		return ReadResult{Response: &protocol.Response{Status: s.verifyLocks(request, now)}}
 	}
-	r.evaluate(fetched, &probe)
+	r.evaluate(&probe)
 	if probe.Err != nil {
 		return failRead(probe.Err)
 	}
@@ -62,13 +61,14 @@ func (r *Read) tryWithLocks(fetched *mvcc.Fetched, precedence Precedence, now hl
 	s.Leader.Locks.SetGlobalTxn(owner, request.IsGlobalTxn)
 	r.response.Status = r.checkConditions(owner)
 	if r.response.Status != protocol.OK {
-		return ReadResult{Response: &r.response}
+		return ReadResult{Response: r.response}
 	}
 	conflict := r.acquireLocks(owner, probe.Columns, precedence)
 	if conflict != nil {
 		if request.LockRows == kv.LockNoWait {
 			return refuseRead(protocol.Blocked)
 		}
+		r.BeginWait(protocol.LockWait)
 		r.Wait(owner, conflict, r)
 		return ReadResult{State: awaitsLock}
 	}
@@ -90,7 +90,7 @@ func (r *Read) tryWithLocks(fetched *mvcc.Fetched, precedence Precedence, now hl
 		}
 		return r.waitForDecision(&probe)
 	}
-	return ReadResult{Response: &r.response}
+	return ReadResult{Response: r.response}
 }
 
 // checkConditions returns OK unless the request's conditions reject its row, which r.response holds.
@@ -168,10 +168,11 @@ func (r *Read) acquireLocks(owner *lock.Owner, columns kv.ColumnSet, precedence 
 	}
 	for i := range request.Cursors {
 		page := &r.response.Pages[i]
+		// The lock table may keep a key, which the response's memory does not outlast.
 		page.Pairs = slices.DeleteFunc(page.Pairs, func(pair kv.Pair) bool {
-			return acquire(kv.Span{Start: pair.Key}, rowMode)
+			return rowMode.IsExclusive && acquire(kv.Span{Start: slices.Clone(pair.Key)}, rowMode)
 		})
-		covered, _ := request.Cursors[i].Split(page.Boundary)
+		covered, _ := request.Cursors[i].Split(slices.Clone(page.Boundary))
 		if request.LockAhead {
 			covered = request.Cursors[i].Span
 		}

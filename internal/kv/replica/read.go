@@ -2,8 +2,9 @@ package replica
 
 import (
 	"cmp"
-	"slices"
+	"sync"
 
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
@@ -24,14 +25,38 @@ type Read struct {
 	observedTimestamp hlc.Timestamp
 	// skipsFrom is the lowest timestamp of a prepare that nobody knew of at the first try, or zero (S18).
 	skipsFrom hlc.Timestamp
-	response  protocol.Response
-	firstRow  [1]kv.Row
+	fetched   mvcc.Fetched
+	// response is that of the current try.
+	response *protocol.Response
 }
+
+var readPool = sync.Pool{New: func() any { return new(Read) }}
 
 // NewRead returns the operation for request. It needs no mutex.
 func (s *State) NewRead(request *protocol.ReadRequest, responder protocol.Responder) *Read {
-	caller := Caller{State: s, Responder: responder, ReportsStall: request.ReportsStall}
-	return &Read{Caller: caller, Request: request}
+	r := readPool.Get().(*Read)
+	r.Caller = Caller{State: s, Responder: responder, ReportsStall: request.ReportsStall}
+	r.Request = request
+	if request.Memory != nil {
+		r.fetched.Memory = *request.Memory
+	}
+	return r
+}
+
+// Release lets NewRead reuse a read that was answered without a wait. It needs no mutex.
+func (r *Read) Release() {
+	invariant.Assert(!r.HasWaited(), "nothing refers to a released read")
+	r.Caller, r.Request, r.response = Caller{}, nil, nil
+	r.waitCount, r.observedTimestamp, r.skipsFrom = 0, 0, 0
+	r.fetched.Reset()
+	r.fetched.Memory = protocol.ReadMemory{}
+	readPool.Put(r)
+}
+
+// BeginWait prepares the read for another try, on any goroutine.
+func (r *Read) BeginWait(kind protocol.WaitKind) {
+	r.fetched.MoveToHeap()
+	r.reportWait(kind)
 }
 
 // ReadState says how one try of a read ended.
@@ -68,18 +93,24 @@ func failRead(err error) ReadResult {
 	return ReadResult{Response: &protocol.Response{Status: protocol.NotLeader}, StorageError: err}
 }
 
-// Fetch reads the stored rows of the request. It needs no mutex.
-func (r *Read) Fetch() (mvcc.Fetched, error) {
+// Fetch reads the stored rows of the request ahead of a try. It needs no mutex. After an error the try
+// fetches again and reports it, unless the replica has been removed.
+func (r *Read) Fetch() { _ = r.fetchUnlessCurrent() }
+
+func (r *Read) fetchUnlessCurrent() error {
+	if r.State.Versions.IsCurrent(&r.fetched) {
+		return nil
+	}
 	timestamp := r.Request.Timestamp
 	if r.Request.TakesLocks() {
 		timestamp = hlc.MaxTimestamp
 	}
-	return r.State.Versions.Fetch(r.Request.Keys, r.Request.Cursors, timestamp)
+	return r.State.Versions.Fetch(&r.fetched, r.Request.Keys, r.Request.Cursors, timestamp)
 }
 
 // ReadAtLeader serves a snapshot read on a regional leader whose clock has reached its timestamp, so
 // that later writes land above the read. No prepare above revealedThrough has been acknowledged or read.
-func (r *Read) ReadAtLeader(fetched *mvcc.Fetched, revealedThrough hlc.Timestamp, now Instant) ReadResult {
+func (r *Read) ReadAtLeader(revealedThrough hlc.Timestamp, now Instant) ReadResult {
 	request := r.Request
 	r.observedTimestamp = cmp.Or(request.ObservedTimestamp, r.observedTimestamp, now.Timestamp)
 	if request.MaySkipPrepares && now.HasLease && r.skipsFrom == 0 {
@@ -89,7 +120,7 @@ func (r *Read) ReadAtLeader(fetched *mvcc.Fetched, revealedThrough hlc.Timestamp
 	probe.SkipsFrom = r.skipsFrom
 	probe.UncertaintyLimit = request.UncertaintyLimit
 	probe.ObservedTimestamp = r.observedTimestamp
-	result, isDecided := r.evaluateDecided(fetched, &probe, now.Timestamp)
+	result, isDecided := r.evaluateDecided(&probe, now.Timestamp)
 	switch {
 	case !isDecided:
 		return result
@@ -100,7 +131,7 @@ func (r *Read) ReadAtLeader(fetched *mvcc.Fetched, revealedThrough hlc.Timestamp
 }
 
 // ReadClosed serves a snapshot read on any replica that knows every write to its keys through closed (S4).
-func (r *Read) ReadClosed(fetched *mvcc.Fetched, closed, now hlc.Timestamp) ReadResult {
+func (r *Read) ReadClosed(closed, now hlc.Timestamp) ReadResult {
 	request := r.Request
 	if request.UncertaintyLimit > request.Timestamp || !r.State.IsLoaded {
 		return refuseRead(protocol.NotLeader)
@@ -109,7 +140,7 @@ func (r *Read) ReadClosed(fetched *mvcc.Fetched, closed, now hlc.Timestamp) Read
 	if !r.acceptsTimestamp(probe.Timestamp) {
 		return ReadResult{State: AwaitsClosed, Awaited: request.Timestamp}
 	}
-	result, isDecided := r.evaluateDecided(fetched, &probe, now)
+	result, isDecided := r.evaluateDecided(&probe, now)
 	if !isDecided {
 		return result
 	}
@@ -127,16 +158,16 @@ func (r *Read) acceptsTimestamp(timestamp hlc.Timestamp) bool {
 
 // evaluateDecided fills r.response at a timestamp through which every write is decided. If there is
 // none, it returns the refusal or the wait.
-func (r *Read) evaluateDecided(fetched *mvcc.Fetched, probe *mvcc.Probe, now hlc.Timestamp) (
+func (r *Read) evaluateDecided(probe *mvcc.Probe, now hlc.Timestamp) (
 	result ReadResult, isDecided bool,
 ) {
 	initial := *probe
 	for {
-		refusal := r.checkReadable(fetched, probe, now)
+		refusal := r.checkReadable(probe, now)
 		if refusal.Response != nil {
 			return refusal, false
 		}
-		r.evaluate(fetched, probe)
+		r.evaluate(probe)
 		if probe.Err != nil {
 			return failRead(probe.Err), false
 		}
@@ -158,17 +189,17 @@ func (r *Read) finishSnapshot(probe *mvcc.Probe, now hlc.Timestamp) ReadResult {
 	case probe.IsTooOld:
 		return refuseRead(protocol.TooOld)
 	case probe.IsUncertain:
-		r.response = protocol.Response{Status: protocol.Uncertain, Timestamp: now}
+		*r.response = protocol.Response{Status: protocol.Uncertain, Timestamp: now}
 	default:
 		r.response.Status, r.response.Contested = r.State.verifyChecks(r.Request, probe.Timestamp)
 	}
 	r.response.LeaderTime = r.observedTimestamp
-	return ReadResult{Response: &r.response}
+	return ReadResult{Response: r.response}
 }
 
-// checkReadable makes fetched current, and refuses a read of keys that the group does not own now, or
+// checkReadable makes r.fetched current, and refuses a read of keys that the group does not own now, or
 // that may have changed between probe.Timestamp and their move here (S4, S5). Otherwise it returns no Response.
-func (r *Read) checkReadable(fetched *mvcc.Fetched, probe *mvcc.Probe, now hlc.Timestamp) ReadResult {
+func (r *Read) checkReadable(probe *mvcc.Probe, now hlc.Timestamp) ReadResult {
 	s, timestamp := r.State, probe.Timestamp
 	if !s.IsLoaded {
 		return refuseRead(protocol.NotLeader)
@@ -184,32 +215,30 @@ func (r *Read) checkReadable(fetched *mvcc.Fetched, probe *mvcc.Probe, now hlc.T
 		}
 		probe.LastChange = max(probe.LastChange, owned.ChangesSince)
 	}
-	if !s.Versions.IsCurrent(fetched) {
-		current, err := r.Fetch()
-		if err != nil {
-			return failRead(err)
-		}
-		*fetched = current
+	if err := r.fetchUnlessCurrent(); err != nil {
+		return failRead(err)
 	}
 	return ReadResult{}
 }
 
 // evaluate fills r.response with the rows at probe.Timestamp.
-func (r *Read) evaluate(fetched *mvcc.Fetched, probe *mvcc.Probe) {
-	versions, request := r.State.Versions, r.Request
-	rows := slices.Grow(r.firstRow[:0], len(request.Keys))
+func (r *Read) evaluate(probe *mvcc.Probe) {
+	versions, request, memory := r.State.Versions, r.Request, &r.fetched.Memory
+	rows := memory.Rows.Make(len(request.Keys))
 	for i, key := range request.Keys {
-		rows = append(rows, versions.Get(key, fetched, i, probe))
+		rows = append(rows, versions.Get(key, &r.fetched, i, probe))
 	}
-	pages := make([]protocol.Page, len(request.Cursors))
-	for i := range pages {
-		pages[i] = versions.Scan(&request.Cursors[i], fetched, i, probe)
+	pages := memory.Pages.Make(len(request.Cursors))
+	for i := range request.Cursors {
+		pages = append(pages, versions.Scan(&request.Cursors[i], &r.fetched, i, probe))
 	}
 	for _, check := range request.Checks {
 		probe.Columns = check.Columns
 		versions.Inspect(check.Span, probe)
 	}
-	r.response = protocol.Response{Timestamp: probe.Timestamp, LastChange: probe.LastChange, Rows: rows, Pages: pages}
+	r.response = memory.Responses.New(protocol.Response{
+		Timestamp: probe.Timestamp, LastChange: probe.LastChange, Rows: rows, Pages: pages,
+	})
 	switch skipped := probe.Skipped; {
 	case skipped == nil || probe.Blocker != nil:
 	case skipped.Timestamp <= probe.LastChange:
@@ -241,7 +270,7 @@ func (r *Read) waitForDecision(probe *mvcc.Probe) ReadResult {
 	if r.Request.TakesLocks() {
 		kind = protocol.LockWait // The write's lock is the next that the read needs.
 	}
-	r.Responder = r.State.ReportWait(r.Responder, kind)
+	r.BeginWait(kind)
 	isWaiting := probe.Blocker.AddWaiter(func() { r.State.RetryRead(r) }, MaxWaitingReads)
 	if !isWaiting {
 		return refuseRead(protocol.NotReady)

@@ -36,9 +36,9 @@ type Machine interface {
 	StopLeading()
 
 	// ReadSnapshot serves a read without locks. It only reads.
-	ReadSnapshot(read *Read, fetched mvcc.Fetched, now Instant) ReadResult
+	ReadSnapshot(read *Read, now Instant) ReadResult
 	// LockAndRead serves a read that takes locks.
-	LockAndRead(read *Read, fetched mvcc.Fetched, now Instant)
+	LockAndRead(read *Read, now Instant)
 
 	// Finish acts, on the leader, on an outcome that the transaction's gateway knows.
 	Finish(notice *protocol.Finish, now hlc.Timestamp)

@@ -1,0 +1,114 @@
+package host
+
+import (
+	"sync"
+	"time"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/replica"
+	"regionsql/internal/transport"
+)
+
+// Nearly all reads are answered in their first try, and their memory is then reused. That of a read which
+// waits is left to the garbage collector, so that no other goroutine ever holds recycled memory.
+
+// maxAwaitedLag is how far, beyond the clock bound, a horizon may be behind a read that waits
+// for it. A replica that is further behind is not about to catch up.
+const maxAwaitedLag = 3 * time.Second
+
+// remoteRead holds a small read from another node, and its response.
+type remoteRead struct {
+	request   protocol.ReadRequest
+	responder remoteResponder
+}
+
+var remoteReadPool = sync.Pool{New: func() any {
+	return &remoteRead{request: protocol.ReadRequest{Memory: protocol.NewReadMemory()}}
+}}
+
+// handleSmallRead serves a request of at most maxInlineRequestBytes.
+func (h *Host) handleSmallRead(caller transport.Request) {
+	remote := remoteReadPool.Get().(*remoteRead)
+	if err := codec.DecodeReusing(caller.Payload, &remote.request); err != nil {
+		h.logMalformedMessage(protocol.MethodRead, caller)
+		return
+	}
+	remote.responder.caller = caller
+	if isLargeScan(&remote.request) {
+		go h.serve(&remote.request, &remote.responder)
+		return
+	}
+	isAnswered := h.serveRead(&remote.request, &remote.responder)
+	if isAnswered {
+		remote.request.Memory.Reset()
+		remoteReadPool.Put(remote)
+	}
+}
+
+func isLargeScan(request *protocol.ReadRequest) bool {
+	cursors := request.Cursors
+	return len(cursors) > 0 && cursors[0].Limit > protocol.MaxInlineScanRows/len(cursors)
+}
+
+// serveRead starts a read, and reports whether it has already responded.
+func (h *Host) serveRead(request *protocol.ReadRequest, responder protocol.Responder) (isAnswered bool) {
+	r := h.admitRequest(request, responder)
+	if r == nil {
+		return true
+	}
+	read := r.state.NewRead(request, responder)
+	isAnswered = r.runRead(read)
+	if isAnswered {
+		read.Release()
+	}
+	return isAnswered
+}
+
+func (r *Replica) retryRead(read *replica.Read) { r.runRead(read) }
+
+// runRead makes one try of read, and reports whether it has responded without ever waiting.
+func (r *Replica) runRead(read *replica.Read) (isAnswered bool) {
+	read.Fetch()
+	if read.Request.TakesLocks() {
+		return r.runOperation(read)
+	}
+	r.mutex.RLock()
+	// Every statement reads global rows, and those reads need no clock.
+	var now replica.Instant
+	if r.regional != nil {
+		now = r.readTimeLocked()
+	}
+	result := r.machine.ReadSnapshot(read, now)
+	isAnswered = result.State == replica.Answered && !read.HasWaited()
+	switch result.State {
+	case replica.AwaitsClosed:
+		r.getLog().NoteRead()
+		result.Response = r.waitForHorizonLocked(read, &r.closed, result.Awaited)
+	case replica.AwaitsGlobalDecided:
+		result.Response = r.waitForHorizonLocked(read, &r.host.globalDecided, result.Awaited)
+	}
+	r.mutex.RUnlock()
+	if result.StorageError != nil {
+		r.host.OnStorageError(result.StorageError)
+	}
+	if result.Response != nil {
+		r.respond(read.Responder, result.Response)
+	}
+	return isAnswered
+}
+
+// waitForHorizonLocked schedules another try of read and returns nil, or returns a refusal. The mutex
+// keeps unload from resetting the horizon in between.
+func (r *Replica) waitForHorizonLocked(read *replica.Read, awaited *horizon, target hlc.Timestamp) *protocol.Response {
+	isNear := target.Sub(awaited.Get()) < maxAwaitedLag+2*r.host.Clock.MaxOffset()
+	if isNear && read.Request.OldestTimestamp == 0 {
+		read.BeginWait(protocol.LagWait)
+		isWaiting := awaited.wait(target, func() { r.retryRead(read) })
+		if isWaiting {
+			return nil
+		}
+	}
+	return &protocol.Response{Status: protocol.NotReady}
+}

@@ -1,0 +1,222 @@
+package mvcc
+
+import (
+	"bytes"
+	"slices"
+
+	"regionsql/internal/base/arena"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/storage"
+)
+
+const (
+	// maxPageBytes bounds one page, and maxRequestBytes the pages of one request. A page may
+	// exceed its share by one row.
+	maxPageBytes    = 1 << 20
+	maxRequestBytes = 8 << 20
+	// maxReusedRows bounds the slices that a Fetched keeps for its next use.
+	maxReusedRows = 256
+	// minProbedKeys is the size from which a read of keys first probes the spans that cover them.
+	minProbedKeys = 256
+)
+
+type storedRow struct {
+	row       kv.Row
+	timestamp hlc.Timestamp
+}
+
+type storedPair struct {
+	key []byte
+	storedRow
+}
+
+type storedPage struct {
+	pairs    []storedPair
+	boundary []byte
+}
+
+// Fetched is the stored half of a read. It is loaded without the mutex, so that a disk read delays
+// no other request. It must not be copied.
+type Fetched struct {
+	// Memory holds the fetched rows, and the results of Get and Scan.
+	Memory protocol.ReadMemory
+
+	// epoch is zero unless the last Fetch succeeded.
+	epoch     uint64
+	isPinned  bool
+	pageBytes int
+	rows      []storedRow
+	pages     []storedPage
+	// pairs holds those of all pages.
+	pairs   []storedPair
+	builder pageBuilder
+	// visit is the method addPair, which is bound only once.
+	visit func([]byte, kv.Row, hlc.Timestamp) bool
+}
+
+// pageBuilder is the state of the page that is being fetched.
+type pageBuilder struct {
+	remainingRows, remainingBytes int
+	// heapBytes is never reset.
+	heapBytes arena.Arena[byte]
+}
+
+func (b *pageBuilder) isFull() bool { return b.remainingRows <= 0 || b.remainingBytes <= 0 }
+
+// Reset discards the fetched rows, and keeps Memory.
+func (f *Fetched) Reset() {
+	f.epoch, f.isPinned = 0, false
+	f.rows, f.pages, f.pairs = recycleSlice(f.rows), recycleSlice(f.pages), recycleSlice(f.pairs)
+}
+
+func recycleSlice[T any](elements []T) []T {
+	if cap(elements) > maxReusedRows {
+		return nil
+	}
+	clear(elements)
+	return elements[:0]
+}
+
+// MoveToHeap ends the use of Memory.
+func (f *Fetched) MoveToHeap() {
+	if f.Memory.Bytes != nil {
+		for i := range f.rows {
+			f.rows[i].row = bytes.Clone(f.rows[i].row)
+		}
+		for i, page := range f.pages {
+			f.pages[i].boundary = bytes.Clone(page.boundary)
+			for j, pair := range page.pairs {
+				page.pairs[j].key, page.pairs[j].row = bytes.Clone(pair.key), bytes.Clone(pair.row)
+			}
+		}
+	}
+	f.Memory = protocol.ReadMemory{}
+}
+
+// Fetch loads what storage has for a read at timestamp. The caller need not hold the mutex.
+func (t *Table) Fetch(fetched *Fetched, keys [][]byte, cursors []protocol.Cursor, timestamp hlc.Timestamp) error {
+	err := t.fetchOnce(fetched, keys, cursors, timestamp)
+	if err != nil || t.IsCurrent(fetched) {
+		return err
+	}
+	// A flush most often overlaps the slowest reads, which would otherwise be repeated under the mutex.
+	return t.fetchOnce(fetched, keys, cursors, timestamp)
+}
+
+// IsCurrent reports whether fetched is loaded, and memory still has every version that it lacks.
+func (t *Table) IsCurrent(fetched *Fetched) bool {
+	return fetched.isPinned || fetched.epoch == t.epoch.Load()
+}
+
+func (t *Table) fetchOnce(fetched *Fetched, keys [][]byte, cursors []protocol.Cursor, timestamp hlc.Timestamp) error {
+	fetched.Reset()
+	epoch := t.epoch.Load()
+	var reader storage.Reader = t.store
+	pinned := t.pins.acquire(timestamp)
+	if pinned != nil {
+		defer pinned.release()
+		reader = pinned.snapshot
+	}
+	if err := fetched.fetchRows(reader, keys); err != nil {
+		return err
+	}
+	fetched.pageBytes = min(maxPageBytes, maxRequestBytes/max(len(cursors), 1))
+	for i := range cursors {
+		if err := fetched.fetchPage(reader, &cursors[i]); err != nil {
+			return err
+		}
+	}
+	if pinned != nil && len(pinned.overlays) > 0 {
+		view := overlayView{overlays: pinned.overlays, chunks: reader}
+		if err := view.applyToFetched(keys, cursors, fetched); err != nil {
+			return err
+		}
+	}
+	fetched.epoch, fetched.isPinned = epoch, pinned != nil
+	return nil
+}
+
+func (f *Fetched) fetchRows(reader storage.Reader, keys [][]byte) error {
+	emptySpans, err := listEmptySpans(reader, keys)
+	if err != nil {
+		return err
+	}
+	store, isCached := reader.(*storage.GroupStore)
+	f.rows = slices.Grow(f.rows, len(keys))
+	for i, key := range keys {
+		if i%storage.MaxPrefetchedKeys == 0 && i+1 < len(keys) && isCached && len(emptySpans) == 0 {
+			store.Prefetch(keys[i:min(i+storage.MaxPrefetchedKeys, len(keys))])
+		}
+		var stored storedRow
+		switch {
+		case slices.ContainsFunc(emptySpans, func(span kv.Span) bool { return span.Contains(key) }):
+		case isCached:
+			stored.row, stored.timestamp, err = store.GetInArena(key, f.Memory.Bytes)
+		default:
+			stored.row, stored.timestamp, err = reader.Get(key)
+		}
+		if err != nil {
+			return err
+		}
+		f.rows = append(f.rows, stored)
+	}
+	return nil
+}
+
+// listEmptySpans returns the spans around keys that have no stored row. The uniqueness check of a
+// load in key order then takes one seek instead of one per row.
+func listEmptySpans(reader storage.Reader, keys [][]byte) (emptySpans []kv.Span, err error) {
+	if len(keys) < minProbedKeys {
+		return nil, nil
+	}
+	for _, span := range kv.CoverKeys(keys) {
+		isEmpty := true
+		err := reader.Scan(span, false, func([]byte, kv.Row, hlc.Timestamp) bool {
+			isEmpty = false
+			return false
+		})
+		if err != nil {
+			return nil, err
+		}
+		if isEmpty {
+			emptySpans = append(emptySpans, span)
+		}
+	}
+	return emptySpans, nil
+}
+
+func (f *Fetched) fetchPage(reader storage.Reader, cursor *protocol.Cursor) error {
+	if f.visit == nil {
+		f.visit = f.addPair
+	}
+	start := len(f.pairs)
+	f.builder = pageBuilder{remainingRows: max(cursor.Limit, 1), remainingBytes: max(f.pageBytes, 1)}
+	if err := reader.Scan(cursor.Span, cursor.Reverse, f.visit); err != nil {
+		return err
+	}
+	page := storedPage{pairs: slices.Clip(f.pairs[start:])}
+	if f.builder.isFull() {
+		page.boundary = cursor.GetBoundaryAfter(page.pairs[len(page.pairs)-1].key)
+	}
+	f.pages = append(f.pages, page)
+	return nil
+}
+
+// addPair extends the page that is being fetched, and reports whether it has room for more.
+func (f *Fetched) addPair(key []byte, row kv.Row, timestamp hlc.Timestamp) bool {
+	data := append(append(f.allocateBytes(len(key)+len(row)), key...), row...)
+	f.pairs = append(f.pairs, storedPair{slices.Clip(data[:len(key)]), storedRow{data[len(key):], timestamp}})
+	f.builder.remainingRows--
+	f.builder.remainingBytes -= len(data)
+	return !f.builder.isFull()
+}
+
+// allocateBytes lets the rows of a scan share chunks also on the heap.
+func (f *Fetched) allocateBytes(capacity int) []byte {
+	if f.Memory.Bytes == nil {
+		return f.builder.heapBytes.Make(capacity)
+	}
+	return f.Memory.Bytes.Make(capacity)
+}
