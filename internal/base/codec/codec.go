@@ -54,16 +54,25 @@ func Decode(data []byte, message Message) error {
 // DecodeReusing is Decode for a message whose lists nothing else refers to. It reuses their capacity, so an
 // empty list may not be nil.
 func DecodeReusing(data []byte, message Message) error {
-	final := codeMessage(Codec{buffer: data, decoding: true, reusesSlices: true}, message)
-	if final.failed || len(final.buffer) != 0 {
+	rest, err := DecodePrefixReusing(data, message)
+	if len(rest) != 0 {
 		return ErrMalformed
 	}
-	return nil
+	return err
+}
+
+// DecodePrefixReusing is to DecodePrefix what DecodeReusing is to Decode.
+func DecodePrefixReusing(data []byte, message Message) ([]byte, error) {
+	return decodeMessage(Codec{buffer: data, decoding: true, reusesSlices: true}, message)
 }
 
 // DecodePrefix decodes message from the start of data and returns the remaining bytes.
 func DecodePrefix(data []byte, message Message) ([]byte, error) {
-	final := codeMessage(Codec{buffer: data, decoding: true}, message)
+	return decodeMessage(Codec{buffer: data, decoding: true}, message)
+}
+
+func decodeMessage(initial Codec, message Message) (rest []byte, err error) {
+	final := codeMessage(initial, message)
 	if final.failed {
 		return nil, ErrMalformed
 	}

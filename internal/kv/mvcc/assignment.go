@@ -1,11 +1,11 @@
 package mvcc
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"sort"
 
+	"regionsql/internal/base/arena"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -68,14 +68,15 @@ func (l assignmentList) findColumn(column kv.ColumnID) *columnAssignments {
 }
 
 // insert returns l with the assignment in field.
-func (l assignmentList) insert(order CommitOrder, field *kv.FieldReader) assignmentList {
+func (l assignmentList) insert(slab *arena.Slab, order CommitOrder, field *kv.FieldReader) assignmentList {
 	columnIndex, found := l.searchColumn(field.Column)
 	if !found {
-		l = slices.Insert(l, columnIndex, columnAssignments{column: field.Column})
+		l = arena.InsertElement(slab, l, columnIndex, columnAssignments{column: field.Column})
 	}
 	versions := l[columnIndex].versions
 	index := sort.Search(len(versions), func(i int) bool { return versions[i].compare(order) > 0 })
-	l[columnIndex].versions = slices.Insert(versions, index, assignment{order, bytes.Clone(field.Bytes)})
+	added := assignment{order, arena.CloneSlice(slab, field.Bytes)}
+	l[columnIndex].versions = arena.InsertElement(slab, versions, index, added)
 	return l
 }
 
@@ -91,9 +92,13 @@ func (l assignmentList) combine(buffer []byte, after, through hlc.Timestamp) kv.
 }
 
 // trim drops the assignments at or below through.
-func (l assignmentList) trim(through hlc.Timestamp) {
+func (l assignmentList) trim(slab *arena.Slab, through hlc.Timestamp) {
 	for i := range l {
-		l[i].versions = slices.Delete(l[i].versions, 0, l[i].countThrough(through))
+		count := l[i].countThrough(through)
+		for _, dropped := range l[i].versions[:count] {
+			arena.FreeSlice(slab, dropped.field)
+		}
+		l[i].versions = dropLeading(slab, l[i].versions, count)
 	}
 }
 

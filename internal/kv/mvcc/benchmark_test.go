@@ -14,7 +14,7 @@ import (
 	"regionsql/internal/storage"
 )
 
-func newBenchmarkKey(index kv.IndexID, columns ...uint64) []byte {
+func newBenchmarkKey(index uint32, columns ...uint64) []byte {
 	key := kv.AppendIndexPrefix(make([]byte, 0, 32), kv.Partition{Home: 1}, kv.FirstUserKeyspace, index)
 	for _, column := range columns {
 		key = binary.BigEndian.AppendUint64(key, column)
@@ -30,7 +30,7 @@ func generateCheckout(random *rand.Rand, products *rand.Zipf) (writes []protocol
 			Key: newBenchmarkKey(1, products.Uint64()), Kind: protocol.Add,
 			Changed: kv.ColumnID(1).Set(), Value: kv.NewRow(nil).AppendInt(1, -1),
 		})
-		for index := range kv.IndexID(3) {
+		for index := range uint32(3) {
 			key := newBenchmarkKey(2+index, shopper, line)
 			writes = append(writes, protocol.Write{Key: key, Changed: kv.AllColumns, Value: row})
 		}
@@ -63,7 +63,7 @@ func BenchmarkLeader(b *testing.B) {
 			table.Inspect(writes[i].GetSpan(), &probe)
 		}
 		table.AddIntent(intent)
-		table.InstallCommit(writes, CommitOrder{Timestamp: now}, now)
+		table.CommitIntent(intent, CommitOrder{Timestamp: now}, now)
 		table.RemoveIntent(intent)
 		stepTime += time.Since(startedAt)
 

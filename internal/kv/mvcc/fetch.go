@@ -68,11 +68,13 @@ func (b *pageBuilder) isFull() bool { return b.remainingRows <= 0 || b.remaining
 // Reset discards the fetched rows, and keeps Memory.
 func (f *Fetched) Reset() {
 	f.epoch, f.isPinned = 0, false
-	f.rows, f.pages, f.pairs = recycleSlice(f.rows), recycleSlice(f.pages), recycleSlice(f.pairs)
+	f.rows = recycleSlice(f.rows, maxReusedRows)
+	f.pages = recycleSlice(f.pages, maxReusedRows)
+	f.pairs = recycleSlice(f.pairs, maxReusedRows)
 }
 
-func recycleSlice[T any](elements []T) []T {
-	if cap(elements) > maxReusedRows {
+func recycleSlice[T any](elements []T, maxCapacity int) []T {
+	if cap(elements) > maxCapacity {
 		return nil
 	}
 	clear(elements)

@@ -2,13 +2,10 @@ package mvcc
 
 import (
 	"errors"
-	"iter"
 	"slices"
-	"strings"
-	"time"
 
+	"regionsql/internal/base/arena"
 	"regionsql/internal/base/invariant"
-	"regionsql/internal/base/keylist"
 	"regionsql/internal/base/prefetch"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -16,71 +13,11 @@ import (
 )
 
 const (
-	bucketWidth = hlc.Timestamp(50 * time.Millisecond)
 	// flushChunkSize is the number of rows that a flush handles per hold of the mutex. Requests
 	// spin for that long.
 	flushChunkSize       = 16
-	versionOverheadBytes = 448
 	prefetchedValueBytes = 128
 )
-
-type bucket struct {
-	histories []bucketEntry
-	byteCount int
-}
-
-// bucketEntry repeats the leading bytes of a history's key, so that sorting rarely loads the history.
-type bucketEntry struct {
-	leadingWords [3]uint64
-	*history
-}
-
-func newBucketEntry(row *history) bucketEntry {
-	entry := bucketEntry{history: row}
-	for i := range entry.leadingWords {
-		entry.leadingWords[i] = keylist.Abbreviate(viewAsBytes(row.key[min(8*i, len(row.key)):]))
-	}
-	return entry
-}
-
-func compareBucketEntries(a, b bucketEntry) int {
-	if order := slices.Compare(a.leadingWords[:], b.leadingWords[:]); order != 0 || a.history == b.history {
-		return order
-	}
-	return strings.Compare(a.key, b.key)
-}
-
-// listChunks iterates over rows in chunks of flushChunkSize, and prefetches the histories of the next one.
-func listChunks(rows []bucketEntry) iter.Seq[[]bucketEntry] {
-	return func(yield func([]bucketEntry) bool) {
-		for rest := rows; len(rest) > 0; {
-			chunk := rest[:min(flushChunkSize, len(rest))]
-			rest = rest[len(chunk):]
-			for _, row := range rest[:min(flushChunkSize, len(rest))] {
-				prefetch.Object(row.history)
-			}
-			if !yield(chunk) {
-				return
-			}
-		}
-	}
-}
-
-// getOrCreateBucket returns bucket n, which covers ((n-1)*bucketWidth, n*bucketWidth], for timestamp.
-func (t *Table) getOrCreateBucket(timestamp hlc.Timestamp) (int64, *bucket) {
-	index := int64((timestamp + bucketWidth - 1) / bucketWidth)
-	found := t.buckets[index]
-	if found == nil {
-		found = new(bucket)
-		t.buckets[index] = found
-	}
-	return index, found
-}
-
-// AlignFlushTimestamp rounds timestamp down to one at which a flush visits only rows that it changes.
-func AlignFlushTimestamp(timestamp hlc.Timestamp) hlc.Timestamp {
-	return timestamp - timestamp%bucketWidth
-}
 
 type indexClear struct {
 	span      kv.Span
@@ -131,11 +68,15 @@ func (t *Table) Flush(through hlc.Timestamp, pins []hlc.Timestamp) error {
 // flushStep writes one atomic batch, which ends at through or at the first clear or overlay before it.
 func (t *Table) flushStep(through hlc.Timestamp) error {
 	earlierOverlays := t.listFlushedOverlays()
-	rows, clears, overlays := t.takeFlushWork(through)
-	if len(rows)+len(clears)+len(overlays) == 0 {
+	buckets, clears, overlays := t.takeFlushWork(through)
+	if len(buckets)+len(clears)+len(overlays) == 0 {
 		return nil
 	}
 	through = t.flushed
+	rows := t.flushedRows
+	for _, entries := range buckets {
+		rows = append(rows, entries...)
+	}
 	slices.SortFunc(rows, compareBucketEntries)
 	rows = slices.Compact(rows)
 	if len(earlierOverlays) > 0 {
@@ -170,6 +111,10 @@ func (t *Table) flushStep(through hlc.Timestamp) error {
 	}
 	t.epoch.Add(1)
 	t.trimHistories(rows, through)
+	t.flushedRows = recycleSlice(rows, maxReusedEntries)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.removeBuckets(through)
 	return nil
 }
 
@@ -186,7 +131,7 @@ func (t *Table) writeNetChanges(
 	batch *storage.Batch, reader *storage.AscendingReader, rows []bucketEntry, through hlc.Timestamp,
 ) (map[indexPrefix]hlc.Timestamp, error) {
 	thresholds := map[indexPrefix]hlc.Timestamp{}
-	var previous *history
+	var scratch arena.Arena[byte]
 	changes := make([]flushedChange, 0, flushChunkSize)
 	for chunk := range listChunks(rows) {
 		t.store.Yield()
@@ -195,8 +140,8 @@ func (t *Table) writeNetChanges(
 			prefetch.Object(row.deltas)
 		}
 		for _, row := range chunk {
-			if last := row.findLastVersion(through); last != 0 && row.history != previous {
-				changes, previous = append(changes, row.getNetChange(last)), row.history
+			if last := row.findLastVersion(through); last != 0 {
+				changes = append(changes, row.getNetChange(last, &scratch))
 			}
 		}
 		t.mutex.RUnlock()
@@ -207,11 +152,12 @@ func (t *Table) writeNetChanges(
 			thresholds[indexPrefix(change.key)] = max(thresholds[indexPrefix(change.key)], change.timestamp)
 		}
 		changes = changes[:0]
+		scratch.Reset()
 	}
 	return thresholds, nil
 }
 
-// trimHistories drops the versions at or below through from memory.
+// trimHistories drops the versions at or below through from memory. rows has no duplicates, as it frees some.
 func (t *Table) trimHistories(rows []bucketEntry, through hlc.Timestamp) {
 	for chunk := range listChunks(rows) {
 		t.store.Yield()
@@ -223,15 +169,19 @@ func (t *Table) trimHistories(rows []bucketEntry, through hlc.Timestamp) {
 		t.mutex.RUnlock()
 		t.mutex.Lock()
 		for _, row := range chunk {
-			row.trim(through)
-			row.maybeRemove()
+			row.trim(&t.slab, through)
+			if getBucketEnd(row.newestBucket) <= through {
+				row.newestBucket = 0
+			}
+			t.maybeRemoveHistory(row.history)
 		}
 		t.mutex.Unlock()
 	}
 }
 
-// takeFlushWork advances the flush timestamp, and returns what may have changed below it.
-func (t *Table) takeFlushWork(through hlc.Timestamp) (rows []bucketEntry, clears []kv.Span, overlays []*overlay) {
+// takeFlushWork advances the flush timestamp, and returns what may have changed below it. A bucket is only
+// appended to, and only the flush frees its histories, so their entries and keys can be read without the mutex.
+func (t *Table) takeFlushWork(through hlc.Timestamp) (buckets [][]bucketEntry, clears []kv.Span, overlays []*overlay) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, candidate := range t.clears {
@@ -244,6 +194,7 @@ func (t *Table) takeFlushWork(through hlc.Timestamp) (rows []bucketEntry, clears
 	}
 	invariant.Assert(through >= t.flushed, "the flush timestamp never decreases")
 	t.flushed = through
+	t.slab.Shrink()
 	t.clears = slices.DeleteFunc(t.clears, func(candidate indexClear) bool {
 		if candidate.timestamp == through {
 			clears = append(clears, candidate.span)
@@ -251,16 +202,11 @@ func (t *Table) takeFlushWork(through hlc.Timestamp) (rows []bucketEntry, clears
 		return candidate.timestamp == through
 	})
 	for index, candidate := range t.buckets {
-		end := hlc.Timestamp(index) * bucketWidth
-		if end-bucketWidth < through {
-			rows = append(rows, candidate.histories...)
-		}
-		if end <= through {
-			t.byteCount -= candidate.byteCount
-			delete(t.buckets, index)
+		if getBucketEnd(index-1) < through {
+			buckets = append(buckets, candidate.histories)
 		}
 	}
-	return rows, clears, overlays
+	return buckets, clears, overlays
 }
 
 // findLastVersion returns the timestamp of the newest version at or below through, or zero.
@@ -280,13 +226,13 @@ type flushedChange struct {
 	isDelta bool
 }
 
-func (h *history) getNetChange(through hlc.Timestamp) flushedChange {
+func (h *history) getNetChange(through hlc.Timestamp, scratch *arena.Arena[byte]) flushedChange {
 	change := flushedChange{key: viewAsBytes(h.key), version: h.replacements.combine(0, through)}
 	change.isDelta = change.timestamp == 0
 	if change.isDelta {
-		change.row = h.deltas.sum(nil, 0, through)
+		change.row = h.deltas.sum(scratch.Make(smallDeltaBytes), 0, through)
 	} else if h.deltas != nil {
-		change.row = h.getRow(through, storedRow{}, nil)
+		change.row = h.getRow(through, storedRow{}, scratch)
 	}
 	change.timestamp = through
 	prefetch.Slice(change.row[:min(len(change.row), prefetchedValueBytes)])

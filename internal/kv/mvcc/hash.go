@@ -61,7 +61,7 @@ func (m *historyMap) add(row *history) {
 	if 2*m.count > len(m.slots) {
 		m.resize(max(2*len(m.slots), minHashSlots))
 	}
-	m.insertSlot(hashSlot{hashKey(viewAsBytes(row.key)), row})
+	m.insertSlot(hashSlot{row.hash, row})
 }
 
 func (m *historyMap) insertSlot(slot hashSlot) {
@@ -85,7 +85,7 @@ func (m *historyMap) resize(slotCount int) {
 // remove deletes a history that is present, and moves later slots of its probe sequence back.
 func (m *historyMap) remove(row *history) {
 	mask := m.getMask()
-	emptyPosition := hashKey(viewAsBytes(row.key))
+	emptyPosition := row.hash
 	for m.slots[emptyPosition&mask].history != row {
 		emptyPosition++
 	}

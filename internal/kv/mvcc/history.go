@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 
@@ -18,11 +17,15 @@ type version struct {
 	// preparedAt is what S5 compares with a reader's first contact.
 	preparedAt hlc.Timestamp
 	changed    kv.ColumnSet
-	// row is the value after a replacement: nil for a deletion, and unused in a delta.
+	// row is the value after a replacement: nil for a deletion, and unused in a delta. It is in the slab
+	// unless isLargeValue, and then the version's bucket keeps it alive.
 	row kv.Row
 	// isPatch is set if row has only the changed columns.
 	isPatch bool
 }
+
+// isLargeValue reports whether a version refers to value instead of copying it under the mutex.
+func isLargeValue(value kv.Row) bool { return len(value) > arena.MaxRecycledBytes }
 
 // applyTo returns what a replacement makes of previous.
 func (v *version) applyTo(previous kv.Row) kv.Row {
@@ -63,98 +66,12 @@ func (l versionList) combine(after, through hlc.Timestamp) (net version) {
 	return net
 }
 
-// deltaList holds the escrow changes of a row. Prefix sums make a read O(log n) however hot the row is.
-type deltaList struct {
-	versions versionList
-	columns  kv.ColumnSet
-	// sums is sorted by column.
-	sums        []columnSums
-	assignments assignmentList
-	// Most rows get one delta of one column, which these hold without further allocations.
-	firstVersion [1]version
-	firstSums    [1]columnSums
-	firstPrefix  [2]int64
-}
-
-func newDeltaList() *deltaList {
-	d := new(deltaList)
-	d.versions, d.sums = d.firstVersion[:0], d.firstSums[:0]
-	return d
-}
-
-// columnSums satisfies: prefix[j]-prefix[i] is the total change of column in versions[i:j].
-type columnSums struct {
-	column kv.ColumnID
-	prefix []int64
-}
-
-func (d *deltaList) insert(added version, txn protocol.TxnID, delta kv.Row) {
-	for fields := delta.Fields(); fields.Next(); {
-		if fields.IsBytes {
-			d.assignments = d.assignments.insert(CommitOrder{added.timestamp, txn}, &fields)
-			continue
-		}
-		index, found := slices.BinarySearchFunc(d.sums, fields.Column, func(sums columnSums, column kv.ColumnID) int {
-			return cmp.Compare(sums.column, column)
-		})
-		if !found {
-			prefix := d.firstPrefix[:1]
-			if len(d.sums)+len(d.versions) > 0 {
-				prefix = make([]int64, len(d.versions)+1)
-			}
-			d.sums = slices.Insert(d.sums, index, columnSums{fields.Column, prefix})
-		}
-	}
-	index := d.versions.countThrough(added.timestamp)
-	d.versions = slices.Insert(d.versions, index, added)
-	d.columns |= added.changed
-	for i := range d.sums {
-		sums := &d.sums[i]
-		change, _ := delta.GetInt(sums.column)
-		sums.prefix = slices.Insert(sums.prefix, index+1, sums.prefix[index])
-		invariant.Assert(len(sums.prefix) == len(d.versions)+1, "each delta has a prefix sum")
-		for j := index + 1; j < len(sums.prefix); j++ {
-			sums.prefix[j] += change
-		}
-	}
-}
-
-// sum returns the net effect of the deltas in (after, through], or nil if there are none. It may use buffer.
-func (d *deltaList) sum(buffer []byte, after, through hlc.Timestamp) kv.Row {
-	if d == nil {
-		return nil
-	}
-	first, end := d.versions.countThrough(after), d.versions.countThrough(through)
-	if first >= end {
-		return nil
-	}
-	total := kv.NewRow(buffer)
-	for _, sums := range d.sums {
-		start := first
-		if last := d.assignments.findColumn(sums.column).findLast(after, through); last != nil {
-			start = d.versions.countThrough(last.Timestamp)
-		}
-		// A column that only earlier deltas changed may be NULL by now.
-		if change := sums.prefix[end] - sums.prefix[start]; change != 0 {
-			total = total.AppendInt(sums.column, change)
-		}
-	}
-	if len(d.assignments) == 0 {
-		return total
-	}
-	var assignmentBuffer [32]byte
-	assigned := d.assignments.combine(assignmentBuffer[:], after, through)
-	return kv.CombineDeltas(make([]byte, 0, len(assigned)+len(total)), assigned, total)
-}
-
-// history is the part of a row's state that is not yet flushed into storage.
+// history is the part of a row's state that is not yet flushed into storage. It lies in Table.slab, with
+// its key and its lists.
 type history struct {
-	key string
-	// The arrays hold a short key, one version and one intent without further allocations.
-	keyArray         [40]byte
-	firstReplacement [1]version
-	firstIntent      [1]pendingWrite
-	// index is nil once the history has been removed from it.
+	key  string
+	hash uint64
+	// index is kept alive by Table.indexes.
 	index *index
 
 	replacements versionList
@@ -164,8 +81,9 @@ type history struct {
 	// log. globalIntentColumns covers at least their columns.
 	globalIntentCount   int
 	globalIntentColumns kv.ColumnSet
-	// lastBucket is the flush bucket that most recently received this history.
-	lastBucket int64
+	// lastBucket is the bucket that most recently received this history. newestBucket is the highest that
+	// lists it, or zero.
+	lastBucket, newestBucket int64
 }
 
 type pendingWrite struct {
@@ -173,19 +91,31 @@ type pendingWrite struct {
 	changed kv.ColumnSet
 }
 
-func newHistory(parent *index, key []byte) *history {
-	h := &history{index: parent}
-	h.key = kv.ViewKey(append(h.keyArray[:0], key...))
-	h.replacements = h.firstReplacement[:0]
-	h.intents.writes = h.firstIntent[:0]
-	return h
+func (h *history) addReplacement(slab *arena.Slab, added version) {
+	index := h.replacements.countThrough(added.timestamp)
+	// Only deltas are concurrent, so only they may share a timestamp.
+	if index > 0 && h.replacements[index-1].timestamp >= added.timestamp {
+		invariant.Failf("a row has two replacements at timestamp %d", added.timestamp)
+	}
+	if !isLargeValue(added.row) {
+		added.row = arena.CloneSlice(slab, added.row)
+	}
+	h.replacements = arena.InsertElement(slab, h.replacements, index, added)
+}
+
+func (h *history) addDelta(slab *arena.Slab, added version, txn protocol.TxnID, delta kv.Row) {
+	if h.deltas == nil {
+		h.deltas = arena.NewObject[deltaList](slab)
+	}
+	h.deltas.insert(slab, added, txn, delta)
 }
 
 // getSuffix returns the key without its index prefix.
 func (h *history) getSuffix() []byte { return viewAsBytes(h.key[kv.IndexPrefixLength:]) }
 
-func (h *history) isEmpty() bool {
-	return len(h.replacements) == 0 && h.deltas == nil && len(h.intents.writes) == 0 && h.globalIntentCount == 0
+// isUnused reports whether neither a bucket nor an intent refers to h, which then has no versions.
+func (h *history) isUnused() bool {
+	return h.newestBucket == 0 && len(h.intents.writes) == 0 && h.globalIntentCount == 0
 }
 
 func (h *history) removeGlobalIntent() {
@@ -205,20 +135,24 @@ func (h *history) listVersions(columns kv.ColumnSet) [2]versionList {
 }
 
 // getRow returns the row at timestamp, given the stored one. A flush in progress may already have
-// stored some of the versions, which stored.timestamp tells. h may be nil.
+// stored some of the versions, which stored.timestamp tells. h may be nil. The result is not in the slab.
 func (h *history) getRow(timestamp hlc.Timestamp, stored storedRow, memory *arena.Arena[byte]) kv.Row {
 	if h == nil {
 		return stored.row
 	}
-	if net := h.replacements.combine(stored.timestamp, timestamp); net.timestamp != 0 {
+	net := h.replacements.combine(stored.timestamp, timestamp)
+	if net.timestamp != 0 {
 		stored = storedRow{net.applyTo(stored.row), net.timestamp}
 	}
-	var buffer [32]byte
+	var buffer [smallDeltaBytes]byte
 	delta := h.deltas.sum(buffer[:], stored.timestamp, timestamp)
-	if delta == nil || stored.row == nil {
-		return stored.row
+	switch {
+	case delta != nil && stored.row != nil:
+		return kv.ApplyDelta(memory.Make(len(stored.row)+len(delta)), stored.row, delta)
+	case net.timestamp != 0 && !isLargeValue(stored.row):
+		return memory.Clone(stored.row)
 	}
-	return kv.ApplyDelta(memory.Make(len(stored.row)+len(delta)), stored.row, delta)
+	return stored.row
 }
 
 // findLastChange returns the timestamp of the newest change of columns at or below through, or zero.
@@ -249,19 +183,29 @@ func (h *history) findNextChange(columns kv.ColumnSet, after hlc.Timestamp) hlc.
 }
 
 // trim drops the versions at or below through.
-func (h *history) trim(through hlc.Timestamp) {
-	h.replacements = slices.Delete(h.replacements, 0, h.replacements.countThrough(through))
+func (h *history) trim(slab *arena.Slab, through hlc.Timestamp) {
+	count := h.replacements.countThrough(through)
+	for _, dropped := range h.replacements[:count] {
+		if !isLargeValue(dropped.row) {
+			arena.FreeSlice(slab, dropped.row)
+		}
+	}
+	h.replacements = dropLeading(slab, h.replacements, count)
 	if h.deltas == nil {
 		return
 	}
-	count := h.deltas.versions.countThrough(through)
-	if count == len(h.deltas.versions) {
+	h.deltas.trim(slab, through)
+	if len(h.deltas.versions) == 0 {
+		h.deltas.free(slab)
 		h.deltas = nil
-		return
 	}
-	h.deltas.versions = h.deltas.versions[count:]
-	h.deltas.assignments.trim(through)
-	for i := range h.deltas.sums {
-		h.deltas.sums[i].prefix = h.deltas.sums[i].prefix[count:]
+}
+
+// dropLeading returns a list in slab without its first count elements. It frees a list that becomes empty.
+func dropLeading[T any](slab *arena.Slab, list []T, count int) []T {
+	if count < len(list) {
+		return list[count:]
 	}
+	arena.FreeSlice(slab, list)
+	return nil
 }

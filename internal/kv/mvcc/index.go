@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"regionsql/internal/base/arena"
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/keylist"
 	"regionsql/internal/base/prefetch"
 	"regionsql/internal/hlc"
@@ -76,7 +78,8 @@ func (t *Table) getOrCreateHistory(key []byte) *history {
 	parent := t.getOrCreateIndex(indexPrefix(key))
 	row := parent.histories.find(key)
 	if row == nil {
-		row = newHistory(parent, key)
+		row = arena.NewObject[history](&t.slab)
+		row.key, row.hash, row.index = kv.ViewKey(arena.CloneSlice(&t.slab, key)), hashKey(key), parent
 		parent.histories.add(row)
 		if parent.ordered.Load() != nil {
 			parent.ordered.Load().Insert(row)
@@ -111,25 +114,27 @@ func (t *Table) prefetchHistories(writes []protocol.Write, position int) {
 	}
 }
 
-// prefetchForRemoval loads what trim and maybeRemove will touch.
+// prefetchForRemoval loads what trim and maybeRemoveHistory will touch.
 func (h *history) prefetchForRemoval() {
 	prefetch.Object(h.deltas)
-	if h.index != nil {
-		h.index.histories.prefetchSlot(hashKey(viewAsBytes(h.key)))
-		if ordered := h.index.ordered.Load(); ordered != nil {
-			ordered.FindFloor(keylist.Position{Key: h.getSuffix()})
-		}
+	h.index.histories.prefetchSlot(h.hash)
+	if ordered := h.index.ordered.Load(); ordered != nil {
+		ordered.FindFloor(keylist.Position{Key: h.getSuffix()})
 	}
 }
 
-func (h *history) maybeRemove() {
-	if parent := h.index; parent != nil && h.isEmpty() {
-		parent.histories.remove(h)
-		if parent.ordered.Load() != nil {
-			parent.ordered.Load().Remove(h.getSuffix())
-		}
-		h.index = nil
+// maybeRemoveHistory frees row if nothing uses it.
+func (t *Table) maybeRemoveHistory(row *history) {
+	if !row.isUnused() {
+		return
 	}
+	invariant.Assert(row.replacements == nil && row.deltas == nil, "a bucket lists each history that has versions")
+	row.index.histories.remove(row)
+	if ordered := row.index.ordered.Load(); ordered != nil {
+		ordered.Remove(row.getSuffix())
+	}
+	arena.FreeSlice(&t.slab, viewAsBytes(row.key))
+	arena.FreeObject(&t.slab, row)
 }
 
 // listHistories iterates over the histories in span, which may cover several indexes.

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"slices"
 
+	"regionsql/internal/base/arena"
 	"regionsql/internal/kv"
 )
 
@@ -14,21 +15,20 @@ type intentList struct {
 	columns kv.ColumnSet
 }
 
-func (l *intentList) add(added pendingWrite) {
+func (l *intentList) add(slab *arena.Slab, added pendingWrite) {
 	index := len(l.writes)
 	for index > 0 && l.writes[index-1].intent.Timestamp > added.intent.Timestamp {
 		index--
 	}
-	l.writes, l.columns = slices.Insert(l.writes, index, added), l.columns|added.changed
+	l.writes, l.columns = arena.InsertElement(slab, l.writes, index, added), l.columns|added.changed
 }
 
 // remove drops one write of intent.
-func (l *intentList) remove(intent *Intent) {
+func (l *intentList) remove(slab *arena.Slab, intent *Intent) {
 	index := slices.IndexFunc(l.writes, func(write pendingWrite) bool { return write.intent == intent })
-	if index == 0 && len(l.writes) > 1 {
-		l.writes[0] = pendingWrite{}
-		l.writes = l.writes[1:]
-	} else if l.writes = slices.Delete(l.writes, index, index+1); len(l.writes) == 0 {
+	copy(l.writes[1:], l.writes[:index])
+	l.writes = dropLeading(slab, l.writes, 1)
+	if len(l.writes) == 0 {
 		l.columns = 0
 	}
 }

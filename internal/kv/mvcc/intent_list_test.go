@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"regionsql/internal/base/arena"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 )
@@ -12,14 +13,15 @@ import (
 func TestIntentListMatchesLinearSearch(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	var list intentList
+	var slab arena.Slab
 	var writes []pendingWrite
 	for range 20_000 {
 		if index := random.IntN(8); index < len(writes) {
-			list.remove(writes[index].intent)
+			list.remove(&slab, writes[index].intent)
 			writes = slices.Delete(writes, index, index+1)
 		} else {
 			writes = append(writes, pendingWrite{&Intent{Timestamp: hlc.Timestamp(random.IntN(20))}, 1 << random.IntN(3)})
-			list.add(writes[len(writes)-1])
+			list.add(&slab, writes[len(writes)-1])
 		}
 		columns, expected, actual := kv.ColumnSet(random.IntN(8)), hlc.MaxTimestamp, hlc.MaxTimestamp
 		for _, write := range writes {

@@ -186,7 +186,8 @@ func (t *Table) Scan(cursor *protocol.Cursor, fetched *Fetched, index int, probe
 				flushed, stored = stored[0].storedRow, stored[1:]
 			}
 			probe.inspect(row)
-			if addPair(key, row.getRow(probe.Timestamp, flushed, memory.Bytes)) {
+			value := row.getRow(probe.Timestamp, flushed, memory.Bytes)
+			if value != nil && addPair(append(fetched.allocateBytes(len(key)), key...), value) {
 				return page
 			}
 		}

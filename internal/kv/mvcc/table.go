@@ -14,10 +14,9 @@ package mvcc
 import (
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 
-	"regionsql/internal/base/invariant"
+	"regionsql/internal/base/arena"
 	"regionsql/internal/base/latch"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -31,13 +30,19 @@ type Table struct {
 	mutex *latch.Latch
 	store *storage.GroupStore
 
+	// slab holds the histories and all that they own. No method returns memory of it.
+	slab    arena.Slab
 	indexes map[indexPrefix]*index
+	intents intentSet
 	// overlays is sorted by timestamp.
 	overlays    []*overlay
 	pendingRuns []pendingRun
 	// buckets lists the histories that have a version in each bucketWidth interval.
 	buckets map[int64]*bucket
-	clears  []indexClear
+	// spareBuckets and flushedRows keep memory for reuse. The latter belongs to Flush.
+	spareBuckets []*bucket
+	flushedRows  []bucketEntry
+	clears       []indexClear
 	// byteCount estimates the memory of the versions.
 	byteCount int
 
@@ -59,6 +64,7 @@ func NewTable(store *storage.GroupStore, mutex *latch.Latch) *Table {
 // Reset discards everything in memory. Storage is complete through flushed.
 func (t *Table) Reset(flushed hlc.Timestamp) {
 	t.epoch.Add(1)
+	t.slab, t.intents = arena.Slab{}, intentSet{}
 	t.indexes, t.overlays, t.pendingRuns = map[indexPrefix]*index{}, nil, nil
 	t.buckets, t.clears, t.byteCount = map[int64]*bucket{}, nil, 0
 	t.flushed, t.newest, t.restoredAt = flushed, flushed, flushed
@@ -87,20 +93,35 @@ func (t *Table) Install(writes []protocol.Write, timestamp, preparedAt hlc.Times
 // InstallCommit adds committed writes. It ignores them if they are already in storage, which happens
 // when the log is replayed from a checkpoint.
 func (t *Table) InstallCommit(writes []protocol.Write, order CommitOrder, preparedAt hlc.Timestamp) {
-	timestamp := order.Timestamp
 	for i := range writes {
 		t.prefetchHistories(writes, i)
-		write := &writes[i]
-		added := version{timestamp: timestamp, preparedAt: preparedAt, changed: write.Changed}
-		t.newest = max(t.newest, timestamp)
-		switch {
-		case write.Kind == protocol.Bulk && timestamp >= t.flushed:
-			// Storage of format version 1 may lack the descriptor of a run at the flush timestamp itself.
-			t.addOverlay(newOverlay(write, timestamp))
-		case timestamp > t.flushed:
-			t.installVersion(write, added, order.Txn)
-		}
+		t.installWrite(nil, &writes[i], order, preparedAt)
 	}
+}
+
+// installWrite adds one committed write. row is its history, or nil if that is not known.
+func (t *Table) installWrite(row *history, write *protocol.Write, order CommitOrder, preparedAt hlc.Timestamp) {
+	timestamp := order.Timestamp
+	t.newest = max(t.newest, timestamp)
+	// Storage of format version 1 may lack the descriptor of a run at the flush timestamp itself.
+	if write.Kind == protocol.Bulk && timestamp >= t.flushed {
+		t.addOverlay(newOverlay(write, timestamp))
+		return
+	}
+	if timestamp <= t.flushed {
+		return
+	}
+	if row == nil {
+		row = t.getOrCreateHistory(write.Key)
+	}
+	added := version{timestamp: timestamp, preparedAt: preparedAt, changed: write.Changed}
+	if write.Kind == protocol.Add {
+		row.addDelta(&t.slab, added, order.Txn, write.Value)
+	} else {
+		added.row, added.isPatch = write.Value, write.Kind == protocol.Patch
+		row.addReplacement(&t.slab, added)
+	}
+	t.addToBucket(row, write, timestamp)
 }
 
 // installChunkSize is the number of writes that InstallInChunks installs per hold of the mutex.
@@ -115,98 +136,6 @@ func (t *Table) InstallInChunks(writes []protocol.Write, timestamp hlc.Timestamp
 		runtime.Gosched()
 		t.mutex.Lock()
 	}
-}
-
-func (t *Table) installVersion(write *protocol.Write, added version, txn protocol.TxnID) {
-	bucketIndex, target := t.getOrCreateBucket(added.timestamp)
-	row := t.getOrCreateHistory(write.Key)
-	if write.Kind == protocol.Add {
-		if row.deltas == nil {
-			row.deltas = newDeltaList()
-		}
-		row.deltas.insert(added, txn, write.Value)
-	} else {
-		added.row, added.isPatch = write.Value, write.Kind == protocol.Patch
-		index := row.replacements.countThrough(added.timestamp)
-		// Only deltas are concurrent, so only they may share a timestamp.
-		if index > 0 && row.replacements[index-1].timestamp >= added.timestamp {
-			invariant.Failf("a row has two replacements at timestamp %d", added.timestamp)
-		}
-		row.replacements = slices.Insert(row.replacements, index, added)
-	}
-	if row.lastBucket != bucketIndex {
-		row.lastBucket = bucketIndex
-		target.histories = append(target.histories, newBucketEntry(row))
-	}
-	size := len(write.Key) + len(write.Value) + versionOverheadBytes
-	target.byteCount += size
-	t.byteCount += size
-}
-
-// Intent is a set of prepared writes whose outcome is not known here.
-type Intent struct {
-	Writes []protocol.Write
-	// Timestamp is the lowest possible commit timestamp.
-	Timestamp hlc.Timestamp
-	// IsGlobal is set if the commit would be installed before this node's replica of the global
-	// log passes its timestamp. It must not change between AddIntent and RemoveIntent.
-	IsGlobal bool
-	// SkippableThrough is the highest timestamp of a read that may skip the intent (S18).
-	SkippableThrough hlc.Timestamp
-
-	// waitersMutex lets readers, which share the table's mutex, add waiters.
-	waitersMutex sync.Mutex
-	waiters      []func()
-}
-
-// AddWaiter adds resume to what RemoveIntent returns. It returns false if there are limit waiters.
-func (i *Intent) AddWaiter(resume func(), limit int) bool {
-	i.waitersMutex.Lock()
-	defer i.waitersMutex.Unlock()
-	if len(i.waiters) >= limit {
-		return false
-	}
-	i.waiters = append(i.waiters, resume)
-	return true
-}
-
-// AddIntent makes readers of the intent's keys aware of it.
-func (t *Table) AddIntent(intent *Intent) {
-	for i := range intent.Writes {
-		t.prefetchHistories(intent.Writes, i)
-		write := &intent.Writes[i]
-		if write.Kind == protocol.Bulk {
-			t.pendingRuns = append(t.pendingRuns, pendingRun{pendingWrite{intent, write.Changed}, write.GetSpan()})
-			continue
-		}
-		row := t.getOrCreateHistory(write.Key)
-		if intent.IsGlobal {
-			row.globalIntentCount++
-			row.globalIntentColumns |= write.Changed
-		} else {
-			row.intents.add(pendingWrite{intent, write.Changed})
-		}
-	}
-}
-
-// RemoveIntent undoes AddIntent, and returns the reads to resume.
-func (t *Table) RemoveIntent(intent *Intent) (waiters []func()) {
-	for i := range intent.Writes {
-		if intent.Writes[i].Kind == protocol.Bulk {
-			t.pendingRuns = slices.DeleteFunc(t.pendingRuns, func(run pendingRun) bool { return run.intent == intent })
-			continue
-		}
-		row := t.findHistory(intent.Writes[i].Key)
-		invariant.Assert(row != nil, "a row with an intent stays in memory")
-		if intent.IsGlobal {
-			row.removeGlobalIntent()
-		} else {
-			row.intents.remove(intent)
-		}
-		row.maybeRemove()
-	}
-	waiters, intent.waiters = intent.waiters, nil
-	return waiters
 }
 
 // FindNextChange returns the lowest timestamp above after at which columns of span change, or at

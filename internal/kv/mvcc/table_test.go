@@ -137,8 +137,12 @@ func TestTableMatchesModel(t *testing.T) {
 				checkReads(t, table, expected, timestamp, random)
 			}
 		}
-		if err := table.Flush(now+bucketWidth, nil); err != nil || table.indexes[indexPrefix(testPrefix)].histories.count > 0 || table.ByteCount() != 0 {
-			t.Fatalf("after the last flush: error %v, %d histories, %d bytes", err, table.indexes[indexPrefix(testPrefix)].histories.count, table.ByteCount())
+		if err := table.Flush(now+bucketWidth, nil); err != nil {
+			t.Fatal(err)
+		}
+		historyCount, objectCount := table.indexes[indexPrefix(testPrefix)].histories.count, table.slab.CountObjects()
+		if historyCount != 0 || objectCount != 0 || table.ByteCount() != 0 {
+			t.Fatalf("the last flush left %d histories, %d objects and %d bytes", historyCount, objectCount, table.ByteCount())
 		}
 	}
 }

@@ -50,6 +50,8 @@ type attempt struct {
 	intent          mvcc.Intent
 	// attemptsArray holds the entry of Machine.attempts while the transaction has no other attempt.
 	attemptsArray [1]*attempt
+	// isRetained and sharesLists tell attemptPool what it may reuse.
+	isRetained, sharesLists bool
 }
 
 func (a *attempt) isDecided() bool { return a.state >= decided }
@@ -125,6 +127,7 @@ func (m *Machine) proposeAttempt(proposed *attempt, responder protocol.Responder
 		m.Refuse(responder, protocol.NotOwner)
 		return
 	}
+	proposed.sharesLists = true
 	m.addAttempt(proposed)
 	proposal := replica.Proposal{Command: (*prepareCommand)(proposed), Responder: responder, Response: response}
 	m.Propose(proposal, proposed.timestamp)
@@ -153,9 +156,10 @@ func (m *Machine) commitOnePhase(applied *attempt, wasProposedHere bool, now hlc
 		m.MaybeReleaseLocks(applied.Txn, now)
 	} else {
 		applied.commitTimestamp = applied.timestamp
-		m.installWrites(applied)
+		m.Versions.InstallCommit(applied.Writes, applied.getCommitOrder(), applied.timestamp)
 	}
 	m.outcomes.add(applied)
+	m.pool.release(applied)
 }
 
 func (m *Machine) applyResolve(command *resolveCommand) {
@@ -168,6 +172,7 @@ func (m *Machine) applyResolve(command *resolveCommand) {
 	if resolved.Mode == protocol.Parallel && command.commitTimestamp != 0 {
 		m.outcomes.add(resolved)
 	}
+	m.pool.release(resolved)
 }
 
 // decide makes the outcome visible to readers. commitTimestamp is zero for an abort. The gateway, a
@@ -195,7 +200,7 @@ func (m *Machine) installWrites(committed *attempt) {
 	if committed.Mode == protocol.Global {
 		preparedAt = committed.commitTimestamp
 	}
-	m.Versions.InstallCommit(committed.Writes, committed.getCommitOrder(), preparedAt)
+	m.Versions.CommitIntent(&committed.intent, committed.getCommitOrder(), preparedAt)
 	if m.leadership == nil {
 		return
 	}
@@ -259,6 +264,7 @@ func (m *Machine) restoreLocks(pending *attempt, now hlc.Timestamp) {
 		m.resolve(pending, pending.commitTimestamp)
 		return
 	}
+	pending.retain() // The lock table may refer to its writes.
 	locks := &m.Leader.Locks
 	owner := locks.GetOrCreateOwner(pending.Txn, now)
 	locks.Restore(owner, pending.Reads, pending.Writes)

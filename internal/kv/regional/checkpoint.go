@@ -13,7 +13,7 @@ import (
 // checkpointBody implements replica.CheckpointBody.
 type checkpointBody struct {
 	// outcomePages holds the candidates for outcomes.
-	outcomePages [][]outcome
+	outcomePages []outcomePage
 
 	lastMoveStep protocol.MovePosition
 	attempts     []*attempt
@@ -31,9 +31,9 @@ func (b *checkpointBody) Code(c *codec.Codec) {
 
 func (b *checkpointBody) DropResolved(resolved replica.Watermarks) {
 	for _, page := range b.outcomePages {
-		for i := range page {
-			if page[i].isNeeded(resolved) {
-				b.outcomes = append(b.outcomes, page[i])
+		for candidate := range page.listOutcomes {
+			if candidate.isNeeded(resolved) {
+				b.outcomes = append(b.outcomes, candidate)
 			}
 		}
 	}
@@ -52,7 +52,7 @@ func (m *Machine) CaptureCheckpoint() *replica.Checkpoint {
 	}
 	for pending := range m.listAttempts {
 		if pending.isLogged {
-			body.attempts = append(body.attempts, pending)
+			body.attempts = append(body.attempts, pending.retain())
 		}
 	}
 	return m.NewCheckpoint(body)
@@ -65,8 +65,10 @@ func (m *Machine) Load(stored storage.State) error {
 		return err
 	}
 	m.lastMoveStep = body.lastMoveStep
-	pages := slices.Collect(slices.Chunk(body.outcomes, outcomePageSize))
-	m.outcomes = outcomeLog{pages: pages, lastPrepare: body.lastPrepare, droppedThrough: body.lastPrepare}
+	m.outcomes = outcomeLog{lastPrepare: body.lastPrepare, droppedThrough: body.lastPrepare}
+	for _, loaded := range body.outcomes {
+		m.outcomes.appendOutcome(loaded)
+	}
 	for _, pending := range body.attempts {
 		m.addLoggedAttempt(pending)
 	}

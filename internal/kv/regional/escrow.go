@@ -85,7 +85,7 @@ func (o *EscrowOperation) Resume(now replica.Instant) {
 		m.Reply(o.Responder, response)
 		return
 	}
-	proposed := &attempt{timestamp: now.Timestamp, PrepareRequest: request.GetPrepare()}
+	proposed := m.pool.newProposed(request.GetPrepare(), now.Timestamp)
 	proposed.Writes[0].Hold = write.Hold
 	m.proposeAttempt(proposed, o.Responder, response)
 }

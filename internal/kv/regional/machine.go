@@ -27,6 +27,7 @@ type Machine struct {
 	replica.State
 	globalLog    GlobalLog
 	attempts     map[protocol.TxnID][]*attempt
+	pool         attemptPool
 	outcomes     outcomeLog
 	lastMoveStep protocol.MovePosition
 	// leadership is nil exactly when State.Leader is.
@@ -52,10 +53,10 @@ func NewMachine(config replica.Config, globalLog GlobalLog) *Machine {
 }
 
 // NewCommand implements replica.Machine.
-func (*Machine) NewCommand(kind replica.CommandKind) replica.Command {
+func (m *Machine) NewCommand(kind replica.CommandKind) replica.Command {
 	switch kind {
 	case replica.KindPrepare:
-		return new(prepareCommand)
+		return (*prepareCommand)(m.pool.newDecoded())
 	case replica.KindPrepareV1:
 		return new(attempt)
 	case replica.KindResolve:

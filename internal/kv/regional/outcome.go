@@ -11,14 +11,20 @@ import (
 	"regionsql/internal/kv/replica"
 )
 
-const outcomePageSize = 128
+const outcomePageSize = 512
 
 // outcome records that a local transaction committed.
 type outcome struct {
-	txn             protocol.TxnID
-	attempt         protocol.AttemptNumber
-	commitTimestamp hlc.Timestamp
-	participants    []kv.GroupID
+	outcomeHeader
+	participants []kv.GroupID
+}
+
+type outcomeHeader struct {
+	txn     protocol.TxnID
+	attempt protocol.AttemptNumber
+	// participantCount is set only in an outcomePage.
+	participantCount uint32
+	commitTimestamp  hlc.Timestamp
 	// loggedAfter is outcomeLog.lastPrepare at the time of the append.
 	loggedAfter hlc.Timestamp
 }
@@ -38,11 +44,37 @@ func (o *outcome) isNeeded(resolved replica.Watermarks) bool {
 	})
 }
 
+// outcomePage holds outcomes without pointers, so that the garbage collector does not visit each.
+type outcomePage struct {
+	headers []outcomeHeader
+	// participants holds the lists of all outcomes, in their order.
+	participants []kv.GroupID
+}
+
+func (p *outcomePage) listOutcomes(yield func(outcome) bool) {
+	rest := p.participants
+	for _, header := range p.headers {
+		if !yield(outcome{header, rest[:header.participantCount]}) {
+			return
+		}
+		rest = rest[header.participantCount:]
+	}
+}
+
+func (p *outcomePage) isNeeded(resolved replica.Watermarks) bool {
+	for candidate := range p.listOutcomes {
+		if candidate.isNeeded(resolved) {
+			return true
+		}
+	}
+	return false
+}
+
 // outcomeLog lists recent commits. Lookups happen only after a failure, so it has no index.
 type outcomeLog struct {
 	// pages is sorted by loggedAfter. Entries are immutable, as checkpoints share them. One slice
 	// would stall the group for milliseconds each time that it grew.
-	pages [][]outcome
+	pages []outcomePage
 	// lastPrepare is the timestamp of the latest applied prepare. These increase along the log.
 	lastPrepare hlc.Timestamp
 	// droppedThrough is at least the prepare timestamp of every commit that pages lacks.
@@ -50,36 +82,45 @@ type outcomeLog struct {
 }
 
 func (l *outcomeLog) add(committed *attempt) {
-	if count := len(l.pages); count == 0 || len(l.pages[count-1]) >= outcomePageSize {
-		l.pages = append(l.pages, make([]outcome, 0, outcomePageSize))
-	}
-	last := &l.pages[len(l.pages)-1]
 	participants := committed.Participants
 	if committed.Dependent != 0 {
 		participants = append(slices.Clip(participants), committed.Dependent)
 	}
-	added := outcome{committed.Txn, committed.Attempt, committed.commitTimestamp, participants, l.lastPrepare}
-	*last = append(*last, added)
+	header := outcomeHeader{
+		txn: committed.Txn, attempt: committed.Attempt,
+		commitTimestamp: committed.commitTimestamp, loggedAfter: l.lastPrepare,
+	}
+	l.appendOutcome(outcome{header, participants})
 }
 
-func (l *outcomeLog) find(request *protocol.QueryRequest) *outcome {
-	first := sort.Search(len(l.pages), func(i int) bool { return l.pages[i][0].loggedAfter >= request.SentAt })
+func (l *outcomeLog) appendOutcome(added outcome) {
+	if count := len(l.pages); count == 0 || len(l.pages[count-1].headers) >= outcomePageSize {
+		l.pages = append(l.pages, outcomePage{headers: make([]outcomeHeader, 0, outcomePageSize)})
+	}
+	last := &l.pages[len(l.pages)-1]
+	added.participantCount = uint32(len(added.participants))
+	last.headers = append(last.headers, added.outcomeHeader)
+	last.participants = append(last.participants, added.participants...)
+}
+
+// findCommitTimestamp returns zero if the attempt of request is not listed.
+func (l *outcomeLog) findCommitTimestamp(request *protocol.QueryRequest) hlc.Timestamp {
+	first := sort.Search(len(l.pages), func(i int) bool { return l.pages[i].headers[0].loggedAfter >= request.SentAt })
 	for _, page := range l.pages[max(first-1, 0):] {
-		for i := range page {
-			if page[i].txn == request.Txn && page[i].attempt == request.Attempt {
-				return &page[i]
+		for _, header := range page.headers {
+			if header.txn == request.Txn && header.attempt == request.Attempt {
+				return header.commitTimestamp
 			}
 		}
 	}
-	return nil
+	return 0
 }
 
 func (l *outcomeLog) dropExpired(resolved replica.Watermarks, now hlc.Timestamp) {
-	isNeeded := func(candidate outcome) bool { return candidate.isNeeded(resolved) }
 	for len(l.pages) > 0 {
-		page := l.pages[0]
-		newest := page[len(page)-1].loggedAfter
-		if now.Sub(newest) <= protocol.OutcomeRetention || slices.ContainsFunc(page, isNeeded) {
+		page := &l.pages[0]
+		newest := page.headers[len(page.headers)-1].loggedAfter
+		if now.Sub(newest) <= protocol.OutcomeRetention || page.isNeeded(resolved) {
 			return
 		}
 		l.droppedThrough = max(l.droppedThrough, newest)
@@ -92,8 +133,8 @@ func (m *Machine) Query(request *protocol.QueryRequest, now replica.Instant) *pr
 	if !now.HasLease {
 		return &protocol.Response{Status: protocol.NotLeader}
 	}
-	if committed := m.outcomes.find(request); committed != nil {
-		return &protocol.Response{Status: protocol.Committed, Timestamp: committed.commitTimestamp}
+	if commitTimestamp := m.outcomes.findCommitTimestamp(request); commitTimestamp != 0 {
+		return &protocol.Response{Status: protocol.Committed, Timestamp: commitTimestamp}
 	}
 	if pending := m.findAttempt(request.Txn, request.Attempt); pending != nil {
 		return pending.answerQuery(request)

@@ -21,7 +21,7 @@ const minStableDuration = 10 * time.Millisecond
 
 // addUpcoming records a global attempt that has just been found committed.
 func (l *leadership) addUpcoming(committed *attempt) {
-	l.upcoming = slices.Insert(l.upcoming, l.countUpcomingThrough(committed.commitTimestamp), committed)
+	l.upcoming = slices.Insert(l.upcoming, l.countUpcomingThrough(committed.commitTimestamp), committed.retain())
 }
 
 func (l *leadership) countUpcomingThrough(timestamp hlc.Timestamp) int {

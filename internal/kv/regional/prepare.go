@@ -61,7 +61,7 @@ func (o *prepareOperation) Resume(now replica.Instant) {
 	case request.Mode == protocol.LockOnly:
 		m.Reply(o.Responder, new(protocol.Response))
 	default:
-		prepared := &attempt{PrepareRequest: *request, timestamp: now.Timestamp}
+		prepared := m.pool.newProposed(*request, now.Timestamp)
 		prepared.Reads = reads.shared
 		if request.IsSkippable {
 			prepared.intent.SkippableThrough = min(request.ValidThrough, reads.nextChange-1)

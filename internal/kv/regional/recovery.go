@@ -50,7 +50,7 @@ func (m *Machine) QueryEvicted(txn protocol.TxnID) (queries []OutcomeQuery) {
 
 // appendQuery completes query and appends it, unless its attempt needs none.
 func (m *Machine) appendQuery(queries []OutcomeQuery, query OutcomeQuery) []OutcomeQuery {
-	pending := query.attempt
+	pending := query.attempt.retain()
 	if pending.Mode == protocol.Global && !pending.isDecided() {
 		// An abandoned request may have arrived after its transaction's commit record.
 		m.lookUpCommitRecord(pending)

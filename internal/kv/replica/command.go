@@ -47,7 +47,7 @@ func DecodeCommands(machine Machine, proposals []Proposal, entry []byte) ([]Prop
 		if command == nil {
 			return nil, codec.ErrMalformed
 		}
-		rest, err := codec.DecodePrefix(entry[1:], command)
+		rest, err := codec.DecodePrefixReusing(entry[1:], command)
 		if err != nil {
 			return nil, err
 		}

@@ -22,9 +22,10 @@ import (
 
 // Machine is the state machine of one group.
 type Machine interface {
-	// NewCommand returns an empty command, or nil if the group's log has no such kind.
+	// NewCommand returns an empty command, or nil if the group's log has no such kind. It needs no mutex.
 	NewCommand(kind CommandKind) Command
 	// ApplyCommand performs a command that NewCommand knows, from the log entry at index. Only a leader needs now.
+	// The machine may reuse the command afterwards.
 	ApplyCommand(command Command, index uint64, now hlc.Timestamp)
 	// CloseEntry ends the entry that the leader is building. It returns the closed timestamp to send with
 	// the entry, or zero.

@@ -1,0 +1,118 @@
+package mvcc
+
+import (
+	"slices"
+	"sync"
+
+	"regionsql/internal/base/arena"
+	"regionsql/internal/base/invariant"
+	"regionsql/internal/base/prefetch"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv/protocol"
+)
+
+// Intent is a set of prepared writes whose outcome is not known here.
+type Intent struct {
+	Writes []protocol.Write
+	// Timestamp is the lowest possible commit timestamp.
+	Timestamp hlc.Timestamp
+	// IsGlobal is set if the commit would be installed before this node's replica of the global
+	// log passes its timestamp. It must not change between AddIntent and RemoveIntent.
+	IsGlobal bool
+	// SkippableThrough is the highest timestamp of a read that may skip the intent (S18).
+	SkippableThrough hlc.Timestamp
+
+	// slot is the index in Table.intents, and rows has the history of each write that is no run.
+	slot int
+	rows []*history
+
+	// waitersMutex lets readers, which share the table's mutex, add waiters.
+	waitersMutex sync.Mutex
+	waiters      []func()
+}
+
+// AddWaiter adds resume to what RemoveIntent returns. It returns false if there are limit waiters.
+func (i *Intent) AddWaiter(resume func(), limit int) bool {
+	i.waitersMutex.Lock()
+	defer i.waitersMutex.Unlock()
+	if len(i.waiters) >= limit {
+		return false
+	}
+	i.waiters = append(i.waiters, resume)
+	return true
+}
+
+// intentSet keeps intents alive, which the pointers in histories do not.
+type intentSet struct {
+	slots     []*Intent
+	freeSlots []int
+}
+
+func (s *intentSet) add(intent *Intent) {
+	if count := len(s.freeSlots); count > 0 {
+		intent.slot, s.freeSlots = s.freeSlots[count-1], s.freeSlots[:count-1]
+		s.slots[intent.slot] = intent
+		return
+	}
+	intent.slot = len(s.slots)
+	s.slots = append(s.slots, intent)
+}
+
+func (s *intentSet) remove(intent *Intent) {
+	invariant.Assert(intent.slot < len(s.slots) && s.slots[intent.slot] == intent, "a removed intent is in the table")
+	s.slots[intent.slot] = nil
+	s.freeSlots = append(s.freeSlots, intent.slot)
+}
+
+// AddIntent makes readers of the intent's keys aware of it.
+func (t *Table) AddIntent(intent *Intent) {
+	t.intents.add(intent)
+	intent.rows = arena.MakeSlice[*history](&t.slab, len(intent.Writes))
+	for i := range intent.Writes {
+		t.prefetchHistories(intent.Writes, i)
+		write := &intent.Writes[i]
+		if write.Kind == protocol.Bulk {
+			t.pendingRuns = append(t.pendingRuns, pendingRun{pendingWrite{intent, write.Changed}, write.GetSpan()})
+			continue
+		}
+		row := t.getOrCreateHistory(write.Key)
+		intent.rows[i] = row
+		if intent.IsGlobal {
+			row.globalIntentCount++
+			row.globalIntentColumns |= write.Changed
+		} else {
+			row.intents.add(&t.slab, pendingWrite{intent, write.Changed})
+		}
+	}
+}
+
+// CommitIntent is InstallCommit for the writes of an intent, which stays in the table.
+func (t *Table) CommitIntent(intent *Intent, order CommitOrder, preparedAt hlc.Timestamp) {
+	for _, row := range intent.rows[:min(len(intent.rows), prefetchedRowCount)] {
+		prefetch.Object(row)
+	}
+	for i, row := range intent.rows {
+		t.installWrite(row, &intent.Writes[i], order, preparedAt)
+	}
+}
+
+// RemoveIntent undoes AddIntent, and returns the reads to resume.
+func (t *Table) RemoveIntent(intent *Intent) (waiters []func()) {
+	t.intents.remove(intent)
+	for _, row := range intent.rows {
+		switch {
+		case row == nil:
+			t.pendingRuns = slices.DeleteFunc(t.pendingRuns, func(run pendingRun) bool { return run.intent == intent })
+			continue
+		case intent.IsGlobal:
+			row.removeGlobalIntent()
+		default:
+			row.intents.remove(&t.slab, intent)
+		}
+		t.maybeRemoveHistory(row)
+	}
+	arena.FreeSlice(&t.slab, intent.rows)
+	waiters = intent.waiters
+	intent.rows, intent.waiters = nil, nil
+	return waiters
+}
