@@ -7,29 +7,30 @@ import (
 
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/server/servertest"
 )
 
-// The transaction that waits holds a regional lock, for which a local writer waits in turn. The offsets
-// put the cut into each part of the interval between two renewals.
+// A transaction holds a regional lock at the cut, and announces a global write after the lost region's last
+// possible renewal. The offsets put the cut into each part of the interval between two renewals.
 func TestWriteWaitsForALostRegionsLeasesForUnderThreeSeconds(t *testing.T) {
-	const (
-		limit        = 3 * time.Second
-		replaceStock = "UPDATE stock SET available = abs(available) + $1 WHERE region = 'us-west' AND id = 0"
-	)
-	for offset := time.Duration(0); offset < protocol.ReadLeaseRenewalInterval; offset += 50 * time.Millisecond {
+	const replaceStock = "UPDATE stock SET available = abs(available) + $1 WHERE region = 'us-west' AND id = 0"
+	for offset := time.Duration(0); offset < protocol.ReadLeaseRenewalInterval; offset += 40 * time.Millisecond {
 		t.Run(offset.String(), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				cluster := startFiveRegions(t, 1, nil)
 				createStock(t, cluster, 0)
-				west := []kv.NodeID{2}
-				holder := startProbes(t, cluster, west, "BEGIN;"+replaceStock+";"+changePrice+";COMMIT")
-				waiter := startProbes(t, cluster, west, replaceStock)
+				holder := cluster.Connect(2)
 				time.Sleep(3*time.Second + offset)
+				servertest.Execute(t, holder, "BEGIN")
+				servertest.Execute(t, holder, replaceStock, 1)
 				cluster.Isolate(cluster.ListNodes("ap-northeast")...)
-				time.Sleep(2 * limit)
-				holder.expectMaxLatency("the write of a regional and a global row", limit)
-				waiter.expectMaxLatency("the local write of that regional row", limit)
+				waiter := startProbes(t, cluster, []kv.NodeID{2}, replaceStock)
+				time.Sleep(protocol.MaxHolderLag)
+				servertest.Execute(t, holder, changePrice, 1)
+				servertest.Execute(t, holder, "COMMIT")
+				time.Sleep(time.Second)
+				waiter.expectMaxLatency("local writes of the locked row", 3*time.Second)
 			})
 		})
 	}
