@@ -35,6 +35,10 @@ func newBenchmarkCommand() *cobra.Command {
 	flags.IntVar(&config.Cluster.ProcessorsPerNode, "processors-per-node", 0,
 		"Go processors of each node (default: two thirds of its region's share of the server cores)")
 	flags.StringArrayVar(&config.Cluster.NodeArguments, "node-flag", nil, "further flag of each node's start command")
+	flags.BoolVar(&config.Cluster.UsesTLS, "tls", false, "encrypt all connections; needs --systems regionsql")
+	zoneRoundTrip := flags.Duration("zone-round-trip", 0,
+		"round trip between the nodes of a region, such as 1ms; needs --systems regionsql")
+	addLeaderRoutedFlag(command, &config.Mix)
 	designName := new(string)
 	addDesignFlag(command, designName)
 	addJSONFlag(command)
@@ -47,6 +51,9 @@ func newBenchmarkCommand() *cobra.Command {
 		config.Dataset.DesignName = *designName
 		if !*isMultiRegion {
 			config.Cluster.Topology = localcluster.NewSingleRegionTopology()
+		}
+		if *zoneRoundTrip != 0 {
+			config.Cluster.Topology.SetZoneRoundTrip(*zoneRoundTrip)
 		}
 		result, err := benchmark.Run(command.Context(), config)
 		if err != nil {

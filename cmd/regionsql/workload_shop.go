@@ -52,6 +52,11 @@ func addDesignFlag(command *cobra.Command, name *string) {
 	command.Flags().StringVar(name, "design", names[0], "the shop's tables and statements: "+strings.Join(names, ", "))
 }
 
+func addLeaderRoutedFlag(command *cobra.Command, config *shop.Config) {
+	command.Flags().BoolVar(&config.IsLeaderRouted, "leader-routed", false,
+		"connect to each region's leaders, with target_session_attrs=primary and leader_routing=on")
+}
+
 // mixFlags are the flags of every command that runs the checkout mix.
 type mixFlags struct {
 	shop.Config
@@ -74,6 +79,7 @@ func (f *mixFlags) register(command *cobra.Command) {
 	flags.StringToStringVar(&f.Settings, "set", nil, "session settings of every connection, such as direct_commit=on")
 	flags.DurationVar(&f.PoolTimeout, "pool-timeout", 0, "how long a new arrival waits for a connection (default: 3s, or 100ms in the overload scenario)")
 	flags.StringVar(&f.htmlPath, "html", "", "also write a report with latency-over-time plots to this file")
+	addLeaderRoutedFlag(command, &f.Config)
 	command.MarkFlagsMutuallyExclusive("connections", "read-connections")
 	command.MarkFlagsMutuallyExclusive("connections", "write-connections")
 }

@@ -38,7 +38,8 @@ const (
 func (n *instance) serveHTTP(listener net.Listener) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /health/live", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "live") })
-	mux.HandleFunc("GET /health/ready", n.serveReadiness)
+	mux.Handle("GET /health/ready", newHealthHandler("ready", n.checkReady))
+	mux.Handle("GET /health/leader", newHealthHandler("leader", n.checkLeader))
 	mux.Handle("GET /{$}", n.requireAccess(accessRole, status.ServeAsset))
 	mux.Handle("GET /assets/{name}", n.requireAccess(accessRole, status.ServeAsset))
 	mux.Handle("GET /status.json", n.requireAccess(accessRole, n.serveStatus))
@@ -59,12 +60,15 @@ func (n *instance) serveHTTP(listener net.Listener) {
 	n.tasks.Go(func() { n.stop(n.httpServer.Serve(listener)) })
 }
 
-func (n *instance) serveReadiness(response http.ResponseWriter, request *http.Request) {
-	if err := n.checkReady(request.Context()); err != nil {
-		http.Error(response, err.Error(), http.StatusServiceUnavailable)
-		return
+// newHealthHandler responds with body, or with status 503 if check fails.
+func newHealthHandler(body string, check func(context.Context) error) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		if err := check(request.Context()); err != nil {
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(response, body)
 	}
-	fmt.Fprintln(response, "ready")
 }
 
 func (n *instance) serveStatus(response http.ResponseWriter, request *http.Request) {

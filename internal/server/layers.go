@@ -167,7 +167,7 @@ func (n *instance) measureDisk() (freeBytes, totalBytes uint64) {
 func (n *instance) openSQL(self *identity, l *layers) {
 	l.sqlEngine = sql.NewEngine(sql.Config{
 		Store: l.gateway, NodeID: self.node, Logger: n.Logger, Metrics: n.metrics, Version: n.Version, Cluster: l.placement,
-		Transport: n.transport,
+		Transport: n.transport, IsFollower: l.isFollower,
 		ListPeers: func() (peers []kv.NodeID) {
 			for _, peer := range self.registry.Get().ListNodes() {
 				if peer.ID != self.node {

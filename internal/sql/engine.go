@@ -56,6 +56,8 @@ type Config struct {
 	ListPeers func() []kv.NodeID
 	// CreateTemporaryFile lets statements spill to disk.
 	CreateTemporaryFile func() (exec.TemporaryFile, error)
+	// IsFollower reports whether sessions with leader_routing belong on another node.
+	IsFollower func() bool
 }
 
 // Engine holds what the sessions of one node share. It is safe for concurrent use.
@@ -104,6 +106,7 @@ func NewEngine(config Config) *Engine {
 	e.sideSessions.New = func() any { return config.Store.NewSession() }
 	e.proxySessions.New = func() any { return e.newProxySession() }
 	e.background.Go(func() { e.admission.Run(e.ctx, e.measureQueueDelay) })
+	e.background.Go(e.watchLeadership)
 	config.Store.SetForwardHandler(e.schemaChanges.WrapForwardHandler(e.serveForwarded))
 	if config.Transport != nil {
 		config.Transport.Handle(protocol.MethodSignal, e.serveSignal)

@@ -120,6 +120,7 @@ func (l *Login) OpenSession(client Client, address net.Addr, maxConnections int)
 		}
 	}
 	rand.Read(s.cancelKey[:])
+	s.routing = s.chooseRouting()
 	l.engine.addSession(s)
 	s.locks = l.engine.locks.NewHolder(s, s.pid, database.OID)
 	s.reportSettings()

@@ -30,6 +30,7 @@ type identity struct {
 	address        net.Addr
 	startTime      time.Time
 	maxConnections int
+	routing        routingState
 }
 
 // Session is the state of one client connection. One goroutine drives it, with a call per protocol

@@ -34,7 +34,9 @@ func (s *Session) getAuthority() settings.Authority {
 
 // GetSetting implements builtin.Session.
 func (s *Session) GetSetting(name string) (string, error) {
-	if name = strings.ToLower(name); s.proxy != nil && (name == "last_read_timestamp" || name == "max_connections") {
+	name = strings.ToLower(name)
+	describesGateway := name == "last_read_timestamp" || name == "max_connections" || name == "in_hot_standby"
+	if s.proxy != nil && describesGateway {
 		return "", errNotForwardable
 	}
 	return s.formatSetting(s.settings.Values, name)
@@ -42,6 +44,8 @@ func (s *Session) GetSetting(name string) (string, error) {
 
 func (s *Session) formatSetting(values *settings.Values, name string) (string, error) {
 	switch name {
+	case "in_hot_standby":
+		return settings.FormatBoolean(s.routing == routedToFollower), nil
 	case "is_superuser":
 		return settings.FormatBoolean(s.catalog.IsSuperuser(values.GetUser())), nil
 	case "last_read_timestamp":

@@ -24,6 +24,10 @@ func init() {
 		version, err := c.Session.GetSetting("server_version")
 		return types.NewString("PostgreSQL " + version + " on regionsql"), err
 	})
+	Define("pg_is_in_recovery() bool stable", func(c *Context, _ []Value) (Value, error) {
+		standby, err := c.Session.GetSetting("in_hot_standby")
+		return types.NewBool(standby == "on"), err
+	})
 	Define("current_schemas(bool) name[] stable", func(c *Context, arguments []Value) (Value, error) {
 		return types.NewArray(listSchemas(c, arguments[0].Bool())), nil
 	})

@@ -52,6 +52,9 @@ var Definitions = []Definition{
 	{Name: "idle_in_transaction_session_timeout", DefaultValue: "0", apply: acceptDuration(func(c *Values) *time.Duration { return &c.IdleTransactionTimeout })},
 	{Name: "idle_session_timeout", DefaultValue: "0", apply: acceptDuration(func(c *Values) *time.Duration { return &c.IdleSessionTimeout })},
 	{Name: "IntervalStyle", DefaultValue: "postgres", apply: applyIntervalStyle, IsReported: true},
+	// This spares most statements the call to a leader. It is off because it closes connections when leaders move,
+	// and loads few nodes. Turn it on for pooled clients that list their region's nodes (journal/leader-routing.md).
+	{Name: "leader_routing", DefaultValue: "off", apply: acceptBoolean},
 	{Name: "lock_timeout", DefaultValue: "0", apply: acceptDuration(func(c *Values) *time.Duration { return &c.LockTimeout })},
 	{Name: "log_min_duration_statement", DefaultValue: "2s", isRestricted: true,
 		apply: acceptDuration(func(c *Values) *time.Duration { return &c.SlowStatementDuration })},

@@ -110,6 +110,12 @@ func (c *Cluster) createIfAbsent(options *Options) error {
 			return fmt.Errorf("%s exists but was not created by the simulator", c.GetDataDirectory(node.ID))
 		}
 	}
+	if options.UsesTLS {
+		s.CertificatesDirectory, err = c.createCertificates()
+		if err != nil {
+			return err
+		}
+	}
 	return writeJSON(filepath.Join(c.directory, stateFileName), s)
 }
 
@@ -166,7 +172,7 @@ func (c *Cluster) startNodes(ctx context.Context, s *state, stopped []*nodeState
 }
 
 func (c *Cluster) initialize(ctx context.Context, s *state) error {
-	command := exec.CommandContext(ctx, c.binary, "init", "--insecure",
+	command := exec.CommandContext(ctx, c.binary, "init", s.getSecurityFlag(),
 		"--join", strings.Join(s.listAddresses(), ","), "--regions", strings.Join(s.Topology.Regions, ","))
 	command.Env = append(os.Environ(), "REGIONSQL_ROOT_PASSWORD="+s.Password)
 	if output, err := command.CombinedOutput(); err != nil {

@@ -44,6 +44,7 @@ type Options struct {
 	PacketLossPercent float64       // creation; between regions
 	Seed              uint64        // creation; of skews and packet loss
 	NodeArguments     []string      // creation; extra flags of `regionsql start`
+	UsesTLS           bool          // creation; between nodes and for clients
 
 	// ProcessorsPerNode and CacheBytesPerNode default to a share of the machine.
 	ProcessorsPerNode int

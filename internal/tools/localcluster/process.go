@@ -43,7 +43,7 @@ func (c *Cluster) signalNode(node *nodeState, signal syscall.Signal) error {
 }
 
 func (c *Cluster) buildNodeCommand(s *state, node *nodeState) *exec.Cmd {
-	command := exec.Command(c.binary, slices.Concat([]string{"start", "--insecure",
+	command := exec.Command(c.binary, slices.Concat([]string{"start", s.getSecurityFlag(),
 		"--data-dir", c.GetDataDirectory(node.ID), "--region", node.Region, "--zone", node.Zone,
 		"--listen", node.Address, "--sql-listen", node.SQLAddress, "--http-listen", node.HTTPAddress,
 		"--join", strings.Join(s.listAddresses(), ","), "--max-clock-offset", s.MaxClockOffset.String(),

@@ -59,6 +59,8 @@ type state struct {
 	CacheBytesPerNode int64
 	NodeArguments     []string
 	Nodes             []*nodeState // node n is at index n-1
+	// CertificatesDirectory is empty without TLS.
+	CertificatesDirectory string
 
 	portOffset int // of the last port tried, from minPort
 }
@@ -85,11 +87,15 @@ func (s *state) findNode(id int) (*nodeState, error) {
 
 func (s *state) getSQLURL(node *nodeState) string {
 	address := url.URL{Scheme: "postgres", User: url.UserPassword("root", s.Password), Host: node.SQLAddress, Path: "defaultdb"}
+	if s.CertificatesDirectory != "" {
+		authorityPath := filepath.Join(s.CertificatesDirectory, "ca.crt")
+		address.RawQuery = url.Values{"sslmode": {"verify-full"}, "sslrootcert": {authorityPath}}.Encode()
+	}
 	return address.String()
 }
 
 func (s *state) getStatusURL(node *nodeState) string {
-	address := url.URL{Scheme: "http", User: url.UserPassword("root", s.Password), Host: node.HTTPAddress}
+	address := url.URL{Scheme: s.getHTTPScheme(), User: url.UserPassword("root", s.Password), Host: node.HTTPAddress}
 	return address.String()
 }
 
@@ -124,7 +130,8 @@ func (c *Cluster) describe(s *state) Description {
 	for _, node := range s.Nodes {
 		description.Nodes = append(description.Nodes, NodeDescription{
 			ID: node.ID, Region: node.Region, Zone: node.Zone, PID: node.PID, DataDirectory: c.GetDataDirectory(node.ID),
-			SQLURL: s.getSQLURL(node), HTTPURL: "http://" + node.HTTPAddress, StatusURL: s.getStatusURL(node), Address: node.Address,
+			SQLURL: s.getSQLURL(node), HTTPURL: s.getHTTPScheme() + "://" + node.HTTPAddress,
+			StatusURL: s.getStatusURL(node), Address: node.Address,
 		})
 	}
 	return description

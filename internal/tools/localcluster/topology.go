@@ -60,6 +60,14 @@ func LoadTopology(path string) (Topology, error) {
 	return topology, nil
 }
 
+// SetZoneRoundTrip sets the round trip between the nodes of each region.
+func (t *Topology) SetZoneRoundTrip(roundTrip time.Duration) {
+	*t = t.normalize()
+	for _, region := range t.Regions {
+		t.RoundTripsMS[region][region] = float64(roundTrip) / float64(time.Millisecond)
+	}
+}
+
 // GetRoundTrip returns the round trip between two regions, or inside one.
 func (t Topology) GetRoundTrip(first, second string) time.Duration {
 	milliseconds, _ := t.findRoundTripMS(first, second)

@@ -61,6 +61,9 @@ func (c *Config) validate(coreCount int) error {
 		if isPostgresName(name) && len(c.Cluster.Topology.Regions) > 1 {
 			return fmt.Errorf("system %q has only one region: measure only %q in several", name, regionSQLName)
 		}
+		if isPostgresName(name) && (c.Cluster.UsesTLS || len(c.Cluster.Topology.RoundTripsMS) > 0) {
+			return fmt.Errorf("system %q runs without TLS and zone delays: measure only %q with them", name, regionSQLName)
+		}
 	}
 	return errors.Join(c.Mix.Validate(), c.Dataset.Validate())
 }

@@ -43,18 +43,29 @@ type Conn struct {
 	poolIndex       int
 }
 
-// Connect opens a connection to node.
-func (t *Target) Connect(ctx context.Context, node Node) (*Conn, error) {
-	config, err := pgconn.ParseConfig(node.SQLURL)
+// keepHostName is a pgconn.LookupFunc that leaves name resolution to the dialer.
+func keepHostName(_ context.Context, host string) ([]string, error) { return []string{host}, nil }
+
+func (t *Target) parseConfig(sqlURL string) (*pgconn.Config, error) {
+	config, err := pgconn.ParseConfig(sqlURL)
 	if err != nil {
 		return nil, err
 	}
 	maps.Copy(config.RuntimeParams, t.Settings)
 	if t.Dial != nil {
 		config.DialFunc = t.Dial
-		config.LookupFunc = func(_ context.Context, host string) ([]string, error) { return []string{host}, nil }
+		config.LookupFunc = keepHostName
 	} else {
 		config.DialFunc = DialSocket
+	}
+	return config, nil
+}
+
+// Connect opens a connection to node.
+func (t *Target) Connect(ctx context.Context, node Node) (*Conn, error) {
+	config, err := t.buildConfig(&node)
+	if err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()

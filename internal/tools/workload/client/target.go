@@ -29,6 +29,8 @@ type Target struct {
 
 	// IsPostgreSQL is set for a server without locality parameters and bounded-stale reads.
 	IsPostgreSQL bool `json:"-"`
+	// IsLeaderRouted replaces the node of each connection with a leader of that node's region.
+	IsLeaderRouted bool `json:"-"`
 	// Settings are the session settings that each connection starts with.
 	Settings map[string]string `json:"-"`
 	// Dial, if set, replaces name resolution and the operating system's network.

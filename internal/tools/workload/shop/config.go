@@ -33,6 +33,8 @@ type Config struct {
 	HasPriceChurn bool
 	// Settings, if not empty, replaces the session settings of the target.
 	Settings map[string]string
+	// IsLeaderRouted connects to each region's leaders instead of to all its nodes.
+	IsLeaderRouted bool
 
 	// Regions, if not empty, limits this process to the traffic of those regions.
 	Regions []string

@@ -63,9 +63,10 @@ func Run(ctx context.Context, target *client.Target, config Config) (*report.Rep
 	if err := config.validateFor(target); err != nil {
 		return nil, err
 	}
+	target = new(*target)
+	target.IsLeaderRouted = config.IsLeaderRouted
 	if len(config.Settings) > 0 {
-		configured := *target
-		configured.Settings, target = config.Settings, &configured
+		target.Settings = config.Settings
 	}
 	dataset, err := ReadDataset(ctx, target, target.Regions[slices.IndexFunc(target.Regions, config.isDriven)])
 	if err != nil {
