@@ -41,6 +41,8 @@ type connection struct {
 	receivedCallID uint64
 	reads          activityCounter
 	hasWritten     atomic.Bool // since the last checkActivity
+	// Calls through oldCallID were sent at least two keepalive intervals ago.
+	oldCallID atomic.Uint64
 	keepaliveState
 
 	mutex         sync.Mutex

@@ -270,7 +270,8 @@ func (p *peer) measureClock() {
 
 func (t *Transport) handleHeartbeat(request Request) {
 	clock := t.config.Clock
+	_, latency := t.latency.getLatency()
 	request.Reply(codec.Append(nil, &heartbeatReply{
-		clock.ReadWallClock(), clock.IsTrusted(), clock.GetSpread(), t.latency.getLatency(), t.latency.isSlow(),
+		clock.ReadWallClock(), clock.IsTrusted(), clock.GetSpread(), latency, t.latency.isSlow(),
 	}))
 }

@@ -36,14 +36,25 @@ type keepaliveState struct {
 	// unacknowledgedFor is the time since the first write after the last read, or zero. It advances with
 	// the checks, so a pause of this process does not count.
 	unacknowledgedFor time.Duration
+	// seenCallIDs holds lastCallID at the previous two checks, the older first.
+	seenCallIDs [2]uint64
 }
 
 func (t *Transport) runKeepalives() {
 	for ctxtime.Sleep(t.ctx, keepaliveInterval) == nil {
 		for c := range t.openConnections.Range {
+			c.(*connection).ageCalls()
 			c.(*connection).checkActivity()
 		}
 	}
+}
+
+// ageCalls advances oldCallID.
+func (c *connection) ageCalls() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.oldCallID.Store(c.seenCallIDs[0])
+	c.seenCallIDs = [2]uint64{c.seenCallIDs[1], c.lastCallID}
 }
 
 func (c *connection) checkActivity() {

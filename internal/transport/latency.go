@@ -12,8 +12,8 @@ import (
 )
 
 // A node finds out whether its own network is slow. Its latency is that to the faster of two neighbours
-// in its region, which is what a commit that it leads would wait for. It is slow if a neighbour's latency
-// is much lower. A fault of one link or of the whole region therefore makes no node slow.
+// in its region, which is what a commit that it leads would wait for. It is slow if their latencies
+// are much lower. A fault of one link or of the whole region therefore makes no node slow.
 
 const (
 	// NeighbourCount is the number of nodes of its region that a node compares itself with.
@@ -26,7 +26,7 @@ const (
 	// fastProbeInterval replaces tickInterval while a neighbour's window holds a delayed round trip.
 	fastProbeInterval = 20 * time.Millisecond
 
-	// A node is slow once its latency has exceeded slowLatencyFactor times a neighbour's, plus
+	// A node is slow once its latency has exceeded slowLatencyFactor times each neighbour's, plus
 	// minExcessLatency, for minSlowDuration.
 	slowLatencyFactor = 3
 	minExcessLatency  = 8 * time.Millisecond
@@ -53,9 +53,11 @@ type latencyMonitor struct {
 }
 
 type neighbour struct {
-	node            atomic.Uint32
-	latency         atomic.Int64 // zero if unknown
-	hasDelayedProbe atomic.Bool
+	node    atomic.Uint32
+	latency atomic.Int64 // zero if unknown
+	// pessimisticLatency ignores one outlier fewer. Nodes report that, so that equal loss on all links makes none slow.
+	pessimisticLatency atomic.Int64
+	hasDelayedProbe    atomic.Bool
 }
 
 // SetNeighbours selects the nodes of this region with which this node compares its latency.
@@ -101,6 +103,7 @@ func (t *Transport) probeNeighbour(n *neighbour) {
 		sorted := slices.Sorted(slices.Values(roundTrips))
 		last := len(sorted) - 1
 		if last >= ignoredOutlierCount {
+			n.pessimisticLatency.Store(int64(sorted[last-ignoredOutlierCount+1]))
 			n.latency.Store(int64(sorted[last-ignoredOutlierCount]))
 		}
 		n.hasDelayedProbe.Store(sorted[last] > sorted[0]+minExcessLatency)
@@ -139,30 +142,29 @@ func (p *peer) recordLatency(roundTrip time.Duration, reply *heartbeatReply) {
 	p.recordRoundTrip(roundTrip)
 }
 
-// getLatency returns the lowest latency to a neighbour, or zero if none is known.
-func (m *latencyMonitor) getLatency() (lowest time.Duration) {
+// getLatency returns the lowest latencies to a neighbour, or zero if none is known.
+func (m *latencyMonitor) getLatency() (lowest, lowestPessimistic time.Duration) {
 	for i := range m.neighbours {
-		if latency := time.Duration(m.neighbours[i].latency.Load()); latency != 0 {
+		n := &m.neighbours[i]
+		latency, pessimistic := time.Duration(n.latency.Load()), time.Duration(n.pessimisticLatency.Load())
+		if latency != 0 {
 			lowest = min(cmp.Or(lowest, latency), latency)
+			lowestPessimistic = min(cmp.Or(lowestPessimistic, pessimistic), pessimistic)
 		}
 	}
-	return lowest
+	return lowest, lowestPessimistic
 }
 
 func (t *Transport) hasExcessLatency() bool {
-	own := t.latency.getLatency()
+	var highestReported time.Duration
 	for i := range t.latency.neighbours {
 		n := &t.latency.neighbours[i]
-		node := kv.NodeID(n.node.Load())
-		if node == 0 || n.latency.Load() == 0 {
-			continue
-		}
-		reported := time.Duration(t.usePeer(node).reportedLatency.Load())
-		if reported != 0 && own > slowLatencyFactor*reported+minExcessLatency {
-			return true
+		if node := kv.NodeID(n.node.Load()); node != 0 && n.latency.Load() != 0 {
+			highestReported = max(highestReported, time.Duration(t.usePeer(node).reportedLatency.Load()))
 		}
 	}
-	return false
+	own, _ := t.latency.getLatency()
+	return highestReported != 0 && own > slowLatencyFactor*highestReported+minExcessLatency
 }
 
 // updateSlowness runs once per tick.
@@ -188,14 +190,15 @@ func (t *Transport) updateSlowness() {
 
 func (t *Transport) markSlow(now time.Time) {
 	m := &t.latency
+	latency, _ := m.getLatency()
 	if !m.isSlow() {
 		if now.Sub(m.slowUntil) > maxHoldDown {
 			m.holdDown = minHoldDown
 		} else {
 			m.holdDown = min(2*m.holdDown, maxHoldDown)
 		}
-		t.config.Logger.Warn("this node's network is much slower than its neighbours'", "latency", m.getLatency())
+		t.config.Logger.Warn("this node's network is much slower than its neighbours'", "latency", latency)
 	}
-	m.slowLatency.Store(max(m.slowLatency.Load(), int64(m.getLatency())))
+	m.slowLatency.Store(max(m.slowLatency.Load(), int64(latency)))
 	m.slowUntil = now.Add(m.holdDown)
 }

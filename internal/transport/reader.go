@@ -99,7 +99,9 @@ func (c *connection) deliverFrame(h header, payload []byte) {
 }
 
 func (c *connection) completeCall(h header, payload []byte, timestampErr error) {
-	if c.peer != nil {
+	// After a one-way failure, replies to old calls keep arriving as their commits and lock waits end. Those
+	// of a nearby peer still count, because its short timeout must hold under overload.
+	if c.peer != nil && (h.callID > c.oldCallID.Load() || h.method == methodHeartbeat || !c.peer.isDistant()) {
 		setFlag(&c.peer.replied)
 		if h.method != methodHeartbeat {
 			setFlag(&c.peer.answeredCall)
