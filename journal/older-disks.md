@@ -41,3 +41,18 @@ must answer too (`TestS12SnapshotWaitsForVotersThatItDoesNotKnow`).
 - A suspect voter refused every candidate for good. We attribute that to a longer log reported by a learner, or by a voter that then
   lost its unsynced end. Learners now report none, and reports are refreshed.
 - 6 of 900 seeds: a voter named only by others was never asked again to accept the disk. After the fix 1,800 seeds passed.
+
+## A clean stop
+
+The documented rolling restart met the remaining case whenever one voter was already lost. A node that stops cleanly can leave evidence
+outside its disk: it saves the end of its log in the global group. The record must be consumed before the node acknowledges anything,
+even if its marker or the other voters would let it vote. Otherwise a copy made during the stop would still match later. The global group
+cannot wait for a commit of its own, so its members ignore the record.
+
+| Alternative | Outcome |
+| --- | --- |
+| Keep the record at the progress observers | Consuming it needs a quorum of them, which is a second consensus protocol. Not built |
+| Wait for the global group after every start | Delays the recovery from a crash. A bit in the marker says whether a record can exist |
+
+The first version also delayed the collection of the other voters' answers until the record was consumed. The simulation cut off a second
+voter within that second, and the group had no leader. Answers are now collected at once.

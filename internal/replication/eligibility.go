@@ -62,7 +62,8 @@ func (m *Manager) detectDiskStall(t tick) {
 	wasStalled := m.isDiskStalled
 	m.isDiskStalled = isLogStalled || isStoreStalled
 	if m.isDiskStalled && !wasStalled {
-		m.config.Logger.Error("the disk has stalled; handing over leaderships", "log", isLogStalled, "store", isStoreStalled)
+		m.config.Logger.Error("the disk has stalled; handing over leaderships",
+			"log", isLogStalled, "store", isStoreStalled)
 	} else if wasStalled && !m.isDiskStalled {
 		m.config.Logger.Info("the disk has resumed")
 		m.diskDegradedUntil = m.now + diskStallHoldDown

@@ -43,6 +43,8 @@ func TestHealthNamesTheGroupAndTheNodesAtFault(t *testing.T) {
 		c.reboot(2)
 		c.start(2)
 		expectHealth(1, GroupHealth{Group: regionalGroup, IsUnavailable: true})
-		expectHealth(2, GroupHealth{Group: regionalGroup, IsUnavailable: true, WithholdsVote: true, AwaitedNodes: []kv.NodeID{3}})
+		expectHealth(2, GroupHealth{
+			Group: regionalGroup, IsUnavailable: true, WithholdsVote: true, AwaitedNodes: []kv.NodeID{3},
+		})
 	})
 }

@@ -9,7 +9,8 @@ import (
 
 // A copy of the disk that is taken after the stop would otherwise match the record and lack later acknowledgements.
 func TestS12MemberAcknowledgesNothingBeforeItsStopRecordIsConsumed(t *testing.T) {
-	for name, stop := range map[string]func(*cluster, ...kv.NodeID){"restart": (*cluster).crash, "reboot": (*cluster).reboot} {
+	stops := map[string]func(*cluster, ...kv.NodeID){"restart": (*cluster).crash, "reboot": (*cluster).reboot}
+	for name, stop := range stops {
 		t.Run(name, func(t *testing.T) {
 			runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
 				record := c.nodes[2].manager.StopCleanly()
@@ -21,7 +22,9 @@ func TestS12MemberAcknowledgesNothingBeforeItsStopRecordIsConsumed(t *testing.T)
 				}
 				c.crash(3)
 				time.Sleep(time.Second)
-				c.requireThroughout("no node leads", 10*time.Second, func() bool { return c.findLeader(regionalGroup) == nil })
+				c.requireThroughout("no node leads", 10*time.Second, func() bool {
+					return c.findLeader(regionalGroup) == nil
+				})
 				c.nodes[2].manager.ConsumeStopRecord(record)
 				c.start(3)
 				c.write(regionalGroup, 1, 10)

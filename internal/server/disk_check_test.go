@@ -35,7 +35,8 @@ func TestCleanlyRebootedVoterReplacesALostOne(t *testing.T) {
 			config.LogMarker = nil
 		}})
 		connection := cluster.Connect(7)
-		servertest.Execute(t, connection, "CREATE TABLE orders (id int PRIMARY KEY) WITH (locality = 'regional', home_region = 'eu-west')")
+		servertest.Execute(t, connection,
+			"CREATE TABLE orders (id int PRIMARY KEY) WITH (locality = 'regional', home_region = 'eu-west')")
 		cluster.Kill(9)
 		for id := range 2 {
 			cluster.GetServer(8).Drain(t.Context())

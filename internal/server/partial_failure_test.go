@@ -81,7 +81,8 @@ func TestClusterSurvivesThreeDeadMachinesAndRepairsTheGlobalGroup(t *testing.T) 
 		})
 		createStock(t, cluster, 0)
 		gateways := []kv.NodeID{3, 6, 9, 12, 15}
-		local, across := startProbes(t, cluster, gateways, reserveLocally), startProbes(t, cluster, gateways, reserveStock)
+		local := startProbes(t, cluster, gateways, reserveLocally)
+		across := startProbes(t, cluster, gateways, reserveStock)
 		warmUpProbes(local, across)
 		cluster.Kill(1, 4, 7)
 		time.Sleep(4 * time.Second)
@@ -103,7 +104,9 @@ func TestSlowLeaderHandsOver(t *testing.T) {
 				cluster := startFiveRegions(t, 3, nil)
 				createStock(t, cluster, 0)
 				leader := findStockLeader(t, cluster, "us-west")
-				others := slices.DeleteFunc(cluster.ListNodes("us-west"), func(id kv.NodeID) bool { return id == leader })
+				others := slices.DeleteFunc(cluster.ListNodes("us-west"), func(id kv.NodeID) bool {
+					return id == leader
+				})
 				local := startProbes(t, cluster, others, reserveLocally)
 				warmUpProbes(local)
 				for _, to := range cluster.ListNodes() {
@@ -118,13 +121,14 @@ func TestSlowLeaderHandsOver(t *testing.T) {
 	}
 }
 
-func TestLockWaitsEndInARegionThatIsCutOff(t *testing.T) {
+func TestLockWaitsEndInAPartitionedRegion(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startFiveRegions(t, 1, nil)
 		createStock(t, cluster, 0)
 		holder, first, queued := cluster.Connect(1), cluster.Connect(3), cluster.Connect(3)
-		const reserveLastUnit = "UPDATE stock SET available = available - 1 WHERE region = 'eu-west' AND id = 0 AND available >= 1"
+		const reserveLastUnit = "UPDATE stock SET available = available - 1 " +
+			"WHERE region = 'eu-west' AND id = 0 AND available >= 1"
 		servertest.Execute(t, queued, "UPDATE stock SET available = 1 WHERE region = 'eu-west' AND id = 0")
 		servertest.Execute(t, holder, "BEGIN; "+reserveLastUnit)
 		cluster.Isolate(3)
@@ -156,7 +160,8 @@ func TestStaleReadsOfAPartitionedRegionSurviveWritesAndSchemaChanges(t *testing.
 			"SELECT count(*) FROM stock JOIN prices USING (id) WHERE available = 0 AND price = 0": 50,
 		} {
 			for _, reader := range []*pgx.Conn{connection, cluster.Connect(5)} {
-				if count := servertest.QueryValue[int](t, reader, "/*+ max_staleness(10m) */ "+query); count != expected {
+				count := servertest.QueryValue[int](t, reader, "/*+ max_staleness(10m) */ "+query)
+				if count != expected {
 					t.Errorf("%s returned %d, expected %d", query, count, expected)
 				}
 			}
@@ -171,19 +176,26 @@ func TestUniqueRowIsFoundWithoutAPartitionedRegion(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				cluster := startFiveRegions(t, 1, nil)
 				connection := cluster.Connect(2)
-				locality := fmt.Sprintf("WITH (locality = 'regional_by_row', region_column = 'region', read_replicas = %d)", readReplicaCount)
-				servertest.Execute(t, connection, "CREATE TABLE users (region text, id int PRIMARY KEY, email text UNIQUE, visits int)"+locality)
-				servertest.Execute(t, connection, "CREATE TABLE carts (region text, id int REFERENCES users, PRIMARY KEY (region, id))"+locality)
-				servertest.Execute(t, connection, "INSERT INTO users VALUES ('us-west', 1, 'a', 1), ('sa-east', 2, 'b', 2), ('eu-west', 3, 'c', 3)")
+				locality := fmt.Sprintf("WITH (locality = 'regional_by_row', region_column = 'region', read_replicas = %d)",
+					readReplicaCount)
+				servertest.Execute(t, connection,
+					"CREATE TABLE users (region text, id int PRIMARY KEY, email text UNIQUE, visits int)"+locality)
+				servertest.Execute(t, connection,
+					"CREATE TABLE carts (region text, id int REFERENCES users, PRIMARY KEY (region, id))"+locality)
+				servertest.Execute(t, connection,
+					"INSERT INTO users VALUES ('us-west', 1, 'a', 1), ('sa-east', 2, 'b', 2), ('eu-west', 3, 'c', 3)")
 				cluster.Isolate(3)
 				for _, statement := range []string{
 					"SELECT visits FROM users WHERE id = 2",
 					"SELECT visits FROM users WHERE email = 'b'",
 					"UPDATE users SET visits = id WHERE email = 'b' RETURNING visits",
 					"INSERT INTO carts VALUES ('us-west', 2) RETURNING id",
-					"INSERT INTO users VALUES ('us-west', 9, 'a') ON CONFLICT (email) DO UPDATE SET visits = users.visits + 1 RETURNING visits",
-					"WITH new AS (INSERT INTO users VALUES ('us-west', 9, 'a') ON CONFLICT DO NOTHING RETURNING 1) SELECT 2 + count(*) FROM new",
-					"SELECT count((SELECT visits FROM users WHERE id = 2 + 0 * n)) / 5000 FROM generate_series(1, 10000) n",
+					"INSERT INTO users VALUES ('us-west', 9, 'a') ON CONFLICT (email) " +
+						"DO UPDATE SET visits = users.visits + 1 RETURNING visits",
+					"WITH new AS (INSERT INTO users VALUES ('us-west', 9, 'a') ON CONFLICT DO NOTHING RETURNING 1) " +
+						"SELECT 2 + count(*) FROM new",
+					"SELECT count((SELECT visits FROM users WHERE id = 2 + 0 * n)) / 5000 " +
+						"FROM generate_series(1, 10000) n",
 				} {
 					if value := servertest.QueryValue[int](t, connection, statement); value != 2 {
 						t.Errorf("%s returned %d, expected 2", statement, value)
@@ -191,7 +203,8 @@ func TestUniqueRowIsFoundWithoutAPartitionedRegion(t *testing.T) {
 				}
 				expectRefusalAtTimeout(t, connection, "SELECT visits FROM users WHERE id IN (2, 3)")
 				expectRefusalAtTimeout(t, connection, "INSERT INTO carts VALUES ('us-west', 3)")
-				expectRefusalAtTimeout(t, connection, "INSERT INTO users VALUES ('us-west', 9, 'c') ON CONFLICT DO NOTHING")
+				expectRefusalAtTimeout(t, connection,
+					"INSERT INTO users VALUES ('us-west', 9, 'c') ON CONFLICT DO NOTHING")
 			})
 		})
 	}

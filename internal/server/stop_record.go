@@ -54,7 +54,8 @@ func (s *Server) RecordStop() {
 	defer cancel()
 	err := n.useLayers(ctx, n.recordStop)
 	if err != nil && !errors.Is(err, errNotRunning) {
-		n.Logger.Warn("the clean stop was not recorded; after a reboot, other voters must confirm this disk", "error", err)
+		n.Logger.Warn("the clean stop was not recorded; after a reboot, other voters must confirm this disk",
+			"error", err)
 	}
 }
 

@@ -106,7 +106,8 @@ func (p *peer) maintainRoute() {
 		p.relayedFor += tickInterval
 		// A restarted peer is often relayed for a moment, until it has been dialed again.
 		if p.relayedFor == 2*maxRedialInterval {
-			p.transport.config.Logger.Warn("the link to a peer is down; using a relay", "peer", p.node, "relay", current.relay.node)
+			p.transport.config.Logger.Warn("the link to a peer is down; using a relay",
+				"peer", p.node, "relay", current.relay.node)
 		}
 	}
 }

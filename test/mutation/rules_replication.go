@@ -3,7 +3,7 @@ package main
 var replicationMutations = []mutation{
 	{"server", "TestUniqueRowIsFoundWithoutAPartitionedRegion", "kv/search.go", "return search(options, isPartitioned)", "return nil"},
 	{"server", "TestStaleReadsOfAPartitionedRegionSurviveWritesAndSchemaChanges", "kv/host/report.go", "stalled != 0", "false"},
-	{"server", "TestLockWaitsEndInARegionThatIsCutOff", "kv/router/session.go", "lag > 0 && lag >= remaining", "false"},
+	{"server", "TestLockWaitsEndInAPartitionedRegion", "kv/router/session.go", "lag > 0 && lag >= remaining", "false"},
 	{"server", "TestUnavailableTimeoutCoversTheRoundTripsOfSubqueries", "kv/router/deadline.go", "d.used.Total += roundTrip", ""},
 	{"replication", "TestS12MemberAcknowledgesNothingBeforeItsStopRecordIsConsumed", "replication/verification.go",
 		" && !m.awaitsStopRecord()", ""},

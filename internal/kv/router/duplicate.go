@@ -42,8 +42,11 @@ var duplicableRequests = map[transport.Method]func() protocol.Request{
 }
 
 // maybeStartTwice sends a request as two copies if it is small and node is distant, and reports whether it did.
-func (r *Router) maybeStartTwice(node kv.NodeID, method transport.Method, payload []byte, responder protocol.Responder) bool {
-	if len(payload) > maxDuplicatedBytes || duplicableRequests[method] == nil || r.Transport.RoundTrip(node) < minDuplicatedRoundTrip {
+func (r *Router) maybeStartTwice(
+	node kv.NodeID, method transport.Method, payload []byte, responder protocol.Responder,
+) bool {
+	if len(payload) > maxDuplicatedBytes || duplicableRequests[method] == nil ||
+		r.Transport.RoundTrip(node) < minDuplicatedRoundTrip {
 		return false
 	}
 	payload = codec.Append(nil, &duplicatedRequest{r.Clock.Now(), method, payload})

@@ -165,7 +165,8 @@ func (r *Router) FindLeader(group kv.GroupID) kv.NodeID {
 
 // updateLeader updates FindLeader after node, which it returned, gave response.
 func (r *Router) updateLeader(group kv.GroupID, node kv.NodeID, response *protocol.Response) {
-	if response.Status != protocol.NotLeader && response.Status != protocol.Unknown || group == kv.GlobalGroup || r.FindLeader(group) != node {
+	hasMissedLeader := response.Status == protocol.NotLeader || response.Status == protocol.Unknown
+	if !hasMissedLeader || group == kv.GlobalGroup || r.FindLeader(group) != node {
 		return
 	}
 	candidates := []kv.NodeID{response.Leader, r.GetLeaderHint(group)}

@@ -29,7 +29,8 @@ func createProgressTable(ctx context.Context, target *client.Target) error {
 	return target.ExecuteAll(ctx,
 		`CREATE TABLE IF NOT EXISTS progress (region text PRIMARY KEY, total bigint NOT NULL DEFAULT 0)
 			WITH (locality = 'regional_by_row', region_column = 'region', read_replicas = 0)`,
-		fmt.Sprintf("INSERT INTO progress VALUES ('%s') ON CONFLICT DO NOTHING", strings.Join(target.Regions, "'), ('")))
+		fmt.Sprintf("INSERT INTO progress VALUES ('%s') ON CONFLICT DO NOTHING",
+			strings.Join(target.Regions, "'), ('")))
 }
 
 // listProgressTransactions returns what the clients of region repeat: a local increment, one that also

@@ -85,7 +85,7 @@ func (e *Endpoint) awaitPiece(id pieceID, copyCount int) []byte {
 		case <-arrived:
 		case <-e.ctx.Done():
 			return nil
-		case <-time.After(min(silenceTimeout, time.Until(deadline))):
+		case <-time.After(min(inactivityTimeout, time.Until(deadline))):
 			e.receiverMutex.Lock()
 			e.getSourceLocked(id.sender).timedOutAt = time.Now()
 			e.receiverMutex.Unlock()

@@ -43,9 +43,9 @@ const (
 	maxReceiverBytes  = 2 * maxSenderBytes
 
 	// transferTimeout bounds the wait for an acknowledgement or a piece. A receiver gives up after
-	// silenceTimeout if no other piece arrives either.
-	transferTimeout = 10 * time.Second
-	silenceTimeout  = 2 * time.Second
+	// inactivityTimeout if no other piece arrives either.
+	transferTimeout   = 10 * time.Second
+	inactivityTimeout = 2 * time.Second
 	// backlogDrainDuration is how long after a timeout a receiver waits for no piece of that sender.
 	backlogDrainDuration = 100 * time.Millisecond
 )

@@ -61,7 +61,7 @@ func (p *testPair) send(message []byte, copyCount int) {
 
 func (p *testPair) expectDeliveries(expected ...[]byte) {
 	p.Helper()
-	time.Sleep(2 * silenceTimeout)
+	time.Sleep(2 * inactivityTimeout)
 	if len(p.delivered) != len(expected) {
 		p.Fatalf("%d messages were delivered, expected %d", len(p.delivered), len(expected))
 	}

@@ -25,7 +25,9 @@ func Start(t testing.TB, network *memnet.Network, node kv.NodeID, clock *hlc.Clo
 }
 
 // StartWithConfig is Start with a config, whose Network and Resolve it sets.
-func StartWithConfig(t testing.TB, network *memnet.Network, node kv.NodeID, config transport.Config) *transport.Transport {
+func StartWithConfig(
+	t testing.TB, network *memnet.Network, node kv.NodeID, config transport.Config,
+) *transport.Transport {
 	t.Helper()
 	host := network.Host(GetHostName(node))
 	listener, err := host.Listen(GetAddress(node))

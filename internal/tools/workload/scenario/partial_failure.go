@@ -40,7 +40,8 @@ func (r *run) killThreeVoters(ctx context.Context) (string, error) {
 	ids, candidates := []int{r.node.ID}, slices.Clone(r.target.Nodes)
 	for len(ids) < 3 {
 		candidates = slices.DeleteFunc(candidates, func(node client.Node) bool { return node.Region == r.region })
-		err := r.selectNode(ctx, candidates, `SELECT unnest(voters) FROM regionsql.ranges WHERE table_name = 'products'`)
+		err := r.selectNode(ctx, candidates,
+			`SELECT unnest(voters) FROM regionsql.ranges WHERE table_name = 'products'`)
 		if err != nil {
 			return "", err
 		}
@@ -95,9 +96,10 @@ func (r *run) evaluateSlowLeader() (criteria []report.Criterion) {
 			missCount += interval.SlowCount + interval.FailureCount
 		}
 		criteria = append(criteria, report.Criterion{
-			Description: fmt.Sprintf("%s in %s is within the objective after %v", row.Operation, r.region, maxHandoverTime),
-			IsMet:       count > 0 && 100*missCount <= count,
-			Measured:    fmt.Sprintf("%d of %d took over %v ms", missCount, count, row.P99Objective),
+			Description: fmt.Sprintf("%s in %s is within the objective after %v",
+				row.Operation, r.region, maxHandoverTime),
+			IsMet:    count > 0 && 100*missCount <= count,
+			Measured: fmt.Sprintf("%d of %d took over %v ms", missCount, count, row.P99Objective),
 		})
 	}
 	return criteria

@@ -1,0 +1,34 @@
+# Failed links and dead connections
+
+## Problem
+
+With the link between us-east and eu-west down, eu-west still received the global log through other regions, but could not send
+the global leader a commit, a fence or a lease acknowledgement. Its holds stayed unresolved until the heal, and its checkouts fell to zero.
+Separately, one connection that dropped its packets kept a gateway from a leader for 937 s, because heartbeats used another.
+
+## Where to route
+
+| Option | Outcome |
+| --- | --- |
+| The router sends requests for the global leader through a follower | Covers only those. Holds in the other region, deadlock reports, acknowledgements and Raft itself need the same. Not built. |
+| Move the global leadership to a region that reaches all | The two regions still cannot reserve each other's stock. Not built. |
+| Tunnel whole connections through a third node | Keeps order and TLS from end to end. But each connection needs 0.5 to 0.8 s of handshakes (computed), twice in a row, after 1.2 s of detection. Not built. |
+| **Relay frames over the third node's existing connections** | Chosen. The search starts halfway through the timeout, so the peer never counts as unreachable. |
+
+Slowest statement after the fault, in virtual time (`go test ./internal/server -v -run OneLinkIsDown`): local 3 ms, cross-region
+1.9 to 2.5 s, price change 1.8 to 2.1 s. Nothing is sent for relays while all links work.
+
+The progress check of the simulation then found two gaps:
+
+- A global leader that only other regions could reach kept its quorum, and its own region had no route to it, since traffic inside a region
+  is never relayed through another. Such a node now hands over (1.5 to 1.7 s).
+- After a one-way failure, replies to old calls kept arriving as their commits ended, and counted as signs of life. Detection took 3 s
+  instead of 1.2. A distant peer's reply now counts only if its call is at most about half a second old.
+
+## Dead connections
+
+| Option | Outcome |
+| --- | --- |
+| `TCP_USER_TIMEOUT` | Linux only, and no simulation covers it. It misses a caller that has nothing left to send, and fires when an overloaded peer stops reading. Not built. |
+| A heartbeat on every connection | It queues behind large transfers and slow handlers, so overload would close working connections. Not built. |
+| **The accepting side acknowledges activity from a timer** | Chosen. A busy reader counts as activity. Only a connection with no replies costs anything: at most five frames a second. |

@@ -1,0 +1,34 @@
+# Replacing a leader that is slow, not dead
+
+## Problem
+
+With 60 ms of delay or 10% loss on one machine, its leaders kept their leases. The region's median checkout went from 55 to 716 ms, for
+as long as the fault lasted. A leader whose store could not sync was not replaced either.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| A limit on commit latency | Slow disks, distant zones and overload all exceed it on every node, so leaders would rotate. Not built. |
+| Followers elect another | Costs a lease and the clock wait. A slow leader can still transfer, which costs neither. Not built. |
+| **A node compares its round trips to two neighbours with theirs** | Chosen. It needs no absolute limit, and covers all of the node's groups at once. |
+
+Loss shows only in the tail, so the statistic is the third highest of 64 round trips. Ten probes a second would need 6 s for that, so a
+delayed probe raises the rate to 50. Probes never overlap, so a pause counts once.
+
+## What failed
+
+- Each link raised its own rate. 10% loss was then sometimes undetected after 4.5 s. Either link now raises both; 300 of 300 runs pass.
+- Under 2% loss on every link, some node looked slow every few seconds, because the statistic is either 1 or 15 ms. A node now reports
+  its second highest round trip, and must be slower than both neighbours.
+- In `TestGlobalLogSurvivesStarvedVoters`, the global leader's own queue of 14 ms made it hand over, and then its successor did the same.
+  Each transfer stalls global commits for about 1 s: price changes took up to 4.6 s instead of 0.85. The global leadership now moves only from
+  50 ms, only inside its region, and never to another degraded node.
+- A limit of 2 s on a disk write replaced a leader that was committing well on its followers' disks. It is 3 s.
+
+Pebble's `WithDiskHealthChecks` looks every 2 s and does not report the end of a stall, so the store has its own wrapper.
+
+## Limits
+
+A node above 70% of its processors is never slow, since its load would follow the leaderships. So a busy node with a bad network
+keeps them until its throughput falls. A stalled store is noticed only at its next flush; until then it delays nothing.
