@@ -142,6 +142,9 @@ type Txn interface {
 	Delete(key []byte) error
 	// Add applies a delta to one regional row under an escrow lock.
 	Add(ctx context.Context, escrow *Escrow) (EscrowResult, error)
+	// QueueAdd announces an Add of the current statement, so that those in other regions share one round trip.
+	// If that Add does not follow, the transaction may keep a hold but changes nothing.
+	QueueAdd(escrow *Escrow)
 	// PrefersEscrow reports whether an update of key should try Add before an exclusive lock. One without an
 	// increment only joins an earlier Add, because applications use such updates to lock a row.
 	PrefersEscrow(key []byte, hasIncrement bool) bool
@@ -203,7 +206,7 @@ type ReadOptions struct {
 	ReportsPartition bool
 	// Update, unless nil, has the Guards and Constraints of the update that follows a locking Get of one key.
 	// Where Add would return EscrowNoRow or EscrowViolated, Get may take no lock and return no row. In the
-	// second case it sets ViolatingRow. The caller must still check a row that is returned.
+	// second case it sets Row. The caller must still check a row that is returned.
 	Update *Escrow
 }
 
@@ -247,8 +250,11 @@ type Escrow struct {
 	Constraints []Condition
 	// Thresholds must each be true both before and after the update, or false both times.
 	Thresholds []Condition
-	// ViolatingRow is set with EscrowViolated, to the row before the update.
-	ViolatingRow Row
+	// ReadColumns, unless empty, are columns that the caller needs to read. They include Existence.
+	ReadColumns ColumnSet
+	// Row is a result: the row before the update. With EscrowViolated it is complete. With EscrowApplied it
+	// has ReadColumns, or is nil if the caller must Get those.
+	Row Row
 }
 
 // EscrowResult is the outcome of Txn.Add.

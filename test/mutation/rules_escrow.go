@@ -32,5 +32,9 @@ var escrowMutations = []mutation{
 		"threshold.Minimum -= min(sumTerms(threshold.Terms, delta), 0)", ""},
 	{"sql/dml", "TestWiderEscrowMatchesExclusiveLock", "sql/dml/escrow.go",
 		"e.assignmentChecks = append(e.assignmentChecks, conjunct)", ""},
-	{"server", "TestThresholdOfADroppedHoldIsValidated", "kv/txn/escrow.go", "case len(thresholds) > 0:", "case false:"},
+	{"server", "TestColumnsReadWithARemoteHoldStayLocked", "kv/regional/escrow.go",
+		"response.LockedColumns != 0", "false"},
+	{"server", "TestReadBesideARemoteHoldIsValidated", "kv/txn/commit_plan.go", "unprotected != 0", "false"},
+	{"server", "TestThresholdOfADroppedHoldIsValidated", "kv/txn/escrow.go",
+		"len(granted.thresholds) > 0", "false"},
 }

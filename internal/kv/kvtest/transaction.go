@@ -305,6 +305,7 @@ func evaluateConditions(row kv.Row, conditions []kv.Condition) (holds, isDefined
 // Add takes an exclusive lock, so unlike in the real store concurrent holds wait for each other.
 func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResult, error) {
 	t.store.Adds.Add(1)
+	escrow.Row = nil
 	if kv.GetPartition(escrow.Key).Home == kv.GlobalHome {
 		return kv.EscrowInapplicable, nil
 	}
@@ -320,7 +321,7 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 	if constraintsHold, _ := evaluateConditions(rows[0], escrow.Constraints); !isDefined {
 		return kv.EscrowInapplicable, nil
 	} else if !constraintsHold {
-		escrow.ViolatingRow = rows[0]
+		escrow.Row = rows[0]
 		return kv.EscrowViolated, nil
 	}
 	updated := kv.ApplyDelta(nil, rows[0], escrow.Delta)
@@ -337,6 +338,8 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 	}
 	return kv.EscrowApplied, t.bufferWrite(escrow.Key, updated)
 }
+
+func (*transaction) QueueAdd(*kv.Escrow) {}
 
 // PrefersEscrow does not tell deltas from other writes, since Add can follow any.
 func (t *transaction) PrefersEscrow(key []byte, hasIncrement bool) bool {

@@ -187,6 +187,9 @@ type EscrowRequest struct {
 	// Thresholds become constraints of the hold, as Hold.AddThresholds says. Response.Rows has the row that
 	// decided them, or that is Violated.
 	Thresholds []kv.Condition
+	// ReadColumns are share-locked with a grant, logged with Attempt and returned in Response.Rows, unless
+	// that would have to wait.
+	ReadColumns kv.ColumnSet
 	// Snapshot is the transaction's. The Response.LastChange of a grant exceeds it unless the conditions
 	// of Write are certainly true there too.
 	Snapshot hlc.Timestamp
@@ -219,6 +222,7 @@ func (r *EscrowRequest) Code(c *codec.Codec) {
 	r.Txn.Code(c)
 	r.Write.Code(c)
 	codec.Slice(c, &r.Thresholds, codeCondition)
+	codeColumns(c, &r.ReadColumns)
 	codec.Int(c, &r.Snapshot)
 	codec.Bool(c, &r.IsGlobalTxn)
 	codec.Bool(c, &r.ReportsStall)

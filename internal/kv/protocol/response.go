@@ -89,6 +89,8 @@ type Response struct {
 	SkippedPrepare hlc.Timestamp
 	// StableThrough, if set, is the highest ValidThrough at which the locks still precede holds (S16).
 	StableThrough hlc.Timestamp
+	// LockedColumns, unless empty, are the only columns of Rows[0] that a lock protects.
+	LockedColumns kv.ColumnSet
 	// LockWait is how long the request waited for locks, and LagWait for a closed timestamp or for the
 	// outcome of a commit. Only LagWait counts against the statement's unavailable timeout.
 	LockWait, LagWait time.Duration
@@ -122,6 +124,7 @@ func (r *Response) Code(c *codec.Codec) {
 	codec.Int(c, &r.LastChange)
 	codec.Int(c, &r.SkippedPrepare)
 	codec.Int(c, &r.StableThrough)
+	codeColumns(c, &r.LockedColumns)
 	codec.Int(c, &r.LockWait)
 	codec.Int(c, &r.LagWait)
 	hasContested := r.Contested != nil

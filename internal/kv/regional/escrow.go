@@ -81,13 +81,34 @@ func (o *EscrowOperation) Resume(now replica.Instant) {
 		// Buyers of a hot row keep their snapshots.
 		response.LastChange = 0
 	}
+	if status == protocol.OK && request.ReadColumns != 0 {
+		o.tryReadColumns(owner, committed, response)
+	}
 	if status != protocol.OK || request.Attempt == 0 {
 		m.Reply(o.Responder, response)
 		return
 	}
 	proposed := m.pool.newProposed(request.GetPrepare(), now.Timestamp)
 	proposed.Writes[0].Hold = write.Hold
+	if response.LockedColumns != 0 {
+		proposed.Reads = []protocol.Read{{Span: write.GetSpan(), Columns: response.LockedColumns}}
+	}
 	m.proposeAttempt(proposed, o.Responder, response)
+}
+
+// tryReadColumns adds the request's ReadColumns of committed to the response of a grant, if it can lock them.
+func (o *EscrowOperation) tryReadColumns(owner *lock.Owner, committed kv.Row, response *protocol.Response) {
+	m, span, columns := o.machine, o.request.Write.GetSpan(), o.request.ReadColumns
+	conflict := m.Leader.Locks.Acquire(owner, span, lock.Mode{Shared: columns})
+	if conflict != nil {
+		return
+	}
+	probe := mvcc.Probe{Columns: columns, Timestamp: response.Timestamp}
+	m.Versions.Inspect(span, &probe)
+	response.LastChange = max(response.LastChange, probe.LastChange, m.Owned.GetChangesSince(span))
+	response.LockedColumns = columns
+	columns |= protocol.GetConditionColumns(o.request.Thresholds)
+	response.Rows = []kv.Row{kv.ReplaceColumns(nil, nil, committed, columns)}
 }
 
 // newResponse returns the response for a decision on committed, which latest has read.

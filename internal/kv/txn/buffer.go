@@ -23,6 +23,8 @@ type bufferedWrite struct {
 	// logged names the attempt in which this entry's own delta is already prepared, at loggedAt.
 	logged   protocol.Participant
 	loggedAt hlc.Timestamp
+	// loggedReadColumns are the columns of the row that the same attempt has read and share-locked.
+	loggedReadColumns kv.ColumnSet
 }
 
 func (w *bufferedWrite) getSize() int { return len(w.Key) + len(w.Value) + entryOverheadBytes }

@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"slices"
+
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -76,13 +78,28 @@ func getOrAddPrepare(plan *commit.Plan, group kv.GroupID, key []byte) *protocol.
 // describeRemoteParticipant fills in what can spare participant a round trip, or says how long that takes.
 func (t *transaction) describeRemoteParticipant(participant *commit.Participant) {
 	transport, leader := t.gateway.host.Transport, t.gateway.router.FindLeader(participant.Prepare.Group)
-	if !t.isBulk() && len(participant.Prepare.Reads) == 0 {
+	if !t.isBulk() && !slices.ContainsFunc(participant.Prepare.Reads, t.needsPrepare) {
 		participant.LoggedAttempts, participant.OldestLoggedAt = t.listLoggedAttempts(&participant.Prepare)
 		participant.IsLeaderReachable = transport.IsReachable(leader)
 	}
 	if t.options.CommitsDirectly {
 		participant.OneWayDelay = transport.RoundTrip(leader) / 2
 	}
+}
+
+// needsPrepare reports whether the attempts that have logged the deltas of its row do not protect read.
+func (t *transaction) needsPrepare(read protocol.Read) bool {
+	end := t.writes.getPosition()
+	entry := t.writes.find(read.Span.Start, end)
+	if entry == nil || !read.Span.IsPoint() {
+		return true
+	}
+	// Both read and a logged one are valid at the snapshot, so they agree. A hold protects the row's existence.
+	unprotected := read.Columns &^ kv.Existence
+	for ; entry != nil; entry = t.writes.findBefore(entry.previous, end) {
+		unprotected &^= entry.loggedReadColumns
+	}
+	return unprotected != 0
 }
 
 // listLoggedAttempts returns the attempts in which statements have logged the deltas that the writes of

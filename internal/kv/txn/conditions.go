@@ -141,3 +141,11 @@ func (t *transaction) recordRejection(key []byte, guards []kv.Condition, respons
 func (t *transaction) canSendConditions(keys [][]byte) bool {
 	return len(keys) == 1 && t.writes.find(keys[0], t.writes.getPosition()) == nil
 }
+
+// emptyRow stands for a row that exists, in a read that uses none of its values.
+var emptyRow = kv.NewRow(nil)
+
+// readsOnlyExistence reports whether the conditions of any hold on the row answer a read with options.
+func readsOnlyExistence(options kv.ReadOptions) bool {
+	return options.Columns&^kv.Existence == 0 && options.Lock == kv.NoLock && !options.LockShared
+}

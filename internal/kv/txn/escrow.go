@@ -9,7 +9,6 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
 	"regionsql/internal/kv/protocol"
-	"regionsql/internal/kv/router"
 )
 
 // Add implements kv.Txn.
@@ -24,25 +23,22 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 	if err := t.prepareToRead(ctx, true); err != nil {
 		return 0, err
 	}
-	if t.prefersLockToHold(escrow.Key) {
+	hold := t.newEscrowCall(escrow, earlier)
+	if hold == nil {
 		return kv.EscrowInapplicable, nil
 	}
-	write, isRepresentable := t.newEscrowWrite(escrow, earlier)
-	thresholds, areRepresentable := restateConditions(escrow.Thresholds, earlier)
-	if !isRepresentable || !areRepresentable {
-		return kv.EscrowInapplicable, nil
-	}
-	granted, attempt, err := t.requestEscrow(ctx, write, thresholds)
-	if err != nil {
+	hold = t.takeQueuedHold(hold)
+	t.statement.lastWrittenKey, t.statement.isLastWriteEscrow = hold.write.Key, true
+	if err := t.requestHold(ctx, hold); err != nil {
 		return 0, err
 	}
-	response := granted.Response
+	response := hold.Response
 	switch response.Status {
 	case protocol.OK, protocol.NoRow, protocol.Violated:
 	case protocol.Inapplicable:
 		return kv.EscrowInapplicable, nil
 	default:
-		return 0, t.convertRefusal(granted)
+		return 0, t.convertRefusal(&hold.call)
 	}
 	// The leader decided on the latest row. The snapshot follows if the answer may be different there.
 	if response.LastChange > t.snapshot {
@@ -50,24 +46,42 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 			return 0, err
 		}
 	}
-	switch {
-	case response.Status == protocol.NoRow:
-		t.recordRejection(write.Key, write.Hold.Guards, response)
+	if response.Status == protocol.OK {
+		escrow.Row = earlier.apply(hold.getReadRow())
+		return kv.EscrowApplied, t.recordHold(hold, earlier)
+	}
+	stored := t.recordRejection(hold.write.Key, hold.write.Hold.Guards, response)
+	if stored == nil {
 		return kv.EscrowNoRow, nil
-	case response.Status == protocol.Violated:
-		stored := t.recordRejection(write.Key, write.Hold.Guards, response)
-		escrow.ViolatingRow = earlier.apply(stored)
-		return kv.EscrowViolated, nil
-	case len(thresholds) > 0:
-		write.Hold = write.Hold.AddThresholds(thresholds, response.Rows[0], write.Value)
+	}
+	escrow.Row = earlier.apply(stored)
+	return kv.EscrowViolated, nil
+}
+
+// getReadRow returns the row that a grant has read for its readColumns, or nil.
+func (c *escrowCall) getReadRow() kv.Row {
+	if c.Response.LockedColumns == 0 {
+		return nil
+	}
+	return c.Response.Rows[0]
+}
+
+// recordHold adds the reads and the write of granted to the transaction.
+func (t *transaction) recordHold(granted *escrowCall, earlier *bufferedWrite) error {
+	write, response := granted.write, granted.Response
+	if len(granted.thresholds) > 0 {
+		write.Hold = write.Hold.AddThresholds(granted.thresholds, response.Rows[0], write.Value)
+	}
+	if response.LockedColumns != 0 {
+		t.addRead(protocol.Read{Span: write.GetSpan(), Columns: response.LockedColumns, Timestamp: response.Timestamp})
 	}
 	t.conditions = append(t.conditions, conditionRead{
 		key: write.Key, hold: write.Hold, grantedAt: response.Timestamp, writePosition: t.writes.getPosition(),
 	})
-	return kv.EscrowApplied, t.bufferWrite(bufferedWrite{
+	return t.bufferWrite(bufferedWrite{
 		Write:    combineDeltas(earlier, write),
-		logged:   protocol.Participant{Group: granted.Group, Attempt: attempt},
-		loggedAt: response.Timestamp,
+		logged:   protocol.Participant{Group: granted.Group, Attempt: granted.getRequest().Attempt},
+		loggedAt: response.Timestamp, loggedReadColumns: response.LockedColumns,
 	})
 }
 
@@ -96,57 +110,6 @@ func (t *transaction) PrefersEscrow(key []byte, hasIncrement bool) bool {
 	}
 	written := t.writes.find(key, t.writes.getPosition())
 	return written != nil && written.Kind == protocol.Add
-}
-
-// requestEscrow asks the row's leader for a hold. In another region the same round trip logs the
-// delta as the returned attempt, so the commit needs no second one.
-func (t *transaction) requestEscrow(
-	ctx context.Context, write protocol.Write, thresholds []kv.Condition,
-) (*call, protocol.AttemptNumber, error) {
-	home := kv.GetPartition(write.Key).Home
-	if err := t.recordLockHome(home); err != nil {
-		return nil, 0, err
-	}
-	if err := t.gateway.awaitClock(ctx, t.snapshot); err != nil {
-		return nil, 0, err
-	}
-	t.statement.lastWrittenKey, t.statement.isLastWriteEscrow = write.Key, true
-	hold := &escrowCall{transaction: t, write: write, thresholds: thresholds, reportsStall: t.shouldReportStall()}
-	hold.Home, hold.Builder = home, hold
-	calls, options := []*call{&hold.call}, router.CallOptions{WaitsForLocks: true}
-	err := t.calls.RunCalls(ctx, calls, options)
-	if err == nil && hold.Response.Status == protocol.Stalled {
-		t.announceStall()
-		hold.reportsStall, hold.Response = false, nil
-		err = t.calls.RunCalls(ctx, calls, options)
-	}
-	if err != nil {
-		return nil, 0, err
-	}
-	return &hold.call, hold.Request.(*protocol.EscrowRequest).Attempt, nil
-}
-
-// escrowCall implements router.RequestBuilder: each request that it builds has its own attempt number.
-type escrowCall struct {
-	call
-	transaction  *transaction
-	write        protocol.Write
-	thresholds   []kv.Condition
-	reportsStall bool
-}
-
-func (c *escrowCall) BuildRequest() protocol.Request {
-	t := c.transaction
-	request := &protocol.EscrowRequest{
-		Group: t.gateway.router.RouteKey(c.write.Key), Txn: t.id, Write: c.write, Snapshot: t.snapshot,
-		Thresholds:  c.thresholds,
-		IsGlobalTxn: t.isGlobalTxn(), ReportsStall: c.reportsStall, Priority: t.getPriority(),
-	}
-	if t.isRemote(c.Home) {
-		t.assignEscrowAttempt(request)
-	}
-	t.attempts.AddGroup(request.Group)
-	return request
 }
 
 // newEscrowWrite restates escrow over the row without the transaction's earlier delta, if any.

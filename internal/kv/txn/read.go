@@ -24,15 +24,16 @@ func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 		rows[0] = t.writes.find(keys[0], position).apply(t.lockedRow.row)
 		return t.prepareToRead(ctx, true)
 	}
-	// sources holds the call of each key, or nil if the transaction has replaced the row.
+	// sources holds the call of each key, or nil if the transaction's own write answers the read.
 	sources := make([]*readCall, len(keys))
 	err := t.read(ctx, options, func(batch *readBatch) {
 		for i, key := range keys {
-			if written := t.writes.find(key, position); written == nil || written.Kind == protocol.Add {
+			switch written := t.writes.find(key, position); {
+			case written != nil && written.Kind != protocol.Add:
+				t.recordReadOfOwnWrite(key)
+			case written == nil || !readsOnlyExistence(options):
 				sources[i] = batch.findCall(t.gateway.router.RouteKey(key), key)
 				sources[i].read.Keys = append(sources[i].read.Keys, t.session.copyBytes(key))
-			} else {
-				t.recordReadOfOwnWrite(key)
 			}
 		}
 		if options.Update != nil && t.canSendConditions(keys) {
@@ -41,7 +42,7 @@ func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 		}
 	}, func() {
 		for i, source := range sources {
-			var stored kv.Row
+			stored := emptyRow
 			if source != nil {
 				stored = t.consumeRow(source, options)
 			}
@@ -77,7 +78,7 @@ func (t *transaction) consumeRow(source *readCall, options kv.ReadOptions) kv.Ro
 	switch {
 	case options.IsUntracked:
 	case source.Response.Status != protocol.OK:
-		options.Update.ViolatingRow = t.recordRejection(source.read.Keys[index], source.read.Guards, source.Response)
+		options.Update.Row = t.recordRejection(source.read.Keys[index], source.read.Guards, source.Response)
 		return nil
 	case source.read.LockSpans && index == 0:
 		for _, span := range kv.CoverKeys(source.read.Keys) {

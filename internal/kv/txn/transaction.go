@@ -85,6 +85,8 @@ type statementState struct {
 	kv.StatementOptions
 	// lockedAhead is a global span that is locked, recorded as read, and current at the snapshot.
 	lockedAhead *kv.Span
+	// queuedHolds are the calls of QueueAdd that no Add has taken.
+	queuedHolds []*escrowCall
 	// These count the entries of earlier statements.
 	firstRead, firstCondition, firstRequiredLock, firstWrite int
 	// oldestSnapshot is the bound of a bounded-stale statement, once it has read.

@@ -71,7 +71,7 @@ func testStatementsMakeFewCalls(t *testing.T) {
 		{"UPDATE stock SET available = available - 1 WHERE (region, sku) IN (VALUES ('us-east', 1), ('us-east', 2))", calls{gets: 1, rowsRead: 2, adds: 1}},
 		{"UPDATE stock SET available = available - 1 WHERE region = 'us-east' AND sku IN (SELECT unnest('{1,2}'::int[]))", calls{gets: 1, rowsRead: 2, adds: 1}},
 		{"UPDATE stock SET available = available - 1 FROM generate_series(1, 33) id WHERE region = 'us-east' AND sku = id", calls{gets: 1, rowsRead: 33, writes: 1}},
-		{"UPDATE stock SET available = available - 1 FROM generate_series(1, 5) id WHERE region = 'us-west' AND sku = id", calls{gets: 1, rowsRead: 5}},
+		{"UPDATE stock SET available = available - 1 FROM generate_series(1, 5) id WHERE region = 'us-west' AND sku = id", calls{adds: 5}},
 		{"UPDATE stock SET available = available * 2" + key, calls{gets: 1, rowsRead: 1, writes: 1}},
 		{"UPDATE stock SET even = even + 2" + key, calls{gets: 1, rowsRead: 1, writes: 1}},
 		{"UPDATE stock SET shelf = shelf + 1" + key, calls{gets: 1, rowsRead: 1, writes: 3}},

@@ -78,6 +78,12 @@ func (m *modification) compileEscrow(scope *plan.Scope, source *plan.Source, has
 			return err
 		}
 	}
+	if !hasFrom {
+		m.escrow = base.compileKeyList(scope, source.Conjuncts, returning)
+		if m.escrow != nil {
+			return nil
+		}
+	}
 	searched := base
 	if !searched.addGuardConjuncts(source.Conjuncts) {
 		m.exclusiveReason = "WHERE uses a counter outside a linear comparison"

@@ -22,7 +22,8 @@ func (g updateGenerator) drawUpdate() string {
 	assignment := g.pick("state = "+g.pick("'a'", "'b'", "''", "NULL", "'too long'"), "note = "+g.pick("'x'", "NULL"),
 		"c = "+g.pick("0", "4", "9", "NULL"), "added = "+g.pick("NULL", "DEFAULT", "1.5"), "note = 'y', state = 'c'")
 	set := g.pick(increment, assignment, increment+", "+assignment, increment+", "+assignment, "c = c + 1", "a = 5")
-	guard := g.pick("", "", " AND a >= 2", " AND a + b > 6", " AND c >= 4", " AND a * 20000::smallint < 0", " AND a = 3")
+	guard := g.pick("", "", " AND a >= 2", " AND a + b > 6", " AND c >= 4", " AND a * 20000::smallint < 0",
+		" AND a = 3", " AND note = 'x'", " AND state <> 'a' AND a > 0")
 	returning := g.pick("", "", "", " RETURNING state, note, added", " RETURNING *")
 	return "UPDATE t SET " + set + " WHERE KEY" + guard + returning
 }
@@ -59,7 +60,7 @@ func TestWiderEscrowMatchesExclusiveLock(t *testing.T) {
 			for range 300 {
 				statements := generator.drawTransaction()
 				for _, statement := range statements {
-					key := generator.pick("id = 1", "id = 1", "id IN (1, 2)")
+					key := generator.pick("id = 1", "id = 1", "id IN (2, 1, NULL, 1)", "id IN (SELECT 1)")
 					actual := describeOutcome(t, escrow, strings.Replace(statement, "KEY", key, 1))
 					expected := describeOutcome(t, locked, strings.Replace(statement, "KEY", "id + 0 = 1", 1))
 					if actual != expected {

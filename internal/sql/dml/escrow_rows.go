@@ -9,12 +9,9 @@ import (
 	"regionsql/internal/sql/types"
 )
 
-// Escrow costs a round trip per row, and exclusive locks one per batch. An update with more
-// candidates, or more in other regions, takes exclusive locks.
-const (
-	maxEscrowRows       = 32
-	maxRemoteEscrowRows = 4
-)
+// Within a region, escrow costs a call per row, and exclusive locks one per batch. An update with more
+// candidates takes exclusive locks.
+const maxEscrowRows = 32
 
 // errNeedsExclusiveLocks ends the collection of candidates.
 var errNeedsExclusiveLocks = errors.New("the update needs exclusive locks")
@@ -22,7 +19,10 @@ var errNeedsExclusiveLocks = errors.New("the update needs exclusive locks")
 // escrowCandidates yields the joined rows that an escrow update may apply to, without reading the
 // changed columns. Several candidates may have the same target row.
 type escrowCandidates struct {
-	source rowSource
+	// source is a rowSource or a *keyList.
+	source interface {
+		visitRows(s *exec.State, visit func() error) error
+	}
 	// slots are those that source sets.
 	slots exec.SlotSet
 	local int
@@ -31,9 +31,9 @@ type escrowCandidates struct {
 // candidateBuffers is the memory that executions reuse.
 type candidateBuffers struct {
 	// values has the slots of each of rowCount candidates.
-	values      []types.Value
-	rowCount    int
-	updatedKeys keySet
+	values                []types.Value
+	rowCount, remoteCount int
+	updatedKeys           keySet
 }
 
 // planCandidates makes e, with its candidates, m.escrow. Without a suitable plan it sets m.exclusiveReason.
@@ -80,27 +80,47 @@ func (m *modification) runEscrow(b *batch, emit func() error) (rowCount int64, i
 	} else if err != nil {
 		return 0, true, err
 	}
+	if buffers.remoteCount > 1 {
+		e.queueRemoteCandidates(b, buffers)
+	}
 	buffers.updatedKeys.reset()
 	for i := 0; i < buffers.rowCount && err == nil; i++ {
-		for j, slot := range e.candidates.slots {
-			s.Slots[slot] = buffers.values[i*len(e.candidates.slots)+j]
-		}
+		e.loadCandidate(s, buffers, i)
 		err = m.updateCandidate(b, &buffers.updatedKeys, emit)
 	}
 	return int64(len(buffers.updatedKeys.keys)), true, b.endMutation(err)
 }
 
+func (e *escrowUpdate) loadCandidate(s *exec.State, buffers *candidateBuffers, index int) {
+	for i, slot := range e.candidates.slots {
+		s.Slots[slot] = buffers.values[index*len(e.candidates.slots)+i]
+	}
+}
+
+// queueRemoteCandidates lets the holds in other regions share one round trip.
+func (e *escrowUpdate) queueRemoteCandidates(b *batch, candidates *candidateBuffers) {
+	s := b.state
+	buffers := exec.GetLocal[escrowBuffers](s, e.local)
+	for i := range candidates.rowCount {
+		e.loadCandidate(s, candidates, i)
+		isBuilt := e.buildRequest(b, b.getSlots(s, e.firstSlot), buffers)
+		if isBuilt && kv.GetPartition(buffers.request.Key).Home != s.LocalRegion {
+			s.Txn.QueueAdd(&buffers.request)
+		}
+	}
+}
+
 func (e *escrowUpdate) collectCandidates(s *exec.State, buffers *candidateBuffers) error {
-	buffers.values, buffers.rowCount = buffers.values[:0], 0
-	request, remoteCount := &exec.GetLocal[escrowBuffers](s, e.local).request, 0
+	buffers.values, buffers.rowCount, buffers.remoteCount = buffers.values[:0], 0, 0
+	request := &exec.GetLocal[escrowBuffers](s, e.local).request
 	return e.candidates.source.visitRows(s, func() error {
-		if buffers.rowCount++; buffers.rowCount > maxEscrowRows || !e.buildKey(s, e.rules.getSlots(s, e.firstSlot), request) {
+		buffers.rowCount++
+		hasKey := e.buildKey(s, e.rules.getSlots(s, e.firstSlot), request)
+		if !hasKey || buffers.rowCount > maxEscrowRows {
 			return errNeedsExclusiveLocks
 		}
 		if kv.GetPartition(request.Key).Home != s.LocalRegion {
-			if remoteCount++; remoteCount > maxRemoteEscrowRows {
-				return errNeedsExclusiveLocks
-			}
+			buffers.remoteCount++
 		}
 		for _, slot := range e.candidates.slots {
 			buffers.values = append(buffers.values, s.Slots[slot])

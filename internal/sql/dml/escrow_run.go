@@ -18,18 +18,14 @@ func (m *modification) updateInEscrow(b *batch, emit func() error) (rowCount int
 	if !isBuilt {
 		return 0, false, nil
 	}
-	if e.decoder != nil {
+	// In another region, the hold's own request reads the columns.
+	if e.decoder != nil && request.ReadColumns == 0 {
 		matches, err := readMatchingRow(s, e.decoder, kv.ReadOptions{}, request.Key, row, e.filters)
 		if !matches {
 			return 0, true, err
 		}
 	}
-	var result kv.EscrowResult
-	if b.rebuild != nil && b.rebuild.rebuildsPrimaryIndex() {
-		result, err = b.rebuild.addToBoth(b, row, request)
-	} else {
-		result, err = s.Txn.Add(s.Ctx, request)
-	}
+	result, err := e.addIfMatching(b, row, request)
 	switch {
 	case err != nil || result == kv.EscrowInapplicable:
 		return 0, false, err
@@ -45,12 +41,42 @@ func (m *modification) updateInEscrow(b *batch, emit func() error) (rowCount int
 	return 1, true, emit()
 }
 
+// addIfMatching applies request. With ReadColumns it reads those into row, and undoes the update unless
+// they pass the filters.
+func (e *escrowUpdate) addIfMatching(b *batch, row []types.Value, request *kv.Escrow) (result kv.EscrowResult, err error) {
+	s := b.state
+	savepoint := s.Txn.Savepoint()
+	if b.rebuild != nil && b.rebuild.rebuildsPrimaryIndex() {
+		result, err = b.rebuild.addToBoth(b, row, request)
+	} else {
+		result, err = s.Txn.Add(s.Ctx, request)
+	}
+	var matches bool
+	switch {
+	case err != nil || request.ReadColumns == 0, result == kv.EscrowNoRow || result == kv.EscrowInapplicable:
+		return result, err
+	case result == kv.EscrowApplied && request.Row != nil:
+		matches, err = decodeMatchingRow(s, e.decoder, request.Key, request.Row, row, e.filters)
+	default:
+		matches, err = readMatchingRow(s, e.decoder, kv.ReadOptions{}, request.Key, row, e.filters)
+	}
+	if err == nil && !matches {
+		s.Txn.RollbackTo(savepoint)
+		return kv.EscrowNoRow, nil
+	}
+	return result, err
+}
+
 // buildRequest fills buffers.request, and reports whether escrow can apply it.
 func (e *escrowUpdate) buildRequest(b *batch, row []types.Value, buffers *escrowBuffers) bool {
 	s := b.state
 	hasKey := e.buildKey(s, row, &buffers.request)
 	if !hasKey || b.hasWritten(row) || !s.Txn.PrefersEscrow(buffers.request.Key, len(e.increments) > 0) {
 		return false
+	}
+	buffers.request.ReadColumns = 0
+	if e.decoder != nil && kv.GetPartition(buffers.request.Key).Home != s.LocalRegion {
+		buffers.request.ReadColumns = e.decoder.Columns | kv.Existence
 	}
 	hasGuards := e.buildGuards(s, buffers)
 	hasChanges := e.buildChanges(s, buffers)
@@ -67,15 +93,13 @@ func (e *escrowUpdate) checkGuardOverflow(s *exec.State, key []byte, row []types
 	return err
 }
 
-// findViolation returns the error that the update has on request.ViolatingRow. There may be none, because
+// findViolation returns the error that the update has on request.Row. There may be none, because
 // some constraints of a request are stricter than the table's.
 func (m *modification) findViolation(e *escrowUpdate, b *batch, request *kv.Escrow, row []types.Value) error {
-	stored := request.ViolatingRow
-	request.ViolatingRow = nil
-	if err := e.fullDecoder.Decode(slices.Clone(request.Key), stored, row); err != nil {
-		return err
-	}
-	if matches, err := evaluateFilters(b.state, e.fallibleGuards); !matches {
+	stored := request.Row
+	request.Row = nil
+	matches, err := decodeMatchingRow(b.state, e.fullDecoder, request.Key, stored, row, e.fallibleGuards)
+	if !matches {
 		return err
 	}
 	copy(b.newRow, row)
@@ -89,19 +113,22 @@ func (m *modification) findViolation(e *escrowUpdate, b *batch, request *kv.Escr
 func readMatchingRow(
 	s *exec.State, decoder *table.Decoder, options kv.ReadOptions, key []byte, row []types.Value, filters []exec.Expr,
 ) (bool, error) {
-	key = slices.Clone(key) // Decoded values may alias it.
 	stored := make([]kv.Row, 1)
 	options.Columns = decoder.Columns
 	if err := s.Txn.Get(s.Ctx, [][]byte{key}, options, stored); err != nil || stored[0] == nil {
 		return false, err
 	}
-	if err := decoder.Decode(key, stored[0], row); err != nil {
-		return false, err
-	}
-	return evaluateFilters(s, filters)
+	return decodeMatchingRow(s, decoder, key, stored[0], row, filters)
 }
 
-func evaluateFilters(s *exec.State, filters []exec.Expr) (bool, error) {
+// decodeMatchingRow decodes stored into row, and reports whether it passes filters.
+func decodeMatchingRow(
+	s *exec.State, decoder *table.Decoder, key []byte, stored kv.Row, row []types.Value, filters []exec.Expr,
+) (bool, error) {
+	key = slices.Clone(key) // Decoded values may alias it.
+	if err := decoder.Decode(key, stored, row); err != nil {
+		return false, err
+	}
 	for _, filter := range filters {
 		if result, err := filter.Eval(s); err != nil || !result.Bool() {
 			return false, err

@@ -37,7 +37,8 @@ func TestExplainSaysWhyAnUpdateIsNotConcurrent(t *testing.T) {
 	const key, because = " WHERE id = 1", "exclusive, because "
 	for clauses, expected := range map[string]string{
 		"t SET n = n - 1, state = 'a'" + key + " RETURNING state": "escrow",
-		"t SET n = n - 1, state = 'a' WHERE id IN (1, 2)":         "escrow for up to 32 rows of the first input, else exclusive",
+		"t SET n = n - 1, state = 'a' WHERE id IN (1, 2)":         "escrow for up to 32 keys, else exclusive",
+		"t SET n = n - 1, state = 'a' WHERE shelf = 1":            "escrow for up to 32 rows of the first input, else exclusive",
 
 		"t SET low = low - 1" + key: "escrow, or exclusive if the row may enter or leave a partial index",
 		"t SET state = 'a'" + key:   because + "the statement adds to no counter; escrow after an escrow update of the row",

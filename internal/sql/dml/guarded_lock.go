@@ -60,7 +60,7 @@ func (m *modification) lockAndUpdate(e *escrowUpdate, b *batch, emit func() erro
 	request := &buffers.request
 	options := kv.ReadOptions{Lock: kv.LockWait, Update: e.buildLockConditions(s, buffers)}
 	matches, err := readMatchingRow(s, e.fullDecoder, options, request.Key, row, e.conjuncts)
-	if err == nil && request.ViolatingRow != nil {
+	if err == nil && request.Row != nil {
 		if err := m.findViolation(e, b, request, row); err != nil {
 			return 0, err
 		}
@@ -79,7 +79,7 @@ func (m *modification) lockAndUpdate(e *escrowUpdate, b *batch, emit func() erro
 
 // buildLockConditions returns kv.ReadOptions.Update, which is nil if a condition cannot be evaluated.
 func (e *escrowUpdate) buildLockConditions(s *exec.State, buffers *escrowBuffers) *kv.Escrow {
-	buffers.request.ViolatingRow = nil
+	buffers.request.Row = nil
 	hasGuards := e.buildGuards(s, buffers)
 	hasConstraints := e.buildChanges(s, buffers)
 	if !hasGuards || !hasConstraints {

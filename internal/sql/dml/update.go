@@ -144,7 +144,9 @@ func (m *modification) Describe() exec.Description {
 		description.Details = []string{"Lock: " + m.describeLock()}
 	}
 	if m.escrow != nil && m.escrow.candidates != nil {
-		description.Inputs = []exec.Node{m.escrow.candidates.source.node, m.source.node}
+		if planned, ok := m.escrow.candidates.source.(rowSource); ok {
+			description.Inputs = []exec.Node{planned.node, m.source.node}
+		}
 	}
 	return description
 }
@@ -158,6 +160,8 @@ func (m *modification) describeLock() string {
 		return "exclusive, because " + m.exclusiveReason
 	case len(m.escrow.increments) == 0:
 		return "exclusive, because " + noCounterReason + "; escrow after an escrow update of the row"
+	case m.escrow.hasKeyList():
+		return fmt.Sprintf("escrow for up to %d keys, else exclusive", maxEscrowRows)
 	case m.escrow.candidates != nil:
 		return fmt.Sprintf("escrow for up to %d rows of the first input, else exclusive", maxEscrowRows)
 	case len(m.escrow.thresholds) > 0:

@@ -1,0 +1,120 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"reflect"
+	"slices"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/router"
+)
+
+// holdRequest is the part of a protocol.EscrowRequest that a kv.Escrow determines.
+type holdRequest struct {
+	write       protocol.Write
+	thresholds  []kv.Condition
+	readColumns kv.ColumnSet
+}
+
+// escrowCall implements router.RequestBuilder: each request that it builds has its own attempt number.
+type escrowCall struct {
+	call
+	holdRequest
+	transaction  *transaction
+	reportsStall bool
+}
+
+// newEscrowCall returns nil if escrow is inapplicable after earlier, the buffered write of its key or nil.
+func (t *transaction) newEscrowCall(escrow *kv.Escrow, earlier *bufferedWrite) *escrowCall {
+	if t.prefersLockToHold(escrow.Key) {
+		return nil
+	}
+	write, isRepresentable := t.newEscrowWrite(escrow, earlier)
+	thresholds, areRepresentable := restateConditions(escrow.Thresholds, earlier)
+	if !isRepresentable || !areRepresentable {
+		return nil
+	}
+	hold := &escrowCall{holdRequest: holdRequest{write, thresholds, escrow.ReadColumns}, transaction: t}
+	hold.Home, hold.Builder = kv.GetPartition(write.Key).Home, hold
+	return hold
+}
+
+func (c *escrowCall) BuildRequest() protocol.Request {
+	t := c.transaction
+	request := &protocol.EscrowRequest{
+		Group: t.gateway.router.RouteKey(c.write.Key), Txn: t.id, Write: c.write, Snapshot: t.snapshot,
+		Thresholds: c.thresholds, ReadColumns: c.readColumns,
+		IsGlobalTxn: t.isGlobalTxn(), ReportsStall: c.reportsStall, Priority: t.getPriority(),
+	}
+	if t.isRemote(c.Home) {
+		t.assignEscrowAttempt(request)
+	}
+	t.attempts.AddGroup(request.Group)
+	return request
+}
+
+func (c *escrowCall) getRequest() *protocol.EscrowRequest { return c.Request.(*protocol.EscrowRequest) }
+
+// QueueAdd implements kv.Txn.
+func (t *transaction) QueueAdd(escrow *kv.Escrow) {
+	earlier := t.writes.find(escrow.Key, t.writes.getPosition())
+	// A direct commit has one attempt at a time.
+	if t.options.CommitsDirectly || !t.canUseEscrow(escrow, earlier) || t.findQueuedHold(escrow.Key) >= 0 {
+		return
+	}
+	queued := t.newEscrowCall(escrow, earlier)
+	if queued != nil {
+		t.statement.queuedHolds = append(t.statement.queuedHolds, queued)
+	}
+}
+
+func (t *transaction) findQueuedHold(key []byte) int {
+	return slices.IndexFunc(t.statement.queuedHolds, func(c *escrowCall) bool { return bytes.Equal(c.write.Key, key) })
+}
+
+// takeQueuedHold removes the queued call for the row of hold, and returns it if it is the same. Otherwise
+// it returns hold.
+func (t *transaction) takeQueuedHold(hold *escrowCall) *escrowCall {
+	index := t.findQueuedHold(hold.write.Key)
+	if index < 0 {
+		return hold
+	}
+	queued := t.statement.queuedHolds[index]
+	t.statement.queuedHolds = slices.Delete(t.statement.queuedHolds, index, index+1)
+	// A response says whether the grant is valid at the snapshot of its request.
+	isOutdated := queued.Response != nil && queued.getRequest().Snapshot != t.snapshot
+	if isOutdated || !reflect.DeepEqual(queued.holdRequest, hold.holdRequest) {
+		return hold
+	}
+	return queued
+}
+
+// requestHold gives hold a response, and with it the queued calls. In another region the same round trip
+// logs the delta as an attempt, so the commit needs no second one.
+func (t *transaction) requestHold(ctx context.Context, hold *escrowCall) error {
+	if hold.Response != nil {
+		return nil
+	}
+	if err := t.recordLockHome(hold.Home); err != nil {
+		return err
+	}
+	if err := t.gateway.awaitClock(ctx, t.snapshot); err != nil {
+		return err
+	}
+	hold.reportsStall = t.shouldReportStall()
+	calls, options := []*call{&hold.call}, router.CallOptions{WaitsForLocks: true}
+	for _, queued := range t.statement.queuedHolds {
+		if t.isRemote(hold.Home) && queued.Response == nil {
+			calls = append(calls, &queued.call)
+		}
+	}
+	err := t.calls.RunCalls(ctx, calls, options)
+	if err == nil && hold.Response.Status == protocol.Stalled {
+		t.announceStall()
+		hold.reportsStall, hold.Response = false, nil
+		err = t.calls.RunCalls(ctx, calls[:1], options)
+	}
+	return err
+}
