@@ -195,6 +195,9 @@ type ReadOptions struct {
 	// columns are no conflict, and their returned values must be ignored. A lock implies AllColumns.
 	Columns ColumnSet
 	Lock    LockPolicy
+	// AllowsHolds overrides that a lock implies AllColumns: a LockWait on a row with escrow holds that change
+	// none of Columns may neither wait for holds nor stop them.
+	AllowsHolds bool
 	// LockShared takes the shared locks that a commit takes on its reads, absent keys included, now.
 	LockShared bool
 	// IsUntracked leaves an unlocked read out of the transaction's read set, so that it conflicts

@@ -129,3 +129,29 @@ func TestThresholdOfADroppedHoldIsValidated(t *testing.T) {
 		expectSerializationFailure(t, first, "COMMIT")
 	})
 }
+
+func TestForUpdateOfOtherColumnsDoesNotWaitForHolds(t *testing.T) {
+	const lockWarehouse = "SELECT warehouse FROM stock" + whereFirstSKU + " FOR UPDATE"
+	runWithHotRow(t, "SET lock_timeout = '1s'", 10, func(t *testing.T, cluster *servertest.Cluster, home *pgx.Conn) {
+		expectLockWait := func(statement string) {
+			t.Helper()
+			if _, err := home.Exec(t.Context(), statement); servertest.GetSQLState(err) != pgerrcode.LockNotAvailable {
+				t.Errorf("%s returned %v, expected a lock timeout", statement, err)
+			}
+		}
+		for _, node := range cluster.ListNodes("us-east", "eu-west") {
+			buyer, locker := cluster.Connect(1), cluster.Connect(node)
+			servertest.Execute(t, buyer, "UPDATE stock SET available = 10")
+			servertest.Execute(t, buyer, "BEGIN; "+reserveFirstSKU)
+			expectLockWait("SELECT available FROM stock" + whereFirstSKU + " FOR UPDATE")
+			servertest.Execute(t, locker, "SET lock_timeout = '1s'; BEGIN; "+lockWarehouse)
+			expectLockWait(lockWarehouse)
+			servertest.Execute(t, buyer, "COMMIT")
+			servertest.Execute(t, home, reserveFirstSKU)
+			expectLockWait(setFirstSKUNote)
+			servertest.Execute(t, locker, "UPDATE stock SET warehouse = available"+whereFirstSKU)
+			servertest.Execute(t, locker, "COMMIT")
+			servertest.WaitUntilTrue(t, home, 0, "SELECT warehouse = 8 AND available = 8 FROM stock")
+		}
+	})
+}

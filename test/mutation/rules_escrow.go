@@ -35,6 +35,10 @@ var escrowMutations = []mutation{
 	{"server", "TestColumnsReadWithARemoteHoldStayLocked", "kv/regional/escrow.go",
 		"response.LockedColumns != 0", "false"},
 	{"server", "TestReadBesideARemoteHoldIsValidated", "kv/txn/commit_plan.go", "unprotected != 0", "false"},
+	{"server", "TestForUpdateOfOtherColumnsDoesNotWaitForHolds", "kv/lock/table.go",
+		"(held.IsUpdate || held.IsExclusive)", "held.IsExclusive"},
+	{"server", "TestForUpdateOfOtherColumnsDoesNotWaitForHolds", "kv/txn/conditions.go",
+		"c.Response.LockedColumns != 0", "false"},
 	{"server", "TestThresholdOfADroppedHoldIsValidated", "kv/txn/escrow.go",
 		"len(granted.thresholds) > 0", "false"},
 }

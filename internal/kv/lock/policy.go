@@ -118,7 +118,8 @@ func (t *Table) findPredecessor(q *queue, position int, r *request) *Waiter {
 func (t *Table) mayPass(r *request, waiter *Waiter) bool {
 	// A preceding lock ignores the holds that are granted, but still delays those that wait.
 	mode := Mode{Shared: r.mode.Shared, Changed: r.mode.Changed, IsExclusive: r.mode.IsExclusive}
-	isShared := !mode.isWriter()
+	mode.IsUpdate = r.mode.IsUpdate
+	isShared := !mode.isWriter() && !mode.IsUpdate
 	switch {
 	case waiter.owner == r.owner || !mode.conflictsWith(waiter.mode):
 		return true

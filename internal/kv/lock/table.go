@@ -25,6 +25,8 @@ type Mode struct {
 	Changed kv.ColumnSet
 	// IsExclusive excludes every other writer. A lock with Changed but without it is an escrow lock.
 	IsExclusive bool
+	// IsUpdate marks an update lock (update_lock.go).
+	IsUpdate bool
 	// IsGlobalTxn marks the locks of a global transaction that has not taken effect (global_txn.go).
 	IsGlobalTxn bool
 	// IsPreceding makes a request ignore the changes of global escrow holds. Only an exclusive lock keeps it.
@@ -45,7 +47,8 @@ func (m Mode) conflictsWith(held Mode) bool {
 	}
 	writersConflict := (m.IsExclusive && held.isWriter()) || (held.IsExclusive && m.isWriter())
 	columnsConflict := m.Shared&held.Changed != 0 || held.Shared&m.Changed != 0
-	return writersConflict || columnsConflict
+	updatersConflict := (m.IsUpdate || m.IsExclusive) && (held.IsUpdate || held.IsExclusive)
+	return writersConflict || columnsConflict || updatersConflict
 }
 
 func (m Mode) union(other Mode) Mode {
@@ -53,6 +56,7 @@ func (m Mode) union(other Mode) Mode {
 		Shared:      m.Shared | other.Shared,
 		Changed:     m.Changed | other.Changed,
 		IsExclusive: m.IsExclusive || other.IsExclusive,
+		IsUpdate:    m.IsUpdate || other.IsUpdate,
 		IsGlobalTxn: m.IsGlobalTxn || other.IsGlobalTxn,
 		IsPreceding: m.IsPreceding || other.IsPreceding,
 		IsEffective: m.IsEffective || other.IsEffective,

@@ -87,6 +87,8 @@ type ReadRequest struct {
 	Txn TxnID
 	// LockRows takes an exclusive lock on each of Keys and on each row of a page.
 	LockRows kv.LockPolicy
+	// UsedColumns, unless empty, let LockRows on one key lock only those columns, beside escrow holds.
+	UsedColumns kv.ColumnSet
 	// Guards and Constraints may accompany LockRows on one key. If one is certainly false, the response may be
 	// NoRow or Violated, as for an EscrowRequest, without a lock.
 	Guards, Constraints []kv.Condition
@@ -139,6 +141,7 @@ func (r *ReadRequest) Code(c *codec.Codec) {
 	codec.Bool(c, &r.MaySkipPrepares)
 	r.Txn.Code(c)
 	codec.Uint(c, &r.LockRows)
+	codeColumns(c, &r.UsedColumns)
 	codec.Slice(c, &r.Guards, codeCondition)
 	codec.Slice(c, &r.Constraints, codeCondition)
 	codec.Bool(c, &r.LockShared)

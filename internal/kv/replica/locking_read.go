@@ -129,6 +129,11 @@ func (s *State) verifyLocks(request *protocol.ReadRequest, now hlc.Timestamp) pr
 // acquireLocks locks what r.response holds, and removes from it the rows that are skipped.
 func (r *Read) acquireLocks(owner *lock.Owner, columns kv.ColumnSet, precedence Precedence) (conflict *lock.Conflict) {
 	request, locks := r.Request, &r.State.Leader.Locks
+	used := request.UsedColumns
+	if used != 0 && len(request.Keys) == 1 && locks.CanLockBesideHolds(owner, request.Keys[0], used) {
+		r.response.LockedColumns = used
+		return locks.Acquire(owner, kv.Span{Start: request.Keys[0]}, lock.Mode{Shared: used, IsUpdate: true})
+	}
 	rowMode, spanMode := lock.Mode{IsExclusive: request.LockRows != kv.NoLock}, lock.Mode{}
 	if request.LockSpans {
 		rowMode, spanMode = spanMode, rowMode

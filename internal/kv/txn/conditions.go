@@ -149,3 +149,11 @@ var emptyRow = kv.NewRow(nil)
 func readsOnlyExistence(options kv.ReadOptions) bool {
 	return options.Columns&^kv.Existence == 0 && options.Lock == kv.NoLock && !options.LockShared
 }
+
+// getReadColumns returns the columns of its response that the transaction may rely on.
+func (c *readCall) getReadColumns() kv.ColumnSet {
+	if c.Response.LockedColumns != 0 {
+		return c.Response.LockedColumns
+	}
+	return c.read.Columns
+}

@@ -91,7 +91,7 @@ func (t *transaction) consumeRow(source *readCall, options kv.ReadOptions) kv.Ro
 		}
 	case !source.read.LockSpans && (row != nil || source.read.LockRows != kv.LockSkipLocked):
 		t.recordRead(source, kv.Span{Start: source.read.Keys[index]})
-		if source.read.LockRows != kv.NoLock && source.read.Columns == kv.AllColumns {
+		if source.read.LockRows != kv.NoLock && source.getReadColumns() == kv.AllColumns {
 			t.lockedRow = lockedRow{source.read.Keys[index], row}
 		}
 	}
@@ -202,7 +202,7 @@ func (t *transaction) recordRead(source *readCall, span kv.Span) {
 	// A shared lock that precedes global holds does not keep those from changing the rows (S16).
 	isShareLocked := source.read.LockShared && !source.read.MayPrecede
 	t.addRead(protocol.Read{
-		Span: span, Columns: source.read.Columns, Timestamp: source.Response.Timestamp,
+		Span: span, Columns: source.getReadColumns(), Timestamp: source.Response.Timestamp,
 		Locked: isShareLocked || (locksRows && (span.IsPoint() || source.read.LockSpans)),
 	})
 }
@@ -302,6 +302,9 @@ func (t *transaction) newReadTemplate(options kv.ReadOptions) protocol.ReadReque
 	}
 	if options.Lock != kv.NoLock {
 		template.Columns = kv.AllColumns
+	}
+	if options.AllowsHolds && options.Lock == kv.LockWait && !t.isBulk() {
+		template.UsedColumns = options.Columns | kv.Existence
 	}
 	if t.isStale() && t.statement.firstRead == 0 && !t.isSnapshotFixed {
 		template.OldestTimestamp = t.statement.oldestSnapshot

@@ -195,7 +195,7 @@ func (r *indexReader) fetch(bounds []int) (err error) {
 	}
 	options := kv.ReadOptions{Columns: r.read.decoder.Columns, IsUntracked: r.read.IsUntracked}
 	if r.read.primaryDecoder == nil {
-		options.Lock = r.read.Lock
+		options.Lock, options.AllowsHolds = r.read.Lock, r.access.IsPoint
 	}
 	switch {
 	case !r.access.IsPoint:

@@ -1,0 +1,23 @@
+package lock
+
+import "regionsql/internal/kv"
+
+// A SELECT ... FOR UPDATE of a row with escrow holds needs an exclusive lock only if it reads a column that
+// they change. Otherwise it takes an update lock: a shared lock on its columns that also excludes exclusive
+// and other update locks. Holds on the other columns come and go meanwhile.
+
+// CanLockBesideHolds reports whether other owners have holds on key, of which none changes one of columns.
+func (t *Table) CanLockBesideHolds(owner *Owner, key []byte, columns kv.ColumnSet) bool {
+	row := t.findRow(key)
+	if row == nil {
+		return false
+	}
+	own := row.findHold(owner)
+	var changed kv.ColumnSet
+	for _, held := range row.modes {
+		if held.mode.isEscrow() && held.includesOtherThan(own) {
+			changed |= held.mode.Changed
+		}
+	}
+	return changed != 0 && changed&columns == 0
+}
