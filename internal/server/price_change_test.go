@@ -15,8 +15,8 @@ func TestPriceChangesStarveNoCrossRegionCheckout(t *testing.T) {
 	const (
 		productCount, changeCount, changeInterval = 8, 8, 2 * time.Second
 
-		checkOut = `BEGIN; UPDATE stock SET available = available - (SELECT sum(price) FROM prices WHERE id < 8)
-			WHERE region = 'eu-west' AND id = $1; COMMIT`
+		checkOut = `BEGIN; SELECT sum(price) FROM prices WHERE id < 8;
+			UPDATE stock SET available = available - 1 WHERE region = 'eu-west' AND id = $1; COMMIT`
 	)
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startFiveRegions(t, 1, nil)

@@ -16,4 +16,6 @@ var globalMutations = []mutation{
 		"!last.isRenewed && ", ""},
 	{"kv/global", "TestContestedWritesStartInGroups", "kv/global/write_grouping.go", "g.groupStart = start", ""},
 	{"kv/global", "TestContestedWritesStartInGroups", "kv/global/write_grouping.go", "start > deadline", "false"},
+	{"server", "TestPriceChangesStarveNoCrossRegionCheckout", "kv/global/commit.go",
+		"m.leadership.grouping.recordFailure(request, read.Span, now.Timestamp)", ""},
 }

@@ -52,6 +52,9 @@ func (t *transaction) prepareToCommit(ctx context.Context) (stagedWrites []proto
 	if err := t.gateway.awaitClock(ctx, t.snapshot); err != nil {
 		return nil, err
 	}
+	if err := t.failIfGlobalReadChanged(); err != nil {
+		return nil, err
+	}
 	if t.isBulk() {
 		return t.stageWrites(ctx)
 	}

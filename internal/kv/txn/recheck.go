@@ -54,6 +54,25 @@ func (t *transaction) findChangedRead(ctx context.Context, reads []protocol.Read
 	return nil, nil
 }
 
+// failIfGlobalReadChanged spares a global transaction that cannot commit its round trip to the global
+// leader. Its retry then fits between two groups of writes (kv/global/write_grouping.go).
+func (t *transaction) failIfGlobalReadChanged() error {
+	if !t.isGlobalTxn() {
+		return nil
+	}
+	now := t.gateway.host.Clock.Now()
+	for i, read := range t.reads {
+		if read.Locked || kv.GetPartition(read.Span.Start).Home != kv.GlobalHome {
+			continue
+		}
+		_, status := t.gateway.host.ValidateGlobalReads(t.reads[i:i+1], now)
+		if status == protocol.Conflict {
+			return t.failWithConflict(kv.GlobalHome, new(read))
+		}
+	}
+	return nil
+}
+
 // mayDifferFromSnapshot reports whether read may have returned other rows than the snapshot has. Comparing
 // the snapshot with a later one then proves nothing about read.
 func (t *transaction) mayDifferFromSnapshot(read protocol.Read) bool {
