@@ -13,7 +13,7 @@ var globalMutations = []mutation{
 	{"kv/global", "TestS13AcknowledgementCoversOnlyItsEntries", "kv/global/announcement.go",
 		"received.index < w.index", "false"},
 	{"server", "TestWriteWaitsForALostRegionsLeasesForUnderThreeSeconds", "kv/global/read_lease.go",
-		"!last.isRenewed && ", ""},
+		"protocol.MaxAcknowledgementAge", "protocol.RecordRetention"},
 	{"kv/global", "TestContestedWritesStartInGroups", "kv/global/write_grouping.go", "g.groupStart = start", ""},
 	{"kv/global", "TestContestedWritesStartInGroups", "kv/global/write_grouping.go", "start > deadline", "false"},
 	{"server", "TestPriceChangesStarveNoCrossRegionCheckout", "kv/global/commit.go",

@@ -97,7 +97,7 @@ func TestS13AcknowledgementCoversOnlyItsEntries(t *testing.T) {
 	logEntry(t, leader, 101)
 	unacknowledged := startWrite(leader, 2, 102)
 	logEntry(t, leader, 103)
-	leader.ReceiveAcknowledgement(Acknowledgement{holder: testHolder, index: leader.AppliedIndex - 1})
+	leader.ReceiveAcknowledgement(Acknowledgement{holder: testHolder, index: leader.AppliedIndex - 1}, 104)
 	logEntry(t, leader, 200)
 	expectOnlyFirstCommitted(t, leader, acknowledged, unacknowledged)
 }

@@ -82,10 +82,9 @@ func (m *Machine) maybeRenewLeases(physical hlc.Timestamp) {
 	}
 	var holders []holderID
 	for holder, last := range m.acknowledgements {
-		if !last.isRenewed && last.index != releasedLeaseIndex && physical.Sub(last.closed) <= protocol.MaxHolderLag {
+		isResponsive := physical.Sub(last.receivedAt) <= protocol.MaxAcknowledgementAge
+		if isResponsive && last.index != releasedLeaseIndex && physical.Sub(last.closed) <= protocol.MaxHolderLag {
 			holders = append(holders, holder)
-			last.isRenewed = true
-			m.acknowledgements[holder] = last
 		}
 	}
 	if len(holders) > 0 {
@@ -121,9 +120,8 @@ type Acknowledgement struct {
 	index                  uint64
 	closed                 hlc.Timestamp
 	maxLeasedReadTimestamp hlc.Timestamp
-	// isRenewed is not sent. An acknowledgement renews a lease once, so that writes wait for a holder
-	// that has failed for one lease, and not for MaxHolderLag on top.
-	isRenewed bool
+	// receivedAt is the receiver's physical clock, and is not sent.
+	receivedAt hlc.Timestamp
 }
 
 // Code implements codec.Message.
@@ -150,10 +148,11 @@ func (m *Machine) BuildAcknowledgement() Acknowledgement {
 }
 
 // ReceiveAcknowledgement records an acknowledgement, which may be repeated or out of order.
-func (m *Machine) ReceiveAcknowledgement(received Acknowledgement) {
+func (m *Machine) ReceiveAcknowledgement(received Acknowledgement, physical hlc.Timestamp) {
 	if received.index <= m.acknowledgements[received.holder].index {
 		return
 	}
+	received.receivedAt = physical
 	m.acknowledgements[received.holder] = received
 	if m.leadership != nil {
 		for _, wait := range m.leadership.holderWaits {

@@ -139,7 +139,7 @@ func (h *Host) receiveBatch(batch *leaderBatch) {
 	r.mutex.Lock()
 	defer r.finishStep()
 	for _, received := range batch.acknowledgements {
-		r.global.ReceiveAcknowledgement(received)
+		r.global.ReceiveAcknowledgement(received, h.Clock.Physical())
 	}
 	for i := range batch.reports {
 		r.global.ReceiveReport(&batch.reports[i])

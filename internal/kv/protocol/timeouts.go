@@ -59,9 +59,13 @@ const (
 	ReadLeaseRenewalInterval = 200 * time.Millisecond
 	// MaxHolderLag is how far a node's last acknowledged closed timestamp may lag for a renewal.
 	MaxHolderLag = time.Second
+	// MaxAcknowledgementAge is how long after its last acknowledgement a node's lease is renewed.
+	MaxAcknowledgementAge = ReportInterval * 3 / 2
 
 	// A partitioned region stops writing when its lease on the schema ends.
 	_ = uint64(MaxPartitionedWriteDuration - (ReadLeaseDuration + ReadLeaseRenewalInterval))
+	// The other regions wait for its leases no longer than that.
+	_ = uint64(MaxPartitionedWriteDuration - (ReadLeaseDuration + MaxAcknowledgementAge))
 	// An acknowledgement still renews a lease after a delay of two further intervals.
 	_ = uint64(MaxHolderLag - 3*ReportInterval)
 )
