@@ -231,8 +231,10 @@ func (c *cachedIndex) evict(id pageID) bool {
 func (c *cachedIndex) clear() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.directory.Scan(cacheableKeys.Start, cacheableKeys.End, false, func(id pageID) bool {
-		c.directory.pool.release(id)
+	c.directory.ScanBlocks(cacheableKeys.Start, cacheableKeys.End, false, func(block []pageID) bool {
+		for _, id := range block {
+			c.directory.pool.release(id)
+		}
 		return true
 	})
 	c.directory = newPageDirectory(c.directory.pool)

@@ -43,8 +43,8 @@ func (d *pageDirectory) findGap(target keylist.Position) kv.Span {
 	if floor := d.findFloor(target); floor != nil {
 		gap.Start = floor.getEnd()
 	}
-	d.Scan(gap.Start, gap.End, false, func(next pageID) bool {
-		gap.End = d.pool.getPage(next).getStart()
+	d.ScanBlocks(gap.Start, gap.End, false, func(later []pageID) bool {
+		gap.End = d.pool.getPage(later[0]).getStart()
 		return false
 	})
 	return gap

@@ -1,20 +1,16 @@
 // Package keylist orders values by byte keys, for lookups that start with a cold processor cache.
 //
-// It has two levels of arrays, which repeat the first 8 bytes of each key. A lookup fetches one whole
-// block at once and reads a key only on a tie, where a general B-tree takes six or more dependent
-// cache misses. The upper array shifts once in 32 inserts, which suits up to a few million values.
+// It is a B+ tree whose nodes hold 8 bytes of each key, those after the node's common prefix. A lookup
+// fetches a whole node at once and reads a key only on a tie, where a general B-tree takes a dependent cache
+// miss for each comparison. journal/ordered-keys.md has the measurements.
 package keylist
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
-	"sort"
 
 	"regionsql/internal/base/prefetch"
 )
-
-const maxBlockEntries = 64
 
 // Position is a key, or with IsBefore the point just below it.
 type Position struct {
@@ -31,72 +27,92 @@ func (p Position) IsAtOrAbove(key []byte) bool {
 // List holds values with distinct keys. Methods that do not change it may run concurrently.
 type List[T any] struct {
 	getKey func(T) []byte
-	// No block is empty, and firstKeys[i] repeats blocks[i][0].abbreviatedKey.
-	firstKeys []uint64
-	blocks    [][]entry[T]
+	// root is nil if the list is empty. Nodes are removed when they become empty, and are never merged.
+	root *node[T]
 }
 
-type entry[T any] struct {
-	abbreviatedKey uint64
-	value          T
+// node is a leaf, with a key for each of values, or has children, with a key for each but the first.
+type node[T any] struct {
+	children []*node[T]
+	// previous and next link the leaves.
+	previous, next *node[T]
+	// separator is the node's key in its parent. It is at or below its keys, and above those of earlier nodes.
+	separator []byte
+	keys      headArray
+	values    [maxNodeKeys]T
 }
 
 // New returns an empty list. The key of a value must not change while the list holds it.
 func New[T any](getKey func(T) []byte) List[T] { return List[T]{getKey: getKey} }
 
-// Abbreviate returns a number that orders keys correctly, except for ties.
-func Abbreviate(key []byte) uint64 {
-	var leading [8]byte
-	copy(leading[:], key)
-	return binary.BigEndian.Uint64(leading[:])
+func (n *node[T]) isLeaf() bool { return n.children == nil }
+
+func (l *List[T]) getNodeKey(n *node[T], index int) []byte {
+	if n.isLeaf() {
+		return l.getKey(n.values[index])
+	}
+	return n.children[index+1].separator
 }
 
-// locate returns the block in which target falls, and the number of its entries at or below target.
-// That is zero only below the first value.
-func (l *List[T]) locate(target Position) (block, count int) {
-	if len(l.blocks) == 0 {
-		return 0, 0
+// countThrough returns the number of keys of n at or below target.
+func (l *List[T]) countThrough(n *node[T], target Position) int {
+	first, end := n.keys.findTies(target.Key)
+	for first < end {
+		middle := (first + end) / 2
+		if target.IsAtOrAbove(l.getNodeKey(n, middle)) {
+			first = middle + 1
+		} else {
+			end = middle
+		}
 	}
-	abbreviated := Abbreviate(target.Key)
-	isAbove := func(abbreviatedKey uint64, block, offset int) bool {
-		return abbreviatedKey > abbreviated || abbreviatedKey == abbreviated && !target.IsAtOrAbove(l.getKey(l.blocks[block][offset].value))
+	return first
+}
+
+// findLeaf returns the leaf in which target falls, or nil if the list is empty.
+func (l *List[T]) findLeaf(target Position) *node[T] {
+	n := l.root
+	for n != nil && !n.isLeaf() {
+		n = n.children[l.countThrough(n, target)]
+		prefetch.Object(n)
 	}
-	block = sort.Search(len(l.blocks)-1, func(i int) bool { return isAbove(l.firstKeys[i+1], i+1, 0) })
-	entries := l.blocks[block]
-	prefetch.Slice(entries)
-	return block, sort.Search(len(entries), func(i int) bool { return isAbove(entries[i].abbreviatedKey, block, i) })
+	return n
 }
 
 // FindFloor returns the last value at or below target.
 func (l *List[T]) FindFloor(target Position) (value T, found bool) {
-	if block, count := l.locate(target); count > 0 {
-		return l.blocks[block][count-1].value, true
+	leaf := l.findLeaf(target)
+	if leaf == nil {
+		return value, false
+	}
+	switch count := l.countThrough(leaf, target); {
+	case count > 0:
+		return leaf.values[count-1], true
+	case leaf.previous != nil:
+		return leaf.previous.values[leaf.previous.keys.count-1], true
 	}
 	return value, false
 }
 
-// Scan calls yield for the values in [start, end) until it returns false, and reports whether it never did.
-func (l *List[T]) Scan(start, end []byte, reverse bool, yield func(T) bool) bool {
-	origin, limit, step := start, end, 1
+// ScanBlocks calls yield with the values in [start, end), a few at a time, until it returns false, and
+// reports whether it never did. Each block is in ascending order, also if reverse is set.
+func (l *List[T]) ScanBlocks(start, end []byte, reverse bool, yield func(block []T) bool) bool {
+	lower, upper := Position{Key: start, IsBefore: true}, Position{Key: end, IsBefore: true}
+	origin := lower
 	if reverse {
-		origin, limit, step = end, start, -1
+		origin = upper
 	}
-	block, offset := l.locate(Position{Key: origin, IsBefore: true})
-	abbreviatedLimit := Abbreviate(limit)
-	for offset += min(step, 0); block >= 0 && block < len(l.blocks); {
-		for entries := l.blocks[block]; offset >= 0 && offset < len(entries); offset += step {
-			next := entries[offset]
-			isBelowLimit := next.abbreviatedKey < abbreviatedLimit ||
-				next.abbreviatedKey == abbreviatedLimit && bytes.Compare(l.getKey(next.value), limit) < 0
-			if isBelowLimit == reverse {
-				return true
-			}
-			if !yield(next.value) {
-				return false
-			}
+	for leaf := l.findLeaf(origin); leaf != nil; {
+		first, limit := l.countThrough(leaf, lower), l.countThrough(leaf, upper)
+		if first < limit && !yield(leaf.values[first:limit]) {
+			return false
 		}
-		if block, offset = block+step, 0; reverse && block >= 0 {
-			offset = len(l.blocks[block]) - 1
+		switch {
+		case reverse && first == 0:
+			leaf = leaf.previous
+		case !reverse && limit == leaf.keys.count:
+			leaf = leaf.next
+		default:
+			return true
 		}
 	}
 	return true
@@ -104,32 +120,99 @@ func (l *List[T]) Scan(start, end []byte, reverse bool, yield func(T) bool) bool
 
 // Insert adds a value whose key is absent.
 func (l *List[T]) Insert(value T) {
-	key := l.getKey(value)
-	block, count := l.locate(Position{Key: key})
-	if len(l.blocks) == 0 {
-		l.firstKeys, l.blocks = append(l.firstKeys, 0), append(l.blocks, nil)
+	if l.root == nil {
+		l.root = new(node[T])
 	}
-	entries := slices.Insert(l.blocks[block], count, entry[T]{Abbreviate(key), value})
-	if len(entries) == maxBlockEntries {
-		upper := append(make([]entry[T], 0, maxBlockEntries), entries[maxBlockEntries/2:]...)
-		entries = slices.Delete(entries, maxBlockEntries/2, maxBlockEntries)
-		l.firstKeys, l.blocks = slices.Insert(l.firstKeys, block+1, upper[0].abbreviatedKey), slices.Insert(l.blocks, block+1, upper)
+	upper := l.insertBelow(l.root, l.getKey(value), value)
+	if upper != nil {
+		l.root = &node[T]{children: []*node[T]{l.root, upper}}
+		l.root.keys.insert(0, upper.separator)
 	}
-	l.setBlock(block, entries)
+}
+
+// insertBelow returns the new upper half of n if it splits, or else nil.
+func (l *List[T]) insertBelow(n *node[T], key []byte, value T) *node[T] {
+	index := l.countThrough(n, Position{Key: key})
+	if n.isLeaf() {
+		copy(n.values[index+1:], n.values[index:n.keys.count])
+		n.values[index] = value
+		n.keys.insert(index, key)
+		return l.maybeSplit(n)
+	}
+	upper := l.insertBelow(n.children[index], key, value)
+	if upper == nil {
+		return nil
+	}
+	n.children = slices.Insert(n.children, index+1, upper)
+	n.keys.insert(index, upper.separator)
+	return l.maybeSplit(n)
+}
+
+func (l *List[T]) maybeSplit(lower *node[T]) (upper *node[T]) {
+	const half = maxNodeKeys / 2
+	if lower.keys.count < maxNodeKeys {
+		return nil
+	}
+	upper = &node[T]{keys: lower.keys, separator: bytes.Clone(l.getNodeKey(lower, half))}
+	firstUpperKey := half
+	if lower.isLeaf() {
+		copy(upper.values[:], lower.values[half:])
+		clear(lower.values[half:])
+		linkLeaves(upper, lower.next)
+		linkLeaves(lower, upper)
+	} else {
+		// The middle key moves to the parent.
+		firstUpperKey++
+		upper.children = slices.Clone(lower.children[firstUpperKey:])
+		lower.children = slices.Delete(lower.children, firstUpperKey, len(lower.children))
+	}
+	lower.keys.keepRange(0, half, func(index int) []byte { return l.getNodeKey(lower, index) })
+	upper.keys.keepRange(firstUpperKey, maxNodeKeys, func(index int) []byte { return l.getNodeKey(upper, index) })
+	return upper
+}
+
+// linkLeaves makes two leaves adjacent. Either may be nil.
+func linkLeaves[T any](lower, upper *node[T]) {
+	if lower != nil {
+		lower.next = upper
+	}
+	if upper != nil {
+		upper.previous = lower
+	}
 }
 
 // Remove takes out the value of key, which is present.
 func (l *List[T]) Remove(key []byte) T {
-	block, count := l.locate(Position{Key: key})
-	removed := l.blocks[block][count-1].value
-	l.setBlock(block, slices.Delete(l.blocks[block], count-1, count))
+	removed, isEmpty := l.removeBelow(l.root, key)
+	for len(l.root.children) == 1 {
+		l.root = l.root.children[0]
+	}
+	if isEmpty {
+		l.root = nil
+	}
 	return removed
 }
 
-func (l *List[T]) setBlock(block int, entries []entry[T]) {
-	if l.blocks[block] = entries; len(entries) == 0 {
-		l.firstKeys, l.blocks = slices.Delete(l.firstKeys, block, block+1), slices.Delete(l.blocks, block, block+1)
-	} else if first := entries[0].abbreviatedKey; l.firstKeys[block] != first {
-		l.firstKeys[block] = first // An unconditional store would evict the line from other processors' caches.
+func (l *List[T]) removeBelow(n *node[T], key []byte) (removed T, isEmpty bool) {
+	count := l.countThrough(n, Position{Key: key})
+	if n.isLeaf() {
+		return n.removeValue(count - 1)
 	}
+	removed, isEmpty = l.removeBelow(n.children[count], key)
+	if !isEmpty || len(n.children) == 1 {
+		return removed, isEmpty
+	}
+	n.children = slices.Delete(n.children, count, count+1)
+	n.keys.remove(max(count-1, 0))
+	return removed, false
+}
+
+func (n *node[T]) removeValue(index int) (removed T, isEmpty bool) {
+	removed = n.values[index]
+	remaining := slices.Delete(n.values[:n.keys.count], index, index+1)
+	n.keys.remove(index)
+	if len(remaining) == 0 {
+		linkLeaves(n.previous, n.next)
+	}
+	return removed, len(remaining) == 0
 }

@@ -1,8 +1,10 @@
 package keylist
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -15,13 +17,27 @@ func generateKey(random *rand.Rand) string {
 	return key
 }
 
+// Keys share prefixes of several lengths, one of them longer than a node holds.
+func generatePrefixedKey(random *rand.Rand) string {
+	prefix := strings.Repeat("customer-", []int{0, 1, 1, 7}[random.IntN(4)])
+	return fmt.Sprintf("%s%09d", prefix, random.IntN(1<<random.IntN(30)))
+}
+
 func TestListMatchesSortedSlice(t *testing.T) {
+	compareWithSortedSlice(t, generateKey, 20_000, func(step int) bool { return step%5000 < 3000 })
+}
+
+func TestDeepListGrowsAndEmpties(t *testing.T) {
+	compareWithSortedSlice(t, generatePrefixedKey, 60_000, func(step int) bool { return step%30_000 < 18_000 })
+}
+
+func compareWithSortedSlice(t *testing.T, generateKey func(*rand.Rand) string, stepCount int, grows func(int) bool) {
 	random := rand.New(rand.NewPCG(1, 2))
 	list := New(func(value string) []byte { return []byte(value) })
 	var model []string
-	for step := range 20000 {
+	for step := range stepCount {
 		key := generateKey(random)
-		if index, found := slices.BinarySearch(model, key); step%5000 < 3000 && !found {
+		if index, found := slices.BinarySearch(model, key); grows(step) && !found {
 			list.Insert(key)
 			model = slices.Insert(model, index, key)
 		} else if index = min(index, len(model)-1); index >= 0 {
@@ -42,8 +58,12 @@ func TestListMatchesSortedSlice(t *testing.T) {
 			slices.Reverse(expected)
 		}
 		var actual []string
-		isFinished := list.Scan([]byte(start), []byte(end), reverse, func(value string) bool {
-			actual = append(actual, value)
+		isFinished := list.ScanBlocks([]byte(start), []byte(end), reverse, func(block []string) bool {
+			block = slices.Clone(block)
+			if reverse {
+				slices.Reverse(block)
+			}
+			actual = append(actual, block[:min(len(block), limit-len(actual))]...)
 			return len(actual) < limit
 		})
 		if isFinished != (len(expected) < limit) || !slices.Equal(actual, expected[:min(limit, len(expected))]) {

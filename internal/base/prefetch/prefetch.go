@@ -14,6 +14,9 @@ func Object[T any](pointer *T) {
 	}
 }
 
+// Bytes prefetches byteCount bytes from address on, which may extend beyond its object.
+func Bytes(address unsafe.Pointer, byteCount uintptr) { prefetchBytes(address, byteCount) }
+
 // Slice prefetches elements.
 func Slice[T any](elements []T) {
 	if len(elements) > 0 {

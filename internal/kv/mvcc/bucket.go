@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"regionsql/internal/base/keylist"
-	"regionsql/internal/base/prefetch"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -57,7 +56,7 @@ func listChunks(rows []bucketEntry) iter.Seq[[]bucketEntry] {
 			chunk := rest[:min(flushChunkSize, len(rest))]
 			rest = rest[len(chunk):]
 			for _, row := range rest[:min(flushChunkSize, len(rest))] {
-				prefetch.Object(row.history)
+				row.prefetch()
 			}
 			if !yield(chunk) {
 				return

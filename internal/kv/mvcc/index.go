@@ -21,6 +21,8 @@ import (
 // prefetchedRowCount is about the number of cache misses that a processor overlaps.
 const prefetchedRowCount = 16
 
+const prefetchedHistoryBytes = 320
+
 type indexPrefix [kv.IndexPrefixLength]byte
 
 // index holds the histories of the keys with one indexPrefix.
@@ -49,14 +51,33 @@ func (i *index) scan(span kv.Span, reverse bool, yield func(*history) bool) bool
 	}
 	i.orderingOnce.Do(i.buildOrder)
 	ordered, start, end := i.ordered.Load(), span.Start[kv.IndexPrefixLength:], span.End[kv.IndexPrefixLength:]
-	count := 0
-	ordered.Scan(start, end, reverse, func(row *history) bool {
-		prefetch.Object(row)
-		count++
-		return count < prefetchedRowCount
+	return ordered.ScanBlocks(start, end, reverse, func(block []*history) bool {
+		return visitBlock(block, reverse, yield)
 	})
-	return count == 0 || ordered.Scan(start, end, reverse, yield)
 }
+
+// visitBlock calls yield for each history until it returns false, and prefetches those that follow.
+func visitBlock(block []*history, reverse bool, yield func(*history) bool) bool {
+	getRow := func(position int) *history {
+		if reverse {
+			return block[len(block)-1-position]
+		}
+		return block[position]
+	}
+	prefetchedCount := 0
+	for position := range block {
+		for ; prefetchedCount < min(position+prefetchedRowCount, len(block)); prefetchedCount++ {
+			getRow(prefetchedCount).prefetch()
+		}
+		if !yield(getRow(position)) {
+			return false
+		}
+	}
+	return true
+}
+
+// prefetch loads h, and the key and first version that the slab has put after it.
+func (h *history) prefetch() { prefetch.Bytes(unsafe.Pointer(h), prefetchedHistoryBytes) }
 
 func (t *Table) getOrCreateIndex(prefix indexPrefix) *index {
 	found := t.indexes[prefix]
