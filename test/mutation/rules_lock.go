@@ -8,4 +8,6 @@ var lockMutations = []mutation{
 	{"kv/lock", "TestS16PrecededHoldCoversNoLocalPrepare", "kv/lock/escrow.go", "own.mode.IsGlobalTxn ||", "true ||"},
 	{"kv/txn", "TestS16NothingFollowsAnUnsettledHold", "kv/lock/global_txn.go", "owner.updateHeldModes()", ""},
 	{"kv/txn", "TestS16NothingFollowsAnUnsettledHold", "kv/lock/escrow.go", " - others.effective", ""},
+	{"kv/regional", "TestS16HoldThatASpanReadPrecedesCoversNoLocalPrepare", "kv/lock/escrow.go",
+		" || t.spans.isHeldAgainst(own.owner, kv.Span{Start: own.row.key}, mode)", ""},
 }

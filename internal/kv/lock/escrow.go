@@ -204,8 +204,15 @@ func (h *hold) extendEscrow(requested *protocol.Hold) {
 // hold that has lost Mode.IsGlobalTxn does not while a lock precedes it (S16).
 func (t *Table) HoldsEscrow(owner *Owner, write *protocol.Write) bool {
 	own := t.findRow(write.Key).findHold(owner)
-	return own != nil && own.escrow != nil && write.Changed&^own.mode.Changed == 0 && own.escrow.covers(write.Hold) &&
-		(own.mode.IsGlobalTxn || !own.row.isHeldAgainst(own, Mode{Changed: write.Changed}))
+	if own == nil || own.escrow == nil || write.Changed&^own.mode.Changed != 0 || !own.escrow.covers(write.Hold) {
+		return false
+	}
+	return own.mode.IsGlobalTxn || !t.isPreceded(own, Mode{Changed: write.Changed})
+}
+
+// isPreceded reports whether another owner's lock on the row of own, or on a span around it, excludes mode.
+func (t *Table) isPreceded(own *hold, mode Mode) bool {
+	return own.row.isHeldAgainst(own, mode) || t.spans.isHeldAgainst(own.owner, kv.Span{Start: own.row.key}, mode)
 }
 
 // AcquireEscrow decides write under S11. committed is the row now, with the deltas that MarkEffective
