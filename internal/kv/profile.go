@@ -39,6 +39,8 @@ const (
 type StatementProfile struct {
 	// HasWaited is set if the latest locking read of the statement had to wait.
 	HasWaited atomic.Bool
+	// presenceScore rises when the statement finds a key that it would have inserted.
+	presenceScore atomic.Int32
 
 	// lastExpiry spares the statements without conflicts the mutex.
 	lastExpiry atomic.Int64
@@ -62,6 +64,25 @@ func GetIndexID(key []byte) IndexID {
 
 // IsInternal reports whether the index holds the cluster's own rows.
 func (id IndexID) IsInternal() bool { return uint32(id>>32) < FirstUserKeyspace }
+
+// A wrong assumption of absence costs about three times what a right one saves.
+const (
+	presencePenalty  = 4
+	maxPresenceScore = 16 * presencePenalty
+)
+
+// ExpectsAbsence reports whether the keys that the statement inserts have lately been absent.
+func (p *StatementProfile) ExpectsAbsence() bool { return p.presenceScore.Load() <= presencePenalty }
+
+// RecordAbsence records whether all keys of one execution were absent. Concurrent calls may be lost.
+func (p *StatementProfile) RecordAbsence(areAbsent bool) {
+	switch score := p.presenceScore.Load(); {
+	case !areAbsent:
+		p.presenceScore.Store(min(score+presencePenalty, maxPresenceScore))
+	case score > 0:
+		p.presenceScore.Store(score - 1)
+	}
+}
 
 // GetReadLock returns the lock that the statement's reads of index take. A retry acts on a single conflict.
 func (p *StatementProfile) GetReadLock(index IndexID, isRetry bool, now hlc.Timestamp) ReadLock {

@@ -67,6 +67,9 @@ type TxnOptions struct {
 	// trip on popular rows, and until the link heals if a region is cut off, which breaks promise 5.
 	// Turn it on where cross-region writes go to rows that few others read. See journal/direct-commit.md.
 	CommitsDirectly bool
+	// MaySpeculate is set if the transaction is one statement, of which the client sees nothing before the commit.
+	// If that fails with Stats.HasAssumedAbsence, the caller must run it again without this option.
+	MaySpeculate bool
 	// IsInteractive is set if a client runs the transaction statement by statement. It allows 53400.
 	IsInteractive bool
 	// ProcessID names the client's session in each Lock of the transaction.
@@ -207,6 +210,11 @@ type ReadOptions struct {
 	SeeStatementWrites bool
 	// ReportsPartition returns a PartitionedError instead of waiting for a region that is unreachable.
 	ReportsPartition bool
+	// IsForInsert marks a locking Get of keys that the caller will write if they are absent. Get may then report
+	// them absent without a call, which the commit verifies, in two cases: the transaction has inserted ParentKey,
+	// without which none of the keys exists; or IsRepeatable and TxnOptions.MaySpeculate are both set.
+	IsForInsert, IsRepeatable bool
+	ParentKey                 string
 	// Update, unless nil, has the Guards and Constraints of the update that follows a locking Get of one key.
 	// Where Add would return EscrowNoRow or EscrowViolated, Get may take no lock and return no row. In the
 	// second case it sets Row. The caller must still check a row that is returned.
@@ -282,4 +290,6 @@ type Stats struct {
 	Regions uint64
 	// CrossRegionRoundTrips counts parallel requests as one.
 	CrossRegionRoundTrips int
+	// HasAssumedAbsence is set once a Get has reported keys absent without reading them.
+	HasAssumedAbsence bool
 }

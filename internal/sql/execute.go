@@ -35,6 +35,8 @@ type step struct {
 	isLocal, isIrreversible bool
 	// needsFreshSchema is set once a bounded-stale statement could not be planned at its snapshot.
 	needsFreshSchema bool
+	// hasSpeculated is set once the statement has failed while it assumed keys to be free.
+	hasSpeculated bool
 
 	copyIn  *rewindableReader
 	copyOut *copyEncoder
@@ -113,6 +115,7 @@ func (s *Session) attemptStep(st *step) error {
 		if st.maxRows > 0 && !st.isResumed {
 			st.portal.result.close()
 		}
+		err = s.restartIfSpeculative(st, err)
 		if !s.isUnseen(st.start) {
 			return convertRestart(err)
 		}
@@ -225,7 +228,7 @@ func (s *Session) runPlanned(st *step, p *prepared, parameters []types.Value) (c
 func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]types.Value, error) {
 	writes := p.predictWrites()
 	options := kv.TxnOptions{ReadOnly: st.isAlone && !writes, Forwardable: st.isAlone && writes && !st.isLocal && canForward(p)}
-	options.IsSingleQuery = options.ReadOnly
+	options.IsSingleQuery, options.MaySpeculate = options.ReadOnly, st.maySpeculate(p)
 	staleness := s.getStaleness(p.statement, writes)
 	if st.needsFreshSchema {
 		// Only a fresh snapshot satisfies the smallest bound, and the query still reports its timestamp.

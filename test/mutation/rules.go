@@ -15,6 +15,7 @@ var mutations = slices.Concat(
 	lockMutations,
 	contentionMutations,
 	ddlMutations,
+	absenceMutations,
 	globalMutations,
 	sessionMutations,
 	sqlHistoryMutations,

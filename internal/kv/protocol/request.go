@@ -274,6 +274,13 @@ type PrepareRequest struct {
 	Priority     Priority
 	// IsSkippable is set if only locks and ValidThrough order later transactions after this one (S18).
 	IsSkippable bool
+	// AbsentKeys are keys of Writes that must have no row, or else the status is Conflict (S19).
+	AbsentKeys [][]byte
+}
+
+// WritesKey reports whether one of Writes may change key.
+func (r *PrepareRequest) WritesKey(key []byte) bool {
+	return slices.ContainsFunc(r.Writes, func(write Write) bool { return write.GetSpan().Contains(key) })
 }
 
 // Route implements Request.
@@ -282,6 +289,7 @@ func (r *PrepareRequest) Route() (kv.GroupID, transport.Method) { return r.Group
 // Code implements codec.Message.
 func (r *PrepareRequest) Code(c *codec.Codec) {
 	r.CodeStored(c)
+	codec.Slice(c, &r.AbsentKeys, codec.Bytes)
 	r.Priority.Code(c)
 	codec.Bool(c, &r.IsSkippable)
 }

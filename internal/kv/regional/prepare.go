@@ -1,7 +1,10 @@
 package regional
 
 import (
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
+	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
 )
@@ -11,11 +14,43 @@ type prepareOperation struct {
 	replica.Caller
 	machine *Machine
 	request *protocol.PrepareRequest
+	// fetched holds the stored rows of request.AbsentKeys, if there are any.
+	fetched *mvcc.Fetched
 }
 
 // NewPrepare returns the operation for request. It needs no mutex.
 func (m *Machine) NewPrepare(request *protocol.PrepareRequest, responder protocol.Responder) replica.Operation {
-	return &prepareOperation{replica.Caller{State: &m.State, Responder: responder}, m, request}
+	o := &prepareOperation{Caller: replica.Caller{State: &m.State, Responder: responder}, machine: m, request: request}
+	if len(request.AbsentKeys) > 0 {
+		o.fetched = new(mvcc.Fetched)
+		_ = o.fetchUnlessCurrent() // After an error verifyAbsence fetches again and reports it.
+	}
+	return o
+}
+
+func (o *prepareOperation) fetchUnlessCurrent() error {
+	if o.machine.Versions.IsCurrent(o.fetched) {
+		return nil
+	}
+	return o.machine.Versions.Fetch(o.fetched, o.request.AbsentKeys, nil, hlc.MaxTimestamp)
+}
+
+// verifyAbsence checks request.AbsentKeys (S19). They are locked, so none has an undecided or future write.
+func (o *prepareOperation) verifyAbsence(now hlc.Timestamp) protocol.Status {
+	if len(o.request.AbsentKeys) == 0 {
+		return protocol.OK
+	}
+	probe := mvcc.Probe{Columns: kv.Existence, Timestamp: now, Err: o.fetchUnlessCurrent()}
+	for i, key := range o.request.AbsentKeys {
+		if probe.Err == nil && o.machine.Versions.Get(key, o.fetched, i, &probe) != nil {
+			return protocol.Conflict
+		}
+	}
+	if probe.Err != nil {
+		o.machine.ReportStorageError(probe.Err)
+		return protocol.NotLeader
+	}
+	return protocol.OK
 }
 
 // isLocalMode reports whether a prepare belongs to a local transaction, and so never waits for a lock (S14).
@@ -50,6 +85,9 @@ func (o *prepareOperation) Resume(now replica.Instant) {
 	}
 	m.setGlobalTxn(owner, request.Mode == protocol.Global)
 	status, conflict := m.lockWrites(owner, request.Writes)
+	if status == protocol.OK {
+		status = o.verifyAbsence(now.Timestamp)
+	}
 	if status != protocol.OK {
 		o.waitOrRefuse(owner, conflict, &protocol.Response{Status: status})
 		return

@@ -33,6 +33,7 @@ func (t *transaction) partitionByGroup(stagedWrites []protocol.Write) commit.Pla
 			t.assignWrite(&plan, written.Write)
 		}
 	}
+	t.assignAssumedKeys(&plan)
 	for _, participant := range plan.Participants {
 		if t.isRemote(participant.Home) {
 			t.describeRemoteParticipant(participant)

@@ -24,6 +24,10 @@ func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 		rows[0] = t.writes.find(keys[0], position).apply(t.lockedRow.row)
 		return t.prepareToRead(ctx, true)
 	}
+	if t.canAssumeAbsence(keys, options) {
+		t.assumeAbsence(keys, rows)
+		return t.prepareToRead(ctx, true)
+	}
 	// sources holds the call of each key, or nil if the transaction's own write answers the read.
 	sources := make([]*readCall, len(keys))
 	err := t.read(ctx, options, func(batch *readBatch) {
@@ -52,6 +56,8 @@ func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 	if err != nil {
 		// The snapshot may not have followed the row.
 		t.lockedRow = lockedRow{}
+	} else if t.maySpeculate(options) {
+		t.learnAbsence(rows[:len(keys)])
 	}
 	return err
 }

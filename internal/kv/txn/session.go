@@ -44,6 +44,7 @@ func (s *session) Begin(options kv.TxnOptions) kv.Txn {
 		// Only the memory of these is reused.
 		reads: t.reads, conditions: t.conditions, writes: writeBuffer{entries: t.writes.entries},
 		observedTimestamps: t.observedTimestamps[:0], attempts: t.attempts, statements: t.statements,
+		assumedKeys: t.assumedKeys,
 	}
 	t.attempts.Reset(protocol.TxnID{})
 	t.processID = options.ProcessID

@@ -90,6 +90,9 @@ func (t *transaction) takeSnapshot(ctx context.Context) error {
 
 // FixSnapshot implements kv.Txn.
 func (t *transaction) FixSnapshot(ctx context.Context) error {
+	if t.options.MaySpeculate && len(t.assumedKeys) > 0 {
+		return kv.ErrRestartStatement // The client is about to see rows that rest on a guess.
+	}
 	if err := t.prepareToRead(ctx, false); err != nil {
 		return err
 	}

@@ -51,6 +51,8 @@ type transaction struct {
 	// requiredLocks lists the rows locked since RequireLocks set requiresLocks, up to the first write.
 	requiredLocks []protocol.Read
 	requiresLocks bool
+	// assumedKeys were reported absent without a read (assumption.go).
+	assumedKeys [][]byte
 	// omitsReads is set once a read-only transaction with a fixed snapshot stops recording.
 	omitsReads bool
 	writes     writeBuffer
@@ -165,6 +167,7 @@ func (t *transaction) releaseResources() {
 	t.reads, t.conditions, t.requiredLocks = recycleSlice(t.reads), recycleSlice(t.conditions), nil
 	t.writes = writeBuffer{entries: recycleSlice(t.writes.entries)}
 	t.statements, t.learnedLocks = recycleSlice(t.statements), nil
+	t.assumedKeys = recycleSlice(t.assumedKeys)
 	t.hasEnded, t.failure = true, errEnded
 }
 

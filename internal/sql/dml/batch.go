@@ -39,6 +39,7 @@ type batch struct {
 	lockedCount   int
 	needsLock     bool
 	claimValues   []types.Value
+	commonParent  commonParent
 
 	// writes are held back until the claims are verified. writeBuffer holds their keys and values.
 	writes      []pendingWrite
@@ -102,6 +103,7 @@ func (w *writer) getBatch(s *exec.State) *batch {
 
 func (b *batch) reset() {
 	b.uniqueKeys.reset()
+	b.commonParent.childCount = 0
 	b.uniqueEntries, b.claimValues, b.lockedCount, b.needsLock = b.uniqueEntries[:0], b.claimValues[:0], 0, false
 	b.writes, b.writeBuffer, b.rebuiltRows, b.flushedRowCount = b.writes[:0], b.writeBuffer[:0], nil, b.rowCount
 }
@@ -299,6 +301,7 @@ func (b *batch) claimKey(index *indexRule, row []types.Value, ownHomeOnly bool) 
 		entry := b.getEntry(key)
 		if !entry.isKnown {
 			*entry, b.needsLock = uniqueEntry{isKnown: true, claimant: index, claimValues: values, claimRow: b.rowCount}, true
+			b.commonParent.addChild(index, row, kv.GetPartition(key).Home)
 		}
 		if entry.isPresent {
 			err = b.newUniqueError(b.state, index, values, false)
@@ -315,7 +318,9 @@ func (b *batch) lockKeys() error {
 		return nil
 	}
 	entries := b.uniqueEntries[b.lockedCount:]
-	rows, err := b.uniqueKeys.fetch(b.state, b.lockedCount, kv.LockWait)
+	rows, err := b.uniqueKeys.fetch(b.state, b.lockedCount, kv.ReadOptions{
+		Lock: kv.LockWait, IsForInsert: true, IsRepeatable: b.isRepeatable, ParentKey: b.commonParent.takeKey(len(entries)),
+	})
 	if b.lockedCount, b.needsLock = len(b.uniqueEntries), false; err != nil {
 		return err
 	}

@@ -207,7 +207,7 @@ func (p *parentChecks) add(s *exec.State, check parentCheck, childHome kv.Region
 // takeMissing empties p and returns the checks without a parent. It looks all parents up with one
 // Get, and a second one for those that may be in another home.
 func (p *parentChecks) takeMissing(s *exec.State) (missing []parentCheck, err error) {
-	rows, err := p.keys.fetch(s, 0, kv.NoLock)
+	rows, err := p.keys.fetch(s, 0, kv.ReadOptions{})
 	if err == nil && slices.ContainsFunc(rows, func(row kv.Row) bool { return row == nil }) {
 		missing, err = p.searchOtherHomes(s, rows)
 	}

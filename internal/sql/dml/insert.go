@@ -61,6 +61,7 @@ func compileInsert(scope *plan.Scope, statement *pg_query.InsertStmt) (*plan.Mut
 	mutation := &plan.Mutation{Operation: n}
 	mutation.Columns, mutation.Returning, err = scope.CompileTargets(statement.ReturningList)
 	requireSelectIfRead(scope, w.table, n.firstSlot, mutation.Returning)
+	w.isRepeatable = w.rebuild == nil && n.canRunTwice(mutation.Returning)
 	return mutation, err
 }
 
@@ -206,7 +207,7 @@ func (n *insertion) findRandomIndexes() {
 		ordinal := n.table.GetOrdinal(column.Column)
 		return ordinal >= 0 && (ordinal == n.rowIDOrdinal || !slices.ContainsFunc(n.rows, func(row []exec.Expr) bool {
 			call, ok := row[ordinal].(*exec.Call)
-			return !ok || !slices.Contains([]string{"gen_random_uuid", "uuid_generate_v4", "uuidv4", "uuidv7"}, call.Function.Name)
+			return !ok || !slices.Contains(randomFunctionNames, call.Function.Name)
 		}))
 	}
 	for i, index := range n.indexes {

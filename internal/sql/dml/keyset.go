@@ -53,11 +53,12 @@ func (k *keySet) add(key []byte) (position int, isNew bool) {
 
 // fetch reads the keys from position first on, with the statement's own writes. The next call
 // overwrites the result.
-func (k *keySet) fetch(s *exec.State, first int, lock kv.LockPolicy) ([]kv.Row, error) {
+func (k *keySet) fetch(s *exec.State, first int, options kv.ReadOptions) ([]kv.Row, error) {
 	keys := k.keys[first:]
 	if len(keys) == 0 {
 		return nil, nil
 	}
 	k.rows = slices.Grow(k.rows[:0], len(keys))[:len(keys)]
-	return k.rows, s.Txn.Get(s.Ctx, keys, kv.ReadOptions{Lock: lock, SeeStatementWrites: true}, k.rows)
+	options.SeeStatementWrites = true
+	return k.rows, s.Txn.Get(s.Ctx, keys, options, k.rows)
 }

@@ -194,7 +194,7 @@ func (b *batch) lockRebuiltEntries() (*entryOwners, error) {
 			}
 		}
 	}
-	rows, err := o.fetch(b.state, 0, kv.LockWait)
+	rows, err := o.fetch(b.state, 0, kv.ReadOptions{Lock: kv.LockWait})
 	o.owners = make([][]byte, len(rows))
 	for i, row := range rows {
 		for fields := row.Fields(); fields.Next(); {

@@ -49,6 +49,8 @@ type indexRule struct {
 	// predicate is nil for a total index.
 	predicate   exec.Expr
 	flagOrdinal int
+	// enclosingKey is the result of writer.findEnclosingKey.
+	enclosingKey *foreignKey
 }
 
 func compileStoredCondition(scope *plan.Scope, text string) (exec.Expr, error) {

@@ -26,6 +26,8 @@ type writer struct {
 	mutationCount int
 	// tracksRows is set if the statement may reach a row that it has already written.
 	tracksRows bool
+	// isRepeatable is passed on as kv.ReadOptions.IsRepeatable.
+	isRepeatable bool
 }
 
 // writerGroup is the writers of one statement.
@@ -61,6 +63,9 @@ func getWriter(scope *plan.Scope, target *schema.Table) (*writer, error) {
 	}
 	for _, key := range target.ListEnforcedForeignKeys() {
 		w.foreignKeys = append(w.foreignKeys, newForeignKey(scope.Environment, w, key))
+	}
+	for i := range w.indexes {
+		w.indexes[i].enclosingKey = w.findEnclosingKey(&w.indexes[i])
 	}
 	if target.Change != nil {
 		if w.rebuild, err = compileRebuild(scope, rules); err != nil {

@@ -98,9 +98,12 @@ var writeShapes = []shape{
 		reservation := g.drawReservation(parent, projection{hasKey: true})
 		g.appendStatement(chainStatements(reservation, buildLineInsert(parent, line, source)))
 	}},
+	{3, (*generator).appendLineInsert},
+	// The keys of a new parent's children are assumed to be absent.
 	{3, func(g *generator, id rowID) {
-		parent, line := getParent(id), g.random.IntN(linesPerRow)
-		g.appendStatement(buildLineInsert(parent, line, fmt.Sprintf("VALUES (%s, %d)", g.formatKey(parent), line)))
+		parent := getParent(id)
+		g.appendStatement(g.buildUpsert(parent, g.random.Int32N(3)))
+		g.appendLineInsert(parent)
 	}},
 	{1, func(g *generator, id rowID) {
 		g.appendStatement(g.buildLineDelete(getParent(id), g.random.IntN(linesPerRow)))
@@ -109,6 +112,11 @@ var writeShapes = []shape{
 
 // getParent returns the row of stockTable with the same key as id.
 func getParent(id rowID) rowID { return id & wholeKey }
+
+func (g *generator) appendLineInsert(id rowID) {
+	parent, line := getParent(id), g.random.IntN(linesPerRow)
+	g.appendStatement(buildLineInsert(parent, line, fmt.Sprintf("VALUES (%s, %d)", g.formatKey(parent), line)))
+}
 
 func (g *generator) appendPointRead(id rowID) {
 	g.appendStatement(g.buildSelect(g.selectByKey(id, wholeKey), g.drawProjection()))

@@ -1,0 +1,98 @@
+package txn
+
+import (
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/txn/commit"
+)
+
+// An insert normally locks and reads its unique keys, which costs a call. The transaction instead assumes
+// that they are absent if a wrong guess cannot reach the client (kv.ReadOptions.IsForInsert):
+//
+//   - The statement is the whole transaction, and its keys have mostly been absent before.
+//   - A foreign key ties the keys to a parent row that the transaction has inserted.
+//
+// S19: the prepare verifies, under its exclusive locks, that each assumed key which it writes is absent.
+// Otherwise it is refused as a conflict, and a retry assumes nothing.
+
+// maxAssumedKeys bounds the reads that a prepare has to make.
+const maxAssumedKeys = 128
+
+// canAssumeAbsence reports whether a Get of keys needs no call.
+func (t *transaction) canAssumeAbsence(keys [][]byte, options kv.ReadOptions) bool {
+	if !options.IsForInsert || t.history.failureCount > 0 || t.isBulk() {
+		return false
+	}
+	home := t.findAssumableHome(options)
+	if home == kv.GlobalHome || len(t.assumedKeys)+len(keys) > maxAssumedKeys {
+		return false
+	}
+	for _, key := range keys {
+		if kv.GetPartition(key).Home != home || t.writes.find(key, t.writes.getPosition()) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// findAssumableHome returns the region whose keys may be assumed absent, or kv.GlobalHome if there is none.
+// A lock there would not change how the transaction commits.
+func (t *transaction) findAssumableHome(options kv.ReadOptions) kv.RegionID {
+	switch parent := []byte(options.ParentKey); {
+	case len(parent) > 0 && t.hasInserted(parent):
+		return kv.GetPartition(parent).Home
+	case t.maySpeculate(options) && t.statement.Profile.ExpectsAbsence():
+		return t.gateway.host.Region
+	}
+	return kv.GlobalHome
+}
+
+func (t *transaction) maySpeculate(options kv.ReadOptions) bool {
+	return t.options.MaySpeculate && options.IsRepeatable
+}
+
+// hasInserted reports whether the transaction's first write of key was an insert. After a schema change it
+// reports false, because the stored rows need not satisfy the new foreign keys.
+func (t *transaction) hasInserted(key []byte) bool {
+	end := t.writes.getPosition()
+	first := t.writes.find(key, end)
+	if first == nil || t.writes.find(kv.SchemaVersionKey, end) != nil {
+		return false
+	}
+	for first.previous >= 0 {
+		first = &t.writes.entries[first.previous]
+	}
+	return first.Value != nil && first.Changed == kv.AllColumns
+}
+
+// assumeAbsence answers a Get for which canAssumeAbsence is true.
+func (t *transaction) assumeAbsence(keys [][]byte, rows []kv.Row) {
+	for i, key := range keys {
+		t.assumedKeys = append(t.assumedKeys, t.session.copyBytes(key))
+		rows[i] = nil
+	}
+	t.options.Forwardable = false
+	t.statement.stats.HasAssumedAbsence = true
+	t.statement.Profile.RecordAbsence(true)
+}
+
+// learnAbsence tells the statement's profile whether assuming absence would have been right for rows.
+func (t *transaction) learnAbsence(rows []kv.Row) {
+	areAbsent := true
+	for _, row := range rows {
+		areAbsent = areAbsent && row == nil
+	}
+	t.statement.Profile.RecordAbsence(areAbsent)
+}
+
+// assignAssumedKeys adds to plan the keys that its prepares must verify (S19). A key that is not written
+// belongs to a row that was rolled back or skipped, for a reason that holds whether or not the key exists.
+func (t *transaction) assignAssumedKeys(plan *commit.Plan) {
+	for _, key := range t.assumedKeys {
+		for _, participant := range plan.Participants {
+			prepare := &participant.Prepare
+			if prepare.WritesKey(key) {
+				prepare.AbsentKeys = append(reserveCapacity(prepare.AbsentKeys, len(t.assumedKeys)), key)
+			}
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package dml
+
+import (
+	"bytes"
+	"slices"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/builtin"
+	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/types"
+)
+
+// randomFunctionNames return a fresh random UUID.
+var randomFunctionNames = []string{"gen_random_uuid", "uuid_generate_v4", "uuidv4", "uuidv7"}
+
+// isRepeatable reports whether a restart of the statement undoes every effect of expression.
+func isRepeatable(expression exec.Expr) bool {
+	hasLastingEffect := func(e exec.Expr) bool {
+		call, isCall := e.(*exec.Call)
+		if isCall && (call.Function.Name == "nextval" || slices.Contains(randomFunctionNames, call.Function.Name)) {
+			return false
+		}
+		return exec.GetOwnVolatility(e) == builtin.Volatile
+	}
+	return expression == nil || (!needsPlan(expression) && !exec.Contains(expression, hasLastingEffect))
+}
+
+// canRunTwice reports whether n has a list of values, and can run a second time unnoticed and cheaply.
+func (n *insertion) canRunTwice(returning []exec.Expr) bool {
+	for _, expression := range slices.Concat(n.Describe().Expressions, returning) {
+		if !isRepeatable(expression) {
+			return false
+		}
+	}
+	for i, index := range n.indexes {
+		if index.Unique && index.SpansHomes && n.randomIndexes>>i&1 == 0 {
+			return false // A key that seems absent here is locked in every other region.
+		}
+	}
+	return n.source == nil
+}
+
+// findEnclosingKey returns a validated foreign key whose columns are all in the unique key of index, or nil.
+// An entry of index then exists only if its parent does. Of several, it prefers the one that starts earliest.
+func (w *writer) findEnclosingKey(index *indexRule) *foreignKey {
+	ordinals := []int{w.layout.RegionOrdinal}
+	for _, column := range index.KeyColumns[:index.PointColumnCount] {
+		ordinals = append(ordinals, column.Ordinal)
+		isOutside := func(ordinal int) bool { return !slices.Contains(ordinals, ordinal) }
+		for _, key := range w.foreignKeys {
+			isRegional := key.parentIndex.Layout.Homes[0] != kv.GlobalHome
+			if isRegional && key.holdsForStoredRows() && !slices.ContainsFunc(key.childOrdinals, isOutside) {
+				return key
+			}
+		}
+	}
+	return nil
+}
+
+func (k *foreignKey) holdsForStoredRows() bool {
+	child, parent := k.child.table, k.parentIndex.Layout.Table
+	return child.Change == nil && parent.Change == nil && child.HasValidForeignKey(k.OID)
+}
+
+// commonParent finds the parent that all keys of a batch's next locking Get depend on.
+type commonParent struct {
+	// key is the parent of childCount of those keys.
+	key        []byte
+	childCount int
+
+	otherKey []byte
+	values   []types.Value
+}
+
+// addChild is called for a key of row, in index and in home, that the next Get will read.
+func (p *commonParent) addChild(index *indexRule, row []types.Value, home kv.RegionID) {
+	key := index.enclosingKey
+	if key == nil || countNulls(row, key.childOrdinals) > 0 {
+		return
+	}
+	p.values = appendProjection(p.values[:0], row, key.childOrdinals)
+	if !slices.Contains(key.parentPrefix.listHomes(p.values), home) {
+		return
+	}
+	p.otherKey = key.parentPrefix.appendKey(p.otherKey[:0], home, p.values)
+	if p.childCount == 0 {
+		p.key = append(p.key[:0], p.otherKey...)
+	}
+	if bytes.Equal(p.key, p.otherKey) {
+		p.childCount++
+	}
+}
+
+// takeKey returns the parent if it is that of all keyCount keys, or else "". It starts the next Get.
+func (p *commonParent) takeKey(keyCount int) string {
+	isCommon := p.childCount == keyCount
+	p.childCount = 0
+	if !isCommon {
+		return ""
+	}
+	return kv.ViewKey(p.key)
+}

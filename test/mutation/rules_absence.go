@@ -1,0 +1,18 @@
+package main
+
+const absenceTest = "TestS19AssumedAbsenceChangesNoResult"
+
+var absenceMutations = []mutation{
+	{"server", absenceTest, "kv/regional/prepare.go", "status = o.verifyAbsence(now.Timestamp)", "_ = o.verifyAbsence"},
+	{"server", absenceTest, "kv/txn/commit_plan.go", "t.assignAssumedKeys(&plan)", ""},
+	{"server", absenceTest, "sql/execute.go", "err = s.restartIfSpeculative(st, err)", ""},
+	{"server", absenceTest, "sql/speculation.go", "!st.isAlone || ", ""},
+	{"server", absenceTest, "kv/txn/snapshot.go", "if t.options.MaySpeculate &&", "if false &&"},
+	{"server", absenceTest, "sql/dml/absence.go", "if !isRepeatable(expression)", "if false && !isRepeatable(expression)"},
+	{"server", absenceTest, "sql/dml/absence.go", " && key.holdsForStoredRows()", ""},
+	{"server", absenceTest, "sql/dml/absence.go", "p.childCount == keyCount", "p.childCount > 0"},
+	{"server", absenceTest, "kv/txn/assumption.go", "first.Value != nil && ", ""},
+	{"server", absenceTest, "kv/txn/assumption.go", " && first.Changed == kv.AllColumns", ""},
+	{"server", absenceTest, "kv/txn/assumption.go", " || t.writes.find(kv.SchemaVersionKey, end) != nil", ""},
+	{"server", absenceTest, "kv/txn/assumption.go", " || t.writes.find(key, t.writes.getPosition()) != nil", ""},
+}
