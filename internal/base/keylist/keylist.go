@@ -27,7 +27,7 @@ func (p Position) IsAtOrAbove(key []byte) bool {
 // List holds values with distinct keys. Methods that do not change it may run concurrently.
 type List[T any] struct {
 	getKey func(T) []byte
-	// root is nil if the list is empty. Nodes are removed when they become empty, and are never merged.
+	// root is nil before the first Insert. Other nodes are removed when they become empty, and are never merged.
 	root *node[T]
 }
 
@@ -68,7 +68,7 @@ func (l *List[T]) countThrough(n *node[T], target Position) int {
 	return first
 }
 
-// findLeaf returns the leaf in which target falls, or nil if the list is empty.
+// findLeaf returns the leaf in which target falls, or nil if there is no root.
 func (l *List[T]) findLeaf(target Position) *node[T] {
 	n := l.root
 	for n != nil && !n.isLeaf() {
@@ -76,6 +76,23 @@ func (l *List[T]) findLeaf(target Position) *node[T] {
 		prefetch.Object(n)
 	}
 	return n
+}
+
+// Find returns the value of key.
+func (l *List[T]) Find(key []byte) (value T, found bool) {
+	leaf := l.findLeaf(Position{Key: key})
+	if leaf == nil {
+		return value, false
+	}
+	first, end := leaf.keys.findTies(key)
+	ties := leaf.values[first:end]
+	index, found := slices.BinarySearchFunc(ties, key, func(tie T, key []byte) int {
+		return bytes.Compare(l.getKey(tie), key)
+	})
+	if !found {
+		return value, false
+	}
+	return ties[index], true
 }
 
 // FindFloor returns the last value at or below target.
@@ -183,12 +200,9 @@ func linkLeaves[T any](lower, upper *node[T]) {
 
 // Remove takes out the value of key, which is present.
 func (l *List[T]) Remove(key []byte) T {
-	removed, isEmpty := l.removeBelow(l.root, key)
+	removed, _ := l.removeBelow(l.root, key)
 	for len(l.root.children) == 1 {
 		l.root = l.root.children[0]
-	}
-	if isEmpty {
-		l.root = nil
 	}
 	return removed
 }

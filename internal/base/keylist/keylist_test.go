@@ -48,7 +48,10 @@ func compareWithSortedSlice(t *testing.T, generateKey func(*rand.Rand) string, s
 		}
 
 		start, end, reverse := generateKey(random), generateKey(random), random.IntN(2) == 0
-		first, _ := slices.BinarySearch(model, start)
+		first, isPresent := slices.BinarySearch(model, start)
+		if value, found := list.Find([]byte(start)); found != isPresent || (found && value != start) {
+			t.Fatalf("Find(%q) returned %q, %t", start, value, found)
+		}
 		last, _ := slices.BinarySearch(model, end)
 		if floor, found := list.FindFloor(Position{[]byte(start), true}); found != (first > 0) || found && floor != model[first-1] {
 			t.Fatalf("FindFloor before %q returned %q, %t", start, floor, found)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"regionsql/internal/base/invariant"
+	"regionsql/internal/base/keylist"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -52,6 +53,7 @@ func (t *Table) GetOrCreateOwner(txn protocol.TxnID, now hlc.Timestamp) *Owner {
 	if owner == nil {
 		if t.owners == nil {
 			t.owners = map[protocol.TxnID]*Owner{}
+			t.rows = keylist.New(func(row *rowLock) []byte { return row.key })
 		}
 		owner = t.freeOwners.take()
 		owner.Txn, owner.CreatedAt, owner.holds = txn, now, owner.holdsArray[:0]

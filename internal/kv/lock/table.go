@@ -10,9 +10,8 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/tidwall/btree"
-
 	"regionsql/internal/base/invariant"
+	"regionsql/internal/base/keylist"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
@@ -116,7 +115,7 @@ func (c modeCount) excludes(own *hold, mode Mode) bool {
 // Table holds the locks of one group. The zero value is empty. Keys passed to it are retained.
 type Table struct {
 	owners    map[protocol.TxnID]*Owner
-	rows      btree.Map[string, *rowLock]
+	rows      keylist.List[*rowLock]
 	spans     spanTree
 	spanQueue queue
 	// contended lists the queues that have waiters or a budget in use, and those that had until recently.
@@ -133,13 +132,13 @@ type Table struct {
 // maybeRemoveRow removes a row lock that nothing refers to any more.
 func (t *Table) maybeRemoveRow(row *rowLock) {
 	if len(row.holds) == 0 && !row.queue.isContended {
-		t.rows.Delete(kv.ViewKey(row.key))
+		t.rows.Remove(row.key)
 		t.freeRows.put(row)
 	}
 }
 
 func (t *Table) findRow(key []byte) *rowLock {
-	row, _ := t.rows.Get(kv.ViewKey(key))
+	row, _ := t.rows.Find(key)
 	return row
 }
 
@@ -262,7 +261,7 @@ func (t *Table) addMode(owner *Owner, key []byte, row *rowLock, own *hold, mode 
 		if row == nil {
 			row = t.freeRows.take()
 			row.key, row.holds, row.modes, row.queue.row = key, row.holdsArray[:0], row.modesArray[:0], row
-			t.rows.Set(kv.ViewKey(key), row)
+			t.rows.Insert(row)
 		}
 		row.budget.recordGrant(owner, mode)
 		own = t.freeHolds.take()
@@ -278,8 +277,19 @@ func (t *Table) addMode(owner *Owner, key []byte, row *rowLock, own *hold, mode 
 // listRows iterates over the row locks in span.
 func (t *Table) listRows(span kv.Span) iter.Seq[*rowLock] {
 	return func(yield func(*rowLock) bool) {
-		t.rows.Ascend(kv.ViewKey(span.Start), func(_ string, row *rowLock) bool {
-			return span.Contains(row.key) && yield(row)
+		if span.IsPoint() {
+			if row := t.findRow(span.Start); row != nil {
+				yield(row)
+			}
+			return
+		}
+		t.rows.ScanBlocks(span.Start, span.End, false, func(block []*rowLock) bool {
+			for _, row := range block {
+				if !yield(row) {
+					return false
+				}
+			}
+			return true
 		})
 	}
 }

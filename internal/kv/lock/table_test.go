@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"regionsql/internal/base/keylist"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -40,7 +41,8 @@ func TestConflictsMatchLinearSearch(t *testing.T) {
 	for owner := range table.Owners {
 		table.Release(owner, protocol.NotReady)
 	}
-	if table.rows.Len() > 0 || table.spans.root != nil {
+	_, hasRows := table.rows.FindFloor(keylist.Position{Key: []byte{0xFF}})
+	if hasRows || table.spans.root != nil {
 		t.Error("locks remain after all owners were released")
 	}
 }
