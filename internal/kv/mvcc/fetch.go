@@ -51,6 +51,7 @@ type Fetched struct {
 	pages     []storedPage
 	// pairs holds those of all pages.
 	pairs   []storedPair
+	chunks  map[chunkID]kv.Row
 	builder pageBuilder
 	// visit is the method addPair, which is bound only once.
 	visit func([]byte, kv.Row, hlc.Timestamp) bool
@@ -67,7 +68,7 @@ func (b *pageBuilder) isFull() bool { return b.remainingRows <= 0 || b.remaining
 
 // Reset discards the fetched rows, and keeps Memory.
 func (f *Fetched) Reset() {
-	f.epoch, f.isPinned = 0, false
+	f.epoch, f.isPinned, f.chunks = 0, false, nil
 	f.rows = recycleSlice(f.rows, maxReusedRows)
 	f.pages = recycleSlice(f.pages, maxReusedRows)
 	f.pairs = recycleSlice(f.pairs, maxReusedRows)
@@ -86,6 +87,9 @@ func (f *Fetched) MoveToHeap() {
 	if f.Memory.Bytes != nil {
 		for i := range f.rows {
 			f.rows[i].row = bytes.Clone(f.rows[i].row)
+		}
+		for id, chunk := range f.chunks {
+			f.chunks[id] = bytes.Clone(chunk)
 		}
 		for i, page := range f.pages {
 			f.pages[i].boundary = bytes.Clone(page.boundary)
@@ -130,11 +134,14 @@ func (t *Table) fetchOnce(fetched *Fetched, keys [][]byte, cursors []protocol.Cu
 			return err
 		}
 	}
-	if pinned != nil && len(pinned.overlays) > 0 {
-		view := overlayView{overlays: pinned.overlays, chunks: reader}
-		if err := view.applyToFetched(keys, cursors, fetched); err != nil {
-			return err
-		}
+	var err error
+	if pinned == nil {
+		err = t.fetchChunks(fetched, keys, cursors)
+	} else {
+		err = overlayView{overlays: pinned.overlays, chunks: reader, fetched: fetched}.applyToFetched(keys, cursors)
+	}
+	if err != nil {
+		return err
 	}
 	fetched.epoch, fetched.isPinned = epoch, pinned != nil
 	return nil

@@ -42,11 +42,19 @@ func (v *version) applyTo(previous kv.Row) kv.Row {
 type versionList []version
 
 // countThrough returns the number of versions at or below timestamp.
+// Most timestamps are those of a stored row or of the present, so it searches from the ends.
 func (l versionList) countThrough(timestamp hlc.Timestamp) int {
-	if len(l) == 0 || l[len(l)-1].timestamp <= timestamp {
+	switch {
+	case len(l) == 0 || l[len(l)-1].timestamp <= timestamp:
 		return len(l)
+	case l[0].timestamp > timestamp:
+		return 0
 	}
-	return sort.Search(len(l), func(i int) bool { return l[i].timestamp > timestamp })
+	start := len(l) - 2
+	for l[start].timestamp > timestamp {
+		start = max(2*start-len(l), 0)
+	}
+	return start + sort.Search(len(l)-start, func(i int) bool { return l[start+i].timestamp > timestamp })
 }
 
 // combine returns the net effect of the replacements in (after, through], or the zero version.

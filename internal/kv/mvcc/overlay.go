@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"regionsql/internal/base/arena"
 	"regionsql/internal/base/codec"
@@ -21,7 +22,7 @@ type overlay struct {
 	span kv.Span
 	run  *protocol.Run
 	// isRewritten marks the chunks that are known to be applied to storage. All below nextChunk are.
-	isRewritten               []bool
+	isRewritten               []atomic.Bool
 	rewrittenCount, nextChunk int
 	// isStored is set once storage has the overlay's descriptor.
 	isStored bool
@@ -30,7 +31,7 @@ type overlay struct {
 func newOverlay(write *protocol.Write, timestamp hlc.Timestamp) *overlay {
 	return &overlay{
 		version: version{timestamp: timestamp, preparedAt: timestamp, changed: write.Changed},
-		span:    write.GetSpan(), run: write.Run, isRewritten: make([]bool, len(write.Run.ChunkStarts)),
+		span:    write.GetSpan(), run: write.Run, isRewritten: make([]atomic.Bool, len(write.Run.ChunkStarts)),
 	}
 }
 
@@ -40,8 +41,11 @@ func (t *Table) addOverlay(added *overlay) {
 		return o.run.Txn == added.run.Txn && o.run.FirstChunkNumber == added.run.FirstChunkNumber
 	}) {
 		t.overlays = slices.Insert(t.overlays, t.countOverlaysThrough(added.timestamp), added)
+		t.publishOverlays()
 	}
 }
+
+func (t *Table) publishOverlays() { t.publishedOverlays.Store(new(slices.Clone(t.overlays))) }
 
 func (t *Table) countOverlaysThrough(timestamp hlc.Timestamp) int {
 	return sort.Search(len(t.overlays), func(i int) bool { return t.overlays[i].timestamp > timestamp })
@@ -53,9 +57,13 @@ type overlayView struct {
 	chunks   storage.Reader
 	// table is nil for a pin.
 	table *Table
+	// fetched may already have the stored chunks that a read needs.
+	fetched *Fetched
 }
 
-func (t *Table) getOverlayView() overlayView { return overlayView{t.overlays, t.store, t} }
+func (t *Table) getOverlayView(fetched *Fetched) overlayView {
+	return overlayView{t.overlays, t.store, t, fetched}
+}
 
 func (v overlayView) findHistory(key []byte) *history {
 	if v.table == nil {
@@ -79,15 +87,70 @@ func (o *overlay) getChunkKey(index int) []byte {
 	return protocol.GetStagingKey(o.run.Txn, o.run.FirstChunkNumber+index)
 }
 
+type chunkID struct {
+	overlay *overlay
+	index   int
+}
+
+// maxFetchedChunksPerPage bounds the chunks that are fetched for one page. A page that overlaps more, as in
+// a span that a run fills with new rows, reads under the mutex the few that it needs.
+const maxFetchedChunksPerPage = 64
+
+// fetchChunks loads the stored chunks that overlap the fetched rows and pages.
+func (t *Table) fetchChunks(fetched *Fetched, keys [][]byte, cursors []protocol.Cursor) error {
+	published := t.publishedOverlays.Load()
+	if published == nil {
+		return nil
+	}
+	for _, o := range *published {
+		for _, index := range o.listChunksToFetch(fetched, keys, cursors) {
+			if fetched.chunks == nil {
+				fetched.chunks = map[chunkID]kv.Row{}
+			}
+			chunk, _, err := t.store.GetInArena(o.getChunkKey(index), fetched.Memory.Bytes)
+			if err != nil {
+				return err
+			}
+			fetched.chunks[chunkID{o, index}] = chunk
+		}
+	}
+	return nil
+}
+
+func (o *overlay) listChunksToFetch(fetched *Fetched, keys [][]byte, cursors []protocol.Cursor) (indexes []int) {
+	for _, key := range keys {
+		if o.span.Contains(key) {
+			indexes = append(indexes, o.findChunk(key))
+		}
+	}
+	for i, cursor := range cursors {
+		covered, _ := cursor.Split(fetched.pages[i].boundary)
+		if !o.span.Overlaps(covered) {
+			continue
+		}
+		first, last := max(o.findChunk(covered.Start), 0), max(o.findChunk(covered.End), 0)
+		for index := first; index <= last && last-first < maxFetchedChunksPerPage; index++ {
+			indexes = append(indexes, index)
+		}
+	}
+	slices.Sort(indexes)
+	return slices.DeleteFunc(slices.Compact(indexes), func(index int) bool { return o.isRewritten[index].Load() })
+}
+
 // visitChunk calls visit for each change in a chunk until it returns false. A missing chunk has been
 // rewritten.
 func (v overlayView) visitChunk(o *overlay, index int, visit func(*protocol.ChunkReader) bool) error {
-	if v.table != nil && o.isRewritten[index] {
+	if v.table != nil && o.isRewritten[index].Load() {
 		return nil
 	}
 	key := o.getChunkKey(index)
-	chunk, _, err := v.chunks.Get(key)
-	reader := protocol.ChunkReader{Rest: v.findHistory(key).getRow(o.timestamp, storedRow{row: chunk}, nil)}
+	chunk, isFetched := v.fetched.chunks[chunkID{o, index}]
+	var err error
+	if !isFetched {
+		chunk, _, err = v.chunks.Get(key)
+	}
+	chunk = v.findHistory(key).getRow(o.timestamp, storedRow{row: chunk}, v.fetched.Memory.Bytes)
+	reader := protocol.ChunkReader{Rest: chunk}
 	for err == nil && len(reader.Rest) > 0 {
 		if !reader.Next() {
 			return codec.ErrMalformed
@@ -169,8 +232,8 @@ func (v overlayView) applyToPage(o *overlay, page storedPage, cursor *protocol.C
 }
 
 // applyToFetched makes the rows and pages of a pinned read reflect the overlays.
-func (v overlayView) applyToFetched(keys [][]byte, cursors []protocol.Cursor, fetched *Fetched) error {
-	probe := Probe{Timestamp: hlc.MaxTimestamp}
+func (v overlayView) applyToFetched(keys [][]byte, cursors []protocol.Cursor) error {
+	fetched, probe := v.fetched, Probe{Timestamp: hlc.MaxTimestamp}
 	for i, key := range keys {
 		stored := &fetched.rows[i]
 		stored.row = v.getRow(key, nil, *stored, &probe, nil)

@@ -142,7 +142,7 @@ func (t *Table) Get(key []byte, fetched *Fetched, index int, probe *Probe) kv.Ro
 	if row != nil {
 		probe.inspect(row)
 	}
-	return t.getOverlayView().getRow(key, row, stored, probe, fetched.Memory.Bytes)
+	return t.getOverlayView(fetched).getRow(key, row, stored, probe, fetched.Memory.Bytes)
 }
 
 // spareScanRows is the room in a page for rows that are not yet stored.
@@ -152,7 +152,7 @@ const spareScanRows = 5
 func (t *Table) Scan(cursor *protocol.Cursor, fetched *Fetched, index int, probe *Probe) protocol.Page {
 	base := fetched.pages[index]
 	if !fetched.isPinned {
-		base = t.getOverlayView().applyAllToPage(base, cursor, probe)
+		base = t.getOverlayView(fetched).applyAllToPage(base, cursor, probe)
 	}
 	stored, memory := base.pairs, &fetched.Memory
 	page := protocol.Page{Pairs: memory.Pairs.Make(len(stored) + spareScanRows), Boundary: base.boundary}

@@ -67,12 +67,12 @@ func (t *Table) RewriteNextChunks() (hadWork bool, err error) {
 		return false, nil
 	}
 	o := overlays[0]
-	for o.isRewritten[o.nextChunk] {
+	for o.isRewritten[o.nextChunk].Load() {
 		o.nextChunk++
 	}
 	var indexes []int
 	for index := o.nextChunk; index < len(o.isRewritten) && len(indexes) < maxBatchChunks; index++ {
-		if !o.isRewritten[index] {
+		if !o.isRewritten[index].Load() {
 			indexes = append(indexes, index)
 		}
 	}
@@ -120,7 +120,7 @@ func (o *overlay) listAffectedChunks(spans []kv.Span) (indexes []int) {
 		}
 		first := max(o.findChunk(span.Start), 0)
 		for index, last := first, max(first, o.findChunk(span.End)); index <= last; index++ {
-			if !o.isRewritten[index] {
+			if !o.isRewritten[index].Load() {
 				indexes = append(indexes, index)
 			}
 		}
@@ -157,11 +157,12 @@ func (t *Table) rewriteChunks(o *overlay, indexes []int, commit func(*storage.Ba
 	t.mutex.Lock()
 	t.epoch.Add(1)
 	for _, index := range indexes[:count] {
-		o.isRewritten[index] = true
+		o.isRewritten[index].Store(true)
 	}
 	o.rewrittenCount += count
 	if o.rewrittenCount == len(o.isRewritten) {
 		t.overlays = slices.DeleteFunc(t.overlays, func(candidate *overlay) bool { return candidate == o })
+		t.publishOverlays()
 		deletions.Delete(o.run.GetDescriptorKey())
 	}
 	t.mutex.Unlock()

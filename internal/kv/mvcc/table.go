@@ -35,8 +35,10 @@ type Table struct {
 	indexes map[indexPrefix]*index
 	intents intentSet
 	// overlays is sorted by timestamp.
-	overlays    []*overlay
-	pendingRuns []pendingRun
+	overlays []*overlay
+	// publishedOverlays is a copy of overlays for Fetch, which holds no mutex.
+	publishedOverlays atomic.Pointer[[]*overlay]
+	pendingRuns       []pendingRun
 	// buckets lists the histories that have a version in each bucketWidth interval.
 	buckets map[int64]*bucket
 	// spareBuckets and flushedRows keep memory for reuse. The latter belongs to Flush.
@@ -68,6 +70,7 @@ func (t *Table) Reset(flushed hlc.Timestamp) {
 	t.indexes, t.overlays, t.pendingRuns = map[indexPrefix]*index{}, nil, nil
 	t.buckets, t.clears, t.byteCount = map[int64]*bucket{}, nil, 0
 	t.flushed, t.newest, t.restoredAt = flushed, flushed, flushed
+	t.publishOverlays()
 	t.pins.retain(nil)
 }
 
