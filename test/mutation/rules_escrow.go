@@ -18,6 +18,8 @@ var escrowMutations = []mutation{
 		"committed.mayHaveDependencies = true", ""},
 	{"kv/regional", "TestS17CommitKeepsItsLocksUntilItIsSettled", "kv/regional/recovery.go",
 		"!m.isSettled(commitTimestamp, now.Timestamp)", "false"},
+	{"kv/regional", "TestS17LoneParticipantReportsACommitOnlyWithoutDependencies", "kv/regional/dependency.go",
+		"!logged.needsLocks()", "true"},
 	{"kv/txn/commit", "TestScripts", "kv/txn/commit/dependency.go", "awaited = m.commitTimestamp", ""},
 	{"kv/txn/commit", "TestScripts", "kv/txn/commit/local.go", "|| hasAssignments", ""},
 	{"kv/lock", "TestS11NoHoldComputesWithAColumnThatAnotherAssigns", "kv/lock/escrow.go",

@@ -40,6 +40,7 @@ const (
 	Inapplicable
 	Violated
 	// Committed and Aborted answer a QueryRequest, for which OK means prepared, or a FenceRequest.
+	// Committed also answers a Parallel prepare with one participant, if that has resolved it.
 	Committed
 	Aborted
 	// TooLarge means that the rows of a read exceed MaxResponseBytes. Fewer keys or cursors will not.

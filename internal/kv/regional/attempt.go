@@ -42,6 +42,8 @@ type attempt struct {
 	// isLogged is false on the leader from the proposal until it is applied. It is independent of state,
 	// since a gateway can abort an attempt in that time.
 	isLogged bool
+	// response is the leader's reply once the attempt is applied.
+	response *protocol.Response
 	// mayHaveDependencies is set once a local attempt has committed without releasing its locks (S17).
 	mayHaveDependencies bool
 	state               attemptState
@@ -127,7 +129,7 @@ func (m *Machine) proposeAttempt(proposed *attempt, responder protocol.Responder
 		m.Refuse(responder, protocol.NotOwner)
 		return
 	}
-	proposed.sharesLists = true
+	proposed.sharesLists, proposed.response = true, response
 	m.addAttempt(proposed)
 	proposal := replica.Proposal{Command: (*prepareCommand)(proposed), Responder: responder, Response: response}
 	m.Propose(proposal, proposed.timestamp)
@@ -144,6 +146,7 @@ func (m *Machine) applyPrepare(applied *attempt, now hlc.Timestamp) {
 	case wasProposedHere:
 		// No commit record can name the attempt before the reply that follows.
 		applied.isLogged = true
+		m.maybeCommitAlone(applied, now)
 	default:
 		m.addLoggedAttempt(applied)
 	}

@@ -19,7 +19,8 @@ import (
 
 // dependencyWait serves a protocol.DependencyRequest.
 type dependencyWait struct {
-	request   *protocol.DependencyRequest
+	request protocol.DependencyRequest
+	// responder is nil if the leader waits on its own initiative.
 	responder protocol.Responder
 }
 
@@ -45,16 +46,31 @@ func (m *Machine) AwaitDependencies(
 		m.Refuse(responder, protocol.NotLeader)
 		return
 	}
-	committed := m.findAttempt(request.Txn, request.Attempt)
 	// The request has advanced the clock, so every later prepare of this group follows the commit.
-	if committed == nil || now.Timestamp < request.CommitTimestamp {
+	if now.Timestamp < request.CommitTimestamp {
 		m.Refuse(responder, protocol.NotReady)
 		return
 	}
-	m.commitAndKeepLocks(committed, request.CommitTimestamp)
-	waits := &m.leadership.dependencyWaits
-	waits.resumable = append(waits.resumable, dependencyWait{request, responder})
+	if committed := m.findAttempt(request.Txn, request.Attempt); committed != nil {
+		m.commitAndKeepLocks(committed, request.CommitTimestamp)
+	}
+	m.resumeDependent(dependencyWait{*request, responder}, now.Timestamp)
 	m.resumeDependents(now.Timestamp)
+}
+
+// maybeCommitAlone commits a logged attempt that has no other participant. If it has no dependency either,
+// the response Committed spares the gateway its DependencyRequest.
+func (m *Machine) maybeCommitAlone(logged *attempt, now hlc.Timestamp) {
+	if logged.Mode != protocol.Parallel || len(logged.Participants) != 1 || logged.isDecided() {
+		return
+	}
+	m.commitAndKeepLocks(logged, logged.timestamp)
+	request := protocol.DependencyRequest{Txn: logged.Txn, Attempt: logged.Attempt, ReleasesLocks: true}
+	m.resumeDependent(dependencyWait{request: request}, now)
+	m.resumeDependents(now)
+	if !logged.needsLocks() {
+		logged.response.Status = protocol.Committed
+	}
 }
 
 // commitAndKeepLocks makes the writes of a local attempt visible. Its locks stay until a notice releases
@@ -91,8 +107,9 @@ func (m *Machine) resumeDependents(now hlc.Timestamp) {
 
 func (m *Machine) resumeDependent(wait dependencyWait, now hlc.Timestamp) {
 	committed := m.findAttempt(wait.request.Txn, wait.request.Attempt)
-	if committed == nil {
-		m.Refuse(wait.responder, protocol.NotReady)
+	if committed == nil || !committed.needsLocks() {
+		// A commit is resolved only after its dependencies have ended.
+		m.answerDependent(wait, protocol.OK, 0)
 		return
 	}
 	switch awaited := m.findDependency(committed, now); {
@@ -101,13 +118,19 @@ func (m *Machine) resumeDependent(wait dependencyWait, now hlc.Timestamp) {
 		blocked[awaited.intent] = append(blocked[awaited.intent], wait)
 	case awaited.timestamp != 0:
 		// The gateway's timer is more precise than this machine's ticks.
-		m.Reply(wait.responder, &protocol.Response{Status: protocol.Blocked, Timestamp: awaited.timestamp})
+		m.answerDependent(wait, protocol.Blocked, awaited.timestamp)
 	default:
-		m.Reply(wait.responder, new(protocol.Response))
+		m.answerDependent(wait, protocol.OK, 0)
 		if wait.request.ReleasesLocks {
 			m.resolve(committed, committed.commitTimestamp)
 			m.MaybeReleaseLocks(committed.Txn, now)
 		}
+	}
+}
+
+func (m *Machine) answerDependent(wait dependencyWait, status protocol.Status, timestamp hlc.Timestamp) {
+	if wait.responder != nil {
+		m.Reply(wait.responder, &protocol.Response{Status: status, Timestamp: timestamp})
 	}
 }
 
@@ -118,7 +141,7 @@ func (m *Machine) refuseDependents() {
 		waits = append(waits, blocked...)
 	}
 	for _, wait := range waits {
-		m.Refuse(wait.responder, protocol.NotLeader)
+		m.answerDependent(wait, protocol.NotLeader, 0)
 	}
 }
 

@@ -48,13 +48,19 @@ func newDeltaWrite(delta kv.Row, guards ...kv.Condition) protocol.Write {
 }
 
 func (s assignmentScript) prepareAssignment(number int, mode protocol.PrepareMode, now hlc.Timestamp) {
+	s.proposeAssignment(number, mode, nil, now)
+	s.replicate(now)
+}
+
+func (s assignmentScript) proposeAssignment(
+	number int, mode protocol.PrepareMode, participants []kv.GroupID, now hlc.Timestamp,
+) {
 	delta := kv.NewRow(nil).AppendInt(1, 1).AppendAssignment(2, kv.NewRow(nil).AppendInt(2, int64(number)))
 	request := &protocol.PrepareRequest{
-		Txn: getTxnID(number), Attempt: 1, Mode: mode, ValidThrough: origin + 1000,
+		Txn: getTxnID(number), Attempt: 1, Mode: mode, ValidThrough: origin + 1000, Participants: participants,
 		Writes: []protocol.Write{newDeltaWrite(delta)},
 	}
 	s.NewPrepare(request, replicatest.Responder).Resume(replicatest.WithLease(origin + now))
-	s.replicate(now)
 }
 
 func (s assignmentScript) reportCommit(number int, commitTimestamp, now hlc.Timestamp, releasesLocks bool) {
@@ -144,4 +150,17 @@ func TestS17CommitKeepsItsLocksUntilItIsSettled(t *testing.T) {
 			s.expectLocks(1, false)
 		})
 	}
+}
+
+func TestS17LoneParticipantReportsACommitOnlyWithoutDependencies(t *testing.T) {
+	s := newAssignmentScript(t)
+	alone := []kv.GroupID{testGroup.ID}
+	s.proposeAssignment(1, protocol.Parallel, alone, 100)
+	s.proposeAssignment(2, protocol.Parallel, nil, 101)
+	s.proposeAssignment(3, protocol.Parallel, alone, 102)
+	replicatest.Replicate(t, origin+110, &s.State)
+	s.expectReplies(protocol.Committed, protocol.OK, protocol.OK)
+	s.expectLocks(3, true)
+	s.Finish(&protocol.Finish{Txn: getTxnID(2), Attempt: 1}, origin+120)
+	s.expectLocks(3, false)
 }

@@ -97,6 +97,12 @@ func (m *Machine) handleLocalPrepares(event *Event) {
 	for _, result := range event.Results {
 		m.commitTimestamp = max(m.commitTimestamp, result.Timestamp)
 	}
+	if event.Results[0].Status == protocol.Committed {
+		// The only participant has found no dependency, and has released the locks.
+		m.attempts.removeGroup(m.effects.Messages[0].Group)
+		m.acknowledgeLocalCommit()
+		return
+	}
 	m.effects.Refusal = m.findRefusal(event.Results)
 	switch m.effects.Refusal.Status {
 	case protocol.OK:
