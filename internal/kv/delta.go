@@ -10,6 +10,12 @@ const (
 	assignsBytes
 )
 
+// ChangeBound has the sums of the negative and of the positive increments of one column in some deltas.
+type ChangeBound struct {
+	Column    ColumnID
+	Low, High int64
+}
+
 // AppendAssignment appends to a delta the assignment of column's value in source, which may be NULL.
 func (r Row) AppendAssignment(column ColumnID, source Row) Row {
 	for fields := source.Fields(); fields.Next(); {

@@ -41,6 +41,13 @@ var escrowMutations = []mutation{
 		"(held.IsUpdate || held.IsExclusive)", "held.IsExclusive"},
 	{"server", "TestForUpdateOfOtherColumnsDoesNotWaitForHolds", "kv/txn/conditions.go",
 		"c.Response.LockedColumns != 0", "false"},
+	{"sql/dml", "TestIncrementFollowsAssignmentInOneTransaction", "kv/txn/escrow.go",
+		"added&assignedEarlier == 0", "assignedEarlier >= 0"},
+	{"kv/regional", "TestViolatedResponseHasNoUndecidedRow", "kv/regional/escrow.go", "!m.IsDecided(latest)", "false"},
+	{"kv/regional", "TestViolatedResponseHasNoUndecidedRow", "kv/replica/locking_read.go",
+		"!r.State.IsDecided(probe)", "false"},
+	{"kv/regional", "TestS5GrantKeepsTheSnapshotOnlyIfUncertainCommitsAllowIt", "kv/regional/escrow.go",
+		"probe.Timestamp.Add(m.MaxOffset)", "probe.Timestamp"},
 	{"server", "TestThresholdOfADroppedHoldIsValidated", "kv/txn/escrow.go",
 		"len(granted.thresholds) > 0", "false"},
 }

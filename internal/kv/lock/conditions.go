@@ -12,14 +12,21 @@ func IsSatisfiedBy(requested *protocol.Hold, row kv.Row) bool {
 }
 
 // WouldGrantOn reports whether write, which owner has just been granted, would also be granted on
-// olderRow. Any of the other holds may yet commit below the timestamp of olderRow.
-func (t *Table) WouldGrantOn(owner *Owner, write *protocol.Write, olderRow kv.Row) bool {
+// olderRow, with or without each of uncertain. Any of the other holds may yet commit below olderRow too.
+func (t *Table) WouldGrantOn(owner *Owner, write *protocol.Write, olderRow kv.Row, uncertain []kv.ChangeBound) bool {
 	row := t.findRow(write.Key)
 	own := row.findHold(owner).escrow
 	row.escrow.count(own, -1)
 	defer row.escrow.count(own, 1)
+	changes := append(make(intervals, 0, 4), row.escrow.changes...)
+	for _, bound := range uncertain {
+		change := changes.get(bound.Column)
+		change.low += bound.Low
+		change.high += bound.High
+		changes = changes.set(change)
+	}
 	// The conditions of the other holds do not concern this transaction's snapshot.
-	bounds := escrowBounds{committed: olderRow, others: &escrowState{changes: row.escrow.changes}, requested: own.changes}
+	bounds := escrowBounds{committed: olderRow, others: &escrowState{changes: changes}, requested: own.changes}
 	return bounds.decide(write.Hold) == protocol.OK
 }
 

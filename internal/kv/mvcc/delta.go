@@ -27,6 +27,8 @@ type deltaList struct {
 type columnSums struct {
 	column kv.ColumnID
 	prefix []int64
+	// lastIncrease and lastDecrease are the highest timestamps of a positive and of a negative change.
+	lastIncrease, lastDecrease hlc.Timestamp
 }
 
 func (d *deltaList) insert(slab *arena.Slab, added version, txn protocol.TxnID, delta kv.Row) {
@@ -40,7 +42,7 @@ func (d *deltaList) insert(slab *arena.Slab, added version, txn protocol.TxnID, 
 		})
 		if !found {
 			prefix := arena.MakeSlice[int64](slab, len(d.versions)+2)[:len(d.versions)+1]
-			d.sums = arena.InsertElement(slab, d.sums, index, columnSums{fields.Column, prefix})
+			d.sums = arena.InsertElement(slab, d.sums, index, columnSums{column: fields.Column, prefix: prefix})
 		}
 	}
 	index := d.versions.countThrough(added.timestamp)
@@ -49,6 +51,11 @@ func (d *deltaList) insert(slab *arena.Slab, added version, txn protocol.TxnID, 
 	for i := range d.sums {
 		sums := &d.sums[i]
 		change, _ := delta.GetInt(sums.column)
+		if change > 0 {
+			sums.lastIncrease = max(sums.lastIncrease, added.timestamp)
+		} else if change < 0 {
+			sums.lastDecrease = max(sums.lastDecrease, added.timestamp)
+		}
 		sums.prefix = arena.InsertElement(slab, sums.prefix, index+1, sums.prefix[index])
 		invariant.Assert(len(sums.prefix) == len(d.versions)+1, "each delta has a prefix sum")
 		for j := index + 1; j < len(sums.prefix); j++ {

@@ -120,9 +120,12 @@ func (o *EscrowOperation) newResponse(status protocol.Status, committed kv.Row, 
 		// The update only crosses a threshold.
 		response.Status = protocol.Inapplicable
 	case status == protocol.Violated:
-		// The error shows the whole row.
+		// The error is computed from the whole row, which must reflect every acknowledged commit.
 		latest.Columns = kv.AllColumns
 		m.Versions.Inspect(write.GetSpan(), latest)
+		if !m.IsDecided(latest) {
+			response.Status = protocol.Inapplicable
+		}
 		response.Rows = []kv.Row{slices.Clone(committed)}
 	case status == protocol.OK && len(o.request.Thresholds) > 0:
 		response.Rows = []kv.Row{kv.ReplaceColumns(nil, nil, committed, latest.Columns)}
@@ -139,7 +142,13 @@ func (o *EscrowOperation) isValidAtSnapshot(owner *lock.Owner, write *protocol.W
 	}
 	probe := mvcc.Probe{Timestamp: o.request.Snapshot}
 	row := m.Versions.Get(write.Key, &o.fetched, 0, &probe)
-	return probe.Err == nil && !probe.IsTooOld && m.Leader.Locks.WouldGrantOn(owner, write, row)
+	if probe.Err != nil || probe.IsTooOld {
+		return false
+	}
+	// Commits within the clock bound may have been acknowledged before the transaction began (S5).
+	uncertain, areBounded := m.Versions.AppendChangeBounds(make([]kv.ChangeBound, 0, 4), write.Key,
+		write.Hold.GetColumns(), probe.Timestamp, probe.Timestamp.Add(m.MaxOffset))
+	return areBounded && m.Leader.Locks.WouldGrantOn(owner, write, row, uncertain)
 }
 
 // acquireEscrow asks the lock table for the hold of a prepared write (S11).

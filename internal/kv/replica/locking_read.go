@@ -6,6 +6,7 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
+	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
 )
 
@@ -59,7 +60,7 @@ func (r *Read) tryWithLocks(precedence Precedence, now hlc.Timestamp) ReadResult
 	owner := s.Leader.Locks.GetOrCreateOwner(request.Txn, now)
 	owner.Priority = request.Priority
 	s.Leader.Locks.SetGlobalTxn(owner, request.IsGlobalTxn)
-	r.response.Status = r.checkConditions(owner)
+	r.response.Status = r.checkConditions(owner, &probe)
 	if r.response.Status != protocol.OK {
 		return ReadResult{Response: r.response}
 	}
@@ -94,13 +95,23 @@ func (r *Read) tryWithLocks(precedence Precedence, now hlc.Timestamp) ReadResult
 }
 
 // checkConditions returns OK unless the request's conditions reject its row, which r.response holds.
-func (r *Read) checkConditions(owner *lock.Owner) protocol.Status {
+func (r *Read) checkConditions(owner *lock.Owner, probe *mvcc.Probe) protocol.Status {
 	request := r.Request
 	if len(request.Guards)+len(request.Constraints) == 0 || len(request.Keys) != 1 {
 		return protocol.OK
 	}
 	update := protocol.Hold{Guards: request.Guards, Constraints: request.Constraints}
-	return r.State.Leader.Locks.CheckConditions(owner, request.Keys[0], &update, r.response.Rows[0])
+	status := r.State.Leader.Locks.CheckConditions(owner, request.Keys[0], &update, r.response.Rows[0])
+	if status == protocol.Violated && !r.State.IsDecided(probe) {
+		// The error is computed from the row, which must reflect every acknowledged commit.
+		return protocol.OK
+	}
+	return status
+}
+
+// IsDecided reports whether the result of probe lacks no write that may have committed at or below its timestamp.
+func (s *State) IsDecided(probe *mvcc.Probe) bool {
+	return s.getDecidedTimestamp(probe) >= probe.Timestamp
 }
 
 // RefusePrecedence returns the response that ends a transaction whose locks cannot stay ahead of the holds.

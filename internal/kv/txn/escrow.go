@@ -94,8 +94,12 @@ func (t *transaction) canUseEscrow(escrow *kv.Escrow, earlier *bufferedWrite) bo
 	case earlier == nil:
 		// Only a hold's counter keeps a preceding lock from deleting the row (S16).
 		return added != 0
+	case earlier.Kind != protocol.Add:
+		return false
 	}
-	return earlier.Kind == protocol.Add && assigned&earlier.Hold.GetColumns() == 0
+	// Like those of different transactions, the deltas of one either assign a column or compute with it.
+	_, assignedEarlier := earlier.Value.GetDeltaColumns()
+	return assigned&earlier.Hold.GetColumns() == 0 && added&assignedEarlier == 0
 }
 
 // PrefersEscrow implements kv.Txn.

@@ -42,7 +42,7 @@ func (g updateGenerator) drawTransaction() []string {
 func TestWiderEscrowMatchesExclusiveLock(t *testing.T) {
 	const definition = `CREATE SCHEMA %s; SET search_path = %[1]s;
 		CREATE TABLE t (id int PRIMARY KEY, shelf int, a smallint CHECK (a >= 0), b smallint CHECK (b BETWEEN -9 AND 9),
-			c int, state varchar(3) NOT NULL CHECK (state <> ''), note text, CHECK (a - b < 12))
+			c bigint, state varchar(3) NOT NULL CHECK (state <> ''), note text, CHECK (a - b < 12))
 			WITH (home_region = 'us-east');
 		CREATE INDEX ON t (shelf) WHERE a > 0;
 		CREATE INDEX ON t (shelf) WHERE a < b OR a = 3;
