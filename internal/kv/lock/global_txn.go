@@ -75,7 +75,7 @@ func (t *Table) MarkEffective(owner *Owner, writes []protocol.Write) {
 // global holds if isStable reports that none is about to take effect.
 func (t *Table) AcquirePreceding(owner *Owner, key []byte, isStable func() bool) *Conflict {
 	conflict := t.acquireRow(owner, key, Mode{IsExclusive: true})
-	if conflict == nil || conflict.queue.row == nil {
+	if conflict == nil || conflict.queue == nil || conflict.queue.row == nil {
 		return conflict
 	}
 	row := conflict.queue.row

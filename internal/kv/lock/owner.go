@@ -21,8 +21,6 @@ type Owner struct {
 	CreatedAt hlc.Timestamp
 	// LastRequestAt is the time of the latest GetOrCreateOwner.
 	LastRequestAt hlc.Timestamp
-	// HasCommitted is set by the table's user before Release.
-	HasCommitted bool
 
 	holds   []*hold
 	spans   []*spanLock
@@ -98,8 +96,7 @@ func (t *Table) releaseHold(released *hold) {
 	row.holds = slices.Delete(row.holds, len(row.holds)-1, len(row.holds))
 	row.countMode(released.mode, -1)
 	row.escrow.count(released.escrow, -1)
-	row.budget.recordRelease(released)
-	if row.budget.needsRetention(released.owner.LastRequestAt) {
+	if row.budget.debt > 0 {
 		t.markContended(&row.queue)
 	}
 	t.freeHolds.put(released)

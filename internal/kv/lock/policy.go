@@ -18,7 +18,8 @@ import (
 //  2. Local requests pass a waiter while a cross-region transaction delays it: until only they do.
 //  3. Holds go in batches. A hold joins those that wait, and the exact requests that arrive meanwhile follow.
 //  4. Cross-region exact locks may delay one in requestsPerDelay of a row's other requests. Past that
-//     budget, those of interactive transactions get the row only while it is idle, and are otherwise refused.
+//     budget, those of interactive transactions are refused: at once on a hot row, and on any other if it
+//     does not become idle soon. Only one hot row of a group gets the chance to exceed its budget at a time.
 //
 // For progress, an upgrade goes first, and a shared request passes younger waiters but no older upgrade.
 // So that a long wait does not spread to other rows, the locks of a local transaction that waits for a
@@ -29,9 +30,12 @@ const (
 	// delayAllowance is the number of delays beyond the budget that a row accepts, so that a coincidence
 	// on a quiet row refuses nobody.
 	delayAllowance = 4
-	// idleTimeout is the time without a committed hold after which a row that is not locked is idle. It
-	// also bounds the wait for a row to become idle.
-	idleTimeout = 2 * time.Second
+	// A row is hot if minHotRowCommits holds committed within activityWindow, so that a cross-region lock
+	// likely delays one. activityWindow also bounds the wait for a row to become idle.
+	minHotRowCommits = 4
+	activityWindow   = 2 * time.Second
+
+	_ = uint64(protocol.FlushDelay - activityWindow)
 )
 
 // findPosition returns the number of waiters of q that are ahead of r.
@@ -183,7 +187,7 @@ func (t *Table) reviewWaiter(waiter *Waiter, now hlc.Timestamp) {
 		waiter.deferredSince = now
 	}
 	switch {
-	case isDeferred && !row.budget.mayBecomeIdle(waiter.deferredSince, now):
+	case row != nil && t.mustRefuse(waiter, now):
 		t.cancelWaiter(waiter, protocol.OverBudget)
 	case waiter.isCrossRegion || delay == delayedLocally:
 	case waiter.ReportsStall:
@@ -198,8 +202,8 @@ func (t *Table) reviewWaiter(waiter *Waiter, now hlc.Timestamp) {
 type budget struct {
 	// debt grows by requestsPerDelay with each delayed request, and shrinks by one with each granted one. A
 	// cross-region exact lock cancels one delay: refusing it to spare a single other request gains nothing.
-	debt                    int
-	lastGrantAt, lastHoldAt hlc.Timestamp
+	debt        int
+	lastGrantAt hlc.Timestamp
 }
 
 func (b *budget) isExceeded() bool { return b.debt > delayAllowance*requestsPerDelay }
@@ -214,14 +218,6 @@ func (b *budget) recordGrant(owner *Owner, mode Mode) {
 	b.lastGrantAt = owner.LastRequestAt
 }
 
-// recordRelease counts only committed holds. Refused transactions would otherwise keep the row from
-// becoming idle with the holds of their retries.
-func (b *budget) recordRelease(released *hold) {
-	if released.owner.HasCommitted && released.mode.isOnlyEscrow() {
-		b.lastHoldAt = max(b.lastHoldAt, released.owner.LastRequestAt)
-	}
-}
-
 func (b *budget) recordDelay(waiter *Waiter) {
 	// A request that reports its stall comes again.
 	if !waiter.isCharged && !waiter.ReportsStall {
@@ -230,39 +226,52 @@ func (b *budget) recordDelay(waiter *Waiter) {
 	}
 }
 
-func (b *budget) hasRecentHold(now hlc.Timestamp) bool {
-	return b.lastHoldAt != 0 && now.Sub(b.lastHoldAt) < idleTimeout
+func (t *Table) isHot(key []byte, now hlc.Timestamp) bool {
+	return t.CountDeltas != nil && t.CountDeltas(key, now.Add(-activityWindow)) >= minHotRowCommits
 }
 
-// mayBecomeIdle reports whether a request that has been deferred since then should go on waiting.
-func (b *budget) mayBecomeIdle(since, now hlc.Timestamp) bool {
-	return !b.hasRecentHold(now) && b.lastGrantAt.Sub(since) < idleTimeout
+// reviewBudget keeps the account of a hot row beyond its locks. That of any other ends when it is idle.
+func (t *Table) reviewBudget(row *rowLock, now hlc.Timestamp) {
+	if row.budget.debt > 0 && t.isHot(row.key, now) {
+		row.queue.isContended = true
+		t.hasHotRowPastBudget = t.hasHotRowPastBudget || row.budget.isExceeded()
+	}
 }
 
-// needsRetention reports whether the account must outlast the row's locks.
-func (b *budget) needsRetention(now hlc.Timestamp) bool { return b.debt > 0 && b.hasRecentHold(now) }
+// isHotPastBudget reports whether rule 4 refuses at once on key. row is its lock, or nil.
+func (t *Table) isHotPastBudget(key []byte, row *rowLock, now hlc.Timestamp) bool {
+	isExceeded := t.hasHotRowPastBudget || (row != nil && row.budget.isExceeded())
+	return isExceeded && t.isHot(key, now)
+}
+
+// isRefusable reports whether rule 4 applies to a cross-region request for mode. own may be nil.
+func isRefusable(owner *Owner, own *hold, mode Mode) bool {
+	return owner.Priority.IsInteractive && !mode.isEscrow() && (own == nil || !own.mode.IsExclusive)
+}
 
 // defers reports whether rule 4 grants asked only while the row, which may be nil, is idle.
 func (r *rowLock) defers(asked *request) bool {
-	if r == nil || !r.budget.isExceeded() {
-		return false
-	}
-	if !asked.isCrossRegion || asked.mode.isEscrow() || !asked.owner.Priority.IsInteractive {
-		return false
-	}
-	own := r.findHold(asked.owner)
-	return own == nil || !own.mode.IsExclusive
+	isExceeded := r != nil && r.budget.isExceeded()
+	return isExceeded && asked.isCrossRegion && isRefusable(asked.owner, r.findHold(asked.owner), asked.mode)
 }
 
-// FindRowPastBudget returns the key of an exclusive lock of the owner that rule 4 would now refuse to a
+// mustRefuse reports whether rule 4 ends the wait of waiter for its row.
+func (t *Table) mustRefuse(waiter *Waiter, now hlc.Timestamp) bool {
+	row := waiter.queue.row
+	if !waiter.isCrossRegion || !isRefusable(waiter.owner, row.findHold(waiter.owner), waiter.mode) {
+		return false
+	}
+	return t.isHotPastBudget(row.key, row, now) || row.budget.lastGrantAt.Sub(waiter.deferredSince) >= activityWindow
+}
+
+// FindRowPastBudget returns the key of an exclusive lock of owner that rule 4 would now refuse to a
 // cross-region transaction, or nil. It examines the first locks only, so that its cost is bounded.
-func (o *Owner) FindRowPastBudget() []byte {
-	if !o.Priority.IsInteractive {
+func (t *Table) FindRowPastBudget(owner *Owner) []byte {
+	if !owner.Priority.IsInteractive {
 		return nil
 	}
-	for _, held := range o.holds[:min(len(o.holds), maxPrecededRows)] {
-		budget := &held.row.budget
-		if held.mode.IsExclusive && budget.isExceeded() && budget.hasRecentHold(o.LastRequestAt) {
+	for _, held := range owner.holds[:min(len(owner.holds), maxPrecededRows)] {
+		if held.mode.IsExclusive && t.isHotPastBudget(held.row.key, held.row, owner.LastRequestAt) {
 			return held.row.key
 		}
 	}

@@ -58,8 +58,9 @@ type request struct {
 
 // Conflict names the lock that a request must wait for.
 type Conflict struct {
+	// queue is nil if the request is refused at once.
 	queue *queue
-	// span is set only for Table.spanQueue.
+	// span is unset if queue belongs to a row.
 	span kv.Span
 	mode Mode
 	// awaitsEscrow is set if the answer depends on the outcomes of other escrow holds.
@@ -98,6 +99,11 @@ func (w *Waiter) DescribeAwaited() *protocol.Read {
 // a rule of the policy, or as the victim of a deadlock.
 func (t *Table) Wait(waiter *Waiter, owner *Owner, conflict *Conflict, continuation Continuation) {
 	q := conflict.queue
+	if q == nil {
+		waiter.span, waiter.mode = conflict.span, conflict.mode
+		continuation.Cancel(protocol.OverBudget)
+		return
+	}
 	if len(q.waiters) >= maxQueueLength {
 		continuation.Cancel(protocol.Overloaded)
 		return
@@ -156,12 +162,14 @@ func (t *Table) markDirty(q *queue) {
 // ReviewWaiters applies the rules that depend on the time alone, and forgets idle rows. The table's user
 // calls it periodically.
 func (t *Table) ReviewWaiters(now hlc.Timestamp) {
+	t.hasHotRowPastBudget = false
 	for _, q := range t.contended {
 		if q.exactCount > 0 {
 			t.markDirty(q)
 		}
-		q.isContended = len(q.waiters) > 0 || q.isDirty || (q.row != nil && q.row.budget.needsRetention(now))
+		q.isContended = len(q.waiters) > 0 || q.isDirty
 		if q.row != nil {
+			t.reviewBudget(q.row, now)
 			t.maybeRemoveRow(q.row)
 		}
 	}

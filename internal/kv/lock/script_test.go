@@ -22,7 +22,7 @@ var rewritesScripts = flag.Bool("rewrite", false, "replace the expected output i
 // the command before it. Transactions are numbers, and a lower one is older.
 //
 //	TXN hold|lock|precede|write|read KEYS [OPTION...]   a request; KEYS is a key or START-END
-//	TXN end|abort                                       commits or aborts, and releases its locks
+//	TXN end                                             commits its holds, and releases its locks
 //	TXN global                                          it turns out to be a cross-region transaction
 //	traffic COUNT hold|lock KEY                         that many local transactions, one after another
 //	tick DURATION
@@ -40,7 +40,8 @@ func TestScripts(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			s := &script{T: t, now: hlc.Timestamp(time.Hour)}
+			s := &script{T: t, now: hlc.Timestamp(time.Hour), deltas: map[string][]hlc.Timestamp{}}
+			s.table.CountDeltas = s.countDeltas
 			actual := s.run(string(expected))
 			if *rewritesScripts {
 				err = os.WriteFile(path, []byte(actual), 0o644)
@@ -59,6 +60,22 @@ type script struct {
 	table  Table
 	now    hlc.Timestamp
 	output strings.Builder
+	// deltas holds the commit timestamps of each row's holds.
+	deltas map[string][]hlc.Timestamp
+}
+
+func (s *script) commit(owner *Owner) {
+	for _, held := range owner.holds {
+		if held.escrow != nil {
+			s.deltas[string(held.row.key)] = append(s.deltas[string(held.row.key)], s.now)
+		}
+	}
+	s.table.Release(owner, protocol.NotReady)
+}
+
+func (s *script) countDeltas(key []byte, after hlc.Timestamp) int {
+	earlierCount, _ := slices.BinarySearch(s.deltas[string(key)], after+1)
+	return len(s.deltas[string(key)]) - earlierCount
 }
 
 func (s *script) run(text string) string {
@@ -101,9 +118,8 @@ func (s *script) runCommand(words []string) {
 	}
 	txn := protocol.TxnID{Start: hlc.Timestamp(s.parseNumber(words[0]))}
 	switch words[1] {
-	case "end", "abort":
-		s.table.FindOwner(txn).HasCommitted = words[1] == "end"
-		s.table.Release(s.table.FindOwner(txn), protocol.NotReady)
+	case "end":
+		s.commit(s.table.FindOwner(txn))
 	case "global":
 		s.table.ReleasePassingHolds(s.table.FindOwner(txn))
 		s.table.SetGlobalTxn(s.table.FindOwner(txn), true)
@@ -123,8 +139,7 @@ func (s *script) runTraffic(count int, r *scriptRequest) {
 		if r.acquire(owner) != nil {
 			s.Fatalf("the traffic on %s has to wait", r.keys)
 		}
-		owner.HasCommitted = true
-		s.table.Release(owner, protocol.NotReady)
+		s.commit(owner)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/keylist"
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
@@ -114,6 +115,11 @@ func (c modeCount) excludes(own *hold, mode Mode) bool {
 
 // Table holds the locks of one group. The zero value is empty. Keys passed to it are retained.
 type Table struct {
+	// CountDeltas, unless nil, returns the number of holds on key that committed above after.
+	CountDeltas func(key []byte, after hlc.Timestamp) int
+	// hasHotRowPastBudget is as of the latest ReviewWaiters.
+	hasHotRowPastBudget bool
+
 	owners    map[protocol.TxnID]*Owner
 	rows      keylist.List[*rowLock]
 	spans     spanTree
@@ -199,14 +205,16 @@ func (t *Table) findConflictOnRow(owner *Owner, row *rowLock, own *hold, mode Mo
 		return nil
 	}
 	asked := row.newRequest(owner, own, mode)
-	isRefused := row.defers(&asked) && row.budget.hasRecentHold(owner.LastRequestAt)
-	if isRefused || row.isHeldAgainst(own, mode) || t.mustQueue(&row.queue, &asked) {
+	if row.isHeldAgainst(own, mode) || t.mustQueue(&row.queue, &asked) {
 		return &Conflict{queue: &row.queue, mode: mode}
 	}
 	return nil
 }
 
 func (t *Table) findRowConflict(owner *Owner, key []byte, row *rowLock, own *hold, mode Mode) *Conflict {
+	if owner.isGlobalTxn && isRefusable(owner, own, mode) && t.isHotPastBudget(key, row, owner.LastRequestAt) {
+		return &Conflict{span: kv.Span{Start: key}, mode: mode}
+	}
 	if conflict := t.findConflictOnRow(owner, row, own, mode); conflict != nil {
 		return conflict
 	}

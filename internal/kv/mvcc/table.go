@@ -164,3 +164,12 @@ func (t *Table) FindNextChange(span kv.Span, columns kv.ColumnSet, after hlc.Tim
 	}
 	return next
 }
+
+// CountDeltas returns the number of committed escrow changes of key above after that are in memory.
+func (t *Table) CountDeltas(key []byte, after hlc.Timestamp) int {
+	row := t.findHistory(key)
+	if row == nil || row.deltas == nil {
+		return 0
+	}
+	return len(row.deltas.versions) - row.deltas.versions.countThrough(after)
+}

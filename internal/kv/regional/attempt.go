@@ -204,13 +204,7 @@ func (m *Machine) installWrites(committed *attempt) {
 		preparedAt = committed.commitTimestamp
 	}
 	m.Versions.CommitIntent(&committed.intent, committed.getCommitOrder(), preparedAt)
-	if m.leadership == nil {
-		return
-	}
-	if owner := m.Leader.Locks.FindOwner(committed.Txn); owner != nil {
-		owner.HasCommitted = true
-	}
-	if m.leadership.outgoing != nil {
+	if m.leadership != nil && m.leadership.outgoing != nil {
 		m.leadership.outgoing.recordWrites(committed.Writes, committed.commitTimestamp)
 	}
 }

@@ -92,6 +92,7 @@ func (*Machine) TakeWriteTimestamp(now hlc.Timestamp) hlc.Timestamp { return now
 // StartLeading implements replica.Machine. It rebuilds the locks and escrow bounds from the log (S11).
 func (m *Machine) StartLeading(now hlc.Timestamp) {
 	m.BeginLeadership()
+	m.Leader.Locks.CountDeltas = m.Versions.CountDeltas
 	m.leadership = &leadership{lastActivity: now}
 	m.leadership.dependencyWaits.blocked = map[*mvcc.Intent][]dependencyWait{}
 	if err := m.decodeLocks(); err != nil {

@@ -59,7 +59,7 @@ func (m *Machine) markGlobalTxn(notice *protocol.Finish, now hlc.Timestamp) {
 		return
 	}
 	m.setGlobalTxn(owner, true)
-	if owner.FindRowPastBudget() != nil {
+	if m.Leader.Locks.FindRowPastBudget(owner) != nil {
 		m.MaybeReleaseLocks(notice.Txn, now)
 	}
 }

@@ -118,7 +118,9 @@ func (o *prepareOperation) waitOrRefuse(owner *lock.Owner, conflict *lock.Confli
 		return
 	}
 	for _, read := range o.request.Reads {
-		if !read.Locked && o.machine.IsOverwritten(read, owner.LastRequestAt) {
+		// Waiting to take a lost lock again, in no common order and with the others held, would spread the wait.
+		isLockLost := read.Locked && owner.CreatedAt > read.Timestamp
+		if isLockLost || (!read.Locked && o.machine.IsOverwritten(read, owner.LastRequestAt)) {
 			o.machine.Reply(o.Responder, &protocol.Response{Status: protocol.Conflict, Contested: new(read)})
 			return
 		}

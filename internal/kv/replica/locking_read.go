@@ -73,7 +73,7 @@ func (r *Read) tryWithLocks(precedence Precedence, now hlc.Timestamp) ReadResult
 		r.Wait(owner, conflict, r)
 		return ReadResult{State: awaitsLock}
 	}
-	if key := owner.FindRowPastBudget(); key != nil && !request.IsGlobalTxn {
+	if key := s.Leader.Locks.FindRowPastBudget(owner); key != nil && !request.IsGlobalTxn {
 		r.response.Contested = &protocol.Read{Span: kv.Span{Start: key}}
 	}
 	if owner.HasPreceded() {
