@@ -98,6 +98,18 @@ func (p *StatementProfile) GetReadLock(index IndexID, isRetry bool, now hlc.Time
 	return learned.lock
 }
 
+// GetHighestReadLock returns the highest lock that the statement takes in any index.
+func (p *StatementProfile) GetHighestReadLock(now hlc.Timestamp) (highest ReadLock) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for index := range p.indexes {
+		if learned := p.findLocked(index, now); learned.score >= minLockingScore {
+			highest = max(highest, learned.lock)
+		}
+	}
+	return highest
+}
+
 func (p *StatementProfile) findLocked(index IndexID, now hlc.Timestamp) indexProfile {
 	learned := p.indexes[index]
 	if now >= learned.expiresAt || learned.score <= 0 {

@@ -292,4 +292,19 @@ type Stats struct {
 	CrossRegionRoundTrips int
 	// HasAssumedAbsence is set once a Get has reported keys absent without reading them.
 	HasAssumedAbsence bool
+	// LockWait counts the longest of parallel waits.
+	LockWait time.Duration
+	Commit   CommitKind
 }
+
+// CommitKind names the protocol by which a transaction committed.
+type CommitKind uint8
+
+const (
+	// NoCommit also stands for a commit without writes.
+	NoCommit CommitKind = iota
+	LocalCommit
+	GlobalCommit
+	// DirectCommit is that of TxnOptions.CommitsDirectly.
+	DirectCommit
+)

@@ -166,7 +166,7 @@ func (s *Session) finishStatement(st *step, outcome completion) error {
 			return err
 		}
 	}
-	s.collectRoundTrips()
+	s.collectStats()
 	s.work.rowCount = max(outcome.rowCount, 0)
 	if outcome.staleTimestamp != 0 {
 		s.reportReadTimestamp(outcome.staleTimestamp)
@@ -336,13 +336,14 @@ func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness t
 			return err
 		}
 	}
-	s.collectRoundTrips()
+	s.collectStats()
 	t := &s.transaction
-	t.statementOptions, t.countedRoundTrips = s.getStatementOptions(staleness), 0
+	t.statementOptions, t.countedStats = s.getStatementOptions(staleness), kv.Stats{}
 	t.statementOptions.Profile = s.currentStep.getProfile()
 	if writes {
 		t.hasAccessedTables = true
 		t.writeCount++
+		t.writers.add(&s.currentStep)
 	}
 	s.execution.Txn.BeginStatement(t.statementOptions)
 	if t.isSnapshotOutdated {

@@ -30,6 +30,7 @@ const (
 // statementWork is what one statement did, over all of its attempts.
 type statementWork struct {
 	rowCount, retryCount, roundTripCount int64
+	lockWait                             time.Duration
 	endTime                              time.Time
 }
 
@@ -37,6 +38,7 @@ type statementWork struct {
 type statementStatistics struct {
 	fingerprint                                           string
 	calls, errors, rows, retries, roundTrips, nanoseconds atomic.Int64
+	lockWaitNanoseconds, globalCommits, directCommits     atomic.Int64
 	profile                                               kv.StatementProfile
 }
 
@@ -50,6 +52,36 @@ func (st *step) getProfile() *kv.StatementProfile {
 		return &statement.ownProfile
 	}
 	return &statement.statistics.profile
+}
+
+// writerSet holds the statistics of the first distinct writing statements of a transaction.
+type writerSet [8]*statementStatistics
+
+func (w *writerSet) add(st *step) {
+	if st.prepared == nil || st.prepared.statement == nil {
+		return
+	}
+	added := st.prepared.statement.statistics
+	for i, writer := range w {
+		if writer == nil || writer == added {
+			w[i] = added
+			return
+		}
+	}
+}
+
+// recordCommit counts no local commit, which would make all cores write the same counters.
+func (w *writerSet) recordCommit(kind kv.CommitKind) {
+	for _, writer := range w {
+		switch {
+		case writer == nil:
+			return
+		case kind == kv.GlobalCommit:
+			writer.globalCommits.Add(1)
+		case kind == kv.DirectCommit:
+			writer.directCommits.Add(1)
+		}
+	}
 }
 
 type statisticsTable struct {
@@ -98,6 +130,7 @@ type metrics struct {
 	duration                                                         prometheus.Histogram
 	errors                                                           *prometheus.CounterVec
 	commits, rollbacks, retries, roundTrips, forwards, parses, plans prometheus.Counter
+	lockWait                                                         prometheus.Counter
 }
 
 func newMetrics(e *Engine) metrics {
@@ -119,6 +152,7 @@ func newMetrics(e *Engine) metrics {
 		rollbacks:  newCounter("rollbacks", "Transactions that failed or were rolled back."),
 		retries:    newCounter("retries", "Statement restarts and transaction retries that clients did not see."),
 		roundTrips: newCounter("cross_region_round_trips", "Sequential cross-region round trips of client statements."),
+		lockWait:   newCounter("lock_wait_seconds", "Time that client statements waited for row locks."),
 		forwards:   newCounter("forwarded_statements", "Statements shipped to their home region."),
 		parses:     newCounter("parses", "Statements that missed the statement cache."),
 		plans:      newCounter("plans", "Plans compiled."),
@@ -144,6 +178,10 @@ func (s *Session) recordStatistics(st *step, err error) {
 		totals.errors.Add(1)
 	} else if work.rowCount > 0 {
 		totals.rows.Add(work.rowCount)
+	}
+	if work.lockWait > 0 {
+		totals.lockWaitNanoseconds.Add(int64(work.lockWait))
+		e.metrics.lockWait.Add(work.lockWait.Seconds())
 	}
 	if work.retryCount > 0 || work.roundTripCount > 0 {
 		totals.retries.Add(work.retryCount)

@@ -40,11 +40,12 @@ type transaction struct {
 
 	isAdmitted, hasAccessedTables, hasSuspendedPortals, isCommitting bool
 	statementOptions                                                 kv.StatementOptions
-	// countedRoundTrips is the part of Txn.Stats that Session.work already includes.
-	countedRoundTrips int
+	// countedStats is the part of Txn.Stats that Session.work already includes.
+	countedStats kv.Stats
 
 	// writeCount counts the statements that may have written.
 	writeCount int
+	writers    writerSet
 	// isSnapshotOutdated is set by an advisory or table lock: the next statement must see what the
 	// previous holder committed.
 	isSnapshotOutdated bool
@@ -92,7 +93,7 @@ func (s *Session) beginTxn(options kv.TxnOptions) {
 	options.ProcessID, options.CommitsDirectly = s.pid, s.settings.CommitsDirectly
 	options.IsInteractive = t.phase == phaseExplicit
 	s.execution.Txn = s.store.Begin(options)
-	t.countedRoundTrips, t.hasChangedSchema, t.isSnapshotOutdated = 0, false, false
+	t.countedStats, t.hasChangedSchema, t.isSnapshotOutdated = kv.Stats{}, false, false
 	for i := range t.savepoints {
 		t.savepoints[i].position = s.execution.Txn.Savepoint()
 	}
@@ -101,7 +102,7 @@ func (s *Session) beginTxn(options kv.TxnOptions) {
 // discardTxn rolls back the kv.Txn, if there is one. The next statement that uses data begins another.
 func (s *Session) discardTxn() {
 	if txn := s.execution.Txn; txn != nil {
-		s.collectRoundTrips()
+		s.collectStats()
 		s.execution.Txn, s.execution.DeferredKeys = nil, nil
 		txn.Rollback()
 	}
@@ -115,12 +116,14 @@ func (s *Session) renewUnusedSnapshot() {
 	}
 }
 
-func (s *Session) collectRoundTrips() {
-	if txn, t := s.execution.Txn, &s.transaction; txn != nil {
-		count := txn.Stats().CrossRegionRoundTrips
-		s.work.roundTripCount += int64(count - t.countedRoundTrips)
-		t.countedRoundTrips = count
+func (s *Session) collectStats() {
+	if s.execution.Txn == nil {
+		return
 	}
+	stats, counted := s.execution.Txn.Stats(), &s.transaction.countedStats
+	s.work.roundTripCount += int64(stats.CrossRegionRoundTrips - counted.CrossRegionRoundTrips)
+	s.work.lockWait += stats.LockWait - counted.LockWait
+	*counted = stats
 }
 
 // commitTransaction ends the transaction. After an error the transaction is implicit, so that the
@@ -150,6 +153,7 @@ func (s *Session) commitTransaction() error {
 			return convertRestart(err)
 		}
 		s.engine.metrics.commits.Inc()
+		t.writers.recordCommit(t.countedStats.Commit)
 	}
 	s.closePortals(func(p *portal) bool {
 		p.isHeld = p.isHoldable

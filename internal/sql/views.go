@@ -4,6 +4,8 @@ import (
 	"net"
 	"time"
 
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/pgcatalog"
@@ -20,7 +22,8 @@ func init() {
 		"client_addr text, client_port int4, backend_start timestamptz, xact_start timestamptz, query_start timestamptz, state_change timestamptz, "+
 		"state text, query text", (*Session).listActivity)
 	registerView("regionsql.statement_statistics", "query text, calls int8, errors int8, rows int8, retries int8, cross_region_round_trips int8, "+
-		"total_ms float8, mean_ms float8", (*Session).listStatistics)
+		"total_ms float8, mean_ms float8, lock_wait_ms float8, global_commits int8, direct_commits int8, "+
+		"learned_lock text", (*Session).listStatistics)
 }
 
 // getSession returns the client's session, which does not exist where a forwarded statement runs.
@@ -107,16 +110,28 @@ func (s *Session) listActivity() (rows [][]types.Value) {
 	return rows
 }
 
-// listStatistics shows the statements of all roles, so it is empty for all but superusers.
+var learnedLockNames = [...]string{
+	kv.NoReadLock: "none", kv.SharedReadLock: "shared", kv.RowUpdateLock: "update", kv.SpanUpdateLock: "span update",
+}
+
 func (s *Session) listStatistics() (rows [][]types.Value) {
 	if !s.isSuperuser() {
 		return nil
 	}
+	now := hlc.Timestamp(time.Now().UnixNano())
 	for _, t := range s.engine.statistics.list() {
-		if calls, milliseconds := t.calls.Load(), float64(t.nanoseconds.Load())/1e6; calls > 0 {
-			rows = append(rows, []types.Value{types.NewString(t.fingerprint), types.NewInt(calls), types.NewInt(t.errors.Load()), types.NewInt(t.rows.Load()),
-				types.NewInt(t.retries.Load()), types.NewInt(t.roundTrips.Load()), types.NewFloat(milliseconds), types.NewFloat(milliseconds / float64(calls))})
+		calls, milliseconds := t.calls.Load(), float64(t.nanoseconds.Load())/1e6
+		if calls == 0 {
+			continue
 		}
+		rows = append(rows, []types.Value{
+			types.NewString(t.fingerprint), types.NewInt(calls), types.NewInt(t.errors.Load()),
+			types.NewInt(t.rows.Load()), types.NewInt(t.retries.Load()), types.NewInt(t.roundTrips.Load()),
+			types.NewFloat(milliseconds), types.NewFloat(milliseconds / float64(calls)),
+			types.NewFloat(float64(t.lockWaitNanoseconds.Load()) / 1e6),
+			types.NewInt(t.globalCommits.Load()), types.NewInt(t.directCommits.Load()),
+			types.NewString(learnedLockNames[t.profile.GetHighestReadLock(now)]),
+		})
 	}
 	return rows
 }

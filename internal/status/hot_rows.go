@@ -25,6 +25,11 @@ type HotRow struct {
 	Home              string  `json:"home"`
 	Key               string  `json:"key"`
 	RequestsPerSecond float64 `json:"requestsPerSecond"`
+	// These count the requests that lock, by the kind of their transaction's commit.
+	LocalWritesPerSecond  float64 `json:"localWritesPerSecond"`
+	GlobalWritesPerSecond float64 `json:"globalWritesPerSecond"`
+	// LockWaitMS is the mean over all requests.
+	LockWaitMS float64 `json:"lockWaitMs"`
 }
 
 func sumKeyLoads(reports map[kv.NodeID]*nodeReport) map[string]host.KeyLoad {
@@ -54,6 +59,8 @@ func (p *Page) listHotRows(ctx context.Context, reports map[kv.NodeID]*nodeRepor
 		row := HotRow{
 			Table: qualifyTableName(catalog, index.Layout.Table), Home: view.GetRegionName(kv.GetPartition(load.Key).Home),
 			Key: index.FormatKeyValues(nil, load.Key[kv.IndexPrefixLength:]), RequestsPerSecond: load.RequestsPerSecond,
+			LocalWritesPerSecond: load.LocalWritesPerSecond, GlobalWritesPerSecond: load.GlobalWritesPerSecond,
+			LockWaitMS: 1000 * load.MeanWaiters / load.RequestsPerSecond,
 		}
 		if !index.IsPrimary() {
 			row.Index = index.Name

@@ -107,6 +107,7 @@ func NewHost(config Config) *Host {
 		for _, r := range h.getReplicas() {
 			now := r.beginStep()
 			r.machine.Tick(now)
+			r.sampleLockWaitsLocked()
 			r.finishStep()
 		}
 		h.reportLockWaits()

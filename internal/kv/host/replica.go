@@ -49,6 +49,8 @@ type Replica struct {
 	// closedAtLastReport belongs to maybeSendReport.
 	closedAtLastReport hlc.Timestamp
 	requests           requestSampler
+	// lockWaits has a sample for each tick at which a request waits.
+	lockWaits requestSampler
 
 	// flushMutex serializes the writers of store and guards the next three fields. It precedes mutex.
 	flushMutex      sync.Mutex
@@ -119,7 +121,7 @@ func (r *Replica) beginStep() replica.Instant {
 // finishStep resumes the requests whose locks the step has released, releases the mutex, and performs the effects.
 func (r *Replica) finishStep() {
 	if leader := r.state.Leader; leader != nil && leader.Locks.HasResumable() {
-		r.resumeLockWaitersLocked()
+		r.state.ResumeLockWaiters(r.readTimeLocked)
 	}
 	var buffer [16]replica.Reply
 	replies, effects := r.state.TakeEffects(buffer[:0])
@@ -135,12 +137,6 @@ func (r *Replica) finishStep() {
 	}
 	r.sendReplies(replies)
 	startRetries(effects.Retries)
-}
-
-func (r *Replica) resumeLockWaitersLocked() {
-	for waiting := range r.state.Leader.Locks.TakeResumable(r.host.Clock.Now()) {
-		waiting.(replica.Operation).Resume(r.readTimeLocked())
-	}
 }
 
 // runOperation makes one try of a request that may wait for a lock, and reports whether it never waited.

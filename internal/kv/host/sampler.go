@@ -32,19 +32,57 @@ type keySample struct {
 	// isPoint is false if key is the start of a scan.
 	isPoint bool
 	time    time.Time
+	// load is what the sample would stand for if it were the only one in a second.
+	load KeyLoad
 }
 
 func (s *requestSampler) maybeRecord(request protocol.Request) {
 	if rand.Uint32N(requestsPerSample) != 0 {
 		return
 	}
-	if key, isPoint := drawKey(request); key != nil {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		slot := &s.samples[s.sampleCount%maxSampledKeys]
-		*slot = keySample{append(slot.key[:0], key...), isPoint, time.Now()}
-		s.sampleCount++
+	key, isPoint := drawKey(request)
+	if key == nil {
+		return
 	}
+	load := KeyLoad{SampleCount: 1, RequestsPerSecond: requestsPerSample}
+	switch takesLocks, isGlobalTxn := classifyRequest(request); {
+	case isGlobalTxn:
+		load.GlobalWritesPerSecond = requestsPerSample
+	case takesLocks:
+		load.LocalWritesPerSecond = requestsPerSample
+	}
+	s.record(key, isPoint, load)
+}
+
+func (s *requestSampler) record(key []byte, isPoint bool, load KeyLoad) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	slot := &s.samples[s.sampleCount%maxSampledKeys]
+	*slot = keySample{append(slot.key[:0], key...), isPoint, time.Now(), load}
+	s.sampleCount++
+}
+
+// sampleLockWaitsLocked attributes the waits of one tick to the key of a random waiter.
+func (r *Replica) sampleLockWaitsLocked() {
+	if r.state.Leader == nil {
+		return
+	}
+	count, awaited := r.state.Leader.Locks.SampleWaiters(rand.Float64())
+	if count > 0 {
+		r.lockWaits.record(awaited.Start, awaited.IsPoint(), KeyLoad{MeanWaiters: float64(count) * tickInterval.Seconds()})
+	}
+}
+
+func classifyRequest(request protocol.Request) (takesLocks, isGlobalTxn bool) {
+	switch request := request.(type) {
+	case *protocol.EscrowRequest:
+		return true, request.IsGlobalTxn
+	case *protocol.PrepareRequest:
+		return true, request.Mode == protocol.Global
+	case *protocol.ReadRequest:
+		return request.TakesLocks(), request.IsGlobalTxn
+	}
+	return false, false
 }
 
 // drawKey returns a random key of request, or nil.
@@ -96,11 +134,22 @@ type KeyLoad struct {
 	Key               []byte
 	SampleCount       int
 	RequestsPerSecond float64
+	// These count the requests that lock, by whether their transaction commits through the global log.
+	LocalWritesPerSecond, GlobalWritesPerSecond float64
+	// MeanWaiters is the time that requests waited for a lock, per second.
+	MeanWaiters float64
 }
 
 // Add returns the sum of two loads of l.Key.
-func (l KeyLoad) Add(other KeyLoad) KeyLoad {
-	return KeyLoad{l.Key, l.SampleCount + other.SampleCount, l.RequestsPerSecond + other.RequestsPerSecond}
+func (l KeyLoad) Add(other KeyLoad) KeyLoad { return l.addScaled(other, 1) }
+
+func (l KeyLoad) addScaled(other KeyLoad, factor float64) KeyLoad {
+	l.SampleCount += other.SampleCount
+	l.RequestsPerSecond += factor * other.RequestsPerSecond
+	l.LocalWritesPerSecond += factor * other.LocalWritesPerSecond
+	l.GlobalWritesPerSecond += factor * other.GlobalWritesPerSecond
+	l.MeanWaiters += factor * other.MeanWaiters
+	return l
 }
 
 func (s *requestSampler) addLoads(loads map[string]KeyLoad) {
@@ -111,7 +160,7 @@ func (s *requestSampler) addLoads(loads map[string]KeyLoad) {
 	window := max(min(hotKeyWindow, now.Sub(s.samples[s.sampleCount%maxSampledKeys].time)), time.Millisecond)
 	for _, sample := range s.samples[:] {
 		if sample.isPoint && now.Sub(sample.time) <= window {
-			load := KeyLoad{bytes.Clone(sample.key), 1, requestsPerSample / window.Seconds()}
+			load := KeyLoad{Key: bytes.Clone(sample.key)}.addScaled(sample.load, 1/window.Seconds())
 			loads[string(sample.key)] = load.Add(loads[string(sample.key)])
 		}
 	}
@@ -122,6 +171,7 @@ func (h *Host) ListHotKeys(limit int) []KeyLoad {
 	loads := map[string]KeyLoad{}
 	for _, r := range h.getReplicas() {
 		r.requests.addLoads(loads)
+		r.lockWaits.addLoads(loads)
 	}
 	sorted := slices.SortedFunc(maps.Values(loads), func(a, b KeyLoad) int {
 		return cmp.Compare(b.RequestsPerSecond, a.RequestsPerSecond)

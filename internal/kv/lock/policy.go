@@ -75,7 +75,7 @@ func (t *Table) findLocalPosition(q *queue, r *request) (position int) {
 		if !waiter.isCrossRegion || waiter.isUpgrade || !isDelayed {
 			position = index + 1
 		}
-		isDelayed = isDelayed || waiter.isCrossRegion
+		isDelayed = isDelayed || (waiter.isCrossRegion && !waiter.mode.isEscrow())
 	}
 	return position
 }
@@ -137,7 +137,7 @@ func (t *Table) mayPass(r *request, waiter *Waiter) bool {
 
 // letsLocalRequestsPass reports whether stopping local requests would not help waiter, or is not owed to it.
 func (t *Table) letsLocalRequestsPass(waiter *Waiter) bool {
-	return waiter.awaitsEscrow || t.findDelay(waiter) != delayedLocally || waiter.queue.row.defers(&waiter.request)
+	return waiter.awaitsEscrow || t.findDelay(waiter).allowsPassing() || waiter.queue.row.defers(&waiter.request)
 }
 
 // delay names the slowest kind of lock that a waiter waits for.
@@ -147,18 +147,35 @@ const (
 	delayedLocally delay = iota
 	delayedByCrossRegionHold
 	delayedByCrossRegionExactLock
+	// delayedByPassingLock is an exact lock that passed the waiter as a local one, and then turned cross-region.
+	delayedByPassingLock
 )
 
-func (t *Table) findDelay(waiter *Waiter) delay {
-	row := waiter.queue.row
-	if row == nil {
-		isSlow := func(held *spanLock) bool { return held.owner.isCrossRegion() && waiter.conflictsWithSpan(held) }
-		if t.spans.root.find(waiter.span, isSlow) != nil {
-			return delayedByCrossRegionExactLock
-		}
+// allowsPassing is false for a passing lock, or each would let the next one pass, without end.
+func (d delay) allowsPassing() bool { return d != delayedLocally && d != delayedByPassingLock }
+
+// classifyExactLock returns the delay of w by a conflicting exact lock of holder.
+func (w *Waiter) classifyExactLock(holder *Owner) delay {
+	switch {
+	case !holder.isCrossRegion():
 		return delayedLocally
+	case holder.CreatedAt >= w.since && w.owner.isOlderThan(holder):
+		return delayedByPassingLock
 	}
-	slowest := delayedLocally
+	return delayedByCrossRegionExactLock
+}
+
+func (t *Table) findDelay(waiter *Waiter) delay {
+	row, slowest := waiter.queue.row, delayedLocally
+	if row == nil {
+		t.spans.root.find(waiter.span, func(held *spanLock) bool {
+			if waiter.conflictsWithSpan(held) {
+				slowest = waiter.classifyExactLock(held.owner)
+			}
+			return slowest != delayedLocally
+		})
+		return slowest
+	}
 	if waiter.mode.IsPreceding && waiter.awaitsEscrow {
 		slowest = delayedByCrossRegionHold
 	}
@@ -168,7 +185,8 @@ func (t *Table) findDelay(waiter *Waiter) delay {
 			continue
 		}
 		if !held.mode.isOnlyEscrow() {
-			return delayedByCrossRegionExactLock
+			index := slices.IndexFunc(row.holds, func(other *hold) bool { return other.mode == held.mode && other != own })
+			return waiter.classifyExactLock(row.holds[index].owner)
 		}
 		slowest = delayedByCrossRegionHold
 	}
@@ -179,11 +197,11 @@ func (t *Table) findDelay(waiter *Waiter) delay {
 func (t *Table) reviewWaiter(waiter *Waiter, now hlc.Timestamp) {
 	row, delay := waiter.queue.row, t.findDelay(waiter)
 	isProtected := !waiter.isCrossRegion || waiter.mode.isEscrow()
-	if row != nil && isProtected && delay == delayedByCrossRegionExactLock {
+	if row != nil && isProtected && delay >= delayedByCrossRegionExactLock {
 		row.budget.recordDelay(waiter)
 	}
 	isDeferred := row.defers(&waiter.request)
-	if !isDeferred || delay != delayedLocally || waiter.deferredSince == 0 {
+	if !isDeferred || delay.allowsPassing() || waiter.deferredSince == 0 {
 		waiter.deferredSince = now
 	}
 	switch {

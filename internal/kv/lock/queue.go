@@ -176,8 +176,23 @@ func (t *Table) ReviewWaiters(now hlc.Timestamp) {
 	t.contended = slices.DeleteFunc(t.contended, func(q *queue) bool { return !q.isContended })
 }
 
-// HasResumable reports whether TakeResumable has work to do.
-func (t *Table) HasResumable() bool { return len(t.dirty) > 0 }
+// SampleWaiters returns the number of waiters, and the keys of the one at fraction, in [0, 1), of that number.
+func (t *Table) SampleWaiters(fraction float64) (count int, awaited kv.Span) {
+	for _, q := range t.contended {
+		count += len(q.waiters)
+	}
+	index := int(fraction * float64(count))
+	for _, q := range t.contended {
+		if index < len(q.waiters) {
+			return count, q.waiters[index].span
+		}
+		index -= len(q.waiters)
+	}
+	return 0, kv.Span{}
+}
+
+// HasResumable reports whether TakeResumable or TakeVictims has work to do.
+func (t *Table) HasResumable() bool { return len(t.dirty)+len(t.victims) > 0 }
 
 // TakeResumable removes the waiters whose turn may have come, and yields their continuations. The
 // loop tries each request again before it takes the next, and must not break. The table's user runs it

@@ -129,6 +129,7 @@ type Table struct {
 	contended, dirty []*queue
 	// resuming is the scratch space of resumeQueue.
 	resuming []*Waiter
+	victims  protocol.TxnList
 
 	freeOwners freeList[Owner]
 	freeRows   freeList[rowLock]

@@ -59,7 +59,17 @@ func (t *Table) BreakWait(owner *Owner) {
 			return
 		}
 	}
-	t.CancelWaiters(owner, protocol.Deadlock)
+	if owner.IsWaiting() {
+		t.victims = append(t.victims, owner.Txn)
+		t.CancelWaiters(owner, protocol.Deadlock)
+	}
+}
+
+// TakeVictims returns the transactions that BreakWait has failed since the last call.
+func (t *Table) TakeVictims() protocol.TxnList {
+	victims := t.victims
+	t.victims = nil
+	return victims
 }
 
 func (t *Table) breakCyclesThrough(waiter *Waiter) {

@@ -114,18 +114,27 @@ func (o *prepareOperation) Resume(now replica.Instant) {
 // waitOrRefuse waits for conflict, which may be nil, if the prepare may wait and can still succeed.
 func (o *prepareOperation) waitOrRefuse(owner *lock.Owner, conflict *lock.Conflict, refusal *protocol.Response) {
 	if conflict == nil || isLocalMode(o.request.Mode) {
-		o.machine.Reply(o.Responder, refusal)
+		o.refuse(owner, refusal)
 		return
 	}
 	for _, read := range o.request.Reads {
-		// Waiting to take a lost lock again, in no common order and with the others held, would spread the wait.
-		isLockLost := read.Locked && owner.CreatedAt > read.Timestamp
+		// A local transaction would wait for a lost lock without preceding holds, and with its others held.
+		isLockLost := o.request.Mode == protocol.LockOnly && read.Locked && owner.CreatedAt > read.Timestamp
 		if isLockLost || (!read.Locked && o.machine.IsOverwritten(read, owner.LastRequestAt)) {
-			o.machine.Reply(o.Responder, &protocol.Response{Status: protocol.Conflict, Contested: new(read)})
+			o.refuse(owner, &protocol.Response{Status: protocol.Conflict, Contested: new(read)})
 			return
 		}
 	}
 	o.Wait(owner, conflict, o)
+}
+
+// refuse also releases the locks of a transaction that cannot commit any more. Several such would otherwise
+// take the same locks in turn, each until its abort arrives.
+func (o *prepareOperation) refuse(owner *lock.Owner, refusal *protocol.Response) {
+	o.machine.Reply(o.Responder, refusal)
+	if refusal.Status == protocol.Conflict {
+		o.machine.MaybeReleaseLocks(owner.Txn, owner.LastRequestAt)
+	}
 }
 
 // lockWrites takes the locks of writes that owner lacks, and names their changed columns.

@@ -152,3 +152,18 @@ func (l *Leader) CancelDeadlocked(victims protocol.TxnList) {
 		}
 	}
 }
+
+// ResumeLockWaiters tries again the requests that a step has unblocked, each at a new readTime. It releases the
+// locks of deadlock victims itself: waiting for their gateways would cost a round trip for each.
+func (s *State) ResumeLockWaiters(readTime func() Instant) {
+	locks := &s.Leader.Locks
+	for locks.HasResumable() {
+		now := readTime().Timestamp
+		for _, victim := range locks.TakeVictims() {
+			s.machine.MaybeReleaseLocks(victim, now)
+		}
+		for waiting := range locks.TakeResumable(now) {
+			waiting.(Operation).Resume(readTime())
+		}
+	}
+}

@@ -84,6 +84,7 @@ func (s *Session) recordAttempt(calls []*Call, options CallOptions, startedAt ti
 		hasFailed = hasFailed || c.hasFailed()
 		isThrottled = isThrottled || c.Response.Status == protocol.Throttled
 	}
+	s.stats.LockWait += lockWait
 	d := &s.deadline
 	if isThrottled {
 		d.throttledSince = cmp.Or(d.throttledSince, startedAt)

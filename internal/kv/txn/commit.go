@@ -99,6 +99,7 @@ func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites 
 	}
 	switch {
 	case effects.State == commit.Committed:
+		t.statement.stats.Commit = effects.Kind
 		return nil
 	case effects.State == commit.Unknown:
 		return t.gateway.router.NewUnknownOutcomeError(effects.Refusal.Home)

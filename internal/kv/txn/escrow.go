@@ -104,9 +104,8 @@ func (t *transaction) canUseEscrow(escrow *kv.Escrow, earlier *bufferedWrite) bo
 
 // PrefersEscrow implements kv.Txn.
 func (t *transaction) PrefersEscrow(key []byte, hasIncrement bool) bool {
-	if bytes.Equal(key, t.lockedRow.key) && !t.hasPreceded() {
-		// The row is locked and known, so the exclusive path needs no round trip. Beside preceded holds a
-		// replacement could fail where a delta waits.
+	if bytes.Equal(key, t.lockedRow.key) {
+		// The row is locked and known, so the exclusive path needs no round trip.
 		return false
 	}
 	if hasIncrement || len(t.conditions) == 0 {

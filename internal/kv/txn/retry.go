@@ -42,10 +42,10 @@ func (t *transaction) recognizeRetry(firstStatement *kv.StatementProfile) {
 func (t *transaction) recordOutcome() {
 	t.session.lastFailure = retryHistory{}
 	t.evaluateLearnedLocks()
+	t.learnFromConflict()
 	if !pgerror.IsRetryable(t.failure) {
 		return
 	}
-	t.learnFromConflict()
 	history := t.history
 	history.firstStart = cmp.Or(history.firstStart, t.id.Start)
 	history.failureCount++

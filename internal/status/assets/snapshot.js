@@ -10,7 +10,8 @@
  *
  * @typedef {{name: string, roundTripsMs: Record<string, number>, closedLagsMs: Record<string, number>}} Region
  * @typedef {{id: number, region: string, zone: string, address: string, state: string, activity: Activity | null}} ClusterNode
- * @typedef {{table: string, index: string, home: string, key: string, requestsPerSecond: number}} HotRow
+ * @typedef {{table: string, index: string, home: string, key: string, requestsPerSecond: number,
+ *   localWritesPerSecond: number, globalWritesPerSecond: number, lockWaitMs: number}} HotRow
  *
  * @typedef {object} Activity
  * @property {string} version

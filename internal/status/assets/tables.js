@@ -95,5 +95,8 @@ export function renderHotRows({ hotRows }) {
     { title: "Home", getText: (row) => row.home },
     { title: "Key", className: "key", getText: (row) => row.key },
     { title: "Requests", className: "numeric", getText: (row) => formatRate(row.requestsPerSecond) },
+    { title: "Local writes", className: "numeric", getText: (row) => formatRate(row.localWritesPerSecond) },
+    { title: "Global writes", className: "numeric", getText: (row) => formatRate(row.globalWritesPerSecond) },
+    { title: "Lock wait", className: "numeric", getText: (row) => formatMilliseconds(row.lockWaitMs) },
   ]);
 }

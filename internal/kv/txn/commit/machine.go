@@ -11,6 +11,8 @@
 package commit
 
 import (
+	"slices"
+
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -116,6 +118,8 @@ type Effects struct {
 	Query         *protocol.QueryRequest
 	QueriedGroups []kv.GroupID
 	Timestamp     hlc.Timestamp
+	// Kind is that of the latest attempt.
+	Kind kv.CommitKind
 	// In Aborted, Err or else Refusal is the reason. In Unknown, Refusal.Home did not answer.
 	Refusal Refusal
 	Err     error
@@ -205,8 +209,13 @@ func (m *Machine) startAttempt(now hlc.Timestamp) {
 		// The state stays Planning, because the plan counts on that attempt.
 		m.effects.Notice = m.attempts.AbortForRetry()
 	case m.needsGlobalLog():
+		m.effects.Kind = kv.GlobalCommit
 		m.startGlobalAttempt(now)
+	case slices.ContainsFunc(m.plan.Participants, m.isRemote):
+		m.effects.Kind = kv.DirectCommit
+		m.startLocalAttempt(now)
 	default:
+		m.effects.Kind = kv.LocalCommit
 		m.startLocalAttempt(now)
 	}
 }
