@@ -74,6 +74,9 @@ type escrowHold struct {
 	changes    intervals
 	conditions []kv.Condition
 	assigned   kv.ColumnSet
+	// The arrays spare a typical hold further allocations.
+	changesArray    [2]interval
+	conditionsArray [3]kv.Condition
 }
 
 // escrowState summarizes the holds of a row, so that a grant does not visit them.
@@ -88,6 +91,19 @@ type escrowState struct {
 	// request has added to or named in a condition while the row has had locks. No new hold assigns one.
 	assignedCounts map[kv.ColumnSet]int64
 	operands       kv.ColumnSet
+
+	changesArray     [2]interval
+	formsArray       [3]linearForm
+	thresholdsArrays [3][1]thresholdCount
+}
+
+func (t *Table) newEscrowState() *escrowState {
+	s := t.freeEscrowStates.take()
+	s.changes, s.forms = s.changesArray[:0], s.formsArray[:0]
+	for i := range s.formsArray {
+		s.formsArray[i].thresholds = s.thresholdsArrays[i][:0]
+	}
+	return s
 }
 
 type linearForm struct {
@@ -149,7 +165,8 @@ func (s *escrowState) countThreshold(terms []kv.Term, threshold, sign int64) {
 	formIndex := slices.IndexFunc(s.forms, func(form linearForm) bool { return slices.Equal(form.terms, terms) })
 	if formIndex < 0 {
 		formIndex = len(s.forms)
-		s.forms = append(s.forms, linearForm{terms: terms})
+		s.forms = slices.Grow(s.forms, 1)[:formIndex+1]
+		s.forms[formIndex].terms = terms
 	}
 	form := &s.forms[formIndex]
 	index, found := slices.BinarySearchFunc(form.thresholds, threshold, func(entry thresholdCount, target int64) int {
@@ -165,7 +182,10 @@ func (s *escrowState) countThreshold(terms []kv.Term, threshold, sign int64) {
 		form.thresholds = slices.Delete(form.thresholds, index, index+1)
 	}
 	if len(form.thresholds) == 0 {
-		s.forms = slices.Delete(s.forms, formIndex, formIndex+1)
+		// The form stays beyond the length, so that the next one reuses its empty thresholds.
+		last := len(s.forms) - 1
+		s.forms[formIndex], s.forms[last] = s.forms[last], s.forms[formIndex]
+		s.forms = s.forms[:last]
 	}
 }
 
@@ -183,13 +203,14 @@ func (h *escrowHold) covers(requested *protocol.Hold) bool {
 		protocol.ImpliesAll(h.conditions, requested.Constraints)
 }
 
-func (h *hold) extendEscrow(requested *protocol.Hold) {
+func (t *Table) extendEscrow(h *hold, requested *protocol.Hold) {
 	if h.row.escrow == nil {
-		h.row.escrow = new(escrowState)
+		h.row.escrow = t.newEscrowState()
 	}
 	h.row.escrow.count(h.escrow, -1)
 	if h.escrow == nil {
-		h.escrow = &escrowHold{conditions: make([]kv.Condition, 0, 2)}
+		h.escrow = t.freeEscrowHolds.take()
+		h.escrow.changes, h.escrow.conditions = h.escrow.changesArray[:0], h.escrow.conditionsArray[:0]
 	}
 	_, assigned := requested.Total.GetDeltaColumns()
 	h.escrow.assigned |= assigned
@@ -224,7 +245,7 @@ func (t *Table) AcquireEscrow(owner *Owner, write *protocol.Write, committed kv.
 	mode := Mode{Changed: write.Changed, IsGlobalTxn: owner.isGlobalTxn && own == nil}
 	if row != nil && row.escrow == nil {
 		// Even if the request waits, the row now counts as one with escrow holds.
-		row.escrow = new(escrowState)
+		row.escrow = t.newEscrowState()
 	}
 	if conflict := t.findRowConflict(owner, write.Key, row, own, mode); conflict != nil {
 		return protocol.Blocked, conflict
@@ -232,11 +253,11 @@ func (t *Table) AcquireEscrow(owner *Owner, write *protocol.Write, committed kv.
 	if committed == nil {
 		return protocol.NoRow, nil
 	}
-	bounds := escrowBounds{committed: committed}
+	bounds := escrowBounds{committed: committed, requested: t.requestedArray[:0]}
 	if row != nil {
 		bounds.others = row.escrow
 	} else {
-		bounds.others = &escrowState{}
+		bounds.others = &t.noHolds
 	}
 	var held *escrowHold
 	if own != nil && own.escrow != nil {
@@ -253,7 +274,7 @@ func (t *Table) AcquireEscrow(owner *Owner, write *protocol.Write, committed kv.
 		row.escrow.operands |= write.Hold.GetColumns()
 		return status, &Conflict{queue: &row.queue, mode: mode, awaitsEscrow: true}
 	case protocol.OK:
-		t.grant(owner, write.Key, row, own, mode).extendEscrow(write.Hold)
+		t.extendEscrow(t.grant(owner, write.Key, row, own, mode), write.Hold)
 	}
 	return status, nil
 }

@@ -18,6 +18,9 @@ func (l *freeList[T]) take() *T {
 }
 
 func (l *freeList[T]) put(freed *T) {
+	if freed == nil {
+		return
+	}
 	var zero T
 	*freed = zero
 	if len(*l) < maxFreeCount {

@@ -99,6 +99,7 @@ func (t *Table) releaseHold(released *hold) {
 	if row.budget.debt > 0 {
 		t.markContended(&row.queue)
 	}
+	t.freeEscrowHolds.put(released.escrow)
 	t.freeHolds.put(released)
 	t.markDirty(&row.queue)
 	t.maybeRemoveRow(row)

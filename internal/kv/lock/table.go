@@ -131,15 +131,21 @@ type Table struct {
 	resuming []*Waiter
 	victims  protocol.TxnList
 
-	freeOwners freeList[Owner]
-	freeRows   freeList[rowLock]
-	freeHolds  freeList[hold]
+	freeOwners       freeList[Owner]
+	freeRows         freeList[rowLock]
+	freeHolds        freeList[hold]
+	freeEscrowHolds  freeList[escrowHold]
+	freeEscrowStates freeList[escrowState]
+	// These are the scratch space of AcquireEscrow. noHolds stays empty.
+	requestedArray [4]interval
+	noHolds        escrowState
 }
 
 // maybeRemoveRow removes a row lock that nothing refers to any more.
 func (t *Table) maybeRemoveRow(row *rowLock) {
 	if len(row.holds) == 0 && !row.queue.isContended {
 		t.rows.Remove(row.key)
+		t.freeEscrowStates.put(row.escrow)
 		t.freeRows.put(row)
 	}
 }
@@ -335,7 +341,7 @@ func (t *Table) Restore(owner *Owner, reads []protocol.Read, writes []protocol.W
 	for _, write := range writes {
 		granted := grant(write.GetSpan(), Mode{Changed: write.Changed, IsExclusive: write.Kind != protocol.Add})
 		if write.Kind == protocol.Add {
-			granted.extendEscrow(write.Hold)
+			t.extendEscrow(granted, write.Hold)
 		}
 	}
 }

@@ -52,12 +52,18 @@ func TestUncontendedRowLocksAllocateNothing(t *testing.T) {
 	keys := [][]byte{[]byte("a"), []byte("b"), []byte("c"), []byte("d")}
 	// An empty tree would allocate its root each time.
 	table.Acquire(table.GetOrCreateOwner(protocol.TxnID{}, 0), kv.Span{Start: keys[0]}, Mode{Shared: 1})
+	delta, stock := kv.NewRow(nil).AppendInt(1, -1), kv.NewRow(nil).AppendInt(1, 5)
+	guards := []kv.Condition{{Terms: []kv.Term{{Column: 1, Coefficient: 1}}, Minimum: 1}}
+	write := &protocol.Write{Key: []byte("e"), Changed: 2, Value: delta, Hold: &protocol.Hold{Total: delta, Guards: guards}}
 	allocationCount := testing.AllocsPerRun(100, func() {
 		owner := table.GetOrCreateOwner(protocol.TxnID{Start: 1}, 0)
 		for _, key := range keys {
 			if table.Acquire(owner, kv.Span{Start: key}, Mode{IsExclusive: true, Changed: 2}) != nil {
 				t.Fatalf("the lock on %s has to wait", key)
 			}
+		}
+		if status, _ := table.AcquireEscrow(owner, write, stock); status != protocol.OK {
+			t.Fatalf("the hold got status %d", status)
 		}
 		table.Release(owner, protocol.NotReady)
 	})
