@@ -30,6 +30,8 @@ var contentionMutations = []mutation{
 		"m.Leader.Locks.FindRowPastBudget(owner) != nil", "false"},
 	{"kv/txn", "TestRowPastItsBudgetRefusesOnlyInteractiveCrossRegionExactReads", "kv/txn/precedence.go",
 		"case t.isRefused():", "case false:"},
+	{"kv/txn", "TestRowPastItsBudgetRefusesOnlyInteractiveCrossRegionExactReads", "kv/mvcc/table.go",
+		" || row.deltas.columns&columns == 0", ""},
 	{"kv/txn", "TestRetryOnAnotherGatewayWaitsForGlobalHolds", "kv/lock/global_txn.go", "owner.mayNotPrecede || ", ""},
 	{"kv/txn", "TestS16ReadDoesNotPrecedeBeyondTheGlobalLog", "kv/regional/prepare_reads.go",
 		"stableThrough = min(stableThrough, m.GlobalDecided.Get())", ""},

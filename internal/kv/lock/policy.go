@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
 
@@ -184,7 +185,7 @@ func (t *Table) findDelay(waiter *Waiter) delay {
 		if !held.mode.isCrossRegion() || !held.excludes(own, waiter.mode) {
 			continue
 		}
-		if !held.mode.isOnlyEscrow() {
+		if !held.mode.isEscrow() || held.mode.Shared&waiter.mode.Changed != 0 {
 			index := slices.IndexFunc(row.holds, func(other *hold) bool { return other.mode == held.mode && other != own })
 			return waiter.classifyExactLock(row.holds[index].owner)
 		}
@@ -244,22 +245,27 @@ func (b *budget) recordDelay(waiter *Waiter) {
 	}
 }
 
-func (t *Table) isHot(key []byte, now hlc.Timestamp) bool {
-	return t.CountDeltas != nil && t.CountDeltas(key, now.Add(-activityWindow)) >= minHotRowCommits
+// isHot reports whether the row at key has frequent holds that mode excludes.
+func (t *Table) isHot(key []byte, mode Mode, now hlc.Timestamp) bool {
+	excluded := mode.Shared
+	if mode.IsExclusive {
+		excluded = kv.AllColumns
+	}
+	return t.CountDeltas != nil && t.CountDeltas(key, excluded, now.Add(-activityWindow)) >= minHotRowCommits
 }
 
 // reviewBudget keeps the account of a hot row beyond its locks. That of any other ends when it is idle.
 func (t *Table) reviewBudget(row *rowLock, now hlc.Timestamp) {
-	if row.budget.debt > 0 && t.isHot(row.key, now) {
+	if row.budget.debt > 0 && t.isHot(row.key, Mode{IsExclusive: true}, now) {
 		row.queue.isContended = true
 		t.hasHotRowPastBudget = t.hasHotRowPastBudget || row.budget.isExceeded()
 	}
 }
 
-// isHotPastBudget reports whether rule 4 refuses at once on key. row is its lock, or nil.
-func (t *Table) isHotPastBudget(key []byte, row *rowLock, now hlc.Timestamp) bool {
+// isHotPastBudget reports whether rule 4 refuses mode at once on key. row is its lock, or nil.
+func (t *Table) isHotPastBudget(key []byte, row *rowLock, mode Mode, now hlc.Timestamp) bool {
 	isExceeded := t.hasHotRowPastBudget || (row != nil && row.budget.isExceeded())
-	return isExceeded && t.isHot(key, now)
+	return isExceeded && t.isHot(key, mode, now)
 }
 
 // isRefusable reports whether rule 4 applies to a cross-region request for mode. own may be nil.
@@ -279,7 +285,8 @@ func (t *Table) mustRefuse(waiter *Waiter, now hlc.Timestamp) bool {
 	if !waiter.isCrossRegion || !isRefusable(waiter.owner, row.findHold(waiter.owner), waiter.mode) {
 		return false
 	}
-	return t.isHotPastBudget(row.key, row, now) || row.budget.lastGrantAt.Sub(waiter.deferredSince) >= activityWindow
+	staysBusy := row.budget.lastGrantAt.Sub(waiter.deferredSince) >= activityWindow
+	return staysBusy || t.isHotPastBudget(row.key, row, waiter.mode, now)
 }
 
 // FindRowPastBudget returns the key of an exclusive lock of owner that rule 4 would now refuse to a
@@ -289,7 +296,7 @@ func (t *Table) FindRowPastBudget(owner *Owner) []byte {
 		return nil
 	}
 	for _, held := range owner.holds[:min(len(owner.holds), maxPrecededRows)] {
-		if held.mode.IsExclusive && t.isHotPastBudget(held.row.key, held.row, owner.LastRequestAt) {
+		if held.mode.IsExclusive && t.isHotPastBudget(held.row.key, held.row, held.mode, owner.LastRequestAt) {
 			return held.row.key
 		}
 	}

@@ -73,7 +73,7 @@ func (s *script) commit(owner *Owner) {
 	s.table.Release(owner, protocol.NotReady)
 }
 
-func (s *script) countDeltas(key []byte, after hlc.Timestamp) int {
+func (s *script) countDeltas(key []byte, _ kv.ColumnSet, after hlc.Timestamp) int {
 	earlierCount, _ := slices.BinarySearch(s.deltas[string(key)], after+1)
 	return len(s.deltas[string(key)]) - earlierCount
 }

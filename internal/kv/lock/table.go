@@ -115,8 +115,8 @@ func (c modeCount) excludes(own *hold, mode Mode) bool {
 
 // Table holds the locks of one group. The zero value is empty. Keys passed to it are retained.
 type Table struct {
-	// CountDeltas, unless nil, returns the number of holds on key that committed above after.
-	CountDeltas func(key []byte, after hlc.Timestamp) int
+	// CountDeltas, unless nil, returns the number of holds on columns of key that committed above after.
+	CountDeltas func(key []byte, columns kv.ColumnSet, after hlc.Timestamp) int
 	// hasHotRowPastBudget is as of the latest ReviewWaiters.
 	hasHotRowPastBudget bool
 
@@ -219,7 +219,7 @@ func (t *Table) findConflictOnRow(owner *Owner, row *rowLock, own *hold, mode Mo
 }
 
 func (t *Table) findRowConflict(owner *Owner, key []byte, row *rowLock, own *hold, mode Mode) *Conflict {
-	if owner.isGlobalTxn && isRefusable(owner, own, mode) && t.isHotPastBudget(key, row, owner.LastRequestAt) {
+	if owner.isGlobalTxn && isRefusable(owner, own, mode) && t.isHotPastBudget(key, row, mode, owner.LastRequestAt) {
 		return &Conflict{span: kv.Span{Start: key}, mode: mode}
 	}
 	if conflict := t.findConflictOnRow(owner, row, own, mode); conflict != nil {

@@ -165,10 +165,11 @@ func (t *Table) FindNextChange(span kv.Span, columns kv.ColumnSet, after hlc.Tim
 	return next
 }
 
-// CountDeltas returns the number of committed escrow changes of key above after that are in memory.
-func (t *Table) CountDeltas(key []byte, after hlc.Timestamp) int {
+// CountDeltas returns the number of committed escrow changes of key above after that are in memory. It
+// returns zero if none of those in memory changes one of columns.
+func (t *Table) CountDeltas(key []byte, columns kv.ColumnSet, after hlc.Timestamp) int {
 	row := t.findHistory(key)
-	if row == nil || row.deltas == nil {
+	if row == nil || row.deltas == nil || row.deltas.columns&columns == 0 {
 		return 0
 	}
 	return len(row.deltas.versions) - row.deltas.versions.countThrough(after)

@@ -53,6 +53,8 @@ func TestRowPastItsBudgetRefusesOnlyInteractiveCrossRegionExactReads(t *testing.
 
 		c.beginInteractive(2).put(stock, 10).commit()
 		buyer := c.beginInteractive(4)
+		_, err := buyer.tryGet(stock, kv.ReadOptions{Columns: otherColumn.Set()})
+		c.expectCode(err, "")
 		buyer.reserve(stock, 1)
 		buyer.commit()
 		writer := c.begin(4)
