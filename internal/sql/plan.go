@@ -24,6 +24,7 @@ type planKey struct {
 	schemaVersion  int64
 	database, user schema.OID
 	searchPath     string
+	roundsFloats   bool
 }
 
 type compiledPlan struct {
@@ -39,13 +40,16 @@ type compiledPlan struct {
 }
 
 func (s *Session) getPlanKey() planKey {
-	return planKey{s.catalog.Version, s.database.OID, s.settings.GetUser(), s.settings.SearchPathText}
+	return planKey{s.catalog.Version, s.database.OID, s.settings.GetUser(), s.settings.SearchPathText, s.roundsFloats()}
 }
+
+func (s *Session) roundsFloats() bool { return s.settings.FloatDigitsDropped > 0 }
 
 func (s *Session) newEnvironment(source string) *plan.Environment {
 	return &plan.Environment{
 		Catalog: s.catalog, Database: s.CurrentDatabase(), User: s.settings.GetUser(), SearchPath: s.settings.SearchPath,
 		Regions: s.execution.Regions, Source: source, CompileMutation: dml.Compile, FindVirtualTable: pgcatalog.FindVirtualTable,
+		RoundsFloats: s.roundsFloats(),
 	}
 }
 

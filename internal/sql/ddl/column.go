@@ -29,7 +29,7 @@ func checkColumnType(column *schema.Column) {
 	}
 }
 
-// checkCollation accepts the names of the one collation, which compares bytes.
+// checkCollation accepts the collations that compare bytes.
 func checkCollation(name []*pg_query.Node, t types.Type) {
 	if len(name) == 0 {
 		return
@@ -42,6 +42,19 @@ func checkCollation(name []*pg_query.Node, t types.Type) {
 	}
 	if scalar.Category() != types.StringCategory {
 		fail(pgerrcode.DatatypeMismatch, "collations are not supported by type %s", t.Base())
+	}
+}
+
+// setCollation applies the COLLATE clause of a column, which may be nil.
+func setCollation(column *schema.Column, clause *pg_query.CollateClause) {
+	column.Collation = ""
+	if clause == nil {
+		return
+	}
+	checkCollation(clause.Collname, column.Type)
+	name := getLastString(clause.Collname)
+	if name != "default" || column.Type.Is(types.Name) {
+		column.Collation = name
 	}
 }
 
@@ -65,7 +78,7 @@ func (b *tableBuilder) addColumn(definition *pg_query.ColumnDef) (constraints []
 		column.Type = pgerror.Must(plan.ResolveType(b.resolver, definition.TypeName))
 	}
 	checkColumnType(column)
-	checkCollation(definition.CollClause.GetCollname(), column.Type)
+	setCollation(column, definition.CollClause)
 	isNullable := false
 	for _, node := range definition.Constraints {
 		switch constraint := node.GetConstraint(); constraint.Contype {
@@ -268,8 +281,10 @@ func (b *tableBuilder) alterColumnType(name string, definition *pg_query.ColumnD
 	}
 	column.Type = pgerror.Must(plan.ResolveType(b.resolver, definition.TypeName))
 	checkColumnType(column)
-	checkCollation(definition.CollClause.GetCollname(), column.Type)
-	if using := definition.RawDefault; !b.isPlainConversion(using, column) || !hasSameEncoding(old.Type, column.Type) {
+	setCollation(column, definition.CollClause)
+	// Another collation can change the results of index expressions and checks.
+	keepsValues := hasSameEncoding(old.Type, column.Type) && old.Collation == column.Collation
+	if using := definition.RawDefault; !b.isPlainConversion(using, column) || !keepsValues {
 		b.addConversion(column, using)
 	}
 	if column.Default != "" && pgerror.Catch(func() { compileValue(b.newScope(), column.Default, column) }) != nil {

@@ -55,7 +55,8 @@ func appendResultColumns(relation *schema.Table, columns []exec.Column, aliases 
 		if i < len(aliases) {
 			column.Name = formatArgument(aliases[i])
 		}
-		checkColumnType(appendColumn(relation, schema.Column{Name: column.Name, Type: column.Type}))
+		definition := schema.Column{Name: column.Name, Type: column.Type, Collation: column.Collation}
+		checkColumnType(appendColumn(relation, definition))
 	}
 }
 

@@ -59,7 +59,9 @@ func clearComments(source *schema.Table) {
 }
 
 func (b *tableBuilder) copyColumn(source *schema.Column, options uint32) *schema.Column {
-	column := appendColumn(b.table, schema.Column{Name: source.Name, Type: source.Type, NotNull: source.NotNull})
+	column := appendColumn(b.table, schema.Column{
+		Name: source.Name, Type: source.Type, NotNull: source.NotNull, Collation: source.Collation,
+	})
 	column.Comment = source.Comment
 	if options&likeGenerated != 0 {
 		column.Generated = source.Generated

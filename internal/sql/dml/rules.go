@@ -189,12 +189,25 @@ func applyAssignments(s *exec.State, assignments []assignment, row []types.Value
 	return nil
 }
 
+// suspendFloatRounding makes all writers derive the same values from a row, whatever their extra_float_digits.
+func suspendFloatRounding(s *exec.State) (restore func()) {
+	digitsDropped := s.FloatDigitsDropped
+	s.FloatDigitsDropped = 0
+	return func() { s.FloatDigitsDropped = digitsDropped }
+}
+
+func (r *rowRules) evaluateGenerated(s *exec.State, row []types.Value) error {
+	restoreRounding := suspendFloatRounding(s)
+	defer restoreRounding()
+	copy(r.getSlots(s, r.firstSlot), row)
+	return applyAssignments(s, r.generated, row)
+}
+
 // checkRow computes the generated columns of row and enforces NOT NULL and CHECK. isExisting marks
 // a row that a schema change validates.
 func (r *rowRules) checkRow(s *exec.State, row []types.Value, isExisting bool) error {
 	if len(r.generated) > 0 {
-		copy(r.getSlots(s, r.firstSlot), row)
-		if err := applyAssignments(s, r.generated, row); err != nil {
+		if err := r.evaluateGenerated(s, row); err != nil {
 			return err
 		}
 	}
@@ -227,21 +240,27 @@ func (r *rowRules) extendRow(s *exec.State, row []types.Value) (home kv.RegionID
 		return 0, nil
 	}
 	if r.hasIndexExpressions {
-		copy(r.getSlots(s, r.firstSlot), row)
-		for i := 0; i < len(r.indexes) && err == nil; i++ {
-			index := &r.indexes[i]
-			if index.predicate != nil {
-				row[index.flagOrdinal], err = index.predicate.Eval(s)
-			}
-			if err == nil && index.hasRow(row) {
-				err = applyAssignments(s, index.expressions, row)
-			}
-		}
-		if err != nil {
+		if err := r.evaluateIndexExpressions(s, row); err != nil {
 			return 0, err
 		}
 	}
 	return r.layout.GetHome(row)
+}
+
+func (r *rowRules) evaluateIndexExpressions(s *exec.State, row []types.Value) (err error) {
+	restoreRounding := suspendFloatRounding(s)
+	defer restoreRounding()
+	copy(r.getSlots(s, r.firstSlot), row)
+	for i := 0; i < len(r.indexes) && err == nil; i++ {
+		index := &r.indexes[i]
+		if index.predicate != nil {
+			row[index.flagOrdinal], err = index.predicate.Eval(s)
+		}
+		if err == nil && index.hasRow(row) {
+			err = applyAssignments(s, index.expressions, row)
+		}
+	}
+	return err
 }
 
 // hasRow reports whether the extended row, which may be nil, has an entry in the index.

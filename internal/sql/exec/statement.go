@@ -17,6 +17,8 @@ type Column struct {
 	Type     types.Type
 	TableOID uint32
 	Number   int16
+	// Collation is as in schema.Column.
+	Collation string
 }
 
 // Access is a privilege that a statement needs on a table or view.

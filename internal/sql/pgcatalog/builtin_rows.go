@@ -16,6 +16,7 @@ const (
 	defaultCollationOID     = 100
 	cCollationOID           = 950
 	posixCollationOID       = 951
+	ucsBasicCollationOID    = 962
 	defaultTablespaceOID    = 1663
 	internalLanguageOID     = 12
 	arrayInputOID           = 750
@@ -36,6 +37,17 @@ func getCollation(t types.Type) schema.OID {
 		return cCollationOID
 	}
 	return chooseValue[schema.OID](t.Category() == types.StringCategory, defaultCollationOID, 0)
+}
+
+var collationOIDs = map[string]schema.OID{
+	"default": defaultCollationOID, "C": cCollationOID, "POSIX": posixCollationOID, "ucs_basic": ucsBasicCollationOID,
+}
+
+func getColumnCollation(column *schema.Column) schema.OID {
+	if oid, isListed := collationOIDs[column.Collation]; isListed {
+		return oid
+	}
+	return getCollation(column.Type)
 }
 
 func isPassedByValue(t types.Type) bool { return t.Size() > 0 && t.Size() <= 8 }
@@ -105,6 +117,7 @@ func addCollations(s *rowSet) {
 	s.add("oid", defaultCollationOID, "collname", "default", "collprovider", "d")
 	s.add("oid", cCollationOID, "collname", "C", "collcollate", "C", "collctype", "C")
 	s.add("oid", posixCollationOID, "collname", "POSIX", "collcollate", "POSIX", "collctype", "POSIX")
+	s.add("oid", ucsBasicCollationOID, "collname", "ucs_basic", "collcollate", "C", "collctype", "C")
 }
 
 func addTablespaces(s *rowSet) { s.add("oid", defaultTablespaceOID, "spcname", "pg_default") }

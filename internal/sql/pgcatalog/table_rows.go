@@ -84,6 +84,7 @@ func addAttributes(s *rowSet) {
 			}
 			addAttribute(table.OID, int(column.ID), column.Name, column.Type).set("attnotnull", column.NotNull,
 				"atthasdef", getDefaultExpression(*column) != "", "attidentity", column.Identity,
+				"attcollation", getColumnCollation(column),
 				"attgenerated", chooseValue(column.Generated != "", "s", ""), "attoptions", options)
 			options = nil
 		}

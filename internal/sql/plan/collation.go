@@ -18,8 +18,12 @@ var (
 	unicodeCollations = []string{"default", "C.utf8"}
 )
 
-// nameCollation is "C" as a value of type name carries it: an explicit collation overrides it.
-const nameCollation = "implicit C"
+// collation is what an expression derives from its operands. The zero value is the default collation.
+type collation struct {
+	name string
+	// isExplicit is set for a COLLATE clause, which overrides the collation of a column or of type name.
+	isExplicit bool
+}
 
 func isCollatable(t types.Type) bool {
 	if t.IsArray() {
@@ -39,56 +43,79 @@ func (s *Scope) bindCollation(clause *pg_query.CollateClause) exec.Expr {
 	if !slices.Contains(asciiCollations, name) && !slices.Contains(unicodeCollations, name) {
 		s.checkAt(clause.Location, pgerror.Unsupported(`collation "%s"`, name))
 	}
-	return s.setCollation(value, name)
+	return s.setCollation(value, collation{name: name, isExplicit: true})
 }
 
-// setCollation records that value has the explicit collation name, unless that is empty, and returns value.
-func (c *compiler) setCollation(value exec.Expr, name string) exec.Expr {
-	if name == "" || !isCollatable(value.Type()) {
+// setCollation records the collation of value, and returns value.
+func (c *compiler) setCollation(value exec.Expr, derived collation) exec.Expr {
+	if !isCollatable(value.Type()) {
 		return value
 	}
-	if c.collations == nil {
-		c.collations = map[exec.Expr]string{}
+	if derived.name == "" && value.Type().Is(types.Name) {
+		derived.name = "C"
 	}
-	c.collations[value] = name
+	if c.collations == nil {
+		c.collations = map[exec.Expr]collation{}
+	}
+	c.collations[value] = derived
 	return value
 }
 
-// mergeCollations returns the collation of the operands of expression, or "" for the default.
-func (c *compiler) mergeCollations(expression exec.Expr) string {
+// setImplicitCollation gives value, which stands for a column, the collation name.
+func (c *compiler) setImplicitCollation(value exec.Expr, name string) exec.Expr {
+	if name == "" {
+		return value
+	}
+	return c.setCollation(value, collation{name: name})
+}
+
+// getCollation returns the recorded collation of value, or else that of its operands.
+func (c *compiler) getCollation(value exec.Expr) collation {
+	_, isRecorded := c.collations[value]
+	if !isRecorded && isCollatable(value.Type()) {
+		c.inheritCollation(value)
+	}
+	return c.collations[value]
+}
+
+// mergeCollations returns the collation of the operands of expression.
+func (c *compiler) mergeCollations(expression exec.Expr) collation {
 	if expression.Type().Is(types.Record) {
-		return ""
+		return collation{}
 	}
 	return c.mergeOperandCollations(exec.GetArguments(expression))
 }
 
 // mergeOperandCollations requires explicit collations to agree.
-func (c *compiler) mergeOperandCollations(operands []exec.Expr) string {
-	var explicit, implicit string
+func (c *compiler) mergeOperandCollations(operands []exec.Expr) (merged collation) {
 	for _, operand := range operands {
-		switch name := c.collations[operand]; {
-		case name == nameCollation || name == "" && operand.Type().Is(types.Name):
-			implicit = nameCollation
-		case explicit == "":
-			explicit = name
-		case name != "" && name != explicit:
+		derived := c.getCollation(operand)
+		switch {
+		case merged.isExplicit && derived.isExplicit && merged != derived:
 			pgerror.Raise(pgerror.New(pgerrcode.CollationMismatch,
-				`collation mismatch between explicit collations "%s" and "%s"`, explicit, name))
+				`collation mismatch between explicit collations "%s" and "%s"`, merged.name, derived.name))
+		case merged.isExplicit:
+		case derived.isExplicit || merged.name == "" || merged.name == "default":
+			merged = derived
 		}
 	}
-	if explicit == "" {
-		return implicit
-	}
-	return explicit
+	return merged
 }
 
 func (c *compiler) inheritCollation(expression exec.Expr) exec.Expr {
 	return c.setCollation(expression, c.mergeCollations(expression))
 }
 
-// selectForCollation returns function as it behaves under collation.
-func selectForCollation(function *builtin.Function, collation string) *builtin.Function {
-	if collation == nameCollation || slices.Contains(asciiCollations, collation) {
+// newCollatedTemplate returns the template of a column that takes each of values, which have type t.
+func (c *compiler) newCollatedTemplate(name string, t types.Type, values []exec.Expr) column {
+	template := newTemplate(types.Field{Name: name, Type: t})
+	c.setImplicitCollation(template.value, c.mergeOperandCollations(values).name)
+	return template
+}
+
+// selectForCollation returns function as it behaves under derived.
+func selectForCollation(function *builtin.Function, derived collation) *builtin.Function {
+	if slices.Contains(asciiCollations, derived.name) {
 		return builtin.ApplyASCIICollation(function)
 	}
 	return function

@@ -43,6 +43,8 @@ type Environment struct {
 	User       schema.OID
 	SearchPath []string
 	Regions    []string
+	// RoundsFloats is set if extra_float_digits is below 1.
+	RoundsFloats bool
 	// Source is the text to which the tree's locations refer. Without it errors have no position.
 	Source string
 	// FindVirtualTable returns nil for a name that is no virtual table. It may be nil itself.
@@ -91,8 +93,8 @@ type compiler struct {
 	searchStepCount int
 	// literalUses holds the call of Environment.OnLiteralUse for each string literal.
 	literalUses map[exec.Expr]func(types.Type)
-	// collations holds the explicit collation of each expression that has one.
-	collations map[exec.Expr]string
+	// collations holds the collation of each expression for which it has been derived.
+	collations map[exec.Expr]collation
 }
 
 // maxSearchSteps bounds planning time, which could otherwise be exponential in the nesting depth.
@@ -163,7 +165,7 @@ func (s *Scope) compileStatement(node *pg_query.Node) {
 			s.requireConstants(expression)
 		}
 		statement.Command, statement.ReturnsRows = "SELECT", true
-		statement.Columns, statement.Outputs, statement.Root = q.describeColumns(), q.listOutputs(), s.planQuery(q, nil)
+		statement.Columns, statement.Outputs, statement.Root = s.describeColumns(q), q.listOutputs(), s.planQuery(q, nil)
 		return
 	}
 	command, mutation, output := s.bindMutation(node, true)

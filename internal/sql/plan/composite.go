@@ -62,7 +62,9 @@ func listValues(columns []column) []exec.Expr {
 
 func (c *compiler) newRecord(columns []column) exec.Expr {
 	columns = c.resolveUnknowns(slices.Clone(columns))
-	fields := mapSlice(columns, func(c column) types.Field { return types.Field{Name: c.name, Type: c.value.Type()} })
+	fields := mapSlice(columns, func(field column) types.Field {
+		return types.Field{Name: field.name, Type: field.value.Type(), Collation: c.getCollation(field.value).name}
+	})
 	return c.newCall(newPrimitive("ROW", types.NewRecordType(fields), func(values []types.Value) types.Value {
 		return types.NewRecord(fields, slices.Clone(values))
 	}), listValues(columns)...)
@@ -84,7 +86,7 @@ func (c *compiler) selectField(record exec.Expr, index int) exec.Expr {
 		return values[0].Record().Values[index]
 	})
 	function.CalledOnNull = false
-	return c.newCall(function, record)
+	return c.setImplicitCollation(c.newCall(function, record), c.listFields(record)[index].Collation)
 }
 
 // bindIndirectionBase binds the operand of a field selection, which sees the column aliases of a whole row.

@@ -106,7 +106,11 @@ func (t *commonTable) bindMutation() {
 	if t.table, t.rowCount = output, computedRowCount; output != nil {
 		output.Name = t.definition.Ctename
 	}
-	t.columns = t.nameColumns(mapSlice(mutation.Columns, func(c exec.Column) column { return newTemplate(types.Field{Name: c.Name, Type: c.Type}) }))
+	t.columns = t.nameColumns(mapSlice(mutation.Columns, func(c exec.Column) column {
+		template := newTemplate(types.Field{Name: c.Name, Type: c.Type})
+		t.scope.setImplicitCollation(template.value, c.Collation)
+		return template
+	}))
 }
 
 func (t *commonTable) materialize(q *query) {

@@ -166,7 +166,8 @@ func (c *compiler) addCall(calls *[]*exec.AggregateCall, call *exec.AggregateCal
 	if index < 0 || slices.ContainsFunc(call.ListExpressions(), hasVolatileCall) {
 		call.Slot, index, *calls = c.allocateSlots(1), len(*calls), append(*calls, call)
 	}
-	return newNamedRef(call.Function.Result, (*calls)[index].Slot, call.Function.Name)
+	result := newNamedRef(call.Function.Result, (*calls)[index].Slot, call.Function.Name)
+	return c.setCollation(result, c.mergeOperandCollations(call.Arguments))
 }
 
 // newSetCall allocates the columns of a call. It treats a scalar function as a set of one row.
@@ -175,11 +176,15 @@ func (c *compiler) newSetCall(function *builtin.Function, arguments []exec.Expr)
 	if len(fields) == 0 {
 		fields = []types.Field{{Name: function.Name, Type: function.Result}}
 	}
-	function = selectForCollation(function, c.mergeOperandCollations(arguments))
+	derived := c.mergeOperandCollations(arguments)
+	function = selectForCollation(function, derived)
 	if function.Kind == builtin.ScalarKind {
 		function = wrapScalarAsSet(*function)
 	}
 	columns, slots := c.allocateColumns("", mapSlice(fields, newTemplate))
+	for _, result := range columns {
+		c.setImplicitCollation(result.value, derived.name)
+	}
 	return &exec.SetCall{Function: function, Arguments: arguments, Slots: slots}, columns
 }
 
@@ -214,6 +219,7 @@ func (s *Scope) bindSetCall(node *pg_query.FuncCall) exec.Expr {
 	call, columns := s.newSetCall(s.resolveCall(node))
 	for i, slot := range s.query.addSetCall(call).Slots {
 		columns[i].value = newNamedRef(columns[i].value.Type(), slot, columns[i].name)
+		s.setCollation(columns[i].value, s.mergeOperandCollations(call.Arguments))
 	}
 	if len(columns) == 1 {
 		return columns[0].value

@@ -19,7 +19,7 @@ func CompileWithLockedKeys(environment *Environment, selection *pg_query.SelectS
 		q := scope.bindTypedQuery(selection)
 		statement = scope.statement
 		statement.Command, statement.ReturnsRows = "SELECT", true
-		statement.Columns, statement.Outputs = q.describeColumns(), q.listOutputs()
+		statement.Columns, statement.Outputs = scope.describeColumns(q), q.listOutputs()
 		for _, source := range q.listLockedTables(path{}) {
 			locked = append(locked, source.layout)
 			for _, slot := range exec.ListKeySlots(source.layout, source.firstSlot) {

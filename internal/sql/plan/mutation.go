@@ -143,7 +143,7 @@ func (s *Scope) CoerceAssignment(value exec.Expr, t types.Type, columnName strin
 func (s *Scope) CompileTargets(targets []*pg_query.Node) ([]exec.Column, []exec.Expr, error) {
 	columns, err := catchError(func() []column { return s.resolveUnknowns(s.inClause("RETURNING", 0).bindTargets(targets)) })
 	q := query{columns: columns}
-	return q.describeColumns(), q.listOutputs(), err
+	return s.describeColumns(&q), q.listOutputs(), err
 }
 
 // Query is a compiled SELECT. Outputs are evaluated on each row of Node.
@@ -157,7 +157,7 @@ type Query struct {
 func (s *Scope) CompileQuery(statement *pg_query.SelectStmt) (*Query, error) {
 	return catchError(func() *Query {
 		q := s.bindQuery(statement)
-		return &Query{s.planQuery(q, nil), q.describeColumns(), q.listOutputs()}
+		return &Query{s.planQuery(q, nil), s.describeColumns(q), q.listOutputs()}
 	})
 }
 

@@ -105,6 +105,7 @@ func (s *Scope) newTableItem(relation *schema.Table, alias string, firstSlot int
 	}
 	for ordinal, definition := range relation.Columns {
 		value := newNamedRef(definition.Type, firstSlot+ordinal, alias+"."+definition.Name)
+		s.setImplicitCollation(value, definition.Collation)
 		if !definition.Hidden {
 			item.columns = append(item.columns,
 				column{name: definition.Name, value: value, tableOID: relation.OID, number: int16(definition.ID)})
@@ -118,6 +119,7 @@ func (c *compiler) allocateColumns(alias string, templates []column) (columns []
 	slots, columns = exec.NewSlotRange(c.allocateSlots(len(templates)), len(templates)), slices.Clone(templates)
 	for i, template := range templates {
 		columns[i].value = newNamedRef(template.value.Type(), slots[i], strings.TrimPrefix(alias+"."+template.name, "."))
+		c.setImplicitCollation(columns[i].value, c.getCollation(template.value).name)
 	}
 	return columns, slots
 }

@@ -78,9 +78,12 @@ func (c *compiler) trackDependencies(bind func()) dependencies {
 
 func (q *query) listOutputs() []exec.Expr { return listValues(q.columns) }
 
-func (q *query) describeColumns() []exec.Column {
-	return mapSlice(q.columns, func(c column) exec.Column {
-		return exec.Column{Name: c.name, Type: c.value.Type(), TableOID: c.tableOID, Number: c.number}
+func (c *compiler) describeColumns(q *query) []exec.Column {
+	return mapSlice(q.columns, func(output column) exec.Column {
+		return exec.Column{
+			Name: output.name, Type: output.value.Type(), Collation: c.getCollation(output.value).name,
+			TableOID: output.tableOID, Number: output.number,
+		}
 	})
 }
 
@@ -88,7 +91,8 @@ func (q *query) describeColumns() []exec.Column {
 func (s *Scope) bindTypedQuery(statement *pg_query.SelectStmt) *query {
 	q := s.bindQuery(statement)
 	for _, output := range s.resolveUnknowns(q.columns) {
-		delete(s.collations, output.value) // Outside q the collation is implicit, and conflicts with none.
+		// Outside q the collation conflicts with no other.
+		s.setImplicitCollation(output.value, s.getCollation(output.value).name)
 	}
 	return q
 }
@@ -115,7 +119,12 @@ func (s *Scope) bindQuery(statement *pg_query.SelectStmt) *query {
 			scope.bindWhere(statement.WhereClause, q.from)
 		}
 		q.items = scope.items
+		// Grouping and sorting replace outputs with references to new slots.
+		collations := mapSlice(q.listOutputs(), s.getCollation)
 		scope.bindTrailingClauses(statement)
+		for i, derived := range collations {
+			s.setCollation(q.columns[i].value, derived)
+		}
 	})
 	return q
 }

@@ -11,7 +11,6 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
-	"regionsql/internal/sql/types"
 )
 
 // selectAll makes the query of s "SELECT * FROM source".
@@ -35,7 +34,8 @@ func (s *Scope) bindValues(lists []*pg_query.Node) {
 	var templates []column
 	for i := range node.Rows[0] {
 		values := mapSlice(node.Rows, func(row []exec.Expr) exec.Expr { return row[i] })
-		templates = append(templates, newTemplate(types.Field{Name: fmt.Sprintf("column%d", i+1), Type: s.unifyTypes("VALUES", values)}))
+		commonType := s.unifyTypes("VALUES", values)
+		templates = append(templates, s.newCollatedTemplate(fmt.Sprintf("column%d", i+1), commonType, values))
 		for rowIndex, value := range values {
 			node.Rows[rowIndex][i] = value
 		}
@@ -68,7 +68,7 @@ func (c *compiler) unifyBranches(operation string, left, right *query, comparesR
 		if left.columns[i].value, right.columns[i].value = pair[0], pair[1]; comparesRows {
 			requireComparable(commonType, "equality")
 		}
-		templates = append(templates, newTemplate(types.Field{Name: left.columns[i].name, Type: commonType}))
+		templates = append(templates, c.newCollatedTemplate(left.columns[i].name, commonType, pair))
 	}
 	return templates
 }

@@ -43,11 +43,15 @@ func (s *Scope) newSubquery(kind exec.SubqueryKind, result types.Type, q *query,
 	case exec.ScalarSubquery:
 		rowGoal = newInteger(2)
 	}
-	return &exec.Subquery{
+	subquery := &exec.Subquery{
 		Operation: exec.NewOperation(result), Kind: kind, Plan: s.planQuery(q, rowGoal), Outputs: q.listOutputs(),
 		OuterSlots: q.outerSlots, IsVolatile: q.hasSideEffects, Local: s.allocateLocal(),
 		Owner: s.query, GetFingerprint: func() string { return parse.ComputeFingerprint(link.Subselect) },
 	}
+	if isCollatable(result) {
+		s.setCollation(subquery, s.getCollation(q.columns[0].value))
+	}
+	return subquery
 }
 
 func (c *compiler) cacheSubquery(subquery *exec.Subquery) exec.Expr {

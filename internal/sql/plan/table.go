@@ -5,6 +5,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/schema"
@@ -32,6 +33,13 @@ type boundIndex struct {
 	predicate []exec.Expr
 }
 
+func (x *boundIndex) formatsFloats() bool {
+	isFormatting := func(e exec.Expr) bool { return exec.GetOwnVolatility(e) == builtin.FloatFormatted }
+	return slices.ContainsFunc(slices.Concat(x.keys, x.predicate), func(e exec.Expr) bool {
+		return exec.Contains(e, isFormatting)
+	})
+}
+
 func (s *Scope) newTableSource(relation *schema.Table, alias string) *tableSource {
 	t := &tableSource{layout: table.NewLayout(relation, s.Environment.Regions), alias: alias}
 	scope := s.newDetachedScope()
@@ -55,7 +63,10 @@ func (s *Scope) newTableSource(relation *schema.Table, alias string) *tableSourc
 		if index.Predicate != "" {
 			bound.predicate = exec.SplitConjuncts(foldNulls(bindStored(index.Predicate)))
 		}
-		t.indexes = append(t.indexes, bound)
+		// Index entries have the exact text of floats.
+		if !s.Environment.RoundsFloats || !bound.formatsFloats() {
+			t.indexes = append(t.indexes, bound)
+		}
 	}
 	s.references = s.references[:referenceCount] // The statement itself has used no column yet.
 	return t

@@ -76,6 +76,8 @@ type Column struct {
 	Name    string
 	Type    types.Type
 	NotNull bool `json:",omitempty"`
+	// Collation is the name of the collation. If it is empty, the column has that of its type.
+	Collation string `json:",omitempty"`
 	// Hidden marks a column that SQL cannot name and that * omits, such as the key of a table
 	// without a primary key.
 	Hidden bool `json:",omitempty"`

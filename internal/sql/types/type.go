@@ -35,6 +35,8 @@ type RecordType struct{ Fields []Field }
 type Field struct {
 	Name string
 	Type Type
+	// Collation, unless empty, names the collation of a record's field. Only the planner uses it.
+	Collation string
 }
 
 // NewRecordType returns the record type with fields.
