@@ -62,7 +62,7 @@ func NewController() *Controller { return &Controller{waiterAdded: make(chan str
 // time that a request now waits for a CPU, and takes that long.
 func (c *Controller) Run(ctx context.Context, probe func() time.Duration) {
 	hasQueue := func() bool { return probe() > targetQueueDelay && ctx.Err() == nil }
-	for ctxtime.Sleep(ctx, overloadWindow) == nil {
+	for ctxtime.WaitForTick(ctx, overloadWindow) == nil {
 		for start, slowCount := time.Now(), 1; hasQueue(); slowCount++ {
 			if slowCount >= minSlowProbeCount && time.Since(start) >= overloadWindow {
 				c.runOverload(ctx, hasQueue)

@@ -103,7 +103,7 @@ func (c *Controller) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	repeat := func(name string, interval time.Duration, step func(context.Context) error) {
 		tasks.Go(func() {
-			for ctxtime.Sleep(ctx, interval) == nil {
+			for ctxtime.WaitForTick(ctx, interval) == nil {
 				if err := step(ctx); err != nil && ctx.Err() == nil {
 					c.Host.Logger.Warn("a placement step failed and will be repeated", "step", name, "error", err)
 				}

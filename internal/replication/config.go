@@ -69,12 +69,16 @@ const (
 	presenceInterval   = 200 * time.Millisecond
 )
 
-// Pacing of proposals and closed timestamps; journal/replication-pacing.md has the measurements.
+// Close intervals: the time between two closed timestamps of a group. journal/fixed-cost.md has the measurements.
 const (
-	globalProposalInterval    = 10 * time.Millisecond // with several regions
-	activeCloseInterval       = 5 * time.Millisecond
-	idleCloseInterval         = 100 * time.Millisecond
-	globalCloseInterval       = 20 * time.Millisecond
+	// A regional group ships to a read replica at readCloseInterval while fresh reads wait there. After a write
+	// it ships to the others at writeCloseInterval, which keeps an occasional fresh read within its objective.
+	readCloseInterval  = 10 * time.Millisecond
+	writeCloseInterval = 2 * readCloseInterval
+	idleCloseInterval  = 100 * time.Millisecond
+	// globalCloseInterval applies after a write. With several regions, commands also wait for its end.
+	globalCloseInterval = 20 * time.Millisecond
+	// activityRetentionDuration is how long a read or a write shortens the interval.
 	activityRetentionDuration = 3 * time.Second
 )
 

@@ -139,8 +139,7 @@ func (g *Group) advance() {
 		g.publishedClosed.Store(int64(closed.timestamp))
 		g.unappliedClosed.push(closed)
 	}
-	// A regional leader ships once per close interval. The input of any other replica is already paced.
-	if g.isShipmentDue || g.isGlobal() || g.getLeadership() == nil {
+	if g.isShipmentDue || !g.pacesShipments() {
 		g.shipToSubscribers()
 	}
 }

@@ -43,7 +43,7 @@ const (
 func (m *Manager) runMaintenance() {
 	var previous, flushedAt time.Duration
 	m.repeat(maintenanceInterval, func() {
-		current := tick{previous, m.readMonotonicClock()}
+		current := tick{previous, m.readMonotonicClock(), m.grid}
 		previous = current.now
 		var err error
 		if m.takeFlushRequest(current.now - flushedAt) {

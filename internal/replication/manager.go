@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/topology"
@@ -21,6 +22,7 @@ var ErrStopped = errors.New("replication: manager has stopped")
 type Manager struct {
 	config    Config
 	startTime time.Time // origin of the monotonic times in this package
+	grid      tickGrid
 	// ctx is cancelled, with mu held, when the manager stops.
 	ctx           context.Context
 	cancel        context.CancelFunc
@@ -89,6 +91,7 @@ func Open(config Config) (*Manager, error) {
 		groups:         map[kv.GroupID]*Group{},
 		snapshots:      snapshotTransfers{exports: map[uint64]chan chunkRequest{}},
 	}
+	m.grid = tickGrid(ctxtime.GetTickPhase(m.startTime, heartbeatInterval))
 	if err := m.loadStoredGroups(); err != nil {
 		return nil, fmt.Errorf("list the stored groups: %w", err)
 	}
@@ -189,7 +192,7 @@ func (m *Manager) runTicker() {
 		if !m.lockIfRunning() {
 			return
 		}
-		current := tick{previous: previous, now: m.now}
+		current := tick{previous: previous, now: m.now, grid: m.grid}
 		previous = m.now
 		m.detectDiskStall(current)
 		m.detectRegionPartition()
@@ -207,7 +210,7 @@ func (m *Manager) repeat(interval time.Duration, run func()) {
 	defer timer.Stop()
 	for {
 		now := m.readMonotonicClock()
-		timer.Reset(getNextMultiple(now, interval) - now)
+		timer.Reset(m.grid.getNextTick(now, interval) - now)
 		select {
 		case <-timer.C:
 			run()
@@ -217,17 +220,24 @@ func (m *Manager) repeat(interval time.Duration, run func()) {
 	}
 }
 
-// getNextMultiple aligns periodic work, so that all groups share its wake-ups and envelopes.
-func getNextMultiple(now, interval time.Duration) time.Duration {
-	return now.Truncate(interval) + interval
+// tickGrid aligns periodic work, so that all groups and the node's other layers share wake-ups and packets.
+// Its value is the phase of the manager's start in the ticks of ctxtime.WaitForTick.
+type tickGrid time.Duration
+
+// getNextTick returns the first tick of interval after now.
+func (g tickGrid) getNextTick(now, interval time.Duration) time.Duration {
+	return now + interval - (now+time.Duration(g))%interval
 }
 
 // tick is the period between two runs of the ticker.
-type tick struct{ previous, now time.Duration }
+type tick struct {
+	previous, now time.Duration
+	grid          tickGrid
+}
 
 // crosses reports whether a multiple of interval falls in the period.
 func (t tick) crosses(interval time.Duration) bool {
-	return getNextMultiple(t.previous, interval) <= t.now
+	return t.grid.getNextTick(t.previous, interval) <= t.now
 }
 
 func (t tick) isLate() bool { return t.now-t.previous > tickInterval+maxTickDelay }

@@ -56,7 +56,7 @@ func (g *Group) getDrainTime(nextRoundAt time.Duration) (time.Duration, bool) {
 }
 
 func (p *proposer) getNextRoundTime() time.Duration {
-	next := getNextMultiple(p.manager.now, time.Hour)
+	next := p.manager.grid.getNextTick(p.manager.now, time.Hour)
 	for _, g := range p.manager.groups {
 		if drainAt, ok := g.getDrainTime(p.manager.pacer.nextRoundAt); ok {
 			next = min(next, drainAt)
@@ -132,7 +132,7 @@ func (p *proposer) claimForDrain(g *Group) {
 		return
 	}
 	if l.uncommittedSize > maxUncommittedSize || m.writer.isBacklogged() {
-		l.nextCloseAt, l.nextProposalAt = m.now+activeCloseInterval, m.now+activeCloseInterval
+		l.nextCloseAt, l.nextProposalAt = m.now+readCloseInterval, m.now+readCloseInterval
 		return
 	}
 	g.claimMachine()
@@ -147,18 +147,22 @@ func (p *proposer) claimForDrain(g *Group) {
 	}
 	switch {
 	case g.isGlobal() && m.now >= g.activeUntil:
-		l.nextCloseAt = getNextMultiple(m.now, idleCloseInterval)
+		l.nextCloseAt = m.grid.getNextTick(m.now, idleCloseInterval)
 		g.idleLeadExtension.Store(int64(idleCloseInterval - globalCloseInterval))
 	case g.isGlobal(): // every entry closes
-		l.nextCloseAt = getNextMultiple(m.now, globalCloseInterval)
+		l.nextCloseAt = m.grid.getNextTick(m.now, globalCloseInterval)
 		if len(m.topology.Regions) > 1 {
-			l.nextProposalAt = getNextMultiple(m.now, globalProposalInterval)
+			l.nextProposalAt = l.nextCloseAt
+			if !g.isWoken.Load() { // An occasional command does not wait for a whole interval.
+				l.nextProposalAt = m.grid.getNextTick(m.now, globalCloseInterval/2)
+			}
 		}
-	case len(g.subscribers) > 0 && m.now < max(g.activeUntil, g.readUntil):
-		l.nextCloseAt = getNextMultiple(m.now, activeCloseInterval)
-		m.config.Clock.RequestTightBounds()
 	default:
-		l.nextCloseAt = getNextMultiple(m.now, idleCloseInterval)
+		interval := g.getCloseInterval()
+		l.nextCloseAt = m.grid.getNextTick(m.now, interval)
+		if interval < idleCloseInterval {
+			m.config.Clock.RequestTightBounds()
+		}
 	}
 }
 

@@ -12,8 +12,7 @@ import (
 type publisher struct {
 	subscribers   []*subscriberCursor
 	isShipmentDue bool
-	// The leader closes at its fast interval until activeUntil, after a write, and until readUntil,
-	// after a read on this replica or on one that it feeds.
+	// activeUntil follows a write, and readUntil a fresh read on this replica or on one that it feeds.
 	activeUntil, readUntil time.Duration
 }
 
@@ -25,6 +24,10 @@ type subscriberCursor struct {
 	sentIndex         uint64
 	sentClosed        hlc.Timestamp
 	sentLeader        kv.NodeID
+	// readUntil follows a report of fresh reads on the subscriber or on a replica that it feeds.
+	readUntil time.Duration
+	// shippedAt is when a regional leader last shipped to it.
+	shippedAt time.Duration
 	// wasShipped is cleared by each renewal. A renewal that finds it clear gets an empty shipment,
 	// which reveals a lost one.
 	wasShipped bool
@@ -47,7 +50,7 @@ func (g *Group) handleSubscription(from kv.NodeID, request *subscription) {
 	cursor.expiresAt, cursor.acknowledgedIndex = now+subscriptionTimeout, request.lastIndex
 	cursor.sentIndex = max(cursor.sentIndex, request.lastIndex)
 	if request.hasReaders {
-		g.recordSubscriberRead()
+		g.recordSubscriberRead(cursor)
 	}
 	if !cursor.wasShipped {
 		g.sendShipment(cursor)
@@ -56,10 +59,11 @@ func (g *Group) handleSubscription(from kv.NodeID, request *subscription) {
 }
 
 // recordSubscriberRead extends readUntil. A relay passes the first read on to its own sources at once.
-func (g *Group) recordSubscriberRead() {
+func (g *Group) recordSubscriberRead(cursor *subscriberCursor) {
 	now := g.manager.now
 	hadReaders := now < g.readUntil
-	g.readUntil = max(g.readUntil, now+2*subscriptionRenewalInterval)
+	cursor.readUntil = now + 2*subscriptionRenewalInterval
+	g.readUntil = max(g.readUntil, cursor.readUntil)
 	if !hadReaders {
 		for _, s := range g.sources {
 			g.sendSubscription(s, actionRenew)
@@ -73,9 +77,36 @@ func (g *Group) expireSubscribers() {
 	})
 }
 
+// getCloseInterval returns the shortest interval that a subscriber of this regional leader needs.
+func (g *Group) getCloseInterval() time.Duration {
+	interval := idleCloseInterval
+	for _, cursor := range g.subscribers {
+		interval = min(interval, g.getShipmentInterval(cursor))
+	}
+	return interval
+}
+
+func (g *Group) getShipmentInterval(cursor *subscriberCursor) time.Duration {
+	switch now := g.manager.now; {
+	case now < cursor.readUntil:
+		return readCloseInterval
+	case now < g.activeUntil:
+		return writeCloseInterval
+	}
+	return idleCloseInterval
+}
+
+// pacesShipments is true of a regional leader. The input of any other replica is already paced.
+func (g *Group) pacesShipments() bool { return !g.isGlobal() && g.getLeadership() != nil }
+
 func (g *Group) shipToSubscribers() {
+	now := g.manager.now
 	g.isShipmentDue = false
 	for _, cursor := range g.subscribers {
+		if g.pacesShipments() && now < g.manager.grid.getNextTick(cursor.shippedAt, g.getShipmentInterval(cursor)) {
+			continue
+		}
+		cursor.shippedAt = now
 		for g.canShipEntries(cursor) {
 			g.sendShipment(cursor)
 		}

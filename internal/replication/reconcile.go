@@ -97,7 +97,7 @@ func (m *Manager) startGroup(placement *topology.Group) error {
 		g.startMember(log)
 	}
 	g.rankSources()
-	g.handleTick(tick{m.now, m.now})
+	g.handleTick(tick{m.now, m.now, m.grid})
 	m.dispatchAndUnlock(applyInBackground)
 	return nil
 }

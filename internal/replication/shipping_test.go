@@ -48,7 +48,7 @@ func TestRegionalLogIsRelayedInsideARegion(t *testing.T) {
 
 		c.getMachine(7, regionalGroup).group.NoteRead()
 		time.Sleep(500 * time.Millisecond)
-		activeLag := wanRoundTrip/2 + activeCloseInterval + time.Millisecond
+		activeLag := wanRoundTrip/2 + readCloseInterval + time.Millisecond
 		c.requireThroughout("a read speeds up closing", time.Second, c.isFresh(regionalGroup, activeLag, replicas...))
 
 		c.isolate(4)
@@ -66,10 +66,10 @@ func TestRelayReportsAReaderWithoutWaitingForItsRenewal(t *testing.T) {
 		c.createGroup(regionalGroup, threeVoters, 4, 5, 6)
 		c.write(regionalGroup, 1, 10)
 		elapsed := time.Since(c.nodes[4].manager.startTime)
-		time.Sleep(getNextMultiple(elapsed+2*activityRetentionDuration, subscriptionRenewalInterval) + time.Millisecond - elapsed)
+		time.Sleep(c.nodes[4].manager.grid.getNextTick(elapsed+2*activityRetentionDuration, subscriptionRenewalInterval) + time.Millisecond - elapsed)
 		c.getMachine(6, regionalGroup).group.NoteRead()
 		time.Sleep(tickInterval + wanRoundTrip + idleCloseInterval)
-		activeLag := wanRoundTrip/2 + activeCloseInterval + time.Millisecond
+		activeLag := wanRoundTrip/2 + readCloseInterval + time.Millisecond
 		c.requireThroughout("a read speeds up closing", time.Second, c.isFresh(regionalGroup, activeLag, 6))
 	})
 }

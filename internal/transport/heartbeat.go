@@ -112,7 +112,7 @@ func (t *Transport) runHeartbeats() {
 	clock := t.config.Clock
 	wasTrusted, usedCount := true, 0
 	var tightBoundsUntil time.Time
-	for ctxtime.Sleep(t.ctx, tickInterval) == nil {
+	for ctxtime.WaitForTick(t.ctx, tickInterval) == nil {
 		var awaitedPeers []uint32
 		if !clock.IsTrusted() {
 			awaitedPeers = t.listReachablePeers()

@@ -41,7 +41,7 @@ type keepaliveState struct {
 }
 
 func (t *Transport) runKeepalives() {
-	for ctxtime.Sleep(t.ctx, keepaliveInterval) == nil {
+	for ctxtime.WaitForTick(t.ctx, keepaliveInterval) == nil {
 		for c := range t.openConnections.Range {
 			c.(*connection).ageCalls()
 			c.(*connection).checkActivity()

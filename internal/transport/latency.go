@@ -90,7 +90,7 @@ func (m *latencyMonitor) isSlow() bool { return m.slowLatency.Load() != 0 }
 func (t *Transport) probeNeighbour(n *neighbour) {
 	var roundTrips []time.Duration
 	var measured kv.NodeID
-	for interval := tickInterval; ctxtime.Sleep(t.ctx, interval) == nil; {
+	for interval := tickInterval; ctxtime.WaitForTick(t.ctx, interval) == nil; {
 		node, sentAt := kv.NodeID(n.node.Load()), time.Now()
 		interval = tickInterval
 		if node == 0 || node != measured || t.usePeer(node).callProbe() != nil {

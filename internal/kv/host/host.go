@@ -125,7 +125,7 @@ func NewHost(config Config) *Host {
 
 func (h *Host) runPeriodically(interval time.Duration, work func()) {
 	h.goroutines.Go(func() {
-		for ctxtime.Sleep(h.ctx, interval) == nil {
+		for ctxtime.WaitForTick(h.ctx, interval) == nil {
 			work()
 		}
 	})

@@ -77,7 +77,7 @@ func New(config Config) *Router {
 
 func (r *Router) runPeriodically(interval time.Duration, work func()) {
 	r.goroutines.Go(func() {
-		for ctxtime.Sleep(r.ctx, interval) == nil {
+		for ctxtime.WaitForTick(r.ctx, interval) == nil {
 			work()
 		}
 	})

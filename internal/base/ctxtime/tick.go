@@ -1,0 +1,29 @@
+package ctxtime
+
+import (
+	"context"
+	"time"
+)
+
+// tickOrigin differs between processes, so that the nodes of a cluster do not all work at the same instant.
+var tickOrigin = time.Now()
+
+// WaitForTick is Sleep for periodic work. It ends at a multiple of interval, at least half an interval from
+// now, so that all periodic work of an idle process shares a few wake-ups.
+func WaitForTick(ctx context.Context, interval time.Duration) error {
+	delay := interval - GetTickPhase(time.Now(), interval)
+	if delay < interval/2 {
+		delay += interval
+	}
+	return Sleep(ctx, delay)
+}
+
+// GetTickPhase returns the time from the last multiple of interval until now.
+func GetTickPhase(now time.Time, interval time.Duration) time.Duration {
+	elapsed := now.Sub(tickOrigin)
+	if elapsed < 0 {
+		// Virtual time precedes tickOrigin, and must not depend on it.
+		elapsed = time.Duration(now.UnixNano())
+	}
+	return elapsed % interval
+}
