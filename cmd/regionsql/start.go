@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"regionsql/internal/base/eventloop"
 	"regionsql/internal/base/memory"
 	"regionsql/internal/hlc"
 	"regionsql/internal/placement"
@@ -33,6 +34,10 @@ type startOptions struct {
 	logsJSON       bool
 	simDirectory   string
 	simNode        int
+	// disablesEventLoop gives each connection a goroutine, so that a statement which blocks unexpectedly never
+	// delays another. It is off because that costs CPU and tail latency under load. Turn it on in a sandbox that
+	// emulates epoll or timerfd poorly. journal/event-loop.md has the comparison.
+	disablesEventLoop bool
 }
 
 func newStartCommand() *cobra.Command {
@@ -77,6 +82,7 @@ func (o *startOptions) addFlags(command *cobra.Command) {
 	flags.BoolVar(&config.Placement.DisableBalancing, "no-balancing", false, "do not move leaders, replicas or ranges by load or size")
 	flags.StringVar((*string)(&config.DiskCheck), "disk-check", string(replication.DiskCheckAll),
 		"voters that must confirm after a reboot that the disk is current: all, or majority (unsafe if it was restored from a snapshot)")
+	flags.BoolVar(&o.disablesEventLoop, "no-event-loop", false, "run each connection on a goroutine, which takes more CPU")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	flags.BoolVar(&o.logsJSON, "log-json", false, "write the log as JSON lines")
 	flags.StringVar(&o.simDirectory, localcluster.DirectoryFlag, "", "")
@@ -106,8 +112,14 @@ func (o *startOptions) buildConfig() (config server.Config, err error) {
 	config.Clock, config.Version = hlc.NewClock(o.maxClockOffset), getVersion()
 	config.RootPassword = os.Getenv(rootPasswordVariable)
 	config.Placement.MeasureBusyTime = placement.NewBusyMeter(processorCount, readProcessorTimes)
+	if !o.disablesEventLoop {
+		config.Scheduler, err = eventloop.NewScheduler(processorCount)
+		if err != nil && !errors.Is(err, errors.ErrUnsupported) {
+			return config, err
+		}
+	}
 	if o.simDirectory != "" {
-		agent, err := localcluster.StartAgent(o.simDirectory, o.simNode, config.Clock, config.Logger)
+		agent, err := localcluster.StartAgent(o.simDirectory, o.simNode, config.Clock, config.Scheduler, config.Logger)
 		if err != nil {
 			return config, err
 		}

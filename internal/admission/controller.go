@@ -17,6 +17,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/eventloop"
 	"regionsql/internal/base/pgerror"
 )
 
@@ -105,15 +106,15 @@ func (c *Controller) startPass(timeout time.Duration) (hasBacklog bool) {
 	defer c.mutex.Unlock()
 	now := time.Now()
 	for c.quota = quota; c.quota > 0 && c.queue.count > 0; c.quota-- {
-		c.queue.popNext(now.Add(-timeout / 2)) <- nil
+		c.queue.popNext(now.Add(-timeout / 2)).decide(nil)
 	}
 	hasBacklog = c.queue.count > 0
 	for range quota * refusalsPerAdmission {
-		decision := c.queue.popExpired(now.Add(-timeout))
-		if decision == nil {
+		expired := c.queue.popExpired(now.Add(-timeout))
+		if expired == nil {
 			break
 		}
-		decision <- errOverloaded
+		expired.decide(errOverloaded)
 	}
 	return hasBacklog
 }
@@ -130,20 +131,18 @@ func (c *Controller) Wait(ctx context.Context, class Class) error {
 	if !c.isOverloaded.Load() {
 		return nil
 	}
-	decision := c.addWaiter(class)
-	if decision == nil {
+	w := c.addWaiter(class)
+	if w == nil {
 		return nil
 	}
-	select {
-	case err := <-decision:
-		return err
-	case <-ctx.Done():
+	if !w.decided.WaitOrCancel(ctx, nil, eventloop.NoTimeout) {
 		return context.Cause(ctx)
 	}
+	return w.refusal
 }
 
 // addWaiter returns nil if the transaction may start at once.
-func (c *Controller) addWaiter(class Class) <-chan error {
+func (c *Controller) addWaiter(class Class) *waiter {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.isOverloaded.Load() {

@@ -27,7 +27,7 @@ func startOverloadedNode(t *testing.T) *node {
 	running.Go(func() {
 		n.Run(ctx, func() time.Duration {
 			if !n.isBusy.Load() {
-				return MeasureQueueDelay()
+				return MeasureQueueDelay(nil)
 			}
 			time.Sleep(passDuration)
 			return passDuration

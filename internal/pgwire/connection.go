@@ -67,7 +67,7 @@ func (c *connection) Interrupt() {
 func (c *connection) serve() {
 	err := c.runHandshake()
 	if err == nil {
-		err = c.serveMessages()
+		c.server.config.Scheduler.RunTask(func() { err = c.serveMessages() })
 	}
 	if c.session != nil {
 		err = cmp.Or(c.session.GetTermination(), err)

@@ -20,8 +20,10 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/eventloop"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql"
+	"regionsql/internal/transport/socket"
 )
 
 const (
@@ -37,6 +39,8 @@ const (
 // Config configures a Server.
 type Config struct {
 	Engine *sql.Engine
+	// Scheduler, if set, polls the sockets and runs the sessions.
+	Scheduler *eventloop.Scheduler
 	// TLS, if not nil, is required of every client.
 	TLS *tls.Config
 	// TrustRolesWithoutPassword lets a role that has no password log in. Others always need theirs.
@@ -91,7 +95,7 @@ func (s *Server) Serve(listener net.Listener) {
 	}
 	s.mutex.Unlock()
 	for s.ctx.Err() == nil {
-		socket, err := listener.Accept()
+		socket, err := s.acceptSocket(listener)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
@@ -101,6 +105,15 @@ func (s *Server) Serve(listener net.Listener) {
 			socket.Close()
 		}
 	}
+}
+
+func (s *Server) acceptSocket(listener net.Listener) (net.Conn, error) {
+	accepted, err := listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	enableKeepAlive(accepted, s.config.ClientTimeout)
+	return socket.MoveToLoop(accepted, s.config.Scheduler, eventloop.Low)
 }
 
 func (s *Server) startHandler(socket net.Conn) bool {
@@ -113,7 +126,6 @@ func (s *Server) startHandler(socket net.Conn) bool {
 	s.handlers.Go(func() {
 		defer socket.Close()
 		defer s.removeSocket(socket)
-		enableKeepAlive(socket, s.config.ClientTimeout)
 		newConnection(s, socket).serve()
 	})
 	return true

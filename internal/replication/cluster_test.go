@@ -49,6 +49,7 @@ type testNode struct {
 	marker          LogMarker // survives crash, but not reboot
 	diskCheck       DiskCheck
 	usesStopRecords bool
+	queueDelay      atomic.Int64
 	syncDelay       atomic.Int64 // of the write-ahead log
 	syncCount       atomic.Int64
 	tableSyncDelay  atomic.Int64 // of the store
@@ -137,6 +138,7 @@ func (c *cluster) startNode(n *testNode, view *topology.Topology) {
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.id),
 		FS:     errorfs.Wrap(n.disk, errorfs.InjectorFunc(n.injectDiskFault)), Directory: "/wal", SegmentSize: 32 << 10,
 		LogMarker: &n.marker, DiskCheck: n.diskCheck, UsesStopRecords: n.usesStopRecords,
+		GetQueueDelay: func() time.Duration { return time.Duration(n.queueDelay.Load()) },
 		OpenStateMachine: func(placement *topology.Group, group *Group) StateMachine {
 			machine := &testMachine{node: n.id, clock: clock, group: group, store: engine.Group(placement.ID), history: c.histories[placement.ID]}
 			n.machines.Store(placement.ID, machine)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"regionsql/internal/base/eventloop"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/storage"
@@ -20,6 +21,10 @@ type Config struct {
 	Transport *transport.Transport
 	Engine    *storage.Engine
 	Logger    *slog.Logger
+	// Scheduler, if set, runs the proposer and the log writer.
+	Scheduler *eventloop.Scheduler
+	// GetQueueDelay returns how long messages now wait for a processor, like Scheduler.GetQueueDelay.
+	GetQueueDelay func() time.Duration
 
 	// FS and Directory locate the write-ahead log.
 	FS        vfs.FS

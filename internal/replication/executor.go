@@ -20,8 +20,8 @@ const (
 type executor struct {
 	machine   StateMachine
 	isClaimed bool
-	// isDrainBlocked is set if the proposer found the machine claimed.
-	isDrainBlocked bool
+	// isProposalBlocked is set if the proposer found the machine claimed.
+	isProposalBlocked bool
 
 	appliedIndex    uint64
 	appliedClosed   hlc.Timestamp
@@ -51,9 +51,9 @@ func (g *Group) releaseMachine() {
 		return
 	}
 	g.isClaimed = false
-	if g.isDrainBlocked {
-		g.isDrainBlocked = false
-		g.manager.wakeProposer.notify()
+	if g.isProposalBlocked {
+		g.isProposalBlocked = false
+		g.manager.wakeProposer.Notify()
 	}
 	g.storeUsers.Done()
 	g.manager.tasks.Done()
@@ -107,7 +107,7 @@ func (g *Group) runMachine() {
 		case g.pendingInstall != nil:
 			g.installSnapshot()
 		case g.machineLeadership != serving:
-			g.machineLeadership, g.isDrainBlocked = serving, true
+			g.machineLeadership, g.isProposalBlocked = serving, true
 			serving.publishLease()
 			g.callUnlocked(g.machine.StartLeading)
 		default:
@@ -146,9 +146,9 @@ func (g *Group) applyEntries() {
 		for _, entry := range entries {
 			index++
 			if g.isGlobal() && entry.data != nil {
-				drainedAt, data := splitDrainTimestamp(entry.data)
+				proposedAt, data := splitProposalTimestamp(entry.data)
 				g.machine.Apply(index, data)
-				lag = max(lag, g.manager.config.Clock.Now().Sub(drainedAt))
+				lag = max(lag, g.manager.config.Clock.Now().Sub(proposedAt))
 			} else {
 				g.machine.Apply(index, entry.data)
 			}

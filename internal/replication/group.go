@@ -55,8 +55,7 @@ type Group struct {
 // Wake requests a call to StateMachine.TakeProposals.
 func (g *Group) Wake() {
 	if !g.isWoken.Load() && !g.isWoken.Swap(true) {
-		g.manager.hasNewCommand.Store(true)
-		g.manager.wakeProposer.notify()
+		g.manager.wakeProposer.Notify()
 	}
 }
 
@@ -74,7 +73,7 @@ func (g *Group) GetPublishedClosed() hlc.Timestamp { return hlc.Timestamp(g.publ
 func (g *Group) WakeUrgently() {
 	g.isWoken.Store(true)
 	g.manager.hasUrgentCommand.Store(true)
-	g.manager.wakeProposer.notify()
+	g.manager.wakeProposer.Notify()
 }
 
 // Leader returns the last known leader, or zero.

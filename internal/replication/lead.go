@@ -25,22 +25,22 @@ const (
 	// A transfer commits the last entry, reaches the successor, collects votes and commits an empty entry.
 	transferRoundTrips = 4
 
-	drainTimestampSize = 8
+	proposalTimestampSize = 8
 )
 
-// appendDrainTimestamp returns a copy of an entry of the global group with the leader's HLC appended.
-func appendDrainTimestamp(data []byte, timestamp hlc.Timestamp) []byte {
-	stamped := append(make([]byte, 0, len(data)+drainTimestampSize), data...)
+// appendProposalTimestamp returns a copy of an entry of the global group with the leader's HLC appended.
+func appendProposalTimestamp(data []byte, timestamp hlc.Timestamp) []byte {
+	stamped := append(make([]byte, 0, len(data)+proposalTimestampSize), data...)
 	return binary.LittleEndian.AppendUint64(stamped, uint64(timestamp))
 }
 
-func splitDrainTimestamp(stamped []byte) (hlc.Timestamp, []byte) {
-	size := len(stamped) - drainTimestampSize
+func splitProposalTimestamp(stamped []byte) (hlc.Timestamp, []byte) {
+	size := len(stamped) - proposalTimestampSize
 	return hlc.Timestamp(binary.LittleEndian.Uint64(stamped[size:])), stamped[:size:size]
 }
 
 // leadEstimator measures the lag of the global log: a replica's HLC when it applies an entry, minus the
-// leader's HLC when it drained it. Every replica takes samples; the leader collects the reports.
+// leader's HLC when it proposed it. Every replica takes samples; the leader collects the reports.
 type leadEstimator struct {
 	currentMaximum time.Duration
 	maxima         []time.Duration

@@ -19,7 +19,7 @@ type leadershipPhase uint8
 const (
 	phaseWaiting      leadershipPhase = iota // for earlier entries, the lease and the clock
 	phaseServing                             // the state machine leads
-	phaseFinishing                           // before a transfer: drained entries apply, no more are drained
+	phaseFinishing                           // before a transfer: proposed entries apply, no more are taken
 	phaseRelinquished                        // the lease is released permanently; StopLeading is under way
 	phaseTransferring                        // the successor has been told to campaign
 )
@@ -45,7 +45,7 @@ type leadership struct {
 	membershipIndex uint64
 
 	nextCloseAt, nextProposalAt time.Duration
-	isDrainInProgress           bool
+	isTakingProposals           bool
 
 	successor        uint64
 	transferDeadline time.Duration
@@ -215,7 +215,7 @@ func (l *leadership) advance() {
 			l.phase = phaseServing
 		}
 	case phaseFinishing:
-		if g.appliedIndex >= l.lastIndex && !l.isDrainInProgress && l.getProgress(l.successor).Match >= l.lastIndex {
+		if g.appliedIndex >= l.lastIndex && !l.isTakingProposals && l.getProgress(l.successor).Match >= l.lastIndex {
 			l.phase, l.transferDeadline = phaseRelinquished, m.manager.now+transferTimeout
 			g.leaseExpiry.Store(0)
 		}
@@ -254,7 +254,7 @@ func (l *leadership) handleTick(t tick) {
 			return
 		}
 		l.phase, l.getFollower(l.successor).eligibleSince = phaseServing, 0
-		l.member.manager.wakeProposer.notify()
+		l.member.manager.wakeProposer.Notify()
 	case l.phase > phaseFinishing && t.now >= l.transferDeadline:
 		// The successor may still act on the request, so this term can never serve again.
 		l.stepDown("the leadership transfer timed out")

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/eventloop"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/topology"
@@ -24,14 +25,13 @@ type Manager struct {
 	startTime time.Time // origin of the monotonic times in this package
 	grid      tickGrid
 	// ctx is cancelled, with mu held, when the manager stops.
-	ctx           context.Context
-	cancel        context.CancelFunc
-	tasks         sync.WaitGroup
-	closeLog      func() error
-	wakeProposer  signal
-	hasNewCommand atomic.Bool // a group was woken since the last round
-	sideloader    *sideload.Endpoint
-	// hasUrgentCommand makes the next round due at once.
+	ctx          context.Context
+	cancel       context.CancelFunc
+	tasks        sync.WaitGroup
+	closeLog     func() error
+	wakeProposer *eventloop.Signal
+	sideloader   *sideload.Endpoint
+	// hasUrgentCommand makes the next batch of proposals due at once.
 	hasUrgentCommand atomic.Bool
 	// reconcileToken is held while replicas are started or destroyed. It is a channel, not a mutex,
 	// because its holder waits for I/O.
@@ -50,7 +50,6 @@ type Manager struct {
 
 	diskIdentity
 	writer logWriter
-	pacer  pacer
 	// isTopologyConfirmed is set by ConfirmTopology.
 	isTopologyConfirmed bool
 	// unstartedLogs holds the Raft state of the groups that have not been started.
@@ -68,24 +67,12 @@ type Manager struct {
 	sendBuffer     []byte
 }
 
-// signal wakes one goroutine. Notifications that it has not consumed merge.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
 // Open recovers the write-ahead log. Replicas start with the first call to SetTopology.
 func Open(config Config) (*Manager, error) {
 	m := &Manager{
 		config:         config,
 		startTime:      time.Now(),
-		wakeProposer:   newSignal(),
+		wakeProposer:   eventloop.NewSignal(),
 		reconcileToken: make(chan struct{}, 1),
 		topology:       &topology.Topology{},
 		groups:         map[kv.GroupID]*Group{},
@@ -106,9 +93,11 @@ func Open(config Config) (*Manager, error) {
 	}); err != nil {
 		return nil, errors.Join(err, m.closeLog())
 	}
-	for _, run := range []func(){m.runWriter, m.runProposer, m.runTicker, m.runMaintenance} {
+	for _, run := range []func(){m.runTicker, m.runMaintenance} {
 		m.tasks.Go(run)
 	}
+	m.tasks.Go(func() { config.Scheduler.RunTask(m.runWriter) })
+	m.tasks.Go(func() { config.Scheduler.RunTask(m.runProposer) })
 	config.Transport.Handle(protocol.MethodEnvelope, m.handleEnvelope)
 	config.Transport.Handle(protocol.MethodGetMemberID, m.handleGetMemberID)
 	config.Transport.Handle(protocol.MethodReadChunk, m.handleChunkRequest)
@@ -134,6 +123,8 @@ func (m *Manager) stop() bool {
 		g.stop()
 	}
 	m.cancel()
+	m.wakeProposer.Notify()
+	m.writer.wake.Notify()
 	return true
 }
 

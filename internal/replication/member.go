@@ -231,9 +231,6 @@ func (m *member) commitEntries(request *raftpb.Message) {
 			m.applyMembershipChange(entry)
 		} else if l := m.leadership; l != nil && entry.Term == l.term {
 			l.uncommittedSize -= len(entry.Data)
-			if !m.group.isGlobal() && m.manager.hasNewCommand.Load() {
-				m.manager.pacer.recordOverlap(m.manager.now)
-			}
 		}
 	}
 	for _, response := range request.Responses {

@@ -1,20 +1,30 @@
 package replication
 
 import (
-	"slices"
 	"time"
 
 	"regionsql/internal/hlc"
 )
 
-// proposer drains the state machines of all led groups in rounds, so that their entries share one log
-// write and one envelope per peer.
+// A batch of proposals costs three syncs and four messages whatever it holds. That matters only once messages
+// queue for a processor, so batches are queueDelaysPerBatch queue delays apart, up to maxBatchInterval. Writers
+// that leave the processors idle are not delayed. journal/one-load-signal.md has the measurements.
+const (
+	queueDelaysPerBatch = 50
+	maxBatchInterval    = 5 * time.Millisecond
+)
+
+// proposer takes the proposals of all led groups in batches, so that their entries share one log write and
+// one envelope per peer.
 type proposer struct {
 	manager *Manager
-	batches []drainedBatch
+	// Commands wait until nextBatchAt.
+	nextBatchAt time.Duration
+	batch       []proposal
 }
 
-type drainedBatch struct {
+// proposal is one group's part of a batch.
+type proposal struct {
 	leadership *leadership
 	isClosing  bool
 	data       []byte
@@ -23,128 +33,93 @@ type drainedBatch struct {
 
 func (m *Manager) runProposer() {
 	p := proposer{manager: m}
-	timer := time.NewTimer(time.Hour)
-	defer timer.Stop()
-	var deadline time.Duration
 	for m.lockIfRunning() {
-		p.runRound()
-		// Resetting a timer can cost a system call, so an unchanged deadline keeps its timer.
-		if next := p.getNextRoundTime(); next != deadline {
-			deadline = next
-			timer.Reset(deadline - m.now)
+		if m.hasUrgentCommand.Swap(false) {
+			p.nextBatchAt = m.now
 		}
+		if p.getDueTime() <= m.now {
+			p.proposeBatch()
+		}
+		dueAt := p.getDueTime()
 		m.dispatchAndUnlock(applyInline)
-		select {
-		case <-m.wakeProposer:
-		case <-timer.C:
-			deadline = -1
-		case <-m.ctx.Done():
-		}
+		m.wakeProposer.Wait(dueAt - m.readMonotonicClock())
 	}
 }
 
-// getDrainTime returns when g is next due for a drain, if it is serving. Its commands wait until nextRoundAt.
-func (g *Group) getDrainTime(nextRoundAt time.Duration) (time.Duration, bool) {
+// getProposalTime returns when g is next due for TakeProposals, if it is serving. Its commands wait until
+// nextBatchAt.
+func (g *Group) getProposalTime(nextBatchAt time.Duration) (time.Duration, bool) {
 	l := g.machineLeadership
-	if l == nil || l != g.getLeadership() || l.phase != phaseServing || g.isDrainBlocked {
+	if l == nil || l != g.getLeadership() || l.phase != phaseServing || g.isProposalBlocked {
 		return 0, false
 	}
 	if !g.isWoken.Load() {
 		return l.nextCloseAt, true
 	}
-	return min(l.nextCloseAt, max(nextRoundAt, l.nextProposalAt)), true
+	return min(l.nextCloseAt, max(nextBatchAt, l.nextProposalAt)), true
 }
 
-func (p *proposer) getNextRoundTime() time.Duration {
-	next := p.manager.grid.getNextTick(p.manager.now, time.Hour)
+func (p *proposer) getDueTime() time.Duration {
+	dueAt := p.manager.now + time.Hour
 	for _, g := range p.manager.groups {
-		if drainAt, ok := g.getDrainTime(p.manager.pacer.nextRoundAt); ok {
-			next = min(next, drainAt)
+		if proposalAt, ok := g.getProposalTime(p.nextBatchAt); ok {
+			dueAt = min(dueAt, proposalAt)
 		}
 	}
-	return next
+	return dueAt
 }
 
-// runRound does nothing before a round is due. One that a close interval forces takes along the commands
-// that wait for the pacer.
-func (p *proposer) runRound() {
-	m := p.manager
-	if m.hasUrgentCommand.Swap(false) {
-		m.pacer.nextRoundAt = m.now
-	}
-	if p.getNextRoundTime() > m.now {
-		return
-	}
-	pacerBefore := m.pacer
+// proposeBatch also takes the commands that wait for nextBatchAt, if a close interval has forced the batch.
+func (p *proposer) proposeBatch() {
+	m, startedAt := p.manager, p.manager.now
 	for _, g := range m.groups {
-		if drainAt, ok := g.getDrainTime(m.now); ok && drainAt <= m.now {
-			p.claimForDrain(g)
+		if proposalAt, ok := g.getProposalTime(m.now); ok && proposalAt <= m.now {
+			p.addToBatch(g)
 		}
-	}
-	if len(p.batches) == 0 {
-		return
-	}
-	if m.hasNewCommand.Swap(false) {
-		m.pacer.recordRound(m.now)
 	}
 	m.mu.Unlock()
-	for i := range p.batches {
-		p.batches[i].drain()
+	for i := range p.batch {
+		p.batch[i].takeFromMachine()
 	}
 	m.lock()
-	p.discardStaleWakes(pacerBefore)
-	for _, batch := range p.batches {
-		g := batch.leadership.group
-		batch.leadership.isDrainInProgress = false
-		if batch.leadership == g.getLeadership() {
-			batch.leadership.propose(batch.data, batch.closed)
-			g.isShipmentDue = g.isShipmentDue || batch.isClosing
+	for _, taken := range p.batch {
+		g := taken.leadership.group
+		taken.leadership.isTakingProposals = false
+		if taken.leadership == g.getLeadership() {
+			taken.leadership.propose(taken.data, taken.closed)
+			g.isShipmentDue = g.isShipmentDue || taken.isClosing
 			g.markChanged()
+		}
+		if len(taken.data) > 0 {
+			p.nextBatchAt = startedAt + min(queueDelaysPerBatch*m.config.GetQueueDelay(), maxBatchInterval)
 		}
 		g.releaseMachine()
 	}
-	clear(p.batches)
-	p.batches = p.batches[:0]
+	clear(p.batch)
+	p.batch = p.batch[:0]
 }
 
-// discardStaleWakes corrects the pacer for a Wake that raced with the taking of its own command. It would
-// count as a second writer, and so delay a single one for 100 ms.
-func (p *proposer) discardStaleWakes(pacerBefore pacer) {
-	m := p.manager
-	if !slices.ContainsFunc(p.batches, func(batch drainedBatch) bool { return len(batch.data) > 0 }) {
-		m.pacer = pacerBefore
-	}
-	wasWoken := m.hasNewCommand.Swap(false)
-	if !wasWoken {
-		return
-	}
-	for _, g := range m.groups {
-		if g.isWoken.Load() {
-			m.hasNewCommand.Store(true)
-		}
-	}
-}
-
-func (p *proposer) claimForDrain(g *Group) {
+func (p *proposer) addToBatch(g *Group) {
 	m, l := p.manager, g.machineLeadership
 	if g.isClaimed {
-		g.isDrainBlocked = true
+		g.isProposalBlocked = true
 		return
 	}
 	if l.uncommittedSize > maxUncommittedSize || m.writer.isBacklogged() {
-		l.nextCloseAt, l.nextProposalAt = m.now+readCloseInterval, m.now+readCloseInterval
+		l.nextCloseAt, l.nextProposalAt = m.now+maxBatchInterval, m.now+maxBatchInterval
 		return
 	}
 	g.claimMachine()
-	l.isDrainInProgress = true
-	isClosing := l.nextCloseAt <= m.now
-	p.batches = append(p.batches, drainedBatch{leadership: l, isClosing: isClosing})
+	l.isTakingProposals = true
+	p.batch = append(p.batch, proposal{leadership: l, isClosing: l.nextCloseAt <= m.now})
 	if g.isWoken.Load() {
 		g.activeUntil = m.now + activityRetentionDuration
-		if !g.isGlobal() && l.uncommittedSize > 0 {
-			m.pacer.recordOverlap(m.now)
-		}
 	}
+	l.scheduleClose()
+}
+
+func (l *leadership) scheduleClose() {
+	g, m := l.group, l.group.manager
 	switch {
 	case g.isGlobal() && m.now >= g.activeUntil:
 		l.nextCloseAt = m.grid.getNextTick(m.now, idleCloseInterval)
@@ -166,7 +141,7 @@ func (p *proposer) claimForDrain(g *Group) {
 	}
 }
 
-func (b *drainedBatch) drain() {
+func (b *proposal) takeFromMachine() {
 	g := b.leadership.group
 	g.isWoken.Store(false)
 	b.data, b.closed = g.machine.TakeProposals()
@@ -175,6 +150,6 @@ func (b *drainedBatch) drain() {
 		b.closed = 0 // S3: a successor may already be writing below it
 	}
 	if g.isGlobal() && len(b.data) > 0 {
-		b.data = appendDrainTimestamp(b.data, g.manager.config.Clock.Now())
+		b.data = appendProposalTimestamp(b.data, g.manager.config.Clock.Now())
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/base/eventloop"
 	"regionsql/internal/kv"
 	"regionsql/internal/storage/wal"
 )
@@ -49,7 +50,9 @@ func (m *Manager) recoverLog() error {
 
 func (m *Manager) openLog() error {
 	r := newRecovery()
-	log, err := wal.Open(wal.Options{FS: m.config.FS, Directory: m.config.Directory, SegmentSize: m.config.SegmentSize}, r.replayFrame)
+	log, err := wal.Open(wal.Options{
+		Scheduler: m.config.Scheduler, FS: m.config.FS, Directory: m.config.Directory, SegmentSize: m.config.SegmentSize,
+	}, r.replayFrame)
 	if err != nil {
 		return err
 	}
@@ -85,7 +88,7 @@ func (m *Manager) adoptRecovery(r *recovery, log *wal.Log) (err error) {
 	for node, saved := range r.observations {
 		m.getPeer(node).observation = observation{progress: saved.progress, savedProgress: saved.progress, previousDisks: saved.previousDisks}
 	}
-	m.writer = logWriter{log: log, wake: newSignal()}
+	m.writer = logWriter{log: log, wake: eventloop.NewSignal()}
 	m.addDiskRecord()
 	if err := log.Append(m.writer.pending); err != nil {
 		return err

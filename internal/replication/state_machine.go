@@ -27,7 +27,7 @@ type StateMachine interface {
 	// StartLeading is called once all entries of earlier terms are applied and, in a regional group,
 	// the HLC is above every timestamp that a predecessor served or closed (S3).
 	StartLeading()
-	// StopLeading leaves the outcome of drained but unapplied entries unknown. It is also called before
+	// StopLeading leaves the outcome of proposed but unapplied entries unknown. It is also called before
 	// a planned transfer, before Restore, and when the replica stops.
 	StopLeading()
 	// TakeProposals is called only while leading: after Group.Wake, and once per close interval. data, unless

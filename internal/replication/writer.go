@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/base/eventloop"
 	"regionsql/internal/storage/wal"
 )
 
@@ -14,7 +15,7 @@ import (
 // next frame. Its fields are guarded by Manager.mu.
 type logWriter struct {
 	log  *wal.Log
-	wake signal
+	wake *eventloop.Signal
 	// pending holds the records of frame pendingSequence.
 	pending           []byte
 	pendingSequence   uint64
@@ -48,7 +49,7 @@ func (w *logWriter) hasWork() bool { return len(w.pending) > 0 || len(w.waiters)
 func (w *logWriter) startWrite() {
 	if !w.isWriting && w.hasWork() {
 		w.isWriting = true
-		w.wake.notify()
+		w.wake.Notify()
 	}
 }
 
@@ -88,10 +89,7 @@ func (m *Manager) runWriter() {
 	w := &m.writer
 	var frame []byte
 	for {
-		select {
-		case <-w.wake:
-		case <-m.ctx.Done():
-		}
+		w.wake.Wait(eventloop.NoTimeout)
 		if !m.lockIfRunning() {
 			return
 		}

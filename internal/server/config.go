@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"regionsql/internal/base/eventloop"
 	"regionsql/internal/certs"
 	"regionsql/internal/hlc"
 	"regionsql/internal/placement"
@@ -54,6 +55,8 @@ type Config struct {
 	LogMarker *replication.LogMarker
 
 	Clock *hlc.Clock
+	// Scheduler runs the connections on event loops. Without one, each is a goroutine.
+	Scheduler *eventloop.Scheduler
 	// Network carries traffic between nodes, ClientNetwork SQL and HTTP. Both default to TCP.
 	Network, ClientNetwork transport.Network
 	FS                     vfs.FS
@@ -66,7 +69,7 @@ func (c *Config) applyDefaults() {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.LogMarker = cmp.Or(c.LogMarker, new(replication.LogMarker))
 	if c.Network == nil {
-		c.Network = transport.TCP{}
+		c.Network = transport.TCP{Scheduler: c.Scheduler}
 	}
 	if c.ClientNetwork == nil {
 		c.ClientNetwork = transport.TCP{}

@@ -98,7 +98,7 @@ func startInstance(ctx context.Context, config *Config, opened listeners) *insta
 	peerTLS, _ := n.getTLSConfigs()
 	n.transport = transport.New(transport.Config{
 		Clock: n.Clock, Network: n.Network, TLS: peerTLS, Resolve: n.resolveNode, Logger: n.Logger,
-		GetRegion: n.getMemberRegion, MeasureBusyTime: n.Placement.MeasureBusyTime,
+		GetRegion: n.getMemberRegion, MeasureBusyTime: n.Placement.MeasureBusyTime, Scheduler: n.Scheduler,
 	})
 	n.serveHTTP(opened.http)
 	if err := n.restoreIdentity(); err != nil {

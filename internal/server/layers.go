@@ -127,6 +127,7 @@ func (n *instance) openReplication(self *identity, l *layers) (err error) {
 		Node: self.node, Clock: n.Clock, Transport: n.transport, Engine: l.storage, Logger: n.Logger,
 		FS: n.FS, Directory: n.getPath(logDirectory), SegmentSize: n.LogSegmentBytes,
 		LogMarker: n.LogMarker, DiskCheck: n.DiskCheck, UsesStopRecords: true,
+		Scheduler: n.Scheduler, GetQueueDelay: n.transport.GetQueueDelay,
 		OpenStateMachine: func(record *topology.Group, log *replication.Group) replication.StateMachine {
 			machine := l.host.AddReplica(record)
 			machine.SetLog(log)
@@ -190,7 +191,7 @@ func (n *instance) openSQL(self *identity, l *layers) {
 	l.sqlServer = pgwire.NewServer(pgwire.Config{
 		Engine: l.sqlEngine, TLS: clientTLS, TrustRolesWithoutPassword: clientTLS == nil,
 		MaxConnections: descriptors.sessions, MaxHandshakes: descriptors.handshakes,
-		MockSecret: self.cluster, Logger: n.Logger,
+		MockSecret: self.cluster, Logger: n.Logger, Scheduler: n.Scheduler,
 	})
 	n.addCloser(l.sqlServer.Close)
 }

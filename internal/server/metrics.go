@@ -42,6 +42,8 @@ var (
 	closedLag         = newGauge("replica_closed_timestamp_lag_seconds", "Clock minus a replica's closed timestamp.", "group")
 	transportBytes    = newCounter("transport_bytes", "Bytes exchanged with other nodes.", "peer_region", "direction")
 	transportWrites   = newCounter("transport_writes", "Socket writes to other nodes.", "peer_region")
+	loopEvents        = newCounter("event_loop_events", "Work of the event loops.", "event")
+	queueDelay        = newGauge("queue_delay_seconds", "Mean time for which messages queue.")
 	peerRoundTrip     = newGauge("peer_round_trip_seconds", "Round-trip time to a reachable peer.", "peer", "peer_region")
 	peerClockOffset   = newGauge("peer_clock_offset_seconds", "A peer's clock minus this node's.", "peer")
 )
@@ -65,6 +67,18 @@ func (c *nodeCollector) Collect(samples chan<- prometheus.Metric) {
 	c.collectStorage(samples)
 	c.collectReplicas(samples)
 	c.collectPeers(samples)
+	c.collectLoops(samples)
+}
+
+func (c *nodeCollector) collectLoops(samples chan<- prometheus.Metric) {
+	stats := c.instance.Scheduler.GetStats()
+	for event, count := range map[string]uint64{
+		"step": stats.Steps, "turn": stats.Turns, "sleep": stats.Sleeps,
+		"added_worker": stats.AddedWorkers, "detached_step": stats.DetachedSteps, "stall": stats.Stalls,
+	} {
+		samples <- loopEvents.makeSample(float64(count), event)
+	}
+	samples <- queueDelay.makeSample(c.instance.transport.GetQueueDelay().Seconds())
 }
 
 func (c *nodeCollector) collectStorage(samples chan<- prometheus.Metric) {

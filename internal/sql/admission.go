@@ -16,11 +16,11 @@ func (e *Engine) measureQueueDelay() time.Duration {
 	if max(e.countSessions(), int(e.activeCount.Load())) < minOverloadSessions {
 		return 0
 	}
-	delay := admission.MeasureQueueDelay()
-	if e.config.Transport != nil {
-		delay += e.config.Transport.MeasurePeerQueueDelay(e.ctx)
+	if e.config.Transport == nil {
+		return admission.MeasureQueueDelay(nil)
 	}
-	return delay
+	localDelay := admission.MeasureQueueDelay(e.config.Transport.GetScheduler())
+	return localDelay + e.config.Transport.MeasurePeerQueueDelay(e.ctx)
 }
 
 // admitTransaction decides on a transaction once, at its first query or DML statement. BEGIN is never

@@ -13,6 +13,7 @@ type monitoredFS struct {
 	vfs.FS
 	// startTimes holds a *time.Time for each unfinished operation, as keys.
 	startTimes sync.Map
+	reads      readMonitor
 }
 
 // MeasureStall returns how long the oldest unfinished write or sync of the store has taken, or zero.

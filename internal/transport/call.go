@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"regionsql/internal/base/eventloop"
 	"regionsql/internal/kv"
 )
 
@@ -155,6 +156,7 @@ func (t *Transport) waitForReply(ctx context.Context, w *waiter, c *connection, 
 	select {
 	case result = <-w.outcomes: // An outcome that is already known takes precedence over ctx.
 	default:
+		eventloop.Detach()
 		select {
 		case result = <-w.outcomes:
 		case <-ctx.Done():
@@ -222,8 +224,3 @@ func (t *Transport) deliverToSelf() {
 		}
 	}
 }
-
-// EnableCoalescing declares that method usually replies at once. While such a call to a nearby peer is
-// outstanding, later frames wait for its reply, at most a millisecond, and then share one write. An
-// idle connection adds no delay, and a busy one makes one write per round trip.
-func (t *Transport) EnableCoalescing(method Method) { t.coalescedMethods[method].Store(true) }

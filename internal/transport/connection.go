@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
+	"regionsql/internal/base/eventloop"
 	"regionsql/internal/kv"
 )
 
@@ -20,12 +20,12 @@ const (
 	maxInlineWrites = 3
 	// maxDeferredBytes is the amount of data that is written at once even if it could wait.
 	maxDeferredBytes = 32 << 10
-	lazyFlushDelay   = time.Millisecond
 )
 
 // connection is the sending half of one stream, and the calls that await replies on it.
 //
-// Senders append frames to pending. The one that finds no writer active becomes the writer, and
+// Senders append frames to pending, which is flushed at the end of the sender's turn on its event loop, or
+// else at once. Whoever flushes and finds no writer active becomes the writer, and
 // writes without blocking; frames that arrive meanwhile share its next write. A goroutine takes
 // over only when the socket is full or the sender has done maxInlineWrites.
 type connection struct {
@@ -33,10 +33,12 @@ type connection struct {
 	remote      kv.NodeID                   // zero if anonymous
 	peer        *peer                       // nil unless this node dialed a member
 	slot        *atomic.Pointer[connection] // where peer holds this connection until it closes
-	isPaced     bool                        // its class is subject to the write interval
+	isPaced     bool                        // the frames of its class may wait for others
 	established atomic.Bool
 	traffic     *trafficCounters
 	done        chan struct{} // closed when the reader has delivered its last frame
+	// deferredFlush is flushDeferred, bound once to save an allocation per write.
+	deferredFlush func()
 	// receivedCallID is the id of the latest request. It belongs to the reader.
 	receivedCallID uint64
 	reads          activityCounter
@@ -45,25 +47,24 @@ type connection struct {
 	oldCallID atomic.Uint64
 	keepaliveState
 
-	mutex         sync.Mutex
-	stream        *stream // nil until the handshake is complete
-	err           error   // non-nil once closed
-	pending       []byte
-	spare         []byte // the previous write's buffer
-	writing       bool
-	corked        bool // a batch of replies is under way, and its sender flushes after it
-	lazy          bool // registered with the lazyFlusher
-	calls         map[uint64]completion
-	lastCallID    uint64
-	writtenCallID uint64 // later calls were never passed to the stream
-	// awaitedCallID is a written call of a coalesced method. Until it is answered, frames collect in
-	// pending, whose last such call is pendingCoalescedCallID. Both are 0 if there is none.
-	awaitedCallID, pendingCoalescedCallID uint64
+	mutex           sync.Mutex
+	stream          *stream // nil until the handshake is complete
+	err             error   // non-nil once closed
+	pending         []byte
+	spare           []byte // the previous write's buffer
+	writing         bool
+	isFlushDeferred bool // flushDeferred will be called
+	corked          bool // a batch of replies is under way, and its sender flushes after it
+	calls           map[uint64]completion
+	lastCallID      uint64
+	writtenCallID   uint64 // later calls were never passed to the stream
 }
 
 func (t *Transport) newConnection(remote kv.NodeID) *connection {
-	return &connection{transport: t, remote: remote, traffic: t.getTrafficCounters(remote),
+	c := &connection{transport: t, remote: remote, traffic: t.getTrafficCounters(remote),
 		done: make(chan struct{}), calls: make(map[uint64]completion)}
+	c.deferredFlush = c.flushDeferred
+	return c
 }
 
 func (c *connection) countCalls() int {
@@ -92,20 +93,33 @@ func (c *connection) sendMessage(method Method, payload []byte) {
 	c.scheduleFlushAndUnlock()
 }
 
-// scheduleFlushAndUnlock writes the pending frames now, or lets them wait for an expected reply or
-// for the lazy flush, whichever comes first.
+// scheduleFlushAndUnlock lets the pending frames wait for others to share their write, if that is possible.
 func (c *connection) scheduleFlushAndUnlock() {
-	isPacing := len(c.pending) > 0 && c.isPaced && c.transport.pacer.getInterval() > 0
-	if c.awaitedCallID == 0 && !isPacing || len(c.pending) >= maxDeferredBytes {
-		c.flushAndUnlock()
+	mayWait := len(c.pending) > 0 && len(c.pending) < maxDeferredBytes
+	if mayWait && !c.isFlushDeferred {
+		c.isFlushDeferred = c.tryDeferFlush()
+	}
+	if mayWait && c.isFlushDeferred {
+		c.mutex.Unlock()
 		return
 	}
-	registered := c.lazy
-	c.lazy = true
-	c.mutex.Unlock()
-	if !registered {
-		c.transport.lazy.register(c)
+	c.flushAndUnlock()
+}
+
+func (c *connection) tryDeferFlush() bool {
+	if !c.isPaced {
+		return false
 	}
+	if c.transport.pacer.deferToNextTick(c.deferredFlush) {
+		return true
+	}
+	return eventloop.DeferToEndOfTurn(c.deferredFlush)
+}
+
+func (c *connection) flushDeferred() {
+	c.mutex.Lock()
+	c.isFlushDeferred = false
+	c.flushAndUnlock()
 }
 
 // sendRequest returns the id of the call, or 0 if it has already failed.
@@ -123,9 +137,6 @@ func (c *connection) sendRequest(method Method, payload []byte, done completion)
 	}
 	c.lastCallID = callID
 	c.calls[callID] = done
-	if c.transport.coalescedMethods[method].Load() && c.peer != nil && c.peer.getRoundTrip() < lazyFlushDelay {
-		c.pendingCoalescedCallID = callID
-	}
 	c.scheduleFlushAndUnlock()
 	return callID
 }
@@ -165,14 +176,9 @@ func (c *connection) appendFrameLocked(h header, payload []byte) error {
 // takeCall unregisters a call and returns its completion, or nil if it has ended.
 func (c *connection) takeCall(callID uint64) completion {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	done := c.calls[callID]
 	delete(c.calls, callID)
-	if callID == c.awaitedCallID {
-		c.awaitedCallID = 0
-		c.scheduleFlushAndUnlock()
-	} else {
-		c.mutex.Unlock()
-	}
 	return done
 }
 
@@ -187,10 +193,10 @@ func (c *connection) flushAndUnlock() {
 	if !c.writing && c.stream != nil {
 		c.writing = true
 		backlogged := false
-		for i := 0; i < maxInlineWrites && len(c.pending) > 0 && !backlogged && (i == 0 || c.awaitedCallID == 0); i++ {
+		for i := 0; i < maxInlineWrites && len(c.pending) > 0 && !backlogged; i++ {
 			backlogged = c.writePendingLocked()
 		}
-		c.writing = (backlogged || len(c.pending) > 0 && (c.awaitedCallID == 0 || !c.lazy)) && c.transport.spawn(c.writeInBackground)
+		c.writing = (backlogged || len(c.pending) > 0) && c.transport.spawn(c.writeInBackground)
 	}
 	c.mutex.Unlock()
 }
@@ -200,7 +206,6 @@ func (c *connection) writePendingLocked() (backlogged bool) {
 	buffer := c.pending
 	c.pending, c.spare = c.spare, nil
 	c.writtenCallID = c.lastCallID
-	c.awaitedCallID, c.pendingCoalescedCallID = c.pendingCoalescedCallID, 0
 	c.mutex.Unlock()
 	c.traffic.sentBytes.Add(uint64(len(buffer)))
 	c.traffic.writeCount.Add(1)
@@ -251,31 +256,5 @@ func (c *connection) close(cause error) {
 		} else {
 			done(nil, err)
 		}
-	}
-}
-
-// lazyFlusher flushes the connections that hold lazily sent frames, all from one timer.
-type lazyFlusher struct {
-	mutex       sync.Mutex
-	connections []*connection
-}
-
-func (f *lazyFlusher) register(c *connection) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.connections = append(f.connections, c); len(f.connections) == 1 {
-		time.AfterFunc(max(lazyFlushDelay, c.transport.pacer.getInterval()), f.flushConnections)
-	}
-}
-
-func (f *lazyFlusher) flushConnections() {
-	f.mutex.Lock()
-	connections := f.connections
-	f.connections = make([]*connection, 0, len(connections))
-	f.mutex.Unlock()
-	for _, c := range connections {
-		c.mutex.Lock()
-		c.lazy = false
-		c.flushAndUnlock()
 	}
 }

@@ -26,9 +26,41 @@ type writePacer struct {
 	mutex      sync.Mutex
 	delays     [queueDelayWindow]time.Duration
 	delayCount int
+	flushes    []func() // for the next tick
 }
 
 func (p *writePacer) getInterval() time.Duration { return time.Duration(p.interval.Load()) }
+
+// GetQueueDelay returns how long messages now queue, which is the signal for all batching. The event loops
+// measure short delays. Longer ones show in heartbeats, wherever between two nearby nodes they arise.
+func (t *Transport) GetQueueDelay() time.Duration {
+	return max(t.config.Scheduler.GetQueueDelay(), t.pacer.getInterval())
+}
+
+// deferToNextTick has flush called within the write interval, or returns false if there is none.
+func (p *writePacer) deferToNextTick(flush func()) bool {
+	interval := p.getInterval()
+	if interval == 0 {
+		return false
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.flushes = append(p.flushes, flush)
+	if len(p.flushes) == 1 {
+		time.AfterFunc(interval, p.runFlushes)
+	}
+	return true
+}
+
+func (p *writePacer) runFlushes() {
+	p.mutex.Lock()
+	flushes := p.flushes
+	p.flushes = make([]func(), 0, len(flushes))
+	p.mutex.Unlock()
+	for _, flush := range flushes {
+		flush()
+	}
+}
 
 // recordQueueDelay takes the excess of a heartbeat's round trip over the shortest one to its peer.
 func (p *writePacer) recordQueueDelay(delay time.Duration) {

@@ -104,7 +104,7 @@ func (p *peer) pickConnection(class Class) *connection {
 		return p.pickBulkStripe()
 	}
 	// Calls that wait for the write interval are no backlog of the peer.
-	maxCallCount := maxStripeCallCount * int(1+p.transport.pacer.getInterval()/lazyFlushDelay)
+	maxCallCount := maxStripeCallCount * int(1+p.transport.pacer.getInterval()/time.Millisecond)
 	for stripe := uint32(0); stripe < stripeCount && !p.isDistant(); stripe++ {
 		if c := p.getConnection(class, stripe); c.countCalls() < maxCallCount {
 			return c

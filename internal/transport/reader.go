@@ -22,6 +22,10 @@ func (c *connection) readFrames() {
 		defer c.transport.openConnections.Delete(c)
 	}
 	c.reads.reader = c.stream
+	c.transport.config.Scheduler.RunTask(c.deliverFrames)
+}
+
+func (c *connection) deliverFrames() {
 	reader := bufio.NewReaderSize(&c.reads, readBufferBytes)
 	corked := false
 	for {

@@ -26,9 +26,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regionsql/internal/base/eventloop"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
-	"regionsql/internal/transport/socket"
 )
 
 // Method selects a handler. The transport reserves 1 to 15, and kv/protocol numbers the others.
@@ -75,24 +75,13 @@ type Network interface {
 	Dial(ctx context.Context, address string) (net.Conn, error)
 }
 
-// TCP is the operating system's network.
-type TCP struct{}
-
-// Listen implements Network.
-func (TCP) Listen(address string) (net.Listener, error) {
-	return (&net.ListenConfig{Control: socket.PreferBBR}).Listen(context.Background(), "tcp", address)
-}
-
-// Dial implements Network.
-func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return (&net.Dialer{Control: socket.PreferBBR}).DialContext(ctx, "tcp", address)
-}
-
 // Config holds the dependencies of a Transport.
 type Config struct {
 	Clock *hlc.Clock
 	// Network defaults to TCP.
 	Network Network
+	// Scheduler, if set, runs the readers of the connections. It should be the one that polls Network.
+	Scheduler *eventloop.Scheduler
 	// TLS is used both to dial and to accept. Nil means plain text.
 	TLS *tls.Config
 	// Resolve returns the address of a node, or "" if it is unknown. It is called for each dial.
@@ -116,17 +105,15 @@ type handler struct {
 
 // Transport is one node's endpoint.
 type Transport struct {
-	coalescedMethods [256]atomic.Bool
-	config           Config
-	identity         atomic.Pointer[identity]
-	handlers         [256]atomic.Pointer[handler]
-	peers            atomic.Pointer[map[kv.NodeID]*peer] // copied on write, under mutex
-	waiters          sync.Pool                           // of *waiter
-	lazy             lazyFlusher
-	pacer            writePacer
-	loopback         loopbackQueue
-	latency          latencyMonitor
-	openConnections  sync.Map // the established connections between members, as keys
+	config          Config
+	identity        atomic.Pointer[identity]
+	handlers        [256]atomic.Pointer[handler]
+	peers           atomic.Pointer[map[kv.NodeID]*peer] // copied on write, under mutex
+	waiters         sync.Pool                           // of *waiter
+	pacer           writePacer
+	loopback        loopbackQueue
+	latency         latencyMonitor
+	openConnections sync.Map // the established connections between members, as keys
 
 	incarnation uint64
 	dialCount   atomic.Uint64
@@ -143,7 +130,7 @@ type Transport struct {
 // New returns a transport without an identity, which can only make and serve anonymous calls.
 func New(config Config) *Transport {
 	if config.Network == nil {
-		config.Network = TCP{}
+		config.Network = TCP{Scheduler: config.Scheduler}
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
@@ -178,6 +165,9 @@ func New(config Config) *Transport {
 	}
 	return t
 }
+
+// GetScheduler returns Config.Scheduler.
+func (t *Transport) GetScheduler() *eventloop.Scheduler { return t.config.Scheduler }
 
 // SetIdentity makes the transport a member of cluster. It accepts only peers of the same cluster.
 func (t *Transport) SetIdentity(cluster string, node kv.NodeID) {

@@ -15,8 +15,6 @@ import (
 const maxInlineRequestBytes = 4 << 10
 
 func (h *Host) registerHandlers() {
-	h.Transport.EnableCoalescing(protocol.MethodRead)
-	h.Transport.EnableCoalescing(protocol.MethodEscrow)
 	serveRead := func(caller transport.Request, read *protocol.ReadRequest) { h.serve(read, &remoteResponder{caller}) }
 	for _, method := range []transport.Method{protocol.MethodRead, protocol.MethodContendedRead} {
 		h.handleBySize(method, h.handleSmallRead, newDecodingHandler(h, method, serveRead))

@@ -3,6 +3,7 @@ package router
 import (
 	"sync/atomic"
 
+	"regionsql/internal/base/eventloop"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
@@ -84,15 +85,12 @@ func (c *Call) needsRetry(policy RetryPolicy) bool {
 
 type responseSlot struct {
 	response  atomic.Pointer[protocol.Response]
-	responded chan<- struct{}
+	responded *eventloop.Signal
 }
 
 func (s *responseSlot) Respond(response *protocol.Response) {
 	// The slot may be reused as soon as it has the response.
 	responded := s.responded
 	s.response.Store(response)
-	select {
-	case responded <- struct{}{}:
-	default:
-	}
+	responded.Notify()
 }

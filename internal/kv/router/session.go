@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/eventloop"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -33,8 +34,7 @@ func (noTransaction) SetPartitioned(bool) {}
 type Session struct {
 	router      *Router
 	transaction Transaction
-	responded   chan struct{}
-	timer       *time.Timer
+	responded   *eventloop.Signal
 
 	// The fields below belong to the current statement.
 	deadline     statementDeadline
@@ -45,10 +45,7 @@ type Session struct {
 
 // NewSession returns a session that runs calls for transaction.
 func (r *Router) NewSession(transaction Transaction) *Session {
-	s := &Session{router: r, transaction: transaction, responded: make(chan struct{}, 1)}
-	s.timer = time.NewTimer(time.Hour)
-	s.timer.Stop()
-	return s
+	return &Session{router: r, transaction: transaction, responded: eventloop.NewSignal()}
 }
 
 // BeginStatement sets the timeouts of the calls that follow, and where their round trips are counted.
@@ -136,7 +133,8 @@ func (s *Session) BackOff(ctx context.Context, home kv.RegionID) error {
 
 func (s *Session) waitBeforeRetry(ctx context.Context, home kv.RegionID, attempt int) error {
 	delay := min(time.Millisecond<<min(attempt, 10)-time.Millisecond, maxRetryDelay)
-	if delay >= s.deadline.getRemaining() {
+	// An attempt needs time too: one that the deadline interrupts has an unknown outcome.
+	if 2*delay >= s.deadline.getRemaining() {
 		return s.failAsUnavailable(home)
 	}
 	startedAt := time.Now()
@@ -275,14 +273,16 @@ func (s *Session) awaitCalls(ctx context.Context, calls []*Call, options CallOpt
 			if err != nil {
 				return err
 			}
-			s.timer.Reset(timeout)
+			leaderReplaced := s.router.watchLeader(c.Group, c.node)
+			if s.responded.WaitOrCancel(ctx, leaderReplaced, timeout) {
+				continue
+			}
 			select {
-			case <-s.responded:
 			case <-ctx.Done():
 				return context.Cause(ctx)
-			case <-s.router.watchLeader(c.Group, c.node):
+			case <-leaderReplaced:
 				c.abandonAttempt()
-			case <-s.timer.C:
+			default:
 				if !waitsForLocks {
 					c.abandonAttempt()
 				}

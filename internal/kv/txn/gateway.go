@@ -17,18 +17,14 @@ import (
 	"github.com/jackc/pgerrcode"
 	"golang.org/x/sync/errgroup"
 
-	"regionsql/internal/admission"
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/base/workerpool"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/router"
 	"regionsql/internal/transport"
 )
-
-const maxIdleForwardWorkers = 1024
 
 // Config is what a Gateway needs from its node.
 type Config struct {
@@ -47,8 +43,6 @@ type Gateway struct {
 	registry          registry
 	batchLimiter      batchLimiter
 	forwardHandler    atomic.Pointer[kv.ForwardHandler]
-	forwardWorkers    workerpool.Pool[transport.Request]
-	forwardPacer      admission.Pacer[transport.Request]
 	// ctx bounds the steps of a commit that a client's cancellation must not interrupt.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -60,10 +54,8 @@ func NewGateway(config Config) *Gateway {
 	g.router = config.Host.Router
 	g.memoryBudgetBytes = cmp.Or(config.MemoryBudgetBytes, defaultMemoryBudgetBytes)
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
-	g.forwardWorkers = workerpool.Pool[transport.Request]{RunTask: g.runForwarded, MaxIdleCount: maxIdleForwardWorkers, ClaimCount: 1}
-	g.forwardPacer.StartTask, g.forwardPacer.Probe = g.serveForward, admission.MeasureQueueDelay
 	g.host.SetRegistry(&g.registry)
-	g.host.Transport.Handle(protocol.MethodForward, g.forwardPacer.SubmitTask)
+	g.host.Transport.Handle(protocol.MethodForward, g.serveForward)
 	g.host.Transport.Handle(protocol.MethodListLocks, g.serveListLocks)
 	return g
 }
@@ -71,7 +63,6 @@ func NewGateway(config Config) *Gateway {
 // Close interrupts commits and forwarded statements.
 func (g *Gateway) Close() {
 	g.cancel(pgerror.New(pgerrcode.AdminShutdown, "the node is shutting down"))
-	g.forwardWorkers.Close()
 }
 
 // Regions implements kv.Store.
@@ -111,7 +102,7 @@ func (g *Gateway) serveForward(request transport.Request) {
 		codec.EncodeTemporarily(&protocol.Response{Status: protocol.NotLeader}, request.Reply)
 		return
 	}
-	g.forwardWorkers.StartTask(request)
+	g.host.Transport.GetScheduler().StartTask(func() { g.runForwarded(request) })
 }
 
 func (g *Gateway) runForwarded(caller transport.Request) {

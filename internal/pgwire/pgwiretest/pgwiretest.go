@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"regionsql/internal/base/eventloop/eventlooptest"
 	"regionsql/internal/kv/kvtest"
 	"regionsql/internal/pgwire"
 	"regionsql/internal/sql"
@@ -21,7 +22,8 @@ const Password = "secret"
 type Options struct {
 	Engine sql.Config
 	Server pgwire.Config
-	// UsesTCP selects a loopback socket over an in-memory network, which works under testing/synctest.
+	// UsesTCP selects a loopback socket on an event loop over an in-memory network, which works
+	// under testing/synctest.
 	UsesTCP bool
 }
 
@@ -48,6 +50,9 @@ func Start(t testing.TB, options Options) *Node {
 	listener, err := node.listen(options.UsesTCP)
 	if err != nil {
 		t.Fatal(err)
+	}
+	if options.UsesTCP {
+		options.Server.Scheduler = eventlooptest.NewScheduler(t, 1)
 	}
 	options.Server.Engine = node.Engine
 	node.Server = pgwire.NewServer(options.Server)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"regionsql/internal/base/eventloop/eventlooptest"
 	"regionsql/internal/server"
 )
 
@@ -15,6 +16,7 @@ func StartOnLoopback(t testing.TB, config server.Config) *server.Server {
 	t.Helper()
 	const anyPort = "127.0.0.1:0"
 	config.ListenAddress, config.SQLAddress, config.HTTPAddress, config.RootPassword = anyPort, anyPort, anyPort, RootPassword
+	config.Scheduler = eventlooptest.NewScheduler(t, 2)
 	node, err := server.Start(config)
 	if err != nil {
 		t.Fatal(err)

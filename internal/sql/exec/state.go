@@ -15,6 +15,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/eventloop"
 	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
@@ -157,6 +158,7 @@ func (s *State) CheckCancellation() error {
 	if s.rowTicks++; s.rowTicks%cancellationInterval != 0 {
 		return nil
 	}
+	eventloop.DetachIfSlow()
 	return context.Cause(s.Ctx)
 }
 

@@ -12,6 +12,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regionsql/internal/base/eventloop"
 )
 
 const (
@@ -26,11 +28,15 @@ const (
 // ErrCorrupt reports that frames which had been synced are damaged or missing.
 var ErrCorrupt = errors.New("wal: log is corrupt")
 
+var errNotSubmitted = errors.New("wal: the kernel refused an asynchronous sync")
+
 // Options locates a log.
 type Options struct {
 	FS          vfs.FS
 	Directory   string
 	SegmentSize int64
+	// Scheduler, if set, lets a task that appends park during the sync.
+	Scheduler *eventloop.Scheduler
 }
 
 // Log is an open write-ahead log. One goroutine may call Append and GetLastSequence while another
@@ -41,6 +47,7 @@ type Log struct {
 
 	// Owned by the goroutine that appends.
 	file         vfs.File
+	syncer       *asyncSyncer // nil if syncs block a thread
 	salt         uint32
 	offset       int64
 	nextSequence uint64
@@ -64,6 +71,9 @@ func Open(options Options, replay func(payload []byte) error) (*Log, error) {
 	}
 	if err := l.recoverSegments(replay); err != nil {
 		return nil, errors.Join(err, l.Close())
+	}
+	if options.Scheduler != nil {
+		l.syncer, _ = newAsyncSyncer(options.Scheduler) // A sandbox may forbid asynchronous I/O.
 	}
 	return l, nil
 }
@@ -119,6 +129,7 @@ func (l *Log) Append(payload []byte) error {
 
 func (l *Log) writeFrame(payload []byte) error {
 	if l.offset > segmentHeaderSize && l.offset+int64(getFrameSize(len(payload))) > l.options.SegmentSize {
+		eventloop.Detach()
 		if err := l.startSegment(); err != nil {
 			return err
 		}
@@ -130,12 +141,22 @@ func (l *Log) writeFrame(payload []byte) error {
 	if _, err := l.file.WriteAt(frame, l.offset); err != nil {
 		return err
 	}
-	if err := l.file.SyncData(); err != nil {
+	if err := l.syncFile(); err != nil {
 		return err
 	}
 	l.offset += int64(len(frame))
 	l.nextSequence++
 	return nil
+}
+
+func (l *Log) syncFile() error {
+	if l.syncer != nil {
+		if err := l.syncer.syncData(l.file.Fd()); err != errNotSubmitted {
+			return err
+		}
+	}
+	eventloop.Detach()
+	return l.file.SyncData()
 }
 
 // GetLastSequence returns the number of the last durable frame. Frames are numbered from 1.
@@ -144,6 +165,9 @@ func (l *Log) GetLastSequence() uint64 { return l.nextSequence - 1 }
 // Close releases the log's files.
 func (l *Log) Close() error {
 	err := l.directory.Close()
+	if l.syncer != nil {
+		err = errors.Join(err, l.syncer.close())
+	}
 	if l.file != nil {
 		err = errors.Join(err, l.file.Close())
 	}

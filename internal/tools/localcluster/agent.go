@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"regionsql/internal/base/eventloop"
 	"regionsql/internal/hlc"
 	"regionsql/internal/tools/localcluster/shaper"
 	"regionsql/internal/transport/link"
@@ -35,14 +36,17 @@ type Agent struct {
 	clock      *hlc.Clock
 	diskFull   DiskFull
 	storeStall StoreStall
+	scheduler  *eventloop.Scheduler
 }
 
 // StartAgent applies the faults in force for node id of the cluster in directory, and follows
 // their changes for the life of the process. Call it before clock is used.
-func StartAgent(directory string, id int, clock *hlc.Clock, logger *slog.Logger) (*Agent, error) {
+func StartAgent(
+	directory string, id int, clock *hlc.Clock, scheduler *eventloop.Scheduler, logger *slog.Logger,
+) (*Agent, error) {
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, reloadSignal)
-	a := &Agent{cluster: &Cluster{directory: directory}, id: id, clock: clock}
+	a := &Agent{cluster: &Cluster{directory: directory}, id: id, clock: clock, scheduler: scheduler}
 	a.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		a.storeStall.DelayOperation(operation)
 		return a.diskFull.CheckOperation(operation)
@@ -71,7 +75,7 @@ func (a *Agent) applyState() error {
 	}
 	if a.Network != nil {
 		a.Network.SetRoutes(s.buildRoutes(node))
-	} else if a.Network, err = shaper.New(a.id, s.buildRoutes(node), s.Seed); err != nil {
+	} else if a.Network, err = shaper.New(a.id, s.buildRoutes(node), s.Seed, a.scheduler); err != nil {
 		return err
 	}
 	a.clock.SetSkew(node.Skew)

@@ -10,6 +10,9 @@ import (
 	"syscall"
 )
 
+// maxTransferBytes bounds the time that a thread spends in one system call.
+const maxTransferBytes = 256 << 10
+
 // Conn is a connection that can also write without blocking.
 type Conn interface {
 	net.Conn
@@ -47,10 +50,14 @@ type operation struct {
 	blocking bool
 }
 
+// transfers holds the read and the write that a connection can have in progress.
+type transfers struct{ read, write operation }
+
+// tcpConn is a TCP connection that the Go runtime polls.
 type tcpConn struct {
 	net.Conn
-	raw         syscall.RawConn
-	read, write operation
+	raw syscall.RawConn
+	transfers
 }
 
 func (c *tcpConn) Read(data []byte) (int, error) {
@@ -74,7 +81,7 @@ func (c *tcpConn) Read(data []byte) (int, error) {
 	return read.count, nil
 }
 
-func (c *tcpConn) readDescriptor(descriptor uintptr) bool {
+func (c *transfers) readDescriptor(descriptor uintptr) bool {
 	for {
 		c.read.count, c.read.errno = readSocket(descriptor, c.read.data)
 		if c.read.errno != syscall.EINTR {
@@ -87,11 +94,15 @@ func (c *tcpConn) Write(data []byte) (int, error)    { return c.writeData(data, 
 func (c *tcpConn) TryWrite(data []byte) (int, error) { return c.writeData(data, false) }
 
 func (c *tcpConn) writeData(data []byte, blocking bool) (int, error) {
+	c.write.mutex.Lock()
+	defer c.write.mutex.Unlock()
+	return c.writeLocked(c.raw, data, blocking)
+}
+
+func (c *transfers) writeLocked(raw syscall.RawConn, data []byte, blocking bool) (int, error) {
 	write := &c.write
-	write.mutex.Lock()
-	defer write.mutex.Unlock()
 	write.data, write.count, write.errno, write.blocking = data, 0, 0, blocking
-	err := c.raw.Write(write.callback)
+	err := raw.Write(write.callback)
 	write.data = nil
 	if err == nil && write.errno != 0 {
 		err = os.NewSyscallError("write", write.errno)
@@ -99,7 +110,7 @@ func (c *tcpConn) writeData(data []byte, blocking bool) (int, error) {
 	return write.count, err
 }
 
-func (c *tcpConn) writeDescriptor(descriptor uintptr) bool {
+func (c *transfers) writeDescriptor(descriptor uintptr) bool {
 	write := &c.write
 	for write.count < len(write.data) {
 		switch count, errno := writeSocket(descriptor, write.data[write.count:]); errno {

@@ -7,9 +7,6 @@ import (
 	"unsafe"
 )
 
-// maxTransferBytes bounds the time that a thread spends in one system call.
-const maxTransferBytes = 256 << 10
-
 // transferBytes bypasses the scheduler's system call accounting, which wakes the runtime's monitor
 // thread and hands the processor to another thread. The socket is non-blocking, so neither helps.
 func transferBytes(trap, descriptor uintptr, data []byte, flags uintptr) (int, syscall.Errno) {

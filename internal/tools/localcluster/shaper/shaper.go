@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/eventloop"
 	"regionsql/internal/transport"
 	"regionsql/internal/transport/link"
 	"regionsql/internal/transport/socket"
@@ -42,6 +43,7 @@ type Routes struct {
 // Shaper is a transport.Network for one node.
 type Shaper struct {
 	node           int
+	network        transport.TCP
 	routes         atomic.Pointer[Routes]
 	timer          timer
 	stopped        chan struct{}
@@ -55,17 +57,16 @@ type Shaper struct {
 
 // New returns the shaper of node. Unless a path has a delay below shortDelay, delays may be up to
 // a millisecond too long, which lets deliveries share wake-ups.
-func New(node int, routes Routes, seed uint64) (*Shaper, error) {
-	s := &Shaper{node: node, timer: newRuntimeTimer(), stopped: make(chan struct{}),
+func New(node int, routes Routes, seed uint64, scheduler *eventloop.Scheduler) (*Shaper, error) {
+	s := &Shaper{node: node, network: transport.TCP{Scheduler: scheduler}, stopped: make(chan struct{}),
 		random: rand.New(rand.NewPCG(seed, uint64(node))), blocked: make(map[*connection]struct{})}
 	s.routes.Store(&routes)
-	if slices.ContainsFunc(routes.Conditions, func(c link.Conditions) bool { return c.Delay > 0 && c.Delay < shortDelay }) {
-		var err error
-		if s.timer, err = newPreciseTimer(); err != nil {
-			return nil, err
-		}
+	isShort := func(c link.Conditions) bool { return c.Delay > 0 && c.Delay < shortDelay }
+	var err error
+	if s.timer, err = newTimer(scheduler, slices.ContainsFunc(routes.Conditions, isShort)); err != nil {
+		return nil, err
 	}
-	go s.deliverData()
+	go scheduler.RunTask(s.deliverData)
 	return s, nil
 }
 
@@ -107,7 +108,7 @@ func (s *Shaper) Dial(ctx context.Context, address string) (net.Conn, error) {
 			break
 		}
 	}
-	raw, err := transport.TCP{}.Dial(ctx, address)
+	raw, err := s.network.Dial(ctx, address)
 	if err != nil || remote == 0 {
 		return raw, err
 	}
@@ -120,7 +121,7 @@ func (s *Shaper) Dial(ctx context.Context, address string) (net.Conn, error) {
 
 // Listen implements transport.Network.
 func (s *Shaper) Listen(address string) (net.Listener, error) {
-	raw, err := transport.TCP{}.Listen(address)
+	raw, err := s.network.Listen(address)
 	if err != nil {
 		return nil, err
 	}

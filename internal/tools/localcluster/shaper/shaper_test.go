@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/base/eventloop/eventlooptest"
 	"regionsql/internal/testutil"
 	"regionsql/internal/transport/link"
 )
@@ -17,13 +18,14 @@ import (
 // connectPair returns both ends of a connection from node 1 to node 2, and a function that
 // changes the conditions of the direction from 2 to 1.
 func connectPair(t *testing.T, conditions link.Conditions) (dialed, accepted net.Conn, setConditions func(link.Conditions)) {
-	second, err := New(2, Routes{Conditions: []link.Conditions{1: conditions}}, 1)
+	scheduler := eventlooptest.NewScheduler(t, 1)
+	second, err := New(2, Routes{Conditions: []link.Conditions{1: conditions}}, 1, scheduler)
 	testutil.RequireNoError(t, err)
 	listener, err := second.Listen("127.0.0.1:0")
 	testutil.RequireNoError(t, err)
 	defer listener.Close()
 	address := listener.Addr().String()
-	first, err := New(1, Routes{Nodes: map[string]int{address: 2}, Conditions: []link.Conditions{2: conditions}}, 1)
+	first, err := New(1, Routes{Nodes: map[string]int{address: 2}, Conditions: []link.Conditions{2: conditions}}, 1, scheduler)
 	testutil.RequireNoError(t, err)
 	dialed, err = first.Dial(t.Context(), address)
 	testutil.RequireNoError(t, err)

@@ -1,6 +1,11 @@
 package shaper
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+
+	"regionsql/internal/base/eventloop"
+)
 
 // timer is a one-shot timer that one goroutine waits for and others reset.
 type timer interface {
@@ -10,22 +15,49 @@ type timer interface {
 	close()
 }
 
-// runtimeTimer can expire a millisecond late: an idle Go process sleeps in whole milliseconds.
-type runtimeTimer struct {
-	timer  *time.Timer
-	closed chan struct{}
+func newTimer(scheduler *eventloop.Scheduler, isPrecise bool) (timer, error) {
+	switch {
+	case scheduler == nil && isPrecise:
+		return newPreciseTimer()
+	case scheduler == nil || isPrecise:
+		return newSignalTimer(0), nil
+	}
+	return newSignalTimer(time.Millisecond), nil
 }
 
-func newRuntimeTimer() timer { return runtimeTimer{time.NewTimer(0), make(chan struct{})} }
+// signalTimer expires at a multiple of resolution, so that deliveries share wake-ups. Off an event loop it can
+// be a further millisecond late: an idle Go process sleeps in whole milliseconds.
+type signalTimer struct {
+	resolution time.Duration
+	changed    *eventloop.Signal
+	deadline   atomic.Pointer[time.Time] // nil while the timer is stopped
+	isClosed   atomic.Bool
+}
 
-func (t runtimeTimer) reset(delay time.Duration) { t.timer.Reset(delay) }
-func (t runtimeTimer) close()                    { close(t.closed) }
+func newSignalTimer(resolution time.Duration) timer {
+	return &signalTimer{resolution: resolution, changed: eventloop.NewSignal()}
+}
 
-func (t runtimeTimer) wait() bool {
-	select {
-	case <-t.timer.C:
-		return true
-	case <-t.closed:
-		return false
+func (t *signalTimer) reset(delay time.Duration) {
+	t.deadline.Store(new(time.Now().Add(delay).Truncate(t.resolution).Add(t.resolution)))
+	t.changed.Notify()
+}
+
+func (t *signalTimer) close() {
+	t.isClosed.Store(true)
+	t.changed.Notify()
+}
+
+func (t *signalTimer) wait() bool {
+	for !t.isClosed.Load() {
+		deadline, timeout := t.deadline.Load(), eventloop.NoTimeout
+		if deadline != nil {
+			timeout = time.Until(*deadline)
+		}
+		if !t.changed.Wait(timeout) {
+			t.deadline.CompareAndSwap(deadline, nil)
+			return true
+		}
 	}
+	return false
 }

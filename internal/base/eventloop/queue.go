@@ -1,0 +1,50 @@
+package eventloop
+
+// taskQueue is first in, first out, and reuses its memory.
+type taskQueue struct {
+	tasks     []*task
+	headIndex int
+}
+
+func (q *taskQueue) getLength() int { return len(q.tasks) - q.headIndex }
+
+func (q *taskQueue) getHead() *task { return q.tasks[q.headIndex] }
+
+func (q *taskQueue) push(t *task) { q.tasks = append(q.tasks, t) }
+
+func (q *taskQueue) pop() *task {
+	head := q.getHead()
+	q.headIndex++
+	if q.headIndex > len(q.tasks)/2 {
+		length := copy(q.tasks, q.tasks[q.headIndex:])
+		clear(q.tasks[length:])
+		q.tasks, q.headIndex = q.tasks[:length], 0
+	}
+	return head
+}
+
+// timerHeap implements heap.Interface for parked tasks, by deadline.
+type timerHeap []*task
+
+func (h timerHeap) Len() int           { return len(h) }
+func (h timerHeap) Less(i, j int) bool { return h[i].deadline < h[j].deadline }
+
+func (h timerHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].timerIndex, h[j].timerIndex = i, j
+}
+
+func (h *timerHeap) Push(element any) {
+	t := element.(*task)
+	t.timerIndex = len(*h)
+	*h = append(*h, t)
+}
+
+func (h *timerHeap) Pop() any {
+	lastIndex := len(*h) - 1
+	t := (*h)[lastIndex]
+	(*h)[lastIndex] = nil
+	*h = (*h)[:lastIndex]
+	t.timerIndex = -1
+	return t
+}

@@ -1,0 +1,56 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regionsql/internal/base/eventloop/eventlooptest"
+	"regionsql/internal/testutil"
+)
+
+func TestTaskAppendsWithAsynchronousSyncs(t *testing.T) {
+	const frameCount = 20
+	scheduler := eventlooptest.NewScheduler(t, 1)
+	options := Options{FS: vfs.Default, Directory: t.TempDir(), SegmentSize: testSegmentSize, Scheduler: scheduler}
+	log, err := Open(options, nil)
+	testutil.RequireNoError(t, err)
+	scheduler.RunTask(func() {
+		for sequence := uint64(1); sequence <= frameCount && err == nil; sequence++ {
+			err = log.Append(makePayload(sequence))
+		}
+	})
+	testutil.RequireNoError(t, errors.Join(err, log.Close()))
+
+	var sequence uint64
+	log, err = Open(options, func(payload []byte) error {
+		sequence++
+		if !bytes.Equal(payload, makePayload(sequence)) {
+			t.Errorf("frame %d has changed", sequence)
+		}
+		return nil
+	})
+	testutil.RequireNoError(t, err)
+	defer log.Close()
+	if sequence != frameCount {
+		t.Errorf("replayed %d frames, expected %d", sequence, frameCount)
+	}
+}
+
+// The kernel cannot sync a file in memory, so the log must do it.
+func TestRefusedAsynchronousSyncIsMadeSynchronously(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	log, err := Open(Options{
+		FS: disk, Directory: "/wal", SegmentSize: testSegmentSize,
+		Scheduler: eventlooptest.NewScheduler(t, 1),
+	}, nil)
+	testutil.RequireNoError(t, err)
+	defer log.Close()
+	testutil.RequireNoError(t, log.Append([]byte("payload")))
+	_, payloads, err := openLog(disk.CrashClone(vfs.CrashCloneCfg{}))
+	if len(payloads) != 1 || err != nil {
+		t.Errorf("after a power loss the log has %d frames and error %v, expected 1 frame", len(payloads), err)
+	}
+}
