@@ -80,6 +80,7 @@ func (a *Agent) applyState() error {
 	}
 	a.clock.SetSkew(node.Skew)
 	a.diskFull.Store(node.DiskFull)
+	a.storeStall.Store(node.Degradation.IsStoreStalled)
 	return writeJSON(a.cluster.getRunPath(a.id, "ack"), s.Generation)
 }
 
