@@ -7,6 +7,7 @@ import (
 	"errors"
 	"time"
 
+	"regionsql/internal/base/arena"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/hlc"
 )
@@ -210,6 +211,8 @@ type ReadOptions struct {
 	SeeStatementWrites bool
 	// ReportsPartition returns a PartitionedError instead of waiting for a region that is unreachable.
 	ReportsPartition bool
+	// Memory, unless nil, may hold the returned keys and rows, which are then valid only until its Reset.
+	Memory *arena.Arena[byte]
 	// IsForInsert marks a locking Get of keys that the caller will write if they are absent. Get may then report
 	// them absent without a call, which the commit verifies, in two cases: the transaction has inserted ParentKey,
 	// without which none of the keys exists; or IsRepeatable and TxnOptions.MaySpeculate are both set.
@@ -221,7 +224,7 @@ type ReadOptions struct {
 	Update *Escrow
 }
 
-// Scan is a cursor over a span. Txn.Scan replaces Pairs with the next page and shrinks Span to the
+// Scan is a cursor over a span. Txn.Scan overwrites Pairs with the next page and shrinks Span to the
 // remainder. A page may be short or empty while Done is false. Only the covered part counts as read.
 type Scan struct {
 	Span    Span

@@ -54,7 +54,7 @@ func (s *Session) runQuery(st *step, p *prepared, values []types.Value) (complet
 	if st.isAlone && canForward(p) && !p.plan.HasSideEffects && s.transaction.statementOptions.MaxStaleness == 0 {
 		*q = forwardableQuery{prepared: p, values: values, rowsStart: s.getWrittenOffset()}
 	}
-	outcome, err := s.runPlanLocally(st, p, values)
+	outcome, err := s.runQueryLocally(st, p, values)
 	if !errors.Is(err, errQueryForwarded) {
 		return outcome, err
 	}

@@ -54,6 +54,9 @@ func (a *Arena[T]) Clone(elements []T) []T {
 
 // Reset invalidates everything that a has allocated.
 func (a *Arena[T]) Reset() {
+	if a == nil {
+		return
+	}
 	data, isBytes := any(&a.chunk).(*[]byte)
 	if isBytes {
 		maybePoison(*data)

@@ -134,7 +134,36 @@ func (r *Response) Code(c *codec.Codec) {
 		codec.Pointer(c, &r.Contested)
 	}
 	codec.Slice(c, &r.Rows, codec.Bytes)
-	codec.Messages(c, &r.Pages)
+	sparePairs := r.getFirstPairs()
+	codec.Slice(c, &r.Pages, func(c *codec.Codec, page *Page) {
+		if c.Decoding() {
+			page.Pairs, sparePairs = sparePairs, nil
+		}
+		page.Code(c)
+	})
+}
+
+func (r *Response) getFirstPairs() []kv.Pair {
+	if cap(r.Pages) == 0 {
+		return nil
+	}
+	return r.Pages[:1][0].Pairs
+}
+
+// Clear empties r. It keeps, for codec.DecodeReusing, the capacity of lists with at most maxLength elements.
+func (r *Response) Clear(maxLength int) {
+	pairs := r.getFirstPairs()
+	if max(cap(r.Rows), cap(r.Pages), cap(pairs)) > maxLength {
+		*r = Response{}
+		return
+	}
+	clear(pairs)
+	clear(r.Rows)
+	clear(r.Pages)
+	if len(r.Pages) > 0 {
+		r.Pages[0].Pairs = pairs[:0]
+	}
+	*r = Response{Rows: r.Rows[:0], Pages: r.Pages[:0]}
 }
 
 // Responder receives the response to a request, exactly once. It must not block.

@@ -52,8 +52,8 @@ type attempt struct {
 	intent          mvcc.Intent
 	// attemptsArray holds the entry of Machine.attempts while the transaction has no other attempt.
 	attemptsArray [1]*attempt
-	// isRetained and sharesLists tell attemptPool what it may reuse.
-	isRetained, sharesLists bool
+	// isRetained keeps attemptPool from reusing the attempt.
+	isRetained bool
 }
 
 func (a *attempt) isDecided() bool { return a.state >= decided }
@@ -129,7 +129,7 @@ func (m *Machine) proposeAttempt(proposed *attempt, responder protocol.Responder
 		m.Refuse(responder, protocol.NotOwner)
 		return
 	}
-	proposed.sharesLists, proposed.response = true, response
+	proposed.response = response
 	m.addAttempt(proposed)
 	proposal := replica.Proposal{Command: (*prepareCommand)(proposed), Responder: responder, Response: response}
 	m.Propose(proposal, proposed.timestamp)

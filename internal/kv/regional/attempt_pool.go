@@ -10,22 +10,24 @@ import (
 // maxReusedWrites bounds the list of writes that a recycled attempt keeps.
 const maxReusedWrites = 64
 
-// attemptPool recycles attempts whose outcome is applied. It needs no mutex. Attempts that were decoded from
-// the log own their lists of writes and participants, whereas proposed ones share them with a request.
-type attemptPool struct{ decoded, proposed sync.Pool }
+// attemptPool recycles attempts whose outcome is applied, with their lists of writes and participants. It needs
+// no mutex.
+type attemptPool struct{ pool sync.Pool }
 
-func takeAttempt(pool *sync.Pool) *attempt {
-	recycled := pool.Get()
+func (p *attemptPool) newEmpty() *attempt {
+	recycled := p.pool.Get()
 	if recycled != nil {
 		return recycled.(*attempt)
 	}
 	return new(attempt)
 }
 
-func (p *attemptPool) newDecoded() *attempt { return takeAttempt(&p.decoded) }
-
+// newProposed copies the lists of request that an attempt keeps, except Reads.
 func (p *attemptPool) newProposed(request protocol.PrepareRequest, timestamp hlc.Timestamp) *attempt {
-	proposed := takeAttempt(&p.proposed)
+	proposed := p.newEmpty()
+	request.Writes = append(proposed.Writes, request.Writes...)
+	request.Participants = append(proposed.Participants, request.Participants...)
+	request.AbsentKeys = nil
 	proposed.PrepareRequest, proposed.timestamp = request, timestamp
 	return proposed
 }
@@ -38,15 +40,11 @@ func (a *attempt) retain() *attempt {
 
 // release recycles an attempt that has left the machine, unless it is retained.
 func (p *attemptPool) release(released *attempt) {
-	switch {
-	case released.isRetained:
-	case released.sharesLists:
-		*released = attempt{}
-		p.proposed.Put(released)
-	case cap(released.Writes) <= maxReusedWrites:
-		clear(released.Writes)
-		lists := protocol.PrepareRequest{Writes: released.Writes[:0], Participants: released.Participants[:0]}
-		*released = attempt{PrepareRequest: lists}
-		p.decoded.Put(released)
+	if released.isRetained || cap(released.Writes) > maxReusedWrites {
+		return
 	}
+	clear(released.Writes)
+	lists := protocol.PrepareRequest{Writes: released.Writes[:0], Participants: released.Participants[:0]}
+	*released = attempt{PrepareRequest: lists}
+	p.pool.Put(released)
 }

@@ -56,7 +56,7 @@ func NewMachine(config replica.Config, globalLog GlobalLog) *Machine {
 func (m *Machine) NewCommand(kind replica.CommandKind) replica.Command {
 	switch kind {
 	case replica.KindPrepare:
-		return (*prepareCommand)(m.pool.newDecoded())
+		return (*prepareCommand)(m.pool.newEmpty())
 	case replica.KindPrepareV1:
 		return new(attempt)
 	case replica.KindResolve:

@@ -21,6 +21,8 @@ type Call struct {
 	Builder RequestBuilder
 	// Response is nil until an attempt has ended.
 	Response *protocol.Response
+	// ResponseBuffer, if set, is an empty response that the first attempt may decode into.
+	ResponseBuffer *protocol.Response
 
 	node       kv.NodeID
 	isInFlight bool
@@ -35,8 +37,11 @@ type RequestBuilder interface{ BuildRequest() protocol.Request }
 // IsUnanswered reports whether the request may or may not have taken effect.
 func (c *Call) IsUnanswered() bool { return c.Response.Status == protocol.Unknown }
 
-// IsReusable reports whether no abandoned attempt may still use a call that was served.
-func (c *Call) IsReusable() bool { return c.slot == &c.firstSlot }
+// IsReusable reports whether no abandoned attempt may still use the call or its request.
+func (c *Call) IsReusable() bool {
+	isAnswered := c.Response != nil && !c.IsUnanswered()
+	return c.slot == nil || (c.slot == &c.firstSlot && isAnswered)
+}
 
 // waitsForLocks excludes the calls of a batch that go to replicas other than leaders.
 func (c *Call) waitsForLocks(options CallOptions) bool {
@@ -84,8 +89,19 @@ func (c *Call) needsRetry(policy RetryPolicy) bool {
 }
 
 type responseSlot struct {
+	buffer *protocol.Response
+
 	response  atomic.Pointer[protocol.Response]
 	responded *eventloop.Signal
+}
+
+// newResponse returns the empty response that a reply to responder is decoded into.
+func newResponse(responder protocol.Responder) *protocol.Response {
+	slot, isSlot := responder.(*responseSlot)
+	if isSlot && slot.buffer != nil {
+		return slot.buffer
+	}
+	return new(protocol.Response)
 }
 
 func (s *responseSlot) Respond(response *protocol.Response) {

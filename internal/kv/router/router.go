@@ -111,10 +111,10 @@ func (r *Router) startEncoded(node kv.NodeID, method transport.Method, payload [
 		class = transport.Bulk
 	}
 	r.Transport.Start(node, class, method, payload, func(reply []byte, err error) {
-		response := new(protocol.Response)
+		response := newResponse(responder)
 		if errors.Is(err, transport.ErrNotSent) {
 			response.Status = protocol.NotLeader
-		} else if err != nil || codec.Decode(reply, response) != nil {
+		} else if err != nil || codec.DecodeReusing(reply, response) != nil {
 			*response = protocol.Response{Status: protocol.Unknown}
 		}
 		responder.Respond(response)

@@ -207,7 +207,7 @@ func (s *Session) StartCalls(calls []*Call) {
 		}
 		regions |= 1 << s.pickNode(c)
 		if c.slot == nil {
-			c.slot = &c.firstSlot
+			c.slot, c.firstSlot.buffer = &c.firstSlot, c.ResponseBuffer
 		} else {
 			c.slot = new(responseSlot)
 		}

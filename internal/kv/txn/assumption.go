@@ -87,11 +87,12 @@ func (t *transaction) learnAbsence(rows []kv.Row) {
 // assignAssumedKeys adds to plan the keys that its prepares must verify (S19). A key that is not written
 // belongs to a row that was rolled back or skipped, for a reason that holds whether or not the key exists.
 func (t *transaction) assignAssumedKeys(plan *commit.Plan) {
+	memory := &t.session.committer.memory.keys
 	for _, key := range t.assumedKeys {
 		for _, participant := range plan.Participants {
 			prepare := &participant.Prepare
 			if prepare.WritesKey(key) {
-				prepare.AbsentKeys = append(reserveCapacity(prepare.AbsentKeys, len(t.assumedKeys)), key)
+				prepare.AbsentKeys = append(reserveCapacity(memory, prepare.AbsentKeys, len(t.assumedKeys)), key)
 			}
 		}
 	}

@@ -49,6 +49,18 @@ type writeBuffer struct {
 	spilled *spilledWrites
 }
 
+// recycle empties the buffer, and keeps its memory if that is small.
+func (b *writeBuffer) recycle() {
+	if b.spilled != nil || cap(b.entries) > maxRetainedEntries {
+		*b = writeBuffer{}
+		return
+	}
+	if len(b.entries) > 0 {
+		b.latest.Set("", -1) // An empty tree would free its node. This key has no entry, so nothing lists it.
+		b.truncate(0)
+	}
+}
+
 // getPosition returns the position after all writes so far.
 func (b *writeBuffer) getPosition() int {
 	if b.spilled != nil {

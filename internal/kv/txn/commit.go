@@ -6,6 +6,7 @@ import (
 
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/router"
 	"regionsql/internal/kv/txn/commit"
@@ -64,6 +65,8 @@ func (t *transaction) prepareToCommit(ctx context.Context) (stagedWrites []proto
 // committer performs the I/O of a commit.Machine. A session reuses it.
 type committer struct {
 	machine commit.Machine
+	// memory is set during a commit.
+	memory  *commitMemory
 	calls   []*call
 	results []commit.Result
 	// outcomeDeadline bounds the prepares of a local attempt together with the queries about them.
@@ -72,6 +75,7 @@ type committer struct {
 
 func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites []protocol.Write) error {
 	clock := t.gateway.host.Clock
+	c.memory = commitMemoryPool.Get().(*commitMemory)
 	effects := c.machine.Start(&t.attempts, commit.Options{
 		Region: t.gateway.host.Region, CommitsDirectly: t.options.CommitsDirectly, IsBulk: t.isBulk(),
 		Priority: t.getPriority(),
@@ -97,6 +101,8 @@ func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites 
 		effects = c.machine.Step(&event, now)
 		t.sendNotice(effects.Notice)
 	}
+	c.memory.release()
+	c.memory = nil
 	switch {
 	case effects.State == commit.Committed:
 		t.statement.stats.Commit = effects.Kind
@@ -179,13 +185,18 @@ func (c *committer) addResult(status protocol.Status, timestamp hlc.Timestamp) {
 func (c *committer) sendMessages(ctx context.Context, t *transaction, effects *commit.Effects,
 	options router.CallOptions) error {
 	// The calls are new, because a late response may still reach an earlier one.
-	calls := make([]call, len(effects.Messages))
+	calls := c.memory.calls.Make(len(effects.Messages))[:len(effects.Messages)]
 	for i, message := range effects.Messages {
 		calls[i].Request, calls[i].Group, calls[i].Home = message.Request, message.Group, message.Home
+		calls[i].ResponseBuffer = c.memory.responses.New(protocol.Response{})
 		c.calls = append(c.calls, &calls[i])
 	}
 	err := t.calls.RunCalls(ctx, c.calls, options)
 	for _, sent := range c.calls {
+		// The global leader keeps the lists of a commit.
+		if !sent.IsReusable() || sent.Home == kv.GlobalHome {
+			c.memory.isShared = true
+		}
 		if sent.Response == nil {
 			c.addResult(protocol.Unknown, 0)
 			continue

@@ -12,16 +12,18 @@ import (
 
 // partitionByGroup assigns the reads and writes to the groups that own them now.
 func (t *transaction) partitionByGroup(stagedWrites []protocol.Write) commit.Plan {
-	plan := commit.Plan{ByteCount: t.byteCount}
+	const typicalParticipantCount = 4
+	memory := t.session.committer.memory
+	plan := commit.Plan{ByteCount: t.byteCount, Participants: memory.participantLists.Make(typicalParticipantCount)}
 	for i, read := range t.reads {
 		remainingCount := len(t.reads) - i
 		if kv.GetPartition(read.Span.Start).Home == kv.GlobalHome {
-			plan.GlobalReads = append(reserveCapacity(plan.GlobalReads, remainingCount), read)
+			plan.GlobalReads = append(reserveCapacity(&memory.reads, plan.GlobalReads, remainingCount), read)
 			continue
 		}
 		t.gateway.splitByGroup(read, func(group kv.GroupID, part protocol.Read) {
-			prepare := getOrAddPrepare(&plan, group, part.Span.Start)
-			prepare.Reads = append(reserveCapacity(prepare.Reads, remainingCount), part)
+			prepare := memory.getOrAddPrepare(&plan, group, part.Span.Start)
+			prepare.Reads = append(reserveCapacity(&memory.reads, prepare.Reads, remainingCount), part)
 		})
 	}
 	if t.isBulk() {
@@ -45,8 +47,9 @@ func (t *transaction) partitionByGroup(stagedWrites []protocol.Write) commit.Pla
 func (t *transaction) assignWrite(plan *commit.Plan, write protocol.Write) {
 	group := t.gateway.router.RouteKey(write.Key)
 	if group != kv.GlobalGroup {
-		prepare := getOrAddPrepare(plan, group, write.Key)
-		prepare.Writes = append(reserveCapacity(prepare.Writes, t.writes.getPosition()), write)
+		memory := t.session.committer.memory
+		prepare := memory.getOrAddPrepare(plan, group, write.Key)
+		prepare.Writes = append(reserveCapacity(&memory.writes, prepare.Writes, t.writes.getPosition()), write)
 		return
 	}
 	invariant.Assert(write.Kind != protocol.Add, "a global row has no deltas")
@@ -56,21 +59,13 @@ func (t *transaction) assignWrite(plan *commit.Plan, write protocol.Write) {
 	plan.GlobalWrites = append(plan.GlobalWrites, write)
 }
 
-// reserveCapacity gives a nil slice room for a typical participant's part of at most count elements.
-func reserveCapacity[T any](elements []T, count int) []T {
-	if elements == nil {
-		return make([]T, 0, min(count, 8))
-	}
-	return elements
-}
-
 // getOrAddPrepare returns the prepare for group, which owns key.
-func getOrAddPrepare(plan *commit.Plan, group kv.GroupID, key []byte) *protocol.PrepareRequest {
+func (m *commitMemory) getOrAddPrepare(plan *commit.Plan, group kv.GroupID, key []byte) *protocol.PrepareRequest {
 	participant := plan.FindParticipant(group)
 	if participant == nil {
-		participant = &commit.Participant{
+		participant = m.participants.New(commit.Participant{
 			Prepare: protocol.PrepareRequest{Group: group}, Home: kv.GetPartition(key).Home,
-		}
+		})
 		plan.Participants = append(plan.Participants, participant)
 	}
 	return &participant.Prepare

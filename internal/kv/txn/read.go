@@ -29,7 +29,8 @@ func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 		return t.prepareToRead(ctx, true)
 	}
 	// sources holds the call of each key, or nil if the transaction's own write answers the read.
-	sources := make([]*readCall, len(keys))
+	sources := slices.Grow(t.session.rowSources, len(keys))[:len(keys)]
+	defer func() { t.session.rowSources = recycleSlice(sources) }()
 	err := t.read(ctx, options, func(batch *readBatch) {
 		for i, key := range keys {
 			switch written := t.writes.find(key, position); {
@@ -37,7 +38,7 @@ func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 				t.recordReadOfOwnWrite(key)
 			case written == nil || !readsOnlyExistence(options):
 				sources[i] = batch.findCall(t.gateway.router.RouteKey(key), key)
-				sources[i].read.Keys = append(sources[i].read.Keys, t.session.copyBytes(key))
+				sources[i].read.Keys = append(sources[i].read.Keys, t.copyReadKey(key))
 			}
 		}
 		if options.Update != nil && t.canSendConditions(keys) {
@@ -104,14 +105,16 @@ func (t *transaction) consumeRow(source *readCall, options kv.ReadOptions) kv.Ro
 	return row
 }
 
+// pageSource says where the next page of a scan comes from.
+type pageSource struct {
+	call *readCall
+	// cursor has the scan's whole span, which groupBoundary, if set, divides between groups.
+	cursor        protocol.Cursor
+	groupBoundary []byte
+}
+
 // Scan implements kv.Txn.
 func (t *transaction) Scan(ctx context.Context, scans []kv.Scan, options kv.ReadOptions) error {
-	type pageSource struct {
-		call *readCall
-		// cursor has the scan's whole span, which groupBoundary, if set, divides between groups.
-		cursor        protocol.Cursor
-		groupBoundary []byte
-	}
 	if options.Lock == kv.LockWait && len(scans) == 1 {
 		if err := t.maybeWaitForBatchSlot(ctx, scans[0]); err != nil {
 			return err
@@ -123,15 +126,17 @@ func (t *transaction) Scan(ctx context.Context, scans []kv.Scan, options kv.Read
 			options.IsUntracked, options.Columns = true, kv.AllColumns
 		}
 	}
-	sources := make([]pageSource, len(scans))
+	sources := slices.Grow(t.session.pageSources, len(scans))[:len(scans)]
+	defer func() { t.session.pageSources = recycleSlice(sources) }()
 	for i := range scans {
 		scan := &scans[i]
 		scan.Done = scan.Done || scan.Span.IsEmpty()
 		if !scan.Done {
-			span := kv.Span{Start: t.session.copyBytes(scan.Span.Start), End: t.session.copyBytes(scan.Span.End)}
+			span := kv.Span{Start: t.copyReadKey(scan.Span.Start), End: t.copyReadKey(scan.Span.End)}
 			sources[i].cursor = protocol.Cursor{Span: span, Reverse: scan.Reverse, Limit: t.getPageLimit(scan)}
 		}
-		scan.Pairs = nil
+		clear(scan.Pairs)
+		scan.Pairs = scan.Pairs[:0]
 	}
 	return t.read(ctx, options, func(batch *readBatch) {
 		for i := range sources {
@@ -174,7 +179,7 @@ func (t *transaction) consumePage(scan *kv.Scan, source *readCall, cursor *proto
 	page = t.writes.overlay(page, cursor, t.getVisiblePosition(options))
 	// The recorded read must not keep the whole response alive.
 	covered, rest := cursor.Split(bytes.Clone(page.Boundary))
-	scan.Pairs, scan.Done = page.Pairs, page.Boundary == nil
+	scan.Pairs, scan.Done = append(scan.Pairs, page.Pairs...), page.Boundary == nil
 	if !scan.Done {
 		scan.Span = rest
 	}
@@ -234,7 +239,8 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 	batch.divisionCount, batch.hasStalled = 0, false
 	batch.reportsPartition = options.ReportsPartition
 	for isServed := false; !isServed; {
-		batch.template, batch.calls = t.newReadTemplate(options), recycleSlice(batch.calls)
+		batch.release()
+		batch.template = t.newReadTemplate(options)
 		route(batch)
 		for _, c := range batch.calls {
 			if !options.IsUntracked {
@@ -243,6 +249,10 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 			isBatchScan := t.releaseBatchSlot != nil && c.Home == kv.GlobalHome && len(c.read.Cursors) > 0
 			if t.isBulk() || isBatchScan {
 				c.read.LockSpans = c.read.TakesLocks() && options.Lock != kv.LockSkipLocked
+			}
+			// The transaction keeps some of the rows that it locks.
+			if !c.read.TakesLocks() {
+				c.read.Memory.Bytes = options.Memory
 			}
 		}
 		if err := t.maybeForwardBatch(batch); err != nil {

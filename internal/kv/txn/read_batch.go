@@ -2,8 +2,8 @@ package txn
 
 import (
 	"context"
-	"sync"
 
+	"regionsql/internal/base/arena"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -16,8 +16,8 @@ const maxItemsPerRequest = 512
 // readCall is a call with its protocol.ReadRequest.
 type readCall struct {
 	call
-	read      protocol.ReadRequest
-	firstKeys [3][]byte
+	read   protocol.ReadRequest
+	memory *readMemory
 	// consumedCount is the number of rows or pages of the response that have been used.
 	consumedCount int
 	// hasOptionalLocks is set if the caller asked for none of the locks of read.
@@ -37,15 +37,10 @@ type readBatch struct {
 	reportsPartition bool
 }
 
-var readCallPool = sync.Pool{New: func() any { return new(readCall) }}
-
-// release empties a batch that was served. A call with an abandoned attempt may still be in use.
+// release empties a batch whose responses are no longer needed.
 func (b *readBatch) release() {
 	for _, c := range b.calls {
-		if c.IsReusable() {
-			*c = readCall{}
-			readCallPool.Put(c)
-		}
+		c.release()
 	}
 	b.calls = recycleSlice(b.calls)
 }
@@ -57,10 +52,8 @@ func (b *readBatch) findCall(group kv.GroupID, key []byte) *readCall {
 			return c
 		}
 	}
-	c := readCallPool.Get().(*readCall)
-	c.read = b.template
-	c.Request, c.Group, c.Home = &c.read, group, kv.GetPartition(key).Home
-	c.read.Group, c.read.Keys = group, c.firstKeys[:0]
+	c := newReadCall(&b.template)
+	c.Group, c.read.Group, c.Home = group, group, kv.GetPartition(key).Home
 	b.calls = append(b.calls, c)
 	return c
 }
@@ -91,14 +84,24 @@ func (t *transaction) runReadBatch(ctx context.Context, batch *readBatch) error 
 		}
 	}
 	if batch.divisionCount == 0 {
-		return t.calls.RunCalls(ctx, calls, options)
+		return t.runReadCalls(ctx, calls, options)
 	}
 	for i := range calls {
-		if err := t.calls.RunCalls(ctx, calls[i:i+1], options); err != nil {
+		if err := t.runReadCalls(ctx, calls[i:i+1], options); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (t *transaction) runReadCalls(ctx context.Context, calls []*call, options router.CallOptions) error {
+	err := t.calls.RunCalls(ctx, calls, options)
+	for _, c := range calls {
+		if !c.IsReusable() {
+			t.session.queryKeys = arena.Arena[byte]{} // A replica may still be using them.
+		}
+	}
+	return err
 }
 
 // divideIfTooLarge reports whether the batch must run again, in smaller requests.

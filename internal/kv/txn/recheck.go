@@ -45,6 +45,7 @@ func (t *transaction) findChangedRead(ctx context.Context, reads []protocol.Read
 			return cmp.Or(c.Response.Contested, &c.read.Checks[0]), nil
 		}
 	}
+	batch.release()
 	for i := range reads {
 		// A locked read keeps the time of its grant, by which the prepare recognizes a lost lock.
 		if isSelected(&reads[i]) && !reads[i].Locked {

@@ -3,6 +3,7 @@ package txn
 import (
 	"slices"
 
+	"regionsql/internal/base/arena"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/router"
@@ -21,10 +22,14 @@ type session struct {
 	defaultProfile kv.StatementProfile
 
 	schema schemaVersion
-	// batch is the scratch space of read.
-	batch readBatch
-	// arena is the unused rest of a chunk. Copies are never overwritten, as replicas keep them.
-	arena     []byte
+	// These are the scratch space of read, Get and Scan.
+	batch       readBatch
+	rowSources  []*readCall
+	pageSources []pageSource
+	// queryKeys holds the keys that a single query reads.
+	queryKeys arena.Arena[byte]
+	// chunk is the unused rest of an allocation. Copies are never overwritten, as replicas keep them.
+	chunk     []byte
 	calls     *router.Session
 	committer committer
 }
@@ -42,11 +47,12 @@ func (s *session) Begin(options kv.TxnOptions) kv.Txn {
 	*t = transaction{
 		session: s, gateway: s.gateway, calls: s.calls, options: options,
 		// Only the memory of these is reused.
-		reads: t.reads, conditions: t.conditions, writes: writeBuffer{entries: t.writes.entries},
+		reads: t.reads, conditions: t.conditions, writes: t.writes,
 		observedTimestamps: t.observedTimestamps[:0], attempts: t.attempts, statements: t.statements,
 		assumedKeys: t.assumedKeys,
 	}
 	t.attempts.Reset(protocol.TxnID{})
+	s.queryKeys.Reset()
 	t.processID = options.ProcessID
 	t.calls.BeginStatement(kv.StatementOptions{}, &t.statement.stats)
 	return t
@@ -56,10 +62,10 @@ func (s *session) copyBytes(data []byte) []byte {
 	if data == nil || len(data) > arenaChunkBytes/4 {
 		return slices.Clone(data)
 	}
-	if len(data) > len(s.arena) {
-		s.arena = make([]byte, arenaChunkBytes)
+	if len(data) > len(s.chunk) {
+		s.chunk = make([]byte, arenaChunkBytes)
 	}
-	copied := s.arena[:len(data):len(data)]
-	s.arena = s.arena[copy(copied, data):]
+	copied := s.chunk[:len(data):len(data)]
+	s.chunk = s.chunk[copy(copied, data):]
 	return copied
 }

@@ -165,7 +165,7 @@ func (t *transaction) releaseResources() {
 		}
 	}
 	t.reads, t.conditions, t.requiredLocks = recycleSlice(t.reads), recycleSlice(t.conditions), nil
-	t.writes = writeBuffer{entries: recycleSlice(t.writes.entries)}
+	t.writes.recycle()
 	t.statements, t.learnedLocks = recycleSlice(t.statements), nil
 	t.assumedKeys = recycleSlice(t.assumedKeys)
 	t.hasEnded, t.failure = true, errEnded

@@ -193,7 +193,7 @@ func (r *indexReader) fetch(bounds []int) (err error) {
 	if err := r.s.announceRead(len(scans), func(i int) ([]byte, bool) { return scans[i].Span.Start, r.access.IsPoint || !scans[i].Done }); err != nil {
 		return err
 	}
-	options := kv.ReadOptions{Columns: r.read.decoder.Columns, IsUntracked: r.read.IsUntracked}
+	options := kv.ReadOptions{Columns: r.read.decoder.Columns, IsUntracked: r.read.IsUntracked, Memory: r.s.RowMemory}
 	if r.read.primaryDecoder == nil {
 		options.Lock, options.AllowsHolds = r.read.Lock, r.access.IsPoint
 	}
@@ -255,7 +255,7 @@ func (r *indexReader) getPoints(scans []kv.Scan, options kv.ReadOptions, isSelec
 			continue
 		}
 		if r.read.aliasesKeys {
-			key = bytes.Clone(key)
+			key = r.s.RowMemory.Clone(key)
 		}
 		scan.Pairs = append(scan.Pairs, kv.Pair{Key: key, Row: row})
 	}
@@ -319,7 +319,10 @@ func (r *indexReader) getPrimaryRows(scans []kv.Scan, pages []page) error {
 			r.keys = append(r.keys, slices.Clip(r.keyBytes[start:]))
 		}
 	}
-	if err := r.getKeys(kv.ReadOptions{Columns: r.read.primaryDecoder.Columns, Lock: r.read.Lock, IsUntracked: r.read.IsUntracked}); err != nil {
+	options := kv.ReadOptions{
+		Columns: r.read.primaryDecoder.Columns, Lock: r.read.Lock, IsUntracked: r.read.IsUntracked, Memory: r.s.RowMemory,
+	}
+	if err := r.getKeys(options); err != nil {
 		return err
 	}
 	rows := r.rows

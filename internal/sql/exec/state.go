@@ -15,6 +15,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/arena"
 	"regionsql/internal/base/eventloop"
 	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
@@ -44,6 +45,8 @@ type Context struct {
 	// TemporaryFiles, unless nil, lets sorts and grouping exceed MemoryLimit.
 	TemporaryFiles  *TemporaryFiles
 	ConstraintModes ConstraintModes
+	// RowMemory, unless nil, holds the rows that are read. No value may then outlive the statement without a copy.
+	RowMemory *arena.Arena[byte]
 	// DeferredKeys belong to Txn, which must not commit while a row has one of them without a parent.
 	DeferredKeys []DeferredKey
 	// BeforeRemoteRead, unless nil, precedes each request whose keys all have the same other region as
