@@ -32,7 +32,21 @@ or `ON CONFLICT` must match. Deciding from the neighbouring tokens cannot be sho
 shape, the text without its literals. The first statement of a shape is parsed, and an allow-list over its tree marks the
 literals that are plain operands. Each keeps the type that PostgreSQL gives it (`int4`, `int8`, `numeric` or unknown), and
 the types are part of the plan's key. On any planning error the original text is planned, so messages and positions are exact.
-So is a statement on a table whose partial or expression index has a literal that the planner might match.
+
+At first so was every statement on a table whose partial or expression index has a literal. Now the planner names the parameters
+that might match such an index, and only those go back into the text. `BenchmarkApplicationStatements` found that cliff and four
+others among 13 common statements (µs per execution with inlined literals, runs of 10,000 on a heavily loaded machine).
+Allocations fell from 236-440 to 7-20 per execution:
+
+| Literal | Prepared | Inlined, before | After, two runs |
+| --- | --- | --- | --- |
+| Beside a partial index's condition | 9 | 130 | 13, 13 |
+| In `SELECT EXISTS (...)` | 10 | 88 | 28, 15 |
+| In `unnest(ARRAY[...])` | 11 | 172 | 15, 16 |
+| In `SET c = CASE ...` | 22 | 176 | 33, 63 |
+| In `INSERT ... SELECT` | 31 | 146 | 97, 65 |
+
+Other literals of a select list stay in the text: `SELECT 1/0 FROM empty` must still fail, and `GROUP BY` must still match them.
 
 ## Retries
 

@@ -13,7 +13,6 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/settings"
-	"regionsql/internal/sql/types"
 )
 
 // A cache entry is charged the length of its text, to which its tree and plans are roughly
@@ -114,13 +113,10 @@ func newMisplacedHintError() error {
 	return pgerror.Unsupported("the max_staleness hint on a statement other than a read-only query")
 }
 
-// findNormalized is findStatement, but replaces inlined literals with parameters where it can. The
+// findNormalized is findStatement, but replaces inlined literals with parameters as shape says. The
 // literals are valid until the next call.
-func (s *Session) findNormalized(text string) (*statement, []parse.Literal, error) {
-	if err := types.ValidateText(text); err != nil {
-		return nil, nil, err
-	}
-	if shape := s.findShape(text); shape.HasParameters() {
+func (s *Session) findNormalized(text string, shape parse.Shape) (*statement, []parse.Literal, error) {
+	if shape.HasParameters() {
 		template, literals := s.normalizer.Rewrite(shape)
 		if normalized, err := s.engine.findStatement(viewString(template)); err == nil {
 			return normalized, literals, nil

@@ -2,13 +2,11 @@ package sql
 
 import (
 	"slices"
-	"strings"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/exec"
-	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/pgcatalog"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
@@ -32,11 +30,9 @@ type compiledPlan struct {
 	key           planKey
 	declaredTypes []types.Type
 	// denial is the error for a missing privilege. As in PostgreSQL, only execution reports it.
-	denial error
-	// needsLiterals is set if the planner may match the statement's constants against an index.
-	needsLiterals bool
-	tableLocks    []sessionlock.Lock
-	batchesLocks  bool
+	denial       error
+	tableLocks   []sessionlock.Lock
+	batchesLocks bool
 }
 
 func (s *Session) getPlanKey() planKey {
@@ -69,20 +65,8 @@ func (s *Session) compilePlan(node *pg_query.Node, source string, declaredTypes 
 		if result.denial == nil {
 			result.denial = s.catalog.CheckPrivilege(role, access.Table, schema.ParsePrivilege(access.Privilege))
 		}
-		if access.Privilege != "INSERT" && slices.ContainsFunc(access.Table.Indexes, hasLiterals) {
-			result.needsLiterals = true
-		}
 	}
 	return result, nil
-}
-
-// hasLiterals reports whether the predicate or an expression of index contains a literal.
-func hasLiterals(index schema.Index) bool {
-	definition := index.Predicate
-	for _, column := range index.Columns {
-		definition += " " + column.Expression
-	}
-	return strings.Contains(parse.Redact(definition), "?")
 }
 
 func (s *Session) findPlan(st *statement, declaredTypes []types.Type) (*compiledPlan, error) {
@@ -120,16 +104,30 @@ func (s *Session) updatePlan(p *prepared, parameters []types.Value) (_ []types.V
 	} else if p.literals == nil {
 		return parameters, err
 	}
-	if err == nil && !p.plan.needsLiterals && s.convertLiterals(p) {
+	if err == nil && len(p.plan.IndexParameters) > 0 {
+		if err := s.keepLiterals(p, p.plan.IndexParameters); err != nil {
+			return nil, err
+		}
+		return s.updatePlan(p, nil)
+	}
+	if err == nil && s.convertLiterals(p) {
 		return s.literalValues, nil
 	}
-	// The statement as the client wrote it yields the exact error, or the better plan.
+	// The statement as the client wrote it yields the exact error.
 	original, err := s.engine.findStatement(p.text)
 	if err != nil {
 		return nil, err
 	}
 	p.statement, p.plan, p.literals, p.declaredTypes = original, nil, nil, nil
 	return s.updatePlan(p, nil)
+}
+
+// keepLiterals points p to the statement that has literals again in place of some parameters.
+func (s *Session) keepLiterals(p *prepared, parameters []int) error {
+	s.normalizer.Scan(p.text)
+	err := s.loadShape(p, p.shape.KeepLiterals(parameters))
+	p.literals = slices.Clone(p.literals)
+	return err
 }
 
 // convertLiterals fills s.literalValues, and reports whether every literal is valid for its type.

@@ -30,6 +30,7 @@ type prepared struct {
 	// statement is nil for an empty query. If literals is not nil, it has a parameter for each.
 	statement *statement
 	literals  []parse.Literal
+	shape     parse.Shape
 	// declaredTypes are the parameter types with which plans are compiled.
 	declaredTypes []types.Type
 	// plan is the latest plan, or nil.
@@ -59,12 +60,25 @@ var literalTypes = [...]types.Type{
 }
 
 // loadNormalized points p, which has no parameters of its own, to the statement p.text.
-func (s *Session) loadNormalized(p *prepared) (err error) {
-	p.statement, p.literals, err = s.findNormalized(p.text)
-	for _, literal := range p.literals {
+func (s *Session) loadNormalized(p *prepared) error {
+	if err := types.ValidateText(p.text); err != nil {
+		return err
+	}
+	return s.loadShape(p, s.findShape(p.text))
+}
+
+// loadShape replaces the literals of p.text, which the normalizer has scanned, as shape says.
+func (s *Session) loadShape(p *prepared, shape parse.Shape) error {
+	statement, literals, err := s.findNormalized(p.text, shape)
+	if err != nil {
+		return err
+	}
+	p.statement, p.literals, p.shape = statement, literals, shape
+	p.plan, p.declaredTypes = nil, p.declaredTypes[:0]
+	for _, literal := range literals {
 		p.declaredTypes = append(p.declaredTypes, literalTypes[literal.Kind])
 	}
-	return err
+	return nil
 }
 
 // shiftPosition makes the position of err, within a statement, relative to its query string.
@@ -119,7 +133,7 @@ func (s *Session) checkSyntax(source string) error {
 		if text == "" {
 			return nil
 		}
-		if _, _, err := s.findNormalized(text); err != nil {
+		if err := s.loadNormalized(&prepared{text: text}); err != nil {
 			return shiftPosition(err, source[:len(source)-len(rest)+start])
 		}
 		rest = remainder

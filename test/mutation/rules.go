@@ -16,6 +16,7 @@ var mutations = slices.Concat(
 	contentionMutations,
 	ddlMutations,
 	absenceMutations,
+	recyclingMutations,
 	globalMutations,
 	sessionMutations,
 	sqlHistoryMutations,

@@ -60,6 +60,8 @@ type Statement struct {
 	Accesses         []Access
 	// HasSideEffects is set if the statement has a volatile call or a locking clause.
 	HasSideEffects bool
+	// IndexParameters lists the parameters that, as constants, might let the plan use a partial or expression index.
+	IndexParameters []int
 
 	Layout Layout
 	// EagerConstants are evaluated first, so that one such as 1/0 fails the statement even if no row needs it.

@@ -46,6 +46,21 @@ func (s Shape) HasParameters() bool {
 	return slices.ContainsFunc(s.roles, func(role literalRole) bool { return role != roleKept })
 }
 
+// KeepLiterals returns the shape in which the literals that s turns into parameters, numbered from 0, stay.
+func (s Shape) KeepLiterals(parameters []int) Shape {
+	roles, parameter := slices.Clone(s.roles), 0
+	for i, role := range roles {
+		if role == roleKept {
+			continue
+		}
+		if slices.Contains(parameters, parameter) {
+			roles[i] = roleKept
+		}
+		parameter++
+	}
+	return Shape{roles}
+}
+
 // Normalizer rewrites a statement with inlined literals into an equivalent one with parameters, so
 // that its plan can be shared. Call Scan, then Rewrite with the Shape that Analyze returned for the
 // same key. Results are valid until the next Scan. The zero value is ready for use.
@@ -151,8 +166,8 @@ func decodeLiteral(text string) Literal {
 }
 
 // operandFinder collects the locations of the constants that are mere operands: those in WHERE,
-// ON, VALUES and SET. Elsewhere a constant can be a column number or a type modifier, or be
-// compared with another expression as GROUP BY, DISTINCT and ON CONFLICT do. It visits only the
+// ON, VALUES, SET, table functions and inserted rows. Elsewhere a constant can be a column number or a type
+// modifier, or be compared with another expression as GROUP BY, DISTINCT and ON CONFLICT do. It visits only the
 // listed node types, so constants in any other construct stay in the text.
 type operandFinder map[int]bool
 
@@ -163,6 +178,7 @@ func (f operandFinder) visitStatement(node *pg_query.Node) {
 	case *pg_query.Node_InsertStmt:
 		f.visitSources(n.InsertStmt.WithClause.GetCtes()...)
 		f.visitStatement(n.InsertStmt.SelectStmt)
+		f.visitInsertedTargets(n.InsertStmt.SelectStmt.GetSelectStmt())
 		f.visitExpressions(n.InsertStmt.OnConflictClause.GetTargetList()...)
 		f.visitExpressions(n.InsertStmt.OnConflictClause.GetWhereClause())
 	case *pg_query.Node_UpdateStmt:
@@ -187,6 +203,16 @@ func (f operandFinder) visitSelect(query *pg_query.SelectStmt) {
 	f.visitExpressions(query.ValuesLists...)
 	f.visitSelect(query.Larg)
 	f.visitSelect(query.Rarg)
+	for _, target := range query.TargetList {
+		f.visitStatement(target.GetResTarget().GetVal().GetSubLink().GetSubselect())
+	}
+}
+
+// visitInsertedTargets visits the results of query unless another clause may have to match them.
+func (f operandFinder) visitInsertedTargets(query *pg_query.SelectStmt) {
+	if len(query.GetGroupClause())+len(query.GetDistinctClause())+len(query.GetSortClause()) == 0 {
+		f.visitExpressions(query.GetTargetList()...)
+	}
 }
 
 func (f operandFinder) visitSources(nodes ...*pg_query.Node) {
@@ -196,6 +222,8 @@ func (f operandFinder) visitSources(nodes ...*pg_query.Node) {
 			f.visitStatement(n.CommonTableExpr.Ctequery)
 		case *pg_query.Node_RangeSubselect:
 			f.visitStatement(n.RangeSubselect.Subquery)
+		case *pg_query.Node_RangeFunction:
+			f.visitExpressions(n.RangeFunction.Functions...)
 		case *pg_query.Node_JoinExpr:
 			f.visitSources(n.JoinExpr.Larg, n.JoinExpr.Rarg)
 			f.visitExpressions(n.JoinExpr.Quals)
@@ -236,6 +264,13 @@ func (f operandFinder) visitExpressions(nodes ...*pg_query.Node) {
 			f.visitExpressions(n.AArrayExpr.Elements...)
 		case *pg_query.Node_CoalesceExpr:
 			f.visitExpressions(n.CoalesceExpr.Args...)
+		case *pg_query.Node_CaseExpr:
+			f.visitExpressions(n.CaseExpr.Arg, n.CaseExpr.Defresult)
+			f.visitExpressions(n.CaseExpr.Args...)
+		case *pg_query.Node_CaseWhen:
+			f.visitExpressions(n.CaseWhen.Expr, n.CaseWhen.Result)
+		case *pg_query.Node_MinMaxExpr:
+			f.visitExpressions(n.MinMaxExpr.Args...)
 		case *pg_query.Node_RowExpr:
 			f.visitExpressions(n.RowExpr.Args...)
 		}

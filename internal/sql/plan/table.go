@@ -24,6 +24,8 @@ type tableSource struct {
 	indexes []boundIndex
 	// region is the region column, or nil.
 	region exec.Expr
+	// statement receives the IndexParameters.
+	statement *exec.Statement
 }
 
 // boundIndex is an index whose key columns and predicate are expressed over a tableSource's slots.
@@ -41,7 +43,7 @@ func (x *boundIndex) formatsFloats() bool {
 }
 
 func (s *Scope) newTableSource(relation *schema.Table, alias string) *tableSource {
-	t := &tableSource{layout: table.NewLayout(relation, s.Environment.Regions), alias: alias}
+	t := &tableSource{layout: table.NewLayout(relation, s.Environment.Regions), alias: alias, statement: s.statement}
 	scope := s.newDetachedScope()
 	t.firstSlot = scope.AddRow(relation, relation.Name)
 	t.slots = exec.NewSlotRange(t.firstSlot, len(relation.Columns))
@@ -151,6 +153,7 @@ func (t *tableSource) selectAccess(requested request) (best *accessPath) {
 	rowCount := float64(tableRowCount)
 	for i := range t.indexes {
 		index := &t.indexes[i]
+		t.recordIndexParameters(index, requested.filters)
 		if !ImplyAll(requested.filters, index.predicate) {
 			continue
 		}

@@ -16,3 +16,8 @@ var absenceMutations = []mutation{
 	{"server", absenceTest, "kv/txn/assumption.go", " || t.writes.find(kv.SchemaVersionKey, end) != nil", ""},
 	{"server", absenceTest, "kv/txn/assumption.go", " || t.writes.find(key, t.writes.getPosition()) != nil", ""},
 }
+
+var recyclingMutations = []mutation{
+	{"server", "TestValuesSurviveTheRecyclingOfRows", "sql/row_memory.go", "st.maxRows > 0 || ", ""},
+	{"server", "TestValuesSurviveTheRecyclingOfRows", "sql/row_memory.go", " || p.plan.HasSideEffects", ""},
+}
