@@ -8,6 +8,7 @@ package keylist
 import (
 	"bytes"
 	"slices"
+	"unsafe"
 
 	"regionsql/internal/base/prefetch"
 )
@@ -33,6 +34,8 @@ type List[T any] struct {
 
 // node is a leaf, with a key for each of values, or has children, with a key for each but the first.
 type node[T any] struct {
+	// level is zero for a leaf.
+	level    int
 	children []*node[T]
 	// previous and next link the leaves.
 	previous, next *node[T]
@@ -42,10 +45,36 @@ type node[T any] struct {
 	values    [maxNodeKeys]T
 }
 
+// innerNode is the memory of a node with children, which one prefetch covers.
+type innerNode[T any] struct {
+	node[T]
+	childArray [maxNodeKeys + 1]*node[T]
+}
+
+func newNode[T any](level int) *node[T] {
+	if level == 0 {
+		return new(node[T])
+	}
+	inner := new(innerNode[T])
+	inner.level, inner.children = level, inner.childArray[:0]
+	return &inner.node
+}
+
+// getChild returns a child, and starts loading it.
+func (n *node[T]) getChild(index int) *node[T] {
+	child := n.children[index]
+	if n.level == 1 {
+		prefetch.Object(child)
+	} else {
+		prefetch.Bytes(unsafe.Pointer(child), unsafe.Sizeof(innerNode[T]{}))
+	}
+	return child
+}
+
 // New returns an empty list. The key of a value must not change while the list holds it.
 func New[T any](getKey func(T) []byte) List[T] { return List[T]{getKey: getKey} }
 
-func (n *node[T]) isLeaf() bool { return n.children == nil }
+func (n *node[T]) isLeaf() bool { return n.level == 0 }
 
 func (l *List[T]) getNodeKey(n *node[T], index int) []byte {
 	if n.isLeaf() {
@@ -72,8 +101,7 @@ func (l *List[T]) countThrough(n *node[T], target Position) int {
 func (l *List[T]) findLeaf(target Position) *node[T] {
 	n := l.root
 	for n != nil && !n.isLeaf() {
-		n = n.children[l.countThrough(n, target)]
-		prefetch.Object(n)
+		n = n.getChild(l.countThrough(n, target))
 	}
 	return n
 }
@@ -138,11 +166,13 @@ func (l *List[T]) ScanBlocks(start, end []byte, reverse bool, yield func(block [
 // Insert adds a value whose key is absent.
 func (l *List[T]) Insert(value T) {
 	if l.root == nil {
-		l.root = new(node[T])
+		l.root = newNode[T](0)
 	}
 	upper := l.insertBelow(l.root, l.getKey(value), value)
 	if upper != nil {
-		l.root = &node[T]{children: []*node[T]{l.root, upper}}
+		lower := l.root
+		l.root = newNode[T](lower.level + 1)
+		l.root.children = append(l.root.children, lower, upper)
 		l.root.keys.insert(0, upper.separator)
 	}
 }
@@ -156,7 +186,7 @@ func (l *List[T]) insertBelow(n *node[T], key []byte, value T) *node[T] {
 		n.keys.insert(index, key)
 		return l.maybeSplit(n)
 	}
-	upper := l.insertBelow(n.children[index], key, value)
+	upper := l.insertBelow(n.getChild(index), key, value)
 	if upper == nil {
 		return nil
 	}
@@ -170,7 +200,8 @@ func (l *List[T]) maybeSplit(lower *node[T]) (upper *node[T]) {
 	if lower.keys.count < maxNodeKeys {
 		return nil
 	}
-	upper = &node[T]{keys: lower.keys, separator: bytes.Clone(l.getNodeKey(lower, half))}
+	upper = newNode[T](lower.level)
+	upper.keys, upper.separator = lower.keys, bytes.Clone(l.getNodeKey(lower, half))
 	firstUpperKey := half
 	if lower.isLeaf() {
 		copy(upper.values[:], lower.values[half:])
@@ -180,7 +211,7 @@ func (l *List[T]) maybeSplit(lower *node[T]) (upper *node[T]) {
 	} else {
 		// The middle key moves to the parent.
 		firstUpperKey++
-		upper.children = slices.Clone(lower.children[firstUpperKey:])
+		upper.children = append(upper.children, lower.children[firstUpperKey:]...)
 		lower.children = slices.Delete(lower.children, firstUpperKey, len(lower.children))
 	}
 	lower.keys.keepRange(0, half, func(index int) []byte { return l.getNodeKey(lower, index) })
@@ -212,7 +243,7 @@ func (l *List[T]) removeBelow(n *node[T], key []byte) (removed T, isEmpty bool) 
 	if n.isLeaf() {
 		return n.removeValue(count - 1)
 	}
-	removed, isEmpty = l.removeBelow(n.children[count], key)
+	removed, isEmpty = l.removeBelow(n.getChild(count), key)
 	if !isEmpty || len(n.children) == 1 {
 		return removed, isEmpty
 	}

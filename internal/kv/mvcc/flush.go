@@ -137,7 +137,7 @@ func (t *Table) writeNetChanges(
 		t.store.Yield()
 		t.mutex.RLock()
 		for _, row := range chunk {
-			prefetch.Object(row.deltas)
+			row.prefetchVersions()
 		}
 		for _, row := range chunk {
 			if last := row.findLastVersion(through); last != 0 {

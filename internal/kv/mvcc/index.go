@@ -21,7 +21,8 @@ import (
 // prefetchedRowCount is about the number of cache misses that a processor overlaps.
 const prefetchedRowCount = 16
 
-const prefetchedHistoryBytes = 320
+// prefetchedObjectBytes covers an object in the slab, and the small ones that were allocated with it.
+const prefetchedObjectBytes = 256
 
 type indexPrefix [kv.IndexPrefixLength]byte
 
@@ -76,8 +77,8 @@ func visitBlock(block []*history, reverse bool, yield func(*history) bool) bool 
 	return true
 }
 
-// prefetch loads h, and the key and first version that the slab has put after it.
-func (h *history) prefetch() { prefetch.Bytes(unsafe.Pointer(h), prefetchedHistoryBytes) }
+// prefetch loads h, and the key that the slab has put after it.
+func (h *history) prefetch() { prefetch.Bytes(unsafe.Pointer(h), prefetchedObjectBytes) }
 
 func (t *Table) getOrCreateIndex(prefix indexPrefix) *index {
 	found := t.indexes[prefix]
@@ -135,9 +136,19 @@ func (t *Table) prefetchHistories(writes []protocol.Write, position int) {
 	}
 }
 
+// prefetchVersions loads the lists of h.
+func (h *history) prefetchVersions() {
+	if len(h.replacements) > 0 {
+		prefetch.Object(&h.replacements[len(h.replacements)-1])
+	}
+	if h.deltas != nil {
+		prefetch.Bytes(unsafe.Pointer(h.deltas), prefetchedObjectBytes)
+	}
+}
+
 // prefetchForRemoval loads what trim and maybeRemoveHistory will touch.
 func (h *history) prefetchForRemoval() {
-	prefetch.Object(h.deltas)
+	h.prefetchVersions()
 	h.index.histories.prefetchSlot(h.hash)
 	if ordered := h.index.ordered.Load(); ordered != nil {
 		ordered.FindFloor(keylist.Position{Key: h.getSuffix()})

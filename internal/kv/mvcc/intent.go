@@ -88,8 +88,14 @@ func (t *Table) AddIntent(intent *Intent) {
 
 // CommitIntent is InstallCommit for the writes of an intent, which stays in the table.
 func (t *Table) CommitIntent(intent *Intent, order CommitOrder, preparedAt hlc.Timestamp) {
-	for _, row := range intent.rows[:min(len(intent.rows), prefetchedRowCount)] {
+	prefetched := intent.rows[:min(len(intent.rows), prefetchedRowCount)]
+	for _, row := range prefetched {
 		prefetch.Object(row)
+	}
+	for _, row := range prefetched {
+		if row != nil {
+			row.prefetchVersions()
+		}
 	}
 	for i, row := range intent.rows {
 		t.installWrite(row, &intent.Writes[i], order, preparedAt)

@@ -38,6 +38,7 @@ func (p *Probe) Horizon() hlc.Timestamp {
 }
 
 func (p *Probe) inspect(row *history) {
+	row.prefetchVersions()
 	p.LastChange = max(p.LastChange, row.findLastChange(p.Columns, p.Timestamp))
 	p.MetGlobalIntent = p.MetGlobalIntent || row.globalIntentColumns&p.Columns != 0
 	p.inspectIntents(&row.intents)
