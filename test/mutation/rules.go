@@ -11,6 +11,7 @@ var mutations = slices.Concat(
 	skippedPrepareMutations,
 	clockMutations,
 	replicaMutations,
+	replicaMemoryMutations,
 	replicationMutations,
 	lockMutations,
 	contentionMutations,

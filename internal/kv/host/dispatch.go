@@ -5,8 +5,6 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/kv/protocol"
-	"regionsql/internal/kv/replica"
-	"regionsql/internal/kv/router"
 	"regionsql/internal/transport"
 )
 
@@ -15,12 +13,9 @@ import (
 const maxInlineRequestBytes = 4 << 10
 
 func (h *Host) registerHandlers() {
-	serveRead := func(caller transport.Request, read *protocol.ReadRequest) { h.serve(read, &remoteResponder{caller}) }
-	for _, method := range []transport.Method{protocol.MethodRead, protocol.MethodContendedRead} {
-		h.handleBySize(method, h.handleSmallRead, newDecodingHandler(h, method, serveRead))
-	}
-	handleRequest[protocol.EscrowRequest](h)
-	handleRequest[protocol.PrepareRequest](h)
+	h.handleWithReuse(newRemoteRead, protocol.MethodRead, protocol.MethodContendedRead)
+	h.handleWithReuse(func() protocol.Request { return new(protocol.EscrowRequest) }, protocol.MethodEscrow)
+	h.handleWithReuse(func() protocol.Request { return new(protocol.PrepareRequest) }, protocol.MethodPrepare)
 	handleRequest[protocol.DependencyRequest](h)
 	handleRequest[protocol.QueryRequest](h)
 	handleRequest[protocol.CommitRequest](h)
@@ -50,80 +45,37 @@ func handleMessage[T any, P interface {
 	*T
 	codec.Message
 }](h *Host, method transport.Method, handle func(transport.Request, P)) {
-	decodeAndHandle := newDecodingHandler(h, method, handle)
-	h.handleBySize(method, decodeAndHandle, decodeAndHandle)
-}
-
-func newDecodingHandler[T any, P interface {
-	*T
-	codec.Message
-}](h *Host, method transport.Method, handle func(transport.Request, P)) func(transport.Request) {
-	return func(request transport.Request) {
+	h.handleBySize(method, func(request transport.Request) {
 		message := P(new(T))
 		if err := codec.Decode(request.Payload, message); err != nil {
 			h.logMalformedMessage(method, request)
 			return
 		}
 		handle(request, message)
-	}
+	})
 }
 
 func (h *Host) logMalformedMessage(method transport.Method, request transport.Request) {
 	h.Logger.Error("dropping a malformed message", "method", method, "from", request.From)
 }
 
-func (h *Host) handleBySize(method transport.Method, handleSmall, handleLarge func(transport.Request)) {
+func (h *Host) handleBySize(method transport.Method, handle func(transport.Request)) {
 	h.Transport.Handle(method, func(request transport.Request) {
 		if len(request.Payload) > maxInlineRequestBytes {
-			go handleLarge(request)
+			go handle(request)
 		} else {
-			handleSmall(request)
+			handle(request)
 		}
 	})
 }
 
-// handleRequest serves the method of T, and otherMethods.
+// handleRequest serves the method of T.
 func handleRequest[T any, P interface {
 	*T
 	protocol.Request
 }](h *Host) {
 	_, method := P(new(T)).Route()
 	handleMessage(h, method, func(caller transport.Request, request P) {
-		h.serve(request, &remoteResponder{caller})
+		h.serve(request, &remoteCall{caller: caller})
 	})
-}
-
-type remoteResponder struct{ caller transport.Request }
-
-// Respond refuses a read whose rows the connection has no room for. Sending them would close the
-// connection and fail every call on it. Only reads return rows, and they can be repeated.
-func (r *remoteResponder) Respond(response *protocol.Response) {
-	switch byteCount := response.CountBytes(); {
-	case byteCount > protocol.MaxResponseBytes:
-		response = &protocol.Response{Status: protocol.TooLarge}
-	case byteCount >= router.MinBulkBytes:
-		if r.caller.TryReply(codec.Append(make([]byte, 0, byteCount+byteCount/8), response)) {
-			return
-		}
-		response = &protocol.Response{Status: protocol.NotReady}
-	}
-	codec.EncodeTemporarily(response, r.caller.Reply)
-}
-
-// sendReplies makes one write for the replies that go to one node, such as those of a log entry.
-func (r *Replica) sendReplies(replies []replica.Reply) {
-	setCorked := func(corked bool) {
-		for _, pending := range replies {
-			if remote, isRemote := protocol.UnwrapResponder(pending.Responder).(*remoteResponder); isRemote {
-				remote.caller.SetCorked(corked)
-			}
-		}
-	}
-	if len(replies) > 1 {
-		setCorked(true)
-		defer setCorked(false)
-	}
-	for _, pending := range replies {
-		r.respond(pending.Responder, pending.Response)
-	}
 }

@@ -1,69 +1,26 @@
 package host
 
 import (
-	"sync"
 	"time"
 
-	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
-	"regionsql/internal/transport"
 )
 
-// Nearly all reads are answered in their first try, and their memory is then reused. That of a read which
-// waits is left to the garbage collector, so that no other goroutine ever holds recycled memory.
+// Nearly all reads are answered in their first try, and their operations are then reused. One that
+// waits is left to the garbage collector, so that no other goroutine ever holds a recycled one.
 
 // maxAwaitedLag is how far, beyond the clock bound, a horizon may be behind a read that waits
 // for it. A replica that is further behind is not about to catch up.
 const maxAwaitedLag = 3 * time.Second
 
-// remoteRead holds a small read from another node, and its response.
-type remoteRead struct {
-	request   protocol.ReadRequest
-	responder remoteResponder
-}
-
-var remoteReadPool = sync.Pool{New: func() any {
-	return &remoteRead{request: protocol.ReadRequest{Memory: protocol.NewReadMemory()}}
-}}
-
-// handleSmallRead serves a request of at most maxInlineRequestBytes.
-func (h *Host) handleSmallRead(caller transport.Request) {
-	remote := remoteReadPool.Get().(*remoteRead)
-	if err := codec.DecodeReusing(caller.Payload, &remote.request); err != nil {
-		h.logMalformedMessage(protocol.MethodRead, caller)
-		return
-	}
-	remote.responder.caller = caller
-	if isLargeScan(&remote.request) {
-		go h.serve(&remote.request, &remote.responder)
-		return
-	}
-	isAnswered := h.serveRead(&remote.request, &remote.responder)
-	if isAnswered {
-		remote.request.Memory.Reset()
-		remoteReadPool.Put(remote)
-	}
-}
-
-func isLargeScan(request *protocol.ReadRequest) bool {
-	cursors := request.Cursors
-	return len(cursors) > 0 && cursors[0].Limit > protocol.MaxInlineScanRows/len(cursors)
-}
-
-// serveRead starts a read, and reports whether it has already responded.
-func (h *Host) serveRead(request *protocol.ReadRequest, responder protocol.Responder) (isAnswered bool) {
-	r := h.admitRequest(request, responder)
-	if r == nil {
-		return true
-	}
+func (r *Replica) serveRead(request *protocol.ReadRequest, responder protocol.Responder) {
 	read := r.state.NewRead(request, responder)
-	isAnswered = r.runRead(read)
+	isAnswered := r.runRead(read)
 	if isAnswered {
 		read.Release()
 	}
-	return isAnswered
 }
 
 func (r *Replica) retryRead(read *replica.Read) { r.runRead(read) }

@@ -1,18 +1,22 @@
 package host
 
-import "regionsql/internal/kv/protocol"
+import (
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/replica"
+)
 
 // serve runs a request on this node's replica of its group.
 func (h *Host) serve(request protocol.Request, responder protocol.Responder) {
-	if read, isRead := request.(*protocol.ReadRequest); isRead {
-		h.serveRead(read, responder)
-		return
-	}
-	r := h.admitRequest(request, responder)
+	group, _ := request.Route()
+	r := h.findReplica(group)
 	if r == nil {
+		responder.Respond(&protocol.Response{Status: protocol.NotLeader})
 		return
 	}
+	r.requests.maybeRecord(request)
 	switch request := request.(type) {
+	case *protocol.ReadRequest:
+		r.serveRead(request, responder)
 	case *protocol.ClearRequest:
 		now := r.beginStep()
 		r.state.ClearIndex(request, responder, now)
@@ -30,18 +34,6 @@ func (h *Host) serve(request protocol.Request, responder protocol.Responder) {
 	}
 }
 
-// admitRequest returns the replica that serves request, or refuses it and returns nil.
-func (h *Host) admitRequest(request protocol.Request, responder protocol.Responder) *Replica {
-	group, _ := request.Route()
-	r := h.findReplica(group)
-	if r == nil {
-		responder.Respond(&protocol.Response{Status: protocol.NotLeader})
-		return nil
-	}
-	r.requests.maybeRecord(request)
-	return r
-}
-
 func (r *Replica) serveRegional(request protocol.Request, responder protocol.Responder) {
 	if r.regional == nil {
 		r.refuse(responder, protocol.NotOwner)
@@ -49,13 +41,9 @@ func (r *Replica) serveRegional(request protocol.Request, responder protocol.Res
 	}
 	switch request := request.(type) {
 	case *protocol.EscrowRequest:
-		operation := r.regional.NewEscrow(request, responder)
-		hasEnded := r.runOperation(operation)
-		if hasEnded {
-			operation.Release()
-		}
+		r.runAndRelease(r.regional.NewEscrow(request, responder))
 	case *protocol.PrepareRequest:
-		r.runOperation(r.regional.NewPrepare(request, responder))
+		r.runAndRelease(r.regional.NewPrepare(request, responder))
 	case *protocol.DependencyRequest:
 		now := r.beginStep()
 		r.regional.AwaitDependencies(request, responder, now)
@@ -67,6 +55,14 @@ func (r *Replica) serveRegional(request protocol.Request, responder protocol.Res
 		r.respond(responder, response)
 	case *protocol.MoveRequest:
 		r.serveMoveStep(request, responder)
+	}
+}
+
+// runAndRelease makes the first try of operation, and recycles it unless it waits.
+func (r *Replica) runAndRelease(operation replica.PooledOperation) {
+	hasEnded := r.runOperation(operation)
+	if hasEnded {
+		operation.Release()
 	}
 }
 

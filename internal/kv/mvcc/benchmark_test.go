@@ -7,11 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/base/latch"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
-	"regionsql/internal/storage"
 )
 
 func newBenchmarkKey(index uint32, columns ...uint64) []byte {
@@ -41,13 +39,7 @@ func generateCheckout(random *rand.Rand, products *rand.Zipf) (writes []protocol
 // BenchmarkLeader runs what a leader does for 4,000 checkouts in each second of timestamps. It reports the time
 // under the mutex apart from that of flushing, and the duration of a garbage collection at the end.
 func BenchmarkLeader(b *testing.B) {
-	engine, err := storage.Open(storage.Options{})
-	if err != nil {
-		b.Fatal(err)
-	}
-	defer engine.Close()
-	table := NewTable(engine.Group(2), new(latch.Latch))
-	table.Reset(0)
+	table := newEmptyTable(b)
 	random := rand.New(rand.NewPCG(1, 0))
 	products := rand.NewZipf(random, 1.01, 1, 400_000)
 	now := hlc.Timestamp(protocol.FlushDelay)

@@ -14,24 +14,35 @@ import (
 	"regionsql/internal/kv/replica"
 )
 
-// EscrowOperation serves a protocol.EscrowRequest.
-type EscrowOperation struct {
+// escrowOperation serves a protocol.EscrowRequest.
+type escrowOperation struct {
 	replica.Caller
-	machine  *Machine
-	request  *protocol.EscrowRequest
+	machine *Machine
+	request *protocol.EscrowRequest
+	operationMemory
+}
+
+// operationMemory holds the rows that an operation reads. A response must copy them.
+type operationMemory struct {
 	fetched  mvcc.Fetched
 	rowBytes arena.Arena[byte]
 }
 
+func (m *operationMemory) resetMemory() {
+	m.fetched.Reset()
+	m.rowBytes.Reset()
+	m.fetched.Memory.Bytes = &m.rowBytes
+}
+
 var escrowOperationPool = sync.Pool{New: func() any {
-	o := new(EscrowOperation)
-	o.fetched.Memory.Bytes = &o.rowBytes
+	o := new(escrowOperation)
+	o.resetMemory()
 	return o
 }}
 
 // NewEscrow returns the operation for request, with its stored row. It needs no mutex.
-func (m *Machine) NewEscrow(request *protocol.EscrowRequest, responder protocol.Responder) *EscrowOperation {
-	o := escrowOperationPool.Get().(*EscrowOperation)
+func (m *Machine) NewEscrow(request *protocol.EscrowRequest, responder protocol.Responder) replica.PooledOperation {
+	o := escrowOperationPool.Get().(*escrowOperation)
 	o.Caller = replica.Caller{State: &m.State, Responder: responder, ReportsStall: request.ReportsStall}
 	o.machine, o.request = m, request
 	// After an error Resume fetches again and reports it, unless the replica has been removed.
@@ -39,17 +50,16 @@ func (m *Machine) NewEscrow(request *protocol.EscrowRequest, responder protocol.
 	return o
 }
 
-// Release lets NewEscrow reuse an operation that ended without a wait. It needs no mutex.
-func (o *EscrowOperation) Release() {
+// Release implements replica.PooledOperation.
+func (o *escrowOperation) Release() {
 	invariant.Assert(!o.HasWaited(), "nothing refers to a released operation")
 	o.Caller, o.machine, o.request = replica.Caller{}, nil, nil
-	o.fetched.Reset()
-	o.rowBytes.Reset()
+	o.resetMemory()
 	escrowOperationPool.Put(o)
 }
 
 // Resume implements replica.Operation.
-func (o *EscrowOperation) Resume(now replica.Instant) {
+func (o *escrowOperation) Resume(now replica.Instant) {
 	m, request := o.machine, o.request
 	if status := m.CheckWritable(nil, []protocol.Write{request.Write}, now); status != protocol.OK {
 		o.Cancel(status)
@@ -97,7 +107,7 @@ func (o *EscrowOperation) Resume(now replica.Instant) {
 }
 
 // tryReadColumns adds the request's ReadColumns of committed to the response of a grant, if it can lock them.
-func (o *EscrowOperation) tryReadColumns(owner *lock.Owner, committed kv.Row, response *protocol.Response) {
+func (o *escrowOperation) tryReadColumns(owner *lock.Owner, committed kv.Row, response *protocol.Response) {
 	m, span, columns := o.machine, o.request.Write.GetSpan(), o.request.ReadColumns
 	conflict := m.Leader.Locks.Acquire(owner, span, lock.Mode{Shared: columns})
 	if conflict != nil {
@@ -112,7 +122,7 @@ func (o *EscrowOperation) tryReadColumns(owner *lock.Owner, committed kv.Row, re
 }
 
 // newResponse returns the response for a decision on committed, which latest has read.
-func (o *EscrowOperation) newResponse(status protocol.Status, committed kv.Row, latest *mvcc.Probe) *protocol.Response {
+func (o *escrowOperation) newResponse(status protocol.Status, committed kv.Row, latest *mvcc.Probe) *protocol.Response {
 	m, write := o.machine, &o.request.Write
 	response := &protocol.Response{Status: status, Timestamp: latest.Timestamp}
 	switch {
@@ -135,7 +145,7 @@ func (o *EscrowOperation) newResponse(status protocol.Status, committed kv.Row, 
 }
 
 // isValidAtSnapshot reports whether the conditions of write, which is granted, are true at the snapshot too.
-func (o *EscrowOperation) isValidAtSnapshot(owner *lock.Owner, write *protocol.Write) bool {
+func (o *escrowOperation) isValidAtSnapshot(owner *lock.Owner, write *protocol.Write) bool {
 	m := o.machine
 	if owned, _ := m.Owned.Find(write.GetSpan()); owned.Since > o.request.Snapshot {
 		return false

@@ -95,7 +95,10 @@ func (l *outcomeLog) add(committed *attempt) {
 
 func (l *outcomeLog) appendOutcome(added outcome) {
 	if count := len(l.pages); count == 0 || len(l.pages[count-1].headers) >= outcomePageSize {
-		l.pages = append(l.pages, outcomePage{headers: make([]outcomeHeader, 0, outcomePageSize)})
+		l.pages = append(l.pages, outcomePage{
+			headers:      make([]outcomeHeader, 0, outcomePageSize),
+			participants: make([]kv.GroupID, 0, outcomePageSize),
+		})
 	}
 	last := &l.pages[len(l.pages)-1]
 	added.participantCount = uint32(len(added.participants))

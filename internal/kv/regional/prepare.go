@@ -1,6 +1,9 @@
 package regional
 
 import (
+	"sync"
+
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
@@ -14,25 +17,39 @@ type prepareOperation struct {
 	replica.Caller
 	machine *Machine
 	request *protocol.PrepareRequest
-	// fetched holds the stored rows of request.AbsentKeys, if there are any.
-	fetched *mvcc.Fetched
+	// operationMemory holds the stored rows of request.AbsentKeys.
+	operationMemory
 }
 
+var prepareOperationPool = sync.Pool{New: func() any {
+	o := new(prepareOperation)
+	o.resetMemory()
+	return o
+}}
+
 // NewPrepare returns the operation for request. It needs no mutex.
-func (m *Machine) NewPrepare(request *protocol.PrepareRequest, responder protocol.Responder) replica.Operation {
-	o := &prepareOperation{Caller: replica.Caller{State: &m.State, Responder: responder}, machine: m, request: request}
+func (m *Machine) NewPrepare(request *protocol.PrepareRequest, responder protocol.Responder) replica.PooledOperation {
+	o := prepareOperationPool.Get().(*prepareOperation)
+	o.Caller, o.machine, o.request = replica.Caller{State: &m.State, Responder: responder}, m, request
 	if len(request.AbsentKeys) > 0 {
-		o.fetched = new(mvcc.Fetched)
 		_ = o.fetchUnlessCurrent() // After an error verifyAbsence fetches again and reports it.
 	}
 	return o
 }
 
+// Release implements replica.PooledOperation.
+func (o *prepareOperation) Release() {
+	invariant.Assert(!o.HasWaited(), "nothing refers to a released operation")
+	o.Caller, o.machine, o.request = replica.Caller{}, nil, nil
+	o.resetMemory()
+	prepareOperationPool.Put(o)
+}
+
 func (o *prepareOperation) fetchUnlessCurrent() error {
-	if o.machine.Versions.IsCurrent(o.fetched) {
+	if o.machine.Versions.IsCurrent(&o.fetched) {
 		return nil
 	}
-	return o.machine.Versions.Fetch(o.fetched, o.request.AbsentKeys, nil, hlc.MaxTimestamp)
+	return o.machine.Versions.Fetch(&o.fetched, o.request.AbsentKeys, nil, hlc.MaxTimestamp)
 }
 
 // verifyAbsence checks request.AbsentKeys (S19). They are locked, so none has an undecided or future write.
@@ -42,7 +59,7 @@ func (o *prepareOperation) verifyAbsence(now hlc.Timestamp) protocol.Status {
 	}
 	probe := mvcc.Probe{Columns: kv.Existence, Timestamp: now, Err: o.fetchUnlessCurrent()}
 	for i, key := range o.request.AbsentKeys {
-		if probe.Err == nil && o.machine.Versions.Get(key, o.fetched, i, &probe) != nil {
+		if probe.Err == nil && o.machine.Versions.Get(key, &o.fetched, i, &probe) != nil {
 			return protocol.Conflict
 		}
 	}

@@ -54,6 +54,13 @@ type Operation interface {
 	HasWaited() bool
 }
 
+// PooledOperation is an Operation whose memory can be reused.
+type PooledOperation interface {
+	Operation
+	// Release recycles an operation that has ended without a wait, and whose reply is sent. It needs no mutex.
+	Release()
+}
+
 // Caller is the common part of the operations: where to answer, and the position in a lock queue.
 type Caller struct {
 	State     *State

@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// maxSpareLists and maxSpareProposals bound State.spareProposals and the capacity of each.
+	maxSpareLists     = 8
 	maxSpareProposals = 1024
 	// maxBatchBytes bounds a log entry, which may exceed it by one request.
 	maxBatchBytes = 1 << 20
@@ -109,8 +111,7 @@ func (s *State) TakeEntry(now Instant) (data []byte, closed hlc.Timestamp) {
 		entry = s.sealEntry(now.Timestamp)
 		s.effects.NeedsEntry = false
 		if log.open == nil {
-			log.open = s.spareProposals
-			s.spareProposals = nil
+			log.open = s.takeSpareProposals()
 		}
 	}
 	if entry.data != nil {
@@ -120,6 +121,16 @@ func (s *State) TakeEntry(now Instant) (data []byte, closed hlc.Timestamp) {
 		return entry.data, 0
 	}
 	return entry.data, entry.closed
+}
+
+func (s *State) takeSpareProposals() []Proposal {
+	count := len(s.spareProposals)
+	if count == 0 {
+		return nil
+	}
+	spare := s.spareProposals[count-1]
+	s.spareProposals = s.spareProposals[:count-1]
+	return spare
 }
 
 // Entry is a log entry that is ready for ApplyEntry.
@@ -134,7 +145,7 @@ func (s *State) DecodeEntry(data []byte) (Entry, error) {
 	if s.Leader != nil && data != nil {
 		return Entry{isOwn: true}, nil
 	}
-	proposals, err := DecodeCommands(s.machine, s.spareProposals, data)
+	proposals, err := DecodeCommands(s.machine, s.takeSpareProposals(), data)
 	return Entry{proposals: proposals}, err
 }
 
@@ -145,8 +156,7 @@ func (s *State) ApplyEntry(entry Entry, index uint64, now hlc.Timestamp) {
 	if entry.isOwn {
 		log := &s.Leader.log
 		proposals = log.taken[0]
-		log.taken[0] = nil
-		log.taken = log.taken[1:]
+		log.taken = slices.Delete(log.taken, 0, 1)
 	}
 	for _, proposal := range proposals {
 		s.applyCommand(proposal.Command, index, now)
@@ -155,8 +165,8 @@ func (s *State) ApplyEntry(entry Entry, index uint64, now hlc.Timestamp) {
 		}
 	}
 	clear(proposals)
-	if cap(proposals) <= maxSpareProposals {
-		s.spareProposals = proposals[:0]
+	if cap(proposals) <= maxSpareProposals && len(s.spareProposals) < maxSpareLists {
+		s.spareProposals = append(s.spareProposals, proposals[:0])
 	}
 	s.AppliedIndex = index
 }

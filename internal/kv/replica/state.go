@@ -106,8 +106,8 @@ type State struct {
 	Leader *Leader
 
 	machine Machine
-	// spareProposals is an empty slice for DecodeEntry and TakeEntry to reuse. They never overlap.
-	spareProposals []Proposal
+	// spareProposals has empty slices for DecodeEntry and TakeEntry to reuse. They never overlap.
+	spareProposals [][]Proposal
 	replies        []Reply
 	effects        Effects
 }

@@ -28,6 +28,7 @@ func (h *Horizon) Get() hlc.Timestamp { return h.Timestamp }
 // Node stands in for the host of one machine, which a single goroutine runs.
 type Node struct {
 	Config                replica.Config
+	Store                 *storage.GroupStore
 	Closed, GlobalDecided Horizon
 }
 
@@ -41,10 +42,10 @@ func NewNode(t testing.TB, group *topology.Group) *Node {
 	// The test is always inside a step.
 	mutex := new(latch.Latch)
 	mutex.Lock()
-	node := new(Node)
+	node := &Node{Store: engine.Group(group.ID)}
 	node.Config = replica.Config{
 		Group:         group,
-		Versions:      mvcc.NewTable(engine.Group(group.ID), mutex),
+		Versions:      mvcc.NewTable(node.Store, mutex),
 		MaxOffset:     MaxOffset,
 		Closed:        &node.Closed,
 		GlobalDecided: &node.GlobalDecided,

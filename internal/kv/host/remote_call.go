@@ -1,0 +1,99 @@
+package host
+
+import (
+	"sync"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/replica"
+	"regionsql/internal/kv/router"
+	"regionsql/internal/transport"
+)
+
+// remoteCall is the protocol.Responder of a request from another node.
+type remoteCall struct {
+	caller transport.Request
+	// pool, unless nil, takes back the call and its request after the response.
+	pool    *sync.Pool
+	request protocol.Request
+}
+
+func newRemoteRead() protocol.Request { return &protocol.ReadRequest{Memory: protocol.NewReadMemory()} }
+
+// handleWithReuse serves methods whose requests, with their lists, a replica no longer uses once it has responded.
+func (h *Host) handleWithReuse(newRequest func() protocol.Request, methods ...transport.Method) {
+	pool := &sync.Pool{New: func() any { return &remoteCall{request: newRequest()} }}
+	for _, method := range methods {
+		h.handleBySize(method, func(caller transport.Request) {
+			call := pool.Get().(*remoteCall)
+			if err := codec.DecodeReusing(caller.Payload, call.request); err != nil {
+				h.logMalformedMessage(method, caller)
+				return
+			}
+			call.caller = caller
+			if len(caller.Payload) <= maxInlineRequestBytes {
+				call.pool = pool
+			}
+			if isLargeScan(call.request) {
+				go h.serve(call.request, call)
+			} else {
+				h.serve(call.request, call)
+			}
+		})
+	}
+}
+
+func isLargeScan(request protocol.Request) bool {
+	read, isRead := request.(*protocol.ReadRequest)
+	return isRead && len(read.Cursors) > 0 && read.Cursors[0].Limit > protocol.MaxInlineScanRows/len(read.Cursors)
+}
+
+// Respond implements protocol.Responder. The caller must not use c afterwards.
+func (c *remoteCall) Respond(response *protocol.Response) {
+	c.sendResponse(response)
+	pool := c.pool
+	if pool == nil {
+		return
+	}
+	if read, isRead := c.request.(*protocol.ReadRequest); isRead {
+		read.Memory.Reset()
+	}
+	*c = remoteCall{request: c.request}
+	pool.Put(c)
+}
+
+// sendResponse refuses a read whose rows the connection has no room for. Sending them would close the
+// connection and fail every call on it. Only reads return rows, and they can be repeated.
+func (c *remoteCall) sendResponse(response *protocol.Response) {
+	switch byteCount := response.CountBytes(); {
+	case byteCount > protocol.MaxResponseBytes:
+		response = &protocol.Response{Status: protocol.TooLarge}
+	case byteCount >= router.MinBulkBytes:
+		if c.caller.TryReply(codec.Append(make([]byte, 0, byteCount+byteCount/8), response)) {
+			return
+		}
+		response = &protocol.Response{Status: protocol.NotReady}
+	}
+	codec.EncodeTemporarily(response, c.caller.Reply)
+}
+
+// sendReplies makes one write for the replies that go to one node, such as those of a log entry.
+func (r *Replica) sendReplies(replies []replica.Reply) {
+	if len(replies) == 0 {
+		return
+	}
+	corked := make([]transport.Request, 0, 16)
+	for _, pending := range replies {
+		remote, isRemote := protocol.UnwrapResponder(pending.Responder).(*remoteCall)
+		if isRemote && len(replies) > 1 {
+			remote.caller.SetCorked(true)
+			corked = append(corked, remote.caller)
+		}
+	}
+	for _, pending := range replies {
+		r.respond(pending.Responder, pending.Response)
+	}
+	for _, caller := range corked {
+		caller.SetCorked(false)
+	}
+}
