@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"regionsql/internal/base/memory"
 )
 
 // pageID is an index into pagePool.pages.
@@ -25,6 +27,8 @@ type pagePool struct {
 	// The free pages are those in released, and those from usedCount on.
 	released  []pageID
 	usedCount int
+	// prefaultedBytes is the length of the part of memory that prefaultAhead has covered.
+	prefaultedBytes int
 }
 
 func newPagePool(sizeBytes int) (*pagePool, error) {
@@ -48,6 +52,22 @@ func (p *pagePool) countFree() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return len(p.released) + len(p.pages) - p.usedCount
+}
+
+// prefaultAhead keeps the pages that are allocated next in memory, so that no split faults under its latch.
+func (p *pagePool) prefaultAhead() {
+	const stepBytes = 4 << 20
+	p.mutex.Lock()
+	start, usedBytes := p.prefaultedBytes, p.usedCount*int(unsafe.Sizeof(page{}))
+	// A nearly empty cache takes no memory.
+	if usedBytes >= stepBytes && usedBytes+stepBytes > start {
+		p.prefaultedBytes = min(start+stepBytes, len(p.memory))
+	}
+	region := p.memory[start:p.prefaultedBytes]
+	p.mutex.Unlock()
+	if len(region) > 0 {
+		memory.Prefault(region)
+	}
 }
 
 // allocate returns a free page, if there is one.

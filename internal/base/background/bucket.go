@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/eventloop"
 )
 
 const (
@@ -73,6 +74,7 @@ func (b *Bucket[Cost]) TryTakeTokens(cost Cost) bool {
 // Wait charges cost and waits for it. Concurrent callers alternate after each burst, so a large cost
 // does not delay a small one.
 func (b *Bucket[Cost]) Wait(ctx context.Context, cost Cost) error {
+	eventloop.Detach()
 	burst := Cost(b.limiter.Burst())
 	for rest := cost; rest > 0; rest -= burst {
 		if b.waiter.Acquire(ctx, 1) != nil {

@@ -6,44 +6,77 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"time"
 )
 
 const (
 	defaultGCPercent = 100
 	// minLiveBytes is the live heap that the runtime assumes for its lowest heap goal.
 	minLiveBytes = 4 << 20
-	// The headroom is at most the memory limit divided by headroomLimitDivisor.
-	headroomLimitDivisor = 4
+	// forcedCollectionInterval is when the runtime collects anyway, and then returns unused memory.
+	forcedCollectionInterval = 2 * time.Minute
+	// The headroom is at most the memory limit divided by headroomLimitDivisor. A process that is not busy
+	// gets that divided by idleHeadroomDivisor.
+	headroomLimitDivisor, idleHeadroomDivisor = 4, 8
 )
 
-// KeepHeadroom lets the process allocate headroomBytes between two garbage collections, beyond the size
-// of its live heap, until ctx ends. It does nothing if GOGC is set. A node's caches lie outside the Go
-// heap, whose live part is therefore so small that the collector would run many times a second, and each
-// cycle delays the requests that it overlaps (journal/background-work.md).
+// KeepHeadroom lets a busy process allocate headroomBytes between two garbage collections, beyond the size of
+// its live heap. It returns when ctx ends, or at once if GOGC is set. A node's caches lie outside the Go heap,
+// whose live part is therefore so small that the collector would run many times a second, and each cycle
+// delays the requests that it overlaps (journal/background-work.md).
 func KeepHeadroom(ctx context.Context, headroomBytes int64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	if ctx.Err() != nil {
-		debug.SetGCPercent(defaultGCPercent)
-		return
+	defer debug.SetGCPercent(defaultGCPercent)
+	headroomBytes = min(headroomBytes, debug.SetMemoryLimit(-1)/headroomLimitDivisor)
+	isBusy := false
+	for {
+		if isBusy {
+			setHeadroom(headroomBytes)
+		} else {
+			setHeadroom(headroomBytes / idleHeadroomDivisor)
+		}
+		bytesPerSecond, err := measureNextCycle(ctx)
+		if err != nil {
+			return
+		}
+		// A busy process would soon touch half of its headroom anyway, so prefaulting takes little further memory.
+		wasBusy := isBusy
+		isBusy = bytesPerSecond*forcedCollectionInterval.Seconds() > float64(headroomBytes/2)
+		if isBusy && !wasBusy {
+			setHeadroom(2 * headroomBytes)
+			Prefault(make([]byte, headroomBytes))
+			runtime.GC()
+		}
 	}
-	samples := []metrics.Sample{
-		{Name: "/gc/gomemlimit:bytes"},
-		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"},
-	}
-	metrics.Read(samples)
-	var liveBytes int64
-	for _, sample := range samples[1:] {
-		liveBytes += int64(sample.Value.Uint64())
-	}
-	debug.SetGCPercent(computeGCPercent(headroomBytes, liveBytes, int64(samples[0].Value.Uint64())))
-	// The next cycle collects the sentinel. It holds a pointer, so it shares its memory with no other object.
-	sentinel := new(*byte)
-	runtime.AddCleanup(sentinel, func(ctx context.Context) { KeepHeadroom(ctx, headroomBytes) }, ctx)
 }
 
-func computeGCPercent(headroomBytes, liveBytes, limitBytes int64) int {
-	headroomBytes = min(headroomBytes, limitBytes/headroomLimitDivisor)
-	return defaultGCPercent + int(100*headroomBytes/max(liveBytes, minLiveBytes))
+func setHeadroom(headroomBytes int64) {
+	liveBytes := sumMetrics("/gc/heap/live:bytes", "/gc/scan/stack:bytes", "/gc/scan/globals:bytes")
+	debug.SetGCPercent(defaultGCPercent + int(100*headroomBytes/max(liveBytes, minLiveBytes)))
+}
+
+// measureNextCycle waits for a garbage collection, and returns the rate of allocation until then.
+func measureNextCycle(ctx context.Context) (bytesPerSecond float64, err error) {
+	const allocatedMetric = "/gc/heap/allocs:bytes"
+	startedAt, initialBytes := time.Now(), sumMetrics(allocatedMetric)
+	// The sentinel holds a pointer, so it shares its memory with no other object.
+	sentinel, collected := new(*byte), make(chan struct{})
+	runtime.AddCleanup(sentinel, func(collected chan struct{}) { close(collected) }, collected)
+	select {
+	case <-ctx.Done():
+		return 0, context.Cause(ctx)
+	case <-collected:
+		return float64(sumMetrics(allocatedMetric)-initialBytes) / time.Since(startedAt).Seconds(), nil
+	}
+}
+
+func sumMetrics(names ...string) (sum int64) {
+	for _, name := range names {
+		samples := []metrics.Sample{{Name: name}}
+		metrics.Read(samples)
+		sum += int64(samples[0].Value.Uint64())
+	}
+	return sum
 }

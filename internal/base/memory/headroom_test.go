@@ -1,43 +1,52 @@
 package memory
 
 import (
+	"bytes"
+	"context"
 	"runtime"
-	"runtime/metrics"
+	"runtime/debug"
+	"sync"
 	"testing"
 	"time"
 )
 
-func TestHeadroomStaysWithinTheMemoryLimit(t *testing.T) {
-	for _, test := range []struct{ headroomMiB, liveMiB, limitMiB, expectedGoalMiB int64 }{
-		{1024, 128, 8192, 1280}, {1024, 128, 1024, 512}, {1024, 2048, 8192, 5120}, {16, 4, 8192, 24},
-	} {
-		percent := computeGCPercent(test.headroomMiB<<20, test.liveMiB<<20, test.limitMiB<<20)
-		goalMiB := test.liveMiB + test.liveMiB*int64(percent)/100
-		if goalMiB != test.expectedGoalMiB {
-			t.Errorf("%+v: the heap goal is %d MiB", test, goalMiB)
+var garbage []byte
+
+// allocateUntilGoal keeps the process busy until its heap goal is about expectedMiB.
+func allocateUntilGoal(t *testing.T, expectedMiB int64) {
+	const toleranceMiB = 8
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
+		garbage = make([]byte, 1<<20)
+		goalMiB := sumMetrics("/gc/heap/goal:bytes") >> 20
+		if max(goalMiB-expectedMiB, expectedMiB-goalMiB) <= toleranceMiB {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("the heap goal is %d MiB, expected %d", goalMiB, expectedMiB)
 		}
 	}
 }
 
-func TestHeadroomFollowsTheLiveHeap(t *testing.T) {
-	const headroomMiB, toleranceMiB = 256, 16
+func TestHeadroomFollowsTheLiveHeapWithinTheMemoryLimit(t *testing.T) {
+	const limitMiB = 256
 	t.Setenv("GOGC", "")
-	KeepHeadroom(t.Context(), headroomMiB<<20)
-	for _, liveMiB := range []uint64{32, 128, 8} {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limitMiB << 20))
+	ctx, cancel := context.WithCancel(t.Context())
+	var keeper sync.WaitGroup
+	defer keeper.Wait()
+	defer cancel()
+	keeper.Go(func() { KeepHeadroom(ctx, 1<<40) })
+	for _, liveMiB := range []int64{16, 48, 4} {
 		live := make([]byte, liveMiB<<20)
-		expectedMiB := 2*liveMiB + headroomMiB
-		samples := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
-		for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
-			runtime.GC()
-			metrics.Read(samples)
-			goalMiB := samples[0].Value.Uint64() >> 20
-			if max(goalMiB, expectedMiB)-min(goalMiB, expectedMiB) <= toleranceMiB {
-				break
-			}
-			if time.Now().After(deadline) {
-				t.Fatalf("with %d MiB live the heap goal is %d MiB, expected %d", liveMiB, goalMiB, expectedMiB)
-			}
-		}
+		allocateUntilGoal(t, 2*liveMiB+limitMiB/headroomLimitDivisor)
 		runtime.KeepAlive(live)
+	}
+}
+
+func TestPrefaultChangesNoByte(t *testing.T) {
+	region := bytes.Repeat([]byte{7}, 5<<20)
+	Prefault(region)
+	if bytes.Count(region, []byte{7}) != len(region) {
+		t.Error("Prefault changed the region")
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"regionsql/internal/base/background"
+	"regionsql/internal/base/eventloop"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -30,14 +31,15 @@ const (
 	snapshotAlignment = hlc.Timestamp(250 * time.Millisecond)
 )
 
-type batchLimiter struct{ probing, running *semaphore.Weighted }
+type batchLimiter struct{ running *semaphore.Weighted }
 
 func newBatchLimiter() batchLimiter {
-	return batchLimiter{semaphore.NewWeighted(1), semaphore.NewWeighted(maxRunningBatches)}
+	return batchLimiter{semaphore.NewWeighted(maxRunningBatches)}
 }
 
 // acquireSlot returns the function to call at the end of the transaction.
 func (g batchLimiter) acquireSlot(ctx context.Context, cpu *background.CPUBucket) (release func(), err error) {
+	eventloop.Detach()
 	if g.running.Acquire(ctx, 1) != nil {
 		return nil, context.Cause(ctx)
 	}
@@ -77,8 +79,7 @@ func (t *transaction) maybeWaitForBatchSlot(ctx context.Context, scan kv.Scan) (
 	return t.moveSnapshot(ctx, max(t.snapshot, t.uncertaintyLimit, now-now%snapshotAlignment))
 }
 
-// isLargeScan counts the first rows of scan in this node's replica, without waiting for it. One probe
-// runs at a time, which leaves the other processors to other requests during a burst.
+// isLargeScan counts the first rows of scan in this node's replica, without waiting for it.
 func (t *transaction) isLargeScan(ctx context.Context, scan kv.Scan) (bool, error) {
 	if scan.Limit > 0 && scan.Limit < minBatchRows {
 		return false, nil
@@ -86,13 +87,9 @@ func (t *transaction) isLargeScan(ctx context.Context, scan kv.Scan) (bool, erro
 	if err := t.prepareToRead(ctx, true); err != nil {
 		return false, err
 	}
-	probing := t.gateway.batchLimiter.probing
-	if probing.Acquire(ctx, 1) != nil {
-		return false, context.Cause(ctx)
-	}
-	defer probing.Release(1)
 	probe := &call{Group: kv.GlobalGroup, IsLocalOnly: true, Request: &protocol.ReadRequest{
-		Group: kv.GlobalGroup, Cursors: []protocol.Cursor{{Span: scan.Span, Limit: minBatchRows}}, Timestamp: t.snapshot, OldestTimestamp: 1,
+		Group: kv.GlobalGroup, Cursors: []protocol.Cursor{{Span: scan.Span, Limit: minBatchRows}},
+		Timestamp: t.snapshot, OldestTimestamp: 1,
 	}}
 	err := t.calls.RunCalls(ctx, []*call{probe}, router.CallOptions{Retry: router.RetryNever})
 	return err == nil && probe.Response.Status == protocol.OK && len(probe.Response.Pages[0].Pairs) == minBatchRows, err

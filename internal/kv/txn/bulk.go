@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/eventloop"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -178,6 +179,7 @@ func (s *stager) closeChunk() {
 	if s.chunk == nil {
 		return
 	}
+	eventloop.DetachIfSlow()
 	if len(s.requests) == 0 || s.requests[len(s.requests)-1].run != s.run.Run || s.requestBytes >= stageRequestBytes {
 		added := &stageCall{run: s.run.Run}
 		added.stage = protocol.StageRequest{Group: s.group, Txn: s.txn.id, FirstChunkNumber: s.chunkCount}
