@@ -35,7 +35,7 @@ the types are part of the plan's key. On any planning error the original text is
 
 At first so was every statement on a table whose partial or expression index has a literal. Now the planner names the parameters
 that might match such an index, and only those go back into the text. `BenchmarkApplicationStatements` found that cliff and four
-others among 13 common statements (µs per execution with inlined literals, runs of 10,000 on a heavily loaded machine).
+others among 14 common statements (µs per execution with inlined literals, runs of 10,000 on a heavily loaded machine).
 Allocations fell from 236-440 to 7-20 per execution:
 
 | Literal | Prepared | Inlined, before | After, two runs |

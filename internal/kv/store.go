@@ -69,7 +69,7 @@ type TxnOptions struct {
 	// Turn it on where cross-region writes go to rows that few others read. See journal/direct-commit.md.
 	CommitsDirectly bool
 	// MaySpeculate is set if the transaction is one statement, of which the client sees nothing before the commit.
-	// If that fails with Stats.HasAssumedAbsence, the caller must run it again without this option.
+	// If that fails with Stats.HasSpeculated, the caller must run it again without this option.
 	MaySpeculate bool
 	// IsInteractive is set if a client runs the transaction statement by statement. It allows 53400.
 	IsInteractive bool
@@ -214,10 +214,10 @@ type ReadOptions struct {
 	// Memory, unless nil, may hold the returned keys and rows, which are then valid only until its Reset.
 	Memory *arena.Arena[byte]
 	// IsForInsert marks a locking Get of keys that the caller will write if they are absent. Get may then report
-	// them absent without a call, which the commit verifies, in two cases: the transaction has inserted ParentKey,
-	// without which none of the keys exists; or IsRepeatable and TxnOptions.MaySpeculate are both set.
-	IsForInsert, IsRepeatable bool
-	ParentKey                 string
+	// them absent without a call, which the commit verifies, in three cases: the transaction has inserted ParentKey,
+	// without which none of the keys exists; AreKeysRandom; or IsRepeatable and TxnOptions.MaySpeculate are both set.
+	IsForInsert, AreKeysRandom, IsRepeatable bool
+	ParentKey                                string
 	// Update, unless nil, has the Guards and Constraints of the update that follows a locking Get of one key.
 	// Where Add would return EscrowNoRow or EscrowViolated, Get may take no lock and return no row. In the
 	// second case it sets Row. The caller must still check a row that is returned.
@@ -293,8 +293,8 @@ type Stats struct {
 	Regions uint64
 	// CrossRegionRoundTrips counts parallel requests as one.
 	CrossRegionRoundTrips int
-	// HasAssumedAbsence is set once a Get has reported keys absent without reading them.
-	HasAssumedAbsence bool
+	// HasSpeculated is set once a Get has reported keys absent because of TxnOptions.MaySpeculate.
+	HasSpeculated bool
 	// LockWait counts the longest of parallel waits.
 	LockWait time.Duration
 	Commit   CommitKind

@@ -34,6 +34,7 @@ var applicationStatements = [][2]string{
 	{"sorted", "SELECT * FROM invoices WHERE customer = $1 ORDER BY issued_at DESC LIMIT 2"},
 	{"grouped", "SELECT status, count(*), max(issued_at) FROM invoices WHERE customer = $1 GROUP BY status"},
 	{"correlated", "SELECT id, (SELECT sum(quantity) FROM items WHERE invoice = id) FROM invoices WHERE customer = $1"},
+	{"counted", "SELECT name, (SELECT count(*) FROM invoices WHERE customer = c.id) FROM customers c WHERE id = $1"},
 	{"joined", `SELECT v.id, sum(i.quantity * a.price) FROM invoices v JOIN items i ON i.invoice = v.id
 		JOIN articles a USING (code) WHERE v.customer = $1 GROUP BY v.id ORDER BY 2`},
 	{"exists", "SELECT EXISTS (SELECT FROM invoices WHERE customer = $1)"},

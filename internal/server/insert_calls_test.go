@@ -22,10 +22,11 @@ func runOnFollower(t *testing.T, test func(t *testing.T, connection, other *pgx.
 			CREATE TABLE orders (id int PRIMARY KEY, note text);
 			CREATE TABLE lines (order_id int REFERENCES orders DEFERRABLE, line int, PRIMARY KEY (order_id, line));
 			CREATE TABLE notes (order_id int, line int, PRIMARY KEY (order_id, line));
+			CREATE TABLE tokens (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), name text UNIQUE);
 			CREATE TABLE visits (id int PRIMARY KEY, count int, order_id int REFERENCES orders)`)
 		servertest.Execute(t, cluster.Connect(1), `
 			INSERT INTO orders VALUES (1); INSERT INTO lines VALUES (1, 1);
-			INSERT INTO notes VALUES (7, 1); INSERT INTO visits VALUES (1, 1)`)
+			INSERT INTO notes VALUES (7, 1); INSERT INTO visits VALUES (1, 1); INSERT INTO tokens (name) VALUES ('taken')`)
 		follower := listLeaders(t, cluster, 1, 2, 3)[0]%3 + 1
 		connection := cluster.Connect(follower)
 		servertest.Execute(t, connection, "SELECT FROM orders")
@@ -54,6 +55,7 @@ func TestStatementsMakeFewSerialCalls(t *testing.T) {
 			{"INSERT INTO lines VALUES (4, 1), (4, 2)", 0},
 			{"INSERT INTO lines VALUES (4, 3)", 0},
 			{"INSERT INTO lines SELECT 4, generate_series(4, 6)", 0},
+			{"INSERT INTO tokens DEFAULT VALUES RETURNING id", 0},
 			{"UPDATE visits SET count = count + 1 WHERE id = 1", 1},
 			{"DELETE FROM notes WHERE order_id = 7", 1},
 			{"COMMIT", commit},
@@ -78,6 +80,8 @@ func TestS19AssumedAbsenceChangesNoResult(t *testing.T) {
 			{"", "INSERT INTO visits VALUES (1, pg_try_advisory_lock(1)::int) ON CONFLICT DO NOTHING", ""},
 			{"", "INSERT INTO orders VALUES (1), (8) ON CONFLICT DO NOTHING RETURNING repeat('x', 600000)", ""},
 			{"", "INSERT INTO visits (id, order_id) VALUES (5, 99)", pgerrcode.ForeignKeyViolation},
+			{"BEGIN", "INSERT INTO tokens (name) VALUES ('taken')", duplicate},
+			{"BEGIN", "INSERT INTO tokens (id) SELECT id FROM tokens", duplicate},
 			{"BEGIN", "INSERT INTO lines VALUES (1, 1)", duplicate},
 			{"BEGIN; INSERT INTO orders VALUES (2)", "INSERT INTO lines VALUES (2, 1), (1, 1)", duplicate},
 			{"BEGIN; INSERT INTO orders VALUES (2); INSERT INTO lines VALUES (2, 1)",

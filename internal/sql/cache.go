@@ -36,6 +36,8 @@ type statement struct {
 	ownProfile kv.StatementProfile
 	// isInner marks the query within a utility statement, which has no text of its own.
 	isInner bool
+	// mayContainPassword keeps the text from other sessions.
+	mayContainPassword bool
 
 	// plans is immutable, newest first.
 	plans atomic.Pointer[[]*compiledPlan]
@@ -97,6 +99,7 @@ func (e *Engine) findStatement(text string) (*statement, error) {
 		return nil, err
 	}
 	result := &statement{Statement: parsed, tokenCount: tokenCount, utility: findUtility(parsed.Node), statistics: e.statistics.find(text)}
+	result.mayContainPassword = parsed.Node.GetCreateRoleStmt() != nil || parsed.Node.GetAlterRoleStmt() != nil
 	if parsed.MaxStaleness != "" {
 		if result.maxStaleness, err = settings.ParseDuration(parsed.MaxStaleness); err != nil {
 			return nil, pgerror.New(pgerrcode.InvalidParameterValue, `invalid max_staleness hint "%s": %v`, parsed.MaxStaleness, err)

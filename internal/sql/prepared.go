@@ -183,7 +183,7 @@ func (s *Session) Prepare(name, source string, parameterOIDs []uint32) error {
 
 // getReportedText returns the text that other sessions may see.
 func (p *prepared) getReportedText() string {
-	if p.statement != nil && (p.statement.Node.GetCreateRoleStmt() != nil || p.statement.Node.GetAlterRoleStmt() != nil) {
+	if p.statement != nil && p.statement.mayContainPassword {
 		return getFingerprint(p.text)
 	}
 	return p.text

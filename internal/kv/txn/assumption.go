@@ -10,6 +10,7 @@ import (
 //
 //   - The statement is the whole transaction, and its keys have mostly been absent before.
 //   - A foreign key ties the keys to a parent row that the transaction has inserted.
+//   - Each key contains a fresh random UUID.
 //
 // S19: the prepare verifies, under its exclusive locks, that each assumed key which it writes is absent.
 // Otherwise it is refused as a conflict, and a retry assumes nothing.
@@ -40,7 +41,7 @@ func (t *transaction) findAssumableHome(options kv.ReadOptions) kv.RegionID {
 	switch parent := []byte(options.ParentKey); {
 	case len(parent) > 0 && t.hasInserted(parent):
 		return kv.GetPartition(parent).Home
-	case t.maySpeculate(options) && t.statement.Profile.ExpectsAbsence():
+	case options.AreKeysRandom, t.maySpeculate(options) && t.statement.Profile.ExpectsAbsence():
 		return t.gateway.host.Region
 	}
 	return kv.GlobalHome
@@ -65,14 +66,16 @@ func (t *transaction) hasInserted(key []byte) bool {
 }
 
 // assumeAbsence answers a Get for which canAssumeAbsence is true.
-func (t *transaction) assumeAbsence(keys [][]byte, rows []kv.Row) {
+func (t *transaction) assumeAbsence(keys [][]byte, options kv.ReadOptions, rows []kv.Row) {
 	for i, key := range keys {
 		t.assumedKeys = append(t.assumedKeys, t.session.copyBytes(key))
 		rows[i] = nil
 	}
 	t.options.Forwardable = false
-	t.statement.stats.HasAssumedAbsence = true
-	t.statement.Profile.RecordAbsence(true)
+	if t.maySpeculate(options) && !options.AreKeysRandom {
+		t.statement.stats.HasSpeculated = true
+		t.statement.Profile.RecordAbsence(true)
+	}
 }
 
 // learnAbsence tells the statement's profile whether assuming absence would have been right for rows.

@@ -91,6 +91,9 @@ func (b *writeBuffer) find(key []byte, position int) *bufferedWrite {
 	if b.spilled != nil {
 		return b.spilled.find(key, position)
 	}
+	if position == 0 {
+		return nil // This spares a query the cache misses of the tree.
+	}
 	index, found := b.latest.Get(kv.ViewKey(key))
 	if !found {
 		return nil

@@ -25,7 +25,7 @@ func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 		return t.prepareToRead(ctx, true)
 	}
 	if t.canAssumeAbsence(keys, options) {
-		t.assumeAbsence(keys, rows)
+		t.assumeAbsence(keys, options, rows)
 		return t.prepareToRead(ctx, true)
 	}
 	// sources holds the call of each key, or nil if the transaction's own write answers the read.

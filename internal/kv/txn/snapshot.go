@@ -90,7 +90,7 @@ func (t *transaction) takeSnapshot(ctx context.Context) error {
 
 // FixSnapshot implements kv.Txn.
 func (t *transaction) FixSnapshot(ctx context.Context) error {
-	if t.options.MaySpeculate && len(t.assumedKeys) > 0 {
+	if t.statement.stats.HasSpeculated {
 		return kv.ErrRestartStatement // The client is about to see rows that rest on a guess.
 	}
 	if err := t.prepareToRead(ctx, false); err != nil {

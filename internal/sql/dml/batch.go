@@ -40,6 +40,8 @@ type batch struct {
 	needsLock     bool
 	claimValues   []types.Value
 	commonParent  commonParent
+	// randomKeyCount counts the unique keys since lockedCount that contain a fresh random UUID.
+	randomKeyCount int
 
 	// writes are held back until the claims are verified. writeBuffer holds their keys and values.
 	writes      []pendingWrite
@@ -103,7 +105,7 @@ func (w *writer) getBatch(s *exec.State) *batch {
 
 func (b *batch) reset() {
 	b.uniqueKeys.reset()
-	b.commonParent.childCount = 0
+	b.commonParent.childCount, b.randomKeyCount = 0, 0
 	b.uniqueEntries, b.claimValues, b.lockedCount, b.needsLock = b.uniqueEntries[:0], b.claimValues[:0], 0, false
 	b.writes, b.writeBuffer, b.rebuiltRows, b.flushedRowCount = b.writes[:0], b.writeBuffer[:0], nil, b.rowCount
 }
@@ -259,6 +261,9 @@ func (b *batch) writeIndex(index *indexRule, change *rowChange, isRandom bool) e
 	if !index.IsUniqueKey(change.newRow) {
 		return nil
 	}
+	if isRandom && b.uniqueKeys.find(b.newKey) < 0 {
+		b.randomKeyCount++
+	}
 	isMoved := hadEntry && bytes.Equal(b.oldKey[kv.IndexPrefixLength:], b.newKey[kv.IndexPrefixLength:])
 	return b.claimKey(index, change.newRow, isRandom || isMoved)
 }
@@ -320,7 +325,9 @@ func (b *batch) lockKeys() error {
 	entries := b.uniqueEntries[b.lockedCount:]
 	rows, err := b.uniqueKeys.fetch(b.state, b.lockedCount, kv.ReadOptions{
 		Lock: kv.LockWait, IsForInsert: true, IsRepeatable: b.isRepeatable, ParentKey: b.commonParent.takeKey(len(entries)),
+		AreKeysRandom: b.randomKeyCount == len(entries),
 	})
+	b.randomKeyCount = 0
 	if b.lockedCount, b.needsLock = len(b.uniqueEntries), false; err != nil {
 		return err
 	}
