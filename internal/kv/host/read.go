@@ -15,6 +15,8 @@ import (
 // for it. A replica that is further behind is not about to catch up.
 const maxAwaitedLag = 3 * time.Second
 
+const maxInlineRetries = 16
+
 func (r *Replica) serveRead(request *protocol.ReadRequest, responder protocol.Responder) {
 	read := r.state.NewRead(request, responder)
 	isAnswered := r.runRead(read)
@@ -23,7 +25,25 @@ func (r *Replica) serveRead(request *protocol.ReadRequest, responder protocol.Re
 	}
 }
 
-func (r *Replica) retryRead(read *replica.Read) { r.runRead(read) }
+// runRetries retries the reads that waited for an intent. A few take less time than waking a thread for them.
+func runRetries(retries []func()) {
+	if len(retries) > maxInlineRetries {
+		startRetries(retries)
+		return
+	}
+	for _, retry := range retries {
+		retry()
+	}
+}
+
+// retryRead is replica.Config.RetryRead. It keeps storage reads and large scans out of the apply loop.
+func (r *Replica) retryRead(read *replica.Read) {
+	if read.IsFetched() && !isLargeScan(read.Request) {
+		r.runRead(read)
+	} else {
+		go r.runRead(read)
+	}
+}
 
 // runRead makes one try of read, and reports whether it has responded without ever waiting.
 func (r *Replica) runRead(read *replica.Read) (isAnswered bool) {
@@ -62,7 +82,7 @@ func (r *Replica) waitForHorizonLocked(read *replica.Read, awaited *horizon, tar
 	isNear := target.Sub(awaited.Get()) < maxAwaitedLag+2*r.host.Clock.MaxOffset()
 	if isNear && read.Request.OldestTimestamp == 0 {
 		read.BeginWait(protocol.LagWait)
-		isWaiting := awaited.wait(target, func() { r.retryRead(read) })
+		isWaiting := awaited.wait(target, func() { r.runRead(read) })
 		if isWaiting {
 			return nil
 		}

@@ -43,9 +43,17 @@ func (h *Host) handleWithReuse(newRequest func() protocol.Request, methods ...tr
 	}
 }
 
+// maxInlineCursors is the number of first pages that a read may ask for without getting a goroutine. A lookup
+// join sends a few, and each returns a few rows.
+const maxInlineCursors = 8
+
 func isLargeScan(request protocol.Request) bool {
 	read, isRead := request.(*protocol.ReadRequest)
-	return isRead && len(read.Cursors) > 0 && read.Cursors[0].Limit > protocol.MaxInlineScanRows/len(read.Cursors)
+	if !isRead || len(read.Cursors) == 0 {
+		return false
+	}
+	cursorCount, limit := len(read.Cursors), read.Cursors[0].Limit
+	return limit > protocol.MaxInlineScanRows || cursorCount*limit > maxInlineCursors*protocol.MaxInlineScanRows
 }
 
 // Respond implements protocol.Responder. The caller must not use c afterwards.

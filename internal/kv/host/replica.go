@@ -136,7 +136,7 @@ func (r *Replica) finishStep() {
 		r.host.OnStorageError(effects.StorageError)
 	}
 	r.sendReplies(replies)
-	startRetries(effects.Retries)
+	runRetries(effects.Retries)
 }
 
 // runOperation makes one try of a request that may wait for a lock, and reports whether it never waited.

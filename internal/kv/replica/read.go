@@ -97,8 +97,11 @@ func failRead(err error) ReadResult {
 // fetches again and reports it, unless the replica has been removed.
 func (r *Read) Fetch() { _ = r.fetchUnlessCurrent() }
 
+// IsFetched reports whether a try would not read storage now. It needs no mutex.
+func (r *Read) IsFetched() bool { return r.State.Versions.IsCurrent(&r.fetched) }
+
 func (r *Read) fetchUnlessCurrent() error {
-	if r.State.Versions.IsCurrent(&r.fetched) {
+	if r.IsFetched() {
 		return nil
 	}
 	timestamp := r.Request.Timestamp
