@@ -48,6 +48,9 @@ func (r Request) SetCorked(corked bool) {
 	}
 }
 
+// SharesConnection reports whether SetCorked has the same effect on r and other.
+func (r Request) SharesConnection(other Request) bool { return r.connection == other.connection }
+
 // TryReply is Reply for a large payload. It sends nothing and returns false if the connection's
 // queue is half full, which leaves the rest to the replies that cannot be repeated.
 func (r Request) TryReply(payload []byte) bool {

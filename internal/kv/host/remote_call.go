@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"sync"
 
 	"regionsql/internal/base/codec"
@@ -90,10 +91,13 @@ func (r *Replica) sendReplies(replies []replica.Reply) {
 	if len(replies) == 0 {
 		return
 	}
-	corked := make([]transport.Request, 0, 16)
+	corked := make([]transport.Request, 0, 8)
 	for _, pending := range replies {
 		remote, isRemote := protocol.UnwrapResponder(pending.Responder).(*remoteCall)
-		if isRemote && len(replies) > 1 {
+		if !isRemote || len(replies) == 1 {
+			continue
+		}
+		if !slices.ContainsFunc(corked, remote.caller.SharesConnection) {
 			remote.caller.SetCorked(true)
 			corked = append(corked, remote.caller)
 		}

@@ -7,11 +7,10 @@ import (
 	"regionsql/internal/kv/protocol"
 )
 
-// maxReusedWrites bounds the list of writes that a recycled attempt keeps.
-const maxReusedWrites = 64
+// maxReusedListLength bounds the lists that a recycled attempt keeps.
+const maxReusedListLength = 64
 
-// attemptPool recycles attempts whose outcome is applied, with their lists of writes and participants. It needs
-// no mutex.
+// attemptPool recycles attempts whose outcome is applied, with their lists. It needs no mutex.
 type attemptPool struct{ pool sync.Pool }
 
 func (p *attemptPool) newEmpty() *attempt {
@@ -22,9 +21,10 @@ func (p *attemptPool) newEmpty() *attempt {
 	return new(attempt)
 }
 
-// newProposed copies the lists of request that an attempt keeps, except Reads.
+// newProposed copies the lists of request that an attempt keeps.
 func (p *attemptPool) newProposed(request protocol.PrepareRequest, timestamp hlc.Timestamp) *attempt {
 	proposed := p.newEmpty()
+	request.Reads = append(proposed.Reads, request.Reads...)
 	request.Writes = append(proposed.Writes, request.Writes...)
 	request.Participants = append(proposed.Participants, request.Participants...)
 	request.AbsentKeys = nil
@@ -40,11 +40,14 @@ func (a *attempt) retain() *attempt {
 
 // release recycles an attempt that has left the machine, unless it is retained.
 func (p *attemptPool) release(released *attempt) {
-	if released.isRetained || cap(released.Writes) > maxReusedWrites {
+	if released.isRetained || max(cap(released.Reads), cap(released.Writes)) > maxReusedListLength {
 		return
 	}
+	clear(released.Reads)
 	clear(released.Writes)
-	lists := protocol.PrepareRequest{Writes: released.Writes[:0], Participants: released.Participants[:0]}
+	lists := protocol.PrepareRequest{
+		Reads: released.Reads[:0], Writes: released.Writes[:0], Participants: released.Participants[:0],
+	}
 	*released = attempt{PrepareRequest: lists}
 	p.pool.Put(released)
 }

@@ -19,6 +19,8 @@ type prepareOperation struct {
 	request *protocol.PrepareRequest
 	// operationMemory holds the stored rows of request.AbsentKeys.
 	operationMemory
+	// sharedReads is the scratch space of lockReads.
+	sharedReads [8]protocol.Read
 }
 
 var prepareOperationPool = sync.Pool{New: func() any {
@@ -109,15 +111,16 @@ func (o *prepareOperation) Resume(now replica.Instant) {
 		o.waitOrRefuse(owner, conflict, &protocol.Response{Status: status})
 		return
 	}
-	reads, conflict, refusal := m.lockReads(owner, request)
+	reads, conflict, refusal := m.lockReads(owner, request, o.sharedReads[:0])
 	switch {
 	case refusal != nil:
 		o.waitOrRefuse(owner, conflict, refusal)
 	case request.Mode == protocol.LockOnly:
 		m.Reply(o.Responder, new(protocol.Response))
 	default:
-		prepared := m.pool.newProposed(*request, now.Timestamp)
-		prepared.Reads = reads.shared
+		logged := *request
+		logged.Reads = reads.shared
+		prepared := m.pool.newProposed(logged, now.Timestamp)
 		if request.IsSkippable {
 			prepared.intent.SkippableThrough = min(request.ValidThrough, reads.nextChange-1)
 		}

@@ -16,10 +16,11 @@ type lockedReads struct {
 
 // lockReads share-locks and validates the reads of request (S7). A refusal comes with the conflict to
 // wait for, if there is one.
-func (m *Machine) lockReads(owner *lock.Owner, request *protocol.PrepareRequest) (
+func (m *Machine) lockReads(owner *lock.Owner, request *protocol.PrepareRequest, buffer []protocol.Read) (
 	locked lockedReads, conflict *lock.Conflict, refusal *protocol.Response,
 ) {
 	locks, now := &m.Leader.Locks, owner.LastRequestAt
+	locked.shared = buffer
 	// A local transaction needs its reads unchanged only through its own timestamp (S16).
 	validatedThrough, stableThrough := now, hlc.MaxTimestamp
 	if crossesRegions(request.Mode) {
@@ -74,9 +75,6 @@ func (m *Machine) mayReadsPrecede(request *protocol.PrepareRequest, now hlc.Time
 func appendSharedRead(shared []protocol.Read, request *protocol.PrepareRequest, index int) []protocol.Read {
 	if request.Mode == protocol.OnePhase {
 		return nil
-	}
-	if shared == nil {
-		shared = make([]protocol.Read, 0, min(len(request.Reads)-index, 4))
 	}
 	read := &request.Reads[index]
 	return append(shared, protocol.Read{Span: read.Span, Columns: read.Columns})
