@@ -266,6 +266,9 @@ type Escrow struct {
 	Thresholds []Condition
 	// ReadColumns, unless empty, are columns that the caller needs to read. They include Existence.
 	ReadColumns ColumnSet
+	// CommittedRow, unless nil, receives the updated row from Commit. The transaction must use no other
+	// regional row and write nothing else. If the commit fails with 40001, Add is inapplicable in the retry.
+	CommittedRow *Row
 	// Row is a result: the row before the update. With EscrowViolated it is complete. With EscrowApplied it
 	// has ReadColumns, or is nil if the caller must Get those.
 	Row Row

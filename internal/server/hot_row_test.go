@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -152,6 +153,36 @@ func TestForUpdateOfOtherColumnsDoesNotWaitForHolds(t *testing.T) {
 			servertest.Execute(t, locker, "UPDATE stock SET warehouse = available"+whereFirstSKU)
 			servertest.Execute(t, locker, "COMMIT")
 			servertest.WaitUntilTrue(t, home, 0, "SELECT warehouse = 8 AND available = 8 FROM stock")
+		}
+	})
+}
+
+// An open transaction has a hold on the row throughout, so an exclusive lock would time out.
+func TestSingleStatementsReturnEachValueOnceWithoutALock(t *testing.T) {
+	const buyerCount = 30
+	runWithHotRow(t, "", 100, func(t *testing.T, cluster *servertest.Cluster, home *pgx.Conn) {
+		servertest.Execute(t, home, "BEGIN; "+reserveFirstSKU)
+		values := make([]int, buyerCount)
+		var buyers sync.WaitGroup
+		start := make(chan struct{})
+		for i := range buyerCount {
+			buyer := cluster.Connect(cluster.ListNodes()[i%3])
+			servertest.Execute(t, buyer, "SET lock_timeout = '1s'")
+			reserve := []string{reserveFirstSKU, reserveWithTime}[i%2] + " RETURNING available"
+			buyers.Go(func() {
+				<-start
+				if err := buyer.QueryRow(t.Context(), reserve).Scan(&values[i]); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		close(start)
+		buyers.Wait()
+		slices.Sort(values)
+		for i, value := range values {
+			if value != 100-buyerCount+i {
+				t.Fatalf("got the values %v, expected each from %d to 99", values, 100-buyerCount)
+			}
 		}
 	})
 }

@@ -53,7 +53,8 @@ type completion struct {
 	// staleTimestamp is the read timestamp of a bounded-stale query.
 	staleTimestamp hlc.Timestamp
 	// job runs after the commit.
-	job *ddl.Job
+	job          *ddl.Job
+	committedRow committedRow
 }
 
 func newCompletion(command string) completion {
@@ -159,6 +160,9 @@ func (s *Session) finishStatement(st *step, outcome completion) error {
 		if err := s.commitTransaction(); err != nil {
 			return err
 		}
+	}
+	if err := s.writeCommittedRow(st, outcome.committedRow); err != nil {
+		return err
 	}
 	if outcome.job != nil {
 		st.isIrreversible = true
@@ -285,7 +289,9 @@ func (s *Session) startPlan(p *prepared, values []types.Value) (result, error) {
 }
 
 func (s *Session) runPlanLocally(st *step, p *prepared, values []types.Value) (outcome completion, err error) {
+	s.execution.AcceptsCommittedRow = s.acceptsCommittedRow(st, p.plan)
 	r, err := s.startPlan(p, values)
+	deferredRow := s.takeCommittedRow(p.plan)
 	r.batchesLocks = p.plan.batchesLocks && st.maxRows == 0
 	isStale := r.options.MaxStaleness > 0
 	// The commit drops a portal, so one that is suspended by the last step needs no snapshot.
@@ -296,6 +302,7 @@ func (s *Session) runPlanLocally(st *step, p *prepared, values []types.Value) (o
 		outcome, err = s.deliverResult(&r, st)
 	}
 	r.close()
+	outcome.committedRow = deferredRow
 	if isStale {
 		outcome.staleTimestamp = s.execution.Txn.ReadTimestamp()
 	}

@@ -48,6 +48,12 @@ var escrowMutations = []mutation{
 		"!r.State.IsDecided(probe)", "false"},
 	{"kv/regional", "TestS5GrantKeepsTheSnapshotOnlyIfUncertainCommitsAllowIt", "kv/regional/escrow.go",
 		"probe.Timestamp.Add(m.MaxOffset)", "probe.Timestamp"},
+	{"kv/regional", "TestS11ReadAtCommitAgreesWithRealTime", "kv/regional/read_at_commit.go",
+		"m.Leader.Locks.HasEffectiveLock(key)", "false"},
+	{"kv/regional", "TestS11ReadAtCommitAgreesWithRealTime", "kv/regional/read_at_commit.go",
+		"m.Versions.HasUnorderedIntent(key)", "false"},
+	{"kv/regional", "TestS11ReadAtCommitAgreesWithRealTime", "kv/regional/read_at_commit.go",
+		"!probe.MetGlobalIntent", "true"},
 	{"server", "TestThresholdOfADroppedHoldIsValidated", "kv/txn/escrow.go",
 		"len(granted.thresholds) > 0", "false"},
 }

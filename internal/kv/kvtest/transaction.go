@@ -304,6 +304,9 @@ func evaluateConditions(row kv.Row, conditions []kv.Condition) (holds, isDefined
 
 // Add takes an exclusive lock, so unlike in the real store concurrent holds wait for each other.
 func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResult, error) {
+	if escrow.CommittedRow != nil {
+		return kv.EscrowInapplicable, nil
+	}
 	t.store.Adds.Add(1)
 	escrow.Row = nil
 	if kv.GetPartition(escrow.Key).Home == kv.GlobalHome {

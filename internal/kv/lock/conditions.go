@@ -1,6 +1,8 @@
 package lock
 
 import (
+	"slices"
+
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
@@ -47,4 +49,10 @@ func (t *Table) CheckConditions(owner *Owner, key []byte, update *protocol.Hold,
 		return status
 	}
 	return protocol.OK
+}
+
+// HasEffectiveLock reports whether a lock on key belongs to a commit that MarkEffective has reported.
+func (t *Table) HasEffectiveLock(key []byte) bool {
+	row := t.findRow(key)
+	return row != nil && slices.ContainsFunc(row.modes, func(held modeCount) bool { return held.mode.IsEffective })
 }

@@ -19,6 +19,8 @@ type Intent struct {
 	// IsGlobal is set if the commit would be installed before this node's replica of the global
 	// log passes its timestamp. It must not change between AddIntent and RemoveIntent.
 	IsGlobal bool
+	// IsOrderedByLog is set if the writes commit at Timestamp when their log entry is applied.
+	IsOrderedByLog bool
 	// SkippableThrough is the highest timestamp of a read that may skip the intent (S18).
 	SkippableThrough hlc.Timestamp
 

@@ -42,3 +42,11 @@ func (l *intentList) findOldest(columns kv.ColumnSet) *pendingWrite {
 	}
 	return nil
 }
+
+// HasUnorderedIntent reports whether key has a non-global intent without IsOrderedByLog.
+func (t *Table) HasUnorderedIntent(key []byte) bool {
+	row := t.findHistory(key)
+	return row != nil && slices.ContainsFunc(row.intents.writes, func(write pendingWrite) bool {
+		return !write.intent.IsOrderedByLog
+	})
+}

@@ -194,6 +194,8 @@ type EscrowRequest struct {
 	// ReadColumns are share-locked with a grant, logged with Attempt and returned in Response.Rows, unless
 	// that would have to wait.
 	ReadColumns kv.ColumnSet
+	// ReadsAtCommit asks for Inapplicable if a prepare with a Read of the row AtCommit would now be refused.
+	ReadsAtCommit bool
 	// Snapshot is the transaction's. The Response.LastChange of a grant exceeds it unless the conditions
 	// of Write are certainly true there too.
 	Snapshot hlc.Timestamp
@@ -227,6 +229,7 @@ func (r *EscrowRequest) Code(c *codec.Codec) {
 	r.Write.Code(c)
 	codec.Slice(c, &r.Thresholds, codeCondition)
 	codeColumns(c, &r.ReadColumns)
+	codec.Bool(c, &r.ReadsAtCommit)
 	codec.Int(c, &r.Snapshot)
 	codec.Bool(c, &r.IsGlobalTxn)
 	codec.Bool(c, &r.ReportsStall)

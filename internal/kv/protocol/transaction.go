@@ -81,6 +81,9 @@ func (r *CommitRecord) Code(c *codec.Codec) {
 	codec.Bool(c, new(bool))
 }
 
+// AtCommit is the Read.Timestamp of a row that is read only at the commit timestamp.
+const AtCommit = hlc.MaxTimestamp
+
 // Read records that a transaction used Columns of the rows in Span as they were at Timestamp.
 type Read struct {
 	Span      kv.Span

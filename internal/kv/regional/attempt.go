@@ -94,6 +94,7 @@ func (m *Machine) addAttempt(added *attempt) {
 	added.intent.Writes = added.Writes
 	added.intent.Timestamp = added.timestamp
 	added.intent.IsGlobal = added.Mode == protocol.Global
+	added.intent.IsOrderedByLog = added.isOrderedByLog()
 	m.Versions.AddIntent(&added.intent)
 }
 

@@ -68,6 +68,10 @@ func (o *escrowOperation) Resume(now replica.Instant) {
 	owner := m.Leader.Locks.GetOrCreateOwner(request.Txn, now.Timestamp)
 	owner.Priority = request.Priority
 	m.Leader.Locks.SetGlobalTxn(owner, request.IsGlobalTxn)
+	if request.ReadsAtCommit && !m.canReadAtCommit(owner, request.Write.Key, now.Timestamp.Add(minStableDuration)) {
+		o.Cancel(protocol.Inapplicable)
+		return
+	}
 	probe := mvcc.Probe{
 		Columns:   request.Write.Hold.GetColumns() | protocol.GetConditionColumns(request.Thresholds),
 		Timestamp: now.Timestamp,

@@ -44,3 +44,34 @@ func TestS5GrantKeepsTheSnapshotOnlyIfUncertainCommitsAllowIt(t *testing.T) {
 		}
 	}
 }
+
+func TestS11ReadAtCommitAgreesWithRealTime(t *testing.T) {
+	s := newAssignmentScript(t)
+	now := hlc.Timestamp(100)
+	expectPrepare := func(expected protocol.Status) {
+		t.Helper()
+		now += 10
+		request := &protocol.PrepareRequest{
+			Txn: getTxnID(int(now)), Attempt: 1, ValidThrough: hlc.MaxTimestamp,
+			Reads:  []protocol.Read{{Span: kv.Span{Start: testKey}, Columns: kv.AllColumns, Timestamp: protocol.AtCommit}},
+			Writes: []protocol.Write{newDeltaWrite(kv.NewRow(nil).AppendInt(1, 1))},
+		}
+		s.NewPrepare(request, replicatest.Responder).Resume(replicatest.WithLease(origin + now))
+		if expected == protocol.OK {
+			replicatest.Replicate(t, origin+now, &s.State)
+		}
+		s.expectReplies(expected)
+	}
+	s.prepareAssignment(1, protocol.Parallel, 100)
+	expectPrepare(protocol.Conflict)
+	s.reportCommit(1, 100, now+1, false)
+	s.expectReplies(protocol.OK)
+	expectPrepare(protocol.Conflict)
+	s.Finish(&protocol.Finish{Txn: getTxnID(1), Attempt: 1, CommitTimestamp: origin + 100}, origin+now+1)
+	expectPrepare(protocol.OK)
+
+	s.prepareAssignment(2, protocol.Global, now+1)
+	expectPrepare(protocol.Conflict)
+	s.node.GlobalDecided.Timestamp = hlc.MaxTimestamp
+	expectPrepare(protocol.OK)
+}

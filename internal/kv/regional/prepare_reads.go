@@ -27,6 +27,13 @@ func (m *Machine) lockReads(owner *lock.Owner, request *protocol.PrepareRequest,
 		validatedThrough = hlc.MaxTimestamp - 1
 	}
 	for i, read := range request.Reads {
+		if read.Timestamp == protocol.AtCommit {
+			if crossesRegions(request.Mode) || !m.canReadAtCommit(owner, read.Span.Start, now) {
+				return locked, nil, &protocol.Response{Status: protocol.Conflict}
+			}
+			// It is the only read, and the row's holds may commit at any later timestamp.
+			return lockedReads{nextChange: now}, nil, nil
+		}
 		if !read.Span.IsPoint() || !locks.IsReplacing(owner, read.Span.Start) {
 			mode := lock.Mode{Shared: read.Columns}
 			isGranted, conflict := m.tryReadLock(owner, request, read, mode)

@@ -106,7 +106,7 @@ func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites 
 	switch {
 	case effects.State == commit.Committed:
 		t.statement.stats.Commit = effects.Kind
-		return nil
+		return t.readAtCommit(effects.Timestamp)
 	case effects.State == commit.Unknown:
 		return t.gateway.router.NewUnknownOutcomeError(effects.Refusal.Home)
 	case effects.Err != nil:

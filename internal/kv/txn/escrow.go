@@ -23,6 +23,9 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 	if err := t.prepareToRead(ctx, true); err != nil {
 		return 0, err
 	}
+	if escrow.CommittedRow != nil && !t.canReadAtCommit(escrow.Key) {
+		return kv.EscrowInapplicable, nil
+	}
 	hold := t.newEscrowCall(escrow, earlier)
 	if hold == nil {
 		return kv.EscrowInapplicable, nil
@@ -47,7 +50,7 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 		}
 	}
 	if response.Status == protocol.OK {
-		escrow.Row = earlier.apply(hold.getReadRow())
+		escrow.Row, t.committedRow = earlier.apply(hold.getReadRow()), escrow.CommittedRow
 		return kv.EscrowApplied, t.recordHold(hold, earlier)
 	}
 	stored := t.recordRejection(hold.write.Key, hold.write.Hold.Guards, response)
@@ -74,6 +77,9 @@ func (t *transaction) recordHold(granted *escrowCall, earlier *bufferedWrite) er
 	}
 	if response.LockedColumns != 0 {
 		t.addRead(protocol.Read{Span: write.GetSpan(), Columns: response.LockedColumns, Timestamp: response.Timestamp})
+	}
+	if granted.readsAtCommit {
+		t.addRead(protocol.Read{Span: write.GetSpan(), Columns: kv.AllColumns, Timestamp: protocol.AtCommit})
 	}
 	t.conditions = append(t.conditions, conditionRead{
 		key: write.Key, hold: write.Hold, grantedAt: response.Timestamp, writePosition: t.writes.getPosition(),

@@ -13,9 +13,10 @@ import (
 
 // holdRequest is the part of a protocol.EscrowRequest that a kv.Escrow determines.
 type holdRequest struct {
-	write       protocol.Write
-	thresholds  []kv.Condition
-	readColumns kv.ColumnSet
+	write         protocol.Write
+	thresholds    []kv.Condition
+	readColumns   kv.ColumnSet
+	readsAtCommit bool
 }
 
 // escrowCall implements router.RequestBuilder: each request that it builds has its own attempt number.
@@ -36,7 +37,8 @@ func (t *transaction) newEscrowCall(escrow *kv.Escrow, earlier *bufferedWrite) *
 	if !isRepresentable || !areRepresentable {
 		return nil
 	}
-	hold := &escrowCall{holdRequest: holdRequest{write, thresholds, escrow.ReadColumns}, transaction: t}
+	request := holdRequest{write, thresholds, escrow.ReadColumns, escrow.CommittedRow != nil}
+	hold := &escrowCall{holdRequest: request, transaction: t}
 	hold.Home, hold.Builder = kv.GetPartition(write.Key).Home, hold
 	return hold
 }
@@ -45,7 +47,7 @@ func (c *escrowCall) BuildRequest() protocol.Request {
 	t := c.transaction
 	request := &protocol.EscrowRequest{
 		Group: t.gateway.router.RouteKey(c.write.Key), Txn: t.id, Write: c.write, Snapshot: t.snapshot,
-		Thresholds: c.thresholds, ReadColumns: c.readColumns,
+		Thresholds: c.thresholds, ReadColumns: c.readColumns, ReadsAtCommit: c.readsAtCommit,
 		IsGlobalTxn: t.isGlobalTxn(), ReportsStall: c.reportsStall, Priority: t.getPriority(),
 	}
 	if t.isRemote(c.Home) {

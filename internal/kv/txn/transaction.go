@@ -43,6 +43,8 @@ type transaction struct {
 	// reads and conditions are the read set.
 	reads      []protocol.Read
 	conditions []conditionRead
+	// committedRow is the kv.Escrow.CommittedRow of an applied update.
+	committedRow *kv.Row
 	// statements divides the read set by statement (learning.go).
 	statements   []statementExtent
 	learnedLocks []learnedLock

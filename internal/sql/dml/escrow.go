@@ -12,7 +12,7 @@ import (
 )
 
 // escrowUpdate is an UPDATE whose changes are independent of the target row: it adds values to unindexed
-// exact-numeric columns, its counters, and may assign values to others. It does not return its counters.
+// exact-numeric columns, its counters, and may assign values to others.
 // Each row's change runs as kv.Txn.Add, so concurrent updates of the row do not wait for one another.
 type escrowUpdate struct {
 	linearizer
@@ -43,6 +43,8 @@ type escrowUpdate struct {
 	// decoder, unless nil, reads the unchanged columns that filters and RETURNING need.
 	decoder     *table.Decoder
 	fullDecoder *table.Decoder
+	// returnedOrdinals, unless nil, is a RETURNING list that is evaluated after the commit.
+	returnedOrdinals []int
 }
 
 type increment struct {
@@ -59,11 +61,14 @@ type escrowCheck struct {
 	isInvariant bool
 }
 
-// compileEscrow sets m.escrow, or else m.exclusiveReason.
+// compileEscrow sets m.escrow and m.exclusiveReason.
 func (m *modification) compileEscrow(scope *plan.Scope, source *plan.Source, hasFrom bool, returning []exec.Expr) error {
 	base := m.newEscrowUpdate()
 	m.exclusiveReason = base.addChanges(m, source, returning)
 	if m.exclusiveReason != "" {
+		if !hasFrom {
+			m.escrow = m.compileReturningAtCommit(scope, source, returning)
+		}
 		return nil
 	}
 	// Computing the keys saves the read that searching for them needs.

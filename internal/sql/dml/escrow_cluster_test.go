@@ -34,7 +34,7 @@ func (g updateGenerator) drawTransaction() []string {
 		statements = append(statements, "SAVEPOINT s", g.drawUpdate(), g.pick("SAVEPOINT s", "SAVEPOINT s", ""),
 			"ROLLBACK TO s", g.pick("", "", "", "TABLE t"))
 	}
-	return append(statements, "COMMIT", "TABLE t",
+	return append(statements, "COMMIT", g.drawUpdate(), "TABLE t",
 		"SELECT id FROM t WHERE shelf = 1 AND a > 0", "SELECT id FROM t WHERE shelf = 1 AND (a < b OR a = 3)")
 }
 

@@ -37,6 +37,10 @@ func (m *modification) updateInEscrow(b *batch, emit func() error) (rowCount int
 	if b.tracksRows {
 		b.writtenRows.add(request.Key)
 	}
+	if request.CommittedRow != nil {
+		e.deferReturning(s, request.Key, request.CommittedRow)
+		return 1, true, nil
+	}
 	e.storeAssignedValues(row, buffers)
 	return 1, true, emit()
 }
@@ -70,6 +74,12 @@ func (e *escrowUpdate) addIfMatching(b *batch, row []types.Value, request *kv.Es
 // buildRequest fills buffers.request, and reports whether escrow can apply it.
 func (e *escrowUpdate) buildRequest(b *batch, row []types.Value, buffers *escrowBuffers) bool {
 	s := b.state
+	if e.returnedOrdinals != nil {
+		if !s.AcceptsCommittedRow {
+			return false
+		}
+		buffers.request.CommittedRow = new(kv.Row)
+	}
 	hasKey := e.buildKey(s, row, &buffers.request)
 	if !hasKey || b.hasWritten(row) || !s.Txn.PrefersEscrow(buffers.request.Key, len(e.increments) > 0) {
 		return false

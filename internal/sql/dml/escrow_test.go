@@ -49,7 +49,7 @@ func TestExplainSaysWhyAnUpdateIsNotConcurrent(t *testing.T) {
 		"t SET n = n - 1, shelf = 1" + key:         because + `column "shelf" is in an index`,
 		"t SET n = n - 1, product = 1" + key:       because + `column "product" is in a foreign key`,
 		"t SET source = source + 1" + key:          because + `column "source" is used by a generated column`,
-		"t SET n = n - 1" + key + " RETURNING n":   because + `column "n" is a counter and is used in RETURNING`,
+		"t SET n = n - 1" + key + " RETURNING -n":  because + `column "n" is a counter and is used in RETURNING`,
 		"t SET n = n - 1, flag = true" + key:       because + `column "flag" is assigned and is used in an index predicate`,
 		"t SET even = even + 2" + key:              because + `check constraint "is_even" is not a linear comparison`,
 		"t SET n = n - 1" + key + " AND n % 2 = 0": because + "WHERE uses a counter outside a linear comparison",
@@ -57,6 +57,8 @@ func TestExplainSaysWhyAnUpdateIsNotConcurrent(t *testing.T) {
 
 		"t SET n = n - 1, state = 'a'" + key + " AND state = 'b'": because +
 			`column "state" is assigned and is used in WHERE`,
+		"t SET n = n - 1" + key + " RETURNING n": because +
+			`column "n" is a counter and is used in RETURNING; escrow outside a transaction block`,
 		"t SET odd = odd + 1" + key: because +
 			`the predicate of index "is_odd" uses a counter outside a linear comparison`,
 		"t SET n = n - 1, bound = 1" + key: because +

@@ -20,7 +20,7 @@ type modification struct {
 	source      rowSource
 	firstSlot   int
 	assignments []assignment
-	// escrow, unless nil, is tried first. Otherwise exclusiveReason says why an UPDATE has none.
+	// escrow, unless nil, is tried first. exclusiveReason, unless empty, says why that does not suffice.
 	escrow          *escrowUpdate
 	exclusiveReason string
 	// guarded, unless nil, is tried before source. Only its key, guards and constraints are used.
@@ -158,6 +158,8 @@ func (m *modification) describeLock() string {
 	switch {
 	case m.escrow == nil:
 		return "exclusive, because " + m.exclusiveReason
+	case m.escrow.returnedOrdinals != nil:
+		return "exclusive, because " + m.exclusiveReason + "; escrow outside a transaction block"
 	case len(m.escrow.increments) == 0:
 		return "exclusive, because " + noCounterReason + "; escrow after an escrow update of the row"
 	case m.escrow.hasKeyList():

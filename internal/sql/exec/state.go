@@ -49,6 +49,10 @@ type Context struct {
 	RowMemory *arena.Arena[byte]
 	// DeferredKeys belong to Txn, which must not commit while a row has one of them without a parent.
 	DeferredKeys []DeferredKey
+	// AcceptsCommittedRow lets the statement's mutation set GetCommittedRow instead of emitting its only row.
+	// The caller then calls that after the commit.
+	AcceptsCommittedRow bool
+	GetCommittedRow     func() ([]types.Value, error)
 	// BeforeRemoteRead, unless nil, precedes each request whose keys all have the same other region as
 	// their home. key is one of them. An error ends the statement.
 	BeforeRemoteRead func(key []byte) error
