@@ -45,6 +45,10 @@ func (m *Machine) canCommitDependentAttempt(now hlc.Timestamp) bool {
 	if dependent == nil || len(dependent.LoggedAttempts) == 0 || m.plan.FindParticipant(attempt.coordinator) == nil {
 		return false
 	}
+	if dependent.Prepare.HasAssignments() {
+		// Only a participant's commit dependencies are awaited (S17).
+		return false
+	}
 	for _, participant := range m.plan.Participants {
 		if participant != dependent && m.isRemote(participant) {
 			return false
