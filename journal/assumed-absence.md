@@ -30,7 +30,7 @@ PostgreSQL reports a duplicate in its statement, so the assumption is made only 
    the statement, because with the real row an upsert may have none, and a plain insert another. So is a `RETURNING` too large to hold back.
    It needs a list of values without subqueries or lasting side effects, and keys in the gateway's region alone.
 2. **The transaction has inserted the parent**, and the unique key contains all columns of a validated foreign key to it. No committed child can
-   exist. This excludes a parent that was deleted and inserted again, and a transaction that has changed the schema.
+   exist. This excludes a parent that was deleted and inserted again or moved between regions, and a transaction that has changed the schema.
 3. **Every key contains a fresh random UUID**, as with `DEFAULT gen_random_uuid()` or a table without a primary key.
 
 A retry assumes nothing. One cost remains: the first request of such a lone insert is its commit. If a region loses its majority at that moment, the client

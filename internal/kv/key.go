@@ -72,6 +72,9 @@ func AppendIndexPrefix(buffer []byte, partition Partition, keyspace, index uint3
 // GetPartition returns the partition of a key or a routing key.
 func GetPartition(key []byte) Partition { return Partition{RegionID(key[0]), key[1]} }
 
+// SetHome overwrites the home of key.
+func SetHome(key []byte, home RegionID) { key[0] = byte(home) }
+
 // RoutingSpan returns the span of all routing keys of p.
 func (p Partition) RoutingSpan() Span {
 	return Span{Start: []byte{byte(p.Home), p.Class}, End: []byte{byte(p.Home), p.Class + 1}}

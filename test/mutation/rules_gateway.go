@@ -12,6 +12,7 @@ var absenceMutations = []mutation{
 	{"server", absenceTest, "sql/dml/absence.go", "if !isRepeatable(expression)", "if false && !isRepeatable(expression)"},
 	{"server", absenceTest, "sql/dml/absence.go", " && key.holdsForStoredRows()", ""},
 	{"server", absenceTest, "sql/dml/absence.go", "p.childCount == keyCount", "p.childCount > 0"},
+	{"server", "TestS19MovedParentIsNotNew", "kv/txn/assumption.go", " && !t.hasWrittenInOtherHome(key)", ""},
 	{"server", absenceTest, "kv/txn/assumption.go", "first.Value != nil && ", ""},
 	{"server", absenceTest, "kv/txn/assumption.go", " && first.Changed == kv.AllColumns", ""},
 	{"server", absenceTest, "kv/txn/assumption.go", " || t.writes.find(kv.SchemaVersionKey, end) != nil", ""},

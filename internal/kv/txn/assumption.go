@@ -62,7 +62,20 @@ func (t *transaction) hasInserted(key []byte) bool {
 	for first.previous >= 0 {
 		first = &t.writes.entries[first.previous]
 	}
-	return first.Value != nil && first.Changed == kv.AllColumns
+	return first.Value != nil && first.Changed == kv.AllColumns && !t.hasWrittenInOtherHome(key)
+}
+
+// hasWrittenInOtherHome reports whether the row of key may have moved from another region. Its children have not.
+func (t *transaction) hasWrittenInOtherHome(key []byte) bool {
+	otherKey := append(make([]byte, 0, 64), key...)
+	for index := range t.gateway.Regions() {
+		home := kv.RegionID(index + 1)
+		kv.SetHome(otherKey, home)
+		if home != kv.GetPartition(key).Home && t.writes.find(otherKey, t.writes.getPosition()) != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // assumeAbsence answers a Get for which canAssumeAbsence is true.
