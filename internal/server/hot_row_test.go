@@ -81,13 +81,15 @@ func TestSellOutAnswersEveryRemoteBuyer(t *testing.T) {
 		"returning and check": {"", reserveWithoutGuard + " RETURNING available", 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithHotRow(t, shape.setup, shape.unitCount, func(t *testing.T, cluster *servertest.Cluster, home *pgx.Conn) {
+			unitCount := shape.unitCount
+			runWithHotRow(t, shape.setup, unitCount, func(t *testing.T, cluster *servertest.Cluster, home *pgx.Conn) {
 				const maxDuration = 1500 * time.Millisecond
 				soldCount, elapsed := buyRemotely(t, cluster, 60, "SET LOCAL lock_timeout = '5s'; "+shape.reserve)
-				if soldCount != int64(shape.unitCount) || elapsed > maxDuration {
-					t.Errorf("sold %d units in %v, expected %d within %v", soldCount, elapsed, shape.unitCount, maxDuration)
+				if soldCount != int64(unitCount) || elapsed > maxDuration {
+					t.Errorf("sold %d units in %v, expected %d within %v", soldCount, elapsed, unitCount, maxDuration)
 				}
-				servertest.WaitUntilTrue(t, home, 0, "SELECT count(*) = 0 FROM stock WHERE warehouse = 1 AND available > 0")
+				servertest.WaitUntilTrue(t, home, 0,
+					"SELECT count(*) = 0 FROM stock WHERE warehouse = 1 AND available > 0")
 			})
 		})
 	}
@@ -103,7 +105,8 @@ func TestAssignmentsSurviveRestartsInCommitOrder(t *testing.T) {
 		// The first restart replays the log, and the second follows a flush.
 		for _, delay := range []time.Duration{0, 10 * time.Second, 0} {
 			for _, node := range cluster.ListNodes() {
-				servertest.WaitUntilTrue(t, cluster.Connect(node), 0, "SELECT note = 'last' AND available = 7 FROM stock")
+				servertest.WaitUntilTrue(t, cluster.Connect(node), 0,
+					"SELECT note = 'last' AND available = 7 FROM stock")
 			}
 			time.Sleep(delay)
 			cluster.Restart(cluster.ListNodes()...)

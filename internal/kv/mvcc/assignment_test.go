@@ -48,7 +48,8 @@ func TestS17AssignmentsApplyInCommitOrder(t *testing.T) {
 	var expected model
 	for index := range 2 {
 		row := kv.NewRow(nil).AppendInt(1, 0).AppendInt(2, 0)
-		expected = append(expected, timedWrite{protocol.Write{Key: newKey(index), Changed: kv.AllColumns, Value: row}, 1})
+		write := protocol.Write{Key: newKey(index), Changed: kv.AllColumns, Value: row}
+		expected = append(expected, timedWrite{write, 1})
 	}
 	installedCount, now, flushed := 0, hlc.Timestamp(1), hlc.Timestamp(0)
 	for range 200 {

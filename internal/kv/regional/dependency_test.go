@@ -143,7 +143,8 @@ func TestS17CommitKeepsItsLocksUntilItIsSettled(t *testing.T) {
 			commit(s)
 			// This guard relies on the commit's increment of 7.
 			guard := kv.Condition{Terms: []kv.Term{{Column: 1, Coefficient: 1}}, Minimum: 8}
-			request := &protocol.EscrowRequest{Txn: getTxnID(2), Write: newDeltaWrite(kv.NewRow(nil).AppendInt(1, -8), guard)}
+			write := newDeltaWrite(kv.NewRow(nil).AppendInt(1, -8), guard)
+			request := &protocol.EscrowRequest{Txn: getTxnID(2), Write: write}
 			s.NewEscrow(request, replicatest.Responder).Resume(replicatest.WithLease(origin + 120))
 			s.expectReplies()
 			s.Tick(replicatest.WithLease((origin + 100).Add(replicatest.MaxOffset)))

@@ -51,9 +51,10 @@ func TestS11ReadAtCommitAgreesWithRealTime(t *testing.T) {
 	expectPrepare := func(expected protocol.Status) {
 		t.Helper()
 		now += 10
+		read := protocol.Read{Span: kv.Span{Start: testKey}, Columns: kv.AllColumns, Timestamp: protocol.AtCommit}
 		request := &protocol.PrepareRequest{
 			Txn: getTxnID(int(now)), Attempt: 1, ValidThrough: hlc.MaxTimestamp,
-			Reads:  []protocol.Read{{Span: kv.Span{Start: testKey}, Columns: kv.AllColumns, Timestamp: protocol.AtCommit}},
+			Reads:  []protocol.Read{read},
 			Writes: []protocol.Write{newDeltaWrite(kv.NewRow(nil).AppendInt(1, 1))},
 		}
 		s.NewPrepare(request, replicatest.Responder).Resume(replicatest.WithLease(origin + now))

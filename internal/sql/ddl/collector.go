@@ -145,7 +145,8 @@ func (m *Manager) claimExpiredRows(ctx context.Context) (claimed []kv.Pair, err 
 				return nil
 			}
 			claimed = append(claimed, pair)
-			postponed := kv.ApplyDelta(nil, pair.Row, kv.NewRow(nil).AppendInt(deadlineColumn, int64(overdue+garbageDelay)))
+			delay := kv.NewRow(nil).AppendInt(deadlineColumn, int64(overdue+garbageDelay))
+			postponed := kv.ApplyDelta(nil, pair.Row, delay)
 			return txn.Put(pair.Key, postponed, kv.AllColumns)
 		})
 	})

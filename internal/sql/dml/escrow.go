@@ -62,7 +62,9 @@ type escrowCheck struct {
 }
 
 // compileEscrow sets m.escrow and m.exclusiveReason.
-func (m *modification) compileEscrow(scope *plan.Scope, source *plan.Source, hasFrom bool, returning []exec.Expr) error {
+func (m *modification) compileEscrow(
+	scope *plan.Scope, source *plan.Source, hasFrom bool, returning []exec.Expr,
+) error {
 	base := m.newEscrowUpdate()
 	m.exclusiveReason = base.addChanges(m, source, returning)
 	if m.exclusiveReason != "" {
@@ -111,7 +113,9 @@ func (e *escrowUpdate) finishCompiling(scope *plan.Scope) *escrowUpdate {
 
 // addChanges adds the SET list of m and the rules that concern it. It returns why the update needs
 // exclusive locks, or "".
-func (e *escrowUpdate) addChanges(m *modification, source *plan.Source, returning []exec.Expr) (exclusiveReason string) {
+func (e *escrowUpdate) addChanges(
+	m *modification, source *plan.Source, returning []exec.Expr,
+) (exclusiveReason string) {
 	if m.table.Locality.Kind == schema.Global {
 		return "the table is global"
 	}

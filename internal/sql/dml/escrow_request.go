@@ -86,7 +86,9 @@ func (e *escrowUpdate) buildChanges(s *exec.State, buffers *escrowBuffers) bool 
 
 // excludeOverflow constrains the results of operations, on the row plus deltas, to their types. It
 // omits the bounds that follow from the ranges of the columns.
-func (e *escrowUpdate) excludeOverflow(c *calculator, buffers *escrowBuffers, operations []*linearExpr, deltas []int64) {
+func (e *escrowUpdate) excludeOverflow(
+	c *calculator, buffers *escrowBuffers, operations []*linearExpr, deltas []int64,
+) {
 	for _, operation := range operations {
 		_, _, maximum, _ := operation.result.EscrowRange()
 		for _, sign := range [...]int64{1, -1} {
@@ -114,11 +116,14 @@ func (e *escrowUpdate) canBeNegative(form *affineForm) bool {
 }
 
 // buildCondition converts "form >= 0", or "form > 0" if isStrict is set.
-func (e *escrowUpdate) buildCondition(c *calculator, buffers *escrowBuffers, form *affineForm, isStrict bool) kv.Condition {
+func (e *escrowUpdate) buildCondition(
+	c *calculator, buffers *escrowBuffers, form *affineForm, isStrict bool,
+) kv.Condition {
 	start := len(buffers.terms)
 	for i, ordinal := range e.ordinals {
 		if form.variables&(1<<i) != 0 {
-			buffers.terms = append(buffers.terms, kv.Term{Column: e.rules.table.Columns[ordinal].ID, Coefficient: form.coefficients[i]})
+			term := kv.Term{Column: e.rules.table.Columns[ordinal].ID, Coefficient: form.coefficients[i]}
+			buffers.terms = append(buffers.terms, term)
 		}
 	}
 	condition := kv.Condition{Terms: buffers.terms[start:], Minimum: c.multiply(form.constant, -1)}

@@ -47,7 +47,9 @@ func (m *modification) updateInEscrow(b *batch, emit func() error) (rowCount int
 
 // addIfMatching applies request. With ReadColumns it reads those into row, and undoes the update unless
 // they pass the filters.
-func (e *escrowUpdate) addIfMatching(b *batch, row []types.Value, request *kv.Escrow) (result kv.EscrowResult, err error) {
+func (e *escrowUpdate) addIfMatching(
+	b *batch, row []types.Value, request *kv.Escrow,
+) (result kv.EscrowResult, err error) {
 	s := b.state
 	savepoint := s.Txn.Savepoint()
 	if b.rebuild != nil && b.rebuild.rebuildsPrimaryIndex() {

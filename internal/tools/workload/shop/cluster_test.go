@@ -160,7 +160,7 @@ func TestFlashSaleOfEveryConcurrentShapeAnswersAllBuyers(t *testing.T) {
 			isMissed := slices.ContainsFunc(result.Criteria, func(c report.Criterion) bool { return !c.IsMet })
 			isCancelled := func(row report.Row) bool { return row.Operation == flashSaleCancelled && row.Count > 0 }
 			if isMissed || !slices.ContainsFunc(result.Rows, isCancelled) {
-				s.Errorf("shape %s: criteria %+v; expected all to be met, and cancelled checkouts", shape, result.Criteria)
+				s.Errorf("shape %s: criteria %+v; expected all to be met, and cancellations", shape, result.Criteria)
 			}
 		}
 		s.requireConsistency()
