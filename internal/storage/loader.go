@@ -63,6 +63,7 @@ func (c *cachedIndex) load(target keylist.Position) (stepCount int) {
 		return 0
 	}
 	defer c.releaseGap(gap)
+	engine.pool.prefaultAhead()
 	builder := c.newPageBuilder()
 	iterator, err := c.store.newRowIterator(kv.Span{Start: slices.Concat(c.prefix[:], gap.Start), End: slices.Concat(c.prefix[:], gap.End)})
 	if err != nil {
