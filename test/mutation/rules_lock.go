@@ -10,4 +10,6 @@ var lockMutations = []mutation{
 	{"kv/txn", "TestS16NothingFollowsAnUnsettledHold", "kv/lock/escrow.go", " - others.effective", ""},
 	{"kv/regional", "TestS16HoldThatASpanReadPrecedesCoversNoLocalPrepare", "kv/lock/escrow.go",
 		" || t.spans.isHeldAgainst(own.owner, kv.Span{Start: own.row.key}, mode)", ""},
+	{"kv/regional", "TestS16SharedLockMissesNoCommitBelowItsRead", "kv/replica/locking_read.go",
+		"request.LockShared && request.MayPrecede", "false"},
 }

@@ -81,3 +81,27 @@ func TestS16HoldThatASpanReadPrecedesCoversNoLocalPrepare(t *testing.T) {
 	replicatest.Replicate(t, 105, &leader.State)
 	replicatest.ExpectReplies(t, &leader.State, protocol.Blocked)
 }
+
+// The gateway records the read at the leader's time, and later checks look only for changes above that.
+func TestS16SharedLockMissesNoCommitBelowItsRead(t *testing.T) {
+	readWithSharedLock := func(leader *testReplica) {
+		request := &protocol.ReadRequest{
+			Txn: readerTxn, Keys: [][]byte{testKey}, Columns: kv.AllColumns, LockShared: true, MayPrecede: true,
+		}
+		leader.NewRead(request, replicatest.Responder).Resume(replicatest.WithLease(200))
+	}
+	leader := newLeaderWithCounter(t)
+	leader.prepareIncrement(protocol.Global, -7, 100)
+	leader.node.GlobalDecided.Timestamp = 150
+	readWithSharedLock(leader)
+	replicatest.ExpectReplies(t, &leader.State, protocol.NotReady)
+	leader.node.GlobalDecided.Timestamp = 200
+	readWithSharedLock(leader)
+	replicatest.ExpectReplies(t, &leader.State, protocol.OK)
+
+	leader = newLeaderWithCounter(t)
+	leader.prepareIncrement(protocol.Parallel, -7, 100)
+	leader.Finish(stallNotice, 101)
+	readWithSharedLock(leader)
+	replicatest.ExpectReplies(t, &leader.State)
+}

@@ -82,9 +82,7 @@ func (r *Read) tryWithLocks(precedence Precedence, now hlc.Timestamp) ReadResult
 			return ReadResult{Response: s.RefusePrecedence(owner, lock.PrecedenceLost)}
 		}
 	}
-	// No locked row has an undecided write, so what remains are inserts into a scanned span, and
-	// the transaction's own logged deltas.
-	if len(request.Cursors) > 0 && request.LockRows != kv.LockSkipLocked && s.getDecidedTimestamp(&probe) < now {
+	if r.mayMissUndecidedWrites() && !s.IsDecided(&probe) {
 		r.waitCount++
 		if r.waitCount > maxLockingScanWaits {
 			return refuseRead(protocol.Conflict)
@@ -92,6 +90,15 @@ func (r *Read) tryWithLocks(precedence Precedence, now hlc.Timestamp) ReadResult
 		return r.waitForDecision(&probe)
 	}
 	return ReadResult{Response: r.response}
+}
+
+// mayMissUndecidedWrites reports whether the granted locks leave room for undecided writes of other
+// transactions: inserts into a scanned span, or the holds that a shared lock precedes (S16).
+func (r *Read) mayMissUndecidedWrites() bool {
+	request := r.Request
+	isScan := len(request.Cursors) > 0 && request.LockRows != kv.LockSkipLocked
+	sharedLockPrecedes := request.LockShared && request.MayPrecede && r.response.LockedColumns == 0
+	return isScan || sharedLockPrecedes
 }
 
 // checkConditions returns OK unless the request's conditions reject its row, which r.response holds.
