@@ -36,9 +36,9 @@ const (
 
 	// A waiter is refused after burstTimeout, which lets the backlog of a stall drain. Once waiters have
 	// been left over for sustainedBacklogTime, the excess will not be served, and sustainedTimeout applies.
-	burstTimeout         = 500 * time.Millisecond
+	burstTimeout         = 400 * time.Millisecond
 	sustainedTimeout     = 50 * time.Millisecond
-	sustainedBacklogTime = time.Second
+	sustainedBacklogTime = overloadWindow + burstTimeout
 )
 
 var errOverloaded = &pgerror.Error{Code: pgerrcode.InsufficientResources,

@@ -21,7 +21,7 @@ type Config struct {
 	Transport *transport.Transport
 	Engine    *storage.Engine
 	Logger    *slog.Logger
-	// Scheduler, if set, runs the proposer and the log writer.
+	// Scheduler, if set, runs the proposer, the log writer and the ticker.
 	Scheduler *eventloop.Scheduler
 	// GetQueueDelay returns how long messages now wait for a processor, like Scheduler.GetQueueDelay.
 	GetQueueDelay func() time.Duration

@@ -93,11 +93,10 @@ func Open(config Config) (*Manager, error) {
 	}); err != nil {
 		return nil, errors.Join(err, m.closeLog())
 	}
-	for _, run := range []func(){m.runTicker, m.runMaintenance} {
-		m.tasks.Go(run)
+	for _, run := range []func(){m.runWriter, m.runProposer, m.runTicker} {
+		m.tasks.Go(func() { config.Scheduler.RunTask(run) })
 	}
-	m.tasks.Go(func() { config.Scheduler.RunTask(m.runWriter) })
-	m.tasks.Go(func() { config.Scheduler.RunTask(m.runProposer) })
+	m.tasks.Go(m.runMaintenance)
 	config.Transport.Handle(protocol.MethodEnvelope, m.handleEnvelope)
 	config.Transport.Handle(protocol.MethodGetMemberID, m.handleGetMemberID)
 	config.Transport.Handle(protocol.MethodReadChunk, m.handleChunkRequest)
@@ -197,17 +196,12 @@ func (m *Manager) runTicker() {
 
 // repeat calls run once per interval until the manager stops.
 func (m *Manager) repeat(interval time.Duration, run func()) {
-	timer := time.NewTimer(interval)
-	defer timer.Stop()
 	for {
 		now := m.readMonotonicClock()
-		timer.Reset(m.grid.getNextTick(now, interval) - now)
-		select {
-		case <-timer.C:
-			run()
-		case <-m.ctx.Done():
+		if ctxtime.Sleep(m.ctx, m.grid.getNextTick(now, interval)-now) != nil {
 			return
 		}
+		run()
 	}
 }
 

@@ -158,8 +158,8 @@ func New(config Config) *Transport {
 	t.Handle(methodProbe, t.handleHeartbeat)
 	t.Handle(methodRelay, t.handleRelay)
 	t.Handle(methodRelayed, t.handleRelayed)
-	t.spawn(t.runHeartbeats)
-	t.spawn(t.runKeepalives)
+	t.spawn(func() { config.Scheduler.RunTask(t.runHeartbeats) })
+	t.spawn(func() { config.Scheduler.RunTask(t.runKeepalives) })
 	for i := range t.latency.neighbours {
 		t.spawn(func() { t.probeNeighbour(&t.latency.neighbours[i]) })
 	}

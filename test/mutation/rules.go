@@ -13,6 +13,7 @@ var mutations = slices.Concat(
 	replicaMutations,
 	replicaMemoryMutations,
 	replicationMutations,
+	eventLoopMutations,
 	lockMutations,
 	contentionMutations,
 	ddlMutations,

@@ -11,11 +11,7 @@ import (
 // Sleep waits until duration has passed or ctx is cancelled, and returns the cause of the cancellation, if any.
 func Sleep(ctx context.Context, duration time.Duration) error {
 	if duration > 0 {
-		eventloop.Detach()
-		select {
-		case <-time.After(duration):
-		case <-ctx.Done():
-		}
+		eventloop.Sleep(ctx, duration)
 	}
 	return context.Cause(ctx)
 }

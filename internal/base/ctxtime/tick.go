@@ -3,6 +3,8 @@ package ctxtime
 import (
 	"context"
 	"time"
+
+	"regionsql/internal/base/eventloop"
 )
 
 // tickOrigin differs between processes, so that the nodes of a cluster do not all work at the same instant.
@@ -16,6 +18,16 @@ func WaitForTick(ctx context.Context, interval time.Duration) error {
 		delay += interval
 	}
 	return Sleep(ctx, delay)
+}
+
+// RunEachTick calls work after each WaitForTick until ctx ends. Short work should get a scheduler, whose timers
+// wake one thread instead of the runtime's three.
+func RunEachTick(ctx context.Context, scheduler *eventloop.Scheduler, interval time.Duration, work func()) {
+	scheduler.RunTask(func() {
+		for WaitForTick(ctx, interval) == nil {
+			work()
+		}
+	})
 }
 
 // GetTickPhase returns the time from the last multiple of interval until now.

@@ -71,6 +71,24 @@ func (s *Signal) WaitOrCancel(ctx context.Context, cancelled <-chan struct{}, ti
 	return s.parkTask(t, timeout) && ctx.Err() == nil
 }
 
+// Sleep returns after duration, or once ctx ends. A task parks meanwhile, and may notice the end of ctx up to
+// maxCancellationDelay late.
+func Sleep(ctx context.Context, duration time.Duration) {
+	t := getCurrentTask()
+	if t == nil {
+		select {
+		case <-time.After(duration):
+		case <-ctx.Done():
+		}
+		return
+	}
+	cancelled := NewSignal()
+	if duration > maxCancellationDelay {
+		defer context.AfterFunc(ctx, cancelled.Notify)()
+	}
+	cancelled.parkTask(t, duration)
+}
+
 func (s *Signal) parkTask(t *task, timeout time.Duration) bool {
 	var deadline time.Duration
 	if timeout < NoTimeout/2 {

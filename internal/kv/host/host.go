@@ -101,8 +101,8 @@ func NewHost(config Config) *Host {
 		GetGlobalClosed: func() hlc.Timestamp { return h.getGlobal().closed.Get() },
 	})
 	h.registerHandlers()
-	h.runPeriodically(flushInterval, h.flushReplicas)
-	h.runPeriodically(rewriteInterval, h.rewriteRuns)
+	h.runInBackground(flushInterval, h.flushReplicas)
+	h.runInBackground(rewriteInterval, h.rewriteRuns)
 	h.runPeriodically(tickInterval, func() {
 		for _, r := range h.getReplicas() {
 			now := r.beginStep()
@@ -123,12 +123,13 @@ func NewHost(config Config) *Host {
 	return h
 }
 
+// runPeriodically is for short work, and runInBackground for work that waits for storage.
 func (h *Host) runPeriodically(interval time.Duration, work func()) {
-	h.goroutines.Go(func() {
-		for ctxtime.WaitForTick(h.ctx, interval) == nil {
-			work()
-		}
-	})
+	h.goroutines.Go(func() { ctxtime.RunEachTick(h.ctx, h.Transport.GetScheduler(), interval, work) })
+}
+
+func (h *Host) runInBackground(interval time.Duration, work func()) {
+	h.goroutines.Go(func() { ctxtime.RunEachTick(h.ctx, nil, interval, work) })
 }
 
 // Close stops the background work and removes all replicas. Replication must have stopped.

@@ -76,11 +76,7 @@ func New(config Config) *Router {
 }
 
 func (r *Router) runPeriodically(interval time.Duration, work func()) {
-	r.goroutines.Go(func() {
-		for ctxtime.WaitForTick(r.ctx, interval) == nil {
-			work()
-		}
-	})
+	r.goroutines.Go(func() { ctxtime.RunEachTick(r.ctx, r.Transport.GetScheduler(), interval, work) })
 }
 
 // Close stops the background work.

@@ -72,17 +72,25 @@ func (s *asyncSyncer) syncData(descriptor uintptr) error {
 	for {
 		s.watch.Readable.Wait(eventloop.NoTimeout)
 		var done completion
-		count, _, errno := syscall.RawSyscall6(unix.SYS_IO_GETEVENTS, s.context, 0, 1, uintptr(unsafe.Pointer(&done)), 0, 0)
-		switch {
-		case errno == syscall.EINTR, errno == 0 && count == 0: // Either means that the sync has not ended.
-		case errno != 0:
-			return os.NewSyscallError("io_getevents", errno)
-		case done.result < 0:
-			return os.NewSyscallError("fdatasync", syscall.Errno(-done.result))
-		default:
-			return nil
+		count, _, errno := syscall.RawSyscall6(unix.SYS_IO_GETEVENTS, s.context, 0, 1,
+			uintptr(unsafe.Pointer(&done)), 0, 0)
+		if hasEnded, err := interpretCompletion(int(count), done, errno); hasEnded {
+			return err
 		}
 	}
+}
+
+// interpretCompletion takes the results of an io_getevents. That is interrupted only if it finds nothing.
+func interpretCompletion(count int, done completion, errno syscall.Errno) (hasEnded bool, err error) {
+	switch {
+	case errno == syscall.EINTR, errno == 0 && count == 0:
+		return false, nil
+	case errno != 0:
+		return true, os.NewSyscallError("io_getevents", errno)
+	case done.result < 0:
+		return true, os.NewSyscallError("fdatasync", syscall.Errno(-done.result))
+	}
+	return true, nil
 }
 
 func (s *asyncSyncer) close() error {

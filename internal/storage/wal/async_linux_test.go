@@ -1,8 +1,11 @@
+//go:build amd64 || arm64
+
 package wal
 
 import (
 	"bytes"
 	"errors"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,5 +55,26 @@ func TestRefusedAsynchronousSyncIsMadeSynchronously(t *testing.T) {
 	_, payloads, err := openLog(disk.CrashClone(vfs.CrashCloneCfg{}))
 	if len(payloads) != 1 || err != nil {
 		t.Errorf("after a power loss the log has %d frames and error %v, expected 1 frame", len(payloads), err)
+	}
+}
+
+func TestOnlyASuccessfulCompletionEndsASync(t *testing.T) {
+	for _, test := range []struct {
+		count         int
+		result        int64
+		errno         syscall.Errno
+		hasEnded      bool
+		expectedError error
+	}{
+		{count: 0},
+		{count: -1, errno: syscall.EINTR},
+		{count: 1, hasEnded: true},
+		{count: 1, result: -int64(syscall.EIO), hasEnded: true, expectedError: syscall.EIO},
+		{count: -1, errno: syscall.EINVAL, hasEnded: true, expectedError: syscall.EINVAL},
+	} {
+		hasEnded, err := interpretCompletion(test.count, completion{result: test.result}, test.errno)
+		if hasEnded != test.hasEnded || !errors.Is(err, test.expectedError) {
+			t.Errorf("%+v: got %v and error %v", test, hasEnded, err)
+		}
 	}
 }

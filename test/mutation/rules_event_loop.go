@@ -1,0 +1,14 @@
+package main
+
+var eventLoopMutations = []mutation{
+	{"base/eventloop", "TestReplacedWorkerPassesAnInterruptOn", "base/eventloop/worker.go",
+		"} else if l.isSleeping {", "} else if false {"},
+	{"base/eventloop", "TestHighPriorityDoesNotStarveTheBacklog", "base/eventloop/worker.go",
+		"l.ready.getLength(), 1)", "l.ready.getLength(), 0)"},
+	{"storage/wal", "TestRefusedAsynchronousSyncIsMadeSynchronously", "storage/wal/async_linux.go",
+		"return errNotSubmitted", "return nil"},
+	{"storage/wal", "TestOnlyASuccessfulCompletionEndsASync", "storage/wal/async_linux.go",
+		"case done.result < 0:", "case false:"},
+	{"storage/wal", "TestOnlyASuccessfulCompletionEndsASync", "storage/wal/async_linux.go",
+		"errno == 0 && count == 0", "false"},
+}
