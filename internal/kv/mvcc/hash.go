@@ -33,7 +33,8 @@ func (m *historyMap) find(key []byte) *history {
 	}
 	hash := hashKey(key)
 	for position := hash; ; position++ {
-		if slot := m.slots[position&m.getMask()]; slot.history == nil || slot.hash == hash && slot.history.key == string(key) {
+		slot := m.slots[position&m.getMask()]
+		if slot.history == nil || (slot.hash == hash && slot.history.key == string(key)) {
 			return slot.history
 		}
 	}

@@ -191,7 +191,8 @@ func (t *Table) scanIndexes(span kv.Span, reverse bool, yield func(*history) boo
 		slices.Reverse(prefixes)
 	}
 	for _, prefix := range prefixes {
-		if _, shared, _ := span.Cut(kv.PrefixSpan(prefix[:])); !shared.IsEmpty() && !t.indexes[prefix].scan(shared, reverse, yield) {
+		_, shared, _ := span.Cut(kv.PrefixSpan(prefix[:]))
+		if !shared.IsEmpty() && !t.indexes[prefix].scan(shared, reverse, yield) {
 			return
 		}
 	}

@@ -80,7 +80,8 @@ type pendingRun struct {
 
 // findChunk returns the index of the chunk whose keys surround key, or -1 if key precedes them all.
 func (o *overlay) findChunk(key []byte) int {
-	return sort.Search(len(o.run.ChunkStarts), func(i int) bool { return bytes.Compare(o.run.ChunkStarts[i], key) > 0 }) - 1
+	starts := o.run.ChunkStarts
+	return sort.Search(len(starts), func(i int) bool { return bytes.Compare(starts[i], key) > 0 }) - 1
 }
 
 func (o *overlay) getChunkKey(index int) []byte {
@@ -163,7 +164,9 @@ func (v overlayView) visitChunk(o *overlay, index int, visit func(*protocol.Chun
 }
 
 // getRow returns the row of key at probe.Timestamp. row may be nil.
-func (v overlayView) getRow(key []byte, row *history, stored storedRow, probe *Probe, memory *arena.Arena[byte]) kv.Row {
+func (v overlayView) getRow(
+	key []byte, row *history, stored storedRow, probe *Probe, memory *arena.Arena[byte],
+) kv.Row {
 	for _, o := range v.overlays {
 		if o.timestamp <= probe.Timestamp && o.span.Contains(key) {
 			probe.Err = cmp.Or(probe.Err, v.visitChunk(o, o.findChunk(key), func(change *protocol.ChunkReader) bool {

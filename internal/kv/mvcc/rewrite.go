@@ -32,7 +32,7 @@ const (
 // LoadOverlays restores, after Reset, the overlays that storage holds.
 func (t *Table) LoadOverlays() error {
 	var decodeErr error
-	err := t.store.BypassCache().Scan(protocol.RunDescriptorSpan, false, func(_ []byte, descriptor kv.Row, timestamp hlc.Timestamp) bool {
+	loadOverlay := func(_ []byte, descriptor kv.Row, timestamp hlc.Timestamp) bool {
 		var write protocol.Write
 		decodeErr = codec.Decode(bytes.Clone(descriptor), &write)
 		if decodeErr != nil {
@@ -42,7 +42,8 @@ func (t *Table) LoadOverlays() error {
 		loaded.isStored = true
 		t.addOverlay(loaded)
 		return true
-	})
+	}
+	err := t.store.BypassCache().Scan(protocol.RunDescriptorSpan, false, loadOverlay)
 	return cmp.Or(err, decodeErr)
 }
 
@@ -189,7 +190,8 @@ func (t *Table) applyChunk(o *overlay, index int, batch *storage.Batch) error {
 	}
 	if hasChange {
 		// A wider span would make each chunk's scan skip the tombstones of the whole remaining run.
-		err = t.store.BypassCache().Scan(o.getChunkSpan(index), false, func(key []byte, stored kv.Row, _ hlc.Timestamp) bool {
+		span := o.getChunkSpan(index)
+		err = t.store.BypassCache().Scan(span, false, func(key []byte, stored kv.Row, _ hlc.Timestamp) bool {
 			for hasChange && bytes.Compare(reader.Key, key) < 0 {
 				write(nil)
 			}

@@ -142,7 +142,7 @@ func TestTableMatchesModel(t *testing.T) {
 		}
 		historyCount, objectCount := table.indexes[indexPrefix(testPrefix)].histories.count, table.slab.CountObjects()
 		if historyCount != 0 || objectCount != 0 || table.ByteCount() != 0 {
-			t.Fatalf("the last flush left %d histories, %d objects and %d bytes", historyCount, objectCount, table.ByteCount())
+			t.Fatalf("%d histories, %d objects and %d bytes remain", historyCount, objectCount, table.ByteCount())
 		}
 	}
 }

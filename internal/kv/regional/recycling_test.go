@@ -27,7 +27,8 @@ func TestWaitingReadLeavesTheMemoryOfItsCaller(t *testing.T) {
 		memory.Bytes.Clone(make([]byte, 200))
 	}
 	cursors := []protocol.Cursor{{Span: kv.PrefixSpan(testKey), Limit: 10}}
-	read := leader.NewRead(&protocol.ReadRequest{Cursors: cursors, Timestamp: 101, Memory: memory}, replicatest.Responder)
+	request := &protocol.ReadRequest{Cursors: cursors, Timestamp: 101, Memory: memory}
+	read := leader.NewRead(request, replicatest.Responder)
 	if result := leader.ReadSnapshot(read, replicatest.WithLease(101)); result.State != replica.AwaitsIntent {
 		t.Fatalf("got %+v, expected a wait", result)
 	}
