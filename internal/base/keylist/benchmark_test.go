@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/tidwall/btree"
@@ -17,7 +18,7 @@ func BenchmarkFindFloor(b *testing.B) {
 		"integer": func(key []byte, n int) []byte { return binary.BigEndian.AppendUint32(key, uint32(n)) },
 		"text":    func(key []byte, n int) []byte { return fmt.Appendf(key, "product-%09d", n) },
 	}
-	otherMemory := make([][64]byte, 1<<20)
+	otherMemory := slices.Repeat([][64]byte{{1}}, 1<<20)
 	for name, appendKey := range formats {
 		random := rand.New(rand.NewPCG(1, 0))
 		starts := make([][]byte, pageCount)
