@@ -20,6 +20,8 @@ var absenceMutations = []mutation{
 }
 
 var recyclingMutations = []mutation{
+	{"server", "TestReplayKeepsTheLiteralsOfTheCurrentStatement", "sql/replay.go",
+		"s.simpleStatement.literals = slices.Clone(s.simpleStatement.literals)", ""},
 	{"server", "TestValuesSurviveTheRecyclingOfRows", "sql/row_memory.go", "st.maxRows > 0 || ", ""},
 	{"server", "TestValuesSurviveTheRecyclingOfRows", "sql/row_memory.go", " || p.plan.HasSideEffects", ""},
 }
