@@ -1,6 +1,7 @@
 package main
 
 var replicationMutations = []mutation{
+	{"transport/sideload", "TestDuplicateOfAMessageDelaysNoLaterOne", "transport/sideload/receiver.go", "e.usedPieces.get(id)", "false"},
 	{"server", "TestUniqueRowIsFoundWithoutAPartitionedRegion", "kv/search.go", "return search(options, isPartitioned)", "return nil"},
 	{"server", "TestStaleReadsOfAPartitionedRegionSurviveWritesAndSchemaChanges", "kv/host/report.go", "stalled != 0", "false"},
 	{"server", "TestLockWaitsEndInAPartitionedRegion", "kv/router/session.go", "lag > 0 && lag >= remaining", "false"},

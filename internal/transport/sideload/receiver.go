@@ -98,10 +98,15 @@ func (e *Endpoint) takePiece(id pieceID, copyCount int) (data []byte, arrived <-
 	e.receiverMutex.Lock()
 	defer e.receiverMutex.Unlock()
 	if found := e.pieces.get(id); found != nil {
-		if found.useCount++; found.useCount >= copyCount {
+		found.useCount++
+		if found.useCount >= copyCount {
 			e.pieces.remove(id)
+			e.usedPieces.put(id, true, 0)
 		}
 		return found.data, nil
+	}
+	if e.usedPieces.get(id) {
+		return nil, nil // A late duplicate of a message must not block its connection.
 	}
 	// The messages that queued during a timeout have waited already.
 	if sender := e.getSourceLocked(id.sender); time.Since(sender.timedOutAt) >= backlogDrainDuration {

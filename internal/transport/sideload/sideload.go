@@ -41,6 +41,8 @@ const (
 	maxSenderBytes    = 128 << 20
 	receiverRetention = 2 * senderRetention
 	maxReceiverBytes  = 2 * maxSenderBytes
+	// maxUsedPieceBytes bounds the memory for the numbers of the pieces that have been delivered.
+	maxUsedPieceBytes = 8 << 20
 
 	// transferTimeout bounds the wait for an acknowledgement or a piece. A receiver gives up after
 	// inactivityTimeout if no other piece arrives either.
@@ -75,6 +77,7 @@ type Endpoint struct {
 
 	receiverMutex sync.Mutex
 	pieces        *expiringMap[pieceID, *receivedPiece]
+	usedPieces    *expiringMap[pieceID, bool]
 	sources       map[kv.NodeID]*source
 }
 
@@ -87,6 +90,7 @@ func NewEndpoint(ctx context.Context, config Config) (e *Endpoint, err error) {
 	e.lastPieceNumber.Store(rand.Uint64N(1 << 62))
 	e.preloads = newExpiringMap[uint64, *preload](&e.senderMutex, senderRetention, maxSenderBytes)
 	e.pieces = newExpiringMap[pieceID, *receivedPiece](&e.receiverMutex, receiverRetention, maxReceiverBytes)
+	e.usedPieces = newExpiringMap[pieceID, bool](&e.receiverMutex, receiverRetention, maxUsedPieceBytes)
 	if e.encoder, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest),
 		zstd.WithEncoderConcurrency(codecConcurrency), zstd.WithWindowSize(maxPieceBytes)); err != nil {
 		return nil, err

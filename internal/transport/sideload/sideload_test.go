@@ -148,3 +148,19 @@ func TestOldestEntriesAreEvictedAtTheLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestDuplicateOfAMessageDelaysNoLaterOne(t *testing.T) {
+	runPair(t, func(p *testPair) {
+		duplicated, later := p.preloadMessage(1, 1000), p.preloadMessage(2, 1000)
+		condensed := p.sender.Condense(receiverNode, duplicated, 1)
+		for range 2 {
+			p.sender.config.Transport.Send(receiverNode, transport.Log, methodCondensed, condensed)
+		}
+		p.send(later, 1)
+		time.Sleep(2 * roundTrip)
+		if len(p.delivered) != 2 {
+			t.Errorf("%d messages were delivered within two round trips, expected 2", len(p.delivered))
+		}
+		p.expectDeliveries(duplicated, later)
+	})
+}
