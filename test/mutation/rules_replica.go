@@ -31,7 +31,7 @@ var replicaMutations = []mutation{
 	{"kv/txn", "TestS14OutcomeIsKeptForTheDependentGroup", "kv/regional/outcome.go", "committed.Dependent != 0", "false"},
 	{"kv/txn", "TestS14DependentAttemptDoesNotDeadlockWithAReader", "kv/regional/recovery.go", "a.Mode.IsDecidedByParticipants()", "a.Mode == protocol.Parallel"},
 	{"kv/txn", "TestS16PrecedingReadIsValidated", "kv/replica/validate.go", " || owner.HasPrecededIn(read.Span)", ""},
-	{"kv/txn", "TestS16SlowParticipantCannotPushTheCommitPastAHold", "kv/regional/precedence.go", "request.ValidThrough > stableThrough", "false"},
+	{"kv/txn", "TestS16ReadDoesNotPrecedeBeyondTheGlobalLog", "kv/regional/precedence.go", "request.ValidThrough > stableThrough", "false"},
 	{"kv/txn", "TestS16LockDoesNotPrecedeBeyondTheGlobalLog", "kv/regional/precedence.go", "m.GlobalDecided.Get(), ", ""},
 	{"kv/txn", "TestS16GlobalTransactionDoesNotPrecede", "kv/regional/precedence.go", "stableThrough != hlc.MaxTimestamp &&", "false &&"},
 	{"placement", "TestS4LockAfterMoveNoticesEarlierDeletion", "kv/replica/read.go", "max(probe.LastChange, owned.", "min(0, owned."},

@@ -25,14 +25,14 @@ func TestLocalReadDoesNotWaitForGlobalHolds(t *testing.T) {
 
 // checkReadPrecedesHold copies the stock into group B, whose leader is far from the gateway, at several
 // times around the commit of a global hold. interfere runs before that commit.
-func checkReadPrecedesHold(c *testCluster, interfere func()) {
+func checkReadPrecedesHold(c *testCluster, read func(*client, []byte) int64, interfere func()) {
 	c.setRoundTrip(1, 2, 80*time.Millisecond)
 	commitCount := 0
 	for delay := time.Duration(0); delay < 2*globalLead; delay += 15 * time.Millisecond {
 		stock, buyer := c.startRemoteReservation(delay.String())
 		copied := newKey(partitionB, delay.String())
 		copier := c.begin(1)
-		copier.put(copied, copier.get(stock))
+		copier.put(copied, read(copier, stock))
 		// The marker appears at the hold's timestamp.
 		marker := newKey(partitionB, delay.String()+" marker")
 		c.expectCode(buyer.Put(marker, newRow(1), kv.AllColumns), "")
@@ -60,16 +60,18 @@ func checkReadPrecedesHold(c *testCluster, interfere func()) {
 }
 
 func TestS16SlowParticipantCannotPushAReadPastAHold(t *testing.T) {
-	runCluster(t, nil, func(c *testCluster) { checkReadPrecedesHold(c, func() {}) })
+	runCluster(t, nil, func(c *testCluster) { checkReadPrecedesHold(c, (*client).get, func() {}) })
 }
 
 func TestS16ReadDoesNotPrecedeBeyondTheGlobalLog(t *testing.T) {
-	runCluster(t, nil, func(c *testCluster) {
-		checkReadPrecedesHold(c, func() {
-			time.Sleep(wanRoundTrip/2 - time.Millisecond)
-			c.logs[kv.GlobalGroup].setStalled(true, 1)
+	for _, read := range []func(*client, []byte) int64{(*client).get, (*client).lock} {
+		runCluster(t, nil, func(c *testCluster) {
+			checkReadPrecedesHold(c, read, func() {
+				time.Sleep(wanRoundTrip/2 - time.Millisecond)
+				c.logs[kv.GlobalGroup].setStalled(true, 1)
+			})
 		})
-	})
+	}
 }
 
 func TestS16ReadOfAGlobalTransactionDoesNotPrecede(t *testing.T) {
