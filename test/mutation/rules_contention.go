@@ -23,6 +23,7 @@ var contentionMutations = []mutation{
 	{"kv/lock", "TestScripts", "kv/lock/queue.go", "t.breakCyclesThrough(waiter)", ""},
 	{"kv/lock", "TestScripts", "kv/lock/wait_graph.go", "slices.MaxFunc(cycle", "slices.MinFunc(cycle"},
 	{"kv/lock", "TestScripts", "kv/lock/wait_graph.go", "if edge.IsQueueOrder {", "if false {"},
+	{"kv/lock", "TestScripts", "kv/lock/wait_graph.go", "waiter.hasWonDeadlock = true", "waiter.hasWonDeadlock = false"},
 	{"kv/lock", "TestScripts", "kv/lock/owner.go", "cmp.Or(o.Priority.FirstStart, o.Txn.Start)", "o.Txn.Start"},
 	{"kv/txn", "TestDrainEndsDespiteHoldsThatTurnGlobal", "kv/regional/precedence.go",
 		"m.Leader.Locks.ReleasePassingHolds(owner)", ""},

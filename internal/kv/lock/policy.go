@@ -23,6 +23,7 @@ import (
 //     does not become idle soon. Only one hot row of a group gets the chance to exceed its budget at a time.
 //
 // For progress, an upgrade goes first, and a shared request passes younger waiters but no older upgrade.
+// Nothing else passes the winner of a deadlock.
 // So that a long wait does not spread to other rows, the locks of a local transaction that waits for a
 // cross-region one count as cross-region. journal/hot-row-locks.md has the effect of each rule.
 const (
@@ -45,7 +46,7 @@ func (t *Table) findPosition(q *queue, r *request) int {
 	case q.resumed == r.owner:
 		return len(q.waiters)
 	case r.isUpgrade:
-		return 0
+		return q.findUpgradePosition()
 	case r.mode.isEscrow() && q.exactCount == 0:
 		return len(q.waiters)
 	case r.isCrossRegion:
@@ -54,10 +55,19 @@ func (t *Table) findPosition(q *queue, r *request) int {
 	return q.joinBatch(r, t.findLocalPosition(q, r))
 }
 
+func (q *queue) findUpgradePosition() int {
+	for position, waiter := range slices.Backward(q.waiters) {
+		if waiter.hasWonDeadlock {
+			return position + 1
+		}
+	}
+	return 0
+}
+
 // findCrossRegionPosition implements rule 1.
 func (q *queue) findCrossRegionPosition(r *request) int {
 	for position, waiter := range slices.Backward(q.waiters) {
-		isAhead := !waiter.isCrossRegion || waiter.isUpgrade || waiter.owner.isOlderThan(r.owner)
+		isAhead := !waiter.isPassableCrossRegion() || waiter.owner.isOlderThan(r.owner)
 		if isAhead && waiter.span.Overlaps(r.span) {
 			return position + 1
 		}
@@ -73,12 +83,16 @@ func (t *Table) findLocalPosition(q *queue, r *request) (position int) {
 			continue
 		}
 		isDelayed = isDelayed || t.letsLocalRequestsPass(waiter)
-		if !waiter.isCrossRegion || waiter.isUpgrade || !isDelayed {
+		if !isDelayed || !waiter.isPassableCrossRegion() {
 			position = index + 1
 		}
 		isDelayed = isDelayed || (waiter.isCrossRegion && !waiter.mode.isEscrow())
 	}
 	return position
+}
+
+func (w *Waiter) isPassableCrossRegion() bool {
+	return w.isCrossRegion && !w.isUpgrade && !w.hasWonDeadlock
 }
 
 // joinBatch implements rule 3 for a request that would otherwise wait at position.
@@ -104,12 +118,12 @@ func (t *Table) mustQueue(q *queue, r *request) bool {
 
 // findPredecessor returns one of the first position waiters of q that r may not pass, or nil.
 func (t *Table) findPredecessor(q *queue, position int, r *request) *Waiter {
-	if r.isUpgrade || r.owner.passesWaiters || (r.mode.isEscrow() && q.exactCount == 0) {
+	if r.owner.passesWaiters || (r.mode.isEscrow() && q.exactCount == 0) {
 		return nil
 	}
 	passesCrossRegion := false
 	for _, waiter := range q.waiters[:position] {
-		if !waiter.span.Overlaps(r.span) || (passesCrossRegion && waiter.isCrossRegion && !waiter.isUpgrade) {
+		if !waiter.span.Overlaps(r.span) || (passesCrossRegion && waiter.isPassableCrossRegion()) {
 			continue
 		}
 		if !t.mayPass(r, waiter) {
@@ -129,6 +143,10 @@ func (t *Table) mayPass(r *request, waiter *Waiter) bool {
 	case waiter.owner == r.owner || !mode.conflictsWith(waiter.mode):
 		return true
 	case isShared && r.owner.isOlderThan(waiter.owner):
+		return true
+	case waiter.hasWonDeadlock:
+		return false
+	case r.isUpgrade:
 		return true
 	case isShared && waiter.isUpgrade:
 		return false

@@ -88,6 +88,8 @@ type Waiter struct {
 	since, deferredSince hlc.Timestamp
 	// isCharged is set once the wait counts against a budget.
 	isCharged bool
+	// hasWonDeadlock is set once a holder that the request waited for was a deadlock victim.
+	hasWonDeadlock bool
 }
 
 // DescribeAwaited returns the keys of the latest wait, with the columns that the request reads.

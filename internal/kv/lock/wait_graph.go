@@ -79,7 +79,20 @@ func (t *Table) breakCyclesThrough(waiter *Waiter) {
 		if !search.extendPath(owner) {
 			return
 		}
-		t.BreakWait(t.owners[PickEdgeToBreak(search.path).Waiter])
+		broken := PickEdgeToBreak(search.path)
+		if !broken.IsQueueOrder {
+			t.markWinner(search.path, broken.Waiter)
+		}
+		t.BreakWait(t.owners[broken.Waiter])
+	}
+}
+
+// markWinner lets nobody pass the waiter for victim in cycle. The retry of victim would otherwise pass
+// it, close the same cycle and fail at once, for as long as others delay that waiter.
+func (t *Table) markWinner(cycle []Edge, victim protocol.TxnID) {
+	index := slices.IndexFunc(cycle, func(edge Edge) bool { return edge.Blocker == victim })
+	for _, waiter := range t.owners[cycle[index].Waiter].waiters {
+		waiter.hasWonDeadlock = true
 	}
 }
 

@@ -220,7 +220,9 @@ func (w *modelWriter) runTransaction(t *testing.T) {
 			continue
 		}
 		code := servertest.GetSQLState(err)
-		if code != pgerrcode.SerializationFailure && code != pgerrcode.DeadlockDetected && !isExpectedViolation(err) {
+		isConflict := code == pgerrcode.SerializationFailure || code == pgerrcode.DeadlockDetected
+		isOverBudget := code == pgerrcode.ConfigurationLimitExceeded && len(statements) > 1
+		if !isConflict && !isOverBudget && !isExpectedViolation(err) {
 			t.Errorf("%s returned %q, %v, expected %d rows", statement.text, tag, err, statement.rowCount)
 		}
 		w.accounts, w.groups = committedAccounts, committedGroups
