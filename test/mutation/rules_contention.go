@@ -20,6 +20,7 @@ var contentionMutations = []mutation{
 		"range locks.TakeVictims() {", "range locks.TakeVictims()[:0] {"},
 	{"tools/workload/contention", "TestBuyersInAllRegionsCommitEverySecond", "kv/regional/prepare.go",
 		"refusal.Status == protocol.Conflict", "false"},
+	{"kv/lock", "TestScripts", "kv/lock/policy.go", "since) < maxBypass", "since) < time.Hour"},
 	{"kv/lock", "TestScripts", "kv/lock/queue.go", "t.breakCyclesThrough(waiter)", ""},
 	{"kv/lock", "TestScripts", "kv/lock/wait_graph.go", "slices.MaxFunc(cycle", "slices.MinFunc(cycle"},
 	{"kv/lock", "TestScripts", "kv/lock/wait_graph.go", "if edge.IsQueueOrder {", "if false {"},

@@ -17,7 +17,8 @@ import (
 //
 //  1. Cross-region requests are served oldest first, so a waiting exact one stops new cross-region holds.
 //  2. Local requests pass a waiter while a cross-region transaction delays it: until only they do.
-//  3. Holds go in batches. A hold joins those that wait, and the exact requests that arrive meanwhile follow.
+//  3. Local holds pass a local exact request for maxBypass. After that they go in batches: a hold joins those
+//     that wait, and the exact requests that arrive meanwhile follow.
 //  4. Cross-region exact locks may delay one in requestsPerDelay of a row's other requests. Past that
 //     budget, those of interactive transactions are refused: at once on a hot row, and on any other if it
 //     does not become idle soon. Only one hot row of a group gets the chance to exceed its budget at a time.
@@ -27,6 +28,8 @@ import (
 // So that a long wait does not spread to other rows, the locks of a local transaction that waits for a
 // cross-region one count as cross-region. journal/hot-row-locks.md has the effect of each rule.
 const (
+	// maxBypass is several local transactions, so that an exact request usually finds a gap between holds.
+	maxBypass = 100 * time.Millisecond
 	// requestsPerDelay is the budget. A checkout of three rows then meets a delay less often than once in 100.
 	requestsPerDelay = 500
 	// delayAllowance is the number of delays beyond the budget that a row accepts, so that a coincidence
@@ -83,7 +86,8 @@ func (t *Table) findLocalPosition(q *queue, r *request) (position int) {
 			continue
 		}
 		isDelayed = isDelayed || t.letsLocalRequestsPass(waiter)
-		if !isDelayed || !waiter.isPassableCrossRegion() {
+		isPassed := isDelayed && waiter.isPassableCrossRegion()
+		if !isPassed && !r.bypasses(waiter) {
 			position = index + 1
 		}
 		isDelayed = isDelayed || (waiter.isCrossRegion && !waiter.mode.isEscrow())
@@ -93,6 +97,17 @@ func (t *Table) findLocalPosition(q *queue, r *request) (position int) {
 
 func (w *Waiter) isPassableCrossRegion() bool {
 	return w.isCrossRegion && !w.isUpgrade && !w.hasWonDeadlock
+}
+
+// bypasses reports whether the local request r goes ahead of waiter under rule 3.
+func (r *request) bypasses(waiter *Waiter) bool {
+	switch {
+	case !r.mode.isEscrow() || waiter.isUpgrade || waiter.hasWonDeadlock:
+		return false
+	case waiter.mode.isEscrow():
+		return waiter.isCrossRegion
+	}
+	return !waiter.isCrossRegion && r.owner.LastRequestAt.Sub(waiter.since) < maxBypass
 }
 
 // joinBatch implements rule 3 for a request that would otherwise wait at position.
