@@ -1,5 +1,7 @@
 # Exclusive locks on hot rows
 
+The first half describes release 0.2.0, of whose rules only precedence remains. [The second design](#the-second-design) replaced the rest.
+
 ## Problem
 
 `SELECT ... FOR UPDATE` and `UPDATE ... RETURNING available` need the exact value of a row, so they waited until it had no escrow
@@ -132,3 +134,111 @@ The third old run was short of CPU. At 2,000 a second the excess now falls on th
 
 A local lock needs a gap of about E between the timestamps of a row's global commits. By computation such gaps vanish from about 50 commits a
 second on one row, or 10,000 checkouts a second. It then drains the row after waiting 1 s. That rate was not measured.
+
+## The second design
+
+### Problem
+
+Only the benchmark's own `UPDATE` was fast. With three local buyers in virtual time, `SELECT` then decrement committed 23 a second, count then insert 26,
+and a decrement followed by a second `UPDATE` 1, against 300 for `RETURNING *`. After a `40001` a connection share-locked all its reads, every
+retry then upgraded, and each deadlock took tens of milliseconds to find. The mix above still missed its objective, with 18 constants.
+
+This time the benchmarks came first: `workload contention` for one row, and `TestMixedCarts` for many. The latter runs two regions 140 ms apart at 600
+checkouts a second each, the busiest region's share of 2,000, with a pool that never gives a retry its old connection. The whole shop in virtual time was
+tried first, and had not finished after five minutes.
+
+### Removing the old rules, one at a time
+
+`MixedCarts -rate 600 -mix-duration 30s` on the old code, with 5% `RETURNING` and 5% `FOR UPDATE`. (With 5% read-then-decrement as well, the old rules gave
+ordinary local checkouts a median of 922 ms.) Single chaotic runs, so only large differences count. Each row removes one rule.
+
+| Removed | Ordinary local: p99 in ms | Over 25 ms | Timeouts of 36,254 checkouts | Replaced by |
+| --- | --- | --- | --- | --- |
+| Nothing | 1,079 | 22% | 389 | |
+| Yielding after 20 or 600 ms | 9,838 | 76% | 28,180 | The budget, and the stall rule, which has no timer |
+| Cooldown | 1,248 | 38% | 1,406 | The budget |
+| Six ranks of waiters | 5,966 | 34% | 474 | Rules 1 to 3 |
+| Batch after 200 ms | 2,395 | 19% | 417 | Rule 3 |
+| Bypass for 700 ms | 1,092 | 27% | 402 | Rules 2 and 3 |
+| Priority across rows | 973 | 19% | 376 | Nothing |
+| 1 s before a preceding request stops global holds | 889 | 18% | 332 | Nothing: rule 1 applies at once |
+| Failure fingerprints | 1,109 | 22% | 170, with 5,322 retries instead of 128 | A count on the row |
+| **All; the new rules** | **9** | **0.17%** | **0**, and 231 of 349 cross-region exact checkouts refused | |
+
+### What each new rule gains
+
+The same for 60 s with all three exact shapes, seed 1, before the bypass of rule 3 was added. Each row removes one rule.
+
+| Removed | Ordinary local: p99 in ms | Over 25 ms | Note |
+| --- | --- | --- | --- |
+| Nothing (seeds 1, 2, 3) | 11, 10, 12 | 0.20, 0.20, 0.23% | 66 to 69% of cross-region exact checkouts refused, at a median of one round trip |
+| The budget | Timeouts | | 93% of all checkouts time out |
+| Sharing it among a group's hot rows | 23 | 0.98% | 56% refused |
+| Learning statements | 271 | 6.7% | 13,000 retries instead of 355 |
+| Failing a local prepare that would wait for a lost lock | 165 | 1.7% | |
+| Rule 2 | 55 | 3.8% | |
+| The stall rule | 36 | 1.2% | 10 retries of local exact checkouts instead of 282 |
+| Only its loss of locks | 18 | 0.80% | 22 such retries |
+| The row's count of precedence failures | 11 | 0.19% | 178 retries of cross-region exact checkouts instead of 4 |
+| Batches | 11 | 0.20% | No gain at this load. They bound the wait of a hold behind a backlog |
+
+With 1.3 instead of 0.7 ms per statement, which gives the real cluster's median of 10 ms, 1.40% exceeded 25 ms (30 s). The bypass of rule 3 made that 0.65%, and
+raised the p99 of local exact checkouts from 203 to 220 ms and of cross-region ones from 699 to 730. A bypass of 300 ms gave 0.61%. Calling a row hot from 8
+commits instead of 4 gave 0.44% instead of 0.19%, with 59% refused.
+
+The plan was four rules and one parameter. The policy has five constants, because these guesses were wrong:
+
+- **A budget for each row is enough.** Every hot row then gets one lock before its budget applies, and those alone delay 1% of a minute's checkouts.
+- **It should be a fraction of time.** Counting delayed requests needs no clock, and is the same for random arrivals. The allowance keeps a coincidence of three
+  transactions on a quiet row from refusing the third.
+- **Yielding can go.** A local lock waits up to E after each global commit on its row, holding its earlier rows. A rule for that wait was still needed.
+- **A prepare can take lost locks again.** It then waited for all global holds, with the best seller locked. This made the stall rule worse than none.
+- **Any hold shows that a row is in use.** Refused transactions that began with a hold kept the row busy, and so kept one another out for good. Only commits count now.
+
+### Progress
+
+Sixteen local buyers now commit 245 to 295 a second in all three shapes above, without a retry after the warm-up. The progress tests and the simulation found four more stalls:
+
+| Stall | Longest time without a commit | Fix |
+| --- | --- | --- |
+| Local locks passed a waiter, stalled, and so justified the next one's passing | 2 minutes, the timeout | A lock that passed lets no other pass |
+| 63 doomed cross-region prepares took a span in turn, each until its abort arrived | 6.5 s, now 0.6 | The leader releases a doomed transaction's locks, and a deadlock victim's |
+| Deltas written under exclusive locks made a row look hot | 2.4 s | The `UPDATE` of a locked row replaces it |
+| A victim's retry passed the winner and closed the same cycle at once | Until a third transaction ended | Nothing passes the winner |
+
+Over 120 rounds of random shapes with nine clients, the longest gap had a median of 0.6 s and a maximum of 6.1 s. A deadlock across regions still costs about a second.
+
+### The time for which a local lock is held
+
+With 16 buyers `FOR UPDATE` ran at half of PostgreSQL's rate. Our guess was proposal pacing, but not pacing a transaction that had waited changed 400 a second to 414
+(single 2 s runs on a busy machine). Timing each statement found the cause: requests to a nearby node wait up to 1 ms for the reply to an outstanding read, and a
+read that waits for a lock is always outstanding. Sending such reads without that coalescing gave 639. The unpaced commit stays, since a 1 ms interval would cap the rate near
+the measured one, but its gain was not measured again. Reusing the locked row in the `UPDATE` saves a round trip: 245 to 283 a second in virtual time.
+
+What remains is one replication and the client's statements, as in PostgreSQL. **Twice its rate needs the successor to read before its predecessor has committed.** The
+successor's commit could depend on that safely, as both are in one log. But the value has by then reached a client, which may report "sold out" and roll back, and a
+leader's failure would make that answer false. So this was not built.
+
+### Real processes
+
+An otherwise idle 32-core machine. `workload contention --postgres --duration 2s --warmup 300ms` on three nodes, beside PostgreSQL 18 with two standbys. Commits a second in
+three runs; regionsql retried nothing after the warm-up.
+
+| Shape | Buyers | regionsql | READ COMMITTED | SERIALIZABLE |
+| --- | --- | --- | --- | --- |
+| `for-update` | 16 | 556, 888, 770 | 638, 716, 680 | 503, 534, 503 |
+| `returning` | 16 | 889, 904, 788 | 792, 788, 686 | 619, 646, 610 |
+| `read-then-decrement` | 4 | 743, 805, 722 | 871, 894, 833 | 615, 661, 573 |
+| | 16 | 707, 878, 841 | 633, 761, 795 | 500, 572, 554 |
+| | 64 | 853, 800, 838 | 723, 678, 735 | 447, 420, 431 |
+| `count-then-insert` | 4 | 761, 834, 721 | Not serializable | 670, 682, 622 |
+| | 16 | 725, 852, 779 | | 432, 477, 473 |
+| | 64 | 1,055, 998, 1,025 | | 379, 394, 392 |
+
+`workload run shop --rate 2000 --duration 60s` with 5% in each of the nine shapes, on 15 nodes and 400,000 products. No answer was wrong, and only cross-region exact checkouts failed.
+
+| Version | Ordinary local p99 in ms, over the regions (25) | Over 25 ms | Cross-region exact checkouts refused | p99 of a refusal in ms |
+| --- | --- | --- | --- | --- |
+| Without the bypass | 49 to 95; 38 to 77; 19 to 124 | 4.3, 4.0, 1.6% | 60, 60, 61% | 489, 426, 386 |
+
+The first two of those runs were short of CPU: product pages missed their objective too.
