@@ -88,3 +88,9 @@ A read from ap-northeast of a row in us-west takes 90 ms in virtual time. The sl
 | The only replica | 804 | 336 | No retry after a refusal (780); a shorter wait for a sole replica (445); dialing the home during that wait |
 
 Going home at the first hedge would be faster still, but the first reads of an idle group would then leave the region.
+
+## The category pages
+
+The mix in virtual time, 15 nodes, 500 checkouts a second, with the global leader killed. With the driver's default pools, which add 100 connections
+a second, the slowest category page outside the primary region took 124 ms. With 450 read connections in each region it took 3 ms. So they do wait
+for the pool, and not in the server. Product pages took up to 576 and 537 ms.

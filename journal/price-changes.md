@@ -1,0 +1,57 @@
+# Price changes beside checkouts and reads
+
+## Checkouts that starve
+
+A cross-region checkout fails if a price that it read changes before its commit, a window of 450 to 600 ms. With the 16 best sellers changing every
+2 s, a cart with two of them often fails twice. The third attempt locks its global reads, at a round trip for each statement.
+
+- **Lock on the first retry.** Those round trips put two commits above 1.3 s. Not built.
+- **Reserve the failed transaction's rows at the leader.** The best seller would always be reserved. A fair queue then makes the retry wait for the
+  writers of its other rows, about as often as it fails today. Not built.
+- **Start the writes to contested rows in groups**, four lead times apart. A retry runs between two groups. Chosen: it only delays a request.
+- **Check the gateway's replica before the commit**, which spares a failed attempt its trip to the leader. Also chosen.
+
+`TestPriceChangesStarveNoCrossRegionCheckout`, where every checkout reads eight such prices. The slowest in ms, in virtual time:
+
+| | Neither | Gateway's check | Groups | Both |
+| --- | --- | --- | --- | --- |
+| Checkout | 3,780 | 1,940 | 940 | 940 |
+| Price change | 1,680 | 1,460 | 1,670 | 1,690 |
+
+The test's first form computed the decrement from a subquery on the prices. Groups alone took that from 3,940 to only 1,980 ms, with price changes
+of up to 2,210 ms. We believe that its attempts take a further round trip, and do not fit between two groups. A longer interval would take price changes past 2 s.
+
+The mix in virtual time (five regions, 10,000 products, 500 checkouts a second for 28 s, a third each interactive, pipelined and as one statement):
+the worst p99 of a cross-region shape fell from 2,370 to 1,132 ms with groups alone, and the slowest price change rose from 1,385 to 1,800 ms.
+
+With 5% in each of nine shapes the goals are **missed**. Cross-region exact reads of hot rows are refused (`53400`), as without price changes, and
+the p99 of ordinary local checkouts in us-east rises from 62 to 292 ms (virtual time, 600 a second for 12 s). On five real nodes that were short of CPU
+(start delay p99 162 ms), that mix collapsed at 1,000 a second.
+
+## Many small transactions
+
+1,500 connections in us-west each reprice 25 rows at a time. On five nodes that stalled the global log for three minutes. We expected the WAN or
+the pins. A profile showed 69% of the leader's CPU in one function: while the log is late, every read compares its keys with every announced key,
+here 37,500, under the mutex that applying the log needs.
+
+- Announced keys are now in a B-tree.
+- The announcements of one entry share their wait for the lease holders. An acknowledgement used to visit each.
+- Commits of 8 rows or more are paced at 40,000 rows a second, and a gateway starts 2,000 locking scans of global tables a second.
+- A transaction drops its pins before its commit wait.
+
+These were not measured apart. `workload scenario reprice-small --rate 1000` on 400,000 products, five nodes on a shared machine: before, 6,500 of 8,000
+transactions in 197 s and 40 to 65% of the reads failed; after, all in 5.7 s, and the slowest catalog read took 58 ms.
+
+## The floor of a repricing
+
+A default read waits up to E for a row that has just changed (S6). If half of the catalog changes once, at scattered times, a page of 20 products
+waits in about 10 x 45 ms of the run. That is over 1% of any run shorter than 45 s, however fast the repricing is.
+
+## A lost region's leases
+
+The leader renewed a lease while the holder's last acknowledged closed timestamp was under 1 s old. So a write announced a second after a cut waited until
+3.4 s after it at most, with its regional locks. Our first test missed this: back-to-back writers each wait only for the leases before their own announcement.
+
+Announcing before the regional locks cannot work in general, since statements take those before the global write is known. Instead a renewal now needs an
+acknowledgement from the last 300 ms. `TestWriteWaitsForALostRegionsLeasesForUnderThreeSeconds`: 3.08 to 3.17 s before, 2.36 to 2.59 s now.
+One renewal for each acknowledgement gave 2.28 to 2.51 s, but jitter made healthy holders miss renewals.
