@@ -87,7 +87,9 @@ func listContentionSystems(target *client.Target) []contentionSystem {
 	return []contentionSystem{{target: target}}
 }
 
-func (c *contentionCommand) measureSystems(ctx context.Context, systems []contentionSystem) (contention.Results, error) {
+func (c *contentionCommand) measureSystems(
+	ctx context.Context, systems []contentionSystem,
+) (contention.Results, error) {
 	var results contention.Results
 	for _, shapeName := range c.shapeNames {
 		for range c.roundCount {

@@ -19,7 +19,8 @@ func runWithAccounts(t *testing.T, test func(t *testing.T, cluster *servertest.C
 		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1})
 		first := cluster.Connect(1)
 		servertest.Execute(t, first, `CREATE TABLE accounts (id int, name text, note text, PRIMARY KEY (id, name))
-			WITH (home_region = 'us-east'); CREATE TABLE rates (id int PRIMARY KEY, rate int) WITH (locality = 'global');
+			WITH (home_region = 'us-east');
+			CREATE TABLE rates (id int PRIMARY KEY, rate int) WITH (locality = 'global');
 			CREATE ROLE writer; GRANT INSERT ON accounts TO writer`)
 		servertest.Execute(t, first, "INSERT INTO accounts VALUES (1, 'a'), (2, 'b'); INSERT INTO rates VALUES (7, 0)")
 		test(t, cluster, first, cluster.Connect(1))
@@ -30,7 +31,8 @@ func expectConflict(t *testing.T, connection *pgx.Conn, statements, code, detail
 	t.Helper()
 	_, err := connection.Exec(t.Context(), statements)
 	failure, _ := errors.AsType[*pgconn.PgError](err)
-	if failure == nil || failure.Code != code || failure.Detail != detail || (failure.TableName == "") != (detail == "") {
+	matches := failure != nil && failure.Code == code && failure.Detail == detail
+	if !matches || (failure.TableName == "") != (detail == "") {
 		t.Errorf("%s: got %#v, expected %s with the detail %q", statements, err, code, detail)
 	}
 	servertest.Execute(t, connection, "ROLLBACK")
@@ -45,15 +47,18 @@ func TestConflictsNameTheTableAndKeyToARoleThatMayReadThem(t *testing.T) {
 			{"SELECT * FROM accounts WHERE id IN (1, 2) AND name = 'b'", update, update, onRow},
 			{"SELECT note FROM accounts WHERE id = 2 AND name = 'b'", update, insert, onRow},
 			{"TABLE accounts", update, insert, `The conflict is on a scan of table "accounts".`},
-			{"SELECT * FROM accounts WHERE id = 2", update, insert, `The conflict is on a scan from key (2) in table "accounts".`},
-			{"SELECT * FROM rates WHERE id = 7", "UPDATE rates SET rate = 1", insert, `The conflict is on key (7) in table "rates".`},
+			{"SELECT * FROM accounts WHERE id = 2", update, insert,
+				`The conflict is on a scan from key (2) in table "accounts".`},
+			{"SELECT * FROM rates WHERE id = 7", "UPDATE rates SET rate = 1", insert,
+				`The conflict is on key (7) in table "rates".`},
 		} {
 			servertest.Execute(t, first, "BEGIN; "+test.read)
 			servertest.Execute(t, second, test.change)
 			expectConflict(t, first, test.write, "40001", test.detail)
 		}
 
-		for role, detail := range map[string]string{"root": `The conflict is on key (4, d) in table "accounts".`, "writer": ""} {
+		details := map[string]string{"root": `The conflict is on key (4, d) in table "accounts".`, "writer": ""}
+		for role, detail := range details {
 			second := cluster.Connect(1)
 			servertest.Execute(t, first, "BEGIN; INSERT INTO accounts VALUES (4, 'd')")
 			servertest.Execute(t, second, "BEGIN; SET LOCAL ROLE "+role+"; INSERT INTO accounts VALUES (5, 'e')")
@@ -71,7 +76,8 @@ func TestConflictLeavesNoLocksToTheNextClientOfAPool(t *testing.T) {
 		expectConflict(t, first, "DELETE FROM accounts", "40001", `The conflict is on a scan of table "accounts".`)
 		servertest.Execute(t, first, "DISCARD ALL")
 		servertest.Execute(t, first, "BEGIN; SELECT note FROM accounts")
-		if count := servertest.QueryValue[int](t, second, "SELECT count(*) FROM pg_locks WHERE home_region <> ''"); count != 0 {
+		count := servertest.QueryValue[int](t, second, "SELECT count(*) FROM pg_locks WHERE home_region <> ''")
+		if count != 0 {
 			t.Errorf("an unrelated query took %d locks", count)
 		}
 	})
@@ -85,8 +91,9 @@ func TestStatementStatisticsShowLockWaitsAndGlobalCommits(t *testing.T) {
 		for _, statement := range []string{update, "BEGIN", update, "DELETE FROM rates", "COMMIT"} {
 			servertest.Execute(t, first, statement)
 		}
-		actual := servertest.QueryValue[string](t, first, `SELECT concat_ws(' ', calls, round(lock_wait_ms), global_commits,
-			direct_commits, learned_lock) FROM regionsql.statement_statistics WHERE query LIKE 'UPDATE accounts%'`)
+		actual := servertest.QueryValue[string](t, first, `SELECT concat_ws(' ', calls, round(lock_wait_ms),
+			global_commits, direct_commits, learned_lock)
+			FROM regionsql.statement_statistics WHERE query LIKE 'UPDATE accounts%'`)
 		if expected := "2 300 1 0 none"; actual != expected {
 			t.Errorf("got %q, expected %q", actual, expected)
 		}

@@ -69,7 +69,8 @@ func (r *Replica) sampleLockWaitsLocked() {
 	}
 	count, awaited := r.state.Leader.Locks.SampleWaiters(rand.Float64())
 	if count > 0 {
-		r.lockWaits.record(awaited.Start, awaited.IsPoint(), KeyLoad{MeanWaiters: float64(count) * tickInterval.Seconds()})
+		load := KeyLoad{MeanWaiters: float64(count) * tickInterval.Seconds()}
+		r.lockWaits.record(awaited.Start, awaited.IsPoint(), load)
 	}
 }
 

@@ -118,7 +118,8 @@ type Description struct {
 func (t *Table) Describe() (descriptions []Description) {
 	for txn, owner := range t.owners {
 		for _, held := range owner.holds {
-			descriptions = append(descriptions, Description{Txn: txn, Span: kv.Span{Start: held.row.key}, Mode: held.mode})
+			descriptions = append(descriptions,
+				Description{Txn: txn, Span: kv.Span{Start: held.row.key}, Mode: held.mode})
 		}
 		for _, held := range owner.spans {
 			descriptions = append(descriptions, Description{Txn: txn, Span: held.span, Mode: held.mode})

@@ -219,7 +219,9 @@ func (t *Table) findDelay(waiter *Waiter) delay {
 			continue
 		}
 		if !held.mode.isEscrow() || held.mode.Shared&waiter.mode.Changed != 0 {
-			index := slices.IndexFunc(row.holds, func(other *hold) bool { return other.mode == held.mode && other != own })
+			index := slices.IndexFunc(row.holds, func(other *hold) bool {
+				return other.mode == held.mode && other != own
+			})
 			return waiter.classifyExactLock(row.holds[index].owner)
 		}
 		slowest = delayedByCrossRegionHold

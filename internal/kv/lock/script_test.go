@@ -189,7 +189,8 @@ func (r *scriptRequest) acquire(owner *Owner) *Conflict {
 	case "hold":
 		delta := kv.NewRow(nil).AppendInt(column, -1)
 		write := &protocol.Write{
-			Key: span.Start, Kind: protocol.Add, Changed: column.Set(), Value: delta, Hold: &protocol.Hold{Total: delta},
+			Key: span.Start, Kind: protocol.Add, Changed: column.Set(), Value: delta,
+			Hold: &protocol.Hold{Total: delta},
 		}
 		_, conflict := r.table.AcquireEscrow(owner, write, kv.NewRow(nil).AppendInt(column, 100))
 		return conflict

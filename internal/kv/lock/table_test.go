@@ -54,7 +54,8 @@ func TestUncontendedRowLocksAllocateNothing(t *testing.T) {
 	table.Acquire(table.GetOrCreateOwner(protocol.TxnID{}, 0), kv.Span{Start: keys[0]}, Mode{Shared: 1})
 	delta, stock := kv.NewRow(nil).AppendInt(1, -1), kv.NewRow(nil).AppendInt(1, 5)
 	guards := []kv.Condition{{Terms: []kv.Term{{Column: 1, Coefficient: 1}}, Minimum: 1}}
-	write := &protocol.Write{Key: []byte("e"), Changed: 2, Value: delta, Hold: &protocol.Hold{Total: delta, Guards: guards}}
+	hold := &protocol.Hold{Total: delta, Guards: guards}
+	write := &protocol.Write{Key: []byte("e"), Changed: 2, Value: delta, Hold: hold}
 	allocationCount := testing.AllocsPerRun(100, func() {
 		owner := table.GetOrCreateOwner(protocol.TxnID{Start: 1}, 0)
 		for _, key := range keys {

@@ -40,7 +40,8 @@ func (t *transaction) failWithConflict(home kv.RegionID, changed *protocol.Read)
 
 func newBudgetError() *pgerror.Error {
 	err := pgerror.New(pgerror.HotRowBudgetExceeded,
-		"a cross-region transaction cannot use the exact value of this hot row now, as it would stall the row's other writers")
+		"a cross-region transaction cannot use the exact value of this hot row now, "+
+			"as it would stall the row's other writers")
 	err.Hint = "Change the row without reading it: UPDATE ... SET n = n - $1 WHERE ... AND n >= $1, " +
 		"with no SELECT or RETURNING of n. Or use a single statement, or only rows of the connection's region."
 	return err

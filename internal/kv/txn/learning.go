@@ -111,7 +111,8 @@ func (t *transaction) prefersLockToHold(key []byte) bool {
 }
 
 func (t *transaction) recordLearnedLock(learned learnedLock) {
-	if learned.lock != kv.NoReadLock && len(t.learnedLocks) < maxLearnedLocks && t.findRecordedLock(learned.key) == nil {
+	hasRoom := len(t.learnedLocks) < maxLearnedLocks
+	if learned.lock != kv.NoReadLock && hasRoom && t.findRecordedLock(learned.key) == nil {
 		learned.statement = len(t.statements) - 1
 		t.learnedLocks = append(t.learnedLocks, learned)
 	}
@@ -162,7 +163,8 @@ func (t *transaction) evaluateLearnedLocks() {
 			continue // The statement failed without a read.
 		}
 		needed, now := t.findNeededLock(learned.statement, index), t.gateway.host.Clock.Latest()
-		if learned.replacesHold && !learned.isReadAgain && !t.isReadAfter(learned.statement, learned.key, kv.AllColumns) {
+		mayBeUnused := learned.replacesHold && !learned.isReadAgain
+		if mayBeUnused && !t.isReadAfter(learned.statement, learned.key, kv.AllColumns) {
 			needed = kv.NoReadLock
 		}
 		isCostly := learned.hasWaited || kv.GetPartition(learned.key).Home != t.gateway.host.Region

@@ -41,7 +41,8 @@ func TestStatementLearnsToLockOnAllConnections(t *testing.T) {
 
 		otherIndexKey := kv.AppendIndexPrefix(nil, partitionA, kv.FirstUserKeyspace, 2)
 		expectEqual(c, "locked in another index", c.isLockedByRead(c.begin(2), profile, otherIndexKey), false)
-		expectEqual(c, "locked by another statement", c.isLockedByRead(c.begin(2), new(kv.StatementProfile), key), false)
+		expectEqual(c, "locked by another statement",
+			c.isLockedByRead(c.begin(2), new(kv.StatementProfile), key), false)
 		query := &client{cluster: c, Txn: c.nodes[2].gateway.NewSession().Begin(kv.TxnOptions{ReadOnly: true})}
 		expectEqual(c, "locked in a read-only transaction", c.isLockedByRead(query, profile, key), false)
 
@@ -49,7 +50,9 @@ func TestStatementLearnsToLockOnAllConnections(t *testing.T) {
 		for range 3 {
 			first, second := c.begin(2), c.begin(2)
 			value := first.getAs(profile, key)
-			committed := startOperation(func() error { return second.put(key, second.getAs(profile, key)+1).tryCommit() })
+			committed := startOperation(func() error {
+				return second.put(key, second.getAs(profile, key)+1).tryCommit()
+			})
 			time.Sleep(time.Millisecond)
 			first.put(key, value+1).commit()
 			c.expectCode(<-committed, "")

@@ -37,7 +37,9 @@ const (
 
 // exactShapes each have 5% of the checkouts.
 var exactShapes = [][]string{
-	{reserveLineSQL + " RETURNING available"}, {readLineSQL + " FOR UPDATE", reserveLineSQL}, {readLineSQL, reserveLineSQL},
+	{reserveLineSQL + " RETURNING available"},
+	{readLineSQL + " FOR UPDATE", reserveLineSQL},
+	{readLineSQL, reserveLineSQL},
 }
 
 type cartLine struct {

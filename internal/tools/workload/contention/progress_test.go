@@ -24,7 +24,8 @@ func TestLocalBuyersQueueInsteadOfFailing(t *testing.T) {
 				local := runWithoutViolations(t, target, config).Local
 				// A transaction holds the lock for at most four round trips of 1 ms.
 				if local.RetryCount > 0 || local.PerSecond < 250 {
-					t.Errorf("after the warm-up, %.0f commits a second with %d retries", local.PerSecond, local.RetryCount)
+					t.Errorf("after the warm-up, %.0f commits a second with %d retries",
+						local.PerSecond, local.RetryCount)
 				}
 			})
 		})
@@ -36,7 +37,8 @@ func TestBuyersInAllRegionsCommitEverySecond(t *testing.T) {
 		for _, counts := range [][2]int{{0, 4}, {2, 2}, {0, 64}, {22, 42}} {
 			t.Run(fmt.Sprint(name, counts), func(t *testing.T) {
 				runOnCluster(t, func(t *testing.T, target *client.Target) {
-					config := Config{Shape: name, LocalBuyerCount: counts[0], RemoteBuyerCount: counts[1], Duration: 2 * time.Second}
+					config := Config{Shape: name, Duration: 2 * time.Second}
+					config.LocalBuyerCount, config.RemoteBuyerCount = counts[0], counts[1]
 					if gap := runWithoutViolations(t, target, config).LongestGap; gap > time.Second {
 						t.Errorf("nobody committed for %v", gap)
 					}
@@ -88,7 +90,8 @@ func createCounters(t *testing.T, target *client.Target) {
 			WITH (locality = 'regional_by_row', region_column = 'region');
 		CREATE TABLE settings (id int PRIMARY KEY, n int) WITH (locality = 'global')`,
 		"INSERT INTO settings VALUES (0, 0), (1, 0)",
-		fmt.Sprintf("INSERT INTO counters SELECT r, id, 0 FROM settings, unnest('{%s}'::text[]) r", strings.Join(target.Regions, ",")))
+		fmt.Sprintf("INSERT INTO counters SELECT r, id, 0 FROM settings, unnest('{%s}'::text[]) r",
+			strings.Join(target.Regions, ",")))
 	if err != nil {
 		t.Fatal(err)
 	}

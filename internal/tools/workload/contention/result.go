@@ -36,7 +36,8 @@ type Summary struct {
 
 func (r *run) summarize(buyers []*buyer) *Result {
 	result := &Result{
-		System: r.getSystemName(), Shape: r.Shape, Errors: r.errors.ListFindings(), Violations: r.violations.ListFindings(),
+		System: r.getSystemName(), Shape: r.Shape,
+		Errors: r.errors.ListFindings(), Violations: r.violations.ListFindings(),
 	}
 	commitOffsets := []time.Duration{0}
 	for _, b := range buyers {

@@ -109,8 +109,10 @@ func (r *run) createTables(ctx context.Context) error {
 		"DROP TABLE IF EXISTS contention_stock, contention_coupon_uses, contention_orders",
 		`CREATE TABLE contention_stock (sku int PRIMARY KEY, available int NOT NULL CHECK (available >= 0),
 			category int, label text, updated_at timestamptz)` + inHome,
-		"CREATE TABLE contention_coupon_uses (code int, buyer int, number int, PRIMARY KEY (code, buyer, number))" + inHome,
-		"CREATE TABLE contention_orders (region text, buyer int, number int, PRIMARY KEY (region, buyer, number))" + byRow,
+		`CREATE TABLE contention_coupon_uses (code int, buyer int, number int,
+			PRIMARY KEY (code, buyer, number))` + inHome,
+		`CREATE TABLE contention_orders (region text, buyer int, number int,
+			PRIMARY KEY (region, buyer, number))` + byRow,
 		fmt.Sprintf("INSERT INTO contention_stock VALUES (1, %d, 1) ON CONFLICT DO NOTHING", r.UnitCount),
 	}
 	if r.shape.setup != "" {
@@ -158,11 +160,13 @@ func (r *run) checkOutcome(ctx context.Context, buyers []*buyer) error {
 	seen := map[observation]bool{}
 	for _, b := range buyers {
 		if b.isSoldOut && soldCount != r.UnitCount {
-			r.violations.Addf("false sold out", "buyer %d, although %d of %d units were sold", b.id, soldCount, r.UnitCount)
+			r.violations.Addf("false sold out", "buyer %d, although %d of %d units were sold",
+				b.id, soldCount, r.UnitCount)
 		}
 		for _, observed := range b.observations {
 			if seen[observed] || observed.priorCount < 0 || observed.priorCount >= commitCount {
-				r.violations.Addf("not serializable", "buyer %d committed after %+v, of %d commits", b.id, observed, commitCount)
+				r.violations.Addf("not serializable", "buyer %d committed after %+v, of %d commits",
+					b.id, observed, commitCount)
 			}
 			seen[observed] = true
 		}
