@@ -26,7 +26,7 @@ type mutation struct {
 
 func main() {
 	var checks errgroup.Group
-	checks.SetLimit(1 + runtime.NumCPU()/4)
+	checks.SetLimit(1 + runtime.NumCPU()/2)
 	for _, m := range mutations {
 		if len(os.Args) > 1 && !strings.HasPrefix(m.test, os.Args[1]) {
 			continue
@@ -77,7 +77,10 @@ func (m mutation) check() error {
 		os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
 		return err
 	}
-	output, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlayPath, "-run", "^"+m.test+"$", "./internal/"+m.testPackage).CombinedOutput()
+	// Building takes most of the time, so it omits debug information.
+	command := exec.Command("go", "test", "-vet=off", "-gcflags=regionsql/...=-dwarf=false", "-ldflags=-s -w",
+		"-overlay", overlayPath, "-failfast", "-run", "^"+m.test+"$", "./internal/"+m.testPackage)
+	output, _ := command.CombinedOutput() // The output tells a failed test from a failed build.
 	// An assertion that fails on a goroutine of the server ends the process before the test reports.
 	violatesInvariant := bytes.Contains(output, []byte("panic: invariant violated"))
 	if !violatesInvariant && !bytes.Contains(output, []byte("--- FAIL: "+m.test)) {
