@@ -11,7 +11,7 @@ import (
 )
 
 // Request is a message to one group that gets one Response. It is immutable once sent, because a
-// replica on the sender's node uses it without a copy. After responding to a ReadRequest or a PrepareRequest, a
+// replica on the sender's node uses it without a copy. After responding to a read, an escrow update or a prepare, a
 // replica keeps neither it nor its lists: only keys, rows and holds, and none of a read without locks.
 type Request interface {
 	codec.Message

@@ -31,6 +31,7 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 		return kv.EscrowInapplicable, nil
 	}
 	hold = t.takeQueuedHold(hold)
+	defer hold.release()
 	t.statement.lastWrittenKey, t.statement.isLastWriteEscrow = hold.write.Key, true
 	if err := t.requestHold(ctx, hold); err != nil {
 		return 0, err

@@ -25,6 +25,9 @@ type escrowCall struct {
 	holdRequest
 	transaction  *transaction
 	reportsStall bool
+	// firstRequest and decoded belong to the first attempt.
+	firstRequest protocol.EscrowRequest
+	decoded      protocol.Response
 }
 
 // newEscrowCall returns nil if escrow is inapplicable after earlier, the buffered write of its key or nil.
@@ -37,15 +40,20 @@ func (t *transaction) newEscrowCall(escrow *kv.Escrow, earlier *bufferedWrite) *
 	if !isRepresentable || !areRepresentable {
 		return nil
 	}
-	request := holdRequest{write, thresholds, escrow.ReadColumns, escrow.CommittedRow != nil}
-	hold := &escrowCall{holdRequest: request, transaction: t}
+	hold := escrowCallPool.Get().(*escrowCall)
+	hold.holdRequest = holdRequest{write, thresholds, escrow.ReadColumns, escrow.CommittedRow != nil}
+	hold.transaction, hold.ResponseBuffer = t, &hold.decoded
 	hold.Home, hold.Builder = kv.GetPartition(write.Key).Home, hold
 	return hold
 }
 
 func (c *escrowCall) BuildRequest() protocol.Request {
 	t := c.transaction
-	request := &protocol.EscrowRequest{
+	request := &c.firstRequest
+	if c.Request != nil {
+		request = new(protocol.EscrowRequest)
+	}
+	*request = protocol.EscrowRequest{
 		Group: t.gateway.router.RouteKey(c.write.Key), Txn: t.id, Write: c.write, Snapshot: t.snapshot,
 		Thresholds: c.thresholds, ReadColumns: c.readColumns, ReadsAtCommit: c.readsAtCommit,
 		IsGlobalTxn: t.isGlobalTxn(), ReportsStall: c.reportsStall, Priority: t.getPriority(),

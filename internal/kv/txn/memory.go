@@ -50,6 +50,16 @@ func (c *readCall) release() {
 	readCallPool.Put(c)
 }
 
+var escrowCallPool = sync.Pool{New: func() any { return new(escrowCall) }}
+
+// release recycles a call whose response is no longer needed.
+func (c *escrowCall) release() {
+	if c.IsReusable() {
+		*c = escrowCall{}
+		escrowCallPool.Put(c)
+	}
+}
+
 // copyReadKey returns a copy of key that lasts as long as the transaction and any replica use it. A single
 // query takes no locks, so no replica keeps its keys, and the session's next transaction overwrites them.
 func (t *transaction) copyReadKey(key []byte) []byte {

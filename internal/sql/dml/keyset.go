@@ -5,6 +5,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"regionsql/internal/base/arena"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
 )
@@ -19,6 +20,8 @@ type keySet struct {
 	buffer    []byte
 	positions map[string]int
 	rows      []kv.Row
+	// rowMemory holds the rows of a fetch without locks.
+	rowMemory arena.Arena[byte]
 }
 
 func (k *keySet) reset() { k.keys, k.buffer, k.positions = k.keys[:0], k.buffer[:0], nil }
@@ -52,7 +55,7 @@ func (k *keySet) add(key []byte) (position int, isNew bool) {
 }
 
 // fetch reads the keys from position first on, with the statement's own writes. The next call
-// overwrites the result.
+// overwrites the result, and without a lock also its rows.
 func (k *keySet) fetch(s *exec.State, first int, options kv.ReadOptions) ([]kv.Row, error) {
 	keys := k.keys[first:]
 	if len(keys) == 0 {
@@ -60,5 +63,9 @@ func (k *keySet) fetch(s *exec.State, first int, options kv.ReadOptions) ([]kv.R
 	}
 	k.rows = slices.Grow(k.rows[:0], len(keys))[:len(keys)]
 	options.SeeStatementWrites = true
+	if options.Lock == kv.NoLock {
+		k.rowMemory.Reset()
+		options.Memory = &k.rowMemory
+	}
 	return k.rows, s.Txn.Get(s.Ctx, keys, options, k.rows)
 }
