@@ -46,6 +46,9 @@ Allocations fell from 236-440 to 7-20 per execution:
 | In `SET c = CASE ...` | 22 | 176 | 33, 63 |
 | In `INSERT ... SELECT` | 31 | 146 | 97, 65 |
 
+The first version put literals back with the session's one normalizer. In a replay that overwrote the literals of the running
+statement, which then stored another statement's value. The random SQL histories found it; a second normalizer fixes it.
+
 Other literals of a select list stay in the text: `SELECT 1/0 FROM empty` must still fail, and `GROUP BY` must still match them.
 
 ## Retries

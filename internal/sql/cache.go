@@ -117,10 +117,12 @@ func newMisplacedHintError() error {
 }
 
 // findNormalized is findStatement, but replaces inlined literals with parameters as shape says. The
-// literals are valid until the next call.
-func (s *Session) findNormalized(text string, shape parse.Shape) (*statement, []parse.Literal, error) {
+// literals are valid until the next use of normalizer.
+func (s *Session) findNormalized(
+	text string, normalizer *parse.Normalizer, shape parse.Shape,
+) (*statement, []parse.Literal, error) {
 	if shape.HasParameters() {
-		template, literals := s.normalizer.Rewrite(shape)
+		template, literals := normalizer.Rewrite(shape)
 		if normalized, err := s.engine.findStatement(viewString(template)); err == nil {
 			return normalized, literals, nil
 		}

@@ -124,8 +124,8 @@ func (s *Session) updatePlan(p *prepared, parameters []types.Value) (_ []types.V
 
 // keepLiterals points p to the statement that has literals again in place of some parameters.
 func (s *Session) keepLiterals(p *prepared, parameters []int) error {
-	s.normalizer.Scan(p.text)
-	err := s.loadShape(p, p.shape.KeepLiterals(parameters))
+	s.renormalizer.Scan(p.text)
+	err := s.loadShape(p, &s.renormalizer, p.shape.KeepLiterals(parameters))
 	p.literals = slices.Clone(p.literals)
 	return err
 }

@@ -64,12 +64,12 @@ func (s *Session) loadNormalized(p *prepared) error {
 	if err := types.ValidateText(p.text); err != nil {
 		return err
 	}
-	return s.loadShape(p, s.findShape(p.text))
+	return s.loadShape(p, &s.normalizer, s.findShape(p.text))
 }
 
-// loadShape replaces the literals of p.text, which the normalizer has scanned, as shape says.
-func (s *Session) loadShape(p *prepared, shape parse.Shape) error {
-	statement, literals, err := s.findNormalized(p.text, shape)
+// loadShape replaces the literals of p.text, which normalizer has scanned, as shape says.
+func (s *Session) loadShape(p *prepared, normalizer *parse.Normalizer, shape parse.Shape) error {
+	statement, literals, err := s.findNormalized(p.text, normalizer, shape)
 	if err != nil {
 		return err
 	}

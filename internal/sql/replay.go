@@ -123,8 +123,6 @@ func (s *Session) replaySteps(failed *step, conflict error) error {
 	for i, end := len(l.steps)-1, failed.start; i >= 0; i, end = i-1, l.steps[i].start {
 		separators[i] = output[l.steps[i].end-start : end-start]
 	}
-	// These may be in the session's normalizer, which a step uses again if it needs a new plan.
-	s.simpleStatement.literals = slices.Clone(s.simpleStatement.literals)
 	err := conflict
 	for attempt := 0; attempt < maxReplays && s.canReplay(failed, err) && s.isUnseen(start); attempt++ {
 		s.client.Retract(start)

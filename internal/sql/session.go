@@ -74,6 +74,10 @@ type Session struct {
 	// proxy is set in a session that runs forwarded statements.
 	proxy *proxy
 
+	// renormalizer serves keepLiterals. That can run for a replayed step or a bound portal while the literals
+	// of the running statement are in normalizer.
+	renormalizer parse.Normalizer
+
 	// Scratch space for the running statement.
 	normalizer      parse.Normalizer
 	simpleStatement prepared

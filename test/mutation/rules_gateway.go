@@ -20,8 +20,8 @@ var absenceMutations = []mutation{
 }
 
 var recyclingMutations = []mutation{
-	{"server", "TestReplayKeepsTheLiteralsOfTheCurrentStatement", "sql/replay.go",
-		"s.simpleStatement.literals = slices.Clone(s.simpleStatement.literals)", ""},
+	{"server", "TestReplayKeepsTheLiteralsOfTheCurrentStatement", "sql/plan.go",
+		"s.renormalizer.Scan(p.text)", "s.renormalizer = s.normalizer; s.renormalizer.Scan(p.text)"},
 	{"server", "TestValuesSurviveTheRecyclingOfRows", "sql/row_memory.go", "st.maxRows > 0 || ", ""},
 	{"server", "TestValuesSurviveTheRecyclingOfRows", "sql/row_memory.go", " || p.plan.HasSideEffects", ""},
 }

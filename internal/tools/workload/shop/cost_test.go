@@ -58,7 +58,7 @@ func countGatewayBytes() (byteCount int64) {
 // The test is not parallel, because the memory profile covers the process. The race detector empties pools.
 func TestGatewayAllocatesLittlePerCheckout(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // Each processor would first have to fill its own pools.
-	for name, maxByteCount := range map[string]int64{"standard": 6000, "warehouse": 9000} {
+	for name, maxByteCount := range map[string]int64{"standard": 4500, "warehouse": 8000} {
 		synctest.Test(t, func(t *testing.T) {
 			const rate, measuredSeconds = 100, 2
 			cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}})
