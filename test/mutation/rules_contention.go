@@ -17,7 +17,7 @@ var contentionMutations = []mutation{
 		"case isShared && r.owner.isOlderThan(waiter.owner):", "case isShared:"},
 	{"kv/lock", "TestScripts", "kv/lock/policy.go", "waiter.owner.setGlobalTxn(true)", ""},
 	{"kv/lock", "TestScripts", "kv/lock/policy.go", " && d != delayedByPassingLock", ""},
-	{"tools/workload/contention", "TestBuyersInAllRegionsCommitEverySecond", "kv/replica/leader.go",
+	{"kv/txn", "TestWinnerOfADeadlockDoesNotWaitForTheVictimsAbort", "kv/replica/leader.go",
 		"range locks.TakeVictims() {", "range locks.TakeVictims()[:0] {"},
 	{"tools/workload/contention", "TestBuyersInAllRegionsCommitEverySecond", "kv/regional/prepare.go",
 		"refusal.Status == protocol.Conflict", "false"},

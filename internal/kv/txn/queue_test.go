@@ -247,3 +247,19 @@ func TestWaitersStallOnceTheLockHolderTurnsGlobal(t *testing.T) {
 		expectEqual(c, "second row", c.read(1, second), 6)
 	})
 }
+
+func TestWinnerOfADeadlockDoesNotWaitForTheVictimsAbort(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		first, second := newKey(partitionA, "first"), newKey(partitionA, "second")
+		winner, victim := c.begin(1).put(first, 1), c.begin(4)
+		time.Sleep(maxOffset)
+		victim.put(second, 1)
+		failed := startOperation(func() error {
+			defer victim.Rollback()
+			return victim.tryPut(first, 2)
+		})
+		time.Sleep(wanRoundTrip)
+		expectEqual(c, "virtual time of the winner", measureDuration(func() { winner.put(second, 2).commit() }), 0)
+		c.expectCode(<-failed, "40P01")
+	})
+}
