@@ -18,12 +18,14 @@ Separately, one connection that dropped its packets kept a gateway from a leader
 Slowest statement after the fault, in virtual time (`go test ./internal/server -v -run OneLinkIsDown`): local 3 ms, cross-region
 1.9 to 2.5 s, price change 1.8 to 2.1 s. Nothing is sent for relays while all links work.
 
-The progress check of the simulation then found three gaps:
+The progress check of the simulation then found four gaps:
 
 - A global leader that only other regions could reach kept its quorum, and its own region had no route to it, since traffic inside a region
   is never relayed through another. Such a node now hands over (1.5 to 1.7 s).
 - After a one-way failure, replies to old calls kept arriving as their commits ended, and counted as signs of life. Detection took 3 s
   instead of 1.2. A distant peer's reply now counts only if its call is at most about half a second old.
+- With a node cut off from half of its peers, the first candidates could all share the failure, and one further candidate a second took
+  over 4 s. The search now goes through each region's nodes in turn, five times in 1.6 s.
 - A duplicate of a sideloaded log message waited for pieces that its first copy had released, and blocked the global log of its receiver
   for 2 to 10 s. The first guesses, lock starvation and schema changes, were wrong. A receiver now remembers the pieces that it has used.
 

@@ -32,3 +32,21 @@ Pebble's `WithDiskHealthChecks` looks every 2 s and does not report the end of a
 
 A node above 70% of its processors is never slow, since its load would follow the leaderships. So a busy node with a bad network
 keeps them until its throughput falls. A stalled store is noticed only at its next flush; until then it delays nothing.
+
+## Scenarios
+
+`workload scenario NAME --products 50000`, each run on its own 8-core virtual machine with 15 nodes and the driver. At `--rate 800`
+(400 checkouts a second) several machines were short of CPU, and regions without a fault missed the objective too.
+
+| Scenario | `--rate 800` | `--rate 400` |
+| --- | --- | --- |
+| `slow-leader-delay` | Met in 1 of 3 | 3 of 3 |
+| `slow-leader-loss` | 1 of 3 | 2 of 3; in the third, 44 of 461 checkouts took over 25 ms |
+| `slow-leader-connection` | 1 of 3 | 3 of 3 |
+| `slow-leader-store --duration 110s` | 2 of 3; in the third all regions were slow | Not run |
+| `cut-link` | 3 of 3: slowest operation 2.3 to 2.8 s | Not run |
+| `cut-link-one-way` | 3 of 3: 1.8 to 2.2 s | Not run |
+| `kill-three-nodes` | 3 of 3: 2.4 to 2.6 s | Not run |
+
+The simulator's loss delays a probe by only 10 to 20 ms. We attribute the miss to scheduling delays of the neighbours that hid it, but
+did not confirm that. None of these was repeated across separate machines.

@@ -226,3 +226,15 @@ func TestIntermittentDelayRarelyChangesSlowness(t *testing.T) {
 		}
 	})
 }
+
+func TestTheOnlyWorkingRelayIsFoundQuickly(t *testing.T) {
+	for _, working := range []kv.NodeID{3, 4, 5, 6} {
+		runMesh(t, []kv.RegionID{1, 2, 3, 3, 3, 3}, func(t *testing.T, m *mesh) {
+			for from := kv.NodeID(1); from <= 6; from++ {
+				m.SetBlocked(transporttest.GetHostName(from), "node2", from != working)
+			}
+			time.Sleep(2 * time.Second)
+			expectEcho(t, m.nodes[1], 2, nil)
+		})
+	}
+}

@@ -1,8 +1,10 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,6 +23,10 @@ const (
 	// relaySearchInterval is the time between probes of one further candidate, which may be faster.
 	relaySearchInterval = time.Second
 )
+
+// repeatedSearchTimes are the times after the first search at which all regions are probed again, while
+// there is no route. Many candidates may share the failure.
+var repeatedSearchTimes = []time.Duration{2 * tickInterval, 4 * tickInterval, 8 * tickInterval, 16 * tickInterval}
 
 var errRelayFailed = errors.New("the relay lost its connection to the node")
 
@@ -64,6 +70,7 @@ type relayState struct {
 	hasSearched atomic.Bool
 	// These belong to the heartbeat goroutine.
 	sinceSearch time.Duration
+	searchCount int
 	relayedFor  time.Duration
 }
 
@@ -86,20 +93,24 @@ func (p *peer) maintainRoute() {
 		p.relayedFor = 0
 		return
 	}
-	if !p.hasSearched.Swap(true) {
+	p.sinceSearch += tickInterval
+	hasSearched := p.hasSearched.Swap(true)
+	if !hasSearched {
 		p.sinceSearch = 0
-		for _, candidate := range p.listRelayCandidates() {
+	}
+	if !hasSearched || p.route.Load() == nil && slices.Contains(repeatedSearchTimes, p.sinceSearch) {
+		for _, candidate := range p.pickRelayCandidates() {
 			p.probeThrough(candidate)
 		}
 		return
 	}
-	p.sinceSearch += tickInterval
 	if current := p.route.Load(); current != nil && p.sinceSearch%relayProbeInterval == 0 {
 		p.probeThrough(current.relay)
 	}
 	if p.sinceSearch%relaySearchInterval == 0 {
-		if candidates := p.listRelayCandidates(); len(candidates) > 0 {
-			p.probeThrough(candidates[int(p.sinceSearch/relaySearchInterval)%len(candidates)])
+		candidates := p.pickRelayCandidates()
+		if len(candidates) > 0 {
+			p.probeThrough(candidates[rand.IntN(len(candidates))])
 		}
 	}
 	if current := p.getRoute(); current != nil {
@@ -112,25 +123,29 @@ func (p *peer) maintainRoute() {
 	}
 }
 
-// listRelayCandidates returns a random working peer of each region, ordered by region. Traffic inside a
+// pickRelayCandidates returns the next working peer of each region, ordered by region. Traffic inside a
 // region never leaves it: its leases and timeouts do not allow for the distance.
-func (p *peer) listRelayCandidates() (candidates []*peer) {
+func (p *peer) pickRelayCandidates() (candidates []*peer) {
 	t := p.transport
 	getRegion := t.config.GetRegion
 	localRegion, peerRegion := getRegion(t.identity.Load().node), getRegion(p.node)
 	if peerRegion == 0 {
 		return nil
 	}
-	byRegion := map[kv.RegionID]*peer{}
+	byRegion := map[kv.RegionID][]*peer{}
 	for _, other := range *t.peers.Load() {
 		isWorking := !other.unreachable.Load() && other.detector.waitTime < other.getTimeout()/2
 		region := getRegion(other.node)
 		if isWorking && (peerRegion != localRegion || region == localRegion) {
-			byRegion[region] = other
+			byRegion[region] = append(byRegion[region], other)
 		}
 	}
+	p.searchCount++
+	offset := p.searchCount + int(p.node+t.identity.Load().node) // spreads the pairs over the relays
 	for _, region := range slices.Sorted(maps.Keys(byRegion)) {
-		candidates = append(candidates, byRegion[region])
+		peers := byRegion[region]
+		slices.SortFunc(peers, func(a, b *peer) int { return cmp.Compare(a.node, b.node) })
+		candidates = append(candidates, peers[offset%len(peers)])
 	}
 	return candidates
 }
