@@ -2,6 +2,7 @@ package ddl_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
@@ -89,6 +91,8 @@ type modelWriter struct {
 	// accounts also has this writer's share of the amount of each hot account.
 	accounts map[int]account
 	groups   [groupsPerWriter]int
+	// blockCount counts the transaction blocks, and refusalCount those that the budget of a hot row refused.
+	blockCount, refusalCount int
 }
 
 // modelStatement is a statement and its expected row count. Its literals are quoted, so that they
@@ -212,6 +216,7 @@ func (w *modelWriter) runTransaction(t *testing.T) {
 	}
 	if len(statements) > 1 {
 		statements = append(append([]modelStatement{{text: "BEGIN"}}, statements...), modelStatement{text: "COMMIT"})
+		w.blockCount++
 	}
 	for _, statement := range statements {
 		time.Sleep(time.Duration(1+w.random.IntN(20)) * time.Millisecond)
@@ -221,7 +226,11 @@ func (w *modelWriter) runTransaction(t *testing.T) {
 		}
 		code := servertest.GetSQLState(err)
 		isConflict := code == pgerrcode.SerializationFailure || code == pgerrcode.DeadlockDetected
-		isOverBudget := code == pgerrcode.ConfigurationLimitExceeded && len(statements) > 1
+		isOverBudget := len(statements) > 1 && w.mayBeRefused(err)
+		if isOverBudget {
+			w.refusalCount++
+			t.Logf("%s was refused, in block %d", statement.text, w.blockCount)
+		}
 		if !isConflict && !isOverBudget && !isExpectedViolation(err) {
 			t.Errorf("%s returned %q, %v, expected %d rows", statement.text, tag, err, statement.rowCount)
 		}
@@ -231,6 +240,14 @@ func (w *modelWriter) runTransaction(t *testing.T) {
 		}
 		return
 	}
+}
+
+// mayBeRefused reports whether err is a refusal that a transaction block of w can get: on the only table
+// with counters, for a writer that reads exact rows, and for at most one in ten after the first two.
+func (w *modelWriter) mayBeRefused(err error) bool {
+	failure, isServerError := errors.AsType[*pgconn.PgError](err)
+	isRefusal := isServerError && failure.Code == pgerrcode.ConfigurationLimitExceeded && failure.TableName == "t"
+	return isRefusal && !w.onlyIncrements && w.refusalCount < 2+w.blockCount/10
 }
 
 func isExpectedViolation(err error) bool {
