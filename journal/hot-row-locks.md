@@ -206,7 +206,12 @@ Sixteen local buyers now commit 245 to 295 a second in all three shapes above, w
 | Deltas written under exclusive locks made a row look hot | 2.4 s | The `UPDATE` of a locked row replaces it |
 | A victim's retry passed the winner and closed the same cycle at once | Until a third transaction ended | Nothing passes the winner |
 
-Over 120 rounds of random shapes with nine clients, the longest gap had a median of 0.6 s and a maximum of 6.1 s. A deadlock across regions still costs about a second.
+Over 120 rounds of random shapes with nine clients, the longest gap had a median of 0.6 s and a maximum of 6.1 s.
+
+**Transactions that lock a few rows of several regions in different orders are still slow.** Ten pgbench clients in five regions appended to one of ten regional rows,
+half of them also to one of four global rows, before or after. In single 60 s runs the two-row transactions had a p99 of 12.2 s in 0.2.0 (290 commits in all) and 11.5 s with the new
+rules (246). Reporting waits to the cluster's deadlock detector after 200 instead of 700 ms gave 9.1 s (325). Aborting a younger holder without proof of a cycle
+would be faster, but would fail applications that lock in one order and never retry.
 
 ### The time for which a local lock is held
 
@@ -241,4 +246,4 @@ three runs; regionsql retried nothing after the warm-up.
 | --- | --- | --- | --- | --- |
 | Without the bypass | 49 to 95; 38 to 77; 19 to 124 | 4.3, 4.0, 1.6% | 60, 60, 61% | 489, 426, 386 |
 
-The first two of those runs were short of CPU: product pages missed their objective too.
+In the first two of those runs product pages missed their objective too. The bypass has been measured only in virtual time.

@@ -22,7 +22,7 @@ const (
 
 var minimumReportedWait = [scopeCount]time.Duration{
 	regionScope:  10 * time.Millisecond,
-	clusterScope: 700 * time.Millisecond,
+	clusterScope: 200 * time.Millisecond,
 }
 
 // reportDelayPerEdge spaces large reports out, which bounds the share of CPU that they take.
