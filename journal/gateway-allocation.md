@@ -35,3 +35,16 @@ What remains is mostly written keys and rows, text parameters and holds.
 At 1,000 checkouts a second on a loaded machine, those four packages take about 690 µs of 2,370 per checkout, in one profile. The estimate of
 365 µs was not reached. No function has over 22 µs, and the largest are the first touches of a connection's state, which has left the
 processor's cache since its previous statement.
+
+## Throughput
+
+Three alternating 10 s saturation runs of the `standard` shop, on 4 cores of a machine with a load average near 100
+(`workload run shop --rate 8000 --connections 96 --pool-timeout 50ms`). They resolve only the last row.
+The gain of each change in the rate at the latency objective has not been measured.
+
+| Build | Checkouts/s | Server CPU, ms per checkout |
+| --- | --- | --- |
+| Before | 215, 481, 456 | 8.25, 4.65, 5.13 |
+| With [assumed absence](assumed-absence.md) | 466, 529, 432 | 4.72, 4.38, 4.99 |
+| Also with recycling | 436, 449, 517 | 4.78, 4.86, 4.53 |
+| Also [leader-routed](leader-routing.md) | 462, 587, 550 | 4.06, 3.50, 4.04 |

@@ -22,3 +22,5 @@ loses its connection, which is why this is opt-in. Sessions that accepted a stan
 
 The first failover test cut the leader off and healed the network, and then found its clients on the same node: a group returns to its
 preferred leader. So one failure moves the connections twice.
+
+In [three noisy runs](gateway-allocation.md#throughput) it saved 11 to 28% of the CPU time per checkout.
