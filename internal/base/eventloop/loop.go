@@ -160,8 +160,8 @@ func (l *loop) runWatchdog() {
 	}
 }
 
-// replaceStalledWorkers leaves each worker to its current step. The queued tasks may be about to block
-// too, so each gets a goroutine: no task waits for more than one stall.
+// replaceStalledWorkers leaves each worker to its current step. The other tasks of the turn may be about to
+// block too, so each gets a goroutine. The backlog stays: most stalls are preemptions on a saturated machine.
 func (l *loop) replaceStalledWorkers() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -169,10 +169,8 @@ func (l *loop) replaceStalledWorkers() {
 		return
 	}
 	l.counters.stalls.Add(1)
-	for _, queue := range []*taskQueue{&l.ready, &l.backlog} {
-		for queue.getLength() > 0 {
-			go queue.pop().runDetachedStep()
-		}
+	for l.ready.getLength() > 0 {
+		go l.ready.pop().runDetachedStep()
 	}
 	l.generation.Add(1)
 	l.workerCount = 0
