@@ -23,7 +23,7 @@ func (*poller) close() error                     { return nil }
 func (*poller) addDescriptor(int) error          { return errors.ErrUnsupported }
 func (*poller) removeDescriptor(int)             {}
 func (*poller) poll(*eventBuffer, time.Duration) {}
-func (*poller) sleepInRuntime()                  {}
+func (*poller) sleepInRuntime(*eventBuffer)      {}
 func (*poller) interruptSleep()                  {}
 func (*poller) setAlarm(time.Duration)           {}
 func (*poller) setWatchdog(time.Duration)        {}
