@@ -42,6 +42,17 @@ here 37,500, under the mutex that applying the log needs.
 These were not measured apart. `workload scenario reprice-small --rate 1000` on 400,000 products, five nodes on a shared machine: before, 6,500 of 8,000
 transactions in 197 s and 40 to 65% of the reads failed; after, all in 5.7 s, and the slowest catalog read took 58 ms.
 
+With 4 million products, 500 checkouts a second and `--cache-size 2GiB` on those five nodes (load average about 50), single runs:
+
+| Scenario | Duration | Slowest catalog read | Worst p99: product page, category page, local checkout | Failed price changes |
+| --- | --- | --- | --- | --- |
+| `reprice`, 24 s | 5.5 s | 64 ms | 6.7, 7.8, 30 ms | 0 |
+| `reprice-batches`, 20 s | 16.8 s | 70 ms | 8.8, 41, 39 ms | 0 |
+| `reprice-small`, 60 s | 67 s | Failed | Failed | 0 |
+
+In the last run nothing failed for 45 s. Then the driver fell behind (start delay p99 1.8 s), and up to 14% of a region's pages failed, mostly for lack
+of a connection. The three nodes that neither led nor repriced logged no statement over 2 s, so we suspect the shared machine.
+
 ## The floor of a repricing
 
 A default read waits up to E for a row that has just changed (S6). If half of the catalog changes once, at scattered times, a page of 20 products
