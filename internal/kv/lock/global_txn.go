@@ -24,7 +24,8 @@ const (
 // SetGlobalTxn says whether the locks of owner last as long as those of a commit through the global log.
 // A prepare must set that from its own mode before it relies on them.
 func (t *Table) SetGlobalTxn(owner *Owner, isGlobalTxn bool) {
-	if isGlobalTxn && !owner.isGlobalTxn {
+	// Two waiting requests of owner may disagree, and would wake each other without end. ReviewWaiters covers those.
+	if isGlobalTxn && !owner.isGlobalTxn && len(t.resuming) == 0 {
 		t.wakeWaitersOf(owner)
 	}
 	owner.setGlobalTxn(isGlobalTxn)

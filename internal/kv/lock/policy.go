@@ -341,7 +341,7 @@ func (t *Table) FindRowPastBudget(owner *Owner) []byte {
 // ReleasePassingHolds precedes the SetGlobalTxn of an owner without a logged prepare. Its holds may have passed
 // an older waiter only because they were local (rule 2). The prepare asks for them again, under rule 1.
 func (t *Table) ReleasePassingHolds(owner *Owner) {
-	if owner.isCrossRegion() {
+	if owner.isCrossRegion() || owner.passesWaiters {
 		return
 	}
 	wasPassed := func(waiter *Waiter) bool {

@@ -230,6 +230,7 @@ func (t *Table) resumeQueue(q *queue, now hlc.Timestamp, yield func(Continuation
 		q.resumed = nil
 	}
 	clear(t.resuming)
+	t.resuming = t.resuming[:0]
 }
 
 // mustKeepWaiting spares resumeQueue the tries that cannot succeed.

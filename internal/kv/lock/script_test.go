@@ -28,7 +28,7 @@ var rewritesScripts = flag.Bool("rewrite", false, "replace the expected output i
 //	tick DURATION
 //
 // "lock" is exclusive, "precede" too but beside global holds, and "write" also excludes readers. The options
-// are global, interactive, reports-stall and retry-of=TXN.
+// are global, interactive, reports-stall, retry-of=TXN and needs-all, a guard that any other hold puts in doubt.
 func TestScripts(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/*.txt")
 	if len(paths) == 0 {
@@ -86,7 +86,12 @@ func (s *script) run(text string) string {
 		s.output.WriteString(line)
 		if words := strings.Fields(line); len(words) > 0 && words[0] != "#" {
 			s.runCommand(words)
+			tryCount := 0
 			for continuation := range s.table.TakeResumable(s.now) {
+				tryCount++
+				if tryCount > 100 {
+					s.Fatalf("%q resumes waiters without end", line)
+				}
 				continuation.(*scriptRequest).resume()
 			}
 		}
@@ -191,6 +196,9 @@ func (r *scriptRequest) acquire(owner *Owner) *Conflict {
 		write := &protocol.Write{
 			Key: span.Start, Kind: protocol.Add, Changed: column.Set(), Value: delta,
 			Hold: &protocol.Hold{Total: delta},
+		}
+		if slices.Contains(r.options, "needs-all") {
+			write.Hold.Guards = []kv.Condition{{Terms: []kv.Term{{Column: column, Coefficient: 1}}, Minimum: 100}}
 		}
 		_, conflict := r.table.AcquireEscrow(owner, write, kv.NewRow(nil).AppendInt(column, 100))
 		return conflict

@@ -127,7 +127,7 @@ type Table struct {
 	// contended lists the queues that have waiters or a budget in use, and those that had until recently.
 	// dirty lists those whose waiters may now proceed.
 	contended, dirty []*queue
-	// resuming is the scratch space of resumeQueue.
+	// resuming holds the waiters of a queue during resumeQueue, and is otherwise empty.
 	resuming []*Waiter
 	victims  protocol.TxnList
 
