@@ -19,6 +19,8 @@ const nodePollInterval = 500 * time.Millisecond
 type nodeOperation struct {
 	name, summary string
 	isComplete    func(nodeProgress) bool
+	// forceUsage describes --force, and is empty if the operation cannot be forced.
+	forceUsage string
 }
 
 // nodeProgress holds columns of regionsql.nodes.
@@ -29,9 +31,10 @@ type nodeProgress struct {
 
 var nodeOperations = []nodeOperation{
 	{"drain", "Move a node's leaders and clients away until it restarts",
-		func(progress nodeProgress) bool { return progress.LeaderCount == 0 }},
+		func(progress nodeProgress) bool { return progress.LeaderCount == 0 },
+		"drain the node even if stopping it would leave a group without a quorum"},
 	{"decommission", "Move a node's replicas away and remove it for good",
-		func(progress nodeProgress) bool { return progress.State == "decommissioned" }},
+		func(progress nodeProgress) bool { return progress.State == "decommissioned" }, ""},
 }
 
 type nodeOptions struct {
@@ -45,15 +48,19 @@ func newNodeCommand() *cobra.Command {
 	addURLFlag(command.PersistentFlags(), &options.url)
 	command.PersistentFlags().DurationVar(&options.timeout, "timeout", time.Hour, "how long to wait; the operation continues afterwards")
 	command.AddCommand(&cobra.Command{
-		Use: "status", Short: "List the nodes", Args: cobra.NoArgs,
+		Use: "status", Short: "List the nodes and the cluster's problems", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return options.useConnection(command.Context(), func(ctx context.Context, connection *pgx.Conn) error {
-				return printNodes(ctx, connection, command.OutOrStdout())
+				if err := printNodes(ctx, connection, command.OutOrStdout()); err != nil {
+					return err
+				}
+				return printProblems(ctx, connection, command.OutOrStdout())
 			})
 		},
 	})
 	for _, operation := range nodeOperations {
-		command.AddCommand(&cobra.Command{
+		var isForced bool
+		subcommand := &cobra.Command{
 			Use: operation.name + " NODE_ID", Short: operation.summary, Args: cobra.ExactArgs(1),
 			RunE: func(command *cobra.Command, arguments []string) error {
 				id, err := strconv.ParseUint(arguments[0], 10, 31)
@@ -61,10 +68,14 @@ func newNodeCommand() *cobra.Command {
 					return fmt.Errorf("invalid node id %q: see regionsql node status", arguments[0])
 				}
 				return options.useConnection(command.Context(), func(ctx context.Context, connection *pgx.Conn) error {
-					return operation.run(ctx, connection, int(id), command.OutOrStdout())
+					return operation.run(ctx, connection, int(id), isForced, command.OutOrStdout())
 				})
 			},
-		})
+		}
+		if operation.forceUsage != "" {
+			subcommand.Flags().BoolVar(&isForced, "force", false, operation.forceUsage)
+		}
+		command.AddCommand(subcommand)
 	}
 	return command
 }
@@ -100,8 +111,25 @@ func printNodes(ctx context.Context, connection *pgx.Conn, output io.Writer) err
 	return table.Flush()
 }
 
-func (o nodeOperation) run(ctx context.Context, connection *pgx.Conn, id int, output io.Writer) error {
-	if _, err := connection.Exec(ctx, "SELECT regionsql."+o.name+"_node($1)", id); err != nil {
+func printProblems(ctx context.Context, connection *pgx.Conn, output io.Writer) error {
+	rows, _ := connection.Query(ctx, "SELECT kind || ': ' || message FROM regionsql.problems") // rows has the error.
+	lines, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil {
+		return err
+	}
+	if len(lines) == 0 {
+		lines = []string{"No problems."}
+	}
+	_, err = fmt.Fprintf(output, "\n%s\n", strings.Join(lines, "\n"))
+	return err
+}
+
+func (o nodeOperation) run(ctx context.Context, connection *pgx.Conn, id int, isForced bool, output io.Writer) error {
+	arguments := "($1)"
+	if isForced {
+		arguments = "($1, true)"
+	}
+	if _, err := connection.Exec(ctx, "SELECT regionsql."+o.name+"_node"+arguments, id); err != nil {
 		return err
 	}
 	const query = "SELECT state, coalesce(replica_count, 0), coalesce(leader_count, 0) FROM regionsql.nodes WHERE node_id = $1"

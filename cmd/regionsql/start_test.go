@@ -81,7 +81,7 @@ func TestSecureClusterIsInitializedAndInspected(t *testing.T) {
 		t.Fatal("node status succeeded with a wrong password")
 	}
 	output, err := executeCommand(t.Context(), "node", "status", "--url", "postgres://root:secret"+location)
-	if err != nil || !strings.Contains(output, node.Address()+"  active") {
+	if err != nil || !strings.Contains(output, node.Address()+"  active") || !strings.Contains(output, "No problems.") {
 		t.Fatalf("node status printed %q and returned %v", output, err)
 	}
 }

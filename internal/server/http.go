@@ -15,6 +15,8 @@ import (
 	"golang.org/x/net/netutil"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql"
+	"regionsql/internal/sql/schema"
 	"regionsql/internal/status"
 )
 
@@ -87,7 +89,7 @@ func (n *instance) requireAccess(level accessLevel, serve http.HandlerFunc) http
 		return serve
 	}
 	return func(response http.ResponseWriter, request *http.Request) {
-		isSuperuser, err := n.authenticateRequest(request)
+		isSuperuser, err := n.authenticateRequest(request, level)
 		switch {
 		case pgerror.GetCode(err) == pgerrcode.InvalidPassword:
 			response.Header().Set("WWW-Authenticate", `Basic realm="regionsql", charset="UTF-8"`)
@@ -102,14 +104,33 @@ func (n *instance) requireAccess(level accessLevel, serve http.HandlerFunc) http
 	}
 }
 
-func (n *instance) authenticateRequest(request *http.Request) (isSuperuser bool, err error) {
+func (n *instance) authenticateRequest(request *http.Request, level accessLevel) (isSuperuser bool, err error) {
 	user, password, hasCredentials := request.BasicAuth()
 	if !hasCredentials {
 		return false, pgerror.New(pgerrcode.InvalidPassword, "the name and password of a SQL role are required")
 	}
 	err = n.useLayers(request.Context(), func(ctx context.Context, running *layers) error {
+		if level == accessMonitor {
+			return running.verifyStoredPassword(user, password)
+		}
 		isSuperuser, err = running.sqlEngine.VerifyPassword(ctx, user, password, n.Certificates == nil)
 		return err
 	})
 	return isSuperuser, err
+}
+
+// verifyStoredPassword uses this node's own copy of the roles, however old, because metrics matter most
+// while the node has no quorum or no trusted clock.
+func (l *layers) verifyStoredPassword(user, password string) error {
+	role, err := schema.FindStoredRole(l.host.ScanLatestGlobal, user)
+	if err != nil {
+		return err
+	}
+	if role == nil {
+		role = new(schema.Role)
+	}
+	if !schema.MatchesVerifier(role.Verifier, password) || !role.CanLogin {
+		return sql.NewPasswordError(user)
+	}
+	return nil
 }

@@ -157,6 +157,14 @@ func (n *instance) startTask(task func() error) {
 	}()
 }
 
+// startInfallibleTask runs task in the background, with a context that ends with the instance.
+func (n *instance) startInfallibleTask(task func(context.Context)) {
+	n.startTask(func() error {
+		task(n.ctx)
+		return nil
+	})
+}
+
 // useLayers runs use with a context that also ends with the instance, which stays open meanwhile.
 func (n *instance) useLayers(ctx context.Context, use func(context.Context, *layers) error) error {
 	running := n.running.Load()
@@ -173,10 +181,7 @@ func (n *instance) useLayers(ctx context.Context, use func(context.Context, *lay
 // checkReady returns nil if the node should be given clients.
 func (n *instance) checkReady(ctx context.Context) error {
 	return n.useLayers(ctx, func(ctx context.Context, running *layers) error {
-		if self := n.identity.Load(); n.isDraining.Load() || self.registry.Get().Nodes[self.node].IsLeaving() {
-			return errors.New("the node is draining")
-		}
-		return running.checkSchemaReadable(ctx)
+		return running.health.DiagnoseNode(ctx).CheckReady()
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"regionsql/internal/health"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
@@ -26,6 +27,7 @@ type layers struct {
 	replication *replication.Manager
 	gateway     *txn.Gateway
 	placement   *placement.Controller
+	health      *health.Monitor
 	sqlEngine   *sql.Engine
 	sqlServer   *pgwire.Server
 	statusPage  *status.Page
@@ -56,8 +58,11 @@ func (n *instance) startLayers(self *identity) (*layers, error) {
 		return nil, err
 	}
 	n.openGateway(self, l)
+	n.openHealthMonitor(l)
 	n.openSQL(self, l)
-	l.statusPage = status.NewPage(status.Config{Placement: l.placement, Engine: l.sqlEngine, Version: n.Version})
+	l.statusPage = status.NewPage(status.Config{
+		Placement: l.placement, Health: l.health, Engine: l.sqlEngine, Version: n.Version,
+	})
 	n.metrics.MustRegister(&nodeCollector{instance: n, layers: l})
 	return l, nil
 }
@@ -160,6 +165,13 @@ func (n *instance) openGateway(self *identity, l *layers) {
 	})
 }
 
+func (n *instance) openHealthMonitor(l *layers) {
+	l.health = health.NewMonitor(health.Config{
+		Placement: l.placement, IsDraining: n.isDraining.Load, CheckSchemaReadable: l.checkSchemaReadable,
+		StartTask: n.startInfallibleTask,
+	})
+}
+
 func (n *instance) measureDisk() (freeBytes, totalBytes uint64) {
 	usage, _ := n.FS.GetDiskUsage(n.DataDirectory) // On failure the sizes are 0, which means unknown.
 	return usage.AvailBytes, usage.TotalBytes
@@ -167,7 +179,7 @@ func (n *instance) measureDisk() (freeBytes, totalBytes uint64) {
 
 func (n *instance) openSQL(self *identity, l *layers) {
 	l.sqlEngine = sql.NewEngine(sql.Config{
-		Store: l.gateway, NodeID: self.node, Logger: n.Logger, Metrics: n.metrics, Version: n.Version, Cluster: l.placement,
+		Store: l.gateway, NodeID: self.node, Logger: n.Logger, Metrics: n.metrics, Version: n.Version, Cluster: l.health,
 		Transport: n.transport, IsFollower: l.isFollower,
 		ListPeers: func() (peers []kv.NodeID) {
 			for _, peer := range self.registry.Get().ListNodes() {

@@ -5,6 +5,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"regionsql/internal/health"
+	"regionsql/internal/placement"
 )
 
 func newMetricsRegistry() *prometheus.Registry {
@@ -48,6 +51,16 @@ var (
 	peerClockOffset   = newGauge("peer_clock_offset_seconds", "A peer's clock minus this node's.", "peer")
 )
 
+var (
+	readiness         = newGauge("ready", "1 if /health/ready succeeds.")
+	problemCount      = newGauge("problems", "Problems that the node sees.", "kind")
+	problemInfo       = newGauge("problem_info", "1 for each node of a problem.", "kind", "node", "region", "group")
+	certificateExpiry = newGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.")
+	freeDiskBytes     = newGauge("disk_free_bytes", "Free space of the data directory's file system.")
+	reservedDiskBytes = newGauge("disk_reserved_bytes", "Free space below which the disk counts as full.")
+	lockWaiterCount   = newGauge("lock_waiters", "Requests that wait for a lock in a group that the node leads.", "group")
+)
+
 // nodeCollector reports the layers below SQL.
 type nodeCollector struct {
 	instance *instance
@@ -68,6 +81,39 @@ func (c *nodeCollector) Collect(samples chan<- prometheus.Metric) {
 	c.collectReplicas(samples)
 	c.collectPeers(samples)
 	c.collectLoops(samples)
+	c.collectHealth(samples)
+	if n.Certificates != nil {
+		samples <- certificateExpiry.makeSample(float64(n.Certificates.GetExpiry().Unix()))
+	}
+}
+
+func (c *nodeCollector) collectHealth(samples chan<- prometheus.Metric) {
+	problems := c.layers.health.DiagnoseNode(c.instance.ctx)
+	if problems.CheckReady() == nil {
+		samples <- readiness.makeSample(1)
+	} else {
+		samples <- readiness.makeSample(0)
+	}
+	view, counts := c.layers.host.GetTopology(), map[health.Kind]int{}
+	labelSets := map[[4]string]bool{} // This node is an end of each of its failed links.
+	for _, problem := range problems {
+		counts[problem.Kind]++
+		group := ""
+		if problem.Group != 0 {
+			group = fmt.Sprint(problem.Group)
+		}
+		for _, id := range problem.Nodes {
+			if node := view.Nodes[id]; node != nil {
+				labelSets[[4]string{string(problem.Kind), fmt.Sprint(id), view.GetRegionName(node.Region), group}] = true
+			}
+		}
+	}
+	for labels := range labelSets {
+		samples <- problemInfo.makeSample(1, labels[:]...)
+	}
+	for _, kind := range health.Kinds {
+		samples <- problemCount.makeSample(float64(counts[kind]), string(kind))
+	}
 }
 
 func (c *nodeCollector) collectLoops(samples chan<- prometheus.Metric) {
@@ -82,6 +128,9 @@ func (c *nodeCollector) collectLoops(samples chan<- prometheus.Metric) {
 }
 
 func (c *nodeCollector) collectStorage(samples chan<- prometheus.Metric) {
+	freeBytes, totalBytes := c.instance.measureDisk()
+	samples <- freeDiskBytes.makeSample(float64(freeBytes))
+	samples <- reservedDiskBytes.makeSample(float64(placement.GetReservedBytes(totalBytes)))
 	stats := c.layers.storage.Stats()
 	samples <- diskBytes.makeSample(float64(stats.DiskBytes))
 	samples <- compactionDebt.makeSample(float64(stats.CompactionDebtBytes))
@@ -100,6 +149,9 @@ func (c *nodeCollector) collectReplicas(samples chan<- prometheus.Metric) {
 		if status.Closed != 0 {
 			samples <- closedLag.makeSample(c.instance.Clock.Physical().Sub(status.Closed).Seconds(), fmt.Sprint(status.Group))
 		}
+	}
+	for _, status := range c.layers.host.ListStatuses() {
+		samples <- lockWaiterCount.makeSample(float64(status.LockWaiterCount), fmt.Sprint(status.Group))
 	}
 	for role, count := range counts {
 		samples <- replicaCount.makeSample(float64(count), role)

@@ -51,10 +51,8 @@ func (n *instance) joinAndServe() error {
 		n.consumeStopRecord(l)
 		return nil
 	})
-	n.startTask(func() error {
-		l.placement.Run(n.ctx)
-		return nil
-	})
+	n.startInfallibleTask(l.placement.Run)
+	n.startInfallibleTask(l.health.Run)
 	n.Logger.Info("serving", "cluster", self.cluster, "node", self.node, "sql", n.SQLAddress, "http", n.HTTPAddress)
 	return n.followTopology(self, l, announced)
 }

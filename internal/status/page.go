@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"path"
 
+	"regionsql/internal/health"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/placement"
 	"regionsql/internal/sql"
@@ -22,6 +23,7 @@ var assets embed.FS
 // Config is what a Page needs from its node.
 type Config struct {
 	Placement *placement.Controller
+	Health    *health.Monitor
 	Engine    *sql.Engine
 	Version   string
 }

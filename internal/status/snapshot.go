@@ -3,6 +3,7 @@ package status
 import (
 	"context"
 
+	"regionsql/internal/health"
 	"regionsql/internal/kv"
 	"regionsql/internal/replication"
 	"regionsql/internal/sql"
@@ -11,10 +12,11 @@ import (
 
 // Snapshot is the state of the cluster as one node sees it. assets/snapshot.js declares the same types.
 type Snapshot struct {
-	ServingNode      kv.NodeID `json:"servingNode"`
-	MaxClockOffsetMS float64   `json:"maxClockOffsetMs"`
-	Regions          []Region  `json:"regions"`
-	Nodes            []Node    `json:"nodes"`
+	ServingNode      kv.NodeID       `json:"servingNode"`
+	MaxClockOffsetMS float64         `json:"maxClockOffsetMs"`
+	Regions          []Region        `json:"regions"`
+	Nodes            []Node          `json:"nodes"`
+	Problems         health.Problems `json:"problems"`
 	// HotRows is nil while the node cannot read the schema.
 	HotRows []HotRow `json:"hotRows"`
 }
@@ -35,6 +37,7 @@ type Node struct {
 	Zone    string             `json:"zone"`
 	Address string             `json:"address"`
 	State   topology.NodeState `json:"state"`
+	IsReady bool               `json:"isReady"`
 	// Activity is nil if the node did not answer.
 	Activity *Activity `json:"activity"`
 }
@@ -53,14 +56,19 @@ type Activity struct {
 }
 
 func (p *Page) takeSnapshot(ctx context.Context, user string) *Snapshot {
+	diagnosed := make(chan health.Diagnosis)
+	go func() { diagnosed <- p.Health.DiagnoseCluster(ctx) }()
 	host, reports := p.Placement.Host, p.collectReports(ctx)
 	view, offsets := host.GetTopology(), host.Clock.GetOffsets()
 	snapshot := &Snapshot{ServingNode: host.Node, MaxClockOffsetMS: toMilliseconds(host.Clock.ConfiguredMaxOffset()), HotRows: p.listHotRows(ctx, reports, user)}
+	diagnosis := <-diagnosed
+	snapshot.Problems = diagnosis.Summarize()
 	for _, name := range view.Regions {
 		snapshot.Regions = append(snapshot.Regions, Region{name, map[string]float64{}, map[string]float64{}})
 	}
 	for _, member := range view.ListNodes() {
 		node := Node{ID: member.ID, Region: view.GetRegionName(member.Region), Zone: member.Zone, Address: member.Address, State: member.State}
+		node.IsReady = diagnosis.IsReady(member.ID)
 		if report := reports[member.ID]; report != nil {
 			node.Activity = summarizeActivity(report)
 			snapshot.Regions[member.Region-1].addReport(view, report)

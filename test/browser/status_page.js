@@ -19,7 +19,7 @@ try {
   page.on("request", (request) => new URL(request.url()).host === new URL(url).host || errors.push(request.url()));
 
   await page.goto(url);
-  await waitForText("#health.healthy", "3 of 3 nodes reachable");
+  await waitForText("#health.healthy", "3 of 3 nodes ready");
   await waitForText("#round-trips td", /\d m?s$/, 6);
   await waitForText("#lags td", /\d m?s$/, 6);
   await waitForText("#nodes td:nth-child(6)", /\d m?s$/, 3);
@@ -35,7 +35,7 @@ try {
   assert.deepEqual(errors, []);
 
   console.log("3");
-  await waitForText("#health.warning", "2 of 3 nodes reachable");
+  await waitForText("#health.warning", "2 of 3 nodes ready · no answer from node 3 (eu-west)");
   await waitForText("#nodes td.warning", "unreachable");
   console.log("2");
   await waitForText("#health.warning", "Not updating");

@@ -4,6 +4,7 @@
 package browser
 
 import (
+	"bufio"
 	"fmt"
 	"os/exec"
 	"sync"
@@ -14,6 +15,7 @@ import (
 
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil"
 )
 
 // markup is the name of a table and the key of its row.
@@ -52,30 +54,28 @@ func startReadingOneRow(t *testing.T, node *server.Server) {
 	})
 }
 
-func TestStatusPageInChromium(t *testing.T) {
+// runScript runs a script on the status page of node, and performs the action that each line of its output names.
+func runScript(t *testing.T, name string, node *server.Server, actions map[string]func()) {
 	chromium, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Fatal(err)
+	testutil.RequireNoError(t, err)
+	url := fmt.Sprintf("http://root:%s@%s", servertest.RootPassword, node.HTTPAddress())
+	script := exec.CommandContext(t.Context(), "node", name, url, chromium, markup)
+	script.Stderr = t.Output()
+	output, err := script.StdoutPipe()
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, script.Start())
+	for lines := bufio.NewScanner(output); lines.Scan(); {
+		actions[lines.Text()]()
 	}
+	testutil.RequireNoError(t, script.Wait())
+}
+
+func TestStatusPageInChromium(t *testing.T) {
 	nodes := startCluster(t)
 	startReadingOneRow(t, nodes[0])
 	servertest.ConnectOnLoopback(t, nodes[1])
-	url := fmt.Sprintf("http://root:%s@%s", servertest.RootPassword, nodes[1].HTTPAddress())
-	script := exec.CommandContext(t.Context(), "node", "status_page.js", url, chromium, markup)
-	script.Stderr = t.Output()
-	stopRequests, err := script.StdoutPipe()
-	if err == nil {
-		err = script.Start()
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	for id := 0; err == nil; {
-		if _, err = fmt.Fscanln(stopRequests, &id); err == nil {
-			err = nodes[id-1].Close()
-		}
-	}
-	if err := script.Wait(); err != nil {
-		t.Error(err)
-	}
+	runScript(t, "status_page.js", nodes[1], map[string]func(){
+		"2": func() { testutil.RequireNoError(t, nodes[1].Close()) },
+		"3": func() { testutil.RequireNoError(t, nodes[2].Close()) },
+	})
 }

@@ -27,8 +27,9 @@ type Status struct {
 	PendingCount   int
 	UnflushedBytes int
 	// IsRewriting is set while rows of a committed bulk transaction are still in its chunks.
-	IsRewriting    bool
-	LockOwnerCount int
+	IsRewriting     bool
+	LockOwnerCount  int
+	LockWaiterCount int
 }
 
 // ListStatuses describes this node's replicas, in no particular order.
@@ -46,6 +47,7 @@ func (h *Host) ListStatuses() (statuses []Status) {
 		}
 		if r.state.Leader != nil {
 			status.LockOwnerCount = r.state.Leader.Locks.CountOwners()
+			status.LockWaiterCount, _ = r.state.Leader.Locks.SampleWaiters(0)
 		}
 		r.mutex.RUnlock()
 		statuses = append(statuses, status)

@@ -63,9 +63,11 @@ const (
 	serverMethodLimit
 )
 
-// The methods of package status.
+// The methods of packages status and health.
 const (
 	MethodGetStatusReport = firstStatusMethod + iota
+	// MethodDiagnose returns the problems of a node.
+	MethodDiagnose
 	statusMethodLimit
 )
 

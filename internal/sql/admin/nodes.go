@@ -1,5 +1,5 @@
 // Package admin registers the tables and functions of the schema regionsql, through which operators
-// inspect and change placement. builtin.Context.Cluster must be the node's *placement.Controller.
+// inspect and change placement. builtin.Context.Cluster must be the node's *health.Monitor.
 package admin
 
 import (
@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/health"
 	"regionsql/internal/kv"
 	"regionsql/internal/placement"
 	"regionsql/internal/replication"
@@ -26,13 +27,16 @@ func init() {
 	pgcatalog.Register("regionsql.replicas", "group_id int4, home_region text, node_id int4, region text, role text, "+
 		"leader_node_id int4, voters _int4, applied_index int8, closed_timestamp_lag_ms float8, disk_bytes int8, "+
 		"request_count int8, pending_count int4, lock_count int4", listReplicas)
+	pgcatalog.Register("regionsql.problems", "kind text, node_ids _int4, group_id int4, message text", listProblems)
 	builtin.Define("regionsql.drain_node(int4) void volatile", newStateSetter(topology.Draining))
+	builtin.Define("regionsql.drain_node(int4, bool) void volatile", newStateSetter(topology.Draining))
 	builtin.Define("regionsql.decommission_node(int4) void volatile", newStateSetter(topology.Decommissioning))
 }
 
-func getController(c *builtin.Context) *placement.Controller {
-	return c.Cluster.(*placement.Controller)
-}
+func getMonitor(c *builtin.Context) *health.Monitor { return c.Cluster.(*health.Monitor) }
+
+func getController(c *builtin.Context) *placement.Controller { return getMonitor(c).Placement }
+
 func getResolver(c *builtin.Context) *schema.Resolver { return c.Catalog.(*schema.Resolver) }
 
 func newInteger[T ~int | ~int64 | ~uint32 | ~uint64](value T) types.Value {
@@ -107,6 +111,19 @@ func listReplicas(c *exec.Context) (rows [][]types.Value, err error) {
 	return rows, nil
 }
 
+func listProblems(c *exec.Context) (rows [][]types.Value, err error) {
+	for _, problem := range getMonitor(&c.Context).DiagnoseCluster(c.Ctx).Summarize() {
+		group := types.Null
+		if problem.Group != 0 {
+			group = newInteger(problem.Group)
+		}
+		rows = append(rows, []types.Value{
+			types.NewString(string(problem.Kind)), newNodeList(problem.Nodes), group, types.NewString(problem.Message),
+		})
+	}
+	return rows, nil
+}
+
 func checkSuperuser(c *builtin.Context) error {
 	if resolver := getResolver(c); !resolver.Catalog.IsSuperuser(resolver.User) {
 		return pgerror.New(pgerrcode.InsufficientPrivilege, "must be superuser to change placement")
@@ -125,6 +142,12 @@ func newStateSetter(state topology.NodeState) builtin.EvalFunc {
 			return types.Null, pgerror.New(pgerrcode.InvalidParameterValue, "node id %d is not positive", id)
 		case kv.NodeID(id) == controller.Host.Node:
 			return types.Null, pgerror.New(pgerrcode.ObjectInUse, "this connection is to node %d; connect to another node", id)
+		}
+		isForced := len(arguments) > 1 && arguments[1].Bool()
+		if state == topology.Draining && !isForced {
+			if err := getMonitor(c).CheckStoppable(c.Ctx, kv.NodeID(id)); err != nil {
+				return types.Null, err
+			}
 		}
 		return types.NewString(""), controller.SetNodeState(c.Ctx, kv.NodeID(id), state)
 	}

@@ -38,7 +38,28 @@ export const createHTML = createElementFactory("http://www.w3.org/1999/xhtml");
 export const createSVG = createElementFactory("http://www.w3.org/2000/svg");
 
 /**
- * Leaves a table unchanged while text in it is selected, so that the text can be copied.
+ * Replaces only the cells that differ, so that a selection of unchanged text survives.
+ * @param {Element} table
+ * @param {Element[][]} rows the cells of each row
+ */
+function updateCells(table, rows) {
+  while (table.children.length > rows.length) {
+    table.lastElementChild?.remove();
+  }
+  for (const [rowIndex, cells] of rows.entries()) {
+    const row = table.children[rowIndex] ?? table.appendChild(createHTML("tr", {}));
+    if (row.children.length !== cells.length) {
+      row.replaceChildren(...cells);
+    }
+    for (const [columnIndex, cell] of cells.entries()) {
+      if (!cell.isEqualNode(row.children[columnIndex])) {
+        row.children[columnIndex].replaceWith(cell);
+      }
+    }
+  }
+}
+
+/**
  * @template Row
  * @param {string} selector
  * @param {Row[]} rows
@@ -46,14 +67,10 @@ export const createSVG = createElementFactory("http://www.w3.org/2000/svg");
  */
 export function renderTable(selector, rows, columns) {
   const table = getElement(selector);
-  const selection = getSelection();
-  if (selection?.type === "Range" && table.contains(selection.anchorNode)) {
-    return;
-  }
   const titles = columns.map(({ title, className = "" }) => createHTML("th", { scope: "col", class: className }, title));
   const cells = rows.map((row) =>
     columns.map(({ getText, className = "", isWarning }) =>
       createHTML("td", { class: isWarning?.(row) ? `${className} warning` : className }, getText(row))));
-  table.replaceChildren(...[titles, ...cells].map((children) => createHTML("tr", {}, ...children)));
+  updateCells(table, [titles, ...cells]);
   table.toggleAttribute("hidden", rows.length === 0);
 }

@@ -5,7 +5,7 @@ import { getElement } from "./dom.js";
 import { formatMilliseconds, formatRate } from "./format.js";
 import { computeRate, estimateLatency, listIntervals } from "./rates.js";
 import { fetchSnapshot } from "./snapshot.js";
-import { renderHotRows, renderNodes, renderRegions } from "./tables.js";
+import { renderHotRows, renderNodes, renderProblems, renderRegions } from "./tables.js";
 
 /** @import {Formatter} from "./format.js" */
 /** @import {Interval} from "./rates.js" */
@@ -19,6 +19,8 @@ import { renderHotRows, renderNodes, renderRegions } from "./tables.js";
  */
 
 const POLL_INTERVAL_MS = 1000;
+/** The page counts as outdated once a request has taken this long, although the request continues. */
+const OUTDATED_AFTER_MS = 3000;
 const WINDOW_SECONDS = 5;
 
 /** @type {{selector: string, format: Formatter, measure: (intervals: Interval[]) => number | null}[]} */
@@ -72,9 +74,17 @@ function renderHealth(text, isHealthy) {
 }
 
 /** @param {Snapshot} snapshot */
-function renderHeader({ nodes, servingNode }) {
+function renderHeader({ nodes, problems, servingNode }) {
   const versions = nodes.flatMap((node) => node.activity?.version ?? []);
-  renderHealth(`${versions.length} of ${nodes.length} nodes reachable`, versions.length === nodes.length);
+  const readyCount = nodes.filter((node) => node.isReady).length;
+  const parts = [`${readyCount} of ${nodes.length} nodes ready`];
+  if (problems.length > 0) {
+    parts.push(problems[0].message);
+  }
+  if (problems.length > 1) {
+    parts.push(`${problems.length - 1} more below`);
+  }
+  renderHealth(parts.join(" · "), problems.length === 0 && readyCount === nodes.length);
   getElement("#source").textContent =
     `${[...new Set(versions)].join(", ")} · seen from node ${servingNode} at ${new Date().toLocaleTimeString()}`;
 }
@@ -83,22 +93,30 @@ function renderHeader({ nodes, servingNode }) {
 function renderPage(samples) {
   const latest = samples[samples.length - 1];
   renderHeader(latest.snapshot);
+  renderProblems(latest.snapshot);
   renderCharts(samples, latest);
   renderRegions(latest.snapshot);
   renderNodes(latest.snapshot, latest.earlier);
   renderHotRows(latest.snapshot);
 }
 
+/** @param {unknown} reason */
+function renderOutdated(reason) {
+  renderHealth(`Not updating, and retrying: ${reason instanceof Error ? reason.message : reason}`, false);
+  getElement("main").classList.add("outdated");
+}
+
 /** @param {Sample[]} samples */
 async function pollNode(samples) {
+  const outdatedTimer = setTimeout(renderOutdated, OUTDATED_AFTER_MS, `no answer from ${location.host}`);
   try {
     samples = appendSample(samples, await fetchSnapshot());
     renderPage(samples);
     getElement("main").classList.remove("outdated");
   } catch (error) {
-    renderHealth(`Not updating, and retrying: ${error instanceof Error ? error.message : error}`, false);
-    getElement("main").classList.add("outdated");
+    renderOutdated(error);
   }
+  clearTimeout(outdatedTimer);
   setTimeout(pollNode, POLL_INTERVAL_MS, samples);
 }
 

@@ -6,10 +6,12 @@
  * @property {number} maxClockOffsetMs
  * @property {Region[]} regions
  * @property {ClusterNode[]} nodes
+ * @property {{kind: string, message: string}[]} problems causes first
  * @property {HotRow[] | null} hotRows
  *
  * @typedef {{name: string, roundTripsMs: Record<string, number>, closedLagsMs: Record<string, number>}} Region
- * @typedef {{id: number, region: string, zone: string, address: string, state: string, activity: Activity | null}} ClusterNode
+ * @typedef {{id: number, region: string, zone: string, address: string, state: string, isReady: boolean,
+ *   activity: Activity | null}} ClusterNode
  * @typedef {{table: string, index: string, home: string, key: string, requestsPerSecond: number,
  *   localWritesPerSecond: number, globalWritesPerSecond: number, lockWaitMs: number}} HotRow
  *

@@ -1,4 +1,4 @@
-// The tables of regions, nodes and hot rows.
+// The tables of problems, regions, nodes and hot rows.
 
 import { getElement, renderTable } from "./dom.js";
 import { formatBytes, formatCount, formatFraction, formatMilliseconds, formatRate, formatSeconds } from "./format.js";
@@ -36,6 +36,23 @@ export function renderRegions({ regions }) {
   renderTable("#lags", regions, listDelayColumns(["global", ...names], "closedLagsMs"));
 }
 
+/** @param {Snapshot} snapshot */
+export function renderProblems({ problems }) {
+  getElement("#problem-section").toggleAttribute("hidden", problems.length === 0);
+  renderTable("#problems", problems, [
+    { title: "Kind", getText: (problem) => problem.kind, isWarning: () => true },
+    { title: "Description", className: "message", getText: (problem) => problem.message },
+  ]);
+}
+
+/** @param {ClusterNode} node */
+function describeState({ activity, state, isReady }) {
+  if (!activity) {
+    return "unreachable";
+  }
+  return state === "active" && !isReady ? "not ready" : state;
+}
+
 /**
  * @param {string} title
  * @param {Formatter} format
@@ -63,8 +80,8 @@ export function renderNodes({ nodes, servingNode, maxClockOffsetMs }, earlier) {
     { title: "Address", getText: (node) => node.address },
     {
       title: "State",
-      getText: (node) => (node.activity ? node.state : "unreachable"),
-      isWarning: (node) => !node.activity || node.state !== "active",
+      getText: describeState,
+      isWarning: (node) => describeState(node) !== "active",
     },
     {
       ...createGaugeColumn("Clock offset", formatMilliseconds, (activity) => activity.clockOffsetMs),

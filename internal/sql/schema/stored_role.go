@@ -1,0 +1,29 @@
+package schema
+
+import (
+	"bytes"
+
+	"regionsql/internal/kv"
+)
+
+// FindStoredRole returns the role name among the rows that scan yields, or nil. It needs no transaction, so the
+// role is only as current as those rows.
+func FindStoredRole(scan func(kv.Span) ([]kv.Pair, error), name string) (*Role, error) {
+	pairs, err := scan(kv.PrefixSpan(getDescriptorPrefix()))
+	if err != nil {
+		return nil, err
+	}
+	for _, pair := range pairs {
+		if !bytes.Contains(pair.Row, []byte(`{"Role":`)) {
+			continue // This spares decoding the tables.
+		}
+		decoded, err := decodeDocument(pair.Row)
+		if err != nil {
+			return nil, err
+		}
+		if decoded.Role != nil && decoded.Role.Name == name {
+			return decoded.Role, nil
+		}
+	}
+	return nil, nil
+}
