@@ -114,7 +114,7 @@ func TestS8DirectCommitUsesTheGlobalLogIfNoPrepareCanArriveInTime(t *testing.T) 
 }
 
 // The dependent group may abort once the coordinator's clock has passed the attempt's limit.
-func TestS8DependentAttemptBoundsItsLocalRound(t *testing.T) {
+func TestS8DependentAttemptBoundsItsLocalAttempt(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		stock := c.createRemoteStock("stock")
 		c.startDirectCheckout("opens the connections", stock).Rollback()
