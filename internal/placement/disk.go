@@ -8,15 +8,16 @@ import (
 	"regionsql/internal/topology"
 )
 
-// Placement leaves a tenth of each disk, up to maxReservedBytes, for the log and for compactions.
+// Placement leaves a tenth of each disk, within these bounds, for the log, compactions and deletions.
 const (
 	reservedDiskDivisor = 10
+	minReservedBytes    = 256 << 20
 	maxReservedBytes    = 4 << 30
 )
 
-// GetReservedBytes returns the reserve of a disk of totalBytes.
+// GetReservedBytes returns the reserve of a disk of totalBytes, which is at most half of it.
 func GetReservedBytes(totalBytes uint64) uint64 {
-	return min(totalBytes/reservedDiskDivisor, maxReservedBytes)
+	return min(max(totalBytes/reservedDiskDivisor, minReservedBytes), maxReservedBytes, totalBytes/2)
 }
 
 // hasDiskSpace reports whether node's disk can take byteCount more. It is true if the disk is unknown, as

@@ -150,7 +150,7 @@ func (n *instance) openReplication(self *identity, l *layers) (err error) {
 
 func (n *instance) openGateway(self *identity, l *layers) {
 	l.gateway = txn.NewGateway(txn.Config{
-		Host: l.host, MemoryBudgetBytes: n.TransactionMemoryBytes,
+		Host: l.host, MemoryBudgetBytes: n.TransactionMemoryBytes, HasDiskSpace: n.hasDiskSpace,
 		EnsurePartitions: func(ctx context.Context, partitions []kv.Partition) error {
 			return l.placement.EnsurePartitions(ctx, partitions)
 		},

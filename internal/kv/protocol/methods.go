@@ -60,6 +60,8 @@ const (
 	MethodCreateCatalog
 	// MethodRecordStop saves the record of the sender's clean stop in the global group.
 	MethodRecordStop
+	// MethodNotifyFullDisk is a message from a node whose disk is down to its reserve.
+	MethodNotifyFullDisk
 	serverMethodLimit
 )
 

@@ -222,6 +222,9 @@ func (t *transaction) bufferWrite(added bufferedWrite) error {
 	if t.options.ReadOnly {
 		return pgerror.New(pgerrcode.ReadOnlySQLTransaction, "cannot write in a read-only transaction")
 	}
+	if err := t.gateway.checkGrowth(&added.Write); err != nil {
+		return err
+	}
 	t.writes.add(added)
 	t.byteCount += added.getSize()
 	return t.enforceMemoryBudget()

@@ -34,18 +34,27 @@ func (t *transaction) isBulk() bool { return t.writes.spilled != nil }
 
 // enforceMemoryBudget spills and condenses the transaction's state if that is due.
 func (t *transaction) enforceMemoryBudget() error {
-	var err error
 	if t.byteCount > t.gateway.memoryBudgetBytes && !t.options.ReadOnly {
 		t.condenseReads()
-		t.byteCount, err = 0, t.writes.spill(t.gateway.host.Engine)
+		t.byteCount = 0
+		if err := t.writes.spill(t.gateway.host.Engine); err != nil {
+			return t.fail(describeSpillError(err))
+		}
+		if t.gateway.hasDiskSpace != nil && !t.gateway.hasDiskSpace(t.writes.spilled.hasGrowth) {
+			return t.fail(newDiskFullError(t.gateway.host.Node))
+		}
 	}
-	if t.isBulk() {
-		err = t.writes.spilled.err
-	}
-	if err != nil {
-		return t.fail(pgerror.New(pgerrcode.IOError, "could not use the transaction's temporary file: %v", err))
+	if t.isBulk() && t.writes.spilled.err != nil {
+		return t.fail(describeSpillError(t.writes.spilled.err))
 	}
 	return nil
+}
+
+func describeSpillError(err error) error {
+	if pgerror.GetCode(err) == pgerrcode.OutOfMemory {
+		return err
+	}
+	return pgerror.New(pgerrcode.IOError, "could not use the transaction's temporary file: %v", err)
 }
 
 // condenseReads replaces the unlocked reads of single keys with one span per index and column set.
@@ -137,6 +146,9 @@ type stageCall struct {
 func (t *transaction) stageWrites(ctx context.Context) ([]protocol.Write, error) {
 	s := stager{txn: t}
 	for written := range t.writes.listFinal {
+		if err := t.gateway.checkGrowth(&written.Write); err != nil {
+			return nil, err
+		}
 		s.add(&written.Write)
 		if len(s.requests)-1 > s.startedCount {
 			if err := s.sendRequests(ctx, len(s.requests)-1, maxStageRequestsInFlight); err != nil {

@@ -32,6 +32,9 @@ type Config struct {
 	EnsurePartitions func(context.Context, []kv.Partition) error
 	// MemoryBudgetBytes is the size at which a transaction becomes a bulk transaction. Zero is 4 MiB.
 	MemoryBudgetBytes int
+	// HasDiskSpace, unless nil, reports whether a bulk transaction's temporary file may grow. isGrowth is false
+	// for one that only deletes.
+	HasDiskSpace func(isGrowth bool) bool
 }
 
 // Gateway implements kv.Store.
@@ -43,6 +46,9 @@ type Gateway struct {
 	registry          registry
 	batchLimiter      batchLimiter
 	forwardHandler    atomic.Pointer[kv.ForwardHandler]
+	hasDiskSpace      func(isGrowth bool) bool
+	// fullDisks is nil unless a node's disk is full.
+	fullDisks atomic.Pointer[[]kv.NodeID]
 	// ctx bounds the steps of a commit that a client's cancellation must not interrupt.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -51,7 +57,7 @@ type Gateway struct {
 // NewGateway returns the gateway of config.Host's node.
 func NewGateway(config Config) *Gateway {
 	g := &Gateway{host: config.Host, ensurePartitions: config.EnsurePartitions, batchLimiter: newBatchLimiter()}
-	g.router = config.Host.Router
+	g.router, g.hasDiskSpace = config.Host.Router, config.HasDiskSpace
 	g.memoryBudgetBytes = cmp.Or(config.MemoryBudgetBytes, defaultMemoryBudgetBytes)
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.host.SetRegistry(&g.registry)

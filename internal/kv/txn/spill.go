@@ -21,6 +21,8 @@ type spilledWrites struct {
 	discarded []positionRange
 	// covered has every written key. It answers most lookups, as large writes tend to be ordered.
 	covered kv.Cover
+	// hasGrowth is set once isGrowth has held for a write.
+	hasGrowth bool
 	// indexes is sorted by prefix.
 	indexes []*spilledIndex
 	// entry and buffer are reused.
@@ -46,6 +48,7 @@ func (s *spilledWrites) add(write protocol.Write) {
 	s.entry = spilledEntry{s.count, write}
 	s.storeEntry(&s.entry)
 	s.covered.Add(write.Key)
+	s.hasGrowth = s.hasGrowth || isGrowth(&write)
 	s.count++
 }
 

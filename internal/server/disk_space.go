@@ -1,0 +1,71 @@
+package server
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/placement"
+	"regionsql/internal/transport"
+)
+
+// A replica cannot refuse a committed entry, so gateways must refuse the writes. A node whose disk is down to its
+// reserve keeps telling all of them. Its notices expire, so a node that is stopped or cut off blocks nothing.
+const (
+	diskCheckInterval  = 100 * time.Millisecond
+	diskNoticeLifetime = time.Second
+	// The temporary file of a large deletion may use the reserve, down to this fraction of it.
+	deletionReserveDivisor = 2
+)
+
+// hasDiskSpace implements txn.Config.HasDiskSpace.
+func (n *instance) hasDiskSpace(isGrowth bool) bool {
+	freeBytes, totalBytes := n.measureDisk()
+	reservedBytes := placement.GetReservedBytes(totalBytes)
+	if !isGrowth {
+		reservedBytes /= deletionReserveDivisor
+	}
+	return freeBytes >= reservedBytes
+}
+
+// fullDiskNotices holds when each node last reported a full disk.
+type fullDiskNotices struct {
+	mutex      sync.Mutex
+	receivedAt map[kv.NodeID]time.Time
+}
+
+func (f *fullDiskNotices) recordNotice(request transport.Request) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.receivedAt[request.From] = time.Now()
+}
+
+func (f *fullDiskNotices) listNodes() []kv.NodeID {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	maps.DeleteFunc(f.receivedAt, func(_ kv.NodeID, receivedAt time.Time) bool {
+		return time.Since(receivedAt) > diskNoticeLifetime
+	})
+	return slices.Sorted(maps.Keys(f.receivedAt))
+}
+
+// trackFullDisks sends and receives the notices until ctx ends.
+func (n *instance) trackFullDisks(ctx context.Context, l *layers) {
+	notices := &fullDiskNotices{receivedAt: map[kv.NodeID]time.Time{}}
+	n.transport.Handle(protocol.MethodNotifyFullDisk, notices.recordNotice)
+	for ctxtime.WaitForTick(ctx, diskCheckInterval) == nil {
+		fullDisks := notices.listNodes()
+		if !n.hasDiskSpace(true) {
+			fullDisks = append(fullDisks, l.host.Node)
+			for _, peer := range l.host.GetTopology().ListNodes() {
+				n.transport.Send(peer.ID, transport.Control, protocol.MethodNotifyFullDisk, nil)
+			}
+		}
+		l.gateway.SetFullDisks(fullDisks)
+	}
+}
