@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	defaultCacheBytes      = 1 << 30
+	maxDefaultCacheBytes   = 1 << 30
 	largestMaxClockOffset  = time.Second
 	smallestMaxClockOffset = time.Millisecond
 )
@@ -41,7 +41,8 @@ type startOptions struct {
 }
 
 func newStartCommand() *cobra.Command {
-	options := startOptions{config: server.Config{CacheBytes: defaultCacheBytes}}
+	cacheBytes := min(max(memory.GetTotalBytes()/4, storage.MinCacheBytes), maxDefaultCacheBytes)
+	options := startOptions{config: server.Config{CacheBytes: cacheBytes}}
 	command := &cobra.Command{
 		Use:   "start",
 		Short: "Run one node",

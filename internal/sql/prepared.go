@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/parse"
@@ -21,6 +22,8 @@ const (
 	maxPreparedBytes      = 512 << 20
 	// treeBytesPerToken is the approximate memory of a syntax tree with its plan.
 	treeBytesPerToken = 400
+	// uncheckedStatementCount lets a driver prepare an operator's statements on a node that is out of memory.
+	uncheckedStatementCount = 4
 )
 
 // prepared is a statement in one session.
@@ -200,6 +203,12 @@ func (s *Session) addPrepared(name string, p *prepared) error {
 	if len(s.statements) >= maxPreparedStatements || s.preparedBytes+p.byteCount > maxPreparedBytes {
 		return pgerror.New(pgerrcode.ProgramLimitExceeded, "a session may keep at most %d prepared statements, of %d bytes in total",
 			maxPreparedStatements, maxPreparedBytes)
+	}
+	// The text does not bound the plan, which may expand views and wide tables.
+	if name != "" && len(s.statements) >= uncheckedStatementCount {
+		if err := memory.Check(); err != nil {
+			return err
+		}
 	}
 	if err := s.checkUsable(p); err != nil {
 		return err

@@ -7,31 +7,46 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"regionsql/internal/base/memory"
 	"regionsql/internal/kv"
 )
 
-const scratchMemTableBytes = 16 << 20
+// The memory of a Scratch is outside the Go heap. Pebble takes its memtables out of its block cache.
+const (
+	minScratchBytes, maxScratchBytes = 4 << 20, 64 << 20
+	scratchMemTableDivisor           = 4
+)
 
 // Scratch is a temporary ordered map on disk, for one goroutine. It does not survive a restart.
 type Scratch struct {
-	engine    *Engine
-	directory string
-	db        *pebble.DB
+	engine      *Engine
+	directory   string
+	db          *pebble.DB
+	memoryBytes int
 }
 
-// NewScratch returns an empty map.
+// NewScratch returns an empty map, or 53200.
 func (e *Engine) NewScratch() (*Scratch, error) {
+	memoryBytes := min(max(memory.SuggestReservation(), minScratchBytes), maxScratchBytes)
+	if err := memory.Reserve(memoryBytes); err != nil {
+		return nil, err
+	}
 	options := &pebble.Options{
 		FS: e.options.FS, DisableWAL: true, DisableTableStats: true, Logger: pebbleLogger{e.options.Logger},
-		MemTableSize: scratchMemTableBytes, CacheSize: 4 * scratchMemTableBytes, L0StopWritesThreshold: 100,
-		EventListener: &pebble.EventListener{BackgroundError: e.fail}, FormatMajorVersion: pebbleFormat,
+		MemTableSize: uint64(memoryBytes / scratchMemTableDivisor), CacheSize: int64(memoryBytes),
+		L0StopWritesThreshold: 100,
+		EventListener:         &pebble.EventListener{BackgroundError: e.fail}, FormatMajorVersion: pebbleFormat,
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
 	options.Experimental.FileCacheShards = 1
 	directory := e.allocateTemporaryPath(".scratch")
 	db, err := pebble.Open(directory, options)
-	return &Scratch{e, directory, db}, err
+	if err != nil {
+		memory.Release(memoryBytes)
+		return nil, err
+	}
+	return &Scratch{e, directory, db, memoryBytes}, nil
 }
 
 // Append appends data to the value of key.
@@ -64,5 +79,6 @@ func (s *Scratch) Scan(span kv.Span, reverse bool, visit func(key, value []byte)
 
 // Close deletes the map.
 func (s *Scratch) Close() error {
+	defer memory.Release(s.memoryBytes)
 	return errors.Join(s.db.Close(), s.engine.options.FS.RemoveAll(s.directory))
 }

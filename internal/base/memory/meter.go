@@ -1,7 +1,8 @@
 // Package memory keeps the requests of all clients together within the process's memory limit.
 //
 // It measures the Go heap instead of summing reservations. So it also sees what no operator accounts
-// for, such as a substring that keeps a large string alive, and nothing has to be released.
+// for, such as a substring that keeps a large string alive. Only memory that the heap does not show,
+// or not yet, is reserved.
 package memory
 
 import (
@@ -10,6 +11,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 
 	"github.com/jackc/pgerrcode"
 
@@ -41,7 +43,41 @@ func (m *Meter) Add(byteCount int) error {
 		return nil
 	}
 	m.uncheckedBytes = 0
-	return checkHeap()
+	return Check()
+}
+
+// reservedBytes counts as part of the heap.
+var reservedBytes atomic.Int64
+
+// Reserve counts byteCount as used until Release, or returns 53200. It is for memory outside the Go heap, and
+// for a large allocation that is about to be made.
+func Reserve(byteCount int) error {
+	if byteCount < CheckIntervalBytes {
+		return nil
+	}
+	return admit(byteCount)
+}
+
+// Release undoes a successful Reserve of byteCount.
+func Release(byteCount int) {
+	if byteCount >= CheckIntervalBytes {
+		reservedBytes.Add(-int64(byteCount))
+	}
+}
+
+// SuggestReservation returns a size for a buffer that also works with less. Such sizes shrink as reservations
+// grow, and total at most a quarter of the memory limit.
+func SuggestReservation() int {
+	const divisor = 4
+	return int(debug.SetMemoryLimit(-1)/divisor-reservedBytes.Load()) / divisor
+}
+
+// Check returns 53200 if the heap is full.
+func Check() error {
+	if !readHeapState().exceedsPercent(0, collectionPercent) {
+		return nil
+	}
+	return admit(0)
 }
 
 type heapState struct{ usedBytes, limitBytes, forcedCollectionCount uint64 }
@@ -49,26 +85,32 @@ type heapState struct{ usedBytes, limitBytes, forcedCollectionCount uint64 }
 func readHeapState() heapState {
 	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/gomemlimit:bytes"}, {Name: "/gc/cycles/forced:gc-cycles"}}
 	metrics.Read(samples)
-	return heapState{samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()}
+	usedBytes := samples[0].Value.Uint64() + uint64(reservedBytes.Load())
+	return heapState{usedBytes, samples[1].Value.Uint64(), samples[2].Value.Uint64()}
 }
 
-func (h heapState) exceedsPercent(percent uint64) bool { return h.usedBytes > h.limitBytes/100*percent }
+func (h heapState) exceedsPercent(addedBytes int, percent uint64) bool {
+	return h.usedBytes+uint64(addedBytes) > h.limitBytes/100*percent
+}
 
-// collectionMutex lets concurrent checks share one collection.
-var collectionMutex sync.Mutex
+// admissionMutex orders reservations, and lets concurrent checks share one collection.
+var admissionMutex sync.Mutex
 
-func checkHeap() error {
-	before := readHeapState()
-	if !before.exceedsPercent(collectionPercent) {
-		return nil
-	}
-	collectionMutex.Lock()
-	defer collectionMutex.Unlock()
-	if readHeapState().forcedCollectionCount == before.forcedCollectionCount {
+// admit reserves byteCount if it fits, after a collection if necessary.
+func admit(byteCount int) error {
+	initialCollectionCount := readHeapState().forcedCollectionCount
+	admissionMutex.Lock()
+	defer admissionMutex.Unlock()
+	state := readHeapState()
+	hasCollected := state.forcedCollectionCount != initialCollectionCount
+	if !hasCollected && state.exceedsPercent(byteCount, collectionPercent) {
 		runtime.GC()
+		state, hasCollected = readHeapState(), true
 	}
-	if after := readHeapState(); after.exceedsPercent(refusalPercent) {
-		return pgerror.New(pgerrcode.OutOfMemory, "the node is out of memory: its heap holds %d bytes, and GOMEMLIMIT is %d", after.usedBytes, after.limitBytes)
+	if hasCollected && state.exceedsPercent(byteCount, refusalPercent) {
+		return pgerror.New(pgerrcode.OutOfMemory, "the node is out of memory: it needs %d bytes, and GOMEMLIMIT is %d",
+			state.usedBytes+uint64(byteCount), state.limitBytes)
 	}
+	reservedBytes.Add(int64(byteCount))
 	return nil
 }

@@ -1,22 +1,20 @@
 package memory
 
 import (
-	"os"
-	"strconv"
-	"strings"
 	"syscall"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
-// GetTotalBytes returns the memory of the machine, or the limit of the container if that is lower.
+// GetTotalBytes returns the memory of the machine, or the limit of the process's cgroup if that is lower.
 func GetTotalBytes() int64 {
 	var info syscall.Sysinfo_t
 	if syscall.Sysinfo(&info) != nil {
 		return assumedTotalBytes
 	}
 	total := int64(info.Totalram) * int64(info.Unit)
-	text, _ := os.ReadFile("/sys/fs/cgroup/memory.max") // Absent, or "max", without a limit.
-	if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
-		return min(total, limit)
+	if limit, err := memlimit.FromCgroup(); err == nil && limit < uint64(total) {
+		return int64(limit)
 	}
 	return total
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/types"
 )
@@ -54,11 +55,25 @@ func init() {
 	Define("chr(int4) text", adaptCheckedUnary(encodeCharacter))
 }
 
-func concatenateStrings(_ *Context, left, right Value) (Value, error) {
-	if err := types.CheckValueSize(len(left.Text()) + len(right.Text())); err != nil {
-		return types.Null, err
+// buildString calls build, whose result has byteCount bytes, unless that is too much for a value or for the node.
+func buildString(byteCount int, build func() string) (string, error) {
+	if err := types.CheckValueSize(byteCount); err != nil {
+		return "", err
 	}
-	return types.NewString(left.Text() + right.Text()), nil
+	if err := memory.Reserve(byteCount); err != nil {
+		return "", err
+	}
+	defer memory.Release(byteCount)
+	return build(), nil
+}
+
+func joinStrings(left, right string) (string, error) {
+	return buildString(len(left)+len(right), func() string { return left + right })
+}
+
+func concatenateStrings(_ *Context, left, right Value) (Value, error) {
+	text, err := joinStrings(left.Text(), right.Text())
+	return types.NewString(text), err
 }
 
 func specializeMixedConcatenation(f *Function) error {
@@ -134,19 +149,20 @@ func reverseString(text string) string {
 }
 
 func repeatString(text string, count int) (string, error) {
-	if err := types.CheckValueSize(len(text) * count); err != nil {
-		return "", err
-	}
-	return strings.Repeat(text, max(count, 0)), nil
+	return buildString(len(text)*count, func() string { return strings.Repeat(text, max(count, 0)) })
 }
 
 func padString(text string, length int, fill string, isLeft bool) (string, error) {
 	missing := length - utf8.RuneCountInString(text)
 	padding, err := repeatString(fill, missing/max(1, utf8.RuneCountInString(fill))+1)
-	if padding = padding[:types.GetCharacterOffset(padding, missing)]; isLeft {
-		return padding + text, err
+	if err != nil {
+		return "", err
 	}
-	return text + padding, err
+	padding = padding[:types.GetCharacterOffset(padding, missing)]
+	if isLeft {
+		return joinStrings(padding, text)
+	}
+	return joinStrings(text, padding)
 }
 
 func newPadFunction(isLeft bool) EvalFunc {
@@ -162,10 +178,9 @@ func replaceString(_ *Context, arguments []Value) (Value, error) {
 	if from == "" {
 		return arguments[0], nil
 	}
-	if err := types.CheckValueSize(len(text) + strings.Count(text, from)*(len(to)-len(from))); err != nil {
-		return types.Null, err
-	}
-	return types.NewString(strings.ReplaceAll(text, from, to)), nil
+	byteCount := len(text) + strings.Count(text, from)*(len(to)-len(from))
+	replaced, err := buildString(byteCount, func() string { return strings.ReplaceAll(text, from, to) })
+	return types.NewString(replaced), err
 }
 
 // newMembershipTest returns a constant-time test for the runes of characters.
