@@ -10,6 +10,7 @@ var mutations = slices.Concat(
 	escrowMutations,
 	skippedPrepareMutations,
 	clockMutations,
+	healthMutations,
 	replicaMutations,
 	replicaMemoryMutations,
 	replicationMutations,
