@@ -79,7 +79,7 @@ func (m mutation) check() error {
 	}
 	// Building takes most of the time, so it omits debug information.
 	command := exec.Command("go", "test", "-vet=off", "-gcflags=regionsql/...=-dwarf=false", "-ldflags=-s -w",
-		"-overlay", overlayPath, "-failfast", "-run", "^"+m.test+"$", "./internal/"+m.testPackage)
+		"-overlay", overlayPath, "-failfast", "-timeout=5m", "-run", "^"+m.test+"$", "./internal/"+m.testPackage)
 	output, _ := command.CombinedOutput() // The output tells a failed test from a failed build.
 	// An assertion that fails on a goroutine of the server ends the process before the test reports.
 	violatesInvariant := bytes.Contains(output, []byte("panic: invariant violated"))

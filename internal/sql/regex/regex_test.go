@@ -62,10 +62,12 @@ func TestCancellationEndsLongSearches(t *testing.T) {
 	pattern, text := pgerror.Must(Compile(`(a*b|a)*$`, "", Unicode)), strings.Repeat("a", 1<<20)
 	_, findErr := pattern.Find(ctx, text, 0)
 	_, matchErr := pattern.HasMatch(ctx, "é"+text) // Cached transitions on ASCII need no check.
-	_, groupsErr := pattern.FindGroups(ctx, text, Span{0, len(text)})
-	if findErr != cause || matchErr != cause || groupsErr != cause {
-		t.Errorf("Find, HasMatch and FindGroups returned %v, %v and %v, expected %v",
-			findErr, matchErr, groupsErr, cause)
+	if findErr != cause || matchErr != cause {
+		// Without cancellation, FindGroups would take quadratic time.
+		t.Fatalf("Find and HasMatch returned %v and %v, expected %v", findErr, matchErr, cause)
+	}
+	if _, err := pattern.FindGroups(ctx, text, Span{0, len(text)}); err != cause {
+		t.Errorf("FindGroups returned %v, expected %v", err, cause)
 	}
 }
 
