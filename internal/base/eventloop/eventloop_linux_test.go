@@ -223,7 +223,7 @@ func TestLongSleepReturnsAnEventThatPrecededIt(t *testing.T) {
 
 func TestStartTaskRunsEachBodyOnce(t *testing.T) {
 	s := startScheduler(t, 2)
-	runCounts := make([]int, 3*maxIdleTaskCount)
+	runCounts := make([]int, 2*maxQueuedBodyCount)
 	for range 2 {
 		var bodies sync.WaitGroup
 		for index := range runCounts {
@@ -237,6 +237,21 @@ func TestStartTaskRunsEachBodyOnce(t *testing.T) {
 	}
 	if index := slices.IndexFunc(runCounts, func(count int) bool { return count != 2 }); index >= 0 {
 		t.Errorf("body %d ran %d times, expected 2", index, runCounts[index])
+	}
+}
+
+func TestClientDoesNotWaitForABurstOfStartedTasks(t *testing.T) {
+	w := newManualWorker(t)
+	s := &Scheduler{loops: []*loop{w.loop}}
+	runCount, countBeforeClient := 0, -1
+	for range 100 * startsPerPass {
+		s.StartTask(func() { runCount++ })
+	}
+	w.runTurnWithoutTimeLimit()
+	w.loop.enqueueTask(newTask(w.loop, func() { countBeforeClient = runCount }), Low)
+	w.runTurnWithoutTimeLimit()
+	if countBeforeClient != startsPerPass {
+		t.Errorf("%d tasks ran before the client, expected %d", countBeforeClient, startsPerPass)
 	}
 }
 

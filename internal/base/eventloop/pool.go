@@ -2,8 +2,14 @@ package eventloop
 
 import "sync"
 
-// maxIdleTaskCount bounds the tasks that a Scheduler keeps for StartTask.
-const maxIdleTaskCount = 1024
+const (
+	// maxIdleTaskCount bounds the tasks that a Scheduler keeps for StartTask.
+	maxIdleTaskCount = 1024
+	// startsPerPass bodies join the backlog at a time, so a client's request waits for at most twice that many.
+	startsPerPass = tasksPerTurn * 2 / 3
+	// Beyond maxQueuedBodyCount, bodies join the backlog at once, and admission control then refuses the excess.
+	maxQueuedBodyCount = 8192
+)
 
 // taskPool reuses tasks: growing the stack of a new one can be a quarter of the cost of a short statement.
 type taskPool struct {
@@ -13,6 +19,9 @@ type taskPool struct {
 	// idle is a stack, so that the tasks in use are those whose stacks have not been shrunk.
 	idle     []*pooledTask
 	isClosed bool
+	// queuedBodies wait for startQueuedBodies, which is scheduled or running while isStarting is set.
+	queuedBodies []func()
+	isStarting   bool
 }
 
 // pooledTask runs one body after each notification of started, and ends if body is nil.
@@ -21,13 +30,55 @@ type pooledTask struct {
 	body    func()
 }
 
-// StartTask runs body as a task of Low priority, without waiting for it. A burst of them therefore starts a
-// few at a time, between the other work.
+// StartTask runs body as a task of Low priority, without waiting for it. A burst of them starts a few
+// at a time, between the other work.
 func (s *Scheduler) StartTask(body func()) {
 	if s == nil {
 		go body()
 		return
 	}
+	isQueued, needsStarter := s.pool.queueBody(body)
+	if !isQueued {
+		s.startBody(body)
+	}
+	if needsStarter {
+		s.startBody(s.startQueuedBodies)
+	}
+}
+
+func (p *taskPool) queueBody(body func()) (isQueued, needsStarter bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.queuedBodies) >= maxQueuedBodyCount {
+		return false, false
+	}
+	p.queuedBodies = append(p.queuedBodies, body)
+	needsStarter = !p.isStarting
+	p.isStarting = true
+	return true, needsStarter
+}
+
+// startQueuedBodies starts some bodies. If more remain it queues itself ahead of them, so that no worker runs
+// out of tasks in between.
+func (s *Scheduler) startQueuedBodies() {
+	p := &s.pool
+	p.mutex.Lock()
+	count := min(len(p.queuedBodies), startsPerPass)
+	bodies := p.queuedBodies[:count]
+	p.queuedBodies = p.queuedBodies[count:]
+	hasMore := len(p.queuedBodies) > 0
+	p.isStarting = hasMore
+	p.mutex.Unlock()
+	if hasMore {
+		s.startBody(s.startQueuedBodies)
+	}
+	for _, body := range bodies {
+		s.startBody(body)
+	}
+	clear(bodies)
+}
+
+func (s *Scheduler) startBody(body func()) {
 	if reused := s.pool.takeIdleTask(); reused != nil {
 		reused.body = body
 		reused.started.Notify()
