@@ -57,3 +57,12 @@ along any chain. Concurrent assignments (S17) are ordered by time without such a
 - "Not applied at the leader" looked sufficient. It is for several groups, but a read replica can show a one-phase write first.
 - The first proof stopped at one snapshot and per-row freshness. A prepare that stalls for longer than a price change takes would then
   have been skipped, although that acknowledged change follows it. Hence (3).
+
+## Results
+
+With a temporary counter, one region and Zipf products on an overloaded machine, 17.0 and 15.8% of the leader's snapshot reads waited without the
+rule, and 9.7 and 10.9% with it. The two variants reached different rates, so this is only a rough comparison.
+
+**The effect on the rate at the objective is not measured.** Three alternating 60 s runs on 6 cores offered 2,800 checkouts a second, which
+saturated both variants: 1,875, 2,366 and 2,607 were committed without the rule, and 2,287, 2,580 and 2,560 with it. So it does not raise
+the saturation rate. A prototype that ignored such prepares had gained 1.3 to 1.5 times at the objective with clients on the leader.

@@ -6,7 +6,7 @@ In long runs, garbage collections held 59 to 78% of the product pages that took 
 leader's mark phase took 70 to 330 ms. A heap profile at 2,000 checkouts a second showed two separate causes.
 
 - **What makes marking slow is the number of live objects with pointers**, not their bytes: about 200,000 on each node, each a cache miss.
-  Histories and their lists were 45% of the objects, and the participant lists of outcomes another 11%.
+  Histories and their lists were 45% of the sampled objects, and the participant lists of outcomes about a tenth.
 - **What makes cycles frequent** was, per checkout: histories and buckets 12 KB, the flush's list of rows 5 KB, decoded attempts 6 KB, read
   operations 6 KB, and rows and pages about 10 KB.
 
@@ -37,3 +37,23 @@ each resumed lock waiter read storage under the exclusive latch, and the chunks 
 - A read with two cursors counted as a large scan and got a goroutine, so every lookup join over a key prefix woke a thread.
 
 ## Results
+
+One region on 6 cores of an otherwise idle 32-core machine, beside two other clusters. Standard shop, Zipf, 60 s
+(`workload run shop --rate 2200`), three alternating runs, with `GODEBUG=gctrace=1`. The rate was too high: every run saturated and missed the
+objective, and the machine got faster from run to run.
+
+| | Before | Slab, read arenas and pooled attempts |
+| --- | --- | --- |
+| KB allocated per offered checkout | 76, 93, 97 | 67, 69, 70 |
+| Mean mark phase of each node, ms | 111 to 149 | 62 to 94 |
+| Checkouts a second | 1,721, 2,121, 2,184 | 2,052, 2,160, 2,162 |
+| Server CPU per checkout, ms | 2.91, 2.59, 2.54 | 2.62, 2.58, 2.59 |
+
+So this step alone **showed no gain in rate or CPU**. The gateway did not yet pass its arenas then. With those, pooled requests and event loops,
+at 2,800 offered, a committed checkout allocated 22 to 30 KB, a node collected about once a minute, and its mark phase took 42 to 60 ms on
+saturated cores. **Both goals, 15 KB and 20 ms, are missed.** Live objects fell from about 200,000 to about 80,000 on each node (sampled).
+What remains is sessions, prepared statements, log entries and the parser's descriptors. The largest remaining allocation is the copy of each
+received frame, 4 KB.
+
+`BenchmarkLeader` in `internal/kv/mvcc`, on a loaded machine, took 17.3 to 20.2 µs per checkout under the mutex before, and 14.0 to 14.7 µs
+with the slab and the new `keylist`. Retrying reads inline, and serving short scans inline, were not measured by themselves.

@@ -1,16 +1,13 @@
 // Package keylist orders values by byte keys, for lookups that start with a cold processor cache.
 //
 // It is a B+ tree whose nodes hold 8 bytes of each key, those after the node's common prefix. A lookup
-// fetches a whole node at once and reads a key only on a tie, where a general B-tree takes a dependent cache
-// miss for each comparison. journal/ordered-keys.md has the measurements.
+// searches one array in each node and reads a key only on a tie, where a general B-tree takes a dependent
+// cache miss for each comparison. journal/ordered-keys.md has the measurements.
 package keylist
 
 import (
 	"bytes"
 	"slices"
-	"unsafe"
-
-	"regionsql/internal/base/prefetch"
 )
 
 // Position is a key, or with IsBefore the point just below it.
@@ -45,7 +42,7 @@ type node[T any] struct {
 	values    [maxNodeKeys]T
 }
 
-// innerNode is the memory of a node with children, which one prefetch covers.
+// innerNode is the memory of a node with children, in one allocation.
 type innerNode[T any] struct {
 	node[T]
 	childArray [maxNodeKeys + 1]*node[T]
@@ -58,17 +55,6 @@ func newNode[T any](level int) *node[T] {
 	inner := new(innerNode[T])
 	inner.level, inner.children = level, inner.childArray[:0]
 	return &inner.node
-}
-
-// getChild returns a child, and starts loading it.
-func (n *node[T]) getChild(index int) *node[T] {
-	child := n.children[index]
-	if n.level == 1 {
-		prefetch.Object(child)
-	} else {
-		prefetch.Bytes(unsafe.Pointer(child), unsafe.Sizeof(innerNode[T]{}))
-	}
-	return child
 }
 
 // New returns an empty list. The key of a value must not change while the list holds it.
@@ -101,7 +87,7 @@ func (l *List[T]) countThrough(n *node[T], target Position) int {
 func (l *List[T]) findLeaf(target Position) *node[T] {
 	n := l.root
 	for n != nil && !n.isLeaf() {
-		n = n.getChild(l.countThrough(n, target))
+		n = n.children[l.countThrough(n, target)]
 	}
 	return n
 }
@@ -186,7 +172,7 @@ func (l *List[T]) insertBelow(n *node[T], key []byte, value T) *node[T] {
 		n.keys.insert(index, key)
 		return l.maybeSplit(n)
 	}
-	upper := l.insertBelow(n.getChild(index), key, value)
+	upper := l.insertBelow(n.children[index], key, value)
 	if upper == nil {
 		return nil
 	}
@@ -243,7 +229,7 @@ func (l *List[T]) removeBelow(n *node[T], key []byte) (removed T, isEmpty bool) 
 	if n.isLeaf() {
 		return n.removeValue(count - 1)
 	}
-	removed, isEmpty = l.removeBelow(n.getChild(count), key)
+	removed, isEmpty = l.removeBelow(n.children[count], key)
 	if !isEmpty || len(n.children) == 1 {
 		return removed, isEmpty
 	}
