@@ -23,6 +23,7 @@ var contentionMutations = []mutation{
 		"refusal.Status == protocol.Conflict", "false"},
 	{"kv/lock", "TestScripts", "kv/lock/policy.go", "since) < maxBypass", "since) < time.Hour"},
 	{"kv/lock", "TestScripts", "kv/lock/global_txn.go", " && len(t.resuming) == 0", ""},
+	{"kv/lock", "TestScripts", "kv/lock/policy.go", "case r.owner.Priority.WasVictim:", "case false:"},
 	{"kv/lock", "TestScripts", "kv/lock/queue.go", "t.breakCyclesThrough(waiter)", ""},
 	{"kv/lock", "TestScripts", "kv/lock/wait_graph.go", "slices.MaxFunc(cycle", "slices.MinFunc(cycle"},
 	{"kv/lock", "TestScripts", "kv/lock/wait_graph.go", "if edge.IsQueueOrder {", "if false {"},

@@ -54,6 +54,8 @@ func (t *Table) findPosition(q *queue, r *request) int {
 		return len(q.waiters)
 	case r.isCrossRegion:
 		return q.joinBatch(r, q.findCrossRegionPosition(r))
+	case r.owner.Priority.WasVictim:
+		return len(q.waiters)
 	}
 	return q.joinBatch(r, t.findLocalPosition(q, r))
 }
@@ -136,7 +138,7 @@ func (t *Table) findPredecessor(q *queue, position int, r *request) *Waiter {
 	if r.owner.passesWaiters || (r.mode.isEscrow() && q.exactCount == 0) {
 		return nil
 	}
-	passesCrossRegion := false
+	passesCrossRegion, isOrdinaryLocal := false, !r.isCrossRegion && !r.owner.Priority.WasVictim
 	for _, waiter := range q.waiters[:position] {
 		if !waiter.span.Overlaps(r.span) || (passesCrossRegion && waiter.isPassableCrossRegion()) {
 			continue
@@ -144,7 +146,7 @@ func (t *Table) findPredecessor(q *queue, position int, r *request) *Waiter {
 		if !t.mayPass(r, waiter) {
 			return waiter
 		}
-		passesCrossRegion = passesCrossRegion || (!r.isCrossRegion && t.letsLocalRequestsPass(waiter))
+		passesCrossRegion = passesCrossRegion || (isOrdinaryLocal && t.letsLocalRequestsPass(waiter))
 	}
 	return nil
 }
@@ -163,6 +165,9 @@ func (t *Table) mayPass(r *request, waiter *Waiter) bool {
 		return false
 	case r.isUpgrade:
 		return true
+	case r.owner.Priority.WasVictim && waiter.owner.isOlderThan(r.owner):
+		// The winner of a deadlock across groups does not know that it has won.
+		return false
 	case isShared && waiter.isUpgrade:
 		return false
 	}

@@ -28,7 +28,7 @@ var rewritesScripts = flag.Bool("rewrite", false, "replace the expected output i
 //	tick DURATION
 //
 // "lock" is exclusive, "precede" too but beside global holds, and "write" also excludes readers. The options
-// are global, interactive, reports-stall, retry-of=TXN and needs-all, a guard that any other hold puts in doubt.
+// are global, interactive, victim, reports-stall, retry-of=TXN and needs-all, a guard that any other hold puts in doubt.
 func TestScripts(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/*.txt")
 	if len(paths) == 0 {
@@ -170,6 +170,7 @@ func (r *scriptRequest) Cancel(status protocol.Status) {
 func (r *scriptRequest) resume() {
 	owner := r.table.GetOrCreateOwner(r.txn, r.now)
 	owner.Priority.IsInteractive = slices.Contains(r.options, "interactive")
+	owner.Priority.WasVictim = slices.Contains(r.options, "victim")
 	for _, option := range r.options {
 		if first, isRetry := strings.CutPrefix(option, "retry-of="); isRetry {
 			owner.Priority.FirstStart = hlc.Timestamp(r.parseNumber(first))

@@ -35,6 +35,8 @@ type Priority struct {
 	IsInteractive bool
 	// IsContended is set once the transaction has waited for an exact lock, so that others likely wait for it.
 	IsContended bool
+	// WasVictim is set if an earlier attempt was the victim of a deadlock.
+	WasVictim bool
 }
 
 // Code implements codec.Message.
@@ -42,6 +44,7 @@ func (p *Priority) Code(c *codec.Codec) {
 	codec.Int(c, &p.FirstStart)
 	codec.Bool(c, &p.IsInteractive)
 	codec.Bool(c, &p.IsContended)
+	codec.Bool(c, &p.WasVictim)
 }
 
 // TxnList is a message of transaction identifiers.

@@ -3,6 +3,8 @@ package txn
 import (
 	"cmp"
 
+	"github.com/jackc/pgerrcode"
+
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -26,6 +28,7 @@ type retryHistory struct {
 	firstStatement                    *kv.StatementProfile
 	firstStart                        hlc.Timestamp
 	failureCount, globalConflictCount int
+	wasVictim                         bool
 }
 
 // recognizeRetry takes the transaction for a retry if it begins with the same statement as the failed
@@ -49,6 +52,7 @@ func (t *transaction) recordOutcome() {
 	history := t.history
 	history.firstStart = cmp.Or(history.firstStart, t.id.Start)
 	history.failureCount++
+	history.wasVictim = history.wasVictim || pgerror.GetCode(t.failure) == pgerrcode.DeadlockDetected
 	if t.hasGlobalConflict {
 		history.globalConflictCount++
 	}
@@ -58,5 +62,8 @@ func (t *transaction) recordOutcome() {
 func (t *transaction) getPriority() protocol.Priority {
 	// Neither a schema change nor a bulk write has a concurrent form that a refusal could point to.
 	isInteractive := t.options.IsInteractive && !t.locksSchema && !t.isBulk()
-	return protocol.Priority{FirstStart: t.history.firstStart, IsInteractive: isInteractive, IsContended: t.hasWaited}
+	return protocol.Priority{
+		FirstStart: t.history.firstStart, IsInteractive: isInteractive, IsContended: t.hasWaited,
+		WasVictim: t.history.wasVictim,
+	}
 }
