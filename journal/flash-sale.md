@@ -57,6 +57,20 @@ The paced version includes the lock queue changes of [hot-row-locks.md](hot-row-
 and 107. Every objective is still missed, and the driver's start delay alone exceeds 5 ms. The attempts queue instead of being refused: their median was 97 to 270 ms,
 against 101 and 137 in the two old runs that had enough CPU. 50,000 a second was not measured again.
 
+## Why product pages took a second
+
+Past the leader's capacity nothing bounded the running statements. A goroutine dump at 42,000 attempts a second showed 1,375 waiting for their log
+entries and 105 for the group's mutex, and a product page waited for the oldest prepare of its row. A limit of 24 to 96 running statements per processor
+kept 50,000 confirmed a second; its latencies were not recorded, and it was dropped with the pacer, which event loops replaced. Queries now also skip
+unapplied prepares (S18). The command above at 50,000 a second, three alternating runs on an otherwise idle 32-core machine:
+
+| Version | Confirmed a second | The rows' product page, p99 (5 ms) | Local checkouts in their region |
+| --- | --- | --- | --- |
+| Before both | 44,910, 49,984, 49,910 | Failures, 406, 324 | Failures; p99 648 and 296 ms |
+| After both, and unrelated changes | **28,282, 26,247, 27,253**; the rest got `53000` | **19, 21, 21** | 8% failed |
+
+Both goals are missed, and the rate is a regression whose cause was not isolated.
+
 ## What is left
 
 - Before the second change, an overloaded leader with 8 processors spent about 40% of its CPU spinning for the mutex. Untried: one goroutine that runs

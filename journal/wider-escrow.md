@@ -75,3 +75,20 @@ The equivalence test and 2,800 random histories passed with each of these in pla
 
 ## Results
 
+Three runs on an otherwise idle 32-core machine. `workload contention --remote-buyers 2 --duration 5s` on 15 nodes and 12 of those cores:
+
+| Shape | Local checkouts a second | Of the plain decrement (goal: 80%) | p99 |
+| --- | --- | --- | --- |
+| Plain decrement | 3,381, 3,809, 3,606 | | 8 to 9 ms |
+| `CHECK` alone | 3,193, 3,597, 3,434 | 94 to 95% | 8 to 9 ms |
+| Partial index | 3,834, 3,578, 3,809 | 94 to 113% | 8 to 11 ms |
+| `updated_at` | 2,504, 2,971, 2,582 | **Missed**: 72 to 78% | 54 to 56 ms |
+
+The flash sales ran at 800 attempts a second (`workload scenario NAME --rate 400 --nodes-per-region 1 --products 20000`), far below the goal of 50,000, three times for each shape:
+
+| Stock | Machine | Result |
+| --- | --- | --- |
+| 200 units, four shapes | Shared | Exactly 200 sold; the slowest buyer took 595 to 948 ms |
+| 5 units, `RETURNING available` | Shared | Exactly 5 sold; 602 to 786 ms |
+| Deep, four shapes | Idle | Every checkout that was not cancelled committed; 538 to 657 ms |
+| Deep, four shapes | Shared | 4 of 24 runs missed 2 s, each with a driver's start delay of 0.5 s or more |
