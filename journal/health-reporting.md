@@ -21,6 +21,9 @@ without asking another, so readiness and metrics work in a partition. Only the p
 the other two, and it stayed ready: the log reached it through another region, a path that requests never take. A node must now also
 reach a majority of the voters of each group of its region.
 
+**A false alarm.** An outage was to end when the replica's closed timestamp advanced. Replication has none for the global group, so
+a cluster of real processes reported its first election as an outage for ever. The applied index now counts too.
+
 The page skipped a table while text in it was selected. It now replaces only the cells that changed, so a selected address survives.
 
 ## A full disk

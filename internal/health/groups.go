@@ -22,17 +22,24 @@ type faultKey struct {
 
 type faultStart struct {
 	// time is zero for a fault that the node started with, which is therefore reported at once.
-	time   time.Time
-	closed hlc.Timestamp
+	time     time.Time
+	position logPosition
+}
+
+// logPosition advances while a replica hears from a leader. An idle regional group advances only closed, and
+// the global group, whose entries close its timestamps, only appliedIndex.
+type logPosition struct {
+	appliedIndex uint64
+	closed       hlc.Timestamp
 }
 
 // diagnoseGroups samples the faults of groups, and returns those that have lasted for minFaultDuration.
 func (m *Monitor) diagnoseGroups() (problems Problems) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	view, closed := m.Placement.Registry.Get(), map[kv.GroupID]hlc.Timestamp{}
+	view, positions := m.Placement.Registry.Get(), map[kv.GroupID]logPosition{}
 	for _, status := range m.Placement.Replication.GetStatus() {
-		closed[status.Group] = status.Closed
+		positions[status.Group] = logPosition{status.AppliedIndex, status.Closed}
 	}
 	states := map[kv.GroupID]replication.GroupHealth{}
 	for _, state := range m.Placement.Replication.GetHealth().Groups {
@@ -41,12 +48,12 @@ func (m *Monitor) diagnoseGroups() (problems Problems) {
 	faults := map[faultKey]faultStart{}
 	for _, group := range view.ListGroups() {
 		state := states[group.ID]
-		_, hasReplica := closed[group.ID]
+		position, hasReplica := positions[group.ID]
 		outage, wasUnavailable := m.faults[faultKey{GroupUnavailable, group.ID}]
 		if group.Partition.Home == m.Placement.Host.Region && !m.reachesQuorum(group) {
 			// The log may still arrive through another region, but requests never take that path.
 			state.IsUnavailable = true
-		} else if hasReplica && wasUnavailable && closed[group.ID] == outage.closed {
+		} else if hasReplica && wasUnavailable && position == outage.position {
 			// Each new subscription looks alive until it times out, so only progress ends an outage.
 			state.IsUnavailable = true
 		}
@@ -56,7 +63,7 @@ func (m *Monitor) diagnoseGroups() (problems Problems) {
 			if !isKnown && m.faults != nil {
 				start.time = time.Now()
 			}
-			start.closed = closed[group.ID]
+			start.position = position
 			faults[key] = start
 			if time.Since(start.time) >= minFaultDuration {
 				problems = append(problems, problem)

@@ -246,3 +246,16 @@ func TestDrainThatWouldLoseAQuorumNeedsForce(t *testing.T) {
 		c.expectNotReady(8, "node 8 (eu-west) is draining")
 	})
 }
+
+func TestOutageOfTheGlobalGroupEnds(t *testing.T) {
+	runWithCluster(t, nil, func(c testCluster) {
+		c.Isolate(c.ListNodes("eu-west")...)
+		time.Sleep(2 * detectionTime)
+		c.expectResponse(7, "/health/ready", http.StatusServiceUnavailable, "cannot read the current schema")
+		c.expectMetric(7, `regionsql_problem_info{group="1",kind="group_unavailable"`)
+		c.expectProblem("no answer from nodes 7, 8, 9 (eu-west)")
+		c.Network.Heal()
+		time.Sleep(2 * detectionTime)
+		c.expectHealthy()
+	})
+}
