@@ -197,7 +197,7 @@ The plan was four rules and one parameter. The policy has five constants, becaus
 
 ### Progress
 
-Sixteen local buyers now commit 245 to 295 a second in all three shapes above, without a retry after the warm-up. The progress tests and the simulation found four more stalls:
+Sixteen local buyers now commit 245 to 295 a second in all three shapes above, without a retry after the warm-up. The progress tests and the simulation found more stalls:
 
 | Stall | Longest time without a commit | Fix |
 | --- | --- | --- |
@@ -205,6 +205,9 @@ Sixteen local buyers now commit 245 to 295 a second in all three shapes above, w
 | 63 doomed cross-region prepares took a span in turn, each until its abort arrived | 6.5 s, now 0.6 | The leader releases a doomed transaction's locks, and a deadlock victim's |
 | Deltas written under exclusive locks made a row look hot | 2.4 s | The `UPDATE` of a locked row replaces it |
 | A victim's retry passed the winner and closed the same cycle at once | Until a third transaction ended | Nothing passes the winner |
+| The same across groups, which apparently hid a second cycle from the detector | 35 s | A victim's retry queues behind older waiters |
+| The same again: a shared lock on another column made the retry's request an upgrade | Until a third transaction ended | Not fixed in the queue. A repeated victim backs off, whatever the cause |
+| A local and a global request of one transaction woke each other within one step | Without end | A resumed request wakes nobody by turning global |
 
 Over 120 rounds of random shapes with nine clients, the longest gap had a median of 0.6 s and a maximum of 6.1 s.
 

@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"errors"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -96,6 +97,28 @@ func TestStatementStatisticsShowLockWaitsAndGlobalCommits(t *testing.T) {
 			FROM regionsql.statement_statistics WHERE query LIKE 'UPDATE accounts%'`)
 		if expected := "2 300 1 0 none"; actual != expected {
 			t.Errorf("got %q, expected %q", actual, expected)
+		}
+	})
+}
+
+func TestRepeatedDeadlockVictimBacksOff(t *testing.T) {
+	runWithAccounts(t, func(t *testing.T, _ *servertest.Cluster, winner, victim *pgx.Conn) {
+		const lock = "SELECT FROM accounts WHERE id = $1 AND name = '' FOR UPDATE"
+		servertest.Execute(t, winner, "BEGIN")
+		servertest.Execute(t, winner, lock, 10)
+		for i, expected := range []time.Duration{0, time.Millisecond, 2 * time.Millisecond} {
+			servertest.Execute(t, victim, "BEGIN")
+			servertest.Execute(t, victim, lock, 11+i)
+			var waiting sync.WaitGroup
+			waiting.Go(func() { servertest.Execute(t, winner, lock, 11+i) })
+			synctest.Wait()
+			start := time.Now()
+			_, err := victim.Exec(t.Context(), lock, 10)
+			if elapsed := time.Since(start); servertest.GetSQLState(err) != "40P01" || elapsed != expected {
+				t.Errorf("got %v after %v, expected a deadlock after %v", err, elapsed, expected)
+			}
+			servertest.Execute(t, victim, "ROLLBACK")
+			waiting.Wait()
 		}
 	})
 }

@@ -87,6 +87,7 @@ func (s *Session) runStep(next step) error {
 		s.recordStep(st)
 	} else {
 		err = s.describeConflict(err)
+		s.maybeDelayDeadlockVictim(err)
 	}
 	s.stopTimer()
 	s.recordStatistics(st, err)

@@ -55,6 +55,8 @@ type Session struct {
 
 	transaction transaction
 	replay      replayLog
+	// deadlockCount counts the deadlocks reported to the client since its last commit.
+	deadlockCount int
 	// work accumulates the statistics of the running statement.
 	work statementWork
 	// unavailableTime spans the attempts of a statement, and the Parse before it.

@@ -153,6 +153,7 @@ func (s *Session) commitTransaction() error {
 			return convertRestart(err)
 		}
 		s.engine.metrics.commits.Inc()
+		s.deadlockCount = 0
 		t.writers.recordCommit(t.countedStats.Commit)
 	}
 	s.closePortals(func(p *portal) bool {

@@ -45,6 +45,7 @@ var contentionMutations = []mutation{
 		"min(stableThrough, nextChange)", "max(stableThrough, min(nextChange, 0))"},
 	{"kv/txn", "TestS16ReadOfAGlobalTransactionDoesNotPrecede", "kv/regional/prepare_reads.go",
 		"return !crossesRegions(request.Mode) && ", "return "},
+	{"server", "TestRepeatedDeadlockVictimBacksOff", "sql/execute.go", "s.maybeDelayDeadlockVictim(err)", ""},
 	{"kv/txn", "TestRetryKeepsItsAge", "kv/txn/retry.go", "FirstStart: t.history.firstStart, ", ""},
 	{"kv/txn", "TestUnrelatedTransactionIsNoRetry", "kv/txn/retry.go",
 		"t.session.lastFailure.firstStatement == firstStatement", "true"},
