@@ -39,7 +39,8 @@ sends nothing, and a write costs one atomic load. The other options were conside
 
 The price of refusing for any voter: one full machine stops inserts into its groups until it is stopped or its replicas move.
 Before, it exited and the others went on until they filled too. The reserve got a floor of 256 MiB, because the log alone retains
-over 64 MiB.
+over 64 MiB. The 320 MB of a dropped table took five to six minutes to leave an idle node's disk. One minute is the delay of the
+collector; the cause of the rest was not found.
 
 ## Memory
 

@@ -259,3 +259,16 @@ func TestOutageOfTheGlobalGroupEnds(t *testing.T) {
 		c.expectHealthy()
 	})
 }
+
+func TestBriefOutageOfAGroupLeavesItsRegionReady(t *testing.T) {
+	runWithCluster(t, nil, func(c testCluster) {
+		for _, isBlocked := range []bool{true, false} {
+			c.Network.SetBlocked(servertest.GetHost(9), servertest.GetHost(7), isBlocked)
+			c.Network.SetBlocked(servertest.GetHost(9), servertest.GetHost(8), isBlocked)
+			for range 10 {
+				time.Sleep(100 * time.Millisecond)
+				c.expectReady(7, 8, 9)
+			}
+		}
+	})
+}

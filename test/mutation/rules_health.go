@@ -2,7 +2,7 @@ package main
 
 var healthMutations = []mutation{
 	{"health", "TestDrainThatWouldLoseAQuorumNeedsForce", "health/stop.go", "voter == node || ", ""},
-	{"health", "TestFailoverLeavesTheOtherNodesReady", "health/groups.go", ">= minFaultDuration", ">= 0"},
+	{"health", "TestBriefOutageOfAGroupLeavesItsRegionReady", "health/groups.go", ">= minFaultDuration", ">= 0"},
 	{"health", "TestNodeThatCannotReachItsLeadersIsNotReady", "health/groups.go", "!m.reachesQuorum(group)", "false"},
 	{"server", "TestFullDiskOfAVoterRefusesOnlyGrowthOfItsGroups", "kv/txn/disk_space.go",
 		" && len(write.Value) > 0", ""},
