@@ -46,3 +46,14 @@ these runs say nothing about latency. Server CPU per checkout, in ms:
 
 Prefaulting saves about 8% in a node's first minute. The periodic advice gains nothing and is removed. Nice 10 was not adopted: Pebble hands each 4 KiB
 block to a second goroutine, which for a goroutine locked to its thread means a switch of threads, and a descheduled thread keeps its Go processor.
+
+A second series gave each driver 4 cores, at 1,900 checkouts a second for 30 s after a restart, on a later build. The host withheld 241, 145 and 18 s of
+CPU time in its three rounds, and every run missed the objective. Percent of reads over 5 ms:
+
+| Variant | Rounds |
+| --- | --- |
+| Old slices, 256 MiB of headroom, no prefaulting | 100, 99, 10.9 |
+| Old slices, 1,024 MiB, prefaulted | 100, 79, 24.0 |
+| New slices, 1,024 MiB, prefaulted | 100, 46, 8.0 |
+
+In the last round the product page's p99 was 21, 549 and 24 ms. **So no gain in latency, or in the rate at the objective, is shown.**

@@ -53,6 +53,16 @@ With 4 million products, 500 checkouts a second and `--cache-size 2GiB` on those
 In the last run nothing failed for 45 s. Then the driver fell behind (start delay p99 1.8 s), and up to 14% of a region's pages failed, mostly for lack
 of a connection. The three nodes that neither led nor repriced logged no statement over 2 s, so we suspect the shared machine.
 
+## Full size
+
+15 nodes, 4 million products and 1,000 checkouts a second, just after a restart, on a 32-core machine that ran nothing else. The runs used 23 to 25 cores,
+and its host withheld another 1.2 to 2.2. Single runs; no answer was wrong. **Both missed**, and we did not separate the server's share from the machine's.
+
+| Scenario | Start delay p99 | Result |
+| --- | --- | --- |
+| `reprice-small --duration 60s` | 18.5 ms | Done in 55.7 s. p99 of product pages 150 ms, of local checkouts 2,198 ms. Slowest catalog read 2,374 ms. 123 operations found no connection |
+| `price-churn --duration 28s --shapes cte=20,pipelined=20,updated-at=10,check=10,literals=10` | 7.5 ms | p99 of cross-region checkouts 1,265 ms interactive and 2,176 ms as one statement, of local ones 184 ms. Slowest price change 1,658 ms |
+
 ## The floor of a repricing
 
 A default read waits up to E for a row that has just changed (S6). If half of the catalog changes once, at scattered times, a page of 20 products
@@ -66,3 +76,4 @@ The leader renewed a lease while the holder's last acknowledged closed timestamp
 Announcing before the regional locks cannot work in general, since statements take those before the global write is known. Instead a renewal now needs an
 acknowledgement from the last 300 ms. `TestWriteWaitsForALostRegionsLeasesForUnderThreeSeconds`: 3.08 to 3.17 s before, 2.36 to 2.59 s now.
 One renewal for each acknowledgement gave 2.28 to 2.51 s, but jitter made healthy holders miss renewals.
+`TestIsolationDuringFullScans` passed 999 of 1,000 seeds before, and 1,024 of 1,024 from 540000 after this and a rewrite of the lock queue.
