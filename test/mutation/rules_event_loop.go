@@ -3,6 +3,8 @@ package main
 var eventLoopMutations = []mutation{
 	{"base/eventloop", "TestReplacedWorkerPassesAnInterruptOn", "base/eventloop/worker.go",
 		"} else if l.isSleeping {", "} else if false {"},
+	{"base/eventloop", "TestSleepEndsAfterAnotherWorkerTookTheAlarm", "base/eventloop/worker.go",
+		"now = readClock()", "now = w.turnStartedAt"},
 	{"base/eventloop", "TestHighPriorityDoesNotStarveTheBacklog", "base/eventloop/worker.go",
 		"l.ready.getLength(), 1)", "l.ready.getLength(), 0)"},
 	{"storage/wal", "TestRefusedAsynchronousSyncIsMadeSynchronously", "storage/wal/async_linux.go",

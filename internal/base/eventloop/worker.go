@@ -125,8 +125,8 @@ const (
 
 // pollEvents wakes the tasks whose sockets are ready. The last worker sleeps here if there is no work.
 func (w *worker) pollEvents() {
-	l, startedAt := w.loop, readClock()
-	mode := w.beginPoll(startedAt)
+	l := w.loop
+	mode, startedAt := w.beginPoll()
 	switch mode {
 	case noSleep:
 		l.poller.poll(&w.events, 0)
@@ -157,13 +157,15 @@ func (w *worker) pollEvents() {
 	w.signals = w.signals[:0]
 }
 
-func (w *worker) beginPoll(now time.Duration) pollMode {
+func (w *worker) beginPoll() (mode pollMode, now time.Duration) {
 	l := w.loop
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	// By an earlier reading, an alarm whose event another worker has since taken would seem to be pending.
+	now = readClock()
 	l.queueDelay.recordTurn(w.turnStartedAt, now, l.workerCount)
 	hasWork := l.countQueuedLocked() > 0 || len(l.deferredCalls) > 0
-	mode := longSleep
+	mode = longSleep
 	if hasWork || l.workerCount > 1 || w.isReplaced() {
 		mode = noSleep
 	} else if l.meanSleep < maxShortSleep {
@@ -181,7 +183,7 @@ func (w *worker) beginPoll(now time.Duration) pollMode {
 		l.counters.sleeps.Add(1)
 		l.advanceAlarmLocked(now)
 	}
-	return mode
+	return mode, now
 }
 
 // startTurn fills the ready queue. It returns false if w has been replaced or is no longer needed.
