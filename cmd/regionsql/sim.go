@@ -31,6 +31,7 @@ func addClusterFlags(command *cobra.Command, directory *string) func() (localclu
 	flags.DurationVar(&options.ClockSkew, "clock-skew", options.ClockSkew, "each node gets a fixed clock offset within plus or minus this")
 	flags.Float64Var(&options.PacketLossPercent, "packet-loss", options.PacketLossPercent, "packet loss between regions, in percent")
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the random choices")
+	flags.BoolVar(&options.UsesTLS, "tls", false, "encrypt all connections, with certificates in the cluster's directory")
 	flags.StringArrayVar(&options.NodeArguments, "node-flag", nil, "extra --flag=value for each node's start command (repeatable)")
 	command.Flags().AddFlagSet(flags)
 	command.Flags().IntVar(&options.ProcessorsPerNode, "processors-per-node", 0, "GOMAXPROCS of each node (default: a share of the machine)")
