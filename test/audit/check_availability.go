@@ -51,8 +51,8 @@ func (c *checker) checkTimeouts() {
 		if t.UnavailableTimeout == 0 || t.End-t.Start <= limit {
 			continue
 		}
-		wasPaused := slices.ContainsFunc(c.Faults, func(f faultRecord) bool { return f.IsPause && t.hasFaultyGateway(f) })
-		if !wasPaused {
+		pausesGateway := func(f faultRecord) bool { return f.IsPause && t.hasFaultyGateway(f) }
+		if !slices.ContainsFunc(c.Faults, pausesGateway) {
 			c.addViolation(timelyRefusal, "%v took %v with unavailable_timeout %v %s",
 				t, t.End-t.Start, t.UnavailableTimeout, t.Message)
 		}
@@ -71,7 +71,8 @@ func (c *checker) checkRegionCuts() {
 			for _, home := range t.listWrittenHomes() {
 				crossesCut := isInside != (home == f.CutOffRegion)
 				if crossesCut || isTooLate {
-					c.addViolation(cutOffRegionRejects, "%v wrote in %s; %s was cut off at %v", t, home, f.CutOffRegion, f.InForceAt)
+					c.addViolation(cutOffRegionRejects, "%v wrote in %s; %s was cut off at %v",
+						t, home, f.CutOffRegion, f.InForceAt)
 				}
 			}
 		}
@@ -129,7 +130,7 @@ func (c *checker) checkStallsOfProbe(key probeKey, waits []commitWait) {
 			// The recovery after the repair must not stall the others either.
 			overlapsFault := wait.start < f.End+quietDuration && f.Start < wait.start+wait.duration
 			if stall := wait.duration - median; overlapsFault && stall > f.MaxStall+schedulingAllowance {
-				c.addViolation(othersKeepCommitting, "%s at %.1f s: writes of node %d to %s stalled for %.2f s from %.1f s",
+				c.addViolation(othersKeepCommitting, "%s at %.1f s: node %d to %s stalled for %.2f s from %.1f s",
 					f.Name, f.Start.Seconds(), key.node, key.home, stall.Seconds(), wait.start.Seconds())
 			}
 		}
