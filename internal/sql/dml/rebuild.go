@@ -3,6 +3,7 @@ package dml
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"time"
 
 	"regionsql/internal/kv"
@@ -29,6 +30,8 @@ type rebuild struct {
 	// readOrdinals are the source columns on which target depends.
 	readOrdinals []int
 	readColumns  kv.ColumnSet
+	// localIndexes are the target indexes whose keys cannot have a duplicate in another home.
+	localIndexes map[schema.OID]bool
 }
 
 // fill generates the value of a hidden column.
@@ -61,6 +64,11 @@ func compileRebuild(scope *plan.Scope, source *rowRules) (r *rebuild, err error)
 		return nil, err
 	}
 	needed := r.removeEnforcedRules(source.table)
+	r.localIndexes = map[schema.OID]bool{}
+	for _, index := range change.Target.Indexes {
+		r.localIndexes[index.OID] = index.Hidden || isUniquenessImplied(source.table, index) ||
+			hasRandomFill(source.table, index)
+	}
 	scope = scope.NewSibling()
 	scope.AddRowAt(source.table, source.table.Name, source.firstSlot)
 	for _, ordinal := range needed {
@@ -80,6 +88,40 @@ func compileRebuild(scope *plan.Scope, source *rowRules) (r *rebuild, err error)
 		r.readColumns |= source.table.Columns[ordinal].ID.Set()
 	}
 	return r, r.compileFills(scope, source.table)
+}
+
+// isUniquenessImplied reports whether a unique index of source, which writers still enforce across homes,
+// rules out duplicates in the target index.
+func isUniquenessImplied(source *schema.Table, index schema.Index) bool {
+	change := source.Change
+	// Without conversions, the same expression has the same value in both versions of a row.
+	keepsExpressions := len(change.Conversions) == 0
+	isMissing := func(column schema.IndexColumn) bool {
+		if change.Conversions[column.Column] != "" || column.Expression != "" && !keepsExpressions {
+			return true
+		}
+		return !slices.ContainsFunc(index.Columns, func(other schema.IndexColumn) bool {
+			return other.Column == column.Column && other.Expression == column.Expression
+		})
+	}
+	return slices.ContainsFunc(source.Indexes, func(enforced schema.Index) bool {
+		hasExpressions := enforced.Predicate != "" || slices.Contains(enforced.ListColumnIDs(), 0)
+		if hasExpressions && enforced.OID != index.OID {
+			return false // The same text may name a column that the change has replaced.
+		}
+		coversRows := enforced.Predicate == "" || keepsExpressions
+		coversNulls := enforced.NullsNotDistinct || !index.NullsNotDistinct
+		return enforced.Unique && coversRows && coversNulls && !slices.ContainsFunc(enforced.Columns, isMissing)
+	})
+}
+
+// hasRandomFill reports whether the target index has a new column that only gen_random_uuid() has filled.
+func hasRandomFill(source *schema.Table, index schema.Index) bool {
+	return slices.ContainsFunc(source.Change.Fill, func(id kv.ColumnID) bool {
+		function := strings.TrimSuffix(source.GetColumn(id).Default, "()")
+		isRandom := slices.Contains(randomFunctionNames, function) && source.Change.Conversions[id] == ""
+		return isRandom && slices.Contains(index.ListColumnIDs(), id)
+	})
 }
 
 // removeEnforcedRules drops what every row of source already satisfies, and returns the ordinals
@@ -190,7 +232,11 @@ func (b *batch) lockRebuiltEntries() (*entryOwners, error) {
 	for _, row := range b.rebuiltRows {
 		for i, entry := range slices.Concat(row.oldEntries, row.newEntries) {
 			if entry.uniqueValues != nil {
-				visitCompetingKeys(entry.index.Index, entry.key, i < len(row.oldEntries) || entry.index.Hidden, func(key []byte) bool { o.add(key); return true })
+				ownHomeOnly := i < len(row.oldEntries) || b.rebuild.localIndexes[entry.index.OID]
+				visitCompetingKeys(entry.index.Index, entry.key, ownHomeOnly, func(key []byte) bool {
+					o.add(key)
+					return true
+				})
 			}
 		}
 	}
@@ -239,7 +285,8 @@ func (b *batch) putRebuiltEntries(o *entryOwners, row *rebuiltRow) error {
 	for _, entry := range row.newEntries {
 		if entry.uniqueValues != nil {
 			isFree := true
-			visitCompetingKeys(entry.index.Index, entry.key, entry.index.Hidden, func(key []byte) bool {
+			ownHomeOnly := b.rebuild.localIndexes[entry.index.OID]
+			visitCompetingKeys(entry.index.Index, entry.key, ownHomeOnly, func(key []byte) bool {
 				owner := o.owners[o.find(key)]
 				isFree = owner == nil || bytes.Equal(owner, row.newOwner)
 				return isFree
