@@ -177,10 +177,19 @@ func (n *instance) measureDisk() (freeBytes, totalBytes uint64) {
 	return usage.AvailBytes, usage.TotalBytes
 }
 
+func (l *layers) isGlobalLeader() bool {
+	for _, status := range l.replication.GetStatus() {
+		if status.Group == kv.GlobalGroup {
+			return status.Leader == l.host.Node
+		}
+	}
+	return false
+}
+
 func (n *instance) openSQL(self *identity, l *layers) {
 	l.sqlEngine = sql.NewEngine(sql.Config{
 		Store: l.gateway, NodeID: self.node, Logger: n.Logger, Metrics: n.metrics, Version: n.Version, Cluster: l.health,
-		Transport: n.transport, IsFollower: l.isFollower,
+		Transport: n.transport, IsFollower: l.isFollower, IsGlobalLeader: l.isGlobalLeader,
 		ListPeers: func() (peers []kv.NodeID) {
 			for _, peer := range self.registry.Get().ListNodes() {
 				if peer.ID != self.node {

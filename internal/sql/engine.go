@@ -58,6 +58,8 @@ type Config struct {
 	CreateTemporaryFile func() (exec.TemporaryFile, error)
 	// IsFollower reports whether sessions with leader_routing belong on another node.
 	IsFollower func() bool
+	// IsGlobalLeader selects the one node that collects dropped data. If it is nil, this node does.
+	IsGlobalLeader func() bool
 }
 
 // Engine holds what the sessions of one node share. It is safe for concurrent use.
@@ -95,7 +97,7 @@ func NewEngine(config Config) *Engine {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{config: config, sessions: map[int32]*Session{}, admission: admission.NewController()}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
-	e.schemaChanges = ddl.NewManager(config.Store, &e.catalogs, config.Logger)
+	e.schemaChanges = ddl.NewManager(config.Store, &e.catalogs, config.Logger, config.IsGlobalLeader)
 	e.sequences = table.NewSequences(config.Store)
 	e.locks = sessionlock.NewManager(e.ctx, sessionlock.Config{
 		Store: config.Store, Logger: config.Logger, NodeID: config.NodeID,

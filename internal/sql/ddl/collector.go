@@ -3,7 +3,6 @@ package ddl
 import (
 	"bytes"
 	"context"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -13,8 +12,9 @@ import (
 	"regionsql/internal/sql/table"
 )
 
-// Every node collects garbage rows and heartbeat rows whose deadline has passed. Deadlines come from
-// wall clocks, on which only progress depends: a job whose change was rolled back early just fails.
+// One node collects garbage rows and heartbeat rows whose deadline has passed; claims keep two apart during a
+// failover. Deadlines come from wall clocks, on which only progress depends: a job whose change was rolled
+// back early just fails.
 const (
 	collectionInterval = 10 * time.Second
 	heartbeatInterval  = 5 * time.Second
@@ -103,9 +103,11 @@ func (m *Manager) saveEdits(txn kv.Txn, base *schema.Catalog, editor *schema.Edi
 	return editor.Save(txn)
 }
 
-func (m *Manager) runCollector(ctx context.Context) {
-	// The jitter lets one node claim the rows before the others look.
-	for ctxtime.Sleep(ctx, collectionInterval/2+rand.N(collectionInterval)) == nil {
+func (m *Manager) runCollector(ctx context.Context, isCollector func() bool) {
+	for ctxtime.Sleep(ctx, collectionInterval) == nil {
+		if isCollector != nil && !isCollector() {
+			continue
+		}
 		if err := m.collect(ctx); err != nil && ctx.Err() == nil {
 			m.logger.Warn("collection of dropped data failed", "error", err)
 		}
@@ -138,11 +140,18 @@ func (m *Manager) claimExpiredRows(ctx context.Context) (claimed []kv.Pair, err 
 	span := kv.PrefixSpan(kv.AppendIndexPrefix(nil, kv.UnleasedGlobal, kv.SchemaKeyspace, schema.CleanupIndex))
 	err = kv.RunTransaction(ctx, m.store.NewSession(), kv.TxnOptions{}, func(txn kv.Txn) error {
 		claimed = nil
-		return table.VisitPairs(ctx, txn, []kv.Scan{{Span: span}}, kv.ReadOptions{Columns: kv.AllColumns}, func(pair kv.Pair) error {
+		// A recorded scan would conflict with each schema change that adds a row, and its retry would block them.
+		options := kv.ReadOptions{Columns: kv.AllColumns, IsUntracked: true}
+		return table.VisitPairs(ctx, txn, []kv.Scan{{Span: span}}, options, func(pair kv.Pair) error {
 			deadline, _ := pair.Row.GetInt(deadlineColumn)
 			overdue := time.Since(time.Unix(0, deadline))
 			if overdue < 0 || len(claimed) == maxCollectedRows {
 				return nil
+			}
+			// This recorded read makes the claim conflict with a renewal of the deadline.
+			current, err := table.GetRow(ctx, txn, pair.Key, kv.NoLock)
+			if err != nil || !bytes.Equal(current, pair.Row) {
+				return err
 			}
 			claimed = append(claimed, pair)
 			delay := kv.NewRow(nil).AppendInt(deadlineColumn, int64(overdue+garbageDelay))

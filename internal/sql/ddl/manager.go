@@ -32,11 +32,12 @@ type Manager struct {
 	collector sync.WaitGroup
 }
 
-// NewManager starts the garbage collector of dropped indexes and abandoned schema changes.
-func NewManager(store kv.Store, catalogs *schema.Cache, logger *slog.Logger) *Manager {
+// NewManager starts the garbage collector of dropped indexes and abandoned schema changes. It runs
+// while isCollector, which should hold on one node of a cluster, is nil or returns true.
+func NewManager(store kv.Store, catalogs *schema.Cache, logger *slog.Logger, isCollector func() bool) *Manager {
 	ctx, cancel := context.WithCancel(context.Background())
 	m := &Manager{store: store, catalogs: catalogs, logger: logger, cancel: cancel}
-	m.collector.Go(func() { m.runCollector(ctx) })
+	m.collector.Go(func() { m.runCollector(ctx, isCollector) })
 	return m
 }
 

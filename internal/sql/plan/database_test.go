@@ -45,7 +45,7 @@ func readScript(t testing.TB, name string) string {
 
 func newTestDatabase(t testing.TB, scriptName string) *testDatabase {
 	d := &testDatabase{t: t, store: kvtest.NewStore()}
-	d.manager = ddl.NewManager(d.store, &d.cache, slog.New(slog.DiscardHandler))
+	d.manager = ddl.NewManager(d.store, &d.cache, slog.New(slog.DiscardHandler), nil)
 	t.Cleanup(d.manager.Close)
 	statements, err := parse.Parse(readScript(t, scriptName))
 	testutil.RequireNoError(t, err)
