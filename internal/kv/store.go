@@ -78,6 +78,15 @@ type TxnOptions struct {
 	// OnDecided, unless nil, is called if Commit has a durable commit in the global log and only waits
 	// for its timestamp to settle (S10). Conflicting commits already fail, but reads may miss the writes.
 	OnDecided func()
+	// SchemaUser, unless nil, lets the transaction outlast schema changes that write none of its rows.
+	SchemaUser SchemaUser
+}
+
+// SchemaUser knows for which rows a transaction's read of SchemaVersionKey stands.
+type SchemaUser interface {
+	// ListUsedSchemaKeys returns the schema rows that the transaction has used so far, or nil for all of them.
+	// Every write of such a row must also write SchemaVersionKey.
+	ListUsedSchemaKeys() [][]byte
 }
 
 // StatementOptions apply until the next BeginStatement.

@@ -378,6 +378,10 @@ func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness t
 
 func (s *Session) adoptCatalog(catalog *schema.Catalog, staleness time.Duration) error {
 	s.setCatalog(catalog)
+	if s.execution.Txn != nil {
+		s.usedObjects.AddResolver(&s.resolver)
+		s.usedObjects.Add(s.settings.SessionRole)
+	}
 	if s.isLoginUnverified {
 		return s.verifyLogin(staleness)
 	}

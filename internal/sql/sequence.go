@@ -67,6 +67,7 @@ func (s *Session) drawValue(ctx context.Context, relation *schema.Table) (int64,
 
 // getSequence returns the sequence oid if the user holds one of privileges on it.
 func (s *Session) getSequence(oid schema.OID, privileges schema.Privileges) (*schema.Table, error) {
+	s.usedObjects.Add(oid)
 	relation := s.catalog.GetTable(oid)
 	if relation == nil {
 		return nil, pgerror.New(pgerrcode.UndefinedTable, "sequence with OID %d does not exist", oid)

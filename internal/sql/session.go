@@ -48,6 +48,8 @@ type Session struct {
 	// resolver follows catalog and settings.
 	resolver          schema.Resolver
 	isLoginUnverified bool
+	// usedObjects belongs to execution.Txn.
+	usedObjects schema.UsedObjects
 
 	settings settings.State
 	// reportedSettings are what the client was last told.
@@ -98,6 +100,7 @@ func (e *Engine) newSession(client Client) *Session {
 	if create := e.config.CreateTemporaryFile; create != nil {
 		s.execution.TemporaryFiles = exec.NewTemporaryFiles(create)
 	}
+	s.resolver.Used = &s.usedObjects
 	s.transaction.phase = phaseIdle
 	s.settings = settings.NewState(s.applySettings)
 	return s

@@ -106,6 +106,7 @@ func (s *Session) useChangedTables(statement *pg_query.Node, relations []schema.
 // useTables waits for every LOCK TABLE that conflicts with locks. After a wait the statement restarts, so
 // that it sees what the locker committed.
 func (s *Session) useTables(locks []sessionlock.Lock) error {
+	s.recordUsedTables(locks)
 	// The gateway holds the locks of a forwarded statement. A bounded-stale one must not need the global log.
 	if s.proxy != nil || s.transaction.statementOptions.MaxStaleness > 0 {
 		return nil
@@ -161,6 +162,7 @@ func (s *Session) lockRelation(relation *schema.Table, role schema.OID, node *pg
 		return nil
 	}
 	isVisited[relation.OID] = true
+	s.usedObjects.Add(relation.OID)
 	err := s.acquireTableLock(sessionlock.NewTableLock(relation.OID, mode), s.getLockOptions(node.Nowait))
 	if errors.Is(err, sessionlock.ErrNotAvailable) {
 		return pgerror.New(pgerrcode.LockNotAvailable, `could not obtain lock on relation "%s"`, relation.Name)

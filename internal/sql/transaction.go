@@ -92,6 +92,8 @@ func (s *Session) beginTxn(options kv.TxnOptions) {
 	options.ReadOnly = options.ReadOnly || t.isReadOnly && len(t.savepoints) == 0
 	options.ProcessID, options.CommitsDirectly = s.pid, s.settings.CommitsDirectly
 	options.IsInteractive = t.phase == phaseExplicit
+	options.SchemaUser = s
+	s.usedObjects.Reset()
 	s.execution.Txn = s.store.Begin(options)
 	t.countedStats, t.hasChangedSchema, t.isSnapshotOutdated = kv.Stats{}, false, false
 	for i := range t.savepoints {
@@ -197,6 +199,7 @@ func (s *Session) Sync() error {
 // but keeps its locks only if a savepoint could revive it.
 func (s *Session) Fail(err error) {
 	s.engine.recordError(err, s.activity.query)
+	s.recordFailedUse(err)
 	s.replay.reset(true)
 	s.stopTimer()
 	switch t := &s.transaction; {

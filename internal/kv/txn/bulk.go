@@ -62,7 +62,8 @@ func describeSpillError(err error) error {
 func (t *transaction) condenseReads() {
 	covers := map[kv.ColumnSet]*kv.Cover{}
 	t.reads = slices.DeleteFunc(t.reads, func(read protocol.Read) bool {
-		if read.Locked || !read.Span.IsPoint() {
+		// A span of schema rows would include those of other tables.
+		if read.Locked || !read.Span.IsPoint() || kv.GetIndexID(read.Span.Start).IsInternal() {
 			return false
 		}
 		if covers[read.Columns] == nil {

@@ -39,6 +39,7 @@ func (t *transaction) prepareToCommit(ctx context.Context) (stagedWrites []proto
 	t.includeConditionsInCommit()
 	// Nothing can restart any more, so every read counts as one of an earlier statement.
 	t.markStatementStart()
+	t.isCommitting = true
 	if t.isStale() {
 		if err := t.prepareToRead(ctx, true); err != nil {
 			return nil, err
@@ -128,6 +129,7 @@ func (c *committer) performEffects(ctx context.Context, t *transaction, effects 
 		if status == protocol.Conflict {
 			c.results[0].Contested = g.findChangedGlobalRead(effects.GlobalReads, validThrough+1)
 		}
+		return c.repeatAfterSchemaChange(ctx, t, effects)
 	case commit.Preparing:
 		c.outcomeDeadline = t.calls.GetOutcomeDeadline()
 		options := router.CallOptions{Retry: router.RetryNever, Deadline: c.outcomeDeadline}
@@ -145,7 +147,11 @@ func (c *committer) performEffects(ctx context.Context, t *transaction, effects 
 	case commit.PreparingGlobal:
 		return c.sendMessages(ctx, t, effects, router.CallOptions{WaitsForLocks: true, Retry: router.RetryNever})
 	case commit.Deciding:
-		return c.sendMessages(ctx, t, effects, router.CallOptions{WaitsForLocks: true, Retry: router.RetryIfRefused})
+		options := router.CallOptions{WaitsForLocks: true, Retry: router.RetryIfRefused}
+		if err := c.sendMessages(ctx, t, effects, options); err != nil {
+			return err
+		}
+		return c.repeatAfterSchemaChange(ctx, t, effects)
 	case commit.Fencing:
 		return c.sendFence(t, effects.Messages[0].Request)
 	case commit.CommitWait, commit.DependencyWait:
@@ -164,6 +170,26 @@ func (c *committer) performEffects(ctx context.Context, t *transaction, effects 
 		invariant.Failf("commit state %d has no operation", effects.State)
 	}
 	return nil
+}
+
+// repeatAfterSchemaChange repeats a validation (S8) or a request for the decision (S9) that has failed on
+// the schema version, with the schema rows that the transaction has used instead.
+func (c *committer) repeatAfterSchemaChange(ctx context.Context, t *transaction, effects *commit.Effects) error {
+	isNarrowed := t.narrowAfterConflict(c.results[0].Status, c.results[0].Contested)
+	if !isNarrowed {
+		return nil
+	}
+	repeated := commit.Effects{State: effects.State, Timestamp: effects.Timestamp, GlobalReads: t.listGlobalReads()}
+	if effects.State == commit.Deciding {
+		// The leader may still refer to the refused request.
+		message := effects.Messages[0]
+		request := *message.Request.(*protocol.CommitRequest)
+		request.Reads = repeated.GlobalReads
+		message.Request = &request
+		repeated.Messages = []commit.Message{message}
+	}
+	c.results = c.results[:0]
+	return c.performEffects(ctx, t, &repeated)
 }
 
 // findChangedGlobalRead returns one of reads that changes at or below timestamp, or nil.

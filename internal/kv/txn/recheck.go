@@ -67,6 +67,10 @@ func (t *transaction) failIfGlobalReadChanged() error {
 			continue
 		}
 		_, status := t.gateway.host.ValidateGlobalReads(t.reads[i:i+1], now)
+		isNarrowed := t.narrowAfterConflict(status, &t.reads[i])
+		if isNarrowed {
+			return t.failIfGlobalReadChanged()
+		}
 		if status == protocol.Conflict {
 			return t.failWithConflict(kv.GlobalHome, new(read))
 		}

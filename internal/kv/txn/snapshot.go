@@ -142,6 +142,16 @@ func (t *transaction) moveSnapshot(ctx context.Context, target hlc.Timestamp) er
 	if err != nil {
 		return err
 	}
+	isNarrowed := false
+	if changed != nil && isGlobalRead(*changed) && target >= t.snapshot {
+		isNarrowed = t.narrowSchemaRead()
+	}
+	if isNarrowed {
+		changed, err = t.findChangedRead(ctx, t.reads[:t.statement.firstRead], target, needsCheck)
+		if err != nil {
+			return err
+		}
+	}
 	if changed != nil {
 		return t.failWithConflict(kv.GetPartition(changed.Span.Start).Home, changed)
 	}
@@ -150,7 +160,9 @@ func (t *transaction) moveSnapshot(ctx context.Context, target hlc.Timestamp) er
 	isRegional := func(read protocol.Read) bool { return kv.GetPartition(read.Span.Start).Home != kv.GlobalHome }
 	mayBeNewer := target < t.snapshot && slices.ContainsFunc(t.reads[t.statement.firstRead:], isRegional)
 	isValid := false
-	if !t.statement.exposesSnapshot && !mayBeNewer {
+	// The rest of the statement could use a part of the old schema that is not among the reads.
+	needsNewSchema := isNarrowed && !t.isCommitting
+	if !needsNewSchema && !t.statement.exposesSnapshot && !mayBeNewer {
 		changed, err := t.findChangedRead(ctx, t.reads[t.statement.firstRead:], target, needsCheck)
 		if err != nil {
 			return err

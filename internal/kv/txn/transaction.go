@@ -82,6 +82,7 @@ type transaction struct {
 	// contested names the keys that caused failure, if they are known.
 	contested         *protocol.Read
 	hasGlobalConflict bool
+	isCommitting      bool
 	hasEnded          bool
 }
 

@@ -37,7 +37,12 @@ func getMonitor(c *builtin.Context) *health.Monitor { return c.Cluster.(*health.
 
 func getController(c *builtin.Context) *placement.Controller { return getMonitor(c).Placement }
 
-func getResolver(c *builtin.Context) *schema.Resolver { return c.Catalog.(*schema.Resolver) }
+// getResolver makes the transaction depend on the whole catalog.
+func getResolver(c *builtin.Context) *schema.Resolver {
+	resolver := c.Catalog.(*schema.Resolver)
+	resolver.RecordUse(0)
+	return resolver
+}
 
 func newInteger[T ~int | ~int64 | ~uint32 | ~uint64](value T) types.Value {
 	return types.NewInt(int64(value))

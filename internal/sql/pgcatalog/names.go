@@ -21,7 +21,10 @@ func NewNames(c *builtin.Context) types.ObjectNames { return contextNames{c} }
 type contextNames struct{ context *builtin.Context }
 
 func (n contextNames) LookupObject(t types.Type, name string) (types.OID, error) {
-	return getSnapshot(n.context).LookupObject(t, name)
+	s := getUnrecordedSnapshot(n.context)
+	oid, err := s.LookupObject(t, name)
+	s.RecordUse(oid)
+	return oid, err
 }
 
 func (n contextNames) GetObjectName(t types.Type, oid types.OID) string {

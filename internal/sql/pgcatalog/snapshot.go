@@ -13,7 +13,14 @@ type snapshot struct {
 	session builtin.Session
 }
 
+// getSnapshot makes the transaction depend on the whole catalog.
 func getSnapshot(c *builtin.Context) snapshot {
+	s := getUnrecordedSnapshot(c)
+	s.RecordUse(0)
+	return s
+}
+
+func getUnrecordedSnapshot(c *builtin.Context) snapshot {
 	return snapshot{c.Catalog.(*schema.Resolver), c.Session}
 }
 

@@ -79,7 +79,10 @@ func (e *Editor) Save(txn kv.Txn) error {
 		// The initial descriptors have no rows yet.
 		changed = slices.Sorted(maps.Keys(e.descriptors))
 	}
-	for _, oid := range changed {
+	if err := e.saveSearchRows(txn, changed); err != nil {
+		return err
+	}
+	for _, oid := range e.listAffected(changed) {
 		if err := e.saveDescriptor(txn, oid); err != nil {
 			return err
 		}
@@ -87,12 +90,16 @@ func (e *Editor) Save(txn kv.Txn) error {
 	if err := txn.Put(getDescriptorKey(headerOID), document{Version: e.Version, NextOID: e.nextOID}.encode(), kv.AllColumns); err != nil {
 		return err
 	}
-	return txn.Put(kv.SchemaVersionKey, kv.NewRow(nil).AppendInt(versionColumn, e.Version), kv.AllColumns)
+	return txn.Put(kv.SchemaVersionKey, e.newVersionRow(), kv.AllColumns)
 }
+
+func (e *Editor) newVersionRow() kv.Row { return kv.NewRow(nil).AppendInt(versionColumn, e.Version) }
 
 func (e *Editor) saveDescriptor(txn kv.Txn, oid OID) error {
 	if descriptor := e.descriptors[oid]; descriptor != nil {
-		return txn.Put(getDescriptorKey(oid), newDocument(descriptor).encode(), kv.AllColumns)
+		stored := newDocument(descriptor)
+		stored.Version = e.Version
+		return txn.Put(getDescriptorKey(oid), stored.encode(), kv.AllColumns)
 	}
 	return txn.Delete(getDescriptorKey(oid))
 }

@@ -3,7 +3,8 @@
 // Each object is one descriptor row in the global group. A Catalog is the immutable set of all
 // descriptors at one schema version. Objects refer to each other by OID, never by pointer, so
 // catalogs share the objects that did not change. Every transaction reads the schema version and the
-// transaction layer validates it at commit, so a schema change is an ordinary transaction.
+// transaction layer validates it at commit, so a schema change is an ordinary transaction. If the version
+// has changed, the rows of the transaction's UsedObjects are validated instead.
 package schema
 
 // OID identifies an object in the cluster. Zero means none.

@@ -14,6 +14,19 @@ type Resolver struct {
 	User OID
 	// SearchPath holds unquoted namespace names, and possibly "$user".
 	SearchPath []string
+	// Used, unless nil, records what functions and virtual tables read in Catalog during execution.
+	Used *UsedObjects
+}
+
+// RecordUse notes that a running statement depends on the relation oid, or, if that is none, on the whole catalog.
+func (r *Resolver) RecordUse(oid OID) {
+	switch {
+	case r.Used == nil:
+	case r.Catalog.GetTable(oid) == nil:
+		r.Used.AddAll()
+	default:
+		r.Used.Add(oid)
+	}
 }
 
 // ListSearchedNamespaces returns the namespaces of SearchPath that exist and that User may use.

@@ -14,14 +14,15 @@ import (
 	"regionsql/internal/kv"
 )
 
-// The indexes of kv.SchemaKeyspace. Descriptors are in kv.LeasedGlobal; package table and package
-// ddl own the others.
+// The indexes of kv.SchemaKeyspace. Descriptors and search rows are in kv.LeasedGlobal; package table
+// and package ddl own the others.
 const (
 	descriptorIndex uint32 = iota + 1
 	SequenceStateIndex
 	SequenceGenerationIndex
 	CleanupIndex
 	AdvisoryLockIndex
+	searchIndex
 )
 
 // A descriptor row holds the format version and a JSON document. The row at headerOID holds the
@@ -38,6 +39,7 @@ const (
 
 // document is the stored form of a descriptor or of the header. Go field names are part of the format.
 type document struct {
+	// Version, in a descriptor's row, is the schema version that wrote it. No two writes store the same value.
 	Version   int64      `json:",omitempty"`
 	NextOID   OID        `json:",omitempty"`
 	Database  *Database  `json:",omitempty"`
@@ -198,11 +200,12 @@ func (c *Cache) find(version int64) *Catalog {
 	return nil
 }
 
-// loadCatalog reads all descriptors, and shares the unchanged ones with previous.
+// loadCatalog reads all descriptors, and shares the unchanged ones with previous. The read of the
+// schema version stands for them in the read set.
 func loadCatalog(ctx context.Context, txn kv.Txn, previous *Catalog) (*Catalog, error) {
 	catalog := newCatalog()
 	for scans := []kv.Scan{{Span: kv.PrefixSpan(getDescriptorPrefix())}}; !scans[0].Done; {
-		if err := txn.Scan(ctx, scans, kv.ReadOptions{Columns: kv.AllColumns}); err != nil {
+		if err := txn.Scan(ctx, scans, kv.ReadOptions{Columns: kv.AllColumns, IsUntracked: true}); err != nil {
 			return nil, err
 		}
 		for _, pair := range scans[0].Pairs {

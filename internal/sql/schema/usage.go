@@ -1,0 +1,180 @@
+package schema
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"regionsql/internal/kv"
+)
+
+// A schema change conflicts with a transaction if it writes one of the rows of UsedObjects.ListKeys. A
+// transaction also relies on what does not exist: a further foreign key to one of its tables, or a name earlier
+// in its search path. Editor.Save writes a row for each of those too.
+
+// UsedObjects records the parts of the schema that a transaction has used. The zero value is empty.
+type UsedObjects struct {
+	// oids is sorted.
+	oids []OID
+	// searchedNames holds the entries of every search path.
+	searchedNames []string
+	includesAll   bool
+}
+
+// Reset empties u and keeps its memory.
+func (u *UsedObjects) Reset() {
+	u.oids, u.searchedNames, u.includesAll = u.oids[:0], u.searchedNames[:0], false
+}
+
+// Add records the descriptor oid.
+func (u *UsedObjects) Add(oid OID) {
+	if index, isRecorded := slices.BinarySearch(u.oids, oid); !isRecorded {
+		u.oids = slices.Insert(u.oids, index, oid)
+	}
+}
+
+// AddAll records a use that any schema change may affect, such as a query of pg_catalog.
+func (u *UsedObjects) AddAll() { u.includesAll = true }
+
+// AddResolver records the database, the user and the search path of resolver.
+func (u *UsedObjects) AddResolver(resolver *Resolver) {
+	u.Add(resolver.Database)
+	u.Add(resolver.User)
+	for _, name := range resolver.SearchPath {
+		if !slices.Contains(u.searchedNames, name) {
+			u.searchedNames = append(u.searchedNames, name)
+		}
+	}
+}
+
+// ListKeys returns the rows on which the recorded uses of catalog depend, or nil after AddAll.
+func (u *UsedObjects) ListKeys(catalog *Catalog) [][]byte {
+	if u.includesAll {
+		return nil
+	}
+	var keys [][]byte
+	var databases []OID
+	searchedNames := slices.Clone(u.searchedNames)
+	for _, oid := range catalog.listWithPrerequisites(u.oids) {
+		keys = append(keys, getDescriptorKey(oid))
+		switch descriptor := catalog.descriptors[oid].(type) {
+		case *Database:
+			databases = append(databases, oid)
+		case *Role:
+			searchedNames = append(searchedNames, descriptor.Name) // It may stand for "$user".
+		}
+	}
+	for _, database := range databases {
+		for _, name := range searchedNames {
+			keys = append(keys, getSearchKey(qualifiedName{database, name}))
+		}
+	}
+	return keys
+}
+
+// listWithPrerequisites returns oids and the descriptors that decide their names and privileges.
+func (c *Catalog) listWithPrerequisites(oids []OID) []OID {
+	isListed := map[OID]bool{}
+	for pending := slices.Clone(oids); len(pending) > 0; pending = pending[1:] {
+		oid := pending[0]
+		if oid == 0 || isListed[oid] {
+			continue
+		}
+		isListed[oid] = true
+		switch descriptor := c.descriptors[oid].(type) {
+		case *Role:
+			pending = append(pending, c.ListMemberships(oid, false)...)
+		case *Table:
+			pending = append(pending, descriptor.Namespace)
+			if descriptor.Kind == ViewKind {
+				pending = append(pending, descriptor.Owner)
+			} else if descriptor.Sequence != nil {
+				pending = append(pending, descriptor.Sequence.OwnerTable)
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(isListed))
+}
+
+// getSearchKey returns the row that changes when a search path entry may resolve a name that it did not before.
+// It is keyed by the name of the namespace, because a search path may name one that does not exist yet.
+func getSearchKey(namespace qualifiedName) []byte {
+	key := kv.AppendIndexPrefix(nil, kv.LeasedGlobal, kv.SchemaKeyspace, searchIndex)
+	key = binary.BigEndian.AppendUint64(key, uint64(namespace.parent))
+	return append(append(key, namespace.name...), 0)
+}
+
+// listAffected returns the descriptors whose users conflict with the changes of the descriptors changed.
+func (e *Editor) listAffected(changed []OID) []OID {
+	affected := slices.Clone(changed)
+	for _, oid := range changed {
+		if child := e.GetTable(oid); child != nil {
+			affected = append(affected, listNewParents(e.base.GetTable(oid), child)...)
+		}
+		// Plans do not record the types that they name, so every transaction of the database counts as a user.
+		if enum := castDescriptor[*Enum](e.base.descriptors[oid]); enum != nil {
+			affected = append(affected, e.base.GetNamespace(enum.Namespace).Database)
+		}
+	}
+	slices.Sort(affected)
+	return slices.Compact(affected)
+}
+
+// listNewParents returns the tables that child references and that original, which may be nil, did not.
+func listNewParents(original, child *Table) (parents []OID) {
+	for _, key := range child.ListEnforcedForeignKeys() {
+		hasSameParent := func(other ForeignKey) bool { return other.Parent == key.Parent }
+		if original == nil || !slices.ContainsFunc(original.ListEnforcedForeignKeys(), hasSameParent) {
+			parents = append(parents, key.Parent)
+		}
+	}
+	return parents
+}
+
+// saveSearchRows writes the rows of getSearchKey for the changes of the descriptors changed.
+func (e *Editor) saveSearchRows(txn kv.Txn, changed []OID) error {
+	var namespaces []*Namespace
+	for _, oid := range changed {
+		namespaces = append(namespaces, e.base.GetNamespace(oid), e.GetNamespace(oid))
+	}
+	for _, namespace := range append(namespaces, e.listShadowingNamespaces(changed)...) {
+		if namespace == nil {
+			continue
+		}
+		if err := e.saveSearchRow(txn, qualifiedName{namespace.Database, namespace.Name}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *Editor) saveSearchRow(txn kv.Txn, namespace qualifiedName) error {
+	if e.names[namespace] == nil {
+		return txn.Delete(getSearchKey(namespace))
+	}
+	return txn.Put(getSearchKey(namespace), e.newVersionRow(), kv.AllColumns)
+}
+
+// listShadowingNamespaces returns the namespaces in which one of changed has a new name that another
+// namespace of the database has too.
+func (e *Editor) listShadowingNamespaces(changed []OID) (shadowing []*Namespace) {
+	others := listDescriptors[*Namespace](e.base, nil)
+	for _, oid := range changed {
+		if e.descriptors[oid] == nil {
+			continue
+		}
+		for _, name := range listNames(e.descriptors[oid]) {
+			namespace := e.GetNamespace(name.parent)
+			if namespace == nil || e.base.names[name] != nil || slices.Contains(shadowing, namespace) {
+				continue
+			}
+			isShadowed := func(other *Namespace) bool {
+				return other.Database == namespace.Database && e.base.names[qualifiedName{other.OID, name.name}] != nil
+			}
+			if slices.ContainsFunc(others, isShadowed) {
+				shadowing = append(shadowing, namespace)
+			}
+		}
+	}
+	return shadowing
+}

@@ -1,0 +1,32 @@
+package main
+
+const (
+	schemaConflictTest = "TestSchemaChangeConflictsOnlyWithItsUsers"
+	schemaAdoptionTest = "TestTransactionAdoptsTheSchemaOfItsNewSnapshot"
+	rewriteTest        = "TestRewriteFindsDuplicatesInOtherRegions"
+	schemaUsageFile    = "sql/schema/usage.go"
+)
+
+var schemaConflictMutations = []mutation{
+	{"server", schemaConflictTest, "kv/txn/schema_read.go", "replaced.Timestamp", "t.gateway.host.Clock.Now()"},
+	{"server", "TestS9ChecksUsedSchemaRows", "kv/txn/commit.go", "= repeated.GlobalReads", "= nil"},
+	{"server", schemaConflictTest, "kv/txn/commit.go", ", GlobalReads: t.listGlobalReads()", ""},
+	{"server", schemaAdoptionTest, "kv/txn/schema_read.go", "t.hasReadSchema = false", ""},
+	{"server", schemaAdoptionTest, "kv/txn/snapshot.go", "isNarrowed && !t.isCommitting", "false"},
+	{"server", schemaConflictTest, "sql/table_lock.go", "s.recordUsedTables(locks)", ""},
+	{"server", schemaConflictTest, "sql/sequence.go", "s.usedObjects.Add(oid)", ""},
+	{"server", schemaConflictTest, "sql/execute.go", "s.usedObjects.AddResolver(&s.resolver)", ""},
+	{"server", schemaConflictTest, "sql/pgcatalog/snapshot.go", "s.RecordUse(0)", ""},
+	{"server", schemaConflictTest, "sql/pgcatalog/names.go", "s.RecordUse(oid)", ""},
+	{"server", schemaConflictTest, schemaUsageFile, "parents = append(parents, key.Parent)", ""},
+	{"server", schemaConflictTest, schemaUsageFile, "shadowing = append(shadowing, namespace)", ""},
+	{"server", schemaConflictTest, schemaUsageFile, "; enum != nil {", "; false {"},
+	{"server", schemaConflictTest, schemaUsageFile, "pending = append(pending, descriptor.Owner)", ""},
+	{"server", schemaConflictTest, schemaUsageFile, "pending = append(pending, descriptor.Namespace)", ""},
+	{"server", schemaConflictTest, schemaUsageFile, "pending = append(pending, c.ListMemberships(oid, false)...)", ""},
+	{"server", "TestFailedStatementDependsOnTheWholeSchema", "sql/transaction.go", "s.recordFailedUse(err)", ""},
+	{"server", rewriteTest, "sql/dml/rebuild.go", `change.Conversions[column.Column] != "" || `, ""},
+	{"server", rewriteTest, "sql/dml/rebuild.go", "len(change.Conversions) == 0", "true"},
+	{"server", rewriteTest, "sql/dml/rebuild.go", "enforced.Unique && ", ""},
+	{"server", rewriteTest, "sql/dml/rebuild.go", "enforced.NullsNotDistinct || !index.NullsNotDistinct", "true"},
+}
