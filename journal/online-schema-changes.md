@@ -96,3 +96,10 @@ waited for a scan. The splitting was not measured by itself after the other two 
 
 Each unnamed check tried every earlier number, and each try searched all checks: 10,000 checks took over 25 s and ignored
 `statement_timeout`. Remembering the next number gives 3.1 to 3.4 s of CPU in three runs, and 0.2 to 0.35 s for 1,000.
+
+## Random keys during a rewrite
+
+A rebuilt unique index locked each key in every region, so a rewrite turned local inserts with a `gen_random_uuid()` key into global
+transactions, which failed while any region was cut off. Passing on that the key is random would have helped only inserts. But the old
+index is still enforced, so a new one on the same unconverted values can have no duplicate in another region. It now checks only the
+row's own region, for updates and backfill batches too. So does an index on a new column that `gen_random_uuid()` fills.

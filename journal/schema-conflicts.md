@@ -1,0 +1,57 @@
+# Schema changes that conflict only with their users
+
+## Problem
+
+Every transaction reads one schema version, and every schema change wrote it. So any DDL, even in another database, failed each open
+writer with `40001`.
+
+## The rule
+
+The read of the version stands for reads of the schema rows that the transaction has used: each write of such a row also writes the
+version, so while that is unchanged they are too. When a check finds the version changed, the transaction **narrows** the read: it
+replaces it by reads of those rows at the same timestamp, and repeats the check. S8 and S9 then hold for them as for any global row.
+That happens at the gateway's validation, after the global leader's refusal (one more round trip), and when the snapshot moves.
+
+After a move of the snapshot the statement restarts and reads the version anew, so nothing uses the old catalog once its rows are fixed.
+Each descriptor row holds the version that wrote it, so a long transaction's comparison by value also sees a change that was undone.
+
+| The transaction used | It reads the row of | Also written by |
+| --- | --- | --- |
+| A relation, directly or through a view, foreign key or cascade (the set of its table locks) | The relation and its schema | A first foreign key from another table |
+| A sequence or a `regclass` name, during execution | The same, and a sequence's owning table | |
+| Privileges | The session's roles, view owners, and all roles of which those are members | |
+| The search path | Each entry, by name, whether or not it exists | Any change of that schema; a new name in it that another schema has too |
+| An enum | The database | Any change of an existing enum in it |
+| `pg_catalog`, a backup, or an error other than class 23 and `55P03` before `ROLLBACK TO` | The version: no narrowing | |
+
+A transaction that locks the version is not narrowed either: a schema change, or a retry after two conflicts on global rows.
+
+## Options
+
+Only the last was built, so the others have no measurements.
+
+| Option | Verdict |
+| --- | --- |
+| Always read the descriptor rows | About ten more reads to validate in each commit, and to send in each global one |
+| Hash the objects to the 64 column bits of the version row | Free, but with five tables about one unrelated change in thirteen still conflicts |
+| Compare the old and the new catalog in the SQL layer | The new one may lie in the future at the global leader, and each further change repeats the race |
+| Narrow the read on a conflict | Chosen. An ordinary statement only inserts a few OIDs into a sorted slice that the session reuses |
+
+For shadowed names, the first idea was to rewrite every descriptor of the same name. With a schema for each tenant, a new tenant would
+have conflicted with all others. A row for each search path entry avoids that.
+
+Loading a catalog used to record a scan of all descriptors, which would have undone the narrowing in the one transaction of a node
+that missed the cache. The scan is now unrecorded, and a bulk transaction does not merge its schema reads into a span.
+
+## Not solved
+
+Schema changes still exclude each other from their first DDL statement to their commit, so an open `TRUNCATE` blocks unrelated DDL.
+The lock protects the OID counter, from which `TRUNCATE` takes the storage that the same transaction may fill. Reserving OIDs in a side
+transaction changes the version, and would fail a truncating transaction that had read `pg_catalog`. The counter has to leave the
+catalog's header first, and the edits must then be merged into the latest catalog at commit.
+
+## The collector
+
+Every node scanned the rows of dropped storage in a transaction that also claimed some. Each `ADD PRIMARY KEY` adds such a row, so in a
+long migration the scans kept failing, and their retries locked the span against the migration. Now only the node that leads the global
+group collects, and it records reads of only the rows that it claims.
