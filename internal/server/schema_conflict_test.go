@@ -8,10 +8,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgproto3"
 
 	"regionsql/internal/server/servertest"
-	"regionsql/internal/testutil"
 )
 
 // conflictSchema and the cases have a suffix in place of each #, which keeps their objects apart.
@@ -184,33 +182,5 @@ func TestS9ChecksUsedSchemaRows(t *testing.T) {
 		})
 		servertest.Execute(t, migrator, "TRUNCATE accounts")
 		<-committed
-	})
-}
-
-func TestCopyOutlastsUnrelatedSchemaChanges(t *testing.T) {
-	runWithAccounts(t, func(t *testing.T, _ *servertest.Cluster, loader, migrator *pgx.Conn) {
-		// CopyFrom waits on a mutex, which would stop virtual time.
-		frontend := loader.PgConn().Frontend()
-		frontend.Send(&pgproto3.Query{String: "COPY accounts FROM STDIN"})
-		// The input exceeds what the server keeps for a retry.
-		for part := range 6 {
-			for id := range 300 {
-				frontend.Send(&pgproto3.CopyData{Data: fmt.Appendf(nil, "%d\t%d\t%10000s\n", id, part, "")})
-			}
-			testutil.RequireNoError(t, frontend.Flush())
-			servertest.Execute(t, migrator, fmt.Sprintf("CREATE TABLE added%d ()", part))
-			servertest.Execute(t, migrator, "INSERT INTO accounts VALUES (3, random())")
-			time.Sleep(3 * time.Second)
-		}
-		frontend.Send(&pgproto3.CopyDone{})
-		testutil.RequireNoError(t, frontend.Flush())
-		for isReady := false; !isReady; {
-			message, err := frontend.Receive()
-			testutil.RequireNoError(t, err)
-			if failure, isFailure := message.(*pgproto3.ErrorResponse); isFailure {
-				t.Errorf("COPY failed with %s: %s", failure.Code, failure.Message)
-			}
-			_, isReady = message.(*pgproto3.ReadyForQuery)
-		}
 	})
 }

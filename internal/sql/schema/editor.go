@@ -97,9 +97,8 @@ func (e *Editor) newVersionRow() kv.Row { return kv.NewRow(nil).AppendInt(versio
 
 func (e *Editor) saveDescriptor(txn kv.Txn, oid OID) error {
 	if descriptor := e.descriptors[oid]; descriptor != nil {
-		stored := newDocument(descriptor)
-		stored.Version = e.Version
-		return txn.Put(getDescriptorKey(oid), stored.encode(), kv.AllColumns)
+		row := newDocument(descriptor).encode().AppendInt(writerColumn, e.Version)
+		return txn.Put(getDescriptorKey(oid), row, kv.AllColumns)
 	}
 	return txn.Delete(getDescriptorKey(oid))
 }

@@ -33,13 +33,14 @@ const (
 
 	formatColumn   kv.ColumnID = 1
 	documentColumn kv.ColumnID = 2
+	// writerColumn is the schema version that wrote a descriptor's row, so no two writes store the same value.
+	writerColumn kv.ColumnID = 3
 	// versionColumn is the column of kv.SchemaVersionKey.
 	versionColumn kv.ColumnID = 1
 )
 
 // document is the stored form of a descriptor or of the header. Go field names are part of the format.
 type document struct {
-	// Version, in a descriptor's row, is the schema version that wrote it. No two writes store the same value.
 	Version   int64      `json:",omitempty"`
 	NextOID   OID        `json:",omitempty"`
 	Database  *Database  `json:",omitempty"`
