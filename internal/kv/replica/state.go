@@ -5,7 +5,7 @@
 // A machine reads no clock, and starts no goroutine, timer or RPC. Each step takes the time as a
 // parameter and leaves its Effects for the host. The only I/O is reading stored rows, which the host
 // fetches ahead of a step. The host calls every method under the replica's mutex, which it holds
-// exclusively unless the method only reads. The numbered safety rules are stated in docs/architecture.md.
+// exclusively unless the method only reads. The numbered safety rules are stated in docs/safety-rules.md.
 package replica
 
 import (
