@@ -13,6 +13,7 @@ replaces it by reads of those rows at the same timestamp, and repeats the check.
 That happens at the gateway's validation, after the global leader's refusal (one more round trip), and when the snapshot moves.
 
 After a move of the snapshot the statement restarts and reads the version anew, so nothing uses the old catalog once its rows are fixed.
+A long `COPY FROM` cannot restart. It keeps its catalog, and fails at its end if it has used more of it since the narrowing.
 Each descriptor row holds the version that wrote it, so a long transaction's comparison by value also sees a change that was undone.
 
 | The transaction used | It reads the row of | Also written by |
@@ -55,3 +56,6 @@ catalog's header first, and the edits must then be merged into the latest catalo
 Every node scanned the rows of dropped storage in a transaction that also claimed some. Each `ADD PRIMARY KEY` adds such a row, so in a
 long migration the scans kept failing, and their retries locked the span against the migration. Now only the node that leads the global
 group collects, and it records reads of only the rows that it claims.
+
+250 `ADD PRIMARY KEY` in a row on five simulated regions then took 598 ms at the median and 789 ms at most, with no error (one run on a
+busy machine). Single statements of 0.2.0 had been reported at up to 59 s. The two changes were not measured separately.

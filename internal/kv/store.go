@@ -87,6 +87,9 @@ type SchemaUser interface {
 	// ListUsedSchemaKeys returns the schema rows that the transaction has used so far, or nil for all of them.
 	// Every write of such a row must also write SchemaVersionKey.
 	ListUsedSchemaKeys() [][]byte
+	// VerifiesSchemaUse reports whether the running statement fails by itself if it uses a schema row beyond
+	// those that were listed. Any other restarts when its snapshot passes a schema change.
+	VerifiesSchemaUse() bool
 }
 
 // StatementOptions apply until the next BeginStatement.

@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil"
 )
 
 // conflictSchema and the cases have a suffix in place of each #, which keeps their objects apart.
@@ -182,5 +184,48 @@ func TestS9ChecksUsedSchemaRows(t *testing.T) {
 		})
 		servertest.Execute(t, migrator, "TRUNCATE accounts")
 		<-committed
+	})
+}
+
+// copyDuringSchemaChanges loads more than the server keeps for a retry, then lastRow, and returns the SQLSTATE.
+func copyDuringSchemaChanges(t *testing.T, loader, migrator *pgx.Conn, lastRow string) (code string) {
+	// CopyFrom waits on a mutex, which would stop virtual time.
+	frontend := loader.PgConn().Frontend()
+	frontend.Send(&pgproto3.Query{String: "COPY loaded (id, note, relation) FROM STDIN"})
+	for part := range 3 {
+		for id := range 600 {
+			frontend.Send(&pgproto3.CopyData{Data: fmt.Appendf(nil, "%d\t%10000s\tloaded\n", 600*part+id, "")})
+		}
+		testutil.RequireNoError(t, frontend.Flush())
+		servertest.Execute(t, migrator, "TRUNCATE rates")
+		time.Sleep(time.Second)
+	}
+	// The lock on this key then moves the snapshot past the schema changes.
+	servertest.Execute(t, migrator, "INSERT INTO loaded VALUES (5000)")
+	servertest.Execute(t, migrator, "DELETE FROM loaded WHERE id = 5000")
+	frontend.Send(&pgproto3.CopyData{Data: []byte(lastRow)})
+	frontend.Send(&pgproto3.CopyDone{})
+	testutil.RequireNoError(t, frontend.Flush())
+	for {
+		message, err := frontend.Receive()
+		testutil.RequireNoError(t, err)
+		switch message := message.(type) {
+		case *pgproto3.ErrorResponse:
+			code = message.Code
+		case *pgproto3.ReadyForQuery:
+			return code
+		}
+	}
+}
+
+func TestCopyOutlastsUnrelatedSchemaChanges(t *testing.T) {
+	runWithAccounts(t, func(t *testing.T, _ *servertest.Cluster, loader, migrator *pgx.Conn) {
+		servertest.Execute(t, migrator, "CREATE TABLE loaded (id int PRIMARY KEY, note text, relation regclass)")
+		for _, test := range []struct{ relation, code string }{{"rates", "40001"}, {"loaded", ""}} {
+			code := copyDuringSchemaChanges(t, loader, migrator, "5000\tlast\t"+test.relation+"\n")
+			if code != test.code {
+				t.Errorf("COPY that names %s returned SQLSTATE %q, expected %q", test.relation, code, test.code)
+			}
+		}
 	})
 }

@@ -106,12 +106,16 @@ func (s *Session) runCopyFrom(st *step, node *pg_query.CopyStmt) (completion, er
 		st.copyIn, st.start = &rewindableReader{source: source, step: st}, s.getWrittenOffset()
 	}
 	st.copyIn.offset = 0
-	if err := load.addRows(copyformat.NewReader(st.copyIn, load.options)); err != nil {
-		return completion{}, err
-	}
-	rowCount, err := load.loader.Finish()
+	var rowCount int64
+	err = s.runWithoutSchemaRestart(func() (err error) {
+		if err := load.addRows(copyformat.NewReader(st.copyIn, load.options)); err != nil {
+			return err
+		}
+		rowCount, err = load.loader.Finish()
+		return load.locateLoaderError(err)
+	})
 	if err != nil {
-		return completion{}, load.locateLoaderError(err)
+		return completion{}, err
 	}
 	if st.portal != nil {
 		// The protocol ignores a Sync before CopyDone, so only one after it ends the transaction.

@@ -13,7 +13,33 @@ func (s *Session) ListUsedSchemaKeys() [][]byte {
 	if s.transaction.baseCatalog == nil {
 		return nil // The first statement failed while it loaded the catalog.
 	}
-	return s.usedObjects.ListKeys(s.transaction.baseCatalog)
+	keys := s.usedObjects.ListKeys(s.transaction.baseCatalog)
+	if check := s.transaction.schemaCheck; check != nil {
+		check.listedKeyCount = len(keys)
+	}
+	return keys
+}
+
+// schemaCheck holds the number of schema rows that the transaction layer validates, or 0 for all of them.
+type schemaCheck struct{ listedKeyCount int }
+
+// VerifiesSchemaUse implements kv.SchemaUser.
+func (s *Session) VerifiesSchemaUse() bool { return s.transaction.schemaCheck != nil }
+
+// runWithoutSchemaRestart lets work, which has no output, keep its catalog after an unrelated schema change.
+func (s *Session) runWithoutSchemaRestart(work func() error) error {
+	var check schemaCheck
+	s.transaction.schemaCheck = &check
+	defer func() { s.transaction.schemaCheck = nil }()
+	if err := work(); err != nil || check.listedKeyCount == 0 {
+		return err
+	}
+	// The used objects only grow, so the same count means the same rows.
+	if len(s.usedObjects.ListKeys(s.transaction.baseCatalog)) != check.listedKeyCount {
+		return pgerror.New(pgerrcode.SerializationFailure,
+			"could not serialize access due to a concurrent schema change")
+	}
+	return nil
 }
 
 // recordUsedTables records the relations of locks, which cover views, foreign keys and referential actions.

@@ -54,6 +54,8 @@ type transaction struct {
 	baseCatalog      *schema.Catalog
 	hasChangedSchema bool
 	overlay          accessOverlay
+	// schemaCheck is set while runWithoutSchemaRestart runs.
+	schemaCheck *schemaCheck
 }
 
 // restorableState is the session state that a rollback to a savepoint restores.

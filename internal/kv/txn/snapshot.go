@@ -161,7 +161,7 @@ func (t *transaction) moveSnapshot(ctx context.Context, target hlc.Timestamp) er
 	mayBeNewer := target < t.snapshot && slices.ContainsFunc(t.reads[t.statement.firstRead:], isRegional)
 	isValid := false
 	// The rest of the statement could use a part of the old schema that is not among the reads.
-	needsNewSchema := isNarrowed && !t.isCommitting
+	needsNewSchema := isNarrowed && !t.isCommitting && !t.options.SchemaUser.VerifiesSchemaUse()
 	if !needsNewSchema && !t.statement.exposesSnapshot && !mayBeNewer {
 		changed, err := t.findChangedRead(ctx, t.reads[t.statement.firstRead:], target, needsCheck)
 		if err != nil {
