@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -50,6 +51,23 @@ func (c *cluster) readManifest() (*cluster, error) {
 	}
 	current := &cluster{binary: c.binary, directory: c.directory}
 	return current, json.Unmarshal(data, current)
+}
+
+func (c *cluster) signalNodes(signal syscall.Signal, nodeIDs ...int) error {
+	current, err := c.readManifest()
+	if err != nil {
+		return err
+	}
+	for _, id := range nodeIDs {
+		pid := current.Nodes[id-1].PID
+		if pid <= 0 {
+			return fmt.Errorf("node %d has pid %d, expected a running process", id, pid)
+		}
+		if err := syscall.Kill(pid, signal); err != nil {
+			return fmt.Errorf("signal node %d: %w", id, err)
+		}
+	}
+	return nil
 }
 
 // queryNode runs query on a new connection, and returns its only value.

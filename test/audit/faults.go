@@ -86,7 +86,10 @@ func newTripleCrash(t target) fault {
 			victims = append(victims, id)
 		}
 	}
-	return newCrash("kill", victims[:3]...)
+	f := newCrash("kill", victims[:3]...)
+	// Three commands in turn would be three faults, each with its own stall.
+	f.inject = func(context.Context) error { return t.cluster.signalNodes(syscall.SIGKILL, f.Nodes...) }
+	return f
 }
 
 func newPause(id int) fault {
@@ -115,17 +118,7 @@ func newLinkCut(arguments ...string) fault {
 func newDrain(t target) fault {
 	f := fault{repairs: []string{fmt.Sprint("restart ", t.leader)}}
 	f.Nodes, f.MaxStall = []int{t.leader}, maxFailoverStall
-	f.inject = func(context.Context) error {
-		current, err := t.cluster.readManifest()
-		if err != nil {
-			return err
-		}
-		pid := current.Nodes[t.leader-1].PID
-		if pid <= 0 {
-			return fmt.Errorf("node %d has pid %d", t.leader, pid)
-		}
-		return syscall.Kill(pid, syscall.SIGTERM)
-	}
+	f.inject = func(context.Context) error { return t.cluster.signalNodes(syscall.SIGTERM, t.leader) }
 	return f
 }
 

@@ -116,6 +116,9 @@ func auditNewCluster(ctx context.Context, directory string, o options) (err erro
 	if err := createSchema(ctx, connection, c.Regions, o.roundCount*rowsPerRound); err != nil {
 		return fmt.Errorf("create the schema: %w", err)
 	}
+	if err := checkEscrowIsUsed(ctx, connection, c.Regions[0]); err != nil {
+		return err
+	}
 	h, runErr := recordHistory(ctx, c, o)
 	saveErr := saveHistory(h, filepath.Join(directory, "history.json"))
 	reportErr := printReport(h)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
@@ -12,7 +14,8 @@ import (
 const (
 	globalHome = "global"
 
-	writesPerRow = 60
+	// writesPerRow keeps a value far below 2^60, from which on its updates lock exclusively.
+	writesPerRow = 50
 	initialValue = int64(1)<<writesPerRow - 1
 	// rowsPerRound is more than the clients use of one table and home during one round of faults.
 	rowsPerRound = 2000
@@ -51,6 +54,27 @@ func createSchema(ctx context.Context, connection *pgx.Conn, regions []string, r
 	batch.Queue("INSERT INTO products"+fill, initialValue, []string{globalHome}, rowCount)
 	batch.Queue("INSERT INTO sales"+fill, supplies["sales"].unitCount, regions, rowCount)
 	return connection.SendBatch(ctx, &batch).Close()
+}
+
+// checkEscrowIsUsed returns an error if the audit's decrements would not exercise escrow locks.
+func checkEscrowIsUsed(ctx context.Context, connection *pgx.Conn, region string) error {
+	block, err := connection.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	defer block.Rollback(ctx)
+	statement := strings.ReplaceAll(stampedDecrement+guard, "{table}", "stock")
+	if _, err := block.Exec(ctx, statement, region, 0, initialValue); err != nil {
+		return err
+	}
+	var modes []string
+	if err := block.QueryRow(ctx, "SELECT array_agg(mode) FROM pg_locks").Scan(&modes); err != nil {
+		return err
+	}
+	if !slices.Contains(modes, "EscrowLock") {
+		return fmt.Errorf("a decrement took the locks %q, expected an EscrowLock", modes)
+	}
+	return nil
 }
 
 // formatQuery returns a query for a row's value. Its parameters, the home and the id, follow parameterCount others.
