@@ -78,8 +78,8 @@ const (
 const (
 	// A regional group ships to a read replica at readCloseInterval while fresh reads wait there. After a write
 	// it ships to the others at writeCloseInterval, which keeps an occasional fresh read within its objective.
-	readCloseInterval  = 10 * time.Millisecond
-	writeCloseInterval = 2 * readCloseInterval
+	readCloseInterval  = 5 * time.Millisecond
+	writeCloseInterval = 4 * readCloseInterval
 	idleCloseInterval  = 100 * time.Millisecond
 	// globalCloseInterval applies after a write. With several regions, commands also wait for its end.
 	globalCloseInterval = 20 * time.Millisecond

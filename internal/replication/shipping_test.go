@@ -25,6 +25,9 @@ func (c *cluster) countRemoteSources(group kv.GroupID, ids ...kv.NodeID) (count 
 	return count
 }
 
+// activeLag bounds the lag of a replica that has readers. It does not follow readCloseInterval, which it limits.
+const activeLag = wanRoundTrip/2 + 6*time.Millisecond
+
 // isFresh returns a condition: the closed timestamps of the given nodes lag by at most maxLag.
 func (c *cluster) isFresh(group kv.GroupID, maxLag time.Duration, ids ...kv.NodeID) func() bool {
 	return func() bool {
@@ -48,7 +51,6 @@ func TestRegionalLogIsRelayedInsideARegion(t *testing.T) {
 
 		c.getMachine(7, regionalGroup).group.NoteRead()
 		time.Sleep(500 * time.Millisecond)
-		activeLag := wanRoundTrip/2 + readCloseInterval + time.Millisecond
 		c.requireThroughout("a read speeds up closing", time.Second, c.isFresh(regionalGroup, activeLag, replicas...))
 
 		c.isolate(4)
@@ -69,7 +71,6 @@ func TestRelayReportsAReaderWithoutWaitingForItsRenewal(t *testing.T) {
 		time.Sleep(c.nodes[4].manager.grid.getNextTick(elapsed+2*activityRetentionDuration, subscriptionRenewalInterval) + time.Millisecond - elapsed)
 		c.getMachine(6, regionalGroup).group.NoteRead()
 		time.Sleep(tickInterval + wanRoundTrip + idleCloseInterval)
-		activeLag := wanRoundTrip/2 + readCloseInterval + time.Millisecond
 		c.requireThroughout("a read speeds up closing", time.Second, c.isFresh(regionalGroup, activeLag, 6))
 	})
 }
