@@ -33,6 +33,7 @@ const (
 		CREATE TABLE t (id int NOT NULL, region text NOT NULL, code int, balance int, shift int DEFAULT 0,
 			parent int REFERENCES groups ON DELETE CASCADE ON UPDATE CASCADE,
 			CONSTRAINT t_pkey PRIMARY KEY (region, id), CONSTRAINT unique_id UNIQUE (id))`
+	incrementPrefix = "UPDATE t SET balance = balance + 2"
 	// violatedName is the name of each constraint that the rows violate.
 	violatedName = "violated"
 )
@@ -128,7 +129,7 @@ func (w *modelWriter) updateAccount(id int, change func(*account)) bool {
 
 func (w *modelWriter) generateIncrement(id int) modelStatement {
 	return newModelStatement(w.updateAccount(id, func(a *account) { a.amount += 2 }),
-		"UPDATE t SET balance = balance + 2 WHERE id = '%d' AND region = '%s'",
+		incrementPrefix+" WHERE id = '%d' AND region = '%s'",
 		id, cmp.Or(w.accounts[id].region, "us-east"))
 }
 
@@ -218,15 +219,23 @@ func (w *modelWriter) runTransaction(t *testing.T) {
 		statements = append(append([]modelStatement{{text: "BEGIN"}}, statements...), modelStatement{text: "COMMIT"})
 		w.blockCount++
 	}
+	takesExactLocks := false
 	for _, statement := range statements {
 		time.Sleep(time.Duration(1+w.random.IntN(20)) * time.Millisecond)
-		tag, err := w.connection.Exec(t.Context(), statement.text)
+		var tag pgconn.CommandTag
+		var err error
+		if len(statements) > 1 && !takesExactLocks {
+			takesExactLocks, err = w.needsExactLock(t, statement.text)
+		}
+		if err == nil {
+			tag, err = w.connection.Exec(t.Context(), statement.text)
+		}
 		if err == nil && tag.RowsAffected() == int64(statement.rowCount) {
 			continue
 		}
 		code := servertest.GetSQLState(err)
 		isConflict := code == pgerrcode.SerializationFailure || code == pgerrcode.DeadlockDetected
-		isOverBudget := len(statements) > 1 && w.mayBeRefused(err)
+		isOverBudget := takesExactLocks && w.mayBeRefused(err)
 		if isOverBudget {
 			w.refusalCount++
 			t.Logf("%s was refused, in block %d", statement.text, w.blockCount)
@@ -240,6 +249,16 @@ func (w *modelWriter) runTransaction(t *testing.T) {
 		}
 		return
 	}
+}
+
+// needsExactLock reports whether statement may take more than an escrow hold, under the schema of the open block.
+func (w *modelWriter) needsExactLock(t *testing.T, statement string) (bool, error) {
+	if !strings.HasPrefix(statement, incrementPrefix) {
+		return statement != "BEGIN" && statement != "COMMIT", nil
+	}
+	rows, _ := w.connection.Query(t.Context(), "EXPLAIN "+statement, pgx.QueryExecModeSimpleProtocol)
+	lines, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	return strings.Contains(strings.Join(lines, "\n"), "exclusive, because"), err
 }
 
 // mayBeRefused reports whether err is a refusal that a transaction block of w can get: on the only table
