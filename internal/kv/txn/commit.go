@@ -22,6 +22,9 @@ func (t *transaction) Commit(ctx context.Context) error {
 	// A bulk transaction locks spans, which only a prepare can verify.
 	needsPrepares := t.writes.getPosition() > 0 || t.isBulk() && t.attempts.HasLocks()
 	if !needsPrepares {
+		if err := t.verifyStaleReads(ctx); err != nil {
+			return err
+		}
 		return t.verifyRequiredLocks(ctx)
 	}
 	stagedWrites, err := t.prepareToCommit(ctx)

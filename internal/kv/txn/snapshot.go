@@ -79,6 +79,7 @@ func (t *transaction) takeSnapshot(ctx context.Context) error {
 	if t.snapshot == 0 {
 		t.setSnapshot(now)
 	} else {
+		t.wasStale = true
 		err = t.moveSnapshot(ctx, now)
 	}
 	if t.snapshot >= now {
@@ -86,6 +87,17 @@ func (t *transaction) takeSnapshot(ctx context.Context) error {
 		t.pins[uncertaintyLimitPin].Store(int64(limit))
 	}
 	return err
+}
+
+// verifyStaleReads stands in for the prepares of a transaction whose updates changed no value. Its
+// bounded-stale reads are valid at the snapshot, but an earlier commit may lie above that (S5).
+func (t *transaction) verifyStaleReads(ctx context.Context) error {
+	if !t.wasStale || !t.attempts.HasLocks() || t.snapshot >= t.uncertaintyLimit {
+		return nil
+	}
+	t.markStatementStart()
+	t.isCommitting = true
+	return t.moveSnapshot(ctx, t.uncertaintyLimit)
 }
 
 // FixSnapshot implements kv.Txn.

@@ -36,6 +36,8 @@ type transaction struct {
 	observedTimestamps []observedTimestamp
 	isSnapshotFixed    bool
 	hasReadSchema      bool
+	// wasStale is set once a bounded-stale snapshot has moved to the present.
+	wasStale bool
 	// newestGlobalChange is the latest change of a global row that a read has reflected.
 	newestGlobalChange hlc.Timestamp
 	validity           validityInterval
