@@ -52,3 +52,33 @@ The first was run as a test. The others were followed through the code only.
 
 One seed each of the SQL histories under faults and of the cluster's query comparison passed in a race build, which overwrites recycled memory.
 The event loops and the asynchronous log writer were not reviewed.
+
+## Second review
+
+Another model, which wrote none of the code either, reviewed the later rules and [the narrowed schema reads](schema-conflicts.md).
+
+**One defect.** An `UPDATE` that changes no value buffers no write, so its transaction has no prepare. Its earlier bounded-stale reads were
+checked only at the gateway's clock, and an acknowledged commit of a faster clock can lie above that. A job that copied a value could thus
+commit the old one. Such a commit now checks its reads at the uncertainty limit (`TestUpdateWithoutChangesDoesNotCommitOnAStaleRead`).
+
+| Area | Attempt | Why it fails | Run as a test |
+| --- | --- | --- | --- |
+| Queued holds | The first grant moves the snapshot, so the others are requested twice, one for a last unit | A request carries the total, and only its own attempt commits | Yes |
+| Update locks | The `UPDATE` that follows reuses a counter that a hold has changed | Only a read of all columns is reused | Yes |
+| Schema reads | 20 pairs of a use and a change, with cached plans: further foreign keys, upserts, cursors, `COPY TO`, catalog functions, DDL without effect | 18 got `40001`, and two held the schema's lock | Yes |
+| Schema reads | A backfill batch outlasts the end of its change | Only a session's transactions are narrowed | No |
+| `RETURNING` at the commit | A second delta during a rewrite; several rows; a new leader that lacks the outcome | The first two lock exclusively, and the read waits for its own intent | No |
+| Lone participant | It releases its locks while its dependent attempt has a commit dependency | An attempt with assignments is never a dependent one | No |
+| Random keys | A batch mixes random keys with others | Then none is assumed absent | No |
+| S13 | A released holder, a reordered acknowledgement, two announcements of one key | Its reads still count; an older index is ignored; keys are counted | No |
+
+### Checks that had become weaker since 0.2.0
+
+| Check | Finding |
+| --- | --- |
+| The lag of a read replica with readers | The bound followed the shipment interval, which had doubled. Both are restored, and the bound is a constant of the test |
+| `53400` in the random schema test | Now accepted only from a block with a statement other than an increment, or with one that `EXPLAIN` calls exclusive |
+| The mutation of the reuse of a locked row | Retries no longer reach that rule, but update locks do. Restored, with a new test |
+| `TestWaitForAGlobalLockDoesNotSpreadToOtherRows` | **Not restored: its original form fails.** It needs yielding, which the budget replaced, so within the budget the wait does spread. A new test bounds that wait |
+| Proposal pacing | The tests are as strict for the new mechanism, but batching is now required only under a queue delay |
+| Placement | The voter counts are still exact, for a larger global group |

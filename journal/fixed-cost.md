@@ -24,7 +24,8 @@ the global leader. **The goal of 5% for every node is missed.**
 
 - **Shipments by need.** A leader shipped to every read replica each 5 ms after any write or read. Now a replica with fresh
   readers gets a shipment each 10 ms, and one without each 20 ms after a write. The worst median of a fresh remote read
-  had 7 ms to spare, so 15 ms (5 ms more on average) would leave almost none.
+  had 7 ms to spare, so 15 ms (5 ms more on average) would leave almost none. A review then restored 5 ms for fresh readers, because
+  10 ms had loosened a tested bound on their lag. The table predates that, and its cost was not measured.
 - **Global entries.** Nine voters sync each entry. Entries with commands are now 20 ms apart instead of 10. Making every
   command wait for the 20 ms grid failed the packet-loss test, in which a lone writer always arrives just after an
   entry; after an empty entry a command therefore still waits at most 10 ms.

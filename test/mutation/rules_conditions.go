@@ -21,4 +21,7 @@ var readSetMutations = []mutation{
 	{"kv/txn", "TestS14GatewayTimeoutLeavesTheAttemptToTheParticipants", "kv/txn/commit/attempts.go",
 		"r.inDoubt - 1", "r.inDoubt"},
 	{"kv/txn/commit", "TestScripts", "kv/txn/commit/global.go", "m.attempts.removeGroup(named.Group)", "_ = named"},
+	{"kv/txn", "TestUpdateWithoutChangesDoesNotCommitOnAStaleRead", "kv/txn/snapshot.go", "t.wasStale = true", ""},
+	{"kv/txn", "TestS7UpdateLockDoesNotStandInForTheRow", "kv/txn/read.go",
+		" && source.getReadColumns() == kv.AllColumns", ""},
 }

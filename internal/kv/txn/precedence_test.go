@@ -269,6 +269,20 @@ func TestS7RetryLockOfSomeColumnsDoesNotStandInForTheRow(t *testing.T) {
 	})
 }
 
+func TestS7UpdateLockDoesNotStandInForTheRow(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		stock := newKey(partitionA, "stock")
+		c.begin(1).put(stock, 10).commit()
+		buyer, writer := c.begin(1), c.begin(2)
+		buyer.reserve(stock, 3)
+		_, err := writer.tryGet(stock, kv.ReadOptions{Columns: otherColumn.Set(), Lock: kv.LockWait, AllowsHolds: true})
+		c.expectCode(err, "")
+		buyer.commit()
+		writer.update(stock, writer.lock(stock)-1).commit()
+		expectEqual(c, "stock", c.read(1, stock), 6)
+	})
+}
+
 // The notice is one that the buyer could have sent before it rolled back its work in another region.
 func TestS16LateNoticeDoesNotDeferALocalCommit(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {

@@ -99,6 +99,26 @@ func TestWaitForAGlobalLockDoesNotSpreadToOtherRows(t *testing.T) {
 	})
 }
 
+// Within the budget of its first row a stalled writer keeps that lock, so the wait spreads, but only once.
+func TestWaitForAGlobalLockSpreadsOnceWithinTheBudget(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		first, second := newKey(partitionA, "first"), newKey(partitionA, "second")
+		c.begin(1).put(first, 10).put(second, 10).commit()
+		remoteWriter := c.begin(4)
+		committed := startOperation(remoteWriter.update(second, remoteWriter.lock(second)-1).tryCommit)
+		writer := c.begin(2)
+		writer.update(first, writer.lock(first)-1)
+		written := startOperation(func() error { return writer.put(second, 0).tryCommit() })
+		bought := c.startBuyers(first, 1)[0]
+		c.expectCode(<-committed, "")
+		if wait := measureDuration(func() { c.expectCode(<-bought, "") }); wait > closeInterval {
+			c.Errorf("the buyer waited for %v after the global commit", wait)
+		}
+		c.expectCode(<-written, "")
+		expectEqual(c, "first row", c.read(1, first), 8)
+	})
+}
+
 func TestLocalBuyersWaitForOneOfManyGlobalLocks(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		const writerCount, initialStock = 20, 10_000
