@@ -30,8 +30,11 @@ const (
 	// minLockingScore takes two conflicts to reach.
 	minLockingScore = conflictScore + 1
 	maxScore        = 8 * conflictScore
-	// profileLifetime is the time without contention after which a score is forgotten.
-	profileLifetime = 30 * time.Second
+	// conflictLifetime is the time without contention after which a score below minLockingScore expires.
+	conflictLifetime = 30 * time.Second
+	// lockLifetime replaces it for a statement that locks. Learning the lock again fails transactions, and
+	// those of a small application may not overlap for minutes (journal/vendure.md).
+	lockLifetime = 10 * time.Minute
 )
 
 // StatementProfile is what a gateway has learned about the conflicts of the statements with one
@@ -142,8 +145,12 @@ func (p *StatementProfile) addScore(index IndexID, change int, needed ReadLock, 
 	learned := p.findLocked(index, now)
 	learned.lock, learned.score = max(learned.lock, needed), min(learned.score+change, maxScore)
 	if change > 0 {
-		learned.expiresAt = now.Add(profileLifetime)
-		p.lastExpiry.Store(int64(learned.expiresAt))
+		lifetime := conflictLifetime
+		if learned.score >= minLockingScore {
+			lifetime = lockLifetime
+		}
+		learned.expiresAt = now.Add(lifetime)
+		p.lastExpiry.Store(max(p.lastExpiry.Load(), int64(learned.expiresAt)))
 	}
 	p.indexes[index] = learned
 }

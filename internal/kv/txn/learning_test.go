@@ -58,8 +58,21 @@ func TestStatementLearnsToLockOnAllConnections(t *testing.T) {
 			c.expectCode(<-committed, "")
 			time.Sleep(16 * time.Second)
 		}
-		time.Sleep(16 * time.Second)
-		expectEqual(c, "locked after the contention", c.isLockedByRead(c.begin(2), profile, key), false)
+		contentionEnd := c.nodes[2].host.Clock.Now().Add(-16 * time.Second)
+		expectEqual(c, "lock 599 s after the contention",
+			profile.GetReadLock(kv.GetIndexID(key), false, contentionEnd.Add(599*time.Second)), kv.RowUpdateLock)
+		expectEqual(c, "lock 601 s after the contention",
+			profile.GetReadLock(kv.GetIndexID(key), false, contentionEnd.Add(601*time.Second)), kv.NoReadLock)
+	})
+}
+
+func TestRareConflictsCauseNoLearnedLock(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		key, profile := newKey(partitionA, "row"), new(kv.StatementProfile)
+		c.loseUpdate(c.begin(2), profile, key)
+		time.Sleep(31 * time.Second)
+		c.loseUpdate(c.begin(2), profile, key)
+		expectEqual(c, "locked after conflicts 31 s apart", c.isLockedByRead(c.begin(2), profile, key), false)
 	})
 }
 
