@@ -13,14 +13,17 @@ as long as the fault lasted. A leader whose store could not sync was not replace
 | Followers elect another | Costs a lease and the clock wait. A slow leader can still transfer, which costs neither. Not built. |
 | **A node compares its round trips to two neighbours with theirs** | Chosen. It needs no absolute limit, and covers all of the node's groups at once. |
 
-Loss shows only in the tail, so the statistic is the third highest of 64 round trips. Ten probes a second would need 6 s for that, so a
-delayed probe raises the rate to 50. Probes never overlap, so a pause counts once.
+Loss shows only in the tail, so the statistic is the fifth highest of 128 round trips. Ten probes a second would need 13 s for that, so a
+delayed probe raises the rate to 100. Probes never overlap, so a pause counts once.
 
 ## What failed
 
 - Each link raised its own rate. 10% loss was then sometimes undetected after 4.5 s. Either link now raises both; 300 of 300 runs pass.
 - Under 2% loss on every link, some node looked slow every few seconds, because the statistic is either 1 or 15 ms. A node now reports
   its second highest round trip, and must be slower than both neighbours.
+- That made 10% loss harder to see, unnoticed at first: with the third highest of 64 round trips at 50 probes a second,
+  `TestOnlyTheNodeWithASlowNetworkIsSlow` failed in 21 of 300 runs. Such a window holds too few losses 4% of the time on each link, which
+  restarts the required second. With twice the window, outliers and rate, 1 of 300 runs fails. Detection is statistical, so it can still be late.
 - In `TestGlobalLogSurvivesStarvedVoters`, the global leader's own queue of 14 ms made it hand over, and then its successor did the same.
   Each transfer stalls global commits for about 1 s: price changes took up to 4.6 s instead of 0.85. The global leadership now moves only from
   50 ms, only inside its region, and never to another degraded node.

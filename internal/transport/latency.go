@@ -21,10 +21,10 @@ const (
 	// The latency of a link is the highest of its last latencyWindow round trips, except for
 	// ignoredOutlierCount. That shows a loss of 10%, but not of 1%. Probes do not overlap, so a pause
 	// of either process delays only one.
-	latencyWindow       = 64
-	ignoredOutlierCount = 2
+	latencyWindow       = 128
+	ignoredOutlierCount = 4
 	// fastProbeInterval replaces tickInterval while a neighbour's window holds a delayed round trip.
-	fastProbeInterval = 20 * time.Millisecond
+	fastProbeInterval = 10 * time.Millisecond
 
 	// A node is slow once its latency has exceeded slowLatencyFactor times each neighbour's, plus
 	// minExcessLatency, for minSlowDuration.
@@ -55,7 +55,8 @@ type latencyMonitor struct {
 type neighbour struct {
 	node    atomic.Uint32
 	latency atomic.Int64 // zero if unknown
-	// pessimisticLatency ignores one outlier fewer. Nodes report that, so that equal loss on all links makes none slow.
+	// pessimisticLatency ignores half as many outliers. Nodes report that, so that equal loss on all links
+	// makes none slow.
 	pessimisticLatency atomic.Int64
 	hasDelayedProbe    atomic.Bool
 }
@@ -103,7 +104,7 @@ func (t *Transport) probeNeighbour(n *neighbour) {
 		sorted := slices.Sorted(slices.Values(roundTrips))
 		last := len(sorted) - 1
 		if last >= ignoredOutlierCount {
-			n.pessimisticLatency.Store(int64(sorted[last-ignoredOutlierCount+1]))
+			n.pessimisticLatency.Store(int64(sorted[last-ignoredOutlierCount/2]))
 			n.latency.Store(int64(sorted[last-ignoredOutlierCount]))
 		}
 		n.hasDelayedProbe.Store(sorted[last] > sorted[0]+minExcessLatency)
