@@ -46,6 +46,16 @@ type forwardRequest struct {
 	draws []sequenceValue
 	// unavailableTime is the part of unavailable_timeout that the statement has used, here and in the response.
 	unavailableTime time.Duration
+	// sentAtMicros is the gateway's wall clock.
+	sentAtMicros int64
+}
+
+// getUnavailableTime includes the request's transit, which a new connection or a brief partition prolongs.
+// Like a round trip, that counts for at most half of timeout, which also bounds the effect of a clock offset.
+func (r *forwardRequest) getUnavailableTime(timeout time.Duration) kv.UnavailableTime {
+	now := time.Now()
+	transit := min(max(now.Sub(time.UnixMicro(r.sentAtMicros)), 0), timeout/2)
+	return kv.UnavailableTime{Total: r.unavailableTime + transit, RoundTrips: transit, UpdatedAt: now}
 }
 
 func (r *forwardRequest) Code(c *codec.Codec) {
@@ -62,6 +72,7 @@ func (r *forwardRequest) Code(c *codec.Codec) {
 	codec.Int(c, &r.pid)
 	codec.Messages(c, &r.draws)
 	codec.Int(c, &r.unavailableTime)
+	codec.Int(c, &r.sentAtMicros)
 }
 
 func (v *sequenceValue) Code(c *codec.Codec) {
@@ -137,7 +148,7 @@ func (s *Session) sendForwardRequest(ctx context.Context, p *prepared, values []
 	s.work.roundTripCount++
 	s.engine.metrics.forwards.Inc()
 	return s.engine.config.Store.Forward(ctx, target, options, func() []byte {
-		request.unavailableTime = s.unavailableTime.Total
+		request.unavailableTime, request.sentAtMicros = s.unavailableTime.Total, time.Now().UnixMicro()
 		return codec.Append(buffer[len(buffer):], &request)
 	})
 }
@@ -259,7 +270,7 @@ func (s *Session) runForwarded(encoded []byte) (err error) {
 		s.proxy.encodedSettings = bytes.Clone(request.settings)
 	}
 	s.pid, s.database.OID, s.sequences.draws = request.pid, request.database, request.draws
-	s.unavailableTime = kv.UnavailableTime{Total: request.unavailableTime, UpdatedAt: time.Now()}
+	s.unavailableTime = request.getUnavailableTime(s.settings.UnavailableTimeout)
 	p := &s.simpleStatement
 	*p = prepared{declaredTypes: request.declaredTypes}
 	if p.statement, err = s.engine.findStatement(viewString(request.text)); err != nil || p.statement.utility != nil {

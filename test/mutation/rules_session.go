@@ -1,6 +1,8 @@
 package main
 
 var sessionMutations = []mutation{
+	{"server", "TestUnavailableTimeoutCountsTheTransitOfAForwardedStatement", "sql/forward.go",
+		"r.unavailableTime + transit", "r.unavailableTime"},
 	{"pgwire", "TestLockHolderSeesThePreviousHoldersCommit", "sql/execute.go",
 		"s.execution.Txn.RefreshSnapshot(s.execution.Ctx)", "error(nil)"},
 	{"pgwire", "TestTableLockConflicts", "sql/sessionlock/table.go", "m.tableGeneration.Add(1)", ""},
