@@ -42,8 +42,8 @@ var schemaConflictCases = []struct{ name, use, change, code string }{
 	{"read table", "TABLE other", "TRUNCATE other", "40001"},
 	{"parent", "INSERT INTO child VALUES (1, 1)", "ALTER TABLE parent RENAME TO renamed", "40001"},
 	{"cascade", "DELETE FROM parent", "ALTER TABLE grandchild ADD note text", "40001"},
-	{"new child", "DELETE FROM parent", "CREATE TABLE added (id int REFERENCES parent)", "40001"},
-	{"new grandchild", "DELETE FROM parent", "CREATE TABLE added (id int REFERENCES child)", "40001"},
+	{"new child", "DELETE FROM parent", "CREATE TABLE added# (id int REFERENCES parent)", "40001"},
+	{"new grandchild", "DELETE FROM parent", "CREATE TABLE added# (id int REFERENCES child)", "40001"},
 	{"second foreign key", "INSERT INTO parent VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 2",
 		"ALTER TABLE child ADD second int REFERENCES parent", "40001"},
 	{"view", "TABLE parents", "CREATE OR REPLACE VIEW parents AS TABLE other", "40001"},
@@ -60,7 +60,7 @@ var schemaConflictCases = []struct{ name, use, change, code string }{
 	{"table privilege", "", "REVOKE INSERT ON log FROM staff#", "40001"},
 	{"membership", "", "REVOKE staff# FROM clerk#", "40001"},
 	{"inherited role", "", "ALTER ROLE staff# NOINHERIT", "40001"},
-	{"pg_catalog", "SELECT count(*) FROM pg_class", "CREATE TABLE added ()", "40001"},
+	{"pg_catalog", "SELECT count(*) FROM pg_class", "CREATE TABLE added# ()", "40001"},
 }
 
 func expectSQLState(t *testing.T, connection *pgx.Conn, name, statements, expectedCode string) {
@@ -201,11 +201,11 @@ func copyDuringSchemaChanges(t *testing.T, loader, migrator *pgx.Conn, lastRow s
 		}
 		testutil.RequireNoError(t, frontend.Flush())
 		servertest.Execute(t, migrator, "TRUNCATE rates")
+		// The lock on the next part's first key then moves the snapshot past the schema change.
+		servertest.Execute(t, migrator, "INSERT INTO loaded VALUES ($1)", 600*(part+1))
+		servertest.Execute(t, migrator, "DELETE FROM loaded WHERE id = $1", 600*(part+1))
 		time.Sleep(time.Second)
 	}
-	// The lock on this key then moves the snapshot past the schema changes.
-	servertest.Execute(t, migrator, "INSERT INTO loaded VALUES (5000)")
-	servertest.Execute(t, migrator, "DELETE FROM loaded WHERE id = 5000")
 	frontend.Send(&pgproto3.CopyData{Data: []byte(lastRow)})
 	frontend.Send(&pgproto3.CopyDone{})
 	testutil.RequireNoError(t, frontend.Flush())
