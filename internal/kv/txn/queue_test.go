@@ -111,7 +111,9 @@ func TestWaitForAGlobalLockSpreadsOnceWithinTheBudget(t *testing.T) {
 		written := startOperation(func() error { return writer.put(second, 0).tryCommit() })
 		bought := c.startBuyers(first, 1)[0]
 		c.expectCode(<-committed, "")
-		if wait := measureDuration(func() { c.expectCode(<-bought, "") }); wait > closeInterval {
+		// The leader releases the global lock on its own timer. A second such lock would take several round trips.
+		wait := measureDuration(func() { c.expectCode(<-bought, "") })
+		if wait > wanRoundTrip/2 {
 			c.Errorf("the buyer waited for %v after the global commit", wait)
 		}
 		c.expectCode(<-written, "")
