@@ -26,6 +26,8 @@ type Call struct {
 
 	node       kv.NodeID
 	isInFlight bool
+	// wasRelayed is whether the latest attempt was sent through a relay.
+	wasRelayed bool
 	// slot belongs to the latest attempt. An abandoned attempt keeps its own.
 	slot      *responseSlot
 	firstSlot responseSlot

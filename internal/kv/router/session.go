@@ -153,10 +153,18 @@ func (s *Session) updateNextNode(c *Call) {
 	switch {
 	case !c.Response.Status.IsTransient() || c.IsLocalOnly:
 	case c.Nearby == nil:
-		s.router.updateLeader(c.Group, c.node, c.Response)
+		if !s.hasFailedWithLink(c) {
+			s.router.updateLeader(c.Group, c.node, c.Response)
+		}
 	case !c.IsUnanswered():
 		c.Nearby.recordRefusal(c.node)
 	}
+}
+
+// hasFailedWithLink reports whether c's attempt used a direct link that a relay has replaced since. The node
+// probably still leads, so it gets the next attempt. That one is relayed, so its failure starts the search.
+func (s *Session) hasFailedWithLink(c *Call) bool {
+	return c.Response.Leader == 0 && !c.wasRelayed && s.router.Transport.IsRelayed(c.node)
 }
 
 func (s *Session) maybeReportPartition(calls []*Call, options CallOptions) error {
@@ -215,6 +223,7 @@ func (s *Session) StartCalls(calls []*Call) {
 		if c.node == r.Node {
 			localCalls = append(localCalls, c)
 		} else {
+			c.wasRelayed = r.Transport.IsRelayed(c.node)
 			r.Start(c.node, c.Request, c.slot)
 		}
 	}
