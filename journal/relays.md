@@ -29,6 +29,30 @@ The progress check of the simulation then found four gaps:
 - A duplicate of a sideloaded log message waited for pieces that its first copy had released, and blocked the global log of its receiver
   for 2 to 10 s. The first guesses, lock starvation and schema changes, were wrong. A receiver now remembers the pieces that it has used.
 
+## The time after detection
+
+`TestEveryRegionCommitsWhileOneLinkIsDown` occasionally exceeded its limit of 3 s (3.108 s). The first suspects were failure detection
+and the relay search. A trace of every attempt cleared both: each route was ready when its direct link timed out. Two other things took the time:
+
+- The router took the failed call for a lost leader and tried the other voters. One attempt in four ignores the leader hint, so the search
+  had no bound. A call whose direct link has been replaced by a relay now goes to the same node once more.
+- Probes use the Control connections, so the relay often had no Foreground connection to the destination. Each first attempt took 440 ms
+  instead of 220. Choosing a route now sends one Foreground message through it, which opens both hops while the direct link times out.
+
+The slowest reservation of each run, in seconds of virtual time (minimum / median / 90th percentile / maximum). The second change was
+measured only on top of the first.
+
+| Version | us-east and eu-west cut both ways, stock in eu-west | ap-northeast to us-east cut, stock in us-east |
+| --- | --- | --- |
+| Before | 2.10 / 2.19 / 2.65 / 2.87 (96 runs) | 2.01 / 2.43 / 2.89 / 2.94 (32 runs) |
+| Retry the same node | 1.65 / 1.74 / 1.75 / 1.76 (96) | 1.77 / 2.45 / 2.89 / 2.94 (32) |
+| **And open the Foreground connections** (chosen) | 1.45 / 1.55 / 1.55 / 1.55 (96) | 2.10 / 2.13 / 2.63 / 2.64 (96) |
+| And switch to a known route when one connection times out | Not measured | 1.53 / 2.15 / 2.57 / 2.57 (64) |
+
+The last option was dropped: 70 ms does not justify a second trigger for closing all connections to a peer.
+In the slowest traced run of the one-way case, the link lost a commit request. The gateway detects the failure after up to 1.6 s, and then
+needs three relayed round trips in sequence: fence, prepare and commit.
+
 ## Dead connections
 
 | Option | Outcome |

@@ -166,6 +166,8 @@ func (p *peer) probeThrough(relay *peer) {
 		current, probed := p.route.Load(), &route{relay, time.Since(sentAt)}
 		if current == nil || probed.roundTrip < current.roundTrip-current.roundTrip/8 {
 			p.route.CompareAndSwap(current, probed)
+			// This opens the Foreground connections of both hops, so that no request waits for their handshakes.
+			p.sendRelayedMessage(relay, Foreground, methodProbe, nil)
 		}
 	})
 }
