@@ -33,6 +33,7 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 	hold = t.takeQueuedHold(hold)
 	defer hold.release()
 	t.statement.lastWrittenKey, t.statement.isLastWriteEscrow = hold.write.Key, true
+	t.statement.lastHoldColumns = hold.write.Changed
 	if err := t.requestHold(ctx, hold); err != nil {
 		return 0, err
 	}

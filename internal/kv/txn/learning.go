@@ -30,6 +30,8 @@ type learnedLock struct {
 	statement int
 	key       []byte
 	lock      kv.ReadLock
+	// columns are those that the statement asked for. An exclusive lock widens the read itself to all.
+	columns kv.ColumnSet
 	// replacesHold is set for an escrow update, and isReadAgain if a later statement has used its row.
 	replacesHold, isReadAgain bool
 	hasWaited                 bool
@@ -84,7 +86,7 @@ func (t *transaction) addReadLocks(c *readCall) {
 	lock := kv.NoReadLock
 	if read.LockRows == kv.NoLock {
 		lock = t.findLearnedLock(read.GetFirstKey())
-		t.recordLearnedLock(learnedLock{key: read.GetFirstKey(), lock: lock})
+		t.recordLearnedLock(learnedLock{key: read.GetFirstKey(), lock: lock, columns: read.Columns})
 	}
 	locksHome := c.Home != kv.GlobalHome || t.history.globalConflictCount >= globalConflictsBeforeLocking
 	read.LockShared = lock == kv.SharedReadLock || (t.locksReads && locksHome && !t.isRefused())
@@ -106,13 +108,19 @@ func (t *transaction) prefersLockToHold(key []byte) bool {
 	if lock < kv.RowUpdateLock {
 		return false
 	}
-	t.recordLearnedLock(learnedLock{key: t.session.copyBytes(key), lock: lock, replacesHold: true})
+	t.recordLearnedLock(learnedLock{
+		key: t.session.copyBytes(key), lock: lock, columns: kv.AllColumns, replacesHold: true,
+	})
 	return true
 }
 
 func (t *transaction) recordLearnedLock(learned learnedLock) {
-	hasRoom := len(t.learnedLocks) < maxLearnedLocks
-	if learned.lock != kv.NoReadLock && hasRoom && t.findRecordedLock(learned.key) == nil {
+	if learned.lock == kv.NoReadLock {
+		return
+	}
+	if recorded := t.findRecordedLock(learned.key); recorded != nil {
+		recorded.columns |= learned.columns
+	} else if len(t.learnedLocks) < maxLearnedLocks {
 		learned.statement = len(t.statements) - 1
 		t.learnedLocks = append(t.learnedLocks, learned)
 	}
@@ -162,7 +170,7 @@ func (t *transaction) evaluateLearnedLocks() {
 		if profile == nil {
 			continue // The statement failed without a read.
 		}
-		needed, now := t.findNeededLock(learned.statement, index), t.gateway.host.Clock.Latest()
+		needed, now := t.findNeededLock(learned.statement, index, learned.columns), t.gateway.host.Clock.Latest()
 		mayBeUnused := learned.replacesHold && !learned.isReadAgain
 		if mayBeUnused && !t.isReadAfter(learned.statement, learned.key, kv.AllColumns) {
 			needed = kv.NoReadLock
@@ -195,7 +203,7 @@ func (t *transaction) learnFromConflict() {
 		if slices.ContainsFunc(t.getConditionsOf(statement), isBlamedHold) {
 			needed = kv.RowUpdateLock
 		} else if slices.ContainsFunc(t.getReadsOf(statement), isBlamedRead) {
-			needed = t.findNeededLock(statement, index)
+			needed = t.findNeededLock(statement, index, contested.Columns&t.getRequestedColumns(statement, index))
 		}
 		// A shared lock on a global row would turn every local transaction with that statement into a global one.
 		isTooSlow := needed == kv.SharedReadLock && kv.GetPartition(contested.Span.Start).Home == kv.GlobalHome
@@ -205,30 +213,49 @@ func (t *transaction) learnFromConflict() {
 	}
 }
 
-// findNeededLock returns the lock that protects the reads of statement in index, given all that followed.
-func (t *transaction) findNeededLock(statement int, index kv.IndexID) kv.ReadLock {
+// getRequestedColumns returns the columns of the learned lock of statement in index, or all if it took none.
+func (t *transaction) getRequestedColumns(statement int, index kv.IndexID) kv.ColumnSet {
+	for _, learned := range t.learnedLocks {
+		if learned.statement == statement && kv.GetIndexID(learned.key) == index {
+			return learned.columns
+		}
+	}
+	return kv.AllColumns
+}
+
+// findNeededLock returns the lock that protects the columns that statement read in index, given all that followed.
+// A hold on other columns is compatible with shared locks. An exclusive lock would serialize such holds, and
+// the resulting waits would keep it learned.
+func (t *transaction) findNeededLock(statement int, index kv.IndexID, columns kv.ColumnSet) kv.ReadLock {
 	needed := kv.NoReadLock
 	writtenKey := t.statement.lastWrittenKey
+	hasFailedWrite := t.failure != nil && writtenKey != nil && kv.GetIndexID(writtenKey) == index
+	holdsOtherColumns := t.statement.isLastWriteEscrow && t.statement.lastHoldColumns&columns == 0
 	switch {
 	case t.isBulk():
 		return kv.SharedReadLock
-	case t.failure != nil && writtenKey != nil && kv.GetIndexID(writtenKey) == index:
+	case hasFailedWrite && !holdsOtherColumns:
 		needed = kv.RowUpdateLock
 	case t.writes.getPosition() > 0 || (t.failure != nil && t.attempts.HasLocks()):
 		needed = kv.SharedReadLock
 	}
 	for _, read := range t.getReadsOf(statement) {
 		if kv.GetIndexID(read.Span.Start) == index {
-			needed = max(needed, t.findLockForWrites(read.Span))
+			needed = max(needed, t.findLockForWrites(read.Span, columns))
 		}
 	}
 	return needed
 }
 
-func (t *transaction) findLockForWrites(span kv.Span) kv.ReadLock {
+// conflictsWithSharedLock reports whether w, which may be nil, waits for a shared lock on columns.
+func (w *bufferedWrite) conflictsWithSharedLock(columns kv.ColumnSet) bool {
+	return w != nil && (w.Kind != protocol.Add || w.Changed&columns != 0)
+}
+
+func (t *transaction) findLockForWrites(span kv.Span, columns kv.ColumnSet) kv.ReadLock {
 	needed := kv.NoReadLock
 	if span.IsPoint() {
-		if t.writes.find(span.Start, t.writes.getPosition()) != nil {
+		if t.writes.find(span.Start, t.writes.getPosition()).conflictsWithSharedLock(columns) {
 			needed = kv.RowUpdateLock
 		}
 		return needed
@@ -237,7 +264,9 @@ func (t *transaction) findLockForWrites(span kv.Span) kv.ReadLock {
 		if written.Changed&kv.Existence != 0 {
 			return kv.SpanUpdateLock
 		}
-		needed = kv.RowUpdateLock
+		if written.conflictsWithSharedLock(columns) {
+			needed = kv.RowUpdateLock
+		}
 	}
 	return needed
 }

@@ -103,7 +103,9 @@ type statementState struct {
 	// lastWrittenKey is the first key of the latest request for a hold or an explicit lock.
 	lastWrittenKey    []byte
 	isLastWriteEscrow bool
-	stats             kv.Stats
+	// lastHoldColumns are the columns that the request changes, if isLastWriteEscrow is set.
+	lastHoldColumns kv.ColumnSet
+	stats           kv.Stats
 }
 
 // observedTimestamp is a leader's clock at the transaction's first read in its group (S5).
