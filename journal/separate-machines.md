@@ -207,6 +207,67 @@ Before the load, the 300 nodes used 7% of a core each, with their clients connec
 The first attempt, at an older commit on 300 machines, held only 12,000 a second at 23 ms each. At 25,000, with three global voters restarted within 25 s,
 its global group changed leaders for about 3 minutes; [global-failover.md](global-failover.md) reproduces such a collapse. Those faults were not repeated.
 
+## Faults with the asynchronous log and event loops
+
+Commit 48f27e2, `--insecure`, 15 nodes of 4 cores, 50,000 products, and a driver machine in each region. Clocks were set once, to within 10 ms
+either way. Each fault ran once. A local checkout took 20 to 70 ms at the median without a fault.
+
+```sh
+regionsql workload run shop --cluster cluster.json --rate 1000 --duration 65s --region REGION --start-at TIME --html report.html
+regionsql workload check shop --cluster cluster.json    # by each driver, on its own order logs
+```
+
+The three runs (power loss, links, slow leaders) lasted 65, 40 and 44 s. **No answer was wrong, and all 153,368 acknowledged orders were stored**,
+65,062 of them from the first run. Before each restart we deleted the node's marker in `/dev/shm`, as a reboot would.
+
+| Fault | Goal | Result |
+| --- | --- | --- |
+| Power loss on three leaders in different regions within 1.2 s, twice: the global leader and all five regional ones | No order lost | Met. No local checkout failed; the p99 of the worst second was 0.8 s |
+| Power loss on all of us-east at once, later on all of eu-west; restarted after 3 s | No order lost | Met. The region's latency was normal about 8 s after the loss |
+| us-east, with the global leader, loses its link to us-west for 10 s | Commits within 3 s | Met. Nothing failed; the slowest cross-region checkout took 2.3 s, and the slowest price change 1.8 s |
+| eu-west loses its link to ap-northeast for 10 s | The same | Met. Nothing failed; 2.7 s. Neither cut stalled local checkouts |
+| The leader of us-west sends with 60 ms of delay | Other nodes' clients normal within 5 s | Met. It handed over after 1.6 s, and their latency was normal within 2 s |
+| The leader of eu-west loses 10% of what it sends | The same | **Missed.** It handed over after 11.4 s. Until then their p99 by second reached 1.1 s, and 106 operations got `53000` |
+
+For the slow leaders each node had a driver of its own. Before the loss began, checkouts on the followers of eu-west already took 110 to 200 ms at
+the median, and the leader finally reported a latency of only 28 ms. So its neighbours' own delays may have raised the threshold of
+[slow-leaders.md](slow-leaders.md); we did not confirm that.
+
+## The peak again: a collapse, then 50 s on 87 cores
+
+The same commit on 45 machines of 8 cores, laid out and driven as for the first peak, but with **400,000 products and far less than 10 minutes**.
+Four runs followed one another. No answer was wrong, and `check shop` found all 4,033,114 acknowledged orders.
+
+| Run | Offered | Committed a second | Failed operations | Server cores |
+| --- | --- | --- | --- | --- |
+| 20 s; two range moves in us-east fell into the warm-up | 25,000 | 17,168 | 7.4% | 92 |
+| 120 s | 25,000 | 17,414, and **446 of 7,500 in us-east** | 5.8% | 98 |
+| 50 s, after a restart of us-east's nodes | 25,000 | 24,191, and 229 sold out | **1.9%** | **87 (3.6 ms per checkout; the goal is 60)** |
+| 20 s | 2,500 | 2,455 | None | 25 |
+
+| p50 / p99 of the median driver, ms | Third run | A tenth of the load | Ratio; the goal is 2 |
+| --- | --- | --- | --- |
+| Local checkout | 99 / 195 | 52 / 102 | 1.9 / 1.9 |
+| Cross-region checkout | 592 / 731 | 528 / 618 | 1.1 / 1.2 |
+| Add to cart | 23 / 54 | 12 / 30 | 1.9 / 1.8 |
+| Product page | 12 / 91 | 5.2 / 21 | **2.3 / 4.4** |
+| Category page | 1.0 / 16 | 0.6 / 2.7 | 1.7 / **5.9** |
+
+Nine in ten failures of the third run were `53000`. All came from 13 drivers, 11 of them on nodes that led a group. The hypervisor took 18 cores.
+The first peak's 111 cores are not comparable: its catalog was ten times larger, and it ran long enough for compaction and garbage collection.
+While the catalog loaded, nodes again missed heartbeats, and the global group changed leaders twice.
+
+### The collapse
+
+`pg_locks` showed 2,795 granted and 3,485 awaited exclusive locks on the stock of us-east, which checkouts should only take holds on. The cart
+query and the decrement waited for seconds, and some failed with `40P01` or `53400`. That outlasted a pause in the load, and ended with the restart.
+
+We attribute it to [learned locks](../docs/contention.md#learned-locks). The cart query reads `stock.warehouse_id`. If that read failed two
+transactions, the later decrement of `available` counted as a change of a row that it had read, so the query learned to lock exclusively. Every
+wait for such a lock then counted as evidence that it was needed. A hold on other columns now neither teaches nor renews an exclusive lock.
+Two tests in `internal/kv/txn/learning_columns_test.go` fail without that change. **It has not run on separate machines**, and that the range
+moves caused the first failures is a guess from their timing.
+
 ## Simulation and stress
 
 At commit 27afd37, with `go test ./internal/tools/faults -run Simulation -seeds 1 -seed N`. Seeds from 30000 also had
