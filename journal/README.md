@@ -78,6 +78,7 @@ of its time; [docs](../docs/architecture.md) describes the present. Older entrie
 | Entry | Subject |
 | --- | --- |
 | [Where a checkout's CPU goes](checkout-cpu.md) | A profile against the CPU budget |
+| [What limits one region](one-region-bottleneck.md) | Why less CPU time per checkout did not raise the rate |
 | [What a local commit costs](local-commit-cost.md) | Log entries and messages of a checkout |
 | [Routing clients to the leaders](leader-routing.md) | Saving the hop from a follower, with ordinary drivers |
 | [The cost that does not depend on the rate](fixed-cost.md) | Timers and messages of an idle cluster |

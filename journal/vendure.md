@@ -11,7 +11,7 @@ Vendure is written for READ COMMITTED, and does not retry `40001`. On 0.2.0 most
 times through the shop API, as new guests, in each of three consecutive phases. They buy eight different products, or all the same one.
 At the end the settled orders and the allocated stock must equal the confirmed checkouts, which they did in every run that finished.
 
-The 32-core machine had a load average of 30 to over 100, and a phase took 13 to 205 s. So these runs say nothing about speed.
+The 32-core machine had a load average of 12 to over 100, and a phase took 11 to 205 s. So these runs say nothing about speed.
 
 ## Results
 
@@ -22,13 +22,14 @@ Failed checkouts of 48 in the cold, warm-up and warm phases, with runs separated
 | 0.2.0 | 28, 27, 36 | 38, 39, 40 |
 | Learned locks that expire after 30 s | 7, 0, 0; 7, 0, 0; 7, **2**, unfinished | 10, 0, 0; 10, 0, unfinished; 10, **7**, **10** |
 | That expire after 10 minutes | 7, 0, 0 in all three | 10, 0, 0 in all three |
+| Also [judged by column](separate-machines.md) | 7, 0, 0 in all three | 10, 0, 0; 11, 0, 0; 10, 0, 0 |
 
 The unfinished runs reached our limit of 240 s. Every remaining failure is a `40001`, or rarely a `40P01`, at `COMMIT`:
 
 | Failures | Operation | Cause | Learned lock |
 | --- | --- | --- | --- |
 | 7 | `setCustomerForOrder` | It scans `customer`, which has no index on the email address, and then inserts there. Of the first eight, one commits | Exclusive, on the span |
-| 3, on the same product only | `transitionOrderToState` | It reads the product's `stock_level`, which another checkout then changes | Shared |
+| 3 or 4, on the same product only | `transitionOrderToState` | It reads the product's `stock_level`, which another checkout then changes | Shared |
 
 ## The wrong guess
 
