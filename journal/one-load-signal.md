@@ -38,3 +38,10 @@ Other work probably saturated the disk during the very slow run; we measured the
 A burst waited 500 ms for admission, which is the limit on a refusal's whole latency. It now waits 400 ms, and 50 ms once the
 backlog has lasted that long. `workload scenario overload --rate 1300 --duration 10s` on three nodes and 4 cores, in one run before
 that change, committed 1,610 a second and refused the rest within 170 ms at p99. The rate of 1,300 was assumed, not searched.
+
+## Batching without an event loop
+
+With no interval on an idle node, writers that became ready together could miss one another's batch when they ran as goroutines, and
+then stayed in alternating syncs. `TestGroupsShareLogSyncs` failed in 6 of 96 runs under `-race`. The first guess, syncs left over from
+the test's elections, was wrong. The proposer and the log writer now yield once after a wake-up outside an event loop. One of 168 runs
+still exceeds the limit by one sync, since a yield does not wait for goroutines on other processors.

@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"regionsql/internal/base/eventloop"
 	"regionsql/internal/hlc"
 )
 
@@ -43,6 +44,7 @@ func (m *Manager) runProposer() {
 		dueAt := p.getDueTime()
 		m.dispatchAndUnlock(applyInline)
 		m.wakeProposer.Wait(dueAt - m.readMonotonicClock())
+		eventloop.YieldOutsideLoop()
 	}
 }
 

@@ -90,6 +90,7 @@ func (m *Manager) runWriter() {
 	var frame []byte
 	for {
 		w.wake.Wait(eventloop.NoTimeout)
+		eventloop.YieldOutsideLoop()
 		if !m.lockIfRunning() {
 			return
 		}

@@ -3,6 +3,7 @@ package eventloop
 import (
 	"fmt"
 	"iter"
+	"runtime"
 	"runtime/debug"
 	"sync/atomic"
 	"time"
@@ -140,4 +141,12 @@ func DetachIfSlow() {
 func DeferToEndOfTurn(call func()) bool {
 	t := getCurrentTask()
 	return t != nil && !t.isDetached && t.loop.deferCall(call)
+}
+
+// YieldOutsideLoop lets the goroutines that are ready now run first, so that the caller can batch their work.
+// It does nothing in a task, which already runs after the tasks that became ready before it.
+func YieldOutsideLoop() {
+	if getCurrentTask() == nil {
+		runtime.Gosched()
+	}
 }
