@@ -1,7 +1,86 @@
 # Release audit
 
 Each auditor was a model that did not write the code. It checked the promises of the README and of `docs/` on 15 processes from
-`regionsql sim start`, with its own client and checker. Those share no code with `internal/tools/workload` and are not in the repository.
+`regionsql sim start`, with its own client and checker. Those share no code with `internal/tools/workload`. Only the third's are in the repository.
+
+## Third audit
+
+No run found a wrong answer or lost data. **Two bounds on durations are missed over TLS**; see the open findings.
+
+### Method
+
+`go run ./test/audit` is described in [testing.md](../docs/testing.md#the-audit). 90 writers send 18 kinds of transaction, 90 readers four kinds,
+and 50 probes insert rows without conflicts. Each region has one hot row at a time. The machine was shared, with a load average of 20 to 175 on 32 cores.
+
+| Code | Arguments | Committed, reads included | Unknown outcomes | Result |
+| --- | --- | --- | --- | --- |
+| `3ee543d` † | One fault, `-locked-rows 1` | 43,968 | 23 | **2 transactions over 40 s; the cluster never reported health** |
+| Between these two † | Seed 1 | 137,935 | 286 | **10 over 40 s** |
+| `48f27e2` † | Seed 2, TLS | 122,725 | 253 | **2 over 40 s; global writes stalled for 5.0 s** after three kills in turn |
+| `48f27e2` | Seed 1 | 166,915 | 620 | Passed |
+| `f8d5ddb` | Seed 2, TLS | 162,965 | 581 | **One refusal 0.57 s late** |
+| `3ee543d`, `-race` | Seed 3, three regions, `-writers 2` | 13,924 | 36 | **Ended early on a false `group_unavailable`** |
+| `cda998c`, `-race` | The same | 56,536 | 192 | Passed |
+| `70181e4` | `-locked-rows 1 -faults loss -rounds 5` | 40,331 | 40 | Passed |
+| `70181e4` | Cuts over TLS ‡ | 112,230 | 483 | **3 refusals up to 0.76 s late; a stall of 3.56 s** |
+| `80bc700` | Seed 1 | 172,168 | 557 | Passed |
+| `80bc700` | Seed 2, TLS | 178,311 | 612 | Passed |
+| `80bc700` | Cuts over TLS ‡ | 109,067 | 435 | **5 refusals up to 0.71 s late; stalls of 3.65 and 4.28 s** |
+
+† The audit's own error: rows began at 2^60 - 1, where an update locks exclusively, so only its sales used escrow. Learned locks were the first
+guess for the long waits, but a build without them was as slow. The audit now checks the lock mode before it starts, and the docs state the limit.
+After the first run, products, accounts and carts were spread over 32 rows each. After the third, three machines die at once instead of within 2.7 s.
+No check or bound was changed.
+
+‡ `-seed 2 -faults cut-region,cut-primary-region,cut-link,kill-three -rounds 3 -- --tls`
+
+These passed at both `3ee543d` and `80bc700`: `sim stress --sql-histories 20` (793 and 529 histories), `sim stress --checkout-rate 50` (11,238 and
+7,280 orders), and 16 tests through SQL that were written for the defects of 0.2.0, three of them random for 45 s.
+
+### Promises
+
+| Promise | Check | Result |
+| --- | --- | --- |
+| Durability; at most once; atomicity, of savepoints too | Each acknowledged write is stored, each transaction wholly or not at all, and 15 nodes agree | Held |
+| Errors are truthful, after a cancellation too | Nothing of a failed transaction is stored | Held |
+| Strict serializability, with phantoms | No cycle of dependencies and real time among writers | Held |
+| One serializable snapshot | No cycle with readers, bounded-stale and failed ones included; no uncommitted value | Held |
+| No oversell or false "sold out"; keys are unique across regions | At most 10 sales of a row and one insert of a key, and no rejection before those began | Held |
+| Freshness; no going back in time | A read has all writes acknowledged before its transaction, and all that an earlier read had | Held |
+| Bounded staleness | The timestamp is within the bound, and the value is that of the timestamp to within E | Held |
+| A cut-off region rejects writes | None across the cut, and none that starts inside it after 3 s | Held |
+| Others stall for at most 3 s after a cut, a failed link or three dead machines, and 5 s for a slow leader | Each probe's time to its next commit, less its median | Held for regional rows. **Missed for global writes over TLS** |
+| A refusal within `unavailable_timeout` | Probes, and queries of up to five subqueries, with 2 and 5 s | Held for queries. **Missed for writes over TLS** |
+| Documented errors; recovery | No other SQLSTATE, crash or data race; no transaction of 40 s; no problem a minute after a fault | Held since `48f27e2`, but for † |
+
+Not checked: rates and latencies; that reads stay in their region; power loss; older or corrupt disks and clocks past the bound, except by `sim stress`;
+`direct_commit`; bulk writes and schema changes, except by the other runs above; backups; sequences, advisory locks, roles and limits; the deployment guide.
+
+### Event loops and the log writer
+
+Reading found one lost wake-up, below, and no reordering or acknowledgement before a sync. A temporary client mixed slow readers of 40 MB,
+parameters of up to 8 MiB, pipelines of 3,000 statements, fragmented and failed `COPY`, cancellations, timeouts and disconnects in mid-message. It ran with TLS,
+with `-race`, and with both during a SIGTERM. It found no wrong byte, hang or data race, and no lock or session was left.
+
+### Fixed
+
+- **An event loop slept past an expired timer.** A worker judged the alarm by a clock reading from before it took the mutex, while a replaced
+  worker could take the alarm's event (`TestSleepEndsAfterAnotherWorkerTookTheAlarm`).
+- **A forwarded statement's transit did not count against the timeout**: 5.68 s instead of 5 in virtual time
+  (`TestUnavailableTimeoutCountsTheTransitOfAForwardedStatement`). That did not end the late refusals.
+- A healthy cluster kept reporting the global group as unavailable. `1e3a2c8` fixed it independently.
+
+### Open
+
+- **Writes are refused 0.56 to 0.76 s after the timeout**, as a cut heals or the global leader fails. Two runs showed it at the same moments, so it is
+  probably not the machine. By reading, a last attempt may start with less time left than a new TLS connection needs, and a fence gets 2 s of its own.
+- **Global writes from sa-east stalled for 3.56 to 4.28 s** after the global leader was lost, over TLS. The machine's load may add to this.
+- After three kills in turn, a global write with a timeout of 2 s committed after 5.3 s. The wait for dead nodes' read leases seems not to count.
+- With cross-region exclusive locks on five hot rows, some of 90 writers waited for over 40 s. `pg_locks` showed younger local requests that passed
+  them and then waited for other rows.
+- At `80bc700`, seed 1, 38% of the blocks that raced for one cluster-wide unique key got `40P01`. Of the blocks that only read, 8% got `40001`, `40P01` or `53400`,
+  and 0.5% of the checkouts of plain decrements got `53400`. They share their statements with transactions that need locks, which those statements probably learned.
+- A draining node has closed its listener, so a cancel request must go through another node.
 
 ## Second audit
 
