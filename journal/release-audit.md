@@ -26,6 +26,7 @@ and 50 probes insert rows without conflicts. Each region has one hot row at a ti
 | `80bc700` | Seed 1 | 172,168 | 557 | Passed |
 | `80bc700` | Seed 2, TLS | 178,311 | 612 | Passed |
 | `80bc700` | Cuts over TLS ‡ | 109,067 | 435 | **5 refusals up to 0.71 s late; stalls of 3.65 and 4.28 s** |
+| `1bb00f7` | Seed 3 | 167,877 | 589 | Passed |
 
 † The audit's own error: rows began at 2^60 - 1, where an update locks exclusively, so only its sales used escrow. Learned locks were the first
 guess for the long waits, but a build without them was as slow. The audit now checks the lock mode before it starts, and the docs state the limit.
