@@ -30,4 +30,6 @@ var schemaConflictMutations = []mutation{
 	{"server", rewriteTest, "sql/dml/rebuild.go", "len(change.Conversions) == 0", "true"},
 	{"server", rewriteTest, "sql/dml/rebuild.go", "enforced.Unique && ", ""},
 	{"server", rewriteTest, "sql/dml/rebuild.go", "enforced.NullsNotDistinct || !index.NullsNotDistinct", "true"},
+	{"kv/txn", "TestS7FailedSnapshotMoveKeepsEarlierReads", "kv/txn/read.go",
+		"t.statement.firstRead + offsetInStatement", "earlierReadCount + 0*offsetInStatement"},
 }

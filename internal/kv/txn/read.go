@@ -291,12 +291,14 @@ func (t *transaction) finishRead(ctx context.Context, batch *readBatch, earlierR
 	}
 	batch.release()
 	if latest != 0 {
+		// The move may insert reads before those of this statement (narrowSchemaRead).
+		offsetInStatement := earlierReadCount - t.statement.firstRead
 		t.aheadOfSnapshotFrom = earliest
 		err := t.moveSnapshot(ctx, latest)
 		t.aheadOfSnapshotFrom = 0
 		if t.snapshot < latest && t.failure == nil {
 			// The transaction may continue from a savepoint, and the caller has not seen these rows.
-			t.discardReads(earlierReadCount)
+			t.discardReads(t.statement.firstRead + offsetInStatement)
 		}
 		if err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -191,6 +192,7 @@ func (t *transaction) moveSnapshot(ctx context.Context, target hlc.Timestamp) er
 
 // discardReads forgets the reads from index on.
 func (t *transaction) discardReads(index int) {
+	invariant.Assert(index >= t.statement.firstRead, "the reads of earlier statements are never discarded")
 	for _, discarded := range t.reads[index:] {
 		t.byteCount -= getReadSize(discarded)
 	}

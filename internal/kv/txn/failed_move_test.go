@@ -1,0 +1,44 @@
+package txn_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/kv"
+)
+
+// cancellingSchemaUser cancels the running statement as its schema read is replaced by several.
+type cancellingSchemaUser struct{ cancel context.CancelFunc }
+
+func (u cancellingSchemaUser) ListUsedSchemaKeys() [][]byte {
+	u.cancel()
+	partition := kv.GetPartition(kv.SchemaVersionKey)
+	return [][]byte{newKey(partition, "table"), newKey(partition, "role"), newKey(partition, "type")}
+}
+
+func (cancellingSchemaUser) VerifiesSchemaUse() bool { return false }
+
+func TestS7FailedSnapshotMoveKeepsEarlierReads(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		earlierKey, lockedKey := newKey(partitionA, "earlier"), newKey(partitionA, "locked")
+		ctx, cancel := context.WithCancel(c.Context())
+		defer cancel()
+		writer := &client{cluster: c, session: c.nodes[2].gateway.NewSession()}
+		writer.Txn = writer.session.Begin(kv.TxnOptions{SchemaUser: cancellingSchemaUser{cancel}})
+		writer.get(kv.SchemaVersionKey)
+		writer.get(earlierKey)
+		c.begin(1).put(kv.SchemaVersionKey, 2).commit()
+		c.begin(1).put(lockedKey, 1).commit()
+
+		writer.BeginStatement(kv.StatementOptions{})
+		options := kv.ReadOptions{Lock: kv.LockWait, Columns: valueColumn.Set()}
+		err := writer.Get(ctx, [][]byte{lockedKey}, options, make([]kv.Row, 1))
+		expectEqual(c, "error of the locking read", err, context.Canceled)
+
+		c.begin(1).put(earlierKey, 1).commit()
+		writer.put(newKey(partitionA, "written"), 1)
+		c.expectCode(writer.tryCommit(), pgerrcode.SerializationFailure)
+	})
+}
