@@ -154,9 +154,11 @@ func newMixCommand(flags *workloadFlags, mix *mixFlags, name, description string
 }
 
 func newShopRunCommand(flags *workloadFlags) *cobra.Command {
-	command := newMixCommand(flags, new(mixFlags), "shop", "Run checkouts and the queries around them at an open-loop rate")
+	mix := new(mixFlags)
+	command := newMixCommand(flags, mix, "shop", "Run checkouts and the queries around them at an open-loop rate")
 	command.Example = "  regionsql workload run shop --cluster cluster/cluster.json --rate 2000 --html report.html"
 	command.Flags().Bool("search", false, "find the highest rate that meets the latency objective, starting at --rate")
+	command.Flags().BoolVar(&mix.StopsAtMiss, "stop-at-miss", false, "end the run once it cannot meet the objective")
 	command.MarkFlagsMutuallyExclusive("search", "region")
 	return command
 }
