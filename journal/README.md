@@ -100,6 +100,7 @@ of its time; [docs](../docs/architecture.md) describes the present. Older entrie
 | [The baseline](baseline.md) | The first commit that was checked end to end |
 | [The load generator](load-generator.md) | A driver that hides no queueing and checks every answer |
 | [Comparison with PostgreSQL](postgresql-comparison.md) | The highest checkout rate on the same cores |
+| [The rate that holds for 60 s](sustained-rate.md) | Sustained checkout rates against release 0.2.0 |
 | [Tests on separate machines](separate-machines.md) | Scale and faults on a real network |
 
 ## Tests and reviews
