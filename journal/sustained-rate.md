@@ -3,7 +3,7 @@
 ## Problem
 
 Release 0.2.0 reported rates from 4 s trials. Those mostly leave out garbage collections, compactions and the change of best sellers
-every 30 s. So a reported rate must hold for 60 s. Below, five rates were ruled out only after 47 s or more in the second series alone.
+every 30 s. So a reported rate must hold for 60 s. Below, four rates were ruled out only after 47 s or more in the second series alone.
 
 `workload benchmark` steers with short trials and then descends, which takes many minutes. `test/benchmark/sustained-rate.sh` runs only
 60 s trials from a given rate, and ends each once it cannot pass.
@@ -29,7 +29,7 @@ in every passing trial. No answer was wrong. The tables list every trial in orde
 This gives no ratio, because of two mistakes.
 
 - Each search began near the previous result. The disturbed first run therefore left 0.2.0 below its limit in both others.
-- The warm-up was too short. The new build's first trials failed within 3 s, with a checkout p99 of 135 ms or more, even near rates that held
+- The warm-up was too short. The new build's first trials failed within 3 s, with a write p99 of 135 ms or more, even near rates that held
   in other runs. We suspect the [prefaulting](background-work.md) that starts when a node first becomes busy, and did not confirm it.
   0.2.0 passed its first trials, at lower rates.
 
