@@ -90,3 +90,13 @@ func TestExpressionsReturnRecordedResults(t *testing.T) {
 		return result
 	})
 }
+
+// PostgreSQL accepts these, so they cannot stand among the recorded results.
+func TestArraysOfVectorsAreRefused(t *testing.T) {
+	for _, expression := range []string{"ARRAY['4 5'::int2vector, '6 7']", "ARRAY['4 5'::oidvector]"} {
+		result, err := evaluateExpression(t.Context(), expression)
+		if pgerror.GetCode(err) != "0A000" {
+			t.Errorf("%s returned %q and error %v, expected 0A000", expression, result, err)
+		}
+	}
+}
