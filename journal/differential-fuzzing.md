@@ -35,6 +35,7 @@ Runs of a million calls, each on new seeds, after the fixes of the run before:
 | 11000 | 2 | The SQLSTATE of a malformed interval; fixed |
 | 15000 | 3 | `to_char` of -12 hours, fixed; two further cases of PostgreSQL's defects, for which the exclusions were widened |
 | 19000 | 3 | Zero with a huge exponent; `SUBSTRING ... SIMILAR` ignores the collation; fixed |
+| 30000 | 0 | 2,033 calls were refused with `0A000`, and 1,496 excluded |
 
 So further runs should be expected to find one to three differences per million calls. Some are known and not fixed: with
 `-only 'literal$'`, 400,000 calls from seed 17000 had 18. Those examined were hexadecimal numbers in ISO intervals (`P0x1Y`), a day of the

@@ -37,3 +37,20 @@ At `08f2c6f`, twelve runs of `regionsql sim stress --duration 10m --checkout-rat
 
 At that commit, nine machines in three regions, without added delay, ran `workload run shop --rate 400 --duration 45s`. Two nodes of the primary
 region lost power in turn, and then all three together, with their shared memory. `workload check shop` found all 17,795 acknowledged orders.
+
+## After the rewrite of the transaction core
+
+Each seed ran in its own process: `go test ./internal/tools/faults -run TEST -seeds 1 -seed N`.
+
+| Commit | Runs | Result |
+| --- | --- | --- |
+| `c88654a` | 200 seeds of `SQLHistories`; shop seeds | One torn read (contention-review.md). Nearly every shop seed with bulk transactions spun on immediate deadlock retries |
+| `3ee543d` | 512 shop seeds; 1,024 of `FullScans` | 9 shop seeds still spun. Repeated victims now back off. All scan seeds passed |
+| `1bb00f7` | 1,024 shop seeds and 9,216 others of `Simulation` | Seed 202053 failed the progress check: a cross-region commit took over 4.5 s while node 3 was cut from six peers. Not diagnosed |
+| `1bb00f7` | 24 runs of `sim stress --duration 5m`, eight for each E | Passed |
+| `1bb00f7` | 512 seeds of `SQLHistories -concurrency 100` from 5000 | 3 failed on a slice bound |
+| `04d7d13` | The same seeds | 247,931 histories, no violation |
+
+The slice bound hid a breach of S7. A snapshot move that passes a schema change replaces one read by several. If the move then failed,
+the locking read discarded itself by its old index, and with it reads of earlier statements. Each of the two changes was correct by
+itself, and a review of the later one had found nothing.
