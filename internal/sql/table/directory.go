@@ -16,13 +16,21 @@ type IndexDirectory map[string]*Index
 func NewIndexDirectory(catalog *schema.Catalog, regions []string) IndexDirectory {
 	directory := IndexDirectory{}
 	for _, relation := range catalog.FilterTables(nil) {
-		for _, index := range NewLayout(relation, regions).Indexes {
-			for _, span := range index.ListSpans() {
-				directory[string(span.Start)] = index
-			}
+		if relation.Change != nil {
+			// Writers also maintain the indexes of a schema change in progress.
+			directory.addIndexes(NewLayout(relation.Change.Target, regions))
 		}
+		directory.addIndexes(NewLayout(relation, regions))
 	}
 	return directory
+}
+
+func (d IndexDirectory) addIndexes(layout *Layout) {
+	for _, index := range layout.Indexes {
+		for _, span := range index.ListSpans() {
+			d[string(span.Start)] = index
+		}
+	}
 }
 
 // FindIndex returns the index that key belongs to, or nil.
