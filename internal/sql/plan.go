@@ -45,6 +45,7 @@ func (s *Session) newEnvironment(source string) *plan.Environment {
 	return &plan.Environment{
 		Catalog: s.catalog, Database: s.CurrentDatabase(), User: s.settings.GetUser(), SearchPath: s.settings.SearchPath,
 		Regions: s.execution.Regions, Source: source, CompileMutation: dml.Compile, FindVirtualTable: pgcatalog.FindVirtualTable,
+		IsDayFirst:   s.execution.IsDayFirst,
 		RoundsFloats: s.roundsFloats(),
 	}
 }

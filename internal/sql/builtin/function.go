@@ -65,6 +65,9 @@ type Function struct {
 	// IsOrderedSet marks an aggregate that is called with WITHIN GROUP. Its arguments are the direct
 	// ones followed by the sort expression, and its rows arrive in that order.
 	IsOrderedSet bool
+	// CheckResult, if not nil, gets the direct argument of an ordered-set aggregate and its result, also for no rows.
+	// It returns the result unless the argument is invalid.
+	CheckResult EvalFunc
 	// Window implements WindowKind, and handles NULL arguments itself.
 	Window func(row *WindowRow) (types.Value, error)
 	// Generate implements SetReturningKind.

@@ -50,12 +50,15 @@ func init() {
 		"percentile_disc(float8[], anyelement) anyarray": adaptPercentile(findDiscretePercentile),
 		"percentile_cont(float8, float8) float8":         adaptPercentile(findContinuousPercentile),
 		"percentile_cont(float8[], float8) float8[]":     adaptPercentile(findContinuousPercentile),
-		"mode(anyelement) anyelement":                    findMode,
 	} {
 		function := newCollection(finish)
 		function.IsOrderedSet = true
+		function.CheckResult = checkScalarFraction
 		Declare(signature, function)
 	}
+	mode := newCollection(findMode)
+	mode.IsOrderedSet = true
+	Declare("mode(anyelement) anyelement", mode)
 }
 
 // floatMoments holds centred sums of the arguments (y) or (y, x), updated by the numerically stable
@@ -154,21 +157,43 @@ func (m *exactMoments) Result(*Context) (Value, error) {
 	return types.ComputeSquareRoot(variance, variance.Scale()), nil
 }
 
-// adaptPercentile validates the fraction, or array of fractions, of an aggregate whose rows are (fraction, value).
+// listFractions validates the direct argument of a percentile, which is a fraction or an array of them.
+func listFractions(argument Value) ([]Value, error) {
+	fractions := []Value{argument}
+	if array := argument.Array(); array != nil {
+		fractions = array.Elements
+	}
+	for _, fraction := range fractions {
+		if isInRange := fraction.Float() >= 0 && fraction.Float() <= 1; !isInRange {
+			const format = "percentile value %g is not between 0 and 1"
+			return nil, pgerror.New(pgerrcode.NumericValueOutOfRange, format, fraction.Float())
+		}
+	}
+	return fractions, nil
+}
+
+// checkScalarFraction is the CheckResult of percentiles. PostgreSQL validates an array only if there are rows.
+func checkScalarFraction(_ *Context, arguments []Value) (_ Value, err error) {
+	if arguments[0].Array() == nil {
+		_, err = listFractions(arguments[0])
+	}
+	return arguments[1], err
+}
+
+// adaptPercentile calls find for each fraction of an aggregate whose rows are (fractions, value).
 func adaptPercentile(find func(fraction float64, rows []Value) Value) typedFunc {
 	return func(_ *Context, _ []types.Type, rows []Value) (Value, error) {
-		fractions, array := rows[:1], rows[0].Array()
-		if array != nil {
-			fractions = array.Elements
+		fractions, err := listFractions(rows[0])
+		if err != nil {
+			return types.Null, err
 		}
 		results := make([]Value, len(fractions))
 		for i, fraction := range fractions {
-			if isInRange := fraction.Float() >= 0 && fraction.Float() <= 1; !isInRange {
-				return types.Null, pgerror.New(pgerrcode.NumericValueOutOfRange, "percentile value %g is not between 0 and 1", fraction.Float())
-			} else if !fraction.IsNull() {
+			if !fraction.IsNull() {
 				results[i] = find(fraction.Float(), rows)
 			}
 		}
+		array := rows[0].Array()
 		if array == nil {
 			return results[0], nil
 		}

@@ -129,7 +129,7 @@ func (c *compiler) tryCoerce(value exec.Expr, target types.Type, context builtin
 		if literal.Value.IsNull() {
 			return exec.NewConstant(target, types.Null)
 		}
-		checkLiteral(literal.Value.Text(), target)
+		c.checkLiteral(literal.Value.Text(), target)
 		if onUse := c.literalUses[value]; onUse != nil {
 			onUse(target.Base())
 		}
@@ -138,16 +138,16 @@ func (c *compiler) tryCoerce(value exec.Expr, target types.Type, context builtin
 }
 
 // checkLiteral rejects malformed input even if it is never evaluated. Object names need a session.
-func checkLiteral(text string, t types.Type) {
+func (c *compiler) checkLiteral(text string, t types.Type) {
 	if t.IsObjectIdentifier() || t.Element().IsObjectIdentifier() {
 		return
 	}
 	if !t.Is(types.Interval) { // The fields of an interval type decide what its literal means.
 		t = t.Base()
 	}
-	// A plan is shared by sessions of either DateStyle.
-	if _, err := types.ParseText(&types.Env{IsDayFirst: true}, t, text); err != nil {
-		pgerror.Must(types.ParseText(nil, t, text))
+	// A plan is shared by sessions of either DateStyle, but an error is not.
+	if _, err := types.ParseText(&types.Env{IsDayFirst: !c.isDayFirst}, t, text); err != nil {
+		pgerror.Must(types.ParseText(&types.Env{IsDayFirst: c.isDayFirst}, t, text))
 	}
 }
 

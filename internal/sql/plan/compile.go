@@ -45,6 +45,8 @@ type Environment struct {
 	Regions    []string
 	// RoundsFloats is set if extra_float_digits is below 1.
 	RoundsFloats bool
+	// IsDayFirst stands for the order DMY of DateStyle. It affects only errors.
+	IsDayFirst bool
 	// Source is the text to which the tree's locations refer. Without it errors have no position.
 	Source string
 	// FindVirtualTable returns nil for a name that is no virtual table. It may be nil itself.
@@ -77,6 +79,8 @@ type VirtualTable struct {
 // compiler is the state that all scopes of one statement share.
 type compiler struct {
 	statement *exec.Statement
+	// isDayFirst is Environment.IsDayFirst.
+	isDayFirst bool
 	// isParameterUsed is parallel to statement.ParameterTypes.
 	isParameterUsed []bool
 	// references logs the slot of each resolved column. Slots are allocated in increasing order, so

@@ -153,7 +153,14 @@ func (s *Scope) bindAggregate(node *pg_query.FuncCall) exec.Expr {
 	if s.allowed&aggregateCalls == 0 {
 		s.raiseAt(node.Location, pgerrcode.GroupingError, "aggregate functions are not allowed in %s", s.clause)
 	}
-	return s.addCall(&s.query.aggregates, call)
+	result := s.addCall(&s.query.aggregates, call)
+	if call.Function.CheckResult == nil {
+		return result
+	}
+	check := &builtin.Function{
+		Name: call.Function.Name, Result: result.Type(), CalledOnNull: true, Eval: call.Function.CheckResult,
+	}
+	return s.newCall(check, s.coerceOperand(s.bindExpression(node.Args[0]), call.Function.Arguments[0]), result)
 }
 
 // addCall appends call to calls unless they have an equal one, and returns its result.

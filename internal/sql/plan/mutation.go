@@ -50,7 +50,8 @@ func (s *Scope) bindMutation(node *pg_query.Node, isTopLevel bool) (command stri
 
 // NewScope returns an empty scope for expressions outside any statement.
 func NewScope(environment *Environment) *Scope {
-	return &Scope{Environment: environment, compiler: &compiler{statement: &exec.Statement{}, virtualLocals: map[string]int{}}}
+	c := &compiler{statement: &exec.Statement{}, isDayFirst: environment.IsDayFirst, virtualLocals: map[string]int{}}
+	return &Scope{Environment: environment, compiler: c}
 }
 
 // NewState returns a state for all that has been compiled in s and its siblings.

@@ -207,10 +207,10 @@ func (c clockFields) isTimeOfDay() bool {
 // parseClock parses H:M:S[.F], M:S.F, or two integers, which are M:S if prefersSeconds and else H:M.
 func parseClock(text string, prefersSeconds bool) (clockFields, error) {
 	var numbers [3]int64
-	count := 0
+	bitCounts, count := [3]int{64, 32, 32}, 0
 	for count == 0 || count < len(numbers) && peekByte(text) == ':' {
 		var fits bool
-		numbers[count], text, fits = CutInteger(strings.TrimPrefix(text, ":"), 64)
+		numbers[count], text, fits = CutInteger(strings.TrimPrefix(text, ":"), bitCounts[count])
 		if !fits {
 			return clockFields{}, errFieldOverflow
 		}

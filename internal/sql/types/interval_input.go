@@ -4,7 +4,6 @@ import (
 	"math"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 )
 
@@ -226,9 +225,11 @@ type isoSection struct {
 }
 
 var (
-	isoDateSection   = isoSection{"YMDW", []string{"year", "month", "day", "week"}, "-", len("YYYYMMDD"), "day"}
-	isoTimeSection   = isoSection{"HMS", []string{"hour", "minute", "second"}, ":", len("HHMMSS"), "microsecond"}
-	isoNumberPattern = regexp.MustCompile(`^-?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?`)
+	isoDateSection = isoSection{"YMDW", []string{"year", "month", "day", "week"}, "-", len("YYYYMMDD"), "day"}
+	isoTimeSection = isoSection{"HMS", []string{"hour", "minute", "second"}, ":", len("HHMMSS"), "microsecond"}
+	// isoNumberPattern includes hexadecimal numbers, because PostgreSQL accepts whatever C's strtod does.
+	isoNumberPattern = regexp.MustCompile(
+		`(?i)^-?(0x([\da-f]+\.?[\da-f]*|\.[\da-f]+)(p[+-]?\d+)?|(\d+\.?\d*|\.\d+)(e[+-]?\d+)?)`)
 )
 
 func (s *intervalSum) parseISODuration(text string) error {
@@ -250,10 +251,11 @@ func (s *intervalSum) parseISODuration(text string) error {
 func cutISONumber(text string) (whole int64, fraction float64, rest string, err error) {
 	const maxExactNumber = 1e15
 	numberText := isoNumberPattern.FindString(text)
-	number, err := strconv.ParseFloat(numberText, 64)
+	parsed, err := ParseText(nil, Float8, numberText)
 	if err != nil {
 		return 0, 0, "", errMalformedLiteral
 	}
+	number := parsed.Float()
 	if math.Abs(number) > maxExactNumber {
 		return 0, 0, "", errFieldOverflow
 	}

@@ -21,7 +21,7 @@ var (
 	namedZones      sync.Map
 	zoneNamePattern = regexp.MustCompile(`^[A-Za-z][\w+-]*(/[\w+-]+)*$`)
 	// posixZonePattern matches the abbreviation, sign, hours, minutes, seconds and daylight-saving rule.
-	posixZonePattern = regexp.MustCompile(`^([^\d,+<-]*|<[^>]*>)([+-]?)(\d+)(?::(\d+))?(?::(\d+))?([^\d,+:-].*)?$`)
+	posixZonePattern = regexp.MustCompile(`^([^\d,+<-]*|<[^>]*>)([+-]?)(\d+)(?::(\d+))?(?::(\d+))?([^\d,+-].*)?$`)
 )
 
 // irregularZoneNames are the IANA names whose case findNamedZone cannot derive.
@@ -90,7 +90,9 @@ func findZone(name string) (*time.Location, error) {
 		return nil, nil
 	}
 	clock := clockFields{hour: parseDigits(match[3]), minute: parseDigits(match[4]), second: parseDigits(match[5])}
-	if clock.hour > maxZoneHours || !clock.isValid() {
+	// A colon can start the daylight-saving abbreviation only after the seconds.
+	lacksNumber := match[5] == "" && strings.HasPrefix(match[6], ":")
+	if clock.hour > maxZoneHours || !clock.isValid() || lacksNumber {
 		return nil, nil
 	}
 	if match[6] != "" {

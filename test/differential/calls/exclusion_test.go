@@ -9,16 +9,21 @@ import (
 	"regionsql/internal/sql/types"
 )
 
-const doublyInvalid = "input that is invalid in two ways reports the other SQLSTATE"
+const (
+	doublyInvalid  = "input that is invalid in two ways reports the other SQLSTATE"
+	missedOverflow = "PostgreSQL 15 misses an overflow and returns a wrapped value"
+)
 
 // exclusions are the differences that the fuzzer counts without failing. docs/sql-types.md lists them.
 // Each field but reason is a regular expression; an outcome is matched as its result and its message.
 var exclusions = []struct{ reason, name, query, expected, actual string }{
 	{
-		reason: "PostgreSQL 15 misses an overflow and returns a wrapped value",
+		reason: missedOverflow,
 		name:   `^(age|make_interval|timestamp(tz)? -|width_bucket)$`, expected: `^(interval|int4 '-2147483648')`,
 		actual: `^error 2200[38]`,
 	},
+	// The day of a year with at least seven digits.
+	{reason: missedOverflow, query: `\d{7}[-./ ]\d{3}\b`, expected: `^(date|timestamp)`, actual: `^error 22008 \w+ out`},
 	{
 		reason: doublyInvalid,
 		name:   `^input of _?float`, expected: `^error 22003`, actual: `^error 22P02`,
@@ -29,12 +34,6 @@ var exclusions = []struct{ reason, name, query, expected, actual string }{
 	},
 	{reason: doublyInvalid, name: `_to_record`, expected: `^error 22003`, actual: `^error 22P02 .* dimensions`},
 	{reason: doublyInvalid, name: `^jsonb_(object_agg|build_object)$`, expected: `^error 22P0`, actual: `^error 22023`},
-	{reason: doublyInvalid, query: `DateStyle=DMY`, expected: `^error 2200[78]`, actual: `^error 2200[78]`},
-	{
-		reason: "PostgreSQL counts a negative index in a json path from the end of another array at the same depth",
-		name:   `^json( #>|_extract_path)`, query: `(?s)\[.*\[.*::json.*[,{] ?\(?'?-\d`, expected: `^(json|text) `,
-		actual: `^(json|text) `,
-	},
 	{
 		reason: "comparing json elements fails when the statement is planned, not at the first comparison",
 		actual: `^error 42883 could not identify an equality operator for type json\[\]`,
@@ -42,10 +41,6 @@ var exclusions = []struct{ reason, name, query, expected, actual string }{
 	{
 		reason: "an empty int2vector equals an empty array",
 		query:  `(?s)''::int2vector.*'\{\}'|'\{\}'.*''::int2vector`, expected: `^(_int2|int4) `, actual: `^(_int2|int4) `,
-	},
-	{
-		reason: "a percentile of no rows is NULL even if its fraction is invalid",
-		name:   `^percentile_`, expected: `^error 22003`, actual: `^\w* ?NULL $`,
 	},
 	{
 		reason:   "PostgreSQL finds a regular expression too complex",
@@ -61,6 +56,9 @@ func findExclusion(name string, c comparison) string {
 	if matches(`^(pow|power|numeric \^)$`, name) && matches(`(9{9}|1\.?0{9})`, c.query) && differsInLastDigit(c) {
 		return "PostgreSQL misrounds a power of a number near a power of ten that is almost a tie"
 	}
+	if matches(`^json( #>|_extract_path)`, name) && matches(`[,{] ?\(?'?-\d`, c.query) && equalsResultOfJSONB(c) {
+		return "PostgreSQL counts a negative index in a json path from the end of another array at the same depth"
+	}
 	for _, exclusion := range exclusions {
 		isSelected := matches(exclusion.name, name) && matches(exclusion.query, c.query)
 		if isSelected && matches(exclusion.expected, c.expected.result, c.expected.message) &&
@@ -69,6 +67,15 @@ func findExclusion(name string, c comparison) string {
 		}
 	}
 	return ""
+}
+
+// equalsResultOfJSONB reports whether PostgreSQL contradicts itself: with jsonb in place of json, it returns
+// regionsql's result and not its own.
+func equalsResultOfJSONB(c comparison) bool {
+	query := regexp.MustCompile(`json(\b|_)`).ReplaceAllString(c.query, "jsonb$1")
+	normalize := strings.NewReplacer("jsonb", "json", " ", "").Replace
+	result := normalize(c.queryReference(query).result)
+	return result == normalize(c.actual.result) && result != normalize(c.expected.result)
 }
 
 func differsInLastDigit(c comparison) bool {

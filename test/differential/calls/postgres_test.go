@@ -65,6 +65,8 @@ func startPostgres(t *testing.T) func(*testing.T) *pgconn.PgConn {
 type comparison struct {
 	query            string
 	expected, actual outcome
+	// queryReference runs a further query on PostgreSQL.
+	queryReference func(query string) outcome
 }
 
 // report collects the comparisons of all seeds.
@@ -142,8 +144,9 @@ func TestRandomCallsAgainstPostgres(t *testing.T) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				reference, engine := connect(t), startEngine(t)
+				queryReference := func(query string) outcome { return runQuery(t, reference, query) }
 				for name, query := range generateQueries(uint64(seed), targets, callsPerSeed) {
-					r.addComparison(name, comparison{query, runQuery(t, reference, query), runQuery(t, engine, query)})
+					r.addComparison(name, comparison{query, queryReference(query), runQuery(t, engine, query), queryReference})
 				}
 			})
 		}
