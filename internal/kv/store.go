@@ -25,8 +25,11 @@ const (
 type Store interface {
 	// NewSession returns the transaction state of one client connection.
 	NewSession() Session
-	// Regions lists the region names; RegionID n is at index n-1. The list never changes.
-	Regions() []string
+	// InitialRegions lists the regions that the cluster was initialized with; RegionID n is at index n-1.
+	// The schema records later changes (schema.Catalog.GetRegions).
+	InitialRegions() []string
+	// GetRegionName returns the name of any region that has had a node.
+	GetRegionName(region RegionID) string
 	// LocalRegion returns the region of this node.
 	LocalRegion() RegionID
 	// EnsurePartitions creates the first group of each regional partition that lacks one. A schema

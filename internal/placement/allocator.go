@@ -147,8 +147,8 @@ func (a *allocator) fillRegion(group *topology.Group, region kv.RegionID) (isCha
 }
 
 func (a *allocator) fillAllRegions(group *topology.Group) {
-	for region := range kv.RegionID(len(a.view.Regions)) {
-		a.fillRegion(group, region+1)
+	for _, region := range a.view.ListRegions() {
+		a.fillRegion(group, region)
 	}
 }
 

@@ -120,7 +120,8 @@ func (c *Controller) Run(ctx context.Context) {
 	tasks.Wait()
 }
 
-func (c *Controller) isLeader(id kv.GroupID) bool {
+// IsLeader reports whether this node leads the group id.
+func (c *Controller) IsLeader(id kv.GroupID) bool {
 	group := c.Replication.GetGroup(id)
 	return group != nil && group.HasLease()
 }

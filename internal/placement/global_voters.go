@@ -12,20 +12,34 @@ const toleratedMachineCount = 3
 // voterCounts holds the number of global voters of kv.RegionID n at index n-1.
 type voterCounts []int
 
-// planGlobalVoters returns the fewest voters that survive any minority of the regions, and as many machines
-// as the nodes allow, up to toleratedMachineCount. The first regions get the most. For five regions of three
-// nodes that is 2, 2, 2, 2 and 1: with seven voters, the two regions that have two would be a majority.
+// planGlobalVoters gives no voter to a region without nodes, such as one that is being added or was dropped.
 func planGlobalVoters(view *topology.Topology) voterCounts {
-	regionCount := len(view.Regions)
-	nodeCounts, counts := make([]int, regionCount), make(voterCounts, regionCount)
+	nodeCounts := make([]int, len(view.Regions))
 	for _, node := range view.Nodes {
 		if !node.IsLeaving() {
 			nodeCounts[node.Region-1]++
 		}
 	}
+	nonzeroCounts := slices.DeleteFunc(slices.Clone(nodeCounts), func(count int) bool { return count == 0 })
+	remaining := distributeVoters(nonzeroCounts, view.VoterCount)
+	counts := make(voterCounts, len(nodeCounts))
+	for i, nodeCount := range nodeCounts {
+		if nodeCount > 0 {
+			counts[i], remaining = remaining[0], remaining[1:]
+		}
+	}
+	return counts
+}
+
+// distributeVoters returns the fewest voters that survive any minority of the regions, and as many machines
+// as the nodes allow, up to toleratedMachineCount. The first regions get the most. For five regions of three
+// nodes that is 2, 2, 2, 2 and 1: with seven voters, the two regions that have two would be a majority.
+func distributeVoters(nodeCounts []int, minVoterCount int) voterCounts {
+	regionCount := len(nodeCounts)
+	counts := make(voterCounts, regionCount)
 	// The least is one voter in each region, and as many in all as a regional group has.
 	for i := range counts {
-		counts[i] = max(1, min(nodeCounts[i], (view.VoterCount+regionCount-i-1)/regionCount))
+		counts[i] = max(1, min(nodeCounts[i], (minVoterCount+regionCount-i-1)/regionCount))
 	}
 	best := slices.Clone(counts)
 	for step := range (2*toleratedMachineCount + 1) * regionCount {

@@ -56,7 +56,7 @@ func (c *Controller) MoveRange(ctx context.Context, routingKey []byte) (target k
 func (c *Controller) startLocalMoves(ctx context.Context, tasks *sync.WaitGroup) {
 	for _, partition := range c.Registry.Get().Partitions {
 		for _, move := range partition.Moves {
-			if !c.isLeader(move.Source) {
+			if !c.IsLeader(move.Source) {
 				continue
 			}
 			if _, isRunning := c.runningMoves.LoadOrStore(move.Source, nil); isRunning {

@@ -92,6 +92,9 @@ func (p *planner) isConverged(group *topology.Group) bool {
 
 // isStable reports whether a home group is where its record says, and takes part in no change.
 func (p *planner) isStable(group *topology.Group) bool {
+	if p.view.IsFenced(group.ID) {
+		return false
+	}
 	isDividing := slices.ContainsFunc(p.divisions, func(d division) bool { return d.request.group == group.ID })
 	return !isDividing && !p.isChanged(group) && !p.view.Partitions[group.Partition].IsMoving(group.ID) &&
 		p.isConverged(group) && p.reports.FindLeader(group.ID) == group.Voters[0]
@@ -129,6 +132,9 @@ func (p *planner) findMoveSource(span kv.Span) (*topology.Group, error) {
 	entry := p.view.FindEntry(span.Start)
 	if entry == nil || entry != p.view.FindEntryBefore(span.End) || p.view.Partitions[kv.GetPartition(span.Start)].IsMoving(entry.Group) {
 		return nil, pgerror.New(pgerrcode.ObjectInUse, "the group of the range is taking part in another move")
+	}
+	if p.view.IsFenced(entry.Group) {
+		return nil, pgerror.New(pgerrcode.ObjectInUse, "the group of the range is being recovered")
 	}
 	return p.view.Groups[entry.Group], nil
 }

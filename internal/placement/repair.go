@@ -23,7 +23,8 @@ func (p *planner) planRepairs(dead map[kv.NodeID]bool) {
 	}
 	for _, group := range p.view.ListGroups() {
 		// Without a leader a group cannot add a voter, and needs its unresponsive ones back.
-		if group.Partition.Home != p.region || p.reports.FindLeader(group.ID) != 0 {
+		canChange := group.Partition.Home != p.region || p.reports.FindLeader(group.ID) != 0
+		if canChange && !p.view.IsFenced(group.ID) {
 			p.repairGroup(group, dead)
 		}
 	}
@@ -42,11 +43,16 @@ func (p *planner) maybeRetireGroup(group *topology.Group) {
 	if ownsRanges || !p.isStable(group) || !p.reports[group.Voters[0]].FindReplica(group.ID).IsRetirable {
 		return
 	}
-	edited := group.Edit()
-	edited.Voters, edited.ReadReplicas, edited.InitialMembers = nil, nil, nil
-	p.addChange(edited)
+	p.addChange(retireGroup(group))
 	p.editPartition(group.Partition) // It conflicts with a concurrent move to the group.
 	p.addReason("retire the empty group %d", group.ID)
+}
+
+// retireGroup returns the last version of group, which has no replicas.
+func retireGroup(group *topology.Group) *topology.Group {
+	retired := group.Edit()
+	retired.Voters, retired.ReadReplicas, retired.InitialMembers = nil, nil, nil
+	return retired
 }
 
 // repairGroup changes at most one of group's existing replicas in the region.

@@ -21,7 +21,7 @@ const maxElectionRoundTrip = 300 * time.Millisecond
 // another election only adds to their load.
 func (m *member) getSupportDuration() time.Duration {
 	duration := regionalSupportDuration
-	if m.group.isGlobal() && len(m.manager.topology.Regions) > 1 {
+	if m.group.isGlobal() && m.manager.topology.CountRegions() > 1 {
 		duration = globalSupportDuration
 	}
 	return duration * time.Duration(1+len(m.leaderLossTimes))

@@ -128,7 +128,7 @@ func (l *leadership) scheduleClose() {
 		g.idleLeadExtension.Store(int64(idleCloseInterval - globalCloseInterval))
 	case g.isGlobal(): // every entry closes
 		l.nextCloseAt = m.grid.getNextTick(m.now, globalCloseInterval)
-		if len(m.topology.Regions) > 1 {
+		if m.topology.CountRegions() > 1 {
 			l.nextProposalAt = l.nextCloseAt
 			if !g.isWoken.Load() { // An occasional command does not wait for a whole interval.
 				l.nextProposalAt = m.grid.getNextTick(m.now, globalCloseInterval/2)

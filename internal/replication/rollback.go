@@ -112,8 +112,9 @@ func listObserverNodes(view *topology.Topology, self kv.NodeID) (observers []kv.
 	for offset := 1; offset <= min(localObserverCount, len(local)-1); offset++ {
 		observers = append(observers, local[(rank+offset)%len(local)].ID)
 	}
-	for range min(remoteObserverCount, len(view.Regions)-1) {
-		region = region%kv.RegionID(len(view.Regions)) + 1
+	regions := view.ListRegions()
+	for range min(remoteObserverCount, len(regions)-1) {
+		region = regions[(slices.Index(regions, region)+1)%len(regions)]
 		if remote := view.ListRegionNodes(region); len(remote) > 0 {
 			observers = append(observers, remote[rank%len(remote)].ID)
 		}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"regexp"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,6 +15,7 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/placement"
 	"regionsql/internal/replication"
+	"regionsql/internal/topology"
 	"regionsql/internal/transport"
 )
 
@@ -25,8 +25,6 @@ const (
 	DefaultZone           = "a"
 	DefaultMaxClockOffset = 50 * time.Millisecond
 )
-
-var localityNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
 // Config describes one node. DataDirectory and the three listen addresses are required.
 type Config struct {
@@ -87,8 +85,8 @@ func (c *Config) validate() error {
 		return errors.New("a single node cannot have join addresses")
 	}
 	for _, name := range []string{c.Region, c.Zone} {
-		if !localityNamePattern.MatchString(name) || name == "global" {
-			return fmt.Errorf(`invalid region or zone %q: use 1 to 63 letters, digits, ".", "_" or "-", and not "global"`, name)
+		if err := topology.ValidateLocalityName(name); err != nil {
+			return err
 		}
 	}
 	for _, address := range append([]string{cmp.Or(c.AdvertiseAddress, c.ListenAddress)}, c.JoinAddresses...) {

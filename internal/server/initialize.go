@@ -26,8 +26,6 @@ import (
 const (
 	// DefaultVoterCount is the number of voters of a regional group.
 	DefaultVoterCount = 3
-	// MaxRegionCount keeps a set of regions within one word.
-	MaxRegionCount = 63
 
 	initRetryInterval = 50 * time.Millisecond
 )
@@ -134,8 +132,9 @@ func planCluster(nodes []*nodeDescription, regions []string, voterCount int) (*t
 		}
 		records[i].ID = kv.NodeID(i + 1)
 	}
-	if len(regions) == 0 || len(regions) > MaxRegionCount {
-		return nil, fmt.Errorf("the nodes are in %d regions, but a cluster has 1 to %d", len(regions), MaxRegionCount)
+	if len(regions) == 0 || len(regions) > topology.MaxRegionCount {
+		return nil, fmt.Errorf("the nodes are in %d regions, but a cluster has 1 to %d",
+			len(regions), topology.MaxRegionCount)
 	}
 	return placement.BuildInitialTopology(regions, voterCount, records), nil
 }

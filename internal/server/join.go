@@ -13,6 +13,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/placement"
+	"regionsql/internal/sql/schema"
 	"regionsql/internal/topology"
 )
 
@@ -135,7 +136,7 @@ func (n *instance) admitNode(started *nodeDescription) (codec.Message, error) {
 		if err := running.checkSchemaReadable(ctx); err != nil {
 			return err
 		}
-		record, err := buildNodeRecord(started, self.registry.Get().Regions, n.Clock.ConfiguredMaxOffset())
+		record, err := buildNodeRecord(started, getJoinableRegions(self.registry.Get()), n.Clock.ConfiguredMaxOffset())
 		if err != nil {
 			return refusedError{err}
 		}
@@ -145,12 +146,21 @@ func (n *instance) admitNode(started *nodeDescription) (codec.Message, error) {
 	})
 }
 
+// getJoinableRegions returns view.Regions with "" in place of each dropped one.
+func getJoinableRegions(view *topology.Topology) []string {
+	names := make([]string, len(view.Regions))
+	for _, region := range view.ListRegions() {
+		names[region-1] = view.GetRegionName(region)
+	}
+	return names
+}
+
 // buildNodeRecord checks that a node fits a cluster with regions and maxClockOffset.
 func buildNodeRecord(started *nodeDescription, regions []string, maxClockOffset time.Duration) (*topology.Node, error) {
 	region := kv.RegionID(slices.Index(regions, started.region) + 1)
 	if region == 0 {
-		return nil, fmt.Errorf("the node at %s is in region %q, but the cluster's regions are %q",
-			started.address, started.region, regions)
+		return nil, fmt.Errorf("the node at %s is in region %q, but the cluster's regions are %q; "+
+			"regionsql region add adds one", started.address, started.region, schema.ListRegionNames(regions))
 	}
 	if started.maxClockOffset != maxClockOffset {
 		return nil, fmt.Errorf("the node at %s has --max-clock-offset %v, but the cluster has %v",

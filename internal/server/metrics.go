@@ -172,10 +172,11 @@ func (c *nodeCollector) collectPeers(samples chan<- prometheus.Metric) {
 			samples <- peerRoundTrip.makeSample(peer.RoundTrip.Seconds(), fmt.Sprint(peer.Node), view.GetRegionName(node.Region))
 		}
 	}
-	for i, total := range totals {
-		samples <- transportBytes.makeSample(float64(total.sent), view.Regions[i], "sent")
-		samples <- transportBytes.makeSample(float64(total.received), view.Regions[i], "received")
-		samples <- transportWrites.makeSample(float64(total.writes), view.Regions[i])
+	for _, region := range view.ListRegions() {
+		total, name := totals[region-1], view.GetRegionName(region)
+		samples <- transportBytes.makeSample(float64(total.sent), name, "sent")
+		samples <- transportBytes.makeSample(float64(total.received), name, "received")
+		samples <- transportWrites.makeSample(float64(total.writes), name)
 	}
 	for peer, offset := range c.instance.Clock.GetOffsets() {
 		samples <- peerClockOffset.makeSample(offset.Seconds(), fmt.Sprint(peer))

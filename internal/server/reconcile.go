@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regionsql/internal/replication"
+	"regionsql/internal/sql/admin"
 	"regionsql/internal/topology"
 )
 
@@ -52,6 +53,7 @@ func (n *instance) joinAndServe() error {
 		return nil
 	})
 	n.startInfallibleTask(l.placement.Run)
+	n.startInfallibleTask(func(ctx context.Context) { admin.OpenAddedRegions(ctx, l.placement) })
 	n.startInfallibleTask(l.health.Run)
 	n.startInfallibleTask(func(ctx context.Context) { n.trackFullDisks(ctx, l) })
 	n.Logger.Info("serving", "cluster", self.cluster, "node", self.node, "sql", n.SQLAddress, "http", n.HTTPAddress)

@@ -45,7 +45,7 @@ func (s *Session) runBackup() error {
 	config := &s.engine.config
 	s.client.StartCopyOut(true, 0)
 	s.usedObjects.AddAll()
-	err := backup.Export(s.execution.Ctx, s.execution.Txn, s.catalog, config.Store.Regions(), config.Version, copyDataWriter{s.client})
+	err := backup.Export(s.execution.Ctx, s.execution.Txn, s.catalog, s.execution.Regions, config.Version, copyDataWriter{s.client})
 	if err == nil {
 		s.client.FinishCopyOut()
 	}

@@ -69,14 +69,15 @@ type Engine struct {
 	cancel     context.CancelFunc
 	background sync.WaitGroup
 
-	catalogs      schema.Cache
-	schemaChanges *ddl.Manager
-	sequences     *table.Sequences
-	locks         *sessionlock.Manager
-	statements    statementCache
-	statistics    statisticsTable
-	admission     *admission.Controller
-	metrics       metrics
+	initialRegions []string
+	catalogs       schema.Cache
+	schemaChanges  *ddl.Manager
+	sequences      *table.Sequences
+	locks          *sessionlock.Manager
+	statements     statementCache
+	statistics     statisticsTable
+	admission      *admission.Controller
+	metrics        metrics
 	// activeCount is the number of sessions that are running a request.
 	activeCount atomic.Int64
 	// sideSessions pools the kv.Session values of transactions that are not a client's.
@@ -97,6 +98,7 @@ func NewEngine(config Config) *Engine {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{config: config, sessions: map[int32]*Session{}, admission: admission.NewController()}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
+	e.initialRegions = config.Store.InitialRegions()
 	e.schemaChanges = ddl.NewManager(config.Store, &e.catalogs, config.Logger, config.IsGlobalLeader)
 	e.sequences = table.NewSequences(config.Store)
 	e.locks = sessionlock.NewManager(e.ctx, sessionlock.Config{

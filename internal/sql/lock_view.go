@@ -88,7 +88,7 @@ func (s *Session) describeLockedKey(row *lockRow, index *table.Index, key []byte
 		row.relation = types.NewInt(int64(relation.OID))
 	}
 	if home := kv.GetPartition(key).Home; home != kv.GlobalHome {
-		row.homeRegion = types.NewString(s.execution.Regions[home-1])
+		row.homeRegion = types.NewString(s.engine.config.Store.GetRegionName(home))
 	}
 	if s.catalog.CanReadRows(s.settings.GetUser(), relation) {
 		row.key = types.NewString(index.FormatKeyValues(&s.execution.Env, key[kv.IndexPrefixLength:]))

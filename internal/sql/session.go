@@ -93,7 +93,7 @@ type Session struct {
 func (e *Engine) newSession(client Client) *Session {
 	store := e.config.Store
 	s := &Session{engine: e, client: client, store: store.NewSession(), statements: map[string]*prepared{}, portals: map[string]*portal{}}
-	s.execution = exec.Context{Regions: store.Regions(), LocalRegion: store.LocalRegion(), Sequences: e.sequences}
+	s.execution = exec.Context{LocalRegion: store.LocalRegion(), Sequences: e.sequences}
 	s.execution.Session, s.execution.Cluster, s.execution.BeforeRemoteRead = s, e.config.Cluster, s.maybeForwardQuery
 	s.execution.Ctx, s.activity.cancel = context.WithCancelCause(context.Background())
 	s.execution.Catalog, s.execution.Names = &s.resolver, pgcatalog.NewNames(&s.execution.Context)
@@ -148,6 +148,7 @@ func (s *Session) RecoverPanic(err *error) {
 
 func (s *Session) setCatalog(catalog *schema.Catalog) {
 	s.catalog, s.resolver.Catalog, s.resolver.Database = catalog, catalog, s.database.OID
+	s.execution.Regions = catalog.GetRegions(s.engine.initialRegions)
 }
 
 func (s *Session) getRoleName(oid schema.OID) string {
@@ -193,9 +194,9 @@ func (s *Session) BackendPID() int32 { return s.pid }
 // GatewayRegion implements builtin.Session.
 func (s *Session) GatewayRegion() string {
 	if s.proxy != nil {
-		return s.execution.Regions[s.proxy.request.gatewayRegion-1]
+		return s.engine.config.Store.GetRegionName(s.proxy.request.gatewayRegion)
 	}
-	return s.execution.Regions[s.execution.LocalRegion-1]
+	return s.engine.config.Store.GetRegionName(s.execution.LocalRegion)
 }
 
 // ReadTimestamp implements builtin.Session.

@@ -9,6 +9,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/settings"
 	"regionsql/internal/sql/types"
 )
@@ -53,7 +54,7 @@ func (s *Session) formatSetting(values *settings.Values, name string) (string, e
 	case "max_connections":
 		return strconv.Itoa(s.maxConnections), nil
 	case "regions":
-		return strings.Join(s.execution.Regions, ", "), nil
+		return strings.Join(schema.ListRegionNames(s.execution.Regions), ", "), nil
 	case "regionsql_version":
 		return s.engine.config.Version, nil
 	case "session_authorization":
@@ -222,7 +223,7 @@ func (s *Session) computeShow(node *pg_query.VariableShowStmt) (result, error) {
 		r.columns, r.buffered = newTextColumns("name", "setting", "default"), s.listSettings()
 	case "regions":
 		r.columns = newTextColumns("region")
-		for _, region := range s.execution.Regions {
+		for _, region := range schema.ListRegionNames(s.execution.Regions) {
 			r.buffered = append(r.buffered, newTextRow(region))
 		}
 	default:

@@ -2,6 +2,7 @@ package status
 
 import (
 	"context"
+	"slices"
 
 	"regionsql/internal/health"
 	"regionsql/internal/kv"
@@ -63,7 +64,9 @@ func (p *Page) takeSnapshot(ctx context.Context, user string) *Snapshot {
 	snapshot := &Snapshot{ServingNode: host.Node, MaxClockOffsetMS: toMilliseconds(host.Clock.ConfiguredMaxOffset()), HotRows: p.listHotRows(ctx, reports, user)}
 	diagnosis := <-diagnosed
 	snapshot.Problems = diagnosis.Summarize()
-	for _, name := range view.Regions {
+	regions := view.ListRegions()
+	for _, region := range regions {
+		name := view.GetRegionName(region)
 		snapshot.Regions = append(snapshot.Regions, Region{name, map[string]float64{}, map[string]float64{}})
 	}
 	for _, member := range view.ListNodes() {
@@ -71,7 +74,9 @@ func (p *Page) takeSnapshot(ctx context.Context, user string) *Snapshot {
 		node.IsReady = diagnosis.IsReady(member.ID)
 		if report := reports[member.ID]; report != nil {
 			node.Activity = summarizeActivity(report)
-			snapshot.Regions[member.Region-1].addReport(view, report)
+			if index := slices.Index(regions, member.Region); index >= 0 {
+				snapshot.Regions[index].addReport(view, report)
+			}
 			if offset, isMeasured := offsets[uint32(member.ID)]; isMeasured || member.ID == host.Node {
 				node.Activity.ClockOffsetMS = new(toMilliseconds(offset))
 			}

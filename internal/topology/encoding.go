@@ -24,6 +24,10 @@ func codeRecord(c *codec.Codec, record *Record) {
 		*record = new(Group)
 	case kind == kindPartition:
 		*record = new(Partition)
+	case kind == kindRegion:
+		*record = new(Region)
+	case kind == kindGroupFence:
+		*record = new(GroupFence)
 	default:
 		c.Fail()
 		*record = new(Node)
@@ -36,11 +40,13 @@ func (t *Topology) Code(c *codec.Codec) {
 	if c.Decoding() {
 		*t = Topology{}
 	}
-	codec.Slice(c, &t.Regions, codec.String)
+	initialRegions := t.GetInitialRegions()
+	codec.Slice(c, &initialRegions, codec.String)
 	codec.Int(c, &t.VoterCount)
 	records := t.ListRecords()
 	codec.Slice(c, &records, codeRecord)
 	if c.Decoding() {
+		t.Regions = initialRegions
 		*t = *t.Merge(records...)
 	}
 }

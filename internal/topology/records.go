@@ -11,7 +11,7 @@ import (
 	"regionsql/internal/kv"
 )
 
-// Record is a *Node, a *Group or a *Partition: one row of kv.TopologyKeyspace.
+// Record is a *Node, *Group, *Partition, *Region or *GroupFence: one row of kv.TopologyKeyspace.
 //
 // Each change raises a record's version by one, and no record is ever deleted, so views from any
 // sources combine by keeping the higher version. The records that a cluster is initialized with
@@ -30,6 +30,8 @@ const (
 	kindNode recordKind = iota + 1
 	kindGroup
 	kindPartition
+	kindRegion
+	kindGroupFence
 )
 
 const recordColumn kv.ColumnID = 1
@@ -74,6 +76,10 @@ func (t *Topology) Merge(records ...Record) *Topology {
 		Nodes:      maps.Collect(maps.All(t.Nodes)),
 		Groups:     maps.Collect(maps.All(t.Groups)),
 		Partitions: maps.Collect(maps.All(t.Partitions)),
+
+		changedRegions:   maps.Collect(maps.All(t.changedRegions)),
+		addedRegionCount: t.addedRegionCount,
+		fences:           maps.Collect(maps.All(t.fences)),
 	}
 	changed := false
 	for _, record := range records {
@@ -96,6 +102,12 @@ func (t *Topology) ListRecords() (records []Record) {
 	}
 	for _, partition := range t.Partitions {
 		records = append(records, partition)
+	}
+	for _, region := range t.changedRegions {
+		records = append(records, region)
+	}
+	for _, fence := range t.fences {
+		records = append(records, fence)
 	}
 	return records
 }

@@ -15,7 +15,7 @@ import (
 // Topology is an immutable view of the rows of kv.TopologyKeyspace. It may be out of date: it is
 // a routing hint that the owner of a range checks.
 type Topology struct {
-	// Regions holds the name of kv.RegionID n at index n-1.
+	// Regions holds the name of kv.RegionID n at index n-1, also if it has been dropped.
 	Regions []string
 	// VoterCount is the intended number of voters of a regional group.
 	VoterCount int
@@ -27,6 +27,10 @@ type Topology struct {
 	Directory []DirectoryEntry
 	// handedOver lists the moves in progress that Directory already reflects.
 	handedOver []Move
+
+	changedRegions   map[kv.RegionID]*Region
+	addedRegionCount int
+	fences           map[kv.GroupID]*GroupFence
 }
 
 // NodeState is the operator's intent for a node.
@@ -123,7 +127,7 @@ func (t *Topology) findEntry(routingKey []byte, order int) *DirectoryEntry {
 // GetRegionName returns the name of region, or "global" for kv.GlobalHome.
 func (t *Topology) GetRegionName(region kv.RegionID) string {
 	if region == kv.GlobalHome {
-		return "global"
+		return GlobalName
 	}
 	return t.Regions[region-1]
 }

@@ -72,8 +72,11 @@ func (s *Store) NewSession() kv.Session { return s }
 // Begin implements kv.Session.
 func (s *Store) Begin(options kv.TxnOptions) kv.Txn { return &transaction{store: s, options: options} }
 
-// Regions implements kv.Store.
-func (s *Store) Regions() []string { return s.regions }
+// InitialRegions implements kv.Store.
+func (s *Store) InitialRegions() []string { return s.regions }
+
+// GetRegionName implements kv.Store.
+func (s *Store) GetRegionName(region kv.RegionID) string { return s.regions[region-1] }
 
 // LocalRegion implements kv.Store.
 func (s *Store) LocalRegion() kv.RegionID { return s.region }

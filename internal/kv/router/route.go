@@ -8,7 +8,7 @@ import (
 )
 
 // RouteKey returns the group that the directory assigns key to, or zero if this node does not know
-// of the partition yet. A request to group zero is answered with NotOwner.
+// of the partition yet or the group is fenced (S20). A request to group zero is answered with NotOwner.
 func (r *Router) RouteKey(key []byte) kv.GroupID {
 	group, _ := r.RouteSpan(kv.Span{Start: key}, false)
 	return group
@@ -32,7 +32,7 @@ func (r *Router) RouteSpan(span kv.Span, reverse bool) (group kv.GroupID, bounda
 		entry = topology.FindEntryBefore(end)
 	}
 	switch {
-	case entry == nil:
+	case entry == nil || topology.IsFenced(entry.Group):
 		return 0, nil
 	case bytes.Compare(entry.Span.End, end) < 0:
 		boundary = entry.Span.End

@@ -68,7 +68,7 @@ func (t *transaction) hasInserted(key []byte) bool {
 // hasWrittenInOtherHome reports whether the row of key may have moved from another region. Its children have not.
 func (t *transaction) hasWrittenInOtherHome(key []byte) bool {
 	otherKey := append(make([]byte, 0, 64), key...)
-	for index := range t.gateway.Regions() {
+	for index := range t.gateway.host.GetTopology().Regions {
 		home := kv.RegionID(index + 1)
 		kv.SetHome(otherKey, home)
 		if home != kv.GetPartition(key).Home && t.writes.find(otherKey, t.writes.getPosition()) != nil {

@@ -71,8 +71,13 @@ func (g *Gateway) Close() {
 	g.cancel(pgerror.New(pgerrcode.AdminShutdown, "the node is shutting down"))
 }
 
-// Regions implements kv.Store.
-func (g *Gateway) Regions() []string { return g.host.GetTopology().Regions }
+// InitialRegions implements kv.Store.
+func (g *Gateway) InitialRegions() []string { return g.host.GetTopology().GetInitialRegions() }
+
+// GetRegionName implements kv.Store.
+func (g *Gateway) GetRegionName(region kv.RegionID) string {
+	return g.host.GetTopology().GetRegionName(region)
+}
 
 // LocalRegion implements kv.Store.
 func (g *Gateway) LocalRegion() kv.RegionID { return g.host.Region }

@@ -89,7 +89,7 @@ func NewSplitKeyAligner(store kv.Store) func(context.Context, []byte) ([]byte, e
 		err = kv.RunTransaction(ctx, store.NewSession(), kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) error {
 			catalog, err := catalogs.GetCatalog(ctx, txn)
 			if err == nil {
-				aligned = getKeyspaces(catalog, store.Regions()).alignKey(routingKey)
+				aligned = getKeyspaces(catalog, catalog.GetRegions(store.InitialRegions())).alignKey(routingKey)
 			}
 			return err
 		})

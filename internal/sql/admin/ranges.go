@@ -100,7 +100,8 @@ func moveRange(c *builtin.Context, arguments []types.Value) (types.Value, error)
 // buildRoutingKey encodes a table that the user owns, then its region if it is regional by row, then
 // leading values of the rest of its primary key. The key separates no colocated rows.
 func buildRoutingKey(c *builtin.Context, arguments []types.Value) ([]byte, error) {
-	resolver, regions, values := getResolver(c), getController(c).Store.Regions(), arguments[1:]
+	resolver, values := getResolver(c), arguments[1:]
+	regions := resolver.Catalog.GetRegions(getController(c).Store.InitialRegions())
 	relation := resolver.Catalog.GetTable(schema.OID(arguments[0].Int()))
 	if relation == nil || relation.Kind != schema.TableKind {
 		return nil, pgerror.New(pgerrcode.WrongObjectType, "only a table has ranges")

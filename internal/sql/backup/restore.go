@@ -26,6 +26,9 @@ const (
 	batchUnavailableTimeout = 30 * time.Second
 )
 
+var errRegionChange = pgerror.New(pgerrcode.ObjectNotInPrerequisiteState,
+	"a region is being added or dropped during the restore")
+
 // restore is one call of Restore. It writes the entries under storage identifiers that no catalog
 // has ever referred to, so they are invisible until one transaction publishes the catalog.
 type restore struct {
@@ -35,6 +38,9 @@ type restore struct {
 	// relations are those of the backup, with their new storage identifiers.
 	relations   map[schema.OID]*schema.Table
 	reservation *ddl.Reservation
+	// regions and regionGeneration are those of the cluster when the restore began.
+	regions          []string
+	regionGeneration int64
 }
 
 // Restore loads the backup in input into an empty cluster, and returns the number of rows. The role
@@ -44,13 +50,10 @@ func Restore(ctx context.Context, store kv.Store, input io.Reader) (rowCount int
 	if r.reader, err = newReader(input); err != nil {
 		return 0, err
 	}
-	if err := checkRegions(r.manifest.Regions, store.Regions()); err != nil {
-		return 0, err
-	}
 	if err := r.editEmptyCatalog(ctx, r.reserveStorage); err != nil {
 		return 0, convertUnknownOutcome(err)
 	}
-	if err := ddl.EnsurePartitions(ctx, store, r.manifest.ListRelations(schema.TableKind)); err != nil {
+	if err := ddl.EnsurePartitions(ctx, store, r.manifest.ListRelations(schema.TableKind), r.regions); err != nil {
 		return 0, convertUnknownOutcome(err)
 	}
 	err = r.reservation.RenewDuring(ctx, store, func(ctx context.Context) (err error) {
@@ -71,7 +74,7 @@ func convertUnknownOutcome(err error) error {
 	return err
 }
 
-// checkRegions requires each region to keep its position, which keys and descriptors store.
+// checkRegions requires the regions to keep their order, so the primary region stays the same.
 func checkRegions(backupRegions, clusterRegions []string) error {
 	if slices.Equal(backupRegions, clusterRegions[:min(len(backupRegions), len(clusterRegions))]) {
 		return nil
@@ -109,10 +112,18 @@ func (r *restore) editEmptyCatalog(ctx context.Context, edit func(context.Contex
 // reserveStorage also renews the identifiers of sequence states: if the backup came from this
 // cluster, the old ones may still await the garbage collector.
 func (r *restore) reserveStorage(_ context.Context, txn kv.Txn, editor *schema.Editor) (err error) {
+	r.regions, r.regionGeneration = editor.GetRegions(r.store.InitialRegions()), editor.GetRegionGeneration()
+	if err := checkRegions(schema.ListRegionNames(r.manifest.Regions), schema.ListRegionNames(r.regions)); err != nil {
+		return err
+	}
+	if len(editor.ListReadOnlyRegions()) > 0 {
+		return errRegionChange
+	}
 	r.relations = map[schema.OID]*schema.Table{}
 	relations := r.manifest.Catalog.FilterTables(nil)
 	for i, original := range relations {
 		relation := schema.Clone(original)
+		relation.Locality.Partition = r.convertPartition(relation.Locality.Partition)
 		for j := range relation.Indexes {
 			relation.Indexes[j].StorageID = editor.AllocateOID()
 		}
@@ -121,8 +132,17 @@ func (r *restore) reserveStorage(_ context.Context, txn kv.Txn, editor *schema.E
 		}
 		relations[i], r.relations[relation.OID] = relation, relation
 	}
-	r.reservation, err = ddl.ReserveStorage(txn, relations, r.store.Regions())
+	r.reservation, err = ddl.ReserveStorage(txn, relations, r.regions)
 	return err
+}
+
+// convertPartition finds the home of a partition of the backup by its name. Dropped regions leave gaps between the
+// identifiers of either cluster.
+func (r *restore) convertPartition(partition kv.Partition) kv.Partition {
+	if partition.Home != kv.GlobalHome {
+		partition.Home, _ = schema.FindRegion(r.regions, r.manifest.Regions[partition.Home-1])
+	}
+	return partition
 }
 
 func (r *restore) loadBatches(ctx context.Context) (rowCount int64, err error) {
@@ -149,7 +169,7 @@ func (r *restore) loadBatches(ctx context.Context) (rowCount int64, err error) {
 // commitBatch may repeat a transaction whose outcome is unknown, because its writes are idempotent.
 func (r *restore) commitBatch(ctx context.Context, next *batch, index *table.Index) (err error) {
 	target := r.relations[index.Layout.Table.OID].Indexes[slices.Index(index.Layout.Indexes, index)]
-	key := kv.AppendIndexPrefix(nil, kv.GetPartition(next.prefix), target.Keyspace, target.StorageID)
+	key := kv.AppendIndexPrefix(nil, r.convertPartition(kv.GetPartition(next.prefix)), target.Keyspace, target.StorageID)
 	for range maxBatchAttempts {
 		err = kv.RunTransaction(ctx, r.store.NewSession(), kv.TxnOptions{}, func(txn kv.Txn) (err error) {
 			txn.BeginStatement(kv.StatementOptions{UnavailableTimeout: batchUnavailableTimeout})
@@ -167,6 +187,9 @@ func (r *restore) commitBatch(ctx context.Context, next *batch, index *table.Ind
 }
 
 func (r *restore) publishCatalog(ctx context.Context, txn kv.Txn, editor *schema.Editor) error {
+	if editor.GetRegionGeneration() != r.regionGeneration {
+		return errRegionChange
+	}
 	root := schema.Clone(r.manifest.Catalog.GetRole(schema.RootRoleOID))
 	root.Verifier = editor.GetRole(schema.RootRoleOID).Verifier
 	for _, descriptor := range editor.ListDescriptors() {

@@ -95,7 +95,7 @@ func (m *Manager) processRows(ctx context.Context, b *batch, session *exec.Conte
 			err = fmt.Errorf("internal error in a backfill: %v", recovered)
 		}
 	}()
-	execution := *cmp.Or(session, &exec.Context{Regions: m.store.Regions(), LocalRegion: m.store.LocalRegion()})
+	execution := *cmp.Or(session, &exec.Context{LocalRegion: m.store.LocalRegion()})
 	execution.Ctx, execution.Txn = ctx, txn
 	return pgerror.Catch(func() {
 		catalog := pgerror.Must(m.catalogs.GetCatalog(ctx, txn.Txn))
@@ -103,7 +103,8 @@ func (m *Manager) processRows(ctx context.Context, b *batch, session *exec.Conte
 		txn.acquireToken()
 		defer txn.releaseToken()
 		database := catalog.GetDatabase(catalog.GetNamespace(source.Namespace).Database)
-		environment := &plan.Environment{Catalog: catalog, Database: database.Name, User: b.User, Regions: m.store.Regions()}
+		execution.Regions = m.getRegions(catalog)
+		environment := &plan.Environment{Catalog: catalog, Database: database.Name, User: b.User, Regions: execution.Regions}
 		pgerror.Raise(b.run(environment, &execution, source, func(options kv.ReadOptions, visit func(kv.Pair) error) error {
 			if b.locksExclusively {
 				options.Lock = kv.LockWait

@@ -86,11 +86,11 @@ func listStorage(relation *schema.Table, regions []string) (storage [][]byte) {
 func (m *Manager) saveEdits(txn kv.Txn, base *schema.Catalog, editor *schema.Editor) error {
 	var kept [][]byte
 	for _, oid := range editor.ListChanged() {
-		kept = append(kept, listStorage(editor.GetTable(oid), m.store.Regions())...)
+		kept = append(kept, listStorage(editor.GetTable(oid), m.getRegions(base))...)
 	}
 	slices.SortFunc(kept, bytes.Compare)
 	for _, oid := range editor.ListChanged() {
-		garbage := slices.DeleteFunc(listStorage(base.GetTable(oid), m.store.Regions()), func(storage []byte) bool {
+		garbage := slices.DeleteFunc(listStorage(base.GetTable(oid), m.getRegions(base)), func(storage []byte) bool {
 			_, isKept := slices.BinarySearchFunc(kept, storage, bytes.Compare)
 			return isKept
 		})

@@ -43,7 +43,7 @@ func (j *Job) newContext(ctx context.Context, txn kv.Txn) *exec.Context {
 
 func (j *Job) newEnvironment(catalog *schema.Catalog) *plan.Environment {
 	environment := j.environment
-	environment.Catalog = catalog
+	environment.Catalog, environment.Regions = catalog, j.manager.getRegions(catalog)
 	return &environment
 }
 
@@ -59,6 +59,7 @@ func (j *Job) newStatement(ctx context.Context, txn kv.Txn) *statement {
 	base := pgerror.Must(j.manager.lockCatalog(ctx, txn))
 	s := &statement{Request: j.request, manager: j.manager, base: base, editor: base.Edit(), user: j.environment.User}
 	s.Context, s.Environment = j.newContext(ctx, txn), j.newEnvironment(s.editor.Catalog)
+	s.Context.Regions = s.Environment.Regions
 	s.resolver = s.Environment.NewResolver()
 	return s
 }

@@ -104,7 +104,7 @@ func TestOnlyUnreferencedStorageIsCollected(t *testing.T) {
 			{"ALTER TABLE t SET (locality = 'global')", 0}, {"ALTER TABLE t DROP code", 1}, {"DROP TABLE t", 0},
 		} {
 			servertest.Execute(t, connection, "INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING")
-			layout := table.NewLayout(loadTable(t, store), store.Regions())
+			layout := table.NewLayout(loadTable(t, store), store.InitialRegions())
 			servertest.Execute(t, connection, test.statement)
 			time.Sleep(2 * time.Minute)
 			entryCount := 0

@@ -107,9 +107,14 @@ func (b *tableBuilder) resolveLocality(kind schema.LocalityKind) schema.Locality
 	locality, regions := schema.Locality{Kind: kind, Partition: kv.Partition{Class: uint8(replicaCount)}}, b.Environment.Regions
 	if kind == schema.Regional {
 		region := b.getParameter("home_region", regions[kv.PrimaryRegion-1])
-		if locality.Partition.Home = kv.RegionID(slices.Index(regions, region) + 1); locality.Partition.Home == kv.GlobalHome {
+		home, exists := schema.FindRegion(regions, region)
+		if !exists {
 			pgerror.Raise(table.NewUnknownRegionError(region, regions))
 		}
+		if slices.Contains(b.editor.ListReadOnlyRegions(), home) {
+			pgerror.Raise(table.NewReadOnlyRegionError(region))
+		}
+		locality.Partition.Home = home
 		return locality
 	}
 	if !hasParameter(b.table.Parameters, "region_column") {

@@ -87,3 +87,7 @@ func (m *Manager) Execute(request *Request) (*Result, error) {
 	}
 	return &s.result, nil
 }
+
+func (m *Manager) getRegions(catalog *schema.Catalog) []string {
+	return catalog.GetRegions(m.store.InitialRegions())
+}

@@ -121,12 +121,13 @@ func (w *rowPass) run(environment *plan.Environment, c *exec.Context, source *sc
 func (s *statement) readAllRows(source *schema.Table) dml.RowReader {
 	return func(options kv.ReadOptions, visit func(kv.Pair) error) error {
 		options.LockShared = true
-		return table.VisitPairs(s.Context.Ctx, s.Context.Txn, table.NewScans(s.manager.listRowSpans(source), 0), options, visit)
+		scans := table.NewScans(listRowSpans(source, s.Environment.Regions), 0)
+		return table.VisitPairs(s.Context.Ctx, s.Context.Txn, scans, options, visit)
 	}
 }
 
-func (m *Manager) listRowSpans(source *schema.Table) []kv.Span {
-	return table.NewLayout(source, m.store.Regions()).Primary().ListSpans()
+func listRowSpans(source *schema.Table, regions []string) []kv.Span {
+	return table.NewLayout(source, regions).Primary().ListSpans()
 }
 
 func (s *statement) validateLateKeys() {
@@ -139,7 +140,11 @@ func (s *statement) validateLateKeys() {
 // transaction of its own.
 func (m *Manager) listOccupiedSpans(ctx context.Context, source *schema.Table) (occupied []kv.Span, err error) {
 	err = kv.RunTransaction(ctx, m.store.NewSession(), kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) error {
-		scans := table.NewScans(m.listRowSpans(source), 1)
+		catalog, err := m.catalogs.GetCatalog(ctx, txn)
+		if err != nil {
+			return err
+		}
+		scans := table.NewScans(listRowSpans(source, m.getRegions(catalog)), 1)
 		for i := range scans {
 			scans[i].Reverse = true
 		}

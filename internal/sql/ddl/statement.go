@@ -128,14 +128,14 @@ func (s *statement) ensurePartitions() {
 	for _, oid := range s.editor.ListChanged() {
 		relations = append(relations, listVersions(s.editor.GetTable(oid))...)
 	}
-	pgerror.Raise(EnsurePartitions(s.Context.Ctx, s.manager.store, relations))
+	pgerror.Raise(EnsurePartitions(s.Context.Ctx, s.manager.store, relations, s.Environment.Regions))
 }
 
-// EnsurePartitions creates the regional partitions that relations need.
-func EnsurePartitions(ctx context.Context, store kv.Store, relations []*schema.Table) error {
+// EnsurePartitions creates the regional partitions that relations need in regions.
+func EnsurePartitions(ctx context.Context, store kv.Store, relations []*schema.Table, regions []string) error {
 	var partitions []kv.Partition
 	for _, relation := range relations {
-		for _, partition := range table.NewLayout(relation, store.Regions()).ListPartitions() {
+		for _, partition := range table.NewLayout(relation, regions).ListPartitions() {
 			if partition.Home != kv.GlobalHome && !slices.Contains(partitions, partition) {
 				partitions = append(partitions, partition)
 			}

@@ -55,7 +55,7 @@ func readRows(t *testing.T, txn kv.Txn, index *table.Index) map[string][]types.V
 func checkIndexes(t *testing.T, store kv.Store) {
 	t.Helper()
 	readTable(t, store, func(txn kv.Txn, descriptor *schema.Table) {
-		layout := table.NewLayout(descriptor, store.Regions())
+		layout := table.NewLayout(descriptor, store.InitialRegions())
 		rows := readRows(t, txn, layout.Primary())
 		for _, index := range layout.Indexes {
 			expected, actual := map[string][]types.Value{}, readRows(t, txn, index)

@@ -141,6 +141,9 @@ func (b *batch) writeCompleted(change rowChange) (err error) {
 	if change.newHome, err = b.extendRow(b.state, change.newRow); err != nil {
 		return err
 	}
+	if err := b.checkHomeAcceptsRow(b.state, change.oldHome, change.newHome); err != nil {
+		return err
+	}
 	change.changed = b.findChangedColumns(change.oldRow, change.newRow)
 	if b.tracksRows && (!b.comparesVersions || change.changed == 0) {
 		if err := b.state.Reserve(b.trackRow(change.oldRow, change.oldHome) + b.trackRow(change.newRow, change.newHome)); err != nil {

@@ -59,9 +59,9 @@ func prepareStatement(t testing.TB, text string) (txn *replayingTxn, execute fun
 	txn = &replayingTxn{Txn: store.Begin(kv.TxnOptions{}), rows: map[string]kv.Row{}}
 	txn.BeginStatement(kv.StatementOptions{})
 	environment := &plan.Environment{Catalog: pgerror.Must(new(schema.Cache).GetCatalog(t.Context(), txn.Txn)), Database: schema.DefaultDatabaseName,
-		User: schema.RootRoleOID, SearchPath: []string{schema.PublicNamespaceName}, Regions: store.Regions(), CompileMutation: dml.Compile}
+		User: schema.RootRoleOID, SearchPath: []string{schema.PublicNamespaceName}, Regions: store.InitialRegions(), CompileMutation: dml.Compile}
 	statement := pgerror.Must(plan.Compile(environment, pgerror.Must(parse.ParseOne(text)).Node, nil))
-	c := &exec.Context{Txn: txn, Regions: store.Regions(), LocalRegion: kv.PrimaryRegion}
+	c := &exec.Context{Txn: txn, Regions: store.InitialRegions(), LocalRegion: kv.PrimaryRegion}
 	c.Ctx = t.Context()
 	return txn, func() {
 		cursor := pgerror.Must(statement.Start(c, nil))

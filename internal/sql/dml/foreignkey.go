@@ -50,7 +50,7 @@ func (p *keyPrefix) listHomes(values []types.Value) []kv.RegionID {
 		return layout.Homes
 	}
 	if home, ok := layout.FindHome(values[p.regionPosition].Text()); ok {
-		return layout.Homes[home-1 : home]
+		return layout.Homes[slices.Index(layout.Homes, home):][:1]
 	}
 	return nil
 }
@@ -192,7 +192,7 @@ func (p *parentChecks) add(s *exec.State, check parentCheck, childHome kv.Region
 	if homes := prefix.listHomes(check.values); len(homes) == 1 {
 		home = homes[0]
 	} else if home == kv.GlobalHome {
-		home = s.LocalRegion
+		home = homes[s.FindNearestHome(homes)]
 	}
 	p.key = prefix.appendKey(p.key[:0], home, check.values)
 	position, isNew := p.keys.add(p.key)

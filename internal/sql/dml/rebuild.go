@@ -204,7 +204,12 @@ func (b *batch) buildTargetEntries(row []types.Value, home kv.RegionID, isNew bo
 		return nil, nil, err
 	}
 	owner = append(b.layout.Primary().AppendKey(nil, home, row)[kv.IndexPrefixLength:], byte(home))
-	if home, err = target.extendRow(s, converted); err != nil {
+	sourceHome := home
+	home, err = target.extendRow(s, converted)
+	if err == nil && isNew {
+		err = target.checkHomeAcceptsRow(s, sourceHome, home)
+	}
+	if err != nil {
 		return nil, nil, err
 	}
 	for i := range target.indexes {

@@ -20,6 +20,8 @@ type rowRules struct {
 	table         *schema.Table
 	layout        *table.Layout
 	namespaceName string
+	// readOnlyRegions accept no further rows (S22).
+	readOnlyRegions []kv.RegionID
 	// isReadable is set if the user has SELECT on the table.
 	isReadable bool
 	// firstSlot is where the expressions read the columns.
@@ -81,6 +83,7 @@ func compileRules(scope *plan.Scope, target *schema.Table) (*rowRules, error) {
 	scope = scope.NewSibling()
 	r := &rowRules{table: target, layout: table.NewLayout(target, scope.Environment.Regions),
 		namespaceName: scope.Environment.Catalog.GetNamespace(target.Namespace).Name, firstSlot: scope.AddRow(target, target.Name)}
+	r.readOnlyRegions = scope.Environment.Catalog.ListReadOnlyRegions()
 	r.isReadable = scope.Environment.Catalog.HasPrivilege(scope.Environment.User, target, schema.Select)
 	for ordinal, column := range target.Columns {
 		if column.NotNull {
@@ -245,6 +248,14 @@ func (r *rowRules) extendRow(s *exec.State, row []types.Value) (home kv.RegionID
 		}
 	}
 	return r.layout.GetHome(row)
+}
+
+// checkHomeAcceptsRow checks a row that goes from oldHome to newHome. Either is kv.GlobalHome if there is no row.
+func (r *rowRules) checkHomeAcceptsRow(s *exec.State, oldHome, newHome kv.RegionID) error {
+	if newHome != oldHome && slices.Contains(r.readOnlyRegions, newHome) {
+		return table.NewReadOnlyRegionError(s.Regions[newHome-1])
+	}
+	return nil
 }
 
 func (r *rowRules) evaluateIndexExpressions(s *exec.State, row []types.Value) (err error) {

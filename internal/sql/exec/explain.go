@@ -101,7 +101,7 @@ func (it *explainIterator) runStatement() (summary []string, err error) {
 	}
 	var regions []string
 	for i, name := range it.s.Regions {
-		if stats.Regions&(2<<i) != 0 {
+		if stats.Regions&(2<<i) != 0 && name != "" {
 			regions = append(regions, name)
 		}
 	}

@@ -277,7 +277,8 @@ func (r *indexReader) getKeys(options kv.ReadOptions) error {
 // those that the local one lacks. Each group of scans lists all regions in order. A remote key is
 // locked only once it is found, because any remote lock makes the transaction a global one.
 func (r *indexReader) getLocalFirst(scans []kv.Scan, options kv.ReadOptions) error {
-	getLocalIndex := func(index int) int { return index - index%len(r.homes) + int(r.s.LocalRegion) - 1 }
+	localPosition := r.s.FindNearestHome(r.homes)
+	getLocalIndex := func(index int) int { return index - index%len(r.homes) + localPosition }
 	if err := r.getPoints(scans, options, func(i int) bool { return i == getLocalIndex(i) }); err != nil {
 		return err
 	}

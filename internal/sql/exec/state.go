@@ -12,6 +12,7 @@ package exec
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/jackc/pgerrcode"
 
@@ -36,7 +37,7 @@ const (
 type Context struct {
 	builtin.Context
 	Txn kv.Txn
-	// Regions holds the name of kv.RegionID n at index n-1.
+	// Regions is the result of schema.Catalog.GetRegions.
 	Regions     []string
 	LocalRegion kv.RegionID
 	Sequences   *table.Sequences
@@ -242,4 +243,9 @@ func (s *State) encodeSlots(slots []int) []byte {
 func (s *State) appendToKey(value types.Value) {
 	types.RaiseIfTooLarge(len(s.key))
 	s.key = types.AppendGroupKey(s.key, value)
+}
+
+// FindNearestHome returns the index of LocalRegion in homes, or 0 if that region is being added or dropped.
+func (c *Context) FindNearestHome(homes []kv.RegionID) int {
+	return max(slices.Index(homes, c.LocalRegion), 0)
 }

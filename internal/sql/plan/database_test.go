@@ -58,7 +58,7 @@ func newTestDatabase(t testing.TB, scriptName string) *testDatabase {
 }
 
 func (d *testDatabase) beginStatement() (*exec.Context, *plan.Environment) {
-	c := &exec.Context{Txn: d.store.Begin(kv.TxnOptions{}), Regions: d.store.Regions(), LocalRegion: d.store.LocalRegion()}
+	c := &exec.Context{Txn: d.store.Begin(kv.TxnOptions{}), Regions: d.store.InitialRegions(), LocalRegion: d.store.LocalRegion()}
 	c.Ctx, c.Session = context.Background(), utcSession{}
 	c.Txn.BeginStatement(kv.StatementOptions{})
 	catalog, err := d.cache.GetCatalog(c.Ctx, c.Txn)

@@ -13,6 +13,7 @@ type Catalog struct {
 	Version int64
 
 	nextOID     OID
+	regions     regionList
 	descriptors map[OID]Descriptor
 	// rows holds the stored form of the descriptors, to skip decoding the unchanged ones.
 	rows map[OID]string

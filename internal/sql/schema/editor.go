@@ -29,7 +29,7 @@ func NewRandomID() int64 { return 1 + rand.Int64N(math.MaxInt64) }
 
 // Edit starts a change to c.
 func (c *Catalog) Edit() *Editor {
-	next := &Catalog{Version: NewRandomID(), nextOID: c.nextOID, descriptors: maps.Clone(c.descriptors),
+	next := &Catalog{Version: NewRandomID(), nextOID: c.nextOID, regions: c.regions, descriptors: maps.Clone(c.descriptors),
 		names: maps.Clone(c.names), indexTables: maps.Clone(c.indexTables), enumsByType: maps.Clone(c.enumsByType)}
 	return &Editor{Catalog: next, base: c, changed: map[OID]bool{}}
 }
@@ -72,8 +72,14 @@ func (e *Editor) ListChanged() []OID { return slices.Sorted(maps.Keys(e.changed)
 // Save writes the changes and a new schema version. It writes nothing if no descriptor differs.
 func (e *Editor) Save(txn kv.Txn) error {
 	changed := slices.DeleteFunc(e.ListChanged(), func(oid OID) bool { return Equal(e.base.descriptors[oid], e.descriptors[oid]) })
-	if len(changed) == 0 && !e.hasReservedOIDs {
+	hasChangedRegions := e.regions.Generation != e.base.regions.Generation
+	if len(changed) == 0 && !e.hasReservedOIDs && !hasChangedRegions {
 		return nil
+	}
+	if hasChangedRegions {
+		if err := txn.Put(getRegionKey(e.getRegionParity()), e.newVersionRow(), kv.AllColumns); err != nil {
+			return err
+		}
 	}
 	if e.base.Version == 0 {
 		// The initial descriptors have no rows yet.
@@ -87,7 +93,7 @@ func (e *Editor) Save(txn kv.Txn) error {
 			return err
 		}
 	}
-	if err := txn.Put(getDescriptorKey(headerOID), document{Version: e.Version, NextOID: e.nextOID}.encode(), kv.AllColumns); err != nil {
+	if err := txn.Put(getDescriptorKey(headerOID), e.getHeader().encode(), kv.AllColumns); err != nil {
 		return err
 	}
 	return txn.Put(kv.SchemaVersionKey, e.newVersionRow(), kv.AllColumns)

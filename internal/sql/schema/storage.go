@@ -23,10 +23,11 @@ const (
 	CleanupIndex
 	AdvisoryLockIndex
 	searchIndex
+	regionIndex
 )
 
 // A descriptor row holds the format version and a JSON document. The row at headerOID holds the
-// catalog's version and next OID, so that one scan yields a whole catalog.
+// catalog's version, next OID and regions, so that one scan yields a whole catalog.
 const (
 	descriptorFormat = 1
 	headerOID        = 0
@@ -43,11 +44,20 @@ const (
 type document struct {
 	Version   int64      `json:",omitempty"`
 	NextOID   OID        `json:",omitempty"`
+	Regions   regionList `json:",omitzero"`
 	Database  *Database  `json:",omitempty"`
 	Namespace *Namespace `json:",omitempty"`
 	Table     *Table     `json:",omitempty"`
 	Enum      *Enum      `json:",omitempty"`
 	Role      *Role      `json:",omitempty"`
+}
+
+func (c *Catalog) getHeader() document {
+	return document{Version: c.Version, NextOID: c.nextOID, Regions: c.regions}
+}
+
+func (c *Catalog) setHeader(header document) {
+	c.Version, c.nextOID, c.regions = header.Version, header.NextOID, header.Regions
 }
 
 func newDocument(d Descriptor) document {
@@ -108,7 +118,7 @@ func Equal(a, b Descriptor) bool {
 
 // MarshalJSON encodes the header and the descriptors as a list of their stored documents.
 func (c *Catalog) MarshalJSON() ([]byte, error) {
-	documents := []document{{Version: c.Version, NextOID: c.nextOID}}
+	documents := []document{c.getHeader()}
 	for _, descriptor := range c.ListDescriptors() {
 		documents = append(documents, newDocument(descriptor))
 	}
@@ -126,7 +136,7 @@ func (c *Catalog) UnmarshalJSON(text []byte) error {
 		if descriptor := decoded.getDescriptor(); descriptor != nil {
 			c.add(descriptor)
 		} else {
-			c.Version, c.nextOID = decoded.Version, decoded.NextOID
+			c.setHeader(decoded)
 		}
 	}
 	if c.GetRole(RootRoleOID) == nil {
@@ -221,7 +231,7 @@ func loadCatalog(ctx context.Context, txn kv.Txn, previous *Catalog) (*Catalog, 
 				return nil, err
 			}
 			if oid == headerOID {
-				catalog.Version, catalog.nextOID = decoded.Version, decoded.NextOID
+				catalog.setHeader(decoded)
 			} else if descriptor := decoded.getDescriptor(); descriptor != nil {
 				catalog.add(descriptor)
 				catalog.rows[oid] = string(pair.Row)

@@ -18,12 +18,14 @@ type UsedObjects struct {
 	oids []OID
 	// searchedNames holds the entries of every search path.
 	searchedNames []string
-	includesAll   bool
+	// regionParities marks the rows of getRegionKey for the generations that the transaction has run in.
+	regionParities [2]bool
+	includesAll    bool
 }
 
 // Reset empties u and keeps its memory.
 func (u *UsedObjects) Reset() {
-	u.oids, u.searchedNames, u.includesAll = u.oids[:0], u.searchedNames[:0], false
+	*u = UsedObjects{oids: u.oids[:0], searchedNames: u.searchedNames[:0]}
 }
 
 // Add records the descriptor oid.
@@ -36,8 +38,9 @@ func (u *UsedObjects) Add(oid OID) {
 // AddAll records a use that any schema change may affect, such as a query of pg_catalog.
 func (u *UsedObjects) AddAll() { u.includesAll = true }
 
-// AddResolver records the database, the user and the search path of resolver.
+// AddResolver records the database, the user, the search path and the regions of resolver.
 func (u *UsedObjects) AddResolver(resolver *Resolver) {
+	u.regionParities[resolver.Catalog.getRegionParity()] = true
 	u.Add(resolver.Database)
 	u.Add(resolver.User)
 	for _, name := range resolver.SearchPath {
@@ -53,6 +56,11 @@ func (u *UsedObjects) ListKeys(catalog *Catalog) [][]byte {
 		return nil
 	}
 	var keys [][]byte
+	for parity, isUsed := range u.regionParities {
+		if isUsed {
+			keys = append(keys, getRegionKey(parity))
+		}
+	}
 	var databases []OID
 	searchedNames := slices.Clone(u.searchedNames)
 	for _, oid := range catalog.listWithPrerequisites(u.oids) {

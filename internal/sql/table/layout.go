@@ -63,14 +63,16 @@ type Index struct {
 	fields    []field
 }
 
-// NewLayout returns the layout of table in a cluster with regions.
+// NewLayout returns the layout of table for regions, a result of schema.Catalog.GetRegions.
 func NewLayout(table *schema.Table, regions []string) *Layout {
 	l := &Layout{Table: table, RegionOrdinal: -1, Width: len(table.Columns), regions: regions,
 		Homes: []kv.RegionID{table.Locality.Partition.Home}}
 	if table.Locality.Kind == schema.RegionalByRow {
 		l.RegionOrdinal, l.Homes = table.GetOrdinal(table.Locality.RegionColumn), nil
-		for i := range regions {
-			l.Homes = append(l.Homes, kv.RegionID(i+1))
+		for i, name := range regions {
+			if name != "" {
+				l.Homes = append(l.Homes, kv.RegionID(i+1))
+			}
 		}
 	}
 	for i := range table.Indexes {
@@ -141,8 +143,7 @@ func (l *Layout) ListPrimaryKeyOrdinals() []int {
 
 // FindHome returns the home that a value of the region column names.
 func (l *Layout) FindHome(region string) (home kv.RegionID, ok bool) {
-	position := slices.Index(l.regions, region)
-	return kv.RegionID(position + 1), position >= 0
+	return schema.FindRegion(l.regions, region)
 }
 
 // GetHome returns the home of row, or 22023 if its region column names no region.
@@ -159,7 +160,14 @@ func (l *Layout) GetHome(row []types.Value) (kv.RegionID, error) {
 
 // NewUnknownRegionError returns the 22023 error for a region that is not in regions.
 func NewUnknownRegionError(region string, regions []string) error {
-	return pgerror.New(pgerrcode.InvalidParameterValue, `region "%s" does not exist; valid regions are: %s`, region, strings.Join(regions, ", "))
+	return pgerror.New(pgerrcode.InvalidParameterValue, `region "%s" does not exist; valid regions are: %s`,
+		region, strings.Join(schema.ListRegionNames(regions), ", "))
+}
+
+// NewReadOnlyRegionError returns the error for a row or a table in one of schema.Catalog.ListReadOnlyRegions.
+func NewReadOnlyRegionError(region string) error {
+	return pgerror.New(pgerrcode.ObjectNotInPrerequisiteState,
+		`region "%s" accepts no rows while it is being added or dropped`, region)
 }
 
 // ListPartitions returns the partitions of Homes.

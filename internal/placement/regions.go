@@ -1,0 +1,91 @@
+package placement
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
+	"regionsql/internal/topology"
+)
+
+// AddRegion lets nodes join the region name. It does nothing if that exists.
+func (c *Controller) AddRegion(ctx context.Context, name string) error {
+	if err := topology.ValidateLocalityName(name); err != nil {
+		return pgerror.New(pgerrcode.InvalidParameterValue, "%v", err)
+	}
+	return c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
+		if slices.Contains(view.ListRegions(), view.FindRegion(name)) {
+			return nil, nil
+		}
+		if len(view.Regions) == topology.MaxRegionCount {
+			return nil, pgerror.New(pgerrcode.ProgramLimitExceeded,
+				"a cluster can have %d regions, dropped ones included", topology.MaxRegionCount)
+		}
+		return []topology.Record{&topology.Region{ID: kv.RegionID(len(view.Regions) + 1), Version: 1, Name: name}}, nil
+	})
+}
+
+// CountRequiredNodes returns the number of nodes from which a new region accepts rows.
+func CountRequiredNodes(view *topology.Topology) int {
+	return min(view.VoterCount, len(view.ListRegionNodes(kv.PrimaryRegion)))
+}
+
+// DropRegion retires the groups of region, which the schema no longer uses, and decommissions its nodes.
+// It is idempotent.
+func (c *Controller) DropRegion(ctx context.Context, region kv.RegionID) error {
+	vacate := func(state topology.NodeState) error {
+		return c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
+			return planRegionRemoval(view, region, state), nil
+		})
+	}
+	if err := vacate(topology.Decommissioning); err != nil {
+		return err
+	}
+	// A decommissioned node exits, so the global group must not count on its vote any more.
+	for c.mayHaveGlobalVoter(ctx, region) {
+		if err := ctxtime.Sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
+	return vacate(topology.Decommissioned)
+}
+
+func (c *Controller) mayHaveGlobalVoter(ctx context.Context, region kv.RegionID) bool {
+	reports := c.CollectReports(ctx)
+	leader := reports.FindLeader(kv.GlobalGroup)
+	isInRegion := func(voter kv.NodeID) bool { return c.Registry.Get().Nodes[voter].Region == region }
+	return leader == 0 || slices.ContainsFunc(reports[leader].FindReplica(kv.GlobalGroup).Voters, isInRegion)
+}
+
+// planRegionRemoval returns the records that leave region without replicas, and its nodes in state.
+func planRegionRemoval(view *topology.Topology, region kv.RegionID, state topology.NodeState) []topology.Record {
+	dropped := view.EditRegion(region)
+	dropped.IsDropped = true
+	records := []topology.Record{dropped}
+	for _, node := range view.ListRegionNodes(region) {
+		edited := node.Edit()
+		edited.State = state
+		records = append(records, edited)
+	}
+	for id, partition := range view.Partitions {
+		if id.Home == region {
+			records = append(records, &topology.Partition{ID: id, Version: partition.Version + 1})
+		}
+	}
+	isInRegion := func(node kv.NodeID) bool { return view.Nodes[node].Region == region }
+	for _, group := range view.ListGroups() {
+		if group.Partition.Home == region {
+			records = append(records, retireGroup(group))
+		} else if len(listRegionReplicas(view, group, region)) > 0 {
+			edited := group.Edit()
+			replicas := getReplicaList(edited, region)
+			*replicas = slices.DeleteFunc(*replicas, isInRegion)
+			records = append(records, edited)
+		}
+	}
+	return records
+}
