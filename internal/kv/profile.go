@@ -23,8 +23,8 @@ const (
 	SpanUpdateLock
 )
 
-// A statement has a score for each index. A conflict adds conflictScore. A contended lock adds one if the
-// transaction needed it, and otherwise subtracts one.
+// A statement has a score for each index and ReadLock, and takes the highest lock with minLockingScore. A conflict
+// adds conflictScore. A contended lock adds one if the transaction needed it, and otherwise subtracts one.
 const (
 	conflictScore = 4
 	// minLockingScore takes two conflicts to reach.
@@ -48,13 +48,24 @@ type StatementProfile struct {
 	// lastExpiry spares the statements without conflicts the mutex.
 	lastExpiry atomic.Int64
 	mutex      sync.Mutex
-	indexes    map[IndexID]indexProfile
+	scores     map[scoreKey]lockScore
 }
 
-type indexProfile struct {
-	lock      ReadLock
-	score     int
+type scoreKey struct {
+	index IndexID
+	lock  ReadLock
+}
+
+type lockScore struct {
+	value     int
 	expiresAt hlc.Timestamp
+}
+
+func (s lockScore) getValue(now hlc.Timestamp) int {
+	if now >= s.expiresAt {
+		return 0
+	}
+	return s.value
 }
 
 // IndexID identifies an index in all partitions.
@@ -92,65 +103,60 @@ func (p *StatementProfile) GetReadLock(index IndexID, isRetry bool, now hlc.Time
 	if now >= hlc.Timestamp(p.lastExpiry.Load()) {
 		return NoReadLock
 	}
+	minScore := minLockingScore
+	if isRetry {
+		minScore = 1
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	learned := p.findLocked(index, now)
-	if learned.score < minLockingScore && !isRetry {
-		return NoReadLock
+	lock := SpanUpdateLock
+	for lock > NoReadLock && p.scores[scoreKey{index, lock}].getValue(now) < minScore {
+		lock--
 	}
-	return learned.lock
+	return lock
 }
 
 // GetHighestReadLock returns the highest lock that the statement takes in any index.
 func (p *StatementProfile) GetHighestReadLock(now hlc.Timestamp) (highest ReadLock) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for index := range p.indexes {
-		if learned := p.findLocked(index, now); learned.score >= minLockingScore {
-			highest = max(highest, learned.lock)
+	for key, score := range p.scores {
+		if score.getValue(now) >= minLockingScore {
+			highest = max(highest, key.lock)
 		}
 	}
 	return highest
 }
 
-func (p *StatementProfile) findLocked(index IndexID, now hlc.Timestamp) indexProfile {
-	learned := p.indexes[index]
-	if now >= learned.expiresAt || learned.score <= 0 {
-		return indexProfile{}
-	}
-	return learned
-}
-
 // RecordConflict records that a transaction failed, which the lock needed on index would have prevented.
 func (p *StatementProfile) RecordConflict(index IndexID, needed ReadLock, now hlc.Timestamp) {
-	p.addScore(index, conflictScore, needed, now)
+	p.addScore(scoreKey{index, needed}, conflictScore, now)
 }
 
 // RecordNeededLock records that a transaction needed the contended lock that it took on index, or a higher one.
 func (p *StatementProfile) RecordNeededLock(index IndexID, needed ReadLock, now hlc.Timestamp) {
-	p.addScore(index, 1, needed, now)
+	p.addScore(scoreKey{index, needed}, 1, now)
 }
 
-// RecordUnneededLock records that a lock on index only cost a transaction time.
-func (p *StatementProfile) RecordUnneededLock(index IndexID, now hlc.Timestamp) {
-	p.addScore(index, -1, NoReadLock, now)
+// RecordUnneededLock records that the lock taken on index only cost a transaction time.
+func (p *StatementProfile) RecordUnneededLock(index IndexID, taken ReadLock, now hlc.Timestamp) {
+	p.addScore(scoreKey{index, taken}, -1, now)
 }
 
-func (p *StatementProfile) addScore(index IndexID, change int, needed ReadLock, now hlc.Timestamp) {
+func (p *StatementProfile) addScore(key scoreKey, change int, now hlc.Timestamp) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if now >= hlc.Timestamp(p.lastExpiry.Load()) {
-		p.indexes = map[IndexID]indexProfile{}
+		p.scores = map[scoreKey]lockScore{}
 	}
-	learned := p.findLocked(index, now)
-	learned.lock, learned.score = max(learned.lock, needed), min(learned.score+change, maxScore)
-	if change > 0 {
-		lifetime := conflictLifetime
-		if learned.score >= minLockingScore {
-			lifetime = lockLifetime
-		}
-		learned.expiresAt = now.Add(lifetime)
-		p.lastExpiry.Store(max(p.lastExpiry.Load(), int64(learned.expiresAt)))
+	score := p.scores[key]
+	score.value = min(max(score.getValue(now)+change, 0), maxScore)
+	switch {
+	case score.value < minLockingScore:
+		score.expiresAt = now.Add(conflictLifetime)
+	case change > 0:
+		score.expiresAt = now.Add(lockLifetime)
 	}
-	p.indexes[index] = learned
+	p.lastExpiry.Store(max(p.lastExpiry.Load(), int64(score.expiresAt)))
+	p.scores[key] = score
 }

@@ -33,6 +33,9 @@ type Client interface {
 	StartCopyIn(isBinary bool, columnCount int) (io.Reader, error)
 	// IsSyncNext waits for the next message, and reports whether it is Sync.
 	IsSyncNext() (bool, error)
+	// PeekStatements iterates over the statements that the client's unread messages parse or bind before it
+	// waits for a response. It yields the name and no text for a Bind message. It may end early.
+	PeekStatements(yield func(name, text string) bool)
 	StartCopyOut(isBinary bool, columnCount int)
 	WriteCopyData(data []byte)
 	FinishCopyOut()

@@ -29,6 +29,8 @@ type step struct {
 	isResumed bool
 	// describesRows is set in the simple protocol, where rows follow their description.
 	describesRows bool
+	// laterText holds the statements that follow in a Query message.
+	laterText string
 	// isLast is set if an implicit transaction commits with this step, and isAlone if it also began with it.
 	isLast, isAlone bool
 	// isLocal forbids forwarding, and isIrreversible a second attempt.
@@ -80,7 +82,7 @@ func (s *Session) runStep(next step) error {
 	s.work = statementWork{}
 	s.startRecording(st)
 	err := s.attemptStep(st)
-	if err != nil && pgerror.IsRetryable(err) {
+	if err != nil {
 		err = s.replaySteps(st, err)
 	}
 	if err == nil {

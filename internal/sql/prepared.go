@@ -119,10 +119,10 @@ func (s *Session) RunQuery(source string) error {
 				return shiftPosition(err, p.prefix)
 			}
 		}
-		restOffset := len(source) - len(rest)
+		laterText, restOffset := rest, len(source)-len(rest)
 		text, start, rest = parse.CutStatement(rest)
 		start, isLast = start+restOffset, text == ""
-		if err := s.runStep(step{prepared: p, describesRows: true, isLast: isLast}); err != nil {
+		if err := s.runStep(step{prepared: p, describesRows: true, laterText: laterText, isLast: isLast}); err != nil {
 			return shiftPosition(err, p.prefix)
 		}
 	}

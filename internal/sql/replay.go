@@ -128,6 +128,7 @@ func (s *Session) replaySteps(failed *step, conflict error) error {
 		s.client.Retract(start)
 		s.discardTxn()
 		s.transaction.phase, s.transaction.savepoints = l.phase, l.savepoints
+		s.transaction.isSentAtOnce = s.transaction.isSentAtOnce || isOverBudget(err)
 		s.restoreState(l.state)
 		s.sequences.rewind(l.sequences)
 		s.work.retryCount++
@@ -139,8 +140,13 @@ func (s *Session) replaySteps(failed *step, conflict error) error {
 }
 
 func (s *Session) canReplay(failed *step, err error) bool {
-	isResolvable := pgerror.IsRetryable(err) && !errors.Is(err, sessionlock.ErrDeadlock)
-	return isResolvable && !s.replay.isBroken && !failed.isIrreversible
+	switch {
+	case s.replay.isBroken || failed.isIrreversible:
+		return false
+	case isOverBudget(err):
+		return s.isCommitReceived(failed)
+	}
+	return pgerror.IsRetryable(err) && !errors.Is(err, sessionlock.ErrDeadlock)
 }
 
 func (s *Session) attemptSteps(separators [][]byte, last *step) error {

@@ -33,6 +33,8 @@ type transaction struct {
 	isReadOnly bool
 	// isDeferrable is only reported: a read-only transaction never fails in a conflict.
 	isDeferrable bool
+	// isSentAtOnce is set once a block is known to have arrived together with its COMMIT (pipeline.go).
+	isSentAtOnce bool
 	// initialSettings are restored by a rollback.
 	initialSettings *settings.Values
 	// savepoints is shared with the replayLog, so its elements are never overwritten.
@@ -93,7 +95,7 @@ func (s *Session) beginTxn(options kv.TxnOptions) {
 	// A rollback to a savepoint can make the transaction writable again.
 	options.ReadOnly = options.ReadOnly || t.isReadOnly && len(t.savepoints) == 0
 	options.ProcessID, options.CommitsDirectly = s.pid, s.settings.CommitsDirectly
-	options.IsInteractive = t.phase == phaseExplicit
+	options.IsInteractive = t.phase == phaseExplicit && !t.isSentAtOnce
 	options.SchemaUser = s
 	s.usedObjects.Reset()
 	s.execution.Txn = s.store.Begin(options)

@@ -196,6 +196,8 @@ type EscrowRequest struct {
 	ReadColumns kv.ColumnSet
 	// ReadsAtCommit asks for Inapplicable if a prepare with a Read of the row AtCommit would now be refused.
 	ReadsAtCommit bool
+	// AddsUpdateLock first waits for a lock that excludes other update locks and exclusive locks, but no hold.
+	AddsUpdateLock bool
 	// Snapshot is the transaction's. The Response.LastChange of a grant exceeds it unless the conditions
 	// of Write are certainly true there too.
 	Snapshot hlc.Timestamp
@@ -230,6 +232,7 @@ func (r *EscrowRequest) Code(c *codec.Codec) {
 	codec.Slice(c, &r.Thresholds, codeCondition)
 	codeColumns(c, &r.ReadColumns)
 	codec.Bool(c, &r.ReadsAtCommit)
+	codec.Bool(c, &r.AddsUpdateLock)
 	codec.Int(c, &r.Snapshot)
 	codec.Bool(c, &r.IsGlobalTxn)
 	codec.Bool(c, &r.ReportsStall)

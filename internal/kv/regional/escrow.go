@@ -72,6 +72,13 @@ func (o *escrowOperation) Resume(now replica.Instant) {
 		o.Cancel(protocol.Inapplicable)
 		return
 	}
+	if request.AddsUpdateLock {
+		conflict := m.Leader.Locks.Acquire(owner, request.Write.GetSpan(), lock.Mode{IsUpdate: true})
+		if conflict != nil {
+			o.Wait(owner, conflict, o)
+			return
+		}
+	}
 	probe := mvcc.Probe{
 		Columns:   request.Write.Hold.GetColumns() | protocol.GetConditionColumns(request.Thresholds),
 		Timestamp: now.Timestamp,
@@ -91,8 +98,9 @@ func (o *escrowOperation) Resume(now replica.Instant) {
 		return
 	}
 	response := o.newResponse(status, committed, &probe)
-	if status == protocol.OK && response.LastChange > request.Snapshot && o.isValidAtSnapshot(owner, &write) {
-		// Buyers of a hot row keep their snapshots.
+	isPlainGrant := status == protocol.OK && !request.AddsUpdateLock
+	if isPlainGrant && response.LastChange > request.Snapshot && o.isValidAtSnapshot(owner, &write) {
+		// Buyers of a hot row keep their snapshots, unless they are about to read it.
 		response.LastChange = 0
 	}
 	if status == protocol.OK && request.ReadColumns != 0 {

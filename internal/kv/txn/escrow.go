@@ -33,7 +33,7 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 	hold = t.takeQueuedHold(hold)
 	defer hold.release()
 	t.statement.lastWrittenKey, t.statement.isLastWriteEscrow = hold.write.Key, true
-	t.statement.lastHoldColumns = hold.write.Changed
+	t.statement.lastHoldColumns, t.hasRequestedLocks = hold.write.Changed, true
 	if err := t.requestHold(ctx, hold); err != nil {
 		return 0, err
 	}

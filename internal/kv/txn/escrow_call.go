@@ -23,8 +23,8 @@ type holdRequest struct {
 type escrowCall struct {
 	call
 	holdRequest
-	transaction  *transaction
-	reportsStall bool
+	transaction                  *transaction
+	reportsStall, addsUpdateLock bool
 	// firstRequest and decoded belong to the first attempt.
 	firstRequest protocol.EscrowRequest
 	decoded      protocol.Response
@@ -32,9 +32,6 @@ type escrowCall struct {
 
 // newEscrowCall returns nil if escrow is inapplicable after earlier, the buffered write of its key or nil.
 func (t *transaction) newEscrowCall(escrow *kv.Escrow, earlier *bufferedWrite) *escrowCall {
-	if t.prefersLockToHold(escrow.Key) {
-		return nil
-	}
 	write, isRepresentable := t.newEscrowWrite(escrow, earlier)
 	thresholds, areRepresentable := restateConditions(escrow.Thresholds, earlier)
 	if !isRepresentable || !areRepresentable {
@@ -57,6 +54,7 @@ func (c *escrowCall) BuildRequest() protocol.Request {
 		Group: t.gateway.router.RouteKey(c.write.Key), Txn: t.id, Write: c.write, Snapshot: t.snapshot,
 		Thresholds: c.thresholds, ReadColumns: c.readColumns, ReadsAtCommit: c.readsAtCommit,
 		IsGlobalTxn: t.isGlobalTxn(), ReportsStall: c.reportsStall, Priority: t.getPriority(),
+		AddsUpdateLock: c.addsUpdateLock,
 	}
 	if t.isRemote(c.Home) {
 		t.assignEscrowAttempt(request)
@@ -75,7 +73,7 @@ func (t *transaction) QueueAdd(escrow *kv.Escrow) {
 		return
 	}
 	queued := t.newEscrowCall(escrow, earlier)
-	if queued != nil {
+	if queued != nil && !t.shouldAddUpdateLock(queued) {
 		t.statement.queuedHolds = append(t.statement.queuedHolds, queued)
 	}
 }
@@ -113,18 +111,35 @@ func (t *transaction) requestHold(ctx context.Context, hold *escrowCall) error {
 	if err := t.gateway.awaitClock(ctx, t.snapshot); err != nil {
 		return err
 	}
-	hold.reportsStall = t.shouldReportStall()
+	hold.reportsStall, hold.addsUpdateLock = t.shouldReportStall(), t.shouldAddUpdateLock(hold)
 	calls, options := []*call{&hold.call}, router.CallOptions{WaitsForLocks: true}
 	for _, queued := range t.statement.queuedHolds {
 		if t.isRemote(hold.Home) && queued.Response == nil {
 			calls = append(calls, &queued.call)
 		}
 	}
-	err := t.calls.RunCalls(ctx, calls, options)
-	if err == nil && hold.Response.Status == protocol.Stalled {
+	for hold.Response == nil {
+		if err := t.calls.RunCalls(ctx, calls, options); err != nil {
+			return err
+		}
+		t.checkHoldResponse(hold)
+	}
+	return nil
+}
+
+// checkHoldResponse clears the response of hold if the request must be repeated.
+func (t *transaction) checkHoldResponse(hold *escrowCall) {
+	response, key := hold.Response, hold.write.Key
+	switch {
+	case response.Status == protocol.Stalled:
 		t.announceStall()
 		hold.reportsStall, hold.Response = false, nil
-		err = t.calls.RunCalls(ctx, calls[:1], options)
+	case !hold.addsUpdateLock:
+	case response.Status == protocol.Deadlock, response.Status == protocol.OverBudget:
+		// The statement has asked only for the hold.
+		hold.addsUpdateLock, hold.Response = false, nil
+	default:
+		t.recordLearnedLock(learnedLock{key: key, lock: kv.RowUpdateLock, columns: hold.write.Changed, isForHold: true})
+		t.recordWaitOutcome(key, response)
 	}
-	return err
 }

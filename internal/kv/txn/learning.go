@@ -11,8 +11,11 @@ import (
 // Statements learn to lock. A transaction that fails because a read changed blames the statement of that
 // read, in its kv.StatementProfile. Once that keeps happening, the statement locks as it reads, in every
 // transaction of the gateway that may write. So transactions queue instead of failing, on any connection
-// and also if the application never retries. An escrow update learns the same way to lock exclusively, if
-// its transactions go on to need the exact row: all holds would otherwise wait to be upgraded.
+// and also if the application never retries. An escrow update learns the same way to add an update lock to its
+// hold, if its transactions go on to need the exact row: they would otherwise deadlock as they upgrade the holds.
+//
+// A lock causes waits and failures itself, and must not stay learned because of those. So a failure counts only
+// for a higher lock than the statement took, and a wait only if the awaited rows changed.
 
 // maxLearnedLocks bounds the locks whose use a transaction evaluates at its end.
 const maxLearnedLocks = 16
@@ -32,10 +35,20 @@ type learnedLock struct {
 	lock      kv.ReadLock
 	// columns are those that the statement asked for. An exclusive lock widens the read itself to all.
 	columns kv.ColumnSet
-	// replacesHold is set for an escrow update, and isReadAgain if a later statement has used its row.
-	replacesHold, isReadAgain bool
-	hasWaited                 bool
+	// isForHold is set for the update lock of an escrow update.
+	isForHold bool
+	wait      waitOutcome
 }
+
+// waitOutcome says what a learned lock has waited for. The highest of its requests counts.
+type waitOutcome uint8
+
+const (
+	noWait waitOutcome = iota
+	// waitWithoutChange has delayed a read that would have stayed valid without a lock.
+	waitWithoutChange
+	waitForChange
+)
 
 // addStatementExtent attributes the reads from now on to profile.
 func (t *transaction) addStatementExtent(profile *kv.StatementProfile) {
@@ -71,47 +84,15 @@ func (t *transaction) getConditionsOf(statement int) []conditionRead {
 // findLearnedLock returns the lock that the current statement has learned for the index of key.
 func (t *transaction) findLearnedLock(key []byte) kv.ReadLock {
 	profile := t.statement.Profile
-	if profile == nil || t.options.ReadOnly || t.isSnapshotFixed || t.isRefused() {
+	if profile == nil || t.options.ReadOnly || t.isSnapshotFixed {
 		return kv.NoReadLock
 	}
 	return profile.GetReadLock(kv.GetIndexID(key), t.history.failureCount > 0, t.gateway.host.Clock.Latest())
 }
 
-// addReadLocks makes the tracked read c take the locks that its statement has learned, or that a retry needs.
-func (t *transaction) addReadLocks(c *readCall) {
-	read := &c.read
-	if t.isStale() || read.LockRows == kv.LockSkipLocked || read.LockShared {
-		return
-	}
-	lock := kv.NoReadLock
-	if read.LockRows == kv.NoLock {
-		lock = t.findLearnedLock(read.GetFirstKey())
-		t.recordLearnedLock(learnedLock{key: read.GetFirstKey(), lock: lock, columns: read.Columns})
-	}
-	locksHome := c.Home != kv.GlobalHome || t.history.globalConflictCount >= globalConflictsBeforeLocking
-	read.LockShared = lock == kv.SharedReadLock || (t.locksReads && locksHome && !t.isRefused())
-	c.hasOptionalLocks = read.LockRows == kv.NoLock && (read.LockShared || lock != kv.NoReadLock)
-	if lock < kv.RowUpdateLock {
-		return
-	}
-	read.LockRows = kv.LockWait
-	if len(read.Keys) > 0 {
-		read.Columns = kv.AllColumns
-	} else {
-		read.LockSpans = lock == kv.SpanUpdateLock
-	}
-}
-
-// prefersLockToHold reports whether the current statement has learned to lock the row at key exclusively.
-func (t *transaction) prefersLockToHold(key []byte) bool {
-	lock := t.findLearnedLock(key)
-	if lock < kv.RowUpdateLock {
-		return false
-	}
-	t.recordLearnedLock(learnedLock{
-		key: t.session.copyBytes(key), lock: lock, columns: kv.AllColumns, replacesHold: true,
-	})
-	return true
+// shouldAddUpdateLock reports whether the current statement has learned to take an update lock with hold.
+func (t *transaction) shouldAddUpdateLock(hold *escrowCall) bool {
+	return t.findLearnedLock(hold.write.Key) >= kv.RowUpdateLock
 }
 
 func (t *transaction) recordLearnedLock(learned learnedLock) {
@@ -144,22 +125,23 @@ func (t *transaction) recordLockWait(c *readCall) {
 	if hasWaited != c.read.ExpectsWait && t.statement.Profile != nil {
 		t.statement.Profile.HasWaited.Store(hasWaited)
 	}
-	if !hasWaited {
+	t.recordWaitOutcome(c.read.GetFirstKey(), c.Response)
+}
+
+// recordWaitOutcome notes what a request in the index of key has waited for before its grant.
+func (t *transaction) recordWaitOutcome(key []byte, grant *protocol.Response) {
+	if grant.LockWait == 0 {
 		return
 	}
 	t.hasWaited = true
-	if learned := t.findRecordedLock(c.read.GetFirstKey()); learned != nil {
-		learned.hasWaited = true
+	learned := t.findRecordedLock(key)
+	if learned == nil {
+		return
 	}
-}
-
-// recordReadOfOwnWrite notes a read of key that the write buffer answers, and that so leaves no trace in reads.
-func (t *transaction) recordReadOfOwnWrite(key []byte) {
-	for i := range t.learnedLocks {
-		learned := &t.learnedLocks[i]
-		if learned.statement < len(t.statements)-1 && bytes.Equal(learned.key, key) {
-			learned.isReadAgain = true
-		}
+	learned.wait = max(learned.wait, waitWithoutChange)
+	// A commit can keep its locks for the clock bound beyond its timestamp (S10).
+	if grant.Timestamp.Sub(grant.LastChange) <= grant.LockWait+t.gateway.host.Clock.MaxOffset() {
+		learned.wait = waitForChange
 	}
 }
 
@@ -170,19 +152,27 @@ func (t *transaction) evaluateLearnedLocks() {
 		if profile == nil {
 			continue // The statement failed without a read.
 		}
-		needed, now := t.findNeededLock(learned.statement, index, learned.columns), t.gateway.host.Clock.Latest()
-		mayBeUnused := learned.replacesHold && !learned.isReadAgain
-		if mayBeUnused && !t.isReadAfter(learned.statement, learned.key, kv.AllColumns) {
-			needed = kv.NoReadLock
-		}
-		isCostly := learned.hasWaited || kv.GetPartition(learned.key).Home != t.gateway.host.Region
+		needed, now := t.findLockInHindsight(&learned), t.gateway.host.Clock.Latest()
+		isCostly := learned.wait != noWait || kv.GetPartition(learned.key).Home != t.gateway.host.Region
 		switch {
-		case needed > learned.lock, needed == learned.lock && learned.hasWaited:
+		case needed > learned.lock, needed == learned.lock && learned.wait == waitForChange:
 			profile.RecordNeededLock(index, needed, now)
-		case needed < learned.lock && isCostly && t.failure == nil:
-			profile.RecordUnneededLock(index, now)
+		case t.failure != nil:
+			// The transaction may not have reached the write that needs the lock.
+		case needed < learned.lock && isCostly, learned.wait == waitWithoutChange:
+			profile.RecordUnneededLock(index, learned.lock, now)
 		}
 	}
+}
+
+func (t *transaction) findLockInHindsight(learned *learnedLock) kv.ReadLock {
+	switch {
+	case !learned.isForHold:
+		return t.findNeededLock(learned.statement, kv.GetIndexID(learned.key), learned.columns)
+	case t.isReadAfter(learned.statement, learned.key, learned.columns):
+		return kv.RowUpdateLock
+	}
+	return kv.NoReadLock
 }
 
 // learnFromConflict blames the statements whose reads or holds t.contested names.
@@ -199,33 +189,32 @@ func (t *transaction) learnFromConflict() {
 		isBlamedHold := func(condition conditionRead) bool {
 			return contested.Span.Contains(condition.key) && t.needsExactRow(statement, &condition)
 		}
-		needed := kv.NoReadLock
+		needed, taken := kv.NoReadLock, t.getTakenLock(statement, index)
 		if slices.ContainsFunc(t.getConditionsOf(statement), isBlamedHold) {
 			needed = kv.RowUpdateLock
 		} else if slices.ContainsFunc(t.getReadsOf(statement), isBlamedRead) {
-			needed = t.findNeededLock(statement, index, contested.Columns&t.getRequestedColumns(statement, index))
+			needed = t.findNeededLock(statement, index, contested.Columns&taken.columns)
 		}
 		// A shared lock on a global row would turn every local transaction with that statement into a global one.
 		isTooSlow := needed == kv.SharedReadLock && kv.GetPartition(contested.Span.Start).Home == kv.GlobalHome
-		if extent.profile != nil && needed != kv.NoReadLock && !isTooSlow && !index.IsInternal() {
+		if extent.profile != nil && needed > taken.lock && !isTooSlow && !index.IsInternal() {
 			extent.profile.RecordConflict(index, needed, now)
 		}
 	}
 }
 
-// getRequestedColumns returns the columns of the learned lock of statement in index, or all if it took none.
-func (t *transaction) getRequestedColumns(statement int, index kv.IndexID) kv.ColumnSet {
+// getTakenLock returns the learned lock of statement in index, or else kv.NoReadLock for all columns.
+func (t *transaction) getTakenLock(statement int, index kv.IndexID) learnedLock {
 	for _, learned := range t.learnedLocks {
 		if learned.statement == statement && kv.GetIndexID(learned.key) == index {
-			return learned.columns
+			return learned
 		}
 	}
-	return kv.AllColumns
+	return learnedLock{columns: kv.AllColumns}
 }
 
 // findNeededLock returns the lock that protects the columns that statement read in index, given all that followed.
-// A hold on other columns is compatible with shared locks. An exclusive lock would serialize such holds, and
-// the resulting waits would keep it learned.
+// A change of other columns is compatible with shared locks, so it needs no exclusive one.
 func (t *transaction) findNeededLock(statement int, index kv.IndexID, columns kv.ColumnSet) kv.ReadLock {
 	needed := kv.NoReadLock
 	writtenKey := t.statement.lastWrittenKey
@@ -249,7 +238,7 @@ func (t *transaction) findNeededLock(statement int, index kv.IndexID, columns kv
 
 // conflictsWithSharedLock reports whether w, which may be nil, waits for a shared lock on columns.
 func (w *bufferedWrite) conflictsWithSharedLock(columns kv.ColumnSet) bool {
-	return w != nil && (w.Kind != protocol.Add || w.Changed&columns != 0)
+	return w != nil && w.Changed&columns != 0
 }
 
 func (t *transaction) findLockForWrites(span kv.Span, columns kv.ColumnSet) kv.ReadLock {

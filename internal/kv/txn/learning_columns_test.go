@@ -1,6 +1,7 @@
 package txn_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -39,23 +40,77 @@ func TestHoldOnOtherColumnsCausesNoExclusiveLearnedLock(t *testing.T) {
 	})
 }
 
-func TestHoldsOnOtherColumnsEndAnExclusiveLearnedLock(t *testing.T) {
+// newLockingProfile returns a profile that has just learned to lock the rows in the index of key.
+func (c *testCluster) newLockingProfile(key []byte) *kv.StatementProfile {
+	profile := new(kv.StatementProfile)
+	for range 2 {
+		profile.RecordConflict(kv.GetIndexID(key), kv.RowUpdateLock, c.nodes[2].host.Clock.Now())
+	}
+	return profile
+}
+
+// findLockAfterContention runs eight overlapping transactions, which read listKeys in a locking statement and
+// then call write with the first. It returns the lock that the statement takes afterwards.
+func (c *testCluster) findLockAfterContention(
+	listKeys func(index int) [][]byte, columns kv.ColumnSet, write func(writer *client, key []byte),
+) kv.ReadLock {
+	profile := c.newLockingProfile(listKeys(0)[0])
+	for index := range 8 {
+		go func() {
+			writer, read := c.begin(2), listKeys(index)
+			writer.BeginStatement(kv.StatementOptions{Profile: profile})
+			c.expectCode(writer.Get(c.Context(), read, kv.ReadOptions{Columns: columns}, make([]kv.Row, len(read))), "")
+			write(writer, read[0])
+			time.Sleep(time.Millisecond)
+			writer.commit()
+		}()
+	}
+	time.Sleep(time.Second)
+	return profile.GetHighestReadLock(c.nodes[2].host.Clock.Now())
+}
+
+func TestChangesOfOtherColumnsEndAnExclusiveLearnedLock(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
-		key, profile := newKey(partitionA, "row"), new(kv.StatementProfile)
+		key := newKey(partitionA, "row")
 		c.begin(1).put(key, 100).commit()
-		for range 2 {
-			profile.RecordConflict(kv.GetIndexID(key), kv.RowUpdateLock, c.nodes[2].host.Clock.Now())
-		}
-		for range 8 {
-			go func() {
-				buyer := c.begin(2)
-				buyer.readExistenceAs(profile, key)
-				buyer.reserve(key, 1)
-				time.Sleep(time.Millisecond)
-				buyer.commit()
-			}()
-		}
+		listKeys := func(int) [][]byte { return [][]byte{key} }
+		afterHolds := c.findLockAfterContention(listKeys, kv.Existence, func(writer *client, key []byte) {
+			writer.reserve(key, 1)
+		})
+		expectEqual(c, "learned lock after holds", afterHolds, kv.NoReadLock)
+		afterUpdates := c.findLockAfterContention(listKeys, kv.Existence, func(writer *client, key []byte) {
+			writer.update(key, writer.lock(key)-1)
+		})
+		expectEqual(c, "learned lock after exclusive updates", afterUpdates, kv.NoReadLock)
+	})
+}
+
+// Each transaction changes its own row, and waits only for a row that all read and none changes.
+func TestWaitsForUnchangedRowsEndALearnedLock(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
 		time.Sleep(time.Second)
-		expectEqual(c, "learned lock", profile.GetHighestReadLock(c.nodes[2].host.Clock.Now()), kv.NoReadLock)
+		listKeys := func(index int) [][]byte {
+			return [][]byte{newKey(partitionA, fmt.Sprint("account", index)), newKey(partitionA, "settings")}
+		}
+		learned := c.findLockAfterContention(listKeys, kv.AllColumns, func(writer *client, key []byte) {
+			writer.put(key, 1)
+		})
+		expectEqual(c, "learned lock", learned, kv.NoReadLock)
+	})
+}
+
+func TestFailuresUnderALearnedLockDoNotRenewIt(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		key := newKey(partitionA, "row")
+		c.begin(1).put(key, 100).commit()
+		profile, learnedAt := c.newLockingProfile(key), c.nodes[2].host.Clock.Now()
+		time.Sleep(2 * time.Second)
+		// The lock precedes a hold, which then commits first.
+		buyer, writer := c.begin(4), c.begin(2)
+		buyer.reserve(key, 1)
+		value := writer.getAs(profile, key)
+		buyer.commit()
+		c.expectCode(writer.update(key, value-1).tryCommit(), "40001")
+		expectEqual(c, "lock after 601 s", profile.GetHighestReadLock(learnedAt.Add(601*time.Second)), kv.NoReadLock)
 	})
 }

@@ -65,6 +65,7 @@ func (t *transaction) classifyLocks(batch *readBatch) error {
 			continue
 		}
 		if !c.hasOptionalLocks {
+			t.hasRequestedLocks = true
 			t.statement.lastWrittenKey, t.statement.isLastWriteEscrow = c.read.GetFirstKey(), false
 			t.locksSchema = t.locksSchema || kv.GetIndexID(c.read.GetFirstKey()).IsInternal()
 		}

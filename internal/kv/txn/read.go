@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"regionsql/internal/hlc"
@@ -20,7 +21,6 @@ const (
 func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kv.Row) error {
 	position := t.getVisiblePosition(options)
 	if t.canReuseLockedRow(keys, options) {
-		t.recordReadOfOwnWrite(keys[0])
 		rows[0] = t.writes.find(keys[0], position).apply(t.lockedRow.row)
 		return t.prepareToRead(ctx, true)
 	}
@@ -35,7 +35,6 @@ func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 		for i, key := range keys {
 			switch written := t.writes.find(key, position); {
 			case written != nil && written.Kind != protocol.Add:
-				t.recordReadOfOwnWrite(key)
 			case written == nil || !readsOnlyExistence(options):
 				sources[i] = batch.findCall(t.gateway.router.RouteKey(key), key)
 				sources[i].read.Keys = append(sources[i].read.Keys, t.copyReadKey(key))
@@ -264,8 +263,8 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 		}
 		if t.snapshot < t.uncertaintyLimit && t.prefersReadReplicas(batch) {
 			err = t.moveSnapshot(ctx, t.uncertaintyLimit)
-		} else if err = t.runReadBatch(ctx, batch); err == nil && !batch.divideIfTooLarge() {
-			isServed, err = t.checkResponses(ctx, batch)
+		} else {
+			isServed, err = t.tryReadBatch(ctx, batch)
 		}
 		if err != nil {
 			return err
@@ -274,6 +273,19 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 	earlierReadCount := len(t.reads)
 	consume()
 	return t.finishRead(ctx, batch, earlierReadCount)
+}
+
+// tryReadBatch runs batch once, and reports whether it was served at the snapshot.
+func (t *transaction) tryReadBatch(ctx context.Context, batch *readBatch) (isServed bool, err error) {
+	err = t.runReadBatch(ctx, batch)
+	if t.hasOptionalLockFailed(batch, err) {
+		t.abandonOptionalLocks()
+		return false, nil
+	}
+	if err != nil || batch.divideIfTooLarge() {
+		return false, err
+	}
+	return t.checkResponses(ctx, batch)
 }
 
 // finishRead releases a consumed batch, and waits until the client may see its rows.
@@ -296,7 +308,7 @@ func (t *transaction) finishRead(ctx context.Context, batch *readBatch, earlierR
 		t.aheadOfSnapshotFrom = earliest
 		err := t.moveSnapshot(ctx, latest)
 		t.aheadOfSnapshotFrom = 0
-		if t.snapshot < latest && t.failure == nil {
+		if t.snapshot < latest && t.failure == nil && !errors.Is(err, kv.ErrRestartStatement) {
 			// The transaction may continue from a savepoint, and the caller has not seen these rows.
 			t.discardReads(t.statement.firstRead + offsetInStatement)
 		}

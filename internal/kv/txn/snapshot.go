@@ -165,6 +165,11 @@ func (t *transaction) moveSnapshot(ctx context.Context, target hlc.Timestamp) er
 			return err
 		}
 	}
+	if changed != nil && t.aheadOfSnapshotFrom != 0 && t.hasOnlyRead() {
+		// Only an optional lock has returned rows above the snapshot.
+		t.abandonOptionalLocks()
+		return t.restartStatement()
+	}
 	if changed != nil {
 		return t.failWithConflict(kv.GetPartition(changed.Span.Start).Home, changed)
 	}

@@ -73,6 +73,8 @@ type transaction struct {
 	locksOtherHomes bool
 	// stableThrough is set once one of its locks has preceded escrow holds (precedence.go).
 	stableThrough hlc.Timestamp
+	// hasRequestedLocks is set by the first lock or hold that is not optional (optional_lock.go).
+	hasRequestedLocks, hasAbandonedLocks bool
 	// hasWaited is set once a locking read has waited.
 	hasWaited bool
 	// precededKey is the first key of the request that first preceded holds.

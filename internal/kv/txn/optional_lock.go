@@ -1,0 +1,83 @@
+package txn
+
+import (
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/invariant"
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+// An optional lock is one that the statement did not ask for: it has learned it (learning.go), or belongs to a
+// retry (retry.go). It guesses that the transaction will write. So a transaction that has only read never fails
+// for one. It abandons its optional locks instead, and continues at its snapshot. If it writes after all, its
+// prepare validates those reads like any others (S7).
+
+// addReadLocks makes the tracked read c take the locks that its statement has learned, or that a retry needs.
+func (t *transaction) addReadLocks(c *readCall) {
+	read := &c.read
+	if t.isStale() || read.LockRows == kv.LockSkipLocked || read.LockShared || !t.mayLockOptionally(c.Home) {
+		return
+	}
+	lock := kv.NoReadLock
+	if read.LockRows == kv.NoLock {
+		lock = t.findLearnedLock(read.GetFirstKey())
+		t.recordLearnedLock(learnedLock{key: read.GetFirstKey(), lock: lock, columns: read.Columns})
+	}
+	locksHome := c.Home != kv.GlobalHome || t.history.globalConflictCount >= globalConflictsBeforeLocking
+	read.LockShared = lock == kv.SharedReadLock || (t.locksReads && locksHome)
+	c.hasOptionalLocks = read.LockRows == kv.NoLock && (read.LockShared || lock != kv.NoReadLock)
+	if lock < kv.RowUpdateLock {
+		return
+	}
+	read.LockRows = kv.LockWait
+	if len(read.Keys) > 0 {
+		read.Columns = kv.AllColumns
+	} else {
+		read.LockSpans = lock == kv.SpanUpdateLock
+	}
+}
+
+func (t *transaction) mayLockOptionally(home kv.RegionID) bool {
+	if t.hasAbandonedLocks || t.isRefused() {
+		return false
+	}
+	// recordLockHome fails such a transaction, which is right only if it writes.
+	mustStayLocal := t.hasPreceded() || t.pastBudget != nil
+	return home == t.gateway.host.Region || !mustStayLocal || !t.hasOnlyRead()
+}
+
+// hasOnlyRead reports whether all locks of the transaction, if any, are optional.
+func (t *transaction) hasOnlyRead() bool { return !t.hasRequestedLocks && t.writes.getPosition() == 0 }
+
+// hasOptionalLockFailed reports whether batch, which has ended with err, must run again without its locks.
+func (t *transaction) hasOptionalLockFailed(batch *readBatch, err error) bool {
+	if !t.attempts.HasLocks() || !t.hasOnlyRead() {
+		return false
+	}
+	return slices.ContainsFunc(batch.calls, func(c *readCall) bool {
+		switch {
+		case !c.hasOptionalLocks:
+			return false
+		case err != nil:
+			return pgerror.GetCode(err) == pgerrcode.LockNotAvailable
+		}
+		return c.Response.Status == protocol.Deadlock || c.Response.Status == protocol.Conflict
+	})
+}
+
+// abandonOptionalLocks releases the locks of a transaction that has only read, and makes it take no further ones.
+func (t *transaction) abandonOptionalLocks() {
+	invariant.Assert(t.hasOnlyRead(), "only optional locks are abandoned")
+	t.hasAbandonedLocks = true
+	t.releaseLocks()
+}
+
+// releaseLocks gives up the locks that no logged attempt needs. The prepare takes them again (S7).
+func (t *transaction) releaseLocks() {
+	t.lockedRow = lockedRow{}
+	t.sendNotice(t.attempts.ReleaseLocks())
+}
