@@ -92,6 +92,7 @@ func (s *Session) runCopyFrom(st *step, node *pg_query.CopyStmt) (completion, er
 	if err != nil {
 		return completion{}, err
 	}
+	s.getTableStatistics(load.relation.OID).MarkUsed()
 	tableLocks := s.newTableLockSet()
 	tableLocks.addWrite(load.relation, schema.Insert)
 	if err := s.useTables(tableLocks.locks); err != nil {

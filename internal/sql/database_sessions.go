@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -59,29 +58,13 @@ func (e *Engine) serveListSessions(request transport.Request) {
 // listClusterPIDs returns the process IDs of the sessions of database on all reachable nodes.
 func (e *Engine) listClusterPIDs(ctx context.Context, database schema.OID) []int32 {
 	pids := e.listLocalPIDs(database)
-	if e.config.ListPeers == nil {
-		return pids
+	request := codec.Append(nil, &databaseSessions{database: database})
+	for _, reply := range e.callPeers(ctx, e.listPeers(), protocol.MethodListSessions, request, sessionListTimeout) {
+		var message databaseSessions
+		if codec.Decode(reply, &message) == nil {
+			pids = append(pids, message.pids...)
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, sessionListTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	var mutex sync.Mutex
-	for _, node := range e.config.ListPeers() {
-		calls.Go(func() {
-			message := databaseSessions{database: database}
-			request := codec.Append(nil, &message)
-			reply, err := e.config.Transport.Call(ctx, node, transport.Control, protocol.MethodListSessions, request)
-			if err == nil {
-				err = codec.Decode(reply, &message)
-			}
-			if err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				pids = append(pids, message.pids...)
-			}
-		})
-	}
-	calls.Wait()
 	return pids
 }
 

@@ -30,6 +30,7 @@ import (
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/sessionlock"
 	"regionsql/internal/sql/table"
+	"regionsql/internal/sql/tablestats"
 	"regionsql/internal/transport"
 )
 
@@ -60,6 +61,8 @@ type Config struct {
 	IsFollower func() bool
 	// IsGlobalLeader selects the one node that collects dropped data. If it is nil, this node does.
 	IsGlobalLeader func() bool
+	// GetTableStatistics, which tests set, replaces the sampled statistics in each compilation.
+	GetTableStatistics func(*schema.Table) *tablestats.Table
 }
 
 // Engine holds what the sessions of one node share. It is safe for concurrent use.
@@ -69,15 +72,16 @@ type Engine struct {
 	cancel     context.CancelFunc
 	background sync.WaitGroup
 
-	initialRegions []string
-	catalogs       schema.Cache
-	schemaChanges  *ddl.Manager
-	sequences      *table.Sequences
-	locks          *sessionlock.Manager
-	statements     statementCache
-	statistics     statisticsTable
-	admission      *admission.Controller
-	metrics        metrics
+	initialRegions  []string
+	catalogs        schema.Cache
+	schemaChanges   *ddl.Manager
+	sequences       *table.Sequences
+	locks           *sessionlock.Manager
+	statements      statementCache
+	statistics      statisticsTable
+	tableStatistics *tablestats.Collector
+	admission       *admission.Controller
+	metrics         metrics
 	// activeCount is the number of sessions that are running a request.
 	activeCount atomic.Int64
 	// sideSessions pools the kv.Session values of transactions that are not a client's.
@@ -101,6 +105,7 @@ func NewEngine(config Config) *Engine {
 	e.initialRegions = config.Store.InitialRegions()
 	e.schemaChanges = ddl.NewManager(config.Store, &e.catalogs, config.Logger, config.IsGlobalLeader)
 	e.sequences = table.NewSequences(config.Store)
+	e.tableStatistics = tablestats.NewCollector(config.Store, config.Logger)
 	e.locks = sessionlock.NewManager(e.ctx, sessionlock.Config{
 		Store: config.Store, Logger: config.Logger, NodeID: config.NodeID,
 		Transport: config.Transport, ListPeers: config.ListPeers, FindNode: getSessionNode,
@@ -111,10 +116,12 @@ func NewEngine(config Config) *Engine {
 	e.proxySessions.New = func() any { return e.newProxySession() }
 	e.background.Go(func() { e.admission.Run(e.ctx, e.measureQueueDelay) })
 	e.background.Go(e.watchLeadership)
+	e.background.Go(func() { e.tableStatistics.Run(e.ctx, e.readCatalog) })
 	config.Store.SetForwardHandler(e.schemaChanges.WrapForwardHandler(e.serveForwarded))
 	if config.Transport != nil {
 		config.Transport.Handle(protocol.MethodSignal, e.serveSignal)
 		config.Transport.Handle(protocol.MethodListSessions, e.serveListSessions)
+		config.Transport.Handle(protocol.MethodAnalyze, e.serveAnalyze)
 	}
 	return e
 }

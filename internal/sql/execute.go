@@ -264,6 +264,9 @@ func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]t
 	case writes && s.transaction.isReadOnly:
 		return nil, s.checkWritable(p.plan.Command)
 	}
+	if err := s.specializePlan(p, values); err != nil {
+		return nil, err
+	}
 	// The locks of a single statement end before the client can act on them.
 	if p.plan.HasLockingClause && !st.isAlone {
 		s.execution.Txn.RequireLocks()

@@ -3,8 +3,6 @@ package sql
 import (
 	"slices"
 
-	pg_query "github.com/pganalyze/pg_query_go/v6"
-
 	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/pgcatalog"
@@ -33,7 +31,12 @@ type compiledPlan struct {
 	denial       error
 	tableLocks   []sessionlock.Lock
 	batchesLocks bool
+	family       *planFamily
+	// class is set in the specializations of family.
+	class plan.Class
 }
+
+func (p *compiledPlan) isValidFor(key planKey) bool { return p.key == key && !p.family.isOutdated() }
 
 func (s *Session) getPlanKey() planKey {
 	return planKey{s.catalog.Version, s.database.OID, s.settings.GetUser(), s.settings.SearchPathText, s.roundsFloats()}
@@ -50,14 +53,20 @@ func (s *Session) newEnvironment(source string) *plan.Environment {
 	}
 }
 
-func (s *Session) compilePlan(node *pg_query.Node, source string, declaredTypes []types.Type) (*compiledPlan, error) {
+func (s *Session) compilePlan(st *statement, declaredTypes []types.Type,
+	statistics *plan.Statistics) (*compiledPlan, error) {
 	s.engine.metrics.plans.Inc()
-	compiled, err := plan.Compile(s.newEnvironment(source), node, slices.Clone(declaredTypes))
+	environment := s.newEnvironment(st.Source)
+	environment.Statistics, statistics.LocalRegion = statistics, s.execution.LocalRegion
+	if s.engine.config.GetTableStatistics != nil {
+		statistics.GetTable = s.engine.config.GetTableStatistics
+	}
+	compiled, err := plan.Compile(environment, st.Node, slices.Clone(declaredTypes))
 	if err != nil {
 		return nil, err
 	}
 	result := &compiledPlan{Statement: compiled, key: s.getPlanKey(), declaredTypes: slices.Clone(declaredTypes)}
-	result.tableLocks, result.batchesLocks = s.listPlanLocks(compiled), canBatchLocks(node)
+	result.tableLocks, result.batchesLocks = s.listPlanLocks(compiled), canBatchLocks(st.Node)
 	for _, access := range compiled.Accesses {
 		role := result.key.user
 		if access.View != nil {
@@ -77,14 +86,15 @@ func (s *Session) findPlan(st *statement, declaredTypes []types.Type) (*compiled
 	}
 	key := s.getPlanKey()
 	for _, candidate := range plans {
-		if candidate.key == key && slices.Equal(candidate.declaredTypes, declaredTypes) {
+		if candidate.isValidFor(key) && slices.Equal(candidate.declaredTypes, declaredTypes) {
 			return candidate, nil
 		}
 	}
-	compiled, err := s.compilePlan(st.Node, st.Source, declaredTypes)
+	compiled, err := s.compileFamily(st, declaredTypes)
 	if err != nil {
 		return nil, err
 	}
+	plans = slices.DeleteFunc(slices.Clone(plans), func(p *compiledPlan) bool { return p.family.isOutdated() })
 	// A concurrent update may be lost, which costs only another compilation.
 	updated := append([]*compiledPlan{compiled}, plans[:min(len(plans), maxPlansPerStatement-1)]...)
 	st.plans.Store(&updated)
@@ -97,7 +107,7 @@ func (s *Session) updatePlan(p *prepared, parameters []types.Value) (_ []types.V
 	if s.proxy != nil && s.proxy.request.schemaVersion != s.catalog.Version {
 		return nil, errNotForwardable
 	}
-	if p.plan == nil || p.plan.key != s.getPlanKey() {
+	if p.plan == nil || !p.plan.isValidFor(s.getPlanKey()) {
 		p.plan, err = s.findPlan(p.statement, p.declaredTypes)
 	}
 	if s.proxy != nil && err == nil {

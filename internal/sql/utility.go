@@ -163,19 +163,3 @@ func (s *Session) runDiscard(st *step, node *pg_query.DiscardStmt) (completion, 
 func (s *Session) resolveTable(name *pg_query.RangeVar) (*schema.Table, error) {
 	return s.resolver.ResolveTable(name.Catalogname, name.Schemaname, name.Relname)
 }
-
-// runVacuum only checks the names: old versions are removed continuously, and the planner uses no statistics.
-func (s *Session) runVacuum(_ *step, node *pg_query.VacuumStmt) (completion, error) {
-	if err := s.refreshCatalog(0); err != nil {
-		return completion{}, err
-	}
-	for _, relation := range node.Rels {
-		if _, err := s.resolveTable(relation.GetVacuumRelation().Relation); err != nil {
-			return completion{}, err
-		}
-	}
-	if node.IsVacuumcmd {
-		return newCompletion("VACUUM"), nil
-	}
-	return newCompletion("ANALYZE"), nil
-}

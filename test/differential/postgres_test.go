@@ -52,3 +52,7 @@ func TestClusterAgainstPostgres(t *testing.T) {
 func TestBoundaryValuesAgainstPostgres(t *testing.T) {
 	compareWithPostgres(t, boundaryWorkload, 50, (*trace).replayInMemory)
 }
+
+func TestRandomStatisticsAgainstPostgres(t *testing.T) {
+	compareWithPostgres(t, planningWorkload, 50, (*trace).replayWithRandomStatistics)
+}

@@ -32,19 +32,27 @@ func startSingleNode(b *testing.B) (url string) {
 	return fmt.Sprintf("postgres://root:%s@%s/defaultdb?sslmode=disable", password, node.SQLAddress())
 }
 
-func readTemplate(b *testing.B, name string, rowCount int) string {
-	template, err := os.ReadFile("testdata/" + name)
+// timingSettings give PostgreSQL the cache, the memory budget and the one core for a statement that regionsql has.
+var timingSettings = map[string]string{
+	"shared_buffers": "1GB", "work_mem": "256MB", "max_parallel_workers_per_gather": "0", "jit": "off",
+}
+
+func readTestdata(b *testing.B, name string) string {
+	text, err := os.ReadFile("testdata/" + name)
 	if err != nil {
 		b.Fatal(err)
 	}
-	return strings.NewReplacer("@>", "@>", "@", fmt.Sprint(rowCount)).Replace(string(template))
+	return string(text)
+}
+
+func readTemplate(b *testing.B, name string, rowCount int) string {
+	return strings.NewReplacer("@>", "@>", "@", fmt.Sprint(rowCount)).Replace(readTestdata(b, name))
 }
 
 // BenchmarkFeatures runs each statement alternately on a single node and on PostgreSQL, checks that
 // the results agree, and reports the median times. Both servers use one core for a statement.
 func BenchmarkFeatures(b *testing.B) {
-	settings := map[string]string{"shared_buffers": "1GB", "work_mem": "256MB", "max_parallel_workers_per_gather": "0", "jit": "off"}
-	connections := [2]*pgconn.PgConn{connectTo(b, startSingleNode(b)), connectTo(b, startPostgres(b, settings))}
+	connections := [2]*pgconn.PgConn{connectTo(b, startSingleNode(b)), connectTo(b, startPostgres(b, timingSettings))}
 	for _, rowCount := range []int{100, 20_000, 200_000} {
 		b.Run(fmt.Sprintf("rows=%d", rowCount), func(b *testing.B) {
 			for _, connection := range connections {
@@ -53,29 +61,40 @@ func BenchmarkFeatures(b *testing.B) {
 			time.Sleep(foldDelay)
 			for _, entry := range strings.Split(readTemplate(b, "timing_statements.sql", rowCount), "-- ")[1:] {
 				name, text, _ := strings.Cut(entry, "\n")
-				b.Run(name, func(b *testing.B) { compareTimes(b, connections, text) })
+				b.Run(name, func(b *testing.B) { comparePreparedTimes(b, connections, text) })
 			}
 		})
 	}
 }
 
-func compareTimes(b *testing.B, connections [2]*pgconn.PgConn, text string) {
-	actual, expected := runStatement(b, connections[0], Statement{Text: text}), runStatement(b, connections[1], Statement{Text: text})
+func requireEqualResults(b *testing.B, connections [2]*pgconn.PgConn, statement Statement) {
+	actual, expected := runStatement(b, connections[0], statement), runStatement(b, connections[1], statement)
 	if !actual.equals(expected) || expected.code != "" {
 		b.Fatalf("actual:   %.600s\nexpected: %.600s", fmt.Sprint(actual), fmt.Sprint(expected))
 	}
+}
+
+func comparePreparedTimes(b *testing.B, connections [2]*pgconn.PgConn, text string) {
+	requireEqualResults(b, connections, Statement{Text: text})
 	for _, connection := range connections {
 		if _, err := connection.Prepare(b.Context(), "", text, nil); err != nil {
 			b.Fatal(err)
 		}
 	}
+	compareTimes(b, connections, func(connection *pgconn.PgConn) {
+		if _, err := connection.ExecPrepared(b.Context(), "", nil, nil, nil).Close(); err != nil {
+			b.Fatal(err)
+		}
+	})
+}
+
+// compareTimes calls run alternately for regionsql and PostgreSQL, and reports the median times and their ratio.
+func compareTimes(b *testing.B, connections [2]*pgconn.PgConn, run func(*pgconn.PgConn)) (ratio float64) {
 	var durations [2][]time.Duration
 	for b.Loop() {
 		for i, connection := range connections {
 			startTime := time.Now()
-			if _, err := connection.ExecPrepared(b.Context(), "", nil, nil, nil).Close(); err != nil {
-				b.Fatal(err)
-			}
+			run(connection)
 			durations[i] = append(durations[i], time.Since(startTime))
 		}
 	}
@@ -87,4 +106,5 @@ func compareTimes(b *testing.B, connections [2]*pgconn.PgConn, text string) {
 	}
 	b.ReportMetric(medians[0]/medians[1], "ratio")
 	b.ReportMetric(0, "ns/op")
+	return medians[0] / medians[1]
 }

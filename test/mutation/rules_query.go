@@ -10,4 +10,12 @@ var queryMutations = []mutation{
 		"isAfter = bound.IsInclusive == isEnd", "isAfter = isEnd"},
 	{"../test/differential", "TestBoundaryValuesAgainstPlainTables", "sql/exec/access.go",
 		"order.NullsFirst != isEnd", "false"},
+	{"../test/differential", "TestStatisticsChangeNoResult", "sql/plan/pipeline_order.go",
+		"sortedCount == len(keys) || input.isSingleRow", "sortedCount == len(keys) || input.rowCount == 1"},
+	{"../test/differential", "TestStatisticsChangeNoResult", "sql/plan/pipeline_order.go",
+		"p.isGrouped || count > maxPartialOrderKeys", "count > maxPartialOrderKeys"},
+	{"../test/differential", "TestStatisticsChangeNoResult", "sql/plan/pipeline_order.go",
+		"key.order != available[i].order || ", ""},
+	{"../test/differential", "TestStatisticsChangeNoResult", "sql/plan/set_operation.go",
+		"left.isOrdered && right.isOrdered", "left.isOrdered || right.isOrdered"},
 }

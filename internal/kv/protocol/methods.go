@@ -91,6 +91,8 @@ const (
 	MethodListTableUsers
 	// MethodGetLockWait takes a session and returns the sessions that it is waiting for.
 	MethodGetLockWait
+	// MethodAnalyze takes a table, and returns it once the node has sampled it.
+	MethodAnalyze
 )
 
 // A range that reaches into the next one makes its difference negative, which does not compile.

@@ -62,6 +62,8 @@ type Session interface {
 	BackendPID() int32
 	GatewayRegion() string
 	ReadTimestamp() time.Time
+	// EstimateRowCount returns -1 if the table with that pg_class OID has not been sampled.
+	EstimateRowCount(table uint32) float64
 
 	// NextSequenceValue and the following two methods identify a sequence by its pg_class OID.
 	NextSequenceValue(ctx context.Context, sequence uint32) (int64, error)

@@ -64,19 +64,26 @@ type Aggregate struct {
 	Calls      []*AggregateCall
 	// EmptySets are the indexes of the grouping sets without keys, which have a group even without
 	// rows. The last of GroupSlots holds the index.
-	EmptySets         []int
-	inputSlots, saved SlotSet
+	EmptySets []int
+	// IsSorted means that the rows of each group are adjacent. Only one group is then held at a time.
+	IsSorted bool
+	// readSlots are those of inputSlots that the node evaluates, and saved those that it passes on.
+	inputSlots, readSlots, saved SlotSet
 }
 
 func (n *Aggregate) Prepare(needed SlotSet) SlotSet {
 	read, produced := prepareCalls(&n.Calls, needed)
 	read = needed.Union(read).Union(n.GroupSlots)
-	n.inputSlots = n.Input.Prepare(read).Intersect(read)
+	n.inputSlots = n.Input.Prepare(read)
+	n.readSlots = n.inputSlots.Intersect(read)
 	n.saved = n.inputSlots.Intersect(needed)
 	return produced.Union(n.saved)
 }
 
 func (n *Aggregate) Describe() Description {
+	if n.IsSorted {
+		return describeNode("Streaming Aggregate", n.Input).withCalls(n.Calls)
+	}
 	if len(n.GroupSlots) > 0 {
 		return describeNode("Hash Aggregate", n.Input).withCalls(n.Calls)
 	}
@@ -84,7 +91,12 @@ func (n *Aggregate) Describe() Description {
 }
 
 func (n *Aggregate) NewIterator(s *State) Iterator {
-	return &aggregateIterator{Aggregate: n, s: s, input: s.NewIterator(n.Input), calls: n.newAggregators()}
+	it := &aggregateIterator{Aggregate: n, s: s, calls: n.newAggregators()}
+	if n.IsSorted {
+		return &streamingAggregateIterator{it, newGroupReader(s, n.Input, n.inputSlots, n.GroupSlots)}
+	}
+	it.input = s.NewIterator(n.Input)
+	return it
 }
 
 func (n *Aggregate) newAggregators() (aggregators []*aggregator) {
@@ -151,7 +163,7 @@ func (it *aggregateIterator) findOrAddGroup() (int, error) {
 		return group, err
 	}
 	if err = it.addGroup(); err == nil && group >= len(it.EmptySets) && it.s.shouldSpill(it.countHeldBytes()) {
-		it.overflow, err = newExternalSorter(it.s, it.inputSlots)
+		it.overflow, err = newExternalSorter(it.s, it.readSlots)
 	}
 	return group, err
 }
@@ -199,11 +211,9 @@ func (it *aggregateIterator) loadOverflowGroup() (bool, error) {
 	}
 	var err error
 	for key := groupKey; err == nil && ok && bytes.Equal(key, groupKey); key, ok = it.overflow.peekKey() {
-		if _, err = it.overflow.restoreNextRow(); err == nil && it.groups.rowCount == 0 {
-			err = it.addGroup()
-		}
+		_, err = it.overflow.restoreNextRow()
 		if err == nil {
-			err = it.accumulateRow(0)
+			err = it.addToOnlyGroup()
 		}
 	}
 	return yieldRow(err)
@@ -225,6 +235,34 @@ func (it *aggregateIterator) Next() (ok bool, err error) {
 	}
 	it.position++
 	return yieldRow(it.s.CheckCancellation())
+}
+
+// streamingAggregateIterator fills group with one group at a time.
+type streamingAggregateIterator struct {
+	group *aggregateIterator
+	input groupReader
+}
+
+func (it *streamingAggregateIterator) Open() error { return it.input.open() }
+
+func (it *streamingAggregateIterator) Next() (bool, error) {
+	if !it.input.hasGroup() {
+		return false, nil
+	}
+	it.group.resetGroups()
+	if err := it.input.readGroup(it.group.addToOnlyGroup); err != nil {
+		return false, err
+	}
+	return it.group.Next()
+}
+
+func (it *aggregateIterator) addToOnlyGroup() error {
+	if it.groups.rowCount == 0 {
+		if err := it.addGroup(); err != nil {
+			return err
+		}
+	}
+	return it.accumulateRow(0)
 }
 
 // aggregator is the state of one call for all groups.

@@ -66,12 +66,12 @@ type inputBatch struct {
 	input       Iterator
 	isExhausted bool
 	// size is the row limit of the next batch.
-	size int
+	size, byteLimit int
 }
 
 func (b *inputBatch) open(s *State, slots SlotSet, rowGoal Expr) (err error) {
 	b.reset(s, slots)
-	b.isExhausted = false
+	b.isExhausted, b.byteLimit = false, maxBatchBytes
 	if b.size, err = evalRowGoal(s, rowGoal, maxBatchRows); err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func (b *inputBatch) fill(s *State) error {
 		b.restore(s, b.rowCount-1)
 	}
 	b.reset(s, b.slots)
-	for !b.isExhausted && b.rowCount < b.size && b.account.byteCount < maxBatchBytes {
+	for !b.isExhausted && b.rowCount < b.size && b.account.byteCount < b.byteLimit {
 		ok, err := b.input.Next()
 		if b.isExhausted = !ok; ok {
 			err = b.save(s)

@@ -15,11 +15,23 @@ type HashJoin struct {
 	// IsRightConstant marks a Right that depends on no outer row. Its table is then built once per
 	// execution, in the root State, however often the join is reopened.
 	IsRightConstant bool
-	// FiltersRight reads Left ahead. If that turns out to be small, the table holds only the right
-	// rows with its keys. So the join fits in memory if either input does, without statistics.
-	FiltersRight bool
-	leftSlots    SlotSet
+	ReadAhead       ReadAhead
+	leftSlots       SlotSet
 }
+
+// ReadAhead says how much of Left a HashJoin reads before it builds its table. If Left ends within that, the table
+// holds only the right rows with its keys. So the join fits in memory if either input is small, whatever was estimated.
+type ReadAhead uint8
+
+const (
+	NoReadAhead ReadAhead = iota
+	// ShortReadAhead is maxBatchBytes.
+	ShortReadAhead
+	// LongReadAhead is 1/readAheadBudgetDivisor of the memory budget, for a Left that is expected to be the smaller.
+	LongReadAhead
+)
+
+const readAheadBudgetDivisor = 16
 
 func (n *HashJoin) Prepare(needed SlotSet) SlotSet {
 	needed = needed.With(n.Condition)
@@ -80,14 +92,17 @@ func (it *hashJoinIterator) Open() error {
 	if !it.IsRightConstant {
 		it.table.execution = 0
 	}
-	if err := it.left.open(it.s, it.leftSlots, nil); err != nil || !it.FiltersRight {
+	if err := it.left.open(it.s, it.leftSlots, nil); err != nil || it.ReadAhead == NoReadAhead {
 		return err
 	}
 	return it.readLeftAhead()
 }
 
 func (it *hashJoinIterator) readLeftAhead() error {
-	it.left.size = math.MaxInt32 // Only maxBatchBytes bounds the batch.
+	it.left.size = math.MaxInt32 // Only byteLimit bounds the batch.
+	if it.ReadAhead == LongReadAhead && !it.s.HasUsedHalfOfBudget() {
+		it.left.byteLimit = max(maxBatchBytes, int(it.s.getMemoryLimit()/readAheadBudgetDivisor))
+	}
 	it.leftKeys.reset(it.s)
 	err := it.left.fill(it.s)
 	for i := 0; err == nil && it.left.isExhausted && i < it.left.rowCount; i++ {

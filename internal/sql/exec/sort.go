@@ -83,15 +83,20 @@ func (o *sorter) sort(s *State, rowCount int, getRow func(int) []types.Value) {
 type Sort struct {
 	Input Node
 	Keys  []SortKey
+	// SortedKeyCount is the number of leading Keys by which Input is ordered. The sort then works in batches,
+	// each of which ends where those keys change, and reads no further than its consumer needs.
+	SortedKeyCount int
 	// RowLimit, unless nil or NULL, is the number of rows that the consumer reads at most.
 	RowLimit Expr
 	// saved starts with the slots of Keys.
-	saved []int
+	saved      []int
+	inputSlots SlotSet
 }
 
 func (n *Sort) Prepare(needed SlotSet) SlotSet {
 	keySlots := ListSortSlots(n.Keys)
-	produced := n.Input.Prepare(needed.Union(keySlots)).Intersect(needed)
+	n.inputSlots = n.Input.Prepare(needed.Union(keySlots))
+	produced := n.inputSlots.Intersect(needed)
 	n.saved = append(keySlots, produced.Subtract(SlotSet{}.Union(keySlots))...)
 	return produced
 }
@@ -103,11 +108,18 @@ func (n *Sort) Describe() Description {
 			texts[i] += " DESC"
 		}
 	}
-	return Description{Title: "Sort", Details: []string{"keys: " + strings.Join(texts, ", ")}, Inputs: []Node{n.Input}}
+	description := describeNode("Sort", n.Input)
+	description.Details = []string{"keys: " + strings.Join(texts, ", ")}
+	if n.SortedKeyCount > 0 {
+		description.Title = "Incremental Sort"
+		description.Details = append(description.Details, "presorted: "+strings.Join(texts[:n.SortedKeyCount], ", "))
+	}
+	return description
 }
 
 func (n *Sort) NewIterator(s *State) Iterator {
-	it := &sortIterator{Sort: n, s: s, input: s.NewIterator(n.Input)}
+	it := &sortIterator{Sort: n, s: s}
+	it.input = newGroupReader(s, n.Input, n.inputSlots, ListSortSlots(n.Keys[:n.SortedKeyCount]))
 	for _, key := range n.Keys {
 		it.orders = append(it.orders, key.KeyOrder)
 	}
@@ -117,50 +129,63 @@ func (n *Sort) NewIterator(s *State) Iterator {
 // minDiscardedRows is the least number of surplus rows that a sort with a RowLimit drops at a time.
 const minDiscardedRows = 64
 
+// MinSortBatchRows is the size up to which an incremental sort combines small groups.
+const MinSortBatchRows = 16
+
 type sortIterator struct {
 	*Sort
 	s               *State
-	input           Iterator
+	input           groupReader
 	rows, spareRows rowBuffer
 	sorter
-	position int
+	position, rowLimit int
+	// cutoff, unless nil, is the last of rowLimit rows of the batch that precede or equal it.
+	cutoff []types.Value
 	// external replaces rows once those have outgrown the memory budget.
 	external *externalSorter
 }
 
-func (it *sortIterator) Open() error {
-	s := it.s
-	rowLimit, err := evalRowGoal(s, it.RowLimit, math.MaxInt32)
+func (it *sortIterator) Open() (err error) {
+	it.rowLimit, err = evalRowGoal(it.s, it.RowLimit, math.MaxInt32)
 	if err != nil {
 		return err
 	}
-	it.rows.reset(s, it.saved)
-	it.external.close()
-	it.position, it.external = 0, nil
-	// cutoff is the last of rowLimit rows that precede or equal it.
-	var cutoff []types.Value
-	err = forEachRow(it.input, func() error {
-		if cutoff != nil && !it.precedes(cutoff) {
-			return nil
-		}
-		if it.external != nil || s.shouldSpill(it.rows.account.byteCount) {
-			return it.spillCurrentRow()
-		}
-		if err := it.rows.save(s); err != nil || it.rows.rowCount < 2*rowLimit+minDiscardedRows {
-			return err
-		}
-		if err := it.truncate(rowLimit); err != nil {
-			return err
-		}
-		cutoff = it.rows.getRow(rowLimit - 1)
-		return nil
-	})
-	if err != nil {
+	if err := it.input.open(); err != nil {
 		return err
-	} else if it.external != nil {
+	}
+	return it.loadBatch()
+}
+
+func (it *sortIterator) loadBatch() error {
+	it.rows.reset(it.s, it.saved)
+	it.external.close()
+	it.position, it.cutoff, it.external = 0, nil, nil
+	for it.input.hasGroup() && it.external == nil && it.rows.rowCount < min(MinSortBatchRows, it.rowLimit) {
+		if err := it.input.readGroup(it.addRow); err != nil {
+			return err
+		}
+	}
+	if it.external != nil {
 		return it.external.startMerge()
 	}
 	it.sortRows()
+	return nil
+}
+
+func (it *sortIterator) addRow() error {
+	if it.cutoff != nil && compareWithRow(it.s, it.Keys, it.cutoff) >= 0 {
+		return nil
+	}
+	if it.external != nil || it.s.shouldSpill(it.rows.account.byteCount) {
+		return it.spillCurrentRow()
+	}
+	if err := it.rows.save(it.s); err != nil || it.rows.rowCount < 2*it.rowLimit+minDiscardedRows {
+		return err
+	}
+	if err := it.truncate(it.rowLimit); err != nil {
+		return err
+	}
+	it.cutoff = it.rows.getRow(it.rowLimit - 1)
 	return nil
 }
 
@@ -190,14 +215,14 @@ func (it *sortIterator) spillRow(values []types.Value) error {
 	return it.external.addRow(s.key, values)
 }
 
-// precedes reports whether the current row sorts before row.
-func (it *sortIterator) precedes(row []types.Value) bool {
-	for i, key := range it.Keys {
-		if result := compareInOrder(it.s.Slots[key.Column.Slot], row[i], key.KeyOrder); result != 0 {
-			return result < 0
+// compareWithRow compares the current row with row, which starts with the values of keys.
+func compareWithRow(s *State, keys []SortKey, row []types.Value) int {
+	for i, key := range keys {
+		if result := compareInOrder(s.Slots[key.Column.Slot], row[i], key.KeyOrder); result != 0 {
+			return result
 		}
 	}
-	return false
+	return 0
 }
 
 // truncate keeps the first rowCount rows, in order.
@@ -220,6 +245,17 @@ func (it *sortIterator) truncate(rowCount int) error {
 func (it *sortIterator) sortRows() { it.sort(it.s, it.rows.rowCount, it.rows.getRow) }
 
 func (it *sortIterator) Next() (bool, error) {
+	ok, err := it.restoreNextRow()
+	if ok || err != nil || !it.input.hasGroup() {
+		return ok, err
+	}
+	if err := it.loadBatch(); err != nil {
+		return false, err
+	}
+	return it.restoreNextRow()
+}
+
+func (it *sortIterator) restoreNextRow() (bool, error) {
 	if it.external != nil {
 		return it.external.restoreNextRow()
 	}

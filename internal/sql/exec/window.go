@@ -53,7 +53,8 @@ func (n *Window) Prepare(needed SlotSet) SlotSet {
 func (n *Window) Describe() Description { return describeNode("Window", n.Input).withCalls(n.Calls) }
 
 func (n *Window) NewIterator(s *State) Iterator {
-	it := &windowIterator{Window: n, s: s, input: s.NewIterator(n.Input), orderSlots: ListSortSlots(n.Order)}
+	it := &windowIterator{Window: n, s: s, orderSlots: ListSortSlots(n.Order)}
+	it.input = newGroupReader(s, n.Input, n.saved, n.PartitionSlots)
 	for _, call := range n.Calls {
 		function := &windowFunction{AggregateCall: call}
 		function.getArgument = func(row, argument int) types.Value { return function.getArguments(row)[argument] }
@@ -65,15 +66,14 @@ func (n *Window) NewIterator(s *State) Iterator {
 type windowIterator struct {
 	*Window
 	s          *State
-	input      Iterator
+	input      groupReader
 	orderSlots []int
 	functions  []*windowFunction
 	offsets    [2]int
 	// offsetErrors are those of invalid offsets, which a RANGE frame reports at its first value that is not NULL.
 	offsetErrors [2]error
-	// lookahead holds the first row of the next partition, if there is one.
-	partition, lookahead  rowBuffer
-	partitionKey, peerKey []byte
+	partition    rowQueue
+	peerKey      []byte
 	// peerBounds holds the first row of each peer group, followed by the row count.
 	peerBounds []int
 	sortValues [2][]types.Value
@@ -85,14 +85,7 @@ func (it *windowIterator) Open() error {
 		return err
 	}
 	it.row = builtin.WindowRow{}
-	it.lookahead.reset(it.s, it.saved)
-	if err := it.input.Open(); err != nil {
-		return err
-	}
-	if ok, err := it.input.Next(); !ok {
-		return err
-	}
-	return it.lookahead.save(it.s)
+	return it.input.open()
 }
 
 func (it *windowIterator) evalOffsets() error {
@@ -143,35 +136,18 @@ func convertFloat(number float64, kind types.Kind) types.Value {
 
 func isNaN(value types.Value) bool { return types.Equal(value, convertFloat(math.NaN(), value.Kind())) }
 
-// loadPartition reads the partition that starts with the lookahead row.
 func (it *windowIterator) loadPartition() error {
-	s := it.s
-	it.lookahead.restore(s, 0)
-	it.lookahead.reset(s, it.saved)
-	it.partition.reset(s, it.saved)
-	it.partitionKey = append(it.partitionKey[:0], s.encodeSlots(it.PartitionSlots)...)
+	it.partition.reset(it.s, it.saved)
 	it.peerBounds, it.sortValues = it.peerBounds[:0], [2][]types.Value{it.sortValues[0][:0], it.sortValues[1][:0]}
 	for _, function := range it.functions {
 		function.reset()
 	}
-	for it.lookahead.rowCount == 0 {
-		if err := it.addRow(); err != nil {
-			return err
-		}
-		ok, err := it.input.Next()
-		if ok && string(s.encodeSlots(it.PartitionSlots)) != string(it.partitionKey) {
-			err = it.lookahead.save(s)
-		}
-		if err != nil {
-			return err
-		}
-		if !ok {
-			break
-		}
+	if err := it.input.readGroup(it.addRow); err != nil {
+		return err
 	}
 	it.peerBounds = append(it.peerBounds, it.partition.rowCount)
 	it.row = builtin.WindowRow{RowCount: it.partition.rowCount}
-	return nil
+	return it.partition.finishAdding()
 }
 
 func (it *windowIterator) addRow() error {
@@ -189,17 +165,17 @@ func (it *windowIterator) addRow() error {
 		}
 	}
 	for _, function := range it.functions {
-		if err := function.addRow(s, &it.partition.account); err != nil {
+		if err := function.addRow(s, &it.partition.head.account); err != nil {
 			return err
 		}
 	}
-	return it.partition.save(s)
+	return it.partition.add(s)
 }
 
 func (it *windowIterator) Next() (ok bool, err error) {
 	row := &it.row
 	if row.Index++; row.Index >= row.RowCount {
-		if it.lookahead.rowCount == 0 {
+		if !it.input.hasGroup() {
 			return false, nil
 		}
 		if err := it.loadPartition(); err != nil {
@@ -210,7 +186,9 @@ func (it *windowIterator) Next() (ok bool, err error) {
 		row.PeerGroup++
 	}
 	row.PeerStart, row.PeerEnd = it.peerBounds[row.PeerGroup], it.peerBounds[row.PeerGroup+1]
-	it.partition.restore(it.s, row.Index)
+	if err := it.partition.restoreNext(it.s); err != nil {
+		return false, err
+	}
 	if row.FrameStart, err = it.locateBound(0); err != nil {
 		return false, err
 	}

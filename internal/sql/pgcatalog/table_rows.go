@@ -30,6 +30,7 @@ func addClasses(s *rowSet) {
 			"reloptions", s.listStorageOptions(table), "relacl", s.listACL(table))
 		if table.Kind == schema.TableKind {
 			class.set("relam", heapMethodOID, "relreplident", "d")
+			class.set("reltuples", types.NewFloat(float64(float32(s.session.EstimateRowCount(table.OID)))))
 		}
 		for _, index := range indexes {
 			s.add("oid", index.OID, "relname", index.Name, "relnamespace", table.Namespace, "relowner", table.Owner,

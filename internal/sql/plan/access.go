@@ -18,6 +18,8 @@ type restrictions struct {
 	terms   []restriction
 	// disjunctions holds the arms of each filter that is an OR.
 	disjunctions [][]*restrictions
+	// selectivity is that of filters. It is not set in disjunctions.
+	selectivity float64
 }
 
 func (t *tableSource) listRestrictions(filters []exec.Expr) *restrictions {
@@ -90,9 +92,13 @@ func (r *restrictions) findValues(key exec.Expr) *restriction {
 type accessPath struct {
 	path
 	exec.IndexAccess
+	// rangeTerms are the comparisons behind HasRange.
+	rangeTerms []comparison
 	// residual holds the filters that the access does not enforce.
 	residual                              []exec.Expr
 	spanCount, homeCount, scannedRowCount float64
+	// setupCost is paid once by an operator, however many outer rows it reads for.
+	setupCost float64
 }
 
 func (t *tableSource) newAccessPath(index *boundIndex, r *restrictions, ordering []sortKey) *accessPath {
@@ -115,14 +121,14 @@ func (t *tableSource) newAccessPath(index *boundIndex, r *restrictions, ordering
 	if t.region != nil && !a.IsLocalFirst() {
 		a.matchRegionFilter(t)
 	}
-	a.estimate()
+	t.estimateAccess(a, index, r)
 	if ordering != nil {
 		a.matchOrdering(t, index, r, ordering)
 	}
 	return a
 }
 
-// matchRange sets the bounds of the key column at position, and returns the restrictions that they enforce. Some may be nil.
+// matchRange sets the bounds of the key column at position, and returns the restrictions that they enforce.
 func (a *accessPath) matchRange(index *boundIndex, position int, r *restrictions) []*restriction {
 	key := index.keys[position]
 	lower, upper, notNull := r.find(key, ">", ">="), r.find(key, "<", "<="), r.find(key, isNotNullOperator)
@@ -132,8 +138,10 @@ func (a *accessPath) matchRange(index *boundIndex, position int, r *restrictions
 	if upper != nil {
 		a.Upper = exec.Bound{Value: upper.operand, IsInclusive: upper.operator == "<=", Suffix: r.extendBound(index, position, upper)}
 	}
-	a.HasRange = lower != nil || upper != nil || notNull != nil
-	return []*restriction{lower, upper, notNull}
+	enforced := filterSlice([]*restriction{lower, upper, notNull}, func(term *restriction) bool { return term != nil })
+	a.rangeTerms = mapSlice(enforced, func(term *restriction) comparison { return term.comparison })
+	a.HasRange = len(enforced) > 0
+	return enforced
 }
 
 // extendBound recognizes the expansion of a row comparison, "a >= x AND (a > x OR b > y)", where
@@ -162,73 +170,10 @@ func (a *accessPath) matchRegionFilter(t *tableSource) {
 	a.RegionFilter = exec.NewAnd(filters...)
 }
 
-func estimateChoiceCount(value exec.KeyValue) float64 {
-	if !value.IsList {
-		return 1
-	}
-	if constant, ok := value.Value.(*exec.Constant); ok && !constant.Value.IsNull() {
-		return float64(max(1, len(constant.Value.Array().Elements)))
-	}
-	return prefixRowCount
-}
-
-const (
-	boundSelectivity = 0.2
-	// secondaryRowCost includes the read of the table row that an index entry may need.
-	secondaryRowCost = 2
-)
-
-func (a *accessPath) estimate() {
-	allHomes := float64(len(a.Index.Layout.Homes))
-	for _, region := range a.Regions {
-		a.homeCount += estimateChoiceCount(region)
-	}
-	if a.homeCount == 0 || a.homeCount > allHomes {
-		a.homeCount = allHomes
-	}
-	for _, prefix := range a.Prefixes {
-		combinationCount := 1.0
-		for _, value := range prefix {
-			combinationCount *= estimateChoiceCount(value)
-		}
-		a.spanCount += combinationCount
-	}
-	seekCount := a.spanCount * a.homeCount
-	if a.IsPoint && a.Index.SpansHomes {
-		seekCount = a.spanCount
-	}
-	// However long a list of keys is, the table may be longer.
-	seekCount = min(seekCount, tableRowCount/computedRowCount)
-	if a.scannedRowCount = seekCount; !a.IsPoint {
-		a.scannedRowCount = 1 + a.estimateSpanRows(a.homeCount/allHomes)
-	}
-	a.rowCount, a.cost = estimateFiltered(a.scannedRowCount, a.residual), seekCost*seekCount+a.scannedRowCount
-	if !a.Index.IsPrimary() {
-		a.cost += (secondaryRowCost - 1) * a.scannedRowCount
-	}
-}
-
-func (a *accessPath) estimateSpanRows(homeFraction float64) float64 {
-	rowCount := tableRowCount * homeFraction
-	if length := float64(len(a.Prefixes[0])); length > 0 {
-		// A longer prefix is worth a secondary index.
-		rowCount = min(a.spanCount*prefixRowCount*secondaryRowCost/(length*length), rowCount*equalitySelectivity)
-	}
-	for _, bound := range [...]exec.Bound{a.Lower, a.Upper} {
-		if bound.Value != nil {
-			rowCount *= boundSelectivity
-		}
-	}
-	if a.Index.Predicate != "" {
-		rowCount *= equalitySelectivity
-	}
-	return rowCount
-}
-
 // matchOrdering marks the access as ordered if a scan in either direction follows ordering.
 func (a *accessPath) matchOrdering(t *tableSource, index *boundIndex, r *restrictions, ordering []sortKey) {
 	isFixed := func(value exec.Expr) bool {
-		return r.find(value, "=", isNullOperator) != nil || a.scannedRowCount == 1 && t.slots.Contains(getSlot(value))
+		return r.find(value, "=", isNullOperator) != nil || a.isSingleRow && t.slots.Contains(getSlot(value))
 	}
 	ordering = filterSlice(ordering, func(key sortKey) bool { return !isFixed(key.value) })
 	if a.isOrdered = len(ordering) == 0; a.isOrdered {

@@ -47,6 +47,8 @@ type Environment struct {
 	RoundsFloats bool
 	// IsDayFirst stands for the order DMY of DateStyle. It affects only errors.
 	IsDayFirst bool
+	// Statistics may be nil.
+	Statistics *Statistics
 	// Source is the text to which the tree's locations refer. Without it errors have no position.
 	Source string
 	// FindVirtualTable returns nil for a name that is no virtual table. It may be nil itself.
@@ -95,6 +97,11 @@ type compiler struct {
 	virtualLocals   map[string]int
 	// searchStepCount counts the relations and conditions that planning has considered.
 	searchStepCount int
+	statistics      *Statistics
+	rowEstimates    map[estimateKey]float64
+	// tables are in the order of their slots. isSlotUsed marks the columns that the statement has named so far.
+	tables     []*tableSource
+	isSlotUsed map[int]bool
 	// literalUses holds the call of Environment.OnLiteralUse for each string literal.
 	literalUses map[exec.Expr]func(types.Type)
 	// collations holds the collation of each expression for which it has been derived.

@@ -118,7 +118,10 @@ func (t *commonTable) materialize(q *query) {
 	columns, slots := c.allocateColumns(t.definition.Ctename, q.columns)
 	planned := derivedSource{q, slots}.plan(c, request{})
 	planned.node.Prepare(slots)
-	t.dependencies, t.columns, t.rowCount = q.dependencies, columns, planned.rowCount
+	t.dependencies, t.columns, t.rowCount = q.dependencies, columns, 1
+	if !planned.isSingleRow {
+		t.rowCount += planned.rowCount
+	}
 	t.table = &exec.CommonTable{Name: t.definition.Ctename, Plan: planned.node, Slots: slots, Local: c.allocateLocal()}
 }
 
@@ -142,7 +145,7 @@ func (s *Scope) bindRecursiveQuery(cte *commonTable, statement *pg_query.SelectS
 		q.columns, slots = s.allocateColumns(name, cte.nameColumns(source.initial.columns))
 		source.workingTable = &exec.CommonTable{Name: name, Slots: slots, Local: s.allocateLocal()}
 		// The slot stands for the step: depending on it keeps readers of the working table from caching rows.
-		cte.table, cte.columns, cte.rowCount, cte.outerSlots = source.workingTable, q.columns, prefixRowCount, exec.SlotSet{s.allocateSlots(1)}
+		cte.table, cte.columns, cte.rowCount, cte.outerSlots = source.workingTable, q.columns, listRowCount, exec.SlotSet{s.allocateSlots(1)}
 		source.recursive = scope.bindQuery(statement.Rarg)
 	})
 	cte.isRecursing = false

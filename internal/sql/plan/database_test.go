@@ -18,6 +18,7 @@ import (
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/tablestats"
 	"regionsql/internal/sql/types"
 	"regionsql/internal/testutil"
 )
@@ -29,7 +30,8 @@ type testDatabase struct {
 	cache   schema.Cache
 	manager *ddl.Manager
 	// configure, unless nil, adjusts the context of each statement.
-	configure func(*exec.Context)
+	configure     func(*exec.Context)
+	getStatistics func(*schema.Table) *tablestats.Table
 }
 
 // utcSession answers the only question that these statements ask of a session: its time zone.
@@ -67,7 +69,8 @@ func (d *testDatabase) beginStatement() (*exec.Context, *plan.Environment) {
 		d.configure(c)
 	}
 	return c, &plan.Environment{Catalog: catalog, Database: schema.DefaultDatabaseName, User: schema.RootRoleOID,
-		SearchPath: []string{schema.PublicNamespaceName}, Regions: c.Regions, CompileMutation: dml.Compile}
+		SearchPath: []string{schema.PublicNamespaceName}, Regions: c.Regions, CompileMutation: dml.Compile,
+		Statistics: &plan.Statistics{GetTable: d.getStatistics, LocalRegion: c.LocalRegion}}
 }
 
 func (d *testDatabase) compileStatement(text string, parameterTypes ...types.Type) (*exec.Statement, error) {

@@ -102,6 +102,7 @@ func (g *joinGraph) plan(c *compiler, requested request) path {
 	})
 	early, oneTime := partitionSlice(early, func(conjunct exec.Expr) bool { return readsAny(conjunct, slots) })
 	g.conjuncts = propagateConstants(early, slots)
+	g.deriveDisjunctions()
 	rowGoal := requested.rowGoal
 	if len(late) > 0 || len(g.relations) > 1 {
 		requested.isFiltered, requested.rowGoal = true, widenRowGoal(rowGoal)
@@ -109,7 +110,7 @@ func (g *joinGraph) plan(c *compiler, requested request) path {
 	if slices.ContainsFunc(late, exec.IsVolatile) {
 		requested.mayLock = false // The condition may wait, as for an advisory lock, and must hold no row lock then.
 	}
-	result := newJoinPlanner(c, g, requested).search().addFilters(late, rowGoal)
+	result := c.addFilters(newJoinPlanner(c, g, requested).search(), late, rowGoal)
 	if len(oneTime) > 0 {
 		result.node = &exec.Filter{Input: result.node, Condition: exec.NewAnd(oneTime...), IsOneTime: true}
 	}
@@ -123,6 +124,32 @@ func (g *joinGraph) reduceOuterJoins() {
 			g.relations[i], g.conjuncts = &relation{dependencies: r.dependencies, source: r.source, slots: r.slots}, append(g.conjuncts, r.on...)
 		}
 	}
+}
+
+// deriveDisjunctions adds "a.x = 1 OR a.x = 2" for "(a.x = 1 AND b.y = 1) OR (a.x = 2 AND b.y = 2)", so that
+// a is filtered before the join. It takes only comparisons of a plain column, which cannot fail on any row.
+func (g *joinGraph) deriveDisjunctions() {
+	disjunctions := filterSlice(g.conjuncts, isDisjunction)
+	for _, disjunction := range disjunctions[:min(len(disjunctions), maxDerivedConjuncts)] {
+		slots := exec.CollectSlots(disjunction)
+		for _, r := range g.relations {
+			if r.kind != exec.InnerJoin || !slots.Overlaps(r.slots) || slots.IsSubset(r.slots) {
+				continue
+			}
+			arms := mapSlice(exec.GetArguments(disjunction), func(arm exec.Expr) exec.Expr {
+				return exec.NewAnd(filterSlice(exec.SplitConjuncts(arm), r.isComparedWithConstant)...)
+			})
+			if !slices.Contains(arms, nil) {
+				g.conjuncts = append(g.conjuncts, exec.NewOr(arms...))
+			}
+		}
+	}
+}
+
+func (r *relation) isComparedWithConstant(condition exec.Expr) bool {
+	return slices.ContainsFunc(listComparisons(condition), func(term comparison) bool {
+		return !term.isLossy && r.slots.Contains(getSlot(term.subject)) && exec.IsStatementConstant(term.operand)
+	})
 }
 
 // extractSubqueryKeys rewrites "b.x = (subquery on a)" so that the subquery is a relation of one
@@ -165,6 +192,9 @@ func newFullJoin(left, right *joinGraph, condition exec.Expr) *joinGraph {
 func (f *fullJoinSource) plan(c *compiler, requested request) path {
 	left, right := f.left.plan(c, request{}), f.right.plan(c, request{})
 	join := newHashJoin(exec.FullJoin, left.node, right.node, f.right.listSlots(), f.conditions)
-	result := path{node: join, rowCount: left.rowCount + right.rowCount, cost: left.cost + hashBuildCost*right.cost}
-	return result.addFilters(requested.filters, requested.rowGoal)
+	buildCost := right.cost + hashBuildCost*right.rowCount
+	result := path{node: join, estimate: estimate{
+		rowCount: left.rowCount + right.rowCount, startupCost: left.startupCost + buildCost, cost: left.cost + buildCost,
+	}}
+	return c.addFilters(result, requested.filters, requested.rowGoal)
 }

@@ -59,7 +59,7 @@ func (s *Scope) joinGroupedSetCalls() {
 		if calls != nil {
 			scan, outerSlots := s.newFunctionScan(calls)
 			needed = needed.Union(outerSlots)
-			q.from.join(exec.InnerJoin, newGraph(fixedSource{scan, prefixRowCount}, scan.ListSlots(), dependencies{outerSlots: outerSlots}), nil)
+			q.from.join(exec.InnerJoin, newGraph(fixedSource{scan, listRowCount}, scan.ListSlots(), dependencies{outerSlots: outerSlots}), nil)
 		}
 	}
 	q.setCalls = filterSlice(q.setCalls, func(calls []*exec.SetCall) bool { return calls != nil })

@@ -32,10 +32,11 @@ func (t *tableSource) recordParametersNear(expression exec.Expr, slots exec.Slot
 	if !exec.CollectSlots(expression).Overlaps(slots) {
 		return
 	}
+	statement := t.compiler.statement
 	exec.Contains(expression, func(part exec.Expr) bool {
 		parameter, isParameter := part.(*exec.Parameter)
-		if isParameter && !slices.Contains(t.statement.IndexParameters, parameter.Index) {
-			t.statement.IndexParameters = append(t.statement.IndexParameters, parameter.Index)
+		if isParameter && !slices.Contains(statement.IndexParameters, parameter.Index) {
+			statement.IndexParameters = append(statement.IndexParameters, parameter.Index)
 		}
 		return false
 	})

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -50,8 +51,11 @@ func (s *Scope) bindMutation(node *pg_query.Node, isTopLevel bool) (command stri
 
 // NewScope returns an empty scope for expressions outside any statement.
 func NewScope(environment *Environment) *Scope {
-	c := &compiler{statement: &exec.Statement{}, isDayFirst: environment.IsDayFirst, virtualLocals: map[string]int{}}
-	return &Scope{Environment: environment, compiler: c}
+	return &Scope{Environment: environment, compiler: &compiler{
+		statement: &exec.Statement{}, isDayFirst: environment.IsDayFirst, virtualLocals: map[string]int{},
+		statistics: cmp.Or(environment.Statistics, &Statistics{}), rowEstimates: map[estimateKey]float64{},
+		isSlotUsed: map[int]bool{},
+	}}
 }
 
 // NewState returns a state for all that has been compiled in s and its siblings.
@@ -220,7 +224,7 @@ func (s *Source) Plan() (exec.Node, error) {
 }
 
 // maxCandidateCost admits lookups of a list of keys in every region, and no scan of a table.
-const maxCandidateCost = tableRowCount / 20
+const maxCandidateCost = growthRowCount
 
 // PlanCandidates returns an operator that joins without locking the target and without testing
 // omitted, which are among Conjuncts. It sets the slots of the other relations and those in needed,

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"slices"
 
 	"regionsql/internal/base/pgerror"
@@ -9,42 +10,67 @@ import (
 	"regionsql/internal/sql/types"
 )
 
+// pipeline plans the operators of a query for one request.
+type pipeline struct {
+	*query
+	*compiler
+	// filters are further terms of the WHERE clause.
+	filters []exec.Expr
+	// rowLimit is a rowGoal that is never exceeded. Either may be nil.
+	rowGoal, rowLimit exec.Expr
+	// readCount is the estimated value of rowGoal, and infinite without one.
+	readCount float64
+	// consumerFraction is the part of the query's result that will be read.
+	consumerFraction float64
+}
+
+func (q *query) newPipeline(c *compiler, requested request) *pipeline {
+	p := &pipeline{query: q, compiler: c, filters: requested.filters, readCount: math.Inf(1),
+		consumerFraction: requested.getReadFraction()}
+	if !q.hasSideEffects && q.offset == nil {
+		p.rowGoal = requested.rowGoal
+	}
+	if q.limit != nil {
+		p.rowGoal = newTemporary(types.Int8, q.goalSlot)
+		p.readCount = max(1, c.estimateCount(q.limit, math.Inf(1))+c.estimateCount(q.offset, 0))
+		if !q.withTies {
+			p.rowLimit = p.rowGoal
+		}
+	} else if isConstant(p.rowGoal) {
+		p.readCount = c.estimateCount(p.rowGoal, math.Inf(1))
+	}
+	return p
+}
+
 // plan returns the operators of q. The filters of requested are further terms of its WHERE clause.
 func (q *query) plan(c *compiler, requested request) path {
-	rowGoal := requested.rowGoal
-	if q.hasSideEffects || q.offset != nil {
-		rowGoal = nil
-	}
-	// rowLimit is a row goal that is never exceeded.
-	var rowLimit exec.Expr
-	if q.limit != nil {
-		if rowGoal = newTemporary(types.Int8, q.goalSlot); !q.withTies {
-			rowLimit = rowGoal
-		}
-	}
+	p := q.newPipeline(c, requested)
 	q.planRecheck(requested.filters)
-	result := q.planInput(c, requested.filters, rowGoal)
-	if q.isGrouped {
-		result = q.planGrouping(result)
-	}
-	result.node = q.planWindows(result.node)
-	lockedTables := q.listLockedTables(result)
-	if len(lockedTables) > 0 || q.postponesSetCalls() {
-		result = q.planSetCalls(c, q.planSorting(result, nil))
-	} else {
-		result = q.planSorting(q.planSetCalls(c, result), rowLimit)
-	}
-	for _, table := range lockedTables {
-		result.node = &exec.LockRows{Input: result.node, Layout: table.layout, FirstSlot: table.firstSlot, Policy: table.lock, RowLimit: rowLimit, Recheck: table.recheck}
+	result := p.selectRows()
+	for _, table := range q.listLockedTables(result) {
+		result.node = &exec.LockRows{Input: result.node, Layout: table.layout, FirstSlot: table.firstSlot,
+			Policy: table.lock, RowLimit: p.rowLimit, Recheck: table.recheck}
 	}
 	if q.limit != nil || q.offset != nil {
-		result = q.planLimit(result)
+		result = p.planLimit(result)
 	}
-	result.node = addProjection(result.node, q.outputProjections, rowGoal)
+	result.node = addProjection(result.node, q.outputProjections, p.rowGoal)
 	if q.correlatedTables != nil {
 		result.node = &exec.With{Input: result.node, Tables: q.correlatedTables}
 	}
 	return result
+}
+
+// finishRows adds everything between WHERE and the locks to input, whose rows are in the order available.
+func (p *pipeline) finishRows(input path, available []sortKey) path {
+	if p.isGrouped {
+		input = p.planGrouping(input, available != nil)
+	}
+	input, available = p.planWindows(input, available)
+	if len(p.listLockedTables(input)) > 0 || p.postponesSetCalls() {
+		return p.planSetCalls(p.planSorting(input, available, nil))
+	}
+	return p.planSorting(p.planSetCalls(input), available, p.rowLimit)
 }
 
 // planRecheck sets the recheck of the table of a SKIP LOCKED query, unless the query has a join.
@@ -63,84 +89,22 @@ func (q *query) planRecheck(filters []exec.Expr) {
 	table.recheck = &exec.Recheck{Condition: exec.NewAnd(repeated...), FixedSlots: exec.CollectSlots(fixed...).Intersect(table.slots)}
 }
 
-// planInput plans FROM and WHERE. It compares the best plan with the best one that needs no sort.
-func (q *query) planInput(c *compiler, filters []exec.Expr, rowGoal exec.Expr) path {
-	isStreaming := !q.isGrouped && q.windows == nil
-	if isStreaming && q.ordering == nil {
-		return q.from.plan(c, request{filters: filters, rowGoal: rowGoal, mayLock: true})
+// planGrouping adds GROUP BY and HAVING. isSorted means that the rows of each group are adjacent.
+func (p *pipeline) planGrouping(input path, isSorted bool) path {
+	node := &exec.Aggregate{Input: addProjection(input.node, p.groupInputs, nil), GroupSlots: listSlots(p.groupKeys),
+		Calls: p.aggregates, IsSorted: isSorted}
+	if p.expansion != nil {
+		p.planGroupingSets(node)
 	}
-	unordered := q.from.plan(c, request{filters: filters, mayLock: rowGoal == nil})
-	if !isStreaming {
-		return q.planExtrema(c, filters, unordered)
+	result := path{node: node, estimate: input.estimate}
+	result.isSingleRow = p.groupKeys == nil
+	result.setRowCount(p.estimateGroups(p.groupKeys, input.rowCount))
+	if isSorted {
+		result.addBlockingCost(comparisonCost*input.rowCount, 1/result.rowCount)
+	} else {
+		result.addBlockingCost(hashProbeCost*input.rowCount+hashBuildCost*result.rowCount, 1)
 	}
-	if !c.canSearch() {
-		return unordered
-	}
-	ordering := mapSlice(q.ordering, func(key sortKey) sortKey {
-		for _, assignment := range q.keyProjections {
-			if assignment.Slot == key.value.(*exec.ColumnRef).Slot {
-				return sortKey{assignment.Value, key.order}
-			}
-		}
-		return key
-	})
-	ordered := q.from.plan(c, request{filters: filters, ordering: ordering, rowGoal: rowGoal, mayLock: true})
-	if rowGoal != nil {
-		ordered.cost *= min(1, estimateCount(q.limit)/unordered.rowCount)
-	}
-	if ordered.isOrdered && ordered.cost <= unordered.cost+sortCost*unordered.rowCount {
-		return ordered
-	}
-	return unordered
-}
-
-// estimateCount returns the value of a constant count, and a small number for any other.
-func estimateCount(count exec.Expr) float64 {
-	constant, ok := count.(*exec.Constant)
-	switch {
-	case !ok:
-		return prefixRowCount
-	case constant.Value.IsNull():
-		return tableRowCount
-	}
-	return float64(max(1, constant.Value.Int()))
-}
-
-// planExtrema returns a plan that reads only the rows that decide the aggregates, if all are min or
-// max and that costs less than complete. Otherwise it returns complete.
-func (q *query) planExtrema(c *compiler, filters []exec.Expr, complete path) path {
-	if q.groupKeys != nil || q.aggregates == nil || q.hasSideEffects || len(q.from.relations) != 1 || complete.isSingleRow() {
-		return complete
-	}
-	rows := &exec.Append{Slots: q.from.listSlots()}
-	result := path{node: rows, rowCount: float64(len(q.aggregates))}
-	for _, call := range q.aggregates {
-		if name := call.Function.Name; name != "min" && name != "max" || call.Filter != nil || !c.canSearch() {
-			return complete
-		}
-		first := q.from.plan(c, request{
-			filters:  append(slices.Clone(filters), c.newCall(isNotNullFunction, call.Arguments[0])),
-			ordering: []sortKey{{call.Arguments[0], types.KeyOrder{Descending: call.Function.Name == "max"}}},
-			rowGoal:  newInteger(1),
-		})
-		if result.cost += seekCost + first.cost/complete.rowCount; !first.isOrdered || result.cost >= complete.cost {
-			return complete
-		}
-		rows.Inputs = append(rows.Inputs, &exec.Limit{Input: first.node, Count: newInteger(1), GoalSlot: c.allocateSlots(1)})
-	}
-	return result
-}
-
-func (q *query) planGrouping(input path) path {
-	node := &exec.Aggregate{Input: addProjection(input.node, q.groupInputs, nil), GroupSlots: listSlots(q.groupKeys), Calls: q.aggregates}
-	if q.expansion != nil {
-		q.planGroupingSets(node)
-	}
-	result := path{node: node, rowCount: 1, cost: input.cost + input.rowCount}
-	if q.groupKeys != nil {
-		result.rowCount = max(minUncertainRowCount, input.rowCount/prefixRowCount)
-	}
-	return result.addFilters(exec.SplitConjuncts(q.having), nil)
+	return p.addFilters(result, exec.SplitConjuncts(p.having), nil)
 }
 
 // postponesSetCalls reports whether the set-returning calls run after ORDER BY and DISTINCT ON. As in
@@ -160,29 +124,30 @@ func (q *query) postponesSetCalls() bool {
 	return !slices.ContainsFunc(slices.Concat(q.setCalls...), isKey)
 }
 
-func (q *query) planSetCalls(c *compiler, input path) path {
-	for _, calls := range q.setCalls {
+func (p *pipeline) planSetCalls(input path) path {
+	for _, calls := range p.setCalls {
 		loop := &exec.NestedLoop{Join: exec.Join{Left: input.node}}
-		loop.Right, loop.OuterSlots = c.newFunctionScan(calls)
-		input.node, input.rowCount = loop, input.rowCount*prefixRowCount
+		loop.Right, loop.OuterSlots = p.newFunctionScan(calls)
+		input.node, input.isSingleRow = loop, false
+		input.setRowCount(input.rowCount * listRowCount)
 	}
 	return input
 }
 
 // planSorting adds DISTINCT and ORDER BY.
-func (q *query) planSorting(input path, rowLimit exec.Expr) path {
-	input.node = addProjection(input.node, q.keyProjections, nil)
-	if q.isDistinctOn {
-		rowLimit = nil
-	} else if q.distinctKeys != nil {
-		input.node = &exec.Distinct{Input: input.node, Slots: listSlots(q.distinctKeys)}
+func (p *pipeline) planSorting(input path, available []sortKey, rowLimit exec.Expr) path {
+	input.node = addProjection(input.node, p.keyProjections, nil)
+	if p.isDistinctOn {
+		return p.planDistinct(p.addSort(input, available, p.ordering, nil))
 	}
-	if q.ordering != nil && !input.isOrdered && !input.isSingleRow() {
-		input.node = &exec.Sort{Input: input.node, Keys: convertOrdering(q.ordering), RowLimit: rowLimit}
-		input.cost += sortCost * input.rowCount
-	}
-	if q.isDistinctOn {
-		input.node = &exec.Distinct{Input: input.node, Slots: listSlots(q.distinctKeys)}
+	return p.addSort(p.planDistinct(input), available, p.ordering, rowLimit)
+}
+
+func (p *pipeline) planDistinct(input path) path {
+	if p.distinctKeys != nil {
+		input.node = &exec.Distinct{Input: input.node, Slots: listSlots(p.distinctKeys)}
+		input.cost += hashProbeCost * input.rowCount
+		input.setRowCount(p.estimateGroups(p.distinctKeys, input.rowCount))
 	}
 	return input
 }
@@ -200,13 +165,15 @@ func (q *query) listLockedTables(input path) (tables []*tableSource) {
 	return tables
 }
 
-func (q *query) planLimit(input path) path {
-	limit := &exec.Limit{Input: input.node, Count: q.limit, Offset: q.offset, GoalSlot: q.goalSlot}
-	if q.withTies {
-		limit.TieSlots = exec.ListSortSlots(convertOrdering(q.ordering))
-	} else if q.limit != nil {
-		input.rowCount = min(input.rowCount, estimateCount(q.limit))
+func (p *pipeline) planLimit(input path) path {
+	limit := &exec.Limit{Input: input.node, Count: p.limit, Offset: p.offset, GoalSlot: p.goalSlot}
+	count, hasConstantCount := p.limit.(*exec.Constant)
+	if p.withTies {
+		limit.TieSlots = exec.ListSortSlots(convertOrdering(p.ordering))
+	} else if hasConstantCount && !count.Value.IsNull() && count.Value.Int() <= 1 {
+		input.isSingleRow = true
 	}
-	input.node = limit
+	input.node, input.cost = limit, input.getCost(estimateReadFraction(p.readCount, input.rowCount))
+	input.setRowCount(min(input.rowCount, p.readCount))
 	return input
 }

@@ -11,6 +11,8 @@ import (
 
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/tablestats"
 	"regionsql/internal/testutil"
 )
 
@@ -60,23 +62,26 @@ func (t tracingTxn) recordRequest(summary string, keys [][]byte, options kv.Read
 
 // TestPlans prints the plan of each statement and the storage requests that it makes.
 func TestPlans(t *testing.T) {
-	datadriven.Walk(t, "testdata/plans", func(t *testing.T, path string) {
-		database := newTestDatabase(t, "shop.sql")
-		database.store.PageRows = 100_000
-		var requests []string
-		database.configure = func(c *exec.Context) { c.Txn = tracingTxn{c.Txn, c.Regions, &requests} }
-		datadriven.RunTest(t, path, func(t *testing.T, data *datadriven.TestData) string {
-			var arguments, lines []string
-			data.MaybeScanArgs(t, "arguments", &arguments)
-			explanation, err := database.runStatement("EXPLAIN "+data.Input, arguments...)
-			testutil.RequireNoError(t, err)
-			for _, row := range explanation.rows {
-				lines = append(lines, row[len("| "):len(row)-len(" |")])
-			}
-			requests = nil
-			output, err := database.runStatement(data.Input, arguments...)
-			testutil.RequireNoError(t, err)
-			return fmt.Sprintf("%s\nresult rows: %d", strings.Join(append(lines, requests...), "\n"), len(output.rows))
-		})
+	datadriven.Walk(t, "testdata/plans", func(t *testing.T, path string) { checkPlans(t, path, nil) })
+}
+
+func checkPlans(t *testing.T, path string, getStatistics func(*schema.Table) *tablestats.Table) {
+	database := newTestDatabase(t, "shop.sql")
+	database.store.PageRows = 100_000
+	database.getStatistics = getStatistics
+	var requests []string
+	database.configure = func(c *exec.Context) { c.Txn = tracingTxn{c.Txn, c.Regions, &requests} }
+	datadriven.RunTest(t, path, func(t *testing.T, data *datadriven.TestData) string {
+		var arguments, lines []string
+		data.MaybeScanArgs(t, "arguments", &arguments)
+		explanation, err := database.runStatement("EXPLAIN "+data.Input, arguments...)
+		testutil.RequireNoError(t, err)
+		for _, row := range explanation.rows {
+			lines = append(lines, row[len("| "):len(row)-len(" |")])
+		}
+		requests = nil
+		output, err := database.runStatement(data.Input, arguments...)
+		testutil.RequireNoError(t, err)
+		return fmt.Sprintf("%s\nresult rows: %d", strings.Join(append(lines, requests...), "\n"), len(output.rows))
 	})
 }

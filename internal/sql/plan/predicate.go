@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -27,6 +28,18 @@ const (
 
 var commutedOperators = map[string]string{"=": "=", "<>": "<>", "<": ">", "<=": ">=", ">": "<", ">=": "<="}
 
+func (c comparison) isBound() bool {
+	return c.operator != "<>" && (c.operator[0] == '<' || c.operator[0] == '>')
+}
+
+// getSource returns the expression of the statement from which the operand is computed.
+func (c comparison) getSource() exec.Expr {
+	if c.isLossy {
+		return exec.GetArguments(c.operand)[0]
+	}
+	return c.operand
+}
+
 // listComparisons returns the ways to read condition as a comparison in the order of keys.
 func listComparisons(condition exec.Expr) []comparison {
 	switch e := condition.(type) {
@@ -45,10 +58,11 @@ func listComparisons(condition exec.Expr) []comparison {
 func listCallComparisons(call *exec.Call) []comparison {
 	switch function, arguments := call.Function, call.Arguments; {
 	case function.IsComparison:
-		return []comparison{
+		terms := []comparison{
 			{subject: arguments[0], operator: function.Name, operand: arguments[1]},
 			{subject: arguments[1], operator: commutedOperators[function.Name], operand: arguments[0]},
 		}
+		return slices.Concat(terms, terms[0].listDateBounds(), terms[1].listDateBounds())
 	case (function == isNullFunction || function == isNotNullFunction) && !arguments[0].Type().Is(types.Record):
 		return []comparison{{subject: arguments[0], operator: function.Name, operand: newUntypedNull()}}
 	case function == notFunction:
@@ -82,6 +96,41 @@ func listPatternBounds(subject, pattern exec.Expr) []comparison {
 		{subject, ">=", &exec.Call{Operation: exec.NewOperation(types.Text, pattern), Function: patternStartFunction}, true},
 		{subject, "<", &exec.Call{Operation: exec.NewOperation(types.Text, pattern), Function: patternEndFunction}, true},
 	}
+}
+
+// listDateBounds returns the bounds of a date that c implies if it compares that date with a timestamp.
+func (c comparison) listDateBounds() (bounds []comparison) {
+	cast, isCast := c.subject.(*exec.Cast)
+	if !isCast || !cast.Input.Type().Is(types.Date) || c.operator == "<>" {
+		return nil
+	}
+	if !cast.Result.Is(types.Timestamp) && !cast.Result.Is(types.TimestampTZ) {
+		return nil
+	}
+	if c.operator[0] != '<' {
+		lower := newDateBound("day_before", c.operand, -1, math.MinInt64)
+		bounds = append(bounds, comparison{cast.Input, ">=", lower, true})
+	}
+	if c.operator[0] != '>' {
+		upper := newDateBound("day_after", c.operand, 1, math.MaxInt64)
+		bounds = append(bounds, comparison{cast.Input, "<=", upper, true})
+	}
+	return bounds
+}
+
+// newDateBound adds dayCount to the date of timestamp. That margin covers a change of the time zone's
+// offset around midnight. A timestamp without a finite date yields unbounded.
+func newDateBound(name string, timestamp exec.Expr, dayCount, unbounded int64) exec.Expr {
+	toDate, _ := builtin.FindCast(timestamp.Type(), types.Date, builtin.Explicit)
+	function := &builtin.Function{Name: name, Result: types.Date, Volatility: toDate.Volatility}
+	function.Eval = func(c *builtin.Context, arguments []types.Value) (types.Value, error) {
+		date, err := toDate.Eval(c, arguments[0])
+		if err != nil || date.Int() <= math.MinInt32 || date.Int() >= math.MaxInt32 {
+			return types.NewInt(unbounded), nil
+		}
+		return types.NewInt(date.Int() + dayCount), nil
+	}
+	return &exec.Call{Operation: exec.NewOperation(types.Date, timestamp), Function: function}
 }
 
 func isEquality(condition exec.Expr) bool {

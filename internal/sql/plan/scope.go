@@ -131,7 +131,10 @@ func newTemplate(field types.Field) column {
 // useColumns records that the expression being bound reads columns.
 func (s *Scope) useColumns(columns ...column) []column {
 	for _, used := range columns {
-		exec.VisitSlots(used.value, func(slot int) { s.references = append(s.references, slot) })
+		exec.VisitSlots(used.value, func(slot int) {
+			s.references = append(s.references, slot)
+			s.isSlotUsed[slot] = true
+		})
 		if s.Environment.OnColumnUse != nil && s.view == nil {
 			s.Environment.OnColumnUse(used.tableOID, used.number)
 		}

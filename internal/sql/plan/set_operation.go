@@ -95,12 +95,21 @@ func (o *setOperationSource) plan(c *compiler, requested request) path {
 	inputFilters, resultFilters := partitionSlice(requested.filters, o.canFilterInputs)
 	inputRequest := request{filters: inputFilters}
 	if o.operation == pg_query.SetOperation_SETOP_UNION {
-		inputRequest.rowGoal = requested.rowGoal
+		inputRequest.rowGoal, inputRequest.readFraction = requested.rowGoal, requested.readFraction
+		inputRequest.ordering = requested.ordering
 	}
 	left, right := derivedSource{o.left, o.slots}.plan(c, inputRequest), derivedSource{o.right, o.slots}.plan(c, inputRequest)
-	result := path{node: left.node, rowCount: left.rowCount + right.rowCount, cost: left.cost + right.cost}
-	if o.operation == pg_query.SetOperation_SETOP_UNION {
+	result := path{node: left.node, isOrdered: left.isOrdered && right.isOrdered, estimate: estimate{
+		rowCount: left.rowCount + right.rowCount, startupCost: left.startupCost + right.startupCost, cost: left.cost + right.cost,
+	}}
+	switch {
+	case result.isOrdered:
+		keys := mapSlice(requested.ordering, func(key sortKey) sortKey { return sortKey{stripCasts(key.value), key.order} })
+		result.node = &exec.Merge{Inputs: [2]exec.Node{left.node, right.node}, Slots: o.slots, Keys: convertOrdering(keys)}
+	case o.operation == pg_query.SetOperation_SETOP_UNION:
 		result.node = &exec.Append{Inputs: []exec.Node{left.node, right.node}, Slots: o.slots}
+	default:
+		result.rowCount, result.startupCost = left.rowCount, left.startupCost+right.cost
 	}
 	if o.isDistinct {
 		result.node = &exec.Distinct{Input: result.node, Slots: o.slots}
@@ -108,5 +117,5 @@ func (o *setOperationSource) plan(c *compiler, requested request) path {
 	if o.operation != pg_query.SetOperation_SETOP_UNION {
 		result.node = &exec.SetOperation{Left: result.node, Right: right.node, Slots: o.slots, IsExcept: o.operation == pg_query.SetOperation_SETOP_EXCEPT}
 	}
-	return result.addFilters(resultFilters, requested.rowGoal)
+	return c.addFilters(result, resultFilters, requested.rowGoal)
 }

@@ -56,6 +56,8 @@ func TestSpillingKeepsResults(t *testing.T) {
 		"SELECT n FROM @ ORDER BY document, list DESC, pair",
 		"SELECT n, id FROM @ ORDER BY id LIMIT 7000 OFFSET 10",
 		"SELECT n, sum(n) OVER (PARTITION BY k ORDER BY text, n) FROM @",
+		"SELECT n, id, text, list, document, count(*) OVER () FROM @",
+		"SELECT n, id, rank() OVER (ORDER BY n % 2, text), rank() OVER (ORDER BY n % 2, k) FROM @",
 		"SELECT k, count(*), sum(number), array_agg(n), count(DISTINCT text) FILTER (WHERE n > 9) FROM @ GROUP BY k ORDER BY k",
 		"SELECT k, duration, min(text) FROM @ GROUP BY ROLLUP (k, duration) ORDER BY 1, 2, GROUPING(k, duration)",
 		"SELECT (SELECT n FROM (SELECT n, row_number() OVER (PARTITION BY k * d.id % 1000 ORDER BY text) AS r FROM @) x WHERE r > 9 LIMIT 1) FROM departments d",

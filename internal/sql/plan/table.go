@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"slices"
 
 	"regionsql/internal/base/pgerror"
@@ -10,6 +11,7 @@ import (
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
+	"regionsql/internal/sql/tablestats"
 )
 
 // tableSource is one occurrence of a stored table in a statement.
@@ -23,9 +25,10 @@ type tableSource struct {
 	recheck *exec.Recheck
 	indexes []boundIndex
 	// region is the region column, or nil.
-	region exec.Expr
-	// statement receives the IndexParameters.
-	statement *exec.Statement
+	region   exec.Expr
+	compiler *compiler
+	// statistics is nil for a table that has not been sampled.
+	statistics *tablestats.Table
 }
 
 // boundIndex is an index whose key columns and predicate are expressed over a tableSource's slots.
@@ -43,10 +46,14 @@ func (x *boundIndex) formatsFloats() bool {
 }
 
 func (s *Scope) newTableSource(relation *schema.Table, alias string) *tableSource {
-	t := &tableSource{layout: table.NewLayout(relation, s.Environment.Regions), alias: alias, statement: s.statement}
+	t := &tableSource{layout: table.NewLayout(relation, s.Environment.Regions), alias: alias, compiler: s.compiler}
 	scope := s.newDetachedScope()
 	t.firstSlot = scope.AddRow(relation, relation.Name)
 	t.slots = exec.NewSlotRange(t.firstSlot, len(relation.Columns))
+	s.tables = append(s.tables, t)
+	if s.statistics.GetTable != nil {
+		t.statistics = s.statistics.GetTable(relation)
+	}
 	if ordinal := t.layout.RegionOrdinal; ordinal >= 0 {
 		t.region = exec.NewColumnRef(relation.Columns[ordinal].Type, t.firstSlot+ordinal)
 	}
@@ -80,6 +87,24 @@ func (t *tableSource) listPrimaryKeySlots() exec.SlotSet {
 	return exec.SlotSet{}.Union(mapSlice(relation.GetOrdinals(relation.PrimaryIndex().ListColumnIDs()), func(ordinal int) int { return t.firstSlot + ordinal }))
 }
 
+// isUnique reports whether value alone is the key of a complete unique index, within a region at least.
+func (t *tableSource) isUnique(value exec.Expr) bool {
+	return slices.ContainsFunc(t.indexes, func(x boundIndex) bool {
+		return x.Unique && x.predicate == nil && len(x.keys) == 1 && areSameValue(x.keys[0], value)
+	})
+}
+
+func (t *tableSource) isIndexed(value exec.Expr) bool {
+	isValue := func(key exec.Expr) bool { return areSameValue(key, value) }
+	return slices.ContainsFunc(t.indexes, func(x boundIndex) bool { return slices.ContainsFunc(x.keys, isValue) })
+}
+
+// isCoveredBy reports whether a read of index needs no table rows, judging by the columns named so far.
+func (t *tableSource) isCoveredBy(index *table.Index) bool {
+	isMissing := func(slot int) bool { return t.compiler.isSlotUsed[slot] && !index.HasColumn(slot-t.firstSlot) }
+	return index.IsPrimary() || t.lock == kv.NoLock && !slices.ContainsFunc(t.slots, isMissing)
+}
+
 func (t *tableSource) newRead(access *accessPath, rowGoal exec.Expr) exec.TableRead {
 	return exec.TableRead{Access: access.IndexAccess, Alias: t.alias, FirstSlot: t.firstSlot, RowGoal: rowGoal}
 }
@@ -95,7 +120,9 @@ func (t *tableSource) plan(_ *compiler, requested request) path {
 	}
 	for _, disjunction := range disjunctions[:min(len(disjunctions), maxUnionArms)] {
 		if len(exec.GetArguments(disjunction)) <= maxUnionArms {
-			if union := t.planIndexUnion(requested, disjunction); union.cost < best.cost {
+			union := t.planIndexUnion(requested, disjunction)
+			if union.cost < best.cost {
+				union.rowCount = best.rowCount
 				best = union
 			}
 		}
@@ -110,7 +137,8 @@ func (t *tableSource) planIndexUnion(requested request, disjunction exec.Expr) (
 	for _, arm := range exec.GetArguments(disjunction) {
 		scan := t.planScan(request{filters: slices.Concat(others, exec.SplitConjuncts(arm)), rowGoal: requested.rowGoal})
 		scans.Inputs = append(scans.Inputs, scan.node)
-		result.rowCount, result.cost = result.rowCount+scan.rowCount, result.cost+scan.cost+hashBuildCost*scan.rowCount
+		result.startupCost += scan.startupCost
+		result.cost += scan.cost + hashBuildCost*scan.rowCount
 	}
 	result.node = &exec.Distinct{Input: scans, Slots: exec.ListKeySlots(t.layout, t.firstSlot)}
 	return result
@@ -122,35 +150,45 @@ func (t *tableSource) planScan(requested request) path {
 	if len(access.residual) > 0 {
 		scan.RowGoal = widenRowGoal(scan.RowGoal)
 	}
-	result := access.path
-	if t.shouldLockOnRead(access, requested, 1) {
+	result := access.getScanPath()
+	if t.shouldLockOnRead(access, requested, singleRowPath.estimate) {
 		scan.Lock, result.lockedTables = t.lock, []*tableSource{t}
 	} else {
 		scan.IsUntracked = t.recheck != nil
 	}
-	result.node = path{node: scan}.addFilters(access.residual, requested.rowGoal).node
+	result.node = t.compiler.addFilters(path{node: scan}, access.residual, requested.rowGoal).node
 	return result
 }
 
-// shouldLockOnRead decides for a read that runs repeatCount times. Locking as it reads saves a
+// getScanPath returns the estimates of an operator that reads a once.
+func (a *accessPath) getScanPath() path {
+	result := a.path
+	result.startupCost += a.setupCost
+	result.cost += a.setupCost
+	return result
+}
+
+// shouldLockOnRead decides for a read that runs for each row of outer. Locking as it reads saves a
 // request, and sees the latest row where locking afterwards would restart the statement. For that,
 // a few rows that the statement names by key are locked even if a condition then rejects them.
-func (t *tableSource) shouldLockOnRead(access *accessPath, requested request, repeatCount float64) bool {
-	rowCount := repeatCount * access.scannedRowCount
+func (t *tableSource) shouldLockOnRead(access *accessPath, requested request, outer estimate) bool {
+	isSingleRow := outer.isSingleRow && access.isSingleRow
 	switch {
 	case !requested.mayLock || t.lock == kv.NoLock || t.recheck != nil && !access.Index.IsPrimary():
 		return false
 	case len(access.residual) == 0 && !requested.isFiltered:
-		return requested.rowGoal == nil || rowCount == 1 || access.spanCount*access.homeCount == 1
+		return requested.rowGoal == nil || isSingleRow || access.spanCount*access.homeCount == 1
 	}
-	return t.lock == kv.LockWait && access.IsPoint && (rowCount == 1 || requested.rowGoal == nil && rowCount <= computedRowCount)
+	isFew := requested.rowGoal == nil && outer.rowCount*access.scannedRowCount <= computedRowCount
+	return t.lock == kv.LockWait && access.IsPoint && (isSingleRow || isFew)
 }
 
 // selectAccess returns the best way to read the table. All ways produce the same rows, so it has
 // the lowest of their estimates.
 func (t *tableSource) selectAccess(requested request) (best *accessPath) {
 	restrictions := t.listRestrictions(requested.filters)
-	rowCount := float64(tableRowCount)
+	restrictions.selectivity = t.compiler.estimateSelectivity(requested.filters)
+	rowCount := math.Inf(1)
 	for i := range t.indexes {
 		index := &t.indexes[i]
 		t.recordIndexParameters(index, requested.filters)
@@ -158,10 +196,23 @@ func (t *tableSource) selectAccess(requested request) (best *accessPath) {
 			continue
 		}
 		candidate := t.newAccessPath(index, restrictions, requested.ordering)
-		if rowCount = min(rowCount, candidate.rowCount); best == nil || candidate.isBetterThan(best.path) {
+		rowCount = min(rowCount, candidate.rowCount)
+		if best == nil || candidate.isBetterThan(best, requested) {
 			best = candidate
 		}
 	}
 	best.rowCount = rowCount
+	readsOnlyResult := len(best.residual) == 0 && t.isCoveredBy(best.Index)
+	if !best.IsPoint && !readsOnlyResult {
+		t.compiler.statistics.AreRelevant = true
+	}
 	return best
+}
+
+// isBetterThan prefers the guarantee of a single row to any estimate.
+func (a *accessPath) isBetterThan(other *accessPath, requested request) bool {
+	if a.isSingleRow != other.isSingleRow && a.setupCost == other.setupCost && a.isOrdered == other.isOrdered {
+		return a.isSingleRow
+	}
+	return requested.prefers(a.getScanPath(), other.getScanPath())
 }

@@ -69,5 +69,5 @@ func (m *markedSource) plan(c *compiler, requested request) path {
 	result := m.input.plan(c, requested)
 	assignment := exec.Assignment{Slot: m.marker.Slot, Value: exec.NewConstant(types.Bool, types.True)}
 	result.node = &exec.Project{Input: result.node, Assignments: []exec.Assignment{assignment}}
-	return result.addFilters(markerFilters, requested.rowGoal)
+	return c.addFilters(result, markerFilters, requested.rowGoal)
 }

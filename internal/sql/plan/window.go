@@ -195,16 +195,23 @@ func (s *Scope) bindThreshold(bound *exec.FrameBound, key sortKey) {
 	bound.SortValue = s.coerceOperand(value, bound.Threshold.Type())
 }
 
-// planWindows adds the windows of q to input. The first window runs last, so the rows leave in its order.
-func (q *query) planWindows(input exec.Node) exec.Node {
-	input = addProjection(input, q.windowInputs, nil)
-	for i, w := range slices.Backward(q.windows) {
-		node := &exec.Window{PartitionSlots: listSlots(w.partition), Order: convertOrdering(w.ordering), Unit: w.unit, Bounds: w.bounds, Calls: w.calls}
-		keys := append(mapSlice(w.partition, func(value exec.Expr) sortKey { return sortKey{value: value} }), w.ordering...)
-		if len(keys) > 0 && (i+1 == len(q.windows) || !w.hasSameOrder(q.windows[i+1])) {
-			input = &exec.Sort{Input: input, Keys: convertOrdering(keys)}
+func (w *window) listSortKeys() []sortKey {
+	return append(mapSlice(w.partition, func(value exec.Expr) sortKey { return sortKey{value: value} }), w.ordering...)
+}
+
+// planWindows adds the windows to input, whose rows are in the order available. It also returns the new order.
+// The first window runs last, so the rows leave in its order.
+func (p *pipeline) planWindows(input path, available []sortKey) (path, []sortKey) {
+	input.node = addProjection(input.node, p.windowInputs, nil)
+	for _, w := range slices.Backward(p.windows) {
+		keys := w.listSortKeys()
+		if countSortedKeys(available, keys) < len(keys) {
+			input = p.addSort(input, available, keys, nil)
+			available = keys
 		}
-		node.Input, input = input, node
+		input.node = &exec.Window{Input: input.node, PartitionSlots: listSlots(w.partition),
+			Order: convertOrdering(w.ordering), Unit: w.unit, Bounds: w.bounds, Calls: w.calls}
+		input.addBlockingCost(input.rowCount, 1/p.estimateGroups(w.partition, input.rowCount))
 	}
-	return input
+	return input, available
 }

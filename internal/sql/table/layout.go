@@ -179,6 +179,11 @@ func (l *Layout) ListPartitions() []kv.Partition {
 	return partitions
 }
 
+// IsRemote reports whether the rows of home have no replica in region.
+func (l *Layout) IsRemote(home, region kv.RegionID) bool {
+	return home != kv.GlobalHome && home != region && l.Table.Locality.Partition.Class == 0
+}
+
 // IsPrimary reports whether x stores the table's rows.
 func (x *Index) IsPrimary() bool { return x.Index == x.Layout.Table.PrimaryIndex() }
 

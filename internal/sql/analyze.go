@@ -1,0 +1,111 @@
+package sql
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/base/eventloop"
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/tablestats"
+	"regionsql/internal/transport"
+)
+
+func (s *Session) getTableStatistics(oid schema.OID) *tablestats.Entry {
+	return s.engine.tableStatistics.GetEntry(s.catalog, oid)
+}
+
+// EstimateRowCount implements builtin.Session.
+func (s *Session) EstimateRowCount(table schema.OID) float64 {
+	statistics := s.getTableStatistics(table).GetStatistics()
+	if statistics == nil {
+		return -1
+	}
+	return statistics.RowCount
+}
+
+// runVacuum runs ANALYZE. VACUUM by itself only checks the names, because old versions are removed continuously.
+func (s *Session) runVacuum(_ *step, node *pg_query.VacuumStmt) (completion, error) {
+	relations, err := s.resolveVacuumTables(node)
+	if err != nil {
+		return completion{}, err
+	}
+	isAnalyzeOption := func(option *pg_query.Node) bool { return option.GetDefElem().Defname == "analyze" }
+	if !node.IsVacuumcmd || slices.ContainsFunc(node.Options, isAnalyzeOption) {
+		err = s.analyzeTables(relations)
+	}
+	if node.IsVacuumcmd {
+		return newCompletion("VACUUM"), err
+	}
+	return newCompletion("ANALYZE"), err
+}
+
+func (s *Session) resolveVacuumTables(node *pg_query.VacuumStmt) (relations []*schema.Table, err error) {
+	if err := s.refreshCatalog(0); err != nil {
+		return nil, err
+	}
+	if node.Rels == nil {
+		return s.catalog.ListTables(s.database.OID), nil
+	}
+	for _, name := range node.Rels {
+		relation, err := s.resolveTable(name.GetVacuumRelation().Relation)
+		if err != nil {
+			return nil, err
+		}
+		relations = append(relations, relation)
+	}
+	return relations, nil
+}
+
+// analyzeTimeout is the wait for another node's sample of one table. The node continues after it.
+const analyzeTimeout = 2 * time.Second
+
+// analyzeTables samples relations on every reachable node.
+func (s *Session) analyzeTables(relations []*schema.Table) error {
+	eventloop.Detach()
+	ctx, user := s.execution.Ctx, s.settings.GetUser()
+	peers := s.engine.listPeers()
+	for _, relation := range relations {
+		if relation.Kind != schema.TableKind || ctx.Err() != nil {
+			continue
+		}
+		if s.catalog.CheckOwner(user, relation) != nil && s.catalog.CheckOwner(user, s.database) != nil {
+			s.writeNotice("WARNING", pgerror.New(pgerrcode.Warning,
+				`skipping "%s": only the owner of the table or of the database can analyze it`, relation.Name))
+			continue
+		}
+		s.engine.tableStatistics.Refresh(ctx, s.catalog, relation)
+		request := codec.Append(nil, &analyzeRequest{relation.OID})
+		replies := s.engine.callPeers(ctx, peers, protocol.MethodAnalyze, request, analyzeTimeout)
+		// An unreachable node delays only the first table.
+		peers = slices.DeleteFunc(peers, func(node kv.NodeID) bool { return len(replies[node]) == 0 })
+	}
+	return context.Cause(ctx)
+}
+
+// analyzeRequest is the request of protocol.MethodAnalyze.
+type analyzeRequest struct{ table schema.OID }
+
+func (m *analyzeRequest) Code(c *codec.Codec) { codec.Uint(c, &m.table) }
+
+func (e *Engine) serveAnalyze(request transport.Request) {
+	var message analyzeRequest
+	if codec.Decode(request.Payload, &message) != nil {
+		request.Reply(nil)
+		return
+	}
+	go func() {
+		catalog, err := e.readCatalog(e.ctx, kv.StatementOptions{UnavailableTimeout: analyzeTimeout})
+		if err == nil && catalog.GetTable(message.table) != nil {
+			e.tableStatistics.Refresh(e.ctx, catalog, catalog.GetTable(message.table))
+		}
+		request.Reply(codec.Append(nil, &message))
+	}()
+}

@@ -1,0 +1,119 @@
+package plan
+
+import (
+	"slices"
+
+	"regionsql/internal/sql/exec"
+)
+
+// embedQuery returns q as a FROM item. A simple query is merged into the graph that contains it,
+// and its columns stand for their expressions, unless an outer join has to make those NULL.
+func (s *Scope) embedQuery(q *query, alias string, isNullable bool) (*joinGraph, []column) {
+	canSubstitute := (s.query == nil || !s.query.hasGroupingSetSyntax) && !slices.ContainsFunc(q.columns, func(output column) bool {
+		reference, isReference := output.value.(*exec.ColumnRef)
+		return !isSmall(output.value) || isNullable && (!isReference || reference.Slot < q.firstSlot)
+	})
+	if isNullable && q.from.findInnerRelation() == nil {
+		canSubstitute = false // No relation of q could tell whether its row is present.
+	}
+	if canSubstitute && q.acceptsFilters() && !q.isGrouped && q.setCalls == nil && q.distinctKeys == nil && q.ordering == nil &&
+		q.windows == nil && q.outputProjections == nil && q.correlatedTables == nil {
+		return q.from, q.columns
+	}
+	columns, slots := s.allocateColumns(alias, q.columns)
+	return newGraph(derivedSource{q, slots}, slots, q.dependencies), columns
+}
+
+// derivedSource is a query whose outputs are stored in slots.
+type derivedSource struct {
+	query *query
+	slots exec.SlotSet
+}
+
+func (d derivedSource) plan(c *compiler, requested request) path {
+	var pushed, remaining []exec.Expr
+	for _, filter := range requested.filters {
+		if translated := d.translateFilter(filter); translated != nil {
+			pushed = append(pushed, translated)
+		} else {
+			remaining = append(remaining, filter)
+		}
+	}
+	inner := request{filters: pushed, rowGoal: requested.rowGoal, readFraction: requested.readFraction}
+	if len(remaining) > 0 {
+		inner.rowGoal = widenRowGoal(inner.rowGoal)
+	}
+	q, isOrdered := d.applyOrdering(requested.ordering)
+	result, projection := q.plan(c, inner), &exec.Project{}
+	for i, slot := range d.slots {
+		projection.Assignments = append(projection.Assignments, exec.Assignment{Slot: slot, Value: d.query.columns[i].value})
+	}
+	projection.Input = result.node
+	result = path{node: projection, estimate: result.estimate, isOrdered: isOrdered}
+	return c.addFilters(result, remaining, requested.rowGoal)
+}
+
+// applyOrdering returns a query with the same rows, and whether those follow ordering.
+func (d derivedSource) applyOrdering(ordering []sortKey) (_ *query, isOrdered bool) {
+	q := d.query
+	var keys []sortKey
+	for _, key := range ordering {
+		slot := getSlot(key.value)
+		if !d.slots.Contains(slot) {
+			return q, false
+		}
+		value := stripCasts(q.columns[slot-d.slots[0]].value)
+		isComputedLast := func(a exec.Assignment) bool { return a.Slot == getSlot(value) }
+		switch {
+		case isConstant(value):
+		case getSlot(value) < 0 || slices.ContainsFunc(q.outputProjections, isComputedLast):
+			return q, false
+		default:
+			keys = append(keys, sortKey{value, key.order})
+		}
+	}
+	if ordering == nil || q.ordering != nil || q.isDistinctOn || !q.acceptsFilters() {
+		return q, ordering != nil && countSortedKeys(q.ordering, keys) == len(keys)
+	}
+	ordered := *q
+	ordered.ordering = keys
+	return &ordered, true
+}
+
+// acceptsFilters reports whether some filters on the outputs of q may move to its WHERE clause.
+func (q *query) acceptsFilters() bool {
+	return !q.hasSideEffects && q.limit == nil && q.offset == nil
+}
+
+// translateFilter returns filter as a term of the query's WHERE clause, or nil if that would change the result.
+func (d derivedSource) translateFilter(filter exec.Expr) exec.Expr {
+	q := d.query
+	if !q.acceptsFilters() || exec.IsVolatile(filter) || hasCorrelatedSubquery(filter) || q.hasEmptyGroupingSet() {
+		return nil
+	}
+	// The filter must remove whole groups, partitions and sets of duplicates.
+	allowed := q.from.listSlots()
+	if q.isGrouped {
+		allowed = q.listGroupedSlots().Intersect(allowed)
+	}
+	for _, w := range q.windows {
+		allowed = allowed.Intersect(exec.CollectSlots(w.partition...))
+	}
+	if q.isDistinctOn {
+		allowed = allowed.Intersect(exec.CollectSlots(q.distinctKeys...))
+	}
+	used, hasGrown := exec.SlotSet{}, false
+	translated := exec.Rewrite(filter, func(e exec.Expr) exec.Expr {
+		reference, ok := e.(*exec.ColumnRef)
+		if !ok || !d.slots.Contains(reference.Slot) {
+			return nil
+		}
+		value := q.columns[reference.Slot-d.slots[0]].value
+		used, hasGrown = used.With(value), hasGrown || getSlot(value) < 0
+		return value
+	})
+	if !used.IsSubset(allowed) || hasGrown && !isSmall(translated) {
+		return nil
+	}
+	return translated
+}

@@ -1,0 +1,298 @@
+package plan
+
+import (
+	"slices"
+
+	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/tablestats"
+	"regionsql/internal/sql/types"
+)
+
+// Without statistics every table is large, and an equality on an indexed column is selective. That favours the
+// plans whose worst case is mild.
+const (
+	tableRowCount    = 100_000
+	computedRowCount = 100
+	// listRowCount is the length of an unknown array, and the value of an unknown LIMIT.
+	listRowCount = 10
+
+	// An indexed number or uuid is most likely a reference to another table. Text is more often a status or a name.
+	indexedDistinctCount     = 5000
+	indexedTextDistinctCount = 1000
+	defaultDistinctCount     = 200
+	enumDistinctCount        = 5
+
+	// nullSelectivity is high for columns such as deleted_at.
+	nullSelectivity    = 0.5
+	boundSelectivity   = 0.1
+	patternSelectivity = 0.02
+	otherSelectivity   = 0.4
+	// minRangeSelectivity is the share of a range beyond the sampled values, such as the latest times.
+	minRangeSelectivity = 0.0001
+)
+
+// columnEstimate is what is known or assumed about the values of an expression.
+type columnEstimate struct {
+	distinctCount float64
+	// histogram is nil without statistics. It describes rowCount rows.
+	histogram *tablestats.Column
+	rowCount  float64
+}
+
+// estimator computes selectivities: the fractions of rows that conditions pass.
+type estimator struct {
+	*compiler
+	// ignoresStatistics gives the estimates for rows about which nothing is known.
+	ignoresStatistics bool
+}
+
+func (c *compiler) estimateSelectivity(filters []exec.Expr) float64 {
+	return estimator{compiler: c}.estimateConjunction(filters)
+}
+
+// findTable returns the table that has every column of expression, or nil.
+func (c *compiler) findTable(expression exec.Expr) *tableSource {
+	slots := exec.CollectSlots(expression)
+	if len(slots) == 0 {
+		return nil
+	}
+	index, _ := slices.BinarySearchFunc(c.tables, slots[0], func(t *tableSource, slot int) int {
+		return t.firstSlot + len(t.slots) - 1 - slot
+	})
+	if index == len(c.tables) || !slots.IsSubset(c.tables[index].slots) {
+		return nil
+	}
+	return c.tables[index]
+}
+
+func (e estimator) describeColumn(expression exec.Expr) columnEstimate {
+	table := e.findTable(expression)
+	result := columnEstimate{distinctCount: guessDistinctCount(table, expression)}
+	if table == nil || table.statistics == nil || e.ignoresStatistics {
+		return result
+	}
+	result.rowCount = max(1, table.statistics.RowCount)
+	if slot := getSlot(expression); slot >= 0 {
+		result.histogram = table.statistics.Columns[table.layout.Table.Columns[slot-table.firstSlot].ID]
+	}
+	switch {
+	case table.isUnique(expression):
+		result.distinctCount = result.rowCount
+	case result.histogram != nil:
+		result.distinctCount = result.histogram.DistinctCount
+	default:
+		result.distinctCount = min(result.distinctCount, result.rowCount)
+	}
+	return result
+}
+
+// guessDistinctCount goes by the schema alone. table may be nil.
+func guessDistinctCount(table *tableSource, expression exec.Expr) float64 {
+	switch category := expression.Type().Category(); {
+	case category == types.BooleanCategory:
+		return 2
+	case category == types.EnumCategory:
+		return enumDistinctCount
+	case table == nil:
+		return defaultDistinctCount
+	case table.region != nil && areSameValue(table.region, expression):
+		return float64(len(table.layout.Homes))
+	case table.isUnique(expression):
+		return tableRowCount
+	case !table.isIndexed(expression):
+		return defaultDistinctCount
+	case category == types.StringCategory:
+		return indexedTextDistinctCount
+	}
+	return indexedDistinctCount
+}
+
+// findColumnComparison reads filter as a comparison of a table's columns with something else, or returns nil.
+func (e estimator) findColumnComparison(filter exec.Expr) []comparison {
+	terms := filterSlice(listComparisons(filter), func(term comparison) bool {
+		return len(exec.CollectSlots(term.subject)) > 0
+	})
+	// The lossy comparisons are the bounds that the filter implies for a plain column.
+	lossy, exact := partitionSlice(terms, func(term comparison) bool { return term.isLossy })
+	if len(lossy) > 0 {
+		return lossy
+	}
+	if len(exact) > 1 && e.findTable(exact[0].subject) == nil {
+		return exact[1:]
+	}
+	return exact[:min(1, len(exact))]
+}
+
+// estimateConjunction assumes that filters on different columns are independent.
+func (e estimator) estimateConjunction(filters []exec.Expr) float64 {
+	selectivity := 1.0
+	var terms []comparison
+	for _, filter := range filters {
+		call, isCall := filter.(*exec.Call)
+		if isCall && call.Function == notFunction {
+			selectivity *= 1 - e.estimateConjunction(exec.SplitConjuncts(call.Arguments[0]))
+			continue
+		}
+		comparisons := e.findColumnComparison(filter)
+		if len(comparisons) == 0 {
+			selectivity *= e.estimateOther(filter)
+		}
+		terms = append(terms, comparisons...)
+	}
+	return selectivity * e.estimateComparisons(terms)
+}
+
+func (e estimator) estimateOther(filter exec.Expr) float64 {
+	switch condition := filter.(type) {
+	case *exec.Or:
+		rejectedFraction := 1.0
+		for _, arm := range condition.Arguments {
+			rejectedFraction *= 1 - e.estimateConjunction(exec.SplitConjuncts(arm))
+		}
+		return 1 - rejectedFraction
+	case *exec.Call:
+		if slices.Contains([]string{"~~", "~~*", "~", "~*", "@>", "&&"}, condition.Function.Name) {
+			return patternSelectivity
+		}
+	}
+	return otherSelectivity
+}
+
+// valueRange holds the bounds of one subject. Either may be nil.
+type valueRange struct {
+	subject      exec.Expr
+	lower, upper *comparison
+}
+
+func (e estimator) estimateComparisons(terms []comparison) float64 {
+	// The columns of a composite key are not independent, so only the most selective join equality counts.
+	selectivity, joinSelectivity := 1.0, 1.0
+	var ranges []valueRange
+	for _, term := range terms {
+		switch {
+		case term.operator == "=" && e.findTable(term.operand) != nil:
+			distinctCount := max(e.describeColumn(term.subject).distinctCount, e.describeColumn(term.operand).distinctCount)
+			joinSelectivity = min(joinSelectivity, 1/distinctCount)
+		case term.isBound():
+			ranges = addBound(ranges, &term)
+		default:
+			selectivity *= min(1, e.estimateComparison(term))
+		}
+	}
+	for _, bounds := range ranges {
+		selectivity *= e.estimateRange(bounds)
+	}
+	return selectivity * joinSelectivity
+}
+
+func addBound(ranges []valueRange, bound *comparison) []valueRange {
+	index := slices.IndexFunc(ranges, func(r valueRange) bool { return areSameValue(r.subject, bound.subject) })
+	if index < 0 {
+		index = len(ranges)
+		ranges = append(ranges, valueRange{subject: bound.subject})
+	}
+	if bound.operator[0] == '>' {
+		ranges[index].lower = bound
+	} else {
+		ranges[index].upper = bound
+	}
+	return ranges
+}
+
+func (e estimator) estimateComparison(term comparison) float64 {
+	column := e.describeColumn(term.subject)
+	nullFraction := nullSelectivity
+	if column.histogram != nil {
+		nullFraction = column.histogram.NullFraction
+	}
+	switch term.operator {
+	case isNullOperator:
+		return max(nullFraction, minRangeSelectivity)
+	case isNotNullOperator:
+		return max(1-nullFraction, minRangeSelectivity)
+	case "<>":
+		return max(1-e.estimateEquality(column, term), minRangeSelectivity)
+	}
+	return e.estimateEquality(column, term)
+}
+
+func (e estimator) estimateEquality(column columnEstimate, term comparison) float64 {
+	isList := term.operator == inListOperator
+	average := estimateChoiceCount(exec.KeyValue{Value: term.operand, IsList: isList}) / column.distinctCount
+	if column.histogram == nil {
+		return average
+	}
+	average *= 1 - column.histogram.NullFraction
+	if !isList && column.histogram.MaxFraction*column.rowCount < smallRowCount {
+		return average
+	}
+	key := estimateKey{getSlot(term.subject), [2]exec.Expr{term.operand, term.operand}}
+	return e.estimateForArguments(key, func(values evaluator) float64 {
+		value, isKnown := values.evaluate(term.operand)
+		switch {
+		case !isKnown:
+			return column.rowCount * average
+		case isList && !value.IsNull():
+			return column.rowCount * estimateList(column.histogram, value.Array().Elements)
+		}
+		return column.rowCount * column.histogram.EstimateEqual(value)
+	}) / column.rowCount
+}
+
+func estimateList(histogram *tablestats.Column, elements []types.Value) (selectivity float64) {
+	const maxEstimatedElements = 32
+	estimated := elements[:min(len(elements), maxEstimatedElements)]
+	for _, element := range estimated {
+		selectivity += histogram.EstimateEqual(element) * float64(len(elements)) / float64(len(estimated))
+	}
+	return selectivity
+}
+
+func (e estimator) estimateRange(bounds valueRange) float64 {
+	column, guess := e.describeColumn(bounds.subject), 1.0
+	key := estimateKey{slot: getSlot(bounds.subject)}
+	for i, bound := range [...]*comparison{bounds.lower, bounds.upper} {
+		if bound != nil {
+			key.operands[i] = bound.getSource()
+			guess *= boundSelectivity
+		}
+	}
+	if column.histogram == nil {
+		return guess
+	}
+	return e.estimateForArguments(key, func(values evaluator) float64 {
+		return column.rowCount * bounds.estimateFraction(column, values)
+	}) / column.rowCount
+}
+
+func (r valueRange) estimateFraction(column columnEstimate, values evaluator) float64 {
+	// ends holds the fractions of the rows below the start and below the end of the range.
+	ends, unknownSelectivity := [2]float64{0, 1 - column.histogram.NullFraction}, 1.0
+	for i, bound := range [...]*comparison{r.lower, r.upper} {
+		if bound == nil {
+			continue
+		}
+		value, isKnown := values.evaluate(bound.operand)
+		if isKnown && !value.IsNull() {
+			ends[i] = column.histogram.EstimateBelow(value, bound.operator == ">" || bound.operator == "<=")
+		} else {
+			unknownSelectivity *= boundSelectivity
+		}
+	}
+	return max((ends[1]-ends[0])*unknownSelectivity, minRangeSelectivity)
+}
+
+// estimateGroupCount returns the number of distinct combinations of keys among rowCount rows that pass filters.
+func (c *compiler) estimateGroupCount(keys, filters []exec.Expr, rowCount float64) float64 {
+	terms := slices.Concat(mapSlice(filters, listComparisons)...)
+	groupCount := 1.0
+	for _, key := range keys {
+		isFixed := slices.ContainsFunc(terms, func(term comparison) bool {
+			return term.operator == "=" && areSameValue(term.subject, key) && exec.IsStatementConstant(term.operand)
+		})
+		if !isFixed {
+			groupCount = min(groupCount*estimator{compiler: c}.describeColumn(key).distinctCount, rowCount)
+		}
+	}
+	return groupCount
+}

@@ -1,0 +1,136 @@
+package plan
+
+import (
+	"math"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/tablestats"
+	"regionsql/internal/sql/types"
+)
+
+// Statistics is what one compilation knows about the data. It affects the speed of a plan, never its result.
+type Statistics struct {
+	// GetTable returns nil for a table that has not been sampled.
+	GetTable    func(*schema.Table) *tablestats.Table
+	LocalRegion kv.RegionID
+	// Arguments, unless nil, are those of an execution for which to plan.
+	Arguments *Arguments
+
+	// AreRelevant is a result. It is false if the plan would be the same for any data.
+	AreRelevant bool
+	// Classifier is a result.
+	Classifier Classifier
+}
+
+// Arguments are what the constants of a statement depend on.
+type Arguments struct {
+	Context    *exec.Context
+	Parameters []types.Value
+}
+
+// evaluator computes the expressions that are constant within one execution. Without Context it knows only literals.
+type evaluator struct {
+	Arguments
+	localCount int
+}
+
+// evaluate leaves errors to the execution, which may never evaluate the expression.
+func (e evaluator) evaluate(expression exec.Expr) (value types.Value, isKnown bool) {
+	switch leaf := stripCasts(expression).(type) {
+	case *exec.Constant:
+		return leaf.Value, true
+	case *exec.Parameter:
+		if e.Context != nil {
+			return e.Parameters[leaf.Index], true
+		}
+	}
+	if e.Context == nil || !exec.IsStatementConstant(expression) {
+		return types.Null, false
+	}
+	state := exec.NewState(e.Context, exec.Layout{LocalCount: e.localCount})
+	state.Parameters = e.Parameters
+	value, err := catchError(func() types.Value { return pgerror.Must(expression.Eval(state)) })
+	return value, err == nil
+}
+
+// rowEstimator returns a number of rows that depends on the arguments.
+type rowEstimator func(evaluator) float64
+
+// Classifier divides the executions of a statement into classes, within which the same plan suits. A frequent and a
+// rare value are in different classes, and so are a wide and a narrow range. It is immutable after the compilation.
+type Classifier struct {
+	estimators []rowEstimator
+	localCount int
+}
+
+// Class has classBits for each estimate.
+type Class uint64
+
+const (
+	classBits         = 4
+	maxEstimatorCount = 64 / classBits
+	// All estimates below smallRowCount are in one class. Each further class spans a factor of four.
+	smallRowCount = 64
+)
+
+// HasClasses reports whether the plan might be different for some arguments.
+func (c *Classifier) HasClasses() bool { return len(c.estimators) > 0 }
+
+// Classify returns the class of an execution.
+func (c *Classifier) Classify(arguments Arguments) (class Class) {
+	for _, estimateRows := range c.estimators {
+		_, exponent := math.Frexp(estimateRows(evaluator{arguments, c.localCount}) / smallRowCount)
+		class = class<<classBits | Class(min(max(0, (exponent+1)/2), 1<<classBits-1))
+	}
+	return class
+}
+
+// estimateKey identifies a rowEstimator by the column, if any, and the expressions that it evaluates.
+type estimateKey struct {
+	slot     int
+	operands [2]exec.Expr
+}
+
+// estimateForArguments returns the result of estimateRows, and makes the plan's class depend on it.
+func (c *compiler) estimateForArguments(key estimateKey, estimateRows rowEstimator) float64 {
+	rowCount, isKnown := c.rowEstimates[key]
+	if isKnown {
+		return rowCount
+	}
+	classifier := &c.statistics.Classifier
+	classifier.localCount = c.statement.Layout.LocalCount
+	isVariable := dependsOnArguments(key.operands[0]) || dependsOnArguments(key.operands[1])
+	if isVariable && len(classifier.estimators) < maxEstimatorCount {
+		classifier.estimators = append(classifier.estimators, estimateRows)
+	}
+	values := evaluator{localCount: classifier.localCount}
+	if c.statistics.Arguments != nil {
+		values.Arguments = *c.statistics.Arguments
+	}
+	c.rowEstimates[key] = estimateRows(values)
+	return c.rowEstimates[key]
+}
+
+func dependsOnArguments(expression exec.Expr) bool {
+	return expression != nil && !isConstant(expression) && exec.IsStatementConstant(expression)
+}
+
+// estimateCount returns the value of a LIMIT or OFFSET, which is ifNull for NULL or nil.
+func (c *compiler) estimateCount(count exec.Expr, ifNull float64) float64 {
+	if count == nil {
+		return ifNull
+	}
+	return c.estimateForArguments(estimateKey{slot: -1, operands: [2]exec.Expr{count}}, func(e evaluator) float64 {
+		value, isKnown := e.evaluate(count)
+		switch {
+		case !isKnown:
+			return listRowCount
+		case value.IsNull():
+			return ifNull
+		}
+		return float64(max(0, value.Int()))
+	})
+}

@@ -1,0 +1,94 @@
+package sql
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"regionsql/internal/sql/plan"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/tablestats"
+	"regionsql/internal/sql/types"
+)
+
+// maxPlanClasses bounds the plans of a planFamily.
+const maxPlanClasses = 16
+
+// planFamily is what a plan that was compiled without parameter values shares with its specializations. Each of
+// those serves one plan.Class of values.
+type planFamily struct {
+	// used has the tables that the statement reads or writes, and tables only those that it searches.
+	used   []*tablestats.Entry
+	tables []plannedTable
+	// dependsOnStatistics is false for most statements that name their rows by key. They have no classes.
+	dependsOnStatistics bool
+	classifier          plan.Classifier
+	// specializations is immutable, newest first.
+	specializations atomic.Pointer[[]*compiledPlan]
+}
+
+// plannedTable is a table of a statement, with the statistics that the family was planned for.
+type plannedTable struct {
+	entry      *tablestats.Entry
+	statistics *tablestats.Table
+}
+
+func (f *planFamily) isOutdated() bool {
+	return f.dependsOnStatistics &&
+		slices.ContainsFunc(f.tables, func(t plannedTable) bool { return t.entry.GetStatistics() != t.statistics })
+}
+
+// compileFamily returns the plan of st that needs no parameter values.
+func (s *Session) compileFamily(st *statement, declaredTypes []types.Type) (*compiledPlan, error) {
+	family := &planFamily{}
+	statistics := &plan.Statistics{GetTable: func(relation *schema.Table) *tablestats.Table {
+		entry := s.getTableStatistics(relation.OID)
+		planned := plannedTable{entry, entry.GetStatistics()}
+		family.tables = append(family.tables, planned)
+		return planned.statistics
+	}}
+	compiled, err := s.compilePlan(st, declaredTypes, statistics)
+	if err != nil {
+		return nil, err
+	}
+	for _, access := range compiled.Accesses {
+		family.used = append(family.used, s.getTableStatistics(access.Table.OID))
+	}
+	if statistics.AreRelevant {
+		family.dependsOnStatistics, family.classifier = true, statistics.Classifier
+	}
+	family.specializations.Store(new([]*compiledPlan))
+	compiled.family = family
+	return compiled, nil
+}
+
+// specializePlan replaces p.plan with the member of its family that suits values.
+func (s *Session) specializePlan(p *prepared, values []types.Value) error {
+	family := p.plan.family
+	for _, entry := range family.used {
+		entry.MarkUsed()
+	}
+	if !family.classifier.HasClasses() {
+		return nil
+	}
+	class := family.classifier.Classify(plan.Arguments{Context: &s.execution, Parameters: values})
+	plans := *family.specializations.Load()
+	for _, candidate := range plans {
+		if candidate.class == class {
+			p.plan = candidate
+			return nil
+		}
+	}
+	compiled, err := s.compilePlan(p.statement, p.plan.declaredTypes, &plan.Statistics{
+		GetTable:  func(t *schema.Table) *tablestats.Table { return s.getTableStatistics(t.OID).GetStatistics() },
+		Arguments: &plan.Arguments{Context: &s.execution, Parameters: values},
+	})
+	if err != nil {
+		return err
+	}
+	compiled.family, compiled.class = family, class
+	// A concurrent update may be lost, which costs only another compilation.
+	updated := append([]*compiledPlan{compiled}, plans[:min(len(plans), maxPlanClasses-1)]...)
+	family.specializations.Store(&updated)
+	p.plan = compiled
+	return nil
+}

@@ -1,0 +1,208 @@
+package tablestats
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/table"
+	"regionsql/internal/sql/types"
+)
+
+const (
+	// Each level of a sample reads a page of pageRowCount rows from at most maxSpanCount spans.
+	pageRowCount = 16
+	maxSpanCount = 512
+	// maxLevelCount bounds the work for any keys. Evenly spread ones need 26 levels for a billion rows.
+	maxLevelCount = 96
+	// maxColumnCount bounds the memory of a sample. Later columns have no statistics.
+	maxColumnCount = 100
+)
+
+// ScanFunc is kv.Txn.Scan. Its calls need not share a snapshot.
+type ScanFunc func(scans []kv.Scan) error
+
+// sample is a set of pages in key order, each of which stands for weight pages of the index.
+type sample[Rows any] struct {
+	pages  []page[Rows]
+	weight float64
+}
+
+// page is a run of adjacent rows.
+type page[Rows any] struct {
+	firstKey string
+	rows     Rows
+}
+
+// takeSample reads a number of rows that is logarithmic in the size of spans. Each level reads the first page of
+// every span and halves the rest. Once there are too many spans, it keeps a random half of them, and half
+// of the pages so far. So every row is in the result with the probability 1/weight, and a small index is read whole.
+func takeSample[Rows any](spans []kv.Span, scan ScanFunc, convertRows func([]kv.Pair) Rows) (sample[Rows], error) {
+	result := sample[Rows]{weight: 1}
+	// With a fixed seed, all nodes draw the same sample of the same rows.
+	random := rand.New(rand.NewPCG(0, 0))
+	for level := 0; level < maxLevelCount && len(spans) > 0; level++ {
+		if len(spans) > maxSpanCount {
+			spans = keepRandomHalf(random, spans)
+			result.pages = keepRandomHalf(random, result.pages)
+			result.weight *= 2
+		}
+		var err error
+		spans, err = readFirstPages(spans, scan, func(pairs []kv.Pair) {
+			result.pages = append(result.pages, page[Rows]{string(pairs[0].Key), convertRows(pairs)})
+		})
+		if err != nil {
+			return result, err
+		}
+		slices.SortFunc(result.pages, func(a, b page[Rows]) int { return strings.Compare(a.firstKey, b.firstKey) })
+	}
+	return result, nil
+}
+
+// keepRandomHalf keeps one of every two adjacent elements, so that the result is spread evenly over the keys.
+func keepRandomHalf[T any](random *rand.Rand, elements []T) (kept []T) {
+	for pair := range slices.Chunk(elements, 2) {
+		index := random.IntN(2)
+		if index < len(pair) {
+			kept = append(kept, pair[index])
+		}
+	}
+	return kept
+}
+
+// readFirstPages visits the first page of each of spans, and returns the halves of what remains of them.
+func readFirstPages(spans []kv.Span, scan ScanFunc, visit func([]kv.Pair)) (halves []kv.Span, err error) {
+	var scans []kv.Scan
+	for _, span := range spans {
+		scans = append(scans, kv.Scan{Span: span, Limit: pageRowCount}, kv.Scan{Span: span, Limit: 1, Reverse: true})
+	}
+	if err := scan(scans); err != nil {
+		return nil, err
+	}
+	for pair := range slices.Chunk(scans, 2) {
+		forward, backward := pair[0], pair[1]
+		if len(forward.Pairs) > 0 {
+			visit(forward.Pairs)
+		}
+		rest := kv.Span{Start: bytes.Clone(forward.Span.Start), End: bytes.Clone(forward.Span.End)}
+		switch {
+		case forward.Done:
+		case len(backward.Pairs) > 0:
+			halves = append(halves, halveSpan(rest, backward.Pairs[0].Key)...)
+		default: // The last range of the span has no rows.
+			halves = append(halves, kv.Span{Start: rest.Start, End: bytes.Clone(backward.Span.End)})
+		}
+	}
+	return slices.DeleteFunc(halves, kv.Span.IsEmpty), nil
+}
+
+// halveSpan divides span by the first byte in which its start and lastKey differ. Unlike the arithmetic middle,
+// that separates integers of different lengths at once, instead of giving most spans to the few short ones.
+func halveSpan(span kv.Span, lastKey []byte) []kv.Span {
+	offset := countCommonBytes(string(span.Start), string(lastKey))
+	if offset == len(lastKey) || offset == len(span.Start) {
+		return []kv.Span{span}
+	}
+	middleByte := (int(span.Start[offset]) + int(lastKey[offset]) + 1) / 2
+	before, inside, _ := span.Cut(kv.Span{Start: append(bytes.Clone(lastKey[:offset]), byte(middleByte)), End: span.End})
+	return []kv.Span{before, inside}
+}
+
+// EstimateBytes returns the size of the keys and rows in spans, before compression and replication.
+func EstimateBytes(spans []kv.Span, scan ScanFunc) (int64, error) {
+	sampled, err := takeSample(spans, scan, countBytes)
+	byteCount := 0
+	for _, sampledPage := range sampled.pages {
+		byteCount += sampledPage.rows
+	}
+	return int64(float64(byteCount) * sampled.weight), err
+}
+
+func countBytes(pairs []kv.Pair) (byteCount int) {
+	for _, pair := range pairs {
+		byteCount += len(pair.Key) + len(pair.Row)
+	}
+	return byteCount
+}
+
+// sampledRows holds the key of each value of each row, which is empty for NULL.
+type sampledRows struct {
+	keys      [][]string
+	byteCount int
+}
+
+func newSampledRows(pairs []kv.Pair, layout *table.Layout, decoder *table.Decoder) sampledRows {
+	rows := sampledRows{byteCount: countBytes(pairs)}
+	values := make([]types.Value, layout.Width)
+	var buffer []byte
+	for _, pair := range pairs {
+		if decoder.Decode(pair.Key, pair.Row, values) != nil {
+			continue // A query that reads the row reports it.
+		}
+		row := make([]string, min(len(layout.Table.Columns), maxColumnCount))
+		for i, value := range values[:len(row)] {
+			if value.Kind() == types.JSONBKind {
+				value = types.NewString(value.Text()) // The text is canonical, and much cheaper to encode.
+			}
+			if !value.IsNull() {
+				buffer = appendKey(buffer[:0], value)
+				row[i] = string(buffer)
+			}
+		}
+		rows.keys = append(rows.keys, row)
+	}
+	return rows
+}
+
+// Analyze samples the rows of a table in homes. It assumes that the table's other homes have similar rows.
+func Analyze(layout *table.Layout, homes []kv.RegionID, scan ScanFunc) (*Table, error) {
+	var spans []kv.Span
+	for _, home := range homes {
+		spans = append(spans, getHomeSpan(layout, home))
+	}
+	decoder := layout.Primary().NewFullDecoder()
+	sampled, err := takeSample(spans, scan, func(pairs []kv.Pair) sampledRows {
+		return newSampledRows(pairs, layout, decoder)
+	})
+	if err != nil {
+		return nil, err
+	}
+	sampled.weight *= float64(len(layout.Homes)) / float64(len(homes))
+	result := summarizeSample(layout, sampled)
+	if len(homes) < len(layout.Homes) {
+		delete(result.Columns, layout.Table.Locality.RegionColumn)
+	}
+	return result, nil
+}
+
+func getHomeSpan(layout *table.Layout, home kv.RegionID) kv.Span {
+	return kv.PrefixSpan(layout.Primary().AppendPrefix(nil, home))
+}
+
+func summarizeSample(layout *table.Layout, sampled sample[sampledRows]) *Table {
+	var sampledCount, byteCount float64
+	for _, page := range sampled.pages {
+		sampledCount += float64(len(page.rows.keys))
+		byteCount += float64(page.rows.byteCount)
+	}
+	result := &Table{RowCount: sampledCount * sampled.weight, RowBytes: byteCount / max(1, sampledCount)}
+	if sampledCount < minDescribedRows {
+		return result
+	}
+	result.Columns = map[kv.ColumnID]*Column{}
+	var values []sampledValue
+	for ordinal := range min(len(layout.Table.Columns), maxColumnCount) {
+		values = values[:0]
+		for pageIndex, page := range sampled.pages {
+			for _, row := range page.rows.keys {
+				if row[ordinal] != "" {
+					values = append(values, sampledValue{row[ordinal], pageIndex})
+				}
+			}
+		}
+		result.Columns[layout.Table.Columns[ordinal].ID] = newColumn(values, sampledCount, result.RowCount)
+	}
+	return result
+}
