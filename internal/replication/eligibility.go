@@ -17,6 +17,8 @@ const (
 	diskStallHoldDown = 10 * time.Second
 	// A slow node keeps the global leadership up to this latency, since a transfer stalls commits for a second.
 	maxGlobalLeaderLatency = 50 * time.Millisecond
+	// A new global leader that is able to lead does so for this long, so that no commit waits for two changes.
+	minGlobalLeadershipDuration = 4 * time.Second
 )
 
 // eligibility ranks a node as a leader.
@@ -107,16 +109,25 @@ func (l *leadership) chooseSuccessor() (successor uint64) {
 			successor, best, bestRegion = voter, l.getFollower(voter).eligibility, region
 		}
 	}
+	if successor != 0 && own != ineligible && m.manager.now < l.getEarliestTransferTime(successor) {
+		return 0 // A lesser voter that is ready sooner would soon have to hand over again.
+	}
 	return successor
 }
 
-// canTakeOver makes a voter wait for stabilizationDelay, and refuses a degraded one, unless the leader must leave.
+func (l *leadership) getEarliestTransferTime(successor uint64) time.Duration {
+	earliest := l.getFollower(successor).eligibleSince + stabilizationDelay
+	if l.group.isGlobal() {
+		return max(earliest, l.electedAt+minGlobalLeadershipDuration)
+	}
+	return earliest
+}
+
+// canTakeOver refuses a degraded voter, unless the leader must leave.
 func (l *leadership) canTakeOver(voter uint64, leaderEligibility eligibility) bool {
 	isListed := l.group.isListedAsVoter(getNode(l.member.id))
 	if l.getFollower(voter).eligibility == degraded && leaderEligibility != ineligible && isListed {
 		return false
 	}
-	manager, since := l.member.manager, l.getFollower(voter).eligibleSince
-	isStable := since != 0 && (leaderEligibility == ineligible || manager.now >= since+stabilizationDelay)
-	return isStable && manager.config.Transport.IsReachable(getNode(voter)) && l.isCaughtUp(voter)
+	return l.member.manager.config.Transport.IsReachable(getNode(voter)) && l.isCaughtUp(voter)
 }

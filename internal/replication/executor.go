@@ -137,7 +137,7 @@ func (g *Group) applyEntries() {
 	if g.hasTransition() {
 		return // a successor's entries must not reach a machine that still leads
 	}
-	entries := g.feed.getBatchAfter(g.appliedIndex)
+	entries := g.feed.getBatchAfter(g.appliedIndex, maxBatchSize)
 	index := g.appliedIndex
 	closed := g.unappliedClosed.popThrough(index + uint64(len(entries)))
 

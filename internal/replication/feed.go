@@ -37,14 +37,14 @@ func (f *feed) getOffset(index uint64) int {
 	return f.entries[index-f.base-1].endOffset
 }
 
-func (f *feed) getSizeAfter(index uint64) int {
-	return f.getOffset(f.getLastIndex()) - f.getOffset(index)
-}
+func (f *feed) getEndOffset() int { return f.getOffset(f.getLastIndex()) }
 
-// getBatchAfter returns the entries after index, through the first that reaches maxBatchSize. It
+func (f *feed) getSizeAfter(index uint64) int { return f.getEndOffset() - f.getOffset(index) }
+
+// getBatchAfter returns the entries after index, through the first that reaches size. It
 // requires base <= index <= getLastIndex().
-func (f *feed) getBatchAfter(index uint64) []feedEntry {
-	entries, limit := f.entries[index-f.base:], f.getOffset(index)+maxBatchSize
+func (f *feed) getBatchAfter(index uint64, size int) []feedEntry {
+	entries, limit := f.entries[index-f.base:], f.getOffset(index)+size
 	count := sort.Search(len(entries), func(i int) bool { return entries[i].endOffset >= limit })
 	return entries[:min(count+1, len(entries))]
 }

@@ -50,6 +50,7 @@ type Group struct {
 	publisher
 	subscriber
 	leadEstimator leadEstimator
+	catchUps      map[kv.NodeID]*catchUp
 }
 
 // Wake requests a call to StateMachine.TakeProposals.
@@ -152,6 +153,7 @@ func (g *Group) handleTick(t tick) {
 		g.member.handleTick(t)
 	}
 	g.expireSubscribers()
+	g.paceCatchUps()
 	g.maintainSources(t)
 	if g.isGlobal() && t.crosses(lagReportInterval) {
 		g.reportLag()

@@ -62,6 +62,8 @@ type follower struct {
 	eligibleSince time.Duration
 	// needsProbe lets one empty append through, to find or repair a gap in its log.
 	needsProbe bool
+	// withheld is the part of Raft's appends that waits for catch-up credit, if it has entries.
+	withheld raftpb.Message
 }
 
 func (m *member) startLeadership(term uint64) {
@@ -106,6 +108,10 @@ func (l *leadership) sendToFollower(message *raftpb.Message) {
 			return // the commit index travels with the next append or heartbeat
 		}
 		f.needsProbe = false
+		if l.maybeWithholdAppend(f, message) {
+			l.sendWithheldAppend(f)
+			return
+		}
 	}
 	m, outgoing := l.member, &raftMessage{Message: *message}
 	switch message.Type {
@@ -163,12 +169,12 @@ func (l *leadership) getQuorumExpiry() time.Duration {
 // isPartitioned reports whether both the heartbeats and the transport show that this leader has no quorum.
 func (l *leadership) isPartitioned() bool {
 	manager, voters := l.member.manager, l.member.log.getVoters()
-	if manager.now < max(l.getQuorumExpiry(), l.electedAt+memberLivenessTimeout) {
+	if manager.now < l.electedAt+memberLivenessTimeout {
 		return false
 	}
 	reachableCount := 0
 	for _, voter := range voters {
-		if manager.config.Transport.IsReachable(getNode(voter)) {
+		if l.isLive(voter) || manager.config.Transport.IsReachable(getNode(voter)) {
 			reachableCount++
 		}
 	}
@@ -239,8 +245,8 @@ func (l *leadership) announceCommit() {
 
 func (l *leadership) handleTick(t tick) {
 	switch {
-	case l.group.isGlobal() && l.isPartitioned():
-		// Raft's own check takes seconds, which waiting commits could not count against their timeout.
+	case l.isPartitioned():
+		// Raft's own check takes up to 4 s, for which the callers that still reach this leader would wait.
 		l.stepDown("most voters are unreachable")
 		return
 	case l.phase == phaseServing:
@@ -259,6 +265,9 @@ func (l *leadership) handleTick(t tick) {
 		// The successor may still act on the request, so this term can never serve again.
 		l.stepDown("the leadership transfer timed out")
 		return
+	}
+	for _, f := range l.followers {
+		l.sendWithheldAppend(f)
 	}
 	if t.crosses(presenceInterval) {
 		l.announceLeader()

@@ -31,6 +31,8 @@ type subscriberCursor struct {
 	// wasShipped is cleared by each renewal. A renewal that finds it clear gets an empty shipment,
 	// which reveals a lost one.
 	wasShipped bool
+	// hasCaughtUp is set once sentIndex has reached the end of the feed. Until then shipments are paced.
+	hasCaughtUp bool
 }
 
 func (g *Group) handleSubscription(from kv.NodeID, request *subscription) {
@@ -107,7 +109,7 @@ func (g *Group) shipToSubscribers() {
 			continue
 		}
 		cursor.shippedAt = now
-		for g.canShipEntries(cursor) {
+		for g.getShippableSize(cursor) > 0 {
 			g.sendShipment(cursor)
 		}
 		if cursor.sentLeader != g.Leader() || cursor.sentClosed < g.closed.timestamp && cursor.sentIndex >= g.closed.index {
@@ -116,9 +118,17 @@ func (g *Group) shipToSubscribers() {
 	}
 }
 
-func (g *Group) canShipEntries(cursor *subscriberCursor) bool {
-	return cursor.sentIndex >= g.feed.base && cursor.sentIndex < g.feed.getLastIndex() &&
-		g.feed.getOffset(cursor.sentIndex)-g.feed.getOffset(cursor.acknowledgedIndex) < maxUnacknowledgedSize
+// getShippableSize returns the size of the next batch of entries, if it is positive.
+func (g *Group) getShippableSize(cursor *subscriberCursor) int {
+	switch {
+	case cursor.sentIndex < g.feed.base || cursor.sentIndex >= g.feed.getLastIndex():
+		return 0
+	case g.feed.getOffset(cursor.sentIndex)-g.feed.getOffset(cursor.acknowledgedIndex) >= maxUnacknowledgedSize:
+		return 0
+	case cursor.hasCaughtUp:
+		return maxBatchSize
+	}
+	return min(g.requestCatchUpCredit(cursor.node), maxBatchSize)
 }
 
 func (g *Group) sendShipment(cursor *subscriberCursor) {
@@ -127,14 +137,19 @@ func (g *Group) sendShipment(cursor *subscriberCursor) {
 		closed: g.closed, leader: g.Leader(), leaderTerm: g.leaderTerm,
 	}
 	dataSize := 0
-	if g.canShipEntries(cursor) {
-		entries := g.feed.getBatchAfter(cursor.sentIndex)
+	batchSize := g.getShippableSize(cursor)
+	if batchSize > 0 {
+		entries := g.feed.getBatchAfter(cursor.sentIndex, batchSize)
 		outgoing.entries = make([][]byte, len(entries))
 		for i, entry := range entries {
 			outgoing.entries[i] = entry.data
 			dataSize += len(entry.data)
 		}
 		cursor.sentIndex += uint64(len(entries))
+	}
+	if !cursor.hasCaughtUp {
+		g.spendCatchUpCredit(cursor.node, dataSize)
+		cursor.hasCaughtUp = cursor.sentIndex >= g.feed.getLastIndex()
 	}
 	cursor.sentClosed, cursor.sentLeader, cursor.wasShipped = g.closed.timestamp, outgoing.leader, true
 	g.manager.send(cursor.node, logStream, g.id, outgoing, dataSize)

@@ -72,7 +72,10 @@ func (m *Manager) isInitialVoter(placement *topology.Group) bool {
 
 func (m *Manager) startGroup(placement *topology.Group) error {
 	id := placement.ID
-	g := &Group{manager: m, id: id, placement: placement, store: m.config.Engine.Group(id), logger: m.config.Logger.With("group", id)}
+	g := &Group{
+		manager: m, id: id, placement: placement, store: m.config.Engine.Group(id),
+		logger: m.config.Logger.With("group", id), catchUps: map[kv.NodeID]*catchUp{},
+	}
 	g.machine = m.config.OpenStateMachine(placement, g)
 	index, err := g.machine.Restore(nil)
 	if err != nil {

@@ -142,6 +142,9 @@ func (g *Group) serveChunks(requests <-chan chunkRequest, waiting map[uint64]chu
 		if err != nil && err != io.EOF {
 			return err
 		}
+		if err := g.awaitCatchUpCredit(request.call.From, len(data)); err != nil {
+			return err
+		}
 		delete(waiting, number)
 		request.call.Reply(codec.Append(nil, &chunkReply{index: export.Index, isEnd: err == io.EOF, data: data}))
 		if number++; err == io.EOF {

@@ -3,6 +3,8 @@ package transport
 import (
 	"context"
 	"time"
+
+	"regionsql/internal/kv"
 )
 
 // minBacklogCallCount is the number of outstanding calls below which a connection is not probed.
@@ -21,6 +23,17 @@ func (t *Transport) MeasurePeerQueueDelay(ctx context.Context) time.Duration {
 		return 0
 	}
 	return max(time.Since(start)-c.peer.getRoundTrip(), 0)
+}
+
+// ProbeQueueDelay calls report with how much longer than the round-trip time a probe of node took, unless that
+// fails. report must not block.
+func (t *Transport) ProbeQueueDelay(node kv.NodeID, report func(time.Duration)) {
+	sentAt, roundTrip := time.Now(), t.RoundTrip(node)
+	t.Start(node, Control, methodProbe, nil, func(_ []byte, err error) {
+		if err == nil {
+			report(time.Since(sentAt) - roundTrip)
+		}
+	})
 }
 
 func (t *Transport) findBusiestConnection() (busiest *connection) {

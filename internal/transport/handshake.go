@@ -21,6 +21,8 @@ const (
 	protocolVersion  = 3
 	handshakeTimeout = 3 * time.Second
 	acceptRetryDelay = 50 * time.Millisecond
+	// HandshakeRoundTrips counts those of TCP, TLS and hello.
+	HandshakeRoundTrips = 3
 )
 
 // hello opens a connection. From is zero on an anonymous one, whose other fields are ignored.

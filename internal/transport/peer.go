@@ -75,12 +75,17 @@ func setFlag(flag *atomic.Bool) {
 
 // usePeer returns the peer of node, and keeps it under close monitoring.
 func (t *Transport) usePeer(node kv.NodeID) *peer {
+	p := t.getPeer(node)
+	setFlag(&p.used)
+	return p
+}
+
+func (t *Transport) getPeer(node kv.NodeID) *peer {
 	p := (*t.peers.Load())[node]
 	if p == nil {
 		p = t.addPeer(node)
 		p.getConnection(Control, 0)
 	}
-	setFlag(&p.used)
 	return p
 }
 

@@ -85,12 +85,6 @@ func (p *peer) getRoute() *route {
 	return nil
 }
 
-// IsRelayed reports whether a relay carries the traffic to node, because the direct link is down.
-func (t *Transport) IsRelayed(node kv.NodeID) bool {
-	p := (*t.peers.Load())[node]
-	return p != nil && p.getRoute() != nil
-}
-
 // maintainRoute runs once per tick. It looks for a route from halfway through the direct link's timeout.
 func (p *peer) maintainRoute() {
 	if !p.unreachable.Load() && p.detector.waitTime < p.getTimeout()/2 {

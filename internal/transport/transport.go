@@ -213,11 +213,38 @@ func (t *Transport) IsReachable(node kv.NodeID) bool {
 	return t.isSelf(node) || t.usePeer(node).isReachable()
 }
 
-// Connect begins to dial node, unless it is unreachable or a connection of class exists.
+// Connect begins to dial node, unless it is unreachable or a connection of class exists. It does not count
+// as a use of node, so it adds few heartbeats.
 func (t *Transport) Connect(node kv.NodeID, class Class) {
-	if !t.isSelf(node) && !t.usePeer(node).unreachable.Load() {
-		t.usePeer(node).getConnection(class, 0)
+	if !t.isSelf(node) && !t.getPeer(node).unreachable.Load() {
+		t.getPeer(node).getConnection(class, 0)
 	}
+}
+
+// Path says how a Foreground request reaches a node.
+type Path uint8
+
+const (
+	// Direct is an established connection.
+	Direct Path = iota
+	// Connecting means that the request waits for a handshake, of up to HandshakeRoundTrips.
+	Connecting
+	// Relayed means that a third node carries the request, because the direct link is down.
+	Relayed
+)
+
+// GetPath returns the path that a Foreground request to node takes now.
+func (t *Transport) GetPath(node kv.NodeID) Path {
+	p := t.usePeer(node)
+	if p.getRoute() != nil {
+		return Relayed
+	}
+	for stripe := range stripeCount {
+		if c := p.connections[Foreground][stripe].Load(); c != nil && c.established.Load() {
+			return Direct
+		}
+	}
+	return Connecting
 }
 
 // RoundTrip returns the lowest recent round-trip time to node, or 0 before the first measurement.

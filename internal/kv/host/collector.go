@@ -117,6 +117,7 @@ func (h *Host) flushCollected() {
 }
 
 func (h *Host) deliverBatch(batch *leaderBatch, classes ...transport.Class) {
+	h.Router.ConnectToStandbys(transport.Log)
 	if leader := h.getGlobal().getLeaderHint(); leader != 0 {
 		payload := codec.Append(nil, batch)
 		for _, class := range classes {

@@ -6,6 +6,7 @@ import (
 	"regionsql/internal/base/eventloop"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/transport"
 )
 
 // Call is one request to one group.
@@ -26,8 +27,8 @@ type Call struct {
 
 	node       kv.NodeID
 	isInFlight bool
-	// wasRelayed is whether the latest attempt was sent through a relay.
-	wasRelayed bool
+	// path is that of the latest attempt that left this node.
+	path transport.Path
 	// slot belongs to the latest attempt. An abandoned attempt keeps its own.
 	slot      *responseSlot
 	firstSlot responseSlot

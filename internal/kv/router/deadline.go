@@ -7,6 +7,7 @@ import (
 
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/transport"
 )
 
 const (
@@ -19,12 +20,17 @@ const (
 	// minOutcomeTimeout is how long a commit may wait for its outcome even if earlier waits have used
 	// up the unavailable timeout. It covers a failover, which would otherwise end in 40003.
 	minOutcomeTimeout = 2 * time.Second
+	// leaderChangeExtension lets a request that the global leader's change has failed, perhaps after the timeout,
+	// reach the successor. A refusal would be late, and wrong: the global log is available.
+	leaderChangeExtension = time.Second
 )
 
 // statementDeadline is the one deadline of a statement, kept as the part of its timeout that is used.
 // Failed attempts, backoffs and reported lag use it. Lock waits and work do not.
 type statementDeadline struct {
 	timeout time.Duration
+	// extension is leaderChangeExtension during such a retry, and else zero.
+	extension time.Duration
 	// used points to ownUsed unless the caller keeps the sum across attempts of the statement.
 	used    *kv.UnavailableTime
 	ownUsed kv.UnavailableTime
@@ -45,7 +51,7 @@ func (d *statementDeadline) expireWaits(now time.Time) {
 	}
 }
 
-func (d *statementDeadline) getRemaining() time.Duration { return d.timeout - d.used.Total }
+func (d *statementDeadline) getRemaining() time.Duration { return d.timeout + d.extension - d.used.Total }
 
 // addWait counts a wait that has just ended.
 func (d *statementDeadline) addWait(wait time.Duration) {
@@ -72,11 +78,14 @@ func (d *statementDeadline) addRoundTrip(roundTrip time.Duration) {
 
 // recordAttempt counts one attempt of calls, which ran in parallel since startedAt, against the deadline.
 func (s *Session) recordAttempt(calls []*Call, options CallOptions, startedAt time.Time) {
-	var lockWait, lagWait, roundTrip time.Duration
+	var lockWait, lagWait, roundTrip, handshakeWait time.Duration
 	var hasFailed, isThrottled bool
 	for _, c := range calls {
 		lockWait, lagWait = max(lockWait, c.Response.LockWait), max(lagWait, c.Response.LagWait)
 		roundTrip = max(roundTrip, s.router.Transport.RoundTrip(c.node))
+		if c.path == transport.Connecting {
+			handshakeWait = max(handshakeWait, transport.HandshakeRoundTrips*s.router.Transport.RoundTrip(c.node))
+		}
 		if c.IsUnanswered() && c.waitsForLocks(options) {
 			// There is no report, but the node was available until its last reply to any request.
 			lockWait = max(lockWait, time.Since(startedAt)-s.router.Transport.GetTimeSinceReply(c.node))
@@ -93,10 +102,13 @@ func (s *Session) recordAttempt(calls []*Call, options CallOptions, startedAt ti
 	}
 	if hasFailed {
 		d.addWait(time.Since(startedAt) - lockWait)
-	} else {
-		d.addWait(lagWait)
-		d.addRoundTrip(roundTrip)
+		return
 	}
+	if handshakeWait > 0 {
+		handshakeWait = max(min(handshakeWait, time.Since(startedAt)-lockWait-lagWait-roundTrip), 0)
+	}
+	d.addWait(lagWait)
+	d.addRoundTrip(handshakeWait + roundTrip)
 }
 
 // hasFailed reports whether c's attempt found its group unavailable. One nearby replica's refusal does not show that.

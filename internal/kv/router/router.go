@@ -26,6 +26,10 @@ import (
 const (
 	// leaderWatchInterval is how often the global leader is compared with the watched one.
 	leaderWatchInterval = 20 * time.Millisecond
+	// A gateway stays connected to the first standbyCount voters of the global group, which are the likely
+	// leaders: those of the primary region and of the next.
+	standbyCount           = 4
+	standbyConnectInterval = 200 * time.Millisecond
 	// MinBulkBytes is the request size from which the bulk connections are used.
 	MinBulkBytes = 64 << 10
 )
@@ -72,7 +76,17 @@ func New(config Config) *Router {
 	r.Transport.Handle(protocol.MethodDuplicated, r.serveDuplicated)
 	r.runPeriodically(duplicateGenerationInterval, func() { r.duplicates.rotate(r.Clock) })
 	r.runPeriodically(leaderWatchInterval, r.updateLeaderWatch)
+	r.runPeriodically(standbyConnectInterval, func() { r.ConnectToStandbys(transport.Foreground) })
 	return r
+}
+
+// ConnectToStandbys spares the first message of class to a new global leader a handshake.
+func (r *Router) ConnectToStandbys(class transport.Class) {
+	if group := r.GetTopology().Groups[kv.GlobalGroup]; group != nil {
+		for _, voter := range group.Voters[:min(len(group.Voters), standbyCount)] {
+			r.Transport.Connect(voter, class)
+		}
+	}
 }
 
 func (r *Router) runPeriodically(interval time.Duration, work func()) {

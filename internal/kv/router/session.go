@@ -111,6 +111,7 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 			}
 		}
 		if failed == nil {
+			s.deadline.extension = 0
 			return nil
 		}
 		if err := s.waitBeforeRetry(ctx, failed.Home, attempt); err != nil {
@@ -133,8 +134,13 @@ func (s *Session) BackOff(ctx context.Context, home kv.RegionID) error {
 
 func (s *Session) waitBeforeRetry(ctx context.Context, home kv.RegionID, attempt int) error {
 	delay := min(time.Millisecond<<min(attempt, 10)-time.Millisecond, maxRetryDelay)
+	s.deadline.extension = 0
 	// An attempt needs time too: one that the deadline interrupts has an unknown outcome.
-	if 2*delay >= s.deadline.getRemaining() {
+	neededTime := 2 * delay
+	if neededTime >= s.deadline.getRemaining() && home == kv.GlobalHome && s.router.isGlobalLogAvailable() {
+		s.deadline.extension = leaderChangeExtension
+	}
+	if neededTime >= s.deadline.getRemaining() {
 		return s.failAsUnavailable(home)
 	}
 	startedAt := time.Now()
@@ -164,7 +170,10 @@ func (s *Session) updateNextNode(c *Call) {
 // hasFailedWithLink reports whether c's attempt used a direct link that a relay has replaced since. The node
 // probably still leads, so it gets the next attempt. That one is relayed, so its failure starts the search.
 func (s *Session) hasFailedWithLink(c *Call) bool {
-	return c.Response.Leader == 0 && !c.wasRelayed && s.router.Transport.IsRelayed(c.node)
+	if c.Response.Leader != 0 || c.node == s.router.Node {
+		return false
+	}
+	return c.path != transport.Relayed && s.router.Transport.GetPath(c.node) == transport.Relayed
 }
 
 func (s *Session) maybeReportPartition(calls []*Call, options CallOptions) error {
@@ -223,7 +232,7 @@ func (s *Session) StartCalls(calls []*Call) {
 		if c.node == r.Node {
 			localCalls = append(localCalls, c)
 		} else {
-			c.wasRelayed = r.Transport.IsRelayed(c.node)
+			c.path = r.Transport.GetPath(c.node)
 			r.Start(c.node, c.Request, c.slot)
 		}
 	}
@@ -335,6 +344,10 @@ func (s *Session) checkLockWait(startedAt time.Time) (time.Duration, error) {
 		return min(remaining, s.lockTimeout-elapsed), nil
 	}
 	return 0, pgerror.New(pgerrcode.LockNotAvailable, "canceling statement due to lock timeout")
+}
+
+func (r *Router) isGlobalLogAvailable() bool {
+	return r.getGlobalLogLag() <= 0 && r.Transport.IsReachable(r.FindLeader(kv.GlobalGroup))
 }
 
 // getGlobalLogLag returns how far this node's replica of the global log is behind the present. It is

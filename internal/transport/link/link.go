@@ -47,7 +47,7 @@ type Queue struct {
 
 // Push copies as much of data as fits the window, and returns that length.
 func (q *Queue) Push(data []byte, now time.Time, conditions Conditions, random *rand.Rand) int {
-	data = data[:min(len(data), WindowBytes-q.byteCount)]
+	data = data[:min(len(data), q.CountFreeBytes())]
 	if len(data) == 0 {
 		return 0
 	}
@@ -78,6 +78,9 @@ func (q *Queue) Discard(byteCount int) {
 		q.chunks = q.chunks[1:]
 	}
 }
+
+// CountFreeBytes returns how much Push accepts now.
+func (q *Queue) CountFreeBytes() int { return WindowBytes - q.byteCount }
 
 // IsEmpty reports whether no data is in flight.
 func (q *Queue) IsEmpty() bool { return q.byteCount == 0 }

@@ -131,7 +131,11 @@ func (p *pipe) write(data []byte, blocking bool) (written int, err error) {
 		if p.queue.IsEmpty() {
 			p.readable.Broadcast()
 		}
-		written += p.queue.Push(data[written:], time.Now(), n.conditions[p.path], n.random)
+		conditions := n.conditions[p.path]
+		if conditions.Delay > 0 {
+			conditions.Delay += n.uplinks[p.path.from].transmit(min(len(data)-written, p.queue.CountFreeBytes()))
+		}
+		written += p.queue.Push(data[written:], time.Now(), conditions, n.random)
 		if written == len(data) || !blocking {
 			return written, nil
 		}

@@ -34,6 +34,23 @@ type Network struct {
 	nextPort   int
 	// writesUntilBlackhole holds the arguments of BlackholeConnection.
 	writesUntilBlackhole map[string]int
+	uplinks              map[string]*uplink
+}
+
+// uplink is the one queue through which a host with a limited bandwidth sends.
+type uplink struct {
+	bytesPerSecond int
+	busyUntil      time.Time
+}
+
+// transmit returns the time until byteCount further bytes have left. u may be nil.
+func (u *uplink) transmit(byteCount int) time.Duration {
+	if u == nil {
+		return 0
+	}
+	delay := max(time.Until(u.busyUntil), 0) + time.Duration(byteCount)*time.Second/time.Duration(u.bytesPerSecond)
+	u.busyUntil = time.Now().Add(delay)
+	return delay
 }
 
 // New returns an empty network whose loss and jitter are drawn from seed.
@@ -45,6 +62,7 @@ func New(seed uint64) *Network {
 		pipes:                make(map[*pipe]struct{}),
 		nextPort:             firstEphemeralPort,
 		writesUntilBlackhole: make(map[string]int),
+		uplinks:              make(map[string]*uplink),
 	}
 }
 
@@ -71,6 +89,14 @@ func (n *Network) SetRoundTrip(first, second string, roundTrip time.Duration) {
 	setDelay := func(conditions *link.Conditions) { conditions.Delay = roundTrip / 2 }
 	n.UpdateConditions(first, second, setDelay)
 	n.UpdateConditions(second, first, setDelay)
+}
+
+// SetBandwidth limits what host sends on all its connections together. Paths without a delay, such as clients',
+// do not count.
+func (n *Network) SetBandwidth(host string, bytesPerSecond int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.uplinks[host] = &uplink{bytesPerSecond: bytesPerSecond}
 }
 
 // SetBlocked blocks or unblocks the direction from one host to another.
