@@ -16,10 +16,10 @@ import (
 // that grows, plus a surplus. The surplus rises while nothing queues on the way to the replica, and falls
 // otherwise. journal/catch-up.md has the measurements.
 const (
-	minSurplusPerTick = 8 << 10
-	// In each tick the surplus rises or falls by itself divided by these.
+	initialSurplusPerTick = 8 << 10
+	minSurplusPerTick     = 1 << 10
+	// The surplus doubles in two or three round trips, so a probe reports a queue while that is short.
 	surplusRiseDivisor = 10
-	surplusFallDivisor = 4
 	// maxCatchUpQueueDelay is a tenth of the time after which a neighbour counts as unreachable.
 	maxCatchUpQueueDelay = 40 * time.Millisecond
 	// maxSavedTickCount bounds unused credit. A catch-up starts with that much.
@@ -36,7 +36,8 @@ type catchUp struct {
 	// feedOffset is the end of the feed at the last tick.
 	feedOffset             int
 	requestedAt, refusedAt time.Duration
-	isCongested            atomic.Bool
+	// excessiveSurplus is zero unless the latest probe met a queue. It is then the surplus when that was sent.
+	excessiveSurplus atomic.Int64
 }
 
 // requestCatchUpCredit returns how many bytes of backlog may be sent to node now, if it is positive. The caller
@@ -49,7 +50,7 @@ func (g *Group) requestCatchUpCredit(node kv.NodeID) int {
 	c := g.catchUps[node]
 	if c == nil {
 		c = &catchUp{
-			surplusPerTick: minSurplusPerTick, credit: maxSavedTickCount * minSurplusPerTick,
+			surplusPerTick: initialSurplusPerTick, credit: maxSavedTickCount * initialSurplusPerTick,
 			feedOffset: g.feed.getEndOffset(),
 		}
 		g.catchUps[node] = c
@@ -124,16 +125,26 @@ func (g *Group) paceCatchUps() {
 			delete(g.catchUps, node)
 			continue
 		}
-		if c.isCongested.Load() {
-			c.surplusPerTick = max(c.surplusPerTick-c.surplusPerTick/surplusFallDivisor, minSurplusPerTick)
-		} else if now < c.refusedAt+catchUpRetention {
-			c.surplusPerTick += c.surplusPerTick / surplusRiseDivisor
+		if now < c.refusedAt+catchUpRetention {
+			g.adaptSurplus(node, c)
 		}
 		growth := max(feedOffset-c.feedOffset, 0) // A snapshot resets the offsets.
 		c.credit = min(c.credit+c.surplusPerTick, maxSavedTickCount*c.surplusPerTick) + growth
 		c.feedOffset = feedOffset
-		g.manager.config.Transport.ProbeQueueDelay(node, func(delay time.Duration) {
-			c.isCongested.Store(delay > maxCatchUpQueueDelay)
-		})
 	}
+}
+
+func (g *Group) adaptSurplus(node kv.NodeID, c *catchUp) {
+	surplus := c.surplusPerTick + c.surplusPerTick/surplusRiseDivisor
+	if excessive := int(c.excessiveSurplus.Load()); excessive != 0 {
+		surplus = max(min(c.surplusPerTick, excessive/2), minSurplusPerTick)
+	}
+	c.surplusPerTick = surplus
+	g.manager.config.Transport.ProbeQueueDelay(node, func(delay time.Duration) {
+		if delay > maxCatchUpQueueDelay {
+			c.excessiveSurplus.Store(int64(surplus))
+		} else {
+			c.excessiveSurplus.Store(0)
+		}
+	})
 }

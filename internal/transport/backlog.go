@@ -26,8 +26,9 @@ func (t *Transport) MeasurePeerQueueDelay(ctx context.Context) time.Duration {
 }
 
 // ProbeQueueDelay calls report with how much longer than the round-trip time a probe of node took, unless that
-// fails. report must not block.
+// fails. report must not block. It is for a sender that raises its rate until a queue forms.
 func (t *Transport) ProbeQueueDelay(node kv.NodeID, report func(time.Duration)) {
+	t.latency.sendsBacklog.Store(true)
 	sentAt, roundTrip := time.Now(), t.RoundTrip(node)
 	t.Start(node, Control, methodProbe, nil, func(_ []byte, err error) {
 		if err == nil {

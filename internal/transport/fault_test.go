@@ -209,6 +209,58 @@ func TestOnlyTheNodeWithASlowNetworkIsSlow(t *testing.T) {
 	}
 }
 
+// Random delays of up to 15 ms on every link, as between busy machines, hide a retransmission in round trips.
+func TestLossIsFoundInEitherDirectionAmidJitter(t *testing.T) {
+	for name, lossyPaths := range map[string][][2]string{
+		"sent":     {{"node1", "node2"}, {"node1", "node3"}},
+		"received": {{"node2", "node1"}, {"node3", "node1"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runNeighbours(t, func(t *testing.T, m *mesh, _ func(link.Conditions)) {
+				m.updateAllPaths(func(conditions *link.Conditions) { conditions.Jitter = 15 * millisecond })
+				requireThroughout(t, "no node is slow", 20*time.Second, func() bool { return m.listSlowNodes() == nil })
+				for _, path := range lossyPaths {
+					m.UpdateConditions(path[0], path[1], func(conditions *link.Conditions) { conditions.Loss = 0.1 })
+				}
+				for range 300 {
+					m.nodes[1].Start(2, transport.Foreground, methodEcho, nil, func([]byte, error) {})
+					m.nodes[1].Start(3, transport.Foreground, methodEcho, nil, func([]byte, error) {})
+					time.Sleep(10 * millisecond)
+				}
+				if slow := m.listSlowNodes(); !slices.Equal(slow, []kv.NodeID{1}) {
+					t.Errorf("nodes %v are slow after 3s, expected node 1", slow)
+				}
+			})
+		})
+	}
+}
+
+func TestEqualLossOnAllLinksMakesNoNodeSlow(t *testing.T) {
+	for _, loss := range []float64{0.02, 0.1} {
+		runNeighbours(t, func(t *testing.T, m *mesh, _ func(link.Conditions)) {
+			m.updateAllPaths(func(conditions *link.Conditions) { conditions.Loss = loss })
+			requireThroughout(t, "no node is slow", time.Minute, func() bool { return m.listSlowNodes() == nil })
+		})
+	}
+}
+
+func (m *mesh) updateAllPaths(update func(*link.Conditions)) {
+	for from := range kv.NodeID(len(m.nodes) - 1) {
+		for to := range kv.NodeID(len(m.nodes) - 1) {
+			m.UpdateConditions(transporttest.GetHostName(from+1), transporttest.GetHostName(to+1), update)
+		}
+	}
+}
+
+func (m *mesh) listSlowNodes() (slow []kv.NodeID) {
+	for id := kv.NodeID(1); int(id) < len(m.nodes); id++ {
+		if m.nodes[id].IsSlow(id) {
+			slow = append(slow, id)
+		}
+	}
+	return slow
+}
+
 func TestIntermittentDelayRarelyChangesSlowness(t *testing.T) {
 	runNeighbours(t, func(t *testing.T, m *mesh, degrade func(link.Conditions)) {
 		recoveryCount := 0

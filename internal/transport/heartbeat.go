@@ -72,8 +72,10 @@ type heartbeatReply struct {
 	Physical hlc.Timestamp
 	Trusted  bool
 	Spread   hlc.Spread
-	Latency  time.Duration
+	Quality  linkQuality
 	IsSlow   bool
+	// LossToCaller is the loss of what the replying node sends to the caller.
+	LossToCaller lossRate
 }
 
 func (r *heartbeatReply) Code(c *codec.Codec) {
@@ -81,8 +83,9 @@ func (r *heartbeatReply) Code(c *codec.Codec) {
 	codec.Bool(c, &r.Trusted)
 	codec.Int(c, &r.Spread.Below)
 	codec.Int(c, &r.Spread.Above)
-	codec.Int(c, &r.Latency)
+	r.Quality.Code(c)
 	codec.Bool(c, &r.IsSlow)
+	codec.Uint(c, &r.LossToCaller)
 }
 
 // ValidateClock blocks until the clock may be used: peers have confirmed it, unless there are
@@ -262,7 +265,7 @@ func (p *peer) measureClock() {
 		}
 		received := time.Now()
 		p.markReachable()
-		p.recordLatency(received.Sub(sent), &reply)
+		p.recordReply(received.Sub(sent), &reply)
 		p.transport.config.Clock.RecordMeasurement(uint32(p.node),
 			hlc.Measurement{Sent: sent, Received: received, Physical: reply.Physical, Trusted: reply.Trusted, Spread: reply.Spread})
 	})
@@ -270,8 +273,12 @@ func (p *peer) measureClock() {
 
 func (t *Transport) handleHeartbeat(request Request) {
 	clock := t.config.Clock
-	_, latency := t.latency.getLatency()
-	request.Reply(codec.Append(nil, &heartbeatReply{
-		clock.ReadWallClock(), clock.IsTrusted(), clock.GetSpread(), latency, t.latency.isSlow(),
-	}))
+	reply := heartbeatReply{
+		Physical: clock.ReadWallClock(), Trusted: clock.IsTrusted(), Spread: clock.GetSpread(),
+		Quality: t.latency.getQuality(), IsSlow: t.latency.isSlow(),
+	}
+	if request.connection != nil {
+		reply.LossToCaller = request.connection.traffic.loss.getRate()
+	}
+	request.Reply(codec.Append(nil, &reply))
 }

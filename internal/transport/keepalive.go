@@ -42,6 +42,7 @@ type keepaliveState struct {
 
 func (t *Transport) runKeepalives() {
 	for ctxtime.WaitForTick(t.ctx, keepaliveInterval) == nil {
+		t.sampleLoss()
 		for c := range t.openConnections.Range {
 			c.(*connection).ageCalls()
 			c.(*connection).checkActivity()

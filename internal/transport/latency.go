@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -11,26 +10,28 @@ import (
 	"regionsql/internal/kv"
 )
 
-// A node finds out whether its own network is slow. Its latency is that to the faster of two neighbours
-// in its region, which is what a commit that it leads would wait for. It is slow if their latencies
-// are much lower. A fault of one link or of the whole region therefore makes no node slow.
+// A node finds out whether its own network is slow. Its latency and its loss are those of the better of its links
+// to two neighbours in its region, which is what a commit that it leads would wait for. It is slow if theirs are
+// much lower. A fault of one link or of the whole region therefore makes no node slow.
 
 const (
 	// NeighbourCount is the number of nodes of its region that a node compares itself with.
 	NeighbourCount = 2
-	// The latency of a link is the highest of its last latencyWindow round trips, except for
-	// ignoredOutlierCount. That shows a loss of 10%, but not of 1%. Probes do not overlap, so a pause
-	// of either process delays only one.
-	latencyWindow       = 128
-	ignoredOutlierCount = 4
-	// fastProbeInterval replaces tickInterval while a neighbour's window holds a delayed round trip.
-	fastProbeInterval = 10 * time.Millisecond
+	// The latency of a link is the median of its last latencyWindow round trips. Probes do not overlap, so a
+	// pause of either process delays only one.
+	latencyWindow = 9
+	// fastProbeInterval replaces tickInterval above suspectLoss, so that an idle link's loss is known soon.
+	fastProbeInterval          = 10 * time.Millisecond
+	suspectLoss       lossRate = 5
 
-	// A node is slow once its latency has exceeded slowLatencyFactor times each neighbour's, plus
-	// minExcessLatency, for minSlowDuration.
-	slowLatencyFactor = 3
-	minExcessLatency  = 8 * time.Millisecond
-	minSlowDuration   = time.Second
+	// A node is slow once its latency or its loss has exceeded slowFactor times each neighbour's, plus the
+	// minimum excess, for minSlowDuration.
+	slowFactor                = 3
+	minExcessLatency          = 8 * time.Millisecond
+	minExcessLoss    lossRate = 30
+	minSlowDuration           = time.Second
+	// lossLatency is the latency of a node that loses packets: Linux's shortest retransmission timeout.
+	lossLatency = 200 * time.Millisecond
 	// It stays slow for a hold-down time, which doubles with each relapse within maxHoldDown.
 	minHoldDown = 10 * time.Second
 	maxHoldDown = 10 * time.Minute
@@ -44,6 +45,8 @@ type latencyMonitor struct {
 	neighbours [NeighbourCount]neighbour
 	// slowLatency is the highest latency since this node became slow, or zero if it is not slow.
 	slowLatency atomic.Int64
+	// sendsBacklog is set by ProbeQueueDelay until the next tick. Such a node's latency is that of its own queue.
+	sendsBacklog atomic.Bool
 
 	// These belong to the heartbeat goroutine.
 	excessSince    time.Time // zero unless the latency is excessive
@@ -53,12 +56,21 @@ type latencyMonitor struct {
 }
 
 type neighbour struct {
-	node    atomic.Uint32
-	latency atomic.Int64 // zero if unknown
-	// pessimisticLatency ignores half as many outliers. Nodes report that, so that equal loss on all links
-	// makes none slow.
-	pessimisticLatency atomic.Int64
-	hasDelayedProbe    atomic.Bool
+	node atomic.Uint32
+	// link is nil until it has been measured.
+	link atomic.Pointer[linkQuality]
+}
+
+// linkQuality describes a link, or the best links of a node. A zero latency means that nothing is known.
+type linkQuality struct {
+	latency time.Duration
+	// loss is that of the worse direction.
+	loss lossRate
+}
+
+func (q *linkQuality) Code(c *codec.Codec) {
+	codec.Int(c, &q.latency)
+	codec.Uint(c, &q.loss)
 }
 
 // SetNeighbours selects the nodes of this region with which this node compares its latency.
@@ -87,92 +99,102 @@ func (t *Transport) GetSlowLatency() time.Duration {
 
 func (m *latencyMonitor) isSlow() bool { return m.slowLatency.Load() != 0 }
 
-// probeNeighbour measures the latency of n until the transport closes.
+// probeNeighbour measures the link to n until the transport closes.
 func (t *Transport) probeNeighbour(n *neighbour) {
 	var roundTrips []time.Duration
 	var measured kv.NodeID
-	for interval := tickInterval; ctxtime.WaitForTick(t.ctx, interval) == nil; {
-		node, sentAt := kv.NodeID(n.node.Load()), time.Now()
-		interval = tickInterval
-		if node == 0 || node != measured || t.usePeer(node).callProbe() != nil {
+	for ctxtime.WaitForTick(t.ctx, t.latency.getProbeInterval()) == nil {
+		node := kv.NodeID(n.node.Load())
+		sample := t.measureLink(node)
+		if sample.latency == 0 || node != measured {
 			roundTrips, measured = nil, node
-			n.latency.Store(0)
-			n.hasDelayedProbe.Store(false)
+			n.link.Store(nil)
 			continue
 		}
-		roundTrips = append(roundTrips[max(0, len(roundTrips)+1-latencyWindow):], max(time.Since(sentAt), 1))
-		sorted := slices.Sorted(slices.Values(roundTrips))
-		last := len(sorted) - 1
-		if last >= ignoredOutlierCount {
-			n.pessimisticLatency.Store(int64(sorted[last-ignoredOutlierCount/2]))
-			n.latency.Store(int64(sorted[last-ignoredOutlierCount]))
+		roundTrips = append(roundTrips[max(0, len(roundTrips)+1-latencyWindow):], sample.latency)
+		if len(roundTrips) > latencyWindow/2 {
+			median := slices.Sorted(slices.Values(roundTrips))[len(roundTrips)/2]
+			n.link.Store(&linkQuality{median, sample.loss})
 		}
-		n.hasDelayedProbe.Store(sorted[last] > sorted[0]+minExcessLatency)
-		interval = t.latency.getProbeInterval()
 	}
 }
 
 func (m *latencyMonitor) getProbeInterval() time.Duration {
 	for i := range m.neighbours {
-		if m.neighbours[i].hasDelayedProbe.Load() {
+		if link := m.neighbours[i].link.Load(); link != nil && link.loss > suspectLoss {
 			return fastProbeInterval
 		}
 	}
 	return tickInterval
 }
 
-func (p *peer) callProbe() error {
-	t := p.transport
-	sentAt, w := time.Now(), t.waiters.Get().(*waiter)
+// measureLink probes node. It returns the zero value if node is zero or does not answer.
+func (t *Transport) measureLink(node kv.NodeID) linkQuality {
+	if node == 0 {
+		return linkQuality{}
+	}
+	p, sentAt, w := t.usePeer(node), time.Now(), t.waiters.Get().(*waiter)
 	c, callID := p.startDirectCall(Control, methodProbe, nil, w.complete)
 	payload, err := t.waitForReply(t.ctx, w, c, callID)
-	if err != nil {
-		return err
-	}
 	var reply heartbeatReply
-	if err := codec.Decode(payload, &reply); err != nil {
-		return err
+	if err != nil || codec.Decode(payload, &reply) != nil {
+		return linkQuality{}
 	}
-	p.recordLatency(time.Since(sentAt), &reply)
-	return nil
+	roundTrip := max(time.Since(sentAt), 1)
+	p.recordReply(roundTrip, &reply)
+	return linkQuality{roundTrip, max(c.traffic.loss.getRate(), reply.LossToCaller)}
 }
 
-func (p *peer) recordLatency(roundTrip time.Duration, reply *heartbeatReply) {
-	p.reportedLatency.Store(int64(reply.Latency))
+func (p *peer) recordReply(roundTrip time.Duration, reply *heartbeatReply) {
+	p.reportedQuality.Store(&reply.Quality)
 	p.isSlow.Store(reply.IsSlow)
 	p.recordRoundTrip(roundTrip)
 }
 
-// getLatency returns the lowest latencies to a neighbour, or zero if none is known.
-func (m *latencyMonitor) getLatency() (lowest, lowestPessimistic time.Duration) {
+// getQuality returns the lowest latency and the lowest loss of the links to the neighbours.
+func (m *latencyMonitor) getQuality() (best linkQuality) {
 	for i := range m.neighbours {
-		n := &m.neighbours[i]
-		latency, pessimistic := time.Duration(n.latency.Load()), time.Duration(n.pessimisticLatency.Load())
-		if latency != 0 {
-			lowest = min(cmp.Or(lowest, latency), latency)
-			lowestPessimistic = min(cmp.Or(lowestPessimistic, pessimistic), pessimistic)
+		switch link := m.neighbours[i].link.Load(); {
+		case link == nil:
+		case best.latency == 0:
+			best = *link
+		default:
+			best = linkQuality{min(best.latency, link.latency), min(best.loss, link.loss)}
 		}
 	}
-	return lowest, lowestPessimistic
+	return best
 }
 
-func (t *Transport) hasExcessLatency() bool {
-	var highestReported time.Duration
+// getExcessiveLatency returns this node's latency if that or its loss is far above its neighbours', or else zero.
+func (t *Transport) getExcessiveLatency() time.Duration {
+	var worst linkQuality
 	for i := range t.latency.neighbours {
 		n := &t.latency.neighbours[i]
-		if node := kv.NodeID(n.node.Load()); node != 0 && n.latency.Load() != 0 {
-			highestReported = max(highestReported, time.Duration(t.usePeer(node).reportedLatency.Load()))
+		node := kv.NodeID(n.node.Load())
+		if node == 0 || n.link.Load() == nil {
+			continue
+		}
+		if reported := t.usePeer(node).reportedQuality.Load(); reported != nil {
+			worst = linkQuality{max(worst.latency, reported.latency), max(worst.loss, reported.loss)}
 		}
 	}
-	own, _ := t.latency.getLatency()
-	return highestReported != 0 && own > slowLatencyFactor*highestReported+minExcessLatency
+	own, sendsBacklog := t.latency.getQuality(), t.latency.sendsBacklog.Swap(false)
+	switch {
+	case worst.latency == 0:
+		return 0
+	case own.loss > slowFactor*worst.loss+minExcessLoss:
+		return max(own.latency, lossLatency)
+	case own.latency > slowFactor*worst.latency+minExcessLatency && !sendsBacklog:
+		return own.latency
+	}
+	return 0
 }
 
 // updateSlowness runs once per tick.
 func (t *Transport) updateSlowness() {
-	m, now := &t.latency, time.Now()
+	m, now, latency := &t.latency, time.Now(), t.getExcessiveLatency()
 	switch {
-	case !t.hasExcessLatency():
+	case latency == 0:
 		m.excessSince = time.Time{}
 	case m.excessSince.IsZero():
 		m.excessSince, m.busyTimeBefore = now, t.config.MeasureBusyTime()
@@ -180,7 +202,7 @@ func (t *Transport) updateSlowness() {
 		utilization := (t.config.MeasureBusyTime() - m.busyTimeBefore).Seconds() / now.Sub(m.excessSince).Seconds()
 		m.excessSince = time.Time{}
 		if utilization <= maxMeasurableUtilization {
-			t.markSlow(now)
+			t.markSlow(now, latency)
 		}
 	}
 	if m.isSlow() && now.After(m.slowUntil) {
@@ -189,16 +211,17 @@ func (t *Transport) updateSlowness() {
 	}
 }
 
-func (t *Transport) markSlow(now time.Time) {
+func (t *Transport) markSlow(now time.Time, latency time.Duration) {
 	m := &t.latency
-	latency, _ := m.getLatency()
 	if !m.isSlow() {
 		if now.Sub(m.slowUntil) > maxHoldDown {
 			m.holdDown = minHoldDown
 		} else {
 			m.holdDown = min(2*m.holdDown, maxHoldDown)
 		}
-		t.config.Logger.Warn("this node's network is much slower than its neighbours'", "latency", latency)
+		quality := m.getQuality()
+		t.config.Logger.Warn("this node's network is much slower than its neighbours'",
+			"latency", quality.latency, "loss_percent", float64(quality.loss)/10)
 	}
 	m.slowLatency.Store(max(m.slowLatency.Load(), int64(latency)))
 	m.slowUntil = now.Add(m.holdDown)

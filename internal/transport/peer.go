@@ -56,7 +56,7 @@ type peer struct {
 	relayState
 	repliedThroughRelay atomic.Bool
 	// What the peer reported of itself in its last heartbeat.
-	reportedLatency atomic.Int64
+	reportedQuality atomic.Pointer[linkQuality]
 	isSlow          atomic.Bool
 
 	mutex          sync.Mutex

@@ -9,7 +9,7 @@
 // itself (connection.go), and handlers and completions run on the reader (reader.go).
 //
 // The transport detects a dead peer (heartbeat.go), a dead connection (keepalive.go) and a slow network
-// (latency.go), and routes around a failed link (relay.go). A change of route can reorder any class.
+// (latency.go, loss.go), and routes around a failed link (relay.go). A change of route can reorder any class.
 package transport
 
 import (
@@ -263,7 +263,10 @@ func (t *Transport) GetTimeSinceReply(node kv.NodeID) time.Duration {
 	return time.Duration(t.usePeer(node).sinceReply.Load())
 }
 
-type trafficCounters struct{ sentBytes, receivedBytes, writeCount atomic.Uint64 }
+type trafficCounters struct {
+	sentBytes, receivedBytes, writeCount atomic.Uint64
+	loss                                 lossEstimator
+}
 
 func (t *Transport) getTrafficCounters(node kv.NodeID) *trafficCounters {
 	t.mutex.Lock()

@@ -7,6 +7,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"time"
+
+	"regionsql/internal/transport/socket"
 )
 
 const (
@@ -43,6 +45,7 @@ type Queue struct {
 	chunks    []chunk
 	byteCount int
 	lastPush  time.Time
+	segments  socket.SegmentCounts
 }
 
 // Push copies as much of data as fits the window, and returns that length.
@@ -51,7 +54,9 @@ func (q *Queue) Push(data []byte, now time.Time, conditions Conditions, random *
 	if len(data) == 0 {
 		return 0
 	}
-	delay := conditions.Delay + conditions.drawLossDelay(len(data), now.Sub(q.lastPush), random)
+	lossDelay := conditions.drawLossDelay(len(data), now.Sub(q.lastPush), random)
+	q.countSegments(len(data), lossDelay > 0, conditions.Loss)
+	delay := conditions.Delay + lossDelay
 	if conditions.Jitter > 0 {
 		delay += time.Duration(random.Int64N(int64(conditions.Jitter)))
 	}
@@ -59,6 +64,25 @@ func (q *Queue) Push(data []byte, now time.Time, conditions Conditions, random *
 	q.byteCount += len(data)
 	q.lastPush = now
 	return len(data)
+}
+
+// countSegments counts one lost segment if hasLoss, and the expected share of the others.
+func (q *Queue) countSegments(byteCount int, hasLoss bool, loss float64) {
+	segmentCount, lostCount := getSegmentCount(byteCount), 0
+	if hasLoss {
+		lostCount = 1 + int(float64(segmentCount-1)*loss)
+	}
+	q.segments.Sent += uint32(segmentCount + lostCount)
+	q.segments.Retransmitted += uint32(lostCount)
+}
+
+func getSegmentCount(byteCount int) int { return (byteCount + segmentBytes - 1) / segmentBytes }
+
+// TakeSegmentCounts returns the counts since its previous call.
+func (q *Queue) TakeSegmentCounts() socket.SegmentCounts {
+	counts := q.segments
+	q.segments = socket.SegmentCounts{}
+	return counts
 }
 
 // Peek returns the oldest data, or nil, and its arrival time. Later data is never available
@@ -92,8 +116,7 @@ func (c Conditions) drawLossDelay(byteCount int, writeGap time.Duration, random 
 	if c.Loss == 0 {
 		return 0
 	}
-	segmentCount := (byteCount + segmentBytes - 1) / segmentBytes
-	probability := 1 - math.Pow(1-c.Loss, float64(segmentCount))
+	probability := 1 - math.Pow(1-c.Loss, float64(getSegmentCount(byteCount)))
 	roundTrip := 2 * c.Delay
 	wait := max(roundTrip+min(writeGap, retransmissionTimeoutMargin), minRetransmissionDelay)
 	var total time.Duration

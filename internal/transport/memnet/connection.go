@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"regionsql/internal/transport/link"
+	"regionsql/internal/transport/socket"
 )
 
 // pipe is one direction of a connection. The network's mutex guards it.
@@ -113,6 +114,12 @@ func (c *connection) Read(buffer []byte) (int, error) {
 
 func (c *connection) Write(data []byte) (int, error)    { return c.output.write(data, true) }
 func (c *connection) TryWrite(data []byte) (int, error) { return c.output.write(data, false) }
+
+func (c *connection) TakeSegmentCounts() socket.SegmentCounts {
+	c.output.network.mutex.Lock()
+	defer c.output.network.mutex.Unlock()
+	return c.output.queue.TakeSegmentCounts()
+}
 
 func (p *pipe) write(data []byte, blocking bool) (written int, err error) {
 	n := p.network

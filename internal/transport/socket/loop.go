@@ -161,6 +161,8 @@ func (c *loopConn) getTimeout(deadline *atomic.Pointer[time.Time]) (time.Duratio
 	return 0, os.ErrDeadlineExceeded
 }
 
+func (c *loopConn) TakeSegmentCounts() SegmentCounts { return c.takeSegmentCounts(c.raw) }
+
 func (c *loopConn) SetDeadline(deadline time.Time) error {
 	return errors.Join(c.SetReadDeadline(deadline), c.SetWriteDeadline(deadline))
 }

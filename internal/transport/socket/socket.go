@@ -18,7 +18,13 @@ type Conn interface {
 	net.Conn
 	// TryWrite writes as much of data as the connection accepts at once, possibly nothing.
 	TryWrite(data []byte) (int, error)
+	// TakeSegmentCounts returns the counts since its previous call, or zeros if the system has none. Its calls
+	// must not overlap.
+	TakeSegmentCounts() SegmentCounts
 }
+
+// SegmentCounts counts the TCP segments with data that a connection has sent. Sent includes Retransmitted.
+type SegmentCounts struct{ Sent, Retransmitted uint32 }
 
 // Wrap returns connection as a Conn. TryWrite accepts nothing on a connection that is neither TCP
 // nor already a Conn.
@@ -38,7 +44,8 @@ func Wrap(connection net.Conn) Conn {
 
 type blockingConn struct{ net.Conn }
 
-func (blockingConn) TryWrite([]byte) (int, error) { return 0, nil }
+func (blockingConn) TryWrite([]byte) (int, error)     { return 0, nil }
+func (blockingConn) TakeSegmentCounts() SegmentCounts { return SegmentCounts{} }
 
 // operation holds the arguments and results of a callback, so that a call allocates no closure.
 type operation struct {
@@ -51,7 +58,21 @@ type operation struct {
 }
 
 // transfers holds the read and the write that a connection can have in progress.
-type transfers struct{ read, write operation }
+type transfers struct {
+	read, write operation
+	// takenCounts are the socket's totals at the last takeSegmentCounts.
+	takenCounts SegmentCounts
+}
+
+func (c *transfers) takeSegmentCounts(raw syscall.RawConn) SegmentCounts {
+	totals, isKnown := readSegmentCounts(raw)
+	if !isKnown {
+		return SegmentCounts{}
+	}
+	previous := c.takenCounts
+	c.takenCounts = totals
+	return SegmentCounts{totals.Sent - previous.Sent, totals.Retransmitted - previous.Retransmitted}
+}
 
 // tcpConn is a TCP connection that the Go runtime polls.
 type tcpConn struct {
@@ -92,6 +113,8 @@ func (c *transfers) readDescriptor(descriptor uintptr) bool {
 
 func (c *tcpConn) Write(data []byte) (int, error)    { return c.writeData(data, true) }
 func (c *tcpConn) TryWrite(data []byte) (int, error) { return c.writeData(data, false) }
+
+func (c *tcpConn) TakeSegmentCounts() SegmentCounts { return c.takeSegmentCounts(c.raw) }
 
 func (c *tcpConn) writeData(data []byte, blocking bool) (int, error) {
 	c.write.mutex.Lock()

@@ -82,6 +82,13 @@ func (c *connection) TryWrite(data []byte) (int, error) {
 	return c.writeLocked(data)
 }
 
+// TakeSegmentCounts reports the simulated losses, and omits the data that was written straight through.
+func (c *connection) TakeSegmentCounts() socket.SegmentCounts {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.queue.TakeSegmentCounts()
+}
+
 func (c *connection) writeLocked(data []byte) (written int, err error) {
 	if c.err == nil && c.resetCount != c.shaper.routes.Load().ResetCount {
 		c.failLocked(syscall.ECONNRESET)
