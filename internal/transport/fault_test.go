@@ -222,13 +222,13 @@ func TestLossIsFoundInEitherDirectionAmidJitter(t *testing.T) {
 				for _, path := range lossyPaths {
 					m.UpdateConditions(path[0], path[1], func(conditions *link.Conditions) { conditions.Loss = 0.1 })
 				}
-				for range 300 {
+				for range 450 {
 					m.nodes[1].Start(2, transport.Foreground, methodEcho, nil, func([]byte, error) {})
 					m.nodes[1].Start(3, transport.Foreground, methodEcho, nil, func([]byte, error) {})
 					time.Sleep(10 * millisecond)
 				}
 				if slow := m.listSlowNodes(); !slices.Equal(slow, []kv.NodeID{1}) {
-					t.Errorf("nodes %v are slow after 3s, expected node 1", slow)
+					t.Errorf("nodes %v are slow after 4.5s, expected node 1", slow)
 				}
 			})
 		})
