@@ -51,7 +51,9 @@ func (d *statementDeadline) expireWaits(now time.Time) {
 	}
 }
 
-func (d *statementDeadline) getRemaining() time.Duration { return d.timeout + d.extension - d.used.Total }
+func (d *statementDeadline) getRemaining() time.Duration {
+	return d.timeout + d.extension - d.used.Total
+}
 
 // addWait counts a wait that has just ended.
 func (d *statementDeadline) addWait(wait time.Duration) {
