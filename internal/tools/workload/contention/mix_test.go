@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -22,14 +23,22 @@ var (
 	mixRate     = flag.Float64("rate", 150, "checkouts per second in each region of TestMixedCarts")
 	mixDuration = flag.Duration("mix-duration", 8*time.Second, "measured virtual time of TestMixedCarts")
 	mixSeed     = flag.Uint64("seed", 1, "seed of TestMixedCarts")
+
+	statementDelay = flag.Duration("statement-delay", 700*time.Microsecond, "time per statement in TestMixedCarts")
 )
 
 const (
 	// Products are drawn with a probability inverse to their rank. Those beyond storedProductCount are too rare
 	// to be contended, so their lines only take time.
 	productCount, storedProductCount = 400_000, 5000
-	statementDelay                   = 700 * time.Microsecond
 	checkoutTimeout                  = 10 * time.Second
+	// rankingLifetime is the time after which other products become the best sellers.
+	rankingLifetime = 30 * time.Second
+	// maxQuietRowRate is the number of sales per second up to which a row should be within its budget.
+	maxQuietRowRate = 0.5
+
+	refusableClass = "exact cross-region"
+	quietClass     = refusableClass + " of quiet rows"
 
 	readLineSQL    = "SELECT available FROM stock WHERE region = $1 AND sku = $2"
 	reserveLineSQL = "UPDATE stock SET available = available - 1 WHERE region = $1 AND sku = $2 AND available >= 1"
@@ -113,10 +122,14 @@ func (m *cartMix) runArrivals(regionIndex int) {
 		pool <- conn
 	}
 	random := rand.New(rand.NewPCG(*mixSeed, uint64(regionIndex)))
-	skus := rand.New(rand.NewPCG(*mixSeed, 2)).Perm(storedProductCount)
+	var rankings [2][]int
+	for i := range rankings {
+		rankings[i] = rand.New(rand.NewPCG(*mixSeed, uint64(2+i))).Perm(storedProductCount)
+	}
+	startedAt := time.Now()
 	for time.Since(m.start) < *mixDuration {
 		time.Sleep(time.Duration(random.ExpFloat64() / *mixRate * float64(time.Second)))
-		drawn := drawCart(random, skus, home, other)
+		drawn := drawCart(random, rankings[time.Since(startedAt)/rankingLifetime%2], home, other)
 		m.running.Go(func() { m.checkOut(pool, drawn) })
 	}
 }
@@ -127,10 +140,14 @@ func drawCart(random *rand.Rand, skus []int, home, other string) cart {
 	if index := random.IntN(20); index < len(exactShapes) {
 		drawn = cart{class: "exact", statements: exactShapes[index]}
 	}
-	for range 1 + random.IntN(5) {
+	const meanLineCount = 3
+	// This is the limit of the sum of 1/rank.
+	harmonicSum, highestRate := math.Log(productCount)+0.5772, 0.0
+	for range 1 + random.IntN(2*meanLineCount-1) {
 		line := cartLine{region: home}
 		// This inverts the harmonic sum, whose limit is ln(rank + 0.5) + 0.5772.
-		rank := int(math.Exp(random.Float64()*(math.Log(productCount)+0.5772)-0.5772) - 0.5)
+		rank := int(math.Exp(random.Float64()*harmonicSum-0.5772) - 0.5)
+		highestRate = max(highestRate, *mixRate*meanLineCount/harmonicSum/float64(rank+1))
 		if rank < storedProductCount {
 			line.sku = skus[rank] + 1
 		}
@@ -144,6 +161,9 @@ func drawCart(random *rand.Rand, skus []int, home, other string) cart {
 		return drawn
 	}
 	drawn.class += " cross-region"
+	if drawn.class == refusableClass && highestRate <= maxQuietRowRate {
+		drawn.class = quietClass
+	}
 	remote := &drawn.lines[random.IntN(len(drawn.lines))]
 	remote.region = other
 	if remote.sku == 0 {
@@ -180,7 +200,7 @@ func (c *cart) attempt(conn *client.Conn) error {
 	}
 	for _, line := range c.lines {
 		for _, statement := range c.statements {
-			time.Sleep(statementDelay)
+			time.Sleep(*statementDelay)
 			if line.sku == 0 {
 				continue
 			}
@@ -190,7 +210,7 @@ func (c *cart) attempt(conn *client.Conn) error {
 		}
 	}
 	// This stands for the three statements that store the order, and for replication.
-	time.Sleep(5 * statementDelay)
+	time.Sleep(5 * *statementDelay)
 	_, err := conn.Query("COMMIT")
 	return err
 }
@@ -204,7 +224,7 @@ func (m *cartMix) recordOutcome(class string, latency time.Duration, retryCount 
 	switch {
 	case err == nil && latency < checkoutTimeout:
 		outcomes.latencies = append(outcomes.latencies, latency)
-	case client.GetSQLState(err) == pgerror.HotRowBudgetExceeded && class == "exact cross-region":
+	case client.GetSQLState(err) == pgerror.HotRowBudgetExceeded && strings.HasPrefix(class, refusableClass):
 		outcomes.refusalLatencies = append(outcomes.refusalLatencies, latency)
 	default:
 		outcomes.failureCount++
@@ -214,8 +234,11 @@ func (m *cartMix) recordOutcome(class string, latency time.Duration, retryCount 
 func (m *cartMix) checkOutcomes() {
 	for _, class := range slices.Sorted(maps.Keys(m.outcomes)) {
 		outcomes := m.outcomes[class]
-		m.Logf("%-21s committed %s; refused %s; %d retries", class,
+		m.Logf("%-32s committed %s; refused %s; %d retries", class,
 			formatLatencies(outcomes.latencies), formatLatencies(outcomes.refusalLatencies), outcomes.retryCount)
+		if class == quietClass && 99*len(outcomes.refusalLatencies) > len(outcomes.latencies) {
+			m.Errorf("over 1%% of the %s checkouts were refused", class)
+		}
 		if outcomes.failureCount > 0 {
 			m.Errorf("%d %s checkouts failed or timed out", outcomes.failureCount, class)
 		}

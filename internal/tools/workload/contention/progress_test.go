@@ -74,7 +74,7 @@ func TestRandomShapesMakeProgress(t *testing.T) {
 				for range roundCount {
 					shapes := [][]string{drawStatements(random, target), drawStatements(random, target)}
 					gap := measureLongestGap(t, target, shapes, clientCount)
-					t.Logf("the longest gap was %d ms", gap.Milliseconds())
+					t.Logf("the longest gap was %d ms in %q", gap.Milliseconds(), shapes)
 					if gap > maxGap {
 						t.Errorf("nobody committed for %v in %q", gap, shapes)
 					}
@@ -134,12 +134,7 @@ func retryUntilCommitted(t *testing.T, target *client.Target, clientIndex int, s
 	defer conn.Close()
 	conn.SetDeadline(time.Now().Add(2 * time.Minute))
 	for {
-		for _, statement := range slices.Concat([]string{"BEGIN"}, statements, []string{"COMMIT"}) {
-			_, err = conn.QueryText(strings.ReplaceAll(statement, "CLIENT", fmt.Sprint(clientIndex)))
-			if err != nil {
-				break
-			}
-		}
+		err = runBlock(conn, clientIndex, statements)
 		if client.ClassifyError(err) != client.Conflict && client.GetSQLState(err) != pgerror.HotRowBudgetExceeded {
 			return err
 		}
@@ -147,4 +142,13 @@ func retryUntilCommitted(t *testing.T, target *client.Target, clientIndex int, s
 		// Virtual time would otherwise stand still.
 		time.Sleep(100 * time.Microsecond)
 	}
+}
+
+func runBlock(conn *client.Conn, clientIndex int, statements []string) error {
+	for _, statement := range slices.Concat([]string{"BEGIN"}, statements, []string{"COMMIT"}) {
+		if _, err := conn.QueryText(strings.ReplaceAll(statement, "CLIENT", fmt.Sprint(clientIndex))); err != nil {
+			return err
+		}
+	}
+	return nil
 }

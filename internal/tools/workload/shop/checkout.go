@@ -50,6 +50,7 @@ func (s *session) checkOut() *checkout {
 		series, err = s.cancelledSeries, nil
 	}
 	s.record(series, s.scheduled, err)
+	s.recordIfExact(err)
 	entry := loggedOrder{ID: c.orderID, Outcome: c.outcome, Total: int64(c.total), RegionIndex: uint8(s.index), ShopperID: int64(s.shopperID)}
 	for _, line := range s.lines {
 		entry.Digest += digestLine(s.index, s.shopperID, line.stockIndex, line.quantity)

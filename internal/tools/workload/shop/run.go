@@ -47,6 +47,7 @@ type run struct {
 	failureCount    atomic.Int64
 	probeCount      atomic.Int64
 	localProbeCount atomic.Int64
+	exactCheckouts  exactCheckouts
 	failures        report.Tally
 	failureTimes    report.FailureTimes
 	serverUsage     report.Usage
@@ -281,6 +282,7 @@ func (r *run) buildReport() *report.Report {
 		r.recordCriterion(localityCriterion, isMet, "%d of %d sampled with EXPLAIN ANALYZE", localCount, count)
 		result.IsObjectiveMet = result.IsObjectiveMet && isMet
 	}
+	r.evaluateExactCheckouts()
 	result.Criteria = append(r.criteria, r.config.FlashSale.evaluateBuyers(result.Rows)...)
 	if r.config.HasPriceChurn {
 		result.Criteria = append(result.Criteria, r.evaluatePriceChurn(result.Rows)...)

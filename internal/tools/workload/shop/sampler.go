@@ -59,6 +59,24 @@ func (s *productSampler) getSKUAtRank(rank int, offset time.Duration) int {
 	return 1 + (rank*permutationStride+shift)%count
 }
 
+// isMoreLikelyThan reports whether drawSKU returns sku at offset with more than probability.
+func (s *productSampler) isMoreLikelyThan(sku int, probability float64, offset time.Duration) bool {
+	count := s.dataset.getOrdinaryProductCount()
+	switch {
+	case sku > count:
+		return limitedDrawProbability/limitedProductCount > probability
+	case s.cumulativeWeights == nil:
+		return 1/float64(count) > probability
+	}
+	likelyCount := int(math.Pow(probability*s.cumulativeWeights[count-1], -1/zipfExponent))
+	for rank := range min(likelyCount, count) {
+		if s.getSKUAtRank(rank, offset) == sku {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *productSampler) drawUniformSKU(random *rand.Rand) int {
 	return 1 + random.IntN(s.dataset.getOrdinaryProductCount())
 }

@@ -42,6 +42,7 @@ type session struct {
 	*regionDriver
 	random    *rand.Rand
 	scheduled time.Duration // of the current step
+	arrivedAt time.Duration
 	shopperID int
 	lines     []cartLine // by SKU
 
@@ -65,6 +66,7 @@ func (d *regionDriver) runShopperSession(scheduled time.Duration, random *rand.R
 	s := &session{
 		regionDriver: d, random: random, scheduled: scheduled, lines: d.drawCart(random, scheduled), shape: d.design.shapes[shapeIndex],
 		checkoutPool: d.writePool, checkoutSeries: d.localCheckouts[shapeIndex], soldOutSeries: d.soldOutCheckout,
+		arrivedAt: scheduled,
 	}
 	if d.isMultiRegion() && random.Float64() < crossRegionProbability {
 		home, line := d.peers[random.IntN(len(d.peers))], &s.lines[random.IntN(len(s.lines))]
