@@ -12,15 +12,15 @@ import (
 	"regionsql/internal/transport"
 )
 
-// Leaders send their wait-for edges to a detector: short waits to one in their region, and long
-// ones also to one for the cluster. Detectors keep no durable state, so any node can be one.
+// Leaders send their wait-for edges to a detector: short local waits to one in their region, and the others
+// also to one for the cluster. Detectors keep no durable state, so any node can be one.
 const (
 	regionScope = iota
 	clusterScope
 	scopeCount
 )
 
-var minimumReportedWait = [scopeCount]time.Duration{
+var minReportedLocalWait = [scopeCount]time.Duration{
 	regionScope:  10 * time.Millisecond,
 	clusterScope: 200 * time.Millisecond,
 }
@@ -58,7 +58,7 @@ func (h *Host) reportLockWaits() {
 		for _, r := range h.getReplicas() {
 			r.mutex.RLock()
 			if r.state.Leader != nil {
-				edges = r.state.Leader.Locks.AppendEdges(edges, minimumReportedWait[index], h.Clock.Now())
+				edges = r.state.Leader.Locks.AppendEdges(edges, minReportedLocalWait[index], h.Clock.Now())
 			}
 			r.mutex.RUnlock()
 		}

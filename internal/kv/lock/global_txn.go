@@ -29,6 +29,9 @@ func (t *Table) SetGlobalTxn(owner *Owner, isGlobalTxn bool) {
 		t.wakeWaitersOf(owner)
 	}
 	owner.setGlobalTxn(isGlobalTxn)
+	if isGlobalTxn {
+		owner.hasStalled = false
+	}
 }
 
 func (o *Owner) setGlobalTxn(isGlobalTxn bool) {

@@ -29,6 +29,8 @@ type Owner struct {
 	precededKeys [][]byte
 	// isGlobalTxn and isEffective are also in the Mode of each hold.
 	isGlobalTxn, isEffective bool
+	// hasStalled is set from MarkStalled until the transaction turns out to be global.
+	hasStalled bool
 	// mayNotPrecede is set for the presumed retry of a transaction that failed to precede holds.
 	mayNotPrecede bool
 	// passesWaiters is set once the order of a queue has put the owner in a cycle.
@@ -38,9 +40,12 @@ type Owner struct {
 
 func (o *Owner) getFirstStart() hlc.Timestamp { return cmp.Or(o.Priority.FirstStart, o.Txn.Start) }
 
-func (o *Owner) isOlderThan(other *Owner) bool {
-	return cmp.Or(cmp.Compare(o.getFirstStart(), other.getFirstStart()), o.Txn.Compare(other.Txn)) < 0
+// compareAge returns a negative number if o is older than other.
+func (o *Owner) compareAge(other *Owner) int {
+	return cmp.Or(cmp.Compare(o.getFirstStart(), other.getFirstStart()), o.Txn.Compare(other.Txn))
 }
+
+func (o *Owner) isOlderThan(other *Owner) bool { return o.compareAge(other) < 0 }
 
 // FindOwner returns the owner for txn, or nil.
 func (t *Table) FindOwner(txn protocol.TxnID) *Owner { return t.owners[txn] }
@@ -83,6 +88,7 @@ func (t *Table) Release(owner *Owner, status protocol.Status) {
 	}
 	for _, span := range owner.spans {
 		t.spans.remove(span)
+		t.promoteBatch(&t.spanQueue, owner, span.span)
 		t.markDirty(&t.spanQueue)
 	}
 	t.freeOwners.put(owner)
@@ -96,8 +102,8 @@ func (t *Table) releaseHold(released *hold) {
 	row.holds = slices.Delete(row.holds, len(row.holds)-1, len(row.holds))
 	row.countMode(released.mode, -1)
 	row.escrow.count(released.escrow, -1)
-	if row.budget.debt > 0 {
-		t.markContended(&row.queue)
+	if released.mode.isExact() {
+		t.promoteBatch(&row.queue, released.owner, kv.Span{Start: row.key})
 	}
 	t.freeEscrowHolds.put(released.escrow)
 	t.freeHolds.put(released)

@@ -3,6 +3,7 @@ package lock
 import (
 	"iter"
 	"slices"
+	"sort"
 
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
@@ -25,6 +26,11 @@ type queue struct {
 	resumed *Owner
 	// isDirty is set while the queue is in Table.dirty, and isContended while it is in Table.contended.
 	isDirty, isContended bool
+}
+
+// findPosition returns the number of waiters whose turn comes before that of r.
+func (q *queue) findPosition(r *request) int {
+	return sort.Search(len(q.waiters), func(i int) bool { return r.compareTurn(&q.waiters[i].request) <= 0 })
 }
 
 func (q *queue) insert(position int, waiter *Waiter) {
@@ -52,8 +58,16 @@ type request struct {
 	mode  Mode
 	// isCrossRegion is set if the transaction will commit through the global log.
 	isCrossRegion bool
-	// isUpgrade is set if the owner already has a lock there.
-	isUpgrade bool
+	rank          rank
+}
+
+// newRequest returns a request of owner. isUpgrade says whether owner already has a lock in span.
+func newRequest(owner *Owner, span kv.Span, mode Mode, isUpgrade bool) request {
+	created := request{owner: owner, span: span, mode: mode, isCrossRegion: owner.isGlobalTxn}
+	if isUpgrade {
+		created.rank = rankUpgrade
+	}
+	return created
 }
 
 // Conflict names the lock that a request must wait for.
@@ -84,12 +98,12 @@ type Waiter struct {
 	continuation Continuation
 	// queue is nil unless the waiter is parked.
 	queue *queue
-	// since is the start of the first wait, and deferredSince that of a wait for the row's budget.
-	since, deferredSince hlc.Timestamp
+	// since is the start of the first wait, and localWaitSince that of the wait for local locks only.
+	since, localWaitSince hlc.Timestamp
+	// isDeferred is set if the budget has excluded the waiter from the latest batch.
+	isDeferred bool
 	// isCharged is set once the wait counts against a budget.
 	isCharged bool
-	// hasWonDeadlock is set once a holder that the request waited for was a deadlock victim.
-	hasWonDeadlock bool
 }
 
 // DescribeAwaited returns the keys of the latest wait, with the columns that the request reads.
@@ -110,16 +124,20 @@ func (t *Table) Wait(waiter *Waiter, owner *Owner, conflict *Conflict, continuat
 		continuation.Cancel(protocol.Overloaded)
 		return
 	}
+	previousRank := waiter.rank
 	if q.row != nil {
 		waiter.request = q.row.newRequest(owner, q.row.findHold(owner), conflict.mode)
 	} else {
 		waiter.request = t.newSpanRequest(owner, conflict.span, conflict.mode)
 	}
+	if q.resumed == owner {
+		waiter.rank = max(waiter.rank, previousRank)
+	}
 	if waiter.since == 0 {
 		waiter.since = owner.LastRequestAt
 	}
 	waiter.queue, waiter.awaitsEscrow, waiter.continuation = q, conflict.awaitsEscrow, continuation
-	q.insert(t.findPosition(q, &waiter.request), waiter)
+	q.insert(q.findPosition(&waiter.request), waiter)
 	owner.waiters = append(owner.waiters, waiter)
 	t.markContended(q)
 	t.reviewWaiter(waiter, owner.LastRequestAt)
@@ -164,14 +182,13 @@ func (t *Table) markDirty(q *queue) {
 // ReviewWaiters applies the rules that depend on the time alone, and forgets idle rows. The table's user
 // calls it periodically.
 func (t *Table) ReviewWaiters(now hlc.Timestamp) {
-	t.hasHotRowPastBudget = false
+	t.budget.decayCounts(now)
 	for _, q := range t.contended {
-		if q.exactCount > 0 {
+		if q.exactCount > 0 || q.row.hasExclusiveHold(nil) {
 			t.markDirty(q)
 		}
 		q.isContended = len(q.waiters) > 0 || q.isDirty
 		if q.row != nil {
-			t.reviewBudget(q.row, now)
 			t.maybeRemoveRow(q.row)
 		}
 	}
@@ -239,7 +256,7 @@ func (t *Table) mustKeepWaiting(waiter *Waiter) bool {
 		waiter.awaitsEscrow = false
 		return true
 	}
-	return t.findPredecessor(waiter.queue, len(waiter.queue.waiters), &waiter.request) != nil
+	return t.findPredecessor(waiter.queue, &waiter.request) != nil
 }
 
 // isHeldAgainst reports whether a lock of another owner conflicts with waiter.

@@ -24,11 +24,13 @@ var rewritesScripts = flag.Bool("rewrite", false, "replace the expected output i
 //	TXN hold|lock|precede|write|read KEYS [OPTION...]   a request; KEYS is a key or START-END
 //	TXN end                                             commits its holds, and releases its locks
 //	TXN global                                          it turns out to be a cross-region transaction
+//	TXN stall                                           it announces that it waits for a cross-region one
 //	traffic COUNT hold|lock KEY                         that many local transactions, one after another
 //	tick DURATION
 //
-// "lock" is exclusive, "precede" too but beside global holds, and "write" also excludes readers. The options
-// are global, interactive, victim, reports-stall, retry-of=TXN and needs-all, a guard that any other hold puts in doubt.
+// "lock" is exclusive, "precede" too but beside global holds, and "write" also excludes readers. A request
+// "read-other" is for a column that nobody changes. The options are global, interactive, victim, reports-stall,
+// retry-of=TXN and needs-all, a guard that any other hold puts in doubt.
 func TestScripts(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/*.txt")
 	if len(paths) == 0 {
@@ -86,17 +88,30 @@ func (s *script) run(text string) string {
 		s.output.WriteString(line)
 		if words := strings.Fields(line); len(words) > 0 && words[0] != "#" {
 			s.runCommand(words)
-			tryCount := 0
-			for continuation := range s.table.TakeResumable(s.now) {
-				tryCount++
-				if tryCount > 100 {
-					s.Fatalf("%q resumes waiters without end", line)
-				}
-				continuation.(*scriptRequest).resume()
-			}
+			s.resumeWaiters(line)
 		}
 	}
 	return s.output.String()
+}
+
+func (s *script) resumeWaiters(line string) {
+	for tryCount := 0; s.table.HasResumable(); {
+		for _, victim := range s.table.TakeVictims() {
+			// A script ends the victim of a deadlock itself.
+			owner := s.table.FindOwner(victim)
+			if owner != nil && owner.hasStalled {
+				fmt.Fprintf(&s.output, "  %d loses its locks\n", int64(victim.Start))
+				s.table.Release(owner, protocol.NotReady)
+			}
+		}
+		for continuation := range s.table.TakeResumable(s.now) {
+			tryCount++
+			if tryCount > 100 {
+				s.Fatalf("%q resumes waiters without end", line)
+			}
+			continuation.(*scriptRequest).resume()
+		}
+	}
 }
 
 func (s *script) parseNumber(text string) int {
@@ -128,6 +143,9 @@ func (s *script) runCommand(words []string) {
 	case "global":
 		s.table.ReleasePassingHolds(s.table.FindOwner(txn))
 		s.table.SetGlobalTxn(s.table.FindOwner(txn), true)
+	case "stall":
+		s.table.SetGlobalTxn(s.table.FindOwner(txn), true)
+		s.table.FindOwner(txn).MarkStalled()
 	default:
 		r := &scriptRequest{script: s, txn: txn, verb: words[1], keys: words[2], options: words[3:]}
 		r.waiter.ReportsStall = slices.Contains(r.options, "reports-stall")
@@ -211,6 +229,8 @@ func (r *scriptRequest) acquire(owner *Owner) *Conflict {
 		return r.table.Acquire(owner, span, Mode{IsExclusive: true, Changed: column.Set()})
 	case "read":
 		return r.table.Acquire(owner, span, Mode{Shared: column.Set()})
+	case "read-other":
+		return r.table.Acquire(owner, span, Mode{Shared: (column + 1).Set()})
 	}
 	r.Fatalf("unknown request %q", r.verb)
 	return nil

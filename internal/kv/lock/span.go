@@ -60,7 +60,7 @@ func (t *Table) newSpanRequest(owner *Owner, span kv.Span, mode Mode) request {
 	if !isUpgrade && len(owner.spans) > 0 {
 		isUpgrade = t.spans.root.find(span, func(held *spanLock) bool { return held.owner == owner }) != nil
 	}
-	return request{owner, span, mode, owner.isGlobalTxn, isUpgrade}
+	return newRequest(owner, span, mode, isUpgrade)
 }
 
 // findSpanConflict returns what, among span locks and their waiters, keeps owner from adding mode to span.
@@ -69,7 +69,7 @@ func (t *Table) findSpanConflict(owner *Owner, span kv.Span, mode Mode) *Conflic
 		return nil
 	}
 	asked := t.newSpanRequest(owner, span, mode)
-	if t.spans.isHeldAgainst(owner, span, mode) || t.mustQueue(&t.spanQueue, &asked) {
+	if t.spans.isHeldAgainst(owner, span, mode) || t.findPredecessor(&t.spanQueue, &asked) != nil {
 		return &Conflict{queue: &t.spanQueue, span: span, mode: mode}
 	}
 	return nil

@@ -3,7 +3,7 @@
 // It is a passive data structure under its owner's mutex: a request that cannot be granted gets a
 // Conflict, its caller parks a Waiter on that, and TakeResumable returns the request for another try.
 // The table reads no clock. The time of a request is the now of its GetOrCreateOwner.
-// policy.go has every rule about who goes first.
+// policy.go has the rules about who goes first.
 package lock
 
 import (
@@ -37,8 +37,12 @@ type Mode struct {
 
 func (m Mode) isCrossRegion() bool { return m.IsGlobalTxn || m.IsEffective }
 func (m Mode) isWriter() bool      { return m.IsExclusive || m.Changed != 0 }
+func (m Mode) isShared() bool      { return !m.isWriter() && !m.IsUpdate }
 func (m Mode) isEscrow() bool      { return !m.IsExclusive && m.Changed != 0 }
 func (m Mode) isOnlyEscrow() bool  { return m.isEscrow() && m.Shared == 0 }
+
+// isExact reports whether a lock of mode m is no hold, or also fixes the value of its counter.
+func (m Mode) isExact() bool { return !m.isEscrow() || m.Shared&m.Changed != 0 }
 
 // conflictsWith reports whether a request for m must wait for held.
 func (m Mode) conflictsWith(held Mode) bool {
@@ -91,7 +95,6 @@ type rowLock struct {
 	modes  []modeCount
 	escrow *escrowState
 	queue  queue
-	budget budget
 	// precedenceFailureCount counts the locks in a row that failed to precede the row's holds.
 	precedenceFailureCount int
 	// Most rows have one hold; these spare it two allocations.
@@ -117,14 +120,13 @@ func (c modeCount) excludes(own *hold, mode Mode) bool {
 type Table struct {
 	// CountDeltas, unless nil, returns the number of holds on columns of key that committed above after.
 	CountDeltas func(key []byte, columns kv.ColumnSet, after hlc.Timestamp) int
-	// hasHotRowPastBudget is as of the latest ReviewWaiters.
-	hasHotRowPastBudget bool
+	budget      budget
 
 	owners    map[protocol.TxnID]*Owner
 	rows      keylist.List[*rowLock]
 	spans     spanTree
 	spanQueue queue
-	// contended lists the queues that have waiters or a budget in use, and those that had until recently.
+	// contended lists the queues that have waiters, and those that had until recently.
 	// dirty lists those whose waiters may now proceed.
 	contended, dirty []*queue
 	// resuming holds the waiters of a queue during resumeQueue, and is otherwise empty.
@@ -203,7 +205,12 @@ func (r *rowLock) countMode(mode Mode, change int) {
 }
 
 func (r *rowLock) newRequest(owner *Owner, own *hold, mode Mode) request {
-	return request{owner, kv.Span{Start: r.key}, mode, owner.isGlobalTxn, own != nil}
+	isUpgrade := own != nil
+	if isUpgrade && mode.isEscrow() && own.mode.isShared() {
+		// A hold beside a shared lock on other columns is like any other hold.
+		isUpgrade = own.mode.Shared&mode.Changed != 0
+	}
+	return newRequest(owner, kv.Span{Start: r.key}, mode, isUpgrade)
 }
 
 // findConflictOnRow returns what, on row, keeps owner from adding mode. row and own may be nil.
@@ -212,14 +219,14 @@ func (t *Table) findConflictOnRow(owner *Owner, row *rowLock, own *hold, mode Mo
 		return nil
 	}
 	asked := row.newRequest(owner, own, mode)
-	if row.isHeldAgainst(own, mode) || t.mustQueue(&row.queue, &asked) {
+	if row.isHeldAgainst(own, mode) || t.findPredecessor(&row.queue, &asked) != nil {
 		return &Conflict{queue: &row.queue, mode: mode}
 	}
 	return nil
 }
 
 func (t *Table) findRowConflict(owner *Owner, key []byte, row *rowLock, own *hold, mode Mode) *Conflict {
-	if owner.isGlobalTxn && isRefusable(owner, own, mode) && t.isHotPastBudget(key, row, mode, owner.LastRequestAt) {
+	if owner.isGlobalTxn && isRefusable(owner, own, mode) && t.isHotPastBudget(key, mode, owner.LastRequestAt) {
 		return &Conflict{span: kv.Span{Start: key}, mode: mode}
 	}
 	if conflict := t.findConflictOnRow(owner, row, own, mode); conflict != nil {
@@ -278,7 +285,7 @@ func (t *Table) addMode(owner *Owner, key []byte, row *rowLock, own *hold, mode 
 			row.key, row.holds, row.modes, row.queue.row = key, row.holdsArray[:0], row.modesArray[:0], row
 			t.rows.Insert(row)
 		}
-		row.budget.recordGrant(owner, mode)
+		t.budget.recordGrant(owner, mode)
 		own = t.freeHolds.take()
 		own.owner, own.row, own.index = owner, row, len(row.holds)
 		own.mode.IsGlobalTxn, own.mode.IsEffective = owner.isGlobalTxn, owner.isEffective

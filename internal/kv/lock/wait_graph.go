@@ -65,7 +65,7 @@ func (t *Table) BreakWait(owner *Owner) {
 	}
 }
 
-// TakeVictims returns the transactions that BreakWait has failed since the last call.
+// TakeVictims returns the transactions that must lose their locks: deadlock victims, and stalled ones (delay.go).
 func (t *Table) TakeVictims() protocol.TxnList {
 	victims := t.victims
 	t.victims = nil
@@ -79,20 +79,7 @@ func (t *Table) breakCyclesThrough(waiter *Waiter) {
 		if !search.extendPath(owner) {
 			return
 		}
-		broken := PickEdgeToBreak(search.path)
-		if !broken.IsQueueOrder {
-			t.markWinner(search.path, broken.Waiter)
-		}
-		t.BreakWait(t.owners[broken.Waiter])
-	}
-}
-
-// markWinner lets nobody pass the waiter for victim in cycle. The retry of victim would otherwise pass
-// it, close the same cycle and fail at once, for as long as others delay that waiter.
-func (t *Table) markWinner(cycle []Edge, victim protocol.TxnID) {
-	index := slices.IndexFunc(cycle, func(edge Edge) bool { return edge.Blocker == victim })
-	for _, waiter := range t.owners[cycle[index].Waiter].waiters {
-		waiter.hasWonDeadlock = true
+		t.BreakWait(t.owners[PickEdgeToBreak(search.path).Waiter])
 	}
 }
 
@@ -116,7 +103,7 @@ func (s *cycleSearch) extendPath(owner *Owner) bool {
 		if waiter.awaitsEscrow {
 			continue
 		}
-		for edge := range s.table.listEdges(waiter, waiter.findPosition) {
+		for edge := range s.table.listEdges(waiter) {
 			s.remainingCount--
 			if s.remainingCount < 0 {
 				return false
@@ -131,27 +118,18 @@ func (s *cycleSearch) extendPath(owner *Owner) bool {
 	return false
 }
 
-// findPosition returns the number of waiters ahead of w, also while its queue is being resumed.
-func (w *Waiter) findPosition() int {
-	position := slices.Index(w.queue.waiters, w)
-	if position < 0 {
-		return len(w.queue.waiters)
-	}
-	return position
-}
-
-// AppendEdges appends the edges of the requests that have waited for at least minimumWait.
-func (t *Table) AppendEdges(edges []Edge, minimumWait time.Duration, now hlc.Timestamp) []Edge {
+// AppendEdges appends the edges of the cross-region requests, and of the local ones that have waited for minLocalWait.
+func (t *Table) AppendEdges(edges []Edge, minLocalWait time.Duration, now hlc.Timestamp) []Edge {
 	for _, q := range t.contended {
 		limit := len(edges) + maxEdgesPerQueue
-		for position, waiter := range q.waiters {
+		for _, waiter := range q.waiters {
 			first := q.waiters[0]
 			switch {
-			case now.Sub(waiter.since) < minimumWait:
+			case !waiter.isCrossRegion && now.Sub(waiter.since) < minLocalWait:
 			case len(edges) > limit && waiter.hasSameBlockersAs(first):
 				edges = append(edges, waiter.newEdge(first.owner))
 			default:
-				edges = slices.AppendSeq(edges, t.listEdges(waiter, func() int { return position }))
+				edges = slices.AppendSeq(edges, t.listEdges(waiter))
 			}
 		}
 	}
@@ -167,12 +145,12 @@ func (w *Waiter) newEdge(blocker *Owner) Edge {
 }
 
 // listEdges iterates over the edges to the holders that waiter waits for, or else to a waiter ahead of it.
-func (t *Table) listEdges(waiter *Waiter, getPosition func() int) func(yield func(Edge) bool) {
+func (t *Table) listEdges(waiter *Waiter) func(yield func(Edge) bool) {
 	return func(yield func(Edge) bool) {
 		row := waiter.queue.row
 		switch {
 		case !waiter.awaitsEscrow && !t.isHeldAgainst(waiter):
-			ahead := t.findPredecessor(waiter.queue, getPosition(), &waiter.request)
+			ahead := t.findPredecessor(waiter.queue, &waiter.request)
 			if ahead != nil {
 				edge := waiter.newEdge(ahead.owner)
 				edge.IsQueueOrder = true

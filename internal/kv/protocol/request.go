@@ -417,8 +417,8 @@ type Finish struct {
 	CommitTimestamp hlc.Timestamp
 	// KeepLocks is set if the transaction will prepare again, or has committed with dependencies (S17).
 	KeepLocks bool
-	// IsGlobalTxn announces that the transaction needs the global log, or waits for one that does.
-	IsGlobalTxn bool
+	// IsGlobalTxn announces that the transaction needs the global log, or with IsStalled waits for one that does.
+	IsGlobalTxn, IsStalled bool
 }
 
 // Code implements codec.Message.
@@ -429,4 +429,5 @@ func (f *Finish) Code(c *codec.Codec) {
 	codec.Int(c, &f.CommitTimestamp)
 	codec.Bool(c, &f.KeepLocks)
 	codec.Bool(c, &f.IsGlobalTxn)
+	codec.Bool(c, &f.IsStalled)
 }

@@ -59,7 +59,9 @@ func (m *Machine) markGlobalTxn(notice *protocol.Finish, now hlc.Timestamp) {
 		return
 	}
 	m.setGlobalTxn(owner, true)
-	if m.Leader.Locks.FindRowPastBudget(owner) != nil {
+	if notice.IsStalled {
+		owner.MarkStalled()
+	} else if m.Leader.Locks.FindRowPastBudget(owner) != nil {
 		m.MaybeReleaseLocks(notice.Txn, now)
 	}
 }

@@ -43,8 +43,8 @@ func (t *transaction) isRefused() bool { return t.pastBudget != nil && t.isGloba
 func (t *transaction) shouldReportStall() bool { return t.attempts.HasLocks() && t.isOptimistic() }
 
 // announceStall answers protocol.Stalled. Others may then precede the transaction's holds, and it loses
-// its locks in a group where one is on a row past its budget. Its next request to a group ends that state.
-func (t *transaction) announceStall() { t.sendNotice(t.attempts.AnnounceGlobalCommit()) }
+// its locks in a group where one keeps a hold off a hot row. Its next request to a group ends that state.
+func (t *transaction) announceStall() { t.sendNotice(t.attempts.AnnounceStall()) }
 
 // isOptimistic reports whether the transaction is local and accepts a risk of 40001 to avoid long waits.
 func (t *transaction) isOptimistic() bool {

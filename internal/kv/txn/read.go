@@ -236,7 +236,7 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 	}
 	batch := &t.session.batch
 	batch.divisionCount, batch.hasStalled = 0, false
-	batch.reportsPartition = options.ReportsPartition
+	batch.reportsPartition, batch.isForInsert = options.ReportsPartition, options.IsForInsert
 	for isServed := false; !isServed; {
 		batch.release()
 		batch.template = t.newReadTemplate(options)
@@ -284,6 +284,10 @@ func (t *transaction) tryReadBatch(ctx context.Context, batch *readBatch) (isSer
 	}
 	if err != nil || batch.divideIfTooLarge() {
 		return false, err
+	}
+	if batch.hasLostRaceForKey() {
+		t.releaseLocks()
+		return false, nil
 	}
 	return t.checkResponses(ctx, batch)
 }

@@ -1,7 +1,9 @@
 package txn
 
 import (
+	"bytes"
 	"context"
+	"slices"
 
 	"regionsql/internal/base/arena"
 	"regionsql/internal/hlc"
@@ -33,8 +35,8 @@ type readBatch struct {
 	// a request by eight, and from the first the requests run one at a time.
 	divisionCount int
 	// hasStalled is set once the transaction has announced that the batch waits for a cross-region one.
-	hasStalled       bool
-	reportsPartition bool
+	hasStalled                    bool
+	reportsPartition, isForInsert bool
 }
 
 // release empties a batch whose responses are no longer needed.
@@ -111,6 +113,27 @@ func (b *readBatch) divideIfTooLarge() bool {
 		b.divisionCount++
 	}
 	return isTooLarge
+}
+
+// hasLostRaceForKey reports whether the batch is a deadlock victim on a key that it also locks in another home. Two
+// inserts of a key that is unique across regions each get its lock in the nearer ones. In a single index they would
+// only queue, so the victim releases its locks and waits for the winner instead of failing.
+func (b *readBatch) hasLostRaceForKey() bool {
+	if !b.isForInsert {
+		return false
+	}
+	victim := b.findRefused(func(status protocol.Status) bool { return status == protocol.Deadlock })
+	if victim == nil {
+		return false
+	}
+	awaited := victim.Response.Contested.Span.Start
+	isSameInOtherHome := func(key []byte) bool {
+		isSameIndex := kv.GetIndexID(key) == kv.GetIndexID(awaited)
+		return isSameIndex && bytes.Equal(key[kv.IndexPrefixLength:], awaited[kv.IndexPrefixLength:])
+	}
+	return slices.ContainsFunc(b.calls, func(c *readCall) bool {
+		return c.Home != victim.Home && slices.ContainsFunc(c.read.Keys, isSameInOtherHome)
+	})
 }
 
 // pickReplicas decides who serves a read without locks. The default is the group's leader.

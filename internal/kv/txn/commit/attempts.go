@@ -110,9 +110,16 @@ func (r *Attempts) ReleaseLocks() protocol.Finish {
 	return protocol.Finish{Groups: r.groups, Txn: r.txn}
 }
 
-// AnnounceGlobalCommit tells the groups that the transaction needs the global log, or waits for one that does.
+// AnnounceGlobalCommit tells the groups that the transaction needs the global log.
 func (r *Attempts) AnnounceGlobalCommit() protocol.Finish {
 	return protocol.Finish{Groups: r.groups, Txn: r.txn, KeepLocks: true, IsGlobalTxn: true}
+}
+
+// AnnounceStall tells the groups that the transaction waits for one that needs the global log.
+func (r *Attempts) AnnounceStall() protocol.Finish {
+	notice := r.AnnounceGlobalCommit()
+	notice.IsStalled = true
+	return notice
 }
 
 // Abort aborts every attempt so far and releases the locks.

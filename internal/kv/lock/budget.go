@@ -1,0 +1,103 @@
+package lock
+
+import (
+	"math"
+	"time"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+// Rule 4: cross-region exact locks may delay a small share of a group's other requests. Past that budget, an
+// interactive transaction gets such a lock only where it will probably delay no further one. It is refused at once
+// on a hot row. On any other it goes last, and is refused if local locks keep the row busy for activityWindow.
+const (
+	// requestsPerDelay is the budget. A checkout of three rows then meets a delay far less often than once in 100.
+	requestsPerDelay = 2000
+	// minSignificantCount tells a trend from a coincidence. The budget allows that many further delays, and a row
+	// is hot if that many holds committed on it within activityWindow.
+	minSignificantCount = 4
+	// activityWindow is the duration of minSignificantCount cross-region locks.
+	activityWindow = 2 * time.Second
+	// budgetHalfLife is the age at which a request counts half.
+	budgetHalfLife = 30 * time.Second
+
+	_ = uint64(protocol.FlushDelay - activityWindow)
+)
+
+// budget counts the recent local requests and holds of a table, and those that a cross-region exact lock delayed.
+type budget struct {
+	grantCount, delayCount float64
+	decayedAt              hlc.Timestamp
+}
+
+func (b *budget) isExceeded() bool {
+	return b.delayCount > minSignificantCount+b.grantCount/requestsPerDelay
+}
+
+func (b *budget) decayCounts(now hlc.Timestamp) {
+	factor := math.Exp2(-now.Sub(b.decayedAt).Seconds() / budgetHalfLife.Seconds())
+	b.grantCount, b.delayCount, b.decayedAt = b.grantCount*factor, b.delayCount*factor, now
+}
+
+// recordGrant accounts for the first lock of owner on a row.
+func (b *budget) recordGrant(owner *Owner, mode Mode) {
+	if !owner.isGlobalTxn || mode.isEscrow() {
+		b.grantCount++
+	}
+}
+
+func (b *budget) recordDelay(waiter *Waiter, now hlc.Timestamp) {
+	isProtected := !waiter.isCrossRegion || waiter.mode.isEscrow()
+	// A request that reports its stall comes again.
+	if isProtected && !waiter.isCharged && !waiter.ReportsStall {
+		waiter.isCharged = true
+		b.decayCounts(now)
+		b.delayCount++
+	}
+}
+
+// isHot reports whether the row at key has frequent holds on one of columns.
+func (t *Table) isHot(key []byte, columns kv.ColumnSet, now hlc.Timestamp) bool {
+	return t.CountDeltas != nil && t.CountDeltas(key, columns, now.Add(-activityWindow)) >= minSignificantCount
+}
+
+// isHotPastBudget reports whether a refusable request for mode on key is refused at once.
+func (t *Table) isHotPastBudget(key []byte, mode Mode, now hlc.Timestamp) bool {
+	excluded := mode.Shared
+	if mode.IsExclusive {
+		excluded = kv.AllColumns
+	}
+	return t.budget.isExceeded() && t.isHot(key, excluded, now)
+}
+
+// isRefusable reports whether the budget applies to a cross-region request for mode. own may be nil.
+func isRefusable(owner *Owner, own *hold, mode Mode) bool {
+	return owner.Priority.IsInteractive && !mode.isEscrow() && (own == nil || !own.mode.IsExclusive)
+}
+
+func (w *Waiter) isRefusable() bool {
+	row := w.queue.row
+	return row != nil && w.isCrossRegion && isRefusable(w.owner, row.findHold(w.owner), w.mode)
+}
+
+// mustRefuse reports whether the budget ends the wait of waiter.
+func (t *Table) mustRefuse(waiter *Waiter, now hlc.Timestamp) bool {
+	staysBusy := waiter.isDeferred && now.Sub(waiter.localWaitSince) >= activityWindow
+	return waiter.isRefusable() && (staysBusy || t.isHotPastBudget(waiter.span.Start, waiter.mode, now))
+}
+
+// FindRowPastBudget returns the key of an exclusive lock of owner that rule 4 would now refuse to a
+// cross-region transaction, or nil. It examines the first locks only, so that its cost is bounded.
+func (t *Table) FindRowPastBudget(owner *Owner) []byte {
+	if !owner.Priority.IsInteractive {
+		return nil
+	}
+	for _, held := range owner.holds[:min(len(owner.holds), maxPrecededRows)] {
+		if held.mode.IsExclusive && t.isHotPastBudget(held.row.key, held.mode, owner.LastRequestAt) {
+			return held.row.key
+		}
+	}
+	return nil
+}
