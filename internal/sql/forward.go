@@ -16,6 +16,7 @@ import (
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/sessionlock"
 	"regionsql/internal/sql/settings"
+	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
 )
 
@@ -77,7 +78,8 @@ func (r *forwardRequest) Code(c *codec.Codec) {
 
 func (v *sequenceValue) Code(c *codec.Codec) {
 	codec.Uint(c, &v.sequence)
-	codec.Int(c, &v.value)
+	codec.Int(c, &v.Value)
+	codec.Int(c, &v.Run)
 }
 
 type forwardResponse struct {
@@ -163,7 +165,7 @@ func (s *Session) decodeResponse(reply []byte, plan *compiledPlan) (result, erro
 		return result{}, &response.failure
 	}
 	for _, v := range response.sequenceValues {
-		s.sequences.setValue(v.sequence, v.value)
+		s.sequences.setValue(v.sequence, v.Value)
 	}
 	r := result{command: plan.Command, columns: plan.Columns, rowCount: response.rowCount}
 	for data := response.rows; len(data) > 0 && err == nil; {
@@ -234,7 +236,7 @@ func (e *Engine) serveForwarded(ctx context.Context, request []byte) []byte {
 	s.markIdle()
 	response.unavailableTime = s.unavailableTime.Total
 	for sequence, value := range s.sequences.values {
-		response.sequenceValues = append(response.sequenceValues, sequenceValue{sequence, value})
+		response.sequenceValues = append(response.sequenceValues, sequenceValue{sequence, table.Draw{Value: value}})
 	}
 	reply := codec.Append(make([]byte, 0, len(response.rows)+16), response)
 	s.sequences, s.proxy.request, *response = sessionSequences{}, forwardRequest{}, forwardResponse{}

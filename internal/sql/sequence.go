@@ -8,6 +8,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/table"
 )
 
 // maxSequenceDraws bounds the values that a retry reuses. It draws any further ones anew.
@@ -15,7 +16,7 @@ const maxSequenceDraws = 10_000
 
 type sequenceValue struct {
 	sequence schema.OID
-	value    int64
+	table.Draw
 }
 
 // sequenceMark is a state of sessionSequences to which a retry returns.
@@ -52,17 +53,17 @@ func (q *sessionSequences) setValue(oid schema.OID, value int64) {
 }
 
 // drawValue returns the value that an earlier attempt drew at this point, or else a new one.
-func (s *Session) drawValue(ctx context.Context, relation *schema.Table) (int64, error) {
+func (s *Session) drawValue(ctx context.Context, relation *schema.Table) (table.Draw, error) {
 	q := &s.sequences
 	if q.usedDraws >= len(q.draws) || q.draws[q.usedDraws].sequence != relation.OID {
-		value, err := s.engine.sequences.NextValue(ctx, relation)
+		draw, err := s.engine.sequences.NextValue(ctx, relation)
 		if err != nil || q.usedDraws == maxSequenceDraws {
-			return value, err
+			return draw, err
 		}
-		q.draws = append(q.draws[:q.usedDraws], sequenceValue{relation.OID, value})
+		q.draws = append(q.draws[:q.usedDraws], sequenceValue{relation.OID, draw})
 	}
 	q.usedDraws++
-	return q.draws[q.usedDraws-1].value, nil
+	return q.draws[q.usedDraws-1].Draw, nil
 }
 
 // getSequence returns the sequence oid if the user holds one of privileges on it.
@@ -97,12 +98,13 @@ func (s *Session) NextSequenceValue(ctx context.Context, oid schema.OID) (int64,
 	if err := s.checkWritable("nextval()"); err != nil {
 		return 0, err
 	}
-	value, err := s.drawValue(ctx, relation)
+	draw, err := s.drawValue(ctx, relation)
 	if err == nil {
-		s.sequences.setValue(oid, value)
+		s.sequences.setValue(oid, draw.Value)
 		s.sequences.setValue(0, int64(oid))
+		s.execution.LastDraw = draw
 	}
-	return value, err
+	return draw.Value, err
 }
 
 // GetSequenceValue implements builtin.Session.

@@ -8,6 +8,6 @@ var functionMutations = []mutation{
 		"pgerror.Raise(context.Cause(r.ctx))", ""},
 	{"sql/ddl", "TestScripts", "sql/plan/scope.go", "s.setImplicitCollation(value, definition.Collation)", ""},
 	{"sql/ddl", "TestScripts", "sql/ddl/column.go", " && old.Collation == column.Collation", ""},
-	{"sql/ddl", "TestScripts", "sql/dml/rules.go", "s.FloatDigitsDropped = 0", ""},
+	{"sql/ddl", "TestScripts", "sql/exec/state.go", "s.FloatDigitsDropped = 0", ""},
 	{"sql/ddl", "TestScripts", "sql/plan/table.go", "!s.Environment.RoundsFloats", "true"},
 }

@@ -8,7 +8,7 @@ var absenceMutations = []mutation{
 	{"server", absenceTest, "sql/execute.go", "err = s.restartIfSpeculative(st, err)", ""},
 	{"server", absenceTest, "sql/speculation.go", "!st.isAlone || ", ""},
 	{"server", absenceTest, "kv/txn/snapshot.go", "if t.statement.stats.HasSpeculated {", "if false {"},
-	{"server", absenceTest, "sql/dml/batch.go", "b.randomKeyCount == len(entries)", "b.randomKeyCount > 0"},
+	{"server", absenceTest, "sql/dml/batch.go", "b.freshKeyCount == len(entries)", "b.freshKeyCount > 0"},
 	{"server", absenceTest, "sql/dml/absence.go", "if !isRepeatable(expression)", "if false && !isRepeatable(expression)"},
 	{"server", absenceTest, "sql/dml/absence.go", " && key.holdsForStoredRows()", ""},
 	{"server", absenceTest, "sql/dml/absence.go", "p.childCount == keyCount", "p.childCount > 0"},

@@ -208,6 +208,12 @@ func (t *transaction) Put(key []byte, row kv.Row, changed kv.ColumnSet) error {
 		return pgerror.New(pgerrcode.ProgramLimitExceeded,
 			"row of %d bytes exceeds the maximum of %d", len(row), kv.MaxRowBytes)
 	}
+	if kv.GetPartition(key).Home == kv.GlobalHome {
+		// The key may be locked only at the commit, but S16 must know now that the transaction is not local.
+		if err := t.recordLockHome(kv.GlobalHome); err != nil {
+			return err
+		}
+	}
 	write := protocol.Write{Key: t.session.copyBytes(key), Changed: changed, Value: t.session.copyBytes(row)}
 	return t.bufferWrite(bufferedWrite{Write: write})
 }

@@ -50,6 +50,9 @@ func (b *tableBuilder) finish() {
 	// PostgreSQL evaluates CHECK constraints in this order.
 	slices.SortFunc(b.table.Checks, func(first, second schema.Check) int { return cmp.Compare(first.Name, second.Name) })
 	setDefaultDependencies(b.table)
+	b.applyRegionFrom()
+	b.checkRegionOfChildren()
+	b.addCrossRegionNotices()
 	b.editor.Put(b.table)
 	if b.original != nil {
 		b.planRowWork()

@@ -77,6 +77,9 @@ func listStorage(relation *schema.Table, regions []string) (storage [][]byte) {
 			for _, span := range index.ListSpans() {
 				storage = append(storage, span.Start)
 			}
+			if index.HasSerialRecord() {
+				storage = append(storage, index.AppendSerialPrefix(nil))
+			}
 		}
 	}
 	return storage

@@ -227,6 +227,9 @@ func (b *tableBuilder) dropColumn(column schema.Column, cascades bool) {
 	if column.ID == b.table.Locality.RegionColumn {
 		fail(pgerrcode.DependentObjectsStillExist, `cannot drop column %s of table %s because it is the region column`, column.Name, b.table.Name)
 	}
+	b.table.Parameters = slices.DeleteFunc(b.table.Parameters, func(p schema.Parameter) bool {
+		return p.Name == "region_from" && slices.Contains(splitColumnList(p.Value), column.Name)
+	})
 	d := &dropper{b.statement, "column " + column.Name + " of table " + b.table.Name, cascades}
 	for _, view := range b.listViewsOnColumn(b.original, column.ID) {
 		d.dropDependentRelation(view)

@@ -25,6 +25,7 @@ var localityParameters = map[string][]schema.LocalityKind{
 	"locality":      {schema.Global, schema.Regional, schema.RegionalByRow},
 	"home_region":   {schema.Regional},
 	"region_column": {schema.RegionalByRow},
+	"region_from":   {schema.RegionalByRow},
 	"read_replicas": {schema.Regional, schema.RegionalByRow},
 	"colocate_with": {schema.Regional, schema.RegionalByRow},
 	"read_lease":    {schema.Global},

@@ -106,6 +106,9 @@ func (s *statement) renameColumn(relation *schema.Table, oldName, newName string
 			if parameter.Name == "region_column" && t.Locality.RegionColumn == id {
 				t.Parameters[i].Value = newName
 			}
+			if parameter.Name == "region_from" {
+				t.Parameters[i].Value = renameInColumnList(parameter.Value, oldName, newName)
+			}
 		}
 		for _, text := range listRowExpressions(t) {
 			s.checkCancellation()

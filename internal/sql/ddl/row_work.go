@@ -88,10 +88,13 @@ func (b *tableBuilder) planValidation(work *rowWork, key schema.ForeignKey) {
 		return old.GetColumn(id) == nil && column.Missing == nil && column.Generated == "" && !slices.Contains(b.change.Fill, id)
 	}
 	position := slices.IndexFunc(old.ForeignKeys, func(other schema.ForeignKey) bool { return other.OID == key.OID })
-	hasNewParents := key.Parent == old.OID && (old.FindUniqueIndex(key.ParentColumns) < 0 || slices.ContainsFunc(key.ParentColumns, hasNewValues))
+	columns, parentColumns := key.ListMatchedColumns()
+	hasNewIndex := old.FindUniqueIndex(key.ParentColumns) < 0 ||
+		key.SharesRegion() && key.SharedRegion.ParentColumn != old.Locality.RegionColumn
+	hasNewParents := key.Parent == old.OID && (hasNewIndex || slices.ContainsFunc(parentColumns, hasNewValues))
 	switch {
 	case key.NotValid || !key.MatchFull && slices.ContainsFunc(key.Columns, isAllNull):
-	case hasNewParents || slices.ContainsFunc(key.Columns, hasNewValues):
+	case hasNewParents || slices.ContainsFunc(columns, hasNewValues):
 		work.lateKeys = append(work.lateKeys, schema.Reference{Child: b.table, ForeignKey: key})
 	case position < 0:
 		key.OnUpdate, key.OnDelete = schema.NoAction, schema.NoAction

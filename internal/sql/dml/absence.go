@@ -32,8 +32,8 @@ func (n *insertion) canRunTwice(returning []exec.Expr) bool {
 			return false
 		}
 	}
-	for i, index := range n.indexes {
-		if index.Unique && index.SpansHomes && n.randomIndexes>>i&1 == 0 {
+	for i := range n.indexes {
+		if index := &n.indexes[i]; index.isCheckedEverywhere() && !n.isUsuallyFresh(index) {
 			return false // A key that seems absent here is locked in every other region.
 		}
 	}

@@ -14,10 +14,20 @@ import (
 // maxScansPerCall bounds the spans of one search for child rows.
 const maxScansPerCall = 1024
 
-// reference is what one foreign key does when a parent row is deleted, or when its key changes.
+// parentEvent is a change of a parent row that concerns its children.
+type parentEvent int
+
+const (
+	parentDeleted parentEvent = iota
+	parentKeyChanged
+	// parentMoved changes only the region, which the children share.
+	parentMoved
+)
+
+// reference is what one foreign key does after one kind of event.
 type reference struct {
 	childSearch
-	isDelete   bool
+	event      parentEvent
 	action     schema.Action
 	rowDecoder *table.Decoder
 	// replacements compute a child's new values. A cascade reads the parent's from newKeySlot on.
@@ -56,18 +66,21 @@ func (w *writer) addReferences(scope *plan.Scope, isDelete bool, ordinals []int)
 		ordinals = append(slices.Clip(ordinals), generated.ordinal)
 	}
 	isAssigned := func(id kv.ColumnID) bool { return slices.Contains(ordinals, w.table.GetOrdinal(id)) }
+	if w.parentRegion != nil && slices.ContainsFunc(w.parentRegion.Columns, isAssigned) {
+		ordinals = append(slices.Clip(ordinals), w.parentRegion.getRegionOrdinal())
+	}
 	for _, incoming := range scope.Environment.Catalog.ListReferences(w.table.OID) {
 		key := incoming.ForeignKey
-		isCompiled := slices.ContainsFunc(w.references, func(r *reference) bool { return r.OID == key.OID && r.isDelete == isDelete })
-		if isCompiled || !isDelete && !slices.ContainsFunc(key.ParentColumns, isAssigned) {
-			continue
+		isPossible := [...]bool{
+			parentDeleted:    isDelete,
+			parentKeyChanged: !isDelete && slices.ContainsFunc(key.ParentColumns, isAssigned),
+			parentMoved:      !isDelete && key.SharesRegion() && isAssigned(key.SharedRegion.ParentColumn),
 		}
-		r, err := compileReference(scope, incoming, isDelete)
-		if err != nil {
-			return err
-		}
-		if w.references = append(w.references, r); r.changesChildren() {
-			if err := r.child.addReferences(scope, r.deletesChildren(), r.childOrdinals); err != nil {
+		for event := range parentEvent(len(isPossible)) {
+			if !isPossible[event] {
+				continue
+			}
+			if err := w.addReference(scope, incoming, event); err != nil {
 				return err
 			}
 		}
@@ -75,22 +88,45 @@ func (w *writer) addReferences(scope *plan.Scope, isDelete bool, ordinals []int)
 	return nil
 }
 
-func compileReference(scope *plan.Scope, incoming schema.Reference, isDelete bool) (*reference, error) {
+func (w *writer) addReference(scope *plan.Scope, incoming schema.Reference, event parentEvent) error {
+	isSame := func(r *reference) bool { return r.OID == incoming.ForeignKey.OID && r.event == event }
+	if slices.ContainsFunc(w.references, isSame) {
+		return nil
+	}
+	r, err := compileReference(scope, incoming, event)
+	if err != nil {
+		return err
+	}
+	w.references = append(w.references, r)
+	if !r.changesChildren() {
+		return nil
+	}
+	return r.child.addReferences(scope, r.deletesChildren(), r.childOrdinals)
+}
+
+func compileReference(scope *plan.Scope, incoming schema.Reference, event parentEvent) (*reference, error) {
 	child, err := getWriter(scope, incoming.Child)
 	if err != nil {
 		return nil, err
 	}
-	r := &reference{childSearch: newChildSearch(newForeignKey(scope.Environment, child, incoming.ForeignKey)), isDelete: isDelete,
+	r := &reference{childSearch: newChildSearch(newForeignKey(scope.Environment, child, incoming.ForeignKey)), event: event,
 		action: incoming.ForeignKey.OnUpdate, rowDecoder: child.layout.Primary().NewFullDecoder()}
-	if isDelete {
+	switch event {
+	case parentDeleted:
 		r.action = r.OnDelete
+	case parentMoved:
+		r.action = schema.Cascade
 	}
 	return r, r.compileReplacements(scope)
 }
 
 func (r *reference) compileReplacements(scope *plan.Scope) (err error) {
 	r.newKeySlot = scope.AllocateSlots(len(r.childOrdinals))
-	for i, ordinal := range r.childOrdinals {
+	ordinals := r.listDeclaredOrdinals()
+	if r.action == schema.Cascade {
+		ordinals = r.childOrdinals
+	}
+	for i, ordinal := range ordinals {
 		column := &r.child.table.Columns[ordinal]
 		var value exec.Expr = exec.NewConstant(column.Type, types.Null)
 		switch r.action {
@@ -112,22 +148,29 @@ func (r *reference) changesChildren() bool {
 	return r.action != schema.NoAction && r.action != schema.Restrict
 }
 
-func (r *reference) deletesChildren() bool { return r.isDelete && r.action == schema.Cascade }
+func (r *reference) deletesChildren() bool {
+	return r.event == parentDeleted && r.action == schema.Cascade
+}
 
 // appendRemovedKey appends the key that change takes from a parent row, if any.
 // A key is also taken if it becomes an equal value of another representation, which a cascade must copy.
 func (r *reference) appendRemovedKey(b *batch, removed []removedKey, change *rowChange) ([]removedKey, error) {
-	if change.oldRow == nil || r.isDelete != (change.newRow == nil) || countNulls(change.oldRow, r.parentOrdinals) > 0 {
+	isDelete := r.event == parentDeleted
+	if change.oldRow == nil || isDelete != (change.newRow == nil) || countNulls(change.oldRow, r.parentOrdinals) > 0 {
 		return removed, nil
 	}
 	isChanged := func(ordinal int) bool {
 		return !b.areIdentical(b.table.Columns[ordinal].Type, change.oldRow[ordinal], change.newRow[ordinal])
 	}
-	if !r.isDelete && !slices.ContainsFunc(r.parentOrdinals, isChanged) {
-		return removed, nil
+	if !isDelete {
+		firstChanged := slices.IndexFunc(r.parentOrdinals, isChanged)
+		isMove := firstChanged == len(r.Columns)
+		if firstChanged < 0 || isMove != (r.event == parentMoved) {
+			return removed, nil
+		}
 	}
 	key := removedKey{oldValues: appendProjection(nil, change.oldRow, r.parentOrdinals)}
-	if !r.isDelete {
+	if !isDelete {
 		key.newValues = appendProjection(nil, change.newRow, r.parentOrdinals)
 	}
 	return append(removed, key), b.state.Reserve(measureRemovedKeys(key))

@@ -40,8 +40,11 @@ type batch struct {
 	needsLock     bool
 	claimValues   []types.Value
 	commonParent  commonParent
-	// randomKeyCount counts the unique keys since lockedCount that contain a fresh random UUID.
-	randomKeyCount int
+	// freshKeyCount counts the unique keys since lockedCount that are fresh, as keyOrigins defines it.
+	freshKeyCount int
+	// serialRecords and parentSearch hold what the execution has read so far.
+	serialRecords map[*indexRule]*table.SerialRecord
+	parentSearch  parentSearch
 
 	// writes are held back until the claims are verified. writeBuffer holds their keys and values.
 	writes      []pendingWrite
@@ -83,8 +86,7 @@ type rowChange struct {
 	oldRow, newRow   []types.Value
 	oldHome, newHome kv.RegionID
 	changed          kv.ColumnSet
-	// randomIndexes has bit i set if the new key of index i is random, and so in no other home.
-	randomIndexes uint64
+	origins          keyOrigins
 }
 
 func (w *writer) getBatch(s *exec.State) *batch {
@@ -99,13 +101,15 @@ func (w *writer) getBatch(s *exec.State) *batch {
 		b.writtenRows.reset()
 		b.parents.startExecution(execution)
 		clear(b.removedKeys)
+		clear(b.serialRecords)
 	}
 	return b
 }
 
 func (b *batch) reset() {
 	b.uniqueKeys.reset()
-	b.commonParent.childCount, b.randomKeyCount = 0, 0
+	b.commonParent.childCount, b.freshKeyCount = 0, 0
+	b.parentSearch.foundKey = b.parentSearch.foundKey[:0]
 	b.uniqueEntries, b.claimValues, b.lockedCount, b.needsLock = b.uniqueEntries[:0], b.claimValues[:0], 0, false
 	b.writes, b.writeBuffer, b.rebuiltRows, b.flushedRowCount = b.writes[:0], b.writeBuffer[:0], nil, b.rowCount
 }
@@ -113,15 +117,21 @@ func (b *batch) reset() {
 // write checks one change and buffers its writes. It completes change.newRow in place.
 func (b *batch) write(change rowChange) error {
 	if change.newRow != nil {
-		if err := b.completeRow(change.newRow); err != nil {
+		if err := b.completeRow(&change); err != nil {
 			return err
 		}
 	}
 	return b.writeCompleted(change)
 }
 
-// completeRow sets the hidden and generated columns of a new row and enforces NOT NULL and CHECK.
-func (b *batch) completeRow(row []types.Value) error {
+// completeRow sets the region and the hidden and generated columns of change.newRow, and enforces NOT NULL and CHECK.
+func (b *batch) completeRow(change *rowChange) error {
+	row := change.newRow
+	if b.parentRegion != nil {
+		if err := b.parentRegion.fillRegion(b, change); err != nil {
+			return err
+		}
+	}
 	if b.rowIDOrdinal >= 0 && row[b.rowIDOrdinal].IsNull() {
 		row[b.rowIDOrdinal] = table.NewRowID()
 	}
@@ -159,7 +169,7 @@ func (b *batch) writeCompleted(change rowChange) (err error) {
 		return nil
 	}
 	for i := range b.indexes {
-		if err := b.writeIndex(&b.indexes[i], &change, change.randomIndexes>>i&1 != 0); err != nil {
+		if err := b.writeIndex(&b.indexes[i], &change); err != nil {
 			return err
 		}
 	}
@@ -229,7 +239,7 @@ func (b *batch) areIdentical(t types.Type, first, second types.Value) bool {
 	return bytes.Equal(b.value, b.otherValue)
 }
 
-func (b *batch) writeIndex(index *indexRule, change *rowChange, isRandom bool) error {
+func (b *batch) writeIndex(index *indexRule, change *rowChange) error {
 	hadEntry, hasEntry := index.hasRow(change.oldRow), index.hasRow(change.newRow)
 	changed := change.changed & index.ColumnSet
 	if hadEntry && hasEntry && changed == 0 && len(index.expressions) == 0 {
@@ -264,11 +274,17 @@ func (b *batch) writeIndex(index *indexRule, change *rowChange, isRandom bool) e
 	if !index.IsUniqueKey(change.newRow) {
 		return nil
 	}
-	if isRandom && b.uniqueKeys.find(b.newKey) < 0 {
-		b.randomKeyCount++
+	isFresh := change.origins.fresh&index.bit != 0
+	if isFresh && b.uniqueKeys.find(b.newKey) < 0 {
+		b.freshKeyCount++
 	}
 	isMoved := hadEntry && bytes.Equal(b.oldKey[kv.IndexPrefixLength:], b.newKey[kv.IndexPrefixLength:])
-	return b.claimKey(index, change.newRow, isRandom || isMoved)
+	if !isMoved && change.origins.drawn&index.bit == 0 && index.HasSerialRecord() {
+		if err := b.markExplicitKey(index, change.newRow); err != nil {
+			return err
+		}
+	}
+	return b.claimKey(index, change.newRow, isFresh || isMoved || index.determinesHome)
 }
 
 func (b *batch) bufferWrite(key, value []byte, changed kv.ColumnSet) {
@@ -300,6 +316,16 @@ func visitCompetingKeys(index *table.Index, key []byte, ownHomeOnly bool, visit 
 	index.AppendPrefix(key[:0], ownHome)
 }
 
+// findBufferedHome returns the home in which a row of the batch has key, which belongs to a unique index.
+func (b *batch) findBufferedHome(index *table.Index, key []byte) (home kv.RegionID, isFound bool) {
+	visitCompetingKeys(index, key, false, func(key []byte) bool {
+		position := b.uniqueKeys.find(key)
+		home, isFound = kv.GetPartition(key).Home, position >= 0 && b.uniqueEntries[position].isPresent
+		return !isFound
+	})
+	return home, isFound
+}
+
 // claimKey makes row the owner of newKey, on the assumption that unread keys are absent.
 func (b *batch) claimKey(index *indexRule, row []types.Value, ownHomeOnly bool) (err error) {
 	start := len(b.claimValues)
@@ -328,9 +354,9 @@ func (b *batch) lockKeys() error {
 	entries := b.uniqueEntries[b.lockedCount:]
 	rows, err := b.uniqueKeys.fetch(b.state, b.lockedCount, kv.ReadOptions{
 		Lock: kv.LockWait, IsForInsert: true, IsRepeatable: b.isRepeatable, ParentKey: b.commonParent.takeKey(len(entries)),
-		AreKeysRandom: b.randomKeyCount == len(entries),
+		AreKeysRandom: b.freshKeyCount == len(entries),
 	})
-	b.randomKeyCount = 0
+	b.freshKeyCount = 0
 	if b.lockedCount, b.needsLock = len(b.uniqueEntries), false; err != nil {
 		return err
 	}

@@ -108,11 +108,15 @@ func (r *rowRules) newUniqueError(s *exec.State, index *indexRule, values []type
 }
 
 func (k *foreignKey) newMissingParentError(s *exec.State, values []types.Value) error {
-	return k.newChildError(fmt.Sprintf(`Key %s is not present in table "%s".`,
+	err := k.newChildError(fmt.Sprintf(`Key %s is not present in table "%s".`,
 		formatColumnKey(s, k.child.table, k.Columns, values), k.parentIndex.Layout.Table.Name))
+	if k.SharesRegion() {
+		err.Hint = "Because of region_from, the referenced row must be in the region of the referencing row."
+	}
+	return err
 }
 
-func (k *foreignKey) newChildError(detail string) error {
+func (k *foreignKey) newChildError(detail string) *pgerror.Error {
 	return k.child.newViolation(pgerrcode.ForeignKeyViolation, k.Name,
 		fmt.Sprintf(`insert or update on table "%s" violates foreign key constraint "%s"`, k.child.table.Name, k.Name), detail)
 }

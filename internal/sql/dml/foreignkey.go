@@ -12,7 +12,7 @@ import (
 	"regionsql/internal/sql/types"
 )
 
-// foreignKey is a compiled foreign key. Its values are always in the order of Columns.
+// foreignKey is a compiled foreign key. Its values are always in the order of ListMatchedColumns.
 type foreignKey struct {
 	schema.ForeignKey
 	child                         *writer
@@ -64,12 +64,20 @@ func (p *keyPrefix) appendKey(buffer []byte, home kv.RegionID, values []types.Va
 }
 
 func newForeignKey(environment *plan.Environment, child *writer, key schema.ForeignKey) *foreignKey {
-	parent := environment.Catalog.GetTable(key.Parent)
-	k := &foreignKey{ForeignKey: key, child: child, childOrdinals: child.table.GetOrdinals(key.Columns), parentOrdinals: parent.GetOrdinals(key.ParentColumns),
-		parentIndex: table.NewLayout(parent, environment.Regions).Indexes[parent.FindUniqueIndex(key.ParentColumns)]}
+	k := &foreignKey{ForeignKey: key, child: child}
+	k.parentIndex = table.NewParentIndex(environment.Catalog, &key, environment.Regions)
+	columns, parentColumns := key.ListMatchedColumns()
+	k.childOrdinals = child.table.GetOrdinals(columns)
+	k.parentOrdinals = k.parentIndex.Layout.Table.GetOrdinals(parentColumns)
 	k.parentPrefix = newKeyPrefix(k.parentIndex, k.parentOrdinals)
 	return k
 }
+
+// listDeclaredOrdinals returns childOrdinals without a shared region.
+func (k *foreignKey) listDeclaredOrdinals() []int { return k.childOrdinals[:len(k.Columns)] }
+
+// hasParentAnywhere reports whether the values of a child leave its parent's home open.
+func (k *foreignKey) hasParentAnywhere() bool { return k.parentIndex.SpansHomes && !k.SharesRegion() }
 
 func appendProjection(values, row []types.Value, ordinals []int) []types.Value {
 	for _, ordinal := range ordinals {
@@ -164,7 +172,7 @@ func (p *parentChecks) addChild(s *exec.State, key *foreignKey, change *rowChang
 		return nil
 	}
 	if nullCount := countNulls(change.newRow, key.childOrdinals); nullCount > 0 {
-		if key.MatchFull && nullCount < len(key.childOrdinals) {
+		if key.MatchFull && nullCount < len(key.Columns) {
 			return key.newChildError("MATCH FULL does not allow mixing of null and nonnull key values.")
 		}
 		return nil
@@ -266,45 +274,24 @@ func findOrphan(s *exec.State, missing []parentCheck) error {
 	return nil
 }
 
-// fetchMissingParents looks for the nil elements of rows in the homes that isSelected accepts.
-func (p *parentChecks) fetchMissingParents(
-	s *exec.State, rows []kv.Row, options kv.ReadOptions, isSelected func(kv.RegionID) bool,
-) error {
-	var keys [][]byte
-	var positions []int
-	for i, row := range rows {
-		if index := p.checks[i].foreignKey.parentIndex; row == nil && index.SpansHomes {
-			visitCompetingKeys(index, slices.Clone(p.keys.keys[i]), false, func(key []byte) bool {
-				if isSelected(kv.GetPartition(key).Home) {
-					keys, positions = append(keys, slices.Clone(key)), append(positions, i)
-				}
-				return true
-			})
-		}
-	}
-	if len(keys) == 0 {
-		return nil
-	}
-	found := make([]kv.Row, len(keys))
-	if err := s.Txn.Get(s.Ctx, keys, options, found); err != nil {
-		return err
-	}
-	for i, row := range found {
-		if row != nil {
-			rows[positions[i]] = row
-		}
-	}
-	return nil
-}
-
 // searchOtherHomes returns copies of the checks whose parent is neither in rows nor in another home.
 func (p *parentChecks) searchOtherHomes(s *exec.State, rows []kv.Row) (missing []parentCheck, err error) {
-	options := kv.ReadOptions{SeeStatementWrites: true}
-	err = kv.SearchHomes(options, func(options kv.ReadOptions, isSelected func(kv.RegionID) bool) error {
-		return p.fetchMissingParents(s, rows, options, isSelected)
-	})
-	if err != nil {
+	var keys [][]byte
+	var checkIndexes []int
+	var homes []kv.RegionID
+	for i, check := range p.checks {
+		if key := check.foreignKey; rows[i] == nil && key.hasParentAnywhere() {
+			keys, checkIndexes = append(keys, slices.Clone(p.keys.keys[i])), append(checkIndexes, i)
+			homes = key.parentIndex.Layout.Homes
+		}
+	}
+	if err := table.SearchOtherHomes(s.Ctx, s.Txn, homes, keys, kv.ReadOptions{SeeStatementWrites: true}); err != nil {
 		return nil, err
+	}
+	for i, key := range keys {
+		if kv.GetPartition(key).Home != kv.GlobalHome {
+			rows[checkIndexes[i]] = kv.NewRow(nil)
+		}
 	}
 	for i, check := range p.checks {
 		if rows[i] == nil {

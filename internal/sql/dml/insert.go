@@ -23,6 +23,7 @@ type insertion struct {
 	defaults      []exec.Expr
 	override      pg_query.OverridingKind
 	randomIndexes uint64
+	serialKeys    []serialKey
 	// forwardingKey, unless nil, is a key in the one home of all rows of an INSERT that calls nextval.
 	// Such a statement is forwarded before it draws values that the other gateway would draw again.
 	forwardingKey []byte
@@ -34,16 +35,24 @@ type insertion struct {
 	firstSlot int
 }
 
+func newInsertion(w *writer, override pg_query.OverridingKind) *insertion {
+	n := &insertion{writer: w, defaults: make([]exec.Expr, len(w.table.Columns)), override: override}
+	if w.parentRegion != nil {
+		ordinal := w.parentRegion.getRegionOrdinal()
+		n.defaults[ordinal] = exec.NewConstant(w.table.Columns[ordinal].Type, types.Null)
+	}
+	return n
+}
+
 func compileInsert(scope *plan.Scope, statement *pg_query.InsertStmt) (*plan.Mutation, error) {
 	w, err := resolveTarget(scope, statement.Relation, "INSERT")
 	if err != nil {
 		return nil, err
 	}
-	n := &insertion{writer: w, defaults: make([]exec.Expr, len(w.table.Columns)), override: statement.Override}
+	n := newInsertion(w, statement.Override)
 	if err := n.compileRows(scope.NewSibling(), statement); err != nil {
 		return nil, err
 	}
-	n.findRandomIndexes()
 	w.group.addInsertion(n)
 	if w.table.Locality.Kind == schema.Regional && slices.ContainsFunc(n.rows[0], func(e exec.Expr) bool { return containsCall(e, "nextval") }) {
 		n.forwardingKey = w.layout.Primary().AppendPrefix(nil, w.layout.Homes[0])
@@ -58,6 +67,7 @@ func compileInsert(scope *plan.Scope, statement *pg_query.InsertStmt) (*plan.Mut
 			return nil, err
 		}
 	}
+	n.findFreshKeys()
 	mutation := &plan.Mutation{Operation: n}
 	mutation.Columns, mutation.Returning, err = scope.CompileTargets(statement.ReturningList)
 	requireSelectIfRead(scope, w.table, n.firstSlot, mutation.Returning)
@@ -200,9 +210,10 @@ func containsCall(expression exec.Expr, functionName string) bool {
 	})
 }
 
-// findRandomIndexes finds the indexes whose keys hold a fresh random UUID in every row. Such a key
-// is in no other region, so inserting it stays a local transaction.
-func (n *insertion) findRandomIndexes() {
+// findFreshKeys finds the indexes whose keys hold a fresh random UUID or a draw of a sequence in every row.
+// Such a key is in no other region, so inserting it stays a local transaction.
+func (n *insertion) findFreshKeys() {
+	n.findSerialKeys()
 	isRandomColumn := func(column schema.IndexColumn) bool {
 		ordinal := n.table.GetOrdinal(column.Column)
 		return ordinal >= 0 && (ordinal == n.rowIDOrdinal || !slices.ContainsFunc(n.rows, func(row []exec.Expr) bool {
@@ -210,23 +221,29 @@ func (n *insertion) findRandomIndexes() {
 			return !ok || !slices.Contains(randomFunctionNames, call.Function.Name)
 		}))
 	}
-	for i, index := range n.indexes {
+	for _, index := range n.indexes {
 		if slices.ContainsFunc(index.Columns, isRandomColumn) {
-			n.randomIndexes |= 1 << i
+			n.randomIndexes |= index.bit
 		}
 	}
 }
 
-// visitProposedRows evaluates each row into row and calls visit.
-func (n *insertion) visitProposedRows(s *exec.State, row []types.Value, visit func() error) error {
+// visitProposedRows evaluates each row into b.newRow and calls visit.
+func (n *insertion) visitProposedRows(b *batch, visit func(keyOrigins) error) error {
+	s, row := b.state, b.newRow
 	evaluate := func() (err error) {
 		for _, expressions := range n.rows {
+			origins := keyOrigins{fresh: n.randomIndexes}
 			for ordinal, expression := range expressions {
-				if row[ordinal], err = expression.Eval(s); err != nil {
+				row[ordinal], err = expression.Eval(s)
+				if err == nil && len(n.serialKeys) > 0 {
+					err = n.checkDraw(b, ordinal, row[ordinal], &origins)
+				}
+				if err != nil {
 					return err
 				}
 			}
-			if err := visit(); err != nil {
+			if err := visit(origins); err != nil {
 				return err
 			}
 		}
@@ -254,8 +271,8 @@ func (n *insertion) Run(s *exec.State, emit func() error) (int64, error) {
 	if n.conflict != nil {
 		err = n.runUpsert(b, emit)
 	} else {
-		err = n.visitProposedRows(s, b.newRow, func() error {
-			if err := b.write(rowChange{newRow: b.newRow, randomIndexes: n.randomIndexes}); err != nil {
+		err = n.visitProposedRows(b, func(origins keyOrigins) error {
+			if err := b.write(rowChange{newRow: b.newRow, origins: origins}); err != nil {
 				return err
 			}
 			if err := b.emitRow(b.newRow, n.firstSlot, emit); err != nil {

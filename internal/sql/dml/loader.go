@@ -25,7 +25,7 @@ func NewLoader(environment *plan.Environment, c *exec.Context, target *schema.Ta
 	if err != nil {
 		return nil, err
 	}
-	n := &insertion{writer: w, defaults: make([]exec.Expr, len(target.Columns)), override: pg_query.OverridingKind_OVERRIDING_SYSTEM_VALUE}
+	n := newInsertion(w, pg_query.OverridingKind_OVERRIDING_SYSTEM_VALUE)
 	valueSlot, values := scope.AllocateSlots(len(ordinals)), make([]exec.Expr, len(ordinals))
 	for i, ordinal := range ordinals {
 		values[i] = exec.NewColumnRef(target.Columns[ordinal].Type, valueSlot+i)
@@ -33,7 +33,7 @@ func NewLoader(environment *plan.Environment, c *exec.Context, target *schema.Ta
 	if err := n.addRow(scope, ordinals, values); err != nil {
 		return nil, err
 	}
-	n.findRandomIndexes()
+	n.findFreshKeys()
 	return &Loader{n, w.getBatch(scope.NewState(c)), valueSlot}, nil
 }
 
@@ -42,8 +42,8 @@ func (l *Loader) Add(values []types.Value) error {
 	b := l.batch
 	rowNumber := b.rowCount + 1
 	copy(b.state.Slots[l.valueSlot:], values)
-	err := l.insertion.visitProposedRows(b.state, b.newRow, func() error {
-		return b.write(rowChange{newRow: b.newRow, randomIndexes: l.insertion.randomIndexes})
+	err := l.insertion.visitProposedRows(b, func(origins keyOrigins) error {
+		return b.write(rowChange{newRow: b.newRow, origins: origins})
 	})
 	if err == nil {
 		return b.flushIfFull()

@@ -147,8 +147,8 @@ func (r *rebuild) compileFills(scope *plan.Scope, source *schema.Table) error {
 		generate := func(*exec.State) (types.Value, error) { return table.NewRowID(), nil }
 		if sequence := source.Change.Sequences[id]; sequence != nil {
 			generate = func(s *exec.State) (types.Value, error) {
-				value, err := s.Sequences.NextValue(s.Ctx, sequence)
-				return types.NewInt(value), err
+				draw, err := s.Sequences.NextValue(s.Ctx, sequence)
+				return types.NewInt(draw.Value), err
 			}
 		} else if column := source.GetColumn(id); column.Default != "" {
 			value, err := compileStoredValue(scope, column.Default, column.Type, column.Name)

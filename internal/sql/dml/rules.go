@@ -53,6 +53,10 @@ type indexRule struct {
 	flagOrdinal int
 	// enclosingKey is the result of writer.findEnclosingKey.
 	enclosingKey *foreignKey
+	// bit stands for the index in a set of the table's indexes.
+	bit uint64
+	// determinesHome is the result of rowRules.determinesHome.
+	determinesHome bool
 }
 
 func compileStoredCondition(scope *plan.Scope, text string) (exec.Expr, error) {
@@ -113,7 +117,8 @@ func compileRules(scope *plan.Scope, target *schema.Table) (*rowRules, error) {
 }
 
 func (r *rowRules) addIndex(scope *plan.Scope, index *table.Index) (err error) {
-	rule := indexRule{Index: index, flagOrdinal: r.layout.Width + len(r.indexes)}
+	rule := indexRule{Index: index, flagOrdinal: r.layout.Width + len(r.indexes), bit: 1 << len(r.indexes)}
+	rule.determinesHome = r.determinesHome(index.Index)
 	if index.Predicate != "" {
 		if rule.predicate, err = compileStoredCondition(scope, index.Predicate); err != nil {
 			return err
@@ -192,15 +197,8 @@ func applyAssignments(s *exec.State, assignments []assignment, row []types.Value
 	return nil
 }
 
-// suspendFloatRounding makes all writers derive the same values from a row, whatever their extra_float_digits.
-func suspendFloatRounding(s *exec.State) (restore func()) {
-	digitsDropped := s.FloatDigitsDropped
-	s.FloatDigitsDropped = 0
-	return func() { s.FloatDigitsDropped = digitsDropped }
-}
-
 func (r *rowRules) evaluateGenerated(s *exec.State, row []types.Value) error {
-	restoreRounding := suspendFloatRounding(s)
+	restoreRounding := s.SuspendFloatRounding()
 	defer restoreRounding()
 	copy(r.getSlots(s, r.firstSlot), row)
 	return applyAssignments(s, r.generated, row)
@@ -259,7 +257,7 @@ func (r *rowRules) checkHomeAcceptsRow(s *exec.State, oldHome, newHome kv.Region
 }
 
 func (r *rowRules) evaluateIndexExpressions(s *exec.State, row []types.Value) (err error) {
-	restoreRounding := suspendFloatRounding(s)
+	restoreRounding := s.SuspendFloatRounding()
 	defer restoreRounding()
 	copy(r.getSlots(s, r.firstSlot), row)
 	for i := 0; i < len(r.indexes) && err == nil; i++ {

@@ -24,14 +24,27 @@ type conflictClause struct {
 	condition    exec.Expr
 	excludedSlot int
 	rowDecoder   *table.Decoder
-	// local holds the extended rows that wait for the next locking Get.
+	// local holds the proposedRows.
 	local int
+}
+
+// proposedRows are the rows that wait for the next locking Get.
+type proposedRows struct {
+	// values holds one extended row for each of origins.
+	values  []types.Value
+	origins []keyOrigins
+}
+
+func (p *proposedRows) reset() { p.values, p.origins = p.values[:0], p.origins[:0] }
+
+func (p *proposedRows) getRow(index int) []types.Value {
+	width := len(p.values) / len(p.origins)
+	return p.values[index*width:][:width]
 }
 
 // arbiter is a unique index whose conflicts the clause handles.
 type arbiter struct {
 	*indexRule
-	isRandom bool
 	// decoder extracts the primary key.
 	decoder *table.Decoder
 }
@@ -77,7 +90,7 @@ func (n *insertion) inferArbiters(scope *plan.Scope, alias string, infer *pg_que
 	}
 	for i := range n.indexes {
 		if index := &n.indexes[i]; index.Unique && matches(index) {
-			arbiters = append(arbiters, arbiter{index, n.randomIndexes>>i&1 != 0, index.NewDecoder(n.layout.ListPrimaryKeyOrdinals())})
+			arbiters = append(arbiters, arbiter{index, index.NewDecoder(n.layout.ListPrimaryKeyOrdinals())})
 		}
 	}
 	switch {
@@ -144,48 +157,50 @@ func (c *conflictClause) describe() []string {
 }
 
 func (n *insertion) runUpsert(b *batch, emit func() error) error {
-	proposed := exec.GetLocal[[]types.Value](b.state, n.conflict.local)
-	*proposed = (*proposed)[:0]
+	proposed := exec.GetLocal[proposedRows](b.state, n.conflict.local)
+	proposed.reset()
 	byteCount := 0
-	err := n.visitProposedRows(b.state, b.newRow, func() error {
+	err := n.visitProposedRows(b, func(origins keyOrigins) error {
 		if err := n.requestUniqueKeys(b, b.newRow); err != nil {
 			return err
 		}
-		*proposed = append(*proposed, b.newRow...)
+		proposed.values, proposed.origins = append(proposed.values, b.newRow...), append(proposed.origins, origins)
 		byteCount += types.MeasureValues(b.newRow)
-		if len(*proposed) < maxBatchRows*len(b.newRow) && byteCount < maxBatchBytes {
+		if len(proposed.origins) < maxBatchRows && byteCount < maxBatchBytes {
 			return nil
 		}
-		err := n.upsertRows(b, *proposed, emit)
-		*proposed, byteCount = (*proposed)[:0], 0
+		err := n.upsertRows(b, proposed, emit)
+		proposed.reset()
+		byteCount = 0
 		return b.endMutation(err)
 	})
 	if err != nil {
 		return err
 	}
-	return n.upsertRows(b, *proposed, emit)
+	return n.upsertRows(b, proposed, emit)
 }
 
 // requestUniqueKeys completes a proposed row and adds its unique keys in its own home to the next locking Get.
 func (n *insertion) requestUniqueKeys(b *batch, row []types.Value) error {
-	if err := b.completeRow(row); err != nil {
+	if err := b.completeRow(&rowChange{newRow: row}); err != nil {
 		return err
 	}
 	home, err := b.extendRow(b.state, row)
 	if err != nil {
 		return err
 	}
-	n.requestCompetingKeys(b, row, home, true)
+	n.requestCompetingKeys(b, row, home, allIndexes)
 	return nil
 }
 
 // lockKeysInOtherHomes locks the unique keys of the proposed rows in the other homes, except those of a row
 // that conflicts in its own: a unique key that was found is in no other region.
-func (n *insertion) lockKeysInOtherHomes(b *batch, proposed []types.Value) error {
-	if !slices.ContainsFunc(b.indexes, func(index indexRule) bool { return index.SpansHomes }) {
+func (n *insertion) lockKeysInOtherHomes(b *batch, proposed *proposedRows) error {
+	if !slices.ContainsFunc(b.indexes, func(index indexRule) bool { return index.isCheckedEverywhere() }) {
 		return nil
 	}
-	for row := range slices.Chunk(proposed, len(b.newRow)) {
+	for i, origins := range proposed.origins {
+		row := proposed.getRow(i)
 		home, err := b.layout.GetHome(row)
 		if err != nil {
 			return err
@@ -195,7 +210,7 @@ func (n *insertion) lockKeysInOtherHomes(b *batch, proposed []types.Value) error
 			return err
 		}
 		if !hasConflict {
-			n.requestCompetingKeys(b, row, home, false)
+			n.requestCompetingKeys(b, row, home, origins.fresh)
 		}
 	}
 	return b.lockKeys()
@@ -214,11 +229,14 @@ func (c *conflictClause) isDecidedByKnownKeys(b *batch, row []types.Value) (bool
 	return false, nil
 }
 
-func (n *insertion) requestCompetingKeys(b *batch, row []types.Value, home kv.RegionID, ownHomeOnly bool) {
+const allIndexes = ^uint64(0)
+
+// requestCompetingKeys requests the unique keys of row: those of the set localIndexes only in home.
+func (n *insertion) requestCompetingKeys(b *batch, row []types.Value, home kv.RegionID, localIndexes uint64) {
 	for i := range b.indexes {
 		if index := &b.indexes[i]; index.hasRow(row) && index.IsUniqueKey(row) {
 			b.newKey = index.AppendKey(b.newKey[:0], home, row)
-			visitCompetingKeys(index.Index, b.newKey, ownHomeOnly || n.randomIndexes>>i&1 != 0, b.requestKey)
+			visitCompetingKeys(index.Index, b.newKey, localIndexes&index.bit != 0 || index.determinesHome, b.requestKey)
 		}
 	}
 }
@@ -231,8 +249,8 @@ func (b *batch) requestKey(key []byte) bool {
 
 // upsertRows reads the requested keys, then the rows behind conflicts in secondary indexes, and
 // handles the proposed rows in order.
-func (n *insertion) upsertRows(b *batch, proposed []types.Value, emit func() error) error {
-	c, width := n.conflict, len(b.newRow)
+func (n *insertion) upsertRows(b *batch, proposed *proposedRows, emit func() error) error {
+	c := n.conflict
 	if err := b.lockKeys(); err != nil {
 		return err
 	}
@@ -240,9 +258,9 @@ func (n *insertion) upsertRows(b *batch, proposed []types.Value, emit func() err
 		return err
 	}
 	if len(c.assignments) > 0 && !c.arbiters[len(c.arbiters)-1].IsPrimary() {
-		for start := 0; start < len(proposed); start += width {
+		for rowIndex := range proposed.origins {
 			for i := range c.arbiters {
-				if primaryKey, _, err := c.arbiters[i].findConflict(b, proposed[start:start+width]); err != nil {
+				if primaryKey, _, err := c.arbiters[i].findConflict(b, proposed.getRow(rowIndex)); err != nil {
 					return err
 				} else if primaryKey != nil {
 					b.requestKey(primaryKey)
@@ -258,8 +276,8 @@ func (n *insertion) upsertRows(b *batch, proposed []types.Value, emit func() err
 			return err
 		}
 	}
-	for start := 0; start < len(proposed); start += width {
-		if err := n.upsertRow(b, proposed[start:start+width], emit); err != nil {
+	for i, origins := range proposed.origins {
+		if err := n.upsertRow(b, proposed.getRow(i), origins, emit); err != nil {
 			return err
 		}
 	}
@@ -285,7 +303,7 @@ func (a *arbiter) findConflict(b *batch, row []types.Value) (primaryKey []byte, 
 	}
 	home, err := b.layout.GetHome(row)
 	b.newKey = a.AppendKey(b.newKey[:0], home, row)
-	visitCompetingKeys(a.Index, b.newKey, a.isRandom, func(key []byte) bool {
+	visitCompetingKeys(a.Index, b.newKey, a.determinesHome, func(key []byte) bool {
 		position := b.uniqueKeys.find(key)
 		if position < 0 {
 			return false // The other homes were not needed.
@@ -302,7 +320,7 @@ func (a *arbiter) findConflict(b *batch, row []types.Value) (primaryKey []byte, 
 	return primaryKey, isFound, err
 }
 
-func (n *insertion) upsertRow(b *batch, row []types.Value, emit func() error) error {
+func (n *insertion) upsertRow(b *batch, row []types.Value, origins keyOrigins, emit func() error) error {
 	for i := range n.conflict.arbiters {
 		primaryKey, isFound, err := n.conflict.arbiters[i].findConflict(b, row)
 		if err != nil || isFound && len(n.conflict.assignments) == 0 {
@@ -312,7 +330,7 @@ func (n *insertion) upsertRow(b *batch, row []types.Value, emit func() error) er
 			return n.updateConflictingRow(b, primaryKey, row, emit)
 		}
 	}
-	if err := b.writeCompleted(rowChange{newRow: row, randomIndexes: n.randomIndexes}); err != nil {
+	if err := b.writeCompleted(rowChange{newRow: row, origins: origins}); err != nil {
 		return err
 	}
 	return b.emitRow(row, n.firstSlot, emit)

@@ -19,6 +19,8 @@ type writer struct {
 	foreignKeys []*foreignKey
 	// references are the foreign keys whose parent rows the statement may delete or change.
 	references []*reference
+	// parentRegion is nil unless the table has region_from.
+	parentRegion *parentRegion
 	// rebuild is nil unless a schema change is in progress.
 	rebuild *rebuild
 	// rowIDOrdinal is the hidden key of a table without a primary key, or -1.
@@ -63,6 +65,9 @@ func getWriter(scope *plan.Scope, target *schema.Table) (*writer, error) {
 	}
 	for _, key := range target.ListEnforcedForeignKeys() {
 		w.foreignKeys = append(w.foreignKeys, newForeignKey(scope.Environment, w, key))
+	}
+	if err := w.compileParentRegion(scope); err != nil {
+		return nil, err
 	}
 	for i := range w.indexes {
 		w.indexes[i].enclosingKey = w.findEnclosingKey(&w.indexes[i])

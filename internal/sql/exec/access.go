@@ -32,6 +32,8 @@ type IndexAccess struct {
 	Index *table.Index
 	// Regions holds alternatives for the region column. If it is empty, all homes are read.
 	Regions []KeyValue
+	// HomeRule, unless nil, finds the one home of each prefix. Regions is then empty.
+	HomeRule *HomeRule
 	// RegionFilter, unless nil, is a further condition on the region column.
 	RegionFilter Expr
 	// Prefixes holds one or more alternatives, of equal length, for the leading key columns.
@@ -54,6 +56,8 @@ func (a *IndexAccess) IsLocalFirst() bool {
 func (a *IndexAccess) describe() (details []string) {
 	if len(a.Regions) > 0 {
 		details = append(details, "region: "+formatKeyValues(a.Regions, " or "))
+	} else if a.HomeRule != nil {
+		details = append(details, "region: "+a.HomeRule.describe())
 	} else if a.IsLocalFirst() {
 		details = append(details, "region: local first")
 	} else if a.Index.Layout.RegionOrdinal >= 0 {

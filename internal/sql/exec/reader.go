@@ -46,6 +46,8 @@ type indexReader struct {
 // page is the reader's state for the Pairs of one scan.
 type page struct {
 	position, byteCount int
+	// isExcluded is set if the HomeRule has found that the scan's home has no such entries.
+	isExcluded bool
 	// primaryRows is parallel to Pairs if the read needs the primary index as well.
 	primaryRows []kv.Row
 }
@@ -67,7 +69,7 @@ func (r *indexReader) addGroups() (groupCount int, err error) {
 	for _, span := range r.spans {
 		for _, home := range r.homes {
 			r.scans[index] = kv.Scan{Span: r.locate(span, home), Reverse: r.access.IsReverse, Pairs: r.scans[index].Pairs[:0], Done: r.access.IsPoint}
-			r.pages[index].byteCount = 0
+			r.pages[index].byteCount, r.pages[index].isExcluded = 0, false
 			index++
 		}
 		r.groupBounds = append(r.groupBounds, index)
@@ -127,7 +129,13 @@ func (r *indexReader) selectScan() (int, error) {
 		for r.fetchedGroups+1 < len(r.groupBounds) && r.groupBounds[r.fetchedGroups+1]-start <= maxRequestSpans {
 			r.fetchedGroups++
 		}
-		if err := r.fetch(r.groupBounds[r.group : r.fetchedGroups+1]); err != nil {
+		bounds := r.groupBounds[r.group : r.fetchedGroups+1]
+		if r.usesHomeRule() {
+			if err := r.applyHomeRule(bounds); err != nil {
+				return -1, err
+			}
+		}
+		if err := r.fetch(bounds); err != nil {
 			return -1, err
 		}
 	}
@@ -190,7 +198,9 @@ func (r *indexReader) fetchNextPages(start, end int) error {
 func (r *indexReader) fetch(bounds []int) (err error) {
 	start, end := bounds[0], bounds[len(bounds)-1]
 	scans, pages := r.scans[start:end], r.pages[start:end]
-	if err := r.s.announceRead(len(scans), func(i int) ([]byte, bool) { return scans[i].Span.Start, r.access.IsPoint || !scans[i].Done }); err != nil {
+	isRead := func(i int) bool { return !scans[i].Done || r.access.IsPoint && !pages[i].isExcluded }
+	getKey := func(i int) ([]byte, bool) { return scans[i].Span.Start, isRead(i) }
+	if err := r.s.announceRead(len(scans), getKey); err != nil {
 		return err
 	}
 	options := kv.ReadOptions{Columns: r.read.decoder.Columns, IsUntracked: r.read.IsUntracked, Memory: r.s.RowMemory}
@@ -206,10 +216,10 @@ func (r *indexReader) fetch(bounds []int) (err error) {
 		}
 		sharePageRows(scans)
 		err = r.s.Txn.Scan(r.s.Ctx, scans, options)
-	case r.access.IsLocalFirst():
+	case r.access.IsLocalFirst() && !r.usesHomeRule():
 		err = r.getLocalFirst(scans, options)
 	default:
-		err = r.getPoints(scans, options, func(int) bool { return true })
+		err = r.getPoints(scans, options, isRead)
 	}
 	if err == nil && r.read.primaryDecoder != nil {
 		err = r.getPrimaryRows(scans, pages)

@@ -41,6 +41,8 @@ type Context struct {
 	Regions     []string
 	LocalRegion kv.RegionID
 	Sequences   *table.Sequences
+	// LastDraw is set by each call of nextval.
+	LastDraw table.Draw
 	// MemoryLimit bounds the bytes that one statement buffers. Zero is DefaultMemoryLimit.
 	MemoryLimit int64
 	// TemporaryFiles, unless nil, lets sorts and grouping exceed MemoryLimit.
@@ -156,6 +158,13 @@ func (s *State) meterResult(value types.Value, err error) (types.Value, error) {
 		}
 	}
 	return value, err
+}
+
+// SuspendFloatRounding makes all writers derive the same values from a row, whatever their extra_float_digits.
+func (s *State) SuspendFloatRounding() (restore func()) {
+	digitsDropped := s.FloatDigitsDropped
+	s.FloatDigitsDropped = 0
+	return func() { s.FloatDigitsDropped = digitsDropped }
 }
 
 // HasUsedHalfOfBudget tells an operator to trade time for memory.

@@ -24,7 +24,9 @@ const (
 )
 
 var (
-	localityParameters = []string{"locality", "region_column", "home_region", "read_replicas", "colocate_with", "read_lease"}
+	localityParameters = []string{
+		"locality", "region_column", "region_from", "home_region", "read_replicas", "colocate_with", "read_lease",
+	}
 	// gatewayRegionCall also matches quoted tokens, so that it never starts inside one.
 	gatewayRegionCall = regexp.MustCompile(identifierPattern + `|` + stringPattern + `|\b(?:pg_catalog\.)?gateway_region\(\)`)
 )

@@ -108,6 +108,7 @@ func (t *tableSource) newAccessPath(index *boundIndex, r *restrictions, ordering
 	if t.region != nil {
 		regions, enforcedRegion := r.matchPrefix([]exec.Expr{t.region})
 		a.Regions, enforced = slices.Concat(regions...), append(enforced, enforcedRegion...)
+		a.HomeRule = t.matchHomeRule(&a.IndexAccess)
 	}
 	if length := len(a.Prefixes[0]); length < len(index.keys) {
 		enforced = append(enforced, a.matchRange(index, length, r)...)

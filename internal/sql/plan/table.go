@@ -29,6 +29,8 @@ type tableSource struct {
 	compiler *compiler
 	// statistics is nil for a table that has not been sampled.
 	statistics *tablestats.Table
+	// homeRule is nil unless other columns determine the region.
+	homeRule *exec.HomeRule
 }
 
 // boundIndex is an index whose key columns and predicate are expressed over a tableSource's slots.
@@ -77,6 +79,7 @@ func (s *Scope) newTableSource(relation *schema.Table, alias string) *tableSourc
 			t.indexes = append(t.indexes, bound)
 		}
 	}
+	t.homeRule = scope.bindHomeRule(t)
 	s.references = s.references[:referenceCount] // The statement itself has used no column yet.
 	return t
 }

@@ -178,6 +178,33 @@ type ForeignKey struct {
 	OnUpdate, OnDelete            Action
 	MatchFull                     bool `json:",omitempty"`
 	Deferrable, InitiallyDeferred bool `json:",omitempty"`
+	// SharedRegion is set if the key also requires each child to be in its parent's region.
+	SharedRegion SharedRegion `json:",omitzero"`
+}
+
+// SharedRegion holds the region columns of the two tables of a foreign key.
+type SharedRegion struct{ Column, ParentColumn kv.ColumnID }
+
+// SharesRegion reports whether each child must be in its parent's region.
+func (k *ForeignKey) SharesRegion() bool { return k.SharedRegion != SharedRegion{} }
+
+// ListMatchedColumns returns the columns in which a child equals its parent: the declared ones, then SharedRegion.
+func (k *ForeignKey) ListMatchedColumns() (columns, parentColumns []kv.ColumnID) {
+	if !k.SharesRegion() {
+		return k.Columns, k.ParentColumns
+	}
+	columns = append(slices.Clip(k.Columns), k.SharedRegion.Column)
+	return columns, append(slices.Clip(k.ParentColumns), k.SharedRegion.ParentColumn)
+}
+
+// FindRegionKey returns the first of keys that shares its parent's region, or nil.
+func FindRegionKey(keys []ForeignKey) *ForeignKey {
+	for i := range keys {
+		if keys[i].SharesRegion() {
+			return &keys[i]
+		}
+	}
+	return nil
 }
 
 // Sequence holds the parameters of a sequence. Its current value is a separate row.

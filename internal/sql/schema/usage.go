@@ -94,6 +94,9 @@ func (c *Catalog) listWithPrerequisites(oids []OID) []OID {
 			pending = append(pending, c.ListMemberships(oid, false)...)
 		case *Table:
 			pending = append(pending, descriptor.Namespace)
+			if key := FindRegionKey(descriptor.ForeignKeys); key != nil {
+				pending = append(pending, key.Parent) // Reads find the region of a child through its parent.
+			}
 			if descriptor.Kind == ViewKind {
 				pending = append(pending, descriptor.Owner)
 			} else if descriptor.Sequence != nil {

@@ -207,3 +207,15 @@ func (x *Index) ListSpans() []kv.Span {
 	}
 	return spans
 }
+
+// NewParentIndex returns the unique index that key references.
+func NewParentIndex(catalog *schema.Catalog, key *schema.ForeignKey, regions []string) *Index {
+	parent := catalog.GetTable(key.Parent)
+	return NewLayout(parent, regions).Indexes[parent.FindUniqueIndex(key.ParentColumns)]
+}
+
+// AreKeysLossless reports whether equal values of the columns at ordinals are identical, unlike 1.0 and 1.00.
+// Only then does every expression over them have one value for one key.
+func (l *Layout) AreKeysLossless(ordinals []int) bool {
+	return !slices.ContainsFunc(ordinals, func(ordinal int) bool { return !l.Table.Columns[ordinal].Type.IsKeyLossless() })
+}

@@ -46,3 +46,54 @@ func VisitPairs(ctx context.Context, txn kv.Txn, scans []kv.Scan, options kv.Rea
 	}
 	return context.Cause(ctx)
 }
+
+// FindHomes looks for keys of x, which has SpansHomes: first in the home that each names, then in the others. It
+// changes the home of each key to where it exists, or to kv.GlobalHome if it exists nowhere.
+func (x *Index) FindHomes(ctx context.Context, txn kv.Txn, keys [][]byte, options kv.ReadOptions) error {
+	rows := make([]kv.Row, len(keys))
+	if err := txn.Get(ctx, keys, options, rows); err != nil {
+		return err
+	}
+	var missing [][]byte
+	for i, row := range rows {
+		if row == nil {
+			missing = append(missing, keys[i])
+		}
+	}
+	return SearchOtherHomes(ctx, txn, x.Layout.Homes, missing, options)
+}
+
+// SearchOtherHomes is FindHomes for keys that are absent from the homes that they name.
+func SearchOtherHomes(ctx context.Context, txn kv.Txn, homes []kv.RegionID, keys [][]byte, options kv.ReadOptions) error {
+	found := make([]kv.RegionID, len(keys))
+	err := kv.SearchHomes(options, func(options kv.ReadOptions, isSelected func(kv.RegionID) bool) error {
+		var candidates [][]byte
+		var keyIndexes []int
+		for i, key := range keys {
+			for _, home := range homes {
+				if found[i] == kv.GlobalHome && home != kv.GetPartition(key).Home && isSelected(home) {
+					candidate := slices.Clone(key)
+					kv.SetHome(candidate, home)
+					candidates, keyIndexes = append(candidates, candidate), append(keyIndexes, i)
+				}
+			}
+		}
+		if len(candidates) == 0 {
+			return nil
+		}
+		rows := make([]kv.Row, len(candidates))
+		if err := txn.Get(ctx, candidates, options, rows); err != nil {
+			return err
+		}
+		for i, row := range rows {
+			if row != nil {
+				found[keyIndexes[i]] = kv.GetPartition(candidates[i]).Home
+			}
+		}
+		return nil
+	})
+	for i, key := range keys {
+		kv.SetHome(key, found[i])
+	}
+	return err
+}

@@ -28,6 +28,7 @@ const (
 const (
 	lastValueColumn  kv.ColumnID = 1
 	isCalledColumn   kv.ColumnID = 2
+	runColumn        kv.ColumnID = 3
 	generationColumn kv.ColumnID = 1
 )
 
@@ -51,7 +52,15 @@ type Sequences struct {
 type cacheKey struct{ stateID, increment, minimum, maximum int64 }
 
 // block is count reserved values, starting at next.
-type block struct{ next, count, generation int64 }
+type block struct{ next, count, generation, run int64 }
+
+// Draw is a result of nextval.
+type Draw struct {
+	Value int64
+	// Run, unless zero, identifies a series of reservations, each above the one before. So no two draws are equal
+	// in both fields, whatever setval, RESTART or CYCLE do (S20).
+	Run int64
+}
 
 type sequenceCache struct {
 	blocks      []block
@@ -121,15 +130,20 @@ func readGeneration(ctx context.Context, txn kv.Txn, sequence *schema.Sequence) 
 // isCalled is false.
 func ReadSequenceState(ctx context.Context, txn kv.Txn, sequence *schema.Sequence, lock kv.LockPolicy) (lastValue int64, isCalled bool, err error) {
 	row, err := GetRow(ctx, txn, getStateKey(sequence), lock)
-	if row == nil {
-		return sequence.Restart, false, err
-	}
-	lastValue, _ = row.GetInt(lastValueColumn)
-	_, isCalled = row.GetInt(isCalledColumn)
+	lastValue, isCalled = decodeState(sequence, row)
 	return lastValue, isCalled, err
 }
 
-// WriteSequenceState sets what ReadSequenceState returns. It does not revoke reserved values.
+func decodeState(sequence *schema.Sequence, row kv.Row) (lastValue int64, isCalled bool) {
+	if row == nil {
+		return sequence.Restart, false
+	}
+	lastValue, _ = row.GetInt(lastValueColumn)
+	_, isCalled = row.GetInt(isCalledColumn)
+	return lastValue, isCalled
+}
+
+// WriteSequenceState sets what ReadSequenceState returns, and ends the run. It does not revoke reserved values.
 func WriteSequenceState(txn kv.Txn, sequence *schema.Sequence, lastValue int64, isCalled bool) error {
 	row := kv.NewRow(nil).AppendInt(lastValueColumn, lastValue)
 	if isCalled {
@@ -139,16 +153,16 @@ func WriteSequenceState(txn kv.Txn, sequence *schema.Sequence, lastValue int64, 
 }
 
 // NextValue implements nextval for relation, which is a sequence.
-func (s *Sequences) NextValue(ctx context.Context, relation *schema.Table) (int64, error) {
+func (s *Sequences) NextValue(ctx context.Context, relation *schema.Table) (Draw, error) {
 	var generation int64
 	err := s.runTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) (err error) {
 		generation, err = readGeneration(ctx, txn, relation.Sequence)
 		return err
 	})
 	for err == nil {
-		value, fetch := s.takeValue(relation, generation)
+		draw, fetch := s.takeValue(relation, generation)
 		if fetch == nil {
-			return value, nil
+			return draw, nil
 		}
 		select {
 		case <-fetch.done:
@@ -157,11 +171,11 @@ func (s *Sequences) NextValue(ctx context.Context, relation *schema.Table) (int6
 			err = context.Cause(ctx)
 		}
 	}
-	return 0, err
+	return Draw{}, err
 }
 
 // takeValue returns a value of generation or a later one, or else the fetch to wait for.
-func (s *Sequences) takeValue(relation *schema.Table, generation int64) (int64, *blockFetch) {
+func (s *Sequences) takeValue(relation *schema.Table, generation int64) (Draw, *blockFetch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	key := cacheKey{relation.Sequence.StateID, relation.Sequence.Increment, relation.Sequence.Minimum, relation.Sequence.Maximum}
@@ -181,7 +195,7 @@ func (s *Sequences) takeValue(relation *schema.Table, generation int64) (int64, 
 		cache.blocks = cache.blocks[1:]
 	}
 	if len(cache.blocks) == 0 {
-		return 0, s.startFetchLocked(relation, cache)
+		return Draw{}, s.startFetchLocked(relation, cache)
 	}
 	current := &cache.blocks[0]
 	value := current.next
@@ -189,7 +203,7 @@ func (s *Sequences) takeValue(relation *schema.Table, generation int64) (int64, 
 	if len(cache.blocks) == 1 && current.count == cache.blockSize/2 && current.count > 0 {
 		s.startFetchLocked(relation, cache)
 	}
-	return value, nil
+	return Draw{value, current.run}, nil
 }
 
 func (s *Sequences) startFetchLocked(relation *schema.Table, cache *sequenceCache) *blockFetch {
@@ -231,16 +245,17 @@ func countSteps(sequence *schema.Sequence, value int64) uint64 {
 
 func reserveBlock(ctx context.Context, txn kv.Txn, relation *schema.Table, size int64) (block, error) {
 	sequence := relation.Sequence
-	next, isCalled, err := ReadSequenceState(ctx, txn, sequence, kv.LockWait)
+	state, err := GetRow(ctx, txn, getStateKey(sequence), kv.LockWait)
 	if err != nil {
 		return block{}, err
 	}
+	lastValue, isCalled := decodeState(sequence, state)
 	first, last, bound := sequence.Minimum, sequence.Maximum, "maximum"
 	if sequence.Increment < 0 {
 		first, last, bound = last, first, "minimum"
 	}
 	// ALTER SEQUENCE may have moved a bound past the stored value.
-	next = min(max(next, sequence.Minimum), sequence.Maximum)
+	next := min(max(lastValue, sequence.Minimum), sequence.Maximum)
 	switch {
 	case !isCalled:
 	case countSteps(sequence, next) > 0:
@@ -256,7 +271,23 @@ func reserveBlock(ctx context.Context, txn kv.Txn, relation *schema.Table, size 
 	if err != nil {
 		return block{}, err
 	}
-	return block{next, count, generation}, WriteSequenceState(txn, sequence, next+(count-1)*sequence.Increment, true)
+	reserved := block{next, count, generation, chooseRun(sequence, state, next)}
+	state = kv.NewRow(nil).AppendInt(lastValueColumn, next+(count-1)*sequence.Increment)
+	state = state.AppendInt(isCalledColumn, 1).AppendInt(runColumn, reserved.run)
+	return reserved, txn.Put(getStateKey(sequence), state, kv.AllColumns)
+}
+
+// chooseRun returns the Draw.Run of a block that starts at first. state describes the previous block.
+func chooseRun(sequence *schema.Sequence, state kv.Row, first int64) int64 {
+	run, _ := state.GetInt(runColumn)
+	lastValue, _ := state.GetInt(lastValueColumn)
+	switch {
+	case sequence.Increment < 0:
+		return 0
+	case run != 0 && first > lastValue:
+		return run
+	}
+	return schema.NewRandomID()
 }
 
 // SetValue implements setval for relation, which is a sequence.

@@ -26,7 +26,7 @@ func TestSequenceAcrossNodes(t *testing.T) {
 		for i := range values {
 			clients.Go(func() {
 				for range valuesPerClient {
-					values[i] = append(values[i], pgerror.Must(nodes[i%2].NextValue(t.Context(), relation)))
+					values[i] = append(values[i], pgerror.Must(nodes[i%2].NextValue(t.Context(), relation)).Value)
 				}
 				if !slices.IsSorted(values[i]) {
 					t.Errorf("the values of client %d do not increase", i)
@@ -43,7 +43,7 @@ func TestSequenceAcrossNodes(t *testing.T) {
 		}
 		synctest.Wait()
 		pgerror.Raise(nodes[0].SetValue(t.Context(), relation, 1e9, true))
-		if next := pgerror.Must(nodes[1].NextValue(t.Context(), relation)); next != 1e9+1 {
+		if next := pgerror.Must(nodes[1].NextValue(t.Context(), relation)).Value; next != 1e9+1 {
 			t.Errorf("after setval on another node the next value is %d, expected 1000000001", next)
 		}
 	})

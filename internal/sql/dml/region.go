@@ -1,0 +1,139 @@
+package dml
+
+import (
+	"bytes"
+	"slices"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/plan"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/types"
+)
+
+// determinesHome reports whether all rows with one unique key of index must have the same region. That is so if
+// the key contains the columns from which the region is generated, or those of the foreign key of region_from.
+func (r *rowRules) determinesHome(index *schema.Index) bool {
+	keyOrdinals := r.table.GetOrdinals(index.ListColumnIDs())
+	isOutsideKey := func(ordinal int) bool { return !slices.Contains(keyOrdinals, ordinal) }
+	if key := schema.FindRegionKey(r.table.ForeignKeys); key != nil {
+		// A row with a NULL has no parent.
+		return !index.NullsNotDistinct && !slices.ContainsFunc(r.table.GetOrdinals(key.Columns), isOutsideKey)
+	}
+	for _, generated := range r.generated {
+		if generated.ordinal == r.layout.RegionOrdinal {
+			sources := r.listReadOrdinals(r.firstSlot, generated.value)
+			return r.layout.AreKeysLossless(sources) && !slices.ContainsFunc(sources, isOutsideKey)
+		}
+	}
+	return false
+}
+
+// isCheckedEverywhere reports whether an arbitrary new key of x may have a duplicate in any home.
+func (x *indexRule) isCheckedEverywhere() bool { return x.Unique && x.SpansHomes && !x.determinesHome }
+
+// parentRegion fills the region column of a table with region_from. The foreign key's check enforces the result.
+type parentRegion struct {
+	*foreignKey
+	// fallback is the column's default, for a row without a parent.
+	fallback exec.Expr
+}
+
+// parentSearch is a batch's latest search for a parent. Consecutive rows usually share their parent, or its home.
+type parentSearch struct {
+	// foundKey is empty unless the parent was found.
+	foundKey, key []byte
+	values        []types.Value
+}
+
+func (w *writer) compileParentRegion(scope *plan.Scope) error {
+	index := slices.IndexFunc(w.foreignKeys, (*foreignKey).SharesRegion)
+	if index < 0 {
+		return nil
+	}
+	key := w.foreignKeys[index]
+	fallback, err := compileDefault(scope, w.table.GetColumn(key.SharedRegion.Column))
+	w.parentRegion = &parentRegion{key, fallback}
+	return err
+}
+
+func (p *parentRegion) getRegionOrdinal() int { return p.childOrdinals[len(p.Columns)] }
+
+// needsRegion reports whether change leaves the region open: an insert omits it, or an update changes only the parent.
+func (p *parentRegion) needsRegion(change *rowChange) bool {
+	if change.oldRow == nil {
+		return change.newRow[p.getRegionOrdinal()].IsNull()
+	}
+	return !change.keepsColumns(p.listDeclaredOrdinals()) && change.keepsColumns(p.childOrdinals[len(p.Columns):])
+}
+
+// fillRegion sets the region of the new row of change to that of its parent, if needsRegion is true.
+func (p *parentRegion) fillRegion(b *batch, change *rowChange) (err error) {
+	if !p.needsRegion(change) {
+		return nil
+	}
+	s, region := b.state, &change.newRow[p.getRegionOrdinal()]
+	hasParent := countNulls(change.newRow, p.listDeclaredOrdinals()) == 0
+	if hasParent {
+		home, err := p.findParentHome(s, &b.parentSearch, change.newRow)
+		if err != nil {
+			return err
+		}
+		if home != kv.GlobalHome {
+			*region = types.NewString(s.Regions[home-1])
+		}
+	}
+	if region.IsNull() {
+		*region, err = p.fallback.Eval(s)
+	}
+	if region.IsNull() && hasParent {
+		// The foreign key reports the missing parent, unless that is inserted here before the check.
+		*region = types.NewString(s.Session.GatewayRegion())
+	}
+	return err
+}
+
+// findParentHome returns the home of the parent of row, or kv.GlobalHome if there is no such parent.
+func (p *parentRegion) findParentHome(s *exec.State, search *parentSearch, row []types.Value) (kv.RegionID, error) {
+	home := s.LocalRegion
+	if len(search.foundKey) > 0 {
+		home = kv.GetPartition(search.foundKey).Home
+	}
+	search.values = appendProjection(search.values[:0], row, p.childOrdinals)
+	search.key = p.parentPrefix.appendKey(search.key[:0], home, search.values)
+	if bytes.Equal(search.key, search.foundKey) {
+		return home, nil
+	}
+	if p.Parent == p.child.table.OID {
+		if home, isBuffered := p.child.getBatch(s).findBufferedHome(p.parentIndex, search.key); isBuffered {
+			return home, nil
+		}
+	}
+	err := p.parentIndex.FindHomes(s.Ctx, s.Txn, [][]byte{search.key}, kv.ReadOptions{SeeStatementWrites: true})
+	home = kv.GetPartition(search.key).Home
+	if err == nil && home != kv.GlobalHome {
+		search.foundKey = append(search.foundKey[:0], search.key...)
+	}
+	return home, err
+}
+
+// ListCrossRegionIndexes returns the unique indexes of target that an insert checks in every region, even if it
+// leaves each column with a default to that.
+func ListCrossRegionIndexes(environment *plan.Environment, target *schema.Table) (indexes []*schema.Index, err error) {
+	scope := plan.NewScope(environment)
+	rules, err := compileRules(scope, target)
+	if err != nil {
+		return nil, err
+	}
+	n := newInsertion(&writer{rowRules: rules, rowIDOrdinal: -1}, 0)
+	if err := n.addRow(scope, nil, nil); err != nil {
+		return nil, err
+	}
+	n.findFreshKeys()
+	for i := range n.indexes {
+		if index := &n.indexes[i]; index.isCheckedEverywhere() && !index.Hidden && !n.isUsuallyFresh(index) {
+			indexes = append(indexes, index.Index.Index)
+		}
+	}
+	return indexes, nil
+}

@@ -1,0 +1,184 @@
+package table
+
+import (
+	"context"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/types"
+)
+
+// S20 lets an insert skip the other regions' check of a key that nextval has just returned.
+//
+// An index with HasSerialRecord may have a record in the global group: a Draw.Run and a floor. It may also have
+// markers there, each for a run and a bucket of consecutive keys. The invariant: each stored key above the floor
+// either is in a marked bucket, or was inserted by the statement that drew it from that run. A run repeats no
+// value, so a new draw above the floor and in an unmarked bucket is stored in no region.
+
+const (
+	// bucketBits trades the markers of a bulk load against the draws that one explicit key makes global.
+	bucketBits = 6
+	// maxInspectedKeys bounds the keys of each home that a new record marks. Its floor covers the others.
+	maxInspectedKeys = 64
+)
+
+// The columns of a serial record.
+const (
+	recordRunColumn   kv.ColumnID = 1
+	recordFloorColumn kv.ColumnID = 2
+)
+
+// HasSerialRecord reports whether every writer of x must maintain S20. It ignores the column's default, which
+// can change while the index keeps its storage.
+func (x *Index) HasSerialRecord() bool {
+	if !x.Unique || !x.SpansHomes || x.Predicate != "" {
+		return false
+	}
+	return x.PointColumnCount == 1 && x.KeyColumns[0].Expression == "" && x.KeyColumns[0].Type.IsInteger()
+}
+
+// AppendSerialPrefix appends what the keys of the serial record and the markers of x start with.
+func (x *Index) AppendSerialPrefix(buffer []byte) []byte {
+	return kv.AppendIndexPrefix(buffer, kv.LeasedGlobal, x.Keyspace, x.StorageID)
+}
+
+// SerialRecord is one statement's view of the record and the markers of an index.
+type SerialRecord struct {
+	index *Index
+	// run is zero if the index has no record.
+	run, floor int64
+	// isMarked describes bucket, if hasBucket is set.
+	bucket              int64
+	hasBucket, isMarked bool
+	drawCount           int
+	hasForeignDraw      bool
+}
+
+// ReadSerialRecord reads the record of index. The transaction then conflicts with its replacement.
+func ReadSerialRecord(ctx context.Context, txn kv.Txn, index *Index) (*SerialRecord, error) {
+	r := &SerialRecord{index: index}
+	row, err := GetRow(ctx, txn, r.getKey(0, 0), kv.NoLock)
+	r.run, _ = row.GetInt(recordRunColumn)
+	r.floor, _ = row.GetInt(recordFloorColumn)
+	return r, err
+}
+
+// getKey returns the key of a marker, or with zeros that of the record.
+func (r *SerialRecord) getKey(run, bucket int64) []byte {
+	key := binary.BigEndian.AppendUint64(r.index.AppendSerialPrefix(nil), uint64(run))
+	return binary.BigEndian.AppendUint64(key, uint64(bucket))
+}
+
+// covers reports whether key is above the floor of a record.
+func (r *SerialRecord) covers(key int64) bool { return r.run != 0 && key > r.floor }
+
+// DrawStatus is what a record knows about the value of a draw.
+type DrawStatus int
+
+const (
+	// ForeignDraw is not of the record's run, and so counts as an explicit key.
+	ForeignDraw DrawStatus = iota
+	// UncertainDraw needs no marker, but may be stored in some home.
+	UncertainDraw
+	// AbsentDraw is stored in no home.
+	AbsentDraw
+)
+
+// CheckDraw returns the status of a draw that is the key of one new row. The first call replaces a record that is
+// absent or of another run. A later one cannot, because the statement may still buffer the rows of earlier draws.
+func (r *SerialRecord) CheckDraw(ctx context.Context, txn kv.Txn, draw Draw) (DrawStatus, error) {
+	r.drawCount++
+	if r.drawCount == 1 && draw.Run != r.run && draw.Run != 0 {
+		return UncertainDraw, r.startRun(ctx, txn, draw)
+	}
+	// Likewise, a foreign draw may still lack its marker.
+	r.hasForeignDraw = r.hasForeignDraw || draw.Run != r.run
+	if r.hasForeignDraw {
+		return ForeignDraw, nil
+	}
+	if !r.covers(draw.Value) {
+		return UncertainDraw, nil
+	}
+	if err := r.readMarker(ctx, txn, draw.Value, kv.ReadOptions{}); err != nil || r.isMarked {
+		return UncertainDraw, err
+	}
+	return AbsentDraw, nil
+}
+
+// MarkKey records that key is stored without being a draw of the record's run.
+func (r *SerialRecord) MarkKey(ctx context.Context, txn kv.Txn, key int64) error {
+	if !r.covers(key) {
+		return nil
+	}
+	// A marker is never removed, so this read needs no validation, and two writers of one marker do not conflict.
+	if err := r.readMarker(ctx, txn, key, kv.ReadOptions{IsUntracked: true}); err != nil || r.isMarked {
+		return err
+	}
+	r.isMarked = true
+	return txn.Put(r.getKey(r.run, r.bucket), kv.NewRow(nil), kv.AllColumns)
+}
+
+func (r *SerialRecord) readMarker(ctx context.Context, txn kv.Txn, key int64, options kv.ReadOptions) error {
+	bucket := key >> bucketBits
+	if r.hasBucket && r.bucket == bucket {
+		return nil
+	}
+	rows := make([]kv.Row, 1)
+	options.SeeStatementWrites = true
+	err := txn.Get(ctx, [][]byte{r.getKey(r.run, bucket)}, options, rows)
+	r.bucket, r.hasBucket, r.isMarked = bucket, err == nil, rows[0] != nil
+	return err
+}
+
+// startRun writes a record for the run of draw. Stored keys that the run has yet to reach get markers, so a few
+// outliers do not raise the floor above all its values.
+func (r *SerialRecord) startRun(ctx context.Context, txn kv.Txn, draw Draw) error {
+	*r = SerialRecord{index: r.index, run: draw.Run}
+	var outliers []int64
+	var err error
+	if outliers, r.floor, err = r.readHighestKeys(ctx, txn, draw.Value); err != nil {
+		return err
+	}
+	for _, key := range outliers {
+		if err := r.MarkKey(ctx, txn, key); err != nil {
+			return err
+		}
+	}
+	row := kv.NewRow(nil).AppendInt(recordRunColumn, r.run).AppendInt(recordFloorColumn, r.floor)
+	return txn.Put(r.getKey(0, 0), row, kv.AllColumns)
+}
+
+// readHighestKeys returns some stored keys from minimum up, and a bound on all other keys of every home.
+func (r *SerialRecord) readHighestKeys(
+	ctx context.Context, txn kv.Txn, minimum int64,
+) (highest []int64, bound int64, err error) {
+	column := r.index.KeyColumns[0]
+	scans := NewScans(r.index.ListSpans(), maxInspectedKeys)
+	for i := range scans {
+		scans[i].Reverse = !column.Order.Descending
+	}
+	bound = math.MinInt64
+	for len(scans) > 0 {
+		if err := txn.Scan(ctx, scans, kv.ReadOptions{SeeStatementWrites: true}); err != nil {
+			return nil, 0, err
+		}
+		for _, scan := range scans {
+			for i, pair := range scan.Pairs {
+				key, _, err := types.DecodeKey(pair.Key[kv.IndexPrefixLength:], column.Type)
+				if err != nil {
+					return nil, 0, err
+				}
+				precedesUnreadKeys := i == len(scan.Pairs)-1 && !scan.Done
+				if key.Int() < minimum || precedesUnreadKeys {
+					bound = max(bound, key.Int())
+				} else {
+					highest = append(highest, key.Int())
+				}
+			}
+		}
+		scans = slices.DeleteFunc(scans, func(scan kv.Scan) bool { return scan.Done || len(scan.Pairs) > 0 })
+	}
+	return highest, bound, nil
+}
