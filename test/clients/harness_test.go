@@ -93,6 +93,7 @@ func executeSQL(ctx context.Context, serverURL, statement string) error {
 // database runs programs whose environment points at one new database.
 type database struct {
 	t           *testing.T
+	address     *url.URL
 	environment []string
 }
 
@@ -104,7 +105,7 @@ func createDatabase(t *testing.T, serverURL, name string) database {
 	address, _ := url.Parse(serverURL)
 	address.Path, address.RawQuery = "/"+name, "sslmode=disable"
 	password, _ := address.User.Password()
-	return database{t, append(os.Environ(), "DATABASE_URL="+address.String(), "PGHOST="+address.Hostname(), "PGPORT="+address.Port(),
+	return database{t, address, append(os.Environ(), "DATABASE_URL="+address.String(), "PGHOST="+address.Hostname(), "PGPORT="+address.Port(),
 		"PGUSER=root", "PGPASSWORD="+password, "PGDATABASE="+name, "PGCLIENTENCODING=UTF8", "TZ=UTC")}
 }
 
