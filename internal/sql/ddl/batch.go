@@ -17,6 +17,7 @@ import (
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/table"
 )
 
 // forwardedBatchMarker starts a forwarded batch. A forwarded statement starts with the length of
@@ -109,20 +110,44 @@ func (m *Manager) processRows(ctx context.Context, b *batch, session *exec.Conte
 			if b.locksExclusively {
 				options.Lock = kv.LockWait
 			}
-			rows := make([]kv.Row, len(b.Keys))
-			err := txn.Get(ctx, b.Keys, options, rows)
+			pairs, err := b.readRows(ctx, txn, options)
 			if options.Lock == kv.NoLock {
 				options.LockShared = true
-				txn.lockSource = func() error { return txn.Txn.Get(ctx, b.Keys, options, make([]kv.Row, len(b.Keys))) }
-			}
-			for i := 0; i < len(rows) && err == nil; i++ {
-				if rows[i] != nil {
-					err = visit(kv.Pair{Key: b.Keys[i], Row: rows[i]})
+				txn.lockSource = func() error {
+					_, err := b.readRows(ctx, txn.Txn, options)
+					return err
 				}
+			}
+			for i := 0; i < len(pairs) && err == nil; i++ {
+				err = visit(pairs[i])
 			}
 			return err
 		}))
 	})
+}
+
+// readRows returns the rows of b that still exist. A whole batch reads them as one span, which takes one lock and one
+// validation. If an insert conflicts with that, its parts read only their keys.
+func (b *batch) readRows(ctx context.Context, txn kv.Txn, options kv.ReadOptions) ([]kv.Pair, error) {
+	pairs := make([]kv.Pair, 0, len(b.Keys))
+	if len(b.Keys) == maxBatchRows && options.Lock == kv.NoLock {
+		err := table.VisitPairs(ctx, txn, table.NewScans(kv.CoverKeys(b.Keys), 0), options, func(pair kv.Pair) error {
+			if len(pairs) == len(b.Keys) {
+				return errContendedBatch
+			}
+			pairs = append(pairs, pair)
+			return nil
+		})
+		return pairs, err
+	}
+	rows := make([]kv.Row, len(b.Keys))
+	err := txn.Get(ctx, b.Keys, options, rows)
+	for i, row := range rows {
+		if row != nil {
+			pairs = append(pairs, kv.Pair{Key: b.Keys[i], Row: row})
+		}
+	}
+	return pairs, err
 }
 
 // yieldingTxn releases token while it reads. Unless needsToken is set, it continues without the
@@ -160,6 +185,15 @@ func (t *yieldingTxn) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 		}
 	}
 	return t.Txn.Get(ctx, keys, options, rows)
+}
+
+// Scan is never called with a row lock.
+func (t *yieldingTxn) Scan(ctx context.Context, scans []kv.Scan, options kv.ReadOptions) error {
+	if t.hasToken {
+		defer t.acquireToken()
+	}
+	t.releaseToken()
+	return t.Txn.Scan(ctx, scans, options)
 }
 
 // findRemoteHome returns the target for forwardBatch, or nil if key is not homed in another region.

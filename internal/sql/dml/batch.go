@@ -58,8 +58,9 @@ type batch struct {
 	// recognizes them by their difference from the version at the start of the statement.
 	comparesVersions bool
 	// removedKeys is parallel to references.
-	removedKeys [][]removedKey
-	rebuiltRows []rebuiltRow
+	removedKeys   [][]removedKey
+	rebuiltRows   []rebuiltRow
+	rebuildMemory rebuildMemory
 	// isBackfill is set while a schema change passes existing rows to write.
 	isBackfill bool
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"regionsql/internal/base/arena"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
@@ -173,6 +174,13 @@ func (r *rebuild) fillRow(s *exec.State, row []types.Value) (err error) {
 	return nil
 }
 
+// rebuildMemory spares a rebuilt row allocations of its own. The arenas are never reset.
+type rebuildMemory struct {
+	row     []types.Value
+	bytes   arena.Arena[byte]
+	entries arena.Arena[rebuiltEntry]
+}
+
 // rebuildRow enforces the target's constraints on change and queues its target entries.
 func (b *batch) rebuildRow(change *rowChange) (err error) {
 	if !b.isBackfill && change.changed&b.rebuild.readColumns == 0 {
@@ -192,7 +200,12 @@ func (b *batch) rebuildRow(change *rowChange) (err error) {
 
 func (b *batch) buildTargetEntries(row []types.Value, home kv.RegionID, isNew bool) (owner []byte, entries []rebuiltEntry, err error) {
 	s, target := b.state, b.rebuild.target
-	converted := target.allocateRow()
+	memory := &b.rebuildMemory
+	if memory.row == nil {
+		memory.row = target.allocateRow()
+	}
+	converted := memory.row
+	clear(converted)
 	copy(b.getSlots(s, b.firstSlot), row)
 	sessionEnvironment := s.Env
 	s.Env = b.rebuild.environment
@@ -203,7 +216,8 @@ func (b *batch) buildTargetEntries(row []types.Value, home kv.RegionID, isNew bo
 	if err != nil {
 		return nil, nil, err
 	}
-	owner = append(b.layout.Primary().AppendKey(nil, home, row)[kv.IndexPrefixLength:], byte(home))
+	b.newKey = append(b.layout.Primary().AppendKey(b.newKey[:0], home, row), byte(home))
+	owner = memory.bytes.Clone(b.newKey[kv.IndexPrefixLength:])
 	sourceHome := home
 	home, err = target.extendRow(s, converted)
 	if err == nil && isNew {
@@ -212,6 +226,7 @@ func (b *batch) buildTargetEntries(row []types.Value, home kv.RegionID, isNew bo
 	if err != nil {
 		return nil, nil, err
 	}
+	entries = memory.entries.Make(len(target.indexes))
 	for i := range target.indexes {
 		if index := &target.indexes[i]; index.hasRow(converted) {
 			entry := rebuiltEntry{index: index}
@@ -219,7 +234,7 @@ func (b *batch) buildTargetEntries(row []types.Value, home kv.RegionID, isNew bo
 			if index.IsUniqueKey(converted) {
 				b.value, entry.uniqueValues = kv.Row(b.value).AppendBytes(ownerColumn, owner), index.appendDeclaredValues(nil, converted)
 			}
-			entry.key, entry.value = slices.Clone(b.newKey), slices.Clone(b.value)
+			entry.key, entry.value = memory.bytes.Clone(b.newKey), memory.bytes.Clone(b.value)
 			entries = append(entries, entry)
 		}
 	}
@@ -234,8 +249,10 @@ type entryOwners struct {
 
 func (b *batch) lockRebuiltEntries() (*entryOwners, error) {
 	o := &entryOwners{}
+	var entries []rebuiltEntry
 	for _, row := range b.rebuiltRows {
-		for i, entry := range slices.Concat(row.oldEntries, row.newEntries) {
+		entries = append(append(entries[:0], row.oldEntries...), row.newEntries...)
+		for i, entry := range entries {
 			if entry.uniqueValues != nil {
 				ownHomeOnly := i < len(row.oldEntries) || b.rebuild.localIndexes[entry.index.OID]
 				visitCompetingKeys(entry.index.Index, entry.key, ownHomeOnly, func(key []byte) bool {
