@@ -71,16 +71,45 @@ func (f *FieldReader) Next() bool {
 		return false
 	}
 	rest := f.rest[tagSize+valueSize:]
-	f.Column, f.IsBytes = ColumnID(tag>>1), tag&1 == 1
+	isBytes := tag&1 == 1
+	if isBytes && value > uint64(len(rest)) {
+		return false
+	}
+	f.Column, f.IsBytes = ColumnID(tag>>1), isBytes
 	if !f.IsBytes {
 		f.Int, f.Bytes, f.rest = int64(value>>1)^-int64(value&1), nil, rest
 		return true
 	}
-	if value > uint64(len(rest)) {
-		return false
-	}
 	f.Int, f.Bytes, f.rest = 0, rest[:value:value], rest[value:]
 	return true
+}
+
+// SeekColumn advances to the first field at or after column, and reports whether that is column itself.
+// It skips short fields without decoding them.
+func (f *FieldReader) SeekColumn(column ColumnID) bool {
+	const continuationBit = 0x80
+	for f.Column < column {
+		rest, offset := f.rest, 0
+		for offset+1 < len(rest) && rest[offset] < continuationBit && ColumnID(rest[offset]>>1) < column {
+			isBytes, first := rest[offset]&1 == 1, rest[offset+1]
+			if isBytes && first >= continuationBit {
+				break
+			}
+			offset += 2
+			if isBytes {
+				offset += int(first)
+				continue
+			}
+			for offset < len(rest) && rest[offset-1] >= continuationBit {
+				offset++
+			}
+		}
+		f.rest = rest[min(offset, len(rest)):]
+		if !f.Next() {
+			return false
+		}
+	}
+	return f.Column == column
 }
 
 func (f *FieldReader) nextIn(columns ColumnSet) bool {

@@ -98,3 +98,24 @@ func TestTruncatedFieldEndsTheRow(t *testing.T) {
 		}
 	}
 }
+
+func TestSeekColumnMatchesNext(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 2000 {
+		model := generateRow(random)
+		model[4] = string(bytes.Repeat([]byte{0xFF}, random.IntN(200)))
+		row := model.encode()
+		row = row[:len(row)-random.IntN(2)*random.IntN(len(row))]
+		seeking := row.Fields()
+		for column := ColumnID(1); column <= 501; column += 1 + ColumnID(random.IntN(4)) {
+			expected := row.Fields()
+			for expected.Column < column && expected.Next() {
+			}
+			isFound := seeking.SeekColumn(column)
+			isEqual := seeking.Int == expected.Int && bytes.Equal(seeking.Bytes, expected.Bytes)
+			if isFound != (expected.Column == column) || isFound && !isEqual {
+				t.Fatalf("SeekColumn(%d) in %v is at %+v, expected %+v", column, row, seeking, expected)
+			}
+		}
+	}
+}

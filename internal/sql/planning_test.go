@@ -89,6 +89,19 @@ func TestDisjunctionAcrossTablesFiltersEachTable(t *testing.T) {
 		"SELECT * FROM tickets a, tickets b WHERE (a.id = 5 AND b.id = 6) OR (a.user_id = 7 AND b.user_id = 8)")
 }
 
+func TestUnusedLeftJoinIsOmitted(t *testing.T) {
+	connection := connectToTickets(t, nil)
+	for query, expected := range map[string]string{
+		"SELECT t.id FROM tickets t LEFT JOIN users u ON u.id = user_id":        "Scan on tickets t",
+		"SELECT u.id FROM users u LEFT JOIN tickets t ON u.id = user_id":        "Left Join",
+		"SELECT u IS NULL FROM tickets t LEFT JOIN users u ON u.id = t.user_id": "Left Join",
+	} {
+		if root := servertest.QueryValue[string](t, connection, "EXPLAIN "+query); !strings.Contains(root, expected) {
+			t.Errorf("%s: the plan starts with %q, expected %q", query, root, expected)
+		}
+	}
+}
+
 func TestStatisticsSelectThePlanForEachValue(t *testing.T) {
 	connection := connectToTickets(t, nil)
 	servertest.Execute(t, connection, "ANALYZE")

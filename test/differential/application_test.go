@@ -39,11 +39,15 @@ func BenchmarkApplication(b *testing.B) {
 			printRatios(name, ratios)
 		})
 	}
-	b.Run("create_index", func(b *testing.B) {
-		compareTimes(b, connections, func(connection *pgconn.PgConn) {
-			runSetup(b, connection, "CREATE INDEX measured ON orders (user_id, created_at)", "DROP INDEX measured")
+	// PostgreSQL builds an index on one core, and then with its default of two further workers.
+	for _, workerCount := range []string{"0", "2"} {
+		b.Run("create_index/postgres_workers="+workerCount, func(b *testing.B) {
+			runSetup(b, connections[1], "SET max_parallel_maintenance_workers = "+workerCount)
+			compareTimes(b, connections, func(connection *pgconn.PgConn) {
+				runSetup(b, connection, "CREATE INDEX measured ON orders (user_id, created_at)", "DROP INDEX measured")
+			})
 		})
-	})
+	}
 }
 
 func loadApplication(b *testing.B) [2]*pgconn.PgConn {

@@ -31,6 +31,8 @@ func readsStoragePerRow(node Node) bool {
 	switch node := node.(type) {
 	case *Scan, *LookupJoin:
 		return true
+	case *OptionalJoin:
+		return readsStoragePerRow(node.getPlan())
 	case *CommonTableScan:
 		return false
 	case *With:

@@ -99,6 +99,7 @@ type compiler struct {
 	searchStepCount int
 	statistics      *Statistics
 	rowEstimates    map[estimateKey]float64
+	cachedConstants map[exec.Expr]exec.Expr
 	// tables are in the order of their slots. isSlotUsed marks the columns that the statement has named so far.
 	tables     []*tableSource
 	isSlotUsed map[int]bool

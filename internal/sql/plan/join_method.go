@@ -45,6 +45,19 @@ func (p *joinPlanner) planInnerJoin(left *partialJoin, r *relation, conditions [
 	return best
 }
 
+// planOuterJoin is planJoin for a left, semi or anti join.
+func (p *joinPlanner) planOuterJoin(left path, r *relation) path {
+	joined := p.planJoin(left, r, r.on)
+	table, isTable := r.source.(*tableSource)
+	if r.kind != exec.LeftJoin || !isTable || slices.ContainsFunc(r.on, exec.IsVolatile) {
+		return joined
+	}
+	if table.selectAccess(request{filters: r.on}).isSingleRow {
+		joined.node = &exec.OptionalJoin{Join: joined.node, Left: left.node, RightSlots: r.slots}
+	}
+	return joined
+}
+
 // planJoin chooses between reading r once, into a hash table, and reading it for each left row.
 func (p *joinPlanner) planJoin(left path, r *relation, conditions []exec.Expr) path {
 	if r.outerSlots.Overlaps(p.slots) {

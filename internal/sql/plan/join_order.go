@@ -111,7 +111,7 @@ func (p *joinPlanner) extend(left *partialJoin, r *relation) *partialJoin {
 	case r.kind == exec.InnerJoin:
 		next.path = p.planInnerJoin(left, r, completed)
 	default:
-		next.path = p.addFilters(p.planJoin(left.path, r, r.on), completed, nil)
+		next.path = p.addFilters(p.planOuterJoin(left.path, r), completed, nil)
 	}
 	return next
 }

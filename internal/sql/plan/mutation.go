@@ -54,7 +54,7 @@ func NewScope(environment *Environment) *Scope {
 	return &Scope{Environment: environment, compiler: &compiler{
 		statement: &exec.Statement{}, isDayFirst: environment.IsDayFirst, virtualLocals: map[string]int{},
 		statistics: cmp.Or(environment.Statistics, &Statistics{}), rowEstimates: map[estimateKey]float64{},
-		isSlotUsed: map[int]bool{},
+		isSlotUsed: map[int]bool{}, cachedConstants: map[exec.Expr]exec.Expr{},
 	}}
 }
 

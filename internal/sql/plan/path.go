@@ -60,7 +60,7 @@ func newApply(kind exec.JoinKind, left, right exec.Node, outerSlots exec.SlotSet
 func (c *compiler) addFilters(p path, filters []exec.Expr, rowGoal exec.Expr) path {
 	batched, plain := partitionSlice(filters, shouldBatch)
 	if len(plain) > 0 {
-		p.node = &exec.Filter{Input: p.node, Condition: exec.NewAnd(plain...)}
+		p.node = &exec.Filter{Input: p.node, Condition: c.cacheConstants(exec.NewAnd(plain...))}
 	}
 	if len(batched) > 0 {
 		test := &exec.Filter{Input: exec.SingleRow, Condition: exec.NewAnd(batched...)}
@@ -69,6 +69,24 @@ func (c *compiler) addFilters(p path, filters []exec.Expr, rowGoal exec.Expr) pa
 	p.cost += p.rowCount * (filterCost*float64(len(plain)) + seekCost*float64(len(batched)))
 	p.setRowCount(p.rowCount * c.estimateSelectivity(filters))
 	return p
+}
+
+// cacheConstants makes condition compute its parts that are the same for all rows only once.
+func (c *compiler) cacheConstants(condition exec.Expr) exec.Expr {
+	return exec.Rewrite(condition, func(part exec.Expr) exec.Expr {
+		switch stripCasts(part).(type) {
+		case *exec.Once:
+			return part
+		case *exec.Call, *exec.Cast:
+			if exec.IsStatementConstant(part) {
+				if c.cachedConstants[part] == nil {
+					c.cachedConstants[part] = c.evalOnce(part)
+				}
+				return c.cachedConstants[part]
+			}
+		}
+		return nil
+	})
 }
 
 func addProjection(input exec.Node, assignments []exec.Assignment, rowGoal exec.Expr) exec.Node {

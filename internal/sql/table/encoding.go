@@ -171,14 +171,11 @@ func (d *Decoder) Decode(key []byte, value kv.Row, row []types.Value) (err error
 			return err
 		}
 	}
-	reader, hasField := value.Fields(), true
+	reader := value.Fields()
 	for i := range d.fields {
 		f := &d.fields[i]
-		for hasField && reader.Column < f.id {
-			hasField = reader.Next()
-		}
 		switch {
-		case !hasField || reader.Column != f.id:
+		case !reader.SeekColumn(f.id):
 			row[f.ordinal] = f.missing
 		case !f.missing.IsNull() && f.isNullMarker(&reader):
 			row[f.ordinal] = types.Null
