@@ -141,10 +141,7 @@ func (e *Engine) Bootstrap(ctx context.Context, rootPassword string) error {
 		return nil
 	}
 	return e.runSideTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
-		if err := schema.Lock(ctx, txn); err != nil {
-			return err
-		}
-		catalog, err := e.catalogs.GetCatalog(ctx, txn)
+		catalog, err := e.catalogs.LockCatalog(ctx, txn)
 		if err != nil || catalog.Version != 0 {
 			return err
 		}

@@ -372,6 +372,10 @@ func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness t
 	if !t.hasChangedSchema {
 		t.baseCatalog = catalog
 	}
+	catalog, err = t.pendingChanges.Apply(s.execution.Ctx, s.execution.Txn, catalog)
+	if err != nil {
+		return err
+	}
 	// A bounded-stale statement may have restarted at a snapshot before a REVOKE.
 	if !isFirst {
 		if catalog, err = s.applyAccessChanges(catalog, staleness); err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/settings"
 )
@@ -53,9 +54,13 @@ type transaction struct {
 	isSnapshotOutdated bool
 
 	// baseCatalog is the committed schema at the snapshot: it lacks the transaction's own changes.
-	baseCatalog      *schema.Catalog
+	baseCatalog *schema.Catalog
+	// hasChangedSchema is set once the kv.Txn has schema changes. pendingChanges are not in it yet.
 	hasChangedSchema bool
-	overlay          accessOverlay
+	pendingChanges   ddl.Pending
+	// locksCatalog is set once schema changes cannot be pending any more.
+	locksCatalog bool
+	overlay      accessOverlay
 	// schemaCheck is set while runWithoutSchemaRestart runs.
 	schemaCheck *schemaCheck
 }
@@ -71,7 +76,8 @@ type savepoint struct {
 	position kv.Savepoint
 	state    restorableState
 	// lockCount is the number of advisory and table locks that the transaction held.
-	lockCount int
+	lockCount      int
+	pendingChanges ddl.Pending
 }
 
 func (s *Session) getRestorableState() restorableState {
@@ -100,8 +106,9 @@ func (s *Session) beginTxn(options kv.TxnOptions) {
 	s.usedObjects.Reset()
 	s.execution.Txn = s.store.Begin(options)
 	t.countedStats, t.hasChangedSchema, t.isSnapshotOutdated = kv.Stats{}, false, false
+	t.pendingChanges = ddl.Pending{}
 	for i := range t.savepoints {
-		t.savepoints[i].position = s.execution.Txn.Savepoint()
+		t.savepoints[i].position, t.savepoints[i].pendingChanges = s.execution.Txn.Savepoint(), ddl.Pending{}
 	}
 }
 
@@ -142,6 +149,9 @@ func (s *Session) commitTransaction() error {
 			return err
 		}
 		if err := s.verifyDeferredKeys(noDeferral); err != nil {
+			return err
+		}
+		if err := s.savePendingChanges(); err != nil {
 			return err
 		}
 		if err := s.locks.CheckBeforeCommit(s.execution.Ctx, s.getStatementOptions(0)); err != nil {
@@ -324,7 +334,7 @@ func (s *Session) defineSavepoint(name string) error {
 	}
 	defined := savepoint{name: name, state: s.getRestorableState(), lockCount: s.locks.CountTransactionLocks()}
 	if s.execution.Txn != nil {
-		defined.position = s.execution.Txn.Savepoint()
+		defined.position, defined.pendingChanges = s.execution.Txn.Savepoint(), t.pendingChanges
 	}
 	t.savepoints = append(t.savepoints, defined)
 	return nil
@@ -373,6 +383,7 @@ func (s *Session) rollBackToSavepoint(name string) error {
 	s.closePortals(func(p *portal) bool { return !p.isHeld && p.savepointCount > index })
 	if s.execution.Txn != nil {
 		s.execution.Txn.RollbackTo(target.position)
+		s.transaction.pendingChanges = target.pendingChanges
 	}
 	s.locks.ReleaseAfter(target.lockCount)
 	s.restoreState(target.state)

@@ -119,8 +119,7 @@ func (s *Session) runSchemaChange(st *step, node *pg_query.Node) (completion, er
 			return completion{}, err
 		}
 	}
-	start := s.execution.Txn.Savepoint()
-	change, err := s.engine.schemaChanges.Execute(&ddl.Request{
+	change, err := s.executeSchemaChange(&ddl.Request{
 		Context: &s.execution, Environment: s.newEnvironment(st.prepared.statement.Source), Statement: node,
 		IsImplicit: st.isAlone,
 		CheckSetting: func(name, value string) error {
@@ -131,11 +130,6 @@ func (s *Session) runSchemaChange(st *step, node *pg_query.Node) (completion, er
 	if err != nil {
 		return completion{}, err
 	}
-	if err := s.useChangedTables(node, change.ChangedRelations); err != nil {
-		s.execution.Txn.RollbackTo(start) // The statement may restart.
-		return completion{}, err
-	}
-	s.transaction.hasChangedSchema = true
 	for _, notice := range change.Notices {
 		s.writeNotice("NOTICE", notice)
 	}

@@ -15,7 +15,7 @@ var absenceMutations = []mutation{
 	{"server", "TestS19MovedParentIsNotNew", "kv/txn/assumption.go", " && !t.hasWrittenInOtherHome(key)", ""},
 	{"server", absenceTest, "kv/txn/assumption.go", "first.Value != nil && ", ""},
 	{"server", absenceTest, "kv/txn/assumption.go", " && first.Changed == kv.AllColumns", ""},
-	{"server", absenceTest, "kv/txn/assumption.go", " || t.writes.find(kv.SchemaVersionKey, end) != nil", ""},
+	{"server", absenceTest, "kv/txn/assumption.go", " || t.locksSchema", ""},
 	{"server", absenceTest, "kv/txn/assumption.go", " || t.writes.find(key, t.writes.getPosition()) != nil", ""},
 }
 

@@ -56,7 +56,7 @@ func (t *transaction) maySpeculate(options kv.ReadOptions) bool {
 func (t *transaction) hasInserted(key []byte) bool {
 	end := t.writes.getPosition()
 	first := t.writes.find(key, end)
-	if first == nil || t.writes.find(kv.SchemaVersionKey, end) != nil {
+	if first == nil || t.locksSchema {
 		return false
 	}
 	for first.previous >= 0 {

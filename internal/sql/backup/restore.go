@@ -87,10 +87,7 @@ func checkRegions(backupRegions, clusterRegions []string) error {
 // editEmptyCatalog commits edit if the cluster has only the objects that it was initialized with.
 func (r *restore) editEmptyCatalog(ctx context.Context, edit func(context.Context, kv.Txn, *schema.Editor) error) error {
 	return kv.RunTransaction(ctx, r.store.NewSession(), kv.TxnOptions{}, func(txn kv.Txn) error {
-		if err := schema.Lock(ctx, txn); err != nil {
-			return err
-		}
-		catalog, err := r.catalogs.GetCatalog(ctx, txn)
+		catalog, err := r.catalogs.LockCatalog(ctx, txn)
 		if err != nil {
 			return err
 		}

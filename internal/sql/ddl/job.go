@@ -47,19 +47,15 @@ func (j *Job) newEnvironment(catalog *schema.Catalog) *plan.Environment {
 	return &environment
 }
 
-// lockCatalog returns the latest catalog, which no other transaction can change until txn ends.
-func (m *Manager) lockCatalog(ctx context.Context, txn kv.Txn) (*schema.Catalog, error) {
-	if err := schema.Lock(ctx, txn); err != nil {
-		return nil, err
-	}
-	return m.catalogs.GetCatalog(ctx, txn)
+func (j *Job) newLockingStatement(ctx context.Context, txn kv.Txn) *statement {
+	return j.newStatement(ctx, txn, pgerror.Must(j.manager.catalogs.LockCatalog(ctx, txn)))
 }
 
-func (j *Job) newStatement(ctx context.Context, txn kv.Txn) *statement {
-	base := pgerror.Must(j.manager.lockCatalog(ctx, txn))
+func (j *Job) newStatement(ctx context.Context, txn kv.Txn, base *schema.Catalog) *statement {
 	s := &statement{Request: j.request, manager: j.manager, base: base, editor: base.Edit(), user: j.environment.User}
 	s.Context, s.Environment = j.newContext(ctx, txn), j.newEnvironment(s.editor.Catalog)
 	s.Context.Regions = s.Environment.Regions
+	s.job, s.generateOID = j, s.editor.AllocateOID
 	s.resolver = s.Environment.NewResolver()
 	return s
 }
@@ -74,8 +70,9 @@ func (s *statement) editCatalog() {
 // start runs the statement in txn, either completely or up to saving its schema.Change.
 func (j *Job) start(ctx context.Context, txn kv.Txn) *statement {
 	j.staged = nil
-	s := j.newStatement(ctx, txn)
+	s := j.newLockingStatement(ctx, txn)
 	s.editCatalog()
+	pgerror.Raise(s.editor.LockChanged(ctx, txn))
 	if work := s.rowWork; work != nil {
 		s.ensurePartitions()
 		if s.IsImplicit && work.isOnline && len(pgerror.Must(j.manager.listOccupiedSpans(ctx, work.source))) > 0 {
@@ -84,8 +81,7 @@ func (j *Job) start(ctx context.Context, txn kv.Txn) *statement {
 			pgerror.Raise(writeHeartbeat(txn, work.source))
 			j.staged = s
 		} else {
-			pgerror.Raise(work.run(j.newEnvironment(s.base), s.Context, work.source, s.readAllRows(work.source)))
-			s.validateLateKeys()
+			s.runRowWork()
 		}
 	}
 	s.save()
@@ -135,7 +131,7 @@ func (j *Job) runChange(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	return j.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) { j.publish(j.newStatement(ctx, txn)) })
+	return j.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) { j.publish(j.newLockingStatement(ctx, txn)) })
 }
 
 // findChange returns the table oid if its change in progress is changeID, or else nil.
@@ -173,7 +169,7 @@ func (j *Job) publish(s *statement) {
 // rollBackChange removes the change changeID, unless it has ended, and its heartbeat.
 func (m *Manager) rollBackChange(ctx context.Context, oid schema.OID, changeID int64) error {
 	return kv.RunTransaction(ctx, m.store.NewSession(), kv.TxnOptions{}, func(txn kv.Txn) error {
-		base, err := m.lockCatalog(ctx, txn)
+		base, err := m.catalogs.LockCatalog(ctx, txn)
 		if err != nil {
 			return err
 		}

@@ -3,7 +3,8 @@
 // A statement edits a copy of the catalog and saves it in the client's transaction. If it has to
 // visit the rows of a table, it does so in that transaction too, unless it is the only statement and
 // the table has rows. Then it commits only a schema.Change, and a Job visits the rows in batches and
-// runs the statement a second time to publish the result.
+// runs the statement a second time to publish the result. A block that the client keeps open saves its edits
+// only when it commits (pending.go).
 //
 // Within the package an invalid statement is reported by pgerror.Raise.
 package ddl
@@ -13,6 +14,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"time"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
@@ -55,6 +57,9 @@ type Request struct {
 	Statement   *pg_query.Node
 	// IsImplicit marks the only statement of an implicit transaction.
 	IsImplicit bool
+	// Pending, unless nil, receives the change, which is then not saved.
+	Pending     *Pending
+	LockTimeout time.Duration
 	// CheckSetting validates the value of ALTER ROLE or ALTER DATABASE ... SET.
 	CheckSetting func(name, value string) error
 	// CheckSettingReset returns 42501 if the user may not remove the stored setting name.
@@ -75,7 +80,13 @@ type Result struct {
 func (m *Manager) Execute(request *Request) (*Result, error) {
 	job := &Job{manager: m, request: *request, context: *request.Context, environment: *request.Environment}
 	var s *statement
-	err := pgerror.Catch(func() { s = job.start(request.Context.Ctx, request.Context.Txn) })
+	err := pgerror.Catch(func() {
+		if request.Pending != nil {
+			s = job.startPending(request.Context.Ctx, request.Context.Txn, request.Pending)
+		} else {
+			s = job.start(request.Context.Ctx, request.Context.Txn)
+		}
+	})
 	if errors.Is(err, errChangeInProgress) && request.IsImplicit {
 		return &Result{Tag: GetTag(request.Statement), Job: job}, nil
 	}

@@ -112,7 +112,7 @@ func (e *RegionEditor) closeAndDrop(ctx context.Context) error {
 func (e *RegionEditor) runStep(ctx context.Context, from, to schema.RegionState, prepare func(*schema.Catalog)) error {
 	var isChanged bool
 	err := e.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
-		catalog := pgerror.Must(e.manager.lockCatalog(ctx, txn))
+		catalog := pgerror.Must(e.manager.catalogs.LockCatalog(ctx, txn))
 		isChanged = e.getStateIn(catalog) == from
 		if !isChanged {
 			return

@@ -107,7 +107,7 @@ func (s *statement) setRoleOptions(role *schema.Role, options map[string]*pg_que
 		}
 		switch name {
 		case "password":
-			role.Verifier = makeVerifier(argument.GetString_().GetSval())
+			role.Verifier = choose(s, func() string { return makeVerifier(argument.GetString_().GetSval()) })
 		case "canlogin":
 			role.CanLogin = isOn
 		case "inherit":

@@ -133,6 +133,13 @@ func listRowSpans(source *schema.Table, regions []string) []kv.Span {
 	return table.NewLayout(source, regions).Primary().ListSpans()
 }
 
+// runRowWork does all of it in the statement's transaction.
+func (s *statement) runRowWork() {
+	source := s.rowWork.source
+	pgerror.Raise(s.rowWork.run(s.job.newEnvironment(s.base), s.Context, source, s.readAllRows(source)))
+	s.validateLateKeys()
+}
+
 func (s *statement) validateLateKeys() {
 	for _, reference := range s.rowWork.lateKeys {
 		pgerror.Raise(dml.ValidateForeignKey(s.Environment, s.Context, reference, s.readAllRows(reference.Child)))

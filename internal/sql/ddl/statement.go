@@ -23,6 +23,7 @@ var errConcurrentChange = pgerror.New(pgerrcode.ObjectInUse, "the schema change 
 type statement struct {
 	Request
 	manager  *Manager
+	job      *Job
 	base     *schema.Catalog
 	editor   *schema.Editor
 	resolver *schema.Resolver
@@ -33,6 +34,7 @@ type statement struct {
 	// choices logs the results of choose; choiceCount of them have been used in this run.
 	choices     []any
 	choiceCount int
+	generateOID func() schema.OID
 }
 
 func fail(code, format string, arguments ...any) {
@@ -62,7 +64,11 @@ func choose[T any](s *statement, generate func() T) T {
 // checkCancellation belongs in each loop whose length the user controls.
 func (s *statement) checkCancellation() { pgerror.Raise(context.Cause(s.Context.Ctx)) }
 
-func (s *statement) allocateOID() schema.OID { return choose(s, s.editor.AllocateOID) }
+func (s *statement) allocateOID() schema.OID {
+	oid := choose(s, s.generateOID)
+	s.editor.MarkAllocated(oid)
+	return oid
+}
 
 func (s *statement) addNotice(code, format string, arguments ...any) {
 	s.result.Notices = append(s.result.Notices, pgerror.New(code, format, arguments...))
@@ -117,9 +123,13 @@ func (s *statement) checkNoChangeInProgress() {
 
 func (s *statement) save() {
 	s.ensurePartitions()
+	s.reportChangedRelations()
+	pgerror.Raise(s.manager.saveEdits(s.Context.Txn, s.base, s.editor))
+}
+
+func (s *statement) reportChangedRelations() {
 	isNew := func(oid schema.OID) bool { return s.base.GetTable(oid) == nil }
 	s.result.ChangedRelations = slices.DeleteFunc(s.editor.ListChanged(), isNew)
-	pgerror.Raise(s.manager.saveEdits(s.Context.Txn, s.base, s.editor))
 }
 
 // ensurePartitions creates the partitions of the edited tables.

@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"context"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -19,11 +18,6 @@ type Editor struct {
 	hasReservedOIDs bool
 }
 
-// Lock serializes schema changes. Call it before Cache.GetCatalog in a statement that edits.
-func Lock(ctx context.Context, txn kv.Txn) error {
-	return txn.Get(ctx, [][]byte{kv.SchemaVersionKey}, kv.ReadOptions{Lock: kv.LockWait}, make([]kv.Row, 1))
-}
-
 // NewRandomID returns a positive 63-bit number from a generator that the operating system seeds.
 func NewRandomID() int64 { return 1 + rand.Int64N(math.MaxInt64) }
 
@@ -39,6 +33,9 @@ func (e *Editor) AllocateOID() OID {
 	e.nextOID++
 	return e.nextOID - 1
 }
+
+// MarkAllocated records the use of oid, which may come from Catalog.ReserveOIDRange.
+func (e *Editor) MarkAllocated(oid OID) { e.nextOID = max(e.nextOID, oid+1) }
 
 // ReserveOIDs marks the OIDs that other has allocated as allocated, and makes Save record the
 // allocations even if no descriptor differs.
@@ -69,9 +66,17 @@ func (e *Editor) Revert() {
 // ListChanged returns the OIDs that were put or removed, in increasing order.
 func (e *Editor) ListChanged() []OID { return slices.Sorted(maps.Keys(e.changed)) }
 
+func (e *Editor) listDifferent() []OID {
+	isUnchanged := func(oid OID) bool { return Equal(e.base.descriptors[oid], e.descriptors[oid]) }
+	return slices.DeleteFunc(e.ListChanged(), isUnchanged)
+}
+
+// HasChanges reports whether a descriptor differs.
+func (e *Editor) HasChanges() bool { return len(e.listDifferent()) > 0 }
+
 // Save writes the changes and a new schema version. It writes nothing if no descriptor differs.
 func (e *Editor) Save(txn kv.Txn) error {
-	changed := slices.DeleteFunc(e.ListChanged(), func(oid OID) bool { return Equal(e.base.descriptors[oid], e.descriptors[oid]) })
+	changed := e.listDifferent()
 	hasChangedRegions := e.regions.Generation != e.base.regions.Generation
 	if len(changed) == 0 && !e.hasReservedOIDs && !hasChangedRegions {
 		return nil
@@ -81,8 +86,8 @@ func (e *Editor) Save(txn kv.Txn) error {
 			return err
 		}
 	}
-	if e.base.Version == 0 {
-		// The initial descriptors have no rows yet.
+	if e.base.Version == 0 || e.hasReservedOIDs {
+		// The initial descriptors have no rows yet. After ReserveOIDs, the OIDs of open transactions may be taken.
 		changed = slices.Sorted(maps.Keys(e.descriptors))
 	}
 	if err := e.saveSearchRows(txn, changed); err != nil {

@@ -38,6 +38,9 @@ func (u *UsedObjects) Add(oid OID) {
 // AddAll records a use that any schema change may affect, such as a query of pg_catalog.
 func (u *UsedObjects) AddAll() { u.includesAll = true }
 
+// IncludesAll reports whether AddAll was called.
+func (u *UsedObjects) IncludesAll() bool { return u.includesAll }
+
 // AddResolver records the database, the user, the search path and the regions of resolver.
 func (u *UsedObjects) AddResolver(resolver *Resolver) {
 	u.regionParities[resolver.Catalog.getRegionParity()] = true

@@ -1,0 +1,177 @@
+package ddl
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/schema"
+)
+
+const (
+	minReservedOIDCount = 16
+	// reservationLockTimeout bounds a wait that deadlock detection cannot attribute to the client's transaction.
+	reservationLockTimeout = 2 * time.Second
+)
+
+var (
+	// ErrOutdatedCatalog means that the statement must run again at a newer snapshot.
+	ErrOutdatedCatalog = errors.New("ddl: a schema change has committed since the snapshot")
+	// ErrCatalogLocked means that the statement must run again without Request.Pending.
+	ErrCatalogLocked = errors.New("ddl: another transaction has locked the catalog")
+
+	errConflictingChange = pgerror.New(pgerrcode.SerializationFailure,
+		"could not serialize access due to a concurrent schema change")
+)
+
+// Pending holds the schema changes of a transaction that a client keeps open. They lock only the objects that
+// they change, and the whole catalog only from Save on. If another schema change commits meanwhile, their edits
+// are repeated on its catalog, and must give the same result.
+//
+// The zero value is empty. A copy shares no mutable state, so it can be restored at a rollback to a savepoint.
+type Pending struct {
+	// statements is immutable. The first edits base, and each other one the result of the preceding ones.
+	statements    []*statement
+	base, catalog *schema.Catalog
+	// The OIDs from nextOID up to endOID are reserved and unused.
+	nextOID, endOID  schema.OID
+	reservedOIDCount schema.OID
+}
+
+// IsEmpty reports whether Save has nothing to write.
+func (p *Pending) IsEmpty() bool { return len(p.statements) == 0 }
+
+// Apply returns the catalog with p's changes, given the one that the transaction reads.
+func (p *Pending) Apply(ctx context.Context, txn kv.Txn, stored *schema.Catalog) (*schema.Catalog, error) {
+	if p.IsEmpty() {
+		return stored, nil
+	}
+	err := pgerror.Catch(func() { p.rebase(ctx, txn, stored) })
+	return p.catalog, err
+}
+
+func (p *Pending) rebase(ctx context.Context, txn kv.Txn, base *schema.Catalog) {
+	if p.base != nil && p.base.Version == base.Version {
+		return
+	}
+	rebased := *p
+	rebased.statements, rebased.base, rebased.catalog = nil, base, base
+	for _, original := range p.statements {
+		repeated := original.job.newStatement(ctx, txn, rebased.catalog)
+		repeated.choices = slices.Clip(original.choices)
+		err := pgerror.Catch(repeated.editCatalog)
+		pgerror.Raise(context.Cause(ctx))
+		if err != nil || !repeated.hasSameEffect(original) {
+			pgerror.Raise(errConflictingChange)
+		}
+		rebased.add(repeated)
+	}
+	*p = rebased
+}
+
+func (p *Pending) add(s *statement) {
+	p.statements = append(slices.Clip(p.statements), s)
+	if s.editor.HasChanges() {
+		p.catalog = s.editor.Catalog
+	}
+}
+
+// hasSameEffect reports whether original's notices, and the rows that it has written or validated, hold for s.
+func (s *statement) hasSameEffect(original *statement) bool {
+	isSameNotice := func(a, b *pgerror.Error) bool { return a.Message == b.Message }
+	if !slices.EqualFunc(s.result.Notices, original.result.Notices, isSameNotice) {
+		return false
+	}
+	if s.choiceCount != original.choiceCount || s.base.GetRegionGeneration() != original.base.GetRegionGeneration() {
+		return false
+	}
+	for _, oid := range slices.Concat(s.listDependencies(), original.listDependencies()) {
+		isSameBefore := schema.Equal(s.base.GetDescriptor(oid), original.base.GetDescriptor(oid))
+		if !isSameBefore || !schema.Equal(s.editor.GetDescriptor(oid), original.editor.GetDescriptor(oid)) {
+			return false
+		}
+	}
+	return true
+}
+
+// listDependencies returns the objects that s changes, and the tables whose rows it reads.
+func (s *statement) listDependencies() []schema.OID {
+	oids := s.editor.ListChanged()
+	if s.rowWork == nil {
+		return oids
+	}
+	for _, key := range s.rowWork.EarlyKeys {
+		oids = append(oids, key.Parent)
+	}
+	for _, reference := range s.rowWork.lateKeys {
+		oids = append(oids, reference.Child.OID, reference.ForeignKey.Parent)
+	}
+	return oids
+}
+
+// Save locks the catalog and moves the changes of p, which is not empty, to txn. Its statement must not restart afterwards.
+func (p *Pending) Save(ctx context.Context, txn kv.Txn) error {
+	return pgerror.Catch(func() {
+		p.rebase(ctx, txn, pgerror.Must(p.statements[0].manager.catalogs.LockCatalog(ctx, txn)))
+		for _, s := range p.statements {
+			pgerror.Raise(s.manager.saveEdits(txn, s.base, s.editor))
+		}
+		*p = Pending{}
+	})
+}
+
+// startPending runs the statement in txn, and adds it to p instead of saving it.
+func (j *Job) startPending(ctx context.Context, txn kv.Txn, p *Pending) *statement {
+	p.rebase(ctx, txn, pgerror.Must(j.manager.catalogs.GetCatalog(ctx, txn)))
+	j.manager.requireLatestCatalog(ctx, p.base)
+	s := j.newStatement(ctx, txn, p.catalog)
+	s.generateOID = func() schema.OID { return p.takeOID(ctx, j) }
+	s.editCatalog()
+	pgerror.Raise(s.editor.LockChanged(ctx, txn))
+	j.manager.requireLatestCatalog(ctx, p.base)
+	s.ensurePartitions()
+	if s.rowWork != nil {
+		s.runRowWork()
+	}
+	s.reportChangedRelations()
+	p.add(s)
+	return s
+}
+
+func (m *Manager) requireLatestCatalog(ctx context.Context, catalog *schema.Catalog) {
+	pgerror.Raise(m.runTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) {
+		if pgerror.Must(txn.GetSchemaVersion(ctx)) != catalog.Version {
+			pgerror.Raise(ErrOutdatedCatalog)
+		}
+	}))
+}
+
+// takeOID reserves OIDs in a transaction of its own, twice as many each time.
+func (p *Pending) takeOID(ctx context.Context, j *Job) schema.OID {
+	if p.nextOID == p.endOID {
+		count := max(2*p.reservedOIDCount, minReservedOIDCount)
+		p.nextOID = j.reserveOIDs(ctx, count)
+		p.endOID, p.reservedOIDCount = p.nextOID+count, count
+	}
+	p.nextOID++
+	return p.nextOID - 1
+}
+
+func (j *Job) reserveOIDs(ctx context.Context, count schema.OID) (first schema.OID) {
+	timeout := min(cmp.Or(j.request.LockTimeout, reservationLockTimeout), reservationLockTimeout)
+	err := j.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
+		txn.BeginStatement(kv.StatementOptions{LockTimeout: timeout})
+		first = pgerror.Must(pgerror.Must(j.manager.catalogs.LockCatalog(ctx, txn)).ReserveOIDRange(txn, count))
+	})
+	if code := pgerror.GetCode(err); code == pgerrcode.LockNotAvailable || code == pgerrcode.StatementCompletionUnknown {
+		err = ErrCatalogLocked
+	}
+	pgerror.Raise(err)
+	return first
+}

@@ -1,0 +1,75 @@
+package sql
+
+import (
+	"errors"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/ddl"
+)
+
+// canPostponeSave reports whether node should be a pending schema change, which blocks no unrelated one. A
+// transaction that depends on the whole schema would fail if one committed, and CREATE TABLE AS cannot be repeated.
+func (s *Session) canPostponeSave(node *pg_query.Node) bool {
+	t := &s.transaction
+	isInteractive := t.phase == phaseExplicit && !t.isSentAtOnce
+	return isInteractive && !t.locksCatalog && !s.usedObjects.IncludesAll() && node.GetCreateTableAsStmt() == nil
+}
+
+// executeSchemaChange runs request in the statement that has begun. After an error the statement may restart.
+func (s *Session) executeSchemaChange(request *ddl.Request) (*ddl.Result, error) {
+	t := &s.transaction
+	pending := t.pendingChanges
+	if s.canPostponeSave(request.Statement) {
+		request.Pending, request.LockTimeout = &pending, s.settings.LockTimeout
+	} else if err := s.savePendingChanges(); err != nil {
+		return nil, err
+	}
+	start := s.execution.Txn.Savepoint()
+	change, err := s.engine.schemaChanges.Execute(request)
+	switch {
+	case errors.Is(err, ddl.ErrOutdatedCatalog):
+		t.isSnapshotOutdated = true
+		return nil, kv.ErrRestartStatement
+	case errors.Is(err, ddl.ErrCatalogLocked):
+		t.locksCatalog = true
+		return nil, kv.ErrRestartStatement
+	case err != nil:
+		return nil, err
+	}
+	if err := s.useChangedTables(request.Statement, change.ChangedRelations); err != nil {
+		s.execution.Txn.RollbackTo(start)
+		return nil, err
+	}
+	if request.Pending != nil {
+		t.pendingChanges = pending
+	} else {
+		t.hasChangedSchema = true
+	}
+	return change, nil
+}
+
+// savePendingChanges makes the transaction lock the catalog for its further schema changes. If some are pending,
+// it saves them in a statement of their own, and begins another, whose restart keeps them.
+func (s *Session) savePendingChanges() error {
+	t := &s.transaction
+	t.locksCatalog = true
+	if t.pendingChanges.IsEmpty() {
+		return nil
+	}
+	err := repeatOnRestart(func() error {
+		if err := s.beginStatement(kv.TxnOptions{}, false, 0); err != nil {
+			return err
+		}
+		return t.pendingChanges.Save(s.execution.Ctx, s.execution.Txn)
+	})
+	if err != nil {
+		return err
+	}
+	t.hasChangedSchema = true
+	s.collectStats()
+	t.countedStats = kv.Stats{}
+	s.execution.Txn.BeginStatement(t.statementOptions)
+	return nil
+}
