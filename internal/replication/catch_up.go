@@ -12,19 +12,20 @@ import (
 )
 
 // After a partition, all replicas of a region ask for their backlogs at once. At full speed those would queue
-// ahead of heartbeats and commits. So a replica in another region that is behind receives the log as fast as
-// that grows, plus a surplus. The surplus rises while nothing queues on the way to the replica, and falls
-// otherwise. journal/catch-up.md has the measurements.
+// ahead of heartbeats and commits. So a replica in another region that is behind receives the log at
+// minCatchUpFactor times its growth, plus a surplus. The surplus rises while nothing queues on the way to the
+// replica. A queue suspends and halves it. journal/catch-up.md has the measurements.
 const (
+	minCatchUpFactor      = 2
 	initialSurplusPerTick = 8 << 10
 	minSurplusPerTick     = 1 << 10
-	// The surplus doubles in two or three round trips, so a probe reports a queue while that is short.
-	surplusRiseDivisor = 10
+	// The surplus doubles in about three round trips, so a probe reports a queue while that is short.
+	surplusRiseDivisor = 16
 	// maxCatchUpQueueDelay is a tenth of the time after which a neighbour counts as unreachable.
 	maxCatchUpQueueDelay = 40 * time.Millisecond
 	// maxSavedTickCount bounds unused credit. A catch-up starts with that much.
 	maxSavedTickCount = 4
-	// catchUpRetention is how long a catch-up outlasts its last request.
+	// catchUpRetention is how long a catch-up outlasts its last request, and its probes the last lack of credit.
 	catchUpRetention = time.Second
 )
 
@@ -35,9 +36,10 @@ type catchUp struct {
 	credit int
 	// feedOffset is the end of the feed at the last tick.
 	feedOffset             int
-	requestedAt, refusedAt time.Duration
-	// excessiveSurplus is zero unless the latest probe met a queue. It is then the surplus when that was sent.
-	excessiveSurplus atomic.Int64
+	expiresAt, probesUntil time.Duration
+	// clearAt is the latest time at which the path is known to have had no queue.
+	clearAt     atomic.Int64
+	isCongested bool
 }
 
 // requestCatchUpCredit returns how many bytes of backlog may be sent to node now, if it is positive. The caller
@@ -53,11 +55,12 @@ func (g *Group) requestCatchUpCredit(node kv.NodeID) int {
 			surplusPerTick: initialSurplusPerTick, credit: maxSavedTickCount * initialSurplusPerTick,
 			feedOffset: g.feed.getEndOffset(),
 		}
+		c.clearAt.Store(int64(m.now))
 		g.catchUps[node] = c
 	}
-	c.requestedAt = m.now
+	c.expiresAt = m.now + catchUpRetention
 	if c.credit <= 0 {
-		c.refusedAt = m.now
+		c.probesUntil = c.expiresAt
 	}
 	return c.credit
 }
@@ -121,30 +124,37 @@ func (l *leadership) sendWithheldAppend(f *follower) {
 func (g *Group) paceCatchUps() {
 	now, feedOffset := g.manager.now, g.feed.getEndOffset()
 	for node, c := range g.catchUps {
-		if now >= c.requestedAt+catchUpRetention {
+		switch {
+		case now >= c.expiresAt:
 			delete(g.catchUps, node)
-			continue
-		}
-		if now < c.refusedAt+catchUpRetention {
+		case now < c.probesUntil:
 			g.adaptSurplus(node, c)
+		default:
+			c.isCongested = false
+			c.clearAt.Store(int64(now))
 		}
-		growth := max(feedOffset-c.feedOffset, 0) // A snapshot resets the offsets.
-		c.credit = min(c.credit+c.surplusPerTick, maxSavedTickCount*c.surplusPerTick) + growth
+		addedCredit := minCatchUpFactor * max(feedOffset-c.feedOffset, 0) // A snapshot resets the offsets.
+		if !c.isCongested {
+			addedCredit += c.surplusPerTick
+		}
+		c.credit = min(c.credit, maxSavedTickCount*c.surplusPerTick) + max(addedCredit, minSurplusPerTick)
 		c.feedOffset = feedOffset
 	}
 }
 
 func (g *Group) adaptSurplus(node kv.NodeID, c *catchUp) {
-	surplus := c.surplusPerTick + c.surplusPerTick/surplusRiseDivisor
-	if excessive := int(c.excessiveSurplus.Load()); excessive != 0 {
-		surplus = max(min(c.surplusPerTick, excessive/2), minSurplusPerTick)
+	now, network := g.manager.now, g.manager.config.Transport
+	wasCongested := c.isCongested
+	// The probe that followed the last timely one is overdue.
+	c.isCongested = now > time.Duration(c.clearAt.Load())+tickInterval+network.RoundTrip(node)+maxCatchUpQueueDelay
+	if !c.isCongested {
+		c.surplusPerTick += c.surplusPerTick / surplusRiseDivisor
+	} else if !wasCongested {
+		c.surplusPerTick = max(c.surplusPerTick/2, minSurplusPerTick)
 	}
-	c.surplusPerTick = surplus
-	g.manager.config.Transport.ProbeQueueDelay(node, func(delay time.Duration) {
-		if delay > maxCatchUpQueueDelay {
-			c.excessiveSurplus.Store(int64(surplus))
-		} else {
-			c.excessiveSurplus.Store(0)
+	network.ProbeQueueDelay(node, func(delay time.Duration) {
+		if delay <= maxCatchUpQueueDelay {
+			c.clearAt.Store(int64(now))
 		}
 	})
 }
