@@ -37,12 +37,13 @@ type Manager struct {
 	// because its holder waits for I/O.
 	reconcileToken chan struct{}
 
-	mu         sync.Mutex    // guards the fields below and the protocol state of every group
-	now        time.Duration // monotonic time at which mu was taken
-	topology   *topology.Topology
-	groups     map[kv.GroupID]*Group
-	peers      map[kv.NodeID]*peer
-	isDraining bool
+	mu                sync.Mutex    // guards the fields below and the protocol state of every group
+	now               time.Duration // monotonic time at which mu was taken
+	topology          *topology.Topology
+	groups            map[kv.GroupID]*Group
+	peers             map[kv.NodeID]*peer
+	isDraining        bool
+	dropsReadReplicas bool
 	// These are updated at each tick (eligibility.go).
 	isPartitionedFromRegion bool
 	isDiskStalled           bool

@@ -16,16 +16,29 @@ import (
 //
 // The topology may be out of date. A group that it omits is left alone; one without voters is retired.
 func (m *Manager) SetTopology(current *topology.Topology) error {
+	return m.reconcileAfter(func() {
+		m.topology, m.observerNodes = current, listObserverNodes(current, m.config.Node)
+		m.config.Transport.SetNeighbours(m.listNeighbours())
+	})
+}
+
+// SetDropsReadReplicas(true) destroys this node's read replicas of regional groups, in the background.
+// SetDropsReadReplicas(false) starts them again.
+func (m *Manager) SetDropsReadReplicas(drops bool) error {
+	return m.reconcileAfter(func() { m.dropsReadReplicas = drops })
+}
+
+// reconcileAfter calls change under the mutex, and starts the missing replicas.
+func (m *Manager) reconcileAfter(change func()) error {
 	m.reconcileToken <- struct{}{}
 	defer func() { <-m.reconcileToken }()
 	if !m.lockIfRunning() {
 		return ErrStopped
 	}
-	m.topology, m.observerNodes = current, listObserverNodes(current, m.config.Node)
-	m.config.Transport.SetNeighbours(m.listNeighbours())
+	change()
 	var missing []*topology.Group
-	for _, id := range slices.Sorted(maps.Keys(current.Groups)) {
-		placement := current.Groups[id]
+	for _, id := range slices.Sorted(maps.Keys(m.topology.Groups)) {
+		placement := m.topology.Groups[id]
 		if g := m.groups[id]; g != nil {
 			g.placement = placement
 			g.rankSources()
@@ -63,7 +76,7 @@ func (m *Manager) loadStoredGroups() error {
 func (m *Manager) isListed(placement *topology.Group) bool {
 	node := m.config.Node
 	return placement.ID == kv.GlobalGroup || slices.Contains(placement.Voters, node) ||
-		len(placement.Voters) > 0 && slices.Contains(placement.ReadReplicas, node)
+		len(placement.Voters) > 0 && slices.Contains(placement.ReadReplicas, node) && !m.dropsReadReplicas
 }
 
 func (m *Manager) isInitialVoter(placement *topology.Group) bool {

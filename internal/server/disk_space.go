@@ -21,6 +21,10 @@ const (
 	diskNoticeLifetime = time.Second
 	// The temporary file of a large deletion may use the reserve, down to this fraction of it.
 	deletionReserveDivisor = 2
+	// A node drops its read replicas this fraction of the reserve before it reaches that, so that they never
+	// cause a refusal. It rebuilds them once it has had more space for readReplicaRebuildDelay.
+	readReplicaMarginDivisor = 4
+	readReplicaRebuildDelay  = 5 * time.Minute
 )
 
 // hasDiskSpace implements txn.Config.HasDiskSpace.
@@ -31,6 +35,33 @@ func (n *instance) hasDiskSpace(isGrowth bool) bool {
 		reservedBytes /= deletionReserveDivisor
 	}
 	return freeBytes >= reservedBytes
+}
+
+func (n *instance) hasSpaceForReadReplicas() bool {
+	freeBytes, totalBytes := n.measureDisk()
+	reservedBytes := placement.GetReservedBytes(totalBytes)
+	return freeBytes >= reservedBytes+reservedBytes/readReplicaMarginDivisor
+}
+
+// limitReadReplicas drops and rebuilds this node's read replicas until ctx ends.
+func (n *instance) limitReadReplicas(ctx context.Context, l *layers) {
+	var rebuildAt time.Time
+	areDropped := false
+	for ctxtime.WaitForTick(ctx, diskCheckInterval) == nil {
+		if !n.hasSpaceForReadReplicas() {
+			rebuildAt = time.Now().Add(readReplicaRebuildDelay)
+		}
+		if areDropped == time.Now().Before(rebuildAt) {
+			continue
+		}
+		areDropped = !areDropped
+		if areDropped {
+			l.host.Logger.Warn("dropping this node's read replicas, because its disk is nearly full")
+		}
+		if err := l.replication.SetDropsReadReplicas(areDropped); err != nil {
+			l.host.Logger.Error("cannot start this node's replicas", "error", err)
+		}
+	}
 }
 
 // fullDiskNotices holds when each node last reported a full disk.

@@ -37,6 +37,7 @@ func TestFullDiskOfAVoterRefusesOnlyGrowthOfItsGroups(t *testing.T) {
 		}})
 		remote := cluster.Connect(4)
 		servertest.Execute(t, remote, `CREATE TABLE east (id int PRIMARY KEY);
+			CREATE TABLE everywhere (id int PRIMARY KEY) WITH (locality = 'global');
 			CREATE TABLE west (id int PRIMARY KEY) WITH (locality = 'regional', home_region = 'us-west')`)
 		servertest.Execute(t, remote, "INSERT INTO east SELECT generate_series(1, 1000)")
 		servertest.Execute(t, remote, "BEGIN; INSERT INTO east SELECT generate_series(1001, 2000)")
@@ -49,12 +50,41 @@ func TestFullDiskOfAVoterRefusesOnlyGrowthOfItsGroups(t *testing.T) {
 		local := cluster.Connect(3)
 		expectDiskFull(t, remote, 3, "INSERT INTO east VALUES (0)")
 		expectDiskFull(t, local, 3, "INSERT INTO east VALUES (0)")
+		expectDiskFull(t, remote, 3, "INSERT INTO everywhere VALUES (0)")
 		servertest.Execute(t, local, "INSERT INTO west VALUES (0)")
 		servertest.Execute(t, local, "DELETE FROM east WHERE id > 1")
 		servertest.WaitUntilTrue(t, local, 0, "SELECT count(*) = 1 FROM east")
 		cluster.Kill(3)
 		time.Sleep(2 * time.Second)
 		servertest.Execute(t, remote, "INSERT INTO east VALUES (0)")
+	})
+}
+
+func TestNearlyFullDiskDropsItsReadReplicasAndRebuildsThem(t *testing.T) {
+	const hasReadReplica = `EXISTS (SELECT FROM regionsql.replicas WHERE node_id = 1 AND home_region = 'us-west')`
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		disk := new(sizedFS)
+		disk.freeBytes.Store(500 << 20)
+		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1,
+			Configure: func(id kv.NodeID, config *server.Config) {
+				if id == 1 {
+					disk.FS, config.FS = config.FS, disk
+				}
+			}})
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, `CREATE TABLE east (id int PRIMARY KEY);
+			CREATE TABLE west (id int PRIMARY KEY) WITH (home_region = 'us-west', read_replicas = 1)`)
+		servertest.WaitUntilTrue(t, connection, 5*time.Second, "SELECT "+hasReadReplica)
+		disk.freeBytes.Store(300 << 20)
+		servertest.WaitUntilTrue(t, connection, 5*time.Second, "SELECT NOT "+hasReadReplica)
+		servertest.Execute(t, connection, "INSERT INTO east VALUES (1); INSERT INTO west VALUES (1)")
+		servertest.WaitUntilTrue(t, connection, 0, "SELECT count(*) = 1 FROM west")
+
+		disk.freeBytes.Store(500 << 20)
+		time.Sleep(5*time.Minute + 5*time.Second)
+		cluster.Isolate(2)
+		servertest.WaitUntilTrue(t, connection, 0, "/*+ max_staleness(5s) */ SELECT count(*) = 1 FROM west")
 	})
 }
 

@@ -10,7 +10,8 @@ import (
 	"regionsql/internal/kv/protocol"
 )
 
-// SetFullDisks makes the gateway refuse growth of the groups in which one of nodes votes.
+// SetFullDisks makes the gateway refuse growth of the groups in which one of nodes votes, and of the global
+// group, which every node stores.
 func (g *Gateway) SetFullDisks(nodes []kv.NodeID) {
 	if len(nodes) == 0 {
 		g.fullDisks.Store(nil)
@@ -32,7 +33,7 @@ func (g *Gateway) checkGrowth(write *protocol.Write) error {
 	}
 	group := g.host.GetTopology().Groups[g.router.RouteKey(write.Key)]
 	for _, node := range *fullDisks {
-		if group != nil && slices.Contains(group.Voters, node) {
+		if group != nil && (group.ID == kv.GlobalGroup || slices.Contains(group.Voters, node)) {
 			return newDiskFullError(node)
 		}
 	}
