@@ -242,6 +242,33 @@ func TestAdvisoryLocksExcludeWithoutAClockWait(t *testing.T) {
 	})
 }
 
+func TestTriedLocksOfOneQueryShareACommit(t *testing.T) {
+	const tryLocks = "SELECT array_agg(pg_try_advisory_lock(n)) FROM generate_series(1, 100) n"
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1})
+		near, far := cluster.Connect(1), cluster.Connect(3)
+		expectRefusedLock := func(expected int, limit time.Duration) {
+			t.Helper()
+			start := time.Now()
+			results := servertest.QueryValue[[]bool](t, far, tryLocks)
+			elapsed := time.Since(start)
+			if slices.Index(results, false) != expected-1 || slices.Contains(results[expected:], false) || elapsed > limit {
+				t.Errorf("got %v after %v, expected false only for lock %d within %v", results, elapsed, expected, limit)
+			}
+		}
+		servertest.Execute(t, near, "SELECT pg_advisory_lock(7), pg_sleep(1)")
+		expectRefusedLock(7, 500*time.Millisecond)
+		servertest.Execute(t, far, "SELECT pg_advisory_unlock_all()")
+		servertest.Execute(t, near, "SELECT pg_advisory_unlock_all()")
+
+		// The far node's replica does not show this grant yet.
+		servertest.Execute(t, near, "SELECT pg_advisory_lock(50)")
+		expectRefusedLock(50, time.Minute)
+		servertest.Execute(t, far, "SELECT count(pg_advisory_unlock(n)) FROM generate_series(1, 100) n WHERE n <> 50")
+		expectValue(t, near, "SELECT bool_and(pg_try_advisory_lock(n)) FROM generate_series(1, 100) n", true)
+	})
+}
+
 func TestLocksOfOneQueryShareACommitAndKeepTheirOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1})

@@ -37,20 +37,34 @@ const maxBatchedLocks = 1000
 type lockBatch struct {
 	isOpen   bool
 	requests []sessionlock.Request
+	// isSpeculative is set if requests are those of pg_try_advisory_lock, for locks that were free. If one
+	// has been taken by the time of the commit, the query runs again, with a commit for each.
+	isSpeculative bool
 }
 
-var batchedFunctionPattern = regexp.MustCompile(`^pg_advisory_(xact_lock|lock|unlock)(_shared)?$`)
+var (
+	lockFunctionPattern  = regexp.MustCompile(`^pg_(try_)?advisory_(xact_lock|lock|unlock)(_shared)?$`)
+	lockAggregatePattern = regexp.MustCompile(`^(count|bool_and|bool_or|every|array_agg)$`)
+)
 
-// canBatchLocks reports whether statement is a query of which every column takes or releases a lock.
+// canBatchLocks reports whether statement is a query of which every column takes or releases locks.
 func canBatchLocks(statement *pg_query.Node) bool {
 	targets := statement.GetSelectStmt().GetTargetList()
 	for _, target := range targets {
-		name := target.GetResTarget().GetVal().GetFuncCall().GetFuncname()
-		if len(name) == 0 || !batchedFunctionPattern.MatchString(name[len(name)-1].GetString_().GetSval()) {
+		call := target.GetResTarget().GetVal().GetFuncCall()
+		if matchesFunction(lockAggregatePattern, call) && len(call.Args) == 1 {
+			call = call.Args[0].GetFuncCall()
+		}
+		if !matchesFunction(lockFunctionPattern, call) {
 			return false
 		}
 	}
 	return len(targets) > 0
+}
+
+func matchesFunction(pattern *regexp.Regexp, call *pg_query.FuncCall) bool {
+	name := call.GetFuncname()
+	return len(name) > 0 && pattern.MatchString(name[len(name)-1].GetString_().GetSval())
 }
 
 // sendRowsInLockBatch is sendRows for a whole result for which canBatchLocks holds.
@@ -73,7 +87,12 @@ func (s *Session) flushLockBatch() error {
 	s.locks.RevokeUnusedGrants()
 	requests := s.lockBatch.requests
 	s.lockBatch.requests = nil
-	return s.acquireAdvisoryLocks(requests, s.getLockOptions(false))
+	err := s.acquireAdvisoryLocks(requests, s.getLockOptions(s.lockBatch.isSpeculative))
+	if errors.Is(err, sessionlock.ErrNotAvailable) {
+		s.currentStep.hasSpeculated = true
+		return kv.ErrRestartStatement
+	}
+	return err
 }
 
 func (s *Session) acquireAdvisoryLocks(requests []sessionlock.Request, options sessionlock.Options) error {
@@ -97,18 +116,32 @@ func (s *Session) AcquireAdvisoryLock(_ context.Context, lock builtin.AdvisoryLo
 		return false, errNotForwardable
 	}
 	request := sessionlock.Request{Lock: convertAdvisoryLock(lock), IsTransactional: lock.IsTransactional}
-	if batch := &s.lockBatch; batch.isOpen && wait && len(batch.requests) < maxBatchedLocks {
-		batch.requests = append(batch.requests, request)
-		return true, nil
+	batch := &s.lockBatch
+	if len(batch.requests) == maxBatchedLocks || batch.isSpeculative == wait {
+		if err := s.flushLockBatch(); err != nil {
+			return false, err
+		}
 	}
-	if err := s.flushLockBatch(); err != nil {
-		return false, err
+	maySpeculate := !s.currentStep.hasSpeculated && !s.currentStep.isIrreversible
+	if batch.isOpen && (wait || maySpeculate) {
+		return s.addToLockBatch(request, !wait)
 	}
 	err := s.acquireAdvisoryLocks([]sessionlock.Request{request}, s.getLockOptions(!wait))
 	if errors.Is(err, sessionlock.ErrNotAvailable) {
 		return false, nil
 	}
 	return err == nil, err
+}
+
+func (s *Session) addToLockBatch(request sessionlock.Request, isSpeculative bool) (isAdded bool, err error) {
+	if isSpeculative {
+		isFree, err := s.locks.IsFree(s.execution.Ctx, request.Lock)
+		if err != nil || !isFree {
+			return false, err
+		}
+	}
+	s.lockBatch.requests, s.lockBatch.isSpeculative = append(s.lockBatch.requests, request), isSpeculative
+	return true, nil
 }
 
 // ReleaseAdvisoryLock implements builtin.Session.

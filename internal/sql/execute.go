@@ -37,7 +37,7 @@ type step struct {
 	isLocal, isIrreversible bool
 	// needsFreshSchema is set once a bounded-stale statement could not be planned at its snapshot.
 	needsFreshSchema bool
-	// hasSpeculated is set once the statement has failed while it assumed keys to be free.
+	// hasSpeculated is set once the statement has failed while it assumed keys or advisory locks to be free.
 	hasSpeculated bool
 
 	copyIn  *rewindableReader

@@ -102,8 +102,15 @@ type Request struct {
 	IsTransactional bool
 }
 
-// Acquire takes locks in order. Consecutive locks that are free share one commit.
+// Acquire takes locks in order. Consecutive locks that are free share one commit. With options.NoWait it takes
+// all or none.
 func (h *Holder) Acquire(ctx context.Context, requests []Request, options Options) error {
+	for options.NoWait && len(h.listMissingGrants(requests)) > 0 {
+		if err := h.obtainGrants(ctx, h.listMissingGrants(requests), options); err != nil {
+			h.RevokeUnusedGrants()
+			return err
+		}
+	}
 	for i, request := range requests {
 		if !h.hasGrant(request.Lock) {
 			if err := h.obtainGrants(ctx, h.listMissingGrants(requests[i:]), options); err != nil {
@@ -117,6 +124,19 @@ func (h *Holder) Acquire(ctx context.Context, requests []Request, options Option
 		}
 	}
 	return nil
+}
+
+// IsFree reports whether lock would be granted now. It only reads this node's replica.
+func (h *Holder) IsFree(ctx context.Context, lock Lock) (isFree bool, err error) {
+	if h.hasGrant(lock) {
+		return true, nil
+	}
+	err = h.manager.runTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) error {
+		_, others, err := h.store.readGrants(ctx, txn, lock)
+		isFree = len(h.listBlockers(lock, others)) == 0
+		return err
+	})
+	return isFree, err
 }
 
 func (h *Holder) hasGrant(lock Lock) bool {
