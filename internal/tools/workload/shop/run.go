@@ -277,8 +277,9 @@ func (r *run) buildReport() *report.Report {
 		return slices.Index(r.regions, a.Region) - slices.Index(r.regions, b.Region)
 	})
 	result.SetRows(r.series)
-	if localCount, count := r.localProbeCount.Load(), r.probeCount.Load(); count > 0 {
-		isMet := localCount*100 >= count*99
+	if r.isMultiRegion() {
+		localCount, count := r.localProbeCount.Load(), r.probeCount.Load()
+		isMet := count > 0 && localCount*100 >= count*99
 		r.recordCriterion(localityCriterion, isMet, "%d of %d sampled with EXPLAIN ANALYZE", localCount, count)
 		result.IsObjectiveMet = result.IsObjectiveMet && isMet
 	}
