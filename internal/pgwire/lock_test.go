@@ -263,7 +263,7 @@ func TestTriedLocksOfOneQueryShareACommit(t *testing.T) {
 
 		// The far node's replica does not show this grant yet.
 		servertest.Execute(t, near, "SELECT pg_advisory_lock(50)")
-		expectRefusedLock(50, time.Minute)
+		expectRefusedLock(50, time.Second)
 		servertest.Execute(t, far, "SELECT count(pg_advisory_unlock(n)) FROM generate_series(1, 100) n WHERE n <> 50")
 		expectValue(t, near, "SELECT bool_and(pg_try_advisory_lock(n)) FROM generate_series(1, 100) n", true)
 	})

@@ -12,6 +12,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/sessionlock"
+	"regionsql/internal/sql/types"
 )
 
 func convertAdvisoryLock(advisory builtin.AdvisoryLock) sessionlock.Lock {
@@ -29,8 +30,12 @@ func (s *Session) getLockOptions(noWait bool) sessionlock.Options {
 	return sessionlock.Options{StatementOptions: s.getStatementOptions(0), NoWait: noWait}
 }
 
-// maxBatchedLocks bounds lockBatch.requests.
-const maxBatchedLocks = 1000
+const (
+	// maxBatchedLocks bounds lockBatch.requests.
+	maxBatchedLocks = 1000
+	// After maxSpeculativeLockAttempts, a query commits each tried lock by itself.
+	maxSpeculativeLockAttempts = 3
+)
 
 // lockBatch lets a query that only takes or releases advisory locks do so in one commit of the global log.
 // The client learns nothing before the end of such a query, so the commit can wait until then.
@@ -38,7 +43,7 @@ type lockBatch struct {
 	isOpen   bool
 	requests []sessionlock.Request
 	// isSpeculative is set if requests are those of pg_try_advisory_lock, for locks that were free. If one
-	// has been taken by the time of the commit, the query runs again, with a commit for each.
+	// has been taken by the time of the commit, the query runs again.
 	isSpeculative bool
 }
 
@@ -67,19 +72,19 @@ func matchesFunction(pattern *regexp.Regexp, call *pg_query.FuncCall) bool {
 	return len(name) > 0 && pattern.MatchString(name[len(name)-1].GetString_().GetSval())
 }
 
-// sendRowsInLockBatch is sendRows for a whole result for which canBatchLocks holds.
-func (s *Session) sendRowsInLockBatch(r *result, st *step) (int64, error) {
+// runPlanInLockBatch is runPlanLocally for a query for which canBatchLocks holds.
+func (s *Session) runPlanInLockBatch(st *step, p *prepared, values []types.Value) (completion, error) {
 	s.lockBatch.isOpen = true
 	defer func() { s.lockBatch = lockBatch{} }()
-	rowCount, rowError := s.sendRows(r, st, 0)
+	outcome, rowError := s.runPlanLocally(st, p, values)
 	if errors.Is(rowError, kv.ErrRestartStatement) || pgerror.IsRetryable(rowError) {
 		s.lockBatch.requests = nil
 	}
 	// As in PostgreSQL, the rows before an error have had their effect.
 	if err := s.flushLockBatch(); err != nil {
-		return rowCount, err
+		return outcome, err
 	}
-	return rowCount, rowError
+	return outcome, rowError
 }
 
 // flushLockBatch applies the pending releases, and then the requests, which are all later.
@@ -89,7 +94,6 @@ func (s *Session) flushLockBatch() error {
 	s.lockBatch.requests = nil
 	err := s.acquireAdvisoryLocks(requests, s.getLockOptions(s.lockBatch.isSpeculative))
 	if errors.Is(err, sessionlock.ErrNotAvailable) {
-		s.currentStep.hasSpeculated = true
 		return kv.ErrRestartStatement
 	}
 	return err
@@ -122,7 +126,7 @@ func (s *Session) AcquireAdvisoryLock(_ context.Context, lock builtin.AdvisoryLo
 			return false, err
 		}
 	}
-	maySpeculate := !s.currentStep.hasSpeculated && !s.currentStep.isIrreversible
+	maySpeculate := s.work.retryCount < maxSpeculativeLockAttempts && !s.currentStep.isIrreversible
 	if batch.isOpen && (wait || maySpeculate) {
 		return s.addToLockBatch(request, !wait)
 	}

@@ -37,7 +37,7 @@ type step struct {
 	isLocal, isIrreversible bool
 	// needsFreshSchema is set once a bounded-stale statement could not be planned at its snapshot.
 	needsFreshSchema bool
-	// hasSpeculated is set once the statement has failed while it assumed keys or advisory locks to be free.
+	// hasSpeculated is set once the statement has failed while it assumed keys to be free.
 	hasSpeculated bool
 
 	copyIn  *rewindableReader
@@ -295,10 +295,12 @@ func (s *Session) startPlan(p *prepared, values []types.Value) (result, error) {
 }
 
 func (s *Session) runPlanLocally(st *step, p *prepared, values []types.Value) (outcome completion, err error) {
+	if p.plan.batchesLocks && st.maxRows == 0 && !s.lockBatch.isOpen {
+		return s.runPlanInLockBatch(st, p, values)
+	}
 	s.execution.AcceptsCommittedRow = s.acceptsCommittedRow(st, p.plan)
 	r, err := s.startPlan(p, values)
 	deferredRow := s.takeCommittedRow(p.plan)
-	r.batchesLocks = p.plan.batchesLocks && st.maxRows == 0
 	isStale := r.options.MaxStaleness > 0
 	// The commit drops a portal, so one that is suspended by the last step needs no snapshot.
 	if isFinal := st.isLast && s.transaction.phase == phaseImplicit; err == nil && st.maxRows > 0 && !isFinal {

@@ -32,8 +32,6 @@ type result struct {
 	options kv.StatementOptions
 	// rowCount is the count of the command tag. It is set when cursor ends.
 	rowCount int64
-	// batchesLocks is set if the rows are computed within a lockBatch.
-	batchesLocks bool
 	// locked is set for a FOR UPDATE cursor.
 	locked *lockedRows
 	// err is the failure that ended cursor.
@@ -170,13 +168,7 @@ func (s *Session) flushPartialResult(r *result) error {
 
 // deliverResult sends r as the response to st. At st's row limit it leaves r in st's portal.
 func (s *Session) deliverResult(r *result, st *step) (completion, error) {
-	var rowCount int64
-	var err error
-	if r.batchesLocks {
-		rowCount, err = s.sendRowsInLockBatch(r, st)
-	} else {
-		rowCount, err = s.sendRows(r, st, st.maxRows)
-	}
+	rowCount, err := s.sendRows(r, st, st.maxRows)
 	if err == nil && st.maxRows > 0 && rowCount == st.maxRows {
 		if !st.isResumed {
 			st.portal.result, *r = *r, result{}
