@@ -194,6 +194,10 @@ func TestUniqueRowIsFoundWithoutAPartitionedRegion(t *testing.T) {
 						"DO UPDATE SET visits = users.visits + 1 RETURNING visits",
 					"WITH new AS (INSERT INTO users VALUES ('us-west', 9, 'a') ON CONFLICT DO NOTHING RETURNING 1) " +
 						"SELECT 2 + count(*) FROM new",
+					"INSERT INTO users VALUES ('us-west', 9, 'b') ON CONFLICT (email) " +
+						"DO UPDATE SET visits = users.id RETURNING visits",
+					"WITH new AS (INSERT INTO users VALUES ('us-west', 2, 'x'), ('us-east', 1, 'y') " +
+						"ON CONFLICT DO NOTHING RETURNING 1) SELECT 2 + count(*) FROM new",
 					"SELECT count((SELECT visits FROM users WHERE id = 2 + 0 * n)) / 5000 " +
 						"FROM generate_series(1, 10000) n",
 				} {

@@ -348,15 +348,16 @@ func (b *batch) claimKey(index *indexRule, row []types.Value, ownHomeOnly bool) 
 }
 
 // lockKeys locks and reads the unique keys that were added since the last call, and verifies the claims.
-func (b *batch) lockKeys() error {
+func (b *batch) lockKeys() error { return b.lockKeysWith(kv.ReadOptions{}) }
+
+func (b *batch) lockKeysWith(options kv.ReadOptions) error {
 	if !b.needsLock {
 		return nil
 	}
 	entries := b.uniqueEntries[b.lockedCount:]
-	rows, err := b.uniqueKeys.fetch(b.state, b.lockedCount, kv.ReadOptions{
-		Lock: kv.LockWait, IsForInsert: true, IsRepeatable: b.isRepeatable, ParentKey: b.commonParent.takeKey(len(entries)),
-		AreKeysRandom: b.freshKeyCount == len(entries),
-	})
+	options.Lock, options.IsForInsert, options.IsRepeatable = kv.LockWait, true, b.isRepeatable
+	options.ParentKey, options.AreKeysRandom = b.commonParent.takeKey(len(entries)), b.freshKeyCount == len(entries)
+	rows, err := b.uniqueKeys.fetch(b.state, b.lockedCount, options)
 	b.freshKeyCount = 0
 	if b.lockedCount, b.needsLock = len(b.uniqueEntries), false; err != nil {
 		return err
@@ -370,6 +371,12 @@ func (b *batch) lockKeys() error {
 		}
 	}
 	return nil
+}
+
+// forgetEntriesAfter keeps the first count unique keys, which are locked.
+func (b *batch) forgetEntriesAfter(count int) {
+	b.uniqueKeys.truncate(count)
+	b.uniqueEntries, b.lockedCount = b.uniqueEntries[:count], count
 }
 
 func (b *batch) flushIfFull() error {

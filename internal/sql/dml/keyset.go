@@ -26,6 +26,8 @@ type keySet struct {
 
 func (k *keySet) reset() { k.keys, k.buffer, k.positions = k.keys[:0], k.buffer[:0], nil }
 
+func (k *keySet) truncate(count int) { k.keys, k.positions = k.keys[:count], nil }
+
 // find returns the position of key, or -1.
 func (k *keySet) find(key []byte) int {
 	if k.positions == nil {

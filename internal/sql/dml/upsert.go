@@ -189,16 +189,34 @@ func (n *insertion) requestUniqueKeys(b *batch, row []types.Value) error {
 	if err != nil {
 		return err
 	}
-	n.requestCompetingKeys(b, row, home, allIndexes)
+	n.visitUniqueKeys(b, row, home, allIndexes, b.requestKey)
 	return nil
 }
 
 // lockKeysInOtherHomes locks the unique keys of the proposed rows in the other homes, except those of a row
-// that conflicts in its own: a unique key that was found is in no other region.
+// that conflicts in one: a unique key that was found is in no other region.
 func (n *insertion) lockKeysInOtherHomes(b *batch, proposed *proposedRows) error {
 	if !slices.ContainsFunc(b.indexes, func(index indexRule) bool { return index.isCheckedEverywhere() }) {
 		return nil
 	}
+	return kv.SearchHomes(kv.ReadOptions{}, func(options kv.ReadOptions, isSelected func(kv.RegionID) bool) error {
+		knownCount := b.lockedCount
+		err := n.visitUndecidedKeys(b, proposed, func(key []byte) bool {
+			return !isSelected(kv.GetPartition(key).Home) || b.requestKey(key)
+		})
+		if err != nil {
+			return err
+		}
+		if err := b.lockKeysWith(options); err != nil {
+			b.forgetEntriesAfter(knownCount)
+			return err
+		}
+		return nil
+	})
+}
+
+// visitUndecidedKeys visits the unique keys of the proposed rows for which no conflict has been found yet.
+func (n *insertion) visitUndecidedKeys(b *batch, proposed *proposedRows, visit func([]byte) bool) error {
 	for i, origins := range proposed.origins {
 		row := proposed.getRow(i)
 		home, err := b.layout.GetHome(row)
@@ -210,10 +228,10 @@ func (n *insertion) lockKeysInOtherHomes(b *batch, proposed *proposedRows) error
 			return err
 		}
 		if !hasConflict {
-			n.requestCompetingKeys(b, row, home, origins.fresh)
+			n.visitUniqueKeys(b, row, home, origins.fresh, visit)
 		}
 	}
-	return b.lockKeys()
+	return nil
 }
 
 // isDecidedByKnownKeys reports whether row has a conflict that no key in another home could change.
@@ -231,12 +249,14 @@ func (c *conflictClause) isDecidedByKnownKeys(b *batch, row []types.Value) (bool
 
 const allIndexes = ^uint64(0)
 
-// requestCompetingKeys requests the unique keys of row: those of the set localIndexes only in home.
-func (n *insertion) requestCompetingKeys(b *batch, row []types.Value, home kv.RegionID, localIndexes uint64) {
+// visitUniqueKeys visits the unique keys of row: those of the set localIndexes only in home.
+func (n *insertion) visitUniqueKeys(
+	b *batch, row []types.Value, home kv.RegionID, localIndexes uint64, visit func([]byte) bool,
+) {
 	for i := range b.indexes {
 		if index := &b.indexes[i]; index.hasRow(row) && index.IsUniqueKey(row) {
 			b.newKey = index.AppendKey(b.newKey[:0], home, row)
-			visitCompetingKeys(index.Index, b.newKey, localIndexes&index.bit != 0 || index.determinesHome, b.requestKey)
+			visitCompetingKeys(index.Index, b.newKey, localIndexes&index.bit != 0 || index.determinesHome, visit)
 		}
 	}
 }
@@ -306,7 +326,7 @@ func (a *arbiter) findConflict(b *batch, row []types.Value) (primaryKey []byte, 
 	visitCompetingKeys(a.Index, b.newKey, a.determinesHome, func(key []byte) bool {
 		position := b.uniqueKeys.find(key)
 		if position < 0 {
-			return false // The other homes were not needed.
+			return true // This home was not needed.
 		}
 		entry := &b.uniqueEntries[position]
 		if isFound = entry.isPresent; entry.stored != nil {
