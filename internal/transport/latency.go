@@ -201,7 +201,7 @@ func (t *Transport) updateSlowness() {
 	case now.Sub(m.excessSince) >= minSlowDuration:
 		utilization := (t.config.MeasureBusyTime() - m.busyTimeBefore).Seconds() / now.Sub(m.excessSince).Seconds()
 		m.excessSince = time.Time{}
-		if utilization <= maxMeasurableUtilization {
+		if utilization <= maxMeasurableUtilization || m.getQuality().loss > minExcessLoss {
 			t.markSlow(now, latency)
 		}
 	}
