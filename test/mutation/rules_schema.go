@@ -9,6 +9,9 @@ const (
 
 var schemaConflictMutations = []mutation{
 	{"server", schemaConflictTest, "kv/txn/schema_read.go", "replaced.Timestamp", "t.gateway.host.Clock.Now()"},
+	{"server", "TestOpenSchemaChangeFailsIfAnotherChangesItsResult", "sql/ddl/pending.go",
+		" || !repeated.hasSameEffect(original)", ""},
+	{"server", "TestOpenSchemaChangeBlocksNoUnrelatedOne", "sql/schema/lock.go", "OID(reservedEnd))", "OID(0*reservedEnd))"},
 	{"server", "TestS9ChecksUsedSchemaRows", "kv/txn/commit.go", "= repeated.GlobalReads", "= nil"},
 	{"server", schemaConflictTest, "kv/txn/commit.go", ", GlobalReads: t.listGlobalReads()", ""},
 	{"server", schemaAdoptionTest, "kv/txn/schema_read.go", "t.hasReadSchema = false", ""},
