@@ -419,6 +419,8 @@ type Finish struct {
 	KeepLocks bool
 	// IsGlobalTxn announces that the transaction needs the global log, or with IsStalled waits for one that does.
 	IsGlobalTxn, IsStalled bool
+	// HasSingleHold announces that the transaction commits holds on one row only, and no global row (S17).
+	HasSingleHold bool
 }
 
 // Code implements codec.Message.
@@ -430,4 +432,5 @@ func (f *Finish) Code(c *codec.Codec) {
 	codec.Bool(c, &f.KeepLocks)
 	codec.Bool(c, &f.IsGlobalTxn)
 	codec.Bool(c, &f.IsStalled)
+	codec.Bool(c, &f.HasSingleHold)
 }

@@ -46,7 +46,9 @@ type attempt struct {
 	response *protocol.Response
 	// mayHaveDependencies is set once a local attempt has committed without releasing its locks (S17).
 	mayHaveDependencies bool
-	state               attemptState
+	// isSingleHold is set, on the leader, by a notice with HasSingleHold.
+	isSingleHold bool
+	state        attemptState
 	// commitTimestamp is zero for an abort.
 	commitTimestamp hlc.Timestamp
 	intent          mvcc.Intent
@@ -226,6 +228,7 @@ func (m *Machine) resolve(pending *attempt, commitTimestamp hlc.Timestamp) {
 // Finish implements replica.Machine.
 func (m *Machine) Finish(notice *protocol.Finish, now hlc.Timestamp) {
 	for _, pending := range m.attempts[notice.Txn] {
+		pending.isSingleHold = pending.isSingleHold || notice.HasSingleHold
 		if pending.Mode == protocol.OnePhase || pending.Attempt > notice.Attempt {
 			continue
 		}

@@ -2,6 +2,7 @@ package regional
 
 import (
 	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
 	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
@@ -16,6 +17,10 @@ import (
 //	B, which is still preparing y, follows C: B < A < C < B
 //
 // A dependency ends when the earlier transaction releases its locks, or when its timestamp is settled.
+//
+// A global B has all its locks before it gets its timestamp, so C can precede it only on a global row, or on one
+// with a hold of B. If that is only x, and only in columns that A changes too, then C would have to precede A there.
+// A then needs no dependency on B, and depends on the assignment before B instead.
 
 // dependencyWait serves a protocol.DependencyRequest.
 type dependencyWait struct {
@@ -181,11 +186,41 @@ func (m *Machine) findWriteDependency(write *protocol.Write, order mvcc.CommitOr
 			continue
 		}
 		previous := m.Versions.FindPreviousAssignment(write.Key, fields.Column, order)
+		for m.isSingleHoldWithin(previous.Txn, write.Value) {
+			previous = m.Versions.FindPreviousAssignment(write.Key, fields.Column, previous)
+		}
 		if found := m.getDependencyOn(previous, now); found != (dependency{}) {
 			return found
 		}
 	}
 	return dependency{}
+}
+
+// isSingleHoldWithin reports whether txn has announced a single hold, which changes only columns that delta does.
+func (m *Machine) isSingleHoldWithin(txn protocol.TxnID, delta kv.Row) bool {
+	isAnnounced := false
+	for _, logged := range m.attempts[txn] {
+		isAnnounced = isAnnounced || logged.isSingleHold
+		for i := range logged.Writes {
+			if logged.Writes[i].Kind == protocol.Add && !hasAllColumnsOf(delta, logged.Writes[i].Value) {
+				return false
+			}
+		}
+	}
+	return isAnnounced
+}
+
+// hasAllColumnsOf compares the fields, which are in column order, because a kv.ColumnSet is not exact.
+func hasAllColumnsOf(delta, other kv.Row) bool {
+	fields := delta.Fields()
+	for expected := other.Fields(); expected.Next(); {
+		for fields.Column != expected.Column {
+			if !fields.Next() {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func (m *Machine) getDependencyOn(previous mvcc.CommitOrder, now hlc.Timestamp) dependency {

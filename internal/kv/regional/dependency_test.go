@@ -121,6 +121,44 @@ func TestS17AssignmentWaitsUntilAGlobalOneIsSettled(t *testing.T) {
 	s.expectReplies(protocol.OK)
 }
 
+// commitGlobally logs delta as a global attempt, and commits it at commitTimestamp.
+func (s assignmentScript) commitGlobally(number int, delta kv.Row, commitTimestamp hlc.Timestamp, hasSingleHold bool) {
+	txn, now := getTxnID(number), hlc.Timestamp(100+number)
+	writes := []protocol.Write{newDeltaWrite(delta)}
+	request := &protocol.PrepareRequest{Txn: txn, Attempt: 1, Mode: protocol.Global, Writes: writes}
+	s.NewPrepare(request, replicatest.Responder).Resume(replicatest.WithLease(origin + now))
+	s.replicate(now)
+	s.Finish(&protocol.Finish{Txn: txn, KeepLocks: true, HasSingleHold: hasSingleHold}, origin+now)
+	participants := []protocol.Participant{{Group: testGroup.ID, Attempt: 1}}
+	s.LearnCommit(&protocol.CommitRecord{Txn: txn, Timestamp: origin + commitTimestamp, Participants: participants})
+	s.node.GlobalDecided.Timestamp = hlc.MaxTimestamp
+}
+
+func TestS17AssignmentSkipsOnlyASingleGlobalHoldOnItsOwnColumns(t *testing.T) {
+	sameColumns := kv.NewRow(nil).AppendInt(1, 1).AppendAssignment(2, nil)
+	furtherColumn := kv.NewRow(nil).AppendInt(1, 1).AppendAssignment(2, nil).AppendAssignment(3, nil)
+	for name, test := range map[string]struct {
+		delta                kv.Row
+		followsAnotherCommit bool
+		expected             protocol.Status
+	}{
+		"same columns":         {sameColumns, false, protocol.OK},
+		"further column":       {furtherColumn, false, protocol.Blocked},
+		"after another commit": {sameColumns, true, protocol.Blocked},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newAssignmentScript(t)
+			if test.followsAnotherCommit {
+				s.commitGlobally(1, sameColumns, 200, false)
+			}
+			s.commitGlobally(2, test.delta, 210, true)
+			s.prepareAssignment(3, protocol.Parallel, 300)
+			s.reportCommit(3, 300, 310, true)
+			s.expectReplies(test.expected)
+		})
+	}
+}
+
 func TestS17CommitKeepsItsLocksUntilItIsSettled(t *testing.T) {
 	for name, commit := range map[string]func(assignmentScript){
 		"notice": func(s assignmentScript) {

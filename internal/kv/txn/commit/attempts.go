@@ -122,6 +122,11 @@ func (r *Attempts) AnnounceStall() protocol.Finish {
 	return notice
 }
 
+// announceSingleHold tells group that it has the transaction's only row with a hold (S17).
+func (r *Attempts) announceSingleHold(group kv.GroupID) protocol.Finish {
+	return protocol.Finish{Groups: []kv.GroupID{group}, Txn: r.txn, KeepLocks: true, HasSingleHold: true}
+}
+
 // Abort aborts every attempt so far and releases the locks.
 func (r *Attempts) Abort() protocol.Finish {
 	invariant.Assert(r.inDoubt == 0, "a gateway aborts no attempt in doubt")

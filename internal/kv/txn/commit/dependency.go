@@ -18,6 +18,23 @@ func (p *Plan) hasAssignments() bool {
 	})
 }
 
+// maybeAnnounceSingleHold spares later assignments their dependency on this global commit, if another transaction
+// can precede it on one row only. Locks protect its regional rows without a hold, but not its global rows.
+func (m *Machine) maybeAnnounceSingleHold() {
+	holdCount, group := 0, kv.GroupID(0)
+	for _, participant := range m.plan.Participants {
+		for i := range participant.Prepare.Writes {
+			if participant.Prepare.Writes[i].Kind == protocol.Add {
+				holdCount++
+				group = participant.Prepare.Group
+			}
+		}
+	}
+	if holdCount == 1 && len(m.plan.GlobalWrites) == 0 && m.plan.hasAssignments() {
+		m.effects.Notice = m.attempts.announceSingleHold(group)
+	}
+}
+
 func (m *Machine) startAwaitingDependencies() {
 	m.requestDependencies()
 	m.effects.Notice = m.attempts.commitLocalAttempt(m.commitTimestamp)

@@ -179,6 +179,9 @@ func formatNotice(notice protocol.Finish) string {
 	if notice.CommitTimestamp != 0 {
 		action = fmt.Sprintf("commit attempt %d at %s", notice.Attempt, formatTime(notice.CommitTimestamp))
 	}
+	if notice.HasSingleHold {
+		action = "single hold"
+	}
 	if notice.KeepLocks {
 		action += ", keep locks"
 	}
