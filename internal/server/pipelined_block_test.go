@@ -64,8 +64,11 @@ func TestHotRowRefusesNoBlockThatArrivesWithItsCommit(t *testing.T) {
 					t.Errorf("%s without COMMIT: got %v, expected a refusal", name, err)
 				}
 				servertest.Execute(t, remote, "ROLLBACK")
-				if err := send(t, remote, slices.Concat(block, []string{"COMMIT"})); err != nil {
-					t.Errorf("%s %q with COMMIT: %v", name, block, err)
+				startedAt := time.Now()
+				err = send(t, remote, slices.Concat(block, []string{"COMMIT"}))
+				// The row stays hot for 2 s.
+				if elapsed := time.Since(startedAt); err != nil || elapsed > time.Second {
+					t.Errorf("%s %q with COMMIT: error %v after %v", name, block, err, elapsed)
 				}
 			}
 		}

@@ -28,9 +28,9 @@ type queue struct {
 	isDirty, isContended bool
 }
 
-// findPosition returns the number of waiters whose turn comes before that of r.
+// findPosition returns the number of waiters whose turn does not come after that of r.
 func (q *queue) findPosition(r *request) int {
-	return sort.Search(len(q.waiters), func(i int) bool { return r.compareTurn(&q.waiters[i].request) <= 0 })
+	return sort.Search(len(q.waiters), func(i int) bool { return r.compareTurn(&q.waiters[i].request) < 0 })
 }
 
 func (q *queue) insert(position int, waiter *Waiter) {

@@ -108,9 +108,11 @@ func TestFailuresUnderALearnedLockDoNotRenewIt(t *testing.T) {
 		// The lock precedes a hold, which then commits first.
 		buyer, writer := c.begin(4), c.begin(2)
 		buyer.reserve(key, 1)
-		value := writer.getAs(profile, key)
-		buyer.commit()
-		c.expectCode(writer.update(key, value-1).tryCommit(), "40001")
+		writer.getAs(profile, key)
+		other := newKey(partitionA, "other")
+		buyer.put(other, 1).commit()
+		c.expectCode(writer.tryPut(other, 2), "40001")
+		writer.Rollback()
 		expectEqual(c, "lock after 601 s", profile.GetHighestReadLock(learnedAt.Add(601*time.Second)), kv.NoReadLock)
 	})
 }

@@ -262,7 +262,7 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 			return err
 		}
 		if t.snapshot < t.uncertaintyLimit && t.prefersReadReplicas(batch) {
-			err = t.moveSnapshot(ctx, t.uncertaintyLimit)
+			err = t.moveSnapshotForReplicas(ctx)
 		} else {
 			isServed, err = t.tryReadBatch(ctx, batch)
 		}
@@ -273,6 +273,17 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 	earlierReadCount := len(t.reads)
 	consume()
 	return t.finishRead(ctx, batch, earlierReadCount)
+}
+
+// moveSnapshotForReplicas lets read replicas serve, or else has the transaction read at the leaders from now on.
+// Those need a higher snapshot only if the rows that they serve have changed too (S5).
+func (t *transaction) moveSnapshotForReplicas(ctx context.Context) error {
+	err := t.tryMoveSnapshot(ctx, t.uncertaintyLimit)
+	if errors.Is(err, errSnapshotKept) {
+		t.readsAtLeaders = true
+		return nil
+	}
+	return err
 }
 
 // tryReadBatch runs batch once, and reports whether it was served at the snapshot.
@@ -310,9 +321,13 @@ func (t *transaction) finishRead(ctx context.Context, batch *readBatch, earlierR
 		// The move may insert reads before those of this statement (narrowSchemaRead).
 		offsetInStatement := earlierReadCount - t.statement.firstRead
 		t.aheadOfSnapshotFrom = earliest
-		err := t.moveSnapshot(ctx, latest)
+		err := t.tryMoveSnapshot(ctx, latest)
 		t.aheadOfSnapshotFrom = 0
-		if t.snapshot < latest && t.failure == nil && !errors.Is(err, kv.ErrRestartStatement) {
+		if errors.Is(err, errSnapshotKept) {
+			t.abandonOptionalLocks()
+			return t.restartStatement()
+		}
+		if t.snapshot < latest && t.failure == nil {
 			// The transaction may continue from a savepoint, and the caller has not seen these rows.
 			t.discardReads(t.statement.firstRead + offsetInStatement)
 		}

@@ -164,6 +164,9 @@ func (t *transaction) pickReplicas(c *readCall) {
 // prefersReadReplicas reports whether the batch reads, without locks, rows of another region that
 // have a replica in this one. Those can serve only at the uncertainty limit or above.
 func (t *transaction) prefersReadReplicas(batch *readBatch) bool {
+	if t.readsAtLeaders {
+		return false
+	}
 	for _, c := range batch.calls {
 		if t.isRemote(c.Home) && !c.read.TakesLocks() && len(t.gateway.router.ListNearbyReplicas(c.Group)) > 0 {
 			return true

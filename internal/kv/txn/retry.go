@@ -29,6 +29,8 @@ type retryHistory struct {
 	firstStart                        hlc.Timestamp
 	failureCount, globalConflictCount int
 	wasVictim                         bool
+	// wasRemoteReader is set if the last attempt only read, and rows of several regions changed as it began.
+	wasRemoteReader bool
 }
 
 // recognizeRetry takes the transaction for a retry if it begins with the same statement as the failed
@@ -52,6 +54,7 @@ func (t *transaction) recordOutcome() {
 	history := t.history
 	history.firstStart = cmp.Or(history.firstStart, t.id.Start)
 	history.failureCount++
+	history.wasRemoteReader = t.readsAtLeaders && t.hasOnlyRead()
 	history.wasVictim = history.wasVictim || pgerror.GetCode(t.failure) == pgerrcode.DeadlockDetected
 	if t.hasGlobalConflict {
 		history.globalConflictCount++

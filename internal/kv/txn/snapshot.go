@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"regionsql/internal/base/invariant"
@@ -73,7 +74,8 @@ func (t *transaction) takeSnapshot(ctx context.Context) error {
 	}
 	// A query with a staleness bound reports its timestamp, which should not lie in the future.
 	// One that falls back to a default read has dropped its bound, but already has a snapshot.
-	if t.history.failureCount > 0 && t.options.ReadOnly && t.statement.MaxStaleness == 0 && t.snapshot == 0 {
+	avoidsUncertainty := t.history.failureCount > 0 && (t.options.ReadOnly || t.history.wasRemoteReader)
+	if avoidsUncertainty && t.statement.MaxStaleness == 0 && t.snapshot == 0 {
 		now = limit
 	}
 	var err error
@@ -136,6 +138,17 @@ func (t *transaction) ReadTimestamp() hlc.Timestamp {
 	return t.snapshot
 }
 
+var errSnapshotKept = errors.New("txn: an earlier read prevents the move of the snapshot")
+
+// tryMoveSnapshot is moveSnapshot for a caller that has another way to read. If an earlier statement's read has
+// changed, a transaction that has only read gets errSnapshotKept and stays usable. One that writes could not commit.
+func (t *transaction) tryMoveSnapshot(ctx context.Context, target hlc.Timestamp) error {
+	t.mayKeepSnapshot = t.hasOnlyRead()
+	err := t.moveSnapshot(ctx, target)
+	t.mayKeepSnapshot = false
+	return err
+}
+
 // moveSnapshot makes target the snapshot if everything read so far is the same there. If only reads
 // of the current statement differ, it discards those and returns kv.ErrRestartStatement.
 func (t *transaction) moveSnapshot(ctx context.Context, target hlc.Timestamp) error {
@@ -165,10 +178,8 @@ func (t *transaction) moveSnapshot(ctx context.Context, target hlc.Timestamp) er
 			return err
 		}
 	}
-	if changed != nil && t.aheadOfSnapshotFrom != 0 && t.hasOnlyRead() {
-		// Only an optional lock has returned rows above the snapshot.
-		t.abandonOptionalLocks()
-		return t.restartStatement()
+	if changed != nil && t.mayKeepSnapshot {
+		return errSnapshotKept
 	}
 	if changed != nil {
 		return t.failWithConflict(kv.GetPartition(changed.Span.Start).Home, changed)

@@ -36,6 +36,8 @@ type transaction struct {
 	observedTimestamps []observedTimestamp
 	isSnapshotFixed    bool
 	hasReadSchema      bool
+	// mayKeepSnapshot is set during tryMoveSnapshot, and readsAtLeaders by moveSnapshotForReplicas.
+	mayKeepSnapshot, readsAtLeaders bool
 	// wasStale is set once a bounded-stale snapshot has moved to the present.
 	wasStale bool
 	// newestGlobalChange is the latest change of a global row that a read has reflected.

@@ -71,27 +71,37 @@ func TestBlocksThatRaceForAUniqueKeyDoNotDeadlock(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		start, states := time.Now(), make([]string, len(target.Nodes))
-		var clients sync.WaitGroup
-		for i, node := range target.Nodes {
-			conn, err := target.Connect(t.Context(), node)
-			if err != nil {
+		for clause, loserState := range map[string]string{"": pgerrcode.UniqueViolation, "ON CONFLICT DO NOTHING": ""} {
+			if err := target.ExecuteAll(t.Context(), "DELETE FROM users; DELETE FROM counters"); err != nil {
 				t.Fatal(err)
 			}
-			clients.Go(func() {
-				defer conn.Close()
-				states[i] = client.GetSQLState(runBlock(conn, i, []string{
-					"INSERT INTO counters VALUES (gateway_region(), 10 + CLIENT, 0)",
-					"INSERT INTO users VALUES (gateway_region(), CLIENT, 'a@example.com')",
-				}))
-			})
-		}
-		clients.Wait()
-		t.Logf("the race took %v", time.Since(start))
-		slices.Sort(states)
-		expected := append([]string{""}, slices.Repeat([]string{pgerrcode.UniqueViolation}, len(states)-1)...)
-		if !slices.Equal(states, expected) {
-			t.Errorf("got the SQLSTATEs %q, expected %q", states, expected)
+			start := time.Now()
+			states := runBlockOnEachNode(t, target, "INSERT INTO counters VALUES (gateway_region(), CLIENT, 0)",
+				"INSERT INTO users VALUES (gateway_region(), CLIENT, 'a@example.com') "+clause)
+			t.Logf("the race took %v", time.Since(start))
+			expected := append([]string{""}, slices.Repeat([]string{loserState}, len(states)-1)...)
+			if !slices.Equal(states, expected) {
+				t.Errorf("clause %q: got the SQLSTATEs %q, expected %q", clause, states, expected)
+			}
 		}
 	})
+}
+
+// runBlockOnEachNode runs the blocks concurrently, and returns their sorted SQLSTATEs.
+func runBlockOnEachNode(t *testing.T, target *client.Target, statements ...string) []string {
+	states := make([]string, len(target.Nodes))
+	var clients sync.WaitGroup
+	for i, node := range target.Nodes {
+		conn, err := target.Connect(t.Context(), node)
+		if err != nil {
+			t.Fatal(err)
+		}
+		clients.Go(func() {
+			defer conn.Close()
+			states[i] = client.GetSQLState(runBlock(conn, i, statements))
+		})
+	}
+	clients.Wait()
+	slices.Sort(states)
+	return states
 }
