@@ -14,6 +14,9 @@ type ReadLock uint8
 
 const (
 	NoReadLock ReadLock = iota
+	// HoldUpdateLock is added to the hold of an escrow update, for a transaction that goes on to read the row.
+	// It does not apply to the statement's reads.
+	HoldUpdateLock
 	// SharedReadLock suits a transaction that writes elsewhere.
 	SharedReadLock
 	// RowUpdateLock is an exclusive lock on the rows, for a transaction that goes on to change one. Shared
@@ -98,22 +101,25 @@ func (p *StatementProfile) RecordAbsence(areAbsent bool) {
 	}
 }
 
-// GetReadLock returns the lock that the statement's reads of index take. A retry acts on a single conflict.
+// GetReadLock returns the lock that the statement's reads of index take.
 func (p *StatementProfile) GetReadLock(index IndexID, isRetry bool, now hlc.Timestamp) ReadLock {
-	if now >= hlc.Timestamp(p.lastExpiry.Load()) {
-		return NoReadLock
+	for lock := SpanUpdateLock; lock >= SharedReadLock; lock-- {
+		if p.TakesLock(index, lock, isRetry, now) {
+			return lock
+		}
 	}
-	minScore := minLockingScore
-	if isRetry {
-		minScore = 1
+	return NoReadLock
+}
+
+// TakesLock reports whether the statement has learned lock for index. A retry acts on a single conflict.
+func (p *StatementProfile) TakesLock(index IndexID, lock ReadLock, isRetry bool, now hlc.Timestamp) bool {
+	if now >= hlc.Timestamp(p.lastExpiry.Load()) {
+		return false
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	lock := SpanUpdateLock
-	for lock > NoReadLock && p.scores[scoreKey{index, lock}].getValue(now) < minScore {
-		lock--
-	}
-	return lock
+	score := p.scores[scoreKey{index, lock}].getValue(now)
+	return score >= minLockingScore || (isRetry && score > 0)
 }
 
 // GetHighestReadLock returns the highest lock that the statement takes in any index.

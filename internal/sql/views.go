@@ -112,6 +112,7 @@ func (s *Session) listActivity() (rows [][]types.Value) {
 
 var learnedLockNames = [...]string{
 	kv.NoReadLock: "none", kv.SharedReadLock: "shared", kv.RowUpdateLock: "update", kv.SpanUpdateLock: "span update",
+	kv.HoldUpdateLock: "update",
 }
 
 func (s *Session) listStatistics() (rows [][]types.Value) {

@@ -139,7 +139,7 @@ func (t *transaction) checkHoldResponse(hold *escrowCall) {
 		// The statement has asked only for the hold.
 		hold.addsUpdateLock, hold.Response = false, nil
 	default:
-		t.recordLearnedLock(learnedLock{key: key, lock: kv.RowUpdateLock, columns: hold.write.Changed, isForHold: true})
+		t.recordLearnedLock(learnedLock{key: key, lock: kv.HoldUpdateLock, columns: hold.write.Changed})
 		t.recordWaitOutcome(key, response)
 	}
 }

@@ -35,9 +35,7 @@ type learnedLock struct {
 	lock      kv.ReadLock
 	// columns are those that the statement asked for. An exclusive lock widens the read itself to all.
 	columns kv.ColumnSet
-	// isForHold is set for the update lock of an escrow update.
-	isForHold bool
-	wait      waitOutcome
+	wait    waitOutcome
 }
 
 // waitOutcome says what a learned lock has waited for. The highest of its requests counts.
@@ -92,7 +90,8 @@ func (t *transaction) findLearnedLock(key []byte) kv.ReadLock {
 
 // shouldAddUpdateLock reports whether the current statement has learned to take an update lock with hold.
 func (t *transaction) shouldAddUpdateLock(hold *escrowCall) bool {
-	return t.findLearnedLock(hold.write.Key) >= kv.RowUpdateLock
+	profile, index, isRetry := t.statement.Profile, kv.GetIndexID(hold.write.Key), t.history.failureCount > 0
+	return profile != nil && profile.TakesLock(index, kv.HoldUpdateLock, isRetry, t.gateway.host.Clock.Latest())
 }
 
 func (t *transaction) recordLearnedLock(learned learnedLock) {
@@ -167,10 +166,10 @@ func (t *transaction) evaluateLearnedLocks() {
 
 func (t *transaction) findLockInHindsight(learned *learnedLock) kv.ReadLock {
 	switch {
-	case !learned.isForHold:
+	case learned.lock != kv.HoldUpdateLock:
 		return t.findNeededLock(learned.statement, kv.GetIndexID(learned.key), learned.columns)
 	case t.isReadAfter(learned.statement, learned.key, learned.columns):
-		return kv.RowUpdateLock
+		return kv.HoldUpdateLock
 	}
 	return kv.NoReadLock
 }
@@ -191,7 +190,7 @@ func (t *transaction) learnFromConflict() {
 		}
 		needed, taken := kv.NoReadLock, t.getTakenLock(statement, index)
 		if slices.ContainsFunc(t.getConditionsOf(statement), isBlamedHold) {
-			needed = kv.RowUpdateLock
+			needed = kv.HoldUpdateLock
 		} else if slices.ContainsFunc(t.getReadsOf(statement), isBlamedRead) {
 			needed = t.findNeededLock(statement, index, contested.Columns&taken.columns)
 		}

@@ -40,11 +40,11 @@ func TestHoldOnOtherColumnsCausesNoExclusiveLearnedLock(t *testing.T) {
 	})
 }
 
-// newLockingProfile returns a profile that has just learned to lock the rows in the index of key.
-func (c *testCluster) newLockingProfile(key []byte) *kv.StatementProfile {
+// newLockingProfile returns a profile that has just learned lock for the index of key.
+func (c *testCluster) newLockingProfile(key []byte, lock kv.ReadLock) *kv.StatementProfile {
 	profile := new(kv.StatementProfile)
 	for range 2 {
-		profile.RecordConflict(kv.GetIndexID(key), kv.RowUpdateLock, c.nodes[2].host.Clock.Now())
+		profile.RecordConflict(kv.GetIndexID(key), lock, c.nodes[2].host.Clock.Now())
 	}
 	return profile
 }
@@ -54,7 +54,7 @@ func (c *testCluster) newLockingProfile(key []byte) *kv.StatementProfile {
 func (c *testCluster) findLockAfterContention(
 	listKeys func(index int) [][]byte, columns kv.ColumnSet, write func(writer *client, key []byte),
 ) kv.ReadLock {
-	profile := c.newLockingProfile(listKeys(0)[0])
+	profile := c.newLockingProfile(listKeys(0)[0], kv.RowUpdateLock)
 	for index := range 8 {
 		go func() {
 			writer, read := c.begin(2), listKeys(index)
@@ -103,7 +103,7 @@ func TestFailuresUnderALearnedLockDoNotRenewIt(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		key := newKey(partitionA, "row")
 		c.begin(1).put(key, 100).commit()
-		profile, learnedAt := c.newLockingProfile(key), c.nodes[2].host.Clock.Now()
+		profile, learnedAt := c.newLockingProfile(key, kv.RowUpdateLock), c.nodes[2].host.Clock.Now()
 		time.Sleep(2 * time.Second)
 		// The lock precedes a hold, which then commits first.
 		buyer, writer := c.begin(4), c.begin(2)

@@ -79,5 +79,8 @@ func (t *transaction) abandonOptionalLocks() {
 // releaseLocks gives up the locks that no logged attempt needs. The prepare takes them again (S7).
 func (t *transaction) releaseLocks() {
 	t.lockedRow = lockedRow{}
+	for i := range t.reads {
+		t.reads[i].Locked = false
+	}
 	t.sendNotice(t.attempts.ReleaseLocks())
 }

@@ -19,7 +19,7 @@ func runWithLearnedLock(t *testing.T, test func(c *testCluster, first, second []
 	runCluster(t, nil, func(c *testCluster) {
 		first, second := newKey(partitionA, "first"), newKey(partitionA, "second")
 		c.begin(1).put(first, 100).put(second, 100).commit()
-		test(c, first, second, c.newLockingProfile(first))
+		test(c, first, second, c.newLockingProfile(first, kv.RowUpdateLock))
 	})
 }
 
@@ -71,7 +71,8 @@ func TestReaderThatPrecededHoldsMayReadOtherRegions(t *testing.T) {
 }
 
 func TestLearnedUpdateLockAdmitsPlainHolds(t *testing.T) {
-	runWithLearnedLock(t, func(c *testCluster, stock, _ []byte, profile *kv.StatementProfile) {
+	runWithLearnedLock(t, func(c *testCluster, stock, _ []byte, _ *kv.StatementProfile) {
+		profile := c.newLockingProfile(stock, kv.HoldUpdateLock)
 		c.exceedBudget(stock)
 		for _, node := range []kv.NodeID{2, 4} {
 			buyer := c.beginWithProfile(node, profile)
@@ -85,7 +86,8 @@ func TestLearnedUpdateLockAdmitsPlainHolds(t *testing.T) {
 }
 
 func TestHoldsSurviveADeadlockOfLearnedUpdateLocks(t *testing.T) {
-	runWithLearnedLock(t, func(c *testCluster, first, second []byte, profile *kv.StatementProfile) {
+	runWithLearnedLock(t, func(c *testCluster, first, second []byte, _ *kv.StatementProfile) {
+		profile := c.newLockingProfile(first, kv.HoldUpdateLock)
 		older, younger := c.beginWithProfile(2, profile), c.beginWithProfile(2, profile)
 		older.reserve(first, 1)
 		younger.reserve(second, 1)

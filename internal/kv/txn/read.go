@@ -296,9 +296,9 @@ func (t *transaction) tryReadBatch(ctx context.Context, batch *readBatch) (isSer
 	if err != nil || batch.divideIfTooLarge() {
 		return false, err
 	}
-	if batch.hasLostRaceForKey() {
+	if t.hasLostRaceForKey(batch) {
 		t.releaseLocks()
-		return false, nil
+		return false, t.restartStatement()
 	}
 	return t.checkResponses(ctx, batch)
 }

@@ -115,24 +115,26 @@ func (b *readBatch) divideIfTooLarge() bool {
 	return isTooLarge
 }
 
-// hasLostRaceForKey reports whether the batch is a deadlock victim on a key that it also locks in another home. Two
-// inserts of a key that is unique across regions each get its lock in the nearer ones. In a single index they would
-// only queue, so the victim releases its locks and waits for the winner instead of failing.
-func (b *readBatch) hasLostRaceForKey() bool {
-	if !b.isForInsert {
-		return false
-	}
-	victim := b.findRefused(func(status protocol.Status) bool { return status == protocol.Deadlock })
-	if victim == nil {
+// hasLostRaceForKey reports whether batch is a deadlock victim on a key that its statement also locks in another home.
+// Two inserts of a key that is unique across regions each get its lock in the nearer ones. In a single index they
+// would only queue, so the victim releases its locks and waits for the winner instead of failing.
+func (t *transaction) hasLostRaceForKey(batch *readBatch) bool {
+	victim := batch.findRefused(func(status protocol.Status) bool { return status == protocol.Deadlock })
+	if victim == nil || !batch.isForInsert || t.isBulk() {
 		return false
 	}
 	awaited := victim.Response.Contested.Span.Start
 	isSameInOtherHome := func(key []byte) bool {
-		isSameIndex := kv.GetIndexID(key) == kv.GetIndexID(awaited)
-		return isSameIndex && bytes.Equal(key[kv.IndexPrefixLength:], awaited[kv.IndexPrefixLength:])
+		isCompeting := kv.GetIndexID(key) == kv.GetIndexID(awaited) && kv.GetPartition(key).Home != victim.Home
+		return isCompeting && bytes.Equal(key[kv.IndexPrefixLength:], awaited[kv.IndexPrefixLength:])
 	}
-	return slices.ContainsFunc(b.calls, func(c *readCall) bool {
-		return c.Home != victim.Home && slices.ContainsFunc(c.read.Keys, isSameInOtherHome)
+	for _, read := range t.reads[t.statement.firstRead:] {
+		if read.Locked && isSameInOtherHome(read.Span.Start) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(batch.calls, func(c *readCall) bool {
+		return slices.ContainsFunc(c.read.Keys, isSameInOtherHome)
 	})
 }
 

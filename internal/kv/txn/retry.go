@@ -63,8 +63,8 @@ func (t *transaction) recordOutcome() {
 }
 
 func (t *transaction) getPriority() protocol.Priority {
-	// Neither a schema change nor a bulk write has a concurrent form that a refusal could point to.
-	isInteractive := t.options.IsInteractive && !t.locksSchema && !t.isBulk()
+	// A refusal must be able to point to a concurrent form, which a bulk write lacks too.
+	isInteractive := t.options.IsInteractive && !t.hasNoConcurrentForm && !t.isBulk()
 	return protocol.Priority{
 		FirstStart: t.history.firstStart, IsInteractive: isInteractive, IsContended: t.hasWaited,
 		WasVictim: t.history.wasVictim,

@@ -64,10 +64,12 @@ type transaction struct {
 	writes     writeBuffer
 	byteCount  int
 
-	history                 retryHistory
-	locksReads, locksSchema bool
-	attempts                commit.Attempts
-	restartCount            int
+	history    retryHistory
+	locksReads bool
+	// hasNoConcurrentForm is set by a lock that the client cannot avoid: on the schema, or instead of a hold.
+	hasNoConcurrentForm bool
+	attempts            commit.Attempts
+	restartCount        int
 	// releaseBatchSlot is set once the transaction has passed the batchLimiter.
 	releaseBatchSlot func()
 	lockedRow        lockedRow

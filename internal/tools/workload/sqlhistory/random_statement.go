@@ -90,6 +90,18 @@ var writeShapes = []shape{
 		keyBit := pick(g.random, regionBit, regionBit, shardBit, itemBit)
 		g.appendStatement(g.buildMove(pick(g.random, id, id, id^keyBit), keyBit))
 	}},
+	// Rows of different regions race for one unique key. The loser releases its earlier locks.
+	{3, func(g *generator, id rowID) {
+		claimant := getParent(id) ^ rowID(g.random.IntN(rowsPerTable))
+		g.appendStatement(g.buildUpsert(claimant, 1))
+		g.appendPointUpdate(claimant, g.assignConstant(token, 1))
+	}},
+	// A later assignment does not depend on a global commit with a single hold (S17).
+	{3, func(g *generator, id rowID) {
+		g.appendStatement(g.drawReservation(id, projection{}))
+		g.appendPointUpdate(id, g.drawIndependentAssignment())
+		g.appendOverwrite(g.drawOtherRow(id))
+	}},
 	{2, func(g *generator, id rowID) { g.appendStatement(g.buildCopy(id, g.drawRow())) }},
 	{3, (*generator).appendTransfer},
 	{2, func(g *generator, id rowID) {

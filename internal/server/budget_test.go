@@ -74,3 +74,13 @@ func TestHotRowRefusesNoBlockThatArrivesWithItsCommit(t *testing.T) {
 		}
 	})
 }
+
+func TestHotRowRefusesNoDecrementThatNeedsALock(t *testing.T) {
+	runWithHotRow(t, createInStockIndex, 21, func(t *testing.T, cluster *servertest.Cluster, _ *pgx.Conn) {
+		remote := cluster.Connect(2)
+		exceedBudget(t, cluster, remote)
+		// The sale of the last unit removes the row from the index.
+		servertest.Execute(t, remote, "BEGIN; "+reserveWithoutGuard)
+		servertest.Execute(t, remote, "COMMIT")
+	})
+}
