@@ -170,6 +170,8 @@ type Txn interface {
 	// RequireLocks says that the client relies on the row locks that the transaction takes from now on.
 	// A commit without writes then fails with 40001 if one was lost, at the cost of a round trip.
 	RequireLocks()
+	// ExemptFromBudget rules out 53400 for the following locks, because the client has no way to avoid them.
+	ExemptFromBudget()
 	// MaybeForward returns the *ForwardError that a lock on key would. After nil, the transaction stays here.
 	MaybeForward(key []byte) error
 	// Savepoint marks the writes so far.

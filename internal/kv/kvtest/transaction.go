@@ -138,6 +138,9 @@ func (t *transaction) tryLock(key string, willWait bool) (<-chan struct{}, error
 	return t.store.released, nil
 }
 
+// ExemptFromBudget implements kv.Txn.
+func (t *transaction) ExemptFromBudget() {}
+
 // RequireLocks does nothing, since this store loses no lock.
 func (t *transaction) RequireLocks() {}
 

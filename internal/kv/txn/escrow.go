@@ -41,7 +41,7 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 	switch response.Status {
 	case protocol.OK, protocol.NoRow, protocol.Violated:
 	case protocol.Inapplicable:
-		t.hasNoConcurrentForm = true
+		t.ExemptFromBudget()
 		return kv.EscrowInapplicable, nil
 	default:
 		return 0, t.convertRefusal(&hold.call)

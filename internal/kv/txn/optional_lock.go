@@ -5,7 +5,6 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -13,7 +12,7 @@ import (
 
 // An optional lock is one that the statement did not ask for: it has learned it (learning.go), or belongs to a
 // retry (retry.go). It guesses that the transaction will write. So a transaction that has only read never fails
-// for one. It abandons its optional locks instead, and continues at its snapshot. If it writes after all, its
+// for one. It releases its optional locks instead, and continues at its snapshot. If it writes after all, its
 // prepare validates those reads like any others (S7).
 
 // addReadLocks makes the tracked read c take the locks that its statement has learned, or that a retry needs.
@@ -42,7 +41,7 @@ func (t *transaction) addReadLocks(c *readCall) {
 }
 
 func (t *transaction) mayLockOptionally(home kv.RegionID) bool {
-	if t.hasAbandonedLocks || t.isRefused() {
+	if t.hasReleasedLocks || t.isRefused() {
 		return false
 	}
 	// recordLockHome fails such a transaction, which is right only if it writes.
@@ -69,15 +68,10 @@ func (t *transaction) hasOptionalLockFailed(batch *readBatch, err error) bool {
 	})
 }
 
-// abandonOptionalLocks releases the locks of a transaction that has only read, and makes it take no further ones.
-func (t *transaction) abandonOptionalLocks() {
-	invariant.Assert(t.hasOnlyRead(), "only optional locks are abandoned")
-	t.hasAbandonedLocks = true
-	t.releaseLocks()
-}
-
-// releaseLocks gives up the locks that no logged attempt needs. The prepare takes them again (S7).
+// releaseLocks gives up the locks that no logged attempt needs, and ends optional locking. The prepare takes
+// them again (S7).
 func (t *transaction) releaseLocks() {
+	t.hasReleasedLocks = true
 	t.lockedRow = lockedRow{}
 	for i := range t.reads {
 		t.reads[i].Locked = false

@@ -67,7 +67,7 @@ func (t *transaction) classifyLocks(batch *readBatch) error {
 		if !c.hasOptionalLocks {
 			t.hasRequestedLocks = true
 			t.statement.lastWrittenKey, t.statement.isLastWriteEscrow = c.read.GetFirstKey(), false
-			t.hasNoConcurrentForm = t.hasNoConcurrentForm || kv.GetIndexID(c.read.GetFirstKey()).IsInternal()
+			t.locksSchema = t.locksSchema || kv.GetIndexID(c.read.GetFirstKey()).IsInternal()
 		}
 		c.read.IsGlobalTxn, c.read.Priority = t.isGlobalTxn(), t.getPriority()
 		c.read.MayPrecede = t.isOptimistic() && c.canPrecede()

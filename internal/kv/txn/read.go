@@ -290,7 +290,7 @@ func (t *transaction) moveSnapshotForReplicas(ctx context.Context) error {
 func (t *transaction) tryReadBatch(ctx context.Context, batch *readBatch) (isServed bool, err error) {
 	err = t.runReadBatch(ctx, batch)
 	if t.hasOptionalLockFailed(batch, err) {
-		t.abandonOptionalLocks()
+		t.releaseLocks()
 		return false, nil
 	}
 	if err != nil || batch.divideIfTooLarge() {
@@ -324,7 +324,7 @@ func (t *transaction) finishRead(ctx context.Context, batch *readBatch, earlierR
 		err := t.tryMoveSnapshot(ctx, latest)
 		t.aheadOfSnapshotFrom = 0
 		if errors.Is(err, errSnapshotKept) {
-			t.abandonOptionalLocks()
+			t.releaseLocks()
 			return t.restartStatement()
 		}
 		if t.snapshot < latest && t.failure == nil {

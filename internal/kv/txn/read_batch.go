@@ -123,6 +123,10 @@ func (t *transaction) hasLostRaceForKey(batch *readBatch) bool {
 	if victim == nil || !batch.isForInsert || t.isBulk() {
 		return false
 	}
+	if t.hasReleasedLocks {
+		// The detector may still count those locks.
+		return true
+	}
 	awaited := victim.Response.Contested.Span.Start
 	isSameInOtherHome := func(key []byte) bool {
 		isCompeting := kv.GetIndexID(key) == kv.GetIndexID(awaited) && kv.GetPartition(key).Home != victim.Home

@@ -62,9 +62,12 @@ func (t *transaction) recordOutcome() {
 	t.session.lastFailure = history
 }
 
+// ExemptFromBudget implements kv.Txn.
+func (t *transaction) ExemptFromBudget() { t.options.IsInteractive = false }
+
 func (t *transaction) getPriority() protocol.Priority {
-	// A refusal must be able to point to a concurrent form, which a bulk write lacks too.
-	isInteractive := t.options.IsInteractive && !t.hasNoConcurrentForm && !t.isBulk()
+	// Neither a schema change nor a bulk write has a concurrent form that a refusal could point to.
+	isInteractive := t.options.IsInteractive && !t.locksSchema && !t.isBulk()
 	return protocol.Priority{
 		FirstStart: t.history.firstStart, IsInteractive: isInteractive, IsContended: t.hasWaited,
 		WasVictim: t.history.wasVictim,

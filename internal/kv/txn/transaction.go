@@ -64,12 +64,10 @@ type transaction struct {
 	writes     writeBuffer
 	byteCount  int
 
-	history    retryHistory
-	locksReads bool
-	// hasNoConcurrentForm is set by a lock that the client cannot avoid: on the schema, or instead of a hold.
-	hasNoConcurrentForm bool
-	attempts            commit.Attempts
-	restartCount        int
+	history                 retryHistory
+	locksReads, locksSchema bool
+	attempts                commit.Attempts
+	restartCount            int
 	// releaseBatchSlot is set once the transaction has passed the batchLimiter.
 	releaseBatchSlot func()
 	lockedRow        lockedRow
@@ -78,7 +76,7 @@ type transaction struct {
 	// stableThrough is set once one of its locks has preceded escrow holds (precedence.go).
 	stableThrough hlc.Timestamp
 	// hasRequestedLocks is set by the first lock or hold that is not optional (optional_lock.go).
-	hasRequestedLocks, hasAbandonedLocks bool
+	hasRequestedLocks, hasReleasedLocks bool
 	// hasWaited is set once a locking read has waited.
 	hasWaited bool
 	// precededKey is the first key of the request that first preceded holds.

@@ -102,6 +102,10 @@ func (w *writer) getBatch(s *exec.State) *batch {
 		b.writtenRows.reset()
 		b.parents.startExecution(execution)
 		clear(b.removedKeys)
+		if w.rebuild != nil {
+			// A rewrite makes updates lock that are otherwise concurrent.
+			s.Txn.ExemptFromBudget()
+		}
 		clear(b.serialRecords)
 	}
 	return b
