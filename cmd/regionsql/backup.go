@@ -13,6 +13,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
@@ -30,6 +31,7 @@ const unknownTotal = -1
 
 func newBackupCommand() *cobra.Command {
 	var url string
+	var excludedRegions []string
 	command := &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Write one consistent snapshot of a running cluster to a new file",
@@ -40,7 +42,7 @@ func newBackupCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			var summary backup.Summary
 			err := createFileAtomically(arguments[0], func(file io.Writer) (err error) {
-				summary, err = downloadBackup(command.Context(), url, file, command.ErrOrStderr())
+				summary, err = downloadBackup(command.Context(), url, excludedRegions, file, command.ErrOrStderr())
 				return err
 			})
 			if err != nil {
@@ -50,6 +52,8 @@ func newBackupCommand() *cobra.Command {
 		},
 	}
 	addURLFlag(command.Flags(), &url)
+	command.Flags().StringSliceVar(&excludedRegions, "exclude-region", nil,
+		"leave out the rows that are homed in this region, which may be unavailable")
 	return command
 }
 
@@ -64,7 +68,21 @@ func connectForBackup(ctx context.Context, url string) (*pgconn.PgConn, error) {
 	return connection, nil
 }
 
-func downloadBackup(ctx context.Context, url string, file, progress io.Writer) (backup.Summary, error) {
+func formatBackupStatement(excludedRegions []string) string {
+	const statement = "COPY regionsql.backup TO STDOUT"
+	var options []string
+	for _, name := range excludedRegions {
+		options = append(options, "exclude_region "+pgx.Identifier{name}.Sanitize())
+	}
+	if len(options) == 0 {
+		return statement
+	}
+	return statement + " (" + strings.Join(options, ", ") + ")"
+}
+
+func downloadBackup(
+	ctx context.Context, url string, excludedRegions []string, file, progress io.Writer,
+) (backup.Summary, error) {
 	connection, err := connectForBackup(ctx, url)
 	if err != nil {
 		return backup.Summary{}, err
@@ -75,7 +93,7 @@ func downloadBackup(ctx context.Context, url string, file, progress io.Writer) (
 	var tasks errgroup.Group
 	reader, writer := io.Pipe()
 	tasks.Go(func() error {
-		_, err := connection.CopyTo(ctx, io.MultiWriter(file, writer), "COPY regionsql.backup TO STDOUT")
+		_, err := connection.CopyTo(ctx, io.MultiWriter(file, writer), formatBackupStatement(excludedRegions))
 		writer.CloseWithError(err)
 		return err
 	})
@@ -111,7 +129,10 @@ func printBackupSummary(output io.Writer, action string, summary backup.Summary)
 	_, err := fmt.Fprintf(output, "%s (%s): %s in %s, and %s, as of %s.\nRegions: %s\n",
 		action, humanize.Bytes(uint64(summary.ByteCount)), english.Plural(int(summary.RowCount), "row", ""),
 		english.Plural(len(summary.ListRelations(schema.TableKind)), "table", ""), english.Plural(len(summary.Catalog.ListRoles()), "role", ""),
-		summary.SnapshotTime.Format(time.RFC3339Nano), strings.Join(summary.Regions, ","))
+		summary.SnapshotTime.Format(time.RFC3339Nano), strings.Join(schema.ListRegionNames(summary.Regions), ","))
+	for _, line := range summary.DescribeMissingRows() {
+		fmt.Fprintln(output, line)
+	}
 	return err
 }
 

@@ -51,7 +51,8 @@ func newNodeCommand() *cobra.Command {
 		Use: "status", Short: "List the nodes and the cluster's problems", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return options.useConnection(command.Context(), func(ctx context.Context, connection *pgx.Conn) error {
-				if err := printNodes(ctx, connection, command.OutOrStdout()); err != nil {
+				const query = "SELECT * FROM regionsql.nodes ORDER BY node_id"
+				if err := printQuery(ctx, connection, query, command.OutOrStdout()); err != nil {
 					return err
 				}
 				return printProblems(ctx, connection, command.OutOrStdout())
@@ -91,8 +92,8 @@ func (o *nodeOptions) useConnection(ctx context.Context, use func(context.Contex
 	return use(ctx, connection)
 }
 
-func printNodes(ctx context.Context, connection *pgx.Conn, output io.Writer) error {
-	result := connection.PgConn().ExecParams(ctx, "SELECT * FROM regionsql.nodes ORDER BY node_id", nil, nil, nil, nil).Read()
+func printQuery(ctx context.Context, connection *pgx.Conn, query string, output io.Writer) error {
+	result := connection.PgConn().ExecParams(ctx, query, nil, nil, nil, nil).Read()
 	if result.Err != nil {
 		return result.Err
 	}

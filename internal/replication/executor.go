@@ -177,7 +177,7 @@ func (g *Group) queueInstall(install *installation) {
 func (g *Group) installSnapshot() {
 	install := g.pendingInstall
 	defer func() { g.pendingInstall, g.isFetchingSnapshot = nil, false }()
-	if g.isStopped || g.getLeadership() != nil || install.index <= g.feed.getLastIndex() {
+	if g.isStopped || g.isFenced || g.getLeadership() != nil || install.index <= g.feed.getLastIndex() {
 		g.callUnlocked(install.abort)
 		return
 	}

@@ -37,6 +37,7 @@ type Group struct {
 	placement  *topology.Group
 	isChanged  bool
 	isStopped  bool
+	isFenced   bool
 	leaderTerm uint64 // term of leaderHint
 
 	// feed.base <= durableIndex <= appliedIndex <= feed.getLastIndex()
@@ -44,6 +45,10 @@ type Group struct {
 	durableIndex  uint64
 	closed        closedTimestamp // the newest whose index is in the feed
 	pendingClosed closedQueue
+	// advancedAt is when the feed or closed last advanced.
+	advancedAt time.Duration
+	// flushedWriteSequence is that of store at the last flush of the engine.
+	flushedWriteSequence uint64
 
 	member *member // nil on a read replica
 	executor
@@ -135,7 +140,7 @@ func (g *Group) advance() {
 		g.member.advance()
 	}
 	if closed := g.pendingClosed.popThrough(g.feed.getLastIndex()); closed.timestamp > g.closed.timestamp {
-		g.closed = closed
+		g.closed, g.advancedAt = closed, g.manager.now
 		g.publishedClosed.Store(int64(closed.timestamp))
 		g.unappliedClosed.push(closed)
 	}
@@ -146,6 +151,9 @@ func (g *Group) advance() {
 
 func (g *Group) handleTick(t tick) {
 	g.markChanged()
+	if g.isFenced {
+		return
+	}
 	if g.member == nil && g.isListedAsVoter(g.manager.config.Node) {
 		g.startMember(g.manager.createLog(g.id, makeMemberID(g.manager.config.Node, drawIdentity()), nil))
 	}
@@ -163,6 +171,7 @@ func (g *Group) handleTick(t tick) {
 
 func (g *Group) appendCommitted(data []byte) {
 	g.feed.append(data)
+	g.advancedAt = g.manager.now
 	g.manager.unflushedSize += len(data) + entryOverhead
 }
 

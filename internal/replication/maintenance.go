@@ -22,6 +22,8 @@ const (
 	// that memory holds and that a restart replays.
 	maxUnflushedSize     = 64 << 20
 	maxUnflushedDuration = time.Minute
+	// It is also flushed for a read replica that has received nothing for longer than a failover takes.
+	stoppedGroupTimeout = 3 * time.Second
 	// A Raft log keeps flushed entries for one to two compactionIntervals, up to maxRetainedLogSize,
 	// for followers that are briefly behind.
 	compactionInterval = 10 * time.Second
@@ -66,14 +68,25 @@ func (m *Manager) takeFlushRequest(sinceFlush time.Duration) bool {
 	for _, g := range m.groups {
 		coveredIndex := g.feed.skipEmptyEntries(g.durableIndex)
 		isDue = isDue || sinceFlush >= maxUnflushedDuration && coveredIndex < g.appliedIndex
+		if g.mayBeLastCopy() && g.store.GetWriteSequence() != g.flushedWriteSequence {
+			isDue = isDue || sinceFlush >= time.Second
+		}
 		if g.member != nil && coveredIndex < g.member.offeredBase && g.member.offeredBase <= g.appliedIndex {
 			isDue = isDue || sinceFlush >= time.Second // the member waits to adopt the leader's base
 		}
 	}
 	if isDue {
 		m.unflushedSize = 0
+		for _, g := range m.groups {
+			g.flushedWriteSequence = g.store.GetWriteSequence()
+		}
 	}
 	return isDue
+}
+
+// mayBeLastCopy reports whether this is a read replica, which has no log, of a group that has stopped (S20).
+func (g *Group) mayBeLastCopy() bool {
+	return g.member == nil && g.manager.now >= g.advancedAt+stoppedGroupTimeout
 }
 
 func (m *Manager) refreshDurableIndexes() {

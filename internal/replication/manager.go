@@ -53,7 +53,7 @@ type Manager struct {
 	writer logWriter
 	// isTopologyConfirmed is set by ConfirmTopology.
 	isTopologyConfirmed bool
-	// unstartedLogs holds the Raft state of the groups that have not been started.
+	// unstartedLogs holds the Raft state of the groups that have not been started, or are fenced.
 	unstartedLogs map[kv.GroupID]*raftLog
 	// storedGroups holds the groups that have data in the engine and have not been started.
 	storedGroups map[kv.GroupID]bool

@@ -174,7 +174,11 @@ func (m *member) advance() {
 		m.leadership.advance()
 		m.processReady()
 	}
-	for _, entry := range m.log.getCommittedAfter(g.feed.getLastIndex()) {
+	g.appendRaftEntries(m.log.getCommittedAfter(g.feed.getLastIndex()))
+}
+
+func (g *Group) appendRaftEntries(entries []raftpb.Entry) {
+	for _, entry := range entries {
 		if entry.Type != raftpb.EntryNormal {
 			entry.Data = nil
 		}

@@ -128,7 +128,7 @@ func (m *Manager) handleMessage(from *peer, message message) applyMode {
 		m.handleLogEndRequest(from, message.group)
 	}
 	g := m.groups[message.group]
-	if g == nil {
+	if g == nil || g.isFenced {
 		return applyInBackground
 	}
 	g.markChanged()

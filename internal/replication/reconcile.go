@@ -42,11 +42,12 @@ func (m *Manager) reconcileAfter(change func()) error {
 		if g := m.groups[id]; g != nil {
 			g.placement = placement
 			g.rankSources()
+			g.followFence()
 		} else if m.isListed(placement) || m.unstartedLogs[id] != nil || m.storedGroups[id] || m.isInitialVoter(placement) {
 			missing = append(missing, placement)
 		}
 	}
-	m.mu.Unlock()
+	m.dispatchAndUnlock(applyInBackground)
 	for _, placement := range missing {
 		if err := m.startGroup(placement); err != nil {
 			return fmt.Errorf("start group %d: %w", placement.ID, err)
@@ -103,15 +104,15 @@ func (m *Manager) startGroup(placement *topology.Group) error {
 	g.ctx, g.cancel = context.WithCancel(m.ctx)
 	g.feed.base, g.appliedIndex, g.durableIndex = index, index, min(index, durableIndex)
 	log := m.unstartedLogs[id]
-	delete(m.unstartedLogs, id)
 	delete(m.storedGroups, id)
 	if log == nil && m.isInitialVoter(placement) {
 		log = m.createLog(id, makeMemberID(m.config.Node, m.disk), placement.InitialMembers)
 	}
 	if log != nil {
 		g.alignFeed(log)
-		g.startMember(log)
+		m.unstartedLogs[id] = log
 	}
+	g.followFence()
 	g.rankSources()
 	g.handleTick(tick{m.now, m.now, m.grid})
 	m.dispatchAndUnlock(applyInBackground)
@@ -142,19 +143,28 @@ func (m *Manager) destroyUnneededGroups() error {
 			m.mu.Unlock()
 			break
 		}
-		g.stop()
-		delete(m.groups, g.id)
-		m.writer.addRecord(&discardRecord{g.id})
-		if err := m.syncAndUnlock(); err != nil {
+		if err := m.destroyAndUnlock(g); err != nil {
 			return err
 		}
-		g.storeUsers.Wait()
-		m.config.CloseStateMachine(g.id)
-		if err := g.store.Destroy(); err != nil {
-			return fmt.Errorf("destroy group %d: %w", g.id, err)
-		}
-		g.logger.Info("destroyed the replica")
 	}
+	return nil
+}
+
+// destroyAndUnlock ends an event. The caller holds reconcileToken.
+func (m *Manager) destroyAndUnlock(g *Group) error {
+	g.stop()
+	delete(m.groups, g.id)
+	delete(m.unstartedLogs, g.id)
+	m.writer.addRecord(&discardRecord{g.id})
+	if err := m.syncAndUnlock(); err != nil {
+		return err
+	}
+	g.storeUsers.Wait()
+	m.config.CloseStateMachine(g.id)
+	if err := g.store.Destroy(); err != nil {
+		return fmt.Errorf("destroy group %d: %w", g.id, err)
+	}
+	g.logger.Info("destroyed the replica")
 	return nil
 }
 

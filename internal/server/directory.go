@@ -55,6 +55,12 @@ func (m *membership) Code(c *codec.Codec) {
 	}
 }
 
+// getTransportCluster returns the name under which nodes connect. Each fence of the global group changes it, which
+// separates the nodes that have that fence from all others (S21).
+func (m *membership) getTransportCluster() string {
+	return fmt.Sprintf("%s/%d", m.cluster, m.view.GetGlobalFence().Time)
+}
+
 func (c *Config) lockDataDirectory() (io.Closer, error) {
 	if err := c.FS.MkdirAll(c.DataDirectory, 0o700); err != nil {
 		return nil, err

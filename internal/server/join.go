@@ -32,6 +32,7 @@ func (n *instance) describeNode() *nodeDescription {
 	}
 	if self := n.identity.Load(); self != nil {
 		description.cluster, description.node = self.cluster, self.node
+		description.fenceTime = self.registry.Get().GetGlobalFence().Time
 	}
 	return description
 }
@@ -77,7 +78,7 @@ func (n *instance) adoptMembership(member *membership) error {
 		cluster: member.cluster, node: member.node,
 		registry: placement.NewRegistry(&member.view), isBootstrapPending: member.isBootstrapPending,
 	})
-	n.transport.SetIdentity(member.cluster, member.node)
+	n.transport.SetIdentity(member.getTransportCluster(), member.node)
 	close(n.joined)
 	return nil
 }
@@ -92,9 +93,12 @@ func (n *instance) announceUntilAdmitted() error {
 		address := addresses[attempt%len(addresses)]
 		var member membership
 		ctx, cancel := context.WithTimeout(n.ctx, joinTimeout)
-		err := callAddress(ctx, n.transport, address, protocol.MethodJoin, n.describeNode(), &member)
+		description := n.describeNode()
+		err := callAddress(ctx, n.transport, address, protocol.MethodJoin, description, &member)
 		cancel()
 		switch {
+		case description.fenceTime != n.describeNode().fenceTime:
+			// The reply refers to the cluster that a recovery has just taken this node from.
 		case err == nil:
 			return n.adoptMembership(&member)
 		case isRefused(err):
@@ -136,6 +140,9 @@ func (n *instance) admitNode(started *nodeDescription) (codec.Message, error) {
 		if err := running.checkSchemaReadable(ctx); err != nil {
 			return err
 		}
+		if err := checkSameFence(started, self.registry.Get().GetGlobalFence()); err != nil {
+			return err
+		}
 		record, err := buildNodeRecord(started, getJoinableRegions(self.registry.Get()), n.Clock.ConfiguredMaxOffset())
 		if err != nil {
 			return refusedError{err}
@@ -144,6 +151,18 @@ func (n *instance) admitNode(started *nodeDescription) (codec.Message, error) {
 		member.cluster, member.view = self.cluster, *self.registry.Get()
 		return err
 	})
+}
+
+// checkSameFence refuses a node that missed a recovery of the global group, since its log may have diverged (S21).
+func checkSameFence(started *nodeDescription, fence topology.GroupFence) error {
+	switch {
+	case !fence.IsLifted() || started.fenceTime > fence.Time:
+		return errors.New("the global group is being recovered")
+	case started.node != 0 && started.fenceTime < fence.Time:
+		return refusedError{fmt.Errorf("node %d missed the recovery of the global group at %s; "+
+			"start it with an empty data directory", started.node, fence.Time.Time().Format(time.RFC3339))}
+	}
+	return nil
 }
 
 // getJoinableRegions returns view.Regions with "" in place of each dropped one.

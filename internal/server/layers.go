@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"slices"
+	"time"
 
 	"regionsql/internal/health"
 	"regionsql/internal/hlc"
@@ -11,6 +12,7 @@ import (
 	"regionsql/internal/kv/txn"
 	"regionsql/internal/pgwire"
 	"regionsql/internal/placement"
+	"regionsql/internal/recovery"
 	"regionsql/internal/replication"
 	"regionsql/internal/sql"
 	"regionsql/internal/sql/admin"
@@ -20,6 +22,9 @@ import (
 	"regionsql/internal/topology"
 )
 
+// nearPeerTimeout is the time after which a starting node compares its clock with all nodes. The near ones may be lost.
+const nearPeerTimeout = 15 * time.Second
+
 // layers are the parts of a node that need its identity, from the bottom up.
 type layers struct {
 	storage     *storage.Engine
@@ -27,17 +32,16 @@ type layers struct {
 	replication *replication.Manager
 	gateway     *txn.Gateway
 	placement   *placement.Controller
+	recovery    *recovery.Service
 	health      *health.Monitor
 	sqlEngine   *sql.Engine
 	sqlServer   *pgwire.Server
 	statusPage  *status.Page
-	// topologyWritten signals that the global replica has applied a topology record.
-	topologyWritten chan struct{}
 }
 
 // startLayers starts everything but the SQL listener.
 func (n *instance) startLayers(self *identity) (*layers, error) {
-	l := &layers{topologyWritten: make(chan struct{}, 1)}
+	l := new(layers)
 	if err := n.openStorage(l); err != nil {
 		return nil, err
 	}
@@ -58,6 +62,7 @@ func (n *instance) startLayers(self *identity) (*layers, error) {
 		return nil, err
 	}
 	n.openGateway(self, l)
+	l.recovery = recovery.NewService(l.placement, self.cluster, n.startInfallibleTask)
 	n.openHealthMonitor(l)
 	n.openSQL(self, l)
 	l.statusPage = status.NewPage(status.Config{
@@ -101,11 +106,20 @@ func (n *instance) validateClock(self *identity, engine *storage.Engine) error {
 		}
 	}
 	n.Clock.SetFloor(floor)
+	ctx, cancel := context.WithTimeout(n.ctx, nearPeerTimeout)
+	defer cancel()
+	if n.validateClockWith(ctx, listNearPeers(self.registry.Get(), self.node)) == nil {
+		return nil
+	}
+	return n.validateClockWith(n.ctx, self.registry.Get().ListNodes())
+}
+
+func (n *instance) validateClockWith(ctx context.Context, nodes []*topology.Node) error {
 	var peers []kv.NodeID
-	for _, peer := range listNearPeers(self.registry.Get(), self.node) {
+	for _, peer := range nodes {
 		peers = append(peers, peer.ID)
 	}
-	return n.transport.ValidateClock(n.ctx, peers)
+	return n.transport.ValidateClock(ctx, peers)
 }
 
 // listNearPeers returns the other nodes of node's region and the other voters of the global group.
@@ -119,13 +133,7 @@ func (n *instance) openReplication(self *identity, l *layers) (err error) {
 	l.host = host.NewHost(host.Config{
 		Node: self.node, Region: self.registry.Get().Nodes[self.node].Region,
 		Clock: n.Clock, Transport: n.transport, Engine: l.storage, Logger: n.Logger,
-		GetTopology: self.registry.Get, OnStorageError: n.stop,
-		OnTopologyWrite: func() {
-			select {
-			case l.topologyWritten <- struct{}{}:
-			default:
-			}
-		},
+		GetTopology: self.registry.Get, MergeTopology: self.registry.Merge, OnStorageError: n.stop,
 	})
 	n.addCloser(l.host.Close)
 	l.replication, err = replication.Open(replication.Config{
@@ -190,6 +198,14 @@ func (n *instance) openSQL(self *identity, l *layers) {
 	l.sqlEngine = sql.NewEngine(sql.Config{
 		Store: l.gateway, NodeID: self.node, Logger: n.Logger, Metrics: n.metrics, Version: n.Version, Cluster: l.health,
 		Transport: n.transport, IsFollower: l.isFollower, IsGlobalLeader: l.isGlobalLeader,
+		ClusterID: self.cluster, ScanStored: l.host.ScanLatestGlobal,
+		Recover: func(ctx context.Context, request sql.RecoveryRequest) error {
+			run := admin.Recovery{
+				Service: l.recovery, Cluster: self.cluster,
+				Name: request.Name, AcceptsDataLoss: request.AcceptsDataLoss, Report: request.Report,
+			}
+			return run.Run(ctx, request.Input)
+		},
 		ListPeers: func() (peers []kv.NodeID) {
 			for _, peer := range self.registry.Get().ListNodes() {
 				if peer.ID != self.node {

@@ -40,6 +40,8 @@ type nodeDescription struct {
 	maxClockOffset        time.Duration
 	startTime             hlc.Timestamp
 	joinAddresses         []string
+	// fenceTime is the Time of the node's topology.Topology.GetGlobalFence.
+	fenceTime hlc.Timestamp
 }
 
 func (d *nodeDescription) Code(c *codec.Codec) {
@@ -50,6 +52,7 @@ func (d *nodeDescription) Code(c *codec.Codec) {
 	codec.String(c, &d.address)
 	codec.Int(c, &d.maxClockOffset)
 	codec.Int(c, &d.startTime)
+	codec.Int(c, &d.fenceTime)
 	codec.Slice(c, &d.joinAddresses, codec.String)
 }
 

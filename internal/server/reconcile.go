@@ -42,7 +42,6 @@ func (n *instance) joinAndServe() error {
 			return err
 		}
 	}
-	n.startTask(func() error { return n.loadTopologyRecords(self, l) })
 	if err := n.applyTopology(self, l); err != nil {
 		return err
 	}
@@ -59,30 +58,6 @@ func (n *instance) joinAndServe() error {
 	n.startInfallibleTask(func(ctx context.Context) { n.limitReadReplicas(ctx, l) })
 	n.Logger.Info("serving", "cluster", self.cluster, "node", self.node, "sql", n.SQLAddress, "http", n.HTTPAddress)
 	return n.followTopology(self, l, announced)
-}
-
-// loadTopologyRecords copies the topology from the global replica to the registry as it changes.
-func (n *instance) loadTopologyRecords(self *identity, l *layers) error {
-	for {
-		var retry <-chan time.Time
-		pairs, err := l.host.ScanLatestGlobal(topology.RecordSpan)
-		if err != nil { // The replica is installing a snapshot; it reports storage errors itself.
-			retry = time.After(topologyRetryInterval)
-		}
-		records := make([]topology.Record, len(pairs))
-		for i, pair := range pairs {
-			if records[i], err = topology.DecodeRow(pair.Row); err != nil {
-				return err
-			}
-		}
-		self.registry.Merge(records...)
-		select {
-		case <-l.topologyWritten:
-		case <-retry:
-		case <-n.ctx.Done():
-			return nil
-		}
-	}
 }
 
 func (n *instance) followTopology(self *identity, l *layers, announced <-chan struct{}) error {
@@ -121,9 +96,11 @@ func (n *instance) followTopology(self *identity, l *layers, announced <-chan st
 // applyTopology saves the topology before it starts replicas, so that a restart finds their groups.
 func (n *instance) applyTopology(self *identity, l *layers) error {
 	view := self.registry.Get()
-	if err := n.saveMembership(&membership{cluster: self.cluster, node: self.node, view: *view}); err != nil {
+	member := &membership{cluster: self.cluster, node: self.node, view: *view}
+	if err := n.saveMembership(member); err != nil {
 		return err
 	}
+	n.transport.SetIdentity(member.getTransportCluster(), member.node)
 	err := l.replication.SetTopology(view)
 	if errors.Is(err, replication.ErrStopped) {
 		return nil // The node is stopping already, cleanly or for a storage error.

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -9,6 +10,8 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/backup"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/table"
 )
 
 // isBackupCopy reports whether node copies regionsql.backup, which stands for the whole cluster.
@@ -21,14 +24,14 @@ func (s *Session) runBackupCopy(st *step, node *pg_query.CopyStmt) (completion, 
 		return completion{}, err
 	}
 	switch {
-	case len(node.Attlist) > 0 || len(node.Options) > 0:
+	case len(node.Attlist) > 0 || node.IsFrom && len(node.Options) > 0:
 		return completion{}, pgerror.Unsupported("COPY regionsql.backup with columns or options")
 	case !st.isAlone:
 		return completion{}, pgerror.New(pgerrcode.ActiveSQLTransaction, "COPY regionsql.backup cannot run inside a transaction block")
 	case node.IsFrom:
 		return s.runRestore(st)
 	}
-	return newCompletion("COPY"), s.runBackup()
+	return newCompletion("COPY"), s.runBackup(node.Options)
 }
 
 func (s *Session) checkBackupPrivilege() error {
@@ -38,14 +41,38 @@ func (s *Session) checkBackupPrivilege() error {
 	return nil
 }
 
-func (s *Session) runBackup() error {
+// parseExcludedRegions accepts any number of options exclude_region.
+func (s *Session) parseExcludedRegions(options []*pg_query.Node) (names []string, err error) {
+	for _, item := range options {
+		option := item.GetDefElem()
+		if option.Defname != "exclude_region" {
+			return nil, pgerror.Unsupported(`COPY regionsql.backup with the option "%s"`, option.Defname)
+		}
+		name := option.Arg.GetString_().GetSval()
+		if _, exists := schema.FindRegion(s.execution.Regions, name); !exists {
+			return nil, table.NewUnknownRegionError(name, s.execution.Regions)
+		}
+		names = append(names, name)
+	}
+	slices.Sort(names)
+	return slices.Compact(names), nil
+}
+
+func (s *Session) runBackup(options []*pg_query.Node) error {
 	if err := cmp.Or(s.beginStatement(kv.TxnOptions{ReadOnly: true}, false, 0), s.checkBackupPrivilege()); err != nil {
 		return err
 	}
+	excluded, err := s.parseExcludedRegions(options)
+	if err != nil {
+		return err
+	}
 	config := &s.engine.config
+	origin := backup.Origin{
+		Version: config.Version, Cluster: config.ClusterID, Regions: s.execution.Regions, ExcludedRegions: excluded,
+	}
 	s.client.StartCopyOut(true, 0)
 	s.usedObjects.AddAll()
-	err := backup.Export(s.execution.Ctx, s.execution.Txn, s.catalog, s.execution.Regions, config.Version, copyDataWriter{s.client})
+	err = backup.Export(s.execution.Ctx, s.execution.Txn, s.catalog, origin, copyDataWriter{s.client})
 	if err == nil {
 		s.client.FinishCopyOut()
 	}
@@ -69,7 +96,9 @@ func (s *Session) runRestore(st *step) (completion, error) {
 	if err != nil {
 		return completion{}, err
 	}
-	rowCount, err := backup.Restore(s.execution.Ctx, s.engine.config.Store, input)
+	rowCount, err := backup.Restore(s.execution.Ctx, s.engine.config.Store, input, func(line string) {
+		s.writeNotice("WARNING", pgerror.New(pgerrcode.Warning, "%s", line))
+	})
 	s.engine.config.Logger.Info("restore ended", "user", s.loginRole.Name, "rows", rowCount, "sqlstate", pgerror.GetCode(err))
 	return completion{command: "COPY", rowCount: rowCount}, err
 }

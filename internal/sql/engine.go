@@ -63,6 +63,11 @@ type Config struct {
 	IsGlobalLeader func() bool
 	// GetTableStatistics, which tests set, replaces the sampled statistics in each compilation.
 	GetTableStatistics func(*schema.Table) *tablestats.Table
+	// ClusterID identifies the cluster in its backups.
+	ClusterID string
+	Recover   RecoveryHandler
+	// ScanStored returns the newest rows of a global span that this node has, however old.
+	ScanStored func(kv.Span) ([]kv.Pair, error)
 }
 
 // Engine holds what the sessions of one node share. It is safe for concurrent use.

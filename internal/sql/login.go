@@ -29,6 +29,10 @@ const (
 	maxLoginStaleness = time.Hour
 )
 
+// StoredRolesParameter is the startup parameter with which a superuser logs in to recover the global group. If that is
+// unavailable, the node's own copy of the roles is used, however old. The session's statements verify the login as usual.
+const StoredRolesParameter = "regionsql_recovery"
+
 // Login is a connection attempt. The caller checks the client's password against Verifier.
 type Login struct {
 	User string
@@ -39,6 +43,8 @@ type Login struct {
 	parameters map[string]string
 	catalog    *schema.Catalog
 	isStale    bool
+	// isForRecovery is set by StoredRolesParameter.
+	isForRecovery bool
 }
 
 // StartLogin looks up the role that the parameters of a startup message name.
@@ -54,6 +60,10 @@ func (e *Engine) StartLogin(ctx context.Context, parameters map[string]string) (
 	}
 	var err error
 	login.catalog, login.isStale, err = e.ReadRecentCatalog(ctx)
+	login.isForRecovery = login.isStale && parameters[StoredRolesParameter] == "on" && e.config.ScanStored != nil
+	if login.isForRecovery {
+		login.catalog, err = schema.LoadStoredCatalog(e.config.ScanStored)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +124,7 @@ func (l *Login) OpenSession(client Client, address net.Addr, maxConnections int)
 	if err := s.applyStartupSettings(l.parameters); err != nil {
 		return nil, err
 	}
-	if l.isStale {
+	if l.isStale && !(l.isForRecovery && role.Superuser) {
 		if err := s.verifyLogin(maxLoginStaleness); err != nil {
 			return nil, err
 		}
@@ -154,7 +164,9 @@ func (s *Session) applyStartupSettings(parameters map[string]string) error {
 		return err
 	}
 	parameters = maps.Clone(parameters)
-	maps.DeleteFunc(parameters, func(name, _ string) bool { return name == "user" || name == "database" || name == "options" })
+	for _, name := range []string{"user", "database", "options", StoredRolesParameter} {
+		delete(parameters, name)
+	}
 	initial := *s.settings.Values
 	initial.SessionRole = s.loginRole.OID
 	s.settings.Replace(&initial, &initial)

@@ -58,6 +58,8 @@ func findUtility(node *pg_query.Node) *utility {
 	case *pg_query.Node_CopyStmt:
 		if isBackupCopy(n.CopyStmt) {
 			return newUtility(n.CopyStmt, (*Session).runBackupCopy)
+		} else if isRecoveryCopy(n.CopyStmt) {
+			return newUtility(n.CopyStmt, (*Session).runRecoveryCopy)
 		} else if n.CopyStmt.IsFrom {
 			return newUtility(n.CopyStmt, (*Session).runCopyFrom)
 		}

@@ -112,6 +112,9 @@ func (g *GroupStore) runWrite(write func() error) error {
 	return write()
 }
 
+// GetWriteSequence returns a number that each write changes.
+func (g *GroupStore) GetWriteSequence() uint64 { return g.writeSequence.Load() }
+
 // NewSnapshot returns a Reader of the current state.
 func (g *GroupStore) NewSnapshot() *Snapshot {
 	return &Snapshot{view{engine: g.engine, group: g.group, source: g.engine.db.NewSnapshot()}}

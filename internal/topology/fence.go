@@ -34,7 +34,7 @@ func (f *GroupFence) Code(c *codec.Codec) {
 }
 
 // IsLifted reports whether the group runs again.
-func (f *GroupFence) IsLifted() bool { return f.Group == kv.GlobalGroup && f.Lineage == f.Time }
+func (f GroupFence) IsLifted() bool { return f.Group == kv.GlobalGroup && f.Lineage == f.Time }
 
 // IsFenced reports whether group has a fence that is not lifted.
 func (t *Topology) IsFenced(group kv.GroupID) bool {

@@ -102,6 +102,7 @@ func (t *Transport) dial(ctx context.Context, address string, helloMessage hello
 		return nil, 0, err
 	}
 	s := newStream(connection)
+	s.cluster = helloMessage.Cluster
 	var start time.Time
 	err = runHandshake(ctx, s, func() error {
 		if err := t.startClientTLS(s, address); err != nil {
@@ -174,6 +175,7 @@ func (t *Transport) serveConnection(connection net.Conn) {
 		t.config.Logger.Debug("refused a connection", "address", connection.RemoteAddr(), "error", err)
 		return
 	}
+	s.cluster = helloMessage.Cluster
 	c := t.newConnection(helloMessage.From)
 	c.isPaced = helloMessage.Class.isPaced()
 	c.attach(s)
@@ -191,7 +193,7 @@ func (t *Transport) checkHello(helloMessage hello) error {
 	case local.node == 0:
 		return errors.New("the node has not joined a cluster")
 	case helloMessage.Cluster != local.cluster:
-		return errors.New("the node belongs to another cluster")
+		return errOtherCluster
 	case helloMessage.To != local.node:
 		return fmt.Errorf("the node has id %d, not %d", local.node, helloMessage.To)
 	case helloMessage.MaxOffset != maxOffset:

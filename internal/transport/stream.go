@@ -12,6 +12,8 @@ import (
 type stream struct {
 	net.Conn // socket, or a TLS connection on top of it
 	socket   *backlogSocket
+	// cluster is that of the handshake.
+	cluster string
 }
 
 func newStream(connection net.Conn) *stream {

@@ -60,11 +60,12 @@ const MaxPayloadBytes = 256 << 20
 var ErrNotSent = errors.New("request was not sent")
 
 var (
-	errClosed      = errors.New("transport is closed")
-	errNoHeartbeat = errors.New("heartbeat timed out")
-	errReplaced    = errors.New("replaced by a newer connection")
-	errQueueFull   = errors.New("send queue is full")
-	errTooLarge    = fmt.Errorf("payload exceeds %d bytes", MaxPayloadBytes)
+	errClosed       = errors.New("transport is closed")
+	errNoHeartbeat  = errors.New("heartbeat timed out")
+	errReplaced     = errors.New("replaced by a newer connection")
+	errOtherCluster = errors.New("the node belongs to another cluster")
+	errQueueFull    = errors.New("send queue is full")
+	errTooLarge     = fmt.Errorf("payload exceeds %d bytes", MaxPayloadBytes)
 )
 
 func markNotSent(cause error) error { return fmt.Errorf("%w: %v", ErrNotSent, cause) }
@@ -169,9 +170,12 @@ func New(config Config) *Transport {
 // GetScheduler returns Config.Scheduler.
 func (t *Transport) GetScheduler() *eventloop.Scheduler { return t.config.Scheduler }
 
-// SetIdentity makes the transport a member of cluster. It accepts only peers of the same cluster.
+// SetIdentity makes the transport a member of cluster. It keeps and accepts only peers of the same cluster.
 func (t *Transport) SetIdentity(cluster string, node kv.NodeID) {
 	t.identity.Store(&identity{cluster, node})
+	for open := range t.openConnections.Range {
+		open.(*connection).closeIfForeign()
+	}
 }
 
 // Handle registers the handler of method. It runs on the connection's reader goroutine, so a

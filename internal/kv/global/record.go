@@ -66,6 +66,9 @@ func (m *Machine) FindCommitRecord(txn protocol.TxnID, group kv.GroupID, prepare
 	return m.records[txn], preparedAt <= min(m.droppedThrough, m.resolved[group])
 }
 
+// ListCommitRecords returns the retained records. It only reads.
+func (m *Machine) ListCommitRecords() []*protocol.CommitRecord { return m.recordLog }
+
 // isRecordNeeded reports whether a participant may not have logged the outcome yet (S9).
 func isRecordNeeded(record *protocol.CommitRecord, resolved replica.Watermarks) bool {
 	return slices.ContainsFunc(record.Participants, func(participant protocol.Participant) bool {

@@ -10,6 +10,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/global"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/topology"
 	"regionsql/internal/transport"
 )
 
@@ -26,6 +27,10 @@ const (
 
 // serveCommit runs a commit, after the delays and the preload that its writes need.
 func (r *Replica) serveCommit(request *protocol.CommitRequest, responder protocol.Responder) {
+	if r.host.hasFencedParticipant(request) {
+		r.refuse(responder, protocol.Expired)
+		return
+	}
 	if len(request.Writes) == 0 {
 		r.runCommitAfter(0, request, responder)
 		return
@@ -99,7 +104,21 @@ func (h *Host) publishGlobalCheckpoint(closed hlc.Timestamp) {
 		}
 	}
 	h.globalDecided.advance(closed)
-	h.OnTopologyWrite()
+}
+
+// publishTopologyLocked hands the stored topology to the node before the mutex is released. So whoever has read the
+// schema at a timestamp knows of every fence below it (S20).
+func (r *Replica) publishTopologyLocked() {
+	pairs, err := r.scanLatestLocked(topology.RecordSpan)
+	records := make([]topology.Record, len(pairs))
+	for i := 0; i < len(pairs) && err == nil; i++ {
+		records[i], err = topology.DecodeRow(pairs[i].Row)
+	}
+	if err != nil {
+		r.state.Fail(err)
+		return
+	}
+	r.host.MergeTopology(records...)
 }
 
 // FindCommitRecord implements regional.GlobalLog.

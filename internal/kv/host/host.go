@@ -39,10 +39,10 @@ type Config struct {
 	Engine      *storage.Engine
 	Logger      *slog.Logger
 	GetTopology func() *topology.Topology
-	// OnTopologyWrite signals that a row of kv.TopologyKeyspace was applied or restored.
+	// MergeTopology receives the records of the global replica, after one was applied or restored.
 	// OnStorageError reports data that cannot be read or written. Neither may block.
-	OnTopologyWrite func()
-	OnStorageError  func(error)
+	MergeTopology  func(...topology.Record)
+	OnStorageError func(error)
 }
 
 // Registry describes the transactions whose gateway is this node.

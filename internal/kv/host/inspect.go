@@ -69,10 +69,14 @@ func (h *Host) ListLocks() (locks []lock.Description) {
 
 // ScanLatestGlobal returns the newest applied rows of a global span, future ones included. It
 // returns no rows while the global replica is not loaded.
-func (h *Host) ScanLatestGlobal(span kv.Span) (pairs []kv.Pair, err error) {
+func (h *Host) ScanLatestGlobal(span kv.Span) ([]kv.Pair, error) {
 	r := h.getGlobal()
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
+	return r.scanLatestLocked(span)
+}
+
+func (r *Replica) scanLatestLocked(span kv.Span) (pairs []kv.Pair, err error) {
 	probe := mvcc.Probe{Timestamp: r.global.GetAppliedTimestamp()}
 	cursors := []protocol.Cursor{{Span: span, Limit: math.MaxInt}}
 	for r.state.IsLoaded && cursors[0].Span.Start != nil {

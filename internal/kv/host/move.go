@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"fmt"
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -95,25 +96,35 @@ func (s moveSource) HasLongReader() bool {
 }
 
 // ReadNewest implements move.Reader.
-func (r *Replica) ReadNewest(keys [][]byte, cursors ...protocol.Cursor) (page protocol.Page, rows []kv.Row, err error) {
+func (r *Replica) ReadNewest(keys [][]byte, cursors ...protocol.Cursor) (protocol.Page, []kv.Row, error) {
+	return r.readRows(hlc.MaxTimestamp, keys, cursors)
+}
+
+// readRows ignores undecided writes, and whether the group owns the rows.
+func (r *Replica) readRows(
+	timestamp hlc.Timestamp, keys [][]byte, cursors []protocol.Cursor,
+) (page protocol.Page, rows []kv.Row, err error) {
 	versions := r.state.Versions
 	var fetched mvcc.Fetched
-	err = versions.Fetch(&fetched, keys, cursors, hlc.MaxTimestamp)
+	err = versions.Fetch(&fetched, keys, cursors, timestamp)
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	if err == nil && !versions.IsCurrent(&fetched) {
-		err = versions.Fetch(&fetched, keys, cursors, hlc.MaxTimestamp)
+		err = versions.Fetch(&fetched, keys, cursors, timestamp)
 	}
 	if err != nil {
 		r.host.OnStorageError(err)
 		return page, nil, err
 	}
-	probe := mvcc.Probe{Timestamp: hlc.MaxTimestamp}
+	probe := mvcc.Probe{Timestamp: timestamp}
 	for i, key := range keys {
 		rows = append(rows, versions.Get(key, &fetched, i, &probe))
 	}
 	for i := range cursors {
 		page = versions.Scan(&cursors[i], &fetched, i, &probe)
+	}
+	if probe.IsTooOld {
+		return page, nil, fmt.Errorf("group %d no longer has its rows of %v", r.state.Group.ID, timestamp.Time())
 	}
 	return page, rows, probe.Err
 }

@@ -90,11 +90,12 @@ func (h *Host) QueryRound(
 	ctx context.Context, query protocol.QueryRequest, groups []kv.GroupID,
 ) (hlc.Timestamp, protocol.Status) {
 	var commitTimestamp hlc.Timestamp
+	answerCount := 0
 	for _, group := range groups {
-		if placed := h.GetTopology().Groups[group]; group == 0 || placed != nil && len(placed.Voters) == 0 {
-			// The gateway's directory lacked the partition, or named a group that has since retired.
-			return 0, protocol.TooOld
+		if !h.canAnswerQueries(group) {
+			continue // Another participant may have heard of a commit (S20).
 		}
+		answerCount++
 		request := query
 		request.Group = group
 		switch response, err := h.Router.CallLeader(ctx, &request); {
@@ -106,5 +107,15 @@ func (h *Host) QueryRound(
 			commitTimestamp = max(commitTimestamp, response.Timestamp)
 		}
 	}
+	if answerCount < len(groups) {
+		return 0, protocol.TooOld
+	}
 	return commitTimestamp, protocol.Committed
+}
+
+// canAnswerQueries is false if a gateway's directory lacked the partition, or if group is fenced or has retired.
+func (h *Host) canAnswerQueries(group kv.GroupID) bool {
+	view := h.GetTopology()
+	isRetired := view.Groups[group] != nil && len(view.Groups[group].Voters) == 0
+	return group != 0 && !isRetired && !view.IsFenced(group)
 }

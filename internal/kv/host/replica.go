@@ -190,7 +190,7 @@ func (r *Replica) Apply(index uint64, data []byte) {
 	applied := r.global.TakeAppliedEntry()
 	r.closed.advance(applied.Closed)
 	if applied.ChangesTopology {
-		r.host.OnTopologyWrite()
+		r.publishTopologyLocked()
 	}
 	r.finishStep()
 	r.host.publishGlobalEntry(applied)
@@ -246,6 +246,7 @@ func (r *Replica) load(stored storage.State) error {
 		return err
 	}
 	if r.global != nil {
+		r.publishTopologyLocked()
 		r.closed.advance(r.global.GetAppliedTimestamp())
 	}
 	return nil

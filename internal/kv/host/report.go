@@ -42,6 +42,14 @@ func (h *Host) maybeSendReport() {
 			report.Resolved[group] = watermark
 		}
 	}
+	if h.getLeaderHint(kv.GlobalGroup) == h.Node {
+		for id, group := range h.GetTopology().Groups {
+			// A group that was recovered, or whose region was dropped, has retired without a last watermark.
+			if len(group.Voters) == 0 && resolved[id] < hlc.MaxTimestamp {
+				report.Resolved[id] = hlc.MaxTimestamp
+			}
+		}
+	}
 	slices.Sort(report.Pins.Timestamps)
 	report.Pins.Timestamps = slices.Compact(report.Pins.Timestamps)
 	areWatermarksDue := len(report.Resolved) > 0 && time.Since(h.watermarksSentAt) >= watermarkInterval

@@ -222,18 +222,27 @@ func (m *Mover) copyChanges(ctx context.Context, minCount int) error {
 // maxImportBytes bounds a log command, which may exceed it by one row.
 const maxImportBytes = 1 << 20
 
-func (m *Mover) importWrites(ctx context.Context, writes []protocol.Write) (err error) {
-	for len(writes) > 0 && err == nil {
+// SplitImport divides writes among steps of protocol.MoveImport.
+func SplitImport(writes []protocol.Write) (chunks [][]protocol.Write) {
+	for len(writes) > 0 {
 		count := 0
 		for byteCount := 0; count < len(writes) && byteCount < maxImportBytes; count++ {
 			byteCount += len(writes[count].Key) + len(writes[count].Value)
 		}
-		step := protocol.MoveRequest{Group: m.Target, Step: protocol.MoveImport, Writes: writes[:count]}
-		_, err = m.sendStep(ctx, step)
-		writes = writes[count:]
-		m.copiedRowCount += count
+		chunks, writes = append(chunks, writes[:count]), writes[count:]
 	}
-	return err
+	return chunks
+}
+
+func (m *Mover) importWrites(ctx context.Context, writes []protocol.Write) error {
+	for _, chunk := range SplitImport(writes) {
+		_, err := m.sendStep(ctx, protocol.MoveRequest{Group: m.Target, Step: protocol.MoveImport, Writes: chunk})
+		if err != nil {
+			return err
+		}
+		m.copiedRowCount += len(chunk)
+	}
+	return nil
 }
 
 // catchUpUntil copies changes until isDone, and once more after that.

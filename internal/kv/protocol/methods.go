@@ -78,6 +78,8 @@ const (
 	MethodGetPlacementReport = firstPlacementMethod + iota
 	MethodNotifyHandOver
 	MethodWeighKeys
+	// MethodRecover runs one step of package recovery.
+	MethodRecover
 	placementMethodLimit
 )
 

@@ -175,7 +175,9 @@ func (m *Machine) applyResolve(command *resolveCommand) {
 	}
 	m.decide(resolved, command.commitTimestamp)
 	m.removeAttempt(resolved)
-	if resolved.Mode == protocol.Parallel && command.commitTimestamp != 0 {
+	if resolved.Mode == protocol.Global {
+		m.outcomes.lastGlobalCommit = max(m.outcomes.lastGlobalCommit, command.commitTimestamp)
+	} else if command.commitTimestamp != 0 {
 		m.outcomes.add(resolved)
 	}
 	m.pool.release(resolved)

@@ -77,20 +77,18 @@ type outcomeLog struct {
 	pages []outcomePage
 	// lastPrepare is the timestamp of the latest applied prepare. These increase along the log.
 	lastPrepare hlc.Timestamp
+	// lastGlobalCommit is the highest timestamp of a global commit that was resolved since the last Load.
+	lastGlobalCommit hlc.Timestamp
 	// droppedThrough is at least the prepare timestamp of every commit that pages lacks.
 	droppedThrough hlc.Timestamp
 }
 
 func (l *outcomeLog) add(committed *attempt) {
-	participants := committed.Participants
-	if committed.Dependent != 0 {
-		participants = append(slices.Clip(participants), committed.Dependent)
-	}
 	header := outcomeHeader{
 		txn: committed.Txn, attempt: committed.Attempt,
 		commitTimestamp: committed.commitTimestamp, loggedAfter: l.lastPrepare,
 	}
-	l.appendOutcome(outcome{header, participants})
+	l.appendOutcome(outcome{header, committed.listParticipants()})
 }
 
 func (l *outcomeLog) appendOutcome(added outcome) {

@@ -59,18 +59,23 @@ func (m *Machine) appendQuery(queries []OutcomeQuery, query OutcomeQuery) []Outc
 		return queries
 	}
 	pending.state = querying
-	if pending.Mode == protocol.Global {
-		query.Fence = &protocol.FenceRequest{Txn: pending.Txn, Through: pending.timestamp}
-		return append(queries, query)
+	return append(queries, pending.completeQuery(query))
+}
+
+// completeQuery returns query with the requests that find the outcome of a.
+func (a *attempt) completeQuery(query OutcomeQuery) OutcomeQuery {
+	if a.Mode == protocol.Global {
+		query.Fence = &protocol.FenceRequest{Txn: a.Txn, Through: a.timestamp}
+		return query
 	}
-	query.Groups = pending.Participants
+	query.Groups = a.Participants
 	query.Request = protocol.QueryRequest{
-		Txn: pending.Txn, Attempt: pending.Attempt, SentAt: pending.Txn.Start, ValidThrough: pending.ValidThrough,
+		Txn: a.Txn, Attempt: a.Attempt, SentAt: a.Txn.Start, ValidThrough: a.ValidThrough,
 		// A coordinator that has prepared may still abort, because of participants that a dependent attempt
 		// does not list.
-		NeedsOutcome: pending.Mode == protocol.Dependent,
+		NeedsOutcome: a.Mode == protocol.Dependent,
 	}
-	return append(queries, query)
+	return query
 }
 
 // FinishQuery takes the result of query. If isKnown is set, commitTimestamp is the outcome.

@@ -114,7 +114,7 @@ func (c *testCluster) startNode(member *topology.Node, skew time.Duration) {
 	node.host = host.NewHost(host.Config{
 		Node: member.ID, Region: member.Region, Clock: node.clock, Engine: engine,
 		Transport: transporttest.Start(c.TB, c.network, member.ID, node.clock), Logger: slog.New(slog.DiscardHandler),
-		GetTopology: func() *topology.Topology { return c.topology }, OnTopologyWrite: func() {},
+		GetTopology: func() *topology.Topology { return c.topology }, MergeTopology: func(...topology.Record) {},
 		OnStorageError: func(err error) { c.Error(err) },
 	})
 	node.gateway = txn.NewGateway(txn.Config{Host: node.host, MemoryBudgetBytes: 8 << 10})

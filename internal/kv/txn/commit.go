@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"regionsql/internal/base/invariant"
@@ -69,10 +70,11 @@ func (t *transaction) prepareToCommit(ctx context.Context) (stagedWrites []proto
 // committer performs the I/O of a commit.Machine. A session reuses it.
 type committer struct {
 	machine commit.Machine
-	// memory is set during a commit.
-	memory  *commitMemory
-	calls   []*call
-	results []commit.Result
+	// memory and participants are set during a commit.
+	memory       *commitMemory
+	participants []*commit.Participant
+	calls        []*call
+	results      []commit.Result
 	// outcomeDeadline bounds the prepares of a local attempt together with the queries about them.
 	outcomeDeadline time.Time
 }
@@ -90,6 +92,7 @@ func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites 
 		state := effects.State
 		if state == commit.Planning {
 			event.Plan = t.partitionByGroup(stagedWrites)
+			c.participants = event.Plan.Participants
 		} else {
 			c.results = c.results[:0]
 			event.Err = c.performEffects(ctx, t, effects)
@@ -106,7 +109,7 @@ func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites 
 		t.sendNotice(effects.Notice)
 	}
 	c.memory.release()
-	c.memory = nil
+	c.memory, c.participants = nil, nil
 	switch {
 	case effects.State == commit.Committed:
 		t.statement.stats.Commit = effects.Kind
@@ -128,6 +131,9 @@ func (c *committer) performEffects(ctx context.Context, t *transaction, effects 
 	case commit.Validating:
 		limit := t.limitToStability(effects.Timestamp, g.host.Clock.Latest())
 		validThrough, status := g.host.ValidateGlobalReads(effects.GlobalReads, limit)
+		if c.hasFencedParticipant(g) {
+			validThrough, status = 0, protocol.NotReady
+		}
 		c.addResult(status, validThrough)
 		if status == protocol.Conflict {
 			c.results[0].Contested = g.findChangedGlobalRead(effects.GlobalReads, validThrough+1)
@@ -173,6 +179,14 @@ func (c *committer) performEffects(ctx context.Context, t *transaction, effects 
 		invariant.Failf("commit state %d has no operation", effects.State)
 	}
 	return nil
+}
+
+// hasFencedParticipant follows the validation, which may have used global entries that the plan preceded (S20).
+func (c *committer) hasFencedParticipant(g *Gateway) bool {
+	view := g.host.GetTopology()
+	return slices.ContainsFunc(c.participants, func(participant *commit.Participant) bool {
+		return view.IsFenced(participant.Prepare.Group)
+	})
 }
 
 // repeatAfterSchemaChange repeats a validation (S8) or a request for the decision (S9) that has failed on

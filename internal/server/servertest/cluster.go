@@ -153,11 +153,18 @@ func (c *Cluster) createNode(region string) kv.NodeID {
 	return id
 }
 
-// AddNode starts a new node in region and waits until it is ready.
-func (c *Cluster) AddNode(region string) kv.NodeID {
+// StartNode starts a new node in region. It does not wait.
+func (c *Cluster) StartNode(region string) kv.NodeID {
 	c.t.Helper()
 	id := c.createNode(region)
 	c.Restart(id)
+	return id
+}
+
+// AddNode starts a new node in region and waits until it is ready.
+func (c *Cluster) AddNode(region string) kv.NodeID {
+	c.t.Helper()
+	id := c.StartNode(region)
 	c.WaitUntilReady(id)
 	return id
 }
@@ -229,13 +236,21 @@ func (c *Cluster) TryConnect(ctx context.Context, id kv.NodeID) (*pgx.Conn, erro
 
 // TryConnectAs opens a SQL connection to a node as user.
 func (c *Cluster) TryConnectAs(ctx context.Context, id kv.NodeID, user, password string) (*pgx.Conn, error) {
+	config, err := c.buildClientConfig(id, user, password)
+	if err != nil {
+		return nil, err
+	}
+	return pgx.ConnectConfig(ctx, config)
+}
+
+func (c *Cluster) buildClientConfig(id kv.NodeID, user, password string) (*pgx.ConnConfig, error) {
 	config, err := pgx.ParseConfig(fmt.Sprintf("postgres://%s:%s@%s:5432/defaultdb?sslmode=disable", user, password, GetHost(id)))
 	if err != nil {
 		return nil, err
 	}
 	config.DialFunc = c.Dial
 	config.LookupFunc = func(_ context.Context, host string) ([]string, error) { return []string{host}, nil }
-	return pgx.ConnectConfig(ctx, config)
+	return config, nil
 }
 
 // Connect is TryConnect for a connection that must succeed and is closed when the test ends.

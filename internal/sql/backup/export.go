@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"slices"
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
@@ -20,24 +21,29 @@ const (
 )
 
 // Export writes the snapshot of txn, a read-only transaction that has read catalog, to output.
-// version names the release.
-func Export(ctx context.Context, txn kv.Txn, catalog *schema.Catalog, regions []string, version string, output io.Writer) error {
+func Export(ctx context.Context, txn kv.Txn, catalog *schema.Catalog, origin Origin, output io.Writer) error {
 	if err := txn.FixSnapshot(ctx); err != nil {
 		return err
 	}
-	manifest := &Manifest{Version: version, SnapshotTime: txn.ReadTimestamp().Time(), Regions: regions, Catalog: omitChanges(catalog)}
+	manifest := &Manifest{Origin: origin, SnapshotTime: txn.ReadTimestamp().Time(), Catalog: omitChanges(catalog)}
 	writer := newFrameWriter(output)
 	if err := exportManifest(ctx, txn, manifest, writer); err != nil {
 		return err
 	}
 	for _, relation := range manifest.ListRelations(schema.TableKind) {
-		for _, index := range table.NewLayout(relation, regions).Indexes {
+		layout := table.NewLayout(relation, origin.Regions)
+		layout.Homes = slices.DeleteFunc(layout.Homes, origin.isExcluded)
+		for _, index := range layout.Indexes {
 			if err := exportIndex(ctx, txn, index, writer); err != nil {
 				return err
 			}
 		}
 	}
 	return writer.writeFrame(endFrame, nil)
+}
+
+func (o *Origin) isExcluded(home kv.RegionID) bool {
+	return home != kv.GlobalHome && slices.Contains(o.ExcludedRegions, o.Regions[home-1])
 }
 
 // omitChanges returns catalog as it would be after the rollback of its online schema changes.
@@ -92,6 +98,9 @@ func (b *batchBuilder) flush(writer *frameWriter) error {
 // exportIndex scans the homes of index in parallel.
 func exportIndex(ctx context.Context, txn kv.Txn, index *table.Index, writer *frameWriter) error {
 	homes := index.Layout.Homes
+	if len(homes) == 0 {
+		return nil
+	}
 	builders := make([]batchBuilder, int(homes[len(homes)-1])+1)
 	// A stored row keeps the values of dropped columns until it is next written.
 	isLive := func(id kv.ColumnID) bool { return index.Layout.Table.GetColumn(id) != nil }

@@ -18,6 +18,7 @@ import (
 	"hash"
 	"hash/crc32"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -50,12 +51,22 @@ const (
 
 // Manifest is everything in a backup but the index entries. Its JSON form is part of the format.
 type Manifest struct {
-	// Version is the release that wrote the backup.
-	Version      string
+	Origin
 	SnapshotTime time.Time
-	Regions      []string
 	Catalog      *schema.Catalog
 	Sequences    map[schema.OID]SequenceState
+}
+
+// Origin says what a backup is taken of.
+type Origin struct {
+	// Version is the release that wrote the backup.
+	Version string
+	// Cluster identifies the cluster. It is empty up to release 0.2.0.
+	Cluster string
+	// Regions is the result of schema.Catalog.GetRegions.
+	Regions []string
+	// ExcludedRegions names the regions whose rows the backup lacks.
+	ExcludedRegions []string
 }
 
 // SequenceState is the result of table.ReadSequenceState.
@@ -246,4 +257,19 @@ func Verify(input io.Reader, reportProgress func(Summary)) (Summary, error) {
 // ListRelations returns the relations of one kind, in the order in which a backup stores them.
 func (m *Manifest) ListRelations(kind schema.Kind) []*schema.Table {
 	return m.Catalog.FilterTables(func(relation *schema.Table) bool { return relation.Kind == kind })
+}
+
+// DescribeMissingRows returns a sentence for each of ExcludedRegions.
+func (m *Manifest) DescribeMissingRows() (lines []string) {
+	for _, name := range m.ExcludedRegions {
+		region, _ := schema.FindRegion(m.Regions, name)
+		var tables []string
+		for _, relation := range m.ListRelations(schema.TableKind) {
+			if slices.Contains(table.NewLayout(relation, m.Regions).Homes, region) {
+				tables = append(tables, m.Catalog.GetFullName(relation))
+			}
+		}
+		lines = append(lines, fmt.Sprintf("Missing: all rows of region %s, in the tables %v.", name, tables))
+	}
+	return lines
 }

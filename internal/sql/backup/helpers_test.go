@@ -76,7 +76,7 @@ func readSnapshot(t *testing.T, store kv.Store, read func(kv.Txn, *schema.Catalo
 func takeSlowBackup(t *testing.T, store kv.Store, pause func()) (data []byte) {
 	t.Helper()
 	readSnapshot(t, store, func(txn kv.Txn, catalog *schema.Catalog) error {
-		return backup.Export(t.Context(), txn, catalog, store.InitialRegions(), "test", writerFunc(func(frame []byte) error {
+		return backup.Export(t.Context(), txn, catalog, backup.Origin{Regions: store.InitialRegions()}, writerFunc(func(frame []byte) error {
 			data = append(data, frame...)
 			pause()
 			return nil

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -45,15 +46,19 @@ type restore struct {
 
 // Restore loads the backup in input into an empty cluster, and returns the number of rows. The role
 // root keeps its password. After any error but 40003 the cluster is still empty.
-func Restore(ctx context.Context, store kv.Store, input io.Reader) (rowCount int64, err error) {
+// warn receives the result of Manifest.DescribeMissingRows.
+func Restore(ctx context.Context, store kv.Store, input io.Reader, warn func(line string)) (rowCount int64, err error) {
 	r := &restore{store: store}
 	if r.reader, err = newReader(input); err != nil {
 		return 0, err
 	}
+	for _, line := range r.manifest.DescribeMissingRows() {
+		warn(line)
+	}
 	if err := r.editEmptyCatalog(ctx, r.reserveStorage); err != nil {
 		return 0, convertUnknownOutcome(err)
 	}
-	if err := ddl.EnsurePartitions(ctx, store, r.manifest.ListRelations(schema.TableKind), r.regions); err != nil {
+	if err := ddl.EnsurePartitions(ctx, store, slices.Collect(maps.Values(r.relations)), r.regions); err != nil {
 		return 0, convertUnknownOutcome(err)
 	}
 	err = r.reservation.RenewDuring(ctx, store, func(ctx context.Context) (err error) {

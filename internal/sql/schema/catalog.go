@@ -195,6 +195,12 @@ func (c *Catalog) FindIndex(namespace OID, name string) (*Table, *Index) {
 	return nil, nil
 }
 
+// GetFullName returns the name of relation with those of its database and its namespace, for messages.
+func (c *Catalog) GetFullName(relation *Table) string {
+	namespace := c.GetNamespace(relation.Namespace)
+	return c.GetDatabase(namespace.Database).Name + "." + namespace.Name + "." + relation.Name
+}
+
 // ListDescriptors returns all descriptors, ordered by OID.
 func (c *Catalog) ListDescriptors() []Descriptor { return listDescriptors[Descriptor](c, nil) }
 

@@ -220,25 +220,33 @@ func loadCatalog(ctx context.Context, txn kv.Txn, previous *Catalog) (*Catalog, 
 			return nil, err
 		}
 		for _, pair := range scans[0].Pairs {
-			oid := OID(binary.BigEndian.Uint64(pair.Key[kv.IndexPrefixLength:]))
-			if row := previous.rows[oid]; row == string(pair.Row) {
-				catalog.add(previous.descriptors[oid])
-				catalog.rows[oid] = row
-				continue
-			}
-			decoded, err := decodeDocument(pair.Row)
-			if err != nil {
+			if err := catalog.addStored(pair, previous); err != nil {
 				return nil, err
-			}
-			if oid == headerOID {
-				catalog.setHeader(decoded)
-			} else if descriptor := decoded.getDescriptor(); descriptor != nil {
-				catalog.add(descriptor)
-				catalog.rows[oid] = string(pair.Row)
-			} else {
-				return nil, pgerror.New(pgerrcode.DataCorrupted, "descriptor %d has an unknown type", oid)
 			}
 		}
 	}
 	return catalog, nil
+}
+
+// addStored adds the header or the descriptor of pair.
+func (c *Catalog) addStored(pair kv.Pair, previous *Catalog) error {
+	oid := OID(binary.BigEndian.Uint64(pair.Key[kv.IndexPrefixLength:]))
+	if row := previous.rows[oid]; row == string(pair.Row) {
+		c.add(previous.descriptors[oid])
+		c.rows[oid] = row
+		return nil
+	}
+	decoded, err := decodeDocument(pair.Row)
+	if err != nil {
+		return err
+	}
+	if oid == headerOID {
+		c.setHeader(decoded)
+	} else if descriptor := decoded.getDescriptor(); descriptor != nil {
+		c.add(descriptor)
+		c.rows[oid] = string(pair.Row)
+	} else {
+		return pgerror.New(pgerrcode.DataCorrupted, "descriptor %d has an unknown type", oid)
+	}
+	return nil
 }

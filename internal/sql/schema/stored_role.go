@@ -27,3 +27,13 @@ func FindStoredRole(scan func(kv.Span) ([]kv.Pair, error), name string) (*Role, 
 	}
 	return nil, nil
 }
+
+// LoadStoredCatalog is FindStoredRole for the whole catalog.
+func LoadStoredCatalog(scan func(kv.Span) ([]kv.Pair, error)) (*Catalog, error) {
+	pairs, err := scan(kv.PrefixSpan(getDescriptorPrefix()))
+	catalog, empty := newCatalog(), newCatalog()
+	for i := 0; i < len(pairs) && err == nil; i++ {
+		err = catalog.addStored(pairs[i], empty)
+	}
+	return catalog, err
+}

@@ -1,0 +1,131 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/spf13/cobra"
+
+	"regionsql/internal/sql"
+	"regionsql/internal/topology"
+)
+
+func newRegionCommand() *cobra.Command {
+	var options nodeOptions
+	command := &cobra.Command{Use: "region", Short: "List, add, drop and recover the regions of a running cluster"}
+	addURLFlag(command.PersistentFlags(), &options.url)
+	command.PersistentFlags().DurationVar(&options.timeout, "timeout", 24*time.Hour,
+		"how long to wait; afterwards, run the command again")
+	addSubcommand := func(use, summary string, run func(context.Context, *pgx.Conn, []string, io.Writer) error) {
+		command.AddCommand(&cobra.Command{
+			Use: use, Short: summary, Args: cobra.ExactArgs(strings.Count(use, " ")),
+			RunE: func(command *cobra.Command, arguments []string) error {
+				return options.useConnection(command.Context(), func(ctx context.Context, connection *pgx.Conn) error {
+					return run(ctx, connection, arguments, command.OutOrStdout())
+				})
+			},
+		})
+	}
+	addSubcommand("list", "List the regions", listRegions)
+	addSubcommand("add NAME", "Add a region, which accepts rows once its nodes have joined", addRegion)
+	addSubcommand("drop NAME", "Remove a region without rows, and decommission its nodes", dropRegion)
+	command.AddCommand(newRecoverCommand(&options))
+	return command
+}
+
+func listRegions(ctx context.Context, connection *pgx.Conn, _ []string, output io.Writer) error {
+	return printQuery(ctx, connection, "SELECT * FROM regionsql.regions", output)
+}
+
+func addRegion(ctx context.Context, connection *pgx.Conn, arguments []string, output io.Writer) error {
+	var nodeCount int
+	if err := connection.QueryRow(ctx, "SELECT regionsql.add_region($1)", arguments[0]).Scan(&nodeCount); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintf(output, "Added region %[1]s. Start its nodes with --region %[1]s and --join.\n"+
+		"It accepts rows once it has %[2]s; regionsql region list then shows it as open.\n",
+		arguments[0], english.Plural(nodeCount, "node", ""))
+	return err
+}
+
+func dropRegion(ctx context.Context, connection *pgx.Conn, arguments []string, output io.Writer) error {
+	if _, err := connection.Exec(ctx, backupSettings); err != nil {
+		return err
+	}
+	if _, err := connection.Exec(ctx, "SELECT regionsql.drop_region($1)", arguments[0]); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintf(output, "Dropped region %s. Its nodes are decommissioned, and exit.\n", arguments[0])
+	return err
+}
+
+type recoverOptions struct {
+	*nodeOptions
+	acceptsDataLoss bool
+	backupPath      string
+}
+
+func newRecoverCommand(shared *nodeOptions) *cobra.Command {
+	options := recoverOptions{nodeOptions: shared}
+	command := &cobra.Command{
+		Use:   "recover NAME",
+		Short: "Rebuild the groups of a region that have lost their quorum",
+		Long: "Rebuild each group of the region NAME that has lost its quorum, from its most advanced surviving copy.\n" +
+			"The name \"global\" stands for the global group. Without --accept-data-loss the command only prints its plan.\n" +
+			"Start the region's replacement nodes first. After an interruption, run the command again.",
+		Example: "  regionsql region recover sa-east --url postgres://root@east1/defaultdb --backup shop.backup",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if options.backupPath == "" {
+				return options.runRecovery(command, arguments[0], strings.NewReader(""))
+			}
+			file, err := os.Open(options.backupPath)
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			summary, err := verifyBackup(file, newByteProgressBar(command.ErrOrStderr(), unknownTotal, "Verifying"))
+			if err != nil {
+				return fmt.Errorf("%s: %w", options.backupPath, err)
+			}
+			return options.runRecovery(command, arguments[0], io.NewSectionReader(file, 0, summary.ByteCount))
+		},
+	}
+	command.Flags().BoolVar(&options.acceptsDataLoss, "accept-data-loss", false,
+		"carry out the plan, and give up the commits that only the lost nodes have")
+	command.Flags().StringVar(&options.backupPath, "backup", "", "a backup of this cluster, for the rows that have no copy")
+	return command
+}
+
+func (o *recoverOptions) runRecovery(command *cobra.Command, name string, backup io.Reader) error {
+	ctx, cancel := context.WithTimeout(command.Context(), o.timeout)
+	defer cancel()
+	config, err := pgconn.ParseConfig(o.url)
+	if err != nil {
+		return err
+	}
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { fmt.Fprintln(command.OutOrStdout(), notice.Message) }
+	config.RuntimeParams["statement_timeout"] = "0"
+	config.RuntimeParams["admission_control"] = "off"
+	if name == topology.GlobalName {
+		config.RuntimeParams[sql.StoredRolesParameter] = "on"
+	}
+	connection, err := pgconn.ConnectConfig(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer connection.Close(ctx)
+	copyOptions := "region " + pgx.Identifier{name}.Sanitize()
+	if o.acceptsDataLoss {
+		copyOptions += ", accept_data_loss"
+	}
+	_, err = connection.CopyFrom(ctx, backup, "COPY regionsql.recovery FROM STDIN ("+copyOptions+")")
+	return err
+}

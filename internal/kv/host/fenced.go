@@ -1,0 +1,166 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/regional"
+	"regionsql/internal/kv/replica"
+)
+
+// RowState describes the rows of one replica to the recovery of its group.
+type RowState struct {
+	AppliedIndex uint64
+	// LoggedThrough is the timestamp through which the replica has every write, committed or pending.
+	LoggedThrough   hlc.Timestamp
+	Closed, Flushed hlc.Timestamp
+	// Pins lists the timestamps below Flushed at which the replica can be read.
+	Pins []hlc.Timestamp
+	// LastGlobalCommit is the highest timestamp of a global commit whose outcome the regional log has.
+	LastGlobalCommit hlc.Timestamp
+	Owned            replica.Ownership
+}
+
+// DescribeRows returns the state of this node's loaded replicas.
+func (h *Host) DescribeRows() map[kv.GroupID]RowState {
+	states := map[kv.GroupID]RowState{}
+	for group, r := range h.getReplicas() {
+		r.mutex.RLock()
+		state := RowState{AppliedIndex: r.state.AppliedIndex, Closed: r.closed.Get(), Owned: r.state.Owned}
+		state.Flushed, state.Pins = r.state.Versions.DescribeRetention()
+		var lastPrepare hlc.Timestamp
+		if r.regional != nil {
+			lastPrepare, state.LastGlobalCommit = r.regional.GetLogTimestamps()
+		}
+		// Prepare timestamps increase along the log.
+		state.LoggedThrough = max(state.Closed, state.Flushed, lastPrepare)
+		if r.state.IsLoaded {
+			states[group] = state
+		}
+		r.mutex.RUnlock()
+	}
+	return states
+}
+
+// hasFencedParticipant reports whether request would commit a prepare that no recovery will see (S20).
+func (h *Host) hasFencedParticipant(request *protocol.CommitRequest) bool {
+	view := h.GetTopology()
+	return slices.ContainsFunc(request.Participants, func(p protocol.Participant) bool { return view.IsFenced(p.Group) })
+}
+
+// FencedReplica is this node's replica of a fenced regional group.
+type FencedReplica struct {
+	replica *Replica
+	// Timestamp is that of the reads.
+	Timestamp hlc.Timestamp
+}
+
+// GetFencedReplica returns the replica of group, for reads of its newest rows.
+func (h *Host) GetFencedReplica(group kv.GroupID) (*FencedReplica, error) {
+	r := h.findRegional(group)
+	if r == nil || !h.GetTopology().IsFenced(group) {
+		return nil, fmt.Errorf("this node has no fenced replica of group %d", group)
+	}
+	return &FencedReplica{r, hlc.MaxTimestamp}, nil
+}
+
+// SummarizeAttempts returns what the replica of a regional group knows of recent attempts, and the commit timestamps
+// of those that the global log has committed.
+func (h *Host) SummarizeAttempts(group kv.GroupID) (
+	summaries map[regional.AttemptID]regional.AttemptSummary, globalCommits map[regional.AttemptID]hlc.Timestamp,
+) {
+	r, global := h.findRegional(group), h.getGlobal()
+	if r == nil {
+		return nil, nil
+	}
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	global.mutex.RLock()
+	defer global.mutex.RUnlock()
+	globalCommits = map[regional.AttemptID]hlc.Timestamp{}
+	for _, record := range global.global.ListCommitRecords() {
+		for _, participant := range record.Participants {
+			if participant.Group == group {
+				globalCommits[regional.AttemptID{Txn: record.Txn, Attempt: participant.Attempt}] = record.Timestamp
+			}
+		}
+	}
+	return r.regional.SummarizeAttempts(), globalCommits
+}
+
+// DecideAttempts commits the attempts of commits. It takes the outcome of each other attempt from the global log or
+// from its unfenced participants, and aborts it if those know of no commit.
+func (f *FencedReplica) DecideAttempts(ctx context.Context, commits map[regional.AttemptID]hlc.Timestamp) error {
+	for outcomes := commits; ; {
+		f.replica.mutex.Lock()
+		queries := f.replica.regional.DecideAttempts(outcomes)
+		f.replica.finishStep()
+		if len(queries) == 0 {
+			return nil
+		}
+		outcomes = f.replica.host.findOutcomes(queries)
+		if err := ctxtime.Sleep(ctx, tickInterval); err != nil {
+			return fmt.Errorf("the outcomes of %d transactions are unknown: %w", len(queries), err)
+		}
+	}
+}
+
+func (h *Host) findOutcomes(queries map[regional.AttemptID]regional.OutcomeQuery) map[regional.AttemptID]hlc.Timestamp {
+	outcomes := map[regional.AttemptID]hlc.Timestamp{}
+	var calls sync.WaitGroup
+	var mutex sync.Mutex
+	for id, query := range queries {
+		calls.Go(func() {
+			commitTimestamp, isKnown := h.findOutcome(query)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if isKnown {
+				outcomes[id] = commitTimestamp
+			}
+		})
+	}
+	calls.Wait()
+	return outcomes
+}
+
+// ReadNewest implements move.Reader, for the rows at f.Timestamp.
+func (f *FencedReplica) ReadNewest(keys [][]byte, cursors ...protocol.Cursor) (protocol.Page, []kv.Row, error) {
+	return f.replica.readRows(f.Timestamp, keys, cursors)
+}
+
+// ReplayAttempts returns the rows that the attempts ids, which committed above f.Timestamp, leave when they are
+// applied to the rows at f.Timestamp.
+func (f *FencedReplica) ReplayAttempts(ids []regional.AttemptID) (pairs []kv.Pair, err error) {
+	f.replica.mutex.RLock()
+	writes := f.replica.regional.ListWrites(ids)
+	f.replica.mutex.RUnlock()
+	keys := make([][]byte, len(writes))
+	for i, write := range writes {
+		keys[i] = write.Key
+	}
+	_, originalRows, err := f.ReadNewest(keys)
+	if err != nil {
+		return nil, err
+	}
+	rows := map[string]kv.Row{}
+	for i, key := range keys {
+		rows[string(key)] = originalRows[i]
+	}
+	for _, write := range writes {
+		row := write.Value
+		if write.Kind == protocol.Add {
+			row = kv.ApplyDelta(nil, rows[string(write.Key)], write.Value)
+		}
+		rows[string(write.Key)] = row
+	}
+	for key, row := range rows {
+		pairs = append(pairs, kv.Pair{Key: []byte(key), Row: row})
+	}
+	return pairs, nil
+}

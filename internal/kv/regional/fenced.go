@@ -1,0 +1,95 @@
+package regional
+
+import (
+	"cmp"
+	"slices"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+// The methods of this file serve the recovery of a fenced group (S20), whose replicas apply no further entry.
+
+// AttemptID names one attempt in all of its participants.
+type AttemptID struct {
+	Txn     protocol.TxnID
+	Attempt protocol.AttemptNumber
+}
+
+// AttemptSummary is what one replica knows of an attempt.
+type AttemptSummary struct {
+	// Participants is empty if IsGlobal is set.
+	Participants []kv.GroupID
+	// IsGlobal is set if this node's global log has the outcome.
+	IsGlobal bool
+	// PreparedAt is zero once the group's log has the outcome. CommittedAt is zero unless that is a commit.
+	PreparedAt, CommittedAt hlc.Timestamp
+	IsBulk                  bool
+}
+
+func (a *attempt) getID() AttemptID { return AttemptID{a.Txn, a.Attempt} }
+
+// listParticipants includes the group of a dependent attempt.
+func (a *attempt) listParticipants() []kv.GroupID {
+	if a.Dependent == 0 {
+		return a.Participants
+	}
+	return append(slices.Clip(a.Participants), a.Dependent)
+}
+
+// SummarizeAttempts returns the unresolved attempts, and the remembered commits in several groups. It only reads.
+func (m *Machine) SummarizeAttempts() map[AttemptID]AttemptSummary {
+	summaries := map[AttemptID]AttemptSummary{}
+	for _, page := range m.outcomes.pages {
+		for commit := range page.listOutcomes {
+			if slices.ContainsFunc(commit.participants, func(group kv.GroupID) bool { return group != m.Group.ID }) {
+				summary := AttemptSummary{Participants: commit.participants, CommittedAt: commit.commitTimestamp}
+				summaries[AttemptID{commit.txn, commit.attempt}] = summary
+			}
+		}
+	}
+	isBulk := func(write protocol.Write) bool { return write.Kind == protocol.Bulk }
+	for pending := range m.listAttempts {
+		summaries[pending.getID()] = AttemptSummary{
+			Participants: slices.Clone(pending.listParticipants()), IsGlobal: pending.intent.IsGlobal,
+			PreparedAt: pending.timestamp, CommittedAt: pending.commitTimestamp,
+			IsBulk: slices.ContainsFunc(pending.Writes, isBulk),
+		}
+	}
+	return summaries
+}
+
+// GetLogTimestamps returns the timestamp of the last applied prepare, and the highest one of a global commit whose
+// outcome the log has. It only reads.
+func (m *Machine) GetLogTimestamps() (lastPrepare, lastGlobalCommit hlc.Timestamp) {
+	return m.outcomes.lastPrepare, m.outcomes.lastGlobalCommit
+}
+
+// DecideAttempts gives the undecided attempts their outcomes, each a commit timestamp or zero for an abort.
+// It returns the queries for those that remain.
+func (m *Machine) DecideAttempts(outcomes map[AttemptID]hlc.Timestamp) map[AttemptID]OutcomeQuery {
+	queries := map[AttemptID]OutcomeQuery{}
+	for pending := range m.listAttempts {
+		commitTimestamp, isKnown := outcomes[pending.getID()]
+		switch {
+		case pending.isDecided():
+		case isKnown:
+			m.decide(pending, commitTimestamp)
+		default:
+			queries[pending.getID()] = pending.completeQuery(OutcomeQuery{})
+		}
+	}
+	return queries
+}
+
+// ListWrites returns the writes of the committed attempts ids, in the order of their timestamps. It only reads.
+func (m *Machine) ListWrites(ids []AttemptID) (writes []protocol.Write) {
+	compareCommits := func(a, b *attempt) int { return cmp.Compare(a.commitTimestamp, b.commitTimestamp) }
+	for _, committed := range slices.SortedFunc(m.listAttempts, compareCommits) {
+		if slices.Contains(ids, committed.getID()) {
+			writes = append(writes, committed.Writes...)
+		}
+	}
+	return writes
+}

@@ -1,0 +1,115 @@
+package placement
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/topology"
+)
+
+// This file has the three changes of the topology by which package recovery replaces regional groups (S20).
+
+// AddMovePartners returns groups, and the groups that take part in a move with them, in increasing order. Either
+// side of a move may have its rows. The result omits the targets of an interrupted recovery.
+func AddMovePartners(view *topology.Topology, groups []kv.GroupID) []kv.GroupID {
+	extended := slices.Clone(groups)
+	for _, partition := range view.Partitions {
+		for _, move := range partition.Moves {
+			if view.IsFenced(move.Source) {
+				extended = slices.DeleteFunc(extended, func(group kv.GroupID) bool { return group == move.Target })
+			} else if slices.Contains(groups, move.Source) || slices.Contains(groups, move.Target) {
+				extended = append(extended, move.Source, move.Target)
+			}
+		}
+	}
+	slices.Sort(extended)
+	return slices.Compact(extended)
+}
+
+// FenceGroups fences groups and their partners in moves, which end.
+func (c *Controller) FenceGroups(ctx context.Context, groups []kv.GroupID) error {
+	return c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
+		p := newPlanner(view, kv.GlobalHome, c.Policy, nil)
+		for _, id := range slices.DeleteFunc(AddMovePartners(view, groups), view.IsFenced) {
+			p.addChange(&topology.GroupFence{Group: id, Version: 1})
+			p.addChange(view.Groups[id].Edit()) // It conflicts with the concurrent removal of a replica.
+			partition := p.editPartition(view.Groups[id].Partition)
+			partition.Moves = slices.DeleteFunc(partition.Moves, func(m topology.Move) bool { return m.Source == id })
+		}
+		return p.listRecords(), nil
+	})
+}
+
+// CreateReplacements creates an empty group, on liveNodes, for each of the fenced groups. It records a move to that
+// group, which keeps placement from using or retiring it. The groups of an earlier call are retired.
+func (c *Controller) CreateReplacements(
+	ctx context.Context, fenced []kv.GroupID, liveNodes []kv.NodeID,
+) (moves map[kv.GroupID]topology.Move, err error) {
+	err = c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
+		p := newPlanner(view, kv.GlobalHome, c.Policy, nil)
+		p.isLive = func(node kv.NodeID) bool { return slices.Contains(liveNodes, node) }
+		moves = map[kv.GroupID]topology.Move{}
+		for _, id := range fenced {
+			if len(view.Groups[id].Voters) == 0 {
+				return nil, errConcurrentRecovery
+			}
+			moves[id] = p.addReplacement(view.Groups[id])
+		}
+		records := p.listRecords()
+		return records, c.fillInitialMembers(ctx, records)
+	})
+	return moves, err
+}
+
+var errConcurrentRecovery = errors.New("another recovery of the region has taken over")
+
+func (p *planner) addReplacement(fenced *topology.Group) topology.Move {
+	partition := p.editPartition(fenced.Partition)
+	isAbandoned := func(move topology.Move) bool { return move.Source == fenced.ID }
+	if index := slices.IndexFunc(partition.Moves, isAbandoned); index >= 0 {
+		p.addChange(retireGroup(p.view.Groups[partition.Moves[index].Target]))
+	}
+	// Groups that shared a leader do so again, if its node has returned with an empty disk.
+	voters := slices.DeleteFunc(slices.Clone(fenced.Voters), func(node kv.NodeID) bool {
+		return !p.isLive(node) || p.view.Nodes[node].State != topology.Active
+	})
+	move := topology.Move{
+		ID: partition.Version, Span: fenced.Partition.RoutingSpan(),
+		Source: fenced.ID, Target: p.addTarget(fenced.Partition, voters).ID,
+	}
+	partition.Moves = append(slices.DeleteFunc(partition.Moves, isAbandoned), move)
+	return move
+}
+
+// CommitReplacements gives each of entries, which name fenced groups, to that group's replacement, and retires the
+// fenced groups. moves is the result of CreateReplacements.
+func (c *Controller) CommitReplacements(
+	ctx context.Context, moves map[kv.GroupID]topology.Move, entries []topology.DirectoryEntry,
+) error {
+	return c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
+		p := newPlanner(view, kv.GlobalHome, c.Policy, nil)
+		for id, move := range moves {
+			partition := p.editPartition(view.Groups[id].Partition)
+			if !slices.ContainsFunc(partition.Moves, move.Equal) {
+				return nil, errConcurrentRecovery
+			}
+			partition.Moves = slices.DeleteFunc(partition.Moves, move.Equal)
+			p.addChange(retireGroup(view.Groups[id]))
+		}
+		for _, entry := range entries {
+			partition := p.editPartition(view.Groups[entry.Group].Partition)
+			partition.Entries = topology.AssignSpan(partition.Entries, entry.Span, moves[entry.Group].Target)
+		}
+		return p.listRecords(), nil
+	})
+}
+
+// ChooseGlobalVoters returns the voters of a global group that first leads, and that only liveNodes can join.
+func ChooseGlobalVoters(view *topology.Topology, first kv.NodeID, liveNodes []kv.NodeID) []kv.NodeID {
+	group := &topology.Group{ID: kv.GlobalGroup, Voters: []kv.NodeID{first}}
+	a := allocator{view: view, isLive: func(node kv.NodeID) bool { return slices.Contains(liveNodes, node) }}
+	a.fillAllRegions(group)
+	return group.Voters
+}

@@ -1,0 +1,176 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/placement"
+	"regionsql/internal/topology"
+)
+
+// globalRecords are the records that the recovery of the global group changes without a commit.
+type globalRecords struct {
+	Fence topology.GroupFence
+	Group topology.Group
+}
+
+// GlobalPlan is what the recovery of the global group keeps.
+type GlobalPlan struct {
+	// Source has no Node if the group has a leader.
+	Source
+	// ExcludedNodes can rejoin only with an empty disk.
+	ExcludedNodes []kv.NodeID
+
+	nodes survey
+}
+
+// selectNewestLineage omits the nodes that a completed recovery of the global group has excluded.
+func (nodes survey) selectNewestLineage() survey {
+	var newest hlc.Timestamp
+	for _, node := range nodes {
+		newest = max(newest, node.Global.Fence.Lineage)
+	}
+	// A node with the fence of the completed attempt has missed only its last step.
+	return nodes.selectNodes(func(node *nodeState) bool {
+		return node.Global.Fence.Lineage == newest || node.Global.Fence.Time == newest
+	})
+}
+
+func (nodes survey) findNewestRecords() globalRecords {
+	return slices.MaxFunc(nodes, func(a, b *nodeState) int {
+		return cmp.Compare(a.Global.Fence.Version, b.Global.Fence.Version)
+	}).Global
+}
+
+// PlanGlobal changes nothing.
+func (s *Service) PlanGlobal(ctx context.Context) (*GlobalPlan, error) {
+	nodes, lost, err := s.surveyUntilLed(ctx, []kv.GroupID{kv.GlobalGroup})
+	if err != nil {
+		return nil, err
+	}
+	if !slices.Contains(nodes.listIDs(), s.Host.Node) {
+		return nil, errors.New("an earlier recovery has excluded the node of this connection; connect to another")
+	}
+	plan := &GlobalPlan{ExcludedNodes: s.listAbsent(nodes), nodes: nodes}
+	if len(lost) > 0 || !nodes.findNewestRecords().Fence.IsLifted() {
+		plan.Source = nodes.describeSource(kv.GlobalGroup)
+		if plan.Node == 0 {
+			return nil, errors.New("no reachable node has a copy of the global group; restore a backup")
+		}
+	}
+	return plan, nil
+}
+
+// RecoverGlobal carries out plan, and updates it (S21).
+//
+//  1. Every reachable node saves a new fence, and from then on talks only to the nodes that have it too.
+//  2. The most advanced replica writes a Raft log in which it is the only voter.
+//  3. The fence is lifted. The other voters discard their Raft state and join as after the loss of a disk.
+//
+// A repetition starts over with a new fence, unless step 3 had begun.
+func (s *Service) RecoverGlobal(ctx context.Context, plan *GlobalPlan) error {
+	nodes := plan.nodes
+	records := nodes.findNewestRecords()
+	if plan.Node == 0 {
+		return s.liftGlobalFence(ctx, nodes, records)
+	}
+	// As a version, the time supersedes every record of the old log and of earlier attempts.
+	records.Fence.Time = max(s.Host.Clock.Physical(), hlc.Timestamp(records.Fence.Version+1))
+	records.Fence.Version = uint64(records.Fence.Time)
+	if err := s.callGlobalStep(ctx, nodes, stepFenceGlobal, records); err != nil {
+		return err
+	}
+	if err := s.waitForFence(ctx, nodes, records.Fence); err != nil {
+		return err
+	}
+	if err := s.completeLogs(ctx, nodes, []kv.GroupID{kv.GlobalGroup}); err != nil {
+		return err
+	}
+	plan.Source = nodes.describeSource(kv.GlobalGroup)
+	if err := s.startGlobalLog(ctx, nodes, records); err != nil {
+		return err
+	}
+	records.Fence.Lineage = records.Fence.Time
+	records.Fence.Version++
+	records.Group.Version = records.Fence.Version
+	records.Group.Voters = placement.ChooseGlobalVoters(s.Registry.Get(), plan.Node, nodes.listIDs())
+	return s.liftGlobalFence(ctx, nodes, records)
+}
+
+func (s *Service) callGlobalStep(ctx context.Context, nodes survey, performed step, records globalRecords) error {
+	return s.callNodes(ctx, nodes, request{Step: performed, Group: kv.GlobalGroup, Global: records})
+}
+
+// waitForFence returns once each of nodes has fence on its disk.
+func (s *Service) waitForFence(ctx context.Context, nodes survey, fence topology.GroupFence) error {
+	return s.refreshUntil(ctx, nodes, func(node *nodeState) bool { return node.Global.Fence == fence })
+}
+
+func (s *Service) startGlobalLog(ctx context.Context, nodes survey, records globalRecords) error {
+	source := nodes.findSource(kv.GlobalGroup)
+	if err := s.callGlobalStep(ctx, survey{source}, stepStartGlobalLog, records); err != nil {
+		return err
+	}
+	if replica := source.Replicas[kv.GlobalGroup]; replica.Flushed <= replica.Closed {
+		return nil
+	}
+	// The source has restarted, and has rows of entries that no log has any more. Only a snapshot passes those on.
+	others := nodes.selectNodes(func(node *nodeState) bool { return node != source })
+	return s.callGlobalStep(ctx, others, stepEmptyGlobalReplica, records)
+}
+
+// liftGlobalFence returns once the voters have joined, so that the group survives the loss of its source.
+func (s *Service) liftGlobalFence(ctx context.Context, nodes survey, records globalRecords) error {
+	fenced := nodes.selectNodes(func(node *nodeState) bool { return !node.Global.Fence.IsLifted() })
+	if len(fenced) == 0 {
+		return nil
+	}
+	if err := s.callGlobalStep(ctx, fenced, stepLiftGlobalFence, records); err != nil {
+		return err
+	}
+	if err := s.waitForFence(ctx, fenced, records.Fence); err != nil {
+		return err
+	}
+	for !s.haveVotersJoined(ctx) {
+		// This also ends the wait if a node fails.
+		if err := s.waitForFence(ctx, nodes, records.Fence); err != nil {
+			return err
+		}
+		if err := ctxtime.Sleep(ctx, surveyInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Service) haveVotersJoined(ctx context.Context) bool {
+	reports := s.CollectReports(ctx)
+	leader := reports.FindLeader(kv.GlobalGroup)
+	listed := slices.Sorted(slices.Values(s.Registry.Get().Groups[kv.GlobalGroup].Voters))
+	return leader != 0 && slices.Equal(reports[leader].FindReplica(kv.GlobalGroup).Voters, listed)
+}
+
+func (s *Service) performGlobalStep(incoming *request) error {
+	fence := &incoming.Global.Fence
+	if incoming.Step == stepFenceGlobal {
+		s.Host.Logger.Warn("an operator is recovering the global group")
+		s.Registry.Merge(fence)
+	}
+	if s.Registry.Get().GetGlobalFence().Time != fence.Time {
+		return errors.New("another recovery of the global group has taken over")
+	}
+	switch incoming.Step {
+	case stepStartGlobalLog:
+		return s.Replication.StartGlobalLog()
+	case stepEmptyGlobalReplica:
+		return s.Replication.EmptyGlobalReplica()
+	case stepLiftGlobalFence:
+		s.Registry.Merge(fence, &incoming.Global.Group)
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+package recovery_test
+
+import (
+	"testing"
+	"time"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil"
+)
+
+const createPrices = `CREATE TABLE prices (id int PRIMARY KEY, price int) WITH (locality = 'global');
+	INSERT INTO prices VALUES (1, 10); CREATE USER clerk PASSWORD 'till'`
+
+func TestGlobalRecoveryAuthenticatesAfterALongOutage(t *testing.T) {
+	runInVirtualTime(t, servertest.Options{NodesPerRegion: 2}, func(t *testing.T, cluster *servertest.Cluster) {
+		servertest.Execute(t, cluster.Connect(1), createPrices)
+		requireOutput(t, cluster, 5, acceptLoss("global"), "has its quorum")
+		cluster.Kill(cluster.ListNodes()...)
+		time.Sleep(2 * time.Hour)
+		cluster.Restart(5, 6)
+		waitUntilJoined(t, cluster, 5, 6)
+		for _, credentials := range [][3]string{{"root", "wrong", "28P01"}, {"clerk", "till", "58R01"}} {
+			options := acceptLoss("global")
+			options.User, options.Password = credentials[0], credentials[1]
+			_, err := cluster.Recover(t.Context(), 5, options)
+			testutil.ExpectError(t, err, credentials[2])
+		}
+		_, err := cluster.Recover(t.Context(), 5, acceptLoss("us-east"))
+		testutil.ExpectError(t, err, "global log is unavailable")
+		requireOutput(t, cluster, 5, servertest.RecoverOptions{Name: "global"}, "on node [56]", `\[1 2 3 4\]`, "Nothing was changed")
+		_, err = cluster.TryConnect(t.Context(), 5)
+		testutil.ExpectError(t, err, "58R01")
+
+		requireOutput(t, cluster, 5, acceptLoss("global"), "Recovered")
+		expectTrue(t, cluster.Connect(5), "UPDATE prices SET price = price + 1 RETURNING price = 11")
+		wipeAndRestart(t, cluster, 1, 2, 3, 4)
+		cluster.WaitUntilReady(1, 2, 3, 4)
+		expectTrue(t, cluster.Connect(1), "SELECT price = 11 FROM prices")
+	})
+}
+
+// The old majority commits more entries than the recovered cluster has, and then returns without a restart.
+func TestS21OldNodesNeverReachTheRecoveredCluster(t *testing.T) {
+	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
+		old := cluster.Connect(4)
+		servertest.Execute(t, old, createPrices)
+		cluster.Isolate(7, 8, 9)
+		servertest.Execute(t, old, "INSERT INTO prices VALUES (2, 20)")
+		time.Sleep(time.Minute)
+		cluster.Kill(1, 2, 3)
+		requireOutput(t, cluster, 9, acceptLoss("global"), `\[1 2 3 4 5 6\]`)
+		servertest.Execute(t, cluster.Connect(7), "UPDATE prices SET price = 11")
+
+		cluster.Network.Heal()
+		cluster.Restart(1)
+		time.Sleep(2 * time.Minute)
+		testutil.ExpectError(t, cluster.KillAndGetError(1), "missed the recovery")
+		expectRefusal(t, old, "SELECT * FROM prices", "58R01")
+		cluster.Restart(7, 8, 9)
+		cluster.WaitUntilReady(7, 8, 9)
+		for _, node := range cluster.ListNodes("eu-west") {
+			expectTrue(t, cluster.Connect(node), "SELECT array_agg(price) = '{11}' FROM prices")
+		}
+	})
+}
+
+// After a restart, the rows of a read replica are ahead of its log position, by a different amount on each.
+func TestS21RestartedReadReplicasEndWithTheSameRows(t *testing.T) {
+	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
+		connection, survivors := cluster.Connect(1), []kv.NodeID{6, 9}
+		servertest.Execute(t, connection, createPrices)
+		for id := 2; id < 30; id++ {
+			servertest.Execute(t, connection, "INSERT INTO prices VALUES ($1, 0)", id)
+			if id >= 28 {
+				testutil.RequireNoError(t, cluster.GetServer(survivors[id-28]).Placement().Host.Engine.Flush())
+			}
+		}
+		cluster.Kill(cluster.ListNodes()...)
+		cluster.Restart(survivors...)
+		waitUntilJoined(t, cluster, survivors...)
+		requireOutput(t, cluster, 6, acceptLoss("global"), "read replica on node 9")
+		const query = "SELECT count(*) FROM prices"
+		count := servertest.QueryValue[int](t, cluster.Connect(9), query)
+		if other := servertest.QueryValue[int](t, cluster.Connect(6), query); count < 10 || other != count {
+			t.Errorf("nodes 9 and 6 have %d and %d rows; expected the same number, at least 10", count, other)
+		}
+	})
+}

@@ -1,0 +1,107 @@
+package recovery
+
+import (
+	"maps"
+	"reflect"
+	"testing"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/host"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/regional"
+	"regionsql/internal/kv/replica"
+	"regionsql/internal/replication"
+	"regionsql/internal/topology"
+)
+
+func makeAttemptID(number hlc.Timestamp) regional.AttemptID {
+	return regional.AttemptID{Txn: protocol.TxnID{Start: number}}
+}
+
+func newSource(closed hlc.Timestamp, summaries attemptSummaries) *sourceState {
+	rows := host.RowState{LoggedThrough: closed, Closed: closed, Flushed: closed}
+	return &sourceState{rows, attemptState{Summaries: summaries}}
+}
+
+func TestS20AttemptCommitsIfKnownToOrPreparedEverywhere(t *testing.T) {
+	both, withSurvivor := []kv.GroupID{2, 3}, []kv.GroupID{2, 9}
+	sources := sourceSet{
+		2: newSource(100, attemptSummaries{
+			makeAttemptID(1): {Participants: both, PreparedAt: 10},
+			makeAttemptID(2): {Participants: both, PreparedAt: 20},
+			makeAttemptID(3): {Participants: withSurvivor, PreparedAt: 30},
+			makeAttemptID(4): {Participants: withSurvivor, PreparedAt: 40},
+		}),
+		3: newSource(100, attemptSummaries{makeAttemptID(1): {Participants: both, PreparedAt: 11}}),
+	}
+	commits := sources.decideCommits(attemptSummaries{makeAttemptID(3): {CommittedAt: 33}})
+	if expected := (commitTimestamps{makeAttemptID(1): 11, makeAttemptID(3): 33}); !maps.Equal(commits, expected) {
+		t.Errorf("the commits are %v, expected %v", commits, expected)
+	}
+	aborted := newSource(100, attemptSummaries{makeAttemptID(1): {PreparedAt: 20}, makeAttemptID(2): {PreparedAt: 5, IsGlobal: true}})
+	if through := aborted.getCompleteThrough(); through != 19 {
+		t.Errorf("the source is complete through %d, expected 19, just before the aborted local attempt", through)
+	}
+}
+
+func TestS20RollbackUndoesNothingThatASurvivorApplied(t *testing.T) {
+	globalID, keepsAll := makeAttemptID(2), recoveryPoint{Timestamp: hlc.MaxTimestamp}
+	addGlobal := func(summary regional.AttemptSummary) func(*sourceState) {
+		summary.IsGlobal, summary.CommittedAt = true, 400
+		return func(s *sourceState) { s.Summaries[globalID] = summary }
+	}
+	for name, test := range map[string]struct {
+		change   func(ahead *sourceState)
+		expected recoveryPoint
+	}{
+		"only local commits":     {func(*sourceState) {}, recoveryPoint{Timestamp: 100}},
+		"earlier global prepare": {addGlobal(regional.AttemptSummary{PreparedAt: 90}), recoveryPoint{100, []regional.AttemptID{globalID}}},
+		"later global prepare":   {addGlobal(regional.AttemptSummary{PreparedAt: 110}), keepsAll},
+		"bulk commit":            {addGlobal(regional.AttemptSummary{PreparedAt: 90, IsBulk: true}), keepsAll},
+		"resolved global commit": {func(s *sourceState) { s.LastGlobalCommit = 105 }, keepsAll},
+		"no pin":                 {func(s *sourceState) { s.Pins = nil }, keepsAll},
+		"later move":             {func(s *sourceState) { s.Owned = replica.Ownership{{Since: 105}} }, keepsAll},
+		"commit with a survivor": {func(s *sourceState) {
+			s.Summaries[globalID] = regional.AttemptSummary{Participants: []kv.GroupID{3, 9}, CommittedAt: 115}
+		}, keepsAll},
+	} {
+		commits := attemptSummaries{makeAttemptID(1): {Participants: []kv.GroupID{2, 3}, CommittedAt: 110}}
+		sources := sourceSet{2: newSource(100, nil), 3: newSource(120, maps.Clone(commits)), 4: nil}
+		sources[3].Pins = []hlc.Timestamp{100}
+		test.change(sources[3])
+		point, partialCount := sources.chooseRecoveryPoint(commits)
+		if !reflect.DeepEqual(point, test.expected) || (partialCount == 1) != (point.Timestamp == hlc.MaxTimestamp) {
+			t.Errorf("%s: the point is %+v with %d partial commits, expected %+v", name, point, partialCount, test.expected)
+		}
+	}
+}
+
+func TestS20VoterOfAnEarlierTermKeepsItsUncommittedEntriesOut(t *testing.T) {
+	var nodes survey
+	for i, log := range []replication.LogState{{LastTerm: 2, LeaderTerm: 2}, {LeaderTerm: 3}, {LastTerm: 3}} {
+		nodes = append(nodes, &nodeState{ID: kv.NodeID(i + 1), Replicas: map[kv.GroupID]replicaState{2: {LogState: log}}})
+	}
+	if ids := nodes.selectLatestVoters(2).listIDs(); len(ids) != 1 || ids[0] != 3 || len(nodes[:2].selectLatestVoters(2)) > 0 {
+		t.Errorf("the logs of the nodes %v are applied; expected that of node 3, and none without it", ids)
+	}
+}
+
+func TestS20SpanGoesToTheCopyThatAcquiredItLast(t *testing.T) {
+	makeSpan := func(start, end byte) kv.Span { return kv.Span{Start: []byte{start}, End: []byte{end}} }
+	makeReplica := func(owned ...replica.OwnedSpan) replicaState {
+		return replicaState{RowState: host.RowState{LoggedThrough: 1, Owned: owned}}
+	}
+	// The copy of group 3 has missed two moves: to group 2, and to group 9, which has its quorum.
+	plan := RegionPlan{groups: []kv.GroupID{2, 3}, nodes: survey{{Replicas: map[kv.GroupID]replicaState{
+		2: makeReplica(replica.OwnedSpan{Span: makeSpan(2, 3), Since: 50}),
+		3: makeReplica(replica.OwnedSpan{Span: makeSpan(1, 4)}),
+	}}}}
+	assigned := plan.assignSpans(&topology.Partition{Entries: []topology.DirectoryEntry{
+		{Span: makeSpan(1, 3), Group: 3}, {Span: makeSpan(3, 4), Group: 9},
+	}})
+	expected := []topology.DirectoryEntry{{Span: makeSpan(1, 2), Group: 3}, {Span: makeSpan(2, 3), Group: 2}}
+	if !reflect.DeepEqual(assigned, expected) {
+		t.Errorf("the entries are %v, expected %v", assigned, expected)
+	}
+}

@@ -1,0 +1,131 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/replica"
+	"regionsql/internal/placement"
+	"regionsql/internal/topology"
+)
+
+// Source is the copy from which a group is rebuilt.
+type Source struct {
+	// Node is zero if no copy has survived.
+	Node    kv.NodeID
+	IsVoter bool
+	// CompleteThrough is the timestamp through which the copy has every commit.
+	CompleteThrough hlc.Timestamp
+}
+
+func (nodes survey) describeSource(group kv.GroupID) Source {
+	node := nodes.findSource(group)
+	if node == nil {
+		return Source{}
+	}
+	state := node.Replicas[group]
+	return Source{Node: node.ID, IsVoter: state.LastTerm != 0, CompleteThrough: state.LoggedThrough}
+}
+
+// RegionPlan is what the recovery of a region keeps. It has no Sources if every group has its quorum.
+type RegionPlan struct {
+	Sources map[kv.GroupID]Source
+	// Entries assigns the routing keys of the lost groups to those groups.
+	Entries          []topology.DirectoryEntry
+	UnreachableNodes []kv.NodeID
+	// Obstacle, unless nil, keeps the plan from being carried out.
+	Obstacle error
+	// PartialCount is the number of committed transactions of which a copy lacks a part. Only RecoverRegion sets it.
+	PartialCount int
+
+	region kv.RegionID
+	groups []kv.GroupID
+	nodes  survey
+}
+
+// listGroups returns the groups of region for which view.IsFenced equals isFenced.
+func listGroups(view *topology.Topology, region kv.RegionID, isFenced bool) (groups []kv.GroupID) {
+	for _, group := range view.ListGroups() {
+		if group.Partition.Home == region && view.IsFenced(group.ID) == isFenced {
+			groups = append(groups, group.ID)
+		}
+	}
+	return groups
+}
+
+// PlanRegion changes nothing.
+func (s *Service) PlanRegion(ctx context.Context, region kv.RegionID) (*RegionPlan, error) {
+	nodes, lost, err := s.surveyUntilLed(ctx, listGroups(s.Registry.Get(), region, false))
+	if err != nil {
+		return nil, err
+	}
+	view := s.Registry.Get()
+	lost = slices.DeleteFunc(lost, func(group kv.GroupID) bool { return len(view.Groups[group].Voters) == 0 })
+	plan := &RegionPlan{region: region, nodes: nodes, UnreachableNodes: s.listAbsent(nodes)}
+	plan.groups = placement.AddMovePartners(view, append(lost, listGroups(view, region, true)...))
+	plan.chooseSources(view)
+	return plan, nil
+}
+
+func (p *RegionPlan) chooseSources(view *topology.Topology) {
+	p.Sources, p.Entries = map[kv.GroupID]Source{}, nil
+	for _, group := range p.groups {
+		p.Sources[group] = p.nodes.describeSource(group)
+	}
+	for _, partition := range view.Partitions {
+		p.Entries = append(p.Entries, p.assignSpans(partition)...)
+	}
+	p.Obstacle = p.findObstacle(view)
+}
+
+// assignSpans returns the entries of the lost groups of partition. A move may have been ahead of the directory or
+// of a copy, so a span goes to the copy that acquired it last. If no copy owns it, the directory decides.
+func (p *RegionPlan) assignSpans(partition *topology.Partition) (assigned []topology.DirectoryEntry) {
+	type claim struct {
+		replica.OwnedSpan
+		group kv.GroupID
+	}
+	var claims []claim
+	for _, group := range p.groups {
+		if source := p.nodes.findSource(group); source != nil {
+			for _, owned := range source.Replicas[group].Owned {
+				claims = append(claims, claim{owned, group})
+			}
+		}
+	}
+	slices.SortFunc(claims, func(a, b claim) int { return cmp.Compare(a.Since, b.Since) })
+	for _, entry := range partition.Entries {
+		if !slices.Contains(p.groups, entry.Group) {
+			continue
+		}
+		parts := []topology.DirectoryEntry{entry}
+		for _, claimed := range claims {
+			parts = topology.AssignSpan(parts, claimed.Span, claimed.group)
+		}
+		assigned = append(assigned, parts...)
+	}
+	return assigned
+}
+
+func (p *RegionPlan) findObstacle(view *topology.Topology) error {
+	for group, source := range p.Sources {
+		for _, node := range view.Groups[group].ReadReplicas {
+			if source.Node == 0 && slices.Contains(p.UnreachableNodes, node) && !view.Nodes[node].IsLeaving() {
+				return fmt.Errorf("node %d is unreachable, and may have the only copy of group %d; "+
+					"start it, with an empty disk if its own is lost", node, group)
+			}
+		}
+	}
+	canVote := func(node *nodeState) bool {
+		return view.Nodes[node.ID].Region == p.region && view.Nodes[node.ID].State == topology.Active
+	}
+	if len(p.groups) > 0 && !slices.ContainsFunc(p.nodes, canVote) {
+		return fmt.Errorf("region %s has no running node; start its replacements with empty disks",
+			view.GetRegionName(p.region))
+	}
+	return nil
+}

@@ -1,0 +1,204 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/host"
+	"regionsql/internal/replication"
+)
+
+const (
+	describeTimeout = 5 * time.Second
+	surveyInterval  = 200 * time.Millisecond
+	// electionTimeout is the time without a leader after which a group counts as having lost its quorum. It covers
+	// the check of the disks after a restart.
+	electionTimeout = 8 * time.Second
+)
+
+// nodeState is a node's description of itself.
+type nodeState struct {
+	ID       kv.NodeID
+	Process  uint64
+	Global   globalRecords
+	Replicas map[kv.GroupID]replicaState
+}
+
+type replicaState struct {
+	replication.LogState
+	host.RowState
+}
+
+// hasRows is false for the replica of a node that has started with an empty disk.
+func (r replicaState) hasRows() bool { return r.LoggedThrough > 0 }
+
+func (s *Service) describeNode() nodeState {
+	// In this order, the rows of a log that IsApplied have all of its entries.
+	logs, view := s.Replication.DescribeLogs()
+	rows := s.Host.DescribeRows()
+	state := nodeState{ID: s.Host.Node, Process: s.process, Replicas: map[kv.GroupID]replicaState{}}
+	state.Global = globalRecords{view.GetGlobalFence(), *view.Groups[kv.GlobalGroup]}
+	for group, log := range logs {
+		state.Replicas[group] = replicaState{log, rows[group]}
+	}
+	return state
+}
+
+// survey holds the states of the nodes that take part in a recovery, ordered by identifier.
+type survey []*nodeState
+
+// surveyNodes returns the states of all nodes that answer.
+func (s *Service) surveyNodes(ctx context.Context) survey {
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	nodes := s.Registry.Get().ListNodes()
+	states := make(survey, len(nodes))
+	var calls sync.WaitGroup
+	for i, node := range nodes {
+		calls.Go(func() {
+			result, err := s.callNode(ctx, &nodeState{ID: node.ID}, request{Step: stepDescribe})
+			if err == nil {
+				states[i] = &result.Node
+			}
+		})
+	}
+	calls.Wait()
+	return slices.DeleteFunc(states, func(state *nodeState) bool { return state == nil })
+}
+
+// surveyUntilLed repeats surveyNodes until each of groups has a leader, or electionTimeout has passed. It returns
+// the last survey, and the groups that had a leader in none.
+func (s *Service) surveyUntilLed(ctx context.Context, groups []kv.GroupID) (survey, []kv.GroupID, error) {
+	for deadline := time.Now().Add(electionTimeout); ; {
+		isLast := time.Now().After(deadline)
+		nodes := s.surveyNodes(ctx).selectNewestLineage()
+		groups = slices.DeleteFunc(groups, nodes.hasLeader)
+		if len(groups) == 0 || isLast {
+			return nodes, groups, context.Cause(ctx)
+		}
+		if err := ctxtime.Sleep(ctx, surveyInterval); err != nil {
+			return nil, nil, err
+		}
+	}
+}
+
+// callNodes performs the step of outgoing on all of nodes.
+func (s *Service) callNodes(ctx context.Context, nodes survey, outgoing request) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	for _, node := range nodes {
+		calls.Go(func() error {
+			_, err := s.callNode(ctx, node, outgoing)
+			return err
+		})
+	}
+	return calls.Wait()
+}
+
+// refreshUntil updates the state of each of nodes until isReady accepts it.
+func (s *Service) refreshUntil(ctx context.Context, nodes survey, isReady func(*nodeState) bool) error {
+	deadline := time.Now().Add(stepTimeout)
+	refreshNode := func(node *nodeState) error {
+		for time.Now().Before(deadline) {
+			result, err := s.callNode(ctx, node, request{Step: stepDescribe})
+			switch {
+			case err != nil:
+				return err
+			case result.Node.Process != node.Process:
+				return fmt.Errorf("node %d: %w", node.ID, errRestarted)
+			case isReady(&result.Node):
+				*node = result.Node
+				return nil
+			}
+			if err := ctxtime.Sleep(ctx, surveyInterval); err != nil {
+				return err
+			}
+		}
+		return fmt.Errorf("node %d has not applied a step within %v", node.ID, stepTimeout)
+	}
+	var calls errgroup.Group
+	for _, node := range nodes {
+		calls.Go(func() error { return refreshNode(node) })
+	}
+	return calls.Wait()
+}
+
+// completeLogs waits until the replicas of groups have stopped, and have applied all that they can.
+func (s *Service) completeLogs(ctx context.Context, nodes survey, groups []kv.GroupID) error {
+	hasStopped := func(node *nodeState) bool {
+		return !slices.ContainsFunc(groups, func(group kv.GroupID) bool {
+			replica, exists := node.Replicas[group]
+			return exists && !(replica.IsFenced && replica.IsApplied)
+		})
+	}
+	if err := s.refreshUntil(ctx, nodes, hasStopped); err != nil {
+		return err
+	}
+	for _, group := range groups {
+		err := s.callNodes(ctx, nodes.selectLatestVoters(group), request{Step: stepApplyWholeLog, Group: group})
+		if err != nil {
+			return err
+		}
+	}
+	return s.refreshUntil(ctx, nodes, hasStopped)
+}
+
+func (nodes survey) selectNodes(isSelected func(*nodeState) bool) survey {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node *nodeState) bool { return !isSelected(node) })
+}
+
+// selectLatestVoters returns the nodes whose Raft log is a prefix of the log of the last known leader of group.
+func (nodes survey) selectLatestVoters(group kv.GroupID) survey {
+	lastTerm := uint64(1)
+	for _, node := range nodes {
+		lastTerm = max(lastTerm, node.Replicas[group].LeaderTerm, node.Replicas[group].LastTerm)
+	}
+	return nodes.selectNodes(func(node *nodeState) bool { return node.Replicas[group].LastTerm == lastTerm })
+}
+
+func (nodes survey) selectCopies(group kv.GroupID) survey {
+	return nodes.selectNodes(func(node *nodeState) bool { return node.Replicas[group].hasRows() })
+}
+
+// findSource returns the node with the most advanced copy of group, or nil. The index alone does not tell: after a
+// restart, a read replica's rows are ahead of it.
+func (nodes survey) findSource(group kv.GroupID) *nodeState {
+	copies := nodes.selectCopies(group)
+	if len(copies) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(copies, func(a, b *nodeState) int {
+		first, second := a.Replicas[group], b.Replicas[group]
+		return cmp.Or(
+			cmp.Compare(first.LoggedThrough, second.LoggedThrough), cmp.Compare(first.AppliedIndex, second.AppliedIndex))
+	})
+}
+
+func (nodes survey) hasLeader(group kv.GroupID) bool {
+	return slices.ContainsFunc(nodes, func(node *nodeState) bool { return node.Replicas[group].HasLease })
+}
+
+func (nodes survey) listIDs() (ids []kv.NodeID) {
+	for _, node := range nodes {
+		ids = append(ids, node.ID)
+	}
+	return ids
+}
+
+// listAbsent returns the members of the cluster that are not among nodes.
+func (s *Service) listAbsent(nodes survey) (absent []kv.NodeID) {
+	present := nodes.listIDs()
+	for _, node := range s.Registry.Get().ListNodes() {
+		if !slices.Contains(present, node.ID) {
+			absent = append(absent, node.ID)
+		}
+	}
+	return absent
+}

@@ -1,0 +1,159 @@
+package recovery
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/host"
+	"regionsql/internal/kv/move"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/topology"
+)
+
+const (
+	// transferDuration is the time after which a step of a transfer starts no further batch.
+	transferDuration = 5 * time.Second
+	// transferBatchBytes is the size from which pages are sent. Each batch takes a round trip between regions.
+	transferBatchBytes = 768 << 10
+)
+
+// transfer copies the rows of Move.Span from a fenced replica to Move.Target.
+type transfer struct {
+	Move  topology.Move
+	Point recoveryPoint
+	// Resume is the argument of move.ReadPage.
+	Resume []byte
+}
+
+// fillReplacements gives the target of each of moves its rows, and then makes it their owner.
+func (s *Service) fillReplacements(
+	ctx context.Context, plan *RegionPlan, moves map[kv.GroupID]topology.Move, point recoveryPoint, loadBackup RowLoader,
+) error {
+	// A target takes its steps in order, so only different groups are filled in parallel.
+	runForEachSpan := func(run func(context.Context, topology.Move) error) error {
+		tasks, ctx := errgroup.WithContext(ctx)
+		for group, planned := range moves {
+			tasks.Go(func() (err error) {
+				for _, entry := range plan.Entries {
+					if entry.Group == group && err == nil {
+						planned.Span = entry.Span
+						err = run(ctx, planned)
+					}
+				}
+				return err
+			})
+		}
+		return tasks.Wait()
+	}
+	err := runForEachSpan(func(ctx context.Context, planned topology.Move) error {
+		return s.transferSpan(ctx, plan.nodes.findSource(planned.Source), transfer{Move: planned, Point: point})
+	})
+	if err == nil && loadBackup != nil {
+		err = loadBackup(func(pairs []kv.Pair) error {
+			return runForEachSpan(func(ctx context.Context, planned topology.Move) error {
+				if plan.Sources[planned.Source].Node != 0 {
+					return nil
+				}
+				return s.importRows(ctx, planned, pairs)
+			})
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return runForEachSpan(func(ctx context.Context, planned topology.Move) error {
+		// The target has no history, so a transaction that read the fenced group fails its validation.
+		acquisition := protocol.MoveRequest{Step: protocol.MoveAcquire, ChangesSince: hlc.MaxTimestamp}
+		return s.sendMoveStep(ctx, planned, acquisition)
+	})
+}
+
+// transferSpan does nothing if source is nil.
+func (s *Service) transferSpan(ctx context.Context, source *nodeState, next transfer) error {
+	for source != nil {
+		result, err := s.callNode(ctx, source, request{Step: stepTransferRows, Group: next.Move.Source, Transfer: next})
+		if err != nil || result.Resume == nil {
+			return err
+		}
+		next.Resume = result.Resume
+	}
+	return nil
+}
+
+// transferPages runs on the source. It returns the next Resume, or nil once the span is complete.
+func (s *Service) transferPages(ctx context.Context, fenced *host.FencedReplica, current transfer) ([]byte, error) {
+	fenced.Timestamp = current.Point.Timestamp
+	resume := current.Resume
+	for deadline := time.Now().Add(transferDuration); time.Now().Before(deadline); {
+		batch, err := readBatch(fenced, current.Move.Span, resume)
+		if err == nil {
+			err = s.importRows(ctx, current.Move, batch.Pairs)
+		}
+		if err != nil {
+			return nil, err
+		}
+		resume = batch.Boundary
+		if resume == nil {
+			replayed, err := fenced.ReplayAttempts(current.Point.Replayed)
+			if err != nil {
+				return nil, err
+			}
+			return nil, s.importRows(ctx, current.Move, replayed)
+		}
+	}
+	return resume, nil
+}
+
+// readBatch joins results of move.ReadPage.
+func readBatch(reader move.Reader, span kv.Span, resume []byte) (protocol.Page, error) {
+	batch := protocol.Page{Boundary: resume}
+	for byteCount := 0; byteCount < transferBatchBytes; {
+		page, err := move.ReadPage(reader, span, batch.Boundary)
+		batch.Pairs, batch.Boundary = append(batch.Pairs, page.Pairs...), page.Boundary
+		if err != nil || page.Boundary == nil {
+			return batch, err
+		}
+		for _, pair := range page.Pairs {
+			byteCount += len(pair.Key) + len(pair.Row)
+		}
+	}
+	return batch, nil
+}
+
+// importRows writes those of pairs that lie in planned.Span to planned.Target.
+func (s *Service) importRows(ctx context.Context, planned topology.Move, pairs []kv.Pair) error {
+	var writes []protocol.Write
+	var routingKey []byte
+	for _, pair := range pairs {
+		routingKey = kv.AppendRoutingKey(routingKey[:0], pair.Key)
+		if planned.Span.Contains(routingKey) {
+			writes = append(writes, protocol.Write{Key: pair.Key, Changed: kv.AllColumns, Value: pair.Row})
+		}
+	}
+	for _, chunk := range move.SplitImport(writes) {
+		if err := s.sendMoveStep(ctx, planned, protocol.MoveRequest{Step: protocol.MoveImport, Writes: chunk}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendMoveStep repeats a step that the target ignored because the previous one came from a node with a faster clock.
+// That response has advanced this clock.
+func (s *Service) sendMoveStep(ctx context.Context, planned topology.Move, outgoing protocol.MoveRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	outgoing.Group, outgoing.Span = planned.Target, planned.Span
+	for {
+		attempt := outgoing
+		attempt.Position = protocol.MovePosition{Move: planned.ID, Time: s.Host.Clock.Now()}
+		response, err := s.Host.Router.CallLeader(ctx, &attempt)
+		if err != nil || response.Status == protocol.OK {
+			return err
+		}
+	}
+}

@@ -1,0 +1,161 @@
+package replication
+
+import (
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/topology"
+)
+
+// This file stops the replicas of a group that has a topology.GroupFence (S20), and gives the global group a new
+// log (S21). A fenced replica ignores all messages. Its Raft log, if any, waits in Manager.unstartedLogs.
+
+// LogState describes one replica to the recovery of its group.
+type LogState struct {
+	IsFenced, HasLease bool
+	// IsApplied is set if the state machine has every entry that the replica knows to be committed.
+	IsApplied bool
+	// LeaderTerm is the latest term with a known leader. LastTerm is that of the end of the Raft log, or zero.
+	LeaderTerm, LastTerm uint64
+}
+
+// DescribeLogs returns the state of this node's replicas, and the topology that they follow.
+func (m *Manager) DescribeLogs() (map[kv.GroupID]LogState, *topology.Topology) {
+	m.lock()
+	defer m.mu.Unlock()
+	states := map[kv.GroupID]LogState{}
+	for id, g := range m.groups {
+		state := LogState{
+			IsFenced: g.isFenced, HasLease: g.HasLease(), LeaderTerm: g.leaderTerm,
+			IsApplied: !g.isClaimed && !g.hasMachineWork(),
+		}
+		log := m.unstartedLogs[id]
+		if g.member != nil {
+			log = g.member.log
+		}
+		if log != nil {
+			state.LastTerm = log.getEnd().term
+		}
+		states[id] = state
+	}
+	return states, m.topology
+}
+
+// followFence stops or starts the member, as the topology says.
+func (g *Group) followFence() {
+	m := g.manager
+	g.isFenced = m.topology.IsFenced(g.id)
+	if g.isFenced {
+		g.disconnect()
+	}
+	log := m.unstartedLogs[g.id]
+	if log == nil {
+		return
+	}
+	g.appendFromLog(log, log.hardState.Commit)
+	if g.isFenced {
+		return
+	}
+	delete(m.unstartedLogs, g.id)
+	if g.isGlobal() && log.hardState.Term < m.getFirstGlobalTerm() {
+		m.writer.addRecord(&discardRecord{g.id}) // The log is from before the recovery.
+		return
+	}
+	g.startMember(log)
+}
+
+func (g *Group) disconnect() {
+	if g.member != nil {
+		g.manager.unstartedLogs[g.id] = g.member.log
+	}
+	g.member, g.sources, g.subscribers = nil, nil, nil
+	g.leaseExpiry.Store(0)
+	g.leaderHint.Store(0)
+	g.markChanged()
+}
+
+// getFirstGlobalTerm returns a term above all that the global group had before its latest fence.
+func (m *Manager) getFirstGlobalTerm() uint64 { return uint64(m.topology.GetGlobalFence().Time) }
+
+// appendFromLog extends the feed through lastIndex, if log continues it.
+func (g *Group) appendFromLog(log *raftLog, lastIndex uint64) {
+	feedIndex := g.feed.getLastIndex()
+	if feedIndex < log.base.Index || feedIndex >= lastIndex {
+		return
+	}
+	entries, err := log.Entries(feedIndex+1, lastIndex+1, math.MaxUint64)
+	assertNoError(err)
+	g.appendRaftEntries(entries)
+	g.markChanged()
+}
+
+// lockFencedGroup begins an event, unless it returns an error.
+func (m *Manager) lockFencedGroup(id kv.GroupID) (*Group, error) {
+	if !m.lockIfRunning() {
+		return nil, ErrStopped
+	}
+	g := m.groups[id]
+	if g == nil || !g.isFenced {
+		m.mu.Unlock()
+		return nil, fmt.Errorf("this node has no fenced replica of group %d", id)
+	}
+	return g, nil
+}
+
+// ApplyWholeLog makes a fenced voter apply the entries that it does not know to be committed. The lost leader may
+// have acknowledged them. The caller has checked that no replica knows of a later leader.
+func (m *Manager) ApplyWholeLog(id kv.GroupID) error {
+	g, err := m.lockFencedGroup(id)
+	if err != nil {
+		return err
+	}
+	if log := m.unstartedLogs[id]; log != nil {
+		g.appendFromLog(log, log.getLastIndex())
+	}
+	m.dispatchAndUnlock(applyInBackground)
+	return nil
+}
+
+// StartGlobalLog durably replaces this node's Raft state of the fenced global group by a log of its feed, with this
+// node as the only voter. It leads once the fence is lifted.
+func (m *Manager) StartGlobalLog() error {
+	g, err := m.lockFencedGroup(kv.GlobalGroup)
+	if err != nil {
+		return err
+	}
+	term, member := m.getFirstGlobalTerm(), makeMemberID(m.config.Node, drawIdentity())
+	stateIndex, lastIndex := max(g.durableIndex, g.feed.base), g.feed.getLastIndex()
+	// Entry 1 of every log is empty.
+	base := raftpb.SnapshotMetadata{Index: max(stateIndex, 1), Term: term}
+	base.ConfState.Voters = []uint64{member}
+	var entries []raftpb.Entry
+	for i, entry := range g.feed.entries[base.Index-g.feed.base:] {
+		entries = append(entries, raftpb.Entry{Term: term, Index: base.Index + 1 + uint64(i), Data: entry.data})
+	}
+	log := m.resetLog(&baseRecord{
+		group: g.id, member: member, base: base, stateIndex: stateIndex,
+		hardState: raftpb.HardState{Term: term, Commit: lastIndex},
+	})
+	assertNoError(log.Append(entries))
+	m.writeEntries(log, entries)
+	m.unstartedLogs[g.id], m.joinedGroups[g.id] = log, true
+	return m.syncAndUnlock()
+}
+
+// EmptyGlobalReplica destroys this node's data of the fenced global group, which a snapshot then replaces.
+func (m *Manager) EmptyGlobalReplica() error {
+	m.reconcileToken <- struct{}{}
+	defer func() { <-m.reconcileToken }()
+	g, err := m.lockFencedGroup(kv.GlobalGroup)
+	if err != nil {
+		return err
+	}
+	placement := g.placement
+	if err := m.destroyAndUnlock(g); err != nil {
+		return err
+	}
+	return m.startGroup(placement)
+}

@@ -1,0 +1,56 @@
+package servertest
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/sql"
+)
+
+// RecoverOptions are the arguments of regionsql region recover.
+type RecoverOptions struct {
+	Name            string
+	AcceptsDataLoss bool
+	Backup          []byte
+	// User and Password default to those of root.
+	User, Password string
+	// Timeout, if positive, interrupts the recovery.
+	Timeout time.Duration
+}
+
+// Recover does what regionsql region recover does through a node, and returns its output. It is safe for concurrent use.
+func (c *Cluster) Recover(ctx context.Context, id kv.NodeID, options RecoverOptions) (string, error) {
+	if options.User == "" {
+		options.User, options.Password = "root", RootPassword
+	}
+	config, err := c.buildClientConfig(id, options.User, options.Password)
+	if err != nil {
+		return "", err
+	}
+	var output strings.Builder
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { output.WriteString(notice.Message + "\n") }
+	config.RuntimeParams[sql.StoredRolesParameter] = "on"
+	config.RuntimeParams["statement_timeout"] = strconv.FormatInt(options.Timeout.Milliseconds(), 10)
+	connection, err := pgconn.ConnectConfig(ctx, &config.Config)
+	if err != nil {
+		return "", err
+	}
+	defer connection.Close(ctx)
+	statement := "COPY regionsql.recovery FROM STDIN (region '" + options.Name + "'"
+	if options.AcceptsDataLoss {
+		statement += ", accept_data_loss"
+	}
+	// PgConn.CopyFrom waits on a mutex, which stops virtual time.
+	result, frontend := connection.Exec(ctx, statement+")"), connection.Frontend()
+	frontend.Send(&pgproto3.CopyData{Data: options.Backup})
+	frontend.Send(&pgproto3.CopyDone{})
+	err = errors.Join(frontend.Flush(), result.Close())
+	return output.String(), err
+}

@@ -1,0 +1,195 @@
+package admin
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
+	"regionsql/internal/recovery"
+	"regionsql/internal/sql/backup"
+	"regionsql/internal/sql/ddl"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/table"
+	"regionsql/internal/topology"
+)
+
+const planOnlyMessage = "Nothing was changed. Add --accept-data-loss to carry out this plan."
+
+// Recovery is one run of COPY regionsql.recovery.
+type Recovery struct {
+	Service *recovery.Service
+	// Cluster is backup.Origin.Cluster.
+	Cluster string
+	// Name is that of a region, or topology.GlobalName.
+	Name            string
+	AcceptsDataLoss bool
+	// Report sends a line of output to the operator.
+	Report func(line string)
+
+	region  kv.RegionID
+	catalog *schema.Catalog
+	layouts []*table.Layout
+	backup  *backup.RegionSource
+}
+
+// Run prints the plan, and carries it out if AcceptsDataLoss is set. input is a backup, or empty.
+func (r *Recovery) Run(ctx context.Context, input io.Reader) error {
+	buffered := bufio.NewReader(input)
+	_, err := buffered.Peek(1)
+	if err != nil && err != io.EOF {
+		return err
+	}
+	hasBackup := err == nil
+	if r.Name == topology.GlobalName && hasBackup {
+		return pgerror.Unsupported("recovering the global group from a backup")
+	}
+	if r.Name == topology.GlobalName {
+		return addRecoveryCode(r.recoverGlobal(ctx))
+	}
+	r.region, err = findRegion(r.Service.Registry.Get(), r.Name)
+	if err == nil && hasBackup {
+		r.backup, err = backup.OpenRegionSource(buffered, r.Cluster, r.region)
+	}
+	if err != nil {
+		return err
+	}
+	return addRecoveryCode(r.recoverRegion(ctx))
+}
+
+// addRecoveryCode keeps the whole text of a wrapped error.
+func addRecoveryCode(err error) error {
+	if _, isSQLError := err.(*pgerror.Error); isSQLError || err == nil {
+		return err
+	}
+	if cause, hasCode := errors.AsType[*pgerror.Error](err); hasCode {
+		return pgerror.New(cause.Code, "%s", strings.Replace(err.Error(), cause.Error(), cause.Message, 1))
+	}
+	return pgerror.New(pgerrcode.ObjectNotInPrerequisiteState, "%v", err)
+}
+
+func describeSource(source recovery.Source) string {
+	if source.IsVoter {
+		return fmt.Sprintf("the voter on node %d", source.Node)
+	}
+	return fmt.Sprintf("the read replica on node %d", source.Node)
+}
+
+func formatTime(instant time.Time) string { return instant.UTC().Format("2006-01-02T15:04:05.000000Z") }
+
+func (r *Recovery) recoverGlobal(ctx context.Context) error {
+	plan, err := r.Service.PlanGlobal(ctx)
+	if err == nil && r.AcceptsDataLoss {
+		err = r.Service.RecoverGlobal(ctx, plan)
+	}
+	if err != nil {
+		return err
+	}
+	if plan.Node == 0 {
+		r.Report("The global group has its quorum.")
+		return nil
+	}
+	r.Report(fmt.Sprintf("The source of the global group is %s, complete through %s.",
+		describeSource(plan.Source), formatTime(plan.CompleteThrough.Time())))
+	r.Report(fmt.Sprintf("Unreachable nodes, which can rejoin only with empty data directories: %v.", plan.ExcludedNodes))
+	if !r.AcceptsDataLoss {
+		r.Report(planOnlyMessage)
+		return nil
+	}
+	r.Report("Recovered the global group.")
+	return nil
+}
+
+func (r *Recovery) recoverRegion(ctx context.Context) (err error) {
+	editor := ddl.NewRegionEditor(r.Service.Store, new(schema.Cache), r.region)
+	r.catalog, r.layouts, err = editor.ListTables(ctx)
+	if err != nil {
+		return err
+	}
+	plan, err := r.Service.PlanRegion(ctx, r.region)
+	switch {
+	case err != nil:
+	case len(plan.Sources) == 0:
+		r.Report(fmt.Sprintf("Every group of region %s has its quorum.", r.Name))
+	case r.AcceptsDataLoss:
+		err = r.rebuildGroups(ctx, editor, plan)
+	default:
+		r.reportPlan(plan)
+		r.Report(planOnlyMessage)
+	}
+	if err != nil || !r.AcceptsDataLoss {
+		return err
+	}
+	// An earlier run may have been interrupted here.
+	return editor.CheckIntegrity(ctx, r.Report)
+}
+
+func (r *Recovery) rebuildGroups(ctx context.Context, editor *ddl.RegionEditor, plan *recovery.RegionPlan) error {
+	if plan.Obstacle != nil {
+		return plan.Obstacle
+	}
+	if err := editor.RollBackChanges(ctx, r.catalog); err != nil {
+		return err
+	}
+	var loadBackup recovery.RowLoader
+	if r.backup != nil {
+		loadBackup = func(importRows func([]kv.Pair) error) error { return r.backup.LoadTables(r.layouts, importRows) }
+	}
+	// The plan is final before the last step, so an interruption cannot keep it from the operator.
+	if err := r.Service.RecoverRegion(ctx, plan, loadBackup, func() { r.reportPlan(plan) }); err != nil {
+		return fmt.Errorf("the recovery is incomplete; run it again: %w", err)
+	}
+	r.Report(fmt.Sprintf("Recovered region %s.", r.Name))
+	return nil
+}
+
+func (r *Recovery) reportPlan(plan *recovery.RegionPlan) {
+	var text strings.Builder
+	columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(columns, "table\tsource\tcomplete through")
+	for _, layout := range r.layouts {
+		for _, source := range r.describeTableSources(plan, layout) {
+			fmt.Fprintf(columns, "%s\t%s\n", r.catalog.GetFullName(layout.Table), source)
+		}
+	}
+	columns.Flush()
+	for line := range strings.Lines(text.String()) {
+		r.Report(strings.TrimSpace(line))
+	}
+	if plan.PartialCount > 0 {
+		r.Report(fmt.Sprintf("Later transactions that are kept only in part: %d.", plan.PartialCount))
+	}
+	if len(plan.UnreachableNodes) > 0 {
+		r.Report(fmt.Sprintf("Unreachable nodes, whose copies are not used: %v.", plan.UnreachableNodes))
+	}
+	if plan.Obstacle != nil {
+		r.Report(fmt.Sprintf("The plan cannot be carried out yet: %v.", plan.Obstacle))
+	}
+}
+
+// describeTableSources returns the columns "source" and "complete through" for each lost part of a table.
+func (r *Recovery) describeTableSources(plan *recovery.RegionPlan, layout *table.Layout) (descriptions []string) {
+	for _, entry := range plan.Entries {
+		_, hasRows := kv.GetIndexSpan(layout.Primary().AppendPrefix(nil, r.region), entry.Span)
+		switch source := plan.Sources[entry.Group]; {
+		case !hasRows:
+		case source.Node != 0:
+			descriptions = append(descriptions, describeSource(source)+"\t"+formatTime(source.CompleteThrough.Time()))
+		case r.backup != nil && r.backup.HasTable(layout):
+			descriptions = append(descriptions, "the backup\t"+formatTime(r.backup.SnapshotTime))
+		default:
+			descriptions = append(descriptions, "no copy\tits rows are lost")
+		}
+	}
+	slices.Sort(descriptions)
+	return slices.Compact(descriptions)
+}

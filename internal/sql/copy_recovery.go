@@ -1,0 +1,98 @@
+package sql
+
+import (
+	"context"
+	"io"
+
+	"github.com/jackc/pgerrcode"
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/topology"
+)
+
+// RecoveryRequest is a statement COPY regionsql.recovery FROM STDIN (region 'NAME' [, accept_data_loss]).
+type RecoveryRequest struct {
+	// Name is that of a region, or topology.GlobalName.
+	Name            string
+	AcceptsDataLoss bool
+	// Input is a backup, or empty.
+	Input io.Reader
+	// Report sends a line to the client as a notice.
+	Report func(line string)
+}
+
+// RecoveryHandler runs the request of a superuser.
+type RecoveryHandler func(context.Context, RecoveryRequest) error
+
+func isRecoveryCopy(node *pg_query.CopyStmt) bool {
+	return node.IsFrom && node.Relation.GetSchemaname() == "regionsql" && node.Relation.GetRelname() == "recovery"
+}
+
+func parseRecoveryRequest(node *pg_query.CopyStmt) (request RecoveryRequest, err error) {
+	isValid := len(node.Attlist) == 0
+	for _, item := range node.Options {
+		switch option := item.GetDefElem(); {
+		case option.Defname == "region" && request.Name == "":
+			request.Name = option.Arg.GetString_().GetSval()
+		case option.Defname == "accept_data_loss" && option.Arg == nil:
+			request.AcceptsDataLoss = true
+		default:
+			isValid = false
+		}
+	}
+	if !isValid || request.Name == "" {
+		return request, pgerror.New(pgerrcode.SyntaxError,
+			"expected COPY regionsql.recovery FROM STDIN (region 'NAME' [, accept_data_loss])")
+	}
+	return request, checkCopySupported(node)
+}
+
+func (s *Session) runRecoveryCopy(st *step, node *pg_query.CopyStmt) (completion, error) {
+	request, err := parseRecoveryRequest(node)
+	if err == nil {
+		err = s.checkRecoveryAllowed(st, request.Name)
+	}
+	if err != nil {
+		return completion{}, err
+	}
+	st.isIrreversible = true
+	request.Input, err = s.client.StartCopyIn(true, 0)
+	if err != nil {
+		return completion{}, err
+	}
+	logger := s.engine.config.Logger.With("user", s.loginRole.Name, "region", request.Name)
+	request.Report = func(line string) {
+		s.client.WriteNotice("INFO", pgerror.New(pgerrcode.SuccessfulCompletion, "%s", line))
+		_ = s.client.Flush() // The statement's result reports a lost connection.
+	}
+	err = s.engine.config.Recover(s.execution.Ctx, request)
+	logger.Info("recovery ended", "accepts_data_loss", request.AcceptsDataLoss, "error", err)
+	return newCompletion("COPY"), err
+}
+
+func (s *Session) checkRecoveryAllowed(st *step, name string) error {
+	if s.engine.config.Recover == nil {
+		return pgerror.Unsupported("recovery without a cluster")
+	}
+	if !st.isAlone {
+		return pgerror.New(pgerrcode.ActiveSQLTransaction, "COPY regionsql.recovery cannot run inside a transaction block")
+	}
+	if err := s.checkWritable("COPY FROM"); err != nil {
+		return err
+	}
+	// Without the global group, the roles of the login are the newest that can be known.
+	switch err := s.refreshCatalog(0); {
+	case err == nil:
+	case pgerror.GetCode(err) != pgerror.RegionUnavailable:
+		return err
+	case name != topology.GlobalName:
+		refusal := pgerror.New(pgerror.RegionUnavailable, "a region cannot be recovered while the global log is unavailable")
+		refusal.Hint = `If the global group has lost its quorum, recover "global" first.`
+		return refusal
+	}
+	if !s.isSuperuser() {
+		return pgerror.New(pgerrcode.InsufficientPrivilege, "must be superuser to recover a region")
+	}
+	return nil
+}

@@ -1,0 +1,282 @@
+package faults
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/server/servertest"
+	"regionsql/internal/topology"
+)
+
+const (
+	// maxSurvivorGap bounds the time without a local commit in a region that has lost no node.
+	maxSurvivorGap = 3 * time.Second
+	// The steps of a recovery that change something lie between these times after its start.
+	earliestInterruption, latestInterruption = 8 * time.Second, 18 * time.Second
+)
+
+// TestPermanentLoss loses a region, a majority of its nodes, or a majority of all regions under load, and recovers
+// with interruptions. Then the lost nodes return. The seed modulo 5 selects the loss.
+func TestPermanentLoss(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) { runLoss(t, seed, lossScenarios[seed%uint64(len(lossScenarios))]) })
+}
+
+// These cover the losses that the default seeds of TestPermanentLoss do not.
+func TestPermanentLossOfAllDisks(t *testing.T) { runLossOnce(t, (*lossRun).wipeRegion) }
+func TestPermanentLossOfMachines(t *testing.T) { runLossOnce(t, (*lossRun).replaceKilledRegion) }
+
+var lossScenarios = []func(*lossRun){
+	(*lossRun).wipeRegion, (*lossRun).replaceIsolatedRegion, (*lossRun).wipeMajority, (*lossRun).loseGlobalQuorum,
+	(*lossRun).replaceKilledRegion,
+}
+
+// lossRun is one simulation of a permanent loss.
+type lossRun struct {
+	*memoryCluster
+	t        *testing.T
+	workload *lossWorkload
+	// regions has the lost ones first. The last is never lost.
+	regions []string
+	allowed allowedLoss
+	// hasRestartedSurvivor is set once an interruption has restarted a node.
+	hasRestartedSurvivor bool
+}
+
+func runLossOnce(t *testing.T, scenario func(*lossRun)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) { runLoss(t, *firstSeed, scenario) })
+}
+
+func runLoss(t *testing.T, seed uint64, scenario func(*lossRun)) {
+	r := &lossRun{t: t, memoryCluster: startMemoryCluster(t, drawOptions(t, seed), basePacketLossPercent)}
+	r.regions = slices.Clone(r.servers.Regions)
+	r.random.Shuffle(len(r.regions), func(i, j int) { r.regions[i], r.regions[j] = r.regions[j], r.regions[i] })
+	r.allowed.completeThrough = map[string]time.Time{}
+	r.workload = startLossWorkload(t, r.servers)
+	time.Sleep(5 * time.Second)
+	// The loss comes before, during or after a move.
+	servertest.Execute(t, r.servers.Connect(r.getOperatorNode()), "SELECT regionsql.move_range('events', $1::text)", r.regions[0])
+	time.Sleep(drawDuration(r.random, 0, 3*time.Second))
+	lostAt := time.Now()
+	scenario(r)
+	time.Sleep(10 * time.Second)
+	for _, region := range r.regions {
+		_, wasLost := r.allowed.completeThrough[region]
+		_, wasGlobalLost := r.allowed.completeThrough[topology.GlobalName]
+		start := lostAt
+		if wasLost || wasGlobalLost || r.hasRestartedSurvivor {
+			start = time.Now().Add(-maxSurvivorGap)
+		}
+		gap, gapStart := r.workload.measureLongestGap(region, start)
+		if gap >= maxSurvivorGap {
+			t.Errorf("region %s acknowledged no local commit for %v after %v", region, gap, gapStart)
+		}
+	}
+	r.workload.stop()
+	time.Sleep(protocol.MaxGlobalAttemptAge)
+	if r.hasRestartedSurvivor {
+		// A restarted read replica has forgotten transactions, which the recovery then cannot count.
+		r.allowed.partialCount = math.MaxInt16
+	}
+	for _, region := range r.regions {
+		r.workload.checkRows(r.servers.ListNodes(region)[0], &r.allowed)
+	}
+}
+
+func (r *lossRun) require(err error) {
+	r.t.Helper()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func (r *lossRun) getOperatorNode() kv.NodeID {
+	return r.servers.ListNodes(r.regions[len(r.regions)-1])[0]
+}
+
+func (r *lossRun) listNodes(regions ...string) (ids []int) {
+	for _, id := range r.servers.ListNodes(regions...) {
+		ids = append(ids, int(id))
+	}
+	return ids
+}
+
+// isolate cuts the links one node at a time, so that the copies of different groups end at different times.
+func (r *lossRun) isolate(ids []int) {
+	for _, id := range ids {
+		r.require(r.Block(func(from, to int) bool {
+			return from == id && !slices.Contains(ids, to) || to == id && !slices.Contains(ids, from)
+		}))
+		time.Sleep(drawDuration(r.random, 0, 100*time.Millisecond))
+	}
+	r.allowed.until = time.Now().Add(protocol.MaxPartitionedWriteDuration + 2*r.servers.MaxClockOffset)
+}
+
+// loseNodes kills ids, and returns their disks.
+func (r *lossRun) loseNodes(ids []int) map[int]*vfs.MemFS {
+	r.t.Logf("%v: losing the nodes %v", time.Now(), ids)
+	r.isolate(ids)
+	r.require(r.KillNodes(ids))
+	r.require(r.Heal())
+	disks := map[int]*vfs.MemFS{}
+	for _, id := range ids {
+		disks[id] = r.nodes[id].disk
+	}
+	time.Sleep(drawDuration(r.random, 0, 5*time.Second))
+	return disks
+}
+
+// restartWithDisks gives each of ids its element of disks, or else an empty disk.
+func (r *lossRun) restartWithDisks(ids []int, disks map[int]*vfs.MemFS) {
+	r.require(r.KillNodes(ids))
+	for _, id := range ids {
+		r.nodes[id].disk = cmp.Or(disks[id], vfs.NewCrashableMem())
+		r.require(r.Restart(id))
+	}
+}
+
+func (r *lossRun) waitUntilRunning(ids ...int) {
+	for _, id := range ids {
+		servertest.WaitUntil(r.t, time.Minute, func() error {
+			if r.servers.GetServer(kv.NodeID(id)).Placement() == nil {
+				return fmt.Errorf("node %d has not joined", id)
+			}
+			return nil
+		})
+	}
+}
+
+func (r *lossRun) wipeNodes(ids []int) {
+	disks := r.loseNodes(ids)
+	r.restartWithDisks(ids, nil)
+	r.waitUntilRunning(ids...)
+	r.recoverWithInterruptions(r.regions[0])
+	r.restartWithDisks(ids[:1], disks)
+}
+
+func (r *lossRun) wipeRegion()   { r.wipeNodes(r.listNodes(r.regions[0])) }
+func (r *lossRun) wipeMajority() { r.wipeNodes(r.listNodes(r.regions[0])[r.random.IntN(2):][:2]) }
+
+func (r *lossRun) addReplacements() {
+	for range r.servers.NodesPerRegion {
+		id := r.servers.StartNode(r.regions[0])
+		r.updateNetwork()
+		r.waitUntilRunning(int(id))
+		r.workload.startClients(id, r.regions[0])
+	}
+}
+
+// replaceIsolatedRegion recovers a region whose nodes keep running, and keep their leaders.
+func (r *lossRun) replaceIsolatedRegion() {
+	lost := r.listNodes(r.regions[0])
+	r.isolate(lost)
+	for _, id := range lost {
+		for replacement := len(r.nodes) + 1; replacement <= len(r.nodes)+r.servers.NodesPerRegion; replacement++ {
+			r.blocked[[2]int{id, replacement}], r.blocked[[2]int{replacement, id}] = true, true
+		}
+	}
+	r.addReplacements()
+	r.recoverWithInterruptions(r.regions[0])
+	// The first node to return still reaches leaders that have not heard of the recovery.
+	returning := lost[r.random.IntN(len(lost))]
+	maps.DeleteFunc(r.blocked, func(link [2]int, _ bool) bool { return link[0] == returning || link[1] == returning })
+	r.updateNetwork()
+	time.Sleep(3 * time.Second)
+	r.require(r.Heal())
+}
+
+// replaceKilledRegion lets the old nodes elect leaders among themselves before they meet the others.
+func (r *lossRun) replaceKilledRegion() {
+	lost := r.listNodes(r.regions[0])
+	disks := r.loseNodes(lost)
+	r.addReplacements()
+	r.recoverWithInterruptions(r.regions[0])
+	r.require(r.Block(func(from, to int) bool { return slices.Contains(lost, from) != slices.Contains(lost, to) }))
+	r.restartWithDisks(lost, disks)
+	time.Sleep(5 * time.Second)
+	r.require(r.Heal())
+}
+
+func (r *lossRun) loseGlobalQuorum() {
+	lostRegions := r.regions[:len(r.regions)/2+1]
+	lost := r.listNodes(lostRegions...)
+	disks := r.loseNodes(lost)
+	r.recoverWithInterruptions(topology.GlobalName)
+	returning := r.listNodes(r.regions[0])
+	r.restartWithDisks(returning, disks)
+	for _, id := range returning {
+		servertest.WaitUntil(r.t, time.Minute, func() error {
+			if err := r.CheckRunning(id); err == nil || !strings.Contains(err.Error(), "missed the recovery") {
+				return fmt.Errorf("the old node %d was not refused: %v", id, err)
+			}
+			return nil
+		})
+	}
+	r.restartWithDisks(lost, nil)
+	r.waitUntilRunning(lost...)
+	for _, region := range lostRegions {
+		r.recoverWithInterruptions(region)
+	}
+}
+
+// recoverWithInterruptions requires that the first run without an interruption succeeds.
+func (r *lossRun) recoverWithInterruptions(name string) {
+	for range r.random.IntN(3) {
+		delay := drawDuration(r.random, earliestInterruption, latestInterruption)
+		if r.random.IntN(3) > 0 {
+			_ = r.recoverOnce(name, delay) // It may fail or succeed.
+			continue
+		}
+		done := make(chan error)
+		go func() { done <- r.recoverOnce(name, 0) }()
+		time.Sleep(delay)
+		running := slices.DeleteFunc(r.listNodes(r.regions[1:]...), func(id int) bool { return r.CheckRunning(id) != nil })
+		restarted := []int{int(r.getOperatorNode()), running[r.random.IntN(len(running))]}[r.random.IntN(2)]
+		r.t.Logf("%v: restarting node %d", time.Now(), restarted)
+		r.hasRestartedSurvivor = true
+		r.require(r.Restart(restarted))
+		<-done
+		r.waitUntilRunning(restarted)
+		time.Sleep(5 * time.Second)
+	}
+	r.require(r.recoverOnce(name, 0))
+}
+
+var (
+	timestampPattern    = regexp.MustCompile(`\d{4}-\S+Z`)
+	partialCountPattern = regexp.MustCompile(`only in part: (\d+)`)
+)
+
+// recoverOnce adds the output of the command to r.allowed.
+func (r *lossRun) recoverOnce(name string, timeout time.Duration) error {
+	options := servertest.RecoverOptions{Name: name, AcceptsDataLoss: true, Timeout: cmp.Or(timeout, 2*time.Minute)}
+	output, err := r.servers.Recover(r.t.Context(), r.getOperatorNode(), options)
+	r.t.Logf("%v: the recovery of %s returned %v after:\n%s", time.Now(), name, err, output)
+	if timestamps := timestampPattern.FindAllString(output, -1); len(timestamps) > 0 {
+		through, _ := time.Parse(time.RFC3339Nano, slices.Min(timestamps))
+		r.allowed.completeThrough[name] = through.Add(-r.servers.MaxClockOffset)
+	}
+	if match := partialCountPattern.FindStringSubmatch(output); match != nil {
+		partialCount, _ := strconv.Atoi(match[1])
+		r.allowed.partialCount += partialCount
+	}
+	if err == nil && name != topology.GlobalName && r.allowed.partialCount == 0 && !r.hasRestartedSurvivor {
+		if !strings.Contains(output, "Index entries repaired: 0.") {
+			r.t.Error("the indexes needed a repair, although no transaction is partial")
+		}
+	}
+	return err
+}
