@@ -33,6 +33,7 @@ var environmentTests = []struct{ testName, functions string }{
 	{"TestWaitingStatementIsInterrupted", "pg_terminate_backend"},
 	{"TestBoundedStaleQueryReportsItsTimestamp", "read_timestamp"},
 	{"TestDecommissionUnderLoad", "regionsql.decommission_node"},
+	{"TestRegionsChangeUnderOpenSessionsAndSurviveRestartAndRestore", "regionsql.add_region regionsql.drop_region"},
 	{"TestDrainLastsUntilRestart", "regionsql.drain_node"},
 	{"TestMovesUnderLoadRefuseNoTransaction", "regionsql.move_range"},
 	{"TestRangesAndGroupsFollowSize", "regionsql.split_range"},
