@@ -72,6 +72,7 @@ of its time; [docs](../docs/architecture.md) describes the present. Older entrie
 | [Node memory limit](node-memory-limit.md) | Bounding the sum of all statements |
 | [Health reporting, full disks and the memory limit](health-reporting.md) | One diagnosis for readiness, the status page and alerts |
 | [Backup and restore](backup.md) | A consistent copy of all regions under load |
+| [Recovering a lost region, and changing the regions](region-recovery.md) | Fences, replacement groups, and generations of the region list |
 
 ## CPU, memory and storage
 

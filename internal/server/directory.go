@@ -121,7 +121,8 @@ func (c *Config) checkRecoverable() error {
 	}
 	for _, group := range member.view.ListGroups() {
 		if len(group.Voters) == 1 && group.Voters[0] == member.node {
-			return fmt.Errorf("this node is the only voter of group %d; restore the cluster from a backup", group.ID)
+			return fmt.Errorf("this node is the only voter of group %d; restore the cluster from a backup, or "+
+				"empty the data directory and use regionsql region recover", group.ID)
 		}
 	}
 	return nil

@@ -25,4 +25,5 @@ var mutations = slices.Concat(
 	sessionMutations,
 	sqlHistoryMutations,
 	functionMutations,
+	recoveryMutations,
 )

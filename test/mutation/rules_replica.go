@@ -28,7 +28,7 @@ var replicaMutations = []mutation{
 	{"kv/txn", "TestS7DirectCommitChecksReadsOfBothRegions", "kv/replica/validate.go", "change <= through", "change == 0"},
 	{"kv/txn", "TestS8DirectCommitNeedsCurrentGlobalReads", "kv/regional/prepare.go", "now.Timestamp > request.ValidThrough", "false"},
 	{"kv/txn", "TestS14DependentAttemptFollowsItsCoordinator", "kv/regional/outcome.go", "case request.NeedsOutcome:", "case false:"},
-	{"kv/txn", "TestS14OutcomeIsKeptForTheDependentGroup", "kv/regional/outcome.go", "committed.Dependent != 0", "false"},
+	{"kv/txn", "TestS14OutcomeIsKeptForTheDependentGroup", "kv/regional/fenced.go", "a.Dependent == 0", "true"},
 	{"kv/txn", "TestS14DependentAttemptDoesNotDeadlockWithAReader", "kv/regional/recovery.go", "a.Mode.IsDecidedByParticipants()", "a.Mode == protocol.Parallel"},
 	{"kv/txn", "TestS16PrecedingReadIsValidated", "kv/replica/validate.go", " || owner.HasPrecededIn(read.Span)", ""},
 	{"kv/txn", "TestS16ReadDoesNotPrecedeBeyondTheGlobalLog", "kv/regional/precedence.go", "request.ValidThrough > stableThrough", "false"},

@@ -1,0 +1,159 @@
+package recovery_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil"
+	"regionsql/internal/topology"
+)
+
+// The two tables are in different groups of eu-west.
+const createTransfers = createCounters + `;
+	CREATE TABLE transfers (id int PRIMARY KEY) WITH (home_region = 'eu-west', read_replicas = 3)`
+
+const updateCounter = "UPDATE counters SET value = value + 1 WHERE region = 'eu-west'"
+
+func findGroup(t *testing.T, connection *pgx.Conn, table string) kv.GroupID {
+	t.Helper()
+	return servertest.QueryValue[kv.GroupID](t, connection,
+		"SELECT group_id FROM regionsql.ranges WHERE table_name = $1 AND home_region = 'eu-west'", table)
+}
+
+func fenceGroup(t *testing.T, cluster *servertest.Cluster, group kv.GroupID) {
+	t.Helper()
+	testutil.RequireNoError(t, cluster.GetServer(1).Placement().FenceGroups(t.Context(), []kv.GroupID{group}))
+}
+
+func TestS20PartialTransactionIsRolledBackAndGlobalCommitIsKept(t *testing.T) {
+	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
+		remote, local := cluster.Connect(1), cluster.Connect(7)
+		servertest.Execute(t, remote, createTransfers)
+		counterCopies := servertest.QueryValue[[]kv.NodeID](t, remote,
+			"SELECT read_replicas FROM regionsql.ranges WHERE table_name = 'counters' AND home_region = 'eu-west'")
+		servertest.Execute(t, local, updateCounter+"; INSERT INTO transfers VALUES (1)")
+		servertest.Execute(t, remote, `BEGIN; UPDATE counters SET value = value - 100 WHERE region = 'us-east';
+			UPDATE counters SET value = value + 100 WHERE region = 'eu-west'`)
+		time.Sleep(300 * time.Millisecond)
+		setBlocked(cluster, counterCopies, cluster.ListNodes("eu-west"), true)
+		servertest.Execute(t, local, updateCounter+"; INSERT INTO transfers VALUES (2)")
+		time.Sleep(200 * time.Millisecond)
+		cluster.Kill(7, 8, 9)
+		servertest.Execute(t, remote, "COMMIT")
+		time.Sleep(time.Minute)
+		for _, node := range counterCopies {
+			cluster.Network.ResetConnections(servertest.GetHost(node)) // This drops the blocked shipments.
+		}
+		cluster.Network.Heal()
+		wipeAndRestart(t, cluster, 7, 8, 9)
+		requireOutput(t, cluster, 1, acceptLoss("eu-west"))
+		expectTrue(t, remote, "SELECT array_agg(id) = '{1}' FROM transfers",
+			"SELECT array_agg(value ORDER BY region) = '{101,-100,0}' FROM counters")
+	})
+}
+
+func TestS20GlobalLogRefusesAPrepareOfAFencedGroup(t *testing.T) {
+	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
+		connection, writer := cluster.Connect(1), cluster.Connect(9)
+		servertest.Execute(t, connection, createCounters+"; CREATE TABLE notices (id int) WITH (locality = 'global')")
+		group := findGroup(t, connection, "counters")
+		servertest.Execute(t, writer, "SET unavailable_timeout = '20s'; BEGIN; INSERT INTO notices VALUES (1);"+updateCounter)
+		cluster.Isolate(7, 8, 9)
+		time.Sleep(3 * time.Second)
+		outcome := make(chan error, 1)
+		go func() {
+			_, err := writer.Exec(t.Context(), "COMMIT")
+			outcome <- err
+		}()
+		fenceGroup(t, cluster, group)
+		setBlocked(cluster, []kv.NodeID{9}, cluster.ListNodes("us-east", "us-west"), false)
+		testutil.ExpectError(t, <-outcome, "58R01")
+		expectTrue(t, connection, "SELECT count(*) = 0 FROM notices")
+	})
+}
+
+func TestS20ParticipantsAgreeOnACommitWithoutTheFencedGroup(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection, host := cluster.Connect(3), cluster.GetServer(3).Placement().Host
+		servertest.Execute(t, connection, createTransfers)
+		fenced, surviving := findGroup(t, connection, "counters"), findGroup(t, connection, "transfers")
+		servertest.Execute(t, connection, updateCounter+"; INSERT INTO transfers VALUES (1)")
+		fenceGroup(t, cluster, fenced)
+		summaries, _ := host.SummarizeAttempts(surviving)
+		if len(summaries) != 1 {
+			t.Fatalf("the surviving group remembers the attempts %v, expected one", summaries)
+		}
+		for id, summary := range summaries {
+			query := protocol.QueryRequest{Txn: id.Txn, Attempt: id.Attempt}
+			committedAt, _ := host.QueryRound(t.Context(), query, []kv.GroupID{fenced, surviving})
+			if committedAt != summary.CommittedAt {
+				t.Errorf("the query found the commit timestamp %d, expected %d", committedAt, summary.CommittedAt)
+			}
+		}
+	})
+}
+
+// Otherwise commit records and outcomes would accumulate without limit.
+func TestRecoveredGroupStopsHoldingBackItsWatermark(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection, host := cluster.Connect(1), cluster.GetServer(1).Placement().Host
+		servertest.Execute(t, connection, createCounters)
+		group := findGroup(t, connection, "counters")
+		wipeAndRestart(t, cluster, 3)
+		afterLoss := host.Clock.Now()
+		requireOutput(t, cluster, 1, acceptLoss("eu-west"))
+		time.Sleep(protocol.RecordRetention)
+		if _, mayBeDropped := host.FindCommitRecord(protocol.TxnID{}, group, afterLoss); !mayBeDropped {
+			t.Errorf("the global log still keeps the records of group %d", group)
+		}
+	})
+}
+
+func TestS20RecoveryCanBeRepeatedAfterAnInterruptionAtAnyTime(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, createTransfers+"; INSERT INTO transfers SELECT generate_series(1, 3000)")
+		time.Sleep(time.Second)
+		wipeAndRestart(t, cluster, 3)
+		// Once the groups are fenced, a run no longer waits for their election.
+		options := acceptLoss("eu-west")
+		for options.Timeout = 10 * time.Second; ; options.Timeout += 70 * time.Millisecond {
+			_, err := cluster.Recover(t.Context(), 1+kv.NodeID(options.Timeout%3), options)
+			if err == nil {
+				break
+			}
+			if options.Timeout == 10*time.Second {
+				options.Timeout = protocol.ReadLeaseDuration
+			} else if options.Timeout > 20*time.Second {
+				t.Fatal(err)
+			}
+		}
+		expectTrue(t, connection, "SELECT count(*) = 3000 FROM transfers")
+		servertest.WaitUntilTrue(t, connection, time.Minute,
+			"SELECT count(DISTINCT group_id) = 2 AND min(group_id) > 10 FROM regionsql.replicas WHERE home_region = 'eu-west'")
+	})
+}
+
+// The old leader, node 7, has not heard of the fence, and still has a lease.
+func TestS20FencedGroupGetsNoRequestThroughAnInformedGateway(t *testing.T) {
+	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(9)
+		servertest.Execute(t, connection, createCounters)
+		group, informed := findGroup(t, connection, "counters"), cluster.GetServer(9).Placement()
+		time.Sleep(5 * time.Second)
+		informed.Registry.Merge(&topology.GroupFence{Group: group, Version: 1})
+		expectRefusal(t, connection, "SELECT value FROM counters WHERE region = 'eu-west'", "58R01")
+
+		fencedIndex := informed.Host.DescribeRows()[group].AppliedIndex
+		servertest.Execute(t, cluster.Connect(7), updateCounter)
+		time.Sleep(time.Second)
+		if index := informed.Host.DescribeRows()[group].AppliedIndex; index != fencedIndex {
+			t.Errorf("the fenced replica advanced from index %d to %d", fencedIndex, index)
+		}
+	})
+}

@@ -1,0 +1,22 @@
+package transport_test
+
+import (
+	"testing"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/transport"
+	"regionsql/internal/transport/memnet"
+)
+
+func TestS21ChangeOfClusterClosesEstablishedConnections(t *testing.T) {
+	runWithPair(t, millisecond, func(t *testing.T, _ *memnet.Network, first, second testNode) {
+		expectEcho(t, first.Transport, 2, []byte{1})
+		expectEcho(t, second.Transport, 1, []byte{1})
+		first.SetIdentity("recovered", 1)
+		for to, from := range map[kv.NodeID]testNode{2: first, 1: second} {
+			if _, err := from.Call(t.Context(), to, transport.Foreground, methodEcho, nil); err == nil {
+				t.Errorf("node %d answered a node of another cluster", to)
+			}
+		}
+	})
+}

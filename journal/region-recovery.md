@@ -1,0 +1,57 @@
+# Recovering a lost region, and changing the regions
+
+## Problem
+
+With one region's three disks wiped, the others could not be backed up, their inserts with a cluster-wide unique key failed for good, and
+the only way out was to restore all regions from an older backup. Yet a read replica still held the lost rows. Regions were fixed at `init`.
+
+## A regional group is replaced, not revived
+
+| Option | Why not |
+| --- | --- |
+| Force a new Raft configuration on the best replica | The group's name then stands for two histories. A read replica that was down may be ahead of the source, and two old voters can elect a leader that serves reads. Every message, request and stored replica would need an epoch. |
+| The same, but expel every node that missed the recovery | A wiped node gets its identifier back, and so does its old disk. A node of another region that is merely rebooting would be expelled too. |
+| An epoch in each transport frame | Relays pass frames of unfenced nodes on, and survivors refuse one another while the epoch spreads. It also costs every message something. |
+| **Copy the rows into a new group** (chosen) | The new identifier is the epoch, in messages, requests and storage at once. The copy uses the steps of a move, and retirement already deletes old replicas. A backup is just another source of rows. |
+
+Only the last was built. Its price is a logical copy, and that the source must decide its pending transactions first.
+
+An old node must serve no fresh read. Every fresh statement reads the schema, so a gateway has either applied the fence or relies on a read
+lease from before it, and the recovery waits those out. That argument had two holes. The topology followed the global replica on another
+goroutine; it is now merged under the replica's mutex, which also removed that goroutine. And a commit can route its writes, wait out a partition,
+and validate afterwards; validation and the global leader now refuse a fenced participant. The cost on the request path is a lookup in an empty map.
+
+## Keeping every outcome, or one timestamp
+
+The two goals conflict in one case: a local commit is in the copy of one group and not in that of another. Keeping it breaks atomicity, and can leave
+an index without its row. So the recovery keeps everything unless that case occurs. If it does, all sources are read at one earlier timestamp. Stalled
+replicas already pin their closed timestamps for bounded-stale reads, so those versions exist. A commit that a group outside the recovery has
+applied is never undone. Cross-region commits lie in the future, so a few are always above the chosen timestamp; they are replayed from their
+prepares. Where that is not provably serializable, the rollback is refused and the partial commits are counted. An index check follows in every case.
+
+## The global group keeps its identifier
+
+Everything refers to group 1, and nothing can commit, so its fence is sent to each node and saved beside the membership. The fence's time becomes
+part of the cluster's name in the handshake. That separates the survivors from all other nodes with no new check per message. The source writes
+a Raft log with itself as the only voter, and the others join as they do after losing a disk.
+
+Restarting the survivors in a recovery mode would have been simpler. But read replicas have no log, so a restart drops the newest rows of exactly
+the copies that the lost regions need next.
+
+## Regions change in generations
+
+Rewriting every regional-by-row descriptor would have failed each checkout that was open at that instant. Instead the catalog has a list of regions with a
+generation, a region is read-only between absent and open, and a step conflicts only with transactions two generations older. Two rows, used alternately,
+express that with the existing validation of schema reads. Identifiers are never reused, so a restore now finds regions by name.
+
+## What went wrong
+
+- The first simulated interruption restarted the node with a group's only read replica, and the plan then said "no copy". The engine is flushed once a minute,
+  and the cluster was younger. A read replica whose group has stopped for 3 s now flushes at once. A group is also no longer declared empty while
+  a node that may have its copy is unreachable.
+- A rollback to a timestamp before a hand-over read the target of the move before its rows had arrived. An index repair after a recovery without partial
+  commits pointed to it. The simulation now treats such a repair as a failure.
+- A restarted node compared its clock only with its region and the global voters, all of which may be lost. After 15 s it now asks every node.
+- Fenced groups were first replaced by group 0 in the directory. Placement follows directory entries to their groups, so the router checks instead.
+- A participant that asks a retired group for an outcome used to abort at once, although a later participant might know of the commit.
+- A recovered group never reports another watermark, so its partners would have kept their outcomes for ever. The global leader now reports the last one for every retired group.
