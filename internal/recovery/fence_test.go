@@ -134,8 +134,11 @@ func TestS20RecoveryCanBeRepeatedAfterAnInterruptionAtAnyTime(t *testing.T) {
 			}
 		}
 		expectTrue(t, connection, "SELECT count(*) = 3000 FROM transfers")
-		servertest.WaitUntilTrue(t, connection, time.Minute,
-			"SELECT count(DISTINCT group_id) = 2 AND min(group_id) > 10 FROM regionsql.replicas WHERE home_region = 'eu-west'")
+		groups := servertest.QueryValue[[]int](t, connection,
+			"SELECT array_agg(DISTINCT group_id) FROM regionsql.replicas WHERE home_region = 'eu-west'")
+		if len(groups) != 2 || groups[0] <= 7 {
+			t.Errorf("the region has the groups %v; expected two, after 6 and 7 of an interrupted run", groups)
+		}
 	})
 }
 
