@@ -9,53 +9,47 @@ import (
 	"regionsql/internal/kv/protocol"
 )
 
-// Rule 4: cross-region exact locks may delay a small share of a group's other requests. Past that budget, an
-// interactive transaction gets such a lock only where it will probably delay no further one. It is refused at once
-// on a hot row. On any other it goes last, and is refused if local locks keep the row busy for activityWindow.
+// Rule 4: a cross-region exact lock may delay one local request or hold, since refusing it to spare a single other
+// request gains nothing. Further delays count against the budget of the group. Past it, an interactive transaction
+// gets such a lock only where it will probably cause none. It is refused at once on a hot row. On any other it goes
+// last, and is refused if local locks keep the row busy for activityWindow.
 const (
-	// requestsPerDelay is the budget. A checkout of three rows then meets a delay far less often than once in 100.
-	requestsPerDelay = 2000
-	// minSignificantCount tells a trend from a coincidence. The budget allows that many further delays, and a row
-	// is hot if that many holds committed on it within activityWindow.
+	// delayHalfLife sets the budget: a delay of that age counts half. After a lock of half a second that has exceeded
+	// the budget twofold, hot rows therefore admit none for over 100 times as long.
+	delayHalfLife = time.Minute
+	// minSignificantCount tells a trend from a coincidence. That many delays exceed the budget, and a row is hot if
+	// that many holds committed on it within activityWindow.
 	minSignificantCount = 4
 	// activityWindow is the duration of minSignificantCount cross-region locks.
 	activityWindow = 2 * time.Second
-	// budgetHalfLife is the age at which a request counts half.
-	budgetHalfLife = 30 * time.Second
 
 	_ = uint64(protocol.FlushDelay - activityWindow)
 )
 
-// budget counts the recent local requests and holds of a table, and those that a cross-region exact lock delayed.
 type budget struct {
-	grantCount, delayCount float64
-	decayedAt              hlc.Timestamp
+	delayCount float64
+	decayedAt  hlc.Timestamp
 }
 
-func (b *budget) isExceeded() bool {
-	return b.delayCount > minSignificantCount+b.grantCount/requestsPerDelay
+func (b *budget) isExceeded() bool { return math.Ceil(b.delayCount) >= minSignificantCount }
+
+func (b *budget) decayCount(now hlc.Timestamp) {
+	b.delayCount *= math.Exp2(-now.Sub(b.decayedAt).Seconds() / delayHalfLife.Seconds())
+	b.decayedAt = now
 }
 
-func (b *budget) decayCounts(now hlc.Timestamp) {
-	factor := math.Exp2(-now.Sub(b.decayedAt).Seconds() / budgetHalfLife.Seconds())
-	b.grantCount, b.delayCount, b.decayedAt = b.grantCount*factor, b.delayCount*factor, now
-}
-
-// recordGrant accounts for the first lock of owner on a row.
-func (b *budget) recordGrant(owner *Owner, mode Mode) {
-	if !owner.isGlobalTxn || mode.isEscrow() {
-		b.grantCount++
-	}
-}
-
-func (b *budget) recordDelay(waiter *Waiter, now hlc.Timestamp) {
+// recordDelay accounts for a wait for a cross-region exact lock of holder.
+func (b *budget) recordDelay(waiter *Waiter, holder *Owner, now hlc.Timestamp) {
 	isProtected := !waiter.isCrossRegion || waiter.mode.isEscrow()
 	// A request that reports its stall comes again.
-	if isProtected && !waiter.isCharged && !waiter.ReportsStall {
-		waiter.isCharged = true
-		b.decayCounts(now)
+	if !isProtected || waiter.isCharged || waiter.ReportsStall {
+		return
+	}
+	if holder.hasDelayedRequest {
+		b.decayCount(now)
 		b.delayCount++
 	}
+	waiter.isCharged, holder.hasDelayedRequest = true, true
 }
 
 // isHot reports whether the row at key has frequent holds on one of columns.

@@ -84,7 +84,7 @@ func (t *Table) reviewWaiter(waiter *Waiter, now hlc.Timestamp) {
 		t.victims = append(t.victims, holder.Txn)
 		return
 	default:
-		t.budget.recordDelay(waiter, now)
+		t.budget.recordDelay(waiter, holder, now)
 	}
 	if delay > delayedLocally || waiter.localWaitSince == 0 {
 		waiter.localWaitSince = now

@@ -31,6 +31,8 @@ type Owner struct {
 	isGlobalTxn, isEffective bool
 	// hasStalled is set from MarkStalled until the transaction turns out to be global.
 	hasStalled bool
+	// hasDelayedRequest is set once the owner has caused the one delay that the budget does not count.
+	hasDelayedRequest bool
 	// mayNotPrecede is set for the presumed retry of a transaction that failed to precede holds.
 	mayNotPrecede bool
 	// passesWaiters is set once the order of a queue has put the owner in a cycle.

@@ -182,7 +182,7 @@ func (t *Table) markDirty(q *queue) {
 // ReviewWaiters applies the rules that depend on the time alone, and forgets idle rows. The table's user
 // calls it periodically.
 func (t *Table) ReviewWaiters(now hlc.Timestamp) {
-	t.budget.decayCounts(now)
+	t.budget.decayCount(now)
 	for _, q := range t.contended {
 		if q.exactCount > 0 || q.row.hasExclusiveHold(nil) {
 			t.markDirty(q)

@@ -285,7 +285,6 @@ func (t *Table) addMode(owner *Owner, key []byte, row *rowLock, own *hold, mode 
 			row.key, row.holds, row.modes, row.queue.row = key, row.holdsArray[:0], row.modesArray[:0], row
 			t.rows.Insert(row)
 		}
-		t.budget.recordGrant(owner, mode)
 		own = t.freeHolds.take()
 		own.owner, own.row, own.index = owner, row, len(row.holds)
 		own.mode.IsGlobalTxn, own.mode.IsEffective = owner.isGlobalTxn, owner.isEffective
