@@ -189,6 +189,8 @@ type Txn interface {
 	ReadTimestamp() hlc.Timestamp
 	// Stats describes the work since BeginStatement. It is also valid after Commit.
 	Stats() Stats
+	// PredictCommit returns the protocol that Commit would use now.
+	PredictCommit() CommitKind
 	// Commit ends the transaction. Every error but 40003 means that nothing was committed.
 	Commit(ctx context.Context) error
 	// Rollback ends the transaction without blocking. It does nothing after Commit.
@@ -313,6 +315,10 @@ type Stats struct {
 	Regions uint64
 	// CrossRegionRoundTrips counts parallel requests as one.
 	CrossRegionRoundTrips int
+	// ReplicaHomes has bit n set if a replica in the gateway's region served rows of the other region n.
+	ReplicaHomes uint64
+	// ClosedTimestampWait is how long reads waited for replicas to catch up, or for clocks to reach the snapshot.
+	ClosedTimestampWait time.Duration
 	// HasSpeculated is set once a Get has reported keys absent because of TxnOptions.MaySpeculate.
 	HasSpeculated bool
 	// LockWait counts the longest of parallel waits.

@@ -360,6 +360,8 @@ func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness t
 		t.writeCount++
 		t.writers.add(&s.currentStep)
 	}
+	s.applyLocalOnly()
+	s.execution.MayForward = isFirst && options.Forwardable && !s.settings.IsLocalOnly
 	s.execution.Txn.BeginStatement(t.statementOptions)
 	if t.isSnapshotOutdated {
 		if err := s.execution.Txn.RefreshSnapshot(s.execution.Ctx); err != nil {

@@ -107,11 +107,8 @@ func (r *forwardResponse) Code(c *codec.Codec) {
 	codec.Int(c, &r.unavailableTime)
 }
 
-// canForward excludes a statement without text, and EXPLAIN ANALYZE, whose round trips would be
-// counted from the wrong region.
-func canForward(p *prepared) bool {
-	return !p.statement.isInner && p.statement.Node.GetExplainStmt() == nil
-}
+// canForward excludes a statement without text.
+func canForward(p *prepared) bool { return !p.statement.isInner }
 
 // returnsRecord reports whether a forwardResponse would lose the field types of a result column.
 func (p *compiledPlan) returnsRecord() bool {

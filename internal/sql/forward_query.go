@@ -51,7 +51,9 @@ func (s *Session) runQuery(st *step, p *prepared, values []types.Value) (complet
 			return completion{}, err
 		}
 	}
-	if st.isAlone && canForward(p) && !p.plan.HasSideEffects && s.transaction.statementOptions.MaxStaleness == 0 {
+	// EXPLAIN ANALYZE would lose the round trips that precede the forwarding.
+	isRepeatable := !p.plan.HasSideEffects && p.plan.Command != "EXPLAIN"
+	if st.isAlone && canForward(p) && isRepeatable && s.transaction.statementOptions.MaxStaleness == 0 {
 		*q = forwardableQuery{prepared: p, values: values, rowsStart: s.getWrittenOffset()}
 	}
 	outcome, err := s.runQueryLocally(st, p, values)

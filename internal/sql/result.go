@@ -158,7 +158,7 @@ func (s *Session) sendRows(r *result, st *step, maxRows int64) (rowCount int64, 
 }
 
 func (s *Session) flushPartialResult(r *result) error {
-	if r.cursor != nil {
+	if r.cursor != nil && s.execution.Txn != nil {
 		if err := s.execution.Txn.FixSnapshot(s.execution.Ctx); err != nil {
 			return err
 		}

@@ -142,41 +142,49 @@ func (s *Session) collectStats() {
 // commitTransaction ends the transaction. After an error the transaction is implicit, so that the
 // caller can either replay it or let Fail roll it back.
 func (s *Session) commitTransaction() error {
-	t := &s.transaction
-	t.phase = phaseImplicit
-	if txn := s.execution.Txn; txn != nil {
-		if err := s.holdCursors(); err != nil {
+	s.transaction.phase = phaseImplicit
+	if s.execution.Txn != nil {
+		if err := s.commitTxn(); err != nil {
 			return err
 		}
-		if err := s.verifyDeferredKeys(noDeferral); err != nil {
-			return err
-		}
-		if err := s.savePendingChanges(); err != nil {
-			return err
-		}
-		if err := s.locks.CheckBeforeCommit(s.execution.Ctx, s.getStatementOptions(0)); err != nil {
-			return err
-		}
-		if s.proxy != nil {
-			if err := s.extendTimeout(maxForwardedCommitDuration); err != nil {
-				return err
-			}
-		}
-		t.isCommitting = true
-		err := txn.Commit(s.execution.Ctx)
-		t.isCommitting = false
-		if s.discardTxn(); err != nil {
-			return convertRestart(err)
-		}
-		s.engine.metrics.commits.Inc()
-		s.deadlockCount = 0
-		t.writers.recordCommit(t.countedStats.Commit)
 	}
 	s.closePortals(func(p *portal) bool {
 		p.isHeld = p.isHoldable
 		return !p.isHeld
 	})
 	s.endTransaction(s.settings.Committed)
+	return nil
+}
+
+// commitTxn commits the kv.Txn, after the checks that are left to the commit.
+func (s *Session) commitTxn() error {
+	t, txn := &s.transaction, s.execution.Txn
+	if err := s.holdCursors(); err != nil {
+		return err
+	}
+	if err := s.verifyDeferredKeys(noDeferral); err != nil {
+		return err
+	}
+	if err := s.savePendingChanges(); err != nil {
+		return err
+	}
+	if err := s.locks.CheckBeforeCommit(s.execution.Ctx, s.getStatementOptions(0)); err != nil {
+		return err
+	}
+	if s.proxy != nil {
+		if err := s.extendTimeout(maxForwardedCommitDuration); err != nil {
+			return err
+		}
+	}
+	t.isCommitting = true
+	err := txn.Commit(s.execution.Ctx)
+	t.isCommitting = false
+	if s.discardTxn(); err != nil {
+		return convertRestart(err)
+	}
+	s.engine.metrics.commits.Inc()
+	s.deadlockCount = 0
+	t.writers.recordCommit(t.countedStats.Commit)
 	return nil
 }
 

@@ -8,8 +8,12 @@ import (
 	"github.com/jackc/pgerrcode"
 )
 
-// RegionUnavailable is the one SQLSTATE that PostgreSQL lacks; the others are in pgerrcode.
-const RegionUnavailable = "58R01"
+// The SQLSTATEs that PostgreSQL lacks; the others are in pgerrcode.
+const (
+	RegionUnavailable = "58R01"
+	// CrossRegionAccess rejects a statement under the setting local_only.
+	CrossRegionAccess = "55R01"
+)
 
 // HotRowBudgetExceeded refuses a cross-region transaction an exact lock that would stall a hot row.
 const HotRowBudgetExceeded = pgerrcode.ConfigurationLimitExceeded

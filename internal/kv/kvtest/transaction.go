@@ -406,3 +406,6 @@ func (t *transaction) Rollback() {
 	close(t.store.released)
 	t.lockedKeys, t.store.released = nil, make(chan struct{})
 }
+
+// PredictCommit implements kv.Txn. The store has one commit protocol.
+func (t *transaction) PredictCommit() kv.CommitKind { return kv.LocalCommit }

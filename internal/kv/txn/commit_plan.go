@@ -10,6 +10,31 @@ import (
 	"regionsql/internal/kv/txn/commit"
 )
 
+// PredictCommit implements kv.Txn.
+func (t *transaction) PredictCommit() kv.CommitKind {
+	if t.isBulk() {
+		return kv.GlobalCommit
+	}
+	if t.writes.getPosition() == 0 {
+		return kv.NoCommit
+	}
+	isGlobal, isRemote := t.attempts.HasLocksIn(kv.GlobalGroup), false
+	for written := range t.writes.listFinal {
+		home := kv.GetPartition(written.Key).Home
+		isGlobal, isRemote = isGlobal || home == kv.GlobalHome, isRemote || t.isRemote(home)
+	}
+	for _, read := range t.reads {
+		isRemote = isRemote || t.isRemote(kv.GetPartition(read.Span.Start).Home)
+	}
+	switch {
+	case isGlobal, isRemote && !t.options.CommitsDirectly:
+		return kv.GlobalCommit
+	case isRemote:
+		return kv.DirectCommit
+	}
+	return kv.LocalCommit
+}
+
 // partitionByGroup assigns the reads and writes to the groups that own them now.
 func (t *transaction) partitionByGroup(stagedWrites []protocol.Write) commit.Plan {
 	const typicalParticipantCount = 4

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
 	"regionsql/internal/base/arena"
 	"regionsql/internal/hlc"
@@ -81,6 +82,7 @@ func (t *transaction) runReadBatch(ctx context.Context, batch *readBatch) error 
 	}
 	// S1: a request carries this node's clock, which must cover the timestamp that it reads at.
 	if contactsLeader {
+		t.statement.stats.ClosedTimestampWait += max(0, batch.template.Timestamp.Sub(t.gateway.host.Clock.Latest()))
 		if err := t.gateway.awaitClock(ctx, batch.template.Timestamp); err != nil {
 			return err
 		}
@@ -98,12 +100,26 @@ func (t *transaction) runReadBatch(ctx context.Context, batch *readBatch) error 
 
 func (t *transaction) runReadCalls(ctx context.Context, calls []*call, options router.CallOptions) error {
 	err := t.calls.RunCalls(ctx, calls, options)
+	if err == nil {
+		t.recordReplicaWaits(calls)
+	}
 	for _, c := range calls {
 		if !c.IsReusable() {
 			t.session.queryKeys = arena.Arena[byte]{} // A replica may still be using them.
 		}
 	}
 	return err
+}
+
+func (t *transaction) recordReplicaWaits(calls []*call) {
+	var longest time.Duration
+	for _, c := range calls {
+		longest = max(longest, c.Response.LagWait)
+		if c.Nearby != nil && t.isRemote(c.Home) {
+			t.statement.stats.ReplicaHomes |= 1 << c.Home
+		}
+	}
+	t.statement.stats.ClosedTimestampWait += longest
 }
 
 // divideIfTooLarge reports whether the batch must run again, in smaller requests.

@@ -62,22 +62,10 @@ type removedKey struct{ oldValues, newValues []types.Value }
 // addReferences compiles the actions that follow from deleting rows, or from assigning the columns
 // at ordinals, and the actions that those cause in turn.
 func (w *writer) addReferences(scope *plan.Scope, isDelete bool, ordinals []int) error {
-	for _, generated := range w.generated {
-		ordinals = append(slices.Clip(ordinals), generated.ordinal)
-	}
-	isAssigned := func(id kv.ColumnID) bool { return slices.Contains(ordinals, w.table.GetOrdinal(id)) }
-	if w.parentRegion != nil && slices.ContainsFunc(w.parentRegion.Columns, isAssigned) {
-		ordinals = append(slices.Clip(ordinals), w.parentRegion.getRegionOrdinal())
-	}
+	ordinals = w.addDerivedOrdinals(ordinals)
 	for _, incoming := range scope.Environment.Catalog.ListReferences(w.table.OID) {
-		key := incoming.ForeignKey
-		isPossible := [...]bool{
-			parentDeleted:    isDelete,
-			parentKeyChanged: !isDelete && slices.ContainsFunc(key.ParentColumns, isAssigned),
-			parentMoved:      !isDelete && key.SharesRegion() && isAssigned(key.SharedRegion.ParentColumn),
-		}
-		for event := range parentEvent(len(isPossible)) {
-			if !isPossible[event] {
+		for _, event := range []parentEvent{parentDeleted, parentKeyChanged, parentMoved} {
+			if !w.canCause(event, &incoming.ForeignKey, isDelete, ordinals) {
 				continue
 			}
 			if err := w.addReference(scope, incoming, event); err != nil {
@@ -86,6 +74,32 @@ func (w *writer) addReferences(scope *plan.Scope, isDelete bool, ordinals []int)
 		}
 	}
 	return nil
+}
+
+// addDerivedOrdinals returns ordinals and the columns that may change when those are assigned.
+func (w *writer) addDerivedOrdinals(ordinals []int) []int {
+	isAssigned := func(ordinal int) bool { return slices.Contains(ordinals, ordinal) }
+	if w.parentRegion != nil && slices.ContainsFunc(w.parentRegion.listDeclaredOrdinals(), isAssigned) {
+		ordinals = append(slices.Clip(ordinals), w.parentRegion.getRegionOrdinal())
+	}
+	for _, generated := range w.generated {
+		if slices.ContainsFunc(w.listReadOrdinals(w.firstSlot, generated.value), isAssigned) {
+			ordinals = append(slices.Clip(ordinals), generated.ordinal)
+		}
+	}
+	return ordinals
+}
+
+// canCause reports whether deleting a row, or else assigning the columns at ordinals, can be event for key.
+func (w *writer) canCause(event parentEvent, key *schema.ForeignKey, isDelete bool, ordinals []int) bool {
+	isAssigned := func(id kv.ColumnID) bool { return slices.Contains(ordinals, w.table.GetOrdinal(id)) }
+	switch event {
+	case parentKeyChanged:
+		return slices.ContainsFunc(key.ParentColumns, isAssigned)
+	case parentMoved:
+		return key.SharesRegion() && isAssigned(key.SharedRegion.ParentColumn)
+	}
+	return isDelete
 }
 
 func (w *writer) addReference(scope *plan.Scope, incoming schema.Reference, event parentEvent) error {
@@ -101,7 +115,7 @@ func (w *writer) addReference(scope *plan.Scope, incoming schema.Reference, even
 	if !r.changesChildren() {
 		return nil
 	}
-	return r.child.addReferences(scope, r.deletesChildren(), r.childOrdinals)
+	return r.child.addReferences(scope, r.deletesChildren(), r.listAssignedOrdinals())
 }
 
 func compileReference(scope *plan.Scope, incoming schema.Reference, event parentEvent) (*reference, error) {
@@ -142,6 +156,17 @@ func (r *reference) compileReplacements(scope *plan.Scope) (err error) {
 		r.replacements = append(r.replacements, assignment{ordinal, value})
 	}
 	return nil
+}
+
+// listAssignedOrdinals returns the columns of a child that the action may change.
+func (r *reference) listAssignedOrdinals() []int {
+	switch {
+	case r.deletesChildren():
+		return nil
+	case r.event == parentMoved:
+		return r.childOrdinals[len(r.Columns):]
+	}
+	return listOrdinals(r.replacements)
 }
 
 func (r *reference) changesChildren() bool {

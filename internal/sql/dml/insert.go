@@ -299,5 +299,6 @@ func (n *insertion) Describe() exec.Description {
 		description.Details = n.conflict.describe()
 		description.Expressions = append(append(description.Expressions, n.conflict.condition), listValues(n.conflict.assignments)...)
 	}
+	(&checkDescriber{description: &description}).describeInsert(n)
 	return description
 }

@@ -85,7 +85,8 @@ func (n *insertion) checkDraw(b *batch, ordinal int, value types.Value, origins 
 		if err != nil {
 			return err
 		}
-		status, err := record.CheckDraw(s.Ctx, s.Txn, s.LastDraw)
+		// local_only allows the one global transaction that starts a run, which no schema can avoid.
+		status, err := record.CheckDraw(s.Ctx, s.GetUncheckedTxn(), s.LastDraw)
 		if err != nil {
 			return err
 		}

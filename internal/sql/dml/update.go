@@ -148,6 +148,8 @@ func (m *modification) Describe() exec.Description {
 			description.Inputs = []exec.Node{planned.node, m.source.node}
 		}
 	}
+	describer := checkDescriber{description: &description}
+	describer.describeChange(m.writer, len(m.assignments) == 0, listOrdinals(m.assignments))
 	return description
 }
 

@@ -1,10 +1,7 @@
 package exec
 
 import (
-	"fmt"
 	"slices"
-	"strings"
-	"time"
 
 	"regionsql/internal/sql/types"
 )
@@ -34,24 +31,35 @@ func (it *countingIterator) Next() (bool, error) {
 	return ok, err
 }
 
-// NewExplain returns the statement that prints the plan of explained, after running it if analyze is set.
-func NewExplain(explained *Statement, analyze bool) *Statement {
+// ExplainOptions are the options of EXPLAIN that have an effect.
+type ExplainOptions struct {
+	// RunsStatement is the option ANALYZE.
+	RunsStatement bool
+	IsJSON        bool
+}
+
+// NewExplain returns the statement that prints the plan of explained.
+func NewExplain(explained *Statement, options ExplainOptions) *Statement {
+	resultType := types.Text
+	if options.IsJSON {
+		resultType = types.JSON
+	}
 	return &Statement{
 		ParameterTypes: explained.ParameterTypes,
-		Columns:        []Column{{Name: "QUERY PLAN", Type: types.Text}},
+		Columns:        []Column{{Name: "QUERY PLAN", Type: resultType}},
 		ReturnsRows:    true,
 		Command:        "EXPLAIN",
-		Writes:         analyze && explained.Writes,
+		Writes:         options.RunsStatement && explained.Writes,
 		Accesses:       explained.Accesses,
 		Layout:         Layout{SlotCount: 1},
-		Root:           &explainNode{explained, analyze},
-		Outputs:        []Expr{NewColumnRef(types.Text, 0)},
+		Root:           &explainNode{explained, options},
+		Outputs:        []Expr{NewColumnRef(resultType, 0)},
 	}
 }
 
 type explainNode struct {
 	explained *Statement
-	analyze   bool
+	options   ExplainOptions
 }
 
 func (n *explainNode) Prepare(needed SlotSet) SlotSet { return needed }
@@ -60,91 +68,72 @@ func (n *explainNode) NewIterator(s *State) Iterator  { return &explainIterator{
 
 type explainIterator struct {
 	*explainNode
-	s         *State
-	lines     []string
-	rowCounts map[Node]*int64
-	isPrinted map[Node]bool
+	s           *State
+	lines       []string
+	rowCounts   map[Node]*int64
+	isDescribed map[Node]bool
+}
+
+// planTree is an operator as EXPLAIN shows it.
+type planTree struct {
+	title string
+	// rowCount is nil unless the operator has run.
+	rowCount *int64
+	details  []string
+	inputs   []planTree
 }
 
 func (it *explainIterator) Open() (err error) {
-	it.lines, it.rowCounts, it.isPrinted = nil, map[Node]*int64{}, map[Node]bool{}
-	var summary []string
-	if it.analyze {
+	it.rowCounts, it.isDescribed = map[Node]*int64{}, map[Node]bool{}
+	summary := describeCommit(it.explained)
+	if it.options.RunsStatement {
 		if summary, err = it.runStatement(); err != nil {
 			return err
 		}
 	}
+	var trees []planTree
 	for _, step := range it.explained.Mutations {
-		it.printOperator(step.Operation.Describe(), "", step.Returning)
+		trees = append(trees, it.buildTree(step.Operation.Describe(), step.Returning))
 	}
 	if it.explained.Command == "SELECT" {
-		it.printOperator(it.describeNode(it.explained.Root), "", it.explained.Outputs)
+		trees = append(trees, it.buildNodeTree(it.explained.Root, it.explained.Outputs))
 	}
-	it.lines = append(it.lines, summary...)
+	if it.options.IsJSON {
+		it.lines, err = formatPlanAsJSON(trees, summary)
+		return err
+	}
+	it.lines = formatPlanAsText(trees, summary)
 	return nil
 }
 
-func (it *explainIterator) runStatement() (summary []string, err error) {
-	state := NewState(it.s.Context, it.explained.Layout)
-	state.rowCounts = it.rowCounts
-	cursor, startTime := it.explained.newCursor(state), time.Now()
-	err = cursor.start(it.s.Context, it.s.Parameters)
-	for ok := err == nil; ok; {
-		_, ok, err = cursor.Next()
-	}
-	if err != nil {
-		return nil, err
-	}
-	stats := it.s.Txn.Stats()
-	if stats.Regions == 0 {
-		stats.Regions = 1 << it.s.LocalRegion
-	}
-	var regions []string
-	for i, name := range it.s.Regions {
-		if stats.Regions&(2<<i) != 0 && name != "" {
-			regions = append(regions, name)
-		}
-	}
-	return []string{
-		"regions: " + strings.Join(regions, ", "),
-		fmt.Sprintf("cross-region round trips: %d", stats.CrossRegionRoundTrips),
-		fmt.Sprintf("peak memory: %d bytes", state.memoryPeak),
-		fmt.Sprintf("execution time: %.3f ms", time.Since(startTime).Seconds()*1000),
-	}, nil
-}
-
-// describeNode omits the inputs of a node that has been printed, such as the plan of a shared CTE.
-func (it *explainIterator) describeNode(node Node) Description {
+// buildNodeTree omits the inputs of a node that has been described, such as the plan of a shared CTE.
+func (it *explainIterator) buildNodeTree(node Node, outputs []Expr) planTree {
 	description := node.Describe()
-	if it.isPrinted[node] && node != SingleRow {
-		return Description{Title: description.Title + " (see above)"}
+	if it.isDescribed[node] && node != SingleRow {
+		return it.buildTree(Description{Title: description.Title + " (see above)"}, outputs)
 	}
-	it.isPrinted[node] = true
-	if rowCount := it.rowCounts[node]; rowCount != nil {
-		description.Title += fmt.Sprintf(" (actual rows=%d)", *rowCount)
-	}
-	return description
+	it.isDescribed[node] = true
+	tree := it.buildTree(description, outputs)
+	tree.rowCount = it.rowCounts[node]
+	return tree
 }
 
-func (it *explainIterator) printOperator(description Description, prefix string, outputs []Expr) {
-	it.lines = append(it.lines, prefix+description.Title)
-	indent := strings.Repeat(" ", len(prefix)+2)
-	for _, detail := range description.Details {
-		it.lines = append(it.lines, indent+detail)
-	}
+func (it *explainIterator) buildTree(description Description, outputs []Expr) planTree {
+	tree := planTree{title: description.Title, details: description.Details}
 	for _, input := range description.Inputs {
-		it.printOperator(it.describeNode(input), indent+"-> ", nil)
+		tree.inputs = append(tree.inputs, it.buildNodeTree(input, nil))
 	}
 	for _, expression := range slices.Concat(description.Expressions, outputs) {
 		Walk(expression, func(e Expr) bool {
 			if subquery, ok := e.(*Subquery); ok {
-				child := it.describeNode(subquery.Plan)
-				child.Title = subquery.getLabel() + ": " + child.Title
-				it.printOperator(child, indent+"-> ", subquery.Outputs)
+				child := it.buildNodeTree(subquery.Plan, subquery.Outputs)
+				child.title = subquery.getLabel() + ": " + child.title
+				tree.inputs = append(tree.inputs, child)
 			}
 			return true
 		})
 	}
+	return tree
 }
 
 func (it *explainIterator) Next() (bool, error) {

@@ -36,6 +36,8 @@ type Description struct {
 	Inputs  []Node
 	// Expressions are searched for subqueries. Nil elements are allowed.
 	Expressions []Expr
+	// GlobalCommitReason, unless empty, names what makes every execution of a mutation a global transaction.
+	GlobalCommitReason string
 }
 
 func describeNode(title string, inputs ...Node) Description {

@@ -283,39 +283,6 @@ func (r *indexReader) getKeys(options kv.ReadOptions) error {
 	return r.s.Txn.Get(r.s.Ctx, r.keys, options, r.rows)
 }
 
-// getLocalFirst reads keys that exist in at most one home, and asks the other regions only for
-// those that the local one lacks. Each group of scans lists all regions in order. A remote key is
-// locked only once it is found, because any remote lock makes the transaction a global one.
-func (r *indexReader) getLocalFirst(scans []kv.Scan, options kv.ReadOptions) error {
-	localPosition := r.s.FindNearestHome(r.homes)
-	getLocalIndex := func(index int) int { return index - index%len(r.homes) + localPosition }
-	if err := r.getPoints(scans, options, func(i int) bool { return i == getLocalIndex(i) }); err != nil {
-		return err
-	}
-	unlocked := options
-	if options.Lock != kv.NoLock {
-		unlocked = kv.ReadOptions{}
-	}
-	for i := range scans {
-		if i != getLocalIndex(i) {
-			scans[i].Pairs = scans[i].Pairs[:0]
-		}
-	}
-	isMissing := func(index int) bool {
-		group := scans[index-index%len(r.homes):][:len(r.homes)]
-		return !slices.ContainsFunc(group, func(scan kv.Scan) bool { return len(scan.Pairs) > 0 })
-	}
-	err := kv.SearchHomes(unlocked, func(options kv.ReadOptions, isSelected func(kv.RegionID) bool) error {
-		return r.getPoints(scans, options, func(i int) bool {
-			return i != getLocalIndex(i) && isMissing(i) && isSelected(kv.GetPartition(scans[i].Span.Start).Home)
-		})
-	})
-	if err != nil || options.Lock == kv.NoLock {
-		return err
-	}
-	return r.getPoints(scans, options, func(i int) bool { return i != getLocalIndex(i) && len(scans[i].Pairs) > 0 })
-}
-
 // getPrimaryRows reads the table rows of all entries of a secondary index in one request.
 func (r *indexReader) getPrimaryRows(scans []kv.Scan, pages []page) error {
 	primary, row := r.access.Index.Layout.Primary(), r.s.Slots[r.read.FirstSlot:]

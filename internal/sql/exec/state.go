@@ -59,6 +59,13 @@ type Context struct {
 	// BeforeRemoteRead, unless nil, precedes each request whose keys all have the same other region as
 	// their home. key is one of them. An error ends the statement.
 	BeforeRemoteRead func(key []byte) error
+	// MayForward lets the statement end with a *kv.ForwardError, whatever it has locked.
+	MayForward bool
+	// GuessHome returns the home in which a key of index has existed recently, other than the one that key names,
+	// or else kv.GlobalHome. It is set if MayForward is.
+	GuessHome func(index *table.Index, key []byte) kv.RegionID
+	// FinishAnalysis, unless nil, follows the statement of an EXPLAIN ANALYZE. It commits one that is a whole transaction.
+	FinishAnalysis func(writes bool) (Analysis, error)
 }
 
 func (c *Context) getMemoryLimit() int64 { return cmp.Or(c.MemoryLimit, DefaultMemoryLimit) }

@@ -116,6 +116,7 @@ func (c *Cursor) start(context *Context, parameters []types.Value) error {
 	s, steps := c.state, c.statement.Mutations
 	s.Context, s.Parameters = context, append(s.Parameters[:0], parameters...)
 	s.execution++
+	context.MayForward = context.MayForward && len(steps) <= 1 // Another mutation may write in this region.
 	s.memoryUsed, s.memoryPeak, s.meter = 0, 0, memory.Meter{}
 	c.rowCount, c.isExhausted = 0, c.root == nil
 	for _, constant := range c.statement.EagerConstants {

@@ -59,6 +59,9 @@ func (t *tableSource) estimateAccess(a *accessPath, index *boundIndex, r *restri
 	if len(a.residual) > 0 {
 		a.startupCost += rowCost * min(a.scannedRowCount-a.rowCount, maxSkippedRowCount)
 	}
+	if a.HomeRule != nil {
+		return // Each span is read in one home, like that of a named region.
+	}
 	if a.homeCount > 1 && len(a.Regions) == 0 {
 		a.setupCost = fanOutCost
 	}

@@ -221,15 +221,17 @@ func (c *compiler) finishParameters() {
 }
 
 // parseExplainOptions accepts the options that only select details, and prints the same with or without them.
-func parseExplainOptions(options []*pg_query.Node) (analyze bool) {
+func parseExplainOptions(options []*pg_query.Node) (parsed exec.ExplainOptions) {
 	for _, node := range options {
 		option := node.GetDefElem()
 		argument := strings.ToLower(option.Arg.GetString_().GetSval())
 		switch option.Defname {
 		case "analyze":
-			analyze = option.Arg == nil || option.Arg.GetInteger().GetIval() == 1 || slices.Contains([]string{"true", "on"}, argument)
+			isOn := option.Arg.GetInteger().GetIval() == 1 || slices.Contains([]string{"true", "on"}, argument)
+			parsed.RunsStatement = option.Arg == nil || isOn
 		case "format":
-			if argument != "text" {
+			parsed.IsJSON = argument == "json"
+			if argument != "text" && !parsed.IsJSON {
 				pgerror.Raise(pgerror.Unsupported("EXPLAIN format %s", argument))
 			}
 		case "verbose", "costs", "timing", "summary", "buffers", "settings", "wal":
@@ -237,5 +239,5 @@ func parseExplainOptions(options []*pg_query.Node) (analyze bool) {
 			pgerror.Raise(pgerror.New(pgerrcode.SyntaxError, `unrecognized EXPLAIN option "%s"`, option.Defname))
 		}
 	}
-	return analyze
+	return parsed
 }

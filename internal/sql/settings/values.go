@@ -43,6 +43,7 @@ type Values struct {
 	MemoryLimit                              int64
 	HasISOIntervals, IsDayFirst              bool
 	IsDeferrableByDefault                    bool
+	IsLocalOnly                              bool
 	CommitsDirectly                          bool
 	ConstraintModes                          exec.ConstraintModes
 	FloatDigitsDropped                       int

@@ -146,6 +146,9 @@ func (l *Layout) FindHome(region string) (home kv.RegionID, ok bool) {
 	return schema.FindRegion(l.regions, region)
 }
 
+// GetRegionName returns the name of a home other than kv.GlobalHome.
+func (l *Layout) GetRegionName(home kv.RegionID) string { return l.regions[home-1] }
+
 // GetHome returns the home of row, or 22023 if its region column names no region.
 func (l *Layout) GetHome(row []types.Value) (kv.RegionID, error) {
 	if l.RegionOrdinal < 0 {

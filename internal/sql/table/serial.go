@@ -91,7 +91,9 @@ const (
 func (r *SerialRecord) CheckDraw(ctx context.Context, txn kv.Txn, draw Draw) (DrawStatus, error) {
 	r.drawCount++
 	if r.drawCount == 1 && draw.Run != r.run && draw.Run != 0 {
-		return UncertainDraw, r.startRun(ctx, txn, draw)
+		if err := r.startRun(ctx, txn, draw); err != nil {
+			return ForeignDraw, err
+		}
 	}
 	// Likewise, a foreign draw may still lack its marker.
 	r.hasForeignDraw = r.hasForeignDraw || draw.Run != r.run
@@ -135,7 +137,7 @@ func (r *SerialRecord) readMarker(ctx context.Context, txn kv.Txn, key int64, op
 // startRun writes a record for the run of draw. Stored keys that the run has yet to reach get markers, so a few
 // outliers do not raise the floor above all its values.
 func (r *SerialRecord) startRun(ctx context.Context, txn kv.Txn, draw Draw) error {
-	*r = SerialRecord{index: r.index, run: draw.Run}
+	r.run, r.hasBucket = draw.Run, false
 	var outliers []int64
 	var err error
 	if outliers, r.floor, err = r.readHighestKeys(ctx, txn, draw.Value); err != nil {

@@ -131,7 +131,7 @@ func runScript(t *testing.T, connection *pgx.Conn, path, localityClause string, 
 		}
 		if strings.TrimSpace(statement) != "" && !strings.HasPrefix(statement, "--") {
 			for _, line := range runStatement(t, connection, statement, localityClause) {
-				actual += outputPrefix + line + "\n"
+				actual += outputPrefix + strings.ReplaceAll(line, "\n", "\n"+outputPrefix) + "\n"
 			}
 		}
 		if updated.WriteString(statement + actual); actual != expected && !updates {
