@@ -147,7 +147,7 @@ func TestS20ConcurrentExplicitKey(t *testing.T) {
 	for name, steps := range map[string][]step{
 		"draw is open":           {{0, draw}, {0, "BEGIN;" + draw}, {1, explicit}, {0, "COMMIT"}},
 		"explicit key is open":   {{0, draw}, {1, "BEGIN;" + explicit}, {0, "BEGIN;" + draw}, {1, "COMMIT"}, {0, "COMMIT"}},
-		"run starts in between":  {{1, "BEGIN;" + explicit}, {0, "BEGIN;" + draw}, {1, "COMMIT"}, {0, "COMMIT"}, {0, draw}},
+		"run start is open":      {{1, "BEGIN;" + explicit}, {0, "BEGIN;" + draw}, {1, "COMMIT"}, {0, "COMMIT"}, {0, draw}},
 		"explicit key committed": {{0, draw}, {1, explicit}, {0, draw}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -19,6 +19,7 @@ var mutations = slices.Concat(
 	contentionMutations,
 	ddlMutations,
 	absenceMutations,
+	localityMutations,
 	schemaConflictMutations,
 	recyclingMutations,
 	globalMutations,

@@ -94,13 +94,17 @@ func (s *Store) ClearIndex(_ context.Context, prefix []byte) error {
 	return nil
 }
 
-// Forward implements kv.Store.
+// Forward implements kv.Store. This gateway stands in for a region without a handler.
 func (s *Store) Forward(ctx context.Context, target *kv.ForwardError, _ kv.StatementOptions, encodeRequest func() []byte) ([]byte, error) {
 	s.Forwards.Add(1)
-	return s.getHandler(kv.GetPartition(target.Key).Home)(ctx, encodeRequest()), nil
+	handler := s.getHandler(kv.GetPartition(target.Key).Home)
+	if handler == nil {
+		handler = s.getHandler(s.region)
+	}
+	return handler(ctx, encodeRequest()), nil
 }
 
-// SetForwardHandler implements kv.Store. Statements are forwarded only to regions with a handler.
+// SetForwardHandler implements kv.Store. A lock forwards its statement only to a region with a handler.
 func (s *Store) SetForwardHandler(handler kv.ForwardHandler) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -59,7 +59,7 @@ func TestRejectedStatements(t *testing.T) {
 		`SELECT name FROM employees ORDER BY name COLLATE "de_DE"`:                    pgerrcode.FeatureNotSupported,
 		"SELECT count(*) OVER (ROWS 1 PRECEDING EXCLUDE CURRENT ROW) FROM employees":  pgerrcode.FeatureNotSupported,
 		"WITH RECURSIVE a AS (SELECT * FROM b), b AS (SELECT * FROM a) SELECT FROM a": pgerrcode.FeatureNotSupported,
-		"EXPLAIN (FORMAT JSON) SELECT 1":                                              pgerrcode.FeatureNotSupported,
+		"EXPLAIN (FORMAT YAML) SELECT 1":                                              pgerrcode.FeatureNotSupported,
 	} {
 		if _, err := database.compileStatement(text); pgerror.GetCode(err) != expected {
 			t.Errorf("%.80s: error is %v, expected SQLSTATE %s", text, err, expected)

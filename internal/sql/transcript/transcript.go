@@ -29,7 +29,9 @@ const (
 	// localityMacro ends a CREATE TABLE that has an integer column id. It adds a region column that
 	// spreads the rows over three regions, and the locality under test.
 	localityMacro = "$LOCALITY"
-	regionColumn  = `, region text GENERATED ALWAYS AS (CASE id % 3 WHEN 1 THEN 'us-west' WHEN 2 THEN 'eu-west' ELSE 'us-east' END) STORED) `
+	// parentRegionMacro is localityMacro for a table whose rows take their region from the foreign key in column p.
+	parentRegionMacro = "$PARENT_LOCALITY"
+	regionColumn      = `, region text GENERATED ALWAYS AS (CASE id % 3 WHEN 1 THEN 'us-west' WHEN 2 THEN 'eu-west' ELSE 'us-east' END) STORED) `
 )
 
 var localities = map[string]string{
@@ -145,9 +147,15 @@ func runScript(t *testing.T, connection *pgx.Conn, path, localityClause string, 
 	}
 }
 
+func expandMacros(statement, localityClause string) string {
+	childClause := strings.Replace(localityClause, "region_column", "region_from = 'p', region_column", 1)
+	statement = strings.ReplaceAll(statement, parentRegionMacro, ", region text DEFAULT 'us-west') "+childClause)
+	return strings.ReplaceAll(statement, localityMacro, regionColumn+localityClause)
+}
+
 // runStatement returns the rows and the tag, or the error. Constraint violations include their detail.
 func runStatement(t *testing.T, connection *pgx.Conn, statement, localityClause string) (lines []string) {
-	results, err := connection.PgConn().Exec(t.Context(), strings.ReplaceAll(statement, localityMacro, regionColumn+localityClause)).ReadAll()
+	results, err := connection.PgConn().Exec(t.Context(), expandMacros(statement, localityClause)).ReadAll()
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
 		if lines = []string{"ERROR " + failure.Code + ": " + failure.Message}; strings.HasPrefix(failure.Code, "23") && failure.Detail != "" {
 			lines = append(lines, failure.Detail)

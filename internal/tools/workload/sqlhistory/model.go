@@ -112,7 +112,7 @@ func (r *row) addAmount(target column, amount int32) {
 	}
 }
 
-type database [tableCount * rowsPerTable]row
+type database [modelRowCount]row
 
 // checkRow returns the SQLSTATE of the constraint that a row violates, if any.
 func (d *database) checkRow(id rowID) (sqlState string) {

@@ -30,6 +30,8 @@ const (
 	maxChangeInterval  = 2 * time.Second
 	// finalReadDelay exposes the rows of a history to later faults, moves and schema changes before their final read.
 	finalReadDelay = time.Minute
+	// derivedRegionDivisor adds one concurrent history of derived_region.go for this many of the others.
+	derivedRegionDivisor = 8
 )
 
 // changedTables gives the tables whose schemas change, for successive seeds. Some runs have none, because a
@@ -56,6 +58,8 @@ type Workload struct {
 	homes []string
 
 	lastHistoryID, lastSequence atomic.Int64
+	// lastDerivedRegionID counts down from 0, which keeps the ids of the two kinds of history apart.
+	lastDerivedRegionID atomic.Int64
 	// answerCount counts the round trips of the histories' clients.
 	answerCount atomic.Int64
 	// stalledLocks is set once answerCount has stood still for stallTimeout. It lists the locks at that time.
@@ -121,17 +125,22 @@ func (w *Workload) Run(ctx context.Context, injectFaults func()) {
 	for range w.config.Concurrency {
 		sessions := newSessionPool(w.target, forkRandom(), allowsDirectCommit)
 		tasks.Go(func() {
-			defer sessions.close()
-			for starting.Err() == nil {
-				unread := w.takeUnreadHistory(time.Now())
-				if unread != nil {
-					w.runFinalRead(ctx, sessions, unread)
-					continue
-				}
-				id := int(w.lastHistoryID.Add(1))
-				w.runHistory(ctx, sessions, drawHistory(w.config.Seed, id, w.homes))
-			}
+			w.runHistories(ctx, starting, sessions, func() *history {
+				return drawHistory(w.config.Seed, int(w.lastHistoryID.Add(1)), w.homes)
+			})
 		})
+	}
+	for range 1 + w.config.Concurrency/derivedRegionDivisor {
+		sessions := newSessionPool(w.target, forkRandom(), allowsDirectCommit)
+		tasks.Go(func() {
+			w.runHistories(ctx, starting, sessions, func() *history {
+				return drawDerivedRegionHistory(w.config.Seed, int(w.lastDerivedRegionID.Add(-1)), w.homes)
+			})
+		})
+	}
+	for _, region := range w.target.Regions {
+		tickets := forkRandom()
+		tasks.Go(func() { w.insertTickets(starting, tickets, region) })
 	}
 	injectFaults()
 	running, stopWatching := context.WithCancel(ctx)
@@ -168,6 +177,19 @@ func (w *Workload) runOperations(ctx context.Context, random *rand.Rand, maxInte
 					result.addViolation(unexpectedError, event)
 				}
 			})
+		}
+	}
+}
+
+// runHistories runs the results of draw, and the final reads that are due, until starting ends.
+func (w *Workload) runHistories(ctx, starting context.Context, sessions *sessionPool, draw func() *history) {
+	defer sessions.close()
+	for starting.Err() == nil {
+		unread := w.takeUnreadHistory(time.Now())
+		if unread != nil {
+			w.runFinalRead(ctx, sessions, unread)
+		} else {
+			w.runHistory(ctx, sessions, draw())
 		}
 	}
 }
@@ -303,6 +325,9 @@ func (w *Workload) Finish(ctx context.Context) (*Result, error) {
 	if len(w.unread) > 0 {
 		lastErr := errors.Join(w.unread[len(w.unread)-1].final.errors...)
 		return nil, fmt.Errorf("the final state of %d histories could not be read: %v", len(w.unread), lastErr)
+	}
+	if err := w.checkTickets(ctx); err != nil {
+		return nil, fmt.Errorf("reading the serial keys: %w", err)
 	}
 	return &w.result, nil
 }

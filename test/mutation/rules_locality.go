@@ -1,0 +1,30 @@
+package main
+
+// localityMutations remove S20, and the conditions under which a key determines its region.
+var localityMutations = []mutation{
+	{"sql/dml", "TestScripts", "sql/dml/batch.go",
+		"change.origins.drawn&index.bit == 0 && index.HasSerialRecord()", "false"},
+	{"sql/dml", "TestScripts", "sql/table/sequence.go", "run != 0 && first > lastValue", "run != 0 && lastValue != 0"},
+	{"sql/dml", "TestScripts", "sql/table/sequence.go", "return schema.NewRandomID()", "return 1"},
+	{"sql/dml", "TestScripts", "sql/table/serial.go", "if !r.covers(draw.Value) {", "if false {"},
+	{"sql/dml", "TestScripts", "sql/table/serial.go", "range outliers {", "range outliers[:0] {"},
+	{"sql/dml", "TestScripts", "sql/table/serial.go", "i == len(scan.Pairs)-1 && !scan.Done", "i < 0"},
+	{"sql/dml", "TestScripts", "sql/table/serial.go", "r.drawCount == 1 && ", ""},
+	{"sql/dml", "TestScripts", "sql/dml/serial.go", "return a.ordinal == ordinal", "return false"},
+	{"server", "TestS20ConcurrentExplicitKey", "sql/table/serial.go",
+		"draw.Value, kv.ReadOptions{})", "draw.Value, kv.ReadOptions{IsUntracked: true})"},
+	{"server", "TestS20ConcurrentExplicitKey", "sql/table/read.go",
+		"Columns: kv.AllColumns, Lock: lock}", "Columns: kv.AllColumns, Lock: lock, IsUntracked: lock == kv.NoLock}"},
+	{"server", "TestS20ConcurrentExplicitKey", "sql/table/serial.go",
+		"kv.ReadOptions{SeeStatementWrites: true}", "kv.ReadOptions{SeeStatementWrites: true, IsUntracked: true}"},
+	{"tools/faults", "TestHealthyClusterWithRandomSQL", "sql/table/serial.go", "if !r.covers(key) {", "if true {"},
+	{"tools/faults", "TestHealthyClusterWithRandomSQL", "sql/dml/action.go",
+		"parentKeyChanged, parentMoved}", "parentKeyChanged}"},
+	{"sql/dml", "TestScripts", "sql/dml/foreignkey.go", " && !k.SharesRegion() }", " }"},
+	{"sql/dml", "TestScripts", "sql/dml/region.go", "r.layout.AreKeysLossless(sources) && ", ""},
+	{"sql/dml", "TestScripts", "sql/dml/region.go", " && !slices.ContainsFunc(sources, isOutsideKey)", ""},
+	{"sql/dml", "TestScripts", "sql/plan/home_rule.go", "!t.layout.AreKeysLossless(rule.Ordinals)", "false"},
+	{"sql/dml", "TestScripts", "sql/exec/home_rule.go", "len(r.s.DeferredKeys) == 0", "true"},
+	{"sql/dml", "TestScripts", "sql/ddl/parent_region.go", "!key.NotValid && ", ""},
+	{"sql/dml", "TestScripts", "sql/ddl/parent_region.go", "shared != key.SharedRegion", "false"},
+}
