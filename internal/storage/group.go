@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -23,9 +22,9 @@ type GroupStore struct {
 	writeSequence atomic.Uint64
 	// indexes maps an indexPrefix to its *cachedIndex, from the first read on.
 	indexes sync.Map
-	// slicer and slicingDeadline belong to the writer (pacing.go).
-	slicer          background.Slicer
-	slicingDeadline time.Time
+	// slicer and sliceSchedule belong to the writer (pacing.go).
+	slicer        background.Slicer
+	sliceSchedule background.Schedule
 }
 
 func (g *GroupStore) findIndex(key []byte) *cachedIndex {

@@ -84,15 +84,15 @@ func (f *pacedFile) Write(data []byte) (int, error) {
 	return f.File.Write(data)
 }
 
-// SliceWritesUntil makes Yield pause until deadline. After that the writer has fallen behind, and runs
-// at full speed. Like Yield, it belongs to the store's writer.
-func (g *GroupStore) SliceWritesUntil(deadline time.Time) {
-	g.slicer, g.slicingDeadline = background.Slicer{}, deadline
+// SliceWrites makes Yield pause according to schedule. Like Yield, it belongs to the store's writer.
+func (g *GroupStore) SliceWrites(schedule background.Schedule) {
+	g.slicer, g.sliceSchedule = background.Slicer{}, schedule
 }
 
 // Yield is called often by a writer, at points where it holds no mutex that a request needs.
 func (g *GroupStore) Yield() {
-	if time.Until(g.slicingDeadline) > 0 && g.slicer.Yield(background.MinPause) {
+	hasPaused := g.slicer.Yield(g.sliceSchedule.GetPause())
+	if hasPaused {
 		g.engine.CPU.TryTakeTokens(background.SliceDuration)
 	}
 }

@@ -57,7 +57,7 @@ func TestOnlyTablesArePacedAndLessAsDebtGrows(t *testing.T) {
 func TestWriterPausesOnlyUntilItsDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, startedAt := openEngine(t, Options{}).Group(1), time.Now()
-		store.SliceWritesUntil(startedAt.Add(3 * (background.SliceDuration + background.MinPause)))
+		store.SliceWrites(background.StartSchedule(3*(background.SliceDuration+background.MinPause), background.MinPause))
 		for range 10 {
 			store.Yield()
 			time.Sleep(background.SliceDuration)

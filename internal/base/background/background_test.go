@@ -80,3 +80,25 @@ func TestSlicerPausesAfterEachSlice(t *testing.T) {
 		})
 	}
 }
+
+func TestScheduleSpreadsWorkWithoutFallingBehind(t *testing.T) {
+	const period = 100 * time.Millisecond
+	for _, test := range []struct{ work, minElapsed, maxElapsed time.Duration }{
+		{work: SliceDuration, minElapsed: SliceDuration, maxElapsed: SliceDuration},
+		{work: period / 10, minElapsed: period / 2, maxElapsed: period},
+		{work: period / 5, minElapsed: period * 9 / 10, maxElapsed: period},
+		{work: 10 * period, minElapsed: 10 * period, maxElapsed: 11 * period},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var slicer Slicer
+			schedule, startedAt := StartSchedule(period, 10*SliceDuration), time.Now()
+			for range test.work / SliceDuration {
+				slicer.Yield(schedule.GetPause())
+				time.Sleep(SliceDuration)
+			}
+			if elapsed := time.Since(startedAt); elapsed < test.minElapsed || elapsed > test.maxElapsed {
+				t.Errorf("%v of work took %v, expected %v to %v", test.work, elapsed, test.minElapsed, test.maxElapsed)
+			}
+		})
+	}
+}

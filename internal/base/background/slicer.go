@@ -25,3 +25,24 @@ func (s *Slicer) Yield(pause time.Duration) bool {
 	s.resumedAt = time.Now()
 	return true
 }
+
+// Schedule spreads an unknown amount of work over a period: its pauses shrink as the period runs out. Work that
+// outlasts the period has fallen behind, and gets no pause. The zero value has ended.
+type Schedule struct {
+	deadline             time.Time
+	period, initialPause time.Duration
+}
+
+// StartSchedule returns a schedule whose period begins now.
+func StartSchedule(period, initialPause time.Duration) Schedule {
+	return Schedule{deadline: time.Now().Add(period), period: period, initialPause: initialPause}
+}
+
+// GetPause returns the argument of Slicer.Yield at this time.
+func (s Schedule) GetPause() time.Duration {
+	remaining := time.Until(s.deadline)
+	if remaining <= 0 {
+		return 0
+	}
+	return max(s.initialPause*remaining/s.period, MinPause)
+}

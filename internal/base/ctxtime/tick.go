@@ -2,13 +2,14 @@ package ctxtime
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"regionsql/internal/base/eventloop"
 )
 
-// tickOrigin differs between processes, so that the nodes of a cluster do not all work at the same instant.
-var tickOrigin = time.Now()
+// tickOrigin is random, so that even nodes that start together do not all work at the same instant.
+var tickOrigin = time.Now().Add(-rand.N(time.Second))
 
 // WaitForTick is Sleep for periodic work. It ends at a multiple of interval, at least half an interval from
 // now, so that all periodic work of an idle process shares a few wake-ups.

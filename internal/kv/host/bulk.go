@@ -46,7 +46,7 @@ func (h *Host) rewriteRuns() {
 		if !hadWork {
 			return
 		}
-		h.flushReplicas()
+		h.flushReplicas(background.MinPause)
 		if err := ctxtime.Sleep(h.ctx, background.MinPause); err != nil {
 			return
 		}
@@ -62,7 +62,7 @@ func (r *Replica) rewriteNextChunks() (hadWork bool) {
 	}
 	r.flushMutex.Lock()
 	defer r.flushMutex.Unlock()
-	r.store.SliceWritesUntil(time.Now().Add(maxSlicedRewriteDuration))
+	r.store.SliceWrites(background.StartSchedule(maxSlicedRewriteDuration, background.MinPause))
 	hadWork, err := r.state.Versions.RewriteNextChunks()
 	if err != nil {
 		r.fail(fmt.Errorf("rewriting a bulk transaction of group %d: %w", r.state.Group.ID, err))

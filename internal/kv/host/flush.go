@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"regionsql/internal/base/background"
 	"regionsql/internal/base/codec"
+	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv/mvcc"
 	"regionsql/internal/kv/protocol"
@@ -15,14 +17,27 @@ import (
 const (
 	// flushInterval keeps short the steps of a flush that cannot pause: its sort and its commit.
 	flushInterval = 100 * time.Millisecond
-	// maxSlicedFlushDuration is when a pass over the replicas stops pausing, so that versions do not accumulate.
-	maxSlicedFlushDuration = 250 * time.Millisecond
+	// initialFlushPause spreads a busy node's flush over most of flushInterval. Done in a fifth of that time, it
+	// overloads the node meanwhile (journal/tail-latency.md).
+	initialFlushPause = 4 * time.Millisecond
 	// maxQueuedCheckpoints spaces checkpoints out, and bounds their memory while flushing stalls.
 	maxQueuedCheckpoints = 2
 )
 
+// runFlushes flushes at each tick. A flush that has passed the next tick is followed by another at once.
+func (h *Host) runFlushes() {
+	for startedAt := time.Now(); ; {
+		nextTick := startedAt.Add(flushInterval - ctxtime.GetTickPhase(startedAt, flushInterval))
+		if err := ctxtime.Sleep(h.ctx, time.Until(nextTick)); err != nil {
+			return
+		}
+		startedAt = time.Now()
+		h.flushReplicas(initialFlushPause)
+	}
+}
+
 // flushReplicas moves old versions to storage and drops expired outcomes and records.
-func (h *Host) flushReplicas() {
+func (h *Host) flushReplicas(initialPause time.Duration) {
 	// Pins travel in the global log, so no replica flushes further than that log allows.
 	through := min(h.Clock.Now(), h.globalDecided.Get()).Add(-protocol.FlushDelay - 2*h.Clock.MaxOffset())
 	resolved, pinsByNode := h.getReportedState()
@@ -31,13 +46,13 @@ func (h *Host) flushReplicas() {
 		pins = append(pins, reported.Timestamps...)
 	}
 	slices.Sort(pins)
-	slicingDeadline := time.Now().Add(maxSlicedFlushDuration)
+	schedule := background.StartSchedule(flushInterval, initialPause)
 	for group, r := range h.getReplicas() {
 		// A rewrite or a restore of one replica must not delay the others. rewriteRuns flushes between its batches.
 		if !r.flushMutex.TryLock() {
 			continue
 		}
-		r.store.SliceWritesUntil(slicingDeadline)
+		r.store.SliceWrites(schedule)
 		err := r.flushLocked(through, pins, resolved)
 		r.flushMutex.Unlock()
 		if err != nil {

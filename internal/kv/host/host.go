@@ -101,7 +101,7 @@ func NewHost(config Config) *Host {
 		GetGlobalClosed: func() hlc.Timestamp { return h.getGlobal().closed.Get() },
 	})
 	h.registerHandlers()
-	h.runInBackground(flushInterval, h.flushReplicas)
+	h.goroutines.Go(h.runFlushes)
 	h.runInBackground(rewriteInterval, h.rewriteRuns)
 	h.runPeriodically(tickInterval, func() {
 		for _, r := range h.getReplicas() {
