@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/pgnames"
 	"regionsql/internal/sql/types"
 )
 
@@ -17,9 +18,6 @@ func ResolveFunction(name string, arguments []types.Type) (*Function, error) {
 	if len(candidates) == 1 {
 		return instantiateFunction(*candidates[0], arguments)
 	}
-	if functions[name] == nil && isUnsupportedFunction(name) {
-		return nil, pgerror.Unsupported("function %s", name)
-	}
 	names := make([]string, len(arguments))
 	for i, argument := range arguments {
 		names[i] = argument.Base().String()
@@ -27,6 +25,9 @@ func ResolveFunction(name string, arguments []types.Type) (*Function, error) {
 	call := name + "(" + strings.Join(names, ", ") + ")"
 	if len(candidates) > 1 {
 		return nil, newResolutionError(pgerrcode.AmbiguousFunction, "function "+call+" is not unique", "Could not choose a best candidate function.")
+	}
+	if existsInPostgres(pgnames.Function, name, arguments) {
+		return nil, pgerror.Unsupported("function %s", call)
 	}
 	return nil, newResolutionError(pgerrcode.UndefinedFunction, "function "+call+" does not exist", "No function matches the given name and argument types.")
 }
@@ -59,6 +60,9 @@ func ResolveOperator(name string, left, right types.Type) (*Function, error) {
 	if len(candidates) > 1 {
 		return nil, newResolutionError(pgerrcode.AmbiguousFunction, "operator is not unique: "+call, "Could not choose a best candidate operator.")
 	}
+	if existsInPostgres(pgnames.Operator, name, arguments) {
+		return nil, pgerror.Unsupported("operator %s", call)
+	}
 	return nil, newResolutionError(pgerrcode.UndefinedFunction, "operator does not exist: "+call, "No operator matches the given name and argument types.")
 }
 
@@ -66,15 +70,19 @@ func newResolutionError(code, message, hint string) error {
 	return &pgerror.Error{Code: code, Message: message, Hint: hint + " You might need to add explicit type casts."}
 }
 
-// unsupportedFunctionPrefixes name families of PostgreSQL functions that get 0A000, not 42883.
-var unsupportedFunctionPrefixes = strings.Fields(`to_ts plainto_ts phraseto_ts websearch_to_ts ts_rank ts_headline
-	jsonb_path_ json_populate_ jsonb_populate_ txid_ pg_current_ xpath pg_notify lo_import lo_export
-	lo_creat lo_open int4range int8range numrange tsrange tstzrange daterange regr_ setseed normalize regexp_instr
-	is_normalized unistr to_number timeofday trim_array inet_client_ inet_server_ pg_column_size pg_postmaster_start_time pg_blocking_pids
-	pg_get_functiondef pg_stat_get_ jsonb_exists_ json_object jsonb_object`)
-
-func isUnsupportedFunction(name string) bool {
-	return slices.ContainsFunc(unsupportedFunctionPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+// existsInPostgres reports whether PostgreSQL has an overload of a function or operator for the argument types.
+func existsInPostgres(kind pgnames.Kind, name string, arguments []types.Type) bool {
+	return slices.ContainsFunc(pgnames.ListSignatures(kind, name), func(signature pgnames.Signature) bool {
+		overload := Function{Variadic: signature.IsVariadic}
+		for _, typeName := range signature.Parameters {
+			parameter, err := types.Lookup(typeName)
+			if err != nil {
+				parameter = types.Unknown // Only a literal can have a type that regionsql lacks.
+			}
+			overload.Arguments = append(overload.Arguments, parameter)
+		}
+		return overload.accepts(arguments)
+	})
 }
 
 func isUnknown(t types.Type) bool { return t.OID == types.UnknownOID }

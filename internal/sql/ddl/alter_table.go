@@ -28,6 +28,15 @@ func getCommandPhase(command *pg_query.AlterTableCmd) int {
 	return 3
 }
 
+// unsupportedCommands are those that PostgreSQL also applies to a relation other than a table.
+var unsupportedCommands = map[schema.Kind][]pg_query.AlterTableType{
+	schema.ViewKind: {
+		pg_query.AlterTableType_AT_ColumnDefault,
+		pg_query.AlterTableType_AT_SetRelOptions, pg_query.AlterTableType_AT_ResetRelOptions,
+	},
+	schema.SequenceKind: {pg_query.AlterTableType_AT_SetLogged, pg_query.AlterTableType_AT_SetUnLogged},
+}
+
 func (s *statement) alterTable(alter *pg_query.AlterTableStmt) {
 	relation := s.resolveAlteredRelation(alter.Relation, alter.Objtype, alter.MissingOk)
 	if relation == nil {
@@ -41,6 +50,10 @@ func (s *statement) alterTable(alter *pg_query.AlterTableStmt) {
 		} else {
 			commands = append(commands, command)
 		}
+	}
+	for _, command := range commands {
+		rejectIf(slices.Contains(unsupportedCommands[relation.Kind], command.Subtype),
+			`this change of %s "%s"`, relation.Kind, relation.Name)
 	}
 	if len(commands) > 0 {
 		s.editTable(s.resolveRelation(alter.Relation, schema.TableKind)).applyCommands(commands)

@@ -34,8 +34,11 @@ func ResolveType(resolver *schema.Resolver, name *pg_query.TypeName) (types.Type
 	}
 	t, err := types.Lookup(getBuiltinName(name.Names), modifiers...)
 	if names := append([]string{""}, listNames(name.Names)...); err != nil && modifiers == nil && len(names) <= 3 {
-		if enum := resolver.FindEnum(names[len(names)-2], names[len(names)-1]); enum != nil {
+		namespaceName, typeName := names[len(names)-2], names[len(names)-1]
+		if enum := resolver.FindEnum(namespaceName, typeName); enum != nil {
 			t, err = resolver.Catalog.GetEnumType(enum), nil
+		} else if relation, _ := resolver.ResolveTable("", namespaceName, typeName); relation != nil {
+			err = pgerror.Unsupported(`the row type of %s "%s"`, relation.Kind, relation.Name)
 		}
 	}
 	if err != nil || len(name.ArrayBounds) == 0 {

@@ -14,6 +14,7 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/pgnames"
 	"regionsql/internal/sql/schema"
 )
 
@@ -70,6 +71,9 @@ func newDefaults() *Values {
 var customSettingPattern = regexp.MustCompile(`^[\pL_][\pL\d_$]*(\.[\pL_][\pL\d_$]*)+$`)
 
 func newUnknownSettingError(name string) error {
+	if pgnames.HasName(pgnames.Setting, name) {
+		return pgerror.Unsupported(`configuration parameter "%s"`, name)
+	}
 	return pgerror.New(pgerrcode.UndefinedObject, `unrecognized configuration parameter "%s"`, name)
 }
 

@@ -178,15 +178,6 @@ var scalarInfos = []Info{
 	{AnyCompatibleArrayOID, "anycompatiblearray", "anycompatiblearray", -1, PseudoCategory, NullKind, 0, 0, false},
 }
 
-// unsupportedTypeNames are PostgreSQL types that are refused with 0A000 rather than 42704.
-var unsupportedTypeNames = map[string]bool{
-	"bit": true, "varbit": true, "money": true, "inet": true, "cidr": true, "macaddr": true, "macaddr8": true,
-	"xml": true, "timetz": true, "point": true, "line": true, "lseg": true, "box": true, "path": true,
-	"polygon": true, "circle": true, "tsvector": true, "tsquery": true, "jsonpath": true, "pg_lsn": true,
-	"int4range": true, "int8range": true, "numrange": true, "tsrange": true, "tstzrange": true, "daterange": true,
-	"tid": true, "regconfig": true,
-}
-
 var (
 	missingInfo = Info{Name: "???", SQLName: "???", Size: -1, Category: PseudoCategory}
 

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/pgnames"
 )
 
 // OID is a PostgreSQL type identifier.
@@ -173,7 +174,7 @@ const (
 func Lookup(name string, modifiers ...int32) (Type, error) {
 	info, ok := infoByName[name]
 	if !ok {
-		if unsupportedTypeNames[name] {
+		if pgnames.HasName(pgnames.Type, name) {
 			return Type{}, pgerror.Unsupported("type %s", name)
 		}
 		return Type{}, pgerror.New(pgerrcode.UndefinedObject, `type "%s" does not exist`, name)
