@@ -134,7 +134,7 @@ func retryUntilCommitted(t *testing.T, target *client.Target, clientIndex int, s
 	defer conn.Close()
 	conn.SetDeadline(time.Now().Add(2 * time.Minute))
 	for {
-		err = runBlock(conn, clientIndex, statements)
+		err = runTransaction(conn, clientIndex, statements)
 		if client.ClassifyError(err) != client.Conflict && client.GetSQLState(err) != pgerror.HotRowBudgetExceeded {
 			return err
 		}
@@ -144,8 +144,11 @@ func retryUntilCommitted(t *testing.T, target *client.Target, clientIndex int, s
 	}
 }
 
-func runBlock(conn *client.Conn, clientIndex int, statements []string) error {
-	for _, statement := range slices.Concat([]string{"BEGIN"}, statements, []string{"COMMIT"}) {
+func runTransaction(conn *client.Conn, clientIndex int, statements []string) error {
+	if len(statements) > 1 {
+		statements = slices.Concat([]string{"BEGIN"}, statements, []string{"COMMIT"})
+	}
+	for _, statement := range statements {
 		if _, err := conn.QueryText(strings.ReplaceAll(statement, "CLIENT", fmt.Sprint(clientIndex))); err != nil {
 			return err
 		}

@@ -98,7 +98,7 @@ func runBlockOnEachNode(t *testing.T, target *client.Target, statements ...strin
 		}
 		clients.Go(func() {
 			defer conn.Close()
-			states[i] = client.GetSQLState(runBlock(conn, i, statements))
+			states[i] = client.GetSQLState(runTransaction(conn, i, statements))
 		})
 	}
 	clients.Wait()
