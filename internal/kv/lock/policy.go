@@ -14,7 +14,8 @@ import (
 // A request is for an escrow hold, or is exact: shared or exclusive. It is local, and keeps its lock for
 // milliseconds, or cross-region, and keeps it a hundred times as long.
 //
-//  1. Waiters are served oldest first, after those that upgrade a lock. No request passes one that it conflicts with.
+//  1. Waiters are served oldest first, after upgrades and the cross-region exact requests of transactions that
+//     already have an exact lock. No request passes a waiter that it conflicts with.
 //  2. A local request does pass a waiter, unless only local locks delay that. Even then, local holds pass a local
 //     waiter for maxBypass.
 //  3. Batches alternate: the holds that have waited for an exact lock go next, and so do the local requests that
@@ -31,11 +32,15 @@ type rank uint8
 
 const (
 	rankDefault rank = iota
+	// rankHasLock belongs to a cross-region exact request whose wait prolongs other exact locks.
+	rankHasLock
 	rankLocalBatch
-	// rankPassed belongs to a cross-region waiter that has waited for a younger cross-region transaction. That one
-	// passed it as a local one, and so might each other member of its batch.
+	// rankPassed belongs to a cross-region waiter that has waited for a younger cross-region transaction. Such
+	// transactions could otherwise pass it without end, from the two ranks below.
 	rankPassed
 	rankHoldBatch
+	// rankPassedTwice is needed because a hold of a batch may be upgraded.
+	rankPassedTwice
 	rankUpgrade
 )
 
@@ -109,12 +114,15 @@ func (t *Table) promoteBatch(q *queue, holder *Owner, span kv.Span) {
 // findBatchRank returns the rank that w has earned by waiting for holder. oldestDrain may be nil.
 func (w *Waiter) findBatchRank(holder *Owner, oldestDrain *Waiter, extendsLocalBatch bool) rank {
 	followsDrain := w.isCrossRegion && oldestDrain != nil && oldestDrain.owner.isOlderThan(w.owner)
+	isPassed := holder.isCrossRegion() && w == oldestDrain && w.owner.isOlderThan(holder)
 	switch {
 	case w.mode.isEscrow() && !followsDrain:
 		return rankHoldBatch
 	case extendsLocalBatch && !w.isDeferred, holder.isCrossRegion() && !w.isCrossRegion:
 		return rankLocalBatch
-	case holder.isCrossRegion() && w == oldestDrain && w.owner.isOlderThan(holder):
+	case isPassed && w.rank == rankPassed:
+		return rankPassedTwice
+	case isPassed:
 		return rankPassed
 	}
 	return rankDefault

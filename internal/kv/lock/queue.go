@@ -64,8 +64,11 @@ type request struct {
 // newRequest returns a request of owner. isUpgrade says whether owner already has a lock in span.
 func newRequest(owner *Owner, span kv.Span, mode Mode, isUpgrade bool) request {
 	created := request{owner: owner, span: span, mode: mode, isCrossRegion: owner.isGlobalTxn}
-	if isUpgrade {
+	switch {
+	case isUpgrade:
 		created.rank = rankUpgrade
+	case owner.isGlobalTxn && owner.Priority.HasExactLock && !mode.isEscrow():
+		created.rank = rankHasLock
 	}
 	return created
 }

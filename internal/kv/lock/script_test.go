@@ -30,7 +30,7 @@ var rewritesScripts = flag.Bool("rewrite", false, "replace the expected output i
 //
 // "lock" is exclusive, "precede" too but beside global holds, and "write" also excludes readers. A request
 // "read-other" is for a column that nobody changes. The options are global, interactive, victim, reports-stall,
-// retry-of=TXN and needs-all, a guard that any other hold puts in doubt.
+// has-lock, retry-of=TXN and needs-all, a guard that any other hold puts in doubt.
 func TestScripts(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/*.txt")
 	if len(paths) == 0 {
@@ -189,6 +189,7 @@ func (r *scriptRequest) resume() {
 	owner := r.table.GetOrCreateOwner(r.txn, r.now)
 	owner.Priority.IsInteractive = slices.Contains(r.options, "interactive")
 	owner.Priority.WasVictim = slices.Contains(r.options, "victim")
+	owner.Priority.HasExactLock = slices.Contains(r.options, "has-lock")
 	for _, option := range r.options {
 		if first, isRetry := strings.CutPrefix(option, "retry-of="); isRetry {
 			owner.Priority.FirstStart = hlc.Timestamp(r.parseNumber(first))

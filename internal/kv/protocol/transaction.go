@@ -37,6 +37,8 @@ type Priority struct {
 	IsContended bool
 	// WasVictim is set if an earlier attempt was the victim of a deadlock.
 	WasVictim bool
+	// HasExactLock is set if the transaction has a shared or exclusive lock in any group.
+	HasExactLock bool
 }
 
 // Code implements codec.Message.
@@ -45,6 +47,7 @@ func (p *Priority) Code(c *codec.Codec) {
 	codec.Bool(c, &p.IsInteractive)
 	codec.Bool(c, &p.IsContended)
 	codec.Bool(c, &p.WasVictim)
+	codec.Bool(c, &p.HasExactLock)
 }
 
 // TxnList is a message of transaction identifiers.

@@ -71,7 +71,7 @@ func (t *transaction) hasOptionalLockFailed(batch *readBatch, err error) bool {
 // releaseLocks gives up the locks that no logged attempt needs, and ends optional locking. The prepare takes
 // them again (S7).
 func (t *transaction) releaseLocks() {
-	t.hasReleasedLocks = true
+	t.hasReleasedLocks, t.hasExactLock = true, false
 	t.lockedRow = lockedRow{}
 	for i := range t.reads {
 		t.reads[i].Locked = false

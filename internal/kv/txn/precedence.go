@@ -96,6 +96,7 @@ func (t *transaction) recordGrant(c *readCall) {
 		t.pastBudget = response.Contested
 	}
 	if c.read.TakesLocks() {
+		t.hasExactLock = true
 		t.recordLockWait(c)
 	}
 }

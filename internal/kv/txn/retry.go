@@ -70,6 +70,6 @@ func (t *transaction) getPriority() protocol.Priority {
 	isInteractive := t.options.IsInteractive && !t.locksSchema && !t.isBulk()
 	return protocol.Priority{
 		FirstStart: t.history.firstStart, IsInteractive: isInteractive, IsContended: t.hasWaited,
-		WasVictim: t.history.wasVictim,
+		WasVictim: t.history.wasVictim, HasExactLock: t.hasExactLock,
 	}
 }

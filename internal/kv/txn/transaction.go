@@ -77,8 +77,8 @@ type transaction struct {
 	stableThrough hlc.Timestamp
 	// hasRequestedLocks is set by the first lock or hold that is not optional (optional_lock.go).
 	hasRequestedLocks, hasReleasedLocks bool
-	// hasWaited is set once a locking read has waited.
-	hasWaited bool
+	// hasExactLock is set once a locking read is granted, and hasWaited once one has waited.
+	hasExactLock, hasWaited bool
 	// precededKey is the first key of the request that first preceded holds.
 	precededKey []byte
 	// pastBudget is a row whose exact value the transaction has used, which it may only while it is local.
