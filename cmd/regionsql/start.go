@@ -140,7 +140,7 @@ func (o *startOptions) runNode(ctx context.Context) error {
 	ignoreDisconnectionSignals()
 	addLogProcessor()
 	memory.SetDefaultLimit()
-	go memory.KeepHeadroom(ctx, config.CacheBytes)
+	memory.ManageHeap(ctx, config.CacheBytes)
 	if !config.SingleNode {
 		if config.LogMarker, err = server.OpenLogMarker(config.DataDirectory); err != nil {
 			config.Logger.Warn("without shared memory, each restart counts as a reboot for --disk-check", "error", err)

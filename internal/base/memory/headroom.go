@@ -20,16 +20,30 @@ const (
 	headroomLimitDivisor, idleHeadroomDivisor = 4, 8
 )
 
-// KeepHeadroom lets a busy process allocate headroomBytes between two garbage collections, beyond the size of
-// its live heap. It returns when ctx ends, or at once if GOGC is set. A node's caches lie outside the Go heap,
+// ManageHeap lets a busy process allocate headroomBytes between two garbage collections, beyond the size of
+// its live heap, and prefaults that memory as it is needed, until ctx ends. It belongs at the start of the
+// process, does not block, and does nothing if GOGC is set. A node's caches lie outside the Go heap,
 // whose live part is therefore so small that the collector would run many times a second, and each cycle
 // delays the requests that it overlaps (journal/background-work.md).
-func KeepHeadroom(ctx context.Context, headroomBytes int64) {
+func ManageHeap(ctx context.Context, headroomBytes int64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
+	// The second half is for the live heap.
+	reserve := reserveHeap(2 * limitHeadroom(headroomBytes))
+	go reserve.runPrefaulting(ctx)
+	go keepHeadroom(ctx, headroomBytes)
+}
+
+func limitHeadroom(headroomBytes int64) int64 {
+	return min(headroomBytes, debug.SetMemoryLimit(-1)/headroomLimitDivisor)
+}
+
+// keepHeadroom sets the headroom after each collection. A process is busy if it would use half of its headroom
+// before the next forced collection.
+func keepHeadroom(ctx context.Context, headroomBytes int64) {
 	defer debug.SetGCPercent(defaultGCPercent)
-	headroomBytes = min(headroomBytes, debug.SetMemoryLimit(-1)/headroomLimitDivisor)
+	headroomBytes = limitHeadroom(headroomBytes)
 	isBusy := false
 	for {
 		if isBusy {
@@ -41,14 +55,7 @@ func KeepHeadroom(ctx context.Context, headroomBytes int64) {
 		if err != nil {
 			return
 		}
-		// A busy process would soon touch half of its headroom anyway, so prefaulting takes little further memory.
-		wasBusy := isBusy
 		isBusy = bytesPerSecond*forcedCollectionInterval.Seconds() > float64(headroomBytes/2)
-		if isBusy && !wasBusy {
-			setHeadroom(2 * headroomBytes)
-			Prefault(make([]byte, headroomBytes))
-			runtime.GC()
-		}
 	}
 }
 

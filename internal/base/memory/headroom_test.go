@@ -35,7 +35,7 @@ func TestHeadroomFollowsTheLiveHeapWithinTheMemoryLimit(t *testing.T) {
 	var keeper sync.WaitGroup
 	defer keeper.Wait()
 	defer cancel()
-	keeper.Go(func() { KeepHeadroom(ctx, 1<<40) })
+	keeper.Go(func() { keepHeadroom(ctx, 1<<40) })
 	for _, liveMiB := range []int64{16, 48, 4} {
 		live := make([]byte, liveMiB<<20)
 		allocateUntilGoal(t, 2*liveMiB+limitMiB/headroomLimitDivisor)

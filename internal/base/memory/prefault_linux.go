@@ -1,19 +1,16 @@
 package memory
 
-import (
-	"slices"
+import "golang.org/x/sys/unix"
 
-	"golang.org/x/sys/unix"
-)
+// Both calls are hints that an older kernel refuses, so their errors are ignored.
 
-// Prefault makes the kernel back region, which is page-aligned, with memory now, in huge pages if it has them.
-// It changes no byte. A request that touched the pages first would wait for each, up to 8 ms per 2 MiB in a
-// virtual machine. Both calls are hints that an older kernel refuses, so errors are ignored.
-func Prefault(region []byte) {
-	_ = unix.Madvise(region, unix.MADV_HUGEPAGE)
+func (r addressRange) adviseHugePages() {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, r.start, r.end-r.start, unix.MADV_HUGEPAGE)
+}
+
+func (r addressRange) populate() {
 	// The process can change none of its mappings during a call.
-	const stepBytes = 2 << 20
-	for step := range slices.Chunk(region, stepBytes) {
-		_ = unix.Madvise(step, unix.MADV_POPULATE_WRITE)
+	for start := r.start; start < r.end; start += hugePageBytes {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, min(hugePageBytes, r.end-start), unix.MADV_POPULATE_WRITE)
 	}
 }

@@ -2,5 +2,7 @@
 
 package memory
 
-// Prefault does nothing: only Linux can populate pages that are in use.
-func Prefault([]byte) {}
+// Only Linux has these hints.
+
+func (addressRange) adviseHugePages() {}
+func (addressRange) populate()        {}
