@@ -43,9 +43,11 @@ const (
 // connection is one client. Only Interrupt may be called from another goroutine.
 type connection struct {
 	messageWriter
-	reader  messageReader
-	server  *Server
-	socket  net.Conn
+	reader messageReader
+	server *Server
+	socket net.Conn
+	// stream is socket, for reading and writing.
+	stream  *socket.BatchedConn
 	session *sql.Session
 	// isSkipping is set from an error in the extended protocol until the next Sync.
 	isSkipping bool
@@ -53,8 +55,8 @@ type connection struct {
 }
 
 func newConnection(server *Server, accepted net.Conn) *connection {
-	c, stream := &connection{server: server, socket: accepted}, socket.Wrap(accepted)
-	c.output, c.reader.input = stream, bufio.NewReaderSize(stream, readBufferBytes)
+	c := &connection{server: server, socket: accepted, stream: socket.NewBatchedConn(socket.Wrap(accepted))}
+	c.output, c.reader.input = c.stream, bufio.NewReaderSize(c.stream, readBufferBytes)
 	return c
 }
 
@@ -68,6 +70,7 @@ func (c *connection) serve() {
 	err := c.runHandshake()
 	if err == nil {
 		c.server.config.Scheduler.RunTask(func() { err = c.serveMessages() })
+		_ = c.stream.FinishWrites() // The client may be gone.
 	}
 	if c.session != nil {
 		err = cmp.Or(c.session.GetTermination(), err)

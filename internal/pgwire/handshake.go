@@ -14,7 +14,6 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql"
 	"regionsql/internal/sql/schema"
-	"regionsql/internal/transport/socket"
 )
 
 // The codes that take the place of the protocol version in a first message.
@@ -105,7 +104,7 @@ func (c *connection) negotiateEncryption(isAccepted bool) error {
 	if err := c.Flush(); err != nil {
 		return err
 	}
-	encrypted := tls.Server(socket.Wrap(c.socket), c.server.config.TLS)
+	encrypted := tls.Server(c.stream, c.server.config.TLS)
 	c.output = encrypted
 	c.reader.input.Reset(encrypted)
 	return encrypted.Handshake()

@@ -185,7 +185,12 @@ func (c *connection) takeCall(callID uint64) completion {
 func (c *connection) setCorked(corked bool) {
 	c.mutex.Lock()
 	c.corked = corked
-	c.scheduleFlushAndUnlock()
+	if corked {
+		c.mutex.Unlock()
+		return
+	}
+	// These replies are a batch already, so they do not wait for the end of the turn.
+	c.flushAndUnlock()
 }
 
 // flushAndUnlock makes sure that the pending frames get written. It never blocks.

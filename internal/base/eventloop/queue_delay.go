@@ -5,7 +5,11 @@ import (
 	"time"
 )
 
-const delayWindow = 50 * time.Millisecond
+const (
+	delayWindow = 50 * time.Millisecond
+	// A turn that outlasts maxCountedTurnDuration is one slow step or a pause of the process, not load.
+	maxCountedTurnDuration = time.Millisecond
+)
 
 // delayMeter measures how long an event that arrives at a random time waits for the end of a turn. Unlike the
 // mean wait of the tasks, that stays low on an idle loop whose few tasks arrive in bursts.
@@ -18,8 +22,7 @@ type delayMeter struct {
 }
 
 func (m *delayMeter) recordTurn(startedAt, now time.Duration, workerCount int) {
-	// A longer turn is one slow step or a pause of the process, not load.
-	duration := float64(min(now-startedAt, 2*maxTurnDuration))
+	duration := float64(min(now-startedAt, maxCountedTurnDuration))
 	m.integral += duration * duration / 2 / float64(workerCount)
 	if elapsed := now - m.windowStartedAt; elapsed >= delayWindow {
 		m.mean.Store(int64(m.integral / float64(elapsed)))
@@ -28,7 +31,7 @@ func (m *delayMeter) recordTurn(startedAt, now time.Duration, workerCount int) {
 }
 
 // GetQueueDelay returns the recent mean time for which a message waits until the busiest loop polls it. That
-// is a few microseconds on an idle node, and about half of maxTurnDuration on a saturated one.
+// is a few microseconds on an idle node, and half of a turn on a saturated one.
 func (s *Scheduler) GetQueueDelay() (delay time.Duration) {
 	if s == nil {
 		return 0

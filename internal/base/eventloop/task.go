@@ -138,9 +138,12 @@ func DetachIfSlow() {
 
 // DeferToEndOfTurn has call run once the tasks that are ready now have run. call must not block. Outside a
 // turn it does nothing, and returns false.
-func DeferToEndOfTurn(call func()) bool {
+func DeferToEndOfTurn(call func()) bool { return IsInTurn() && getCurrentTask().loop.deferCall(call) }
+
+// IsInTurn reports whether the caller is a task that occupies a worker.
+func IsInTurn() bool {
 	t := getCurrentTask()
-	return t != nil && !t.isDetached && t.loop.deferCall(call)
+	return t != nil && !t.isDetached
 }
 
 // YieldOutsideLoop lets the goroutines that are ready now run first, so that the caller can batch their work.

@@ -9,14 +9,14 @@ import (
 const (
 	// A worker is added when the next task has waited for queueDelayPerWorker times the number of workers, up
 	// to maxQueueDelay, and at most once in that time. Each further one contends more for latches and caches.
-	queueDelayPerWorker = 200 * time.Microsecond
+	queueDelayPerWorker = 500 * time.Microsecond
 	maxQueueDelay       = 3 * queueDelayPerWorker
 	// Fewer than minQueueLength tasks would be done before a thread has woken.
 	minQueueLength = 4
 	// A turn is filled up to tasksPerTurn from the backlog, and gets at least one task of it.
 	tasksPerTurn = 48
 	// maxTurnDuration ends a turn that still has ready tasks, so that writes and polls are not starved.
-	maxTurnDuration = 500 * time.Microsecond
+	maxTurnDuration = 200 * time.Microsecond
 	// While sleeps average less than maxShortSleep, a worker keeps its thread and its processor in them, for
 	// up to shortSleepTimeout. Otherwise it sleeps in the runtime's poller, which lets the process go idle.
 	maxShortSleep     = 1500 * time.Microsecond
