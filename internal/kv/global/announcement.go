@@ -166,22 +166,10 @@ func (w *holderWait) updateBound() {
 	}
 }
 
-// resumeAnnounced proposes the announced commits that can take a timestamp of at most closed.
-func (m *Machine) resumeAnnounced(closed hlc.Timestamp, now replica.Instant) {
-	l := m.leadership
+// updateHolderWaits updates the bounds, and drops the waits that a commit at closed has passed.
+func (l *leadership) updateHolderWaits(closed hlc.Timestamp) {
 	for _, wait := range l.holderWaits {
 		wait.updateBound()
 	}
 	l.holderWaits = slices.DeleteFunc(l.holderWaits, func(wait *holderWait) bool { return wait.bound < closed })
-	entryWriteCount := 0
-	for _, waiting := range l.announced {
-		if waiting.wait == nil || waiting.wait.bound >= closed {
-			continue
-		}
-		writes := WriteList(waiting.request.Writes)
-		if !writes.IsPaced() || entryWriteCount < maxEntryWrites {
-			entryWriteCount += len(writes)
-			waiting.Resume(now)
-		}
-	}
 }

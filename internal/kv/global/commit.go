@@ -1,6 +1,8 @@
 package global
 
 import (
+	"time"
+
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/mvcc"
@@ -13,10 +15,10 @@ type commitOperation struct {
 	replica.Caller
 	machine *Machine
 	request *protocol.CommitRequest
-	// isAnnounced is set once the announcement of the leased writes is proposed, and wait once it is applied.
-	isAnnounced bool
-	wait        *holderWait
-	preloadTag  []byte
+	// isQueued is set once the commit is in leadership.queued, and wait once its announcement, if any, is applied.
+	isQueued   bool
+	wait       *holderWait
+	preloadTag []byte
 }
 
 // NewCommit returns the operation for request, and needs no mutex. preloadTag is nil unless the writes
@@ -28,11 +30,11 @@ func (m *Machine) NewCommit(
 	return &commitOperation{Caller: caller, machine: m, request: request, preloadTag: preloadTag}
 }
 
-// Resume implements replica.Operation. A commit with leased writes runs it once to announce them,
-// and again, with the same validation, when no lease is in the way any more.
+// Resume implements replica.Operation. A commit with leased or contested writes runs it once to join the
+// queue, and again, with the same validation, when it leaves the queue.
 func (o *commitOperation) Resume(now replica.Instant) {
 	m, request := o.machine, o.request
-	if !o.isAnnounced {
+	if !o.isQueued {
 		if status := m.CheckWritable(nil, request.Writes, now); status != protocol.OK {
 			o.Cancel(status)
 			return
@@ -43,7 +45,7 @@ func (o *commitOperation) Resume(now replica.Instant) {
 		return
 	}
 	owner := m.Leader.Locks.FindOwner(request.Txn)
-	hasKeptLocks := o.isAnnounced && owner != nil
+	hasKeptLocks := o.isQueued && owner != nil
 	if len(request.Writes) > 0 && !hasKeptLocks {
 		owner = m.Leader.Locks.GetOrCreateOwner(request.Txn, now.Timestamp)
 		status, conflict := m.lockCommit(owner, request)
@@ -58,7 +60,7 @@ func (o *commitOperation) Resume(now replica.Instant) {
 	}
 	for _, read := range request.Reads {
 		if status, change := m.ValidateRead(owner, read); status != protocol.OK {
-			m.leadership.grouping.recordFailure(request, read.Span, now.Timestamp)
+			m.leadership.grouping.recordFailure(request, read.Span, change, now.Timestamp)
 			o.refuse(&protocol.Response{Status: status, Timestamp: change, Contested: new(read)})
 			return
 		}
@@ -69,28 +71,63 @@ func (o *commitOperation) Resume(now replica.Instant) {
 		// the periodic entry.
 		m.RequestEntry()
 	}
-	if !o.isAnnounced {
-		if spans := getLeasedSpans(request.Writes); len(spans) > 0 {
-			o.announce(spans)
+	if !o.isQueued {
+		spans := getLeasedSpans(request.Writes)
+		if len(spans) > 0 || m.leadership.grouping.isMember(request, now.Timestamp) {
+			o.enqueue(spans)
 			return
 		}
 	}
 	o.propose(now.Timestamp)
 }
 
-func (o *commitOperation) announce(spans []kv.Span) {
-	o.isAnnounced = true
-	o.machine.leadership.announced[o.request.Txn] = o
-	o.machine.AppendCommand(&announcement{txn: o.request.Txn, spans: spans, commit: o})
+func (o *commitOperation) enqueue(leasedSpans []kv.Span) {
+	o.isQueued = true
+	o.machine.leadership.queued[o.request.Txn] = o
+	if len(leasedSpans) == 0 {
+		o.wait = new(holderWait)
+		return
+	}
+	o.machine.AppendCommand(&announcement{txn: o.request.Txn, spans: leasedSpans, commit: o})
+}
+
+// resumeQueued proposes the queued commits that can take a timestamp of at most closed.
+func (m *Machine) resumeQueued(closed hlc.Timestamp, leadTime time.Duration, now replica.Instant) {
+	l := m.leadership
+	l.updateHolderWaits(closed)
+	var ready, group []*commitOperation
+	oldestStart := hlc.MaxTimestamp
+	for _, waiting := range l.queued {
+		switch {
+		case waiting.wait == nil || waiting.wait.bound >= closed:
+		case l.grouping.isMember(waiting.request, now.Timestamp):
+			group = append(group, waiting)
+			oldestStart = min(oldestStart, waiting.request.Txn.Start)
+		default:
+			ready = append(ready, waiting)
+		}
+	}
+	if len(group) > 0 && l.grouping.isDue(closed, leadTime, oldestStart) {
+		l.grouping.lastChange = closed
+		ready = append(group, ready...)
+	}
+	entryWriteCount := 0
+	for _, waiting := range ready {
+		writes := WriteList(waiting.request.Writes)
+		if !writes.IsPaced() || entryWriteCount < maxEntryWrites {
+			entryWriteCount += len(writes)
+			waiting.Resume(now)
+		}
+	}
 }
 
 func (o *commitOperation) propose(now hlc.Timestamp) {
 	m, request := o.machine, o.request
-	delete(m.leadership.announced, request.Txn)
+	delete(m.leadership.queued, request.Txn)
 	// The client waits for the commit timestamp, so that lies just above the previous entry rather than at
 	// the end of this one. The request carried a clock above the transaction's snapshot and prepares (S9).
 	floor := now
-	if o.isAnnounced {
+	if o.isQueued {
 		floor = max(floor, o.wait.bound+1)
 	}
 	timestamp := m.TakeWriteTimestamp(floor)
@@ -112,8 +149,8 @@ func (o *commitOperation) Cancel(status protocol.Status) {
 
 func (o *commitOperation) refuse(response *protocol.Response) {
 	m, txn := o.machine, o.request.Txn
-	if o.isAnnounced {
-		delete(m.leadership.announced, txn)
+	if o.isQueued {
+		delete(m.leadership.queued, txn)
 		delete(m.leadership.committing, txn)
 		m.AppendCommand(&withdrawCommand{txn})
 	}

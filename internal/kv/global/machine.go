@@ -38,8 +38,8 @@ type leadership struct {
 	inheritedThrough hlc.Timestamp
 	// committing holds the transactions whose locks stay until their commit fails or its commit wait ends.
 	committing map[protocol.TxnID]bool
-	// announced holds the commits that wait for read-lease holders.
-	announced map[protocol.TxnID]*commitOperation
+	// queued holds the commits that have their locks, and wait for read-lease holders or their group of writes.
+	queued map[protocol.TxnID]*commitOperation
 	// holderWaits lists the waits that still delay a commit. The next announcement may share sharedWait.
 	holderWaits []*holderWait
 	sharedWait  *holderWait
@@ -147,7 +147,7 @@ func (m *Machine) TakeWriteTimestamp(floor hlc.Timestamp) hlc.Timestamp {
 // is the node's own clock, which unlike now no message has advanced.
 func (m *Machine) CompleteEntry(leadTime time.Duration, physical hlc.Timestamp, now replica.Instant) {
 	closed := max(m.leadership.lastTimestamp+1, now.Timestamp.Add(leadTime))
-	m.resumeAnnounced(closed, now)
+	m.resumeQueued(closed, leadTime, now)
 	m.TakeWriteTimestamp(closed)
 	m.maybeRenewLeases(physical)
 }
@@ -159,7 +159,7 @@ func (m *Machine) StartLeading(hlc.Timestamp) {
 		lastTimestamp:    m.closed,
 		inheritedThrough: m.closed,
 		committing:       map[protocol.TxnID]bool{},
-		announced:        map[protocol.TxnID]*commitOperation{},
+		queued:           map[protocol.TxnID]*commitOperation{},
 		lastReportTimes:  map[kv.NodeID]hlc.Timestamp{},
 	}
 	// Only the leader that announced a write can commit it (S13).
@@ -176,7 +176,7 @@ func (m *Machine) StopLeading() {
 			m.RemoveIntent(commit.intent)
 		}
 	}
-	for _, waiting := range m.leadership.announced {
+	for _, waiting := range m.leadership.queued {
 		m.Refuse(waiting.Responder, protocol.NotLeader)
 	}
 	m.leadership = nil

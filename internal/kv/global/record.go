@@ -110,7 +110,7 @@ func (m *Machine) Fence(request *protocol.FenceRequest, responder protocol.Respo
 	}
 	// The fence binds later proposals at once. If its entry is lost it only refuses needlessly.
 	m.addFence(request)
-	waiting := m.leadership.announced[request.Txn]
+	waiting := m.leadership.queued[request.Txn]
 	if waiting != nil && waiting.request.OldestPrepare <= request.Through {
 		waiting.Cancel(protocol.Expired)
 	}

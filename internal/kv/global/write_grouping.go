@@ -11,21 +11,24 @@ import (
 
 // A cross-region transaction reads global rows without locks, and fails if one changes before it commits.
 // If several of its rows change often and at different times, its retry fails too. So the leader remembers
-// the reads of such transactions, and starts the writes to those rows in groups, a retry's time apart:
+// the reads of such transactions, and commits the writes to those rows in groups, a retry's time apart:
 //
 //	writes arrive    a      b   c      d
-//	writes start     a            b,c           d
+//	writes commit    a            b,c           d
 //	a reader of a and b  fails, retries, commits
 //
-// This only delays a commit request, as the network might, so no safety rule depends on it.
+// A group is part of one log entry. This only delays a commit, so no safety rule depends on it.
 // journal/price-changes.md has the alternatives.
 const (
 	// contestedRetention is how long a read of a failed transaction is remembered.
 	contestedRetention                   = 10 * time.Second
 	maxContestedKeys, maxContestedRanges = 1 << 14, 64
-	// groupIntervalLeadTimes covers the lead time of a write, and the round trips of a failed attempt and its retry.
-	groupIntervalLeadTimes = 4
-	maxGroupInterval       = 1250 * time.Millisecond
+	// groupIntervalLeadTimes covers the last round trip of a failed attempt, and its retry: a round trip, the
+	// way to the leader, and the lead time. No round trip is much longer than the lead time.
+	groupIntervalLeadTimes = 3.5
+	// maxGroupedWriteAge bounds the time from a writer's start to the timestamp of its group. Writers that
+	// queue for one row's lock would otherwise commit at the rate of the groups.
+	maxGroupedWriteAge = 1800 * time.Millisecond
 )
 
 // writeGrouping is part of the leadership.
@@ -33,16 +36,17 @@ type writeGrouping struct {
 	// The Timestamp of a contested read is when its transaction failed.
 	contestedKeys   map[string]protocol.Read
 	contestedRanges []protocol.Read
-	// groupStart is when the latest group starts or started.
-	groupStart hlc.Timestamp
+	// lastChange is the timestamp of the latest group, or of a later write that has failed a transaction.
+	lastChange hlc.Timestamp
 }
 
-// recordFailure remembers the reads of request, whose read of changed has failed it.
-func (g *writeGrouping) recordFailure(request *protocol.CommitRequest, changed kv.Span, now hlc.Timestamp) {
+// recordFailure remembers the reads of request, which a write to changed at changedAt has failed.
+func (g *writeGrouping) recordFailure(request *protocol.CommitRequest, changed kv.Span, changedAt, now hlc.Timestamp) {
 	// A writer's retry takes locks, and a schema change is rare.
 	if len(request.Writes) > 0 || isInternalSpan(changed) {
 		return
 	}
+	g.lastChange = max(g.lastChange, changedAt)
 	if g.contestedKeys == nil || len(g.contestedKeys) >= maxContestedKeys {
 		// The hot keys return with the next failures.
 		g.contestedKeys = map[string]protocol.Read{}
@@ -76,28 +80,17 @@ func (g *writeGrouping) isContested(write protocol.Write, now hlc.Timestamp) boo
 	})
 }
 
-// ScheduleCommit returns the delay after which to start request, which needs no preload.
-func (m *Machine) ScheduleCommit(request *protocol.CommitRequest, leadTime time.Duration, now hlc.Timestamp) (
-	delay time.Duration,
-) {
-	// A transaction with participants would hold their locks meanwhile.
-	if m.leadership == nil || len(request.Participants) > 0 {
-		return 0
+// isMember reports whether request waits for a group.
+func (g *writeGrouping) isMember(request *protocol.CommitRequest, now hlc.Timestamp) bool {
+	// A transaction with participants would hold their locks meanwhile, and large commits are paced instead.
+	if len(request.Participants) > 0 || len(request.Writes) >= minLargeCommitWrites {
+		return false
 	}
-	g := &m.leadership.grouping
-	if !slices.ContainsFunc(request.Writes, func(write protocol.Write) bool { return g.isContested(write, now) }) {
-		return 0
-	}
-	interval := min(groupIntervalLeadTimes*leadTime+2*m.MaxOffset, maxGroupInterval)
-	start := g.groupStart
-	if start < now {
-		start = max(start.Add(interval), now)
-	}
-	// Writers that queue for one row's lock would otherwise commit at the rate of the groups.
-	deadline := request.Txn.Start.Add(interval + m.MaxOffset)
-	if start > deadline {
-		return max(deadline.Sub(now), 0)
-	}
-	g.groupStart = start
-	return start.Sub(now)
+	return slices.ContainsFunc(request.Writes, func(write protocol.Write) bool { return g.isContested(write, now) })
+}
+
+// isDue reports whether a group, whose oldest transaction began at oldestStart, may commit at timestamp.
+func (g *writeGrouping) isDue(timestamp hlc.Timestamp, leadTime time.Duration, oldestStart hlc.Timestamp) bool {
+	interval := time.Duration(groupIntervalLeadTimes * float64(leadTime))
+	return timestamp >= min(g.lastChange.Add(interval), oldestStart.Add(maxGroupedWriteAge))
 }

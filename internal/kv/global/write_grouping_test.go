@@ -10,46 +10,82 @@ import (
 	"regionsql/internal/kv/replica/replicatest"
 )
 
-func TestContestedWritesStartInGroups(t *testing.T) {
-	// With the clock bound of 50 ms, the groups are 1,000 ms apart.
-	const leadTime, millisecond = 225 * time.Millisecond, hlc.Timestamp(time.Millisecond)
-	leader := newTestLeader(t)
-	startWrite(leader, 1, 100)
-	logEntry(t, leader, 101)
-	logEntry(t, leader, 200)
+// groupingTest runs a leader whose groups are 700 ms apart. Times are in milliseconds.
+type groupingTest struct {
+	*testing.T
+	leader *Machine
+	nowMS  hlc.Timestamp
+}
+
+const (
+	millisecond     = hlc.Timestamp(time.Millisecond)
+	testLeadMS      = 200
+	entryIntervalMS = 10
+)
+
+func (g *groupingTest) advanceTo(targetMS hlc.Timestamp) {
+	for g.nowMS < targetMS {
+		g.nowMS += entryIntervalMS
+		now := g.nowMS * millisecond
+		g.leader.CompleteEntry(testLeadMS*time.Millisecond, now, replicatest.WithLease(now))
+		replicatest.Replicate(g.T, now, &g.leader.State)
+		g.leader.Tick(replicatest.WithLease(now))
+	}
+}
+
+func (g *groupingTest) submitAt(arrivalMS hlc.Timestamp, request *protocol.CommitRequest) {
+	g.advanceTo(arrivalMS)
+	g.leader.NewCommit(request, nil, replicatest.Responder).Resume(replicatest.WithLease(arrivalMS * millisecond))
+}
+
+func TestContestedWritesCommitInGroups(t *testing.T) {
+	g := &groupingTest{T: t, leader: newTestLeader(t)}
+	unleasedKey := kv.AppendIndexPrefix(nil, kv.UnleasedGlobal, 1000, 1000)
+	g.submitAt(1000, newWriteRequest(1, 1000*millisecond))
 	failed := &protocol.CommitRequest{Txn: testTxn, OldestPrepare: 100}
 	for _, span := range []kv.Span{
-		{Start: newLeasedKey(1)}, {Start: newLeasedKey(2)}, {Start: newLeasedKey(5), End: newLeasedKey(7)},
+		{Start: newLeasedKey(1)}, {Start: newLeasedKey(2)}, {Start: newLeasedKey(5), End: newLeasedKey(9)},
+		{Start: unleasedKey},
 	} {
 		failed.Reads = append(failed.Reads, protocol.Read{Span: span, Columns: kv.AllColumns, Timestamp: 50})
 	}
-	leader.NewCommit(failed, nil, replicatest.Responder).Resume(replicatest.WithLease(300))
-	replicatest.ExpectReplies(t, &leader.State, protocol.OK, protocol.Conflict)
+	g.submitAt(1100, failed)
 
-	for _, step := range []struct {
+	writes := []struct {
 		description                    string
-		id                             byte
+		key                            []byte
 		startMS, arrivalMS, expectedMS hlc.Timestamp
 		hasParticipant                 bool
 	}{
-		{"the first write starts a group at once", 1, 2000, 2000, 2000, false},
-		{"a row that no failed transaction read does not wait", 3, 2100, 2100, 2100, false},
-		{"another row of the failed transaction waits for the next group", 2, 2200, 2200, 3000, false},
-		{"a row of a range that it read joins that group", 6, 2900, 2900, 3000, false},
-		{"a holder of regional locks does not wait", 2, 3100, 3100, 3100, true},
-		{"a transaction waits only until its age is the interval", 2, 2500, 3300, 3550, false},
-		{"an older one does not wait", 2, 1000, 3400, 3400, false},
-		{"a write after a whole interval does not wait", 1, 9900, 9900, 9900, false},
-		{"the failure is forgotten", 2, 10100, 10100, 10100, false},
-	} {
-		request := newWriteRequest(step.id, step.startMS*millisecond)
-		if step.hasParticipant {
+		{"a row that no failed transaction read does not wait", newLeasedKey(3), 1110, 1110, 1310, false},
+		{"another of its rows follows the change by an interval", newLeasedKey(2), 1200, 1200, 1900, false},
+		{"a row of a range that it read joins that group", newLeasedKey(6), 1500, 1500, 1900, false},
+		{"so does a row without a read lease", unleasedKey, 1600, 1600, 1900, false},
+		{"a holder of regional locks does not wait", newLeasedKey(1), 1800, 1800, 2000, true},
+		{"the next group follows by an interval", newLeasedKey(7), 1810, 1810, 2600, false},
+		{"an old transaction shortens the interval", newLeasedKey(8), 1210, 2500, 3000, false},
+		{"a write after a whole interval does not wait", newLeasedKey(1), 11000, 11000, 11200, false},
+		{"the failure is forgotten", newLeasedKey(2), 11200, 11200, 11400, false},
+	}
+	var transactions []protocol.TxnID
+	for _, write := range writes {
+		request := newWriteRequest(0, write.startMS*millisecond)
+		request.Writes[0].Key = write.key
+		if write.hasParticipant {
 			request.Participants = []protocol.Participant{{Group: participantGroup, Attempt: 1}}
 		}
-		arrival := step.arrivalMS * millisecond
-		start := arrival.Add(leader.ScheduleCommit(request, leadTime, arrival))
-		if start != step.expectedMS*millisecond {
-			t.Errorf("%s: it starts at %d ms, expected %d", step.description, start/millisecond, step.expectedMS)
+		g.submitAt(write.arrivalMS, request)
+		transactions = append(transactions, request.Txn)
+	}
+	g.advanceTo(12000)
+	for i, write := range writes {
+		record, _ := g.leader.FindCommitRecord(transactions[i], participantGroup, 1)
+		if record == nil {
+			t.Fatalf("%s: it has not committed", write.description)
+		}
+		deviation := record.Timestamp.Sub(write.expectedMS * millisecond).Abs()
+		if deviation > 2*entryIntervalMS*time.Millisecond {
+			t.Errorf("%s: it commits at %d ms, expected %d", write.description, record.Timestamp/millisecond, write.expectedMS)
 		}
 	}
 }

@@ -31,12 +31,14 @@ func (r *Replica) serveCommit(request *protocol.CommitRequest, responder protoco
 		r.refuse(responder, protocol.Expired)
 		return
 	}
-	if len(request.Writes) == 0 {
+	writes := (*global.WriteList)(&request.Writes)
+	if !writes.IsPaced() && !writes.NeedsPreload() {
 		r.runCommitAfter(0, request, responder)
 		return
 	}
-	writes := (*global.WriteList)(&request.Writes)
-	delay, status := r.scheduleCommit(request)
+	now := r.beginStep()
+	status := r.global.CheckWritable(nil, request.Writes[:1], now)
+	r.finishStep()
 	switch {
 	case status != protocol.OK:
 		r.refuse(responder, status)
@@ -46,11 +48,8 @@ func (r *Replica) serveCommit(request *protocol.CommitRequest, responder protoco
 		r.startPreload(writes, len(*writes)*preloadedWriteCostBytes, responder, func(tag []byte) {
 			r.runOperation(r.global.NewCommit(request, tag, responder))
 		})
-	case writes.IsPaced():
-		pacingDelay := r.host.wan.TakeTokens(len(*writes) * inlineWriteCostBytes)
-		r.runCommitAfter(max(delay, pacingDelay), request, responder)
 	default:
-		r.runCommitAfter(delay, request, responder)
+		r.runCommitAfter(r.host.wan.TakeTokens(len(*writes)*inlineWriteCostBytes), request, responder)
 	}
 }
 
@@ -62,18 +61,6 @@ func (r *Replica) runCommitAfter(delay time.Duration, request *protocol.CommitRe
 	// The delay is no sign of an unavailable leader.
 	commit := r.global.NewCommit(request, nil, protocol.ReportWait(responder, protocol.LockWait))
 	time.AfterFunc(delay, func() { r.runOperation(commit) })
-}
-
-// scheduleCommit returns the wait of request for its group of writes, or the status with which to refuse it.
-func (r *Replica) scheduleCommit(request *protocol.CommitRequest) (time.Duration, protocol.Status) {
-	needsPreload := global.WriteList(request.Writes).NeedsPreload()
-	now := r.beginStep()
-	defer r.finishStep()
-	status := r.global.CheckWritable(nil, request.Writes[:1], now)
-	if status != protocol.OK || needsPreload {
-		return 0, status
-	}
-	return r.global.ScheduleCommit(request, r.getLog().LeadTime(), now.Timestamp), protocol.OK
 }
 
 // publishGlobalEntry hands an applied entry's commits to this node's regional replicas, and only then
