@@ -19,6 +19,8 @@ var globalMutations = []mutation{
 		"g.lastChange = max(g.lastChange, changedAt)", ""},
 	{"kv/global", "TestContestedWritesCommitInGroups", "kv/global/write_grouping.go",
 		"oldestStart.Add(maxGroupedWriteAge)", "hlc.MaxTimestamp"},
+	{"kv/global", "TestContestedWritesCommitInGroups", "kv/global/commit.go",
+		"m.leadership.grouping.maybeRecordReads(request, now.Timestamp)", ""},
 	{"server", "TestPriceChangesStarveNoCrossRegionCheckout", "kv/global/commit.go",
 		"m.leadership.grouping.recordFailure(request, read.Span, change, now.Timestamp)", ""},
 }

@@ -65,6 +65,7 @@ func (o *commitOperation) Resume(now replica.Instant) {
 			return
 		}
 	}
+	m.leadership.grouping.maybeRecordReads(request, now.Timestamp)
 	if owner != nil {
 		m.leadership.committing[request.Txn] = true
 		// Each entry is sent to every node, so the frequent commits, those without locks here, wait for
@@ -107,7 +108,7 @@ func (m *Machine) resumeQueued(closed hlc.Timestamp, leadTime time.Duration, now
 			ready = append(ready, waiting)
 		}
 	}
-	if len(group) > 0 && l.grouping.isDue(closed, leadTime, oldestStart) {
+	if len(group) > 0 && m.isGroupDue(closed, leadTime, oldestStart) {
 		l.grouping.lastChange = closed
 		ready = append(group, ready...)
 	}

@@ -10,8 +10,8 @@ import (
 )
 
 // A cross-region transaction reads global rows without locks, and fails if one changes before it commits.
-// If several of its rows change often and at different times, its retry fails too. So the leader remembers
-// the reads of such transactions, and commits the writes to those rows in groups, a retry's time apart:
+// If several of its rows change often and at different times, its retry fails too. So after a failure the leader
+// remembers the reads of such transactions, and commits the writes to those rows in groups, a retry's time apart:
 //
 //	writes arrive    a      b   c      d
 //	writes commit    a            b,c           d
@@ -20,7 +20,8 @@ import (
 // A group is part of one log entry. This only delays a commit, so no safety rule depends on it.
 // journal/price-changes.md has the alternatives.
 const (
-	// contestedRetention is how long a read of a failed transaction is remembered.
+	// Reads are recorded for recordingDuration after a failure, and remembered for contestedRetention.
+	recordingDuration                    = time.Second
 	contestedRetention                   = 10 * time.Second
 	maxContestedKeys, maxContestedRanges = 1 << 14, 64
 	// groupIntervalLeadTimes covers the last round trip of a failed attempt, and its retry: a round trip, the
@@ -33,20 +34,30 @@ const (
 
 // writeGrouping is part of the leadership.
 type writeGrouping struct {
-	// The Timestamp of a contested read is when its transaction failed.
+	// The Timestamp of a contested read is when it was recorded.
 	contestedKeys   map[string]protocol.Read
 	contestedRanges []protocol.Read
+	lastFailureAt   hlc.Timestamp
 	// lastChange is the timestamp of the latest group, or of a later write that has failed a transaction.
 	lastChange hlc.Timestamp
 }
 
-// recordFailure remembers the reads of request, which a write to changed at changedAt has failed.
+// recordFailure notes that a write to changed, at changedAt, has failed request.
 func (g *writeGrouping) recordFailure(request *protocol.CommitRequest, changed kv.Span, changedAt, now hlc.Timestamp) {
 	// A writer's retry takes locks, and a schema change is rare.
 	if len(request.Writes) > 0 || isInternalSpan(changed) {
 		return
 	}
+	g.lastFailureAt = now
 	g.lastChange = max(g.lastChange, changedAt)
+	g.maybeRecordReads(request, now)
+}
+
+// maybeRecordReads includes the transactions that commit. Otherwise each hot row would first change outside a group.
+func (g *writeGrouping) maybeRecordReads(request *protocol.CommitRequest, now hlc.Timestamp) {
+	if len(request.Writes) > 0 || now.Sub(g.lastFailureAt) > recordingDuration {
+		return
+	}
 	if g.contestedKeys == nil || len(g.contestedKeys) >= maxContestedKeys {
 		// The hot keys return with the next failures.
 		g.contestedKeys = map[string]protocol.Read{}
@@ -89,8 +100,8 @@ func (g *writeGrouping) isMember(request *protocol.CommitRequest, now hlc.Timest
 	return slices.ContainsFunc(request.Writes, func(write protocol.Write) bool { return g.isContested(write, now) })
 }
 
-// isDue reports whether a group, whose oldest transaction began at oldestStart, may commit at timestamp.
-func (g *writeGrouping) isDue(timestamp hlc.Timestamp, leadTime time.Duration, oldestStart hlc.Timestamp) bool {
-	interval := time.Duration(groupIntervalLeadTimes * float64(leadTime))
-	return timestamp >= min(g.lastChange.Add(interval), oldestStart.Add(maxGroupedWriteAge))
+// isGroupDue reports whether a group, whose oldest transaction began at oldestStart, may commit at timestamp.
+func (m *Machine) isGroupDue(timestamp hlc.Timestamp, leadTime time.Duration, oldestStart hlc.Timestamp) bool {
+	interval := time.Duration(groupIntervalLeadTimes*float64(leadTime)) + 2*m.MaxOffset
+	return timestamp >= min(m.leadership.grouping.lastChange.Add(interval), oldestStart.Add(maxGroupedWriteAge))
 }

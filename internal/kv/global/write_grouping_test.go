@@ -10,7 +10,7 @@ import (
 	"regionsql/internal/kv/replica/replicatest"
 )
 
-// groupingTest runs a leader whose groups are 700 ms apart. Times are in milliseconds.
+// groupingTest runs a leader whose groups are 800 ms apart. Times are in milliseconds.
 type groupingTest struct {
 	*testing.T
 	leader *Machine
@@ -40,7 +40,7 @@ func (g *groupingTest) submitAt(arrivalMS hlc.Timestamp, request *protocol.Commi
 
 func TestContestedWritesCommitInGroups(t *testing.T) {
 	g := &groupingTest{T: t, leader: newTestLeader(t)}
-	unleasedKey := kv.AppendIndexPrefix(nil, kv.UnleasedGlobal, 1000, 1000)
+	unleasedKey := kv.AppendIndexPrefix(nil, kv.UnleasedGlobal, kv.FirstUserKeyspace, 1)
 	g.submitAt(1000, newWriteRequest(1, 1000*millisecond))
 	failed := &protocol.CommitRequest{Txn: testTxn, OldestPrepare: 100}
 	for _, span := range []kv.Span{
@@ -50,6 +50,9 @@ func TestContestedWritesCommitInGroups(t *testing.T) {
 		failed.Reads = append(failed.Reads, protocol.Read{Span: span, Columns: kv.AllColumns, Timestamp: 50})
 	}
 	g.submitAt(1100, failed)
+	committed := &protocol.CommitRequest{Txn: protocol.TxnID{Gateway: 1, Start: 2}, OldestPrepare: 100}
+	committed.Reads = []protocol.Read{{Span: kv.Span{Start: newLeasedKey(4)}, Columns: kv.AllColumns, Timestamp: 50}}
+	g.submitAt(1100, committed)
 
 	writes := []struct {
 		description                    string
@@ -58,12 +61,13 @@ func TestContestedWritesCommitInGroups(t *testing.T) {
 		hasParticipant                 bool
 	}{
 		{"a row that no failed transaction read does not wait", newLeasedKey(3), 1110, 1110, 1310, false},
-		{"another of its rows follows the change by an interval", newLeasedKey(2), 1200, 1200, 1900, false},
-		{"a row of a range that it read joins that group", newLeasedKey(6), 1500, 1500, 1900, false},
-		{"so does a row without a read lease", unleasedKey, 1600, 1600, 1900, false},
-		{"a holder of regional locks does not wait", newLeasedKey(1), 1800, 1800, 2000, true},
-		{"the next group follows by an interval", newLeasedKey(7), 1810, 1810, 2600, false},
-		{"an old transaction shortens the interval", newLeasedKey(8), 1210, 2500, 3000, false},
+		{"another of its rows follows the change by an interval", newLeasedKey(2), 1200, 1200, 2000, false},
+		{"a row of a range that it read joins that group", newLeasedKey(6), 1500, 1500, 2000, false},
+		{"so does a row without a read lease", unleasedKey, 1600, 1600, 2000, false},
+		{"and one that a transaction has read since the failure", newLeasedKey(4), 1700, 1700, 2000, false},
+		{"a holder of regional locks does not wait", newLeasedKey(1), 1850, 1850, 2050, true},
+		{"the next group follows by an interval", newLeasedKey(7), 1900, 1900, 2800, false},
+		{"an old transaction shortens the interval", newLeasedKey(8), 1210, 2700, 3000, false},
 		{"a write after a whole interval does not wait", newLeasedKey(1), 11000, 11000, 11200, false},
 		{"the failure is forgotten", newLeasedKey(2), 11200, 11200, 11400, false},
 	}
