@@ -180,6 +180,11 @@ func newRepriceRunCommand(flags *workloadFlags) *cobra.Command {
 	command := newMixCommand(flags, &mixFlags{Config: shop.Config{Repricing: repricing}}, "reprice", "Run the shop while half of the catalog is repriced")
 	command.Flags().IntVar(&repricing.BatchCount, "batches", 1, "number of concurrent UPDATE statements")
 	command.Flags().IntVar(&repricing.BatchSize, "batch-size", 0, "rows per statement (default: half of the catalog, divided among the batches)")
+	command.Flags().BoolVar(&repricing.UsesCategoryIndex, "by-category", false,
+		"take each batch from one category instead of from consecutive products")
+	command.Flags().IntVar(&repricing.ConnectionCount, "batch-connections", 0,
+		"number of connections that run the batches (default: one for each)")
+	command.Flags().StringVar(&repricing.Region, "batch-region", "", "region of those connections (default: the primary)")
 	command.Flags().DurationVar(&repricing.HoldDuration, "hold", 0, "how long each transaction stays open after its UPDATE")
 	command.Flags().BoolVar(&repricing.RollsBack, "rollback", false, "roll the transactions back instead of committing them")
 	return command

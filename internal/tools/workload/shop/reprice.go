@@ -120,6 +120,9 @@ func (r *run) prepareRepricing(ctx context.Context) (reprice func(), err error) 
 	if repricing == nil {
 		return nil, nil
 	}
+	if repricing.Region != "" && !slices.Contains(r.regions, repricing.Region) {
+		return nil, fmt.Errorf("the repricing's region %q is not one of %q", repricing.Region, r.regions)
+	}
 	differences := make([]int, repricing.BatchCount)
 	for i := range differences {
 		first, last := repricing.getBatchBounds(i)
