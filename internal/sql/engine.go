@@ -93,6 +93,7 @@ type Engine struct {
 	sideSessions sync.Pool
 	// proxySessions pools the *Session values that run forwarded statements.
 	proxySessions sync.Pool
+	combiner      updateCombiner
 
 	mutex             sync.Mutex
 	sessions          map[int32]*Session

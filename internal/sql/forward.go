@@ -43,6 +43,8 @@ type forwardRequest struct {
 	settings      []byte
 	gatewayRegion kv.RegionID
 	pid           int32
+	// escrow is kv.ForwardError.EncodedEscrow.
+	escrow []byte
 	// draws are the sequence values that the gateway's attempt took.
 	draws []sequenceValue
 	// unavailableTime is the part of unavailable_timeout that the statement has used, here and in the response.
@@ -71,6 +73,7 @@ func (r *forwardRequest) Code(c *codec.Codec) {
 	codec.Bytes(c, &r.settings)
 	codec.Uint(c, &r.gatewayRegion)
 	codec.Int(c, &r.pid)
+	codec.Bytes(c, &r.escrow)
 	codec.Messages(c, &r.draws)
 	codec.Int(c, &r.unavailableTime)
 	codec.Int(c, &r.sentAtMicros)
@@ -137,9 +140,9 @@ func (s *Session) sendForwardRequest(ctx context.Context, p *prepared, values []
 	request := forwardRequest{
 		text: types.NewString(source).Bytes(), declaredTypes: p.plan.declaredTypes, schemaVersion: s.catalog.Version,
 		database: s.database.OID, settings: s.settings.Encode(), gatewayRegion: s.execution.LocalRegion, pid: s.pid,
-		draws: s.sequences.draws,
+		draws: s.sequences.draws, escrow: target.EncodedEscrow,
 	}
-	buffer := make([]byte, 0, len(source)+len(request.settings)+32*(len(values)+1))
+	buffer := make([]byte, 0, len(source)+len(request.settings)+len(request.escrow)+32*(len(values)+1))
 	for i, value := range values {
 		buffer = types.AppendValue(buffer, p.plan.ParameterTypes[i].Base(), value)
 	}
@@ -270,6 +273,12 @@ func (s *Session) runForwarded(encoded []byte) (err error) {
 	}
 	s.pid, s.database.OID, s.sequences.draws = request.pid, request.database, request.draws
 	s.unavailableTime = request.getUnavailableTime(s.settings.UnavailableTimeout)
+	if len(request.escrow) > 0 {
+		s.proxy.response.rowCount, err = s.runCombined()
+		if !errors.Is(err, errNotForwardable) {
+			return err
+		}
+	}
 	p := &s.simpleStatement
 	*p = prepared{declaredTypes: request.declaredTypes}
 	if p.statement, err = s.engine.findStatement(viewString(request.text)); err != nil || p.statement.utility != nil {

@@ -23,6 +23,7 @@ var mutations = slices.Concat(
 	schemaConflictMutations,
 	recyclingMutations,
 	globalMutations,
+	combiningMutations,
 	sessionMutations,
 	sqlHistoryMutations,
 	functionMutations,

@@ -175,8 +175,8 @@ type Hold struct {
 // Code implements codec.Message.
 func (h *Hold) Code(c *codec.Codec) {
 	codec.Bytes(c, &h.Total)
-	codec.Slice(c, &h.Guards, codeCondition)
-	codec.Slice(c, &h.Constraints, codeCondition)
+	codec.Messages(c, &h.Guards)
+	codec.Messages(c, &h.Constraints)
 }
 
 // GuardColumns returns the columns that a "0 rows" answer depends on.
@@ -269,14 +269,6 @@ func AddConditions(conditions, added []kv.Condition) []kv.Condition {
 		}
 	}
 	return conditions
-}
-
-func codeCondition(c *codec.Codec, condition *kv.Condition) {
-	codec.Slice(c, &condition.Terms, func(c *codec.Codec, term *kv.Term) {
-		codec.Uint(c, &term.Column)
-		codec.Int(c, &term.Coefficient)
-	})
-	codec.Int(c, &condition.Minimum)
 }
 
 // codeColumns codes the set as a signed integer, so that kv.AllColumns takes one byte.

@@ -54,8 +54,7 @@ func (g batchLimiter) acquireSlot(ctx context.Context, cpu *background.CPUBucket
 
 // startsWithGlobalLock reports whether a lock on key is a global one, and the transaction holds nothing yet.
 func (t *transaction) startsWithGlobalLock(key []byte) bool {
-	hasReadRows := len(t.reads) > 1 || (len(t.reads) == 1 && !t.hasReadSchema)
-	hasStarted := hasReadRows || t.attempts.HasLocks() || t.releaseBatchSlot != nil || t.isSnapshotFixed
+	hasStarted := t.hasReadRows() || t.attempts.HasLocks() || t.releaseBatchSlot != nil || t.isSnapshotFixed
 	return !hasStarted && kv.GetPartition(key).Home == kv.GlobalHome
 }
 

@@ -61,3 +61,8 @@ func (t *transaction) narrowAfterConflict(status protocol.Status, contested *pro
 func (t *transaction) listGlobalReads() []protocol.Read {
 	return slices.DeleteFunc(slices.Clone(t.reads), func(read protocol.Read) bool { return !isGlobalRead(read) })
 }
+
+// hasReadRows reports whether the transaction has read more than the schema version.
+func (t *transaction) hasReadRows() bool {
+	return len(t.reads) > 1 || (len(t.reads) == 1 && !t.hasReadSchema)
+}

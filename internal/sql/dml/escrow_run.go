@@ -28,6 +28,7 @@ func (m *modification) updateInEscrow(b *batch, emit func() error) (rowCount int
 	result, err := e.addIfMatching(b, row, request)
 	switch {
 	case err != nil || result == kv.EscrowInapplicable:
+		m.maybeForwardEscrow(b, request, err)
 		return 0, false, err
 	case result == kv.EscrowNoRow:
 		return 0, true, e.checkGuardOverflow(s, request.Key, row)

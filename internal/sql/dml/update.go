@@ -17,9 +17,10 @@ const minReleaseRows = 8192
 type modification struct {
 	*writer
 	// source yields each target row, locked, in the slots from firstSlot.
-	source      rowSource
-	firstSlot   int
-	assignments []assignment
+	source       rowSource
+	firstSlot    int
+	assignments  []assignment
+	hasReturning bool
 	// escrow, unless nil, is tried first. exclusiveReason, unless empty, says why that does not suffice.
 	escrow          *escrowUpdate
 	exclusiveReason string
@@ -45,7 +46,7 @@ func compileModification(scope *plan.Scope, command string, statement *pg_query.
 	if err != nil {
 		return nil, err
 	}
-	m := &modification{writer: w, firstSlot: source.FirstSlot}
+	m := &modification{writer: w, firstSlot: source.FirstSlot, hasReturning: len(statement.ReturningList) > 0}
 	if len(statement.TargetList) == 0 {
 		err = w.addReferences(scope, true, nil)
 	} else {

@@ -79,6 +79,9 @@ func drawHistory(seed uint64, id int, homes []string) *history {
 	for range 3 + g.random.IntN(maxWriterCount-2) {
 		h.concurrent = append(h.concurrent, g.drawWriter(pick(g.random, g.protocols...)))
 	}
+	if g.drawOneIn(8) {
+		g.replaceWithEqualReservations(h.concurrent[1+g.random.IntN(len(h.concurrent)/2):])
+	}
 	if hasSlowWriter {
 		h.concurrent[0] = g.drawSlowWriter()
 	}
@@ -202,6 +205,18 @@ func (g *generator) drawSlowWriter() *transaction {
 		}
 	}
 	return t
+}
+
+// replaceWithEqualReservations makes writers send one statement at the same time. Its home region may combine them.
+func (g *generator) replaceWithEqualReservations(writers []*transaction) {
+	g.isInBlock = false
+	g.appendStatement(g.drawReservation(g.hotRows[0], projection{}))
+	first := g.finishTransaction(implicit)
+	first.startDelay = writers[0].startDelay
+	for i := range writers {
+		writers[i] = new(*first)
+		writers[i].steps = slices.Clone(first.steps)
+	}
 }
 
 func (g *generator) drawWriter(sentAs protocol) *transaction {
