@@ -77,8 +77,8 @@ func newRecoverCommand(shared *nodeOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover NAME",
 		Short: "Rebuild the groups of a region that have lost their quorum",
-		Long: "Rebuild each group of the region NAME that has lost its quorum, from its most advanced surviving copy.\n" +
-			"The name \"global\" stands for the global group. Without --accept-data-loss the command only prints its plan.\n" +
+		Long: "Rebuild each group of the region NAME that has lost its quorum, from its most advanced copy.\n" +
+			"The name \"global\" stands for the global group. Without --accept-data-loss only the plan is printed.\n" +
 			"Start the region's replacement nodes first. After an interruption, run the command again.",
 		Example: "  regionsql region recover sa-east --url postgres://root@east1/defaultdb --backup shop.backup",
 		Args:    cobra.ExactArgs(1),
@@ -100,7 +100,8 @@ func newRecoverCommand(shared *nodeOptions) *cobra.Command {
 	}
 	command.Flags().BoolVar(&options.acceptsDataLoss, "accept-data-loss", false,
 		"carry out the plan, and give up the commits that only the lost nodes have")
-	command.Flags().StringVar(&options.backupPath, "backup", "", "a backup of this cluster, for the rows that have no copy")
+	command.Flags().StringVar(&options.backupPath, "backup", "",
+		"a backup of this cluster, for the rows that have no copy")
 	return command
 }
 
@@ -111,7 +112,9 @@ func (o *recoverOptions) runRecovery(command *cobra.Command, name string, backup
 	if err != nil {
 		return err
 	}
-	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { fmt.Fprintln(command.OutOrStdout(), notice.Message) }
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) {
+		fmt.Fprintln(command.OutOrStdout(), notice.Message)
+	}
 	config.RuntimeParams["statement_timeout"] = "0"
 	config.RuntimeParams["admission_control"] = "off"
 	if name == topology.GlobalName {

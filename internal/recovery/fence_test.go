@@ -57,23 +57,22 @@ func TestS20PartialTransactionIsRolledBackAndGlobalCommitIsKept(t *testing.T) {
 	})
 }
 
+// The request stands for that of a gateway which has not heard of the fence.
 func TestS20GlobalLogRefusesAPrepareOfAFencedGroup(t *testing.T) {
-	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
-		connection, writer := cluster.Connect(1), cluster.Connect(9)
-		servertest.Execute(t, connection, createCounters+"; CREATE TABLE notices (id int) WITH (locality = 'global')")
-		group := findGroup(t, connection, "counters")
-		servertest.Execute(t, writer, "SET unavailable_timeout = '20s'; BEGIN; INSERT INTO notices VALUES (1);"+updateCounter)
-		cluster.Isolate(7, 8, 9)
-		time.Sleep(3 * time.Second)
-		outcome := make(chan error, 1)
-		go func() {
-			_, err := writer.Exec(t.Context(), "COMMIT")
-			outcome <- err
-		}()
-		fenceGroup(t, cluster, group)
-		setBlocked(cluster, []kv.NodeID{9}, cluster.ListNodes("us-east", "us-west"), false)
-		testutil.ExpectError(t, <-outcome, "58R01")
-		expectTrue(t, connection, "SELECT count(*) = 0 FROM notices")
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection, host := cluster.Connect(1), cluster.GetServer(3).Placement().Host
+		servertest.Execute(t, connection, createTransfers)
+		fenced, surviving := findGroup(t, connection, "counters"), findGroup(t, connection, "transfers")
+		fenceGroup(t, cluster, fenced)
+		for group, expected := range map[kv.GroupID]protocol.Status{fenced: protocol.Expired, surviving: protocol.OK} {
+			response, err := host.Router.CallLeader(t.Context(), &protocol.CommitRequest{
+				Txn: protocol.TxnID{Gateway: 3, Start: host.Clock.Now()}, OldestPrepare: host.Clock.Now(),
+				Participants: []protocol.Participant{{Group: group, Attempt: 1}},
+			})
+			if err != nil || response.Status != expected {
+				t.Errorf("a commit in group %d returned %+v and %v, expected %v", group, response, err, expected)
+			}
+		}
 	})
 }
 
@@ -84,7 +83,7 @@ func TestS20ParticipantsAgreeOnACommitWithoutTheFencedGroup(t *testing.T) {
 		fenced, surviving := findGroup(t, connection, "counters"), findGroup(t, connection, "transfers")
 		servertest.Execute(t, connection, updateCounter+"; INSERT INTO transfers VALUES (1)")
 		fenceGroup(t, cluster, fenced)
-		summaries, _ := host.SummarizeAttempts(surviving)
+		summaries := host.SummarizeAttempts(surviving)
 		if len(summaries) != 1 {
 			t.Fatalf("the surviving group remembers the attempts %v, expected one", summaries)
 		}

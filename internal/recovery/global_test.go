@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
+	"regionsql/internal/topology"
 )
 
 const createPrices = `CREATE TABLE prices (id int PRIMARY KEY, price int) WITH (locality = 'global');
@@ -28,7 +30,8 @@ func TestGlobalRecoveryAuthenticatesAfterALongOutage(t *testing.T) {
 		}
 		_, err := cluster.Recover(t.Context(), 5, acceptLoss("us-east"))
 		testutil.ExpectError(t, err, "global log is unavailable")
-		requireOutput(t, cluster, 5, servertest.RecoverOptions{Name: "global"}, "on node [56]", `\[1 2 3 4\]`, "Nothing was changed")
+		requireOutput(t, cluster, 5, servertest.RecoverOptions{Name: "global"}, "on node [56]", `\[1 2 3 4\]`,
+			"Nothing was changed")
 		_, err = cluster.TryConnect(t.Context(), 5)
 		testutil.ExpectError(t, err, "58R01")
 
@@ -85,5 +88,24 @@ func TestS21RestartedReadReplicasEndWithTheSameRows(t *testing.T) {
 		if other := servertest.QueryValue[int](t, cluster.Connect(6), query); count < 10 || other != count {
 			t.Errorf("nodes 9 and 6 have %d and %d rows; expected the same number, at least 10", count, other)
 		}
+	})
+}
+
+// The fence is lifted for a source that has failed since, and the other nodes are a quorum of the old log.
+func TestS21VotersNeverResumeTheOldLog(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, createPrices)
+		now := cluster.GetServer(1).Placement().Host.Clock.Now()
+		for version, lineage := range []hlc.Timestamp{0, now} {
+			fence := &topology.GroupFence{Group: kv.GlobalGroup, Version: uint64(version), Time: now, Lineage: lineage}
+			for _, node := range cluster.ListNodes() {
+				cluster.GetServer(node).Placement().Registry.Merge(fence)
+			}
+			time.Sleep(10 * time.Second)
+		}
+		expectRefusal(t, connection, "SELECT * FROM prices", "58R01")
+		requireOutput(t, cluster, 1, acceptLoss("global"), "Recovered")
+		expectTrue(t, connection, "SELECT price = 10 FROM prices")
 	})
 }

@@ -18,7 +18,7 @@ type attemptSummaries = map[regional.AttemptID]regional.AttemptSummary
 // attemptState is the result of host.Host.SummarizeAttempts.
 type attemptState struct {
 	Summaries     attemptSummaries
-	GlobalCommits commitTimestamps
+	GlobalCommits regional.Outcomes
 }
 
 // sourceState describes the copy from which a group is rebuilt.
@@ -50,8 +50,8 @@ func (sources sourceSet) listCopies(yield func(*sourceState) bool) {
 }
 
 // decideCommits commits the local attempts that are among known, or that the sources of all participants have (S14).
-func (sources sourceSet) decideCommits(known attemptSummaries) commitTimestamps {
-	commits := commitTimestamps{}
+func (sources sourceSet) decideCommits(known attemptSummaries) regional.Outcomes {
+	commits := regional.Outcomes{}
 	for id, summary := range sources.listSummaries {
 		if commit, isKnown := known[id]; isKnown {
 			commits[id] = commit.CommittedAt
@@ -104,8 +104,8 @@ func (sources sourceSet) isAppliedElsewhere(commit regional.AttemptSummary) bool
 }
 
 // findPartialLocalCommits returns those of commits that a source lacks.
-func (sources sourceSet) findPartialLocalCommits(commits attemptSummaries) commitTimestamps {
-	partial := commitTimestamps{}
+func (sources sourceSet) findPartialLocalCommits(commits attemptSummaries) regional.Outcomes {
+	partial := regional.Outcomes{}
 	for id, summary := range commits {
 		for _, group := range summary.Participants {
 			if source := sources[group]; source != nil && source.lacksCommit(id, summary.CommittedAt) {
@@ -154,7 +154,7 @@ func (sources sourceSet) chooseRecoveryPoint(commits attemptSummaries) (point re
 
 // findClosedBefore returns the latest closed timestamp of a source that precedes all of commits. Every replica has
 // pinned those timestamps, since they stopped advancing.
-func (sources sourceSet) findClosedBefore(commits commitTimestamps) (latest hlc.Timestamp) {
+func (sources sourceSet) findClosedBefore(commits regional.Outcomes) (latest hlc.Timestamp) {
 	first := hlc.MaxTimestamp
 	for _, committedAt := range commits {
 		first = min(first, committedAt)

@@ -36,10 +36,11 @@ func TestS20AttemptCommitsIfKnownToOrPreparedEverywhere(t *testing.T) {
 		3: newSource(100, attemptSummaries{makeAttemptID(1): {Participants: both, PreparedAt: 11}}),
 	}
 	commits := sources.decideCommits(attemptSummaries{makeAttemptID(3): {CommittedAt: 33}})
-	if expected := (commitTimestamps{makeAttemptID(1): 11, makeAttemptID(3): 33}); !maps.Equal(commits, expected) {
+	if expected := (regional.Outcomes{makeAttemptID(1): 11, makeAttemptID(3): 33}); !maps.Equal(commits, expected) {
 		t.Errorf("the commits are %v, expected %v", commits, expected)
 	}
-	aborted := newSource(100, attemptSummaries{makeAttemptID(1): {PreparedAt: 20}, makeAttemptID(2): {PreparedAt: 5, IsGlobal: true}})
+	aborted := newSource(100,
+		attemptSummaries{makeAttemptID(1): {PreparedAt: 20}, makeAttemptID(2): {PreparedAt: 5, IsGlobal: true}})
 	if through := aborted.getCompleteThrough(); through != 19 {
 		t.Errorf("the source is complete through %d, expected 19, just before the aborted local attempt", through)
 	}
@@ -55,8 +56,9 @@ func TestS20RollbackUndoesNothingThatASurvivorApplied(t *testing.T) {
 		change   func(ahead *sourceState)
 		expected recoveryPoint
 	}{
-		"only local commits":     {func(*sourceState) {}, recoveryPoint{Timestamp: 100}},
-		"earlier global prepare": {addGlobal(regional.AttemptSummary{PreparedAt: 90}), recoveryPoint{100, []regional.AttemptID{globalID}}},
+		"only local commits": {func(*sourceState) {}, recoveryPoint{Timestamp: 100}},
+		"earlier global prepare": {addGlobal(regional.AttemptSummary{PreparedAt: 90}),
+			recoveryPoint{100, []regional.AttemptID{globalID}}},
 		"later global prepare":   {addGlobal(regional.AttemptSummary{PreparedAt: 110}), keepsAll},
 		"bulk commit":            {addGlobal(regional.AttemptSummary{PreparedAt: 90, IsBulk: true}), keepsAll},
 		"resolved global commit": {func(s *sourceState) { s.LastGlobalCommit = 105 }, keepsAll},
@@ -72,7 +74,8 @@ func TestS20RollbackUndoesNothingThatASurvivorApplied(t *testing.T) {
 		test.change(sources[3])
 		point, partialCount := sources.chooseRecoveryPoint(commits)
 		if !reflect.DeepEqual(point, test.expected) || (partialCount == 1) != (point.Timestamp == hlc.MaxTimestamp) {
-			t.Errorf("%s: the point is %+v with %d partial commits, expected %+v", name, point, partialCount, test.expected)
+			t.Errorf("%s: the point is %+v with %d partial commits, expected %+v", name, point, partialCount,
+				test.expected)
 		}
 	}
 }
@@ -80,9 +83,11 @@ func TestS20RollbackUndoesNothingThatASurvivorApplied(t *testing.T) {
 func TestS20VoterOfAnEarlierTermKeepsItsUncommittedEntriesOut(t *testing.T) {
 	var nodes survey
 	for i, log := range []replication.LogState{{LastTerm: 2, LeaderTerm: 2}, {LeaderTerm: 3}, {LastTerm: 3}} {
-		nodes = append(nodes, &nodeState{ID: kv.NodeID(i + 1), Replicas: map[kv.GroupID]replicaState{2: {LogState: log}}})
+		nodes = append(nodes,
+			&nodeState{ID: kv.NodeID(i + 1), Replicas: map[kv.GroupID]replicaState{2: {LogState: log}}})
 	}
-	if ids := nodes.selectLatestVoters(2).listIDs(); len(ids) != 1 || ids[0] != 3 || len(nodes[:2].selectLatestVoters(2)) > 0 {
+	ids := nodes.selectLatestVoters(2).listIDs()
+	if len(ids) != 1 || ids[0] != 3 || len(nodes[:2].selectLatestVoters(2)) > 0 {
 		t.Errorf("the logs of the nodes %v are applied; expected that of node 3, and none without it", ids)
 	}
 }

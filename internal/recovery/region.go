@@ -2,6 +2,9 @@ package recovery
 
 import (
 	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/kv"
@@ -58,71 +61,67 @@ func (s *Service) fenceGroups(ctx context.Context, plan *RegionPlan) error {
 	return plan.Obstacle
 }
 
-// collectCommits returns the local commits that any replica of a group of the region knows of.
-func (s *Service) collectCommits(ctx context.Context, plan *RegionPlan) (attemptSummaries, error) {
-	commits, view := attemptSummaries{}, s.Registry.Get()
-	for _, group := range append(listGroups(view, plan.region, false), plan.groups...) {
-		copies := plan.nodes.selectCopies(group)
-		if !view.IsFenced(group) {
-			copies = copies.selectNodes(func(node *nodeState) bool { return node.Replicas[group].HasLease })
-		}
-		for _, node := range copies {
-			result, err := s.callNode(ctx, node, request{Step: stepSummarizeAttempts, Group: group})
-			if err != nil {
-				return nil, err
-			}
-			for id, summary := range result.Attempts.Summaries {
-				if summary.CommittedAt != 0 && !summary.IsGlobal {
-					commits[id] = summary
-				}
-			}
-		}
-	}
-	return commits, nil
-}
-
-func (s *Service) describeSources(ctx context.Context, plan *RegionPlan) (sourceSet, error) {
-	sources := sourceSet{}
+// describeAttempts returns the state of the sources, and the local commits that any replica of a fenced group or
+// any leader of the region's other groups knows of.
+func (s *Service) describeAttempts(ctx context.Context, plan *RegionPlan) (sourceSet, attemptSummaries, error) {
+	sources, commits := sourceSet{}, attemptSummaries{}
 	for _, group := range plan.groups {
 		sources[group] = nil
-		if node := plan.nodes.findSource(group); node != nil {
-			result, err := s.callNode(ctx, node, request{Step: stepSummarizeAttempts, Group: group})
-			if err != nil {
-				return nil, err
-			}
+	}
+	var mutex sync.Mutex
+	describeReplica := func(node *nodeState, group kv.GroupID) error {
+		result, err := s.callNode(ctx, node, request{Step: stepSummarizeAttempts, Group: group})
+		if err != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if plan.Sources[group].Node == node.ID {
 			sources[group] = &sourceState{node.Replicas[group].RowState, result.Attempts}
 		}
+		for id, summary := range result.Attempts.Summaries {
+			if summary.CommittedAt != 0 && !summary.IsGlobal {
+				commits[id] = summary
+			}
+		}
+		return nil
 	}
-	return sources, nil
-}
-
-// decideAttempts gives each attempt of the sources an outcome, and returns the local commits.
-func (s *Service) decideAttempts(ctx context.Context, plan *RegionPlan) (attemptSummaries, error) {
-	commits, err := s.collectCommits(ctx, plan)
-	if err != nil {
-		return nil, err
-	}
-	sources, err := s.describeSources(ctx, plan)
-	if err != nil {
-		return nil, err
-	}
-	outgoing := request{Step: stepDecideAttempts, Commits: sources.decideCommits(commits)}
-	for group, source := range sources {
-		if source != nil && err == nil {
-			outgoing.Group = group
-			_, err = s.callNode(ctx, plan.nodes.findSource(group), outgoing)
+	var calls errgroup.Group
+	for _, group := range append(listGroups(s.Registry.Get(), plan.region, false), plan.groups...) {
+		for _, node := range plan.nodes.selectCopies(group) {
+			if replica := node.Replicas[group]; replica.IsFenced || replica.IsLeader {
+				calls.Go(func() error { return describeReplica(node, group) })
+			}
 		}
 	}
-	return commits, err
+	return sources, commits, calls.Wait()
+}
+
+// decideAttempts gives each attempt of the sources an outcome.
+func (s *Service) decideAttempts(ctx context.Context, plan *RegionPlan) error {
+	sources, commits, err := s.describeAttempts(ctx, plan)
+	if err != nil {
+		return err
+	}
+	decided := sources.decideCommits(commits)
+	var calls errgroup.Group
+	for _, group := range plan.groups {
+		if node := plan.nodes.findSource(group); node != nil {
+			calls.Go(func() error {
+				_, err := s.callNode(ctx, node, request{Step: stepDecideAttempts, Group: group, Commits: decided})
+				return err
+			})
+		}
+	}
+	return calls.Wait()
 }
 
 // completePlan decides the pending transactions, and updates plan for those that are kept.
 func (s *Service) completePlan(ctx context.Context, plan *RegionPlan) (point recoveryPoint, err error) {
-	commits, err := s.decideAttempts(ctx, plan)
-	if err != nil {
+	if err := s.decideAttempts(ctx, plan); err != nil {
 		return point, err
 	}
-	sources, err := s.describeSources(ctx, plan)
+	sources, commits, err := s.describeAttempts(ctx, plan)
 	if err != nil {
 		return point, err
 	}

@@ -24,7 +24,8 @@ func TestRecoveryUsesCopiesAndBackupAndListsViolations(t *testing.T) {
 			INSERT INTO users VALUES (1, 'eu-west', 'kept', 30), (2, 'eu-west', 'reused', 40)`)
 		backup := takeBackup(t, connection, "")
 		servertest.Execute(t, connection, "CREATE INDEX ON users ((age + 1))")
-		servertest.Execute(t, connection, `CREATE TABLE notes (body text) WITH (home_region = 'eu-west', read_replicas = 0);
+		servertest.Execute(t, connection,
+			`CREATE TABLE notes (body text) WITH (home_region = 'eu-west', read_replicas = 0);
 			UPDATE counters SET value = 7; DELETE FROM users WHERE id = 2;
 			INSERT INTO users VALUES (3, 'eu-west', 'lost', 50), (4, 'us-west', 'reused', 60);
 			INSERT INTO orders VALUES (10, 1), (11, 3), (12, 4), (13, NULL)`)
@@ -52,7 +53,8 @@ func TestRecoveryUsesCopiesAndBackupAndListsViolations(t *testing.T) {
 }
 
 func TestRecoveryIsRefusedWithoutItsPrerequisites(t *testing.T) {
-	runInVirtualTime(t, servertest.Options{Regions: []string{"us-east", "eu-west"}}, func(t *testing.T, cluster *servertest.Cluster) {
+	twoRegions := servertest.Options{Regions: []string{"us-east", "eu-west"}}
+	runInVirtualTime(t, twoRegions, func(t *testing.T, cluster *servertest.Cluster) {
 		connection := cluster.Connect(1)
 		servertest.Execute(t, connection, `CREATE USER clerk PASSWORD 'till';
 			CREATE TABLE notes (body text) WITH (home_region = 'eu-west'); INSERT INTO notes VALUES ('kept')`)
@@ -89,7 +91,8 @@ func TestRecoveryIsRefusedWithoutItsPrerequisites(t *testing.T) {
 
 func TestS20SurvivingVoterKeepsEntriesThatItDidNotKnowToBeCommitted(t *testing.T) {
 	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
-		servertest.Execute(t, cluster.Connect(1), "CREATE TABLE notes (id int) WITH (home_region = 'eu-west', read_replicas = 0)")
+		servertest.Execute(t, cluster.Connect(1),
+			"CREATE TABLE notes (id int) WITH (home_region = 'eu-west', read_replicas = 0)")
 		time.Sleep(5 * time.Second)
 		connection := cluster.Connect(7)
 		servertest.Execute(t, connection, "INSERT INTO notes SELECT generate_series(1, 5000)")
@@ -136,7 +139,7 @@ func TestS20ReturningGatewayDoesNotUseTheOldLeader(t *testing.T) {
 		servertest.Execute(t, connection, "UPDATE counters SET value = 10 WHERE region = 'eu-west'")
 
 		setBlocked(cluster, []kv.NodeID{9}, survivors, false)
-		for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
+		for start := time.Now(); time.Since(start) < 10*time.Second; time.Sleep(5 * time.Millisecond) {
 			var value int
 			err := reader.QueryRow(t.Context(), "SELECT value FROM counters WHERE region = 'eu-west'").Scan(&value)
 			if err == nil && value < 10 {

@@ -15,7 +15,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/regional"
@@ -68,12 +67,10 @@ type request struct {
 
 	Step     step
 	Group    kv.GroupID
-	Commits  commitTimestamps
+	Commits  regional.Outcomes
 	Transfer transfer
 	Global   globalRecords
 }
-
-type commitTimestamps = map[regional.AttemptID]hlc.Timestamp
 
 type reply struct {
 	Failure  string
@@ -143,7 +140,8 @@ func (s *Service) performStep(ctx context.Context, incoming *request, result *re
 	case incoming.Group == kv.GlobalGroup:
 		return s.performGlobalStep(incoming)
 	case incoming.Step == stepSummarizeAttempts:
-		result.Attempts.Summaries, result.Attempts.GlobalCommits = s.Host.SummarizeAttempts(incoming.Group)
+		result.Attempts.Summaries = s.Host.SummarizeAttempts(incoming.Group)
+		result.Attempts.GlobalCommits = s.Host.ListGlobalCommits(incoming.Group)
 		return nil
 	}
 	fenced, err := s.Host.GetFencedReplica(incoming.Group)

@@ -22,6 +22,8 @@ const (
 	// electionTimeout is the time without a leader after which a group counts as having lost its quorum. It covers
 	// the check of the disks after a restart.
 	electionTimeout = 8 * time.Second
+	// electionPollInterval also precedes the first survey, so that a leader has noticed an earlier loss of its quorum.
+	electionPollInterval = 2 * time.Second
 )
 
 // nodeState is a node's description of itself.
@@ -78,14 +80,14 @@ func (s *Service) surveyNodes(ctx context.Context) survey {
 // the last survey, and the groups that had a leader in none.
 func (s *Service) surveyUntilLed(ctx context.Context, groups []kv.GroupID) (survey, []kv.GroupID, error) {
 	for deadline := time.Now().Add(electionTimeout); ; {
-		isLast := time.Now().After(deadline)
+		if err := ctxtime.Sleep(ctx, electionPollInterval); err != nil {
+			return nil, nil, err
+		}
+		isLast := !time.Now().Before(deadline)
 		nodes := s.surveyNodes(ctx).selectNewestLineage()
 		groups = slices.DeleteFunc(groups, nodes.hasLeader)
 		if len(groups) == 0 || isLast {
 			return nodes, groups, context.Cause(ctx)
-		}
-		if err := ctxtime.Sleep(ctx, surveyInterval); err != nil {
-			return nil, nil, err
 		}
 	}
 }
@@ -177,12 +179,13 @@ func (nodes survey) findSource(group kv.GroupID) *nodeState {
 	return slices.MaxFunc(copies, func(a, b *nodeState) int {
 		first, second := a.Replicas[group], b.Replicas[group]
 		return cmp.Or(
-			cmp.Compare(first.LoggedThrough, second.LoggedThrough), cmp.Compare(first.AppliedIndex, second.AppliedIndex))
+			cmp.Compare(first.LoggedThrough, second.LoggedThrough),
+			cmp.Compare(first.AppliedIndex, second.AppliedIndex))
 	})
 }
 
 func (nodes survey) hasLeader(group kv.GroupID) bool {
-	return slices.ContainsFunc(nodes, func(node *nodeState) bool { return node.Replicas[group].HasLease })
+	return slices.ContainsFunc(nodes, func(node *nodeState) bool { return node.Replicas[group].IsLeader })
 }
 
 func (nodes survey) listIDs() (ids []kv.NodeID) {

@@ -31,7 +31,8 @@ type transfer struct {
 
 // fillReplacements gives the target of each of moves its rows, and then makes it their owner.
 func (s *Service) fillReplacements(
-	ctx context.Context, plan *RegionPlan, moves map[kv.GroupID]topology.Move, point recoveryPoint, loadBackup RowLoader,
+	ctx context.Context, plan *RegionPlan, moves map[kv.GroupID]topology.Move, point recoveryPoint,
+	loadBackup RowLoader,
 ) error {
 	// A target takes its steps in order, so only different groups are filled in parallel.
 	runForEachSpan := func(run func(context.Context, topology.Move) error) error {
@@ -135,7 +136,8 @@ func (s *Service) importRows(ctx context.Context, planned topology.Move, pairs [
 		}
 	}
 	for _, chunk := range move.SplitImport(writes) {
-		if err := s.sendMoveStep(ctx, planned, protocol.MoveRequest{Step: protocol.MoveImport, Writes: chunk}); err != nil {
+		if err := s.sendMoveStep(ctx, planned,
+			protocol.MoveRequest{Step: protocol.MoveImport, Writes: chunk}); err != nil {
 			return err
 		}
 	}

@@ -15,7 +15,9 @@ import (
 
 // LogState describes one replica to the recovery of its group.
 type LogState struct {
-	IsFenced, HasLease bool
+	IsFenced bool
+	// IsLeader is set on a leader that has recently heard from a quorum.
+	IsLeader bool
 	// IsApplied is set if the state machine has every entry that the replica knows to be committed.
 	IsApplied bool
 	// LeaderTerm is the latest term with a known leader. LastTerm is that of the end of the Raft log, or zero.
@@ -29,7 +31,7 @@ func (m *Manager) DescribeLogs() (map[kv.GroupID]LogState, *topology.Topology) {
 	states := map[kv.GroupID]LogState{}
 	for id, g := range m.groups {
 		state := LogState{
-			IsFenced: g.isFenced, HasLease: g.HasLease(), LeaderTerm: g.leaderTerm,
+			IsFenced: g.isFenced, IsLeader: g.HasLease() && !g.getHealth().IsUnavailable, LeaderTerm: g.leaderTerm,
 			IsApplied: !g.isClaimed && !g.hasMachineWork(),
 		}
 		log := m.unstartedLogs[id]

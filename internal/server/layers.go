@@ -22,7 +22,8 @@ import (
 	"regionsql/internal/topology"
 )
 
-// nearPeerTimeout is the time after which a starting node compares its clock with all nodes. The near ones may be lost.
+// nearPeerTimeout is the time after which a starting node compares its clock with all nodes, since the
+// near ones may be lost.
 const nearPeerTimeout = 15 * time.Second
 
 // layers are the parts of a node that need its identity, from the bottom up.

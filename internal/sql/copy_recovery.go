@@ -76,7 +76,8 @@ func (s *Session) checkRecoveryAllowed(st *step, name string) error {
 		return pgerror.Unsupported("recovery without a cluster")
 	}
 	if !st.isAlone {
-		return pgerror.New(pgerrcode.ActiveSQLTransaction, "COPY regionsql.recovery cannot run inside a transaction block")
+		return pgerror.New(pgerrcode.ActiveSQLTransaction,
+			"COPY regionsql.recovery cannot run inside a transaction block")
 	}
 	if err := s.checkWritable("COPY FROM"); err != nil {
 		return err
@@ -87,7 +88,8 @@ func (s *Session) checkRecoveryAllowed(st *step, name string) error {
 	case pgerror.GetCode(err) != pgerror.RegionUnavailable:
 		return err
 	case name != topology.GlobalName:
-		refusal := pgerror.New(pgerror.RegionUnavailable, "a region cannot be recovered while the global log is unavailable")
+		refusal := pgerror.New(pgerror.RegionUnavailable,
+			"a region cannot be recovered while the global log is unavailable")
 		refusal.Hint = `If the global group has lost its quorum, recover "global" first.`
 		return refusal
 	}

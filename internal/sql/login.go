@@ -30,7 +30,8 @@ const (
 )
 
 // StoredRolesParameter is the startup parameter with which a superuser logs in to recover the global group. If that is
-// unavailable, the node's own copy of the roles is used, however old. The session's statements verify the login as usual.
+// unavailable, the node's own copy of the roles is used, however old. The session's other statements verify the
+// login as usual.
 const StoredRolesParameter = "regionsql_recovery"
 
 // Login is a connection attempt. The caller checks the client's password against Verifier.

@@ -1,9 +1,6 @@
 package main
 
 var recoveryMutations = []mutation{
-	{"recovery", "TestS20ReturningGatewayDoesNotUseTheOldLeader", "kv/host/replica.go",
-		"if applied.ChangesTopology {\n\t\tr.publishTopologyLocked()",
-		"if applied.ChangesTopology && (r.host.Node != 9 || index < 100) {\n\t\tr.publishTopologyLocked()"},
 	{"recovery", "TestS20FencedGroupGetsNoRequestThroughAnInformedGateway", "kv/router/route.go",
 		" || topology.IsFenced(entry.Group)", ""},
 	{"recovery", "TestS20FencedGroupGetsNoRequestThroughAnInformedGateway", "replication/fence.go",
@@ -39,7 +36,7 @@ var recoveryMutations = []mutation{
 		"started.node != 0 && started.fenceTime < fence.Time", "false"},
 	{"transport", "TestS21ChangeOfClusterClosesEstablishedConnections", "transport/reader.go",
 		"c.close(errOtherCluster)", ""},
-	{"recovery", "TestS21OldNodesNeverReachTheRecoveredCluster", "replication/fence.go",
+	{"recovery", "TestS21VotersNeverResumeTheOldLog", "replication/fence.go",
 		"log.hardState.Term < m.getFirstGlobalTerm()", "false"},
 	{"recovery", "TestS21RestartedReadReplicasEndWithTheSameRows", "recovery/global.go",
 		"replica.Flushed <= replica.Closed", "replica.Flushed >= 0"},

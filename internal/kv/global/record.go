@@ -66,7 +66,7 @@ func (m *Machine) FindCommitRecord(txn protocol.TxnID, group kv.GroupID, prepare
 	return m.records[txn], preparedAt <= min(m.droppedThrough, m.resolved[group])
 }
 
-// ListCommitRecords returns the retained records. It only reads.
+// ListCommitRecords returns the retained records, which are immutable. It only reads.
 func (m *Machine) ListCommitRecords() []*protocol.CommitRecord { return m.recordLog }
 
 // isRecordNeeded reports whether a participant may not have logged the outcome yet (S9).

@@ -48,10 +48,39 @@ func (h *Host) DescribeRows() map[kv.GroupID]RowState {
 	return states
 }
 
+// SummarizeAttempts returns what this node's replica of a regional group, if any, knows of recent attempts.
+func (h *Host) SummarizeAttempts(group kv.GroupID) map[regional.AttemptID]regional.AttemptSummary {
+	r := h.findRegional(group)
+	if r == nil {
+		return nil
+	}
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.regional.SummarizeAttempts()
+}
+
+// ListGlobalCommits returns the timestamps of the retained commit records that name group.
+func (h *Host) ListGlobalCommits(group kv.GroupID) regional.Outcomes {
+	r, commits := h.getGlobal(), regional.Outcomes{}
+	r.mutex.RLock()
+	records := r.global.ListCommitRecords()
+	r.mutex.RUnlock()
+	for _, record := range records {
+		for _, participant := range record.Participants {
+			if participant.Group == group {
+				commits[regional.AttemptID{Txn: record.Txn, Attempt: participant.Attempt}] = record.Timestamp
+			}
+		}
+	}
+	return commits
+}
+
 // hasFencedParticipant reports whether request would commit a prepare that no recovery will see (S20).
 func (h *Host) hasFencedParticipant(request *protocol.CommitRequest) bool {
 	view := h.GetTopology()
-	return slices.ContainsFunc(request.Participants, func(p protocol.Participant) bool { return view.IsFenced(p.Group) })
+	return slices.ContainsFunc(request.Participants, func(p protocol.Participant) bool {
+		return view.IsFenced(p.Group)
+	})
 }
 
 // FencedReplica is this node's replica of a fenced regional group.
@@ -70,33 +99,9 @@ func (h *Host) GetFencedReplica(group kv.GroupID) (*FencedReplica, error) {
 	return &FencedReplica{r, hlc.MaxTimestamp}, nil
 }
 
-// SummarizeAttempts returns what the replica of a regional group knows of recent attempts, and the commit timestamps
-// of those that the global log has committed.
-func (h *Host) SummarizeAttempts(group kv.GroupID) (
-	summaries map[regional.AttemptID]regional.AttemptSummary, globalCommits map[regional.AttemptID]hlc.Timestamp,
-) {
-	r, global := h.findRegional(group), h.getGlobal()
-	if r == nil {
-		return nil, nil
-	}
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	global.mutex.RLock()
-	defer global.mutex.RUnlock()
-	globalCommits = map[regional.AttemptID]hlc.Timestamp{}
-	for _, record := range global.global.ListCommitRecords() {
-		for _, participant := range record.Participants {
-			if participant.Group == group {
-				globalCommits[regional.AttemptID{Txn: record.Txn, Attempt: participant.Attempt}] = record.Timestamp
-			}
-		}
-	}
-	return r.regional.SummarizeAttempts(), globalCommits
-}
-
 // DecideAttempts commits the attempts of commits. It takes the outcome of each other attempt from the global log or
 // from its unfenced participants, and aborts it if those know of no commit.
-func (f *FencedReplica) DecideAttempts(ctx context.Context, commits map[regional.AttemptID]hlc.Timestamp) error {
+func (f *FencedReplica) DecideAttempts(ctx context.Context, commits regional.Outcomes) error {
 	for outcomes := commits; ; {
 		f.replica.mutex.Lock()
 		queries := f.replica.regional.DecideAttempts(outcomes)
@@ -111,8 +116,8 @@ func (f *FencedReplica) DecideAttempts(ctx context.Context, commits map[regional
 	}
 }
 
-func (h *Host) findOutcomes(queries map[regional.AttemptID]regional.OutcomeQuery) map[regional.AttemptID]hlc.Timestamp {
-	outcomes := map[regional.AttemptID]hlc.Timestamp{}
+func (h *Host) findOutcomes(queries map[regional.AttemptID]regional.OutcomeQuery) regional.Outcomes {
+	outcomes := regional.Outcomes{}
 	var calls sync.WaitGroup
 	var mutex sync.Mutex
 	for id, query := range queries {

@@ -17,6 +17,9 @@ type AttemptID struct {
 	Attempt protocol.AttemptNumber
 }
 
+// Outcomes holds the commit timestamps of attempts, or zero for an abort.
+type Outcomes map[AttemptID]hlc.Timestamp
+
 // AttemptSummary is what one replica knows of an attempt.
 type AttemptSummary struct {
 	// Participants is empty if IsGlobal is set.
@@ -66,9 +69,8 @@ func (m *Machine) GetLogTimestamps() (lastPrepare, lastGlobalCommit hlc.Timestam
 	return m.outcomes.lastPrepare, m.outcomes.lastGlobalCommit
 }
 
-// DecideAttempts gives the undecided attempts their outcomes, each a commit timestamp or zero for an abort.
-// It returns the queries for those that remain.
-func (m *Machine) DecideAttempts(outcomes map[AttemptID]hlc.Timestamp) map[AttemptID]OutcomeQuery {
+// DecideAttempts gives the undecided attempts their outcomes. It returns the queries for those that remain.
+func (m *Machine) DecideAttempts(outcomes Outcomes) map[AttemptID]OutcomeQuery {
 	queries := map[AttemptID]OutcomeQuery{}
 	for pending := range m.listAttempts {
 		commitTimestamp, isKnown := outcomes[pending.getID()]
@@ -77,7 +79,9 @@ func (m *Machine) DecideAttempts(outcomes map[AttemptID]hlc.Timestamp) map[Attem
 		case isKnown:
 			m.decide(pending, commitTimestamp)
 		default:
-			queries[pending.getID()] = pending.completeQuery(OutcomeQuery{})
+			query := pending.completeQuery(OutcomeQuery{})
+			query.Groups = pending.listParticipants() // The dependent attempt may have heard of a commit.
+			queries[pending.getID()] = query
 		}
 	}
 	return queries

@@ -25,7 +25,8 @@ type RecoverOptions struct {
 	Timeout time.Duration
 }
 
-// Recover does what regionsql region recover does through a node, and returns its output. It is safe for concurrent use.
+// Recover does what regionsql region recover does through a node, and returns its output. It is safe for
+// concurrent use.
 func (c *Cluster) Recover(ctx context.Context, id kv.NodeID, options RecoverOptions) (string, error) {
 	if options.User == "" {
 		options.User, options.Password = "root", RootPassword

@@ -100,7 +100,8 @@ func (r *Recovery) recoverGlobal(ctx context.Context) error {
 	}
 	r.Report(fmt.Sprintf("The source of the global group is %s, complete through %s.",
 		describeSource(plan.Source), formatTime(plan.CompleteThrough.Time())))
-	r.Report(fmt.Sprintf("Unreachable nodes, which can rejoin only with empty data directories: %v.", plan.ExcludedNodes))
+	r.Report(fmt.Sprintf("Unreachable nodes, which can rejoin only with empty data directories: %v.",
+		plan.ExcludedNodes))
 	if !r.AcceptsDataLoss {
 		r.Report(planOnlyMessage)
 		return nil

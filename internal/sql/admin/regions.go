@@ -110,7 +110,8 @@ func dropRegion(c *builtin.Context, arguments []types.Value) (types.Value, error
 	case err != nil:
 		return types.Null, err
 	case region == kv.PrimaryRegion:
-		return types.Null, pgerror.New(pgerrcode.ObjectNotInPrerequisiteState, `cannot drop the primary region "%s"`, name)
+		return types.Null, pgerror.New(pgerrcode.ObjectNotInPrerequisiteState,
+			`cannot drop the primary region "%s"`, name)
 	case region == controller.Host.Region:
 		return types.Null, pgerror.New(pgerrcode.ObjectInUse,
 			`this connection is to region "%s"; connect to another region`, name)

@@ -39,7 +39,8 @@ func expectRefusal(t *testing.T, connection *pgx.Conn, statement, expected strin
 
 func waitForState(t *testing.T, connection *pgx.Conn, region, state string) {
 	t.Helper()
-	servertest.WaitUntilTrue(t, connection, time.Minute, "SELECT state = $2 FROM regionsql.regions WHERE region = $1", region, state)
+	servertest.WaitUntilTrue(t, connection, time.Minute, "SELECT state = $2 FROM regionsql.regions WHERE region = $1",
+		region, state)
 }
 
 // startDrop returns the result of dropping eu-west.
@@ -61,7 +62,8 @@ func TestRegionsChangeUnderOpenSessionsAndSurviveRestartAndRestore(t *testing.T)
 		waitForState(t, connection, "ap-south", "waiting for nodes")
 		expectRefusal(t, connection, "INSERT INTO users VALUES (3, 'ap-south', 'c')", "22023")
 		added := cluster.Connect(cluster.AddNode("ap-south"))
-		servertest.WaitUntilTrue(t, added, 0, "SELECT id = 2 AND gateway_region() = 'ap-south' FROM users WHERE email = 'b'")
+		servertest.WaitUntilTrue(t, added, 0,
+			"SELECT id = 2 AND gateway_region() = 'ap-south' FROM users WHERE email = 'b'")
 		waitForState(t, connection, "ap-south", "open")
 		servertest.Execute(t, added, "INSERT INTO users VALUES (3, gateway_region(), 'c')")
 		servertest.WaitUntilTrue(t, connection, 0, countUsers, 3)
@@ -76,11 +78,14 @@ func TestRegionsChangeUnderOpenSessionsAndSurviveRestartAndRestore(t *testing.T)
 		cluster.Restart(1, 3, 4)
 		cluster.WaitUntilReady(1, 3, 4)
 		connection = cluster.Connect(4)
-		expectRefusal(t, connection, "INSERT INTO users VALUES (4, 'us-west', 'd')", "valid regions are: us-east, eu-west, ap-south")
+		expectRefusal(t, connection, "INSERT INTO users VALUES (4, 'us-west', 'd')",
+			"valid regions are: us-east, eu-west, ap-south")
 		expectRefusal(t, connection, "INSERT INTO users VALUES (4, '', 'd')", "22023")
-		servertest.Execute(t, connection, `CREATE TABLE clicks (region text, id int, FOREIGN KEY (region, id) REFERENCES visits);
+		servertest.Execute(t, connection,
+			`CREATE TABLE clicks (region text, id int, FOREIGN KEY (region, id) REFERENCES visits);
 			INSERT INTO visits VALUES ('ap-south', 1); INSERT INTO clicks VALUES ('ap-south', 1)`)
-		servertest.WaitUntilTrue(t, connection, 0, "SELECT array_agg(id ORDER BY id) = '{1,2}' FROM users WHERE email IN ('a', 'b')")
+		servertest.WaitUntilTrue(t, connection, 0,
+			"SELECT array_agg(id ORDER BY id) = '{1,2}' FROM users WHERE email IN ('a', 'b')")
 
 		var data bytes.Buffer
 		servertest.Execute(t, connection, "ALTER TABLE clicks SET (home_region = 'ap-south')")
@@ -107,7 +112,8 @@ func TestBackupExcludesAnUnavailableRegionAndRestoreNamesIt(t *testing.T) {
 		cluster.Kill(3)
 		expectRefusal(t, connection, "COPY regionsql.backup TO STDOUT (exclude_region 'mars')", "22023")
 		var data bytes.Buffer
-		_, err := connection.PgConn().CopyTo(t.Context(), &data, "COPY regionsql.backup TO STDOUT (exclude_region 'eu-west')")
+		_, err := connection.PgConn().CopyTo(t.Context(), &data,
+			"COPY regionsql.backup TO STDOUT (exclude_region 'eu-west')")
 		testutil.RequireNoError(t, err)
 		var warnings []string
 		restored := restoreBackup(t, &data, func(line string) { warnings = append(warnings, line) }, cluster.Regions...)
@@ -122,7 +128,8 @@ func TestBackupExcludesAnUnavailableRegionAndRestoreNamesIt(t *testing.T) {
 
 func TestRegionChangesAreRefused(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *servertest.Cluster, connection *pgx.Conn) {
-		servertest.Execute(t, connection, "CREATE USER clerk; CREATE TABLE notes (body text) WITH (home_region = 'eu-west')")
+		servertest.Execute(t, connection,
+			"CREATE USER clerk; CREATE TABLE notes (body text) WITH (home_region = 'eu-west')")
 		expectRefusal(t, connection, "SELECT regionsql.drop_region('eu-west')", `table "notes"`)
 		expectRefusal(t, connection, "SELECT regionsql.drop_region('us-east')", "primary region")
 		expectRefusal(t, connection, "SELECT regionsql.drop_region('mars')", "22023")
@@ -131,7 +138,8 @@ func TestRegionChangesAreRefused(t *testing.T) {
 		expectRefusal(t, connection, "SELECT regionsql.add_region('')", "22023")
 		servertest.Execute(t, connection, "SELECT regionsql.add_region('typo')")
 		servertest.Execute(t, connection, "SELECT regionsql.drop_region('typo')")
-		servertest.WaitUntilTrue(t, connection, 0, "SELECT count(*) = 3 AND bool_and(state = 'open') FROM regionsql.regions")
+		servertest.WaitUntilTrue(t, connection, 0,
+			"SELECT count(*) = 3 AND bool_and(state = 'open') FROM regionsql.regions")
 		servertest.Execute(t, connection, "SET ROLE clerk")
 		expectRefusal(t, connection, "SELECT regionsql.add_region('ap-south')", "42501")
 		expectRefusal(t, connection, "SELECT regionsql.drop_region('us-west')", "42501")

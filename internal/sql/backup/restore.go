@@ -47,7 +47,9 @@ type restore struct {
 // Restore loads the backup in input into an empty cluster, and returns the number of rows. The role
 // root keeps its password. After any error but 40003 the cluster is still empty.
 // warn receives the result of Manifest.DescribeMissingRows.
-func Restore(ctx context.Context, store kv.Store, input io.Reader, warn func(line string)) (rowCount int64, err error) {
+func Restore(
+	ctx context.Context, store kv.Store, input io.Reader, warn func(line string),
+) (rowCount int64, err error) {
 	r := &restore{store: store}
 	if r.reader, err = newReader(input); err != nil {
 		return 0, err
@@ -171,7 +173,8 @@ func (r *restore) loadBatches(ctx context.Context) (rowCount int64, err error) {
 // commitBatch may repeat a transaction whose outcome is unknown, because its writes are idempotent.
 func (r *restore) commitBatch(ctx context.Context, next *batch, index *table.Index) (err error) {
 	target := r.relations[index.Layout.Table.OID].Indexes[slices.Index(index.Layout.Indexes, index)]
-	key := kv.AppendIndexPrefix(nil, r.convertPartition(kv.GetPartition(next.prefix)), target.Keyspace, target.StorageID)
+	partition := r.convertPartition(kv.GetPartition(next.prefix))
+	key := kv.AppendIndexPrefix(nil, partition, target.Keyspace, target.StorageID)
 	for range maxBatchAttempts {
 		err = kv.RunTransaction(ctx, r.store.NewSession(), kv.TxnOptions{}, func(txn kv.Txn) (err error) {
 			txn.BeginStatement(kv.StatementOptions{UnavailableTimeout: batchUnavailableTimeout})

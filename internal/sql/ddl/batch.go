@@ -105,7 +105,9 @@ func (m *Manager) processRows(ctx context.Context, b *batch, session *exec.Conte
 		defer txn.releaseToken()
 		database := catalog.GetDatabase(catalog.GetNamespace(source.Namespace).Database)
 		execution.Regions = m.getRegions(catalog)
-		environment := &plan.Environment{Catalog: catalog, Database: database.Name, User: b.User, Regions: execution.Regions}
+		environment := &plan.Environment{
+			Catalog: catalog, Database: database.Name, User: b.User, Regions: execution.Regions,
+		}
 		pgerror.Raise(b.run(environment, &execution, source, func(options kv.ReadOptions, visit func(kv.Pair) error) error {
 			if b.locksExclusively {
 				options.Lock = kv.LockWait

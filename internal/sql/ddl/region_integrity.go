@@ -100,13 +100,16 @@ func (e *RegionEditor) planIndexPasses(layout *table.Layout) (passes []integrity
 		}
 		if !index.IsPrimary() || index.SpansHomes && !index.Hidden {
 			passes = append(passes, integrityPass{layout.Table, getHomeSpan(layout.Primary(), e.region),
-				func(c *dml.IntegrityChecker, pairs []kv.Pair) error { return c.RepairMissingEntries(position, pairs) }})
+				func(c *dml.IntegrityChecker, pairs []kv.Pair) error {
+					return c.RepairMissingEntries(position, pairs)
+				}})
 		}
 	}
 	return passes
 }
 
-func (e *RegionEditor) planReferencePasses(parent, child *table.Layout, key schema.ForeignKey) (passes []integrityPass) {
+func (e *RegionEditor) planReferencePasses(parent, child *table.Layout,
+	key schema.ForeignKey) (passes []integrityPass) {
 	homes := child.Homes
 	position := slices.Index(key.ParentColumns, parent.Table.Locality.RegionColumn)
 	if position >= 0 && key.Columns[position] == child.Table.Locality.RegionColumn {
@@ -120,7 +123,8 @@ func (e *RegionEditor) planReferencePasses(parent, child *table.Layout, key sche
 }
 
 // checkNextPage shrinks pass.span by the entries that it has checked.
-func (e *RegionEditor) checkNextPage(ctx context.Context, pass *integrityPass) (checker *dml.IntegrityChecker, err error) {
+func (e *RegionEditor) checkNextPage(ctx context.Context, pass *integrityPass) (checker *dml.IntegrityChecker,
+	err error) {
 	m, scans := e.manager, make([]kv.Scan, 1)
 	err = m.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
 		catalog := pgerror.Must(m.catalogs.GetCatalog(ctx, txn))

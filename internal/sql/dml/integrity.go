@@ -27,7 +27,8 @@ type IntegrityChecker struct {
 }
 
 // NewIntegrityChecker returns a checker of target that uses c.Txn.
-func NewIntegrityChecker(environment *plan.Environment, c *exec.Context, target *schema.Table) (*IntegrityChecker, error) {
+func NewIntegrityChecker(environment *plan.Environment, c *exec.Context, target *schema.Table) (*IntegrityChecker,
+	error) {
 	scope := plan.NewScope(environment)
 	w, err := getWriter(scope, target)
 	if err != nil {
@@ -47,9 +48,15 @@ func (c *IntegrityChecker) decodeRow(pair kv.Pair) (row []types.Value, home kv.R
 	return row, home, err
 }
 
-// getRows returns the rows of those of keys that exist.
-func (c *IntegrityChecker) getRows(keys [][]byte) (map[string]kv.Row, error) {
-	rows, found := make([]kv.Row, len(keys)), map[string]kv.Row{}
+// storedRows holds rows by key. That of an absent key is nil.
+type storedRows map[string]kv.Row
+
+func (s storedRows) hasAny(keys [][]byte) bool {
+	return slices.ContainsFunc(keys, func(key []byte) bool { return s[string(key)] != nil })
+}
+
+func (c *IntegrityChecker) getRows(keys [][]byte) (storedRows, error) {
+	rows, found := make([]kv.Row, len(keys)), storedRows{}
 	err := c.state.Txn.Get(c.state.Ctx, keys, kv.ReadOptions{Columns: kv.AllColumns}, rows)
 	for i, key := range keys {
 		found[string(key)] = rows[i]
@@ -76,7 +83,8 @@ func (c *IntegrityChecker) addViolation(primaryKey []byte, format string, argume
 		location += " in " + c.state.Regions[kv.GetPartition(primaryKey).Home-1]
 	}
 	values := c.layout.Primary().FormatKeyValues(&c.state.Env, primaryKey[kv.IndexPrefixLength:])
-	c.Violations = append(c.Violations, fmt.Sprintf("Row (%s) of %s %s.", values, location, fmt.Sprintf(format, arguments...)))
+	c.Violations = append(c.Violations,
+		fmt.Sprintf("Row (%s) of %s %s.", values, location, fmt.Sprintf(format, arguments...)))
 }
 
 // RepairStaleEntries deletes or corrects those of entries, of the secondary index at position, that their row does
@@ -137,7 +145,7 @@ func (c *IntegrityChecker) RepairMissingEntries(position int, primaryPairs []kv.
 	stored, err := c.getRows(keys)
 	for i := 0; i < len(entries) && err == nil; i++ {
 		entry := &entries[i]
-		isDuplicate := slices.ContainsFunc(entry.competingKeys, func(key []byte) bool { return stored[string(key)] != nil })
+		isDuplicate := stored.hasAny(entry.competingKeys)
 		switch own := stored[string(entry.Key)]; {
 		case index.IsPrimary():
 		case own == nil:
@@ -201,7 +209,7 @@ func (c *IntegrityChecker) FindOrphans(constraint schema.ForeignKey, primaryPair
 	}
 	for i, pair := range primaryPairs {
 		candidates, needsParent := parentKeys[i]
-		if needsParent && !slices.ContainsFunc(candidates, func(key []byte) bool { return stored[string(key)] != nil }) {
+		if needsParent && !stored.hasAny(candidates) {
 			c.addViolation(pair.Key, `has lost the parent of foreign key "%s"`, constraint.Name)
 		}
 	}

@@ -68,7 +68,8 @@ func runLoss(t *testing.T, seed uint64, scenario func(*lossRun)) {
 	r.workload = startLossWorkload(t, r.servers)
 	time.Sleep(5 * time.Second)
 	// The loss comes before, during or after a move.
-	servertest.Execute(t, r.servers.Connect(r.getOperatorNode()), "SELECT regionsql.move_range('events', $1::text)", r.regions[0])
+	servertest.Execute(t, r.servers.Connect(r.getOperatorNode()), "SELECT regionsql.move_range('events', $1::text)",
+		r.regions[0])
 	time.Sleep(drawDuration(r.random, 0, 3*time.Second))
 	lostAt := time.Now()
 	scenario(r)
@@ -243,7 +244,9 @@ func (r *lossRun) recoverWithInterruptions(name string) {
 		done := make(chan error)
 		go func() { done <- r.recoverOnce(name, 0) }()
 		time.Sleep(delay)
-		running := slices.DeleteFunc(r.listNodes(r.regions[1:]...), func(id int) bool { return r.CheckRunning(id) != nil })
+		running := slices.DeleteFunc(r.listNodes(r.regions[1:]...), func(id int) bool {
+			return r.CheckRunning(id) != nil
+		})
 		restarted := []int{int(r.getOperatorNode()), running[r.random.IntN(len(running))]}[r.random.IntN(2)]
 		r.t.Logf("%v: restarting node %d", time.Now(), restarted)
 		r.hasRestartedSurvivor = true

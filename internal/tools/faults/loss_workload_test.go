@@ -74,7 +74,8 @@ func startLossWorkload(t *testing.T, cluster *servertest.Cluster) *lossWorkload 
 	servertest.Execute(t, connection, lossSchema)
 	servertest.Execute(t, connection, `INSERT INTO totals SELECT region, id, 0
 		FROM unnest($1::text[]) region, generate_series(0, $2::int) id`, cluster.Regions, totalsPerRegion-1)
-	w := &lossWorkload{t: t, cluster: cluster, latestRows: map[string]insertedRow{}, missedRows: map[insertedRow]string{}}
+	w := &lossWorkload{t: t, cluster: cluster, latestRows: map[string]insertedRow{},
+		missedRows: map[insertedRow]string{}}
 	w.ctx, w.cancel = context.WithCancel(t.Context())
 	t.Cleanup(w.stop)
 	for _, region := range cluster.Regions {
@@ -217,7 +218,9 @@ func (w *lossWorkload) checkRows(node kv.NodeID, allowed *allowedLoss) {
 	}
 	lostCount, partialCount := 0, 0
 	for _, transaction := range w.transactions {
-		missing := slices.DeleteFunc(slices.Clone(transaction.rows), func(row insertedRow) bool { return isStored[fmt.Sprint(row)] })
+		missing := slices.DeleteFunc(slices.Clone(transaction.rows), func(row insertedRow) bool {
+			return isStored[fmt.Sprint(row)]
+		})
 		if len(missing) > 0 && len(missing) < len(transaction.rows) {
 			partialCount++
 		}

@@ -77,7 +77,8 @@ func checkLocalCheckouts(t *testing.T, result *report.Report) {
 			t.Logf("%s: %+v", row.Region, row.Summary)
 		}
 		if row.FailureCount > 0 || isLocalCheckout && row.Max > maxLocalCheckoutMS {
-			t.Errorf("%s in %s has %d failures, and a maximum of %v ms", row.Operation, row.Region, row.FailureCount, row.Max)
+			t.Errorf("%s in %s has %d failures, and a maximum of %v ms", row.Operation, row.Region, row.FailureCount,
+				row.Max)
 		}
 	}
 	if checkoutCount == 0 {
