@@ -73,9 +73,9 @@ func (t *Target) ExecuteAll(ctx context.Context, statements ...string) error {
 // Retry calls work, which must be idempotent, until it succeeds, returns an
 // Unexpected error or has failed for retryTimeout.
 func (s *Session) Retry(ctx context.Context, work func(*Conn) error) error {
+	err := s.Attempt(ctx, attemptTimeout, work)
 	deadline := time.Now().Add(retryTimeout)
 	for {
-		err := s.Attempt(ctx, attemptTimeout, work)
 		class := ClassifyError(err)
 		if class == Success || class == Unexpected || time.Now().After(deadline) {
 			return err
@@ -83,6 +83,7 @@ func (s *Session) Retry(ctx context.Context, work func(*Conn) error) error {
 		if ctxtime.Sleep(ctx, retryInterval) != nil {
 			return errors.Join(ctx.Err(), err)
 		}
+		err = s.Attempt(ctx, attemptTimeout, work)
 	}
 }
 

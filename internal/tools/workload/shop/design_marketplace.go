@@ -22,8 +22,6 @@ var stockLocations = []string{"depot", "store"}
 
 // marketplaceDesign has text keys, prices in a table of their own, stock and carts that are found through secondary
 // indexes, correlated aggregates, array parameters, a payment for each order, and no colocation.
-//
-// It is the held-out design: it shows whether a gain carries over, so nothing is profiled or tuned on it.
 var marketplaceDesign = &design{
 	name:      "marketplace",
 	skuPrefix: "listing_", shopperPrefix: "account_", categoryPrefix: "department ",

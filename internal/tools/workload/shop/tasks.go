@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"sync"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -44,12 +45,13 @@ func runTasks(ctx context.Context, target *client.Target, tasks []task, progress
 	group, ctx := errgroup.WithContext(ctx)
 	for region, queue := range queues {
 		close(queue)
+		var exclusion sync.RWMutex
 		for i := range min(len(queue), max(minRegionSessionCount, taskSessionCount/len(queues))) {
 			group.Go(func() error {
 				session := target.NewSession(region, i)
 				defer session.Close()
 				for next := range queue {
-					if err := session.Retry(ctx, next.run); err != nil {
+					if err := session.Retry(ctx, serializeAfterConflict(next.run, &exclusion)); err != nil {
 						return fmt.Errorf("region %s: %w", region, err)
 					}
 					_ = bar.Add(1) // Progress output is best effort.
@@ -59,6 +61,21 @@ func runTasks(ctx context.Context, target *client.Target, tasks []task, progress
 		}
 	}
 	return group.Wait()
+}
+
+// serializeAfterConflict makes the retries of work after a conflict run alone among the users of exclusion.
+// Large transactions could otherwise abort one another indefinitely.
+func serializeAfterConflict(work func(*client.Conn) error, exclusion *sync.RWMutex) func(*client.Conn) error {
+	locker := exclusion.RLocker()
+	return func(conn *client.Conn) error {
+		locker.Lock()
+		err := work(conn)
+		locker.Unlock()
+		if client.ClassifyError(err) == client.Conflict {
+			locker = exclusion
+		}
+		return err
+	}
 }
 
 // splitRange yields consecutive half-open ranges of at most size that cover [first, end).
