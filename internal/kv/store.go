@@ -247,7 +247,20 @@ type ReadOptions struct {
 	// Where Add would return EscrowNoRow or EscrowViolated, Get may take no lock and return no row. In the
 	// second case it sets Row. The caller must still check a row that is returned.
 	Update *Escrow
+	// Join, unless nil, announces the Get that will follow a Scan. It never changes a result.
+	Join *IndexJoin
 }
+
+// IndexJoin describes a Get, without locks, of one key for each pair of a Scan.
+type IndexJoin struct {
+	// KeyRecipe tells a KeyDeriver how to build the keys.
+	KeyRecipe []byte
+	// Columns is ReadOptions.Columns of the Get.
+	Columns ColumnSet
+}
+
+// KeyDeriver appends to buffer the key that recipe derives from pair.
+type KeyDeriver func(buffer, recipe []byte, pair Pair) ([]byte, error)
 
 // Scan is a cursor over a span. Txn.Scan overwrites Pairs with the next page and shrinks Span to the
 // remainder. A page may be short or empty while Done is false. Only the covered part counts as read.

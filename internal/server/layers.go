@@ -17,6 +17,7 @@ import (
 	"regionsql/internal/sql"
 	"regionsql/internal/sql/admin"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/table"
 	"regionsql/internal/status"
 	"regionsql/internal/storage"
 	"regionsql/internal/topology"
@@ -133,7 +134,7 @@ func listNearPeers(view *topology.Topology, node kv.NodeID) []*topology.Node {
 func (n *instance) openReplication(self *identity, l *layers) (err error) {
 	l.host = host.NewHost(host.Config{
 		Node: self.node, Region: self.registry.Get().Nodes[self.node].Region,
-		Clock: n.Clock, Transport: n.transport, Engine: l.storage, Logger: n.Logger,
+		Clock: n.Clock, Transport: n.transport, Engine: l.storage, Logger: n.Logger, DeriveKey: table.DeriveKey,
 		GetTopology: self.registry.Get, MergeTopology: self.registry.Merge, OnStorageError: n.stop,
 	})
 	n.addCloser(l.host.Close)

@@ -37,7 +37,7 @@ func (c *connection) deliverFrames() {
 	reader := bufio.NewReaderSize(&c.reads, readBufferBytes)
 	corked := false
 	for {
-		h, payload, err := readFrame(reader)
+		h, payload, err := c.readFrame(reader)
 		if err != nil {
 			c.close(err)
 			return
@@ -56,7 +56,7 @@ func (c *connection) deliverFrames() {
 	}
 }
 
-func readFrame(reader *bufio.Reader) (header, []byte, error) {
+func (c *connection) readFrame(reader *bufio.Reader) (header, []byte, error) {
 	data, err := reader.Peek(headerBytes)
 	if err != nil {
 		return header{}, nil, err
@@ -67,7 +67,10 @@ func readFrame(reader *bufio.Reader) (header, []byte, error) {
 	}
 	if frameBytes := headerBytes + int(h.payloadBytes); frameBytes <= reader.Buffered() {
 		data, _ = reader.Peek(frameBytes)
-		payload := bytes.Clone(data[headerBytes:]) // Unlike make, it does not zero the memory first.
+		payload := data[headerBytes:]
+		if !c.transport.IsBorrowed(h.method, payload) {
+			payload = bytes.Clone(payload) // Unlike make, it does not zero the memory first.
+		}
 		_, err = reader.Discard(frameBytes)
 		return h, payload, err
 	}

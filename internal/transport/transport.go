@@ -100,8 +100,9 @@ type identity struct {
 }
 
 type handler struct {
-	handle         func(Request)
-	allowAnonymous bool
+	handle          func(Request)
+	allowAnonymous  bool
+	borrowsPayloads bool
 }
 
 // Transport is one node's endpoint.
@@ -182,6 +183,21 @@ func (t *Transport) SetIdentity(cluster string, node kv.NodeID) {
 // handler that may block starts a goroutine.
 func (t *Transport) Handle(method Method, handle func(Request)) {
 	t.handlers[method].Store(&handler{handle: handle})
+}
+
+// HandleBorrowed is Handle for a frequent method. Its requests and its replies are not copied if IsBorrowed
+// accepts them, and are then valid only until their handler or completion returns. Call must not use it.
+func (t *Transport) HandleBorrowed(method Method, handle func(Request)) {
+	t.handlers[method].Store(&handler{handle: handle, borrowsPayloads: true})
+}
+
+// MaxBorrowedBytes bounds the payloads that HandleBorrowed does not copy.
+const MaxBorrowedBytes = 4 << 10
+
+// IsBorrowed reports whether payload, of method, may lie in the buffer of its connection.
+func (t *Transport) IsBorrowed(method Method, payload []byte) bool {
+	h := t.handlers[method].Load()
+	return h != nil && h.borrowsPayloads && len(payload) <= MaxBorrowedBytes
 }
 
 // HandleAnonymous is Handle for a method that CallAddress may also call, with Request.From zero.

@@ -10,4 +10,13 @@ var replicaMemoryMutations = []mutation{
 	{"kv/regional", "TestWaitingReadLeavesTheMemoryOfItsCaller", "kv/mvcc/fetch.go", "f.Memory.Bytes != nil", "false"},
 	{"kv/regional", "TestCheckpointKeepsAnAttemptThatIsResolvedLater", "kv/regional/checkpoint.go",
 		"pending.retain()", "pending"},
+	{"kv/txn", "TestJoinedReadNeedsNoCallAndItsRowsOutliveLaterReplies", "kv/txn/read_batch.go",
+		"defer batch.moveRepliesToRowMemory()", ""},
+	{"kv/txn", "TestJoinedReadIsNotUsedByALaterStatement", "kv/txn/transaction.go",
+		"t.session.joinedRead.joined.Clear()", ""},
+	{"kv/txn", "TestS5JoinedReadSeesCommitAboveItsClock", "kv/host/join.go",
+		"joined.Status == protocol.OK && joined.Timestamp == response.Timestamp", "true"},
+	{"kv/txn", "TestS18JoinedReadReportsASkippedPrepare", "kv/host/join.go",
+		" SkippedPrepare: joined.SkippedPrepare,", ""},
+	{"server", "TestQueryThroughAnIndexSeesOwnWrites", "kv/txn/join.go", "!hasSameKeys", "!hasSameKeys && false"},
 }

@@ -52,6 +52,9 @@ func (a *Arena[T]) Clone(elements []T) []T {
 	return append(a.Make(len(elements)), elements...)
 }
 
+// IsEmpty reports whether Reset would invalidate nothing.
+func (a *Arena[T]) IsEmpty() bool { return len(a.chunk) == 0 }
+
 // Reset invalidates everything that a has allocated.
 func (a *Arena[T]) Reset() {
 	if a == nil {

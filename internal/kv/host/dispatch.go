@@ -10,7 +10,7 @@ import (
 
 // maxInlineRequestBytes is the size beyond which a request gets a goroutine, so that it does not delay
 // its connection.
-const maxInlineRequestBytes = 4 << 10
+const maxInlineRequestBytes = transport.MaxBorrowedBytes
 
 func (h *Host) registerHandlers() {
 	h.handleWithReuse(newRemoteRead, protocol.MethodRead, protocol.MethodContendedRead)
@@ -60,7 +60,11 @@ func (h *Host) logMalformedMessage(method transport.Method, request transport.Re
 }
 
 func (h *Host) handleBySize(method transport.Method, handle func(transport.Request)) {
-	h.Transport.Handle(method, func(request transport.Request) {
+	register := h.Transport.Handle
+	if method == protocol.MethodRead {
+		register = h.Transport.HandleBorrowed
+	}
+	register(method, func(request transport.Request) {
 		if len(request.Payload) > maxInlineRequestBytes {
 			go handle(request)
 		} else {

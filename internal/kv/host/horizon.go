@@ -6,14 +6,17 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"regionsql/internal/base/eventloop"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv/replica"
 )
 
 // horizon is a timestamp that only increases, with the reads that wait for it.
 type horizon struct {
-	value atomic.Int64
-	mutex sync.Mutex
+	// scheduler runs the reads that have waited.
+	scheduler *eventloop.Scheduler
+	value     atomic.Int64
+	mutex     sync.Mutex
 	// waiters is sorted by timestamp.
 	waiters []horizonWaiter
 }
@@ -67,16 +70,16 @@ func (h *horizon) resumeWaitersLocked(count int) {
 		retries[i] = h.waiters[i].resume
 	}
 	h.waiters = slices.Delete(h.waiters, 0, count)
-	startRetries(retries)
+	startRetries(h.scheduler, retries)
 }
 
-// startRetries retries reads on one new goroutine, which keeps storage reads out of the apply loop.
-func startRetries(retries []func()) {
+// startRetries retries reads on one new task, which keeps storage reads out of the apply loop.
+func startRetries(scheduler *eventloop.Scheduler, retries []func()) {
 	if len(retries) > 0 {
-		go func() {
+		scheduler.StartTask(func() {
 			for _, resume := range retries {
 				resume()
 			}
-		}()
+		})
 	}
 }

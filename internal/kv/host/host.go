@@ -39,6 +39,8 @@ type Config struct {
 	Engine      *storage.Engine
 	Logger      *slog.Logger
 	GetTopology func() *topology.Topology
+	// DeriveKey serves protocol.ReadRequest.Join.
+	DeriveKey kv.KeyDeriver
 	// MergeTopology receives the records of the global replica, after one was applied or restored.
 	// OnStorageError reports data that cannot be read or written. Neither may block.
 	MergeTopology  func(...topology.Record)
@@ -93,6 +95,7 @@ func NewHost(config Config) *Host {
 		}
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.globalDecided.scheduler = h.Transport.GetScheduler()
 	h.replicas.Store(&map[kv.GroupID]*Replica{})
 	h.global.Store(h.newReplica(&topology.Group{ID: kv.GlobalGroup}))
 	h.Router = router.New(router.Config{

@@ -26,9 +26,9 @@ func (r *Replica) serveRead(request *protocol.ReadRequest, responder protocol.Re
 }
 
 // runRetries retries the reads that waited for an intent. A few take less time than waking a thread for them.
-func runRetries(retries []func()) {
+func (h *Host) runRetries(retries []func()) {
 	if len(retries) > maxInlineRetries {
-		startRetries(retries)
+		startRetries(h.Transport.GetScheduler(), retries)
 		return
 	}
 	for _, retry := range retries {

@@ -13,21 +13,25 @@ import (
 
 // remoteCall is the protocol.Responder of a request from another node.
 type remoteCall struct {
+	host   *Host
 	caller transport.Request
 	// pool, unless nil, takes back the call and its request after the response.
 	pool    *sync.Pool
 	request protocol.Request
+	// payload is the buffer for the copy of a borrowed payload.
+	payload []byte
+	join    joinCall
 }
 
 func newRemoteRead() protocol.Request { return &protocol.ReadRequest{Memory: protocol.NewReadMemory()} }
 
 // handleWithReuse serves methods whose requests, with their lists, a replica no longer uses once it has responded.
 func (h *Host) handleWithReuse(newRequest func() protocol.Request, methods ...transport.Method) {
-	pool := &sync.Pool{New: func() any { return &remoteCall{request: newRequest()} }}
+	pool := &sync.Pool{New: func() any { return &remoteCall{host: h, request: newRequest()} }}
 	for _, method := range methods {
 		h.handleBySize(method, func(caller transport.Request) {
 			call := pool.Get().(*remoteCall)
-			if err := codec.DecodeReusing(caller.Payload, call.request); err != nil {
+			if err := call.decodeRequest(method, caller.Payload); err != nil {
 				h.logMalformedMessage(method, caller)
 				return
 			}
@@ -42,6 +46,18 @@ func (h *Host) handleWithReuse(newRequest func() protocol.Request, methods ...tr
 			}
 		})
 	}
+}
+
+func (c *remoteCall) decodeRequest(method transport.Method, payload []byte) error {
+	if !c.host.Transport.IsBorrowed(method, payload) {
+		return codec.DecodeReusing(payload, c.request)
+	}
+	c.payload = append(c.payload[:0], payload...)
+	err := codec.DecodeReusing(c.payload, c.request)
+	if c.request.(*protocol.ReadRequest).TakesLocks() {
+		c.payload = nil // The lock table keeps the keys.
+	}
+	return err
 }
 
 // maxInlineCursors is the number of first pages that a read may ask for without getting a goroutine. A lookup
@@ -59,6 +75,13 @@ func isLargeScan(request protocol.Request) bool {
 
 // Respond implements protocol.Responder. The caller must not use c afterwards.
 func (c *remoteCall) Respond(response *protocol.Response) {
+	hasStartedJoin := c.maybeStartJoin(response)
+	if !hasStartedJoin {
+		c.sendAndRelease(response)
+	}
+}
+
+func (c *remoteCall) sendAndRelease(response *protocol.Response) {
 	c.sendResponse(response)
 	pool := c.pool
 	if pool == nil {
@@ -67,7 +90,7 @@ func (c *remoteCall) Respond(response *protocol.Response) {
 	if read, isRead := c.request.(*protocol.ReadRequest); isRead {
 		read.Memory.Reset()
 	}
-	*c = remoteCall{request: c.request}
+	c.caller, c.pool, c.join.scanResponse = transport.Request{}, nil, nil
 	pool.Put(c)
 }
 

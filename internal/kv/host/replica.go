@@ -70,6 +70,7 @@ type Replica struct {
 
 func (h *Host) newReplica(group *topology.Group) *Replica {
 	r := &Replica{host: h, store: h.Engine.Group(group.ID)}
+	r.closed.scheduler = h.Transport.GetScheduler()
 	config := replica.Config{
 		Group:         group,
 		Versions:      mvcc.NewTable(r.store, &r.mutex),
@@ -136,7 +137,7 @@ func (r *Replica) finishStep() {
 		r.host.OnStorageError(effects.StorageError)
 	}
 	r.sendReplies(replies)
-	runRetries(effects.Retries)
+	r.host.runRetries(effects.Retries)
 }
 
 // runOperation makes one try of a request that may wait for a lock, and reports whether it never waited.

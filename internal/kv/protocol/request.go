@@ -73,6 +73,8 @@ type ReadRequest struct {
 	Cursors []Cursor
 	Checks  []Read
 	Columns kv.ColumnSet
+	// Join lets another node add Response.Joined to the pages of Cursors.
+	Join kv.IndexJoin
 
 	Timestamp hlc.Timestamp
 	// OldestTimestamp, if set, lets the replica lower Timestamp that far instead of waiting.
@@ -135,6 +137,8 @@ func (r *ReadRequest) Code(c *codec.Codec) {
 	codec.Messages(c, &r.Cursors)
 	codec.Messages(c, &r.Checks)
 	codeColumns(c, &r.Columns)
+	codec.Bytes(c, &r.Join.KeyRecipe)
+	codeColumns(c, &r.Join.Columns)
 	codec.Int(c, &r.Timestamp)
 	codec.Int(c, &r.OldestTimestamp)
 	codec.Int(c, &r.UncertaintyLimit)

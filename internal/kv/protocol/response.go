@@ -1,8 +1,10 @@
 package protocol
 
 import (
+	"bytes"
 	"time"
 
+	"regionsql/internal/base/arena"
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -101,6 +103,7 @@ type Response struct {
 	Contested *Read
 	Rows      []kv.Row
 	Pages     []Page
+	Joined    JoinedRows
 }
 
 // CountBytes returns the size of the keys and rows.
@@ -114,6 +117,29 @@ func (r *Response) CountBytes() (byteCount int) {
 		}
 	}
 	return byteCount
+}
+
+// MoveBytes replaces the keys and rows by copies. The result of a read goes to memory, and Contested to the heap.
+func (r *Response) MoveBytes(memory *arena.Arena[byte]) {
+	moveElements(r.Rows, memory)
+	moveElements(r.Joined.Keys, memory)
+	moveElements(r.Joined.Rows, memory)
+	for i, page := range r.Pages {
+		r.Pages[i].Boundary = memory.Clone(page.Boundary)
+		for j, pair := range page.Pairs {
+			page.Pairs[j] = kv.Pair{Key: memory.Clone(pair.Key), Row: memory.Clone(pair.Row)}
+		}
+	}
+	if r.Contested != nil {
+		span := &r.Contested.Span
+		span.Start, span.End = bytes.Clone(span.Start), bytes.Clone(span.End)
+	}
+}
+
+func moveElements[T ~[]byte](elements []T, memory *arena.Arena[byte]) {
+	for i, element := range elements {
+		elements[i] = memory.Clone(element)
+	}
 }
 
 // Code implements codec.Message.
@@ -134,6 +160,7 @@ func (r *Response) Code(c *codec.Codec) {
 		codec.Pointer(c, &r.Contested)
 	}
 	codec.Slice(c, &r.Rows, codec.Bytes)
+	r.Joined.Code(c)
 	sparePairs := r.getFirstPairs()
 	codec.Slice(c, &r.Pages, func(c *codec.Codec, page *Page) {
 		if c.Decoding() {
@@ -160,10 +187,11 @@ func (r *Response) Clear(maxLength int) {
 	clear(pairs)
 	clear(r.Rows)
 	clear(r.Pages)
+	r.Joined.Clear()
 	if len(r.Pages) > 0 {
 		r.Pages[0].Pairs = pairs[:0]
 	}
-	*r = Response{Rows: r.Rows[:0], Pages: r.Pages[:0]}
+	*r = Response{Rows: r.Rows[:0], Pages: r.Pages[:0], Joined: r.Joined}
 }
 
 // Responder receives the response to a request, exactly once. It must not block.

@@ -3,6 +3,7 @@ package router
 import (
 	"sync/atomic"
 
+	"regionsql/internal/base/arena"
 	"regionsql/internal/base/eventloop"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -24,6 +25,8 @@ type Call struct {
 	Response *protocol.Response
 	// ResponseBuffer, if set, is an empty response that the first attempt may decode into.
 	ResponseBuffer *protocol.Response
+	// ReplyMemory, if set, may hold the keys and rows of ResponseBuffer.
+	ReplyMemory *arena.Arena[byte]
 
 	node       kv.NodeID
 	isInFlight bool
@@ -92,7 +95,8 @@ func (c *Call) needsRetry(policy RetryPolicy) bool {
 }
 
 type responseSlot struct {
-	buffer *protocol.Response
+	buffer      *protocol.Response
+	replyMemory *arena.Arena[byte]
 
 	response  atomic.Pointer[protocol.Response]
 	responded *eventloop.Signal
@@ -105,6 +109,15 @@ func newResponse(responder protocol.Responder) *protocol.Response {
 		return slot.buffer
 	}
 	return new(protocol.Response)
+}
+
+// getReplyMemory returns the memory for a reply to responder, or nil for the heap.
+func getReplyMemory(responder protocol.Responder) *arena.Arena[byte] {
+	slot, isSlot := responder.(*responseSlot)
+	if !isSlot {
+		return nil
+	}
+	return slot.replyMemory
 }
 
 func (s *responseSlot) Respond(response *protocol.Response) {

@@ -122,6 +122,9 @@ func (r *Router) startEncoded(node kv.NodeID, method transport.Method, payload [
 	}
 	r.Transport.Start(node, class, method, payload, func(reply []byte, err error) {
 		response := newResponse(responder)
+		if r.Transport.IsBorrowed(method, reply) {
+			reply = getReplyMemory(responder).Clone(reply)
+		}
 		if errors.Is(err, transport.ErrNotSent) {
 			response.Status = protocol.NotLeader
 		} else if err != nil || codec.DecodeReusing(reply, response) != nil {

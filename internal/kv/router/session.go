@@ -224,7 +224,8 @@ func (s *Session) StartCalls(calls []*Call) {
 		}
 		regions |= 1 << s.pickNode(c)
 		if c.slot == nil {
-			c.slot, c.firstSlot.buffer = &c.firstSlot, c.ResponseBuffer
+			c.slot = &c.firstSlot
+			c.slot.buffer, c.slot.replyMemory = c.ResponseBuffer, c.ReplyMemory
 		} else {
 			c.slot = new(responseSlot)
 		}

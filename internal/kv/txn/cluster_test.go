@@ -115,7 +115,7 @@ func (c *testCluster) startNode(member *topology.Node, skew time.Duration) {
 		Node: member.ID, Region: member.Region, Clock: node.clock, Engine: engine,
 		Transport: transporttest.Start(c.TB, c.network, member.ID, node.clock), Logger: slog.New(slog.DiscardHandler),
 		GetTopology: func() *topology.Topology { return c.topology }, MergeTopology: func(...topology.Record) {},
-		OnStorageError: func(err error) { c.Error(err) },
+		OnStorageError: func(err error) { c.Error(err) }, DeriveKey: useRecipeAsKey,
 	})
 	node.gateway = txn.NewGateway(txn.Config{Host: node.host, MemoryBudgetBytes: 8 << 10})
 	c.Cleanup(func() {

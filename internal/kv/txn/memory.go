@@ -15,8 +15,9 @@ import (
 type readMemory struct {
 	// local holds a response of this node. Its Bytes belong to the caller of the read.
 	local protocol.ReadMemory
-	// decoded holds a response of another node.
+	// decoded holds a response of another node, and reply its bytes.
 	decoded protocol.Response
+	reply   arena.Arena[byte]
 	keys    [][]byte
 	cursors []protocol.Cursor
 }
@@ -36,6 +37,23 @@ func newReadCall(template *protocol.ReadRequest) *readCall {
 	return c
 }
 
+// setRowMemory lets the rows of the response lie in rowMemory, which may be nil.
+func (c *readCall) setRowMemory(rowMemory *arena.Arena[byte]) {
+	if rowMemory != nil {
+		c.memory.local.Bytes, c.ReplyMemory = rowMemory, &c.memory.reply
+	}
+}
+
+// moveRepliesToRowMemory precedes the use of the responses. The router cannot put a reply there itself,
+// since that of an abandoned attempt may arrive at any time.
+func (b *readBatch) moveRepliesToRowMemory() {
+	for _, c := range b.calls {
+		if c.Response == c.ResponseBuffer && !c.memory.reply.IsEmpty() {
+			c.Response.MoveBytes(c.memory.local.Bytes)
+		}
+	}
+}
+
 // release recycles a call whose response is no longer needed.
 func (c *readCall) release() {
 	if !c.IsReusable() {
@@ -44,6 +62,7 @@ func (c *readCall) release() {
 	memory := c.memory
 	memory.local.Bytes = nil
 	memory.local.Reset()
+	memory.reply.Reset()
 	memory.decoded.Clear(maxRetainedEntries)
 	memory.keys, memory.cursors = recycleSlice(c.read.Keys), recycleSlice(c.read.Cursors)
 	*c = readCall{memory: memory}

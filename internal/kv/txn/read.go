@@ -251,7 +251,7 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 			}
 			// The transaction keeps some of the rows that it locks.
 			if !c.read.TakesLocks() {
-				c.read.Memory.Bytes = options.Memory
+				c.setRowMemory(options.Memory)
 			}
 		}
 		if err := t.maybeForwardBatch(batch); err != nil {
@@ -288,6 +288,10 @@ func (t *transaction) moveSnapshotForReplicas(ctx context.Context) error {
 
 // tryReadBatch runs batch once, and reports whether it was served at the snapshot.
 func (t *transaction) tryReadBatch(ctx context.Context, batch *readBatch) (isServed bool, err error) {
+	isAnswered := t.session.joinedRead.maybeAnswer(batch)
+	if isAnswered {
+		return t.checkResponses(ctx, batch)
+	}
 	err = t.runReadBatch(ctx, batch)
 	if t.hasOptionalLockFailed(batch, err) {
 		t.releaseLocks()
@@ -300,6 +304,7 @@ func (t *transaction) tryReadBatch(ctx context.Context, batch *readBatch) (isSer
 		t.releaseLocks()
 		return false, t.restartStatement()
 	}
+	t.session.joinedRead.replace(batch)
 	return t.checkResponses(ctx, batch)
 }
 
@@ -348,6 +353,9 @@ func (t *transaction) newReadTemplate(options kv.ReadOptions) protocol.ReadReque
 	template := protocol.ReadRequest{
 		Columns: options.Columns | kv.Existence, Timestamp: t.snapshot, UncertaintyLimit: t.uncertaintyLimit,
 		Txn: t.id, LockRows: options.Lock, LockShared: options.LockShared,
+	}
+	if options.Join != nil {
+		template.Join = *options.Join
 	}
 	if options.Lock != kv.NoLock {
 		template.Columns = kv.AllColumns

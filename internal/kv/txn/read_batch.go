@@ -87,6 +87,7 @@ func (t *transaction) runReadBatch(ctx context.Context, batch *readBatch) error 
 			return err
 		}
 	}
+	defer batch.moveRepliesToRowMemory()
 	if batch.divisionCount == 0 {
 		return t.runReadCalls(ctx, calls, options)
 	}

@@ -26,6 +26,7 @@ type session struct {
 	batch       readBatch
 	rowSources  []*readCall
 	pageSources []pageSource
+	joinedRead  joinedRead
 	// queryKeys holds the keys that a single query reads.
 	queryKeys arena.Arena[byte]
 	// chunk is the unused rest of an allocation. Copies are never overwritten, as replicas keep them.

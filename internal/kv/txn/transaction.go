@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxRetainedEntries bounds the slices that a session reuses.
-	maxRetainedEntries = 64
+	maxRetainedEntries = 128
 	// entryOverheadBytes is the memory of a recorded read or write besides its key and row.
 	entryOverheadBytes = 64
 )
@@ -128,6 +128,7 @@ func (t *transaction) BeginStatement(options kv.StatementOptions) {
 	}
 	t.addStatementExtent(options.Profile)
 	t.statement = statementState{StatementOptions: options}
+	t.session.joinedRead.joined.Clear() // Its rows lie in the previous statement's memory.
 	t.calls.BeginStatement(options, &t.statement.stats)
 	t.markStatementStart()
 }

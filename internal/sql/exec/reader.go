@@ -206,6 +206,8 @@ func (r *indexReader) fetch(bounds []int) (err error) {
 	options := kv.ReadOptions{Columns: r.read.decoder.Columns, IsUntracked: r.read.IsUntracked, Memory: r.s.RowMemory}
 	if r.read.primaryDecoder == nil {
 		options.Lock, options.AllowsHolds = r.read.Lock, r.access.IsPoint
+	} else if r.read.Lock == kv.NoLock {
+		options.Join = &r.read.join
 	}
 	switch {
 	case !r.access.IsPoint:

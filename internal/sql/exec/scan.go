@@ -27,6 +27,8 @@ type TableRead struct {
 	decoder  *table.Decoder
 	// The next two are nil unless the entries of a secondary index are joined with the table rows.
 	primaryKeyDecoder, primaryDecoder *table.Decoder
+	// join describes the read of those rows.
+	join kv.IndexJoin
 	// aliasesKeys is set if decoded values may point into the key.
 	aliasesKeys bool
 }
@@ -54,6 +56,7 @@ func (r *TableRead) prepare(needed SlotSet) (produced SlotSet) {
 			primaryKey = append(primaryKey, column.Ordinal)
 		}
 		r.primaryKeyDecoder, r.primaryDecoder = index.NewDecoder(primaryKey), index.Layout.Primary().NewDecoder(uncovered)
+		r.join = kv.IndexJoin{KeyRecipe: index.NewKeyRecipe(), Columns: r.primaryDecoder.Columns}
 	}
 	return produced
 }

@@ -4,6 +4,7 @@
 package link
 
 import (
+	"bytes"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -36,16 +37,17 @@ type Conditions struct {
 }
 
 type chunk struct {
-	data    []byte
-	arrival time.Time
+	byteCount int
+	arrival   time.Time
 }
 
 // Queue holds the data in flight on one stream. It is not safe for concurrent use.
 type Queue struct {
-	chunks    []chunk
-	byteCount int
-	lastPush  time.Time
-	segments  socket.SegmentCounts
+	// chunks divides data.
+	chunks   []chunk
+	data     bytes.Buffer
+	lastPush time.Time
+	segments socket.SegmentCounts
 }
 
 // Push copies as much of data as fits the window, and returns that length.
@@ -60,8 +62,8 @@ func (q *Queue) Push(data []byte, now time.Time, conditions Conditions, random *
 	if conditions.Jitter > 0 {
 		delay += time.Duration(random.Int64N(int64(conditions.Jitter)))
 	}
-	q.chunks = append(q.chunks, chunk{append([]byte(nil), data...), now.Add(delay)})
-	q.byteCount += len(data)
+	q.chunks = append(q.chunks, chunk{len(data), now.Add(delay)})
+	q.data.Write(data)
 	q.lastPush = now
 	return len(data)
 }
@@ -91,23 +93,23 @@ func (q *Queue) Peek() (data []byte, arrival time.Time) {
 	if len(q.chunks) == 0 {
 		return nil, time.Time{}
 	}
-	return q.chunks[0].data, q.chunks[0].arrival
+	return q.data.Bytes()[:q.chunks[0].byteCount], q.chunks[0].arrival
 }
 
 // Discard removes the first byteCount bytes of the data that Peek returned.
 func (q *Queue) Discard(byteCount int) {
-	q.byteCount -= byteCount
-	if q.chunks[0].data = q.chunks[0].data[byteCount:]; len(q.chunks[0].data) == 0 {
-		q.chunks[0] = chunk{}
+	q.data.Next(byteCount)
+	q.chunks[0].byteCount -= byteCount
+	if q.chunks[0].byteCount == 0 {
 		q.chunks = q.chunks[1:]
 	}
 }
 
 // CountFreeBytes returns how much Push accepts now.
-func (q *Queue) CountFreeBytes() int { return WindowBytes - q.byteCount }
+func (q *Queue) CountFreeBytes() int { return WindowBytes - q.data.Len() }
 
 // IsEmpty reports whether no data is in flight.
-func (q *Queue) IsEmpty() bool { return q.byteCount == 0 }
+func (q *Queue) IsEmpty() bool { return len(q.chunks) == 0 }
 
 // drawLossDelay returns the time that retransmissions add to a write. The sender notices a loss
 // one round trip after its next segment, which is assumed to follow after the same writeGap as
