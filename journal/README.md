@@ -114,6 +114,7 @@ of its time; [docs](../docs/architecture.md) describes the present. Older entrie
 | [Fault runs before 0.2.0](final-fault-runs.md) | Batches of up to 10,000 seeds |
 | [Repeated test runs](repeated-test-runs.md) | Failures that depend on goroutine order |
 | [Differential fuzzing of functions](differential-fuzzing.md) | Random calls compared with PostgreSQL |
+| [Locality of a conventional schema](locality.md) | Children in their parent's region, serial keys that commit locally, and forwarding by key |
 | [Equivalence of queries, dates and templates with PostgreSQL](query-equivalence.md) | Wrong answers that the random queries missed |
 | [Review of the transaction protocols](protocol-review.md) | Defects found by reading the transaction code |
 | [Review of replication](replication-review.md) | Defects found by reading replication, storage and clocks |

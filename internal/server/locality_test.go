@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -138,7 +139,7 @@ func TestLocalOnlyRejectsOtherRegions(t *testing.T) {
 }
 
 // Two open transactions insert the same key in different regions, one by drawing it. At most one may commit.
-func TestS20ConcurrentExplicitKey(t *testing.T) {
+func TestS23ConcurrentExplicitKey(t *testing.T) {
 	const draw, explicit = "INSERT INTO orders DEFAULT VALUES", "INSERT INTO orders (id) VALUES (2)"
 	type step struct {
 		client    int
@@ -169,4 +170,45 @@ func TestS20ConcurrentExplicitKey(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The first inserts of a run all need its record. They must not conflict over writing it.
+func TestFirstDrawsDoNotConflict(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1})
+		servertest.Execute(t, cluster.Connect(1), conventionalSchema)
+		var clients sync.WaitGroup
+		for _, node := range slices.Repeat(cluster.ListNodes(), 5) {
+			connection := cluster.Connect(node)
+			clients.Go(func() {
+				for _, statement := range []string{"BEGIN; INSERT INTO orders DEFAULT VALUES", "COMMIT"} {
+					if _, err := connection.Exec(t.Context(), statement); err != nil {
+						t.Errorf("%s: %v", statement, err)
+					}
+					time.Sleep(time.Second)
+				}
+			})
+		}
+		clients.Wait()
+	})
+}
+
+// A separate transaction would miss the rows of this one, and so cannot start the run for it.
+func TestS23RunStartsBesideUncommittedKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection := servertest.Start(t, servertest.Options{NodesPerRegion: 1}).Connect(1)
+		servertest.Execute(t, connection, conventionalSchema)
+		for _, change := range []string{
+			"INSERT INTO orders VALUES (2, 'eu-west')", "ALTER TABLE orders SET (read_replicas = 0)",
+		} {
+			servertest.Execute(t, connection, "DELETE FROM orders WHERE id = 1; SELECT setval('orders_id_seq', 1, false)")
+			for _, statement := range []string{"BEGIN", change, "INSERT INTO orders DEFAULT VALUES", "COMMIT"} {
+				servertest.Execute(t, connection, statement)
+			}
+			_, err := connection.Exec(t.Context(), "INSERT INTO orders DEFAULT VALUES")
+			if servertest.GetSQLState(err) != pgerrcode.UniqueViolation {
+				t.Errorf("after %s, the duplicate returned %v, expected a unique violation", change, err)
+			}
+		}
+	})
 }

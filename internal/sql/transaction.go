@@ -104,6 +104,7 @@ func (s *Session) beginTxn(options kv.TxnOptions) {
 	options.IsInteractive = t.phase == phaseExplicit && !t.isSentAtOnce
 	options.SchemaUser = s
 	s.usedObjects.Reset()
+	s.execution.SerialRecordReads = s.execution.SerialRecordReads[:0]
 	s.execution.Txn = s.store.Begin(options)
 	t.countedStats, t.hasChangedSchema, t.isSnapshotOutdated = kv.Stats{}, false, false
 	t.pendingChanges = ddl.Pending{}

@@ -1,6 +1,6 @@
 package main
 
-// localityMutations remove S20, and the conditions under which a key determines its region.
+// localityMutations remove S23, and the conditions under which a key determines its region.
 var localityMutations = []mutation{
 	{"sql/dml", "TestScripts", "sql/dml/batch.go",
 		"change.origins.drawn&index.bit == 0 && index.HasSerialRecord()", "false"},
@@ -11,11 +11,12 @@ var localityMutations = []mutation{
 	{"sql/dml", "TestScripts", "sql/table/serial.go", "i == len(scan.Pairs)-1 && !scan.Done", "i < 0"},
 	{"sql/dml", "TestScripts", "sql/table/serial.go", "r.drawCount == 1 && ", ""},
 	{"sql/dml", "TestScripts", "sql/dml/serial.go", "return a.ordinal == ordinal", "return false"},
-	{"server", "TestS20ConcurrentExplicitKey", "sql/table/serial.go",
+	{"server", "TestS23ConcurrentExplicitKey", "sql/table/serial.go",
 		"draw.Value, kv.ReadOptions{})", "draw.Value, kv.ReadOptions{IsUntracked: true})"},
-	{"server", "TestS20ConcurrentExplicitKey", "sql/table/read.go",
-		"Columns: kv.AllColumns, Lock: lock}", "Columns: kv.AllColumns, Lock: lock, IsUntracked: lock == kv.NoLock}"},
-	{"server", "TestS20ConcurrentExplicitKey", "sql/table/serial.go",
+	{"server", "TestS23ConcurrentExplicitKey", "sql/dml/serial.go",
+		"kv.ReadOptions{}", "kv.ReadOptions{IsUntracked: true}"},
+	{"server", "TestS23RunStartsBesideUncommittedKeys", "sql/table/serial.go", "version != schemaVersion", "version == 0"},
+	{"server", "TestS23ConcurrentExplicitKey", "sql/table/serial.go",
 		"kv.ReadOptions{SeeStatementWrites: true}", "kv.ReadOptions{SeeStatementWrites: true, IsUntracked: true}"},
 	{"tools/faults", "TestHealthyClusterWithRandomSQL", "sql/table/serial.go", "if !r.covers(key) {", "if true {"},
 	{"tools/faults", "TestHealthyClusterWithRandomSQL", "sql/dml/action.go",

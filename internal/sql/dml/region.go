@@ -95,7 +95,8 @@ func (p *parentRegion) fillRegion(b *batch, change *rowChange) (err error) {
 
 // findParentHome returns the home of the parent of row, or kv.GlobalHome if there is no such parent.
 func (p *parentRegion) findParentHome(s *exec.State, search *parentSearch, row []types.Value) (kv.RegionID, error) {
-	home := s.LocalRegion
+	homes := p.parentIndex.Layout.Homes
+	home := homes[s.FindNearestHome(homes)]
 	if len(search.foundKey) > 0 {
 		home = kv.GetPartition(search.foundKey).Home
 	}

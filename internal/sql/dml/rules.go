@@ -20,6 +20,7 @@ type rowRules struct {
 	table         *schema.Table
 	layout        *table.Layout
 	namespaceName string
+	schemaVersion int64
 	// readOnlyRegions accept no further rows (S22).
 	readOnlyRegions []kv.RegionID
 	// isReadable is set if the user has SELECT on the table.
@@ -88,6 +89,7 @@ func compileRules(scope *plan.Scope, target *schema.Table) (*rowRules, error) {
 	r := &rowRules{table: target, layout: table.NewLayout(target, scope.Environment.Regions),
 		namespaceName: scope.Environment.Catalog.GetNamespace(target.Namespace).Name, firstSlot: scope.AddRow(target, target.Name)}
 	r.readOnlyRegions = scope.Environment.Catalog.ListReadOnlyRegions()
+	r.schemaVersion = scope.Environment.Catalog.Version
 	r.isReadable = scope.Environment.Catalog.HasPrivilege(scope.Environment.User, target, schema.Select)
 	for ordinal, column := range target.Columns {
 		if column.NotNull {

@@ -4,12 +4,13 @@ import (
 	"slices"
 
 	"regionsql/internal/base/invariant"
+	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
 )
 
-// This file applies S20, which table/serial.go describes, to the rows of a statement.
+// This file applies S23, which table/serial.go describes, to the rows of a statement.
 
 // serialKey is an index with a serial record, whose column an INSERT fills with nextval in every row.
 type serialKey struct {
@@ -20,7 +21,7 @@ type serialKey struct {
 
 // keyOrigins says where the keys of a new row come from. Bit i of a field stands for index i.
 type keyOrigins struct {
-	// fresh keys are known to be stored in no home: they contain a new random UUID, or a draw that passes S20.
+	// fresh keys are known to be stored in no home: they contain a new random UUID, or a draw that passes S23.
 	fresh uint64
 	// drawn keys are draws of the run of their serial record, and so need no marker.
 	drawn uint64
@@ -64,7 +65,7 @@ func (n *insertion) usesOnlyDefault(ordinal int) bool {
 	return !slices.ContainsFunc(n.rows, func(row []exec.Expr) bool { return row[ordinal] != n.defaults[ordinal] })
 }
 
-// isUsuallyFresh reports whether the keys that n inserts into index need no check in other homes, S20 permitting.
+// isUsuallyFresh reports whether the keys that n inserts into index need no check in other homes, S23 permitting.
 func (n *insertion) isUsuallyFresh(index *indexRule) bool {
 	isSerial := slices.ContainsFunc(n.serialKeys, func(key serialKey) bool { return key.dependentIndexes&index.bit != 0 })
 	return isSerial || n.randomIndexes&index.bit != 0
@@ -81,6 +82,12 @@ func (n *insertion) checkDraw(b *batch, ordinal int, value types.Value, origins 
 			continue
 		}
 		invariant.Assert(s.LastDraw.Value == value.Int(), "a serial key is the latest draw")
+		// A transaction that has read the record would conflict with another that replaces it.
+		if !slices.Contains(s.SerialRecordReads, key.index.StorageID) {
+			if err := s.Sequences.MaybeStartRun(s.Ctx, s.Txn, n.schemaVersion, key.index.Index, s.LastDraw); err != nil {
+				return err
+			}
+		}
 		record, err := b.getSerialRecord(key.index)
 		if err != nil {
 			return err
@@ -104,9 +111,12 @@ func (b *batch) getSerialRecord(index *indexRule) (*table.SerialRecord, error) {
 	if record := b.serialRecords[index]; record != nil {
 		return record, nil
 	}
-	record, err := table.ReadSerialRecord(b.state.Ctx, b.state.Txn, index.Index)
+	record, err := table.ReadSerialRecord(b.state.Ctx, b.state.Txn, index.Index, kv.ReadOptions{})
 	if err != nil {
 		return nil, err
+	}
+	if !slices.Contains(b.state.SerialRecordReads, index.StorageID) {
+		b.state.SerialRecordReads = append(b.state.SerialRecordReads, index.StorageID)
 	}
 	if b.serialRecords == nil {
 		b.serialRecords = map[*indexRule]*table.SerialRecord{}
@@ -115,7 +125,7 @@ func (b *batch) getSerialRecord(index *indexRule) (*table.SerialRecord, error) {
 	return record, nil
 }
 
-// markExplicitKey keeps later draws from trusting S20 for the key of row in index, which is not a draw itself.
+// markExplicitKey keeps later draws from trusting S23 for the key of row in index, which is not a draw itself.
 func (b *batch) markExplicitKey(index *indexRule, row []types.Value) error {
 	key := row[index.KeyColumns[0].Ordinal]
 	record, err := b.getSerialRecord(index)

@@ -36,6 +36,7 @@ func (r *indexReader) usesHomeRule() bool {
 // the rule has no result, as for a NULL, keeps all homes.
 func (r *indexReader) applyHomeRule(bounds []int) error {
 	rule, row := r.access.HomeRule, r.s.Slots[r.read.FirstSlot:]
+	homes := r.access.Index.Layout.Homes
 	r.keys, r.keyBytes, r.positions = r.keys[:0], r.keyBytes[:0], r.positions[:0]
 	for group := range len(bounds) - 1 {
 		hasValues := r.decodeRuleColumns(r.scans[bounds[group]].Span.Start, row)
@@ -49,7 +50,7 @@ func (r *indexReader) applyHomeRule(bounds []int) error {
 			continue
 		}
 		start := len(r.keyBytes)
-		r.keyBytes = rule.Parent.AppendPrefix(r.keyBytes, r.s.LocalRegion)
+		r.keyBytes = rule.Parent.AppendPrefix(r.keyBytes, homes[r.s.FindNearestHome(homes)])
 		for i, ordinal := range rule.Ordinals {
 			r.keyBytes = types.AppendKey(r.keyBytes, row[ordinal], rule.Parent.KeyColumns[i].Order)
 		}

@@ -43,6 +43,8 @@ type Context struct {
 	Sequences   *table.Sequences
 	// LastDraw is set by each call of nextval.
 	LastDraw table.Draw
+	// SerialRecordReads holds the StorageID of each index whose table.SerialRecord Txn has read.
+	SerialRecordReads []uint32
 	// MemoryLimit bounds the bytes that one statement buffers. Zero is DefaultMemoryLimit.
 	MemoryLimit int64
 	// TemporaryFiles, unless nil, lets sorts and grouping exceed MemoryLimit.

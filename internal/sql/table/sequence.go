@@ -58,7 +58,7 @@ type block struct{ next, count, generation, run int64 }
 type Draw struct {
 	Value int64
 	// Run, unless zero, identifies a series of reservations, each above the one before. So no two draws are equal
-	// in both fields, whatever setval, RESTART or CYCLE do (S20).
+	// in both fields, whatever setval, RESTART or CYCLE do (S23).
 	Run int64
 }
 

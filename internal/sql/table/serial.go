@@ -5,12 +5,13 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"time"
 
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/types"
 )
 
-// S20 lets an insert skip the other regions' check of a key that nextval has just returned.
+// S23 lets an insert skip the other regions' check of a key that nextval has just returned.
 //
 // An index with HasSerialRecord may have a record in the global group: a Draw.Run and a floor. It may also have
 // markers there, each for a run and a bucket of consecutive keys. The invariant: each stored key above the floor
@@ -22,6 +23,8 @@ const (
 	bucketBits = 6
 	// maxInspectedKeys bounds the keys of each home that a new record marks. Its floor covers the others.
 	maxInspectedKeys = 64
+	// startLockTimeout ends a wait of MaybeStartRun for a lock, whose holder may be waiting for the caller.
+	startLockTimeout = time.Second
 )
 
 // The columns of a serial record.
@@ -30,7 +33,7 @@ const (
 	recordFloorColumn kv.ColumnID = 2
 )
 
-// HasSerialRecord reports whether every writer of x must maintain S20. It ignores the column's default, which
+// HasSerialRecord reports whether every writer of x must maintain S23. It ignores the column's default, which
 // can change while the index keeps its storage.
 func (x *Index) HasSerialRecord() bool {
 	if !x.Unique || !x.SpansHomes || x.Predicate != "" {
@@ -56,10 +59,10 @@ type SerialRecord struct {
 	hasForeignDraw      bool
 }
 
-// ReadSerialRecord reads the record of index. The transaction then conflicts with its replacement.
-func ReadSerialRecord(ctx context.Context, txn kv.Txn, index *Index) (*SerialRecord, error) {
+// ReadSerialRecord reads the record of index. Unless the read is untracked, txn conflicts with its replacement.
+func ReadSerialRecord(ctx context.Context, txn kv.Txn, index *Index, options kv.ReadOptions) (*SerialRecord, error) {
 	r := &SerialRecord{index: index}
-	row, err := GetRow(ctx, txn, r.getKey(0, 0), kv.NoLock)
+	row, err := r.getRow(ctx, txn, 0, 0, options)
 	r.run, _ = row.GetInt(recordRunColumn)
 	r.floor, _ = row.GetInt(recordFloorColumn)
 	return r, err
@@ -69,6 +72,13 @@ func ReadSerialRecord(ctx context.Context, txn kv.Txn, index *Index) (*SerialRec
 func (r *SerialRecord) getKey(run, bucket int64) []byte {
 	key := binary.BigEndian.AppendUint64(r.index.AppendSerialPrefix(nil), uint64(run))
 	return binary.BigEndian.AppendUint64(key, uint64(bucket))
+}
+
+func (r *SerialRecord) getRow(ctx context.Context, txn kv.Txn, run, bucket int64, options kv.ReadOptions) (kv.Row, error) {
+	rows := make([]kv.Row, 1)
+	options.Columns, options.SeeStatementWrites = kv.AllColumns, true
+	err := txn.Get(ctx, [][]byte{r.getKey(run, bucket)}, options, rows)
+	return rows[0], err
 }
 
 // covers reports whether key is above the floor of a record.
@@ -90,7 +100,7 @@ const (
 // absent or of another run. A later one cannot, because the statement may still buffer the rows of earlier draws.
 func (r *SerialRecord) CheckDraw(ctx context.Context, txn kv.Txn, draw Draw) (DrawStatus, error) {
 	r.drawCount++
-	if r.drawCount == 1 && draw.Run != r.run && draw.Run != 0 {
+	if r.drawCount == 1 && r.needsRun(draw) {
 		if err := r.startRun(ctx, txn, draw); err != nil {
 			return ForeignDraw, err
 		}
@@ -127,12 +137,35 @@ func (r *SerialRecord) readMarker(ctx context.Context, txn kv.Txn, key int64, op
 	if r.hasBucket && r.bucket == bucket {
 		return nil
 	}
-	rows := make([]kv.Row, 1)
-	options.SeeStatementWrites = true
-	err := txn.Get(ctx, [][]byte{r.getKey(r.run, bucket)}, options, rows)
-	r.bucket, r.hasBucket, r.isMarked = bucket, err == nil, rows[0] != nil
+	row, err := r.getRow(ctx, txn, r.run, bucket, options)
+	r.bucket, r.hasBucket, r.isMarked = bucket, err == nil, row != nil
 	return err
 }
+
+// MaybeStartRun tries to write the record for the run of draw in a separate transaction, if caller sees no such record.
+// Otherwise all concurrent first inserts of a run would write it, and only one of them could commit.
+func (s *Sequences) MaybeStartRun(ctx context.Context, caller kv.Txn, schemaVersion int64, index *Index, draw Draw) error {
+	record, err := ReadSerialRecord(ctx, caller, index, kv.ReadOptions{IsUntracked: true})
+	if err != nil || !record.needsRun(draw) {
+		return err
+	}
+	// After a failure, CheckDraw writes the record in caller.
+	_ = s.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
+		txn.BeginStatement(kv.StatementOptions{LockTimeout: startLockTimeout})
+		// The index of another schema may have further homes, or rows that caller has not committed.
+		if version, err := txn.GetSchemaVersion(ctx); err != nil || version != schemaVersion {
+			return err
+		}
+		record, err := ReadSerialRecord(ctx, txn, index, kv.ReadOptions{})
+		if err != nil || !record.needsRun(draw) {
+			return err
+		}
+		return record.startRun(ctx, txn, draw)
+	})
+	return caller.RefreshSnapshot(ctx)
+}
+
+func (r *SerialRecord) needsRun(draw Draw) bool { return draw.Run != r.run && draw.Run != 0 }
 
 // startRun writes a record for the run of draw. Stored keys that the run has yet to reach get markers, so a few
 // outliers do not raise the floor above all its values.

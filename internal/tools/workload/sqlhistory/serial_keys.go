@@ -14,7 +14,7 @@ import (
 )
 
 // All clients share one sequence, so no history can model it. Instead, clients in every region insert tickets
-// whose explicit keys are aimed at the next draws, and rewind the sequence. No key may ever be stored twice (S20).
+// whose explicit keys are aimed at the next draws, and rewind the sequence. No key may ever be stored twice (S23).
 
 const (
 	duplicateSerialKey = "two rows have the same serial key"
