@@ -48,7 +48,7 @@ func BenchmarkRead(b *testing.B) {
 				batch[i] = append(batch[i][:0], keys[(number+i*2000)%(2*rowCount)]...)
 			}
 			if isPrefetched {
-				store.Prefetch(batch[:])
+				return store.MultiGet(batch[:], nil, func(kv.Row, hlc.Timestamp) {})
 			}
 			for i := 0; i < len(batch) && err == nil; i++ {
 				_, _, err = store.Get(batch[i])

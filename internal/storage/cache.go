@@ -11,9 +11,6 @@ import (
 	"regionsql/internal/kv"
 )
 
-// MaxPrefetchedKeys bounds the argument of GroupStore.Prefetch.
-const MaxPrefetchedKeys = 32
-
 type indexPrefix [kv.IndexPrefixLength]byte
 
 // cachedIndex is the part of the page cache that holds one index of one group. Keys omit the prefix.
@@ -43,12 +40,7 @@ func (c *cachedIndex) get(key []byte, memory *arena.Arena[byte]) (value []byte, 
 	if covering == nil {
 		return nil, false
 	}
-	row, found := covering.search(key)
-	if !found {
-		return nil, true
-	}
-	_, value = covering.getRow(row)
-	return memory.Clone(value), len(value) > 0
+	return covering.copyValue(key, memory)
 }
 
 // findForReadLocked returns the page that contains target, or asks the loader for it and returns nil.
@@ -62,24 +54,6 @@ func (c *cachedIndex) findForReadLocked(target keylist.Position) *page {
 	c.hits.Add(1)
 	covering.markReferenced()
 	return covering
-}
-
-// prefetch loads into the processor's cache what get will touch for those of fullKeys that lie in
-// the index. Each loop starts one step of every lookup, so that their cache misses overlap.
-func (c *cachedIndex) prefetch(fullKeys [][]byte) {
-	var pages [MaxPrefetchedKeys]*page
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	for i, fullKey := range fullKeys {
-		if key, isInIndex := bytes.CutPrefix(fullKey, c.prefix[:]); isInIndex {
-			pages[i] = c.directory.findFloor(keylist.Position{Key: key})
-		}
-	}
-	for i, fullKey := range fullKeys {
-		if pages[i] != nil {
-			pages[i].prefetchRow(fullKey[len(c.prefix):])
-		}
-	}
 }
 
 // pageScan is a scan in progress. rest is the span that remains, with full keys.

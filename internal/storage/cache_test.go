@@ -81,10 +81,27 @@ func applyRandomChange(random *rand.Rand, batch *Batch, model []modelRow, maxPad
 	}
 }
 
+func checkMultiGet(t *testing.T, store *GroupStore, expected []modelRow) {
+	expected = append(expected, expected[len(expected)/2])
+	var keys [][]byte
+	for _, entry := range expected {
+		keys = append(keys, entry.key)
+	}
+	err := store.MultiGet(keys, nil, func(row kv.Row, timestamp hlc.Timestamp) {
+		if !bytes.Equal(row, expected[0].row) || timestamp != expected[0].timestamp {
+			t.Fatalf("MultiGet returned %.20q at %d for %q, expected %.20q", row, timestamp, expected[0].key, expected[0].row)
+		}
+		expected = expected[1:]
+	})
+	if err != nil || len(expected) > 0 {
+		t.Fatalf("MultiGet omitted %d keys, with error %v", len(expected), err)
+	}
+}
+
 func checkRandomReads(t *testing.T, random *rand.Rand, store *GroupStore, model []modelRow) {
 	first := random.IntN(len(model))
 	entry, end, reverse := model[first], min(first+random.IntN(1+random.IntN(80)), len(model)-1), random.IntN(2) == 0
-	store.Prefetch([][]byte{entry.key, model[random.IntN(len(model))].key})
+	checkMultiGet(t, store, append([]modelRow{model[random.IntN(len(model))]}, model[first:min(end, first+8)]...))
 	row, timestamp, err := store.Get(entry.key)
 	if err != nil || !bytes.Equal(row, entry.row) || timestamp != entry.timestamp {
 		t.Fatalf("Get(%q) = %.20q at %d with error %v, expected %.20q at %d", entry.key, row, timestamp, err, entry.row, entry.timestamp)

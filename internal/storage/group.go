@@ -63,13 +63,6 @@ func (g *GroupStore) GetInArena(key []byte, memory *arena.Arena[byte]) (kv.Row, 
 	return g.view.Get(key)
 }
 
-// Prefetch speeds up the next Get of each of keys, of which there are 1 to MaxPrefetchedKeys.
-func (g *GroupStore) Prefetch(keys [][]byte) {
-	if index := g.findIndex(keys[0]); index != nil {
-		index.prefetch(keys)
-	}
-}
-
 var pageScanPool = sync.Pool{New: func() any { return new(pageScan) }}
 
 // Scan implements Reader. It reads cached pages, and Pebble from the first one that is missing.

@@ -6,7 +6,9 @@ import (
 	"sort"
 	"sync/atomic"
 
+	"regionsql/internal/base/arena"
 	"regionsql/internal/base/prefetch"
+	"regionsql/internal/kv"
 )
 
 const (
@@ -133,6 +135,20 @@ func (p *page) search(key []byte) (row int, found bool) {
 		return bytes.Compare(suffix, candidate)
 	})
 	return first + row, found
+}
+
+func (p *page) covers(key []byte) bool {
+	return kv.Span{Start: p.getStart(), End: p.getEnd()}.Contains(key)
+}
+
+// copyValue is cachedIndex.get for a key that p covers.
+func (p *page) copyValue(key []byte, memory *arena.Arena[byte]) (value []byte, isCached bool) {
+	row, found := p.search(key)
+	if !found {
+		return nil, true
+	}
+	_, value = p.getRow(row)
+	return memory.Clone(value), len(value) > 0
 }
 
 func (p *page) countRowsBelow(key []byte) int {

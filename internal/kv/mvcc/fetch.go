@@ -156,10 +156,10 @@ func (f *Fetched) fetchRows(reader storage.Reader, keys [][]byte) error {
 	}
 	store, isCached := reader.(*storage.GroupStore)
 	f.rows = slices.Grow(f.rows, len(keys))
-	for i, key := range keys {
-		if i%storage.MaxPrefetchedKeys == 0 && i+1 < len(keys) && isCached && len(emptySpans) == 0 {
-			store.Prefetch(keys[i:min(i+storage.MaxPrefetchedKeys, len(keys))])
-		}
+	if isCached && len(keys) > 1 && len(emptySpans) == 0 {
+		return f.fetchCachedRows(store, keys)
+	}
+	for _, key := range keys {
 		var stored storedRow
 		switch {
 		case slices.ContainsFunc(emptySpans, func(span kv.Span) bool { return span.Contains(key) }):
@@ -172,6 +172,16 @@ func (f *Fetched) fetchRows(reader storage.Reader, keys [][]byte) error {
 			return err
 		}
 		f.rows = append(f.rows, stored)
+	}
+	return nil
+}
+
+func (f *Fetched) fetchCachedRows(store *storage.GroupStore, keys [][]byte) error {
+	addRow := func(row kv.Row, timestamp hlc.Timestamp) { f.rows = append(f.rows, storedRow{row, timestamp}) }
+	for batch := range slices.Chunk(keys, storage.MaxMultiGetKeys) {
+		if err := store.MultiGet(batch, f.Memory.Bytes, addRow); err != nil {
+			return err
+		}
 	}
 	return nil
 }
