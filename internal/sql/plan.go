@@ -32,8 +32,9 @@ type compiledPlan struct {
 	tableLocks   []sessionlock.Lock
 	batchesLocks bool
 	family       *planFamily
-	// class is set in the specializations of family.
-	class plan.Class
+	// class and assumptions are set in the specializations of family.
+	class       plan.Class
+	assumptions plan.Assumptions
 }
 
 func (p *compiledPlan) isValidFor(key planKey) bool { return p.key == key && !p.family.isOutdated() }
@@ -62,6 +63,8 @@ func (s *Session) compilePlan(st *statement, declaredTypes []types.Type,
 		statistics.GetTable = s.engine.config.GetTableStatistics
 	}
 	compiled, err := plan.Compile(environment, st.Node, slices.Clone(declaredTypes))
+	// The plan outlives the session, which these refer to.
+	statistics.GetTable, statistics.Arguments = nil, plan.Arguments{}
 	if err != nil {
 		return nil, err
 	}

@@ -61,7 +61,8 @@ func (s *Session) compileFamily(st *statement, declaredTypes []types.Type) (*com
 	return compiled, nil
 }
 
-// specializePlan replaces p.plan with the member of its family that suits values.
+// specializePlan replaces p.plan with the member of its family that suits values. Every execution
+// must call it, because the plan of the previous one may have assumptions.
 func (s *Session) specializePlan(p *prepared, values []types.Value) error {
 	family := p.plan.family
 	for _, entry := range family.used {
@@ -70,22 +71,24 @@ func (s *Session) specializePlan(p *prepared, values []types.Value) error {
 	if !family.classifier.HasClasses() {
 		return nil
 	}
-	class := family.classifier.Classify(plan.Arguments{Context: &s.execution, Parameters: values})
+	arguments := plan.Arguments{Context: &s.execution, Parameters: values}
+	class := family.classifier.Classify(arguments)
 	plans := *family.specializations.Load()
 	for _, candidate := range plans {
-		if candidate.class == class {
+		if candidate.class == class && candidate.assumptions.HoldFor(arguments) {
 			p.plan = candidate
 			return nil
 		}
 	}
-	compiled, err := s.compilePlan(p.statement, p.plan.declaredTypes, &plan.Statistics{
+	statistics := &plan.Statistics{
 		GetTable:  func(t *schema.Table) *tablestats.Table { return s.getTableStatistics(t.OID).GetStatistics() },
-		Arguments: &plan.Arguments{Context: &s.execution, Parameters: values},
-	})
+		Arguments: arguments,
+	}
+	compiled, err := s.compilePlan(p.statement, p.plan.declaredTypes, statistics)
 	if err != nil {
 		return err
 	}
-	compiled.family, compiled.class = family, class
+	compiled.family, compiled.class, compiled.assumptions = family, class, statistics.Assumptions
 	// A concurrent update may be lost, which costs only another compilation.
 	updated := append([]*compiledPlan{compiled}, plans[:min(len(plans), maxPlanClasses-1)]...)
 	family.specializations.Store(&updated)

@@ -74,6 +74,10 @@ func TestPlansReadFewRowsWithAndWithoutStatistics(t *testing.T) {
 			"SELECT id, 'ticket' FROM tickets UNION ALL SELECT id, name FROM users ORDER BY 1 DESC LIMIT 5",
 			"SELECT u.name, count(*) FROM users u JOIN tickets ON user_id = u.id GROUP BY u.id ORDER BY u.id LIMIT 2",
 			"SELECT id, rank() OVER (PARTITION BY user_id ORDER BY score) FROM tickets LIMIT 5",
+			"SELECT score, tenant_id, count(*) FROM tickets GROUP BY 1, 2 LIMIT 1",
+			"SELECT id, rank() OVER (ORDER BY created_on DESC) FROM tickets LIMIT 5",
+			"SELECT * FROM (SELECT *, row_number() OVER (ORDER BY id) AS n FROM tickets) t WHERE n BETWEEN 21 AND 40",
+			"SELECT max(created_on) FROM tickets JOIN users u ON u.id = user_id",
 			"SELECT * FROM tickets WHERE created_on >= date '2023-06-05' - interval '7 days'",
 			"SELECT * FROM tickets WHERE created_on = timestamptz '2021-01-01'",
 		} {
@@ -113,6 +117,28 @@ func TestStatisticsSelectThePlanForEachValue(t *testing.T) {
 	expectFewRows(t, connection, 50, twoIndexes, 1, "spam")
 	expectFewRows(t, connection, 50, twoIndexes, 5, "open")
 	expectFewRows(t, connection, 500, "SELECT t.* FROM tickets t JOIN users u ON u.id = user_id WHERE name = 'user 7'")
+	const search = "SELECT t.* FROM tickets t JOIN users u ON u.id = user_id WHERE upper(name) " +
+		"LIKE '%' || $1 || '%' ORDER BY t.id LIMIT 5"
+	expectFewRows(t, connection, 500, search, "R 499")
+	expectFewRows(t, connection, 50, search, "SER")
+}
+
+func TestOptionalFiltersUseAnIndexAndKeepTheirResult(t *testing.T) {
+	const query = `SELECT count(*) FROM tickets
+		WHERE ($1::int IS NULL OR user_id = $1) AND (id = $2 OR coalesce($2, 0) = 0)`
+	connection := connectToTickets(t, nil)
+	expectFewRows(t, connection, 10, query, 5, nil)
+	expectFewRows(t, connection, 1, query, nil, 7)
+	for range 2 {
+		for _, test := range []struct {
+			user, id any
+			expected int
+		}{{5, nil, 10}, {nil, nil, 5000}, {nil, 7, 1}, {7, 0, 10}, {5, 7, 0}, {7, 507, 1}} {
+			if count := servertest.QueryValue[int](t, connection, query, test.user, test.id); count != test.expected {
+				t.Errorf("counted %d rows, expected %+v", count, test)
+			}
+		}
+	}
 }
 
 func TestPlanIsCompiledOnceForEachClassOfValues(t *testing.T) {

@@ -10,7 +10,7 @@ func (g *Generator) GeneratePlanningWorkload(statementCount int) Workload {
 	workload := g.GenerateQueryWorkload(statementCount)
 	for i := len(workload.Tables); i < len(workload.Statements); i += 2 {
 		generate := pick(g, g.generateOrderedGroups, g.generateOrderedUnion, g.generateOrderedJoin,
-			g.generateOrderedJoin, g.generateOrderedWindow, g.generateDateRange)
+			g.generateOrderedJoin, g.generateOrderedWindow, g.generateDateRange, g.generateNumberedPage)
 		statement := Statement{Text: generate(), IsOrdered: true}
 		workload.Statements[i] = pick(g, statement, statement.Parameterize())
 	}
@@ -20,7 +20,11 @@ func (g *Generator) GeneratePlanningWorkload(statementCount int) Workload {
 func (g *Generator) pickIntegerColumn() string { return pick(g, "id", "id", "c", "a", "b", "u") }
 
 func (g *Generator) generateFilteredTable() string {
-	return pick(g, g.tables...) + g.emitSometimes(50, g.generateWhere(tableColumns, scope{}))
+	optionalFilters := " WHERE " + g.generateList(2, " AND ", func() string {
+		return fmt.Sprintf("(nullif(%s, 3) < %s OR %s)", g.generateLiteral(integerType), g.generateLiteral(integerType),
+			g.generatePredicate(tableColumns, scope{}))
+	})
+	return pick(g, g.tables...) + pick(g, "", "", g.generateWhere(tableColumns, scope{}), optionalFilters)
 }
 
 // generateLeadingOrder orders by all of three columns, mostly from the first to the last.
@@ -72,6 +76,9 @@ func (g *Generator) generateOrderedJoin() string {
 	}
 	from := pick(g, g.tables...) + " l" + generateJoin("r") + g.emitSometimes(50, generateJoin("m")) +
 		g.emitSometimes(50, " WHERE "+generateArm()+" OR "+generateArm())
+	if g.isChosen(15) {
+		return fmt.Sprintf("SELECT min(l.%s), max(r.%s) FROM %s", g.pickIntegerColumn(), g.pickIntegerColumn(), from)
+	}
 	format := pick(g, "SELECT l.%s, %s, r.s FROM %s", "SELECT l.%s, %s, sum(r.a) FROM %s GROUP BY 1, 2")
 	return fmt.Sprintf(format, g.pickIntegerColumn(), pick(g, "l.c", "l.id", "r.id"), from) + g.generateLeadingOrder()
 }
@@ -79,8 +86,17 @@ func (g *Generator) generateOrderedJoin() string {
 func (g *Generator) generateOrderedWindow() string {
 	first, second := g.pickIntegerColumn(), g.pickIntegerColumn()
 	window := pick(g, "", "PARTITION BY #", "ORDER BY #", "PARTITION BY # ORDER BY "+second+g.generateDirection())
-	return fmt.Sprintf("SELECT %s, %s, %s OVER (%s) FROM %s", first, second, pick(g, "count(*)", "rank()", "sum(a)"),
+	call := pick(g, "count(*)", "rank()", "dense_rank()", "sum(a)")
+	return fmt.Sprintf("SELECT %s, %s, %s OVER (%s) FROM %s", first, second, call,
 		strings.Replace(window, "#", first, 1), g.generateFilteredTable()) + g.generateLeadingOrder()
+}
+
+// generateNumberedPage multiplies a table's rows, so that a page may end before they do.
+func (g *Generator) generateNumberedPage() string {
+	return fmt.Sprintf(`SELECT * FROM (SELECT row_number() OVER w AS k, id, %s OVER w FROM generate_series(1, 4) copy, %s
+		WINDOW w AS (%s%s, copy)) page WHERE k %s 12 * %s`, pick(g, "rank()", "lead(a)", "sum(a)"), g.generateFilteredTable(),
+		g.emitSometimes(25, "PARTITION BY c"), g.generateRowOrder(), g.pickComparison(), g.generateLiteral(integerType),
+	) + g.generateLeadingOrder()
 }
 
 func (g *Generator) generateDateRange() string {

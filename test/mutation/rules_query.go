@@ -18,4 +18,8 @@ var queryMutations = []mutation{
 		"key.order != available[i].order || ", ""},
 	{"../test/differential", "TestStatisticsChangeNoResult", "sql/plan/set_operation.go",
 		"left.isOrdered && right.isOrdered", "left.isOrdered || right.isOrdered"},
+	{"../test/differential", "TestStatisticsChangeNoResult", "sql/plan/join_method.go",
+		"table.selectAccess(request{filters: r.on}).isSingleRow", "table.selectAccess(request{filters: r.on}).rowCount == 1"},
+	{"sql", "TestOptionalFiltersUseAnIndexAndKeepTheirResult", "sql/plan_family.go",
+		" && candidate.assumptions.HoldFor(arguments)", ""},
 }

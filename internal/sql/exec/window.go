@@ -53,6 +53,9 @@ func (n *Window) Prepare(needed SlotSet) SlotSet {
 func (n *Window) Describe() Description { return describeNode("Window", n.Input).withCalls(n.Calls) }
 
 func (n *Window) NewIterator(s *State) Iterator {
+	if n.IsStreaming() {
+		return &rankingIterator{Window: n, s: s, input: s.NewIterator(n.Input), orderSlots: ListSortSlots(n.Order)}
+	}
 	it := &windowIterator{Window: n, s: s, orderSlots: ListSortSlots(n.Order)}
 	it.input = newGroupReader(s, n.Input, n.saved, n.PartitionSlots)
 	for _, call := range n.Calls {

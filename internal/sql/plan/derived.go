@@ -43,6 +43,7 @@ func (d derivedSource) plan(c *compiler, requested request) path {
 	if len(remaining) > 0 {
 		inner.rowGoal = widenRowGoal(inner.rowGoal)
 	}
+	d.query = d.limitByRowNumber(remaining)
 	q, isOrdered := d.applyOrdering(requested.ordering)
 	result, projection := q.plan(c, inner), &exec.Project{}
 	for i, slot := range d.slots {
@@ -51,6 +52,28 @@ func (d derivedSource) plan(c *compiler, requested request) path {
 	projection.Input = result.node
 	result = path{node: projection, estimate: result.estimate, isOrdered: isOrdered}
 	return c.addFilters(result, remaining, requested.rowGoal)
+}
+
+// limitByRowNumber returns the query with a LIMIT if one of filters rejects all rows after some row_number().
+func (d derivedSource) limitByRowNumber(filters []exec.Expr) *query {
+	q := d.query
+	keepsWindowRows := q.acceptsFilters() && q.ordering == nil && q.distinctKeys == nil && q.setCalls == nil
+	if !keepsWindowRows || len(q.windows) != 1 || len(q.windows[0].partition) > 0 {
+		return q
+	}
+	for _, term := range slices.Concat(mapSlice(filters, listComparisons)...) {
+		slot := getSlot(term.subject)
+		isUpperBound := slices.Contains([]string{"<", "<=", "="}, term.operator) && exec.IsStatementConstant(term.operand)
+		isRowNumber := func(call *exec.AggregateCall) bool {
+			return call.Function.Name == "row_number" && call.Slot == getSlot(q.columns[slot-d.slots[0]].value)
+		}
+		if isUpperBound && d.slots.Contains(slot) && slices.ContainsFunc(q.windows[0].calls, isRowNumber) {
+			limited := *q
+			limited.limit = widenRowGoal(term.operand) // The operand may be negative.
+			return &limited
+		}
+	}
+	return q
 }
 
 // applyOrdering returns a query with the same rows, and whether those follow ordering.

@@ -15,11 +15,13 @@ func (p *joinPlanner) planFirst(r *relation, conditions []exec.Expr) path {
 	requested := p.requested
 	requested.filters = conditions
 	direct := r.source.plan(p.compiler, requested)
-	if _, shared := r.splitConditions(conditions); len(shared) == 0 || !r.isConstant() || !p.canSearch() {
+	_, shared := r.splitConditions(conditions)
+	if len(shared) == 0 || direct.isOrdered || !r.isConstant() || !p.canSearch() {
 		return direct
 	}
 	hashed, right := p.planHashJoin(singleRowPath, r, conditions)
-	if len(hashed.node.(*exec.HashJoin).LeftKeys) == 0 || direct.cost < right.cost/2 || direct.isSingleRow {
+	isNarrowed := direct.cost < right.cost/2
+	if len(hashed.node.(*exec.HashJoin).LeftKeys) == 0 || isNarrowed || direct.isSingleRow {
 		return direct
 	}
 	return hashed

@@ -66,33 +66,59 @@ func (p *pipeline) getReadFraction(rowCount float64) float64 {
 }
 
 // listInputOrder returns the order that the first operator after WHERE could use. Its keys are slots.
-func (q *query) listInputOrder() []sortKey {
+func (p *pipeline) listInputOrder() []sortKey {
+	q := p.query
 	switch {
 	case q.expansion != nil:
 		return nil
 	case q.isGrouped:
-		return q.listGroupOrder()
+		return p.listGroupOrder()
 	case q.windows != nil:
 		return q.windows[len(q.windows)-1].listSortKeys()
 	}
 	return q.ordering
 }
 
-// listGroupOrder returns an order of all group keys that agrees with ORDER BY as far as possible.
-func (q *query) listGroupOrder() (keys []sortKey) {
+// listGroupOrder returns an order of all group keys that agrees with ORDER BY, and then with an index.
+func (p *pipeline) listGroupOrder() (keys []sortKey) {
 	var order types.KeyOrder
-	for _, key := range q.ordering {
-		if !containsEqual(q.groupKeys, key.value) {
+	for _, key := range p.ordering {
+		if !containsEqual(p.groupKeys, key.value) {
 			break
 		}
 		keys, order = append(keys, key), key.order
 	}
-	for _, value := range q.groupKeys {
+	for _, value := range slices.Concat(p.listIndexedGroupKeys(), p.groupKeys) {
 		if !containsEqual(listKeyValues(keys), value) {
 			keys = append(keys, sortKey{value, order})
 		}
 	}
 	return keys
+}
+
+// listIndexedGroupKeys returns the longest run of group keys with which an index starts.
+func (p *pipeline) listIndexedGroupKeys() (longest []exec.Expr) {
+	table := p.findTable(mapSlice(p.groupKeys, p.expandValue)...)
+	if table == nil {
+		return nil
+	}
+	for _, index := range table.indexes {
+		var run []exec.Expr
+		for _, key := range index.keys {
+			position := slices.IndexFunc(p.groupKeys, func(k exec.Expr) bool { return areSameValue(p.expandValue(k), key) })
+			if position < 0 {
+				break
+			}
+			run = append(run, p.groupKeys[position])
+		}
+		if len(run) > len(longest) {
+			longest = run
+		}
+		if index.IsPrimary() && len(run) == len(index.keys) {
+			break // The other keys depend on these.
+		}
+	}
+	return longest
 }
 
 func listKeyValues(keys []sortKey) []exec.Expr {
@@ -147,7 +173,7 @@ func (p *pipeline) addSort(input path, available, keys []sortKey, rowLimit exec.
 // max and that costs less than complete. Otherwise it returns complete.
 func (p *pipeline) planExtrema(complete path) path {
 	isPlainAggregate := p.groupKeys == nil && p.aggregates != nil && !p.hasSideEffects
-	if !isPlainAggregate || len(p.from.relations) != 1 || complete.isSingleRow {
+	if !isPlainAggregate || complete.isSingleRow {
 		return complete
 	}
 	rows := &exec.Append{Slots: p.from.listSlots()}

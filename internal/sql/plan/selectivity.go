@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/tablestats"
 	"regionsql/internal/sql/types"
 )
@@ -27,8 +28,8 @@ const (
 	boundSelectivity   = 0.1
 	patternSelectivity = 0.02
 	otherSelectivity   = 0.4
-	// minRangeSelectivity is the share of a range beyond the sampled values, such as the latest times.
-	minRangeSelectivity = 0.0001
+	// minSelectivity is the share of rows that the sample lacks, such as those with the latest times.
+	minSelectivity = 0.0001
 )
 
 // columnEstimate is what is known or assumed about the values of an expression.
@@ -50,9 +51,9 @@ func (c *compiler) estimateSelectivity(filters []exec.Expr) float64 {
 	return estimator{compiler: c}.estimateConjunction(filters)
 }
 
-// findTable returns the table that has every column of expression, or nil.
-func (c *compiler) findTable(expression exec.Expr) *tableSource {
-	slots := exec.CollectSlots(expression)
+// findTable returns the table that has every column of expressions, or nil.
+func (c *compiler) findTable(expressions ...exec.Expr) *tableSource {
+	slots := exec.CollectSlots(expressions...)
 	if len(slots) == 0 {
 		return nil
 	}
@@ -109,6 +110,10 @@ func guessDistinctCount(table *tableSource, expression exec.Expr) float64 {
 
 // findColumnComparison reads filter as a comparison of a table's columns with something else, or returns nil.
 func (e estimator) findColumnComparison(filter exec.Expr) []comparison {
+	call, isCall := filter.(*exec.Call)
+	if isCall && (call.Function == notFunction || call.Function.Name == "~~") {
+		return nil
+	}
 	terms := filterSlice(listComparisons(filter), func(term comparison) bool {
 		return len(exec.CollectSlots(term.subject)) > 0
 	})
@@ -128,11 +133,6 @@ func (e estimator) estimateConjunction(filters []exec.Expr) float64 {
 	selectivity := 1.0
 	var terms []comparison
 	for _, filter := range filters {
-		call, isCall := filter.(*exec.Call)
-		if isCall && call.Function == notFunction {
-			selectivity *= 1 - e.estimateConjunction(exec.SplitConjuncts(call.Arguments[0]))
-			continue
-		}
 		comparisons := e.findColumnComparison(filter)
 		if len(comparisons) == 0 {
 			selectivity *= e.estimateOther(filter)
@@ -151,11 +151,53 @@ func (e estimator) estimateOther(filter exec.Expr) float64 {
 		}
 		return 1 - rejectedFraction
 	case *exec.Call:
-		if slices.Contains([]string{"~~", "~~*", "~", "~*", "@>", "&&"}, condition.Function.Name) {
+		switch condition.Function.Name {
+		case notFunction.Name:
+			return 1 - e.estimateConjunction(exec.SplitConjuncts(condition.Arguments[0]))
+		case "~~", "~~*":
+			return e.estimateLike(condition)
+		case "~", "~*", "@>", "&&":
 			return patternSelectivity
 		}
 	}
 	return otherSelectivity
+}
+
+// estimateLike tries the pattern on the histogram of a text column, which may be converted by upper or lower.
+func (e estimator) estimateLike(like *exec.Call) float64 {
+	text, pattern := stripCasts(like.Arguments[0]), like.Arguments[1]
+	if call, isCall := text.(*exec.Call); isCall && (call.Function.Name == "upper" || call.Function.Name == "lower") {
+		text = stripCasts(call.Arguments[0])
+	}
+	column := e.describeColumn(text)
+	if column.histogram == nil || !table.IsText(text.Type()) {
+		return patternSelectivity
+	}
+	key := estimateKey{getSlot(text), [2]exec.Expr{pattern, like}}
+	return e.estimateForArguments(key, func(values evaluator) float64 {
+		value, isKnown := values.evaluate(pattern)
+		if !isKnown {
+			return column.rowCount * patternSelectivity
+		}
+		return column.rowCount * max(minSelectivity, estimatePattern(column.histogram, like, text, value))
+	}) / column.rowCount
+}
+
+// estimatePattern returns the selectivity of like for pattern. histogram describes text, which is part of like.
+func estimatePattern(histogram *tablestats.Column, like *exec.Call, text exec.Expr, pattern types.Value) float64 {
+	prefix := getPatternPrefix(pattern)
+	if prefix != "" && like.Function.Name == "~~" && areSameValue(text, like.Arguments[0]) {
+		return histogram.EstimateBelow(types.NewString(prefix+"\xFF"), false) -
+			histogram.EstimateBelow(types.NewString(prefix), false)
+	}
+	sampled, state := exec.NewConstant(text.Type(), types.Null), newFoldingState()
+	test := replaceExpression(like, like.Arguments[1], exec.NewConstant(types.Text, pattern))
+	test = replaceExpression(test, text, sampled)
+	return histogram.EstimateMatchingText(func(candidate string) bool {
+		sampled.Value = types.NewString(candidate)
+		matches, err := test.Eval(state)
+		return err == nil && matches.Bool()
+	})
 }
 
 // valueRange holds the bounds of one subject. Either may be nil.
@@ -207,11 +249,11 @@ func (e estimator) estimateComparison(term comparison) float64 {
 	}
 	switch term.operator {
 	case isNullOperator:
-		return max(nullFraction, minRangeSelectivity)
+		return max(nullFraction, minSelectivity)
 	case isNotNullOperator:
-		return max(1-nullFraction, minRangeSelectivity)
+		return max(1-nullFraction, minSelectivity)
 	case "<>":
-		return max(1-e.estimateEquality(column, term), minRangeSelectivity)
+		return max(1-e.estimateEquality(column, term), minSelectivity)
 	}
 	return e.estimateEquality(column, term)
 }
@@ -279,7 +321,7 @@ func (r valueRange) estimateFraction(column columnEstimate, values evaluator) fl
 			unknownSelectivity *= boundSelectivity
 		}
 	}
-	return max((ends[1]-ends[0])*unknownSelectivity, minRangeSelectivity)
+	return max((ends[1]-ends[0])*unknownSelectivity, minSelectivity)
 }
 
 // estimateGroupCount returns the number of distinct combinations of keys among rowCount rows that pass filters.

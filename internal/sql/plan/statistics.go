@@ -11,18 +11,19 @@ import (
 	"regionsql/internal/sql/types"
 )
 
-// Statistics is what one compilation knows about the data. It affects the speed of a plan, never its result.
+// Statistics is what one compilation knows about the data and the arguments.
 type Statistics struct {
-	// GetTable returns nil for a table that has not been sampled.
+	// GetTable returns nil for a table that has not been sampled. It affects the speed of a plan, never its result.
 	GetTable    func(*schema.Table) *tablestats.Table
 	LocalRegion kv.RegionID
-	// Arguments, unless nil, are those of an execution for which to plan.
-	Arguments *Arguments
+	// Arguments, unless zero, are those of an execution for which to plan.
+	Arguments Arguments
 
 	// AreRelevant is a result. It is false if the plan would be the same for any data.
 	AreRelevant bool
-	// Classifier is a result.
-	Classifier Classifier
+	// Classifier and Assumptions are results too. There are no assumptions without Arguments.
+	Classifier  Classifier
+	Assumptions Assumptions
 }
 
 // Arguments are what the constants of a statement depend on.
@@ -35,6 +36,10 @@ type Arguments struct {
 type evaluator struct {
 	Arguments
 	localCount int
+}
+
+func (c *compiler) newEvaluator() evaluator {
+	return evaluator{c.statistics.Arguments, c.statement.Layout.LocalCount}
 }
 
 // evaluate leaves errors to the execution, which may never evaluate the expression.
@@ -64,6 +69,8 @@ type rowEstimator func(evaluator) float64
 type Classifier struct {
 	estimators []rowEstimator
 	localCount int
+	// mayAssume is set if a plan for known arguments has Assumptions.
+	mayAssume bool
 }
 
 // Class has classBits for each estimate.
@@ -77,7 +84,7 @@ const (
 )
 
 // HasClasses reports whether the plan might be different for some arguments.
-func (c *Classifier) HasClasses() bool { return len(c.estimators) > 0 }
+func (c *Classifier) HasClasses() bool { return len(c.estimators) > 0 || c.mayAssume }
 
 // Classify returns the class of an execution.
 func (c *Classifier) Classify(arguments Arguments) (class Class) {
@@ -106,11 +113,7 @@ func (c *compiler) estimateForArguments(key estimateKey, estimateRows rowEstimat
 	if isVariable && len(classifier.estimators) < maxEstimatorCount {
 		classifier.estimators = append(classifier.estimators, estimateRows)
 	}
-	values := evaluator{localCount: classifier.localCount}
-	if c.statistics.Arguments != nil {
-		values.Arguments = *c.statistics.Arguments
-	}
-	c.rowEstimates[key] = estimateRows(values)
+	c.rowEstimates[key] = estimateRows(c.newEvaluator())
 	return c.rowEstimates[key]
 }
 

@@ -209,9 +209,12 @@ func (p *pipeline) planWindows(input path, available []sortKey) (path, []sortKey
 			input = p.addSort(input, available, keys, nil)
 			available = keys
 		}
-		input.node = &exec.Window{Input: input.node, PartitionSlots: listSlots(w.partition),
+		node := &exec.Window{Input: input.node, PartitionSlots: listSlots(w.partition),
 			Order: convertOrdering(w.ordering), Unit: w.unit, Bounds: w.bounds, Calls: w.calls}
-		input.addBlockingCost(input.rowCount, 1/p.estimateGroups(w.partition, input.rowCount))
+		input.node = node
+		if !node.IsStreaming() {
+			input.addBlockingCost(input.rowCount, 1/p.estimateGroups(w.partition, input.rowCount))
+		}
 	}
 	return input, available
 }

@@ -11,6 +11,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strings"
 
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/types"
@@ -79,6 +80,20 @@ func (c *Column) EstimateEqual(value types.Value) float64 {
 		return c.steps[index].equalFraction
 	}
 	return c.rareFraction
+}
+
+// EstimateMatchingText returns the fraction of the rows of a text column for which matches is true.
+func (c *Column) EstimateMatchingText(matches func(string) bool) (fraction float64) {
+	end := 0.0
+	for _, s := range c.steps {
+		// A step also stands for the rows since the previous one. Its key has a tag and a terminator.
+		start := end
+		end = s.belowFraction + s.equalFraction
+		if matches(strings.ToValidUTF8(s.key[1:max(1, min(len(s.key)-2, maxKeyPrefixBytes))], "")) {
+			fraction += end - start
+		}
+	}
+	return fraction
 }
 
 // EstimateBelow returns the fraction of the rows that are less than value or, with isInclusive, equal to it.

@@ -20,13 +20,14 @@ var environmentTests = []struct{ testName, functions string }{
 		pg_get_expr pg_get_function_arguments pg_get_function_identity_arguments pg_get_function_result
 		pg_get_function_sqlbody pg_get_indexdef pg_get_keywords pg_get_partition_constraintdef pg_get_partkeydef
 		pg_get_ruledef pg_get_serial_sequence pg_get_statisticsobjdef pg_get_statisticsobjdef_columns pg_get_triggerdef
-		pg_get_userbyid pg_get_viewdef pg_has_role pg_indexes_size pg_opclass_is_visible pg_operator_is_visible
-		pg_opfamily_is_visible pg_partition_ancestors pg_relation_is_publishable pg_relation_size pg_sleep
-		pg_statistics_obj_is_visible pg_table_is_visible pg_table_size pg_tablespace_location pg_total_relation_size
-		pg_database_size pg_try_advisory_lock pg_try_advisory_lock_shared pg_try_advisory_xact_lock
+		pg_get_userbyid pg_get_viewdef pg_has_role pg_opclass_is_visible pg_operator_is_visible
+		pg_opfamily_is_visible pg_partition_ancestors pg_relation_is_publishable pg_sleep
+		pg_statistics_obj_is_visible pg_table_is_visible pg_tablespace_location
+		pg_try_advisory_lock pg_try_advisory_lock_shared pg_try_advisory_xact_lock
 		pg_try_advisory_xact_lock_shared pg_ts_config_is_visible pg_type_is_visible random session_user set_config
 		setval shobj_description statement_timestamp to_regclass to_regnamespace to_regproc to_regrole to_regtype
 		transaction_timestamp user version`},
+	{"TestTableSizes", "pg_database_size pg_indexes_size pg_relation_size pg_table_size pg_total_relation_size"},
 	{"TestFunctionsThatPostgresLacks", "name_subscript uuid_generate_v4 uuidv4 uuidv7"},
 	{"TestQueryIsShippedToItsRows", "gateway_region"},
 	{"TestWaitingStatementIsInterrupted", "pg_cancel_backend"},
