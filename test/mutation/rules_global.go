@@ -21,6 +21,7 @@ var globalMutations = []mutation{
 		"oldestStart.Add(maxGroupedWriteAge)", "hlc.MaxTimestamp"},
 	{"kv/global", "TestContestedWritesCommitInGroups", "kv/global/commit.go",
 		"m.leadership.grouping.maybeRecordReads(request, now.Timestamp)", ""},
+	{"kv/global", "TestCheckpointHasNoPartOfAnEntry", "kv/global/checkpoint.go", "m.isEntryPaused", "false"},
 	{"server", "TestPriceChangesStarveNoCrossRegionCheckout", "kv/global/commit.go",
 		"m.leadership.grouping.recordFailure(request, read.Span, change, now.Timestamp)", ""},
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/base/latch"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -54,7 +55,9 @@ func getLeasedSpans(writes []protocol.Write) (spans []kv.Span) {
 func (m *Machine) applyAnnouncement(announced *announcement, index uint64) {
 	m.resolveAnnouncement(announced.txn)
 	m.announcements[announced.txn] = announced
-	m.announcedSpans.add(announced)
+	// A read that misses the announcement ends before this step continues, and so before the acknowledgement.
+	spans := m.announcedSpans
+	m.pauseEntry(func() { spans.add(announced) })
 	m.applied.NeedsAcknowledgement = true
 	if announced.commit != nil {
 		announced.commit.wait = m.getOrAddHolderWait(index)
@@ -65,13 +68,16 @@ func (m *Machine) applyAnnouncement(announced *announcement, index uint64) {
 func (m *Machine) resolveAnnouncement(txn protocol.TxnID) {
 	if announced := m.announcements[txn]; announced != nil {
 		delete(m.announcements, txn)
-		m.announcedSpans.remove(announced)
+		spans := m.announcedSpans
+		m.pauseEntry(func() { spans.remove(announced) })
 	}
 }
 
 // announcementIndex finds the announcements that overlap a span. While the log is late every read asks it,
 // so a search through thousands of announcements would keep the log late. The zero value is empty.
 type announcementIndex struct {
+	// mutex is separate from the replica's, which every read needs: the index takes half the time of a small commit.
+	mutex latch.Latch
 	// keyCounts holds the number of announcements of each single key.
 	keyCounts btree.Map[string, int]
 	// ranges holds the other spans. They are few, since large commits are paced.
@@ -84,6 +90,8 @@ type announcedRange struct {
 }
 
 func (x *announcementIndex) add(announced *announcement) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
 	for _, span := range announced.spans {
 		if !span.IsPoint() {
 			x.ranges = append(x.ranges, announcedRange{span, announced})
@@ -98,6 +106,8 @@ func (x *announcementIndex) add(announced *announcement) {
 }
 
 func (x *announcementIndex) remove(announced *announcement) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
 	hasRanges := false
 	for _, span := range announced.spans {
 		if !span.IsPoint() {
@@ -114,8 +124,9 @@ func (x *announcementIndex) remove(announced *announcement) {
 	}
 }
 
-// overlaps only reads.
 func (x *announcementIndex) overlaps(span kv.Span) bool {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
 	hasKey := false
 	x.keyCounts.Ascend(string(span.Start), func(key string, _ int) bool {
 		hasKey = span.Contains([]byte(key))

@@ -69,6 +69,10 @@ func (b *checkpointBody) DropResolved(resolved replica.Watermarks) {
 
 // CaptureCheckpoint implements replica.Machine.
 func (m *Machine) CaptureCheckpoint() *replica.Checkpoint {
+	if m.isEntryPaused {
+		// A replica that loads the checkpoint would apply the first commands of the entry twice.
+		return nil
+	}
 	captured := m.NewCheckpoint(&checkpointBody{
 		closed:        m.closed,
 		recordLog:     m.recordLog,

@@ -25,6 +25,8 @@ type Machine struct {
 	acknowledgements map[holderID]Acknowledgement
 	// applied collects the effects of the entry that is being applied.
 	applied AppliedEntry
+	// isEntryPaused is set while other steps see a part of that entry.
+	isEntryPaused bool
 	// leadership is nil exactly when State.Leader is.
 	leadership *leadership
 }
@@ -110,6 +112,13 @@ func (m *Machine) ApplyCommand(command replica.Command, index uint64, _ hlc.Time
 	default:
 		invariant.Failf("the global group applies a command of kind %d", command.GetKind())
 	}
+}
+
+// pauseEntry runs work without the mutex. An entry with many writes would otherwise stop every statement of the node.
+func (m *Machine) pauseEntry(work func()) {
+	m.isEntryPaused = true
+	m.RunUnlocked(work)
+	m.isEntryPaused = false
 }
 
 // TakeAppliedEntry returns the effects of the last ApplyEntry.

@@ -65,3 +65,21 @@ func TestFenceRefusesACommitBeforeItIsLogged(t *testing.T) {
 	logEntry(t, leader, 202)
 	replicatest.ExpectReplies(t, &leader.State, protocol.Expired, protocol.Aborted)
 }
+
+func TestCheckpointHasNoPartOfAnEntry(t *testing.T) {
+	leader := newTestLeader(t)
+	pauseCount := 0
+	leader.RunUnlocked = func(work func()) {
+		work()
+		pauseCount++
+		if checkpoint := leader.CaptureCheckpoint(); checkpoint != nil {
+			t.Errorf("checkpoint %d has %d commit records of the next entry", checkpoint.Index, len(leader.recordLog))
+		}
+	}
+	commitPrepared(leader, 200)
+	startWrite(leader, 2, 200)
+	logEntry(t, leader, 201)
+	if pauseCount == 0 || leader.CaptureCheckpoint() == nil {
+		t.Errorf("the entry paused %d times; expected a pause, and a checkpoint after the entry", pauseCount)
+	}
+}

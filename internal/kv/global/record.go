@@ -2,6 +2,7 @@ package global
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 
 	"regionsql/internal/base/codec"
@@ -39,8 +40,7 @@ func (m *Machine) applyCommit(command *commitCommand) {
 	if count := len(m.recordLog); count > 0 {
 		invariant.Assert(record.Timestamp > m.recordLog[count-1].Timestamp, "commit timestamps increase along the log")
 	}
-	// Readers may run meanwhile: the timestamp is not closed, and the announcement is not resolved.
-	m.Versions.InstallInChunks(command.writes, record.Timestamp)
+	m.installWrites(command.writes, record.Timestamp)
 	if command.intent != nil {
 		m.RemoveIntent(command.intent)
 	}
@@ -53,6 +53,18 @@ func (m *Machine) applyCommit(command *commitCommand) {
 	m.applied.Records = append(m.applied.Records, record)
 	if m.leadership != nil && m.leadership.committing[record.Txn] {
 		m.Leader.AddCommitWait(record.Txn, record.Timestamp)
+	}
+}
+
+// installWrites lets readers run between chunks. None reads these keys at or above timestamp, since that is
+// not closed and their announcement is not resolved.
+func (m *Machine) installWrites(writes []protocol.Write, timestamp hlc.Timestamp) {
+	const chunkSize = 64
+	for chunk := range slices.Chunk(writes, chunkSize) {
+		m.Versions.Install(chunk, timestamp, timestamp)
+		if len(chunk) == chunkSize {
+			m.pauseEntry(runtime.Gosched)
+		}
 	}
 }
 

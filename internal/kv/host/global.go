@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/base/eventloop"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/global"
@@ -36,9 +37,9 @@ func (r *Replica) serveCommit(request *protocol.CommitRequest, responder protoco
 		r.runCommitAfter(0, request, responder)
 		return
 	}
-	now := r.beginStep()
-	status := r.global.CheckWritable(nil, request.Writes[:1], now)
-	r.finishStep()
+	r.mutex.RLock()
+	status := r.global.CheckWritable(nil, request.Writes[:1], r.readTimeLocked())
+	r.mutex.RUnlock()
 	switch {
 	case status != protocol.OK:
 		r.refuse(responder, status)
@@ -61,6 +62,14 @@ func (r *Replica) runCommitAfter(delay time.Duration, request *protocol.CommitRe
 	// The delay is no sign of an unavailable leader.
 	commit := r.global.NewCommit(request, nil, protocol.ReportWait(responder, protocol.LockWait))
 	time.AfterFunc(delay, func() { r.runOperation(commit) })
+}
+
+// runUnlocked is replica.Config.RunUnlocked.
+func (r *Replica) runUnlocked(work func()) {
+	r.mutex.Unlock()
+	defer r.mutex.Lock()
+	eventloop.DetachIfSlow()
+	work()
 }
 
 // publishGlobalEntry hands an applied entry's commits to this node's regional replicas, and only then

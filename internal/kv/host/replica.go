@@ -78,6 +78,7 @@ func (h *Host) newReplica(group *topology.Group) *Replica {
 		Closed:        &r.closed,
 		GlobalDecided: &h.globalDecided,
 		RetryRead:     r.retryRead,
+		RunUnlocked:   r.runUnlocked,
 		ReportWait:    protocol.ReportWait,
 	}
 	if group.ID == kv.GlobalGroup {

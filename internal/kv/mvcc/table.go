@@ -12,8 +12,6 @@
 package mvcc
 
 import (
-	"runtime"
-	"slices"
 	"sync/atomic"
 
 	"regionsql/internal/base/arena"
@@ -125,20 +123,6 @@ func (t *Table) installWrite(row *history, write *protocol.Write, order CommitOr
 		row.addReplacement(&t.slab, added)
 	}
 	t.addToBucket(row, write, timestamp)
-}
-
-// installChunkSize is the number of writes that InstallInChunks installs per hold of the mutex.
-const installChunkSize = 256
-
-// InstallInChunks is Install for a global commit. It releases the mutex after each chunk, so that a large
-// commit does not delay readers. None of them may read these keys at or above timestamp meanwhile.
-func (t *Table) InstallInChunks(writes []protocol.Write, timestamp hlc.Timestamp) {
-	for chunk := range slices.Chunk(writes, installChunkSize) {
-		t.Install(chunk, timestamp, timestamp)
-		t.mutex.Unlock()
-		runtime.Gosched()
-		t.mutex.Lock()
-	}
 }
 
 // FindNextChange returns the lowest timestamp above after at which columns of span change, or at

@@ -58,7 +58,8 @@ type Machine interface {
 	Unload()
 	// DropExpired forgets the outcomes that no gateway or participant can ask for any more.
 	DropExpired(resolved Watermarks, now hlc.Timestamp)
-	// CaptureCheckpoint copies only what is mutable, so that encoding needs no mutex. It returns nil after a failure.
+	// CaptureCheckpoint copies only what is mutable, so that encoding needs no mutex. It returns nil after a failure,
+	// and while an entry is partly applied.
 	CaptureCheckpoint() *Checkpoint
 	// GetFlushLimit returns the timestamp at or below which the group's log can add no version. It only reads.
 	GetFlushLimit() hlc.Timestamp
@@ -91,6 +92,8 @@ type Config struct {
 	GlobalDecided Horizon
 	// RetryRead starts a read again. It is called only by the functions in Effects.Retries.
 	RetryRead func(*Read)
+	// RunUnlocked releases the exclusive mutex while work runs, so that other steps may run within this one.
+	RunUnlocked func(work func())
 	// ReportWait is protocol.ReportWait, which reads the clock.
 	ReportWait func(protocol.Responder, protocol.WaitKind) protocol.Responder
 }

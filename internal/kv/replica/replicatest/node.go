@@ -46,6 +46,7 @@ func NewNode(t testing.TB, group *topology.Group) *Node {
 	node.Config = replica.Config{
 		Group:         group,
 		Versions:      mvcc.NewTable(node.Store, mutex),
+		RunUnlocked:   func(work func()) { work() },
 		MaxOffset:     MaxOffset,
 		Closed:        &node.Closed,
 		GlobalDecided: &node.GlobalDecided,
