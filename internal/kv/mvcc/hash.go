@@ -76,6 +76,9 @@ func (m *historyMap) insertSlot(slot hashSlot) {
 func (m *historyMap) resize(slotCount int) {
 	previous := m.slots
 	m.slots = make([]hashSlot, slotCount)
+	// A fresh page that is read before it is written faults twice, and the second fault interrupts every
+	// processor. For a large table that stopped the replica for half a second.
+	clear(m.slots)
 	for _, slot := range previous {
 		if slot.history != nil {
 			m.insertSlot(slot)
