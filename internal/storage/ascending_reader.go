@@ -5,33 +5,42 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"regionsql/internal/base/keylist"
 	"regionsql/internal/kv"
 )
 
-// AscendingReader reads many rows through one iterator, bypassing the page cache. For nearby keys in
-// increasing order, a read then steps forward instead of seeking in every level.
-// It sees the state at its first Get, and is not safe for concurrent use.
+// AscendingReader reads many rows without loading them into the page cache. Those that are not cached share
+// one iterator, which for nearby keys in increasing order steps forward instead of seeking in every level.
+// The group must not be written meanwhile. It is not safe for concurrent use.
 type AscendingReader struct {
-	view     *view
+	store    *GroupStore
+	value    []byte
 	iterator *pebble.Iterator
 	key      []byte
 }
 
 // NewAscendingReader returns a reader that the caller must close. It costs nothing until its first Get.
-func (g *GroupStore) NewAscendingReader() *AscendingReader { return &AscendingReader{view: &g.view} }
+func (g *GroupStore) NewAscendingReader() *AscendingReader { return &AscendingReader{store: g} }
 
 // Get returns the row at key, or nil if it is absent. The row is valid until the next call.
 func (r *AscendingReader) Get(key []byte) (row kv.Row, err error) {
+	if index := r.store.findIndex(key); index != nil {
+		r.value = index.appendIfCached(r.value[:0], key[kv.IndexPrefixLength:])
+		if len(r.value) > 0 {
+			row, _ = splitValue(r.value)
+			return row, nil
+		}
+	}
 	if r.iterator == nil {
-		if !r.view.engine.openLock.TryRLock() {
+		if !r.store.view.engine.openLock.TryRLock() {
 			return nil, ErrClosed
 		}
-		if r.iterator, err = r.view.newRowIterator(allIndexes); err != nil {
-			r.view.engine.openLock.RUnlock()
+		if r.iterator, err = r.store.view.newRowIterator(allIndexes); err != nil {
+			r.store.view.engine.openLock.RUnlock()
 			return nil, err
 		}
 	}
-	r.key = appendKey(r.key[:0], r.view.group, kindRow, key)
+	r.key = appendKey(r.key[:0], r.store.view.group, kindRow, key)
 	if !r.iterator.SeekGE(r.key) || !bytes.Equal(r.iterator.Key(), r.key) {
 		return nil, r.iterator.Error()
 	}
@@ -39,11 +48,27 @@ func (r *AscendingReader) Get(key []byte) (row kv.Row, err error) {
 	return row, err
 }
 
+// appendIfCached appends the value of key if a page has it. That does not count as a use of the page.
+func (c *cachedIndex) appendIfCached(buffer, key []byte) []byte {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	covering := c.directory.findCovering(keylist.Position{Key: key})
+	if covering == nil {
+		return buffer
+	}
+	row, found := covering.search(key)
+	if !found {
+		return buffer
+	}
+	_, value := covering.getRow(row)
+	return append(buffer, value...)
+}
+
 // Close releases the iterator, which delays Engine.Close until then.
 func (r *AscendingReader) Close() error {
 	if r.iterator == nil {
 		return nil
 	}
-	defer r.view.engine.openLock.RUnlock()
+	defer r.store.view.engine.openLock.RUnlock()
 	return r.iterator.Close()
 }

@@ -7,11 +7,17 @@ import (
 )
 
 func TestAscendingReaderMatchesPointReads(t *testing.T) {
+	t.Run("uncached", func(t *testing.T) { checkAscendingReads(t, func(*GroupStore, []byte) {}) })
+	t.Run("cached", func(t *testing.T) { checkAscendingReads(t, loadPages) })
+}
+
+func checkAscendingReads(t *testing.T, fillCache func(*GroupStore, []byte)) {
 	const rowCount = 500
 	engine := openEngine(t, Options{})
 	store := engine.Group(1)
 	writeRows(t, store, rowCount, 1)
 	writeRows(t, engine.Group(2), 2*rowCount, 1)
+	fillCache(store, makeKey(10))
 	batch := store.NewBatch()
 	batch.Delete(makeKey(10))
 	batch.Add(makeKey(12), 2*rowCount, makeDelta(5))
