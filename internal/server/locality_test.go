@@ -22,10 +22,11 @@ const (
 	byRowParameters = "locality = 'regional_by_row', region_column = 'region'"
 	// conventionalSchema has keys that omit the region.
 	conventionalSchema = `
-		CREATE TABLE orders (id bigserial PRIMARY KEY, region text DEFAULT gateway_region(), note text, email text UNIQUE)
-			WITH (` + byRowParameters + `);
+		CREATE TABLE orders (id bigserial PRIMARY KEY, region text DEFAULT gateway_region(), note text,
+			email text UNIQUE) WITH (` + byRowParameters + `);
 		CREATE TABLE lines (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, region text,
-			order_id bigint REFERENCES orders ON DELETE CASCADE) WITH (` + byRowParameters + `, region_from = 'order_id');
+			order_id bigint REFERENCES orders ON DELETE CASCADE)
+			WITH (` + byRowParameters + `, region_from = 'order_id');
 		CREATE INDEX ON lines (order_id);
 		CREATE TABLE carts (id text PRIMARY KEY, region text GENERATED ALWAYS AS (split_part(id, '/', 1)) STORED)
 			WITH (` + byRowParameters + `);
@@ -86,7 +87,8 @@ func TestKeysWithoutRegionStayLocal(t *testing.T) {
 			"SELECT * FROM carts WHERE id = 'eu-west/2'",
 			"SELECT * FROM visits WHERE id = 'eu-west/1'",
 		} {
-			const isLocal = "regions: eu-west\ncross-region round trips: 0\nclosed timestamp wait: 0.000 ms\n(commit: local\n)?peak"
+			const isLocal = "regions: eu-west\ncross-region round trips: 0\nclosed timestamp wait: 0.000 ms\n" +
+				"(commit: local\n)?peak"
 			expectAnalysis(t, local, statement, maxLocalLatency, isLocal)
 		}
 	})
@@ -112,6 +114,11 @@ func TestExplainAnalyzeShowsCrossRegionWork(t *testing.T) {
 		servertest.Execute(t, local, "INSERT INTO lines (order_id) VALUES (1)")
 		expectAnalysis(t, remote, "DELETE FROM lines WHERE id = 2", 450*time.Millisecond, "rows=1.*commit: local\n")
 
+		// The row of RETURNING is normally read by the commit.
+		servertest.Execute(t, local, `CREATE TABLE totals (id int PRIMARY KEY, n int) WITH (home_region = 'eu-west');
+			INSERT INTO totals VALUES (1, 0)`)
+		expectAnalysis(t, local, "UPDATE totals SET n = n + 1 WHERE id = 1 RETURNING n", time.Second, "commit: local\n")
+
 		servertest.Execute(t, local, "BEGIN")
 		expectAnalysis(t, local, "UPDATE orders SET note = 'b' WHERE id = 1", maxLocalLatency, "commit: local, not yet")
 		expectAnalysis(t, local, "UPDATE orders SET email = 'b' WHERE id = 1", time.Second, "commit: global, not yet")
@@ -122,7 +129,8 @@ func TestLocalOnlyRejectsOtherRegions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		local := connectToRegion(servertest.Start(t, servertest.Options{NodesPerRegion: 1}), "eu-west")
 		servertest.Execute(t, local, "SET local_only = on;"+conventionalSchema+`;
-			CREATE TABLE prices (price int) WITH (locality = 'global'); CREATE TABLE totals (id int PRIMARY KEY, n int)`)
+			CREATE TABLE prices (price int) WITH (locality = 'global');
+			CREATE TABLE totals (id int PRIMARY KEY, n int)`)
 		for _, statement := range []string{
 			"INSERT INTO orders DEFAULT VALUES", "CREATE INDEX ON orders (note)", "SELECT * FROM prices",
 			"/*+ max_staleness(5s) */ SELECT * FROM orders", "DELETE FROM orders WHERE id = 1",
@@ -130,8 +138,9 @@ func TestLocalOnlyRejectsOtherRegions(t *testing.T) {
 			servertest.Execute(t, local, statement)
 		}
 		for _, statement := range []string{
-			"INSERT INTO orders (id) VALUES (7)", "INSERT INTO orders (region) VALUES ('us-east')", "SELECT * FROM orders",
-			"SELECT * FROM orders WHERE id = 7", "INSERT INTO prices VALUES (1)", "UPDATE totals SET n = n + 1 WHERE id = 1",
+			"INSERT INTO orders (id) VALUES (7)", "INSERT INTO orders (region) VALUES ('us-east')",
+			"SELECT * FROM orders", "SELECT * FROM orders WHERE id = 7",
+			"INSERT INTO prices VALUES (1)", "UPDATE totals SET n = n + 1 WHERE id = 1",
 		} {
 			expectCrossRegionAccess(t, local, statement)
 		}
@@ -146,9 +155,17 @@ func TestS23ConcurrentExplicitKey(t *testing.T) {
 		statement string
 	}
 	for name, steps := range map[string][]step{
-		"draw is open":           {{0, draw}, {0, "BEGIN;" + draw}, {1, explicit}, {0, "COMMIT"}},
-		"explicit key is open":   {{0, draw}, {1, "BEGIN;" + explicit}, {0, "BEGIN;" + draw}, {1, "COMMIT"}, {0, "COMMIT"}},
-		"run start is open":      {{1, "BEGIN;" + explicit}, {0, "BEGIN;" + draw}, {1, "COMMIT"}, {0, "COMMIT"}, {0, draw}},
+		"draw is open": {{0, draw}, {0, "BEGIN;" + draw}, {1, explicit}, {0, "COMMIT"}},
+		"explicit key is open": {
+			{0, draw}, {1, "BEGIN;" + explicit}, {0, "BEGIN;" + draw}, {1, "COMMIT"}, {0, "COMMIT"},
+		},
+		"run start is open": {
+			{1, "BEGIN;" + explicit}, {0, "BEGIN;" + draw}, {1, "COMMIT"}, {0, "COMMIT"}, {0, draw},
+		},
+		// Its first insert makes the transaction start the run by itself.
+		"explicit key follows the scan": {
+			{0, "BEGIN; INSERT INTO orders (id) VALUES (0);" + draw}, {1, explicit}, {0, "COMMIT"}, {0, draw},
+		},
 		"explicit key committed": {{0, draw}, {1, explicit}, {0, draw}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -201,7 +218,8 @@ func TestS23RunStartsBesideUncommittedKeys(t *testing.T) {
 		for _, change := range []string{
 			"INSERT INTO orders VALUES (2, 'eu-west')", "ALTER TABLE orders SET (read_replicas = 0)",
 		} {
-			servertest.Execute(t, connection, "DELETE FROM orders WHERE id = 1; SELECT setval('orders_id_seq', 1, false)")
+			servertest.Execute(t, connection, "DELETE FROM orders WHERE id = 1")
+			servertest.Execute(t, connection, "SELECT setval('orders_id_seq', 1, false)")
 			for _, statement := range []string{"BEGIN", change, "INSERT INTO orders DEFAULT VALUES", "COMMIT"} {
 				servertest.Execute(t, connection, statement)
 			}

@@ -130,6 +130,11 @@ func TestTutorialShopIsLocal(t *testing.T) {
 		}
 		expectLocal("in a healthy cluster", 10)
 		time.Sleep(15 * time.Second) // The planner gets statistics.
+		reservation := statementPattern.FindAllStringSubmatch(script.localOperations[1], -1)[1][1]
+		plan := fmt.Sprintf("%s", client.runStatement("EXPLAIN "+reservation).Rows)
+		if !strings.Contains(plan, "Lock: escrow") {
+			t.Errorf("checkouts of one product wait for each other: %s", plan)
+		}
 		cluster.Isolate(cluster.ListNodes("us-east")...)
 		expectLocal("while the primary region is cut off", 400) // The first block of order numbers runs out.
 		cluster.Network.Heal()

@@ -47,7 +47,8 @@ func (s *Session) CheckKey(key []byte, isWrite bool) error {
 	if partition.Home != kv.GlobalHome {
 		location = fmt.Sprintf(`region "%s"`, s.execution.Regions[partition.Home-1])
 	}
-	err := pgerror.New(pgerror.CrossRegionAccess, `local_only is on, but the statement %s index "%s" of table "%s" in %s`,
+	err := pgerror.New(pgerror.CrossRegionAccess,
+		`local_only is on, but the statement %s index "%s" of table "%s" in %s`,
 		access, index.Name, index.Layout.Table.Name, location)
 	err.Hint = "EXPLAIN shows the regions of each read, check and cascade."
 	return err

@@ -91,6 +91,9 @@ func (r *Recovery) recoverGlobal(ctx context.Context) error {
 	if err == nil && r.AcceptsDataLoss {
 		err = r.Service.RecoverGlobal(ctx, plan)
 	}
+	if err == nil && r.AcceptsDataLoss {
+		err = ddl.NewRegionEditor(r.Service.Store, new(schema.Cache), kv.GlobalHome).EndSerialRuns(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -131,6 +134,9 @@ func (r *Recovery) recoverRegion(ctx context.Context) (err error) {
 		return err
 	}
 	// An earlier run may have been interrupted here.
+	if err := editor.EndSerialRuns(ctx); err != nil {
+		return err
+	}
 	return editor.CheckIntegrity(ctx, r.Report)
 }
 

@@ -37,7 +37,8 @@ func (b *tableBuilder) listCrossRegionChecks(version *schema.Table) (checks []cr
 	}
 	region := version.GetColumn(version.Locality.RegionColumn).Name
 	for _, index := range pgerror.Must(dml.ListCrossRegionIndexes(b.Environment, version)) {
-		effect := fmt.Sprintf(`every insert into "%s" checks unique index "%s" in all regions`, version.Name, index.Name)
+		effect := fmt.Sprintf(`every insert into "%s" checks unique index "%s" in all regions`,
+			version.Name, index.Name)
 		remedy := fmt.Sprintf(`To keep inserts local, add column "%s" to the key, generate that column from the key, `+
 			`or fill the key with gen_random_uuid() or an identity.`, region)
 		checks = append(checks, crossRegionCheck{index.OID, effect, remedy})
@@ -60,7 +61,8 @@ func (b *tableBuilder) describeForeignKey(child *schema.Table, key schema.Foreig
 		check.remedy = fmt.Sprintf(`If table "%s" is rarely written, give it the locality "global".`, parent.Name)
 		return check, true
 	case schema.RegionalByRow:
-		check.effect = fmt.Sprintf(`lookups and cascades by foreign key "%s" read "%s" in all regions`, key.Name, child.Name)
+		check.effect = fmt.Sprintf(`lookups and cascades by foreign key "%s" read "%s" in all regions`,
+			key.Name, child.Name)
 		check.remedy = fmt.Sprintf(`To store each row in the region of its row of "%s", set region_from = '%s'.`,
 			parent.Name, formatColumnList(child, key.Columns))
 		return check, !key.SharesRegion() && !slices.Contains(key.Columns, child.Locality.RegionColumn)

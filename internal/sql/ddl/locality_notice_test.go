@@ -26,15 +26,16 @@ func TestCrossRegionChecksGiveNotices(t *testing.T) {
 	// Each case is a statement and a part of each expected notice.
 	for _, test := range [][]string{
 		{"CREATE TABLE plans (id int PRIMARY KEY)"},
-		{"CREATE TABLE users (id bigserial PRIMARY KEY, token uuid UNIQUE DEFAULT gen_random_uuid(), email text" + byRow},
+		{"CREATE TABLE users (id serial PRIMARY KEY, token uuid UNIQUE DEFAULT gen_random_uuid(), email text" + byRow},
 		{"CREATE UNIQUE INDEX ON users (lower(email))", `"users_lower_idx" in all regions: To keep inserts local`},
 		{"CREATE INDEX ON users (email)"},
 		{"CREATE UNIQUE INDEX ON users (region, email)"},
 		{"ALTER TABLE users ADD plan int REFERENCES plans", `"users_plan_fkey" in region "us-east": If table "plans"`},
-		{"CREATE TABLE posts (author bigint REFERENCES users, n int, PRIMARY KEY (author, n)" + byRow,
+		{"CREATE TABLE posts (author int REFERENCES users, n int, PRIMARY KEY (author, n)" + byRow,
 			`"posts_pkey" in all regions`, "set region_from = 'author'"},
 		{"ALTER TABLE posts SET (region_from = 'author')"},
-		{"ALTER TABLE posts DROP CONSTRAINT posts_author_fkey", "region_from has no effect", `"posts_pkey" in all regions`},
+		{"ALTER TABLE posts DROP CONSTRAINT posts_author_fkey",
+			"region_from has no effect", `"posts_pkey" in all regions`},
 	} {
 		notices = nil
 		_, err := connection.Exec(t.Context(), test[0])

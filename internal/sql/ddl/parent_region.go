@@ -59,7 +59,7 @@ func (b *tableBuilder) applyRegionFrom() {
 		key := &b.table.ForeignKeys[i]
 		var shared schema.SharedRegion
 		if !key.NotValid && slices.Equal(slices.Sorted(slices.Values(key.Columns)), columns) {
-			shared = schema.SharedRegion{Column: b.table.Locality.RegionColumn, ParentColumn: b.resolveParentRegion(key)}
+			shared.Column, shared.ParentColumn = b.table.Locality.RegionColumn, b.resolveParentRegion(key)
 			if shared != key.SharedRegion {
 				key.OID = b.allocateOID() // It is a stricter constraint, which the stored rows have yet to pass.
 			}

@@ -123,8 +123,8 @@ func compileReference(scope *plan.Scope, incoming schema.Reference, event parent
 	if err != nil {
 		return nil, err
 	}
-	r := &reference{childSearch: newChildSearch(newForeignKey(scope.Environment, child, incoming.ForeignKey)), event: event,
-		action: incoming.ForeignKey.OnUpdate, rowDecoder: child.layout.Primary().NewFullDecoder()}
+	r := &reference{childSearch: newChildSearch(newForeignKey(scope.Environment, child, incoming.ForeignKey)),
+		event: event, action: incoming.ForeignKey.OnUpdate, rowDecoder: child.layout.Primary().NewFullDecoder()}
 	switch event {
 	case parentDeleted:
 		r.action = r.OnDelete

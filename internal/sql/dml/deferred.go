@@ -47,7 +47,8 @@ func VerifyDeferredKeys(environment *plan.Environment, c *exec.Context, modes ex
 	s, checks := scope.NewState(c), parentChecks{hasChangedChildren: true}
 	for _, deferred := range c.DeferredKeys {
 		// After a rollback to a savepoint, another constraint can have the same OID.
-		if key := foreignKeys[deferred.Constraint]; key != nil && len(key.childOrdinals) == len(deferred.Values) && !modes.IsDeferred(&key.ForeignKey) {
+		key := foreignKeys[deferred.Constraint]
+		if key != nil && len(key.childOrdinals) == len(deferred.Values) && !modes.IsDeferred(&key.ForeignKey) {
 			checks.add(s, parentCheck{foreignKey: key, values: deferred.Values, isRemoval: deferred.IsRemoval}, kv.GlobalHome)
 		}
 	}

@@ -53,8 +53,10 @@ func TestRandomMutationsOfDerivedRegionsMatchPostgres(t *testing.T) {
 	compareRandomMutations(t, "$PARENT_LOCALITY", append([]string{
 		"SELECT id FROM c WHERE p IN (#, #, ?) ORDER BY id", "UPDATE c SET p = ? WHERE p = #",
 		"INSERT INTO c (id, p) SELECT #, id FROM p WHERE id >= # ORDER BY id LIMIT 1",
-		"INSERT INTO s (id) VALUES (#) RETURNING k", "INSERT INTO s (id) VALUES (#), (#) ON CONFLICT DO NOTHING RETURNING k",
-		"INSERT INTO s (id, k) VALUES (#, # * 20 + 1)", "DELETE FROM s WHERE id > #", "SELECT setval('s_k_seq', # * 20 + 1)",
+		"INSERT INTO s (id) VALUES (#) RETURNING k",
+		"INSERT INTO s (id) VALUES (#), (#) ON CONFLICT DO NOTHING RETURNING k",
+		"INSERT INTO s (id, k) VALUES (#, # * 20 + 1)", "DELETE FROM s WHERE id > #",
+		"SELECT setval('s_k_seq', # * 20 + 1)",
 	}, mutationTemplates...))
 }
 
@@ -70,7 +72,8 @@ func compareRandomMutations(t *testing.T, childLocality string, templates []stri
 	}
 	random, placeholder := rand.New(rand.NewPCG(1, 1)), regexp.MustCompile(`[#?]`)
 	for range 2000 {
-		statements = append(statements, placeholder.ReplaceAllStringFunc(templates[random.IntN(len(templates))], func(symbol string) string {
+		template := templates[random.IntN(len(templates))]
+		statements = append(statements, placeholder.ReplaceAllStringFunc(template, func(symbol string) string {
 			if symbol == "?" && random.IntN(5) == 0 {
 				return "NULL"
 			}

@@ -67,8 +67,8 @@ func (n *insertion) usesOnlyDefault(ordinal int) bool {
 
 // isUsuallyFresh reports whether the keys that n inserts into index need no check in other homes, S23 permitting.
 func (n *insertion) isUsuallyFresh(index *indexRule) bool {
-	isSerial := slices.ContainsFunc(n.serialKeys, func(key serialKey) bool { return key.dependentIndexes&index.bit != 0 })
-	return isSerial || n.randomIndexes&index.bit != 0
+	isInIndex := func(key serialKey) bool { return key.dependentIndexes&index.bit != 0 }
+	return slices.ContainsFunc(n.serialKeys, isInIndex) || n.randomIndexes&index.bit != 0
 }
 
 // checkDraw updates origins after the evaluation of the column at ordinal, whose result is value.
@@ -82,18 +82,7 @@ func (n *insertion) checkDraw(b *batch, ordinal int, value types.Value, origins 
 			continue
 		}
 		invariant.Assert(s.LastDraw.Value == value.Int(), "a serial key is the latest draw")
-		// A transaction that has read the record would conflict with another that replaces it.
-		if !slices.Contains(s.SerialRecordReads, key.index.StorageID) {
-			if err := s.Sequences.MaybeStartRun(s.Ctx, s.Txn, n.schemaVersion, key.index.Index, s.LastDraw); err != nil {
-				return err
-			}
-		}
-		record, err := b.getSerialRecord(key.index)
-		if err != nil {
-			return err
-		}
-		// local_only allows the one global transaction that starts a run, which no schema can avoid.
-		status, err := record.CheckDraw(s.Ctx, s.GetUncheckedTxn(), s.LastDraw)
+		status, err := b.checkLastDraw(key.index)
 		if err != nil {
 			return err
 		}
@@ -105,6 +94,22 @@ func (n *insertion) checkDraw(b *batch, ordinal int, value types.Value, origins 
 		}
 	}
 	return nil
+}
+
+func (b *batch) checkLastDraw(index *indexRule) (table.DrawStatus, error) {
+	s := b.state
+	// A transaction that has read the record would conflict with another that replaces it.
+	if !slices.Contains(s.SerialRecordReads, index.StorageID) {
+		if err := s.Sequences.MaybeStartRun(s.Ctx, s.Txn, b.schemaVersion, index.Index, s.LastDraw); err != nil {
+			return table.ForeignDraw, err
+		}
+	}
+	record, err := b.getSerialRecord(index)
+	if err != nil {
+		return table.ForeignDraw, err
+	}
+	// local_only allows the one global transaction that starts a run, which no schema can avoid.
+	return record.CheckDraw(s.Ctx, s.GetUncheckedTxn(), s.LastDraw)
 }
 
 func (b *batch) getSerialRecord(index *indexRule) (*table.SerialRecord, error) {

@@ -61,8 +61,8 @@ func (it *explainIterator) runStatement() ([]summaryLine, error) {
 			return nil, err
 		}
 	}
-	return append(it.describeAnalysis(analysis),
-		summaryLine{"peak memory", byteCount(state.memoryPeak)}, summaryLine{"execution time", time.Since(startTime)}), nil
+	return append(it.describeAnalysis(analysis), summaryLine{"peak memory", byteCount(state.memoryPeak)},
+		summaryLine{"execution time", time.Since(startTime)}), nil
 }
 
 func (it *explainIterator) describeAnalysis(analysis Analysis) []summaryLine {

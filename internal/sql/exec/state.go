@@ -66,7 +66,8 @@ type Context struct {
 	// GuessHome returns the home in which a key of index has existed recently, other than the one that key names,
 	// or else kv.GlobalHome. It is set if MayForward is.
 	GuessHome func(index *table.Index, key []byte) kv.RegionID
-	// FinishAnalysis, unless nil, follows the statement of an EXPLAIN ANALYZE. It commits one that is a whole transaction.
+	// FinishAnalysis, unless nil, follows the statement of an EXPLAIN ANALYZE.
+	// It commits one that is a whole transaction.
 	FinishAnalysis func(writes bool) (Analysis, error)
 }
 

@@ -55,7 +55,7 @@ var Definitions = []Definition{
 	// This spares most statements the call to a leader. It is off because it closes connections when leaders move,
 	// and loads few nodes. Turn it on for pooled clients that list their region's nodes (journal/leader-routing.md).
 	{Name: "leader_routing", DefaultValue: "off", apply: acceptBoolean},
-	// For an application's tests. It is off by default because a few statements must cross regions (journal/locality.md).
+	// For an application's tests. Off by default because a few statements must cross regions (journal/locality.md).
 	{Name: "local_only", DefaultValue: "off", apply: acceptFlag(func(c *Values) *bool { return &c.IsLocalOnly })},
 	{Name: "lock_timeout", DefaultValue: "0", apply: acceptDuration(func(c *Values) *time.Duration { return &c.LockTimeout })},
 	{Name: "log_min_duration_statement", DefaultValue: "2s", isRestricted: true,

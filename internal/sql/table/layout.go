@@ -220,5 +220,6 @@ func NewParentIndex(catalog *schema.Catalog, key *schema.ForeignKey, regions []s
 // AreKeysLossless reports whether equal values of the columns at ordinals are identical, unlike 1.0 and 1.00.
 // Only then does every expression over them have one value for one key.
 func (l *Layout) AreKeysLossless(ordinals []int) bool {
-	return !slices.ContainsFunc(ordinals, func(ordinal int) bool { return !l.Table.Columns[ordinal].Type.IsKeyLossless() })
+	isLossy := func(ordinal int) bool { return !l.Table.Columns[ordinal].Type.IsKeyLossless() }
+	return !slices.ContainsFunc(ordinals, isLossy)
 }

@@ -64,7 +64,9 @@ func (x *Index) FindHomes(ctx context.Context, txn kv.Txn, keys [][]byte, option
 }
 
 // SearchOtherHomes is FindHomes for keys that are absent from the homes that they name.
-func SearchOtherHomes(ctx context.Context, txn kv.Txn, homes []kv.RegionID, keys [][]byte, options kv.ReadOptions) error {
+func SearchOtherHomes(
+	ctx context.Context, txn kv.Txn, homes []kv.RegionID, keys [][]byte, options kv.ReadOptions,
+) error {
 	found := make([]kv.RegionID, len(keys))
 	err := kv.SearchHomes(options, func(options kv.ReadOptions, isSelected func(kv.RegionID) bool) error {
 		var candidates [][]byte

@@ -152,6 +152,15 @@ func WriteSequenceState(txn kv.Txn, sequence *schema.Sequence, lastValue int64, 
 	return txn.Put(getStateKey(sequence), row, kv.AllColumns)
 }
 
+// EndRun makes the next reservation of sequence start a new Draw.Run.
+func EndRun(ctx context.Context, txn kv.Txn, sequence *schema.Sequence) error {
+	lastValue, isCalled, err := ReadSequenceState(ctx, txn, sequence, kv.NoLock)
+	if err != nil || !isCalled {
+		return err
+	}
+	return WriteSequenceState(txn, sequence, lastValue, isCalled)
+}
+
 // NextValue implements nextval for relation, which is a sequence.
 func (s *Sequences) NextValue(ctx context.Context, relation *schema.Table) (Draw, error) {
 	var generation int64

@@ -68,13 +68,21 @@ func ReadSerialRecord(ctx context.Context, txn kv.Txn, index *Index, options kv.
 	return r, err
 }
 
+// DeleteSerialRecord makes the next draw for index start a run.
+func DeleteSerialRecord(txn kv.Txn, index *Index) error {
+	record := SerialRecord{index: index}
+	return txn.Delete(record.getKey(0, 0))
+}
+
 // getKey returns the key of a marker, or with zeros that of the record.
 func (r *SerialRecord) getKey(run, bucket int64) []byte {
 	key := binary.BigEndian.AppendUint64(r.index.AppendSerialPrefix(nil), uint64(run))
 	return binary.BigEndian.AppendUint64(key, uint64(bucket))
 }
 
-func (r *SerialRecord) getRow(ctx context.Context, txn kv.Txn, run, bucket int64, options kv.ReadOptions) (kv.Row, error) {
+func (r *SerialRecord) getRow(
+	ctx context.Context, txn kv.Txn, run, bucket int64, options kv.ReadOptions,
+) (kv.Row, error) {
 	rows := make([]kv.Row, 1)
 	options.Columns, options.SeeStatementWrites = kv.AllColumns, true
 	err := txn.Get(ctx, [][]byte{r.getKey(run, bucket)}, options, rows)
@@ -142,9 +150,11 @@ func (r *SerialRecord) readMarker(ctx context.Context, txn kv.Txn, key int64, op
 	return err
 }
 
-// MaybeStartRun tries to write the record for the run of draw in a separate transaction, if caller sees no such record.
+// MaybeStartRun tries to write the record for the run of draw in a separate transaction, if caller sees none.
 // Otherwise all concurrent first inserts of a run would write it, and only one of them could commit.
-func (s *Sequences) MaybeStartRun(ctx context.Context, caller kv.Txn, schemaVersion int64, index *Index, draw Draw) error {
+func (s *Sequences) MaybeStartRun(
+	ctx context.Context, caller kv.Txn, schemaVersion int64, index *Index, draw Draw,
+) error {
 	record, err := ReadSerialRecord(ctx, caller, index, kv.ReadOptions{IsUntracked: true})
 	if err != nil || !record.needsRun(draw) {
 		return err

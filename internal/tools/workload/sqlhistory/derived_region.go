@@ -67,7 +67,8 @@ func drawDerivedRegionHistory(seed uint64, id int, homes []string) *history {
 
 func (g *generator) drawDerivedRegionStatement() statement {
 	item, line, home := g.random.IntN(2), g.random.IntN(linesPerRow), g.random.IntN(2)
-	entries := g.buildEntrySelect(item, pick(g.random, "entries", "accounts JOIN entries USING (history, item)"), "item")
+	from := pick(g.random, "entries", "accounts JOIN entries USING (history, item)")
+	entries := g.buildEntrySelect(item, from, "item")
 	return pick(g.random,
 		g.buildAccountUpsert(item, home), g.buildAccountMove(item, home), g.buildAccountMove(item, 1-home),
 		g.buildAccountRenumbering(item), g.buildAccountDelete(item), g.buildAccountSelect(item),
@@ -80,7 +81,8 @@ func (g *generator) drawDerivedRegionStatement() statement {
 func (b *builder) buildAccountStatement(item int, sql string, apply func(account, other *row) result) statement {
 	id := firstAccount + rowID(item)
 	sql = strings.Replace(sql, "ACCOUNT", fmt.Sprintf("history = %d AND item = %d", b.historyID, item), 1)
-	return statement{kind: mutation, sql: sql, rows: id.toSet() | (id ^ itemBit).toSet(), apply: func(d *database) result {
+	rows := id.toSet() | (id ^ itemBit).toSet()
+	return statement{kind: mutation, sql: sql, rows: rows, apply: func(d *database) result {
 		return apply(&d[id], &d[id^itemBit])
 	}}
 }

@@ -37,7 +37,8 @@ func drawTicketTransaction(random *rand.Rand, homes []string) string {
 		// The larger distance reaches the block of another node.
 		explicit := fmt.Sprintf("INSERT INTO tickets VALUES ('%s', nextval('tickets_id_seq') + %d)",
 			pick(random, homes...), pick(random, 1, 2, 3, 33))
-		statements = append(statements, pick(random, draw, draw, draw, explicit)+pick(random, "", " ON CONFLICT DO NOTHING"))
+		conflictClause := pick(random, "", " ON CONFLICT DO NOTHING")
+		statements = append(statements, pick(random, draw, draw, draw, explicit)+conflictClause)
 	}
 	return strings.Join(statements, "; ")
 }
@@ -54,7 +55,8 @@ func (w *Workload) insertTickets(ctx context.Context, random *rand.Rand, region 
 		})
 		isExpected := err == nil || isTransient(err) || client.GetSQLState(err) == pgerrcode.UniqueViolation
 		if !isExpected && ctx.Err() == nil {
-			w.updateResult(func(result *Result) { result.addViolation(unexpectedError, fmt.Sprintf("%v in %s", err, sql)) })
+			example := fmt.Sprintf("%v in %s", err, sql)
+			w.updateResult(func(result *Result) { result.addViolation(unexpectedError, example) })
 		}
 	}
 }
