@@ -23,8 +23,23 @@ func readProcessorTimes() placement.ProcessorTimes {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	times := placement.ProcessorTimes{Process: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
 	if proc, err := procfs.NewDefaultFS(); err == nil {
-		stat, _ := proc.Stat() // On failure the idle time is 0, which means unknown.
-		times.MachineIdle = time.Duration((stat.CPUTotal.Idle + stat.CPUTotal.Iowait) * float64(time.Second))
+		times.MachineIdle = readIdleTime(proc)
 	}
 	return times
+}
+
+// readIdleTime covers only the processors on which the process may run. Nodes that share saturated processors
+// are then equally busy, and do not move leaderships among them. On failure it returns 0, which means unknown.
+func readIdleTime(proc procfs.FS) (idleTime time.Duration) {
+	self, err := proc.Self()
+	if err != nil {
+		return 0
+	}
+	status, _ := self.NewStatus()
+	stat, _ := proc.Stat()
+	for _, index := range status.CpusAllowedList {
+		processor := stat.CPU[int64(index)]
+		idleTime += time.Duration((processor.Idle + processor.Iowait) * float64(time.Second))
+	}
+	return idleTime
 }
