@@ -19,8 +19,8 @@ const (
 	blocksReaders = ^uint64(writerHeld - 1)
 	blocksWriters = uint64(writerWaiting - 1)
 
-	// spinCount loads take about as long as parking and waking a goroutine.
-	spinCount           = 30_000
+	// spinCount loads take about as long as waking a parked goroutine beside a busy event loop: 0.3 ms.
+	spinCount           = 600_000
 	stalledSpinCount    = 2_000
 	maxYieldingAttempts = 4
 )
