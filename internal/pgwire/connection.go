@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"regionsql/internal/base/eventloop"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql"
 	"regionsql/internal/transport/socket"
@@ -34,6 +35,8 @@ const (
 )
 
 const (
+	// idleStatus is the transaction status of a session outside a transaction block.
+	idleStatus = 'I'
 	// maxIdleBufferBytes bounds the output buffer that an idle connection keeps.
 	maxIdleBufferBytes = 16 << 10
 	// finalWriteTimeout bounds the wait for a terminated client to take its last messages.
@@ -140,6 +143,8 @@ func (c *connection) flushIfAwaited(kind byte) error {
 
 func (c *connection) sendReady() error {
 	status := c.session.FinishRequest()
+	// An open transaction may hold locks, and waits in the queue once per statement.
+	eventloop.SetExpedited(status != idleStatus)
 	c.finishMessage(append(c.startMessage('Z'), status))
 	err := c.Flush()
 	if cap(c.buffer) > maxIdleBufferBytes {

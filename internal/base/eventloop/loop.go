@@ -25,11 +25,13 @@ type loop struct {
 	generation atomic.Uint64
 
 	mutex sync.Mutex
-	// ready holds the tasks of this turn, and backlog those of Low priority that wait for a later one.
+	// ready holds the tasks that run next, and backlog those of Low priority.
 	ready, backlog taskQueue
-	deferredCalls  []func()
-	timers         timerHeap
-	watches        []*Watch // indexed by file descriptor
+	// backlogQuota is the number of tasks that this turn may still take from backlog.
+	backlogQuota  int
+	deferredCalls []func()
+	timers        timerHeap
+	watches       []*Watch // indexed by file descriptor
 	// workerCount is that of the current generation, and at least 1. Only a sole worker sleeps.
 	workerCount   int
 	isSleeping    bool

@@ -1,5 +1,7 @@
 package eventloop
 
+import "time"
+
 // taskQueue is first in, first out, and reuses its memory.
 type taskQueue struct {
 	tasks     []*task
@@ -9,6 +11,14 @@ type taskQueue struct {
 func (q *taskQueue) getLength() int { return len(q.tasks) - q.headIndex }
 
 func (q *taskQueue) getHead() *task { return q.tasks[q.headIndex] }
+
+// getWait returns how long the first task has been queued, or zero if there is none.
+func (q *taskQueue) getWait(now time.Duration) time.Duration {
+	if q.getLength() == 0 {
+		return 0
+	}
+	return now - q.getHead().queuedAt
+}
 
 func (q *taskQueue) push(t *task) { q.tasks = append(q.tasks, t) }
 

@@ -38,6 +38,7 @@ type task struct {
 
 	isDetached    bool // the current step occupies no worker
 	stepStartedAt time.Duration
+	isExpedited   bool
 
 	// These are guarded by the mutex of loop.
 	queuedAt   time.Duration
@@ -66,9 +67,14 @@ func addStackToPanic() {
 
 // wake makes t runnable. It may be called from any goroutine.
 func (t *task) wake(priority Priority) {
-	if t.markRunnable() {
-		t.loop.enqueueTask(t, priority)
+	wasParked := t.markRunnable()
+	if !wasParked {
+		return
 	}
+	if t.isExpedited {
+		priority = High
+	}
+	t.loop.enqueueTask(t, priority)
 }
 
 // markRunnable reports whether t was parked, in which case the caller must queue it.
@@ -121,6 +127,13 @@ func (t *task) finishStep(reason yieldReason, isAlive bool) {
 	}
 }
 
+// SetExpedited(true) gives the calling task High priority, whichever signal wakes it.
+func SetExpedited(isExpedited bool) {
+	if t := getCurrentTask(); t != nil {
+		t.isExpedited = isExpedited
+	}
+}
+
 // Detach frees the worker of the calling task, which continues as a goroutine until it next parks. Call it
 // before a wait that is not a Signal's. Omitting it is safe, but delays other tasks by up to stallTimeout.
 func Detach() {
@@ -151,5 +164,6 @@ func IsInTurn() bool {
 func YieldOutsideLoop() {
 	if getCurrentTask() == nil {
 		runtime.Gosched()
+		time.Sleep(time.Nanosecond) // In virtual time this also waits for the goroutines on other processors.
 	}
 }

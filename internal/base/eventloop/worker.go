@@ -13,7 +13,7 @@ const (
 	maxQueueDelay       = 3 * queueDelayPerWorker
 	// Fewer than minQueueLength tasks would be done before a thread has woken.
 	minQueueLength = 4
-	// A turn is filled up to tasksPerTurn from the backlog, and gets at least one task of it.
+	// A turn runs one task of the backlog, and then, while no other task is ready, fills up to tasksPerTurn.
 	tasksPerTurn = 48
 	// maxTurnDuration ends a turn that still has ready tasks, so that writes and polls are not starved.
 	maxTurnDuration = 200 * time.Microsecond
@@ -73,7 +73,13 @@ func (w *worker) takeTask() *task {
 	if !w.isReplaced() && l.needsWorkerLocked(now) {
 		w.addWorkerLocked(now)
 	}
-	if w.isReplaced() || l.ready.getLength() == 0 || now-l.turnStartedAt > maxTurnDuration {
+	if w.isReplaced() || now-l.turnStartedAt > maxTurnDuration {
+		return nil
+	}
+	if l.ready.getLength() == 0 {
+		l.admitFromBacklogLocked()
+	}
+	if l.ready.getLength() == 0 {
 		return nil
 	}
 	l.postponeWatchdogLocked(now)
@@ -83,11 +89,20 @@ func (w *worker) takeTask() *task {
 	return t
 }
 
+// admitFromBacklogLocked makes the next task of the backlog ready, if the turn has room for it.
+func (l *loop) admitFromBacklogLocked() {
+	if l.backlogQuota > 0 && l.backlog.getLength() > 0 {
+		l.backlogQuota--
+		l.ready.push(l.backlog.pop())
+	}
+}
+
 func (l *loop) needsWorkerLocked(now time.Duration) bool {
-	if l.workerCount >= l.maxWorkerCount || l.ready.getLength() < minQueueLength {
+	if l.workerCount >= l.maxWorkerCount || l.countQueuedLocked() < minQueueLength {
 		return false
 	}
-	delay := now - max(l.ready.getHead().queuedAt, l.workerAddedAt)
+	longestWait := max(l.ready.getWait(now), l.backlog.getWait(now))
+	delay := min(longestWait, now-l.workerAddedAt)
 	return delay > min(time.Duration(l.workerCount)*queueDelayPerWorker, maxQueueDelay)
 }
 
@@ -186,7 +201,7 @@ func (w *worker) beginPoll() (mode pollMode, now time.Duration) {
 	return mode, now
 }
 
-// startTurn fills the ready queue. It returns false if w has been replaced or is no longer needed.
+// startTurn returns false if w has been replaced or is no longer needed.
 func (w *worker) startTurn() bool {
 	l, now := w.loop, readClock()
 	l.mutex.Lock()
@@ -197,9 +212,8 @@ func (w *worker) startTurn() bool {
 	l.turnStartedAt, w.turnStartedAt = now, now
 	l.counters.turns.Add(1)
 	l.expireTimersLocked(now)
-	for range min(max(tasksPerTurn-l.ready.getLength(), 1), l.backlog.getLength()) {
-		l.ready.push(l.backlog.pop())
-	}
+	l.backlogQuota = min(max(tasksPerTurn-l.ready.getLength(), 1), l.backlog.getLength())
+	l.admitFromBacklogLocked()
 	if l.ready.getLength() == 0 && l.workerCount > 1 {
 		l.workerCount--
 		return false
