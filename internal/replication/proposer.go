@@ -11,7 +11,7 @@ import (
 // queue for a processor, so batches are queueDelaysPerBatch queue delays apart, up to maxBatchInterval. Writers
 // that leave the processors idle are not delayed. journal/one-load-signal.md has the measurements.
 const (
-	queueDelaysPerBatch = 50
+	queueDelaysPerBatch = 16
 	maxBatchInterval    = 5 * time.Millisecond
 )
 
