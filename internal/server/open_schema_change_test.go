@@ -1,6 +1,8 @@
 package server_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"testing"
@@ -8,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"regionsql/internal/kv"
 	"regionsql/internal/server/servertest"
 )
 
@@ -106,5 +109,35 @@ func TestRollbackToASavepointKeepsEarlierSchemaChanges(t *testing.T) {
 		executeSingly(t, open, `BEGIN; CREATE TABLE d (id int); INSERT INTO d VALUES (1);
 			SAVEPOINT s; CREATE TABLE e AS TABLE d; ROLLBACK TO s; CREATE TABLE e (id int); COMMIT`)
 		servertest.WaitUntilTrue(t, other, 0, "SELECT sum(id) = 1 FROM (TABLE d UNION ALL TABLE e) both_tables")
+	})
+}
+
+// Two tables that got the same storage would show each other's rows.
+func TestConcurrentBlocksCreateDistinctTables(t *testing.T) {
+	const sessionCount, blockCount = 4, 12
+	runOnThreeNodes(t, func(t *testing.T, cluster *servertest.Cluster) {
+		checker, _ := connectToNewSchema(t, cluster)
+		var sessions sync.WaitGroup
+		for session := range sessionCount {
+			connection, random := cluster.Connect(kv.NodeID(1+session%3)), rand.New(rand.NewPCG(1, uint64(session)))
+			sessions.Go(func() {
+				for number := session * blockCount; number < (session+1)*blockCount; number++ {
+					script := fmt.Sprintf(`CREATE TABLE t%d (id serial PRIMARY KEY, n int UNIQUE); TRUNCATE t%[1]d;
+						INSERT INTO t%[1]d (n) VALUES (%[1]d); ALTER TABLE a ADD c%[1]d int`, number)
+					if random.IntN(3) > 0 {
+						script = "BEGIN;" + script + ";COMMIT"
+					}
+					for statement := range strings.SplitSeq(script, ";") {
+						expectSQLState(t, connection, script, statement, "")
+						time.Sleep(time.Duration(random.IntN(100)) * time.Millisecond)
+					}
+				}
+			})
+		}
+		sessions.Wait()
+		for number := range sessionCount * blockCount {
+			servertest.WaitUntilTrue(t, checker, 0,
+				fmt.Sprintf("SELECT array_agg(t.n) = ARRAY[%d] FROM t%[1]d t, a WHERE c%[1]d IS NULL", number))
+		}
 	})
 }

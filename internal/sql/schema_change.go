@@ -13,8 +13,10 @@ import (
 // transaction that depends on the whole schema would fail if one committed, and CREATE TABLE AS cannot be repeated.
 func (s *Session) canPostponeSave(node *pg_query.Node) bool {
 	t := &s.transaction
-	isInteractive := t.phase == phaseExplicit && !t.isSentAtOnce
-	return isInteractive && !t.locksCatalog && !s.usedObjects.IncludesAll() && node.GetCreateTableAsStmt() == nil
+	if t.phase != phaseExplicit || t.isSentAtOnce || t.locksCatalog {
+		return false
+	}
+	return !t.pendingChanges.IsFull() && !s.usedObjects.IncludesAll() && node.GetCreateTableAsStmt() == nil
 }
 
 // executeSchemaChange runs request in the statement that has begun. After an error the statement may restart.

@@ -16,6 +16,8 @@ import (
 
 const (
 	minReservedOIDCount = 16
+	// maxPendingDescriptorCount bounds the memory of a Pending, in which each statement keeps a catalog.
+	maxPendingDescriptorCount = 200_000
 	// reservationLockTimeout bounds a wait that deadlock detection cannot attribute to the client's transaction.
 	reservationLockTimeout = 2 * time.Second
 )
@@ -46,6 +48,11 @@ type Pending struct {
 
 // IsEmpty reports whether Save has nothing to write.
 func (p *Pending) IsEmpty() bool { return len(p.statements) == 0 }
+
+// IsFull reports whether p must be saved instead of taking a further statement.
+func (p *Pending) IsFull() bool {
+	return !p.IsEmpty() && len(p.statements)*p.catalog.CountDescriptors() > maxPendingDescriptorCount
+}
 
 // Apply returns the catalog with p's changes, given the one that the transaction reads.
 func (p *Pending) Apply(ctx context.Context, txn kv.Txn, stored *schema.Catalog) (*schema.Catalog, error) {
@@ -115,7 +122,8 @@ func (s *statement) listDependencies() []schema.OID {
 	return oids
 }
 
-// Save locks the catalog and moves the changes of p, which is not empty, to txn. Its statement must not restart afterwards.
+// Save locks the catalog and moves the changes of p, which is not empty, to txn. A restart of txn's current
+// statement would lose them.
 func (p *Pending) Save(ctx context.Context, txn kv.Txn) error {
 	return pgerror.Catch(func() {
 		p.rebase(ctx, txn, pgerror.Must(p.statements[0].manager.catalogs.LockCatalog(ctx, txn)))

@@ -201,6 +201,9 @@ func (c *Catalog) GetFullName(relation *Table) string {
 	return c.GetDatabase(namespace.Database).Name + "." + namespace.Name + "." + relation.Name
 }
 
+// CountDescriptors returns the number of descriptors.
+func (c *Catalog) CountDescriptors() int { return len(c.descriptors) }
+
 // ListDescriptors returns all descriptors, ordered by OID.
 func (c *Catalog) ListDescriptors() []Descriptor { return listDescriptors[Descriptor](c, nil) }
 
