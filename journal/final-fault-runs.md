@@ -46,10 +46,14 @@ Each seed ran in its own process: `go test ./internal/tools/faults -run TEST -se
 | --- | --- | --- |
 | `c88654a` | 200 seeds of `SQLHistories`; shop seeds | One torn read (contention-review.md). Nearly every shop seed with bulk transactions spun on immediate deadlock retries |
 | `3ee543d` | 512 shop seeds; 1,024 of `FullScans` | 9 shop seeds still spun. Repeated victims now back off. All scan seeds passed |
-| `1bb00f7` | 1,024 shop seeds and 9,216 others of `Simulation` | Seed 202053 failed the progress check: a cross-region commit took over 4.5 s while node 3 was cut from six peers. Not diagnosed |
+| `1bb00f7` | 1,024 shop seeds and 9,216 others of `Simulation` | Seed 202053 failed the progress check: a cross-region commit took over 4.5 s while node 3 was cut from six peers |
 | `1bb00f7` | 24 runs of `sim stress --duration 5m`, eight for each E | Passed |
 | `1bb00f7` | 512 seeds of `SQLHistories -concurrency 100` from 5000 | 3 failed on a slice bound |
 | `04d7d13` | The same seeds | 247,931 histories, no violation |
+
+Seed 202053 never failed again, so its cause comes from reading. A regional leader that was cut from its followers, but not from other regions,
+kept their requests until Raft's quorum check, after 2 to 4 s. `TestRegionalLeaderWithoutAQuorumReleasesItsCallers` took 5.0 s. Such a leader now
+steps down after 1 s, as the global one did, and the test takes under 2 s. The seed then passed 137 runs.
 
 The slice bound hid a breach of S7. A snapshot move that passes a schema change replaces one read by several. If the move then failed,
 the locking read discarded itself by its old index, and with it reads of earlier statements. Each of the two changes was correct by

@@ -94,3 +94,21 @@ Going home at the first hedge would be faster still, but the first reads of an i
 The mix in virtual time, 15 nodes, 500 checkouts a second, with the global leader killed. With the driver's default pools, which add 100 connections
 a second, the slowest category page outside the primary region took 124 ms. With 450 read connections in each region it took 3 ms. So they do wait
 for the pool, and not in the server. Product pages took up to 576 and 537 ms.
+
+## Late refusals and long stalls over TLS
+
+The third audit found global writes that stalled for 4.3 s, and refusals 0.76 s after their timeout ([release-audit.md](release-audit.md)).
+We suspected a dial on the last attempt, and the fence. The logs showed another cause: **the leadership changed twice**, 1.3 s apart. After a heal
+it went to whichever voter of the primary region was stable first, and then to the preferred one. After an election it moved to the winner's neighbour.
+
+| Change | Test, before and after |
+| --- | --- |
+| The leader waits for the best voter that has returned, and a new one leads for 4 s | Two transfers; one, with price changes of at most 1.6 s |
+| A commit that a change of leader fails at its timeout gets 1 s to reach the successor, if the log is flowing | `58R01` with a timeout of 500 ms; no error |
+| A handshake counts like a round trip against the timeout | A refusal after 5.4 s; within 5.3 |
+| Nodes stay connected to the first four voters | Not measured by itself. It saves three round trips with TLS |
+
+Learning that a commit has *not* happened can come after the timeout under any rule, unless the client gets `40003` at the timeout instead. That is worse
+for an application than a second more, so it was not built. A second failure within that second would still make a refusal late.
+
+`go run ./test/audit -seed 2 -faults cut-region,cut-primary-region,cut-link,kill-three -rounds 3 -- --tls` had 7 violations before, and none in three runs after.

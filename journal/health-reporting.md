@@ -42,6 +42,10 @@ Before, it exited and the others went on until they filled too. The reserve got 
 over 64 MiB. The 320 MB of a dropped table took five to six minutes to leave an idle node's disk. One minute is the delay of the
 collector; the cause of the rest was not found.
 
+Read replicas could still fill a disk. Pausing them frees nothing, not even after `DROP TABLE`, and pins their timestamps on all nodes. So a node
+destroys them shortly before its reserve, and tries again five minutes after it has space. The global group's replica cannot be dropped, so any full
+node now refuses growth of global tables.
+
 ## Memory
 
 The heap was checked after a large value had been built, never for prepared statements, and the Pebble instance of each bulk

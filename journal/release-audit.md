@@ -73,6 +73,8 @@ with `-race`, and with both during a SIGTERM. It found no wrong byte, hang or da
 
 ### Open
 
+The first two were fixed later ([global-failover.md](global-failover.md#late-refusals-and-long-stalls-over-tls)).
+
 - **Writes are refused 0.56 to 0.76 s after the timeout**, as a cut heals or the global leader fails. Two runs showed it at the same moments, so it is
   probably not the machine. By reading, a last attempt may start with less time left than a new TLS connection needs, and a fence gets 2 s of its own.
 - **Global writes from sa-east stalled for 3.56 to 4.28 s** after the global leader was lost, over TLS. The machine's load may add to this.

@@ -44,12 +44,23 @@ have conflicted with all others. A row for each search path entry avoids that.
 Loading a catalog used to record a scan of all descriptors, which would have undone the narrowing in the one transaction of a node
 that missed the cache. The scan is now unrecorded, and a bulk transaction does not merge its schema reads into a span.
 
-## Not solved
+## Open schema changes
 
-Schema changes still exclude each other from their first DDL statement to their commit, so an open `TRUNCATE` blocks unrelated DDL.
-The lock protects the OID counter, from which `TRUNCATE` takes the storage that the same transaction may fill. Reserving OIDs in a side
-transaction changes the version, and would fail a truncating transaction that had read `pg_catalog`. The counter has to leave the
-catalog's header first, and the edits must then be merged into the latest catalog at commit.
+Schema changes still excluded each other from their first DDL statement to their commit, so an open `TRUNCATE` blocked unrelated DDL.
+
+| Option | Verdict |
+| --- | --- |
+| Record what each DDL statement reads of the catalog | Dependents, absent names, default privileges and ownership are read in dozens of places, and one omission corrupts the schema. Not built |
+| **Repeat the statements' edits on the newer catalog, and compare** | Chosen. An online change already publishes that way. Any difference in a descriptor or a notice is `40001` |
+
+An interactive block locks only the descriptors and new names that it writes, so a rival for the same object still waits. OIDs come from a
+counter in a row of its own, through a side transaction that leaves the version alone. That costs such a block one more global commit, and another each
+time that its OIDs double. A single statement, or a block sent at once, locks the catalog as before and needs no side transaction.
+
+The first version let those skip the locks on names. A later `CREATE TABLE IF NOT EXISTS` then overtook the open block, which failed.
+
+A block still locks the catalog if it has read `pg_catalog`, since any other change would fail it, and for `CREATE TABLE AS`, which cannot be repeated.
+A single statement that waits for an open block holds the catalog meanwhile.
 
 ## The collector
 

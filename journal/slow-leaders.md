@@ -31,9 +31,25 @@ delayed probe raises the rate to 100. Probes never overlap, so a pause counts on
 
 Pebble's `WithDiskHealthChecks` looks every 2 s and does not report the end of a stall, so the store has its own wrapper.
 
+## Loss from TCP's counters
+
+On separate machines that detector needed 11.4 s for 10% loss. A retransmission there costs about as much as a busy neighbour's pause, so the tail
+could not tell them apart. For the same reason healthy nodes called themselves slow four times in a minute on 60 busy nodes, and the fast probes took 4% of the CPU.
+
+Loss is now read from `TCP_INFO`, over all connections with a neighbour and in both directions. Latency is the median of nine round trips, and
+probes are fast only after a loss. The loss cases of `TestOnlyTheNodeWithASlowNetworkIsSlow` passed 600 runs. Other systems than Linux detect no loss.
+
+15 nodes on separate machines of 2 cores, 1,000 checkouts a second. No operation failed and no answer was wrong.
+
+| Fault | Result |
+| --- | --- |
+| A leader loses 10% of what it sends, in three regions | Handed over after 1.8, 2.1 and 1.8 s |
+| A leader sends with 60 ms of delay | 1.7 s |
+| us-east and us-west, or eu-west and ap-northeast, lose their link | The slowest cross-region checkout took 2.8 and 2.2 s |
+
 ## Limits
 
-A node above 70% of its processors is never slow, since its load would follow the leaderships. So a busy node with a bad network
+A node above 70% of its processors is never slow for its latency, since its load would follow the leaderships. So a busy node with a long delay
 keeps them until its throughput falls. A stalled store is noticed only at its next flush; until then it delays nothing.
 
 ## Scenarios

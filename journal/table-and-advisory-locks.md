@@ -48,7 +48,11 @@ enough for one region. Across regions each lock is still a quorum round trip, so
 | Lock, five regions, from another | 24.1 s | 16.1 s | 243 ms |
 | Unlock, five regions, from another | 25.1 s | 25.1 s | 317 ms |
 
-Separate statements, and `pg_try_advisory_lock`, stay at the middle column.
+`pg_try_advisory_lock` answers from the local replica, and its query runs again if the commit finds a lock taken. 100 of those, also under
+an aggregate, take under 0.5 s from another of three regions instead of 15.8 s.
+
+Separate statements stay at the middle column: each answer promises a lock that survives the loss of a region, which takes a quorum round trip.
+Only a grant of all free locks to one session would avoid that. It was not built, because that session's crash would block every lock for 45 s.
 
 ## Deadlocks
 

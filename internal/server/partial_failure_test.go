@@ -226,3 +226,24 @@ func TestGlobalLeaderThatItsOwnRegionCannotReachHandsOver(t *testing.T) {
 		across.expectMaxLatency("cross-region reservations", 3*time.Second)
 	})
 }
+
+func TestOnlyStaleReadsContinueWithoutAMajorityOfRegions(t *testing.T) {
+	const localRow = " WHERE region = 'us-east' AND id = 0"
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startFiveRegions(t, 1, nil)
+		createStock(t, cluster, 1)
+		connection := cluster.Connect(1)
+		time.Sleep(time.Second)
+		cluster.Isolate(3)
+		cluster.Isolate(4, 5)
+		time.Sleep(3 * time.Second)
+		expectRefusalAtTimeout(t, connection, "UPDATE stock SET available = 1"+localRow)
+		expectRefusalAtTimeout(t, connection, "SELECT available FROM stock"+localRow)
+		expectRefusalAtTimeout(t, connection, "SELECT price FROM prices WHERE id = 0")
+		servertest.WaitUntilTrue(t, cluster.Connect(2), 0,
+			"/*+ max_staleness(1m) */ SELECT count(*) = 50 FROM stock JOIN prices USING (id)")
+		cluster.Network.Heal()
+		servertest.Execute(t, connection, "UPDATE stock SET available = 1"+localRow)
+	})
+}

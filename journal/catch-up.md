@@ -1,0 +1,56 @@
+# Catch-up after a partition
+
+## Problem
+
+On 300 nodes, healing a cut of 20 s caused about 100 elections in the other regions, and stopped one for 6.9 s
+([separate-machines.md](separate-machines.md)). The same cut on 15 nodes had shown nothing.
+
+## Reproduction
+
+Separate machines of 2 cores, with the default topology's delays and the shop on 20,000 products. A probe inserted one local and one global row
+every 50 ms in each region. Single runs.
+
+| Cluster | At the heal |
+| --- | --- |
+| 60 nodes on 15 nearly saturated machines, 800 checkouts a second, a cut of 20 s | For a second a machine sent up to 6 times its usual bytes and opened 190 to 630 connections. Local inserts took up to 1.3 s |
+| 15 nodes, each limited to one core and 50 Mbit/s, 1,500 a second, a cut of 40 s | The global leader's link was full for 11 s. About 70 connections timed out, and each lost shipment was sent again |
+
+Each replica of the returning region was sent up to 8 MiB at once, and each Raft follower up to 16 MiB. A source whose data is still in a queue
+looks stalled, so the replica then asked two or three more.
+
+`go test ./internal/server -v -run CatchUpAfterACut` shows this in virtual time, with 10 Mbit/s for each node and a cut of a minute.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| A fixed rate | Too high for a small link, or minutes of catch-up on a large one. Not built. |
+| Pace all bulk connections in the transport | The log stream waits for sideloaded pieces, so that would delay closed timestamps during a repricing. Not built. |
+| A window on the subscriber's acknowledgements | Their delay includes handshakes and TCP's own pacing, which harm no other traffic. Not built. |
+| **A rate that rises until a probe on the control connection is delayed** | Chosen. The probe meets the queues that heartbeats meet, at either end and between. |
+
+The slowest local reservation in the other regions, in that test:
+
+| Version | Regional log | Global log |
+| --- | --- | --- |
+| Unpaced | `58R01` after 5 s | `58R01` after 5 s |
+| Paced; Raft appends without credit are dropped | 0.8 s | 5.2 s: one append of 1 MiB to each of two voters fills the link |
+| Appends are withheld and split instead | 0.4 to 0.8 s | 0.6 to 2.3 s, and global writes up to 5.7 s |
+| An overdue probe suspends the surplus, which rises by 6% a tick instead of 10% (six runs) | 0.3 to 0.5 s | 0.5 to 0.6 s, and global writes 1.1 s |
+
+Two more things were needed. A node that filled its own link found its network slow and handed its leaderships over, so its latency does not
+count while it sends a backlog. And on a path that is always congested the surplus is nearly zero, so the log always flows at twice its growth.
+
+## Result
+
+The run of 15 limited nodes, once before and once after:
+
+| After the heal | Before | After |
+| --- | --- | --- |
+| Slowest local insert in another region | 1.2 s | Under 0.5 s |
+| Slowest global insert | 2.9 s | Under 1.8 s |
+| Connections that timed out | About 70 | 0 |
+| The returning region's nodes commit again after | 2.3 to 12 s | 4.2 to 6.5 s |
+
+The price is the ramp: a backlog of a few megabytes takes about 3 s, however fast the link is. Catch-up inside a region is not paced.
+That this burst caused the stall on 300 nodes is an inference from these smaller runs.
