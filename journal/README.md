@@ -23,6 +23,8 @@ of its time; [docs](../docs/architecture.md) describes the present. Older entrie
 | Entry | Subject |
 | --- | --- |
 | [Exclusive locks on hot rows](hot-row-locks.md) | Two designs of the lock queue, and the gain of each rule |
+| [The order of lock queues, and one budget for a group](lock-queue-order.md) | What ordinary checkouts waited for; ranks; races for a unique key |
+| [Learned locks that harm no other transaction](optional-locks.md) | Four feedback loops, and blocks that only read |
 | [Escrow for the updates that applications write](wider-escrow.md) | Holds with assignments, `CHECK`, partial indexes and `RETURNING` |
 | [Escrow for joins and key lists](escrow-for-joins.md) | Holds for a checkout in one statement |
 | [50,000 reservations a second on five rows](flash-sale.md) | The limits of one leader |

@@ -35,6 +35,11 @@ Local checkouts a second, 16 local and 2 remote buyers, in virtual time (`go tes
 The rest is E = 54 ms after each of 5 to 6 cross-region commits a second. We found no way around it: a local assignment acknowledged in that time is step 1
 above, and ordering it before the global one contradicts a snapshot that has seen only the global one. It limits closed loops only, since holds are granted meanwhile.
 
+There is a way around it after all, for a global B with a single hold. B has all its other locks before it gets its timestamp, so step 3 is impossible: C can precede it only on a row
+with a hold, or on a global row. With one hold that is x, whose leader has passed B's timestamp. So B's gateway tells the leader, and A depends on the assignment before B instead.
+The notice is not logged; without it A waits as before. In virtual time `updated_at` then equals the plain decrement, at 4,695 a second. **A cross-region checkout
+with several holds still makes local assignments wait.** The rule compares the fields of the two deltas, because column sets confuse columns that are 63 apart.
+
 ## `RETURNING` at the commit timestamp
 
 The design was to take a hold whenever the server already has the `COMMIT`, and to read the row at the commit timestamp. That is stale in general. A plain

@@ -15,6 +15,7 @@ func TestReadingBlockSurvivesChangesInSeveralRegions(t *testing.T) {
 		const whereRemote = " WHERE region = 'us-west' AND sku = 1"
 		reader, west := cluster.Connect(1), cluster.Connect(2)
 		servertest.Execute(t, west, "INSERT INTO stock VALUES ('us-west', 1, 1, 100)")
+		servertest.Execute(t, home, "SET lock_timeout = '1s'")
 		readBothRows := func(changesRemoteRow bool) (available int, err error) {
 			time.Sleep(time.Second)
 			defer servertest.Execute(t, reader, "ROLLBACK")
