@@ -50,6 +50,9 @@ It counted every delay, against an allowance of four plus one in 2,000 requests.
 updates make the row hot. Two existing random tests failed that way. So a lock's first delay is free again. The term for the requests went: the count falls exponentially, so
 it moved the time until the next lock by less than a factor of two (computed).
 
+Past the budget we first raised the rank of all other waiters, instead of lowering that of the refusable ones. Cross-region requests that cannot be refused then kept the rank of
+local ones, and on real processes 22 local clients of one span made 0.1 commits a second behind 42 remote ones.
+
 One limit remains. In a group that is past its budget, four updates by one client within 2 s also make a row hot.
 
 ## Exclusive locks in no common order

@@ -78,7 +78,7 @@ func (w *Waiter) isRefusable() bool {
 
 // mustRefuse reports whether the budget ends the wait of waiter.
 func (t *Table) mustRefuse(waiter *Waiter, now hlc.Timestamp) bool {
-	staysBusy := waiter.isDeferred && now.Sub(waiter.localWaitSince) >= activityWindow
+	staysBusy := waiter.rank == rankDeferred && now.Sub(waiter.localWaitSince) >= activityWindow
 	return waiter.isRefusable() && (staysBusy || t.isHotPastBudget(waiter.span.Start, waiter.mode, now))
 }
 

@@ -28,10 +28,12 @@ import (
 const maxBypass = 100 * time.Millisecond
 
 // rank orders a queue, highest first. Age orders each rank.
-type rank uint8
+type rank int8
 
 const (
-	rankDefault rank = iota
+	// rankDeferred belongs to a request that the budget can refuse, while local locks follow one another.
+	rankDeferred rank = iota - 1
+	rankDefault
 	// rankHasLock belongs to a cross-region exact request whose wait prolongs other exact locks.
 	rankHasLock
 	rankLocalBatch
@@ -101,24 +103,27 @@ func (t *Table) promoteBatch(q *queue, holder *Owner, span kv.Span) {
 		return
 	}
 	oldest := q.findOldestDrain(span)
-	extendsLocalBatch := !holder.isCrossRegion() && t.budget.isExceeded()
+	defersRefusable := !holder.isCrossRegion() && t.budget.isExceeded()
 	for _, waiter := range q.waiters {
-		if waiter.span.Overlaps(span) {
-			waiter.isDeferred = extendsLocalBatch && waiter.isRefusable()
-			waiter.rank = max(waiter.rank, waiter.findBatchRank(holder, oldest, extendsLocalBatch))
+		switch {
+		case !waiter.span.Overlaps(span):
+		case defersRefusable && waiter.rank < rankPassed && waiter.isRefusable():
+			waiter.rank = rankDeferred
+		default:
+			waiter.rank = max(waiter.rank, waiter.findBatchRank(holder, oldest))
 		}
 	}
 	slices.SortStableFunc(q.waiters, func(a, b *Waiter) int { return a.compareTurn(&b.request) })
 }
 
 // findBatchRank returns the rank that w has earned by waiting for holder. oldestDrain may be nil.
-func (w *Waiter) findBatchRank(holder *Owner, oldestDrain *Waiter, extendsLocalBatch bool) rank {
+func (w *Waiter) findBatchRank(holder *Owner, oldestDrain *Waiter) rank {
 	followsDrain := w.isCrossRegion && oldestDrain != nil && oldestDrain.owner.isOlderThan(w.owner)
 	isPassed := holder.isCrossRegion() && w == oldestDrain && w.owner.isOlderThan(holder)
 	switch {
 	case w.mode.isEscrow() && !followsDrain:
 		return rankHoldBatch
-	case extendsLocalBatch && !w.isDeferred, holder.isCrossRegion() && !w.isCrossRegion:
+	case holder.isCrossRegion() && !w.isCrossRegion:
 		return rankLocalBatch
 	case isPassed && w.rank == rankPassed:
 		return rankPassedTwice

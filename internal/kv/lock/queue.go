@@ -103,8 +103,6 @@ type Waiter struct {
 	queue *queue
 	// since is the start of the first wait, and localWaitSince that of the wait for local locks only.
 	since, localWaitSince hlc.Timestamp
-	// isDeferred is set if the budget has excluded the waiter from the latest batch.
-	isDeferred bool
 	// isCharged is set once the wait counts against a budget.
 	isCharged bool
 }
