@@ -27,7 +27,9 @@ const (
 	// maxPause bounds that pause after a request that has mostly waited.
 	maxPause = time.Second
 	// A sample of a table that statements use lasts lifetimeFactor times as long as it took, with its pauses.
-	lifetimeFactor = 10
+	lifetimeFactor = 20
+	// stableLifetimeFactor replaces that once a sample has found little change.
+	stableLifetimeFactor = 200
 	// Each sample without a use doubles that, up to maxBackoff times. Other nodes may still change the table.
 	maxBackoff = 32
 	// maxStaleness lets the nearest replica serve a background sample without waiting.
@@ -125,8 +127,13 @@ func (c *Collector) refreshIfExpired(ctx context.Context, catalog *schema.Catalo
 	previous, startTime := entry.GetStatistics(), time.Now()
 	sampled := c.sampleTable(catalog, relation, paceScans(ctx, c.newScanFunc(ctx, maxStaleness)))
 	entry.sampledAt = time.Now()
-	entry.lifetime = lifetimeFactor * entry.sampledAt.Sub(startTime)
-	if sampled != nil && (previous == nil || !sampled.isSimilarTo(previous)) {
+	duration := entry.sampledAt.Sub(startTime)
+	if sampled != nil && previous != nil && sampled.isSimilarTo(previous) {
+		entry.lifetime = stableLifetimeFactor * duration
+		return
+	}
+	entry.lifetime = lifetimeFactor * duration
+	if sampled != nil {
 		entry.statistics.CompareAndSwap(previous, sampled) // The result of a concurrent Refresh is newer.
 	}
 }
@@ -149,7 +156,7 @@ func (c *Collector) sampleTable(catalog *schema.Catalog, relation *schema.Table,
 	if len(homes) == 0 {
 		return nil
 	}
-	err := pgerror.Catch(func() { sampled = pgerror.Must(Analyze(layout, homes, scan)) })
+	err := pgerror.Catch(func() { sampled = pgerror.Must(analyzeTable(layout, homes, scan)) })
 	if err != nil && !errors.Is(err, context.Canceled) {
 		c.logger.Debug("sampling a table failed", "table", relation.Name, "error", err)
 	}

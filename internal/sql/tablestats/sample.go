@@ -7,8 +7,6 @@ import (
 	"strings"
 
 	"regionsql/internal/kv"
-	"regionsql/internal/sql/table"
-	"regionsql/internal/sql/types"
 )
 
 const (
@@ -17,8 +15,6 @@ const (
 	maxSpanCount = 512
 	// maxLevelCount bounds the work for any keys. Evenly spread ones need 26 levels for a billion rows.
 	maxLevelCount = 96
-	// maxColumnCount bounds the memory of a sample. Later columns have no statistics.
-	maxColumnCount = 100
 )
 
 // ScanFunc is kv.Txn.Scan. Its calls need not share a snapshot.
@@ -74,7 +70,7 @@ func keepRandomHalf[T any](random *rand.Rand, elements []T) (kept []T) {
 
 // readFirstPages visits the first page of each of spans, and returns the halves of what remains of them.
 func readFirstPages(spans []kv.Span, scan ScanFunc, visit func([]kv.Pair)) (halves []kv.Span, err error) {
-	var scans []kv.Scan
+	scans := make([]kv.Scan, 0, 2*len(spans))
 	for _, span := range spans {
 		scans = append(scans, kv.Scan{Span: span, Limit: pageRowCount}, kv.Scan{Span: span, Limit: 1, Reverse: true})
 	}
@@ -125,84 +121,4 @@ func countBytes(pairs []kv.Pair) (byteCount int) {
 		byteCount += len(pair.Key) + len(pair.Row)
 	}
 	return byteCount
-}
-
-// sampledRows holds the key of each value of each row, which is empty for NULL.
-type sampledRows struct {
-	keys      [][]string
-	byteCount int
-}
-
-func newSampledRows(pairs []kv.Pair, layout *table.Layout, decoder *table.Decoder) sampledRows {
-	rows := sampledRows{byteCount: countBytes(pairs)}
-	values := make([]types.Value, layout.Width)
-	var buffer []byte
-	for _, pair := range pairs {
-		if decoder.Decode(pair.Key, pair.Row, values) != nil {
-			continue // A query that reads the row reports it.
-		}
-		row := make([]string, min(len(layout.Table.Columns), maxColumnCount))
-		for i, value := range values[:len(row)] {
-			if value.Kind() == types.JSONBKind {
-				value = types.NewString(value.Text()) // The text is canonical, and much cheaper to encode.
-			}
-			if !value.IsNull() {
-				buffer = appendKey(buffer[:0], value)
-				row[i] = string(buffer)
-			}
-		}
-		rows.keys = append(rows.keys, row)
-	}
-	return rows
-}
-
-// Analyze samples the rows of a table in homes. It assumes that the table's other homes have similar rows.
-func Analyze(layout *table.Layout, homes []kv.RegionID, scan ScanFunc) (*Table, error) {
-	var spans []kv.Span
-	for _, home := range homes {
-		spans = append(spans, getHomeSpan(layout, home))
-	}
-	decoder := layout.Primary().NewFullDecoder()
-	sampled, err := takeSample(spans, scan, func(pairs []kv.Pair) sampledRows {
-		return newSampledRows(pairs, layout, decoder)
-	})
-	if err != nil {
-		return nil, err
-	}
-	sampled.weight *= float64(len(layout.Homes)) / float64(len(homes))
-	result := summarizeSample(layout, sampled)
-	if len(homes) < len(layout.Homes) {
-		delete(result.Columns, layout.Table.Locality.RegionColumn)
-	}
-	return result, nil
-}
-
-func getHomeSpan(layout *table.Layout, home kv.RegionID) kv.Span {
-	return kv.PrefixSpan(layout.Primary().AppendPrefix(nil, home))
-}
-
-func summarizeSample(layout *table.Layout, sampled sample[sampledRows]) *Table {
-	var sampledCount, byteCount float64
-	for _, page := range sampled.pages {
-		sampledCount += float64(len(page.rows.keys))
-		byteCount += float64(page.rows.byteCount)
-	}
-	result := &Table{RowCount: sampledCount * sampled.weight, RowBytes: byteCount / max(1, sampledCount)}
-	if sampledCount < minDescribedRows {
-		return result
-	}
-	result.Columns = map[kv.ColumnID]*Column{}
-	var values []sampledValue
-	for ordinal := range min(len(layout.Table.Columns), maxColumnCount) {
-		values = values[:0]
-		for pageIndex, page := range sampled.pages {
-			for _, row := range page.rows.keys {
-				if row[ordinal] != "" {
-					values = append(values, sampledValue{row[ordinal], pageIndex})
-				}
-			}
-		}
-		result.Columns[layout.Table.Columns[ordinal].ID] = newColumn(values, sampledCount, result.RowCount)
-	}
-	return result
 }

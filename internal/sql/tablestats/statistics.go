@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"hash/crc32"
+	"iter"
 	"math"
 	"slices"
 	"sort"
@@ -146,56 +147,60 @@ type sampledValue struct {
 // valueCount says how many sampled rows and pages have a value. Its first two pages count as one if they are
 // consecutive, because a few adjacent rows may lie in both.
 type valueCount struct {
-	key                            string
-	rowCount, pageCount, firstPage int
+	key                 string
+	rowCount, pageCount int
 }
 
-// countValues sorts values and returns the distinct ones.
-func countValues(values []sampledValue) (counts []valueCount) {
-	slices.SortFunc(values, func(a, b sampledValue) int { return cmp.Or(cmp.Compare(a.key, b.key), a.page-b.page) })
-	for i, value := range values {
-		if i == 0 || value.key != values[i-1].key {
-			counts = append(counts, valueCount{key: value.key, pageCount: 1, firstPage: value.page})
-		}
-		count := &counts[len(counts)-1]
-		count.rowCount++
-		if value.page > count.firstPage+1 && value != values[i-1] {
-			count.pageCount++
+// countValues iterates over the distinct ones of the sorted values.
+func countValues(values []sampledValue) iter.Seq[valueCount] {
+	return func(yield func(valueCount) bool) {
+		for rest := values; len(rest) > 0; {
+			count := valueCount{key: rest[0].key, rowCount: 1, pageCount: 1}
+			for i := 1; i < len(rest) && rest[i].key == count.key; i++ {
+				count.rowCount++
+				if rest[i].page > max(rest[0].page+1, rest[i-1].page) {
+					count.pageCount++
+				}
+			}
+			if !yield(count) {
+				return
+			}
+			rest = rest[count.rowCount:]
 		}
 	}
-	return counts
 }
 
 // estimateDistinctCount is the first-order jackknife of Haas and Stokes. It counts a value once for each
 // page, because equal values in adjacent rows say nothing about the rest of the table.
-func estimateDistinctCount(counts []valueCount, sampledFraction float64) float64 {
-	var occurrenceCount, singletonCount float64
-	for _, count := range counts {
+func estimateDistinctCount(values []sampledValue, sampledFraction float64) float64 {
+	var distinctCount, occurrenceCount, singletonCount float64
+	for count := range countValues(values) {
+		distinctCount++
 		occurrenceCount += float64(count.pageCount)
 		if count.pageCount == 1 {
 			singletonCount++
 		}
 	}
-	return max(1, float64(len(counts))/(1-(1-sampledFraction)*singletonCount/max(1, occurrenceCount)))
+	return max(1, distinctCount/(1-(1-sampledFraction)*singletonCount/max(1, occurrenceCount)))
 }
 
 // newColumn summarizes the values of sampledCount of a table's rowCount rows.
 func newColumn(values []sampledValue, sampledCount, rowCount float64) *Column {
-	counts := countValues(values)
+	slices.SortFunc(values, func(a, b sampledValue) int { return cmp.Or(strings.Compare(a.key, b.key), a.page-b.page) })
 	c := &Column{
 		NullFraction:  1 - float64(len(values))/sampledCount,
-		DistinctCount: estimateDistinctCount(counts, sampledCount/rowCount),
+		DistinctCount: estimateDistinctCount(values, sampledCount/rowCount),
 	}
 	rareFraction, rareCount := 1-c.NullFraction, c.DistinctCount
 	rowsPerStep := len(values) / maxStepCount
-	if len(counts) <= maxStepCount {
+	if c.DistinctCount <= maxStepCount {
 		rowsPerStep = 0
 	}
 	belowCount, nextStepAt := 0, 0
-	for i, count := range counts {
+	for count := range countValues(values) {
 		added := step{count.key, float64(belowCount) / sampledCount, float64(count.rowCount) / sampledCount, false}
 		belowCount += count.rowCount
-		if belowCount <= nextStepAt && i < len(counts)-1 {
+		if belowCount <= nextStepAt && belowCount < len(values) {
 			continue
 		}
 		added.isFrequent = count.pageCount >= minFrequentCount || sampledCount == rowCount
@@ -204,6 +209,7 @@ func newColumn(values []sampledValue, sampledCount, rowCount float64) *Column {
 			rareCount--
 			c.MaxFraction = max(c.MaxFraction, added.equalFraction)
 		}
+		added.key = strings.Clone(added.key) // It is part of a whole page.
 		c.steps = append(c.steps, added)
 		nextStepAt = belowCount + rowsPerStep
 	}
