@@ -22,6 +22,8 @@ const (
 	// that memory holds and that a restart replays.
 	maxUnflushedSize     = 64 << 20
 	maxUnflushedDuration = time.Minute
+	// minRoutineFlushInterval is enough for a flush in the background. A log that grows faster must wait for them.
+	minRoutineFlushInterval = 10 * time.Second
 	// It is also flushed for a read replica that has received nothing for longer than a failover takes.
 	stoppedGroupTimeout = 3 * time.Second
 	// A Raft log keeps flushed entries for one to two compactionIntervals, up to maxRetainedLogSize,
@@ -48,7 +50,10 @@ func (m *Manager) runMaintenance() {
 		current := tick{previous, m.readMonotonicClock(), m.grid}
 		previous = current.now
 		var err error
-		if m.takeFlushRequest(current.now - flushedAt) {
+		switch m.takeFlushRequest(current.now - flushedAt) {
+		case routineFlush:
+			flushedAt, err = current.now, m.config.Engine.StartFlush()
+		case urgentFlush:
 			flushedAt, err = current.now, m.config.Engine.Flush()
 		}
 		if flushedAt == current.now || current.crosses(durableIndexInterval) {
@@ -60,28 +65,50 @@ func (m *Manager) runMaintenance() {
 	})
 }
 
-// takeFlushRequest reports whether the caller must flush the engine.
-func (m *Manager) takeFlushRequest(sinceFlush time.Duration) bool {
+// flushUrgency is ordered. An urgent flush takes half a processor, on every replica at once, and delays requests.
+type flushUrgency uint8
+
+const (
+	noFlush flushUrgency = iota
+	routineFlush
+	urgentFlush
+)
+
+// takeFlushRequest returns how the caller must flush the engine.
+func (m *Manager) takeFlushRequest(sinceFlush time.Duration) (urgency flushUrgency) {
 	m.lock()
 	defer m.mu.Unlock()
-	isDue := m.unflushedSize >= maxUnflushedSize
-	for _, g := range m.groups {
-		coveredIndex := g.feed.skipEmptyEntries(g.durableIndex)
-		isDue = isDue || sinceFlush >= maxUnflushedDuration && coveredIndex < g.appliedIndex
-		if g.mayBeLastCopy() && g.store.GetWriteSequence() != g.flushedWriteSequence {
-			isDue = isDue || sinceFlush >= time.Second
-		}
-		if g.member != nil && coveredIndex < g.member.offeredBase && g.member.offeredBase <= g.appliedIndex {
-			isDue = isDue || sinceFlush >= time.Second // the member waits to adopt the leader's base
+	if m.unflushedSize >= maxUnflushedSize {
+		urgency = routineFlush
+		if sinceFlush < minRoutineFlushInterval {
+			urgency = urgentFlush
 		}
 	}
-	if isDue {
+	for _, g := range m.groups {
+		urgency = max(urgency, g.getFlushUrgency(sinceFlush))
+	}
+	if urgency != noFlush {
 		m.unflushedSize = 0
+	}
+	if urgency == urgentFlush {
 		for _, g := range m.groups {
 			g.flushedWriteSequence = g.store.GetWriteSequence()
 		}
 	}
-	return isDue
+	return urgency
+}
+
+func (g *Group) getFlushUrgency(sinceFlush time.Duration) flushUrgency {
+	coveredIndex := g.feed.skipEmptyEntries(g.durableIndex)
+	hasUnsavedCopy := g.mayBeLastCopy() && g.store.GetWriteSequence() != g.flushedWriteSequence
+	awaitsLeaderBase := g.member != nil && coveredIndex < g.member.offeredBase && g.member.offeredBase <= g.appliedIndex
+	switch {
+	case sinceFlush >= time.Second && (hasUnsavedCopy || awaitsLeaderBase):
+		return urgentFlush
+	case sinceFlush >= maxUnflushedDuration && coveredIndex < g.appliedIndex:
+		return routineFlush
+	}
+	return noFlush
 }
 
 // mayBeLastCopy reports whether this is a read replica, which has no log, of a group that has stopped (S20).

@@ -238,6 +238,12 @@ func (e *Engine) ListGroups() ([]kv.GroupID, error) {
 // Flush makes every committed batch durable.
 func (e *Engine) Flush() error { return e.pacer.runAwaitingFlush(e.flushMemTable) }
 
+// StartFlush is Flush in the background, at the pace of compactions.
+func (e *Engine) StartFlush() error {
+	_, err := e.db.AsyncFlush()
+	return err
+}
+
 func (e *Engine) flushMemTable() error {
 	flushed, err := e.db.AsyncFlush()
 	if err != nil {

@@ -26,7 +26,7 @@ var recoveryMutations = []mutation{
 	{"recovery", "TestS20RecoveryCanBeRepeatedAfterAnInterruptionAtAnyTime", "placement/fence.go",
 		"append(slices.DeleteFunc(partition.Moves, isAbandoned), move)", "append(partition.Moves, move)"},
 	{"recovery", "TestRecoveryIsRefusedWithoutItsPrerequisites", "replication/maintenance.go",
-		"if g.mayBeLastCopy() &&", "if false &&"},
+		":= g.mayBeLastCopy() &&", ":= false &&"},
 	{"recovery", "TestRecoveryIsRefusedWithoutItsPrerequisites", "sql/copy_recovery.go", "!s.isSuperuser()", "false"},
 	{"recovery", "TestRecoveredGroupStopsHoldingBackItsWatermark", "kv/host/report.go",
 		"report.Resolved[id] = hlc.MaxTimestamp", ""},
