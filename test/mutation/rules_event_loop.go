@@ -7,6 +7,8 @@ var eventLoopMutations = []mutation{
 		"now = readClock()", "now = w.turnStartedAt"},
 	{"base/eventloop", "TestHighPriorityDoesNotStarveTheBacklog", "base/eventloop/worker.go",
 		"l.ready.getLength(), 1)", "l.ready.getLength(), 0)"},
+	{"transport/socket", "TestBatchedWritesArriveCompleteAndInOrder", "transport/socket/batched.go",
+		"c.err != nil || len(remainder) == 0", "len(remainder) >= 0"},
 	{"storage/wal", "TestRefusedAsynchronousSyncIsMadeSynchronously", "storage/wal/async_linux.go",
 		"return errNotSubmitted", "return nil"},
 	{"storage/wal", "TestOnlyASuccessfulCompletionEndsASync", "storage/wal/async_linux.go",
