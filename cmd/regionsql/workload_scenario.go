@@ -19,6 +19,7 @@ type scenarioFlags struct {
 	temporary     *temporaryShop
 	clusterPath   string
 	htmlDirectory string
+	attemptRate   float64
 }
 
 func newScenarioCommand() *cobra.Command {
@@ -42,6 +43,8 @@ func newScenarioCommand() *cobra.Command {
 	flags.temporary = addTemporaryShopFlags(command, defaultProductCount, localcluster.NewDefaultOptions("").NodesPerRegion)
 	command.Flags().StringVar(&flags.clusterPath, "cluster", "", "cluster.json of a simulated cluster with a loaded shop (default: start a temporary one)")
 	command.Flags().StringVar(&flags.htmlDirectory, "html-dir", "", "also write each scenario's plots, and index.html, to this directory")
+	command.Flags().Float64Var(&flags.attemptRate, "attempt-rate", 0,
+		"attempts per second of a flash sale (default: twice --rate)")
 	return command
 }
 
@@ -52,6 +55,9 @@ func (f *scenarioFlags) run(command *cobra.Command, names []string) error {
 	scenarios, err := scenario.Select(names)
 	if err = errors.Join(err, f.Validate()); err != nil {
 		return err
+	}
+	for i := range scenarios {
+		scenarios[i].AttemptRate = f.attemptRate
 	}
 	if len(scenarios) > 1 && f.htmlPath != "" {
 		return errors.New("--html takes one scenario: use --html-dir for several")

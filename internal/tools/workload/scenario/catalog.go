@@ -17,6 +17,8 @@ import (
 type Scenario struct {
 	Name        string
 	Description string
+	// AttemptRate is the rate of a flash sale. Zero means twice the highest checkout rate.
+	AttemptRate float64
 
 	// rateFactor is the fraction of the highest rate to offer. Zero means a half.
 	rateFactor float64

@@ -13,7 +13,7 @@ import (
 func addFlashSale(sale shop.FlashSale) func(*run, context.Context) error {
 	return func(r *run, _ context.Context) error {
 		r.config.FlashSale = new(sale)
-		r.config.FlashSale.Rate = 2 * r.highestRate
+		r.config.FlashSale.Rate = r.attemptRate
 		return nil
 	}
 }

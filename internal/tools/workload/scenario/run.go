@@ -35,6 +35,7 @@ type run struct {
 	dataset     shop.Dataset
 	config      shop.Config
 	highestRate float64
+	attemptRate float64
 
 	region    string      // where the fault happens
 	node      client.Node // what it happens to, in a node's fault
@@ -55,6 +56,7 @@ func (s Scenario) Run(ctx context.Context, cluster *localcluster.Cluster, config
 	if err != nil {
 		return nil, err
 	}
+	r.attemptRate = cmp.Or(s.AttemptRate, 2*r.highestRate)
 	r.config.Rate *= cmp.Or(s.rateFactor, 0.5)
 	if s.prepare != nil {
 		if err := s.prepare(r, ctx); err != nil {
