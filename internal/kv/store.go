@@ -127,8 +127,6 @@ var ErrRestartStatement = errors.New("kv: the statement must restart at a new sn
 // The caller rolls back and ships the statement with Store.Forward.
 type ForwardError struct {
 	Key []byte
-	// DependsOnNoRow is set if the transaction has read nothing but the schema version.
-	DependsOnNoRow bool
 	// EncodedEscrow, which the SQL layer may add, is a repeatable Escrow that is the statement's whole effect.
 	EncodedEscrow []byte
 }

@@ -59,12 +59,17 @@ func (b *remoteBuyers) countAnswers(statement string) map[string]int {
 	return counts
 }
 
+func (b *remoteBuyers) readStock(connection *pgx.Conn) int {
+	return servertest.QueryValue[int](b, connection, "SELECT sum(available) FROM units WHERE region = 'us-east'")
+}
+
 func (b *remoteBuyers) expectOutcome(statement string, expectedAnswers map[string]int, expectedStock int) {
 	b.Helper()
 	answers := b.countAnswers(statement)
-	stock := servertest.QueryValue[int](b, b.home, "SELECT available FROM units WHERE region = 'us-east' AND id = 1")
+	stock := b.readStock(b.home)
 	if !maps.Equal(answers, expectedAnswers) || stock != expectedStock {
-		b.Errorf("%s: answers %v and stock %d, expected %v and %d", statement, answers, stock, expectedAnswers, expectedStock)
+		b.Errorf("%s: answers %v and stock %d, expected %v and %d",
+			statement, answers, stock, expectedAnswers, expectedStock)
 	}
 }
 
@@ -93,7 +98,13 @@ func TestEqualForwardedUpdatesTakeTheUnitsThatNoHoldNeeds(t *testing.T) {
 	runWithRemoteBuyers(t, func(b *remoteBuyers) {
 		servertest.Execute(b, b.home, "UPDATE units SET available = $1 WHERE region = 'us-east'", buyerCount)
 		servertest.Execute(b, b.cluster.Connect(1), "BEGIN; "+reserveUnit)
-		b.countAnswers("SET lock_timeout = '300ms'")
+		b.countAnswers("SET lock_timeout = '1s'")
+		observer := b.cluster.Connect(1)
+		time.AfterFunc(500*time.Millisecond, func() {
+			if stock := b.readStock(observer); stock != 1 {
+				b.Errorf("the stock is %d before the lock timeout, expected 1", stock)
+			}
+		})
 		b.expectOutcome(reserveUnit+" AND available >= 1", map[string]int{"UPDATE 1": 19, "55P03": 1}, 1)
 	})
 }
@@ -105,10 +116,10 @@ func TestForwardedUpdateWithOtherEffectsIsNotCombined(t *testing.T) {
 		}
 		servertest.Execute(b, b.home, "INSERT INTO units VALUES ('us-east', 2, 1000)")
 		b.expectOutcome("UPDATE units SET available = available - 1 WHERE region = 'us-east' AND id IN (1, 2)",
-			map[string]int{"UPDATE 2": 20}, 979)
+			map[string]int{"UPDATE 2": 20}, 1959)
 		const twoUpdates = "WITH first AS (" + reserveUnit + `)
 			UPDATE units SET available = available - 1 WHERE region = 'us-east' AND id = 2`
-		b.expectOutcome(twoUpdates, map[string]int{"UPDATE 1": 20}, 959)
+		b.expectOutcome(twoUpdates, map[string]int{"UPDATE 1": 20}, 1919)
 	})
 }
 
@@ -120,6 +131,8 @@ func TestForwardedUpdateSeesChangesDuringItsTransit(t *testing.T) {
 		"ALTER TABLE remote_units RENAME available TO renamed": "UPDATE remote_units SET available = available - 1 " +
 			"WHERE region = 'eu-west'",
 		"UPDATE quantities SET quantity = 0": reserveQuantity,
+		"UPDATE quantities SET quantity = 2": "UPDATE remote_units SET available = available - 1 " +
+			"WHERE region = (SELECT 'eu-west' FROM quantities WHERE quantity = 1)",
 	} {
 		t.Run(change, func(t *testing.T) {
 			runWithRemoteBuyers(t, func(b *remoteBuyers) { b.expectNoEffectAfter(change, statement) })

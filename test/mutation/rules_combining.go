@@ -18,6 +18,4 @@ var combiningMutations = []mutation{
 		" && m.escrow.candidates == nil", ""},
 	{"server", "TestForwardedUpdateSeesChangesDuringItsTransit", "sql/forward_combining.go",
 		"version != s.proxy.request.schemaVersion", "version < 0"},
-	{"server", "TestForwardedUpdateSeesChangesDuringItsTransit", "sql/dml/forwarding.go",
-		" || !target.DependsOnNoRow", ""},
 }

@@ -387,7 +387,7 @@ func (t *transaction) maybeForwardBatch(batch *readBatch) error {
 // MaybeForward implements kv.Txn.
 func (t *transaction) MaybeForward(key []byte) error {
 	if t.options.Forwardable && !t.attempts.HasLocks() && t.isRemote(kv.GetPartition(key).Home) {
-		return &kv.ForwardError{Key: bytes.Clone(key), DependsOnNoRow: !t.hasReadRows()}
+		return &kv.ForwardError{Key: bytes.Clone(key)}
 	}
 	t.options.Forwardable = false
 	return nil

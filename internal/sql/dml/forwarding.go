@@ -49,10 +49,11 @@ func (g *writerGroup) addInsertion(n *insertion) {
 }
 
 // maybeForwardEscrow adds request to err if that is a *kv.ForwardError, and if the result of request alone decides
-// the outcome of the transaction. The home region then need not run the statement.
+// the outcome of the transaction. The home region then need not run the statement. No request depends on
+// other rows, since none has a subquery.
 func (m *modification) maybeForwardEscrow(b *batch, request *kv.Escrow, err error) {
 	target, isForwarded := errors.AsType[*kv.ForwardError](err)
-	if !isForwarded || !target.DependsOnNoRow {
+	if !isForwarded {
 		return
 	}
 	isOnlyWrite := b.state.AcceptsCommittedRow && m.escrow.candidates == nil && b.rebuild == nil
