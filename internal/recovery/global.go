@@ -66,14 +66,14 @@ func (s *Service) PlanGlobal(ctx context.Context) (*GlobalPlan, error) {
 	return plan, nil
 }
 
-// RecoverGlobal carries out plan, and updates it (S21).
+// RecoverGlobal carries out plan (S21). It calls onFinalPlan once it has updated plan for the fenced replicas.
 //
 //  1. Every reachable node saves a new fence, and from then on talks only to the nodes that have it too.
 //  2. The most advanced replica writes a Raft log in which it is the only voter.
 //  3. The fence is lifted. The other voters discard their Raft state and join as after the loss of a disk.
 //
 // A repetition starts over with a new fence, unless step 3 had begun.
-func (s *Service) RecoverGlobal(ctx context.Context, plan *GlobalPlan) error {
+func (s *Service) RecoverGlobal(ctx context.Context, plan *GlobalPlan, onFinalPlan func()) error {
 	nodes := plan.nodes
 	records := nodes.findNewestRecords()
 	if plan.Node == 0 {
@@ -92,6 +92,7 @@ func (s *Service) RecoverGlobal(ctx context.Context, plan *GlobalPlan) error {
 		return err
 	}
 	plan.Source = nodes.describeSource(kv.GlobalGroup)
+	onFinalPlan()
 	if err := s.startGlobalLog(ctx, nodes, records); err != nil {
 		return err
 	}

@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/storage"
 	"regionsql/internal/testutil"
 	"regionsql/internal/topology"
 )
@@ -73,12 +75,20 @@ func TestS21RestartedReadReplicasEndWithTheSameRows(t *testing.T) {
 	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
 		connection, survivors := cluster.Connect(1), []kv.NodeID{6, 9}
 		servertest.Execute(t, connection, createPrices)
-		for id := 2; id < 30; id++ {
-			servertest.Execute(t, connection, "INSERT INTO prices VALUES ($1, 0)", id)
-			if id >= 28 {
-				testutil.RequireNoError(t, cluster.GetServer(survivors[id-28]).Placement().Host.Engine.Flush())
-			}
+		// Node 9 saves its store once that has further rows than that of node 6, but no further checkpoint.
+		behind, ahead := cluster.GetServer(6).Placement().Host.Engine, cluster.GetServer(9).Placement().Host.Engine
+		getState := func(engine *storage.Engine) storage.State {
+			return pgerror.Must(engine.Group(kv.GlobalGroup).LoadState())
 		}
+		for id, isAhead := 2, false; id < 30 || !isAhead; id++ {
+			testutil.RequireNoError(t, behind.Flush())
+			saved, before := getState(behind), getState(ahead)
+			servertest.Execute(t, connection, "INSERT INTO prices VALUES ($1, 0)", id)
+			after := getState(ahead)
+			hasFurtherRows := after.FlushedThrough > max(saved.FlushedThrough, before.FlushedThrough)
+			isAhead = hasFurtherRows && after.Index == before.Index
+		}
+		testutil.RequireNoError(t, ahead.Flush())
 		cluster.Kill(cluster.ListNodes()...)
 		cluster.Restart(survivors...)
 		waitUntilJoined(t, cluster, survivors...)

@@ -82,11 +82,11 @@ func (s *sourceState) getCompleteThrough() hlc.Timestamp {
 	return through
 }
 
-// isReadableAt is false if s has dropped the versions of timestamp, or a later move has brought rows without theirs.
+// isReadableAt is false if s has dropped the versions of timestamp, or a later move may have brought rows without theirs.
 func (s *sourceState) isReadableAt(timestamp hlc.Timestamp) bool {
 	isNewer := func(owned replica.OwnedSpan) bool { return owned.Since > timestamp }
 	hasVersions := timestamp >= s.Flushed || slices.Contains(s.Pins, timestamp)
-	return hasVersions && !slices.ContainsFunc(s.Owned, isNewer)
+	return hasVersions && !slices.ContainsFunc(s.Owned, isNewer) && !isNewer(s.Released)
 }
 
 // lacksCommit reports whether the log of s ends before its part of a commit.

@@ -110,3 +110,22 @@ func TestS20SpanGoesToTheCopyThatAcquiredItLast(t *testing.T) {
 		t.Errorf("the entries are %v, expected %v", assigned, expected)
 	}
 }
+
+// The target, group 3, accepted writes of the span after the end of its copy.
+func TestS20ReleasedSpanIsCompleteOnlyThroughItsRelease(t *testing.T) {
+	span := kv.Span{Start: []byte{1}, End: []byte{2}}
+	view := new(topology.Topology).Merge(
+		&topology.Node{ID: 1, State: topology.Active}, &topology.Group{ID: 2}, &topology.Group{ID: 3},
+		&topology.Partition{Entries: []topology.DirectoryEntry{{Span: span, Group: 3}}})
+	for group, released := range map[kv.GroupID]replica.OwnedSpan{2: {Span: span, Since: 70}, 3: {}} {
+		plan := RegionPlan{groups: []kv.GroupID{2, 3}, nodes: survey{{ID: 1, Replicas: map[kv.GroupID]replicaState{
+			2: {RowState: host.RowState{LoggedThrough: 100, Released: released}},
+			3: {RowState: host.RowState{LoggedThrough: 60}},
+		}}}}
+		plan.chooseSources(view)
+		if plan.Entries[0].Group != group || plan.Sources[group].CompleteThrough != released.Since {
+			t.Errorf("the plan has %v from %v, expected group %d through %d",
+				plan.Entries, plan.Sources, group, released.Since)
+		}
+	}
+}

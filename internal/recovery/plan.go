@@ -18,7 +18,8 @@ type Source struct {
 	// Node is zero if no copy has survived.
 	Node    kv.NodeID
 	IsVoter bool
-	// CompleteThrough is the timestamp through which the copy has every commit.
+	// CompleteThrough is the timestamp through which the copy has every commit. It is zero if the copy has only
+	// a part of the rows of a move.
 	CompleteThrough hlc.Timestamp
 }
 
@@ -79,11 +80,33 @@ func (p *RegionPlan) chooseSources(view *topology.Topology) {
 	for _, partition := range view.Partitions {
 		p.Entries = append(p.Entries, p.assignSpans(partition)...)
 	}
+	for _, entry := range p.Entries {
+		if node := p.nodes.findSource(entry.Group); node != nil {
+			source := p.Sources[entry.Group]
+			source.CompleteThrough = min(source.CompleteThrough, node.Replicas[entry.Group].getOwnedThrough(entry.Span))
+			p.Sources[entry.Group] = source
+		}
+	}
 	p.Obstacle = p.findObstacle(view)
 }
 
+// getOwnedThrough returns the timestamp through which the log of r has the writes of all of span, or zero.
+func (r replicaState) getOwnedThrough(span kv.Span) hlc.Timestamp {
+	unowned := replica.Ownership{{Span: span}}
+	for _, owned := range r.Owned {
+		unowned = unowned.Remove(owned.Span)
+	}
+	switch {
+	case len(unowned) == 0:
+		return hlc.MaxTimestamp
+	case len(unowned.Remove(r.Released.Span)) == 0:
+		return r.Released.Since
+	}
+	return 0
+}
+
 // assignSpans returns the entries of the lost groups of partition. A move may have been ahead of the directory or
-// of a copy, so a span goes to the copy that acquired it last. If no copy owns it, the directory decides.
+// of a copy, so a span goes to the copy that acquired or released it last. If there is none, the directory decides.
 func (p *RegionPlan) assignSpans(partition *topology.Partition) (assigned []topology.DirectoryEntry) {
 	type claim struct {
 		replica.OwnedSpan
@@ -92,6 +115,7 @@ func (p *RegionPlan) assignSpans(partition *topology.Partition) (assigned []topo
 	var claims []claim
 	for _, group := range p.groups {
 		if source := p.nodes.findSource(group); source != nil {
+			claims = append(claims, claim{source.Replicas[group].Released, group})
 			for _, owned := range source.Replicas[group].Owned {
 				claims = append(claims, claim{owned, group})
 			}

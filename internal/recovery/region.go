@@ -128,7 +128,7 @@ func (s *Service) completePlan(ctx context.Context, plan *RegionPlan) (point rec
 	point, plan.PartialCount = sources.chooseRecoveryPoint(commits)
 	for group, source := range plan.Sources {
 		if source.Node != 0 {
-			source.CompleteThrough = min(sources[group].getCompleteThrough(), point.Timestamp)
+			source.CompleteThrough = min(source.CompleteThrough, sources[group].getCompleteThrough(), point.Timestamp)
 			plan.Sources[group] = source
 		}
 	}

@@ -23,6 +23,8 @@ var recoveryMutations = []mutation{
 		" || source.LastGlobalCommit > timestamp", ""},
 	{"recovery", "TestS20SpanGoesToTheCopyThatAcquiredItLast", "recovery/plan.go",
 		"cmp.Compare(a.Since, b.Since)", "cmp.Compare(b.Since, a.Since)"},
+	{"recovery", "TestS20ReleasedSpanIsCompleteOnlyThroughItsRelease", "recovery/plan.go",
+		"return r.Released.Since", "return hlc.MaxTimestamp"},
 	{"recovery", "TestS20RecoveryCanBeRepeatedAfterAnInterruptionAtAnyTime", "placement/fence.go",
 		"append(slices.DeleteFunc(partition.Moves, isAbandoned), move)", "append(partition.Moves, move)"},
 	{"recovery", "TestRecoveryIsRefusedWithoutItsPrerequisites", "replication/maintenance.go",

@@ -25,6 +25,8 @@ type RowState struct {
 	// LastGlobalCommit is the highest timestamp of a global commit whose outcome the regional log has.
 	LastGlobalCommit hlc.Timestamp
 	Owned            replica.Ownership
+	// Released is the result of regional.Machine.GetReleasedSpan.
+	Released replica.OwnedSpan
 }
 
 // DescribeRows returns the state of this node's loaded replicas.
@@ -37,6 +39,7 @@ func (h *Host) DescribeRows() map[kv.GroupID]RowState {
 		var lastPrepare hlc.Timestamp
 		if r.regional != nil {
 			lastPrepare, state.LastGlobalCommit = r.regional.GetLogTimestamps()
+			state.Released = r.regional.GetReleasedSpan()
 		}
 		// Prepare timestamps increase along the log.
 		state.LoggedThrough = max(state.Closed, state.Flushed, lastPrepare)

@@ -7,6 +7,7 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/replica"
 )
 
 // The methods of this file serve the recovery of a fenced group (S20), whose replicas apply no further entry.
@@ -68,6 +69,10 @@ func (m *Machine) SummarizeAttempts() map[AttemptID]AttemptSummary {
 func (m *Machine) GetLogTimestamps() (lastPrepare, lastGlobalCommit hlc.Timestamp) {
 	return m.outcomes.lastPrepare, m.outcomes.lastGlobalCommit
 }
+
+// GetReleasedSpan returns the span, if any, that the group has released and not begun to purge. Since is the time of
+// the release. It only reads.
+func (m *Machine) GetReleasedSpan() replica.OwnedSpan { return m.released }
 
 // DecideAttempts gives the undecided attempts their outcomes. It returns the queries for those that remain.
 func (m *Machine) DecideAttempts(outcomes Outcomes) map[AttemptID]OutcomeQuery {

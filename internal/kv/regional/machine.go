@@ -30,6 +30,8 @@ type Machine struct {
 	pool         attemptPool
 	outcomes     outcomeLog
 	lastMoveStep protocol.MovePosition
+	// released is the span and the time of the last step if that was a release, and was applied since Load.
+	released replica.OwnedSpan
 	// leadership is nil exactly when State.Leader is.
 	leadership *leadership
 }

@@ -89,28 +89,26 @@ func formatTime(instant time.Time) string { return instant.UTC().Format("2006-01
 func (r *Recovery) recoverGlobal(ctx context.Context) error {
 	plan, err := r.Service.PlanGlobal(ctx)
 	if err == nil && r.AcceptsDataLoss {
-		err = r.Service.RecoverGlobal(ctx, plan)
+		err = r.Service.RecoverGlobal(ctx, plan, func() { r.reportGlobalPlan(plan) })
 	}
-	if err == nil && r.AcceptsDataLoss {
-		err = ddl.NewRegionEditor(r.Service.Store, new(schema.Cache), kv.GlobalHome).EndSerialRuns(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	if plan.Node == 0 {
+	switch {
+	case err != nil:
+	case plan.Node == 0:
 		r.Report("The global group has its quorum.")
-		return nil
+	case r.AcceptsDataLoss:
+		r.Report("Recovered the global group.")
+	default:
+		r.reportGlobalPlan(plan)
+		r.Report(planOnlyMessage)
 	}
+	return err
+}
+
+func (r *Recovery) reportGlobalPlan(plan *recovery.GlobalPlan) {
 	r.Report(fmt.Sprintf("The source of the global group is %s, complete through %s.",
 		describeSource(plan.Source), formatTime(plan.CompleteThrough.Time())))
 	r.Report(fmt.Sprintf("Unreachable nodes, which can rejoin only with empty data directories: %v.",
 		plan.ExcludedNodes))
-	if !r.AcceptsDataLoss {
-		r.Report(planOnlyMessage)
-		return nil
-	}
-	r.Report("Recovered the global group.")
-	return nil
 }
 
 func (r *Recovery) recoverRegion(ctx context.Context) (err error) {
@@ -189,6 +187,8 @@ func (r *Recovery) describeTableSources(plan *recovery.RegionPlan, layout *table
 		_, hasRows := kv.GetIndexSpan(layout.Primary().AppendPrefix(nil, r.region), entry.Span)
 		switch source := plan.Sources[entry.Group]; {
 		case !hasRows:
+		case source.Node != 0 && source.CompleteThrough == 0:
+			descriptions = append(descriptions, describeSource(source)+"\tit lacks rows that were being moved")
 		case source.Node != 0:
 			descriptions = append(descriptions, describeSource(source)+"\t"+formatTime(source.CompleteThrough.Time()))
 		case r.backup != nil && r.backup.HasTable(layout):
