@@ -55,4 +55,5 @@ It now commits first. `local_only` wraps the transaction only while it is on. It
 
 - A node's first `nextval` waits for a global commit, and a table's first insert for a second one: 1.2 s in all.
 - A client that calls `nextval` and then inserts the value, as Hibernate does, still checks every region.
-- An insert looks up parents one at a time, and remembers only the latest.
+- An update of the foreign key, and an insert into a table that is its own parent, look up one parent at a time.
+- A cascade into a table whose region is generated, not taken from the parent, still reads every region.

@@ -45,6 +45,8 @@ type batch struct {
 	// serialRecords and parentSearch hold what the execution has read so far.
 	serialRecords map[*indexRule]*table.SerialRecord
 	parentSearch  parentSearch
+	// childRows wait for the regions of their parents.
+	childRows proposedRows
 
 	// writes are held back until the claims are verified. writeBuffer holds their keys and values.
 	writes      []pendingWrite
@@ -107,6 +109,7 @@ func (w *writer) getBatch(s *exec.State) *batch {
 			s.Txn.ExemptFromBudget()
 		}
 		clear(b.serialRecords)
+		b.childRows.reset()
 	}
 	return b
 }

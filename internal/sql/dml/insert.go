@@ -230,6 +230,14 @@ func (n *insertion) findFreshKeys() {
 
 // visitProposedRows evaluates each row into b.newRow and calls visit.
 func (n *insertion) visitProposedRows(b *batch, visit func(keyOrigins) error) error {
+	if err := n.evaluateRows(b, visit); err != nil {
+		return err
+	}
+	return b.visitChildRows(visit)
+}
+
+// evaluateRows is visitProposedRows, but may leave the last rows in b.childRows.
+func (n *insertion) evaluateRows(b *batch, visit func(keyOrigins) error) error {
 	s, row := b.state, b.newRow
 	evaluate := func() (err error) {
 		for _, expressions := range n.rows {
@@ -243,7 +251,12 @@ func (n *insertion) visitProposedRows(b *batch, visit func(keyOrigins) error) er
 					return err
 				}
 			}
-			if err := visit(origins); err != nil {
+			if n.searchesParentsInBatches() {
+				err = b.queueChildRow(origins, visit)
+			} else {
+				err = visit(origins)
+			}
+			if err != nil {
 				return err
 			}
 		}

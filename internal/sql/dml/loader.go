@@ -16,6 +16,8 @@ type Loader struct {
 	insertion *insertion
 	batch     *batch
 	valueSlot int
+	// rowNumber is the 1-based number of the row that is being evaluated or written.
+	rowNumber int64
 }
 
 // NewLoader returns a loader of rows that have the columns at ordinals. The others take their defaults.
@@ -34,27 +36,36 @@ func NewLoader(environment *plan.Environment, c *exec.Context, target *schema.Ta
 		return nil, err
 	}
 	n.findFreshKeys()
-	return &Loader{n, w.getBatch(scope.NewState(c)), valueSlot}, nil
+	return &Loader{insertion: n, batch: w.getBatch(scope.NewState(c)), valueSlot: valueSlot}, nil
 }
 
 // Add inserts a row whose values have the types of their columns. The error may concern an earlier row.
 func (l *Loader) Add(values []types.Value) error {
-	b := l.batch
-	rowNumber := b.rowCount + 1
-	copy(b.state.Slots[l.valueSlot:], values)
-	err := l.insertion.visitProposedRows(b, func(origins keyOrigins) error {
-		return b.write(rowChange{newRow: b.newRow, origins: origins})
-	})
-	if err == nil {
-		return b.flushIfFull()
+	l.rowNumber = l.batch.rowCount + int64(len(l.batch.childRows.origins)) + 1
+	copy(l.batch.state.Slots[l.valueSlot:], values)
+	if err := l.insertion.evaluateRows(l.batch, l.writeRow); err != nil {
+		return l.recordFailure(err)
 	}
-	err = b.endMutation(err)
-	b.failedRow = cmp.Or(b.failedRow, rowNumber)
+	return l.batch.flushIfFull()
+}
+
+func (l *Loader) writeRow(origins keyOrigins) error {
+	l.rowNumber = l.batch.rowCount + 1
+	return l.batch.write(rowChange{newRow: l.batch.newRow, origins: origins})
+}
+
+// recordFailure returns err, which concerns the current row, or else the error of an earlier row.
+func (l *Loader) recordFailure(err error) error {
+	err = l.batch.endMutation(err)
+	l.batch.failedRow = cmp.Or(l.batch.failedRow, l.rowNumber)
 	return err
 }
 
 // Finish writes the remaining rows, checks the foreign keys and returns the number of rows.
 func (l *Loader) Finish() (rowCount int64, err error) {
+	if err := l.batch.visitChildRows(l.writeRow); err != nil {
+		return 0, l.recordFailure(err)
+	}
 	if err := l.batch.flush(); err != nil {
 		return 0, err
 	}

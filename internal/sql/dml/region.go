@@ -95,8 +95,7 @@ func (p *parentRegion) fillRegion(b *batch, change *rowChange) (err error) {
 
 // findParentHome returns the home of the parent of row, or kv.GlobalHome if there is no such parent.
 func (p *parentRegion) findParentHome(s *exec.State, search *parentSearch, row []types.Value) (kv.RegionID, error) {
-	homes := p.parentIndex.Layout.Homes
-	home := homes[s.FindNearestHome(homes)]
+	home := p.getNearestHome(s)
 	if len(search.foundKey) > 0 {
 		home = kv.GetPartition(search.foundKey).Home
 	}
@@ -116,6 +115,70 @@ func (p *parentRegion) findParentHome(s *exec.State, search *parentSearch, row [
 		search.foundKey = append(search.foundKey[:0], search.key...)
 	}
 	return home, err
+}
+
+// searchesParentsInBatches reports whether new rows wait in batch.childRows. They do not if one may be the
+// parent of the next.
+func (w *writer) searchesParentsInBatches() bool {
+	return w.parentRegion != nil && w.parentRegion.Parent != w.table.OID
+}
+
+// queueChildRow postpones the visit of b.newRow, so that many rows share one search for their parents.
+func (b *batch) queueChildRow(origins keyOrigins, visit func(keyOrigins) error) error {
+	b.childRows.addRow(b.newRow, origins)
+	if !b.childRows.isFull() {
+		return nil
+	}
+	return b.visitChildRows(visit)
+}
+
+// visitChildRows empties childRows. It copies each row to b.newRow, with its parent's region, and calls visit.
+func (b *batch) visitChildRows(visit func(keyOrigins) error) error {
+	rows := &b.childRows
+	if len(rows.origins) == 0 {
+		return nil
+	}
+	defer rows.reset()
+	err := b.parentRegion.fillKnownRegions(b.state, rows)
+	for i := 0; i < len(rows.origins) && err == nil; i++ {
+		copy(b.newRow, rows.getRow(i))
+		err = visit(rows.origins[i])
+	}
+	return err
+}
+
+// fillKnownRegions sets the omitted region of each of rows whose parent exists. It leaves the others to fillRegion.
+func (p *parentRegion) fillKnownRegions(s *exec.State, rows *proposedRows) error {
+	var parents keySet
+	var key []byte
+	var values []types.Value
+	parentIndexes := map[int]int{}
+	for i := range rows.origins {
+		row := rows.getRow(i)
+		if row[p.getRegionOrdinal()].IsNull() && countNulls(row, p.listDeclaredOrdinals()) == 0 {
+			values = appendProjection(values[:0], row, p.childOrdinals)
+			key = p.parentPrefix.appendKey(key[:0], p.getNearestHome(s), values)
+			parentIndexes[i], _ = parents.add(key)
+		}
+	}
+	if len(parents.keys) == 0 {
+		return nil
+	}
+	options := kv.ReadOptions{SeeStatementWrites: true}
+	if err := p.parentIndex.FindHomes(s.Ctx, s.Txn, parents.keys, options); err != nil {
+		return err
+	}
+	for i, parentIndex := range parentIndexes {
+		if home := kv.GetPartition(parents.keys[parentIndex]).Home; home != kv.GlobalHome {
+			rows.getRow(i)[p.getRegionOrdinal()] = types.NewString(s.Regions[home-1])
+		}
+	}
+	return nil
+}
+
+func (p *parentRegion) getNearestHome(s *exec.State) kv.RegionID {
+	homes := p.parentIndex.Layout.Homes
+	return homes[s.FindNearestHome(homes)]
 }
 
 // ListCrossRegionIndexes returns the unique indexes of target that an insert checks in every region, even if it

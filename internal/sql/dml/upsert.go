@@ -28,20 +28,6 @@ type conflictClause struct {
 	local int
 }
 
-// proposedRows are the rows that wait for the next locking Get.
-type proposedRows struct {
-	// values holds one extended row for each of origins.
-	values  []types.Value
-	origins []keyOrigins
-}
-
-func (p *proposedRows) reset() { p.values, p.origins = p.values[:0], p.origins[:0] }
-
-func (p *proposedRows) getRow(index int) []types.Value {
-	width := len(p.values) / len(p.origins)
-	return p.values[index*width:][:width]
-}
-
 // arbiter is a unique index whose conflicts the clause handles.
 type arbiter struct {
 	*indexRule
@@ -159,19 +145,16 @@ func (c *conflictClause) describe() []string {
 func (n *insertion) runUpsert(b *batch, emit func() error) error {
 	proposed := exec.GetLocal[proposedRows](b.state, n.conflict.local)
 	proposed.reset()
-	byteCount := 0
 	err := n.visitProposedRows(b, func(origins keyOrigins) error {
 		if err := n.requestUniqueKeys(b, b.newRow); err != nil {
 			return err
 		}
-		proposed.values, proposed.origins = append(proposed.values, b.newRow...), append(proposed.origins, origins)
-		byteCount += types.MeasureValues(b.newRow)
-		if len(proposed.origins) < maxBatchRows && byteCount < maxBatchBytes {
+		proposed.addRow(b.newRow, origins)
+		if !proposed.isFull() {
 			return nil
 		}
 		err := n.upsertRows(b, proposed, emit)
 		proposed.reset()
-		byteCount = 0
 		return b.endMutation(err)
 	})
 	if err != nil {
