@@ -49,7 +49,8 @@ The lock on the absent local key made the statement unforwardable, so it committ
 ## Diagnosis
 
 `EXPLAIN ANALYZE` printed its summary before the commit and was never forwarded, so it described neither the cost nor the path of the real statement.
-It now commits first. `local_only` wraps the transaction only while it is on. It is off by default because sign-ups and price changes must cross regions.
+It now commits first. That briefly ran a forwarded one twice: a result above the flush threshold sends a statement back to its gateway, and this one had committed.
+`local_only` wraps the transaction only while it is on. It is off by default because sign-ups and price changes must cross regions.
 
 ## Left open
 

@@ -230,3 +230,17 @@ func TestS23RunStartsBesideUncommittedKeys(t *testing.T) {
 		}
 	})
 }
+
+// A forwarded statement with a large result normally runs again at its gateway. This one has committed by then.
+func TestForwardedAnalysisWithLargeOutputRunsOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		remote := connectToRegion(servertest.Start(t, servertest.Options{NodesPerRegion: 1}), "eu-west")
+		servertest.Execute(t, remote, "CREATE TABLE notes (id int PRIMARY KEY, note text)")
+		servertest.Execute(t, remote, "INSERT INTO notes VALUES (1, '')")
+		servertest.Execute(t, remote, "EXPLAIN ANALYZE UPDATE notes SET note = note || 'a' WHERE id = 1 AND note <> '"+
+			strings.Repeat("x", 1<<20)+"'")
+		if note := servertest.QueryValue[string](t, remote, "SELECT note FROM notes"); note != "a" {
+			t.Errorf(`the note is %q, expected "a"`, note)
+		}
+	})
+}

@@ -158,7 +158,12 @@ func (s *Session) sendRows(r *result, st *step, maxRows int64) (rowCount int64, 
 }
 
 func (s *Session) flushPartialResult(r *result) error {
-	if r.cursor != nil && s.execution.Txn != nil {
+	// EXPLAIN ANALYZE commits before its output. A proxy's flush would then make the gateway run it again.
+	isCommitted := s.execution.Txn == nil
+	if isCommitted && s.proxy != nil {
+		return nil
+	}
+	if r.cursor != nil && !isCommitted {
 		if err := s.execution.Txn.FixSnapshot(s.execution.Ctx); err != nil {
 			return err
 		}

@@ -1,6 +1,6 @@
 package main
 
-// localityMutations remove S23, and the conditions under which a key determines its region.
+// localityMutations remove S23, and the conditions of derived regions and of forwarded analyses.
 var localityMutations = []mutation{
 	{"sql/dml", "TestScripts", "sql/dml/batch.go",
 		"change.origins.drawn&index.bit == 0 && index.HasSerialRecord()", "false"},
@@ -17,6 +17,8 @@ var localityMutations = []mutation{
 		"kv.ReadOptions{}", "kv.ReadOptions{IsUntracked: true}"},
 	{"server", "TestS23RunStartsBesideUncommittedKeys", "sql/table/serial.go",
 		"version != schemaVersion", "version == 0"},
+	{"server", "TestForwardedAnalysisWithLargeOutputRunsOnce", "sql/result.go",
+		"isCommitted && s.proxy != nil", "false"},
 	{"recovery", "TestS23RecoveredKeyIsNotDrawnAgain", "sql/ddl/serial_runs.go", "index.HasSerialRecord()", "false"},
 	{"server", "TestS23ConcurrentExplicitKey", "sql/table/serial.go",
 		"kv.ReadOptions{SeeStatementWrites: true}", "kv.ReadOptions{SeeStatementWrites: true, IsUntracked: true}"},
