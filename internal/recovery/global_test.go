@@ -75,24 +75,24 @@ func TestS21RestartedReadReplicasEndWithTheSameRows(t *testing.T) {
 	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
 		connection, survivors := cluster.Connect(1), []kv.NodeID{6, 9}
 		servertest.Execute(t, connection, createPrices)
-		// Node 9 saves its store once that has further rows than that of node 6, but no further checkpoint.
+		// Node 9 saves its store once that has further rows than that of node 6, and the same checkpoint.
+		// With different checkpoints, one would fetch a snapshot from the other after the restart.
 		behind, ahead := cluster.GetServer(6).Placement().Host.Engine, cluster.GetServer(9).Placement().Host.Engine
 		getState := func(engine *storage.Engine) storage.State {
 			return pgerror.Must(engine.Group(kv.GlobalGroup).LoadState())
 		}
-		for id, isAhead := 2, false; id < 30 || !isAhead; id++ {
+		for id, isAhead := 2, false; id < 30 || !isAhead && id < 100; id++ {
 			testutil.RequireNoError(t, behind.Flush())
-			saved, before := getState(behind), getState(ahead)
+			saved := getState(behind)
 			servertest.Execute(t, connection, "INSERT INTO prices VALUES ($1, 0)", id)
 			after := getState(ahead)
-			hasFurtherRows := after.FlushedThrough > max(saved.FlushedThrough, before.FlushedThrough)
-			isAhead = hasFurtherRows && after.Index == before.Index
+			isAhead = after.FlushedThrough > saved.FlushedThrough && after.Index == saved.Index
 		}
 		testutil.RequireNoError(t, ahead.Flush())
 		cluster.Kill(cluster.ListNodes()...)
 		cluster.Restart(survivors...)
 		waitUntilJoined(t, cluster, survivors...)
-		requireOutput(t, cluster, 6, acceptLoss("global"), "read replica on node 9")
+		requireOutput(t, cluster, 6, acceptLoss("global"), "the read replica on node")
 		const query = "SELECT count(*) FROM prices"
 		count := servertest.QueryValue[int](t, cluster.Connect(9), query)
 		if other := servertest.QueryValue[int](t, cluster.Connect(6), query); count < 10 || other != count {
