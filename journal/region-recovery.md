@@ -44,8 +44,24 @@ Rewriting every regional-by-row descriptor would have failed each checkout that 
 generation, a region is read-only between absent and open, and a step conflicts only with transactions two generations older. Two rows, used alternately,
 express that with the existing validation of schema reads. Identifiers are never reused, so a restore now finds regions by name.
 
+## On separate machines
+
+Six machines of 8 cores with the default round trips each ran one region's three nodes and its driver, on 400,000 products. [performance.md](../docs/performance.md#changing-and-recovering-regions)
+has the figures. The documented procedure worked as written: backup, loss of sa-east's machine under load, replacements at new addresses, a backup
+without the region, the plan, the recovery, and three decommissions, after which `node status` had no problems.
+
+- `workload check shop` then found every acknowledged order of the other regions. It also reported 1,237 stock rows that do not match the orders, and one
+  oversold product of sa-east. The shop keeps orders and restock records only in their home region, so those came from a backup that was 36 s older than the stock. We
+  attribute both findings to that, and did not trace them row by row.
+- In virtual time the slowest checkouts during a change of regions take one commit wait, 54 ms, longer than the median, as under any schema change (S6). On the machines two or three regions exceeded
+  100 ms. us-east was short of CPU throughout. No run without a change was made there, so the share of the change itself is unknown.
+- The plan's 15 s are waits: 8 s for an election, and surveys that wait for the destroyed machine.
+
 ## What went wrong
 
+- A span that its source had released was reported as complete through the source's closed timestamp, although the target had accepted writes since. The simulation lost such a
+  write in one of several runs of seed 3. The release now bounds the timestamp.
+- Run right after the loss, the command said that the global group had its quorum: its leader has no lease, and noticed only a second later. Only the test on real processes was that quick.
 - The first simulated interruption restarted the node with a group's only read replica, and the plan then said "no copy". The engine is flushed once a minute,
   and the cluster was younger. A read replica whose group has stopped for 3 s now flushes at once. A group is also no longer declared empty while
   a node that may have its copy is unreachable.
