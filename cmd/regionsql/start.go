@@ -138,6 +138,7 @@ func (o *startOptions) runNode(ctx context.Context) error {
 		return err
 	}
 	ignoreDisconnectionSignals()
+	disableWakeUpPreemption()
 	addLogProcessor()
 	memory.SetDefaultLimit()
 	memory.ManageHeap(ctx, config.CacheBytes)
