@@ -45,3 +45,6 @@ With no interval on an idle node, writers that became ready together could miss 
 then stayed in alternating syncs. `TestGroupsShareLogSyncs` failed in 6 of 96 runs under `-race`. The first guess, syncs left over from
 the test's elections, was wrong. The proposer and the log writer now yield once after a wake-up outside an event loop. One of 168 runs
 still exceeds the limit by one sync, since a yield does not wait for goroutines on other processors.
+They now also sleep for a nanosecond, which in virtual time does wait for those. All of 600 runs passed. In real time it remains a yield.
+
+Batches are now 16 queue delays apart, and an attempt to replace the write interval failed ([tail-latency.md](tail-latency.md)).
