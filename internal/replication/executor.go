@@ -44,10 +44,10 @@ func (g *Group) claimMachine() {
 	g.manager.tasks.Add(1)
 }
 
-// releaseMachine passes the claim to a new goroutine if there is more work.
+// releaseMachine passes the claim on if there is more work.
 func (g *Group) releaseMachine() {
 	if g.hasMachineWork() {
-		go g.runMachine()
+		g.startMachine()
 		return
 	}
 	g.isClaimed = false
@@ -81,15 +81,32 @@ func (g *Group) scheduleMachine(mode applyMode) bool {
 		return false
 	}
 	g.claimMachine()
-	if mode == applyInline && !g.hasTransition() && g.getUnappliedSize() <= maxInlineApplySize {
+	if mode == applyInline && g.isMachineWorkShort() {
 		return true
 	}
-	go g.runMachine()
+	g.startMachine()
 	return false
 }
 
+func (g *Group) isMachineWorkShort() bool {
+	return !g.hasTransition() && g.getUnappliedSize() <= maxInlineApplySize
+}
+
+// startMachine passes the claim to a new task, or to a goroutine if the work is long.
+func (g *Group) startMachine() {
+	if !g.isMachineWorkShort() {
+		go g.runMachine()
+		return
+	}
+	g.manager.config.Scheduler.StartUrgentTask(func() {
+		g.manager.lock()
+		defer g.manager.mu.Unlock()
+		g.applyInline()
+	})
+}
+
 func (g *Group) applyInline() {
-	if g.getUnappliedSize() <= maxInlineApplySize {
+	if !g.isStopped && g.isMachineWorkShort() {
 		g.applyEntries()
 	}
 	g.releaseMachine()

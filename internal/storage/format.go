@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -78,11 +79,13 @@ func mergeValues(buffer, older, newer []byte) []byte {
 var deltaMerger = &pebble.Merger{
 	Name: "regionsql.delta",
 	Merge: func(_, value []byte) (pebble.ValueMerger, error) {
-		merger := new(valueMerger)
+		merger := valueMergerPool.Get().(*valueMerger)
 		merger.sum, merger.spare = append(merger.inline[0][:0], value...), merger.inline[1][:0]
 		return merger, checkValue(value)
 	},
 }
+
+var valueMergerPool = sync.Pool{New: func() any { return new(valueMerger) }}
 
 // valueMerger sums the operands of one key in two alternating buffers.
 type valueMerger struct {
@@ -101,7 +104,13 @@ func (m *valueMerger) merge(older, newer []byte) error {
 	return nil
 }
 
-func (m *valueMerger) Finish(bool) ([]byte, io.Closer, error) { return m.sum, nil, nil }
+func (m *valueMerger) Finish(bool) ([]byte, io.Closer, error) { return m.sum, m, nil }
+
+// Close recycles m once Pebble no longer uses the result of Finish.
+func (m *valueMerger) Close() error {
+	valueMergerPool.Put(m)
+	return nil
+}
 
 // pebbleFormat has columnar tables. The writer of older tables keeps channels in a package-level
 // pool, which crashes a process that runs several testing/synctest bubbles.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"regionsql/internal/base/eventloop"
 	"regionsql/internal/kv"
@@ -138,39 +139,42 @@ func (t *Transport) CallAddress(ctx context.Context, address string, method Meth
 	return t.waitForReply(ctx, w, c, c.sendRequest(method, payload, w.complete))
 }
 
-type outcome struct {
-	reply []byte
-	err   error
-}
-
-// waiter turns a completion into a channel. It is reused only after its outcome was received.
+// waiter receives the outcome of a call. It is reused only after that outcome was taken.
 type waiter struct {
-	outcomes chan outcome
 	complete completion
+	// isComplete publishes reply and err. completed is notified after it, possibly during the next call.
+	isComplete atomic.Bool
+	completed  *eventloop.Signal
+	reply      []byte
+	err        error
 }
 
 func newWaiter() *waiter {
-	outcomes := make(chan outcome, 1)
-	return &waiter{outcomes, func(reply []byte, err error) { outcomes <- outcome{reply, err} }}
+	w := &waiter{completed: eventloop.NewSignal()}
+	w.complete = func(reply []byte, err error) {
+		w.reply, w.err = reply, err
+		w.isComplete.Store(true)
+		w.completed.Notify()
+	}
+	return w
 }
 
+// waitForReply prefers an outcome that is already known to the end of ctx.
 func (t *Transport) waitForReply(ctx context.Context, w *waiter, c *connection, callID uint64) ([]byte, error) {
-	var result outcome
-	select {
-	case result = <-w.outcomes: // An outcome that is already known takes precedence over ctx.
-	default:
-		eventloop.Detach()
-		select {
-		case result = <-w.outcomes:
-		case <-ctx.Done():
+	for !w.isComplete.Load() {
+		if err := ctx.Err(); err != nil {
 			if c != nil {
 				c.takeCall(callID)
 			}
-			return nil, ctx.Err()
+			return nil, err
 		}
+		w.completed.WaitOrCancel(ctx, nil, eventloop.NoTimeout)
 	}
+	reply, err := w.reply, w.err
+	w.reply, w.err = nil, nil
+	w.isComplete.Store(false)
 	t.waiters.Put(w)
-	return result.reply, result.err
+	return reply, err
 }
 
 // dispatch runs the handler of method.

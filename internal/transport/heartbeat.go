@@ -145,7 +145,7 @@ func (t *Transport) runHeartbeats() {
 			tightBoundsUntil = time.Now().Add(tightBoundsDuration)
 		}
 		if time.Now().Before(tightBoundsUntil) {
-			t.spawn(t.measureReferences)
+			t.config.Scheduler.StartUrgentTask(t.measureReferences)
 		}
 	}
 }
@@ -159,7 +159,7 @@ func (t *Transport) measureReferences() {
 		}
 	}
 	for range tickInterval/referenceInterval - 1 {
-		if len(references) == 0 || ctxtime.Sleep(t.ctx, referenceInterval) != nil {
+		if len(references) == 0 || ctxtime.WaitForTick(t.ctx, referenceInterval) != nil {
 			return
 		}
 		for _, p := range references {

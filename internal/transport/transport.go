@@ -163,7 +163,8 @@ func New(config Config) *Transport {
 	t.spawn(func() { config.Scheduler.RunTask(t.runHeartbeats) })
 	t.spawn(func() { config.Scheduler.RunTask(t.runKeepalives) })
 	for i := range t.latency.neighbours {
-		t.spawn(func() { t.probeNeighbour(&t.latency.neighbours[i]) })
+		probe := func() { t.probeNeighbour(&t.latency.neighbours[i]) }
+		t.spawn(func() { config.Scheduler.RunTask(probe) })
 	}
 	return t
 }

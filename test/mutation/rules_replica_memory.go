@@ -15,7 +15,7 @@ var replicaMemoryMutations = []mutation{
 	{"kv/txn", "TestJoinedReadIsNotUsedByALaterStatement", "kv/txn/transaction.go",
 		"t.session.joinedRead.joined.Clear()", ""},
 	{"kv/txn", "TestS5JoinedReadSeesCommitAboveItsClock", "kv/host/join.go",
-		"joined.Status == protocol.OK && joined.Timestamp == response.Timestamp", "true"},
+		"response.Timestamp, response.LeaderTime", "response.Timestamp, response.Timestamp"},
 	{"kv/txn", "TestS18JoinedReadReportsASkippedPrepare", "kv/host/join.go",
 		" SkippedPrepare: joined.SkippedPrepare,", ""},
 	{"server", "TestQueryThroughAnIndexSeesOwnWrites", "kv/txn/join.go", "!hasSameKeys", "!hasSameKeys && false"},

@@ -39,11 +39,21 @@ func (s *Scheduler) StartTask(body func()) {
 	}
 	isQueued, needsStarter := s.pool.queueBody(body)
 	if !isQueued {
-		s.startBody(body)
+		s.startBody(body, Low)
 	}
 	if needsStarter {
-		s.startBody(s.startQueuedBodies)
+		s.startBody(s.startQueuedBodies, Low)
 	}
+}
+
+// StartUrgentTask runs body as a task of High priority, without waiting for it. It is for short work that is
+// already under way, and saves the wake-up of a thread that a goroutine would cost.
+func (s *Scheduler) StartUrgentTask(body func()) {
+	if s == nil {
+		go body()
+		return
+	}
+	s.startBody(body, High)
 }
 
 func (p *taskPool) queueBody(body func()) (isQueued, needsStarter bool) {
@@ -70,25 +80,24 @@ func (s *Scheduler) startQueuedBodies() {
 	p.isStarting = hasMore
 	p.mutex.Unlock()
 	if hasMore {
-		s.startBody(s.startQueuedBodies)
+		s.startBody(s.startQueuedBodies, Low)
 	}
 	for _, body := range bodies {
-		s.startBody(body)
+		s.startBody(body, Low)
 	}
 	clear(bodies)
 }
 
-func (s *Scheduler) startBody(body func()) {
+func (s *Scheduler) startBody(body func(), priority Priority) {
 	if reused := s.pool.takeIdleTask(); reused != nil {
 		reused.body = body
-		reused.started.Notify()
+		reused.started.notifyWithPriority(priority)
 		return
 	}
 	added := &pooledTask{started: NewSignal(), body: body}
-	added.started.priority = Low
 	s.pool.tasks.Add(1)
 	t := newTask(s.pickLoop(), func() { s.pool.runBodies(added) })
-	t.loop.enqueueTask(t, Low)
+	t.loop.enqueueTask(t, priority)
 }
 
 func (p *taskPool) runBodies(t *pooledTask) {

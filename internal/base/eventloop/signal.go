@@ -29,12 +29,14 @@ type Signal struct {
 func NewSignal() *Signal { return &Signal{wakeUps: make(chan struct{}, 1)} }
 
 // Notify ends the current or the next wait. It never blocks.
-func (s *Signal) Notify() {
+func (s *Signal) Notify() { s.notifyWithPriority(s.priority) }
+
+func (s *Signal) notifyWithPriority(priority Priority) {
 	if s.isNotified.Swap(true) {
 		return
 	}
 	if t := s.parkedTask.Load(); t != nil {
-		t.wake(s.priority)
+		t.wake(priority)
 		return
 	}
 	select {

@@ -76,9 +76,10 @@ func (h *horizon) resumeWaitersLocked(count int) {
 // startRetries retries reads on one new task, which keeps storage reads out of the apply loop.
 func startRetries(scheduler *eventloop.Scheduler, retries []func()) {
 	if len(retries) > 0 {
-		scheduler.StartTask(func() {
+		scheduler.StartUrgentTask(func() {
 			for _, resume := range retries {
 				resume()
+				eventloop.DetachIfSlow()
 			}
 		})
 	}

@@ -38,10 +38,13 @@ func (h *Host) runRetries(retries []func()) {
 
 // retryRead is replica.Config.RetryRead. It keeps storage reads and large scans out of the apply loop.
 func (r *Replica) retryRead(read *replica.Read) {
-	if read.IsFetched() && !isLargeScan(read.Request) {
-		r.runRead(read)
-	} else {
+	switch {
+	case isLargeScan(read.Request):
 		go r.runRead(read)
+	case read.IsFetched():
+		r.runRead(read)
+	default:
+		r.host.Transport.GetScheduler().StartUrgentTask(func() { r.runRead(read) })
 	}
 }
 
