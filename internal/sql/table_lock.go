@@ -52,6 +52,8 @@ func (l *tableLockSet) addWrite(relation *schema.Table, command schema.Privilege
 		action := reference.ForeignKey.OnUpdate
 		if command == schema.Delete {
 			action = reference.ForeignKey.OnDelete
+		} else if reference.ForeignKey.SharesRegion() {
+			action = schema.Cascade // The children move with their parent.
 		}
 		switch action {
 		case schema.Cascade:

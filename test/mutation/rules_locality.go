@@ -32,4 +32,7 @@ var localityMutations = []mutation{
 	{"sql/dml", "TestScripts", "sql/exec/home_rule.go", "len(r.s.DeferredKeys) == 0", "true"},
 	{"sql/dml", "TestScripts", "sql/ddl/parent_region.go", "!key.NotValid && ", ""},
 	{"sql/dml", "TestScripts", "sql/ddl/parent_region.go", "shared != key.SharedRegion", "false"},
+	{"sql/dml", "TestScripts", "sql/ddl/deferred.go", "key.OID == oid && key.SharesRegion()", "key.OID == oid"},
+	{"sql/dml", "TestScripts", "sql/dml/region.go", " && !isOwnAncestor(catalog, r.table, index)", ""},
+	{"server", "TestMoveOfAParent", "sql/table_lock.go", "reference.ForeignKey.SharesRegion()", "false"},
 }

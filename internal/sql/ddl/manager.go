@@ -86,6 +86,7 @@ func (m *Manager) Execute(request *Request) (*Result, error) {
 		} else {
 			s = job.start(request.Context.Ctx, request.Context.Txn)
 		}
+		s.checkDeferredRegionKeys()
 	})
 	if errors.Is(err, errChangeInProgress) && request.IsImplicit {
 		return &Result{Tag: GetTag(request.Statement), Job: job}, nil

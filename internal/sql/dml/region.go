@@ -13,18 +13,35 @@ import (
 
 // determinesHome reports whether all rows with one unique key of index must have the same region. That is so if
 // the key contains the columns from which the region is generated, or those of the foreign key of region_from.
-func (r *rowRules) determinesHome(index *schema.Index) bool {
+func (r *rowRules) determinesHome(catalog *schema.Catalog, index *schema.Index) bool {
 	keyOrdinals := r.table.GetOrdinals(index.ListColumnIDs())
 	isOutsideKey := func(ordinal int) bool { return !slices.Contains(keyOrdinals, ordinal) }
 	if key := schema.FindRegionKey(r.table.ForeignKeys); key != nil {
 		// A row with a NULL has no parent.
-		return !index.NullsNotDistinct && !slices.ContainsFunc(r.table.GetOrdinals(key.Columns), isOutsideKey)
+		hasOneParent := !index.NullsNotDistinct && !slices.ContainsFunc(r.table.GetOrdinals(key.Columns), isOutsideKey)
+		return hasOneParent && !isOwnAncestor(catalog, r.table, index)
 	}
 	for _, generated := range r.generated {
 		if generated.ordinal == r.layout.RegionOrdinal {
 			sources := r.listReadOrdinals(r.firstSlot, generated.value)
 			return r.layout.AreKeysLossless(sources) && !slices.ContainsFunc(sources, isOutsideKey)
 		}
+	}
+	return false
+}
+
+// isOwnAncestor reports whether the foreign keys of region_from lead from child back to its index. The uniqueness
+// of a parent key then rests on that of index, which cannot in turn rest on it.
+func isOwnAncestor(catalog *schema.Catalog, child *schema.Table, index *schema.Index) bool {
+	isVisited := map[schema.OID]bool{}
+	key := schema.FindRegionKey(child.ForeignKeys)
+	for key != nil && !isVisited[key.Parent] {
+		if key.Parent == child.OID {
+			isUnreferenced := func(id kv.ColumnID) bool { return !slices.Contains(key.ParentColumns, id) }
+			return !slices.ContainsFunc(index.ListColumnIDs(), isUnreferenced)
+		}
+		isVisited[key.Parent] = true
+		key = schema.FindRegionKey(catalog.GetTable(key.Parent).ForeignKeys)
 	}
 	return false
 }

@@ -120,7 +120,7 @@ func compileRules(scope *plan.Scope, target *schema.Table) (*rowRules, error) {
 
 func (r *rowRules) addIndex(scope *plan.Scope, index *table.Index) (err error) {
 	rule := indexRule{Index: index, flagOrdinal: r.layout.Width + len(r.indexes), bit: 1 << len(r.indexes)}
-	rule.determinesHome = r.determinesHome(index.Index)
+	rule.determinesHome = r.determinesHome(scope.Environment.Catalog, index.Index)
 	if index.Predicate != "" {
 		if rule.predicate, err = compileStoredCondition(scope, index.Predicate); err != nil {
 			return err
