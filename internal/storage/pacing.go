@@ -67,6 +67,9 @@ func (p *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 // Unwrap implements vfs.FS.
 func (p *pacedFS) Unwrap() vfs.FS { return p.FS }
 
+// maxSlicesPerPause bounds the pause after a slice that has mostly waited for the disk.
+const maxSlicesPerPause = 8
+
 type pacedFile struct {
 	vfs.File
 	fileSystem *pacedFS
@@ -74,7 +77,9 @@ type pacedFile struct {
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
-	pause := time.Duration(f.fileSystem.pause.Load())
+	// A compaction that drops most of its entries works for several slices between two writes.
+	sliceCount := min(f.slicer.CountElapsedSlices(), maxSlicesPerPause)
+	pause := time.Duration(sliceCount) * time.Duration(f.fileSystem.pause.Load())
 	if f.fileSystem.waiterCount.Load() > 0 {
 		pause = min(pause, background.MinPause)
 	}

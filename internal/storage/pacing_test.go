@@ -54,6 +54,32 @@ func TestOnlyTablesArePacedAndLessAsDebtGrows(t *testing.T) {
 	}
 }
 
+func TestLongerSliceOfATableGetsALongerPause(t *testing.T) {
+	for sliceCount, expectedPause := range map[time.Duration]time.Duration{
+		1: time.Second, 3: 3 * time.Second, 100: maxSlicesPerPause * time.Second,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			computePause := func() time.Duration { return time.Second }
+			fileSystem := &pacedFS{FS: vfs.NewMem(), cpu: background.NewCPUBucket(), computePause: computePause}
+			fileSystem.isOpened.Store(true)
+			file, err := fileSystem.Create("1.sst", vfs.WriteCategoryUnspecified)
+			testutil.RequireNoError(t, err)
+			defer file.Close()
+			var pause time.Duration
+			for range 2 {
+				time.Sleep(sliceCount * background.SliceDuration)
+				startedAt := time.Now()
+				_, err := file.Write([]byte("block"))
+				testutil.RequireNoError(t, err)
+				pause = time.Since(startedAt)
+			}
+			if pause != expectedPause {
+				t.Errorf("the pause after %d slices is %v, expected %v", sliceCount, pause, expectedPause)
+			}
+		})
+	}
+}
+
 func TestWriterPausesOnlyUntilItsDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, startedAt := openEngine(t, Options{}).Group(1), time.Now()

@@ -26,6 +26,14 @@ func (s *Slicer) Yield(pause time.Duration) bool {
 	return true
 }
 
+// CountElapsedSlices returns the number of whole SliceDurations since the last pause, and at least 1.
+func (s *Slicer) CountElapsedSlices() int {
+	if s.resumedAt.IsZero() {
+		return 1
+	}
+	return max(int(time.Since(s.resumedAt)/SliceDuration), 1)
+}
+
 // Schedule spreads an unknown amount of work over a period: its pauses shrink as the period runs out. Work that
 // outlasts the period has fallen behind, and gets no pause. The zero value has ended.
 type Schedule struct {
