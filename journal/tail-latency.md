@@ -66,7 +66,9 @@ and prefaults only 8 to 64 MiB ahead of the heap.
 AIO's kernel thread is bound to the core that submitted the sync, where we suppose it waited behind the worker. Its CPU time was not counted as the node's.
 In five regions on 9 loaded cores, AIO had the lower latency (checkout p90 -6 and -12%) and 14% less counted CPU time. So a node uses AIO unless other tasks are queued.
 That choice used 7% less CPU time there than a goroutine alone, with no lower latency, and was not rotated on M32.
-Running the engine's routine flush in the background was not measured by itself.
+
+The engine's bursts were measured by profiles of 70 s on a loaded machine, not by latency. Its busiest half second took 37% of a core. With the routine flush in the
+background that was 24%. With pauses in proportion to each slice it was 21%, and the half seconds at 17% or more fell from 7 to 3.
 
 ## What did not help
 
