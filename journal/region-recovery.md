@@ -61,6 +61,9 @@ without the region, the plan, the recovery, and three decommissions, after which
 
 - A span that its source had released was reported as complete through the source's closed timestamp, although the target had accepted writes since. The simulation lost such a
   write in one of several runs of seed 3. The release now bounds the timestamp.
+- In seed 58 the global leader's region was lost 250 ms before a second region, whose read replicas then held two commits that no surviving global log had. Restoring those commit records is
+  not possible: only the record names a transaction's attempts and holds its global writes. A replica now remembers such commits, so that the recovery can count them.
+- In seed 44 a global voter lost power while three of seven were absent, and waited for them (S12). That is a loss of the global quorum, so the simulation ends only the process in that situation.
 - Run right after the loss, the command said that the global group had its quorum: its leader has no lease, and noticed only a second later. Only the test on real processes was that quick.
 - The first simulated interruption restarted the node with a group's only read replica, and the plan then said "no copy". The engine is flushed once a minute,
   and the cluster was younger. A read replica whose group has stopped for 3 s now flushes at once. A group is also no longer declared empty while

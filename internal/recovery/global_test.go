@@ -119,3 +119,24 @@ func TestS21VotersNeverResumeTheOldLog(t *testing.T) {
 		expectTrue(t, connection, "SELECT price = 10 FROM prices")
 	})
 }
+
+func TestReplicaRemembersACommitThatItsGlobalLogLacks(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection, survivor := cluster.Connect(2), cluster.GetServer(3).Placement()
+		servertest.Execute(t, connection, createPrices+";"+createCounters)
+		// This stops only the survivor's replica of the global group.
+		survivor.Host.RemoveReplica(kv.GlobalGroup)
+		servertest.Execute(t, connection,
+			"UPDATE prices SET price = 0; UPDATE counters SET value = 1 WHERE region = 'us-west'")
+		time.Sleep(time.Second)
+		for node, expected := range map[kv.NodeID]int{1: 0, 3: 1} {
+			count := 0
+			for _, rows := range cluster.GetServer(node).Placement().Host.DescribeRows() {
+				count += len(rows.UnrecordedCommits)
+			}
+			if count != expected {
+				t.Errorf("node %d has %d commits without a record, expected %d", node, count, expected)
+			}
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/regional"
 	"regionsql/internal/kv/replica"
 )
@@ -116,13 +117,16 @@ func (sources sourceSet) findPartialLocalCommits(commits attemptSummaries) regio
 	return partial
 }
 
-// countPartialGlobalCommits returns the number of commits of the global log whose prepare a source lacks.
+// countPartialGlobalCommits returns the number of global commits that either the global log or a source lacks.
 func (sources sourceSet) countPartialGlobalCommits() int {
-	partial := map[regional.AttemptID]bool{}
+	partial := map[protocol.TxnID]bool{}
 	for source := range sources.listCopies {
+		for _, txn := range source.UnrecordedCommits {
+			partial[txn] = true
+		}
 		for id, committedAt := range source.GlobalCommits {
 			if committedAt > source.LastGlobalCommit && source.lacksCommit(id, committedAt) {
-				partial[regional.AttemptID{Txn: id.Txn}] = true
+				partial[id.Txn] = true
 			}
 		}
 	}

@@ -25,6 +25,8 @@ type RowState struct {
 	// LastGlobalCommit is the highest timestamp of a global commit whose outcome the regional log has.
 	LastGlobalCommit hlc.Timestamp
 	Owned            replica.Ownership
+	// UnrecordedCommits is the result of regional.Machine.ListUnrecordedCommits.
+	UnrecordedCommits []protocol.TxnID
 	// Released is the result of regional.Machine.GetReleasedSpan.
 	Released replica.OwnedSpan
 }
@@ -40,6 +42,7 @@ func (h *Host) DescribeRows() map[kv.GroupID]RowState {
 		if r.regional != nil {
 			lastPrepare, state.LastGlobalCommit = r.regional.GetLogTimestamps()
 			state.Released = r.regional.GetReleasedSpan()
+			state.UnrecordedCommits = r.regional.ListUnrecordedCommits()
 		}
 		// Prepare timestamps increase along the log.
 		state.LoggedThrough = max(state.Closed, state.Flushed, lastPrepare)

@@ -176,7 +176,7 @@ func (m *Machine) applyResolve(command *resolveCommand) {
 	m.decide(resolved, command.commitTimestamp)
 	m.removeAttempt(resolved)
 	if resolved.Mode == protocol.Global {
-		m.outcomes.lastGlobalCommit = max(m.outcomes.lastGlobalCommit, command.commitTimestamp)
+		m.addGlobalOutcome(resolved)
 	} else if command.commitTimestamp != 0 {
 		m.outcomes.add(resolved)
 	}

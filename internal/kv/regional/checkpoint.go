@@ -86,6 +86,7 @@ func (m *Machine) Unload() {
 // DropExpired implements replica.Machine.
 func (m *Machine) DropExpired(resolved replica.Watermarks, now hlc.Timestamp) {
 	m.outcomes.dropExpired(resolved, now)
+	m.dropRecordedCommits()
 }
 
 // GetFlushLimit implements replica.Machine.

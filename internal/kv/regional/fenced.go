@@ -70,6 +70,37 @@ func (m *Machine) GetLogTimestamps() (lastPrepare, lastGlobalCommit hlc.Timestam
 	return m.outcomes.lastPrepare, m.outcomes.lastGlobalCommit
 }
 
+// unrecordedCommit is a global commit that the group's log has, and this node's global log lacks. It stays so only if
+// a recovery of the global group has lost its record, and so has aborted it in other groups.
+type unrecordedCommit struct {
+	txn        protocol.TxnID
+	preparedAt hlc.Timestamp
+}
+
+func (m *Machine) addGlobalOutcome(resolved *attempt) {
+	log := &m.outcomes
+	log.lastGlobalCommit = max(log.lastGlobalCommit, resolved.commitTimestamp)
+	if resolved.commitTimestamp > m.GlobalDecided.Get() {
+		log.unrecordedCommits = append(log.unrecordedCommits, unrecordedCommit{resolved.Txn, resolved.timestamp})
+	}
+}
+
+func (m *Machine) dropRecordedCommits() {
+	m.outcomes.unrecordedCommits = slices.DeleteFunc(m.outcomes.unrecordedCommits, func(commit unrecordedCommit) bool {
+		record, mayBeDropped := m.globalLog.FindCommitRecord(commit.txn, m.Group.ID, commit.preparedAt)
+		return record != nil || mayBeDropped
+	})
+}
+
+// ListUnrecordedCommits returns the transactions that are committed here, but not in this node's global log.
+// It only reads.
+func (m *Machine) ListUnrecordedCommits() (transactions []protocol.TxnID) {
+	for _, commit := range m.outcomes.unrecordedCommits {
+		transactions = append(transactions, commit.txn)
+	}
+	return transactions
+}
+
 // GetReleasedSpan returns the span, if any, that the group has released and not begun to purge. Since is the time of
 // the release. It only reads.
 func (m *Machine) GetReleasedSpan() replica.OwnedSpan { return m.released }

@@ -78,7 +78,8 @@ type outcomeLog struct {
 	// lastPrepare is the timestamp of the latest applied prepare. These increase along the log.
 	lastPrepare hlc.Timestamp
 	// lastGlobalCommit is the highest timestamp of a global commit that was resolved since the last Load.
-	lastGlobalCommit hlc.Timestamp
+	lastGlobalCommit  hlc.Timestamp
+	unrecordedCommits []unrecordedCommit
 	// droppedThrough is at least the prepare timestamp of every commit that pages lacks.
 	droppedThrough hlc.Timestamp
 }

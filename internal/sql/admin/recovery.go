@@ -171,7 +171,7 @@ func (r *Recovery) reportPlan(plan *recovery.RegionPlan) {
 		r.Report(strings.TrimSpace(line))
 	}
 	if plan.PartialCount > 0 {
-		r.Report(fmt.Sprintf("Later transactions that are kept only in part: %d.", plan.PartialCount))
+		r.Report(fmt.Sprintf("Transactions that may be kept only in part: %d.", plan.PartialCount))
 	}
 	if len(plan.UnreachableNodes) > 0 {
 		r.Report(fmt.Sprintf("Unreachable nodes, whose copies are not used: %v.", plan.UnreachableNodes))

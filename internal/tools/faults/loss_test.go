@@ -249,13 +249,24 @@ func (r *lossRun) recoverWithInterruptions(name string) {
 		})
 		restarted := []int{int(r.getOperatorNode()), running[r.random.IntN(len(running))]}[r.random.IntN(2)]
 		r.t.Logf("%v: restarting node %d", time.Now(), restarted)
-		r.hasRestartedSurvivor = true
-		r.require(r.Restart(restarted))
+		r.restartSurvivor(restarted, name)
 		<-done
 		r.waitUntilRunning(restarted)
 		time.Sleep(5 * time.Second)
 	}
 	r.require(r.recoverOnce(name, 0))
+}
+
+// restartSurvivor interrupts the recovery of name by a power loss. While a region's global voters are still absent it
+// ends only the process: a voter with a suspect disk would wait for them (S12), and so stop the global group.
+func (r *lossRun) restartSurvivor(id int, name string) {
+	r.hasRestartedSurvivor = true
+	hasReplacements := len(r.listNodes(name)) > r.servers.NodesPerRegion
+	if hasReplacements {
+		r.servers.Restart(kv.NodeID(id))
+	} else {
+		r.require(r.Restart(id))
+	}
 }
 
 var (
