@@ -67,7 +67,7 @@ without the region, the plan, the recovery, and three decommissions, after which
 - Run right after the loss, the command said that the global group had its quorum: its leader has no lease, and noticed only a second later. Only the test on real processes was that quick.
 - The first simulated interruption restarted the node with a group's only read replica, and the plan then said "no copy". The engine is flushed once a minute,
   and the cluster was younger. A read replica whose group has stopped for 3 s now flushes at once. A group is also no longer declared empty while
-  a node that may have its copy is unreachable.
+  a node that may have its copy is unreachable. While the global log is stopped too, the last 3 s cannot be flushed; a restart then lost about 100 commits instead of 10.
 - A rollback to a timestamp before a hand-over read the target of the move before its rows had arrived. An index repair after a recovery without partial
   commits pointed to it. The simulation now treats such a repair as a failure.
 - A restarted node compared its clock only with its region and the global voters, all of which may be lost. After 15 s it now asks every node.
