@@ -45,6 +45,7 @@ func TestStatementsMakeFewSerialCalls(t *testing.T) {
 			roundTripCount int
 		}{
 			{"INSERT INTO orders VALUES (2), (3)", commit},
+			{"INSERT INTO tokens (name) VALUES ('new') ON CONFLICT (name) DO NOTHING RETURNING id", commit},
 			{upsert, commit},
 			// After two wrong assumptions the statement reads first.
 			{upsert, 2 + commit},
@@ -74,6 +75,8 @@ func TestS19AssumedAbsenceChangesNoResult(t *testing.T) {
 		const duplicate = pgerrcode.UniqueViolation
 		for _, test := range []struct{ setup, statement, expectedCode string }{
 			{"", "INSERT INTO orders VALUES (1)", duplicate},
+			{"", "INSERT INTO tokens (name) VALUES ('taken')", duplicate},
+			{"", "INSERT INTO tokens (name) VALUES ('taken') ON CONFLICT (name) DO NOTHING", ""},
 			{"", "INSERT INTO visits VALUES (1, 1, 99)", duplicate},
 			{"", "INSERT INTO visits VALUES (1, 1, 99) ON CONFLICT DO NOTHING", ""},
 			{"", "INSERT INTO visits VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET count = 2 RETURNING 1 / count", ""},

@@ -17,12 +17,13 @@ var randomFunctionNames = []string{"gen_random_uuid", "uuid_generate_v4", "uuidv
 func isRepeatable(expression exec.Expr) bool {
 	hasLastingEffect := func(e exec.Expr) bool {
 		call, isCall := e.(*exec.Call)
-		if isCall && (call.Function.Name == "nextval" || slices.Contains(randomFunctionNames, call.Function.Name)) {
+		if isCall && slices.Contains(randomFunctionNames, call.Function.Name) {
 			return false
 		}
-		return exec.GetOwnVolatility(e) == builtin.Volatile
+		_, isSubquery := e.(*exec.Subquery)
+		return isSubquery || exec.GetOwnVolatility(e) == builtin.Volatile
 	}
-	return expression == nil || (!needsPlan(expression) && !exec.Contains(expression, hasLastingEffect))
+	return expression == nil || !exec.Contains(expression, hasLastingEffect)
 }
 
 // canRunTwice reports whether n has a list of values, and can run a second time unnoticed and cheaply.
