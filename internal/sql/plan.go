@@ -69,7 +69,9 @@ func (s *Session) compilePlan(st *statement, declaredTypes []types.Type,
 		return nil, err
 	}
 	result := &compiledPlan{Statement: compiled, key: s.getPlanKey(), declaredTypes: slices.Clone(declaredTypes)}
-	result.tableLocks, result.batchesLocks = s.listPlanLocks(compiled), canBatchLocks(st.Node)
+	result.tableLocks = s.listPlanLocks(compiled)
+	// A lockBatch can restart its statement, which undoes no write.
+	result.batchesLocks = len(compiled.Mutations) == 0 && canBatchLocks(st.Node)
 	for _, access := range compiled.Accesses {
 		role := result.key.user
 		if access.View != nil {
