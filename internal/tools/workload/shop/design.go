@@ -48,7 +48,7 @@ type design struct {
 	appendOrder   func(*copyTables, loadedOrder)
 }
 
-var designs = []*design{standardDesign, warehouseDesign, marketplaceDesign}
+var designs = []*design{standardDesign, warehouseDesign, marketplaceDesign, storefrontDesign}
 
 // ListDesignNames returns the values of Dataset.DesignName, the default first.
 func ListDesignNames() []string {

@@ -19,6 +19,7 @@ func TestEveryDesignRunsAndDetectsLostStock(t *testing.T) {
 	for name, corruption := range map[string]string{
 		"warehouse":   `UPDATE inventory SET reserved = reserved + 1 WHERE sku = 'SKU-0000000007' AND warehouse = 'north'`,
 		"marketplace": `UPDATE stock_levels SET quantity = quantity - 1 WHERE code = 'listing_0000000007'`,
+		"storefront":  `UPDATE depot_stocks SET allocated = allocated + 1 WHERE variant_id = 'variant_0000000007'`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithShop(t, servertest.Options{NodesPerRegion: 1}, func(s *testShop) {
