@@ -2,19 +2,20 @@ package recovery_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/server/servertest"
 )
 
-// The backup brings back a key that had been deleted when the run started.
+// The backup brings back keys that had been deleted when the run started.
 func TestS23RecoveredKeyIsNotDrawnAgain(t *testing.T) {
 	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
 		connection, lost := cluster.Connect(1), cluster.ListNodes("eu-west")
 		servertest.Execute(t, connection, `CREATE TABLE orders (region text, id serial PRIMARY KEY)
 			WITH (locality = 'regional_by_row', region_column = 'region', read_replicas = 0)`)
-		servertest.Execute(t, connection, "INSERT INTO orders VALUES ('eu-west', 2)")
+		servertest.Execute(t, connection, "INSERT INTO orders SELECT 'eu-west', generate_series(2, 100)")
 		options := acceptLoss("eu-west")
 		options.Backup = takeBackup(t, connection, "")
 		servertest.Execute(t, connection, "DELETE FROM orders")
@@ -23,5 +24,29 @@ func TestS23RecoveredKeyIsNotDrawnAgain(t *testing.T) {
 		wipeAndRestart(t, cluster, lost...)
 		requireOutput(t, cluster, 1, options, "Recovered")
 		expectRefusal(t, connection, "INSERT INTO orders VALUES ('us-east')", pgerrcode.UniqueViolation)
+	})
+}
+
+// Nodes that drew from different runs would replace the serial record in turn, each time in a global transaction.
+func TestSerialKeysAreLocalAgainAfterARecovery(t *testing.T) {
+	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
+		const insert = "INSERT INTO orders VALUES ('us-east')"
+		first, second, lost := cluster.Connect(1), cluster.Connect(2), cluster.ListNodes("eu-west")
+		servertest.Execute(t, first, `CREATE TABLE orders (region text, id serial PRIMARY KEY)
+			WITH (locality = 'regional_by_row', region_column = 'region')`)
+		servertest.Execute(t, first, insert)
+		cluster.Kill(lost...)
+		wipeAndRestart(t, cluster, lost...)
+		requireOutput(t, cluster, 1, acceptLoss("eu-west"), "Recovered")
+		var elapsed time.Duration
+		for range 2 {
+			start := time.Now()
+			servertest.Execute(t, first, insert)
+			servertest.Execute(t, second, insert)
+			elapsed = time.Since(start)
+		}
+		if limit := 25 * time.Millisecond; elapsed > limit {
+			t.Errorf("two inserts took %v, expected at most %v", elapsed, limit)
+		}
 	})
 }

@@ -19,7 +19,9 @@ var localityMutations = []mutation{
 		"version != schemaVersion", "version == 0"},
 	{"server", "TestForwardedAnalysisWithLargeOutputRunsOnce", "sql/result.go",
 		"isCommitted && s.proxy != nil", "false"},
-	{"recovery", "TestS23RecoveredKeyIsNotDrawnAgain", "sql/ddl/serial_runs.go", "index.HasSerialRecord()", "false"},
+	{"recovery", "TestS23RecoveredKeyIsNotDrawnAgain", "sql/admin/recovery.go", "editor.EndSerialRuns(ctx)", "ctx.Err()"},
+	{"recovery", "TestSerialKeysAreLocalAgain", "sql/table/sequence.go",
+		"startGeneration(ctx, txn, sequence, lastValue,", "WriteSequenceState(txn, sequence, lastValue,"},
 	{"server", "TestS23ConcurrentExplicitKey", "sql/table/serial.go",
 		"kv.ReadOptions{SeeStatementWrites: true}", "kv.ReadOptions{SeeStatementWrites: true, IsUntracked: true}"},
 	{"tools/faults", "TestHealthyClusterWithRandomSQL", "sql/table/serial.go", "if !r.covers(key) {", "if true {"},
@@ -34,5 +36,6 @@ var localityMutations = []mutation{
 	{"sql/dml", "TestScripts", "sql/ddl/parent_region.go", "shared != key.SharedRegion", "false"},
 	{"sql/dml", "TestScripts", "sql/ddl/deferred.go", "key.OID == oid && key.SharesRegion()", "key.OID == oid"},
 	{"sql/dml", "TestScripts", "sql/dml/region.go", " && !isOwnAncestor(catalog, r.table, index)", ""},
+	{"recovery", "TestChildThatLostItsParent", "sql/exec/home_rule.go", "home != kv.GlobalHome {", "true {"},
 	{"server", "TestMoveOfAParent", "sql/table_lock.go", "reference.ForeignKey.SharesRegion()", "false"},
 }

@@ -11,6 +11,7 @@ var sessionMutations = []mutation{
 	{"pgwire", "TestTableLockFencesTheWritersOfAnUnreachableNode", "sql/sessionlock/grant.go",
 		"own.isFencing = true", ""},
 	{"pgwire", "TestAdvisoryLocksExcludeWithoutAClockWait", "sql/sessionlock/grant.go", "s.unsettled.Wait()", ""},
+	{"pgwire", "TestQueryThatWritesRunsOnce", "sql/plan.go", "len(compiled.Mutations) == 0 && ", ""},
 	{"pgwire", "TestOpenTransactionLosesRevokedPrivileges", "sql/access_control.go",
 		"return t.overlay.merged, nil", "return snapshot, nil"},
 	{"pgwire", "TestCutOffNodeStopsTrustingItsRoles", "sql/login.go",

@@ -64,7 +64,10 @@ func (r *indexReader) applyHomeRule(bounds []int) error {
 		return err
 	}
 	for i, group := range r.positions {
-		r.excludeOtherHomes(bounds[group], bounds[group+1], kv.GetPartition(r.keys[i]).Home)
+		// A parent that is in no home can still have children, after a recovery that lost it.
+		if home := kv.GetPartition(r.keys[i]).Home; home != kv.GlobalHome {
+			r.excludeOtherHomes(bounds[group], bounds[group+1], home)
+		}
 	}
 	return nil
 }

@@ -152,10 +152,23 @@ func WriteSequenceState(txn kv.Txn, sequence *schema.Sequence, lastValue int64, 
 	return txn.Put(getStateKey(sequence), row, kv.AllColumns)
 }
 
-// EndRun makes the next reservation of sequence start a new Draw.Run.
+// EndRun makes every node draw the next values of sequence from a new Draw.Run.
 func EndRun(ctx context.Context, txn kv.Txn, sequence *schema.Sequence) error {
 	lastValue, isCalled, err := ReadSequenceState(ctx, txn, sequence, kv.NoLock)
-	if err != nil || !isCalled {
+	if err != nil {
+		return err
+	}
+	return startGeneration(ctx, txn, sequence, lastValue, isCalled)
+}
+
+// startGeneration is WriteSequenceState, but also revokes the reserved values.
+func startGeneration(ctx context.Context, txn kv.Txn, sequence *schema.Sequence, lastValue int64, isCalled bool) error {
+	generation, err := readGeneration(ctx, txn, sequence)
+	if err != nil {
+		return err
+	}
+	row := kv.NewRow(nil).AppendInt(generationColumn, generation+1)
+	if err := txn.Put(getGenerationKey(sequence), row, kv.AllColumns); err != nil {
 		return err
 	}
 	return WriteSequenceState(txn, sequence, lastValue, isCalled)
@@ -310,13 +323,6 @@ func (s *Sequences) SetValue(ctx context.Context, relation *schema.Table, value 
 		if _, _, err := ReadSequenceState(ctx, txn, sequence, kv.LockWait); err != nil {
 			return err
 		}
-		generation, err := readGeneration(ctx, txn, sequence)
-		if err != nil {
-			return err
-		}
-		if err := txn.Put(getGenerationKey(sequence), kv.NewRow(nil).AppendInt(generationColumn, generation+1), kv.AllColumns); err != nil {
-			return err
-		}
-		return WriteSequenceState(txn, sequence, value, isCalled)
+		return startGeneration(ctx, txn, sequence, value, isCalled)
 	})
 }
