@@ -28,6 +28,27 @@ With 5% in each of nine shapes the goals are **missed**. Cross-region exact read
 the p99 of ordinary local checkouts in us-east rises from 62 to 292 ms (virtual time, 600 a second for 12 s). On five real nodes that were short of CPU
 (start delay p99 162 ms), that mix collapsed at 1,000 a second.
 
+## Groups that no retry meets
+
+The goal is a p99 for each region and shape. Those have under 100 checkouts in a run, so one third attempt misses it.
+`go test ./internal/tools/workload/shop -run PriceChurn -v -churn-rate 600 -churn-duration 20s` runs the scenario in virtual time, in ms:
+
+| Version | Products | Worst cross-region p99 (1,300) | Slowest price change (2,000) |
+| --- | --- | --- | --- |
+| Groups start together, as above | 1,000 | 1,953 | 1,982 |
+| Writes are announced at once, and a group commits in one entry, 3.5 lead times after the last change that failed anyone | 1,000 | 2,622, 3,171, 2,596 | 2,037, 1,837, 2,054 |
+| The same | 20,000 | 2,470, 1,774 | 1,852, 1,852 |
+| Also records the reads of commits for 1 s after a failure, and adds 2E to the interval | 20,000 | 1,088, 1,116, 1,075 | 1,352, 1,347, 1,604 |
+
+We expected the spread of a group's timestamps to be the cause, but removing it alone made the tail worse: a third attempt locks its reads, and
+now waits for writers that hold their locks until their group. A log of the groups and of every second failure showed two causes.
+
+- Four of five followed a change outside any group. Only a failure made a row contested, so each hot row changed once without protection.
+- One retry did not fit between two groups, because clock offsets had shortened the lead time to 181 ms.
+
+Their two fixes were not measured apart. The cost is that a waiting write has suspended the read lease of its row for up to a second longer, so in a
+failover of the global leader more readers of such rows wait. Local checkouts had a p99 of 42 to 52 ms in every version, so their miss was not the protocol's.
+
 ## Many small transactions
 
 1,500 connections in us-west each reprice 25 rows at a time. On five nodes that stalled the global log for three minutes. We expected the WAN or
