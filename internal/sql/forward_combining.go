@@ -101,7 +101,7 @@ var errBatchInterrupted = pgerror.New(pgerrcode.StatementCompletionUnknown, "a c
 func (s *Session) runCombined() (rowCount int64, err error) {
 	request, combiner := &s.proxy.request, &s.engine.combiner
 	key := combiningKey{string(request.escrow), request.schemaVersion, s.settings.UnavailableTimeout}
-	batch, finished := combiner.joinBatch(s.engine.ctx, key)
+	batch, finished := combiner.joinBatch(s.execution.Ctx, key)
 	if finished != nil {
 		finished.Wait(eventloop.NoTimeout)
 		return batch.rowCount, batch.err
@@ -125,7 +125,7 @@ func (s *Session) commitRepeatedUpdate(count int64) (rowCount int64, err error) 
 	default:
 		return 0, errNotForwardable
 	}
-	ctx, cancel := context.WithTimeoutCause(s.engine.ctx, maxForwardedCommitDuration, errNotForwardable)
+	ctx, cancel := context.WithTimeoutCause(s.execution.Ctx, maxForwardedCommitDuration, errNotForwardable)
 	defer cancel()
 	err = convertRestart(txn.Commit(ctx))
 	if pgerror.IsRetryable(err) {
@@ -140,7 +140,7 @@ func (s *Session) commitRepeatedUpdate(count int64) (rowCount int64, err error) 
 // addRepeatedUpdate returns the result that each of count runs of the update has in txn. After an error, or if
 // the results differ, it returns kv.EscrowInapplicable, and txn must not commit.
 func (s *Session) addRepeatedUpdate(txn kv.Txn, count int64) kv.EscrowResult {
-	ctx, cancel := context.WithTimeout(s.engine.ctx, maxCombinedWait)
+	ctx, cancel := context.WithTimeout(s.execution.Ctx, maxCombinedWait)
 	defer cancel()
 	version, err := txn.GetSchemaVersion(ctx)
 	if err != nil || version != s.proxy.request.schemaVersion {

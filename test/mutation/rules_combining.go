@@ -10,7 +10,7 @@ var combiningMutations = []mutation{
 	{"server", "TestEqualForwardedUpdatesAnswerAsIfSuccessive", "sql/dml/forwarding.go",
 		" || m.escrow.fallibleGuards != nil", ""},
 	{"server", "TestEqualForwardedUpdatesTakeTheUnitsThatNoHoldNeeds", "sql/forward_combining.go",
-		"ctx, maxCombinedWait)", "ctx, time.Minute)"},
+		", maxCombinedWait)", ", time.Minute)"},
 	{"server", "TestForwardedUpdateWithOtherEffectsIsNotCombined", "sql/dml/forwarding.go", "m.hasReturning || ", ""},
 	{"server", "TestForwardedUpdateWithOtherEffectsIsNotCombined", "sql/dml/forwarding.go",
 		"b.state.AcceptsCommittedRow && ", ""},
