@@ -123,4 +123,5 @@ of its time; [docs](../docs/architecture.md) describes the present. Older entrie
 | [Review of the transaction protocols](protocol-review.md) | Defects found by reading the transaction code |
 | [Review of replication](replication-review.md) | Defects found by reading replication, storage and clocks |
 | [Review of the contention protocols](contention-review.md) | Defects where two hot-row features meet |
+| [Review of local keys and later protocols](locality-review.md) | Defects of `region_from`, serial keys and batched advisory locks |
 | [Release audit](release-audit.md) | The documented promises, checked by separate clients |
