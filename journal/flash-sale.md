@@ -71,8 +71,24 @@ unapplied prepares (S18). The command above at 50,000 a second, three alternatin
 
 Both goals are missed, and the rate is a regression whose cause was not isolated.
 
+## Combining equal updates
+
+The home parsed nothing, but it still ran every statement as a transaction: a hold, a prepare, a log command and a version, about 70 µs in all.
+
+- **Combine at the gateway.** It saves messages too, but 12 gateways and 5 rows leave 830 attempts a second for each pair, or 4 in 5 ms. Not built.
+- **Combine statements with equal text and parameters at the home.** That needs a proof that the statement gives the same update each time. Not built.
+- **Send the update that the gateway has already evaluated, and combine equal ones at the home.** Chosen. A row has 10,000 a second there, or 20 in 2 ms.
+  Conditions are linear, so those of the first and the last update imply the others. Any batch without one answer for all falls back to the statements.
+
+On a busy machine, a home node that confirmed 49,979 a second used 1.2 cores, 9 µs for each attempt in the handler and 3 µs of that in transactions (one profile).
+On an otherwise idle one, three runs of 12 s beside 1,000 checkouts a second confirmed every attempt, and the rows' product pages had a p99 of 4.7, 5.7 and 5.9 ms,
+0.5 ms above other product pages. That build also has unrelated changes to the event loop, and no run isolates either.
+
+With the leader killed, 9,100 to 9,900 attempts ended in `40003`, of which about 2,800 had committed. Not tried: an identifier with which the gateway could ask the successor.
+
 ## What is left
 
-- Before the second change, an overloaded leader with 8 processors spent about 40% of its CPU spinning for the mutex. Untried: one goroutine that runs
-  the queued requests, and one request for the hold and the prepare of a single statement.
+- A full checkout is a global transaction, and is not combined. At 12,000 a second its home leader used 0.95 cores, about a third of one under the
+  group's mutex. By extrapolation one group serves 30,000 a second, so 50,000 needs the rows in two groups, and over 100 cores in the buying regions.
+- Updates that assign a column, or return a value, are not combined.
 - Each release retries all requests that wait for the last units of its row, and recovery and watermarks visit every pending round a few times a second.

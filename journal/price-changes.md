@@ -84,6 +84,31 @@ and its host withheld another 1.2 to 2.2. Single runs; no answer was wrong. **Bo
 | `reprice-small --duration 60s` | 18.5 ms | Done in 55.7 s. p99 of product pages 150 ms, of local checkouts 2,198 ms. Slowest catalog read 2,374 ms. 123 operations found no connection |
 | `price-churn --duration 28s --shapes cte=20,pipelined=20,updated-at=10,check=10,literals=10` | 7.5 ms | p99 of cross-region checkouts 1,265 ms interactive and 2,176 ms as one statement, of local ones 184 ms. Slowest price change 1,658 ms |
 
+## Stalls on the replicas
+
+Profiles and execution traces from separate machines showed four costs. Only the first change was timed by itself.
+
+| Finding | Change |
+| --- | --- |
+| One growth of the hash table of recent rows held the leader's mutex for 0.5 s, because each fresh page was read before it was written | Write it first: 204 to 233 ms became 24 to 30 in a small program with 2 million slots |
+| A gateway's sessions waited 4.8 s in 2 s for the global replica's mutex. Half of applying small commits is the index of announcements | That index has its own mutex, and the replica's is released meanwhile |
+| Half of a flush was the seeks for patched rows | Take them from the page cache, if it has them |
+| For minutes after a bulk load, each flush compares every row with every overlay: a quarter of a core | None |
+
+The mutex was already released inside an entry, and a checkpoint could be taken there. A replica that loaded it would have applied a commit record twice
+and stopped. We found that by reading, and no run showed it.
+
+Four clusters ran side by side, each with one node and a driver on each of five 8-core machines, whose speeds differ. The worst region, in ms:
+
+| | Before, one cluster | After, three clusters |
+| --- | --- | --- |
+| 80,000 small transactions: p99 of product pages, and of local checkouts | 11.9, 52 | 5.7 to 7.7, 22 to 30 |
+| 2,000 batches while the load was still being rewritten: seconds, and slowest catalog read | 28.5, 845 | 17.4 to 22.0, 533 to 701 |
+| 2,000 batches afterwards: p99 of product pages on the leader | 17 | 28 to 113 |
+| The same on the other nodes | 5.2 to 6.0, and 1,110 on one | 1.4 to 5.4 |
+
+So **the leader's stalls under 2,000 batches remain, and were shorter before**. Their cause is not known: that node, also the batches' gateway, used 3 of its 8 cores.
+
 ## The floor of a repricing
 
 A default read waits up to E for a row that has just changed (S6). If half of the catalog changes once, at scattered times, a page of 20 products
