@@ -88,3 +88,19 @@ background that was 24%. With pauses in proportion to each slice it was 21%, and
 | A driver with 4 or 12 cores, or fewer collections | Within the noise |
 
 Two of our own measurements were wasted. One compared variants in a cluster's first 20 s, and one at a fixed rate that saturated a slower machine.
+
+## A new cluster's first seconds
+
+For 10 to 20 s after `workload init shop`, a checkout took 2.7 to 4 ms of CPU time instead of 1.7. In a profile of those seconds, rewriting the load's
+chunks took 11% and reading through them 7%, and the page cache was cold. That is the load's deferred work, and it remains.
+
+## The remaining distance
+
+On M32 the adjusted rate was about 1,840 a second for 0.2.0 (14 s), 2,230 with the flush spread (83 s), and 2,850 to 2,910 with most of the other changes (81 s each).
+Those runs had 3 to 4% of slow checkouts, mixed variants and different hosts, so they only show the direction.
+
+The [roofline](one-region-bottleneck.md#budget) is the client sockets alone, about 0.215 ms or 28,000 checkouts a second. At 2,850, two factors separate the rate from it:
+
+- **1.2 is utilization**: the nodes now use 4.9 of 6 cores at the limit. Scheduling has little more to give.
+- **8 is work**: 1.75 ms per checkout and its 12 queries. No function of the program has over 1.5% of the profile. Twice the rate of 0.2.0 needs about 1.3 ms,
+  so fewer requests between nodes, of which a follower makes over 15 per checkout, or fewer cache misses per statement.
