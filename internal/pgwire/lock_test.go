@@ -252,8 +252,9 @@ func TestTriedLocksOfOneQueryShareACommit(t *testing.T) {
 			start := time.Now()
 			results := servertest.QueryValue[[]bool](t, far, tryLocks)
 			elapsed := time.Since(start)
-			if slices.Index(results, false) != expected-1 || slices.Contains(results[expected:], false) || elapsed > limit {
-				t.Errorf("got %v after %v, expected false only for lock %d within %v", results, elapsed, expected, limit)
+			isExpected := slices.Index(results, false) == expected-1 && !slices.Contains(results[expected:], false)
+			if !isExpected || elapsed > limit {
+				t.Errorf("got %v after %v, expected one false, for %d, within %v", results, elapsed, expected, limit)
 			}
 		}
 		servertest.Execute(t, near, "SELECT pg_advisory_lock(7), pg_sleep(1)")

@@ -99,7 +99,8 @@ func TestTransferOfTheGlobalLeadershipCausesNoLateRefusal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startFiveRegions(t, 3, nil)
 		prices := startProbes(t, cluster, []kv.NodeID{10, 11, 12, 13, 14, 15},
-			"BEGIN; SET LOCAL unavailable_timeout = '500ms'; INSERT INTO prices VALUES (100 + 1e9 * random(), $1); COMMIT")
+			`BEGIN; SET LOCAL unavailable_timeout = '500ms';
+			INSERT INTO prices VALUES (100 + 1e9 * random(), $1); COMMIT`)
 		warmUpProbes(prices)
 		cluster.GetServer(1).Drain(t.Context())
 		time.Sleep(3 * time.Second)

@@ -131,7 +131,9 @@ func (j *Job) runChange(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	return j.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) { j.publish(j.newLockingStatement(ctx, txn)) })
+	return j.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
+		j.publish(j.newLockingStatement(ctx, txn))
+	})
 }
 
 // findChange returns the table oid if its change in progress is changeID, or else nil.
