@@ -36,13 +36,9 @@ const (
 
 	// A waiter is refused after burstTimeout, which lets the backlog of a stall drain. Once waiters have
 	// been left over for sustainedBacklogTime, the excess will not be served, and sustainedTimeout applies.
-	// A node near its capacity has many short backlogs, so those add up: a second without one takes away
-	// only a second divided by backlogDecayDivisor.
-	backlogDecayDivisor  = 20
 	burstTimeout         = 400 * time.Millisecond
 	sustainedTimeout     = 50 * time.Millisecond
-	sustainedBacklogTime = burstTimeout
-	maxBacklogTime       = time.Second
+	sustainedBacklogTime = overloadWindow + burstTimeout
 )
 
 var errOverloaded = &pgerror.Error{Code: pgerrcode.InsufficientResources,
@@ -53,9 +49,6 @@ type Controller struct {
 	// isOverloaded is cleared only under mutex, when there are no waiters.
 	isOverloaded atomic.Bool
 	waiterAdded  chan struct{}
-	// recentBacklogTime is as of lastBacklogAt. Both belong to Run.
-	recentBacklogTime time.Duration
-	lastBacklogAt     time.Time
 
 	mutex sync.Mutex
 	queue fairQueue
@@ -86,14 +79,12 @@ func (c *Controller) runOverload(ctx context.Context, hasQueue func() bool) {
 	// backlogTime rises during the passes that leave waiters over, and falls during the others.
 	for backlogTime := overloadWindow; ; {
 		start, timeout := time.Now(), burstTimeout
-		if c.getRecentBacklogTime(start) >= sustainedBacklogTime {
+		if backlogTime >= sustainedBacklogTime {
 			timeout = sustainedTimeout
 		}
 		hasBacklog, isBusy := c.startPass(timeout), hasQueue()
 		if hasBacklog {
-			backlogTime = min(backlogTime+time.Since(start), maxBacklogTime)
-			c.recentBacklogTime = min(c.getRecentBacklogTime(start)+time.Since(start), maxBacklogTime)
-			c.lastBacklogAt = time.Now()
+			backlogTime = min(backlogTime+time.Since(start), 2*sustainedBacklogTime)
 			continue
 		}
 		if (backlogTime == 0 && !isBusy || ctx.Err() != nil) && c.tryEndOverload() {
@@ -106,10 +97,6 @@ func (c *Controller) runOverload(ctx context.Context, hasQueue func() bool) {
 		}
 		backlogTime = max(backlogTime-time.Since(start), 0)
 	}
-}
-
-func (c *Controller) getRecentBacklogTime(now time.Time) time.Duration {
-	return max(c.recentBacklogTime-now.Sub(c.lastBacklogAt)/backlogDecayDivisor, 0)
 }
 
 // startPass renews the quota, admits waiters with it, and refuses some that have waited for timeout.

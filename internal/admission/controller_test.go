@@ -88,23 +88,6 @@ func TestSustainableLoadDoesNotWait(t *testing.T) {
 	})
 }
 
-func TestRecurringBurstsAreRefusedQuickly(t *testing.T) {
-	runOnOverloadedNode(t, func(t *testing.T, n *node) {
-		offerBurst := func(pause time.Duration) outcome {
-			time.Sleep(pause)
-			return n.offerLoad(1, [classCount]float64{Read: 30})()[Read]
-		}
-		offerBurst(0)
-		offerBurst(time.Second)
-		if reads := offerBurst(time.Second); reads.refusedCount == 0 || reads.maxWait > 20*passDuration {
-			t.Errorf("the third burst in a row: %+v", reads)
-		}
-		if reads := offerBurst(time.Minute); reads.refusedCount > 0 {
-			t.Errorf("a burst after a quiet minute: %+v", reads)
-		}
-	})
-}
-
 func TestBurstIsNotRefused(t *testing.T) {
 	runOnOverloadedNode(t, func(t *testing.T, n *node) {
 		if reads := n.offerLoad(1, [classCount]float64{Read: 40})()[Read]; reads.refusedCount > 0 || reads.maxWait < 37*passDuration {
