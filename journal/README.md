@@ -47,6 +47,7 @@ of its time; [docs](../docs/architecture.md) describes the present. Older entrie
 | [Replacing a leader that is slow, not dead](slow-leaders.md) | Comparing a node's latency with its neighbours' |
 | [Node-to-node transport](transport.md) | The cost of a call between nodes |
 | [Catch-up after a partition](catch-up.md) | Pacing a backlog by the delay of probes |
+| [What tolerating partial failures costs](fault-tolerance-cost.md) | CPU and commit latency, one mechanism at a time |
 | [Failed links and dead connections](relays.md) | Routing through a third node |
 | [Topology, ranges and balancing](placement.md) | Storing the topology, and when to spread rows and leaders |
 | [Moving a span between groups](range-moves.md) | Moves under load that survive any crash |

@@ -79,3 +79,16 @@ with refusals after a median of 228 ms and a p99 of 946 ms.
 ## Not covered
 
 A saturated disk, or a leader in another region, slows its clients, but no gateway refuses them for it. Logins and `Parse` are not queued.
+
+## Refusals near saturation
+
+`workload scenario overload --rate 900 --warmup 6s --duration 12s` offered about 1.2 times the saturation throughput, on 8 cores of a busy machine.
+The driver's own start delay had a p99 of 20 to 130 ms, so these figures are rough. The goal is 500 ms.
+
+| Variant | p99 of the slowest cause of failure, ms |
+| --- | --- |
+| Unchanged | 750, 841, and 252 in a run without a server's refusal |
+| Short backlogs add up across overloads, so the 50 ms timeout applies sooner | 818, 841, 524. Removed |
+| That, with a first timeout of 150 ms instead of 400 and four refusals per admission | 541, 436. Not kept: it would refuse the backlog of a failover |
+
+The late refusals had waited about 360 ms in the server. The rest was the driver's pool and the lateness of a session's earlier steps.

@@ -69,3 +69,7 @@ keeps them until its throughput falls. A stalled store is noticed only at its ne
 
 The simulator's loss delays a probe by only 10 to 20 ms. We attribute the miss to scheduling delays of the neighbours that hid it, but
 did not confirm that. None of these was repeated across separate machines.
+
+With the loss counters, `--rate 800 --duration 20s` again met each of the three network scenarios in 1 of 3 runs, all on the one machine whose driver
+had a start delay of 1 ms at p99 instead of 3 to 8. Nine runs in a row on 8 cores of a busy machine (3 to 12 ms) met one. They shared a cluster,
+which may also have met a limit: a slow leader hands over to no voter that is still held down after an earlier fault.
