@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/server/servertest"
@@ -38,6 +38,25 @@ func TestPermanentLoss(t *testing.T) {
 func TestPermanentLossOfAllDisks(t *testing.T) { runLossOnce(t, (*lossRun).wipeRegion) }
 func TestPermanentLossOfMachines(t *testing.T) { runLossOnce(t, (*lossRun).replaceKilledRegion) }
 
+// With three regions, the primary one has three of the seven global voters.
+func TestPermanentLossAndARebootOfAGlobalVoter(t *testing.T) {
+	runLossOnce(t, func(r *lossRun) {
+		r.regions = r.servers.Regions
+		lost := r.listNodes(r.regions[0])
+		r.loseNodes(lost)
+		r.addReplacements()
+		rebooted := int(r.getOperatorNode())
+		r.require(r.KillNodes([]int{rebooted}))
+		r.nodes[rebooted].marker, r.allowed.hasRestartedSurvivor = nil, true
+		r.require(r.Restart(rebooted))
+		r.waitUntilRunning(rebooted)
+		time.Sleep(5 * time.Second)
+		r.recoverWithInterruptions(r.regions[0])
+		r.restartWithDisks(lost, nil)
+		r.waitUntilRunning(lost...)
+	})
+}
+
 var lossScenarios = []func(*lossRun){
 	(*lossRun).wipeRegion, (*lossRun).replaceIsolatedRegion, (*lossRun).wipeMajority, (*lossRun).loseGlobalQuorum,
 	(*lossRun).replaceKilledRegion,
@@ -51,8 +70,8 @@ type lossRun struct {
 	// regions has the lost ones first. The last is never lost.
 	regions []string
 	allowed allowedLoss
-	// hasRestartedSurvivor is set once an interruption has restarted a node.
-	hasRestartedSurvivor bool
+	// hasExcludedLostNodes is set by recoverGlobalAfterPowerLoss.
+	hasExcludedLostNodes bool
 }
 
 func runLossOnce(t *testing.T, scenario func(*lossRun)) {
@@ -78,7 +97,7 @@ func runLoss(t *testing.T, seed uint64, scenario func(*lossRun)) {
 		_, wasLost := r.allowed.completeThrough[region]
 		_, wasGlobalLost := r.allowed.completeThrough[topology.GlobalName]
 		start := lostAt
-		if wasLost || wasGlobalLost || r.hasRestartedSurvivor {
+		if wasLost || wasGlobalLost || r.allowed.hasRestartedSurvivor {
 			start = time.Now().Add(-maxSurvivorGap)
 		}
 		gap, gapStart := r.workload.measureLongestGap(region, start)
@@ -88,10 +107,6 @@ func runLoss(t *testing.T, seed uint64, scenario func(*lossRun)) {
 	}
 	r.workload.stop()
 	time.Sleep(protocol.MaxGlobalAttemptAge)
-	if r.hasRestartedSurvivor {
-		// A restarted read replica has forgotten transactions, which the recovery then cannot count.
-		r.allowed.partialCount = math.MaxInt16
-	}
 	for _, region := range r.regions {
 		r.workload.checkRows(r.servers.ListNodes(region)[0], &r.allowed)
 	}
@@ -197,6 +212,7 @@ func (r *lossRun) replaceIsolatedRegion() {
 	r.updateNetwork()
 	time.Sleep(3 * time.Second)
 	r.require(r.Heal())
+	r.rejoinExcludedNodes(lost)
 }
 
 // replaceKilledRegion lets the old nodes elect leaders among themselves before they meet the others.
@@ -209,6 +225,7 @@ func (r *lossRun) replaceKilledRegion() {
 	r.restartWithDisks(lost, disks)
 	time.Sleep(5 * time.Second)
 	r.require(r.Heal())
+	r.rejoinExcludedNodes(lost)
 }
 
 func (r *lossRun) loseGlobalQuorum() {
@@ -249,23 +266,40 @@ func (r *lossRun) recoverWithInterruptions(name string) {
 		})
 		restarted := []int{int(r.getOperatorNode()), running[r.random.IntN(len(running))]}[r.random.IntN(2)]
 		r.t.Logf("%v: restarting node %d", time.Now(), restarted)
-		r.restartSurvivor(restarted, name)
+		r.allowed.hasRestartedSurvivor = true
+		r.require(r.Restart(restarted))
 		<-done
 		r.waitUntilRunning(restarted)
 		time.Sleep(5 * time.Second)
 	}
-	r.require(r.recoverOnce(name, 0))
+	err := r.recoverOnce(name, 0)
+	hasAbsentVoters := len(r.listNodes(name)) > r.servers.NodesPerRegion
+	if hasAbsentVoters && r.allowed.hasRestartedSurvivor && servertest.GetSQLState(err) == pgerror.RegionUnavailable {
+		r.recoverGlobalAfterPowerLoss()
+		err = r.recoverOnce(name, 0)
+	}
+	r.require(err)
 }
 
-// restartSurvivor interrupts the recovery of name by a power loss. While a region's global voters are still absent it
-// ends only the process: a voter with a suspect disk would wait for them (S12), and so stop the global group.
-func (r *lossRun) restartSurvivor(id int, name string) {
-	r.hasRestartedSurvivor = true
-	hasReplacements := len(r.listNodes(name)) > r.servers.NodesPerRegion
-	if hasReplacements {
-		r.servers.Restart(kv.NodeID(id))
-	} else {
-		r.require(r.Restart(id))
+// recoverGlobalAfterPowerLoss allows no loss, since a quorum of the global voters still has its disks. The group stops
+// nevertheless if a voter cannot confirm its disk without the lost ones (S12).
+func (r *lossRun) recoverGlobalAfterPowerLoss() {
+	options := servertest.RecoverOptions{Name: topology.GlobalName, AcceptsDataLoss: true, Timeout: 2 * time.Minute}
+	output, err := r.servers.Recover(r.t.Context(), r.getOperatorNode(), options)
+	r.t.Logf("%v: the recovery of the global group returned %v after:\n%s", time.Now(), err, output)
+	r.require(err)
+	if !strings.Contains(output, "Recovered") {
+		r.t.Fatal("the recovery of a region failed, although the global group has its quorum")
+	}
+	r.hasExcludedLostNodes = true
+}
+
+// rejoinExcludedNodes empties the disks of lost, if a recovery of the global group has made that necessary.
+func (r *lossRun) rejoinExcludedNodes(lost []int) {
+	if r.hasExcludedLostNodes {
+		time.Sleep(5 * time.Second)
+		r.restartWithDisks(lost, nil)
+		r.waitUntilRunning(lost...)
 	}
 }
 
@@ -287,7 +321,7 @@ func (r *lossRun) recoverOnce(name string, timeout time.Duration) error {
 		partialCount, _ := strconv.Atoi(match[1])
 		r.allowed.partialCount += partialCount
 	}
-	if err == nil && name != topology.GlobalName && r.allowed.partialCount == 0 && !r.hasRestartedSurvivor {
+	if err == nil && name != topology.GlobalName && r.allowed.partialCount == 0 && !r.allowed.hasRestartedSurvivor {
 		if !strings.Contains(output, "Index entries repaired: 0.") {
 			r.t.Error("the indexes needed a repair, although no transaction is partial")
 		}

@@ -44,7 +44,8 @@ type insertedRow struct {
 }
 
 type lossTransaction struct {
-	rows []insertedRow
+	rows      []insertedRow
+	startedAt time.Time
 	// acknowledgedAt is zero unless the client saw the commit succeed.
 	acknowledgedAt time.Time
 	hasFailed      bool
@@ -157,7 +158,7 @@ func (w *lossWorkload) newTransaction(rows ...insertedRow) *lossTransaction {
 	for i := range rows {
 		rows[i].id = len(w.transactions)
 	}
-	created := &lossTransaction{rows: rows}
+	created := &lossTransaction{rows: rows, startedAt: time.Now()}
 	w.transactions = append(w.transactions, created)
 	return created
 }
@@ -198,10 +199,22 @@ type allowedLoss struct {
 	completeThrough map[string]time.Time
 	until           time.Time
 	partialCount    int
+	// hasRestartedSurvivor is set once a read replica may have forgotten transactions, which partialCount then omits.
+	hasRestartedSurvivor bool
+}
+
+// mayLoseRow reports whether transaction was in progress between the reported timestamp of row's source and the loss.
+func (w *lossWorkload) mayLoseRow(transaction *lossTransaction, row insertedRow, allowed *allowedLoss) bool {
+	// drawOptions makes bulk transactions, which commit in the global log, on even seeds.
+	mayBeGlobal := len(transaction.rows) > 2 || !transaction.isProbe() && w.cluster.Seed%2 == 0
+	return allowed.covers(transaction, row.region) || mayBeGlobal && allowed.covers(transaction, topology.GlobalName)
 }
 
 func (l *allowedLoss) covers(transaction *lossTransaction, home string) bool {
 	through, isRecovered := l.completeThrough[home]
+	if transaction.acknowledgedAt.IsZero() {
+		return isRecovered && !transaction.hasFailed && transaction.startedAt.Before(l.until)
+	}
 	return isRecovered && transaction.acknowledgedAt.After(through) && transaction.acknowledgedAt.Before(l.until)
 }
 
@@ -231,7 +244,7 @@ func (w *lossWorkload) checkRows(node kv.NodeID, allowed *allowedLoss) {
 	}
 	t.Logf("node %d: of %d transactions, %d acknowledged ones lack rows, and %d are partial",
 		node, len(w.transactions), lostCount, partialCount)
-	if partialCount > allowed.partialCount {
+	if partialCount > allowed.partialCount && !allowed.hasRestartedSurvivor {
 		t.Errorf("%d transactions are partial, but the recovery reported %d", partialCount, allowed.partialCount)
 	}
 	for row, read := range w.missedRows {
@@ -239,21 +252,47 @@ func (w *lossWorkload) checkRows(node kv.NodeID, allowed *allowedLoss) {
 			t.Errorf("a fresh read on %s missed the acknowledged row %v", read, row)
 		}
 	}
-	servertest.WaitUntilTrue(t, connection, 0, `SELECT abs((SELECT sum(amount) FROM totals) - count(*)) <= 2 * $1
-		AND count(*) = (SELECT count(*) FROM events WHERE label = 'label') FROM events`, allowed.partialCount)
+	servertest.WaitUntilTrue(t, connection, 0,
+		"SELECT count(*) = (SELECT count(*) FROM events WHERE label = 'label') FROM events")
+	w.checkTotals(connection, allowed)
+}
+
+// checkTotals lets each total differ from its events by no more than the transactions that it may have lost.
+func (w *lossWorkload) checkTotals(connection *pgx.Conn, allowed *allowedLoss) {
+	if !allowed.hasRestartedSurvivor {
+		servertest.WaitUntilTrue(w.t, connection, 0,
+			"SELECT abs((SELECT sum(amount) FROM totals) - count(*)) <= 2 * $1 FROM events", allowed.partialCount)
+	}
+	tolerances := map[insertedRow]int{}
+	for _, transaction := range w.transactions {
+		for _, row := range transaction.rows {
+			if row.table == "events" && w.mayLoseRow(transaction, row, allowed) {
+				tolerances[insertedRow{"totals", row.region, row.id % totalsPerRegion}]++
+			}
+		}
+	}
+	for _, region := range w.cluster.Regions {
+		differences := servertest.QueryValue[[]int](w.t, connection, `SELECT array_agg(
+			abs(amount - (SELECT count(*) FROM events WHERE region = $1 AND id % $2 = totals.id)) ORDER BY id)
+			FROM totals WHERE region = $1`, region, totalsPerRegion)
+		for id, difference := range differences {
+			total := insertedRow{"totals", region, id}
+			if difference > tolerances[total] {
+				w.t.Errorf("%v differs from its events by %d, expected at most %d", total, difference, tolerances[total])
+			}
+		}
+	}
 }
 
 func (w *lossWorkload) checkTransaction(transaction *lossTransaction, missing []insertedRow, allowed *allowedLoss) {
 	if transaction.hasFailed && len(missing) < len(transaction.rows) {
 		w.t.Errorf("transaction %v failed, but has stored rows", transaction.rows)
 	}
-	// drawOptions makes bulk transactions, which commit in the global log, on even seeds.
-	mayBeGlobal := len(transaction.rows) > 2 || !transaction.isProbe() && w.cluster.Seed%2 == 0
-	if transaction.acknowledgedAt.IsZero() || mayBeGlobal && allowed.covers(transaction, topology.GlobalName) {
+	if transaction.acknowledgedAt.IsZero() && len(missing) == len(transaction.rows) {
 		return
 	}
 	for _, row := range missing {
-		if !allowed.covers(transaction, row.region) {
+		if !w.mayLoseRow(transaction, row, allowed) {
 			w.t.Fatalf("row %v of %v, acknowledged at %v, is lost", row, transaction.rows, transaction.acknowledgedAt)
 		}
 	}
