@@ -19,6 +19,10 @@ func (r *Router) DescribeHome(home kv.RegionID) string {
 
 // NewUnavailableError returns the error of a statement that could not reach home.
 func (r *Router) NewUnavailableError(home kv.RegionID) error {
+	if home != kv.GlobalHome && r.GetTopology().IsRegionDropped(home) {
+		return pgerror.New(pgerrcode.SerializationFailure, "%s was dropped after the snapshot of this transaction",
+			r.DescribeHome(home))
+	}
 	err := pgerror.New(pgerror.RegionUnavailable, "%s is unavailable from node %d in %s",
 		r.DescribeHome(home), r.Node, r.DescribeHome(r.Region))
 	err.Hint = "Nothing was committed. Retry later."
