@@ -9,7 +9,9 @@ import (
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/placement"
+	"regionsql/internal/replication"
 	"regionsql/internal/topology"
 )
 
@@ -25,6 +27,8 @@ type GlobalPlan struct {
 	Source
 	// ExcludedNodes can rejoin only with an empty disk.
 	ExcludedNodes []kv.NodeID
+	// PartialCount is the number of commits that a regional group has applied, and that the source lacks.
+	PartialCount int
 
 	nodes survey
 }
@@ -35,10 +39,9 @@ func (nodes survey) selectNewestLineage() survey {
 	for _, node := range nodes {
 		newest = max(newest, node.Global.Fence.Lineage)
 	}
-	// A node with the fence of the completed attempt has missed only its last step.
-	return nodes.selectNodes(func(node *nodeState) bool {
-		return node.Global.Fence.Lineage == newest || node.Global.Fence.Time == newest
-	})
+	// A node with the fence of the completed attempt has missed only its last step. So has one with the fence of a
+	// later attempt, which did not know of the completion.
+	return nodes.selectNodes(func(node *nodeState) bool { return node.Global.Fence.Time >= newest })
 }
 
 func (nodes survey) findNewestRecords() globalRecords {
@@ -58,12 +61,27 @@ func (s *Service) PlanGlobal(ctx context.Context) (*GlobalPlan, error) {
 	}
 	plan := &GlobalPlan{ExcludedNodes: s.listAbsent(nodes), nodes: nodes}
 	if len(lost) > 0 || !nodes.findNewestRecords().Fence.IsLifted() {
-		plan.Source = nodes.describeSource(kv.GlobalGroup)
+		plan.chooseSource()
 		if plan.Node == 0 {
 			return nil, errors.New("no reachable node has a copy of the global group; restore a backup")
 		}
 	}
 	return plan, nil
+}
+
+func (p *GlobalPlan) chooseSource() {
+	p.Source = p.nodes.describeSource(kv.GlobalGroup)
+	partial := map[protocol.TxnID]bool{}
+	for _, node := range p.nodes {
+		for _, replica := range node.Replicas {
+			for txn, committedAt := range replica.UnrecordedCommits {
+				if committedAt > p.CompleteThrough {
+					partial[txn] = true
+				}
+			}
+		}
+	}
+	p.PartialCount = len(partial)
 }
 
 // RecoverGlobal carries out plan (S21). It calls onFinalPlan once it has updated plan for the fenced replicas.
@@ -91,7 +109,7 @@ func (s *Service) RecoverGlobal(ctx context.Context, plan *GlobalPlan, onFinalPl
 	if err := s.completeLogs(ctx, nodes, []kv.GroupID{kv.GlobalGroup}); err != nil {
 		return err
 	}
-	plan.Source = nodes.describeSource(kv.GlobalGroup)
+	plan.chooseSource()
 	onFinalPlan()
 	if err := s.startGlobalLog(ctx, nodes, records); err != nil {
 		return err
@@ -163,13 +181,13 @@ func (s *Service) performGlobalStep(incoming *request) error {
 		s.Registry.Merge(fence)
 	}
 	if s.Registry.Get().GetGlobalFence().Time != fence.Time {
-		return errors.New("another recovery of the global group has taken over")
+		return replication.ErrOtherGlobalFence
 	}
 	switch incoming.Step {
 	case stepStartGlobalLog:
-		return s.Replication.StartGlobalLog()
+		return s.Replication.StartGlobalLog(fence.Time)
 	case stepEmptyGlobalReplica:
-		return s.Replication.EmptyGlobalReplica()
+		return s.Replication.EmptyGlobalReplica(fence.Time)
 	case stepLiftGlobalFence:
 		s.Registry.Merge(fence, &incoming.Global.Group)
 	}

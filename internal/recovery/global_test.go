@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -81,13 +82,17 @@ func TestS21RestartedReadReplicasEndWithTheSameRows(t *testing.T) {
 		getState := func(engine *storage.Engine) storage.State {
 			return pgerror.Must(engine.Group(kv.GlobalGroup).LoadState())
 		}
+		// Row n has committed by commitBounds[n-1].
+		commitBounds := []hlc.Timestamp{0}
 		for id, isAhead := 2, false; id < 30 || !isAhead && id < 100; id++ {
 			testutil.RequireNoError(t, behind.Flush())
 			saved := getState(behind)
 			servertest.Execute(t, connection, "INSERT INTO prices VALUES ($1, 0)", id)
+			commitBounds = append(commitBounds, cluster.GetServer(1).Placement().Host.Clock.Now())
 			after := getState(ahead)
 			isAhead = after.FlushedThrough > saved.FlushedThrough && after.Index == saved.Index
 		}
+		savedCount, _ := slices.BinarySearch(commitBounds, getState(ahead).FlushedThrough)
 		testutil.RequireNoError(t, ahead.Flush())
 		cluster.Kill(cluster.ListNodes()...)
 		cluster.Restart(survivors...)
@@ -95,8 +100,9 @@ func TestS21RestartedReadReplicasEndWithTheSameRows(t *testing.T) {
 		requireOutput(t, cluster, 6, acceptLoss("global"), "the read replica on node")
 		const query = "SELECT count(*) FROM prices"
 		count := servertest.QueryValue[int](t, cluster.Connect(9), query)
-		if other := servertest.QueryValue[int](t, cluster.Connect(6), query); count < 10 || other != count {
-			t.Errorf("nodes 9 and 6 have %d and %d rows; expected the same number, at least 10", count, other)
+		other, minimum := servertest.QueryValue[int](t, cluster.Connect(6), query), max(savedCount, 10)
+		if count < minimum || other != count {
+			t.Errorf("nodes 9 and 6 have %d and %d rows; expected the same number, at least %d", count, other, minimum)
 		}
 	})
 }

@@ -121,7 +121,7 @@ func (sources sourceSet) findPartialLocalCommits(commits attemptSummaries) regio
 func (sources sourceSet) countPartialGlobalCommits() int {
 	partial := map[protocol.TxnID]bool{}
 	for source := range sources.listCopies {
-		for _, txn := range source.UnrecordedCommits {
+		for txn := range source.UnrecordedCommits {
 			partial[txn] = true
 		}
 		for id, committedAt := range source.GlobalCommits {

@@ -38,6 +38,8 @@ type RegionPlan struct {
 	// Entries assigns the routing keys of the lost groups to those groups.
 	Entries          []topology.DirectoryEntry
 	UnreachableNodes []kv.NodeID
+	// HasUnreachableVoters is set if the groups may have newer copies, or even their quorums, out of reach.
+	HasUnreachableVoters bool
 	// Obstacle, unless nil, keeps the plan from being carried out.
 	Obstacle error
 	// PartialCount is the number of committed transactions of which a copy lacks a part. Only RecoverRegion sets it.
@@ -72,10 +74,17 @@ func (s *Service) PlanRegion(ctx context.Context, region kv.RegionID) (*RegionPl
 	return plan, nil
 }
 
+func (p *RegionPlan) isUnreachable(node kv.NodeID) bool {
+	return slices.Contains(p.UnreachableNodes, node)
+}
+
 func (p *RegionPlan) chooseSources(view *topology.Topology) {
 	p.Sources, p.Entries = map[kv.GroupID]Source{}, nil
 	for _, group := range p.groups {
 		p.Sources[group] = p.nodes.describeSource(group)
+		if slices.ContainsFunc(view.Groups[group].Voters, p.isUnreachable) {
+			p.HasUnreachableVoters = true
+		}
 	}
 	for _, partition := range view.Partitions {
 		p.Entries = append(p.Entries, p.assignSpans(partition)...)
@@ -138,7 +147,7 @@ func (p *RegionPlan) assignSpans(partition *topology.Partition) (assigned []topo
 func (p *RegionPlan) findObstacle(view *topology.Topology) error {
 	for group, source := range p.Sources {
 		for _, node := range view.Groups[group].ReadReplicas {
-			if source.Node == 0 && slices.Contains(p.UnreachableNodes, node) && !view.Nodes[node].IsLeaving() {
+			if source.Node == 0 && p.isUnreachable(node) && !view.Nodes[node].IsLeaving() {
 				return fmt.Errorf("node %d is unreachable, and may have the only copy of group %d; "+
 					"start it, with an empty disk if its own is lost", node, group)
 			}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/replication"
@@ -79,13 +80,15 @@ func (s *Service) surveyNodes(ctx context.Context) survey {
 // surveyUntilLed repeats surveyNodes until each of groups has a leader, or electionTimeout has passed. It returns
 // the last survey, and the groups that had a leader in none.
 func (s *Service) surveyUntilLed(ctx context.Context, groups []kv.GroupID) (survey, []kv.GroupID, error) {
+	// No leader of before this call can have closed this timestamp.
+	future := s.Host.Clock.Latest().Add(electionTimeout / 2)
 	for deadline := time.Now().Add(electionTimeout); ; {
 		if err := ctxtime.Sleep(ctx, electionPollInterval); err != nil {
 			return nil, nil, err
 		}
 		isLast := !time.Now().Before(deadline)
 		nodes := s.surveyNodes(ctx).selectNewestLineage()
-		groups = slices.DeleteFunc(groups, nodes.hasLeader)
+		groups = slices.DeleteFunc(groups, func(group kv.GroupID) bool { return nodes.hasLeader(group, future) })
 		if len(groups) == 0 || isLast {
 			return nodes, groups, context.Cause(ctx)
 		}
@@ -184,8 +187,11 @@ func (nodes survey) findSource(group kv.GroupID) *nodeState {
 	})
 }
 
-func (nodes survey) hasLeader(group kv.GroupID) bool {
-	return slices.ContainsFunc(nodes, func(node *nodeState) bool { return node.Replicas[group].IsLeader })
+// hasLeader also notices a leader that only other nodes reach, once it has closed the timestamp future.
+func (nodes survey) hasLeader(group kv.GroupID, future hlc.Timestamp) bool {
+	return slices.ContainsFunc(nodes, func(node *nodeState) bool {
+		return node.Replicas[group].IsLeader || node.Replicas[group].Closed >= future
+	})
 }
 
 func (nodes survey) listIDs() (ids []kv.NodeID) {

@@ -1,11 +1,13 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/topology"
 )
@@ -107,6 +109,20 @@ func (m *Manager) lockFencedGroup(id kv.GroupID) (*Group, error) {
 	return g, nil
 }
 
+// ErrOtherGlobalFence refuses a step of a recovery whose fence is no longer the node's.
+var ErrOtherGlobalFence = errors.New("another recovery of the global group has taken over")
+
+// lockFencedGlobalGroup checks fenceTime under the mutex. Otherwise the source of one recovery could start a second
+// log with the term of the next.
+func (m *Manager) lockFencedGlobalGroup(fenceTime hlc.Timestamp) (*Group, error) {
+	g, err := m.lockFencedGroup(kv.GlobalGroup)
+	if err == nil && m.topology.GetGlobalFence().Time != fenceTime {
+		m.mu.Unlock()
+		return nil, ErrOtherGlobalFence
+	}
+	return g, err
+}
+
 // ApplyWholeLog makes a fenced voter apply the entries that it does not know to be committed. The lost leader may
 // have acknowledged them. The caller has checked that no replica knows of a later leader.
 func (m *Manager) ApplyWholeLog(id kv.GroupID) error {
@@ -123,8 +139,8 @@ func (m *Manager) ApplyWholeLog(id kv.GroupID) error {
 
 // StartGlobalLog durably replaces this node's Raft state of the fenced global group by a log of its feed, with this
 // node as the only voter. It leads once the fence is lifted.
-func (m *Manager) StartGlobalLog() error {
-	g, err := m.lockFencedGroup(kv.GlobalGroup)
+func (m *Manager) StartGlobalLog(fenceTime hlc.Timestamp) error {
+	g, err := m.lockFencedGlobalGroup(fenceTime)
 	if err != nil {
 		return err
 	}
@@ -148,10 +164,10 @@ func (m *Manager) StartGlobalLog() error {
 }
 
 // EmptyGlobalReplica destroys this node's data of the fenced global group, which a snapshot then replaces.
-func (m *Manager) EmptyGlobalReplica() error {
+func (m *Manager) EmptyGlobalReplica(fenceTime hlc.Timestamp) error {
 	m.reconcileToken <- struct{}{}
 	defer func() { <-m.reconcileToken }()
-	g, err := m.lockFencedGroup(kv.GlobalGroup)
+	g, err := m.lockFencedGlobalGroup(fenceTime)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/schema"
 	"regionsql/internal/topology"
 )
 
@@ -20,6 +21,8 @@ type RecoveryRequest struct {
 	Input io.Reader
 	// Report sends a line to the client as a notice.
 	Report func(line string)
+	// Authorize checks the session against the newest roles that the node has by now.
+	Authorize func() error
 }
 
 // RecoveryHandler runs the request of a superuser.
@@ -27,6 +30,10 @@ type RecoveryHandler func(context.Context, RecoveryRequest) error
 
 func isRecoveryCopy(node *pg_query.CopyStmt) bool {
 	return node.IsFrom && node.Relation.GetSchemaname() == "regionsql" && node.Relation.GetRelname() == "recovery"
+}
+
+func (st *statement) isRecovery() bool {
+	return st != nil && st.Node.GetCopyStmt() != nil && isRecoveryCopy(st.Node.GetCopyStmt())
 }
 
 func parseRecoveryRequest(node *pg_query.CopyStmt) (request RecoveryRequest, err error) {
@@ -66,6 +73,7 @@ func (s *Session) runRecoveryCopy(st *step, node *pg_query.CopyStmt) (completion
 		s.client.WriteNotice("INFO", pgerror.New(pgerrcode.SuccessfulCompletion, "%s", line))
 		_ = s.client.Flush() // The statement's result reports a lost connection.
 	}
+	request.Authorize = s.authorizeRecovery
 	err = s.engine.config.Recover(s.execution.Ctx, request)
 	logger.Info("recovery ended", "accepts_data_loss", request.AcceptsDataLoss, "error", err)
 	return newCompletion("COPY"), err
@@ -82,7 +90,6 @@ func (s *Session) checkRecoveryAllowed(st *step, name string) error {
 	if err := s.checkWritable("COPY FROM"); err != nil {
 		return err
 	}
-	// Without the global group, the roles of the login are the newest that can be known.
 	switch err := s.refreshCatalog(0); {
 	case err == nil:
 	case pgerror.GetCode(err) != pgerror.RegionUnavailable:
@@ -93,7 +100,19 @@ func (s *Session) checkRecoveryAllowed(st *step, name string) error {
 		refusal.Hint = `If the global group has lost its quorum, recover "global" first.`
 		return refusal
 	}
-	if !s.isSuperuser() {
+	return s.authorizeRecovery()
+}
+
+// authorizeRecovery needs no global log. The session's own catalog would not do: it is as old as its last statement.
+func (s *Session) authorizeRecovery() error {
+	catalog, err := schema.LoadStoredCatalog(s.engine.config.ScanStored)
+	if err != nil {
+		return err
+	}
+	if err := s.checkLoginRole(catalog); err != nil {
+		return err
+	}
+	if !catalog.IsSuperuser(s.settings.GetUser()) {
 		return pgerror.New(pgerrcode.InsufficientPrivilege, "must be superuser to recover a region")
 	}
 	return nil

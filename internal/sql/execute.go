@@ -108,6 +108,11 @@ func (s *Session) attemptStep(st *step) error {
 	if err := s.checkUsable(st.prepared); err != nil {
 		return err
 	}
+	if s.isLimitedToRecovery && !st.prepared.statement.isRecovery() {
+		if err := s.verifyLogin(maxLoginStaleness); err != nil {
+			return err
+		}
+	}
 	state, sequences := s.getRestorableState(), s.sequences.takeMark()
 	for restartCount := 0; ; restartCount++ {
 		outcome, err := s.dispatchStep(st)

@@ -30,8 +30,8 @@ const (
 )
 
 // StoredRolesParameter is the startup parameter with which a superuser logs in to recover the global group. If that is
-// unavailable, the node's own copy of the roles is used, however old. The session's other statements verify the
-// login as usual.
+// unavailable, the node's own copy of the roles is used, however old. The session runs no other statement until it has
+// passed the usual check.
 const StoredRolesParameter = "regionsql_recovery"
 
 // Login is a connection attempt. The caller checks the client's password against Verifier.
@@ -125,7 +125,8 @@ func (l *Login) OpenSession(client Client, address net.Addr, maxConnections int)
 	if err := s.applyStartupSettings(l.parameters); err != nil {
 		return nil, err
 	}
-	if l.isStale && !(l.isForRecovery && role.Superuser) {
+	s.isLimitedToRecovery = l.isForRecovery && role.Superuser
+	if l.isStale && !s.isLimitedToRecovery {
 		if err := s.verifyLogin(maxLoginStaleness); err != nil {
 			return nil, err
 		}
@@ -147,7 +148,12 @@ func (s *Session) verifyLogin(staleness time.Duration) error {
 	if err != nil {
 		return err
 	}
-	s.isLoginUnverified = staleness > 0
+	s.isLoginUnverified, s.isLimitedToRecovery = staleness > 0, false
+	return s.checkLoginRole(catalog)
+}
+
+// checkLoginRole ends the session unless catalog would still accept its login.
+func (s *Session) checkLoginRole(catalog *schema.Catalog) error {
 	role := catalog.GetRole(s.loginRole.OID)
 	if role == nil || !role.CanLogin || role.Verifier != s.loginRole.Verifier {
 		s.Terminate(NewPasswordError(s.loginRole.Name))

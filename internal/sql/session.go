@@ -48,6 +48,8 @@ type Session struct {
 	// resolver follows catalog and settings.
 	resolver          schema.Resolver
 	isLoginUnverified bool
+	// isLimitedToRecovery is set while the login relies on StoredRolesParameter.
+	isLimitedToRecovery bool
 	// usedObjects belongs to execution.Txn.
 	usedObjects schema.UsedObjects
 

@@ -26,7 +26,7 @@ type RowState struct {
 	LastGlobalCommit hlc.Timestamp
 	Owned            replica.Ownership
 	// UnrecordedCommits is the result of regional.Machine.ListUnrecordedCommits.
-	UnrecordedCommits []protocol.TxnID
+	UnrecordedCommits map[protocol.TxnID]hlc.Timestamp
 	// Released is the result of regional.Machine.GetReleasedSpan.
 	Released replica.OwnedSpan
 }

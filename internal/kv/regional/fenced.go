@@ -73,15 +73,16 @@ func (m *Machine) GetLogTimestamps() (lastPrepare, lastGlobalCommit hlc.Timestam
 // unrecordedCommit is a global commit that the group's log has, and this node's global log lacks. It stays so only if
 // a recovery of the global group has lost its record, and so has aborted it in other groups.
 type unrecordedCommit struct {
-	txn        protocol.TxnID
-	preparedAt hlc.Timestamp
+	txn                     protocol.TxnID
+	preparedAt, committedAt hlc.Timestamp
 }
 
 func (m *Machine) addGlobalOutcome(resolved *attempt) {
 	log := &m.outcomes
 	log.lastGlobalCommit = max(log.lastGlobalCommit, resolved.commitTimestamp)
 	if resolved.commitTimestamp > m.GlobalDecided.Get() {
-		log.unrecordedCommits = append(log.unrecordedCommits, unrecordedCommit{resolved.Txn, resolved.timestamp})
+		commit := unrecordedCommit{resolved.Txn, resolved.timestamp, resolved.commitTimestamp}
+		log.unrecordedCommits = append(log.unrecordedCommits, commit)
 	}
 }
 
@@ -92,13 +93,14 @@ func (m *Machine) dropRecordedCommits() {
 	})
 }
 
-// ListUnrecordedCommits returns the transactions that are committed here, but not in this node's global log.
-// It only reads.
-func (m *Machine) ListUnrecordedCommits() (transactions []protocol.TxnID) {
+// ListUnrecordedCommits returns the timestamps of the transactions that are committed here, but not in this node's
+// global log. It only reads.
+func (m *Machine) ListUnrecordedCommits() map[protocol.TxnID]hlc.Timestamp {
+	commits := map[protocol.TxnID]hlc.Timestamp{}
 	for _, commit := range m.outcomes.unrecordedCommits {
-		transactions = append(transactions, commit.txn)
+		commits[commit.txn] = commit.committedAt
 	}
-	return transactions
+	return commits
 }
 
 // GetReleasedSpan returns the span, if any, that the group has released and not begun to purge. Since is the time of

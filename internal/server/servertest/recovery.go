@@ -23,6 +23,8 @@ type RecoverOptions struct {
 	User, Password string
 	// Timeout, if positive, interrupts the recovery.
 	Timeout time.Duration
+	// OnConnect, unless nil, runs between the login and the recovery.
+	OnConnect func(*pgconn.PgConn)
 }
 
 // Recover does what regionsql region recover does through a node, and returns its output. It is safe for
@@ -44,6 +46,9 @@ func (c *Cluster) Recover(ctx context.Context, id kv.NodeID, options RecoverOpti
 		return "", err
 	}
 	defer connection.Close(ctx)
+	if options.OnConnect != nil {
+		options.OnConnect(connection)
+	}
 	statement := "COPY regionsql.recovery FROM STDIN (region '" + options.Name + "'"
 	if options.AcceptsDataLoss {
 		statement += ", accept_data_loss"

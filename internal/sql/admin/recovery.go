@@ -23,7 +23,10 @@ import (
 	"regionsql/internal/topology"
 )
 
-const planOnlyMessage = "Nothing was changed. Add --accept-data-loss to carry out this plan."
+const (
+	planOnlyMessage    = "Nothing was changed. Add --accept-data-loss to carry out this plan."
+	partialCountFormat = "Transactions that may be kept only in part: %d."
+)
 
 // Recovery is one run of COPY regionsql.recovery.
 type Recovery struct {
@@ -35,6 +38,8 @@ type Recovery struct {
 	AcceptsDataLoss bool
 	// Report sends a line of output to the operator.
 	Report func(line string)
+	// Authorize is sql.RecoveryRequest.Authorize.
+	Authorize func() error
 
 	region  kv.RegionID
 	catalog *schema.Catalog
@@ -88,6 +93,9 @@ func formatTime(instant time.Time) string { return instant.UTC().Format("2006-01
 
 func (r *Recovery) recoverGlobal(ctx context.Context) error {
 	plan, err := r.Service.PlanGlobal(ctx)
+	if err == nil {
+		err = r.Authorize() // The node may have received newer roles from a survivor meanwhile.
+	}
 	if err == nil && r.AcceptsDataLoss {
 		err = r.Service.RecoverGlobal(ctx, plan, func() { r.reportGlobalPlan(plan) })
 	}
@@ -109,6 +117,13 @@ func (r *Recovery) reportGlobalPlan(plan *recovery.GlobalPlan) {
 		describeSource(plan.Source), formatTime(plan.CompleteThrough.Time())))
 	r.Report(fmt.Sprintf("Unreachable nodes, which can rejoin only with empty data directories: %v.",
 		plan.ExcludedNodes))
+	if plan.PartialCount > 0 {
+		r.Report(fmt.Sprintf(partialCountFormat, plan.PartialCount))
+	}
+	if len(plan.ExcludedNodes) > 0 {
+		r.Report("Warning: if those nodes are only cut off, they may still have a quorum. This recovery would then " +
+			"split the cluster permanently. Make sure that they are off.")
+	}
 }
 
 func (r *Recovery) recoverRegion(ctx context.Context) (err error) {
@@ -171,10 +186,14 @@ func (r *Recovery) reportPlan(plan *recovery.RegionPlan) {
 		r.Report(strings.TrimSpace(line))
 	}
 	if plan.PartialCount > 0 {
-		r.Report(fmt.Sprintf("Transactions that may be kept only in part: %d.", plan.PartialCount))
+		r.Report(fmt.Sprintf(partialCountFormat, plan.PartialCount))
 	}
 	if len(plan.UnreachableNodes) > 0 {
 		r.Report(fmt.Sprintf("Unreachable nodes, whose copies are not used: %v.", plan.UnreachableNodes))
+	}
+	if plan.HasUnreachableVoters {
+		r.Report("Warning: some of those are voters of these groups. If they are only cut off, they delete their " +
+			"newer rows when they return.")
 	}
 	if plan.Obstacle != nil {
 		r.Report(fmt.Sprintf("The plan cannot be carried out yet: %v.", plan.Obstacle))
