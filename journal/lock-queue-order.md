@@ -97,3 +97,10 @@ Two rare failures remained at first. Reads still marked as locked could not be r
 Exact local transactions on one row run one after another, and each includes a replication. Granting the next lock at the proposal would overlap those.
 If the reply still waited for the predecessor, nothing would be gained, because the leader already grants it in the step that applies the commit. If it did not, a client
 would see a value that a leader's failure can undo, and could report "sold out" and roll back. No later error can retract that, so it was not built.
+With its data in memory, and so without the wait for a disk, `FOR UPDATE` ran 1.8, 2.3 and 1.7 times as fast (alternating runs of 5 s). That is a lower bound of the gain.
+
+## Real processes
+
+[performance.md](../docs/performance.md#hot-rows) has the results. Before those, the mix ran on clusters of five separate machines, one for each region. Their speed varied too much to judge the
+objective: the plain mix alone had a p99 of 11 to 135 ms, and one machine a median of 244 ms. That one failed a third of its checkouts with all shapes. The best seller needs
+about 14 local exact locks a second there, so its queue grows without bound once each takes 70 ms, and uses up the client's connections. Nothing refuses a local lock.

@@ -38,3 +38,6 @@ blocks. In the extended protocol the look-ahead sees 4 KiB. Keying the profile b
 With all that, 3.7% of the reading blocks still failed. A read of another region's replica needs the snapshot at the uncertainty limit, and a hot first row has changed by then.
 Such a block now asks the remote leader instead, and fails only if that row has also changed within the clock bound. It cannot tell which of the two changes was acknowledged before it began.
 Starting every block at the limit would prevent that, but would add E to local transactions, so only the retry does.
+
+In `go run ./test/audit -faults loss -rounds 5` (one run), 54 of 7,513 reading blocks then failed, or 0.7%, all with `40001`. No checkout of plain decrements failed, and no block that
+raced for a key got anything but `23505`. The 8% came from a run with all faults, so the two are only roughly comparable.

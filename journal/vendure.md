@@ -23,6 +23,7 @@ Failed checkouts of 48 in the cold, warm-up and warm phases, with runs separated
 | Learned locks that expire after 30 s | 7, 0, 0; 7, 0, 0; 7, **2**, unfinished | 10, 0, 0; 10, 0, unfinished; 10, **7**, **10** |
 | That expire after 10 minutes | 7, 0, 0 in all three | 10, 0, 0 in all three |
 | Also [judged by column](separate-machines.md) | 7, 0, 0 in all three | 10, 0, 0; 11, 0, 0; 10, 0, 0 |
+| [A score for each kind of lock](optional-locks.md) | 7, 0, 0 in all three | 10, 0, 0 in all three |
 
 The unfinished runs reached our limit of 240 s. Every remaining failure is a `40001`, or rarely a `40P01`, at `COMMIT`:
 
