@@ -141,10 +141,12 @@ func TestForwardedUpdateSeesChangesDuringItsTransit(t *testing.T) {
 }
 
 func (b *remoteBuyers) expectNoEffectAfter(change, statement string) {
-	servertest.Execute(b, b.home, `CREATE TABLE quantities (id int PRIMARY KEY, quantity int) WITH (locality = 'global');
+	servertest.Execute(b, b.home, `CREATE TABLE quantities (id int PRIMARY KEY, quantity int)
+		WITH (locality = 'global');
 		CREATE TABLE remote_units (region text PRIMARY KEY, available int)
 		WITH (locality = 'regional_by_row', region_column = 'region')`)
-	servertest.Execute(b, b.home, "INSERT INTO quantities VALUES (1, 1); INSERT INTO remote_units VALUES ('eu-west', 10)")
+	servertest.Execute(b, b.home,
+		"INSERT INTO quantities VALUES (1, 1); INSERT INTO remote_units VALUES ('eu-west', 10)")
 	servertest.Execute(b, b.connections[0], statement)
 	// The round trip grows in steps, so that the link does not count as failed.
 	for roundTrip := 200 * time.Millisecond; roundTrip <= 1600*time.Millisecond; roundTrip += 100 * time.Millisecond {

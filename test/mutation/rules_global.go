@@ -22,6 +22,7 @@ var globalMutations = []mutation{
 	{"kv/global", "TestContestedWritesCommitInGroups", "kv/global/commit.go",
 		"m.leadership.grouping.maybeRecordReads(request, now.Timestamp)", ""},
 	{"kv/global", "TestCheckpointHasNoPartOfAnEntry", "kv/global/checkpoint.go", "m.isEntryPaused", "false"},
+	{"kv/txn", "TestS15CommitStopsStagingAfterALeaderChange", "kv/txn/bulk.go", "started.run.StagedAt != 0", "false"},
 	{"server", "TestPriceChangesStarveNoCrossRegionCheckout", "kv/global/commit.go",
 		"m.leadership.grouping.recordFailure(request, read.Span, change, now.Timestamp)", ""},
 }

@@ -89,7 +89,8 @@ func TestContestedWritesCommitInGroups(t *testing.T) {
 		}
 		deviation := record.Timestamp.Sub(write.expectedMS * millisecond).Abs()
 		if deviation > 2*entryIntervalMS*time.Millisecond {
-			t.Errorf("%s: it commits at %d ms, expected %d", write.description, record.Timestamp/millisecond, write.expectedMS)
+			t.Errorf("%s: it commits at %d ms, expected %d",
+				write.description, record.Timestamp/millisecond, write.expectedMS)
 		}
 	}
 }

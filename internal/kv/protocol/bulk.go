@@ -44,7 +44,8 @@ type Run struct {
 	// ChunkStarts holds the first key of each chunk.
 	ChunkStarts [][]byte
 	End         []byte
-	// StagedAt is the lowest Response.Timestamp of the run's StageRequests.
+	// StagedAt is the Response.Timestamp of each of the run's StageRequests: when the leader created the lock owner
+	// that keeps their chunks.
 	StagedAt hlc.Timestamp
 }
 

@@ -69,10 +69,10 @@ func (s *State) Stage(request *protocol.StageRequest, tag []byte, responder prot
 		s.Refuse(responder, protocol.NotLeader)
 		return
 	}
-	s.Leader.Locks.GetOrCreateOwner(request.Txn, now.Timestamp)
+	owner := s.Leader.Locks.GetOrCreateOwner(request.Txn, now.Timestamp)
 	s.AppendPreloadTag(tag)
 	command := &stageCommand{*request, s.machine.TakeWriteTimestamp(now.Timestamp)}
-	s.Propose(Proposal{command, responder, &protocol.Response{Timestamp: now.Timestamp}}, now.Timestamp)
+	s.Propose(Proposal{command, responder, &protocol.Response{Timestamp: owner.CreatedAt}}, now.Timestamp)
 }
 
 // ClearChunksIfAbandoned removes the stored chunks of txn if it can no longer commit.

@@ -173,7 +173,7 @@ func (s *stager) add(write *protocol.Write) {
 		if s.limit == nil {
 			s.limit = rest.End
 		}
-		run := &protocol.Run{Group: s.group, Txn: s.txn.id, FirstChunkNumber: s.chunkCount, StagedAt: hlc.MaxTimestamp}
+		run := &protocol.Run{Group: s.group, Txn: s.txn.id, FirstChunkNumber: s.chunkCount}
 		s.run = protocol.Write{Key: write.Key, Kind: protocol.Bulk, Run: run}
 	}
 	if s.chunk == nil {
@@ -252,6 +252,10 @@ func (s *stager) awaitOldestRequest(ctx context.Context) error {
 	if started.Response.Status != protocol.OK {
 		return s.txn.fail(newSerializationError("a range move"))
 	}
-	started.run.StagedAt = min(started.run.StagedAt, started.Response.Timestamp)
+	if started.run.StagedAt != 0 && started.run.StagedAt != started.Response.Timestamp {
+		// The earlier chunks may have been cleared, so the leader would refuse the commit (S15).
+		return s.txn.fail(newSerializationError("a change of leader"))
+	}
+	started.run.StagedAt = started.Response.Timestamp
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -163,6 +164,35 @@ func TestS15CommitNeedsAllItsChunks(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		c.logs[groupB].setHoldsCommits(false)
 		c.expectCode(<-committed, "40001")
+		time.Sleep(10 * time.Second)
+		c.expectNoChunks()
+	})
+}
+
+func TestS15CommitStopsStagingAfterALeaderChange(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		// Each row fills a request, so the staging takes several round trips.
+		const rowCount, rowBytes = 300, 120 << 10
+		row := newRow(1).AppendBytes(otherColumn, make([]byte, rowBytes))
+		startCommit := func() chan error {
+			writer := c.begin(4)
+			writer.put(newKey(partitionA, "marker"), 1)
+			for number := range rowCount {
+				c.expectCode(writer.Put(newNumberedKey(partitionA, number), row, kv.AllColumns), "")
+			}
+			return startOperation(writer.tryCommit)
+		}
+		committed := startCommit()
+		commitDuration := measureDuration(func() { c.expectCode(<-committed, "") })
+
+		committed = startCommit()
+		time.Sleep(commitDuration / 10)
+		c.logs[groupA].changeLeader(2)
+		err := <-committed
+		c.expectCode(err, "40001")
+		if !strings.Contains(fmt.Sprint(err), "a change of leader") {
+			c.Errorf("the commit failed with %q, expected the error of its staging", err)
+		}
 		time.Sleep(10 * time.Second)
 		c.expectNoChunks()
 	})

@@ -21,7 +21,9 @@ var (
 // newFiveRegionOptions returns the default topology, with one node in each region.
 func newFiveRegionOptions(seed uint64) servertest.Options {
 	topology := localcluster.NewDefaultTopology()
-	return servertest.Options{Regions: topology.Regions, NodesPerRegion: 1, GetRoundTrip: topology.GetRoundTrip, Seed: seed}
+	return servertest.Options{
+		Regions: topology.Regions, NodesPerRegion: 1, GetRoundTrip: topology.GetRoundTrip, Seed: seed,
+	}
 }
 
 func TestPriceChurnMeetsItsObjectives(t *testing.T) {
