@@ -116,7 +116,7 @@ func TestS20RecoveryOutlastsTheReadLeaseOfAnOldNode(t *testing.T) {
 	})
 }
 
-// The commit has routed its write when it waits for the global log. The old leader, node 7, never hears of the fence.
+// The commit waits for the global log. The old leader, node 7, never hears of the fence.
 func TestS20CommitThatWaitedForTheFenceDoesNotUseTheOldLeader(t *testing.T) {
 	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
 		connection, gateway := cluster.Connect(9), cluster.GetServer(9).Placement()

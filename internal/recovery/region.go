@@ -97,7 +97,7 @@ func (s *Service) describeAttempts(ctx context.Context, plan *RegionPlan) (sourc
 	return sources, commits, calls.Wait()
 }
 
-// decideAttempts gives each attempt of the sources an outcome.
+// decideAttempts gives each attempt of the sources an outcome, and passes the commits on to the region's other groups.
 func (s *Service) decideAttempts(ctx context.Context, plan *RegionPlan) error {
 	sources, commits, err := s.describeAttempts(ctx, plan)
 	if err != nil {
@@ -105,14 +105,18 @@ func (s *Service) decideAttempts(ctx context.Context, plan *RegionPlan) error {
 	}
 	decided := sources.decideCommits(commits)
 	var calls errgroup.Group
-	for _, group := range plan.groups {
-		if node := plan.nodes.findSource(group); node != nil {
-			calls.Go(func() error {
-				_, err := s.callNode(ctx, node, request{Step: stepDecideAttempts, Group: group, Commits: decided})
-				return err
-			})
+	startStep := func(performed step, groups []kv.GroupID) {
+		for _, group := range groups {
+			if node := plan.nodes.findSource(group); node != nil {
+				calls.Go(func() error {
+					_, err := s.callNode(ctx, node, request{Step: performed, Group: group, Commits: decided})
+					return err
+				})
+			}
 		}
 	}
+	startStep(stepDecideAttempts, plan.groups)
+	startStep(stepFinishAttempts, listGroups(s.Registry.Get(), plan.region, false))
 	return calls.Wait()
 }
 

@@ -50,3 +50,15 @@ func TestSerialKeysAreLocalAgainAfterARecovery(t *testing.T) {
 		}
 	})
 }
+
+// The log may have lost the reservation, or a marker of one of its values.
+func TestS23GlobalRecoveryRevokesReservedValues(t *testing.T) {
+	runInVirtualTime(t, servertest.Options{NodesPerRegion: 2}, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, "CREATE SEQUENCE ids CACHE 100")
+		expectTrue(t, connection, "SELECT nextval('ids') = 1")
+		cluster.Kill(3, 4, 5, 6)
+		requireOutput(t, cluster, 1, acceptLoss("global"), "Recovered")
+		expectTrue(t, connection, "SELECT nextval('ids') > 100")
+	})
+}

@@ -51,6 +51,7 @@ const (
 	// The steps for a regional group.
 	stepSummarizeAttempts
 	stepDecideAttempts
+	stepFinishAttempts
 	stepTransferRows
 	// The steps for the global group.
 	stepFenceGlobal
@@ -139,6 +140,8 @@ func (s *Service) performStep(ctx context.Context, incoming *request, result *re
 		return s.Replication.ApplyWholeLog(incoming.Group)
 	case incoming.Group == kv.GlobalGroup:
 		return s.performGlobalStep(incoming)
+	case incoming.Step == stepFinishAttempts:
+		return s.Host.FinishAttempts(ctx, incoming.Group, incoming.Commits)
 	case incoming.Step == stepSummarizeAttempts:
 		result.Attempts.Summaries = s.Host.SummarizeAttempts(incoming.Group)
 		result.Attempts.GlobalCommits = s.Host.ListGlobalCommits(incoming.Group)

@@ -65,6 +65,28 @@ func (h *Host) SummarizeAttempts(group kv.GroupID) map[regional.AttemptID]region
 	return r.regional.SummarizeAttempts()
 }
 
+// FinishAttempts tells the leader of group, which is not fenced, of those of commits that are unresolved in this
+// node's replica. It returns once the log has their outcomes.
+func (h *Host) FinishAttempts(ctx context.Context, group kv.GroupID, commits regional.Outcomes) error {
+	for {
+		unresolvedCount := 0
+		for id, summary := range h.SummarizeAttempts(group) {
+			if summary.PreparedAt != 0 && commits[id] != 0 {
+				unresolvedCount++
+				h.Router.SendFinish(protocol.Finish{
+					Groups: []kv.GroupID{group}, Txn: id.Txn, Attempt: id.Attempt, CommitTimestamp: commits[id],
+				})
+			}
+		}
+		if unresolvedCount == 0 {
+			return nil
+		}
+		if err := ctxtime.Sleep(ctx, protocol.OutcomeNoticeTimeout); err != nil {
+			return fmt.Errorf("group %d has not logged %d commits: %w", group, unresolvedCount, err)
+		}
+	}
+}
+
 // ListGlobalCommits returns the timestamps of the retained commit records that name group.
 func (h *Host) ListGlobalCommits(group kv.GroupID) regional.Outcomes {
 	r, commits := h.getGlobal(), regional.Outcomes{}
@@ -115,20 +137,20 @@ func (f *FencedReplica) DecideAttempts(ctx context.Context, commits regional.Out
 		if len(queries) == 0 {
 			return nil
 		}
-		outcomes = f.replica.host.findOutcomes(queries)
+		outcomes = f.replica.findOutcomes(queries)
 		if err := ctxtime.Sleep(ctx, tickInterval); err != nil {
 			return fmt.Errorf("the outcomes of %d transactions are unknown: %w", len(queries), err)
 		}
 	}
 }
 
-func (h *Host) findOutcomes(queries map[regional.AttemptID]regional.OutcomeQuery) regional.Outcomes {
+func (r *Replica) findOutcomes(queries map[regional.AttemptID]regional.OutcomeQuery) regional.Outcomes {
 	outcomes := regional.Outcomes{}
 	var calls sync.WaitGroup
 	var mutex sync.Mutex
 	for id, query := range queries {
 		calls.Go(func() {
-			commitTimestamp, isKnown := h.findOutcome(query)
+			commitTimestamp, isKnown := r.findOutcome(query)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if isKnown {

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"slices"
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
@@ -63,7 +64,7 @@ func (r *Replica) evictLocked(transactions protocol.TxnList, now hlc.Timestamp) 
 func (r *Replica) startQueries(queries []regional.OutcomeQuery) {
 	for _, query := range queries {
 		go func() {
-			commitTimestamp, isKnown := r.host.findOutcome(query)
+			commitTimestamp, isKnown := r.findOutcome(query)
 			now := r.beginStep()
 			defer r.finishStep()
 			r.regional.FinishQuery(query, commitTimestamp, isKnown, now)
@@ -72,7 +73,8 @@ func (r *Replica) startQueries(queries []regional.OutcomeQuery) {
 }
 
 // findOutcome returns the commit timestamp of query's attempt, or zero if it can never commit.
-func (h *Host) findOutcome(query regional.OutcomeQuery) (commitTimestamp hlc.Timestamp, isKnown bool) {
+func (r *Replica) findOutcome(query regional.OutcomeQuery) (commitTimestamp hlc.Timestamp, isKnown bool) {
+	h := r.host
 	ctx, cancel := context.WithTimeout(h.ctx, protocol.OutcomeQueryTimeout)
 	defer cancel()
 	if query.Fence != nil {
@@ -80,7 +82,19 @@ func (h *Host) findOutcome(query regional.OutcomeQuery) (commitTimestamp hlc.Tim
 		return 0, err == nil && response.Status != protocol.Committed
 	}
 	commitTimestamp, status := h.QueryRound(ctx, query.Request, query.Groups)
+	if status == protocol.TooOld && r.awaitsRecovery(query.Groups) {
+		return 0, false
+	}
 	return commitTimestamp, status != protocol.Unknown
+}
+
+// awaitsRecovery reports whether the recovery of one of participants may yet tell this group of a commit (S20).
+func (r *Replica) awaitsRecovery(participants []kv.GroupID) bool {
+	view := r.host.GetTopology()
+	isBeingRecovered := func(group kv.GroupID) bool {
+		return view.IsFenced(group) && len(view.Groups[group].Voters) > 0
+	}
+	return !view.IsFenced(r.state.Group.ID) && slices.ContainsFunc(participants, isBeingRecovered)
 }
 
 // QueryAttempt asks groups about the attempt of query. The status is Committed if all have prepared it,

@@ -58,6 +58,8 @@ type testCluster struct {
 	topology *topology.Topology
 	nodes    map[kv.NodeID]*testNode
 	logs     map[kv.GroupID]*scriptedLog
+	// topologyAfterPlanning, if set, replaces topology except in the planning of a commit.
+	topologyAfterPlanning atomic.Pointer[topology.Topology]
 }
 
 // runCluster runs test in virtual time. skews holds the clock offset of each node that has one.
@@ -114,7 +116,7 @@ func (c *testCluster) startNode(member *topology.Node, skew time.Duration) {
 	node.host = host.NewHost(host.Config{
 		Node: member.ID, Region: member.Region, Clock: node.clock, Engine: engine,
 		Transport: transporttest.Start(c.TB, c.network, member.ID, node.clock), Logger: slog.New(slog.DiscardHandler),
-		GetTopology: func() *topology.Topology { return c.topology }, MergeTopology: func(...topology.Record) {},
+		GetTopology: c.getTopology, MergeTopology: func(...topology.Record) {},
 		OnStorageError: func(err error) { c.Error(err) }, DeriveKey: useRecipeAsKey,
 	})
 	node.gateway = txn.NewGateway(txn.Config{Host: node.host, MemoryBudgetBytes: 8 << 10})

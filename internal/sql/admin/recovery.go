@@ -109,7 +109,11 @@ func (r *Recovery) recoverGlobal(ctx context.Context) error {
 		r.reportGlobalPlan(plan)
 		r.Report(planOnlyMessage)
 	}
-	return err
+	if err != nil || !r.AcceptsDataLoss || r.Service.Registry.Get().GetGlobalFence().Time == 0 {
+		return err
+	}
+	// An earlier run may have been interrupted here.
+	return ddl.NewRegionEditor(r.Service.Store, new(schema.Cache), kv.PrimaryRegion).EndSerialRuns(ctx)
 }
 
 func (r *Recovery) reportGlobalPlan(plan *recovery.GlobalPlan) {

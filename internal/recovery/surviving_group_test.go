@@ -1,0 +1,53 @@
+package recovery_test
+
+import (
+	"testing"
+	"time"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/server/servertest"
+	"regionsql/internal/sql/ddl"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/testutil"
+)
+
+func findOnlyKey(t *testing.T, store kv.Store, prefix []byte) []byte {
+	t.Helper()
+	scans := []kv.Scan{{Span: kv.PrefixSpan(prefix), Limit: 1}}
+	testutil.RequireNoError(t, kv.RunTransaction(t.Context(), store.NewSession(), kv.TxnOptions{ReadOnly: true},
+		func(txn kv.Txn) error { return txn.Scan(t.Context(), scans, kv.ReadOptions{}) }))
+	return scans[0].Pairs[0].Key
+}
+
+// The requests stand for a gateway that failed after it had told only the lost group of its commit.
+func TestS20GroupWithAQuorumKeepsACommitThatOnlyAFencedGroupHasApplied(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection, host := cluster.Connect(3), cluster.GetServer(3).Placement().Host
+		servertest.Execute(t, connection, createTransfers+"; INSERT INTO transfers VALUES (1)")
+		groups := []kv.GroupID{findGroup(t, connection, "counters"), findGroup(t, connection, "transfers")}
+		_, layouts, err := ddl.NewRegionEditor(cluster.GetStore(3), new(schema.Cache), host.Region).
+			ListTables(t.Context())
+		testutil.RequireNoError(t, err)
+		txn := protocol.TxnID{Gateway: 3, Start: host.Clock.Now()}
+		notice := protocol.Finish{Groups: groups[:1], Txn: txn, Attempt: 1}
+		for i, group := range groups {
+			key := findOnlyKey(t, cluster.GetStore(3), layouts[i].Primary().AppendPrefix(nil, host.Region))
+			response, err := host.Router.CallLeader(t.Context(), &protocol.PrepareRequest{
+				Group: group, Txn: txn, Attempt: 1, Mode: protocol.Parallel, Participants: groups,
+				ValidThrough: txn.Start.Add(3 * time.Second),
+				Writes:       []protocol.Write{{Key: key, Changed: kv.AllColumns}},
+			})
+			if err != nil || response.Status != protocol.OK {
+				t.Fatalf("the deletion in group %d returned %+v and %v", group, response, err)
+			}
+			notice.CommitTimestamp = response.Timestamp
+		}
+		host.Router.SendFinish(notice)
+		time.Sleep(time.Second)
+		fenceGroup(t, cluster, groups[0])
+		requireOutput(t, cluster, 1, acceptLoss("eu-west"), "Recovered")
+		expectTrue(t, connection, "SELECT count(*) = 0 FROM counters WHERE region = 'eu-west'",
+			"SELECT count(*) = 0 FROM transfers")
+	})
+}
