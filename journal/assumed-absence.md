@@ -47,6 +47,7 @@ was present, 1 down for absent ones. An upsert that finds its row more than abou
   would not wait for it: its transaction would fail at `COMMIT` instead.
 - **Inserting the order** still calls, because its key comes from the client and a duplicate must fail that statement.
 - **An index lookup together with its primary rows** needs the row encoding in the leader, and helps only if both lie on one node. It is 1 of 19 calls.
+  It was [built later](index-join.md), for another shop.
 - **The outcome notice** of a commit in several groups stays: readers of those rows wait for it.
 
 The counts fell, but the only throughput runs were [too noisy to show a gain](gateway-allocation.md#throughput).
