@@ -5,8 +5,8 @@ import "math"
 // Costs are in units of one narrow row of a long scan (journal/table-statistics.md).
 const (
 	// seekCost starts a scan of a span, and getCost reads a row by its whole key.
-	seekCost = 10
-	getCost  = 6
+	seekCost = 14
+	getCost  = 10
 	// rowBytesPerCost is the size of a row that costs one more unit to scan.
 	rowBytesPerCost = 400
 	filterCost      = 0.2

@@ -67,16 +67,18 @@ func (p *pipeline) getReadFraction(rowCount float64) float64 {
 
 // listInputOrder returns the order that the first operator after WHERE could use. Its keys are slots.
 func (p *pipeline) listInputOrder() []sortKey {
-	q := p.query
 	switch {
-	case q.expansion != nil:
+	case p.expansion != nil:
 		return nil
-	case q.isGrouped:
+	case p.isGrouped:
 		return p.listGroupOrder()
-	case q.windows != nil:
-		return q.windows[len(q.windows)-1].listSortKeys()
 	}
-	return q.ordering
+	for _, w := range slices.Backward(p.windows) {
+		if keys := w.listSortKeys(); len(keys) > 0 {
+			return keys
+		}
+	}
+	return p.ordering
 }
 
 // listGroupOrder returns an order of all group keys that agrees with ORDER BY, and then with an index.
