@@ -58,6 +58,7 @@ of its time; [docs](../docs/architecture.md) describes the present. Older entrie
 | --- | --- |
 | [From the socket to the plan](statement-path.md) | Statement caching and inlined literals |
 | [Planning without statistics](planning-without-statistics.md) | Plans that stay acceptable as tables grow |
+| [Table statistics](table-statistics.md) | Sampling on each node, and one plan for each class of values |
 | [Query execution](query-execution.md) | An executor that batches its storage requests |
 | [The representation of SQL values](value-representation.md) | Values that do not allocate |
 | [The SQL write path](write-path.md) | Constraint checks without a round trip for each row |

@@ -106,6 +106,18 @@ func TestUnusedLeftJoinIsOmitted(t *testing.T) {
 	}
 }
 
+func TestOppositeOrderIsSortedAgain(t *testing.T) {
+	connection := connectToTickets(t, nil)
+	for _, query := range []string{
+		"SELECT id FROM (SELECT id FROM tickets ORDER BY id LIMIT 9) t ORDER BY id DESC",
+		"SELECT rank() OVER (ORDER BY id) FROM tickets WHERE id < 10 ORDER BY id DESC",
+	} {
+		if first := servertest.QueryValue[int](t, connection, query); first != 9 {
+			t.Errorf("%s starts with %d, expected 9", query, first)
+		}
+	}
+}
+
 func TestStatisticsSelectThePlanForEachValue(t *testing.T) {
 	connection := connectToTickets(t, nil)
 	servertest.Execute(t, connection, "ANALYZE")

@@ -14,7 +14,7 @@ var queryMutations = []mutation{
 		"sortedCount == len(keys) || input.isSingleRow", "sortedCount == len(keys) || input.rowCount == 1"},
 	{"../test/differential", "TestStatisticsChangeNoResult", "sql/plan/pipeline_order.go",
 		"p.isGrouped || count > maxPartialOrderKeys", "count > maxPartialOrderKeys"},
-	{"../test/differential", "TestStatisticsChangeNoResult", "sql/plan/pipeline_order.go",
+	{"sql", "TestOppositeOrderIsSortedAgain", "sql/plan/pipeline_order.go",
 		"key.order != available[i].order || ", ""},
 	{"../test/differential", "TestStatisticsChangeNoResult", "sql/plan/set_operation.go",
 		"left.isOrdered && right.isOrdered", "left.isOrdered || right.isOrdered"},
