@@ -15,6 +15,7 @@ var contentionMutations = []mutation{
 	{"kv/lock", "TestScripts", "kv/lock/policy.go", "return rankLocalBatch", "return rankDefault"},
 	{"kv/lock", "TestScripts", "kv/lock/policy.go", "case isPassed:", "case false:"},
 	{"kv/lock", "TestScripts", "kv/lock/policy.go", "return rankPassedTwice", "return rankPassed"},
+	{"kv/lock", "TestScripts", "kv/lock/queue.go", " && previousRank != rankUpgrade", ""},
 	{"kv/lock", "TestScripts", "kv/lock/queue.go", "created.rank = rankHasLock", ""},
 	{"kv/lock", "TestScripts", "kv/lock/policy.go", "followsDrain := w.isCrossRegion", "followsDrain := false"},
 	{"kv/lock", "TestScripts", "kv/lock/policy.go", " && t.budget.isExceeded()", " && false"},

@@ -33,8 +33,8 @@ func (q *queue) findPosition(r *request) int {
 	return sort.Search(len(q.waiters), func(i int) bool { return r.compareTurn(&q.waiters[i].request) < 0 })
 }
 
-func (q *queue) insert(position int, waiter *Waiter) {
-	q.waiters = slices.Insert(q.waiters, position, waiter)
+func (q *queue) insert(waiter *Waiter) {
+	q.waiters = slices.Insert(q.waiters, q.findPosition(&waiter.request), waiter)
 	if !waiter.mode.isEscrow() {
 		q.exactCount++
 	}
@@ -131,14 +131,15 @@ func (t *Table) Wait(waiter *Waiter, owner *Owner, conflict *Conflict, continuat
 	} else {
 		waiter.request = t.newSpanRequest(owner, conflict.span, conflict.mode)
 	}
-	if q.resumed == owner {
+	// A waiter keeps the rank of its batch. That of an upgrade would hide its wait for its turn from listEdges.
+	if q.resumed == owner && previousRank != rankUpgrade {
 		waiter.rank = max(waiter.rank, previousRank)
 	}
 	if waiter.since == 0 {
 		waiter.since = owner.LastRequestAt
 	}
 	waiter.queue, waiter.awaitsEscrow, waiter.continuation = q, conflict.awaitsEscrow, continuation
-	q.insert(q.findPosition(&waiter.request), waiter)
+	q.insert(waiter)
 	owner.waiters = append(owner.waiters, waiter)
 	t.markContended(q)
 	t.reviewWaiter(waiter, owner.LastRequestAt)
@@ -237,7 +238,7 @@ func (t *Table) resumeQueue(q *queue, now hlc.Timestamp, yield func(Continuation
 			continue
 		}
 		if t.mustKeepWaiting(waiter) {
-			q.insert(len(q.waiters), waiter)
+			q.insert(waiter)
 			t.reviewWaiter(waiter, now)
 			continue
 		}

@@ -21,7 +21,7 @@ var rewritesScripts = flag.Bool("rewrite", false, "replace the expected output i
 // TestScripts runs testdata/*.txt. A line is a comment, a command, or, if indented, the expected output of
 // the command before it. Transactions are numbers, and a lower one is older.
 //
-//	TXN hold|lock|precede|write|read KEYS [OPTION...]   a request; KEYS is a key or START-END
+//	TXN hold|lock|precede|write|read KEYS [OPTION...]   a request; KEYS lists keys and START-END spans, with commas
 //	TXN end                                             commits its holds, and releases its locks
 //	TXN global                                          it turns out to be a cross-region transaction
 //	TXN stall                                           it announces that it waits for a cross-region one
@@ -205,9 +205,19 @@ func (r *scriptRequest) resume() {
 }
 
 func (r *scriptRequest) acquire(owner *Owner) *Conflict {
+	for keys := range strings.SplitSeq(r.keys, ",") {
+		conflict := r.acquireSpan(owner, keys)
+		if conflict != nil {
+			return conflict
+		}
+	}
+	return nil
+}
+
+func (r *scriptRequest) acquireSpan(owner *Owner, keys string) *Conflict {
 	const column kv.ColumnID = 1
-	span := kv.Span{Start: []byte(r.keys)}
-	if start, end, isSpan := strings.Cut(r.keys, "-"); isSpan {
+	span := kv.Span{Start: []byte(keys)}
+	if start, end, isSpan := strings.Cut(keys, "-"); isSpan {
 		span = kv.Span{Start: []byte(start), End: []byte(end)}
 	}
 	switch r.verb {
