@@ -122,7 +122,8 @@ func TestStatisticsSelectThePlanForEachValue(t *testing.T) {
 	connection := connectToTickets(t, nil)
 	servertest.Execute(t, connection, "ANALYZE")
 	for _, tenant := range []int{1, 5, 1} {
-		expectFewRows(t, connection, 50, "SELECT * FROM tickets WHERE tenant_id = $1 AND id > 900 ORDER BY id LIMIT 20", tenant)
+		expectFewRows(t, connection, 50,
+			"SELECT * FROM tickets WHERE tenant_id = $1 AND id > 900 ORDER BY id LIMIT 20", tenant)
 		expectFewRows(t, connection, 50, "SELECT max(created_on) FROM tickets WHERE tenant_id = $1", tenant)
 	}
 	const twoIndexes = "SELECT * FROM tickets WHERE tenant_id = $1 AND status = $2"

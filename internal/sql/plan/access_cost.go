@@ -82,7 +82,8 @@ func (t *tableSource) estimateSpans(e estimator, a *accessPath, index *boundInde
 		selectivity += e.estimateComparisons(listKeyComparisons(index.keys, prefix))
 	}
 	homeFraction := a.homeCount / float64(len(t.layout.Homes))
-	return min(1, selectivity) * e.estimateComparisons(a.rangeTerms) * e.estimateConjunction(index.predicate) * homeFraction
+	return min(1, selectivity) * e.estimateComparisons(a.rangeTerms) *
+		e.estimateConjunction(index.predicate) * homeFraction
 }
 
 func listKeyComparisons(keys []exec.Expr, prefix []exec.KeyValue) (terms []comparison) {

@@ -161,7 +161,8 @@ func (p *pipeline) addSort(input path, available, keys []sortKey, rowLimit exec.
 	if sortedCount == len(keys) || input.isSingleRow {
 		return input
 	}
-	input.node = &exec.Sort{Input: input.node, Keys: convertOrdering(keys), SortedKeyCount: sortedCount, RowLimit: rowLimit}
+	input.node = &exec.Sort{Input: input.node, Keys: convertOrdering(keys),
+		SortedKeyCount: sortedCount, RowLimit: rowLimit}
 	groupCount := p.estimateGroups(listKeyValues(keys[:sortedCount]), input.rowCount)
 	bufferedCount := max(input.rowCount/groupCount, exec.MinSortBatchRows)
 	if rowLimit != nil {

@@ -133,7 +133,8 @@ func TestColumnEstimates(t *testing.T) {
 	expectWithin(t, "the distinct count of skewed values", skewed.DistinctCount, 1000, 1.2)
 	ascending := describe(func(row int) types.Value { return types.NewInt(int64(row / 3)) })
 	expectWithin(t, "the distinct count of adjacent duplicates", ascending.DistinctCount, rowCount/3, 2)
-	between := ascending.EstimateBelow(types.NewInt(104_000), false) - ascending.EstimateBelow(types.NewInt(100_000), false)
+	between := ascending.EstimateBelow(types.NewInt(104_000), false) -
+		ascending.EstimateBelow(types.NewInt(100_000), false)
 	expectWithin(t, "the share of a range", between, 0.03, 1.5)
 	long := describe(func(row int) types.Value { return types.NewString(fmt.Sprint(strings.Repeat("x", 200), row)) })
 	expectWithin(t, "the distinct count of long values", long.DistinctCount, rowCount, 1.2)
