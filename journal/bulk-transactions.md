@@ -99,7 +99,12 @@ The mix alone takes about half of that machine, and the driver's start delay sho
 
 The stopped run preceded locking ahead, so each of its 1,000 pages needed a round trip to the new leader. With that change, on the seven nodes
 described below, `workload scenario reprice-kill-leader --rate 600 --duration 32s` took 25.8 s: 6.0 s for the `UPDATE`, 7.6 s for a commit that
-ended in `40001`, and 7.8 s and 4.1 s for the retry (one run). A commit still stages every chunk before it learns that it cannot succeed.
+ended in `40001`, and 7.8 s and 4.1 s for the retry (one run).
+
+That commit staged every chunk before it learned that it could not succeed. Each stage response now names its lock owner, and a second owner ends the commit.
+On five nodes without the mix, with the leader killed 1.5 s into the commit, one run took 4.3 s for the `UPDATE`, 3.0 s for the failed commit and 5.1 s for the retry.
+**No gain is shown under the mix.** With the kill 4.5 s into the statement, two runs on a busy machine took 20.7 and 23.9 s, against 20.5 and 23.3 s on separate
+machines before. We suspect that those kills preceded the staging: a statement that has lost its locks still runs to its commit.
 
 ## Profile of 2,000 batches
 
