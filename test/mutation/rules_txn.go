@@ -9,5 +9,7 @@ var txnMutations = []mutation{
 		"g.commitWait(g.ctx, effects.Timestamp)", "nil"},
 	{"kv/txn", "TestS8DependentAttemptBoundsItsLocalAttempt", "kv/txn/commit/local.go", "min(m.validThrough, dependent.validThrough)", "result.Timestamp"},
 	{"kv/txn", "TestS4StaleStatementRereadsWhenItsSnapshotStepsBack", "kv/txn/snapshot.go", "mayBeNewer := target < t.snapshot", "mayBeNewer := false"},
+	{"kv/txn", "TestS4StaleBatchRereadsWhatItsReplicasServedAtDifferentTimestamps", "kv/txn/read.go",
+		"c.Response.Timestamp != timestamp", "c.Response.Timestamp < timestamp"},
 	{"kv/txn", "TestS15ScanThatLocksAheadSeesTheLatestRowsAndExcludesWriters", "kv/txn/bulk.go", "lockedAt > t.snapshot", "lockedAt == 0"},
 }

@@ -430,9 +430,20 @@ func (t *transaction) checkResponses(ctx context.Context, batch *readBatch) (isS
 	case highest > t.snapshot:
 		return false, t.moveSnapshot(ctx, highest)
 	case lowest < t.snapshot:
-		return false, t.moveSnapshot(ctx, lowest)
+		err := t.moveSnapshot(ctx, lowest)
+		return err == nil && t.isStale() && batch.isReadAt(t.snapshot), err
 	}
 	return true, nil
+}
+
+// isReadAt reports whether every response has the rows as of timestamp (S4).
+func (b *readBatch) isReadAt(timestamp hlc.Timestamp) bool {
+	for _, c := range b.calls {
+		if c.Response.Timestamp != timestamp {
+			return false
+		}
+	}
+	return true
 }
 
 // schemaVersion is a session's last read of kv.SchemaVersionKey.
