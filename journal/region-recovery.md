@@ -52,7 +52,7 @@ without the region, the plan, the recovery, and three decommissions, after which
 
 - `workload check shop` then found every acknowledged order of the other regions. It also reported 1,237 stock rows that do not match the orders, and one
   oversold product of sa-east. The shop keeps orders and restock records only in their home region, so those came from a backup that was 36 s older than the stock. We
-  attribute both findings to that, and did not trace them row by row.
+  attribute both findings to that. The review below reproduces and traces them.
 - In virtual time the slowest checkouts during a change of regions take one commit wait, 54 ms, longer than the median, as under any schema change (S6). On the machines two or three regions exceeded
   100 ms. us-east was short of CPU throughout. No run without a change was made there, so the share of the change itself is unknown.
 - The plan's 15 s are waits: 8 s for an election, and surveys that wait for the destroyed machine.
@@ -63,7 +63,7 @@ without the region, the plan, the recovery, and three decommissions, after which
   write in one of several runs of seed 3. The release now bounds the timestamp.
 - In seed 58 the global leader's region was lost 250 ms before a second region, whose read replicas then held two commits that no surviving global log had. Restoring those commit records is
   not possible: only the record names a transaction's attempts and holds its global writes. A replica now remembers such commits, so that the recovery can count them.
-- In seed 44 a global voter lost power while three of seven were absent, and waited for them (S12). That is a loss of the global quorum, so the simulation ends only the process in that situation.
+- In seed 44 a global voter lost power while three of seven were absent, and waited for them (S12). That is a loss of the global quorum, so the simulation at first ended only the process in that situation.
 - Run right after the loss, the command said that the global group had its quorum: its leader has no lease, and noticed only a second later. Only the test on real processes was that quick.
 - The first simulated interruption restarted the node with a group's only read replica, and the plan then said "no copy". The engine is flushed once a minute,
   and the cluster was younger. A read replica whose group has stopped for 3 s now flushes at once. A group is also no longer declared empty while
@@ -74,3 +74,39 @@ without the region, the plan, the recovery, and three decommissions, after which
 - Fenced groups were first replaced by group 0 in the directory. Placement follows directory entries to their groups, so the router checks instead.
 - A participant that asks a retired group for an outcome used to abort at once, although a later participant might know of the commit.
 - A recovered group never reports another watermark, so its partners would have kept their outcomes for ever. The global leader now reports the last one for every retired group.
+
+## Independent review
+
+A model that had written none of this looked for counterexamples. Each row has a test in `internal/recovery` or `internal/sql/admin` that failed before its fix.
+
+| Counterexample | Fix |
+| --- | --- |
+| A node that alone could not reach the leader took over a healthy global group, and expelled the primary region. | A group whose closed timestamp advances on any reachable node has its quorum. A whole minority that is cut off cannot tell, so both plans warn. |
+| A group with its quorum aborted its part of a commit as soon as the fence appeared, although a copy of the fenced group had applied the commit. Nothing counted it. | It waits until the fenced group has retired. The recovery first has it log the commits. |
+| After the loss of a `CREATE TABLE` or `ADD COLUMN` with the global log, the next one got the same identifier, and showed the lost one's regional data. | The recovery skips 2^20 OIDs and 32 column identifiers. Those are estimates, and a schema change between the new log and that commit is unprotected. |
+| Only a region's recovery ended the serial runs, although reservations and markers are global rows. | The global recovery ends them too. |
+| One attempt lifted its fence on one node, and a second fenced the others. The third expelled those survivors. | A later fence counts as membership too. That trusts the operator not to begin a recovery on an old node. |
+| An open session could recover after its superuser right or password had been revoked. | The stored roles are checked at the statement, and for the global group again after the plan. |
+| A recovery login could `SHOW` stored settings beyond `max_login_staleness`. It could read no table. | Every other statement verifies the login first. |
+| A snapshot from before the drop of a region failed with `58R01`. | It fails with `40001`, as documented. |
+
+From reading alone: the source checked its fence outside the mutex under which it starts the new log, so concurrent attempts could have started two logs with one term.
+
+**The two exceptions to keeping every outcome.** The rollback is a choice of atomicity over durability: keeping everything and counting the partial commits is possible, and is
+the fallback. The plan without `--accept-data-loss` does not foresee a rollback. The other exception is forced if the transaction wrote a global row, since only its lost record had that.
+Otherwise the record would only have to be reconstructed, which is not built. A leader takes a global commit only from its own global log, so this needs a lost leader.
+Surviving regions lose no commit in a region's recovery. In that of the global group they can lose cross-region and bulk ones.
+
+**The three changes of tests after failures.**
+
+| Change | Judgement |
+| --- | --- |
+| No power loss while global voters are absent | Less strict. The power loss is back; the operator then recovers the global group, which must lose nothing. Seed 44 does not always reach that state, so a test forces it. |
+| No bound on partial commits after a restart | Less strict: it also disabled the check of the totals. The count cannot be exact, so now each missing row, of an unacknowledged transaction too, must lie in the reported loss, and each total has its own bound. |
+| Either restarted replica may be the source | Justified, but the choice of the source was then untested. The test now requires the rows that the better replica had saved, and a unit test pins the choice. |
+
+**The shop's findings.** `TestLostOrdersAndRestocksExplainTheStockAfterARecovery` recovers stock from read replicas and orders from a backup, with the loss after the load has stopped.
+With `-checkout-rate 400`, seed 1 had 741 mismatches and one oversold product, and seed 5 had 754 and one. Inserting the lost orders and restocks again left no finding.
+
+**Changes of the regions** gave no wrong answer with unique, foreign and serial keys, `region_from`, generated regions, rewrites into a closed region, old snapshots,
+statistics, restores, or a reused name. Not examined: the reuse of group identifiers after a loss of topology records.

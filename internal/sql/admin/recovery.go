@@ -109,11 +109,12 @@ func (r *Recovery) recoverGlobal(ctx context.Context) error {
 		r.reportGlobalPlan(plan)
 		r.Report(planOnlyMessage)
 	}
-	if err != nil || !r.AcceptsDataLoss || r.Service.Registry.Get().GetGlobalFence().Time == 0 {
+	fence := r.Service.Registry.Get().GetGlobalFence()
+	if err != nil || !r.AcceptsDataLoss || fence.Time == 0 {
 		return err
 	}
 	// An earlier run may have been interrupted here.
-	return ddl.NewRegionEditor(r.Service.Store, new(schema.Cache), kv.PrimaryRegion).EndSerialRuns(ctx)
+	return ddl.FinishGlobalRecovery(ctx, r.Service.Store, fence.Time)
 }
 
 func (r *Recovery) reportGlobalPlan(plan *recovery.GlobalPlan) {

@@ -12,7 +12,9 @@ type Catalog struct {
 	// Versions are not ordered. Zero is the catalog of a new cluster.
 	Version int64
 
-	nextOID     OID
+	nextOID OID
+	// recoveryID is the argument of the latest Editor.SkipLostIdentifiers.
+	recoveryID  int64
 	regions     regionList
 	descriptors map[OID]Descriptor
 	// rows holds the stored form of the descriptors, to skip decoding the unchanged ones.

@@ -42,22 +42,23 @@ const (
 
 // document is the stored form of a descriptor or of the header. Go field names are part of the format.
 type document struct {
-	Version   int64      `json:",omitempty"`
-	NextOID   OID        `json:",omitempty"`
-	Regions   regionList `json:",omitzero"`
-	Database  *Database  `json:",omitempty"`
-	Namespace *Namespace `json:",omitempty"`
-	Table     *Table     `json:",omitempty"`
-	Enum      *Enum      `json:",omitempty"`
-	Role      *Role      `json:",omitempty"`
+	Version    int64      `json:",omitempty"`
+	NextOID    OID        `json:",omitempty"`
+	RecoveryID int64      `json:",omitempty"`
+	Regions    regionList `json:",omitzero"`
+	Database   *Database  `json:",omitempty"`
+	Namespace  *Namespace `json:",omitempty"`
+	Table      *Table     `json:",omitempty"`
+	Enum       *Enum      `json:",omitempty"`
+	Role       *Role      `json:",omitempty"`
 }
 
 func (c *Catalog) getHeader() document {
-	return document{Version: c.Version, NextOID: c.nextOID, Regions: c.regions}
+	return document{Version: c.Version, NextOID: c.nextOID, Regions: c.regions, RecoveryID: c.recoveryID}
 }
 
 func (c *Catalog) setHeader(header document) {
-	c.Version, c.nextOID, c.regions = header.Version, header.NextOID, header.Regions
+	c.Version, c.nextOID, c.regions, c.recoveryID = header.Version, header.NextOID, header.Regions, header.RecoveryID
 }
 
 func newDocument(d Descriptor) document {

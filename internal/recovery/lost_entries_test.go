@@ -1,0 +1,62 @@
+package recovery_test
+
+import (
+	"testing"
+	"time"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/server/servertest"
+	"regionsql/internal/topology"
+)
+
+// loseGlobalEntries runs statements on node 1 while node 3 receives only the regional logs, and then kills
+// nodes 1 and 2.
+func loseGlobalEntries(t *testing.T, cluster *servertest.Cluster, statements ...string) {
+	t.Helper()
+	// Without a Time, the fence does not separate the node from the others.
+	cluster.GetServer(3).Placement().Registry.Merge(&topology.GroupFence{Group: kv.GlobalGroup, Version: 1, Lineage: 1})
+	connection := cluster.Connect(1)
+	for _, statement := range statements {
+		servertest.Execute(t, connection, statement)
+	}
+	time.Sleep(time.Second)
+	cluster.Kill(1, 2)
+	cluster.GetServer(3).Placement().Registry.Merge(&topology.GroupFence{Group: kv.GlobalGroup, Version: 2})
+}
+
+func TestGlobalRecoveryReportsAPartialCommit(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		servertest.Execute(t, cluster.Connect(3), createPrices+";"+createCounters)
+		loseGlobalEntries(t, cluster,
+			"UPDATE prices SET price = 0; UPDATE counters SET value = 1 WHERE region = 'us-west'")
+		requireOutput(t, cluster, 3, acceptLoss("global"), `only in part: 1\.`)
+	})
+}
+
+func TestS21NewTableDoesNotInheritTheRowsOfALostTable(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		const columns = " (id int PRIMARY KEY, body text) WITH (home_region = 'us-east')"
+		connection := cluster.Connect(3)
+		servertest.Execute(t, connection, createCounters)
+		loseGlobalEntries(t, cluster, "CREATE TABLE secrets"+columns, "INSERT INTO secrets VALUES (1, 'secret')")
+		requireOutput(t, cluster, 3, acceptLoss("global"), "Recovered")
+		wipeAndRestart(t, cluster, 1, 2)
+		requireOutput(t, cluster, 3, acceptLoss("us-east"), "Recovered")
+		servertest.Execute(t, connection, "CREATE TABLE notes"+columns)
+		expectTrue(t, connection, "SELECT count(*) = 0 FROM notes")
+	})
+}
+
+func TestS21NewColumnDoesNotInheritTheValuesOfALostColumn(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(3)
+		servertest.Execute(t, connection, createCounters)
+		loseGlobalEntries(t, cluster, "ALTER TABLE counters ADD secret text",
+			"UPDATE counters SET secret = 'secret' WHERE region = 'us-east'")
+		requireOutput(t, cluster, 3, acceptLoss("global"), "Recovered")
+		wipeAndRestart(t, cluster, 1, 2)
+		requireOutput(t, cluster, 3, acceptLoss("us-east"), "Recovered")
+		servertest.Execute(t, connection, "ALTER TABLE counters ADD note text")
+		expectTrue(t, connection, "SELECT note IS NULL FROM counters WHERE region = 'us-east'")
+	})
+}
