@@ -21,8 +21,9 @@ which it does not hold needs an answer. The first comes from a second list of a 
 
 - **S23** under explicit keys, updates, upserts, bulk transactions, `setval`, `RESTART`, shared sequences, savepoints and index rebuilds. A throwaway
   workload mixed those with moves, deferred keys and schema changes in five sessions, and checked keys, parents and indexes. It passed 206 seeds of 20 virtual seconds, 80 of them on nine nodes with clock skew.
-- By reading only: combined updates, groups of global writes, optional locks, S17's single hold, reads at remote leaders, restarted inserts, the lock
-  queue, upserts during a cut, flushes from cached rows, and the index join.
+- By reading only: combined updates, groups of global writes, optional locks, S17's single hold, reads at remote leaders, restarted inserts,
+  upserts during a cut, flushes from cached rows, and the index join. That is weak evidence: the same reading of the lock queue missed the
+  undetected deadlock that b33b858 fixes.
 
 ## Left open
 
