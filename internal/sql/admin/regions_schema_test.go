@@ -58,7 +58,8 @@ func TestS22OldSnapshotMissesNoRowThatMovedToAnAddedRegion(t *testing.T) {
 		servertest.Execute(t, reader, `SET idle_in_transaction_session_timeout = 0;
 			BEGIN; SELECT * FROM users WHERE region = 'us-east'`)
 		addRegion(t, cluster, connection, "ap-south")
-		servertest.Execute(t, connection, "UPDATE users SET region = 'ap-south'; INSERT INTO visits VALUES ('us-west', 1)")
+		servertest.Execute(t, connection,
+			"UPDATE users SET region = 'ap-south'; INSERT INTO visits VALUES ('us-west', 1)")
 		_, err := reader.Exec(t.Context(), "SELECT * FROM visits WHERE (region, id) = ('us-west', 1) FOR UPDATE")
 		if servertest.GetSQLState(err) != "40001" {
 			expectOneUserOrRetry(t, reader)

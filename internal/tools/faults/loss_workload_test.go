@@ -278,7 +278,8 @@ func (w *lossWorkload) checkTotals(connection *pgx.Conn, allowed *allowedLoss) {
 		for id, difference := range differences {
 			total := insertedRow{"totals", region, id}
 			if difference > tolerances[total] {
-				w.t.Errorf("%v differs from its events by %d, expected at most %d", total, difference, tolerances[total])
+				w.t.Errorf("%v differs from its events by %d, expected at most %d",
+					total, difference, tolerances[total])
 			}
 		}
 	}
