@@ -28,7 +28,7 @@ which it does not hold needs an answer. The first comes from a second list of a 
 ## Left open
 
 - Between a loss of data and the end of the region's recovery, a draw can repeat a key without an error. The recovery lists such duplicates.
-  Recovering only the global group ends no run and checks nothing. This follows from the code, and was not reproduced.
+  Recovering only the global group ended no run; [it now does](region-recovery.md#independent-review). It lists no duplicates.
 - A query of tens of thousands of `pg_try_advisory_xact_lock` calls can send rows before its batch commits. If it then loses a lock, it fails with `40001`. This was not reproduced either.
 
 ## An intermittent failure

@@ -13,15 +13,21 @@ import (
 // nodes 1 and 2.
 func loseGlobalEntries(t *testing.T, cluster *servertest.Cluster, statements ...string) {
 	t.Helper()
-	// Without a Time, the fence does not separate the node from the others.
-	cluster.GetServer(3).Placement().Registry.Merge(&topology.GroupFence{Group: kv.GlobalGroup, Version: 1, Lineage: 1})
+	resumeGlobalReplica := stopGlobalReplica(cluster, 3)
 	connection := cluster.Connect(1)
 	for _, statement := range statements {
 		servertest.Execute(t, connection, statement)
 	}
 	time.Sleep(time.Second)
 	cluster.Kill(1, 2)
-	cluster.GetServer(3).Placement().Registry.Merge(&topology.GroupFence{Group: kv.GlobalGroup, Version: 2})
+	resumeGlobalReplica()
+}
+
+// stopGlobalReplica uses a fence without a Time, which does not separate node from the others.
+func stopGlobalReplica(cluster *servertest.Cluster, node kv.NodeID) (resume func()) {
+	registry := cluster.GetServer(node).Placement().Registry
+	registry.Merge(&topology.GroupFence{Group: kv.GlobalGroup, Version: 1, Lineage: 1})
+	return func() { registry.Merge(&topology.GroupFence{Group: kv.GlobalGroup, Version: 2}) }
 }
 
 func TestGlobalRecoveryReportsAPartialCommit(t *testing.T) {

@@ -52,6 +52,8 @@ var recoveryMutations = []mutation{
 		"e.nextOID += maxLostOIDCount", ""},
 	{"recovery", "TestS21NewColumnDoesNotInheritTheValuesOfALostColumn", "sql/schema/recovery.go",
 		"+maxLostColumnCount", ""},
+	{"kv/txn", "TestS20OldLeaderDoesNotAbortACommitWhoseRecordIsDropped", "kv/host/recovery.go",
+		"&& r.mayHaveRetired()", "&& false"},
 	{"recovery", "TestS21InterruptedAttemptsExcludeNoSurvivor", "recovery/global.go", ">= newest", "== newest"},
 	{"recovery", "TestS21StepOfAnEarlierAttemptStartsNoLog", "replication/fence.go",
 		"m.topology.GetGlobalFence().Time != fenceTime", "false"},

@@ -9,6 +9,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/regional"
+	"regionsql/internal/topology"
 	"regionsql/internal/transport"
 )
 
@@ -79,7 +80,10 @@ func (r *Replica) findOutcome(query regional.OutcomeQuery) (commitTimestamp hlc.
 	defer cancel()
 	if query.Fence != nil {
 		response, err := h.Router.CallLeader(ctx, query.Fence)
-		return 0, err == nil && response.Status != protocol.Committed
+		if err != nil || response.Status == protocol.TooOld && r.mayHaveRetired() {
+			return 0, false
+		}
+		return 0, response.Status != protocol.Committed
 	}
 	commitTimestamp, status := h.QueryRound(ctx, query.Request, query.Groups)
 	if status == protocol.TooOld && r.awaitsRecovery(query.Groups) {
@@ -88,11 +92,23 @@ func (r *Replica) findOutcome(query regional.OutcomeQuery) (commitTimestamp hlc.
 	return commitTimestamp, status != protocol.Unknown
 }
 
+// mayHaveRetired reports whether a recovery may have replaced this group, so that the global log no longer keeps
+// its commit records. A fence precedes the retirement by protocol.ReadLeaseDuration (S20).
+func (r *Replica) mayHaveRetired() bool {
+	h := r.host
+	mayLackFence := h.getGlobal().closed.Get() < h.Clock.Now().Add(-protocol.ReadLeaseDuration)
+	return mayLackFence || isRetired(h.GetTopology(), r.state.Group.ID)
+}
+
+func isRetired(view *topology.Topology, group kv.GroupID) bool {
+	return view.Groups[group] != nil && len(view.Groups[group].Voters) == 0
+}
+
 // awaitsRecovery reports whether the recovery of one of participants may yet tell this group of a commit (S20).
 func (r *Replica) awaitsRecovery(participants []kv.GroupID) bool {
 	view := r.host.GetTopology()
 	isBeingRecovered := func(group kv.GroupID) bool {
-		return view.IsFenced(group) && len(view.Groups[group].Voters) > 0
+		return view.IsFenced(group) && !isRetired(view, group)
 	}
 	return !view.IsFenced(r.state.Group.ID) && slices.ContainsFunc(participants, isBeingRecovered)
 }
@@ -130,6 +146,5 @@ func (h *Host) QueryRound(
 // canAnswerQueries is false if a gateway's directory lacked the partition, or if group is fenced or has retired.
 func (h *Host) canAnswerQueries(group kv.GroupID) bool {
 	view := h.GetTopology()
-	isRetired := view.Groups[group] != nil && len(view.Groups[group].Voters) == 0
-	return group != 0 && !isRetired && !view.IsFenced(group)
+	return group != 0 && !isRetired(view, group) && !view.IsFenced(group)
 }

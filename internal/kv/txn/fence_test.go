@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"runtime/debug"
 	"testing"
+	"time"
 
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/topology"
 )
 
@@ -23,5 +26,25 @@ func TestS20CommitPlannedBeforeAFenceDoesNotUseTheOldLeader(t *testing.T) {
 		writer := c.begin(3).put(newKey(partitionA, "row"), 1)
 		c.topologyAfterPlanning.Store(c.topology.Merge(&topology.GroupFence{Group: groupA, Version: 1}))
 		c.expectCode(writer.tryCommit(), "58R01")
+	})
+}
+
+// The old leader, node 1, asks for the outcome before it has caught up. Its followers have applied the commit.
+func TestS20OldLeaderDoesNotAbortACommitWhoseRecordIsDropped(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		_, buyer := c.startRemoteReservation("stock")
+		c.logs[kv.GlobalGroup].setStalled(true, 1)
+		c.setBlocked(1, 3, true)
+		buyer.commit()
+		retired := c.topology.Groups[groupA].Edit()
+		retired.Voters = nil
+		c.topologyAfterPlanning.Store(c.topology.Merge(retired))
+		time.Sleep(2 * protocol.RecordRetention)
+		expectEqual(c, "commit records", len(c.nodes[3].host.ListGlobalCommits(groupA)), 0)
+
+		c.topologyAfterPlanning.Store(nil) // Node 1 has not heard of the retirement.
+		c.setBlocked(1, 3, false)
+		time.Sleep(protocol.RecordRetention)
+		expectEqual(c, "unresolved attempts", len(c.nodes[1].host.SummarizeAttempts(groupA)), 1)
 	})
 }
