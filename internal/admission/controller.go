@@ -76,7 +76,8 @@ func (c *Controller) Run(ctx context.Context, probe func() time.Duration) {
 // runOverload returns once there is neither a queue nor a recent backlog.
 func (c *Controller) runOverload(ctx context.Context, hasQueue func() bool) {
 	c.isOverloaded.Store(true)
-	// backlogTime rises during the passes that leave waiters over, and falls during the others.
+	// backlogTime rises during the passes that leave waiters over, and falls only while there is no queue for a CPU.
+	// Near saturation half of the passes leave no waiter over, but the node has no capacity to drain a burst.
 	for backlogTime := overloadWindow; ; {
 		start, timeout := time.Now(), burstTimeout
 		if backlogTime >= sustainedBacklogTime {
@@ -95,7 +96,9 @@ func (c *Controller) runOverload(ctx context.Context, hasQueue func() bool) {
 		case <-ctx.Done():
 		case <-time.After(overloadWindow):
 		}
-		backlogTime = max(backlogTime-time.Since(start), 0)
+		if !isBusy {
+			backlogTime = max(backlogTime-time.Since(start), 0)
+		}
 	}
 }
 

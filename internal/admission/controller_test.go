@@ -119,6 +119,29 @@ func TestSustainedExcessIsRefusedQuicklyAndFairly(t *testing.T) {
 	})
 }
 
+func TestSaturatedNodeRefusesQuicklyAfterIntermittentBacklogs(t *testing.T) {
+	runOnOverloadedNode(t, func(t *testing.T, n *node) {
+		for range 20 {
+			n.offerLoad(1, [classCount]float64{Read: 6})()
+			time.Sleep(2 * overloadWindow)
+		}
+		burst := [classCount]float64{Read: 10}
+		reads := n.offerLoad(1, burst)()[Read]
+		if reads.refusedCount == 0 || reads.maxWait > 2*sustainedTimeout {
+			t.Errorf("a burst on a saturated node: %+v, expected refusals within %v", reads, 2*sustainedTimeout)
+		}
+
+		n.isBusy.Store(false)
+		time.Sleep(3 * sustainedBacklogTime)
+		n.isBusy.Store(true)
+		time.Sleep(time.Second)
+		reads = n.offerLoad(1, burst)()[Read]
+		if reads.refusedCount > 0 || reads.maxWait <= sustainedTimeout {
+			t.Errorf("a burst after an idle time: %+v, expected waits over %v and no refusal", reads, sustainedTimeout)
+		}
+	})
+}
+
 func TestRefusalsPerPassAreBounded(t *testing.T) {
 	controller := NewController()
 	for range 10 * getQuota() {
