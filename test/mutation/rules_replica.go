@@ -37,7 +37,7 @@ var replicaMutations = []mutation{
 	{"placement", "TestS4LockAfterMoveNoticesEarlierDeletion", "kv/replica/read.go", "max(probe.LastChange, owned.", "min(0, owned."},
 	{"kv/txn", "TestS15CommitNeedsAllItsChunks", "kv/replica/validate.go", "owner.CreatedAt > write.Run.StagedAt", "false"},
 	{"kv/mvcc", "TestS15FlushesPinsAndRestartsPassUnfinishedRewrites", "kv/mvcc/flush.go", "len(earlierOverlays) > 0", "false"},
-	{"kv/mvcc", "TestS15FlushesPinsAndRestartsPassUnfinishedRewrites", "kv/mvcc/rewrite.go", "stagingSpan.Overlaps(span)", "stagingSpan.IsPoint()"},
+	{"kv/mvcc", "TestS15FlushesPinsAndRestartsPassUnfinishedRewrites", "kv/mvcc/rewrite.go", "len(stagingChanges) > 0", "len(stagingChanges) < 0"},
 	{"kv/regional", "TestS4DroppedCommitRecordProvesNoAbort", "kv/regional/commit_record.go",
 		"case mayBeDropped &&", "case false && mayBeDropped &&"},
 	{"kv/global", "TestS9RecordIsKeptUntilItsParticipantsHaveResolvedIt", "kv/global/record.go",

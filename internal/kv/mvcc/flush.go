@@ -80,7 +80,7 @@ func (t *Table) flushStep(through hlc.Timestamp) error {
 	slices.SortFunc(rows, compareBucketEntries)
 	rows = slices.Compact(rows)
 	if len(earlierOverlays) > 0 {
-		if err := t.rewriteSpans(earlierOverlays, listChangedSpans(rows, clears)); err != nil {
+		if err := t.rewriteBeforeFlush(earlierOverlays, rows, clears); err != nil {
 			return err
 		}
 	}
@@ -118,12 +118,18 @@ func (t *Table) flushStep(through hlc.Timestamp) error {
 	return nil
 }
 
-func listChangedSpans(rows []bucketEntry, clears []kv.Span) []kv.Span {
-	changed := slices.Grow(slices.Clone(clears), len(rows))
-	for _, row := range rows {
-		changed = append(changed, kv.Span{Start: viewAsBytes(row.key)})
+// rewriteBeforeFlush applies the chunks of overlays that must precede a flush of the sorted rows and of clears.
+func (t *Table) rewriteBeforeFlush(overlays []*overlay, rows []bucketEntry, clears []kv.Span) error {
+	for _, cleared := range clears {
+		if err := t.rewriteSpans(overlays, []kv.Span{cleared}); err != nil {
+			return err
+		}
 	}
-	return changed
+	keys := make([]kv.Span, len(rows))
+	for i, row := range rows {
+		keys[i].Start = viewAsBytes(row.key)
+	}
+	return t.rewriteSpans(overlays, keys)
 }
 
 // writeNetChanges adds one change for each of the sorted rows to batch, and returns the newest timestamp in each index.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sort"
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
@@ -86,7 +87,8 @@ func (t *Table) RewriteNextChunks() (hadWork bool, err error) {
 	return true, err
 }
 
-// rewriteSpans applies every chunk of overlays that must precede a later change of spans.
+// rewriteSpans applies every chunk of overlays that must precede a later change of spans, which are sorted
+// and disjoint.
 func (t *Table) rewriteSpans(overlays []*overlay, spans []kv.Span) error {
 	for position, o := range overlays {
 		indexes := o.listAffectedChunks(spans)
@@ -110,27 +112,34 @@ func (t *Table) rewriteSpans(overlays []*overlay, spans []kv.Span) error {
 
 // listAffectedChunks returns the sorted indexes of the remaining chunks that overlap spans.
 func (o *overlay) listAffectedChunks(spans []kv.Span) (indexes []int) {
-	stagingSpan := protocol.GetStagingSpan(o.run.Txn)
-	for _, span := range spans {
-		// A late copy of a StageRequest, or the clearing of one, must not bring back or remove a chunk in use.
-		affectsAll := stagingSpan.Overlaps(span)
-		if affectsAll {
-			span = o.span
-		} else if !o.span.Overlaps(span) {
-			continue
-		}
+	affected := selectOverlapping(spans, o.span)
+	// A late copy of a StageRequest, or the clearing of one, must not bring back or remove a chunk in use.
+	stagingChanges := selectOverlapping(spans, protocol.GetStagingSpan(o.run.Txn))
+	if len(stagingChanges) > 0 {
+		affected = []kv.Span{o.span}
+	}
+	for _, span := range affected {
 		first := max(o.findChunk(span.Start), 0)
 		for index, last := first, max(first, o.findChunk(span.End)); index <= last; index++ {
 			if !o.isRewritten[index].Load() {
 				indexes = append(indexes, index)
 			}
 		}
-		if affectsAll {
-			break
-		}
 	}
-	slices.Sort(indexes)
 	return slices.Compact(indexes)
+}
+
+// selectOverlapping returns those of the sorted, disjoint spans that overlap target.
+func selectOverlapping(spans []kv.Span, target kv.Span) []kv.Span {
+	first := sort.Search(len(spans), func(i int) bool { return bytes.Compare(spans[i].Start, target.Start) >= 0 })
+	end := first
+	if first > 0 && spans[first-1].Contains(target.Start) {
+		first--
+	}
+	for end < len(spans) && target.Contains(spans[end].Start) {
+		end++
+	}
+	return spans[first:end]
 }
 
 func (o *overlay) getChunkSpan(index int) kv.Span {

@@ -1,0 +1,50 @@
+package mvcc
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+func TestSelectOverlappingMatchesALinearSearch(t *testing.T) {
+	newSpan := func(start, end int) kv.Span { return kv.Span{Start: newKey(start), End: newKey(end)} }
+	spans := []kv.Span{{Start: newKey(1)}, newSpan(2, 5), newSpan(5, 6), {Start: newKey(6)}, newSpan(8, 10)}
+	for start := range keyCount {
+		for end := start + 1; end <= keyCount; end++ {
+			target := newSpan(start, end)
+			expected := slices.DeleteFunc(slices.Clone(spans), func(span kv.Span) bool { return !span.Overlaps(target) })
+			selected := selectOverlapping(spans, target)
+			if !reflect.DeepEqual(selected, expected) {
+				t.Errorf("keys %d to %d: got %v, expected %v", start, end, selected, expected)
+			}
+		}
+	}
+}
+
+// BenchmarkFlushBesideOverlays flushes 10,000 rows while 500 runs in another index wait for their rewrite.
+func BenchmarkFlushBesideOverlays(b *testing.B) {
+	table := openTable(b)
+	newWrite := func(index uint32, number int) protocol.Write {
+		return protocol.Write{Key: newBenchmarkKey(index, uint64(number)), Changed: kv.AllColumns, Value: kv.NewRow(nil)}
+	}
+	var now hlc.Timestamp
+	for number := range 500 {
+		now += bucketWidth
+		installRun(table, []protocol.Write{newWrite(1, number)}, 1, now)
+	}
+	writes := make([]protocol.Write, 10_000)
+	for number := range writes {
+		writes[number] = newWrite(2, number)
+	}
+	for b.Loop() {
+		now += bucketWidth
+		table.Install(writes, now, now)
+		if err := table.Flush(now, nil); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
