@@ -13,6 +13,8 @@ type spanLock struct {
 	owner *Owner
 	span  kv.Span
 	mode  Mode
+	// requestedMode differs from mode if the lock precedes global holds.
+	requestedMode Mode
 
 	left, right *spanLock
 	priority    uint64
@@ -28,19 +30,57 @@ type spanTree struct {
 	lastSequence uint64
 }
 
+// grantSpan extends an overlapping lock of the same owner and mode, if there is one. A bulk transaction with
+// scattered keys asks for thousands of spans that each cover most of an index.
 func (t *Table) grantSpan(owner *Owner, span kv.Span, mode Mode) {
-	isCovered := t.spans.root.find(kv.Span{Start: span.Start}, func(held *spanLock) bool {
-		return held.owner == owner && held.mode.union(mode) == held.mode && bytes.Compare(held.span.End, span.End) >= 0
-	}) != nil
-	if isCovered || bytes.Equal(span.Start, span.End) {
+	if span.IsEmpty() {
 		return
 	}
-	granted := &spanLock{owner: owner, span: span, mode: mode, priority: t.spans.random.Uint64(), maxEnd: span.End}
-	t.spans.lastSequence++
-	granted.sequence = t.spans.lastSequence
-	owner.spans = append(owner.spans, granted)
-	lower, upper := t.spans.root.split(granted)
-	t.spans.root = mergeTreaps(mergeTreaps(lower, granted), upper)
+	granted := t.spans.findOwnLock(owner, span, mode)
+	if granted == nil {
+		granted = &spanLock{owner: owner, span: span, mode: mode.getHeld(), requestedMode: mode}
+		owner.spans = append(owner.spans, granted)
+	} else {
+		t.spans.remove(granted)
+		granted.extend(span)
+	}
+	t.spans.insert(granted)
+}
+
+func (n *spanLock) extend(span kv.Span) {
+	if bytes.Compare(span.Start, n.span.Start) < 0 {
+		n.span.Start = span.Start
+	}
+	if bytes.Compare(span.End, n.span.End) > 0 {
+		n.span.End = span.End
+	}
+}
+
+// findOwnLock returns a lock that overlaps span and that owner has requested with mode, or nil.
+func (t *spanTree) findOwnLock(owner *Owner, span kv.Span, mode Mode) *spanLock {
+	if len(owner.spans) == 0 {
+		return nil
+	}
+	return t.root.find(span, func(held *spanLock) bool { return held.owner == owner && held.requestedMode == mode })
+}
+
+// getUncheckedParts returns the parts of span, in order, whose row locks may conflict with mode. Either may be empty.
+// A span lock has excluded every conflicting row lock since its grant, except holds that its owner precedes (S16).
+func (t *spanTree) getUncheckedParts(owner *Owner, span kv.Span, mode Mode) [2]kv.Span {
+	held := t.findOwnLock(owner, span, mode)
+	if held == nil || mode.IsPreceding || owner.HasPreceded() {
+		return [2]kv.Span{span}
+	}
+	before, _, after := span.Cut(held.span)
+	return [2]kv.Span{before, after}
+}
+
+func (t *spanTree) insert(added *spanLock) {
+	t.lastSequence++
+	added.priority, added.sequence = t.random.Uint64(), t.lastSequence
+	added.left, added.right, added.maxEnd = nil, nil, added.span.End
+	lower, upper := t.root.split(added)
+	t.root = mergeTreaps(mergeTreaps(lower, added), upper)
 }
 
 func (t *spanTree) remove(removed *spanLock) { t.root = mergeTreaps(t.root.split(removed)) }

@@ -245,15 +245,28 @@ func (t *Table) Acquire(owner *Owner, span kv.Span, mode Mode) *Conflict {
 	if conflict != nil {
 		return conflict
 	}
-	for row := range t.listRows(span) {
-		conflict = t.findConflictOnRow(owner, row, row.findHold(owner), mode)
+	for _, part := range t.spans.getUncheckedParts(owner, span, mode) {
+		conflict = t.findFirstRowConflict(owner, part, mode)
 		if conflict != nil {
-			span.End = row.key
+			span.End = conflict.queue.row.key
 			break
 		}
 	}
-	t.grantSpan(owner, span, mode.getHeld())
+	t.grantSpan(owner, span, mode)
 	return conflict
+}
+
+// findFirstRowConflict is findConflictOnRow for the rows of span, which is no point.
+func (t *Table) findFirstRowConflict(owner *Owner, span kv.Span, mode Mode) *Conflict {
+	if span.IsEmpty() {
+		return nil
+	}
+	for row := range t.listRows(span) {
+		if conflict := t.findConflictOnRow(owner, row, row.findHold(owner), mode); conflict != nil {
+			return conflict
+		}
+	}
+	return nil
 }
 
 func (t *Table) acquireRow(owner *Owner, key []byte, mode Mode) *Conflict {
@@ -332,6 +345,7 @@ func (t *Table) IsLockedAgainst(owner *Owner, span kv.Span, mode Mode) bool {
 func (t *Table) Restore(owner *Owner, reads []protocol.Read, writes []protocol.Write) {
 	grant := func(span kv.Span, mode Mode) *hold {
 		if !span.IsPoint() {
+			mode.IsPreceding = mode.isShared() // It may have been.
 			t.grantSpan(owner, span, mode)
 			return nil
 		}
