@@ -27,6 +27,8 @@ const (
 	maxSavedTickCount = 4
 	// catchUpRetention is how long a catch-up outlasts its last request, and its probes the last lack of credit.
 	catchUpRetention = time.Second
+	// minBacklogEntryCount is 3 s of a busy global log. Appends clear fewer entries within as long.
+	minBacklogEntryCount = uint64(3 * time.Second / globalCloseInterval)
 )
 
 // catchUp paces the entries and snapshots that a group sends to one replica.
@@ -118,6 +120,17 @@ func (l *leadership) sendWithheldAppend(f *follower) {
 		l.member.send(&raftMessage{Message: part})
 	}
 	f.withheld.Entries = nil
+}
+
+// updateBacklog sets hasBacklog if a paced append is far behind the leader's commit index. The leader has the busiest
+// link, so another replica fills the feed sooner. It continues until the appends catch up, or the feed would stall.
+func (m *member) updateBacklog(message *raftMessage) {
+	switch lastIndex := m.log.getLastIndex(); {
+	case message.Commit <= lastIndex || m.manager.isInLocalRegion(getNode(message.From)):
+		m.hasBacklog = false
+	case message.Commit > lastIndex+minBacklogEntryCount:
+		m.hasBacklog = true
+	}
 }
 
 // paceCatchUps runs once per tick.

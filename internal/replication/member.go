@@ -35,7 +35,9 @@ type member struct {
 	withheldPreVote *raftMessage
 	// contactUntil is when the member stops counting on a leader to fill its feed.
 	contactUntil time.Duration
-	campaignAt   time.Duration
+	// hasBacklog makes it use another replica as well (catch_up.go).
+	hasBacklog bool
+	campaignAt time.Duration
 	// preVoteEndsAt is one round trip after the start of the last campaign.
 	preVoteEndsAt time.Duration
 	// lateVoteTerm is the last term in which a vote arrived after the election timeout.
@@ -108,6 +110,7 @@ func (m *member) receive(message *raftMessage) {
 		if m.group.getUnappliedSize() <= maxUnappliedSize && !m.manager.writer.isBacklogged() {
 			m.step(message.Message)
 		}
+		m.updateBacklog(message)
 		// Global appends travel on two connections, so they arrive while a lost packet delays the heartbeats.
 		if m.group.isGlobal() && message.Term == m.log.hardState.Term {
 			m.supportLeader()

@@ -95,13 +95,27 @@ func (g *Group) findWorkingRelay() kv.NodeID {
 // getPathCount returns how many working subscriptions the replica needs.
 func (g *Group) getPathCount() int {
 	switch m := g.member; {
-	case m != nil && (m.leadership != nil || g.manager.now < m.contactUntil && !m.isCatchingUp()):
+	case m != nil && m.leadership != nil:
+		return 0
+	case g.receivesAppends() && m.hasBacklog:
+		return 1
+	case g.receivesAppends():
 		return 0
 	case g.isGlobal() || len(g.localRelays) > 0: // a paused relay must not stall the replicas behind it
 		return 2
 	default:
 		return 1
 	}
+}
+
+// receivesAppends reports whether this is a member whose feed a leader extends.
+func (g *Group) receivesAppends() bool {
+	return g.member != nil && g.manager.now < g.member.contactUntil && !g.member.isCatchingUp()
+}
+
+func (g *Group) canSubscribeTo(node kv.NodeID) bool {
+	m, sendsAppends := g.manager, node == g.Leader() && g.receivesAppends()
+	return node != 0 && node != m.config.Node && !sendsAppends && m.config.Transport.IsReachable(node)
 }
 
 func (g *Group) findSource(node kv.NodeID) *source {
@@ -153,7 +167,7 @@ func (g *Group) chooseSources() (isComplete bool) {
 				break
 			}
 			s := g.findSource(node)
-			if node == 0 || node == m.config.Node || s != nil && s.isChosen || !m.config.Transport.IsReachable(node) {
+			if s != nil && s.isChosen || !g.canSubscribeTo(node) {
 				continue
 			}
 			if s == nil {

@@ -7,6 +7,8 @@ var replicationMutations = []mutation{
 	{"server", "TestCatchUpAfterACutStallsNoOtherRegion", "replication/catch_up.go", "m.isInLocalRegion(node)", "true"},
 	{"server", "TestLockWaitsEndInAPartitionedRegion", "kv/router/session.go", "lag > 0 && lag >= remaining", "false"},
 	{"server", "TestUnavailableTimeoutCoversTheRoundTripsOfSubqueries", "kv/router/deadline.go", "d.used.Total += roundTrip", ""},
+	{"replication", "TestDistantVoterTakesItsBacklogFromAnotherReplica", "replication/catch_up.go",
+		"m.hasBacklog = true", ""},
 	{"replication", "TestS12MemberAcknowledgesNothingBeforeItsStopRecordIsConsumed", "replication/verification.go",
 		" && !m.awaitsStopRecord()", ""},
 	{"replication", "TestS12MemberAcknowledgesNothingBeforeItsStopRecordIsConsumed", "replication/stop_record.go",
