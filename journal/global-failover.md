@@ -104,11 +104,14 @@ it went to whichever voter of the primary region was stable first, and then to t
 | Change | Test, before and after |
 | --- | --- |
 | The leader waits for the best voter that has returned, and a new one leads for 4 s | Two transfers; one, with price changes of at most 1.6 s |
-| A commit that a change of leader fails at its timeout gets 1 s to reach the successor, if the log is flowing | `58R01` with a timeout of 500 ms; no error |
+| A commit that a change of leader fails at its timeout gets 1 s to reach the successor, if the log is flowing. **Removed**, see below | `58R01` with a timeout of 500 ms; no error |
 | A handshake counts like a round trip against the timeout | A refusal after 5.4 s; within 5.3 |
 | Nodes stay connected to the first four voters | Not measured by itself. It saves three round trips with TLS |
 
 Learning that a commit has *not* happened can come after the timeout under any rule, unless the client gets `40003` at the timeout instead. That is worse
-for an application than a second more, so it was not built. A second failure within that second would still make a refusal late.
+for an application, so it was not built.
 
 `go run ./test/audit -seed 2 -faults cut-region,cut-primary-region,cut-link,kill-three -rounds 3 -- --tls` had 7 violations before, and none in three runs after.
+
+The extra second was a new exception to the promise of `unavailable_timeout`, so the fourth audit removed it. The same run passed without it, with the check unchanged.
+In virtual time, a transfer now refuses some commits from distant regions: after 0.48 to 0.79 s with a timeout of 500 ms, after 1.02 s with 1 s, and none with 2 s.

@@ -1,11 +1,16 @@
 package server_test
 
 import (
+	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/server/servertest"
 )
@@ -93,17 +98,41 @@ func TestRegionalLeaderWithoutAQuorumReleasesItsCallers(t *testing.T) {
 	})
 }
 
-// Some of the commits still wait for their announcements at the old leader when their timeouts end.
+// Some of the commits still wait for their announcements at the old leader when a timeout of 500 ms ends. Those may
+// be refused, but not late. A timeout of 2 s outlasts the transfer, so it allows no error.
 func TestTransferOfTheGlobalLeadershipCausesNoLateRefusal(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := startFiveRegions(t, 3, nil)
-		prices := startProbes(t, cluster, []kv.NodeID{10, 11, 12, 13, 14, 15},
-			`BEGIN; SET LOCAL unavailable_timeout = '500ms';
-			INSERT INTO prices VALUES (100 + 1e9 * random(), $1); COMMIT`)
+		const shortTimeout = 500 * time.Millisecond
+		const insertPrice = "INSERT INTO prices VALUES (100 + 1e9 * random(), $1)"
+		cluster, nodes := startFiveRegions(t, 3, nil), []kv.NodeID{10, 11, 12, 13, 14, 15}
+		prices := startProbes(t, cluster, nodes, "BEGIN; SET LOCAL unavailable_timeout = '2s';"+insertPrice+"; COMMIT")
+		var clients sync.WaitGroup
+		endTime := time.Now().Add(8 * time.Second)
+		for index, node := range nodes {
+			connection := cluster.Connect(node)
+			servertest.Execute(t, connection, fmt.Sprintf("SET unavailable_timeout = '%v'", shortTimeout))
+			insertOnce := func() {
+				startTime := time.Now()
+				_, err := connection.Exec(t.Context(), insertPrice, index)
+				elapsed := time.Since(startTime)
+				refusal, _ := errors.AsType[*pgconn.PgError](err)
+				isRefused := refusal != nil && refusal.Code == pgerror.RegionUnavailable
+				if err != nil && (!isRefused || elapsed > 2*shortTimeout) {
+					t.Errorf("node %d: error %v after %v, expected 58R01 within %v", node, err, elapsed, 2*shortTimeout)
+				}
+			}
+			clients.Go(func() {
+				for time.Now().Before(endTime) {
+					prices.recordLatency(len(nodes)+index, insertOnce)
+					time.Sleep(time.Duration(1+index) * probeInterval)
+				}
+			})
+		}
 		warmUpProbes(prices)
 		cluster.GetServer(1).Drain(t.Context())
 		time.Sleep(3 * time.Second)
+		clients.Wait()
 		prices.expectMaxLatency("inserts", 2500*time.Millisecond)
 	})
 }

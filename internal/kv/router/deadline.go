@@ -20,17 +20,12 @@ const (
 	// minOutcomeTimeout is how long a commit may wait for its outcome even if earlier waits have used
 	// up the unavailable timeout. It covers a failover, which would otherwise end in 40003.
 	minOutcomeTimeout = 2 * time.Second
-	// leaderChangeExtension lets a request that the global leader's change has failed, perhaps after the timeout,
-	// reach the successor. A refusal would be late, and wrong: the global log is available.
-	leaderChangeExtension = time.Second
 )
 
 // statementDeadline is the one deadline of a statement, kept as the part of its timeout that is used.
 // Failed attempts, backoffs and reported lag use it. Lock waits and work do not.
 type statementDeadline struct {
 	timeout time.Duration
-	// extension is leaderChangeExtension during such a retry, and else zero.
-	extension time.Duration
 	// used points to ownUsed unless the caller keeps the sum across attempts of the statement.
 	used    *kv.UnavailableTime
 	ownUsed kv.UnavailableTime
@@ -52,7 +47,7 @@ func (d *statementDeadline) expireWaits(now time.Time) {
 }
 
 func (d *statementDeadline) getRemaining() time.Duration {
-	return d.timeout + d.extension - d.used.Total
+	return d.timeout - d.used.Total
 }
 
 // addWait counts a wait that has just ended.

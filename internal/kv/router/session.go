@@ -111,7 +111,6 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 			}
 		}
 		if failed == nil {
-			s.deadline.extension = 0
 			return nil
 		}
 		if err := s.waitBeforeRetry(ctx, failed.Home, attempt); err != nil {
@@ -134,13 +133,8 @@ func (s *Session) BackOff(ctx context.Context, home kv.RegionID) error {
 
 func (s *Session) waitBeforeRetry(ctx context.Context, home kv.RegionID, attempt int) error {
 	delay := min(time.Millisecond<<min(attempt, 10)-time.Millisecond, maxRetryDelay)
-	s.deadline.extension = 0
 	// An attempt needs time too: one that the deadline interrupts has an unknown outcome.
-	neededTime := 2 * delay
-	if neededTime >= s.deadline.getRemaining() && home == kv.GlobalHome && s.router.isGlobalLogAvailable() {
-		s.deadline.extension = leaderChangeExtension
-	}
-	if neededTime >= s.deadline.getRemaining() {
+	if 2*delay >= s.deadline.getRemaining() {
 		return s.failAsUnavailable(home)
 	}
 	startedAt := time.Now()
@@ -345,10 +339,6 @@ func (s *Session) checkLockWait(startedAt time.Time) (time.Duration, error) {
 		return min(remaining, s.lockTimeout-elapsed), nil
 	}
 	return 0, pgerror.New(pgerrcode.LockNotAvailable, "canceling statement due to lock timeout")
-}
-
-func (r *Router) isGlobalLogAvailable() bool {
-	return r.getGlobalLogLag() <= 0 && r.Transport.IsReachable(r.FindLeader(kv.GlobalGroup))
 }
 
 // getGlobalLogLag returns how far this node's replica of the global log is behind the present. It is
