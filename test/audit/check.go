@@ -25,12 +25,14 @@ const (
 	othersKeepCommitting  promise = "others keep committing"
 	timelyRefusal         promise = "timely refusal"
 	documentedErrors      promise = "documented errors"
+	derivedRegions        promise = "derived regions"
+	noNeedlessRefusal     promise = "no needless 53400"
 )
 
 var promises = []promise{
 	durability, atomicity, truthfulErrors, convergence, strictSerializability, serializableSnapshots, noOversell,
 	noFalseRejection, committedReads, freshness, monotonicReads, boundedStaleness, cutOffRegionRejects,
-	othersKeepCommitting, timelyRefusal, documentedErrors,
+	othersKeepCommitting, timelyRefusal, documentedErrors, derivedRegions, noNeedlessRefusal,
 }
 
 // storedWrite is a write that the final state includes.
@@ -118,7 +120,10 @@ func (c *checker) resolveOutcome(t *transaction) {
 
 func (c *checker) checkFinalStates() {
 	first := c.FinalStates[0]
-	for _, state := range c.FinalStates[1:] {
+	for _, state := range c.FinalStates {
+		if state.MisplacedRowCount > 0 {
+			c.addViolation(derivedRegions, "node %d has %d rows in a wrong region", state.Node, state.MisplacedRowCount)
+		}
 		if !slices.Equal(state.Rows, first.Rows) || !slices.Equal(state.OrderIDs, first.OrderIDs) {
 			c.addViolation(convergence, "nodes %d and %d return different final states", first.Node, state.Node)
 		}

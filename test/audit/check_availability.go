@@ -21,6 +21,9 @@ func (c *checker) checkErrors() {
 		if t.SQLState != "" && !c.isExpectedError(t) {
 			c.addViolation(documentedErrors, "%v: %s", t, t.Message)
 		}
+		if t.SQLState == pgerrcode.ConfigurationLimitExceeded && !slices.Contains(refusableShapes, t.Shape) {
+			c.addViolation(noNeedlessRefusal, "%v: %s", t, t.Message)
+		}
 	}
 }
 
@@ -69,7 +72,7 @@ func (c *checker) checkRegionCuts() {
 			isInside := t.Region == f.CutOffRegion
 			isTooLate := isInside && t.Start > f.InForceAt+maxCutOffWriteTime
 			for _, home := range t.listWrittenHomes() {
-				crossesCut := isInside != (home == f.CutOffRegion)
+				crossesCut := home != unknownHome && isInside != (home == f.CutOffRegion)
 				if crossesCut || isTooLate {
 					c.addViolation(cutOffRegionRejects, "%v wrote in %s; %s was cut off at %v",
 						t, home, f.CutOffRegion, f.InForceAt)

@@ -170,6 +170,27 @@ var plantedHistories = []struct {
 	{"late refusal", []promise{timelyRefusal}, func(h *history) {
 		h.addTransaction(0, 2501).withError(failed, "58R01").UnavailableTimeout = 2 * time.Second
 	}},
+	{"serial key stored twice", []promise{noOversell}, func(h *history) {
+		ticket := rowKey{"tickets", globalHome, 1}
+		h.addTransaction(0, 1).Claim = &claim{Row: ticket}
+		h.addTransaction(0, 1).withError(unknown, "40003").Claim = &claim{Row: ticket}
+		h.storeTotal(ticket, 2)
+	}},
+	{"combined decrements applied once", []promise{durability}, func(h *history) {
+		item := rowKey{"flash_sales", "west", 0}
+		h.addTransaction(0, 1).Claim = &claim{Row: item}
+		h.addTransaction(0, 1).Claim = &claim{Row: item}
+		h.storeTotal(item, 1)
+	}},
+	{"child outside its parent's region", []promise{derivedRegions}, func(h *history) {
+		h.FinalStates[0].MisplacedRowCount = 1
+	}},
+	{"refused lock of a hot row", nil, func(h *history) {
+		h.addTransaction(0, 1).withError(failed, "53400").Shape = "read then write"
+	}},
+	{"refused decrements", []promise{noNeedlessRefusal}, func(h *history) {
+		h.addTransaction(0, 1).withError(failed, "53400").Shape = "checkout"
+	}},
 	{"internal error", []promise{documentedErrors}, func(h *history) {
 		h.addTransaction(0, 1).withError(failed, "XX000")
 	}},

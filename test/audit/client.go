@@ -34,6 +34,8 @@ type workload struct {
 	regions   []string
 	rows      rowAllocator
 	lastID    atomic.Int64
+	// lastDrawnKey is the latest key that the sequence of tickets has returned.
+	lastDrawnKey atomic.Int64
 
 	mutex        sync.Mutex
 	transactions []*transaction
@@ -55,6 +57,9 @@ func (w *workload) runClients(ctx context.Context, nodes []node, o options) {
 		}
 		for range o.writersPerNode {
 			roles = append(roles, writeShapes, readShapes)
+		}
+		for range flashSaleBuyersPerNode {
+			roles = append(roles, []shape{flashSaleShape})
 		}
 		for _, shapes := range roles {
 			c := &client{workload: w, node: n, random: rand.New(rand.NewPCG(o.seed, random.Uint64()))}

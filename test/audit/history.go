@@ -5,11 +5,22 @@ import (
 	"time"
 )
 
-// rowKey names a row, or the rows of order_lines with one id.
+// rowKey names a row, or the rows of order_lines or addresses with one id.
 type rowKey struct {
 	Table string
 	Home  string // a region, or globalHome
 	ID    int
+}
+
+// unknownHome stands for a home that the server chooses.
+const unknownHome = "unknown"
+
+// getActualHome returns where the row is stored.
+func (k rowKey) getActualHome() string {
+	if k.Table == "addresses" || k.Table == "tickets" {
+		return unknownHome
+	}
+	return k.Home
 }
 
 // outcome is what a client was told about its transaction.
@@ -77,11 +88,11 @@ func (t *transaction) String() string {
 func (t *transaction) listWrittenHomes() (homes []string) {
 	for _, w := range t.Writes {
 		if !w.IsRolledBack {
-			homes = append(homes, w.Row.Home)
+			homes = append(homes, w.Row.getActualHome())
 		}
 	}
 	if t.Claim != nil && !t.Claim.IsRejected {
-		homes = append(homes, t.Claim.Row.Home)
+		homes = append(homes, t.Claim.Row.getActualHome())
 	}
 	if t.OrderHome != "" {
 		homes = append(homes, t.OrderHome)
@@ -107,6 +118,8 @@ type finalState struct {
 	// Rows omits the unchanged rows.
 	Rows     []finalRow
 	OrderIDs []int64
+	// MisplacedRowCount counts the rows outside the region of their parent, or the one that their key generates.
+	MisplacedRowCount int
 }
 
 // finalRow holds the sum of a row's writes, or the number of its granted claims.

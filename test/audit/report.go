@@ -42,7 +42,7 @@ func printOutcomes(h *history) error {
 		readCount += len(t.Reads)
 	}
 	var errs []error
-	for _, s := range slices.Concat(writeShapes, readShapes, []shape{{name: probeShape}}) {
+	for _, s := range slices.Concat(writeShapes, readShapes, []shape{flashSaleShape, {name: probeShape}}) {
 		commitCount := counts[s.name][""]
 		delete(counts[s.name], "")
 		fmt.Printf("%-24s %6d committed, errors %v\n", s.name, commitCount, counts[s.name])

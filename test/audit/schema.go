@@ -25,8 +25,11 @@ const (
 type supply struct{ unitCount, claimsPerRow int }
 
 var supplies = map[string]supply{
-	"sales":   {unitCount: 10, claimsPerRow: 25},
-	"coupons": {unitCount: 1, claimsPerRow: 4},
+	"sales":       {unitCount: 10, claimsPerRow: 25},
+	"coupons":     {unitCount: 1, claimsPerRow: 4},
+	"flash_sales": {unitCount: 40, claimsPerRow: 70},
+	"vouchers":    {unitCount: 1, claimsPerRow: 4},
+	"tickets":     {unitCount: 1}, // The sequence allocates its rows.
 }
 
 func createSchema(ctx context.Context, connection *pgx.Conn, regions []string, rowCount int) error {
@@ -39,12 +42,12 @@ func createSchema(ctx context.Context, connection *pgx.Conn, regions []string, r
 	)
 	script := fmt.Sprintf(`
 		CREATE TABLE stock %[1]s %[3]s; CREATE TABLE accounts %[1]s %[3]s; CREATE TABLE carts %[1]s %[3]s;
-		CREATE TABLE sales %[1]s %[3]s; CREATE TABLE products %[1]s %[4]s;
+		CREATE TABLE sales %[1]s %[3]s; CREATE TABLE flash_sales %[1]s %[3]s; CREATE TABLE products %[1]s %[4]s;
 		CREATE TABLE orders %[2]s %[3]s; CREATE TABLE global_orders %[2]s %[4]s;
 		CREATE TABLE order_lines (region text, id int, amount bigint, PRIMARY KEY (region, id, amount)) %[3]s;
 		CREATE TABLE coupons (region text, order_id bigint, id int UNIQUE, PRIMARY KEY (region, order_id)) %[3]s`,
 		quantity, order, byRow, global)
-	if _, err := connection.Exec(ctx, script); err != nil {
+	if _, err := connection.Exec(ctx, script+";"+localitySchema); err != nil {
 		return err
 	}
 	const fill = " SELECT region, id, $1::bigint FROM unnest($2::text[]) region, generate_series(0, $3::int) id"
@@ -53,6 +56,9 @@ func createSchema(ctx context.Context, connection *pgx.Conn, regions []string, r
 	batch.Queue("INSERT INTO accounts"+fill, initialValue, regions, rowCount)
 	batch.Queue("INSERT INTO products"+fill, initialValue, []string{globalHome}, rowCount)
 	batch.Queue("INSERT INTO sales"+fill, supplies["sales"].unitCount, regions, rowCount)
+	batch.Queue("INSERT INTO flash_sales"+fill, supplies["flash_sales"].unitCount, regions, rowCount)
+	batch.Queue(`INSERT INTO customers SELECT region, id, region
+		FROM unnest($1::text[]) region, generate_series(0, $2::int) id`, regions, rowCount)
 	return connection.SendBatch(ctx, &batch).Close()
 }
 
@@ -80,7 +86,7 @@ func checkEscrowIsUsed(ctx context.Context, connection *pgx.Conn, region string)
 // formatQuery returns a query for a row's value. Its parameters, the home and the id, follow parameterCount others.
 func formatQuery(table string, parameterCount int) string {
 	value := "available"
-	if table == "order_lines" {
+	if table == "order_lines" || table == "addresses" {
 		value = fmt.Sprintf("(%d - sum(amount))::bigint", initialValue)
 	}
 	return fmt.Sprintf("SELECT %s FROM %s WHERE region = $%d AND id = $%d",
@@ -95,10 +101,14 @@ func readFinalState(ctx context.Context, n node) (state finalState, err error) {
 	defer connection.Close(ctx)
 
 	query := fmt.Sprintf(`SELECT * FROM (
-		SELECT 'coupons' AS name, '%s' AS region, id, count(*) AS total FROM coupons GROUP BY id
-		UNION ALL SELECT 'sales', region, id, %d - available FROM sales
+		SELECT 'coupons' AS name, '%[1]s' AS region, id, count(*) AS total FROM coupons GROUP BY id
+		UNION ALL SELECT 'tickets', '%[1]s', id + 0, count(*) FROM tickets GROUP BY id + 0
+		UNION ALL SELECT 'vouchers', region, id, count(*) FROM vouchers GROUP BY region, id
+		UNION ALL SELECT 'sales', region, id, %[2]d - available FROM sales
+		UNION ALL SELECT 'flash_sales', region, id, %[3]d - available FROM flash_sales
+		UNION ALL SELECT 'addresses', region, id, sum(amount)::bigint FROM addresses GROUP BY region, id
 		UNION ALL SELECT 'order_lines', region, id, sum(amount)::bigint FROM order_lines GROUP BY region, id`,
-		globalHome, supplies["sales"].unitCount)
+		globalHome, supplies["sales"].unitCount, supplies["flash_sales"].unitCount)
 	for _, table := range []string{"stock", "accounts", "carts", "products"} {
 		query += fmt.Sprintf(" UNION ALL SELECT '%[1]s', region, id, %[2]d - available FROM %[1]s", table, initialValue)
 	}
@@ -108,6 +118,9 @@ func readFinalState(ctx context.Context, n node) (state finalState, err error) {
 		return result, err
 	})
 	if err != nil {
+		return state, err
+	}
+	if err := connection.QueryRow(ctx, misplacedRowQuery).Scan(&state.MisplacedRowCount); err != nil {
 		return state, err
 	}
 	rows, _ = connection.Query(ctx, "SELECT id FROM orders UNION ALL SELECT id FROM global_orders ORDER BY 1")

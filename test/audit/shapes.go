@@ -18,6 +18,9 @@ type shape struct {
 const (
 	probeShape       = "probe"
 	interruptedShape = "interrupted"
+
+	flashSaleInterval      = time.Second
+	flashSaleBuyersPerNode = 3
 )
 
 var writeShapes = []shape{
@@ -38,8 +41,20 @@ var writeShapes = []shape{
 	{"sale after a read", func(c *client) error { return c.runBlock(c.readThenBuyItem, c.insertOrder) }},
 	{"unique key", (*client).redeemCoupon},
 	{"unique key in a block", func(c *client) error { return c.runBlock(c.insertOrder, c.redeemCoupon) }},
+	{"serial key", func(c *client) error { return c.runBlock(c.drawTicket, c.insertOrder) }},
+	{"explicit key or setval", (*client).overrideSequence},
+	{"generated region", (*client).insertVoucher},
+	{"child or move of parent", (*client).changeCustomer},
 	{interruptedShape, (*client).interruptTransaction},
 }
+
+// refusableShapes are the blocks that lock a row or read its counter, and write. Only they may get 53400.
+var refusableShapes = []string{
+	"returning in a block", "upsert in a block", "read then write", "write skew", "scan then insert",
+	"sale in a block", "sale after a read",
+}
+
+var flashSaleShape = shape{"flash sale", (*client).joinFlashSale}
 
 var readShapes = []shape{
 	{"query", (*client).runTimedQuery},
@@ -63,7 +78,7 @@ const (
 var (
 	decrementedTables = []string{"stock", "stock", "stock", "stock", "stock", "stock", "accounts", "products"}
 	assignedTables    = []string{"stock", "stock", "accounts", "accounts", "accounts", "accounts", "products"}
-	queriedTables     = []string{"stock", "stock", "stock", "accounts", "products", "carts", "order_lines"}
+	queriedTables     = []string{"stock", "stock", "stock", "accounts", "products", "carts", "order_lines", "addresses"}
 )
 
 // newProbe returns a write without conflicts, which measures the availability of home.
@@ -191,6 +206,20 @@ func (c *client) buyItem() error {
 	c.current.Claim = c.rows.allocateClaim("sales", c.pickHome("sales"))
 	row := c.current.Claim.Row
 	statement := strings.ReplaceAll(c.pickDecrement(), "{table}", "sales") + pickOne(c.random, "", "", " RETURNING *")
+	return c.executeClaim(pgerrcode.CheckViolation, statement, row.Home, row.ID, 1)
+}
+
+// joinFlashSale sends the same statement at the same moment as the other buyers, so the row's home combines them.
+func (c *client) joinFlashSale() error {
+	saleIndex := int(c.readClock()/flashSaleInterval) + 1
+	time.Sleep(time.Duration(saleIndex)*flashSaleInterval - c.readClock())
+	c.current.Start = c.readClock()
+	c.current.Claim = c.rows.allocateClaim("flash_sales", c.regions[saleIndex%len(c.regions)])
+	row := c.current.Claim.Row
+	statement := strings.ReplaceAll(plainDecrement, "{table}", "flash_sales")
+	if row.ID%2 == 0 {
+		statement += guard
+	}
 	return c.executeClaim(pgerrcode.CheckViolation, statement, row.Home, row.ID, 1)
 }
 
