@@ -54,6 +54,7 @@ had been charged 6 scanned rows, and costs 6 to 19. It is now charged 10. [perfo
 ## Executor
 
 Milliseconds with one change removed, in two rounds on a separate machine whose speed varied by 40% between runs. So only the first and the last row show a gain.
+The other two changes were removed. The executor was not measured without both.
 
 | Change | Query | With it | Without it |
 | --- | --- | --- | --- |

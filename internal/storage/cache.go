@@ -61,8 +61,6 @@ type pageScan struct {
 	rest       kv.Span
 	reverse    bool
 	isFinished bool
-	// isLong is set if the scan has visited all of the previous page.
-	isLong bool
 	// key and bound are buffers, for the visited key and for the end of rest that moves.
 	key, bound []byte
 }
@@ -81,10 +79,6 @@ func (c *cachedIndex) scanPage(s *pageScan, visit func([]byte, kv.Row, hlc.Times
 		return false
 	}
 	row, lastRow, step, bound := covering.countRowsBelow(start), covering.countRowsBelow(end)-1, 1, covering.getEnd()
-	if s.isLong {
-		covering.prefetchEntries()
-	}
-	s.isLong = row == 0 && lastRow == covering.countRows()-1
 	if s.reverse {
 		row, lastRow, step, bound = lastRow, row, -1, covering.getStart()
 	}

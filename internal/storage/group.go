@@ -73,7 +73,7 @@ func (g *GroupStore) Scan(span kv.Span, reverse bool, visit func([]byte, kv.Row,
 	}
 	scan := pageScanPool.Get().(*pageScan)
 	defer pageScanPool.Put(scan)
-	scan.rest, scan.reverse, scan.isFinished, scan.isLong = span, reverse, false, false
+	scan.rest, scan.reverse, scan.isFinished = span, reverse, false
 	for index.scanPage(scan, visit) {
 	}
 	if scan.isFinished {

@@ -69,8 +69,6 @@ func (p *page) markReferenced() {
 // prefetchSlots loads what a search reads. The layout shares its cache line with the start of data.
 func (p *page) prefetchSlots() { prefetch.Slice(p.data[:prefetchedSlotBytes]) }
 
-func (p *page) prefetchEntries() { prefetch.Slice(p.data[p.entriesOffset-1:]) }
-
 // prefetchRow loads the entry that a search for key reads first. key is at or above the start.
 func (p *page) prefetchRow(key []byte) {
 	if bytes.Compare(key, p.getEnd()) < 0 {

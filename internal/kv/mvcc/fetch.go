@@ -18,8 +18,6 @@ const (
 	maxRequestBytes = 8 << 20
 	// maxReusedRows bounds the slices that a Fetched keeps for its next use.
 	maxReusedRows = 256
-	// maxReusedPairs has room for the largest page of a local scan, which would otherwise grow it anew each time.
-	maxReusedPairs = 4096
 	// minProbedKeys is the size from which a read of keys first probes the spans that cover them.
 	minProbedKeys = 256
 )
@@ -73,7 +71,7 @@ func (f *Fetched) Reset() {
 	f.epoch, f.isPinned, f.chunks = 0, false, nil
 	f.rows = recycleSlice(f.rows, maxReusedRows)
 	f.pages = recycleSlice(f.pages, maxReusedRows)
-	f.pairs = recycleSlice(f.pairs, maxReusedPairs)
+	f.pairs = recycleSlice(f.pairs, maxReusedRows)
 }
 
 func recycleSlice[T any](elements []T, maxCapacity int) []T {
