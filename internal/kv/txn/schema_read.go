@@ -2,8 +2,10 @@ package txn
 
 import (
 	"bytes"
+	"context"
 	"slices"
 
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
@@ -65,4 +67,51 @@ func (t *transaction) listGlobalReads() []protocol.Read {
 // hasReadRows reports whether the transaction has read more than the schema version.
 func (t *transaction) hasReadRows() bool {
 	return len(t.reads) > 1 || (len(t.reads) == 1 && !t.hasReadSchema)
+}
+
+// schemaVersion is a session's last read of kv.SchemaVersionKey.
+type schemaVersion struct {
+	read       [1]protocol.Read
+	value      int64
+	lastChange hlc.Timestamp
+}
+
+// GetSchemaVersion implements kv.Txn.
+func (t *transaction) GetSchemaVersion(ctx context.Context) (int64, error) {
+	if written := t.writes.find(kv.SchemaVersionKey, t.writes.getPosition()); written != nil {
+		version, _ := written.Value.GetInt(1)
+		return version, t.failure
+	}
+	if err := t.prepareToRead(ctx, false); err != nil || t.hasReadSchema {
+		return t.session.schema.value, err
+	}
+	if t.isCachedSchemaCurrent() {
+		t.addRead(protocol.Read{Span: t.session.schema.read[0].Span, Columns: kv.AllColumns, Timestamp: t.snapshot})
+		t.newestGlobalChange = max(t.newestGlobalChange, t.session.schema.lastChange)
+	} else {
+		var rows [1]kv.Row
+		keys := [][]byte{kv.SchemaVersionKey}
+		if err := t.Get(ctx, keys, kv.ReadOptions{Columns: kv.AllColumns}, rows[:]); err != nil {
+			return 0, err
+		}
+		t.session.schema.read[0] = protocol.Read{
+			Span: kv.Span{Start: kv.SchemaVersionKey}, Columns: kv.AllColumns, Timestamp: t.snapshot,
+		}
+		t.session.schema.value, _ = rows[0].GetInt(1)
+		t.session.schema.lastChange = t.newestGlobalChange
+	}
+	t.hasReadSchema, t.statement.readsSchema = true, true
+	if err := t.maybeAwaitSkippedPrepares(ctx); err != nil {
+		return 0, err
+	}
+	return t.session.schema.value, t.commitWaitForReads(ctx)
+}
+
+func (t *transaction) isCachedSchemaCurrent() bool {
+	readAt := t.session.schema.read[0].Timestamp
+	if readAt == 0 || readAt > t.snapshot || t.history.globalConflictCount >= globalConflictsBeforeLocking {
+		return false
+	}
+	validThrough, _ := t.gateway.host.ValidateGlobalReads(t.session.schema.read[:], t.snapshot)
+	return validThrough == t.snapshot
 }

@@ -1,0 +1,180 @@
+package protocol
+
+import (
+	"bytes"
+	"slices"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/transport"
+)
+
+// MaxInlineScanRows is the size of the first page that a gateway asks for. A larger scan gets a goroutine,
+// so that it does not delay its connection.
+const MaxInlineScanRows = 128
+
+// Cursor asks for one page of a span.
+type Cursor struct {
+	Span    kv.Span
+	Reverse bool
+	// Limit is the positive maximum number of rows.
+	Limit int
+}
+
+// Code implements codec.Message.
+func (s *Cursor) Code(c *codec.Codec) {
+	s.Span.Code(c)
+	codec.Bool(c, &s.Reverse)
+	codec.Int(c, &s.Limit)
+}
+
+// Split divides the span at a page's boundary. rest is the zero Span if boundary is nil.
+func (s *Cursor) Split(boundary []byte) (covered, rest kv.Span) {
+	if boundary == nil {
+		return s.Span, kv.Span{}
+	}
+	lower, upper := kv.Span{Start: s.Span.Start, End: boundary}, kv.Span{Start: boundary, End: s.Span.End}
+	if s.Reverse {
+		return upper, lower
+	}
+	return lower, upper
+}
+
+// GetBoundaryAfter returns the boundary of a page that ends with lastKey.
+func (s *Cursor) GetBoundaryAfter(lastKey []byte) []byte {
+	if s.Reverse {
+		return slices.Clip(lastKey)
+	}
+	return append(slices.Clip(lastKey), 0)
+}
+
+// Precedes reports whether the cursor reaches key before other.
+func (s *Cursor) Precedes(key, other []byte) bool {
+	if s.Reverse {
+		key, other = other, key
+	}
+	return bytes.Compare(key, other) < 0
+}
+
+// ReadRequest reads Keys and Cursors, and verifies that Checks are the same at Timestamp.
+// A request that locks ignores the timestamps and reads at the leader's clock.
+type ReadRequest struct {
+	Group   kv.GroupID
+	Keys    [][]byte
+	Cursors []Cursor
+	Checks  []Read
+	Columns kv.ColumnSet
+	// Join lets another node add Response.Joined to the pages of Cursors.
+	Join kv.IndexJoin
+
+	Timestamp hlc.Timestamp
+	// OldestTimestamp, if set, lets the replica lower Timestamp that far instead of waiting.
+	OldestTimestamp hlc.Timestamp
+	// UncertaintyLimit bounds the timestamps of commits acknowledged before the transaction began.
+	// While it exceeds Timestamp only the leader can answer (S5).
+	UncertaintyLimit hlc.Timestamp
+	// ObservedTimestamp is Response.LeaderTime of the transaction's first read in Group, or zero.
+	ObservedTimestamp hlc.Timestamp
+	// MaySkipPrepares lets a leader answer below prepares that cannot have been acknowledged (S18).
+	MaySkipPrepares bool
+
+	Txn TxnID
+	// LockRows takes an exclusive lock on each of Keys and on each row of a page.
+	LockRows kv.LockPolicy
+	// UsedColumns, unless empty, let LockRows on one key lock only those columns, beside escrow holds.
+	UsedColumns kv.ColumnSet
+	// Guards and Constraints may accompany LockRows on one key. If one is certainly false, the response may be
+	// NoRow or Violated, as for an EscrowRequest, without a lock.
+	Guards, Constraints []kv.Condition
+	// LockShared takes a shared lock on Columns of each of Keys and of each covered span.
+	LockShared bool
+	// LockSpans makes both kinds of lock apply to whole spans: the covered ones, and kv.CoverKeys(Keys).
+	LockSpans bool
+	// LockAhead extends the span locks from the returned pages to the whole spans of Cursors.
+	LockAhead bool
+	// MayPrecede lets row locks and shared locks precede the escrow holds of global transactions (S16).
+	MayPrecede bool
+	// IsGlobalTxn is set if the transaction will commit through the global log.
+	IsGlobalTxn bool
+	// ReportsStall allows the status Stalled.
+	ReportsStall bool
+	Priority     Priority
+	// ExpectsWait is set if the locks are likely held. It only selects the method.
+	ExpectsWait bool
+	// VerifiesLocks asks only whether Txn has held the row locks in each of Checks since its timestamp.
+	VerifiesLocks bool
+
+	// Memory, unless nil, is where a replica on the same node builds the response. It is not sent.
+	Memory *ReadMemory
+}
+
+// TakesLocks reports whether the request needs the leader's lock table.
+func (r *ReadRequest) TakesLocks() bool {
+	return r.LockRows != kv.NoLock || r.LockShared || r.VerifiesLocks
+}
+
+// Route implements Request.
+func (r *ReadRequest) Route() (kv.GroupID, transport.Method) {
+	if r.ExpectsWait {
+		return r.Group, MethodContendedRead
+	}
+	return r.Group, MethodRead
+}
+
+// Code implements codec.Message.
+func (r *ReadRequest) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Group)
+	codec.Slice(c, &r.Keys, codec.Bytes)
+	codec.Messages(c, &r.Cursors)
+	codec.Messages(c, &r.Checks)
+	codeColumns(c, &r.Columns)
+	codec.Bytes(c, &r.Join.KeyRecipe)
+	codeColumns(c, &r.Join.Columns)
+	codec.Int(c, &r.Timestamp)
+	codec.Int(c, &r.OldestTimestamp)
+	codec.Int(c, &r.UncertaintyLimit)
+	codec.Int(c, &r.ObservedTimestamp)
+	codec.Bool(c, &r.MaySkipPrepares)
+	r.Txn.Code(c)
+	codec.Uint(c, &r.LockRows)
+	codeColumns(c, &r.UsedColumns)
+	codec.Messages(c, &r.Guards)
+	codec.Messages(c, &r.Constraints)
+	codec.Bool(c, &r.LockShared)
+	codec.Bool(c, &r.LockSpans)
+	codec.Bool(c, &r.LockAhead)
+	codec.Bool(c, &r.MayPrecede)
+	codec.Bool(c, &r.IsGlobalTxn)
+	codec.Bool(c, &r.ReportsStall)
+	r.Priority.Code(c)
+	codec.Bool(c, &r.ExpectsWait)
+	codec.Bool(c, &r.VerifiesLocks)
+}
+
+// GetFirstKey returns the start of the first of Spans.
+func (r *ReadRequest) GetFirstKey() []byte {
+	for span := range r.Spans {
+		return span.Start
+	}
+	return nil
+}
+
+// Spans iterates over everything that the request examines.
+func (r *ReadRequest) Spans(yield func(kv.Span) bool) {
+	for _, key := range r.Keys {
+		if !yield(kv.Span{Start: key}) {
+			return
+		}
+	}
+	for i := range r.Cursors {
+		if !yield(r.Cursors[i].Span) {
+			return
+		}
+	}
+	for i := range r.Checks {
+		if !yield(r.Checks[i].Span) {
+			return
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+// pageSource says where the next page of a scan comes from.
+type pageSource struct {
+	call *readCall
+	// cursor has the scan's whole span, which groupBoundary, if set, divides between groups.
+	cursor        protocol.Cursor
+	groupBoundary []byte
+}
+
+// Scan implements kv.Txn.
+func (t *transaction) Scan(ctx context.Context, scans []kv.Scan, options kv.ReadOptions) error {
+	if options.Lock == kv.LockWait && len(scans) == 1 {
+		if err := t.maybeWaitForBatchSlot(ctx, scans[0]); err != nil {
+			return err
+		}
+		if isLocked, err := t.maybeLockAhead(ctx, scans[0]); err != nil {
+			return err
+		} else if isLocked {
+			options.Lock, options.LockShared = kv.NoLock, false
+			options.IsUntracked, options.Columns = true, kv.AllColumns
+		}
+	}
+	sources := slices.Grow(t.session.pageSources, len(scans))[:len(scans)]
+	defer func() { t.session.pageSources = recycleSlice(sources) }()
+	for i := range scans {
+		scan := &scans[i]
+		scan.Done = scan.Done || scan.Span.IsEmpty()
+		if !scan.Done {
+			span := kv.Span{Start: t.copyReadKey(scan.Span.Start), End: t.copyReadKey(scan.Span.End)}
+			sources[i].cursor = protocol.Cursor{Span: span, Reverse: scan.Reverse, Limit: t.getPageLimit(scan)}
+		}
+		clear(scan.Pairs)
+		scan.Pairs = scan.Pairs[:0]
+	}
+	return t.read(ctx, options, func(batch *readBatch) {
+		for i := range sources {
+			if source := &sources[i]; !scans[i].Done {
+				clipped := source.cursor
+				group, boundary := t.gateway.router.RouteSpan(clipped.Span, clipped.Reverse)
+				clipped.Span, _ = clipped.Split(boundary)
+				source.call, source.groupBoundary = batch.findCall(group, clipped.Span.Start), boundary
+				source.call.read.Cursors = append(source.call.read.Cursors, clipped)
+			}
+		}
+	}, func() {
+		for i := range sources {
+			if source := &sources[i]; source.call != nil {
+				t.consumePage(&scans[i], source.call, &source.cursor, source.groupBoundary, options)
+			}
+		}
+	})
+}
+
+// getPageLimit starts a scan with a small page, since most are short, and then takes larger ones.
+func (t *transaction) getPageLimit(scan *kv.Scan) int {
+	limit := min(max(8*len(scan.Pairs), protocol.MaxInlineScanRows), maxPageRows)
+	if t.isRemote(kv.GetPartition(scan.Span.Start).Home) {
+		limit = maxRemotePageRows
+	}
+	if scan.Limit > 0 {
+		return min(scan.Limit, limit)
+	}
+	return limit
+}
+
+func (t *transaction) consumePage(scan *kv.Scan, source *readCall, cursor *protocol.Cursor, groupBoundary []byte,
+	options kv.ReadOptions) {
+	page := source.Response.Pages[source.consumedCount]
+	source.consumedCount++
+	if page.Boundary == nil {
+		page.Boundary = groupBoundary
+	}
+	page = t.writes.overlay(page, cursor, t.getVisiblePosition(options))
+	// The recorded read must not keep the whole response alive.
+	covered, rest := cursor.Split(bytes.Clone(page.Boundary))
+	scan.Pairs, scan.Done = append(scan.Pairs, page.Pairs...), page.Boundary == nil
+	if !scan.Done {
+		scan.Span = rest
+	}
+	if options.IsUntracked {
+		return
+	}
+	if options.Lock != kv.LockSkipLocked {
+		t.recordRead(source, covered)
+		return
+	}
+	// The caller asked for an incomplete view, so it depends on the returned rows only.
+	for _, pair := range page.Pairs {
+		t.recordRead(source, kv.Span{Start: pair.Key})
+	}
+}
