@@ -2,7 +2,6 @@ package sql
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"regionsql/internal/kv"
@@ -21,19 +20,5 @@ func (e *Engine) callPeers(ctx context.Context, peers []kv.NodeID, method transp
 	timeout time.Duration) map[kv.NodeID][]byte {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	var calls sync.WaitGroup
-	var mutex sync.Mutex
-	replies := map[kv.NodeID][]byte{}
-	for _, node := range peers {
-		calls.Go(func() {
-			reply, err := e.config.Transport.Call(ctx, node, transport.Control, method, request)
-			if err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				replies[node] = reply
-			}
-		})
-	}
-	calls.Wait()
-	return replies
+	return e.config.Transport.CallNodes(ctx, peers, transport.Control, method, request)
 }

@@ -3,7 +3,6 @@ package host
 import (
 	"context"
 	"math"
-	"sync"
 	"time"
 
 	"regionsql/internal/hlc"
@@ -97,18 +96,9 @@ func (h *Host) PollNodes(
 ) map[kv.NodeID][]byte {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	var calls sync.WaitGroup
-	var mutex sync.Mutex
-	replies := map[kv.NodeID][]byte{}
-	for _, node := range nodes {
-		calls.Go(func() {
-			if reply, err := h.Transport.Call(ctx, node.ID, transport.Bulk, method, payload); err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				replies[node.ID] = reply
-			}
-		})
+	ids := make([]kv.NodeID, len(nodes))
+	for i, node := range nodes {
+		ids[i] = node.ID
 	}
-	calls.Wait()
-	return replies
+	return h.Transport.CallNodes(ctx, ids, transport.Bulk, method, payload)
 }

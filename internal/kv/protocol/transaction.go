@@ -179,9 +179,6 @@ func (h *Hold) Code(c *codec.Codec) {
 	codec.Messages(c, &h.Constraints)
 }
 
-// GuardColumns returns the columns that a "0 rows" answer depends on.
-func (h *Hold) GuardColumns() kv.ColumnSet { return GetConditionColumns(h.Guards) }
-
 // GetColumns returns the columns that a grant depends on.
 func (h *Hold) GetColumns() kv.ColumnSet {
 	columns := GetConditionColumns(h.Guards) | GetConditionColumns(h.Constraints)

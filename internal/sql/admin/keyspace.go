@@ -26,7 +26,7 @@ type sharedColumn struct {
 
 func describeKeyspaces(catalog *schema.Catalog, regions []string) *keyspaces {
 	described := &keyspaces{version: catalog.Version, columns: map[uint32][]sharedColumn{}}
-	for _, relation := range catalog.FilterTables(func(t *schema.Table) bool { return t.Kind == schema.TableKind }) {
+	for _, relation := range catalog.ListBaseTables() {
 		for _, index := range table.NewLayout(relation, regions).Indexes {
 			columns := listKeyColumns(index)
 			if shared, exists := described.columns[index.Keyspace]; exists {

@@ -29,7 +29,7 @@ func (e *RegionEditor) ListTables(ctx context.Context) (catalog *schema.Catalog,
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, relation := range catalog.FilterTables(func(t *schema.Table) bool { return t.Kind == schema.TableKind }) {
+	for _, relation := range catalog.ListBaseTables() {
 		if layout := table.NewLayout(relation, e.manager.getRegions(catalog)); slices.Contains(layout.Homes, e.region) {
 			layouts = append(layouts, layout)
 		}
@@ -88,18 +88,14 @@ func (e *RegionEditor) CheckIntegrity(ctx context.Context, report func(line stri
 	return nil
 }
 
-func getHomeSpan(index *table.Index, home kv.RegionID) kv.Span {
-	return kv.PrefixSpan(index.AppendPrefix(nil, home))
-}
-
 func (e *RegionEditor) planIndexPasses(layout *table.Layout) (passes []integrityPass) {
 	for position, index := range layout.Indexes {
 		if !index.IsPrimary() {
-			passes = append(passes, integrityPass{layout.Table, getHomeSpan(index, e.region),
+			passes = append(passes, integrityPass{layout.Table, index.GetHomeSpan(e.region),
 				func(c *dml.IntegrityChecker, pairs []kv.Pair) error { return c.RepairStaleEntries(position, pairs) }})
 		}
 		if !index.IsPrimary() || index.SpansHomes && !index.Hidden {
-			passes = append(passes, integrityPass{layout.Table, getHomeSpan(layout.Primary(), e.region),
+			passes = append(passes, integrityPass{layout.Table, layout.Primary().GetHomeSpan(e.region),
 				func(c *dml.IntegrityChecker, pairs []kv.Pair) error {
 					return c.RepairMissingEntries(position, pairs)
 				}})
@@ -116,7 +112,7 @@ func (e *RegionEditor) planReferencePasses(parent, child *table.Layout,
 		homes = []kv.RegionID{e.region} // A child has the home of its parent.
 	}
 	for _, home := range homes {
-		passes = append(passes, integrityPass{child.Table, getHomeSpan(child.Primary(), home),
+		passes = append(passes, integrityPass{child.Table, child.Primary().GetHomeSpan(home),
 			func(c *dml.IntegrityChecker, pairs []kv.Pair) error { return c.FindOrphans(key, pairs) }})
 	}
 	return passes

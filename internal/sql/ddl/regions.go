@@ -153,7 +153,7 @@ func (e *RegionEditor) requireNoRows(ctx context.Context, txn kv.Txn, layout *ta
 		pgerror.Raise(refusal)
 	}
 	refusal.Hint = "Delete those rows, or update their region column."
-	scans := []kv.Scan{{Span: kv.PrefixSpan(layout.Primary().AppendPrefix(nil, e.region)), Limit: 1}}
+	scans := []kv.Scan{{Span: layout.Primary().GetHomeSpan(e.region), Limit: 1}}
 	pgerror.Raise(table.VisitPairs(ctx, txn, scans, kv.ReadOptions{}, func(kv.Pair) error { return refusal }))
 }
 

@@ -230,6 +230,11 @@ func (c *Catalog) FilterTables(matches func(*Table) bool) []*Table {
 	return listDescriptors(c, matches)
 }
 
+// ListBaseTables returns the relations of all databases whose kind is TableKind.
+func (c *Catalog) ListBaseTables() []*Table {
+	return c.FilterTables(func(t *Table) bool { return t.Kind == TableKind })
+}
+
 // ListOwnedSequences returns the sequences that belong to columns of the table oid.
 func (c *Catalog) ListOwnedSequences(oid OID) []*Table {
 	return c.FilterTables(func(t *Table) bool { return t.Sequence != nil && t.Sequence.OwnerTable == oid })

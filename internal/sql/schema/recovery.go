@@ -15,7 +15,7 @@ func (e *Editor) SkipLostIdentifiers(recoveryID int64) {
 	}
 	e.recoveryID, e.hasReservedOIDs = recoveryID, true
 	e.nextOID += maxLostOIDCount
-	for _, relation := range e.FilterTables(func(t *Table) bool { return t.Kind == TableKind }) {
+	for _, relation := range e.ListBaseTables() {
 		if relation.Change != nil {
 			// Writers may have followed a lost publication or rollback of the change.
 			relation = relation.CloneWithoutChange()

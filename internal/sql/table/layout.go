@@ -202,11 +202,16 @@ func (x *Index) AppendPrefix(buffer []byte, home kv.RegionID) []byte {
 	return kv.AppendIndexPrefix(buffer, kv.Partition{Home: home, Class: x.Layout.Table.Locality.Partition.Class}, x.Keyspace, x.StorageID)
 }
 
+// GetHomeSpan returns the span of the entries of x in home.
+func (x *Index) GetHomeSpan(home kv.RegionID) kv.Span {
+	return kv.PrefixSpan(x.AppendPrefix(nil, home))
+}
+
 // ListSpans returns one span of all entries for each of Layout.Homes.
 func (x *Index) ListSpans() []kv.Span {
 	spans := make([]kv.Span, len(x.Layout.Homes))
 	for i, home := range x.Layout.Homes {
-		spans[i] = kv.PrefixSpan(x.AppendPrefix(nil, home))
+		spans[i] = x.GetHomeSpan(home)
 	}
 	return spans
 }

@@ -75,7 +75,7 @@ func (r *sampledRows) takeColumn(values []sampledValue, pageIndex int) []sampled
 func analyzeTable(layout *table.Layout, homes []kv.RegionID, scan ScanFunc) (*Table, error) {
 	var spans []kv.Span
 	for _, home := range homes {
-		spans = append(spans, getHomeSpan(layout, home))
+		spans = append(spans, layout.Primary().GetHomeSpan(home))
 	}
 	sampled, err := takeSample(spans, scan, newRowConverter(layout).convertRows)
 	if err != nil {
@@ -87,10 +87,6 @@ func analyzeTable(layout *table.Layout, homes []kv.RegionID, scan ScanFunc) (*Ta
 		delete(result.Columns, layout.Table.Locality.RegionColumn)
 	}
 	return result, nil
-}
-
-func getHomeSpan(layout *table.Layout, home kv.RegionID) kv.Span {
-	return kv.PrefixSpan(layout.Primary().AppendPrefix(nil, home))
 }
 
 func summarizeSample(layout *table.Layout, sampled sample[sampledRows]) *Table {

@@ -100,7 +100,7 @@ func (c *Collector) Run(ctx context.Context,
 			continue // The health report names the cause.
 		}
 		c.removeDroppedTables(catalog)
-		for _, relation := range catalog.FilterTables(func(t *schema.Table) bool { return t.Kind == schema.TableKind }) {
+		for _, relation := range catalog.ListBaseTables() {
 			c.refreshIfExpired(ctx, catalog, relation)
 		}
 	}
@@ -151,7 +151,7 @@ func (c *Collector) sampleTable(catalog *schema.Catalog, relation *schema.Table,
 	layout := table.NewLayout(relation, catalog.GetRegions(c.store.InitialRegions()))
 	homes := slices.DeleteFunc(slices.Clone(layout.Homes), func(home kv.RegionID) bool {
 		return layout.IsRemote(home, c.store.LocalRegion()) ||
-			scan([]kv.Scan{{Span: getHomeSpan(layout, home), Limit: 1}}) != nil
+			scan([]kv.Scan{{Span: layout.Primary().GetHomeSpan(home), Limit: 1}}) != nil
 	})
 	if len(homes) == 0 {
 		return nil
