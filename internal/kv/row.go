@@ -112,6 +112,11 @@ func (f *FieldReader) SeekColumn(column ColumnID) bool {
 	return f.Column == column
 }
 
+func (f *FieldReader) hasSameField(other *FieldReader) bool {
+	return f.Column == other.Column && f.IsBytes == other.IsBytes &&
+		f.Int == other.Int && bytes.Equal(f.Bytes, other.Bytes)
+}
+
 func (f *FieldReader) nextIn(columns ColumnSet) bool {
 	for f.Next() {
 		if f.Column.Set()&columns != 0 {
@@ -139,8 +144,8 @@ func EqualColumns(a, b Row, columns ColumnSet) bool {
 	}
 	left, right := a.Fields(), b.Fields()
 	for left.nextIn(columns) {
-		if !right.nextIn(columns) || left.Column != right.Column || left.IsBytes != right.IsBytes ||
-			left.Int != right.Int || !bytes.Equal(left.Bytes, right.Bytes) {
+		hasField := right.nextIn(columns)
+		if !hasField || !left.hasSameField(&right) {
 			return false
 		}
 	}

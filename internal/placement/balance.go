@@ -103,7 +103,14 @@ func (p *planner) rankSpareNodes(busy *nodeLoad, loads regionLoad) regionLoad {
 func (p *planner) shedLoad(busy, spare *nodeLoad) bool {
 	isPersistent := p.overloadCounts[busy.node] >= persistentPeriodCount
 	isUneven := busy.ledRatio > maxLedRatio && (spare.ledRatio < underusedLedRatio || isPersistent && spare.ledRatio < 1)
-	return isUneven && p.shedLedRequests(busy, spare) || isPersistent && !p.isSpreading && p.shedReplica(busy, spare)
+	hasShed := false
+	if isUneven {
+		hasShed = p.shedLedRequests(busy, spare)
+	}
+	if hasShed || !isPersistent || p.isSpreading {
+		return hasShed
+	}
+	return p.shedReplica(busy, spare)
 }
 
 // shedLedRequests evens out the requests that two nodes lead: by a whole group if one is about the
@@ -168,8 +175,10 @@ func (p *planner) shedReplica(busy, spare *nodeLoad) bool {
 func (p *planner) listMovableReplicas(from, to kv.NodeID) []*topology.Group {
 	fromZone, toZone := p.view.Nodes[from].Zone, p.view.Nodes[to].Zone
 	return slices.DeleteFunc(p.view.ListGroups(), func(group *topology.Group) bool {
-		if !group.HasReplica(from) || group.HasReplica(to) || p.isChanged(group) ||
-			hasVotersIn(group, p.region) && !p.isConverged(group) {
+		if !group.HasReplica(from) || group.HasReplica(to) {
+			return true
+		}
+		if p.isChanged(group) || (hasVotersIn(group, p.region) && !p.isConverged(group)) {
 			return true
 		}
 		zoneCounts := countZones(p.view, group, p.region)

@@ -105,8 +105,8 @@ func (p *planner) isStable(group *topology.Group) bool {
 func (p *planner) findOrAddTarget(source *topology.Group, leader kv.NodeID) *topology.Group {
 	sourceBytes := p.getGroupBytes(source)
 	for _, group := range p.listPartitionGroups(source.Partition) {
-		if group != source && (leader == 0 || group.Voters[0] == leader) &&
-			p.isStable(group) && p.getGroupBytes(group) < p.MaxGroupBytes/4 && p.haveDiskSpace(group.Voters, sourceBytes) {
+		isCandidate := group != source && (leader == 0 || group.Voters[0] == leader) && p.isStable(group)
+		if isCandidate && p.getGroupBytes(group) < p.MaxGroupBytes/4 && p.haveDiskSpace(group.Voters, sourceBytes) {
 			return group
 		}
 	}

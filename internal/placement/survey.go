@@ -164,7 +164,10 @@ func (s *survey) halveRange(whole sizedRange) ([]sizedRange, error) {
 	halves := []sizedRange{{Range: whole.Range}, {Range: whole.Range}}
 	halves[0].Span.End = kv.AppendRoutingKey(nil, middle)
 	halves[1].Span.Start = halves[0].Span.End
-	err = cmp.Or(s.measureRange(&halves[0]), s.measureRange(&halves[1]))
+	if err := s.measureRange(&halves[0]); err != nil {
+		return halves, err
+	}
+	err = s.measureRange(&halves[1])
 	return halves, err
 }
 

@@ -88,7 +88,13 @@ func (w copyDataWriter) Write(data []byte) (int, error) {
 }
 
 func (s *Session) runRestore(st *step) (completion, error) {
-	if err := cmp.Or(s.checkWritable("COPY FROM"), s.refreshCatalog(0), s.checkBackupPrivilege()); err != nil {
+	if err := s.checkWritable("COPY FROM"); err != nil {
+		return completion{}, err
+	}
+	if err := s.refreshCatalog(0); err != nil {
+		return completion{}, err
+	}
+	if err := s.checkBackupPrivilege(); err != nil {
 		return completion{}, err
 	}
 	st.isIrreversible = true

@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,7 +81,10 @@ func newCopyLoad(environment *plan.Environment, execution *exec.Context, node *p
 }
 
 func (s *Session) runCopyFrom(st *step, node *pg_query.CopyStmt) (completion, error) {
-	if err := cmp.Or(checkCopySupported(node), s.checkWritable("COPY FROM")); err != nil {
+	if err := checkCopySupported(node); err != nil {
+		return completion{}, err
+	}
+	if err := s.checkWritable("COPY FROM"); err != nil {
 		return completion{}, err
 	}
 	if err := s.beginStatement(kv.TxnOptions{}, true, 0); err != nil {

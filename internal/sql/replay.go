@@ -88,7 +88,9 @@ func (s *Session) recordStep(st *step) {
 	}
 	l.byteCount += len(st.prepared.text)
 	canSuspend := st.maxRows > 0 && (st.prepared.returnsRows || st.prepared.statement.isDescribedUtility())
-	if st.isLast || st.isIrreversible || st.copyIn != nil || canSuspend || len(l.steps) == maxReplaySteps || l.byteCount > maxReplayBytes {
+	isRepeatable := !st.isIrreversible && st.copyIn == nil && !canSuspend
+	isFull := len(l.steps) == maxReplaySteps || l.byteCount > maxReplayBytes
+	if st.isLast || !isRepeatable || isFull {
 		l.reset(true)
 		return
 	}

@@ -231,8 +231,11 @@ func (p *peer) isHeartbeatDue(usedPeerCount int) bool {
 	if d.sinceHeartbeat >= min(max(offsetInterval, time.Duration(usedPeerCount)*sharedHeartbeatInterval), maxOffsetInterval) {
 		return true
 	}
-	return d.sinceTraffic >= interval &&
-		(usedPeerCount <= maxCloselyMonitoredCount || d.awaitsReply || d.waiting || p.unreachable.Load() || p.hasOutstandingCall())
+	if d.sinceTraffic < interval {
+		return false
+	}
+	isAwaited := d.awaitsReply || d.waiting
+	return usedPeerCount <= maxCloselyMonitoredCount || isAwaited || p.unreachable.Load() || p.hasOutstandingCall()
 }
 
 func (p *peer) hasOutstandingCall() bool {

@@ -192,9 +192,7 @@ func bindPolymorphicTypes(f *Function, arguments []types.Type) (binding polymorp
 		if isUnknown(argument) || !isPolymorphic(parameter) || parameter.Is(types.Any) {
 			continue
 		}
-		needsArray := parameter.Is(types.AnyArray) || parameter.Is(types.AnyCompatibleArray)
-		if needsArray && !argument.IsArray() || parameter.Is(types.AnyNonArray) && argument.IsArray() ||
-			parameter.OID == types.AnyEnumOID && argument.Category() != types.EnumCategory {
+		if !fitsPolymorphicParameter(parameter, argument) {
 			return binding, false
 		}
 		if parameter.Is(types.AnyArray) {
@@ -203,7 +201,7 @@ func bindPolymorphicTypes(f *Function, arguments []types.Type) (binding polymorp
 			}
 			binding.array = argument.Base()
 		}
-		if needsArray {
+		if isPolymorphicArray(parameter) {
 			argument = argument.Element()
 		}
 		switch {
@@ -305,4 +303,21 @@ func SelectCommonType(construct string, inputs []types.Type) (types.Type, error)
 		}
 	}
 	return common, nil
+}
+
+// fitsPolymorphicParameter ignores the other arguments of the call.
+func fitsPolymorphicParameter(parameter, argument types.Type) bool {
+	switch {
+	case isPolymorphicArray(parameter):
+		return argument.IsArray()
+	case parameter.Is(types.AnyNonArray):
+		return !argument.IsArray()
+	case parameter.OID == types.AnyEnumOID:
+		return argument.Category() == types.EnumCategory
+	}
+	return true
+}
+
+func isPolymorphicArray(t types.Type) bool {
+	return t.Is(types.AnyArray) || t.Is(types.AnyCompatibleArray)
 }

@@ -214,7 +214,8 @@ func (r *Reader) splitRecord() ([][]byte, error) {
 func (r *Reader) cutCSVField(data []byte) (field, rest []byte) {
 	o, start, end := r.options, len(r.decoded), 0
 	for isQuoted := false; end < len(data) && (isQuoted || data[end] != o.delimiter); end++ {
-		if isQuoted && data[end] == o.escape && end+1 < len(data) && (data[end+1] == o.quote || data[end+1] == o.escape) {
+		mayEscape := isQuoted && data[end] == o.escape && end+1 < len(data)
+		if mayEscape && (data[end+1] == o.quote || data[end+1] == o.escape) {
 			end++
 		} else if data[end] == o.quote {
 			isQuoted = !isQuoted
@@ -223,7 +224,11 @@ func (r *Reader) cutCSVField(data []byte) (field, rest []byte) {
 		r.decoded = append(r.decoded, data[end])
 	}
 	field, column := r.decoded[start:], len(r.fields)
-	if hasQuotes := len(field) != end; string(field) == o.null && (hasQuotes && o.forceNull[column] || !hasQuotes && !o.forceNotNull[column]) {
+	if string(field) != o.null {
+		return field, data[end:]
+	}
+	hasQuotes := len(field) != end
+	if (hasQuotes && o.forceNull[column]) || (!hasQuotes && !o.forceNotNull[column]) {
 		field = nil
 	}
 	return field, data[end:]

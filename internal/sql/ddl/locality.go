@@ -146,10 +146,14 @@ func (b *tableBuilder) resolveColocation(name string) uint32 {
 	if other.Locality.Kind != b.table.Locality.Kind || other.Locality.Partition != b.table.Locality.Partition {
 		fail(pgerrcode.InvalidParameterValue, `colocate_with requires the same locality, home_region and read_replicas as table "%s"`, other.Name)
 	}
-	own, otherPrimary := table.NewLayout(b.table, b.Environment.Regions).Primary(), table.NewLayout(other, b.Environment.Regions).Primary()
+	own := table.NewLayout(b.table, b.Environment.Regions).Primary()
+	otherPrimary := table.NewLayout(other, b.Environment.Regions).Primary()
 	// A dump adds the primary keys after the tables.
-	if !own.Hidden && !otherPrimary.Hidden &&
-		(len(own.KeyColumns) == 0 || len(otherPrimary.KeyColumns) == 0 || !table.HaveEqualKeys(own.KeyColumns[0].Type, otherPrimary.KeyColumns[0].Type)) {
+	if own.Hidden || otherPrimary.Hidden {
+		return otherPrimary.Keyspace
+	}
+	haveColumns := len(own.KeyColumns) > 0 && len(otherPrimary.KeyColumns) > 0
+	if !haveColumns || !table.HaveEqualKeys(own.KeyColumns[0].Type, otherPrimary.KeyColumns[0].Type) {
 		fail(pgerrcode.InvalidParameterValue, `the primary keys of "%s" and "%s" have no common prefix`, b.table.Name, other.Name)
 	}
 	return otherPrimary.Keyspace

@@ -110,8 +110,9 @@ func isPlainValues(query *pg_query.SelectStmt) bool {
 			return false
 		}
 	}
-	return len(query.ValuesLists) > 0 && query.WithClause == nil && len(query.SortClause) == 0 &&
-		query.LimitCount == nil && query.LimitOffset == nil && len(query.LockingClause) == 0
+	hasLimit := query.LimitCount != nil || query.LimitOffset != nil
+	hasClauses := hasLimit || query.WithClause != nil || len(query.SortClause) > 0 || len(query.LockingClause) > 0
+	return len(query.ValuesLists) > 0 && !hasClauses
 }
 
 func (n *insertion) compileRows(scope *plan.Scope, statement *pg_query.InsertStmt) error {

@@ -115,7 +115,8 @@ func addRelation(header, columns string) *relation {
 	for column := range slices.Chunk(strings.Fields(columns), 2) {
 		typeName, defaultText, hasDefault := strings.Cut(strings.TrimSuffix(column[1], ","), "=")
 		t := builtin.MustLookupType(typeName)
-		if !hasDefault && (t.Is(types.Bool) || hasFixedOID && (t.Category() == types.NumericCategory || t.Is(types.XID))) {
+		isNumber := t.Category() == types.NumericCategory || t.Is(types.XID)
+		if !hasDefault && (t.Is(types.Bool) || (hasFixedOID && isNumber)) {
 			defaultText = "0"
 		}
 		defaultValue, err := types.ParseText(nil, t, defaultText)

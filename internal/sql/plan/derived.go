@@ -9,19 +9,25 @@ import (
 // embedQuery returns q as a FROM item. A simple query is merged into the graph that contains it,
 // and its columns stand for their expressions, unless an outer join has to make those NULL.
 func (s *Scope) embedQuery(q *query, alias string, isNullable bool) (*joinGraph, []column) {
-	canSubstitute := (s.query == nil || !s.query.hasGroupingSetSyntax) && !slices.ContainsFunc(q.columns, func(output column) bool {
+	needsOwnSlot := func(output column) bool {
 		reference, isReference := output.value.(*exec.ColumnRef)
 		return !isSmall(output.value) || isNullable && (!isReference || reference.Slot < q.firstSlot)
-	})
+	}
+	canSubstitute := (s.query == nil || !s.query.hasGroupingSetSyntax) && !slices.ContainsFunc(q.columns, needsOwnSlot)
 	if isNullable && q.from.findInnerRelation() == nil {
 		canSubstitute = false // No relation of q could tell whether its row is present.
 	}
-	if canSubstitute && q.acceptsFilters() && !q.isGrouped && q.setCalls == nil && q.distinctKeys == nil && q.ordering == nil &&
-		q.windows == nil && q.outputProjections == nil && q.correlatedTables == nil {
+	if canSubstitute && q.isSimple() {
 		return q.from, q.columns
 	}
 	columns, slots := s.allocateColumns(alias, q.columns)
 	return newGraph(derivedSource{q, slots}, slots, q.dependencies), columns
+}
+
+// isSimple reports whether q needs no operator after its FROM and WHERE clauses.
+func (q *query) isSimple() bool {
+	keepsRows := q.isStreaming() && q.setCalls == nil && q.distinctKeys == nil && q.ordering == nil
+	return keepsRows && q.acceptsFilters() && q.outputProjections == nil && q.correlatedTables == nil
 }
 
 // derivedSource is a query whose outputs are stored in slots.

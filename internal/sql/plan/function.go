@@ -30,7 +30,12 @@ func (s *Scope) bindFunction(call *pg_query.FuncCall) exec.Expr {
 // isCastCall recognizes a cast in the syntax of a call, such as date(created_at).
 func isCastCall(call *pg_query.FuncCall) bool {
 	t, err := types.Lookup(getBuiltinName(call.Funcname))
-	return err == nil && t.IsStorable() && len(call.Args) == 1 && !call.AggDistinct && !call.FuncVariadic && call.AggOrder == nil && call.AggFilter == nil
+	hasPlainArgument := len(call.Args) == 1 && !call.FuncVariadic && !hasAggregateClause(call)
+	return err == nil && t.IsStorable() && hasPlainArgument
+}
+
+func hasAggregateClause(call *pg_query.FuncCall) bool {
+	return call.AggDistinct || call.AggOrder != nil || call.AggFilter != nil
 }
 
 // resolveCall selects the function, converts the arguments, and checks that the call's syntax suits it.
@@ -44,7 +49,7 @@ func (s *Scope) resolveCall(call *pg_query.FuncCall) (*builtin.Function, []exec.
 	isAggregate, isWindow := function.Kind == builtin.AggregateKind, function.Kind == builtin.WindowKind
 	reject := func(format string) { s.raiseAt(call.Location, pgerrcode.WrongObjectType, format, name) }
 	switch {
-	case !isAggregate && (call.AggStar && !isWindow || call.AggDistinct || call.AggOrder != nil || call.AggFilter != nil):
+	case !isAggregate && (call.AggStar && !isWindow || hasAggregateClause(call)):
 		reject("*, DISTINCT, ORDER BY or FILTER specified, but %s is not an aggregate function")
 	case isAggregate && len(arguments) == 0 && !call.AggStar:
 		reject("%s(*) must be used to call a parameterless aggregate function")

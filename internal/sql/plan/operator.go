@@ -125,7 +125,8 @@ func (s *Scope) bindInList(name string, e *pg_query.A_Expr) exec.Expr {
 	}
 	values := s.bindExpressions(append([]*pg_query.Node{e.Lexpr}, items...))
 	common, err := builtin.SelectCommonType("IN", mapSlice(values, exec.Expr.Type))
-	if err == nil && len(items) > 1 && common.Info().Array != 0 && !common.Is(types.Record) && len(exec.CollectSlots(values[1:]...)) == 0 {
+	hasArrayType := err == nil && common.Info().Array != 0 && !common.Is(types.Record)
+	if hasArrayType && len(items) > 1 && len(exec.CollectSlots(values[1:]...)) == 0 {
 		elements := mapSlice(values[1:], func(value exec.Expr) exec.Expr { return s.tryCoerce(value, common.Base(), builtin.Implicit) })
 		if !slices.Contains(elements, nil) {
 			return s.compareWithArray(name, values[0], s.newArray(common.Base(), elements), isNegated, e.Location)

@@ -319,7 +319,15 @@ const (
 
 // incrementsMagnitude decides an inexact quotient of the given sign.
 func (r Rounding) incrementsMagnitude(sign int, isHalfOrMore bool) bool {
-	return r == RoundHalfAway && isHalfOrMore || r == RoundFloor && sign < 0 || r == RoundCeiling && sign > 0
+	switch r {
+	case RoundHalfAway:
+		return isHalfOrMore
+	case RoundFloor:
+		return sign < 0
+	case RoundCeiling:
+		return sign > 0
+	}
+	return false
 }
 
 func divideRounded(dividend, divisor *big.Int, rounding Rounding) *big.Int {
