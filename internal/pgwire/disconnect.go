@@ -50,7 +50,7 @@ func (s *Server) watchDisconnects() {
 			})
 		case <-silenceChecks.C:
 			s.terminateLostClients(func(socket net.Conn, _ *sql.Session) bool {
-				return hasVanished(socket, s.config.ClientTimeout)
+				return isPeerUnresponsive(socket, s.config.ClientTimeout)
 			})
 		}
 	}

@@ -28,10 +28,10 @@ func hasHungUp(socket net.Conn) (isClosed bool) {
 	return isClosed
 }
 
-// hasVanished reports whether socket has output for a peer that has acknowledged nothing for timeout. TCP
+// isPeerUnresponsive reports whether socket has output for a peer that has acknowledged nothing for timeout. TCP
 // sends no keepalive probes in that state, and retransmits for 15 minutes. TCP_USER_TIMEOUT would shorten
 // that, but it also disconnects a live client that is slow to read its result.
-func hasVanished(socket net.Conn, timeout time.Duration) (isSilent bool) {
+func isPeerUnresponsive(socket net.Conn, timeout time.Duration) (isUnresponsive bool) {
 	controlSocket(socket, func(descriptor int) {
 		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 		if err != nil {
@@ -42,9 +42,9 @@ func hasVanished(socket net.Conn, timeout time.Duration) (isSilent bool) {
 		ignoresData := sinceTransmission < sinceAcknowledgement && sinceTransmission > timeout/10
 		// A live client whose window is full answers each probe, however rare the probes become.
 		ignoresProbes := info.Probes > 2
-		isSilent = sinceAcknowledgement > timeout && (ignoresData || ignoresProbes)
+		isUnresponsive = sinceAcknowledgement > timeout && (ignoresData || ignoresProbes)
 	})
-	return isSilent
+	return isUnresponsive
 }
 
 // clearUserTimeout removes a TCP_USER_TIMEOUT that socket has inherited from its listener.

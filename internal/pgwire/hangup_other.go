@@ -10,7 +10,7 @@ import (
 // hasHungUp needs POLLRDHUP. Without it a hang-up is noticed when the statement ends.
 func hasHungUp(net.Conn) bool { return false }
 
-// hasVanished needs TCP_INFO. Without it only keepalive probes find a client that has vanished.
-func hasVanished(net.Conn, time.Duration) bool { return false }
+// isPeerUnresponsive needs TCP_INFO. Without it only keepalive probes find a client that has vanished.
+func isPeerUnresponsive(net.Conn, time.Duration) bool { return false }
 
 func clearUserTimeout(net.Conn) {}

@@ -51,11 +51,11 @@ func (m *member) getMaxRoundTrip() (roundTrip time.Duration) {
 }
 
 func (m *member) scheduleFirstCampaign() {
-	isAlone := len(m.log.getVoters()) == 1
-	if !m.group.isGlobal() && !m.manager.isNewDisk && !isAlone {
+	isOnlyVoter := len(m.log.getVoters()) == 1
+	if !m.group.isGlobal() && !m.manager.isNewDisk && !isOnlyVoter {
 		m.supportUntil = regionalSupportDuration // S3: the previous process may have supported a lease
 	}
-	if voters := m.group.placement.Voters; !isAlone && slices.Index(voters, getNode(m.id)) != 0 {
+	if voters := m.group.placement.Voters; !isOnlyVoter && slices.Index(voters, getNode(m.id)) != 0 {
 		m.postponeCampaign(m.getFirstCampaignDelay())
 	}
 	m.campaignIfDue()

@@ -98,8 +98,8 @@ func (s *Session) getWrittenOffset() int64 {
 	return written
 }
 
-// isUnseen reports whether the client has received none of the output from offset on.
-func (s *Session) isUnseen(offset int64) bool {
+// isUnflushed reports whether the client has received none of the output from offset on.
+func (s *Session) isUnflushed(offset int64) bool {
 	flushed, _ := s.client.GetOffsets()
 	return flushed <= offset
 }

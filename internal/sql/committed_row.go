@@ -17,7 +17,7 @@ type committedRow struct {
 
 // acceptsCommittedRow reports whether nothing but the client consumes the rows of plan, after the commit.
 func (s *Session) acceptsCommittedRow(st *step, plan *compiledPlan) bool {
-	isWholeTransaction := st.isAlone && s.transaction.phase == phaseImplicit
+	isWholeTransaction := st.isSingleStatement && s.transaction.phase == phaseImplicit
 	sendsAllRows := st.maxRows == 0 && st.copyOut == nil
 	return isWholeTransaction && sendsAllRows && plan.Command == "UPDATE" && len(plan.Mutations) == 1
 }

@@ -26,7 +26,7 @@ func (s *Session) runBackupCopy(st *step, node *pg_query.CopyStmt) (completion, 
 	switch {
 	case len(node.Attlist) > 0 || node.IsFrom && len(node.Options) > 0:
 		return completion{}, pgerror.Unsupported("COPY regionsql.backup with columns or options")
-	case !st.isAlone:
+	case !st.isSingleStatement:
 		return completion{}, pgerror.New(pgerrcode.ActiveSQLTransaction, "COPY regionsql.backup cannot run inside a transaction block")
 	case node.IsFrom:
 		return s.runRestore(st)

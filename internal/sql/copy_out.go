@@ -93,7 +93,7 @@ func (s *Session) buildCopyQuery(st *step, node *pg_query.CopyStmt) (*pg_query.N
 	if err := checkCopySupported(node); err != nil || node.Query != nil {
 		return node.Query, err
 	}
-	if err := s.beginStatement(kv.TxnOptions{ReadOnly: st.isAlone}, false, s.getStaleness(st.prepared.statement, false)); err != nil {
+	if err := s.beginStatement(kv.TxnOptions{ReadOnly: st.isSingleStatement}, false, s.getStaleness(st.prepared.statement, false)); err != nil {
 		return nil, err
 	}
 	relation, err := s.resolveTable(node.Relation)

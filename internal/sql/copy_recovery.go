@@ -83,7 +83,7 @@ func (s *Session) checkRecoveryAllowed(st *step, name string) error {
 	if s.engine.config.Recover == nil {
 		return pgerror.Unsupported("recovery without a cluster")
 	}
-	if !st.isAlone {
+	if !st.isSingleStatement {
 		return pgerror.New(pgerrcode.ActiveSQLTransaction,
 			"COPY regionsql.recovery cannot run inside a transaction block")
 	}

@@ -29,7 +29,7 @@ func (s *Session) runDeclare(st *step, node *pg_query.DeclareCursorStmt) (comple
 		isHoldable: node.Options&holdableCursor != 0, savepointCount: len(s.transaction.savepoints)}
 	if node.Options&scrollableCursor != 0 {
 		return completion{}, pgerror.Unsupported("DECLARE SCROLL CURSOR")
-	} else if st.isAlone && !cursor.isHoldable {
+	} else if st.isSingleStatement && !cursor.isHoldable {
 		return completion{}, newNoBlockError("DECLARE CURSOR")
 	}
 	err := s.openCursor(st, cursor)

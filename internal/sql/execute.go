@@ -31,8 +31,8 @@ type step struct {
 	describesRows bool
 	// laterText holds the statements that follow in a Query message.
 	laterText string
-	// isLast is set if an implicit transaction commits with this step, and isAlone if it also began with it.
-	isLast, isAlone bool
+	// isLast is set if an implicit transaction commits with this step, and isSingleStatement if it also began with it.
+	isLast, isSingleStatement bool
 	// isLocal forbids forwarding, and isIrreversible a second attempt.
 	isLocal, isIrreversible bool
 	// needsFreshSchema is set once a bounded-stale statement could not be planned at its snapshot.
@@ -74,7 +74,7 @@ func (s *Session) runStep(next step) error {
 	}
 	if s.transaction.phase == phaseIdle {
 		s.startTransaction()
-		st.isAlone = st.isLast
+		st.isSingleStatement = st.isLast
 	}
 	if err := s.admitTransaction(st); err != nil {
 		return err
@@ -125,7 +125,7 @@ func (s *Session) attemptStep(st *step) error {
 			st.portal.result.close()
 		}
 		err = s.restartIfSpeculative(st, err)
-		if !s.isUnseen(st.start) {
+		if !s.isUnflushed(st.start) {
 			return convertRestart(err)
 		}
 		s.client.Retract(st.start)
@@ -225,7 +225,7 @@ func (s *Session) runPlanned(st *step, p *prepared, parameters []types.Value) (c
 		return outcome, err
 	}
 	s.discardTxn()
-	if s.isUnseen(rowsStart) && !st.isIrreversible && !p.plan.returnsRecord() {
+	if s.isUnflushed(rowsStart) && !st.isIrreversible && !p.plan.returnsRecord() {
 		s.client.Retract(rowsStart)
 		if outcome, err = s.forwardStatement(st, p, values, target); !errors.Is(err, errNotForwardable) {
 			return outcome, err
@@ -239,7 +239,7 @@ func (s *Session) runPlanned(st *step, p *prepared, parameters []types.Value) (c
 // returned parameter values.
 func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]types.Value, error) {
 	writes := p.predictWrites()
-	options := kv.TxnOptions{ReadOnly: st.isAlone && !writes, Forwardable: st.isAlone && writes && !st.isLocal && canForward(p)}
+	options := kv.TxnOptions{ReadOnly: st.isSingleStatement && !writes, Forwardable: st.isSingleStatement && writes && !st.isLocal && canForward(p)}
 	options.IsSingleQuery, options.MaySpeculate = options.ReadOnly, st.maySpeculate(p)
 	staleness := s.getStaleness(p.statement, writes)
 	if st.needsFreshSchema {
@@ -254,7 +254,7 @@ func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]t
 	case err != nil:
 		return nil, s.retryOnFreshSchema(st, err)
 	case p.plan.Writes != writes:
-		if st.isAlone {
+		if st.isSingleStatement {
 			s.discardTxn()
 		}
 		return s.openPlan(st, p, parameters)
@@ -273,7 +273,7 @@ func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]t
 		return nil, err
 	}
 	// The locks of a single statement end before the client can act on them.
-	if p.plan.HasLockingClause && !st.isAlone {
+	if p.plan.HasLockingClause && !st.isSingleStatement {
 		s.execution.Txn.RequireLocks()
 	}
 	if err := s.useTables(p.plan.tableLocks); err != nil {
@@ -343,7 +343,7 @@ func (s *Session) getStatementOptions(staleness time.Duration) kv.StatementOptio
 // beginStatement starts a statement that uses data, and reads the schema. The first one of a
 // transaction begins the kv.Txn, with options.
 func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness time.Duration) error {
-	if writes && !s.currentStep.isAlone && s.hasBoundPortals() {
+	if writes && !s.currentStep.isSingleStatement && s.hasBoundPortals() {
 		if err := s.startBoundPortals(); err != nil {
 			return err
 		}

@@ -53,7 +53,7 @@ func (s *Session) runQuery(st *step, p *prepared, values []types.Value) (complet
 	}
 	// EXPLAIN ANALYZE would lose the round trips that precede the forwarding.
 	isRepeatable := !p.plan.HasSideEffects && p.plan.Command != "EXPLAIN"
-	if st.isAlone && canForward(p) && isRepeatable && s.transaction.statementOptions.MaxStaleness == 0 {
+	if st.isSingleStatement && canForward(p) && isRepeatable && s.transaction.statementOptions.MaxStaleness == 0 {
 		*q = forwardableQuery{prepared: p, values: values, rowsStart: s.getWrittenOffset()}
 	}
 	outcome, err := s.runQueryLocally(st, p, values)
@@ -76,7 +76,7 @@ func (s *Session) maybeForwardQuery(key []byte) error {
 	} else if s.proxy != nil {
 		return errNotForwardable
 	}
-	if q.prepared = nil; !s.isUnseen(q.rowsStart) || p.plan.returnsRecord() {
+	if q.prepared = nil; !s.isUnflushed(q.rowsStart) || p.plan.returnsRecord() {
 		return nil
 	}
 	ctx, target := s.execution.Ctx, &kv.ForwardError{Key: bytes.Clone(key)}

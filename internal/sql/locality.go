@@ -69,7 +69,7 @@ func (s *Session) guessHome(index *table.Index, key []byte) kv.RegionID {
 // finishAnalysis implements exec.Context.FinishAnalysis.
 func (s *Session) finishAnalysis(writes bool) (analysis exec.Analysis, err error) {
 	st, txn := &s.currentStep, s.execution.Txn
-	if writes && st.isAlone && s.transaction.phase == phaseImplicit {
+	if writes && st.isSingleStatement && s.transaction.phase == phaseImplicit {
 		if err := s.commitTxn(); err != nil {
 			return analysis, err
 		}

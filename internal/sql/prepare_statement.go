@@ -72,7 +72,7 @@ func (s *Session) runExecute(st *step, node *pg_query.ExecuteStmt) (completion, 
 			node.Name, len(p.parameterTypes), len(node.Params))
 	}
 	writes := p.predictWrites()
-	if err := s.beginStatement(kv.TxnOptions{ReadOnly: st.isAlone && !writes}, writes, s.getStaleness(p.statement, writes)); err != nil {
+	if err := s.beginStatement(kv.TxnOptions{ReadOnly: st.isSingleStatement && !writes}, writes, s.getStaleness(p.statement, writes)); err != nil {
 		return completion{}, err
 	}
 	values, err := s.evaluateArguments(node.Params, p.parameterTypes, st.prepared.statement.Source)

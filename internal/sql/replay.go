@@ -117,7 +117,7 @@ func (s *Session) replaySteps(failed *step, conflict error) error {
 	if len(l.steps) > 0 {
 		start = l.steps[0].start
 	}
-	if !s.isUnseen(start) {
+	if !s.isUnflushed(start) {
 		return conflict
 	}
 	// separators[i] follows the output of l.steps[i].
@@ -126,7 +126,7 @@ func (s *Session) replaySteps(failed *step, conflict error) error {
 		separators[i] = output[l.steps[i].end-start : end-start]
 	}
 	err := conflict
-	for attempt := 0; attempt < maxReplays && s.canReplay(failed, err) && s.isUnseen(start); attempt++ {
+	for attempt := 0; attempt < maxReplays && s.canReplay(failed, err) && s.isUnflushed(start); attempt++ {
 		s.client.Retract(start)
 		s.discardTxn()
 		s.transaction.phase, s.transaction.savepoints = l.phase, l.savepoints

@@ -142,7 +142,7 @@ func (s *Session) applyTransactionModes(modes []*pg_query.Node, prefix string, s
 
 func (s *Session) runSet(st *step, node *pg_query.VariableSetStmt) (completion, error) {
 	name, scope := strings.ToLower(node.Name), getScope(node.IsLocal)
-	if node.IsLocal && st.isAlone {
+	if node.IsLocal && st.isSingleStatement {
 		s.writeNotice("WARNING", newNoBlockError("SET LOCAL"))
 	}
 	if settings.NamesRole(name) || name == settings.AdmissionControl {

@@ -10,7 +10,7 @@ import (
 
 // maySpeculate reports whether st, which runs p, can run again until its commit has succeeded.
 func (st *step) maySpeculate(p *prepared) bool {
-	if !st.isAlone || st.hasSpeculated || st.isIrreversible || st.prepared != p {
+	if !st.isSingleStatement || st.hasSpeculated || st.isIrreversible || st.prepared != p {
 		return false
 	}
 	insert := p.statement.Node.GetInsertStmt()

@@ -126,7 +126,7 @@ func (s *Session) useTables(locks []sessionlock.Lock) error {
 }
 
 func (s *Session) runLock(st *step, node *pg_query.LockStmt) (completion, error) {
-	if st.isAlone {
+	if st.isSingleStatement {
 		return completion{}, newNoBlockError("LOCK TABLE")
 	}
 	if err := s.refreshCatalog(0); err != nil {

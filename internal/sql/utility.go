@@ -116,14 +116,14 @@ func (s *Session) runSchemaChange(st *step, node *pg_query.Node) (completion, er
 	if err := s.beginStatement(kv.TxnOptions{}, true, 0); err != nil {
 		return completion{}, err
 	}
-	if isRefused := node.GetDropdbStmt() != nil && !st.isAlone; !isRefused {
+	if isRefused := node.GetDropdbStmt() != nil && !st.isSingleStatement; !isRefused {
 		if err := s.requireUnusedDatabase(node); err != nil {
 			return completion{}, err
 		}
 	}
 	change, err := s.executeSchemaChange(&ddl.Request{
 		Context: &s.execution, Environment: s.newEnvironment(st.prepared.statement.Source), Statement: node,
-		IsImplicit: st.isAlone,
+		IsImplicit: st.isSingleStatement,
 		CheckSetting: func(name, value string) error {
 			return s.settings.CheckStored(s.getAuthority(), name, value)
 		},
@@ -144,7 +144,7 @@ func (s *Session) runDiscard(st *step, node *pg_query.DiscardStmt) (completion, 
 	case pg_query.DiscardMode_DISCARD_SEQUENCES:
 		s.sequences, st.isIrreversible = sessionSequences{}, true
 	case pg_query.DiscardMode_DISCARD_ALL:
-		if !st.isAlone {
+		if !st.isSingleStatement {
 			return outcome, pgerror.New(pgerrcode.ActiveSQLTransaction, "DISCARD ALL cannot run inside a transaction block")
 		}
 		s.closePortals(func(*portal) bool { return true })

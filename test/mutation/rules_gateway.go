@@ -6,7 +6,7 @@ var absenceMutations = []mutation{
 	{"server", absenceTest, "kv/regional/prepare.go", "status = o.verifyAbsence(now.Timestamp)", "_ = o.verifyAbsence"},
 	{"server", absenceTest, "kv/txn/commit_plan.go", "t.assignAssumedKeys(&plan)", ""},
 	{"server", absenceTest, "sql/execute.go", "err = s.restartIfSpeculative(st, err)", ""},
-	{"server", absenceTest, "sql/speculation.go", "!st.isAlone || ", ""},
+	{"server", absenceTest, "sql/speculation.go", "!st.isSingleStatement || ", ""},
 	{"server", absenceTest, "kv/txn/snapshot.go", "if t.statement.stats.HasSpeculated {", "if false {"},
 	{"server", absenceTest, "sql/dml/batch.go", "b.freshKeyCount == len(entries)", "b.freshKeyCount > 0"},
 	{"server", absenceTest, "sql/dml/absence.go", "if !isRepeatable(expression)", "if false && !isRepeatable(expression)"},

@@ -20,8 +20,8 @@ import (
 // isOrderedByLog reports whether the attempt commits, at its prepare timestamp, when it is applied, and has
 // no dependency on another row.
 func (a *attempt) isOrderedByLog() bool {
-	isAlone := a.Mode == protocol.Parallel && len(a.Participants) == 1
-	return a.Mode == protocol.OnePhase || isAlone && len(a.Writes) == 1
+	isOnlyParticipant := a.Mode == protocol.Parallel && len(a.Participants) == 1
+	return a.Mode == protocol.OnePhase || isOnlyParticipant && len(a.Writes) == 1
 }
 
 // canReadAtCommit reports whether owner may read the row at key in a commit at timestamp.
