@@ -31,7 +31,8 @@ func newInitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if config.RootPassword = os.Getenv(rootPasswordVariable); certificates != nil {
+			config.RootPassword = os.Getenv(rootPasswordVariable)
+			if certificates != nil {
 				if config.RootPassword == "" {
 					return fmt.Errorf("set %s: with TLS, a role without a password cannot log in", rootPasswordVariable)
 				}

@@ -70,10 +70,12 @@ func uploadBackup(ctx context.Context, url string, input io.Reader, bar *progres
 		return err
 	}
 	defer connection.Close(ctx)
-	if _, err = connection.CopyFrom(ctx, io.TeeReader(input, bar), "COPY regionsql.backup FROM STDIN"); err == nil {
+	_, err = connection.CopyFrom(ctx, io.TeeReader(input, bar), "COPY regionsql.backup FROM STDIN")
+	if err == nil {
 		return nil
 	}
-	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Severity == "ERROR" && refusal.Code != pgerrcode.StatementCompletionUnknown {
+	refusal, ok := errors.AsType[*pgconn.PgError](err)
+	if ok && refusal.Severity == "ERROR" && refusal.Code != pgerrcode.StatementCompletionUnknown {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
 	return fmt.Errorf("the restore was interrupted, and the cluster has none of the backup or all of it; "+

@@ -45,7 +45,9 @@ The nodes' data and logs, and the clients' history in history.json, stay in --di
 			return err
 		}
 		options.TieToParent = true
-		config.Directory, config.Workload.Seed, config.PacketLossPercent = *directory, options.Seed, options.PacketLossPercent
+		config.Directory = *directory
+		config.Workload.Seed = options.Seed
+		config.PacketLossPercent = options.PacketLossPercent
 		cluster, err := localcluster.Start(command.Context(), options)
 		if err != nil {
 			return err
@@ -74,7 +76,8 @@ func stressCluster(command *cobra.Command, cluster *localcluster.Cluster, config
 		return err
 	}
 	result := history.Check(recorded)
-	if result.WriteText(output); result.Err() != nil {
+	result.WriteText(output)
+	if result.Err() != nil {
 		err = errors.New("a guarantee was violated")
 	}
 	return errors.Join(err, recorded.Save(filepath.Join(config.Directory, "history.json")))

@@ -162,7 +162,8 @@ func (o *startOptions) runNode(ctx context.Context) error {
 		node.RecordStop()
 	}
 	// A decommissioned node exits with status 0, so that its service manager does not restart it.
-	if err = node.Close(); errors.Is(err, server.ErrDecommissioned) {
+	err = node.Close()
+	if errors.Is(err, server.ErrDecommissioned) {
 		config.Logger.Info(err.Error())
 		return nil
 	}

@@ -47,7 +47,9 @@ func newBenchmarkCommand() *cobra.Command {
 			return err
 		}
 		defer os.RemoveAll(config.Directory)
-		config.Dataset, config.Mix.LogDirectory, config.Mix.Progress = shop.NewDataset(*productCount), config.Directory, command.ErrOrStderr()
+		config.Dataset = shop.NewDataset(*productCount)
+		config.Mix.LogDirectory = config.Directory
+		config.Mix.Progress = command.ErrOrStderr()
 		config.Dataset.DesignName = *designName
 		if !*isMultiRegion {
 			config.Cluster.Topology = localcluster.NewSingleRegionTopology()

@@ -177,7 +177,8 @@ func (c *Clock) read() (base Timestamp, elapsed time.Duration) {
 
 // readAccepted is read without any step that is not yet accepted.
 func (c *Clock) readAccepted() (base Timestamp, elapsed time.Duration) {
-	if base, elapsed = c.read(); c.isStep(base) {
+	base, elapsed = c.read()
+	if c.isStep(base) {
 		base = c.handleStep()
 	}
 	return base, elapsed

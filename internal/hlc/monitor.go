@@ -291,7 +291,8 @@ func (c *Clock) isOutlierLocked(base Timestamp) bool {
 	for _, divergent := range c.samples {
 		divergentBase, isDivergent := divergent.getFarthestBase(base), divergent.estimateDistance(base) > c.maxOffset
 		if c.state == stateTrusted {
-			divergentBase, isDivergent = divergent.base, divergent.trusted && divergent.base.Sub(base).Abs()-divergent.uncertainty > c.maxOffset
+			divergentBase = divergent.base
+			isDivergent = divergent.trusted && divergent.base.Sub(base).Abs()-divergent.uncertainty > c.maxOffset
 		}
 		if !isDivergent {
 			continue
@@ -301,7 +302,8 @@ func (c *Clock) isOutlierLocked(base Timestamp) bool {
 			if !other.trusted {
 				continue
 			}
-			if clockCount++; other.base.Sub(divergentBase).Abs() < other.base.Sub(base).Abs() {
+			clockCount++
+			if other.base.Sub(divergentBase).Abs() < other.base.Sub(base).Abs() {
 				nearerCount++
 			}
 		}
@@ -318,7 +320,8 @@ func (c *Clock) detectStepLocked() Timestamp {
 	if base.Sub(c.stepBase).Abs() <= c.stepTolerance {
 		return base
 	}
-	if c.stepBase = base; c.hasPeers {
+	c.stepBase = base
+	if c.hasPeers {
 		// The monotonic clock may have stopped during a suspension, which voids the samples.
 		c.stepTime = time.Since(c.start)
 		clear(c.samples)

@@ -22,7 +22,8 @@ func RunTransaction(ctx context.Context, session Session, options TxnOptions, bo
 			return context.Cause(ctx)
 		}
 		txn.BeginStatement(StatementOptions{})
-		if err = body(txn); errors.Is(err, ErrRestartStatement) {
+		err = body(txn)
+		if errors.Is(err, ErrRestartStatement) {
 			continue
 		} else if err == nil {
 			err = txn.Commit(ctx)

@@ -130,7 +130,8 @@ func (c *connection) readParameters(fields fieldReader, version uint32) (map[str
 // getCredentials returns the role's credentials. For a role without any it returns ones that match
 // no password, so that the exchange does not reveal whether the role exists.
 func (s *Server) getCredentials(login *sql.Login) (credentials scram.StoredCredentials, exist bool) {
-	if credentials, exist = schema.ParseVerifier(login.Verifier); !exist {
+	credentials, exist = schema.ParseVerifier(login.Verifier)
+	if !exist {
 		hash := hmac.New(sha256.New, []byte(s.config.MockSecret))
 		hash.Write([]byte(login.User))
 		key := hash.Sum(nil)

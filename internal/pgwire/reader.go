@@ -66,7 +66,8 @@ func (r *messageReader) readBytes(length int) ([]byte, error) {
 		var err error
 		for meter := (memory.Meter{}); err == nil && r.overflow.Len() < length; {
 			chunkBytes := min(length-r.overflow.Len(), memory.CheckIntervalBytes)
-			if err = meter.Add(chunkBytes); err == nil {
+			err = meter.Add(chunkBytes)
+			if err == nil {
 				_, err = io.CopyN(&r.overflow, r.input, int64(chunkBytes))
 			}
 		}
@@ -80,7 +81,8 @@ func (r *messageReader) readBytes(length int) ([]byte, error) {
 // peekKind waits for the next message and returns its type, or 0 after an error.
 func (r *messageReader) peekKind() byte {
 	var data []byte
-	if data, r.err = r.input.Peek(1); r.err != nil {
+	data, r.err = r.input.Peek(1)
+	if r.err != nil {
 		return 0
 	}
 	return data[0]

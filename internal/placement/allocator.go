@@ -45,7 +45,9 @@ func (a *allocator) chooseNode(group *topology.Group, region kv.RegionID) kv.Nod
 	candidates := slices.DeleteFunc(a.view.ListRegionNodes(region), func(node *topology.Node) bool {
 		return node.State != topology.Active || group.HasReplica(node.ID)
 	})
-	zoneCounts, sharedCounts, weights := countZones(a.view, group, region), a.countSharedGroups(group), a.computeWeights()
+	zoneCounts := countZones(a.view, group, region)
+	sharedCounts := a.countSharedGroups(group)
+	weights := a.computeWeights()
 	groupBytes, fullDiskRanks := a.getGroupBytes(group), map[kv.NodeID]int{}
 	for _, candidate := range candidates {
 		if !a.hasDiskSpace(candidate.ID, groupBytes) {

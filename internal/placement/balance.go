@@ -50,7 +50,8 @@ func (p *planner) classifyLoads(loads regionLoad) {
 	meanPressure := loads.computeMean((*nodeLoad).getPressure)
 	p.ledRatePerPressure = meanLedRate / (ledPressureShare * meanPressure)
 	for _, load := range loads {
-		if pressure := load.getPressure(); pressure > busyUtilization && (load.ledRatio > maxLedRatio || pressure > meanPressure+minPressureGap) {
+		pressure := load.getPressure()
+		if pressure > busyUtilization && (load.ledRatio > maxLedRatio || pressure > meanPressure+minPressureGap) {
 			p.overloadCounts[load.node]++
 		} else {
 			delete(p.overloadCounts, load.node)

@@ -76,7 +76,8 @@ func (c *coordinator) runRound(ctx context.Context) error {
 }
 
 func (c *coordinator) planForLoads(ctx context.Context, p *planner, loads regionLoad) error {
-	if c.idleDuration += c.BalanceInterval; !loads.isIdle() {
+	c.idleDuration += c.BalanceInterval
+	if !loads.isIdle() {
 		c.idleDuration = 0
 	}
 	// Rows that are loaded in key order would all go to the last group of an early spread.

@@ -76,7 +76,8 @@ func (r *ReplicaReport) Code(c *codec.Codec) {
 
 // FindReplica returns the node's replica of group, or the zero value.
 func (r *NodeReport) FindReplica(group kv.GroupID) ReplicaReport {
-	if index := slices.IndexFunc(r.Replicas, func(replica ReplicaReport) bool { return replica.Group == group }); index >= 0 {
+	index := slices.IndexFunc(r.Replicas, func(replica ReplicaReport) bool { return replica.Group == group })
+	if index >= 0 {
 		return r.Replicas[index]
 	}
 	return ReplicaReport{}

@@ -60,7 +60,8 @@ func (r *resizer) continuePass(ctx context.Context, group kv.GroupID, next []byt
 	s, err := r.startSurvey(group)
 	for budget := maxResizedRangeCount; budget > 0 && err == nil; {
 		var ranges []sizedRange
-		if ranges, next, err = s.listRanges(next, maxResizedRangeCount); err != nil || next == nil {
+		ranges, next, err = s.listRanges(next, maxResizedRangeCount)
+		if err != nil || next == nil {
 			break
 		}
 		budget -= len(ranges)

@@ -65,7 +65,8 @@ func (p *planner) listSpreadInputs() map[kv.Partition]spreadInput {
 		if partition.Home != p.region || slices.ContainsFunc(groups, func(group *topology.Group) bool { return !p.isStable(group) }) {
 			continue
 		}
-		input, voters := spreadInput{freeSetCount: len(p.listFreeNodes(groups)) / p.view.VoterCount}, map[kv.NodeID]bool{}
+		input := spreadInput{freeSetCount: len(p.listFreeNodes(groups)) / p.view.VoterCount}
+		voters := map[kv.NodeID]bool{}
 		for _, group := range groups {
 			input.diskBytes += p.getGroupBytes(group)
 			for _, node := range group.Voters {
@@ -105,7 +106,8 @@ func buildSpreadPlan(view *topology.Topology, input spreadInput, groupKeys []wei
 	for _, keys := range groupKeys {
 		keptBytes := keys.sumWeights() * int64(input.usedSetCount) / setCount
 		for i, key := range keys {
-			if keptBytes -= key.weight; i > 0 && keptBytes+key.weight/2 < 0 {
+			keptBytes -= key.weight
+			if i > 0 && keptBytes+key.weight/2 < 0 {
 				target := min(int((movedBytes+key.weight/2)*setCount/totalBytes), input.freeSetCount-1)
 				plan.appendPiece(view, spreadPiece{keys.getSpan(view, i), target})
 				movedBytes += key.weight
@@ -117,7 +119,8 @@ func buildSpreadPlan(view *topology.Topology, input spreadInput, groupKeys []wei
 }
 
 func (s *spreadPlan) appendPiece(view *topology.Topology, piece spreadPiece) {
-	if last := len(s.pieces) - 1; last >= 0 && s.pieces[last].target == piece.target && areAdjacent(view, s.pieces[last], piece) {
+	last := len(s.pieces) - 1
+	if last >= 0 && s.pieces[last].target == piece.target && areAdjacent(view, s.pieces[last], piece) {
 		s.pieces[last].span.End = piece.span.End
 	} else {
 		s.pieces = append(s.pieces, piece)
@@ -194,7 +197,8 @@ func (p *planner) chooseVoterSet(source *topology.Group) []kv.NodeID {
 	}
 	restricted, group := p.allocator, &topology.Group{Partition: source.Partition}
 	restricted.isLive = isUsable
-	if restricted.fillRegion(group, p.region); len(group.Voters) < p.view.VoterCount ||
+	restricted.fillRegion(group, p.region)
+	if len(group.Voters) < p.view.VoterCount ||
 		len(countZones(p.view, group, p.region)) < len(countZones(p.view, source, p.region)) {
 		return nil
 	}

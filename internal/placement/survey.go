@@ -34,7 +34,9 @@ func (c *Controller) startSurvey(group kv.GroupID) (*survey, error) {
 		isFound = false
 		err := s.store.Scan(remaining, false, func(key []byte, _ kv.Row, _ hlc.Timestamp) bool {
 			index := kv.PrefixSpan(key[:kv.IndexPrefixLength])
-			s.indexPrefixes, remaining.Start, isFound = append(s.indexPrefixes, index.Start), index.End, index.Contains(key)
+			s.indexPrefixes = append(s.indexPrefixes, index.Start)
+			remaining.Start = index.End
+			isFound = index.Contains(key)
 			return false
 		})
 		if err != nil {
@@ -97,7 +99,8 @@ func (s *survey) measureRange(measured *sizedRange) error {
 		if err != nil {
 			return err
 		}
-		if measured.diskBytes += size; size > largestBytes {
+		measured.diskBytes += size
+		if size > largestBytes {
 			largestBytes, measured.largestIndex = size, span
 		}
 	}

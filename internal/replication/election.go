@@ -112,7 +112,8 @@ func (m *member) restartElectionTimeout() {
 // detectLateVote selects the longest backoff if response grants a vote that this member no longer awaits.
 // That voter is working but slow, and every shorter election timeout would cost another of its delays.
 func (m *member) detectLateVote(response *raftMessage) {
-	if status := m.node.BasicStatus(); !response.Reject && status.RaftState == raft.StatePreCandidate && response.Term == status.Term {
+	status := m.node.BasicStatus()
+	if !response.Reject && status.RaftState == raft.StatePreCandidate && response.Term == status.Term {
 		m.lateVoteTerm = response.Term
 		m.restartElectionTimeout()
 	}

@@ -31,7 +31,8 @@ func (f *feed) getLastIndex() uint64 { return f.base + uint64(len(f.entries)) }
 
 // getOffset returns the cumulative size through index, which is clamped to the feed's bounds.
 func (f *feed) getOffset(index uint64) int {
-	if index = min(index, f.getLastIndex()); index <= f.base {
+	index = min(index, f.getLastIndex())
+	if index <= f.base {
 		return f.baseOffset
 	}
 	return f.entries[index-f.base-1].endOffset

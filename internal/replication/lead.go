@@ -64,7 +64,8 @@ func (e *leadEstimator) addReport(from kv.NodeID, lag, now time.Duration) {
 // closeWindow returns the lag to report. A replica that is cut off or catching up has none.
 func (e *leadEstimator) closeWindow() (lag time.Duration, ok bool) {
 	maximum := e.currentMaximum
-	if e.currentMaximum = 0; maximum == 0 || maximum > maxLead {
+	e.currentMaximum = 0
+	if maximum == 0 || maximum > maxLead {
 		return 0, false
 	}
 	e.maxima = append(e.maxima[max(0, len(e.maxima)+1-lagWindowCount):], maximum)

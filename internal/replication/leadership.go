@@ -251,7 +251,8 @@ func (l *leadership) handleTick(t tick) {
 		return
 	case l.phase == phaseServing:
 		l.convergeMembership()
-		if l.successor = l.chooseSuccessor(); l.prepareTransfer() {
+		l.successor = l.chooseSuccessor()
+		if l.prepareTransfer() {
 			l.phase, l.transferDeadline = phaseFinishing, t.now+transferTimeout
 		}
 	case l.phase == phaseFinishing && t.now >= l.transferDeadline:

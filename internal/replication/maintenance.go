@@ -136,7 +136,8 @@ func (m *Manager) compactLogs(t tick) error {
 	}
 	logs := make([]*raftLog, 0, len(m.groups))
 	for _, g := range m.groups {
-		if g.compact(t); g.member != nil {
+		g.compact(t)
+		if g.member != nil {
 			logs = append(logs, g.member.log)
 		}
 	}

@@ -156,7 +156,8 @@ func (m *member) receiveBase(message *raftMessage) {
 		base.Index <= m.log.committedIndex || err == nil && term == base.Term {
 		return
 	}
-	if m.offeredBase = base.Index; g.feed.skipEmptyEntries(g.durableIndex) < base.Index {
+	m.offeredBase = base.Index
+	if g.feed.skipEmptyEntries(g.durableIndex) < base.Index {
 		return
 	}
 	state := m.log.getBaseRecord()
@@ -213,7 +214,8 @@ func (m *member) processReady() {
 // appendToLog updates the in-memory log at once, and defers the acknowledgements until the disk has it.
 func (m *member) appendToLog(request *raftpb.Message) {
 	previous := m.log.hardState
-	if state := (raftpb.HardState{Term: request.Term, Vote: request.Vote, Commit: request.Commit}); !raft.IsEmptyHardState(state) {
+	state := raftpb.HardState{Term: request.Term, Vote: request.Vote, Commit: request.Commit}
+	if !raft.IsEmptyHardState(state) {
 		m.log.hardState = state
 	}
 	assertNoError(m.log.Append(request.Entries))

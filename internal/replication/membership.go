@@ -37,7 +37,8 @@ func (m *Manager) CollectMembers(ctx context.Context, voters []kv.NodeID) ([]uin
 		})
 	}
 	calls.Wait()
-	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); 2*len(failures) >= len(voters) {
+	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
+	if 2*len(failures) >= len(voters) {
 		return nil, fmt.Errorf("no majority of the voters %v answered: %w", voters, errors.Join(failures...))
 	}
 	return members, nil

@@ -132,7 +132,8 @@ func (l *raftLog) getAllEntries() (entries []raftpb.Entry, size int) {
 
 // compact drops the committed entries through index, whose effects are durable at stateIndex.
 func (l *raftLog) compact(index, stateIndex uint64) {
-	if index = min(index, l.committedIndex); index <= l.base.Index {
+	index = min(index, l.committedIndex)
+	if index <= l.base.Index {
 		return
 	}
 	term, err := l.Term(index)

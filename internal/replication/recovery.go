@@ -121,7 +121,8 @@ func (r *recovery) replayRecord(decoded record) {
 		g.appendEntries(decoded.entries)
 	case *baseRecord:
 		g := r.getGroup(decoded.group)
-		if g.state = *decoded; decoded.dropsEntries {
+		g.state = *decoded
+		if decoded.dropsEntries {
 			g.entries = nil
 		}
 		r.joinedGroups[decoded.group] = true

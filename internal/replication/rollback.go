@@ -164,7 +164,8 @@ func (m *Manager) handleDiskCheckResult(from *peer, incoming *diskCheckResult) {
 	if incoming.process != m.process {
 		return
 	}
-	if from.hasAcceptedDisk = !incoming.isRolledBack; incoming.isRolledBack {
+	from.hasAcceptedDisk = !incoming.isRolledBack
+	if incoming.isRolledBack {
 		m.abandonDisk("a peer remembers log frames that are missing", from.id)
 	}
 }

@@ -147,7 +147,8 @@ func (g *Group) serveChunks(requests <-chan chunkRequest, waiting map[uint64]chu
 		}
 		delete(waiting, number)
 		request.call.Reply(codec.Append(nil, &chunkReply{index: export.Index, isEnd: err == io.EOF, data: data}))
-		if number++; err == io.EOF {
+		number++
+		if err == io.EOF {
 			break
 		}
 	}
@@ -228,7 +229,8 @@ func (g *Group) copyChunks(source kv.NodeID, destination *storage.Import) (index
 func awaitChunk(ctx context.Context, results <-chan chunkResult) (reply chunkReply, err error) {
 	select {
 	case result := <-results:
-		if err = result.err; err == nil {
+		err = result.err
+		if err == nil {
 			err = codec.Decode(result.payload, &reply)
 		}
 		if err == nil && reply.failure != "" {

@@ -175,7 +175,8 @@ func (g *Group) chooseSources() (isComplete bool) {
 				g.postponeStall(s)
 				g.sources = append(g.sources, s)
 			}
-			if s.isChosen = true; m.now >= s.stallsAt {
+			s.isChosen = true
+			if m.now >= s.stallsAt {
 				stalledCount++
 			} else {
 				missingCount, isComplete = missingCount-1, isComplete && s.hasDelivered
@@ -191,7 +192,8 @@ func (g *Group) postponeStall(s *source) {
 
 func (g *Group) sendSubscription(s *source, action subscriptionAction) {
 	m := g.manager
-	if s.unacknowledgedSize = 0; action == actionRewind {
+	s.unacknowledgedSize = 0
+	if action == actionRewind {
 		s.needsRewind, s.nextRewindAt = false, m.now+sourceStallTimeout+m.config.Transport.RoundTrip(s.node)
 	}
 	g.sendControl(s.node, &subscription{action: action, lastIndex: g.feed.getLastIndex(), hasReaders: m.now < g.readUntil})

@@ -110,10 +110,12 @@ func (m *member) handleLogEndReply(from *peer, reply *logEndReply) {
 		return
 	}
 	if m.isDiskSuspect() {
-		m.reportedVoters, m.minVoterCount = mergeNodes(m.reportedVoters, reply.voters), min(m.minVoterCount, reply.voterCount)
+		m.reportedVoters = mergeNodes(m.reportedVoters, reply.voters)
+		m.minVoterCount = min(m.minVoterCount, reply.voterCount)
 	}
 	// A leader's report suffices, which matters if the voters that the member knows of have all been replaced.
-	if m.logEnds[from.id] = reply.logEnd; reply.isComplete {
+	m.logEnds[from.id] = reply.logEnd
+	if reply.isComplete {
 		m.isVerified, m.verifiedAt = true, m.manager.now
 	}
 }

@@ -73,7 +73,8 @@ type resumedListener struct {
 }
 
 func (l *resumedListener) Accept() (connection net.Conn, err error) {
-	if connection, l.accepted = l.accepted, nil; connection != nil {
+	connection, l.accepted = l.accepted, nil
+	if connection != nil {
 		return connection, nil
 	}
 	return l.Listener.Accept()

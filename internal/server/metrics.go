@@ -167,7 +167,9 @@ func (c *nodeCollector) collectPeers(samples chan<- prometheus.Metric) {
 			continue
 		}
 		total := &totals[node.Region-1]
-		total.sent, total.received, total.writes = total.sent+peer.SentBytes, total.received+peer.ReceivedBytes, total.writes+peer.WriteCount
+		total.sent = total.sent + peer.SentBytes
+		total.received = total.received + peer.ReceivedBytes
+		total.writes = total.writes + peer.WriteCount
 		if peer.Reachable {
 			samples <- peerRoundTrip.makeSample(peer.RoundTrip.Seconds(), fmt.Sprint(peer.Node), view.GetRegionName(node.Region))
 		}

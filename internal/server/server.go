@@ -133,7 +133,8 @@ func (s *Server) Done() <-chan struct{} { return s.done }
 // already stopped by itself, Close returns the reason.
 func (s *Server) Close() error {
 	s.cancel(errClosed)
-	if <-s.done; errors.Is(s.err, errClosed) {
+	<-s.done
+	if errors.Is(s.err, errClosed) {
 		return nil
 	}
 	return s.err

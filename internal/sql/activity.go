@@ -174,7 +174,8 @@ func (s *Session) TerminateWhenIdle(cause error) {
 	a := &s.activity
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.idleTermination = cause; !a.isActive && a.phase == phaseIdle {
+	a.idleTermination = cause
+	if !a.isActive && a.phase == phaseIdle {
 		s.terminateLocked(cause)
 	}
 }

@@ -37,7 +37,8 @@ func (r *rewindableReader) Read(buffer []byte) (int, error) {
 		return length, nil
 	}
 	length, err := r.source.Read(buffer)
-	if r.offset += length; r.offset > maxRewindBytes {
+	r.offset += length
+	if r.offset > maxRewindBytes {
 		r.kept, r.step.isIrreversible = nil, true
 	} else {
 		r.kept = append(r.kept, buffer[:length]...)

@@ -38,7 +38,8 @@ func (e *copyEncoder) start(client Client, columns []exec.Column) (err error) {
 
 // encodeRow returns data that is valid until the next call.
 func (e *copyEncoder) encodeRow(env *types.Env, columns []exec.Column, row []types.Value) []byte {
-	if e.row = e.row[:0]; e.options.Format == copyformat.Binary {
+	e.row = e.row[:0]
+	if e.options.Format == copyformat.Binary {
 		e.row = AppendTuple(e.row, env, columns, Formats{true}, row)
 		return e.row
 	}

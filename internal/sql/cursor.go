@@ -120,7 +120,8 @@ func skipRows(r *result, count int64) (completion, error) {
 }
 
 func (s *Session) runClose(st *step, node *pg_query.ClosePortalStmt) (completion, error) {
-	if st.isIrreversible = true; node.Portalname == "" {
+	st.isIrreversible = true
+	if node.Portalname == "" {
 		s.closePortals(func(p *portal) bool { return p != st.portal })
 		return newCompletion("CLOSE CURSOR ALL"), nil
 	}

@@ -66,7 +66,8 @@ func newCompletion(command string) completion {
 // runStep runs one step for the client, with its retries and statistics.
 func (s *Session) runStep(next step) error {
 	st, text := &s.currentStep, s.activity.query
-	if *st = next; st.prepared != nil {
+	*st = next
+	if st.prepared != nil {
 		text = st.prepared.getReportedText()
 	}
 	if err := s.markActive(text); err != nil {
@@ -93,7 +94,8 @@ func (s *Session) runStep(next step) error {
 	}
 	s.stopTimer()
 	s.recordStatistics(st, err)
-	if *st = (step{}); s.proxy == nil {
+	*st = (step{})
+	if s.proxy == nil {
 		s.unavailableTime = kv.UnavailableTime{}
 	}
 	return err
@@ -117,7 +119,8 @@ func (s *Session) attemptStep(st *step) error {
 	for restartCount := 0; ; restartCount++ {
 		outcome, err := s.dispatchStep(st)
 		if err == nil {
-			if err = s.finishStatement(st, outcome); err == nil {
+			err = s.finishStatement(st, outcome)
+			if err == nil {
 				return nil
 			}
 		}
@@ -227,7 +230,8 @@ func (s *Session) runPlanned(st *step, p *prepared, parameters []types.Value) (c
 	s.discardTxn()
 	if s.isUnflushed(rowsStart) && !st.isIrreversible && !p.plan.returnsRecord() {
 		s.client.Retract(rowsStart)
-		if outcome, err = s.forwardStatement(st, p, values, target); !errors.Is(err, errNotForwardable) {
+		outcome, err = s.forwardStatement(st, p, values, target)
+		if !errors.Is(err, errNotForwardable) {
 			return outcome, err
 		}
 	}

@@ -99,7 +99,8 @@ type forwardResponse struct {
 func (r *forwardResponse) Code(c *codec.Codec) {
 	codec.Bool(c, &r.isDeclined)
 	e := &r.failure
-	if codec.String(c, &e.Code); e.Code != "" {
+	codec.String(c, &e.Code)
+	if e.Code != "" {
 		for _, field := range []*string{&e.Message, &e.Detail, &e.Hint, &e.Where, &e.Schema, &e.Table, &e.Column, &e.Constraint} {
 			codec.String(c, field)
 		}
@@ -223,7 +224,8 @@ func (e *Engine) serveForwarded(ctx context.Context, request []byte) []byte {
 	response := &s.proxy.response
 	stop := context.AfterFunc(ctx, s.declineForwarded)
 	err := s.runForwarded(request)
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		s.rollBackTransaction()
 		if errors.Is(err, errNotForwardable) || errors.Is(err, errStatementTimeout) {
 			response.isDeclined = true
@@ -281,7 +283,8 @@ func (s *Session) runForwarded(encoded []byte) (err error) {
 	}
 	p := &s.simpleStatement
 	*p = prepared{declaredTypes: request.declaredTypes}
-	if p.statement, err = s.engine.findStatement(viewString(request.text)); err != nil || p.statement.utility != nil {
+	p.statement, err = s.engine.findStatement(viewString(request.text))
+	if err != nil || p.statement.utility != nil {
 		return errNotForwardable
 	}
 	p.text = p.statement.Source

@@ -71,12 +71,14 @@ func (s *Session) maybeForwardQuery(key []byte) error {
 	if p == nil {
 		return nil
 	}
-	if stats := s.execution.Txn.Stats(); stats.CrossRegionRoundTrips < roundTripsBeforeForwarding || stats.Regions&(1<<kv.GetPartition(key).Home) == 0 {
+	stats := s.execution.Txn.Stats()
+	if stats.CrossRegionRoundTrips < roundTripsBeforeForwarding || stats.Regions&(1<<kv.GetPartition(key).Home) == 0 {
 		return nil
 	} else if s.proxy != nil {
 		return errNotForwardable
 	}
-	if q.prepared = nil; !s.isUnflushed(q.rowsStart) || p.plan.returnsRecord() {
+	q.prepared = nil
+	if !s.isUnflushed(q.rowsStart) || p.plan.returnsRecord() {
 		return nil
 	}
 	ctx, target := s.execution.Ctx, &kv.ForwardError{Key: bytes.Clone(key)}

@@ -83,7 +83,8 @@ func (s *Session) describeRowLock(lock kv.Lock, index *table.Index) lockRow {
 
 func (s *Session) describeLockedKey(row *lockRow, index *table.Index, key []byte) {
 	relation := index.Layout.Table
-	row.database, row.relation = types.NewInt(int64(s.catalog.GetNamespace(relation.Namespace).Database)), types.NewInt(int64(index.OID))
+	row.database = types.NewInt(int64(s.catalog.GetNamespace(relation.Namespace).Database))
+	row.relation = types.NewInt(int64(index.OID))
 	if index.IsPrimary() {
 		row.relation = types.NewInt(int64(relation.OID))
 	}

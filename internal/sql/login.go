@@ -77,7 +77,8 @@ func (e *Engine) StartLogin(ctx context.Context, parameters map[string]string) (
 // ReadRecentCatalog returns the committed schema or, on a node that is cut off, a stale one.
 func (e *Engine) ReadRecentCatalog(ctx context.Context) (catalog *schema.Catalog, isStale bool, err error) {
 	catalog, err = e.readCatalog(ctx, kv.StatementOptions{UnavailableTimeout: freshLoginTimeout})
-	if isStale = pgerror.GetCode(err) == pgerror.RegionUnavailable; isStale {
+	isStale = pgerror.GetCode(err) == pgerror.RegionUnavailable
+	if isStale {
 		catalog, err = e.readCatalog(ctx, kv.StatementOptions{MaxStaleness: maxLoginStaleness})
 	}
 	return catalog, isStale, err

@@ -85,7 +85,8 @@ func (s *Session) checkBinding(p *prepared, binding *Binding) error {
 
 func (s *Session) decodeParameter(p *prepared, t types.Type, data []byte, isBinary bool) (_ types.Value, err error) {
 	if t.Enum != nil { // The labels may have changed since p was prepared.
-		if err = s.refreshCatalogFor(p); err == nil {
+		err = s.refreshCatalogFor(p)
+		if err == nil {
 			t, err = s.catalog.RefreshType(t)
 		}
 		if err != nil {

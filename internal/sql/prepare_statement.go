@@ -103,7 +103,8 @@ func (s *Session) evaluateArguments(arguments []*pg_query.Node, parameterTypes [
 }
 
 func (s *Session) runDeallocate(st *step, node *pg_query.DeallocateStmt) (completion, error) {
-	if st.isIrreversible = true; node.Isall {
+	st.isIrreversible = true
+	if node.Isall {
 		s.deallocateAll()
 		return newCompletion("DEALLOCATE ALL"), nil
 	}

@@ -163,7 +163,8 @@ func (s *Session) Prepare(name, source string, parameterOIDs []uint32) error {
 			}
 		}
 		var exists bool
-		if p.declaredTypes[i], exists = s.catalog.GetType(cmp.Or(oid, types.Unknown.OID)); !exists {
+		p.declaredTypes[i], exists = s.catalog.GetType(cmp.Or(oid, types.Unknown.OID))
+		if !exists {
 			return pgerror.Unsupported("the type with OID %d of parameter $%d", oid, i+1)
 		}
 	}
@@ -197,7 +198,8 @@ func (s *Session) addPrepared(name string, p *prepared) error {
 	if s.statements[name] != nil {
 		return pgerror.New(pgerrcode.DuplicatePreparedStatement, `prepared statement "%s" already exists`, name)
 	}
-	if p.byteCount = len(name) + len(p.prefix) + len(p.text); p.statement != nil {
+	p.byteCount = len(name) + len(p.prefix) + len(p.text)
+	if p.statement != nil {
 		p.byteCount += p.statement.tokenCount * treeBytesPerToken
 	}
 	if len(s.statements) >= maxPreparedStatements || s.preparedBytes+p.byteCount > maxPreparedBytes {

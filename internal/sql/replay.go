@@ -43,7 +43,8 @@ type replayLog struct {
 }
 
 func (l *replayLog) reset(isBroken bool) {
-	if l.isBroken = isBroken; len(l.steps) == 0 {
+	l.isBroken = isBroken
+	if len(l.steps) == 0 {
 		return
 	}
 	clear(l.steps)
@@ -134,7 +135,8 @@ func (s *Session) replaySteps(failed *step, conflict error) error {
 		s.restoreState(l.state)
 		s.sequences.rewind(l.sequences)
 		s.work.retryCount++
-		if err = ctxtime.Sleep(s.execution.Ctx, time.Duration(attempt+1-immediateReplays)*replayDelayStep); err == nil {
+		err = ctxtime.Sleep(s.execution.Ctx, time.Duration(attempt+1-immediateReplays)*replayDelayStep)
+		if err == nil {
 			err = s.attemptSteps(separators, failed)
 		}
 	}

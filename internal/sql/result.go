@@ -48,7 +48,8 @@ func (r *result) close() {
 
 func (r *result) readCursor() (row []types.Value, ok bool, err error) {
 	if r.cursor != nil {
-		if row, ok, r.err = r.cursor.Next(); !ok {
+		row, ok, r.err = r.cursor.Next()
+		if !ok {
 			r.close()
 		}
 	}
@@ -72,7 +73,8 @@ func (r *result) bufferRows(byteLimit int64) error {
 		}
 		r.buffered = append(r.buffered, slices.Clone(row))
 		byteCount := bufferedRowBytes + types.MeasureValues(row)
-		if r.err = meter.Add(byteCount); r.err != nil {
+		r.err = meter.Add(byteCount)
+		if r.err != nil {
 			r.close()
 			r.buffered = nil
 			return r.err
@@ -88,7 +90,8 @@ func (s *Session) bufferAllRows(r *result) error {
 		return err
 	}
 	r.close()
-	r.buffered, r.err = nil, pgerror.New(pgerrcode.OutOfMemory, "the unread rows of a cursor exceed the memory budget of %d bytes", limit)
+	r.buffered = nil
+	r.err = pgerror.New(pgerrcode.OutOfMemory, "the unread rows of a cursor exceed the memory budget of %d bytes", limit)
 	return r.err
 }
 

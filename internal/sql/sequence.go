@@ -138,7 +138,8 @@ func (s *Session) SetSequenceValue(ctx context.Context, oid schema.OID, value in
 		return err
 	}
 	s.sequences.draws = s.sequences.draws[:s.sequences.usedDraws]
-	if err = s.engine.sequences.SetValue(ctx, relation, value, isCalled); err == nil && isCalled {
+	err = s.engine.sequences.SetValue(ctx, relation, value, isCalled)
+	if err == nil && isCalled {
 		s.sequences.setValue(oid, value)
 	}
 	return err

@@ -136,7 +136,8 @@ func (s *Session) RecoverPanic(err *error) {
 	if value == nil {
 		return
 	}
-	if *err = pgerror.GetRaised(value); *err != nil {
+	*err = pgerror.GetRaised(value)
+	if *err != nil {
 		s.transaction.savepoints = nil
 		return
 	}

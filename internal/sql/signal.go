@@ -55,7 +55,8 @@ func (e *Engine) CancelRequest(pid int32, key []byte) {
 
 func (e *Engine) sendSignal(ctx context.Context, message *signal) (signalOutcome, error) {
 	node := getSessionNode(message.pid)
-	if outcome := e.applySignal(message); outcome != signalUnknownPID || e.config.Transport == nil || node == e.config.NodeID {
+	outcome := e.applySignal(message)
+	if outcome != signalUnknownPID || e.config.Transport == nil || node == e.config.NodeID {
 		return outcome, nil
 	}
 	reply, err := e.config.Transport.Call(ctx, node, transport.Control, protocol.MethodSignal, codec.Append(nil, message))

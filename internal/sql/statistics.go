@@ -164,7 +164,8 @@ func newMetrics(e *Engine) metrics {
 func (s *Session) recordStatistics(st *step, err error) {
 	work, e := &s.work, s.engine
 	duration := time.Since(s.execution.StatementTime)
-	if work.endTime = s.execution.StatementTime.Add(duration); work.retryCount > 0 {
+	work.endTime = s.execution.StatementTime.Add(duration)
+	if work.retryCount > 0 {
 		e.metrics.retries.Add(float64(work.retryCount))
 	}
 	if s.proxy != nil || st.prepared == nil || st.prepared.statement == nil {

@@ -180,7 +180,8 @@ func (s *Session) commitTxn() error {
 	t.isCommitting = true
 	err := txn.Commit(s.execution.Ctx)
 	t.isCommitting = false
-	if s.discardTxn(); err != nil {
+	s.discardTxn()
+	if err != nil {
 		return convertRestart(err)
 	}
 	s.engine.metrics.commits.Inc()
@@ -364,7 +365,8 @@ func (s *Session) findSavepoint(command, name string) (int, error) {
 
 func (s *Session) truncateSavepoints(count int) {
 	t := &s.transaction
-	if t.savepoints = t.savepoints[:count]; count < len(s.replay.savepoints) {
+	t.savepoints = t.savepoints[:count]
+	if count < len(s.replay.savepoints) {
 		t.savepoints = slices.Clip(t.savepoints)
 	}
 }

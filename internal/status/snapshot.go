@@ -92,7 +92,8 @@ func summarizeActivity(report *nodeReport) *Activity {
 		ReplicaCount: len(report.Replicas), SQL: report.SQL,
 	}
 	for _, replica := range report.Replicas {
-		if activity.DiskBytes += replica.DiskBytes; replica.Role == replication.RoleLeader {
+		activity.DiskBytes += replica.DiskBytes
+		if replica.Role == replication.RoleLeader {
 			activity.LeaderCount++
 		}
 	}

@@ -24,14 +24,16 @@ type pageBuilder struct {
 // readRows builds pages for the part of gap around target. prefix precedes their keys in Pebble.
 func (b *pageBuilder) readRows(iterator *pebble.Iterator, prefix []byte, gap kv.Span, target keylist.Position) {
 	iterator.SeekLT(slices.Concat(prefix, target.Key))
-	if gap.Start = rewindIterator(iterator, gap.Start, target.Key, b.maxPageCount*pageBytes/3); gap.IsEmpty() || !b.addPage() {
+	gap.Start = rewindIterator(iterator, gap.Start, target.Key, b.maxPageCount*pageBytes/3)
+	if gap.IsEmpty() || !b.addPage() {
 		return
 	}
 	b.last.reset(gap.Start, gap.End)
 	// Next would change direction, which steps through a large unflushed batch from its first entry.
 	for byteCount, isValid := 0, iterator.SeekGE(slices.Concat(prefix, gap.Start)); isValid; isValid = iterator.Next() {
 		value, err := getCheckedValue(iterator)
-		if byteCount += len(value); err != nil || byteCount > maxLoadBytes || !b.addRow(iterator.Key()[indexedRowPrefixLength:], value) {
+		byteCount += len(value)
+		if err != nil || byteCount > maxLoadBytes || !b.addRow(iterator.Key()[indexedRowPrefixLength:], value) {
 			b.endAtLastRow()
 			return
 		}
@@ -43,7 +45,8 @@ func (b *pageBuilder) readRows(iterator *pebble.Iterator, prefix []byte, gap kv.
 func rewindIterator(iterator *pebble.Iterator, lowerBound, key []byte, byteCount int) (bound []byte) {
 	for bound = bytes.Clone(key); iterator.Valid(); iterator.Prev() {
 		previous, value := iterator.Key()[indexedRowPrefixLength:], iterator.LazyValue()
-		if byteCount -= slotBytes + entryHeaderBytes + len(previous) + value.Len(); byteCount < 0 || len(previous) > maxCachedKeyBytes {
+		byteCount -= slotBytes + entryHeaderBytes + len(previous) + value.Len()
+		if byteCount < 0 || len(previous) > maxCachedKeyBytes {
 			return bound
 		}
 		bound = append(bound[:0], previous...)

@@ -102,7 +102,8 @@ func (c *cachedIndex) scanPage(s *pageScan, visit func([]byte, kv.Row, hlc.Times
 }
 
 func (s *pageScan) advanceTo(bound []byte) {
-	if s.bound = append(s.bound[:0], bound...); s.reverse {
+	s.bound = append(s.bound[:0], bound...)
+	if s.reverse {
 		s.rest.End = s.bound
 	} else {
 		s.rest.Start = s.bound
@@ -153,7 +154,8 @@ func (c *cachedIndex) insertRowLocked(covering *page, row int, key, value []byte
 			keptCount = row - 1 // Ascending inserts then leave full pages.
 		}
 		c.splitLocked(covering, keptCount)
-		if covering = c.directory.findCovering(keylist.Position{Key: key}); covering == nil {
+		covering = c.directory.findCovering(keylist.Position{Key: key})
+		if covering == nil {
 			return
 		}
 		row, _ = covering.search(key)

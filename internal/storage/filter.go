@@ -30,7 +30,8 @@ type boundedFilterWriter struct {
 }
 
 func (w *boundedFilterWriter) AddKey(key []byte) {
-	if w.keyCount++; w.keyCount <= maxFilteredKeys {
+	w.keyCount++
+	if w.keyCount <= maxFilteredKeys {
 		w.writer.AddKey(key)
 	}
 }

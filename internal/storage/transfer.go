@@ -127,7 +127,8 @@ func (i *Import) Write(chunk []byte) (err error) {
 	var entry chunkEntry
 	key := appendGroupPrefix(nil, i.store.group)
 	for chunk = chunk[1:]; len(chunk) > 0 && err == nil; {
-		if chunk, err = codec.DecodePrefix(chunk, &entry); err != nil || len(entry.key) == 0 || checkValue(entry.value) != nil {
+		chunk, err = codec.DecodePrefix(chunk, &entry)
+		if err != nil || len(entry.key) == 0 || checkValue(entry.value) != nil {
 			return codec.ErrMalformed
 		}
 		key = append(key[:groupPrefixLength], entry.key...)

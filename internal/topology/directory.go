@@ -18,7 +18,8 @@ func (p *Partition) IsMoving(group kv.GroupID) bool {
 // FindMove returns a move that overlaps span, which lies in one partition, or nil.
 func (t *Topology) FindMove(span kv.Span) *Move {
 	if partition := t.Partitions[kv.GetPartition(span.Start)]; partition != nil {
-		if index := slices.IndexFunc(partition.Moves, func(move Move) bool { return move.Span.Overlaps(span) }); index >= 0 {
+		index := slices.IndexFunc(partition.Moves, func(move Move) bool { return move.Span.Overlaps(span) })
+		if index >= 0 {
 			return &partition.Moves[index]
 		}
 	}

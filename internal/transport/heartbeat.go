@@ -197,7 +197,8 @@ func (p *peer) detectFailure() {
 	if hasReplied || p.unreachable.Load() {
 		d.awaitsReply, d.waiting, d.waitTime = false, false, 0
 	} else if d.waiting {
-		if d.waitTime += tickInterval; d.waitTime >= p.getTimeout() {
+		d.waitTime += tickInterval
+		if d.waitTime >= p.getTimeout() {
 			p.markUnreachable(errNoHeartbeat)
 		}
 	}

@@ -63,7 +63,8 @@ func (s *backlogSocket) Write(data []byte) (int, error) {
 	written := 0
 	if !s.backlogged {
 		var err error
-		if written, err = s.TryWrite(data); err != nil || written == len(data) {
+		written, err = s.TryWrite(data)
+		if err != nil || written == len(data) {
 			return written, err
 		}
 	}

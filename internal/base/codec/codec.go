@@ -112,7 +112,8 @@ func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, field *T) {
 		return
 	}
 	value := c.readUvarint()
-	if *field = T(value); uint64(*field) != value {
+	*field = T(value)
+	if uint64(*field) != value {
 		c.Fail()
 	}
 }
@@ -125,7 +126,8 @@ func Int[T ~int | ~int32 | ~int64](c *Codec, field *T) {
 	}
 	zigzag := c.readUvarint()
 	value := int64(zigzag>>1) ^ -int64(zigzag&1)
-	if *field = T(value); int64(*field) != value {
+	*field = T(value)
+	if int64(*field) != value {
 		c.Fail()
 	}
 }

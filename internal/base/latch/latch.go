@@ -92,7 +92,8 @@ func (l *Latch) spin(blockers, increment uint64) bool {
 func (l *Latch) park(blockers uint64) {
 	released := l.released.Load()
 	if released == nil {
-		if released = new(make(chan struct{})); !l.released.CompareAndSwap(nil, released) {
+		released = new(make(chan struct{}))
+		if !l.released.CompareAndSwap(nil, released) {
 			return
 		}
 	}

@@ -39,7 +39,8 @@ type Meter struct{ uncheckedBytes int }
 
 // Add counts byteCount, and returns 53200 if the request should end because the heap is full.
 func (m *Meter) Add(byteCount int) error {
-	if m.uncheckedBytes += byteCount; m.uncheckedBytes < CheckIntervalBytes {
+	m.uncheckedBytes += byteCount
+	if m.uncheckedBytes < CheckIntervalBytes {
 		return nil
 	}
 	m.uncheckedBytes = 0

@@ -29,7 +29,8 @@ func GetRaised(recovered any) error {
 func Catch(body func()) (err error) {
 	defer func() {
 		if recovered := recover(); recovered != nil {
-			if err = GetRaised(recovered); err == nil {
+			err = GetRaised(recovered)
+			if err == nil {
 				panic(recovered)
 			}
 		}

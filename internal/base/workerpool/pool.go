@@ -55,7 +55,8 @@ func (p *Pool[T]) startWorker() chan T {
 	tasks := make(chan T, 1)
 	p.workers.Go(func() {
 		for task := range tasks {
-			if p.RunTask(task); !p.addIdleWorker(tasks) {
+			p.RunTask(task)
+			if !p.addIdleWorker(tasks) {
 				return
 			}
 		}
@@ -66,7 +67,8 @@ func (p *Pool[T]) startWorker() chan T {
 func (p *Pool[T]) addIdleWorker(tasks chan T) (isAdded bool) {
 	p.idleMutex.Lock()
 	defer p.idleMutex.Unlock()
-	if isAdded = !p.isClosed && len(p.idle) < p.MaxIdleCount; isAdded {
+	isAdded = !p.isClosed && len(p.idle) < p.MaxIdleCount
+	if isAdded {
 		p.idle = append(p.idle, tasks)
 	}
 	return isAdded

@@ -165,7 +165,8 @@ func (t *transaction) lockKey(ctx context.Context, key []byte, policy kv.LockPol
 	}
 	for err == nil {
 		var released <-chan struct{}
-		if released, err = t.tryLock(string(key), policy == kv.LockWait); released == nil {
+		released, err = t.tryLock(string(key), policy == kv.LockWait)
+		if released == nil {
 			return err == nil, err
 		}
 		if policy == kv.LockSkipLocked {
@@ -189,7 +190,8 @@ func (t *transaction) lockKey(ctx context.Context, key []byte, policy kv.LockPol
 
 func (t *transaction) readKeys(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kv.Row) error {
 	for i, key := range keys {
-		if rows[i] = nil; options.Lock != kv.NoLock {
+		rows[i] = nil
+		if options.Lock != kv.NoLock {
 			if isLocked, err := t.lockKey(ctx, key, options.Lock); err != nil {
 				return err
 			} else if !isLocked {
@@ -221,7 +223,8 @@ func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 func (t *transaction) Scan(ctx context.Context, scans []kv.Scan, options kv.ReadOptions) error {
 	t.store.Scans.Add(1)
 	for i := range scans {
-		if scans[i].Pairs = nil; scans[i].Done {
+		scans[i].Pairs = nil
+		if scans[i].Done {
 			continue
 		}
 		if err := t.scanPage(ctx, &scans[i], options); err != nil {
@@ -238,7 +241,8 @@ func (t *transaction) scanPage(ctx context.Context, scan *kv.Scan, options kv.Re
 		limit = min(limit, scan.Limit)
 	}
 	pairs, covered := listPairs(t.getView(options.SeeStatementWrites), scan.Span, scan.Reverse, limit), scan.Span
-	if scan.Done = len(pairs) < limit || scan.Span.IsPoint(); !scan.Done {
+	scan.Done = len(pairs) < limit || scan.Span.IsPoint()
+	if !scan.Done {
 		if last := bytes.Clone(pairs[limit-1].Key); scan.Reverse {
 			covered.Start, scan.Span.End = last, last
 		} else {

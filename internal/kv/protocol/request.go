@@ -50,7 +50,9 @@ type EscrowRequest struct {
 func (r *EscrowRequest) GetPrepare() PrepareRequest {
 	prepare := PrepareRequest{Txn: r.Txn, Attempt: r.Attempt, Mode: Global, Writes: []Write{r.Write}}
 	if r.Coordinator != 0 {
-		prepare.Mode, prepare.Participants, prepare.ValidThrough = Dependent, []kv.GroupID{r.Coordinator}, r.ValidThrough
+		prepare.Mode = Dependent
+		prepare.Participants = []kv.GroupID{r.Coordinator}
+		prepare.ValidThrough = r.ValidThrough
 	}
 	return prepare
 }

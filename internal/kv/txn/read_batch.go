@@ -169,7 +169,8 @@ func (t *transaction) pickReplicas(c *readCall) {
 	if c.Home == kv.GlobalHome {
 		// An acknowledged global commit is settled, so it lies below every clock: none is uncertain.
 		read.UncertaintyLimit = 0
-		if c.IsLocalOnly = read.OldestTimestamp == 0; !c.IsLocalOnly {
+		c.IsLocalOnly = read.OldestTimestamp == 0
+		if !c.IsLocalOnly {
 			c.Nearby = &router.NearbyReplicas{Nodes: []kv.NodeID{host.Node}}
 		}
 		return

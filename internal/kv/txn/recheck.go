@@ -165,7 +165,8 @@ func (t *transaction) readFirstPages(ctx context.Context, reads []protocol.Read,
 		for i, read := range reads {
 			group, boundary := t.gateway.router.RouteSpan(read.Span, false)
 			c := batch.findCall(group, read.Span.Start)
-			if c.read.Columns |= read.Columns; read.Span.IsPoint() {
+			c.read.Columns |= read.Columns
+			if read.Span.IsPoint() {
 				c.read.Keys = append(c.read.Keys, read.Span.Start)
 			} else {
 				cursor := protocol.Cursor{Span: read.Span, Limit: maxPageRows}

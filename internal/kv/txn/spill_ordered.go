@@ -44,7 +44,8 @@ func (s *spilledWrites) storeEntry(entry *spilledEntry) {
 		s.storeKeyedEntry(entry)
 		return
 	}
-	if index.block, index.lastKey = codec.Append(index.block, entry), entry.write.Key; len(index.block) >= spillBlockBytes {
+	index.block, index.lastKey = codec.Append(index.block, entry), entry.write.Key
+	if len(index.block) >= spillBlockBytes {
 		s.err = cmp.Or(s.err, s.scratch.Append(binary.BigEndian.AppendUint64(index.getBlockPrefix(), index.blockCount), index.block))
 		index.block, index.blockCount = index.block[:0], index.blockCount+1
 	}
@@ -69,7 +70,8 @@ func (s *spilledWrites) visitBlocks(index *spilledIndex, visit func(*spilledEntr
 	entry, isFinished := new(spilledEntry), true
 	visitBlock := func(_, block []byte) bool {
 		for block = bytes.Clone(block); len(block) > 0 && isFinished && s.err == nil; {
-			if block, s.err = codec.DecodePrefix(block, entry); s.err == nil && !s.isDiscarded(entry.position) {
+			block, s.err = codec.DecodePrefix(block, entry)
+			if s.err == nil && !s.isDiscarded(entry.position) {
 				isFinished = visit(entry)
 			}
 		}

@@ -111,7 +111,8 @@ func (l *Ledger) StopAndCheck(nodes ...kv.NodeID) LedgerStats {
 			}
 		}
 	}
-	if t.Logf("%+v", l.stats); l.stats.CommitCount == 0 {
+	t.Logf("%+v", l.stats)
+	if l.stats.CommitCount == 0 {
 		t.Error("no transfer committed")
 	}
 	return l.stats
@@ -194,7 +195,8 @@ func (c *ledgerClient) runTransfer(ctx context.Context) error {
 	switch code := GetSQLState(err); {
 	case err == nil:
 		c.outcomes[transfer] = true
-		if c.stats.CommitCount++; sourceRegion == c.region {
+		c.stats.CommitCount++
+		if sourceRegion == c.region {
 			c.stats.MaxLocalLatency = max(c.stats.MaxLocalLatency, time.Since(start))
 		}
 	case errors.Is(err, errInsufficientBalance):

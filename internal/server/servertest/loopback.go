@@ -15,7 +15,10 @@ import (
 func StartOnLoopback(t testing.TB, config server.Config) *server.Server {
 	t.Helper()
 	const anyPort = "127.0.0.1:0"
-	config.ListenAddress, config.SQLAddress, config.HTTPAddress, config.RootPassword = anyPort, anyPort, anyPort, RootPassword
+	config.ListenAddress = anyPort
+	config.SQLAddress = anyPort
+	config.HTTPAddress = anyPort
+	config.RootPassword = RootPassword
 	config.Scheduler = eventlooptest.NewScheduler(t, 2)
 	node, err := server.Start(config)
 	if err != nil {

@@ -45,7 +45,8 @@ func describeKeyspaces(catalog *schema.Catalog, regions []string) *keyspaces {
 func listKeyColumns(index *table.Index) []sharedColumn {
 	columns := make([]sharedColumn, len(index.KeyColumns))
 	for i, column := range index.KeyColumns {
-		if columns[i] = (sharedColumn{column.Expression, column.Order}); column.Expression == "" {
+		columns[i] = (sharedColumn{column.Expression, column.Order})
+		if column.Expression == "" {
 			columns[i].name = index.Layout.Table.Columns[column.Ordinal].Name
 		}
 	}

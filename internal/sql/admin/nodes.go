@@ -83,7 +83,8 @@ func summarizeReport(report *placement.NodeReport) []types.Value {
 	}
 	var leaderCount, diskBytes uint64
 	for _, replica := range report.Replicas {
-		if diskBytes += replica.DiskBytes; replica.Role == replication.RoleLeader {
+		diskBytes += replica.DiskBytes
+		if replica.Role == replication.RoleLeader {
 			leaderCount++
 		}
 	}

@@ -113,7 +113,8 @@ func buildRoutingKey(c *builtin.Context, arguments []types.Value) ([]byte, error
 	primary, home := layout.Primary(), layout.Homes[0]
 	if layout.RegionOrdinal >= 0 {
 		var exists bool
-		if home, exists = layout.FindHome(values[0].Text()); !exists {
+		home, exists = layout.FindHome(values[0].Text())
+		if !exists {
 			return nil, table.NewUnknownRegionError(values[0].Text(), regions)
 		}
 		values = values[1:]

@@ -80,7 +80,8 @@ type batchBuilder struct {
 func (b *batchBuilder) addPair(pair kv.Pair, writer *frameWriter) error {
 	b.prefix = pair.Key[:kv.IndexPrefixLength]
 	b.entries = append(b.entries, entry{pair.Key[kv.IndexPrefixLength:], pair.Row})
-	if b.byteCount += len(pair.Key) + len(pair.Row) + entryOverheadBytes; b.byteCount < batchBytes {
+	b.byteCount += len(pair.Key) + len(pair.Row) + entryOverheadBytes
+	if b.byteCount < batchBytes {
 		return nil
 	}
 	return b.flush(writer)

@@ -169,7 +169,8 @@ func (r *reader) newCorruptionError(format string, arguments ...any) error {
 func (r *reader) readBytes(length int) ([]byte, error) {
 	data := make([]byte, length)
 	count, err := io.ReadFull(r.input, data)
-	if r.offset += int64(count); err == io.EOF || err == io.ErrUnexpectedEOF {
+	r.offset += int64(count)
+	if err == io.EOF || err == io.ErrUnexpectedEOF {
 		return nil, pgerror.New(pgerrcode.BadCopyFileFormat, "the backup is truncated: it ends after %d bytes, before its end frame", r.offset)
 	}
 	return data, err
@@ -214,7 +215,8 @@ func (r *reader) readBatch() (*batch, *table.Index, error) {
 		return nil, nil, err
 	}
 	if kind == endFrame {
-		if _, err = io.ReadFull(r.input, make([]byte, 1)); err == nil {
+		_, err = io.ReadFull(r.input, make([]byte, 1))
+		if err == nil {
 			err = r.newCorruptionError("data follows the end frame")
 		}
 		return nil, nil, err
@@ -243,12 +245,14 @@ func Verify(input io.Reader, reportProgress func(Summary)) (Summary, error) {
 	}
 	for summary := (Summary{Manifest: &r.manifest}); ; reportProgress(summary) {
 		next, index, err := r.readBatch()
-		if summary.ByteCount = r.offset; err == io.EOF {
+		summary.ByteCount = r.offset
+		if err == io.EOF {
 			return summary, nil
 		} else if err != nil {
 			return Summary{}, err
 		}
-		if summary.Table = index.Layout.Table; index.IsPrimary() {
+		summary.Table = index.Layout.Table
+		if index.IsPrimary() {
 			summary.RowCount += int64(len(next.entries))
 		}
 	}

@@ -184,7 +184,8 @@ func (r *restore) commitBatch(ctx context.Context, next *batch, index *table.Ind
 			}
 			return err
 		})
-		if code := pgerror.GetCode(err); code != pgerrcode.StatementCompletionUnknown && code != pgerror.RegionUnavailable {
+		code := pgerror.GetCode(err)
+		if code != pgerrcode.StatementCompletionUnknown && code != pgerror.RegionUnavailable {
 			break
 		}
 	}
@@ -205,7 +206,8 @@ func (r *restore) publishCatalog(ctx context.Context, txn kv.Txn, editor *schema
 	}
 	editor.Put(root)
 	for oid, relation := range r.relations {
-		if editor.Put(relation); relation.Sequence == nil {
+		editor.Put(relation)
+		if relation.Sequence == nil {
 			continue
 		}
 		state := r.manifest.Sequences[oid]

@@ -154,7 +154,8 @@ func (a *foldAccumulator) Merge(c *Context, other Accumulator) error {
 }
 
 func (a *foldAccumulator) addState(c *Context, state Value, count int64) (err error) {
-	if a.count += count; a.count == count {
+	a.count += count
+	if a.count == count {
 		a.state = state
 	} else {
 		a.state, err = a.combine(c, a.state, state)

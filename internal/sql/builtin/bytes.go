@@ -74,7 +74,8 @@ func encodeBytes(data []byte, format string) (encoded []byte, err error) {
 		encoded = hex.AppendEncode(nil, data)
 	case "base64":
 		for line := range slices.Chunk(data, base64BytesPerLine) {
-			if encoded = base64.StdEncoding.AppendEncode(encoded, line); len(line) == base64BytesPerLine {
+			encoded = base64.StdEncoding.AppendEncode(encoded, line)
+			if len(line) == base64BytesPerLine {
 				encoded = append(encoded, '\n')
 			}
 		}

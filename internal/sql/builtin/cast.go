@@ -144,7 +144,8 @@ func newTextualCast(to types.Type, format func(*Context, Value) string) Cast {
 	cast := newInputCast(to)
 	parse := cast.Eval
 	cast.Eval = func(c *Context, v Value) (Value, error) {
-		if v = types.NewString(format(c, v)); parse == nil {
+		v = types.NewString(format(c, v))
+		if parse == nil {
 			return v, nil
 		}
 		return parse(c, v)
@@ -187,7 +188,8 @@ func findCastToString(from, to types.Type) (Cast, CastContext) {
 		}
 		return types.FormatText(&c.Env, from, v)
 	})
-	if cast.Volatility = getFormatVolatility(from); from.Enum != nil || from.Is(types.Interval) || from.Element().Is(types.Interval) {
+	cast.Volatility = getFormatVolatility(from)
+	if from.Enum != nil || from.Is(types.Interval) || from.Element().Is(types.Interval) {
 		cast.Volatility = Stable // A label can be renamed, and IntervalStyle can change.
 	}
 	if from.Info().Kind == types.FloatKind || from.Element().Info().Kind == types.FloatKind {
@@ -212,7 +214,8 @@ func findNumberCast(from, to types.Type) (CastFunc, CastContext) {
 	}
 	context := Assignment
 	if numberRanks[from.OID] < numberRanks[to.OID] {
-		if context = Implicit; from.Info().Kind == to.Info().Kind {
+		context = Implicit
+		if from.Info().Kind == to.Info().Kind {
 			return nil, Implicit
 		}
 	}

@@ -135,7 +135,8 @@ func checkPower(baseSign, exponentSign int, isIntegerExponent bool) error {
 }
 
 func raiseFloat(base, exponent float64) (Value, error) {
-	if err := checkPower(getFloatSign(base, 1), getFloatSign(exponent, 1), !(math.Floor(exponent) < exponent)); err != nil {
+	err := checkPower(getFloatSign(base, 1), getFloatSign(exponent, 1), !(math.Floor(exponent) < exponent))
+	if err != nil {
 		return types.Null, err
 	}
 	hasInfinity := isInfinite(base) || isInfinite(exponent)

@@ -92,7 +92,8 @@ func appendJSONKey(buffer []byte, c *Context, t types.Type, key Value) ([]byte, 
 		return nil, newParameterError("key value must be scalar, not array, composite, or json")
 	}
 	start := len(buffer)
-	if buffer = appendJSON(buffer, c, t, key); buffer[start] != '"' {
+	buffer = appendJSON(buffer, c, t, key)
+	if buffer[start] != '"' {
 		buffer = append(slices.Insert(buffer, start, '"'), '"')
 	}
 	return append(buffer, " : "...), nil

@@ -190,7 +190,8 @@ func findJSONChild(node types.JSONNode, step Value) (index int, isValid bool) {
 	if node.Type != types.JSONArray {
 		return node.FindMember(step.Text()), true
 	}
-	if index, isValid = parseJSONIndex(step); index < 0 {
+	index, isValid = parseJSONIndex(step)
+	if index < 0 {
 		index += len(node.Children)
 	}
 	return index, isValid

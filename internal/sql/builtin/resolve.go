@@ -167,11 +167,13 @@ func narrowByUnknownCategories(candidates []*Function, arguments []types.Type) [
 		}
 		matching := filterByCategory(types.StringCategory)
 		if len(matching) == 0 {
-			if matching = filterByCategory(candidates[0].getParameter(i).Category()); len(matching) < len(candidates) {
+			matching = filterByCategory(candidates[0].getParameter(i).Category())
+			if len(matching) < len(candidates) {
 				return nil
 			}
 		}
-		if preferred := filterCandidates(matching, func(f *Function) bool { return f.getParameter(i).Info().Preferred }); len(preferred) > 0 {
+		preferred := filterCandidates(matching, func(f *Function) bool { return f.getParameter(i).Info().Preferred })
+		if len(preferred) > 0 {
 			matching = preferred
 		}
 		narrowed = filterCandidates(narrowed, func(f *Function) bool { return slices.Contains(matching, f) })

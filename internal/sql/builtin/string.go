@@ -199,7 +199,8 @@ func newMembershipTest(characters string) func(rune) bool {
 func translateString(_ *Context, arguments []Value) (Value, error) {
 	mapping, to := map[rune]rune{}, []rune(arguments[2].Text())
 	for i, character := range slices.Backward([]rune(arguments[1].Text())) {
-		if mapping[character] = -1; i < len(to) {
+		mapping[character] = -1
+		if i < len(to) {
 			mapping[character] = to[i]
 		}
 	}

@@ -124,13 +124,15 @@ func (o *Options) applyOption(option *pg_query.DefElem) error {
 		o.null = argument
 	case "header":
 		hasHeader, err := types.ParseText(nil, types.Bool, argument)
-		if o.matchesHeader = strings.EqualFold(argument, "match"); err != nil && !o.matchesHeader {
+		o.matchesHeader = strings.EqualFold(argument, "match")
+		if err != nil && !o.matchesHeader {
 			return pgerror.New(pgerrcode.SyntaxError, `header requires a Boolean value or "match"`)
 		}
 		o.hasHeader = o.matchesHeader || hasHeader.Bool()
 	case "encoding":
 		var isKnown bool
-		if o.characterMap, isKnown = characterMaps[strings.NewReplacer("-", "", "_", "").Replace(strings.ToLower(argument))]; !isKnown {
+		o.characterMap, isKnown = characterMaps[strings.NewReplacer("-", "", "_", "").Replace(strings.ToLower(argument))]
+		if !isKnown {
 			return pgerror.Unsupported("COPY with ENCODING '%s' (convert the file to UTF-8)", argument)
 		}
 	case "force_quote":

@@ -129,7 +129,8 @@ func (r *Reader) readPlainData() (byte, error) {
 			length++
 		}
 		r.record = append(r.record, data[:length]...)
-		if _, _ = r.input.Discard(length); length < len(data) {
+		_, _ = r.input.Discard(length)
+		if length < len(data) {
 			return r.input.ReadByte()
 		}
 	}
@@ -162,7 +163,8 @@ func (r *Reader) readRecord() error {
 		length := len(r.record)
 		switch r.record = append(r.record, special); {
 		case special == '\n' || special == '\r':
-			if r.lineCount++; special == '\r' && r.skipByte('\n') {
+			r.lineCount++
+			if special == '\r' && r.skipByte('\n') {
 				r.record = append(r.record, '\n')
 			}
 			if !isQuoted {
@@ -196,7 +198,8 @@ func (r *Reader) splitRecord() ([][]byte, error) {
 		} else {
 			field, rest = r.cutTextField(rest)
 		}
-		if r.fields, hasMore = append(r.fields, field), len(rest) > 0; hasMore {
+		r.fields, hasMore = append(r.fields, field), len(rest) > 0
+		if hasMore {
 			rest = rest[1:]
 		}
 	}

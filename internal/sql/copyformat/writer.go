@@ -29,7 +29,8 @@ func (o *Options) AppendTrailer(buffer []byte) []byte {
 // AppendField appends the value of a column in the text or CSV format, after a delimiter unless it
 // is the first. A newline must follow a row's last field.
 func (o *Options) AppendField(buffer []byte, column int, text []byte, isNull bool) []byte {
-	if buffer = o.appendDelimiter(buffer, column); isNull {
+	buffer = o.appendDelimiter(buffer, column)
+	if isNull {
 		return append(buffer, o.null...)
 	}
 	return o.appendText(buffer, text, o.forceQuote[column])

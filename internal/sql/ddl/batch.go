@@ -212,7 +212,8 @@ func (m *Manager) forwardBatch(ctx context.Context, b *batch, target *kv.Forward
 	return pgerror.Catch(func() {
 		request := append([]byte{forwardedBatchMarker}, pgerror.Must(json.Marshal(b))...)
 		var failure *pgerror.Error
-		if pgerror.Raise(json.Unmarshal(pgerror.Must(m.store.Forward(ctx, target, kv.StatementOptions{}, func() []byte { return request })), &failure)); failure != nil {
+		pgerror.Raise(json.Unmarshal(pgerror.Must(m.store.Forward(ctx, target, kv.StatementOptions{}, func() []byte { return request })), &failure))
+		if failure != nil {
 			pgerror.Raise(failure)
 		}
 	})

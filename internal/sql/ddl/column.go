@@ -94,7 +94,8 @@ func (b *tableBuilder) addColumn(definition *pg_query.ColumnDef) (constraints []
 				fail(pgerrcode.SyntaxError, "misplaced DEFERRABLE clause")
 			}
 			last := constraints[len(constraints)-1]
-			last.Deferrable, last.Initdeferred = true, last.Initdeferred || constraint.Contype == pg_query.ConstrType_CONSTR_ATTR_DEFERRED
+			last.Deferrable = true
+			last.Initdeferred = last.Initdeferred || constraint.Contype == pg_query.ConstrType_CONSTR_ATTR_DEFERRED
 		default:
 			constraint = proto.CloneOf(constraint)
 			constraint.Keys = []*pg_query.Node{pg_query.MakeStrNode(column.Name)}
@@ -135,7 +136,8 @@ func (b *tableBuilder) setDefault(column *schema.Column, node *pg_query.Node) {
 	if column.Identity != 0 || column.Generated != "" {
 		fail(pgerrcode.SyntaxError, `column "%s" of relation "%s" is an identity or generated column`, column.Name, b.table.Name)
 	}
-	if column.Default = ""; node == nil || node.GetAConst().GetIsnull() {
+	column.Default = ""
+	if node == nil || node.GetAConst().GetIsnull() {
 		return
 	}
 	if len(parse.ListNodes[*pg_query.ColumnRef](node)) > 0 {
@@ -265,7 +267,8 @@ func hasSameEncoding(from, to types.Type) bool {
 
 // isPlainConversion reports whether using is absent, the column itself, or the column cast to its new type.
 func (b *tableBuilder) isPlainConversion(using *pg_query.Node, column *schema.Column) bool {
-	if cast := using.GetTypeCast(); cast != nil && pgerror.Must(plan.ResolveType(b.resolver, cast.TypeName)).IsExactly(column.Type) {
+	cast := using.GetTypeCast()
+	if cast != nil && pgerror.Must(plan.ResolveType(b.resolver, cast.TypeName)).IsExactly(column.Type) {
 		using = cast.Arg
 	}
 	return using == nil || slices.Equal(listStrings(using.GetColumnRef().GetFields()), []string{column.Name})

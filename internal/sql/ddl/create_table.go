@@ -81,7 +81,8 @@ func (s *statement) createTableAs(create *pg_query.CreateTableAsStmt) {
 	b := s.buildTable(created)
 	appendResultColumns(created, query.Columns, into.ColNames)
 	b.setParameters(into.Options, nil)
-	if b.finish(); !into.SkipData {
+	b.finish()
+	if !into.SkipData {
 		s.ensurePartitions()
 		s.result.Tag = fmt.Sprintf("SELECT %d", s.loadQuery(created, query))
 	}
@@ -93,7 +94,8 @@ func (s *statement) loadQuery(target *schema.Table, query *exec.Statement) (rowC
 	defer cursor.Close()
 	for {
 		row, ok, err := cursor.Next()
-		if pgerror.Raise(err); !ok {
+		pgerror.Raise(err)
+		if !ok {
 			return pgerror.Must(loader.Finish())
 		}
 		pgerror.Raise(loader.Add(row))

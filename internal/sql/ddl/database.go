@@ -98,7 +98,8 @@ func (s *statement) dropDatabase(drop *pg_query.DropdbStmt) {
 
 func (s *statement) renameDatabase(oldName, newName string) {
 	database := requireOwner(s, s.resolveDatabase(oldName))
-	if s.requireNewDatabase(newName); oldName == s.Environment.Database {
+	s.requireNewDatabase(newName)
+	if oldName == s.Environment.Database {
 		fail(pgerrcode.FeatureNotSupported, "current database cannot be renamed")
 	}
 	updateDescriptor(s, database, func(d *schema.Database) { d.Name = newName })

@@ -63,7 +63,8 @@ func (s *statement) requireNewLabel(enum *schema.Enum, text string) {
 }
 
 func (s *statement) resolveLabel(enum *schema.Enum, text string) (index int) {
-	if index = s.editor.GetEnumType(enum).Enum.FindLabel(text); index < 0 {
+	index = s.editor.GetEnumType(enum).Enum.FindLabel(text)
+	if index < 0 {
 		fail(pgerrcode.InvalidParameterValue, `"%s" is not an existing enum label`, text)
 	}
 	return index
@@ -80,7 +81,8 @@ func insertLabel(enum *schema.Enum, index int, text string) {
 	case index == len(labels):
 		label.Rank = labels[index-1].Rank + rankInterval
 	default:
-		if label.Rank = (labels[index-1].Rank + labels[index].Rank) >> 1; label.Rank == labels[index-1].Rank {
+		label.Rank = (labels[index-1].Rank + labels[index].Rank) >> 1
+		if label.Rank == labels[index-1].Rank {
 			fail(pgerrcode.ProgramLimitExceeded, `no further label fits between "%s" and "%s"`, labels[index-1].Text, labels[index].Text)
 		}
 	}

@@ -60,7 +60,8 @@ func usesEnum(relation *schema.Table, enum *types.Enum) bool {
 		isUsed = isUsed || slices.ContainsFunc(parse.ListNodes[*pg_query.TypeName](node), func(name *pg_query.TypeName) bool { return namesEnum(name, enum) })
 		return false
 	}
-	if visitStoredTrees(relation, search); relation.Change == nil {
+	visitStoredTrees(relation, search)
+	if relation.Change == nil {
 		return isUsed
 	}
 	for _, text := range relation.Change.Conversions {
@@ -116,7 +117,8 @@ func (s *statement) renameLabelInExpressions(enumType types.Type, oldText, newTe
 		updateDescriptor(s, user, func(t *schema.Table) {
 			visitStoredTrees(t, func(node *pg_query.Node) (isChanged bool) {
 				for _, cast := range parse.ListNodes[*pg_query.TypeCast](node) {
-					if literal := cast.Arg.GetAConst().GetSval(); literal.GetSval() == oldText && namesEnum(cast.TypeName, enumType.Enum) {
+					literal := cast.Arg.GetAConst().GetSval()
+					if literal.GetSval() == oldText && namesEnum(cast.TypeName, enumType.Enum) {
 						literal.Sval, isChanged = newText, true
 					}
 				}

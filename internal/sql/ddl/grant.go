@@ -121,7 +121,8 @@ func removeUnsupportedGrants(object *schema.Object) (hasRemoved bool) {
 	for i := range object.Grants {
 		grant := &object.Grants[i]
 		hasRemoved = hasRemoved || grant.Privileges&^grantable[grant.Grantor] != 0
-		grant.Privileges, grant.Grantable = grant.Privileges&grantable[grant.Grantor], grant.Grantable&grantable[grant.Grantor]
+		grant.Privileges = grant.Privileges & grantable[grant.Grantor]
+		grant.Grantable = grant.Grantable & grantable[grant.Grantor]
 	}
 	object.Grants = slices.DeleteFunc(object.Grants, func(g schema.Grant) bool { return g.Privileges == 0 })
 	return hasRemoved

@@ -154,7 +154,8 @@ func (b *tableBuilder) removeIndex(oid schema.OID, d *dropper) {
 		if b.table.FindUniqueIndex(reference.ForeignKey.ParentColumns) >= 0 {
 			continue
 		}
-		if d.dropDependentForeignKey(reference); reference.Child == b.table {
+		d.dropDependentForeignKey(reference)
+		if reference.Child == b.table {
 			removeForeignKey(b.table, reference.ForeignKey.Name)
 		}
 	}

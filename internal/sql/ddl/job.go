@@ -160,7 +160,8 @@ func (j *Job) publish(s *statement) {
 	requireChange(s.base, source.OID, source.Change.ID)
 	s.editor.Put(j.staged.base.GetTable(source.OID))
 	s.choices = j.staged.choices
-	if s.editCatalog(); s.rowWork == nil || !schema.Equal(s.rowWork.source, source) {
+	s.editCatalog()
+	if s.rowWork == nil || !schema.Equal(s.rowWork.source, source) {
 		pgerror.Raise(errConcurrentChange)
 	}
 	s.validateLateKeys()

@@ -74,7 +74,10 @@ func (b *tableBuilder) copyColumn(source *schema.Column, options uint32) *schema
 		b.addOwnedSequence(column, nil)
 		updateDescriptor(b.statement, b.findOwnedSequence(column), func(t *schema.Table) {
 			copied := *b.editor.GetTable(schema.ListDefaultSequences(source.Default)[0]).Sequence
-			copied.StateID, copied.Restart, copied.OwnerTable, copied.OwnerColumn = t.Sequence.StateID, copied.Start, b.table.OID, column.ID
+			copied.StateID = t.Sequence.StateID
+			copied.Restart = copied.Start
+			copied.OwnerTable = b.table.OID
+			copied.OwnerColumn = column.ID
 			t.Sequence = &copied
 		})
 	}

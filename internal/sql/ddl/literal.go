@@ -27,7 +27,8 @@ func (s *statement) newFreezingEnvironment() *plan.Environment {
 		}
 		value := pgerror.Must(types.ParseText(&s.Context.Env, t, literal.Sval))
 		for _, other := range [...]*types.Env{nil, &nonDefaultEnv} {
-			if otherValue, err := types.ParseText(other, t, literal.Sval); err != nil || !types.Equal(value, otherValue) {
+			otherValue, err := types.ParseText(other, t, literal.Sval)
+			if err != nil || !types.Equal(value, otherValue) {
 				literal.Sval = types.FormatText(&s.Context.Env, t, value)
 			}
 		}

@@ -87,7 +87,8 @@ func (b *tableBuilder) setParameters(setOptions, resetOptions []*pg_query.Node) 
 	})
 	locality := b.resolveLocality(kind)
 	b.needsRewrite, b.table.Locality = b.needsRewrite || locality != b.table.Locality, locality
-	if colocation := b.getParameter("colocate_with", ""); colocation != oldColocation || hasParameter(set, "colocate_with") {
+	colocation := b.getParameter("colocate_with", "")
+	if colocation != oldColocation || hasParameter(set, "colocate_with") {
 		primary, keyspace := b.table.PrimaryIndex(), b.resolveColocation(colocation)
 		b.needsRewrite, primary.Keyspace = b.needsRewrite || keyspace != primary.Keyspace, keyspace
 	}
@@ -105,7 +106,8 @@ func (b *tableBuilder) resolveLocality(kind schema.LocalityKind) schema.Locality
 	if err != nil || replicaCount > maxReadReplicas {
 		fail(pgerrcode.InvalidParameterValue, `invalid read_replicas "%s"; valid values are 0 to %d`, text, maxReadReplicas)
 	}
-	locality, regions := schema.Locality{Kind: kind, Partition: kv.Partition{Class: uint8(replicaCount)}}, b.Environment.Regions
+	locality := schema.Locality{Kind: kind, Partition: kv.Partition{Class: uint8(replicaCount)}}
+	regions := b.Environment.Regions
 	if kind == schema.Regional {
 		region := b.getParameter("home_region", regions[kv.PrimaryRegion-1])
 		home, exists := schema.FindRegion(regions, region)

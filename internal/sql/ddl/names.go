@@ -47,7 +47,8 @@ func (s *statement) resolveOwnedIndex(name *pg_query.RangeVar) *schema.Table {
 	if pgerror.GetCode(err) == pgerrcode.UndefinedTable {
 		fail(pgerrcode.UndefinedObject, `index "%s" does not exist`, name.Relname)
 	}
-	if pgerror.Raise(err); index == nil {
+	pgerror.Raise(err)
+	if index == nil {
 		fail(pgerrcode.WrongObjectType, `"%s" is not an index`, name.Relname)
 	}
 	return requireOwner(s, owner)

@@ -36,7 +36,8 @@ func (s *statement) setOwner(descriptor schema.Descriptor, owner *schema.Role) {
 	for _, sequence := range s.editor.ListOwnedSequences(old.OID) {
 		s.setOwner(sequence, owner)
 	}
-	if public := s.editor.FindNamespace(old.OID, schema.PublicNamespaceName); public != nil && public.Owner == old.Owner {
+	public := s.editor.FindNamespace(old.OID, schema.PublicNamespaceName)
+	if public != nil && public.Owner == old.Owner {
 		s.setOwner(public, owner)
 	}
 }

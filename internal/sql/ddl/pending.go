@@ -177,7 +177,8 @@ func (j *Job) reserveOIDs(ctx context.Context, count schema.OID) (first schema.O
 		txn.BeginStatement(kv.StatementOptions{LockTimeout: timeout})
 		first = pgerror.Must(pgerror.Must(j.manager.catalogs.LockCatalog(ctx, txn)).ReserveOIDRange(txn, count))
 	})
-	if code := pgerror.GetCode(err); code == pgerrcode.LockNotAvailable || code == pgerrcode.StatementCompletionUnknown {
+	code := pgerror.GetCode(err)
+	if code == pgerrcode.LockNotAvailable || code == pgerrcode.StatementCompletionUnknown {
 		err = ErrCatalogLocked
 	}
 	pgerror.Raise(err)

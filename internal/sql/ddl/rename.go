@@ -25,7 +25,8 @@ func (s *statement) renameObject(rename *pg_query.RenameStmt) {
 	case kind == pg_query.ObjectType_OBJECT_INDEX || kind == pg_query.ObjectType_OBJECT_TABLE && s.isIndexName(rename.Relation):
 		s.skipOn(rename.MissingOk, undefinedCodes, func() { s.renameIndex(s.resolveOwnedIndex(rename.Relation), rename.Relation.Relname, newName) })
 	default:
-		if relation := s.resolveAlteredRelation(rename.Relation, getAlteredType(rename), rename.MissingOk); relation != nil {
+		relation := s.resolveAlteredRelation(rename.Relation, getAlteredType(rename), rename.MissingOk)
+		if relation != nil {
 			s.renameWithinRelation(relation, kind, oldName, newName)
 		}
 	}

@@ -81,7 +81,8 @@ func (s *statement) createRole(create *pg_query.CreateRoleStmt) {
 	role := &schema.Role{Object: schema.Object{OID: s.allocateOID(), Name: create.Role}, Inherit: true,
 		CanLogin: create.StmtType == pg_query.RoleStmtType_ROLESTMT_USER}
 	s.setRoleOptions(role, options)
-	if s.editor.Put(role); !user.Superuser {
+	s.editor.Put(role)
+	if !user.Superuser {
 		updateDescriptor(s, user, func(r *schema.Role) { r.MemberOf = append(r.MemberOf, schema.Membership{Role: role.OID, Admin: true}) })
 	}
 	for _, group := range options["addroleto"].GetList().GetItems() {
@@ -180,7 +181,8 @@ func (s *statement) dropRoles(drop *pg_query.DropRoleStmt) {
 }
 
 func (s *statement) dropRole(role *schema.Role) {
-	if s.requireRoleManager(role); s.isRoleInUse(role) {
+	s.requireRoleManager(role)
+	if s.isRoleInUse(role) {
 		fail(pgerrcode.ObjectInUse, "root and the current user cannot be dropped")
 	}
 	isMembership := func(membership schema.Membership) bool { return membership.Role == role.OID }

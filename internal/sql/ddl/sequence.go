@@ -35,7 +35,8 @@ func (s *statement) putSequence(created *schema.Table, initial schema.Sequence, 
 }
 
 func (s *statement) alterSequence(alter *pg_query.AlterSeqStmt) {
-	if relation := s.resolveAlteredRelation(alter.Sequence, pg_query.ObjectType_OBJECT_SEQUENCE, alter.MissingOk); relation != nil {
+	relation := s.resolveAlteredRelation(alter.Sequence, pg_query.ObjectType_OBJECT_SEQUENCE, alter.MissingOk)
+	if relation != nil {
 		updateDescriptor(s, relation, func(t *schema.Table) { s.setSequenceOptions(t, indexOptions(alter.Options)) })
 	}
 }
@@ -99,7 +100,8 @@ func setSequenceType(q *schema.Sequence, newType types.Type) {
 	}
 	_, oldMinimum, oldMaximum, _ := q.Type.EscrowRange()
 	_, newMinimum, newMaximum, _ := newType.EscrowRange()
-	if q.Type = newType; q.Minimum == oldMinimum {
+	q.Type = newType
+	if q.Minimum == oldMinimum {
 		q.Minimum = newMinimum
 	}
 	if q.Maximum == oldMaximum {
@@ -122,14 +124,16 @@ func (s *statement) setSequenceOwner(relation *schema.Table, names []string) {
 	if s.isIdentitySequence(relation) {
 		fail(pgerrcode.FeatureNotSupported, "cannot change ownership of identity sequence")
 	}
-	if relation.Sequence.OwnerTable, relation.Sequence.OwnerColumn = 0, 0; slices.Equal(names, []string{"none"}) {
+	relation.Sequence.OwnerTable, relation.Sequence.OwnerColumn = 0, 0
+	if slices.Equal(names, []string{"none"}) {
 		return
 	}
 	owner := s.resolveRelation(newRangeVar(names[:len(names)-1]), schema.TableKind)
 	if owner.Owner != relation.Owner || owner.Namespace != relation.Namespace {
 		fail(pgerrcode.ObjectNotInPrerequisiteState, "sequence must have same owner and schema as table it is linked to")
 	}
-	relation.Sequence.OwnerTable, relation.Sequence.OwnerColumn = owner.OID, resolveColumn(owner, names[len(names)-1]).ID
+	relation.Sequence.OwnerTable = owner.OID
+	relation.Sequence.OwnerColumn = resolveColumn(owner, names[len(names)-1]).ID
 }
 
 // addOwnedSequence creates the sequence of a serial or identity column.
@@ -138,7 +142,8 @@ func (b *tableBuilder) addOwnedSequence(column *schema.Column, optionList []*pg_
 	rejectIf(options["owned_by"] != nil || options["as"] != nil, "OWNED BY or AS for an identity column")
 	name := generateName(b.table.Name, []string{column.Name}, "seq", b.isRelationNameUsed)
 	if explicit := options["sequence_name"]; explicit != nil {
-		if name = getLastString(explicit.GetList().Items); b.isRelationNameUsed(name) {
+		name = getLastString(explicit.GetList().Items)
+		if b.isRelationNameUsed(name) {
 			failDuplicateRelation(name)
 		}
 	}

@@ -51,7 +51,8 @@ func rejectIf(isUsed bool, format string, arguments ...any) {
 // choose returns a value that is not a function of the catalog. A second run of the statement gets
 // the values of the first, so it builds the same descriptors.
 func choose[T any](s *statement, generate func() T) T {
-	if s.choiceCount++; s.choiceCount > len(s.choices) {
+	s.choiceCount++
+	if s.choiceCount > len(s.choices) {
 		s.choices = append(s.choices, generate())
 	}
 	value, ok := s.choices[s.choiceCount-1].(T)

@@ -62,7 +62,8 @@ func (s *statement) setViewQuery(view *schema.Table, query *pg_query.Node) {
 		name.Catalogname, name.Schemaname = "", s.editor.GetNamespace(relation.Namespace).Name
 		dependencies = append(dependencies, relation.OID)
 	})
-	view.Query, view.Dependencies = pgerror.Must(parse.Deparse(query)), slices.Compact(slices.Sorted(slices.Values(dependencies)))
+	view.Query = pgerror.Must(parse.Deparse(query))
+	view.Dependencies = slices.Compact(slices.Sorted(slices.Values(dependencies)))
 }
 
 func (s *statement) checkReplacedColumns(old, view *schema.Table) {
@@ -109,7 +110,8 @@ func visitRelationNames(root proto.Message, commonTables []string, visit func(*p
 			visitRelationNames(m, commonTables, visit)
 			return false
 		case *pg_query.Node:
-			if name := m.GetRangeVar(); name != nil && (name.Schemaname != "" || !slices.Contains(commonTables, name.Relname)) {
+			name := m.GetRangeVar()
+			if name != nil && (name.Schemaname != "" || !slices.Contains(commonTables, name.Relname)) {
 				visit(m)
 				return false
 			}

@@ -48,7 +48,8 @@ func newChildSearch(key *foreignKey) childSearch {
 	r.childPrefix = newKeyPrefix(child.layout.Primary(), r.childOrdinals)
 	for _, index := range child.layout.Indexes {
 		lacksColumn := slices.ContainsFunc(r.childOrdinals, func(ordinal int) bool { return !index.HasColumn(ordinal) })
-		if prefix := newKeyPrefix(index, r.childOrdinals); index.Predicate == "" && !lacksColumn && len(prefix.positions) > len(r.childPrefix.positions) {
+		prefix := newKeyPrefix(index, r.childOrdinals)
+		if index.Predicate == "" && !lacksColumn && len(prefix.positions) > len(r.childPrefix.positions) {
 			r.childPrefix = prefix
 		}
 	}
@@ -296,7 +297,8 @@ func (r *reference) changeChild(b *batch, key []byte, stored kv.Row, parent *rem
 	if err := r.rowDecoder.Decode(key, stored, b.oldRow); err != nil {
 		return err
 	}
-	if b.parents.hasChangedChildren = true; r.deletesChildren() {
+	b.parents.hasChangedChildren = true
+	if r.deletesChildren() {
 		return b.write(rowChange{oldRow: b.oldRow})
 	}
 	change := rowChange{oldRow: b.oldRow, newRow: b.newRow}

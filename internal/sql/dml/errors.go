@@ -68,7 +68,8 @@ func (r *rowRules) describeFailingRow(s *exec.State, row []types.Value) string {
 func (r *rowRules) newNullError(s *exec.State, row []types.Value, ordinal int, isExisting bool) error {
 	format, detail := `column "%s" of relation "%s" contains null values`, ""
 	if !isExisting {
-		format, detail = `null value in column "%s" of relation "%s" violates not-null constraint`, r.describeFailingRow(s, row)
+		format = `null value in column "%s" of relation "%s" violates not-null constraint`
+		detail = r.describeFailingRow(s, row)
 	}
 	name := r.table.Columns[ordinal].Name
 	violation := r.newViolation(pgerrcode.NotNullViolation, "", fmt.Sprintf(format, name, r.table.Name), detail)

@@ -97,7 +97,8 @@ func (e *escrowUpdate) excludeOverflow(
 			c.applyDeltas(&headroom, deltas)
 			c.multiplyForm(&headroom, sign)
 			// A narrower range is safe: outside it, the update runs under an exclusive lock.
-			if headroom.constant = c.add(headroom.constant, min(maximum, math.MaxInt64/2)); e.canBeNegative(&headroom) {
+			headroom.constant = c.add(headroom.constant, min(maximum, math.MaxInt64/2))
+			if e.canBeNegative(&headroom) {
 				buffers.addConstraint(e.buildCondition(c, buffers, &headroom, false))
 			}
 		}

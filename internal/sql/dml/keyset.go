@@ -41,7 +41,8 @@ func (k *keySet) find(key []byte) int {
 
 // add copies key unless the set has it, and returns its position.
 func (k *keySet) add(key []byte) (position int, isNew bool) {
-	if position = k.find(key); position >= 0 {
+	position = k.find(key)
+	if position >= 0 {
 		return position, false
 	}
 	k.buffer = append(k.buffer, key...)

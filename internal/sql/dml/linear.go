@@ -90,7 +90,8 @@ func combineLinear(operator byte, left, right *linearExpr) *linearExpr {
 		return nil
 	}
 	if operator == '*' && left.constant == nil {
-		if left, right = right, left; left.constant == nil {
+		left, right = right, left
+		if left.constant == nil {
 			return nil
 		}
 	}
@@ -104,7 +105,8 @@ func (l *linearizer) isIndependent(expression exec.Expr, firstSlot int) bool {
 
 // convert returns expression over the row at firstSlot as a linearExpr, or nil.
 func (l *linearizer) convert(expression exec.Expr, firstSlot int) *linearExpr {
-	if expression = stripWidening(expression); !isExactNumeric(expression.Type()) {
+	expression = stripWidening(expression)
+	if !isExactNumeric(expression.Type()) {
 		return nil
 	}
 	if l.isIndependent(expression, firstSlot) {

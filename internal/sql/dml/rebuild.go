@@ -210,7 +210,8 @@ func (b *batch) buildTargetEntries(row []types.Value, home kv.RegionID, isNew bo
 	sessionEnvironment := s.Env
 	s.Env = b.rebuild.environment
 	err = applyAssignments(s, b.rebuild.conversions, converted)
-	if s.Env = sessionEnvironment; err == nil && isNew {
+	s.Env = sessionEnvironment
+	if err == nil && isNew {
 		err = target.checkRow(s, converted, b.isBackfill)
 	}
 	if err != nil {
@@ -232,7 +233,8 @@ func (b *batch) buildTargetEntries(row []types.Value, home kv.RegionID, isNew bo
 			entry := rebuiltEntry{index: index}
 			b.newKey, b.value = index.AppendKey(b.newKey[:0], home, converted), index.EncodeValue(b.value, converted)
 			if index.IsUniqueKey(converted) {
-				b.value, entry.uniqueValues = kv.Row(b.value).AppendBytes(ownerColumn, owner), index.appendDeclaredValues(nil, converted)
+				b.value = kv.Row(b.value).AppendBytes(ownerColumn, owner)
+				entry.uniqueValues = index.appendDeclaredValues(nil, converted)
 			}
 			entry.key, entry.value = memory.bytes.Clone(b.newKey), memory.bytes.Clone(b.value)
 			entries = append(entries, entry)
@@ -277,7 +279,8 @@ func (b *batch) lockRebuiltEntries() (*entryOwners, error) {
 func (b *batch) flushRebuiltRows() error {
 	o, err := b.lockRebuiltEntries()
 	for i := 0; i < len(b.rebuiltRows) && err == nil; i++ {
-		if err = b.deleteRebuiltEntries(o, &b.rebuiltRows[i]); err == nil {
+		err = b.deleteRebuiltEntries(o, &b.rebuiltRows[i])
+		if err == nil {
 			err = b.putRebuiltEntries(o, &b.rebuiltRows[i])
 		}
 	}

@@ -94,7 +94,8 @@ func (n *insertion) compileInference(scope *plan.Scope, infer *pg_query.InferCla
 	var elements, conjuncts []exec.Expr
 	for _, node := range infer.IndexElems {
 		element := node.GetIndexElem()
-		if node = element.Expr; node == nil {
+		node = element.Expr
+		if node == nil {
 			node = pg_query.MakeColumnRefNode([]*pg_query.Node{pg_query.MakeStrNode(element.Name)}, infer.Location)
 		}
 		expression, err := scope.CompileExpression(node)
@@ -274,7 +275,8 @@ func (n *insertion) upsertRows(b *batch, proposed *proposedRows, emit func() err
 			return err
 		}
 	}
-	if b.comparesVersions = b.comparesVersions || b.tracksRows && b.mutationCount == 1 && b.state.HasUsedHalfOfBudget(); b.comparesVersions {
+	b.comparesVersions = b.comparesVersions || b.tracksRows && b.mutationCount == 1 && b.state.HasUsedHalfOfBudget()
+	if b.comparesVersions {
 		if err := b.forgetRewrittenEntries(); err != nil {
 			return err
 		}
@@ -312,8 +314,10 @@ func (a *arbiter) findConflict(b *batch, row []types.Value) (primaryKey []byte, 
 			return true // This home was not needed.
 		}
 		entry := &b.uniqueEntries[position]
-		if isFound = entry.isPresent; entry.stored != nil {
-			if primaryKey = b.uniqueKeys.keys[position]; !a.IsPrimary() {
+		isFound = entry.isPresent
+		if entry.stored != nil {
+			primaryKey = b.uniqueKeys.keys[position]
+			if !a.IsPrimary() {
 				err = a.decoder.Decode(key, entry.stored, b.oldRow)
 				primaryKey = b.getPrimaryKey(b.oldRow)
 			}

@@ -87,7 +87,8 @@ func (b Bound) format() string {
 func formatKeyValues(values []KeyValue, separator string) string {
 	texts := make([]string, len(values))
 	for i, value := range values {
-		if texts[i] = Format(value.Value); value.IsList {
+		texts[i] = Format(value.Value)
+		if value.IsList {
 			texts[i] = "ANY " + texts[i]
 		}
 	}
@@ -124,7 +125,8 @@ func (b *spanBuilder) build() (err error) {
 	}
 	for i, bound := range [...]*Bound{&b.access.Lower, &b.access.Upper} {
 		if bound.Value != nil {
-			if b.bounds[i], err = b.evalBound(b.bounds[i], bound); err != nil || len(b.bounds[i]) == 0 {
+			b.bounds[i], err = b.evalBound(b.bounds[i], bound)
+			if err != nil || len(b.bounds[i]) == 0 {
 				return err
 			}
 		}
@@ -150,7 +152,8 @@ func (b *spanBuilder) build() (err error) {
 
 func (b *spanBuilder) evalBound(buffer []types.Value, bound *Bound) (values []types.Value, err error) {
 	values = resizeSlice(buffer, 1+len(bound.Suffix))
-	if values[0], err = bound.Value.Eval(b.s); err == nil {
+	values[0], err = bound.Value.Eval(b.s)
+	if err == nil {
 		err = b.s.evalInto(values[1:], bound.Suffix)
 	}
 	if index := slices.IndexFunc(values, types.Value.IsNull); index >= 0 {
@@ -180,7 +183,8 @@ func (b *spanBuilder) buildHomes() error {
 	if err := b.evalValues(regions); err != nil {
 		return err
 	}
-	if b.homes = b.homes[:0]; len(regions) == 0 {
+	b.homes = b.homes[:0]
+	if len(regions) == 0 {
 		b.homes = append(b.homes, layout.Homes...)
 	}
 	for i := range regions {

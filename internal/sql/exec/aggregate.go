@@ -122,7 +122,8 @@ type aggregateIterator struct {
 func (it *aggregateIterator) Open() (err error) {
 	it.resetGroups()
 	it.overflow.close()
-	if it.overflow = nil; len(it.GroupSlots) == 0 {
+	it.overflow = nil
+	if len(it.GroupSlots) == 0 {
 		err = it.addGroup()
 	}
 	for i := 0; err == nil && i < len(it.EmptySets); i++ {
@@ -162,7 +163,8 @@ func (it *aggregateIterator) findOrAddGroup() (int, error) {
 	if !isNew || err != nil {
 		return group, err
 	}
-	if err = it.addGroup(); err == nil && group >= len(it.EmptySets) && it.s.shouldSpill(it.countHeldBytes()) {
+	err = it.addGroup()
+	if err == nil && group >= len(it.EmptySets) && it.s.shouldSpill(it.countHeldBytes()) {
 		it.overflow, err = newExternalSorter(it.s, it.readSlots)
 	}
 	return group, err
@@ -180,7 +182,8 @@ func (it *aggregateIterator) addRow() (err error) {
 	group, isFound := 0, false
 	if it.overflow != nil {
 		key := it.s.encodeSlots(it.GroupSlots)
-		if group, isFound = it.keys.find(key); !isFound {
+		group, isFound = it.keys.find(key)
+		if !isFound {
 			return it.overflow.addRow(key, it.overflow.copyCurrentRow())
 		}
 	} else if len(it.GroupSlots) > 0 {
@@ -201,7 +204,8 @@ func (it *aggregateIterator) accumulateRow(group int) (err error) {
 // loadOverflowGroup replaces the groups in memory with the next one of overflow.
 func (it *aggregateIterator) loadOverflowGroup() (bool, error) {
 	groupKey, ok := it.overflow.peekKey()
-	if it.resetGroups(); len(it.groups.chunks) > 1 {
+	it.resetGroups()
+	if len(it.groups.chunks) > 1 {
 		it.keys, it.groups.chunks, it.calls = keyTable{}, nil, it.newAggregators()
 		it.resetGroups()
 	}

@@ -215,7 +215,8 @@ func (it *applyIterator) resumeWorkers(memoryThreshold int64) {
 			it.waiting = append(it.waiting, w)
 			return false
 		}
-		if bufferBytes := w.state.heldBytes - w.rows.account.byteCount; int64(bufferBytes)*maxApplyWorkers > it.s.getMemoryLimit()/workerBudgetDivisor {
+		bufferBytes := w.state.heldBytes - w.rows.account.byteCount
+		if int64(bufferBytes)*maxApplyWorkers > it.s.getMemoryLimit()/workerBudgetDivisor {
 			it.s.memoryUsed -= int64(bufferBytes)
 			it.replaceState(w)
 		}
@@ -276,7 +277,8 @@ func (it *applyIterator) sendMerged(merged *readRequest) (err error) {
 	if err := it.s.announceRead(len(merged.keys)+len(merged.scans), merged.getKey); err != nil {
 		return err
 	}
-	if merged.rows = resizeSlice(merged.rows, len(merged.keys)); merged.isScan {
+	merged.rows = resizeSlice(merged.rows, len(merged.keys))
+	if merged.isScan {
 		sharePageRows(merged.scans)
 		err = it.s.Txn.Scan(it.s.Ctx, merged.scans, merged.options)
 	} else {

@@ -87,7 +87,8 @@ func (b *inputBatch) fill(s *State) error {
 	b.reset(s, b.slots)
 	for !b.isExhausted && b.rowCount < b.size && b.account.byteCount < b.byteLimit {
 		ok, err := b.input.Next()
-		if b.isExhausted = !ok; ok {
+		b.isExhausted = !ok
+		if ok {
 			err = b.save(s)
 		}
 		if err != nil {

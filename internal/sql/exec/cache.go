@@ -28,7 +28,8 @@ func (c *rowCache) shouldServe(s *State, keyCount int) bool {
 		c.execution, c.keyCount = s.root.execution, 0
 	}
 	wasServing := c.keyCount > minCachedKeys
-	if c.keyCount += keyCount; c.keyCount > minCachedKeys && !wasServing {
+	c.keyCount += keyCount
+	if c.keyCount > minCachedKeys && !wasServing {
 		c.keys.reset(s)
 		c.rows = c.rows[:0]
 	}
@@ -45,7 +46,8 @@ func (c *rowCache) getRows(s *State, keys [][]byte, options kv.ReadOptions, rows
 			c.missedKeys, c.missedIndexes = append(c.missedKeys, key), append(c.missedIndexes, i)
 		}
 	}
-	if c.missedRows = resizeSlice(c.missedRows, len(c.missedKeys)); len(c.missedKeys) > 0 {
+	c.missedRows = resizeSlice(c.missedRows, len(c.missedKeys))
+	if len(c.missedKeys) > 0 {
 		err = s.Txn.Get(s.Ctx, c.missedKeys, options, c.missedRows)
 	}
 	for i := 0; i < len(c.missedRows) && err == nil; i++ {

@@ -48,7 +48,8 @@ func (t *CommonTable) extend(s *State, local *commonTableState) error {
 		local.isOpen = true
 	}
 	ok, err := local.input.Next()
-	if local.isComplete = !ok; ok {
+	local.isComplete = !ok
+	if ok {
 		err = local.rows.save(s)
 	}
 	return err

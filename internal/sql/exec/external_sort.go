@@ -138,7 +138,8 @@ func (e *externalSorter) startMerge() error {
 func (e *externalSorter) readRecord(run *sortedRun) error {
 	e.account.shrink(e.s, len(run.record))
 	header, err := run.reader.Peek(recordHeaderBytes)
-	if run.record = nil; err == io.EOF && len(header) == 0 {
+	run.record = nil
+	if err == io.EOF && len(header) == 0 {
 		return nil
 	} else if err == nil {
 		run.record = make([]byte, getRecordLength(header))
@@ -163,7 +164,8 @@ func (e *externalSorter) restoreNextRow() (bool, error) {
 		return false, nil
 	}
 	run := e.runs[0]
-	if err := cmp.Or(convertFileError(codec.Decode(run.record[recordHeaderBytes+len(key):], &e.row)), e.readRecord(run)); err != nil {
+	err := cmp.Or(convertFileError(codec.Decode(run.record[recordHeaderBytes+len(key):], &e.row)), e.readRecord(run))
+	if err != nil {
 		return false, err
 	}
 	for i, slot := range e.slots {

@@ -107,7 +107,8 @@ func (it *hashJoinIterator) readLeftAhead() error {
 	err := it.left.fill(it.s)
 	for i := 0; err == nil && it.left.isExhausted && i < it.left.rowCount; i++ {
 		it.left.restore(it.s, i)
-		if err = it.s.evalInto(it.key, it.LeftKeys); err == nil {
+		err = it.s.evalInto(it.key, it.LeftKeys)
+		if err == nil {
 			_, _, err = it.leftKeys.add(it.s, it.s.encodeKey(it.key...))
 		}
 	}
@@ -229,7 +230,8 @@ func (it *fullJoinIterator) Next() (bool, error) {
 		it.isLeftExhausted = true
 	}
 	for it.rightPosition < len(it.isMatched) {
-		if it.rightPosition++; !it.isMatched[it.rightPosition-1] {
+		it.rightPosition++
+		if !it.isMatched[it.rightPosition-1] {
 			it.s.setNull(it.leftSlots)
 			it.table.rows.restore(it.s, it.rightPosition-1)
 			return true, nil

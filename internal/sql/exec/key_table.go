@@ -35,7 +35,8 @@ func (t *keyTable) findBucket(key []byte) (bucket *keyBucket, hash uint32) {
 	hash = uint32(maphash.Bytes(keySeed, key))
 	for position := int(hash); ; position++ {
 		bucket = &t.buckets[position&(len(t.buckets)-1)]
-		if number := bucket.number; number == 0 || bucket.hash == hash && bytes.Equal(key, t.keyBytes[t.offsets[number-1]:t.offsets[number]]) {
+		number := bucket.number
+		if number == 0 || bucket.hash == hash && bytes.Equal(key, t.keyBytes[t.offsets[number-1]:t.offsets[number]]) {
 			return bucket, hash
 		}
 	}
@@ -56,7 +57,8 @@ func (t *keyTable) add(s *State, key []byte) (index int, isNew bool, err error) 
 		t.keyBytes = slices.Grow(t.keyBytes, len(t.keyBytes)+len(key)) // Doubling copies less than append would.
 	}
 	t.keyBytes = append(t.keyBytes, key...)
-	if t.offsets = append(t.offsets, len(t.keyBytes)); 2*len(t.offsets) > len(t.buckets) {
+	t.offsets = append(t.offsets, len(t.keyBytes))
+	if 2*len(t.offsets) > len(t.buckets) {
 		t.doubleBuckets()
 	}
 	const entryOverhead = 40

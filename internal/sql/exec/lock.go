@@ -51,7 +51,8 @@ func ListKeySlots(layout *table.Layout, firstSlot int) (slots []int) {
 func (n *LockRows) Prepare(needed SlotSet) SlotSet {
 	var decoded SlotSet
 	if n.Recheck != nil {
-		decoded, n.Recheck.decoder = NewSlotRange(n.FirstSlot, len(n.Layout.Table.Columns)).Intersect(needed), n.Layout.Primary().NewFullDecoder()
+		decoded = NewSlotRange(n.FirstSlot, len(n.Layout.Table.Columns)).Intersect(needed)
+		n.Recheck.decoder = n.Layout.Primary().NewFullDecoder()
 		needed = needed.Subtract(decoded).Union(n.Recheck.FixedSlots)
 	}
 	n.saved = n.Input.Prepare(needed.Union(ListKeySlots(n.Layout, n.FirstSlot)))
@@ -108,7 +109,8 @@ func (it *lockIterator) loadRow(index int) (bool, error) {
 	if it.rows[index] == nil {
 		return false, nil
 	}
-	if it.batch.restore(s, index); recheck == nil {
+	it.batch.restore(s, index)
+	if recheck == nil {
 		return true, nil
 	}
 	fixedValues := string(s.encodeSlots(recheck.FixedSlots))

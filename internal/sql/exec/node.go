@@ -136,7 +136,8 @@ type filterIterator struct {
 
 func (it *filterIterator) Open() (err error) {
 	if it.IsOneTime {
-		if it.passes, err = it.s.evalCondition(it.Condition); !it.passes {
+		it.passes, err = it.s.evalCondition(it.Condition)
+		if !it.passes {
 			return err
 		}
 	}
@@ -282,7 +283,8 @@ func (it *limitIterator) Next() (bool, error) {
 		}
 	}
 	ok, err := it.input.Next()
-	if it.remainingCount--; ok && it.remainingCount == 0 {
+	it.remainingCount--
+	if ok && it.remainingCount == 0 {
 		it.tieKey = string(it.s.encodeSlots(it.TieSlots))
 	}
 	return ok, err

@@ -212,7 +212,8 @@ func (r *indexReader) fetch(bounds []int) (err error) {
 	switch {
 	case !r.access.IsPoint:
 		for i := range scans {
-			if scans[i].Limit = max(1, r.rowGoal); r.read.primaryDecoder != nil {
+			scans[i].Limit = max(1, r.rowGoal)
+			if r.read.primaryDecoder != nil {
 				scans[i].Limit = min(scans[i].Limit, maxBatchRows) // No byte limit applies to the table rows.
 			}
 		}
@@ -263,7 +264,8 @@ func (r *indexReader) getPoints(scans []kv.Scan, options kv.ReadOptions, isSelec
 	}
 	for i, row := range r.rows {
 		scan, key := &scans[r.positions[i]], r.keys[i]
-		if scan.Pairs = scan.Pairs[:0]; row == nil {
+		scan.Pairs = scan.Pairs[:0]
+		if row == nil {
 			continue
 		}
 		if r.read.aliasesKeys {
@@ -276,7 +278,8 @@ func (r *indexReader) getPoints(scans []kv.Scan, options kv.ReadOptions, isSelec
 
 // getKeys reads r.keys into r.rows.
 func (r *indexReader) getKeys(options kv.ReadOptions) error {
-	if r.rows = resizeSlice(r.rows, len(r.keys)); len(r.keys) == 0 {
+	r.rows = resizeSlice(r.rows, len(r.keys))
+	if len(r.keys) == 0 {
 		return nil
 	}
 	if r.read.Lock == kv.NoLock && r.access.IsPoint && r.cache.shouldServe(r.s, len(r.keys)) {

@@ -40,7 +40,8 @@ func (r *TableRead) prepare(needed SlotSet) (produced SlotSet) {
 	var covered, uncovered, primaryKey []int
 	for _, slot := range produced {
 		ordinal := slot - r.FirstSlot
-		if r.ordinals = append(r.ordinals, ordinal); index.HasColumn(ordinal) {
+		r.ordinals = append(r.ordinals, ordinal)
+		if index.HasColumn(ordinal) {
 			covered = append(covered, ordinal)
 		} else {
 			uncovered = append(uncovered, ordinal)
@@ -55,7 +56,8 @@ func (r *TableRead) prepare(needed SlotSet) (produced SlotSet) {
 		for _, column := range index.Layout.Primary().KeyColumns {
 			primaryKey = append(primaryKey, column.Ordinal)
 		}
-		r.primaryKeyDecoder, r.primaryDecoder = index.NewDecoder(primaryKey), index.Layout.Primary().NewDecoder(uncovered)
+		r.primaryKeyDecoder = index.NewDecoder(primaryKey)
+		r.primaryDecoder = index.Layout.Primary().NewDecoder(uncovered)
 		r.join = kv.IndexJoin{KeyRecipe: index.NewKeyRecipe(), Columns: r.primaryDecoder.Columns}
 	}
 	return produced

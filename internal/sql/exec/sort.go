@@ -59,7 +59,8 @@ func (o *sorter) sort(s *State, rowCount int, getRow func(int) []types.Value) {
 			key = types.AppendSortKey(key, values[i], o.orders[i])
 		}
 		isTruncated := copy(prefix[:], key) < len(key)
-		o.entries[row], s.key = sortEntry{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:]), int32(row), isTruncated}, key
+		o.entries[row] = sortEntry{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:]), int32(row), isTruncated}
+		s.key = key
 	}
 	slices.SortFunc(o.entries, func(a, b sortEntry) int {
 		switch {
@@ -104,7 +105,8 @@ func (n *Sort) Prepare(needed SlotSet) SlotSet {
 func (n *Sort) Describe() Description {
 	texts := make([]string, len(n.Keys))
 	for i, key := range n.Keys {
-		if texts[i] = key.Column.Name; key.Descending {
+		texts[i] = key.Column.Name
+		if key.Descending {
 			texts[i] += " DESC"
 		}
 	}

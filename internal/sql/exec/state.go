@@ -81,7 +81,8 @@ func (c *Context) announceRead(keyCount int, getKey func(index int) (key []byte,
 		if !isRead {
 			continue
 		}
-		if home := kv.GetPartition(key).Home; home == kv.GlobalHome || home == c.LocalRegion || remoteKey != nil && home != kv.GetPartition(remoteKey).Home {
+		home := kv.GetPartition(key).Home
+		if home == kv.GlobalHome || home == c.LocalRegion || remoteKey != nil && home != kv.GetPartition(remoteKey).Home {
 			return nil
 		}
 		remoteKey = key
@@ -163,7 +164,8 @@ const minMeteredBytes = 256
 // meterResult passes on the result of a function or cast, unless the node has no memory for it.
 func (s *State) meterResult(value types.Value, err error) (types.Value, error) {
 	if byteCount := value.GetPayloadSize(); byteCount >= minMeteredBytes && err == nil {
-		if err = s.root.meter.Add(byteCount); err == nil && s.Ctx != nil && byteCount >= memory.CheckIntervalBytes {
+		err = s.root.meter.Add(byteCount)
+		if err == nil && s.Ctx != nil && byteCount >= memory.CheckIntervalBytes {
 			err = context.Cause(s.Ctx)
 		}
 	}
@@ -182,7 +184,8 @@ func (s *State) HasUsedHalfOfBudget() bool { return s.root.memoryUsed > s.getMem
 
 // CheckCancellation is called for each row by every loop that generates rows.
 func (s *State) CheckCancellation() error {
-	if s.rowTicks++; s.rowTicks%cancellationInterval != 0 {
+	s.rowTicks++
+	if s.rowTicks%cancellationInterval != 0 {
 		return nil
 	}
 	eventloop.DetachIfSlow()

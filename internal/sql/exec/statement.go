@@ -125,7 +125,8 @@ func (c *Cursor) start(context *Context, parameters []types.Value) error {
 		}
 	}
 	for i := range steps {
-		if c.step = &steps[i]; c.step.Output != nil {
+		c.step = &steps[i]
+		if c.step.Output != nil {
 			c.step.Output.reset(s)
 		}
 		rowCount, err := c.step.Operation.Run(s, c.emit)
@@ -163,10 +164,12 @@ func (c *Cursor) Next() (row []types.Value, ok bool, err error) {
 	if c.isExhausted {
 		return nil, false, nil
 	}
-	if ok, err = c.root.Next(); ok {
+	ok, err = c.root.Next()
+	if ok {
 		ok, err = yieldRow(c.state.evalInto(c.row, c.statement.Outputs))
 	}
-	if c.isExhausted = !ok; !ok {
+	c.isExhausted = !ok
+	if !ok {
 		return nil, false, err
 	}
 	if c.countsRows {

@@ -98,7 +98,8 @@ func (e *Subquery) Eval(s *State) (types.Value, error) {
 	if err != nil {
 		return types.Null, err
 	}
-	if ok, err = iterator.Next(); ok {
+	ok, err = iterator.Next()
+	if ok {
 		err = pgerror.New(pgerrcode.CardinalityViolation, "more than one row returned by a subquery used as an expression")
 	}
 	return value, err

@@ -113,7 +113,8 @@ func (it *windowIterator) evalOffsets() error {
 			}
 		}
 		const maxOffset = 1 << 40
-		if it.offsets[i] = int(min(value.Int(), maxOffset)); bound.IsPreceding {
+		it.offsets[i] = int(min(value.Int(), maxOffset))
+		if bound.IsPreceding {
 			it.offsets[i] = -it.offsets[i]
 		}
 	}
@@ -177,7 +178,8 @@ func (it *windowIterator) addRow() error {
 
 func (it *windowIterator) Next() (ok bool, err error) {
 	row := &it.row
-	if row.Index++; row.Index >= row.RowCount {
+	row.Index++
+	if row.Index >= row.RowCount {
 		if !it.input.hasGroup() {
 			return false, nil
 		}

@@ -139,11 +139,13 @@ func (n *Normalizer) Rewrite(shape Shape) (template []byte, literals []Literal) 
 			start--
 		}
 		literals = append(literals, decodeLiteral(n.text[start:end]))
-		if template = append(template, n.text[copied:start]...); isWordPart(n.text[start-1]) {
+		template = append(template, n.text[copied:start]...)
+		if isWordPart(n.text[start-1]) {
 			template = append(template, ' ')
 		}
 		template = strconv.AppendInt(append(template, '$'), int64(len(literals)), 10)
-		if copied = end; end < len(n.text) && isWordPart(n.text[end]) {
+		copied = end
+		if end < len(n.text) && isWordPart(n.text[end]) {
 			template = append(template, ' ')
 		}
 	}
@@ -156,7 +158,8 @@ func decodeLiteral(text string) Literal {
 		return Literal{UnknownLiteral, strings.ReplaceAll(text[1:len(text)-1], "''", "'")}
 	}
 	if !strings.Contains(text, ".") {
-		if value, err := strconv.ParseInt(text, 10, 64); err == nil && math.MinInt32 <= value && value <= math.MaxInt32 {
+		value, err := strconv.ParseInt(text, 10, 64)
+		if err == nil && math.MinInt32 <= value && value <= math.MaxInt32 {
 			return Literal{Int4Literal, text}
 		} else if err == nil {
 			return Literal{Int8Literal, text}

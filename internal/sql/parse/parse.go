@@ -145,7 +145,8 @@ func findStalenessHint(text string) (string, error) {
 		}
 		rest, isOpened := strings.CutPrefix(strings.TrimSpace(rest), "(")
 		argument, _, isClosed := strings.Cut(rest, ")")
-		if argument = strings.Trim(argument, whitespace+"'"); !isOpened || !isClosed || argument == "" {
+		argument = strings.Trim(argument, whitespace+"'")
+		if !isOpened || !isClosed || argument == "" {
 			return "", pgerror.New(pgerrcode.SyntaxError, "malformed hint %s: expected /*+ max_staleness(5s) */", current.text)
 		}
 		return argument, nil

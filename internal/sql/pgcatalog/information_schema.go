@@ -149,7 +149,8 @@ func addTableConstraints(s *rowSet) {
 		s.setConstraintName(s.addTableRow(c.table, "constraint_type", "CHECK"), c)
 	}
 	for _, c := range s.listAccessibleConstraints(primaryKeyConstraint, uniqueConstraint, foreignKeyConstraint, checkConstraint) {
-		if added := s.setConstraintName(s.addTableRow(c.table, "constraint_type", constraintKeywords[c.kind]), c); c.kind == uniqueConstraint {
+		added := s.setConstraintName(s.addTableRow(c.table, "constraint_type", constraintKeywords[c.kind]), c)
+		if c.kind == uniqueConstraint {
 			added.set("nulls_distinct", formatYesOrNo(!c.index.NullsNotDistinct))
 		} else if key := c.foreignKey; key != nil {
 			added.set("is_deferrable", formatYesOrNo(key.Deferrable), "initially_deferred", formatYesOrNo(key.InitiallyDeferred))

@@ -126,9 +126,11 @@ func addRelation(header, columns string) *relation {
 			panic(fmt.Sprintf("pgcatalog: default of %s.%s: %v", r.name, column[0], err))
 		}
 		r.ordinals[column[0]] = len(r.Columns)
-		r.Columns, r.defaults = append(r.Columns, types.Field{Name: column[0], Type: t}), append(r.defaults, defaultValue)
+		r.Columns = append(r.Columns, types.Field{Name: column[0], Type: t})
+		r.defaults = append(r.defaults, defaultValue)
 	}
-	if relationsByName[[2]string{r.namespace, r.name}] = r; systemNamespaceOIDs[r.namespace] != 0 {
+	relationsByName[[2]string{r.namespace, r.name}] = r
+	if systemNamespaceOIDs[r.namespace] != 0 {
 		relations = append(relations, r)
 	}
 	return r

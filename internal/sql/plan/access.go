@@ -77,7 +77,8 @@ func (r *restrictions) matchPrefix(keys []exec.Expr) (prefixes [][]exec.KeyValue
 	prefixes = [][]exec.KeyValue{match(r)}
 	for _, arms := range r.disjunctions {
 		alternatives := mapSlice(arms, match)
-		if length := slices.Min(mapSlice(alternatives, func(prefix []exec.KeyValue) int { return len(prefix) })); length > len(prefixes[0]) {
+		length := slices.Min(mapSlice(alternatives, func(prefix []exec.KeyValue) int { return len(prefix) }))
+		if length > len(prefixes[0]) {
 			prefixes = mapSlice(alternatives, func(prefix []exec.KeyValue) []exec.KeyValue { return prefix[:length] })
 		}
 	}
@@ -153,7 +154,8 @@ func (r *restrictions) extendBound(index *boundIndex, position int, bound *restr
 		return nil
 	}
 	for _, arms := range r.disjunctions {
-		strict, nextBound := arms[0].find(index.keys[position], strictOperator), arms[1].find(index.keys[next], strictOperator, bound.operator)
+		strict := arms[0].find(index.keys[position], strictOperator)
+		nextBound := arms[1].find(index.keys[next], strictOperator, bound.operator)
 		if len(arms) == 2 && strict != nil && nextBound != nil && exec.AreEqual(strict.operand, bound.operand) {
 			return append([]exec.Expr{nextBound.operand}, arms[1].extendBound(index, next, nextBound)...)
 		}
@@ -177,7 +179,8 @@ func (a *accessPath) matchOrdering(t *tableSource, index *boundIndex, r *restric
 		return r.find(value, "=", isNullOperator) != nil || a.isSingleRow && t.slots.Contains(getSlot(value))
 	}
 	ordering = filterSlice(ordering, func(key sortKey) bool { return !isFixed(key.value) })
-	if a.isOrdered = len(ordering) == 0; a.isOrdered {
+	a.isOrdered = len(ordering) == 0
+	if a.isOrdered {
 		return
 	}
 	isReverse, hasDirection := ordering[0].order.Descending, false

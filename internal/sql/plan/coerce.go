@@ -208,7 +208,8 @@ func (c *compiler) coerceClause(value exec.Expr, target types.Type, clause strin
 // resolveUnknown makes an untyped literal or parameter text.
 func (c *compiler) resolveUnknown(value exec.Expr) exec.Expr {
 	if value.Type().Is(types.Unknown) {
-		if parameter, ok := value.(*exec.Parameter); ok && !c.statement.ParameterTypes[parameter.Index].Is(types.Unknown) {
+		parameter, ok := value.(*exec.Parameter)
+		if ok && !c.statement.ParameterTypes[parameter.Index].Is(types.Unknown) {
 			return c.coerce(value, c.statement.ParameterTypes[parameter.Index], builtin.Implicit)
 		}
 		return c.coerce(value, types.Text, builtin.Implicit)
@@ -227,7 +228,8 @@ func (c *compiler) resolveUnknowns(columns []column) []column {
 func (c *compiler) unifyTypes(construct string, values []exec.Expr) types.Type {
 	valueTypes := mapSlice(values, exec.Expr.Type)
 	common := pgerror.Must(builtin.SelectCommonType(construct, valueTypes)).Base()
-	if first := valueTypes[0]; first.Is(common) && !slices.ContainsFunc(valueTypes, func(t types.Type) bool { return !areTypesIdentical(t, first) }) {
+	first := valueTypes[0]
+	if first.Is(common) && !slices.ContainsFunc(valueTypes, func(t types.Type) bool { return !areTypesIdentical(t, first) }) {
 		return first
 	}
 	common.Record = nil

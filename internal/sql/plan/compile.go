@@ -130,7 +130,8 @@ func (s *Scope) raiseAt(location int32, code, format string, arguments ...any) {
 
 // checkAt raises err, unless it is nil, at location.
 func (s *Scope) checkAt(location int32, err error) {
-	if sqlError, ok := errors.AsType[*pgerror.Error](err); ok && location >= 0 && int(location) < len(s.Environment.Source) {
+	sqlError, ok := errors.AsType[*pgerror.Error](err)
+	if ok && location >= 0 && int(location) < len(s.Environment.Source) {
 		positioned := *sqlError
 		positioned.Position = parse.GetPosition(s.Environment.Source, location)
 		err = &positioned
@@ -142,7 +143,8 @@ func (s *Scope) checkAt(location int32, err error) {
 
 func (c *compiler) allocateSlots(count int) (first int) {
 	layout := &c.statement.Layout
-	if layout.SlotCount += count; layout.SlotCount > maxSlotCount {
+	layout.SlotCount += count
+	if layout.SlotCount > maxSlotCount {
 		pgerror.Raise(pgerror.New(pgerrcode.StatementTooComplex, "statement has more than %d columns", maxSlotCount))
 	}
 	return layout.SlotCount - count
@@ -177,11 +179,14 @@ func (s *Scope) compileStatement(node *pg_query.Node) {
 			s.requireConstants(expression)
 		}
 		statement.Command, statement.ReturnsRows = "SELECT", true
-		statement.Columns, statement.Outputs, statement.Root = s.describeColumns(q), q.listOutputs(), s.planQuery(q, nil)
+		statement.Columns = s.describeColumns(q)
+		statement.Outputs = q.listOutputs()
+		statement.Root = s.planQuery(q, nil)
 		return
 	}
 	command, mutation, output := s.bindMutation(node, true)
-	if statement.Command = command; output != nil {
+	statement.Command = command
+	if output != nil {
 		statement.Columns, statement.ReturnsRows = mutation.Columns, true
 		statement.Root = &exec.CommonTableScan{Table: output, FirstSlot: output.Slots[0]}
 		for i, column := range mutation.Columns {
@@ -204,7 +209,8 @@ func (s *Scope) declareParameters(parameterTypes []types.Type) {
 		} else if t.OID >= schema.FirstUserOID {
 			t = pgerror.Must(s.Environment.Catalog.RefreshType(t))
 		}
-		s.statement.ParameterTypes, s.isParameterUsed = append(s.statement.ParameterTypes, t), append(s.isParameterUsed, false)
+		s.statement.ParameterTypes = append(s.statement.ParameterTypes, t)
+		s.isParameterUsed = append(s.isParameterUsed, false)
 	}
 }
 

@@ -72,7 +72,8 @@ func (s *Scope) orderDefinitions(clause *pg_query.WithClause) (ordered []*pg_que
 		if _, isDuplicate := references[definition.Ctename]; isDuplicate {
 			s.raiseAt(definition.Location, pgerrcode.DuplicateAlias, `WITH query name "%s" specified more than once`, definition.Ctename)
 		}
-		if references[definition.Ctename] = nil; clause.Recursive {
+		references[definition.Ctename] = nil
+		if clause.Recursive {
 			references[definition.Ctename] = listFreeRelationNames(definition.Ctequery)
 		}
 	}
@@ -103,7 +104,8 @@ func (t *commonTable) bindQuery() *query {
 
 func (t *commonTable) bindMutation() {
 	_, mutation, output := t.scope.bindMutation(t.definition.Ctequery, false)
-	if t.table, t.rowCount = output, computedRowCount; output != nil {
+	t.table, t.rowCount = output, computedRowCount
+	if output != nil {
 		output.Name = t.definition.Ctename
 	}
 	t.columns = t.nameColumns(mapSlice(mutation.Columns, func(c exec.Column) column {
@@ -145,12 +147,16 @@ func (s *Scope) bindRecursiveQuery(cte *commonTable, statement *pg_query.SelectS
 		q.columns, slots = s.allocateColumns(name, cte.nameColumns(source.initial.columns))
 		source.workingTable = &exec.CommonTable{Name: name, Slots: slots, Local: s.allocateLocal()}
 		// The slot stands for the step: depending on it keeps readers of the working table from caching rows.
-		cte.table, cte.columns, cte.rowCount, cte.outerSlots = source.workingTable, q.columns, listRowCount, exec.SlotSet{s.allocateSlots(1)}
+		cte.table = source.workingTable
+		cte.columns = q.columns
+		cte.rowCount = listRowCount
+		cte.outerSlots = exec.SlotSet{s.allocateSlots(1)}
 		source.recursive = scope.bindQuery(statement.Rarg)
 	})
 	cte.isRecursing = false
 	for i, result := range s.unifyBranches("UNION", source.initial, source.recursive, source.isDistinct) {
-		if initialType := q.columns[i].value.Type(); !initialType.Is(result.value.Type()) || initialType.Modifier != result.value.Type().Modifier {
+		initialType := q.columns[i].value.Type()
+		if !initialType.Is(result.value.Type()) || initialType.Modifier != result.value.Type().Modifier {
 			s.raiseAt(location, pgerrcode.DatatypeMismatch, `recursive query "%s" column %d has type %s in non-recursive term but type %s overall`,
 				name, i+1, initialType, result.value.Type())
 		}

@@ -54,7 +54,8 @@ func (r *rangeItem) conflictsWith(other *rangeItem) bool {
 // bindFromItem binds node, whose LATERAL parts see the items of s. isNullable marks the side of an
 // outer join that may be absent.
 func (s *Scope) bindFromItem(node *pg_query.Node, isNullable bool) (bound fromItem) {
-	if s.relationCount++; s.relationCount > maxRelationCount {
+	s.relationCount++
+	if s.relationCount > maxRelationCount {
 		s.raiseAt(noLocation, pgerrcode.StatementTooComplex, "statement has more than %d FROM items", maxRelationCount)
 	}
 	switch n := node.Node.(type) {
@@ -131,7 +132,8 @@ func (s *Scope) bindCatalogRelation(name *pg_query.RangeVar, isNullable bool) (b
 	switch virtual := s.findVirtualTable(name); {
 	case virtual == nil:
 		relation := pgerror.Must(s.ResolveTable(name, "SELECT"))
-		bound, namespace = s.bindStoredRelation(relation, name, isNullable), s.Environment.Catalog.GetNamespace(relation.Namespace).Name
+		bound = s.bindStoredRelation(relation, name, isNullable)
+		namespace = s.Environment.Catalog.GetNamespace(relation.Namespace).Name
 	case virtual.Query != "":
 		bound = s.newSubqueryItem(s.bindViewQuery(virtual.Query, virtual.OID, s.view), getAlias(name), nil, isNullable)
 	default:
@@ -175,7 +177,8 @@ func (s *Scope) newDetachedScope() *Scope {
 // bindViewQuery binds the query of the view oid, with the privileges of the owner of privileged.
 func (s *Scope) bindViewQuery(text string, oid uint32, privileged *schema.Table) *query {
 	scope := s.newDetachedScope()
-	if scope.view = privileged; scope.viewDepth > maxViewDepth {
+	scope.view = privileged
+	if scope.viewDepth > maxViewDepth {
 		s.raiseAt(noLocation, pgerrcode.InvalidObjectDefinition, "views are recursive or nested more than %d deep", maxViewDepth)
 	}
 	q := scope.bindTypedQuery(parseSelect(text))
@@ -230,7 +233,8 @@ func (s *Scope) bindRangeFunction(node *pg_query.RangeFunction) fromItem {
 	var columns []column
 	dependencies := s.trackDependencies(func() {
 		for _, call := range calls {
-			if kind, _ := builtin.GetKind(getBuiltinName(call.Funcname)); kind == builtin.AggregateKind || call.Over != nil {
+			kind, _ := builtin.GetKind(getBuiltinName(call.Funcname))
+			if kind == builtin.AggregateKind || call.Over != nil {
 				s.bindFunction(call) // Reports that the call is not allowed here.
 			}
 			function, arguments := s.resolveCall(call)
@@ -243,7 +247,8 @@ func (s *Scope) bindRangeFunction(node *pg_query.RangeFunction) fromItem {
 	if len(columns) == 1 && columns[0].name == getBuiltinName(calls[0].Funcname) {
 		columns[0].name = cmp.Or(node.Alias.GetAliasname(), name)
 	}
-	if scan.OrdinalitySlot = s.allocateSlots(1); node.Ordinality {
+	scan.OrdinalitySlot = s.allocateSlots(1)
+	if node.Ordinality {
 		columns = append(columns, column{name: "ordinality", value: newNamedRef(types.Int8, scan.OrdinalitySlot, "ordinality")})
 	}
 	graph := newGraph(fixedSource{scan, computedRowCount}, exec.CollectSlots(listValues(columns)...), dependencies)

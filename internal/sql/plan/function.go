@@ -132,14 +132,16 @@ func (s *Scope) bindAggregateCall(node *pg_query.FuncCall) *exec.AggregateCall {
 		if call.IsDistinct && !isArgument {
 			s.raiseAt(node.Location, pgerrcode.InvalidColumnReference, "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list")
 		}
-		call.SortValues, call.SortOrders = append(call.SortValues, value), append(call.SortOrders, getSortOrder(item.GetSortBy()))
+		call.SortValues = append(call.SortValues, value)
+		call.SortOrders = append(call.SortOrders, getSortOrder(item.GetSortBy()))
 	}
 	if call.IsDistinct {
 		for _, argument := range call.Arguments {
 			requireComparable(argument.Type(), "equality")
 			// PostgreSQL removes duplicates by sorting, and applications rely on the resulting order.
 			if call.Function.RetainsInput {
-				call.SortValues, call.SortOrders = append(call.SortValues, argument), append(call.SortOrders, types.KeyOrder{})
+				call.SortValues = append(call.SortValues, argument)
+				call.SortOrders = append(call.SortOrders, types.KeyOrder{})
 			}
 		}
 	}
@@ -152,7 +154,8 @@ const aggregateArguments = "the arguments of an aggregate"
 func (s *Scope) bindAggregate(node *pg_query.FuncCall) exec.Expr {
 	firstName := len(s.nameDepths)
 	call := s.inClause(aggregateArguments, 0).bindAggregateCall(node)
-	if depths := s.nameDepths[firstName:]; len(depths) > 0 && slices.Min(depths) < s.depth && !slices.Contains(depths, s.depth) {
+	depths := s.nameDepths[firstName:]
+	if len(depths) > 0 && slices.Min(depths) < s.depth && !slices.Contains(depths, s.depth) {
 		s.checkAt(node.Location, pgerror.Unsupported("an aggregate over only the columns of an outer query"))
 	}
 	if s.allowed&aggregateCalls == 0 {
@@ -241,7 +244,9 @@ func (s *Scope) bindSetCall(node *pg_query.FuncCall) exec.Expr {
 
 // addSetCall returns an equal call of q, or adds call. Calls at the same depth of nesting run side by side.
 func (q *query) addSetCall(call *exec.SetCall) *exec.SetCall {
-	depth, argumentSlots, isVolatile := 0, exec.CollectSlots(call.Arguments...), slices.ContainsFunc(call.Arguments, exec.IsVolatile)
+	depth := 0
+	argumentSlots := exec.CollectSlots(call.Arguments...)
+	isVolatile := slices.ContainsFunc(call.Arguments, exec.IsVolatile)
 	for i, level := range q.setCalls {
 		checkColumnCount(len(level))
 		for _, other := range level {

@@ -122,7 +122,8 @@ func (g *joinGraph) plan(c *compiler, requested request) path {
 func (g *joinGraph) reduceOuterJoins() {
 	for i, r := range slices.Backward(g.relations) {
 		if r.kind == exec.LeftJoin && slices.ContainsFunc(g.conjuncts, func(conjunct exec.Expr) bool { return rejectsNull(conjunct, r.slots) }) {
-			g.relations[i], g.conjuncts = &relation{dependencies: r.dependencies, source: r.source, slots: r.slots}, append(g.conjuncts, r.on...)
+			g.relations[i] = &relation{dependencies: r.dependencies, source: r.source, slots: r.slots}
+			g.conjuncts = append(g.conjuncts, r.on...)
 		}
 	}
 }

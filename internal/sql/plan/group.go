@@ -15,7 +15,8 @@ const groupByClause = "GROUP BY"
 // bindGrouping binds GROUP BY, and rewrites all that is evaluated after it in terms of the groups.
 func (s *Scope) bindGrouping(clause []*pg_query.Node, isDistinct bool) {
 	q := s.query
-	if q.isGrouped = q.isGrouped || clause != nil || q.aggregates != nil || q.having != nil; !q.isGrouped {
+	q.isGrouped = q.isGrouped || clause != nil || q.aggregates != nil || q.having != nil
+	if !q.isGrouped {
 		return
 	}
 	if q.readsWorkingTable && q.aggregates != nil {
@@ -23,7 +24,8 @@ func (s *Scope) bindGrouping(clause []*pg_query.Node, isDistinct bool) {
 			"aggregate functions are not allowed in a recursive query's recursive term")
 	}
 	q.groupedOutputs = map[int]int{}
-	if q.groupingSets = s.inClause(groupByClause, setReturningCalls).bindGroupKeys(clause); isDistinct {
+	q.groupingSets = s.inClause(groupByClause, setReturningCalls).bindGroupKeys(clause)
+	if isDistinct {
 		slices.SortFunc(q.groupingSets, slices.Compare)
 		q.groupingSets = slices.CompactFunc(q.groupingSets, slices.Equal)
 	}

@@ -141,7 +141,8 @@ func (s *Scope) addGroupingSets() {
 		}
 		q.rejectConstantKey(getSlot(key))
 		slot := s.allocateSlots(1)
-		node.Keys, q.groupKeys[i] = append(node.Keys, exec.Assignment{Slot: slot, Value: key}), newNamedRef(key.Type(), slot, exec.Format(key))
+		node.Keys = append(node.Keys, exec.Assignment{Slot: slot, Value: key})
+		q.groupKeys[i] = newNamedRef(key.Type(), slot, exec.Format(key))
 		for index, set := range q.groupingSets {
 			if set.Contains(getSlot(key)) {
 				node.Sets[index] = append(node.Sets[index], slot)
@@ -196,7 +197,8 @@ func (q *query) resolveGroupingCall(arguments []exec.Expr) exec.Expr {
 	for _, argument := range arguments {
 		slot, isKey := q.findKeySlot(argument), false
 		for i, set := range q.groupingSets {
-			if masks[i] <<= 1; set.Contains(slot) {
+			masks[i] <<= 1
+			if set.Contains(slot) {
 				isKey = true
 			} else {
 				masks[i]++

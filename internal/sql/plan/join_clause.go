@@ -36,7 +36,8 @@ func (s *Scope) bindJoin(join *pg_query.JoinExpr, isNullable bool) fromItem {
 		inputs = s.concatenateItems(inputs, []*rangeItem{{alias: join.JoinUsingAlias.Aliasname, columns: columns[:len(usingNames)]}})
 	}
 	for _, item := range inputs {
-		if item.needsQualifier = true; join.Alias != nil {
+		item.needsQualifier = true
+		if join.Alias != nil {
 			item.alias = "" // No name reaches the item any more, but a locking clause does.
 		}
 	}

@@ -160,8 +160,10 @@ func newHashJoin(kind exec.JoinKind, left, right exec.Node, rightSlots exec.Slot
 			return true
 		}
 		for _, term := range listComparisons(condition) {
-			if slots := exec.CollectSlots(term.subject); len(slots) > 0 && slots.IsSubset(rightSlots) && !readsAny(term.operand, rightSlots) {
-				join.LeftKeys, join.RightKeys = append(join.LeftKeys, term.operand), append(join.RightKeys, term.subject)
+			slots := exec.CollectSlots(term.subject)
+			if len(slots) > 0 && slots.IsSubset(rightSlots) && !readsAny(term.operand, rightSlots) {
+				join.LeftKeys = append(join.LeftKeys, term.operand)
+				join.RightKeys = append(join.RightKeys, term.subject)
 				return false
 			}
 		}

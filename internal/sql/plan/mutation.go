@@ -88,7 +88,8 @@ func (s *Scope) ResolveTable(name *pg_query.RangeVar, privilege string) (*schema
 
 // RequirePrivilege records that the statement needs privilege on relation.
 func (s *Scope) RequirePrivilege(relation *schema.Table, privilege string) {
-	if access := (exec.Access{Table: relation, Privilege: privilege, View: s.view}); !slices.Contains(s.statement.Accesses, access) {
+	access := exec.Access{Table: relation, Privilege: privilege, View: s.view}
+	if !slices.Contains(s.statement.Accesses, access) {
 		s.statement.Accesses = append(s.statement.Accesses, access)
 	}
 }

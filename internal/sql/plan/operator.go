@@ -44,7 +44,8 @@ func (s *Scope) bindOperands(leftNode, rightNode *pg_query.Node, location int32)
 	if leftNode.GetRowExpr() == nil || !isRowOperand(rightNode) {
 		return []exec.Expr{s.bindExpression(leftNode)}, []exec.Expr{s.bindExpression(rightNode)}
 	}
-	if left, right = s.bindRowOperand(leftNode), s.bindRowOperand(rightNode); len(left) != len(right) {
+	left, right = s.bindRowOperand(leftNode), s.bindRowOperand(rightNode)
+	if len(left) != len(right) {
 		s.raiseAt(location, pgerrcode.SyntaxError, "unequal number of entries in row expressions")
 	}
 	return left, right

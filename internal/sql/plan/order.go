@@ -108,7 +108,8 @@ func (s *Scope) bindDistinct(clause []*pg_query.Node) {
 		return
 	}
 	q := s.query
-	if q.isDistinctOn = clause[0].Node != nil; q.isDistinctOn {
+	q.isDistinctOn = clause[0].Node != nil
+	if q.isDistinctOn {
 		q.distinctKeys = mapSlice(clause, s.inClause("DISTINCT ON", allCalls).bindKey)
 	} else {
 		q.distinctKeys = listValues(s.resolveUnknowns(q.columns))

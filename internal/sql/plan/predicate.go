@@ -230,7 +230,8 @@ func propagateConstants(conjuncts []exec.Expr, slots exec.SlotSet) []exec.Expr {
 			isKnown[fact{getSlot(term.subject), term.operand}] = true
 			for _, other := range equals[getSlot(term.subject)] {
 				if derived := (fact{getSlot(other), term.operand}); !isKnown[derived] && !other.Type().Is(types.Bool) {
-					isKnown[derived], conjuncts = true, append(conjuncts, replaceExpression(conjuncts[i], term.subject, other))
+					isKnown[derived] = true
+					conjuncts = append(conjuncts, replaceExpression(conjuncts[i], term.subject, other))
 				}
 			}
 		}

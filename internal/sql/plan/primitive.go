@@ -39,7 +39,9 @@ func newNullTest(name string, expectsNull bool) *builtin.Function {
 
 func newBooleanTest(test pg_query.BoolTestType) *builtin.Function {
 	name := strings.ReplaceAll(test.String(), "_", " ")
-	expectsTrue, expectsNull, isNegated := strings.HasSuffix(name, "TRUE"), strings.HasSuffix(name, "UNKNOWN"), strings.Contains(name, " NOT ")
+	expectsTrue := strings.HasSuffix(name, "TRUE")
+	expectsNull := strings.HasSuffix(name, "UNKNOWN")
+	isNegated := strings.Contains(name, " NOT ")
 	return newPrimitive(name, types.Bool, func(values []types.Value) types.Value {
 		return types.NewBool((values[0].Bool() == expectsTrue && values[0].IsNull() == expectsNull) != isNegated)
 	})

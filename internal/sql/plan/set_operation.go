@@ -15,7 +15,8 @@ import (
 
 // selectAll makes the query of s "SELECT * FROM source".
 func (s *Scope) selectAll(source source, columns []column, dependencies dependencies) {
-	s.query.from, s.query.columns = newGraph(source, exec.CollectSlots(listValues(columns)...), dependencies), slices.Clone(columns)
+	s.query.from = newGraph(source, exec.CollectSlots(listValues(columns)...), dependencies)
+	s.query.columns = slices.Clone(columns)
 	s.items = []*rangeItem{{columns: columns}}
 }
 
@@ -65,7 +66,8 @@ func (c *compiler) unifyBranches(operation string, left, right *query, comparesR
 	for i := range left.columns {
 		pair := []exec.Expr{left.columns[i].value, right.columns[i].value}
 		commonType := c.unifyTypes(operation, pair)
-		if left.columns[i].value, right.columns[i].value = pair[0], pair[1]; comparesRows {
+		left.columns[i].value, right.columns[i].value = pair[0], pair[1]
+		if comparesRows {
 			requireComparable(commonType, "equality")
 		}
 		templates = append(templates, c.newCollatedTemplate(left.columns[i].name, commonType, pair))
@@ -98,7 +100,8 @@ func (o *setOperationSource) plan(c *compiler, requested request) path {
 		inputRequest.rowGoal, inputRequest.readFraction = requested.rowGoal, requested.readFraction
 		inputRequest.ordering = requested.ordering
 	}
-	left, right := derivedSource{o.left, o.slots}.plan(c, inputRequest), derivedSource{o.right, o.slots}.plan(c, inputRequest)
+	left := derivedSource{o.left, o.slots}.plan(c, inputRequest)
+	right := derivedSource{o.right, o.slots}.plan(c, inputRequest)
 	result := path{node: left.node, isOrdered: left.isOrdered && right.isOrdered, estimate: estimate{
 		rowCount: left.rowCount + right.rowCount, startupCost: left.startupCost + right.startupCost, cost: left.cost + right.cost,
 	}}

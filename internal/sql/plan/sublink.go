@@ -92,15 +92,20 @@ func (s *Scope) newQuantifiedComparison(operands []exec.Expr, q *query, link *pg
 	for i := range operands {
 		operator := s.resolveOperator(name, operands[i].Type(), q.columns[i].value.Type(), link.Location)
 		converted := s.coerceArguments(operator, operands[i], q.columns[i].value)
-		operands[i], q.columns[i].value, isComparison = converted[0], converted[1], isComparison && operator.IsComparison
-		left[i], right[i] = newTemporary(converted[0].Type(), firstSlot+i), newTemporary(converted[1].Type(), firstSlot+count+i)
+		operands[i] = converted[0]
+		q.columns[i].value = converted[1]
+		isComparison = isComparison && operator.IsComparison
+		left[i] = newTemporary(converted[0].Type(), firstSlot+i)
+		right[i] = newTemporary(converted[1].Type(), firstSlot+count+i)
 	}
 	isAll := link.SubLinkType == pg_query.SubLinkType_ALL_SUBLINK
 	if isAll && isComparison {
 		name = negatedOperators[name]
 	}
 	subquery := s.newSubquery(exec.AnySubquery, types.Bool, q, link)
-	subquery.Arguments, subquery.LeftSlot, subquery.RightSlots = operands, firstSlot, exec.NewSlotRange(firstSlot+count, count)
+	subquery.Arguments = operands
+	subquery.LeftSlot = firstSlot
+	subquery.RightSlots = exec.NewSlotRange(firstSlot+count, count)
 	subquery.Test = s.coerceClause(s.compareRows(name, left, right, link.Location), types.Bool, "ANY or ALL")
 	switch {
 	case isComparison && name == "=":

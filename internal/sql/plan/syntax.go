@@ -80,17 +80,20 @@ func inferColumnName(node *pg_query.Node) (name string, isStrong bool) {
 	case *pg_query.Node_ColumnRef:
 		name = getLastName(n.ColumnRef.Fields)
 	case *pg_query.Node_AIndirection:
-		if name = getLastName(n.AIndirection.Indirection); name == "" {
+		name = getLastName(n.AIndirection.Indirection)
+		if name == "" {
 			return inferColumnName(n.AIndirection.Arg)
 		}
 	case *pg_query.Node_FuncCall:
 		name = getLastName(n.FuncCall.Funcname)
 	case *pg_query.Node_TypeCast:
-		if name, isStrong = inferColumnName(n.TypeCast.Arg); !isStrong {
+		name, isStrong = inferColumnName(n.TypeCast.Arg)
+		if !isStrong {
 			return getLastName(n.TypeCast.TypeName.Names), false
 		}
 	case *pg_query.Node_CaseExpr:
-		if name, isStrong = inferColumnName(n.CaseExpr.Defresult); !isStrong {
+		name, isStrong = inferColumnName(n.CaseExpr.Defresult)
+		if !isStrong {
 			return "case", false
 		}
 	case *pg_query.Node_CollateClause:

@@ -128,7 +128,8 @@ func (s *Scope) bindWindow(definition *pg_query.WindowDef) *window {
 	case options&frameRows != 0:
 		w.unit = exec.RowsUnit
 	case options&frameGroups != 0:
-		if w.unit = exec.GroupsUnit; len(w.ordering) == 0 {
+		w.unit = exec.GroupsUnit
+		if len(w.ordering) == 0 {
 			s.raiseAt(definition.Location, pgerrcode.WindowingError, "GROUPS mode requires an ORDER BY clause")
 		}
 	}

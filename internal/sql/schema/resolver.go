@@ -36,7 +36,8 @@ func (r *Resolver) ListSearchedNamespaces() []*Namespace {
 		if user := r.Catalog.GetRole(r.User); name == "$user" && user != nil {
 			name = user.Name
 		}
-		if namespace := r.Catalog.FindNamespace(r.Database, name); namespace != nil && r.Catalog.HasPrivilege(r.User, namespace, Usage) {
+		namespace := r.Catalog.FindNamespace(r.Database, name)
+		if namespace != nil && r.Catalog.HasPrivilege(r.User, namespace, Usage) {
 			namespaces = append(namespaces, namespace)
 		}
 	}
@@ -54,7 +55,8 @@ func (r *Resolver) ResolveNamespace(name string) (*Namespace, error) {
 // ResolveRelation returns the relation name, or 42P01. databaseName and namespaceName may be empty.
 // For the name of an index it returns the index and its table.
 func (r *Resolver) ResolveRelation(databaseName, namespaceName, name string) (*Table, *Index, error) {
-	if database := r.Catalog.FindDatabase(databaseName); databaseName != "" && (database == nil || database.OID != r.Database) {
+	database := r.Catalog.FindDatabase(databaseName)
+	if databaseName != "" && (database == nil || database.OID != r.Database) {
 		return nil, nil, pgerror.New(pgerrcode.FeatureNotSupported,
 			`cross-database references are not implemented: "%s.%s.%s"`, databaseName, namespaceName, name)
 	}

@@ -146,7 +146,8 @@ func acceptBoolean(_ *Values, value string) (string, error) {
 
 func acceptOneOf(choices ...string) applyFunc {
 	return func(_ *Values, value string) (string, error) {
-		if value = strings.ToLower(value); !slices.Contains(choices, value) {
+		value = strings.ToLower(value)
+		if !slices.Contains(choices, value) {
 			return "", fmt.Errorf("expected one of %s", strings.Join(choices, ", "))
 		}
 		return value, nil
@@ -204,7 +205,8 @@ func applyDateStyle(target *Values, value string) (string, error) {
 
 func applyIntervalStyle(target *Values, value string) (string, error) {
 	value = strings.ToLower(value)
-	if target.HasISOIntervals = value == "iso_8601"; !target.HasISOIntervals && value != "postgres" {
+	target.HasISOIntervals = value == "iso_8601"
+	if !target.HasISOIntervals && value != "postgres" {
 		return "", pgerror.Unsupported(`IntervalStyle = "%s"`, value)
 	}
 	return value, nil
@@ -295,7 +297,8 @@ func acceptDuration(getField func(*Values) *time.Duration) applyFunc {
 }
 
 func applyUnavailableTimeout(target *Values, value string) (_ string, err error) {
-	if target.UnavailableTimeout, err = ParseDuration(value); err == nil && target.UnavailableTimeout == 0 {
+	target.UnavailableTimeout, err = ParseDuration(value)
+	if err == nil && target.UnavailableTimeout == 0 {
 		err = errors.New("expected a positive duration")
 	}
 	return formatDuration(target.UnavailableTimeout), err

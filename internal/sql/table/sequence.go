@@ -249,8 +249,11 @@ func (s *Sequences) startFetchLocked(relation *schema.Table, cache *sequenceCach
 		})
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if cache.fetch = nil; fetch.err == nil {
-			cache.blocks, cache.blockSize, cache.lastFetched = append(cache.blocks, reserved), reserved.count, time.Now()
+		cache.fetch = nil
+		if fetch.err == nil {
+			cache.blocks = append(cache.blocks, reserved)
+			cache.blockSize = reserved.count
+			cache.lastFetched = time.Now()
 		}
 		close(fetch.done)
 	})

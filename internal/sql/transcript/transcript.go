@@ -73,7 +73,8 @@ func CompareWithPostgres(t *testing.T, statements []string) {
 		connections[name] = pgwiretest.Start(t, pgwiretest.Options{}).Connect(t)
 	}
 	run := func(connection *pgx.Conn, statement, localityClause string) (output, summary string) {
-		if output = strings.Join(runStatement(t, connection, statement, localityClause), "\n"); strings.HasPrefix(output, "ERROR") {
+		output = strings.Join(runStatement(t, connection, statement, localityClause), "\n")
+		if strings.HasPrefix(output, "ERROR") {
 			return output, output[:len("ERROR 23")]
 		}
 		return output, output
@@ -136,7 +137,8 @@ func runScript(t *testing.T, connection *pgx.Conn, path, localityClause string, 
 				actual += outputPrefix + strings.ReplaceAll(line, "\n", "\n"+outputPrefix) + "\n"
 			}
 		}
-		if updated.WriteString(statement + actual); actual != expected && !updates {
+		updated.WriteString(statement + actual)
+		if actual != expected && !updates {
 			t.Errorf("%s:%d: %sexpected:\n%sactual:\n%s", path, lineNumber, statement, expected, actual)
 		}
 	}
@@ -157,7 +159,8 @@ func expandMacros(statement, localityClause string) string {
 func runStatement(t *testing.T, connection *pgx.Conn, statement, localityClause string) (lines []string) {
 	results, err := connection.PgConn().Exec(t.Context(), expandMacros(statement, localityClause)).ReadAll()
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
-		if lines = []string{"ERROR " + failure.Code + ": " + failure.Message}; strings.HasPrefix(failure.Code, "23") && failure.Detail != "" {
+		lines = []string{"ERROR " + failure.Code + ": " + failure.Message}
+		if strings.HasPrefix(failure.Code, "23") && failure.Detail != "" {
 			lines = append(lines, failure.Detail)
 		}
 		return lines
@@ -167,7 +170,8 @@ func runStatement(t *testing.T, connection *pgx.Conn, statement, localityClause 
 	for _, row := range results[0].Rows {
 		values := make([]string, len(row))
 		for i, value := range row {
-			if values[i] = string(value); value == nil {
+			values[i] = string(value)
+			if value == nil {
 				values[i] = "NULL"
 			}
 		}

@@ -86,7 +86,8 @@ func (a *Array) AppendNested(buffer []byte, brackets string, appendElement func(
 		} else {
 			buffer = (&Array{rest[:stride], a.Dimensions[1:]}).AppendNested(buffer, brackets, appendElement)
 		}
-		if rest = rest[stride:]; len(rest) > 0 {
+		rest = rest[stride:]
+		if len(rest) > 0 {
 			buffer = append(buffer, ',')
 		}
 	}
@@ -278,7 +279,8 @@ func (p *arrayParser) parseElement() error {
 		return p.newError("Unexpected end of input.")
 	}
 	tail := p.rest[:end]
-	if p.rest = p.rest[end:]; isQuoted {
+	p.rest = p.rest[end:]
+	if isQuoted {
 		p.rest = p.rest[1:]
 	} else {
 		tail = strings.TrimRight(tail, whitespace)

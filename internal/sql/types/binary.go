@@ -74,7 +74,8 @@ func appendInt32s(buffer []byte, values ...int32) []byte {
 }
 
 func appendSizedBinary(buffer []byte, t Type, v Value) []byte {
-	if buffer = binary.BigEndian.AppendUint32(buffer, nullLength); v.IsNull() {
+	buffer = binary.BigEndian.AppendUint32(buffer, nullLength)
+	if v.IsNull() {
 		return buffer
 	}
 	start := len(buffer)
@@ -219,7 +220,8 @@ func parseArrayBinary(t Type, data []byte) (Value, error) {
 		if !ok {
 			return Null, newBinaryFormatError(t)
 		}
-		if data = rest; payload != nil {
+		data = rest
+		if payload != nil {
 			if elements[i], err = parseBaseBinary(element, payload); err != nil {
 				return Null, err
 			}

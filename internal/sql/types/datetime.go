@@ -72,7 +72,8 @@ func CheckDate(days int64) (Value, error) {
 
 // DivideFloor returns the quotient rounded down and the non-negative remainder. divisor is positive.
 func DivideFloor(dividend, divisor int64) (quotient, remainder int64) {
-	if quotient, remainder = dividend/divisor, dividend%divisor; remainder < 0 {
+	quotient, remainder = dividend/divisor, dividend%divisor
+	if remainder < 0 {
 		return quotient - 1, remainder + divisor
 	}
 	return quotient, remainder

@@ -101,7 +101,8 @@ func (n JSONNode) appendIndented(buffer []byte, lineStart string) []byte {
 		if i > 0 {
 			buffer = append(buffer, separator...)
 		}
-		if buffer = append(buffer, childLineStart...); n.Type == JSONObject {
+		buffer = append(buffer, childLineStart...)
+		if n.Type == JSONObject {
 			buffer = append(AppendJSONString(buffer, child.Key), ": "...)
 		}
 		buffer = child.appendIndented(buffer, childLineStart)

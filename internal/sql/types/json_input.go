@@ -59,7 +59,8 @@ func (p *jsonParser) newError() error {
 
 func (p *jsonParser) parseDocument() (JSONNode, error) {
 	node, err := p.parseValue(0)
-	if p.skipSpace(); err == nil && p.rest != "" {
+	p.skipSpace()
+	if err == nil && p.rest != "" {
 		err = p.newError()
 	}
 	return node, err
@@ -89,7 +90,8 @@ func (p *jsonParser) parseValue(depth int) (node JSONNode, err error) {
 	if depth > MaxJSONDepth {
 		return node, pgerror.New(pgerrcode.StatementTooComplex, "JSON nesting exceeds the maximum depth of %d", MaxJSONDepth)
 	}
-	if p.nodeCount++; p.nodeCount > MaxJSONNodes {
+	p.nodeCount++
+	if p.nodeCount > MaxJSONNodes {
 		return node, pgerror.New(pgerrcode.ProgramLimitExceeded, "JSON document exceeds the maximum of %d values", MaxJSONNodes)
 	}
 	start := p.skipSpace()
@@ -165,7 +167,8 @@ func (p *jsonParser) parseNumber() (string, error) {
 		return "", p.newError()
 	}
 	token := p.rest[:len(p.rest)-len(rest)]
-	if p.rest = rest; !p.isJSONB {
+	p.rest = rest
+	if !p.isJSONB {
 		return token, nil
 	}
 	number, err := ParseNumeric(token)
@@ -185,7 +188,8 @@ func (p *jsonParser) parseString() (string, error) {
 		var run string
 		run, p.rest = cutWhile(p.rest, 0, func(c byte) bool { return c >= ' ' && c != '"' && c != '\\' })
 		if rest, ok := strings.CutPrefix(p.rest, `"`); ok {
-			if p.rest = rest; unescaped == nil {
+			p.rest = rest
+			if unescaped == nil {
 				return run, nil
 			}
 			return aliasString(unescaped) + run, nil

@@ -34,7 +34,8 @@ func (n JSONNode) ScanChildren(yield func(JSONNode) bool) {
 			key, _ = p.parseKey() // The text is valid.
 		}
 		child := p.scanValue()
-		if child.Key = key; !yield(child) {
+		child.Key = key
+		if !yield(child) {
 			return
 		}
 	}

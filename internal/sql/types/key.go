@@ -181,7 +181,8 @@ func appendNumericKey(buffer []byte, v Value) []byte {
 	if !v.IsFinite() {
 		return append(buffer, specialNumericTags[v.getSpecialIndex()])
 	}
-	if buffer = append(buffer, byte(tagZero+v.Sign())); v.Sign() == 0 {
+	buffer = append(buffer, byte(tagZero+v.Sign()))
+	if v.Sign() == 0 {
 		return buffer
 	}
 	var scratch [20]byte
@@ -208,7 +209,8 @@ func SkipKey(key []byte) ([]byte, error) {
 		if length <= 0 || length > len(key) || depth < 0 {
 			return nil, newCorruptionError("key")
 		}
-		if key = key[length:]; depth == 0 {
+		key = key[length:]
+		if depth == 0 {
 			return key, nil
 		}
 	}
@@ -253,7 +255,8 @@ func measureKeyToken(key []byte) (tag byte, length int) {
 
 // DecodeKey decodes the first value of key, of either order. The value may alias key.
 func DecodeKey(key []byte, t Type) (v Value, rest []byte, err error) {
-	if rest, err = SkipKey(key); err != nil || IsNullKey(key) || key[0] == tagNull {
+	rest, err = SkipKey(key)
+	if err != nil || IsNullKey(key) || key[0] == tagNull {
 		return Null, rest, err
 	}
 	encoded := key[:len(key)-len(rest)]

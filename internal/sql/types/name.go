@@ -22,7 +22,8 @@ func SplitQualifiedName(text string) (parts [3]string, err error) {
 		if part[0] == '"' {
 			part = strings.ReplaceAll(match[1][1:len(match[1])-1], `""`, `"`)
 		}
-		if parts, text = [3]string{parts[1], parts[2], part}, text[len(match[0]):]; match[2] == "" {
+		parts, text = [3]string{parts[1], parts[2], part}, text[len(match[0]):]
+		if match[2] == "" {
 			return parts, nil
 		}
 	}

@@ -255,7 +255,8 @@ func (v Value) GetLeadingGroup() (weight, group int) {
 	digits := v.appendDigits(scratch[:0])
 	exponent := len(digits) - 1 - v.Scale()
 	for i := range exponent&3 + 1 {
-		if group *= 10; i < len(digits) {
+		group *= 10
+		if i < len(digits) {
 			group += int(digits[i] - '0')
 		}
 	}

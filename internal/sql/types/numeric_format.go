@@ -58,7 +58,8 @@ func cutDigits(text string) (digits, rest string) {
 }
 
 func cutSign(text string) (isNegative bool, rest string) {
-	if rest, isNegative = strings.CutPrefix(text, "-"); isNegative {
+	rest, isNegative = strings.CutPrefix(text, "-")
+	if isNegative {
 		return true, rest
 	}
 	return false, strings.TrimPrefix(text, "+")

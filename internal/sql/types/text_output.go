@@ -92,7 +92,8 @@ func appendFloatText(buffer []byte, env *Env, t Type, value float64) []byte {
 	if t.OID == Float4OID {
 		bitSize, smallestFixed, largestExactInteger = 32, float64(float32(1e-4)), 0x1p24
 	}
-	if magnitude := math.Abs(value); value != 0 && (magnitude < smallestFixed || magnitude >= math.Pow10(t.FloatDigits())) {
+	magnitude := math.Abs(value)
+	if value != 0 && (magnitude < smallestFixed || magnitude >= math.Pow10(t.FloatDigits())) {
 		format = 'e'
 	}
 	if math.Abs(value) > largestExactInteger {

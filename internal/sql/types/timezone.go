@@ -141,7 +141,8 @@ func CapitalizeWords(text string) string {
 	isInWord := false
 	return strings.Map(func(character rune) rune {
 		wasInWord := isInWord
-		if isInWord = unicode.IsLetter(character) || unicode.IsDigit(character); wasInWord {
+		isInWord = unicode.IsLetter(character) || unicode.IsDigit(character)
+		if wasInWord {
 			return unicode.ToLower(character)
 		}
 		return unicode.ToUpper(character)

@@ -89,7 +89,8 @@ func (t Type) IsObjectIdentifier() bool {
 
 // Element returns the element type of an array type, with the array's modifier.
 func (t Type) Element() Type {
-	if t.OID = t.Info().Element; t.OID == 0 {
+	t.OID = t.Info().Element
+	if t.OID == 0 {
 		t.Enum = nil
 	}
 	return t

@@ -40,7 +40,8 @@ func (r *UntypedRow) codeValue(c *codec.Codec, target *Value) {
 		v = r.codeRecord(c, v.Record())
 	default:
 		codec.Int(c, &v.first)
-		if codec.Int(c, &v.second); v.kind == NumericKind {
+		codec.Int(c, &v.second)
+		if v.kind == NumericKind {
 			codeLargeCoefficient(c, &v)
 		}
 	}
@@ -54,9 +55,11 @@ func codeLargeCoefficient(c *codec.Codec, v *Value) {
 	if v.pointer != nil {
 		magnitude = v.getCoefficient().Bytes()
 	}
-	if codec.Bytes(c, &magnitude); c.Decoding() && len(magnitude) > 0 {
+	codec.Bytes(c, &magnitude)
+	if c.Decoding() && len(magnitude) > 0 {
 		coefficient := new(big.Int).SetBytes(magnitude)
-		if v.pointer = unsafe.Pointer(coefficient); v.Sign() < 0 {
+		v.pointer = unsafe.Pointer(coefficient)
+		if v.Sign() < 0 {
 			coefficient.Neg(coefficient)
 		}
 	}
@@ -80,7 +83,8 @@ func (r *UntypedRow) codeRecord(c *codec.Codec, source *RecordValue) Value {
 	var values []Value
 	var index int
 	if source != nil {
-		values, index = source.Values, slices.IndexFunc(r.fieldLists, func(fields []Field) bool { return slices.Equal(fields, source.Fields) })
+		values = source.Values
+		index = slices.IndexFunc(r.fieldLists, func(fields []Field) bool { return slices.Equal(fields, source.Fields) })
 		if index < 0 {
 			index, r.fieldLists = len(r.fieldLists), append(r.fieldLists, source.Fields)
 		}

@@ -148,7 +148,8 @@ func fillWithZeros(file vfs.File, size int64) error {
 	for written := int64(0); written < size; {
 		clear(zeros) // a vfs.File may modify the buffer
 		count, err := file.Write(zeros)
-		if written += int64(count); err == nil && (written%zeroFillChunkSize == 0 || written >= size) {
+		written += int64(count)
+		if err == nil && (written%zeroFillChunkSize == 0 || written >= size) {
 			err = file.SyncData()
 		}
 		if err != nil {

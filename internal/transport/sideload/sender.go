@@ -93,8 +93,10 @@ func (e *Endpoint) Condense(node kv.NodeID, message []byte, copyCount int) []byt
 	var segments []segment
 	for rest := message; len(rest) > 0; {
 		var next segment
-		if next, rest = e.cutAtPreload(node, rest); len(next.literal) >= maxPieceBytes {
-			segments, next.literal = append(segments, segment{pieces: e.sendInBackground(node, bytes.Clone(next.literal))}), nil
+		next, rest = e.cutAtPreload(node, rest)
+		if len(next.literal) >= maxPieceBytes {
+			segments = append(segments, segment{pieces: e.sendInBackground(node, bytes.Clone(next.literal))})
+			next.literal = nil
 		} else if len(next.literal) == len(message) {
 			return nil
 		}
@@ -114,7 +116,8 @@ func (e *Endpoint) cutAtPreload(node kv.NodeID, data []byte) (first segment, res
 			break
 		}
 		sent := e.preloads.get(binary.BigEndian.Uint64(rest[index+len(e.tagPrefix):]))
-		if rest = rest[index+tagBytes:]; sent == nil || !slices.Contains(sent.holders, node) {
+		rest = rest[index+tagBytes:]
+		if sent == nil || !slices.Contains(sent.holders, node) {
 			continue
 		}
 		sent.holders = slices.DeleteFunc(sent.holders, func(holder kv.NodeID) bool { return holder == node })

@@ -74,7 +74,8 @@ func (c *duplicatingConn) TryWrite(frames []byte) (int, error) {
 	}
 	if len(c.unwritten) > 0 {
 		byteCount, err := c.Conn.TryWrite(c.unwritten)
-		if c.unwritten = c.unwritten[byteCount:]; err != nil || len(c.unwritten) > 0 {
+		c.unwritten = c.unwritten[byteCount:]
+		if err != nil || len(c.unwritten) > 0 {
 			return 0, err
 		}
 	}
