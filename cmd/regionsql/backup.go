@@ -120,15 +120,18 @@ func verifyBackup(input io.Reader, bar *progressbar.ProgressBar) (backup.Summary
 }
 
 func newByteProgressBar(output io.Writer, totalBytes int64, description string) *progressbar.ProgressBar {
-	return progressbar.NewOptions64(totalBytes, progressbar.OptionSetWriter(output), progressbar.OptionSetDescription(description),
+	return progressbar.NewOptions64(totalBytes, progressbar.OptionSetWriter(output),
+		progressbar.OptionSetDescription(description),
 		progressbar.OptionShowBytes(true), progressbar.OptionShowCount(), progressbar.OptionSetWidth(20),
-		progressbar.OptionThrottle(time.Second), progressbar.OptionSetSpinnerChangeInterval(0), progressbar.OptionSetRenderBlankState(true))
+		progressbar.OptionThrottle(time.Second), progressbar.OptionSetSpinnerChangeInterval(0),
+		progressbar.OptionSetRenderBlankState(true))
 }
 
 func printBackupSummary(output io.Writer, action string, summary backup.Summary) error {
 	_, err := fmt.Fprintf(output, "%s (%s): %s in %s, and %s, as of %s.\nRegions: %s\n",
 		action, humanize.Bytes(uint64(summary.ByteCount)), english.Plural(int(summary.RowCount), "row", ""),
-		english.Plural(len(summary.ListRelations(schema.TableKind)), "table", ""), english.Plural(len(summary.Catalog.ListRoles()), "role", ""),
+		english.Plural(len(summary.ListRelations(schema.TableKind)), "table", ""),
+		english.Plural(len(summary.Catalog.ListRoles()), "role", ""),
 		summary.SnapshotTime.Format(time.RFC3339Nano), strings.Join(schema.ListRegionNames(summary.Regions), ","))
 	for _, line := range summary.DescribeMissingRows() {
 		fmt.Fprintln(output, line)

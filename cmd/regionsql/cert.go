@@ -26,12 +26,16 @@ the certificate authority off the nodes: whoever has it can join the cluster.`,
   regionsql cert create-node --certs-dir certs --ca-key private/ca.key db1.example.com 10.0.0.1
   regionsql cert renew --certs-dir certs --ca-key private/ca.key`,
 	}
-	directory := command.PersistentFlags().String("certs-dir", "", "directory of ca.crt, node.crt and node.key (required)")
-	keyPath := command.PersistentFlags().String("ca-key", "", "path of the certificate authority's private key (required)")
+	directory := command.PersistentFlags().String("certs-dir", "",
+		"directory of ca.crt, node.crt and node.key (required)")
+	keyPath := command.PersistentFlags().String("ca-key", "",
+		"path of the certificate authority's private key (required)")
 	cobra.CheckErr(command.MarkPersistentFlagRequired("certs-dir"))
 	cobra.CheckErr(command.MarkPersistentFlagRequired("ca-key"))
 
-	addAction := func(action *cobra.Command, lifetime time.Duration, run func(hosts []string, lifetime time.Duration) error) {
+	addAction := func(
+		action *cobra.Command, lifetime time.Duration, run func(hosts []string, lifetime time.Duration) error,
+	) {
 		action.Flags().DurationVar(&lifetime, "lifetime", lifetime, "how long the certificate is valid")
 		action.RunE = func(_ *cobra.Command, arguments []string) error {
 			if err := run(arguments, lifetime); err != nil {
@@ -52,7 +56,9 @@ the certificate authority off the nodes: whoever has it can join the cluster.`,
 		nodeCertificateLifetime, func(hosts []string, lifetime time.Duration) error {
 			return certs.CreateNode(*directory, *keyPath, hosts, lifetime)
 		})
-	addAction(&cobra.Command{Use: "renew", Short: "Renew a node's certificate; a running node needs no restart", Args: cobra.NoArgs},
+	addAction(&cobra.Command{
+		Use: "renew", Short: "Renew a node's certificate; a running node needs no restart", Args: cobra.NoArgs,
+	},
 		nodeCertificateLifetime, func(_ []string, lifetime time.Duration) error {
 			return certs.RenewNode(*directory, *keyPath, lifetime)
 		})

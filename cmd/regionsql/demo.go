@@ -36,7 +36,8 @@ func newDemoCommand() *cobra.Command {
 	mix := mixFlags{Config: shop.Config{Rate: float64(demoRatePerCore * coreCount), Duration: 25 * time.Second}}
 	mix.register(command)
 	temporary := addTemporaryShopFlags(command, demoProductsPerCore*coreCount, nodesPerRegion)
-	command.Flags().BoolVar(&temporary.isKept, "keep", false, "leave the cluster running, and print how to connect to it")
+	command.Flags().BoolVar(&temporary.isKept, "keep", false,
+		"leave the cluster running, and print how to connect to it")
 	command.RunE = func(*cobra.Command, []string) error {
 		if err := mix.Validate(); err != nil {
 			return err
@@ -46,7 +47,8 @@ func newDemoCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintln(command.OutOrStdout())
-			defer fmt.Fprintf(command.OutOrStdout(), "Stop them with: regionsql sim stop --dir %s\n", temporary.directory)
+			defer fmt.Fprintf(command.OutOrStdout(), "Stop them with: regionsql sim stop --dir %s\n",
+				temporary.directory)
 			return printConnectionLines(command.OutOrStdout(), cluster)
 		})
 	}

@@ -15,7 +15,8 @@ import (
 const rootPasswordVariable = "REGIONSQL_ROOT_PASSWORD"
 
 func addURLFlag(flags *pflag.FlagSet, url *string) {
-	flags.StringVar(url, "url", "postgres://root@127.0.0.1:5432/defaultdb", "SQL URL of any node; PGPASSWORD and the other libpq variables apply")
+	flags.StringVar(url, "url", "postgres://root@127.0.0.1:5432/defaultdb",
+		"SQL URL of any node; PGPASSWORD and the other libpq variables apply")
 }
 
 // securityFlags require a choice between certificates and plain text.
@@ -26,7 +27,8 @@ type securityFlags struct {
 
 func (f *securityFlags) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.certsDirectory, "certs-dir", "", "directory of ca.crt, node.crt and node.key")
-	command.Flags().BoolVar(&f.isInsecure, "insecure", false, "use no TLS: whoever can reach a node controls the cluster")
+	command.Flags().BoolVar(&f.isInsecure, "insecure", false,
+		"use no TLS: whoever can reach a node controls the cluster")
 	command.MarkFlagsMutuallyExclusive("certs-dir", "insecure")
 }
 

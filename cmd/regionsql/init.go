@@ -50,7 +50,8 @@ func newInitCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&config.Addresses, "join", []string{"127.0.0.1:7400"}, "advertised addresses of started nodes")
-	flags.StringSliceVar(&config.Regions, "regions", nil, "order of the regions, the primary one first (default: that of the nodes)")
+	flags.StringSliceVar(&config.Regions, "regions", nil,
+		"order of the regions, the primary one first (default: that of the nodes)")
 	flags.IntVar(&config.VoterCount, "voters", server.DefaultVoterCount, "voting replicas of each range: 3 or 5")
 	flags.DurationVar(&timeout, "timeout", time.Minute, "how long to wait for the nodes")
 	security.addFlags(command)

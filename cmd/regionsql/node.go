@@ -46,7 +46,8 @@ func newNodeCommand() *cobra.Command {
 	var options nodeOptions
 	command := &cobra.Command{Use: "node", Short: "Inspect, drain and remove the nodes of a running cluster"}
 	addURLFlag(command.PersistentFlags(), &options.url)
-	command.PersistentFlags().DurationVar(&options.timeout, "timeout", time.Hour, "how long to wait; the operation continues afterwards")
+	command.PersistentFlags().DurationVar(&options.timeout, "timeout", time.Hour,
+		"how long to wait; the operation continues afterwards")
 	command.AddCommand(&cobra.Command{
 		Use: "status", Short: "List the nodes and the cluster's problems", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -136,7 +137,8 @@ func (o nodeOperation) run(ctx context.Context, connection *pgx.Conn, id int, is
 	const query = "SELECT state, coalesce(replica_count, 0), coalesce(leader_count, 0) FROM regionsql.nodes WHERE node_id = $1"
 	for printed := (nodeProgress{}); ; time.Sleep(nodePollInterval) {
 		var progress nodeProgress
-		if err := connection.QueryRow(ctx, query, id).Scan(&progress.State, &progress.ReplicaCount, &progress.LeaderCount); err != nil {
+		if err := connection.QueryRow(ctx, query, id).Scan(&progress.State, &progress.ReplicaCount,
+			&progress.LeaderCount); err != nil {
 			return err
 		}
 		if o.isComplete(progress) {
@@ -145,7 +147,8 @@ func (o nodeOperation) run(ctx context.Context, connection *pgx.Conn, id int, is
 		}
 		if progress != printed {
 			printed = progress
-			fmt.Fprintf(output, "node %d: %s, %d replicas, %d leaders\n", id, progress.State, progress.ReplicaCount, progress.LeaderCount)
+			fmt.Fprintf(output, "node %d: %s, %d replicas, %d leaders\n", id, progress.State, progress.ReplicaCount,
+				progress.LeaderCount)
 		}
 	}
 }

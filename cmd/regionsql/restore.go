@@ -32,7 +32,8 @@ func newRestoreCommand() *cobra.Command {
 		},
 	}
 	addURLFlag(command.Flags(), &options.url)
-	command.Flags().BoolVar(&options.onlyVerifies, "verify-only", false, "check and describe the file, without a cluster")
+	command.Flags().BoolVar(&options.onlyVerifies, "verify-only", false,
+		"check and describe the file, without a cluster")
 	command.MarkFlagsMutuallyExclusive("url", "verify-only")
 	return command
 }

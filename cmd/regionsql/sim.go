@@ -13,7 +13,8 @@ import (
 
 func newSimCommand() *cobra.Command {
 	command := &cobra.Command{Use: "sim", Short: "Run a multi-region cluster on this machine and inject faults"}
-	directory := command.PersistentFlags().String("dir", "", "directory of the cluster's data, logs and cluster.json (required)")
+	directory := command.PersistentFlags().String("dir", "",
+		"directory of the cluster's data, logs and cluster.json (required)")
 	cobra.CheckErr(command.MarkPersistentFlagRequired("dir"))
 	command.AddCommand(newSimStartCommand(directory), newSimStopCommand(directory), newSimFaultCommand(directory),
 		newSimStressCommand(directory))
@@ -25,16 +26,23 @@ func newSimCommand() *cobra.Command {
 func addClusterFlags(command *cobra.Command, directory *string) func() (localcluster.Options, error) {
 	options := localcluster.NewDefaultOptions("")
 	flags := pflag.NewFlagSet("creation", pflag.ContinueOnError)
-	topologyPath := flags.String("topology", "", `JSON file with "regions" and "rtt_ms" (default: five regions, 80 to 240 ms apart)`)
+	topologyPath := flags.String("topology", "",
+		`JSON file with "regions" and "rtt_ms" (default: five regions, 80 to 240 ms apart)`)
 	flags.IntVar(&options.NodesPerRegion, "nodes-per-region", options.NodesPerRegion, "number of nodes in each region")
-	flags.DurationVar(&options.MaxClockOffset, "max-clock-offset", options.MaxClockOffset, "bound on the difference between any two clocks")
-	flags.DurationVar(&options.ClockSkew, "clock-skew", options.ClockSkew, "each node gets a fixed clock offset within plus or minus this")
-	flags.Float64Var(&options.PacketLossPercent, "packet-loss", options.PacketLossPercent, "packet loss between regions, in percent")
+	flags.DurationVar(&options.MaxClockOffset, "max-clock-offset", options.MaxClockOffset,
+		"bound on the difference between any two clocks")
+	flags.DurationVar(&options.ClockSkew, "clock-skew", options.ClockSkew,
+		"each node gets a fixed clock offset within plus or minus this")
+	flags.Float64Var(&options.PacketLossPercent, "packet-loss", options.PacketLossPercent,
+		"packet loss between regions, in percent")
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the random choices")
-	flags.BoolVar(&options.UsesTLS, "tls", false, "encrypt all connections, with certificates in the cluster's directory")
-	flags.StringArrayVar(&options.NodeArguments, "node-flag", nil, "extra --flag=value for each node's start command (repeatable)")
+	flags.BoolVar(&options.UsesTLS, "tls", false,
+		"encrypt all connections, with certificates in the cluster's directory")
+	flags.StringArrayVar(&options.NodeArguments, "node-flag", nil,
+		"extra --flag=value for each node's start command (repeatable)")
 	command.Flags().AddFlagSet(flags)
-	command.Flags().IntVar(&options.ProcessorsPerNode, "processors-per-node", 0, "GOMAXPROCS of each node (default: a share of the machine)")
+	command.Flags().IntVar(&options.ProcessorsPerNode, "processors-per-node", 0,
+		"GOMAXPROCS of each node (default: a share of the machine)")
 
 	return func() (_ localcluster.Options, err error) {
 		options.Directory = *directory

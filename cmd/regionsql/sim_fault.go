@@ -39,20 +39,25 @@ func newSimFaultCommand(directory *string) *cobra.Command {
 		return action
 	}
 	addAction("kill NODE", "End a node with SIGKILL", withNode((*localcluster.Cluster).Kill))
-	addAction("restart NODE", "Start a node again, after killing it if it runs", withNode(func(cluster *localcluster.Cluster, id int) error {
-		return restartNode(command, cluster, id)
-	}))
+	addAction("restart NODE", "Start a node again, after killing it if it runs",
+		withNode(func(cluster *localcluster.Cluster, id int) error {
+			return restartNode(command, cluster, id)
+		}))
 	addAction("pause NODE", "Suspend a node with SIGSTOP", withNode((*localcluster.Cluster).Pause))
 	addAction("resume NODE", "Continue a paused node", withNode((*localcluster.Cluster).Resume))
 	addAction("wipe NODE", "Kill a node and empty its data directory", withNode((*localcluster.Cluster).Wipe))
-	addAction("isolate REGION", "Cut a region off from the others", func(cluster *localcluster.Cluster, arguments []string) error {
-		return cluster.Isolate(arguments[0])
-	})
+	addAction("isolate REGION", "Cut a region off from the others",
+		func(cluster *localcluster.Cluster, arguments []string) error {
+			return cluster.Isolate(arguments[0])
+		})
 	var oneWay bool
-	addAction("partition REGION REGION", "Cut the link between two regions", func(cluster *localcluster.Cluster, arguments []string) error {
-		return cluster.Partition(arguments[0], arguments[1], oneWay)
-	}).Flags().BoolVar(&oneWay, "one-way", false, "block only what the first region sends to the second")
-	addAction("heal", "End every isolation and partition", func(cluster *localcluster.Cluster, _ []string) error { return cluster.Heal() })
+	addAction("partition REGION REGION", "Cut the link between two regions",
+		func(cluster *localcluster.Cluster, arguments []string) error {
+			return cluster.Partition(arguments[0], arguments[1], oneWay)
+		}).Flags().BoolVar(&oneWay, "one-way", false, "block only what the first region sends to the second")
+	addAction("heal", "End every isolation and partition", func(cluster *localcluster.Cluster, _ []string) error {
+		return cluster.Heal()
+	})
 	allowNegativeArgument(addAction("skew NODE OFFSET", "Set a node's clock offset, such as 30ms or -2s", setClockSkew))
 	addAction("loss PERCENT", "Set the packet loss between regions", setPacketLoss)
 	addAction("isolate-node NODE", "Cut a node off from all others", withNode((*localcluster.Cluster).IsolateNode))
@@ -168,7 +173,8 @@ func setClockSkew(cluster *localcluster.Cluster, arguments []string) error {
 	if err != nil {
 		return fmt.Errorf("OFFSET must be a duration such as 30ms or -2s, not %q", arguments[1])
 	}
-	return withNode(func(cluster *localcluster.Cluster, id int) error { return cluster.SetSkew(id, offset) })(cluster, arguments)
+	return withNode(func(cluster *localcluster.Cluster, id int) error { return cluster.SetSkew(id, offset) })(cluster,
+		arguments)
 }
 
 func setPacketLoss(cluster *localcluster.Cluster, arguments []string) error {

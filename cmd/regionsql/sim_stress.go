@@ -29,16 +29,20 @@ The nodes' data and logs, and the clients' history in history.json, stay in --di
 	var sqlHistoryCount int
 	buildOptions := addClusterFlags(command, directory)
 	command.Flags().DurationVar(&config.Workload.Duration, "duration", time.Minute, "how long to inject faults")
-	command.Flags().IntVar(&config.Workload.ClientsPerRegion, "clients-per-region", 8, "number of concurrent clients in each region")
-	command.Flags().Float64Var(&config.CheckoutRate, "checkout-rate", 0, "also run the shop workload at this many checkouts per second")
+	command.Flags().IntVar(&config.Workload.ClientsPerRegion, "clients-per-region", 8,
+		"number of concurrent clients in each region")
+	command.Flags().Float64Var(&config.CheckoutRate, "checkout-rate", 0,
+		"also run the shop workload at this many checkouts per second")
 	command.Flags().IntVar(&sqlHistoryCount, "sql-histories", 0,
 		"run this many random SQL histories at a time, instead of the other workloads")
 	command.MarkFlagsMutuallyExclusive("sql-histories", "checkout-rate")
 	command.MarkFlagsMutuallyExclusive("sql-histories", "clients-per-region")
-	command.Flags().StringSliceVar(&config.Faults, "faults", nil, "faults to inject (default: "+strings.Join(faults.ListFaults(), ", ")+")")
+	command.Flags().StringSliceVar(&config.Faults, "faults", nil,
+		"faults to inject (default: "+strings.Join(faults.ListFaults(), ", ")+")")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if _, err := localcluster.Open(*directory); err == nil {
-			return fmt.Errorf("%s already holds a cluster; the faults damage disks, so choose a new directory", *directory)
+			return fmt.Errorf("%s already holds a cluster; the faults damage disks, so choose a new directory",
+				*directory)
 		}
 		options, err := buildOptions()
 		if err := errors.Join(err, faults.CheckFaultNames(config.Faults)); err != nil {

@@ -71,19 +71,23 @@ func (o *startOptions) addFlags(command *cobra.Command) {
 	flags.StringVar(&config.ListenAddress, "listen", "127.0.0.1:7400", "address at which to accept other nodes")
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "address that other nodes dial (default: --listen)")
 	flags.StringVar(&config.SQLAddress, "sql-listen", "127.0.0.1:5432", "address at which to accept PostgreSQL clients")
-	flags.StringVar(&config.HTTPAddress, "http-listen", "127.0.0.1:7480", "address of the status page, and of the health and metrics endpoints")
+	flags.StringVar(&config.HTTPAddress,
+		"http-listen", "127.0.0.1:7480", "address of the status page, and of the health and metrics endpoints")
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "advertised addresses of some nodes of the cluster")
 	flags.BoolVar(&config.SingleNode, "single-node", false, "form a cluster of one node, without init")
 	flags.DurationVar(&o.maxClockOffset, "max-clock-offset", server.DefaultMaxClockOffset,
 		"bound on the difference between any two nodes' clocks; the same on every node")
-	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "memory for cached data; a quarter of a dedicated machine's is suitable")
+	flags.Var((*byteSize)(&config.CacheBytes),
+		"cache-size", "memory for cached data; a quarter of a dedicated machine's is suitable")
 	flags.IntVar(&config.MaxConnections, "max-connections", 0, "limit on client connections (0: the built-in limit)")
 	flags.DurationVar(&config.Placement.DeadNodeTimeout, "dead-node-timeout", placement.DefaultDeadNodeTimeout,
 		"silence after which a node's replicas are rebuilt on other nodes")
-	flags.BoolVar(&config.Placement.DisableBalancing, "no-balancing", false, "do not move leaders, replicas or ranges by load or size")
+	flags.BoolVar(&config.Placement.DisableBalancing, "no-balancing", false,
+		"do not move leaders, replicas or ranges by load or size")
 	flags.StringVar((*string)(&config.DiskCheck), "disk-check", string(replication.DiskCheckAll),
 		"voters that must confirm after a reboot that the disk is current: all, or majority (unsafe if it was restored from a snapshot)")
-	flags.BoolVar(&o.disablesEventLoop, "no-event-loop", false, "run each connection on a goroutine, which takes more CPU")
+	flags.BoolVar(&o.disablesEventLoop, "no-event-loop", false,
+		"run each connection on a goroutine, which takes more CPU")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	flags.BoolVar(&o.logsJSON, "log-json", false, "write the log as JSON lines")
 	flags.StringVar(&o.simDirectory, localcluster.DirectoryFlag, "", "")
@@ -97,7 +101,8 @@ func (o *startOptions) buildConfig() (config server.Config, err error) {
 	config = o.config
 	switch {
 	case o.maxClockOffset < smallestMaxClockOffset || o.maxClockOffset > largestMaxClockOffset:
-		return config, fmt.Errorf("--max-clock-offset must be from %v to %v", smallestMaxClockOffset, largestMaxClockOffset)
+		return config, fmt.Errorf("--max-clock-offset must be from %v to %v",
+			smallestMaxClockOffset, largestMaxClockOffset)
 	case config.CacheBytes < storage.MinCacheBytes:
 		return config, fmt.Errorf("--cache-size must be at least %v", new(byteSize(storage.MinCacheBytes)))
 	case config.Placement.DeadNodeTimeout <= 0 || config.MaxConnections < 0:

@@ -24,11 +24,14 @@ type workloadFlags struct {
 
 func newWorkloadCommand() *cobra.Command {
 	flags := new(workloadFlags)
-	initCommand := newCommandGroup("init", "Create and load a workload's tables", newShopInitCommand(flags), newHistoryInitCommand(flags))
+	initCommand := newCommandGroup("init", "Create and load a workload's tables", newShopInitCommand(flags),
+		newHistoryInitCommand(flags))
 	runCommand := newCommandGroup("run", "Drive a workload and check every answer",
-		newShopRunCommand(flags), newFlashSaleRunCommand(flags), newRepriceRunCommand(flags), newHistoryRunCommand(flags),
+		newShopRunCommand(flags), newFlashSaleRunCommand(flags), newRepriceRunCommand(flags),
+		newHistoryRunCommand(flags),
 		newSQLHistoryRunCommand(flags))
-	checkCommand := newCommandGroup("check", "Verify what earlier runs recorded", newShopCheckCommand(flags), newHistoryCheckCommand(flags))
+	checkCommand := newCommandGroup("check", "Verify what earlier runs recorded", newShopCheckCommand(flags),
+		newHistoryCheckCommand(flags))
 	for _, command := range []*cobra.Command{initCommand, runCommand, checkCommand} {
 		flags.addTargetFlags(command)
 		if command != initCommand {
@@ -58,14 +61,17 @@ func newCommandGroup(name, description string, subcommands ...*cobra.Command) *c
 }
 
 // newCommand returns a command that calls run with the servers that the flags name.
-func (f *workloadFlags) newCommand(name, description string, run func(*cobra.Command, *client.Target) error) *cobra.Command {
-	return &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
-		target, err := f.loadTarget(command)
-		if err != nil {
-			return err
-		}
-		return run(command, target)
-	}}
+func (f *workloadFlags) newCommand(
+	name, description string, run func(*cobra.Command, *client.Target) error,
+) *cobra.Command {
+	return &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			target, err := f.loadTarget(command)
+			if err != nil {
+				return err
+			}
+			return run(command, target)
+		}}
 }
 
 func (f *workloadFlags) loadTarget(command *cobra.Command) (*client.Target, error) {

@@ -20,18 +20,24 @@ func newBenchmarkCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	productCount := flags.Int("products", defaultProductCount, "number of products")
-	flags.IntVar(&config.ServerCoreCount, "server-cores", 0, "cores for the servers; the driver gets the rest (default: half)")
+	flags.IntVar(&config.ServerCoreCount, "server-cores", 0,
+		"cores for the servers; the driver gets the rest (default: half)")
 	flags.IntVar(&config.RoundCount, "rounds", 3, "alternating measurements of each system")
-	flags.DurationVar(&config.Mix.Duration, "duration", time.Minute, "time for which a reported rate has met the objective")
+	flags.DurationVar(&config.Mix.Duration, "duration", time.Minute,
+		"time for which a reported rate has met the objective")
 	flags.DurationVar(&config.Mix.Warmup, "warmup", 1500*time.Millisecond, "load before each trial")
 	flags.Float64Var(&config.Mix.Rate, "rate", 4000, "checkouts per second in the first trial")
-	flags.StringVar(&config.PostgresBinDirectory, "postgres-bin", "", "directory of PostgreSQL's programs (default: from PATH or /usr/lib/postgresql)")
+	flags.StringVar(&config.PostgresBinDirectory,
+		"postgres-bin", "", "directory of PostgreSQL's programs (default: from PATH or /usr/lib/postgresql)")
 	flags.StringVar(&config.Distribution, "distribution", "", "only zipf or only uniform products (default: both)")
 	flags.StringSliceVar(&config.SystemNames, "systems", benchmark.ListSystemNames(),
 		"regionsql, and the isolation levels of PostgreSQL, to measure")
-	flags.StringSliceVar(&config.Binaries, "binaries", []string{""}, "regionsql executables to compare (default: this one)")
-	flags.BoolVar(&config.MeasuresSaturation, "saturation", true, "also measure the throughput without a latency objective")
-	isMultiRegion := flags.Bool("five-regions", false, "run 15 nodes in the default topology; needs --systems regionsql")
+	flags.StringSliceVar(&config.Binaries, "binaries", []string{""},
+		"regionsql executables to compare (default: this one)")
+	flags.BoolVar(&config.MeasuresSaturation, "saturation", true,
+		"also measure the throughput without a latency objective")
+	isMultiRegion := flags.Bool("five-regions", false,
+		"run 15 nodes in the default topology; needs --systems regionsql")
 	flags.IntVar(&config.Cluster.ProcessorsPerNode, "processors-per-node", 0,
 		"Go processors of each node (default: two thirds of its region's share of the server cores)")
 	flags.StringArrayVar(&config.Cluster.NodeArguments, "node-flag", nil, "further flag of each node's start command")

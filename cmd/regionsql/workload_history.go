@@ -12,14 +12,16 @@ import (
 )
 
 func newHistoryInitCommand(flags *workloadFlags) *cobra.Command {
-	return flags.newCommand("history", "Create the tables of lists and counters", func(command *cobra.Command, target *client.Target) error {
-		return history.Init(command.Context(), target)
-	})
+	return flags.newCommand("history", "Create the tables of lists and counters",
+		func(command *cobra.Command, target *client.Target) error {
+			return history.Init(command.Context(), target)
+		})
 }
 
 func newHistoryRunCommand(flags *workloadFlags) *cobra.Command {
 	var config history.Config
-	command := flags.newCommand("history", "Record concurrent transactions and check the record against every guarantee",
+	command := flags.newCommand("history",
+		"Record concurrent transactions and check the record against every guarantee",
 		func(command *cobra.Command, target *client.Target) error {
 			if err := os.MkdirAll(flags.getLogDirectory(), 0o755); err != nil {
 				return err
@@ -41,7 +43,8 @@ func newHistoryRunCommand(flags *workloadFlags) *cobra.Command {
 		})
 	command.Flags().DurationVar(&config.Duration, "duration", 30*time.Second, "length of the recording")
 	command.Flags().IntVar(&config.ClientsPerRegion, "clients", 4, "number of clients in each region")
-	command.Flags().DurationVar(&config.ThinkTime, "think-time", 10*time.Millisecond, "mean pause between a client's transactions")
+	command.Flags().DurationVar(&config.ThinkTime, "think-time", 10*time.Millisecond,
+		"mean pause between a client's transactions")
 	command.Flags().Uint64Var(&config.Seed, "seed", 1, "seed of the clients' choices")
 	return command
 }

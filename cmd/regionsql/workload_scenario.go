@@ -32,17 +32,22 @@ func newScenarioCommand() *cobra.Command {
 		RunE:      flags.run,
 	}
 	const lineFormat = "\n  %-28s %s"
-	command.Long = command.Short + ".\n" + fmt.Sprintf(lineFormat, scenario.AllScenarios, "Every scenario in turn, on one cluster")
+	command.Long = command.Short + ".\n" +
+		fmt.Sprintf(lineFormat, scenario.AllScenarios, "Every scenario in turn, on one cluster")
 	for _, listed := range scenario.Scenarios {
 		command.Long += fmt.Sprintf(lineFormat, listed.Name, listed.Description)
 		command.ValidArgs = append(command.ValidArgs, listed.Name)
 	}
 	flags.register(command)
-	command.Flag("rate").Usage = "the cluster's highest checkout rate at the latency objective; most scenarios offer half of it"
+	command.Flag(
+		"rate").Usage = "the cluster's highest checkout rate at the latency objective; most scenarios offer half of it"
 	addJSONFlag(command)
-	flags.temporary = addTemporaryShopFlags(command, defaultProductCount, localcluster.NewDefaultOptions("").NodesPerRegion)
-	command.Flags().StringVar(&flags.clusterPath, "cluster", "", "cluster.json of a simulated cluster with a loaded shop (default: start a temporary one)")
-	command.Flags().StringVar(&flags.htmlDirectory, "html-dir", "", "also write each scenario's plots, and index.html, to this directory")
+	flags.temporary = addTemporaryShopFlags(command, defaultProductCount,
+		localcluster.NewDefaultOptions("").NodesPerRegion)
+	command.Flags().StringVar(&flags.clusterPath,
+		"cluster", "", "cluster.json of a simulated cluster with a loaded shop (default: start a temporary one)")
+	command.Flags().StringVar(&flags.htmlDirectory,
+		"html-dir", "", "also write each scenario's plots, and index.html, to this directory")
 	command.Flags().Float64Var(&flags.attemptRate, "attempt-rate", 0,
 		"attempts per second of a flash sale (default: twice --rate)")
 	return command
@@ -68,7 +73,9 @@ func (f *scenarioFlags) run(command *cobra.Command, names []string) error {
 		}
 	}
 	if f.clusterPath == "" {
-		return f.temporary.run(func(cluster *localcluster.Cluster) error { return f.runOn(command, cluster, scenarios) })
+		return f.temporary.run(func(cluster *localcluster.Cluster) error {
+			return f.runOn(command, cluster, scenarios)
+		})
 	}
 	cluster, err := localcluster.Open(filepath.Dir(f.clusterPath))
 	if err != nil {
@@ -78,7 +85,9 @@ func (f *scenarioFlags) run(command *cobra.Command, names []string) error {
 }
 
 // runOn prints a report for one scenario, and a list of reports for several.
-func (f *scenarioFlags) runOn(command *cobra.Command, cluster *localcluster.Cluster, scenarios []scenario.Scenario) error {
+func (f *scenarioFlags) runOn(
+	command *cobra.Command, cluster *localcluster.Cluster, scenarios []scenario.Scenario,
+) error {
 	logDirectory := getDefaultLogDirectory(cluster.GetDescriptionPath())
 	if len(scenarios) == 1 {
 		return f.runAndReport(command, logDirectory, func(config shop.Config) (*report.Report, error) {
@@ -89,7 +98,8 @@ func (f *scenarioFlags) runOn(command *cobra.Command, cluster *localcluster.Clus
 			return suite[0].Report, nil
 		})
 	}
-	suite, err := scenario.RunSuite(command.Context(), cluster, scenarios, f.buildConfig(command, logDirectory), f.htmlDirectory)
+	suite, err := scenario.RunSuite(command.Context(), cluster, scenarios,
+		f.buildConfig(command, logDirectory), f.htmlDirectory)
 	if len(suite) == 0 {
 		return err
 	}

@@ -41,7 +41,8 @@ func newShopInitCommand(flags *workloadFlags) *cobra.Command {
 		})
 	command.Aliases = shopVariants
 	addDesignFlag(command, &requested.DesignName)
-	command.Flags().IntVar(&requested.ProductCount, "products", defaultProductCount, "number of products; the full catalog has 4000000")
+	command.Flags().IntVar(&requested.ProductCount, "products", defaultProductCount,
+		"number of products; the full catalog has 4000000")
 	command.Flags().IntVar(&requested.ShopperCount, "shoppers", 0, "number of shopper ids (default: 22.5 per product)")
 	command.Flags().IntVar(&requested.OrderCount, "orders", 0, "number of preloaded orders (default: 1 per 4 products)")
 	return command
@@ -66,18 +67,24 @@ type mixFlags struct {
 // register adds the flags. A rate or duration that is already set becomes the default.
 func (f *mixFlags) register(command *cobra.Command) {
 	flags := command.Flags()
-	flags.Float64Var(&f.Rate, "rate", cmp.Or(f.Rate, 1000), "checkouts per second over all regions; each comes with 12 other queries")
+	flags.Float64Var(&f.Rate, "rate", cmp.Or(f.Rate, 1000),
+		"checkouts per second over all regions; each comes with 12 other queries")
 	flags.DurationVar(&f.Duration, "duration", cmp.Or(f.Duration, time.Minute), "length of the measurement")
 	flags.DurationVar(&f.Warmup, "warmup", defaultWarmup, "load before the measurement")
 	flags.BoolVar(&f.IsUniform, "uniform", false, "draw products uniformly instead of from the Zipf distribution")
 	flags.Uint64Var(&f.Seed, "seed", 0, "seed of the arrivals and their parameters (default: from the start time)")
 	flags.StringToIntVar(&f.ShapePercentages, "shapes", nil,
-		"percentages of checkouts in other shapes, such as cte=5,literals=5; the shapes are "+strings.Join(shop.ListShapeNames(), ", "))
-	flags.IntVar(&f.ReadConnectionCount, "read-connections", 0, "connections per region for local reads (default: from the rate)")
-	flags.IntVar(&f.WriteConnectionCount, "write-connections", 0, "connections per region for local writes (default: from the rate)")
-	flags.IntVar(&f.SharedConnectionCount, "connections", 0, "connections per region in one pool for local reads and writes, instead of two pools")
+		"percentages of checkouts in other shapes, such as cte=5,literals=5; the shapes are "+
+			strings.Join(shop.ListShapeNames(), ", "))
+	flags.IntVar(&f.ReadConnectionCount, "read-connections", 0,
+		"connections per region for local reads (default: from the rate)")
+	flags.IntVar(&f.WriteConnectionCount, "write-connections", 0,
+		"connections per region for local writes (default: from the rate)")
+	flags.IntVar(&f.SharedConnectionCount, "connections", 0,
+		"connections per region in one pool for local reads and writes, instead of two pools")
 	flags.StringToStringVar(&f.Settings, "set", nil, "session settings of every connection, such as direct_commit=on")
-	flags.DurationVar(&f.PoolTimeout, "pool-timeout", 0, "how long a new arrival waits for a connection (default: 3s, or 100ms in the overload scenario)")
+	flags.DurationVar(&f.PoolTimeout, "pool-timeout", 0,
+		"how long a new arrival waits for a connection (default: 3s, or 100ms in the overload scenario)")
 	flags.StringVar(&f.htmlPath, "html", "", "also write a report with latency-over-time plots to this file")
 	addLeaderRoutedFlag(command, &f.Config)
 	command.MarkFlagsMutuallyExclusive("connections", "read-connections")
@@ -91,7 +98,9 @@ func (f *mixFlags) buildConfig(command *cobra.Command, logDirectory string) shop
 }
 
 // runAndReport calls run and prints its report.
-func (f *mixFlags) runAndReport(command *cobra.Command, logDirectory string, run func(shop.Config) (*report.Report, error)) error {
+func (f *mixFlags) runAndReport(
+	command *cobra.Command, logDirectory string, run func(shop.Config) (*report.Report, error),
+) error {
 	if err := f.Validate(); err != nil {
 		return err
 	}
@@ -139,14 +148,17 @@ func newMixCommand(flags *workloadFlags, mix *mixFlags, name, description string
 			}
 			result, err := shop.FindSustainedRate(command.Context(), target, config)
 			if err == nil {
-				result.Title = fmt.Sprintf("Highest rate at the latency objective: %.0f checkouts/s. %s", result.GetRateAtObjective(), result.Title)
+				result.Title = fmt.Sprintf("Highest rate at the latency objective: %.0f checkouts/s. %s",
+					result.GetRateAtObjective(), result.Title)
 			}
 			return result, err
 		})
 	})
 	mix.register(command)
-	command.Flags().StringSliceVar(&mix.Regions, "region", nil, "drive only these regions' share of the rate, while other processes drive the rest")
-	command.Flags().TimeVar(&mix.StartTime, "start-at", time.Time{}, []string{time.RFC3339}, "RFC 3339 time at which all processes start their warm-up")
+	command.Flags().StringSliceVar(&mix.Regions, "region", nil,
+		"drive only these regions' share of the rate, while other processes drive the rest")
+	command.Flags().TimeVar(&mix.StartTime, "start-at", time.Time{}, []string{time.RFC3339},
+		"RFC 3339 time at which all processes start their warm-up")
 	command.Flags().IntVar(&mix.ShardCount, "shard-count", 1, "number of processes that share the traffic of --region")
 	command.Flags().IntVar(&mix.ShardIndex, "shard-index", 0, "which of those processes this is, from 0")
 	command.MarkFlagsRequiredTogether("region", "start-at")
@@ -165,10 +177,12 @@ func newShopRunCommand(flags *workloadFlags) *cobra.Command {
 
 func newFlashSaleRunCommand(flags *workloadFlags) *cobra.Command {
 	sale := new(shop.FlashSale)
-	command := newMixCommand(flags, &mixFlags{Config: shop.Config{FlashSale: sale}}, "flash-sale", "Run the shop with cross-region reservations of five stock rows")
+	command := newMixCommand(flags, &mixFlags{Config: shop.Config{FlashSale: sale}},
+		"flash-sale", "Run the shop with cross-region reservations of five stock rows")
 	command.Flags().Float64Var(&sale.Rate, "attempt-rate", 5000, "attempts per second")
 	command.Flags().IntVar(&sale.UnitCount, "units", 200, "units on sale; 0 for stock that does not run out")
-	command.Flags().BoolVar(&sale.HasFullCheckouts, "full-checkouts", false, "make each attempt a checkout instead of one UPDATE")
+	command.Flags().BoolVar(&sale.HasFullCheckouts, "full-checkouts", false,
+		"make each attempt a checkout instead of one UPDATE")
 	command.Flags().StringVar(&sale.Shape, "sale-shape", "", "shape of the full checkouts, as in --shapes")
 	command.Flags().IntVar(&sale.CancelledPercentage, "cancelled-percentage", 0,
 		"percentage of the full checkouts that roll back or disconnect instead of committing")
@@ -177,16 +191,21 @@ func newFlashSaleRunCommand(flags *workloadFlags) *cobra.Command {
 
 func newRepriceRunCommand(flags *workloadFlags) *cobra.Command {
 	repricing := new(shop.Repricing)
-	command := newMixCommand(flags, &mixFlags{Config: shop.Config{Repricing: repricing}}, "reprice", "Run the shop while half of the catalog is repriced")
+	command := newMixCommand(flags, &mixFlags{Config: shop.Config{Repricing: repricing}},
+		"reprice", "Run the shop while half of the catalog is repriced")
 	command.Flags().IntVar(&repricing.BatchCount, "batches", 1, "number of concurrent UPDATE statements")
-	command.Flags().IntVar(&repricing.BatchSize, "batch-size", 0, "rows per statement (default: half of the catalog, divided among the batches)")
+	command.Flags().IntVar(&repricing.BatchSize, "batch-size", 0,
+		"rows per statement (default: half of the catalog, divided among the batches)")
 	command.Flags().BoolVar(&repricing.UsesCategoryIndex, "by-category", false,
 		"take each batch from one category instead of from consecutive products")
 	command.Flags().IntVar(&repricing.ConnectionCount, "batch-connections", 0,
 		"number of connections that run the batches (default: one for each)")
-	command.Flags().StringVar(&repricing.Region, "batch-region", "", "region of those connections (default: the primary)")
-	command.Flags().DurationVar(&repricing.HoldDuration, "hold", 0, "how long each transaction stays open after its UPDATE")
-	command.Flags().BoolVar(&repricing.RollsBack, "rollback", false, "roll the transactions back instead of committing them")
+	command.Flags().StringVar(&repricing.Region,
+		"batch-region", "", "region of those connections (default: the primary)")
+	command.Flags().DurationVar(&repricing.HoldDuration, "hold", 0,
+		"how long each transaction stays open after its UPDATE")
+	command.Flags().BoolVar(&repricing.RollsBack, "rollback", false,
+		"roll the transactions back instead of committing them")
 	return command
 }
 

@@ -90,7 +90,8 @@ func placeOrder(ctx context.Context, pool *pgxpool.Pool, o order) (total string,
 
 // findTotal reads the order that an earlier attempt committed.
 func findTotal(ctx context.Context, tx pgx.Tx, o order, total *string) error {
-	err := tx.QueryRow(ctx, `SELECT total::text FROM example_orders WHERE region = $1 AND order_id = $2`, o.Region, o.ID).Scan(total)
+	err := tx.QueryRow(ctx, `SELECT total::text FROM example_orders WHERE region = $1 AND order_id = $2`,
+		o.Region, o.ID).Scan(total)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return errUnknownProduct
 	}

@@ -77,7 +77,9 @@ func newTemplate(commonName string, lifetime time.Duration) (*x509.Certificate, 
 }
 
 // signNodeCertificate issues a certificate for the names and the public key of subject.
-func signNodeCertificate(directory, authorityKeyPath string, subject *x509.Certificate, lifetime time.Duration) ([]byte, error) {
+func signNodeCertificate(
+	directory, authorityKeyPath string, subject *x509.Certificate, lifetime time.Duration,
+) ([]byte, error) {
 	authority, err := loadKeyPair(filepath.Join(directory, authorityFileName), authorityKeyPath)
 	if err != nil {
 		return nil, fmt.Errorf("load the certificate authority: %w", err)
@@ -131,7 +133,8 @@ func writePEM(path, blockType string, data []byte, mode os.FileMode) error {
 		return err
 	}
 	defer os.Remove(file.Name())
-	err = errors.Join(pem.Encode(file, &pem.Block{Type: blockType, Bytes: data}), file.Chmod(mode), file.Sync(), file.Close())
+	err = errors.Join(pem.Encode(file, &pem.Block{Type: blockType, Bytes: data}), file.Chmod(mode),
+		file.Sync(), file.Close())
 	if err != nil {
 		return err
 	}

@@ -59,7 +59,8 @@ func loadCredentials(directory string) (*credentials, error) {
 	if !c.authorities.AppendCertsFromPEM(authorityPEM) {
 		return nil, fmt.Errorf("%s holds no PEM certificate", authorityFileName)
 	}
-	c.certificate, err = loadKeyPair(filepath.Join(directory, certificateFileName), filepath.Join(directory, keyFileName))
+	c.certificate, err = loadKeyPair(filepath.Join(directory, certificateFileName),
+		filepath.Join(directory, keyFileName))
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +73,8 @@ func loadCredentials(directory string) (*credentials, error) {
 
 func loadKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
 	if info, err := os.Stat(keyPath); err == nil && info.Mode().Perm()&0o007 != 0 {
-		return tls.Certificate{}, fmt.Errorf("%s has mode %#o: other users must have no access to it", keyPath, info.Mode().Perm())
+		return tls.Certificate{}, fmt.Errorf("%s has mode %#o: other users must have no access to it",
+			keyPath, info.Mode().Perm())
 	}
 	return tls.LoadX509KeyPair(certificatePath, keyPath)
 }
@@ -109,8 +111,10 @@ func (n *Node) GetExpiry() time.Time { return n.getCredentials().certificate.Lea
 // ServerConfig returns the configuration for SQL and HTTP clients, who authenticate by password.
 func (n *Node) ServerConfig() *tls.Config {
 	return &tls.Config{
-		MinVersion:     tls.VersionTLS12,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &n.getCredentials().certificate, nil },
+		MinVersion: tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return &n.getCredentials().certificate, nil
+		},
 	}
 }
 

@@ -101,7 +101,8 @@ func (c *Clock) updateBoundsLocked(next reference, isTrusted bool) {
 	bounds, now := *c.bounds.Load(), next.received
 	lower, upper := next.getLowerBound(now), next.getUpperBound(now)
 	for _, current := range []*reference{&bounds.slowest, &bounds.fastest} {
-		if current.peer == next.peer && (!isTrusted || lower > current.getUpperBound(now) || upper < current.getLowerBound(now)) {
+		if current.peer == next.peer &&
+			(!isTrusted || lower > current.getUpperBound(now) || upper < current.getLowerBound(now)) {
 			*current = reference{}
 		}
 	}

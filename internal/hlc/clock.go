@@ -89,7 +89,8 @@ func (c *Clock) MaxOffset() time.Duration { return c.maxOffset + c.getMaxUndetec
 // fastest nearby clock between that node's messages too, and never passes it (S1).
 func (c *Clock) Now() Timestamp {
 	base, elapsed := c.readAccepted()
-	physical := int64(max(base.Add(elapsed), c.bounds.Load().fastest.getLowerBound(elapsed).Add(-c.getMaxUndetectedStep())))
+	physical := int64(max(base.Add(elapsed),
+		c.bounds.Load().fastest.getLowerBound(elapsed).Add(-c.getMaxUndetectedStep())))
 	if !c.IsTrusted() {
 		physical = 0 // This node still sends messages, which would carry a wrong time to those that serve.
 	}

@@ -174,7 +174,9 @@ func (c *Clock) RequireValidation() {
 func (c *Clock) RecordMeasurement(peer uint32, measurement Measurement) {
 	sent, received := measurement.Sent.Sub(c.start), measurement.Received.Sub(c.start)
 	uncertainty := (received - sent) / 2
-	next := sample{measurement.Physical.Add(-sent - uncertainty), uncertainty, received, measurement.Trusted, measurement.Spread}
+	next := sample{
+		measurement.Physical.Add(-sent - uncertainty), uncertainty, received, measurement.Trusted, measurement.Spread,
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.hasPeers = true

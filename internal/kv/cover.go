@@ -12,7 +12,9 @@ type keyBounds struct{ first, last []byte }
 
 // Add extends the cover to key.
 func (c *Cover) Add(key []byte) {
-	index := slices.IndexFunc(c.bounds, func(bounds keyBounds) bool { return bytes.HasPrefix(key, bounds.first[:IndexPrefixLength]) })
+	index := slices.IndexFunc(c.bounds, func(bounds keyBounds) bool {
+		return bytes.HasPrefix(key, bounds.first[:IndexPrefixLength])
+	})
 	switch {
 	case index < 0:
 		c.bounds = append(c.bounds, keyBounds{key, key})
@@ -26,7 +28,8 @@ func (c *Cover) Add(key []byte) {
 // Overlaps reports whether the cover shares a key with span.
 func (c *Cover) Overlaps(span Span) bool {
 	return slices.ContainsFunc(c.bounds, func(bounds keyBounds) bool {
-		return span.Contains(bounds.first) || bytes.Compare(bounds.first, span.Start) <= 0 && bytes.Compare(span.Start, bounds.last) <= 0
+		return span.Contains(bounds.first) ||
+			bytes.Compare(bounds.first, span.Start) <= 0 && bytes.Compare(span.Start, bounds.last) <= 0
 	})
 }
 

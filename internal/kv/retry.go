@@ -34,5 +34,6 @@ func RunTransaction(ctx context.Context, session Session, options TxnOptions, bo
 		txn.Rollback()
 		txn = session.Begin(options)
 	}
-	return pgerror.New(pgerrcode.SerializationFailure, "could not serialize access in %d attempts", maxTransactionAttempts)
+	return pgerror.New(pgerrcode.SerializationFailure, "could not serialize access in %d attempts",
+		maxTransactionAttempts)
 }

@@ -40,7 +40,9 @@ type Store interface {
 	ClearIndex(ctx context.Context, prefix []byte) error
 	// Forward runs a request, encoded anew for each attempt, on the ForwardHandler of the node that leads
 	// target's key. It returns 58R01 if the request was not delivered and 40003 if the reply was lost.
-	Forward(ctx context.Context, target *ForwardError, options StatementOptions, encodeRequest func() []byte) ([]byte, error)
+	Forward(
+		ctx context.Context, target *ForwardError, options StatementOptions, encodeRequest func() []byte,
+	) ([]byte, error)
 	// SetForwardHandler installs the receiver of Forward. Each request gets its own goroutine.
 	SetForwardHandler(handler ForwardHandler)
 }

@@ -110,7 +110,8 @@ func (c *connection) serveMessage() error {
 		return c.flushIfAwaited(kind) // The remainder of a failed COPY.
 	case syncMessage:
 		c.isSkipping = false
-	case bindMessage, closeMessage, describeMessage, executeMessage, functionCallMessage, flushMessage, parseMessage, queryMessage:
+	case bindMessage, closeMessage, describeMessage, executeMessage, functionCallMessage, flushMessage,
+		parseMessage, queryMessage:
 	default:
 		return newProtocolError("invalid frontend message type %d", kind)
 	}
@@ -135,7 +136,8 @@ func (c *connection) serveMessage() error {
 // flushIfAwaited sends the output if the client may be waiting for it after a message of type kind.
 // An error is sent at once, unless more input, such as its Sync, has already arrived.
 func (c *connection) flushIfAwaited(kind byte) error {
-	if kind == flushMessage || c.isSkipping && c.reader.input.Buffered() == 0 || len(c.buffer) >= sql.FlushThresholdBytes {
+	if kind == flushMessage || c.isSkipping && c.reader.input.Buffered() == 0 ||
+		len(c.buffer) >= sql.FlushThresholdBytes {
 		return c.Flush()
 	}
 	return nil

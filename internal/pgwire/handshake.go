@@ -59,7 +59,9 @@ func (c *connection) runHandshake() error {
 	if err := c.server.addSession(c.socket, c.session); err != nil {
 		return err
 	}
-	c.writeMessage(&pgproto3.BackendKeyData{ProcessID: uint32(c.session.BackendPID()), SecretKey: c.session.GetCancelKey()})
+	c.writeMessage(&pgproto3.BackendKeyData{
+		ProcessID: uint32(c.session.BackendPID()), SecretKey: c.session.GetCancelKey(),
+	})
 	return nil
 }
 
@@ -84,7 +86,8 @@ func (c *connection) readStartup() (map[string]string, error) {
 		case code>>16 != 3:
 			return nil, pgerror.Unsupported("frontend protocol %d.%d", code>>16, code&0xFFFF)
 		case c.server.config.TLS != nil && !wasRequested[tlsRequestCode]:
-			return nil, pgerror.New(pgerrcode.InvalidAuthorizationSpecification, "this node requires TLS: connect with sslmode=verify-full")
+			return nil, pgerror.New(pgerrcode.InvalidAuthorizationSpecification,
+				"this node requires TLS: connect with sslmode=verify-full")
 		default:
 			return c.readParameters(fields, code)
 		}
@@ -122,7 +125,9 @@ func (c *connection) readParameters(fields fieldReader, version uint32) (map[str
 	}
 	if version != pgproto3.ProtocolVersion30 || extensions != nil {
 		// PostgreSQL sends the whole version in this field, and libpq expects that.
-		c.writeMessage(&pgproto3.NegotiateProtocolVersion{NewestMinorProtocol: pgproto3.ProtocolVersion30, UnrecognizedOptions: extensions})
+		c.writeMessage(&pgproto3.NegotiateProtocolVersion{
+			NewestMinorProtocol: pgproto3.ProtocolVersion30, UnrecognizedOptions: extensions,
+		})
 	}
 	return parameters, fields.checkEnd("startup")
 }
@@ -176,7 +181,8 @@ func (c *connection) authenticate(login *sql.Login) error {
 	}
 	signature, err := conversation.Step(string(body))
 	if err != nil || !conversation.Valid() || !exist {
-		c.server.config.Logger.Warn("password authentication failed", "user", login.User, "client", c.socket.RemoteAddr())
+		c.server.config.Logger.Warn("password authentication failed", "user", login.User,
+			"client", c.socket.RemoteAddr())
 		return sql.NewPasswordError(login.User)
 	}
 	c.writeMessage(&pgproto3.AuthenticationSASLFinal{Data: []byte(signature)})

@@ -54,7 +54,8 @@ func (r *messageReader) readBody(limit int) ([]byte, error) {
 	if length < 0 {
 		return nil, newProtocolError("invalid message length %d", length+lengthBytes)
 	} else if length > limit {
-		return nil, pgerror.New(pgerrcode.ProgramLimitExceeded, "message of %d bytes exceeds the limit of %d bytes", length, limit)
+		return nil, pgerror.New(pgerrcode.ProgramLimitExceeded, "message of %d bytes exceeds the limit of %d bytes",
+			length, limit)
 	}
 	return r.readBytes(length)
 }

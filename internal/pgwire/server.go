@@ -138,7 +138,8 @@ func (s *Server) addSession(socket net.Conn, session *sql.Session) error {
 		return pgerror.New(pgerrcode.CannotConnectNow, "the database system is shutting down")
 	}
 	if s.sessionCount >= s.config.MaxConnections {
-		return pgerror.New(pgerrcode.TooManyConnections, "too many clients: this node allows %d connections", s.config.MaxConnections)
+		return pgerror.New(pgerrcode.TooManyConnections, "too many clients: this node allows %d connections",
+			s.config.MaxConnections)
 	}
 	s.sessions[socket] = session
 	s.sessionCount++

@@ -114,7 +114,8 @@ func newErrorResponse(severity string, e *pgerror.Error) *pgproto3.ErrorResponse
 	return &pgproto3.ErrorResponse{
 		Routine:  routine,
 		Severity: severity, SeverityUnlocalized: severity, Code: e.Code, Position: int32(e.Position),
-		Message: sanitizeText(e.Message), Detail: sanitizeText(e.Detail), Hint: sanitizeText(e.Hint), Where: sanitizeText(e.Where),
+		Message: sanitizeText(e.Message), Detail: sanitizeText(e.Detail), Hint: sanitizeText(e.Hint),
+		Where:      sanitizeText(e.Where),
 		SchemaName: e.Schema, TableName: e.Table, ColumnName: e.Column, ConstraintName: e.Constraint,
 	}
 }

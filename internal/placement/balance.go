@@ -33,7 +33,9 @@ const (
 // planBalancing evens out load and data among the region's active nodes. Each node takes part in at
 // most one step, since a step invalidates its measurements.
 func (p *planner) planBalancing(loads regionLoad, isIdle bool) {
-	loads = slices.DeleteFunc(loads, func(load *nodeLoad) bool { return p.view.Nodes[load.node].State != topology.Active })
+	loads = slices.DeleteFunc(loads, func(load *nodeLoad) bool {
+		return p.view.Nodes[load.node].State != topology.Active
+	})
 	// A bulk load says nothing about the traffic that follows it.
 	if len(loads) > 0 && (loads.isBulkLoading() || !p.balanceLoad(slices.Clone(loads))) && !p.isSpreading {
 		p.balanceData(loads, isIdle)
@@ -77,7 +79,8 @@ func (p *planner) balanceLoad(loads regionLoad) (isChanged bool) {
 		busy := loads[len(loads)-1]
 		loads = loads[:len(loads)-1]
 		for _, spare := range p.rankSpareNodes(busy, loads) {
-			if !isChanging[spare.node] && spare.getPressure() < busy.getPressure()-minPressureGap && p.shedLoad(busy, spare) {
+			if !isChanging[spare.node] && spare.getPressure() < busy.getPressure()-minPressureGap &&
+				p.shedLoad(busy, spare) {
 				loads, isChanged = slices.DeleteFunc(loads, func(load *nodeLoad) bool { return load == spare }), true
 				delete(p.overloadCounts, busy.node)
 				break
@@ -98,12 +101,15 @@ func (p *planner) rankSpareNodes(busy *nodeLoad, loads regionLoad) regionLoad {
 			}
 		}
 	}
-	return slices.SortedStableFunc(slices.Values(loads), func(a, b *nodeLoad) int { return cmp.Compare(ranks[a.node], ranks[b.node]) })
+	return slices.SortedStableFunc(slices.Values(loads), func(a, b *nodeLoad) int {
+		return cmp.Compare(ranks[a.node], ranks[b.node])
+	})
 }
 
 func (p *planner) shedLoad(busy, spare *nodeLoad) bool {
 	isPersistent := p.overloadCounts[busy.node] >= persistentPeriodCount
-	isUneven := busy.ledRatio > maxLedRatio && (spare.ledRatio < underusedLedRatio || isPersistent && spare.ledRatio < 1)
+	isUneven := busy.ledRatio > maxLedRatio &&
+		(spare.ledRatio < underusedLedRatio || isPersistent && spare.ledRatio < 1)
 	hasShed := false
 	if isUneven {
 		hasShed = p.shedLedRequests(busy, spare)
@@ -134,11 +140,14 @@ func (p *planner) shedLedRequests(busy, spare *nodeLoad) bool {
 	isWhole := getError(closest) <= excess*3/4 || busy.groupRates[busiest.ID] <= excess
 	mayCopy := !p.isSpreading && gap > minCopyGap && p.overloadCounts[busy.node] >= copyPeriodCount
 	switch {
-	case isWhole && (slices.Contains(closest.Voters, spare.node) || mayCopy && p.hasDiskSpace(spare.node, p.getGroupBytes(closest))):
+	case isWhole && (slices.Contains(closest.Voters, spare.node) ||
+		mayCopy && p.hasDiskSpace(spare.node, p.getGroupBytes(closest))):
 		p.moveLeader(closest, spare.node)
 	case !isWhole && mayCopy:
 		percent := int(100 * excess / busy.groupRates[busiest.ID])
-		p.divisions = append(p.divisions, division{keysRequest{busiest.ID, true}, percent, spare.node, "its leader's node is busy"})
+		p.divisions = append(p.divisions, division{
+			keysRequest{busiest.ID, true}, percent, spare.node, "its leader's node is busy",
+		})
 	default:
 		return false
 	}

@@ -52,7 +52,8 @@ func (p *planner) balanceData(loads regionLoad, isIdle bool) {
 func (p *planner) moveFromFullDisk(loads regionLoad) bool {
 	return slices.ContainsFunc(loads, func(full *nodeLoad) bool {
 		return !p.hasDiskSpace(full.node, 0) && slices.ContainsFunc(loads, func(spare *nodeLoad) bool {
-			return p.moveReplicaBySize(full.node, spare.node, full.diskBytes/16, full.diskBytes, "the node's disk is nearly full")
+			return p.moveReplicaBySize(full.node, spare.node, full.diskBytes/16, full.diskBytes,
+				"the node's disk is nearly full")
 		})
 	})
 }
@@ -73,7 +74,8 @@ func (p *planner) moveReplicaBySize(from, to kv.NodeID, minBytes, maxBytes uint6
 	// A replica that is still being copied or removed makes its node's size misleading.
 	for _, group := range p.view.ListGroups() {
 		isCopying := group.HasReplica(to) && p.reports[to].FindReplica(group.ID).AppliedIndex == 0
-		isRemoving := group.ID != kv.GlobalGroup && !group.HasReplica(from) && p.reports[from].FindReplica(group.ID).AppliedIndex != 0
+		isRemoving := group.ID != kv.GlobalGroup && !group.HasReplica(from) &&
+			p.reports[from].FindReplica(group.ID).AppliedIndex != 0
 		if isCopying || isRemoving {
 			return false
 		}
@@ -95,7 +97,9 @@ func (p *planner) divideLargeGroup(loads regionLoad) bool {
 		size := p.getGroupBytes(group)
 		index := slices.IndexFunc(loads, func(load *nodeLoad) bool { return p.hasDiskSpace(load.node, size) })
 		if p.isStable(group) && size > p.MaxGroupBytes && len(loads) > len(group.Voters) && index >= 0 {
-			p.divisions = append(p.divisions, division{keysRequest{group: group.ID}, 50, loads[index].node, "it is too large"})
+			p.divisions = append(p.divisions, division{
+				keysRequest{group: group.ID}, 50, loads[index].node, "it is too large",
+			})
 			return true
 		}
 	}
@@ -108,7 +112,8 @@ func (p *planner) combineSmallGroups() {
 	for _, entry := range p.view.Directory {
 		source := p.view.Groups[entry.Group]
 		for _, target := range groups[:max(0, slices.Index(groups, source))] {
-			if target.Partition == source.Partition && p.getGroupBytes(source)+p.getGroupBytes(target) < p.MaxGroupBytes/2 &&
+			if target.Partition == source.Partition &&
+				p.getGroupBytes(source)+p.getGroupBytes(target) < p.MaxGroupBytes/2 &&
 				!p.isNeededForSpread(source) && p.haveDiskSpace(target.Voters, p.getGroupBytes(source)) {
 				p.addMove(entry.Span, target, "both are small and the region is idle")
 				return
@@ -119,6 +124,8 @@ func (p *planner) combineSmallGroups() {
 
 // isNeededForSpread reports whether spreading could create group again after its removal.
 func (p *planner) isNeededForSpread(group *topology.Group) bool {
-	others := slices.DeleteFunc(p.listPartitionGroups(group.Partition), func(other *topology.Group) bool { return other == group })
+	others := slices.DeleteFunc(p.listPartitionGroups(group.Partition), func(other *topology.Group) bool {
+		return other == group
+	})
 	return p.getGroupBytes(group) >= p.MinSpreadBytes/2 && len(p.listFreeNodes(others)) >= p.view.VoterCount
 }

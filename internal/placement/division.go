@@ -65,10 +65,13 @@ func (k weightedKeys) getSpan(view *topology.Topology, index int) kv.Span {
 }
 
 // requestKeys asks the leader of a stable group, and returns the keys that view assigns to the group.
-func (c *Controller) requestKeys(ctx context.Context, view *topology.Topology, request keysRequest) (keys weightedKeys, err error) {
+func (c *Controller) requestKeys(
+	ctx context.Context, view *topology.Topology, request keysRequest,
+) (keys weightedKeys, err error) {
 	ctx, cancel := context.WithTimeout(ctx, weighKeysTimeout)
 	defer cancel()
-	reply, err := c.Host.Transport.Call(ctx, view.Groups[request.group].Voters[0], transport.Bulk, protocol.MethodWeighKeys, codec.Append(nil, &request))
+	reply, err := c.Host.Transport.Call(ctx, view.Groups[request.group].Voters[0], transport.Bulk,
+		protocol.MethodWeighKeys, codec.Append(nil, &request))
 	if err == nil {
 		err = codec.Decode(reply, &keys)
 	}

@@ -49,7 +49,10 @@ func computeLoads(earlier, later Reports) (loads regionLoad) {
 			continue
 		}
 		seconds := (after.Uptime - before.Uptime).Seconds()
-		load := &nodeLoad{node: node, utilization: (after.BusyTime - before.BusyTime).Seconds() / seconds, groupRates: map[kv.GroupID]float64{}}
+		load := &nodeLoad{
+			node: node, utilization: (after.BusyTime - before.BusyTime).Seconds() / seconds,
+			groupRates: map[kv.GroupID]float64{},
+		}
 		for _, replica := range after.Replicas {
 			previous := before.FindReplica(replica.Group)
 			rate := max(0, float64(replica.RequestCount)-float64(previous.RequestCount)) / seconds
@@ -58,7 +61,8 @@ func computeLoads(earlier, later Reports) (loads regionLoad) {
 			if replica.Role == replication.RoleLeader && replica.Group != kv.GlobalGroup {
 				load.ledRate += rate
 				load.ledGroupCount++
-				load.isBulkLoading = load.isBulkLoading || replica.IsRewriting || isBulkLoad(max(previous.UnflushedBytes, replica.UnflushedBytes), rate)
+				load.isBulkLoading = load.isBulkLoading || replica.IsRewriting ||
+					isBulkLoad(max(previous.UnflushedBytes, replica.UnflushedBytes), rate)
 			}
 		}
 		loads = append(loads, load)

@@ -15,7 +15,9 @@ import (
 // AdmitNode records a node that has started and returns its identifier. A node without one takes
 // the identifier of its region's member at the same address, whose disk it has replaced, or else a
 // new one. A drain that was requested before startTime ends.
-func (c *Controller) AdmitNode(ctx context.Context, started topology.Node, startTime hlc.Timestamp) (id kv.NodeID, err error) {
+func (c *Controller) AdmitNode(
+	ctx context.Context, started topology.Node, startTime hlc.Timestamp,
+) (id kv.NodeID, err error) {
 	// Concurrent admissions would all compete for the same next identifier.
 	select {
 	case c.admissionSlot <- struct{}{}:
@@ -30,7 +32,8 @@ func (c *Controller) AdmitNode(ctx context.Context, started topology.Node, start
 		}
 		id = known.ID
 		endsDrain := known.State == topology.Draining && known.StateTime < startTime
-		if known.State == topology.Decommissioned || known.Address == started.Address && known.Zone == started.Zone && !endsDrain {
+		if known.State == topology.Decommissioned ||
+			known.Address == started.Address && known.Zone == started.Zone && !endsDrain {
 			return nil, nil
 		}
 		node := known.Edit()

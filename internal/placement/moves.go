@@ -42,7 +42,8 @@ func (c *Controller) MoveRange(ctx context.Context, routingKey []byte) (target k
 		}
 		group := p.findOrAddTarget(source, 0)
 		if group == nil {
-			return nil, pgerror.New(pgerrcode.DiskFull, "too few nodes of region %s have the disk space for a move", view.GetRegionName(home))
+			return nil, pgerror.New(pgerrcode.DiskFull, "too few nodes of region %s have the disk space for a move",
+				view.GetRegionName(home))
 		}
 		target = group.ID
 		p.addMove(span, group, "requested")
@@ -65,7 +66,8 @@ func (c *Controller) startLocalMoves(ctx context.Context, tasks *sync.WaitGroup)
 			tasks.Go(func() {
 				defer c.runningMoves.Delete(move.Source)
 				if err := c.runMove(ctx, move); err != nil && ctx.Err() == nil {
-					c.Host.Logger.Warn("a move failed and will be repeated", "source", move.Source, "target", move.Target, "error", err)
+					c.Host.Logger.Warn("a move failed and will be repeated", "source", move.Source,
+						"target", move.Target, "error", err)
 					_ = ctxtime.Sleep(ctx, moveRetryDelay) // The task ends in either case.
 				}
 			})

@@ -55,7 +55,8 @@ func (c *Controller) fillInitialMembers(ctx context.Context, records []topology.
 		calls.Go(func() (err error) {
 			group.InitialMembers, err = c.Replication.CollectMembers(timeoutCtx, group.Voters)
 			if err != nil || len(group.Voters) == 0 {
-				return pgerror.New(pgerror.RegionUnavailable, "too few nodes of region %s are reachable to create a group",
+				return pgerror.New(pgerror.RegionUnavailable,
+					"too few nodes of region %s are reachable to create a group",
 					c.Registry.Get().GetRegionName(group.Partition.Home))
 			}
 			return nil

@@ -41,9 +41,13 @@ type division struct {
 }
 
 func newPlanner(view *topology.Topology, region kv.RegionID, policy Policy, reports Reports) *planner {
-	p := &planner{Policy: policy, region: region, overloadCounts: map[kv.NodeID]int{}, changes: map[string]topology.Record{}}
+	p := &planner{
+		Policy: policy, region: region, overloadCounts: map[kv.NodeID]int{}, changes: map[string]topology.Record{},
+	}
 	// A read replica on a dead node of another region is replaced by that region's coordinator.
-	p.allocator = allocator{view, func(id kv.NodeID) bool { return reports[id] != nil || view.Nodes[id].Region != region }, reports}
+	p.allocator = allocator{
+		view, func(id kv.NodeID) bool { return reports[id] != nil || view.Nodes[id].Region != region }, reports,
+	}
 	return p
 }
 
@@ -71,7 +75,9 @@ func (p *planner) isChanged(record topology.Record) bool {
 
 // listHomeGroups returns the groups that are homed in the region.
 func (p *planner) listHomeGroups() []*topology.Group {
-	return slices.DeleteFunc(p.view.ListGroups(), func(group *topology.Group) bool { return group.Partition.Home != p.region })
+	return slices.DeleteFunc(p.view.ListGroups(), func(group *topology.Group) bool {
+		return group.Partition.Home != p.region
+	})
 }
 
 // isConverged reports whether the Raft voters of group in the region are those of its record.
@@ -113,7 +119,8 @@ func (p *planner) findOrAddTarget(source *topology.Group, leader kv.NodeID) *top
 	unrestricted, restricted := p.allocator, p.allocator
 	restricted.isLive = func(node kv.NodeID) bool { return p.isLive(node) && p.hasDiskSpace(node, sourceBytes) }
 	voters := restricted.addGroup(source.Partition, leader).Voters
-	if len(voters) < len(unrestricted.addGroup(source.Partition, leader).Voters) || !p.haveDiskSpace(voters, sourceBytes) {
+	if len(voters) < len(unrestricted.addGroup(source.Partition, leader).Voters) ||
+		!p.haveDiskSpace(voters, sourceBytes) {
 		return nil
 	}
 	return p.addTarget(source.Partition, voters)
@@ -130,7 +137,8 @@ func (p *planner) addTarget(partition kv.Partition, voters []kv.NodeID) *topolog
 // findMoveSource returns the group that holds all of span, provided that it is in no move.
 func (p *planner) findMoveSource(span kv.Span) (*topology.Group, error) {
 	entry := p.view.FindEntry(span.Start)
-	if entry == nil || entry != p.view.FindEntryBefore(span.End) || p.view.Partitions[kv.GetPartition(span.Start)].IsMoving(entry.Group) {
+	if entry == nil || entry != p.view.FindEntryBefore(span.End) ||
+		p.view.Partitions[kv.GetPartition(span.Start)].IsMoving(entry.Group) {
 		return nil, pgerror.New(pgerrcode.ObjectInUse, "the group of the range is taking part in another move")
 	}
 	if p.view.IsFenced(entry.Group) {
@@ -142,6 +150,8 @@ func (p *planner) findMoveSource(span kv.Span) (*topology.Group, error) {
 // addMove starts to move span, which has passed findMoveSource, to target.
 func (p *planner) addMove(span kv.Span, target *topology.Group, reason string) {
 	source, partition := p.view.FindEntry(span.Start).Group, p.editPartition(target.Partition)
-	partition.Moves = append(partition.Moves, topology.Move{ID: partition.Version, Span: span, Source: source, Target: target.ID})
+	partition.Moves = append(partition.Moves, topology.Move{
+		ID: partition.Version, Span: span, Source: source, Target: target.ID,
+	})
 	p.addReason("move ranges from group %d to group %d: %s", source, target.ID, reason)
 }

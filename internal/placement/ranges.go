@@ -54,7 +54,9 @@ func (c *Controller) removeBoundaries(ctx context.Context, routingKeys [][]byte,
 }
 
 // updateBoundaries calls write for each boundary that is absent or not to be kept beyond limit.
-func (c *Controller) updateBoundaries(ctx context.Context, routingKeys [][]byte, limit hlc.Timestamp, write func(kv.Txn, []byte) error) error {
+func (c *Controller) updateBoundaries(
+	ctx context.Context, routingKeys [][]byte, limit hlc.Timestamp, write func(kv.Txn, []byte) error,
+) error {
 	if len(routingKeys) == 0 {
 		return nil
 	}

@@ -63,7 +63,9 @@ func (r *Registry) update(derive func(*topology.Topology) *topology.Topology) {
 
 // updateTopology commits the records that plan derives from the current view, and plans again
 // after a conflict. plan returns no records if nothing is left to change.
-func (c *Controller) updateTopology(ctx context.Context, plan func(*topology.Topology) ([]topology.Record, error)) error {
+func (c *Controller) updateTopology(
+	ctx context.Context, plan func(*topology.Topology) ([]topology.Record, error),
+) error {
 	for range maxUpdateAttempts {
 		records, err := plan(c.Registry.Get())
 		if err != nil || len(records) == 0 {

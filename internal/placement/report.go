@@ -107,7 +107,8 @@ func (c *Controller) CollectReports(ctx context.Context) Reports {
 
 func (c *Controller) pollNodes(ctx context.Context, nodes []*topology.Node, request reportRequest) Reports {
 	reports := Reports{}
-	for node, reply := range c.Host.PollNodes(ctx, nodes, protocol.MethodGetPlacementReport, codec.Append(nil, &request)) {
+	for node, reply := range c.Host.PollNodes(ctx, nodes, protocol.MethodGetPlacementReport,
+		codec.Append(nil, &request)) {
 		if report := new(NodeReport); codec.Decode(reply, report) == nil {
 			reports[node] = report
 		}
@@ -135,7 +136,8 @@ func (c *Controller) BuildReport() *NodeReport {
 	machines := c.Host.ListStatuses()
 	for _, status := range c.Replication.GetStatus() {
 		replica := ReplicaReport{
-			Group: status.Group, Role: status.Role, Leader: status.Leader, Voters: status.Voters, AppliedIndex: status.AppliedIndex,
+			Group: status.Group, Role: status.Role, Leader: status.Leader, Voters: status.Voters,
+			AppliedIndex: status.AppliedIndex,
 			RequestCount: c.Host.CountRequests(status.Group), IsRetirable: c.Host.IsRetirable(status.Group),
 		}
 		// The engine reports a failed read itself; the size is then 0.

@@ -42,13 +42,17 @@ type spreadInput struct {
 }
 
 func (p *planner) listPartitionGroups(partition kv.Partition) []*topology.Group {
-	return slices.DeleteFunc(p.view.ListGroups(), func(group *topology.Group) bool { return group.Partition != partition })
+	return slices.DeleteFunc(p.view.ListGroups(), func(group *topology.Group) bool {
+		return group.Partition != partition
+	})
 }
 
 // listFreeNodes returns the usable nodes of the region that vote in none of groups.
 func (p *planner) listFreeNodes(groups []*topology.Group) (nodes []kv.NodeID) {
 	for _, node := range p.view.ListRegionNodes(p.region) {
-		isVoter := slices.ContainsFunc(groups, func(group *topology.Group) bool { return slices.Contains(group.Voters, node.ID) })
+		isVoter := slices.ContainsFunc(groups, func(group *topology.Group) bool {
+			return slices.Contains(group.Voters, node.ID)
+		})
 		if !isVoter && node.State == topology.Active && p.isLive(node.ID) && p.hasDiskSpace(node.ID, 0) {
 			nodes = append(nodes, node.ID)
 		}
@@ -62,7 +66,8 @@ func (p *planner) listSpreadInputs() map[kv.Partition]spreadInput {
 	inputs := map[kv.Partition]spreadInput{}
 	for partition := range p.view.Partitions {
 		groups := p.listPartitionGroups(partition)
-		if partition.Home != p.region || slices.ContainsFunc(groups, func(group *topology.Group) bool { return !p.isStable(group) }) {
+		if partition.Home != p.region ||
+			slices.ContainsFunc(groups, func(group *topology.Group) bool { return !p.isStable(group) }) {
 			continue
 		}
 		input := spreadInput{freeSetCount: len(p.listFreeNodes(groups)) / p.view.VoterCount}
@@ -74,7 +79,8 @@ func (p *planner) listSpreadInputs() map[kv.Partition]spreadInput {
 			}
 		}
 		input.usedSetCount = max(1, len(voters)/p.view.VoterCount)
-		if input.shouldRebalance() && input.diskBytes < p.MaxGroupBytes/2*uint64(input.usedSetCount+input.freeSetCount) {
+		if input.shouldRebalance() &&
+			input.diskBytes < p.MaxGroupBytes/2*uint64(input.usedSetCount+input.freeSetCount) {
 			inputs[partition] = input
 		}
 	}
@@ -91,7 +97,9 @@ func (s spreadInput) differsFrom(earlier spreadInput) bool {
 
 // buildSpreadPlan takes the same share from the end of each group, and divides the sum evenly among
 // as many free voter sets as get minBytes each. groupKeys holds each group's keys, weighted by size.
-func buildSpreadPlan(view *topology.Topology, input spreadInput, groupKeys []weightedKeys, minBytes uint64) (plan spreadPlan) {
+func buildSpreadPlan(
+	view *topology.Topology, input spreadInput, groupKeys []weightedKeys, minBytes uint64,
+) (plan spreadPlan) {
 	var totalBytes int64
 	for _, keys := range groupKeys {
 		totalBytes += keys.sumWeights()
@@ -129,14 +137,17 @@ func (s *spreadPlan) appendPiece(view *topology.Topology, piece spreadPiece) {
 
 // areAdjacent reports whether second continues first within one directory entry.
 func areAdjacent(view *topology.Topology, first, second spreadPiece) bool {
-	return bytes.Equal(first.span.End, second.span.Start) && view.FindEntry(first.span.Start) == view.FindEntry(second.span.Start)
+	return bytes.Equal(first.span.End, second.span.Start) &&
+		view.FindEntry(first.span.Start) == view.FindEntry(second.span.Start)
 }
 
 // continueSpreading starts the moves of plans that can start, and returns the plans that remain once
 // these are committed. A plan ends with the last move of its partition.
 func (p *planner) continueSpreading(plans map[kv.Partition]spreadPlan) map[kv.Partition]spreadPlan {
 	remaining := map[kv.Partition]spreadPlan{}
-	for _, partition := range slices.SortedFunc(maps.Keys(plans), func(a, b kv.Partition) int { return cmp.Compare(a.Class, b.Class) }) {
+	for _, partition := range slices.SortedFunc(maps.Keys(plans), func(a, b kv.Partition) int {
+		return cmp.Compare(a.Class, b.Class)
+	}) {
 		next := spreadPlan{targets: slices.Clone(plans[partition].targets)}
 		for pieces := plans[partition].pieces; len(pieces) > 0; {
 			count := 1

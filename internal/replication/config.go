@@ -54,7 +54,8 @@ const (
 	tickInterval      = 50 * time.Millisecond
 	heartbeatInterval = 2 * tickInterval
 	// A voter withholds its vote for this long after a heartbeat. In the global group, which has no
-	// lease, that only protects a working leader from elections, and a pre-vote between regions adds a round trip to it.
+	// lease, that only protects a working leader from elections, and a pre-vote between regions adds a round trip to
+	// it.
 	regionalSupportDuration = hlc.MaxLeaseDuration
 	globalSupportDuration   = 3 * heartbeatInterval
 	// Each global leader that became unresponsive within leaderLossRetention extends the support by as much again.

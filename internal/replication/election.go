@@ -30,7 +30,9 @@ func (m *member) getSupportDuration() time.Duration {
 // supportLeader withholds this member's vote after a message from the leader of the current term.
 func (m *member) supportLeader() {
 	now, term := m.manager.now, m.log.hardState.Term
-	m.leaderLossTimes = slices.DeleteFunc(m.leaderLossTimes, func(lostAt time.Duration) bool { return now >= lostAt+leaderLossRetention })
+	m.leaderLossTimes = slices.DeleteFunc(m.leaderLossTimes, func(lostAt time.Duration) bool {
+		return now >= lostAt+leaderLossRetention
+	})
 	if m.group.isGlobal() && m.supportedTerm != 0 && term != m.supportedTerm && term != m.transferTerm {
 		m.leaderLossTimes = append(m.leaderLossTimes, now)
 	}
@@ -176,7 +178,9 @@ func (m *member) receiveHeartbeat(heartbeat *raftMessage) {
 	m.supportLeader()
 	g.pendingClosed.push(heartbeat.closed)
 	m.send(&raftMessage{
-		Message:     raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: m.id, To: heartbeat.From, Term: heartbeat.Term},
+		Message: raftpb.Message{
+			Type: raftpb.MsgHeartbeatResp, From: m.id, To: heartbeat.From, Term: heartbeat.Term,
+		},
 		sentAt:      heartbeat.sentAt,
 		eligibility: m.getEligibility(),
 	})
@@ -188,7 +192,8 @@ func (m *member) receiveVoteRequest(request *raftMessage) {
 	if m.isRemoved {
 		m.announceRemoval(getNode(request.From))
 	}
-	if m.manager.now < m.supportUntil && string(request.Context) != transferContext || !m.canElect(logEnd{request.LogTerm, request.Index}) {
+	if m.manager.now < m.supportUntil && string(request.Context) != transferContext ||
+		!m.canElect(logEnd{request.LogTerm, request.Index}) {
 		// The candidate may have noticed the leader's failure first, and its next attempt is an election timeout away.
 		if request.Type == raftpb.MsgPreVote && m.withheldPreVote == nil {
 			m.withheldPreVote = &raftMessage{Message: request.Message}

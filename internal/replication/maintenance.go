@@ -59,7 +59,8 @@ func (m *Manager) runMaintenance() {
 		if flushedAt == current.now || current.crosses(durableIndexInterval) {
 			m.refreshDurableIndexes()
 		}
-		if err = errors.Join(err, m.compactLogs(current), m.writer.log.PrepareSpare(), m.destroyUnneededGroups()); err != nil {
+		if err = errors.Join(err, m.compactLogs(current), m.writer.log.PrepareSpare(),
+			m.destroyUnneededGroups()); err != nil {
 			m.fail(fmt.Errorf("log maintenance: %w", err))
 		}
 	})
@@ -222,7 +223,9 @@ func (m *member) compactLog(t tick) uint64 {
 func (m *member) getLowestMatchedIndex() uint64 {
 	lowest := uint64(math.MaxUint64)
 	if m.leadership != nil {
-		m.node.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) { lowest = min(lowest, progress.Match) })
+		m.node.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
+			lowest = min(lowest, progress.Match)
+		})
 	}
 	return lowest
 }

@@ -90,7 +90,8 @@ func Open(config Config) (*Manager, error) {
 	m.closeLog = sync.OnceValue(m.writer.log.Close)
 	var err error
 	if m.sideloader, err = sideload.NewEndpoint(m.ctx, sideload.Config{
-		Transport: config.Transport, PieceMethod: protocol.MethodPiece, CondensedMethod: protocol.MethodCondensedEnvelope, Deliver: m.handleEnvelope,
+		Transport: config.Transport, PieceMethod: protocol.MethodPiece,
+		CondensedMethod: protocol.MethodCondensedEnvelope, Deliver: m.handleEnvelope,
 	}); err != nil {
 		return nil, errors.Join(err, m.closeLog())
 	}

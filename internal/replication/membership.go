@@ -76,7 +76,9 @@ func (m *Manager) Bootstrap(group kv.GroupID, voters []kv.NodeID) error {
 func (m *Manager) createLog(group kv.GroupID, member uint64, initialVoters []uint64) *raftLog {
 	state := &baseRecord{group: group, member: member}
 	if len(initialVoters) > 0 {
-		state.base = raftpb.SnapshotMetadata{Index: 1, Term: 1, ConfState: raftpb.ConfState{Voters: slices.Clone(initialVoters)}}
+		state.base = raftpb.SnapshotMetadata{
+			Index: 1, Term: 1, ConfState: raftpb.ConfState{Voters: slices.Clone(initialVoters)},
+		}
 		state.hardState = raftpb.HardState{Term: 1, Commit: 1}
 	}
 	m.joinedGroups[group] = true
@@ -146,13 +148,17 @@ func (m *member) isConfigurationReplicated() bool {
 func (m *member) applyMembershipChange(entry *raftpb.Entry) {
 	var change raftpb.ConfChange
 	assertNoError(change.Unmarshal(entry.Data))
-	m.log.configurations = append(m.log.configurations, raftpb.SnapshotMetadata{Index: entry.Index, ConfState: *m.node.ApplyConfChange(change)})
-	// The commit index is otherwise saved only with the next entry, and it determines the configuration after a restart.
+	m.log.configurations = append(m.log.configurations, raftpb.SnapshotMetadata{
+		Index: entry.Index, ConfState: *m.node.ApplyConfChange(change),
+	})
+	// The commit index is otherwise saved only with the next entry, and it determines the configuration after a
+	// restart.
 	m.manager.writeEntries(m.log, nil)
 	m.configurationSequence, m.configurationAppliedAt = m.log.requiredSequence, m.manager.now
 	m.isRemoved = m.isRemoved || change.Type == raftpb.ConfChangeRemoveNode && change.NodeID == m.id
 	if l := m.leadership; l != nil {
-		m.group.logger.Info("changed the membership", "change", change.Type.String(), "member_node", getNode(change.NodeID))
+		m.group.logger.Info("changed the membership", "change", change.Type.String(),
+			"member_node", getNode(change.NodeID))
 		if change.Type == raftpb.ConfChangeRemoveNode {
 			delete(l.followers, change.NodeID)
 		}

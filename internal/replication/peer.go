@@ -18,7 +18,9 @@ const (
 )
 
 var streamClasses = [streamCount][]transport.Class{
-	controlStream: {transport.Control}, logStream: {transport.Log}, mirroredStream: {transport.LogAlternate, transport.Log},
+	controlStream: {transport.Control}, logStream: {transport.Log}, mirroredStream: {
+		transport.LogAlternate, transport.Log,
+	},
 }
 
 // peer is this node's state about another node.

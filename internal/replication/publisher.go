@@ -112,7 +112,8 @@ func (g *Group) shipToSubscribers() {
 		for g.getShippableSize(cursor) > 0 {
 			g.sendShipment(cursor)
 		}
-		if cursor.sentLeader != g.Leader() || cursor.sentClosed < g.closed.timestamp && cursor.sentIndex >= g.closed.index {
+		if cursor.sentLeader != g.Leader() ||
+			cursor.sentClosed < g.closed.timestamp && cursor.sentIndex >= g.closed.index {
 			g.sendShipment(cursor)
 		}
 	}

@@ -78,7 +78,9 @@ func (l *raftLog) hasUncommittedMembershipChange(throughIndex uint64) bool {
 		return false
 	}
 	entries, err := l.Entries(l.committedIndex+1, throughIndex+1, math.MaxUint64)
-	return err == nil && slices.ContainsFunc(entries, func(entry raftpb.Entry) bool { return entry.Type == raftpb.EntryConfChange })
+	return err == nil && slices.ContainsFunc(entries, func(entry raftpb.Entry) bool {
+		return entry.Type == raftpb.EntryConfChange
+	})
 }
 
 // getConfigurationIndex returns the lowest index of the log at which getConfiguration holds.

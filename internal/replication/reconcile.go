@@ -43,7 +43,8 @@ func (m *Manager) reconcileAfter(change func()) error {
 			g.placement = placement
 			g.rankSources()
 			g.followFence()
-		} else if m.isListed(placement) || m.unstartedLogs[id] != nil || m.storedGroups[id] || m.isInitialVoter(placement) {
+		} else if m.isListed(placement) || m.unstartedLogs[id] != nil || m.storedGroups[id] ||
+			m.isInitialVoter(placement) {
 			missing = append(missing, placement)
 		}
 	}
@@ -81,7 +82,8 @@ func (m *Manager) isListed(placement *topology.Group) bool {
 }
 
 func (m *Manager) isInitialVoter(placement *topology.Group) bool {
-	return !m.joinedGroups[placement.ID] && slices.Contains(placement.InitialMembers, makeMemberID(m.config.Node, m.disk))
+	return !m.joinedGroups[placement.ID] &&
+		slices.Contains(placement.InitialMembers, makeMemberID(m.config.Node, m.disk))
 }
 
 func (m *Manager) startGroup(placement *topology.Group) error {

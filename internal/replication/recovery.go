@@ -27,7 +27,10 @@ type recoveredGroup struct {
 }
 
 func newRecovery() *recovery {
-	return &recovery{joinedGroups: map[kv.GroupID]bool{}, groups: map[kv.GroupID]*recoveredGroup{}, observations: map[kv.NodeID]*progressRecord{}}
+	return &recovery{
+		joinedGroups: map[kv.GroupID]bool{}, groups: map[kv.GroupID]*recoveredGroup{},
+		observations: map[kv.NodeID]*progressRecord{},
+	}
 }
 
 // recoverLog opens the write-ahead log. A corrupt log is set aside, and the node continues as one
@@ -41,7 +44,8 @@ func (m *Manager) recoverLog() error {
 		return errors.Join(err, refusal)
 	}
 	destination := fmt.Sprintf("%s.corrupt-%d", m.config.Directory, m.config.Clock.Physical())
-	m.config.Logger.Error("the write-ahead log is corrupt; this node rejoins its groups under new identities", "error", err, "moved_to", destination)
+	m.config.Logger.Error("the write-ahead log is corrupt; this node rejoins its groups under new identities",
+		"error", err, "moved_to", destination)
 	if err := m.config.FS.Rename(m.config.Directory, destination); err != nil {
 		return err
 	}
@@ -51,7 +55,8 @@ func (m *Manager) recoverLog() error {
 func (m *Manager) openLog() error {
 	r := newRecovery()
 	log, err := wal.Open(wal.Options{
-		Scheduler: m.config.Scheduler, FS: m.config.FS, Directory: m.config.Directory, SegmentSize: m.config.SegmentSize,
+		Scheduler: m.config.Scheduler, FS: m.config.FS, Directory: m.config.Directory,
+		SegmentSize: m.config.SegmentSize,
 	}, r.replayFrame)
 	if err != nil {
 		return err
@@ -86,14 +91,17 @@ func (m *Manager) adoptRecovery(r *recovery, log *wal.Log) (err error) {
 	}
 	m.peers = map[kv.NodeID]*peer{}
 	for node, saved := range r.observations {
-		m.getPeer(node).observation = observation{progress: saved.progress, savedProgress: saved.progress, previousDisks: saved.previousDisks}
+		m.getPeer(node).observation = observation{
+			progress: saved.progress, savedProgress: saved.progress, previousDisks: saved.previousDisks,
+		}
 	}
 	m.writer = logWriter{log: log, wake: eventloop.NewSignal()}
 	m.addDiskRecord()
 	if err := log.Append(m.writer.pending); err != nil {
 		return err
 	}
-	m.writer.pending, m.writer.durableSequence, m.writer.pendingSequence = nil, log.GetLastSequence(), log.GetLastSequence()+1
+	m.writer.pending, m.writer.durableSequence, m.writer.pendingSequence = nil, log.GetLastSequence(),
+		log.GetLastSequence()+1
 	m.updateMarker()
 	return nil
 }
@@ -166,7 +174,8 @@ func (r *recovery) buildLogs() (map[kv.GroupID]*raftLog, error) {
 		log := newRaftLog(&g.state)
 		assertNoError(log.Append(g.entries))
 		if commit := log.hardState.Commit; commit < base || commit > log.getLastIndex() {
-			return nil, fmt.Errorf("%w: commit index %d of group %d is outside [%d, %d]", wal.ErrCorrupt, commit, id, base, log.getLastIndex())
+			return nil, fmt.Errorf("%w: commit index %d of group %d is outside [%d, %d]",
+				wal.ErrCorrupt, commit, id, base, log.getLastIndex())
 		}
 		logs[id] = log
 	}

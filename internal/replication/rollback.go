@@ -151,7 +151,9 @@ func (m *Manager) sendAcceptance(to *peer) {
 		return
 	}
 	to.resultSentAt = m.now
-	m.send(to.id, controlStream, 0, &diskCheckResult{process: to.progress.process, needsReply: !to.hasAcceptedDisk, needsObserver: true}, 0)
+	m.send(to.id, controlStream, 0, &diskCheckResult{
+		process: to.progress.process, needsReply: !to.hasAcceptedDisk, needsObserver: true,
+	}, 0)
 }
 
 func (m *Manager) handleDiskCheckResult(from *peer, incoming *diskCheckResult) {
@@ -173,7 +175,8 @@ func (m *Manager) handleDiskCheckResult(from *peer, incoming *diskCheckResult) {
 // abandonDisk discards the Raft state of every group, since it may lack votes and entries that this
 // node has acknowledged. The state machines hold only committed entries, so they stay.
 func (m *Manager) abandonDisk(reason string, observer kv.NodeID) {
-	m.config.Logger.Error("the disk is an older copy; this node rejoins its groups under new identities", "reason", reason, "observer", observer)
+	m.config.Logger.Error("the disk is an older copy; this node rejoins its groups under new identities",
+		"reason", reason, "observer", observer)
 	for _, g := range m.groups {
 		if g.member != nil {
 			g.discardMember(reason)

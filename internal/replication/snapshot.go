@@ -212,7 +212,8 @@ func (g *Group) copyChunks(source kv.NodeID, destination *storage.Import) (index
 		for ; len(inFlight) < window; request.number++ {
 			result := make(chan chunkResult, 1)
 			inFlight = append(inFlight, result)
-			g.manager.config.Transport.Start(source, transport.Bulk, protocol.MethodReadChunk, codec.Append(nil, &request),
+			g.manager.config.Transport.Start(source, transport.Bulk, protocol.MethodReadChunk,
+				codec.Append(nil, &request),
 				func(payload []byte, err error) { result <- chunkResult{payload, err} })
 		}
 		reply, err := awaitChunk(g.ctx, inFlight[0])

@@ -85,7 +85,9 @@ func (m *Manager) Drain(ctx context.Context) error {
 	m.mu.Unlock()
 	for {
 		statuses := m.GetStatus()
-		index := slices.IndexFunc(statuses, func(s GroupStatus) bool { return s.Role == RoleLeader && len(s.Voters) > 1 })
+		index := slices.IndexFunc(statuses, func(s GroupStatus) bool {
+			return s.Role == RoleLeader && len(s.Voters) > 1
+		})
 		if index < 0 {
 			return nil
 		}

@@ -64,7 +64,8 @@ func (g *Group) rankSources() {
 	case position < relaysPerRegion:
 		g.localRelays = nil
 	default:
-		g.localRelays[0], g.localRelays[position%relaysPerRegion] = g.localRelays[position%relaysPerRegion], g.localRelays[0]
+		g.localRelays[0], g.localRelays[position%relaysPerRegion] = g.localRelays[position%relaysPerRegion],
+			g.localRelays[0]
 	}
 }
 
@@ -196,7 +197,9 @@ func (g *Group) sendSubscription(s *source, action subscriptionAction) {
 	if action == actionRewind {
 		s.needsRewind, s.nextRewindAt = false, m.now+sourceStallTimeout+m.config.Transport.RoundTrip(s.node)
 	}
-	g.sendControl(s.node, &subscription{action: action, lastIndex: g.feed.getLastIndex(), hasReaders: m.now < g.readUntil})
+	g.sendControl(s.node, &subscription{
+		action: action, lastIndex: g.feed.getLastIndex(), hasReaders: m.now < g.readUntil,
+	})
 }
 
 // handleShipment accepts entries from any replica, since they are committed.

@@ -157,8 +157,9 @@ func (m *member) requestDiskChecks(t tick) {
 	case m.awaitsStopRecord():
 		m.group.logger.Warn("not voting until the global group has recorded this start")
 	default:
-		m.group.logger.Warn("not voting until other nodes confirm that this disk is current; if they are lost and the disk "+
-			"was not restored from a copy or snapshot, restart with --disk-check majority",
+		m.group.logger.Warn(
+			"not voting until other nodes confirm that this disk is current; if they are lost and the disk "+
+				"was not restored from a copy or snapshot, restart with --disk-check majority",
 			"unresponsive_voters", unresponsiveNodes, "is_disk_suspect", m.isDiskSuspect())
 	}
 }
@@ -191,12 +192,13 @@ func (m *member) verifyDisk() bool {
 	}
 	m.verifiedAt = m.manager.now
 	m.isVerified = m.manager.isNewDisk || resultCount == len(voters) ||
-		2*resultCount > len(voters) && m.manager.now >= diskCheckTimeout && m.toleratesUnresponsive(len(voters)-resultCount)
+		2*resultCount > len(voters) && m.manager.now >= diskCheckTimeout &&
+			m.toleratesUnresponsive(len(voters)-resultCount)
 	return m.isVerified
 }
 
-// toleratesUnresponsive reports whether unresponsiveCount voters can be ignored. For a suspect disk, they and this member
-// must not make a quorum, even after the removal of a voter that the others have not yet applied.
+// toleratesUnresponsive reports whether unresponsiveCount voters can be ignored. For a suspect disk, they and this
+// member must not make a quorum, even after the removal of a voter that the others have not yet applied.
 func (m *member) toleratesUnresponsive(unresponsiveCount int) bool {
 	return !m.isDiskSuspect() || 2*(unresponsiveCount+1) < min(m.minVoterCount, len(m.log.getVoters()))
 }

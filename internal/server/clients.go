@@ -54,7 +54,9 @@ func (n *instance) refuseClient(connection net.Conn) {
 		case err != nil:
 			return
 		case isStartup:
-			backend.Send(&pgproto3.ErrorResponse{Severity: "FATAL", Code: pgerrcode.CannotConnectNow, Message: errNotRunning.Error()})
+			backend.Send(&pgproto3.ErrorResponse{
+				Severity: "FATAL", Code: pgerrcode.CannotConnectNow, Message: errNotRunning.Error(),
+			})
 			_ = backend.Flush()
 			return
 		case requestsTLS && clientTLS != nil:

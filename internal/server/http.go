@@ -39,13 +39,16 @@ const (
 
 func (n *instance) serveHTTP(listener net.Listener) {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /health/live", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "live") })
+	mux.HandleFunc("GET /health/live", func(response http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintln(response, "live")
+	})
 	mux.Handle("GET /health/ready", newHealthHandler("ready", n.checkReady))
 	mux.Handle("GET /health/leader", newHealthHandler("leader", n.checkLeader))
 	mux.Handle("GET /{$}", n.requireAccess(accessRole, status.ServeAsset))
 	mux.Handle("GET /assets/{name}", n.requireAccess(accessRole, status.ServeAsset))
 	mux.Handle("GET /status.json", n.requireAccess(accessRole, n.serveStatus))
-	mux.Handle("GET /metrics", n.requireAccess(accessMonitor, promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}).ServeHTTP))
+	mux.Handle("GET /metrics",
+		n.requireAccess(accessMonitor, promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}).ServeHTTP))
 	mux.Handle("GET /debug/pprof/", n.requireAccess(accessSuperuser, pprof.Index))
 	mux.Handle("GET /debug/pprof/profile", n.requireAccess(accessSuperuser, pprof.Profile))
 	mux.Handle("GET /debug/pprof/trace", n.requireAccess(accessSuperuser, pprof.Trace))

@@ -71,10 +71,13 @@ func Initialize(ctx context.Context, config InitConfig) (*topology.Topology, err
 		return nil, err
 	}
 	request := &catalogRequest{config.RootPassword}
-	return view, callUntilAnswered(ctx, endpoint, nodes[0].address, protocol.MethodCreateCatalog, request, &emptyMessage{})
+	return view, callUntilAnswered(ctx, endpoint, nodes[0].address, protocol.MethodCreateCatalog,
+		request, &emptyMessage{})
 }
 
-func discoverNodes(ctx context.Context, endpoint *transport.Transport, addresses []string) (nodes []*nodeDescription, err error) {
+func discoverNodes(
+	ctx context.Context, endpoint *transport.Transport, addresses []string,
+) (nodes []*nodeDescription, err error) {
 	addresses = slices.Clone(addresses)
 	var described []*nodeDescription
 	for i := 0; i < len(addresses); i++ {

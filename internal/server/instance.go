@@ -23,7 +23,8 @@ import (
 
 const readinessReadTimeout = time.Second
 
-var errNotRunning = errors.New("the node is waiting for regionsql init, for its cluster, or for peers to confirm its clock")
+var errNotRunning = errors.New(
+	"the node is waiting for regionsql init, for its cluster, or for peers to confirm its clock")
 
 // instance is one run of a node, from listening to closing.
 type instance struct {
@@ -70,7 +71,8 @@ func (c *Config) listen() (opened listeners, err error) {
 		return opened, errors.Join(fmt.Errorf("listen for SQL clients: %w", err), opened.peer.Close())
 	}
 	if opened.http, err = c.ClientNetwork.Listen(c.HTTPAddress); err != nil {
-		return opened, errors.Join(fmt.Errorf("listen for HTTP clients: %w", err), opened.peer.Close(), opened.sql.Close())
+		return opened, errors.Join(fmt.Errorf("listen for HTTP clients: %w", err),
+			opened.peer.Close(), opened.sql.Close())
 	}
 	return opened, nil
 }

@@ -59,7 +59,9 @@ func (n *instance) adoptMembership(member *membership) error {
 	defer n.mutex.Unlock()
 	record := member.view.Nodes[member.node]
 	if region := member.view.GetRegionName(record.Region); region != n.Region {
-		return refusedError{fmt.Errorf("node %d belongs to region %q, but was started in region %q", member.node, region, n.Region)}
+		return refusedError{
+			fmt.Errorf("node %d belongs to region %q, but was started in region %q", member.node, region, n.Region),
+		}
 	}
 	if record.State == topology.Decommissioned {
 		return ErrDecommissioned

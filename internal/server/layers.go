@@ -127,7 +127,8 @@ func (n *instance) validateClockWith(ctx context.Context, nodes []*topology.Node
 // listNearPeers returns the other nodes of node's region and the other voters of the global group.
 func listNearPeers(view *topology.Topology, node kv.NodeID) []*topology.Node {
 	return slices.DeleteFunc(view.ListNodes(), func(peer *topology.Node) bool {
-		return peer.ID == node || peer.Region != view.Nodes[node].Region && !view.Groups[kv.GlobalGroup].HasReplica(peer.ID)
+		return peer.ID == node ||
+			peer.Region != view.Nodes[node].Region && !view.Groups[kv.GlobalGroup].HasReplica(peer.ID)
 	})
 }
 
@@ -198,7 +199,8 @@ func (l *layers) isGlobalLeader() bool {
 
 func (n *instance) openSQL(self *identity, l *layers) {
 	l.sqlEngine = sql.NewEngine(sql.Config{
-		Store: l.gateway, NodeID: self.node, Logger: n.Logger, Metrics: n.metrics, Version: n.Version, Cluster: l.health,
+		Store: l.gateway, NodeID: self.node, Logger: n.Logger, Metrics: n.metrics,
+		Version: n.Version, Cluster: l.health,
 		Transport: n.transport, IsFollower: l.isFollower, IsGlobalLeader: l.isGlobalLeader,
 		ClusterID: self.cluster, ScanStored: l.host.ScanLatestGlobal,
 		Recover: func(ctx context.Context, request sql.RecoveryRequest) error {

@@ -35,7 +35,8 @@ func OpenLogMarker(dataDirectory string) (*replication.LogMarker, error) {
 		return nil, err
 	}
 	removeOrphanedMarkers(directory)
-	file, err := os.OpenFile(filepath.Join(directory, fmt.Sprintf("%x", sha256.Sum256([]byte(dataDirectory)))), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(directory, fmt.Sprintf("%x", sha256.Sum256([]byte(dataDirectory)))),
+		os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +62,8 @@ func createMarkerDirectory() (string, error) {
 		return "", err
 	}
 	var status unix.Stat_t
-	if err := unix.Lstat(directory, &status); err != nil || int(status.Uid) != os.Geteuid() || status.Mode != unix.S_IFDIR|0o700 {
+	if err := unix.Lstat(directory, &status); err != nil || int(status.Uid) != os.Geteuid() ||
+		status.Mode != unix.S_IFDIR|0o700 {
 		return "", fmt.Errorf("%s is not a directory of this user with mode 0700", directory)
 	}
 	return directory, nil

@@ -12,7 +12,8 @@ import (
 
 func newMetricsRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return registry
 }
 
@@ -42,13 +43,14 @@ var (
 	cacheLookups      = newCounter("storage_cache_lookups", "Lookups in the storage caches.", "cache", "result")
 	replicaCount      = newGauge("replicas", "Replicas on the node.", "role")
 	appliedIndex      = newGauge("replica_applied_index", "Last log index that a replica has applied.", "group")
-	closedLag         = newGauge("replica_closed_timestamp_lag_seconds", "Clock minus a replica's closed timestamp.", "group")
-	transportBytes    = newCounter("transport_bytes", "Bytes exchanged with other nodes.", "peer_region", "direction")
-	transportWrites   = newCounter("transport_writes", "Socket writes to other nodes.", "peer_region")
-	loopEvents        = newCounter("event_loop_events", "Work of the event loops.", "event")
-	queueDelay        = newGauge("queue_delay_seconds", "Mean time for which messages queue.")
-	peerRoundTrip     = newGauge("peer_round_trip_seconds", "Round-trip time to a reachable peer.", "peer", "peer_region")
-	peerClockOffset   = newGauge("peer_clock_offset_seconds", "A peer's clock minus this node's.", "peer")
+	closedLag         = newGauge("replica_closed_timestamp_lag_seconds", "Clock minus a replica's closed timestamp.",
+		"group")
+	transportBytes  = newCounter("transport_bytes", "Bytes exchanged with other nodes.", "peer_region", "direction")
+	transportWrites = newCounter("transport_writes", "Socket writes to other nodes.", "peer_region")
+	loopEvents      = newCounter("event_loop_events", "Work of the event loops.", "event")
+	queueDelay      = newGauge("queue_delay_seconds", "Mean time for which messages queue.")
+	peerRoundTrip   = newGauge("peer_round_trip_seconds", "Round-trip time to a reachable peer.", "peer", "peer_region")
+	peerClockOffset = newGauge("peer_clock_offset_seconds", "A peer's clock minus this node's.", "peer")
 )
 
 var (
@@ -58,7 +60,8 @@ var (
 	certificateExpiry = newGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.")
 	freeDiskBytes     = newGauge("disk_free_bytes", "Free space of the data directory's file system.")
 	reservedDiskBytes = newGauge("disk_reserved_bytes", "Free space below which the disk counts as full.")
-	lockWaiterCount   = newGauge("lock_waiters", "Requests that wait for a lock in a group that the node leads.", "group")
+	lockWaiterCount   = newGauge("lock_waiters", "Requests that wait for a lock in a group that the node leads.",
+		"group")
 )
 
 // nodeCollector reports the layers below SQL.
@@ -104,7 +107,8 @@ func (c *nodeCollector) collectHealth(samples chan<- prometheus.Metric) {
 		}
 		for _, id := range problem.Nodes {
 			if node := view.Nodes[id]; node != nil {
-				labelSets[[4]string{string(problem.Kind), fmt.Sprint(id), view.GetRegionName(node.Region), group}] = true
+				labelSets[[4]string{string(problem.Kind), fmt.Sprint(id),
+					view.GetRegionName(node.Region), group}] = true
 			}
 		}
 	}
@@ -147,7 +151,8 @@ func (c *nodeCollector) collectReplicas(samples chan<- prometheus.Metric) {
 		counts[string(status.Role)]++
 		samples <- appliedIndex.makeSample(float64(status.AppliedIndex), fmt.Sprint(status.Group))
 		if status.Closed != 0 {
-			samples <- closedLag.makeSample(c.instance.Clock.Physical().Sub(status.Closed).Seconds(), fmt.Sprint(status.Group))
+			samples <- closedLag.makeSample(c.instance.Clock.Physical().Sub(status.Closed).Seconds(),
+				fmt.Sprint(status.Group))
 		}
 	}
 	for _, status := range c.layers.host.ListStatuses() {
@@ -171,7 +176,8 @@ func (c *nodeCollector) collectPeers(samples chan<- prometheus.Metric) {
 		total.received = total.received + peer.ReceivedBytes
 		total.writes = total.writes + peer.WriteCount
 		if peer.Reachable {
-			samples <- peerRoundTrip.makeSample(peer.RoundTrip.Seconds(), fmt.Sprint(peer.Node), view.GetRegionName(node.Region))
+			samples <- peerRoundTrip.makeSample(peer.RoundTrip.Seconds(), fmt.Sprint(peer.Node),
+				view.GetRegionName(node.Region))
 		}
 	}
 	for _, region := range view.ListRegions() {

@@ -65,7 +65,9 @@ type emptyMessage struct{}
 func (*emptyMessage) Code(*codec.Codec) {}
 
 func (n *instance) registerHandlers() {
-	registerHandler(n, protocol.MethodDescribe, func(*emptyMessage) (codec.Message, error) { return n.describeNode(), nil })
+	registerHandler(n, protocol.MethodDescribe, func(*emptyMessage) (codec.Message, error) {
+		return n.describeNode(), nil
+	})
 	registerHandler(n, protocol.MethodJoin, n.admitNode)
 	registerHandler(n, protocol.MethodRecordStop, n.serveStopRequest)
 	registerHandler(n, protocol.MethodInitialize, func(member *membership) (codec.Message, error) {

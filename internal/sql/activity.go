@@ -18,8 +18,10 @@ const maxReportedQueryBytes = 4096
 var (
 	errCancelled              = pgerror.New(pgerrcode.QueryCanceled, "canceling statement due to user request")
 	errStatementTimeout       = pgerror.New(pgerrcode.QueryCanceled, "canceling statement due to statement timeout")
-	errIdleTransactionTimeout = pgerror.New(pgerrcode.IdleInTransactionSessionTimeout, "terminating connection due to idle-in-transaction timeout")
-	errIdleSessionTimeout     = pgerror.New(pgerrcode.IdleSessionTimeout, "terminating connection due to idle-session timeout")
+	errIdleTransactionTimeout = pgerror.New(pgerrcode.IdleInTransactionSessionTimeout,
+		"terminating connection due to idle-in-transaction timeout")
+	errIdleSessionTimeout = pgerror.New(pgerrcode.IdleSessionTimeout,
+		"terminating connection due to idle-session timeout")
 )
 
 // activity is the part of a session that other goroutines use. The session keeps one context and
@@ -64,7 +66,8 @@ func (s *Session) markActive(text string) error {
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.isActive, a.query, a.transactionStart, a.queryStart, a.stateChange = true, text, s.execution.TransactionTime, now, now
+	a.isActive, a.query, a.transactionStart, a.queryStart, a.stateChange = true, text,
+		s.execution.TransactionTime, now, now
 	s.setTimerLocked(s.settings.StatementTimeout, errStatementTimeout)
 	if a.isCancelled {
 		return context.Cause(s.execution.Ctx)

@@ -98,11 +98,15 @@ func (e *Engine) findStatement(text string) (*statement, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := &statement{Statement: parsed, tokenCount: tokenCount, utility: findUtility(parsed.Node), statistics: e.statistics.find(text)}
+	result := &statement{
+		Statement: parsed, tokenCount: tokenCount, utility: findUtility(parsed.Node),
+		statistics: e.statistics.find(text),
+	}
 	result.mayContainPassword = parsed.Node.GetCreateRoleStmt() != nil || parsed.Node.GetAlterRoleStmt() != nil
 	if parsed.MaxStaleness != "" {
 		if result.maxStaleness, err = settings.ParseDuration(parsed.MaxStaleness); err != nil {
-			return nil, pgerror.New(pgerrcode.InvalidParameterValue, `invalid max_staleness hint "%s": %v`, parsed.MaxStaleness, err)
+			return nil, pgerror.New(pgerrcode.InvalidParameterValue, `invalid max_staleness hint "%s": %v`,
+				parsed.MaxStaleness, err)
 		}
 		if result.utility != nil && !result.utility.acceptsHint {
 			return nil, newMisplacedHintError()

@@ -88,7 +88,8 @@ const maxResultRowBytes = 256 << 20
 // checkResultRowSize raises an error if a row that has reached byteCount may not grow further.
 func checkResultRowSize(byteCount int) {
 	if byteCount > maxResultRowBytes {
-		pgerror.Raise(pgerror.New(pgerrcode.ProgramLimitExceeded, "result row exceeds the maximum of %d bytes", maxResultRowBytes))
+		pgerror.Raise(pgerror.New(pgerrcode.ProgramLimitExceeded, "result row exceeds the maximum of %d bytes",
+			maxResultRowBytes))
 	}
 	pgerror.Raise(new(memory.Meter).Add(byteCount))
 }

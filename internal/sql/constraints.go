@@ -48,8 +48,12 @@ func (s *Session) resolveDeferrableKeys(name *pg_query.RangeVar, defers bool) (o
 		resolver.SearchPath = []string{name.Schemaname}
 	}
 	for _, namespace := range resolver.ListSearchedNamespaces() {
-		for _, table := range s.catalog.FilterTables(func(t *schema.Table) bool { return t.Namespace == namespace.OID }) {
-			index := slices.IndexFunc(table.ForeignKeys, func(key schema.ForeignKey) bool { return key.Name == name.Relname })
+		for _, table := range s.catalog.FilterTables(func(t *schema.Table) bool {
+			return t.Namespace == namespace.OID
+		}) {
+			index := slices.IndexFunc(table.ForeignKeys, func(key schema.ForeignKey) bool {
+				return key.Name == name.Relname
+			})
 			if index < 0 {
 				continue
 			}

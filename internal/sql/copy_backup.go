@@ -27,7 +27,8 @@ func (s *Session) runBackupCopy(st *step, node *pg_query.CopyStmt) (completion, 
 	case len(node.Attlist) > 0 || node.IsFrom && len(node.Options) > 0:
 		return completion{}, pgerror.Unsupported("COPY regionsql.backup with columns or options")
 	case !st.isSingleStatement:
-		return completion{}, pgerror.New(pgerrcode.ActiveSQLTransaction, "COPY regionsql.backup cannot run inside a transaction block")
+		return completion{}, pgerror.New(pgerrcode.ActiveSQLTransaction,
+			"COPY regionsql.backup cannot run inside a transaction block")
 	case node.IsFrom:
 		return s.runRestore(st)
 	}
@@ -105,6 +106,7 @@ func (s *Session) runRestore(st *step) (completion, error) {
 	rowCount, err := backup.Restore(s.execution.Ctx, s.engine.config.Store, input, func(line string) {
 		s.writeNotice("WARNING", pgerror.New(pgerrcode.Warning, "%s", line))
 	})
-	s.engine.config.Logger.Info("restore ended", "user", s.loginRole.Name, "rows", rowCount, "sqlstate", pgerror.GetCode(err))
+	s.engine.config.Logger.Info("restore ended", "user", s.loginRole.Name, "rows", rowCount,
+		"sqlstate", pgerror.GetCode(err))
 	return completion{command: "COPY", rowCount: rowCount}, err
 }

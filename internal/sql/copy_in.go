@@ -65,7 +65,8 @@ func newCopyLoad(environment *plan.Environment, execution *exec.Context, node *p
 	if err != nil {
 		return nil, err
 	} else if load.relation.Kind != schema.TableKind {
-		return nil, pgerror.New(pgerrcode.WrongObjectType, `cannot copy to %s "%s"`, load.relation.Kind, load.relation.Name)
+		return nil, pgerror.New(pgerrcode.WrongObjectType, `cannot copy to %s "%s"`,
+			load.relation.Kind, load.relation.Name)
 	}
 	if err := environment.Catalog.CheckPrivilege(environment.User, load.relation, schema.Insert); err != nil {
 		return nil, err
@@ -139,7 +140,8 @@ func (l *copyLoad) addRows(reader *copyformat.Reader) error {
 		}
 		for i, field := range fields {
 			column := &l.relation.Columns[l.ordinals[i]]
-			if values[i], err = decodeValue(&execution.Env, column.Type, field, l.options.Format == copyformat.Binary); err != nil {
+			if values[i], err = decodeValue(&execution.Env, column.Type, field,
+				l.options.Format == copyformat.Binary); err != nil {
 				return l.locateError(err, reader.GetLine(), ", column "+column.Name)
 			}
 		}

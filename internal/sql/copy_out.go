@@ -77,7 +77,8 @@ func resolveCopyColumns(relation *schema.Table, list []*pg_query.Node) (ordinals
 		name := item.GetString_().GetSval()
 		switch ordinal := relation.FindColumn(name); {
 		case ordinal < 0:
-			return nil, nil, pgerror.New(pgerrcode.UndefinedColumn, `column "%s" of relation "%s" does not exist`, name, relation.Name)
+			return nil, nil, pgerror.New(pgerrcode.UndefinedColumn, `column "%s" of relation "%s" does not exist`,
+				name, relation.Name)
 		case slices.Contains(ordinals, ordinal):
 			return nil, nil, pgerror.New(pgerrcode.DuplicateColumn, `column "%s" specified more than once`, name)
 		case relation.Columns[ordinal].Generated != "":
@@ -94,7 +95,8 @@ func (s *Session) buildCopyQuery(st *step, node *pg_query.CopyStmt) (*pg_query.N
 	if err := checkCopySupported(node); err != nil || node.Query != nil {
 		return node.Query, err
 	}
-	if err := s.beginStatement(kv.TxnOptions{ReadOnly: st.isSingleStatement}, false, s.getStaleness(st.prepared.statement, false)); err != nil {
+	if err := s.beginStatement(kv.TxnOptions{ReadOnly: st.isSingleStatement}, false,
+		s.getStaleness(st.prepared.statement, false)); err != nil {
 		return nil, err
 	}
 	relation, err := s.resolveTable(node.Relation)
@@ -102,7 +104,11 @@ func (s *Session) buildCopyQuery(st *step, node *pg_query.CopyStmt) (*pg_query.N
 		return nil, err
 	}
 	_, names, err := resolveCopyColumns(relation, node.Attlist)
-	query := &pg_query.SelectStmt{Op: pg_query.SetOperation_SETOP_NONE, FromClause: []*pg_query.Node{{Node: &pg_query.Node_RangeVar{RangeVar: node.Relation}}}}
+	query := &pg_query.SelectStmt{
+		Op: pg_query.SetOperation_SETOP_NONE, FromClause: []*pg_query.Node{
+			{Node: &pg_query.Node_RangeVar{RangeVar: node.Relation}},
+		},
+	}
 	for _, name := range names {
 		column := pg_query.MakeColumnRefNode([]*pg_query.Node{pg_query.MakeStrNode(name)}, -1)
 		query.TargetList = append(query.TargetList, pg_query.MakeResTargetNodeWithVal(column, -1))

@@ -76,7 +76,8 @@ func (s *Session) requireUnusedDatabase(statement *pg_query.Node) error {
 		name = rename.Subname
 	}
 	database := s.catalog.FindDatabase(name)
-	if database == nil || database.OID == s.database.OID || s.catalog.CheckOwner(s.settings.GetUser(), database) != nil {
+	if database == nil || database.OID == s.database.OID ||
+		s.catalog.CheckOwner(s.settings.GetUser(), database) != nil {
 		return nil
 	}
 	isForced := slices.ContainsFunc(statement.GetDropdbStmt().GetOptions(), func(option *pg_query.Node) bool {

@@ -132,7 +132,8 @@ func (s *Session) attemptStep(st *step) error {
 			return convertRestart(err)
 		}
 		s.client.Retract(st.start)
-		if !errors.Is(err, kv.ErrRestartStatement) || st.isResumed || st.isIrreversible || restartCount == maxStatementRestarts {
+		if !errors.Is(err, kv.ErrRestartStatement) || st.isResumed || st.isIrreversible ||
+			restartCount == maxStatementRestarts {
 			return convertRestart(err)
 		}
 		if err := context.Cause(s.execution.Ctx); err != nil {
@@ -243,7 +244,10 @@ func (s *Session) runPlanned(st *step, p *prepared, parameters []types.Value) (c
 // returned parameter values.
 func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]types.Value, error) {
 	writes := p.predictWrites()
-	options := kv.TxnOptions{ReadOnly: st.isSingleStatement && !writes, Forwardable: st.isSingleStatement && writes && !st.isLocal && canForward(p)}
+	options := kv.TxnOptions{
+		ReadOnly:    st.isSingleStatement && !writes,
+		Forwardable: st.isSingleStatement && writes && !st.isLocal && canForward(p),
+	}
 	options.IsSingleQuery, options.MaySpeculate = options.ReadOnly, st.maySpeculate(p)
 	staleness := s.getStaleness(p.statement, writes)
 	if st.needsFreshSchema {
@@ -300,7 +304,8 @@ func (s *Session) retryOnFreshSchema(st *step, planErr error) error {
 func (s *Session) startPlan(p *prepared, values []types.Value) (result, error) {
 	s.transaction.hasAccessedTables = s.transaction.hasAccessedTables || len(p.plan.Accesses) > 0
 	cursor, err := p.plan.Start(&s.execution, values)
-	return result{command: p.plan.Command, columns: p.plan.Columns, cursor: cursor, options: s.transaction.statementOptions}, err
+	return result{command: p.plan.Command, columns: p.plan.Columns, cursor: cursor,
+		options: s.transaction.statementOptions}, err
 }
 
 func (s *Session) runPlanLocally(st *step, p *prepared, values []types.Value) (outcome completion, err error) {

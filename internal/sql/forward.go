@@ -101,7 +101,9 @@ func (r *forwardResponse) Code(c *codec.Codec) {
 	e := &r.failure
 	codec.String(c, &e.Code)
 	if e.Code != "" {
-		for _, field := range []*string{&e.Message, &e.Detail, &e.Hint, &e.Where, &e.Schema, &e.Table, &e.Column, &e.Constraint} {
+		for _, field := range []*string{
+			&e.Message, &e.Detail, &e.Hint, &e.Where, &e.Schema, &e.Table, &e.Column, &e.Constraint,
+		} {
 			codec.String(c, field)
 		}
 	}
@@ -122,7 +124,9 @@ func (p *compiledPlan) returnsRecord() bool {
 }
 
 // forwardStatement runs p in the home region of target, in one round trip.
-func (s *Session) forwardStatement(st *step, p *prepared, values []types.Value, target *kv.ForwardError) (completion, error) {
+func (s *Session) forwardStatement(
+	st *step, p *prepared, values []types.Value, target *kv.ForwardError,
+) (completion, error) {
 	// Cancelling the call would only make its outcome unknown, so it ends with the engine alone.
 	reply, err := s.sendForwardRequest(s.engine.ctx, p, values, target, s.getStatementOptions(0))
 	if err != nil {
@@ -136,7 +140,9 @@ func (s *Session) forwardStatement(st *step, p *prepared, values []types.Value, 
 	return s.deliverResult(&r, st)
 }
 
-func (s *Session) sendForwardRequest(ctx context.Context, p *prepared, values []types.Value, target *kv.ForwardError, options kv.StatementOptions) ([]byte, error) {
+func (s *Session) sendForwardRequest(
+	ctx context.Context, p *prepared, values []types.Value, target *kv.ForwardError, options kv.StatementOptions,
+) ([]byte, error) {
 	source := p.statement.Source
 	request := forwardRequest{
 		text: types.NewString(source).Bytes(), declaredTypes: p.plan.declaredTypes, schemaVersion: s.catalog.Version,
@@ -160,7 +166,9 @@ func (s *Session) decodeResponse(reply []byte, plan *compiledPlan) (result, erro
 	var response forwardResponse
 	err := codec.Decode(reply, &response)
 	if err == nil && response.isDeclined {
-		s.unavailableTime = kv.UnavailableTime{Total: max(s.unavailableTime.Total, response.unavailableTime), UpdatedAt: time.Now()}
+		s.unavailableTime = kv.UnavailableTime{
+			Total: max(s.unavailableTime.Total, response.unavailableTime), UpdatedAt: time.Now(),
+		}
 		return result{}, errNotForwardable
 	} else if err == nil && response.failure.Code != "" {
 		return result{}, &response.failure
@@ -177,7 +185,8 @@ func (s *Session) decodeResponse(reply []byte, plan *compiledPlan) (result, erro
 		}
 	}
 	if err != nil {
-		return r, pgerror.New(pgerrcode.StatementCompletionUnknown, "cannot decode the reply of the home region: %v", err)
+		return r, pgerror.New(pgerrcode.StatementCompletionUnknown, "cannot decode the reply of the home region: %v",
+			err)
 	}
 	return r, nil
 }

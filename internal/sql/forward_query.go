@@ -95,7 +95,8 @@ func (s *Session) maybeForwardQuery(key []byte) error {
 	case err == nil:
 		q.answer = &answer
 		return errQueryForwarded
-	case errors.Is(err, errNotForwardable), code == pgerrcode.StatementCompletionUnknown, code == pgerrcode.InsufficientResources, code == pgerrcode.AdminShutdown:
+	case errors.Is(err, errNotForwardable), code == pgerrcode.StatementCompletionUnknown,
+		code == pgerrcode.InsufficientResources, code == pgerrcode.AdminShutdown:
 		return nil
 	}
 	return err
@@ -106,7 +107,9 @@ func (s *Session) maybeForwardQuery(key []byte) error {
 func (e *Engine) cancelForwardedQuery(target *kv.ForwardError, pid int32) {
 	e.background.Go(func() {
 		// If the request is lost, maxForwardedQueryDuration applies.
-		_, _ = e.config.Store.Forward(e.ctx, target, singleAttempt, func() []byte { return codec.Append(nil, &forwardRequest{text: []byte(cancellationText), pid: pid}) })
+		_, _ = e.config.Store.Forward(e.ctx, target, singleAttempt, func() []byte {
+			return codec.Append(nil, &forwardRequest{text: []byte(cancellationText), pid: pid})
+		})
 	})
 }
 

@@ -8,8 +8,9 @@ import (
 )
 
 func init() {
-	registerView("pg_catalog.pg_locks", "locktype text, database oid, relation oid, classid oid, objid oid, objsubid int2, "+
-		"virtualtransaction text, pid int4, mode text, granted bool, waitstart timestamptz, home_region text, key text", (*Session).listLocks)
+	registerView("pg_catalog.pg_locks",
+		"locktype text, database oid, relation oid, classid oid, objid oid, objsubid int2, "+
+			"virtualtransaction text, pid int4, mode text, granted bool, waitstart timestamptz, home_region text, key text", (*Session).listLocks)
 }
 
 // lockRow is a row of pg_locks. The zero Value is NULL.
@@ -21,7 +22,8 @@ type lockRow struct {
 
 func (r lockRow) listValues() []types.Value {
 	return []types.Value{types.NewString(r.lockType), r.database, r.relation, r.classID, r.objectID, r.keySpace,
-		r.transaction, r.pid, types.NewString(r.mode), types.NewBool(r.waitStart.IsNull()), r.waitStart, r.homeRegion, r.key}
+		r.transaction, r.pid, types.NewString(r.mode), types.NewBool(r.waitStart.IsNull()), r.waitStart,
+		r.homeRegion, r.key}
 }
 
 func getLockModeName(isExclusive bool) string {
@@ -62,7 +64,9 @@ func describeSessionLock(holder *sessionlock.Holder, lock sessionlock.Status) lo
 
 // describeRowLock takes a nil index for a key of the catalog, or of a table that s does not see yet.
 func (s *Session) describeRowLock(lock kv.Lock, index *table.Index) lockRow {
-	row := lockRow{lockType: "tuple", mode: getLockModeName(lock.IsExclusive), transaction: types.NewString(lock.Transaction)}
+	row := lockRow{
+		lockType: "tuple", mode: getLockModeName(lock.IsExclusive), transaction: types.NewString(lock.Transaction),
+	}
 	if !lock.Span.IsPoint() {
 		row.lockType = "span"
 	}

@@ -90,13 +90,16 @@ func NewPasswordError(user string) *pgerror.Error {
 }
 
 // VerifyPassword returns 28P01 unless user may log in with password.
-func (e *Engine) VerifyPassword(ctx context.Context, user, password string, trustsRolesWithoutPassword bool) (isSuperuser bool, err error) {
+func (e *Engine) VerifyPassword(
+	ctx context.Context, user, password string, trustsRolesWithoutPassword bool,
+) (isSuperuser bool, err error) {
 	login, err := e.StartLogin(ctx, map[string]string{"user": user})
 	if err != nil {
 		return false, err
 	}
 	role := login.catalog.FindRole(user)
-	isAuthenticated := schema.MatchesVerifier(login.Verifier, password) || trustsRolesWithoutPassword && login.Verifier == ""
+	isAuthenticated := schema.MatchesVerifier(login.Verifier, password) ||
+		trustsRolesWithoutPassword && login.Verifier == ""
 	if !isAuthenticated || role == nil || !role.CanLogin {
 		return false, NewPasswordError(user)
 	}
@@ -109,7 +112,8 @@ func (l *Login) OpenSession(client Client, address net.Addr, maxConnections int)
 	if role == nil {
 		return nil, pgerror.New(pgerrcode.InvalidAuthorizationSpecification, `role "%s" does not exist`, l.User)
 	} else if !role.CanLogin {
-		return nil, pgerror.New(pgerrcode.InvalidAuthorizationSpecification, `role "%s" is not permitted to log in`, l.User)
+		return nil, pgerror.New(pgerrcode.InvalidAuthorizationSpecification, `role "%s" is not permitted to log in`,
+			l.User)
 	}
 	databaseName := cmp.Or(l.parameters["database"], l.User)
 	database := l.catalog.FindDatabase(databaseName)
@@ -120,7 +124,9 @@ func (l *Login) OpenSession(client Client, address net.Addr, maxConnections int)
 		return nil, err
 	}
 	s := l.engine.newSession(client)
-	s.identity = identity{database: database, loginRole: role, address: address, startTime: time.Now(), maxConnections: maxConnections}
+	s.identity = identity{
+		database: database, loginRole: role, address: address, startTime: time.Now(), maxConnections: maxConnections,
+	}
 	s.isLoginUnverified = l.isStale
 	s.setCatalog(l.catalog)
 	if err := s.applyStartupSettings(l.parameters); err != nil {
@@ -190,7 +196,8 @@ func (s *Session) applyStartupSettings(parameters map[string]string) error {
 			if err != nil && layer.scope == settings.ScopeSession {
 				return err
 			} else if err != nil {
-				s.writeNotice("WARNING", pgerror.New(pgerrcode.Warning, "ignoring the stored setting %s: %v", name, err))
+				s.writeNotice("WARNING",
+					pgerror.New(pgerrcode.Warning, "ignoring the stored setting %s: %v", name, err))
 			}
 		}
 	}
@@ -209,7 +216,8 @@ func parseOptions(options string) (map[string]string, error) {
 	for options = strings.TrimSpace(options); options != ""; {
 		match := optionPattern.FindStringSubmatch(options)
 		if match == nil {
-			return nil, pgerror.New(pgerrcode.SyntaxError, `invalid startup options "%s": expected -c name=value`, options)
+			return nil, pgerror.New(pgerrcode.SyntaxError, `invalid startup options "%s": expected -c name=value`,
+				options)
 		}
 		values[strings.ReplaceAll(match[1], "-", "_")] = escapePattern.ReplaceAllString(match[2], "$1")
 		options = options[len(match[0]):]

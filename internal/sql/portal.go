@@ -71,14 +71,17 @@ func (s *Session) Bind(binding *Binding) error {
 
 func (s *Session) checkBinding(p *prepared, binding *Binding) error {
 	if count := len(binding.ParameterFormats); count > 1 && count != len(binding.Parameters) {
-		return pgerror.New(pgerrcode.ProtocolViolation, "bind message has %d parameter formats but %d parameters", count, len(binding.Parameters))
+		return pgerror.New(pgerrcode.ProtocolViolation, "bind message has %d parameter formats but %d parameters",
+			count, len(binding.Parameters))
 	}
 	if len(binding.Parameters) != len(p.parameterTypes) {
-		return pgerror.New(pgerrcode.ProtocolViolation, `bind message supplies %d parameters, but prepared statement "%s" requires %d`,
+		return pgerror.New(pgerrcode.ProtocolViolation,
+			`bind message supplies %d parameters, but prepared statement "%s" requires %d`,
 			len(binding.Parameters), binding.Statement, len(p.parameterTypes))
 	}
 	if count := len(binding.ResultFormats); count > 1 && p.returnsRows && count != len(p.columns) {
-		return pgerror.New(pgerrcode.ProtocolViolation, "bind message has %d result formats but query has %d columns", count, len(p.columns))
+		return pgerror.New(pgerrcode.ProtocolViolation, "bind message has %d result formats but query has %d columns",
+			count, len(p.columns))
 	}
 	return s.checkUsable(p)
 }
@@ -126,7 +129,8 @@ func (s *Session) addPortal(name string, p *portal) error {
 	if s.portals[name] != nil {
 		return pgerror.New(pgerrcode.DuplicateCursor, `cursor "%s" already exists`, name)
 	} else if len(s.portals) >= maxPortals {
-		return pgerror.New(pgerrcode.ProgramLimitExceeded, "a session may keep at most %d cursors and portals", maxPortals)
+		return pgerror.New(pgerrcode.ProgramLimitExceeded, "a session may keep at most %d cursors and portals",
+			maxPortals)
 	}
 	s.portals[name] = p
 	return nil

@@ -68,11 +68,13 @@ func (s *Session) runExecute(st *step, node *pg_query.ExecuteStmt) (completion, 
 		return completion{}, err
 	}
 	if len(node.Params) != len(p.parameterTypes) {
-		return completion{}, pgerror.New(pgerrcode.SyntaxError, `wrong number of parameters for prepared statement "%s": expected %d, got %d`,
+		return completion{}, pgerror.New(pgerrcode.SyntaxError,
+			`wrong number of parameters for prepared statement "%s": expected %d, got %d`,
 			node.Name, len(p.parameterTypes), len(node.Params))
 	}
 	writes := p.predictWrites()
-	if err := s.beginStatement(kv.TxnOptions{ReadOnly: st.isSingleStatement && !writes}, writes, s.getStaleness(p.statement, writes)); err != nil {
+	if err := s.beginStatement(kv.TxnOptions{ReadOnly: st.isSingleStatement && !writes}, writes,
+		s.getStaleness(p.statement, writes)); err != nil {
 		return completion{}, err
 	}
 	values, err := s.evaluateArguments(node.Params, p.parameterTypes, st.prepared.statement.Source)
@@ -82,14 +84,19 @@ func (s *Session) runExecute(st *step, node *pg_query.ExecuteStmt) (completion, 
 	return s.runPlanned(st, p, values)
 }
 
-func (s *Session) evaluateArguments(arguments []*pg_query.Node, parameterTypes []types.Type, source string) (values []types.Value, err error) {
+func (s *Session) evaluateArguments(
+	arguments []*pg_query.Node, parameterTypes []types.Type, source string,
+) (values []types.Value, err error) {
 	scope, expressions := plan.NewScope(s.newEnvironment(source)), make([]exec.Expr, len(arguments))
 	for i, argument := range arguments {
 		t, _ := s.catalog.GetType(parameterTypes[i].OID) // An enum may have changed.
 		if expressions[i], err = scope.CompileAssignment(argument, t, "$"+strconv.Itoa(i+1)); err != nil {
 			return nil, err
 		}
-		if exec.Contains(expressions[i], func(e exec.Expr) bool { _, isSubquery := e.(*exec.Subquery); return isSubquery }) {
+		if exec.Contains(expressions[i], func(e exec.Expr) bool {
+			_, isSubquery := e.(*exec.Subquery)
+			return isSubquery
+		}) {
 			return nil, pgerror.New(pgerrcode.FeatureNotSupported, "cannot use subquery in EXECUTE parameter")
 		}
 	}

@@ -59,7 +59,8 @@ type Description struct {
 }
 
 var literalTypes = [...]types.Type{
-	parse.UnknownLiteral: types.Unknown, parse.Int4Literal: types.Int4, parse.Int8Literal: types.Int8, parse.NumericLiteral: types.Numeric,
+	parse.UnknownLiteral: types.Unknown, parse.Int4Literal: types.Int4, parse.Int8Literal: types.Int8,
+	parse.NumericLiteral: types.Numeric,
 }
 
 // loadNormalized points p, which has no parameters of its own, to the statement p.text.
@@ -203,7 +204,8 @@ func (s *Session) addPrepared(name string, p *prepared) error {
 		p.byteCount += p.statement.tokenCount * treeBytesPerToken
 	}
 	if len(s.statements) >= maxPreparedStatements || s.preparedBytes+p.byteCount > maxPreparedBytes {
-		return pgerror.New(pgerrcode.ProgramLimitExceeded, "a session may keep at most %d prepared statements, of %d bytes in total",
+		return pgerror.New(pgerrcode.ProgramLimitExceeded,
+			"a session may keep at most %d prepared statements, of %d bytes in total",
 			maxPreparedStatements, maxPreparedBytes)
 	}
 	// The text does not bound the plan, which may expand views and wide tables.
@@ -264,7 +266,9 @@ func (s *Session) describePlanned(p *prepared) error {
 
 // checkResultType fails if a schema change has invalidated the description that the client holds.
 func (p *prepared) checkResultType() error {
-	if !p.isDescribed || slices.EqualFunc(p.columns, p.plan.Columns, func(a, b exec.Column) bool { return a.Name == b.Name && a.Type.Is(b.Type) }) {
+	if !p.isDescribed || slices.EqualFunc(p.columns, p.plan.Columns, func(a, b exec.Column) bool {
+		return a.Name == b.Name && a.Type.Is(b.Type)
+	}) {
 		return nil
 	}
 	return ErrResultTypeChanged

@@ -91,7 +91,8 @@ func (s *Session) bufferAllRows(r *result) error {
 	}
 	r.close()
 	r.buffered = nil
-	r.err = pgerror.New(pgerrcode.OutOfMemory, "the unread rows of a cursor exceed the memory budget of %d bytes", limit)
+	r.err = pgerror.New(pgerrcode.OutOfMemory, "the unread rows of a cursor exceed the memory budget of %d bytes",
+		limit)
 	return r.err
 }
 
@@ -196,7 +197,8 @@ func (s *Session) deliverResult(r *result, st *step) (completion, error) {
 func (s *Session) resumePortal(st *step) (completion, error) {
 	r := &st.portal.result
 	if description, err := s.describeResult(st.prepared); err != nil || !description.ReturnsRows {
-		return completion{}, pgerror.New(pgerrcode.ObjectNotInPrerequisiteState, "the portal has completed and cannot be run again")
+		return completion{}, pgerror.New(pgerrcode.ObjectNotInPrerequisiteState,
+			"the portal has completed and cannot be run again")
 	}
 	r, err := s.prepareFetch(r, cmp.Or(st.maxRows, math.MaxInt64))
 	if err != nil {

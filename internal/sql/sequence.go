@@ -86,7 +86,8 @@ func (s *Session) canFillIdentity(sequence *schema.Sequence) bool {
 		return false
 	}
 	column := owner.GetColumn(sequence.OwnerColumn)
-	return column != nil && column.Identity != 0 && s.catalog.HasPrivilege(s.settings.GetUser(), owner, schema.Insert|schema.Update)
+	return column != nil && column.Identity != 0 &&
+		s.catalog.HasPrivilege(s.settings.GetUser(), owner, schema.Insert|schema.Update)
 }
 
 // NextSequenceValue implements builtin.Session.

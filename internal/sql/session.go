@@ -94,7 +94,10 @@ type Session struct {
 
 func (e *Engine) newSession(client Client) *Session {
 	store := e.config.Store
-	s := &Session{engine: e, client: client, store: store.NewSession(), statements: map[string]*prepared{}, portals: map[string]*portal{}}
+	s := &Session{
+		engine: e, client: client, store: store.NewSession(), statements: map[string]*prepared{},
+		portals: map[string]*portal{},
+	}
 	s.execution = exec.Context{LocalRegion: store.LocalRegion(), Sequences: e.sequences}
 	s.execution.Session, s.execution.Cluster, s.execution.BeforeRemoteRead = s, e.config.Cluster, s.maybeForwardQuery
 	s.execution.GuessHome, s.execution.FinishAnalysis = s.guessHome, s.finishAnalysis
@@ -141,7 +144,8 @@ func (s *Session) RecoverPanic(err *error) {
 		s.transaction.savepoints = nil
 		return
 	}
-	s.engine.config.Logger.Error("statement panicked", "panic", value, "statement", getFingerprint(s.activity.query), "stack", string(debug.Stack()))
+	s.engine.config.Logger.Error("statement panicked", "panic", value, "statement", getFingerprint(s.activity.query),
+		"stack", string(debug.Stack()))
 	code := pgerrcode.InternalError
 	if s.transaction.isCommitting {
 		code = pgerrcode.StatementCompletionUnknown

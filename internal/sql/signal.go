@@ -59,7 +59,8 @@ func (e *Engine) sendSignal(ctx context.Context, message *signal) (signalOutcome
 	if outcome != signalUnknownPID || e.config.Transport == nil || node == e.config.NodeID {
 		return outcome, nil
 	}
-	reply, err := e.config.Transport.Call(ctx, node, transport.Control, protocol.MethodSignal, codec.Append(nil, message))
+	reply, err := e.config.Transport.Call(ctx, node, transport.Control, protocol.MethodSignal,
+		codec.Append(nil, message))
 	if err != nil || len(reply) != 1 {
 		return signalUnknownPID, context.Cause(ctx)
 	}
@@ -78,7 +79,8 @@ func (e *Engine) applySignal(message *signal) signalOutcome {
 	switch target := e.findSession(message.pid); {
 	case target == nil:
 		return signalUnknownPID
-	case !message.isSuperuser && !slices.Contains(message.roles, target.loginRole.OID) && subtle.ConstantTimeCompare(message.cancelKey, target.cancelKey[:]) != 1:
+	case !message.isSuperuser && !slices.Contains(message.roles, target.loginRole.OID) &&
+		subtle.ConstantTimeCompare(message.cancelKey, target.cancelKey[:]) != 1:
 		return signalDenied
 	case message.terminates:
 		target.Terminate(pgerror.New(pgerrcode.AdminShutdown, "terminating connection due to administrator command"))
@@ -116,7 +118,8 @@ func newSignalFunction(terminates bool) builtin.EvalFunc {
 		if outcome == signalDenied {
 			return types.Null, newSignalDeniedError(message.pid)
 		} else if outcome == signalUnknownPID {
-			s.writeNotice("WARNING", pgerror.New(pgerrcode.Warning, "PID %d is not a session of a reachable node", message.pid))
+			s.writeNotice("WARNING", pgerror.New(pgerrcode.Warning, "PID %d is not a session of a reachable node",
+				message.pid))
 		}
 		return types.NewBool(outcome == signalDelivered), err
 	}

@@ -142,12 +142,18 @@ func newMetrics(e *Engine) metrics {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "regionsql_sql_" + name, Help: help}, getValue)
 	}
 	addGauge("connections", "Open client sessions.", func() float64 { return float64(e.countSessions()) })
-	addGauge("active_sessions", "Sessions that are running a request.", func() float64 { return float64(e.activeCount.Load()) })
-	addGauge("admission_waiters", "Transactions that wait for admission.", func() float64 { return float64(e.admission.CountWaiters()) })
+	addGauge("active_sessions", "Sessions that are running a request.", func() float64 {
+		return float64(e.activeCount.Load())
+	})
+	addGauge("admission_waiters", "Transactions that wait for admission.", func() float64 {
+		return float64(e.admission.CountWaiters())
+	})
 	return metrics{
 		duration: factory.NewHistogram(prometheus.HistogramOpts{Name: "regionsql_sql_statement_duration_seconds",
-			Help: "Duration of client statements, retries included.", Buckets: prometheus.ExponentialBuckets(50e-6, 2, 19)}),
-		errors:     factory.NewCounterVec(prometheus.CounterOpts{Name: "regionsql_sql_errors_total", Help: "Errors sent to clients."}, []string{"sqlstate"}),
+			Help:    "Duration of client statements, retries included.",
+			Buckets: prometheus.ExponentialBuckets(50e-6, 2, 19)}),
+		errors: factory.NewCounterVec(prometheus.CounterOpts{Name: "regionsql_sql_errors_total",
+			Help: "Errors sent to clients."}, []string{"sqlstate"}),
 		commits:    newCounter("commits", "Transactions that used data and committed."),
 		rollbacks:  newCounter("rollbacks", "Transactions that failed or were rolled back."),
 		retries:    newCounter("retries", "Statement restarts and transaction retries that clients did not see."),
@@ -190,8 +196,10 @@ func (s *Session) recordStatistics(st *step, err error) {
 		e.metrics.roundTrips.Add(float64(work.roundTripCount))
 	}
 	if duration >= s.settings.SlowStatementDuration && e.statistics.allowSlowLog(work.endTime) {
-		e.config.Logger.Warn("slow statement", "duration", duration, "statement", getFingerprint(st.prepared.text), "user", s.loginRole.Name, "pid", s.pid,
-			"rows", work.rowCount, "retries", work.retryCount, "cross_region_round_trips", work.roundTripCount, "sqlstate", pgerror.GetCode(err))
+		e.config.Logger.Warn("slow statement", "duration", duration, "statement", getFingerprint(st.prepared.text),
+			"user", s.loginRole.Name, "pid", s.pid,
+			"rows", work.rowCount, "retries", work.retryCount, "cross_region_round_trips", work.roundTripCount,
+			"sqlstate", pgerror.GetCode(err))
 	}
 }
 
@@ -199,7 +207,8 @@ func (e *Engine) recordError(err error, text string) {
 	code := pgerror.GetCode(err)
 	e.metrics.errors.WithLabelValues(code).Inc()
 	if pgerrcode.IsInternalError(code) {
-		e.config.Logger.Error("statement failed with an internal error", "error", err, "statement", getFingerprint(text))
+		e.config.Logger.Error("statement failed with an internal error", "error", err,
+			"statement", getFingerprint(text))
 	}
 }
 
@@ -223,7 +232,8 @@ func (e *Engine) GetTotals() Totals {
 	durations := readMetric(e.metrics.duration).GetHistogram()
 	totals := Totals{
 		ConnectionCount: e.countSessions(), StatementCount: durations.GetSampleCount(),
-		CommitCount: readMetric(e.metrics.commits).GetCounter().GetValue(), RollbackCount: readMetric(e.metrics.rollbacks).GetCounter().GetValue(),
+		CommitCount:   readMetric(e.metrics.commits).GetCounter().GetValue(),
+		RollbackCount: readMetric(e.metrics.rollbacks).GetCounter().GetValue(),
 	}
 	for _, bucket := range durations.GetBucket() {
 		totals.Durations = append(totals.Durations, DurationBucket{bucket.GetUpperBound(), bucket.GetCumulativeCount()})

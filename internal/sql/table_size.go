@@ -52,7 +52,8 @@ func estimateDatabaseSize(c *builtin.Context, arguments []types.Value) (types.Va
 	if arguments[0].Kind() == types.IntKind {
 		database = s.catalog.GetDatabase(schema.OID(arguments[0].Int()))
 	} else if database == nil {
-		return types.Null, pgerror.New(pgerrcode.InvalidCatalogName, `database "%s" does not exist`, arguments[0].Text())
+		return types.Null, pgerror.New(pgerrcode.InvalidCatalogName, `database "%s" does not exist`,
+			arguments[0].Text())
 	}
 	if database == nil {
 		return types.Null, nil
@@ -76,7 +77,9 @@ func (s *Session) estimateSize(isIncluded func(*table.Index) bool, relations ...
 	// One sample of many indexes could miss a large one altogether.
 	for batch := range slices.Chunk(spans, len(s.execution.Regions)) {
 		byteCount, err := tablestats.EstimateBytes(batch, func(scans []kv.Scan) error {
-			return s.execution.Txn.Scan(s.execution.Ctx, scans, kv.ReadOptions{Columns: kv.AllColumns, IsUntracked: true})
+			return s.execution.Txn.Scan(s.execution.Ctx, scans, kv.ReadOptions{
+				Columns: kv.AllColumns, IsUntracked: true,
+			})
 		})
 		if err != nil {
 			return types.Null, err

@@ -249,7 +249,8 @@ func (s *Session) checkUsable(p *prepared) error {
 		pg_query.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:
 		return nil
 	}
-	return pgerror.New(pgerrcode.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block")
+	return pgerror.New(pgerrcode.InFailedSQLTransaction,
+		"current transaction is aborted, commands ignored until end of transaction block")
 }
 
 func (s *Session) checkWritable(command string) error {
@@ -288,7 +289,8 @@ func (s *Session) runTransactionStatement(_ *step, node *pg_query.TransactionStm
 
 func (s *Session) beginBlock(modes []*pg_query.Node) error {
 	if s.transaction.phase == phaseExplicit {
-		s.writeNotice("WARNING", pgerror.New(pgerrcode.ActiveSQLTransaction, "there is already a transaction in progress"))
+		s.writeNotice("WARNING",
+			pgerror.New(pgerrcode.ActiveSQLTransaction, "there is already a transaction in progress"))
 	}
 	s.transaction.phase = phaseExplicit
 	return s.applyTransactionModes(modes, "", settings.ScopeTransaction)
@@ -340,7 +342,8 @@ func (s *Session) defineSavepoint(name string) error {
 	if t.phase == phaseImplicit {
 		return newNoBlockError("SAVEPOINT")
 	} else if len(t.savepoints) == maxSavepoints {
-		return pgerror.New(pgerrcode.ProgramLimitExceeded, "a transaction may have at most %d savepoints", maxSavepoints)
+		return pgerror.New(pgerrcode.ProgramLimitExceeded, "a transaction may have at most %d savepoints",
+			maxSavepoints)
 	}
 	defined := savepoint{name: name, state: s.getRestorableState(), lockCount: s.locks.CountTransactionLocks()}
 	if s.execution.Txn != nil {

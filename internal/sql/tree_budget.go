@@ -37,7 +37,8 @@ func (b *treeBudget) reserve(tokenCount int) error {
 		runtime.GC()
 		time.Sleep(treeBudgetInterval)
 	}
-	return pgerror.New(pgerrcode.OutOfMemory, "the large statements on this node exceed the budget of %d tokens", maxLargeTreeTokens)
+	return pgerror.New(pgerrcode.OutOfMemory, "the large statements on this node exceed the budget of %d tokens",
+		maxLargeTreeTokens)
 }
 
 func (b *treeBudget) parseStatement(text string, tokenCount int) (parse.Statement, error) {

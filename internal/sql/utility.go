@@ -26,7 +26,9 @@ func newUtility[N any](node N, run func(*Session, *step, N) (completion, error))
 	return &utility{run: func(s *Session, st *step) (completion, error) { return run(s, st, node) }}
 }
 
-func newDescribedUtility[N any](node N, run func(*Session, *step, N) (completion, error), describe func(*Session, N) (Description, error)) *utility {
+func newDescribedUtility[N any](
+	node N, run func(*Session, *step, N) (completion, error), describe func(*Session, N) (Description, error),
+) *utility {
 	u := newUtility(node, run)
 	u.describe = func(s *Session) (Description, error) { return describe(s, node) }
 	return u
@@ -47,7 +49,8 @@ func findUtility(node *pg_query.Node) *utility {
 		return newUtility(node, (*Session).runSchemaChange)
 	}
 	switch n := node.Node.(type) {
-	case *pg_query.Node_SelectStmt, *pg_query.Node_InsertStmt, *pg_query.Node_UpdateStmt, *pg_query.Node_DeleteStmt, *pg_query.Node_ExplainStmt:
+	case *pg_query.Node_SelectStmt, *pg_query.Node_InsertStmt, *pg_query.Node_UpdateStmt, *pg_query.Node_DeleteStmt,
+		*pg_query.Node_ExplainStmt:
 		return nil
 	case *pg_query.Node_TransactionStmt:
 		return newUtility(n.TransactionStmt, (*Session).runTransactionStatement)
@@ -106,7 +109,8 @@ var statementNames = map[string]string{
 func refuseStatement(_ *Session, _ *step, node *pg_query.Node) (completion, error) {
 	message := node.ProtoReflect()
 	kind := strings.TrimSuffix(string(message.WhichOneof(message.Descriptor().Oneofs().Get(0)).Name()), "_stmt")
-	return completion{}, pgerror.Unsupported("%s", cmp.Or(statementNames[kind], strings.ToUpper(strings.ReplaceAll(kind, "_", " "))))
+	return completion{}, pgerror.Unsupported("%s",
+		cmp.Or(statementNames[kind], strings.ToUpper(strings.ReplaceAll(kind, "_", " "))))
 }
 
 func (s *Session) runSchemaChange(st *step, node *pg_query.Node) (completion, error) {
@@ -145,7 +149,8 @@ func (s *Session) runDiscard(st *step, node *pg_query.DiscardStmt) (completion, 
 		s.sequences, st.isIrreversible = sessionSequences{}, true
 	case pg_query.DiscardMode_DISCARD_ALL:
 		if !st.isSingleStatement {
-			return outcome, pgerror.New(pgerrcode.ActiveSQLTransaction, "DISCARD ALL cannot run inside a transaction block")
+			return outcome, pgerror.New(pgerrcode.ActiveSQLTransaction,
+				"DISCARD ALL cannot run inside a transaction block")
 		}
 		s.closePortals(func(*portal) bool { return true })
 		s.deallocateAll()

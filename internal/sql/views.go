@@ -16,14 +16,18 @@ import (
 func init() {
 	registerView("pg_catalog.pg_settings", "name text, setting text, boot_val text", (*Session).listSettings)
 	registerView("pg_catalog.pg_prepared_statements", "name text, statement text, prepare_time timestamptz, "+
-		"parameter_types regtype[], from_sql bool, generic_plans int8, custom_plans int8", (*Session).listPreparedStatements)
-	registerView("pg_catalog.pg_cursors", "name text, statement text, is_holdable bool, is_binary bool, is_scrollable bool", (*Session).listCursors)
-	registerView("pg_catalog.pg_stat_activity", "datid oid, datname name, pid int4, usesysid oid, usename name, application_name text, backend_type text, "+
-		"client_addr text, client_port int4, backend_start timestamptz, xact_start timestamptz, query_start timestamptz, state_change timestamptz, "+
-		"state text, query text", (*Session).listActivity)
-	registerView("regionsql.statement_statistics", "query text, calls int8, errors int8, rows int8, retries int8, cross_region_round_trips int8, "+
-		"total_ms float8, mean_ms float8, lock_wait_ms float8, global_commits int8, direct_commits int8, "+
-		"learned_lock text", (*Session).listStatistics)
+		"parameter_types regtype[], from_sql bool, generic_plans int8, custom_plans int8",
+		(*Session).listPreparedStatements)
+	registerView("pg_catalog.pg_cursors",
+		"name text, statement text, is_holdable bool, is_binary bool, is_scrollable bool", (*Session).listCursors)
+	registerView("pg_catalog.pg_stat_activity",
+		"datid oid, datname name, pid int4, usesysid oid, usename name, application_name text, backend_type text, "+
+			"client_addr text, client_port int4, backend_start timestamptz, xact_start timestamptz, query_start timestamptz, state_change timestamptz, "+
+			"state text, query text", (*Session).listActivity)
+	registerView("regionsql.statement_statistics",
+		"query text, calls int8, errors int8, rows int8, retries int8, cross_region_round_trips int8, "+
+			"total_ms float8, mean_ms float8, lock_wait_ms float8, global_commits int8, direct_commits int8, "+
+			"learned_lock text", (*Session).listStatistics)
 }
 
 // getSession returns the client's session, which does not exist where a forwarded statement runs.
@@ -61,7 +65,8 @@ func (s *Session) listPreparedStatements() (rows [][]types.Value) {
 
 func (s *Session) listCursors() (rows [][]types.Value) {
 	for name, p := range s.portals {
-		rows = append(rows, append(newTextRow(name, p.prepared.text), types.NewBool(p.isHoldable), types.NewBool(p.formats.IsBinary(0)), types.False))
+		rows = append(rows, append(newTextRow(name, p.prepared.text), types.NewBool(p.isHoldable),
+			types.NewBool(p.formats.IsBinary(0)), types.False))
 	}
 	return rows
 }
@@ -97,14 +102,18 @@ func (s *Session) listActivity() (rows [][]types.Value) {
 		if address, ok := other.address.(*net.TCPAddr); ok {
 			host, port = types.NewString(address.IP.String()), types.NewInt(int64(address.Port))
 		}
-		private := []types.Value{host, port, types.NewTimestamp(other.startTime), newOptionalTimestamp(report.transactionStart),
-			newOptionalTimestamp(report.queryStart), newOptionalTimestamp(report.stateChange), types.NewString(report.getState()), types.NewString(report.query)}
+		private := []types.Value{host, port, types.NewTimestamp(other.startTime),
+			newOptionalTimestamp(report.transactionStart),
+			newOptionalTimestamp(report.queryStart), newOptionalTimestamp(report.stateChange),
+			types.NewString(report.getState()), types.NewString(report.query)}
 		if !s.canInspect(other.loginRole.OID) {
 			clear(private)
 			private[len(private)-1] = types.NewString("<insufficient privilege>")
 		}
-		rows = append(rows, append([]types.Value{types.NewInt(int64(other.database.OID)), types.NewString(other.database.Name), types.NewInt(int64(other.pid)),
-			types.NewInt(int64(other.loginRole.OID)), types.NewString(other.loginRole.Name), types.NewString(report.settings.GetText("application_name")),
+		rows = append(rows, append([]types.Value{types.NewInt(int64(other.database.OID)),
+			types.NewString(other.database.Name), types.NewInt(int64(other.pid)),
+			types.NewInt(int64(other.loginRole.OID)), types.NewString(other.loginRole.Name),
+			types.NewString(report.settings.GetText("application_name")),
 			types.NewString("client backend")}, private...))
 	}
 	return rows

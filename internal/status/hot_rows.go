@@ -57,9 +57,10 @@ func (p *Page) listHotRows(ctx context.Context, reports map[kv.NodeID]*nodeRepor
 			continue
 		}
 		row := HotRow{
-			Table: qualifyTableName(catalog, index.Layout.Table),
-			Home:  view.GetRegionName(kv.GetPartition(load.Key).Home),
-			Key:   index.FormatKeyValues(nil, load.Key[kv.IndexPrefixLength:]), RequestsPerSecond: load.RequestsPerSecond,
+			Table:                qualifyTableName(catalog, index.Layout.Table),
+			Home:                 view.GetRegionName(kv.GetPartition(load.Key).Home),
+			Key:                  index.FormatKeyValues(nil, load.Key[kv.IndexPrefixLength:]),
+			RequestsPerSecond:    load.RequestsPerSecond,
 			LocalWritesPerSecond: load.LocalWritesPerSecond, GlobalWritesPerSecond: load.GlobalWritesPerSecond,
 			LockWaitMS: 1000 * load.MeanWaiters / load.RequestsPerSecond,
 		}

@@ -54,5 +54,6 @@ func ServeAsset(response http.ResponseWriter, request *http.Request) {
 func (p *Page) ServeSnapshot(response http.ResponseWriter, request *http.Request, user string) {
 	setSecurityHeaders(response.Header())
 	response.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(response).Encode(p.takeSnapshot(request.Context(), user)) // It fails only if the client has gone.
+	_ = json.NewEncoder(response).Encode(p.takeSnapshot(request.Context(),
+		user)) // It fails only if the client has gone.
 }

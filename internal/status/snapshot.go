@@ -61,7 +61,10 @@ func (p *Page) takeSnapshot(ctx context.Context, user string) *Snapshot {
 	go func() { diagnosed <- p.Health.DiagnoseCluster(ctx) }()
 	host, reports := p.Placement.Host, p.collectReports(ctx)
 	view, offsets := host.GetTopology(), host.Clock.GetOffsets()
-	snapshot := &Snapshot{ServingNode: host.Node, MaxClockOffsetMS: toMilliseconds(host.Clock.ConfiguredMaxOffset()), HotRows: p.listHotRows(ctx, reports, user)}
+	snapshot := &Snapshot{
+		ServingNode: host.Node, MaxClockOffsetMS: toMilliseconds(host.Clock.ConfiguredMaxOffset()),
+		HotRows: p.listHotRows(ctx, reports, user),
+	}
 	diagnosis := <-diagnosed
 	snapshot.Problems = diagnosis.Summarize()
 	regions := view.ListRegions()
@@ -70,7 +73,10 @@ func (p *Page) takeSnapshot(ctx context.Context, user string) *Snapshot {
 		snapshot.Regions = append(snapshot.Regions, Region{name, map[string]float64{}, map[string]float64{}})
 	}
 	for _, member := range view.ListNodes() {
-		node := Node{ID: member.ID, Region: view.GetRegionName(member.Region), Zone: member.Zone, Address: member.Address, State: member.State}
+		node := Node{
+			ID: member.ID, Region: view.GetRegionName(member.Region), Zone: member.Zone, Address: member.Address,
+			State: member.State,
+		}
 		node.IsReady = diagnosis.IsReady(member.ID)
 		if report := reports[member.ID]; report != nil {
 			node.Activity = summarizeActivity(report)

@@ -138,7 +138,8 @@ func (c *cachedIndex) write(key, value []byte, isDelta bool, buffer *[]byte) {
 	case len(value) == 0:
 		if found && covering.countRows() == 0 {
 			c.mergeIfEmptyLocked(covering, c.directory.findCovering(keylist.Position{Key: covering.getEnd()}))
-			c.mergeIfEmptyLocked(c.directory.findCovering(keylist.Position{Key: covering.getStart(), IsBefore: true}), covering)
+			c.mergeIfEmptyLocked(c.directory.findCovering(keylist.Position{Key: covering.getStart(), IsBefore: true}),
+				covering)
 		}
 	case len(key) > maxCachedKeyBytes:
 		c.removeLocked(covering)

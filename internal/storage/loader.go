@@ -65,7 +65,9 @@ func (c *cachedIndex) load(target keylist.Position) (stepCount int) {
 	defer c.releaseGap(gap)
 	engine.pool.prefaultAhead()
 	builder := c.newPageBuilder()
-	iterator, err := c.store.newRowIterator(kv.Span{Start: slices.Concat(c.prefix[:], gap.Start), End: slices.Concat(c.prefix[:], gap.End)})
+	iterator, err := c.store.newRowIterator(kv.Span{
+		Start: slices.Concat(c.prefix[:], gap.Start), End: slices.Concat(c.prefix[:], gap.End),
+	})
 	if err != nil {
 		return 0
 	}
@@ -99,7 +101,8 @@ func (c *cachedIndex) claimGap(target keylist.Position) (gap kv.Span, isClaimed 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	gap = c.directory.findGap(target)
-	if !target.IsAtOrAbove(gap.Start) || target.IsAtOrAbove(gap.End) || slices.ContainsFunc(c.loadingGaps, gap.Overlaps) {
+	if !target.IsAtOrAbove(gap.Start) || target.IsAtOrAbove(gap.End) ||
+		slices.ContainsFunc(c.loadingGaps, gap.Overlaps) {
 		return kv.Span{}, false
 	}
 	gap = kv.Span{Start: bytes.Clone(gap.Start), End: bytes.Clone(gap.End)}

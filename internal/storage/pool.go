@@ -33,7 +33,8 @@ type pagePool struct {
 
 func newPagePool(sizeBytes int) (*pagePool, error) {
 	pageCount := sizeBytes / pageBytes
-	memory, err := unix.Mmap(-1, 0, pageCount*int(unsafe.Sizeof(page{})), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	memory, err := unix.Mmap(-1, 0, pageCount*int(unsafe.Sizeof(page{})), unix.PROT_READ|unix.PROT_WRITE,
+		unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		return nil, fmt.Errorf("allocate a page cache of %d bytes: %w", sizeBytes, err)
 	}

@@ -16,7 +16,8 @@ type TemporaryFile struct {
 
 // allocateTemporaryPath returns an unused path, which the next Open removes.
 func (e *Engine) allocateTemporaryPath(extension string) string {
-	return e.options.FS.PathJoin(e.options.Directory, importDirectory, fmt.Sprintf("%d%s", e.lastSequence.Add(1), extension))
+	return e.options.FS.PathJoin(e.options.Directory, importDirectory,
+		fmt.Sprintf("%d%s", e.lastSequence.Add(1), extension))
 }
 
 // CreateTemporaryFile returns an empty file.

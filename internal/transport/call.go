@@ -62,7 +62,8 @@ func (r Request) TryReply(payload []byte) bool {
 	}
 	c.mutex.Lock()
 	defer c.flushAndUnlock()
-	return len(c.pending) <= maxQueueBytes/2 && c.appendFrameLocked(header{kind: kindReply, method: r.method, callID: r.callID}, payload) == nil
+	return len(c.pending) <= maxQueueBytes/2 &&
+		c.appendFrameLocked(header{kind: kindReply, method: r.method, callID: r.callID}, payload) == nil
 }
 
 // Send sends a one-way message, best effort, without blocking. Its handler must tolerate a late duplicate.
@@ -87,12 +88,16 @@ func (p *peer) sendDirectMessage(class Class, method Method, payload []byte) {
 
 // Start begins a call without blocking. done runs exactly once, possibly before Start returns,
 // and must not block. A call to this node runs its handler on the calling goroutine.
-func (t *Transport) Start(to kv.NodeID, class Class, method Method, payload []byte, done func(reply []byte, err error)) {
+func (t *Transport) Start(
+	to kv.NodeID, class Class, method Method, payload []byte, done func(reply []byte, err error),
+) {
 	t.startCall(to, class, method, payload, done)
 }
 
 // startCall returns the connection and the id under which the call is registered, if it is.
-func (t *Transport) startCall(to kv.NodeID, class Class, method Method, payload []byte, done completion) (*connection, uint64) {
+func (t *Transport) startCall(
+	to kv.NodeID, class Class, method Method, payload []byte, done completion,
+) (*connection, uint64) {
 	if t.isSelf(to) {
 		if err := t.dispatch(method, Request{From: to, Payload: bytes.Clone(payload), complete: done}); err != nil {
 			done(nil, markNotSent(err))
@@ -116,7 +121,9 @@ func (p *peer) startDirectCall(class Class, method Method, payload []byte, done 
 }
 
 // Call makes a call and waits for its reply, for the peer to become unreachable, or for ctx to end.
-func (t *Transport) Call(ctx context.Context, to kv.NodeID, class Class, method Method, payload []byte) ([]byte, error) {
+func (t *Transport) Call(
+	ctx context.Context, to kv.NodeID, class Class, method Method, payload []byte,
+) ([]byte, error) {
 	w := t.waiters.Get().(*waiter)
 	c, callID := t.startCall(to, class, method, payload, w.complete)
 	return t.waitForReply(ctx, w, c, callID)

@@ -69,7 +69,8 @@ func readHandshake(reader io.Reader, message codec.Message) error {
 		return errors.New("the peer does not speak the regionsql node protocol, or only one side uses TLS")
 	}
 	if version := binary.LittleEndian.Uint16(prefix[4:]); version != protocolVersion {
-		return fmt.Errorf("the peer speaks protocol version %d; this binary supports version %d", version, protocolVersion)
+		return fmt.Errorf("the peer speaks protocol version %d; this binary supports version %d",
+			version, protocolVersion)
 	}
 	body := make([]byte, binary.LittleEndian.Uint16(prefix[6:]))
 	if _, err := io.ReadFull(reader, body); err != nil {

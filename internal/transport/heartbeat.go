@@ -136,7 +136,8 @@ func (t *Transport) runHeartbeats() {
 			if p.detector.sinceUse < unusedAfter {
 				usedCount++
 			}
-			if p.offsetSuspect.Swap(false) || !trusted || p.isHeartbeatDue(previousUsedCount) || clock.IsReference(uint32(p.node)) {
+			if p.offsetSuspect.Swap(false) || !trusted || p.isHeartbeatDue(previousUsedCount) ||
+				clock.IsReference(uint32(p.node)) {
 				p.sendHeartbeat()
 			}
 		}
@@ -229,7 +230,8 @@ func (p *peer) isHeartbeatDue(usedPeerCount int) bool {
 	if d.sinceHeartbeat < interval {
 		return false
 	}
-	if d.sinceHeartbeat >= min(max(offsetInterval, time.Duration(usedPeerCount)*sharedHeartbeatInterval), maxOffsetInterval) {
+	if d.sinceHeartbeat >= min(max(offsetInterval, time.Duration(usedPeerCount)*sharedHeartbeatInterval),
+		maxOffsetInterval) {
 		return true
 	}
 	if d.sinceTraffic < interval {
@@ -271,7 +273,9 @@ func (p *peer) measureClock() {
 		p.markReachable()
 		p.recordReply(received.Sub(sent), &reply)
 		p.transport.config.Clock.RecordMeasurement(uint32(p.node),
-			hlc.Measurement{Sent: sent, Received: received, Physical: reply.Physical, Trusted: reply.Trusted, Spread: reply.Spread})
+			hlc.Measurement{
+				Sent: sent, Received: received, Physical: reply.Physical, Trusted: reply.Trusted, Spread: reply.Spread,
+			})
 	})
 }
 

@@ -84,7 +84,11 @@ func Check() error {
 type heapState struct{ usedBytes, limitBytes, forcedCollectionCount uint64 }
 
 func readHeapState() heapState {
-	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/gomemlimit:bytes"}, {Name: "/gc/cycles/forced:gc-cycles"}}
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/gomemlimit:bytes"}, {
+			Name: "/gc/cycles/forced:gc-cycles",
+		},
+	}
 	metrics.Read(samples)
 	usedBytes := samples[0].Value.Uint64() + uint64(reservedBytes.Load())
 	return heapState{usedBytes, samples[1].Value.Uint64(), samples[2].Value.Uint64()}

@@ -95,7 +95,9 @@ func (s *Store) ClearIndex(_ context.Context, prefix []byte) error {
 }
 
 // Forward implements kv.Store. This gateway stands in for a region without a handler.
-func (s *Store) Forward(ctx context.Context, target *kv.ForwardError, _ kv.StatementOptions, encodeRequest func() []byte) ([]byte, error) {
+func (s *Store) Forward(
+	ctx context.Context, target *kv.ForwardError, _ kv.StatementOptions, encodeRequest func() []byte,
+) ([]byte, error) {
 	s.Forwards.Add(1)
 	handler := s.getHandler(kv.GetPartition(target.Key).Home)
 	if handler == nil {

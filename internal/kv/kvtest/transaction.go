@@ -111,7 +111,9 @@ func (t *transaction) recordRead(span kv.Span, options kv.ReadOptions) {
 	}
 	t.stats.Regions |= 1 << t.store.region
 	if !options.IsUntracked {
-		t.reads = append(t.reads, read{kv.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)}, options.Columns})
+		t.reads = append(t.reads, read{
+			kv.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)}, options.Columns,
+		})
 	}
 }
 
@@ -209,7 +211,8 @@ func (t *transaction) readKeys(ctx context.Context, keys [][]byte, options kv.Re
 
 func (t *transaction) GetSchemaVersion(ctx context.Context) (int64, error) {
 	var rows [1]kv.Row
-	err := t.readKeys(ctx, [][]byte{kv.SchemaVersionKey}, kv.ReadOptions{Columns: kv.AllColumns, SeeStatementWrites: true}, rows[:])
+	err := t.readKeys(ctx, [][]byte{kv.SchemaVersionKey},
+		kv.ReadOptions{Columns: kv.AllColumns, SeeStatementWrites: true}, rows[:])
 	version, _ := rows[0].GetInt(1)
 	return version, err
 }
@@ -274,7 +277,8 @@ func (t *transaction) bufferWrite(key []byte, row kv.Row) error {
 		return pgerror.New(pgerrcode.InternalError, "write in a ReadOnly transaction")
 	}
 	if len(key) > kv.MaxKeyBytes || len(row) > kv.MaxRowBytes {
-		return pgerror.New(pgerrcode.ProgramLimitExceeded, "key of %d bytes or row of %d bytes is too large", len(key), len(row))
+		return pgerror.New(pgerrcode.ProgramLimitExceeded, "key of %d bytes or row of %d bytes is too large",
+			len(key), len(row))
 	}
 	write := kv.Pair{Key: bytes.Clone(key), Row: bytes.Clone(row)}
 	applyWrites(t.getView(true), write)
@@ -353,7 +357,9 @@ func (*transaction) QueueAdd(*kv.Escrow) {}
 
 // PrefersEscrow does not tell deltas from other writes, since Add can follow any.
 func (t *transaction) PrefersEscrow(key []byte, hasIncrement bool) bool {
-	return hasIncrement || slices.ContainsFunc(t.writes, func(write kv.Pair) bool { return bytes.Equal(write.Key, key) })
+	return hasIncrement || slices.ContainsFunc(t.writes, func(write kv.Pair) bool {
+		return bytes.Equal(write.Key, key)
+	})
 }
 
 func (t *transaction) Savepoint() kv.Savepoint { return kv.Savepoint(len(t.writes)) }

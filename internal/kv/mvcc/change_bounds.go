@@ -12,7 +12,9 @@ import (
 func (t *Table) AppendChangeBounds(
 	bounds []kv.ChangeBound, key []byte, columns kv.ColumnSet, after, through hlc.Timestamp,
 ) ([]kv.ChangeBound, bool) {
-	isRelevant := func(v version) bool { return v.timestamp > after && v.timestamp <= through && v.changed&columns != 0 }
+	isRelevant := func(v version) bool {
+		return v.timestamp > after && v.timestamp <= through && v.changed&columns != 0
+	}
 	if slices.ContainsFunc(t.overlays, func(o *overlay) bool { return isRelevant(o.version) && o.span.Contains(key) }) {
 		return nil, false
 	}

@@ -258,7 +258,9 @@ func GetConditionColumns(conditions []kv.Condition) kv.ColumnSet {
 // for each list of terms.
 func AddConditions(conditions, added []kv.Condition) []kv.Condition {
 	for _, condition := range added {
-		index := slices.IndexFunc(conditions, func(known kv.Condition) bool { return slices.Equal(known.Terms, condition.Terms) })
+		index := slices.IndexFunc(conditions, func(known kv.Condition) bool {
+			return slices.Equal(known.Terms, condition.Terms)
+		})
 		if index < 0 {
 			conditions = append(conditions, condition)
 		} else {

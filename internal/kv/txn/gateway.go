@@ -90,7 +90,8 @@ func (g *Gateway) EnsurePartitions(ctx context.Context, partitions []kv.Partitio
 // ClearIndex implements kv.Store.
 func (g *Gateway) ClearIndex(ctx context.Context, prefix []byte) error {
 	partition := kv.GetPartition(prefix)
-	ctx, cancel := context.WithTimeoutCause(ctx, router.DefaultUnavailableTimeout, g.router.NewUnavailableError(partition.Home))
+	ctx, cancel := context.WithTimeoutCause(ctx, router.DefaultUnavailableTimeout,
+		g.router.NewUnavailableError(partition.Home))
 	defer cancel()
 	var clears errgroup.Group
 	for _, group := range g.host.GetTopology().ListGroups() {
@@ -144,7 +145,9 @@ func (g *Gateway) Forward(
 	c := &forwardCall{router: g.router, key: target.Key, encodeStatement: encodeRequest}
 	c.Home, c.Builder = kv.GetPartition(target.Key).Home, c
 	options.LockTimeout = 0 // The receiver enforces it.
-	err := g.router.RunCall(ctx, &c.call, options, router.CallOptions{WaitsForLocks: true, Retry: router.RetryIfRefused})
+	err := g.router.RunCall(ctx, &c.call, options, router.CallOptions{
+		WaitsForLocks: true, Retry: router.RetryIfRefused,
+	})
 	if c.Response == nil || c.IsUnanswered() {
 		return nil, g.router.NewUnknownOutcomeError(c.Home)
 	}

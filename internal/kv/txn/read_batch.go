@@ -51,7 +51,8 @@ func (b *readBatch) release() {
 // findCall returns the call that takes the next item of group, whose keys start like key.
 func (b *readBatch) findCall(group kv.GroupID, key []byte) *readCall {
 	for _, c := range b.calls {
-		if c.Group == group && len(c.read.Keys)+len(c.read.Cursors)+len(c.read.Checks) < maxItemsPerRequest>>(3*b.divisionCount) {
+		if c.Group == group &&
+			len(c.read.Keys)+len(c.read.Cursors)+len(c.read.Checks) < maxItemsPerRequest>>(3*b.divisionCount) {
 			return c
 		}
 	}

@@ -46,7 +46,8 @@ func (s *spilledWrites) storeEntry(entry *spilledEntry) {
 	}
 	index.block, index.lastKey = codec.Append(index.block, entry), entry.write.Key
 	if len(index.block) >= spillBlockBytes {
-		s.err = cmp.Or(s.err, s.scratch.Append(binary.BigEndian.AppendUint64(index.getBlockPrefix(), index.blockCount), index.block))
+		s.err = cmp.Or(s.err,
+			s.scratch.Append(binary.BigEndian.AppendUint64(index.getBlockPrefix(), index.blockCount), index.block))
 		index.block, index.blockCount = index.block[:0], index.blockCount+1
 	}
 }
@@ -91,7 +92,9 @@ func (s *spilledWrites) listFinal(yield func(*bufferedWrite) bool) {
 					return
 				}
 			}
-		} else if !s.visitBlocks(index, func(entry *spilledEntry) bool { return yield(&bufferedWrite{Write: entry.write, previous: -1}) }) {
+		} else if !s.visitBlocks(index, func(entry *spilledEntry) bool {
+			return yield(&bufferedWrite{Write: entry.write, previous: -1})
+		}) {
 			return
 		}
 	}

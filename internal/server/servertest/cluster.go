@@ -100,7 +100,9 @@ func StartUninitialized(t testing.TB, options Options) *Cluster {
 	options.RoundTrip = cmp.Or(options.RoundTrip, 80*time.Millisecond)
 	options.LocalRoundTrip = cmp.Or(options.LocalRoundTrip, time.Millisecond)
 	options.MaxClockOffset = cmp.Or(options.MaxClockOffset, server.DefaultMaxClockOffset)
-	c := &Cluster{Options: options, Network: memnet.New(options.Seed), t: t, random: rand.New(rand.NewPCG(options.Seed, 0))}
+	c := &Cluster{
+		Options: options, Network: memnet.New(options.Seed), t: t, random: rand.New(rand.NewPCG(options.Seed, 0)),
+	}
 	t.Cleanup(func() { c.Kill(c.ListNodes()...) })
 	for _, region := range options.Regions {
 		for range options.NodesPerRegion {
@@ -112,7 +114,9 @@ func StartUninitialized(t testing.TB, options Options) *Cluster {
 
 // GetInitConfig returns the configuration that Start initializes the cluster with.
 func (c *Cluster) GetInitConfig() server.InitConfig {
-	return server.InitConfig{Addresses: c.listAddresses(), RootPassword: RootPassword, Network: c.Network.Host(ClientHost)}
+	return server.InitConfig{
+		Addresses: c.listAddresses(), RootPassword: RootPassword, Network: c.Network.Host(ClientHost),
+	}
 }
 
 // GetHost returns the memnet host of a node.
@@ -194,7 +198,8 @@ func (c *Cluster) buildConfig(id kv.NodeID) server.Config {
 	config.Clock.SetSkew(node.skew)
 	var level slog.Level
 	if level.UnmarshalText([]byte(os.Getenv("REGIONSQL_TEST_LOG"))) == nil {
-		config.Logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: level})).With("host", host)
+		config.Logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: level})).With("host",
+			host)
 	}
 	if c.Configure != nil {
 		c.Configure(id, &config)
@@ -244,7 +249,8 @@ func (c *Cluster) TryConnectAs(ctx context.Context, id kv.NodeID, user, password
 }
 
 func (c *Cluster) buildClientConfig(id kv.NodeID, user, password string) (*pgx.ConnConfig, error) {
-	config, err := pgx.ParseConfig(fmt.Sprintf("postgres://%s:%s@%s:5432/defaultdb?sslmode=disable", user, password, GetHost(id)))
+	config, err := pgx.ParseConfig(fmt.Sprintf("postgres://%s:%s@%s:5432/defaultdb?sslmode=disable",
+		user, password, GetHost(id)))
 	if err != nil {
 		return nil, err
 	}

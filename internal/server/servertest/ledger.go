@@ -64,13 +64,16 @@ func (c *Cluster) StartLedger() *Ledger {
 	c.t.Helper()
 	l, connection := &Ledger{cluster: c, outcomes: map[int64]bool{}}, c.Connect(1)
 	Execute(c.t, connection, ledgerSchema)
-	Execute(c.t, connection, "INSERT INTO accounts SELECT r, i, $3 FROM unnest($1::text[]) r, generate_series(0, $2::int) i",
+	Execute(c.t, connection,
+		"INSERT INTO accounts SELECT r, i, $3 FROM unnest($1::text[]) r, generate_series(0, $2::int) i",
 		c.Regions, AccountCount-1, initialBalance)
 	var clients []*ledgerClient
 	for _, id := range c.ListNodes() {
 		region := c.nodes[id-1].region
 		Execute(c.t, connection, "INSERT INTO markers VALUES ($1, 0, $2)", region, int(id))
-		clients = append(clients, &ledgerClient{Ledger: l, node: id, region: region, random: rand.New(rand.NewPCG(c.Seed, uint64(id)))})
+		clients = append(clients, &ledgerClient{
+			Ledger: l, node: id, region: region, random: rand.New(rand.NewPCG(c.Seed, uint64(id))),
+		})
 	}
 	l.startTime = time.Now()
 	for _, client := range clients {
@@ -102,8 +105,10 @@ func (l *Ledger) StopAndCheck(nodes ...kv.NodeID) LedgerStats {
 		connection := l.cluster.Connect(node)
 		WaitUntilTrue(t, connection, requestTimeout, "SELECT count(*) > 0 FROM accounts")
 		WaitUntilTrue(t, connection, 0, `SELECT bool_and(a.balance = $1 + coalesce(e.total, 0)) FROM accounts a
-			LEFT JOIN (SELECT region, id, sum(amount) AS total FROM entries GROUP BY 1, 2) e USING (region, id)`, initialBalance)
-		WaitUntilTrue(t, connection, 0, "SELECT count(*) = count(DISTINCT client) AND count(*) = max(client) FROM markers")
+			LEFT JOIN (SELECT region, id, sum(amount) AS total FROM entries GROUP BY 1, 2) e USING (region, id)`,
+			initialBalance)
+		WaitUntilTrue(t, connection, 0,
+			"SELECT count(*) = count(DISTINCT client) AND count(*) = max(client) FROM markers")
 		stored := QueryValue[[]int64](t, connection, "SELECT array_agg(transfer ORDER BY transfer) FROM entries")
 		for transfer, isCommitted := range l.outcomes {
 			if _, isStored := slices.BinarySearch(stored, transfer); isStored != isCommitted {
@@ -176,7 +181,8 @@ func (c *ledgerClient) checkSnapshot(ctx context.Context) error {
 		(SELECT count(*) - max(client) FROM markers)`).Scan(&total, &entryCount, &extraMarkerCount)
 	if expected := len(c.cluster.Regions) * AccountCount * initialBalance; err == nil &&
 		(total != expected || entryCount < minEntryCount || entryCount%2 != 0 || extraMarkerCount != 0) {
-		c.cluster.t.Errorf("node %d%s read a total of %d (expected %d), %d entries (at least %d, even) and %d extra markers",
+		c.cluster.t.Errorf(
+			"node %d%s read a total of %d (expected %d), %d entries (at least %d, even) and %d extra markers",
 			c.node, hint, total, expected, entryCount, minEntryCount, extraMarkerCount)
 	}
 	return err
@@ -189,7 +195,9 @@ func (c *ledgerClient) runTransfer(ctx context.Context) error {
 	if c.random.IntN(4) == 0 {
 		sourceRegion = c.cluster.Regions[c.random.IntN(len(c.cluster.Regions))]
 	}
-	err := pgx.BeginFunc(ctx, c.connection, func(tx pgx.Tx) error { return c.writeTransfer(ctx, tx, transfer, sourceRegion) })
+	err := pgx.BeginFunc(ctx, c.connection, func(tx pgx.Tx) error {
+		return c.writeTransfer(ctx, tx, transfer, sourceRegion)
+	})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch code := GetSQLState(err); {
@@ -209,7 +217,8 @@ func (c *ledgerClient) runTransfer(ctx context.Context) error {
 
 func (c *ledgerClient) writeTransfer(ctx context.Context, tx pgx.Tx, transfer int64, sourceRegion string) error {
 	source, target, amount := c.random.IntN(AccountCount), c.random.IntN(AccountCount), 1+c.random.IntN(3)
-	tag, err := tx.Exec(ctx, "UPDATE accounts SET balance = balance - $3 WHERE region = $1 AND id = $2 AND balance >= $3",
+	tag, err := tx.Exec(ctx,
+		"UPDATE accounts SET balance = balance - $3 WHERE region = $1 AND id = $2 AND balance >= $3",
 		sourceRegion, source, amount)
 	if err != nil {
 		return err
@@ -218,8 +227,10 @@ func (c *ledgerClient) writeTransfer(ctx context.Context, tx pgx.Tx, transfer in
 	}
 	var batch pgx.Batch
 	batch.Queue("UPDATE accounts SET balance = balance + $3 WHERE region = $1 AND id = $2", c.region, target, amount)
-	batch.Queue("INSERT INTO entries VALUES ($1, $2, $5, -$6::int), ($3, $4, $5, $6)", sourceRegion, source, c.region, target, transfer, amount)
-	batch.Queue(fmt.Sprintf("DELETE FROM markers WHERE region = $1 AND id = ANY($2) AND client = %d", c.node), c.region, accountIDs[:])
+	batch.Queue("INSERT INTO entries VALUES ($1, $2, $5, -$6::int), ($3, $4, $5, $6)", sourceRegion, source, c.region,
+		target, transfer, amount)
+	batch.Queue(fmt.Sprintf("DELETE FROM markers WHERE region = $1 AND id = ANY($2) AND client = %d", c.node),
+		c.region, accountIDs[:])
 	batch.Queue("INSERT INTO markers VALUES ($1, $2, $3)", c.region, target, int(c.node))
 	return tx.SendBatch(ctx, &batch).Close()
 }

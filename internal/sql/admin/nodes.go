@@ -22,8 +22,9 @@ import (
 )
 
 func init() {
-	pgcatalog.Register("regionsql.nodes", "node_id int4, region text, zone text, address text, state text, is_live bool, "+
-		"replica_count int4, leader_count int4, disk_bytes int8, uptime_seconds int8", listNodes)
+	pgcatalog.Register("regionsql.nodes",
+		"node_id int4, region text, zone text, address text, state text, is_live bool, "+
+			"replica_count int4, leader_count int4, disk_bytes int8, uptime_seconds int8", listNodes)
 	pgcatalog.Register("regionsql.replicas", "group_id int4, home_region text, node_id int4, region text, role text, "+
 		"leader_node_id int4, voters _int4, applied_index int8, closed_timestamp_lag_ms float8, disk_bytes int8, "+
 		"request_count int8, pending_count int4, lock_count int4", listReplicas)
@@ -108,9 +109,11 @@ func listReplicas(c *exec.Context) (rows [][]types.Value, err error) {
 			}
 			rows = append(rows, []types.Value{
 				newInteger(group.ID), types.NewString(view.GetRegionName(group.Partition.Home)),
-				newNodeID(id), types.NewString(view.GetRegionName(view.Nodes[id].Region)), types.NewString(string(replica.Role)),
+				newNodeID(id), types.NewString(view.GetRegionName(view.Nodes[id].Region)),
+				types.NewString(string(replica.Role)),
 				newNodeID(replica.Leader), newNodeList(replica.Voters), newInteger(replica.AppliedIndex), lag,
-				newInteger(replica.DiskBytes), newInteger(replica.RequestCount), newInteger(replica.PendingCount), newInteger(replica.LockCount),
+				newInteger(replica.DiskBytes), newInteger(replica.RequestCount), newInteger(replica.PendingCount),
+				newInteger(replica.LockCount),
 			})
 		}
 	}
@@ -147,7 +150,8 @@ func newStateSetter(state topology.NodeState) builtin.EvalFunc {
 		case id <= 0:
 			return types.Null, pgerror.New(pgerrcode.InvalidParameterValue, "node id %d is not positive", id)
 		case kv.NodeID(id) == controller.Host.Node:
-			return types.Null, pgerror.New(pgerrcode.ObjectInUse, "this connection is to node %d; connect to another node", id)
+			return types.Null, pgerror.New(pgerrcode.ObjectInUse,
+				"this connection is to node %d; connect to another node", id)
 		}
 		isForced := len(arguments) > 1 && arguments[1].Bool()
 		if state == topology.Draining && !isForced {

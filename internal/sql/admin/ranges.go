@@ -43,7 +43,9 @@ func listRanges(c *exec.Context) (rows [][]types.Value, err error) {
 	return rows, nil
 }
 
-func appendRangeRows(rows [][]types.Value, c *builtin.Context, reports placement.Reports, index *table.Index, home kv.RegionID) ([][]types.Value, error) {
+func appendRangeRows(
+	rows [][]types.Value, c *builtin.Context, reports placement.Reports, index *table.Index, home kv.RegionID,
+) ([][]types.Value, error) {
 	controller, relation := getController(c), index.Layout.Table
 	ranges, err := controller.ListRanges(c.Ctx, kv.AppendRoutingKey(nil, index.AppendPrefix(nil, home)))
 	view, leaders := controller.Registry.Get(), map[kv.GroupID]kv.NodeID{}
@@ -56,10 +58,13 @@ func appendRangeRows(rows [][]types.Value, c *builtin.Context, reports placement
 			target = newInteger(move.Target)
 		}
 		rows = append(rows, []types.Value{
-			types.NewString(getResolver(c).Catalog.GetNamespace(relation.Namespace).Name), types.NewString(relation.Name),
+			types.NewString(getResolver(c).Catalog.GetNamespace(relation.Namespace).Name),
+			types.NewString(relation.Name),
 			types.NewString(index.Name), types.NewString(view.GetRegionName(home)),
-			formatBound(c, index, listed.Span.Start), formatBound(c, index, listed.Span.End), types.NewBool(listed.IsManual()),
-			newInteger(group.ID), newNodeID(leaders[group.ID]), newNodeList(group.Voters), newNodeList(group.ReadReplicas), target,
+			formatBound(c, index, listed.Span.Start), formatBound(c, index, listed.Span.End),
+			types.NewBool(listed.IsManual()),
+			newInteger(group.ID), newNodeID(leaders[group.ID]), newNodeList(group.Voters),
+			newNodeList(group.ReadReplicas), target,
 		})
 	}
 	return rows, err
@@ -120,7 +125,8 @@ func buildRoutingKey(c *builtin.Context, arguments []types.Value) ([]byte, error
 		values = values[1:]
 	}
 	if len(values) > len(primary.KeyColumns) {
-		return nil, pgerror.New(pgerrcode.InvalidParameterValue, `too many values for the primary key of table "%s"`, relation.Name)
+		return nil, pgerror.New(pgerrcode.InvalidParameterValue, `too many values for the primary key of table "%s"`,
+			relation.Name)
 	}
 	routingKey := kv.AppendRoutingKey(nil, primary.AppendPrefix(nil, home))
 	for i, column := range primary.KeyColumns[:len(values)] {

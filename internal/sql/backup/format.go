@@ -109,7 +109,8 @@ func newFrameWriter(output io.Writer) *frameWriter {
 
 func (w *frameWriter) writeFrame(kind frameKind, payload []byte) error {
 	if len(payload) > maxPayloadBytes {
-		return pgerror.New(pgerrcode.ProgramLimitExceeded, "a backup frame of %d bytes exceeds the limit of %d", len(payload), maxPayloadBytes)
+		return pgerror.New(pgerrcode.ProgramLimitExceeded, "a backup frame of %d bytes exceeds the limit of %d",
+			len(payload), maxPayloadBytes)
 	}
 	compressed := s2.Encode(nil, payload)
 	frame := binary.BigEndian.AppendUint32(append(w.buffer, byte(kind)), uint32(len(compressed)))
@@ -156,14 +157,16 @@ func (r *reader) readHeader() error {
 		return pgerror.New(pgerrcode.BadCopyFileFormat, "the input is not a regionsql backup")
 	}
 	if version := binary.BigEndian.Uint32(header[len(magic):]); version != formatVersion {
-		return pgerror.New(pgerrcode.BadCopyFileFormat, "the backup has format version %d; this release reads version %d", version, formatVersion)
+		return pgerror.New(pgerrcode.BadCopyFileFormat,
+			"the backup has format version %d; this release reads version %d", version, formatVersion)
 	}
 	r.checksum.Write(header)
 	return nil
 }
 
 func (r *reader) newCorruptionError(format string, arguments ...any) error {
-	return pgerror.New(pgerrcode.BadCopyFileFormat, "the backup is corrupt before byte %d: %s", r.offset, fmt.Sprintf(format, arguments...))
+	return pgerror.New(pgerrcode.BadCopyFileFormat, "the backup is corrupt before byte %d: %s",
+		r.offset, fmt.Sprintf(format, arguments...))
 }
 
 func (r *reader) readBytes(length int) ([]byte, error) {
@@ -171,7 +174,8 @@ func (r *reader) readBytes(length int) ([]byte, error) {
 	count, err := io.ReadFull(r.input, data)
 	r.offset += int64(count)
 	if err == io.EOF || err == io.ErrUnexpectedEOF {
-		return nil, pgerror.New(pgerrcode.BadCopyFileFormat, "the backup is truncated: it ends after %d bytes, before its end frame", r.offset)
+		return nil, pgerror.New(pgerrcode.BadCopyFileFormat,
+			"the backup is truncated: it ends after %d bytes, before its end frame", r.offset)
 	}
 	return data, err
 }

@@ -92,7 +92,9 @@ func checkRegions(backupRegions, clusterRegions []string) error {
 }
 
 // editEmptyCatalog commits edit if the cluster has only the objects that it was initialized with.
-func (r *restore) editEmptyCatalog(ctx context.Context, edit func(context.Context, kv.Txn, *schema.Editor) error) error {
+func (r *restore) editEmptyCatalog(
+	ctx context.Context, edit func(context.Context, kv.Txn, *schema.Editor) error,
+) error {
 	return kv.RunTransaction(ctx, r.store.NewSession(), kv.TxnOptions{}, func(txn kv.Txn) error {
 		catalog, err := r.catalogs.LockCatalog(ctx, txn)
 		if err != nil {
@@ -101,7 +103,8 @@ func (r *restore) editEmptyCatalog(ctx context.Context, edit func(context.Contex
 		for _, descriptor := range catalog.ListDescriptors() {
 			if object := descriptor.GetObject(); object.OID >= schema.FirstUserOID {
 				return pgerror.New(pgerrcode.ObjectNotInPrerequisiteState,
-					`a restore needs an empty cluster, but this one has a role, database, schema or relation "%s"`, object.Name)
+					`a restore needs an empty cluster, but this one has a role, database, schema or relation "%s"`,
+					object.Name)
 			}
 		}
 		editor := catalog.Edit()

@@ -9,7 +9,8 @@ import (
 	"regionsql/internal/sql/types"
 )
 
-const orderedTypes = integerTypes + " float4 float8 numeric text bpchar date time timestamp timestamptz interval oid anyarray"
+const orderedTypes = integerTypes +
+	" float4 float8 numeric text bpchar date time timestamp timestamptz interval oid anyarray"
 
 func init() {
 	newCount := func() Accumulator { return new(countAccumulator) }
@@ -33,12 +34,15 @@ func init() {
 		defineFold("bit_xor"+signature, adaptBinary(func(a, b int64) int64 { return a ^ b }), nil)
 	}
 	defineSums()
-	defineCollection("array_agg(anynonarray) anyarray nonstrict", func(_ *Context, _ []types.Type, values []Value) (Value, error) {
-		return types.NewArray(values), nil
-	})
+	defineCollection("array_agg(anynonarray) anyarray nonstrict",
+		func(_ *Context, _ []types.Type, values []Value) (Value, error) {
+			return types.NewArray(values), nil
+		})
 	defineCollection("array_agg(anyarray) anyarray nonstrict", aggregateArrays)
 	for _, signature := range expandSignature("string_agg(T, T) T nonstrict", "text bytea") {
-		Declare(signature, Function{RetainsInput: true, NewAccumulator: func() Accumulator { return new(stringAccumulator) }})
+		Declare(signature, Function{
+			RetainsInput: true, NewAccumulator: func() Accumulator { return new(stringAccumulator) },
+		})
 	}
 }
 
@@ -79,7 +83,9 @@ func checkAccumulatedArray(array, first Value) error {
 func defineSums() {
 	toNumeric := func(sum Value, _ int64) (Value, error) { return convertToNumeric(types.Int8, sum), nil }
 	for _, signature := range expandSignature("sum(T) int8", "int2 int4") {
-		defineFold(signature, addExactly, func(sum Value, _ int64) (Value, error) { return convertToInteger(types.Int8, sum) })
+		defineFold(signature, addExactly, func(sum Value, _ int64) (Value, error) {
+			return convertToInteger(types.Int8, sum)
+		})
 	}
 	defineFold("sum(int8) numeric", addExactly, toNumeric)
 	defineFold("sum(numeric) numeric", addExactly, nil)
@@ -184,7 +190,9 @@ func defineCollection(signature string, finish typedFunc) { Declare(signature, n
 
 func newCollection(finish typedFunc) Function {
 	return Function{Kind: AggregateKind, RetainsInput: true, Specialize: func(f *Function) error {
-		f.NewAccumulator = func() Accumulator { return &collectionAccumulator{argumentTypes: f.Arguments, finish: finish} }
+		f.NewAccumulator = func() Accumulator {
+			return &collectionAccumulator{argumentTypes: f.Arguments, finish: finish}
+		}
 		return nil
 	}}
 }

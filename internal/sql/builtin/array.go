@@ -18,13 +18,18 @@ func init() {
 		{"array_append", "(anycompatiblearray, anycompatible)", adaptCheckedBinary(func(array, v Value) (Value, error) {
 			return insertElement(array, len(getElements(array)), v)
 		})},
-		{"array_prepend", "(anycompatible, anycompatiblearray)", adaptCheckedBinary(func(v, array Value) (Value, error) { return insertElement(array, 0, v) })},
+		{
+			"array_prepend", "(anycompatible, anycompatiblearray)",
+			adaptCheckedBinary(func(v, array Value) (Value, error) { return insertElement(array, 0, v) }),
+		},
 		{"array_cat", "(anycompatiblearray, anycompatiblearray)", adaptCheckedBinary(concatenateArrays)},
 	} {
 		defineBinary(function.name+function.arguments+" anycompatiblearray nonstrict", function.binary)
 		defineOperator("||"+function.arguments+" anycompatiblearray nonstrict", function.binary)
 	}
-	contains := adaptBinary(func(outer, inner Value) bool { return countContained(outer, inner) == len(getElements(inner)) })
+	contains := adaptBinary(func(outer, inner Value) bool {
+		return countContained(outer, inner) == len(getElements(inner))
+	})
 	overlaps := adaptBinary(func(outer, inner Value) bool { return countContained(outer, inner) > 0 })
 	for name, test := range map[string]BinaryFunc{"@>": contains, "<@": swapArguments(contains), "&&": overlaps} {
 		declareIn(operators, name+"(anyarray, anyarray) bool", Function{Binary: test, Specialize: requireOrdering})
@@ -33,18 +38,22 @@ func init() {
 	defineArraySearchFunctions()
 
 	arrayToString := func(c *Context, argumentTypes []types.Type, arguments []Value) (Value, error) {
-		joined, err := joinValues(c, []types.Type{argumentTypes[0].Element()}, getElements(arguments[0]), arguments[1].Text(), getOptional(arguments, 2, types.Null))
+		joined, err := joinValues(c, []types.Type{argumentTypes[0].Element()}, getElements(arguments[0]),
+			arguments[1].Text(), getOptional(arguments, 2, types.Null))
 		return nullUnless(countNulls(arguments[:2]) == 0, joined), err
 	}
 	for _, optional := range []string{"", ", text"} {
 		defineTyped("array_to_string(anyarray, text"+optional+") text stable nonstrict", arrayToString)
 		DefineSet("string_to_table(text, text"+optional+") text nonstrict", splitToValues)
-		Define("string_to_array(text, text"+optional+") text[] nonstrict", func(c *Context, arguments []Value) (Value, error) {
-			elements, err := splitToValues(c, arguments)
-			return nullUnless(!arguments[0].IsNull(), types.NewArray(elements)), err
-		})
+		Define("string_to_array(text, text"+optional+") text[] nonstrict",
+			func(c *Context, arguments []Value) (Value, error) {
+				elements, err := splitToValues(c, arguments)
+				return nullUnless(!arguments[0].IsNull(), types.NewArray(elements)), err
+			})
 	}
-	DefineSet("unnest(anyarray) anyelement", func(_ *Context, arguments []Value) ([]Value, error) { return getElements(arguments[0]), nil })
+	DefineSet("unnest(anyarray) anyelement", func(_ *Context, arguments []Value) ([]Value, error) {
+		return getElements(arguments[0]), nil
+	})
 }
 
 func defineArrayShapeFunctions() {

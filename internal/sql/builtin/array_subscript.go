@@ -22,7 +22,8 @@ func BuildArray(elements []Value, areArrays bool) (Value, error) {
 	var flattened []Value
 	for _, array := range elements {
 		if array.IsNull() || !slices.Equal(array.Array().Dimensions, elements[0].Array().Dimensions) {
-			return types.Null, pgerror.New(pgerrcode.ArraySubscriptError, "multidimensional arrays must have array expressions with matching dimensions")
+			return types.Null, pgerror.New(pgerrcode.ArraySubscriptError,
+				"multidimensional arrays must have array expressions with matching dimensions")
 		}
 		flattened = append(flattened, getElements(array)...)
 		if err := types.CheckArrayLength(len(flattened)); err != nil {
@@ -64,7 +65,8 @@ func SetElement(array Value, subscripts []Value, element Value) (Value, error) {
 		return types.NewShapedArray(elements, array.Array().Dimensions), nil
 	}
 	if countNulls(subscripts) > 0 {
-		return types.Null, pgerror.New(pgerrcode.NullValueNotAllowedDataException, "array subscript in assignment must not be null")
+		return types.Null, pgerror.New(pgerrcode.NullValueNotAllowedDataException,
+			"array subscript in assignment must not be null")
 	}
 	if len(subscripts) != 1 || getDimension(array, 2).Length > 0 {
 		return types.Null, pgerror.New(pgerrcode.ArraySubscriptError, "array subscript out of range")

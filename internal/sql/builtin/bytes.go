@@ -24,10 +24,12 @@ func init() {
 	getLength := func(data string) int { return len(data) }
 	defineOperator("||(bytea, bytea) bytea", concatenateStrings)
 	Define("length(bytea) int4", adaptUnary(getLength))
-	defineSubstringFunctions("bytea", func(data string, count int) int { return min(max(count, 0), len(data)) }, getLength)
+	defineSubstringFunctions("bytea", func(data string, count int) int { return min(max(count, 0), len(data)) },
+		getLength)
 	defineBinary("get_byte(bytea, int4) int4", adaptCheckedBinary(func(data string, index int) (int, error) {
 		if index < 0 || index >= len(data) {
-			return 0, pgerror.New(pgerrcode.ArraySubscriptError, "index %d out of valid range, 0..%d", index, len(data)-1)
+			return 0, pgerror.New(pgerrcode.ArraySubscriptError, "index %d out of valid range, 0..%d",
+				index, len(data)-1)
 		}
 		return int(data[index]), nil
 	}))
@@ -50,7 +52,9 @@ func init() {
 			return digest.Sum(nil)
 		}))
 	}
-	Define("gen_random_uuid uuidv4 uuid_generate_v4() uuid volatile", func(*Context, []Value) (Value, error) { return generateUUID(4), nil })
+	Define("gen_random_uuid uuidv4 uuid_generate_v4() uuid volatile", func(*Context, []Value) (Value, error) {
+		return generateUUID(4), nil
+	})
 	Define("uuidv7() uuid volatile", func(*Context, []Value) (Value, error) { return generateUUID(7), nil })
 }
 

@@ -103,11 +103,17 @@ var specialCasts = map[[2]types.OID]struct {
 	context CastContext
 	convert func(Value) (Value, error)
 }{
-	{types.Int4OID, types.BoolOID}:  {Explicit, func(v Value) (Value, error) { return types.NewBool(v.Bool()), nil }},
-	{types.BoolOID, types.Int4OID}:  {Explicit, func(v Value) (Value, error) { return v, nil }},
-	{types.JSONOID, types.JSONBOID}: {Assignment, func(v Value) (Value, error) { return types.ParseText(nil, types.JSONB, v.Text()) }},
-	{types.JSONBOID, types.JSONOID}: {Assignment, func(v Value) (Value, error) { return types.NewString(v.Text()), nil }},
-	{types.CharOID, types.Int4OID}:  {Explicit, func(v Value) (Value, error) { return types.NewInt(int64(int8((v.Text() + "\x00")[0]))), nil }},
+	{types.Int4OID, types.BoolOID}: {Explicit, func(v Value) (Value, error) { return types.NewBool(v.Bool()), nil }},
+	{types.BoolOID, types.Int4OID}: {Explicit, func(v Value) (Value, error) { return v, nil }},
+	{types.JSONOID, types.JSONBOID}: {
+		Assignment, func(v Value) (Value, error) { return types.ParseText(nil, types.JSONB, v.Text()) },
+	},
+	{types.JSONBOID, types.JSONOID}: {
+		Assignment, func(v Value) (Value, error) { return types.NewString(v.Text()), nil },
+	},
+	{types.CharOID, types.Int4OID}: {
+		Explicit, func(v Value) (Value, error) { return types.NewInt(int64(int8((v.Text() + "\x00")[0]))), nil },
+	},
 	{types.Int4OID, types.CharOID}: {Explicit, func(v Value) (Value, error) {
 		_, err := checkInteger(types.Char, v.Int(), true)
 		return types.NewChar(byte(v.Int())), err
@@ -115,7 +121,9 @@ var specialCasts = map[[2]types.OID]struct {
 	{types.TimeOID, types.IntervalOID}: {Implicit, func(v Value) (Value, error) {
 		return types.NewInterval(types.Duration{Microseconds: v.Int()}), nil
 	}},
-	{types.IntervalOID, types.TimeOID}: {Assignment, func(v Value) (Value, error) { return types.NewInt(addToTime(0, v.Interval())), nil }},
+	{types.IntervalOID, types.TimeOID}: {
+		Assignment, func(v Value) (Value, error) { return types.NewInt(addToTime(0, v.Interval())), nil },
+	},
 }
 
 // getFormatVolatility reports whether the text format of t depends on the session.
@@ -136,7 +144,10 @@ func newInputCast(to types.Type) Cast {
 	if !to.Is(types.Interval) { // An interval's modifier decides the unit of a bare number.
 		to = to.Base()
 	}
-	return Cast{func(c *Context, v Value) (Value, error) { return types.ParseText(&c.Env, to, v.Text()) }, getFormatVolatility(to)}
+	return Cast{
+		func(c *Context, v Value) (Value, error) { return types.ParseText(&c.Env, to, v.Text()) },
+		getFormatVolatility(to),
+	}
 }
 
 // newTextualCast returns the cast that parses the result of format as a value of type to.
@@ -271,7 +282,8 @@ func convertToInteger(to types.Type, v Value) (Value, error) {
 		number, fits = roundToInt64(v.Float())
 	case types.NumericKind:
 		if !v.IsFinite() {
-			return types.Null, pgerror.New(pgerrcode.FeatureNotSupported, "cannot convert %s to %s", types.FormatText(nil, types.Numeric, v), to)
+			return types.Null, pgerror.New(pgerrcode.FeatureNotSupported, "cannot convert %s to %s",
+				types.FormatText(nil, types.Numeric, v), to)
 		}
 		number, fits = types.RoundNumeric(v, 0, types.RoundHalfAway).ScaledInt(0)
 	}

@@ -16,7 +16,9 @@ func init() {
 	defineTimestampFunctions(types.Timestamp)
 	defineTimestampFunctions(types.TimestampTZ)
 	defineTimeConstructors()
-	for from, to := range map[types.Type]types.Type{types.Timestamp: types.TimestampTZ, types.TimestampTZ: types.Timestamp} {
+	for from, to := range map[types.Type]types.Type{
+		types.Timestamp: types.TimestampTZ, types.TimestampTZ: types.Timestamp,
+	} {
 		defineBinary("timezone(text, "+from.Name()+") "+to.Name(), func(_ *Context, zone, v Value) (Value, error) {
 			if !v.IsFiniteTimestamp() {
 				return v, nil
@@ -32,7 +34,9 @@ func init() {
 			if v.IsFiniteTimestamp() && (offset.Months != 0 || offset.Days != 0) {
 				return types.Null, newParameterError("interval time zone must not include months or days")
 			}
-			return convertDateTime(&types.Env{Location: time.FixedZone("", int(offset.Microseconds/types.MicrosecondsPerSecond))}, from, to, v)
+			return convertDateTime(&types.Env{
+				Location: time.FixedZone("", int(offset.Microseconds/types.MicrosecondsPerSecond)),
+			}, from, to, v)
 		})
 	}
 }
@@ -42,10 +46,16 @@ func defineCurrentTime() {
 		"now transaction_timestamp current_timestamp": types.TimestampTZ, "localtimestamp": types.Timestamp,
 		"current_date": types.Date, "localtime": types.Time,
 	} {
-		Define(names+"() "+t.Name()+" stable", func(c *Context, _ []Value) (Value, error) { return types.FromCivilTime(t, c.GetNow()) })
+		Define(names+"() "+t.Name()+" stable", func(c *Context, _ []Value) (Value, error) {
+			return types.FromCivilTime(t, c.GetNow())
+		})
 	}
-	Define("statement_timestamp() timestamptz stable", func(c *Context, _ []Value) (Value, error) { return types.NewTimestamp(c.StatementTime), nil })
-	Define("clock_timestamp() timestamptz volatile", func(*Context, []Value) (Value, error) { return types.NewTimestamp(time.Now()), nil })
+	Define("statement_timestamp() timestamptz stable", func(c *Context, _ []Value) (Value, error) {
+		return types.NewTimestamp(c.StatementTime), nil
+	})
+	Define("clock_timestamp() timestamptz volatile", func(*Context, []Value) (Value, error) {
+		return types.NewTimestamp(time.Now()), nil
+	})
 }
 
 // defineAddition defines left + right in both argument orders.
@@ -74,7 +84,9 @@ func defineDateArithmetic() {
 		return types.CheckDate(date.Int() + days)
 	}
 	defineAddition("date", "int4", "date", adaptCheckedBinary(addDays))
-	defineOperator("-(date, int4) date", func(_ *Context, date, days Value) (Value, error) { return addDays(date, -days.Int()) })
+	defineOperator("-(date, int4) date", func(_ *Context, date, days Value) (Value, error) {
+		return addDays(date, -days.Int())
+	})
 	defineOperator("-(date, date) int4", func(_ *Context, a, b Value) (Value, error) {
 		if !a.IsFiniteDate() || !b.IsFiniteDate() {
 			return types.Null, pgerror.New(pgerrcode.DatetimeFieldOverflow, "cannot subtract infinite dates")
@@ -95,7 +107,8 @@ func defineDateArithmetic() {
 	})
 	defineIntervalShift("time", "time", adaptBinary(addToTime))
 	defineOverlaps(types.Time, adaptBinary(addToTime))
-	defineOperator("-(time, time) interval", adaptBinary(func(a, b int64) types.Duration { return types.Duration{Microseconds: a - b} }))
+	defineOperator("-(time, time) interval",
+		adaptBinary(func(a, b int64) types.Duration { return types.Duration{Microseconds: a - b} }))
 	Define("isfinite(date) bool", adaptUnary(Value.IsFiniteDate))
 }
 
@@ -114,7 +127,9 @@ func defineTimestampFunctions(t types.Type) {
 			fits && a.IsFiniteTimestamp() && b.IsFiniteTimestamp())
 	})
 	Define(expand("isfinite(T) bool"), adaptUnary(Value.IsFiniteTimestamp))
-	defineBinary(expand("age(T, T) interval")+volatility, func(c *Context, a, b Value) (Value, error) { return computeAge(&c.Env, t, a, b) })
+	defineBinary(expand("age(T, T) interval")+volatility, func(c *Context, a, b Value) (Value, error) {
+		return computeAge(&c.Env, t, a, b)
+	})
 	Define(expand("age(T) interval stable"), func(c *Context, arguments []Value) (Value, error) {
 		today, err := types.ParseText(&c.Env, t, "today")
 		if err != nil {
@@ -170,7 +185,8 @@ func computeAge(env *types.Env, t types.Type, a, b Value) (Value, error) {
 	later, isLaterFinite := types.ToCivilTime(env, t, a)
 	earlier, isEarlierFinite := types.ToCivilTime(env, t, b)
 	borrowedDays, microseconds := types.DivideFloor(getTimeOfDay(later)-getTimeOfDay(earlier), types.MicrosecondsPerDay)
-	borrowedMonths, days := types.DivideFloor(int64(later.Day()-earlier.Day())+borrowedDays, int64(countDaysInMonth(earlier.Year(), earlier.Month())))
+	borrowedMonths, days := types.DivideFloor(int64(later.Day()-earlier.Day())+borrowedDays,
+		int64(countDaysInMonth(earlier.Year(), earlier.Month())))
 	if borrowedMonths > 0 {
 		borrowedMonths, days = 0, int64(later.Day()-earlier.Day())+borrowedDays
 	}
@@ -200,7 +216,8 @@ func truncateTimestamp(env *types.Env, t types.Type, unitName string, v Value) (
 		_, excess := types.DivideFloor(elapsed, int64(length.Months))
 		month, day = month-time.Month(excess), 1
 	}
-	return types.FromCivilTime(t, types.InterpretInZone(time.Date(year, month, day, 0, 0, 0, 0, time.UTC), civil.Location()))
+	return types.FromCivilTime(t,
+		types.InterpretInZone(time.Date(year, month, day, 0, 0, 0, 0, time.UTC), civil.Location()))
 }
 
 func binTimestamp(_ *Context, arguments []Value) (Value, error) {
@@ -271,7 +288,9 @@ func checkOverlap(arguments []Value) Value {
 }
 
 func defineTimeConstructors() {
-	Define("make_time(int4, int4, float8) time", func(_ *Context, arguments []Value) (Value, error) { return makeTime(arguments) })
+	Define("make_time(int4, int4, float8) time", func(_ *Context, arguments []Value) (Value, error) {
+		return makeTime(arguments)
+	})
 	for signature, t := range map[string]types.Type{
 		"make_date(int4, int4, int4) date":                                                types.Date,
 		"make_timestamp(int4, int4, int4, int4, int4, float8) timestamp":                  types.Timestamp,
@@ -331,5 +350,6 @@ func makeTimestamp(c *Context, t types.Type, fields []Value) (clock Value, err e
 	if err != nil {
 		return types.Null, err
 	}
-	return types.FromCivilTime(t, types.InterpretInZone(date.Add(time.Duration(clock.Int())*time.Microsecond), location))
+	return types.FromCivilTime(t,
+		types.InterpretInZone(date.Add(time.Duration(clock.Int())*time.Microsecond), location))
 }

@@ -127,7 +127,8 @@ func getDecoder[T native]() func(Value) T {
 }
 
 func getEncoder[T native]() func(T) Value {
-	return findConverter[func(T) Value](types.NewString, types.NewBytes, types.NewInt, types.NewFloat, types.NewBool, types.NewInterval,
+	return findConverter[func(T) Value](types.NewString, types.NewBytes, types.NewInt, types.NewFloat,
+		types.NewBool, types.NewInterval,
 		func(v Value) Value { return v }, newInt[int])
 }
 

@@ -13,8 +13,12 @@ func init() {
 			return !bounds[0].IsNull() && types.Compare(v, bounds[0]) < 0 || types.Compare(v, bounds[1]) > 0
 		}))
 	})
-	defineEnumFunction("enum_first(anyenum) anyenum", func(values, _ []Value) Value { return getOptional(values, 0, types.Null) })
-	defineEnumFunction("enum_last(anyenum) anyenum", func(values, _ []Value) Value { return getOptional(values, max(0, len(values)-1), types.Null) })
+	defineEnumFunction("enum_first(anyenum) anyenum", func(values, _ []Value) Value {
+		return getOptional(values, 0, types.Null)
+	})
+	defineEnumFunction("enum_last(anyenum) anyenum", func(values, _ []Value) Value {
+		return getOptional(values, max(0, len(values)-1), types.Null)
+	})
 }
 
 // defineEnumFunction passes compute a new slice with all values of the first argument's type.

@@ -14,12 +14,14 @@ import (
 
 func init() {
 	for _, t := range []types.Type{types.Date, types.Time, types.Timestamp, types.TimestampTZ, types.Interval} {
-		defineBinary("extract(text, "+t.Name()+") numeric"+getZoneVolatility(t), func(c *Context, unit, v Value) (Value, error) {
-			return extractField(c, t, unit.Text(), v)
-		})
-		defineBinary("date_part(text, "+t.Name()+") float8"+getZoneVolatility(t), func(c *Context, unit, v Value) (Value, error) {
-			return extractFloatField(c, t, unit.Text(), v)
-		})
+		defineBinary("extract(text, "+t.Name()+") numeric"+getZoneVolatility(t),
+			func(c *Context, unit, v Value) (Value, error) {
+				return extractField(c, t, unit.Text(), v)
+			})
+		defineBinary("date_part(text, "+t.Name()+") float8"+getZoneVolatility(t),
+			func(c *Context, unit, v Value) (Value, error) {
+				return extractFloatField(c, t, unit.Text(), v)
+			})
 	}
 }
 
@@ -151,7 +153,8 @@ func extractField(c *Context, t types.Type, unitName string, v Value) (Value, er
 	case calendarFields[unit] == nil || t.Is(types.Time):
 		return types.Null, newFieldError(unit, t)
 	case unit == "julian" && !t.Is(types.Date):
-		fraction, _ := types.DivideNumerics(newWholeNumeric(getTimeOfDay(civil)), newWholeNumeric(types.MicrosecondsPerDay))
+		fraction, _ := types.DivideNumerics(newWholeNumeric(getTimeOfDay(civil)),
+			newWholeNumeric(types.MicrosecondsPerDay))
 		field, err = types.AddNumerics(newWholeNumeric(calendarFields[unit](civil)), fraction)
 	default:
 		field = newWholeNumeric(calendarFields[unit](civil))

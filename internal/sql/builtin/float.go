@@ -46,20 +46,28 @@ func init() {
 		return checkFloat(types.Float8, x*radiansPerDegree, isInfinite(x), x == 0)
 	}))
 	Define("sign(float8) float8", adaptUnary(func(x float64) float64 { return float64(getFloatSign(x, 0)) }))
-	squareRoot := adaptCheckedUnary(func(x float64) (float64, error) { return math.Sqrt(x), checkSquareRoot(getFloatSign(x, 1)) })
+	squareRoot := adaptCheckedUnary(func(x float64) (float64, error) {
+		return math.Sqrt(x), checkSquareRoot(getFloatSign(x, 1))
+	})
 	Define("sqrt(float8) float8", squareRoot)
 	definePrefixOperator("|/(float8) float8", squareRoot)
 	definePrefixOperator("||/(float8) float8", adaptUnary(libmFunctions["cbrt"]))
 	Define("exp(float8) float8", adaptCheckedUnary(func(x float64) (Value, error) {
 		return checkFloat(types.Float8, computeExp(x), isInfinite(x), isInfinite(x))
 	}))
-	Define("ln(float8) float8", adaptCheckedUnary(func(x float64) (float64, error) { return computeLn(x), checkLogarithm(getFloatSign(x, 1)) }))
-	Define("log log10(float8) float8", adaptCheckedUnary(func(x float64) (float64, error) { return computeLog10(x), checkLogarithm(getFloatSign(x, 1)) }))
+	Define("ln(float8) float8", adaptCheckedUnary(func(x float64) (float64, error) {
+		return computeLn(x), checkLogarithm(getFloatSign(x, 1))
+	}))
+	Define("log log10(float8) float8", adaptCheckedUnary(func(x float64) (float64, error) {
+		return computeLog10(x), checkLogarithm(getFloatSign(x, 1))
+	}))
 	defineBinary("power pow(float8, float8) float8", adaptCheckedBinary(raiseFloat))
 	defineOperator("^(float8, float8) float8", adaptCheckedBinary(raiseFloat))
 	defineBinary("atan2(float8, float8) float8", adaptBinary(computeAtan2))
 	Define("pi() float8", ReturnConstant(types.NewFloat(math.Pi)))
-	Define("random() float8 volatile", func(*Context, []Value) (Value, error) { return types.NewFloat(rand.Float64()), nil })
+	Define("random() float8 volatile", func(*Context, []Value) (Value, error) {
+		return types.NewFloat(rand.Float64()), nil
+	})
 }
 
 // ReturnConstant implements a function that always returns v.
@@ -97,8 +105,12 @@ func addFloats(t types.Type, a, b float64) (Value, error) {
 
 func defineFloatArithmetic(left, right string, t types.Type) {
 	signature := fmt.Sprintf("(%s, %s) %s", left, right, t.Name())
-	defineOperator("+"+signature, func(_ *Context, a, b Value) (Value, error) { return addFloats(t, a.Float(), b.Float()) })
-	defineOperator("-"+signature, func(_ *Context, a, b Value) (Value, error) { return addFloats(t, a.Float(), -b.Float()) })
+	defineOperator("+"+signature, func(_ *Context, a, b Value) (Value, error) {
+		return addFloats(t, a.Float(), b.Float())
+	})
+	defineOperator("-"+signature, func(_ *Context, a, b Value) (Value, error) {
+		return addFloats(t, a.Float(), -b.Float())
+	})
 	defineOperator("*"+signature, adaptCheckedBinary(func(a, b float64) (Value, error) {
 		return checkFloat(t, a*b, isInfinite(a) || isInfinite(b), a == 0 || b == 0)
 	}))
@@ -121,7 +133,8 @@ func checkLogarithm(sign int) error {
 	if sign > 0 {
 		return nil
 	}
-	return pgerror.New(pgerrcode.InvalidArgumentForLogarithm, "cannot take logarithm of %s", [...]string{"a negative number", "zero"}[sign+1])
+	return pgerror.New(pgerrcode.InvalidArgumentForLogarithm, "cannot take logarithm of %s",
+		[...]string{"a negative number", "zero"}[sign+1])
 }
 
 func checkPower(baseSign, exponentSign int, isIntegerExponent bool) error {
@@ -129,7 +142,8 @@ func checkPower(baseSign, exponentSign int, isIntegerExponent bool) error {
 	case baseSign == 0 && exponentSign < 0:
 		return pgerror.New(pgerrcode.InvalidArgumentForPowerFunction, "zero raised to a negative power is undefined")
 	case baseSign < 0 && !isIntegerExponent:
-		return pgerror.New(pgerrcode.InvalidArgumentForPowerFunction, "a negative number raised to a non-integer power yields a complex result")
+		return pgerror.New(pgerrcode.InvalidArgumentForPowerFunction,
+			"a negative number raised to a non-integer power yields a complex result")
 	}
 	return nil
 }

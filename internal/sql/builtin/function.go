@@ -164,7 +164,9 @@ func ListOperators() []*Function { return listOverloads(operators) }
 func listOverloads(registry map[string][]*Function) (all []*Function) {
 	for _, name := range slices.Sorted(maps.Keys(registry)) {
 		all = append(all, slices.SortedFunc(slices.Values(registry[name]), func(a, b *Function) int {
-			return slices.CompareFunc(a.Arguments, b.Arguments, func(a, b types.Type) int { return cmp.Compare(a.OID, b.OID) })
+			return slices.CompareFunc(a.Arguments, b.Arguments, func(a, b types.Type) int {
+				return cmp.Compare(a.OID, b.OID)
+			})
 		})...)
 	}
 	return all

@@ -19,7 +19,9 @@ func init() {
 		}
 		defineIntegerFunctions(MustLookupType(left))
 	}
-	Define("to_hex(int4) text", adaptUnary(func(number int64) string { return strconv.FormatUint(uint64(uint32(number)), 16) }))
+	Define("to_hex(int4) text", adaptUnary(func(number int64) string {
+		return strconv.FormatUint(uint64(uint32(number)), 16)
+	}))
 	Define("to_hex(int8) text", adaptUnary(func(number int64) string { return strconv.FormatUint(uint64(number), 16) }))
 }
 
@@ -66,14 +68,16 @@ func defineIntegerFunctions(t types.Type) {
 	defineOperator(expand("&(T, T) T"), adaptBinary(func(a, b int64) int64 { return a & b }))
 	defineOperator(expand("|(T, T) T"), adaptBinary(func(a, b int64) int64 { return a | b }))
 	defineOperator(expand("#(T, T) T"), adaptBinary(func(a, b int64) int64 { return a ^ b }))
-	defineOperator(expand("<<(T, int4) T"), adaptBinary(func(a, b int64) int64 { return a << (b & shiftMask) << unusedBits >> unusedBits }))
+	defineOperator(expand("<<(T, int4) T"),
+		adaptBinary(func(a, b int64) int64 { return a << (b & shiftMask) << unusedBits >> unusedBits }))
 	defineOperator(expand(">>(T, int4) T"), adaptBinary(func(a, b int64) int64 { return a >> (b & shiftMask) }))
 	definePrefixOperator(expand("~(T) T"), adaptUnary(func(number int64) int64 { return ^number }))
 	if t.Is(types.Int2) {
 		return
 	}
 	getDivisor := func(a, b int64) int64 { return new(big.Int).GCD(nil, nil, big.NewInt(a), big.NewInt(b)).Int64() }
-	defineBinary(expand("gcd(T, T) T"), adaptCheckedBinary(func(a, b int64) (Value, error) { return checkAbsolute(getDivisor(a, b), true) }))
+	defineBinary(expand("gcd(T, T) T"),
+		adaptCheckedBinary(func(a, b int64) (Value, error) { return checkAbsolute(getDivisor(a, b), true) }))
 	defineBinary(expand("lcm(T, T) T"), adaptCheckedBinary(func(a, b int64) (Value, error) {
 		return checkAbsolute(types.MultiplyInt64(a/max(1, getDivisor(a, b)), b))
 	}))

@@ -20,14 +20,16 @@ func init() {
 	Define("justify_days(interval) interval", newJustifyFunction(false, true))
 	Define("justify_interval(interval) interval", newJustifyFunction(true, true))
 	Define("isfinite(interval) bool", ReturnConstant(types.True))
-	defineBinary("date_trunc(text, interval) interval", adaptCheckedBinary(func(unitName string, d types.Duration) (types.Duration, error) {
-		unit, length := types.LookupTimeUnit(unitName)
-		if length == (types.Duration{}) || unit == "week" {
-			return d, newUnitError(unit, types.Interval)
-		}
-		return d.Truncate(length), nil
-	}))
-	for _, arguments := range []string{"", "int4", "int4, int4", "int4, int4, int4", "int4, int4, int4, int4", "int4, int4, int4, int4, int4",
+	defineBinary("date_trunc(text, interval) interval",
+		adaptCheckedBinary(func(unitName string, d types.Duration) (types.Duration, error) {
+			unit, length := types.LookupTimeUnit(unitName)
+			if length == (types.Duration{}) || unit == "week" {
+				return d, newUnitError(unit, types.Interval)
+			}
+			return d.Truncate(length), nil
+		}))
+	for _, arguments := range []string{"", "int4", "int4, int4", "int4, int4, int4", "int4, int4, int4, int4",
+		"int4, int4, int4, int4, int4",
 		"int4, int4, int4, int4, int4, int4", "int4, int4, int4, int4, int4, int4, float8"} {
 		Define("make_interval("+arguments+") interval", makeInterval)
 	}
@@ -35,11 +37,14 @@ func init() {
 
 // NamedParameters lists the parameter names of the functions that accept "name => value". Every
 // omitted argument of such a function is the integer 0.
-var NamedParameters = map[string][]string{"make_interval": {"years", "months", "weeks", "days", "hours", "mins", "secs"}}
+var NamedParameters = map[string][]string{
+	"make_interval": {"years", "months", "weeks", "days", "hours", "mins", "secs"},
+}
 
 func makeInterval(_ *Context, arguments []Value) (Value, error) {
 	get := func(index int) int64 { return getOptional(arguments, index, types.NewInt(0)).Int() }
-	seconds, secondsFit := roundToInt64(getOptional(arguments, 6, types.NewFloat(0)).Float() * types.MicrosecondsPerSecond)
+	seconds, secondsFit := roundToInt64(
+		getOptional(arguments, 6, types.NewFloat(0)).Float() * types.MicrosecondsPerSecond)
 	microseconds, fits := types.AddInt64(get(4)*types.MicrosecondsPerHour+get(5)*types.MicrosecondsPerMinute, seconds)
 	return types.CheckInterval(12*get(0)+get(1), 7*get(2)+get(3), microseconds, secondsFit && fits)
 }
@@ -72,8 +77,10 @@ func scaleInterval(d types.Duration, scale func(float64) float64) (Value, error)
 	spilledDays, spilledFraction := math.Modf(roundToSixDecimals(monthFraction * types.DaysPerMonth))
 	seconds := roundToSixDecimals((dayFraction + spilledFraction) * types.SecondsPerDay)
 	carriedDays := math.Trunc(seconds / types.SecondsPerDay)
-	microseconds, fits := roundToInt64(scale(float64(d.Microseconds)) + (seconds-carriedDays*types.SecondsPerDay)*types.MicrosecondsPerSecond)
-	return types.CheckInterval(int64(months), int64(days+spilledDays+carriedDays), microseconds, fits && math.Abs(months)+math.Abs(days) < 1e18)
+	microseconds, fits := roundToInt64(scale(float64(d.Microseconds)) +
+		(seconds-carriedDays*types.SecondsPerDay)*types.MicrosecondsPerSecond)
+	return types.CheckInterval(int64(months), int64(days+spilledDays+carriedDays), microseconds,
+		fits && math.Abs(months)+math.Abs(days) < 1e18)
 }
 
 // carryUnits moves whole multiples of ratio from small into large, and gives both the same sign.

@@ -49,7 +49,8 @@ func defineJSONAccessors(t, result types.Type, operatorSuffix, functionSuffix st
 		node := document.ShallowJSON()
 		isApplicable := (step.Kind() == types.IntKind) == (node.Type == types.JSONArray)
 		if t.Is(types.JSONB) && node.Type < types.JSONArray && step.Kind() == types.IntKind {
-			return nullUnless(step.Int() == 0 || step.Int() == -1, convertJSONNode(node, result)), nil // jsonb stores a scalar as an array of one element.
+			return nullUnless(step.Int() == 0 || step.Int() == -1,
+				convertJSONNode(node, result)), nil // jsonb stores a scalar as an array of one element.
 		}
 		return nullUnless(isApplicable, followJSONPath(node, []Value{step}, result)), document.CheckJSONEscapes()
 	}
@@ -208,7 +209,9 @@ func areEqualJSONScalars(a, b *types.JSONNode) bool {
 }
 
 func containsJSONChild(c *Context, outer, part types.JSONNode) bool {
-	return hasJSONChild(outer, func(child types.JSONNode) bool { return child.Key == part.Key && containsJSON(c, child, part) })
+	return hasJSONChild(outer, func(child types.JSONNode) bool {
+		return child.Key == part.Key && containsJSON(c, child, part)
+	})
 }
 
 // countExistingKeys counts the keys that name a top-level member or equal a top-level string.

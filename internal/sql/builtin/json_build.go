@@ -111,7 +111,9 @@ func appendJSON(buffer []byte, c *Context, t types.Type, v Value) []byte {
 	case t.Is(types.Timestamp) || t.Is(types.TimestampTZ):
 		return append(types.AppendISOTimestamp(append(buffer, '"'), &c.Env, t, v), '"')
 	case v.Kind() == types.ArrayKind:
-		return v.Array().AppendNested(buffer, "[]", func(buffer []byte, element Value) []byte { return appendJSON(buffer, c, t.Element(), element) })
+		return v.Array().AppendNested(buffer, "[]", func(buffer []byte, element Value) []byte {
+			return appendJSON(buffer, c, t.Element(), element)
+		})
 	case v.Kind() == types.RecordKind:
 		buffer = append(buffer, '{')
 		for i, field := range v.Record().Fields {

@@ -13,7 +13,9 @@ import (
 
 func init() {
 	defineOperator("||(jsonb, jsonb) jsonb", adaptCheckedBinary(concatenateJSON))
-	defineOperator("-(jsonb, text) jsonb", func(_ *Context, document, key Value) (Value, error) { return deleteJSONKeys(document, key) })
+	defineOperator("-(jsonb, text) jsonb", func(_ *Context, document, key Value) (Value, error) {
+		return deleteJSONKeys(document, key)
+	})
 	defineOperator("-(jsonb, text[]) jsonb", func(_ *Context, document, array Value) (Value, error) {
 		keys, err := getList(array)
 		if err != nil {
@@ -34,7 +36,8 @@ func init() {
 		Define("jsonb_set"+arguments, setJSONPath)
 		Define("jsonb_insert"+arguments, insertJSONPath)
 	}
-	Define("jsonb_strip_nulls(jsonb) jsonb", adaptUnary(func(v Value) Value { return types.NewJSONB(stripJSONNulls(v.JSON())) }))
+	Define("jsonb_strip_nulls(jsonb) jsonb",
+		adaptUnary(func(v Value) Value { return types.NewJSONB(stripJSONNulls(v.JSON())) }))
 	Define("json_strip_nulls(json) json", adaptCheckedUnary(func(v Value) ([]byte, error) {
 		if err := v.CheckJSONEscapes(); err != nil {
 			return nil, err
@@ -63,7 +66,9 @@ func concatenateJSON(a, b Value) (Value, error) {
 
 func stripJSONNulls(node types.JSONNode) types.JSONNode {
 	if node.Type == types.JSONObject {
-		node.Children = slices.DeleteFunc(node.Children, func(member types.JSONNode) bool { return member.Type == types.JSONNull })
+		node.Children = slices.DeleteFunc(node.Children, func(member types.JSONNode) bool {
+			return member.Type == types.JSONNull
+		})
 	}
 	for i, child := range node.Children {
 		node.Children[i] = stripJSONNulls(child)
@@ -130,9 +135,11 @@ func editJSON(document, pathArray Value, edit func(jsonTarget) error) (Value, er
 		index, isValid := findJSONChild(*node, step)
 		switch target := (jsonTarget{node, index, step.Text()}); {
 		case step.IsNull():
-			return types.Null, pgerror.New(pgerrcode.NullValueNotAllowedDataException, "path element at position %d is null", position+1)
+			return types.Null, pgerror.New(pgerrcode.NullValueNotAllowedDataException,
+				"path element at position %d is null", position+1)
 		case !isValid:
-			return types.Null, pgerror.New(pgerrcode.InvalidTextRepresentation, `path element at position %d is not an integer: "%s"`, position+1, step.Text())
+			return types.Null, pgerror.New(pgerrcode.InvalidTextRepresentation,
+				`path element at position %d is not an integer: "%s"`, position+1, step.Text())
 		case position == len(path)-1 && node.Type >= types.JSONArray:
 			if err := edit(target); err != nil {
 				return types.Null, err

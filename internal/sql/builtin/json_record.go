@@ -25,23 +25,25 @@ func init() {
 
 // defineRecordReader defines a function that turns each JSON object into a row of its Columns.
 func defineRecordReader(call string, listObjects func(Value) ([]types.JSONNode, error)) {
-	Declare(call+" record stable", Function{Kind: SetReturningKind, NeedsColumnList: true, Specialize: func(f *Function) error {
-		f.Generate = func(c *Context, arguments []Value) (Generator, error) {
-			if f.NeedsColumnList {
-				return nil, pgerror.New(pgerrcode.SyntaxError, `a column definition list is required for functions returning "record"`)
-			}
-			objects, err := listObjects(arguments[0])
-			return func(row []Value) (bool, error) {
-				if len(objects) == 0 {
-					return false, nil
+	Declare(call+" record stable",
+		Function{Kind: SetReturningKind, NeedsColumnList: true, Specialize: func(f *Function) error {
+			f.Generate = func(c *Context, arguments []Value) (Generator, error) {
+				if f.NeedsColumnList {
+					return nil, pgerror.New(pgerrcode.SyntaxError,
+						`a column definition list is required for functions returning "record"`)
 				}
-				object := objects[0]
-				objects = objects[1:]
-				return true, readJSONRow(c, object, f.Columns, row)
-			}, err
-		}
-		return nil
-	}})
+				objects, err := listObjects(arguments[0])
+				return func(row []Value) (bool, error) {
+					if len(objects) == 0 {
+						return false, nil
+					}
+					object := objects[0]
+					objects = objects[1:]
+					return true, readJSONRow(c, object, f.Columns, row)
+				}, err
+			}
+			return nil
+		}})
 }
 
 func readJSONRow(c *Context, object types.JSONNode, columns []types.Field, row []Value) (err error) {

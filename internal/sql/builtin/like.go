@@ -17,7 +17,8 @@ func init() {
 	})
 	defineBinary("like_escape(text, text) text", adaptCheckedBinary(convertLikeEscape))
 	defineBinary("similar_to_escape(text, text) text", adaptCheckedBinary(convertSimilarPattern))
-	Define("similar_to_escape(text) text", adaptCheckedUnary(func(pattern string) (string, error) { return convertSimilarPattern(pattern, `\`) }))
+	Define("similar_to_escape(text) text",
+		adaptCheckedUnary(func(pattern string) (string, error) { return convertSimilarPattern(pattern, `\`) }))
 }
 
 // defineMatchOperators defines the operator name and its negation.

@@ -11,7 +11,9 @@ func init() {
 		"+": types.AddNumerics, "-": types.SubtractNumerics, "*": types.MultiplyNumerics,
 		"/": types.DivideNumerics, "%": types.ModuloNumerics,
 	} {
-		defineOperator(name+"(numeric, numeric) numeric", func(_ *Context, a, b Value) (Value, error) { return operate(a, b) })
+		defineOperator(name+"(numeric, numeric) numeric", func(_ *Context, a, b Value) (Value, error) {
+			return operate(a, b)
+		})
 	}
 	definePrefixOperator("+(numeric) numeric", returnArgument)
 	definePrefixOperator("-(numeric) numeric", adaptUnary(types.NegateNumeric))
@@ -22,8 +24,10 @@ func init() {
 		return types.DivideNumericsToScale(a, b, 0, types.RoundTowardZero)
 	})
 	for signature, rounding := range map[string]types.Rounding{
-		"round(numeric)": types.RoundHalfAway, "round(numeric, int4)": types.RoundHalfAway, "floor(numeric)": types.RoundFloor,
-		"trunc(numeric)": types.RoundTowardZero, "trunc(numeric, int4)": types.RoundTowardZero, "ceil ceiling(numeric)": types.RoundCeiling,
+		"round(numeric)": types.RoundHalfAway, "round(numeric, int4)": types.RoundHalfAway,
+		"floor(numeric)": types.RoundFloor,
+		"trunc(numeric)": types.RoundTowardZero, "trunc(numeric, int4)": types.RoundTowardZero,
+		"ceil ceiling(numeric)": types.RoundCeiling,
 	} {
 		Define(signature+" numeric", func(_ *Context, arguments []Value) (Value, error) {
 			scale := int(getOptional(arguments, 1, types.NewInt(0)).Int())
@@ -38,9 +42,12 @@ func init() {
 		return types.NewNumeric(int64(v.Sign()), 0)
 	}))
 	for name, getScale := range map[string]func(Value) int{"scale": Value.Scale, "min_scale": getMinimumScale} {
-		Define(name+"(numeric) int4", adaptUnary(func(v Value) Value { return nullUnless(v.IsFinite(), newInt(getScale(v))) }))
+		Define(name+"(numeric) int4", adaptUnary(func(v Value) Value {
+			return nullUnless(v.IsFinite(), newInt(getScale(v)))
+		}))
 	}
-	Define("trim_scale(numeric) numeric", adaptUnary(func(v Value) Value { return types.RoundNumeric(v, getMinimumScale(v), types.RoundHalfAway) }))
+	Define("trim_scale(numeric) numeric",
+		adaptUnary(func(v Value) Value { return types.RoundNumeric(v, getMinimumScale(v), types.RoundHalfAway) }))
 }
 
 func nullUnless(condition bool, v Value) Value {

@@ -24,12 +24,14 @@ func ResolveFunction(name string, arguments []types.Type) (*Function, error) {
 	}
 	call := name + "(" + strings.Join(names, ", ") + ")"
 	if len(candidates) > 1 {
-		return nil, newResolutionError(pgerrcode.AmbiguousFunction, "function "+call+" is not unique", "Could not choose a best candidate function.")
+		return nil, newResolutionError(pgerrcode.AmbiguousFunction, "function "+call+" is not unique",
+			"Could not choose a best candidate function.")
 	}
 	if existsInPostgres(pgnames.Function, name, arguments) {
 		return nil, pgerror.Unsupported("function %s", call)
 	}
-	return nil, newResolutionError(pgerrcode.UndefinedFunction, "function "+call+" does not exist", "No function matches the given name and argument types.")
+	return nil, newResolutionError(pgerrcode.UndefinedFunction, "function "+call+" does not exist",
+		"No function matches the given name and argument types.")
 }
 
 // ResolveOperator is ResolveFunction for an operator. left is the zero Type for a prefix operator.
@@ -58,12 +60,14 @@ func ResolveOperator(name string, left, right types.Type) (*Function, error) {
 		call = left.Base().String() + " " + call
 	}
 	if len(candidates) > 1 {
-		return nil, newResolutionError(pgerrcode.AmbiguousFunction, "operator is not unique: "+call, "Could not choose a best candidate operator.")
+		return nil, newResolutionError(pgerrcode.AmbiguousFunction, "operator is not unique: "+call,
+			"Could not choose a best candidate operator.")
 	}
 	if existsInPostgres(pgnames.Operator, name, arguments) {
 		return nil, pgerror.Unsupported("operator %s", call)
 	}
-	return nil, newResolutionError(pgerrcode.UndefinedFunction, "operator does not exist: "+call, "No operator matches the given name and argument types.")
+	return nil, newResolutionError(pgerrcode.UndefinedFunction, "operator does not exist: "+call,
+		"No operator matches the given name and argument types.")
 }
 
 func newResolutionError(code, message, hint string) error {
@@ -147,7 +151,8 @@ func selectCandidates(overloads []*Function, arguments []types.Type) []*Function
 	known := slices.CompactFunc(slices.DeleteFunc(slices.Clone(arguments), isUnknown), types.Type.Is)
 	if len(known) == 1 {
 		assumed := slices.Repeat(known, len(arguments))
-		if narrowed := filterCandidates(candidates, func(f *Function) bool { return f.accepts(assumed) }); len(narrowed) == 1 {
+		if narrowed := filterCandidates(candidates,
+			func(f *Function) bool { return f.accepts(assumed) }); len(narrowed) == 1 {
 			return narrowed
 		}
 	}
@@ -163,7 +168,9 @@ func narrowByUnknownCategories(candidates []*Function, arguments []types.Type) [
 			continue
 		}
 		filterByCategory := func(category types.Category) []*Function {
-			return filterCandidates(candidates, func(f *Function) bool { return f.getParameter(i).Category() == category })
+			return filterCandidates(candidates, func(f *Function) bool {
+				return f.getParameter(i).Category() == category
+			})
 		}
 		matching := filterByCategory(types.StringCategory)
 		if len(matching) == 0 {
@@ -235,7 +242,8 @@ func (b polymorphicBinding) substitute(t *types.Type) (err error) {
 		*t, err = types.ArrayOf(b.compatible)
 	}
 	if t.OID == 0 && b.element.OID == 0 {
-		return pgerror.New(pgerrcode.DatatypeMismatch, "could not determine polymorphic type because input has type unknown")
+		return pgerror.New(pgerrcode.DatatypeMismatch,
+			"could not determine polymorphic type because input has type unknown")
 	}
 	return err
 }
@@ -288,7 +296,8 @@ func SelectCommonType(construct string, inputs []types.Type) (types.Type, error)
 		case isUnknown(common):
 			common = input
 		case input.Category() != common.Category():
-			return types.Type{}, pgerror.New(pgerrcode.DatatypeMismatch, "%s types %s and %s cannot be matched", construct, common.Base(), input.Base())
+			return types.Type{}, pgerror.New(pgerrcode.DatatypeMismatch, "%s types %s and %s cannot be matched",
+				construct, common.Base(), input.Base())
 		case !common.Info().Preferred && canCastImplicitly(common, input) && !canCastImplicitly(input, common):
 			common = input
 		}
@@ -298,7 +307,8 @@ func SelectCommonType(construct string, inputs []types.Type) (types.Type, error)
 	}
 	for _, input := range inputs {
 		if !canCastImplicitly(input, common) {
-			return types.Type{}, pgerror.New(pgerrcode.CannotCoerce, "%s could not convert type %s to %s", construct, input.Base(), common.Base())
+			return types.Type{}, pgerror.New(pgerrcode.CannotCoerce, "%s could not convert type %s to %s",
+				construct, input.Base(), common.Base())
 		}
 		if !input.Is(common) || input.Modifier != common.Modifier {
 			common = common.Base()

@@ -7,18 +7,21 @@ import (
 func init() {
 	for _, arguments := range []string{"(T, T) T", "(T, T, T) T"} {
 		for _, signature := range expandSignature(arguments, "int4 int8") {
-			defineSeries(signature, types.NewInt(0), types.NewInt(1), func(_ *Context, current, step Value) (Value, error) {
-				next, fits := types.AddInt64(current.Int(), step.Int())
-				return nullUnless(fits, types.NewInt(next)), nil
-			})
+			defineSeries(signature, types.NewInt(0), types.NewInt(1),
+				func(_ *Context, current, step Value) (Value, error) {
+					next, fits := types.AddInt64(current.Int(), step.Int())
+					return nullUnless(fits, types.NewInt(next)), nil
+				})
 		}
-		defineSeries(expandSignature(arguments, "numeric")[0], types.NewNumeric(0, 0), types.NewNumeric(1, 0), func(_ *Context, current, step Value) (Value, error) {
-			return types.AddNumerics(current, step)
-		})
+		defineSeries(expandSignature(arguments, "numeric")[0], types.NewNumeric(0, 0), types.NewNumeric(1, 0),
+			func(_ *Context, current, step Value) (Value, error) {
+				return types.AddNumerics(current, step)
+			})
 	}
 	zero := types.NewInterval(types.Duration{})
 	defineSeries("(timestamp, timestamp, interval) timestamp", zero, types.Null, newTimestampAddition(types.Timestamp))
-	defineSeries("(timestamptz, timestamptz, interval) timestamptz stable", zero, types.Null, newTimestampAddition(types.TimestampTZ))
+	defineSeries("(timestamptz, timestamptz, interval) timestamptz stable", zero, types.Null,
+		newTimestampAddition(types.TimestampTZ))
 }
 
 // defineSeries defines an overload of generate_series. A NULL from advance ends the series.

@@ -11,15 +11,20 @@ import (
 
 func init() {
 	for signature, get := range map[string]func(Session) string{
-		"gateway_region() text": Session.GatewayRegion, "current_database current_catalog() name": Session.CurrentDatabase,
-		"current_user current_role user() name": Session.CurrentUser, "session_user() name": Session.SessionUser,
+		"gateway_region() text":                   Session.GatewayRegion,
+		"current_database current_catalog() name": Session.CurrentDatabase,
+		"current_user current_role user() name":   Session.CurrentUser, "session_user() name": Session.SessionUser,
 	} {
-		Define(signature+" stable", func(c *Context, _ []Value) (Value, error) { return types.NewString(get(c.Session)), nil })
+		Define(signature+" stable", func(c *Context, _ []Value) (Value, error) {
+			return types.NewString(get(c.Session)), nil
+		})
 	}
 	Define("read_timestamp() timestamptz stable", func(c *Context, _ []Value) (Value, error) {
 		return types.NewTimestamp(c.Session.ReadTimestamp()), nil
 	})
-	Define("pg_backend_pid() int4 stable", func(c *Context, _ []Value) (Value, error) { return newInt(c.Session.BackendPID()), nil })
+	Define("pg_backend_pid() int4 stable", func(c *Context, _ []Value) (Value, error) {
+		return newInt(c.Session.BackendPID()), nil
+	})
 	Define("version() text stable", func(c *Context, _ []Value) (Value, error) {
 		version, err := c.Session.GetSetting("server_version")
 		return types.NewString("PostgreSQL " + version + " on regionsql"), err
@@ -43,9 +48,10 @@ func init() {
 		return getSetting(c, arguments[:1])
 	})
 	Define("pg_sleep(float8) void volatile", sleepSeconds)
-	defineTyped("pg_typeof(any) regtype stable nonstrict", func(_ *Context, argumentTypes []types.Type, _ []Value) (Value, error) {
-		return newInt(argumentTypes[0].OID), nil
-	})
+	defineTyped("pg_typeof(any) regtype stable nonstrict",
+		func(_ *Context, argumentTypes []types.Type, _ []Value) (Value, error) {
+			return newInt(argumentTypes[0].OID), nil
+		})
 	defineSequenceFunctions()
 	for _, suffix := range []string{"", "_shared"} {
 		defineAdvisoryLocks(suffix, "(int8)")
@@ -93,14 +99,18 @@ func defineSequenceFunctions() {
 	}
 	for _, call := range []string{"setval(regclass, int8)", "setval(regclass, int8, bool)"} {
 		Define(call+" int8 volatile", func(c *Context, arguments []Value) (Value, error) {
-			return arguments[1], c.Session.SetSequenceValue(c.Ctx, uint32(arguments[0].Int()), arguments[1].Int(), getOptional(arguments, 2, types.True).Bool())
+			return arguments[1], c.Session.SetSequenceValue(c.Ctx, uint32(arguments[0].Int()), arguments[1].Int(),
+				getOptional(arguments, 2, types.True).Bool())
 		})
 	}
 }
 
 func defineAdvisoryLocks(suffix, parameters string) {
 	newLock := func(arguments []Value, isTransactional bool) AdvisoryLock {
-		lock := AdvisoryLock{Key: arguments[0].Int(), IsPair: len(arguments) == 2, IsShared: suffix != "", IsTransactional: isTransactional}
+		lock := AdvisoryLock{
+			Key: arguments[0].Int(), IsPair: len(arguments) == 2, IsShared: suffix != "",
+			IsTransactional: isTransactional,
+		}
 		if lock.IsPair {
 			lock.Key = lock.Key<<32 | int64(uint32(arguments[1].Int()))
 		}

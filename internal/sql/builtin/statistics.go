@@ -19,7 +19,9 @@ type dispersion struct {
 
 func init() {
 	for names, measure := range map[string]dispersion{
-		"var_pop": {0, false}, "variance var_samp": {1, false}, "stddev_pop": {0, true}, "stddev stddev_samp": {1, true},
+		"var_pop": {0, false}, "variance var_samp": {1, false}, "stddev_pop": {0, true}, "stddev stddev_samp": {
+			1, true,
+		},
 	} {
 		for _, signature := range expandSignature(names+"(T) numeric", integerTypes+" numeric") {
 			Declare(signature, Function{NewAccumulator: func() Accumulator {

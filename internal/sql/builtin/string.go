@@ -29,15 +29,19 @@ func init() {
 	for name, trim := range map[string]func(string, func(rune) bool) string{
 		"btrim": strings.TrimFunc, "ltrim": strings.TrimLeftFunc, "rtrim": strings.TrimRightFunc,
 	} {
-		Define(name+"(text) text", adaptUnary(func(text string) string { return trim(text, func(character rune) bool { return character == ' ' }) }))
-		defineBinary(name+"(text, text) text", adaptBinary(func(text, characters string) string { return trim(text, newMembershipTest(characters)) }))
+		Define(name+"(text) text", adaptUnary(func(text string) string {
+			return trim(text, func(character rune) bool { return character == ' ' })
+		}))
+		defineBinary(name+"(text, text) text",
+			adaptBinary(func(text, characters string) string { return trim(text, newMembershipTest(characters)) }))
 	}
 	for _, arguments := range []string{"(text, int4) text", "(text, int4, text) text"} {
 		Define("lpad"+arguments, newPadFunction(true))
 		Define("rpad"+arguments, newPadFunction(false))
 	}
 	defineSubstringFunctions("text", types.GetCharacterOffset, utf8.RuneCountInString)
-	defineBinary("left(text, int4) text", adaptBinary(func(text string, count int) string { return text[:findSplitOffset(text, count, count < 0)] }))
+	defineBinary("left(text, int4) text",
+		adaptBinary(func(text string, count int) string { return text[:findSplitOffset(text, count, count < 0)] }))
 	defineBinary("right(text, int4) text", adaptBinary(func(text string, count int) string {
 		position := int(-int32(count)) // The smallest count wraps around, as in PostgreSQL, and keeps the whole text.
 		return text[findSplitOffset(text, position, count >= 0):]
@@ -95,7 +99,9 @@ func specializeMixedConcatenation(f *Function) error {
 // defineSubstringFunctions defines the functions that address text by character, or bytea by byte.
 func defineSubstringFunctions(typeName string, getOffset func(text string, count int) int, getLength func(string) int) {
 	expand := strings.NewReplacer("T", typeName).Replace
-	lengthError := func() error { return pgerror.New(pgerrcode.SubstringError, "negative substring length not allowed") }
+	lengthError := func() error {
+		return pgerror.New(pgerrcode.SubstringError, "negative substring length not allowed")
+	}
 	getSubstring := func(_ *Context, arguments []Value) (Value, error) {
 		text, skipped := arguments[0].Text(), int(arguments[1].Int()-1)
 		if len(arguments) == 3 {
@@ -168,7 +174,8 @@ func padString(text string, length int, fill string, isLeft bool) (string, error
 func newPadFunction(isLeft bool) EvalFunc {
 	return func(_ *Context, arguments []Value) (Value, error) {
 		text, length := arguments[0].Text(), int(arguments[1].Int())
-		text, err := padString(text[:types.GetCharacterOffset(text, length)], length, getOptional(arguments, 2, types.NewString(" ")).Text(), isLeft)
+		text, err := padString(text[:types.GetCharacterOffset(text, length)], length,
+			getOptional(arguments, 2, types.NewString(" ")).Text(), isLeft)
 		return types.NewString(text), err
 	}
 }

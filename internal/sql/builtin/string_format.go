@@ -11,13 +11,15 @@ import (
 )
 
 func init() {
-	defineTyped("concat(any...) text stable nonstrict", func(c *Context, argumentTypes []types.Type, arguments []Value) (Value, error) {
-		return joinValues(c, argumentTypes, arguments, "", types.Null)
-	})
-	defineTyped("concat_ws(text, any...) text stable nonstrict", func(c *Context, argumentTypes []types.Type, arguments []Value) (Value, error) {
-		joined, err := joinValues(c, argumentTypes[1:], arguments[1:], arguments[0].Text(), types.Null)
-		return nullUnless(!arguments[0].IsNull(), joined), err
-	})
+	defineTyped("concat(any...) text stable nonstrict",
+		func(c *Context, argumentTypes []types.Type, arguments []Value) (Value, error) {
+			return joinValues(c, argumentTypes, arguments, "", types.Null)
+		})
+	defineTyped("concat_ws(text, any...) text stable nonstrict",
+		func(c *Context, argumentTypes []types.Type, arguments []Value) (Value, error) {
+			joined, err := joinValues(c, argumentTypes[1:], arguments[1:], arguments[0].Text(), types.Null)
+			return nullUnless(!arguments[0].IsNull(), joined), err
+		})
 	defineTyped("format(text) text stable nonstrict", formatString)
 	defineTyped("format(text, any...) text stable nonstrict", formatString)
 	quote := func(c *Context, argumentTypes []types.Type, arguments []Value) (Value, error) {
@@ -141,7 +143,8 @@ func (f *formatter) formatSpecifier(match []string) (string, error) {
 func formatArgument(c *Context, conversion string, t types.Type, v Value) (string, error) {
 	switch {
 	case v.IsNull() && conversion == "I":
-		return "", pgerror.New(pgerrcode.NullValueNotAllowedDataException, "null values cannot be formatted as an SQL identifier")
+		return "", pgerror.New(pgerrcode.NullValueNotAllowedDataException,
+			"null values cannot be formatted as an SQL identifier")
 	case v.IsNull() && conversion == "L":
 		return "NULL", nil
 	case v.IsNull():

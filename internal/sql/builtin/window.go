@@ -15,15 +15,24 @@ func init() {
 		"percent_rank() float8": func(row *WindowRow) Value {
 			return types.NewFloat(float64(row.PeerStart) / float64(max(1, row.RowCount-1)))
 		},
-		"cume_dist() float8":                 func(row *WindowRow) Value { return types.NewFloat(float64(row.PeerEnd) / float64(row.RowCount)) },
+		"cume_dist() float8": func(row *WindowRow) Value {
+			return types.NewFloat(float64(row.PeerEnd) / float64(row.RowCount))
+		},
 		"first_value(anyelement) anyelement": func(row *WindowRow) Value { return row.getFrameValue(row.FrameStart) },
 		"last_value(anyelement) anyelement":  func(row *WindowRow) Value { return row.getFrameValue(row.FrameEnd - 1) },
 	} {
 		Declare(signature, Function{Window: func(row *WindowRow) (Value, error) { return compute(row), nil }})
 	}
 	for name, direction := range map[string]int{"lag": -1, "lead": 1} {
-		for optionalCount, signature := range []string{"(anyelement) anyelement", "(anyelement, int4) anyelement", "(anycompatible, int4, anycompatible) anycompatible"} {
-			Declare(name+signature, Function{Window: func(row *WindowRow) (Value, error) { return row.getOffsetValue(direction, optionalCount), nil }})
+		for optionalCount, signature := range []string{
+			"(anyelement) anyelement", "(anyelement, int4) anyelement",
+			"(anycompatible, int4, anycompatible) anycompatible",
+		} {
+			Declare(name+signature, Function{
+				Window: func(row *WindowRow) (Value, error) {
+					return row.getOffsetValue(direction, optionalCount), nil
+				},
+			})
 		}
 	}
 	Declare("nth_value(anyelement, int4) anyelement", Function{Window: getNthValue})
@@ -55,7 +64,8 @@ func (row *WindowRow) getOffsetValue(direction, optionalCount int) Value {
 func getNthValue(row *WindowRow) (Value, error) {
 	position := row.GetArgument(row.Index, 1)
 	if position.Int() <= 0 && !position.IsNull() {
-		return types.Null, pgerror.New(pgerrcode.InvalidArgumentForNthValueFunction, "argument of nth_value must be greater than zero")
+		return types.Null, pgerror.New(pgerrcode.InvalidArgumentForNthValueFunction,
+			"argument of nth_value must be greater than zero")
 	}
 	return row.getFrameValue(row.FrameStart + int(position.Int()) - 1), nil
 }
@@ -69,7 +79,8 @@ func findTile(row *WindowRow) (Value, error) {
 	case tileCount.IsNull():
 		return types.Null, nil
 	case tileCount.Int() <= 0:
-		return types.Null, pgerror.New(pgerrcode.InvalidArgumentForNtileFunction, "argument of ntile must be greater than zero")
+		return types.Null, pgerror.New(pgerrcode.InvalidArgumentForNtileFunction,
+			"argument of ntile must be greater than zero")
 	}
 	size, largeCount := row.RowCount/int(tileCount.Int()), row.RowCount%int(tileCount.Int())
 	if row.Index < largeCount*(size+1) {

@@ -30,7 +30,8 @@ const (
 
 // characterMaps holds the values of the ENCODING option. UTF-8 needs no conversion.
 var characterMaps = map[string]*charmap.Charmap{
-	"utf8": nil, "win1252": charmap.Windows1252, "windows1252": charmap.Windows1252, "latin1": charmap.ISO8859_1, "iso88591": charmap.ISO8859_1,
+	"utf8": nil, "win1252": charmap.Windows1252, "windows1252": charmap.Windows1252, "latin1": charmap.ISO8859_1,
+	"iso88591": charmap.ISO8859_1,
 }
 
 // Options are the options of one COPY statement.
@@ -66,7 +67,8 @@ func getArgument(option *pg_query.DefElem) string {
 // ParseOptions validates the options of statement, which copies the named columns.
 func ParseOptions(statement *pg_query.CopyStmt, columns []string) (*Options, error) {
 	o := &Options{Format: Text, columns: columns, delimiter: '\t', null: `\N`,
-		forceQuote: make([]bool, len(columns)), forceNotNull: make([]bool, len(columns)), forceNull: make([]bool, len(columns))}
+		forceQuote: make([]bool, len(columns)), forceNotNull: make([]bool, len(columns)),
+		forceNull: make([]bool, len(columns))}
 	isGiven := map[string]bool{}
 	for _, node := range statement.Options {
 		option := node.GetDefElem()
@@ -106,7 +108,8 @@ func (o *Options) checkApplicable(name string, isFrom bool) error {
 	case o.Format != CSV && (isForce || name == "quote" || name == "escape"):
 		return pgerror.New(pgerrcode.FeatureNotSupported, "COPY %s requires CSV mode", strings.ToUpper(name))
 	case isForce && isFrom == (name == "force_quote"):
-		return pgerror.New(pgerrcode.FeatureNotSupported, "COPY %s cannot be used in this direction", strings.ToUpper(name))
+		return pgerror.New(pgerrcode.FeatureNotSupported, "COPY %s cannot be used in this direction",
+			strings.ToUpper(name))
 	}
 	return nil
 }
@@ -131,7 +134,8 @@ func (o *Options) applyOption(option *pg_query.DefElem) error {
 		o.hasHeader = o.matchesHeader || hasHeader.Bool()
 	case "encoding":
 		var isKnown bool
-		o.characterMap, isKnown = characterMaps[strings.NewReplacer("-", "", "_", "").Replace(strings.ToLower(argument))]
+		o.characterMap, isKnown = characterMaps[strings.NewReplacer("-", "", "_", "").Replace(
+			strings.ToLower(argument))]
 		if !isKnown {
 			return pgerror.Unsupported("COPY with ENCODING '%s' (convert the file to UTF-8)", argument)
 		}
@@ -170,7 +174,8 @@ func (o *Options) parseColumns(isListed []bool, option *pg_query.DefElem) error 
 		name := item.GetString_().GetSval()
 		index := slices.Index(o.columns, name)
 		if index < 0 {
-			return pgerror.New(pgerrcode.InvalidColumnReference, `%s column "%s" not referenced by COPY`, strings.ToUpper(option.Defname), name)
+			return pgerror.New(pgerrcode.InvalidColumnReference, `%s column "%s" not referenced by COPY`,
+				strings.ToUpper(option.Defname), name)
 		}
 		isListed[index] = true
 	}

@@ -23,7 +23,8 @@ func newFormatError(format string, arguments ...any) *pgerror.Error {
 	return pgerror.New(pgerrcode.BadCopyFileFormat, format, arguments...)
 }
 
-var errRecordTooLong = pgerror.New(pgerrcode.ProgramLimitExceeded, "COPY row exceeds the limit of %d bytes", MaxRecordBytes)
+var errRecordTooLong = pgerror.New(pgerrcode.ProgramLimitExceeded, "COPY row exceeds the limit of %d bytes",
+	MaxRecordBytes)
 
 // Reader splits COPY input into rows of fields.
 type Reader struct {
@@ -44,7 +45,9 @@ func NewReader(input io.Reader, options *Options) *Reader {
 	if options.characterMap != nil {
 		input = options.characterMap.NewDecoder().Reader(input)
 	}
-	r := &Reader{options: options, input: bufio.NewReaderSize(input, readBufferBytes), record: []byte{}, decoded: []byte{}}
+	r := &Reader{
+		options: options, input: bufio.NewReaderSize(input, readBufferBytes), record: []byte{}, decoded: []byte{},
+	}
 	r.isSpecial['\n'], r.isSpecial['\r'] = true, true
 	if options.Format == CSV {
 		r.isSpecial[options.quote], r.isSpecial[options.escape] = true, true
@@ -111,7 +114,8 @@ func (r *Reader) readHeader() error {
 	fields, err := r.splitRecord()
 	for i, field := range fields {
 		if string(field) != r.options.columns[i] {
-			return newFormatError(`column name mismatch in header line field %d: got "%s", expected "%s"`, i+1, field, r.options.columns[i])
+			return newFormatError(`column name mismatch in header line field %d: got "%s", expected "%s"`,
+				i+1, field, r.options.columns[i])
 		}
 	}
 	return err
@@ -206,7 +210,8 @@ func (r *Reader) splitRecord() ([][]byte, error) {
 	if len(r.fields) < len(columns) {
 		err := newFormatError(`missing data for column "%s"`, columns[len(r.fields)])
 		if len(r.fields) == 1 {
-			err.Hint = "The line has no delimiter " + strconv.QuoteRune(rune(r.options.delimiter)) + ". Declare the file's own with the DELIMITER option."
+			err.Hint = "The line has no delimiter " + strconv.QuoteRune(rune(r.options.delimiter)) +
+				". Declare the file's own with the DELIMITER option."
 		}
 		return nil, err
 	}

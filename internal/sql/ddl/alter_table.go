@@ -13,7 +13,8 @@ import (
 // getCommandPhase orders the commands of one ALTER TABLE as PostgreSQL does.
 func getCommandPhase(command *pg_query.AlterTableCmd) int {
 	switch command.Subtype {
-	case pg_query.AlterTableType_AT_DropColumn, pg_query.AlterTableType_AT_DropConstraint, pg_query.AlterTableType_AT_DropNotNull,
+	case pg_query.AlterTableType_AT_DropColumn, pg_query.AlterTableType_AT_DropConstraint,
+		pg_query.AlterTableType_AT_DropNotNull,
 		pg_query.AlterTableType_AT_DropIdentity, pg_query.AlterTableType_AT_DropExpression:
 		return 0
 	case pg_query.AlterTableType_AT_ColumnDefault:
@@ -59,7 +60,8 @@ func (s *statement) alterTable(alter *pg_query.AlterTableStmt) {
 		s.editTable(s.resolveRelation(alter.Relation, schema.TableKind)).applyCommands(commands)
 	}
 	if newOwner != nil {
-		if relation.Sequence != nil && relation.Sequence.OwnerTable != 0 && s.resolveRole(newOwner).OID != relation.Owner {
+		if relation.Sequence != nil && relation.Sequence.OwnerTable != 0 &&
+			s.resolveRole(newOwner).OID != relation.Owner {
 			fail(pgerrcode.FeatureNotSupported, `cannot change owner of sequence "%s"`, relation.Name)
 		}
 		s.setOwner(relation, s.resolveRole(newOwner))
@@ -67,7 +69,9 @@ func (s *statement) alterTable(alter *pg_query.AlterTableStmt) {
 }
 
 // resolveAlteredRelation returns nil if isOptional applies. ALTER TABLE accepts every kind of relation.
-func (s *statement) resolveAlteredRelation(name *pg_query.RangeVar, objectType pg_query.ObjectType, isOptional bool) (relation *schema.Table) {
+func (s *statement) resolveAlteredRelation(
+	name *pg_query.RangeVar, objectType pg_query.ObjectType, isOptional bool,
+) (relation *schema.Table) {
 	kind, ok := relationKinds[objectType]
 	rejectIf(!ok, "this form of ALTER %s", getKeyword(objectType))
 	if kind == schema.TableKind {
@@ -89,7 +93,9 @@ func (b *tableBuilder) applyCommands(commands []*pg_query.AlterTableCmd) {
 		switch command.Subtype {
 		case pg_query.AlterTableType_AT_AddColumn:
 			column := command.Def.GetColumnDef()
-			if !b.skipOn(command.MissingOk, duplicateCodes, func() { requireUnusedColumnName(b.table, column.Colname) }) {
+			if !b.skipOn(command.MissingOk, duplicateCodes, func() {
+				requireUnusedColumnName(b.table, column.Colname)
+			}) {
 				b.hideNewColumnFromViews(b.table, column.Colname)
 				constraints = append(constraints, b.addColumn(column)...)
 			}
@@ -114,7 +120,8 @@ func (b *tableBuilder) applyCommands(commands []*pg_query.AlterTableCmd) {
 		if constraint, _ := resolveConstraint(b.table, name); constraint != nil {
 			constraint.NotValid = false
 		} else {
-			fail(pgerrcode.WrongObjectType, `constraint "%s" of relation "%s" is not a foreign key or check constraint`, name, b.table.Name)
+			fail(pgerrcode.WrongObjectType, `constraint "%s" of relation "%s" is not a foreign key or check constraint`,
+				name, b.table.Name)
 		}
 	}
 	b.setParameters(set, reset)
@@ -128,7 +135,9 @@ func (b *tableBuilder) applyCommand(command *pg_query.AlterTableCmd) {
 	case pg_query.AlterTableType_AT_DropColumn:
 		b.skipOn(command.MissingOk, undefinedCodes, func() { b.dropColumn(*getColumn(), isCascade(command.Behavior)) })
 	case pg_query.AlterTableType_AT_DropConstraint:
-		b.skipOn(command.MissingOk, undefinedCodes, func() { b.dropConstraint(command.Name, isCascade(command.Behavior)) })
+		b.skipOn(command.MissingOk, undefinedCodes, func() {
+			b.dropConstraint(command.Name, isCascade(command.Behavior))
+		})
 	case pg_query.AlterTableType_AT_ColumnDefault:
 		b.setDefault(getColumn(), command.Def)
 	case pg_query.AlterTableType_AT_SetNotNull:
@@ -142,16 +151,21 @@ func (b *tableBuilder) applyCommand(command *pg_query.AlterTableCmd) {
 	case pg_query.AlterTableType_AT_SetIdentity:
 		b.alterIdentity(getColumn(), command.Def.GetList().Items)
 	case pg_query.AlterTableType_AT_DropIdentity:
-		b.skipOn(command.MissingOk, []string{pgerrcode.ObjectNotInPrerequisiteState}, func() { b.dropIdentity(getColumn()) })
+		b.skipOn(command.MissingOk, []string{pgerrcode.ObjectNotInPrerequisiteState}, func() {
+			b.dropIdentity(getColumn())
+		})
 	case pg_query.AlterTableType_AT_DropExpression:
 		if getColumn().Generated == "" && !command.MissingOk {
-			fail(pgerrcode.ObjectNotInPrerequisiteState, `column "%s" of relation "%s" is not a stored generated column`, command.Name, b.table.Name)
+			fail(pgerrcode.ObjectNotInPrerequisiteState,
+				`column "%s" of relation "%s" is not a stored generated column`, command.Name, b.table.Name)
 		}
 		getColumn().Generated = ""
-	case pg_query.AlterTableType_AT_SetStatistics, pg_query.AlterTableType_AT_SetStorage, pg_query.AlterTableType_AT_SetCompression:
+	case pg_query.AlterTableType_AT_SetStatistics, pg_query.AlterTableType_AT_SetStorage,
+		pg_query.AlterTableType_AT_SetCompression:
 		// These tune PostgreSQL's storage and planner, and change no result.
 		getColumn()
-	case pg_query.AlterTableType_AT_SetLogged, pg_query.AlterTableType_AT_SetUnLogged, pg_query.AlterTableType_AT_ClusterOn,
+	case pg_query.AlterTableType_AT_SetLogged, pg_query.AlterTableType_AT_SetUnLogged,
+		pg_query.AlterTableType_AT_ClusterOn,
 		pg_query.AlterTableType_AT_DropCluster, pg_query.AlterTableType_AT_DropOids:
 		// Likewise.
 	default:

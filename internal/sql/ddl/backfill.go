@@ -62,7 +62,8 @@ func retryWhileUnavailable(ctx context.Context, attempt func() error) error {
 	for deadline := time.Now().Add(unavailableRetryTimeout); ; {
 		err := attempt()
 		code := pgerror.GetCode(err)
-		isTransient := code == pgerror.RegionUnavailable || pgerrcode.IsTransactionRollback(code) || pgerrcode.IsInsufficientResources(code)
+		isTransient := code == pgerror.RegionUnavailable || pgerrcode.IsTransactionRollback(code) ||
+			pgerrcode.IsInsufficientResources(code)
 		if !isTransient || time.Now().After(deadline) {
 			return err
 		}
@@ -88,7 +89,9 @@ func (m *Manager) readKeys(ctx context.Context, position *kv.Scan) (keys [][]byt
 		}
 		return nil
 	}
-	err = retryWhileUnavailable(ctx, func() error { return kv.RunTransaction(ctx, m.store.NewSession(), kv.TxnOptions{ReadOnly: true}, read) })
+	err = retryWhileUnavailable(ctx, func() error {
+		return kv.RunTransaction(ctx, m.store.NewSession(), kv.TxnOptions{ReadOnly: true}, read)
+	})
 	if err == nil {
 		*position = scans[0]
 	}

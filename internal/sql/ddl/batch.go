@@ -108,23 +108,24 @@ func (m *Manager) processRows(ctx context.Context, b *batch, session *exec.Conte
 		environment := &plan.Environment{
 			Catalog: catalog, Database: database.Name, User: b.User, Regions: execution.Regions,
 		}
-		pgerror.Raise(b.run(environment, &execution, source, func(options kv.ReadOptions, visit func(kv.Pair) error) error {
-			if b.locksExclusively {
-				options.Lock = kv.LockWait
-			}
-			pairs, err := b.readRows(ctx, txn, options)
-			if options.Lock == kv.NoLock {
-				options.LockShared = true
-				txn.lockSource = func() error {
-					_, err := b.readRows(ctx, txn.Txn, options)
-					return err
+		pgerror.Raise(b.run(environment, &execution, source,
+			func(options kv.ReadOptions, visit func(kv.Pair) error) error {
+				if b.locksExclusively {
+					options.Lock = kv.LockWait
 				}
-			}
-			for i := 0; i < len(pairs) && err == nil; i++ {
-				err = visit(pairs[i])
-			}
-			return err
-		}))
+				pairs, err := b.readRows(ctx, txn, options)
+				if options.Lock == kv.NoLock {
+					options.LockShared = true
+					txn.lockSource = func() error {
+						_, err := b.readRows(ctx, txn.Txn, options)
+						return err
+					}
+				}
+				for i := 0; i < len(pairs) && err == nil; i++ {
+					err = visit(pairs[i])
+				}
+				return err
+			}))
 	})
 }
 
@@ -212,7 +213,8 @@ func (m *Manager) forwardBatch(ctx context.Context, b *batch, target *kv.Forward
 	return pgerror.Catch(func() {
 		request := append([]byte{forwardedBatchMarker}, pgerror.Must(json.Marshal(b))...)
 		var failure *pgerror.Error
-		pgerror.Raise(json.Unmarshal(pgerror.Must(m.store.Forward(ctx, target, kv.StatementOptions{}, func() []byte { return request })), &failure))
+		pgerror.Raise(json.Unmarshal(pgerror.Must(m.store.Forward(ctx, target, kv.StatementOptions{},
+			func() []byte { return request })), &failure))
 		if failure != nil {
 			pgerror.Raise(failure)
 		}

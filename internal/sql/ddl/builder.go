@@ -27,8 +27,9 @@ type tableBuilder struct {
 }
 
 func (s *statement) editTable(original *schema.Table) *tableBuilder {
-	return &tableBuilder{statement: s, original: original, table: schema.Clone(original), fillDefaults: map[kv.ColumnID]string{},
-		change: schema.Change{Conversions: map[kv.ColumnID]string{}, Sequences: map[kv.ColumnID]*schema.Table{}}}
+	return &tableBuilder{statement: s, original: original, table: schema.Clone(original),
+		fillDefaults: map[kv.ColumnID]string{},
+		change:       schema.Change{Conversions: map[kv.ColumnID]string{}, Sequences: map[kv.ColumnID]*schema.Table{}}}
 }
 
 // buildTable returns the builder of a table from startRelation, which foreign keys can then name.
@@ -48,7 +49,9 @@ func (b *tableBuilder) finish() {
 	}
 	b.assignStorage(b.table, b.needsRewrite)
 	// PostgreSQL evaluates CHECK constraints in this order.
-	slices.SortFunc(b.table.Checks, func(first, second schema.Check) int { return cmp.Compare(first.Name, second.Name) })
+	slices.SortFunc(b.table.Checks, func(first, second schema.Check) int {
+		return cmp.Compare(first.Name, second.Name)
+	})
 	setDefaultDependencies(b.table)
 	b.applyRegionFrom()
 	b.checkRegionOfChildren()
@@ -88,7 +91,9 @@ func (b *tableBuilder) getTable(oid schema.OID) *schema.Table {
 
 // listReferences returns the foreign keys that refer to the table being built.
 func (b *tableBuilder) listReferences() []schema.Reference {
-	references := slices.DeleteFunc(b.editor.ListReferences(b.table.OID), func(r schema.Reference) bool { return r.Child.OID == b.table.OID })
+	references := slices.DeleteFunc(b.editor.ListReferences(b.table.OID), func(r schema.Reference) bool {
+		return r.Child.OID == b.table.OID
+	})
 	for _, key := range b.table.ForeignKeys {
 		if key.Parent == b.table.OID {
 			references = append(references, schema.Reference{Child: b.table, ForeignKey: key})

@@ -54,13 +54,16 @@ func getHeartbeatKey(changeID int64) []byte {
 }
 
 func writeHeartbeat(txn kv.Txn, source *schema.Table) error {
-	row := newDeadlineRow(heartbeatTimeout).AppendInt(tableColumn, int64(source.OID)).AppendInt(changeColumn, source.Change.ID)
+	row := newDeadlineRow(heartbeatTimeout).AppendInt(tableColumn, int64(source.OID)).AppendInt(changeColumn,
+		source.Change.ID)
 	return txn.Put(getHeartbeatKey(source.Change.ID), row, kv.AllColumns)
 }
 
 func (m *Manager) runHeartbeat(ctx context.Context, source *schema.Table) {
 	for session := m.store.NewSession(); ctxtime.Sleep(ctx, heartbeatInterval) == nil; {
-		err := kv.RunTransaction(ctx, session, kv.TxnOptions{}, func(txn kv.Txn) error { return writeHeartbeat(txn, source) })
+		err := kv.RunTransaction(ctx, session, kv.TxnOptions{}, func(txn kv.Txn) error {
+			return writeHeartbeat(txn, source)
+		})
 		if err != nil && ctx.Err() == nil {
 			m.logger.Warn("heartbeat of a schema change failed", "table", source.Name, "error", err)
 		}

@@ -86,7 +86,8 @@ func (b *tableBuilder) addColumn(definition *pg_query.ColumnDef) (constraints []
 			isNullable = true
 		case pg_query.ConstrType_CONSTR_NOTNULL:
 			column.NotNull = true
-		case pg_query.ConstrType_CONSTR_DEFAULT, pg_query.ConstrType_CONSTR_IDENTITY, pg_query.ConstrType_CONSTR_GENERATED:
+		case pg_query.ConstrType_CONSTR_DEFAULT, pg_query.ConstrType_CONSTR_IDENTITY,
+			pg_query.ConstrType_CONSTR_GENERATED:
 			b.addValueSource(column, constraint)
 		case pg_query.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE, pg_query.ConstrType_CONSTR_ATTR_IMMEDIATE:
 		case pg_query.ConstrType_CONSTR_ATTR_DEFERRABLE, pg_query.ConstrType_CONSTR_ATTR_DEFERRED:
@@ -104,7 +105,8 @@ func (b *tableBuilder) addColumn(definition *pg_query.ColumnDef) (constraints []
 		}
 	}
 	if isNullable && column.NotNull {
-		fail(pgerrcode.SyntaxError, `conflicting NULL/NOT NULL declarations for column "%s" of table "%s"`, column.Name, b.table.Name)
+		fail(pgerrcode.SyntaxError, `conflicting NULL/NOT NULL declarations for column "%s" of table "%s"`,
+			column.Name, b.table.Name)
 	}
 	if b.original != nil {
 		b.initializeExistingRows(column)
@@ -115,7 +117,8 @@ func (b *tableBuilder) addColumn(definition *pg_query.ColumnDef) (constraints []
 // addValueSource applies a DEFAULT, identity or generation clause.
 func (b *tableBuilder) addValueSource(column *schema.Column, constraint *pg_query.Constraint) {
 	if column.Default != "" || column.Generated != "" {
-		fail(pgerrcode.SyntaxError, `multiple default values specified for column "%s" of table "%s"`, column.Name, b.table.Name)
+		fail(pgerrcode.SyntaxError, `multiple default values specified for column "%s" of table "%s"`,
+			column.Name, b.table.Name)
 	}
 	switch constraint.Contype {
 	case pg_query.ConstrType_CONSTR_DEFAULT:
@@ -134,7 +137,8 @@ func (b *tableBuilder) addValueSource(column *schema.Column, constraint *pg_quer
 // setDefault removes the default if node is nil.
 func (b *tableBuilder) setDefault(column *schema.Column, node *pg_query.Node) {
 	if column.Identity != 0 || column.Generated != "" {
-		fail(pgerrcode.SyntaxError, `column "%s" of relation "%s" is an identity or generated column`, column.Name, b.table.Name)
+		fail(pgerrcode.SyntaxError, `column "%s" of relation "%s" is an identity or generated column`,
+			column.Name, b.table.Name)
 	}
 	column.Default = ""
 	if node == nil || node.GetAConst().GetIsnull() {
@@ -148,7 +152,8 @@ func (b *tableBuilder) setDefault(column *schema.Column, node *pg_query.Node) {
 	if literal := node.GetAConst().GetSval(); literal != nil {
 		// As in PostgreSQL, a literal is read now, and is shown with its type.
 		base := column.Type.Base()
-		text := types.FormatText(&b.Context.Env, base, pgerror.Must(types.ParseText(&b.Context.Env, base, literal.Sval)))
+		text := types.FormatText(&b.Context.Env, base,
+			pgerror.Must(types.ParseText(&b.Context.Env, base, literal.Sval)))
 		column.Default = formatTypedLiteral(text, base)
 	}
 }
@@ -176,7 +181,8 @@ func (b *tableBuilder) checkGeneratedColumns() {
 		}
 		for _, id := range listUsedColumns(b.table, column.Generated) {
 			if used := b.table.GetColumn(id); used.Generated != "" {
-				fail(pgerrcode.InvalidObjectDefinition, `cannot use generated column "%s" in column generation expression`, used.Name)
+				fail(pgerrcode.InvalidObjectDefinition,
+					`cannot use generated column "%s" in column generation expression`, used.Name)
 			}
 		}
 	}
@@ -227,7 +233,8 @@ func (b *tableBuilder) usesColumn(index *schema.Index, id kv.ColumnID) bool {
 // dropColumn changes the descriptor only. The stored values disappear as their rows are updated.
 func (b *tableBuilder) dropColumn(column schema.Column, cascades bool) {
 	if column.ID == b.table.Locality.RegionColumn {
-		fail(pgerrcode.DependentObjectsStillExist, `cannot drop column %s of table %s because it is the region column`, column.Name, b.table.Name)
+		fail(pgerrcode.DependentObjectsStillExist, `cannot drop column %s of table %s because it is the region column`,
+			column.Name, b.table.Name)
 	}
 	b.table.Parameters = slices.DeleteFunc(b.table.Parameters, func(p schema.Parameter) bool {
 		return p.Name == "region_from" && slices.Contains(splitColumnList(p.Value), column.Name)
@@ -242,8 +249,12 @@ func (b *tableBuilder) dropColumn(column schema.Column, cascades bool) {
 			b.dropColumn(other, true)
 		}
 	}
-	b.table.Checks = slices.DeleteFunc(b.table.Checks, func(c schema.Check) bool { return slices.Contains(c.Columns, column.ID) })
-	b.table.ForeignKeys = slices.DeleteFunc(b.table.ForeignKeys, func(k schema.ForeignKey) bool { return slices.Contains(k.Columns, column.ID) })
+	b.table.Checks = slices.DeleteFunc(b.table.Checks, func(c schema.Check) bool {
+		return slices.Contains(c.Columns, column.ID)
+	})
+	b.table.ForeignKeys = slices.DeleteFunc(b.table.ForeignKeys, func(k schema.ForeignKey) bool {
+		return slices.Contains(k.Columns, column.ID)
+	})
 	for _, index := range slices.Clone(b.table.Indexes) {
 		if b.usesColumn(&index, column.ID) {
 			b.removeIndex(index.OID, d)
@@ -282,7 +293,9 @@ func (b *tableBuilder) alterColumnType(name string, definition *pg_query.ColumnD
 	if len(b.listViewsOnColumn(b.original, column.ID)) > 0 {
 		fail(pgerrcode.FeatureNotSupported, "cannot alter type of a column used by a view or rule")
 	}
-	if slices.ContainsFunc(b.table.Columns, func(c schema.Column) bool { return slices.Contains(listUsedColumns(b.table, c.Generated), column.ID) }) {
+	if slices.ContainsFunc(b.table.Columns, func(c schema.Column) bool {
+		return slices.Contains(listUsedColumns(b.table, c.Generated), column.ID)
+	}) {
 		fail(pgerrcode.FeatureNotSupported, "cannot alter type of a column used by a generated column")
 	}
 	column.Type = pgerror.Must(plan.ResolveType(b.resolver, definition.TypeName))
@@ -294,11 +307,14 @@ func (b *tableBuilder) alterColumnType(name string, definition *pg_query.ColumnD
 		b.addConversion(column, using)
 	}
 	if column.Default != "" && pgerror.Catch(func() { compileValue(b.newScope(), column.Default, column) }) != nil {
-		fail(pgerrcode.DatatypeMismatch, `default for column "%s" cannot be cast automatically to type %s`, name, column.Type.Base())
+		fail(pgerrcode.DatatypeMismatch, `default for column "%s" cannot be cast automatically to type %s`,
+			name, column.Type.Base())
 	}
 	if sequence := b.findOwnedSequence(column); column.Identity != 0 {
 		updateDescriptor(b.statement, sequence, func(t *schema.Table) {
-			b.setSequenceOptions(t, map[string]*pg_query.Node{"as": {Node: &pg_query.Node_TypeName{TypeName: definition.TypeName}}})
+			b.setSequenceOptions(t, map[string]*pg_query.Node{
+				"as": {Node: &pg_query.Node_TypeName{TypeName: definition.TypeName}},
+			})
 		})
 	}
 }
@@ -310,10 +326,13 @@ func (b *tableBuilder) addConversion(column *schema.Column, using *pg_query.Node
 	}
 	scope := b.newScope()
 	scope.AddRow(b.original, b.original.Name)
-	value, err := scope.CoerceAssignment(pgerror.Must(scope.CompileExpression(parseExpression(text))), column.Type, column.Name)
+	value, err := scope.CoerceAssignment(pgerror.Must(scope.CompileExpression(parseExpression(text))),
+		column.Type, column.Name)
 	if pgerror.GetCode(err) == pgerrcode.DatatypeMismatch {
-		mismatch := pgerror.New(pgerrcode.DatatypeMismatch, `column "%s" cannot be cast automatically to type %s`, column.Name, column.Type.Base())
-		mismatch.Hint = `You might need to specify "USING ` + types.QuoteIdentifier(column.Name) + "::" + column.Type.String() + `".`
+		mismatch := pgerror.New(pgerrcode.DatatypeMismatch, `column "%s" cannot be cast automatically to type %s`,
+			column.Name, column.Type.Base())
+		mismatch.Hint = `You might need to specify "USING ` + types.QuoteIdentifier(column.Name) + "::" +
+			column.Type.String() + `".`
 		err = mismatch
 	}
 	pgerror.Raise(err)

@@ -15,19 +15,22 @@ func (s *statement) setComment(comment *pg_query.CommentStmt) {
 	case isRelation:
 		setObjectComment(s.resolveOwnedRelation(newRangeVar(names), kind))
 	case comment.Objtype == pg_query.ObjectType_OBJECT_INDEX:
-		updateDescriptor(s, s.resolveOwnedIndex(newRangeVar(names)), func(t *schema.Table) { t.FindIndex(names[len(names)-1]).Comment = text })
+		updateDescriptor(s, s.resolveOwnedIndex(newRangeVar(names)), func(t *schema.Table) {
+			t.FindIndex(names[len(names)-1]).Comment = text
+		})
 	case comment.Objtype == pg_query.ObjectType_OBJECT_COLUMN:
 		updateDescriptor(s, s.resolveOwnedRelation(newRangeVar(names[:len(names)-1]), anyKind), func(t *schema.Table) {
 			resolveColumn(t, names[len(names)-1]).Comment = text
 		})
 	case comment.Objtype == pg_query.ObjectType_OBJECT_TABCONSTRAINT:
-		updateDescriptor(s, s.resolveOwnedRelation(newRangeVar(names[:len(names)-1]), schema.TableKind), func(t *schema.Table) {
-			if constraint, index := resolveConstraint(t, names[len(names)-1]); constraint != nil {
-				constraint.Comment = text
-			} else {
-				index.ConstraintComment = text
-			}
-		})
+		updateDescriptor(s, s.resolveOwnedRelation(newRangeVar(names[:len(names)-1]), schema.TableKind),
+			func(t *schema.Table) {
+				if constraint, index := resolveConstraint(t, names[len(names)-1]); constraint != nil {
+					constraint.Comment = text
+				} else {
+					index.ConstraintComment = text
+				}
+			})
 	case comment.Objtype == pg_query.ObjectType_OBJECT_TYPE:
 		setObjectComment(s.resolveOwnedEnum(comment.Object.GetTypeName().Names))
 	case comment.Objtype == pg_query.ObjectType_OBJECT_ROLE:

@@ -17,11 +17,14 @@ import (
 // addConstraints adds CHECK, PRIMARY KEY, UNIQUE and FOREIGN KEY constraints, in that order.
 func (b *tableBuilder) addConstraints(constraints []*pg_query.Constraint) {
 	b.checkGeneratedColumns()
-	slices.SortStableFunc(constraints, func(first, second *pg_query.Constraint) int { return int(first.Contype - second.Contype) })
+	slices.SortStableFunc(constraints, func(first, second *pg_query.Constraint) int {
+		return int(first.Contype - second.Contype)
+	})
 	b.constraintNames = nameGenerator{}
 	for _, constraint := range constraints {
 		b.checkCancellation()
-		rejectIf(constraint.Deferrable && constraint.Contype != pg_query.ConstrType_CONSTR_FOREIGN, "a DEFERRABLE constraint other than a foreign key")
+		rejectIf(constraint.Deferrable && constraint.Contype != pg_query.ConstrType_CONSTR_FOREIGN,
+			"a DEFERRABLE constraint other than a foreign key")
 		rejectIf(constraint.Contype == pg_query.ConstrType_CONSTR_EXCLUSION, "an EXCLUDE constraint")
 		if constraint.Conname != "" {
 			b.requireUnusedConstraintName(constraint.Conname)
@@ -43,12 +46,16 @@ func (b *tableBuilder) requireUnusedConstraintName(name string) {
 	}
 }
 
-func (b *tableBuilder) newConstraint(definition *pg_query.Constraint, columns []kv.ColumnID, nameParts []string, label string) schema.Constraint {
+func (b *tableBuilder) newConstraint(
+	definition *pg_query.Constraint, columns []kv.ColumnID, nameParts []string, label string,
+) schema.Constraint {
 	name := definition.Conname
 	if name == "" {
 		name = b.constraintNames.generateName(b.table.Name, nameParts, label, b.isConstraintNameUsed)
 	}
-	return schema.Constraint{OID: b.allocateOID(), Name: name, Columns: columns, NotValid: definition.SkipValidation && b.original != nil}
+	return schema.Constraint{
+		OID: b.allocateOID(), Name: name, Columns: columns, NotValid: definition.SkipValidation && b.original != nil,
+	}
 }
 
 func (b *tableBuilder) addCheck(definition *pg_query.Constraint) {
@@ -58,7 +65,9 @@ func (b *tableBuilder) addCheck(definition *pg_query.Constraint) {
 	if len(columns) == 1 {
 		nameParts = b.listColumnNames(columns)
 	}
-	b.table.Checks = append(b.table.Checks, schema.Check{Constraint: b.newConstraint(definition, columns, nameParts, "check"), Expression: text})
+	b.table.Checks = append(b.table.Checks, schema.Check{
+		Constraint: b.newConstraint(definition, columns, nameParts, "check"), Expression: text,
+	})
 }
 
 // resolveKeyColumns returns the distinct columns names of owner. usage completes the error message.
@@ -88,9 +97,11 @@ func (b *tableBuilder) addKey(definition *pg_query.Constraint) {
 		index = b.takeIndex(definition.Indexname)
 		index.Name = cmp.Or(definition.Conname, index.Name)
 	}
-	isRepeated := b.original == nil && index.Name == "" && slices.ContainsFunc(b.table.Indexes, func(other schema.Index) bool {
-		return slices.Equal(other.Columns, index.Columns) && slices.Equal(other.Include, index.Include) && other.NullsNotDistinct == index.NullsNotDistinct
-	})
+	isRepeated := b.original == nil && index.Name == "" &&
+		slices.ContainsFunc(b.table.Indexes, func(other schema.Index) bool {
+			return slices.Equal(other.Columns, index.Columns) && slices.Equal(other.Include, index.Include) &&
+				other.NullsNotDistinct == index.NullsNotDistinct
+		})
 	index.ConstraintOID = b.allocateOID()
 	if definition.Contype == pg_query.ConstrType_CONSTR_PRIMARY {
 		b.setPrimaryKey(index)
@@ -113,7 +124,9 @@ func (b *tableBuilder) takeIndex(name string) schema.Index {
 	if !index.Unique || index.Predicate != "" || slices.ContainsFunc(index.Columns, isSpecial) {
 		fail(pgerrcode.WrongObjectType, `"%s" is not a unique index on all rows and on plain columns`, name)
 	}
-	b.table.Indexes = slices.DeleteFunc(b.table.Indexes, func(other schema.Index) bool { return other.OID == index.OID })
+	b.table.Indexes = slices.DeleteFunc(b.table.Indexes, func(other schema.Index) bool {
+		return other.OID == index.OID
+	})
 	return index
 }
 
@@ -137,8 +150,9 @@ func (b *tableBuilder) addForeignKey(definition *pg_query.Constraint) {
 	const usage = "referenced in foreign key constraint"
 	columns := resolveKeyColumns(b.table, definition.FkAttrs, usage)
 	key := schema.ForeignKey{Constraint: b.newConstraint(definition, columns, b.listColumnNames(columns), "fkey"),
-		Parent: parent.OID, ParentColumns: resolveKeyColumns(parent, definition.PkAttrs, usage), MatchFull: definition.FkMatchtype == "f",
-		OnUpdate: schema.Action(definition.FkUpdAction[0]), OnDelete: schema.Action(definition.FkDelAction[0]),
+		Parent: parent.OID, ParentColumns: resolveKeyColumns(parent, definition.PkAttrs, usage),
+		MatchFull: definition.FkMatchtype == "f",
+		OnUpdate:  schema.Action(definition.FkUpdAction[0]), OnDelete: schema.Action(definition.FkDelAction[0]),
 		Deferrable: definition.Deferrable, InitiallyDeferred: definition.Initdeferred}
 	if len(key.ParentColumns) == 0 {
 		if parent.PrimaryIndex().Hidden {
@@ -147,13 +161,17 @@ func (b *tableBuilder) addForeignKey(definition *pg_query.Constraint) {
 		key.ParentColumns = parent.PrimaryIndex().ListColumnIDs()
 	}
 	if parent.FindUniqueIndex(key.ParentColumns) < 0 {
-		fail(pgerrcode.InvalidForeignKey, `there is no unique constraint matching given keys for referenced table "%s"`, parent.Name)
+		fail(pgerrcode.InvalidForeignKey, `there is no unique constraint matching given keys for referenced table "%s"`,
+			parent.Name)
 	}
 	if len(key.ParentColumns) != len(columns) {
 		fail(pgerrcode.InvalidForeignKey, "number of referencing and referenced columns for foreign key disagree")
 	}
-	assignsColumns := key.OnUpdate != schema.NoAction && key.OnUpdate != schema.Restrict || key.OnDelete == schema.SetNull || key.OnDelete == schema.SetDefault
-	if assignsColumns && slices.ContainsFunc(columns, func(id kv.ColumnID) bool { return b.table.GetColumn(id).Generated != "" }) {
+	assignsColumns := key.OnUpdate != schema.NoAction && key.OnUpdate != schema.Restrict ||
+		key.OnDelete == schema.SetNull || key.OnDelete == schema.SetDefault
+	if assignsColumns && slices.ContainsFunc(columns, func(id kv.ColumnID) bool {
+		return b.table.GetColumn(id).Generated != ""
+	}) {
 		fail(pgerrcode.SyntaxError, "invalid action for foreign key constraint containing generated column")
 	}
 	checkForeignKeyTypes(b.table, parent, &key)
@@ -164,9 +182,12 @@ func checkForeignKeyTypes(child, parent *schema.Table, key *schema.ForeignKey) {
 	for i, id := range key.Columns {
 		from, to := child.GetColumn(id), parent.GetColumn(key.ParentColumns[i])
 		if !table.HaveEqualKeys(from.Type, to.Type) {
-			rejectIf(from.Type.Category() == to.Type.Category(), "a foreign key from type %s to type %s", from.Type.Base(), to.Type.Base())
-			err := pgerror.New(pgerrcode.DatatypeMismatch, `foreign key constraint "%s" cannot be implemented`, key.Name)
-			err.Detail = fmt.Sprintf(`Key columns "%s" and "%s" are of incompatible types: %s and %s.`, from.Name, to.Name, from.Type.Base(), to.Type.Base())
+			rejectIf(from.Type.Category() == to.Type.Category(), "a foreign key from type %s to type %s",
+				from.Type.Base(), to.Type.Base())
+			err := pgerror.New(pgerrcode.DatatypeMismatch, `foreign key constraint "%s" cannot be implemented`,
+				key.Name)
+			err.Detail = fmt.Sprintf(`Key columns "%s" and "%s" are of incompatible types: %s and %s.`,
+				from.Name, to.Name, from.Type.Base(), to.Type.Base())
 			pgerror.Raise(err)
 		}
 	}

@@ -35,7 +35,9 @@ func (s *statement) createNamespace(create *pg_query.CreateSchemaStmt) {
 	}
 	name := cmp.Or(create.Schemaname, owner.Name)
 	if !s.skipOn(create.IfNotExists, duplicateCodes, func() { s.requireNewNamespace(name) }) {
-		s.editor.Put(&schema.Namespace{Object: schema.Object{OID: s.allocateOID(), Name: name, Owner: owner.OID}, Database: s.getDatabase().OID})
+		s.editor.Put(&schema.Namespace{
+			Object: schema.Object{OID: s.allocateOID(), Name: name, Owner: owner.OID}, Database: s.getDatabase().OID,
+		})
 	}
 }
 
@@ -53,8 +55,10 @@ var byteOrderLocales = []string{"c", "posix", "c.utf-8", "c.utf8"}
 
 // fixedDatabaseOptions lists the values, in lower case, that describe every database.
 var fixedDatabaseOptions = map[string][]string{
-	"template": {"template0", "template1"}, "encoding": {"utf8", "utf-8", "unicode"}, "tablespace": {"pg_default"}, "connection_limit": {"-1"},
-	"locale": byteOrderLocales, "lc_collate": byteOrderLocales, "lc_ctype": byteOrderLocales, "locale_provider": {"libc"},
+	"template": {"template0", "template1"}, "encoding": {"utf8", "utf-8", "unicode"}, "tablespace": {"pg_default"},
+	"connection_limit": {"-1"},
+	"locale":           byteOrderLocales, "lc_collate": byteOrderLocales, "lc_ctype": byteOrderLocales,
+	"locale_provider": {"libc"},
 }
 
 func (s *statement) createDatabase(create *pg_query.CreatedbStmt) {
@@ -66,7 +70,8 @@ func (s *statement) createDatabase(create *pg_query.CreatedbStmt) {
 		case name == "owner":
 			owner = s.requireMembership(s.resolveRoleName(value))
 		default:
-			rejectIf(!slices.Contains(fixedDatabaseOptions[name], strings.ToLower(value)), `CREATE DATABASE with %s "%s"`, name, value)
+			rejectIf(!slices.Contains(fixedDatabaseOptions[name], strings.ToLower(value)),
+				`CREATE DATABASE with %s "%s"`, name, value)
 		}
 	}
 	s.requireNewDatabase(create.Dbname)
@@ -106,7 +111,9 @@ func (s *statement) renameDatabase(oldName, newName string) {
 }
 
 func (s *statement) alterDatabaseSetting(alter *pg_query.AlterDatabaseSetStmt) {
-	updateDescriptor(s, requireOwner(s, s.resolveDatabase(alter.Dbname)), func(d *schema.Database) { d.Settings = s.applySetting(d.Settings, alter.Setstmt) })
+	updateDescriptor(s, requireOwner(s, s.resolveDatabase(alter.Dbname)), func(d *schema.Database) {
+		d.Settings = s.applySetting(d.Settings, alter.Setstmt)
+	})
 }
 
 // applySetting returns the session defaults of a role or database after a SET or RESET.
@@ -139,9 +146,11 @@ func (s *statement) applySetting(settings map[string]string, set *pg_query.Varia
 // acceptExtension accepts the extensions that applications install for their UUID functions.
 func (s *statement) acceptExtension(name string) {
 	if name == "plpgsql" { // Schema files of Rails name it, whether or not they use it.
-		s.addNotice(pgerrcode.SuccessfulCompletion, `extension "%s" is not installed; functions and DO blocks are not supported`, name)
+		s.addNotice(pgerrcode.SuccessfulCompletion,
+			`extension "%s" is not installed; functions and DO blocks are not supported`, name)
 		return
 	}
 	rejectIf(name != "pgcrypto" && name != "uuid-ossp", `extension "%s"`, name)
-	s.addNotice(pgerrcode.SuccessfulCompletion, `extension "%s" is not installed; gen_random_uuid() and uuid_generate_v4() are built in`, name)
+	s.addNotice(pgerrcode.SuccessfulCompletion,
+		`extension "%s" is not installed; gen_random_uuid() and uuid_generate_v4() are built in`, name)
 }

@@ -59,7 +59,9 @@ func dispatchStatement(s *statement, node *pg_query.Node) (tag string, edit func
 	case *pg_query.Node_RenameStmt:
 		return "ALTER " + getKeyword(getAlteredType(n.RenameStmt)), func() { s.renameObject(n.RenameStmt) }
 	case *pg_query.Node_AlterObjectSchemaStmt:
-		return "ALTER " + getKeyword(n.AlterObjectSchemaStmt.ObjectType), func() { s.setNamespace(n.AlterObjectSchemaStmt) }
+		return "ALTER " + getKeyword(n.AlterObjectSchemaStmt.ObjectType), func() {
+			s.setNamespace(n.AlterObjectSchemaStmt)
+		}
 	case *pg_query.Node_AlterOwnerStmt:
 		return "ALTER " + getKeyword(n.AlterOwnerStmt.ObjectType), func() { s.alterOwner(n.AlterOwnerStmt) }
 	case *pg_query.Node_AlterRoleStmt:

@@ -23,8 +23,10 @@ func describeObject(descriptor schema.Descriptor) string {
 
 func (d *dropper) requireCascade(dependent string) {
 	if !d.cascades {
-		pgerror.Raise(&pgerror.Error{Code: pgerrcode.DependentObjectsStillExist, Message: "cannot drop " + d.subject + " because other objects depend on it",
-			Detail: dependent + " depends on " + d.subject, Hint: "Use DROP ... CASCADE to drop the dependent objects too."})
+		pgerror.Raise(&pgerror.Error{Code: pgerrcode.DependentObjectsStillExist,
+			Message: "cannot drop " + d.subject + " because other objects depend on it",
+			Detail:  dependent + " depends on " + d.subject,
+			Hint:    "Use DROP ... CASCADE to drop the dependent objects too."})
 	}
 	d.addNotice(pgerrcode.SuccessfulCompletion, "drop cascades to %s", dependent)
 }
@@ -39,7 +41,8 @@ func (s *statement) dropObjects(drop *pg_query.DropStmt) {
 		s.skipOn(drop.MissingOk, undefinedCodes, func() {
 			switch kind, isRelation := relationKinds[drop.RemoveType]; {
 			case isRelation:
-				relations = append(relations, s.resolveDroppedRelation(newRangeVar(listStrings(object.GetList().Items)), kind))
+				relations = append(relations,
+					s.resolveDroppedRelation(newRangeVar(listStrings(object.GetList().Items)), kind))
 			case drop.RemoveType == pg_query.ObjectType_OBJECT_TYPE:
 				d.dropEnum(s.resolveOwnedEnum(object.GetTypeName().Names))
 			case drop.RemoveType == pg_query.ObjectType_OBJECT_INDEX:
@@ -63,7 +66,8 @@ func (s *statement) resolveDroppedRelation(name *pg_query.RangeVar, kind schema.
 		requireOwner(s, relation)
 	}
 	if s.isIdentitySequence(relation) {
-		fail(pgerrcode.DependentObjectsStillExist, "cannot drop sequence %s because an identity column requires it", relation.Name)
+		fail(pgerrcode.DependentObjectsStillExist, "cannot drop sequence %s because an identity column requires it",
+			relation.Name)
 	}
 	return relation
 }
@@ -99,7 +103,9 @@ func (d *dropper) dropDependentRelation(relation *schema.Table) {
 
 func (d *dropper) dropDependentForeignKey(reference schema.Reference) {
 	d.requireCascade("constraint " + reference.ForeignKey.Name + " on table " + reference.Child.Name)
-	updateDescriptor(d.statement, reference.Child, func(t *schema.Table) { removeForeignKey(t, reference.ForeignKey.Name) })
+	updateDescriptor(d.statement, reference.Child, func(t *schema.Table) {
+		removeForeignKey(t, reference.ForeignKey.Name)
+	})
 }
 
 // dropDependentDefaults removes the defaults of user, a private copy, that call sequence.
@@ -148,9 +154,10 @@ func (s *statement) truncateTables(truncate *pg_query.TruncateStmt) {
 				continue
 			}
 			if !isCascade(truncate.Behavior) {
-				pgerror.Raise(&pgerror.Error{Code: pgerrcode.FeatureNotSupported, Message: "cannot truncate a table referenced in a foreign key constraint",
-					Detail: `Table "` + child.Name + `" references "` + targets[i].Name + `".`,
-					Hint:   `Truncate table "` + child.Name + `" at the same time, or use TRUNCATE ... CASCADE.`})
+				pgerror.Raise(&pgerror.Error{Code: pgerrcode.FeatureNotSupported,
+					Message: "cannot truncate a table referenced in a foreign key constraint",
+					Detail:  `Table "` + child.Name + `" references "` + targets[i].Name + `".`,
+					Hint:    `Truncate table "` + child.Name + `" at the same time, or use TRUNCATE ... CASCADE.`})
 			}
 			s.addNotice(pgerrcode.SuccessfulCompletion, `truncate cascades to table "%s"`, child.Name)
 			targets = append(targets, child)
@@ -160,7 +167,9 @@ func (s *statement) truncateTables(truncate *pg_query.TruncateStmt) {
 		updateDescriptor(s, target, func(t *schema.Table) { s.assignStorage(t, true) })
 		if truncate.RestartSeqs {
 			for _, sequence := range s.editor.ListOwnedSequences(target.OID) {
-				updateDescriptor(s, requireOwner(s, sequence), func(t *schema.Table) { s.setSequenceOptions(t, map[string]*pg_query.Node{"restart": nil}) })
+				updateDescriptor(s, requireOwner(s, sequence), func(t *schema.Table) {
+					s.setSequenceOptions(t, map[string]*pg_query.Node{"restart": nil})
+				})
 			}
 		}
 	}

@@ -27,7 +27,8 @@ func (s *statement) restoreGatewayRegion(tree *pg_query.Node) {
 		if literal.GetSval() == nil {
 			continue
 		}
-		if strings.HasPrefix(s.getSourceFrom(literal.Location), schema.FormatGatewayRegionHint(literal.GetSval().Sval)) {
+		if strings.HasPrefix(s.getSourceFrom(literal.Location),
+			schema.FormatGatewayRegionHint(literal.GetSval().Sval)) {
 			node.Node = parseExpression("gateway_region()").Node
 		}
 	}

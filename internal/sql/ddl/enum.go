@@ -32,7 +32,9 @@ func (s *statement) resolveOwnedEnum(names []*pg_query.Node) *schema.Enum {
 }
 
 func (s *statement) listEnums(namespace schema.OID) []*schema.Enum {
-	return slices.DeleteFunc(s.editor.ListEnums(s.resolver.Database), func(enum *schema.Enum) bool { return enum.Namespace != namespace })
+	return slices.DeleteFunc(s.editor.ListEnums(s.resolver.Database), func(enum *schema.Enum) bool {
+		return enum.Namespace != namespace
+	})
 }
 
 func (s *statement) requireUnusedTypeName(namespace schema.OID, name string) {
@@ -45,7 +47,10 @@ func (s *statement) createEnum(create *pg_query.CreateEnumStmt) {
 	namespaceName, name := splitTypeName(create.TypeName)
 	namespace := s.resolveCreationNamespace(namespaceName).OID
 	s.requireUnusedTypeName(namespace, name)
-	enum := &schema.Enum{Object: schema.Object{OID: s.allocateOID(), Name: name, Owner: s.user}, Namespace: namespace, ArrayOID: s.allocateOID()}
+	enum := &schema.Enum{
+		Object: schema.Object{OID: s.allocateOID(), Name: name, Owner: s.user}, Namespace: namespace,
+		ArrayOID: s.allocateOID(),
+	}
 	for i, text := range listStrings(create.Vals) {
 		s.requireNewLabel(enum, text)
 		insertLabel(enum, i, text)
@@ -83,7 +88,8 @@ func insertLabel(enum *schema.Enum, index int, text string) {
 	default:
 		label.Rank = (labels[index-1].Rank + labels[index].Rank) >> 1
 		if label.Rank == labels[index-1].Rank {
-			fail(pgerrcode.ProgramLimitExceeded, `no further label fits between "%s" and "%s"`, labels[index-1].Text, labels[index].Text)
+			fail(pgerrcode.ProgramLimitExceeded, `no further label fits between "%s" and "%s"`,
+				labels[index-1].Text, labels[index].Text)
 		}
 	}
 	enum.Labels = slices.Insert(enum.Labels, index, label)
@@ -92,7 +98,9 @@ func insertLabel(enum *schema.Enum, index int, text string) {
 // alterEnum implements ADD VALUE and RENAME VALUE. Neither changes a stored value.
 func (s *statement) alterEnum(alter *pg_query.AlterEnumStmt) {
 	enum := s.resolveOwnedEnum(alter.TypeName)
-	if s.skipOn(alter.SkipIfNewValExists, []string{pgerrcode.DuplicateObject}, func() { s.requireNewLabel(enum, alter.NewVal) }) {
+	if s.skipOn(alter.SkipIfNewValExists, []string{pgerrcode.DuplicateObject}, func() {
+		s.requireNewLabel(enum, alter.NewVal)
+	}) {
 		return
 	}
 	s.propagateEnum(updateDescriptor(s, enum, func(e *schema.Enum) {
@@ -125,7 +133,9 @@ func (d *dropper) dropEnum(enum *schema.Enum) {
 			continue
 		}
 		inner.requireCascade(describeObject(user))
-		ordinal := slices.IndexFunc(user.Columns, func(column schema.Column) bool { return hasEnum(column.Type, definition) })
+		ordinal := slices.IndexFunc(user.Columns, func(column schema.Column) bool {
+			return hasEnum(column.Type, definition)
+		})
 		rejectIf(ordinal < 0, `DROP TYPE ... CASCADE to an expression of table "%s"`, user.Name)
 		b := d.editTable(user)
 		b.dropColumn(user.Columns[ordinal], true)

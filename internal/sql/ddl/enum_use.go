@@ -55,9 +55,12 @@ func visitStoredTrees(relation *schema.Table, visit func(*pg_query.Node) (isChan
 }
 
 func usesEnum(relation *schema.Table, enum *types.Enum) bool {
-	isUsed := slices.ContainsFunc(relation.Columns, func(column schema.Column) bool { return hasEnum(column.Type, enum) })
+	isUsed := slices.ContainsFunc(relation.Columns, func(column schema.Column) bool {
+		return hasEnum(column.Type, enum)
+	})
 	search := func(node *pg_query.Node) bool {
-		isUsed = isUsed || slices.ContainsFunc(parse.ListNodes[*pg_query.TypeName](node), func(name *pg_query.TypeName) bool { return namesEnum(name, enum) })
+		isUsed = isUsed || slices.ContainsFunc(parse.ListNodes[*pg_query.TypeName](node),
+			func(name *pg_query.TypeName) bool { return namesEnum(name, enum) })
 		return false
 	}
 	visitStoredTrees(relation, search)
@@ -71,7 +74,9 @@ func usesEnum(relation *schema.Table, enum *types.Enum) bool {
 }
 
 func (s *statement) listEnumUsers(enum *types.Enum) []*schema.Table {
-	return slices.DeleteFunc(s.editor.ListTables(s.resolver.Database), func(t *schema.Table) bool { return !usesEnum(t, enum) })
+	return slices.DeleteFunc(s.editor.ListTables(s.resolver.Database), func(t *schema.Table) bool {
+		return !usesEnum(t, enum)
+	})
 }
 
 // propagateEnum updates the users of enum, whose name or labels the statement has changed.

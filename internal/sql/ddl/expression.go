@@ -31,7 +31,8 @@ func (b *tableBuilder) storeExpression(node *pg_query.Node, usage string) string
 	for _, reference := range parse.ListNodes[*pg_query.ColumnRef](node) {
 		names := listStrings(reference.Fields)
 		last := len(names) - 1
-		rejectIf(names[last] == "" || names[last] == b.table.Name && b.table.FindColumn(names[last]) < 0, "a whole-row reference in %s", usage)
+		rejectIf(names[last] == "" || names[last] == b.table.Name && b.table.FindColumn(names[last]) < 0,
+			"a whole-row reference in %s", usage)
 		if last > 0 && names[last-1] == b.table.Name {
 			reference.Fields = reference.Fields[last:]
 		}

@@ -13,7 +13,8 @@ import (
 
 // checkGrantor checks the GRANTED BY of a membership, which records no grantor.
 func (s *statement) checkGrantor(grantor *pg_query.RoleSpec) {
-	rejectIf(grantor != nil && s.resolveRole(grantor).OID != s.user && !s.getUser().Superuser, "GRANTED BY another role")
+	rejectIf(grantor != nil && s.resolveRole(grantor).OID != s.user && !s.getUser().Superuser,
+		"GRANTED BY another role")
 }
 
 // getGrantKind returns the kind under which privileges treat relation: a view counts as a table.
@@ -31,7 +32,8 @@ func (s *statement) listGrantTargets(grant *pg_query.GrantStmt) (targets []schem
 		case !isRelation:
 			targets = append(targets, s.resolveContainer(grant.Objtype, formatArgument(object)))
 		case grant.Targtype == pg_query.GrantTargetType_ACL_TARGET_ALL_IN_SCHEMA:
-			for _, relation := range s.listRelations(pgerror.Must(s.resolver.ResolveNamespace(formatArgument(object))).OID) {
+			for _, relation := range s.listRelations(
+				pgerror.Must(s.resolver.ResolveNamespace(formatArgument(object))).OID) {
 				if getGrantKind(relation) == kind {
 					targets = append(targets, relation)
 				}
@@ -57,7 +59,8 @@ func resolvePrivileges(grant *pg_query.GrantStmt, target schema.Descriptor) (pri
 		if privilege == 0 {
 			fail(pgerrcode.SyntaxError, `unrecognized privilege type "%s"`, name)
 		} else if privilege&all == 0 {
-			fail(pgerrcode.InvalidGrantOperation, "invalid privilege type %s for %s", strings.ToUpper(name), schema.GetNoun(target))
+			fail(pgerrcode.InvalidGrantOperation, "invalid privilege type %s for %s",
+				strings.ToUpper(name), schema.GetNoun(target))
 		}
 		privileges |= privilege
 	}
@@ -77,7 +80,8 @@ func (s *statement) grantPrivileges(grant *pg_query.GrantStmt) {
 			object.RevokedFromOwner = all
 			foldOwnerGrants(object)
 			if removeUnsupportedGrants(object) && !isCascade(grant.Behavior) {
-				pgerror.Raise(&pgerror.Error{Code: pgerrcode.DependentObjectsStillExist, Message: "dependent privileges exist", Hint: "Use CASCADE to revoke them too."})
+				pgerror.Raise(&pgerror.Error{Code: pgerrcode.DependentObjectsStillExist,
+					Message: "dependent privileges exist", Hint: "Use CASCADE to revoke them too."})
 			}
 		})
 	}
@@ -130,7 +134,9 @@ func removeUnsupportedGrants(object *schema.Object) (hasRemoved bool) {
 
 // editGrant applies modify to the entry of grantee and grantor, which it creates or removes as needed.
 func editGrant(grants []schema.Grant, grantee, grantor schema.OID, modify func(*schema.Grant)) []schema.Grant {
-	position := slices.IndexFunc(grants, func(g schema.Grant) bool { return g.Grantee == grantee && g.Grantor == grantor })
+	position := slices.IndexFunc(grants, func(g schema.Grant) bool {
+		return g.Grantee == grantee && g.Grantor == grantor
+	})
 	if position < 0 {
 		position, grants = len(grants), append(grants, schema.Grant{Grantee: grantee, Grantor: grantor})
 	}
@@ -149,7 +155,9 @@ func (s *statement) listGrantees(grant *pg_query.GrantStmt) (grantees []schema.O
 	return grantees
 }
 
-func (s *statement) applyGrant(grants []schema.Grant, grant *pg_query.GrantStmt, grantor schema.OID, privileges schema.Privileges) []schema.Grant {
+func (s *statement) applyGrant(
+	grants []schema.Grant, grant *pg_query.GrantStmt, grantor schema.OID, privileges schema.Privileges,
+) []schema.Grant {
 	for _, grantee := range s.listGrantees(grant) {
 		if grantee == schema.PublicRole && grant.IsGrant && grant.GrantOption {
 			fail(pgerrcode.InvalidGrantOperation, "grant options can only be granted to roles")
@@ -220,7 +228,8 @@ func (s *statement) removeDefaultGrants(edit func(*schema.DefaultGrant) bool) {
 
 func (s *statement) applyDefaultGrants(created *schema.Table) {
 	for _, rule := range s.getDatabase().DefaultGrants {
-		if rule.Creator != created.Owner || rule.Kind != getGrantKind(created) || rule.Namespace != 0 && rule.Namespace != created.Namespace {
+		if rule.Creator != created.Owner || rule.Kind != getGrantKind(created) ||
+			rule.Namespace != 0 && rule.Namespace != created.Namespace {
 			continue
 		}
 		for _, grant := range rule.Grants {

@@ -20,14 +20,16 @@ func checkIndexStorage(tablespace string, options []*pg_query.Node) {
 	checkTablespace(tablespace)
 	for name := range indexOptions(options) {
 		if name != "fillfactor" && name != "deduplicate_items" {
-			fail(pgerrcode.InvalidParameterValue, `unrecognized parameter "%s"; valid parameters of an index are: fillfactor, deduplicate_items`, name)
+			fail(pgerrcode.InvalidParameterValue,
+				`unrecognized parameter "%s"; valid parameters of an index are: fillfactor, deduplicate_items`, name)
 		}
 	}
 }
 
 func (s *statement) createIndex(create *pg_query.IndexStmt) {
 	// An ordered index answers every query that a hash index does.
-	rejectIf(create.AccessMethod != "btree" && create.AccessMethod != "hash", `index access method "%s"`, create.AccessMethod)
+	rejectIf(create.AccessMethod != "btree" && create.AccessMethod != "hash", `index access method "%s"`,
+		create.AccessMethod)
 	checkIndexStorage(create.TableSpace, create.Options)
 	if create.Concurrent {
 		s.requireImplicit("CREATE INDEX CONCURRENTLY")
@@ -54,7 +56,8 @@ func (b *tableBuilder) resolveIndexElement(element *pg_query.IndexElem) (column 
 	if len(element.Opclass) > 0 {
 		// These classes compare bytes, as the default does here.
 		class := getLastString(element.Opclass)
-		rejectIf(!slices.Contains([]string{"text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops", "text_ops"}, class), `operator class "%s"`, class)
+		rejectIf(!slices.Contains([]string{"text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops", "text_ops"},
+			class), `operator class "%s"`, class)
 	}
 	column.Descending = element.Ordering == pg_query.SortByDir_SORTBY_DESC
 	column.NullsFirst = element.NullsOrdering == pg_query.SortByNulls_SORTBY_NULLS_FIRST ||
@@ -115,7 +118,8 @@ func (b *tableBuilder) resolveIndexTypes(index *schema.Index) {
 			part.Type = keyType
 		}
 		if !keyType.IsOrdered() || !keyType.IsStorable() {
-			fail(pgerrcode.UndefinedObject, `data type %s has no default operator class for access method "btree"`, keyType.Base())
+			fail(pgerrcode.UndefinedObject, `data type %s has no default operator class for access method "btree"`,
+				keyType.Base())
 		}
 	}
 }
@@ -127,7 +131,9 @@ func (b *tableBuilder) completeIndex(index *schema.Index, nameParts []string, la
 	}
 	b.resolveIndexTypes(index)
 	if index.Name == "" {
-		index.Name = generateName(b.table.Name, nameParts, label, func(name string) bool { return b.isRelationNameUsed(name) || b.isConstraintNameUsed(name) })
+		index.Name = generateName(b.table.Name, nameParts, label, func(name string) bool {
+			return b.isRelationNameUsed(name) || b.isConstraintNameUsed(name)
+		})
 	} else if b.isRelationNameUsed(index.Name) {
 		failDuplicateRelation(index.Name)
 	}
@@ -164,7 +170,8 @@ func (b *tableBuilder) removeIndex(oid schema.OID, d *dropper) {
 func (s *statement) dropIndex(owner *schema.Table, name string, cascades bool) {
 	index := owner.FindIndex(name)
 	if index.ConstraintOID != 0 {
-		fail(pgerrcode.DependentObjectsStillExist, "cannot drop index %s because constraint %s on table %s requires it", name, name, owner.Name)
+		fail(pgerrcode.DependentObjectsStillExist, "cannot drop index %s because constraint %s on table %s requires it",
+			name, name, owner.Name)
 	}
 	b := s.editTable(owner)
 	b.removeIndex(index.OID, &dropper{s, "index " + name, cascades})

@@ -107,12 +107,14 @@ func (j *Job) Run(ctx context.Context) error {
 	}
 	source, startTime := j.staged.rowWork.source, time.Now()
 	err := j.runChange(ctx)
-	j.manager.logger.Info("online schema change ended", "table", source.Name, "duration", time.Since(startTime), "sqlstate", pgerror.GetCode(err))
+	j.manager.logger.Info("online schema change ended", "table", source.Name, "duration", time.Since(startTime),
+		"sqlstate", pgerror.GetCode(err))
 	if err != nil {
 		rollbackContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), rollbackTimeout)
 		defer cancel()
 		if err := j.manager.rollBackChange(rollbackContext, source.OID, source.Change.ID); err != nil {
-			j.manager.logger.Warn("rollback of a schema change is left to the collector", "table", source.Name, "error", err)
+			j.manager.logger.Warn("rollback of a schema change is left to the collector",
+				"table", source.Name, "error", err)
 		}
 	}
 	return err
@@ -127,7 +129,8 @@ func (j *Job) runChange(ctx context.Context) error {
 	if err := j.runBatches(ctx); ctx.Err() != nil {
 		return context.Cause(ctx)
 	} else if pgerror.GetCode(err) == pgerrcode.StatementCompletionUnknown {
-		return pgerror.New(pgerror.RegionUnavailable, "the schema change was rolled back because a batch of its backfill was not confirmed")
+		return pgerror.New(pgerror.RegionUnavailable,
+			"the schema change was rolled back because a batch of its backfill was not confirmed")
 	} else if err != nil {
 		return err
 	}

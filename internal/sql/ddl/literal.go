@@ -15,14 +15,17 @@ import (
 )
 
 // nonDefaultEnv differs from the zero Env in everything on which the input of a date or time depends.
-var nonDefaultEnv = types.Env{Location: time.FixedZone("", int(time.Hour.Seconds())), TransactionTime: time.Unix(1, 0), IsDayFirst: true}
+var nonDefaultEnv = types.Env{
+	Location: time.FixedZone("", int(time.Hour.Seconds())), TransactionTime: time.Unix(1, 0), IsDayFirst: true,
+}
 
 // newFreezingEnvironment returns an environment in which compiling a syntax tree rewrites its date
 // and time literals, so that they mean in every session what they mean in this one now.
 func (s *statement) newFreezingEnvironment() *plan.Environment {
 	environment := *s.Environment
 	environment.OnLiteralUse = func(literal *pg_query.String, t types.Type) {
-		if t.Category() != types.DateTimeCategory && (!t.IsArray() || t.Element().Category() != types.DateTimeCategory) {
+		if t.Category() != types.DateTimeCategory &&
+			(!t.IsArray() || t.Element().Category() != types.DateTimeCategory) {
 			return
 		}
 		value := pgerror.Must(types.ParseText(&s.Context.Env, t, literal.Sval))

@@ -35,7 +35,8 @@ var localityParameters = map[string][]schema.LocalityKind{
 func isPostgresParameter(name string) bool {
 	name = strings.TrimPrefix(name, "toast.")
 	return strings.HasPrefix(name, "autovacuum_") || strings.HasPrefix(name, "vacuum_") ||
-		slices.Contains([]string{"fillfactor", "toast_tuple_target", "parallel_workers", "log_autovacuum_min_duration", "user_catalog_table"}, name)
+		slices.Contains([]string{"fillfactor", "toast_tuple_target", "parallel_workers", "log_autovacuum_min_duration",
+			"user_catalog_table"}, name)
 }
 
 func readParameters(options []*pg_query.Node) (parameters []schema.Parameter) {
@@ -43,7 +44,8 @@ func readParameters(options []*pg_query.Node) (parameters []schema.Parameter) {
 		option := node.GetDefElem()
 		name := strings.TrimPrefix(option.Defnamespace+"."+option.Defname, ".")
 		if localityParameters[name] == nil && !isPostgresParameter(name) {
-			fail(pgerrcode.InvalidParameterValue, `unrecognized parameter "%s"; valid parameters are: %s, and those of PostgreSQL`,
+			fail(pgerrcode.InvalidParameterValue,
+				`unrecognized parameter "%s"; valid parameters are: %s, and those of PostgreSQL`,
 				name, strings.Join(slices.Sorted(maps.Keys(localityParameters)), ", "))
 		}
 		if hasParameter(parameters, name) {
@@ -73,10 +75,12 @@ func (b *tableBuilder) setParameters(setOptions, resetOptions []*pg_query.Node) 
 	set := readParameters(setOptions)
 	named := slices.Concat(set, readParameters(resetOptions))
 	oldColocation := b.getParameter("colocate_with", "")
-	b.table.Parameters = append(slices.DeleteFunc(b.table.Parameters, func(p schema.Parameter) bool { return hasParameter(named, p.Name) }), set...)
+	b.table.Parameters = append(slices.DeleteFunc(b.table.Parameters,
+		func(p schema.Parameter) bool { return hasParameter(named, p.Name) }), set...)
 	kind := schema.LocalityKind(strings.ToLower(b.getParameter("locality", string(schema.Regional))))
 	if !slices.Contains(localityParameters["locality"], kind) {
-		fail(pgerrcode.InvalidParameterValue, `invalid locality "%s"; valid localities are: global, regional, regional_by_row`, kind)
+		fail(pgerrcode.InvalidParameterValue,
+			`invalid locality "%s"; valid localities are: global, regional, regional_by_row`, kind)
 	}
 	b.table.Parameters = slices.DeleteFunc(b.table.Parameters, func(p schema.Parameter) bool {
 		isInapplicable := !isPostgresParameter(p.Name) && !slices.Contains(localityParameters[p.Name], kind)
@@ -104,7 +108,8 @@ func (b *tableBuilder) resolveLocality(kind schema.LocalityKind) schema.Locality
 	text := b.getParameter("read_replicas", strconv.Itoa(defaultReadReplicas))
 	replicaCount, err := strconv.ParseUint(text, 10, 8)
 	if err != nil || replicaCount > maxReadReplicas {
-		fail(pgerrcode.InvalidParameterValue, `invalid read_replicas "%s"; valid values are 0 to %d`, text, maxReadReplicas)
+		fail(pgerrcode.InvalidParameterValue, `invalid read_replicas "%s"; valid values are 0 to %d`,
+			text, maxReadReplicas)
 	}
 	locality := schema.Locality{Kind: kind, Partition: kv.Partition{Class: uint8(replicaCount)}}
 	regions := b.Environment.Regions
@@ -131,7 +136,8 @@ func (b *tableBuilder) resolveLocality(kind schema.LocalityKind) schema.Locality
 
 func checkRegionColumnType(column *schema.Column) {
 	if !table.IsText(column.Type) {
-		fail(pgerrcode.DatatypeMismatch, `region column "%s" has type %s, expected text or varchar`, column.Name, column.Type)
+		fail(pgerrcode.DatatypeMismatch, `region column "%s" has type %s, expected text or varchar`,
+			column.Name, column.Type)
 	}
 }
 
@@ -146,7 +152,8 @@ func (b *tableBuilder) resolveColocation(name string) uint32 {
 	}
 	b.requirePrivilege(other, schema.References)
 	if other.Locality.Kind != b.table.Locality.Kind || other.Locality.Partition != b.table.Locality.Partition {
-		fail(pgerrcode.InvalidParameterValue, `colocate_with requires the same locality, home_region and read_replicas as table "%s"`, other.Name)
+		fail(pgerrcode.InvalidParameterValue,
+			`colocate_with requires the same locality, home_region and read_replicas as table "%s"`, other.Name)
 	}
 	own := table.NewLayout(b.table, b.Environment.Regions).Primary()
 	otherPrimary := table.NewLayout(other, b.Environment.Regions).Primary()
@@ -156,7 +163,8 @@ func (b *tableBuilder) resolveColocation(name string) uint32 {
 	}
 	haveColumns := len(own.KeyColumns) > 0 && len(otherPrimary.KeyColumns) > 0
 	if !haveColumns || !table.HaveEqualKeys(own.KeyColumns[0].Type, otherPrimary.KeyColumns[0].Type) {
-		fail(pgerrcode.InvalidParameterValue, `the primary keys of "%s" and "%s" have no common prefix`, b.table.Name, other.Name)
+		fail(pgerrcode.InvalidParameterValue, `the primary keys of "%s" and "%s" have no common prefix`,
+			b.table.Name, other.Name)
 	}
 	return otherPrimary.Keyspace
 }

@@ -132,7 +132,10 @@ func (s *statement) startRelation(name *pg_query.RangeVar, kind schema.Kind, ifN
 }
 
 func (s *statement) newRelation(namespace schema.OID, name string, kind schema.Kind, owner schema.OID) *schema.Table {
-	relation := &schema.Table{Object: schema.Object{OID: s.allocateOID(), Name: name, Owner: owner}, Namespace: namespace, Kind: kind, NextColumnID: 1}
+	relation := &schema.Table{
+		Object: schema.Object{OID: s.allocateOID(), Name: name, Owner: owner}, Namespace: namespace,
+		Kind: kind, NextColumnID: 1,
+	}
 	s.applyDefaultGrants(relation)
 	return relation
 }

@@ -14,7 +14,8 @@ func (s *statement) alterOwner(alter *pg_query.AlterOwnerStmt) {
 		s.setOwner(s.resolveOwnedEnum(alter.Object.GetList().Items), s.resolveRole(alter.Newowner))
 		return
 	}
-	s.setOwner(requireOwner(s, s.resolveContainer(alter.ObjectType, formatArgument(alter.Object))), s.resolveRole(alter.Newowner))
+	s.setOwner(requireOwner(s, s.resolveContainer(alter.ObjectType, formatArgument(alter.Object))),
+		s.resolveRole(alter.Newowner))
 }
 
 // setOwner also transfers a table's sequences, and a database's namespace "public" if its owner has that.
@@ -64,7 +65,8 @@ func (s *statement) resolveFormerOwners(names []*pg_query.Node) (roles []schema.
 	for _, name := range names {
 		role := s.requireMembership(s.resolveRole(name.GetRoleSpec()))
 		if role.OID == schema.RootRoleOID {
-			fail(pgerrcode.DependentObjectsStillExist, "the objects owned by role %s are required by the database system", role.Name)
+			fail(pgerrcode.DependentObjectsStillExist,
+				"the objects owned by role %s are required by the database system", role.Name)
 		}
 		roles = append(roles, role.OID)
 	}
@@ -83,7 +85,8 @@ func (s *statement) reassignOwned(reassign *pg_query.ReassignOwnedStmt) {
 func (s *statement) dropOwned(drop *pg_query.DropOwnedStmt) {
 	roles, d := s.resolveFormerOwners(drop.Roles), &dropper{statement: s, cascades: isCascade(drop.Behavior)}
 	database := s.getDatabase().OID
-	d.dropRelations(slices.DeleteFunc(s.editor.ListTables(database), func(t *schema.Table) bool { return !slices.Contains(roles, t.Owner) })...)
+	d.dropRelations(slices.DeleteFunc(s.editor.ListTables(database),
+		func(t *schema.Table) bool { return !slices.Contains(roles, t.Owner) })...)
 	for _, enum := range s.editor.ListEnums(database) {
 		if slices.Contains(roles, enum.Owner) {
 			d.dropEnum(enum)

@@ -22,8 +22,11 @@ func (s *statement) renameObject(rename *pg_query.RenameStmt) {
 		s.moveEnum(enum, enum.Namespace, newName)
 	case kind == pg_query.ObjectType_OBJECT_ROLE:
 		s.renameRole(oldName, newName)
-	case kind == pg_query.ObjectType_OBJECT_INDEX || kind == pg_query.ObjectType_OBJECT_TABLE && s.isIndexName(rename.Relation):
-		s.skipOn(rename.MissingOk, undefinedCodes, func() { s.renameIndex(s.resolveOwnedIndex(rename.Relation), rename.Relation.Relname, newName) })
+	case kind == pg_query.ObjectType_OBJECT_INDEX ||
+		kind == pg_query.ObjectType_OBJECT_TABLE && s.isIndexName(rename.Relation):
+		s.skipOn(rename.MissingOk, undefinedCodes, func() {
+			s.renameIndex(s.resolveOwnedIndex(rename.Relation), rename.Relation.Relname, newName)
+		})
 	default:
 		relation := s.resolveAlteredRelation(rename.Relation, getAlteredType(rename), rename.MissingOk)
 		if relation != nil {
@@ -60,13 +63,16 @@ func (s *statement) renameWithinRelation(relation *schema.Table, kind pg_query.O
 func (s *statement) replaceRelationName(relation *schema.Table, namespaceName, relationName string) {
 	s.renameInViews(relation, namespaceName, relationName)
 	isColocated := func(t *schema.Table) bool {
-		return relation.Kind == schema.TableKind && t.Kind == schema.TableKind && t.OID != relation.OID && t.PrimaryIndex().Keyspace == relation.PrimaryIndex().Keyspace
+		return relation.Kind == schema.TableKind && t.Kind == schema.TableKind && t.OID != relation.OID &&
+			t.PrimaryIndex().Keyspace == relation.PrimaryIndex().Keyspace
 	}
 	for _, colocated := range s.editor.FilterTables(isColocated) {
 		for i, parameter := range colocated.Parameters {
-			if parameter.Name == "colocate_with" && parameter.Value != "" && parseRelationName(parameter.Value).Relname == relation.Name {
+			if parameter.Name == "colocate_with" && parameter.Value != "" &&
+				parseRelationName(parameter.Value).Relname == relation.Name {
 				updateDescriptor(s, colocated, func(t *schema.Table) {
-					t.Parameters[i].Value = types.QuoteIdentifier(namespaceName) + "." + types.QuoteIdentifier(relationName)
+					t.Parameters[i].Value = types.QuoteIdentifier(namespaceName) + "." +
+						types.QuoteIdentifier(relationName)
 				})
 			}
 		}

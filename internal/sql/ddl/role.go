@@ -51,9 +51,10 @@ func (s *statement) requireMembership(role *schema.Role) *schema.Role {
 
 // hasAdminOption reports whether the user may grant role. Only a superuser administers a superuser.
 func (s *statement) hasAdminOption(role *schema.Role) bool {
-	return s.getUser().Superuser || !role.Superuser && slices.ContainsFunc(s.editor.ListMemberships(s.user, true), func(member schema.OID) bool {
-		return slices.Contains(s.editor.GetRole(member).MemberOf, schema.Membership{Role: role.OID, Admin: true})
-	})
+	return s.getUser().Superuser ||
+		!role.Superuser && slices.ContainsFunc(s.editor.ListMemberships(s.user, true), func(member schema.OID) bool {
+			return slices.Contains(s.editor.GetRole(member).MemberOf, schema.Membership{Role: role.OID, Admin: true})
+		})
 }
 
 // requireRoleManager follows PostgreSQL 16: CREATEROLE manages only the roles that it may grant.
@@ -83,7 +84,9 @@ func (s *statement) createRole(create *pg_query.CreateRoleStmt) {
 	s.setRoleOptions(role, options)
 	s.editor.Put(role)
 	if !user.Superuser {
-		updateDescriptor(s, user, func(r *schema.Role) { r.MemberOf = append(r.MemberOf, schema.Membership{Role: role.OID, Admin: true}) })
+		updateDescriptor(s, user, func(r *schema.Role) {
+			r.MemberOf = append(r.MemberOf, schema.Membership{Role: role.OID, Admin: true})
+		})
 	}
 	for _, group := range options["addroleto"].GetList().GetItems() {
 		s.setMembership(s.resolveRole(group.GetRoleSpec()), role, true, false)
@@ -102,7 +105,8 @@ func (s *statement) setRoleOptions(role *schema.Role, options map[string]*pg_que
 		// A role cannot give away an attribute that it lacks.
 		setAttribute := func(attribute *bool, userHasIt bool) {
 			if *attribute != isOn && !userHasIt && !user.Superuser {
-				fail(pgerrcode.InsufficientPrivilege, "permission denied to change the role attribute %s", strings.ToUpper(name))
+				fail(pgerrcode.InsufficientPrivilege, "permission denied to change the role attribute %s",
+					strings.ToUpper(name))
 			}
 			*attribute = isOn
 		}
@@ -188,10 +192,13 @@ func (s *statement) dropRole(role *schema.Role) {
 	isMembership := func(membership schema.Membership) bool { return membership.Role == role.OID }
 	for _, descriptor := range s.editor.ListDescriptors() {
 		if member, ok := descriptor.(*schema.Role); ok && slices.ContainsFunc(member.MemberOf, isMembership) {
-			updateDescriptor(s, member, func(r *schema.Role) { r.MemberOf = slices.DeleteFunc(r.MemberOf, isMembership) })
+			updateDescriptor(s, member, func(r *schema.Role) {
+				r.MemberOf = slices.DeleteFunc(r.MemberOf, isMembership)
+			})
 		}
 		if use := describeRoleUse(descriptor, role.OID); use != "" {
-			pgerror.Raise(&pgerror.Error{Code: pgerrcode.DependentObjectsStillExist, Detail: use + " " + describeObject(descriptor),
+			pgerror.Raise(&pgerror.Error{Code: pgerrcode.DependentObjectsStillExist,
+				Detail:  use + " " + describeObject(descriptor),
 				Message: `role "` + role.Name + `" cannot be dropped because some objects depend on it`})
 		}
 	}
@@ -225,7 +232,8 @@ func (s *statement) grantRoles(grant *pg_query.GrantRoleStmt) {
 	}
 	for _, granted := range grant.GrantedRoles {
 		for _, member := range grant.GranteeRoles {
-			s.setMembership(s.resolveRoleName(granted.GetAccessPriv().PrivName), s.resolveRole(member.GetRoleSpec()), grant.IsGrant, withAdmin)
+			s.setMembership(s.resolveRoleName(granted.GetAccessPriv().PrivName), s.resolveRole(member.GetRoleSpec()),
+				grant.IsGrant, withAdmin)
 		}
 	}
 }

@@ -42,8 +42,12 @@ func (b *tableBuilder) planRowWork() {
 	work.WritesRows = len(b.change.Fill) > 0 ||
 		slices.ContainsFunc(target.Indexes, func(index schema.Index) bool { return !old.HasStorage(index.StorageID) })
 	work.NeedsBackfill = work.WritesRows ||
-		slices.ContainsFunc(target.Columns, func(column schema.Column) bool { return column.NotNull && !old.ExcludesNull(&column) }) ||
-		slices.ContainsFunc(target.Checks, func(check schema.Check) bool { return !check.NotValid && !old.HasValidCheck(check.OID) })
+		slices.ContainsFunc(target.Columns, func(column schema.Column) bool {
+			return column.NotNull && !old.ExcludesNull(&column)
+		}) ||
+		slices.ContainsFunc(target.Checks, func(check schema.Check) bool {
+			return !check.NotValid && !old.HasValidCheck(check.OID)
+		})
 	for _, key := range target.ForeignKeys {
 		b.planValidation(work, key)
 	}
@@ -63,7 +67,9 @@ func (b *tableBuilder) planRowWork() {
 	work.source.Change, work.source.NextColumnID = &b.change, target.NextColumnID
 	for _, id := range b.change.Fill {
 		column := target.GetColumn(id)
-		work.source.Columns = append(work.source.Columns, schema.Column{ID: id, Name: column.Name, Type: column.Type, Default: b.fillDefaults[id], Hidden: true})
+		work.source.Columns = append(work.source.Columns, schema.Column{
+			ID: id, Name: column.Name, Type: column.Type, Default: b.fillDefaults[id], Hidden: true,
+		})
 	}
 	b.rowWork = work
 }
@@ -74,7 +80,9 @@ func (b *tableBuilder) needsSession() bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(b.table.Checks, func(check schema.Check) bool { return !isImmutable(b.compileCondition(check.Expression, "CHECK")) })
+	return slices.ContainsFunc(b.table.Checks, func(check schema.Check) bool {
+		return !isImmutable(b.compileCondition(check.Expression, "CHECK"))
+	})
 }
 
 func (b *tableBuilder) isConverted(id kv.ColumnID) bool { return b.change.Conversions[id] != "" }
@@ -85,7 +93,8 @@ func (b *tableBuilder) planValidation(work *rowWork, key schema.ForeignKey) {
 	hasNewValues := func(id kv.ColumnID) bool { return b.isConverted(id) || old.GetColumn(id) == nil }
 	isAllNull := func(id kv.ColumnID) bool {
 		column := b.table.GetColumn(id)
-		return old.GetColumn(id) == nil && column.Missing == nil && column.Generated == "" && !slices.Contains(b.change.Fill, id)
+		return old.GetColumn(id) == nil && column.Missing == nil && column.Generated == "" &&
+			!slices.Contains(b.change.Fill, id)
 	}
 	position := slices.IndexFunc(old.ForeignKeys, func(other schema.ForeignKey) bool { return other.OID == key.OID })
 	columns, parentColumns := key.ListMatchedColumns()
@@ -112,7 +121,8 @@ func (w *rowPass) run(environment *plan.Environment, c *exec.Context, source *sc
 		}
 	}
 	for _, key := range w.EarlyKeys {
-		if err := dml.ValidateForeignKey(environment, c, schema.Reference{Child: source, ForeignKey: key}, rows); err != nil {
+		if err := dml.ValidateForeignKey(environment, c,
+			schema.Reference{Child: source, ForeignKey: key}, rows); err != nil {
 			return err
 		}
 	}
@@ -164,7 +174,9 @@ func (m *Manager) listOccupiedSpans(ctx context.Context, source *schema.Table) (
 			}
 			scans = slices.DeleteFunc(scans, func(scan kv.Scan) bool {
 				for _, last := range scan.Pairs {
-					occupied = append(occupied, kv.Span{Start: last.Key[:kv.IndexPrefixLength], End: kv.PrefixSpan(last.Key).End})
+					occupied = append(occupied, kv.Span{
+						Start: last.Key[:kv.IndexPrefixLength], End: kv.PrefixSpan(last.Key).End,
+					})
 				}
 				return scan.Done || len(scan.Pairs) > 0
 			})

@@ -83,13 +83,16 @@ func checkSequence(q *schema.Sequence, restarts bool) {
 	case q.Cache < 1:
 		fail(pgerrcode.InvalidParameterValue, "CACHE (%d) must be greater than zero", q.Cache)
 	case q.Minimum < typeMinimum || q.Maximum > typeMaximum:
-		fail(pgerrcode.InvalidParameterValue, "MINVALUE (%d) or MAXVALUE (%d) is out of range for sequence data type %s", q.Minimum, q.Maximum, q.Type)
+		fail(pgerrcode.InvalidParameterValue,
+			"MINVALUE (%d) or MAXVALUE (%d) is out of range for sequence data type %s", q.Minimum, q.Maximum, q.Type)
 	case q.Minimum >= q.Maximum:
 		fail(pgerrcode.InvalidParameterValue, "MINVALUE (%d) must be less than MAXVALUE (%d)", q.Minimum, q.Maximum)
 	case q.Start < q.Minimum || q.Start > q.Maximum:
-		fail(pgerrcode.InvalidParameterValue, "START value (%d) must be between MINVALUE (%d) and MAXVALUE (%d)", q.Start, q.Minimum, q.Maximum)
+		fail(pgerrcode.InvalidParameterValue, "START value (%d) must be between MINVALUE (%d) and MAXVALUE (%d)",
+			q.Start, q.Minimum, q.Maximum)
 	case restarts && (q.Restart < q.Minimum || q.Restart > q.Maximum):
-		fail(pgerrcode.InvalidParameterValue, "RESTART value (%d) must be between MINVALUE (%d) and MAXVALUE (%d)", q.Restart, q.Minimum, q.Maximum)
+		fail(pgerrcode.InvalidParameterValue, "RESTART value (%d) must be between MINVALUE (%d) and MAXVALUE (%d)",
+			q.Restart, q.Minimum, q.Maximum)
 	}
 }
 
@@ -130,7 +133,8 @@ func (s *statement) setSequenceOwner(relation *schema.Table, names []string) {
 	}
 	owner := s.resolveRelation(newRangeVar(names[:len(names)-1]), schema.TableKind)
 	if owner.Owner != relation.Owner || owner.Namespace != relation.Namespace {
-		fail(pgerrcode.ObjectNotInPrerequisiteState, "sequence must have same owner and schema as table it is linked to")
+		fail(pgerrcode.ObjectNotInPrerequisiteState,
+			"sequence must have same owner and schema as table it is linked to")
 	}
 	relation.Sequence.OwnerTable = owner.OID
 	relation.Sequence.OwnerColumn = resolveColumn(owner, names[len(names)-1]).ID
@@ -177,14 +181,16 @@ func (b *tableBuilder) dropOwnedSequences(column kv.ColumnID, d *dropper) {
 func (b *tableBuilder) addIdentity(column *schema.Column, definition *pg_query.Constraint) {
 	if !column.NotNull || column.Default != "" {
 		fail(pgerrcode.ObjectNotInPrerequisiteState,
-			`column "%s" of relation "%s" must be declared NOT NULL and have no default before identity can be added`, column.Name, b.table.Name)
+			`column "%s" of relation "%s" must be declared NOT NULL and have no default before identity can be added`,
+			column.Name, b.table.Name)
 	}
 	b.addValueSource(column, definition)
 }
 
 func (b *tableBuilder) requireIdentity(column *schema.Column) {
 	if column.Identity == 0 {
-		fail(pgerrcode.ObjectNotInPrerequisiteState, `column "%s" of relation "%s" is not an identity column`, column.Name, b.table.Name)
+		fail(pgerrcode.ObjectNotInPrerequisiteState, `column "%s" of relation "%s" is not an identity column`,
+			column.Name, b.table.Name)
 	}
 }
 
@@ -194,7 +200,9 @@ func (b *tableBuilder) alterIdentity(column *schema.Column, optionList []*pg_que
 	if generated := options["generated"]; generated != nil {
 		column.Identity = schema.Identity(generated.GetInteger().Ival)
 	}
-	updateDescriptor(b.statement, b.findOwnedSequence(column), func(t *schema.Table) { b.setSequenceOptions(t, options) })
+	updateDescriptor(b.statement, b.findOwnedSequence(column), func(t *schema.Table) {
+		b.setSequenceOptions(t, options)
+	})
 }
 
 func (b *tableBuilder) dropIdentity(column *schema.Column) {

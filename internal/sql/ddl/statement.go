@@ -14,10 +14,12 @@ import (
 )
 
 // errChangeInProgress is returned for an edit that touches a table with a schema.Change.
-var errChangeInProgress = &pgerror.Error{Code: pgerrcode.ObjectInUse, Message: "another schema change of the table is in progress",
-	Hint: "Retry later, or run the statement outside a transaction block, where it waits."}
+var errChangeInProgress = &pgerror.Error{Code: pgerrcode.ObjectInUse,
+	Message: "another schema change of the table is in progress",
+	Hint:    "Retry later, or run the statement outside a transaction block, where it waits."}
 
-var errConcurrentChange = pgerror.New(pgerrcode.ObjectInUse, "the schema change was rolled back because of a concurrent schema change")
+var errConcurrentChange = pgerror.New(pgerrcode.ObjectInUse,
+	"the schema change was rolled back because of a concurrent schema change")
 
 // statement is one run of a schema change. Its Environment resolves names in editor.
 type statement struct {

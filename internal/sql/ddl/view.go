@@ -77,9 +77,11 @@ func (s *statement) checkReplacedColumns(old, view *schema.Table) {
 			preceding.Columns = view.Columns[:i]
 			s.hideNewColumnFromViews(&preceding, column.Name)
 		case column.Name != old.Columns[i].Name:
-			fail(pgerrcode.InvalidTableDefinition, `cannot change name of view column "%s" to "%s"`, old.Columns[i].Name, column.Name)
+			fail(pgerrcode.InvalidTableDefinition, `cannot change name of view column "%s" to "%s"`,
+				old.Columns[i].Name, column.Name)
 		case !column.Type.IsExactly(old.Columns[i].Type):
-			fail(pgerrcode.InvalidTableDefinition, `cannot change data type of view column "%s" from %s to %s`, column.Name, old.Columns[i].Type, column.Type)
+			fail(pgerrcode.InvalidTableDefinition, `cannot change data type of view column "%s" from %s to %s`,
+				column.Name, old.Columns[i].Type, column.Type)
 		default:
 			view.Columns[i].Comment = old.Columns[i].Comment
 		}
@@ -121,7 +123,9 @@ func visitRelationNames(root proto.Message, commonTables []string, visit func(*p
 }
 
 func (s *statement) listDependents(oid schema.OID, kind schema.Kind) []*schema.Table {
-	return s.editor.FilterTables(func(t *schema.Table) bool { return t.Kind == kind && slices.Contains(t.Dependencies, oid) })
+	return s.editor.FilterTables(func(t *schema.Table) bool {
+		return t.Kind == kind && slices.Contains(t.Dependencies, oid)
+	})
 }
 
 // rewriteViews calls rewrite for each use of relation in a view, and stores the changed queries.

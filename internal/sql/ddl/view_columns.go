@@ -200,7 +200,8 @@ func (u relationUse) expandStars() {
 	}
 	var columns []*pg_query.Node
 	for _, name := range names {
-		columns = append(columns, newColumnTarget(pg_query.MakeStrNode(getItemName(u.node)), pg_query.MakeStrNode(name)))
+		columns = append(columns,
+			newColumnTarget(pg_query.MakeStrNode(getItemName(u.node)), pg_query.MakeStrNode(name)))
 	}
 	selection := u.getSelection()
 	qualifyStars(selection)
@@ -265,9 +266,10 @@ func (u relationUse) hasWholeRow() bool {
 // selectsField reports whether query has (record).name, or (record).* if name is empty.
 func selectsField(query *pg_query.Node, name string) bool {
 	isField := func(step *pg_query.Node) bool { return step.GetAIndices() == nil && formatArgument(step) == name }
-	return slices.ContainsFunc(parse.ListNodes[*pg_query.A_Indirection](query), func(path *pg_query.A_Indirection) bool {
-		return slices.ContainsFunc(path.Indirection, isField)
-	})
+	return slices.ContainsFunc(parse.ListNodes[*pg_query.A_Indirection](query),
+		func(path *pg_query.A_Indirection) bool {
+			return slices.ContainsFunc(path.Indirection, isField)
+		})
 }
 
 func containsName(query *pg_query.Node, names ...string) bool {

@@ -221,7 +221,8 @@ func (r *reference) runAction(s *exec.State, removed []removedKey) error {
 		}
 		if r.action == schema.NoAction {
 			// Another row may have taken the key.
-			b.parents.add(s, parentCheck{foreignKey: r.foreignKey, values: parent.oldValues, isRemoval: true}, kv.GlobalHome)
+			b.parents.add(s, parentCheck{foreignKey: r.foreignKey, values: parent.oldValues, isRemoval: true},
+				kv.GlobalHome)
 			return nil
 		}
 		childKeys, parents = append(childKeys, slices.Clone(b.getPrimaryKey(child))), append(parents, parent)
@@ -255,7 +256,9 @@ func appendGroupKeys(buffer []byte, values []types.Value) []byte {
 
 // visitChildren scans each distinct prefix once, so a child table without a suitable index is read
 // once for all removed keys.
-func (r childSearch) visitChildren(s *exec.State, removed []removedKey, visit func(child []types.Value, parent *removedKey) error) error {
+func (r childSearch) visitChildren(
+	s *exec.State, removed []removedKey, visit func(child []types.Value, parent *removedKey) error,
+) error {
 	parents := make(map[string]*removedKey, len(removed))
 	var prefixes keySet
 	var scans []kv.Scan
@@ -308,7 +311,8 @@ func (r *reference) changeChild(b *batch, key []byte, stored kv.Row, parent *rem
 		return err
 	}
 	if change.keepsColumns(r.childOrdinals) {
-		b.parents.add(b.state, parentCheck{foreignKey: r.foreignKey, values: parent.oldValues, isRemoval: true}, kv.GlobalHome)
+		b.parents.add(b.state, parentCheck{foreignKey: r.foreignKey, values: parent.oldValues, isRemoval: true},
+			kv.GlobalHome)
 	}
 	return b.write(change)
 }

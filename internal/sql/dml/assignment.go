@@ -25,7 +25,9 @@ type setList struct {
 }
 
 // compileAssignments compiles a SET list for the row at firstSlot, and the referential actions that it may cause.
-func (w *writer) compileAssignments(scope *plan.Scope, firstSlot int, targets []*pg_query.Node) (assignments []assignment, err error) {
+func (w *writer) compileAssignments(
+	scope *plan.Scope, firstSlot int, targets []*pg_query.Node,
+) (assignments []assignment, err error) {
 	list := setList{scope: scope}
 	var ordinals []int
 	lastIndexes := map[int]int{} // The latest assignment to each column.
@@ -92,7 +94,9 @@ func (l *setList) compileSource(node *pg_query.Node, t types.Type, columnName st
 }
 
 // compileElement compiles SET column[subscripts] = node.
-func (l *setList) compileElement(subscripts []*pg_query.Node, node *pg_query.Node, column *schema.Column) (exec.Expr, error) {
+func (l *setList) compileElement(
+	subscripts []*pg_query.Node, node *pg_query.Node, column *schema.Column,
+) (exec.Expr, error) {
 	isSliceOrField := func(n *pg_query.Node) bool { return n.GetAIndices() == nil || n.GetAIndices().IsSlice }
 	if !column.Type.IsArray() || slices.ContainsFunc(subscripts, isSliceOrField) {
 		return nil, pgerror.Unsupported(`assignment to a part of column "%s" other than an array element`, column.Name)

@@ -69,7 +69,8 @@ func requireSelectIfRead(scope *plan.Scope, target *schema.Table, firstSlot int,
 func resolveColumn(target *schema.Table, column *pg_query.ResTarget) (int, error) {
 	ordinal := target.FindColumn(column.Name)
 	if ordinal < 0 {
-		return 0, pgerror.New(pgerrcode.UndefinedColumn, `column "%s" of relation "%s" does not exist`, column.Name, target.Name)
+		return 0, pgerror.New(pgerrcode.UndefinedColumn, `column "%s" of relation "%s" does not exist`,
+			column.Name, target.Name)
 	}
 	return ordinal, nil
 }

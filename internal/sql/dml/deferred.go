@@ -20,9 +20,12 @@ func deferChecks(s *exec.State, missing []parentCheck) (immediate []parentCheck,
 		case !s.ConstraintModes.IsDeferred(&key.ForeignKey):
 			immediate = append(immediate, check)
 		case len(s.DeferredKeys) == maxDeferredKeys:
-			return nil, pgerror.New(pgerrcode.ProgramLimitExceeded, "a transaction may defer at most %d foreign key violations", maxDeferredKeys)
+			return nil, pgerror.New(pgerrcode.ProgramLimitExceeded,
+				"a transaction may defer at most %d foreign key violations", maxDeferredKeys)
 		default:
-			s.DeferredKeys = append(s.DeferredKeys, exec.DeferredKey{Child: key.child.table.OID, Constraint: key.OID, Values: check.values, IsRemoval: check.isRemoval})
+			s.DeferredKeys = append(s.DeferredKeys, exec.DeferredKey{
+				Child: key.child.table.OID, Constraint: key.OID, Values: check.values, IsRemoval: check.isRemoval,
+			})
 		}
 	}
 	return immediate, nil
@@ -49,7 +52,8 @@ func VerifyDeferredKeys(environment *plan.Environment, c *exec.Context, modes ex
 		// After a rollback to a savepoint, another constraint can have the same OID.
 		key := foreignKeys[deferred.Constraint]
 		if key != nil && len(key.childOrdinals) == len(deferred.Values) && !modes.IsDeferred(&key.ForeignKey) {
-			checks.add(s, parentCheck{foreignKey: key, values: deferred.Values, isRemoval: deferred.IsRemoval}, kv.GlobalHome)
+			checks.add(s, parentCheck{foreignKey: key, values: deferred.Values, isRemoval: deferred.IsRemoval},
+				kv.GlobalHome)
 		}
 	}
 	return checks.verify(s, false)

@@ -48,7 +48,10 @@ func (r *rowRules) newViolation(code, constraint, message, detail string) *pgerr
 	if !r.isReadable {
 		detail = ""
 	}
-	return &pgerror.Error{Code: code, Message: message, Detail: detail, Schema: r.namespaceName, Table: r.table.Name, Constraint: constraint}
+	return &pgerror.Error{
+		Code: code, Message: message, Detail: detail, Schema: r.namespaceName, Table: r.table.Name,
+		Constraint: constraint,
+	}
 }
 
 func (r *rowRules) describeFailingRow(s *exec.State, row []types.Value) string {
@@ -83,7 +86,8 @@ func (r *rowRules) newCheckError(s *exec.State, row []types.Value, name string, 
 			fmt.Sprintf(`check constraint "%s" of relation "%s" is violated by some row`, name, r.table.Name), "")
 	}
 	return r.newViolation(pgerrcode.CheckViolation, name,
-		fmt.Sprintf(`new row for relation "%s" violates check constraint "%s"`, r.table.Name, name), r.describeFailingRow(s, row))
+		fmt.Sprintf(`new row for relation "%s" violates check constraint "%s"`,
+			r.table.Name, name), r.describeFailingRow(s, row))
 }
 
 // appendDeclaredValues appends the values that row has in the declared columns of the index.
@@ -119,12 +123,15 @@ func (k *foreignKey) newMissingParentError(s *exec.State, values []types.Value) 
 
 func (k *foreignKey) newChildError(detail string) *pgerror.Error {
 	return k.child.newViolation(pgerrcode.ForeignKeyViolation, k.Name,
-		fmt.Sprintf(`insert or update on table "%s" violates foreign key constraint "%s"`, k.child.table.Name, k.Name), detail)
+		fmt.Sprintf(`insert or update on table "%s" violates foreign key constraint "%s"`,
+			k.child.table.Name, k.Name), detail)
 }
 
 func (k *foreignKey) newReferencedError(s *exec.State, values []types.Value) error {
 	parent, child := k.parentIndex.Layout.Table, k.child.table
 	return k.child.newViolation(pgerrcode.ForeignKeyViolation, k.Name,
-		fmt.Sprintf(`update or delete on table "%s" violates foreign key constraint "%s" on table "%s"`, parent.Name, k.Name, child.Name),
-		fmt.Sprintf(`Key %s is still referenced from table "%s".`, formatColumnKey(s, parent, k.ParentColumns, values), child.Name))
+		fmt.Sprintf(`update or delete on table "%s" violates foreign key constraint "%s" on table "%s"`,
+			parent.Name, k.Name, child.Name),
+		fmt.Sprintf(`Key %s is still referenced from table "%s".`,
+			formatColumnKey(s, parent, k.ParentColumns, values), child.Name))
 }

@@ -176,7 +176,8 @@ func (e *escrowUpdate) addKeyConjuncts(conjuncts []exec.Expr, hasFrom bool) bool
 		if bound, ok := e.matchKeyEquality(conjunct, unbound); ok {
 			e.key = append(e.key, bound)
 			unbound = slices.DeleteFunc(unbound, func(ordinal int) bool { return ordinal == bound.ordinal })
-		} else if guards := e.convertComparison(conjunct, e.firstSlot); guards != nil && !e.isIndependent(conjunct, e.firstSlot) {
+		} else if guards := e.convertComparison(conjunct, e.firstSlot); guards != nil &&
+			!e.isIndependent(conjunct, e.firstSlot) {
 			e.addGuards(conjunct, guards)
 		} else {
 			e.filters = append(e.filters, conjunct)
@@ -225,7 +226,8 @@ func (e *escrowUpdate) addGuards(conjunct exec.Expr, guards []linearComparison) 
 
 // needsPlan reports whether only the planned source may evaluate conjunct.
 func needsPlan(conjunct exec.Expr) bool {
-	return exec.IsVolatile(conjunct) || exec.Contains(conjunct, func(e exec.Expr) bool { _, ok := e.(*exec.Subquery); return ok })
+	return exec.IsVolatile(conjunct) ||
+		exec.Contains(conjunct, func(e exec.Expr) bool { _, ok := e.(*exec.Subquery); return ok })
 }
 
 // columnUse says why a write has to know the exact values of some columns.
@@ -246,7 +248,9 @@ func (w *writer) listExactUses() []columnUse {
 		uses = append(uses, columnUse{key.childOrdinals, "is in a foreign key"})
 	}
 	if w.rebuild != nil {
-		uses = append(uses, columnUse{w.rebuild.listExclusiveOrdinals(w.rowRules), "is used by a running schema change"})
+		uses = append(uses, columnUse{
+			w.rebuild.listExclusiveOrdinals(w.rowRules), "is used by a running schema change",
+		})
 	}
 	return uses
 }

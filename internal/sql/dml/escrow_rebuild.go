@@ -17,7 +17,8 @@ import (
 func (r *rebuild) convertToSource(expression exec.Expr) exec.Expr {
 	return exec.Rewrite(expression, func(e exec.Expr) exec.Expr {
 		if column, ok := e.(*exec.ColumnRef); ok {
-			return r.conversions[slices.IndexFunc(r.conversions, func(a assignment) bool { return a.ordinal == column.Slot-r.target.firstSlot })].value
+			return r.conversions[slices.IndexFunc(r.conversions,
+				func(a assignment) bool { return a.ordinal == column.Slot-r.target.firstSlot })].value
 		}
 		return nil
 	})
@@ -82,7 +83,9 @@ func (r *rebuild) addToBoth(b *batch, row []types.Value, request *kv.Escrow) (kv
 		copied[r.target.table.GetOrdinal(id)] = row[b.table.GetOrdinal(id)]
 	}
 	if home, err := r.target.layout.GetHome(copied); err == nil {
-		result, err := s.Txn.Add(s.Ctx, &kv.Escrow{Key: r.target.layout.Primary().AppendKey(nil, home, copied), Delta: request.Delta})
+		result, err := s.Txn.Add(s.Ctx, &kv.Escrow{
+			Key: r.target.layout.Primary().AppendKey(nil, home, copied), Delta: request.Delta,
+		})
 		if err != nil || result != kv.EscrowInapplicable {
 			return kv.EscrowApplied, err
 		}

@@ -132,7 +132,8 @@ func (e *escrowUpdate) collectCandidates(s *exec.State, buffers *candidateBuffer
 // updateCandidate applies the candidate in the slots, unless its target row is in updatedKeys.
 func (m *modification) updateCandidate(b *batch, updatedKeys *keySet, emit func() error) error {
 	row := m.getSlots(b.state, m.firstSlot)
-	if err := applyAssignments(b.state, m.escrow.key, row); err != nil || updatedKeys.find(b.getPrimaryKey(row)) >= 0 || b.hasWritten(row) {
+	if err := applyAssignments(b.state, m.escrow.key, row); err != nil ||
+		updatedKeys.find(b.getPrimaryKey(row)) >= 0 || b.hasWritten(row) {
 		return err
 	}
 	rowCount, isDone, err := m.updateInEscrow(b, emit)

@@ -98,7 +98,9 @@ func countNulls(row []types.Value, ordinals []int) (count int) {
 // keepsColumns reports whether the change is an update that leaves the columns at ordinals equal.
 func (c *rowChange) keepsColumns(ordinals []int) bool {
 	return c.oldRow != nil && c.newRow != nil &&
-		!slices.ContainsFunc(ordinals, func(ordinal int) bool { return types.Compare(c.oldRow[ordinal], c.newRow[ordinal]) != 0 })
+		!slices.ContainsFunc(ordinals, func(ordinal int) bool {
+			return types.Compare(c.oldRow[ordinal], c.newRow[ordinal]) != 0
+		})
 }
 
 // parentChecks are the distinct parent keys that must exist at the end of the statement.

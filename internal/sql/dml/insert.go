@@ -54,7 +54,8 @@ func compileInsert(scope *plan.Scope, statement *pg_query.InsertStmt) (*plan.Mut
 		return nil, err
 	}
 	w.group.addInsertion(n)
-	if w.table.Locality.Kind == schema.Regional && slices.ContainsFunc(n.rows[0], func(e exec.Expr) bool { return containsCall(e, "nextval") }) {
+	if w.table.Locality.Kind == schema.Regional &&
+		slices.ContainsFunc(n.rows[0], func(e exec.Expr) bool { return containsCall(e, "nextval") }) {
 		n.forwardingKey = w.layout.Primary().AppendPrefix(nil, w.layout.Homes[0])
 	}
 	alias := w.table.Name
@@ -86,7 +87,8 @@ func resolveInsertColumns(target *schema.Table, columns []*pg_query.Node, valueC
 			return nil, pgerror.Unsupported("INSERT into an element or field of a column")
 		}
 		if slices.Contains(ordinals, ordinal) {
-			return nil, pgerror.New(pgerrcode.DuplicateColumn, `column "%s" specified more than once`, target.Columns[ordinal].Name)
+			return nil, pgerror.New(pgerrcode.DuplicateColumn, `column "%s" specified more than once`,
+				target.Columns[ordinal].Name)
 		}
 		ordinals = append(ordinals, ordinal)
 	}
@@ -175,7 +177,8 @@ func (n *insertion) addRow(scope *plan.Scope, ordinals []int, values []exec.Expr
 		if values[i] == nil || column.Identity != 0 && n.override == pg_query.OverridingKind_OVERRIDING_USER_VALUE {
 			continue
 		}
-		if column.Generated != "" || column.Identity == schema.IdentityAlways && n.override != pg_query.OverridingKind_OVERRIDING_SYSTEM_VALUE {
+		if column.Generated != "" ||
+			column.Identity == schema.IdentityAlways && n.override != pg_query.OverridingKind_OVERRIDING_SYSTEM_VALUE {
 			return newGeneratedAlwaysError(`cannot insert a non-DEFAULT value into column "%s"`, column)
 		}
 		row[ordinal] = values[i]
@@ -311,7 +314,8 @@ func (n *insertion) Describe() exec.Description {
 	}
 	if n.conflict != nil {
 		description.Details = n.conflict.describe()
-		description.Expressions = append(append(description.Expressions, n.conflict.condition), listValues(n.conflict.assignments)...)
+		description.Expressions = append(append(description.Expressions, n.conflict.condition),
+			listValues(n.conflict.assignments)...)
 	}
 	(&checkDescriber{description: &description}).describeInsert(n)
 	return description

@@ -72,7 +72,8 @@ func stripWidening(expression exec.Expr) exec.Expr {
 
 // getVariable returns the leaf for the column at ordinal, or nil unless it is an integer field.
 func (l *linearizer) getVariable(ordinal int) *linearExpr {
-	if ordinal < 0 || ordinal >= len(l.rules.table.Columns) || slices.Contains(l.rules.layout.ListPrimaryKeyOrdinals(), ordinal) {
+	if ordinal < 0 || ordinal >= len(l.rules.table.Columns) ||
+		slices.Contains(l.rules.layout.ListPrimaryKeyOrdinals(), ordinal) {
 		return nil
 	}
 	scale, _, _, ok := l.rules.table.Columns[ordinal].Type.EscrowRange()
@@ -117,7 +118,8 @@ func (l *linearizer) convert(expression exec.Expr, firstSlot int) *linearExpr {
 		return l.getVariable(e.Slot - firstSlot)
 	case *exec.Call:
 		if name := e.Function.Name; len(e.Arguments) == 2 && (name == "+" || name == "-" || name == "*") {
-			operation := combineLinear(name[0], l.convert(e.Arguments[0], firstSlot), l.convert(e.Arguments[1], firstSlot))
+			operation := combineLinear(name[0], l.convert(e.Arguments[0], firstSlot),
+				l.convert(e.Arguments[1], firstSlot))
 			if operation != nil {
 				operation.result = e.Type()
 			}

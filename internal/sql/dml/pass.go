@@ -39,7 +39,9 @@ func Backfill(environment *plan.Environment, c *exec.Context, source *schema.Tab
 
 // ValidateForeignKey checks that rows, which belong to reference.Child, have
 // their parents. It sees the writes of the current statement.
-func ValidateForeignKey(environment *plan.Environment, c *exec.Context, reference schema.Reference, rows RowReader) error {
+func ValidateForeignKey(
+	environment *plan.Environment, c *exec.Context, reference schema.Reference, rows RowReader,
+) error {
 	scope := plan.NewScope(environment)
 	w, err := getWriter(scope, reference.Child)
 	if err != nil {

@@ -84,7 +84,8 @@ func compileRebuild(scope *plan.Scope, source *rowRules) (r *rebuild, err error)
 		}
 		r.conversions = append(r.conversions, assignment{ordinal, value})
 	}
-	r.readOrdinals = append(source.layout.ListPrimaryKeyOrdinals(), source.listReadOrdinals(source.firstSlot, listValues(r.conversions)...)...)
+	r.readOrdinals = append(source.layout.ListPrimaryKeyOrdinals(),
+		source.listReadOrdinals(source.firstSlot, listValues(r.conversions)...)...)
 	for _, ordinal := range r.readOrdinals {
 		r.readColumns |= source.table.Columns[ordinal].ID.Set()
 	}
@@ -133,8 +134,12 @@ func (r *rebuild) removeEnforcedRules(source *schema.Table) []int {
 		return exec.NewSlotRange(0, len(target.table.Columns))
 	}
 	target.generated = nil
-	target.indexes = slices.DeleteFunc(target.indexes, func(index indexRule) bool { return source.HasStorage(index.StorageID) })
-	target.notNull = slices.DeleteFunc(target.notNull, func(ordinal int) bool { return source.ExcludesNull(&target.table.Columns[ordinal]) })
+	target.indexes = slices.DeleteFunc(target.indexes, func(index indexRule) bool {
+		return source.HasStorage(index.StorageID)
+	})
+	target.notNull = slices.DeleteFunc(target.notNull, func(ordinal int) bool {
+		return source.ExcludesNull(&target.table.Columns[ordinal])
+	})
 	target.checks = slices.DeleteFunc(target.checks, func(c check) bool { return source.HasValidCheck(c.OID) })
 	needed := slices.Concat(target.layout.ListPrimaryKeyOrdinals(), target.listIndexedOrdinals(), target.notNull)
 	for _, c := range target.checks {
@@ -198,7 +203,9 @@ func (b *batch) rebuildRow(change *rowChange) (err error) {
 	return err
 }
 
-func (b *batch) buildTargetEntries(row []types.Value, home kv.RegionID, isNew bool) (owner []byte, entries []rebuiltEntry, err error) {
+func (b *batch) buildTargetEntries(
+	row []types.Value, home kv.RegionID, isNew bool,
+) (owner []byte, entries []rebuiltEntry, err error) {
 	s, target := b.state, b.rebuild.target
 	memory := &b.rebuildMemory
 	if memory.row == nil {

@@ -87,7 +87,8 @@ func compileDefault(scope *plan.Scope, column *schema.Column) (exec.Expr, error)
 func compileRules(scope *plan.Scope, target *schema.Table) (*rowRules, error) {
 	scope = scope.NewSibling()
 	r := &rowRules{table: target, layout: table.NewLayout(target, scope.Environment.Regions),
-		namespaceName: scope.Environment.Catalog.GetNamespace(target.Namespace).Name, firstSlot: scope.AddRow(target, target.Name)}
+		namespaceName: scope.Environment.Catalog.GetNamespace(target.Namespace).Name,
+		firstSlot:     scope.AddRow(target, target.Name)}
 	r.readOnlyRegions = scope.Environment.Catalog.ListReadOnlyRegions()
 	r.schemaVersion = scope.Environment.Catalog.Version
 	r.isReadable = scope.Environment.Catalog.HasPrivilege(scope.Environment.User, target, schema.Select)
@@ -152,7 +153,8 @@ func (r *rowRules) getSlots(s *exec.State, firstSlot int) []types.Value {
 // listReadOrdinals returns the columns that expressions read from a row that starts at firstSlot.
 func (r *rowRules) listReadOrdinals(firstSlot int, expressions ...exec.Expr) []int {
 	var ordinals []int
-	for _, slot := range exec.CollectSlots(expressions...).Intersect(exec.NewSlotRange(firstSlot, len(r.table.Columns))) {
+	for _, slot := range exec.CollectSlots(expressions...).Intersect(exec.NewSlotRange(firstSlot,
+		len(r.table.Columns))) {
 		ordinals = append(ordinals, slot-firstSlot)
 	}
 	return ordinals

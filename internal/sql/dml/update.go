@@ -139,7 +139,9 @@ func (b *batch) updateRow(assignments []assignment, firstSlot int, emit func() e
 
 // Describe implements exec.Mutation.
 func (m *modification) Describe() exec.Description {
-	description := exec.Description{Title: "Delete on " + m.table.Name, Inputs: []exec.Node{m.source.node}, Expressions: listValues(m.assignments)}
+	description := exec.Description{
+		Title: "Delete on " + m.table.Name, Inputs: []exec.Node{m.source.node}, Expressions: listValues(m.assignments),
+	}
 	if len(m.assignments) > 0 {
 		description.Title = "Update on " + m.table.Name
 		description.Details = []string{"Lock: " + m.describeLock()}

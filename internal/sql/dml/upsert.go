@@ -35,7 +35,9 @@ type arbiter struct {
 	decoder *table.Decoder
 }
 
-func (n *insertion) compileConflict(scope *plan.Scope, alias string, clause *pg_query.OnConflictClause) (c *conflictClause, err error) {
+func (n *insertion) compileConflict(
+	scope *plan.Scope, alias string, clause *pg_query.OnConflictClause,
+) (c *conflictClause, err error) {
 	c = &conflictClause{local: scope.AllocateLocal(), rowDecoder: n.layout.Primary().NewFullDecoder()}
 	if c.arbiters, err = n.inferArbiters(scope, alias, clause.Infer); err != nil {
 		return nil, err
@@ -44,7 +46,8 @@ func (n *insertion) compileConflict(scope *plan.Scope, alias string, clause *pg_
 		return c, nil
 	}
 	if clause.Infer == nil {
-		return nil, pgerror.New(pgerrcode.SyntaxError, "ON CONFLICT DO UPDATE requires inference specification or constraint name")
+		return nil, pgerror.New(pgerrcode.SyntaxError,
+			"ON CONFLICT DO UPDATE requires inference specification or constraint name")
 	}
 	scope.RequirePrivilege(n.table, "UPDATE")
 	n.tracksRows = n.tracksRows || n.source != nil || len(n.rows) > 1
@@ -60,7 +63,9 @@ func (n *insertion) compileConflict(scope *plan.Scope, alias string, clause *pg_
 	return c, err
 }
 
-func (n *insertion) inferArbiters(scope *plan.Scope, alias string, infer *pg_query.InferClause) (arbiters []arbiter, err error) {
+func (n *insertion) inferArbiters(
+	scope *plan.Scope, alias string, infer *pg_query.InferClause,
+) (arbiters []arbiter, err error) {
 	matches := func(index *indexRule) bool {
 		return infer == nil || index.Name == infer.Conname && index.ConstraintOID != 0
 	}
@@ -83,9 +88,11 @@ func (n *insertion) inferArbiters(scope *plan.Scope, alias string, infer *pg_que
 	case len(arbiters) > 0:
 		return arbiters, nil
 	case infer.Conname != "":
-		return nil, pgerror.New(pgerrcode.UndefinedObject, `constraint "%s" for table "%s" does not exist`, infer.Conname, n.table.Name)
+		return nil, pgerror.New(pgerrcode.UndefinedObject, `constraint "%s" for table "%s" does not exist`,
+			infer.Conname, n.table.Name)
 	}
-	return nil, pgerror.New(pgerrcode.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")
+	return nil, pgerror.New(pgerrcode.InvalidColumnReference,
+		"there is no unique or exclusion constraint matching the ON CONFLICT specification")
 }
 
 // compileInference returns a test for the indexes on exactly the elements of infer, whose
@@ -115,7 +122,8 @@ func (n *insertion) compileInference(scope *plan.Scope, infer *pg_query.InferCla
 		declared := listValues(index.expressions)
 		for _, ordinal := range n.table.GetOrdinals(index.ListColumnIDs()) {
 			if ordinal >= 0 {
-				declared = append(declared, exec.NewColumnRef(n.table.Columns[ordinal].Type, n.rowRules.firstSlot+ordinal))
+				declared = append(declared,
+					exec.NewColumnRef(n.table.Columns[ordinal].Type, n.rowRules.firstSlot+ordinal))
 			}
 		}
 		return isSubset(declared, elements) && isSubset(elements, declared) &&
@@ -345,9 +353,11 @@ func (n *insertion) upsertRow(b *batch, row []types.Value, origins keyOrigins, e
 
 func (n *insertion) updateConflictingRow(b *batch, primaryKey []byte, excluded []types.Value, emit func() error) error {
 	c, s := n.conflict, b.state
-	if primaryKey == nil || b.getEntry(primaryKey).stored == nil || b.tracksRows && b.writtenRows.find(primaryKey) >= 0 {
-		return &pgerror.Error{Code: pgerrcode.CardinalityViolation, Message: "ON CONFLICT DO UPDATE command cannot affect row a second time",
-			Hint: "Ensure that no rows proposed for insertion within the same command have duplicate constrained values."}
+	if primaryKey == nil || b.getEntry(primaryKey).stored == nil ||
+		b.tracksRows && b.writtenRows.find(primaryKey) >= 0 {
+		return &pgerror.Error{Code: pgerrcode.CardinalityViolation,
+			Message: "ON CONFLICT DO UPDATE command cannot affect row a second time",
+			Hint:    "Ensure that no rows proposed for insertion within the same command have duplicate constrained values."}
 	}
 	// Decoded strings may alias the key, and must outlive the batch's buffers.
 	if err := c.rowDecoder.Decode(slices.Clone(primaryKey), b.getEntry(primaryKey).stored, b.oldRow); err != nil {

@@ -93,7 +93,9 @@ func (w *writer) Finish(s *exec.State) error {
 }
 
 // visitRemovedKeys replaces the pending keys of each reference of one kind by the result of visit.
-func (g *writerGroup) visitRemovedKeys(s *exec.State, changesChildren bool, visit func(*reference, []removedKey) ([]removedKey, error)) error {
+func (g *writerGroup) visitRemovedKeys(
+	s *exec.State, changesChildren bool, visit func(*reference, []removedKey) ([]removedKey, error),
+) error {
 	for _, parent := range g.writers {
 		for i, r := range parent.references {
 			b := parent.getBatch(s)
@@ -103,7 +105,8 @@ func (g *writerGroup) visitRemovedKeys(s *exec.State, changesChildren bool, visi
 			}
 			b.removedKeys[i] = nil // The action may add keys.
 			remaining, err := visit(r, removed)
-			if err = cmp.Or(err, s.Reserve(measureRemovedKeys(remaining...)-measureRemovedKeys(removed...))); err != nil {
+			if err = cmp.Or(err,
+				s.Reserve(measureRemovedKeys(remaining...)-measureRemovedKeys(removed...))); err != nil {
 				return err
 			}
 			b.removedKeys[i] = append(b.removedKeys[i], remaining...)
@@ -127,7 +130,9 @@ func (g *writerGroup) runActions(s *exec.State, changesChildren bool) (err error
 func (w *writer) canRunActionsEarly() bool {
 	return w.mutationCount == 1 && !slices.ContainsFunc(w.group.writers, func(other *writer) bool {
 		return other != w && other.mutationCount > 0 ||
-			slices.ContainsFunc(other.references, func(r *reference) bool { return r.child == w && r.changesChildren() })
+			slices.ContainsFunc(other.references, func(r *reference) bool {
+				return r.child == w && r.changesChildren()
+			})
 	})
 }
 
@@ -140,14 +145,15 @@ func (w *writer) releaseRemovedKeys(s *exec.State) error {
 			return err
 		}
 	}
-	return w.group.visitRemovedKeys(s, false, func(r *reference, removed []removedKey) (referenced []removedKey, err error) {
-		isKept := map[*removedKey]bool{}
-		err = r.visitChildren(s, removed, func(_ []types.Value, parent *removedKey) error {
-			if !isKept[parent] {
-				isKept[parent], referenced = true, append(referenced, *parent)
-			}
-			return nil
+	return w.group.visitRemovedKeys(s, false,
+		func(r *reference, removed []removedKey) (referenced []removedKey, err error) {
+			isKept := map[*removedKey]bool{}
+			err = r.visitChildren(s, removed, func(_ []types.Value, parent *removedKey) error {
+				if !isKept[parent] {
+					isKept[parent], referenced = true, append(referenced, *parent)
+				}
+				return nil
+			})
+			return referenced, err
 		})
-		return referenced, err
-	})
 }

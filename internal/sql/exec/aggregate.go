@@ -102,7 +102,9 @@ func (n *Aggregate) NewIterator(s *State) Iterator {
 func (n *Aggregate) newAggregators() (aggregators []*aggregator) {
 	for _, call := range n.Calls {
 		values := make([]types.Value, len(call.Arguments)+len(call.SortValues))
-		aggregators = append(aggregators, &aggregator{AggregateCall: call, sorter: sorter{orders: call.SortOrders}, values: values})
+		aggregators = append(aggregators, &aggregator{
+			AggregateCall: call, sorter: sorter{orders: call.SortOrders}, values: values,
+		})
 	}
 	return aggregators
 }

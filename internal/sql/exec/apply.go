@@ -42,7 +42,8 @@ func readsStoragePerRow(node Node) bool {
 			description.Inputs = []Node{node.Left}
 		}
 	}
-	return slices.ContainsFunc(description.Inputs, readsStoragePerRow) || slices.ContainsFunc(description.Expressions, HasCorrelatedRead)
+	return slices.ContainsFunc(description.Inputs, readsStoragePerRow) ||
+		slices.ContainsFunc(description.Expressions, HasCorrelatedRead)
 }
 
 // HasCorrelatedRead reports whether each evaluation of expression can make a storage request.
@@ -256,7 +257,9 @@ func (it *applyIterator) serveRequests() error {
 	}
 	for pending := it.waiting; len(pending) > 0; {
 		merged := &it.request
-		*merged = readRequest{pending[0].request.isScan, pending[0].request.options, merged.keys[:0], merged.rows, merged.scans[:0]}
+		*merged = readRequest{
+			pending[0].request.isScan, pending[0].request.options, merged.keys[:0], merged.rows, merged.scans[:0],
+		}
 		it.merged = it.merged[:0]
 		pending = slices.DeleteFunc(pending, func(w *worker) bool {
 			if w.request.isScan != merged.isScan || w.request.options != merged.options {

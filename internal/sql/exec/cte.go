@@ -145,7 +145,9 @@ func (n *RecursiveUnion) Describe() Description {
 }
 
 func (n *RecursiveUnion) NewIterator(s *State) Iterator {
-	return &recursiveIterator{RecursiveUnion: n, s: s, initial: s.NewIterator(n.Initial), recursive: s.NewIterator(n.Recursive)}
+	return &recursiveIterator{
+		RecursiveUnion: n, s: s, initial: s.NewIterator(n.Initial), recursive: s.NewIterator(n.Recursive),
+	}
 }
 
 type recursiveIterator struct {

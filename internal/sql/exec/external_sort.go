@@ -91,7 +91,8 @@ func (e *externalSorter) addRow(key []byte, values []types.Value) error {
 	e.offsets = append(e.offsets, start)
 	record := e.pending[start:]
 	binary.LittleEndian.PutUint32(record[4:], uint32(len(record)-recordHeaderBytes-len(key)))
-	if err := e.account.grow(e.s, len(record)); err != nil || int64(len(e.pending)) < e.s.getMemoryLimit()/runBudgetDivisor {
+	if err := e.account.grow(e.s, len(record)); err != nil ||
+		int64(len(e.pending)) < e.s.getMemoryLimit()/runBudgetDivisor {
 		return err
 	}
 	return e.writeRun()

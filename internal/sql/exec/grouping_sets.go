@@ -24,7 +24,9 @@ func (n *GroupingSets) Prepare(needed SlotSet) SlotSet {
 }
 
 func (n *GroupingSets) Describe() Description {
-	return Description{Title: "Grouping Sets", Details: []string{"sets: " + strconv.Itoa(len(n.Sets))}, Inputs: []Node{n.Input}}
+	return Description{
+		Title: "Grouping Sets", Details: []string{"sets: " + strconv.Itoa(len(n.Sets))}, Inputs: []Node{n.Input},
+	}
 }
 
 func (n *GroupingSets) NewIterator(s *State) Iterator {

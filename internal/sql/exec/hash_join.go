@@ -46,7 +46,10 @@ func (n *HashJoin) Describe() Description {
 }
 
 func (n *HashJoin) NewIterator(s *State) Iterator {
-	it := &hashJoinIterator{HashJoin: n, s: s, owner: s, left: inputBatch{input: s.NewIterator(n.Left)}, key: make([]types.Value, len(n.LeftKeys))}
+	it := &hashJoinIterator{
+		HashJoin: n, s: s, owner: s, left: inputBatch{input: s.NewIterator(n.Left)},
+		key: make([]types.Value, len(n.LeftKeys)),
+	}
 	if n.IsRightConstant {
 		it.owner = s.root
 	}

@@ -60,7 +60,10 @@ func (n *LockRows) Prepare(needed SlotSet) SlotSet {
 }
 
 func (n *LockRows) Describe() Description {
-	return Description{Title: "Lock Rows of " + n.Layout.Table.Name, Details: []string{"lock: " + formatLockPolicy(n.Policy)}, Inputs: []Node{n.Input}}
+	return Description{
+		Title: "Lock Rows of " + n.Layout.Table.Name, Details: []string{"lock: " + formatLockPolicy(n.Policy)},
+		Inputs: []Node{n.Input},
+	}
 }
 
 func (n *LockRows) NewIterator(s *State) Iterator {

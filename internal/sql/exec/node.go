@@ -241,7 +241,8 @@ type limitIterator struct {
 
 func (it *limitIterator) Open() (err error) {
 	it.tieKey = ""
-	if it.skipCount, err = it.evalCount(it.Offset, 0, "OFFSET", pgerrcode.InvalidRowCountInResultOffsetClause); err != nil {
+	if it.skipCount, err = it.evalCount(it.Offset, 0,
+		"OFFSET", pgerrcode.InvalidRowCountInResultOffsetClause); err != nil {
 		return err
 	}
 	it.remainingCount, err = it.evalCount(it.Count, math.MaxInt64, "LIMIT", pgerrcode.InvalidRowCountInLimitClause)

@@ -68,7 +68,10 @@ func (r *indexReader) addGroups() (groupCount int, err error) {
 	r.pages = resizeSlice(r.pages, len(r.scans))
 	for _, span := range r.spans {
 		for _, home := range r.homes {
-			r.scans[index] = kv.Scan{Span: r.locate(span, home), Reverse: r.access.IsReverse, Pairs: r.scans[index].Pairs[:0], Done: r.access.IsPoint}
+			r.scans[index] = kv.Scan{
+				Span: r.locate(span, home), Reverse: r.access.IsReverse, Pairs: r.scans[index].Pairs[:0],
+				Done: r.access.IsPoint,
+			}
 			r.pages[index].byteCount, r.pages[index].isExcluded = 0, false
 			index++
 		}
@@ -303,7 +306,8 @@ func (r *indexReader) getPrimaryRows(scans []kv.Scan, pages []page) error {
 		}
 	}
 	options := kv.ReadOptions{
-		Columns: r.read.primaryDecoder.Columns, Lock: r.read.Lock, IsUntracked: r.read.IsUntracked, Memory: r.s.RowMemory,
+		Columns: r.read.primaryDecoder.Columns, Lock: r.read.Lock, IsUntracked: r.read.IsUntracked,
+		Memory: r.s.RowMemory,
 	}
 	if err := r.getKeys(options); err != nil {
 		return err

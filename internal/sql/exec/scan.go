@@ -94,7 +94,10 @@ func (r *TableRead) describe(operator string, inputs ...Node) Description {
 }
 
 func (r *TableRead) newReader(s *State) indexReader {
-	return indexReader{spanBuilder: spanBuilder{s: s, access: &r.Access, regionSlot: r.FirstSlot + r.Access.Index.Layout.RegionOrdinal}, read: r}
+	return indexReader{
+		spanBuilder: spanBuilder{s: s, access: &r.Access,
+			regionSlot: r.FirstSlot + r.Access.Index.Layout.RegionOrdinal}, read: r,
+	}
 }
 
 // Scan reads rows of a table.

@@ -59,7 +59,9 @@ func (o *sorter) sort(s *State, rowCount int, getRow func(int) []types.Value) {
 			key = types.AppendSortKey(key, values[i], o.orders[i])
 		}
 		isTruncated := copy(prefix[:], key) < len(key)
-		o.entries[row] = sortEntry{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:]), int32(row), isTruncated}
+		o.entries[row] = sortEntry{
+			binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:]), int32(row), isTruncated,
+		}
 		s.key = key
 	}
 	slices.SortFunc(o.entries, func(a, b sortEntry) int {

@@ -33,7 +33,9 @@ func (n *FunctionScan) ListSlots() SlotSet {
 func (n *FunctionScan) Describe() Description {
 	description := describeNode("Function Scan")
 	for _, call := range n.Calls {
-		description = description.with("function", &Call{NewOperation(call.Function.Result, call.Arguments...), call.Function})
+		description = description.with("function", &Call{
+			NewOperation(call.Function.Result, call.Arguments...), call.Function,
+		})
 	}
 	return description
 }

@@ -82,7 +82,8 @@ func (c *Context) announceRead(keyCount int, getKey func(index int) (key []byte,
 			continue
 		}
 		home := kv.GetPartition(key).Home
-		if home == kv.GlobalHome || home == c.LocalRegion || remoteKey != nil && home != kv.GetPartition(remoteKey).Home {
+		if home == kv.GlobalHome || home == c.LocalRegion ||
+			remoteKey != nil && home != kv.GetPartition(remoteKey).Home {
 			return nil
 		}
 		remoteKey = key
@@ -125,7 +126,9 @@ type State struct {
 
 // NewState returns the state for one execution at a time.
 func NewState(c *Context, layout Layout) *State {
-	s := &State{Context: c, Slots: make([]types.Value, layout.SlotCount), locals: make([]any, layout.LocalCount), execution: 1}
+	s := &State{
+		Context: c, Slots: make([]types.Value, layout.SlotCount), locals: make([]any, layout.LocalCount), execution: 1,
+	}
 	s.root, s.joinTables = s, map[*HashJoin]*joinTable{}
 	return s
 }

@@ -100,7 +100,8 @@ func (e *Subquery) Eval(s *State) (types.Value, error) {
 	}
 	ok, err = iterator.Next()
 	if ok {
-		err = pgerror.New(pgerrcode.CardinalityViolation, "more than one row returned by a subquery used as an expression")
+		err = pgerror.New(pgerrcode.CardinalityViolation,
+			"more than one row returned by a subquery used as an expression")
 	}
 	return value, err
 }

@@ -30,7 +30,8 @@ func NewTemporaryFiles(create func() (TemporaryFile, error)) *TemporaryFiles {
 
 func (f *TemporaryFiles) createFile(s *State) (TemporaryFile, error) {
 	if len(f.owners) == maxTemporaryFiles {
-		return nil, pgerror.New(pgerrcode.ProgramLimitExceeded, "a session may have at most %d temporary files", maxTemporaryFiles)
+		return nil, pgerror.New(pgerrcode.ProgramLimitExceeded, "a session may have at most %d temporary files",
+			maxTemporaryFiles)
 	}
 	file, err := f.create()
 	if err != nil {

@@ -122,7 +122,9 @@ func (it *windowIterator) evalOffsets() error {
 }
 
 func isNegative(value types.Value) bool {
-	for _, zero := range [...]types.Value{types.NewInt(0), types.NewFloat(0), types.NewNumeric(0, 0), types.NewInterval(types.Duration{})} {
+	for _, zero := range [...]types.Value{
+		types.NewInt(0), types.NewFloat(0), types.NewNumeric(0, 0), types.NewInterval(types.Duration{}),
+	} {
 		if zero.Kind() == value.Kind() {
 			return types.Compare(value, zero) < 0
 		}

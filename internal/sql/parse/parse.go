@@ -119,10 +119,13 @@ func convertError(err error) error {
 	}
 	syntaxError, ok := errors.AsType[*parser.Error](err)
 	switch {
-	case ok && strings.HasPrefix(syntaxError.Message, "invalid byte sequence"), !ok && strings.Contains(err.Error(), "UTF-8"):
+	case ok && strings.HasPrefix(syntaxError.Message, "invalid byte sequence"), !ok &&
+		strings.Contains(err.Error(), "UTF-8"):
 		return pgerror.New(pgerrcode.CharacterNotInRepertoire, `invalid byte sequence for encoding "UTF8"`)
 	case ok:
-		return &pgerror.Error{Code: pgerrcode.SyntaxError, Message: syntaxError.Message, Position: syntaxError.Cursorpos}
+		return &pgerror.Error{
+			Code: pgerrcode.SyntaxError, Message: syntaxError.Message, Position: syntaxError.Cursorpos,
+		}
 	}
 	return pgerror.New(pgerrcode.StatementTooComplex, "cannot decode the syntax tree: %v", err)
 }
@@ -147,7 +150,8 @@ func findStalenessHint(text string) (string, error) {
 		argument, _, isClosed := strings.Cut(rest, ")")
 		argument = strings.Trim(argument, whitespace+"'")
 		if !isOpened || !isClosed || argument == "" {
-			return "", pgerror.New(pgerrcode.SyntaxError, "malformed hint %s: expected /*+ max_staleness(5s) */", current.text)
+			return "", pgerror.New(pgerrcode.SyntaxError, "malformed hint %s: expected /*+ max_staleness(5s) */",
+				current.text)
 		}
 		return argument, nil
 	}

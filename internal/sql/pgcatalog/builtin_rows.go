@@ -83,8 +83,9 @@ func formatArguments(function *builtin.Function) string {
 func addProcedures(s *rowSet) {
 	for i, function := range listProcedures() {
 		if !strings.Contains(function.Name, ".") {
-			s.add("oid", firstProcedureOID+i, "proname", function.Name, "prosrc", function.Name, "prokind", "fawf"[function.Kind],
-				"proretset", function.Kind == builtin.SetReturningKind, "proisstrict", !function.CalledOnNull, "provolatile", "isv"[function.Volatility],
+			s.add("oid", firstProcedureOID+i, "proname", function.Name, "prosrc", function.Name,
+				"prokind", "fawf"[function.Kind], "proretset", function.Kind == builtin.SetReturningKind,
+				"proisstrict", !function.CalledOnNull, "provolatile", "isv"[function.Volatility],
 				"prorettype", function.Result.OID, "pronargs", len(function.Arguments),
 				"proargtypes", toVector(mapSlice(function.Arguments, func(t types.Type) types.OID { return t.OID })))
 		}
@@ -110,7 +111,8 @@ func addAccessMethods(s *rowSet) {
 
 func addOperatorClasses(s *rowSet) {
 	s.add("oid", defaultOperatorClassOID, "opcname", "default_ops", "opcmethod", btreeMethodOID, "opcdefault", true,
-		"opcnamespace", systemNamespaceOIDs[catalogNamespace], "opcowner", schema.RootRoleOID, "opcintype", types.AnyElementOID)
+		"opcnamespace", systemNamespaceOIDs[catalogNamespace], "opcowner", schema.RootRoleOID,
+		"opcintype", types.AnyElementOID)
 }
 
 func addCollations(s *rowSet) {

@@ -15,7 +15,8 @@ func addNamespaces(s *rowSet) {
 		s.add("oid", systemNamespaceOIDs[name], "nspname", name)
 	}
 	for _, namespace := range s.Catalog.ListNamespaces(s.Database) {
-		s.add("oid", namespace.OID, "nspname", namespace.Name, "nspowner", namespace.Owner, "nspacl", s.listACL(namespace))
+		s.add("oid", namespace.OID, "nspname", namespace.Name, "nspowner", namespace.Owner,
+			"nspacl", s.listACL(namespace))
 	}
 }
 
@@ -83,7 +84,9 @@ func addDefaultPrivileges(s *rowSet) {
 		for i, rule := range database.DefaultGrants {
 			grants := rule.Grants
 			if rule.Namespace == 0 {
-				grants = addOwnerGrant(&schema.Table{Object: schema.Object{Owner: rule.Creator, Grants: grants}, Kind: rule.Kind})
+				grants = addOwnerGrant(&schema.Table{
+					Object: schema.Object{Owner: rule.Creator, Grants: grants}, Kind: rule.Kind,
+				})
 			}
 			if database.OID == s.Database && len(grants) > 0 {
 				s.add("oid", int(schema.FirstUserOID)+i, "defaclrole", rule.Creator, "defaclnamespace", rule.Namespace,

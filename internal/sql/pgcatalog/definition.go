@@ -92,7 +92,8 @@ func (s snapshot) formatView(oid schema.OID) string {
 }
 
 func formatColumnList(table *schema.Table, ids []kv.ColumnID) string {
-	return "(" + strings.Join(mapSlice(ids, func(id kv.ColumnID) string { return types.QuoteIdentifier(table.GetColumn(id).Name) }), ", ") + ")"
+	return "(" + strings.Join(mapSlice(ids,
+		func(id kv.ColumnID) string { return types.QuoteIdentifier(table.GetColumn(id).Name) }), ", ") + ")"
 }
 
 func formatInclude(table *schema.Table, index *schema.Index) string {
@@ -111,10 +112,13 @@ func (s snapshot) formatIndex(oid schema.OID, attribute int, isPretty bool) stri
 	if index == nil || index.Hidden {
 		return ""
 	}
-	elements := mapSlice(listIndexAttributes(table, index), func(field types.Field) string { return types.QuoteIdentifier(field.Name) })
+	elements := mapSlice(listIndexAttributes(table, index), func(field types.Field) string {
+		return types.QuoteIdentifier(field.Name)
+	})
 	for i, column := range index.Columns {
 		if column.Expression != "" {
-			elements[i] = chooseValue(callOutline.MatchString(getOutline(column.Expression)), column.Expression, "("+s.formatExpression(column.Expression, isPretty)+")")
+			elements[i] = chooseValue(callOutline.MatchString(getOutline(column.Expression)), column.Expression,
+				"("+s.formatExpression(column.Expression, isPretty)+")")
 		}
 		if attribute == 0 && column.Descending {
 			elements[i] += chooseValue(column.NullsFirst, " DESC", " DESC NULLS LAST")
@@ -128,13 +132,17 @@ func (s snapshot) formatIndex(oid schema.OID, attribute int, isPretty bool) stri
 	if attribute > 0 {
 		return elements[attribute-1]
 	}
-	return fmt.Sprintf("CREATE %sINDEX %s ON %s USING btree (%s)", chooseValue(index.Unique, "UNIQUE ", ""), types.QuoteIdentifier(index.Name),
-		chooseValue(isPretty, s.getRelationName(table.OID), qualifyName(s.getNamespaceName(table), table.Name)), strings.Join(elements[:len(index.Columns)], ", ")) +
-		formatInclude(table, index) + formatNullsNotDistinct(index) + chooseValue(index.Predicate != "", " WHERE "+s.formatExpression(index.Predicate, isPretty), "")
+	return fmt.Sprintf("CREATE %sINDEX %s ON %s USING btree (%s)", chooseValue(index.Unique, "UNIQUE ", ""),
+		types.QuoteIdentifier(index.Name),
+		chooseValue(isPretty, s.getRelationName(table.OID), qualifyName(s.getNamespaceName(table), table.Name)),
+		strings.Join(elements[:len(index.Columns)], ", ")) +
+		formatInclude(table, index) + formatNullsNotDistinct(index) + chooseValue(index.Predicate != "",
+		" WHERE "+s.formatExpression(index.Predicate, isPretty), "")
 }
 
 var actionKeywords = map[schema.Action]string{
-	schema.NoAction: "NO ACTION", schema.Restrict: "RESTRICT", schema.Cascade: "CASCADE", schema.SetNull: "SET NULL", schema.SetDefault: "SET DEFAULT",
+	schema.NoAction: "NO ACTION", schema.Restrict: "RESTRICT", schema.Cascade: "CASCADE", schema.SetNull: "SET NULL",
+	schema.SetDefault: "SET DEFAULT",
 }
 
 func (s snapshot) formatConstraint(oid schema.OID, isPretty bool) string {
@@ -147,13 +155,16 @@ func (s snapshot) formatConstraint(oid schema.OID, isPretty bool) string {
 	case checkConstraint:
 		text += " (" + s.formatExpression(c.expression, isPretty) + ")"
 	case foreignKeyConstraint:
-		text += " " + formatColumnList(c.table, c.Columns) + " REFERENCES " + s.getRelationName(key.Parent) + formatColumnList(c.parent, key.ParentColumns) +
+		text += " " + formatColumnList(c.table, c.Columns) + " REFERENCES " + s.getRelationName(key.Parent) +
+			formatColumnList(c.parent, key.ParentColumns) +
 			chooseValue(key.MatchFull, " MATCH FULL", "") +
 			chooseValue(key.OnUpdate != schema.NoAction, " ON UPDATE "+actionKeywords[key.OnUpdate], "") +
 			chooseValue(key.OnDelete != schema.NoAction, " ON DELETE "+actionKeywords[key.OnDelete], "") +
-			chooseValue(key.Deferrable, " DEFERRABLE", "") + chooseValue(key.InitiallyDeferred, " INITIALLY DEFERRED", "")
+			chooseValue(key.Deferrable, " DEFERRABLE", "") + chooseValue(key.InitiallyDeferred,
+			" INITIALLY DEFERRED", "")
 	default:
-		text += formatNullsNotDistinct(c.index) + " " + formatColumnList(c.table, c.Columns) + formatInclude(c.table, c.index)
+		text += formatNullsNotDistinct(c.index) + " " + formatColumnList(c.table, c.Columns) +
+			formatInclude(c.table, c.index)
 	}
 	return text + chooseValue(c.NotValid, " NOT VALID", "")
 }

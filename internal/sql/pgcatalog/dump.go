@@ -28,7 +28,8 @@ var (
 		"locality", "region_column", "region_from", "home_region", "read_replicas", "colocate_with", "read_lease",
 	}
 	// gatewayRegionCall also matches quoted tokens, so that it never starts inside one.
-	gatewayRegionCall = regexp.MustCompile(identifierPattern + `|` + stringPattern + `|\b(?:pg_catalog\.)?gateway_region\(\)`)
+	gatewayRegionCall = regexp.MustCompile(identifierPattern + `|` + stringPattern +
+		`|\b(?:pg_catalog\.)?gateway_region\(\)`)
 )
 
 func (s snapshot) isDumping() bool {
@@ -91,7 +92,9 @@ func (s snapshot) listFirstColumnOptions(table *schema.Table) []string {
 
 // findColocationTarget returns the table that the parameter colocate_with of table names, or nil.
 func (s snapshot) findColocationTarget(table *schema.Table) *schema.Table {
-	index := slices.IndexFunc(table.Parameters, func(parameter schema.Parameter) bool { return parameter.Name == "colocate_with" })
+	index := slices.IndexFunc(table.Parameters, func(parameter schema.Parameter) bool {
+		return parameter.Name == "colocate_with"
+	})
 	if index < 0 {
 		return nil
 	}

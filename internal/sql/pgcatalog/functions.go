@@ -55,14 +55,17 @@ func defineDefinitionFunctions() {
 	}
 	for _, optional := range []string{"", ", int4, bool"} {
 		defineInquiry("pg_get_indexdef(oid"+optional+") text", func(s snapshot, arguments []types.Value) any {
-			return s.formatIndex(getOID(arguments[0]), int(getOptional(arguments, 1).Int()), getOptional(arguments, 2).Bool())
+			return s.formatIndex(getOID(arguments[0]), int(getOptional(arguments, 1).Int()),
+				getOptional(arguments, 2).Bool())
 		})
 	}
 	defineInquiry("format_type(oid, int4) text nonstrict", func(s snapshot, arguments []types.Value) any {
 		return chooseValue(arguments[0].IsNull(), "", s.formatType(getOID(arguments[0]), arguments[1]))
 	})
 	for signature, describe := range map[string]func(*builtin.Function) any{
-		"pg_get_function_arguments pg_get_function_identity_arguments(oid) text": func(f *builtin.Function) any { return formatArguments(f) },
+		"pg_get_function_arguments pg_get_function_identity_arguments(oid) text": func(f *builtin.Function) any {
+			return formatArguments(f)
+		},
 
 		"pg_get_function_result(oid) text": func(f *builtin.Function) any { return f.Result.String() },
 		"pg_function_is_visible(oid) bool": func(*builtin.Function) any { return true },
@@ -82,7 +85,9 @@ func getViewDefinition(c *builtin.Context, arguments []types.Value) (types.Value
 }
 
 func defineLookupFunctions() {
-	defineInquiry("pg_get_userbyid(oid) name", func(s snapshot, arguments []types.Value) any { return s.getRoleName(getOID(arguments[0])) })
+	defineInquiry("pg_get_userbyid(oid) name", func(s snapshot, arguments []types.Value) any {
+		return s.getRoleName(getOID(arguments[0]))
+	})
 	defineInquiry("pg_table_is_visible(oid) bool", func(s snapshot, arguments []types.Value) any {
 		_, name := s.locateRelation(getOID(arguments[0]))
 		return chooseValue[any](name == "", types.Null, s.isVisible(getOID(arguments[0]), name))
@@ -107,7 +112,8 @@ func getSerialSequence(c *builtin.Context, arguments []types.Value) (types.Value
 		return types.Null, err
 	}
 	if table := s.Catalog.GetTable(oid); table == nil || table.FindColumn(columnName) < 0 {
-		return types.Null, pgerror.New(pgerrcode.UndefinedColumn, `column "%s" of relation "%s" does not exist`, columnName, arguments[0].Text())
+		return types.Null, pgerror.New(pgerrcode.UndefinedColumn, `column "%s" of relation "%s" does not exist`,
+			columnName, arguments[0].Text())
 	}
 	for _, owned := range s.Catalog.ListOwnedSequences(oid) {
 		if column := s.getOwnerColumn(owned.Sequence); column != nil && column.Name == columnName {
@@ -119,8 +125,12 @@ func getSerialSequence(c *builtin.Context, arguments []types.Value) (types.Value
 
 func defineCommentFunctions() {
 	// OIDs are unique across catalogs here, so the catalog name is redundant.
-	for _, signature := range []string{"obj_description(oid) text", "obj_description shobj_description(oid, name) text"} {
-		defineInquiry(signature, func(s snapshot, arguments []types.Value) any { return s.getComment(getOID(arguments[0])) })
+	for _, signature := range []string{
+		"obj_description(oid) text", "obj_description shobj_description(oid, name) text",
+	} {
+		defineInquiry(signature, func(s snapshot, arguments []types.Value) any {
+			return s.getComment(getOID(arguments[0]))
+		})
 	}
 	defineInquiry("col_description(oid, int4) text", func(s snapshot, arguments []types.Value) any {
 		if table := s.Catalog.GetTable(getOID(arguments[0])); table != nil {
@@ -151,32 +161,37 @@ func defineHelperFunctions() {
 		return chooseValue(strings.EqualFold(arguments[0].Text(), "UTF8"), utf8Encoding, -1)
 	})
 	builtin.Define("getdatabaseencoding pg_client_encoding() name", builtin.ReturnConstant(types.NewString("UTF8")))
-	builtin.Define("name_subscript(name, int4) char", func(_ *builtin.Context, arguments []types.Value) (types.Value, error) {
-		name, index := arguments[0].Text()+"\x00", int(arguments[1].Int())
-		return chooseValue(index < 0 || index > types.MaxNameBytes, types.Null, types.NewChar(name[min(max(index, 0), len(name)-1)])), nil
-	})
-	builtin.DefineSet("pg_options_to_table(text[]) table option_name text option_value text", func(_ *builtin.Context, arguments []types.Value) (rows []types.Value, _ error) {
-		for _, option := range arguments[0].Array().Elements {
-			if option.IsNull() {
-				return nil, pgerror.New(pgerrcode.NullValueNotAllowedDataException, "an option must not be null")
+	builtin.Define("name_subscript(name, int4) char",
+		func(_ *builtin.Context, arguments []types.Value) (types.Value, error) {
+			name, index := arguments[0].Text()+"\x00", int(arguments[1].Int())
+			return chooseValue(index < 0 || index > types.MaxNameBytes, types.Null,
+				types.NewChar(name[min(max(index, 0), len(name)-1)])), nil
+		})
+	builtin.DefineSet("pg_options_to_table(text[]) table option_name text option_value text",
+		func(_ *builtin.Context, arguments []types.Value) (rows []types.Value, _ error) {
+			for _, option := range arguments[0].Array().Elements {
+				if option.IsNull() {
+					return nil, pgerror.New(pgerrcode.NullValueNotAllowedDataException, "an option must not be null")
+				}
+				name, value, hasValue := strings.Cut(option.Text(), "=")
+				rows = append(rows, toValue(name), chooseValue(hasValue, toValue(value), types.Null))
 			}
-			name, value, hasValue := strings.Cut(option.Text(), "=")
-			rows = append(rows, toValue(name), chooseValue(hasValue, toValue(value), types.Null))
-		}
-		return rows, nil
-	})
-	builtin.DefineSet("information_schema._pg_expandarray(anyarray) table x anyelement n int4", func(_ *builtin.Context, arguments []types.Value) (rows []types.Value, _ error) {
-		for i, element := range arguments[0].Array().Elements {
-			rows = append(rows, element, toValue(i+1))
-		}
-		return rows, nil
-	})
-	builtin.DefineSet("pg_get_keywords() table word text catcode char", func(*builtin.Context, []types.Value) (rows []types.Value, _ error) {
-		for _, word := range slices.Sorted(maps.Keys(types.Keywords)) {
-			rows = append(rows, toValue(word), toValue(types.Keywords[word]))
-		}
-		return rows, nil
-	})
+			return rows, nil
+		})
+	builtin.DefineSet("information_schema._pg_expandarray(anyarray) table x anyelement n int4",
+		func(_ *builtin.Context, arguments []types.Value) (rows []types.Value, _ error) {
+			for i, element := range arguments[0].Array().Elements {
+				rows = append(rows, element, toValue(i+1))
+			}
+			return rows, nil
+		})
+	builtin.DefineSet("pg_get_keywords() table word text catcode char",
+		func(*builtin.Context, []types.Value) (rows []types.Value, _ error) {
+			for _, word := range slices.Sorted(maps.Keys(types.Keywords)) {
+				rows = append(rows, toValue(word), toValue(types.Keywords[word]))
+			}
+			return rows, nil
+		})
 }
 
 // defineAbsentObjectFunctions defines what clients call about features that this database lacks.
@@ -194,5 +209,6 @@ func defineAbsentObjectFunctions() {
 	builtin.Define("pg_my_temp_schema() oid", builtin.ReturnConstant(types.NewInt(0)))
 	builtin.Define("pg_collation_is_visible(oid) bool", builtin.ReturnConstant(types.True))
 	builtin.Define("pg_tablespace_location(oid) text", builtin.ReturnConstant(types.NewString("")))
-	builtin.DefineSet("pg_partition_ancestors(regclass) table relid regclass", func(*builtin.Context, []types.Value) ([]types.Value, error) { return nil, nil })
+	builtin.DefineSet("pg_partition_ancestors(regclass) table relid regclass",
+		func(*builtin.Context, []types.Value) ([]types.Value, error) { return nil, nil })
 }

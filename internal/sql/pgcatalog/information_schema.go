@@ -17,13 +17,15 @@ func formatYesOrNo(condition bool) string { return chooseValue(condition, "YES",
 // listAccessibleTables returns the relations of the given kinds on which the user has a privilege.
 func (s snapshot) listAccessibleTables(kinds ...schema.Kind) []*schema.Table {
 	return slices.DeleteFunc(s.listTables(), func(table *schema.Table) bool {
-		return !slices.Contains(kinds, table.Kind) || !s.Catalog.HasPrivilege(s.User, table, schema.GetAllPrivileges(table))
+		return !slices.Contains(kinds, table.Kind) ||
+			!s.Catalog.HasPrivilege(s.User, table, schema.GetAllPrivileges(table))
 	})
 }
 
 // setName sets prefix_catalog, prefix_schema and prefix_name for an object in the schema of table.
 func (s *rowSet) setName(r row, prefix string, table *schema.Table, name string) row {
-	return r.set(prefix+"_catalog", s.session.CurrentDatabase(), prefix+"_schema", s.getNamespaceName(table), prefix+"_name", name)
+	return r.set(prefix+"_catalog", s.session.CurrentDatabase(), prefix+"_schema", s.getNamespaceName(table),
+		prefix+"_name", name)
 }
 
 func (s *rowSet) addTableRow(table *schema.Table, namesAndValues ...any) row {
@@ -47,7 +49,8 @@ func addStandardSchemata(s *rowSet) {
 func addStandardTables(s *rowSet) {
 	for _, table := range s.listAccessibleTables(schema.TableKind, schema.ViewKind) {
 		isTable := table.Kind == schema.TableKind
-		s.addTableRow(table, "table_type", chooseValue(isTable, "BASE TABLE", "VIEW"), "is_insertable_into", formatYesOrNo(isTable))
+		s.addTableRow(table, "table_type", chooseValue(isTable, "BASE TABLE", "VIEW"),
+			"is_insertable_into", formatYesOrNo(isTable))
 	}
 }
 
@@ -66,22 +69,28 @@ func addStandardColumns(s *rowSet) {
 	}
 	for _, table := range s.listAccessibleTables(schema.TableKind, schema.ViewKind) {
 		for _, column := range listVisibleColumns(table) {
-			added := s.addTableRow(table, "column_name", column.Name, "ordinal_position", column.ID, "is_nullable", formatYesOrNo(!column.NotNull),
-				"udt_catalog", s.session.CurrentDatabase(), "udt_schema", catalogNamespace, "udt_name", column.Type.Name(),
-				"dtd_identifier", strconv.Itoa(int(column.ID)), "is_updatable", formatYesOrNo(table.Kind == schema.TableKind),
+			added := s.addTableRow(table, "column_name", column.Name, "ordinal_position", column.ID,
+				"is_nullable", formatYesOrNo(!column.NotNull), "udt_catalog", s.session.CurrentDatabase(),
+				"udt_schema", catalogNamespace, "udt_name", column.Type.Name(), "dtd_identifier",
+				strconv.Itoa(int(column.ID)), "is_updatable", formatYesOrNo(table.Kind == schema.TableKind),
 				"is_generated", chooseValue(column.Generated != "", "ALWAYS", "NEVER"),
 				chooseValue(column.Generated != "", "generation_expression", "column_default"),
 				nullIfEmpty(s.formatExpression(s.labelLiteral(getDefaultExpression(column), column.Type), false)))
 			added.setDataType(column.Type)
-			if sequence := ownedSequences[[2]uint32{table.OID, uint32(column.ID)}]; column.Identity != 0 && sequence != nil {
-				added.set("is_identity", "YES", "identity_generation", chooseValue(column.Identity == schema.IdentityAlways, "ALWAYS", "BY DEFAULT"))
-				added.setSequence(sequence, "identity_start", "identity_increment", "identity_minimum", "identity_maximum", "identity_cycle")
+			if sequence := ownedSequences[[2]uint32{table.OID, uint32(column.ID)}]; column.Identity != 0 &&
+				sequence != nil {
+				added.set("is_identity", "YES", "identity_generation",
+					chooseValue(column.Identity == schema.IdentityAlways, "ALWAYS", "BY DEFAULT"))
+				added.setSequence(sequence,
+					"identity_start", "identity_increment", "identity_minimum", "identity_maximum", "identity_cycle")
 			}
 		}
 	}
 }
 
-var binaryPrecisions = map[types.OID]int{types.Int2OID: 16, types.Int4OID: 32, types.Int8OID: 64, types.Float4OID: 24, types.Float8OID: 53}
+var binaryPrecisions = map[types.OID]int{
+	types.Int2OID: 16, types.Int4OID: 32, types.Int8OID: 64, types.Float4OID: 24, types.Float8OID: 53,
+}
 
 func (r row) setDataType(t types.Type) {
 	r.set("data_type", chooseValue(t.IsArray(), "ARRAY", t.Base().String()))
@@ -93,7 +102,8 @@ func (r row) setDataType(t types.Type) {
 	case t.Is(types.Text) || t.Is(types.Varchar):
 		r.set("character_octet_length", 1<<30)
 	case binaryPrecisions[t.OID] != 0:
-		r.set("numeric_precision", binaryPrecisions[t.OID], "numeric_precision_radix", 2, "numeric_scale", chooseValue(t.IsInteger(), types.NewInt(0), types.Null))
+		r.set("numeric_precision", binaryPrecisions[t.OID], "numeric_precision_radix", 2,
+			"numeric_scale", chooseValue(t.IsInteger(), types.NewInt(0), types.Null))
 	case t.Is(types.Numeric):
 		r.set("numeric_precision_radix", 10)
 		if precision, scale, ok := t.NumericPrecision(); ok {
@@ -117,13 +127,16 @@ func addStandardSequences(s *rowSet) {
 		if column := s.getOwnerColumn(table.Sequence); column == nil || column.Identity == 0 {
 			added := s.setName(s.add(), "sequence", table, table.Name)
 			added.setDataType(table.Sequence.Type)
-			added.setSequence(table.Sequence, "start_value", "increment", "minimum_value", "maximum_value", "cycle_option")
+			added.setSequence(table.Sequence,
+				"start_value", "increment", "minimum_value", "maximum_value", "cycle_option")
 		}
 	}
 }
 
 func (s snapshot) listAccessibleConstraints(kinds ...byte) []constraint {
-	return slices.DeleteFunc(s.listConstraints(s.listAccessibleTables(schema.TableKind)), func(c constraint) bool { return !slices.Contains(kinds, c.kind) })
+	return slices.DeleteFunc(s.listConstraints(s.listAccessibleTables(schema.TableKind)), func(c constraint) bool {
+		return !slices.Contains(kinds, c.kind)
+	})
 }
 
 func (s *rowSet) setConstraintName(r row, c constraint) row {
@@ -148,12 +161,14 @@ func addTableConstraints(s *rowSet) {
 	for _, c := range s.listNotNullConstraints() {
 		s.setConstraintName(s.addTableRow(c.table, "constraint_type", "CHECK"), c)
 	}
-	for _, c := range s.listAccessibleConstraints(primaryKeyConstraint, uniqueConstraint, foreignKeyConstraint, checkConstraint) {
+	for _, c := range s.listAccessibleConstraints(primaryKeyConstraint, uniqueConstraint,
+		foreignKeyConstraint, checkConstraint) {
 		added := s.setConstraintName(s.addTableRow(c.table, "constraint_type", constraintKeywords[c.kind]), c)
 		if c.kind == uniqueConstraint {
 			added.set("nulls_distinct", formatYesOrNo(!c.index.NullsNotDistinct))
 		} else if key := c.foreignKey; key != nil {
-			added.set("is_deferrable", formatYesOrNo(key.Deferrable), "initially_deferred", formatYesOrNo(key.InitiallyDeferred))
+			added.set("is_deferrable", formatYesOrNo(key.Deferrable),
+				"initially_deferred", formatYesOrNo(key.InitiallyDeferred))
 		}
 	}
 }
@@ -161,16 +176,19 @@ func addTableConstraints(s *rowSet) {
 func addKeyColumnUsage(s *rowSet) {
 	for _, c := range s.listAccessibleConstraints(primaryKeyConstraint, uniqueConstraint, foreignKeyConstraint) {
 		for i, id := range c.Columns {
-			added := s.setConstraintName(s.addTableRow(c.table, "column_name", c.table.GetColumn(id).Name, "ordinal_position", i+1), c)
+			added := s.setConstraintName(s.addTableRow(c.table, "column_name", c.table.GetColumn(id).Name,
+				"ordinal_position", i+1), c)
 			if c.foreignKey != nil {
-				added.set("position_in_unique_constraint", slices.Index(c.index.ListColumnIDs(), c.foreignKey.ParentColumns[i])+1)
+				added.set("position_in_unique_constraint",
+					slices.Index(c.index.ListColumnIDs(), c.foreignKey.ParentColumns[i])+1)
 			}
 		}
 	}
 }
 
 func addConstraintColumnUsage(s *rowSet) {
-	for _, c := range s.listAccessibleConstraints(primaryKeyConstraint, uniqueConstraint, foreignKeyConstraint, checkConstraint) {
+	for _, c := range s.listAccessibleConstraints(primaryKeyConstraint, uniqueConstraint,
+		foreignKeyConstraint, checkConstraint) {
 		table, columns := c.table, c.Columns
 		if c.foreignKey != nil {
 			table, columns = c.parent, c.foreignKey.ParentColumns
@@ -231,8 +249,10 @@ func addTablePrivileges(s *rowSet) {
 			for i, name := range schema.PrivilegeNames {
 				if grant.Privileges>>i&1 != 0 {
 					s.addTableRow(table, "grantor", s.getRoleName(table.Owner), "privilege_type", name,
-						"grantee", chooseValue(grant.Grantee == schema.PublicRole, "PUBLIC", s.getRoleName(grant.Grantee)),
-						"is_grantable", formatYesOrNo(grant.Grantee == table.Owner || grant.Grantable>>i&1 != 0), "with_hierarchy", formatYesOrNo(name == "SELECT"))
+						"grantee", chooseValue(grant.Grantee == schema.PublicRole,
+							"PUBLIC", s.getRoleName(grant.Grantee)),
+						"is_grantable", formatYesOrNo(grant.Grantee == table.Owner || grant.Grantable>>i&1 != 0),
+						"with_hierarchy", formatYesOrNo(name == "SELECT"))
 				}
 			}
 		}

@@ -129,7 +129,8 @@ func (s snapshot) GetObjectName(t types.Type, oid types.OID) string {
 			}
 		}
 	}
-	if t.Is(types.RegNamespace) && s.Catalog.GetNamespace(oid) != nil || t.Is(types.RegRole) && s.Catalog.GetRole(oid) != nil {
+	if t.Is(types.RegNamespace) && s.Catalog.GetNamespace(oid) != nil ||
+		t.Is(types.RegRole) && s.Catalog.GetRole(oid) != nil {
 		return types.QuoteIdentifier(s.Catalog.GetDescriptor(oid).GetObject().Name)
 	}
 	return ""

@@ -51,7 +51,8 @@ func (s snapshot) formatACLItem(grantee schema.OID, letters string, grantor sche
 
 // defaultPrivilegeLetters holds, for each object type of acldefault, those of PUBLIC and the owner.
 var defaultPrivilegeLetters = map[string][2]string{
-	"r": {"", "arwdDxt"}, "s": {"", "rwU"}, "n": {"", "UC"}, "d": {"Tc", "CTc"}, "T": {"U", "U"}, "f": {"X", "X"}, "l": {"U", "U"}, "t": {"", "C"},
+	"r": {"", "arwdDxt"}, "s": {"", "rwU"}, "n": {"", "UC"}, "d": {"Tc", "CTc"}, "T": {"U", "U"}, "f": {"X", "X"},
+	"l": {"U", "U"}, "t": {"", "C"},
 }
 
 func init() {
@@ -70,9 +71,10 @@ func init() {
 		"has_schema_privilege": types.RegNamespace, "has_database_privilege": types.Oid, "pg_has_role": types.RegRole,
 	} {
 		for _, leading := range []string{"text", "oid", "name, text", "name, oid", "oid, text", "oid, oid"} {
-			builtin.Define(fmt.Sprintf("%s(%s, text) bool stable", names, leading), func(c *builtin.Context, arguments []types.Value) (types.Value, error) {
-				return getSnapshot(c).checkPrivileges(objectType, arguments)
-			})
+			builtin.Define(fmt.Sprintf("%s(%s, text) bool stable", names, leading),
+				func(c *builtin.Context, arguments []types.Value) (types.Value, error) {
+					return getSnapshot(c).checkPrivileges(objectType, arguments)
+				})
 		}
 	}
 }

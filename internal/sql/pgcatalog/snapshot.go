@@ -57,7 +57,8 @@ const (
 )
 
 var constraintKeywords = map[byte]string{
-	primaryKeyConstraint: "PRIMARY KEY", uniqueConstraint: "UNIQUE", checkConstraint: "CHECK", foreignKeyConstraint: "FOREIGN KEY",
+	primaryKeyConstraint: "PRIMARY KEY", uniqueConstraint: "UNIQUE", checkConstraint: "CHECK",
+	foreignKeyConstraint: "FOREIGN KEY",
 }
 
 // constraint is a constraint of any kind.
@@ -77,18 +78,26 @@ func (s snapshot) listConstraints(tables []*schema.Table) (constraints []constra
 		for _, index := range listVisibleIndexes(table) {
 			if index.ConstraintOID != 0 {
 				constraints = append(constraints, constraint{
-					Constraint: schema.Constraint{OID: index.ConstraintOID, Name: index.Name, Columns: index.ListColumnIDs(), Comment: index.ConstraintComment},
-					kind:       chooseValue(index == table.PrimaryIndex(), primaryKeyConstraint, uniqueConstraint), table: table, index: index,
+					Constraint: schema.Constraint{
+						OID: index.ConstraintOID, Name: index.Name, Columns: index.ListColumnIDs(),
+						Comment: index.ConstraintComment,
+					},
+					kind:  chooseValue(index == table.PrimaryIndex(), primaryKeyConstraint, uniqueConstraint),
+					table: table, index: index,
 				})
 			}
 		}
 		for _, check := range table.Checks {
-			constraints = append(constraints, constraint{Constraint: check.Constraint, kind: checkConstraint, table: table, expression: check.Expression})
+			constraints = append(constraints, constraint{
+				Constraint: check.Constraint, kind: checkConstraint, table: table, expression: check.Expression,
+			})
 		}
 		for _, key := range table.ForeignKeys {
 			parent := s.Catalog.GetTable(key.Parent)
-			constraints = append(constraints, constraint{Constraint: key.Constraint, kind: foreignKeyConstraint, table: table,
-				index: &parent.Indexes[max(parent.FindUniqueIndex(key.ParentColumns), 0)], parent: parent, foreignKey: &key})
+			constraints = append(constraints,
+				constraint{Constraint: key.Constraint, kind: foreignKeyConstraint, table: table,
+					index:  &parent.Indexes[max(parent.FindUniqueIndex(key.ParentColumns), 0)],
+					parent: parent, foreignKey: &key})
 		}
 	}
 	return constraints
@@ -96,7 +105,9 @@ func (s snapshot) listConstraints(tables []*schema.Table) (constraints []constra
 
 func (s snapshot) findConstraint(oid schema.OID) (constraint, bool) {
 	for _, candidate := range s.listConstraints(s.Catalog.FilterTables(func(table *schema.Table) bool {
-		return slices.ContainsFunc(table.Indexes, func(index schema.Index) bool { return index.ConstraintOID == oid }) ||
+		return slices.ContainsFunc(table.Indexes, func(index schema.Index) bool {
+			return index.ConstraintOID == oid
+		}) ||
 			slices.ContainsFunc(table.Checks, func(check schema.Check) bool { return check.OID == oid }) ||
 			slices.ContainsFunc(table.ForeignKeys, func(key schema.ForeignKey) bool { return key.OID == oid })
 	})) {

@@ -11,8 +11,8 @@ import (
 
 func addClasses(s *rowSet) {
 	for _, r := range relations {
-		s.add("oid", r.OID, "relname", r.name, "relnamespace", systemNamespaceOIDs[r.namespace], "relnatts", len(r.Columns),
-			"relkind", chooseValue(r.OID < firstViewOID, schema.TableKind, schema.ViewKind))
+		s.add("oid", r.OID, "relname", r.name, "relnamespace", systemNamespaceOIDs[r.namespace],
+			"relnatts", len(r.Columns), "relkind", chooseValue(r.OID < firstViewOID, schema.TableKind, schema.ViewKind))
 	}
 	tables := s.listTables()
 	// PostgreSQL implements foreign keys as triggers, and clients look for them only if relhastriggers.
@@ -24,9 +24,10 @@ func addClasses(s *rowSet) {
 	}
 	for _, table := range tables {
 		indexes := listVisibleIndexes(table)
-		class := s.add("oid", table.OID, "relname", table.Name, "relnamespace", table.Namespace, "relowner", table.Owner,
-			"relkind", table.Kind, "relnatts", countAttributes(table), "relchecks", len(table.Checks),
-			"relhasindex", len(indexes) > 0, "relhasrules", table.Kind == schema.ViewKind, "relhastriggers", hasForeignKeys[table.OID],
+		class := s.add("oid", table.OID, "relname", table.Name, "relnamespace", table.Namespace,
+			"relowner", table.Owner, "relkind", table.Kind, "relnatts", countAttributes(table),
+			"relchecks", len(table.Checks), "relhasindex", len(indexes) > 0,
+			"relhasrules", table.Kind == schema.ViewKind, "relhastriggers", hasForeignKeys[table.OID],
 			"reloptions", s.listStorageOptions(table), "relacl", s.listACL(table))
 		if table.Kind == schema.TableKind {
 			class.set("relam", heapMethodOID, "relreplident", "d")
@@ -80,7 +81,8 @@ func addAttributes(s *rowSet) {
 		for number := 1; number <= countAttributes(table); number++ {
 			column := table.GetColumn(kv.ColumnID(number))
 			if column == nil || column.Hidden { // pg_dump requires consecutive numbers.
-				s.add("attrelid", table.OID, "attnum", number, "attname", fmt.Sprintf("........pg.dropped.%d........", number), "attisdropped", true)
+				s.add("attrelid", table.OID, "attnum", number,
+					"attname", fmt.Sprintf("........pg.dropped.%d........", number), "attisdropped", true)
 				continue
 			}
 			addAttribute(table.OID, int(column.ID), column.Name, column.Type).set("attnotnull", column.NotNull,
@@ -96,7 +98,9 @@ func addAttributes(s *rowSet) {
 }
 
 // visitColumnDefaults numbers the defaults, which have no stored OID, in the order of their columns.
-func (s snapshot) visitColumnDefaults(visit func(oid schema.OID, table *schema.Table, column kv.ColumnID, expression string)) {
+func (s snapshot) visitColumnDefaults(
+	visit func(oid schema.OID, table *schema.Table, column kv.ColumnID, expression string),
+) {
 	oid := schema.FirstUserOID
 	for _, table := range s.listTables() {
 		for _, column := range listVisibleColumns(table) {
@@ -110,7 +114,8 @@ func (s snapshot) visitColumnDefaults(visit func(oid schema.OID, table *schema.T
 
 func addColumnDefaults(s *rowSet) {
 	s.visitColumnDefaults(func(oid schema.OID, table *schema.Table, column kv.ColumnID, expression string) {
-		s.add("oid", oid, "adrelid", table.OID, "adnum", column, "adbin", s.labelLiteral(expression, table.GetColumn(column).Type))
+		s.add("oid", oid, "adrelid", table.OID, "adnum", column,
+			"adbin", s.labelLiteral(expression, table.GetColumn(column).Type))
 	})
 }
 
@@ -126,9 +131,12 @@ func addIndexes(s *rowSet) {
 			attributes := listIndexAttributes(table, index)
 			keys := attributes[:len(index.Columns)]
 			s.add("indexrelid", index.OID, "indrelid", table.OID, "indnatts", len(attributes), "indnkeyatts", len(keys),
-				"indisunique", index.Unique, "indnullsnotdistinct", index.NullsNotDistinct, "indisprimary", index == table.PrimaryIndex(),
+				"indisunique", index.Unique, "indnullsnotdistinct", index.NullsNotDistinct,
+				"indisprimary", index == table.PrimaryIndex(),
 				"indkey", toVector(append(index.ListColumnIDs(), index.Include...)), "indoption", toVector(options),
-				"indcollation", toVector(mapSlice(keys, func(key types.Field) schema.OID { return getCollation(key.Type) })),
+				"indcollation", toVector(mapSlice(keys, func(key types.Field) schema.OID {
+					return getCollation(key.Type)
+				})),
 				"indclass", toVector(slices.Repeat([]int{defaultOperatorClassOID}, len(keys))),
 				"indexprs", nullIfEmpty(expressions), "indpred", nullIfEmpty(index.Predicate))
 		}
@@ -137,15 +145,17 @@ func addIndexes(s *rowSet) {
 
 func addConstraints(s *rowSet) {
 	for _, c := range s.listConstraints(s.listTables()) {
-		added := s.add("oid", c.OID, "conname", c.Name, "connamespace", c.table.Namespace, "contype", c.kind, "conrelid", c.table.OID,
-			"convalidated", !c.NotValid, "connoinherit", c.kind != checkConstraint, "conkey", c.Columns, "conbin", nullIfEmpty(c.expression),
-			"confupdtype", " ", "confdeltype", " ", "confmatchtype", " ")
+		added := s.add("oid", c.OID, "conname", c.Name, "connamespace", c.table.Namespace, "contype", c.kind,
+			"conrelid", c.table.OID, "convalidated", !c.NotValid, "connoinherit", c.kind != checkConstraint,
+			"conkey", c.Columns, "conbin", nullIfEmpty(c.expression), "confupdtype", " ", "confdeltype", " ",
+			"confmatchtype", " ")
 		if c.index != nil {
 			added.set("conindid", c.index.OID)
 		}
 		if key := c.foreignKey; key != nil {
-			added.set("confrelid", key.Parent, "confkey", key.ParentColumns, "confupdtype", key.OnUpdate, "confdeltype", key.OnDelete,
-				"confmatchtype", chooseValue(key.MatchFull, "f", "s"), "condeferrable", key.Deferrable, "condeferred", key.InitiallyDeferred)
+			added.set("confrelid", key.Parent, "confkey", key.ParentColumns, "confupdtype", key.OnUpdate,
+				"confdeltype", key.OnDelete, "confmatchtype", chooseValue(key.MatchFull, "f", "s"),
+				"condeferrable", key.Deferrable, "condeferred", key.InitiallyDeferred)
 		}
 	}
 }
@@ -153,8 +163,9 @@ func addConstraints(s *rowSet) {
 func addSequences(s *rowSet) {
 	for _, table := range s.listTables() {
 		if sequence := table.Sequence; sequence != nil {
-			s.add("seqrelid", table.OID, "seqtypid", sequence.Type.OID, "seqstart", sequence.Start, "seqincrement", sequence.Increment,
-				"seqmax", sequence.Maximum, "seqmin", sequence.Minimum, "seqcache", max(sequence.Cache, 1), "seqcycle", sequence.Cycle)
+			s.add("seqrelid", table.OID, "seqtypid", sequence.Type.OID, "seqstart", sequence.Start,
+				"seqincrement", sequence.Increment, "seqmax", sequence.Maximum, "seqmin", sequence.Minimum,
+				"seqcache", max(sequence.Cache, 1), "seqcycle", sequence.Cycle)
 		}
 	}
 }
@@ -172,14 +183,15 @@ func addViewRules(s *rowSet) {
 func addDependencies(s *rowSet) {
 	const normal, automatic, internal = "n", "a", "i"
 	addDependency := func(catalog string, oid, referenced schema.OID, column kv.ColumnID, kind string) {
-		s.add("classid", getCatalogOID(catalog), "objid", oid, "refclassid", getCatalogOID("pg_class"), "refobjid", referenced,
-			"refobjsubid", column, "deptype", kind)
+		s.add("classid", getCatalogOID(catalog), "objid", oid, "refclassid", getCatalogOID("pg_class"),
+			"refobjid", referenced, "refobjsubid", column, "deptype", kind)
 	}
 	for _, table := range s.listTables() {
 		switch table.Kind {
 		case schema.SequenceKind:
 			if column := s.getOwnerColumn(table.Sequence); column != nil {
-				addDependency("pg_class", table.OID, table.Sequence.OwnerTable, column.ID, chooseValue(column.Identity != 0, internal, automatic))
+				addDependency("pg_class", table.OID, table.Sequence.OwnerTable, column.ID,
+					chooseValue(column.Identity != 0, internal, automatic))
 			}
 		case schema.ViewKind:
 			addDependency("pg_rewrite", table.OID, table.OID, 0, internal)

@@ -24,8 +24,9 @@ func (s snapshot) getTypeName(t types.Type) string {
 func (s *rowSet) addType(oid types.OID) row {
 	t, _ := s.Catalog.GetType(oid)
 	info := t.Info()
-	return s.add("oid", oid, "typname", info.Name, "typlen", info.Size, "typbyval", isPassedByValue(t), "typtype", chooseValue(t.IsStorable(), "b", "p"),
-		"typcategory", info.Category, "typispreferred", info.Preferred, "typelem", info.Element, "typarray", info.Array,
+	return s.add("oid", oid, "typname", info.Name, "typlen", info.Size, "typbyval", isPassedByValue(t),
+		"typtype", chooseValue(t.IsStorable(), "b", "p"), "typcategory", info.Category,
+		"typispreferred", info.Preferred, "typelem", info.Element, "typarray", info.Array,
 		"typinput", chooseValue(t.IsArray() && strings.HasPrefix(info.Name, "_"), arrayInputOID, 0),
 		"typalign", getAlignment(t), "typstorage", getStorage(t), "typcollation", getCollation(t))
 }
@@ -44,7 +45,8 @@ func addTypes(s *rowSet) {
 func addEnumLabels(s *rowSet) {
 	for _, enum := range s.Catalog.ListEnums(s.Database) {
 		for i, label := range enum.Labels {
-			s.add("oid", int(schema.FirstUserOID)+len(s.rows), "enumtypid", enum.OID, "enumsortorder", types.NewFloat(float64(i+1)), "enumlabel", label.Text)
+			s.add("oid", int(schema.FirstUserOID)+len(s.rows), "enumtypid", enum.OID,
+				"enumsortorder", types.NewFloat(float64(i+1)), "enumlabel", label.Text)
 		}
 	}
 }

@@ -4,7 +4,8 @@ const classesWithNamespaces = " FROM pg_catalog.pg_class c JOIN pg_catalog.pg_na
 
 // systemViews are the relations that a query over other virtual relations defines.
 var systemViews = []struct{ name, query string }{
-	{"pg_catalog.pg_tables", `SELECT nspname AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner,
+	{"pg_catalog.pg_tables",
+		`SELECT nspname AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner,
 		NULL::name AS tablespace, relhasindex AS hasindexes, relhasrules AS hasrules, relhastriggers AS hastriggers,
 		relrowsecurity AS rowsecurity` + classesWithNamespaces + `WHERE relkind = 'r'`},
 	{"pg_catalog.pg_views", `SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner,
@@ -12,13 +13,15 @@ var systemViews = []struct{ name, query string }{
 	{"pg_catalog.pg_indexes", `SELECT nspname AS schemaname, t.relname AS tablename, c.relname AS indexname,
 		NULL::name AS tablespace, pg_get_indexdef(c.oid) AS indexdef` + classesWithNamespaces + `
 		JOIN pg_catalog.pg_index ON indexrelid = c.oid JOIN pg_catalog.pg_class t ON t.oid = indrelid`},
-	{"pg_catalog.pg_sequences", `SELECT nspname AS schemaname, relname AS sequencename, pg_get_userbyid(relowner) AS sequenceowner,
+	{"pg_catalog.pg_sequences",
+		`SELECT nspname AS schemaname, relname AS sequencename, pg_get_userbyid(relowner) AS sequenceowner,
 		seqtypid::regtype AS data_type, seqstart AS start_value, seqmin AS min_value, seqmax AS max_value,
 		seqincrement AS increment_by, seqcycle AS cycle, seqcache AS cache_size, last_value` + classesWithNamespaces + `
 		JOIN pg_catalog.pg_sequence ON seqrelid = c.oid LEFT JOIN regionsql.sequence_values ON sequence_id = c.oid`},
 	{"pg_catalog.pg_shadow", `SELECT usename, usesysid, usecreatedb, usesuper, userepl, usebypassrls,
 		rolpassword AS passwd, valuntil, useconfig FROM pg_catalog.pg_user JOIN pg_catalog.pg_authid ON oid = usesysid`},
-	{"pg_catalog.pg_user", `SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,
+	{"pg_catalog.pg_user",
+		`SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,
 		rolreplication AS userepl, rolbypassrls AS usebypassrls, rolpassword AS passwd, rolvaliduntil AS valuntil,
 		rolconfig AS useconfig FROM pg_catalog.pg_roles WHERE rolcanlogin`},
 }

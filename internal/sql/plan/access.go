@@ -70,7 +70,10 @@ func (r *restrictions) matchPrefix(keys []exec.Expr) (prefixes [][]exec.KeyValue
 			if term == nil {
 				break
 			}
-			prefix = append(prefix, exec.KeyValue{Value: term.operand, IsList: term.operator == inListOperator, MatchesNull: term.operator == isNullOperator})
+			prefix = append(prefix, exec.KeyValue{
+				Value: term.operand, IsList: term.operator == inListOperator,
+				MatchesNull: term.operator == isNullOperator,
+			})
 		}
 		return prefix
 	}
@@ -114,11 +117,15 @@ func (t *tableSource) newAccessPath(index *boundIndex, r *restrictions, ordering
 	if length := len(a.Prefixes[0]); length < len(index.keys) {
 		enforced = append(enforced, a.matchRange(index, length, r)...)
 	} else {
-		a.IsPoint = !slices.ContainsFunc(slices.Concat(a.Prefixes...), func(value exec.KeyValue) bool { return value.MatchesNull })
+		a.IsPoint = !slices.ContainsFunc(slices.Concat(a.Prefixes...), func(value exec.KeyValue) bool {
+			return value.MatchesNull
+		})
 	}
 	a.residual = filterSlice(r.filters, func(filter exec.Expr) bool {
 		return !containsEqual(index.predicate, filter) &&
-			!slices.ContainsFunc(enforced, func(term *restriction) bool { return term != nil && term.filter == filter && !term.isLossy })
+			!slices.ContainsFunc(enforced, func(term *restriction) bool {
+				return term != nil && term.filter == filter && !term.isLossy
+			})
 	})
 	if t.region != nil && !a.IsLocalFirst() {
 		a.matchRegionFilter(t)
@@ -135,10 +142,14 @@ func (a *accessPath) matchRange(index *boundIndex, position int, r *restrictions
 	key := index.keys[position]
 	lower, upper, notNull := r.find(key, ">", ">="), r.find(key, "<", "<="), r.find(key, isNotNullOperator)
 	if lower != nil {
-		a.Lower = exec.Bound{Value: lower.operand, IsInclusive: lower.operator == ">=", Suffix: r.extendBound(index, position, lower)}
+		a.Lower = exec.Bound{
+			Value: lower.operand, IsInclusive: lower.operator == ">=", Suffix: r.extendBound(index, position, lower),
+		}
 	}
 	if upper != nil {
-		a.Upper = exec.Bound{Value: upper.operand, IsInclusive: upper.operator == "<=", Suffix: r.extendBound(index, position, upper)}
+		a.Upper = exec.Bound{
+			Value: upper.operand, IsInclusive: upper.operator == "<=", Suffix: r.extendBound(index, position, upper),
+		}
 	}
 	enforced := filterSlice([]*restriction{lower, upper, notNull}, func(term *restriction) bool { return term != nil })
 	a.rangeTerms = mapSlice(enforced, func(term *restriction) comparison { return term.comparison })
@@ -150,7 +161,8 @@ func (a *accessPath) matchRange(index *boundIndex, position int, r *restrictions
 // bound is its first term and b is the next key column. It returns y and any values after that.
 func (r *restrictions) extendBound(index *boundIndex, position int, bound *restriction) []exec.Expr {
 	next, strictOperator := position+1, bound.operator[:1]
-	if next == len(index.keys) || bound.operator == strictOperator || index.KeyColumns[next].Order.Descending != index.KeyColumns[position].Order.Descending {
+	if next == len(index.keys) || bound.operator == strictOperator ||
+		index.KeyColumns[next].Order.Descending != index.KeyColumns[position].Order.Descending {
 		return nil
 	}
 	for _, arms := range r.disjunctions {
@@ -168,7 +180,8 @@ func (r *restrictions) extendBound(index *boundIndex, position int, bound *restr
 func (a *accessPath) matchRegionFilter(t *tableSource) {
 	var filters []exec.Expr
 	filters, a.residual = partitionSlice(a.residual, func(filter exec.Expr) bool {
-		return slices.Equal(exec.CollectSlots(filter).Intersect(t.slots), exec.CollectSlots(t.region)) && !exec.IsVolatile(filter) && !hasCorrelatedSubquery(filter)
+		return slices.Equal(exec.CollectSlots(filter).Intersect(t.slots), exec.CollectSlots(t.region)) &&
+			!exec.IsVolatile(filter) && !hasCorrelatedSubquery(filter)
 	})
 	a.RegionFilter = exec.NewAnd(filters...)
 }
@@ -199,15 +212,19 @@ func (a *accessPath) matchOrdering(t *tableSource, index *boundIndex, r *restric
 		if !hasDirection {
 			isReverse, hasDirection = requested.Descending != stored.Descending, true
 		}
-		areNullsMisplaced := (requested.NullsFirst != stored.NullsFirst) != isReverse && !r.excludeNull(key) && !t.isNotNull(key)
-		if !areSameValue(key, ordering[0].value) || (requested.Descending != stored.Descending) != isReverse || areNullsMisplaced {
+		areNullsMisplaced := (requested.NullsFirst != stored.NullsFirst) != isReverse &&
+			!r.excludeNull(key) && !t.isNotNull(key)
+		if !areSameValue(key, ordering[0].value) || (requested.Descending != stored.Descending) != isReverse ||
+			areNullsMisplaced {
 			return
 		}
 		ordering = ordering[1:]
 	}
 	// After a key that identifies the row, its other columns cannot change the order.
 	isRowIdentified := (!index.Unique || index.IsPrimary()) && (a.homeCount == 1 || index.SpansHomes || isRegionFirst)
-	if !slices.ContainsFunc(ordering, func(key sortKey) bool { return !isRowIdentified || !t.slots.Contains(getSlot(key.value)) }) {
+	if !slices.ContainsFunc(ordering, func(key sortKey) bool {
+		return !isRowIdentified || !t.slots.Contains(getSlot(key.value))
+	}) {
 		a.isOrdered, a.IsOrdered, a.IsReverse, a.IsRegionFirst = true, true, isReverse, isRegionFirst
 	}
 }

@@ -72,7 +72,8 @@ func (c *compiler) simplify(expression exec.Expr) exec.Expr {
 			return exec.NewConstant(expression.Type(), value)
 		}
 	}
-	if (volatility == builtin.Stable || !hasVariable || expression.Type().IsArray()) && exec.IsStatementConstant(expression) {
+	if (volatility == builtin.Stable || !hasVariable || expression.Type().IsArray()) &&
+		exec.IsStatementConstant(expression) {
 		return c.evalOnce(expression)
 	}
 	return expression
@@ -96,7 +97,9 @@ func (c *compiler) evalOnce(expression exec.Expr) exec.Expr {
 
 // newCall calls function on arguments that already have its argument types.
 func (c *compiler) newCall(function *builtin.Function, arguments ...exec.Expr) exec.Expr {
-	return c.finishOperation(&exec.Call{Operation: exec.NewOperation(function.Result, arguments...), Function: function})
+	return c.finishOperation(&exec.Call{
+		Operation: exec.NewOperation(function.Result, arguments...), Function: function,
+	})
 }
 
 // tryCoerce converts value to target, or returns nil if context allows no such cast. It gives an
@@ -157,7 +160,8 @@ func (c *compiler) checkLiteral(text string, t types.Type) {
 func (c *compiler) coerce(value exec.Expr, target types.Type, context builtin.CastContext) exec.Expr {
 	converted := c.tryCoerce(value, target, context)
 	if converted == nil {
-		pgerror.Raise(pgerror.New(pgerrcode.CannotCoerce, "cannot cast type %s to %s", value.Type().Base(), target.Base()))
+		pgerror.Raise(pgerror.New(pgerrcode.CannotCoerce, "cannot cast type %s to %s",
+			value.Type().Base(), target.Base()))
 	}
 	return converted
 }
@@ -200,7 +204,8 @@ func (c *compiler) widenComparedDate(date exec.Expr, target types.Type) exec.Exp
 func (c *compiler) coerceClause(value exec.Expr, target types.Type, clause string) exec.Expr {
 	converted := c.tryCoerce(value, target, builtin.Assignment)
 	if converted == nil {
-		pgerror.Raise(pgerror.New(pgerrcode.DatatypeMismatch, "argument of %s must be type %s, not type %s", clause, target, value.Type().Base()))
+		pgerror.Raise(pgerror.New(pgerrcode.DatatypeMismatch, "argument of %s must be type %s, not type %s",
+			clause, target, value.Type().Base()))
 	}
 	return converted
 }
@@ -229,7 +234,8 @@ func (c *compiler) unifyTypes(construct string, values []exec.Expr) types.Type {
 	valueTypes := mapSlice(values, exec.Expr.Type)
 	common := pgerror.Must(builtin.SelectCommonType(construct, valueTypes)).Base()
 	first := valueTypes[0]
-	if first.Is(common) && !slices.ContainsFunc(valueTypes, func(t types.Type) bool { return !areTypesIdentical(t, first) }) {
+	if first.Is(common) &&
+		!slices.ContainsFunc(valueTypes, func(t types.Type) bool { return !areTypesIdentical(t, first) }) {
 		return first
 	}
 	common.Record = nil
@@ -243,12 +249,15 @@ func areTypesIdentical(a, b types.Type) bool {
 	if a.Record == nil || b.Record == nil || a == b {
 		return a.IsExactly(b) && a.Record == b.Record
 	}
-	return a.Is(b) && slices.EqualFunc(a.Record.Fields, b.Record.Fields, func(x, y types.Field) bool { return areTypesIdentical(x.Type, y.Type) })
+	return a.Is(b) && slices.EqualFunc(a.Record.Fields, b.Record.Fields, func(x, y types.Field) bool {
+		return areTypesIdentical(x.Type, y.Type)
+	})
 }
 
 // requireComparable rejects a type that cannot be grouped or sorted. operator is "equality" or "ordering".
 func requireComparable(t types.Type, operator string) {
 	if !t.IsOrdered() {
-		pgerror.Raise(pgerror.New(pgerrcode.UndefinedFunction, "could not identify an %s operator for type %s", operator, t))
+		pgerror.Raise(pgerror.New(pgerrcode.UndefinedFunction, "could not identify an %s operator for type %s",
+			operator, t))
 	}
 }

@@ -160,7 +160,8 @@ func (c *compiler) allocateLocal() int {
 func Compile(environment *Environment, statement *pg_query.Node, parameterTypes []types.Type) (*exec.Statement, error) {
 	return catchError(func() *exec.Statement {
 		if explain := statement.GetExplainStmt(); explain != nil {
-			return exec.NewExplain(pgerror.Must(Compile(environment, explain.Query, parameterTypes)), parseExplainOptions(explain.Options))
+			return exec.NewExplain(pgerror.Must(Compile(environment, explain.Query, parameterTypes)),
+				parseExplainOptions(explain.Options))
 		}
 		scope := NewScope(environment)
 		scope.declareParameters(parameterTypes)
@@ -220,7 +221,8 @@ func (c *compiler) finishParameters() {
 			continue
 		}
 		if !c.isParameterUsed[i] {
-			pgerror.Raise(pgerror.New(pgerrcode.IndeterminateDatatype, "could not determine data type of parameter $%d", i+1))
+			pgerror.Raise(pgerror.New(pgerrcode.IndeterminateDatatype, "could not determine data type of parameter $%d",
+				i+1))
 		}
 		c.statement.ParameterTypes[i] = types.Text
 	}

@@ -30,15 +30,18 @@ func (s *Scope) bindArray(array *pg_query.A_ArrayExpr, elementType types.Type) e
 	if slices.ContainsFunc(elements, func(element exec.Expr) bool { return element.Type().IsArray() }) {
 		elementType = pgerror.Must(types.ArrayOf(elementType))
 	}
-	return s.newArray(elementType, mapSlice(elements, func(element exec.Expr) exec.Expr { return s.coerce(element, elementType, builtin.Explicit) }))
+	return s.newArray(elementType, mapSlice(elements, func(element exec.Expr) exec.Expr {
+		return s.coerce(element, elementType, builtin.Explicit)
+	}))
 }
 
 func (c *compiler) newArray(elementType types.Type, elements []exec.Expr) exec.Expr {
 	areArrays := elementType.IsArray()
-	return c.newCall(&builtin.Function{Name: "ARRAY", Result: pgerror.Must(types.ArrayOf(elementType)), CalledOnNull: true,
-		Eval: func(_ *builtin.Context, values []types.Value) (types.Value, error) {
-			return builtin.BuildArray(slices.Clone(values), areArrays)
-		}}, elements...)
+	return c.newCall(
+		&builtin.Function{Name: "ARRAY", Result: pgerror.Must(types.ArrayOf(elementType)), CalledOnNull: true,
+			Eval: func(_ *builtin.Context, values []types.Value) (types.Value, error) {
+				return builtin.BuildArray(slices.Clone(values), areArrays)
+			}}, elements...)
 }
 
 func (s *Scope) bindRowFields(nodes []*pg_query.Node) (fields []column) {
@@ -82,9 +85,10 @@ func (c *compiler) listFields(record exec.Expr) []types.Field {
 }
 
 func (c *compiler) selectField(record exec.Expr, index int) exec.Expr {
-	function := newPrimitive(fmt.Sprintf("field%d", index+1), c.listFields(record)[index].Type, func(values []types.Value) types.Value {
-		return values[0].Record().Values[index]
-	})
+	function := newPrimitive(fmt.Sprintf("field%d", index+1), c.listFields(record)[index].Type,
+		func(values []types.Value) types.Value {
+			return values[0].Record().Values[index]
+		})
 	function.CalledOnNull = false
 	return c.setImplicitCollation(c.newCall(function, record), c.listFields(record)[index].Collation)
 }
@@ -135,7 +139,8 @@ func (s *Scope) bindSubscripts(array exec.Expr, subscripts []*pg_query.A_Indices
 		return s.newCall(function, s.coerceArguments(function, array, s.bindExpression(subscripts[0].Uidx))...)
 	}
 	if !array.Type().IsArray() {
-		s.raiseAt(noLocation, pgerrcode.DatatypeMismatch, "cannot subscript type %s because it does not support subscripting", array.Type())
+		s.raiseAt(noLocation, pgerrcode.DatatypeMismatch,
+			"cannot subscript type %s because it does not support subscripting", array.Type())
 	}
 	arguments := []exec.Expr{array}
 	// addBound returns the bound's index in arguments, or 0 if it is omitted.

@@ -30,7 +30,9 @@ type commonTable struct {
 
 // bindWith returns a scope that defines the queries of clause, which belongs to statement, and the
 // tables that must be emptied for each outer row.
-func (s *Scope) bindWith(clause *pg_query.WithClause, statement proto.Message, isTopLevel bool) (scope *Scope, correlated []*exec.CommonTable) {
+func (s *Scope) bindWith(
+	clause *pg_query.WithClause, statement proto.Message, isTopLevel bool,
+) (scope *Scope, correlated []*exec.CommonTable) {
 	if clause == nil {
 		return s, nil
 	}
@@ -44,12 +46,14 @@ func (s *Scope) bindWith(clause *pg_query.WithClause, statement proto.Message, i
 		case definition.SearchClause != nil || definition.CycleClause != nil:
 			pgerror.Raise(pgerror.Unsupported("SEARCH or CYCLE in a WITH query"))
 		case selection == nil && !isTopLevel:
-			s.raiseAt(definition.Location, pgerrcode.FeatureNotSupported, "WITH clause containing a data-modifying statement must be at the top level")
+			s.raiseAt(definition.Location, pgerrcode.FeatureNotSupported,
+				"WITH clause containing a data-modifying statement must be at the top level")
 		case selection == nil:
 			cte.bindMutation()
 		case clause.Recursive && listFreeRelationNames(selection)[definition.Ctename] != nil:
 			cte.materialize(scope.bindRecursiveQuery(cte, selection))
-		case referenceCounts[definition.Ctename] == 1 && definition.Ctematerialized != pg_query.CTEMaterialize_CTEMaterializeAlways:
+		case referenceCounts[definition.Ctename] == 1 &&
+			definition.Ctematerialized != pg_query.CTEMaterialize_CTEMaterializeAlways:
 			cte.isInlined = true
 		default:
 			cte.materialize(cte.bindQuery())
@@ -66,11 +70,13 @@ func (s *Scope) orderDefinitions(clause *pg_query.WithClause) (ordered []*pg_que
 	pending := mapSlice(clause.Ctes, (*pg_query.Node).GetCommonTableExpr)
 	references := map[string]map[string][]*pg_query.RangeVar{}
 	if len(pending) > maxRelationCount {
-		s.raiseAt(clause.Location, pgerrcode.StatementTooComplex, "WITH clause has more than %d queries", maxRelationCount)
+		s.raiseAt(clause.Location, pgerrcode.StatementTooComplex, "WITH clause has more than %d queries",
+			maxRelationCount)
 	}
 	for _, definition := range pending {
 		if _, isDuplicate := references[definition.Ctename]; isDuplicate {
-			s.raiseAt(definition.Location, pgerrcode.DuplicateAlias, `WITH query name "%s" specified more than once`, definition.Ctename)
+			s.raiseAt(definition.Location, pgerrcode.DuplicateAlias, `WITH query name "%s" specified more than once`,
+				definition.Ctename)
 		}
 		references[definition.Ctename] = nil
 		if clause.Recursive {
@@ -131,9 +137,11 @@ func (t *commonTable) materialize(q *query) {
 func (s *Scope) bindRecursiveQuery(cte *commonTable, statement *pg_query.SelectStmt) *query {
 	name, location := cte.definition.Ctename, cte.definition.Location
 	if statement.Op != pg_query.SetOperation_SETOP_UNION {
-		s.raiseAt(location, pgerrcode.InvalidRecursion, `recursive query "%s" does not have the form non-recursive-term UNION [ALL] recursive-term`, name)
+		s.raiseAt(location, pgerrcode.InvalidRecursion,
+			`recursive query "%s" does not have the form non-recursive-term UNION [ALL] recursive-term`, name)
 	}
-	if statement.SortClause != nil || statement.LimitCount != nil || statement.LimitOffset != nil || statement.LockingClause != nil {
+	if statement.SortClause != nil || statement.LimitCount != nil || statement.LimitOffset != nil ||
+		statement.LockingClause != nil {
 		pgerror.Raise(pgerror.Unsupported("ORDER BY, LIMIT, OFFSET or FOR UPDATE in a recursive query"))
 	}
 	s.checkRecursiveReferences(statement, name)
@@ -157,7 +165,8 @@ func (s *Scope) bindRecursiveQuery(cte *commonTable, statement *pg_query.SelectS
 	for i, result := range s.unifyBranches("UNION", source.initial, source.recursive, source.isDistinct) {
 		initialType := q.columns[i].value.Type()
 		if !initialType.Is(result.value.Type()) || initialType.Modifier != result.value.Type().Modifier {
-			s.raiseAt(location, pgerrcode.DatatypeMismatch, `recursive query "%s" column %d has type %s in non-recursive term but type %s overall`,
+			s.raiseAt(location, pgerrcode.DatatypeMismatch,
+				`recursive query "%s" column %d has type %s in non-recursive term but type %s overall`,
 				name, i+1, initialType, result.value.Type())
 		}
 	}
@@ -173,7 +182,10 @@ type recursiveSource struct {
 
 func (r *recursiveSource) plan(c *compiler, requested request) path {
 	planTerm := func(term *query) exec.Node { return derivedSource{term, r.workingTable.Slots}.plan(c, request{}).node }
-	node := &exec.RecursiveUnion{Initial: planTerm(r.initial), Recursive: planTerm(r.recursive), WorkingTable: r.workingTable, IsDistinct: r.isDistinct}
+	node := &exec.RecursiveUnion{
+		Initial: planTerm(r.initial), Recursive: planTerm(r.recursive), WorkingTable: r.workingTable,
+		IsDistinct: r.isDistinct,
+	}
 	return fixedSource{node, computedRowCount}.plan(c, requested)
 }
 
@@ -200,10 +212,12 @@ func (s *Scope) bindCommonTableReference(cte *commonTable, name *pg_query.RangeV
 		cte.materialize(q)
 	}
 	if cte.table == nil {
-		s.raiseAt(name.Location, pgerrcode.FeatureNotSupported, `WITH query "%s" does not have a RETURNING clause`, name.Relname)
+		s.raiseAt(name.Location, pgerrcode.FeatureNotSupported, `WITH query "%s" does not have a RETURNING clause`,
+			name.Relname)
 	}
 	s.references = append(s.references, cte.outerSlots...)
 	scan := &exec.CommonTableScan{Table: cte.table, FirstSlot: s.statement.Layout.SlotCount}
 	columns, slots := s.allocateColumns(name.Relname, cte.columns)
-	return s.newItem(newGraph(fixedSource{scan, cte.rowCount}, slots, dependencies{outerSlots: cte.outerSlots}), name.Relname, name.Alias, columns)
+	return s.newItem(newGraph(fixedSource{scan, cte.rowCount}, slots, dependencies{outerSlots: cte.outerSlots}),
+		name.Relname, name.Alias, columns)
 }

@@ -53,7 +53,9 @@ func (d derivedSource) plan(c *compiler, requested request) path {
 	q, isOrdered := d.applyOrdering(requested.ordering)
 	result, projection := q.plan(c, inner), &exec.Project{}
 	for i, slot := range d.slots {
-		projection.Assignments = append(projection.Assignments, exec.Assignment{Slot: slot, Value: d.query.columns[i].value})
+		projection.Assignments = append(projection.Assignments, exec.Assignment{
+			Slot: slot, Value: d.query.columns[i].value,
+		})
 	}
 	projection.Input = result.node
 	result = path{node: projection, estimate: result.estimate, isOrdered: isOrdered}
@@ -69,7 +71,8 @@ func (d derivedSource) limitByRowNumber(filters []exec.Expr) *query {
 	}
 	for _, term := range slices.Concat(mapSlice(filters, listComparisons)...) {
 		slot := getSlot(term.subject)
-		isUpperBound := slices.Contains([]string{"<", "<=", "="}, term.operator) && exec.IsStatementConstant(term.operand)
+		isUpperBound := slices.Contains([]string{"<", "<=", "="}, term.operator) &&
+			exec.IsStatementConstant(term.operand)
 		isRowNumber := func(call *exec.AggregateCall) bool {
 			return call.Function.Name == "row_number" && call.Slot == getSlot(q.columns[slot-d.slots[0]].value)
 		}

@@ -155,14 +155,17 @@ func (s *Scope) bindCase(expression *pg_query.CaseExpr) exec.Expr {
 	if expression.Arg == nil {
 		return s.bindCaseArms(expression, func(arm *pg_query.CaseWhen) exec.Expr { return s.bindExpression(arm.Expr) })
 	}
-	return s.shareValues([]exec.Expr{s.resolveUnknown(s.bindExpression(expression.Arg))}, func(shared []exec.Expr) exec.Expr {
-		return s.bindCaseArms(expression, func(arm *pg_query.CaseWhen) exec.Expr {
-			return s.applyOperator("=", shared[0], s.bindExpression(arm.Expr), arm.Location)
+	return s.shareValues([]exec.Expr{s.resolveUnknown(s.bindExpression(expression.Arg))},
+		func(shared []exec.Expr) exec.Expr {
+			return s.bindCaseArms(expression, func(arm *pg_query.CaseWhen) exec.Expr {
+				return s.applyOperator("=", shared[0], s.bindExpression(arm.Expr), arm.Location)
+			})
 		})
-	})
 }
 
-func (s *Scope) bindCaseArms(expression *pg_query.CaseExpr, bindCondition func(*pg_query.CaseWhen) exec.Expr) exec.Expr {
+func (s *Scope) bindCaseArms(
+	expression *pg_query.CaseExpr, bindCondition func(*pg_query.CaseWhen) exec.Expr,
+) exec.Expr {
 	var conditions, arguments []exec.Expr
 	// The default result comes first in the choice of the common type.
 	results := []exec.Expr{newUntypedNull()}
@@ -210,13 +213,16 @@ func (c *compiler) shareValues(values []exec.Expr, build func(shared []exec.Expr
 			return value
 		}
 		slot := c.allocateSlots(1)
-		assignments = append(assignments, &exec.Temporary{Operation: exec.NewOperation(value.Type(), value), Slot: slot})
+		assignments = append(assignments, &exec.Temporary{
+			Operation: exec.NewOperation(value.Type(), value), Slot: slot,
+		})
 		return newTemporary(value.Type(), slot)
 	}))
 	if len(assignments) == 0 {
 		return body
 	}
-	return c.newCall(newPrimitive("LET", body.Type(), func(values []types.Value) types.Value { return values[len(values)-1] }), append(assignments, body)...)
+	return c.newCall(newPrimitive("LET", body.Type(),
+		func(values []types.Value) types.Value { return values[len(values)-1] }), append(assignments, body)...)
 }
 
 func newTemporary(t types.Type, slot int) exec.Expr {

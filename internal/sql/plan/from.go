@@ -70,7 +70,8 @@ func (s *Scope) bindFromItem(node *pg_query.Node, isNullable bool) (bound fromIt
 		if !n.RangeSubselect.Lateral {
 			scope = s.withItems(nil)
 		}
-		bound = s.newSubqueryItem(scope.bindTypedQuery(n.RangeSubselect.Subquery.GetSelectStmt()), "", n.RangeSubselect.Alias, isNullable)
+		bound = s.newSubqueryItem(scope.bindTypedQuery(n.RangeSubselect.Subquery.GetSelectStmt()),
+			"", n.RangeSubselect.Alias, isNullable)
 	default:
 		pgerror.Raise(pgerror.Unsupported("the FROM item %s", getNodeName(node)))
 	}
@@ -84,7 +85,9 @@ func (s *Scope) bindFromItem(node *pg_query.Node, isNullable bool) (bound fromIt
 // newItem names columns by alias, or by name if alias is nil.
 func (s *Scope) newItem(graph *joinGraph, name string, alias *pg_query.Alias, columns []column) fromItem {
 	name = cmp.Or(alias.GetAliasname(), name)
-	return fromItem{graph, []*rangeItem{{alias: name, columns: renameColumns(name, columns, listNames(alias.GetColnames()))}}}
+	return fromItem{
+		graph, []*rangeItem{{alias: name, columns: renameColumns(name, columns, listNames(alias.GetColnames()))}},
+	}
 }
 
 func renameColumns(relationName string, columns []column, names []string) []column {
@@ -179,7 +182,8 @@ func (s *Scope) bindViewQuery(text string, oid uint32, privileged *schema.Table)
 	scope := s.newDetachedScope()
 	scope.view = privileged
 	if scope.viewDepth > maxViewDepth {
-		s.raiseAt(noLocation, pgerrcode.InvalidObjectDefinition, "views are recursive or nested more than %d deep", maxViewDepth)
+		s.raiseAt(noLocation, pgerrcode.InvalidObjectDefinition, "views are recursive or nested more than %d deep",
+			maxViewDepth)
 	}
 	q := scope.bindTypedQuery(parseSelect(text))
 	for i := range q.columns {
@@ -204,8 +208,12 @@ func (s *Scope) bindTable(relation *schema.Table, name *pg_query.RangeVar) (from
 
 func newSequenceTable(relation *schema.Table) *VirtualTable {
 	return &VirtualTable{
-		OID:     relation.OID,
-		Columns: []types.Field{{Name: "last_value", Type: types.Int8}, {Name: "log_cnt", Type: types.Int8}, {Name: "is_called", Type: types.Bool}},
+		OID: relation.OID,
+		Columns: []types.Field{
+			{Name: "last_value", Type: types.Int8}, {Name: "log_cnt", Type: types.Int8}, {
+				Name: "is_called", Type: types.Bool,
+			},
+		},
 		ListRows: func(c *exec.Context) ([][]types.Value, error) {
 			lastValue, isCalled, err := table.ReadSequenceState(c.Ctx, c.Txn, relation.Sequence, kv.NoLock)
 			return [][]types.Value{{types.NewInt(lastValue), types.NewInt(0), types.NewBool(isCalled)}}, err
@@ -222,8 +230,11 @@ func (s *Scope) bindVirtualTable(virtual *VirtualTable, name *pg_query.RangeVar)
 	if _, ok := s.virtualLocals[qualifiedName]; !ok {
 		s.virtualLocals[qualifiedName] = s.allocateLocal()
 	}
-	node := &exec.VirtualScan{Name: name.Relname, ListRows: virtual.ListRows, Slots: slots, Local: s.virtualLocals[qualifiedName]}
-	bound := s.newItem(newGraph(fixedSource{node, computedRowCount}, slots, dependencies{}), getAlias(name), nil, columns)
+	node := &exec.VirtualScan{
+		Name: name.Relname, ListRows: virtual.ListRows, Slots: slots, Local: s.virtualLocals[qualifiedName],
+	}
+	bound := s.newItem(newGraph(fixedSource{node, computedRowCount}, slots, dependencies{}),
+		getAlias(name), nil, columns)
 	bound.items[0].tableOID = virtual.OID
 	return bound
 }
@@ -249,7 +260,9 @@ func (s *Scope) bindRangeFunction(node *pg_query.RangeFunction) fromItem {
 	}
 	scan.OrdinalitySlot = s.allocateSlots(1)
 	if node.Ordinality {
-		columns = append(columns, column{name: "ordinality", value: newNamedRef(types.Int8, scan.OrdinalitySlot, "ordinality")})
+		columns = append(columns, column{
+			name: "ordinality", value: newNamedRef(types.Int8, scan.OrdinalitySlot, "ordinality"),
+		})
 	}
 	graph := newGraph(fixedSource{scan, computedRowCount}, exec.CollectSlots(listValues(columns)...), dependencies)
 	bound := s.newItem(graph, name, node.Alias, columns)
@@ -260,7 +273,8 @@ func (s *Scope) bindRangeFunction(node *pg_query.RangeFunction) fromItem {
 // applyColumnDefinitions binds AS alias(name type, ...) to a function that returns untyped records.
 func (s *Scope) applyColumnDefinitions(function *builtin.Function, definitions []*pg_query.Node) {
 	if function.NeedsColumnList != (definitions != nil) {
-		pgerror.Raise(pgerror.New(pgerrcode.SyntaxError, `a column definition list is required for, and only allowed for, functions returning "record"`))
+		pgerror.Raise(pgerror.New(pgerrcode.SyntaxError,
+			`a column definition list is required for, and only allowed for, functions returning "record"`))
 	}
 	if function.NeedsColumnList {
 		function.Columns, function.NeedsColumnList = nil, false
@@ -280,12 +294,16 @@ func listRangeCalls(node *pg_query.RangeFunction) (calls []*pg_query.FuncCall) {
 		case node.Coldeflist != nil && len(node.Functions) > 1 || parts[1].GetList() != nil:
 			pgerror.Raise(pgerror.Unsupported("a column definition list in ROWS FROM"))
 		case keyword != nil:
-			calls = append(calls, &pg_query.FuncCall{Funcname: []*pg_query.Node{pg_query.MakeStrNode(getValueFunctionName(keyword))}})
+			calls = append(calls, &pg_query.FuncCall{
+				Funcname: []*pg_query.Node{pg_query.MakeStrNode(getValueFunctionName(keyword))},
+			})
 		case call == nil:
 			pgerror.Raise(pgerror.Unsupported("the expression %s in FROM", getNodeName(parts[0])))
 		case getBuiltinName(call.Funcname) == "unnest" && len(call.Args) > 1:
 			for i := range call.Args {
-				calls = append(calls, &pg_query.FuncCall{Funcname: call.Funcname, Args: call.Args[i : i+1], Location: call.Location})
+				calls = append(calls, &pg_query.FuncCall{
+					Funcname: call.Funcname, Args: call.Args[i : i+1], Location: call.Location,
+				})
 			}
 		default:
 			calls = append(calls, call)

@@ -21,7 +21,9 @@ func (s *Scope) bindFunction(call *pg_query.FuncCall) exec.Expr {
 	case kind == builtin.SetReturningKind:
 		return s.bindSetCall(call)
 	case !exists && isCastCall(call):
-		return s.bindCast(&pg_query.TypeCast{Arg: call.Args[0], TypeName: &pg_query.TypeName{Names: call.Funcname, Location: call.Location}})
+		return s.bindCast(&pg_query.TypeCast{
+			Arg: call.Args[0], TypeName: &pg_query.TypeName{Names: call.Funcname, Location: call.Location},
+		})
 	}
 	function, arguments := s.resolveCall(call)
 	return s.newCall(function, arguments...)
@@ -81,7 +83,8 @@ func (s *Scope) bindArguments(call *pg_query.FuncCall) (arguments []exec.Expr) {
 			arguments = append(arguments, omitted)
 		}
 		if position < 0 || arguments[position] != omitted {
-			s.raiseAt(call.Location, pgerrcode.UndefinedFunction, "function %s with these argument names does not exist", name)
+			s.raiseAt(call.Location, pgerrcode.UndefinedFunction,
+				"function %s with these argument names does not exist", name)
 		}
 		arguments[position] = s.bindExpression(node)
 	}
@@ -95,7 +98,8 @@ func (s *Scope) bindArguments(call *pg_query.FuncCall) (arguments []exec.Expr) {
 
 // valueFunctionSynonyms maps the keywords that have no function of the same name.
 var valueFunctionSynonyms = map[string]string{
-	"current_timestamp": "now", "current_role": "current_user", "user": "current_user", "current_catalog": "current_database",
+	"current_timestamp": "now", "current_role": "current_user", "user": "current_user",
+	"current_catalog": "current_database",
 }
 
 func (s *Scope) bindValueFunction(node *pg_query.SQLValueFunction) exec.Expr {
@@ -128,9 +132,12 @@ func (s *Scope) bindAggregateCall(node *pg_query.FuncCall) *exec.AggregateCall {
 			value = s.resolveUnknown(s.bindExpression(item.GetSortBy().Node))
 		}
 		requireComparable(value.Type(), "ordering")
-		isArgument := slices.ContainsFunc(call.Arguments, func(argument exec.Expr) bool { return areSameValue(argument, value) })
+		isArgument := slices.ContainsFunc(call.Arguments, func(argument exec.Expr) bool {
+			return areSameValue(argument, value)
+		})
 		if call.IsDistinct && !isArgument {
-			s.raiseAt(node.Location, pgerrcode.InvalidColumnReference, "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list")
+			s.raiseAt(node.Location, pgerrcode.InvalidColumnReference,
+				"in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list")
 		}
 		call.SortValues = append(call.SortValues, value)
 		call.SortOrders = append(call.SortOrders, getSortOrder(item.GetSortBy()))
@@ -175,7 +182,8 @@ func (s *Scope) bindAggregate(node *pg_query.FuncCall) exec.Expr {
 func (c *compiler) addCall(calls *[]*exec.AggregateCall, call *exec.AggregateCall) exec.Expr {
 	checkColumnCount(len(*calls))
 	index := slices.IndexFunc(*calls, func(other *exec.AggregateCall) bool {
-		return other.Function.Name == call.Function.Name && other.IsDistinct == call.IsDistinct && slices.Equal(other.SortOrders, call.SortOrders) &&
+		return other.Function.Name == call.Function.Name && other.IsDistinct == call.IsDistinct &&
+			slices.Equal(other.SortOrders, call.SortOrders) &&
 			slices.EqualFunc(other.ListExpressions(), call.ListExpressions(), exec.AreEqual)
 	})
 	if index < 0 || slices.ContainsFunc(call.ListExpressions(), hasVolatileCall) {
@@ -229,7 +237,8 @@ func wrapScalarAsSet(function builtin.Function) *builtin.Function {
 // bindSetCall binds a set-returning function in a select list.
 func (s *Scope) bindSetCall(node *pg_query.FuncCall) exec.Expr {
 	if s.allowed&setReturningCalls == 0 {
-		s.raiseAt(node.Location, pgerrcode.FeatureNotSupported, "set-returning functions are not allowed in %s", s.clause)
+		s.raiseAt(node.Location, pgerrcode.FeatureNotSupported, "set-returning functions are not allowed in %s",
+			s.clause)
 	}
 	call, columns := s.newSetCall(s.resolveCall(node))
 	for i, slot := range s.query.addSetCall(call).Slots {
@@ -250,7 +259,8 @@ func (q *query) addSetCall(call *exec.SetCall) *exec.SetCall {
 	for i, level := range q.setCalls {
 		checkColumnCount(len(level))
 		for _, other := range level {
-			if !isVolatile && other.Function.Name == call.Function.Name && slices.EqualFunc(other.Arguments, call.Arguments, exec.AreEqual) {
+			if !isVolatile && other.Function.Name == call.Function.Name &&
+				slices.EqualFunc(other.Arguments, call.Arguments, exec.AreEqual) {
 				return other
 			}
 			if argumentSlots.Overlaps(other.Slots) {

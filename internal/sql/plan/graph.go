@@ -33,7 +33,8 @@ func (r *relation) listDependencies() exec.SlotSet {
 }
 
 func (g *joinGraph) listSlots() exec.SlotSet {
-	return exec.SlotSet{}.Union(slices.Concat(mapSlice(g.relations, func(r *relation) exec.SlotSet { return r.slots })...))
+	return exec.SlotSet{}.Union(slices.Concat(mapSlice(g.relations,
+		func(r *relation) exec.SlotSet { return r.slots })...))
 }
 
 func (g *joinGraph) getDependencies() dependencies {
@@ -60,7 +61,9 @@ func (g *joinGraph) join(kind exec.JoinKind, other *joinGraph, condition exec.Ex
 	// A filter on the right side means the same in the join's condition, where it may become a key.
 	on, slots := other.conjuncts, other.listSlots()
 	if len(other.relations) != 1 || other.relations[0].kind != exec.InnerJoin {
-		other.conjuncts, on = partitionSlice(on, func(conjunct exec.Expr) bool { return exec.CollectSlots(conjunct).IsSubset(slots) })
+		other.conjuncts, on = partitionSlice(on, func(conjunct exec.Expr) bool {
+			return exec.CollectSlots(conjunct).IsSubset(slots)
+		})
 		other = newGraph(other, slots, other.getDependencies())
 	}
 	right := other.relations[0]
@@ -121,7 +124,9 @@ func (g *joinGraph) plan(c *compiler, requested request) path {
 // reduceOuterJoins makes a left join an inner one if a condition rejects the rows without a match.
 func (g *joinGraph) reduceOuterJoins() {
 	for i, r := range slices.Backward(g.relations) {
-		if r.kind == exec.LeftJoin && slices.ContainsFunc(g.conjuncts, func(conjunct exec.Expr) bool { return rejectsNull(conjunct, r.slots) }) {
+		if r.kind == exec.LeftJoin && slices.ContainsFunc(g.conjuncts, func(conjunct exec.Expr) bool {
+			return rejectsNull(conjunct, r.slots)
+		}) {
 			g.relations[i] = &relation{dependencies: r.dependencies, source: r.source, slots: r.slots}
 			g.conjuncts = append(g.conjuncts, r.on...)
 		}
@@ -161,12 +166,14 @@ func (g *joinGraph) extractSubqueryKeys(c *compiler) {
 	extract := func(conjunct exec.Expr, laterSlots exec.SlotSet) exec.Expr {
 		for _, term := range listComparisons(conjunct) {
 			index := slices.IndexFunc(g.relations, func(r *relation) bool { return readsAny(term.subject, r.slots) })
-			if term.operator != "=" || index < 0 || !shouldBatch(term.operand) || readsAny(term.operand, g.relations[index].slots.Union(laterSlots)) {
+			if term.operator != "=" || index < 0 || !shouldBatch(term.operand) ||
+				readsAny(term.operand, g.relations[index].slots.Union(laterSlots)) {
 				continue
 			}
 			key := newNamedRef(term.operand.Type(), c.allocateSlots(1), "subquery")
 			row := fixedSource{&exec.Values{Rows: [][]exec.Expr{{term.operand}}, FirstSlot: key.Slot}, 1}
-			g.join(exec.InnerJoin, newGraph(row, exec.SlotSet{key.Slot}, dependencies{outerSlots: exec.CollectSlots(term.operand)}), nil)
+			g.join(exec.InnerJoin,
+				newGraph(row, exec.SlotSet{key.Slot}, dependencies{outerSlots: exec.CollectSlots(term.operand)}), nil)
 			return replaceExpression(conjunct, term.operand, key)
 		}
 		return conjunct
@@ -187,7 +194,10 @@ type fullJoinSource struct {
 
 func newFullJoin(left, right *joinGraph, condition exec.Expr) *joinGraph {
 	source := &fullJoinSource{left, right, listConjuncts(condition)}
-	both := &joinGraph{slices.Concat(left.relations, right.relations), slices.Concat(left.conjuncts, right.conjuncts, source.conditions)}
+	both := &joinGraph{
+		slices.Concat(left.relations, right.relations), slices.Concat(left.conjuncts,
+			right.conjuncts, source.conditions),
+	}
 	return newGraph(source, both.listSlots(), both.getDependencies())
 }
 
@@ -196,7 +206,8 @@ func (f *fullJoinSource) plan(c *compiler, requested request) path {
 	join := newHashJoin(exec.FullJoin, left.node, right.node, f.right.listSlots(), f.conditions)
 	buildCost := right.cost + hashBuildCost*right.rowCount
 	result := path{node: join, estimate: estimate{
-		rowCount: left.rowCount + right.rowCount, startupCost: left.startupCost + buildCost, cost: left.cost + buildCost,
+		rowCount: left.rowCount + right.rowCount, startupCost: left.startupCost + buildCost,
+		cost: left.cost + buildCost,
 	}}
 	return c.addFilters(result, requested.filters, requested.rowGoal)
 }

@@ -55,13 +55,17 @@ func (s *Scope) bindGrouping(clause []*pg_query.Node, isDistinct bool) {
 // joinGroupedSetCalls moves the set-returning calls on which group keys depend to the FROM clause.
 func (s *Scope) joinGroupedSetCalls() {
 	q := s.query
-	needed := exec.CollectSlots(q.groupKeys...).With(mapSlice(q.groupInputs, func(a exec.Assignment) exec.Expr { return a.Value })...)
+	needed := exec.CollectSlots(q.groupKeys...).With(mapSlice(q.groupInputs,
+		func(a exec.Assignment) exec.Expr { return a.Value })...)
 	for depth, calls := range slices.Backward(q.setCalls) {
-		calls, q.setCalls[depth] = partitionSlice(calls, func(call *exec.SetCall) bool { return call.Slots.Overlaps(needed) })
+		calls, q.setCalls[depth] = partitionSlice(calls, func(call *exec.SetCall) bool {
+			return call.Slots.Overlaps(needed)
+		})
 		if calls != nil {
 			scan, outerSlots := s.newFunctionScan(calls)
 			needed = needed.Union(outerSlots)
-			q.from.join(exec.InnerJoin, newGraph(fixedSource{scan, listRowCount}, scan.ListSlots(), dependencies{outerSlots: outerSlots}), nil)
+			q.from.join(exec.InnerJoin,
+				newGraph(fixedSource{scan, listRowCount}, scan.ListSlots(), dependencies{outerSlots: outerSlots}), nil)
 		}
 	}
 	q.setCalls = filterSlice(q.setCalls, func(calls []*exec.SetCall) bool { return calls != nil })
@@ -128,7 +132,8 @@ func rejectUngrouped(expression exec.Expr, ungrouped exec.SlotSet) {
 	switch e := expression.(type) {
 	case *exec.ColumnRef:
 		if ungrouped.Contains(e.Slot) {
-			pgerror.Raise(pgerror.New(pgerrcode.GroupingError, `column "%s" must appear in the GROUP BY clause or be used in an aggregate function`, e.Name))
+			pgerror.Raise(pgerror.New(pgerrcode.GroupingError,
+				`column "%s" must appear in the GROUP BY clause or be used in an aggregate function`, e.Name))
 		}
 	case *exec.Subquery:
 		if e.OuterSlots.Overlaps(ungrouped) {

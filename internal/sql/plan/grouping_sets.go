@@ -39,7 +39,8 @@ func isKeyList(node *pg_query.Node) bool {
 
 func (s *Scope) bindGroupingCall(node *pg_query.GroupingFunc) exec.Expr {
 	if len(node.Args) > maxGroupingArguments {
-		s.raiseAt(node.Location, pgerrcode.TooManyArguments, "GROUPING must have at most %d arguments", maxGroupingArguments)
+		s.raiseAt(node.Location, pgerrcode.TooManyArguments, "GROUPING must have at most %d arguments",
+			maxGroupingArguments)
 	}
 	if s.allowed&aggregateCalls == 0 {
 		s.raiseAt(node.Location, pgerrcode.GroupingError, "grouping operations are not allowed in %s", s.clause)
@@ -55,7 +56,8 @@ func (s *Scope) bindGroupingCall(node *pg_query.GroupingFunc) exec.Expr {
 }
 
 func raiseUngroupedArgument() {
-	pgerror.Raise(pgerror.New(pgerrcode.GroupingError, "arguments to GROUPING must be grouping expressions of the associated query level"))
+	pgerror.Raise(pgerror.New(pgerrcode.GroupingError,
+		"arguments to GROUPING must be grouping expressions of the associated query level"))
 }
 
 // bindGroupKeys adds the keys within nodes to the query, and returns the cross product of their grouping sets.
@@ -79,7 +81,8 @@ func multiplyGroupingSets(left, right []exec.SlotSet) (product []exec.SlotSet) {
 
 func checkGroupingSetCount(count int) {
 	if count > maxGroupingSets {
-		pgerror.Raise(pgerror.New(pgerrcode.StatementTooComplex, "too many grouping sets present (maximum %d)", maxGroupingSets))
+		pgerror.Raise(pgerror.New(pgerrcode.StatementTooComplex, "too many grouping sets present (maximum %d)",
+			maxGroupingSets))
 	}
 }
 
@@ -176,7 +179,8 @@ func (q *query) findGroupedValue(expression exec.Expr) exec.Expr {
 		for _, key := range q.expansion.Keys {
 			if getSlot(key.Value) == slot {
 				return newNamedRef(expression.Type(), key.Slot, exec.Format(expression))
-			} else if subquery, ok := expression.(*exec.Subquery); ok && subquery.OuterSlots.Contains(getSlot(key.Value)) && slot < 0 {
+			} else if subquery, ok := expression.(*exec.Subquery); ok &&
+				subquery.OuterSlots.Contains(getSlot(key.Value)) && slot < 0 {
 				pgerror.Raise(pgerror.Unsupported("a subquery that uses a key of a grouping set"))
 			}
 		}
@@ -212,7 +216,9 @@ func (q *query) resolveGroupingCall(arguments []exec.Expr) exec.Expr {
 		return exec.NewConstant(types.Int4, types.NewInt(0))
 	}
 	results := exec.NewConstant(pgerror.Must(types.ArrayOf(types.Int4)), types.NewArray(mapSlice(masks, types.NewInt)))
-	return &exec.Call{Operation: exec.NewOperation(types.Int4, q.groupKeys[len(q.groupKeys)-1], results), Function: groupingFunction}
+	return &exec.Call{
+		Operation: exec.NewOperation(types.Int4, q.groupKeys[len(q.groupKeys)-1], results), Function: groupingFunction,
+	}
 }
 
 // planGroupingSets puts the expansion below aggregate.

@@ -13,7 +13,8 @@ import (
 // getNullableSides reports which inputs of join may be absent from its rows.
 func getNullableSides(join *pg_query.JoinExpr) (isLeftNullable, isRightNullable bool) {
 	isFull := join.Jointype == pg_query.JoinType_JOIN_FULL
-	return isFull || join.Jointype == pg_query.JoinType_JOIN_RIGHT, isFull || join.Jointype == pg_query.JoinType_JOIN_LEFT
+	return isFull || join.Jointype == pg_query.JoinType_JOIN_RIGHT, isFull ||
+		join.Jointype == pg_query.JoinType_JOIN_LEFT
 }
 
 func (s *Scope) bindJoin(join *pg_query.JoinExpr, isNullable bool) fromItem {
@@ -33,7 +34,9 @@ func (s *Scope) bindJoin(join *pg_query.JoinExpr, isNullable bool) fromItem {
 	}
 	bound := s.newItem(combineGraphs(join.Jointype, left.graph, right.graph, condition), "", join.Alias, columns)
 	if join.JoinUsingAlias != nil {
-		inputs = s.concatenateItems(inputs, []*rangeItem{{alias: join.JoinUsingAlias.Aliasname, columns: columns[:len(usingNames)]}})
+		inputs = s.concatenateItems(inputs, []*rangeItem{
+			{alias: join.JoinUsingAlias.Aliasname, columns: columns[:len(usingNames)]},
+		})
 	}
 	for _, item := range inputs {
 		item.needsQualifier = true
@@ -79,7 +82,8 @@ func (s *Scope) bindUsing(joinType pg_query.JoinType, names []string, left, righ
 	var equalities []exec.Expr
 	for i, name := range names {
 		if slices.Contains(names[:i], name) {
-			s.raiseAt(noLocation, pgerrcode.DuplicateColumn, `column name "%s" appears more than once in USING clause`, name)
+			s.raiseAt(noLocation, pgerrcode.DuplicateColumn, `column name "%s" appears more than once in USING clause`,
+				name)
 		}
 		pair := []exec.Expr{s.takeUsingColumn(&left, name, "left"), s.takeUsingColumn(&right, name, "right")}
 		values := slices.Clone(pair)
@@ -101,10 +105,12 @@ func (s *Scope) bindUsing(joinType pg_query.JoinType, names []string, left, righ
 func (s *Scope) takeUsingColumn(columns *[]column, name, side string) exec.Expr {
 	matching, others := partitionSlice(*columns, func(c column) bool { return c.name == name })
 	if len(matching) == 0 {
-		pgerror.Raise(pgerror.New(pgerrcode.UndefinedColumn, `column "%s" specified in USING clause does not exist in %s table`, name, side))
+		pgerror.Raise(pgerror.New(pgerrcode.UndefinedColumn,
+			`column "%s" specified in USING clause does not exist in %s table`, name, side))
 	}
 	if len(matching) > 1 {
-		pgerror.Raise(pgerror.New(pgerrcode.AmbiguousColumn, `common column name "%s" appears more than once in %s table`, name, side))
+		pgerror.Raise(pgerror.New(pgerrcode.AmbiguousColumn,
+			`common column name "%s" appears more than once in %s table`, name, side))
 	}
 	*columns = others
 	return s.useColumns(matching...)[0].value

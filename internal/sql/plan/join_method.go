@@ -134,9 +134,12 @@ func (p *joinPlanner) estimateHashJoin(join *exec.HashJoin, left, right path, ri
 	}
 	matchCount := right.rowCount * p.estimateSelectivity(conditions)
 	residual := exec.SplitConjuncts(join.Condition)
-	keyConditions := filterSlice(conditions, func(condition exec.Expr) bool { return !slices.Contains(residual, condition) })
+	keyConditions := filterSlice(conditions, func(condition exec.Expr) bool {
+		return !slices.Contains(residual, condition)
+	})
 	candidateCount := right.rowCount * p.estimateSelectivity(keyConditions)
-	matches := estimate{rowCount: matchCount, startupCost: hashProbeCost, cost: hashProbeCost + filterCost*candidateCount,
+	matches := estimate{rowCount: matchCount, startupCost: hashProbeCost,
+		cost:        hashProbeCost + filterCost*candidateCount,
 		isSingleRow: right.isSingleRow}
 	return estimateJoin(join, join.Kind, left, matches, buildCost)
 }
@@ -153,7 +156,9 @@ func (c *compiler) fitsInMemory(slots exec.SlotSet, rowCount float64) bool {
 }
 
 // newHashJoin takes as keys the equalities between an expression over rightSlots and one over other slots.
-func newHashJoin(kind exec.JoinKind, left, right exec.Node, rightSlots exec.SlotSet, conditions []exec.Expr) *exec.HashJoin {
+func newHashJoin(
+	kind exec.JoinKind, left, right exec.Node, rightSlots exec.SlotSet, conditions []exec.Expr,
+) *exec.HashJoin {
 	join := &exec.HashJoin{Join: exec.Join{Kind: kind, Left: left}, Right: right}
 	join.Condition = exec.NewAnd(filterSlice(conditions, func(condition exec.Expr) bool {
 		if !isEquality(condition) || exec.IsVolatile(condition) {
@@ -214,7 +219,8 @@ func (p *joinPlanner) planNestedLoop(left path, r *relation, conditions []exec.E
 		requested.rowGoal = newInteger(1)
 	}
 	right := r.source.plan(p.compiler, requested)
-	apply := newApply(r.kind, left.node, right.node, r.outerSlots.With(conditions...).Subtract(r.slots), p.requested.rowGoal)
+	apply := newApply(r.kind, left.node, right.node, r.outerSlots.With(conditions...).Subtract(r.slots),
+		p.requested.rowGoal)
 	if left.isSingleRow || r.hasSideEffects || slices.ContainsFunc(conditions, exec.IsVolatile) {
 		return estimateJoin(&apply.NestedLoop, r.kind, left, right.estimate, 0)
 	}

@@ -52,7 +52,9 @@ func (p *joinPlanner) search() path {
 		}
 		for join != nil && len(join.remaining) > 0 {
 			left := join
-			join = p.selectBest(p.listCandidates(left), func(next *relation) *partialJoin { return p.extend(left, next) })
+			join = p.selectBest(p.listCandidates(left), func(next *relation) *partialJoin {
+				return p.extend(left, next)
+			})
 		}
 		return join
 	}).path
@@ -92,7 +94,9 @@ func (p *joinPlanner) selectBest(relations []*relation, try func(*relation) *par
 func (j *partialJoin) remove(r *relation) (next *partialJoin, completed []exec.Expr) {
 	next = &partialJoin{missingSlots: j.missingSlots.Subtract(r.slots)}
 	next.remaining = filterSlice(j.remaining, func(other *relation) bool { return other != r })
-	next.conjuncts, completed = partitionSlice(j.conjuncts, func(conjunct exec.Expr) bool { return readsAny(conjunct, next.missingSlots) })
+	next.conjuncts, completed = partitionSlice(j.conjuncts, func(conjunct exec.Expr) bool {
+		return readsAny(conjunct, next.missingSlots)
+	})
 	return next, completed
 }
 

@@ -26,7 +26,9 @@ type Mutation struct {
 }
 
 // bindMutation adds a step to the statement. output is nil without RETURNING.
-func (s *Scope) bindMutation(node *pg_query.Node, isTopLevel bool) (command string, mutation *Mutation, output *exec.CommonTable) {
+func (s *Scope) bindMutation(
+	node *pg_query.Node, isTopLevel bool,
+) (command string, mutation *Mutation, output *exec.CommonTable) {
 	var with *pg_query.WithClause
 	switch statement := node.Node.(type) {
 	case *pg_query.Node_InsertStmt:
@@ -42,10 +44,14 @@ func (s *Scope) bindMutation(node *pg_query.Node, isTopLevel bool) (command stri
 	scope, _ := s.bindWith(with, node, isTopLevel)
 	mutation = pgerror.Must(s.Environment.CompileMutation(scope.newChild(), node))
 	if count := len(mutation.Returning); count > 0 {
-		output = &exec.CommonTable{Name: "RETURNING", Slots: exec.NewSlotRange(s.allocateSlots(count), count), Local: s.allocateLocal()}
+		output = &exec.CommonTable{
+			Name: "RETURNING", Slots: exec.NewSlotRange(s.allocateSlots(count), count), Local: s.allocateLocal(),
+		}
 	}
 	s.statement.Writes = true
-	s.statement.Mutations = append(s.statement.Mutations, exec.MutationStep{Operation: mutation.Operation, Returning: mutation.Returning, Output: output})
+	s.statement.Mutations = append(s.statement.Mutations, exec.MutationStep{
+		Operation: mutation.Operation, Returning: mutation.Returning, Output: output,
+	})
 	return command, mutation, output
 }
 
@@ -77,7 +83,8 @@ func (s *Scope) GetMutationState() *any { return &s.mutationState }
 func (s *Scope) ResolveTable(name *pg_query.RangeVar, privilege string) (*schema.Table, error) {
 	return catchError(func() *schema.Table {
 		if s.findVirtualTable(name) != nil {
-			s.raiseAt(name.Location, pgerrcode.InsufficientPrivilege, `permission denied: "%s" is a system catalog`, name.Relname)
+			s.raiseAt(name.Location, pgerrcode.InsufficientPrivilege, `permission denied: "%s" is a system catalog`,
+				name.Relname)
 		}
 		relation, err := s.Environment.NewResolver().ResolveTable(name.Catalogname, name.Schemaname, name.Relname)
 		s.checkAt(name.Location, err)
@@ -137,7 +144,8 @@ func (s *Scope) CoerceAssignment(value exec.Expr, t types.Type, columnName strin
 	return catchError(func() exec.Expr {
 		converted := s.tryCoerce(value, t, builtin.Assignment)
 		if converted == nil {
-			err := pgerror.New(pgerrcode.DatatypeMismatch, `column "%s" is of type %s but expression is of type %s`, columnName, t.Base(), value.Type().Base())
+			err := pgerror.New(pgerrcode.DatatypeMismatch, `column "%s" is of type %s but expression is of type %s`,
+				columnName, t.Base(), value.Type().Base())
 			err.Hint = "You will need to rewrite or cast the expression."
 			pgerror.Raise(err)
 		}
@@ -147,7 +155,9 @@ func (s *Scope) CoerceAssignment(value exec.Expr, t types.Type, columnName strin
 
 // CompileTargets compiles a RETURNING list.
 func (s *Scope) CompileTargets(targets []*pg_query.Node) ([]exec.Column, []exec.Expr, error) {
-	columns, err := catchError(func() []column { return s.resolveUnknowns(s.inClause("RETURNING", 0).bindTargets(targets)) })
+	columns, err := catchError(func() []column {
+		return s.resolveUnknowns(s.inClause("RETURNING", 0).bindTargets(targets))
+	})
 	q := query{columns: columns}
 	return s.describeColumns(&q), q.listOutputs(), err
 }
@@ -181,7 +191,9 @@ type Source struct {
 }
 
 // BindSource binds the target, the FROM or USING list and the WHERE clause, and adds their columns to s.
-func (s *Scope) BindSource(target *schema.Table, name *pg_query.RangeVar, from []*pg_query.Node, where *pg_query.Node) (*Source, error) {
+func (s *Scope) BindSource(
+	target *schema.Table, name *pg_query.RangeVar, from []*pg_query.Node, where *pg_query.Node,
+) (*Source, error) {
 	return catchError(func() *Source {
 		bound, source := s.bindTable(target, name)
 		source.lock, s.items = kv.LockWait, bound.items
@@ -191,8 +203,9 @@ func (s *Scope) BindSource(target *schema.Table, name *pg_query.RangeVar, from [
 		s.requireConstants(exec.NewAnd(bound.graph.conjuncts...))
 		conjuncts := slices.Clone(bound.graph.conjuncts[conjunctCount:])
 		for _, joined := range bound.graph.relations[relationCount:] {
-			conjuncts = append(conjuncts, &exec.Subquery{Operation: exec.NewOperation(types.Bool), Kind: exec.ExistsSubquery,
-				Plan: exec.SingleRow, OuterSlots: joined.listDependencies()})
+			conjuncts = append(conjuncts,
+				&exec.Subquery{Operation: exec.NewOperation(types.Bool), Kind: exec.ExistsSubquery,
+					Plan: exec.SingleRow, OuterSlots: joined.listDependencies()})
 		}
 		q := &query{from: bound.graph}
 		if len(from) > 0 {
@@ -232,12 +245,19 @@ const maxCandidateCost = growthRowCount
 // and reads none of the target's slots in unread. If those are all, the target is not joined.
 // node is nil if there is no such plan that is cheap and that Plan's operator may run after.
 // Call it before Plan, whose operator needs a superset of the slots of the nodes that they share.
-func (s *Source) PlanCandidates(omitted []exec.Expr, needed, unread exec.SlotSet) (node exec.Node, produced exec.SlotSet, err error) {
+func (s *Source) PlanCandidates(
+	omitted []exec.Expr, needed, unread exec.SlotSet,
+) (node exec.Node, produced exec.SlotSet, err error) {
 	graph := &joinGraph{
-		relations: filterSlice(s.query.from.relations, func(r *relation) bool { return r.source != s.target || !r.slots.IsSubset(unread) }),
-		conjuncts: filterSlice(s.query.from.conjuncts, func(conjunct exec.Expr) bool { return !slices.Contains(omitted, conjunct) }),
+		relations: filterSlice(s.query.from.relations, func(r *relation) bool {
+			return r.source != s.target || !r.slots.IsSubset(unread)
+		}),
+		conjuncts: filterSlice(s.query.from.conjuncts, func(conjunct exec.Expr) bool {
+			return !slices.Contains(omitted, conjunct)
+		}),
 	}
-	if s.HasProjections() || graph.getDependencies().hasSideEffects || exec.CollectSlots(graph.conjuncts...).Overlaps(unread) ||
+	if s.HasProjections() || graph.getDependencies().hasSideEffects ||
+		exec.CollectSlots(graph.conjuncts...).Overlaps(unread) ||
 		slices.ContainsFunc(graph.relations, func(r *relation) bool { return r.listDependencies().Overlaps(unread) }) {
 		return nil, nil, nil
 	}
@@ -248,7 +268,8 @@ func (s *Source) PlanCandidates(omitted []exec.Expr, needed, unread exec.SlotSet
 		if planned.cost > maxCandidateCost {
 			return nil
 		}
-		produced = planned.node.Prepare(exec.CollectSlots(omitted...).Union(s.compiler.references).Subtract(s.target.slots).Union(needed))
+		produced = planned.node.Prepare(
+			exec.CollectSlots(omitted...).Union(s.compiler.references).Subtract(s.target.slots).Union(needed))
 		return planned.node
 	})
 	return node, produced, err

@@ -16,7 +16,8 @@ func (s *Scope) bindOperator(e *pg_query.A_Expr) exec.Expr {
 	name := getBuiltinName(e.Name)
 	switch e.Kind {
 	case pg_query.A_Expr_Kind_AEXPR_OP_ANY, pg_query.A_Expr_Kind_AEXPR_OP_ALL:
-		return s.compareWithArray(name, s.bindExpression(e.Lexpr), s.bindExpression(e.Rexpr), e.Kind == pg_query.A_Expr_Kind_AEXPR_OP_ALL, e.Location)
+		return s.compareWithArray(name, s.bindExpression(e.Lexpr), s.bindExpression(e.Rexpr),
+			e.Kind == pg_query.A_Expr_Kind_AEXPR_OP_ALL, e.Location)
 	case pg_query.A_Expr_Kind_AEXPR_DISTINCT:
 		return s.bindDistinctTest(e)
 	case pg_query.A_Expr_Kind_AEXPR_NOT_DISTINCT:
@@ -81,7 +82,8 @@ func (s *Scope) compareRows(name string, left, right []exec.Expr, location int32
 	// (a, b) < (x, y) becomes a <= x AND (a < x OR b < y), whose first term can bound an index scan.
 	return s.shareValues([]exec.Expr{left[0], right[0]}, func(first []exec.Expr) exec.Expr {
 		return exec.NewAnd(s.applyOperator(name[:1]+"=", first[0], first[1], location),
-			exec.NewOr(s.applyOperator(name[:1], first[0], first[1], location), s.compareRows(name, left[1:], right[1:], location)))
+			exec.NewOr(s.applyOperator(name[:1], first[0], first[1], location),
+				s.compareRows(name, left[1:], right[1:], location)))
 	})
 }
 
@@ -104,7 +106,8 @@ func (s *Scope) compareWithArray(name string, left, array exec.Expr, isAll bool,
 		s.raiseAt(location, pgerrcode.WrongObjectType, "op ANY/ALL (array) requires operator to yield boolean")
 	}
 	if operator.Arguments[1].IsArray() {
-		s.raiseAt(location, pgerrcode.UndefinedObject, "could not find array type for data type %s", operator.Arguments[1])
+		s.raiseAt(location, pgerrcode.UndefinedObject, "could not find array type for data type %s",
+			operator.Arguments[1])
 	}
 	if !operator.Arguments[1].Is(elementType) {
 		array = s.coerce(array, pgerror.Must(types.ArrayOf(operator.Arguments[1].Base())), builtin.Explicit)
@@ -114,7 +117,8 @@ func (s *Scope) compareWithArray(name string, left, array exec.Expr, isAll bool,
 	operator = selectForCollation(operator, s.mergeOperandCollations([]exec.Expr{left, array}))
 	return &exec.ArrayComparison{
 		Operation: exec.NewOperation(types.Bool, s.coerceOperand(left, operator.Arguments[0]), array),
-		Operator:  operator, IsAll: isAll, IsHashable: isEquality && (isOnce || exec.IsStatementConstant(array)), Local: s.allocateLocal(),
+		Operator:  operator, IsAll: isAll, IsHashable: isEquality && (isOnce || exec.IsStatementConstant(array)),
+		Local: s.allocateLocal(),
 	}
 }
 
@@ -128,7 +132,9 @@ func (s *Scope) bindInList(name string, e *pg_query.A_Expr) exec.Expr {
 	common, err := builtin.SelectCommonType("IN", mapSlice(values, exec.Expr.Type))
 	hasArrayType := err == nil && common.Info().Array != 0 && !common.Is(types.Record)
 	if hasArrayType && len(items) > 1 && len(exec.CollectSlots(values[1:]...)) == 0 {
-		elements := mapSlice(values[1:], func(value exec.Expr) exec.Expr { return s.tryCoerce(value, common.Base(), builtin.Implicit) })
+		elements := mapSlice(values[1:], func(value exec.Expr) exec.Expr {
+			return s.tryCoerce(value, common.Base(), builtin.Implicit)
+		})
 		if !slices.Contains(elements, nil) {
 			return s.compareWithArray(name, values[0], s.newArray(common.Base(), elements), isNegated, e.Location)
 		}
@@ -158,15 +164,17 @@ func (s *Scope) bindRowInList(name string, e *pg_query.A_Expr) exec.Expr {
 
 func (s *Scope) bindBetween(e *pg_query.A_Expr, isSymmetric bool) exec.Expr {
 	bounds := e.Rexpr.GetList().Items
-	return s.shareValues(s.bindExpressions([]*pg_query.Node{e.Lexpr, bounds[0], bounds[1]}), func(values []exec.Expr) exec.Expr {
-		testRange := func(lower, upper exec.Expr) exec.Expr {
-			return exec.NewAnd(s.applyOperator(">=", values[0], lower, e.Location), s.applyOperator("<=", values[0], upper, e.Location))
-		}
-		if isSymmetric {
-			return exec.NewOr(testRange(values[1], values[2]), testRange(values[2], values[1]))
-		}
-		return testRange(values[1], values[2])
-	})
+	return s.shareValues(s.bindExpressions([]*pg_query.Node{e.Lexpr, bounds[0], bounds[1]}),
+		func(values []exec.Expr) exec.Expr {
+			testRange := func(lower, upper exec.Expr) exec.Expr {
+				return exec.NewAnd(s.applyOperator(">=", values[0], lower, e.Location),
+					s.applyOperator("<=", values[0], upper, e.Location))
+			}
+			if isSymmetric {
+				return exec.NewOr(testRange(values[1], values[2]), testRange(values[2], values[1]))
+			}
+			return testRange(values[1], values[2])
+		})
 }
 
 func (s *Scope) bindDistinctTest(e *pg_query.A_Expr) exec.Expr {
@@ -188,6 +196,8 @@ func (s *Scope) bindNullIf(e *pg_query.A_Expr) exec.Expr {
 	operator := s.resolveOperator("=", left.Type(), right.Type(), e.Location)
 	return s.shareValues(s.coerceArguments(operator, left, right), func(pair []exec.Expr) exec.Expr {
 		t := pair[0].Type()
-		return &exec.Case{Operation: exec.NewOperation(t, s.newCall(operator, pair...), exec.NewConstant(t, types.Null), pair[0])}
+		return &exec.Case{
+			Operation: exec.NewOperation(t, s.newCall(operator, pair...), exec.NewConstant(t, types.Null), pair[0]),
+		}
 	})
 }

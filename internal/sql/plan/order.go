@@ -64,7 +64,8 @@ func (s *Scope) findOutputColumn(node *pg_query.Node) int {
 		}
 		position := int(constant.GetIval().Ival)
 		if position < 1 || position > len(columns) {
-			s.raiseAt(constant.Location, pgerrcode.InvalidColumnReference, "%s position %d is not in select list", s.clause, position)
+			s.raiseAt(constant.Location, pgerrcode.InvalidColumnReference, "%s position %d is not in select list",
+				s.clause, position)
 		}
 		return position - 1
 	}
@@ -118,11 +119,15 @@ func (s *Scope) bindDistinct(clause []*pg_query.Node) {
 	for _, key := range q.ordering {
 		switch {
 		case containsEqual(q.distinctKeys, key.value):
-			unsortedKeys = slices.DeleteFunc(unsortedKeys, func(value exec.Expr) bool { return exec.AreEqual(value, key.value) })
+			unsortedKeys = slices.DeleteFunc(unsortedKeys, func(value exec.Expr) bool {
+				return exec.AreEqual(value, key.value)
+			})
 		case !q.isDistinctOn:
-			s.raiseAt(noLocation, pgerrcode.InvalidColumnReference, "for SELECT DISTINCT, ORDER BY expressions must appear in select list")
+			s.raiseAt(noLocation, pgerrcode.InvalidColumnReference,
+				"for SELECT DISTINCT, ORDER BY expressions must appear in select list")
 		case len(unsortedKeys) > 0:
-			s.raiseAt(noLocation, pgerrcode.InvalidColumnReference, "SELECT DISTINCT ON expressions must match initial ORDER BY expressions")
+			s.raiseAt(noLocation, pgerrcode.InvalidColumnReference,
+				"SELECT DISTINCT ON expressions must match initial ORDER BY expressions")
 		}
 	}
 	for _, key := range q.distinctKeys {

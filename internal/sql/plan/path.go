@@ -54,7 +54,10 @@ func shouldBatch(expression exec.Expr) bool {
 }
 
 func newApply(kind exec.JoinKind, left, right exec.Node, outerSlots exec.SlotSet, rowGoal exec.Expr) *exec.Apply {
-	return &exec.Apply{NestedLoop: exec.NestedLoop{Join: exec.Join{Kind: kind, Left: left}, Right: right, OuterSlots: outerSlots}, RowGoal: rowGoal}
+	return &exec.Apply{
+		NestedLoop: exec.NestedLoop{Join: exec.Join{Kind: kind, Left: left}, Right: right, OuterSlots: outerSlots},
+		RowGoal:    rowGoal,
+	}
 }
 
 func (c *compiler) addFilters(p path, filters []exec.Expr, rowGoal exec.Expr) path {
@@ -93,7 +96,8 @@ func addProjection(input exec.Node, assignments []exec.Assignment, rowGoal exec.
 	batched, plain := partitionSlice(assignments, func(a exec.Assignment) bool { return shouldBatch(a.Value) })
 	if len(batched) > 0 {
 		values := mapSlice(batched, func(a exec.Assignment) exec.Expr { return a.Value })
-		input = newApply(exec.InnerJoin, input, &exec.Project{Input: exec.SingleRow, Assignments: batched}, exec.CollectSlots(values...), rowGoal)
+		input = newApply(exec.InnerJoin, input, &exec.Project{Input: exec.SingleRow, Assignments: batched},
+			exec.CollectSlots(values...), rowGoal)
 	}
 	if len(plain) > 0 {
 		input = &exec.Project{Input: input, Assignments: plain}

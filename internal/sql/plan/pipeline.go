@@ -86,7 +86,9 @@ func (q *query) planRecheck(filters []exec.Expr) {
 	for _, assignment := range q.keyProjections {
 		fixed = append(fixed, assignment.Value)
 	}
-	table.recheck = &exec.Recheck{Condition: exec.NewAnd(repeated...), FixedSlots: exec.CollectSlots(fixed...).Intersect(table.slots)}
+	table.recheck = &exec.Recheck{
+		Condition: exec.NewAnd(repeated...), FixedSlots: exec.CollectSlots(fixed...).Intersect(table.slots),
+	}
 }
 
 // planGrouping adds GROUP BY and HAVING. isSorted means that the rows of each group are adjacent.

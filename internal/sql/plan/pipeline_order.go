@@ -107,7 +107,9 @@ func (p *pipeline) listIndexedGroupKeys() (longest []exec.Expr) {
 	for _, index := range table.indexes {
 		var run []exec.Expr
 		for _, key := range index.keys {
-			position := slices.IndexFunc(p.groupKeys, func(k exec.Expr) bool { return areSameValue(p.expandValue(k), key) })
+			position := slices.IndexFunc(p.groupKeys, func(k exec.Expr) bool {
+				return areSameValue(p.expandValue(k), key)
+			})
 			if position < 0 {
 				break
 			}
@@ -195,7 +197,9 @@ func (p *pipeline) planExtrema(complete path) path {
 		if !first.isOrdered || result.cost > complete.cost {
 			return complete
 		}
-		rows.Inputs = append(rows.Inputs, &exec.Limit{Input: first.node, Count: newInteger(1), GoalSlot: p.allocateSlots(1)})
+		rows.Inputs = append(rows.Inputs, &exec.Limit{
+			Input: first.node, Count: newInteger(1), GoalSlot: p.allocateSlots(1),
+		})
 	}
 	return result
 }

@@ -74,10 +74,13 @@ func listCallComparisons(call *exec.Call) []comparison {
 }
 
 // The strings that match a LIKE pattern lie between these functions of it. No UTF-8 text has the byte 0xFF.
-var patternStartFunction, patternEndFunction = newPatternBound("pattern_start", ""), newPatternBound("pattern_end", "\xFF")
+var patternStartFunction, patternEndFunction = newPatternBound("pattern_start",
+	""), newPatternBound("pattern_end", "\xFF")
 
 func newPatternBound(name, suffix string) *builtin.Function {
-	return newPrimitive(name, types.Text, func(values []types.Value) types.Value { return types.NewString(getPatternPrefix(values[0]) + suffix) })
+	return newPrimitive(name, types.Text, func(values []types.Value) types.Value {
+		return types.NewString(getPatternPrefix(values[0]) + suffix)
+	})
 }
 
 func getPatternPrefix(pattern types.Value) string {
@@ -93,8 +96,14 @@ func listPatternBounds(subject, pattern exec.Expr) []comparison {
 		return nil
 	}
 	return []comparison{
-		{subject, ">=", &exec.Call{Operation: exec.NewOperation(types.Text, pattern), Function: patternStartFunction}, true},
-		{subject, "<", &exec.Call{Operation: exec.NewOperation(types.Text, pattern), Function: patternEndFunction}, true},
+		{
+			subject,
+			">=", &exec.Call{Operation: exec.NewOperation(types.Text, pattern), Function: patternStartFunction}, true,
+		},
+		{
+			subject, "<", &exec.Call{Operation: exec.NewOperation(types.Text, pattern), Function: patternEndFunction},
+			true,
+		},
 	}
 }
 
@@ -212,7 +221,8 @@ func propagateConstants(conjuncts []exec.Expr, slots exec.SlotSet) []exec.Expr {
 	equals := map[int][]exec.Expr{}
 	for _, conjunct := range conjuncts {
 		for _, term := range listComparisons(conjunct) {
-			if slot := getSlot(term.subject); term.operator == "=" && slots.Contains(slot) && slots.Contains(getSlot(term.operand)) {
+			if slot := getSlot(term.subject); term.operator == "=" && slots.Contains(slot) &&
+				slots.Contains(getSlot(term.operand)) {
 				equals[slot] = append(equals[slot], term.operand)
 			}
 		}

@@ -33,7 +33,9 @@ func newNullTest(name string, expectsNull bool) *builtin.Function {
 		if record := values[0].Record(); record != nil {
 			values = record.Values
 		}
-		return types.NewBool(!slices.ContainsFunc(values, func(value types.Value) bool { return value.IsNull() != expectsNull }))
+		return types.NewBool(!slices.ContainsFunc(values, func(value types.Value) bool {
+			return value.IsNull() != expectsNull
+		}))
 	})
 }
 

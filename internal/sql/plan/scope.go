@@ -79,7 +79,10 @@ type rangeItem struct {
 }
 
 func (s *Scope) newChild() *Scope {
-	return &Scope{Environment: s.Environment, compiler: s.compiler, parent: s, depth: s.depth + 1, view: s.view, viewDepth: s.viewDepth}
+	return &Scope{
+		Environment: s.Environment, compiler: s.compiler, parent: s, depth: s.depth + 1, view: s.view,
+		viewDepth: s.viewDepth,
+	}
 }
 
 func (s *Scope) withItems(items []*rangeItem) *Scope {
@@ -118,7 +121,8 @@ func (s *Scope) newTableItem(relation *schema.Table, alias string, firstSlot int
 func (c *compiler) allocateColumns(alias string, templates []column) (columns []column, slots exec.SlotSet) {
 	slots, columns = exec.NewSlotRange(c.allocateSlots(len(templates)), len(templates)), slices.Clone(templates)
 	for i, template := range templates {
-		columns[i].value = newNamedRef(template.value.Type(), slots[i], strings.TrimPrefix(alias+"."+template.name, "."))
+		columns[i].value = newNamedRef(template.value.Type(), slots[i],
+			strings.TrimPrefix(alias+"."+template.name, "."))
 		c.setImplicitCollation(columns[i].value, c.getCollation(template.value).name)
 	}
 	return columns, slots
@@ -161,12 +165,14 @@ func (s *Scope) findItem(namespace, alias string) *rangeItem {
 func (s *Scope) resolveItem(qualifiers []string, location int32) *rangeItem {
 	const maxQualifiers = 3
 	if len(qualifiers) > maxQualifiers {
-		s.raiseAt(location, pgerrcode.SyntaxError, "improper qualified name (too many dotted names): %s", strings.Join(qualifiers, "."))
+		s.raiseAt(location, pgerrcode.SyntaxError, "improper qualified name (too many dotted names): %s",
+			strings.Join(qualifiers, "."))
 	}
 	names := append(make([]string, maxQualifiers-len(qualifiers)), qualifiers...)
 	database, namespace, alias := names[0], names[1], names[2]
 	if database != "" && database != s.Environment.Database {
-		s.raiseAt(location, pgerrcode.FeatureNotSupported, "cross-database references are not implemented: %s", strings.Join(qualifiers, "."))
+		s.raiseAt(location, pgerrcode.FeatureNotSupported, "cross-database references are not implemented: %s",
+			strings.Join(qualifiers, "."))
 	}
 	item := s.findItem(namespace, alias)
 	if item == nil {
@@ -193,7 +199,10 @@ func (s *Scope) findColumn(items []*rangeItem, name string, location int32) (fou
 		}
 	}
 	if found == nil && name == "tableoid" && len(items) == 1 && items[0].tableOID != 0 {
-		return &column{name: name, value: s.nullifyIfAbsent(items[0], exec.NewConstant(types.Oid, types.NewInt(int64(items[0].tableOID))))}
+		return &column{
+			name:  name,
+			value: s.nullifyIfAbsent(items[0], exec.NewConstant(types.Oid, types.NewInt(int64(items[0].tableOID)))),
+		}
 	}
 	return found
 }
@@ -233,7 +242,8 @@ func (s *Scope) expandStar(node *pg_query.Node) (columns []column, ok bool) {
 	if indirection := node.GetAIndirection(); endsWithStar(indirection.GetIndirection()) {
 		record := s.bindIndirection(indirection.Arg, indirection.Indirection[:len(indirection.Indirection)-1])
 		if exceedsNodeCount(record, maxExpandedNodes) {
-			s.raiseAt(noLocation, pgerrcode.StatementTooComplex, `the expression before ".*" has more than %d operations`, maxExpandedNodes)
+			s.raiseAt(noLocation, pgerrcode.StatementTooComplex,
+				`the expression before ".*" has more than %d operations`, maxExpandedNodes)
 		}
 		for i, field := range s.listFields(record) {
 			columns = append(columns, column{name: field.Name, value: s.selectField(record, i)})

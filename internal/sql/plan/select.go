@@ -71,7 +71,9 @@ type dependencies struct {
 func (c *compiler) trackDependencies(bind func()) dependencies {
 	firstSlot, firstReference, sideEffectCount := c.statement.Layout.SlotCount, len(c.references), c.sideEffectCount
 	bind()
-	outerSlots := exec.SlotSet{}.Union(filterSlice(c.references[firstReference:], func(slot int) bool { return slot < firstSlot }))
+	outerSlots := exec.SlotSet{}.Union(filterSlice(c.references[firstReference:], func(slot int) bool {
+		return slot < firstSlot
+	}))
 	c.references = append(c.references[:firstReference], outerSlots...)
 	return dependencies{outerSlots, c.sideEffectCount > sideEffectCount}
 }
@@ -102,7 +104,10 @@ func (s *Scope) bindQuery(statement *pg_query.SelectStmt) *query {
 	if statement.IntoClause != nil {
 		pgerror.Raise(pgerror.Unsupported("SELECT INTO"))
 	}
-	q := &query{firstSlot: s.statement.Layout.SlotCount, from: &joinGraph{}, hasGroupingSetSyntax: slices.ContainsFunc(statement.GroupClause, isGroupingSet)}
+	q := &query{
+		firstSlot: s.statement.Layout.SlotCount, from: &joinGraph{},
+		hasGroupingSetSyntax: slices.ContainsFunc(statement.GroupClause, isGroupingSet),
+	}
 	q.dependencies = s.trackDependencies(func() {
 		scope, correlatedTables := s.bindWith(statement.WithClause, statement, s.parent == nil && s.viewDepth == 0)
 		scope = scope.newChild()
@@ -208,7 +213,9 @@ func (s *Scope) bindLockingClause(clause *pg_query.LockingClause) {
 	}
 	items := s.items
 	if clause.LockedRels != nil {
-		items = mapSlice(clause.LockedRels, func(node *pg_query.Node) *rangeItem { return s.resolveLockedItem(node.GetRangeVar()) })
+		items = mapSlice(clause.LockedRels, func(node *pg_query.Node) *rangeItem {
+			return s.resolveLockedItem(node.GetRangeVar())
+		})
 	}
 	s.query.lockItems(items, policy)
 }
@@ -219,7 +226,8 @@ func (s *Scope) resolveLockedItem(name *pg_query.RangeVar) *rangeItem {
 	case name.Schemaname != "":
 		s.raiseAt(name.Location, pgerrcode.SyntaxError, "FOR UPDATE must specify unqualified relation names")
 	case index < 0:
-		s.raiseAt(name.Location, pgerrcode.UndefinedTable, `relation "%s" in FOR UPDATE clause not found in FROM clause`, name.Relname)
+		s.raiseAt(name.Location, pgerrcode.UndefinedTable,
+			`relation "%s" in FOR UPDATE clause not found in FROM clause`, name.Relname)
 	case s.items[index].lock == nil:
 		s.checkAt(name.Location, pgerror.Unsupported("FOR UPDATE on a join, function, system catalog or WITH query"))
 	}
@@ -228,7 +236,8 @@ func (s *Scope) resolveLockedItem(name *pg_query.RangeVar) *rangeItem {
 
 func (q *query) lockItems(items []*rangeItem, policy kv.LockPolicy) {
 	if q.isGrouped || q.windows != nil || q.setCalls != nil || q.distinctKeys != nil {
-		pgerror.Raise(pgerror.Unsupported("FOR UPDATE with DISTINCT, grouping, window functions or set-returning functions"))
+		pgerror.Raise(
+			pgerror.Unsupported("FOR UPDATE with DISTINCT, grouping, window functions or set-returning functions"))
 	}
 	q.hasSideEffects = true
 	for _, item := range items {

@@ -213,7 +213,8 @@ func (e estimator) estimateComparisons(terms []comparison) float64 {
 	for _, term := range terms {
 		switch {
 		case term.operator == "=" && e.findTable(term.operand) != nil:
-			distinctCount := max(e.describeColumn(term.subject).distinctCount, e.describeColumn(term.operand).distinctCount)
+			distinctCount := max(e.describeColumn(term.subject).distinctCount,
+				e.describeColumn(term.operand).distinctCount)
 			joinSelectivity = min(joinSelectivity, 1/distinctCount)
 		case term.isBound():
 			ranges = addBound(ranges, &term)

@@ -53,15 +53,19 @@ func (s *Scope) bindSetOperation(statement *pg_query.SelectStmt) {
 	})
 	comparesRows := source.isDistinct || statement.Op != pg_query.SetOperation_SETOP_UNION
 	var columns []column
-	columns, source.slots = s.allocateColumns("", s.unifyBranches(strings.TrimPrefix(statement.Op.String(), "SETOP_"), source.left, source.right, comparesRows))
+	columns, source.slots = s.allocateColumns("", s.unifyBranches(strings.TrimPrefix(statement.Op.String(), "SETOP_"),
+		source.left, source.right, comparesRows))
 	s.selectAll(source, columns, dependencies)
-	s.items[0].lock = func(kv.LockPolicy) { pgerror.Raise(pgerror.Unsupported("FOR UPDATE with UNION, INTERSECT or EXCEPT")) }
+	s.items[0].lock = func(kv.LockPolicy) {
+		pgerror.Raise(pgerror.Unsupported("FOR UPDATE with UNION, INTERSECT or EXCEPT"))
+	}
 }
 
 // unifyBranches converts the outputs of both queries to common types, and returns templates of the result.
 func (c *compiler) unifyBranches(operation string, left, right *query, comparesRows bool) (templates []column) {
 	if len(left.columns) != len(right.columns) {
-		pgerror.Raise(pgerror.New(pgerrcode.SyntaxError, "each %s query must have the same number of columns", operation))
+		pgerror.Raise(pgerror.New(pgerrcode.SyntaxError, "each %s query must have the same number of columns",
+			operation))
 	}
 	for i := range left.columns {
 		pair := []exec.Expr{left.columns[i].value, right.columns[i].value}
@@ -103,12 +107,17 @@ func (o *setOperationSource) plan(c *compiler, requested request) path {
 	left := derivedSource{o.left, o.slots}.plan(c, inputRequest)
 	right := derivedSource{o.right, o.slots}.plan(c, inputRequest)
 	result := path{node: left.node, isOrdered: left.isOrdered && right.isOrdered, estimate: estimate{
-		rowCount: left.rowCount + right.rowCount, startupCost: left.startupCost + right.startupCost, cost: left.cost + right.cost,
+		rowCount: left.rowCount + right.rowCount, startupCost: left.startupCost + right.startupCost,
+		cost: left.cost + right.cost,
 	}}
 	switch {
 	case result.isOrdered:
-		keys := mapSlice(requested.ordering, func(key sortKey) sortKey { return sortKey{stripCasts(key.value), key.order} })
-		result.node = &exec.Merge{Inputs: [2]exec.Node{left.node, right.node}, Slots: o.slots, Keys: convertOrdering(keys)}
+		keys := mapSlice(requested.ordering, func(key sortKey) sortKey {
+			return sortKey{stripCasts(key.value), key.order}
+		})
+		result.node = &exec.Merge{
+			Inputs: [2]exec.Node{left.node, right.node}, Slots: o.slots, Keys: convertOrdering(keys),
+		}
 	case o.operation == pg_query.SetOperation_SETOP_UNION:
 		result.node = &exec.Append{Inputs: []exec.Node{left.node, right.node}, Slots: o.slots}
 	default:
@@ -118,7 +127,10 @@ func (o *setOperationSource) plan(c *compiler, requested request) path {
 		result.node = &exec.Distinct{Input: result.node, Slots: o.slots}
 	}
 	if o.operation != pg_query.SetOperation_SETOP_UNION {
-		result.node = &exec.SetOperation{Left: result.node, Right: right.node, Slots: o.slots, IsExcept: o.operation == pg_query.SetOperation_SETOP_EXCEPT}
+		result.node = &exec.SetOperation{
+			Left: result.node, Right: right.node, Slots: o.slots,
+			IsExcept: o.operation == pg_query.SetOperation_SETOP_EXCEPT,
+		}
 	}
 	return c.addFilters(result, resultFilters, requested.rowGoal)
 }

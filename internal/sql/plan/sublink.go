@@ -35,7 +35,9 @@ func (s *Scope) newExists(q *query, link *pg_query.SubLink) exec.Expr {
 	return s.cacheSubquery(s.newSubquery(exec.ExistsSubquery, types.Bool, q, link))
 }
 
-func (s *Scope) newSubquery(kind exec.SubqueryKind, result types.Type, q *query, link *pg_query.SubLink) *exec.Subquery {
+func (s *Scope) newSubquery(
+	kind exec.SubqueryKind, result types.Type, q *query, link *pg_query.SubLink,
+) *exec.Subquery {
 	var rowGoal exec.Expr
 	switch kind {
 	case exec.ExistsSubquery:
@@ -174,5 +176,6 @@ func (s *Scope) bindAnyTerm(link *pg_query.SubLink, graph *joinGraph) {
 		return
 	}
 	inner, columns := s.embedQuery(q, "", false)
-	graph.join(exec.SemiJoin, inner, s.coerceClause(s.compareRows(getTestOperator(link), operands, listValues(columns), link.Location), types.Bool, "ANY"))
+	graph.join(exec.SemiJoin, inner, s.coerceClause(s.compareRows(getTestOperator(link), operands, listValues(columns),
+		link.Location), types.Bool, "ANY"))
 }

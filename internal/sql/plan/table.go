@@ -87,7 +87,8 @@ func (s *Scope) newTableSource(relation *schema.Table, alias string) *tableSourc
 // listPrimaryKeySlots returns the slots of the columns that the primary key declares.
 func (t *tableSource) listPrimaryKeySlots() exec.SlotSet {
 	relation := t.layout.Table
-	return exec.SlotSet{}.Union(mapSlice(relation.GetOrdinals(relation.PrimaryIndex().ListColumnIDs()), func(ordinal int) int { return t.firstSlot + ordinal }))
+	return exec.SlotSet{}.Union(mapSlice(relation.GetOrdinals(relation.PrimaryIndex().ListColumnIDs()),
+		func(ordinal int) int { return t.firstSlot + ordinal }))
 }
 
 // isUnique reports whether value alone is the key of a complete unique index, within a region at least.
@@ -138,7 +139,9 @@ func (t *tableSource) planIndexUnion(requested request, disjunction exec.Expr) (
 	scans := &exec.Append{Slots: t.slots}
 	others := filterSlice(requested.filters, func(filter exec.Expr) bool { return filter != disjunction })
 	for _, arm := range exec.GetArguments(disjunction) {
-		scan := t.planScan(request{filters: slices.Concat(others, exec.SplitConjuncts(arm)), rowGoal: requested.rowGoal})
+		scan := t.planScan(request{
+			filters: slices.Concat(others, exec.SplitConjuncts(arm)), rowGoal: requested.rowGoal,
+		})
 		scans.Inputs = append(scans.Inputs, scan.node)
 		result.startupCost += scan.startupCost
 		result.cost += scan.cost + hashBuildCost*scan.rowCount

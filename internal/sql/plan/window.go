@@ -34,13 +34,16 @@ type window struct {
 
 func (w *window) hasSameOrder(other *window) bool {
 	return slices.EqualFunc(w.partition, other.partition, exec.AreEqual) &&
-		slices.EqualFunc(w.ordering, other.ordering, func(a, b sortKey) bool { return a.order == b.order && exec.AreEqual(a.value, b.value) })
+		slices.EqualFunc(w.ordering, other.ordering, func(a, b sortKey) bool {
+			return a.order == b.order && exec.AreEqual(a.value, b.value)
+		})
 }
 
 func (w *window) hasSameFrame(other *window) bool {
-	return w.hasSameOrder(other) && w.unit == other.unit && slices.EqualFunc(w.bounds[:], other.bounds[:], func(a, b exec.FrameBound) bool {
-		return a.IsUnbounded == b.IsUnbounded && a.IsPreceding == b.IsPreceding && exec.AreEqual(a.Offset, b.Offset)
-	})
+	return w.hasSameOrder(other) && w.unit == other.unit &&
+		slices.EqualFunc(w.bounds[:], other.bounds[:], func(a, b exec.FrameBound) bool {
+			return a.IsUnbounded == b.IsUnbounded && a.IsPreceding == b.IsPreceding && exec.AreEqual(a.Offset, b.Offset)
+		})
 }
 
 func (s *Scope) bindWindowCall(node *pg_query.FuncCall) exec.Expr {
@@ -101,11 +104,15 @@ func (s *Scope) inheritWindow(definition *pg_query.WindowDef) *pg_query.WindowDe
 	}
 	const frameIsExplicit = 0x1
 	base := s.findWindow(definition.Refname, definition.Location)
-	if definition.PartitionClause != nil || definition.OrderClause != nil && base.OrderClause != nil || base.FrameOptions&frameIsExplicit != 0 {
-		s.raiseAt(definition.Location, pgerrcode.WindowingError, `cannot override the PARTITION BY, ORDER BY or frame clause of window "%s"`, definition.Refname)
+	if definition.PartitionClause != nil || definition.OrderClause != nil && base.OrderClause != nil ||
+		base.FrameOptions&frameIsExplicit != 0 {
+		s.raiseAt(definition.Location, pgerrcode.WindowingError,
+			`cannot override the PARTITION BY, ORDER BY or frame clause of window "%s"`, definition.Refname)
 	}
-	return &pg_query.WindowDef{PartitionClause: base.PartitionClause, OrderClause: slices.Concat(base.OrderClause, definition.OrderClause),
-		FrameOptions: definition.FrameOptions, StartOffset: definition.StartOffset, EndOffset: definition.EndOffset, Location: definition.Location}
+	return &pg_query.WindowDef{PartitionClause: base.PartitionClause,
+		OrderClause:  slices.Concat(base.OrderClause, definition.OrderClause),
+		FrameOptions: definition.FrameOptions, StartOffset: definition.StartOffset, EndOffset: definition.EndOffset,
+		Location: definition.Location}
 }
 
 func (s *Scope) bindWindow(definition *pg_query.WindowDef) *window {
@@ -119,7 +126,8 @@ func (s *Scope) bindWindow(definition *pg_query.WindowDef) *window {
 		requireComparable(value.Type(), "equality")
 	}
 	for _, item := range definition.OrderClause {
-		w.ordering = append(w.ordering, newSortKey(s.resolveUnknown(s.bindExpression(item.GetSortBy().Node)), item.GetSortBy()))
+		w.ordering = append(w.ordering,
+			newSortKey(s.resolveUnknown(s.bindExpression(item.GetSortBy().Node)), item.GetSortBy()))
 	}
 	options := definition.FrameOptions
 	switch {
@@ -134,8 +142,14 @@ func (s *Scope) bindWindow(definition *pg_query.WindowDef) *window {
 		}
 	}
 	w.bounds = [2]exec.FrameBound{
-		{IsUnbounded: options&frameStartUnbounded != 0, IsPreceding: options&frameStartOffsetPreceding != 0, Offset: s.bindFrameOffset(w, definition.StartOffset)},
-		{IsUnbounded: options&frameEndUnbounded != 0, IsPreceding: options&frameEndOffsetPreceding != 0, Offset: s.bindFrameOffset(w, definition.EndOffset)},
+		{
+			IsUnbounded: options&frameStartUnbounded != 0, IsPreceding: options&frameStartOffsetPreceding != 0,
+			Offset: s.bindFrameOffset(w, definition.StartOffset),
+		},
+		{
+			IsUnbounded: options&frameEndUnbounded != 0, IsPreceding: options&frameEndOffsetPreceding != 0,
+			Offset: s.bindFrameOffset(w, definition.EndOffset),
+		},
 	}
 	return w
 }
@@ -145,7 +159,8 @@ func (s *Scope) bindFrameOffset(w *window, node *pg_query.Node) exec.Expr {
 		return s.bindRowCount(node, "a window frame")
 	}
 	if len(w.ordering) != 1 {
-		s.raiseAt(noLocation, pgerrcode.WindowingError, "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column")
+		s.raiseAt(noLocation, pgerrcode.WindowingError,
+			"RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column")
 	}
 	sortType := w.ordering[0].value.Type().Base()
 	offset, offsetType := s.bindWithoutColumns(node, "a window frame"), sortType
@@ -161,7 +176,8 @@ func (s *Scope) bindFrameOffset(w *window, node *pg_query.Node) exec.Expr {
 	}
 	converted := s.tryCoerce(offset, offsetType, builtin.Implicit)
 	if converted == nil || sortType.Is(types.Time) {
-		pgerror.Raise(pgerror.Unsupported("RANGE with offset PRECEDING/FOLLOWING for column type %s and offset type %s", sortType, offset.Type()))
+		pgerror.Raise(pgerror.Unsupported("RANGE with offset PRECEDING/FOLLOWING for column type %s and offset type %s",
+			sortType, offset.Type()))
 	}
 	return converted
 }

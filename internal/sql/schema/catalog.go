@@ -250,7 +250,9 @@ type Reference struct {
 func (c *Catalog) ListReferences(oid OID) []Reference {
 	refersToTable := func(key ForeignKey) bool { return key.Parent == oid }
 	var references []Reference
-	for _, child := range c.FilterTables(func(t *Table) bool { return slices.ContainsFunc(t.ListEnforcedForeignKeys(), refersToTable) }) {
+	for _, child := range c.FilterTables(func(t *Table) bool {
+		return slices.ContainsFunc(t.ListEnforcedForeignKeys(), refersToTable)
+	}) {
 		for _, key := range child.ListEnforcedForeignKeys() {
 			if refersToTable(key) {
 				references = append(references, Reference{child, key})

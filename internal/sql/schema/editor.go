@@ -25,7 +25,8 @@ func NewRandomID() int64 { return 1 + rand.Int64N(math.MaxInt64) }
 func (c *Catalog) Edit() *Editor {
 	next := &Catalog{Version: NewRandomID(), nextOID: c.nextOID, regions: c.regions, recoveryID: c.recoveryID,
 		descriptors: maps.Clone(c.descriptors),
-		names:       maps.Clone(c.names), indexTables: maps.Clone(c.indexTables), enumsByType: maps.Clone(c.enumsByType)}
+		names:       maps.Clone(c.names), indexTables: maps.Clone(c.indexTables),
+		enumsByType: maps.Clone(c.enumsByType)}
 	return &Editor{Catalog: next, base: c, changed: map[OID]bool{}}
 }
 

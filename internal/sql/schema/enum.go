@@ -31,7 +31,8 @@ func (c *Catalog) ListEnums(database OID) []*Enum {
 
 // GetEnumType returns the type that enum defines.
 func (c *Catalog) GetEnumType(enum *Enum) types.Type {
-	return types.Enum{OID: enum.OID, ArrayOID: enum.ArrayOID, NamespaceName: c.GetNamespace(enum.Namespace).Name, Name: enum.Name, Labels: enum.Labels}.NewType()
+	return types.Enum{OID: enum.OID, ArrayOID: enum.ArrayOID, NamespaceName: c.GetNamespace(enum.Namespace).Name,
+		Name: enum.Name, Labels: enum.Labels}.NewType()
 }
 
 // GetType returns the built-in or user-defined type oid, and whether it exists.

@@ -23,7 +23,8 @@ func deriveCredentials(password string, factors scram.KeyFactors) scram.StoredCr
 		// As in PostgreSQL, a password that SASLprep rejects is used unchanged. This call cannot fail.
 		client, _ = scram.SHA256.NewClientUnprepped("", password, "")
 	}
-	credentials, _ := client.GetStoredCredentialsWithError(factors) // It fails only in FIPS mode, and then matches nothing.
+	credentials, _ := client.GetStoredCredentialsWithError(
+		factors) // It fails only in FIPS mode, and then matches nothing.
 	return credentials
 }
 
@@ -43,7 +44,8 @@ func NewVerifier(password string) string {
 	rand.Read(salt)
 	keys := deriveCredentials(password, scram.KeyFactors{Salt: string(salt), Iters: verifierIterations})
 	encode := base64.StdEncoding.EncodeToString
-	return fmt.Sprintf("%s$%d:%s$%s:%s", verifierScheme, verifierIterations, encode(salt), encode(keys.StoredKey), encode(keys.ServerKey))
+	return fmt.Sprintf("%s$%d:%s$%s:%s", verifierScheme, verifierIterations, encode(salt), encode(keys.StoredKey),
+		encode(keys.ServerKey))
 }
 
 // ParseVerifier decodes a Role.Verifier. ok is false if verifier has another form.

@@ -169,7 +169,8 @@ func (c *Catalog) CheckPrivilege(role OID, descriptor Descriptor, privileges Pri
 	if c.HasPrivilege(role, descriptor, privileges) {
 		return nil
 	}
-	return pgerror.New(pgerrcode.InsufficientPrivilege, "permission denied for %s %s", GetNoun(descriptor), descriptor.GetObject().Name)
+	return pgerror.New(pgerrcode.InsufficientPrivilege, "permission denied for %s %s",
+		GetNoun(descriptor), descriptor.GetObject().Name)
 }
 
 // CheckOwner returns 42501 unless role has the privileges of the owner of descriptor.
@@ -177,5 +178,6 @@ func (c *Catalog) CheckOwner(role OID, descriptor Descriptor) error {
 	if c.HasPrivilegesOf(role, descriptor.GetObject().Owner) {
 		return nil
 	}
-	return pgerror.New(pgerrcode.InsufficientPrivilege, "must be owner of %s %s", GetNoun(descriptor), descriptor.GetObject().Name)
+	return pgerror.New(pgerrcode.InsufficientPrivilege, "must be owner of %s %s",
+		GetNoun(descriptor), descriptor.GetObject().Name)
 }

@@ -62,7 +62,8 @@ func (c *Catalog) setHeader(header document) {
 }
 
 func newDocument(d Descriptor) document {
-	return document{Database: castDescriptor[*Database](d), Namespace: castDescriptor[*Namespace](d), Table: castDescriptor[*Table](d), Role: castDescriptor[*Role](d),
+	return document{Database: castDescriptor[*Database](d), Namespace: castDescriptor[*Namespace](d),
+		Table: castDescriptor[*Table](d), Role: castDescriptor[*Role](d),
 		Enum: castDescriptor[*Enum](d)}
 }
 
@@ -94,7 +95,8 @@ func decodeDocument(row kv.Row) (document, error) {
 	var decoded document
 	fields := row.Fields()
 	if !fields.Next() || fields.Int != descriptorFormat {
-		return decoded, pgerror.New(pgerrcode.DataCorrupted, "descriptor has format %d, expected %d", fields.Int, descriptorFormat)
+		return decoded, pgerror.New(pgerrcode.DataCorrupted, "descriptor has format %d, expected %d",
+			fields.Int, descriptorFormat)
 	}
 	fields.Next()
 	if err := json.Unmarshal(fields.Bytes, &decoded); err != nil {
@@ -185,7 +187,8 @@ func (c *Cache) GetCatalog(ctx context.Context, txn kv.Txn) (*Catalog, error) {
 		}
 	}
 	if catalog.Version != version {
-		return nil, pgerror.New(pgerrcode.SerializationFailure, "could not serialize access due to a concurrent schema change")
+		return nil, pgerror.New(pgerrcode.SerializationFailure,
+			"could not serialize access due to a concurrent schema change")
 	}
 	if concurrent := c.find(version); concurrent != nil {
 		return concurrent, nil

@@ -38,36 +38,65 @@ var isolationLevels = []string{"serializable", "repeatable read", "read committe
 
 // Definitions lists the built-in settings.
 var Definitions = []Definition{
-	{Name: AdmissionControl, DefaultValue: "on", apply: acceptFlag(func(c *Values) *bool { return &c.HasAdmissionControl })},
+	{
+		Name: AdmissionControl, DefaultValue: "on",
+		apply: acceptFlag(func(c *Values) *bool { return &c.HasAdmissionControl }),
+	},
 	{Name: "allow_connection_staleness", DefaultValue: "off", apply: acceptBoolean, isRestricted: true},
 	{Name: "application_name", apply: acceptText, IsReported: true},
 	{Name: "client_min_messages", DefaultValue: "notice",
-		apply: acceptOneOf("debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice", "warning", "error")},
+		apply: acceptOneOf("debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice",
+			"warning", "error")},
 	{Name: "DateStyle", DefaultValue: "ISO, MDY", apply: applyDateStyle, IsReported: true},
 	{Name: "default_transaction_isolation", DefaultValue: "serializable", apply: applyIsolation},
-	{Name: "default_transaction_read_only", DefaultValue: "off", apply: acceptFlag(func(c *Values) *bool { return &c.IsReadOnlyByDefault }), IsReported: true},
-	// kv.TxnOptions.CommitsDirectly says what this gains, why it is off and when to turn it on (journal/direct-commit.md).
-	{Name: "direct_commit", DefaultValue: "off", apply: acceptFlag(func(c *Values) *bool { return &c.CommitsDirectly })},
+	{
+		Name: "default_transaction_read_only", DefaultValue: "off",
+		apply: acceptFlag(func(c *Values) *bool { return &c.IsReadOnlyByDefault }), IsReported: true,
+	},
+	// kv.TxnOptions.CommitsDirectly says what this gains, why it is off and when to turn it on
+	// (journal/direct-commit.md).
+	{
+		Name: "direct_commit", DefaultValue: "off",
+		apply: acceptFlag(func(c *Values) *bool { return &c.CommitsDirectly }),
+	},
 	{Name: "extra_float_digits", DefaultValue: "1", apply: applyFloatDigits},
-	{Name: "idle_in_transaction_session_timeout", DefaultValue: "0", apply: acceptDuration(func(c *Values) *time.Duration { return &c.IdleTransactionTimeout })},
-	{Name: "idle_session_timeout", DefaultValue: "0", apply: acceptDuration(func(c *Values) *time.Duration { return &c.IdleSessionTimeout })},
+	{
+		Name: "idle_in_transaction_session_timeout", DefaultValue: "0",
+		apply: acceptDuration(func(c *Values) *time.Duration { return &c.IdleTransactionTimeout }),
+	},
+	{
+		Name: "idle_session_timeout", DefaultValue: "0",
+		apply: acceptDuration(func(c *Values) *time.Duration { return &c.IdleSessionTimeout }),
+	},
 	{Name: "IntervalStyle", DefaultValue: "postgres", apply: applyIntervalStyle, IsReported: true},
 	// This spares most statements the call to a leader. It is off because it closes connections when leaders move,
 	// and loads few nodes. Turn it on for pooled clients that list their region's nodes (journal/leader-routing.md).
 	{Name: "leader_routing", DefaultValue: "off", apply: acceptBoolean},
 	// For an application's tests. Off by default because a few statements must cross regions (journal/locality.md).
 	{Name: "local_only", DefaultValue: "off", apply: acceptFlag(func(c *Values) *bool { return &c.IsLocalOnly })},
-	{Name: "lock_timeout", DefaultValue: "0", apply: acceptDuration(func(c *Values) *time.Duration { return &c.LockTimeout })},
+	{
+		Name: "lock_timeout", DefaultValue: "0",
+		apply: acceptDuration(func(c *Values) *time.Duration { return &c.LockTimeout }),
+	},
 	{Name: "log_min_duration_statement", DefaultValue: "2s", isRestricted: true,
 		apply: acceptDuration(func(c *Values) *time.Duration { return &c.SlowStatementDuration })},
 	{Name: "max_login_staleness", DefaultValue: "5min", isRestricted: true,
 		apply: acceptDuration(func(c *Values) *time.Duration { return &c.MaxLoginStaleness })},
-	{Name: "max_staleness", DefaultValue: "0", apply: acceptDuration(func(c *Values) *time.Duration { return &c.MaxStaleness })},
+	{
+		Name: "max_staleness", DefaultValue: "0",
+		apply: acceptDuration(func(c *Values) *time.Duration { return &c.MaxStaleness }),
+	},
 	{Name: "role", DefaultValue: "none", apply: acceptText},
 	{Name: "search_path", DefaultValue: `"$user", public`, apply: applySearchPath},
 	{Name: "session_authorization", apply: acceptText, IsReported: true},
-	{Name: "statement_memory_limit", DefaultValue: strconv.Itoa(exec.DefaultMemoryLimit>>20) + "MB", apply: applyMemoryLimit, isRestricted: true},
-	{Name: "statement_timeout", DefaultValue: "0", apply: acceptDuration(func(c *Values) *time.Duration { return &c.StatementTimeout })},
+	{
+		Name: "statement_memory_limit", DefaultValue: strconv.Itoa(exec.DefaultMemoryLimit>>20) + "MB",
+		apply: applyMemoryLimit, isRestricted: true,
+	},
+	{
+		Name: "statement_timeout", DefaultValue: "0",
+		apply: acceptDuration(func(c *Values) *time.Duration { return &c.StatementTimeout }),
+	},
 	{Name: "TimeZone", DefaultValue: "UTC", apply: applyTimeZone, IsReported: true},
 	{Name: "transaction_isolation", DefaultValue: "serializable", apply: applyIsolation},
 	{Name: "transaction_read_only", DefaultValue: "off", apply: acceptBoolean},
@@ -76,11 +105,20 @@ var Definitions = []Definition{
 	// Settings of which one value is supported.
 	{Name: "array_nulls", DefaultValue: "on", apply: acceptOnly("array_nulls", "on", "true|yes|1")},
 	{Name: "bytea_output", DefaultValue: "hex", apply: acceptOnly("bytea_output", "hex", "")},
-	{Name: "client_encoding", DefaultValue: "UTF8", apply: acceptOnly("client_encoding", "UTF8", "'?(utf[-_]?8|unicode|sql_ascii)'?"), IsReported: true},
-	{Name: "default_table_access_method", DefaultValue: "heap", apply: acceptOnly("default_table_access_method", "heap", "")},
+	{
+		Name: "client_encoding", DefaultValue: "UTF8",
+		apply: acceptOnly("client_encoding", "UTF8", "'?(utf[-_]?8|unicode|sql_ascii)'?"), IsReported: true,
+	},
+	{
+		Name: "default_table_access_method", DefaultValue: "heap",
+		apply: acceptOnly("default_table_access_method", "heap", ""),
+	},
 	{Name: "default_tablespace", apply: acceptOnly("default_tablespace", "", "pg_default")},
 	{Name: "default_with_oids", DefaultValue: "off", apply: acceptOnly("default_with_oids", "off", "false|no|0")},
-	{Name: "standard_conforming_strings", DefaultValue: "on", apply: acceptOnly("standard_conforming_strings", "on", "true|yes|1"), IsReported: true},
+	{
+		Name: "standard_conforming_strings", DefaultValue: "on",
+		apply: acceptOnly("standard_conforming_strings", "on", "true|yes|1"), IsReported: true,
+	},
 	{Name: "transaction_timeout", DefaultValue: "0", apply: acceptOnly("transaction_timeout", "0", "")},
 
 	// Settings for features that do not exist here, so that any value holds.
@@ -91,10 +129,16 @@ var Definitions = []Definition{
 	{Name: "jit", DefaultValue: "off", apply: acceptBoolean},
 	{Name: "maintenance_work_mem", DefaultValue: "64MB", apply: acceptText},
 	{Name: "max_parallel_workers_per_gather", DefaultValue: "0", apply: acceptText},
-	{Name: "plan_cache_mode", DefaultValue: "auto", apply: acceptOneOf("auto", "force_generic_plan", "force_custom_plan")},
+	{
+		Name: "plan_cache_mode", DefaultValue: "auto",
+		apply: acceptOneOf("auto", "force_generic_plan", "force_custom_plan"),
+	},
 	{Name: "row_security", DefaultValue: "on", apply: acceptBoolean},
 	{Name: "synchronize_seqscans", DefaultValue: "on", apply: acceptBoolean},
-	{Name: "synchronous_commit", DefaultValue: "on", apply: acceptOnly("synchronous_commit", "on", "off|true|false|local|remote_write|remote_apply")},
+	{
+		Name: "synchronous_commit", DefaultValue: "on",
+		apply: acceptOnly("synchronous_commit", "on", "off|true|false|local|remote_write|remote_apply"),
+	},
 	{Name: "transaction_deferrable", DefaultValue: "off", apply: acceptBoolean},
 	{Name: "work_mem", DefaultValue: "4MB", apply: acceptText},
 	{Name: "xmloption", DefaultValue: "content", apply: acceptOneOf("content", "document")},
@@ -185,7 +229,8 @@ func acceptFlag(getField func(*Values) *bool) applyFunc {
 func applyDateStyle(target *Values, value string) (string, error) {
 	hasOrder := false
 	for word := range strings.FieldsSeq(strings.ToLower(strings.ReplaceAll(value, ",", " "))) {
-		isDayFirst, isOrder := map[string]bool{"mdy": false, "us": false, "dmy": true, "euro": true, "european": true}[word]
+		isDayFirst, isOrder := map[string]bool{"mdy": false, "us": false, "dmy": true, "euro": true,
+			"european": true}[word]
 		switch {
 		case isOrder && hasOrder && isDayFirst != target.IsDayFirst:
 			return "", errors.New("expected only one of MDY and DMY")
@@ -280,7 +325,9 @@ func formatDuration(duration time.Duration) string {
 	if duration == 0 {
 		return "0"
 	}
-	for i, unit := range []time.Duration{24 * time.Hour, time.Hour, time.Minute, time.Second, time.Millisecond, time.Microsecond} {
+	for i, unit := range []time.Duration{
+		24 * time.Hour, time.Hour, time.Minute, time.Second, time.Millisecond, time.Microsecond,
+	} {
 		if duration%unit == 0 {
 			return strconv.FormatInt(int64(duration/unit), 10) + []string{"d", "h", "min", "s", "ms", "us"}[i]
 		}

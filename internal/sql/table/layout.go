@@ -199,7 +199,8 @@ func (x *Index) HasColumn(ordinal int) bool {
 
 // AppendPrefix appends what the keys of x in home start with.
 func (x *Index) AppendPrefix(buffer []byte, home kv.RegionID) []byte {
-	return kv.AppendIndexPrefix(buffer, kv.Partition{Home: home, Class: x.Layout.Table.Locality.Partition.Class}, x.Keyspace, x.StorageID)
+	return kv.AppendIndexPrefix(buffer, kv.Partition{Home: home, Class: x.Layout.Table.Locality.Partition.Class},
+		x.Keyspace, x.StorageID)
 }
 
 // GetHomeSpan returns the span of the entries of x in home.

@@ -30,7 +30,9 @@ func NewScans(spans []kv.Span, limit int) []kv.Scan {
 }
 
 // VisitPairs runs scans side by side to their ends and calls visit for each pair. It overwrites scans.
-func VisitPairs(ctx context.Context, txn kv.Txn, scans []kv.Scan, options kv.ReadOptions, visit func(kv.Pair) error) error {
+func VisitPairs(
+	ctx context.Context, txn kv.Txn, scans []kv.Scan, options kv.ReadOptions, visit func(kv.Pair) error,
+) error {
 	for len(scans) > 0 && ctx.Err() == nil {
 		if err := txn.Scan(ctx, scans, options); err != nil {
 			return err

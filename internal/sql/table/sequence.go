@@ -128,7 +128,9 @@ func readGeneration(ctx context.Context, txn kv.Txn, sequence *schema.Sequence) 
 
 // ReadSequenceState returns the highest value that any node has reserved, or the next value if
 // isCalled is false.
-func ReadSequenceState(ctx context.Context, txn kv.Txn, sequence *schema.Sequence, lock kv.LockPolicy) (lastValue int64, isCalled bool, err error) {
+func ReadSequenceState(
+	ctx context.Context, txn kv.Txn, sequence *schema.Sequence, lock kv.LockPolicy,
+) (lastValue int64, isCalled bool, err error) {
 	row, err := GetRow(ctx, txn, getStateKey(sequence), lock)
 	lastValue, isCalled = decodeState(sequence, row)
 	return lastValue, isCalled, err
@@ -200,7 +202,9 @@ func (s *Sequences) NextValue(ctx context.Context, relation *schema.Table) (Draw
 func (s *Sequences) takeValue(relation *schema.Table, generation int64) (Draw, *blockFetch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	key := cacheKey{relation.Sequence.StateID, relation.Sequence.Increment, relation.Sequence.Minimum, relation.Sequence.Maximum}
+	key := cacheKey{
+		relation.Sequence.StateID, relation.Sequence.Increment, relation.Sequence.Minimum, relation.Sequence.Maximum,
+	}
 	cache := s.caches[key]
 	if cache == nil {
 		if len(s.caches) >= maxCachedSequences {
@@ -319,7 +323,8 @@ func chooseRun(sequence *schema.Sequence, state kv.Row, first int64) int64 {
 func (s *Sequences) SetValue(ctx context.Context, relation *schema.Table, value int64, isCalled bool) error {
 	sequence := relation.Sequence
 	if value < sequence.Minimum || value > sequence.Maximum {
-		return pgerror.New(pgerrcode.NumericValueOutOfRange, `setval: value %d is out of bounds for sequence "%s" (%d..%d)`,
+		return pgerror.New(pgerrcode.NumericValueOutOfRange,
+			`setval: value %d is out of bounds for sequence "%s" (%d..%d)`,
 			value, relation.Name, sequence.Minimum, sequence.Maximum)
 	}
 	return s.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {

@@ -171,7 +171,9 @@ func (c *Collector) newScanFunc(ctx context.Context, staleness time.Duration) Sc
 		return kv.RunTransaction(ctx, session, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) error {
 			copy(scans, requested)
 			txn.BeginStatement(kv.StatementOptions{MaxStaleness: staleness, UnavailableTimeout: unavailableTimeout})
-			return txn.Scan(ctx, scans, kv.ReadOptions{Columns: kv.AllColumns, IsUntracked: true, ReportsPartition: true})
+			return txn.Scan(ctx, scans, kv.ReadOptions{
+				Columns: kv.AllColumns, IsUntracked: true, ReportsPartition: true,
+			})
 		})
 	}
 }

@@ -102,7 +102,9 @@ func halveSpan(span kv.Span, lastKey []byte) []kv.Span {
 		return []kv.Span{span}
 	}
 	middleByte := (int(span.Start[offset]) + int(lastKey[offset]) + 1) / 2
-	before, inside, _ := span.Cut(kv.Span{Start: append(bytes.Clone(lastKey[:offset]), byte(middleByte)), End: span.End})
+	before, inside, _ := span.Cut(kv.Span{
+		Start: append(bytes.Clone(lastKey[:offset]), byte(middleByte)), End: span.End,
+	})
 	return []kv.Span{before, inside}
 }
 

@@ -43,10 +43,14 @@ var localities = map[string]string{
 // RunScripts runs testdata/*.sql, and testdata/portable/*.sql in each locality, each on a new database.
 func RunScripts(t *testing.T) {
 	connect := func(t *testing.T) *pgx.Conn { return pgwiretest.Start(t, pgwiretest.Options{}).Connect(t) }
-	visitScripts(t, "testdata/*.sql", func(t *testing.T, path string) { runScript(t, connect(t), path, "", *updatesScripts) })
+	visitScripts(t, "testdata/*.sql", func(t *testing.T, path string) {
+		runScript(t, connect(t), path, "", *updatesScripts)
+	})
 	for name, clause := range localities {
 		t.Run(name, func(t *testing.T) {
-			visitScripts(t, "testdata/portable/*.sql", func(t *testing.T, path string) { runScript(t, connect(t), path, clause, false) })
+			visitScripts(t, "testdata/portable/*.sql", func(t *testing.T, path string) {
+				runScript(t, connect(t), path, clause, false)
+			})
 		})
 	}
 }
@@ -55,14 +59,17 @@ func RunScripts(t *testing.T) {
 func RunScriptsOnCluster(t *testing.T) {
 	visitScripts(t, "testdata/portable/*.sql", func(t *testing.T, path string) {
 		synctest.Test(t, func(t *testing.T) {
-			runScript(t, servertest.Start(t, servertest.Options{NodesPerRegion: 1}).Connect(1), path, localities["regional_by_row"], false)
+			runScript(t, servertest.Start(t, servertest.Options{NodesPerRegion: 1}).Connect(1), path,
+				localities["regional_by_row"], false)
 		})
 	})
 }
 
 // RunScriptsOnPostgres runs each of testdata/portable/*.sql on a new PostgreSQL server.
 func RunScriptsOnPostgres(t *testing.T) {
-	visitScripts(t, "testdata/portable/*.sql", func(t *testing.T, path string) { runScript(t, connectToPostgres(t), path, "", *updatesScripts) })
+	visitScripts(t, "testdata/portable/*.sql", func(t *testing.T, path string) {
+		runScript(t, connectToPostgres(t), path, "", *updatesScripts)
+	})
 }
 
 // CompareWithPostgres runs statements on PostgreSQL and in each locality, and requires equal rows
@@ -83,7 +90,8 @@ func CompareWithPostgres(t *testing.T, statements []string) {
 		expected, expectedSummary := run(reference, statement, "")
 		for name, clause := range localities {
 			if actual, summary := run(connections[name], statement, clause); summary != expectedSummary {
-				t.Fatalf("%s, statement %d, after %s: %s\nexpected:\n%s\nactual:\n%s", name, i, statements[max(i-1, 0)], statement, expected, actual)
+				t.Fatalf("%s, statement %d, after %s: %s\nexpected:\n%s\nactual:\n%s",
+					name, i, statements[max(i-1, 0)], statement, expected, actual)
 			}
 		}
 	}

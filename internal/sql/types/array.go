@@ -21,7 +21,8 @@ const (
 // CheckArrayLength returns 54000 if count exceeds MaxArrayElements.
 func CheckArrayLength(count int) error {
 	if count < 0 || count > MaxArrayElements {
-		return pgerror.New(pgerrcode.ProgramLimitExceeded, "array size exceeds the maximum allowed (%d)", MaxArrayElements)
+		return pgerror.New(pgerrcode.ProgramLimitExceeded, "array size exceeds the maximum allowed (%d)",
+			MaxArrayElements)
 	}
 	return nil
 }
@@ -42,7 +43,8 @@ func CountElements(dimensions []Dimension) (int, error) {
 			return 0, err
 		}
 		if int(dimension.LowerBound)+int(dimension.Length) > math.MaxInt32 {
-			return 0, pgerror.New(pgerrcode.ProgramLimitExceeded, "array lower bound is too large: %d", dimension.LowerBound)
+			return 0, pgerror.New(pgerrcode.ProgramLimitExceeded, "array lower bound is too large: %d",
+				dimension.LowerBound)
 		}
 	}
 	return count, nil
@@ -181,7 +183,8 @@ func parseArray(env *Env, element Type, text string) (Value, error) {
 const mismatchedSubArrays = "Multidimensional arrays must have sub-arrays with matching dimensions."
 
 func (p *arrayParser) newError(detail string) error {
-	return withDetail(pgerror.New(pgerrcode.InvalidTextRepresentation, `malformed array literal: "%s"`, p.literal), "%s", detail)
+	return withDetail(pgerror.New(pgerrcode.InvalidTextRepresentation, `malformed array literal: "%s"`, p.literal),
+		"%s", detail)
 }
 
 func (p *arrayParser) consume(expected byte) bool { return consumeByte(&p.rest, expected) }

@@ -146,7 +146,8 @@ func parseBaseBinary(t Type, data []byte) (Value, error) {
 	case UUIDKind:
 		return NewUUID([16]byte(data)), nil
 	case IntervalKind:
-		return NewInterval(Duration{Microseconds: int64(binary.BigEndian.Uint64(data)), Days: readInt32(data[8:]), Months: readInt32(data[12:])}), nil
+		return NewInterval(Duration{Microseconds: int64(binary.BigEndian.Uint64(data)), Days: readInt32(data[8:]),
+			Months: readInt32(data[12:])}), nil
 	case ArrayKind:
 		return parseArrayBinary(t, data)
 	}
@@ -200,7 +201,8 @@ func parseArrayBinary(t Type, data []byte) (Value, error) {
 	}
 	element := t.Element()
 	if oid := binary.BigEndian.Uint32(data[8:]); oid != element.OID {
-		return Null, pgerror.New(pgerrcode.DatatypeMismatch, "binary data has array element type %d instead of expected %d", oid, element.OID)
+		return Null, pgerror.New(pgerrcode.DatatypeMismatch,
+			"binary data has array element type %d instead of expected %d", oid, element.OID)
 	}
 	dimensions := make([]Dimension, readInt32(data))
 	data = data[headerSize:]

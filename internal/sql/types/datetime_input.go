@@ -134,7 +134,8 @@ func (p *dateTimeParser) isSeparatedDate(tokens []timeToken, index int) bool {
 	case p.isTimeOnly && (index > 0 || len(tokens) == 1):
 		return false
 	case p.isTimeOnly:
-		return tokens[len(tokens)-1].kind == compoundToken || token.kind == compoundToken && tokens[1].kind == clockToken
+		return tokens[len(tokens)-1].kind == compoundToken ||
+			token.kind == compoundToken && tokens[1].kind == clockToken
 	case token.kind == numberToken:
 		return !p.fields.containsAny(hasDate)
 	}
@@ -266,7 +267,8 @@ func parseDigits(digits string) int64 {
 
 // parseCompact parses YYYYMMDD if the date is still missing, and otherwise a time of day.
 func (p *dateTimeParser) parseCompact(text string) error {
-	if p.isTimeOnly || p.fields.containsAll(hasDate) || len(text) < minCompactDateLength || strings.Contains(text, ".") {
+	if p.isTimeOnly || p.fields.containsAll(hasDate) || len(text) < minCompactDateLength ||
+		strings.Contains(text, ".") {
 		return p.parseCompactClock(text)
 	}
 	year, monthAndDay := text[:len(text)-4], int(parseDigits(text[len(text)-4:]))

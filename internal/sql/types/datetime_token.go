@@ -142,7 +142,9 @@ func cutWordToken(text string) (token timeToken, rest string) {
 	if !isZone && !isDateSeparator(next) {
 		return timeToken{wordToken, word}, rest
 	}
-	word, rest = cutWhile(text, 0, func(c byte) bool { return isAlphanumeric(c) || strings.IndexByte("+-/_.:", c) >= 0 })
+	word, rest = cutWhile(text, 0, func(c byte) bool {
+		return isAlphanumeric(c) || strings.IndexByte("+-/_.:", c) >= 0
+	})
 	return timeToken{compoundToken, word}, rest
 }
 

@@ -30,8 +30,13 @@ type EnumLabel struct {
 // NewType returns the type that has a copy of the definition e.
 func (e Enum) NewType() Type {
 	name := QuoteIdentifier(e.Name)
-	e.scalarInfo = Info{OID: e.OID, Name: e.Name, SQLName: name, Size: 4, Category: EnumCategory, Kind: IntKind, Array: e.ArrayOID}
-	e.arrayInfo = Info{OID: e.ArrayOID, Name: truncateName("_" + e.Name), SQLName: name + "[]", Size: -1, Category: ArrayCategory, Kind: ArrayKind, Element: e.OID}
+	e.scalarInfo = Info{
+		OID: e.OID, Name: e.Name, SQLName: name, Size: 4, Category: EnumCategory, Kind: IntKind, Array: e.ArrayOID,
+	}
+	e.arrayInfo = Info{
+		OID: e.ArrayOID, Name: truncateName("_" + e.Name), SQLName: name + "[]", Size: -1, Category: ArrayCategory,
+		Kind: ArrayKind, Element: e.OID,
+	}
 	return Type{OID: e.OID, Modifier: NoModifier, Enum: &e}
 }
 
@@ -52,11 +57,14 @@ func (e *Enum) parseLabel(text string) (Value, error) {
 	if index := e.FindLabel(text); index >= 0 {
 		return NewInt(e.Labels[index].Rank), nil
 	}
-	return Null, pgerror.New(pgerrcode.InvalidTextRepresentation, `invalid input value for enum %s: "%s"`, e.scalarInfo.SQLName, text)
+	return Null, pgerror.New(pgerrcode.InvalidTextRepresentation, `invalid input value for enum %s: "%s"`,
+		e.scalarInfo.SQLName, text)
 }
 
 func (e *Enum) appendLabel(buffer []byte, v Value) []byte {
-	index, found := slices.BinarySearchFunc(e.Labels, v.first, func(label EnumLabel, rank int64) int { return cmp.Compare(label.Rank, rank) })
+	index, found := slices.BinarySearchFunc(e.Labels, v.first, func(label EnumLabel, rank int64) int {
+		return cmp.Compare(label.Rank, rank)
+	})
 	if !found {
 		pgerror.Raise(newCorruptionError("enum"))
 	}

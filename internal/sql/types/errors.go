@@ -14,7 +14,8 @@ const MaxValueBytes = 64 << 20
 // CheckValueSize returns 54000 if a string of size bytes would exceed MaxValueBytes.
 func CheckValueSize(size int) error {
 	if size > MaxValueBytes {
-		return pgerror.New(pgerrcode.ProgramLimitExceeded, "value of %d bytes exceeds the maximum of %d bytes", size, MaxValueBytes)
+		return pgerror.New(pgerrcode.ProgramLimitExceeded, "value of %d bytes exceeds the maximum of %d bytes",
+			size, MaxValueBytes)
 	}
 	return nil
 }

@@ -8,7 +8,9 @@ import (
 )
 
 var unitLengths = map[string]Duration{
-	"microsecond": {Microseconds: 1}, "millisecond": {Microseconds: 1000}, "second": {Microseconds: MicrosecondsPerSecond},
+	"microsecond": {Microseconds: 1}, "millisecond": {Microseconds: 1000}, "second": {
+		Microseconds: MicrosecondsPerSecond,
+	},
 	"minute": {Microseconds: MicrosecondsPerMinute}, "hour": {Microseconds: MicrosecondsPerHour},
 	"day": {Days: 1}, "week": {Days: 7}, "month": {Months: 1}, "quarter": {Months: 3}, "year": {Months: 12},
 	"decade": {Months: 120}, "century": {Months: 1200}, "millennium": {Months: 12000},

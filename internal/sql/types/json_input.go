@@ -67,7 +67,8 @@ func (p *jsonParser) parseDocument() (JSONNode, error) {
 }
 
 func (p *jsonParser) skipSpace() string {
-	for p.rest != "" && p.rest[0] <= ' ' && (p.rest[0] == ' ' || p.rest[0] == '\n' || p.rest[0] == '\t' || p.rest[0] == '\r') {
+	for p.rest != "" && p.rest[0] <= ' ' &&
+		(p.rest[0] == ' ' || p.rest[0] == '\n' || p.rest[0] == '\t' || p.rest[0] == '\r') {
 		p.rest = p.rest[1:]
 	}
 	return p.rest
@@ -88,11 +89,13 @@ func (p *jsonParser) consumeWord(word string) (found bool) {
 
 func (p *jsonParser) parseValue(depth int) (node JSONNode, err error) {
 	if depth > MaxJSONDepth {
-		return node, pgerror.New(pgerrcode.StatementTooComplex, "JSON nesting exceeds the maximum depth of %d", MaxJSONDepth)
+		return node, pgerror.New(pgerrcode.StatementTooComplex, "JSON nesting exceeds the maximum depth of %d",
+			MaxJSONDepth)
 	}
 	p.nodeCount++
 	if p.nodeCount > MaxJSONNodes {
-		return node, pgerror.New(pgerrcode.ProgramLimitExceeded, "JSON document exceeds the maximum of %d values", MaxJSONNodes)
+		return node, pgerror.New(pgerrcode.ProgramLimitExceeded, "JSON document exceeds the maximum of %d values",
+			MaxJSONNodes)
 	}
 	start := p.skipSpace()
 	switch {
@@ -219,7 +222,8 @@ func (p *jsonParser) parseEscape() (rune, error) {
 	case !ok:
 		return 0, p.newError()
 	case character == 0 && p.decodesStrings:
-		return 0, withDetail(pgerror.New(pgerrcode.UntranslatableCharacter, "unsupported Unicode escape sequence"), `\u0000 cannot be converted to text.`)
+		return 0, withDetail(pgerror.New(pgerrcode.UntranslatableCharacter, "unsupported Unicode escape sequence"),
+			`\u0000 cannot be converted to text.`)
 	}
 	return character, nil
 }

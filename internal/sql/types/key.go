@@ -299,7 +299,8 @@ func decodeAscendingKey(encoded []byte, t Type) (Value, error) {
 	case tag == tagFixed16 && kind == UUIDKind:
 		return NewUUID([16]byte(payload)), nil
 	case tag == tagFixed16 && kind == IntervalKind:
-		return NewInterval(denormalizeDuration(int64(binary.BigEndian.Uint64(payload)^1<<63), int64(binary.BigEndian.Uint64(payload[8:])))), nil
+		return NewInterval(denormalizeDuration(int64(binary.BigEndian.Uint64(payload)^1<<63),
+			int64(binary.BigEndian.Uint64(payload[8:])))), nil
 	case tag == tagFixed8 && kind == FloatKind:
 		ordered := binary.BigEndian.Uint64(payload)
 		if ordered < 1<<63 {

@@ -23,7 +23,9 @@ func ApplyModifier(t Type, v Value, isExplicit bool) (Value, error) {
 	}
 	switch {
 	case v.kind == ArrayKind:
-		return MapArray(v, func(element Value) (Value, error) { return ApplyModifier(t.Element(), element, isExplicit) })
+		return MapArray(v, func(element Value) (Value, error) {
+			return ApplyModifier(t.Element(), element, isExplicit)
+		})
 	case t.OID == IntervalOID:
 		return NewInterval(applyIntervalModifier(v.Interval(), t.Modifier)), nil
 	case t.Category() == DateTimeCategory && t.OID != DateOID && v.IsFiniteTimestamp():

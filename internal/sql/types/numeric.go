@@ -50,7 +50,9 @@ func newBigNumeric(coefficient *big.Int, scale int) Value {
 	if coefficient.BitLen() < 64 {
 		return Value{kind: NumericKind, first: coefficient.Int64(), second: int64(scale)}
 	}
-	return Value{kind: NumericKind, pointer: unsafe.Pointer(coefficient), first: int64(coefficient.Sign()), second: int64(scale)}
+	return Value{
+		kind: NumericKind, pointer: unsafe.Pointer(coefficient), first: int64(coefficient.Sign()), second: int64(scale),
+	}
 }
 
 // CheckNumericRange returns v, or 22003 if it exceeds MaxNumericScale or MaxNumericDigits.
@@ -379,5 +381,6 @@ func applyNumericPrecision(v Value, precision, scale int) (Value, error) {
 		return v, nil
 	}
 	return Null, withDetail(pgerror.New(pgerrcode.NumericValueOutOfRange, "numeric field overflow"),
-		"A field with precision %d, scale %d must round to an absolute value less than 10^%d.", precision, scale, precision-scale)
+		"A field with precision %d, scale %d must round to an absolute value less than 10^%d.",
+		precision, scale, precision-scale)
 }

@@ -43,7 +43,8 @@ func ValidateText(text string) error {
 	for {
 		character, size := utf8.DecodeRuneInString(text)
 		if character == 0 || character == utf8.RuneError && size == 1 {
-			return pgerror.New(pgerrcode.CharacterNotInRepertoire, `invalid byte sequence for encoding "UTF8": 0x%02x`, text[0])
+			return pgerror.New(pgerrcode.CharacterNotInRepertoire, `invalid byte sequence for encoding "UTF8": 0x%02x`,
+				text[0])
 		}
 		text = text[size:]
 	}

@@ -207,7 +207,8 @@ func encodeModifier(info *Info, modifiers []int32) (int32, error) {
 			return reject("NUMERIC precision %d must be between 1 and %d", first, maxNumericPrecision)
 		}
 		if scale < -maxNumericPrecision || scale > maxNumericPrecision {
-			return reject("NUMERIC scale %d must be between %d and %d", scale, -maxNumericPrecision, maxNumericPrecision)
+			return reject("NUMERIC scale %d must be between %d and %d",
+				scale, -maxNumericPrecision, maxNumericPrecision)
 		}
 		return (first<<16 | scale&0x7FF) + modifierHeader, nil
 	case VarcharOID, BPCharOID:

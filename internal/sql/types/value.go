@@ -117,7 +117,9 @@ func (v Value) Bytes() []byte {
 
 // NewUUID returns a uuid.
 func NewUUID(id [16]byte) Value {
-	return Value{kind: UUIDKind, first: int64(binary.BigEndian.Uint64(id[:])), second: int64(binary.BigEndian.Uint64(id[8:]))}
+	return Value{
+		kind: UUIDKind, first: int64(binary.BigEndian.Uint64(id[:])), second: int64(binary.BigEndian.Uint64(id[8:])),
+	}
 }
 
 // UUID returns the content of a uuid.

@@ -44,7 +44,8 @@ func decodeSegmentHeader(data []byte) (segmentHeader, error) {
 		return segmentHeader{}, fmt.Errorf("%w: invalid segment header", ErrCorrupt)
 	}
 	if version := byteOrder.Uint32(data[4:]); version != formatVersion {
-		return segmentHeader{}, fmt.Errorf("wal: format version %d is not supported; this release reads version %d", version, formatVersion)
+		return segmentHeader{}, fmt.Errorf("wal: format version %d is not supported; this release reads version %d",
+			version, formatVersion)
 	}
 	return segmentHeader{firstSequence: byteOrder.Uint64(data[8:]), salt: byteOrder.Uint32(data[16:])}, nil
 }
@@ -90,7 +91,8 @@ func decodeSegment(data []byte, firstSequence uint64, visit func(payload []byte)
 		return 0, err
 	}
 	if header.firstSequence != firstSequence {
-		return 0, fmt.Errorf("%w: segment starts at frame %d, expected %d", ErrCorrupt, header.firstSequence, firstSequence)
+		return 0, fmt.Errorf("%w: segment starts at frame %d, expected %d",
+			ErrCorrupt, header.firstSequence, firstSequence)
 	}
 	sequence, rest := firstSequence, data[segmentHeaderSize:]
 	for {

@@ -63,7 +63,9 @@ func (e *Endpoint) Preload(nodes []kv.NodeID, payload []byte) (tag []byte) {
 			}
 		}
 	}
-	sent.holders = slices.DeleteFunc(slices.Clone(nodes), func(node kv.NodeID) bool { return storedCounts[node] < len(encoded) })
+	sent.holders = slices.DeleteFunc(slices.Clone(nodes), func(node kv.NodeID) bool {
+		return storedCounts[node] < len(encoded)
+	})
 
 	e.senderMutex.Lock()
 	defer e.senderMutex.Unlock()
@@ -134,7 +136,8 @@ func (e *Endpoint) cutAtPreload(node kv.NodeID, data []byte) (first segment, res
 // findPayload returns the offset of payload near the start of data, or -1. Only identical bytes are
 // ever replaced, so no tag, misplaced or forged, can change a message.
 func findPayload(data, payload []byte) int {
-	start := bytes.Index(data[:min(len(data), MaxTagDistance+searchPrefixBytes)], payload[:min(len(payload), searchPrefixBytes)])
+	start := bytes.Index(data[:min(len(data), MaxTagDistance+searchPrefixBytes)],
+		payload[:min(len(payload), searchPrefixBytes)])
 	if start < 0 || !bytes.HasPrefix(data[start:], payload) {
 		return -1
 	}

@@ -95,7 +95,8 @@ func NewEndpoint(ctx context.Context, config Config) (e *Endpoint, err error) {
 		zstd.WithEncoderConcurrency(codecConcurrency), zstd.WithWindowSize(maxPieceBytes)); err != nil {
 		return nil, err
 	}
-	if e.decoder, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(codecConcurrency), zstd.WithDecoderMaxMemory(maxPieceBytes)); err != nil {
+	if e.decoder, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(codecConcurrency),
+		zstd.WithDecoderMaxMemory(maxPieceBytes)); err != nil {
 		return nil, err
 	}
 	config.Transport.Handle(config.PieceMethod, e.handlePiece)

@@ -34,7 +34,8 @@ func (n *DuplicatingNetwork) Dial(ctx context.Context, address string) (net.Conn
 	if err != nil {
 		return nil, err
 	}
-	return &duplicatingConn{Conn: socket.Wrap(connection), network: n, random: rand.New(rand.NewPCG(n.Seed, n.dialCount.Add(1)))}, nil
+	return &duplicatingConn{Conn: socket.Wrap(connection), network: n,
+		random: rand.New(rand.NewPCG(n.Seed, n.dialCount.Add(1)))}, nil
 }
 
 type duplicate struct {
@@ -69,7 +70,9 @@ func (c *duplicatingConn) TryWrite(frames []byte) (int, error) {
 	for rest := frames; len(rest) > 0; rest = rest[transport.GetFrameLength(rest):] {
 		if c.random.Float64() < c.network.Probability {
 			delay := time.Duration(c.random.Int64N(int64(c.network.MaxDelay))) >> c.random.IntN(delayHalvingCount)
-			c.duplicates = append(c.duplicates, duplicate{bytes.Clone(rest[:transport.GetFrameLength(rest)]), now.Add(delay)})
+			c.duplicates = append(c.duplicates, duplicate{
+				bytes.Clone(rest[:transport.GetFrameLength(rest)]), now.Add(delay),
+			})
 		}
 	}
 	if len(c.unwritten) > 0 {
