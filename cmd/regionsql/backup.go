@@ -35,8 +35,10 @@ func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Write one consistent snapshot of a running cluster to a new file",
-		Long: "Write one consistent snapshot of all databases, roles and regions to a new file. It needs a superuser,\n" +
-			"and blocks no transaction. FILE appears only once it is complete, verified and synced. It is not encrypted.",
+		Long: "Write one consistent snapshot of all databases, roles and regions to a new file. " +
+			"It needs a superuser,\n" +
+			"and blocks no transaction. FILE appears only once it is complete, verified and synced. " +
+			"It is not encrypted.",
 		Example: "  regionsql backup --url postgres://root@db1/defaultdb shop.backup",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

@@ -23,10 +23,13 @@ func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Load a backup into a new cluster",
-		Long: "Verify a backup, then load it into an initialized, empty cluster that has the backup's regions in the same\n" +
-			"order. Everything appears at once, at the end. After a failure, run it again. The role root keeps its password.",
-		Example: "  regionsql restore --url postgres://root@db1/defaultdb shop.backup\n  regionsql restore --verify-only shop.backup",
-		Args:    cobra.ExactArgs(1),
+		Long: "Verify a backup, then load it into an initialized, empty cluster that has the backup's regions " +
+			"in the same\n" +
+			"order. Everything appears at once, at the end. After a failure, run it again. " +
+			"The role root keeps its password.",
+		Example: "  regionsql restore --url postgres://root@db1/defaultdb shop.backup\n" +
+			"  regionsql restore --verify-only shop.backup",
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return options.restoreFile(command, arguments[0])
 		},

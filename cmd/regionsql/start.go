@@ -85,7 +85,8 @@ func (o *startOptions) addFlags(command *cobra.Command) {
 	flags.BoolVar(&config.Placement.DisableBalancing, "no-balancing", false,
 		"do not move leaders, replicas or ranges by load or size")
 	flags.StringVar((*string)(&config.DiskCheck), "disk-check", string(replication.DiskCheckAll),
-		"voters that must confirm after a reboot that the disk is current: all, or majority (unsafe if it was restored from a snapshot)")
+		"voters that must confirm after a reboot that the disk is current: all, "+
+			"or majority (unsafe if it was restored from a snapshot)")
 	flags.BoolVar(&o.disablesEventLoop, "no-event-loop", false,
 		"run each connection on a goroutine, which takes more CPU")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")

@@ -18,7 +18,9 @@ type boundedFile struct {
 func (f *boundedFile) Write(data []byte) (int, error) {
 	freeBytes, totalBytes := f.measureDisk()
 	if totalBytes > 0 && freeBytes < uint64(len(data))+placement.GetReservedBytes(totalBytes) {
-		return 0, pgerror.New(pgerrcode.DiskFull, "no space for the statement's temporary file: the node's disk has %d of %d bytes free", freeBytes, totalBytes)
+		return 0, pgerror.New(pgerrcode.DiskFull,
+			"no space for the statement's temporary file: the node's disk has %d of %d bytes free",
+			freeBytes, totalBytes)
 	}
 	return f.TemporaryFile.Write(data)
 }

@@ -10,7 +10,9 @@ import (
 func init() {
 	registerView("pg_catalog.pg_locks",
 		"locktype text, database oid, relation oid, classid oid, objid oid, objsubid int2, "+
-			"virtualtransaction text, pid int4, mode text, granted bool, waitstart timestamptz, home_region text, key text", (*Session).listLocks)
+			"virtualtransaction text, pid int4, mode text, granted bool, waitstart timestamptz, "+
+			"home_region text, key text",
+		(*Session).listLocks)
 }
 
 // lockRow is a row of pg_locks. The zero Value is NULL.

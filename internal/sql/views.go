@@ -22,7 +22,8 @@ func init() {
 		"name text, statement text, is_holdable bool, is_binary bool, is_scrollable bool", (*Session).listCursors)
 	registerView("pg_catalog.pg_stat_activity",
 		"datid oid, datname name, pid int4, usesysid oid, usename name, application_name text, backend_type text, "+
-			"client_addr text, client_port int4, backend_start timestamptz, xact_start timestamptz, query_start timestamptz, state_change timestamptz, "+
+			"client_addr text, client_port int4, backend_start timestamptz, xact_start timestamptz, "+
+			"query_start timestamptz, state_change timestamptz, "+
 			"state text, query text", (*Session).listActivity)
 	registerView("regionsql.statement_statistics",
 		"query text, calls int8, errors int8, rows int8, retries int8, cross_region_round_trips int8, "+

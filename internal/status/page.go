@@ -15,7 +15,8 @@ import (
 )
 
 // contentSecurityPolicy forbids other origins, inline code and every DOM function that parses markup.
-const contentSecurityPolicy = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
+const contentSecurityPolicy = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'; " +
+	"require-trusted-types-for 'script'"
 
 //go:embed assets
 var assets embed.FS

@@ -357,7 +357,8 @@ func (n *insertion) updateConflictingRow(b *batch, primaryKey []byte, excluded [
 		b.tracksRows && b.writtenRows.find(primaryKey) >= 0 {
 		return &pgerror.Error{Code: pgerrcode.CardinalityViolation,
 			Message: "ON CONFLICT DO UPDATE command cannot affect row a second time",
-			Hint:    "Ensure that no rows proposed for insertion within the same command have duplicate constrained values."}
+			Hint: "Ensure that no rows proposed for insertion within the same command have duplicate " +
+				"constrained values."}
 	}
 	// Decoded strings may alias the key, and must outlive the batch's buffers.
 	if err := c.rowDecoder.Decode(slices.Clone(primaryKey), b.getEntry(primaryKey).stored, b.oldRow); err != nil {

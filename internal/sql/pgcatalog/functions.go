@@ -198,9 +198,11 @@ func defineHelperFunctions() {
 // NULL is PostgreSQL's answer for an object that does not exist.
 func defineAbsentObjectFunctions() {
 	for _, signature := range []string{
-		"pg_get_triggerdef pg_get_ruledef pg_get_partkeydef pg_get_partition_constraintdef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns(oid) text",
+		"pg_get_triggerdef pg_get_ruledef pg_get_partkeydef pg_get_partition_constraintdef pg_get_statisticsobjdef " +
+			"pg_get_statisticsobjdef_columns(oid) text",
 		"pg_get_triggerdef pg_get_ruledef(oid, bool) text", "pg_get_function_sqlbody(oid) text",
-		"pg_conversion_is_visible pg_opclass_is_visible pg_opfamily_is_visible pg_operator_is_visible pg_ts_config_is_visible pg_statistics_obj_is_visible(oid) bool",
+		"pg_conversion_is_visible pg_opclass_is_visible pg_opfamily_is_visible pg_operator_is_visible " +
+			"pg_ts_config_is_visible pg_statistics_obj_is_visible(oid) bool",
 	} {
 		builtin.Define(signature, builtin.ReturnConstant(types.Null))
 	}

@@ -31,7 +31,8 @@ const (
 	localityMacro = "$LOCALITY"
 	// parentRegionMacro is localityMacro for a table whose rows take their region from the foreign key in column p.
 	parentRegionMacro = "$PARENT_LOCALITY"
-	regionColumn      = `, region text GENERATED ALWAYS AS (CASE id % 3 WHEN 1 THEN 'us-west' WHEN 2 THEN 'eu-west' ELSE 'us-east' END) STORED) `
+	regionColumn      = `, region text GENERATED ALWAYS AS (CASE id % 3 WHEN 1 THEN 'us-west' WHEN 2 THEN 'eu-west' ` +
+		`ELSE 'us-east' END) STORED) `
 )
 
 var localities = map[string]string{
