@@ -11,7 +11,6 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/ddl"
-	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
 
@@ -332,107 +331,4 @@ func (s *Session) runPlanLocally(st *step, p *prepared, values []types.Value) (o
 		s.renewUnusedSnapshot()
 	}
 	return outcome, err
-}
-
-// getStaleness returns the staleness that the hint of st or the setting max_staleness allows.
-func (s *Session) getStaleness(st *statement, writes bool) time.Duration {
-	if writes {
-		return 0
-	} else if st.MaxStaleness != "" {
-		return st.maxStaleness
-	}
-	return s.settings.MaxStaleness
-}
-
-func (s *Session) getStatementOptions(staleness time.Duration) kv.StatementOptions {
-	return kv.StatementOptions{MaxStaleness: staleness, LockTimeout: s.settings.LockTimeout,
-		UnavailableTimeout: s.settings.UnavailableTimeout, UnavailableTime: &s.unavailableTime}
-}
-
-// beginStatement starts a statement that uses data, and reads the schema. The first one of a
-// transaction begins the kv.Txn, with options.
-func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness time.Duration) error {
-	if writes && !s.currentStep.isSingleStatement && s.hasBoundPortals() {
-		if err := s.startBoundPortals(); err != nil {
-			return err
-		}
-	}
-	isFirst := s.execution.Txn == nil
-	if isFirst {
-		s.beginTxn(options)
-	} else if writes {
-		if err := s.bufferPortals(false); err != nil {
-			return err
-		}
-	}
-	s.collectStats()
-	t := &s.transaction
-	t.statementOptions, t.countedStats = s.getStatementOptions(staleness), kv.Stats{}
-	t.statementOptions.Profile = s.currentStep.getProfile()
-	if writes {
-		t.hasAccessedTables = true
-		t.writeCount++
-		t.writers.add(&s.currentStep)
-	}
-	s.applyLocalOnly()
-	s.execution.MayForward = isFirst && options.Forwardable && !s.settings.IsLocalOnly
-	s.execution.Txn.BeginStatement(t.statementOptions)
-	if t.isSnapshotOutdated {
-		if err := s.execution.Txn.RefreshSnapshot(s.execution.Ctx); err != nil {
-			return err
-		}
-		t.isSnapshotOutdated = false
-	}
-	catalog, err := s.engine.catalogs.GetCatalog(s.execution.Ctx, s.execution.Txn)
-	if err != nil {
-		return err
-	}
-	if !t.hasChangedSchema {
-		t.baseCatalog = catalog
-	}
-	catalog, err = t.pendingChanges.Apply(s.execution.Ctx, s.execution.Txn, catalog)
-	if err != nil {
-		return err
-	}
-	// A bounded-stale statement may have restarted at a snapshot before a REVOKE.
-	if !isFirst {
-		if catalog, err = s.applyAccessChanges(catalog, staleness); err != nil {
-			return err
-		}
-	}
-	return s.adoptCatalog(catalog, staleness)
-}
-
-func (s *Session) adoptCatalog(catalog *schema.Catalog, staleness time.Duration) error {
-	s.setCatalog(catalog)
-	if s.execution.Txn != nil {
-		s.usedObjects.AddResolver(&s.resolver)
-		s.usedObjects.Add(s.settings.SessionRole)
-	}
-	if s.isLoginUnverified {
-		return s.verifyLogin(staleness)
-	}
-	return nil
-}
-
-// refreshCatalog reads the schema without taking the transaction's snapshot, for a statement that
-// uses no data.
-func (s *Session) refreshCatalog(staleness time.Duration) error {
-	if s.execution.Txn == nil {
-		catalog, err := s.engine.readCatalog(s.execution.Ctx, s.getStatementOptions(staleness))
-		if err != nil {
-			return err
-		}
-		return s.adoptCatalog(catalog, staleness)
-	}
-	return repeatOnRestart(func() error { return s.beginStatement(kv.TxnOptions{}, false, staleness) })
-}
-
-// repeatOnRestart runs a statement that has no output.
-func repeatOnRestart(runStatement func() error) error {
-	err := kv.ErrRestartStatement
-	for i := 0; i < maxStatementRestarts && errors.Is(err, kv.ErrRestartStatement); i++ {
-		err = runStatement()
-	}
-	return convertRestart(err)
 }

@@ -19,7 +19,7 @@ var schemaConflictMutations = []mutation{
 	{"server", schemaAdoptionTest, "kv/txn/snapshot.go", "isNarrowed && !t.isCommitting", "false"},
 	{"server", schemaConflictTest, "sql/table_lock.go", "s.recordUsedTables(locks)", ""},
 	{"server", schemaConflictTest, "sql/sequence.go", "s.usedObjects.Add(oid)", ""},
-	{"server", schemaConflictTest, "sql/execute.go", "s.usedObjects.AddResolver(&s.resolver)", ""},
+	{"server", schemaConflictTest, "sql/begin_statement.go", "s.usedObjects.AddResolver(&s.resolver)", ""},
 	{"server", schemaConflictTest, "sql/pgcatalog/snapshot.go", "s.RecordUse(0)", ""},
 	{"server", schemaConflictTest, "sql/pgcatalog/names.go", "s.RecordUse(oid)", ""},
 	{"server", schemaConflictTest, schemaUsageFile, "parents = append(parents, key.Parent)", ""},

@@ -3,7 +3,7 @@ package main
 var sessionMutations = []mutation{
 	{"server", "TestUnavailableTimeoutCountsTheTransitOfAForwardedStatement", "sql/forward.go",
 		"r.unavailableTime + transit", "r.unavailableTime"},
-	{"pgwire", "TestLockHolderSeesThePreviousHoldersCommit", "sql/execute.go",
+	{"pgwire", "TestLockHolderSeesThePreviousHoldersCommit", "sql/begin_statement.go",
 		"s.execution.Txn.RefreshSnapshot(s.execution.Ctx)", "error(nil)"},
 	{"pgwire", "TestTableLockConflicts", "sql/sessionlock/table.go", "m.tableGeneration.Add(1)", ""},
 	{"pgwire", "TestTableLockWaitsForOpenTransactions", "sql/sessionlock/table.go",
