@@ -134,8 +134,8 @@ func (o nodeOperation) run(ctx context.Context, connection *pgx.Conn, id int, is
 	if _, err := connection.Exec(ctx, "SELECT regionsql."+o.name+"_node"+arguments, id); err != nil {
 		return err
 	}
-	const query = "SELECT state, coalesce(replica_count, 0), coalesce(leader_count, " +
-		"0) FROM regionsql.nodes WHERE node_id = $1"
+	const query = "SELECT state, coalesce(replica_count, 0), coalesce(leader_count, 0) " +
+		"FROM regionsql.nodes WHERE node_id = $1"
 	for printed := (nodeProgress{}); ; time.Sleep(nodePollInterval) {
 		var progress nodeProgress
 		if err := connection.QueryRow(ctx, query, id).Scan(&progress.State, &progress.ReplicaCount,
