@@ -74,7 +74,9 @@ func ParseOptions(statement *pg_query.CopyStmt, columns []string) (*Options, err
 		option := node.GetDefElem()
 		if isGiven[option.Defname] {
 			return nil, pgerror.New(pgerrcode.SyntaxError, "conflicting or redundant options: %s", option.Defname)
-		} else if isGiven[option.Defname] = true; option.Defname == "format" {
+		}
+		isGiven[option.Defname] = true
+		if option.Defname == "format" {
 			o.Format = Format(getArgument(option))
 		}
 	}

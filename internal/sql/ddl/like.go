@@ -96,7 +96,10 @@ func (b *tableBuilder) copyIndex(index schema.Index, isPrimary bool, ids map[kv.
 	}
 	if index.ConstraintOID == 0 {
 		b.addIndex(copied, "idx")
-	} else if copied.ConstraintOID = b.allocateOID(); isPrimary {
+		return
+	}
+	copied.ConstraintOID = b.allocateOID()
+	if isPrimary {
 		b.setPrimaryKey(copied)
 	} else {
 		b.addIndex(copied, "key")

@@ -31,8 +31,11 @@ func (s *statement) createView(create *pg_query.ViewStmt) {
 	replaced := s.editor.FindTable(s.resolveCreationNamespace(create.View.Schemaname).OID, create.View.Relname)
 	if !create.Replace || replaced == nil {
 		view = s.startRelation(create.View, schema.ViewKind, false)
-	} else if view = schema.Clone(requireOwner(s, replaced)); view.Kind != schema.ViewKind {
-		fail(pgerrcode.WrongObjectType, `"%s" is not a view`, view.Name)
+	} else {
+		view = schema.Clone(requireOwner(s, replaced))
+		if view.Kind != schema.ViewKind {
+			fail(pgerrcode.WrongObjectType, `"%s" is not a view`, view.Name)
+		}
 	}
 	view.Columns, view.NextColumnID = nil, 1
 	appendResultColumns(view, query.Columns, create.Aliases)
