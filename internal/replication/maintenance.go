@@ -32,6 +32,8 @@ const (
 	maxRetainedLogSize = 16 << 20
 	// A leader keeps the entries that a follower lacks for this long, so that a restart needs no snapshot.
 	maxFollowerWait = time.Minute
+	// A node serves no SQL until it has the global log, and that snapshot may have to cross the WAN.
+	maxGlobalFollowerWait = 10 * time.Minute
 	// retainedFeedSize is shared by the feeds of all groups, for entries that are already flushed. It
 	// lets a restarted replica resume without a snapshot.
 	retainedFeedSize = 64 << 20
@@ -207,7 +209,7 @@ func (m *member) compactLog(t tick) uint64 {
 	flushedSize := g.feed.getOffset(index) - g.feed.getOffset(m.log.base.Index)
 	if matched := m.getLowestMatchedIndex(); matched >= index {
 		m.followersMatchedAt = now
-	} else if now < m.followersMatchedAt+maxFollowerWait && flushedSize < maxPinnedFeedSize/2 {
+	} else if now < m.followersMatchedAt+g.getMaxFollowerWait() && flushedSize < maxPinnedFeedSize/2 {
 		index = matched
 	}
 	if m.log.base.Index < g.feed.base || flushedSize > maxRetainedLogSize {
@@ -219,13 +221,30 @@ func (m *member) compactLog(t tick) uint64 {
 	return index
 }
 
-// getLowestMatchedIndex returns the progress of the slowest member, or no limit on a follower.
+func (g *Group) getMaxFollowerWait() time.Duration {
+	if g.isGlobal() {
+		return maxGlobalFollowerWait
+	}
+	return maxFollowerWait
+}
+
+// getLowestMatchedIndex returns the progress of the slowest member. A follower does not know that, and sets no
+// limit, unless it may have to supply a global voter after the next election.
 func (m *member) getLowestMatchedIndex() uint64 {
 	lowest := uint64(math.MaxUint64)
 	if m.leadership != nil {
 		m.node.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
 			lowest = min(lowest, progress.Match)
 		})
+	} else if m.group.isGlobal() && m.mayHaveLaggingVoter() {
+		lowest = 0
 	}
 	return lowest
+}
+
+func (m *member) mayHaveLaggingVoter() bool {
+	isUnreachable := func(voter uint64) bool {
+		return voter != m.id && !m.manager.config.Transport.IsReachable(getNode(voter))
+	}
+	return m.node.BasicStatus().Lead == raft.None || slices.ContainsFunc(m.log.getVoters(), isUnreachable)
 }

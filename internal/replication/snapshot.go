@@ -18,7 +18,8 @@ import (
 // A replica whose source has trimmed the entries that it needs pulls a snapshot from that source. Each
 // side holds at most snapshotWindow chunks in memory.
 const (
-	snapshotWindow     = 8
+	// snapshotWindow is 16 MiB, which allows 70 MB/s over a round trip of 240 ms. catch_up.go sets the rate.
+	snapshotWindow     = 64
 	maxExportCount     = 4
 	maxImportCount     = 2 // the global group does not wait for a slot
 	snapshotTimeout    = 30 * time.Second
