@@ -75,3 +75,17 @@ func (t *checkedTxn) MaybeForward(key []byte) error {
 	}
 	return t.Txn.MaybeForward(key)
 }
+
+func (t *checkedTxn) Delete(key []byte) error {
+	if err := t.checker.CheckKey(key, true); err != nil {
+		return err
+	}
+	return t.Txn.Delete(key)
+}
+
+// QueueAdd leaves the error for a rejected key to the Add that follows.
+func (t *checkedTxn) QueueAdd(escrow *kv.Escrow) {
+	if t.checker.CheckKey(escrow.Key, true) == nil {
+		t.Txn.QueueAdd(escrow)
+	}
+}
