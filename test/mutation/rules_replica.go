@@ -38,6 +38,8 @@ var replicaMutations = []mutation{
 	{"kv/txn", "TestS15CommitNeedsAllItsChunks", "kv/replica/validate.go", "owner.CreatedAt > write.Run.StagedAt", "false"},
 	{"kv/mvcc", "TestS15FlushesPinsAndRestartsPassUnfinishedRewrites", "kv/mvcc/flush.go", "len(earlierOverlays) > 0", "false"},
 	{"kv/mvcc", "TestS15FlushesPinsAndRestartsPassUnfinishedRewrites", "kv/mvcc/rewrite.go", "len(stagingChanges) > 0", "len(stagingChanges) < 0"},
+	{"kv/mvcc", "TestSearchedIntentConflictsWithExactlyItsRowsAndColumns", "kv/mvcc/pending_run.go",
+		"span.Start) >= 0", "span.Start) < 0"},
 	{"kv/regional", "TestS4DroppedCommitRecordProvesNoAbort", "kv/regional/commit_record.go",
 		"case mayBeDropped &&", "case false && mayBeDropped &&"},
 	{"kv/global", "TestS9RecordIsKeptUntilItsParticipantsHaveResolvedIt", "kv/global/record.go",

@@ -136,7 +136,7 @@ func (o *commitOperation) propose(now hlc.Timestamp) {
 	commit := &commitCommand{record: record, writes: request.Writes}
 	if len(request.Writes) > 0 {
 		commit.intent = &mvcc.Intent{Writes: request.Writes, Timestamp: timestamp}
-		m.Versions.AddIntent(commit.intent)
+		m.Versions.AddCommitIntent(commit.intent)
 	}
 	m.AppendPreloadTag(o.preloadTag)
 	response := &protocol.Response{Timestamp: timestamp}

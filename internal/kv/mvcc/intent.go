@@ -74,7 +74,7 @@ func (t *Table) AddIntent(intent *Intent) {
 		t.prefetchHistories(intent.Writes, i)
 		write := &intent.Writes[i]
 		if write.Kind == protocol.Bulk {
-			t.pendingRuns = append(t.pendingRuns, pendingRun{pendingWrite{intent, write.Changed}, write.GetSpan()})
+			t.pendingRuns = append(t.pendingRuns, pendingRun{intent, intent.Writes[i : i+1]})
 			continue
 		}
 		row := t.getOrCreateHistory(write.Key)
@@ -107,10 +107,10 @@ func (t *Table) CommitIntent(intent *Intent, order CommitOrder, preparedAt hlc.T
 // RemoveIntent undoes AddIntent, and returns the reads to resume.
 func (t *Table) RemoveIntent(intent *Intent) (waiters []func()) {
 	t.intents.remove(intent)
+	t.pendingRuns = slices.DeleteFunc(t.pendingRuns, func(run pendingRun) bool { return run.intent == intent })
 	for _, row := range intent.rows {
 		switch {
 		case row == nil:
-			t.pendingRuns = slices.DeleteFunc(t.pendingRuns, func(run pendingRun) bool { return run.intent == intent })
 			continue
 		case intent.IsGlobal:
 			row.removeGlobalIntent()

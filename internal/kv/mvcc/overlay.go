@@ -72,12 +72,6 @@ func (v overlayView) findHistory(key []byte) *history {
 	return v.table.findHistory(key)
 }
 
-// pendingRun is a run of an Intent.
-type pendingRun struct {
-	pendingWrite
-	span kv.Span
-}
-
 // findChunk returns the index of the chunk whose keys surround key, or -1 if key precedes them all.
 func (o *overlay) findChunk(key []byte) int {
 	starts := o.run.ChunkStarts

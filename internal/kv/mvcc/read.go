@@ -117,9 +117,7 @@ func (t *Table) inspectIndex(span kv.Span, probe *Probe) {
 		}
 	}
 	for _, run := range t.pendingRuns {
-		if run.span.Overlaps(span) {
-			probe.inspectPending(run.pendingWrite)
-		}
+		probe.inspectPending(pendingWrite{run.intent, run.getChangedColumns(span)})
 	}
 }
 

@@ -142,7 +142,7 @@ func (t *Table) FindNextChange(span kv.Span, columns kv.ColumnSet, after hlc.Tim
 		}
 	}
 	for _, run := range t.pendingRuns {
-		if !run.intent.IsGlobal && run.changed&columns != 0 && run.span.Overlaps(span) {
+		if !run.intent.IsGlobal && run.getChangedColumns(span)&columns != 0 {
 			next = min(next, run.intent.Timestamp)
 		}
 	}
