@@ -1,7 +1,7 @@
 package lock
 
-// maxFreeCount bounds what a freeList keeps after a burst.
-const maxFreeCount = 512
+// maxFreeCount bounds what a freeList keeps after a burst. It covers the batches of a backfill that share a log sync.
+const maxFreeCount = 8192
 
 // freeList keeps zero values for reuse, so that a lock without contention allocates nothing. The table's
 // mutex guards it, which makes it cheaper than a sync.Pool.

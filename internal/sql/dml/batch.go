@@ -238,6 +238,8 @@ func (b *batch) areIdentical(t types.Type, first, second types.Value) bool {
 		return false
 	}
 	switch first.Kind() {
+	case types.NullKind:
+		return true
 	case types.IntKind:
 		return first.Int() == second.Int()
 	case types.StringKind, types.PaddedStringKind, types.JSONBKind:
