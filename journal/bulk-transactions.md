@@ -61,6 +61,25 @@ Peak resident MiB of the three nodes of one region, with `--cache-size 256MiB`, 
 
 Most of it is retained log, which has fixed limits. What still grows is the first key of each chunk, up to the limit of a transaction.
 
+## Scattered keys
+
+An `INSERT` of 200,000 rows with UUID keys sometimes failed on a single node with `58R01`, after two larger ones. We suspected their background rewrite, and
+flushes that had just been slowed. Both were wrong: it was as slow on an empty node.
+
+A transaction locks rows until it becomes a bulk transaction, and then one span for each batch. With random keys each span covers nearly the whole index, so each visited all
+those row locks. The prepare repeated that for all spans in one hold of the group's mutex. One goroutine proposes for all groups of a node, so the global log stopped too:
+for 2.8 and 3.8 s in two loads on a shared machine.
+
+Now a span extends its owner's overlapping lock of the same mode, and only the rows of the extension are checked. Skipping only spans that are already covered would not
+help an index on `(status, id)`, where each span is a little wider than the last. Single profiles on four shared cores:
+
+| Version | Statement | In the lock table | The prepare |
+| --- | --- | --- | --- |
+| Before | 7.3 s | 4.2 s | 1.07 s |
+| After | 2.7 s | 0.05 s | 0.06 s |
+
+Any other long hold of one group's mutex would still delay the proposals of the node's other groups.
+
 ## Many small batches
 
 `workload scenario reprice-batches --rate 1500`, 200 batches of 1,000 rows, one run each on a shared machine with a load average near 90:

@@ -54,3 +54,12 @@ The run of 15 limited nodes, once before and once after:
 
 The price is the ramp: a backlog of a few megabytes takes about 3 s, however fast the link is. Catch-up inside a region is not paced.
 That this burst caused the stall on 300 nodes is an inference from these smaller runs.
+
+## Voters were the slowest
+
+The test of the global log failed in 1 of 36 runs: a voter had not caught up 25 s after the heal. A trace showed that it had been passing by luck. A read replica subscribes to two sources,
+and was usually current within 9 s. A voter dropped its subscriptions as soon as the leader reached it. It then had only the leader's appends, which are sent twice on the cluster's
+busiest link, so the surplus stayed small. After 19 s a voter still lagged by 19 to 37 s in each of 33 inspected runs.
+
+Now a voter that is over 150 entries behind a leader in another region also subscribes to one other replica, until the appends have caught up. Its state is then current early.
+It counts towards quorums no sooner than before. Our first attempt compared the closed timestamps in heartbeats and changed nothing, because the global group has those only in its entries.
