@@ -46,7 +46,7 @@ of its time; [docs](../docs/architecture.md) describes the present. Older entrie
 | [Failover of the global leader, and its load](global-failover.md) | Bringing a global election under 3 s |
 | [Replacing a leader that is slow, not dead](slow-leaders.md) | Comparing a node's latency with its neighbours' |
 | [Node-to-node transport](transport.md) | The cost of a call between nodes |
-| [Catch-up after a partition](catch-up.md) | Pacing a backlog by the delay of probes |
+| [Catch-up after a partition](catch-up.md) | Pacing a backlog by the delay of probes; restarts that needed a snapshot |
 | [What tolerating partial failures costs](fault-tolerance-cost.md) | CPU and commit latency, one mechanism at a time |
 | [Failed links and dead connections](relays.md) | Routing through a third node |
 | [Topology, ranges and balancing](placement.md) | Storing the topology, and when to spread rows and leaders |

@@ -63,3 +63,24 @@ busiest link, so the surplus stayed small. After 19 s a voter still lagged by 19
 
 Now a voter that is over 150 entries behind a leader in another region also subscribes to one other replica, until the appends have caught up. Its state is then current early.
 It counts towards quorums no sooner than before. Our first attempt compared the closed timestamps in heartbeats and changed nothing, because the global group has those only in its entries.
+
+## A restart that needed a snapshot
+
+Five regions of one node, with 4 million products, twice did not restart within 40 s after the global leader had been killed during repricings.
+We suspected that `pebble.Open` kept retrying its cancelled compactions, but it disables them while it waits. Three kills, each followed by a prompt restart,
+took 5 to 7 s. The failure needs the others to have flushed the entries that the killed node lacks. That node then fetched a snapshot of the global group,
+and answered `58R01` meanwhile. A second start began the snapshot anew. There were two causes:
+
+- Only the leader kept entries for an absent voter, and for one minute. After a start every voter is a follower, so all dropped them.
+  Now a global follower keeps them too while it knows no leader or cannot reach a voter, and the limit is 10 minutes. The limit of 128 MiB stays.
+- A snapshot had 2 MiB in flight, and nearly every such window waited for a lost packet. It now has 16 MiB. The pacing above still sets the rate.
+
+`regionsql sim start` after `sim stop`, with the default packet loss, on 16 shared cores; single runs:
+
+| Repricings of 2 million rows that node 1 missed | Before | After | Change that acts |
+| --- | --- | --- | --- |
+| Two, and 45 s more | Stopped after 40 s, with 120 MiB of the snapshot stored | 7 s, without a snapshot | Retention |
+| Five | Stopped after 101 s, with 337 MiB stored | 27 s | Window |
+
+Always keeping 128 MiB would cost each voter that memory and lengthen every replay; not built. A longer absence still costs time in proportion to the
+global tables. Removing that needs a node that serves while its global replica is incomplete. Replicas that do not vote get no longer retention either.

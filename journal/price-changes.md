@@ -93,7 +93,7 @@ Profiles and execution traces from separate machines showed four costs. Only the
 | One growth of the hash table of recent rows held the leader's mutex for 0.5 s, because each fresh page was read before it was written | Write it first: 204 to 233 ms became 24 to 30 in a small program with 2 million slots |
 | A gateway's sessions waited 4.8 s in 2 s for the global replica's mutex. Half of applying small commits is the index of announcements | That index has its own mutex, and the replica's is released meanwhile |
 | Half of a flush was the seeks for patched rows | Take them from the page cache, if it has them |
-| For minutes after a bulk load, each flush compares every row with every overlay: a quarter of a core | None |
+| For minutes after a bulk load, each flush compares every row with every overlay: a quarter of a core | Later, a binary search per overlay. `BenchmarkFlushBesideOverlays`: 270 to 295 ms became 11 to 14 (three alternating runs) |
 
 The mutex was already released inside an entry, and a checkpoint could be taken there. A replica that loaded it would have applied a commit record twice
 and stopped. We found that by reading, and no run showed it.
@@ -108,6 +108,28 @@ Four clusters ran side by side, each with one node and a driver on each of five 
 | The same on the other nodes | 5.2 to 6.0, and 1,110 on one | 1.4 to 5.4 |
 
 So **the leader's stalls under 2,000 batches remain, and were shorter before**. Their cause is not known: that node, also the batches' gateway, used 3 of its 8 cores.
+
+## The leader's mutex under 2,000 batches
+
+We attributed each wait for a latch in execution traces of the leader to the goroutine that ended it. Building an entry led: it created a history for each row of up to
+three commits in one hold. A commit of 256 sorted rows or more now adds one intent, whose writes readers search. Its histories are created when it is applied, 64 in each hold.
+
+`workload run reprice --batches 2000 --duration 22s`, five nodes on a shared machine (load average 45 to 70), one run and one trace of 6 s each. The two builds also differ in unrelated commits.
+
+| | Before: 16 cores, `--rate 300` | After: 12 cores, `--rate 200` |
+| --- | --- | --- |
+| Time with a parked waiter behind building an entry | 337 ms | 34 ms |
+| The same behind installing writes | 39 ms | 99 ms |
+| Slowest catalog read | 287 ms | 281 ms |
+| The driver's start delay, p99 | 12 ms | 14 ms |
+
+**No gain in latency is shown, and the goal of 75 ms stays missed.** That machine was too short of CPU to tell, and we did not find what made the earlier build faster.
+The traces show three more delays, all unchanged:
+
+- The leader builds no entry while it applies one, and after each 64 rows the applying goroutine yields. It then waited for a processor about as long as it ran.
+- A collection's mark phase lasts 150 to 250 ms.
+- While earlier bulk transactions are still being rewritten, each batch's locking scan applies their chunks under the exclusive mutex: 0.9 s in 4 s.
+  Catalog reads then took up to 0.5 to 1.8 s.
 
 ## The floor of a repricing
 
