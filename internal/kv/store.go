@@ -232,6 +232,8 @@ type ReadOptions struct {
 	// IsUntracked leaves an unlocked read out of the transaction's read set, so that it conflicts
 	// with nothing. The caller treats the rows as candidates, and reads those that it uses again.
 	IsUntracked bool
+	// SkipsOptionalLocks keeps a read from taking the locks that its statement has learned, or those of a retry.
+	SkipsOptionalLocks bool
 	// SeeStatementWrites includes the current statement's own writes, as constraint checks need.
 	SeeStatementWrites bool
 	// ReportsPartition returns a PartitionedError instead of waiting for a region that is unreachable.

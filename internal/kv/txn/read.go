@@ -151,7 +151,7 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 		batch.template = t.newReadTemplate(options)
 		route(batch)
 		for _, c := range batch.calls {
-			if !options.IsUntracked {
+			if !options.IsUntracked && !options.SkipsOptionalLocks {
 				t.addReadLocks(c)
 			}
 			isBatchScan := t.releaseBatchSlot != nil && c.Home == kv.GlobalHome && len(c.read.Cursors) > 0

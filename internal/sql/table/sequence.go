@@ -60,6 +60,17 @@ type Draw struct {
 	// Run, unless zero, identifies a series of reservations, each above the one before. So no two draws are equal
 	// in both fields, whatever setval, RESTART or CYCLE do (S23).
 	Run int64
+	// stateID is that of the sequence, and generation that of the block.
+	stateID, generation int64
+}
+
+// isRevoked reports whether txn sees a setval that followed the reservation of d.
+func (d Draw) isRevoked(ctx context.Context, txn kv.Txn) (bool, error) {
+	key := getGenerationKey(&schema.Sequence{StateID: d.stateID})
+	rows := make([]kv.Row, 1)
+	err := txn.Get(ctx, [][]byte{key}, kv.ReadOptions{Columns: kv.AllColumns, IsUntracked: true}, rows)
+	generation, _ := rows[0].GetInt(generationColumn)
+	return generation > d.generation, err
 }
 
 type sequenceCache struct {
@@ -229,7 +240,7 @@ func (s *Sequences) takeValue(relation *schema.Table, generation int64) (Draw, *
 	if len(cache.blocks) == 1 && current.count == cache.blockSize/2 && current.count > 0 {
 		s.startFetchLocked(relation, cache)
 	}
-	return Draw{value, current.run}, nil
+	return Draw{value, current.run, key.stateID, current.generation}, nil
 }
 
 func (s *Sequences) startFetchLocked(relation *schema.Table, cache *sequenceCache) *blockFetch {

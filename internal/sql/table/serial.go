@@ -85,6 +85,8 @@ func (r *SerialRecord) getRow(
 ) (kv.Row, error) {
 	rows := make([]kv.Row, 1)
 	options.Columns, options.SeeStatementWrites = kv.AllColumns, true
+	// Every insert reads these global rows, so a lock on one would make all of them global, and run them in turn.
+	options.SkipsOptionalLocks = true
 	err := txn.Get(ctx, [][]byte{r.getKey(run, bucket)}, options, rows)
 	return rows[0], err
 }
@@ -180,9 +182,14 @@ func (r *SerialRecord) needsRun(draw Draw) bool { return draw.Run != r.run && dr
 // startRun writes a record for the run of draw. Stored keys that the run has yet to reach get markers, so a few
 // outliers do not raise the floor above all its values.
 func (r *SerialRecord) startRun(ctx context.Context, txn kv.Txn, draw Draw) error {
+	// A draw from before a setval stays foreign. Otherwise two runs would replace each other's record in turn, and
+	// each replacement would fail all concurrent inserts.
+	isRevoked, err := draw.isRevoked(ctx, txn)
+	if err != nil || isRevoked {
+		return err
+	}
 	r.run, r.hasBucket = draw.Run, false
 	var outliers []int64
-	var err error
 	if outliers, r.floor, err = r.readHighestKeys(ctx, txn, draw.Value); err != nil {
 		return err
 	}
