@@ -67,6 +67,17 @@ The other two changes were removed. The executor was not measured without both.
 batches instead of 64 gained nothing. About 2 s are the leader's locks, intents and versions for each entry, under one mutex. Only ingesting sorted entries below the
 writers' changes would remove that, and it is not built.
 
+A later profile charged about 1.35 s of a build to that mutex, and 1 s to building entries, which is paced to one core. Two small changes followed. The figures are
+CPU seconds per build, in two profiles each on four overloaded cores:
+
+| Change | Step | Before | After |
+| --- | --- | --- | --- |
+| The lock table keeps 8,192 free locks instead of 512 | Locking the entries | 0.90, 0.72 | 0.59, 0.60 |
+| Two NULLs are compared without encoding them | Finding the changed columns | 0.14, 0.14 | 0.06, 0.09 |
+
+**No gain in elapsed time is shown**: the same binary took 3.9 to 7.0 s there. Building entries on two cores, and 8 or 12 concurrent batches, were within that noise too, and were not kept.
+Beside PostgreSQL's parallel build the ratios were then 7.4, 7.4 and 12.5, and with fewer competing threads 6.3, 7.2 and 7.0.
+
 ## Cost to the shop
 
 Server CPU per checkout in ms, at 1,000 checkouts a second in a new cluster's first minute, on three nodes of one eight-core machine, alternating:
