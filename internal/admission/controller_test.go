@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -138,6 +139,18 @@ func TestSaturatedNodeRefusesQuicklyAfterIntermittentBacklogs(t *testing.T) {
 		reads = n.offerLoad(1, burst)()[Read]
 		if reads.refusedCount > 0 || reads.maxWait <= sustainedTimeout {
 			t.Errorf("a burst after an idle time: %+v, expected waits over %v and no refusal", reads, sustainedTimeout)
+		}
+	})
+}
+
+func TestWaitEndsWithItsContext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := NewController()
+		controller.isOverloaded.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		if err := controller.Wait(ctx, Read); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("Wait returned %v, expected %v", err, context.DeadlineExceeded)
 		}
 	})
 }
