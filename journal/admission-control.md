@@ -92,3 +92,35 @@ The driver's own start delay had a p99 of 20 to 130 ms, so these figures are rou
 | That, with a first timeout of 150 ms instead of 400 and four refusals per admission | 541, 436. Not kept: it would refuse the backlog of a failover |
 
 The late refusals had waited about 360 ms in the server. The rest was the driver's pool and the lateness of a session's earlier steps.
+
+## The timeout oscillated
+
+Three later runs had p99s of 122, 686 and 774 ms. We had blamed the driver's lack of CPU, but the misses remained with cores of its own. A temporary build
+logged each pass, and divided each refusal's time. Means in ms for the slowest 2% of refusals, with 15 nodes on 6 cores of a shared machine:
+
+| Build, `--rate` | Session's earlier steps | Pool | Admission | Rest of the request | p99 of the slowest cause |
+| --- | --- | --- | --- | --- | --- |
+| Before, 1,020, three runs | 387, 160, 168 | 18, 30, 9 | 244, 357, 339 | 63, 53, 25 | 821, 613, 583 |
+| After, 1,020, beside the third | 145 | 11 | 140 | 53 | 363 |
+| Before, 1,200, with a start delay of 313 | 437 | 5 | 168 | 65 | 678 |
+| After, beside it, with a start delay of 102 | 351 | 2 | 153 | 53 | 615 |
+| After, 1,100, with a start delay of 0.7 | 342 | 6 | 176 | 35 | 676 |
+
+Near saturation about half of the passes leave no waiter over, and each of those reduced the backlog time. So a node that had been saturated for
+seconds still used the 400 ms timeout. The backlog time now falls only while the probe finds no queue. The goodput was unchanged: 1,878 against 1,893.
+The price is that a node that stays saturated refuses part of a burst after 50 ms, where it might have served it late.
+
+**Still missed on 6 cores.** What remains is mostly the lateness of a session's admitted steps. A node there has 0.4 cores but the quota of three processors,
+and passes took up to 190 ms. A quota that follows the duration of a pass was not tried. On 12 cores the p99 was 141 to 211 ms.
+
+## Goodput in one region
+
+Five regions saturate at nearly twice the rate that the scenario assumes, and so refuse little. One region saturates just above it, and refuses about nine operations
+for every ten that it serves. Its goodput of operations was 74 to 89%, and 70 to 86% beside a second cluster. These variants each ran beside the
+unchanged build, on 6 cores each. None was kept.
+
+| Variant | Operations a second | p99 of failures, ms |
+| --- | --- | --- |
+| Watch the context at once, which saves each waiter a timer and a wake-up; four pairs | -1 to +3% | 337 to 444, against 337 to 373 |
+| Two refusals for three admissions; one pair | +4% | 425 against 342 |
+| 64 admissions per processor and pass; two pairs | +6%, +6% | 354 against 329; 366 against 249 |

@@ -73,3 +73,12 @@ did not confirm that. None of these was repeated across separate machines.
 With the loss counters, `--rate 800 --duration 20s` again met each of the three network scenarios in 1 of 3 runs, all on the one machine whose driver
 had a start delay of 1 ms at p99 instead of 3 to 8. Nine runs in a row on 8 cores of a busy machine (3 to 12 ms) met one. They shared a cluster,
 which may also have met a limit: a slow leader hands over to no voter that is still held down after an earlier fault.
+
+## With cores for the driver
+
+`--products 20000 --rate 1000`, with a new cluster for each run, on a shared 32-core machine. [The manual](../docs/performance.md#faults) has the
+runs with little other work on their cores. A leader under delay or loss handed over in both runs whose logs we read.
+`slow-leader-delay` missed twice. Once the regions without a fault had a product page p99 of 5.0 to 5.2 ms too. Once 7 of 627 checkouts were late, for a cause that we did not find.
+
+While other work shared the cores, with a start delay of 2 to 940 ms at p99, `slow-leader-delay`, `slow-leader-loss` (at `--rate 800`) and `kill-regional-leader` each
+missed their one run, `isolate-primary` both, and `isolate-region` three of four.
