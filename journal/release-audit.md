@@ -1,7 +1,71 @@
 # Release audit
 
 Each auditor was a model that did not write the code. It checked the promises of the README and of `docs/` on 15 processes from
-`regionsql sim start`, with its own client and checker. Those share no code with `internal/tools/workload`. Only the third's are in the repository.
+`regionsql sim start`, with its own client and checker. Those share no code with `internal/tools/workload`. Only the third's, which the fourth extended, are in the repository.
+
+## Fourth audit
+
+No run found a wrong answer or lost data. **The audit fails**: inserts of serial keys can stall for over 40 s while `setval` runs every few seconds.
+
+### Runs
+
+All 15 nodes and the clients had 8 cores of a machine whose load average was 30 to 70. Builds and other clusters often shared those cores.
+
+| Code | Arguments | Committed, reads included | Unknown outcomes | Result |
+| --- | --- | --- | --- | --- |
+| `1533d57` without the timeout's extension | Cuts over TLS (‡ below), with the third audit's client and checker | 115,624 | 504 | Passed |
+| The same | `-faults kill-leader` | 13,453 | 34 | Passed |
+| `302ecb3` | Seed 1 | 167,328 | 344 | **127 transactions over 40 s** |
+| `2098fb1` | Seed 1 | 172,758 | 430 | **26 over 40 s** |
+
+No check, bound or workload was changed after a failing run.
+
+### New promises
+
+The [third audit's promises](#promises) are still checked. The new transactions are 4 of 22 kinds of write, and 45 more clients.
+
+| Promise | Check | Result |
+| --- | --- | --- |
+| Serial keys are unique against explicit values and `setval` | Both land within 8 of the latest draw. Each key is stored once, and `23505` needs a stored one | Held, but **stalls** |
+| A `region_from` child is in its parent's region, and moves with it | Lookups by the foreign key are fresh and serializable while parents move; no child ends elsewhere | Held |
+| A key that generates its region is unique | One insert of each key, in that region, and none across a cut | Held |
+| Combined decrements answer as if successive | 45 clients send one statement at once, until 40 units are sold out | Held |
+| No `53400` for decrements, single statements, pipelines or blocks that only read | Only 7 listed kinds of block may get it | Held |
+| A healed cut stalls no other region | The probes, for 4 s after the heal | Held for cuts of 9 s |
+| `unavailable_timeout` has two exceptions, not three | Unchanged; see [global-failover.md](global-failover.md#late-refusals-and-long-stalls-over-tls) | Held |
+
+As a control, a server was built that marks no explicit key and applies a combined update once. The checker reported both on 15 nodes. With one node
+per region it reported only the first, probably because too few updates were combined.
+
+Not checked: adding, dropping and recovering regions; the loss of a majority of regions; `--exclude-region`; an upsert by a unique key during a cut; waits among
+schema changes; a full disk; statistics; that serial inserts stay local under faults; and all that the third audit left out.
+
+### Stalls after `setval`
+
+The clients call `setval` up to about once in 2 s, and each call makes the next insert replace the table's serial record (S23).
+
+| Build, with `-faults loss -rounds 5` | Transactions over 40 s | Commits of serial keys |
+| --- | --- | --- |
+| `302ecb3` | 58 | 85 |
+| Reads of the record take no learned or retry lock. Before, all inserts learned to lock that global row exclusively (`TestInsertLearnsNoLockOnTheSerialRecord`) | 7 | 100 |
+| A retried draw of an ended run does not replace the record again (`TestDrawFromBeforeSetvalStartsNoRun`) | 0 | 225 |
+| Both, `2098fb1` | 0 | 282 |
+
+The third row compared the run with the sequence's state. The final code compares generations, so that an older snapshot does not take a new run for ended.
+A test of 40 clients in virtual time, without explicit keys or blocks, did not reproduce the stall, and was dropped.
+
+**Open.** Seed 1 still stalled the table three times, during 5% loss, after a heal and with a lossy leader. Each stall ended about when a client abandoned an `INSERT` that had
+not returned for 40 s. Other tables were not affected. The unconfirmed suspect is `MaybeStartRun`: every concurrent insert runs its own second transaction, with up to
+100 attempts, and no deadlock detector knows that its caller waits for it.
+
+### Documents
+
+`demo --keep`, the SQL of the README and the tutorial, `local_only`, `region list` and `node status` worked. The demo passed its checks, missed its latency objective beside
+another cluster, and said that the machine lacked CPU time. These were corrected:
+
+- Pasted at once, the README's bounded-stale read returns no row.
+- The tutorial omitted that a table's first insert needs every region.
+- The changelog lacked two upgrade steps. It also promised `23505` to all blocks that race for a unique key, but 5 of 1,313 got `40P01` in the first run.
 
 ## Third audit
 
