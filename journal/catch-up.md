@@ -85,3 +85,4 @@ and answered `58R01` meanwhile. A second start began the snapshot anew. There we
 
 Always keeping 128 MiB would cost each voter that memory and lengthen every replay; not built. A longer absence still costs time in proportion to the
 global tables. Removing that needs a node that serves while its global replica is incomplete. Replicas that do not vote get no longer retention either.
+With pacing, [the same cut on 300 nodes](separate-machines.md#300-nodes-with-paced-catch-up) stalled another region for 1.3 s.

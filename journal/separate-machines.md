@@ -265,8 +265,98 @@ query and the decrement waited for seconds, and some failed with `40P01` or `534
 We attribute it to [learned locks](../docs/contention.md#learned-locks). The cart query reads `stock.warehouse_id`. If that read failed two
 transactions, the later decrement of `available` counted as a change of a row that it had read, so the query learned to lock exclusively. Every
 wait for such a lock then counted as evidence that it was needed. A hold on other columns now neither teaches nor renews an exclusive lock.
-Two tests in `internal/kv/txn/learning_columns_test.go` fail without that change. **It has not run on separate machines**, and that the range
+Two tests in `internal/kv/txn/learning_columns_test.go` fail without that change. The next section has the run with it. That the range
 moves caused the first failures is a guess from their timing.
+
+## The peak for 10 minutes: no collapse, but 2% of operations failed
+
+Commit 21de26b, 4 million products, `--insecure --cache-size 6GiB`, `GOMAXPROCS=5`. The layout was that of the first peak, on machines of 7 cores
+(6 in sa-east; 309 in all, against 327). Clocks were slewed towards one machine's every 15 s. The load took 163 s, and the warm-up began 150 s after it.
+
+```sh
+regionsql workload init shop --cluster cluster.json --products 4000000
+regionsql workload run shop --cluster cluster.json --rate 25000 --duration 600s --warmup 20s \
+  --region REGION --shard-count N --shard-index I --start-at TIME    # then --rate 2500 --duration 30s --warmup 5s
+regionsql workload check shop --cluster cluster.json --log-dir all-logs
+```
+
+| Measure | Goal | Result | First peak |
+| --- | --- | --- | --- |
+| Committed and sold out a second | 25,000 | **24,245** and 236; 23,924 to 24,750 committed by minute | 24,737 and 249 |
+| Server cores | 60 | **105** (4.3 ms per checkout); tunnels 21, drivers 32, stolen 12 | 111 |
+| Failed operations | None | **2.0%** of 194 million, and 2.1% of checkouts. 11 drivers had none | 0.05% |
+| Answers | All correct | None wrong. All 15,085,576 acknowledged orders of both runs were stored, and the stock added up | The same |
+| Largest process | | 8.0 GiB | 3.7 GiB |
+
+| p50 / p99 of the median driver, ms | Peak | A tenth of the load, on 37 cores | Ratio; the goal is 2 |
+| --- | --- | --- | --- |
+| Local checkout | 106 / 248 | 44 / 87 | **2.4 / 2.9** |
+| Cross-region checkout | 631 / 809 | 513 / 588 | 1.2 / 1.4 |
+| Add to cart | 28 / 78 | 9.0 / 22 | **3.1 / 3.6** |
+| Product page | 13 / 168 | 4.1 / 17 | **3.2 / 9.8** |
+| Category page | 2.4 / 102 | 0.7 / 2.6 | **3.4 / 39** |
+
+Ranges moved under load as before the collapse, and no region collapsed. One sample of `pg_locks` showed no waiter.
+
+Nearly all failures were `53000`, and nine drivers had 89% of them. Their servers ran on about 3 of their 5 processors. On three such machines the
+server's threads waited a further 2 s a second in the kernel's run queue, although a quarter of the machine was idle. Placement's formula makes such a node
+about 65% busy, which is its threshold, and its neighbours 45 to 60%. So it made only two changes from the 70th to the 300th second, while those nodes went on refusing.
+We did not establish why the first peak refused so much less; its machines differed too.
+
+| Guess | Trial | Result |
+| --- | --- | --- |
+| `SCHED_BATCH` makes the threads wait | `chrt` alternated the policy every 3 s on four nodes, for 25 s of the run above | Wrong: the same wait, and refusals under both |
+| Placement would balance further if that wait counted as busy time | Six other machines as one region, 200,000 products, 6,000 a second for 120 s | 256,000 failures before and 273,000 after. Not kept. This is one pair; a mistake in our script spoiled two more |
+
+In the merged profiles of all nodes, system calls take 19%, folding 8%, applying 7% and spinning on latches 4%.
+While the catalog loaded, nodes again missed heartbeats, and the global group changed leaders twice.
+
+## 300 nodes with paced catch-up
+
+Commit 6ea0863, laid out as [before](#300-nodes) on 150 machines of 4 to 7 cores (870 in all), with 400,000 products and as many orders.
+Each region had about 20 leading nodes 50 s after the load. Then 3,600 connections made each of the 2 million stock rows a range, in 32 s. So the mean node voted
+for 20,000 ranges. We have no count by node: a query of `regionsql.ranges` had not finished after 35 s.
+
+```sh
+regionsql workload run shop --cluster cluster.json --rate 25000 --duration 150s --warmup 20s --pool-timeout 1s \
+  --region REGION --shard-count 30 --shard-index I --start-at TIME
+regionsql workload run history --cluster cluster.json --clients 6 --duration 112s    # from 37 s, through 8 nodes of each region
+```
+
+| Period | Committed a second | Failed operations | Server cores |
+| --- | --- | --- | --- |
+| Before the faults | 24,766 to 25,088 | None | 204 |
+| Global leader killed at 55 s, and restarted at 73 s | At least 24,600 | 228, all by the driver on its machine | 203 |
+| eu-west cut off from 96 to 116 s | About 17,900, none of them in eu-west | 61,000 elsewhere | **Up to 302** |
+| The 10 s around and after the heal | 17,860, then 24,179 | 20,000 elsewhere, against 412,000 before | **336** |
+| Afterwards | 24,526 to 24,815 | None | 213 |
+
+No answer was wrong, the history passed, and `check shop` found all 4,049,151 acknowledged orders. Outside eu-west, 76,516 failures were `58R01`.
+No local checkout failed in us-west or ap-northeast. The machines of sa-east, the smallest, saturated: they refused 2,499 operations, and 343 local checkouts failed.
+
+- A successor to the global leader was elected after 0.5 s, and every region had committed a global write 2.4 s after the kill.
+- At the heal, the longest interval without a committed probe was **1.3 s** in sa-east, against 6.9 s, and under 1 s in the other three regions. Global writes, which
+  pause for 0.5 s after each commit, were at most 2.2 s apart. The 15 s from the heal had 10 elections, the same rate as before the faults. eu-west committed again 7 s after it.
+
+For the comparison, 15 further machines of the same sizes ran two clusters of 15 nodes, each at 1,250 checkouts a second with 20,000 products. First 50 s:
+
+| | 15 nodes | 300 nodes |
+| --- | --- | --- |
+| Server CPU per checkout | 6.6 ms | 8.2 ms: **81% of the efficiency** |
+| Tunnel CPU per checkout | 2.8 ms | 3.6 ms |
+| Packets per checkout | 32 | 69 |
+| Local checkout p50 of the median driver, whole run | 40 ms | 148 ms |
+
+The margin over the goal of 80% is smaller than the differences between machines. The global leader, which also had clients, used 0.98 of a core, against a mean of 0.68
+and a maximum of 1.3. It sent 3.3 MB/s in 10,400 writes.
+
+### A cut costs the other regions CPU
+
+Their servers went from 159 to 274 cores during the cut. The same cut without load cost about 7 cores. We attribute the difference to [pins](../docs/implementation.md#versions).
+About 1,250 statements a second each waited 5 s for eu-west, so some 5,000 were old enough to pin their timestamps. Every replica takes a storage snapshot and ends a flush step
+at every pin. In one machine's profile at the heal, `mvcc.Table.Flush` took 40%, against 7% at the peak of 45 nodes. We did not count the pins.
+
+This is not fixed. Statements could fail sooner once a region is known to be unreachable, or nearby timestamps could share a pin.
 
 ## Simulation and stress
 
