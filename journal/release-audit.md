@@ -17,6 +17,7 @@ All 15 nodes and the clients had 8 cores of a machine whose load average was 30 
 | The same | `-faults kill-leader` | 13,453 | 34 | Passed |
 | `302ecb3` | Seed 1 | 167,328 | 344 | **127 transactions over 40 s** |
 | `2098fb1` | Seed 1 | 172,758 | 430 | **26 over 40 s** |
+| `2098fb1` | Cuts over TLS ‡ | 104,332 | 527 | **61 over 40 s**; no late refusal |
 
 No check, bound or workload was changed after a failing run.
 
@@ -56,7 +57,7 @@ A test of 40 clients in virtual time, without explicit keys or blocks, did not r
 
 **Open.** Seed 1 still stalled the table three times, during 5% loss, after a heal and with a lossy leader. Each stall ended about when a client abandoned an `INSERT` that had
 not returned for 40 s. Other tables were not affected. The unconfirmed suspect is `MaybeStartRun`: every concurrent insert runs its own second transaction, with up to
-100 attempts, and no deadlock detector knows that its caller waits for it.
+100 attempts, and no deadlock detector knows that its caller waits for it. But a timeout of 4 s for all those attempts did not end the stalls, and was dropped.
 
 ### Documents
 
