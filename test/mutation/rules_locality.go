@@ -23,7 +23,7 @@ var localityMutations = []mutation{
 	{"recovery", "TestSerialKeysAreLocalAgainAfterARecovery", "sql/table/sequence.go",
 		"startGeneration(ctx, txn, sequence, lastValue,", "WriteSequenceState(txn, sequence, lastValue,"},
 	{"server", "TestS23ConcurrentExplicitKey", "sql/table/serial.go",
-		"kv.ReadOptions{SeeStatementWrites: true}", "kv.ReadOptions{SeeStatementWrites: true, IsUntracked: true}"},
+		"kv.ReadOptions{SeeStatementWrites: true,", "kv.ReadOptions{SeeStatementWrites: true, IsUntracked: true,"},
 	{"tools/faults", "TestHealthyClusterWithRandomSQL", "sql/table/serial.go", "if !r.covers(key) {", "if true {"},
 	{"tools/faults", "TestHealthyClusterWithRandomSQL", "sql/dml/action.go",
 		"parentKeyChanged, parentMoved}", "parentKeyChanged}"},

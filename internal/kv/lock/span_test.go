@@ -70,3 +70,31 @@ func TestS16PrecedingSpanLockImpliesNoOtherLock(t *testing.T) {
 		})
 	}
 }
+
+func TestInsertsOfAscendingKeysDoNotStarveASpanLock(t *testing.T) {
+	var table Table
+	span, shared := kv.Span{Start: []byte("a"), End: []byte("z")}, Mode{Shared: kv.AllColumns}
+	newOwner := func(number int) *Owner { return table.GetOrCreateOwner(protocol.TxnID{Gateway: kv.NodeID(number)}, 0) }
+	tryInsert := func(owner *Owner, key string) bool {
+		return table.Acquire(owner, kv.Span{Start: []byte(key)}, Mode{IsExclusive: true, Changed: kv.AllColumns}) == nil
+	}
+	scanner, first, second, third := newOwner(1), newOwner(2), newOwner(3), newOwner(4)
+	tryInsert(first, "b")
+	if table.Acquire(scanner, span, shared) == nil {
+		t.Fatal("the span lock did not wait for the first insert")
+	}
+	if !tryInsert(first, "c") || !tryInsert(second, "d") {
+		t.Fatal("an insert above the awaited key had to wait for the first wait of the span lock")
+	}
+	table.Release(first, protocol.OK)
+	if table.Acquire(scanner, span, shared) == nil {
+		t.Fatal("the span lock did not wait for the second insert")
+	}
+	if tryInsert(third, "e") {
+		t.Error("a third insert passed the span lock")
+	}
+	table.Release(second, protocol.OK)
+	if table.Acquire(scanner, span, shared) != nil {
+		t.Error("the span lock still waits")
+	}
+}

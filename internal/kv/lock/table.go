@@ -248,12 +248,30 @@ func (t *Table) Acquire(owner *Owner, span kv.Span, mode Mode) *Conflict {
 	for _, part := range t.spans.getUncheckedParts(owner, span, mode) {
 		conflict = t.findFirstRowConflict(owner, part, mode)
 		if conflict != nil {
+			t.maybeGrantSuffix(owner, span, mode)
 			span.End = conflict.queue.row.key
 			break
 		}
 	}
 	t.grantSpan(owner, span, mode)
 	return conflict
+}
+
+// maybeGrantSuffix locks the part of span after its last conflicting row, if owner already has a part of span and
+// must wait again. Otherwise inserts of ascending keys could stay ahead of it for ever. A first wait leaves the
+// suffix free, so that the awaited transaction can lock higher keys without a deadlock.
+func (t *Table) maybeGrantSuffix(owner *Owner, span kv.Span, mode Mode) {
+	if t.spans.findOwnLock(owner, span, mode) == nil {
+		return
+	}
+	var lastKey []byte
+	for row := range t.listRows(span) {
+		if t.findConflictOnRow(owner, row, row.findHold(owner), mode) != nil {
+			lastKey = row.key
+		}
+	}
+	invariant.Assert(lastKey != nil, "the span has a conflicting row")
+	t.grantSpan(owner, kv.Span{Start: slices.Concat(lastKey, []byte{0}), End: span.End}, mode)
 }
 
 // findFirstRowConflict is findConflictOnRow for the rows of span, which is no point.

@@ -213,7 +213,7 @@ func (r *SerialRecord) readHighestKeys(
 	}
 	bound = math.MinInt64
 	for len(scans) > 0 {
-		if err := txn.Scan(ctx, scans, kv.ReadOptions{SeeStatementWrites: true}); err != nil {
+		if err := txn.Scan(ctx, scans, kv.ReadOptions{SeeStatementWrites: true, SkipsOptionalLocks: true}); err != nil {
 			return nil, 0, err
 		}
 		for _, scan := range scans {
