@@ -7,6 +7,8 @@ var replicaMutations = []mutation{
 	{"kv/txn", "TestS5ReadSeesCommitAboveItsClock", "kv/mvcc/read.go", "inspected.preparedAt <= p.ObservedTimestamp", "false"},
 	{"kv/mvcc", "TestS5VersionIsUncertainIfPreparedByTheObservedTimestamp", "kv/mvcc/read.go",
 		"inspected.preparedAt <=", "inspected.timestamp <="},
+	{"kv/lock", "TestScripts", "kv/lock/queue.go",
+		"waiter.awaitsEscrow = false", "waiter.awaitsEscrow = waiter.awaitsEscrow && !t.isHeldAgainst(waiter)"},
 	{"kv/lock", "TestInsertsOfAscendingKeysDoNotStarveASpanLock", "kv/lock/table.go",
 		"t.maybeGrantSuffix(owner, span, mode)", ""},
 	{"kv/txn", "TestS7ChangedReadsAbort", "kv/replica/validate.go", "change <= through", "change == 0"},

@@ -238,6 +238,8 @@ func (t *Table) resumeQueue(q *queue, now hlc.Timestamp, yield func(Continuation
 			continue
 		}
 		if t.mustKeepWaiting(waiter) {
+			// No outcome of a hold would end this wait, and listEdges must report what would.
+			waiter.awaitsEscrow = false
 			q.insert(waiter)
 			t.reviewWaiter(waiter, now)
 			continue
@@ -254,11 +256,7 @@ func (t *Table) resumeQueue(q *queue, now hlc.Timestamp, yield func(Continuation
 
 // mustKeepWaiting spares resumeQueue the tries that cannot succeed.
 func (t *Table) mustKeepWaiting(waiter *Waiter) bool {
-	if t.isHeldAgainst(waiter) {
-		waiter.awaitsEscrow = false
-		return true
-	}
-	return t.findPredecessor(waiter.queue, &waiter.request) != nil
+	return t.isHeldAgainst(waiter) || t.findPredecessor(waiter.queue, &waiter.request) != nil
 }
 
 // isHeldAgainst reports whether a lock of another owner conflicts with waiter.
