@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"sync"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"regionsql/internal/tools/workload/client"
 )
@@ -45,13 +45,13 @@ func runTasks(ctx context.Context, target *client.Target, tasks []task, progress
 	group, ctx := errgroup.WithContext(ctx)
 	for region, queue := range queues {
 		close(queue)
-		var exclusion sync.RWMutex
+		exclusion := newTaskExclusion()
 		for i := range min(len(queue), max(minRegionSessionCount, taskSessionCount/len(queues))) {
 			group.Go(func() error {
 				session := target.NewSession(region, i)
 				defer session.Close()
 				for next := range queue {
-					if err := session.Retry(ctx, serializeAfterConflict(next.run, &exclusion)); err != nil {
+					if err := session.Retry(ctx, serializeAfterConflict(ctx, next.run, exclusion)); err != nil {
 						return fmt.Errorf("region %s: %w", region, err)
 					}
 					_ = bar.Add(1) // Progress output is best effort.
@@ -63,16 +63,23 @@ func runTasks(ctx context.Context, target *client.Target, tasks []task, progress
 	return group.Wait()
 }
 
+// newTaskExclusion returns a semaphore with a unit for each session. A wait for a mutex would stop virtual time.
+func newTaskExclusion() *semaphore.Weighted { return semaphore.NewWeighted(taskSessionCount) }
+
 // serializeAfterConflict makes the retries of work after a conflict run alone among the users of exclusion.
 // Large transactions could otherwise abort one another indefinitely.
-func serializeAfterConflict(work func(*client.Conn) error, exclusion *sync.RWMutex) func(*client.Conn) error {
-	locker := exclusion.RLocker()
+func serializeAfterConflict(
+	ctx context.Context, work func(*client.Conn) error, exclusion *semaphore.Weighted,
+) func(*client.Conn) error {
+	weight := int64(1)
 	return func(conn *client.Conn) error {
-		locker.Lock()
+		if err := exclusion.Acquire(ctx, weight); err != nil {
+			return err
+		}
 		err := work(conn)
-		locker.Unlock()
+		exclusion.Release(weight)
 		if client.ClassifyError(err) == client.Conflict {
-			locker = exclusion
+			weight = taskSessionCount
 		}
 		return err
 	}

@@ -2,7 +2,6 @@ package shop
 
 import (
 	"slices"
-	"sync"
 	"testing"
 
 	"github.com/jackc/pgerrcode"
@@ -12,17 +11,17 @@ import (
 )
 
 func TestTaskRunsAloneOnlyAfterAConflict(t *testing.T) {
-	var exclusion sync.RWMutex
+	exclusion := newTaskExclusion()
 	var ranAlone []bool
 	results := []error{client.ErrConnectionLost, &pgconn.PgError{Code: pgerrcode.DeadlockDetected}, nil}
-	work := serializeAfterConflict(func(*client.Conn) error {
-		isShared := exclusion.TryRLock()
+	work := serializeAfterConflict(t.Context(), func(*client.Conn) error {
+		isShared := exclusion.TryAcquire(1)
 		if isShared {
-			exclusion.RUnlock()
+			exclusion.Release(1)
 		}
 		ranAlone = append(ranAlone, !isShared)
 		return results[len(ranAlone)-1]
-	}, &exclusion)
+	}, exclusion)
 	for _, expected := range results {
 		if err := work(nil); err != expected {
 			t.Errorf("the attempt returned %v, expected %v", err, expected)
