@@ -24,6 +24,7 @@ of its time; [docs](../docs/architecture.md) describes the present. Older entrie
 | --- | --- |
 | [Exclusive locks on hot rows](hot-row-locks.md) | Two designs of the lock queue, and the gain of each rule |
 | [The order of lock queues, and one budget for a group](lock-queue-order.md) | What ordinary checkouts waited for; ranks; races for a unique key |
+| [Three waits without end](lock-liveness.md) | A starved span lock, a hidden deadlock and a spinning victim |
 | [Learned locks that harm no other transaction](optional-locks.md) | Four feedback loops, and blocks that only read |
 | [Escrow for the updates that applications write](wider-escrow.md) | Holds with assignments, `CHECK`, partial indexes and `RETURNING` |
 | [Escrow for joins and key lists](escrow-for-joins.md) | Holds for a checkout in one statement |

@@ -106,7 +106,7 @@ func TestRepeatedDeadlockVictimBacksOff(t *testing.T) {
 		const lock = "SELECT FROM accounts WHERE id = $1 AND name = '' FOR UPDATE"
 		servertest.Execute(t, winner, "BEGIN")
 		servertest.Execute(t, winner, lock, 10)
-		for i, expected := range []time.Duration{0, time.Millisecond, 2 * time.Millisecond} {
+		for i, expected := range []time.Duration{time.Millisecond, 2 * time.Millisecond, 4 * time.Millisecond} {
 			servertest.Execute(t, victim, "BEGIN")
 			servertest.Execute(t, victim, lock, 11+i)
 			var waiting sync.WaitGroup

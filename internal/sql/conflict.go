@@ -16,21 +16,19 @@ import (
 // maxDeadlockDoublings limits the delay of a repeated victim to 128 ms, a fraction of a cross-region commit.
 const maxDeadlockDoublings = 7
 
-// maybeDelayDeadlockVictim backs off before it lets the client see a second deadlock in a row. A leader
-// detects one at once, so immediate retries could otherwise spin for as long as the winner waits for others.
+// maybeDelayDeadlockVictim backs off before it lets the client see a deadlock. A leader detects one at once, so
+// immediate retries could otherwise spin for as long as the winner waits for others. The first deadlock is delayed
+// too, because a client may commit another transaction, or change its connection, between retries.
 func (s *Session) maybeDelayDeadlockVictim(err error) {
 	if pgerror.GetCode(err) != pgerrcode.DeadlockDetected {
 		return
 	}
 	s.deadlockCount++
-	if s.deadlockCount == 1 {
-		return
-	}
 	if len(s.transaction.savepoints) == 0 {
 		s.discardTxn()
 	}
 	// A cancellation only ends the delay: the client still gets err.
-	_ = ctxtime.Sleep(s.execution.Ctx, time.Millisecond<<min(s.deadlockCount-2, maxDeadlockDoublings))
+	_ = ctxtime.Sleep(s.execution.Ctx, time.Millisecond<<min(s.deadlockCount-1, maxDeadlockDoublings))
 }
 
 // describeConflict adds the table and the key to an error that a contended row caused, if the role may read them.
