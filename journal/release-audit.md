@@ -5,7 +5,8 @@ Each auditor was a model that did not write the code. It checked the promises of
 
 ## Fourth audit
 
-No run found a wrong answer or lost data. **The audit fails**: inserts of serial keys can stall for over 40 s while `setval` runs every few seconds.
+No run found a wrong answer or lost data. **The audit failed**: inserts of serial keys could stall for over 40 s while `setval` ran every few seconds.
+[lock-liveness.md](lock-liveness.md) has the cause, the fix and the later runs.
 
 ### Runs
 
