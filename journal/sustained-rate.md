@@ -10,7 +10,7 @@ every 30 s. So a reported rate must hold for 60 s. Below, four rates were ruled 
 
 ## Method
 
-An otherwise idle 32-core virtual machine, a different one for each series. **Two clusters ran at once**, on disjoint cores and one disk.
+An otherwise idle 32-core virtual machine, a different one for each series. **In the first two, two clusters ran at once**, on disjoint cores and one disk.
 0.2.0 (a587e91) and the new build alternated three times, each on 400,000 newly loaded Zipf products, with the new driver and clients on all
 nodes. No trial started after about 130 s, so some searches ended without a miss or without a pass. The start delay's p99 was at most 1.2 ms
 in every passing trial. No answer was wrong. The tables list every trial in order, with passes in bold.
@@ -56,7 +56,55 @@ neighbour. [That can matter much](one-region-bottleneck.md), and may be why the 
 At its limit the new build uses under 4 of its 6 cores, and 0.2.0 nearly 5. The local checkout alone misses first, with reads at 3.4 to 3.7 ms.
 So the saved CPU time did not become rate. On `marketplace`, the lowest rates missed only by the order history, at 5.6 to 6.3 ms.
 
-## Not measured
+## One cluster at a time
 
-One cluster alone on the machine, the limit of 0.2.0 in five regions, PostgreSQL, uniform products, leader routing, TLS, delays between zones,
+These series ran alone, after 22 s of warm-up, with the driver on 8 cores (12 for five regions). No trial started after 160, 130 and 190 s respectively.
+No trial above a pass started after 110, 115 and 150 s. Each search began near the build's previous result. The first two of `storefront` were steered by 4 s trials.
+
+| Series | Build | CPU time withheld by the host, s | Trials |
+| --- | --- | --- | --- |
+| One region, `standard` | 0.2.0 | 0.4 | 2,100, 1,963, **1,835** |
+| | f3efadd | 0.2 | **3,000**, 3,210 |
+| | 0.2.0 | 194 | Thirteen misses, from 1,963 down to 462 |
+| | f3efadd | 3.4 | 3,210, 2,816, 2,470, **2,308** |
+| | 0.2.0 | 2.2 | **1,575**, **1,685** |
+| | f3efadd | 0.4 | **2,469**, **2,641** |
+| Five regions, `standard` | 0.2.0 | 179 | 1,500, 1,402, 1,310 |
+| | 60501ce | 5.9 | **2,800**, **2,996** |
+| | 0.2.0 | 1.2 | **1,224**, **1,309** |
+| | 60501ce | 3.3 | 3,429, 3,205 |
+| | 0.2.0 | 1.5 | **1,498**, **1,602** |
+| | 60501ce | 0.8 | **2,995**, **3,204** |
+| One region, `storefront` | 0.2.0 | 1.2 | **1,112**, 1,189 |
+| | 932e69d | 0.5 | 2,122, 1,983, **1,853** |
+| | 0.2.0 | 0.3 | **1,189**, **1,272** |
+| | 932e69d | 0.2 | **1,982**, 2,120 |
+| | 0.2.0 | 0.4 | 1,361, 1,272, **1,189** |
+| | 932e69d | 0.2 | **2,120**, 2,268 |
+
+- **One region: about 1.5, and the goal of 2 is missed.** The median of 2,641 is 1.44 times the better of 0.2.0's two results, and 1.57 times the other.
+  The only pair in which both searches have a pass and a miss gives 1.63. But 0.2.0 missed 2,100 only by a product page p99 just above 5 ms.
+- **Five regions: not established.** The best runs differ by 2.0, but no search has both a pass and a miss. At 1,602, 0.2.0 had a read p99 of only 3.4 ms,
+  so its limit may well be higher. The new build missed 3,205 once, at 5.1 ms. We repeated the first series' mistake: a disturbed run lowered 0.2.0's later starting rates.
+- **`storefront`: 1.67 between the medians, and the goal is missed.** The server had not been tuned on it. A checkout takes 2.1 to 2.4 ms of CPU time
+  and allocates 39 to 44 KB, against 3.7 to 4.1 ms and 159 to 163 KB.
+
+In one region the new build uses 4.3 to 4.7 of its 6 cores at these rates, and 0.2.0 4.5 to 4.8. Unlike in the second series, the saved CPU time became rate.
+
+## Beside PostgreSQL 18.6
+
+One run each on the `storefront` series' machine, with `standard` on 6 cores. `workload benchmark` set up PostgreSQL at READ COMMITTED, and 48 write connections were best.
+
+| System and products | CPU time withheld, s | Highest pass of 5 s | Trials of 60 s | CPU ms per checkout |
+| --- | --- | --- | --- | --- |
+| PostgreSQL, uniform | 24 | 1,732 | 1,732, 1,619, 1,513, 1,414, 1,321, 1,235, **1,154** | 2.9 at 1,732 |
+| 932e69d, uniform | 0.5 | | 2,900, 2,544, **2,378** | 1.9 |
+| PostgreSQL, Zipf | 0.6 | 1,148 | None before the timeout | 3.7 |
+
+The ratio of 2.06 is unfair to PostgreSQL. Its five misses from 1,619 to 1,235 had start delays of 1.6 to 4 ms instead of 0.6, so the host probably caused them.
+Its undisturbed trial at 1,732 ended after 25 s with a checkout p99 of 26.5 ms. Against that rate the ratio is 1.37.
+
+## Not measured in these series
+
+The limit of 0.2.0 in five regions, PostgreSQL three times, whether the disk limits either system, leader routing, TLS, delays between zones,
 and 10 minutes on the full catalog.
