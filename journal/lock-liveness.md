@@ -33,3 +33,5 @@ the retries. Now the first is delayed by 1 ms too.
 ## A mutation that survived
 
 `TestS5UncertaintyUsesThePrepareTime` passed without its rule after the scheduling of nodes changed. We did not find out why. It remains, and a unit test of `mvcc` now detects that mutation.
+
+`TestS21RestartedReadReplicasEndWithTheSameRows` detected its mutation in 23 of 24 runs. Each test now gets five runs to detect its own.
