@@ -34,4 +34,5 @@ the retries. Now the first is delayed by 1 ms too.
 
 `TestS5UncertaintyUsesThePrepareTime` passed without its rule after the scheduling of nodes changed. We did not find out why. It remains, and a unit test of `mvcc` now detects that mutation.
 
-`TestS21RestartedReadReplicasEndWithTheSameRows` detected its mutation in 23 of 24 runs. Each test now gets five runs to detect its own.
+`TestS21RestartedReadReplicasEndWithTheSameRows` detected its mutation in 23 of 24 runs. Giving every test five runs would weaken the whole mutation suite,
+so that was reverted. This test now requires its scenario to pass three times.

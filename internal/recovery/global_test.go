@@ -73,6 +73,14 @@ func TestS21OldNodesNeverReachTheRecoveredCluster(t *testing.T) {
 
 // After a restart, the rows of a read replica are ahead of its log position, by a different amount on each.
 func TestS21RestartedReadReplicasEndWithTheSameRows(t *testing.T) {
+	// Goroutine order is not seeded, and a single run occasionally passes even without the rule.
+	const runCount = 3
+	for range runCount {
+		t.Run("run", checkRecoveryFromRestartedReadReplicas)
+	}
+}
+
+func checkRecoveryFromRestartedReadReplicas(t *testing.T) {
 	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
 		connection, survivors := cluster.Connect(1), []kv.NodeID{6, 9}
 		servertest.Execute(t, connection, createPrices)

@@ -77,11 +77,9 @@ func (m mutation) check() error {
 		os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
 		return err
 	}
-	// Building takes most of the time, so it omits debug information. Goroutine order is not seeded, so a
-	// cluster test can miss the state that its rule is for; it is repeated until its first failure.
+	// Building takes most of the time, so it omits debug information.
 	command := exec.Command("go", "test", "-vet=off", "-gcflags=regionsql/...=-dwarf=false", "-ldflags=-s -w",
-		"-overlay", overlayPath, "-count=5", "-failfast", "-timeout=5m",
-		"-run", "^"+m.test+"$", "./internal/"+m.testPackage)
+		"-overlay", overlayPath, "-failfast", "-timeout=5m", "-run", "^"+m.test+"$", "./internal/"+m.testPackage)
 	output, _ := command.CombinedOutput() // The output tells a failed test from a failed build.
 	// An assertion that fails on a goroutine of the server ends the process before the test reports.
 	violatesInvariant := bytes.Contains(output, []byte("panic: invariant violated"))
