@@ -130,3 +130,10 @@ of its time; [docs](../docs/architecture.md) describes the present. Older entrie
 | [Review of the contention protocols](contention-review.md) | Defects where two hot-row features meet |
 | [Review of local keys and later protocols](locality-review.md) | Defects of `region_from`, serial keys and batched advisory locks |
 | [Release audit](release-audit.md) | The documented promises, checked by separate clients |
+
+## Bugs found after e00228e
+
+One entry for each bug: who found it, how it showed, its cause, the fix and its test.
+
+| Entry | Subject |
+| --- | --- |
