@@ -245,7 +245,7 @@ func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]t
 	writes := p.predictWrites()
 	options := kv.TxnOptions{
 		ReadOnly:    st.isSingleStatement && !writes,
-		Forwardable: st.isSingleStatement && writes && !st.isLocal && canForward(p),
+		Forwardable: st.isSingleStatement && writes && !st.isLocal && s.canForward(p),
 	}
 	options.IsSingleQuery, options.MaySpeculate = options.ReadOnly, st.maySpeculate(p)
 	staleness := s.getStaleness(p.statement, writes)
@@ -302,6 +302,8 @@ func (s *Session) retryOnFreshSchema(st *step, planErr error) error {
 
 func (s *Session) startPlan(p *prepared, values []types.Value) (result, error) {
 	s.transaction.hasAccessedTables = s.transaction.hasAccessedTables || len(p.plan.Accesses) > 0
+	s.execution.LiteralEnv = s.getLiteralEnv(p)
+	defer func() { s.execution.LiteralEnv = nil }()
 	cursor, err := p.plan.Start(&s.execution, values)
 	return result{command: p.plan.Command, columns: p.plan.Columns, cursor: cursor,
 		options: s.transaction.statementOptions}, err

@@ -113,8 +113,8 @@ func (r *forwardResponse) Code(c *codec.Codec) {
 	codec.Int(c, &r.unavailableTime)
 }
 
-// canForward excludes a statement without text.
-func canForward(p *prepared) bool { return !p.statement.isInner }
+// canForward excludes a statement without text, and one whose literals the receiver would read differently.
+func (s *Session) canForward(p *prepared) bool { return !p.statement.isInner && !s.needsLiteralEnv(p) }
 
 // returnsRecord reports whether a forwardResponse would lose the field types of a result column.
 func (p *compiledPlan) returnsRecord() bool {

@@ -53,7 +53,7 @@ func (s *Session) runQuery(st *step, p *prepared, values []types.Value) (complet
 	}
 	// EXPLAIN ANALYZE would lose the round trips that precede the forwarding.
 	isRepeatable := !p.plan.HasSideEffects && p.plan.Command != "EXPLAIN"
-	if st.isSingleStatement && canForward(p) && isRepeatable && s.transaction.statementOptions.MaxStaleness == 0 {
+	if st.isSingleStatement && s.canForward(p) && isRepeatable && s.transaction.statementOptions.MaxStaleness == 0 {
 		*q = forwardableQuery{prepared: p, values: values, rowsStart: s.getWrittenOffset()}
 	}
 	outcome, err := s.runQueryLocally(st, p, values)

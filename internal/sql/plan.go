@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"slices"
 
 	"regionsql/internal/sql/dml"
@@ -122,8 +123,8 @@ func (s *Session) updatePlan(p *prepared, parameters []types.Value) (_ []types.V
 	} else if p.literals == nil {
 		return parameters, err
 	}
-	if err == nil && len(p.plan.IndexParameters) > 0 {
-		if err := s.keepLiterals(p, p.plan.IndexParameters); err != nil {
+	if err == nil && len(p.plan.IndexParameters)+len(p.plan.InexactParameters) > 0 {
+		if err := s.keepLiterals(p, slices.Concat(p.plan.IndexParameters, p.plan.InexactParameters)); err != nil {
 			return nil, err
 		}
 		return s.updatePlan(p, nil)
@@ -151,14 +152,35 @@ func (s *Session) keepLiterals(p *prepared, parameters []int) error {
 // convertLiterals fills s.literalValues, and reports whether every literal is valid for its type.
 func (s *Session) convertLiterals(p *prepared) bool {
 	s.literalValues = s.literalValues[:0]
+	env := cmp.Or(s.getLiteralEnv(p), &s.execution.Env)
 	for i, literal := range p.literals {
-		value, err := types.ParseText(&s.execution.Env, p.plan.ParameterTypes[i].Base(), literal.Text)
+		value, err := types.ParseText(env, p.plan.ParameterTypes[i].Base(), literal.Text)
 		if err != nil {
 			return false
 		}
 		s.literalValues = append(s.literalValues, value)
 	}
 	return true
+}
+
+// getLiteralEnv returns the settings and the transaction time with which p was prepared, or nil if it was not.
+func (s *Session) getLiteralEnv(p *prepared) *types.Env {
+	if !p.isDescribed {
+		return nil
+	}
+	if p.literalEnv.TransactionTime.IsZero() {
+		p.literalEnv.TransactionTime = s.execution.TransactionTime
+	}
+	return &p.literalEnv
+}
+
+// needsLiteralEnv reports whether the text of p.statement may mean something else now than when it was prepared.
+func (s *Session) needsLiteralEnv(p *prepared) bool {
+	if !p.isDescribed || p.plan == nil || !p.plan.HasSessionLiteral {
+		return false
+	}
+	return p.plan.HasCurrentTimeLiteral || p.literalEnv.IsDayFirst != s.execution.IsDayFirst ||
+		p.literalEnv.Location != s.execution.Location
 }
 
 // predictWrites guesses Writes of the next plan of p, on which the way to read the schema depends.

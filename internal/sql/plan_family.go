@@ -71,6 +71,8 @@ func (s *Session) specializePlan(p *prepared, values []types.Value) error {
 	if !family.classifier.HasClasses() {
 		return nil
 	}
+	s.execution.LiteralEnv = s.getLiteralEnv(p)
+	defer func() { s.execution.LiteralEnv = nil }()
 	arguments := plan.Arguments{Context: &s.execution, Parameters: values}
 	class := family.classifier.Classify(arguments)
 	plans := *family.specializations.Load()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 	"unicode/utf8"
 
 	"github.com/jackc/pgerrcode"
@@ -46,6 +47,8 @@ type prepared struct {
 	parameterTypes []types.Type
 	columns        []exec.Column
 	returnsRows    bool
+	// literalEnv gives the literals their values: see Session.getLiteralEnv.
+	literalEnv types.Env
 	// formats are the result formats of the latest Bind. They are immutable.
 	formats Formats
 }
@@ -257,6 +260,10 @@ func (s *Session) describePlanned(p *prepared) error {
 		return err
 	}
 	p.isDescribed, p.columns, p.returnsRows, p.parameterTypes = true, p.plan.Columns, p.plan.ReturnsRows, nil
+	p.literalEnv = s.execution.Env
+	if s.transaction.phase == phaseIdle {
+		p.literalEnv.TransactionTime = time.Time{} // The transaction of a Parse message begins with its Execute.
+	}
 	if p.literals == nil {
 		// The client encodes its values for these types, so later plans must keep them.
 		p.parameterTypes, p.declaredTypes = p.plan.ParameterTypes, p.plan.ParameterTypes

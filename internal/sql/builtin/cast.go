@@ -88,15 +88,20 @@ func findArrayCast(from, to types.Type) (Cast, CastContext) {
 	if cast.Eval == nil && from.IsVector() && !from.Element().Is(to.Element()) {
 		cast.Eval = func(_ *Context, v Value) (Value, error) { return v, nil } // MapArray drops an empty dimension.
 	}
-	if convert := cast.Eval; convert != nil {
-		cast.Eval = func(c *Context, array Value) (Value, error) {
-			return types.MapArray(array, func(v Value) (Value, error) { return convert(c, v) })
-		}
+	if cast.Eval != nil {
+		cast.Eval = NewElementCast(cast.Eval)
 	}
 	if to.IsVector() {
 		context = forbidden
 	}
 	return cast, context
+}
+
+// NewElementCast returns the conversion of an array that applies convert to each element.
+func NewElementCast(convert CastFunc) CastFunc {
+	return func(c *Context, array Value) (Value, error) {
+		return types.MapArray(array, func(v Value) (Value, error) { return convert(c, v) })
+	}
 }
 
 var specialCasts = map[[2]types.OID]struct {

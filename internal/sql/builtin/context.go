@@ -15,6 +15,8 @@ import (
 type Context struct {
 	// Env holds the time zone and the transaction's start time.
 	types.Env
+	// LiteralEnv, unless nil, replaces Env for the literals of a prepared statement.
+	LiteralEnv *types.Env
 	// Ctx is cancelled with the statement.
 	Ctx           context.Context
 	StatementTime time.Time

@@ -62,6 +62,11 @@ type Statement struct {
 	HasSideEffects bool
 	// IndexParameters lists the parameters that, as constants, might let the plan use a partial or expression index.
 	IndexParameters []int
+	// InexactParameters lists the untyped parameters that do not mean what a literal in their position would.
+	InexactParameters []int
+	// HasSessionLiteral is set if a literal's value may depend on TimeZone or DateStyle, and
+	// HasCurrentTimeLiteral if one depends on the transaction's start, as 'today' does.
+	HasSessionLiteral, HasCurrentTimeLiteral bool
 
 	Layout Layout
 	// EagerConstants are evaluated first, so that one such as 1/0 fails the statement even if no row needs it.

@@ -113,6 +113,10 @@ func (c *compiler) tryCoerce(value exec.Expr, target types.Type, context builtin
 		if inferred.Is(types.Unknown) {
 			*inferred = target.Base()
 		}
+		// A literal is converted separately for each use, and takes its unit from the fields of an interval type.
+		if !inferred.Is(target) || target.Is(types.Interval) && target.Modifier != types.NoModifier {
+			c.statement.InexactParameters = append(c.statement.InexactParameters, parameter.Index)
+		}
 		value = &exec.Parameter{Operation: exec.NewOperation(*inferred), Index: parameter.Index}
 	}
 	source := value.Type()
@@ -130,12 +134,19 @@ func (c *compiler) tryCoerce(value exec.Expr, target types.Type, context builtin
 	if !ok {
 		return nil
 	}
+	isSessionLiteral := c.isOwnLiteral[value] && conversion.Volatility == builtin.Stable
+	if isSessionLiteral {
+		conversion.Eval = withLiteralEnv(conversion.Eval)
+	}
 	converted := c.finishOperation(exec.NewCast(value, target, conversion))
 	if literal, ok := value.(*exec.Constant); ok && source.Is(types.Unknown) && !isConstant(converted) {
 		if literal.Value.IsNull() {
 			return exec.NewConstant(target, types.Null)
 		}
 		c.checkLiteral(literal.Value.Text(), target)
+		if isSessionLiteral {
+			c.requireLiteral(literal.Value.Text(), converted)
+		}
 		if onUse := c.literalUses[value]; onUse != nil {
 			onUse(target.Base())
 		}
@@ -177,7 +188,7 @@ func (c *compiler) coerceOperand(value exec.Expr, target types.Type) exec.Expr {
 func (c *compiler) coerceArguments(function *builtin.Function, arguments ...exec.Expr) []exec.Expr {
 	converted := make([]exec.Expr, len(arguments))
 	for i, argument := range arguments {
-		if function.IsComparison && argument.Type().Is(types.Date) && !function.Arguments[i].Is(types.Date) {
+		if comparesWidenedDate(function, i, argument.Type()) {
 			converted[i] = c.widenComparedDate(argument, function.Arguments[i])
 		} else {
 			converted[i] = c.coerceOperand(argument, function.Arguments[i])
@@ -186,7 +197,13 @@ func (c *compiler) coerceArguments(function *builtin.Function, arguments ...exec
 	return converted
 }
 
-// widenComparedDate casts date to a timestamp type. A date after the last timestamp sorts just before infinity.
+// comparesWidenedDate reports whether function compares a date, its argument at index, as a timestamp.
+func comparesWidenedDate(function *builtin.Function, index int, argumentType types.Type) bool {
+	return function.IsComparison && argumentType.Is(types.Date) && !function.Arguments[index].Is(types.Date)
+}
+
+// widenComparedDate casts date, or the elements of an array of dates, to a timestamp type. A date after the last
+// timestamp sorts just before infinity.
 func (c *compiler) widenComparedDate(date exec.Expr, target types.Type) exec.Expr {
 	conversion, _ := builtin.FindCast(types.Date, target, builtin.Implicit)
 	convert := conversion.Eval
@@ -196,6 +213,9 @@ func (c *compiler) widenComparedDate(date exec.Expr, target types.Type) exec.Exp
 			return types.NewInt(int64(value.Sign()) * (math.MaxInt64 - 1)), nil
 		}
 		return timestamp, nil
+	}
+	if date.Type().IsArray() {
+		target, conversion.Eval = pgerror.Must(types.ArrayOf(target)), builtin.NewElementCast(conversion.Eval)
 	}
 	return c.finishOperation(exec.NewCast(date, target, conversion))
 }

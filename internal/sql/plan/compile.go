@@ -105,6 +105,8 @@ type compiler struct {
 	isSlotUsed map[int]bool
 	// literalUses holds the call of Environment.OnLiteralUse for each string literal.
 	literalUses map[exec.Expr]func(types.Type)
+	// isOwnLiteral marks the string literals of the statement's text, as opposed to those of stored definitions.
+	isOwnLiteral map[exec.Expr]bool
 	// collations holds the collation of each expression for which it has been derived.
 	collations map[exec.Expr]collation
 }

@@ -90,6 +90,12 @@ func newUntypedNull() exec.Expr { return exec.NewConstant(types.Unknown, types.N
 
 func (s *Scope) bindLiteral(node *pg_query.A_Const) exec.Expr {
 	constant := bindConstant(node)
+	if node.GetSval() != nil && s.Environment.Source != "" {
+		if s.isOwnLiteral == nil {
+			s.isOwnLiteral = map[exec.Expr]bool{}
+		}
+		s.isOwnLiteral[constant] = true
+	}
 	if onUse := s.Environment.OnLiteralUse; onUse != nil && node.GetSval() != nil {
 		if s.literalUses == nil {
 			s.literalUses = map[exec.Expr]func(types.Type){}

@@ -84,15 +84,15 @@ func (c *compiler) requireConstants(expression exec.Expr) {
 	}
 }
 
-// isFoldable counts a parameter as a constant, because a session replaces literals with parameters. It excludes a
-// cast of a parameter, which is too common to evaluate twice.
+// isFoldable counts a parameter as a constant, because a session replaces literals with parameters.
 func isFoldable(expression exec.Expr) bool {
 	if exec.GetOwnVolatility(expression) != builtin.Immutable {
 		return false
 	}
 	switch e := expression.(type) {
 	case *exec.Cast:
-		return isConstant(e.Input)
+		_, isParameter := e.Input.(*exec.Parameter)
+		return isConstant(e.Input) || isParameter && e.Conversion.Eval != nil
 	case *exec.Call:
 		return matchAll(e.Arguments, func(operand exec.Expr) bool {
 			_, isParameter := operand.(*exec.Parameter)

@@ -109,14 +109,16 @@ func (s *Scope) compareWithArray(name string, left, array exec.Expr, isAll bool,
 		s.raiseAt(location, pgerrcode.UndefinedObject, "could not find array type for data type %s",
 			operator.Arguments[1])
 	}
-	if !operator.Arguments[1].Is(elementType) {
+	if comparesWidenedDate(operator, 1, elementType) {
+		array = s.widenComparedDate(array, operator.Arguments[1])
+	} else if !operator.Arguments[1].Is(elementType) {
 		array = s.coerce(array, pgerror.Must(types.ArrayOf(operator.Arguments[1].Base())), builtin.Explicit)
 	}
 	isEquality := operator.IsComparison && (name == "=" && !isAll || name == "<>" && isAll)
 	_, isOnce := array.(*exec.Once)
 	operator = selectForCollation(operator, s.mergeOperandCollations([]exec.Expr{left, array}))
 	return &exec.ArrayComparison{
-		Operation: exec.NewOperation(types.Bool, s.coerceOperand(left, operator.Arguments[0]), array),
+		Operation: exec.NewOperation(types.Bool, s.coerceArguments(operator, left)[0], array),
 		Operator:  operator, IsAll: isAll, IsHashable: isEquality && (isOnce || exec.IsStatementConstant(array)),
 		Local: s.allocateLocal(),
 	}
@@ -128,22 +130,45 @@ func (s *Scope) bindInList(name string, e *pg_query.A_Expr) exec.Expr {
 	if e.Lexpr.GetRowExpr() != nil {
 		return s.bindRowInList(name, e)
 	}
-	values := s.bindExpressions(append([]*pg_query.Node{e.Lexpr}, items...))
-	common, err := builtin.SelectCommonType("IN", mapSlice(values, exec.Expr.Type))
-	hasArrayType := err == nil && common.Info().Array != 0 && !common.Is(types.Record)
-	if hasArrayType && len(items) > 1 && len(exec.CollectSlots(values[1:]...)) == 0 {
-		elements := mapSlice(values[1:], func(value exec.Expr) exec.Expr {
-			return s.tryCoerce(value, common.Base(), builtin.Implicit)
-		})
-		if !slices.Contains(elements, nil) {
-			return s.compareWithArray(name, values[0], s.newArray(common.Base(), elements), isNegated, e.Location)
+	subject := s.bindExpression(e.Lexpr)
+	var constants, variables []exec.Expr
+	values := mapSlice(items, func(item *pg_query.Node) exec.Expr {
+		firstName := len(s.nameDepths)
+		value := s.bindExpression(item)
+		if slices.Contains(s.nameDepths[firstName:], s.depth) {
+			variables = append(variables, value)
+		} else {
+			constants = append(constants, value)
 		}
+		return value
+	})
+	if elements := s.unifyListItems(subject, constants); elements != nil {
+		if variables == nil && len(exec.CollectSlots(elements...)) == 0 {
+			return s.compareWithArray(name, subject, s.newArray(elements[0].Type(), elements), isNegated, e.Location)
+		}
+		values = append(elements, variables...)
 	}
-	return s.shareValues(values[:1], func(left []exec.Expr) exec.Expr {
-		return combineConditions(isNegated, mapSlice(values[1:], func(value exec.Expr) exec.Expr {
+	return s.shareValues([]exec.Expr{subject}, func(left []exec.Expr) exec.Expr {
+		return combineConditions(isNegated, mapSlice(values, func(value exec.Expr) exec.Expr {
 			return s.applyOperator(name, left[0], value, e.Location)
 		}))
 	})
+}
+
+// unifyListItems converts the items of an IN list that read no column of their own query to the type that they
+// have in common with subject. It returns nil where PostgreSQL compares each of them in its own type.
+func (c *compiler) unifyListItems(subject exec.Expr, items []exec.Expr) []exec.Expr {
+	common, err := builtin.SelectCommonType("IN", mapSlice(append([]exec.Expr{subject}, items...), exec.Expr.Type))
+	if err != nil || len(items) < 2 || common.Info().Array == 0 || common.Is(types.Record) {
+		return nil
+	}
+	elements := mapSlice(items, func(item exec.Expr) exec.Expr {
+		return c.tryCoerce(item, common.Base(), builtin.Implicit)
+	})
+	if slices.Contains(elements, nil) {
+		return nil
+	}
+	return elements
 }
 
 func (s *Scope) bindRowInList(name string, e *pg_query.A_Expr) exec.Expr {
