@@ -52,7 +52,9 @@ func (c *coordinator) runRound(ctx context.Context) error {
 		return nil
 	}
 	p := newPlanner(c.Registry.Get(), c.Host.Region, c.Policy, reports)
-	p.planRepairs(c.findDeadNodes(nodes, reports))
+	dead := c.findDeadNodes(nodes, reports)
+	p.stalledGroups = c.findStalledGroups(ctx, p.view, reports, dead)
+	p.planRepairs(dead)
 	if len(p.changes) == 0 && !c.DisableBalancing && time.Since(c.baselineTime) >= c.BalanceInterval {
 		loads := computeLoads(c.baseline, reports)
 		c.baseline, c.baselineTime = reports, time.Now()

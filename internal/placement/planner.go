@@ -20,6 +20,8 @@ type planner struct {
 	region kv.RegionID
 	// overloadCounts holds each node's consecutive periods of overload. It outlives the planner.
 	overloadCounts map[kv.NodeID]int
+	// stalledGroups is the result of coordinator.findStalledGroups.
+	stalledGroups map[kv.GroupID]bool
 	// isSpreading limits balancing to leadership transfers, since the load is about to change.
 	isSpreading bool
 	// ledRatePerPressure is the rate of led requests that would occupy a whole node.

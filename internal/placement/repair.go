@@ -11,7 +11,7 @@ import (
 // decommissions and retires empty groups.
 func (p *planner) planRepairs(dead map[kv.NodeID]bool) {
 	for _, node := range p.view.ListRegionNodes(p.region) {
-		if node.State == topology.Decommissioning && p.isUnreferenced(node.ID) {
+		if node.State == topology.Decommissioning && p.isUnreferenced(node.ID) && !p.hasReadReplica(node.ID) {
 			edited := node.Edit()
 			edited.State = topology.Decommissioned
 			p.addChange(edited)
@@ -63,6 +63,9 @@ func (p *planner) repairGroup(group *topology.Group, dead map[kv.NodeID]bool) {
 	if isChanged {
 		p.addChange(edited)
 		p.addReason("add replicas to group %d", group.ID)
+		return
+	}
+	if p.stalledGroups[group.ID] {
 		return
 	}
 	hasSurplus := len(replicas) > getTargetCount(p.view, group, p.region)

@@ -22,7 +22,8 @@ func (m *Manager) SetTopology(current *topology.Topology) error {
 	})
 }
 
-// SetDropsReadReplicas(true) destroys this node's read replicas of regional groups, in the background.
+// SetDropsReadReplicas(true) destroys this node's read replicas of regional groups, in the background, each
+// once its group has a quorum.
 // SetDropsReadReplicas(false) starts them again.
 func (m *Manager) SetDropsReadReplicas(drops bool) error {
 	return m.reconcileAfter(func() { m.dropsReadReplicas = drops })
@@ -172,7 +173,16 @@ func (m *Manager) destroyAndUnlock(g *Group) error {
 
 func (m *Manager) findUnneededGroup() *Group {
 	for _, g := range m.groups {
-		if !m.isListed(g.placement) && (g.member == nil || len(g.placement.Voters) == 0) {
+		switch {
+		case m.isListed(g.placement):
+			g.unneededSince = 0
+		case len(g.placement.Voters) == 0:
+			return g
+		case g.member != nil:
+		case g.unneededSince == 0:
+			g.unneededSince = m.config.Clock.Now()
+		case g.shippedClosed > g.unneededSince:
+			// Only a leader with a quorum closes timestamps. Without one, this may be the last copy (S20).
 			return g
 		}
 	}

@@ -20,6 +20,10 @@ type subscriber struct {
 	isFetchingSnapshot     bool
 	failedFetchCount       int
 	nextFetchAt            time.Duration
+	// shippedClosed is the highest closed timestamp of any shipment, whether or not the feed has reached it.
+	shippedClosed hlc.Timestamp
+	// unneededSince is when the replica was first found neither listed nor a member, or zero.
+	unneededSince hlc.Timestamp
 }
 
 // source is a subscriber's state about one of its subscriptions.
@@ -211,6 +215,7 @@ func (g *Group) handleShipment(from kv.NodeID, incoming *shipment) {
 		return // a state machine that leads takes every entry for its own, and these may be a successor's
 	}
 	g.pendingClosed.push(incoming.closed)
+	g.shippedClosed = max(g.shippedClosed, incoming.closed.timestamp)
 	lastIndex := g.feed.getLastIndex()
 	// A shipment that is dropped for lack of memory leaves a gap, which a rewind fills.
 	if incoming.previousIndex <= lastIndex && g.getUnappliedSize() <= maxUnappliedSize {

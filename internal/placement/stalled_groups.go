@@ -1,0 +1,63 @@
+package placement
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/replication"
+	"regionsql/internal/topology"
+)
+
+// A read replica of a group without a quorum may be the group's last copy, so placement leaves it alone (S20).
+
+// maxActiveClosedLag bounds the lag of a replica whose group has a leader with a quorum.
+const maxActiveClosedLag = 3 * time.Second
+
+// findStalledGroups returns the groups of other regions that are not known to have a quorum.
+func (c *coordinator) findStalledGroups(
+	ctx context.Context, view *topology.Topology, reports Reports, dead map[kv.NodeID]bool,
+) map[kv.GroupID]bool {
+	stalled := map[kv.GroupID]bool{}
+	for _, group := range view.ListGroups() {
+		if !hasVotersIn(group, c.Host.Region) {
+			stalled[group.ID] = true
+		}
+	}
+	reports.deleteActiveGroups(stalled)
+	// A replica that needs a replacement may be the only one of this region.
+	needsReplacement := func(node kv.NodeID) bool {
+		return dead[node] || view.Nodes[node].Region == c.Host.Region && view.Nodes[node].IsLeaving()
+	}
+	var voters []*topology.Node
+	for id := range stalled {
+		if group := view.Groups[id]; slices.ContainsFunc(group.ReadReplicas, needsReplacement) {
+			for _, voter := range group.Voters {
+				if c.Host.Transport.IsReachable(voter) && !slices.Contains(voters, view.Nodes[voter]) {
+					voters = append(voters, view.Nodes[voter])
+				}
+			}
+		}
+	}
+	c.pollNodes(ctx, voters, reportRequest{}).deleteActiveGroups(stalled)
+	return stalled
+}
+
+func (r Reports) deleteActiveGroups(groups map[kv.GroupID]bool) {
+	for _, report := range r {
+		for _, replica := range report.Replicas {
+			if replica.HasClosed && replica.ClosedLag < maxActiveClosedLag {
+				delete(groups, replica.Group)
+			}
+		}
+	}
+}
+
+// hasReadReplica reports whether node runs a read replica of a regional group. It keeps one that is no longer listed
+// until the group has a quorum.
+func (p *planner) hasReadReplica(node kv.NodeID) bool {
+	return p.reports[node] != nil && slices.ContainsFunc(p.reports[node].Replicas, func(replica ReplicaReport) bool {
+		return replica.Group != kv.GlobalGroup && replica.Role == replication.RoleReadReplica
+	})
+}

@@ -1,0 +1,101 @@
+package recovery_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/server"
+	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil"
+	"regionsql/internal/topology"
+)
+
+const (
+	createOrders = `CREATE TABLE orders (id int PRIMARY KEY, total int) WITH (home_region = 'eu-west');
+		INSERT INTO orders SELECT n, n FROM generate_series(1, 100) n`
+	hasAllOrders = "SELECT count(*) = 100 AND sum(total) = 5050 FROM orders"
+)
+
+// runWithOneCopy runs test on the regions us-east (nodes 1 to 4) and eu-west (5 to 8). The only read replica of orders
+// is on copyNode.
+func runWithOneCopy(t *testing.T, test func(_ *testing.T, _ *servertest.Cluster, copyNode, gateway kv.NodeID)) {
+	options := servertest.Options{Regions: []string{"us-east", "eu-west"}, NodesPerRegion: 4,
+		Configure: func(_ kv.NodeID, config *server.Config) { config.Placement.DeadNodeTimeout = 20 * time.Second }}
+	runInVirtualTime(t, options, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, createOrders)
+		time.Sleep(5 * time.Second)
+		copyNode := servertest.QueryValue[kv.NodeID](t, connection, "SELECT read_replicas[1] FROM regionsql.ranges")
+		test(t, cluster, copyNode, copyNode%4+1)
+	})
+}
+
+// After the short delay, placement has not noticed the loss yet.
+func TestS20DecommissionWaitsForTheRecoveryOfItsLastCopy(t *testing.T) {
+	for _, delay := range []time.Duration{time.Second, 10 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runWithOneCopy(t, func(t *testing.T, cluster *servertest.Cluster, copyNode, gateway kv.NodeID) {
+				wipeAndRestart(t, cluster, 5, 6, 7, 8)
+				time.Sleep(delay)
+				testutil.RequireNoError(t,
+					cluster.GetServer(gateway).Placement().SetNodeState(t.Context(), copyNode, topology.Decommissioning))
+				time.Sleep(20 * time.Second)
+				requireOutput(t, cluster, gateway, acceptLoss("eu-west"))
+				connection := cluster.Connect(gateway)
+				expectTrue(t, connection, hasAllOrders)
+				servertest.WaitUntilTrue(t, connection, 30*time.Second,
+					"SELECT count(*) = 0 FROM regionsql.nodes WHERE state = 'decommissioning'")
+			})
+		})
+	}
+}
+
+func TestS20DeadNodeKeepsTheLastCopy(t *testing.T) {
+	runWithOneCopy(t, func(t *testing.T, cluster *servertest.Cluster, copyNode, gateway kv.NodeID) {
+		wipeAndRestart(t, cluster, 5, 6, 7, 8)
+		time.Sleep(10 * time.Second)
+		cluster.Kill(copyNode)
+		time.Sleep(time.Minute)
+		_, err := cluster.Recover(t.Context(), gateway, acceptLoss("eu-west"))
+		testutil.ExpectError(t, err, "may have the only copy")
+		cluster.Restart(copyNode)
+		waitUntilJoined(t, cluster, copyNode)
+		requireOutput(t, cluster, gateway, acceptLoss("eu-west"))
+		expectTrue(t, cluster.Connect(gateway), hasAllOrders)
+	})
+}
+
+// lowSpaceFS reports free space just above the reserve while isLow is set.
+type lowSpaceFS struct {
+	vfs.FS
+	isLow *atomic.Bool
+}
+
+func (f lowSpaceFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if f.isLow.Load() {
+		return vfs.DiskUsage{AvailBytes: 290 << 20, TotalBytes: 1 << 30}, nil
+	}
+	return vfs.DiskUsage{}, nil
+}
+
+func TestS20LowDiskSpaceKeepsTheLastCopy(t *testing.T) {
+	var isLow atomic.Bool
+	options := servertest.Options{NodesPerRegion: 1,
+		Configure: func(_ kv.NodeID, config *server.Config) { config.FS = lowSpaceFS{config.FS, &isLow} }}
+	runInVirtualTime(t, options, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, createOrders)
+		time.Sleep(time.Second)
+		cluster.Kill(3)
+		isLow.Store(true)
+		time.Sleep(2 * time.Second)
+		isLow.Store(false)
+		wipeAndRestart(t, cluster, 3)
+		requireOutput(t, cluster, 1, acceptLoss("eu-west"))
+		expectTrue(t, connection, hasAllOrders)
+	})
+}
