@@ -38,14 +38,14 @@ func (h *Host) DescribeRows() map[kv.GroupID]RowState {
 		r.mutex.RLock()
 		state := RowState{AppliedIndex: r.state.AppliedIndex, Closed: r.closed.Get(), Owned: r.state.Owned}
 		state.Flushed, state.Pins = r.state.Versions.DescribeRetention()
-		var lastPrepare hlc.Timestamp
+		var lastWrite hlc.Timestamp
 		if r.regional != nil {
-			lastPrepare, state.LastGlobalCommit = r.regional.GetLogTimestamps()
+			lastWrite, state.LastGlobalCommit = r.regional.GetLogTimestamps()
 			state.Released = r.regional.GetReleasedSpan()
 			state.UnrecordedCommits = r.regional.ListUnrecordedCommits()
 		}
-		// Prepare timestamps increase along the log.
-		state.LoggedThrough = max(state.Closed, state.Flushed, lastPrepare)
+		// The timestamps of prepares and move steps increase along the log.
+		state.LoggedThrough = max(state.Closed, state.Flushed, lastWrite)
 		if r.state.IsLoaded {
 			states[group] = state
 		}

@@ -64,7 +64,7 @@ func (m *Machine) Load(stored storage.State) error {
 	if err := m.LoadCheckpoint(stored, &body); err != nil {
 		return err
 	}
-	m.lastMoveStep, m.released = body.lastMoveStep, replica.OwnedSpan{}
+	m.lastMoveStep, m.lastMoveStepAt, m.released = body.lastMoveStep, 0, replica.OwnedSpan{}
 	m.outcomes = outcomeLog{lastPrepare: body.lastPrepare, droppedThrough: body.lastPrepare}
 	for _, loaded := range body.outcomes {
 		m.outcomes.appendOutcome(loaded)

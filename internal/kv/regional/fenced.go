@@ -64,10 +64,10 @@ func (m *Machine) SummarizeAttempts() map[AttemptID]AttemptSummary {
 	return summaries
 }
 
-// GetLogTimestamps returns the timestamp of the last applied prepare, and the highest one of a global commit whose
-// outcome the log has. It only reads.
-func (m *Machine) GetLogTimestamps() (lastPrepare, lastGlobalCommit hlc.Timestamp) {
-	return m.outcomes.lastPrepare, m.outcomes.lastGlobalCommit
+// GetLogTimestamps returns the timestamp of the last applied prepare or move step, and the highest one of a global
+// commit whose outcome the log has. It only reads.
+func (m *Machine) GetLogTimestamps() (lastWrite, lastGlobalCommit hlc.Timestamp) {
+	return max(m.outcomes.lastPrepare, m.lastMoveStepAt), m.outcomes.lastGlobalCommit
 }
 
 // unrecordedCommit is a global commit that the group's log has, and this node's global log lacks. It stays so only if

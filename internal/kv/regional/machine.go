@@ -30,6 +30,8 @@ type Machine struct {
 	pool         attemptPool
 	outcomes     outcomeLog
 	lastMoveStep protocol.MovePosition
+	// lastMoveStepAt is the timestamp of the last step that was applied since Load.
+	lastMoveStepAt hlc.Timestamp
 	// released is the span and the time of the last step if that was a release, and was applied since Load.
 	released replica.OwnedSpan
 	// leadership is nil exactly when State.Leader is.

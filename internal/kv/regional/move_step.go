@@ -67,6 +67,7 @@ func (m *Machine) applyMoveStep(step *moveCommand, now hlc.Timestamp) {
 		return
 	}
 	m.lastMoveStep = step.Position
+	m.lastMoveStepAt = step.timestamp
 	m.released = replica.OwnedSpan{}
 	m.Versions.Install(step.Writes, step.timestamp, step.timestamp)
 	switch step.Step {
