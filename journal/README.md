@@ -142,3 +142,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Literals were converted too late](prepared-literal-follows-settings.md) | A prepared literal followed later settings, and a `regclass` of no relation was accepted |
 | [Placement and low disk space deleted the last copy](last-copy-deleted.md) | Read replicas of a group without a quorum |
 | [A restarted voter counted as no copy](restarted-voter-counts-as-no-copy.md) | Move steps in the timestamp of a copy |
+| [A restore kept dropped initial objects](restore-keeps-dropped-initial-objects.md) | Removed descriptors after `ReserveOIDs` |

@@ -90,7 +90,9 @@ func (e *Editor) Save(txn kv.Txn) error {
 	}
 	if e.base.Version == 0 || e.hasReservedOIDs {
 		// The initial descriptors have no rows yet. After ReserveOIDs, the OIDs of open transactions may be taken.
-		changed = slices.Sorted(maps.Keys(e.descriptors))
+		changed = slices.AppendSeq(changed, maps.Keys(e.descriptors))
+		slices.Sort(changed)
+		changed = slices.Compact(changed)
 	}
 	if err := e.saveSearchRows(txn, changed); err != nil {
 		return err
