@@ -143,3 +143,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Placement and low disk space deleted the last copy](last-copy-deleted.md) | Read replicas of a group without a quorum |
 | [A restarted voter counted as no copy](restarted-voter-counts-as-no-copy.md) | Move steps in the timestamp of a copy |
 | [A restore kept dropped initial objects](restore-keeps-dropped-initial-objects.md) | Removed descriptors after `ReserveOIDs` |
+| [A backup replaced a file that appeared meanwhile](backup-replaces-existing-file.md) | Two backups with one path |

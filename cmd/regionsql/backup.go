@@ -160,8 +160,21 @@ func createFileAtomically(path string, write func(io.Writer) error) error {
 	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(file.Name(), path); err != nil {
+	if err := renameExclusively(file.Name(), path); err != nil {
 		return err
 	}
 	return directory.Sync()
+}
+
+// renameExclusively is os.Rename, but fails if newPath exists.
+func renameExclusively(oldPath, newPath string) error {
+	if os.Link(oldPath, newPath) == nil {
+		return os.Remove(oldPath)
+	}
+	// Either newPath exists, or the file system has no hard links.
+	placeholder, err := os.OpenFile(newPath, os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(placeholder.Close(), os.Rename(oldPath, newPath))
 }

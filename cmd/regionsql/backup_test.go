@@ -64,3 +64,14 @@ func TestInterruptedBackupLeavesNoFile(t *testing.T) {
 		t.Errorf("got the error %v and the files %v, expected the write's error and no file", err, entries)
 	}
 }
+
+func TestBackupKeepsAFileThatAppearsMeanwhile(t *testing.T) {
+	t.Chdir(t.TempDir())
+	err := createFileAtomically("shop.backup", func(io.Writer) error {
+		return os.WriteFile("shop.backup", []byte("other"), 0o600)
+	})
+	entries, _ := os.ReadDir(".")
+	if data, _ := os.ReadFile("shop.backup"); err == nil || string(data) != "other" || len(entries) != 1 {
+		t.Errorf("got the error %v, the data %q and the files %v, expected only the other file", err, data, entries)
+	}
+}
