@@ -144,3 +144,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A restarted voter counted as no copy](restarted-voter-counts-as-no-copy.md) | Move steps in the timestamp of a copy |
 | [A restore kept dropped initial objects](restore-keeps-dropped-initial-objects.md) | Removed descriptors after `ReserveOIDs` |
 | [A backup replaced a file that appeared meanwhile](backup-replaces-existing-file.md) | Two backups with one path |
+| [`init` skipped the root password](init-skips-root-password.md) | A schema change before the last step of `init` |

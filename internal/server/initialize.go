@@ -19,6 +19,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/placement"
+	"regionsql/internal/sql"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport"
 )
@@ -178,6 +179,10 @@ func (n *instance) createCatalog(rootPassword string) error {
 	ctx, cancel := context.WithTimeout(n.ctx, createCatalogTimeout)
 	defer cancel()
 	return n.useLayers(ctx, func(ctx context.Context, running *layers) error {
-		return running.sqlEngine.Bootstrap(ctx, rootPassword)
+		err := running.sqlEngine.Bootstrap(ctx, rootPassword)
+		if errors.Is(err, sql.ErrOtherRootPassword) {
+			return refusedError{err}
+		}
+		return err
 	})
 }

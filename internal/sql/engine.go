@@ -13,6 +13,7 @@ package sql
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"math"
@@ -140,18 +141,25 @@ func (e *Engine) Close() {
 	e.sequences.Close()
 }
 
-// Bootstrap gives the role root of a new cluster its password, unless that is empty. It does nothing
-// once the schema has been changed.
+// ErrOtherRootPassword means that Bootstrap has changed nothing.
+var ErrOtherRootPassword = errors.New("the role root already has another password")
+
+// Bootstrap gives the role root of a new cluster its password, unless that is empty. It replaces no password.
 func (e *Engine) Bootstrap(ctx context.Context, rootPassword string) error {
 	if rootPassword == "" {
 		return nil
 	}
 	return e.runSideTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
 		catalog, err := e.catalogs.LockCatalog(ctx, txn)
-		if err != nil || catalog.Version != 0 {
+		if err != nil {
 			return err
 		}
 		root, editor := schema.Clone(catalog.GetRole(schema.RootRoleOID)), catalog.Edit()
+		if schema.MatchesVerifier(root.Verifier, rootPassword) {
+			return nil
+		} else if root.Verifier != "" {
+			return ErrOtherRootPassword
+		}
 		root.Verifier = schema.NewVerifier(rootPassword)
 		editor.Put(root)
 		return editor.Save(txn)
