@@ -1,15 +1,16 @@
 package pgcatalog
 
 import (
+	"maps"
+	"slices"
 	"strings"
-	"sync"
 
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
 
-// OIDs of built-in objects. All but the last three equal PostgreSQL's.
+// OIDs of built-in objects. All but the last two equal PostgreSQL's.
 const (
 	heapMethodOID           = 2
 	btreeMethodOID          = 403
@@ -21,7 +22,6 @@ const (
 	internalLanguageOID     = 12
 	arrayInputOID           = 750
 	defaultOperatorClassOID = 10000
-	firstProcedureOID       = 7000
 	firstOperatorOID        = 4000
 )
 
@@ -66,24 +66,14 @@ func getAlignment(t types.Type) string {
 	return chooseValue(t.Size() == 2, "s", "c")
 }
 
-// listProcedures returns the function with OID firstProcedureOID + i at index i.
-var listProcedures = sync.OnceValue(builtin.ListFunctions)
-
-func getProcedure(oid schema.OID) *builtin.Function {
-	if index := int(oid) - firstProcedureOID; index >= 0 && index < len(listProcedures()) {
-		return listProcedures()[index]
-	}
-	return nil
-}
-
 func formatArguments(function *builtin.Function) string {
 	return strings.Join(mapSlice(function.Arguments, types.Type.String), ", ")
 }
 
 func addProcedures(s *rowSet) {
-	for i, function := range listProcedures() {
-		if !strings.Contains(function.Name, ".") {
-			s.add("oid", firstProcedureOID+i, "proname", function.Name, "prosrc", function.Name,
+	for _, oid := range slices.Sorted(maps.Keys(getProcedures())) {
+		if function := getProcedure(oid); !strings.Contains(function.Name, ".") {
+			s.add("oid", oid, "proname", function.Name, "prosrc", function.Name,
 				"prokind", "fawf"[function.Kind], "proretset", function.Kind == builtin.SetReturningKind,
 				"proisstrict", !function.CalledOnNull, "provolatile", "isv"[function.Volatility],
 				"prorettype", function.Result.OID, "pronargs", len(function.Arguments),

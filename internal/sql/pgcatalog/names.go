@@ -3,7 +3,6 @@ package pgcatalog
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/jackc/pgerrcode"
 
@@ -98,15 +97,20 @@ func lookupProcedure(name string) (types.OID, error) {
 	if name == arrayInputName {
 		return arrayInputOID, nil
 	}
-	index := slices.IndexFunc(listProcedures(), func(function *builtin.Function) bool { return function.Name == name })
-	oid := types.OID(firstProcedureOID + index)
-	if index < 0 {
+	var found types.OID
+	for oid, function := range getProcedures() {
+		if function.Name != name {
+			continue
+		}
+		if found != 0 {
+			return 0, pgerror.New(pgerrcode.AmbiguousFunction, `more than one function named "%s"`, name)
+		}
+		found = oid
+	}
+	if found == 0 {
 		return 0, pgerror.New(pgerrcode.UndefinedFunction, `function "%s" does not exist`, name)
 	}
-	if next := getProcedure(oid + 1); next != nil && next.Name == name {
-		return 0, pgerror.New(pgerrcode.AmbiguousFunction, `more than one function named "%s"`, name)
-	}
-	return oid, nil
+	return found, nil
 }
 
 // GetObjectName implements types.ObjectNames.

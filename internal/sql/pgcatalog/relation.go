@@ -4,6 +4,7 @@
 package pgcatalog
 
 import (
+	"cmp"
 	_ "embed"
 	"fmt"
 	"reflect"
@@ -114,7 +115,7 @@ func addRelation(header, columns string) *relation {
 	qualifiedName, oidText, hasFixedOID := strings.Cut(header, " ")
 	r := &relation{ordinals: map[string]int{}}
 	r.namespace, r.name, _ = strings.Cut(qualifiedName, ".")
-	r.OID = schema.OID(firstViewOID + len(relationsByName))
+	r.OID = cmp.Or(listedOIDs[qualifiedName], schema.OID(firstUnlistedViewOID+len(relationsByName)))
 	if oid, err := strconv.Atoi(oidText); err == nil {
 		r.OID = schema.OID(oid)
 	}
