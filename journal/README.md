@@ -146,3 +146,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A backup replaced a file that appeared meanwhile](backup-replaces-existing-file.md) | Two backups with one path |
 | [`init` skipped the root password](init-skips-root-password.md) | A schema change before the last step of `init` |
 | [An upgrade changed stored catalog references](stable-catalog-oids.md) | Fixed OIDs of views and functions |
+| [A restart with earlier clocks hid commits](restart-with-earlier-clocks.md) | Durable timestamp ceilings (S24) |

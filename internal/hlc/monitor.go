@@ -149,6 +149,13 @@ func (c *Clock) SetFloor(stored Timestamp) {
 	c.suspect.Store(true)
 }
 
+// GetFloor returns the timestamp that Physical must reach after a restart, or after a confirmed step back.
+func (c *Clock) GetFloor() Timestamp {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.floor
+}
+
 // EstablishFloor returns a timestamp such that, once Now has passed it and Check succeeds, Now is above
 // every timestamp that any node issued before the call (S3).
 func (c *Clock) EstablishFloor() Timestamp {

@@ -99,6 +99,9 @@ func (m *member) campaignIfDue() {
 	if m.log.requiredSequence > m.manager.writer.durableSequence {
 		return // the previous campaign still waits for the disk
 	}
+	if !m.isClockAboveFloor() {
+		return
+	}
 	m.restartElectionTimeout()
 	m.preVoteEndsAt = now + m.getMaxRoundTrip()
 	m.step(raftpb.Message{Type: raftpb.MsgForgetLeader})
@@ -183,6 +186,7 @@ func (m *member) receiveHeartbeat(heartbeat *raftMessage) {
 		},
 		sentAt:      heartbeat.sentAt,
 		eligibility: m.getEligibility(),
+		ceiling:     m.manager.ceilings.durable,
 	})
 }
 
@@ -198,6 +202,9 @@ func (m *member) receiveVoteRequest(request *raftMessage) {
 		if request.Type == raftpb.MsgPreVote && m.withheldPreVote == nil {
 			m.withheldPreVote = &raftMessage{Message: request.Message}
 		}
+		return
+	}
+	if !m.isClockAboveFloor() && string(request.Context) != transferContext {
 		return
 	}
 	if m.winsTieAgainst(request) {

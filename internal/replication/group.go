@@ -28,6 +28,7 @@ type Group struct {
 	isWoken           atomic.Bool
 	wasRead           atomic.Bool
 	leaseExpiry       atomic.Int64 // monotonic time; zero unless the state machine leads
+	leaseCeiling      atomic.Int64 // the highest timestamp that the lease covers
 	leaderHint        atomic.Uint32
 	publishedClosed   atomic.Int64 // the timestamp of closed
 	lead              atomic.Int64
@@ -65,10 +66,11 @@ func (g *Group) Wake() {
 	}
 }
 
-// HasLease reports whether this replica holds the leader lease now (S3). In the global group it
-// reports whether this replica leads.
+// HasLease reports whether this replica holds the leader lease now (S3), and for every timestamp read so far
+// (S24). In the global group it reports whether this replica leads.
 func (g *Group) HasLease() bool {
-	return int64(g.manager.readMonotonicClock()) < g.leaseExpiry.Load()
+	return int64(g.manager.readMonotonicClock()) < g.leaseExpiry.Load() &&
+		int64(g.manager.config.Clock.Latest()) <= g.leaseCeiling.Load()
 }
 
 // GetPublishedClosed returns, on a leader, a bound on the closed timestamps that it has sent to other

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -56,6 +57,7 @@ type leadership struct {
 // follower is what a leader knows of another member, beyond Raft's progress.
 type follower struct {
 	leaseExpiry time.Duration // of the lease that it supports
+	ceiling     hlc.Timestamp // the highest that it has reported as durable
 	liveUntil   time.Duration
 	eligibility eligibility
 	// eligibleSince is the start of the period in which it could have led, or zero.
@@ -142,6 +144,7 @@ func (l *leadership) observeResponse(response *raftMessage) {
 	}
 	f.needsProbe, f.liveUntil = true, now+memberLivenessTimeout
 	f.leaseExpiry = max(f.leaseExpiry, response.sentAt+leaseDuration)
+	f.ceiling = max(f.ceiling, response.ceiling)
 	l.publishLease()
 }
 
@@ -154,16 +157,21 @@ func (l *leadership) getLeaseExpiry() time.Duration {
 
 // getQuorumExpiry returns the latest time until which a quorum supports this leader.
 func (l *leadership) getQuorumExpiry() time.Duration {
-	expiries := make([]time.Duration, 0, 8)
+	return getQuorumValue(l, math.MaxInt64, func(f *follower) time.Duration { return f.leaseExpiry })
+}
+
+// getQuorumValue returns the highest value that a majority of the voters has reached. own is the leader's.
+func getQuorumValue[T cmp.Ordered](l *leadership, own T, getValue func(*follower) T) T {
+	values := make([]T, 0, 8)
 	for _, voter := range l.member.log.getVoters() {
 		if voter == l.member.id {
-			expiries = append(expiries, math.MaxInt64)
+			values = append(values, own)
 		} else {
-			expiries = append(expiries, l.getFollower(voter).leaseExpiry)
+			values = append(values, getValue(l.getFollower(voter)))
 		}
 	}
-	slices.Sort(expiries)
-	return expiries[(len(expiries)-1)/2]
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
 }
 
 // isPartitioned reports whether both the heartbeats and the transport show that this leader has no quorum.
@@ -183,6 +191,7 @@ func (l *leadership) isPartitioned() bool {
 
 func (l *leadership) publishLease() {
 	if l.isServing() && l.group.machineLeadership == l {
+		l.group.leaseCeiling.Store(int64(l.getLeaseCeiling()))
 		l.group.leaseExpiry.Store(int64(l.getLeaseExpiry()))
 	}
 }
@@ -267,6 +276,7 @@ func (l *leadership) handleTick(t tick) {
 		l.stepDown("the leadership transfer timed out")
 		return
 	}
+	l.publishLease() // This node's ceiling may have risen.
 	for _, f := range l.followers {
 		l.sendWithheldAppend(f)
 	}

@@ -157,6 +157,7 @@ func (m *Manager) compactLogs(t tick) error {
 	}
 	// Everything but the entries is written again, since its last record may be in a truncated segment.
 	m.addDiskRecord()
+	m.addCeilingRecord()
 	for _, p := range m.peers {
 		m.addProgressRecord(p)
 	}

@@ -50,7 +50,8 @@ type Manager struct {
 	diskDegradedUntil       time.Duration
 
 	diskIdentity
-	writer logWriter
+	writer   logWriter
+	ceilings timestampCeilings
 	// isTopologyConfirmed is set by ConfirmTopology.
 	isTopologyConfirmed bool
 	// unstartedLogs holds the Raft state of the groups that have not been started, or are fenced.
@@ -188,6 +189,7 @@ func (m *Manager) runTicker() {
 		previous = m.now
 		m.detectDiskStall(current)
 		m.detectRegionPartition()
+		m.maybeRaiseCeiling()
 		for _, g := range m.groups {
 			g.handleTick(current)
 		}

@@ -88,7 +88,8 @@ type raftMessage struct {
 	closed closedTimestamp
 	// eligibility is the sender's, in a heartbeat response.
 	eligibility eligibility
-	// ceiling is at or above every timestamp that the leader served or closed, in MsgTimeoutNow.
+	// ceiling is at or above every timestamp that the leader served or closed, in MsgTimeoutNow. In a heartbeat
+	// response it is the sender's durable ceiling (S24).
 	ceiling hlc.Timestamp
 }
 
@@ -116,6 +117,7 @@ func (m *raftMessage) Code(c *codec.Codec) {
 	case raftpb.MsgHeartbeatResp:
 		codec.Int(c, &m.sentAt)
 		codec.Uint(c, &m.eligibility)
+		codec.Int(c, &m.ceiling)
 	case raftpb.MsgTimeoutNow:
 		codec.Int(c, &m.ceiling)
 	case raftpb.MsgSnap:

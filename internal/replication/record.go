@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 )
 
@@ -16,6 +17,7 @@ const (
 	recordDiscard
 	recordDisk
 	recordProgress
+	recordCeiling
 )
 
 var recordConstructors = [...]func() record{
@@ -24,6 +26,7 @@ var recordConstructors = [...]func() record{
 	recordDiscard:  func() record { return new(discardRecord) },
 	recordDisk:     func() record { return new(diskRecord) },
 	recordProgress: func() record { return new(progressRecord) },
+	recordCeiling:  func() record { return new(ceilingRecord) },
 }
 
 type record interface {
@@ -114,3 +117,10 @@ func (r *progressRecord) Code(c *codec.Codec) {
 	r.progress.Code(c)
 	codec.Messages(c, &r.previousDisks)
 }
+
+// ceilingRecord holds this node's timestamp ceiling (S24). It is repeated before each truncation.
+type ceilingRecord struct{ ceiling hlc.Timestamp }
+
+func (*ceilingRecord) getKind() recordKind { return recordCeiling }
+
+func (r *ceilingRecord) Code(c *codec.Codec) { codec.Int(c, &r.ceiling) }

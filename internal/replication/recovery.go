@@ -8,6 +8,7 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/eventloop"
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/storage/wal"
 )
@@ -16,6 +17,7 @@ import (
 // precede its first base record.
 type recovery struct {
 	disk         diskRecord
+	ceiling      hlc.Timestamp
 	joinedGroups map[kv.GroupID]bool
 	groups       map[kv.GroupID]*recoveredGroup
 	observations map[kv.NodeID]*progressRecord
@@ -97,12 +99,18 @@ func (m *Manager) adoptRecovery(r *recovery, log *wal.Log) (err error) {
 	}
 	m.writer = logWriter{log: log, wake: eventloop.NewSignal()}
 	m.addDiskRecord()
+	m.ceilings = timestampCeilings{recovered: r.ceiling, pending: r.ceiling}
+	m.maybeRaiseCeiling()
 	if err := log.Append(m.writer.pending); err != nil {
 		return err
 	}
 	m.writer.pending, m.writer.durableSequence, m.writer.pendingSequence = nil, log.GetLastSequence(),
 		log.GetLastSequence()+1
 	m.updateMarker()
+	m.ceilings.durable = m.ceilings.pending
+	if r.ceiling != 0 {
+		m.config.Clock.SetFloor(r.ceiling)
+	}
 	return nil
 }
 
@@ -143,6 +151,8 @@ func (r *recovery) replayRecord(decoded record) {
 		}
 	case *progressRecord:
 		r.observations[decoded.node] = decoded
+	case *ceilingRecord:
+		r.ceiling = decoded.ceiling
 	}
 }
 

@@ -95,7 +95,8 @@ func (m *Manager) runWriter() {
 			return
 		}
 		m.addProgressRecords()
-		waiters, startedAt := w.waiters, m.now
+		m.maybeRaiseCeiling()
+		waiters, startedAt, ceiling := w.waiters, m.now, m.ceilings.pending
 		frame, w.pending, w.waiters = w.pending, frame[:0], nil
 		w.pendingSequence++
 		w.stallsAt = m.now + diskStallTimeout
@@ -111,6 +112,7 @@ func (m *Manager) runWriter() {
 			return
 		}
 		m.updateMarker()
+		m.ceilings.durable = ceiling
 		for _, waiter := range waiters {
 			close(waiter)
 		}

@@ -55,7 +55,7 @@ func (n *instance) refuseClient(connection net.Conn) {
 			return
 		case isStartup:
 			backend.Send(&pgproto3.ErrorResponse{
-				Severity: "FATAL", Code: pgerrcode.CannotConnectNow, Message: errNotRunning.Error(),
+				Severity: "FATAL", Code: pgerrcode.CannotConnectNow, Message: n.explainNotRunning().Error(),
 			})
 			_ = backend.Flush()
 			return

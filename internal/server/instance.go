@@ -171,13 +171,21 @@ func (n *instance) startInfallibleTask(task func(context.Context)) {
 func (n *instance) useLayers(ctx context.Context, use func(context.Context, *layers) error) error {
 	running := n.running.Load()
 	if running == nil || !n.beginTask() {
-		return errNotRunning
+		return n.explainNotRunning()
 	}
 	defer n.tasks.Done()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(n.ctx, cancel)()
 	return use(ctx, running)
+}
+
+// explainNotRunning returns errNotRunning, with the fault of the clock if there is one.
+func (n *instance) explainNotRunning() error {
+	if err := n.Clock.Check(); err != nil {
+		return fmt.Errorf("%w: %v", errNotRunning, err)
+	}
+	return errNotRunning
 }
 
 // checkReady returns nil if the node should be given clients.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/health"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -51,6 +52,9 @@ func (n *instance) startLayers(self *identity) (*layers, error) {
 		return nil, err
 	}
 	if err := n.openReplication(self, l); err != nil {
+		return nil, err
+	}
+	if err := n.waitForClockFloor(); err != nil {
 		return nil, err
 	}
 	view := self.registry.Get()
@@ -114,6 +118,23 @@ func (n *instance) validateClock(self *identity, engine *storage.Engine) error {
 		return nil
 	}
 	return n.validateClockWith(n.ctx, self.registry.Get().ListNodes())
+}
+
+// waitForClockFloor waits until the clock has passed the ceiling that replication has found in the log (S24).
+func (n *instance) waitForClockFloor() error {
+	for warningTime := time.Now().Add(startupGracePeriod); ; {
+		err := n.Clock.Check()
+		if err == nil {
+			return nil
+		}
+		if time.Now().After(warningTime) {
+			warningTime = time.Now().Add(joinWarningInterval)
+			n.Logger.Warn("waiting for the clock", "error", err)
+		}
+		if err := ctxtime.Sleep(n.ctx, readinessPollInterval); err != nil {
+			return err
+		}
+	}
 }
 
 func (n *instance) validateClockWith(ctx context.Context, nodes []*topology.Node) error {

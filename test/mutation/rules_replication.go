@@ -28,6 +28,8 @@ var replicationMutations = []mutation{
 	{"replication", "TestS3VoterWithholdsItsVoteDuringALease", "replication/election.go", "m.manager.now < m.supportUntil &&", "false &&"},
 	{"replication", "TestS3VoterWithholdsItsVoteAcrossRestart", "replication/election.go", "m.supportUntil = regionalSupportDuration", ""},
 	{"replication", "TestS3NewLeaderWritesAbovePredecessor", "replication/leadership.go", "clock.EstablishFloor()", "clock.Physical()"},
+	{"replication", "TestS24RestartedVotersWriteAboveClosedTimestamp", "replication/recovery.go", "r.ceiling != 0", "false"},
+	{"replication", "TestS24LeaderStopsAtTheCeilingOfAMajority", "replication/ceiling.go", "l.group.isGlobal()", "true"},
 	{"replication", "TestS3LeaseIsTimedFromTheRequest", "replication/leadership.go", "response.sentAt+leaseDuration", "now+leaseDuration"},
 	{"replication", "TestS3IsolatedLeaderStopsServingAndClosing", "replication/proposer.go", "!g.HasLease()", "false"},
 	{"replication", "TestS3FailedTransferNeverResumesTheLease", "replication/leadership.go",
