@@ -147,3 +147,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`init` skipped the root password](init-skips-root-password.md) | A schema change before the last step of `init` |
 | [An upgrade changed stored catalog references](stable-catalog-oids.md) | Fixed OIDs of views and functions |
 | [A restart with earlier clocks hid commits](restart-with-earlier-clocks.md) | Durable timestamp ceilings (S24) |
+| [A lock request outlived its statement](withdrawn-lock-requests.md) | Timeouts, cancellation and `NOWAIT` withdraw a request |
+| [`COMMIT` succeeded after a lost row lock](commit-after-lost-lock.md) | Every lock of a block is verified |
+| [Row locks were taken from running transactions](locks-dropped-with-hold.md) | Idle holds, stalls and preceding locks |
+| [A race for a unique key released earlier row locks](unique-race-released-locks.md) | The loser gives up only its statement's locks |
+| [`SET n = n` did not lock its row](self-assignment-took-no-lock.md) | An assignment was taken for an increment |

@@ -174,8 +174,11 @@ type Txn interface {
 	// increment only joins an earlier Add, because applications use such updates to lock a row.
 	PrefersEscrow(key []byte, hasIncrement bool) bool
 	// RequireLocks says that the client relies on the row locks that the transaction takes from now on.
-	// A commit without writes then fails with 40001 if one was lost, at the cost of a round trip.
+	// Only a fault or a change of leader then ends one early, and the commit fails with 40001 if one was lost.
+	// Without writes, that check costs a round trip.
 	RequireLocks()
+	// ExcludeHolds makes the following locks wait for cross-region escrow holds, which could commit under them (S16).
+	ExcludeHolds()
 	// ExemptFromBudget rules out 53400 for the following locks, because the client has no way to avoid them.
 	ExemptFromBudget()
 	// MaybeForward returns the *ForwardError that a lock on key would. After nil, the transaction stays here.

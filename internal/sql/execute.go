@@ -280,8 +280,11 @@ func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]t
 		return nil, err
 	}
 	// The locks of a single statement end before the client can act on them.
-	if p.plan.HasLockingClause && !st.isSingleStatement {
+	if writes && !st.isSingleStatement {
 		s.execution.Txn.RequireLocks()
+	}
+	if p.plan.HasLockingClause && !st.isSingleStatement {
+		s.execution.Txn.ExcludeHolds()
 	}
 	if err := s.useTables(p.plan.tableLocks); err != nil {
 		return nil, err

@@ -45,6 +45,10 @@ func (o *commitOperation) Resume(now replica.Instant) {
 		return
 	}
 	owner := m.Leader.Locks.FindOwner(request.Txn)
+	if m.HasLostLock(owner, request.RequiredLocks) {
+		o.refuse(&protocol.Response{Status: protocol.Conflict, Timestamp: now.Timestamp})
+		return
+	}
 	hasKeptLocks := o.isQueued && owner != nil
 	if len(request.Writes) > 0 && !hasKeptLocks {
 		owner = m.Leader.Locks.GetOrCreateOwner(request.Txn, now.Timestamp)

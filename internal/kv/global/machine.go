@@ -232,10 +232,16 @@ func (m *Machine) ValidateReads(reads []protocol.Read, limit hlc.Timestamp) (hlc
 
 // Finish implements replica.Machine.
 func (m *Machine) Finish(notice *protocol.Finish, now hlc.Timestamp) {
+	if notice.Withdrawn.Last != 0 && !m.NeedsLocks(notice.Txn) {
+		m.Leader.Locks.WithdrawRequests(m.Leader.Locks.GetOrCreateOwner(notice.Txn, now), notice.Withdrawn)
+	}
 	if !notice.KeepLocks {
 		m.MaybeReleaseLocks(notice.Txn, now)
 	}
 }
+
+// NeedsLocks implements replica.Machine.
+func (m *Machine) NeedsLocks(txn protocol.TxnID) bool { return m.leadership.committing[txn] }
 
 // MaybeReleaseLocks implements replica.Machine.
 func (m *Machine) MaybeReleaseLocks(txn protocol.TxnID, now hlc.Timestamp) {

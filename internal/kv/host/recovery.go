@@ -45,7 +45,11 @@ func (r *Replica) startRecovery() map[kv.NodeID]protocol.TxnList {
 		r.startQueries(r.regional.QueryOverdue(now.Timestamp))
 	}
 	expired, idle := r.state.ListIdleOwners(now.Timestamp, r.host.Transport.IsReachable)
-	r.evictLocked(expired, now.Timestamp)
+	for _, txn := range expired {
+		// Only a regional group has holds. A logged one is revoked by the first call after its attempt is aborted.
+		r.startQueries(r.regional.QueryEvicted(txn, false))
+		r.state.MaybeRevokeLocks(txn)
+	}
 	return idle
 }
 
@@ -56,7 +60,7 @@ func (r *Replica) evictLocked(transactions protocol.TxnList, now hlc.Timestamp) 
 	}
 	for _, txn := range transactions {
 		if r.regional != nil {
-			r.startQueries(r.regional.QueryEvicted(txn))
+			r.startQueries(r.regional.QueryEvicted(txn, true))
 		}
 		r.machine.MaybeReleaseLocks(txn, now)
 	}

@@ -146,6 +146,9 @@ func (t *transaction) ExemptFromBudget() {}
 // RequireLocks does nothing, since this store loses no lock.
 func (t *transaction) RequireLocks() {}
 
+// ExcludeHolds does nothing, since this store has no cross-region holds.
+func (t *transaction) ExcludeHolds() {}
+
 func (t *transaction) MaybeForward(key []byte) error {
 	home := kv.GetPartition(key).Home
 	if t.options.Forwardable && len(t.lockedKeys) == 0 && home != t.store.region && t.store.getHandler(home) != nil {

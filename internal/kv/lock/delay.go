@@ -9,7 +9,7 @@ import (
 
 // A local transaction that waits for a cross-region one is stalled. So that the long wait does not spread to its
 // other rows, its locks count as cross-region: others precede its holds, and pass the requests that wait for it.
-// If it keeps a hold off a hot row, it loses its locks.
+// If it keeps a hold off a hot row, it loses its locks, unless its client relies on them.
 
 // delay names the slowest kind of lock that a waiter waits for.
 type delay uint8
@@ -104,4 +104,4 @@ func (t *Table) reviewWaiter(waiter *Waiter, now hlc.Timestamp) {
 // MarkStalled follows a SetGlobalTxn that only a stall has caused, if the transaction accepts the loss of its locks.
 func (o *Owner) MarkStalled() { o.hasStalled = true }
 
-func (o *Owner) isPreemptible() bool { return o.hasStalled && o.isGlobalTxn }
+func (o *Owner) isPreemptible() bool { return o.hasStalled && o.isGlobalTxn && !o.Priority.KeepsLocks }

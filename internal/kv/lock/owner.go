@@ -11,8 +11,8 @@ import (
 	"regionsql/internal/kv/protocol"
 )
 
-// Owner is a transaction's presence in one table. Its shared and exclusive locks are released together
-// or not at all. The table reuses an Owner after Release, so none may be kept beyond a step.
+// Owner is a transaction's presence in one table. Its shared and exclusive locks, except those of withdrawn requests,
+// are released together or not at all. The table reuses an Owner after Release, so none may be kept beyond a step.
 type Owner struct {
 	Txn protocol.TxnID
 	// Priority is that of the latest request.
@@ -25,6 +25,8 @@ type Owner struct {
 	holds   []*hold
 	spans   []*spanLock
 	waiters []*Waiter
+	// firstActiveRequest follows every request that has been withdrawn.
+	firstActiveRequest protocol.RequestNumber
 	// precededKeys are the rows of the holds with Mode.IsPreceding.
 	precededKeys [][]byte
 	// isGlobalTxn and isEffective are also in the Mode of each hold.

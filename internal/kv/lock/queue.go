@@ -105,6 +105,8 @@ type Waiter struct {
 	since, localWaitSince hlc.Timestamp
 	// isCharged is set once the wait counts against a budget.
 	isCharged bool
+	// requestNumber is that of the owner's latest request at the start of the first wait.
+	requestNumber protocol.RequestNumber
 }
 
 // DescribeAwaited returns the keys of the latest wait, with the columns that the request reads.
@@ -136,7 +138,7 @@ func (t *Table) Wait(waiter *Waiter, owner *Owner, conflict *Conflict, continuat
 		waiter.rank = max(waiter.rank, previousRank)
 	}
 	if waiter.since == 0 {
-		waiter.since = owner.LastRequestAt
+		waiter.since, waiter.requestNumber = owner.LastRequestAt, owner.Priority.RequestNumber
 	}
 	waiter.queue, waiter.awaitsEscrow, waiter.continuation = q, conflict.awaitsEscrow, continuation
 	q.insert(waiter)
@@ -273,6 +275,6 @@ func (o *Owner) IsWaiting() bool { return len(o.waiters) > 0 }
 // BlocksOthersByEscrow reports whether a request waits on a row where the owner has an escrow hold.
 func (o *Owner) BlocksOthersByEscrow() bool {
 	return slices.ContainsFunc(o.holds, func(held *hold) bool {
-		return held.escrow != nil && len(held.row.queue.waiters) > 0
+		return held.mode.isEscrow() && len(held.row.queue.waiters) > 0
 	})
 }

@@ -86,6 +86,8 @@ type hold struct {
 	// index is the position in row.holds.
 	index  int
 	escrow *escrowHold
+	// requestNumber is that of the owner's latest request when the hold was created.
+	requestNumber protocol.RequestNumber
 }
 
 type rowLock struct {
@@ -318,6 +320,7 @@ func (t *Table) addMode(owner *Owner, key []byte, row *rowLock, own *hold, mode 
 		}
 		own = t.freeHolds.take()
 		own.owner, own.row, own.index = owner, row, len(row.holds)
+		own.requestNumber = owner.Priority.RequestNumber
 		own.mode.IsGlobalTxn, own.mode.IsEffective = owner.isGlobalTxn, owner.isEffective
 		row.holds, owner.holds = append(row.holds, own), append(owner.holds, own)
 	}

@@ -119,6 +119,8 @@ type PrepareRequest struct {
 	IsSkippable bool
 	// AbsentKeys are keys of Writes that must have no row, or else the status is Conflict (S19).
 	AbsentKeys [][]byte
+	// RequiredLocks must each have been held since its timestamp, or else the status is Conflict.
+	RequiredLocks []Read
 }
 
 // WritesKey reports whether one of Writes may change key.
@@ -133,6 +135,7 @@ func (r *PrepareRequest) Route() (kv.GroupID, transport.Method) { return r.Group
 func (r *PrepareRequest) Code(c *codec.Codec) {
 	r.CodeStored(c)
 	codec.Slice(c, &r.AbsentKeys, codec.Bytes)
+	codec.Messages(c, &r.RequiredLocks)
 	r.Priority.Code(c)
 	codec.Bool(c, &r.IsSkippable)
 }
@@ -199,6 +202,8 @@ type CommitRequest struct {
 	OldestPrepare hlc.Timestamp
 	Reads         []Read
 	Writes        []Write
+	// RequiredLocks are as in a PrepareRequest.
+	RequiredLocks []Read
 }
 
 // Route implements Request.
@@ -209,6 +214,7 @@ func (r *CommitRequest) Code(c *codec.Codec) {
 	r.Txn.Code(c)
 	codec.Messages(c, &r.Participants)
 	codec.Int(c, &r.OldestPrepare)
+	codec.Messages(c, &r.RequiredLocks)
 	codec.Messages(c, &r.Reads)
 	codec.Messages(c, &r.Writes)
 }
@@ -257,6 +263,8 @@ type Finish struct {
 	IsGlobalTxn, IsStalled bool
 	// HasSingleHold announces that the transaction commits holds on one row only, and no global row (S17).
 	HasSingleHold bool
+	// Withdrawn lists lock requests whose responses the gateway does not use.
+	Withdrawn RequestRange
 }
 
 // Code implements codec.Message.
@@ -269,4 +277,6 @@ func (f *Finish) Code(c *codec.Codec) {
 	codec.Bool(c, &f.IsGlobalTxn)
 	codec.Bool(c, &f.IsStalled)
 	codec.Bool(c, &f.HasSingleHold)
+	codec.Uint(c, &f.Withdrawn.First)
+	codec.Uint(c, &f.Withdrawn.Last)
 }

@@ -39,7 +39,16 @@ type Priority struct {
 	WasVictim bool
 	// HasExactLock is set if the transaction has a shared or exclusive lock in any group.
 	HasExactLock bool
+	// KeepsLocks is set if the client relies on the transaction's shared and exclusive locks. Only a fault ends those.
+	KeepsLocks    bool
+	RequestNumber RequestNumber
 }
+
+// RequestNumber orders the lock requests of a transaction. Parallel and repeated requests share a number.
+type RequestNumber uint64
+
+// RequestRange includes both of its ends. The zero value is empty.
+type RequestRange struct{ First, Last RequestNumber }
 
 // Code implements codec.Message.
 func (p *Priority) Code(c *codec.Codec) {
@@ -48,6 +57,8 @@ func (p *Priority) Code(c *codec.Codec) {
 	codec.Bool(c, &p.IsContended)
 	codec.Bool(c, &p.WasVictim)
 	codec.Bool(c, &p.HasExactLock)
+	codec.Bool(c, &p.KeepsLocks)
+	codec.Uint(c, &p.RequestNumber)
 }
 
 // TxnList is a message of transaction identifiers.

@@ -243,6 +243,9 @@ func (m *Machine) Finish(notice *protocol.Finish, now hlc.Timestamp) {
 			m.resolve(pending, notice.CommitTimestamp)
 		}
 	}
+	if notice.Withdrawn.Last != 0 {
+		m.Leader.Locks.WithdrawRequests(m.Leader.Locks.GetOrCreateOwner(notice.Txn, now), notice.Withdrawn)
+	}
 	if notice.IsGlobalTxn {
 		m.markGlobalTxn(notice, now)
 	}
@@ -252,10 +255,15 @@ func (m *Machine) Finish(notice *protocol.Finish, now hlc.Timestamp) {
 	m.resumeDependents(now)
 }
 
+// NeedsLocks implements replica.Machine.
+func (m *Machine) NeedsLocks(txn protocol.TxnID) bool {
+	return slices.ContainsFunc(m.attempts[txn], (*attempt).needsLocks)
+}
+
 // MaybeReleaseLocks implements replica.Machine.
 func (m *Machine) MaybeReleaseLocks(txn protocol.TxnID, now hlc.Timestamp) {
 	owner := m.Leader.Locks.FindOwner(txn)
-	if owner != nil && !slices.ContainsFunc(m.attempts[txn], (*attempt).needsLocks) {
+	if owner != nil && !m.NeedsLocks(txn) {
 		m.Leader.Locks.Release(owner, protocol.NotReady)
 	}
 }

@@ -66,7 +66,10 @@ func (o *escrowOperation) Resume(now replica.Instant) {
 		return
 	}
 	owner := m.Leader.Locks.GetOrCreateOwner(request.Txn, now.Timestamp)
-	owner.Priority = request.Priority
+	if !owner.BeginRequest(request.Priority) {
+		o.Cancel(protocol.NotReady)
+		return
+	}
 	m.Leader.Locks.SetGlobalTxn(owner, request.IsGlobalTxn)
 	if request.ReadsAtCommit && !m.canReadAtCommit(owner, request.Write.Key, now.Timestamp.Add(minStableDuration)) {
 		o.Cancel(protocol.Inapplicable)

@@ -61,7 +61,7 @@ func (m *Machine) markGlobalTxn(notice *protocol.Finish, now hlc.Timestamp) {
 	m.setGlobalTxn(owner, true)
 	if notice.IsStalled {
 		owner.MarkStalled()
-	} else if m.Leader.Locks.FindRowPastBudget(owner) != nil {
+	} else if m.Leader.Locks.FindRowPastBudget(owner) != nil && !owner.Priority.KeepsLocks {
 		m.MaybeReleaseLocks(notice.Txn, now)
 	}
 }

@@ -97,6 +97,10 @@ func (o *prepareOperation) Resume(now replica.Instant) {
 	}
 	owner := m.Leader.Locks.GetOrCreateOwner(request.Txn, now.Timestamp)
 	owner.Priority = request.Priority
+	if m.HasLostLock(owner, request.RequiredLocks) {
+		o.refuse(owner, &protocol.Response{Status: protocol.Conflict})
+		return
+	}
 	refusal := m.findPrecedenceRefusal(owner, request, now.Timestamp)
 	if refusal != nil {
 		m.Reply(o.Responder, refusal)

@@ -39,10 +39,11 @@ func (a *attempt) isOverdue(now hlc.Timestamp) bool {
 }
 
 // QueryEvicted returns the leader's queries that abort the global attempts of txn, if they can still be.
-func (m *Machine) QueryEvicted(txn protocol.TxnID) (queries []OutcomeQuery) {
+// With releasesLocks, an abort also releases all locks of txn.
+func (m *Machine) QueryEvicted(txn protocol.TxnID, releasesLocks bool) (queries []OutcomeQuery) {
 	for _, pending := range m.attempts[txn] {
 		if pending.Mode == protocol.Global {
-			queries = m.appendQuery(queries, OutcomeQuery{attempt: pending, isEviction: true})
+			queries = m.appendQuery(queries, OutcomeQuery{attempt: pending, isEviction: releasesLocks})
 		}
 	}
 	return queries

@@ -132,8 +132,8 @@ func (s *State) Tick(now Instant) {
 	leader.Locks.ReviewWaiters(now.Timestamp)
 }
 
-// ListIdleOwners returns the leader's transactions that must be evicted, and by gateway those that must
-// be if they have ended. It only reads.
+// ListIdleOwners returns the leader's transactions whose holds have expired, and by gateway those that must
+// be evicted if they have ended. It only reads.
 func (s *State) ListIdleOwners(now hlc.Timestamp, isReachable func(kv.NodeID) bool) (
 	expired protocol.TxnList, idle map[kv.NodeID]protocol.TxnList,
 ) {
@@ -160,14 +160,25 @@ func (l *Leader) CancelDeadlocked(victims protocol.TxnList) {
 	}
 }
 
-// ResumeLockWaiters tries again the requests that a step has unblocked, each at a new readTime. It releases the
+// MaybeRevokeLocks takes from a running transaction the locks that neither its client nor its commit relies on.
+func (s *State) MaybeRevokeLocks(txn protocol.TxnID) {
+	switch owner := s.Leader.Locks.FindOwner(txn); {
+	case owner == nil || s.machine.NeedsLocks(txn):
+	case owner.Priority.KeepsLocks:
+		s.Leader.Locks.ReleaseEscrowHolds(owner)
+	default:
+		s.Leader.Locks.Release(owner, protocol.NotReady)
+	}
+}
+
+// ResumeLockWaiters tries again the requests that a step has unblocked, each at a new readTime. It revokes the
 // locks of deadlock victims itself: waiting for their gateways would cost a round trip for each.
 func (s *State) ResumeLockWaiters(readTime func() Instant) {
 	locks := &s.Leader.Locks
 	for locks.HasResumable() {
 		now := readTime().Timestamp
 		for _, victim := range locks.TakeVictims() {
-			s.machine.MaybeReleaseLocks(victim, now)
+			s.MaybeRevokeLocks(victim)
 		}
 		for waiting := range locks.TakeResumable(now) {
 			waiting.(Operation).Resume(readTime())

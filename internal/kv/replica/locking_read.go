@@ -58,7 +58,9 @@ func (r *Read) tryWithLocks(precedence Precedence, now hlc.Timestamp) ReadResult
 	}
 
 	owner := s.Leader.Locks.GetOrCreateOwner(request.Txn, now)
-	owner.Priority = request.Priority
+	if !owner.BeginRequest(request.Priority) {
+		return refuseRead(protocol.NotReady)
+	}
 	s.Leader.Locks.SetGlobalTxn(owner, request.IsGlobalTxn)
 	r.response.Status = r.checkConditions(owner, &probe)
 	if r.response.Status != protocol.OK {
@@ -128,14 +130,22 @@ func (s *State) RefusePrecedence(owner *lock.Owner, outcome lock.PrecedenceOutco
 	return &protocol.Response{Status: protocol.Conflict, Contested: contested}
 }
 
-// verifyLocks answers a request with VerifiesLocks. An owner loses its exclusive locks together or not at all.
+// HasLostLock reports whether owner, which may be nil, has not held each of locks since its timestamp. An owner loses
+// its exclusive locks together or not at all.
+func (s *State) HasLostLock(owner *lock.Owner, locks []protocol.Read) bool {
+	return slices.ContainsFunc(locks, func(granted protocol.Read) bool {
+		owned, _ := s.Owned.Find(granted.Span)
+		return owner == nil || max(owner.CreatedAt, owned.Since) > granted.Timestamp
+	})
+}
+
+// verifyLocks answers a request with VerifiesLocks.
 func (s *State) verifyLocks(request *protocol.ReadRequest, now hlc.Timestamp) protocol.Status {
 	owner := s.Leader.Locks.FindOwner(request.Txn)
+	if s.HasLostLock(owner, request.Checks) {
+		return protocol.Conflict
+	}
 	for _, check := range request.Checks {
-		owned, _ := s.Owned.Find(check.Span)
-		if owner == nil || max(owner.CreatedAt, owned.Since) > check.Timestamp {
-			return protocol.Conflict
-		}
 		// A hold that the lock precedes may have taken effect (S16).
 		if owner.HasPrecededIn(check.Span) && !s.isUnchanged(check.Span, check.Timestamp, now) {
 			return protocol.Conflict

@@ -43,6 +43,8 @@ type Machine interface {
 
 	// Finish acts, on the leader, on an outcome that the transaction's gateway knows.
 	Finish(notice *protocol.Finish, now hlc.Timestamp)
+	// NeedsLocks reports whether a prepare or a commit of txn relies on the leader's locks.
+	NeedsLocks(txn protocol.TxnID) bool
 	// MaybeReleaseLocks releases the leader's locks of txn unless a prepare or a commit still needs them.
 	// Releasing is safe at any other time, because a prepare takes its locks again (S7).
 	MaybeReleaseLocks(txn protocol.TxnID, now hlc.Timestamp)

@@ -61,6 +61,7 @@ func (t *transaction) partitionByGroup(stagedWrites []protocol.Write) commit.Pla
 		}
 	}
 	t.assignAssumedKeys(&plan)
+	t.assignRequiredLocks(&plan)
 	for _, participant := range plan.Participants {
 		if t.isRemote(participant.Home) {
 			t.describeRemoteParticipant(participant)
@@ -99,7 +100,8 @@ func (m *commitMemory) getOrAddPrepare(plan *commit.Plan, group kv.GroupID, key 
 // describeRemoteParticipant fills in what can spare participant a round trip, or says how long that takes.
 func (t *transaction) describeRemoteParticipant(participant *commit.Participant) {
 	transport, leader := t.gateway.host.Transport, t.gateway.router.FindLeader(participant.Prepare.Group)
-	if !t.isBulk() && !slices.ContainsFunc(participant.Prepare.Reads, t.needsPrepare) {
+	verifiesLocks := t.isBulk() || len(participant.Prepare.RequiredLocks) > 0
+	if !verifiesLocks && !slices.ContainsFunc(participant.Prepare.Reads, t.needsPrepare) {
 		participant.LoggedAttempts, participant.OldestLoggedAt = t.listLoggedAttempts(&participant.Prepare)
 		participant.IsLeaderReachable = transport.IsReachable(leader)
 	}

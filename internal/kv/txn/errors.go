@@ -63,6 +63,10 @@ func (t *transaction) convertStatus(
 	case protocol.OverBudget:
 		return t.failOn(contested, newBudgetError())
 	case protocol.Deadlock:
+		if t.requiresLocks && !t.isCommitting {
+			// The leader has left the locks to this victim, which can stay open at a savepoint.
+			t.releaseLocks()
+		}
 		return t.failOn(contested, pgerror.New(pgerrcode.DeadlockDetected, "deadlock detected"))
 	case protocol.Blocked:
 		return pgerror.New(pgerrcode.LockNotAvailable, "could not obtain lock on row")

@@ -118,8 +118,10 @@ func (t *transaction) requestHold(ctx context.Context, hold *escrowCall) error {
 			calls = append(calls, &queued.call)
 		}
 	}
+	t.requestNumber++
 	for hold.Response == nil {
 		if err := t.calls.RunCalls(ctx, calls, options); err != nil {
+			t.withdrawRequests(t.requestNumber)
 			return err
 		}
 		t.checkHoldResponse(hold)

@@ -73,6 +73,7 @@ func (t *transaction) hasOptionalLockFailed(batch *readBatch, err error) bool {
 func (t *transaction) releaseLocks() {
 	t.hasReleasedLocks, t.hasExactLock = true, false
 	t.lockedRow = lockedRow{}
+	t.requiredLocks, t.statement.firstRequiredLock = nil, 0
 	for i := range t.reads {
 		t.reads[i].Locked = false
 	}

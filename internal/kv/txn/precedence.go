@@ -42,8 +42,8 @@ func (t *transaction) isRefused() bool { return t.pastBudget != nil && t.isGloba
 // waits for a cross-region transaction.
 func (t *transaction) shouldReportStall() bool { return t.attempts.HasLocks() && t.isOptimistic() }
 
-// announceStall answers protocol.Stalled. Others may then precede the transaction's holds, and it loses
-// its locks in a group where one keeps a hold off a hot row. Its next request to a group ends that state.
+// announceStall answers protocol.Stalled. Others may then precede the transaction's holds, and without
+// RequireLocks it loses its locks in a group where one keeps a hold off a hot row. Its next request there ends that.
 func (t *transaction) announceStall() { t.sendNotice(t.attempts.AnnounceStall()) }
 
 // isOptimistic reports whether the transaction is local and accepts a risk of 40001 to avoid long waits.
@@ -70,7 +70,7 @@ func (t *transaction) classifyLocks(batch *readBatch) error {
 			t.locksSchema = t.locksSchema || kv.GetIndexID(c.read.GetFirstKey()).IsInternal()
 		}
 		c.read.IsGlobalTxn, c.read.Priority = t.isGlobalTxn(), t.getPriority()
-		c.read.MayPrecede = t.isOptimistic() && c.canPrecede()
+		c.read.MayPrecede = !t.excludesHolds && t.isOptimistic() && c.canPrecede()
 		c.read.ExpectsWait = t.statement.Profile != nil && t.statement.Profile.HasWaited.Load()
 		c.read.ReportsStall = !batch.hasStalled && t.shouldReportStall()
 	}

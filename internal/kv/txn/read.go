@@ -64,8 +64,9 @@ func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 
 // lockedRow is the row that the transaction last read with an exclusive lock.
 type lockedRow struct {
-	key []byte
-	row kv.Row
+	key       []byte
+	row       kv.Row
+	grantedAt hlc.Timestamp
 }
 
 // canReuseLockedRow spares the UPDATE after a SELECT ... FOR UPDATE a round trip between regions.
@@ -98,7 +99,10 @@ func (t *transaction) consumeRow(source *readCall, options kv.ReadOptions) kv.Ro
 	case !source.read.LockSpans && (row != nil || source.read.LockRows != kv.LockSkipLocked):
 		t.recordRead(source, kv.Span{Start: source.read.Keys[index]})
 		if source.read.LockRows != kv.NoLock && source.getReadColumns() == kv.AllColumns {
-			t.lockedRow = lockedRow{source.read.Keys[index], row}
+			t.lockedRow = lockedRow{source.read.Keys[index], row, source.Response.Timestamp}
+		}
+		if t.requiresLocks && options.IsForInsert && source.read.LockRows != kv.NoLock && row != nil {
+			t.addRequiredLock(kv.Span{Start: source.read.Keys[index]}, source.Response.Timestamp)
 		}
 	}
 	return row
@@ -113,10 +117,9 @@ func (t *transaction) getVisiblePosition(options kv.ReadOptions) int {
 
 func (t *transaction) recordRead(source *readCall, span kv.Span) {
 	locksRows := source.read.LockRows != kv.NoLock
-	if locksRows && t.needsLockRecords() {
-		t.requiredLocks = append(t.requiredLocks, protocol.Read{
-			Span: span, Timestamp: source.Response.Timestamp, Locked: true,
-		})
+	// No client can observe the loss of an insert's lock on an absent key.
+	if locksRows && t.requiresLocks && !t.session.batch.isForInsert {
+		t.addRequiredLock(span, source.Response.Timestamp)
 	}
 	// A shared lock that precedes global holds does not keep those from changing the rows (S16).
 	isShareLocked := source.read.LockShared && !source.read.MayPrecede
@@ -143,6 +146,7 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 	if err := t.prepareToRead(ctx, options.Lock != kv.NoLock || options.LockShared); err != nil {
 		return err
 	}
+	t.requestNumber++
 	batch := &t.session.batch
 	batch.divisionCount, batch.hasStalled = 0, false
 	batch.reportsPartition, batch.isForInsert = options.ReportsPartition, options.IsForInsert
@@ -202,6 +206,9 @@ func (t *transaction) tryReadBatch(ctx context.Context, batch *readBatch) (isSer
 		return t.checkResponses(ctx, batch)
 	}
 	err = t.runReadBatch(ctx, batch)
+	if batch.takesLocks() && (err != nil || batch.findRefused(isRecoverableLockFailure) != nil) {
+		t.withdrawRequests(t.requestNumber)
+	}
 	if t.hasOptionalLockFailed(batch, err) {
 		t.releaseLocks()
 		return false, nil
@@ -209,8 +216,7 @@ func (t *transaction) tryReadBatch(ctx context.Context, batch *readBatch) (isSer
 	if err != nil || batch.divideIfTooLarge() {
 		return false, err
 	}
-	if t.hasLostRaceForKey(batch) {
-		t.releaseLocks()
+	if t.hasLostRaceForKey(batch) && t.tryYieldKey() {
 		return false, t.restartStatement()
 	}
 	t.session.joinedRead.replace(batch)

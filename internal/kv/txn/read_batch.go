@@ -48,6 +48,10 @@ func (b *readBatch) release() {
 	b.calls = recycleSlice(b.calls)
 }
 
+func (b *readBatch) takesLocks() bool {
+	return slices.ContainsFunc(b.calls, func(c *readCall) bool { return c.read.TakesLocks() })
+}
+
 // findCall returns the call that takes the next item of group, whose keys start like key.
 func (b *readBatch) findCall(group kv.GroupID, key []byte) *readCall {
 	for _, c := range b.calls {
@@ -141,7 +145,7 @@ func (t *transaction) hasLostRaceForKey(batch *readBatch) bool {
 	if victim == nil || !batch.isForInsert || t.isBulk() {
 		return false
 	}
-	if t.hasReleasedLocks {
+	if t.hasReleasedLocks || t.statementLocks.lostRaceCount > 0 {
 		// The detector may still count those locks.
 		return true
 	}

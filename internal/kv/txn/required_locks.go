@@ -3,22 +3,41 @@ package txn
 import (
 	"context"
 
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/txn/commit"
 )
 
 // RequireLocks implements kv.Txn.
 func (t *transaction) RequireLocks() {
-	if !t.requiresLocks {
-		// That lock is not in requiredLocks, so a locking read must not reuse it.
-		t.lockedRow = lockedRow{}
+	if !t.requiresLocks && t.lockedRow.key != nil {
+		// A locking read may reuse that lock without a request.
+		t.addRequiredLock(kv.Span{Start: t.lockedRow.key}, t.lockedRow.grantedAt)
 	}
 	t.requiresLocks = true
 }
 
-// needsLockRecords reports whether new row locks belong in requiredLocks. A commit with writes
-// validates the locked reads instead, and a rollback of those writes also gives up the later locks.
-func (t *transaction) needsLockRecords() bool { return t.requiresLocks && t.writes.getPosition() == 0 }
+// ExcludeHolds implements kv.Txn.
+func (t *transaction) ExcludeHolds() { t.excludesHolds = true }
+
+func (t *transaction) addRequiredLock(span kv.Span, grantedAt hlc.Timestamp) {
+	t.requiredLocks = append(t.requiredLocks, protocol.Read{Span: span, Timestamp: grantedAt, Locked: true})
+}
+
+// assignRequiredLocks adds to plan the locks that its prepares and its decision must verify.
+func (t *transaction) assignRequiredLocks(plan *commit.Plan) {
+	for _, locked := range t.requiredLocks {
+		t.gateway.splitByGroup(locked, func(group kv.GroupID, part protocol.Read) {
+			if group == kv.GlobalGroup {
+				plan.GlobalLocks = append(plan.GlobalLocks, part)
+				return
+			}
+			prepare := t.session.committer.memory.getOrAddPrepare(plan, group, part.Span.Start)
+			prepare.RequiredLocks = append(prepare.RequiredLocks, part)
+		})
+	}
+}
 
 // verifyRequiredLocks fails the transaction unless it has held each of requiredLocks since its grant.
 // It is the whole commit of a transaction without writes, whose reads are valid at its snapshot.

@@ -216,7 +216,7 @@ func (t *transaction) discardReads(index int) {
 }
 
 func (t *transaction) restartStatement() error {
-	t.statement.lockedAhead = nil
+	t.statement.lockedAhead, t.statementLocks.isRestarting = nil, true
 	t.discardReads(t.statement.firstRead)
 	t.requiredLocks = t.requiredLocks[:t.statement.firstRequiredLock]
 	t.conditions = slices.Delete(t.conditions, t.statement.firstCondition, len(t.conditions))

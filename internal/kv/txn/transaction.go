@@ -54,9 +54,13 @@ type transaction struct {
 	learnedLocks []learnedLock
 	// aheadOfSnapshotFrom is set while the snapshot follows a locking read: the lowest timestamp of its results.
 	aheadOfSnapshotFrom hlc.Timestamp
-	// requiredLocks lists the rows locked since RequireLocks set requiresLocks, up to the first write.
+	// requiredLocks lists the rows locked since RequireLocks set requiresLocks.
 	requiredLocks []protocol.Read
 	requiresLocks bool
+	excludesHolds bool
+	// requestNumber is that of the current lock requests (withdrawal.go).
+	requestNumber  protocol.RequestNumber
+	statementLocks statementLocks
 	// assumedKeys were reported absent without a read (assumption.go).
 	assumedKeys [][]byte
 	// omitsReads is set once a read-only transaction with a fixed snapshot stops recording.
@@ -127,6 +131,7 @@ func (t *transaction) BeginStatement(options kv.StatementOptions) {
 		t.recognizeRetry(options.Profile)
 	}
 	t.addStatementExtent(options.Profile)
+	t.beginStatementLocks()
 	t.statement = statementState{StatementOptions: options}
 	t.session.joinedRead.joined.Clear() // Its rows lie in the previous statement's memory.
 	t.calls.BeginStatement(options, &t.statement.stats)

@@ -291,7 +291,8 @@ func (e *escrowUpdate) addIncrement(a assignment) bool {
 	}
 	column := e.getVariable(a.ordinal)
 	amount := combineLinear('-', e.convert(a.value, e.firstSlot), column)
-	if amount == nil {
+	// Applications lock a row by assigning a column to itself.
+	if amount == nil || amount.left.left == nil {
 		return false
 	}
 	if count, ok := amount.countVariable(column.variable); count != 0 || !ok {

@@ -110,6 +110,11 @@ func (r *Attempts) ReleaseLocks() protocol.Finish {
 	return protocol.Finish{Groups: r.groups, Txn: r.txn}
 }
 
+// WithdrawRequests ends the waits of withdrawn, and releases the row locks that they created.
+func (r *Attempts) WithdrawRequests(withdrawn protocol.RequestRange) protocol.Finish {
+	return protocol.Finish{Groups: r.groups, Txn: r.txn, KeepLocks: true, Withdrawn: withdrawn}
+}
+
 // AnnounceGlobalCommit tells the groups that the transaction needs the global log.
 func (r *Attempts) AnnounceGlobalCommit() protocol.Finish {
 	return protocol.Finish{Groups: r.groups, Txn: r.txn, KeepLocks: true, IsGlobalTxn: true}

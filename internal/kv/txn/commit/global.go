@@ -12,6 +12,7 @@ import (
 func (m *Machine) startGlobalAttempt(now hlc.Timestamp) {
 	m.decision = &protocol.CommitRequest{
 		Txn: m.attempts.txn, OldestPrepare: hlc.MaxTimestamp, Reads: m.plan.GlobalReads, Writes: m.plan.GlobalWrites,
+		RequiredLocks: m.plan.GlobalLocks,
 	}
 	attempt := m.attempts.StartGlobalAttempt()
 	m.clearMessages()

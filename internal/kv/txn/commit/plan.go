@@ -15,6 +15,8 @@ type Plan struct {
 	Participants []*Participant
 	GlobalReads  []protocol.Read
 	GlobalWrites []protocol.Write
+	// GlobalLocks become protocol.CommitRequest.RequiredLocks.
+	GlobalLocks []protocol.Read
 	// ByteCount estimates the size of all reads and writes.
 	ByteCount int
 }

@@ -1,0 +1,60 @@
+package lock
+
+import (
+	"bytes"
+	"slices"
+
+	"regionsql/internal/kv/protocol"
+)
+
+// BeginRequest records the priority of a request of the owner. It returns false if the request has been withdrawn.
+func (o *Owner) BeginRequest(priority protocol.Priority) bool {
+	if priority.RequestNumber >= o.Priority.RequestNumber {
+		o.Priority = priority
+	}
+	return priority.RequestNumber >= o.firstActiveRequest
+}
+
+// WithdrawRequests ends the waits of owner's requests up to withdrawn.Last, also of those that have yet to arrive.
+// It releases the row locks that the requests in withdrawn created, unless a later request may rely on them.
+func (t *Table) WithdrawRequests(owner *Owner, withdrawn protocol.RequestRange) {
+	owner.firstActiveRequest = max(owner.firstActiveRequest, withdrawn.Last+1)
+	for _, waiter := range slices.Clone(owner.waiters) {
+		if waiter.requestNumber <= withdrawn.Last {
+			t.cancelWaiter(waiter, protocol.NotReady)
+		}
+	}
+	if owner.Priority.RequestNumber > withdrawn.Last {
+		return
+	}
+	owner.holds = slices.DeleteFunc(owner.holds, func(held *hold) bool {
+		// A logged attempt may need an escrow hold.
+		if held.requestNumber < withdrawn.First || held.escrow != nil {
+			return false
+		}
+		owner.precededKeys = slices.DeleteFunc(owner.precededKeys, func(key []byte) bool {
+			return bytes.Equal(key, held.row.key)
+		})
+		t.releaseHold(held)
+		return true
+	})
+}
+
+// ReleaseEscrowHolds releases owner's escrow holds, which no logged attempt may need, and keeps its other locks.
+func (t *Table) ReleaseEscrowHolds(owner *Owner) {
+	owner.holds = slices.DeleteFunc(owner.holds, func(held *hold) bool {
+		if held.mode.isOnlyEscrow() {
+			t.releaseHold(held)
+			return true
+		}
+		if row := held.row; held.mode.isEscrow() {
+			row.countMode(held.mode, -1)
+			row.escrow.count(held.escrow, -1)
+			t.freeEscrowHolds.put(held.escrow)
+			held.mode.Changed, held.escrow = 0, nil
+			row.countMode(held.mode, 1)
+			t.markDirty(&row.queue)
+		}
+		return false
+	})
+}
