@@ -152,3 +152,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Row locks were taken from running transactions](locks-dropped-with-hold.md) | Idle holds, stalls and preceding locks |
 | [A race for a unique key released earlier row locks](unique-race-released-locks.md) | The loser gives up only its statement's locks |
 | [`SET n = n` did not lock its row](self-assignment-took-no-lock.md) | An assignment was taken for an increment |
+| [A record field of another type corrupted a table](record-field-corrupts-table.md) | Text was stored in an integer column |
+| [A nested record ended the node](nested-record-overflows-stack.md) | A stack overflow from one read-only query |

@@ -27,6 +27,7 @@ func (s *Session) applySettings(current *settings.Values) {
 	s.execution.HasISOIntervals, s.execution.IsDayFirst = current.HasISOIntervals, current.IsDayFirst
 	s.execution.ConstraintModes, s.execution.MemoryLimit = current.ConstraintModes, current.MemoryLimit
 	s.resolver.User, s.resolver.SearchPath = current.GetUser(), current.SearchPath
+	s.execution.SettingsVersion++
 }
 
 func (s *Session) getAuthority() settings.Authority {
@@ -99,6 +100,11 @@ func (s *Session) SetSetting(name, value string, isLocal bool) error {
 		return errNotForwardable
 	}
 	return s.changeSetting(name, value, getScope(isLocal))
+}
+
+// ResetSetting implements builtin.Session.
+func (s *Session) ResetSetting(name string, isLocal bool) error {
+	return s.SetSetting(name, s.settings.Startup.GetText(strings.ToLower(name)), isLocal)
 }
 
 // changeSetting also handles the two settings that are modes of the transaction.

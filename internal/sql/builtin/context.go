@@ -17,6 +17,8 @@ type Context struct {
 	types.Env
 	// LiteralEnv, unless nil, replaces Env for the literals of a prepared statement.
 	LiteralEnv *types.Env
+	// SettingsVersion changes whenever a setting does.
+	SettingsVersion uint64
 	// Ctx is cancelled with the statement.
 	Ctx           context.Context
 	StatementTime time.Time
@@ -56,6 +58,7 @@ type Session interface {
 	// GetSetting returns the value as SHOW prints it, or the 42704 error.
 	GetSetting(name string) (string, error)
 	SetSetting(name, value string, isLocal bool) error
+	ResetSetting(name string, isLocal bool) error
 	CurrentDatabase() string
 	CurrentUser() string
 	SessionUser() string

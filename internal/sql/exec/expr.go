@@ -121,7 +121,7 @@ func (e *Call) Eval(s *State) (types.Value, error) {
 	if err != nil || (left.IsNull() || right.IsNull()) && !function.CalledOnNull {
 		return types.Null, err
 	}
-	return s.meterResult(function.Binary(&s.Context.Context, left, right))
+	return s.checkResult(function.Binary(&s.Context.Context, left, right))
 }
 
 func (e *Call) evalOnStack(s *State) (types.Value, error) {
@@ -137,7 +137,15 @@ func (e *Call) evalOnStack(s *State) (types.Value, error) {
 	if !e.Function.CalledOnNull && containsNull(s.arguments[base:]) {
 		return types.Null, nil
 	}
-	return s.meterResult(e.Function.Eval(&s.Context.Context, s.arguments[base:]))
+	return s.checkResult(e.Function.Eval(&s.Context.Context, s.arguments[base:]))
+}
+
+// checkResult passes on the result of a function, unless that exceeds a limit.
+func (s *State) checkResult(value types.Value, err error) (types.Value, error) {
+	if err == nil {
+		err = value.CheckExtent()
+	}
+	return s.meterResult(value, err)
 }
 
 func (e *Call) getLabel() string { return e.Function.Name }
@@ -168,22 +176,24 @@ func (e *Cast) getLabel() string { return "::" + e.Result.String() }
 type Once struct {
 	Operation
 	Local int
+	// FollowsSettings repeats the evaluation after a setting has changed, as by set_config.
+	FollowsSettings bool
 }
 
 type cachedValue struct {
-	execution uint64
-	value     types.Value
+	execution, settingsVersion uint64
+	value                      types.Value
 }
 
 func (e *Once) Eval(s *State) (types.Value, error) {
 	s = s.root
 	cache := GetLocal[cachedValue](s, e.Local)
-	if cache.execution != s.execution {
+	if cache.execution != s.execution || e.FollowsSettings && cache.settingsVersion != s.SettingsVersion {
 		value, err := e.Arguments[0].Eval(s)
 		if err != nil {
 			return types.Null, err
 		}
-		*cache = cachedValue{s.execution, value}
+		*cache = cachedValue{s.execution, s.SettingsVersion, value}
 	}
 	return cache.value, nil
 }

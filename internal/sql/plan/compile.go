@@ -81,6 +81,7 @@ type VirtualTable struct {
 // compiler is the state that all scopes of one statement share.
 type compiler struct {
 	statement *exec.Statement
+	nesting   nesting
 	// isDayFirst is Environment.IsDayFirst.
 	isDayFirst bool
 	// isParameterUsed is parallel to statement.ParameterTypes.

@@ -68,7 +68,9 @@ func (c *compiler) newRecord(columns []column) exec.Expr {
 	fields := mapSlice(columns, func(field column) types.Field {
 		return types.Field{Name: field.name, Type: field.value.Type(), Collation: c.getCollation(field.value).name}
 	})
-	return c.newCall(newPrimitive("ROW", types.NewRecordType(fields), func(values []types.Value) types.Value {
+	recordType := types.NewRecordType(fields)
+	pgerror.Raise(recordType.Record.CheckExtent())
+	return c.newCall(newPrimitive("ROW", recordType, func(values []types.Value) types.Value {
 		return types.NewRecord(fields, slices.Clone(values))
 	}), listValues(columns)...)
 }
@@ -85,12 +87,15 @@ func (c *compiler) listFields(record exec.Expr) []types.Field {
 }
 
 func (c *compiler) selectField(record exec.Expr, index int) exec.Expr {
-	function := newPrimitive(fmt.Sprintf("field%d", index+1), c.listFields(record)[index].Type,
-		func(values []types.Value) types.Value {
-			return values[0].Record().Values[index]
-		})
-	function.CalledOnNull = false
-	return c.setImplicitCollation(c.newCall(function, record), c.listFields(record)[index].Collation)
+	field := c.listFields(record)[index]
+	if row, isCall := record.(*exec.Call); isCall && row.Function.Name == "ROW" && exec.IsVolatile(row) {
+		return row.Arguments[index] // As in PostgreSQL, the other fields are not evaluated.
+	}
+	function := &builtin.Function{Name: fmt.Sprintf("field%d", index+1), Result: field.Type,
+		Eval: func(_ *builtin.Context, values []types.Value) (types.Value, error) {
+			return values[0].Record().GetField(index, field.Type)
+		}}
+	return c.setImplicitCollation(c.newCall(function, record), field.Collation)
 }
 
 // bindIndirectionBase binds the operand of a field selection, which sees the column aliases of a whole row.

@@ -24,6 +24,8 @@ type commonTable struct {
 	table    *exec.CommonTable
 	columns  []column
 	rowCount float64
+	// height is the nesting of a materialized query, which runs within the first reference that reads it.
+	height int
 	// isRecursing is set while the terms of a recursive query are bound.
 	isRecursing bool
 }
@@ -51,12 +53,12 @@ func (s *Scope) bindWith(
 		case selection == nil:
 			cte.bindMutation()
 		case clause.Recursive && listFreeRelationNames(selection)[definition.Ctename] != nil:
-			cte.materialize(scope.bindRecursiveQuery(cte, selection))
+			cte.height = s.nesting.measureHeight(func() { cte.materialize(scope.bindRecursiveQuery(cte, selection)) })
 		case referenceCounts[definition.Ctename] == 1 &&
 			definition.Ctematerialized != pg_query.CTEMaterialize_CTEMaterializeAlways:
 			cte.isInlined = true
 		default:
-			cte.materialize(cte.bindQuery())
+			cte.height = s.nesting.measureHeight(func() { cte.materialize(cte.bindQuery()) })
 		}
 		if len(cte.outerSlots) > 0 {
 			correlated = append(correlated, cte.table)
@@ -215,6 +217,8 @@ func (s *Scope) bindCommonTableReference(cte *commonTable, name *pg_query.RangeV
 		s.raiseAt(name.Location, pgerrcode.FeatureNotSupported, `WITH query "%s" does not have a RETURNING clause`,
 			name.Relname)
 	}
+	s.nesting.descend(cte.height)
+	defer s.nesting.ascend(cte.height)
 	s.references = append(s.references, cte.outerSlots...)
 	scan := &exec.CommonTableScan{Table: cte.table, FirstSlot: s.statement.Layout.SlotCount}
 	columns, slots := s.allocateColumns(name.Relname, cte.columns)

@@ -13,6 +13,12 @@ import (
 )
 
 func (s *Scope) bindExpression(node *pg_query.Node) exec.Expr {
+	s.nesting.descend(1)
+	defer s.nesting.ascend(1)
+	return s.bindNode(node)
+}
+
+func (s *Scope) bindNode(node *pg_query.Node) exec.Expr {
 	switch n := node.Node.(type) {
 	case *pg_query.Node_AConst:
 		return s.bindLiteral(n.AConst)

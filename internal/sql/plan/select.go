@@ -104,6 +104,8 @@ func (s *Scope) bindQuery(statement *pg_query.SelectStmt) *query {
 	if statement.IntoClause != nil {
 		pgerror.Raise(pgerror.Unsupported("SELECT INTO"))
 	}
+	s.nesting.descend(1)
+	defer s.nesting.ascend(1)
 	q := &query{
 		firstSlot: s.statement.Layout.SlotCount, from: &joinGraph{},
 		hasGroupingSetSyntax: slices.ContainsFunc(statement.GroupClause, isGroupingSet),

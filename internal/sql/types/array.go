@@ -86,7 +86,8 @@ func (a *Array) AppendNested(buffer []byte, brackets string, appendElement func(
 		if len(a.Dimensions) == 1 {
 			buffer = appendElement(buffer, rest[0])
 		} else {
-			buffer = (&Array{rest[:stride], a.Dimensions[1:]}).AppendNested(buffer, brackets, appendElement)
+			inner := Array{Elements: rest[:stride], Dimensions: a.Dimensions[1:]}
+			buffer = inner.AppendNested(buffer, brackets, appendElement)
 		}
 		rest = rest[stride:]
 		if len(rest) > 0 {

@@ -30,7 +30,10 @@ type Type struct {
 }
 
 // RecordType lists the fields of a record.
-type RecordType struct{ Fields []Field }
+type RecordType struct {
+	Fields []Field
+	extent extent
+}
 
 // Field is a named, typed component of a record or a result row.
 type Field struct {
@@ -42,7 +45,7 @@ type Field struct {
 
 // NewRecordType returns the record type with fields.
 func NewRecordType(fields []Field) Type {
-	return Type{OID: RecordOID, Modifier: NoModifier, Record: &RecordType{fields}}
+	return Type{OID: RecordOID, Modifier: NoModifier, Record: &RecordType{fields, measureFields(fields)}}
 }
 
 // FromOID returns the type oid without a modifier, and whether it exists.

@@ -4,6 +4,10 @@ import (
 	"encoding/binary"
 	"math"
 	"unsafe"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/pgerror"
 )
 
 // Kind is the representation of a Value. Several types share one kind.
@@ -154,6 +158,7 @@ type Array struct {
 	Elements []Value
 	// Dimensions is empty for an array without elements, unless NewVector made it.
 	Dimensions []Dimension
+	extent     extent
 }
 
 // Dimension is the extent of an array along one axis.
@@ -168,14 +173,14 @@ func NewArrayFrom(lowerBound int32, elements []Value) Value {
 		array      Array
 		dimensions [1]Dimension
 	}{dimensions: [1]Dimension{{int32(len(elements)), lowerBound}}}
-	storage.array = Array{elements, storage.dimensions[:min(1, len(elements))]}
+	storage.array = Array{elements, storage.dimensions[:min(1, len(elements))], measureChildren(elements)}
 	return Value{kind: ArrayKind, pointer: unsafe.Pointer(&storage.array)}
 }
 
 // NewVector returns an int2vector or oidvector, which has a dimension even if it is empty. It keeps elements.
 func NewVector(elements []Value) Value {
 	dimensions := []Dimension{{Length: int32(len(elements))}}
-	return Value{kind: ArrayKind, pointer: unsafe.Pointer(&Array{elements, dimensions})}
+	return Value{kind: ArrayKind, pointer: unsafe.Pointer(&Array{elements, dimensions, measureChildren(elements)})}
 }
 
 // NewShapedArray returns an array whose dimensions multiply to len(elements). It keeps both slices.
@@ -183,7 +188,7 @@ func NewShapedArray(elements []Value, dimensions []Dimension) Value {
 	if len(elements) == 0 {
 		dimensions = nil
 	}
-	return Value{kind: ArrayKind, pointer: unsafe.Pointer(&Array{elements, dimensions})}
+	return Value{kind: ArrayKind, pointer: unsafe.Pointer(&Array{elements, dimensions, measureChildren(elements)})}
 }
 
 // Array returns the content of an array, or nil for any other kind. The caller must not modify it.
@@ -198,11 +203,26 @@ func (v Value) Array() *Array {
 type RecordValue struct {
 	Fields []Field
 	Values []Value
+	extent extent
+}
+
+// GetField returns the field at index, or 42804 unless that has the type expected. The type of an expression
+// does not guarantee this, because records of all shapes mix in arrays, functions and recursive queries.
+func (r *RecordValue) GetField(index int, expected Type) (Value, error) {
+	if index >= len(r.Fields) {
+		return Null, pgerror.New(pgerrcode.DatatypeMismatch, "attribute number %d exceeds number of columns %d",
+			index+1, len(r.Fields))
+	}
+	if actual := r.Fields[index].Type; !actual.IsExactly(expected) && !actual.Base().IsExactly(expected) {
+		return Null, pgerror.New(pgerrcode.DatatypeMismatch, "attribute %d has type %s, but the query expects %s",
+			index+1, actual, expected)
+	}
+	return r.Values[index], nil
 }
 
 // NewRecord returns a record. It keeps both slices, which have equal lengths.
 func NewRecord(fields []Field, values []Value) Value {
-	return Value{kind: RecordKind, pointer: unsafe.Pointer(&RecordValue{fields, values})}
+	return Value{kind: RecordKind, pointer: unsafe.Pointer(&RecordValue{fields, values, measureChildren(values)})}
 }
 
 // Record returns the content of a record, or nil for any other kind. The caller must not modify it.
