@@ -5,7 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/types"
 )
 
@@ -41,12 +44,7 @@ func init() {
 	})
 	Define("current_setting(text) text stable", getSetting)
 	Define("current_setting(text, bool) text stable", getSetting)
-	Define("set_config(text, text, bool) text volatile", func(c *Context, arguments []Value) (Value, error) {
-		if err := c.Session.SetSetting(arguments[0].Text(), arguments[1].Text(), arguments[2].Bool()); err != nil {
-			return types.Null, err
-		}
-		return getSetting(c, arguments[:1])
-	})
+	Define("set_config(text, text, bool) text volatile nonstrict", changeSetting)
 	Define("pg_sleep(float8) void volatile", sleepSeconds)
 	defineTyped("pg_typeof(any) regtype stable nonstrict",
 		func(_ *Context, argumentTypes []types.Type, _ []Value) (Value, error) {
@@ -71,6 +69,22 @@ func listSchemas(c *Context, includeImplicit bool) (schemas []Value) {
 		schemas = append(schemas, types.NewString(name))
 	}
 	return schemas
+}
+
+// changeSetting resets the setting if its value is NULL.
+func changeSetting(c *Context, arguments []Value) (_ Value, err error) {
+	switch name, value, isLocal := arguments[0], arguments[1], arguments[2].Bool(); {
+	case name.IsNull():
+		err = pgerror.New(pgerrcode.NullValueNotAllowedDataException, "SET requires parameter name")
+	case value.IsNull():
+		err = c.Session.ResetSetting(name.Text(), isLocal)
+	default:
+		err = c.Session.SetSetting(name.Text(), value.Text(), isLocal)
+	}
+	if err != nil {
+		return types.Null, err
+	}
+	return getSetting(c, arguments[:1])
 }
 
 func getSetting(c *Context, arguments []Value) (Value, error) {

@@ -2,6 +2,7 @@
 package settings
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -35,6 +36,8 @@ type State struct {
 	Committed, Startup *Values
 
 	onChange func(*Values)
+	// customNames are the settings that the application has defined. As in PostgreSQL, they outlast their values.
+	customNames []string
 	// encoded caches the encoding of encodedValues.
 	encoded       []byte
 	encodedValues *Values
@@ -48,8 +51,11 @@ func NewState(onChange func(*Values)) State {
 
 // Replace puts current in force, and keeps committed for after the transaction.
 func (s *State) Replace(current, committed *Values) {
-	s.Committed = committed
-	if s.Values != current {
+	s.Committed = committed.withCustomSettings(s.customNames)
+	if current == committed {
+		current = s.Committed
+	}
+	if current = current.withCustomSettings(s.customNames); s.Values != current {
 		s.Values = current
 		s.onChange(current)
 	}
@@ -82,10 +88,14 @@ func (s *State) Set(authority Authority, name, value string, scope Scope) error 
 	} else if s.Committed != s.Values {
 		committed, err = authority.deriveValues(s.Committed, definition, value)
 	}
-	if err == nil {
-		s.Replace(current, committed)
+	if err != nil {
+		return err
 	}
-	return err
+	if definitionsByName[name] == nil && len(s.customNames) < maxCustomNames && !slices.Contains(s.customNames, name) {
+		s.customNames = append(s.customNames, strings.Clone(name))
+	}
+	s.Replace(current, committed)
+	return nil
 }
 
 // ResetAll restores the startup settings, except that it keeps the roles.

@@ -22,6 +22,8 @@ import (
 const (
 	maxChangedSettings = 256
 	maxSettingBytes    = 64 << 10
+	// maxCustomNames bounds the part of maxChangedSettings that settings without a value can take.
+	maxCustomNames = maxChangedSettings / 2
 )
 
 // Values are the values of a session's settings. They are immutable once in use, so a
@@ -111,6 +113,17 @@ func (c *Values) withValue(definition *Definition, value string) (*Values, error
 	return &changed, nil
 }
 
+// withCustomSettings returns c, or a copy in which those of names that c lacks are empty.
+func (c *Values) withCustomSettings(names []string) *Values {
+	for _, name := range names {
+		if _, isDefined := c.texts[name]; !isDefined {
+			extended, _ := c.With(name, "") // It fails only at maxChangedSettings.
+			c = cmp.Or(extended, c)
+		}
+	}
+	return c
+}
+
 // With returns a copy of c in which the setting name, which is in lower case, has value.
 func (c *Values) With(name, value string) (*Values, error) {
 	definition, err := Find(name)
@@ -118,6 +131,16 @@ func (c *Values) With(name, value string) (*Values, error) {
 		return nil, err
 	}
 	return c.withValue(definition, value)
+}
+
+// GetLoginStaleness returns max_login_staleness of the stored settings of a role or database, or else its default.
+func GetLoginStaleness(stored map[string]string) (staleness time.Duration, isSet bool) {
+	const name = "max_login_staleness"
+	text, isSet := stored[name]
+	if values, err := defaults.With(name, text); isSet && err == nil {
+		return values.MaxLoginStaleness, true
+	}
+	return defaults.MaxLoginStaleness, false
 }
 
 // FindText returns the text of the setting name, which is in lower case, or 42704.
