@@ -155,3 +155,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A record field of another type corrupted a table](record-field-corrupts-table.md) | Text was stored in an integer column |
 | [A nested record ended the node](nested-record-overflows-stack.md) | A stack overflow from one read-only query |
 | [`set_config` was ignored or missed](set-config.md) | A NULL argument changed nothing, and `current_setting` kept its first value |
+| [`COPY` replaced undefined bytes](copy-replaces-undefined-bytes.md) | `WIN1252` input was stored with U+FFFD |

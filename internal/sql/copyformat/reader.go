@@ -9,6 +9,7 @@ import (
 	"unicode"
 
 	"github.com/jackc/pgerrcode"
+	"golang.org/x/text/encoding/charmap"
 
 	"regionsql/internal/base/pgerror"
 )
@@ -40,10 +41,34 @@ type Reader struct {
 	fields          [][]byte
 }
 
+// definedByteReader fails at a byte that characterMap leaves undefined, which its decoder would replace with U+FFFD.
+type definedByteReader struct {
+	input        io.Reader
+	characterMap *charmap.Charmap
+	// failure is repeated by all later reads, because bufio.Reader.Peek consumes an error.
+	failure error
+}
+
+func (r *definedByteReader) Read(buffer []byte) (int, error) {
+	if r.failure != nil {
+		return 0, r.failure
+	}
+	byteCount, err := r.input.Read(buffer)
+	for i, b := range buffer[:byteCount] {
+		if r.characterMap.DecodeByte(b) == unicode.ReplacementChar {
+			r.failure = pgerror.New(pgerrcode.UntranslatableCharacter,
+				`character with byte sequence 0x%02x in encoding "%s" has no equivalent in encoding "UTF8"`,
+				b, r.characterMap)
+			return i, r.failure
+		}
+	}
+	return byteCount, err
+}
+
 // NewReader returns a reader of input. Errors of input, other than io.EOF, are passed on.
 func NewReader(input io.Reader, options *Options) *Reader {
 	if options.characterMap != nil {
-		input = options.characterMap.NewDecoder().Reader(input)
+		input = options.characterMap.NewDecoder().Reader(&definedByteReader{input, options.characterMap, nil})
 	}
 	r := &Reader{
 		options: options, input: bufio.NewReaderSize(input, readBufferBytes), record: []byte{}, decoded: []byte{},
