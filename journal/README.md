@@ -156,3 +156,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A nested record ended the node](nested-record-overflows-stack.md) | A stack overflow from one read-only query |
 | [`set_config` was ignored or missed](set-config.md) | A NULL argument changed nothing, and `current_setting` kept its first value |
 | [`COPY` replaced undefined bytes](copy-replaces-undefined-bytes.md) | `WIN1252` input was stored with U+FFFD |
+| [`MSK` in a skipped hour](abbreviation-in-skipped-hour.md) | `'2011-03-27 02:20 MSK'` was an hour late |

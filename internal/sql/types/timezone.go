@@ -193,6 +193,9 @@ func InterpretInZone(civil time.Time, location *time.Location) time.Time {
 	if _, actual := civil.Add(-time.Duration(offset) * time.Second).In(location).Zone(); actual != offset {
 		_, offset = civil.Add(-24 * time.Hour).In(location).Zone()
 	}
+	if location == moscowStandardTime { // An abbreviation has the offset of that instant, even in a skipped hour.
+		_, offset = civil.Add(-time.Duration(offset) * time.Second).In(location).Zone()
+	}
 	return civil.Add(-time.Duration(offset) * time.Second).In(location)
 }
 

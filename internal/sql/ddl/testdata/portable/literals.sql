@@ -83,3 +83,13 @@ EXECUTE fixed('01/02/2024')
 --> 1704067200 | 2024-01-02 | 2024-02-01 | 2024-02-01
 EXECUTE started
 --> t
+
+-- An abbreviation has the offset of its instant, even in a skipped or repeated hour.
+SET TimeZone = 'UTC'
+--> SET
+SELECT timestamptz '2011-03-27 02:20 MSK', timestamptz '2011-03-27 01:59 MSK', timestamptz '2014-10-26 01:30 MSK'
+--> 2011-03-26 22:20:00+00 | 2011-03-26 22:59:00+00 | 2014-10-25 22:30:00+00
+SELECT timestamp '2011-03-27 02:20' AT TIME ZONE 'MSK', make_timestamptz(2011, 3, 27, 2, 20, 0, 'MSK')
+--> 2011-03-26 22:20:00+00 | 2011-03-26 22:20:00+00
+SELECT timestamptz '2011-03-27 02:20 Europe/Moscow', timestamptz '2011-03-27 02:20 YEKT'
+--> 2011-03-26 23:20:00+00 | 2011-03-26 21:20:00+00
