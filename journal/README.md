@@ -157,3 +157,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`set_config` was ignored or missed](set-config.md) | A NULL argument changed nothing, and `current_setting` kept its first value |
 | [`COPY` replaced undefined bytes](copy-replaces-undefined-bytes.md) | `WIN1252` input was stored with U+FFFD |
 | [`MSK` in a skipped hour](abbreviation-in-skipped-hour.md) | `'2011-03-27 02:20 MSK'` was an hour late |
+| [A password verifier disabled the node](http-verifier-iterations.md) | HTTP logins derived keys without a bound |
+| [HTTP ignored `max_login_staleness`](http-login-ignores-staleness-bound.md) | A cut-off node accepted a dropped superuser for an hour |

@@ -114,7 +114,7 @@ func (n *instance) authenticateRequest(request *http.Request, level accessLevel)
 	}
 	err = n.useLayers(request.Context(), func(ctx context.Context, running *layers) error {
 		if level == accessMonitor {
-			return running.verifyStoredPassword(user, password)
+			return running.verifyStoredPassword(ctx, user, password)
 		}
 		isSuperuser, err = running.sqlEngine.VerifyPassword(ctx, user, password, n.Certificates == nil)
 		return err
@@ -124,7 +124,7 @@ func (n *instance) authenticateRequest(request *http.Request, level accessLevel)
 
 // verifyStoredPassword uses this node's own copy of the roles, however old, because metrics matter most
 // while the node has no quorum or no trusted clock.
-func (l *layers) verifyStoredPassword(user, password string) error {
+func (l *layers) verifyStoredPassword(ctx context.Context, user, password string) error {
 	role, err := schema.FindStoredRole(l.host.ScanLatestGlobal, user)
 	if err != nil {
 		return err
@@ -132,7 +132,7 @@ func (l *layers) verifyStoredPassword(user, password string) error {
 	if role == nil {
 		role = new(schema.Role)
 	}
-	if !schema.MatchesVerifier(role.Verifier, password) || !role.CanLogin {
+	if !schema.MatchesVerifier(ctx, role.Verifier, password) || !role.CanLogin {
 		return sql.NewPasswordError(user)
 	}
 	return nil

@@ -33,7 +33,7 @@ func TestBootstrapSetsThePasswordAfterASchemaChange(t *testing.T) {
 	}
 	testutil.ExpectError(t, engine.Bootstrap(t.Context(), "other"), "another password")
 	editCatalog(func(editor *schema.Editor) {
-		if !schema.MatchesVerifier(editor.GetRole(schema.RootRoleOID).Verifier, "secret") {
+		if !schema.MatchesVerifier(t.Context(), editor.GetRole(schema.RootRoleOID).Verifier, "secret") {
 			t.Error("the role root does not have the password of the first Bootstrap")
 		}
 	})

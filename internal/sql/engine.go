@@ -155,7 +155,7 @@ func (e *Engine) Bootstrap(ctx context.Context, rootPassword string) error {
 			return err
 		}
 		root, editor := schema.Clone(catalog.GetRole(schema.RootRoleOID)), catalog.Edit()
-		if schema.MatchesVerifier(root.Verifier, rootPassword) {
+		if schema.MatchesVerifier(ctx, root.Verifier, rootPassword) {
 			return nil
 		} else if root.Verifier != "" {
 			return ErrOtherRootPassword

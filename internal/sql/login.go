@@ -89,7 +89,8 @@ func NewPasswordError(user string) *pgerror.Error {
 	return pgerror.New(pgerrcode.InvalidPassword, `password authentication failed for user "%s"`, user)
 }
 
-// VerifyPassword returns 28P01 unless user may log in with password.
+// VerifyPassword returns 28P01 unless user may log in with password, and 58R01 if this node has been cut off for
+// longer than max_login_staleness.
 func (e *Engine) VerifyPassword(
 	ctx context.Context, user, password string, trustsRolesWithoutPassword bool,
 ) (isSuperuser bool, err error) {
@@ -98,12 +99,51 @@ func (e *Engine) VerifyPassword(
 		return false, err
 	}
 	role := login.catalog.FindRole(user)
-	isAuthenticated := schema.MatchesVerifier(login.Verifier, password) ||
+	isAuthenticated := schema.MatchesVerifier(ctx, login.Verifier, password) ||
 		trustsRolesWithoutPassword && login.Verifier == ""
 	if !isAuthenticated || role == nil || !role.CanLogin {
 		return false, NewPasswordError(user)
 	}
+	if login.isStale {
+		staleness := findLoginStaleness(login.catalog, role)
+		catalog, err := e.readCatalog(ctx,
+			kv.StatementOptions{MaxStaleness: staleness, UnavailableTimeout: freshLoginTimeout})
+		if err != nil {
+			return false, err
+		}
+		if role = findUnchangedRole(catalog, role); role == nil {
+			return false, NewPasswordError(user)
+		}
+	}
 	return role.Superuser, nil
+}
+
+// findLoginStaleness returns max_login_staleness for a login without a database: the setting of role, or else the
+// lowest that a database sets, or else the default.
+func findLoginStaleness(catalog *schema.Catalog, role *schema.Role) time.Duration {
+	if staleness, isSet := settings.GetLoginStaleness(role.Settings); isSet {
+		return min(staleness, maxLoginStaleness)
+	}
+	var bounds []time.Duration
+	for _, database := range catalog.ListDatabases() {
+		if staleness, isSet := settings.GetLoginStaleness(database.Settings); isSet {
+			bounds = append(bounds, staleness)
+		}
+	}
+	if bounds == nil {
+		staleness, _ := settings.GetLoginStaleness(nil)
+		return staleness
+	}
+	return min(slices.Min(bounds), maxLoginStaleness)
+}
+
+// findUnchangedRole returns the role in catalog that accepts the login of authenticated, or nil.
+func findUnchangedRole(catalog *schema.Catalog, authenticated *schema.Role) *schema.Role {
+	role := catalog.GetRole(authenticated.OID)
+	if role == nil || !role.CanLogin || role.Verifier != authenticated.Verifier {
+		return nil
+	}
+	return role
 }
 
 // OpenSession starts the session of an authenticated client, and writes its parameter statuses.
@@ -161,8 +201,7 @@ func (s *Session) verifyLogin(staleness time.Duration) error {
 
 // checkLoginRole ends the session unless catalog would still accept its login.
 func (s *Session) checkLoginRole(catalog *schema.Catalog) error {
-	role := catalog.GetRole(s.loginRole.OID)
-	if role == nil || !role.CanLogin || role.Verifier != s.loginRole.Verifier {
+	if findUnchangedRole(catalog, s.loginRole) == nil {
 		s.Terminate(NewPasswordError(s.loginRole.Name))
 	}
 	return s.GetTermination()

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"context"
 	"crypto/hmac"
 	"crypto/rand"
 	"encoding/base64"
@@ -15,7 +16,12 @@ const (
 	verifierScheme     = "SCRAM-SHA-256"
 	verifierIterations = 4096
 	verifierSaltBytes  = 16
+	// maxDerivedIterations bounds the work of MatchesVerifier, for which a client needs no credentials.
+	maxDerivedIterations = 1_000_000
 )
+
+// costlyDerivation admits one derivation of more than verifierIterations at a time.
+var costlyDerivation = make(chan struct{}, 1)
 
 func deriveCredentials(password string, factors scram.KeyFactors) scram.StoredCredentials {
 	client, err := scram.SHA256.NewClient("", password, "")
@@ -29,11 +35,20 @@ func deriveCredentials(password string, factors scram.KeyFactors) scram.StoredCr
 }
 
 // MatchesVerifier reports whether verifier was made from password. It takes as long for an empty
-// verifier, so that timing does not reveal which roles exist.
-func MatchesVerifier(verifier, password string) bool {
+// verifier, so that timing does not reveal which roles exist. A verifier of more than maxDerivedIterations matches
+// nothing, and neither does one whose derivation has to wait beyond the end of ctx.
+func MatchesVerifier(ctx context.Context, verifier, password string) bool {
 	expected, ok := ParseVerifier(verifier)
-	if !ok {
+	if ok = ok && expected.Iters <= maxDerivedIterations; !ok {
 		expected.Iters = verifierIterations
+	}
+	if expected.Iters > verifierIterations {
+		select {
+		case costlyDerivation <- struct{}{}:
+			defer func() { <-costlyDerivation }()
+		case <-ctx.Done():
+			return false
+		}
 	}
 	return hmac.Equal(deriveCredentials(password, expected.KeyFactors).StoredKey, expected.StoredKey) && ok
 }

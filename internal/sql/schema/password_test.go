@@ -1,0 +1,37 @@
+package schema
+
+import (
+	"context"
+	"encoding/base64"
+	"fmt"
+	"testing"
+
+	"github.com/xdg-go/scram"
+)
+
+func formatVerifier(password string, iterationCount int) string {
+	keys := deriveCredentials(password, scram.KeyFactors{Salt: "salt", Iters: iterationCount})
+	encode := base64.StdEncoding.EncodeToString
+	return fmt.Sprintf("SCRAM-SHA-256$%d:c2FsdA==$%s:%s", iterationCount, encode(keys.StoredKey), encode(keys.ServerKey))
+}
+
+func TestPasswordCheckDoesBoundedWork(t *testing.T) {
+	costly := formatVerifier("secret", 2*verifierIterations)
+	if !MatchesVerifier(t.Context(), costly, "secret") || MatchesVerifier(t.Context(), costly, "wrong") {
+		t.Error("a verifier above the default iteration count must match exactly its password")
+	}
+	if MatchesVerifier(t.Context(), formatVerifier("secret", maxDerivedIterations+1), "secret") {
+		t.Error("a key was derived with more than maxDerivedIterations")
+	}
+
+	costlyDerivation <- struct{}{}
+	defer func() { <-costlyDerivation }()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if MatchesVerifier(ctx, costly, "secret") {
+		t.Error("two costly derivations ran at once")
+	}
+	if !MatchesVerifier(t.Context(), NewVerifier("secret"), "secret") {
+		t.Error("a default verifier did not match beside a costly derivation")
+	}
+}
