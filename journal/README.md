@@ -159,3 +159,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`MSK` in a skipped hour](abbreviation-in-skipped-hour.md) | `'2011-03-27 02:20 MSK'` was an hour late |
 | [A password verifier disabled the node](http-verifier-iterations.md) | HTTP logins derived keys without a bound |
 | [HTTP ignored `max_login_staleness`](http-login-ignores-staleness-bound.md) | A cut-off node accepted a dropped superuser for an hour |
+| [A type change ignored the settings](type-change-ignores-settings.md) | Day and month were swapped for good |
+| [A wider type kept stale indexes and checks](type-change-keeps-stale-indexes.md) | `number << 16` after `integer` became `bigint` |
+| [An online default ran in other sessions](online-default-uses-writer-session.md) | A wrong `lastval()`, `42501`, and a stale index entry |

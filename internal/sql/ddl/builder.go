@@ -22,7 +22,7 @@ type tableBuilder struct {
 	constraintNames nameGenerator
 	// needsRewrite means that all indexes are built anew.
 	needsRewrite bool
-	// needsOneTransaction means that concurrent writers could not reproduce the conversions.
+	// needsOneTransaction means that concurrent writers could not reproduce the conversions or the defaults.
 	needsOneTransaction bool
 }
 

@@ -12,6 +12,7 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/builtin"
+	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
@@ -202,6 +203,7 @@ func (b *tableBuilder) initializeExistingRows(column *schema.Column) {
 		if sequence := b.findOwnedSequence(column); sequence != nil {
 			b.change.Sequences[column.ID] = sequence
 		}
+		b.needsOneTransaction = b.needsOneTransaction || !dml.CanFillOnline(value)
 		return
 	}
 	missing := choose(b.statement, func() types.Value { return pgerror.Must(value.Eval(scope.NewState(b.Context))) })
@@ -223,11 +225,16 @@ func (b *tableBuilder) dropNotNull(column *schema.Column) {
 }
 
 func (b *tableBuilder) usesColumn(index *schema.Index, id kv.ColumnID) bool {
+	return slices.Contains(slices.Concat(index.ListColumnIDs(), index.Include, b.listExpressionColumns(index)), id)
+}
+
+// listExpressionColumns returns the columns that the expressions and the predicate of index use.
+func (b *tableBuilder) listExpressionColumns(index *schema.Index) []kv.ColumnID {
 	texts := []string{index.Predicate}
 	for _, column := range index.Columns {
 		texts = append(texts, column.Expression)
 	}
-	return slices.Contains(slices.Concat(index.ListColumnIDs(), index.Include, listUsedColumns(b.table, texts...)), id)
+	return listUsedColumns(b.table, texts...)
 }
 
 // dropColumn changes the descriptor only. The stored values disappear as their rows are updated.
@@ -305,6 +312,8 @@ func (b *tableBuilder) alterColumnType(name string, definition *pg_query.ColumnD
 	keepsValues := hasSameEncoding(old.Type, column.Type) && old.Collation == column.Collation
 	if using := definition.RawDefault; !b.isPlainConversion(using, column) || !keepsValues {
 		b.addConversion(column, using)
+	} else if !column.Type.Is(old.Type) {
+		b.invalidateExpressions(column.ID)
 	}
 	if column.Default != "" && pgerror.Catch(func() { compileValue(b.newScope(), column.Default, column) }) != nil {
 		fail(pgerrcode.DatatypeMismatch, `default for column "%s" cannot be cast automatically to type %s`,
@@ -336,10 +345,10 @@ func (b *tableBuilder) addConversion(column *schema.Column, using *pg_query.Node
 		err = mismatch
 	}
 	pgerror.Raise(err)
-	// Casts depend on the catalog, for reg* types, or on the time and its zone, which schema.Change records.
+	// Casts depend on the catalog, for reg* types, or on the time and the settings, which schema.Change records.
 	b.needsOneTransaction = b.needsOneTransaction || exec.Contains(value, func(e exec.Expr) bool {
 		call, ok := e.(*exec.Call)
-		return ok && call.Function.Volatility != builtin.Immutable || e.Type().IsObjectIdentifier()
+		return ok && call.Function.Volatility != builtin.Immutable || dml.UsesObjectNames(e)
 	})
 	b.change.Conversions[column.ID], column.Missing, b.needsRewrite = text, nil, true
 }

@@ -61,6 +61,8 @@ func (b *tableBuilder) planRowWork() {
 	}
 	b.change.ID, b.change.Target = choose(b.statement, schema.NewRandomID), target
 	b.change.TimeZone = pgerror.Must(b.Context.Session.GetSetting("timezone"))
+	b.change.User, b.change.FloatDigitsDropped = b.user, b.Context.FloatDigitsDropped
+	b.change.HasISOIntervals, b.change.IsDayFirst = b.Context.HasISOIntervals, b.Context.IsDayFirst
 	b.change.StartTime = choose(b.statement, b.Context.TransactionTime.UnixMicro)
 	work.needsSession = b.needsSession()
 	work.source = schema.Clone(old)

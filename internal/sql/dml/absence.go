@@ -13,11 +13,15 @@ import (
 // randomFunctionNames return a fresh random UUID.
 var randomFunctionNames = []string{"gen_random_uuid", "uuid_generate_v4", "uuidv4", "uuidv7"}
 
+func isRandomCall(expression exec.Expr) bool {
+	call, isCall := expression.(*exec.Call)
+	return isCall && slices.Contains(randomFunctionNames, call.Function.Name)
+}
+
 // isRepeatable reports whether a restart of the statement undoes every effect of expression.
 func isRepeatable(expression exec.Expr) bool {
 	hasLastingEffect := func(e exec.Expr) bool {
-		call, isCall := e.(*exec.Call)
-		if isCall && slices.Contains(randomFunctionNames, call.Function.Name) {
+		if isRandomCall(e) {
 			return false
 		}
 		_, isSubquery := e.(*exec.Subquery)

@@ -144,7 +144,7 @@ func (b *batch) completeRow(change *rowChange) error {
 		row[b.rowIDOrdinal] = table.NewRowID()
 	}
 	if b.rebuild != nil {
-		if err := b.rebuild.fillRow(b.state, row); err != nil || b.isBackfill {
+		if err := b.fillRow(row); err != nil || b.isBackfill {
 			return err
 		}
 	}

@@ -221,8 +221,7 @@ func (n *insertion) findFreshKeys() {
 	isRandomColumn := func(column schema.IndexColumn) bool {
 		ordinal := n.table.GetOrdinal(column.Column)
 		return ordinal >= 0 && (ordinal == n.rowIDOrdinal || !slices.ContainsFunc(n.rows, func(row []exec.Expr) bool {
-			call, ok := row[ordinal].(*exec.Call)
-			return !ok || !slices.Contains(randomFunctionNames, call.Function.Name)
+			return !isRandomCall(row[ordinal])
 		}))
 	}
 	for _, index := range n.indexes {

@@ -28,17 +28,14 @@ type rebuild struct {
 	conversions []assignment
 	environment types.Env
 	fills       []fill
+	fillSession fillSession
+	// hasNullableFill is set if a writer may have stored target entries for a row that still needs a fill.
+	hasNullableFill bool
 	// readOrdinals are the source columns on which target depends.
 	readOrdinals []int
 	readColumns  kv.ColumnSet
 	// localIndexes are the target indexes whose keys cannot have a duplicate in another home.
 	localIndexes map[schema.OID]bool
-}
-
-// fill generates the value of a hidden column.
-type fill struct {
-	ordinal  int
-	generate func(*exec.State) (types.Value, error)
 }
 
 // rebuiltRow replaces the target entries of one row. A primary entry comes first.
@@ -57,7 +54,10 @@ type rebuiltEntry struct {
 
 func compileRebuild(scope *plan.Scope, source *rowRules) (r *rebuild, err error) {
 	change := source.table.Change
-	r = &rebuild{environment: types.Env{TransactionTime: time.UnixMicro(change.StartTime)}}
+	r = &rebuild{environment: types.Env{
+		TransactionTime: time.UnixMicro(change.StartTime), FloatDigitsDropped: change.FloatDigitsDropped,
+		HasISOIntervals: change.HasISOIntervals, IsDayFirst: change.IsDayFirst,
+	}}
 	if r.target, err = compileRules(scope, change.Target); err != nil {
 		return nil, err
 	}
@@ -96,8 +96,12 @@ func compileRebuild(scope *plan.Scope, source *rowRules) (r *rebuild, err error)
 // rules out duplicates in the target index.
 func isUniquenessImplied(source *schema.Table, index schema.Index) bool {
 	change := source.Change
-	// Without conversions, the same expression has the same value in both versions of a row.
-	keepsExpressions := len(change.Conversions) == 0
+	hasNewType := func(column schema.Column) bool {
+		target := change.Target.GetColumn(column.ID)
+		return target != nil && !target.Type.Is(column.Type)
+	}
+	// Without conversions and new types, the same expression has the same value in both versions of a row.
+	keepsExpressions := len(change.Conversions) == 0 && !slices.ContainsFunc(source.Columns, hasNewType)
 	isMissing := func(column schema.IndexColumn) bool {
 		if change.Conversions[column.Column] != "" || column.Expression != "" && !keepsExpressions {
 			return true
@@ -148,35 +152,12 @@ func (r *rebuild) removeEnforcedRules(source *schema.Table) []int {
 	return exec.SlotSet(nil).Union(needed)
 }
 
-func (r *rebuild) compileFills(scope *plan.Scope, source *schema.Table) error {
-	for _, id := range source.Change.Fill {
-		generate := func(*exec.State) (types.Value, error) { return table.NewRowID(), nil }
-		if sequence := source.Change.Sequences[id]; sequence != nil {
-			generate = func(s *exec.State) (types.Value, error) {
-				draw, err := s.Sequences.NextValue(s.Ctx, sequence)
-				return types.NewInt(draw.Value), err
-			}
-		} else if column := source.GetColumn(id); column.Default != "" {
-			value, err := compileStoredValue(scope, column.Default, column.Type, column.Name)
-			if err != nil {
-				return err
-			}
-			generate = value.Eval
-		}
-		r.fills = append(r.fills, fill{source.GetOrdinal(id), generate})
-	}
-	return nil
-}
-
-func (r *rebuild) fillRow(s *exec.State, row []types.Value) (err error) {
-	for _, f := range r.fills {
-		if row[f.ordinal].IsNull() {
-			if row[f.ordinal], err = f.generate(s); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+// enterEnvironment gives s the settings of the schema change, and returns its own. Names stays: a change
+// that needs it runs in one transaction, so s belongs to its session.
+func (r *rebuild) enterEnvironment(s *exec.State) (previous types.Env) {
+	previous, s.Env = s.Env, r.environment
+	s.Names = previous.Names
+	return previous
 }
 
 // rebuildMemory spares a rebuilt row allocations of its own. The arenas are never reset.
@@ -192,7 +173,7 @@ func (b *batch) rebuildRow(change *rowChange) (err error) {
 		return nil
 	}
 	var rebuilt rebuiltRow
-	if change.oldRow != nil && !b.isBackfill {
+	if change.oldRow != nil && (!b.isBackfill || b.rebuild.hasNullableFill && change.changed != 0) {
 		// An old row that cannot be converted has no entries, so the error does not matter.
 		rebuilt.oldOwner, rebuilt.oldEntries, _ = b.buildTargetEntries(change.oldRow, change.oldHome, false)
 	}
@@ -214,8 +195,7 @@ func (b *batch) buildTargetEntries(
 	converted := memory.row
 	clear(converted)
 	copy(b.getSlots(s, b.firstSlot), row)
-	sessionEnvironment := s.Env
-	s.Env = b.rebuild.environment
+	sessionEnvironment := b.rebuild.enterEnvironment(s)
 	err = applyAssignments(s, b.rebuild.conversions, converted)
 	s.Env = sessionEnvironment
 	if err == nil && isNew {

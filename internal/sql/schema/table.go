@@ -228,9 +228,13 @@ type Change struct {
 	Target *Table
 	// Conversions are the expressions, over the table's row, of the Target columns whose values change.
 	Conversions map[kv.ColumnID]string `json:",omitempty"`
-	// Every writer evaluates Conversions in TimeZone, and as of StartTime in Unix microseconds.
-	TimeZone  string
-	StartTime int64
+	// Every writer evaluates Conversions and the defaults of Fill with the role and the settings (see types.Env)
+	// of the statement that started the change, and as of StartTime in Unix microseconds.
+	User                        OID `json:",omitempty"`
+	TimeZone                    string
+	FloatDigitsDropped          int  `json:",omitempty"`
+	HasISOIntervals, IsDayFirst bool `json:",omitempty"`
+	StartTime                   int64
 	// Fill lists the new, still hidden columns in which each write replaces NULL: by a value of the
 	// column's entry in Sequences, or else by its volatile Default, or else by a row identifier.
 	Fill []kv.ColumnID `json:",omitempty"`

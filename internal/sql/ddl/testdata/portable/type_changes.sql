@@ -1,0 +1,62 @@
+-- A conversion has the settings and the catalog of its statement.
+CREATE TABLE imports (id int PRIMARY KEY, day text, period interval, ratio float8, source regclass, sources regclass[] $LOCALITY;
+--> CREATE TABLE
+INSERT INTO imports VALUES (1, '01/02/2020', interval '1 day', 0.12345678901234567, 'imports', '{imports}');
+--> INSERT 0 1
+SET DateStyle = 'ISO, DMY';
+--> SET
+SET IntervalStyle = iso_8601;
+--> SET
+SET extra_float_digits = 0;
+--> SET
+ALTER TABLE imports ALTER day TYPE date USING day::date, ALTER period TYPE text, ALTER ratio TYPE text;
+--> ALTER TABLE
+ALTER TABLE imports ALTER source TYPE text;
+--> ALTER TABLE
+ALTER TABLE imports ALTER sources TYPE text;
+--> ALTER TABLE
+RESET ALL;
+--> RESET
+SELECT day, period, ratio, source, sources FROM imports;
+--> 2020-02-01 | P1D | 0.123456789012346 | imports | {imports}
+ALTER TABLE imports ALTER source TYPE regclass USING source::regclass;
+--> ALTER TABLE
+SELECT source FROM imports;
+--> imports
+
+-- A wider type changes the results of index expressions, predicates and checks.
+CREATE TABLE shards (id int PRIMARY KEY, number int $LOCALITY;
+--> CREATE TABLE
+CREATE UNIQUE INDEX shifted ON shards ((number << 16));
+--> CREATE INDEX
+CREATE INDEX large ON shards (id) WHERE number << 16 > 1000000000;
+--> CREATE INDEX
+INSERT INTO shards VALUES (1, 70000);
+--> INSERT 0 1
+ALTER TABLE shards ALTER number TYPE bigint;
+--> ALTER TABLE
+SELECT id FROM shards WHERE number << 16 = 4587520000;
+--> 1
+SELECT id FROM shards WHERE number << 16 > 1000000000;
+--> 1
+INSERT INTO shards VALUES (2, 70000) ON CONFLICT DO NOTHING;
+--> INSERT 0 0
+CREATE TABLE masks (id int, number int CHECK (number << 16 < 1000000000) $LOCALITY;
+--> CREATE TABLE
+INSERT INTO masks VALUES (1, 70000);
+--> INSERT 0 1
+ALTER TABLE masks ALTER number TYPE bigint;
+--> ERROR 23514: check constraint "masks_number_check" of relation "masks" is violated by some row
+SELECT 1; ALTER TABLE masks ALTER number TYPE bigint;
+--> ERROR 23514: check constraint "masks_number_check" of relation "masks" is violated by some row
+
+-- Keys of different regions that were distinct become equal.
+CREATE TABLE words (id int PRIMARY KEY, number int $LOCALITY;
+--> CREATE TABLE
+CREATE UNIQUE INDEX upper_half ON words (abs(number >> 32));
+--> CREATE INDEX
+INSERT INTO words VALUES (1, 1), (2, 2);
+--> INSERT 0 2
+ALTER TABLE words ALTER number TYPE bigint;
+--> ERROR 23505: could not create unique index "upper_half"
+--> Key (abs(number >> 32))=(0) is duplicated.
