@@ -177,6 +177,8 @@ func (s *Session) ReleaseAdvisoryLocks(context.Context) error {
 		return errNotForwardable
 	}
 	err := s.flushLockBatch()
-	s.locks.ReleaseSessionLocks()
+	if s.locks.ReleaseSessionLocks() {
+		s.currentStep.isIrreversible = true
+	}
 	return err
 }

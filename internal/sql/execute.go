@@ -167,6 +167,11 @@ func (s *Session) dispatchStep(st *step) (completion, error) {
 // finishStatement commits before it writes the command tag, so that a client never sees both the
 // tag and the failure of a single-statement transaction.
 func (s *Session) finishStatement(st *step, outcome completion) error {
+	if st == &s.currentStep { // Otherwise later steps have yet to run again.
+		if err := s.checkAssignmentsRepeated(); err != nil {
+			return err
+		}
+	}
 	if st.isLast && s.transaction.phase == phaseImplicit {
 		if err := s.commitTransaction(); err != nil {
 			return err
@@ -228,7 +233,7 @@ func (s *Session) runPlanned(st *step, p *prepared, parameters []types.Value) (c
 		return outcome, err
 	}
 	s.discardTxn()
-	if s.isUnflushed(rowsStart) && !st.isIrreversible && !p.plan.returnsRecord() {
+	if s.isUnflushed(rowsStart) && !st.isIrreversible && !p.plan.returnsRecord() && len(s.sequences.assignments) == 0 {
 		s.client.Retract(rowsStart)
 		outcome, err = s.forwardStatement(st, p, values, target)
 		if !errors.Is(err, errNotForwardable) {

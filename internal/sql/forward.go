@@ -81,8 +81,7 @@ func (r *forwardRequest) Code(c *codec.Codec) {
 
 func (v *sequenceValue) Code(c *codec.Codec) {
 	codec.Uint(c, &v.sequence)
-	codec.Int(c, &v.Value)
-	codec.Int(c, &v.Run)
+	v.Draw.Code(c)
 }
 
 type forwardResponse struct {
@@ -247,7 +246,8 @@ func (e *Engine) serveForwarded(ctx context.Context, request []byte) []byte {
 	s.markIdle()
 	response.unavailableTime = s.unavailableTime.Total
 	for sequence, value := range s.sequences.values {
-		response.sequenceValues = append(response.sequenceValues, sequenceValue{sequence, table.Draw{Value: value}})
+		current := sequenceValue{sequence: sequence, Draw: table.Draw{Value: value}}
+		response.sequenceValues = append(response.sequenceValues, current)
 	}
 	reply := codec.Append(make([]byte, 0, len(response.rows)+16), response)
 	s.sequences, s.proxy.request, *response = sessionSequences{}, forwardRequest{}, forwardResponse{}

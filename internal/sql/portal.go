@@ -274,7 +274,12 @@ func (s *Session) startBoundPortals() error {
 			continue
 		}
 		p.hasRun = true
-		if err := repeatOnRestart(func() error { return s.startPortal(p) }); err != nil {
+		sequences := s.sequences.takeMark()
+		err := repeatOnRestart(func() error {
+			s.sequences.rewind(sequences)
+			return s.startPortal(p)
+		})
+		if err != nil {
 			p.result.close()
 			p.result = result{err: err}
 			return err

@@ -66,7 +66,7 @@ func (l *replayLog) recordFlush() {
 func (s *Session) startRecording(st *step) {
 	l, t := &s.replay, &s.transaction
 	if s.proxy == nil && (s.execution.Txn == nil || l.isBroken) {
-		s.sequences.draws, s.sequences.usedDraws = nil, 0
+		s.sequences.forgetCalls()
 	}
 	if s.execution.Txn == nil {
 		l.reset(false)

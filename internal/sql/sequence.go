@@ -3,6 +3,7 @@ package sql
 import (
 	"context"
 	"maps"
+	"slices"
 
 	"github.com/jackc/pgerrcode"
 
@@ -14,26 +15,44 @@ import (
 // maxSequenceDraws bounds the values that a retry reuses. It draws any further ones anew.
 const maxSequenceDraws = 10_000
 
+var errAssignmentNotRepeated = pgerror.New(pgerrcode.SerializationFailure,
+	"could not serialize access due to a concurrent update after setval had taken effect")
+
+// sequenceAssignment is a setval that a rollback does not undo.
+type sequenceAssignment struct {
+	stateID  int64
+	position table.SequencePosition
+}
+
 type sequenceValue struct {
 	sequence schema.OID
 	table.Draw
+	// assignmentCount is the number of sessionSequences.assignments that preceded the draw.
+	assignmentCount int
 }
 
 // sequenceMark is a state of sessionSequences to which a retry returns.
 type sequenceMark struct {
 	// values holds currval by sequence. At 0 it holds the OID of the latest nextval, whose currval is lastval.
-	values    map[schema.OID]int64
-	usedDraws int
+	values                     map[schema.OID]int64
+	usedDraws, usedAssignments int
 }
 
 // sessionSequences hides server-side retries from nextval, currval and lastval: a retry starts from
-// the same values and draws the same numbers.
+// the same values and draws the same numbers. It skips each setval that has taken effect.
 type sessionSequences struct {
 	sequenceMark
 	// ownsValues is false while a mark shares values.
 	ownsValues bool
 	// draws are the results of nextval in the steps that may run again.
 	draws []sequenceValue
+	// assignments are those steps' calls of setval. A retry that does not make the same ones fails.
+	assignments []sequenceAssignment
+}
+
+// forgetCalls is called once no earlier step can run again.
+func (q *sessionSequences) forgetCalls() {
+	q.draws, q.usedDraws, q.assignments, q.usedAssignments = nil, 0, nil, 0
 }
 
 func (q *sessionSequences) takeMark() sequenceMark {
@@ -52,18 +71,101 @@ func (q *sessionSequences) setValue(oid schema.OID, value int64) {
 	q.values[oid] = value
 }
 
+// getCommittedSequence returns the version of relation without the transaction's changes. It is nil if the
+// transaction has created or restarted the sequence, whose state then ends with a rollback.
+func (t *transaction) getCommittedSequence(relation *schema.Table) *schema.Sequence {
+	if t.baseCatalog == nil {
+		return nil
+	}
+	committed := t.baseCatalog.GetTable(relation.OID)
+	if committed == nil || committed.Sequence.StateID != relation.Sequence.StateID {
+		return nil
+	}
+	return committed.Sequence
+}
+
+func (s *Session) newSequenceCall(relation *schema.Table) table.SequenceCall {
+	call := table.SequenceCall{Relation: relation, Options: s.getStatementOptions(0)}
+	if s.transaction.getCommittedSequence(relation) != nil {
+		call.Catalogs = &s.engine.catalogs
+	}
+	return call
+}
+
 // drawValue returns the value that an earlier attempt drew at this point, or else a new one.
 func (s *Session) drawValue(ctx context.Context, relation *schema.Table) (table.Draw, error) {
+	if altered, err := s.openAlteredSequence(ctx, relation); err != nil {
+		return table.Draw{}, err
+	} else if altered != nil {
+		return altered.drawValue(relation)
+	}
 	q := &s.sequences
-	if q.usedDraws >= len(q.draws) || q.draws[q.usedDraws].sequence != relation.OID {
-		draw, err := s.engine.sequences.NextValue(ctx, relation)
+	unused := q.draws[q.usedDraws:]
+	if len(unused) == 0 || !unused[0].IsValidFor(relation.Sequence) || unused[0].assignmentCount != q.usedAssignments {
+		// A new value would follow a setval that this attempt has yet to reach.
+		hasSameState := func(a sequenceAssignment) bool { return a.stateID == relation.Sequence.StateID }
+		if slices.ContainsFunc(q.assignments[q.usedAssignments:], hasSameState) {
+			return table.Draw{}, s.endRetriesAfterAssignment()
+		}
+		draw, err := s.engine.sequences.DrawValue(ctx, s.newSequenceCall(relation))
 		if err != nil || q.usedDraws == maxSequenceDraws {
 			return draw, err
 		}
-		q.draws = append(q.draws[:q.usedDraws], sequenceValue{relation.OID, draw})
+		q.draws = append(q.draws[:q.usedDraws], sequenceValue{relation.OID, draw, q.usedAssignments})
 	}
 	q.usedDraws++
 	return q.draws[q.usedDraws-1].Draw, nil
+}
+
+// assignPosition implements setval, unless an earlier attempt has made this call.
+func (s *Session) assignPosition(ctx context.Context, relation *schema.Table, position table.SequencePosition) error {
+	if altered, err := s.openAlteredSequence(ctx, relation); err != nil {
+		return err
+	} else if altered != nil {
+		return altered.setPosition(relation, position)
+	}
+	call := s.newSequenceCall(relation)
+	if s.transaction.getCommittedSequence(relation) == nil {
+		return s.engine.sequences.SetValue(ctx, call, position) // A retry has another state.
+	} else if s.proxy != nil {
+		return errNotForwardable // The gateway could not skip the call in its own attempt.
+	}
+	q, assignment := &s.sequences, sequenceAssignment{relation.Sequence.StateID, position}
+	if q.usedAssignments == len(q.assignments) {
+		if err := s.engine.sequences.SetValue(ctx, call, position); err != nil {
+			return err
+		}
+		q.assignments = append(q.assignments, assignment)
+	} else if q.assignments[q.usedAssignments] != assignment {
+		return s.endRetriesAfterAssignment()
+	}
+	q.usedAssignments++
+	return nil
+}
+
+// checkAssignmentsRepeated fails a retry that has reached its end without a setval of an earlier attempt.
+func (s *Session) checkAssignmentsRepeated() error {
+	if q := &s.sequences; q.usedAssignments < len(q.assignments) {
+		return s.endRetriesAfterAssignment()
+	}
+	return nil
+}
+
+func (s *Session) endRetriesAfterAssignment() error {
+	s.currentStep.isIrreversible = true
+	return errAssignmentNotRepeated
+}
+
+// readSequence implements exec.Context.ReadSequence. As in PostgreSQL, the result does not depend on the
+// snapshot, except for that of a bounded-stale query.
+func (s *Session) readSequence(relation *schema.Table) (table.SequencePosition, error) {
+	ctx := s.execution.Ctx
+	if altered := s.transaction.findAlteredSequence(relation); altered != nil {
+		return altered.position, nil
+	} else if s.transaction.statementOptions.MaxStaleness == 0 {
+		return s.engine.sequences.ReadPosition(ctx, s.newSequenceCall(relation))
+	}
+	return table.ReadUntrackedPosition(ctx, s.execution.Txn, relation.Sequence)
 }
 
 // getSequence returns the sequence oid if the user holds one of privileges on it.
@@ -138,8 +240,7 @@ func (s *Session) SetSequenceValue(ctx context.Context, oid schema.OID, value in
 	if err := s.checkWritable("setval()"); err != nil {
 		return err
 	}
-	s.sequences.draws = s.sequences.draws[:s.sequences.usedDraws]
-	err = s.engine.sequences.SetValue(ctx, relation, value, isCalled)
+	err = s.assignPosition(ctx, relation, table.SequencePosition{LastValue: value, IsCalled: isCalled})
 	if err == nil && isCalled {
 		s.sequences.setValue(oid, value)
 	}

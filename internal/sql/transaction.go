@@ -58,6 +58,8 @@ type transaction struct {
 	// hasChangedSchema is set once the kv.Txn has schema changes. pendingChanges are not in it yet.
 	hasChangedSchema bool
 	pendingChanges   ddl.Pending
+	// alteredSequences belong to the kv.Txn (sequence_altered.go).
+	alteredSequences []*alteredSequence
 	// locksCatalog is set once schema changes cannot be pending any more.
 	locksCatalog bool
 	overlay      accessOverlay
@@ -78,6 +80,7 @@ type savepoint struct {
 	// lockCount is the number of advisory and table locks that the transaction held.
 	lockCount      int
 	pendingChanges ddl.Pending
+	writeCount     int
 }
 
 func (s *Session) getRestorableState() restorableState {
@@ -117,7 +120,7 @@ func (s *Session) beginTxn(options kv.TxnOptions) {
 func (s *Session) discardTxn() {
 	if txn := s.execution.Txn; txn != nil {
 		s.collectStats()
-		s.execution.Txn, s.execution.DeferredKeys = nil, nil
+		s.execution.Txn, s.execution.DeferredKeys, s.transaction.alteredSequences = nil, nil, nil
 		txn.Rollback()
 	}
 }
@@ -164,6 +167,12 @@ func (s *Session) commitTxn() error {
 		return err
 	}
 	if err := s.verifyDeferredKeys(noDeferral); err != nil {
+		return err
+	}
+	if err := s.checkAssignmentsRepeated(); err != nil {
+		return err
+	}
+	if err := s.saveAlteredSequences(); err != nil {
 		return err
 	}
 	if err := s.savePendingChanges(); err != nil {
@@ -225,6 +234,7 @@ func (s *Session) Fail(err error) {
 	s.engine.recordError(err, s.activity.query)
 	s.recordFailedUse(err)
 	s.replay.reset(true)
+	s.sequences.forgetCalls()
 	s.stopTimer()
 	switch t := &s.transaction; {
 	case t.phase == phaseIdle || t.phase == phaseImplicit:
@@ -348,6 +358,7 @@ func (s *Session) defineSavepoint(name string) error {
 	defined := savepoint{name: name, state: s.getRestorableState(), lockCount: s.locks.CountTransactionLocks()}
 	if s.execution.Txn != nil {
 		defined.position, defined.pendingChanges = s.execution.Txn.Savepoint(), t.pendingChanges
+		defined.writeCount = t.writeCount
 	}
 	t.savepoints = append(t.savepoints, defined)
 	return nil
@@ -402,5 +413,5 @@ func (s *Session) rollBackToSavepoint(name string) error {
 	s.locks.ReleaseAfter(target.lockCount)
 	s.restoreState(target.state)
 	s.transaction.phase = phaseExplicit
-	return nil
+	return s.rollBackAlteredSequences(target)
 }

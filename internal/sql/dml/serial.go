@@ -100,7 +100,8 @@ func (b *batch) checkLastDraw(index *indexRule) (table.DrawStatus, error) {
 	s := b.state
 	// A transaction that has read the record would conflict with another that replaces it.
 	if !slices.Contains(s.SerialRecordReads, index.StorageID) {
-		if err := s.Sequences.MaybeStartRun(s.Ctx, s.Txn, b.schemaVersion, index.Index, s.LastDraw); err != nil {
+		err := s.Sequences.MaybeStartRun(s.Ctx, s.Txn, b.schemaVersion, index.Index, s.LastDraw, s.Timeouts)
+		if err != nil {
 			return table.ForeignDraw, err
 		}
 	}

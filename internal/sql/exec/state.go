@@ -22,6 +22,7 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/builtin"
+	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
 )
@@ -41,6 +42,10 @@ type Context struct {
 	Regions     []string
 	LocalRegion kv.RegionID
 	Sequences   *table.Sequences
+	// Timeouts are those of the statement, for the separate transactions that it runs.
+	Timeouts kv.StatementOptions
+	// ReadSequence returns last_value and is_called of a sequence.
+	ReadSequence func(relation *schema.Table) (table.SequencePosition, error)
 	// LastDraw is set by each call of nextval.
 	LastDraw table.Draw
 	// SerialRecordReads holds the StorageID of each index whose table.SerialRecord Txn has read.

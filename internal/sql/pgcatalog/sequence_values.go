@@ -1,10 +1,8 @@
 package pgcatalog
 
 import (
-	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
-	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
 )
 
@@ -19,12 +17,12 @@ func listSequenceValues(c *exec.Context) (rows [][]types.Value, err error) {
 		if relation.Sequence == nil || !s.Catalog.HasPrivilege(s.User, relation, schema.Select|schema.Usage) {
 			continue
 		}
-		lastValue, isCalled, err := table.ReadSequenceState(c.Ctx, c.Txn, relation.Sequence, kv.NoLock)
+		position, err := c.ReadSequence(relation)
 		if err != nil {
 			return nil, err
 		}
-		if isCalled {
-			rows = append(rows, []types.Value{types.NewInt(int64(relation.OID)), types.NewInt(lastValue)})
+		if position.IsCalled {
+			rows = append(rows, []types.Value{types.NewInt(int64(relation.OID)), types.NewInt(position.LastValue)})
 		}
 	}
 	return rows, nil

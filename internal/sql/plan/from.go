@@ -12,7 +12,6 @@ import (
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
-	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
 )
 
@@ -215,8 +214,8 @@ func newSequenceTable(relation *schema.Table) *VirtualTable {
 			},
 		},
 		ListRows: func(c *exec.Context) ([][]types.Value, error) {
-			lastValue, isCalled, err := table.ReadSequenceState(c.Ctx, c.Txn, relation.Sequence, kv.NoLock)
-			return [][]types.Value{{types.NewInt(lastValue), types.NewInt(0), types.NewBool(isCalled)}}, err
+			position, err := c.ReadSequence(relation)
+			return [][]types.Value{{types.NewInt(position.LastValue), types.NewInt(0), types.NewBool(position.IsCalled)}}, err
 		},
 	}
 }

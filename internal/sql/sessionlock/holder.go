@@ -183,12 +183,14 @@ func (h *Holder) ReleaseSessionLock(lock Lock) bool {
 	return count > 0
 }
 
-// ReleaseSessionLocks undoes every session-level request.
-func (h *Holder) ReleaseSessionLocks() {
-	for lock := range h.granted {
+// ReleaseSessionLocks undoes every session-level request, and reports whether there was one.
+func (h *Holder) ReleaseSessionLocks() (wasHeld bool) {
+	for lock, count := range h.granted {
+		wasHeld = wasHeld || count > 0
 		h.setSessionCount(lock, 0)
 	}
 	h.RevokeUnusedGrants()
+	return wasHeld
 }
 
 // Status is a held or awaited lock.

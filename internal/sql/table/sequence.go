@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/codec"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
@@ -22,7 +23,13 @@ const (
 	minBlocksPerRange = 1024
 	// maxCachedSequences bounds the memory that dropped and restarted sequences leave behind.
 	maxCachedSequences = 1 << 16
+	// fetchCheckInterval is how often a wait for a block reads the global group under its statement's timeouts.
+	fetchCheckInterval = 500 * time.Millisecond
 )
+
+// errUnconfirmedUpdate replaces 40003, which would describe the client's transaction. That has not committed.
+var errUnconfirmedUpdate = pgerror.New(pgerror.RegionUnavailable,
+	"the global group did not confirm the update of a sequence")
 
 // The columns of a state row and of a generation row.
 const (
@@ -43,16 +50,28 @@ type Sequences struct {
 	cancel   context.CancelFunc
 	fetchers sync.WaitGroup
 
-	mutex        sync.Mutex // guards the fields below and every sequenceCache
-	caches       map[cacheKey]*sequenceCache
+	mutex        sync.Mutex               // guards the fields below and every sequenceCache
+	caches       map[int64]*sequenceCache // by StateID
 	idleSessions []kv.Session
 }
 
 // cacheKey changes whenever ALTER SEQUENCE invalidates the reserved values.
 type cacheKey struct{ stateID, increment, minimum, maximum int64 }
 
+func getCacheKey(sequence *schema.Sequence) cacheKey {
+	return cacheKey{sequence.StateID, sequence.Increment, sequence.Minimum, sequence.Maximum}
+}
+
+// HaveSameValues reports whether two versions of a sequence give nextval the same results.
+func HaveSameValues(a, b *schema.Sequence) bool {
+	return getCacheKey(a) == getCacheKey(b) && a.Cycle == b.Cycle
+}
+
 // block is count reserved values, starting at next.
-type block struct{ next, count, generation, run int64 }
+type block struct {
+	next, count, generation, run int64
+	key                          cacheKey
+}
 
 // Draw is a result of nextval.
 type Draw struct {
@@ -60,13 +79,26 @@ type Draw struct {
 	// Run, unless zero, identifies a series of reservations, each above the one before. So no two draws are equal
 	// in both fields, whatever setval, RESTART or CYCLE do (S23).
 	Run int64
-	// stateID is that of the sequence, and generation that of the block.
-	stateID, generation int64
+	// key and generation are those of the block.
+	key        cacheKey
+	generation int64
+}
+
+// IsValidFor reports whether d belongs to this version of a sequence, and not to one that DDL has replaced.
+func (d Draw) IsValidFor(sequence *schema.Sequence) bool { return d.key == getCacheKey(sequence) }
+
+// Code implements codec.Message.
+func (d *Draw) Code(c *codec.Codec) {
+	for _, field := range []*int64{
+		&d.Value, &d.Run, &d.generation, &d.key.stateID, &d.key.increment, &d.key.minimum, &d.key.maximum,
+	} {
+		codec.Int(c, field)
+	}
 }
 
 // isRevoked reports whether txn sees a setval that followed the reservation of d.
 func (d Draw) isRevoked(ctx context.Context, txn kv.Txn) (bool, error) {
-	key := getGenerationKey(&schema.Sequence{StateID: d.stateID})
+	key := getGenerationKey(&schema.Sequence{StateID: d.key.stateID})
 	rows := make([]kv.Row, 1)
 	err := txn.Get(ctx, [][]byte{key}, kv.ReadOptions{Columns: kv.AllColumns, IsUntracked: true}, rows)
 	generation, _ := rows[0].GetInt(generationColumn)
@@ -89,7 +121,7 @@ type blockFetch struct {
 // NewSequences returns the allocator of the node that store belongs to.
 func NewSequences(store kv.Store) *Sequences {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Sequences{store: store, ctx: ctx, cancel: cancel, caches: map[cacheKey]*sequenceCache{}}
+	return &Sequences{store: store, ctx: ctx, cancel: cancel, caches: map[int64]*sequenceCache{}}
 }
 
 // Close stops the background reservations. No other call may be in progress.
@@ -125,8 +157,7 @@ func (s *Sequences) runTransaction(ctx context.Context, options kv.TxnOptions, b
 	s.idleSessions = append(s.idleSessions, session)
 	s.mutex.Unlock()
 	if pgerror.GetCode(err) == pgerrcode.StatementCompletionUnknown {
-		// 40003 would describe the client's transaction, which has not committed.
-		return pgerror.New(pgerror.RegionUnavailable, "the global group did not confirm the update of a sequence")
+		return errUnconfirmedUpdate
 	}
 	return err
 }
@@ -187,44 +218,65 @@ func startGeneration(ctx context.Context, txn kv.Txn, sequence *schema.Sequence,
 	return WriteSequenceState(txn, sequence, lastValue, isCalled)
 }
 
-// NextValue implements nextval for relation, which is a sequence.
+// NextValue is DrawValue for exactly this version of the sequence relation.
 func (s *Sequences) NextValue(ctx context.Context, relation *schema.Table) (Draw, error) {
-	var generation int64
-	err := s.runTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) (err error) {
-		generation, err = readGeneration(ctx, txn, relation.Sequence)
-		return err
-	})
-	for err == nil {
-		draw, fetch := s.takeValue(relation, generation)
+	return s.DrawValue(ctx, SequenceCall{Relation: relation})
+}
+
+// DrawValue implements nextval. It looks the sequence up again after each wait, because a reservation that
+// follows a restart may have found the old state deleted.
+func (s *Sequences) DrawValue(ctx context.Context, call SequenceCall) (Draw, error) {
+	// A setval during the call need not apply to it, so a series of them cannot starve it.
+	var stateID, minGeneration int64
+	for {
+		var relation *schema.Table
+		var generation int64
+		err := s.runCall(ctx, call, func(txn kv.Txn, current *schema.Table) (err error) {
+			relation = current
+			generation, err = readGeneration(ctx, txn, relation.Sequence)
+			return err
+		})
+		if err != nil {
+			return Draw{}, err
+		}
+		if stateID != relation.Sequence.StateID {
+			stateID, minGeneration = relation.Sequence.StateID, generation
+		}
+		draw, fetch := s.takeValue(relation, minGeneration)
 		if fetch == nil {
 			return draw, nil
 		}
 		select {
 		case <-fetch.done:
-			err = fetch.err
+			if fetch.err != nil {
+				return Draw{}, fetch.err
+			}
+		case <-time.After(fetchCheckInterval):
+			// No read lease covers this read, so it waits as soon as the global log stops.
+			if _, err := s.ReadPosition(ctx, call); err != nil {
+				return Draw{}, err
+			}
 		case <-ctx.Done():
-			err = context.Cause(ctx)
+			return Draw{}, context.Cause(ctx)
 		}
 	}
-	return Draw{}, err
 }
 
 // takeValue returns a value of generation or a later one, or else the fetch to wait for.
 func (s *Sequences) takeValue(relation *schema.Table, generation int64) (Draw, *blockFetch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	key := cacheKey{
-		relation.Sequence.StateID, relation.Sequence.Increment, relation.Sequence.Minimum, relation.Sequence.Maximum,
-	}
-	cache := s.caches[key]
+	key := getCacheKey(relation.Sequence)
+	cache := s.caches[key.stateID]
 	if cache == nil {
 		if len(s.caches) >= maxCachedSequences {
 			clear(s.caches)
 		}
 		cache = &sequenceCache{}
-		s.caches[key] = cache
+		s.caches[key.stateID] = cache
 	}
-	for len(cache.blocks) > 0 && (cache.blocks[0].count == 0 || cache.blocks[0].generation < generation) {
+	isUsable := func(b block) bool { return b.count > 0 && b.generation >= generation && b.key == key }
+	for len(cache.blocks) > 0 && !isUsable(cache.blocks[0]) {
 		if cache.blocks[0].count > 0 {
 			// An abandoned block is no evidence of demand.
 			cache.blockSize = 0
@@ -240,7 +292,7 @@ func (s *Sequences) takeValue(relation *schema.Table, generation int64) (Draw, *
 	if len(cache.blocks) == 1 && current.count == cache.blockSize/2 && current.count > 0 {
 		s.startFetchLocked(relation, cache)
 	}
-	return Draw{value, current.run, key.stateID, current.generation}, nil
+	return Draw{value, current.run, key, current.generation}, nil
 }
 
 func (s *Sequences) startFetchLocked(relation *schema.Table, cache *sequenceCache) *blockFetch {
@@ -290,28 +342,16 @@ func reserveBlock(ctx context.Context, txn kv.Txn, relation *schema.Table, size 
 		return block{}, err
 	}
 	lastValue, isCalled := decodeState(sequence, state)
-	first, last, bound := sequence.Minimum, sequence.Maximum, "maximum"
-	if sequence.Increment < 0 {
-		first, last, bound = last, first, "minimum"
-	}
-	// ALTER SEQUENCE may have moved a bound past the stored value.
-	next := min(max(lastValue, sequence.Minimum), sequence.Maximum)
-	switch {
-	case !isCalled:
-	case countSteps(sequence, next) > 0:
-		next += sequence.Increment
-	case sequence.Cycle:
-		next = first
-	default:
-		return block{}, pgerror.New(pgerrcode.SequenceGeneratorLimitExceeded,
-			`nextval: reached %s value of sequence "%s" (%d)`, bound, relation.Name, last)
+	next, err := SequencePosition{lastValue, isCalled}.GetNextValue(relation)
+	if err != nil {
+		return block{}, err
 	}
 	count := int64(max(1, min(uint64(size), countSteps(sequence, next)/minBlocksPerRange)))
 	generation, err := readGeneration(ctx, txn, sequence)
 	if err != nil {
 		return block{}, err
 	}
-	reserved := block{next, count, generation, chooseRun(sequence, state, next)}
+	reserved := block{next, count, generation, chooseRun(sequence, state, next), getCacheKey(sequence)}
 	state = kv.NewRow(nil).AppendInt(lastValueColumn, next+(count-1)*sequence.Increment)
 	state = state.AppendInt(isCalledColumn, 1).AppendInt(runColumn, reserved.run)
 	return reserved, txn.Put(getStateKey(sequence), state, kv.AllColumns)
@@ -330,18 +370,22 @@ func chooseRun(sequence *schema.Sequence, state kv.Row, first int64) int64 {
 	return schema.NewRandomID()
 }
 
-// SetValue implements setval for relation, which is a sequence.
-func (s *Sequences) SetValue(ctx context.Context, relation *schema.Table, value int64, isCalled bool) error {
-	sequence := relation.Sequence
-	if value < sequence.Minimum || value > sequence.Maximum {
-		return pgerror.New(pgerrcode.NumericValueOutOfRange,
-			`setval: value %d is out of bounds for sequence "%s" (%d..%d)`,
-			value, relation.Name, sequence.Minimum, sequence.Maximum)
+// SetValue implements setval.
+func (s *Sequences) SetValue(ctx context.Context, call SequenceCall, position SequencePosition) error {
+	// The write is in a second transaction. Its commit would lock the schema version, which the caller may hold.
+	var relation *schema.Table
+	err := s.runCall(ctx, call, func(_ kv.Txn, current *schema.Table) error {
+		relation = current
+		return position.CheckBounds(relation)
+	})
+	if err != nil {
+		return err
 	}
 	return s.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
-		if _, _, err := ReadSequenceState(ctx, txn, sequence, kv.LockWait); err != nil {
+		txn.BeginStatement(call.Options)
+		if _, _, err := ReadSequenceState(ctx, txn, relation.Sequence, kv.LockWait); err != nil {
 			return err
 		}
-		return startGeneration(ctx, txn, sequence, value, isCalled)
+		return startGeneration(ctx, txn, relation.Sequence, position.LastValue, position.IsCalled)
 	})
 }

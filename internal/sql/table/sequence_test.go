@@ -42,7 +42,7 @@ func TestSequenceAcrossNodes(t *testing.T) {
 			t.Errorf("a node made %d reservations, expected at most %d", count, maxReservations)
 		}
 		synctest.Wait()
-		pgerror.Raise(nodes[0].SetValue(t.Context(), relation, 1e9, true))
+		pgerror.Raise(nodes[0].SetValue(t.Context(), table.SequenceCall{Relation: relation}, table.SequencePosition{LastValue: 1e9, IsCalled: true}))
 		if next := pgerror.Must(nodes[1].NextValue(t.Context(), relation)).Value; next != 1e9+1 {
 			t.Errorf("after setval on another node the next value is %d, expected 1000000001", next)
 		}

@@ -3,10 +3,12 @@ package table
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 	"time"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/types"
 )
@@ -155,15 +157,15 @@ func (r *SerialRecord) readMarker(ctx context.Context, txn kv.Txn, key int64, op
 // MaybeStartRun tries to write the record for the run of draw in a separate transaction, if caller sees none.
 // Otherwise all concurrent first inserts of a run would write it, and only one of them could commit.
 func (s *Sequences) MaybeStartRun(
-	ctx context.Context, caller kv.Txn, schemaVersion int64, index *Index, draw Draw,
+	ctx context.Context, caller kv.Txn, schemaVersion int64, index *Index, draw Draw, options kv.StatementOptions,
 ) error {
 	record, err := ReadSerialRecord(ctx, caller, index, kv.ReadOptions{IsUntracked: true})
 	if err != nil || !record.needsRun(draw) {
 		return err
 	}
-	// After a failure, CheckDraw writes the record in caller.
-	_ = s.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
-		txn.BeginStatement(kv.StatementOptions{LockTimeout: startLockTimeout})
+	options.LockTimeout = startLockTimeout
+	err = s.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
+		txn.BeginStatement(options)
 		// The index of another schema may have further homes, or rows that caller has not committed.
 		if version, err := txn.GetSchemaVersion(ctx); err != nil || version != schemaVersion {
 			return err
@@ -174,6 +176,10 @@ func (s *Sequences) MaybeStartRun(
 		}
 		return record.startRun(ctx, txn, draw)
 	})
+	if pgerror.GetCode(err) == pgerror.RegionUnavailable && !errors.Is(err, errUnconfirmedUpdate) {
+		return err // The statement has used up its unavailable timeout.
+	}
+	// After another failure, CheckDraw writes the record in caller.
 	return caller.RefreshSnapshot(ctx)
 }
 

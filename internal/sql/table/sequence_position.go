@@ -1,0 +1,73 @@
+package table
+
+import (
+	"context"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/schema"
+)
+
+// SequencePosition is the highest value that is used or reserved, or the next value if IsCalled is false.
+type SequencePosition struct {
+	LastValue int64
+	IsCalled  bool
+}
+
+// ReadUntrackedPosition returns the position of sequence at txn's snapshot. A recorded read would conflict with
+// the nextval and setval of txn's own session, and a lock would block them.
+func ReadUntrackedPosition(ctx context.Context, txn kv.Txn, sequence *schema.Sequence) (SequencePosition, error) {
+	rows := make([]kv.Row, 1)
+	options := kv.ReadOptions{Columns: kv.AllColumns, IsUntracked: true, SkipsOptionalLocks: true}
+	err := txn.Get(ctx, [][]byte{getStateKey(sequence)}, options, rows)
+	lastValue, isCalled := decodeState(sequence, rows[0])
+	return SequencePosition{lastValue, isCalled}, err
+}
+
+// GetNextValue returns the value of the sequence relation that follows p.
+func (p SequencePosition) GetNextValue(relation *schema.Table) (int64, error) {
+	sequence := relation.Sequence
+	first, last, bound := sequence.Minimum, sequence.Maximum, "maximum"
+	if sequence.Increment < 0 {
+		first, last, bound = last, first, "minimum"
+	}
+	// ALTER SEQUENCE may have moved a bound past the stored value.
+	value := min(max(p.LastValue, sequence.Minimum), sequence.Maximum)
+	switch {
+	case !p.IsCalled:
+		return value, nil
+	case countSteps(sequence, value) > 0:
+		return value + sequence.Increment, nil
+	case sequence.Cycle:
+		return first, nil
+	}
+	return 0, pgerror.New(pgerrcode.SequenceGeneratorLimitExceeded,
+		`nextval: reached %s value of sequence "%s" (%d)`, bound, relation.Name, last)
+}
+
+// CheckBounds returns the error of a setval to p for the sequence relation.
+func (p SequencePosition) CheckBounds(relation *schema.Table) error {
+	sequence := relation.Sequence
+	if p.LastValue < sequence.Minimum || p.LastValue > sequence.Maximum {
+		return pgerror.New(pgerrcode.NumericValueOutOfRange,
+			`setval: value %d is out of bounds for sequence "%s" (%d..%d)`,
+			p.LastValue, relation.Name, sequence.Minimum, sequence.Maximum)
+	}
+	return nil
+}
+
+// ReplacePosition moves the sequence relation from expected to position in txn, and revokes its reserved values.
+// It fails with 40001 if the sequence is not at expected.
+func ReplacePosition(ctx context.Context, txn kv.Txn, relation *schema.Table, expected, position SequencePosition) error {
+	lastValue, isCalled, err := ReadSequenceState(ctx, txn, relation.Sequence, kv.LockWait)
+	if err != nil {
+		return err
+	}
+	if expected != (SequencePosition{lastValue, isCalled}) {
+		return pgerror.New(pgerrcode.SerializationFailure,
+			`could not serialize access due to a concurrent use of the altered sequence "%s"`, relation.Name)
+	}
+	return startGeneration(ctx, txn, relation.Sequence, position.LastValue, position.IsCalled)
+}
