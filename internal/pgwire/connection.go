@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"regionsql/internal/base/eventloop"
@@ -76,7 +77,9 @@ func (c *connection) serve() {
 		_ = c.stream.FinishWrites() // The client may be gone.
 	}
 	if c.session != nil {
-		err = cmp.Or(c.session.GetTermination(), err)
+		if !isOutcomeUnknown(err) {
+			err = cmp.Or(c.session.GetTermination(), err)
+		}
 		c.session.Close()
 	}
 	if _, isForClient := errors.AsType[*pgerror.Error](err); isForClient {
@@ -84,6 +87,12 @@ func (c *connection) serve() {
 		c.writeError("FATAL", err)
 		_ = c.Flush() // The client may be gone.
 	}
+}
+
+// isOutcomeUnknown reports whether err is a 40003. The cause of a termination must not replace that, because it
+// would tell the client that nothing was committed.
+func isOutcomeUnknown(err error) bool {
+	return pgerror.GetCode(err) == pgerrcode.StatementCompletionUnknown
 }
 
 // errClosedByClient ends a connection without a message.
@@ -122,6 +131,9 @@ func (c *connection) serveMessage() error {
 	if err := c.handleMessage(kind, fieldReader{rest: body}); err != nil {
 		c.session.Fail(err)
 		if fatal := cmp.Or(c.session.GetTermination(), c.reader.err); fatal != nil {
+			if isOutcomeUnknown(err) {
+				return err
+			}
 			return fatal
 		}
 		c.writeError("ERROR", err)
@@ -148,6 +160,9 @@ func (c *connection) sendReady() error {
 	// An open transaction may hold locks, and waits in the queue once per statement.
 	eventloop.SetExpedited(status != idleStatus)
 	c.finishMessage(append(c.startMessage('Z'), status))
+	if c.session.GetTermination() != nil {
+		c.Interrupt() // A commit may have outlasted the write deadline that the termination set.
+	}
 	err := c.Flush()
 	if cap(c.buffer) > maxIdleBufferBytes {
 		c.buffer = nil

@@ -118,7 +118,7 @@ func (c *Call) hasFailed() bool {
 
 // GetOutcomeDeadline returns the deadline for learning the outcome of a commit that is sent now.
 func (s *Session) GetOutcomeDeadline() time.Time {
-	return time.Now().Add(max(s.deadline.getRemaining(), min(s.deadline.timeout, minOutcomeTimeout)))
+	return time.Now().Add(max(s.deadline.getRemaining(), minOutcomeTimeout))
 }
 
 // BeginWait returns a context that ends at deadline. endWait cancels it, and counts the time that has
