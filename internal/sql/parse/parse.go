@@ -130,30 +130,40 @@ func convertError(err error) error {
 	return pgerror.New(pgerrcode.StatementTooComplex, "cannot decode the syntax tree: %v", err)
 }
 
-// findStalenessHint looks for /*+ max_staleness(...) */ before and directly after the first token.
-func findStalenessHint(text string) (string, error) {
+// isStalenessHint reports whether t is a comment /*+ ... */ that names max_staleness.
+func (t token) isStalenessHint() bool {
+	return t.kind == tokenComment && strings.HasPrefix(t.text, "/*+") &&
+		strings.Contains(strings.ToLower(t.text), "max_staleness")
+}
+
+// findStalenessHint looks for /*+ max_staleness(...) */ before and directly after the first keyword. Any other
+// such hint would have no effect, so it is an error unless it repeats that one.
+func findStalenessHint(text string) (hint string, err error) {
 	if !strings.Contains(text, "/*+") {
 		return "", nil
 	}
-	scanner := lexer{source: text}
-	for tokenCount := 0; tokenCount < 2; {
-		current := scanner.next()
-		if current.kind != tokenComment {
+	scanner, tokenCount := lexer{source: text}, 0
+	for current := scanner.next(); current.kind != tokenEnd; current = scanner.next() {
+		if current.kind != tokenComment && (tokenCount > 0 || !current.isSymbol('(')) {
 			tokenCount++
+		}
+		if !current.isStalenessHint() {
 			continue
 		}
-		_, rest, found := strings.Cut(strings.ToLower(current.text), "max_staleness")
-		if !found || !strings.HasPrefix(current.text, "/*+") {
-			continue
-		}
+		_, rest, _ := strings.Cut(strings.ToLower(current.text), "max_staleness")
 		rest, isOpened := strings.CutPrefix(strings.TrimSpace(rest), "(")
 		argument, _, isClosed := strings.Cut(rest, ")")
 		argument = strings.Trim(argument, whitespace+"'")
-		if !isOpened || !isClosed || argument == "" {
+		switch {
+		case !isOpened || !isClosed || argument == "":
 			return "", pgerror.New(pgerrcode.SyntaxError, "malformed hint %s: expected /*+ max_staleness(5s) */",
 				current.text)
+		case hint == "" && tokenCount < 2:
+			hint = argument
+		case argument != hint:
+			return "", pgerror.New(pgerrcode.SyntaxError,
+				"misplaced hint %s: a statement has one, before or directly after its first keyword", current.text)
 		}
-		return argument, nil
 	}
-	return "", nil
+	return hint, nil
 }

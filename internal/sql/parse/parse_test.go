@@ -74,13 +74,28 @@ func TestErrors(t *testing.T) {
 
 func TestStalenessHint(t *testing.T) {
 	for source, expected := range map[string]string{
-		"/*+ max_staleness(5s) */ SELECT 1":                 "5s",
-		"-- x\nSELECT /*+ MAX_STALENESS ('2 seconds') */ 1": "2 seconds",
-		"/* max_staleness(5s) */ SELECT 1":                  "",
-		"SELECT '/*+ max_staleness(5s) */'":                 "",
+		"/*+ max_staleness(5s) */ SELECT 1":                                       "5s",
+		"-- x\nSELECT /*+ MAX_STALENESS ('2 seconds') */ 1":                       "2 seconds",
+		"((SELECT /*+ max_staleness(0) */ 1)) UNION SELECT 2":                     "0",
+		"SELECT /*+ max_staleness(0) */ 1 UNION SELECT /*+ max_staleness(0) */ 2": "0",
+		"/* max_staleness(5s) */ SELECT 1":                                        "",
+		"SELECT '/*+ max_staleness(5s) */'":                                       "",
 	} {
 		if statement, err := ParseOne(source); err != nil || statement.MaxStaleness != expected {
 			t.Errorf("%q: got %q, %v, expected %q", source, statement.MaxStaleness, err, expected)
+		}
+	}
+}
+
+func TestMisplacedStalenessHintIsAnError(t *testing.T) {
+	for _, source := range []string{
+		"WITH w AS (SELECT 1) SELECT /*+ max_staleness(0) */ * FROM w",
+		"SELECT /*+ max_staleness(5s) */ 1 UNION SELECT /*+ max_staleness(0) */ 2",
+		"SELECT 1 /*+ max_staleness(0) */",
+	} {
+		text, _, _ := CutStatement(source)
+		if _, err := ParseOne(text); pgerror.GetCode(err) != "42601" {
+			t.Errorf("%q: got %v, expected 42601", source, err)
 		}
 	}
 }

@@ -26,7 +26,7 @@ func CutStatement(source string) (statement string, start int, rest string) {
 		if start < 0 {
 			start = current.start
 		}
-		if current.kind != tokenComment {
+		if current.kind != tokenComment || end >= 0 && current.isStalenessHint() {
 			end = scanner.position
 		}
 	}
