@@ -162,3 +162,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A type change ignored the settings](type-change-ignores-settings.md) | Day and month were swapped for good |
 | [A wider type kept stale indexes and checks](type-change-keeps-stale-indexes.md) | `number << 16` after `integer` became `bigint` |
 | [An online default ran in other sessions](online-default-uses-writer-session.md) | A wrong `lastval()`, `42501`, and a stale index entry |
+| [A retry reused values of a restarted sequence](retry-reuses-sequence-values.md) | Saved draws were matched by OID alone |
+| [A retry repeated `setval`](retry-repeats-setval.md) | Effects that outlive a rollback, and what a retry does about each |
+| [Sequence calls used the wrong version of a sequence](sequence-ignores-schema-changes.md) | An open transaction ignored `RESTART`, and a rolled-back `ALTER SEQUENCE` repeated values |
+| [Sequence calls waited too long](sequence-calls-wait-too-long.md) | `setval` waited for its own transaction, and no call obeyed `unavailable_timeout` |
+| [A termination replaced the outcome of a commit](termination-replaces-commit-outcome.md) | A stored commit was answered with `58R01` or `57P01` |
+| [A `max_staleness` hint was ignored](staleness-hint-ignored.md) | After a parenthesis, or later in the statement |

@@ -1,0 +1,11 @@
+# A `max_staleness` hint was ignored
+
+Found by a model testing faults. Under `SET LOCAL max_staleness`, `(SELECT /*+ max_staleness(0) */ ...) UNION ALL ...` missed acknowledged commits.
+
+**Cause.** The search stopped after the first token, which was the parenthesis.
+
+**Fix.** Leading parentheses do not count.
+
+**Other places.** A hint after a `WITH` list, in a subquery or at the end of a statement was ignored too. It is now an error, unless it repeats the statement's hint.
+
+**Tests.** `TestStalenessHint`, `TestMisplacedStalenessHintIsAnError`.
