@@ -168,3 +168,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Sequence calls waited too long](sequence-calls-wait-too-long.md) | `setval` waited for its own transaction, and no call obeyed `unavailable_timeout` |
 | [A termination replaced the outcome of a commit](termination-replaces-commit-outcome.md) | A stored commit was answered with `58R01` or `57P01` |
 | [A `max_staleness` hint was ignored](staleness-hint-ignored.md) | After a parenthesis, or later in the statement |
+| [A `DEFAULT` literal was stored with another meaning](default-literal-changes-meaning.md) | Interval units, float digits and `regclass` names were lost |

@@ -152,10 +152,7 @@ func (b *tableBuilder) setDefault(column *schema.Column, node *pg_query.Node) {
 	compileValue(b.newScope(), column.Default, column)
 	if literal := node.GetAConst().GetSval(); literal != nil {
 		// As in PostgreSQL, a literal is read now, and is shown with its type.
-		base := column.Type.Base()
-		text := types.FormatText(&b.Context.Env, base,
-			pgerror.Must(types.ParseText(&b.Context.Env, base, literal.Sval)))
-		column.Default = formatTypedLiteral(text, base)
+		column.Default = b.storeDefaultLiteral(literal.Sval, column.Type)
 	}
 }
 

@@ -37,13 +37,15 @@ func (b *tableBuilder) storeExpression(node *pg_query.Node, usage string) string
 			reference.Fields = reference.Fields[last:]
 		}
 	}
-	b.bindRelationLiterals(node)
 	// The caller validates the expression, once the columns and the expected type are known.
 	_ = pgerror.Catch(func() {
-		scope := plan.NewScope(b.newFreezingEnvironment())
-		scope.AddRow(b.table, b.table.Name)
-		pgerror.Must(scope.CompileExpression(node))
+		b.freezeLiterals(node, func(environment *plan.Environment) {
+			scope := plan.NewScope(environment)
+			scope.AddRow(b.table, b.table.Name)
+			pgerror.Must(scope.CompileExpression(node))
+		})
 	})
+	b.bindRelationLiterals(node)
 	return formatExpression(node)
 }
 

@@ -21,9 +21,13 @@ var nonDefaultEnv = types.Env{
 
 // newFreezingEnvironment returns an environment in which compiling a syntax tree rewrites its date
 // and time literals, so that they mean in every session what they mean in this one now.
-func (s *statement) newFreezingEnvironment() *plan.Environment {
+// It also calls onRelationLiteral for each literal of type regclass.
+func (s *statement) newFreezingEnvironment(onRelationLiteral func(*pg_query.String)) *plan.Environment {
 	environment := *s.Environment
 	environment.OnLiteralUse = func(literal *pg_query.String, t types.Type) {
+		if t.Is(types.RegClass) {
+			onRelationLiteral(literal)
+		}
 		if t.Category() != types.DateTimeCategory &&
 			(!t.IsArray() || t.Element().Category() != types.DateTimeCategory) {
 			return
@@ -37,6 +41,39 @@ func (s *statement) newFreezingEnvironment() *plan.Environment {
 		}
 	}
 	return &environment
+}
+
+// freezeLiterals calls compile, which compiles tree, in a freezing environment. It then gives each literal that has
+// become a regclass without a cast the cast by which bindRelationLiterals recognizes it.
+func (s *statement) freezeLiterals(tree *pg_query.Node, compile func(*plan.Environment)) {
+	needsCast := map[*pg_query.String]bool{}
+	compile(s.newFreezingEnvironment(func(literal *pg_query.String) { needsCast[literal] = true }))
+	if len(needsCast) == 0 {
+		return
+	}
+	nodes := parse.ListNodes[*pg_query.Node](tree)
+	for _, node := range nodes {
+		delete(needsCast, getRegclassLiteral(node))
+	}
+	for _, node := range nodes {
+		if literal := node.GetAConst().GetSval(); needsCast[literal] {
+			node.Node = parseExpression(formatTypedLiteral(literal.Sval, types.RegClass)).Node
+		}
+	}
+}
+
+// storeDefaultLiteral returns the stored form of the literal text as the default of a column of type t.
+func (b *tableBuilder) storeDefaultLiteral(text string, t types.Type) string {
+	if !t.Is(types.Interval) { // The fields of an interval type decide what its literal means.
+		t = t.Base()
+	}
+	env := b.Context.Env
+	env.FloatDigitsDropped = 0
+	stored := formatTypedLiteral(types.FormatText(&env, t, pgerror.Must(types.ParseText(&env, t, text))), t.Base())
+	if t.Is(types.RegClass) {
+		return b.storeExpression(parseExpression(stored), "DEFAULT expression")
+	}
+	return stored
 }
 
 var sequenceFunctions = []string{"nextval", "currval", "setval"}

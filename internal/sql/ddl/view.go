@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
@@ -23,7 +24,10 @@ func (s *statement) createView(create *pg_query.ViewStmt) {
 	rejectParameters(create.Query)
 	stored := proto.CloneOf(create.Query)
 	s.restoreGatewayRegion(stored)
-	query := pgerror.Must(plan.Compile(s.newFreezingEnvironment(), stored, nil))
+	var query *exec.Statement
+	s.freezeLiterals(stored, func(environment *plan.Environment) {
+		query = pgerror.Must(plan.Compile(environment, stored, nil))
+	})
 	if len(query.Mutations) > 0 {
 		fail(pgerrcode.FeatureNotSupported, "views must not contain data-modifying statements in WITH")
 	}
