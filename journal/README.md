@@ -169,3 +169,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A termination replaced the outcome of a commit](termination-replaces-commit-outcome.md) | A stored commit was answered with `58R01` or `57P01` |
 | [A `max_staleness` hint was ignored](staleness-hint-ignored.md) | After a parenthesis, or later in the statement |
 | [A `DEFAULT` literal was stored with another meaning](default-literal-changes-meaning.md) | Interval units, float digits and `regclass` names were lost |
+| [Grouping saw through subqueries](grouping-over-merged-queries.md) | Ungrouped columns were accepted, and a grouped one was refused |
+| [A view's columns were evaluated outside their guards](view-columns-evaluated-eagerly.md) | An unused subquery defeated `CASE` and `FILTER` |
+| [A subquery ran for each row after its outer reference was folded away](folded-outer-reference.md) | A volatile call in it gave other results than in PostgreSQL |
+| [A `RANGE` offset overflowed `float8`](range-offset-overflow.md) | An error where PostgreSQL saturates |

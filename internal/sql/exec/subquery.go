@@ -41,6 +41,8 @@ type Subquery struct {
 	// OuterSlots are the slots of enclosing queries on which the rows depend.
 	OuterSlots SlotSet
 	IsVolatile bool
+	// RunsOnce is set without OuterSlots, and for a volatile subquery whose result depends on none of them.
+	RunsOnce bool
 	// Owner identifies the enclosing query, which gives the names in the subquery their meaning.
 	Owner any
 	// GetFingerprint returns parse.ComputeFingerprint of the syntax tree.
@@ -129,7 +131,7 @@ func (e *Subquery) evalAny(s *State) (types.Value, error) {
 	if err := s.evalInto(s.Slots[e.LeftSlot:], e.Arguments); err != nil {
 		return types.Null, err
 	}
-	if len(e.OuterSlots) == 0 {
+	if e.RunsOnce {
 		return e.searchKeptRows(s)
 	}
 	iterator := e.getIterator(s)

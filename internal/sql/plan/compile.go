@@ -84,11 +84,16 @@ type compiler struct {
 	nesting   nesting
 	// isDayFirst is Environment.IsDayFirst.
 	isDayFirst bool
+	// hasGroupedMergedQuery calls for checkGroupingUnmerged, whose own compiler has keepsSubqueries.
+	hasGroupedMergedQuery, keepsSubqueries bool
 	// isParameterUsed is parallel to statement.ParameterTypes.
 	isParameterUsed []bool
 	// references logs the slot of each resolved column. Slots are allocated in increasing order, so
 	// those that a subquery logs and did not allocate belong to enclosing queries.
 	references []int
+	// liveReferences is references without those that constant folding removes. nullCount counts the NULL literals.
+	liveReferences []int
+	nullCount      int
 	// nameDepths logs the depth of the scope in which each name was found.
 	nameDepths []int
 	// sideEffectCount counts the volatile calls and locking clauses bound so far.
@@ -170,6 +175,9 @@ func Compile(environment *Environment, statement *pg_query.Node, parameterTypes 
 		scope.declareParameters(parameterTypes)
 		scope.compileStatement(statement)
 		scope.finishParameters()
+		if scope.hasGroupedMergedQuery {
+			checkGroupingUnmerged(*environment, statement, parameterTypes)
+		}
 		scope.statement.HasSideEffects = scope.sideEffectCount > 0
 		return scope.statement
 	})

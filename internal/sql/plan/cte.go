@@ -220,6 +220,7 @@ func (s *Scope) bindCommonTableReference(cte *commonTable, name *pg_query.RangeV
 	s.nesting.descend(cte.height)
 	defer s.nesting.ascend(cte.height)
 	s.references = append(s.references, cte.outerSlots...)
+	s.liveReferences = append(s.liveReferences, cte.outerSlots...)
 	scan := &exec.CommonTableScan{Table: cte.table, FirstSlot: s.statement.Layout.SlotCount}
 	columns, slots := s.allocateColumns(name.Relname, cte.columns)
 	return s.newItem(newGraph(fixedSource{scan, cte.rowCount}, slots, dependencies{outerSlots: cte.outerSlots}),

@@ -13,21 +13,38 @@ func (s *Scope) embedQuery(q *query, alias string, isNullable bool) (*joinGraph,
 		reference, isReference := output.value.(*exec.ColumnRef)
 		return !isSmall(output.value) || isNullable && (!isReference || reference.Slot < q.firstSlot)
 	}
-	canSubstitute := (s.query == nil || !s.query.hasGroupingSetSyntax) && !slices.ContainsFunc(q.columns, needsOwnSlot)
+	outputs := s.inlineOutputProjections(q)
+	canSubstitute := (s.query == nil || !s.query.hasGroupingSetSyntax) && !slices.ContainsFunc(outputs, needsOwnSlot)
 	if isNullable && q.from.findInnerRelation() == nil {
 		canSubstitute = false // No relation of q could tell whether its row is present.
 	}
-	if canSubstitute && q.isSimple() {
-		return q.from, q.columns
+	if canSubstitute && q.isSimple() && (!s.keepsSubqueries || s.viewDepth > 0) {
+		if s.query != nil {
+			s.query.hasMergedQuery = true
+		}
+		return q.from, outputs
 	}
 	columns, slots := s.allocateColumns(alias, q.columns)
 	return newGraph(derivedSource{q, slots}, slots, q.dependencies), columns
 }
 
-// isSimple reports whether q needs no operator after its FROM and WHERE clauses.
+// inlineOutputProjections returns the columns of q with their own expressions, which an outer query
+// then evaluates only for the rows and branches that need them.
+func (c *compiler) inlineOutputProjections(q *query) []column {
+	return mapSlice(q.columns, func(output column) column {
+		for _, projection := range q.outputProjections {
+			if reference, ok := output.value.(*exec.ColumnRef); ok && reference.Slot == projection.Slot {
+				output.value = c.setCollation(projection.Value, c.getCollation(reference))
+			}
+		}
+		return output
+	})
+}
+
+// isSimple reports whether q needs no operator after its FROM and WHERE clauses, apart from its outputProjections.
 func (q *query) isSimple() bool {
 	keepsRows := q.isStreaming() && q.setCalls == nil && q.distinctKeys == nil && q.ordering == nil
-	return keepsRows && q.acceptsFilters() && q.outputProjections == nil && q.correlatedTables == nil
+	return keepsRows && q.acceptsFilters() && q.correlatedTables == nil
 }
 
 // derivedSource is a query whose outputs are stored in slots.

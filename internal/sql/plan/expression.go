@@ -15,7 +15,15 @@ import (
 func (s *Scope) bindExpression(node *pg_query.Node) exec.Expr {
 	s.nesting.descend(1)
 	defer s.nesting.ascend(1)
-	return s.bindNode(node)
+	referenceCount, nullCount := len(s.liveReferences), s.nullCount
+	expression := s.bindNode(node)
+	if isNullConstant(expression) {
+		s.nullCount++
+	}
+	if isDecidedByConstant(expression) || s.nullCount > nullCount && foldsToNull(expression) {
+		s.liveReferences = s.liveReferences[:referenceCount]
+	}
+	return expression
 }
 
 func (s *Scope) bindNode(node *pg_query.Node) exec.Expr {

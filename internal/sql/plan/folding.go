@@ -36,6 +36,27 @@ func foldNulls(expression exec.Expr) exec.Expr {
 	})
 }
 
+// foldsToNull reports whether expression is a constant NULL, or a strict operation on one.
+func foldsToNull(expression exec.Expr) bool {
+	switch e := expression.(type) {
+	case *exec.Cast:
+		return foldsToNull(e.Input)
+	case *exec.Call:
+		return !e.Function.CalledOnNull && slices.ContainsFunc(e.Arguments, foldsToNull)
+	}
+	return isNullConstant(expression)
+}
+
+// isDecidedByConstant reports an AND with a constant false operand, or an OR with a constant true one.
+func isDecidedByConstant(expression exec.Expr) bool {
+	_, isAnd := expression.(*exec.And)
+	_, isOr := expression.(*exec.Or)
+	return (isAnd || isOr) && slices.ContainsFunc(exec.GetArguments(expression), func(operand exec.Expr) bool {
+		constant, ok := operand.(*exec.Constant)
+		return ok && !constant.Value.IsNull() && constant.Value.Bool() == isOr
+	})
+}
+
 // foldResultNulls folds all that follows WHERE. A set-returning call that is folded away adds no rows.
 func (q *query) foldResultNulls() {
 	for _, expression := range q.listGroupedExpressions() {

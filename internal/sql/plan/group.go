@@ -8,6 +8,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/types"
 )
 
 const groupByClause = "GROUP BY"
@@ -33,11 +34,13 @@ func (s *Scope) bindGrouping(clause []*pg_query.Node, isDistinct bool) {
 	if len(q.groupingSets) > 1 {
 		s.addGroupingSets()
 	}
+	s.hasGroupedMergedQuery = s.hasGroupedMergedQuery || q.hasMergedQuery && s.viewDepth == 0
 	ungrouped := q.from.listSlots().Subtract(q.listGroupedSlots())
 	for _, expression := range q.listGroupedExpressions() {
 		*expression = exec.Rewrite(*expression, func(e exec.Expr) exec.Expr {
 			reference := q.findGroupedValue(e)
-			if reference == nil {
+			// A subquery may read a slot through a merged column that is a key. Only checkGroupingUnmerged can tell.
+			if _, isSubquery := e.(*exec.Subquery); reference == nil && !(isSubquery && q.hasMergedQuery) {
 				rejectUngrouped(e, ungrouped)
 			}
 			return reference
@@ -49,6 +52,20 @@ func (s *Scope) bindGrouping(clause []*pg_query.Node, isDistinct bool) {
 				call.Arguments[i] = s.project(&q.groupInputs, argument)
 			}
 		}
+	}
+}
+
+// checkGroupingUnmerged raises the grouping errors that merged subqueries hide, by compiling statement without
+// merging any. Grouping applies to the columns of a subquery, not to the expressions that they stand for.
+// A stored view was checked when it was created.
+func checkGroupingUnmerged(environment Environment, statement *pg_query.Node, parameterTypes []types.Type) {
+	environment.Statistics, environment.OnLiteralUse = nil, nil
+	scope := NewScope(&environment)
+	scope.keepsSubqueries, scope.searchStepCount = true, maxSearchSteps
+	scope.declareParameters(parameterTypes)
+	err := pgerror.Catch(func() { scope.compileStatement(statement) })
+	if pgerror.GetCode(err) == pgerrcode.GroupingError {
+		pgerror.Raise(err)
 	}
 }
 

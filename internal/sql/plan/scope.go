@@ -136,7 +136,7 @@ func newTemplate(field types.Field) column {
 func (s *Scope) useColumns(columns ...column) []column {
 	for _, used := range columns {
 		exec.VisitSlots(used.value, func(slot int) {
-			s.references = append(s.references, slot)
+			s.references, s.liveReferences = append(s.references, slot), append(s.liveReferences, slot)
 			s.isSlotUsed[slot] = true
 		})
 		if s.Environment.OnColumnUse != nil && s.view == nil {

@@ -16,6 +16,8 @@ import (
 // of grouping, windows, DISTINCT and ORDER BY are all *exec.ColumnRef.
 type query struct {
 	dependencies
+	// ignoresOuterRow is set if constant folding removes every reference to outerSlots.
+	ignoresOuterRow bool
 	// firstSlot is the lowest slot that the query allocated.
 	firstSlot int
 	// correlatedTables are the materialized WITH queries that depend on an outer row.
@@ -24,6 +26,8 @@ type query struct {
 	items            []*rangeItem
 	// readsWorkingTable is set if FROM has the reference of a recursive query to itself.
 	readsWorkingTable bool
+	// hasMergedQuery is set if some columns of FROM may stand for the expressions of a subquery.
+	hasMergedQuery bool
 
 	isGrouped   bool
 	groupInputs []exec.Assignment
@@ -110,6 +114,7 @@ func (s *Scope) bindQuery(statement *pg_query.SelectStmt) *query {
 		firstSlot: s.statement.Layout.SlotCount, from: &joinGraph{},
 		hasGroupingSetSyntax: slices.ContainsFunc(statement.GroupClause, isGroupingSet),
 	}
+	firstReference := len(s.liveReferences)
 	q.dependencies = s.trackDependencies(func() {
 		scope, correlatedTables := s.bindWith(statement.WithClause, statement, s.parent == nil && s.viewDepth == 0)
 		scope = scope.newChild()
@@ -133,6 +138,9 @@ func (s *Scope) bindQuery(statement *pg_query.SelectStmt) *query {
 			s.setCollation(q.columns[i].value, derived)
 		}
 	})
+	outerReferences := filterSlice(s.liveReferences[firstReference:], q.outerSlots.Contains)
+	s.liveReferences = append(s.liveReferences[:firstReference], exec.SlotSet{}.Union(outerReferences)...)
+	q.ignoresOuterRow = len(outerReferences) == 0
 	return q
 }
 

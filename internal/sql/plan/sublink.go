@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -48,7 +49,8 @@ func (s *Scope) newSubquery(
 	subquery := &exec.Subquery{
 		Operation: exec.NewOperation(result), Kind: kind, Plan: s.planQuery(q, rowGoal), Outputs: q.listOutputs(),
 		OuterSlots: q.outerSlots, IsVolatile: q.hasSideEffects, Local: s.allocateLocal(),
-		Owner: s.query, GetFingerprint: func() string { return parse.ComputeFingerprint(link.Subselect) },
+		RunsOnce: len(q.outerSlots) == 0 || q.ignoresOuterRow && q.hasSideEffects, Owner: s.query,
+		GetFingerprint: sync.OnceValue(func() string { return parse.ComputeFingerprint(link.Subselect) }),
 	}
 	if isCollatable(result) {
 		s.setCollation(subquery, s.getCollation(q.columns[0].value))
@@ -57,7 +59,7 @@ func (s *Scope) newSubquery(
 }
 
 func (c *compiler) cacheSubquery(subquery *exec.Subquery) exec.Expr {
-	if len(subquery.OuterSlots) > 0 {
+	if !subquery.RunsOnce {
 		return subquery
 	}
 	return c.evalOnce(subquery)
@@ -171,7 +173,9 @@ func (s *Scope) bindAnyTerm(link *pg_query.SubLink, graph *joinGraph) {
 	q := s.bindTypedQuery(link.Subselect.GetSelectStmt())
 	operands := s.bindTestOperands(link, q)
 	// An uncorrelated inequality is faster as an expression, which keeps only the extremes.
-	if slices.ContainsFunc(operands, exec.IsVolatile) || getTestOperator(link) != "=" && len(q.outerSlots) == 0 {
+	// A join would repeat a volatile query whose outer references are folded away.
+	if slices.ContainsFunc(operands, exec.IsVolatile) || getTestOperator(link) != "=" && len(q.outerSlots) == 0 ||
+		len(q.outerSlots) > 0 && q.ignoresOuterRow && q.hasSideEffects {
 		graph.addCondition(s.newQuantifiedComparison(operands, q, link))
 		return
 	}

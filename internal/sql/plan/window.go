@@ -208,8 +208,24 @@ func (s *Scope) bindThreshold(bound *exec.FrameBound, key sortKey) {
 	if value.Type().IsInteger() {
 		value = s.coerceOperand(value, types.Numeric) // The threshold may lie outside the integer's range.
 	}
-	bound.Threshold = s.applyOperator(operator, value, bound.Offset, noLocation)
+	if bound.Offset.Type().Is(types.Float8) {
+		bound.Threshold = s.newCall(newSaturatingOperator(operator), value, bound.Offset)
+	} else {
+		bound.Threshold = s.applyOperator(operator, value, bound.Offset, noLocation)
+	}
 	bound.SortValue = s.coerceOperand(value, bound.Threshold.Type())
+}
+
+// newSaturatingOperator returns + or - of floats, with an infinite result in place of an overflow error.
+func newSaturatingOperator(name string) *builtin.Function {
+	operator := newPrimitive(name, types.Float8, func(operands []types.Value) types.Value {
+		if name == "-" {
+			return types.NewFloat(operands[0].Float() - operands[1].Float())
+		}
+		return types.NewFloat(operands[0].Float() + operands[1].Float())
+	})
+	operator.CalledOnNull = false
+	return operator
 }
 
 func (w *window) listSortKeys() []sortKey {

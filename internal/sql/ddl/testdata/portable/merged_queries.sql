@@ -1,0 +1,99 @@
+CREATE TABLE lines (id int PRIMARY KEY, quantity int, total int)
+--> CREATE TABLE
+CREATE TABLE notes (id int, body text)
+--> CREATE TABLE
+CREATE INDEX ON notes (id)
+--> CREATE INDEX
+INSERT INTO lines VALUES (1, 2, 10), (2, 0, 10), (3, 5, 10)
+--> INSERT 0 3
+INSERT INTO notes VALUES (1, 'a'), (2, 'b'), (2, 'c')
+--> INSERT 0 3
+
+-- Grouping applies to the columns of a subquery, not to their expressions.
+CREATE VIEW halves AS SELECT id, (id + 1) / 2 AS half, total FROM lines
+--> CREATE VIEW
+SELECT half FROM halves GROUP BY id
+--> ERROR 42803: column "halves.half" must appear in the GROUP BY clause or be used in an aggregate function
+SELECT total FROM halves GROUP BY id
+--> ERROR 42803: column "halves.total" must appear in the GROUP BY clause or be used in an aggregate function
+SELECT (id + 1) / 2 FROM halves GROUP BY half
+--> ERROR 42803: column "halves.id" must appear in the GROUP BY clause or be used in an aggregate function
+SELECT b FROM (SELECT id a, id b FROM lines) s GROUP BY a
+--> ERROR 42803: column "s.b" must appear in the GROUP BY clause or be used in an aggregate function
+WITH s AS (SELECT 1 AS one FROM lines) SELECT one, count(*) FROM s
+--> ERROR 42803: column "s.one" must appear in the GROUP BY clause or be used in an aggregate function
+CREATE VIEW report AS SELECT sum(total), (SELECT count(*) FROM notes WHERE notes.id = half) FROM halves GROUP BY half
+--> CREATE VIEW
+SELECT * FROM report ORDER BY 1
+--> 10 | 2
+--> 20 | 1
+SELECT half FROM halves GROUP BY half HAVING EXISTS (SELECT FROM notes WHERE notes.id = half) ORDER BY (SELECT -half)
+--> 2
+--> 1
+
+-- The columns of a view are computed where the query needs them.
+CREATE VIEW summary AS SELECT id, quantity, total / quantity AS price, (SELECT body FROM notes WHERE notes.id = lines.id) FROM lines
+--> CREATE VIEW
+SELECT CASE WHEN quantity <> 0 THEN price END FROM summary ORDER BY id
+--> 5
+--> NULL
+--> 2
+SELECT sum(price) FILTER (WHERE quantity <> 0) FROM summary
+--> 7
+SELECT CASE WHEN id <> 2 THEN body || body END FROM summary ORDER BY id
+--> aa
+--> NULL
+--> NULL
+SELECT price, summary.body FROM summary JOIN notes USING (id) WHERE notes.body = 'a'
+--> 5 | a
+SELECT body, count(*), (SELECT max(id) FROM notes WHERE notes.body = summary.body) FROM summary WHERE id <> 2 GROUP BY body ORDER BY 1
+--> a | 1 | 1
+--> NULL | 1 | NULL
+UPDATE lines SET total = s.running FROM (SELECT id, (SELECT sum(total) FROM lines b WHERE b.id <= a.id) AS running FROM lines a) s WHERE s.id = lines.id RETURNING total, s.running
+--> 10 | 10
+--> 20 | 20
+--> 30 | 30
+--> UPDATE 3
+WITH s AS (SELECT id, (SELECT count(*) FROM notes b WHERE b.id = a.id) FROM lines a) DELETE FROM notes USING s WHERE s.id = notes.id AND s.count > 1 RETURNING s.count
+--> 2
+--> 2
+--> DELETE 2
+
+-- A RANGE offset saturates.
+SELECT count(*) OVER (ORDER BY x RANGE BETWEEN 1e308 PRECEDING AND 1e308 FOLLOWING) FROM unnest('{-inf,-1e308,0,1e308,inf,nan,null}'::float8[]) x
+--> 1
+--> 3
+--> 3
+--> 3
+--> 1
+--> 1
+--> 1
+SELECT count(*) OVER (ORDER BY x DESC RANGE BETWEEN 1e308 FOLLOWING AND 'inf' FOLLOWING) FROM unnest('{-inf,-1e308,0,1e308}'::float8[]) x
+--> 3
+--> 2
+--> 1
+--> 1
+
+-- A subquery runs once if constant folding removes its outer references.
+CREATE SEQUENCE draws
+--> CREATE SEQUENCE
+SELECT (SELECT nextval('draws') WHERE lines.id + NULL IS NULL) FROM lines
+--> 1
+--> 1
+--> 1
+SELECT (SELECT nextval('draws') FROM notes WHERE lines.id > 0 OR true LIMIT 1) FROM lines
+--> 2
+--> 2
+--> 2
+SELECT 3 IN (SELECT nextval('draws') WHERE lines.id + NULL IS NULL) FROM lines
+--> t
+--> t
+--> t
+SELECT count(*) FROM lines WHERE id * 0 + 4 IN (SELECT nextval('draws') WHERE lines.id + NULL IS NULL)
+--> 3
+SELECT (SELECT nextval('draws') WHERE lines.id + NULL IS NULL AND lines.id > 0) FROM lines
+--> 5
+--> 6
+--> 7
+SELECT (ROW(nextval('draws'), nextval('draws'))).*
+--> 8 | 9

@@ -1,0 +1,14 @@
+# A view's columns were evaluated outside their guards
+
+Found by a model testing SQL. `CASE WHEN quantity <> 0 THEN unit_price END` divided by zero if the view had a correlated subquery in another column.
+
+**Cause.** Such a subquery is computed in batches, by an operator that kept the view from being merged. An unmerged view computes each referenced column for all its rows.
+
+**Fix.** The view is merged with the subquery as its column, and the outer query batches it.
+
+**Left as it is.** A view is still not merged if a column has over 32 operations, which bounds the growth of expressions, or if it has computed columns on the nullable
+side of an outer join, or under grouping sets. Those can still raise the error of a guarded column.
+
+**Test.** `ddl/testdata/portable/merged_queries.sql`.
+
+**Cost.** As in PostgreSQL, the subquery runs once for each reference to its column.
