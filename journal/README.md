@@ -173,3 +173,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A view's columns were evaluated outside their guards](view-columns-evaluated-eagerly.md) | An unused subquery defeated `CASE` and `FILTER` |
 | [A subquery ran for each row after its outer reference was folded away](folded-outer-reference.md) | A volatile call in it gave other results than in PostgreSQL |
 | [A `RANGE` offset overflowed `float8`](range-offset-overflow.md) | An error where PostgreSQL saturates |
+| [A recovery lost the rows of a rewritten table](rewrite-loses-old-rows.md) | Records of rewrites, and their repetition |
+| [A recovery preferred an outdated copy](outdated-copy-overrides-backup.md) | A newer backup, and ties between copies |

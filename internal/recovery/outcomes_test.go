@@ -123,9 +123,9 @@ func TestS20ReleasedSpanIsCompleteOnlyThroughItsRelease(t *testing.T) {
 			3: {RowState: host.RowState{LoggedThrough: 60}},
 		}}}}
 		plan.chooseSources(view)
-		if plan.Entries[0].Group != group || plan.Sources[group].CompleteThrough != released.Since {
+		if plan.Entries[0].Group != group || len(plan.Parts) != 1 || plan.Parts[0].CompleteThrough != released.Since {
 			t.Errorf("the plan has %v from %v, expected group %d through %d",
-				plan.Entries, plan.Sources, group, released.Since)
+				plan.Entries, plan.Parts, group, released.Since)
 		}
 	}
 }

@@ -32,11 +32,19 @@ func (nodes survey) describeSource(group kv.GroupID) Source {
 	return Source{Node: node.ID, IsVoter: state.LastTerm != 0, CompleteThrough: state.LoggedThrough}
 }
 
+// Part is a span of a lost group. Its Source is that of the group, but complete only while the copy owned the span.
+type Part struct {
+	topology.DirectoryEntry
+	Source
+}
+
 // RegionPlan is what the recovery of a region keeps. It has no Sources if every group has its quorum.
 type RegionPlan struct {
 	Sources map[kv.GroupID]Source
 	// Entries assigns the routing keys of the lost groups to those groups.
-	Entries          []topology.DirectoryEntry
+	Entries []topology.DirectoryEntry
+	// Parts subdivides Entries.
+	Parts            []Part
 	UnreachableNodes []kv.NodeID
 	// HasUnreachableVoters is set if the groups may have newer copies, or even their quorums, out of reach.
 	HasUnreachableVoters bool
@@ -89,29 +97,34 @@ func (p *RegionPlan) chooseSources(view *topology.Topology) {
 	for _, partition := range view.Partitions {
 		p.Entries = append(p.Entries, p.assignSpans(partition)...)
 	}
-	for _, entry := range p.Entries {
-		if node := p.nodes.findSource(entry.Group); node != nil {
-			source := p.Sources[entry.Group]
-			source.CompleteThrough = min(source.CompleteThrough, node.Replicas[entry.Group].getOwnedThrough(entry.Span))
-			p.Sources[entry.Group] = source
-		}
-	}
+	p.divideEntries()
 	p.Obstacle = p.findObstacle(view)
 }
 
-// getOwnedThrough returns the timestamp through which the log of r has the writes of all of span, or zero.
-func (r replicaState) getOwnedThrough(span kv.Span) hlc.Timestamp {
-	unowned := replica.Ownership{{Span: span}}
-	for _, owned := range r.Owned {
-		unowned = unowned.Remove(owned.Span)
+// divideEntries derives Parts from Entries and Sources.
+func (p *RegionPlan) divideEntries() {
+	p.Parts = nil
+	for _, entry := range p.Entries {
+		remaining := replica.Ownership{{Span: entry.Span}}
+		addParts := func(span kv.Span, ownedThrough hlc.Timestamp) {
+			for _, candidate := range remaining {
+				part := Part{entry, p.Sources[entry.Group]}
+				part.CompleteThrough = min(part.CompleteThrough, ownedThrough)
+				if _, part.Span, _ = candidate.Span.Cut(span); !part.Span.IsEmpty() {
+					p.Parts = append(p.Parts, part)
+				}
+			}
+			remaining = remaining.Remove(span)
+		}
+		if node := p.nodes.findSource(entry.Group); node != nil {
+			state := node.Replicas[entry.Group]
+			for _, owned := range state.Owned {
+				addParts(owned.Span, hlc.MaxTimestamp)
+			}
+			addParts(state.Released.Span, state.Released.Since)
+		}
+		addParts(entry.Span, 0)
 	}
-	switch {
-	case len(unowned) == 0:
-		return hlc.MaxTimestamp
-	case len(unowned.Remove(r.Released.Span)) == 0:
-		return r.Released.Since
-	}
-	return 0
 }
 
 // assignSpans returns the entries of the lost groups of partition. A move may have been ahead of the directory or

@@ -11,11 +11,8 @@ import (
 	"regionsql/internal/kv/protocol"
 )
 
-// RowLoader passes the rows of a backup to importRows, which keeps those that no copy has.
-type RowLoader func(importRows func([]kv.Pair) error) error
-
 // RecoverRegion carries out plan, which has no Obstacle (S20). It calls onFinalPlan once it has updated plan for the
-// fenced replicas. loadBackup may be nil.
+// fenced replicas.
 //
 //  1. A commit fences the lost groups. Their replicas stop, and no gateway uses them any more.
 //  2. The most advanced replica of each decides its pending transactions.
@@ -23,7 +20,7 @@ type RowLoader func(importRows func([]kv.Pair) error) error
 //  4. One commit points the directory to the new groups, and retires the fenced ones.
 //
 // Nothing is destroyed before step 4, and a repetition starts over at step 2, with further new groups.
-func (s *Service) RecoverRegion(ctx context.Context, plan *RegionPlan, loadBackup RowLoader, onFinalPlan func()) error {
+func (s *Service) RecoverRegion(ctx context.Context, plan *RegionPlan, loadRows RowLoader, onFinalPlan func()) error {
 	if err := s.fenceGroups(ctx, plan); err != nil {
 		return err
 	}
@@ -36,7 +33,7 @@ func (s *Service) RecoverRegion(ctx context.Context, plan *RegionPlan, loadBacku
 	if err != nil {
 		return err
 	}
-	if err := s.fillReplacements(ctx, plan, moves, point, loadBackup); err != nil {
+	if err := s.fillReplacements(ctx, plan, moves, point, loadRows); err != nil {
 		return err
 	}
 	return s.CommitReplacements(ctx, moves, plan.Entries)

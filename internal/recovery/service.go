@@ -58,6 +58,8 @@ const (
 	stepStartGlobalLog
 	stepEmptyGlobalReplica
 	stepLiftGlobalFence
+	// A further step for a regional group.
+	stepReadRows
 )
 
 type request struct {
@@ -70,6 +72,7 @@ type request struct {
 	Group    kv.GroupID
 	Commits  regional.Outcomes
 	Transfer transfer
+	Span     kv.Span
 	Global   globalRecords
 }
 
@@ -79,6 +82,9 @@ type reply struct {
 	Attempts attemptState
 	// Resume is the transfer.Resume of the next step, or nil after the last.
 	Resume []byte
+	// Pairs and UnreadSpan are the results of readRows.
+	Pairs      []kv.Pair
+	UnreadSpan kv.Span
 }
 
 func encodeMessage(message any) []byte {
@@ -153,6 +159,10 @@ func (s *Service) performStep(ctx context.Context, incoming *request, result *re
 	}
 	if incoming.Step == stepDecideAttempts {
 		return fenced.DecideAttempts(ctx, incoming.Commits)
+	}
+	if incoming.Step == stepReadRows {
+		result.Pairs, result.UnreadSpan, err = readRows(fenced, incoming.Span, incoming.Transfer.Point)
+		return err
 	}
 	result.Resume, err = s.transferPages(ctx, fenced, incoming.Transfer)
 	return err

@@ -24,3 +24,30 @@ func TestS20RestartedVoterOfAMoveTargetIsACopy(t *testing.T) {
 		expectTrue(t, connection, hasAllOrders)
 	})
 }
+
+func TestS20NewerBackupReplacesAnOutdatedCopy(t *testing.T) {
+	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
+		connection, options := cluster.Connect(1), acceptLoss("eu-west")
+		servertest.Execute(t, connection, createUnreplicatedOrders+"; UPDATE orders SET id = -id")
+		time.Sleep(2 * time.Second)
+		cluster.Kill(9)
+		time.Sleep(3 * time.Second)
+		servertest.Execute(t, connection, "UPDATE orders SET id = -id")
+		options.Backup = takeBackup(t, connection, "")
+		cluster.Kill(7, 8)
+		cluster.Restart(9)
+		wipeAndRestart(t, cluster, 7, 8)
+		requireOutput(t, cluster, 1, servertest.RecoverOptions{Name: "eu-west"}, "orders +the voter on node 9")
+		requireOutput(t, cluster, 1, options, "orders +the backup")
+		expectTrue(t, connection, hasAllOrders, "SELECT min(id) = 1 FROM orders")
+	})
+}
+
+func TestS20EmptiedNodeLosesATieWithTheCopyThatFilledIt(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		servertest.Execute(t, cluster.Connect(1), createCounters)
+		time.Sleep(time.Second)
+		wipeAndRestart(t, cluster, 1)
+		requireOutput(t, cluster, 2, acceptLoss("us-east"), "counters +the read replica on node [23]")
+	})
+}

@@ -173,7 +173,8 @@ func (nodes survey) selectCopies(group kv.GroupID) survey {
 }
 
 // findSource returns the node with the most advanced copy of group, or nil. The index alone does not tell: after a
-// restart, a read replica's rows are ahead of it.
+// restart, a read replica's rows are ahead of it. Of equal copies the earliest wins, since one that was made from it
+// after the loss lacks its old versions, and the outcomes of commit records that had expired by then.
 func (nodes survey) findSource(group kv.GroupID) *nodeState {
 	copies := nodes.selectCopies(group)
 	if len(copies) == 0 {
@@ -181,9 +182,13 @@ func (nodes survey) findSource(group kv.GroupID) *nodeState {
 	}
 	return slices.MaxFunc(copies, func(a, b *nodeState) int {
 		first, second := a.Replicas[group], b.Replicas[group]
+		if group == kv.GlobalGroup {
+			first.IdleDuration = second.IdleDuration // Concurrent recoveries with one fence must agree.
+		}
 		return cmp.Or(
 			cmp.Compare(first.LoggedThrough, second.LoggedThrough),
-			cmp.Compare(first.AppliedIndex, second.AppliedIndex))
+			cmp.Compare(first.AppliedIndex, second.AppliedIndex),
+			cmp.Compare(first.IdleDuration, second.IdleDuration))
 	})
 }
 

@@ -2,9 +2,8 @@ package recovery
 
 import (
 	"context"
+	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -25,6 +24,8 @@ const (
 type transfer struct {
 	Move  topology.Move
 	Point recoveryPoint
+	// OmittedPrefixes holds the prefixes of the indexes that come from a newer source.
+	OmittedPrefixes map[string]bool
 	// Resume is the argument of move.ReadPage.
 	Resume []byte
 }
@@ -32,41 +33,17 @@ type transfer struct {
 // fillReplacements gives the target of each of moves its rows, and then makes it their owner.
 func (s *Service) fillReplacements(
 	ctx context.Context, plan *RegionPlan, moves map[kv.GroupID]topology.Move, point recoveryPoint,
-	loadBackup RowLoader,
+	loadRows RowLoader,
 ) error {
-	// A target takes its steps in order, so only different groups are filled in parallel.
-	runForEachSpan := func(run func(context.Context, topology.Move) error) error {
-		tasks, ctx := errgroup.WithContext(ctx)
-		for group, planned := range moves {
-			tasks.Go(func() (err error) {
-				for _, entry := range plan.Entries {
-					if entry.Group == group && err == nil {
-						planned.Span = entry.Span
-						err = run(ctx, planned)
-					}
-				}
-				return err
-			})
-		}
-		return tasks.Wait()
-	}
-	err := runForEachSpan(func(ctx context.Context, planned topology.Move) error {
-		return s.transferSpan(ctx, plan.nodes.findSource(planned.Source), transfer{Move: planned, Point: point})
-	})
-	if err == nil && loadBackup != nil {
-		err = loadBackup(func(pairs []kv.Pair) error {
-			return runForEachSpan(func(ctx context.Context, planned topology.Move) error {
-				if plan.Sources[planned.Source].Node != 0 {
-					return nil
-				}
-				return s.importRows(ctx, planned, pairs)
-			})
-		})
-	}
-	if err != nil {
+	importer := &Importer{s, plan, moves, point, map[string]hlc.Timestamp{}}
+	if err := loadRows(ctx, importer); err != nil {
 		return err
 	}
-	return runForEachSpan(func(ctx context.Context, planned topology.Move) error {
+	return importer.runForEachPart(ctx, func(ctx context.Context, part Part, planned topology.Move) error {
+		first := transfer{Move: planned, Point: point, OmittedPrefixes: importer.findReplacedIndexes(part)}
+		if err := s.transferSpan(ctx, plan.nodes.findSource(planned.Source), first); err != nil {
+			return err
+		}
 		// The target has no history, so a transaction that read the fenced group fails its validation.
 		acquisition := protocol.MoveRequest{Step: protocol.MoveAcquire, ChangesSince: hlc.MaxTimestamp}
 		return s.sendMoveStep(ctx, planned, acquisition)
@@ -89,10 +66,11 @@ func (s *Service) transferSpan(ctx context.Context, source *nodeState, next tran
 func (s *Service) transferPages(ctx context.Context, fenced *host.FencedReplica, current transfer) ([]byte, error) {
 	fenced.Timestamp = current.Point.Timestamp
 	resume := current.Resume
+	isOmitted := func(pair kv.Pair) bool { return current.OmittedPrefixes[string(pair.Key[:kv.IndexPrefixLength])] }
 	for deadline := time.Now().Add(transferDuration); time.Now().Before(deadline); {
 		batch, err := readBatch(fenced, current.Move.Span, resume)
 		if err == nil {
-			err = s.importRows(ctx, current.Move, batch.Pairs)
+			err = s.importRows(ctx, current.Move, slices.DeleteFunc(batch.Pairs, isOmitted))
 		}
 		if err != nil {
 			return nil, err
@@ -103,7 +81,7 @@ func (s *Service) transferPages(ctx context.Context, fenced *host.FencedReplica,
 			if err != nil {
 				return nil, err
 			}
-			return nil, s.importRows(ctx, current.Move, replayed)
+			return nil, s.importRows(ctx, current.Move, slices.DeleteFunc(replayed, isOmitted))
 		}
 	}
 	return resume, nil

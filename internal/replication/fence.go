@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -24,6 +25,8 @@ type LogState struct {
 	IsApplied bool
 	// LeaderTerm is the latest term with a known leader. LastTerm is that of the end of the Raft log, or zero.
 	LeaderTerm, LastTerm uint64
+	// IdleDuration is the time since the replica last received an entry or a closed timestamp.
+	IdleDuration time.Duration
 }
 
 // DescribeLogs returns the state of this node's replicas, and the topology that they follow.
@@ -34,7 +37,7 @@ func (m *Manager) DescribeLogs() (map[kv.GroupID]LogState, *topology.Topology) {
 	for id, g := range m.groups {
 		state := LogState{
 			IsFenced: g.isFenced, IsLeader: g.HasLease() && !g.getHealth().IsUnavailable, LeaderTerm: g.leaderTerm,
-			IsApplied: !g.isClaimed && !g.hasMachineWork(),
+			IsApplied: !g.isClaimed && !g.hasMachineWork(), IdleDuration: m.now - g.advancedAt,
 		}
 		log := m.unstartedLogs[id]
 		if g.member != nil {

@@ -8,6 +8,7 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/topology"
 )
@@ -23,6 +24,8 @@ type RecoveryRequest struct {
 	Report func(line string)
 	// Authorize checks the session against the newest roles that the node has by now.
 	Authorize func() error
+	// Session evaluates the expressions of the table rewrites that the recovery repeats.
+	Session *exec.Context
 }
 
 // RecoveryHandler runs the request of a superuser.
@@ -74,6 +77,7 @@ func (s *Session) runRecoveryCopy(st *step, node *pg_query.CopyStmt) (completion
 		_ = s.client.Flush() // The statement's result reports a lost connection.
 	}
 	request.Authorize = s.authorizeRecovery
+	request.Session = &s.execution
 	err = s.engine.config.Recover(s.execution.Ctx, request)
 	logger.Info("recovery ended", "accepts_data_loss", request.AcceptsDataLoss, "error", err)
 	return newCompletion("COPY"), err

@@ -24,7 +24,7 @@ var recoveryMutations = []mutation{
 	{"recovery", "TestS20SpanGoesToTheCopyThatAcquiredItLast", "recovery/plan.go",
 		"cmp.Compare(a.Since, b.Since)", "cmp.Compare(b.Since, a.Since)"},
 	{"recovery", "TestS20ReleasedSpanIsCompleteOnlyThroughItsRelease", "recovery/plan.go",
-		"return r.Released.Since", "return hlc.MaxTimestamp"},
+		"state.Released.Since)", "hlc.MaxTimestamp)"},
 	{"recovery", "TestS20RecoveryCanBeRepeatedAfterAnInterruptionAtAnyTime", "placement/fence.go",
 		"append(slices.DeleteFunc(partition.Moves, isAbandoned), move)", "append(partition.Moves, move)"},
 	{"recovery", "TestRecoveryIsRefusedWithoutItsPrerequisites", "replication/maintenance.go",

@@ -197,3 +197,19 @@ func (f *FencedReplica) ReplayAttempts(ids []regional.AttemptID) (pairs []kv.Pai
 	}
 	return pairs, nil
 }
+
+// GetGlobalWriteTimestamp returns the timestamp of the only write of key, a committed row of the global group. Only
+// storage reveals it, so a recent write waits for its flush.
+func (h *Host) GetGlobalWriteTimestamp(ctx context.Context, key []byte) (hlc.Timestamp, error) {
+	ctx, cancel := context.WithTimeout(ctx, 10*protocol.FlushDelay)
+	defer cancel()
+	for {
+		row, timestamp, err := h.Engine.Group(kv.GlobalGroup).Get(key)
+		if err != nil || row != nil {
+			return timestamp, err
+		}
+		if err := ctxtime.Sleep(ctx, flushInterval); err != nil {
+			return 0, fmt.Errorf("wait for a flush of the global group: %w", err)
+		}
+	}
+}

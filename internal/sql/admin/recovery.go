@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"regionsql/internal/recovery"
 	"regionsql/internal/sql/backup"
 	"regionsql/internal/sql/ddl"
+	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/topology"
@@ -40,11 +40,15 @@ type Recovery struct {
 	Report func(line string)
 	// Authorize is sql.RecoveryRequest.Authorize.
 	Authorize func() error
+	// Session is sql.RecoveryRequest.Session.
+	Session *exec.Context
 
 	region  kv.RegionID
 	catalog *schema.Catalog
 	layouts []*table.Layout
 	backup  *backup.RegionSource
+	// rewrites holds, by table and oldest first, the rewrites that the backup does not reflect.
+	rewrites map[schema.OID][]committedRewrite
 }
 
 // Run prints the plan, and carries it out if AcceptsDataLoss is set. input is a backup, or empty.
@@ -134,6 +138,9 @@ func (r *Recovery) reportGlobalPlan(plan *recovery.GlobalPlan) {
 func (r *Recovery) recoverRegion(ctx context.Context) (err error) {
 	editor := ddl.NewRegionEditor(r.Service.Store, new(schema.Cache), r.region)
 	r.catalog, r.layouts, err = editor.ListTables(ctx)
+	if err == nil {
+		err = r.loadRewrites(ctx, editor)
+	}
 	if err != nil {
 		return err
 	}
@@ -165,12 +172,14 @@ func (r *Recovery) rebuildGroups(ctx context.Context, editor *ddl.RegionEditor, 
 	if err := editor.RollBackChanges(ctx, r.catalog); err != nil {
 		return err
 	}
-	var loadBackup recovery.RowLoader
-	if r.backup != nil {
-		loadBackup = func(importRows func([]kv.Pair) error) error { return r.backup.LoadTables(r.layouts, importRows) }
+	loadRows := func(ctx context.Context, importer *recovery.Importer) error {
+		if err := r.loadBackup(ctx, importer); err != nil {
+			return err
+		}
+		return r.repeatRewrites(ctx, editor, plan, importer)
 	}
 	// The plan is final before the last step, so an interruption cannot keep it from the operator.
-	if err := r.Service.RecoverRegion(ctx, plan, loadBackup, func() { r.reportPlan(plan) }); err != nil {
+	if err := r.Service.RecoverRegion(ctx, plan, loadRows, func() { r.reportPlan(plan) }); err != nil {
 		return fmt.Errorf("the recovery is incomplete; run it again: %w", err)
 	}
 	r.Report(fmt.Sprintf("Recovered region %s.", r.Name))
@@ -203,24 +212,4 @@ func (r *Recovery) reportPlan(plan *recovery.RegionPlan) {
 	if plan.Obstacle != nil {
 		r.Report(fmt.Sprintf("The plan cannot be carried out yet: %v.", plan.Obstacle))
 	}
-}
-
-// describeTableSources returns the columns "source" and "complete through" for each lost part of a table.
-func (r *Recovery) describeTableSources(plan *recovery.RegionPlan, layout *table.Layout) (descriptions []string) {
-	for _, entry := range plan.Entries {
-		_, hasRows := kv.GetIndexSpan(layout.Primary().AppendPrefix(nil, r.region), entry.Span)
-		switch source := plan.Sources[entry.Group]; {
-		case !hasRows:
-		case source.Node != 0 && source.CompleteThrough == 0:
-			descriptions = append(descriptions, describeSource(source)+"\tit lacks rows that were being moved")
-		case source.Node != 0:
-			descriptions = append(descriptions, describeSource(source)+"\t"+formatTime(source.CompleteThrough.Time()))
-		case r.backup != nil && r.backup.HasTable(layout):
-			descriptions = append(descriptions, "the backup\t"+formatTime(r.backup.SnapshotTime))
-		default:
-			descriptions = append(descriptions, "no copy\tits rows are lost")
-		}
-	}
-	slices.Sort(descriptions)
-	return slices.Compact(descriptions)
 }

@@ -101,6 +101,7 @@ func (m *Manager) saveEdits(txn kv.Txn, base *schema.Catalog, editor *schema.Edi
 			return isKept
 		})
 		if len(garbage) > 0 {
+			garbage = append(listGuardPrefixes(base.GetTable(oid), editor.GetTable(oid), m.getRegions(base)), garbage...)
 			if err := txn.Put(newGarbageKey(), newGarbageRow(garbage), kv.AllColumns); err != nil {
 				return err
 			}
@@ -136,6 +137,9 @@ func (m *Manager) collect(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
+		}
+		if err := m.deleteUnusedRewrites(ctx); err != nil {
+			return err
 		}
 	}
 }

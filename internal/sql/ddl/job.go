@@ -82,6 +82,7 @@ func (j *Job) start(ctx context.Context, txn kv.Txn) *statement {
 			j.staged = s
 		} else {
 			s.runRowWork()
+			s.recordRewrite()
 		}
 	}
 	s.save()
@@ -168,6 +169,7 @@ func (j *Job) publish(s *statement) {
 		pgerror.Raise(errConcurrentChange)
 	}
 	s.validateLateKeys()
+	s.recordRewrite()
 	pgerror.Raise(s.Context.Txn.Delete(getHeartbeatKey(source.Change.ID)))
 	s.save()
 }

@@ -146,6 +146,7 @@ func (j *Job) startPending(ctx context.Context, txn kv.Txn, p *Pending) *stateme
 	s.ensurePartitions()
 	if s.rowWork != nil {
 		s.runRowWork()
+		s.recordRewrite()
 	}
 	s.reportChangedRelations()
 	p.add(s)

@@ -127,12 +127,9 @@ func (e *RegionEditor) checkNextPage(ctx context.Context, pass *integrityPass) (
 		if !schema.Equal(catalog.GetDescriptor(pass.relation.OID), pass.relation) {
 			pgerror.Raise(errChangedTable)
 		}
-		database := catalog.GetDatabase(catalog.GetNamespace(pass.relation.Namespace).Database)
-		execution := &exec.Context{Txn: txn, Regions: m.getRegions(catalog), LocalRegion: m.store.LocalRegion()}
+		environment := m.newRootEnvironment(catalog, pass.relation)
+		execution := &exec.Context{Txn: txn, Regions: environment.Regions, LocalRegion: m.store.LocalRegion()}
 		execution.Ctx = ctx
-		environment := &plan.Environment{
-			Catalog: catalog, Database: database.Name, User: schema.RootRoleOID, Regions: execution.Regions,
-		}
 		checker = pgerror.Must(dml.NewIntegrityChecker(environment, execution, pass.relation))
 		scans[0] = kv.Scan{Span: pass.span, Limit: integrityPageRows}
 		pgerror.Raise(txn.Scan(ctx, scans, kv.ReadOptions{Columns: kv.AllColumns}))
@@ -143,4 +140,11 @@ func (e *RegionEditor) checkNextPage(ctx context.Context, pass *integrityPass) (
 		pass.span = kv.Span{}
 	}
 	return checker, err
+}
+
+func (m *Manager) newRootEnvironment(catalog *schema.Catalog, relation *schema.Table) *plan.Environment {
+	database := catalog.GetDatabase(catalog.GetNamespace(relation.Namespace).Database)
+	return &plan.Environment{
+		Catalog: catalog, Database: database.Name, User: schema.RootRoleOID, Regions: m.getRegions(catalog),
+	}
 }

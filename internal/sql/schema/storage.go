@@ -24,6 +24,7 @@ const (
 	AdvisoryLockIndex
 	searchIndex
 	regionIndex
+	RewriteIndex
 )
 
 // A descriptor row holds the format version and a JSON document. The row at headerOID holds the

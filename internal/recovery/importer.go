@@ -1,0 +1,123 @@
+package recovery
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/host"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/replica"
+	"regionsql/internal/topology"
+)
+
+// maxReadRowCount bounds the rows of one stepReadRows.
+const maxReadRowCount = 4096
+
+// RowLoader adds the rows that the copies lack. The rows of the copies follow, and replace those with the same keys.
+type RowLoader func(context.Context, *Importer) error
+
+// Importer writes to the groups that replace the lost ones. It is not safe for concurrent use.
+type Importer struct {
+	service *Service
+	plan    *RegionPlan
+	moves   map[kv.GroupID]topology.Move
+	point   recoveryPoint
+	// replacedAt holds the arguments of ReplaceIndex.
+	replacedAt map[string]hlc.Timestamp
+}
+
+// ImportRows writes those of pairs that belong to a Part that is not complete through timestamp.
+func (i *Importer) ImportRows(ctx context.Context, pairs []kv.Pair, timestamp hlc.Timestamp) error {
+	return i.runForEachPart(ctx, func(ctx context.Context, part Part, planned topology.Move) error {
+		if part.CompleteThrough >= timestamp {
+			return nil
+		}
+		return i.service.importRows(ctx, planned, pairs)
+	})
+}
+
+// ReplaceIndex states that ImportRows receives all entries that the index with prefix had at timestamp. Those of older
+// copies are then omitted. A copy of a part of a move has no timestamp, and keeps its entries.
+func (i *Importer) ReplaceIndex(prefix []byte, timestamp hlc.Timestamp) {
+	i.replacedAt[string(prefix)] = timestamp
+}
+
+func (i *Importer) findReplacedIndexes(part Part) map[string]bool {
+	prefixes := map[string]bool{}
+	for prefix, timestamp := range i.replacedAt {
+		if part.CompleteThrough != 0 && part.CompleteThrough < timestamp {
+			prefixes[prefix] = true
+		}
+	}
+	return prefixes
+}
+
+// runForEachPart runs only different groups in parallel, since a target takes its steps in order.
+func (i *Importer) runForEachPart(ctx context.Context, run func(context.Context, Part, topology.Move) error) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	for group, planned := range i.moves {
+		tasks.Go(func() (err error) {
+			for _, part := range i.plan.Parts {
+				if part.Group == group && err == nil {
+					planned.Span = part.Span
+					err = run(ctx, part, planned)
+				}
+			}
+			return err
+		})
+	}
+	return tasks.Wait()
+}
+
+// VisitCopies passes the entries that the copies have of the index with prefix to visit. It returns the spans of the
+// index that belong to no lost group.
+func (i *Importer) VisitCopies(
+	ctx context.Context, prefix []byte, visit func([]kv.Pair) error,
+) (otherSpans []kv.Span, err error) {
+	others := replica.Ownership{{Span: kv.PrefixSpan(prefix)}}
+	for _, part := range i.plan.Parts {
+		span, overlaps := kv.GetIndexSpan(prefix, part.Span)
+		if !overlaps {
+			continue
+		}
+		others = others.Remove(span)
+		for source := i.plan.nodes.findSource(part.Group); source != nil && !span.IsEmpty(); {
+			result, err := i.service.callNode(ctx, source,
+				request{Step: stepReadRows, Group: part.Group, Span: span, Transfer: transfer{Point: i.point}})
+			if err == nil {
+				err = visit(result.Pairs)
+			}
+			if err != nil {
+				return nil, err
+			}
+			span = result.UnreadSpan
+		}
+	}
+	for _, other := range others {
+		otherSpans = append(otherSpans, other.Span)
+	}
+	return otherSpans, nil
+}
+
+// readRows runs on the source. It returns the first rows that span, of one index, has at point.
+func readRows(fenced *host.FencedReplica, span kv.Span, point recoveryPoint) (_ []kv.Pair, unread kv.Span, _ error) {
+	fenced.Timestamp = point.Timestamp
+	cursor := protocol.Cursor{Span: span, Limit: maxReadRowCount}
+	page, _, err := fenced.ReadNewest(nil, cursor)
+	if err != nil {
+		return nil, unread, err
+	}
+	read, unread := cursor.Split(page.Boundary)
+	replayed, err := fenced.ReplayAttempts(point.Replayed)
+	for _, pair := range replayed {
+		page.Pairs = slices.DeleteFunc(page.Pairs, func(old kv.Pair) bool { return slices.Equal(old.Key, pair.Key) })
+		if read.Contains(pair.Key) && pair.Row != nil {
+			page.Pairs = append(page.Pairs, pair)
+		}
+	}
+	return page.Pairs, unread, err
+}

@@ -1,0 +1,150 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/recovery"
+	"regionsql/internal/sql/ddl"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/table"
+)
+
+// This file completes the copies of a lost region's tables: from a newer backup, or from the rows that a table had
+// before a rewrite that its copy lacks.
+
+type committedRewrite struct {
+	*ddl.Rewrite
+	timestamp hlc.Timestamp
+}
+
+// getBackupTimestamp returns zero if no backup has the table.
+func (r *Recovery) getBackupTimestamp(layout *table.Layout) hlc.Timestamp {
+	if r.backup == nil || !r.backup.HasTable(layout) {
+		return 0
+	}
+	return hlc.Timestamp(r.backup.SnapshotTime.UnixNano())
+}
+
+func (r *Recovery) loadBackup(ctx context.Context, importer *recovery.Importer) error {
+	if r.backup == nil {
+		return nil
+	}
+	for _, layout := range r.layouts {
+		for _, index := range layout.Indexes {
+			importer.ReplaceIndex(index.AppendPrefix(nil, r.region), r.getBackupTimestamp(layout))
+		}
+	}
+	return r.backup.LoadTables(r.layouts, func(pairs []kv.Pair) error {
+		return importer.ImportRows(ctx, pairs, hlc.Timestamp(r.backup.SnapshotTime.UnixNano()))
+	})
+}
+
+func (r *Recovery) loadRewrites(ctx context.Context, editor *ddl.RegionEditor) error {
+	history, err := editor.LoadRewrites(ctx)
+	if err != nil {
+		return err
+	}
+	r.rewrites = map[schema.OID][]committedRewrite{}
+	for _, layout := range r.layouts {
+		if r.getBackupTimestamp(layout) != 0 {
+			continue
+		}
+		for _, rewrite := range history.ListRewrites(layout.Table) {
+			timestamp, err := r.Service.Host.GetGlobalWriteTimestamp(ctx, rewrite.Key)
+			if err != nil {
+				return err
+			}
+			r.rewrites[layout.Table.OID] = append(r.rewrites[layout.Table.OID], committedRewrite{rewrite, timestamp})
+		}
+	}
+	return nil
+}
+
+// listTableParts returns the parts of plan that can have rows of a table.
+func (r *Recovery) listTableParts(plan *recovery.RegionPlan, layout *table.Layout) []recovery.Part {
+	return slices.DeleteFunc(slices.Clone(plan.Parts), func(part recovery.Part) bool {
+		_, hasRows := kv.GetIndexSpan(layout.Primary().AppendPrefix(nil, r.region), part.Span)
+		return !hasRows
+	})
+}
+
+func (c committedRewrite) isMissingFrom(part recovery.Part) bool {
+	return part.CompleteThrough != 0 && part.CompleteThrough < c.timestamp
+}
+
+func (r *Recovery) repeatRewrites(
+	ctx context.Context, editor *ddl.RegionEditor, plan *recovery.RegionPlan, importer *recovery.Importer,
+) error {
+	for _, layout := range r.layouts {
+		rewrites := r.rewrites[layout.Table.OID]
+		for i, rewrite := range rewrites {
+			if !slices.ContainsFunc(r.listTableParts(plan, layout), rewrite.isMissingFrom) {
+				continue
+			}
+			importRows := func(pairs []kv.Pair) error {
+				converted, err := r.convertRows(ctx, editor, layout, rewrites[i:], pairs)
+				if err != nil {
+					return err
+				}
+				return importer.ImportRows(ctx, converted, rewrite.timestamp)
+			}
+			for _, prefix := range editor.ListSourcePrefixes(rewrite.Rewrite) {
+				otherSpans, err := importer.VisitCopies(ctx, prefix, importRows)
+				if err == nil {
+					err = editor.VisitPages(ctx, otherSpans, importRows)
+				}
+				if err != nil {
+					return fmt.Errorf(`repeat a rewrite of table "%s": %w`, layout.Table.Name, err)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// convertRows applies rewrites to pairs, and returns the resulting entries of the indexes of layout.
+func (r *Recovery) convertRows(
+	ctx context.Context, editor *ddl.RegionEditor, layout *table.Layout, rewrites []committedRewrite, pairs []kv.Pair,
+) (_ []kv.Pair, err error) {
+	for _, rewrite := range rewrites {
+		pairs, err = editor.ConvertRows(ctx, r.Session, rewrite.Rewrite, pairs, func(values string, cause error) {
+			r.Report(fmt.Sprintf("Row (%s) of %s is omitted, because a later ALTER TABLE cannot convert it: %v.",
+				values, r.catalog.GetFullName(layout.Table), cause))
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return slices.DeleteFunc(pairs, func(pair kv.Pair) bool {
+		return !slices.ContainsFunc(layout.Indexes, func(index *table.Index) bool {
+			return bytes.HasPrefix(pair.Key, index.AppendPrefix(nil, r.region))
+		})
+	}), nil
+}
+
+// describeTableSources returns the columns "source" and "complete through" for each lost part of a table.
+func (r *Recovery) describeTableSources(plan *recovery.RegionPlan, layout *table.Layout) (descriptions []string) {
+	for _, part := range r.listTableParts(plan, layout) {
+		// The old rows of such a rewrite may be in another group, which may have deleted them.
+		hasMovedRows := func(rewrite committedRewrite) bool { return rewrite.isMissingFrom(part) && rewrite.MovesRows() }
+		description := describeSource(part.Source) + "\t" + formatTime(part.CompleteThrough.Time())
+		switch {
+		case part.CompleteThrough < r.getBackupTimestamp(layout):
+			description = "the backup\t" + formatTime(r.backup.SnapshotTime)
+		case part.Node == 0:
+			description = "no copy\tits rows are lost"
+		case part.CompleteThrough == 0:
+			description = describeSource(part.Source) + "\tit lacks rows that were being moved"
+		case slices.ContainsFunc(r.rewrites[layout.Table.OID], hasMovedRows):
+			description += ", but it may lack rows that a later ALTER TABLE moved"
+		}
+		descriptions = append(descriptions, description)
+	}
+	slices.Sort(descriptions)
+	return slices.Compact(descriptions)
+}

@@ -1,0 +1,78 @@
+package ddl
+
+import (
+	"context"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/dml"
+	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/table"
+)
+
+// LoadRewrites returns the records, with the current roles and regions in their catalogs.
+func (e *RegionEditor) LoadRewrites(ctx context.Context) (history RewriteHistory, err error) {
+	err = e.manager.runTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) {
+		current := pgerror.Must(e.manager.catalogs.GetCatalog(ctx, txn)).Edit()
+		for _, descriptor := range current.ListDescriptors() {
+			if _, isRole := descriptor.(*schema.Role); !isRole {
+				current.Remove(descriptor.GetObject().OID)
+			}
+		}
+		history = readRewrites(ctx, txn)
+		for _, rewrite := range history {
+			completed := current.Edit()
+			for _, descriptor := range rewrite.Catalog.ListDescriptors() {
+				if descriptor.GetObject().OID != schema.RootRoleOID {
+					completed.Put(descriptor)
+				}
+			}
+			rewrite.Catalog = completed.Catalog
+		}
+	})
+	return history, err
+}
+
+// ListSourcePrefixes returns the prefixes of the old rows that rewrite may have stored in the region.
+func (e *RegionEditor) ListSourcePrefixes(rewrite *Rewrite) (prefixes [][]byte) {
+	layout := table.NewLayout(rewrite.Source, e.manager.getRegions(rewrite.Catalog))
+	locality, change := rewrite.Source.Locality, rewrite.Source.Change
+	keepsHomes := locality == change.Target.Locality && change.Conversions[locality.RegionColumn] == ""
+	for _, home := range layout.Homes {
+		if home == e.region || !keepsHomes {
+			prefixes = append(prefixes, layout.Primary().AppendPrefix(nil, home))
+		}
+	}
+	return prefixes
+}
+
+// VisitPages reads each page of spans in a transaction of its own.
+func (e *RegionEditor) VisitPages(ctx context.Context, spans []kv.Span, visit func([]kv.Pair) error) error {
+	for _, span := range spans {
+		for scans := make([]kv.Scan, 1); !scans[0].Done; span = scans[0].Span {
+			err := e.manager.runTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) {
+				scans[0] = kv.Scan{Span: span, Limit: integrityPageRows}
+				pgerror.Raise(txn.Scan(ctx, scans, kv.ReadOptions{Columns: kv.AllColumns}))
+			})
+			if err == nil {
+				err = visit(scans[0].Pairs)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// ConvertRows is dml.ConvertRows for rewrite, in a copy of session.
+func (e *RegionEditor) ConvertRows(ctx context.Context, session *exec.Context, rewrite *Rewrite, pairs []kv.Pair,
+	onFailure func(values string, cause error)) ([]kv.Pair, error) {
+	environment, execution := e.manager.newRootEnvironment(rewrite.Catalog, rewrite.Source), *session
+	txn := e.manager.store.NewSession().Begin(kv.TxnOptions{ReadOnly: true})
+	defer txn.Rollback()
+	execution.Ctx, execution.Txn = ctx, txn
+	execution.Regions, execution.Catalog = environment.Regions, environment.NewResolver()
+	return dml.ConvertRows(environment, &execution, rewrite.Source, pairs, onFailure)
+}
