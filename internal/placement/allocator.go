@@ -154,6 +154,21 @@ func (a *allocator) fillAllRegions(group *topology.Group) {
 	}
 }
 
+// addUnavailableVoters gives a new regional group up to voterCount voters, with unreachable or drained nodes.
+// They join when they return. Until then they count toward the size of its quorum.
+func (a *allocator) addUnavailableVoters(group *topology.Group, voterCount int) {
+	for _, node := range ListVoterCandidates(a.view, group.Partition.Home) {
+		if len(group.Voters) < voterCount && !group.HasReplica(node.ID) {
+			group.Voters = append(group.Voters, node.ID)
+		}
+	}
+}
+
+// ListVoterCandidates returns the nodes of region that are not leaving it.
+func ListVoterCandidates(view *topology.Topology, region kv.RegionID) []*topology.Node {
+	return slices.DeleteFunc(view.ListRegionNodes(region), (*topology.Node).IsLeaving)
+}
+
 // addGroup places the home replicas of a new group and adds it to the allocator's view.
 // Its first voters are the nonzero elements of voters.
 func (a *allocator) addGroup(partition kv.Partition, voters ...kv.NodeID) *topology.Group {

@@ -75,9 +75,11 @@ func (p *planner) addReplacement(fenced *topology.Group) topology.Move {
 	voters := slices.DeleteFunc(slices.Clone(fenced.Voters), func(node kv.NodeID) bool {
 		return !p.isLive(node) || p.view.Nodes[node].State != topology.Active
 	})
+	// Lost nodes are listed only if the quorum would otherwise be smaller than that of the fenced group.
+	minVoterCount := len(fenced.Voters) / 2 * 2
 	move := topology.Move{
 		ID: partition.Version, Span: fenced.Partition.RoutingSpan(),
-		Source: fenced.ID, Target: p.addTarget(fenced.Partition, voters).ID,
+		Source: fenced.ID, Target: p.addTarget(fenced.Partition, voters, minVoterCount).ID,
 	}
 	partition.Moves = append(slices.DeleteFunc(partition.Moves, isAbandoned), move)
 	return move

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"context"
-	"slices"
 
 	"github.com/jackc/pgerrcode"
 
@@ -79,7 +78,7 @@ func (c *Controller) SetNodeState(ctx context.Context, id kv.NodeID, state topol
 		if !node.IsLeaving() {
 			return records, nil
 		}
-		remaining := slices.DeleteFunc(view.Merge(node).ListRegionNodes(node.Region), (*topology.Node).IsLeaving)
+		remaining := ListVoterCandidates(view.Merge(node), node.Region)
 		if len(remaining) < view.VoterCount {
 			err := pgerror.New(pgerrcode.ObjectNotInPrerequisiteState,
 				"without node %d, region %s would have %d nodes for %d voting replicas",

@@ -30,6 +30,7 @@ func (a *allocator) addPartitions(partitions []kv.Partition) (records []topology
 			continue
 		}
 		group := a.addFirstGroup(id)
+		a.addUnavailableVoters(group, a.view.VoterCount)
 		entry := topology.DirectoryEntry{Span: id.RoutingSpan(), Group: group.ID}
 		partition := &topology.Partition{ID: id, Version: 1, Entries: []topology.DirectoryEntry{entry}}
 		a.view = a.view.Merge(partition)

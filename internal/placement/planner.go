@@ -113,7 +113,8 @@ func (p *planner) isStable(group *topology.Group) bool {
 func (p *planner) findOrAddTarget(source *topology.Group, leader kv.NodeID) *topology.Group {
 	sourceBytes := p.getGroupBytes(source)
 	for _, group := range p.listPartitionGroups(source.Partition) {
-		isCandidate := group != source && (leader == 0 || group.Voters[0] == leader) && p.isStable(group)
+		isCandidate := group != source && (leader == 0 || group.Voters[0] == leader) && p.isStable(group) &&
+			len(group.Voters) >= len(source.Voters)
 		if isCandidate && p.getGroupBytes(group) < p.MaxGroupBytes/4 && p.haveDiskSpace(group.Voters, sourceBytes) {
 			return group
 		}
@@ -125,12 +126,13 @@ func (p *planner) findOrAddTarget(source *topology.Group, leader kv.NodeID) *top
 		!p.haveDiskSpace(voters, sourceBytes) {
 		return nil
 	}
-	return p.addTarget(source.Partition, voters)
+	return p.addTarget(source.Partition, voters, p.view.VoterCount)
 }
 
 // addTarget creates an empty group, with its read replicas.
-func (p *planner) addTarget(partition kv.Partition, voters []kv.NodeID) *topology.Group {
+func (p *planner) addTarget(partition kv.Partition, voters []kv.NodeID, minVoterCount int) *topology.Group {
 	group := p.addGroup(partition, voters...)
+	p.addUnavailableVoters(group, minVoterCount)
 	p.fillAllRegions(group)
 	p.addChange(group)
 	return group

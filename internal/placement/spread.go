@@ -184,7 +184,7 @@ func (p *planner) moveUpperHalf(pieces []spreadPiece, targets []kv.GroupID) []sp
 		if voters == nil {
 			return nil
 		}
-		target = p.addTarget(source.Partition, voters)
+		target = p.addTarget(source.Partition, voters, p.view.VoterCount)
 		targets[pieces[middle].target] = target.ID
 	}
 	if !p.haveDiskSpace(target.Voters, p.getGroupBytes(source)) {

@@ -127,7 +127,7 @@ func TestS20ReturningGatewayDoesNotUseTheOldLeader(t *testing.T) {
 		reader, writer := cluster.Connect(9), cluster.Connect(9)
 		servertest.Execute(t, writer, `SET unavailable_timeout = '5min'; SET idle_in_transaction_session_timeout = 0;
 			BEGIN; UPDATE counters SET value = value + 1 WHERE region = 'eu-west'`)
-		survivors = append(survivors, cluster.AddNode("eu-west"))
+		survivors = append(survivors, cluster.AddNode("eu-west"), cluster.AddNode("eu-west"))
 		cluster.Isolate(7, 8, 9)
 		time.Sleep(5 * time.Second)
 		outcome := make(chan error, 1)

@@ -73,6 +73,8 @@ const (
 	stabilizationDelay = time.Second
 	transferTimeout    = time.Second
 	presenceInterval   = 200 * time.Millisecond
+	// A recovered global group waits this long for unreachable voters to join. It takes a commit to replace them.
+	recoveredVoterTimeout = 5 * time.Second
 )
 
 // Close intervals: the time between two closed timestamps of a group. journal/fixed-cost.md has the measurements.

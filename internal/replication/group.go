@@ -40,6 +40,8 @@ type Group struct {
 	isStopped  bool
 	isFenced   bool
 	leaderTerm uint64 // term of leaderHint
+	// votersChangedAt is when placement.Voters last changed.
+	votersChangedAt time.Duration
 
 	// feed.base <= durableIndex <= appliedIndex <= feed.getLastIndex()
 	feed          feed

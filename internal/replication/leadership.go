@@ -226,7 +226,8 @@ func (l *leadership) advance() {
 	case phaseWaiting:
 		// A feed that is ahead of Raft may hold a successor's entries.
 		hasAppliedEarlierTerms := g.appliedIndex >= l.firstIndex && g.feed.getLastIndex() <= m.log.committedIndex
-		if hasAppliedEarlierTerms && m.manager.now < l.getLeaseExpiry() && m.manager.config.Clock.Now() > l.floor {
+		if hasAppliedEarlierTerms && m.manager.now < l.getLeaseExpiry() && m.manager.config.Clock.Now() > l.floor &&
+			!l.awaitsRecoveredQuorum() {
 			l.phase = phaseServing
 		}
 	case phaseFinishing:
@@ -258,6 +259,8 @@ func (l *leadership) handleTick(t tick) {
 		// Raft's own check takes up to 4 s, for which the callers that still reach this leader would wait.
 		l.stepDown("most voters are unreachable")
 		return
+	case l.phase == phaseWaiting && l.awaitsRecoveredQuorum():
+		l.convergeMembership()
 	case l.phase == phaseServing:
 		l.convergeMembership()
 		l.successor = l.chooseSuccessor()

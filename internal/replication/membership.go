@@ -183,7 +183,7 @@ func (l *leadership) chooseMembershipChange() (changeType raftpb.ConfChangeType,
 	g, configuration := l.group, l.member.log.getConfiguration()
 	for node, joiner := range l.joinRequests {
 		current := max(findMember(configuration.Voters, node), findMember(configuration.Learners, node))
-		if current != 0 && current != joiner && !l.isLive(current) {
+		if current != 0 && current != joiner && !l.isLive(current) && l.mayRemoveLostMember(current) {
 			return raftpb.ConfChangeRemoveNode, current // the node has lost that identity's state (S12)
 		}
 		delete(l.joinRequests, node)
@@ -202,6 +202,36 @@ func (l *leadership) chooseMembershipChange() (changeType raftpb.ConfChangeType,
 	return raftpb.ConfChangeRemoveNode, l.chooseSurplusVoter()
 }
 
+// hasIntendedQuorumSize reports whether a majority of voterCount voters is also one of the listed voters' count.
+func (g *Group) hasIntendedQuorumSize(voterCount int) bool {
+	return voterCount/2 >= len(g.placement.Voters)/2
+}
+
+// mayRemoveLostMember makes nodes that have lost their state rejoin in turn, if the quorum would otherwise shrink.
+func (l *leadership) mayRemoveLostMember(member uint64) bool {
+	g, voterCount := l.group, len(l.member.log.getVoters())
+	return !l.member.log.hasVoter(member) || voterCount >= len(g.placement.Voters) ||
+		g.hasIntendedQuorumSize(voterCount-1)
+}
+
+// awaitsRecoveredQuorum keeps the global group from committing on too few disks after a recovery, which restarts
+// it with one voter (S21).
+func (l *leadership) awaitsRecoveredQuorum() bool {
+	g, voters := l.group, l.member.log.getVoters()
+	canJoin := func(node kv.NodeID) bool {
+		return findMember(voters, node) == 0 &&
+			(g.manager.now < l.electedAt+recoveredVoterTimeout || g.manager.config.Transport.IsReachable(node))
+	}
+	return g.isGlobal() && g.manager.getFirstGlobalTerm() != 0 && !g.hasIntendedQuorumSize(len(voters)) &&
+		slices.ContainsFunc(g.placement.Voters, canJoin)
+}
+
+// isLiveSincePlacementChange reports whether a member is live, and has answered a heartbeat that was sent after the
+// listed voters last changed. A member counts as live for a while after its failure.
+func (l *leadership) isLiveSincePlacementChange(id uint64) bool {
+	return id == l.member.id || l.isLive(id) && l.getFollower(id).leaseExpiry > l.group.votersChangedAt+leaseDuration
+}
+
 // chooseSurplusVoter returns an unlisted voter whose removal leaves enough voters and a live quorum.
 // An unlisted leader is removed by its successor.
 func (l *leadership) chooseSurplusVoter() uint64 {
@@ -215,7 +245,7 @@ func (l *leadership) chooseSurplusVoter() uint64 {
 		}
 		liveCount := 0
 		for _, voter := range voters {
-			if voter != candidate && l.isLive(voter) {
+			if voter != candidate && l.isLiveSincePlacementChange(voter) {
 				liveCount++
 			}
 		}

@@ -41,6 +41,9 @@ func (m *Manager) reconcileAfter(change func()) error {
 	for _, id := range slices.Sorted(maps.Keys(m.topology.Groups)) {
 		placement := m.topology.Groups[id]
 		if g := m.groups[id]; g != nil {
+			if !slices.Equal(g.placement.Voters, placement.Voters) {
+				g.votersChangedAt = m.now
+			}
 			g.placement = placement
 			g.rankSources()
 			g.followFence()
