@@ -176,3 +176,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A recovery lost the rows of a rewritten table](rewrite-loses-old-rows.md) | Records of rewrites, and their repetition |
 | [A recovery preferred an outdated copy](outdated-copy-overrides-backup.md) | A newer backup, and ties between copies |
 | [A group created during an outage had one voter](group-created-with-one-voter.md) | Unreachable nodes count toward a new quorum |
+| [A node with an empty disk was ready before it voted](ready-before-empty-disk-votes.md) | Readiness follows the Raft configuration |

@@ -65,7 +65,7 @@ func (m *Monitor) diagnoseGroups() (problems Problems) {
 			}
 			start.position = position
 			faults[key] = start
-			if time.Since(start.time) >= minFaultDuration {
+			if time.Since(start.time) >= minFaultDuration || problem.Kind == VoteWithheld && state.IsRejoining {
 				problems = append(problems, problem)
 			}
 		}
@@ -82,9 +82,13 @@ func (m *Monitor) describeGroup(
 	view *topology.Topology, group *topology.Group, state replication.GroupHealth,
 ) (problems Problems) {
 	host := m.Placement.Host
-	if state.WithholdsVote {
-		message := fmt.Sprintf("%s does not vote in %s until its disk is confirmed",
-			formatNodes(view, host.Node), formatGroup(view, group))
+	if state.WithholdsVote || state.IsRejoining {
+		condition := "its replica is rebuilt"
+		if state.WithholdsVote {
+			condition = "its disk is confirmed"
+		}
+		message := fmt.Sprintf("%s does not vote in %s until %s",
+			formatNodes(view, host.Node), formatGroup(view, group), condition)
 		if len(state.AwaitedNodes) > 0 {
 			message += " by " + formatNodes(view, state.AwaitedNodes...)
 		}

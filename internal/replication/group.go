@@ -42,6 +42,9 @@ type Group struct {
 	leaderTerm uint64 // term of leaderHint
 	// votersChangedAt is when placement.Voters last changed.
 	votersChangedAt time.Duration
+	// mustRejoin is set on a voter that this node started with, or lost with its disk, until it is complete.
+	// A voter that placement adds later takes nothing from the group.
+	mustRejoin bool
 
 	// feed.base <= durableIndex <= appliedIndex <= feed.getLastIndex()
 	feed          feed
@@ -164,6 +167,7 @@ func (g *Group) handleTick(t tick) {
 	if g.member != nil {
 		g.member.handleTick(t)
 	}
+	g.mustRejoin = g.mustRejoin && g.isListedAsVoter(g.manager.config.Node) && !g.isCompleteVoter()
 	g.expireSubscribers()
 	g.paceCatchUps()
 	g.maintainSources(t)

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"regionsql/internal/kv"
 )
 
@@ -25,6 +27,8 @@ type GroupHealth struct {
 	// WithholdsVote is set while the member waits for a check of its disk (S12), which AwaitedNodes have not answered.
 	WithholdsVote bool
 	AwaitedNodes  []kv.NodeID
+	// IsRejoining is set while the group counts on a vote or a copy that this node has lost, and not yet regained.
+	IsRejoining bool
 	// MissingVoters lists the voters of the topology that are not live members. Only a leader knows them.
 	MissingVoters []kv.NodeID
 }
@@ -34,9 +38,13 @@ func (m *Manager) GetHealth() Health {
 	m.lock()
 	defer m.mu.Unlock()
 	health := Health{IsDiskStalled: m.isDiskStalled, IsNetworkSlow: m.config.Transport.IsSlow(m.config.Node)}
-	for _, id := range slices.Sorted(maps.Keys(m.groups)) {
-		group := m.groups[id].getHealth()
-		if group.IsUnavailable || group.WithholdsVote || len(group.MissingVoters) > 0 {
+	for _, id := range slices.Sorted(maps.Keys(m.topology.Groups)) {
+		group := GroupHealth{Group: id}
+		if g := m.groups[id]; g != nil {
+			group = g.getHealth()
+		}
+		group.IsRejoining = m.isRejoining(id)
+		if group.IsUnavailable || group.WithholdsVote || group.IsRejoining || len(group.MissingVoters) > 0 {
 			health.Groups = append(health.Groups, group)
 		}
 	}
@@ -62,4 +70,28 @@ func (g *Group) getHealth() GroupHealth {
 		health.AwaitedNodes = slices.DeleteFunc(m.listVoterNodes(), m.hasDiskCheckResult)
 	}
 	return health
+}
+
+// isRejoining also covers an outgoing voter, which the topology no longer lists, and which may have no replica.
+func (m *Manager) isRejoining(id kv.GroupID) bool {
+	g := m.groups[id]
+	if g != nil && (g.isFenced || g.isCompleteVoter()) {
+		return false
+	}
+	return m.now < m.lostMemberDeadlines[id] || g != nil && g.mustRejoin && g.isListedAsVoter(m.config.Node)
+}
+
+// isCompleteVoter reports whether this replica is in the Raft configuration, and needs no snapshot.
+func (g *Group) isCompleteVoter() bool {
+	return g.member != nil && g.member.log.hasVoter(g.member.id) && !g.member.isCatchingUp()
+}
+
+// detectLostMember notes a heartbeat for a Raft identity that this node neither has nor is about to create.
+func (m *Manager) detectLostMember(group kv.GroupID, message *raftMessage) {
+	if message.Type != raftpb.MsgHeartbeat || message.To == makeMemberID(m.config.Node, m.disk) {
+		return
+	}
+	if g := m.groups[group]; g == nil || g.member == nil || g.member.id != message.To {
+		m.lostMemberDeadlines[group] = m.now + memberLivenessTimeout
+	}
 }

@@ -56,6 +56,8 @@ type Manager struct {
 	isTopologyConfirmed bool
 	// unstartedLogs holds the Raft state of the groups that have not been started, or are fenced.
 	unstartedLogs map[kv.GroupID]*raftLog
+	// lostMemberDeadlines holds, by group, the time until which a leader counts on a former identity of this node.
+	lostMemberDeadlines map[kv.GroupID]time.Duration
 	// storedGroups holds the groups that have data in the engine and have not been started.
 	storedGroups map[kv.GroupID]bool
 	// unflushedSize counts the bytes committed since the engine was last flushed.
@@ -79,6 +81,8 @@ func Open(config Config) (*Manager, error) {
 		topology:       &topology.Topology{},
 		groups:         map[kv.GroupID]*Group{},
 		snapshots:      snapshotTransfers{exports: map[uint64]chan chunkRequest{}},
+
+		lostMemberDeadlines: map[kv.GroupID]time.Duration{},
 	}
 	m.grid = tickGrid(ctxtime.GetTickPhase(m.startTime, heartbeatInterval))
 	if err := m.loadStoredGroups(); err != nil {

@@ -61,6 +61,7 @@ type member struct {
 func (g *Group) startMember(log *raftLog) {
 	m := &member{group: g, manager: g.manager, id: log.member, log: log, lastLedTerm: log.hardState.Term}
 	g.member = m
+	g.mustRejoin = g.mustRejoin || !g.manager.isTopologyConfirmed
 	m.logEnds, m.minVoterCount = map[kv.NodeID]logEnd{}, math.MaxInt
 	m.isNewIdentity = log.getLastIndex() == 0 && log.requiredSequence > 0
 	m.isVerified = m.isNewIdentity

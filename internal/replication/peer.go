@@ -128,6 +128,8 @@ func (m *Manager) handleMessage(from *peer, message message) applyMode {
 		m.handleDiskCheckResult(from, body)
 	case *logEndRequest:
 		m.handleLogEndRequest(from, message.group)
+	case *raftMessage:
+		m.detectLostMember(message.group, body)
 	}
 	g := m.groups[message.group]
 	if g == nil || g.isFenced {

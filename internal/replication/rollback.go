@@ -180,6 +180,7 @@ func (m *Manager) abandonDisk(reason string, observer kv.NodeID) {
 	for _, g := range m.groups {
 		if g.member != nil {
 			g.discardMember(reason)
+			g.mustRejoin = true
 		}
 	}
 	for group := range m.unstartedLogs {

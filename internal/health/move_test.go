@@ -1,0 +1,22 @@
+package health_test
+
+import (
+	"slices"
+	"time"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/testutil"
+	"regionsql/internal/topology"
+)
+
+// startStalledMove replaces a voter of orders by node 10, which is down.
+func (c testCluster) startStalledMove(outgoing kv.NodeID) {
+	c.t.Helper()
+	incoming := c.AddNode("eu-west")
+	c.Kill(incoming)
+	group := c.GetServer(4).Placement().Registry.Get().ListGroups()[1].Edit()
+	group.Voters[slices.Index(group.Voters, outgoing)] = incoming
+	testutil.RequireNoError(c.t, kv.RunTransaction(c.t.Context(), c.GetStore(4).NewSession(), kv.TxnOptions{},
+		func(txn kv.Txn) error { return txn.Put(group.GetKey(), topology.EncodeRow(group), kv.AllColumns) }))
+	time.Sleep(time.Second)
+}
