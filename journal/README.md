@@ -177,3 +177,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A recovery preferred an outdated copy](outdated-copy-overrides-backup.md) | A newer backup, and ties between copies |
 | [A group created during an outage had one voter](group-created-with-one-voter.md) | Unreachable nodes count toward a new quorum |
 | [A node with an empty disk was ready before it voted](ready-before-empty-disk-votes.md) | Readiness follows the Raft configuration |
+| [A duplicate address made a healthy voter discard its state](duplicate-node.md) | One running process for each node identifier |

@@ -88,7 +88,8 @@ func (m *Manager) admitEnvelope(from *peer, incoming *envelope) bool {
 		known = from.previousDisks[index]
 	}
 	// A delayed envelope of a dead process also gets this check result, which its successor ignores.
-	isRolledBack := sender.disk == known.disk && incoming.startSequence < known.sequence
+	isRolledBack := sender.disk == known.disk && sender.process != known.process &&
+		incoming.startSequence < known.sequence
 	m.send(from.id, controlStream, 0, &diskCheckResult{process: sender.process, isRolledBack: isRolledBack}, 0)
 	if isRolledBack {
 		return false
@@ -96,6 +97,9 @@ func (m *Manager) admitEnvelope(from *peer, incoming *envelope) bool {
 	if sender.disk != from.progress.disk && from.progress.disk != 0 {
 		disks := append(slices.DeleteFunc(from.previousDisks, isSenderDisk), from.progress)
 		from.previousDisks = disks[max(0, len(disks)-maxPreviousDiskCount):]
+	}
+	if sender.disk == known.disk {
+		sender.sequence = max(sender.sequence, known.sequence)
 	}
 	from.progress, from.admittedAt, from.receivedMirrorSequence = sender, m.now, 0
 	return true

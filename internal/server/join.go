@@ -27,7 +27,7 @@ const (
 
 func (n *instance) describeNode() *nodeDescription {
 	description := &nodeDescription{
-		region: n.Region, zone: n.Zone, address: n.AdvertiseAddress,
+		region: n.Region, zone: n.Zone, address: n.AdvertiseAddress, run: n.run,
 		maxClockOffset: n.Clock.ConfiguredMaxOffset(), startTime: n.startTime, joinAddresses: n.JoinAddresses,
 	}
 	if self := n.identity.Load(); self != nil {
@@ -148,6 +148,9 @@ func (n *instance) admitNode(started *nodeDescription) (codec.Message, error) {
 		record, err := buildNodeRecord(started, getJoinableRegions(self.registry.Get()), n.Clock.ConfiguredMaxOffset())
 		if err != nil {
 			return refusedError{err}
+		}
+		if err := n.checkNewAddress(ctx, started); err != nil {
+			return err
 		}
 		member.node, err = running.placement.AdmitNode(ctx, *record, started.startTime)
 		member.cluster, member.view = self.cluster, *self.registry.Get()

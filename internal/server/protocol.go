@@ -42,6 +42,8 @@ type nodeDescription struct {
 	joinAddresses         []string
 	// fenceTime is the Time of the node's topology.Topology.GetGlobalFence.
 	fenceTime hlc.Timestamp
+	// run tells apart two processes that claim one address or identifier.
+	run uint64
 }
 
 func (d *nodeDescription) Code(c *codec.Codec) {
@@ -53,6 +55,7 @@ func (d *nodeDescription) Code(c *codec.Codec) {
 	codec.Int(c, &d.maxClockOffset)
 	codec.Int(c, &d.startTime)
 	codec.Int(c, &d.fenceTime)
+	codec.Uint(c, &d.run)
 	codec.Slice(c, &d.joinAddresses, codec.String)
 }
 

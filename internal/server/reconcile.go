@@ -19,6 +19,9 @@ const (
 
 // joinAndServe takes the node from listening to serving, and then follows the topology.
 func (n *instance) joinAndServe() error {
+	if err := n.checkNotDuplicate(n.ctx, n.describeNode()); err != nil {
+		return err
+	}
 	announced := make(chan struct{})
 	n.startTask(func() error {
 		err := n.announceUntilAdmitted()
