@@ -148,10 +148,8 @@ func (o *startOptions) runNode(ctx context.Context) error {
 	addLogProcessor()
 	memory.SetDefaultLimit()
 	memory.ManageHeap(ctx, config.CacheBytes)
-	if !config.SingleNode {
-		if config.LogMarker, err = server.OpenLogMarker(config.DataDirectory); err != nil {
-			config.Logger.Warn("without shared memory, each restart counts as a reboot for --disk-check", "error", err)
-		}
+	if config.LogMarker, err = server.OpenLogMarker(config.DataDirectory); err != nil {
+		config.Logger.Warn("without shared memory, each restart counts as a reboot for --disk-check", "error", err)
 	}
 	node, err := server.Start(config)
 	if err != nil {

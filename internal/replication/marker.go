@@ -13,9 +13,19 @@ type LogMarker struct {
 // markerHasStopRecord is set in LogMarker.process while a StopRecord may be stored.
 const markerHasStopRecord = 1 << 63
 
+// markerDiskMask selects the bits of LogMarker.process that hold a part of diskIdentity.disk.
+const markerDiskMask = markerHasStopRecord - 1<<32
+
+func encodeMarkerDisk(disk uint32) uint64 { return uint64(disk) << 32 & markerDiskMask }
+
+// describesDisk reports whether the marker was last written for a log with the identity disk.
+func (k *LogMarker) describesDisk(disk uint32) bool {
+	return encodeMarkerDisk(disk) != 0 && k.process.Load()&markerDiskMask == encodeMarkerDisk(disk)
+}
+
 // updateMarker must run after each frame is synced, and before anything in that frame is acknowledged.
 func (m *Manager) updateMarker() {
-	process := m.provenProcess
+	process := m.provenProcess | encodeMarkerDisk(m.disk)
 	if m.stopRecord == stopRecordPending {
 		process |= markerHasStopRecord
 	}
@@ -27,5 +37,6 @@ func (m *Manager) updateMarker() {
 // load returns the end of the log that the marker records, and whether a StopRecord may be stored.
 func (k *LogMarker) load() (end StopRecord, mayHaveStopRecord bool) {
 	process := k.process.Load()
-	return StopRecord{process &^ markerHasStopRecord, k.sequence.Load()}, process&markerHasStopRecord != 0
+	end = StopRecord{process &^ (markerHasStopRecord | markerDiskMask), k.sequence.Load()}
+	return end, process&markerHasStopRecord != 0
 }

@@ -12,6 +12,8 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
+	"regionsql/internal/replication"
+	"regionsql/internal/storage"
 	"regionsql/internal/topology"
 )
 
@@ -124,6 +126,22 @@ func (c *Config) checkRecoverable() error {
 			return fmt.Errorf("this node is the only voter of group %d; restore the cluster from a backup, or "+
 				"empty the data directory and use regionsql region recover", group.ID)
 		}
+	}
+	return nil
+}
+
+// verifyOnlyCopy checks the store and the log of a group's only voter, before opening them can change them.
+func (c *Config) verifyOnlyCopy() error {
+	refusal := c.checkRecoverable()
+	if refusal == nil {
+		return nil
+	}
+	storedIndexes, err := storage.ReadCheckpointIndexes(c.FS, c.getPath(storeDirectory))
+	if err != nil {
+		return err // Server.supervise adds the refusal to a corruption.
+	}
+	if err := replication.VerifyOnlyCopy(c.FS, c.getPath(logDirectory), c.LogMarker, storedIndexes); err != nil {
+		return errors.Join(err, refusal)
 	}
 	return nil
 }

@@ -35,6 +35,9 @@ func (n *instance) joinAndServe() error {
 	case <-n.ctx.Done():
 		return nil
 	}
+	if err := n.verifyOnlyCopy(); err != nil {
+		return err
+	}
 	self := n.identity.Load()
 	l, err := n.startLayers(self)
 	if err != nil {

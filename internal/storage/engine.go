@@ -82,6 +82,18 @@ type Engine struct {
 
 // Open opens or creates the database in options.Directory.
 func Open(options Options) (*Engine, error) {
+	e, err := openDatabase(options, false)
+	if err != nil {
+		return nil, err
+	}
+	if err := e.initialize(); err != nil {
+		return nil, errors.Join(err, e.db.Close())
+	}
+	return e, nil
+}
+
+// openDatabase returns an engine that is not initialized.
+func openDatabase(options Options, isReadOnly bool) (*Engine, error) {
 	if options.FS == nil {
 		options.FS = vfs.NewMem()
 	}
@@ -94,6 +106,7 @@ func Open(options Options) (*Engine, error) {
 	e.CPU, e.loadSlots = background.NewCPUBucket(), semaphore.NewWeighted(maxConcurrentLoads)
 	e.pacer = pacedFS{FS: &e.monitor, computePause: e.computeTablePause, cpu: e.CPU}
 	e.pebbleOptions = e.buildPebbleOptions(&e.pacer)
+	e.pebbleOptions.ReadOnly = isReadOnly
 	err := removeOptionsFiles(options.FS, options.Directory)
 	if err == nil {
 		e.db, err = pebble.Open(options.Directory, e.pebbleOptions)
@@ -104,9 +117,6 @@ func Open(options Options) (*Engine, error) {
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open the store in %q: %w", options.Directory, err)
-	}
-	if err := e.initialize(); err != nil {
-		return nil, errors.Join(err, e.db.Close())
 	}
 	return e, nil
 }

@@ -55,6 +55,9 @@ func (l *Log) listFiles() error {
 			l.spares, l.nextSpareNumber = append(l.spares, number), number+1
 		}
 	}
+	if l.isReadOnly {
+		return nil
+	}
 	return l.directory.Sync() // a killed process may have left an unsynced rename
 }
 

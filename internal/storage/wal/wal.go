@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -42,8 +43,9 @@ type Options struct {
 // Log is an open write-ahead log. One goroutine may call Append and GetLastSequence while another
 // calls CanTruncate, MeasureFrom, Truncate and PrepareSpare.
 type Log struct {
-	options   Options
-	directory vfs.File
+	options    Options
+	directory  vfs.File // nil if isReadOnly is set
+	isReadOnly bool
 
 	// Owned by the goroutine that appends.
 	file         vfs.File
@@ -78,6 +80,16 @@ func Open(options Options, replay func(payload []byte) error) (*Log, error) {
 	return l, nil
 }
 
+// Read is Open without any change to the files. It returns the number of the last frame, or zero.
+func Read(options Options, replay func(payload []byte) error) (lastSequence uint64, err error) {
+	if _, err := options.FS.Stat(options.Directory); errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	l := &Log{options: options, nextSequence: 1, isReadOnly: true}
+	err = l.recoverSegments(replay)
+	return l.GetLastSequence(), err
+}
+
 func (l *Log) recoverSegments(replay func(payload []byte) error) error {
 	if err := l.listFiles(); err != nil {
 		return err
@@ -89,6 +101,9 @@ func (l *Log) recoverSegments(replay func(payload []byte) error) error {
 		if err := l.recoverSegment(l.getPath(firstSequence, segmentSuffix), replay); err != nil {
 			return err
 		}
+	}
+	if l.isReadOnly {
+		return nil
 	}
 	if err := l.PrepareSpare(); err != nil {
 		return err
@@ -110,6 +125,9 @@ func (l *Log) recoverSegment(path string, replay func(payload []byte) error) err
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
+	}
+	if l.isReadOnly {
+		return nil
 	}
 	// A frame is written only after its predecessor is synced, so only the last may be missing from the disk.
 	return l.rewriteFrame(path, lastFrameOffset, data[lastFrameOffset:endOffset])

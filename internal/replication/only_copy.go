@@ -1,0 +1,37 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/storage/wal"
+)
+
+// VerifyOnlyCopy returns an error if the log in directory, or the store whose checkpoints are at storedIndexes,
+// provably lacks data that had been synced. It changes nothing. No peer can tell a group's only voter of such a loss.
+func VerifyOnlyCopy(fileSystem vfs.FS, directory string, marker *LogMarker, storedIndexes map[kv.GroupID]uint64) error {
+	r := newRecovery()
+	lastSequence, err := wal.Read(wal.Options{FS: fileSystem, Directory: directory}, r.replayFrame)
+	if err != nil {
+		return err
+	}
+	if markedEnd, _ := marker.load(); marker.describesDisk(r.disk.disk) && lastSequence < markedEnd.sequence {
+		return fmt.Errorf("%w: it ends at frame %d, but frame %d had been synced (to start from an older "+
+			"copy on purpose, delete /dev/shm/regionsql-UID)", wal.ErrCorrupt, lastSequence, markedEnd.sequence)
+	}
+	if _, err := fileSystem.Stat(directory); err == nil && lastSequence == 0 && len(storedIndexes) > 0 {
+		return fmt.Errorf("%w: it has no frame, but the store has data", wal.ErrCorrupt)
+	}
+	logs, err := r.buildLogs()
+	for id, log := range logs {
+		index, isOnlyVoter := storedIndexes[id], slices.Equal(log.getVoters(), []uint64{log.member})
+		if isOnlyVoter && (index < log.stateIndex || index > log.getLastIndex()) {
+			return fmt.Errorf("the store or the log is damaged: the store has group %d through entry %d, "+
+				"but the log continues entries %d to %d", id, index, log.stateIndex, log.getLastIndex())
+		}
+	}
+	return err
+}
