@@ -179,3 +179,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A node with an empty disk was ready before it voted](ready-before-empty-disk-votes.md) | Readiness follows the Raft configuration |
 | [A duplicate address made a healthy voter discard its state](duplicate-node.md) | One running process for each node identifier |
 | [A single node continued on a damaged log or manifest](damaged-only-copy.md) | A read-only check before an only voter opens its files |
+| [A drain passed its check and cost a quorum](drain-loses-quorum.md) | Outgoing voters and concurrent drains |

@@ -75,7 +75,8 @@ func (m *Monitor) diagnoseGroups() (problems Problems) {
 }
 
 func (m *Monitor) reachesQuorum(group *topology.Group) bool {
-	return hasQuorum(group, slices.DeleteFunc(slices.Clone(group.Voters), m.Placement.Host.Transport.IsReachable))
+	return hasQuorum(group.Voters,
+		slices.DeleteFunc(slices.Clone(group.Voters), m.Placement.Host.Transport.IsReachable))
 }
 
 func (m *Monitor) describeGroup(

@@ -85,7 +85,7 @@ func formatGroup(view *topology.Topology, group *topology.Group) string {
 	return fmt.Sprintf("group %d (%s)", group.ID, view.GetRegionName(group.Partition.Home))
 }
 
-// hasQuorum reports whether a majority of group's voters is not among lostVoters.
-func hasQuorum(group *topology.Group, lostVoters []kv.NodeID) bool {
-	return 2*len(lostVoters) < len(group.Voters)
+// hasQuorum reports whether a majority of voters is not among lostVoters.
+func hasQuorum(voters, lostVoters []kv.NodeID) bool {
+	return 2*len(lostVoters) < len(voters)
 }

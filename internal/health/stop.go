@@ -8,6 +8,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/placement"
 	"regionsql/internal/replication"
 	"regionsql/internal/topology"
 )
@@ -17,22 +18,38 @@ func (m *Monitor) CheckStoppable(ctx context.Context, node kv.NodeID) error {
 	diagnosis, reports := m.DiagnoseCluster(ctx), m.Placement.CollectReports(ctx)
 	view := diagnosis.view
 	for _, group := range view.ListGroups() {
-		lostVoters := slices.DeleteFunc(slices.Clone(group.Voters), func(voter kv.NodeID) bool {
+		keepsVoting := func(voter kv.NodeID) bool {
 			if voter == node || reports[voter] == nil || !diagnosis.canVote(voter, group.ID) {
 				return false
 			}
 			role := reports[voter].FindReplica(group.ID).Role
 			return role == replication.RoleLeader || role == replication.RoleFollower
-		})
-		if slices.Contains(group.Voters, node) && !hasQuorum(group, lostVoters) {
-			err := pgerror.New(pgerrcode.ObjectNotInPrerequisiteState,
-				"stopping node %d would leave %s without a quorum: of its %d voters it would lack %s",
-				node, formatGroup(view, group), len(group.Voters), formatNodes(view, lostVoters...))
-			err.Hint = "Restore the other voters first, or use regionsql node drain --force."
-			return err
+		}
+		// During a move the group needs a quorum of its present voters, and later one of the listed voters.
+		for _, voters := range [][]kv.NodeID{findRaftVoters(reports, group.ID), group.Voters} {
+			lostVoters := slices.DeleteFunc(slices.Clone(voters), keepsVoting)
+			if slices.Contains(voters, node) && !hasQuorum(voters, lostVoters) {
+				err := pgerror.New(pgerrcode.ObjectNotInPrerequisiteState,
+					"stopping node %d would leave %s without a quorum: of its %d voters it would lack %s",
+					node, formatGroup(view, group), len(voters), formatNodes(view, lostVoters...))
+				err.Hint = "Restore the other voters first, or use regionsql node drain --force."
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// findRaftVoters returns the Raft configuration of the member of group that has applied the most entries.
+func findRaftVoters(reports placement.Reports, group kv.GroupID) []kv.NodeID {
+	var latest placement.ReplicaReport
+	for _, report := range reports {
+		replica := report.FindReplica(group)
+		if len(replica.Voters) > 0 && replica.AppliedIndex >= latest.AppliedIndex {
+			latest = replica
+		}
+	}
+	return latest.Voters
 }
 
 // canVote is false for a drained node too, which still votes but is about to be stopped.

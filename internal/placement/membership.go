@@ -62,12 +62,26 @@ func newUnknownNodeError(id kv.NodeID) error {
 	return pgerror.New(pgerrcode.UndefinedObject, "node %d does not exist", id)
 }
 
+// Every drain and decommission rewrites the record of stateGuardNode, so that two concurrent ones conflict. Records
+// are never deleted.
+const stateGuardNode kv.NodeID = 1
+
 // SetNodeState starts to drain or to decommission a node. It does nothing if the node is leaving.
 func (c *Controller) SetNodeState(ctx context.Context, id kv.NodeID, state topology.NodeState) error {
+	return c.SetNodeStateIfAllowed(ctx, id, state, func() error { return nil })
+}
+
+// SetNodeStateIfAllowed is SetNodeState unless check fails. It repeats check if another node's state is set meanwhile.
+func (c *Controller) SetNodeStateIfAllowed(
+	ctx context.Context, id kv.NodeID, state topology.NodeState, check func() error,
+) error {
 	return c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
 		known := view.Nodes[id]
 		if known == nil {
 			return nil, newUnknownNodeError(id)
+		}
+		if err := check(); err != nil {
+			return nil, err
 		}
 		if known.State == state || known.IsLeaving() {
 			return nil, nil
@@ -75,6 +89,9 @@ func (c *Controller) SetNodeState(ctx context.Context, id kv.NodeID, state topol
 		node := known.Edit()
 		node.State, node.StateTime = state, c.Host.Clock.Now()
 		records := []topology.Record{node}
+		if id != stateGuardNode {
+			records = append(records, view.Nodes[stateGuardNode].Edit())
+		}
 		if !node.IsLeaving() {
 			return records, nil
 		}
@@ -85,10 +102,6 @@ func (c *Controller) SetNodeState(ctx context.Context, id kv.NodeID, state topol
 				id, view.GetRegionName(node.Region), len(remaining), view.VoterCount)
 			err.Hint = "Add a node to the region first."
 			return nil, err
-		}
-		// Rewriting the nodes that the check counted makes their concurrent removal a conflict.
-		for _, other := range remaining[:view.VoterCount] {
-			records = append(records, other.Edit())
 		}
 		return records, nil
 	})

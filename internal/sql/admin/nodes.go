@@ -155,9 +155,8 @@ func newStateSetter(state topology.NodeState) builtin.EvalFunc {
 		}
 		isForced := len(arguments) > 1 && arguments[1].Bool()
 		if state == topology.Draining && !isForced {
-			if err := getMonitor(c).CheckStoppable(c.Ctx, kv.NodeID(id)); err != nil {
-				return types.Null, err
-			}
+			check := func() error { return getMonitor(c).CheckStoppable(c.Ctx, kv.NodeID(id)) }
+			return types.NewString(""), controller.SetNodeStateIfAllowed(c.Ctx, kv.NodeID(id), state, check)
 		}
 		return types.NewString(""), controller.SetNodeState(c.Ctx, kv.NodeID(id), state)
 	}

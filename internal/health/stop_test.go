@@ -1,0 +1,40 @@
+package health_test
+
+import (
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	"regionsql/internal/server/servertest"
+)
+
+func TestDrainCountsOutgoingVoters(t *testing.T) {
+	runWithCluster(t, nil, func(c testCluster) {
+		c.startStalledMove(7)
+		c.Kill(8)
+		_, err := c.connection.Exec(c.t.Context(), "SELECT regionsql.drain_node(7)")
+		if servertest.GetSQLState(err) != pgerrcode.ObjectNotInPrerequisiteState {
+			c.t.Errorf("the drain returned %v, expected 55000", err)
+		}
+	})
+}
+
+func TestOnlyOneOfTwoConcurrentDrainsPasses(t *testing.T) {
+	runWithCluster(t, nil, func(c testCluster) {
+		var drains sync.WaitGroup
+		codes := make([]string, 2)
+		for i, connection := range []*pgx.Conn{c.Connect(1), c.Connect(2)} {
+			drains.Go(func() {
+				_, err := connection.Exec(c.t.Context(), "SELECT regionsql.drain_node($1)", 7+i)
+				codes[i] = servertest.GetSQLState(err)
+			})
+		}
+		drains.Wait()
+		if slices.Sort(codes); !slices.Equal(codes, []string{"", pgerrcode.ObjectNotInPrerequisiteState}) {
+			c.t.Errorf("the drains returned the SQLSTATEs %q, expected one success and one 55000", codes)
+		}
+	})
+}
