@@ -180,3 +180,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A duplicate address made a healthy voter discard its state](duplicate-node.md) | One running process for each node identifier |
 | [A single node continued on a damaged log or manifest](damaged-only-copy.md) | A read-only check before an only voter opens its files |
 | [A drain passed its check and cost a quorum](drain-loses-quorum.md) | Outgoing voters and concurrent drains |
+| [Old nodes formed a second cluster](old-nodes-keep-running.md) | Noticing a missed recovery of the global group |
+| [A recovery aborted a healthy region's part of direct commits](direct-commit-half-aborted.md) | Outcomes for the groups of all regions |
+| [A recovery misreported partial commits](recovery-misreports-partial-commits.md) | Retained outcomes, the predicted rollback and unknown counts |
+| [An outdated copy cancelled the refusal](outdated-copy-cancels-refusal.md) | Watermarks as evidence of a newer copy |
+| [A second loss just after a recovery lost old rows](second-loss-after-recovery.md) | Waiting for the new read replicas |

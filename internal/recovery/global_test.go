@@ -61,8 +61,7 @@ func TestS21OldNodesNeverReachTheRecoveredCluster(t *testing.T) {
 		cluster.Network.Heal()
 		cluster.Restart(1)
 		time.Sleep(2 * time.Minute)
-		testutil.ExpectError(t, cluster.KillAndGetError(1), "missed the recovery")
-		expectRefusal(t, old, "SELECT * FROM prices", "58R01")
+		expectExcluded(t, cluster, 1, 4, 5, 6)
 		cluster.Restart(7, 8, 9)
 		cluster.WaitUntilReady(7, 8, 9)
 		for _, node := range cluster.ListNodes("eu-west") {

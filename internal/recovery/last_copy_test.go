@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/kv"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
@@ -97,5 +98,52 @@ func TestS20LowDiskSpaceKeepsTheLastCopy(t *testing.T) {
 		wipeAndRestart(t, cluster, 3)
 		requireOutput(t, cluster, 1, acceptLoss("eu-west"))
 		expectTrue(t, connection, hasAllOrders)
+	})
+}
+
+func TestS20OutdatedCopyDoesNotCancelTheRefusal(t *testing.T) {
+	options := servertest.Options{NodesPerRegion: 4}
+	runInVirtualTime(t, options, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, createOrders)
+		time.Sleep(2 * time.Second)
+		copyNodes := servertest.QueryValue[[]kv.NodeID](t, connection, "SELECT read_replicas FROM regionsql.ranges")
+		cluster.Isolate(copyNodes[0])
+		time.Sleep(10 * time.Second)
+		servertest.Execute(t, connection, "INSERT INTO orders VALUES (0, 0)")
+		time.Sleep(2 * time.Second)
+		cluster.Kill(append(cluster.ListNodes("eu-west"), copyNodes[1])...)
+		cluster.Network.ResetConnections(servertest.GetHost(copyNodes[0]))
+		cluster.Network.Heal()
+		wipeAndRestart(t, cluster, cluster.ListNodes("eu-west")...)
+		_, err := cluster.Recover(t.Context(), 1, acceptLoss("eu-west"))
+		testutil.ExpectError(t, err, "may have the only current copy")
+	})
+}
+
+func TestS20RowsSurviveASecondLossJustAfterTheRecovery(t *testing.T) {
+	runWithOneCopy(t, func(t *testing.T, cluster *servertest.Cluster, _, gateway kv.NodeID) {
+		connection, registry := cluster.Connect(gateway), cluster.GetServer(gateway).Placement().Registry
+		group := findGroup(t, connection, "orders")
+		voters := registry.Get().Groups[group].Voters
+		wipeAndRestart(t, cluster, voters[1:]...)
+		// The read replica of the new group lags for 5 s.
+		lagging := make(chan kv.NodeID, 1)
+		go func() {
+			for registry.Get().Groups[group+1] == nil {
+				if ctxtime.Sleep(t.Context(), 10*time.Millisecond) != nil {
+					return
+				}
+			}
+			node := registry.Get().Groups[group+1].ReadReplicas[0]
+			cluster.Isolate(node)
+			time.AfterFunc(5*time.Second, cluster.Network.Heal)
+			lagging <- node
+		}()
+		requireOutput(t, cluster, voters[0], acceptLoss("eu-west"), "the voter", "Recovered")
+		cluster.Network.ResetConnections(servertest.GetHost(<-lagging))
+		wipeAndRestart(t, cluster, 5, 6, 7, 8)
+		requireOutput(t, cluster, gateway, acceptLoss("eu-west"), "Recovered")
+		expectTrue(t, cluster.Connect(gateway), hasAllOrders)
 	})
 }

@@ -133,6 +133,21 @@ func (sources sourceSet) countPartialGlobalCommits() int {
 	return len(partial)
 }
 
+// mayLackForgottenCommits reports whether a source may lack a commit that no survivor lists. Commits are forgotten
+// below the watermarks of their participants, and by a restart.
+func (sources sourceSet) mayLackForgottenCommits(watermarks replica.Watermarks) bool {
+	var loadedThrough hlc.Timestamp
+	for source := range sources.listCopies {
+		loadedThrough = max(loadedThrough, source.LoadedThrough)
+	}
+	for group, source := range sources {
+		if source == nil || source.LoggedThrough < max(watermarks[group], loadedThrough) {
+			return true
+		}
+	}
+	return false
+}
+
 // recoveryPoint selects the rows of the sources at Timestamp, with the writes of the later commits Replayed.
 type recoveryPoint struct {
 	Timestamp hlc.Timestamp

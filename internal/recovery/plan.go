@@ -5,13 +5,18 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
 	"regionsql/internal/placement"
 	"regionsql/internal/topology"
 )
+
+// maxCurrentCopyLag exceeds what a read replica loses in a restart.
+const maxCurrentCopyLag = protocol.FlushDelay + 2*time.Second
 
 // Source is the copy from which a group is rebuilt.
 type Source struct {
@@ -50,12 +55,20 @@ type RegionPlan struct {
 	HasUnreachableVoters bool
 	// Obstacle, unless nil, keeps the plan from being carried out.
 	Obstacle error
-	// PartialCount is the number of committed transactions of which a copy lacks a part. Only RecoverRegion sets it.
+	// PartialCount is the number of committed transactions of which a copy lacks a part.
 	PartialCount int
+	// MayHaveMorePartial is set if the survivors may have forgotten further such transactions.
+	MayHaveMorePartial bool
+	// HasLaggingReplicas is set if RecoverRegion has stopped waiting for a read replica of the new groups.
+	HasLaggingReplicas bool
 
 	region kv.RegionID
 	groups []kv.GroupID
 	nodes  survey
+	// ledGroups are the groups of all regions that had a leader.
+	ledGroups []kv.GroupID
+	// watermarks shows for how long the lost groups have run, at least.
+	watermarks replica.Watermarks
 }
 
 // listGroups returns the groups of region for which view.IsFenced equals isFenced.
@@ -70,16 +83,30 @@ func listGroups(view *topology.Topology, region kv.RegionID, isFenced bool) (gro
 
 // PlanRegion changes nothing.
 func (s *Service) PlanRegion(ctx context.Context, region kv.RegionID) (*RegionPlan, error) {
-	nodes, lost, err := s.surveyUntilLed(ctx, listGroups(s.Registry.Get(), region, false))
+	var unfenced []kv.GroupID
+	for _, home := range s.Registry.Get().ListRegions() {
+		unfenced = append(unfenced, listGroups(s.Registry.Get(), home, false)...)
+	}
+	nodes, lost, err := s.surveyUntilLed(ctx, slices.Clone(unfenced))
 	if err != nil {
 		return nil, err
 	}
 	view := s.Registry.Get()
-	lost = slices.DeleteFunc(lost, func(group kv.GroupID) bool { return len(view.Groups[group].Voters) == 0 })
 	plan := &RegionPlan{region: region, nodes: nodes, UnreachableNodes: s.listAbsent(nodes)}
+	plan.watermarks = s.Host.GetWatermarks()
+	plan.ledGroups = slices.DeleteFunc(unfenced, func(group kv.GroupID) bool { return slices.Contains(lost, group) })
+	lost = slices.DeleteFunc(lost, func(group kv.GroupID) bool {
+		return len(view.Groups[group].Voters) == 0 || view.Groups[group].Partition.Home != region
+	})
 	plan.groups = placement.AddMovePartners(view, append(lost, listGroups(view, region, true)...))
 	plan.chooseSources(view)
 	return plan, nil
+}
+
+// listSurvivingGroups includes those of other regions, which take part in direct commits.
+func (p *RegionPlan) listSurvivingGroups() []kv.GroupID {
+	isLost := func(group kv.GroupID) bool { return slices.Contains(p.groups, group) }
+	return slices.DeleteFunc(slices.Clone(p.ledGroups), isLost)
 }
 
 func (p *RegionPlan) isUnreachable(node kv.NodeID) bool {
@@ -159,10 +186,15 @@ func (p *RegionPlan) assignSpans(partition *topology.Partition) (assigned []topo
 
 func (p *RegionPlan) findObstacle(view *topology.Topology) error {
 	for group, source := range p.Sources {
+		description := "the only copy"
+		if source.Node != 0 {
+			description = "the only current copy"
+		}
+		isOutdated := source.Node == 0 || p.watermarks[group] > source.CompleteThrough.Add(maxCurrentCopyLag)
 		for _, node := range view.Groups[group].ReadReplicas {
-			if source.Node == 0 && p.isUnreachable(node) && !view.Nodes[node].IsLeaving() {
-				return fmt.Errorf("node %d is unreachable, and may have the only copy of group %d; "+
-					"start it, with an empty disk if its own is lost", node, group)
+			if isOutdated && p.isUnreachable(node) && !view.Nodes[node].IsLeaving() {
+				return fmt.Errorf("node %d is unreachable, and may have %s of group %d; "+
+					"start it, with an empty disk if its own is lost", node, description, group)
 			}
 		}
 	}

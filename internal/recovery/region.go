@@ -2,7 +2,9 @@ package recovery
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,9 +35,11 @@ func (s *Service) RecoverRegion(ctx context.Context, plan *RegionPlan, loadRows 
 	if err != nil {
 		return err
 	}
+	startTime := time.Now()
 	if err := s.fillReplacements(ctx, plan, moves, point, loadRows); err != nil {
 		return err
 	}
+	plan.HasLaggingReplicas = s.waitForReadReplicas(ctx, plan.nodes, moves, time.Since(startTime)) != nil
 	return s.CommitReplacements(ctx, moves, plan.Entries)
 }
 
@@ -59,7 +63,7 @@ func (s *Service) fenceGroups(ctx context.Context, plan *RegionPlan) error {
 }
 
 // describeAttempts returns the state of the sources, and the local commits that any replica of a fenced group or
-// any leader of the region's other groups knows of.
+// any leader of a surviving group knows of.
 func (s *Service) describeAttempts(ctx context.Context, plan *RegionPlan) (sourceSet, attemptSummaries, error) {
 	sources, commits := sourceSet{}, attemptSummaries{}
 	for _, group := range plan.groups {
@@ -67,7 +71,7 @@ func (s *Service) describeAttempts(ctx context.Context, plan *RegionPlan) (sourc
 	}
 	var mutex sync.Mutex
 	describeReplica := func(node *nodeState, group kv.GroupID) error {
-		result, err := s.callNode(ctx, node, request{Step: stepSummarizeAttempts, Group: group})
+		result, err := s.callNode(ctx, node, request{Step: stepSummarizeAttempts, Group: group, LostGroups: plan.groups})
 		if err != nil {
 			return err
 		}
@@ -84,9 +88,9 @@ func (s *Service) describeAttempts(ctx context.Context, plan *RegionPlan) (sourc
 		return nil
 	}
 	var calls errgroup.Group
-	for _, group := range append(listGroups(s.Registry.Get(), plan.region, false), plan.groups...) {
+	for _, group := range append(plan.listSurvivingGroups(), plan.groups...) {
 		for _, node := range plan.nodes.selectCopies(group) {
-			if replica := node.Replicas[group]; replica.IsFenced || replica.IsLeader {
+			if slices.Contains(plan.groups, group) || node.Replicas[group].IsLeader {
 				calls.Go(func() error { return describeReplica(node, group) })
 			}
 		}
@@ -94,7 +98,7 @@ func (s *Service) describeAttempts(ctx context.Context, plan *RegionPlan) (sourc
 	return sources, commits, calls.Wait()
 }
 
-// decideAttempts gives each attempt of the sources an outcome, and passes the commits on to the region's other groups.
+// decideAttempts gives each attempt of the sources an outcome, and passes the commits on to the surviving groups.
 func (s *Service) decideAttempts(ctx context.Context, plan *RegionPlan) error {
 	sources, commits, err := s.describeAttempts(ctx, plan)
 	if err != nil {
@@ -113,7 +117,7 @@ func (s *Service) decideAttempts(ctx context.Context, plan *RegionPlan) error {
 		}
 	}
 	startStep(stepDecideAttempts, plan.groups)
-	startStep(stepFinishAttempts, listGroups(s.Registry.Get(), plan.region, false))
+	startStep(stepFinishAttempts, plan.listSurvivingGroups())
 	return calls.Wait()
 }
 
@@ -126,12 +130,36 @@ func (s *Service) completePlan(ctx context.Context, plan *RegionPlan) (point rec
 	if err != nil {
 		return point, err
 	}
-	point, plan.PartialCount = sources.chooseRecoveryPoint(commits)
-	for group, source := range plan.Sources {
-		if source.Node != 0 {
-			source.CompleteThrough = min(source.CompleteThrough, sources[group].getCompleteThrough(), point.Timestamp)
-			plan.Sources[group] = source
+	return plan.applyOutcomes(sources, commits), nil
+}
+
+// PredictOutcomes updates plan as RecoverRegion will once it has decided the pending transactions. It changes nothing.
+func (s *Service) PredictOutcomes(ctx context.Context, plan *RegionPlan) error {
+	sources, commits, err := s.describeAttempts(ctx, plan)
+	if err != nil {
+		return err
+	}
+	for id, committedAt := range sources.decideCommits(commits) {
+		for source := range sources.listCopies {
+			if summary, exists := source.Summaries[id]; exists {
+				summary.CommittedAt = committedAt
+				source.Summaries[id], commits[id] = summary, summary
+			}
 		}
 	}
-	return point, nil
+	plan.applyOutcomes(sources, commits)
+	return nil
+}
+
+func (p *RegionPlan) applyOutcomes(sources sourceSet, commits attemptSummaries) (point recoveryPoint) {
+	point, p.PartialCount = sources.chooseRecoveryPoint(commits)
+	p.MayHaveMorePartial = sources.mayLackForgottenCommits(p.watermarks)
+	for group, source := range p.Sources {
+		if source.Node != 0 {
+			source.CompleteThrough = min(source.CompleteThrough, sources[group].getCompleteThrough(), point.Timestamp)
+			p.Sources[group] = source
+		}
+	}
+	p.divideEntries()
+	return point
 }

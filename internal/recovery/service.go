@@ -12,7 +12,9 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"regionsql/internal/kv"
@@ -47,33 +49,35 @@ type step uint8
 
 const (
 	stepDescribe step = iota
+	stepDescribeFence
 	stepApplyWholeLog
 	// The steps for a regional group.
 	stepSummarizeAttempts
 	stepDecideAttempts
 	stepFinishAttempts
+	stepReadRows
 	stepTransferRows
 	// The steps for the global group.
 	stepFenceGlobal
 	stepStartGlobalLog
 	stepEmptyGlobalReplica
 	stepLiftGlobalFence
-	// A further step for a regional group.
-	stepReadRows
 )
 
 type request struct {
-	// Cluster, Node and Process identify the receiver. stepDescribe needs no Process.
+	// Cluster, Node and Process identify the receiver. stepDescribe and stepDescribeFence need no Process.
 	Cluster string
 	Node    kv.NodeID
 	Process uint64
 
-	Step     step
-	Group    kv.GroupID
-	Commits  regional.Outcomes
-	Transfer transfer
-	Span     kv.Span
-	Global   globalRecords
+	Step  step
+	Group kv.GroupID
+	// LostGroups limits the summaries of a surviving Group to the attempts that involve one of these.
+	LostGroups []kv.GroupID
+	Commits    regional.Outcomes
+	Transfer   transfer
+	Span       kv.Span
+	Global     globalRecords
 }
 
 type reply struct {
@@ -140,6 +144,9 @@ func (s *Service) performStep(ctx context.Context, incoming *request, result *re
 	case incoming.Step == stepDescribe:
 		result.Node = s.describeNode()
 		return nil
+	case incoming.Step == stepDescribeFence:
+		result.Node.Global.Fence = s.Registry.Get().GetGlobalFence()
+		return nil
 	case incoming.Process != s.process:
 		return errRestarted
 	case incoming.Step == stepApplyWholeLog:
@@ -149,8 +156,7 @@ func (s *Service) performStep(ctx context.Context, incoming *request, result *re
 	case incoming.Step == stepFinishAttempts:
 		return s.Host.FinishAttempts(ctx, incoming.Group, incoming.Commits)
 	case incoming.Step == stepSummarizeAttempts:
-		result.Attempts.Summaries = s.Host.SummarizeAttempts(incoming.Group)
-		result.Attempts.GlobalCommits = s.Host.ListGlobalCommits(incoming.Group)
+		result.Attempts = s.summarizeAttempts(incoming.Group, incoming.LostGroups)
 		return nil
 	}
 	fenced, err := s.Host.GetFencedReplica(incoming.Group)
@@ -166,6 +172,18 @@ func (s *Service) performStep(ctx context.Context, incoming *request, result *re
 	}
 	result.Resume, err = s.transferPages(ctx, fenced, incoming.Transfer)
 	return err
+}
+
+func (s *Service) summarizeAttempts(group kv.GroupID, lostGroups []kv.GroupID) attemptState {
+	summaries := s.Host.SummarizeAttempts(group)
+	isLost := func(group kv.GroupID) bool { return slices.Contains(lostGroups, group) }
+	if isLost(group) {
+		return attemptState{summaries, s.Host.ListGlobalCommits(group)}
+	}
+	maps.DeleteFunc(summaries, func(_ regional.AttemptID, summary regional.AttemptSummary) bool {
+		return !slices.ContainsFunc(summary.Participants, isLost)
+	})
+	return attemptState{Summaries: summaries}
 }
 
 var errRestarted = errors.New("it has restarted during the recovery")

@@ -33,6 +33,8 @@ type nodeState struct {
 	Process  uint64
 	Global   globalRecords
 	Replicas map[kv.GroupID]replicaState
+	// DropsReadReplicas is set while the node's disk is nearly full.
+	DropsReadReplicas bool
 }
 
 type replicaState struct {
@@ -49,6 +51,7 @@ func (s *Service) describeNode() nodeState {
 	rows := s.Host.DescribeRows()
 	state := nodeState{ID: s.Host.Node, Process: s.process, Replicas: map[kv.GroupID]replicaState{}}
 	state.Global = globalRecords{view.GetGlobalFence(), *view.Groups[kv.GlobalGroup]}
+	state.DropsReadReplicas = s.Replication.DropsReadReplicas()
 	for group, log := range logs {
 		state.Replicas[group] = replicaState{log, rows[group]}
 	}

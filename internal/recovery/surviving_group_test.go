@@ -22,17 +22,29 @@ func findOnlyKey(t *testing.T, store kv.Store, prefix []byte) []byte {
 
 // The requests stand for a gateway that failed after it had told only the lost group of its commit.
 func TestS20GroupWithAQuorumKeepsACommitThatOnlyAFencedGroupHasApplied(t *testing.T) {
+	checkCommitOfFencedGroupIsKept(t, "eu-west")
+}
+
+func TestS20OtherRegionKeepsADirectCommitThatOnlyAFencedGroupHasApplied(t *testing.T) {
+	checkCommitOfFencedGroupIsKept(t, "us-west")
+}
+
+// checkCommitOfFencedGroupIsKept puts the participant that keeps its quorum in survivingRegion.
+func checkCommitOfFencedGroupIsKept(t *testing.T, survivingRegion string) {
 	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
 		connection, host := cluster.Connect(3), cluster.GetServer(3).Placement().Host
 		servertest.Execute(t, connection, createTransfers+"; INSERT INTO transfers VALUES (1)")
-		groups := []kv.GroupID{findGroup(t, connection, "counters"), findGroup(t, connection, "transfers")}
-		_, layouts, err := ddl.NewRegionEditor(cluster.GetStore(3), new(schema.Cache), host.Region).
+		servertest.Execute(t, connection, "ALTER TABLE transfers SET (home_region = '"+survivingRegion+"')")
+		groups := []kv.GroupID{findGroup(t, connection, "counters"), servertest.QueryValue[kv.GroupID](t, connection,
+			"SELECT group_id FROM regionsql.ranges WHERE table_name = 'transfers'")}
+		getHome := func(group kv.GroupID) kv.RegionID { return host.GetTopology().Groups[group].Partition.Home }
+		_, layouts, err := ddl.NewRegionEditor(cluster.GetStore(3), new(schema.Cache), getHome(groups[1])).
 			ListTables(t.Context())
 		testutil.RequireNoError(t, err)
 		txn := protocol.TxnID{Gateway: 3, Start: host.Clock.Now()}
 		notice := protocol.Finish{Groups: groups[:1], Txn: txn, Attempt: 1}
 		for i, group := range groups {
-			key := findOnlyKey(t, cluster.GetStore(3), layouts[i].Primary().AppendPrefix(nil, host.Region))
+			key := findOnlyKey(t, cluster.GetStore(3), layouts[i].Primary().AppendPrefix(nil, getHome(group)))
 			response, err := host.Router.CallLeader(t.Context(), &protocol.PrepareRequest{
 				Group: group, Txn: txn, Attempt: 1, Mode: protocol.Parallel, Participants: groups,
 				ValidThrough: txn.Start.Add(3 * time.Second),

@@ -2,9 +2,11 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
@@ -48,6 +50,30 @@ func (s *Service) fillReplacements(
 		acquisition := protocol.MoveRequest{Step: protocol.MoveAcquire, ChangesSince: hlc.MaxTimestamp}
 		return s.sendMoveStep(ctx, planned, acquisition)
 	})
+}
+
+// waitForReadReplicas lets the targets of moves survive a second loss of the region before the old copies are deleted.
+// The voters have the rows, so a read replica that fails or takes much longer than fillDuration blocks no recovery.
+func (s *Service) waitForReadReplicas(
+	ctx context.Context, nodes survey, moves map[kv.GroupID]topology.Move, fillDuration time.Duration,
+) error {
+	view, filledAt := s.Registry.Get(), s.Host.Clock.Now()
+	hasRows := func(node *nodeState) bool {
+		for _, planned := range moves {
+			isListed := slices.Contains(view.Groups[planned.Target].ReadReplicas, node.ID)
+			if isListed && !node.DropsReadReplicas && node.Replicas[planned.Target].Closed < filledAt {
+				return false
+			}
+		}
+		return true
+	}
+	for deadline := time.Now().Add(stepTimeout + 2*fillDuration); ; {
+		err := s.refreshUntil(ctx, slices.DeleteFunc(slices.Clone(nodes), hasRows), hasRows)
+		isFinal := err == nil || errors.Is(err, errRestarted) || !time.Now().Before(deadline)
+		if isFinal || ctxtime.Sleep(ctx, surveyInterval) != nil {
+			return err
+		}
+	}
 }
 
 // transferSpan does nothing if source is nil.

@@ -29,6 +29,13 @@ func (m *Manager) SetDropsReadReplicas(drops bool) error {
 	return m.reconcileAfter(func() { m.dropsReadReplicas = drops })
 }
 
+// DropsReadReplicas returns the last argument of SetDropsReadReplicas.
+func (m *Manager) DropsReadReplicas() bool {
+	m.lock()
+	defer m.mu.Unlock()
+	return m.dropsReadReplicas
+}
+
 // reconcileAfter calls change under the mutex, and starts the missing replicas.
 func (m *Manager) reconcileAfter(change func()) error {
 	m.reconcileToken <- struct{}{}

@@ -13,6 +13,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/placement"
+	"regionsql/internal/recovery"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/topology"
 )
@@ -164,8 +165,7 @@ func checkSameFence(started *nodeDescription, fence topology.GroupFence) error {
 	case !fence.IsLifted() || started.fenceTime > fence.Time:
 		return errors.New("the global group is being recovered")
 	case started.node != 0 && started.fenceTime < fence.Time:
-		return refusedError{fmt.Errorf("node %d missed the recovery of the global group at %s; "+
-			"start it with an empty data directory", started.node, fence.Time.Time().Format(time.RFC3339))}
+		return refusedError{recovery.NewExclusionError(started.node, fence.Time)}
 	}
 	return nil
 }

@@ -69,6 +69,7 @@ func (n *instance) startLayers(self *identity) (*layers, error) {
 	}
 	n.openGateway(self, l)
 	l.recovery = recovery.NewService(l.placement, self.cluster, n.startInfallibleTask)
+	n.startTask(func() error { return l.recovery.WatchLineage(n.ctx) })
 	n.openHealthMonitor(l)
 	n.openSQL(self, l)
 	l.statusPage = status.NewPage(status.Config{

@@ -46,7 +46,7 @@ var recoveryMutations = []mutation{
 	{"recovery", "TestS20GroupWithAQuorumKeepsACommitThatOnlyAFencedGroupHasApplied", "kv/host/recovery.go",
 		"&& r.awaitsRecovery(query.Groups)", "&& false"},
 	{"recovery", "TestS20GroupWithAQuorumKeepsACommitThatOnlyAFencedGroupHasApplied", "recovery/region.go",
-		"startStep(stepFinishAttempts, listGroups(s.Registry.Get(), plan.region, false))", ""},
+		"startStep(stepFinishAttempts, plan.listSurvivingGroups())", ""},
 	{"recovery", "TestS23GlobalRecoveryRevokesReservedValues", "sql/admin/recovery.go", ".Time == 0", ".Time >= 0"},
 	{"recovery", "TestS21NewTableDoesNotInheritTheRowsOfALostTable", "sql/schema/recovery.go",
 		"e.nextOID += maxLostOIDCount", ""},

@@ -20,6 +20,8 @@ type RowState struct {
 	// LoggedThrough is the timestamp through which the replica has every write, committed or pending.
 	LoggedThrough   hlc.Timestamp
 	Closed, Flushed hlc.Timestamp
+	// LoadedThrough is the result of regional.Machine.GetLoadedThrough.
+	LoadedThrough hlc.Timestamp
 	// Pins lists the timestamps below Flushed at which the replica can be read.
 	Pins []hlc.Timestamp
 	// LastGlobalCommit is the highest timestamp of a global commit whose outcome the regional log has.
@@ -41,6 +43,7 @@ func (h *Host) DescribeRows() map[kv.GroupID]RowState {
 		var lastWrite hlc.Timestamp
 		if r.regional != nil {
 			lastWrite, state.LastGlobalCommit = r.regional.GetLogTimestamps()
+			state.LoadedThrough = r.regional.GetLoadedThrough()
 			state.Released = r.regional.GetReleasedSpan()
 			state.UnrecordedCommits = r.regional.ListUnrecordedCommits()
 		}
@@ -52,6 +55,12 @@ func (h *Host) DescribeRows() map[kv.GroupID]RowState {
 		r.mutex.RUnlock()
 	}
 	return states
+}
+
+// GetWatermarks returns a copy of the watermarks in this node's global log.
+func (h *Host) GetWatermarks() replica.Watermarks {
+	watermarks, _ := h.getReportedState()
+	return watermarks
 }
 
 // SummarizeAttempts returns what this node's replica of a regional group, if any, knows of recent attempts.

@@ -66,6 +66,7 @@ func (m *Machine) Load(stored storage.State) error {
 	}
 	m.lastMoveStep, m.lastMoveStepAt, m.released = body.lastMoveStep, 0, replica.OwnedSpan{}
 	m.outcomes = outcomeLog{lastPrepare: body.lastPrepare, droppedThrough: body.lastPrepare}
+	m.outcomes.loadedThrough = stored.FlushedThrough
 	for _, loaded := range body.outcomes {
 		m.outcomes.appendOutcome(loaded)
 	}
@@ -85,6 +86,10 @@ func (m *Machine) Unload() {
 
 // DropExpired implements replica.Machine.
 func (m *Machine) DropExpired(resolved replica.Watermarks, now hlc.Timestamp) {
+	if m.Leader == nil {
+		// Once the log has stopped, a recovery needs its last outcomes to compare the copies (S20).
+		now = min(now, m.Closed.Get())
+	}
 	m.outcomes.dropExpired(resolved, now)
 	m.dropRecordedCommits()
 }

@@ -70,6 +70,10 @@ func (m *Machine) GetLogTimestamps() (lastWrite, lastGlobalCommit hlc.Timestamp)
 	return max(m.outcomes.lastPrepare, m.lastMoveStepAt), m.outcomes.lastGlobalCommit
 }
 
+// GetLoadedThrough bounds the commits whose rows came from storage, and which SummarizeAttempts may therefore omit.
+// It only reads.
+func (m *Machine) GetLoadedThrough() hlc.Timestamp { return m.outcomes.loadedThrough }
+
 // unrecordedCommit is a global commit that the group's log has, and this node's global log lacks. It stays so only if
 // a recovery of the global group has lost its record, and so has aborted it in other groups.
 type unrecordedCommit struct {

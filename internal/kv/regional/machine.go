@@ -6,6 +6,8 @@
 package regional
 
 import (
+	"time"
+
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -160,10 +162,14 @@ func (m *Machine) Tick(now replica.Instant) {
 // CountPending implements replica.Machine.
 func (m *Machine) CountPending() int { return len(m.attempts) }
 
+// maxWatermarkLag bounds how far a watermark trails the writes that need none. A recovery recognizes an outdated copy
+// by it.
+const maxWatermarkLag = 5 * time.Second
+
 // GetWatermark returns the group's watermark if this replica leads it and the logged one is too
 // low to release everything; otherwise zero. It only reads.
 func (m *Machine) GetWatermark(logged hlc.Timestamp, now replica.Instant) hlc.Timestamp {
-	if !now.HasLease || m.leadership.lastActivity <= logged {
+	if !now.HasLease || max(m.leadership.lastActivity, m.outcomes.lastPrepare.Add(-maxWatermarkLag)) <= logged {
 		return 0
 	}
 	watermark := now.Timestamp

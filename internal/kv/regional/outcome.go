@@ -82,6 +82,8 @@ type outcomeLog struct {
 	unrecordedCommits []unrecordedCommit
 	// droppedThrough is at least the prepare timestamp of every commit that pages lacks.
 	droppedThrough hlc.Timestamp
+	// loadedThrough is the flush timestamp at the last Load.
+	loadedThrough hlc.Timestamp
 }
 
 func (l *outcomeLog) add(committed *attempt) {

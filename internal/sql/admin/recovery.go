@@ -25,7 +25,7 @@ import (
 
 const (
 	planOnlyMessage    = "Nothing was changed. Add --accept-data-loss to carry out this plan."
-	partialCountFormat = "Transactions that may be kept only in part: %d."
+	partialCountFormat = "Transactions that may be kept only in part: %v."
 )
 
 // Recovery is one run of COPY regionsql.recovery.
@@ -152,6 +152,9 @@ func (r *Recovery) recoverRegion(ctx context.Context) (err error) {
 	case r.AcceptsDataLoss:
 		err = r.rebuildGroups(ctx, editor, plan)
 	default:
+		if err := r.Service.PredictOutcomes(ctx, plan); err != nil {
+			return err
+		}
 		r.reportPlan(plan)
 		r.Report(planOnlyMessage)
 	}
@@ -183,6 +186,9 @@ func (r *Recovery) rebuildGroups(ctx context.Context, editor *ddl.RegionEditor, 
 		return fmt.Errorf("the recovery is incomplete; run it again: %w", err)
 	}
 	r.Report(fmt.Sprintf("Recovered region %s.", r.Name))
+	if plan.HasLaggingReplicas {
+		r.Report("Warning: some read replicas may not have the recovered rows yet. Take a backup.")
+	}
 	return nil
 }
 
@@ -199,7 +205,12 @@ func (r *Recovery) reportPlan(plan *recovery.RegionPlan) {
 	for line := range strings.Lines(text.String()) {
 		r.Report(strings.TrimSpace(line))
 	}
-	if plan.PartialCount > 0 {
+	switch {
+	case plan.MayHaveMorePartial && plan.PartialCount > 0:
+		r.Report(fmt.Sprintf(partialCountFormat, fmt.Sprint(plan.PartialCount, ", and an unknown number of others")))
+	case plan.MayHaveMorePartial:
+		r.Report(fmt.Sprintf(partialCountFormat, "unknown"))
+	case plan.PartialCount > 0:
 		r.Report(fmt.Sprintf(partialCountFormat, plan.PartialCount))
 	}
 	if len(plan.UnreachableNodes) > 0 {

@@ -1,0 +1,47 @@
+package recovery_test
+
+import (
+	"testing"
+	"time"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil"
+)
+
+func expectExcluded(t *testing.T, cluster *servertest.Cluster, nodes ...kv.NodeID) {
+	t.Helper()
+	for _, node := range nodes {
+		testutil.ExpectError(t, cluster.KillAndGetError(node), "missed the recovery")
+	}
+}
+
+func TestS21OldMajorityThatStartsWithinReachServesNothing(t *testing.T) {
+	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
+		servertest.Execute(t, cluster.Connect(1), createPrices)
+		time.Sleep(time.Second)
+		lost := cluster.ListNodes("us-east", "us-west")
+		cluster.Kill(lost...)
+		requireOutput(t, cluster, 7, acceptLoss("global"), "Recovered")
+		cluster.Restart(lost...)
+		for start := time.Now(); time.Since(start) < 10*time.Second; time.Sleep(50 * time.Millisecond) {
+			if connection, err := cluster.TryConnect(t.Context(), 1); err == nil {
+				if _, err := connection.Exec(t.Context(), "SELECT * FROM prices"); err == nil {
+					t.Error("an old node answered a fresh read")
+				}
+				connection.Close(t.Context())
+			}
+		}
+		expectExcluded(t, cluster, lost...)
+	})
+}
+
+func TestS21OldMajorityStopsOnceItReachesTheRecoveredCluster(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		cluster.Isolate(3)
+		requireOutput(t, cluster, 3, acceptLoss("global"), "Recovered")
+		cluster.Network.Heal()
+		time.Sleep(3 * time.Second)
+		expectExcluded(t, cluster, 1, 2)
+	})
+}
