@@ -248,6 +248,10 @@ type ReadOptions struct {
 	// without which none of the keys exists; AreKeysRandom; or IsRepeatable and TxnOptions.MaySpeculate are both set.
 	IsForInsert, AreKeysRandom, IsRepeatable bool
 	ParentKey                                string
+	// ReservesKeys means that a key of IsForInsert has a random UUID and is locked in only one of its homes. Once the
+	// client has seen the key, only that lock excludes a duplicate in another home. So Get skips the call only under
+	// TxnOptions.MaySpeculate or for ParentKey, and otherwise the commit fails if the lock was lost.
+	ReservesKeys bool
 	// Update, unless nil, has the Guards and Constraints of the update that follows a locking Get of one key.
 	// Where Add would return EscrowNoRow or EscrowViolated, Get may take no lock and return no row. In the
 	// second case it sets Row. The caller must still check a row that is returned.

@@ -10,7 +10,7 @@ import (
 //
 //   - The statement is the whole transaction, and its keys have mostly been absent before.
 //   - A foreign key ties the keys to a parent row that the transaction has inserted.
-//   - Each key contains a fresh random UUID.
+//   - Each key contains a fresh random UUID, and needs no lock to exclude a duplicate in another region.
 //
 // S19: the prepare verifies, under its exclusive locks, that each assumed key which it writes is absent.
 // Otherwise it is refused as a conflict, and a retry assumes nothing.
@@ -41,6 +41,7 @@ func (t *transaction) findAssumableHome(options kv.ReadOptions) kv.RegionID {
 	switch parent := []byte(options.ParentKey); {
 	case len(parent) > 0 && t.hasInserted(parent):
 		return kv.GetPartition(parent).Home
+	case options.ReservesKeys && !t.maySpeculate(options):
 	case options.AreKeysRandom, t.maySpeculate(options) && t.statement.Profile.ExpectsAbsence():
 		return t.gateway.host.Region
 	}
@@ -85,7 +86,7 @@ func (t *transaction) assumeAbsence(keys [][]byte, options kv.ReadOptions, rows 
 		rows[i] = nil
 	}
 	t.options.Forwardable = false
-	if t.maySpeculate(options) && !options.AreKeysRandom {
+	if t.maySpeculate(options) && (!options.AreKeysRandom || options.ReservesKeys) {
 		t.statement.stats.HasSpeculated = true
 		t.statement.Profile.RecordAbsence(true)
 	}

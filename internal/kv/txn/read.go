@@ -28,6 +28,9 @@ func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 		t.assumeAbsence(keys, options, rows)
 		return t.prepareToRead(ctx, true)
 	}
+	if options.ReservesKeys {
+		t.RequireLocks()
+	}
 	// sources holds the call of each key, or nil if the transaction's own write answers the read.
 	sources := slices.Grow(t.session.rowSources, len(keys))[:len(keys)]
 	defer func() { t.session.rowSources = recycleSlice(sources) }()
@@ -117,8 +120,8 @@ func (t *transaction) getVisiblePosition(options kv.ReadOptions) int {
 
 func (t *transaction) recordRead(source *readCall, span kv.Span) {
 	locksRows := source.read.LockRows != kv.NoLock
-	// No client can observe the loss of an insert's lock on an absent key.
-	if locksRows && t.requiresLocks && !t.session.batch.isForInsert {
+	// No client can observe the loss of an insert's lock on an absent key, unless the lock reserves it.
+	if locksRows && t.requiresLocks && (!t.session.batch.isForInsert || t.session.batch.reservesKeys) {
 		t.addRequiredLock(span, source.Response.Timestamp)
 	}
 	// A shared lock that precedes global holds does not keep those from changing the rows (S16).
@@ -150,6 +153,7 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 	batch := &t.session.batch
 	batch.divisionCount, batch.hasStalled = 0, false
 	batch.reportsPartition, batch.isForInsert = options.ReportsPartition, options.IsForInsert
+	batch.reservesKeys = options.ReservesKeys
 	for isServed := false; !isServed; {
 		batch.release()
 		batch.template = t.newReadTemplate(options)

@@ -38,6 +38,8 @@ type readBatch struct {
 	// hasStalled is set once the transaction has announced that the batch waits for a cross-region one.
 	hasStalled                    bool
 	reportsPartition, isForInsert bool
+	// reservesKeys is kv.ReadOptions.ReservesKeys.
+	reservesKeys bool
 }
 
 // release empties a batch whose responses are no longer needed.

@@ -366,6 +366,7 @@ func (b *batch) lockKeysWith(options kv.ReadOptions) error {
 	entries := b.uniqueEntries[b.lockedCount:]
 	options.Lock, options.IsForInsert, options.IsRepeatable = kv.LockWait, true, b.isRepeatable
 	options.ParentKey, options.AreKeysRandom = b.commonParent.takeKey(len(entries)), b.freshKeyCount == len(entries)
+	options.ReservesKeys = b.reservesKeys
 	rows, err := b.uniqueKeys.fetch(b.state, b.lockedCount, options)
 	b.freshKeyCount = 0
 	if b.lockedCount, b.needsLock = len(b.uniqueEntries), false; err != nil {

@@ -227,6 +227,7 @@ func (n *insertion) findFreshKeys() {
 	for _, index := range n.indexes {
 		if slices.ContainsFunc(index.Columns, isRandomColumn) {
 			n.randomIndexes |= index.bit
+			n.reservesKeys = n.reservesKeys || index.isCheckedEverywhere() && !index.Hidden
 		}
 	}
 }

@@ -28,8 +28,8 @@ type writer struct {
 	mutationCount int
 	// tracksRows is set if the statement may reach a row that it has already written.
 	tracksRows bool
-	// isRepeatable is passed on as kv.ReadOptions.IsRepeatable.
-	isRepeatable bool
+	// isRepeatable and reservesKeys are passed on in kv.ReadOptions.
+	isRepeatable, reservesKeys bool
 }
 
 // writerGroup is the writers of one statement.
