@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/exec"
@@ -89,8 +90,11 @@ func (s *statement) createTableAs(create *pg_query.CreateTableAsStmt) {
 }
 
 func (s *statement) loadQuery(target *schema.Table, query *exec.Statement) (rowCount int64) {
-	loader := pgerror.Must(dml.NewLoader(s.Environment, s.Context, target, exec.NewSlotRange(0, len(query.Columns))))
-	cursor := pgerror.Must(query.Start(s.Context, nil))
+	// The mutations of query keep deferred keys and draws in the session's context, of which s.Context is a copy.
+	execution := s.job.request.Context
+	invariant.Assert(execution.Txn == s.Context.Txn, "CREATE TABLE AS runs in the client's transaction")
+	loader := pgerror.Must(dml.NewLoader(s.Environment, execution, target, exec.NewSlotRange(0, len(query.Columns))))
+	cursor := pgerror.Must(query.Start(execution, nil))
 	defer cursor.Close()
 	for {
 		row, ok, err := cursor.Next()

@@ -1,6 +1,7 @@
 package ddl_test
 
 import (
+	"cmp"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -59,6 +60,24 @@ func TestNoOrphanEscapesOnlineValidation(t *testing.T) {
 						err, refusalCount, orphanCount)
 				}
 			})
+		})
+	}
+}
+
+func TestParentConversionDuringValidationLeavesNoOrphan(t *testing.T) {
+	for skippedCount, isInterleaved := int64(0), true; isInterleaved; skippedCount++ {
+		synctest.Test(t, func(t *testing.T) {
+			c := newInterleavedChange(t, `CREATE TABLE codes (code text PRIMARY KEY); INSERT INTO codes VALUES ('A');
+				CREATE TABLE t (code text); INSERT INTO t VALUES ('A');
+				ALTER TABLE t ADD CONSTRAINT valid_code FOREIGN KEY (code) REFERENCES codes NOT VALID`)
+			var err, conversionErr error
+			isInterleaved, err = c.runChange(t, "ALTER TABLE t VALIDATE CONSTRAINT valid_code", skippedCount, func() {
+				_, conversionErr = c.writer.Exec(t.Context(), "ALTER TABLE codes ALTER code TYPE text USING lower(code)")
+			})
+			if isInterleaved && servertest.GetSQLState(cmp.Or(err, conversionErr)) != pgerrcode.ForeignKeyViolation {
+				t.Errorf("after %d transactions the errors are %v and %v, expected one with SQLSTATE 23503",
+					skippedCount, err, conversionErr)
+			}
 		})
 	}
 }

@@ -60,7 +60,8 @@ func (b *tableBuilder) applyRegionFrom() {
 		var shared schema.SharedRegion
 		if !key.NotValid && slices.Equal(slices.Sorted(slices.Values(key.Columns)), columns) {
 			shared.Column, shared.ParentColumn = b.table.Locality.RegionColumn, b.resolveParentRegion(key)
-			if shared != key.SharedRegion {
+			// A key of this statement keeps its OID, which orders the referential actions.
+			if shared != key.SharedRegion && b.isStoredConstraint(key.OID) {
 				key.OID = b.allocateOID() // It is a stricter constraint, which the stored rows have yet to pass.
 			}
 		}
@@ -71,6 +72,11 @@ func (b *tableBuilder) applyRegionFrom() {
 			`region_from has no effect until table "%s" has a validated foreign key on (%s)`,
 			b.table.Name, formatColumnList(b.table, columns))
 	}
+}
+
+func (b *tableBuilder) isStoredConstraint(oid schema.OID) bool {
+	return b.original != nil &&
+		slices.ContainsFunc(b.original.ForeignKeys, func(key schema.ForeignKey) bool { return key.OID == oid })
 }
 
 // resolveParentRegion returns the region column of the table that key references.

@@ -52,7 +52,10 @@ func (b *tableBuilder) planRowWork() {
 		b.planValidation(work, key)
 	}
 	for _, reference := range b.listReferences() {
-		if !reference.ForeignKey.NotValid && slices.ContainsFunc(reference.ForeignKey.ParentColumns, b.isConverted) {
+		key := &reference.ForeignKey
+		// A validation in progress has read the parents without their conversion.
+		mustHold := !key.NotValid || reference.Child.IsValidating(key.OID)
+		if mustHold && slices.ContainsFunc(key.ParentColumns, b.isConverted) {
 			work.lateKeys = append(work.lateKeys, reference)
 		}
 	}

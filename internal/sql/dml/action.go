@@ -58,7 +58,12 @@ func newChildSearch(key *foreignKey) childSearch {
 }
 
 // removedKey is a referenced key that a parent row no longer has. newValues is nil after a delete.
-type removedKey struct{ oldValues, newValues []types.Value }
+type removedKey struct {
+	oldValues, newValues []types.Value
+	order                eventOrder
+	// rank is the 1-based position of the event in its round.
+	rank int
+}
 
 // addReferences compiles the actions that follow from deleting rows, or from assigning the columns
 // at ordinals, and the actions that those cause in turn.
@@ -195,7 +200,7 @@ func (r *reference) appendRemovedKey(b *batch, removed []removedKey, change *row
 			return removed, nil
 		}
 	}
-	key := removedKey{oldValues: appendProjection(nil, change.oldRow, r.parentOrdinals)}
+	key := removedKey{oldValues: appendProjection(nil, change.oldRow, r.parentOrdinals), order: b.parents.order}
 	if !isDelete {
 		key.newValues = appendProjection(nil, change.newRow, r.parentOrdinals)
 	}
@@ -209,44 +214,6 @@ func measureRemovedKeys(keys ...removedKey) (byteCount int) {
 	return byteCount
 }
 
-// runAction finds the children of all removed keys and applies the action to them.
-func (r *reference) runAction(s *exec.State, removed []removedKey) error {
-	b := r.child.getBatch(s)
-	var childKeys [][]byte
-	var parents []*removedKey
-	reservedBytes := 0
-	err := r.visitChildren(s, removed, func(child []types.Value, parent *removedKey) error {
-		if r.action == schema.Restrict {
-			return r.newReferencedError(s, parent.oldValues)
-		}
-		if r.action == schema.NoAction {
-			// Another row may have taken the key.
-			b.parents.add(s, parentCheck{foreignKey: r.foreignKey, values: parent.oldValues, isRemoval: true},
-				kv.GlobalHome)
-			return nil
-		}
-		childKeys, parents = append(childKeys, slices.Clone(b.getPrimaryKey(child))), append(parents, parent)
-		byteCount := len(childKeys[len(childKeys)-1])
-		reservedBytes += byteCount
-		return s.Reserve(byteCount)
-	})
-	if err != nil {
-		return err
-	}
-	for keys := range slices.Chunk(childKeys, maxBatchRows) {
-		rows := make([]kv.Row, len(keys))
-		err := s.Txn.Get(s.Ctx, keys, kv.ReadOptions{Lock: kv.LockWait, SeeStatementWrites: true}, rows)
-		for i := 0; i < len(keys) && err == nil; i++ {
-			err = r.changeChild(b, keys[i], rows[i], parents[i])
-		}
-		if err := b.endMutation(err); err != nil {
-			return err
-		}
-		parents = parents[len(keys):]
-	}
-	return s.Reserve(-reservedBytes)
-}
-
 func appendGroupKeys(buffer []byte, values []types.Value) []byte {
 	for _, value := range values {
 		buffer = types.AppendGroupKey(buffer, value)
@@ -255,7 +222,7 @@ func appendGroupKeys(buffer []byte, values []types.Value) []byte {
 }
 
 // visitChildren scans each distinct prefix once, so a child table without a suitable index is read
-// once for all removed keys.
+// once for all removed keys. Of equal keys, visit gets the first.
 func (r childSearch) visitChildren(
 	s *exec.State, removed []removedKey, visit func(child []types.Value, parent *removedKey) error,
 ) error {
@@ -265,7 +232,9 @@ func (r childSearch) visitChildren(
 	var buffer []byte
 	for i := range removed {
 		values := removed[i].oldValues
-		parents[string(appendGroupKeys(buffer[:0], values))] = &removed[i]
+		if buffer = appendGroupKeys(buffer[:0], values); parents[string(buffer)] == nil {
+			parents[string(buffer)] = &removed[i]
+		}
 		for _, home := range r.childPrefix.listHomes(values) {
 			buffer = r.childPrefix.appendKey(buffer[:0], home, values)
 			if _, isNew := prefixes.add(buffer); isNew {
@@ -292,27 +261,4 @@ func (r childSearch) visitChildren(
 		}
 	}
 	return nil
-}
-
-// changeChild applies the action to one locked row. The row is as the scan saw it: had it changed,
-// taking the lock would have restarted the statement.
-func (r *reference) changeChild(b *batch, key []byte, stored kv.Row, parent *removedKey) error {
-	if err := r.rowDecoder.Decode(key, stored, b.oldRow); err != nil {
-		return err
-	}
-	b.parents.hasChangedChildren = true
-	if r.deletesChildren() {
-		return b.write(rowChange{oldRow: b.oldRow})
-	}
-	change := rowChange{oldRow: b.oldRow, newRow: b.newRow}
-	copy(b.newRow, b.oldRow)
-	copy(b.state.Slots[r.newKeySlot:], parent.newValues)
-	if err := applyAssignments(b.state, r.replacements, b.newRow); err != nil {
-		return err
-	}
-	if change.keepsColumns(r.childOrdinals) {
-		b.parents.add(b.state, parentCheck{foreignKey: r.foreignKey, values: parent.oldValues, isRemoval: true},
-			kv.GlobalHome)
-	}
-	return b.write(change)
 }

@@ -90,6 +90,8 @@ type rowChange struct {
 	oldHome, newHome kv.RegionID
 	changed          kv.ColumnSet
 	origins          keyOrigins
+	// hasParentRegion is set if a cascade has copied the region of newRow from its parent.
+	hasParentRegion bool
 }
 
 func (w *writer) getBatch(s *exec.State) *batch {
@@ -181,6 +183,7 @@ func (b *batch) writeCompleted(change rowChange) (err error) {
 			return err
 		}
 	}
+	b.parents.order.rowNumber++
 	for i, r := range b.references {
 		if b.removedKeys[i], err = r.appendRemovedKey(b, b.removedKeys[i], &change); err != nil {
 			return err

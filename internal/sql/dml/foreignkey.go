@@ -109,12 +109,16 @@ type parentChecks struct {
 	// keys and checks are parallel.
 	keys   keySet
 	checks []parentCheck
+	// unsatisfiable checks pass only if their child changes before a deferred foreign key is verified.
+	unsatisfiable []parentCheck
 	// missingCount is the number of checks that the last dropSatisfied left.
 	missingCount int
 	values       []types.Value
 	key          []byte
 	// hasChangedChildren is set once a referential action or a later statement may have made a check obsolete.
 	hasChangedChildren bool
+	// order is that of the row that was written last.
+	order eventOrder
 }
 
 type parentCheck struct {
@@ -130,6 +134,8 @@ func (c parentCheck) hasSameConstraint(other parentCheck) bool {
 	return c.foreignKey.OID == other.foreignKey.OID
 }
 
+func (c parentCheck) acceptsAnyHome() bool { return c.foreignKey.hasParentAnywhere() }
+
 // merge adds a check for the same parent. As in PostgreSQL, a removal is reported first.
 func (c *parentCheck) merge(check parentCheck) {
 	if index := slices.IndexFunc(c.others, check.hasSameConstraint); index >= 0 {
@@ -143,7 +149,15 @@ func (c *parentCheck) merge(check parentCheck) {
 	c.others = append(c.others, check)
 }
 
+// isSatisfiable is false if the values are partly NULL, or name no region.
+func (c parentCheck) isSatisfiable() bool {
+	return !slices.ContainsFunc(c.values, types.Value.IsNull) && len(c.foreignKey.parentPrefix.listHomes(c.values)) > 0
+}
+
 func (c parentCheck) newError(s *exec.State) error {
+	if slices.ContainsFunc(c.values, types.Value.IsNull) {
+		return c.foreignKey.newChildError("MATCH FULL does not allow mixing of null and nonnull key values.")
+	}
 	if c.isRemoval {
 		return c.foreignKey.newReferencedError(s, c.values)
 	}
@@ -154,18 +168,14 @@ func (p *parentChecks) startExecution(execution uint64) {
 	if p.execution != execution {
 		p.keys.reset()
 		p.execution, p.checks, p.values, p.missingCount = execution, p.checks[:0], p.values[:0], 0
-		p.hasChangedChildren = false
+		p.hasChangedChildren, p.order, p.unsatisfiable = false, eventOrder{}, nil
 	}
 }
 
 // evadesValidation reports whether an update changes the primary key of a row while a schema change
 // validates k. The validation visits the keys that it has listed, so it may miss that row.
 func (k *foreignKey) evadesValidation(update *rowChange) bool {
-	child := k.child.table
-	if child.Change == nil || child.HasValidForeignKey(k.OID) || !child.Change.Target.HasValidForeignKey(k.OID) {
-		return false
-	}
-	return !update.keepsColumns(k.child.layout.ListPrimaryKeyOrdinals())
+	return k.child.table.IsValidating(k.OID) && !update.keepsColumns(k.child.layout.ListPrimaryKeyOrdinals())
 }
 
 // addChild requires the parent of the new row of change.
@@ -173,23 +183,21 @@ func (p *parentChecks) addChild(s *exec.State, key *foreignKey, change *rowChang
 	if change.newRow == nil || change.keepsColumns(key.childOrdinals) && !key.evadesValidation(change) {
 		return nil
 	}
-	if nullCount := countNulls(change.newRow, key.childOrdinals); nullCount > 0 {
-		if key.MatchFull && nullCount < len(key.Columns) {
-			return key.newChildError("MATCH FULL does not allow mixing of null and nonnull key values.")
-		}
+	nullCount := countNulls(change.newRow, key.childOrdinals)
+	if nullCount > 0 && (!key.MatchFull || nullCount == len(key.Columns)) {
 		return nil
 	}
 	start := len(p.values)
 	p.values = appendProjection(p.values, change.newRow, key.childOrdinals)
 	check := parentCheck{foreignKey: key, values: p.values[start:]}
-	if len(key.parentPrefix.listHomes(check.values)) == 0 {
-		return key.newMissingParentError(s, check.values)
+	if !check.isSatisfiable() && !s.ConstraintModes.IsDeferred(&key.ForeignKey) {
+		return check.newError(s)
 	}
 	if !p.add(s, check, change.newHome) {
 		p.values = p.values[:start]
 	}
 	// Verifying early bounds the memory. If a parent that was found is removed later, its removal is checked.
-	if len(p.checks) >= 2*p.missingCount+maxBatchRows {
+	if len(p.checks)+len(p.unsatisfiable) >= 2*p.missingCount+maxBatchRows {
 		return p.dropSatisfied(s)
 	}
 	return nil
@@ -197,6 +205,11 @@ func (p *parentChecks) addChild(s *exec.State, key *foreignKey, change *rowChang
 
 // add records check under the parent's most likely key: that in childHome, or else in this region.
 func (p *parentChecks) add(s *exec.State, check parentCheck, childHome kv.RegionID) (isNew bool) {
+	if !check.isSatisfiable() {
+		check.values = slices.Clone(check.values)
+		p.unsatisfiable = append(p.unsatisfiable, check)
+		return false
+	}
 	prefix := &check.foreignKey.parentPrefix
 	home := childHome
 	if homes := prefix.listHomes(check.values); len(homes) == 1 {
@@ -222,7 +235,8 @@ func (p *parentChecks) takeMissing(s *exec.State) (missing []parentCheck, err er
 		missing, err = p.searchOtherHomes(s, rows)
 	}
 	p.keys.reset()
-	p.checks, p.values = p.checks[:0], p.values[:0]
+	missing = append(missing, p.unsatisfiable...)
+	p.checks, p.values, p.unsatisfiable = p.checks[:0], p.values[:0], nil
 	return missing, err
 }
 
@@ -282,23 +296,27 @@ func (p *parentChecks) searchOtherHomes(s *exec.State, rows []kv.Row) (missing [
 	var checkIndexes []int
 	var homes []kv.RegionID
 	for i, check := range p.checks {
-		if key := check.foreignKey; rows[i] == nil && key.hasParentAnywhere() {
+		if rows[i] == nil && (check.acceptsAnyHome() || slices.ContainsFunc(check.others, parentCheck.acceptsAnyHome)) {
 			keys, checkIndexes = append(keys, slices.Clone(p.keys.keys[i])), append(checkIndexes, i)
-			homes = key.parentIndex.Layout.Homes
+			homes = check.foreignKey.parentIndex.Layout.Homes
 		}
 	}
 	if err := table.SearchOtherHomes(s.Ctx, s.Txn, homes, keys, kv.ReadOptions{SeeStatementWrites: true}); err != nil {
 		return nil, err
 	}
+	isInOtherHome := make([]bool, len(rows))
 	for i, key := range keys {
-		if kv.GetPartition(key).Home != kv.GlobalHome {
-			rows[checkIndexes[i]] = kv.NewRow(nil)
-		}
+		isInOtherHome[checkIndexes[i]] = kv.GetPartition(key).Home != kv.GlobalHome
 	}
-	for i, check := range p.checks {
-		if rows[i] == nil {
-			check.values, check.others = slices.Clone(check.values), nil
-			missing = append(append(missing, check), p.checks[i].others...)
+	for i, first := range p.checks {
+		if rows[i] != nil {
+			continue
+		}
+		first.values, first.others = slices.Clone(first.values), nil
+		for _, check := range append([]parentCheck{first}, p.checks[i].others...) {
+			if !isInOtherHome[i] || !check.acceptsAnyHome() {
+				missing = append(missing, check)
+			}
 		}
 	}
 	return missing, nil

@@ -26,6 +26,11 @@ func TestLargeMutationsStayWithinTheMemoryBudget(t *testing.T) {
 		{fmt.Sprintf(upsert, 3, "UNION ALL SELECT 80000, 4"), "21000"},
 		{"INSERT INTO child SELECT g, 80001 - g FROM generate_series(1, 80000, 100) g; INSERT INTO blocker VALUES (1)", "INSERT 0 1"},
 		{"DELETE FROM parent", "23503"},
+		{"DELETE FROM blocker", "DELETE 1"},
+		// As in PostgreSQL, a peer is checked before the cascade of a later row.
+		{"DELETE FROM parent", "child_peer_fkey"},
+		{"UPDATE child SET peer = least(id + 40000, 80000); INSERT INTO blocker VALUES (1)", "INSERT 0 1"},
+		{"DELETE FROM parent", "blocker_id_fkey"},
 		{"DELETE FROM blocker; DELETE FROM parent", "DELETE 80000"},
 		{"TABLE child", "SELECT 0"},
 	} {

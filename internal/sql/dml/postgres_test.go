@@ -82,3 +82,32 @@ func compareRandomMutations(t *testing.T, childLocality string, templates []stri
 	}
 	transcript.CompareWithPostgres(t, statements)
 }
+
+// Each statement changes one row, and each table has one child per key, so PostgreSQL's result does not depend on
+// the physical order of rows.
+func TestRandomReferentialActionsMatchPostgres(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	choose := func(options ...string) string { return options[random.IntN(len(options))] }
+	chooseAction := func() string {
+		return choose("CASCADE", "CASCADE", "CASCADE", "CASCADE", "SET NULL", "SET DEFAULT", "NO ACTION", "RESTRICT")
+	}
+	var statements []string
+	for range 135 {
+		for number := range 4 {
+			definition := "id int PRIMARY KEY, a int UNIQUE DEFAULT 1, b int UNIQUE"
+			for range min(number, 1) * (1 + random.IntN(3)) {
+				definition += fmt.Sprintf(", FOREIGN KEY (%s) REFERENCES t%d (%s) ON UPDATE %s ON DELETE %s",
+					choose("a", "b"), random.IntN(number+1), choose("a", "b"), chooseAction(), chooseAction())
+			}
+			statements = append(statements, fmt.Sprintf("CREATE TABLE t%d (%s $LOCALITY", number, definition),
+				fmt.Sprintf("INSERT INTO t%d SELECT n, n, (n + %d) %% 4 FROM generate_series(0, 3) n", number, random.IntN(2)))
+		}
+		for range 8 {
+			mutation := choose("DELETE FROM t%d", "UPDATE t%d SET a = 7", "UPDATE t%d SET a = a + 4, b = b + 4")
+			statements = append(statements, "BEGIN", fmt.Sprintf(mutation+" WHERE id = %d", random.IntN(2), random.IntN(4)),
+				"SELECT 1, * FROM t1 UNION ALL SELECT 2, * FROM t2 UNION ALL SELECT 3, * FROM t3 ORDER BY 1, 2", "ROLLBACK")
+		}
+		statements = append(statements, "DROP TABLE t0, t1, t2, t3")
+	}
+	transcript.CompareWithPostgres(t, statements)
+}

@@ -86,7 +86,7 @@ func (p *parentRegion) needsRegion(change *rowChange) bool {
 
 // fillRegion sets the region of the new row of change to that of its parent, if needsRegion is true.
 func (p *parentRegion) fillRegion(b *batch, change *rowChange) (err error) {
-	if !p.needsRegion(change) {
+	if change.hasParentRegion || !p.needsRegion(change) {
 		return nil
 	}
 	s, region := b.state, &change.newRow[p.getRegionOrdinal()]

@@ -84,55 +84,25 @@ func getWriter(scope *plan.Scope, target *schema.Table) (*writer, error) {
 // Finish implements exec.Mutation: it runs referential actions until none is left, then checks
 // the foreign keys.
 func (w *writer) Finish(s *exec.State) error {
-	for _, changesChildren := range [...]bool{true, false} {
-		if err := w.group.runActions(s, changesChildren); err != nil {
-			return err
-		}
+	if err := w.group.runActions(s, false); err != nil {
+		return err
 	}
 	return w.getBatch(s).parents.verify(s, true)
 }
 
-// visitRemovedKeys replaces the pending keys of each reference of one kind by the result of visit.
-func (g *writerGroup) visitRemovedKeys(
-	s *exec.State, changesChildren bool, visit func(*reference, []removedKey) ([]removedKey, error),
-) error {
-	for _, parent := range g.writers {
-		for i, r := range parent.references {
-			b := parent.getBatch(s)
-			removed := b.removedKeys[i]
-			if len(removed) == 0 || r.changesChildren() != changesChildren {
-				continue
-			}
-			b.removedKeys[i] = nil // The action may add keys.
-			remaining, err := visit(r, removed)
-			if err = cmp.Or(err,
-				s.Reserve(measureRemovedKeys(remaining...)-measureRemovedKeys(removed...))); err != nil {
-				return err
-			}
-			b.removedKeys[i] = append(b.removedKeys[i], remaining...)
-		}
-	}
-	return nil
-}
-
-func (g *writerGroup) runActions(s *exec.State, changesChildren bool) (err error) {
-	for hasRun := true; hasRun && err == nil; {
-		hasRun = false
-		err = g.visitRemovedKeys(s, changesChildren, func(r *reference, removed []removedKey) ([]removedKey, error) {
-			hasRun = true
-			return nil, r.runAction(s, removed)
-		})
-	}
-	return err
-}
-
-// canRunActionsEarly reports whether no referential action can change a row that a mutation has yet to write.
+// canRunActionsEarly reports whether no referential action can change a row that a mutation has yet to write,
+// and no result depends on the order of the actions.
 func (w *writer) canRunActionsEarly() bool {
-	return w.mutationCount == 1 && !slices.ContainsFunc(w.group.writers, func(other *writer) bool {
-		return other != w && other.mutationCount > 0 ||
-			slices.ContainsFunc(other.references, func(r *reference) bool {
-				return r.child == w && r.changesChildren()
-			})
+	var references []*reference
+	for _, other := range w.group.writers {
+		if other != w && other.mutationCount > 0 {
+			return false
+		}
+		references = append(references, other.references...)
+	}
+	return w.mutationCount == 1 && !slices.ContainsFunc(references, func(r *reference) bool {
+		return r.child == w && r.changesChildren() ||
+			slices.ContainsFunc(references, func(other *reference) bool { return !r.commutesWith(other) })
 	})
 }
 
@@ -145,15 +115,30 @@ func (w *writer) releaseRemovedKeys(s *exec.State) error {
 			return err
 		}
 	}
-	return w.group.visitRemovedKeys(s, false,
-		func(r *reference, removed []removedKey) (referenced []removedKey, err error) {
-			isKept := map[*removedKey]bool{}
-			err = r.visitChildren(s, removed, func(_ []types.Value, parent *removedKey) error {
-				if !isKept[parent] {
-					isKept[parent], referenced = true, append(referenced, *parent)
-				}
-				return nil
-			})
-			return referenced, err
-		})
+	for _, parent := range w.group.writers {
+		for i, r := range parent.references {
+			pending := &parent.getBatch(s).removedKeys[i]
+			referenced, err := r.listReferencedKeys(s, *pending)
+			if err = cmp.Or(err, s.Reserve(measureRemovedKeys(referenced...)-measureRemovedKeys(*pending...))); err != nil {
+				return err
+			}
+			*pending = referenced
+		}
+	}
+	return nil
+}
+
+// listReferencedKeys returns those of removed that have a child, in their order.
+func (r *reference) listReferencedKeys(s *exec.State, removed []removedKey) (referenced []removedKey, err error) {
+	hasChild := map[*removedKey]bool{}
+	err = r.visitChildren(s, removed, func(_ []types.Value, parent *removedKey) error {
+		hasChild[parent] = true
+		return nil
+	})
+	for i := range removed {
+		if hasChild[&removed[i]] {
+			referenced = append(referenced, removed[i])
+		}
+	}
+	return referenced, err
 }

@@ -334,6 +334,11 @@ func (t *Table) HasValidForeignKey(oid OID) bool {
 	return slices.ContainsFunc(t.ForeignKeys, func(key ForeignKey) bool { return key.OID == oid && !key.NotValid })
 }
 
+// IsValidating reports whether the change in progress validates the foreign key oid.
+func (t *Table) IsValidating(oid OID) bool {
+	return t.Change != nil && !t.HasValidForeignKey(oid) && t.Change.Target.HasValidForeignKey(oid)
+}
+
 // ListEnforcedForeignKeys returns ForeignKeys and those of the change in progress.
 func (t *Table) ListEnforcedForeignKeys() []ForeignKey {
 	if t.Change == nil {

@@ -174,3 +174,26 @@ CREATE TABLE products (id int PRIMARY KEY) WITH (locality = 'global');
 --> CREATE TABLE
 CREATE TABLE offers (product int REFERENCES products, region text) WITH (locality = 'regional_by_row', region_column = 'region', region_from = 'product');
 --> ERROR 22023: region_from requires the referenced table "products" to have the locality "regional_by_row"
+
+-- Another foreign key to the same parent row does not stand in for that of region_from.
+CREATE TABLE members (id int PRIMARY KEY, region text) WITH (locality = 'regional_by_row', region_column = 'region');
+--> CREATE TABLE
+CREATE TABLE documents (creator int REFERENCES members, owner int PRIMARY KEY REFERENCES members, region text) WITH (locality = 'regional_by_row', region_column = 'region', region_from = 'owner');
+--> CREATE TABLE
+INSERT INTO members VALUES (1, 'eu-west');
+--> INSERT 0 1
+INSERT INTO documents VALUES (1, 1, 'us-west');
+--> ERROR 23503: insert or update on table "documents" violates foreign key constraint "documents_owner_fkey"
+--> Key (owner)=(1) is not present in table "members".
+
+-- Rows of two regions that become each other's ancestors settle in one.
+CREATE TABLE rings (id int PRIMARY KEY, parent int REFERENCES rings, region text) WITH (locality = 'regional_by_row', region_column = 'region', region_from = 'parent');
+--> CREATE TABLE
+INSERT INTO rings VALUES (1, NULL, 'us-east'), (2, NULL, 'eu-west'), (3, 1, NULL), (4, 2, NULL), (5, 3, NULL), (6, 5, NULL);
+--> INSERT 0 6
+SET statement_timeout = '20s';
+--> SET
+UPDATE rings SET parent = 5 - id WHERE id IN (1, 2);
+--> UPDATE 2
+SELECT count(*), count(DISTINCT region) FROM rings;
+--> 6 | 1

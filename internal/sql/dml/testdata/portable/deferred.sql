@@ -78,3 +78,34 @@ SET CONSTRAINTS absent DEFERRED;
 SELECT id, p FROM c ORDER BY id;
 --> 1 | 1
 --> 3 | 1
+
+-- A key that no parent can have is deferred like any other.
+CREATE TABLE pairs (id int, b int, PRIMARY KEY (id, b), UNIQUE (id, region) $LOCALITY;
+--> CREATE TABLE
+CREATE TABLE pair_uses (id int, a int, b int, c int, home text, FOREIGN KEY (a, b) REFERENCES pairs MATCH FULL INITIALLY DEFERRED, FOREIGN KEY (c, home) REFERENCES pairs (id, region) INITIALLY DEFERRED $LOCALITY;
+--> CREATE TABLE
+INSERT INTO pairs (id, b) VALUES (3, 3);
+--> INSERT 0 1
+BEGIN; INSERT INTO pair_uses (id, a, b, c, home) VALUES (1, 3, NULL, 3, 'nowhere');
+--> BEGIN
+UPDATE pair_uses SET b = 3, home = 'us-east';
+--> UPDATE 1
+COMMIT;
+--> COMMIT
+INSERT INTO pair_uses (id, a) VALUES (2, 3);
+--> ERROR 23503: insert or update on table "pair_uses" violates foreign key constraint "pair_uses_a_b_fkey"
+--> MATCH FULL does not allow mixing of null and nonnull key values.
+INSERT INTO pair_uses (id, c, home) VALUES (2, 3, 'nowhere');
+--> ERROR 23503: insert or update on table "pair_uses" violates foreign key constraint "pair_uses_c_home_fkey"
+--> Key (c, home)=(3, nowhere) is not present in table "pairs".
+
+-- The mutations of CREATE TABLE AS are checked like others.
+CREATE TABLE archived AS WITH deleted AS (DELETE FROM pairs RETURNING id) TABLE deleted;
+--> ERROR 23503: update or delete on table "pairs" violates foreign key constraint "pair_uses_a_b_fkey" on table "pair_uses"
+--> Key (id, b)=(3, 3) is still referenced from table "pair_uses".
+SELECT id FROM pairs;
+--> 3
+CREATE TABLE tickets (id serial PRIMARY KEY $LOCALITY;
+--> CREATE TABLE
+CREATE TABLE issued AS WITH inserted AS (INSERT INTO tickets DEFAULT VALUES RETURNING id) TABLE inserted;
+--> SELECT 1

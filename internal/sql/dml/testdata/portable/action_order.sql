@@ -1,0 +1,75 @@
+-- A row that two actions change takes its children through both changes.
+CREATE TABLE users (id int PRIMARY KEY $LOCALITY;
+--> CREATE TABLE
+CREATE TABLE chats (id int, a int REFERENCES users ON UPDATE CASCADE, b int REFERENCES users ON UPDATE CASCADE, PRIMARY KEY (a, b) $LOCALITY;
+--> CREATE TABLE
+CREATE TABLE messages (id int PRIMARY KEY, a int, b int, FOREIGN KEY (a, b) REFERENCES chats ON UPDATE CASCADE $LOCALITY;
+--> CREATE TABLE
+INSERT INTO users (id) VALUES (6), (9), (12);
+--> INSERT 0 3
+INSERT INTO chats (id, a, b) VALUES (1, 6, 9), (2, 6, 12);
+--> INSERT 0 2
+INSERT INTO messages (id, a, b) VALUES (1, 6, 9), (2, 6, 12);
+--> INSERT 0 2
+UPDATE users SET id = id - 3;
+--> UPDATE 3
+SELECT id, a, b FROM messages ORDER BY id;
+--> 1 | 3 | 6
+--> 2 | 3 | 9
+UPDATE users SET id = id + 300;
+--> UPDATE 3
+SELECT id, a, b FROM messages ORDER BY id;
+--> 1 | 303 | 306
+--> 2 | 303 | 309
+
+-- The keys of a row are checked before the cascades of the rows that it changes.
+CREATE TABLE customers (id int PRIMARY KEY $LOCALITY;
+--> CREATE TABLE
+CREATE TABLE orders (id int PRIMARY KEY, p int REFERENCES customers ON DELETE CASCADE $PARENT_LOCALITY;
+--> CREATE TABLE
+CREATE TABLE invoices (id int PRIMARY KEY, restricted int REFERENCES customers ON DELETE RESTRICT, plain int REFERENCES customers, deferred int REFERENCES customers INITIALLY DEFERRED, p int REFERENCES orders ON DELETE CASCADE $PARENT_LOCALITY;
+--> CREATE TABLE
+INSERT INTO customers (id) VALUES (1), (2), (3), (4), (5);
+--> INSERT 0 5
+INSERT INTO orders (id, p) VALUES (1, 1), (2, 2), (3, 3);
+--> INSERT 0 3
+INSERT INTO invoices (id, restricted, plain, deferred, p) VALUES (1, 1, NULL, NULL, 1), (2, NULL, 2, NULL, 2), (3, NULL, NULL, 3, 3);
+--> INSERT 0 3
+DELETE FROM customers WHERE id = 1;
+--> ERROR 23503: update or delete on table "customers" violates foreign key constraint "invoices_restricted_fkey" on table "invoices"
+--> Key (id)=(1) is still referenced from table "invoices".
+DELETE FROM customers WHERE id = 2;
+--> ERROR 23503: update or delete on table "customers" violates foreign key constraint "invoices_plain_fkey" on table "invoices"
+--> Key (id)=(2) is still referenced from table "invoices".
+DELETE FROM customers WHERE id = 3;
+--> DELETE 1
+SELECT id FROM invoices ORDER BY id;
+--> 1
+--> 2
+
+-- The keys of one row act in the order of their creation.
+CREATE TABLE notes (id int PRIMARY KEY, earlier int REFERENCES customers ON DELETE RESTRICT, p int REFERENCES customers ON DELETE CASCADE, later int REFERENCES customers ON DELETE RESTRICT $PARENT_LOCALITY;
+--> CREATE TABLE
+INSERT INTO notes (id, earlier, p, later) VALUES (4, 4, 4, NULL), (5, NULL, 5, 5);
+--> INSERT 0 2
+DELETE FROM customers WHERE id = 4;
+--> ERROR 23503: update or delete on table "customers" violates foreign key constraint "notes_earlier_fkey" on table "notes"
+--> Key (id)=(4) is still referenced from table "notes".
+DELETE FROM customers WHERE id = 5;
+--> DELETE 1
+SELECT id FROM notes;
+--> 4
+
+-- All actions of a row precede those of the next row.
+CREATE TABLE codes (id int PRIMARY KEY, alias int UNIQUE $LOCALITY;
+--> CREATE TABLE
+CREATE TABLE uses (id int PRIMARY KEY, code int DEFAULT 9 REFERENCES codes ON DELETE CASCADE REFERENCES codes (alias) ON DELETE SET DEFAULT $LOCALITY;
+--> CREATE TABLE
+INSERT INTO codes (id, alias) VALUES (3, 6), (6, 3), (9, 9);
+--> INSERT 0 3
+INSERT INTO uses (id, code) VALUES (1, 3), (2, 6);
+--> INSERT 0 2
+DELETE FROM codes WHERE id < 9;
+--> DELETE 2
+SELECT id, code FROM uses;
+--> 2 | 9
