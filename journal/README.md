@@ -185,3 +185,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A recovery misreported partial commits](recovery-misreports-partial-commits.md) | Retained outcomes, the predicted rollback and unknown counts |
 | [An outdated copy cancelled the refusal](outdated-copy-cancels-refusal.md) | Watermarks as evidence of a newer copy |
 | [A second loss just after a recovery lost old rows](second-loss-after-recovery.md) | Waiting for the new read replicas |
+| [A generated UUID key was stored twice](random-key-in-two-regions.md) | A client inserted a key that it had seen before the commit |
+| [Referential actions ran in the wrong order](referential-action-order.md) | A row got the wrong parent, and `RESTRICT` was bypassed |
+| [A second foreign key defeated `region_from`](second-key-defeats-region-from.md) | Rows in the wrong region, and duplicate keys |
+| [`CREATE TABLE AS` committed orphans](create-table-as-skips-deferred-keys.md) | Its mutations deferred checks to a copy of the context |
+| [A validated foreign key had orphans](validation-misses-parent-conversion.md) | The parent key was converted during the validation |
+| [A deferred foreign key failed at once](deferred-key-checked-at-once.md) | Partly NULL keys and unknown regions |
