@@ -191,3 +191,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`CREATE TABLE AS` committed orphans](create-table-as-skips-deferred-keys.md) | Its mutations deferred checks to a copy of the context |
 | [A validated foreign key had orphans](validation-misses-parent-conversion.md) | The parent key was converted during the validation |
 | [A deferred foreign key failed at once](deferred-key-checked-at-once.md) | Partly NULL keys and unknown regions |
+| [DDL skipped the `CREATE` privilege](ddl-without-create-privilege.md) | An owner could take any name in a schema |

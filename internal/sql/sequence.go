@@ -180,24 +180,26 @@ func (s *Session) getSequence(oid schema.OID, privileges schema.Privileges) (*sc
 	return relation, s.catalog.CheckPrivilege(s.settings.GetUser(), relation, privileges)
 }
 
-// canFillIdentity reports whether sequence belongs to an identity column that the user may write,
-// which needs no privilege on the sequence itself.
-func (s *Session) canFillIdentity(sequence *schema.Sequence) bool {
-	owner := s.catalog.GetTable(sequence.OwnerTable)
-	if owner == nil {
-		return false
-	}
-	column := owner.GetColumn(sequence.OwnerColumn)
-	return column != nil && column.Identity != 0 &&
-		s.catalog.HasPrivilege(s.settings.GetUser(), owner, schema.Insert|schema.Update)
-}
-
 // NextSequenceValue implements builtin.Session.
 func (s *Session) NextSequenceValue(ctx context.Context, oid schema.OID) (int64, error) {
 	relation, err := s.getSequence(oid, schema.Usage|schema.Update)
-	if err != nil && (relation == nil || !s.canFillIdentity(relation.Sequence)) {
+	if err != nil {
 		return 0, err
 	}
+	return s.advanceSequence(ctx, relation)
+}
+
+// NextIdentityValue implements builtin.Session.
+func (s *Session) NextIdentityValue(ctx context.Context, oid schema.OID) (int64, error) {
+	relation, err := s.getSequence(oid, schema.Usage)
+	if relation == nil {
+		return 0, err
+	}
+	return s.advanceSequence(ctx, relation)
+}
+
+func (s *Session) advanceSequence(ctx context.Context, relation *schema.Table) (int64, error) {
+	oid := relation.OID
 	if err := s.checkWritable("nextval()"); err != nil {
 		return 0, err
 	}

@@ -137,7 +137,11 @@ func (s *Session) runSchemaChange(st *step, node *pg_query.Node) (completion, er
 		return completion{}, err
 	}
 	for _, notice := range change.Notices {
-		s.writeNotice("NOTICE", notice)
+		severity := "NOTICE"
+		if pgerrcode.IsWarning(notice.Code) {
+			severity = "WARNING"
+		}
+		s.writeNotice(severity, notice)
 	}
 	return completion{command: change.Tag, rowCount: NoRowCount, job: change.Job}, nil
 }

@@ -70,8 +70,10 @@ type Session interface {
 	// EstimateRowCount returns -1 if the table with that pg_class OID has not been sampled.
 	EstimateRowCount(table uint32) float64
 
-	// NextSequenceValue and the following two methods identify a sequence by its pg_class OID.
+	// NextSequenceValue and the following three methods identify a sequence by its pg_class OID.
 	NextSequenceValue(ctx context.Context, sequence uint32) (int64, error)
+	// NextIdentityValue is NextSequenceValue for the default of an identity column, which needs no privilege.
+	NextIdentityValue(ctx context.Context, sequence uint32) (int64, error)
 	// GetSequenceValue implements currval, and lastval if sequence is 0.
 	GetSequenceValue(sequence uint32) (int64, error)
 	SetSequenceValue(ctx context.Context, sequence uint32, value int64, isCalled bool) error

@@ -64,7 +64,7 @@ func (s *statement) alterTable(alter *pg_query.AlterTableStmt) {
 			s.resolveRole(newOwner).OID != relation.Owner {
 			fail(pgerrcode.FeatureNotSupported, `cannot change owner of sequence "%s"`, relation.Name)
 		}
-		s.setOwner(relation, s.resolveRole(newOwner))
+		s.changeOwner(relation, s.resolveRole(newOwner))
 	}
 }
 

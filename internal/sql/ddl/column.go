@@ -76,7 +76,7 @@ func (b *tableBuilder) addColumn(definition *pg_query.ColumnDef) (constraints []
 		column.Type = serialType
 		b.addOwnedSequence(column, nil)
 	} else {
-		column.Type = pgerror.Must(plan.ResolveType(b.resolver, definition.TypeName))
+		column.Type = b.resolveColumnType(definition.TypeName)
 	}
 	checkColumnType(column)
 	setCollation(column, definition.CollClause)
@@ -302,7 +302,7 @@ func (b *tableBuilder) alterColumnType(name string, definition *pg_query.ColumnD
 	}) {
 		fail(pgerrcode.FeatureNotSupported, "cannot alter type of a column used by a generated column")
 	}
-	column.Type = pgerror.Must(plan.ResolveType(b.resolver, definition.TypeName))
+	column.Type = b.resolveColumnType(definition.TypeName)
 	checkColumnType(column)
 	setCollation(column, definition.CollClause)
 	// Another collation can change the results of index expressions and checks.

@@ -29,6 +29,10 @@ func (b *tableBuilder) addConstraints(constraints []*pg_query.Constraint) {
 		if constraint.Conname != "" {
 			b.requireUnusedConstraintName(constraint.Conname)
 		}
+		if constraint.Contype != pg_query.ConstrType_CONSTR_CHECK {
+			// PostgreSQL looks a new table up again to add its keys.
+			b.requirePrivilege(b.editor.GetNamespace(b.table.Namespace), schema.Usage)
+		}
 		switch constraint.Contype {
 		case pg_query.ConstrType_CONSTR_CHECK:
 			b.addCheck(constraint)

@@ -44,10 +44,14 @@ func (s *statement) dropObjects(drop *pg_query.DropStmt) {
 				relations = append(relations,
 					s.resolveDroppedRelation(newRangeVar(listStrings(object.GetList().Items)), kind))
 			case drop.RemoveType == pg_query.ObjectType_OBJECT_TYPE:
-				d.dropEnum(s.resolveOwnedEnum(object.GetTypeName().Names))
+				enum := s.resolveEnum(object.GetTypeName().Names)
+				s.requireDropPrivilege(enum, enum.Namespace)
+				d.dropEnum(enum)
 			case drop.RemoveType == pg_query.ObjectType_OBJECT_INDEX:
 				name := newRangeVar(listStrings(object.GetList().Items))
-				s.dropIndex(s.resolveOwnedIndex(name), name.Relname, d.cascades)
+				owner := s.resolveIndex(name)
+				s.requireDropPrivilege(owner, owner.Namespace)
+				s.dropIndex(owner, name.Relname, d.cascades)
 			default:
 				d.dropNamespace(requireOwner(s, s.resolveContainer(drop.RemoveType, formatArgument(object))))
 			}
@@ -56,15 +60,20 @@ func (s *statement) dropObjects(drop *pg_query.DropStmt) {
 	d.dropRelations(relations...)
 }
 
+// requireDropPrivilege checks that the user owns descriptor or its namespace.
+func (s *statement) requireDropPrivilege(descriptor schema.Descriptor, namespace schema.OID) {
+	if s.editor.CheckOwner(s.user, s.editor.GetNamespace(namespace)) != nil {
+		requireOwner(s, descriptor)
+	}
+}
+
 func (s *statement) resolveDroppedRelation(name *pg_query.RangeVar, kind schema.Kind) (relation *schema.Table) {
 	err := pgerror.Catch(func() { relation = s.resolveRelation(name, kind) })
 	if pgerror.GetCode(err) == pgerrcode.UndefinedTable {
 		fail(pgerrcode.UndefinedTable, `%s "%s" does not exist`, kind, name.Relname)
 	}
 	pgerror.Raise(err)
-	if s.editor.CheckOwner(s.user, s.editor.GetNamespace(relation.Namespace)) != nil {
-		requireOwner(s, relation)
-	}
+	s.requireDropPrivilege(relation, relation.Namespace)
 	if s.isIdentitySequence(relation) {
 		fail(pgerrcode.DependentObjectsStillExist, "cannot drop sequence %s because an identity column requires it",
 			relation.Name)

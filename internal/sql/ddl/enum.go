@@ -7,6 +7,8 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
@@ -24,11 +26,29 @@ func splitTypeName(nodes []*pg_query.Node) (namespaceName, name string) {
 }
 
 func (s *statement) resolveOwnedEnum(names []*pg_query.Node) *schema.Enum {
+	return requireOwner(s, s.resolveEnum(names))
+}
+
+// requireTypeNamespace checks that the user may use the namespace that qualifies the name of a type.
+func (s *statement) requireTypeNamespace(names []*pg_query.Node) {
+	qualifier := newRangeVar(listStrings(names)).Schemaname
+	if namespace := s.editor.FindNamespace(s.resolver.Database, qualifier); namespace != nil {
+		s.requirePrivilege(namespace, schema.Usage)
+	}
+}
+
+func (s *statement) resolveColumnType(name *pg_query.TypeName) types.Type {
+	s.requireTypeNamespace(name.Names)
+	return pgerror.Must(plan.ResolveType(s.resolver, name))
+}
+
+func (s *statement) resolveEnum(names []*pg_query.Node) *schema.Enum {
+	s.requireTypeNamespace(names)
 	enum := s.resolver.FindEnum(splitTypeName(names))
 	if enum == nil {
 		fail(pgerrcode.UndefinedObject, `type "%s" does not exist`, strings.Join(listStrings(names), "."))
 	}
-	return requireOwner(s, enum)
+	return enum
 }
 
 func (s *statement) listEnums(namespace schema.OID) []*schema.Enum {

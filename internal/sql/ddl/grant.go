@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -32,8 +33,9 @@ func (s *statement) listGrantTargets(grant *pg_query.GrantStmt) (targets []schem
 		case !isRelation:
 			targets = append(targets, s.resolveContainer(grant.Objtype, formatArgument(object)))
 		case grant.Targtype == pg_query.GrantTargetType_ACL_TARGET_ALL_IN_SCHEMA:
-			for _, relation := range s.listRelations(
-				pgerror.Must(s.resolver.ResolveNamespace(formatArgument(object))).OID) {
+			namespace := pgerror.Must(s.resolver.ResolveNamespace(formatArgument(object)))
+			s.requirePrivilege(namespace, schema.Usage)
+			for _, relation := range s.listRelations(namespace.OID) {
 				if getGrantKind(relation) == kind {
 					targets = append(targets, relation)
 				}
@@ -70,8 +72,11 @@ func resolvePrivileges(grant *pg_query.GrantStmt, target schema.Descriptor) (pri
 func (s *statement) grantPrivileges(grant *pg_query.GrantStmt) {
 	rejectIf(grant.Grantor != nil && s.resolveRole(grant.Grantor).OID != s.user, "GRANTED BY another role")
 	for _, target := range s.listGrantTargets(grant) {
-		privileges := resolvePrivileges(grant, target)
-		grantor := s.chooseGrantor(target, privileges)
+		requested := resolvePrivileges(grant, target)
+		grantor, privileges := s.chooseGrantor(target, requested)
+		if privileges == 0 || privileges != requested && len(grant.Privileges) > 0 {
+			s.warnOfPartialGrant(grant.IsGrant, target, privileges)
+		}
 		updateDescriptor(s, target, func(d schema.Descriptor) {
 			object := d.GetObject()
 			all := schema.GetAllPrivileges(d)
@@ -98,19 +103,35 @@ func foldOwnerGrants(object *schema.Object) {
 	object.Grants = slices.DeleteFunc(object.Grants, isForOwner)
 }
 
-// chooseGrantor returns 0 if the user acts as the owner, or else the role whose grant option it uses.
-func (s *statement) chooseGrantor(target schema.Descriptor, privileges schema.Privileges) schema.OID {
+// chooseGrantor returns 0 if the user acts as the owner, or else the role that can grant the most of requested.
+func (s *statement) chooseGrantor(
+	target schema.Descriptor, requested schema.Privileges,
+) (grantor schema.OID, grantable schema.Privileges) {
 	if s.editor.CheckOwner(s.user, target) == nil {
-		return 0
+		return 0, requested
 	}
-	grants := target.GetObject().Grants
-	position := slices.IndexFunc(grants, func(g schema.Grant) bool {
-		return g.Grantable&privileges == privileges && s.editor.HasPrivilegesOf(s.user, g.Grantee)
-	})
-	if position < 0 {
-		fail(pgerrcode.InsufficientPrivilege, "permission denied for %s", describeObject(target))
+	s.requirePrivilege(target, schema.GetAllPrivileges(target))
+	grantor = s.user
+	options := map[schema.OID]schema.Privileges{}
+	for _, grant := range target.GetObject().Grants {
+		options[grant.Grantee] |= grant.Grantable & requested
+		hasMore := bits.OnesCount(uint(options[grant.Grantee])) > bits.OnesCount(uint(grantable))
+		if hasMore && s.editor.HasPrivilegesOf(s.user, grant.Grantee) {
+			grantor, grantable = grant.Grantee, options[grant.Grantee]
+		}
 	}
-	return grants[position].Grantee
+	return grantor, grantable
+}
+
+func (s *statement) warnOfPartialGrant(isGrant bool, target schema.Descriptor, applied schema.Privileges) {
+	code, quantifier, participle := pgerrcode.PrivilegeNotRevoked, "not all", "could be revoked"
+	if isGrant {
+		code, participle = pgerrcode.PrivilegeNotGranted, "were granted"
+	}
+	if applied == 0 {
+		quantifier = "no"
+	}
+	s.addNotice(code, `%s privileges %s for "%s"`, quantifier, participle, target.GetObject().Name)
 }
 
 // removeUnsupportedGrants removes the privileges that no chain of grant options from the owner

@@ -126,6 +126,9 @@ func (b *tableBuilder) resolveIndexTypes(index *schema.Index) {
 
 // completeIndex validates index, and gives it an OID and a name unless it has them.
 func (b *tableBuilder) completeIndex(index *schema.Index, nameParts []string, label string) {
+	if index.OID == 0 {
+		b.requireCreate(b.table)
+	}
 	if len(index.Columns)+len(index.Include) > maxIndexColumns {
 		fail(pgerrcode.TooManyColumns, "cannot use more than %d columns in an index", maxIndexColumns)
 	}

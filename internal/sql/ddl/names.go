@@ -41,8 +41,12 @@ func (s *statement) resolveOwnedRelation(name *pg_query.RangeVar, kind schema.Ki
 	return requireOwner(s, s.resolveRelation(name, kind))
 }
 
-// resolveOwnedIndex returns the table of the index name.
 func (s *statement) resolveOwnedIndex(name *pg_query.RangeVar) *schema.Table {
+	return requireOwner(s, s.resolveIndex(name))
+}
+
+// resolveIndex returns the table of the index name.
+func (s *statement) resolveIndex(name *pg_query.RangeVar) *schema.Table {
 	owner, index, err := s.resolver.ResolveRelation(name.Catalogname, name.Schemaname, name.Relname)
 	if pgerror.GetCode(err) == pgerrcode.UndefinedTable {
 		fail(pgerrcode.UndefinedObject, `index "%s" does not exist`, name.Relname)
@@ -51,7 +55,7 @@ func (s *statement) resolveOwnedIndex(name *pg_query.RangeVar) *schema.Table {
 	if index == nil {
 		fail(pgerrcode.WrongObjectType, `"%s" is not an index`, name.Relname)
 	}
-	return requireOwner(s, owner)
+	return owner
 }
 
 func (s *statement) isIndexName(name *pg_query.RangeVar) bool {
@@ -83,6 +87,12 @@ func requireOwner[T schema.Descriptor](s *statement, descriptor T) T {
 
 func (s *statement) requirePrivilege(descriptor schema.Descriptor, privilege schema.Privileges) {
 	pgerror.Raise(s.editor.CheckPrivilege(s.user, descriptor, privilege))
+}
+
+// requireCreate checks that the user may add a name to the namespace of relation.
+func (s *statement) requireCreate(relation *schema.Table) *schema.Table {
+	s.requirePrivilege(s.editor.GetNamespace(relation.Namespace), schema.Create)
+	return relation
 }
 
 // resolveCreationNamespace returns the namespace name, or the first of the search path if name is empty.

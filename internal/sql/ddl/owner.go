@@ -6,21 +6,52 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/schema"
 )
 
 func (s *statement) alterOwner(alter *pg_query.AlterOwnerStmt) {
 	if alter.ObjectType == pg_query.ObjectType_OBJECT_TYPE {
-		s.setOwner(s.resolveOwnedEnum(alter.Object.GetList().Items), s.resolveRole(alter.Newowner))
+		s.changeOwner(s.resolveOwnedEnum(alter.Object.GetList().Items), s.resolveRole(alter.Newowner))
 		return
 	}
-	s.setOwner(requireOwner(s, s.resolveContainer(alter.ObjectType, formatArgument(alter.Object))),
+	s.changeOwner(requireOwner(s, s.resolveContainer(alter.ObjectType, formatArgument(alter.Object))),
 		s.resolveRole(alter.Newowner))
+}
+
+// changeOwner implements OWNER TO for descriptor, which the user owns. It must not achieve what a CREATE could not.
+func (s *statement) changeOwner(descriptor schema.Descriptor, owner *schema.Role) {
+	if descriptor.GetObject().Owner == owner.OID {
+		return
+	}
+	s.requireMembership(owner)
+	if user := s.getUser(); !user.Superuser {
+		switch d := descriptor.(type) {
+		case *schema.Table:
+			pgerror.Raise(s.editor.CheckPrivilege(owner.OID, s.editor.GetNamespace(d.Namespace), schema.Create))
+		case *schema.Enum:
+			pgerror.Raise(s.editor.CheckPrivilege(owner.OID, s.editor.GetNamespace(d.Namespace), schema.Create))
+		case *schema.Namespace:
+			s.requirePrivilege(s.getDatabase(), schema.Create)
+		case *schema.Database:
+			if !user.CanCreateDatabase {
+				fail(pgerrcode.InsufficientPrivilege, "permission denied to change owner of database")
+			}
+		}
+	}
+	s.setOwner(descriptor, owner)
+}
+
+// requirePrivilegesOf is stricter than requireMembership, since a membership need not be inherited.
+func (s *statement) requirePrivilegesOf(role *schema.Role) *schema.Role {
+	if !s.getUser().Superuser && !s.editor.HasPrivilegesOf(s.user, role.OID) {
+		fail(pgerrcode.InsufficientPrivilege, `must have privileges of role "%s"`, role.Name)
+	}
+	return role
 }
 
 // setOwner also transfers a table's sequences, and a database's namespace "public" if its owner has that.
 func (s *statement) setOwner(descriptor schema.Descriptor, owner *schema.Role) {
-	s.requireMembership(owner)
 	updateDescriptor(s, descriptor, func(d schema.Descriptor) {
 		object := d.GetObject()
 		grants := object.Grants
@@ -63,7 +94,7 @@ func (s *statement) listLocalObjects() []schema.Descriptor {
 
 func (s *statement) resolveFormerOwners(names []*pg_query.Node) (roles []schema.OID) {
 	for _, name := range names {
-		role := s.requireMembership(s.resolveRole(name.GetRoleSpec()))
+		role := s.requirePrivilegesOf(s.resolveRole(name.GetRoleSpec()))
 		if role.OID == schema.RootRoleOID {
 			fail(pgerrcode.DependentObjectsStillExist,
 				"the objects owned by role %s are required by the database system", role.Name)
@@ -74,9 +105,13 @@ func (s *statement) resolveFormerOwners(names []*pg_query.Node) (roles []schema.
 }
 
 func (s *statement) reassignOwned(reassign *pg_query.ReassignOwnedStmt) {
-	roles, owner := s.resolveFormerOwners(reassign.Roles), s.resolveRole(reassign.Newrole)
+	roles, owner := s.resolveFormerOwners(reassign.Roles), s.requirePrivilegesOf(s.resolveRole(reassign.Newrole))
 	for _, descriptor := range s.listLocalObjects() {
-		if slices.Contains(roles, descriptor.GetObject().Owner) {
+		switch _, isNamespace := descriptor.(*schema.Namespace); {
+		case !slices.Contains(roles, descriptor.GetObject().Owner):
+		case isNamespace: // PostgreSQL checks nothing further for the other kinds.
+			s.changeOwner(descriptor, owner)
+		default:
 			s.setOwner(descriptor, owner)
 		}
 	}

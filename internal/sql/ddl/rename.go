@@ -25,7 +25,7 @@ func (s *statement) renameObject(rename *pg_query.RenameStmt) {
 	case kind == pg_query.ObjectType_OBJECT_INDEX ||
 		kind == pg_query.ObjectType_OBJECT_TABLE && s.isIndexName(rename.Relation):
 		s.skipOn(rename.MissingOk, undefinedCodes, func() {
-			s.renameIndex(s.resolveOwnedIndex(rename.Relation), rename.Relation.Relname, newName)
+			s.renameIndex(s.requireCreate(s.resolveOwnedIndex(rename.Relation)), rename.Relation.Relname, newName)
 		})
 	default:
 		relation := s.resolveAlteredRelation(rename.Relation, getAlteredType(rename), rename.MissingOk)
@@ -53,7 +53,7 @@ func (s *statement) renameWithinRelation(relation *schema.Table, kind pg_query.O
 	case pg_query.ObjectType_OBJECT_TABCONSTRAINT:
 		s.renameConstraint(relation, oldName, newName)
 	default:
-		s.requireUnusedName(relation.Namespace, newName)
+		s.requireUnusedName(s.requireCreate(relation).Namespace, newName)
 		s.replaceRelationName(relation, s.editor.GetNamespace(relation.Namespace).Name, newName)
 		updateDescriptor(s, relation, func(t *schema.Table) { t.Name = newName })
 	}

@@ -142,6 +142,7 @@ func (s *statement) setSequenceOwner(relation *schema.Table, names []string) {
 
 // addOwnedSequence creates the sequence of a serial or identity column.
 func (b *tableBuilder) addOwnedSequence(column *schema.Column, optionList []*pg_query.Node) {
+	b.requireCreate(b.table)
 	options := indexOptions(optionList)
 	rejectIf(options["owned_by"] != nil || options["as"] != nil, "OWNED BY or AS for an identity column")
 	name := generateName(b.table.Name, []string{column.Name}, "seq", b.isRelationNameUsed)

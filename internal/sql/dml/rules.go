@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
@@ -81,7 +82,25 @@ func compileDefault(scope *plan.Scope, column *schema.Column) (exec.Expr, error)
 	if column.Default == "" || column.Hidden {
 		return exec.NewConstant(column.Type, types.Null), nil
 	}
-	return compileStoredValue(scope.NewSibling(), column.Default, column.Type, column.Name)
+	value, err := compileStoredValue(scope.NewSibling(), column.Default, column.Type, column.Name)
+	if err != nil || column.Identity == 0 {
+		return value, err
+	}
+	return exec.Rewrite(value, replaceIdentityCall), nil
+}
+
+// replaceIdentityCall returns, if e calls nextval, a call that needs no privilege on the sequence.
+func replaceIdentityCall(e exec.Expr) exec.Expr {
+	call, ok := e.(*exec.Call)
+	if !ok || call.Function.Name != "nextval" {
+		return nil
+	}
+	function := *call.Function
+	function.Eval = func(c *builtin.Context, arguments []types.Value) (types.Value, error) {
+		value, err := c.Session.NextIdentityValue(c.Ctx, schema.OID(arguments[0].Int()))
+		return types.NewInt(value), err
+	}
+	return &exec.Call{Operation: call.Operation, Function: &function}
 }
 
 func compileRules(scope *plan.Scope, target *schema.Table) (*rowRules, error) {
