@@ -192,3 +192,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A validated foreign key had orphans](validation-misses-parent-conversion.md) | The parent key was converted during the validation |
 | [A deferred foreign key failed at once](deferred-key-checked-at-once.md) | Partly NULL keys and unknown regions |
 | [DDL skipped the `CREATE` privilege](ddl-without-create-privilege.md) | An owner could take any name in a schema |
+| [Planning ignored cancellation and the memory limit](planning-without-limits.md) | One statement took 4.5 GB, or a processor for good |
+| [Comparisons could not be cancelled](comparison-ignores-cancellation.md) | `?&`, `ANY`, and arrays or records with shared elements |

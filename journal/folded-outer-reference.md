@@ -4,7 +4,7 @@ Known from [the comparison with PostgreSQL](query-equivalence.md). `(SELECT next
 
 **Cause.** PostgreSQL folds constants before it looks for outer references. Here a name counted as soon as it was resolved.
 
-**Fix.** The compiler also logs the references that survive a strict operation on NULL, `AND false` and `OR true`. A volatile subquery without any
-runs once, also under `IN`. The complete log stays, because the checks of grouping need it. A reference in an unreachable branch of `CASE` or `COALESCE` still counts.
+**Fix.** The compiler also logs the references that survive a strict operation on NULL, `AND false`, `OR true`, and constants in `CASE` and `COALESCE`. A volatile subquery without any
+runs once, also under `IN`. The complete log stays, because the checks of grouping need it.
 
 **Test.** `ddl/testdata/portable/merged_queries.sql`.

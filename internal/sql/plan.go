@@ -48,7 +48,7 @@ func (s *Session) roundsFloats() bool { return s.settings.FloatDigitsDropped > 0
 
 func (s *Session) newEnvironment(source string) *plan.Environment {
 	return &plan.Environment{
-		Catalog: s.catalog, Database: s.CurrentDatabase(),
+		Ctx: s.execution.Ctx, Catalog: s.catalog, Database: s.CurrentDatabase(),
 		User: s.settings.GetUser(), SearchPath: s.settings.SearchPath,
 		Regions: s.execution.Regions, Source: source, CompileMutation: dml.Compile,
 		FindVirtualTable: pgcatalog.FindVirtualTable,

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -27,10 +28,14 @@ func init() {
 		defineBinary(function.name+function.arguments+" anycompatiblearray nonstrict", function.binary)
 		defineOperator("||"+function.arguments+" anycompatiblearray nonstrict", function.binary)
 	}
-	contains := adaptBinary(func(outer, inner Value) bool {
-		return countContained(outer, inner) == len(getElements(inner))
-	})
-	overlaps := adaptBinary(func(outer, inner Value) bool { return countContained(outer, inner) > 0 })
+	contains := func(c *Context, outer, inner Value) (Value, error) {
+		count, err := countContained(c, outer, inner)
+		return types.NewBool(count == len(getElements(inner))), err
+	}
+	overlaps := func(c *Context, outer, inner Value) (Value, error) {
+		count, err := countContained(c, outer, inner)
+		return types.NewBool(count > 0), err
+	}
 	for name, test := range map[string]BinaryFunc{"@>": contains, "<@": swapArguments(contains), "&&": overlaps} {
 		declareIn(operators, name+"(anyarray, anyarray) bool", Function{Binary: test, Specialize: requireOrdering})
 	}
@@ -90,26 +95,45 @@ func defineArraySearchFunctions() {
 	}
 }
 
-func removeElements(_ *Context, arguments []Value) (Value, error) {
+// elementComparer compares values until the statement is cancelled. Its results are valid only if err is nil.
+type elementComparer struct {
+	context *Context
+	err     error
+}
+
+func (e *elementComparer) compare(a, b Value) int {
+	// Smaller values are quick to compare, so calls on them can still be folded.
+	const minInterruptibleBytes = 32
+	if max(a.GetPayloadSize(), b.GetPayloadSize()) >= minInterruptibleBytes {
+		e.err = e.context.checkCancellation()
+	}
+	if e.err != nil {
+		return 0
+	}
+	return types.Compare(a, b)
+}
+
+func removeElements(c *Context, arguments []Value) (Value, error) {
 	array, target := arguments[0], arguments[1]
 	if array.IsNull() {
 		return types.Null, nil
 	}
-	kept := slices.DeleteFunc(slices.Clone(getElements(array)), func(v Value) bool { return types.Equal(v, target) })
-	return types.NewArrayFrom(getDimension(array, 1).LowerBound, kept), requireOneDimension(array)
+	elements, comparer := slices.Clone(getElements(array)), elementComparer{context: c}
+	kept := slices.DeleteFunc(elements, func(v Value) bool { return comparer.compare(v, target) == 0 })
+	return types.NewArrayFrom(getDimension(array, 1).LowerBound, kept), cmp.Or(requireOneDimension(array), comparer.err)
 }
 
-func replaceElements(_ *Context, arguments []Value) (Value, error) {
+func replaceElements(c *Context, arguments []Value) (Value, error) {
 	if arguments[0].IsNull() {
 		return types.Null, nil
 	}
-	elements := slices.Clone(getElements(arguments[0]))
+	elements, comparer := slices.Clone(getElements(arguments[0])), elementComparer{context: c}
 	for i, element := range elements {
-		if types.Equal(element, arguments[1]) {
+		if comparer.compare(element, arguments[1]) == 0 {
 			elements[i] = arguments[2]
 		}
 	}
-	return types.NewShapedArray(elements, arguments[0].Array().Dimensions), nil
+	return types.NewShapedArray(elements, arguments[0].Array().Dimensions), comparer.err
 }
 
 // getList returns the elements of an argument that must not have several dimensions.
@@ -195,17 +219,18 @@ func concatenateArrays(left, right Value) (Value, error) {
 }
 
 // countContained counts the elements of inner, NULLs excepted, that occur in outer.
-func countContained(outer, inner Value) (count int) {
-	sorted := slices.SortedFunc(slices.Values(getElements(outer)), types.Compare)
+func countContained(c *Context, outer, inner Value) (count int, err error) {
+	comparer := elementComparer{context: c}
+	sorted := slices.SortedFunc(slices.Values(getElements(outer)), comparer.compare)
 	for _, element := range getElements(inner) {
-		if _, found := slices.BinarySearchFunc(sorted, element, types.Compare); found && !element.IsNull() {
+		if _, found := slices.BinarySearchFunc(sorted, element, comparer.compare); found && !element.IsNull() {
 			count++
 		}
 	}
-	return count
+	return count, comparer.err
 }
 
-func findPositions(_ *Context, arguments []Value) (Value, error) {
+func findPositions(c *Context, arguments []Value) (Value, error) {
 	if err := requireOneDimension(arguments[0]); err != nil {
 		return types.Null, err
 	}
@@ -216,12 +241,13 @@ func findPositions(_ *Context, arguments []Value) (Value, error) {
 		return types.Null, pgerror.New(pgerrcode.NullValueNotAllowedDataException, "initial position must not be null")
 	}
 	var positions []Value
+	comparer := elementComparer{context: c}
 	for i, element := range elements {
-		if position := lowerBound + int64(i); position >= start.Int() && types.Equal(element, arguments[1]) {
+		if position := lowerBound + int64(i); position >= start.Int() && comparer.compare(element, arguments[1]) == 0 {
 			positions = append(positions, types.NewInt(position))
 		}
 	}
-	return nullUnless(!arguments[0].IsNull(), types.NewArray(positions)), nil
+	return nullUnless(!arguments[0].IsNull(), types.NewArray(positions)), comparer.err
 }
 
 func findFirstPosition(c *Context, arguments []Value) (Value, error) {

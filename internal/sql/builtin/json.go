@@ -30,16 +30,21 @@ func init() {
 	}
 	defineOperator("@>(jsonb, jsonb) bool", contains)
 	defineOperator("<@(jsonb, jsonb) bool", swapArguments(contains))
-	exists := adaptBinary(func(document, key Value) bool { return countExistingKeys(document, key) > 0 })
+	exists := func(c *Context, document, key Value) (Value, error) {
+		count, err := countExistingKeys(c, document, key)
+		return types.NewBool(count > 0), err
+	}
 	defineOperator("?(jsonb, text) bool", exists)
 	defineBinary("jsonb_exists(jsonb, text) bool", exists)
-	defineOperator("?|(jsonb, text[]) bool", adaptBinary(func(document, keys Value) bool {
-		return countExistingKeys(document, getElements(keys)...) > 0
-	}))
-	defineOperator("?&(jsonb, text[]) bool", adaptBinary(func(document, array Value) bool {
+	defineOperator("?|(jsonb, text[]) bool", func(c *Context, document, keys Value) (Value, error) {
+		count, err := countExistingKeys(c, document, getElements(keys)...)
+		return types.NewBool(count > 0), err
+	})
+	defineOperator("?&(jsonb, text[]) bool", func(c *Context, document, array Value) (Value, error) {
 		keys := getElements(array)
-		return countExistingKeys(document, keys...) == len(keys)-countNulls(keys)
-	}))
+		count, err := countExistingKeys(c, document, keys...)
+		return types.NewBool(count == len(keys)-countNulls(keys)), err
+	})
 }
 
 // defineJSONAccessors defines the functions that return parts of a document of type t as result.
@@ -215,9 +220,12 @@ func containsJSONChild(c *Context, outer, part types.JSONNode) bool {
 }
 
 // countExistingKeys counts the keys that name a top-level member or equal a top-level string.
-func countExistingKeys(document Value, keys ...Value) (count int) {
+func countExistingKeys(c *Context, document Value, keys ...Value) (count int, err error) {
 	root := document.ShallowJSON()
 	for _, key := range keys {
+		if err := c.checkCancellation(); err != nil {
+			return 0, err
+		}
 		matches := func(node types.JSONNode) bool {
 			if root.Type == types.JSONObject {
 				return node.Key == key.Text()
@@ -228,5 +236,5 @@ func countExistingKeys(document Value, keys ...Value) (count int) {
 			count++
 		}
 	}
-	return count
+	return count, nil
 }

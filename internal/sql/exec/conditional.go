@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"context"
+
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/types"
 )
@@ -109,7 +111,11 @@ func (e *ArrayComparison) Eval(s *State) (types.Value, error) {
 		return e.probe(s.root, left, elements)
 	}
 	result := types.NewBool(e.IsAll)
-	for _, element := range elements {
+	for i, element := range elements {
+		// One comparison of large operands can take as long as many rows.
+		if i > 0 && s.Ctx != nil && s.Ctx.Err() != nil {
+			return types.Null, context.Cause(s.Ctx)
+		}
 		var value types.Value
 		if e.Operator.CalledOnNull || !left.IsNull() && !element.IsNull() {
 			var err error

@@ -16,6 +16,8 @@ const (
 	// MaxDepth bounds the tokens on any path from a statement's root to a leaf, because encoding a
 	// tree takes time that is quadratic in its depth.
 	MaxDepth = 3000
+	// maxAdjacentComments bounds the "/*" in a run of operator characters. At each, pg_query scans the whole run.
+	maxAdjacentComments = 32
 )
 
 // nestingLevel is the inside of one pair of brackets, or of CASE ... END. A segment is a run of
@@ -110,6 +112,25 @@ func (t token) canNest() bool {
 	return t.kind == tokenWord || t.kind == tokenSymbol && !strings.Contains(",()[]", t.text)
 }
 
+// checkAdjacentComments checks source[start:end] and the operator characters after it, and returns where those end.
+func checkAdjacentComments(source string, start, end int) (checkedEnd int, err error) {
+	commentCount := 0
+	for i := start; i < len(source); i++ {
+		if strings.HasPrefix(source[i:], "/*") {
+			commentCount++
+		} else if strings.IndexByte("~!@#^&|`?+-*/%<>=", source[i]) < 0 {
+			if commentCount = 0; i >= end {
+				return i, nil
+			}
+		}
+		if commentCount > maxAdjacentComments {
+			return 0, pgerror.New(pgerrcode.StatementTooComplex,
+				"more than %d comments start without a space between them", maxAdjacentComments)
+		}
+	}
+	return len(source), nil
+}
+
 // checkLimits refuses a source that exceeds a limit. The depth of the syntax tree is at most
 // proportional to nestingTokenCount, which unlike depthEstimator relies on no keyword's meaning.
 func checkLimits(source string) (nestingTokenCount int, err error) {
@@ -118,12 +139,17 @@ func checkLimits(source string) (nestingTokenCount int, err error) {
 	}
 	scanner, estimator := lexer{source: source}, depthEstimator{levels: make([]nestingLevel, 1, 16)}
 	var previous token
-	bracketDepth := 0
+	bracketDepth, checkedEnd := 0, 0
 	for range MaxTokens {
 		current, depth := scanner.next(), len(estimator.levels)
 		bracketDepth = max(bracketDepth, depth)
 		if current.canNest() {
 			nestingTokenCount++
+		}
+		if strings.HasPrefix(current.text, "/*") && scanner.position > checkedEnd {
+			if checkedEnd, err = checkAdjacentComments(source, current.start, scanner.position); err != nil {
+				return 0, err
+			}
 		}
 		switch {
 		case current.kind == tokenComment:

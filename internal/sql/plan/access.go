@@ -61,9 +61,10 @@ func (r *restrictions) excludeNull(subject exec.Expr) bool {
 // matchPrefix returns alternatives for the longest run of leading keys that are restricted to
 // listed values, and the restrictions that all alternatives enforce.
 func (r *restrictions) matchPrefix(keys []exec.Expr) (prefixes [][]exec.KeyValue, enforced []*restriction) {
+	common := mapSlice(keys, r.findValues)
 	match := func(arm *restrictions) (prefix []exec.KeyValue) {
-		for _, key := range keys {
-			term := r.findValues(key)
+		for i, key := range keys {
+			term := common[i]
 			if term == nil {
 				term = arm.findValues(key)
 			}
@@ -85,7 +86,7 @@ func (r *restrictions) matchPrefix(keys []exec.Expr) (prefixes [][]exec.KeyValue
 			prefixes = mapSlice(alternatives, func(prefix []exec.KeyValue) []exec.KeyValue { return prefix[:length] })
 		}
 	}
-	return prefixes, mapSlice(keys[:len(prefixes[0])], r.findValues)
+	return prefixes, common[:len(prefixes[0])]
 }
 
 func (r *restrictions) findValues(key exec.Expr) *restriction {

@@ -54,6 +54,7 @@ func isConstant(expression exec.Expr) bool {
 
 // finishOperation derives the collation of a new call or cast, and simplifies it.
 func (c *compiler) finishOperation(expression exec.Expr) exec.Expr {
+	c.chargeMemory(expressionBytes)
 	collation := c.mergeCollations(expression)
 	if call, isCall := expression.(*exec.Call); isCall {
 		call.Function = selectForCollation(call.Function, collation)
@@ -69,6 +70,7 @@ func (c *compiler) simplify(expression exec.Expr) exec.Expr {
 	if volatility == builtin.Immutable && !hasVariable {
 		value, err := expression.Eval(newFoldingState())
 		if err == nil && value.MemorySize() <= maxFoldedBytes {
+			c.chargeMemory(value.MemorySize())
 			return exec.NewConstant(expression.Type(), value)
 		}
 	}

@@ -10,6 +10,7 @@
 package plan
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
+	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/parse"
@@ -38,6 +40,8 @@ const (
 
 // Environment is everything besides the syntax tree on which a compiled statement depends.
 type Environment struct {
+	// Ctx, unless nil, interrupts Compile.
+	Ctx        context.Context
 	Catalog    *schema.Catalog
 	Database   string
 	User       schema.OID
@@ -82,6 +86,9 @@ type VirtualTable struct {
 type compiler struct {
 	statement *exec.Statement
 	nesting   nesting
+	meter     memory.Meter
+	// ctx is set only during Compile, because a plan outlives the request that compiled it.
+	ctx context.Context
 	// isDayFirst is Environment.IsDayFirst.
 	isDayFirst bool
 	// hasGroupedMergedQuery calls for checkGroupingUnmerged, whose own compiler has keepsSubqueries.
@@ -172,6 +179,8 @@ func Compile(environment *Environment, statement *pg_query.Node, parameterTypes 
 				parseExplainOptions(explain.Options))
 		}
 		scope := NewScope(environment)
+		scope.ctx = environment.Ctx
+		defer func() { scope.ctx = nil }()
 		scope.declareParameters(parameterTypes)
 		scope.compileStatement(statement)
 		scope.finishParameters()

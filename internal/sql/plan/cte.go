@@ -86,6 +86,7 @@ func (s *Scope) orderDefinitions(clause *pg_query.WithClause) (ordered []*pg_que
 		}
 	}
 	for len(pending) > 0 {
+		s.checkCancellation()
 		index := slices.IndexFunc(pending, func(candidate *pg_query.CommonTableExpr) bool {
 			return !slices.ContainsFunc(pending, func(other *pg_query.CommonTableExpr) bool {
 				return other != candidate && references[candidate.Ctename][other.Ctename] != nil

@@ -13,6 +13,7 @@ import (
 )
 
 func (s *Scope) bindExpression(node *pg_query.Node) exec.Expr {
+	s.chargeMemory(expressionBytes)
 	s.nesting.descend(1)
 	defer s.nesting.ascend(1)
 	referenceCount, nullCount := len(s.liveReferences), s.nullCount
@@ -57,7 +58,12 @@ func (s *Scope) bindNode(node *pg_query.Node) exec.Expr {
 	case *pg_query.Node_CaseExpr:
 		return s.inConditional("CASE").bindCase(n.CaseExpr)
 	case *pg_query.Node_CoalesceExpr:
-		arguments := s.inConditional("COALESCE").bindExpressions(n.CoalesceExpr.Args)
+		scope, isDecided := s.inConditional("COALESCE"), false
+		arguments := mapSlice(n.CoalesceExpr.Args, func(node *pg_query.Node) (argument exec.Expr) {
+			s.bindBranch(isDecided, func() { argument = scope.bindExpression(node) })
+			isDecided = isDecided || isConstant(argument) && !isNullConstant(argument)
+			return argument
+		})
 		resultType := s.unifyTypes("COALESCE", arguments)
 		return s.inheritCollation(&exec.Coalesce{Operation: exec.NewOperation(resultType, arguments...)})
 	case *pg_query.Node_MinMaxExpr:
@@ -104,6 +110,7 @@ func newUntypedNull() exec.Expr { return exec.NewConstant(types.Unknown, types.N
 
 func (s *Scope) bindLiteral(node *pg_query.A_Const) exec.Expr {
 	constant := bindConstant(node)
+	s.chargeMemory(constant.(*exec.Constant).Value.MemorySize())
 	if node.GetSval() != nil && s.Environment.Source != "" {
 		if s.isOwnLiteral == nil {
 			s.isOwnLiteral = map[exec.Expr]bool{}
@@ -189,12 +196,20 @@ func (s *Scope) bindCaseArms(
 	var conditions, arguments []exec.Expr
 	// The default result comes first in the choice of the common type.
 	results := []exec.Expr{newUntypedNull()}
+	isDecided := false
 	for _, node := range expression.Args {
-		conditions = append(conditions, s.coerceClause(bindCondition(node.GetCaseWhen()), types.Bool, "CASE/WHEN"))
-		results = append(results, s.bindExpression(node.GetCaseWhen().Result))
+		arm := node.GetCaseWhen()
+		s.bindBranch(isDecided, func() {
+			conditions = append(conditions, s.coerceClause(bindCondition(arm), types.Bool, "CASE/WHEN"))
+		})
+		constant, isKnown := conditions[len(conditions)-1].(*exec.Constant)
+		s.bindBranch(isDecided || isKnown && !constant.Value.Bool(), func() {
+			results = append(results, s.bindExpression(arm.Result))
+		})
+		isDecided = isDecided || isKnown && constant.Value.Bool()
 	}
 	if expression.Defresult != nil {
-		results[0] = s.bindExpression(expression.Defresult)
+		s.bindBranch(isDecided, func() { results[0] = s.bindExpression(expression.Defresult) })
 	}
 	resultType := s.unifyTypes("CASE", results)
 	for i, condition := range conditions {

@@ -57,6 +57,15 @@ func isDecidedByConstant(expression exec.Expr) bool {
 	})
 }
 
+// bindBranch calls bind for an operand of CASE or COALESCE, whose references are not live if it isUnreachable.
+func (c *compiler) bindBranch(isUnreachable bool, bind func()) {
+	referenceCount := len(c.liveReferences)
+	bind()
+	if isUnreachable {
+		c.liveReferences = c.liveReferences[:referenceCount]
+	}
+}
+
 // foldResultNulls folds all that follows WHERE. A set-returning call that is folded away adds no rows.
 func (q *query) foldResultNulls() {
 	for _, expression := range q.listGroupedExpressions() {

@@ -95,6 +95,7 @@ func visitSourceTables(from source, isNullable bool, visit func(table *tableSour
 }
 
 func (g *joinGraph) plan(c *compiler, requested request) path {
+	c.checkCancellation()
 	g = &joinGraph{slices.Clone(g.relations), slices.Concat(g.conjuncts, requested.filters)}
 	g.conjuncts = slices.Concat(mapSlice(g.conjuncts, c.simplifyOptionalFilter)...)
 	g.reduceOuterJoins()

@@ -61,10 +61,11 @@ func (s *Scope) bindGrouping(clause []*pg_query.Node, isDistinct bool) {
 func checkGroupingUnmerged(environment Environment, statement *pg_query.Node, parameterTypes []types.Type) {
 	environment.Statistics, environment.OnLiteralUse = nil, nil
 	scope := NewScope(&environment)
-	scope.keepsSubqueries, scope.searchStepCount = true, maxSearchSteps
+	scope.ctx, scope.keepsSubqueries, scope.searchStepCount = environment.Ctx, true, maxSearchSteps
 	scope.declareParameters(parameterTypes)
 	err := pgerror.Catch(func() { scope.compileStatement(statement) })
-	if pgerror.GetCode(err) == pgerrcode.GroupingError {
+	scope.checkCancellation()
+	if code := pgerror.GetCode(err); code == pgerrcode.GroupingError || code == pgerrcode.OutOfMemory {
 		pgerror.Raise(err)
 	}
 }

@@ -102,6 +102,7 @@ func (j *partialJoin) remove(r *relation) (next *partialJoin, completed []exec.E
 
 // extend joins r to left, or returns nil if r depends on a relation that left lacks.
 func (p *joinPlanner) extend(left *partialJoin, r *relation) *partialJoin {
+	p.checkCancellation()
 	if r.listDependencies().Overlaps(left.missingSlots) {
 		return nil
 	}

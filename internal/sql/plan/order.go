@@ -153,6 +153,7 @@ func (s *Scope) projectKeys() {
 
 // project returns a reference to a slot that holds value, and extends assignments if that takes a new one.
 func (c *compiler) project(assignments *[]exec.Assignment, value exec.Expr) exec.Expr {
+	c.checkCancellation()
 	if _, ok := value.(*exec.ColumnRef); ok {
 		return value
 	}

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"context"
+
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
@@ -33,4 +35,20 @@ func (n *nesting) measureHeight(bind func()) int {
 	height := n.maxDepth - n.depth
 	n.maxDepth = max(n.maxDepth, outerMaxDepth)
 	return height
+}
+
+// expressionBytes is the approximate memory of an expression, or of a reference to a column.
+const expressionBytes = 128
+
+// checkCancellation is called by each step of compilation that a statement can repeat many times.
+func (c *compiler) checkCancellation() {
+	if c.ctx != nil && c.ctx.Err() != nil {
+		pgerror.Raise(context.Cause(c.ctx))
+	}
+}
+
+// chargeMemory is checkCancellation for a step that keeps byteCount, and also fails if the node is out of memory.
+func (c *compiler) chargeMemory(byteCount int) {
+	c.checkCancellation()
+	pgerror.Raise(c.meter.Add(byteCount))
 }

@@ -134,6 +134,7 @@ func newTemplate(field types.Field) column {
 
 // useColumns records that the expression being bound reads columns.
 func (s *Scope) useColumns(columns ...column) []column {
+	s.chargeMemory(len(columns) * expressionBytes)
 	for _, used := range columns {
 		exec.VisitSlots(used.value, func(slot int) {
 			s.references, s.liveReferences = append(s.references, slot), append(s.liveReferences, slot)
@@ -187,6 +188,7 @@ func (s *Scope) listUnqualifiedItems() []*rangeItem {
 }
 
 func (s *Scope) findColumn(items []*rangeItem, name string, location int32) (found *column) {
+	s.checkCancellation()
 	for _, item := range items {
 		for i := range item.columns {
 			if item.columns[i].name != name {

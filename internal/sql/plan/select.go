@@ -108,6 +108,7 @@ func (s *Scope) bindQuery(statement *pg_query.SelectStmt) *query {
 	if statement.IntoClause != nil {
 		pgerror.Raise(pgerror.Unsupported("SELECT INTO"))
 	}
+	s.checkCancellation()
 	s.nesting.descend(1)
 	defer s.nesting.ascend(1)
 	q := &query{

@@ -97,3 +97,11 @@ SELECT (SELECT nextval('draws') WHERE lines.id + NULL IS NULL AND lines.id > 0) 
 --> 7
 SELECT (ROW(nextval('draws'), nextval('draws'))).*
 --> 8 | 9
+SELECT (SELECT nextval('draws') + coalesce(NULL, 1, id) + CASE WHEN false THEN id WHEN true THEN 0 ELSE id END) FROM lines
+--> 11
+--> 11
+--> 11
+SELECT (SELECT nextval('draws') + coalesce(NULL, id, 1)), (SELECT nextval('draws') + CASE WHEN true THEN id END) FROM lines ORDER BY id
+--> 12 | 13
+--> 15 | 16
+--> 18 | 19

@@ -1,0 +1,14 @@
+# Comparisons could not be cancelled
+
+Found by a model testing SQL. About 100 bytes of SQL occupied a processor long after `pg_terminate_backend`.
+
+**Cause.** The loops of `?|`, `?&` and `ANY` had no check for cancellation. Neither has `types.Compare`, and shared elements let a small value stand for terabytes.
+
+**Fix.** The loops check. Arrays and records are [limited to 1 GiB](nested-record-overflows-stack.md), counting shared elements each time.
+
+**Other places.** `array_position`, `array_remove`, `array_replace`, `@>` and `&&` parse a large `jsonb` operand for each element, and now check too.
+`jsonb - text[]`, `ltrim` and `translate` were already quick.
+
+**Left as it is.** One `types.Compare` is bounded, but not interrupted. Two `jsonb` arrays of 900 MB whose elements are equal in value but not in text still ran 5 s after their timeout.
+
+**Test.** `TestStatementTimeoutEndsPlanningAndComparisons`.
