@@ -28,13 +28,15 @@ frame was one that no peer had heard of yet. The renewal now shares the frame th
 
 - The ceiling alone still gave a stale read. A node that had stopped long before the others passed its own ceiling early, took a snapshot, waited for the others, and then read
   below their commits. Such a snapshot now moves to the present after the schema read. The global group also resumes 2 s later, since regions commit under read leases after its log has stopped.
-- A restore and a recovery run on nodes that have passed their ceilings. This is from reading the code: no test combines them with earlier clocks.
+- A restore and a recovery run on nodes that have passed their ceilings. They needed no change.
+- A drained node stayed drained after such a restart, since its start seemed to precede the drain. Its start time is now at least its floor.
 - The first start after an upgrade has no ceiling yet, and only the old floor.
 
 ## Tests
 
 `TestS24RestartWithEarlierClocksServesAboveEarlierTimestamps` (one node, one region and three; kill and clean stop; 0.8 s, 8 s and a day),
-`TestS24RestartedVotersWriteAboveClosedTimestamp` and `TestS24LeaderStopsAtTheCeilingOfAMajority`.
+`TestS24RestartedVotersWriteAboveClosedTimestamp`, `TestS24LeaderStopsAtTheCeilingOfAMajority`, `TestS24ReadThatWaitsForRestartedNodesSeesTheirCommits`,
+`TestS24RecoveriesAfterRestartWithEarlierClocks`, `TestS24BackupIsRestoredWithEarlierClocks` and `TestRestartWithEarlierClocksEndsADrain`.
 
 ## Cost
 

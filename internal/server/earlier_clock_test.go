@@ -1,17 +1,23 @@
 package server_test
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil"
 )
 
 // skewedCluster starts each node with a clock that is skew from the true time.
@@ -85,4 +91,75 @@ func checkRestartWithEarlierClocks(t *testing.T, options servertest.Options, off
 		t.Errorf("node 1 is ready %v below a timestamp of its previous run", served.Sub(now))
 	}
 	servertest.WaitUntilTrue(t, cluster.Connect(1), 0, "SELECT units = 0 FROM stock")
+}
+
+// Node 1 stops long before the commit, so its own ceiling does not cover it. The global group's other voter
+// stops 2 s before the commit, which relies on a read lease.
+func TestS24ReadThatWaitsForRestartedNodesSeesTheirCommits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startSkewedCluster(t, servertest.Options{NodesPerRegion: 1})
+		writer := cluster.Connect(3)
+		cluster.Kill(1)
+		time.Sleep(30 * time.Second)
+		cluster.Kill(2)
+		time.Sleep(1900 * time.Millisecond)
+		servertest.Execute(t, writer, "UPDATE stock SET units = 0 WHERE id = 1")
+		cluster.skew = -30 * time.Second
+		cluster.Restart(1, 2, 3)
+		time.Sleep(5 * time.Second)
+		reader := cluster.Connect(1)
+		servertest.Execute(t, reader, "SET unavailable_timeout = '1min'")
+		servertest.WaitUntilTrue(t, reader, 0, "SELECT units = 0 FROM stock", pgx.QueryExecModeSimpleProtocol)
+	})
+}
+
+func TestS24RecoveriesAfterRestartWithEarlierClocks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startSkewedCluster(t, servertest.Options{})
+		servertest.Execute(t, cluster.Connect(7), "UPDATE stock SET units = 4")
+		cluster.Kill(cluster.ListNodes()...)
+		cluster.Wipe(8)
+		cluster.Wipe(9)
+		cluster.skew = -40 * time.Second
+		cluster.Restart(6, 7, 8, 9)
+		for _, name := range []string{"global", "eu-west"} {
+			servertest.WaitUntil(t, 2*time.Minute, func() error {
+				time.Sleep(5 * time.Second)
+				_, err := cluster.Recover(t.Context(), 6, servertest.RecoverOptions{Name: name, AcceptsDataLoss: true})
+				return err
+			})
+		}
+		servertest.WaitUntilTrue(t, cluster.Connect(7), 0, "UPDATE stock SET units = units - 1 RETURNING units = 3")
+	})
+}
+
+func TestS24BackupIsRestoredWithEarlierClocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := servertest.Options{Regions: oneRegion, NodesPerRegion: 1}
+		var backup bytes.Buffer
+		_, err := startSkewedCluster(t, options).Connect(1).PgConn().CopyTo(t.Context(), &backup,
+			"COPY regionsql.backup TO STDOUT")
+		testutil.RequireNoError(t, err)
+		options.Configure = func(_ kv.NodeID, config *server.Config) { config.Clock.SetSkew(-24 * time.Hour) }
+		target := servertest.Start(t, options)
+		// PgConn.CopyFrom waits on a mutex, which stops virtual time.
+		connection := target.Connect(1).PgConn()
+		result := connection.Exec(t.Context(), "COPY regionsql.backup FROM STDIN")
+		connection.Frontend().Send(&pgproto3.CopyData{Data: backup.Bytes()})
+		connection.Frontend().Send(&pgproto3.CopyDone{})
+		testutil.RequireNoError(t, errors.Join(connection.Frontend().Flush(), result.Close()))
+		servertest.WaitUntilTrue(t, target.Connect(1), 0, "UPDATE stock SET units = units - 1 RETURNING units = 4")
+	})
+}
+
+func TestRestartWithEarlierClocksEndsADrain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startSkewedCluster(t, servertest.Options{Regions: oneRegion})
+		servertest.Execute(t, cluster.Connect(1), "SELECT regionsql.drain_node(2)")
+		cluster.skew = -8 * time.Second
+		cluster.Restart(1, 2, 3)
+		time.Sleep(20 * time.Second)
+		cluster.WaitUntilReady(2)
+	})
 }

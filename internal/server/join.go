@@ -29,7 +29,9 @@ const (
 func (n *instance) describeNode() *nodeDescription {
 	description := &nodeDescription{
 		region: n.Region, zone: n.Zone, address: n.AdvertiseAddress, run: n.run,
-		maxClockOffset: n.Clock.ConfiguredMaxOffset(), startTime: n.startTime, joinAddresses: n.JoinAddresses,
+		maxClockOffset: n.Clock.ConfiguredMaxOffset(), joinAddresses: n.JoinAddresses,
+		// The clock may have started below the time of a drain of the previous run (S24).
+		startTime: max(n.startTime, n.Clock.GetFloor()),
 	}
 	if self := n.identity.Load(); self != nil {
 		description.cluster, description.node = self.cluster, self.node

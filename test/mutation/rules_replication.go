@@ -30,6 +30,7 @@ var replicationMutations = []mutation{
 	{"replication", "TestS3NewLeaderWritesAbovePredecessor", "replication/leadership.go", "clock.EstablishFloor()", "clock.Physical()"},
 	{"replication", "TestS24RestartedVotersWriteAboveClosedTimestamp", "replication/recovery.go", "r.ceiling != 0", "false"},
 	{"replication", "TestS24LeaderStopsAtTheCeilingOfAMajority", "replication/ceiling.go", "l.group.isGlobal()", "true"},
+	{"server", "TestS24ReadThatWaitsForRestartedNodesSeesTheirCommits", "kv/txn/snapshot.go", "!t.gateway.isClockConfirmed(now)", "false"},
 	{"replication", "TestS3LeaseIsTimedFromTheRequest", "replication/leadership.go", "response.sentAt+leaseDuration", "now+leaseDuration"},
 	{"replication", "TestS3IsolatedLeaderStopsServingAndClosing", "replication/proposer.go", "!g.HasLease()", "false"},
 	{"replication", "TestS3FailedTransferNeverResumesTheLease", "replication/leadership.go",

@@ -185,3 +185,6 @@ func (h *Host) ReleaseReadLease() {
 	}
 	calls.Wait()
 }
+
+// GetGlobalDecided returns the timestamp through which this node knows all global commits.
+func (h *Host) GetGlobalDecided() hlc.Timestamp { return h.globalDecided.Get() }

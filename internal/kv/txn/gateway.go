@@ -49,6 +49,8 @@ type Gateway struct {
 	hasDiskSpace      func(isGrowth bool) bool
 	// fullDisks is nil unless a node's disk is full.
 	fullDisks atomic.Pointer[[]kv.NodeID]
+	// hasSeenCurrentLog is set once the global log has reached the clock.
+	hasSeenCurrentLog atomic.Bool
 	// ctx bounds the steps of a commit that a client's cancellation must not interrupt.
 	ctx    context.Context
 	cancel context.CancelCauseFunc

@@ -43,6 +43,8 @@ func (t *transaction) prepareToRead(ctx context.Context, needsFresh bool) error 
 	switch {
 	case t.isStale() && t.statement.oldestSnapshot == 0:
 		return t.takeSnapshot(ctx)
+	case t.isSnapshotProvisional && t.hasReadSchema && !t.isSnapshotFixed:
+		return t.replaceProvisionalSnapshot(ctx)
 	case t.options.ReadOnly && !t.omitsReads && len(t.reads) >= maxReadOnlyReads:
 		return t.fixSnapshot(ctx)
 	case t.snapshot < t.uncertaintyLimit && t.gateway.host.Clock.Latest().Sub(t.uncertaintyLimit) > protocol.PinAge:
@@ -86,7 +88,7 @@ func (t *transaction) takeSnapshot(ctx context.Context) error {
 		err = t.moveSnapshot(ctx, now)
 	}
 	if t.snapshot >= now {
-		t.uncertaintyLimit = limit
+		t.uncertaintyLimit, t.isSnapshotProvisional = limit, !t.gateway.isClockConfirmed(now)
 		t.pins[uncertaintyLimitPin].Store(int64(limit))
 	}
 	return err

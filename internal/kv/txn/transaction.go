@@ -36,6 +36,8 @@ type transaction struct {
 	observedTimestamps []observedTimestamp
 	isSnapshotFixed    bool
 	hasReadSchema      bool
+	// isSnapshotProvisional is set if the snapshot may lie below acknowledged commits (provisional_snapshot.go).
+	isSnapshotProvisional bool
 	// mayKeepSnapshot is set during tryMoveSnapshot, and readsAtLeaders by moveSnapshotForReplicas.
 	mayKeepSnapshot, readsAtLeaders bool
 	// wasStale is set once a bounded-stale snapshot has moved to the present.
