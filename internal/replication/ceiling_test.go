@@ -3,7 +3,21 @@ package replication
 import (
 	"testing"
 	"time"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/storage/wal"
 )
+
+// clearCeiling leaves a stopped node without a ceiling, as a log of format version 3 is.
+func (c *cluster) clearCeiling(id kv.NodeID) {
+	log, err := wal.Open(wal.Options{FS: c.nodes[id].disk, Directory: "/wal", SegmentSize: 32 << 10},
+		func([]byte) error { return nil })
+	c.requireNoError(err)
+	var writer logWriter
+	writer.addRecord(new(ceilingRecord))
+	c.requireNoError(log.Append(writer.pending))
+	c.requireNoError(log.Close())
+}
 
 // An idle group closes timestamps without log entries. The history compares each new leader with those.
 func TestS24RestartedVotersWriteAboveClosedTimestamp(t *testing.T) {

@@ -72,6 +72,7 @@ func TestS3VoterWithholdsItsVoteAcrossRestart(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		c.disconnect(1, 2)
 		c.crash(2)
+		c.clearCeiling(2) // The wait for it would hide a missing wait for the lease.
 		c.start(2)
 		// The wait for node 1's check result on the disk would hide a missing wait for the lease.
 		c.inspectGroup(2, regionalGroup, func(g *Group) { g.member.isVerified = true })
