@@ -205,5 +205,11 @@ func (p *RegionPlan) findObstacle(view *topology.Topology) error {
 		return fmt.Errorf("region %s has no running node; start its replacements with empty disks",
 			view.GetRegionName(p.region))
 	}
+	for _, group := range p.groups {
+		if quorumSize := len(view.Groups[group].Voters)/2 + 1; len(p.nodes.selectNodes(canVote)) < quorumSize {
+			return fmt.Errorf("region %s needs %d running nodes for a quorum; start its replacements with empty disks",
+				view.GetRegionName(p.region), quorumSize)
+		}
+	}
 	return nil
 }

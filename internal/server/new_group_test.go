@@ -82,7 +82,7 @@ func TestRecoveryNeedsAMajorityOfTheNewVoters(t *testing.T) {
 			_, err := cluster.Recover(t.Context(), 1, servertest.RecoverOptions{Name: "eu-west", AcceptsDataLoss: true})
 			return err
 		}
-		if err := recoverAfterStart(7); err == nil || !strings.Contains(err.Error(), "too few") {
+		if err := recoverAfterStart(7); err == nil || !strings.Contains(err.Error(), "needs 2 running nodes") {
 			t.Errorf("the recovery on one of three nodes returned %v, expected a refusal", err)
 		}
 		if err := recoverAfterStart(8); err != nil {
