@@ -194,3 +194,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [DDL skipped the `CREATE` privilege](ddl-without-create-privilege.md) | An owner could take any name in a schema |
 | [Planning ignored cancellation and the memory limit](planning-without-limits.md) | One statement took 4.5 GB, or a processor for good |
 | [Comparisons could not be cancelled](comparison-ignores-cancellation.md) | `?&`, `ANY`, and arrays or records with shared elements |
+| [A block with a rejected guard never committed](rejected-guard-starved.md) | A retry holds the negated guard |
+| [A block with a stale read and a write never committed](stale-read-starved.md) | The third try reads fresh |
+| [A retry after price changes locked the schema](retry-locked-catalog.md) | Schema conflicts are counted apart |
+| [A read-only block with a savepoint took learned locks](read-only-savepoint-locked.md) | Only a writable savepoint counts |
+| [A learned lock failed a large reader at `COMMIT`](large-reader-failed-at-commit.md) | Optional locks need no prepare |
+| [A reading block failed once it was a second old](aged-snapshot-failed.md) | Reads are compared at the uncertainty limit |
+| [A restart of a read replica failed long readers and backups](restarted-replica-failed-readers.md) | They continue at the leader |

@@ -108,6 +108,8 @@ type StatementOptions struct {
 	UnavailableTime *UnavailableTime
 	// LockTimeout, if positive, bounds each lock wait (55P03).
 	LockTimeout time.Duration
+	// IsLocalOnly forbids locks that the statement did not ask for outside the gateway's region.
+	IsLocalOnly bool
 	// Profile identifies the statement, and holds the locks that it has learned. Nil is one for the Session.
 	Profile *StatementProfile
 }

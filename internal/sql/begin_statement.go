@@ -43,6 +43,7 @@ func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness t
 	t := &s.transaction
 	t.statementOptions, t.countedStats = s.getStatementOptions(staleness), kv.Stats{}
 	t.statementOptions.Profile = s.currentStep.getProfile()
+	t.statementOptions.IsLocalOnly = s.settings.IsLocalOnly
 	if writes {
 		t.hasAccessedTables = true
 		t.writeCount++

@@ -102,7 +102,8 @@ func (s *Session) startTransaction() {
 func (s *Session) beginTxn(options kv.TxnOptions) {
 	t := &s.transaction
 	// A rollback to a savepoint can make the transaction writable again.
-	options.ReadOnly = options.ReadOnly || t.isReadOnly && len(t.savepoints) == 0
+	allowsWrites := func(restorable savepoint) bool { return !restorable.state.isReadOnly }
+	options.ReadOnly = options.ReadOnly || t.isReadOnly && !slices.ContainsFunc(t.savepoints, allowsWrites)
 	options.ProcessID, options.CommitsDirectly = s.pid, s.settings.CommitsDirectly
 	options.IsInteractive = t.phase == phaseExplicit && !t.isSentAtOnce
 	options.SchemaUser = s

@@ -21,7 +21,7 @@ func (t *transaction) Commit(ctx context.Context) error {
 		return t.failure
 	}
 	// A bulk transaction locks spans, which only a prepare can verify.
-	needsPrepares := t.writes.getPosition() > 0 || t.isBulk() && t.attempts.HasLocks()
+	needsPrepares := t.writes.getPosition() > 0 || t.isBulk() && t.hasRequestedLocks
 	if !needsPrepares {
 		if err := t.verifyStaleReads(ctx); err != nil {
 			return err

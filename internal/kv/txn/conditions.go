@@ -139,7 +139,8 @@ func (t *transaction) recordRejection(key []byte, guards []kv.Condition, respons
 
 // canSendConditions reports whether a leader could evaluate the conditions of a locking read of keys.
 func (t *transaction) canSendConditions(keys [][]byte) bool {
-	return len(keys) == 1 && t.writes.find(keys[0], t.writes.getPosition()) == nil
+	// A rejection takes no lock, which a retry that locks its reads needs.
+	return !t.locksReads && len(keys) == 1 && t.writes.find(keys[0], t.writes.getPosition()) == nil
 }
 
 // emptyRow stands for a row that exists, in a read that uses none of its values.

@@ -13,6 +13,11 @@ import (
 
 // Add implements kv.Txn.
 func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResult, error) {
+	return t.addDelta(ctx, escrow, false)
+}
+
+// addDelta is Add. With ignoresRejection, the transaction does not depend on any result but EscrowApplied.
+func (t *transaction) addDelta(ctx context.Context, escrow *kv.Escrow, ignoresRejection bool) (kv.EscrowResult, error) {
 	earlier := t.writes.find(escrow.Key, t.writes.getPosition())
 	if !t.canUseEscrow(escrow, earlier) {
 		return kv.EscrowInapplicable, nil
@@ -55,6 +60,19 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 	if response.Status == protocol.OK {
 		escrow.Row, t.committedRow = earlier.apply(hold.getReadRow()), escrow.CommittedRow
 		return kv.EscrowApplied, t.recordHold(hold, earlier)
+	}
+	if ignoresRejection {
+		return kv.EscrowNoRow, nil
+	}
+	// A first attempt takes no lock, so that a sold-out row answers at once.
+	if response.Status == protocol.NoRow && t.history.failureCount > 0 {
+		if isKept, err := t.tryKeepGuardFalse(ctx, escrow); isKept || err != nil {
+			return kv.EscrowNoRow, err
+		}
+		if t.snapshot > response.Timestamp {
+			// The rejection may be untrue at the new snapshot.
+			return 0, t.restartStatement()
+		}
 	}
 	stored := t.recordRejection(hold.write.Key, hold.write.Hold.Guards, response)
 	if stored == nil {

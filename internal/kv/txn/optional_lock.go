@@ -26,7 +26,11 @@ func (t *transaction) addReadLocks(c *readCall) {
 		lock = t.findLearnedLock(read.GetFirstKey())
 		t.recordLearnedLock(learnedLock{key: read.GetFirstKey(), lock: lock, columns: read.Columns})
 	}
-	locksHome := c.Home != kv.GlobalHome || t.history.globalConflictCount >= globalConflictsBeforeLocking
+	conflictCount := t.history.globalConflictCount
+	if kv.GetIndexID(read.GetFirstKey()).IsInternal() {
+		conflictCount = t.history.schemaConflictCount // A lock on the schema blocks all schema changes.
+	}
+	locksHome := c.Home != kv.GlobalHome || conflictCount >= globalConflictsBeforeLocking
 	read.LockShared = lock == kv.SharedReadLock || (t.locksReads && locksHome)
 	c.hasOptionalLocks = read.LockRows == kv.NoLock && (read.LockShared || lock != kv.NoReadLock)
 	if lock < kv.RowUpdateLock {
@@ -42,6 +46,9 @@ func (t *transaction) addReadLocks(c *readCall) {
 
 func (t *transaction) mayLockOptionally(home kv.RegionID) bool {
 	if t.hasReleasedLocks || t.isRefused() {
+		return false
+	}
+	if t.statement.IsLocalOnly && home != t.gateway.host.Region {
 		return false
 	}
 	// recordLockHome fails such a transaction, which is right only if it writes.

@@ -189,6 +189,9 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 	}
 	earlierReadCount := len(t.reads)
 	consume()
+	if err := t.maybeVerifyReadsAtLimit(ctx, earlierReadCount, options.IsUntracked); err != nil {
+		return err
+	}
 	return t.finishRead(ctx, batch, earlierReadCount)
 }
 
@@ -273,6 +276,9 @@ func (t *transaction) newReadTemplate(options kv.ReadOptions) protocol.ReadReque
 		Columns: options.Columns | kv.Existence, Timestamp: t.snapshot, UncertaintyLimit: t.uncertaintyLimit,
 		Txn: t.id, LockRows: options.Lock, LockShared: options.LockShared,
 	}
+	if t.verifiesReadsAtLimit {
+		template.UncertaintyLimit = 0
+	}
 	if options.Join != nil {
 		template.Join = *options.Join
 	}
@@ -339,6 +345,10 @@ func (t *transaction) checkResponses(ctx context.Context, batch *readBatch) (isS
 			return false, t.prepareToRead(ctx, true)
 		case status == protocol.Uncertain:
 			highest = max(highest, c.Response.Timestamp)
+		case status == protocol.TooOld && c.Nearby != nil:
+			// A replica that has restarted lacks the pinned versions, which its leader may still have.
+			t.avoidsReplicas = true
+			return false, nil
 		case status == protocol.TooOld:
 			highest = max(highest+1, t.gateway.host.Clock.Now())
 		default:

@@ -186,7 +186,7 @@ func (t *transaction) pickReplicas(c *readCall) {
 		read.ObservedTimestamp = t.findObservedTimestamp(c.Group)
 		return
 	}
-	if c.Home == host.Region && read.OldestTimestamp == 0 {
+	if t.avoidsReplicas || c.Home == host.Region && read.OldestTimestamp == 0 {
 		return
 	}
 	c.Nearby = t.gateway.router.PickNearbyReplicas(read)

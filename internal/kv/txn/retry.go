@@ -28,7 +28,9 @@ type retryHistory struct {
 	firstStatement                    *kv.StatementProfile
 	firstStart                        hlc.Timestamp
 	failureCount, globalConflictCount int
-	wasVictim                         bool
+	// schemaConflictCount counts the global conflicts that are not known to have been on a table's rows.
+	schemaConflictCount int
+	wasVictim           bool
 	// wasRemoteReader is set if the last attempt only read, and rows of several regions changed as it began.
 	wasRemoteReader bool
 }
@@ -58,6 +60,9 @@ func (t *transaction) recordOutcome() {
 	history.wasVictim = history.wasVictim || pgerror.GetCode(t.failure) == pgerrcode.DeadlockDetected
 	if t.hasGlobalConflict {
 		history.globalConflictCount++
+		if t.contested == nil || kv.GetIndexID(t.contested.Span.Start).IsInternal() {
+			history.schemaConflictCount++
+		}
 	}
 	t.session.lastFailure = history
 }

@@ -109,7 +109,7 @@ func (t *transaction) GetSchemaVersion(ctx context.Context) (int64, error) {
 
 func (t *transaction) isCachedSchemaCurrent() bool {
 	readAt := t.session.schema.read[0].Timestamp
-	if readAt == 0 || readAt > t.snapshot || t.history.globalConflictCount >= globalConflictsBeforeLocking {
+	if readAt == 0 || readAt > t.snapshot || t.history.schemaConflictCount >= globalConflictsBeforeLocking {
 		return false
 	}
 	validThrough, _ := t.gateway.host.ValidateGlobalReads(t.session.schema.read[:], t.snapshot)

@@ -37,7 +37,8 @@ func (t *transaction) prepareToRead(ctx context.Context, needsFresh bool) error 
 	if err := t.enforceMemoryBudget(); err != nil {
 		return err
 	}
-	if needsFresh {
+	// A retry that locks its reads would otherwise fail on a stale one again.
+	if needsFresh || t.locksReads {
 		t.statement.MaxStaleness, t.statement.oldestSnapshot = 0, 0
 	}
 	switch {
@@ -49,7 +50,7 @@ func (t *transaction) prepareToRead(ctx context.Context, needsFresh bool) error 
 		return t.fixSnapshot(ctx)
 	case t.snapshot < t.uncertaintyLimit && t.gateway.host.Clock.Latest().Sub(t.uncertaintyLimit) > protocol.PinAge:
 		// Flushed versions no longer tell whether they are uncertain, so none may be.
-		return t.moveSnapshot(ctx, t.uncertaintyLimit)
+		return t.endUncertainty(ctx)
 	}
 	return nil
 }
@@ -112,6 +113,15 @@ func (t *transaction) FixSnapshot(ctx context.Context) error {
 	}
 	if err := t.prepareToRead(ctx, false); err != nil {
 		return err
+	}
+	if t.snapshot < t.uncertaintyLimit && !t.validity.hasSkipped() {
+		if err := t.endUncertainty(ctx); err != nil {
+			return err
+		}
+		if t.verifiesReadsAtLimit {
+			t.isSnapshotFixed = true
+			return nil
+		}
 	}
 	return t.fixSnapshot(ctx)
 }

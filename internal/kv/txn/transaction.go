@@ -40,6 +40,8 @@ type transaction struct {
 	isSnapshotProvisional bool
 	// mayKeepSnapshot is set during tryMoveSnapshot, and readsAtLeaders by moveSnapshotForReplicas.
 	mayKeepSnapshot, readsAtLeaders bool
+	// verifiesReadsAtLimit is set by endUncertainty, and avoidsReplicas once a read replica has lacked the snapshot.
+	verifiesReadsAtLimit, avoidsReplicas bool
 	// wasStale is set once a bounded-stale snapshot has moved to the present.
 	wasStale bool
 	// newestGlobalChange is the latest change of a global row that a read has reflected.

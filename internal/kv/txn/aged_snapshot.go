@@ -1,0 +1,40 @@
+package txn
+
+import (
+	"context"
+	"errors"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+// endUncertainty moves the snapshot to the uncertainty limit. If an earlier statement's read prevents that, a transaction
+// that has only read keeps its snapshot, and each further read must be the same at the limit (S5).
+func (t *transaction) endUncertainty(ctx context.Context) error {
+	if t.verifiesReadsAtLimit {
+		return nil
+	}
+	err := t.tryMoveSnapshot(ctx, t.uncertaintyLimit)
+	if errors.Is(err, errSnapshotKept) {
+		t.verifiesReadsAtLimit = true
+		return nil
+	}
+	return err
+}
+
+// maybeVerifyReadsAtLimit fails the transaction if one of the reads from firstIndex on may have missed an uncertain write.
+func (t *transaction) maybeVerifyReadsAtLimit(ctx context.Context, firstIndex int, isUntracked bool) error {
+	switch {
+	case !t.verifiesReadsAtLimit || t.snapshot >= t.uncertaintyLimit:
+		return nil
+	case isUntracked:
+		return t.moveSnapshot(ctx, t.uncertaintyLimit)
+	}
+	changed, err := t.findChangedRead(ctx, t.reads[firstIndex:], t.uncertaintyLimit, func(read *protocol.Read) bool {
+		return read.Timestamp < t.uncertaintyLimit && !isGlobalRead(*read)
+	})
+	if changed != nil {
+		return t.failWithConflict(kv.GetPartition(changed.Span.Start).Home, changed)
+	}
+	return err
+}

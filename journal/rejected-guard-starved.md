@@ -1,0 +1,15 @@
+# A block with a rejected guard never committed
+
+Found by a model testing progress. A block asked for more than a busy row had in stock, got `UPDATE 0`, and wrote another row. 80 of 80 attempts failed with `40001`.
+
+**Cause.** The rejection was recorded as an unlocked read of the exact counter, which every other buyer changes. No retry locked it.
+
+**Fix.** A retry takes a hold without a delta, whose guard is the negation of the rejected one. It delays only a restock that would make the guard true. An exclusive lock
+would stall the row for half a second for each cross-region checkout. The first attempt is unchanged, so that a sold-out row answers without locks.
+
+**Elsewhere.** An update that locks exclusively had the same shortcut, and skips it from the third try. A `CHECK` that rejects an escrow update is still an exact read,
+which matters only if the block continues from a savepoint.
+
+**Tests.** `TestRetryOfARejectedGuardCommitsBesideOtherUpdates`, `TestThirdAttemptLocksTheRowThatItDependsOn`.
+
+**Cost.** Up to one round trip for each guard, in retries only.
