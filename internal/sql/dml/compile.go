@@ -20,6 +20,14 @@ import (
 
 // Compile implements plan.Environment.CompileMutation.
 func Compile(scope *plan.Scope, node *pg_query.Node) (*plan.Mutation, error) {
+	mutation, err := compileMutation(scope, node)
+	if err != nil {
+		return nil, err
+	}
+	return mutation, getWriterGroup(scope).addInsertedParents(scope)
+}
+
+func compileMutation(scope *plan.Scope, node *pg_query.Node) (*plan.Mutation, error) {
 	switch statement := node.Node.(type) {
 	case *pg_query.Node_InsertStmt:
 		return compileInsert(scope, statement.InsertStmt)

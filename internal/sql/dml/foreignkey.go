@@ -126,6 +126,8 @@ type parentCheck struct {
 	values     []types.Value
 	// isRemoval means that the statement removed the parent's key, rather than added the child's.
 	isRemoval bool
+	// hasGuessedRegion is that of the child's keyOrigins.
+	hasGuessedRegion bool
 	// others are the checks of other foreign keys for the same parent.
 	others []parentCheck
 }
@@ -143,6 +145,7 @@ func (c *parentCheck) merge(check parentCheck) {
 	}
 	if check.hasSameConstraint(*c) {
 		c.isRemoval = c.isRemoval || check.isRemoval
+		c.hasGuessedRegion = c.hasGuessedRegion && check.hasGuessedRegion
 		return
 	}
 	check.values = slices.Clone(check.values)
@@ -189,7 +192,7 @@ func (p *parentChecks) addChild(s *exec.State, key *foreignKey, change *rowChang
 	}
 	start := len(p.values)
 	p.values = appendProjection(p.values, change.newRow, key.childOrdinals)
-	check := parentCheck{foreignKey: key, values: p.values[start:]}
+	check := parentCheck{foreignKey: key, values: p.values[start:], hasGuessedRegion: change.origins.hasGuessedRegion}
 	if !check.isSatisfiable() && !s.ConstraintModes.IsDeferred(&key.ForeignKey) {
 		return check.newError(s)
 	}
@@ -252,9 +255,13 @@ func (p *parentChecks) dropSatisfied(s *exec.State) error {
 	return cmp.Or(err, s.Reserve(growth*checkBytes))
 }
 
-// verify fails if a parent is missing. With mayDefer it leaves deferred foreign keys to the commit.
+// verify fails if a parent is missing. With mayDefer it leaves deferred foreign keys to the commit,
+// and may queue referential actions.
 func (p *parentChecks) verify(s *exec.State, mayDefer bool) error {
 	missing, err := p.takeMissing(s)
+	if err == nil && mayDefer {
+		missing, err = queueMovesToParents(s, missing)
+	}
 	if err == nil && mayDefer {
 		missing, err = deferChecks(s, missing)
 	}

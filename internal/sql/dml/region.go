@@ -99,6 +99,7 @@ func (p *parentRegion) fillRegion(b *batch, change *rowChange) (err error) {
 		if home != kv.GlobalHome {
 			*region = types.NewString(s.Regions[home-1])
 		}
+		change.origins.hasGuessedRegion = home == kv.GlobalHome
 	}
 	if region.IsNull() {
 		*region, err = p.fallback.Eval(s)

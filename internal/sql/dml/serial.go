@@ -25,6 +25,8 @@ type keyOrigins struct {
 	fresh uint64
 	// drawn keys are draws of the run of their serial record, and so need no marker.
 	drawn uint64
+	// hasGuessedRegion is set if region_from found no parent from which to take the region.
+	hasGuessedRegion bool
 }
 
 func isSequenceCall(expression exec.Expr) bool {

@@ -155,10 +155,11 @@ func (n *insertion) runUpsert(b *batch, emit func() error) error {
 	proposed := exec.GetLocal[proposedRows](b.state, n.conflict.local)
 	proposed.reset()
 	err := n.visitProposedRows(b, func(origins keyOrigins) error {
-		if err := n.requestUniqueKeys(b, b.newRow); err != nil {
+		change := rowChange{newRow: b.newRow, origins: origins}
+		if err := n.requestUniqueKeys(b, &change); err != nil {
 			return err
 		}
-		proposed.addRow(b.newRow, origins)
+		proposed.addRow(b.newRow, change.origins)
 		if !proposed.isFull() {
 			return nil
 		}
@@ -173,8 +174,9 @@ func (n *insertion) runUpsert(b *batch, emit func() error) error {
 }
 
 // requestUniqueKeys completes a proposed row and adds its unique keys in its own home to the next locking Get.
-func (n *insertion) requestUniqueKeys(b *batch, row []types.Value) error {
-	if err := b.completeRow(&rowChange{newRow: row}); err != nil {
+func (n *insertion) requestUniqueKeys(b *batch, change *rowChange) error {
+	row := change.newRow
+	if err := b.completeRow(change); err != nil {
 		return err
 	}
 	home, err := b.extendRow(b.state, row)
@@ -188,7 +190,8 @@ func (n *insertion) requestUniqueKeys(b *batch, row []types.Value) error {
 // lockKeysInOtherHomes locks the unique keys of the proposed rows in the other homes, except those of a row
 // that conflicts in one: a unique key that was found is in no other region.
 func (n *insertion) lockKeysInOtherHomes(b *batch, proposed *proposedRows) error {
-	if !slices.ContainsFunc(b.indexes, func(index indexRule) bool { return index.isCheckedEverywhere() }) {
+	spansHomes := func(index indexRule) bool { return index.Unique && index.SpansHomes && !b.hasOneHome(&index) }
+	if !slices.ContainsFunc(b.indexes, spansHomes) {
 		return nil
 	}
 	return kv.SearchHomes(kv.ReadOptions{}, func(options kv.ReadOptions, isSelected func(kv.RegionID) bool) error {
@@ -248,7 +251,7 @@ func (n *insertion) visitUniqueKeys(
 	for i := range b.indexes {
 		if index := &b.indexes[i]; index.hasRow(row) && index.IsUniqueKey(row) {
 			b.newKey = index.AppendKey(b.newKey[:0], home, row)
-			visitCompetingKeys(index.Index, b.newKey, localIndexes&index.bit != 0 || index.determinesHome, visit)
+			visitCompetingKeys(index.Index, b.newKey, localIndexes&index.bit != 0 || b.hasOneHome(index), visit)
 		}
 	}
 }
@@ -316,7 +319,7 @@ func (a *arbiter) findConflict(b *batch, row []types.Value) (primaryKey []byte, 
 	}
 	home, err := b.layout.GetHome(row)
 	b.newKey = a.AppendKey(b.newKey[:0], home, row)
-	visitCompetingKeys(a.Index, b.newKey, a.determinesHome, func(key []byte) bool {
+	visitCompetingKeys(a.Index, b.newKey, b.hasOneHome(a.indexRule), func(key []byte) bool {
 		position := b.uniqueKeys.find(key)
 		if position < 0 {
 			return true // This home was not needed.

@@ -84,10 +84,21 @@ func getWriter(scope *plan.Scope, target *schema.Table) (*writer, error) {
 // Finish implements exec.Mutation: it runs referential actions until none is left, then checks
 // the foreign keys.
 func (w *writer) Finish(s *exec.State) error {
-	if err := w.group.runActions(s, false); err != nil {
-		return err
+	for {
+		if err := w.group.runActions(s, false); err != nil {
+			return err
+		}
+		if err := w.getBatch(s).parents.verify(s, true); err != nil || !w.group.hasPendingEvents(s) {
+			return err
+		}
 	}
-	return w.getBatch(s).parents.verify(s, true)
+}
+
+func (g *writerGroup) hasPendingEvents(s *exec.State) bool {
+	return slices.ContainsFunc(g.writers, func(w *writer) bool {
+		return len(w.references) > 0 &&
+			slices.ContainsFunc(w.getBatch(s).removedKeys, func(keys []removedKey) bool { return len(keys) > 0 })
+	})
 }
 
 // canRunActionsEarly reports whether no referential action can change a row that a mutation has yet to write,

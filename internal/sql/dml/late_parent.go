@@ -1,0 +1,94 @@
+package dml
+
+import (
+	"slices"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/plan"
+	"regionsql/internal/sql/types"
+)
+
+// This file handles a statement that writes both a child with region_from and its parent.
+
+// addInsertedParents compiles the moves of the children whose parent the statement may insert after them.
+func (g *writerGroup) addInsertedParents(scope *plan.Scope) error {
+	for _, n := range g.insertions {
+		for _, incoming := range scope.Environment.Catalog.ListReferences(n.table.OID) {
+			isChild := func(w *writer) bool { return w.table.OID == incoming.Child.OID }
+			if !incoming.ForeignKey.SharesRegion() || !slices.ContainsFunc(g.writers, isChild) {
+				continue
+			}
+			if err := n.addReference(scope, incoming, parentMoved); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// findPendingMoves returns the events that move the children of k, or nil if the statement can have none.
+func (k *foreignKey) findPendingMoves(s *exec.State) *[]removedKey {
+	for _, parent := range k.child.group.writers {
+		for i, r := range parent.references {
+			if r.OID == k.OID && r.event == parentMoved {
+				return &parent.getBatch(s).removedKeys[i]
+			}
+		}
+	}
+	return nil
+}
+
+// hasOneHome reports whether all entries of index with one key are in one home. That does not hold between
+// the move of a parent and that of its children.
+func (b *batch) hasOneHome(index *indexRule) bool {
+	if !index.determinesHome || b.parentRegion == nil {
+		return index.determinesHome
+	}
+	moves := b.parentRegion.findPendingMoves(b.state)
+	return moves == nil || len(*moves) == 0
+}
+
+// queueMovesToParents queues a move for each of missing whose parent is in another home, unless the client has
+// named the child's region. It returns the other checks.
+func queueMovesToParents(s *exec.State, missing []parentCheck) (remaining []parentCheck, err error) {
+	for len(missing) > 0 {
+		first := missing[0]
+		key, moves := first.foreignKey, first.foreignKey.findPendingMoves(s)
+		var movable []parentCheck
+		var parentKeys [][]byte
+		for _, check := range missing {
+			switch {
+			case !first.hasSameConstraint(check):
+			case moves != nil && (check.isRemoval || check.hasGuessedRegion) && check.isSatisfiable():
+				home := key.parentPrefix.listHomes(check.values)[0]
+				movable = append(movable, check)
+				parentKeys = append(parentKeys, key.parentPrefix.appendKey(nil, home, check.values))
+			default:
+				remaining = append(remaining, check)
+			}
+		}
+		missing = slices.DeleteFunc(missing, first.hasSameConstraint)
+		if len(movable) == 0 {
+			continue
+		}
+		options := kv.ReadOptions{SeeStatementWrites: true}
+		if err := key.parentIndex.FindHomes(s.Ctx, s.Txn, parentKeys, options); err != nil {
+			return nil, err
+		}
+		var added []removedKey
+		for i, check := range movable {
+			if home := kv.GetPartition(parentKeys[i]).Home; home == kv.GlobalHome {
+				remaining = append(remaining, check)
+			} else {
+				newValues := append(slices.Clone(check.values[:len(key.Columns)]), types.NewString(s.Regions[home-1]))
+				added = append(added, removedKey{oldValues: check.values, newValues: newValues})
+			}
+		}
+		*moves = append(added, *moves...)
+		if err := s.Reserve(measureRemovedKeys(added...)); err != nil {
+			return nil, err
+		}
+	}
+	return remaining, nil
+}
