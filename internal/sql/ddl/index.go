@@ -7,6 +7,7 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
@@ -153,9 +154,18 @@ func (b *tableBuilder) addIndex(index schema.Index, label string) {
 	b.table.Indexes = append(b.table.Indexes, index)
 }
 
-// removeIndex also removes the foreign keys that need the index.
+func (b *tableBuilder) dropViewsOnPrimaryKey(d *dropper) {
+	for _, view := range b.listDependents(b.table.OID, schema.ViewKind) {
+		if plan.NeedsPrimaryKey(*b.job.newEnvironment(b.base), b.base.GetTable(view.OID), b.table.OID) {
+			d.dropDependentRelation(view)
+		}
+	}
+}
+
+// removeIndex also removes the views and foreign keys that need the index.
 func (b *tableBuilder) removeIndex(oid schema.OID, d *dropper) {
 	if primary := b.table.PrimaryIndex(); primary.OID == oid {
+		b.dropViewsOnPrimaryKey(d)
 		*primary, b.needsRewrite = schema.Index{Hidden: true, Keyspace: primary.Keyspace}, true
 	}
 	b.table.Indexes = slices.DeleteFunc(b.table.Indexes, func(index schema.Index) bool { return index.OID == oid })

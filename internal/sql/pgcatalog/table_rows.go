@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
@@ -182,6 +183,10 @@ func addViewRules(s *rowSet) {
 // addDependencies lists the dependencies on relations, from which pg_dump derives its order.
 func addDependencies(s *rowSet) {
 	const normal, automatic, internal = "n", "a", "i"
+	environment := plan.Environment{
+		Catalog: s.Catalog, Database: s.session.CurrentDatabase(), FindVirtualTable: FindVirtualTable,
+		Regions: s.Catalog.GetRegions([]string{s.session.GatewayRegion()}),
+	}
 	addDependency := func(catalog string, oid, referenced schema.OID, column kv.ColumnID, kind string) {
 		s.add("classid", getCatalogOID(catalog), "objid", oid, "refclassid", getCatalogOID("pg_class"),
 			"refobjid", referenced, "refobjsubid", column, "deptype", kind)
@@ -197,6 +202,11 @@ func addDependencies(s *rowSet) {
 			addDependency("pg_rewrite", table.OID, table.OID, 0, internal)
 			for _, referenced := range table.Dependencies {
 				addDependency("pg_rewrite", table.OID, referenced, 0, normal)
+				if plan.NeedsPrimaryKey(environment, table, referenced) {
+					s.add("classid", getCatalogOID("pg_rewrite"), "objid", table.OID, "deptype", normal,
+						"refclassid", getCatalogOID("pg_constraint"),
+						"refobjid", s.Catalog.GetTable(referenced).PrimaryIndex().ConstraintOID)
+				}
 			}
 		default:
 			if target := s.findColocationTarget(table); target != nil {
