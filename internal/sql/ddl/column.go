@@ -302,9 +302,13 @@ func (b *tableBuilder) alterColumnType(name string, definition *pg_query.ColumnD
 	}) {
 		fail(pgerrcode.FeatureNotSupported, "cannot alter type of a column used by a generated column")
 	}
+	if column.Generated != "" && definition.RawDefault != nil {
+		fail(pgerrcode.InvalidColumnDefinition, "cannot specify USING when altering type of generated column")
+	}
 	column.Type = b.resolveColumnType(definition.TypeName)
 	checkColumnType(column)
 	setCollation(column, definition.CollClause)
+	b.keepLiteralTypes(column.ID)
 	// Another collation can change the results of index expressions and checks.
 	keepsValues := hasSameEncoding(old.Type, column.Type) && old.Collation == column.Collation
 	if using := definition.RawDefault; !b.isPlainConversion(using, column) || !keepsValues {

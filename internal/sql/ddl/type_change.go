@@ -3,7 +3,14 @@ package ddl
 import (
 	"slices"
 
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
 	"regionsql/internal/kv"
+	"regionsql/internal/sql/parse"
+	"regionsql/internal/sql/plan"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/table"
+	"regionsql/internal/sql/types"
 )
 
 // This file adapts the stored expressions of a table to the new type of a column.
@@ -21,4 +28,40 @@ func (b *tableBuilder) invalidateExpressions(id kv.ColumnID) {
 			check.OID = b.allocateOID()
 		}
 	}
+}
+
+// keepLiteralTypes gives a cast to each stored literal whose type would otherwise follow that of the column id.
+func (b *tableBuilder) keepLiteralTypes(id kv.ColumnID) {
+	for _, text := range listRowExpressions(b.table) {
+		if !slices.Contains(listUsedColumns(b.table, *text), id) {
+			continue
+		}
+		tree := parseExpression(*text)
+		oldTypes, newTypes := b.inferLiteralTypes(b.original, tree), b.inferLiteralTypes(b.table, tree)
+		for _, node := range parse.ListNodes[*pg_query.Node](tree) {
+			if cast := node.GetTypeCast(); cast != nil {
+				delete(oldTypes, cast.Arg.GetAConst().GetSval())
+			}
+			literal := node.GetAConst().GetSval()
+			oldType, isInferred := oldTypes[literal]
+			newType, isValid := newTypes[literal]
+			if isInferred && !(isValid && (oldType.Is(newType) || table.IsText(oldType) && table.IsText(newType))) {
+				node.Node = parseExpression(b.storeDefaultLiteral(literal.Sval, oldType)).Node
+			}
+		}
+		*text = formatExpression(tree)
+	}
+}
+
+// inferLiteralTypes returns the types of the string literals of tree, an expression over the row of owner.
+// If tree is invalid, the literals after the error are missing.
+func (b *tableBuilder) inferLiteralTypes(owner *schema.Table, tree *pg_query.Node) map[*pg_query.String]types.Type {
+	b.checkCancellation()
+	inferred, environment := map[*pg_query.String]types.Type{}, *b.Environment
+	environment.Source = ""
+	environment.OnLiteralUse = func(literal *pg_query.String, t types.Type) { inferred[literal] = t }
+	scope := plan.NewScope(&environment)
+	scope.AddRow(owner, owner.Name)
+	_, _ = scope.CompileExpression(tree) // checkColumnTypes reports the error.
+	return inferred
 }

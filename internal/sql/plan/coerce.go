@@ -169,9 +169,9 @@ func (c *compiler) tryCoerce(value exec.Expr, target types.Type, context builtin
 		if isSessionLiteral {
 			c.requireLiteral(literal.Value.Text(), converted)
 		}
-		if onUse := c.literalUses[value]; onUse != nil {
-			onUse(target.Base())
-		}
+	}
+	if onUse := c.literalUses[value]; onUse != nil {
+		onUse(target.Base())
 	}
 	return converted
 }

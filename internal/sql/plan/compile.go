@@ -61,7 +61,7 @@ type Environment struct {
 	CompileMutation func(*Scope, *pg_query.Node) (*Mutation, error)
 	// OnColumnUse, unless nil, is called for each column that the statement's own text refers to.
 	OnColumnUse func(tableOID uint32, number int16)
-	// OnLiteralUse, unless nil, is called for each string literal that is converted to t only at execution.
+	// OnLiteralUse, unless nil, is called for each string literal that is converted to t.
 	OnLiteralUse func(literal *pg_query.String, t types.Type)
 }
 

@@ -151,3 +151,27 @@ SELECT * FROM shown FOR UPDATE;
 --> ERROR 42501: permission denied for view shown
 DELETE FROM hidden USING shown;
 --> DELETE 0
+
+-- An owner needs CREATE to add a name to a schema.
+RESET ROLE;
+--> RESET
+CREATE ROLE analyst; CREATE ROLE analysts ROLE analyst; CREATE SCHEMA shared; GRANT USAGE ON SCHEMA shared TO PUBLIC;
+--> CREATE ROLE
+CREATE TABLE shared.scratch (id int); ALTER TABLE shared.scratch OWNER TO analyst;
+--> CREATE TABLE
+CREATE TABLE shared.invoices (id int GENERATED ALWAYS AS IDENTITY); GRANT INSERT ON shared.invoices TO analyst;
+--> CREATE TABLE
+SET ROLE analyst;
+--> SET
+ALTER TABLE shared.scratch RENAME TO payments;
+--> ERROR 42501: permission denied for schema shared
+CREATE INDEX ON shared.scratch (id);
+--> ERROR 42501: permission denied for schema shared
+ALTER TABLE shared.scratch ADD number serial;
+--> ERROR 42501: permission denied for schema shared
+ALTER TABLE shared.scratch OWNER TO analysts;
+--> ERROR 42501: permission denied for schema shared
+SELECT nextval('shared.invoices_id_seq');
+--> ERROR 42501: permission denied for sequence invoices_id_seq
+INSERT INTO shared.invoices DEFAULT VALUES;
+--> INSERT 0 1

@@ -60,3 +60,33 @@ INSERT INTO words VALUES (1, 1), (2, 2);
 ALTER TABLE words ALTER number TYPE bigint;
 --> ERROR 23505: could not create unique index "upper_half"
 --> Key (abs(number >> 32))=(0) is duplicated.
+
+-- A stored literal keeps its type.
+CREATE TABLE limits (id int, code text CHECK (code > '10'), day date CHECK (day <= '2020-01-01 12:00'), ratio real CHECK (ratio <= '0.1'), n int CHECK (n IN ('1', '2')), label varchar(5) CHECK (label IN ('a', 'b')) $LOCALITY;
+--> CREATE TABLE
+CREATE INDEX ON limits (id) WHERE day > '2019-01-01 12:00';
+--> CREATE INDEX
+INSERT INTO limits VALUES (1, '9', '2020-01-01', 0.1, 1, 'a');
+--> INSERT 0 1
+ALTER TABLE limits ALTER code TYPE int USING code::int + 10;
+--> ERROR 42883: operator does not exist: integer > text
+ALTER TABLE limits ALTER day TYPE timestamp, ALTER ratio TYPE float8, ALTER n TYPE bigint, ALTER label TYPE text;
+--> ALTER TABLE
+ALTER TABLE limits ALTER day TYPE timestamp USING day + interval '1 hour';
+--> ERROR 23514: check constraint "limits_day_check" of relation "limits" is violated by some row
+UPDATE limits SET day = '2019-01-01 06:00', n = 2;
+--> UPDATE 1
+SELECT id FROM limits WHERE day > '2019-01-01'::date;
+--> 1
+
+-- A generated column has no other source than its expression.
+CREATE TABLE doubles (id int, twice int GENERATED ALWAYS AS (id * 2) STORED $LOCALITY;
+--> CREATE TABLE
+INSERT INTO doubles VALUES (1);
+--> INSERT 0 1
+ALTER TABLE doubles ALTER twice TYPE bigint USING 0;
+--> ERROR 42611: cannot specify USING when altering type of generated column
+ALTER TABLE doubles ALTER twice TYPE text;
+--> ALTER TABLE
+SELECT twice FROM doubles;
+--> 2
