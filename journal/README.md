@@ -201,3 +201,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A learned lock failed a large reader at `COMMIT`](large-reader-failed-at-commit.md) | Optional locks need no prepare |
 | [A reading block failed once it was a second old](aged-snapshot-failed.md) | Reads are compared at the uncertainty limit |
 | [A restart of a read replica failed long readers and backups](restarted-replica-failed-readers.md) | They continue at the leader |
+| [A type change reinterpreted literals](type-change-reinterprets-literals.md) | Checks changed their meaning, and `USING` was ignored |
+| [`region_from` refused valid statements](child-and-parent-in-one-statement.md) | A child and its parent in one statement |
+| [A view lost the primary key that it groups by](view-depends-on-primary-key.md) | Broken views and dumps |

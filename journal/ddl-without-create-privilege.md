@@ -12,3 +12,5 @@ Found by a model testing SQL. A role with only `USAGE` on a schema renamed its t
 - Too strict: `DROP INDEX` and `DROP TYPE` by the schema's owner; `GRANT` with a partial grant option, which now grants that part.
 
 A cast in an expression can still name a type of a schema without `USAGE`, because stored views and defaults are resolved by name.
+
+`internal/sql/ddl/testdata/portable/privileges.sql` has the reported cases of relations, and needs no PostgreSQL.

@@ -36,6 +36,10 @@ func NewLoader(environment *plan.Environment, c *exec.Context, target *schema.Ta
 		return nil, err
 	}
 	n.findFreshKeys()
+	w.group.addInsertion(n)
+	if err := w.group.addInsertedParents(scope); err != nil {
+		return nil, err
+	}
 	return &Loader{insertion: n, batch: w.getBatch(scope.NewState(c)), valueSlot: valueSlot}, nil
 }
 
@@ -69,7 +73,8 @@ func (l *Loader) Finish() (rowCount int64, err error) {
 	if err := l.batch.flush(); err != nil {
 		return 0, err
 	}
-	return l.batch.rowCount, l.batch.Finish(l.batch.state)
+	rowCount = l.batch.rowCount // Finish may move rows, and counts them again.
+	return rowCount, l.batch.Finish(l.batch.state)
 }
 
 // CountCheckedRows returns the number of leading rows that GetFailedRow can no longer return.
