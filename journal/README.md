@@ -204,3 +204,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A type change reinterpreted literals](type-change-reinterprets-literals.md) | Checks changed their meaning, and `USING` was ignored |
 | [`region_from` refused valid statements](child-and-parent-in-one-statement.md) | A child and its parent in one statement |
 | [A view lost the primary key that it groups by](view-depends-on-primary-key.md) | Broken views and dumps |
+| [Recovered rows broke indexes](recovered-rows-break-indexes.md) | Unrepaired and incomplete indexes, and a complete list of violations |
+| [A recovery ended serial runs too late and too widely](recovery-and-serial-runs.md) | Serial records newer than the source |
+| [Rows of lost schema changes were misread](global-recovery-misreads-rows.md) | Checks after a recovery of the global group |

@@ -1,11 +1,16 @@
 package recovery_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"regionsql/internal/kv"
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/sql/ddl"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/testutil"
 	"regionsql/internal/topology"
 )
 
@@ -62,7 +67,46 @@ func TestS21NewColumnDoesNotInheritTheValuesOfALostColumn(t *testing.T) {
 		requireOutput(t, cluster, 3, acceptLoss("global"), "Recovered")
 		wipeAndRestart(t, cluster, 1, 2)
 		requireOutput(t, cluster, 3, acceptLoss("us-east"), "Recovered")
+		requireOutput(t, cluster, 3, acceptLoss("us-west"), "Recovered")
 		servertest.Execute(t, connection, "ALTER TABLE counters ADD note text")
 		expectTrue(t, connection, "SELECT note IS NULL FROM counters WHERE region = 'us-east'")
+	})
+}
+
+func TestS21RowsOfLostSchemaChangesGiveNoWrongAnswer(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(3)
+		servertest.Execute(t, connection, `CREATE TYPE state AS ENUM ('new');
+			CREATE TABLE orders (id int PRIMARY KEY, total int, state state); CREATE INDEX totals ON orders (total)`)
+		var additions []string
+		for i := range 40 {
+			additions = append(additions, fmt.Sprintf("ADD secret%d int", i))
+		}
+		loseGlobalEntries(t, cluster, "DROP INDEX totals", "ALTER TYPE state ADD VALUE 'cancelled'",
+			"ALTER TABLE orders "+strings.Join(additions, ", "),
+			"INSERT INTO orders VALUES (1, 10, 'cancelled'"+strings.Repeat(", 7", len(additions))+")")
+		requireOutput(t, cluster, 3, acceptLoss("global"), "Recovered")
+		expectRefusal(t, connection, "ALTER TABLE orders ADD other int", "58R01")
+		wipeAndRestart(t, cluster, 1, 2)
+		requireOutput(t, cluster, 3, acceptLoss("us-east"), `Row \(1\).*lost enum label`)
+		servertest.Execute(t, connection, "ALTER TABLE orders ADD note int; ALTER TYPE state ADD VALUE 'paid'")
+		expectTrue(t, connection, "SELECT note IS NULL FROM orders WHERE total = 10",
+			"SELECT state <> 'paid' FROM orders", "UPDATE orders SET state = 'new' RETURNING true")
+	})
+}
+
+// The deleted entry stands for an insert after a lost DROP INDEX.
+func TestS21GlobalRecoveryChecksTheSurvivingRegions(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(3)
+		servertest.Execute(t, connection, createOrders+"; CREATE INDEX ON orders (total)")
+		_, layouts, err := ddl.NewRegionEditor(cluster.GetStore(3), new(schema.Cache), 3).ListTables(t.Context())
+		testutil.RequireNoError(t, err)
+		key := findOnlyKey(t, cluster.GetStore(3), layouts[0].Indexes[1].AppendPrefix(nil, 3))
+		testutil.RequireNoError(t, kv.RunTransaction(t.Context(), cluster.GetStore(3).NewSession(), kv.TxnOptions{},
+			func(txn kv.Txn) error { return txn.Delete(key) }))
+		cluster.Kill(1, 2)
+		requireOutput(t, cluster, 3, acceptLoss("global"), "repaired: 1")
+		expectTrue(t, connection, "SELECT count(*) = 1 FROM orders WHERE total = 1")
 	})
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // RecoverRegion carries out plan, which has no Obstacle (S20). It calls onFinalPlan once it has updated plan for the
-// fenced replicas.
+// fenced replicas, and prepareCommit before step 4.
 //
 //  1. A commit fences the lost groups. Their replicas stop, and no gateway uses them any more.
 //  2. The most advanced replica of each decides its pending transactions.
@@ -22,7 +22,9 @@ import (
 //  4. One commit points the directory to the new groups, and retires the fenced ones.
 //
 // Nothing is destroyed before step 4, and a repetition starts over at step 2, with further new groups.
-func (s *Service) RecoverRegion(ctx context.Context, plan *RegionPlan, loadRows RowLoader, onFinalPlan func()) error {
+func (s *Service) RecoverRegion(
+	ctx context.Context, plan *RegionPlan, loadRows RowLoader, onFinalPlan func(), prepareCommit func() error,
+) error {
 	if err := s.fenceGroups(ctx, plan); err != nil {
 		return err
 	}
@@ -40,6 +42,9 @@ func (s *Service) RecoverRegion(ctx context.Context, plan *RegionPlan, loadRows 
 		return err
 	}
 	plan.HasLaggingReplicas = s.waitForReadReplicas(ctx, plan.nodes, moves, time.Since(startTime)) != nil
+	if err := prepareCommit(); err != nil {
+		return err
+	}
 	return s.CommitReplacements(ctx, moves, plan.Entries)
 }
 

@@ -219,3 +219,18 @@ func (s *Service) listAbsent(nodes survey) (absent []kv.NodeID) {
 	}
 	return absent
 }
+
+// ListLedRegions returns the regions whose groups all have leaders.
+func (s *Service) ListLedRegions(ctx context.Context) ([]kv.RegionID, error) {
+	view := s.Registry.Get()
+	var groups []kv.GroupID
+	for _, group := range view.ListGroups() {
+		groups = append(groups, group.ID)
+	}
+	_, lost, err := s.surveyUntilLed(ctx, groups)
+	return slices.DeleteFunc(view.ListRegions(), func(region kv.RegionID) bool {
+		return slices.ContainsFunc(lost, func(group kv.GroupID) bool {
+			return view.Groups[group].Partition.Home == region
+		})
+	}), err
+}

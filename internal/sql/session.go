@@ -158,6 +158,9 @@ func (s *Session) RecoverPanic(err *error) {
 func (s *Session) setCatalog(catalog *schema.Catalog) {
 	s.catalog, s.resolver.Catalog, s.resolver.Database = catalog, catalog, s.database.OID
 	s.execution.Regions = catalog.GetRegions(s.engine.initialRegions)
+	if s.execution.Txn != nil && catalog.HasUnrepairedTables() {
+		s.execution.AddKeyChecker(catalog)
+	}
 }
 
 func (s *Session) getRoleName(oid schema.OID) string {

@@ -207,14 +207,18 @@ func (f *FencedReplica) ReplayAttempts(ids []regional.AttemptID) (pairs []kv.Pai
 	return pairs, nil
 }
 
-// GetGlobalWriteTimestamp returns the timestamp of the only write of key, a committed row of the global group. Only
-// storage reveals it, so a recent write waits for its flush.
+// GetGlobalWriteTimestamp returns the timestamp of the row of key in the global group, or zero if it is absent. No two
+// writes of key may store one value. Only storage reveals the timestamp, so a recent write waits for its flush.
 func (h *Host) GetGlobalWriteTimestamp(ctx context.Context, key []byte) (hlc.Timestamp, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*protocol.FlushDelay)
 	defer cancel()
 	for {
+		latest, err := h.ScanLatestGlobal(kv.Span{Start: key, End: append(slices.Clip(key), 0)})
+		if err != nil || len(latest) == 0 {
+			return 0, err
+		}
 		row, timestamp, err := h.Engine.Group(kv.GlobalGroup).Get(key)
-		if err != nil || row != nil {
+		if err != nil || slices.Equal(row, latest[0].Row) {
 			return timestamp, err
 		}
 		if err := ctxtime.Sleep(ctx, flushInterval); err != nil {

@@ -118,7 +118,23 @@ func (r *Recovery) recoverGlobal(ctx context.Context) error {
 		return err
 	}
 	// An earlier run may have been interrupted here.
-	return ddl.FinishGlobalRecovery(ctx, r.Service.Store, fence.Time)
+	if err := ddl.FinishGlobalRecovery(ctx, r.Service.Store, fence.Time); err != nil {
+		return err
+	}
+	// The recovery of each other region checks it.
+	regions, err := r.Service.ListLedRegions(ctx)
+	if err != nil {
+		return err
+	}
+	return r.checkIntegrity(ctx, regions...)
+}
+
+func (r *Recovery) checkIntegrity(ctx context.Context, regions ...kv.RegionID) error {
+	var editors []*ddl.RegionEditor
+	for _, region := range regions {
+		editors = append(editors, ddl.NewRegionEditor(r.Service.Store, new(schema.Cache), region))
+	}
+	return (&ddl.IntegrityCheck{Session: r.Session, Report: r.Report}).Run(ctx, editors...)
 }
 
 func (r *Recovery) reportGlobalPlan(plan *recovery.GlobalPlan) {
@@ -162,10 +178,7 @@ func (r *Recovery) recoverRegion(ctx context.Context) (err error) {
 		return err
 	}
 	// An earlier run may have been interrupted here.
-	if err := editor.EndSerialRuns(ctx); err != nil {
-		return err
-	}
-	return editor.CheckIntegrity(ctx, r.Report)
+	return r.checkIntegrity(ctx, r.region)
 }
 
 func (r *Recovery) rebuildGroups(ctx context.Context, editor *ddl.RegionEditor, plan *recovery.RegionPlan) error {
@@ -181,8 +194,9 @@ func (r *Recovery) rebuildGroups(ctx context.Context, editor *ddl.RegionEditor, 
 		}
 		return r.repeatRewrites(ctx, editor, plan, importer)
 	}
+	prepareCommit := func() error { return r.prepareSchema(ctx, editor, plan) }
 	// The plan is final before the last step, so an interruption cannot keep it from the operator.
-	if err := r.Service.RecoverRegion(ctx, plan, loadRows, func() { r.reportPlan(plan) }); err != nil {
+	if err := r.Service.RecoverRegion(ctx, plan, loadRows, func() { r.reportPlan(plan) }, prepareCommit); err != nil {
 		return fmt.Errorf("the recovery is incomplete; run it again: %w", err)
 	}
 	r.Report(fmt.Sprintf("Recovered region %s.", r.Name))

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -65,10 +66,10 @@ func (r *Recovery) loadRewrites(ctx context.Context, editor *ddl.RegionEditor) e
 	return nil
 }
 
-// listTableParts returns the parts of plan that can have rows of a table.
-func (r *Recovery) listTableParts(plan *recovery.RegionPlan, layout *table.Layout) []recovery.Part {
+// listIndexParts returns the parts of plan that can have entries of index.
+func (r *Recovery) listIndexParts(plan *recovery.RegionPlan, index *table.Index) []recovery.Part {
 	return slices.DeleteFunc(slices.Clone(plan.Parts), func(part recovery.Part) bool {
-		_, hasRows := kv.GetIndexSpan(layout.Primary().AppendPrefix(nil, r.region), part.Span)
+		_, hasRows := kv.GetIndexSpan(index.AppendPrefix(nil, r.region), part.Span)
 		return !hasRows
 	})
 }
@@ -83,7 +84,7 @@ func (r *Recovery) repeatRewrites(
 	for _, layout := range r.layouts {
 		rewrites := r.rewrites[layout.Table.OID]
 		for i, rewrite := range rewrites {
-			if !slices.ContainsFunc(r.listTableParts(plan, layout), rewrite.isMissingFrom) {
+			if !slices.ContainsFunc(r.listIndexParts(plan, layout.Primary()), rewrite.isMissingFrom) {
 				continue
 			}
 			importRows := func(pairs []kv.Pair) error {
@@ -127,9 +128,42 @@ func (r *Recovery) convertRows(
 	}), nil
 }
 
+// prepareSchema keeps statements from relying on what may not hold for the recovered rows: an index or a serial
+// record that is newer than their source, or any index if a commit may be partial.
+func (r *Recovery) prepareSchema(ctx context.Context, editor *ddl.RegionEditor, plan *recovery.RegionPlan) (err error) {
+	var unrepaired []schema.OID
+	var serialIndexes []*table.Index
+	for _, layout := range r.layouts {
+		isNewerThanSource := func(key []byte, index *table.Index) bool {
+			timestamp, readErr := r.Service.Host.GetGlobalWriteTimestamp(ctx, key)
+			err = cmp.Or(err, readErr)
+			return slices.ContainsFunc(r.listIndexParts(plan, index), func(part recovery.Part) bool {
+				return max(part.CompleteThrough, r.getBackupTimestamp(layout)) < timestamp
+			})
+		}
+		for _, index := range layout.Indexes {
+			mayBePartial := (plan.PartialCount > 0 || plan.MayHaveMorePartial) && len(r.listIndexParts(plan, index)) > 0
+			if len(layout.Indexes) > 1 && (mayBePartial || isNewerThanSource(layout.Table.GetKey(), index)) {
+				unrepaired = append(unrepaired, layout.Table.OID)
+			}
+			if !index.HasSerialRecord() {
+				continue
+			}
+			key := index.GetSerialRecordKey()
+			if isNewerThanSource(key, index) || isNewerThanSource(key, layout.Primary()) {
+				serialIndexes = append(serialIndexes, index)
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return editor.PrepareForRecoveredRows(ctx, unrepaired, serialIndexes)
+}
+
 // describeTableSources returns the columns "source" and "complete through" for each lost part of a table.
 func (r *Recovery) describeTableSources(plan *recovery.RegionPlan, layout *table.Layout) (descriptions []string) {
-	for _, part := range r.listTableParts(plan, layout) {
+	for _, part := range r.listIndexParts(plan, layout.Primary()) {
 		// The old rows of such a rewrite may be in another group, which may have deleted them.
 		hasMovedRows := func(rewrite committedRewrite) bool { return rewrite.isMissingFrom(part) && rewrite.MovesRows() }
 		description := describeSource(part.Source) + "\t" + formatTime(part.CompleteThrough.Time())

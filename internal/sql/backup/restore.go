@@ -131,8 +131,14 @@ func (r *restore) reserveStorage(_ context.Context, txn kv.Txn, editor *schema.E
 	for i, original := range relations {
 		relation := schema.Clone(original)
 		relation.Locality.Partition = r.convertPartition(relation.Locality.Partition)
-		for j := range relation.Indexes {
+		relation.Damage = schema.Damage{} // A backup has no entries of an unrepaired index.
+		for j, index := range original.Indexes {
 			relation.Indexes[j].StorageID = editor.AllocateOID()
+			var homes []kv.RegionID
+			for _, home := range original.Damage.IncompleteHomes[index.StorageID] {
+				homes = append(homes, r.convertPartition(kv.Partition{Home: home}).Home)
+			}
+			relation.Damage.AddIncompleteHomes(relation.Indexes[j].StorageID, homes)
 		}
 		if relation.Sequence != nil {
 			relation.Sequence.StateID = schema.NewRandomID()

@@ -73,7 +73,7 @@ func (s *statement) createEnum(create *pg_query.CreateEnumStmt) {
 	}
 	for i, text := range listStrings(create.Vals) {
 		s.requireNewLabel(enum, text)
-		insertLabel(enum, i, text)
+		s.insertLabel(enum, i, text)
 	}
 	s.editor.Put(enum)
 }
@@ -95,8 +95,8 @@ func (s *statement) resolveLabel(enum *schema.Enum, text string) (index int) {
 	return index
 }
 
-func insertLabel(enum *schema.Enum, index int, text string) {
-	label := types.EnumLabel{Text: text}
+func (s *statement) insertLabel(enum *schema.Enum, index int, text string) {
+	label, gap := types.EnumLabel{Text: text}, int64(rankInterval)
 	switch labels := enum.Labels; {
 	case len(labels) == maxEnumLabels:
 		fail(pgerrcode.ProgramLimitExceeded, "an enum can have at most %d labels", maxEnumLabels)
@@ -107,11 +107,13 @@ func insertLabel(enum *schema.Enum, index int, text string) {
 		label.Rank = labels[index-1].Rank + rankInterval
 	default:
 		label.Rank = (labels[index-1].Rank + labels[index].Rank) >> 1
-		if label.Rank == labels[index-1].Rank {
+		if gap = label.Rank - labels[index-1].Rank; gap == 0 {
 			fail(pgerrcode.ProgramLimitExceeded, `no further label fits between "%s" and "%s"`,
 				labels[index-1].Text, labels[index].Text)
 		}
 	}
+	// Rows may have the rank of a label that a recovery of the global group has lost (S21).
+	label.Rank += s.editor.GetRecoveryID() % (gap/4 + 1)
 	enum.Labels = slices.Insert(enum.Labels, index, label)
 }
 
@@ -129,11 +131,11 @@ func (s *statement) alterEnum(alter *pg_query.AlterEnumStmt) {
 			e.Labels[s.resolveLabel(enum, alter.OldVal)].Text = alter.NewVal
 			s.renameLabelInExpressions(s.editor.GetEnumType(enum), alter.OldVal, alter.NewVal)
 		case alter.NewValNeighbor == "" && alter.NewValIsAfter:
-			insertLabel(e, len(e.Labels), alter.NewVal)
+			s.insertLabel(e, len(e.Labels), alter.NewVal)
 		case alter.NewValIsAfter:
-			insertLabel(e, s.resolveLabel(enum, alter.NewValNeighbor)+1, alter.NewVal)
+			s.insertLabel(e, s.resolveLabel(enum, alter.NewValNeighbor)+1, alter.NewVal)
 		default:
-			insertLabel(e, s.resolveLabel(enum, alter.NewValNeighbor), alter.NewVal)
+			s.insertLabel(e, s.resolveLabel(enum, alter.NewValNeighbor), alter.NewVal)
 		}
 	}))
 }

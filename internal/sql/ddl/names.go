@@ -159,6 +159,9 @@ func appendColumn(relation *schema.Table, column schema.Column) *schema.Column {
 	if relation.NextColumnID > schema.MaxColumnID {
 		fail(pgerrcode.TooManyColumns, "tables can have at most %d columns", schema.MaxColumnID)
 	}
+	if len(relation.Damage.UnrepairedHomes) > 0 {
+		pgerror.Raise(relation.NewUnrepairedError())
+	}
 	column.ID = relation.NextColumnID
 	relation.Columns, relation.NextColumnID = append(relation.Columns, column), column.ID+1
 	return &relation.Columns[len(relation.Columns)-1]

@@ -3,24 +3,28 @@ package ddl
 import (
 	"context"
 
-	"regionsql/internal/base/pgerror"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/table"
 )
 
 // FinishGlobalRecovery keeps the schema from relying on commits that the recovery with fenceTime may have lost.
 // After a failure it can be called again.
 func FinishGlobalRecovery(ctx context.Context, store kv.Store, fenceTime hlc.Timestamp) error {
-	e := NewRegionEditor(store, new(schema.Cache), kv.PrimaryRegion)
-	err := e.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
-		base := pgerror.Must(e.manager.catalogs.LockCatalog(ctx, txn))
-		editor := base.Edit()
+	m := NewRegionEditor(store, new(schema.Cache), kv.PrimaryRegion).manager
+	return m.commitEdits(ctx, func(txn kv.Txn, editor *schema.Editor) {
+		if editor.GetRecoveryID() == int64(fenceTime) {
+			return
+		}
 		editor.SkipLostIdentifiers(int64(fenceTime))
-		pgerror.Raise(e.manager.saveEdits(txn, base, editor))
+		for _, relation := range editor.ListBaseTables() {
+			if relation.Locality.Kind != schema.Global {
+				edited := schema.Clone(relation)
+				edited.Damage.UnrepairedHomes = table.NewLayout(relation, m.getRegions(editor.Catalog)).Homes
+				editor.Put(edited)
+			}
+		}
+		m.endAllRuns(ctx, txn, editor.Catalog)
 	})
-	if err != nil {
-		return err
-	}
-	return e.EndSerialRuns(ctx)
 }

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -16,7 +17,7 @@ import (
 	"regionsql/internal/sql/table"
 )
 
-// integrityPageRows bounds the rows that one transaction of CheckIntegrity scans.
+// integrityPageRows bounds the rows that one transaction of an IntegrityCheck scans.
 const integrityPageRows = 4096
 
 var errChangedTable = pgerror.New(pgerrcode.ObjectInUse, "the table was altered meanwhile; run the command again")
@@ -54,54 +55,86 @@ type integrityPass struct {
 	check    func(*dml.IntegrityChecker, []kv.Pair) error
 }
 
-// CheckIntegrity follows a loss of rows of the region. It repairs the region's secondary indexes, and reports each
-// row, of any region, that has lost its parent or is a duplicate. It takes no lock but on the entries that it repairs.
-func (e *RegionEditor) CheckIntegrity(ctx context.Context, report func(line string)) error {
+// IntegrityCheck follows a loss of rows or of schema changes. It takes no lock but on the entries that it repairs.
+type IntegrityCheck struct {
+	// Session evaluates the tables' expressions.
+	Session *exec.Context
+	// Report receives each row that violates a constraint.
+	Report func(line string)
+
+	repairCount, violationCount int
+}
+
+// Run repairs the secondary indexes of the regions of editors. It then reports the violations by their rows, and the
+// rows of any region that have lost a parent there.
+func (c *IntegrityCheck) Run(ctx context.Context, editors ...*RegionEditor) error {
+	var firstErr error
+	for _, runPhase := range []func(context.Context, *RegionEditor) error{c.repairTables, c.findViolations} {
+		for _, e := range editors {
+			firstErr = cmp.Or(firstErr, runPhase(ctx, e))
+		}
+	}
+	if firstErr != nil {
+		return fmt.Errorf("the check is incomplete; run the command again: %w", firstErr)
+	}
+	c.Report(fmt.Sprintf("Index entries repaired: %d. Rows that violate a constraint: %d.",
+		c.repairCount, c.violationCount))
+	return nil
+}
+
+// runPasses continues after the failure of one pass. onPage may be nil.
+func (c *IntegrityCheck) runPasses(
+	ctx context.Context, e *RegionEditor, passes []integrityPass, onPage func(*dml.IntegrityChecker),
+) (firstErr error) {
+	for _, pass := range passes {
+		for !pass.span.IsEmpty() {
+			checker, err := e.checkNextPage(ctx, c.Session, &pass)
+			if err != nil {
+				firstErr = cmp.Or(firstErr, fmt.Errorf(`check table "%s": %w`, pass.relation.Name, err))
+				break
+			}
+			c.repairCount += checker.RepairCount
+			c.violationCount += len(checker.Violations)
+			for _, violation := range checker.Violations {
+				c.Report(violation)
+			}
+			if onPage != nil {
+				onPage(checker)
+			}
+		}
+	}
+	return firstErr
+}
+
+func (c *IntegrityCheck) findViolations(ctx context.Context, e *RegionEditor) error {
 	catalog, layouts, err := e.ListTables(ctx)
 	if err != nil {
 		return err
 	}
-	// Parents are looked up in indexes, so those come first.
-	var indexPasses, referencePasses []integrityPass
+	var passes []integrityPass
 	for _, layout := range layouts {
-		indexPasses = append(indexPasses, e.planIndexPasses(layout)...)
+		addPass := func(check func(*dml.IntegrityChecker, []kv.Pair) error) {
+			passes = append(passes, integrityPass{layout.Table, layout.Primary().GetHomeSpan(e.region), check})
+		}
+		addPass((*dml.IntegrityChecker).FindInvalidRows)
+		for position, index := range layout.Indexes {
+			if index.Unique && index.SpansHomes && !index.Hidden {
+				addPass(func(c *dml.IntegrityChecker, pairs []kv.Pair) error {
+					return c.FindDuplicates(position, pairs)
+				})
+			}
+		}
+		for _, key := range layout.Table.ForeignKeys {
+			if !slices.ContainsFunc(layouts, func(parent *table.Layout) bool { return parent.Table.OID == key.Parent }) {
+				addPass(func(c *dml.IntegrityChecker, pairs []kv.Pair) error { return c.FindOrphans(key, pairs) })
+			}
+		}
 		for _, reference := range catalog.ListReferences(layout.Table.OID) {
 			child := table.NewLayout(reference.Child, e.manager.getRegions(catalog))
-			referencePasses = append(referencePasses, e.planReferencePasses(layout, child, reference.ForeignKey)...)
+			passes = append(passes, e.planReferencePasses(layout, child, reference.ForeignKey)...)
 		}
 	}
-	repairCount, violationCount := 0, 0
-	for _, pass := range slices.Concat(indexPasses, referencePasses) {
-		for !pass.span.IsEmpty() {
-			checker, err := e.checkNextPage(ctx, &pass)
-			if err != nil {
-				return fmt.Errorf(`check table "%s": %w`, pass.relation.Name, err)
-			}
-			repairCount += checker.RepairCount
-			violationCount += len(checker.Violations)
-			for _, violation := range checker.Violations {
-				report(violation)
-			}
-		}
-	}
-	report(fmt.Sprintf("Index entries repaired: %d. Rows that violate a constraint: %d.", repairCount, violationCount))
-	return nil
-}
-
-func (e *RegionEditor) planIndexPasses(layout *table.Layout) (passes []integrityPass) {
-	for position, index := range layout.Indexes {
-		if !index.IsPrimary() {
-			passes = append(passes, integrityPass{layout.Table, index.GetHomeSpan(e.region),
-				func(c *dml.IntegrityChecker, pairs []kv.Pair) error { return c.RepairStaleEntries(position, pairs) }})
-		}
-		if !index.IsPrimary() || index.SpansHomes && !index.Hidden {
-			passes = append(passes, integrityPass{layout.Table, layout.Primary().GetHomeSpan(e.region),
-				func(c *dml.IntegrityChecker, pairs []kv.Pair) error {
-					return c.RepairMissingEntries(position, pairs)
-				}})
-		}
-	}
-	return passes
+	return c.runPasses(ctx, e, passes, nil)
 }
 
 func (e *RegionEditor) planReferencePasses(parent, child *table.Layout,
@@ -119,17 +152,16 @@ func (e *RegionEditor) planReferencePasses(parent, child *table.Layout,
 }
 
 // checkNextPage shrinks pass.span by the entries that it has checked.
-func (e *RegionEditor) checkNextPage(ctx context.Context, pass *integrityPass) (checker *dml.IntegrityChecker,
-	err error) {
+func (e *RegionEditor) checkNextPage(
+	ctx context.Context, session *exec.Context, pass *integrityPass,
+) (checker *dml.IntegrityChecker, err error) {
 	m, scans := e.manager, make([]kv.Scan, 1)
 	err = m.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
 		catalog := pgerror.Must(m.catalogs.GetCatalog(ctx, txn))
 		if !schema.Equal(catalog.GetDescriptor(pass.relation.OID), pass.relation) {
 			pgerror.Raise(errChangedTable)
 		}
-		environment := m.newRootEnvironment(catalog, pass.relation)
-		execution := &exec.Context{Txn: txn, Regions: environment.Regions, LocalRegion: m.store.LocalRegion()}
-		execution.Ctx = ctx
+		environment, execution := m.newRootContext(ctx, session, txn, catalog, pass.relation)
 		checker = pgerror.Must(dml.NewIntegrityChecker(environment, execution, pass.relation))
 		scans[0] = kv.Scan{Span: pass.span, Limit: integrityPageRows}
 		pgerror.Raise(txn.Scan(ctx, scans, kv.ReadOptions{Columns: kv.AllColumns}))
@@ -142,9 +174,16 @@ func (e *RegionEditor) checkNextPage(ctx context.Context, pass *integrityPass) (
 	return checker, err
 }
 
-func (m *Manager) newRootEnvironment(catalog *schema.Catalog, relation *schema.Table) *plan.Environment {
+// newRootContext returns what the expressions of relation need, with a copy of session.
+func (m *Manager) newRootContext(
+	ctx context.Context, session *exec.Context, txn kv.Txn, catalog *schema.Catalog, relation *schema.Table,
+) (*plan.Environment, *exec.Context) {
 	database := catalog.GetDatabase(catalog.GetNamespace(relation.Namespace).Database)
-	return &plan.Environment{
+	environment := &plan.Environment{
 		Catalog: catalog, Database: database.Name, User: schema.RootRoleOID, Regions: m.getRegions(catalog),
 	}
+	execution := *session
+	execution.Ctx, execution.Txn = ctx, txn
+	execution.Regions, execution.Catalog = environment.Regions, environment.NewResolver()
+	return environment, &execution
 }

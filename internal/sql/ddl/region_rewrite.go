@@ -69,10 +69,8 @@ func (e *RegionEditor) VisitPages(ctx context.Context, spans []kv.Span, visit fu
 // ConvertRows is dml.ConvertRows for rewrite, in a copy of session.
 func (e *RegionEditor) ConvertRows(ctx context.Context, session *exec.Context, rewrite *Rewrite, pairs []kv.Pair,
 	onFailure func(values string, cause error)) ([]kv.Pair, error) {
-	environment, execution := e.manager.newRootEnvironment(rewrite.Catalog, rewrite.Source), *session
 	txn := e.manager.store.NewSession().Begin(kv.TxnOptions{ReadOnly: true})
 	defer txn.Rollback()
-	execution.Ctx, execution.Txn = ctx, txn
-	execution.Regions, execution.Catalog = environment.Regions, environment.NewResolver()
-	return dml.ConvertRows(environment, &execution, rewrite.Source, pairs, onFailure)
+	environment, execution := e.manager.newRootContext(ctx, session, txn, rewrite.Catalog, rewrite.Source)
+	return dml.ConvertRows(environment, execution, rewrite.Source, pairs, onFailure)
 }

@@ -49,7 +49,8 @@ func newChildSearch(key *foreignKey) childSearch {
 	for _, index := range child.layout.Indexes {
 		lacksColumn := slices.ContainsFunc(r.childOrdinals, func(ordinal int) bool { return !index.HasColumn(ordinal) })
 		prefix := newKeyPrefix(index, r.childOrdinals)
-		if index.Predicate == "" && !lacksColumn && len(prefix.positions) > len(r.childPrefix.positions) {
+		hasAllRows := index.Predicate == "" && !child.table.IsIncomplete(index.Index)
+		if hasAllRows && !lacksColumn && len(prefix.positions) > len(r.childPrefix.positions) {
 			r.childPrefix = prefix
 		}
 	}

@@ -155,7 +155,7 @@ func (b *batch) completeRow(change *rowChange) error {
 
 func (b *batch) writeCompleted(change rowChange) (err error) {
 	b.rowCount++
-	if change.oldHome, err = b.extendRow(b.state, change.oldRow); err != nil {
+	if change.oldHome, err = b.extendStoredRow(b.state, change.oldRow); err != nil {
 		return err
 	}
 	if change.newHome, err = b.extendRow(b.state, change.newRow); err != nil {
@@ -265,6 +265,13 @@ func (b *batch) writeIndex(index *indexRule, change *rowChange) error {
 	if hasEntry {
 		b.newKey = index.AppendKey(b.newKey, change.newHome, change.newRow)
 		b.value = index.EncodeValue(b.value, change.newRow)
+	}
+	if hadEntry && index.isIncomplete && index.Unique {
+		isShared, err := b.writeSharedEntry(index, change)
+		if err != nil || isShared && bytes.Equal(b.oldKey, b.newKey) {
+			return err
+		}
+		hadEntry = !isShared
 	}
 	if bytes.Equal(b.oldKey, b.newKey) {
 		if hasEntry && changed != 0 {

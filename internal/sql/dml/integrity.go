@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
@@ -24,6 +25,10 @@ type IntegrityChecker struct {
 	RepairCount int
 	// Violations describes each row that violates a constraint. Only the application can correct those.
 	Violations []string
+	// IncompleteIndexes has the StorageID of each index in which a row cannot have an entry of its own.
+	IncompleteIndexes []uint32
+	// LastColumnID is the result of FindLastColumn.
+	LastColumnID kv.ColumnID
 }
 
 // NewIntegrityChecker returns a checker of target that uses c.Txn.
@@ -33,6 +38,9 @@ func NewIntegrityChecker(environment *plan.Environment, c *exec.Context, target 
 	w, err := getWriter(scope, target)
 	if err != nil {
 		return nil, err
+	}
+	for i := range w.indexes[1:] {
+		w.indexes[i+1].markIncomplete()
 	}
 	decoder := w.layout.Primary().NewFullDecoder()
 	return &IntegrityChecker{writer: w, environment: environment, state: scope.NewState(c), decoder: decoder}, nil
@@ -44,7 +52,7 @@ func (c *IntegrityChecker) decodeRow(pair kv.Pair) (row []types.Value, home kv.R
 	if err := c.decoder.Decode(pair.Key, pair.Row, row); err != nil {
 		return nil, 0, err
 	}
-	home, err = c.extendRow(c.state, row)
+	home, err = c.extendStoredRow(c.state, row)
 	return row, home, err
 }
 
@@ -62,10 +70,6 @@ func (c *IntegrityChecker) getRows(keys [][]byte) (storedRows, error) {
 		found[string(key)] = rows[i]
 	}
 	return found, err
-}
-
-func isSameEntry(stored, expected kv.Row) bool {
-	return bytes.Equal(stored.RetainColumns(func(column kv.ColumnID) bool { return column != ownerColumn }), expected)
 }
 
 // repairEntry deletes key if value is nil.
@@ -91,32 +95,41 @@ func (c *IntegrityChecker) addViolation(primaryKey []byte, format string, argume
 // not have.
 func (c *IntegrityChecker) RepairStaleEntries(position int, entries []kv.Pair) error {
 	index, keyValues := &c.indexes[position], c.allocateRow()
-	decoder, primaryKeys := index.NewDecoder(c.layout.ListPrimaryKeyOrdinals()), make([][]byte, len(entries))
-	for i, entry := range entries {
-		if err := decoder.Decode(entry.Key, entry.Row, keyValues); err != nil {
-			return err
+	decoder := index.NewDecoder(c.layout.ListPrimaryKeyOrdinals())
+	var primaryKeys [][]byte
+	for _, entry := range entries {
+		for _, value := range splitEntry(entry.Row) {
+			if err := decoder.Decode(entry.Key, value, keyValues); err != nil {
+				return err
+			}
+			home := kv.GetPartition(entry.Key).Home
+			primaryKeys = append(primaryKeys, c.layout.Primary().AppendKey(nil, home, keyValues))
 		}
-		primaryKeys[i] = c.layout.Primary().AppendKey(nil, kv.GetPartition(entry.Key).Home, keyValues)
 	}
 	stored, err := c.getRows(primaryKeys)
 	for i := 0; i < len(entries) && err == nil; i++ {
-		err = c.repairStaleEntry(index, entries[i], kv.Pair{Key: primaryKeys[i], Row: stored[string(primaryKeys[i])]})
+		rowCount := len(splitEntry(entries[i].Row))
+		err, primaryKeys = c.repairStaleEntry(index, entries[i], primaryKeys[:rowCount], stored), primaryKeys[rowCount:]
 	}
 	return err
 }
 
-func (c *IntegrityChecker) repairStaleEntry(index *indexRule, entry, primary kv.Pair) error {
-	if primary.Row == nil {
-		return c.repairEntry(entry.Key, nil)
+func (c *IntegrityChecker) repairStaleEntry(index *indexRule, entry kv.Pair, primaryKeys [][]byte,
+	stored storedRows) error {
+	var values []kv.Row
+	for _, key := range primaryKeys {
+		if stored[string(key)] == nil {
+			continue
+		}
+		row, home, err := c.decodeRow(kv.Pair{Key: key, Row: stored[string(key)]})
+		if err != nil {
+			return err
+		}
+		if index.hasRow(row) && bytes.Equal(entry.Key, index.AppendKey(nil, home, row)) {
+			values = append(values, index.EncodeValue(nil, row))
+		}
 	}
-	row, home, err := c.decodeRow(primary)
-	if err != nil {
-		return err
-	}
-	if !index.hasRow(row) || !bytes.Equal(entry.Key, index.AppendKey(nil, home, row)) {
-		return c.repairEntry(entry.Key, nil)
-	}
-	if expected := index.EncodeValue(nil, row); !isSameEntry(entry.Row, expected) {
+	if expected := joinEntry(values); expected == nil || !bytes.Equal(expected, joinEntry(splitEntry(entry.Row))) {
 		return c.repairEntry(entry.Key, expected)
 	}
 	return nil
@@ -130,38 +143,107 @@ type expectedEntry struct {
 	competingKeys [][]byte
 }
 
-// RepairMissingEntries adds the missing entries of primaryPairs to the index at position, which may be the primary
-// one, and finds their duplicates.
+const duplicateFormat = `has a duplicate in unique index "%s"`
+
+// RepairMissingEntries adds the missing entries of primaryPairs to the secondary index at position. It finds the rows
+// that cannot have one of their own, and reads no other home.
 func (c *IntegrityChecker) RepairMissingEntries(position int, primaryPairs []kv.Pair) error {
 	index := &c.indexes[position]
-	entries, err := c.listExpectedEntries(index, primaryPairs)
+	entries, err := c.listExpectedEntries(index, primaryPairs, func(primaryKey []byte) {
+		c.addViolation(primaryKey, `has values for which an expression of index "%s" fails`, index.Name)
+	})
+	if err != nil {
+		return err
+	}
+	var keys [][]byte
+	entriesByKey := map[string][]expectedEntry{}
+	for _, entry := range entries {
+		if entriesByKey[string(entry.Key)] == nil {
+			keys = append(keys, entry.Key)
+		}
+		entriesByKey[string(entry.Key)] = append(entriesByKey[string(entry.Key)], entry)
+	}
+	stored, err := c.getRows(keys)
+	for i := 0; i < len(keys) && err == nil; i++ {
+		values := splitEntry(stored[string(keys[i])])
+		storedCount := len(values)
+		for _, entry := range entriesByKey[string(keys[i])] {
+			if !slices.ContainsFunc(values, func(value kv.Row) bool { return bytes.Equal(value, entry.Row) }) {
+				values = append(values, entry.Row)
+			}
+			if !bytes.Equal(values[0], entry.Row) {
+				c.addViolation(entry.primaryKey, duplicateFormat, index.Name)
+			}
+		}
+		if len(values) > storedCount {
+			err = c.repairEntry(keys[i], joinEntry(values))
+		}
+	}
+	if len(c.Violations) > 0 {
+		c.IncompleteIndexes = append(c.IncompleteIndexes, index.StorageID)
+	}
+	return err
+}
+
+// FindDuplicates finds those of primaryPairs whose key in the index at position exists in another home.
+func (c *IntegrityChecker) FindDuplicates(position int, primaryPairs []kv.Pair) error {
+	index := &c.indexes[position]
+	entries, err := c.listExpectedEntries(index, primaryPairs, func([]byte) {})
 	if err != nil {
 		return err
 	}
 	var keys [][]byte
 	for _, entry := range entries {
-		keys = append(append(keys, entry.Key), entry.competingKeys...)
+		keys = append(keys, entry.competingKeys...)
 	}
 	stored, err := c.getRows(keys)
-	for i := 0; i < len(entries) && err == nil; i++ {
-		entry := &entries[i]
-		isDuplicate := stored.hasAny(entry.competingKeys)
-		switch own := stored[string(entry.Key)]; {
-		case index.IsPrimary():
-		case own == nil:
-			stored[string(entry.Key)] = entry.Row
-			err = c.repairEntry(entry.Key, entry.Row)
-		case !isSameEntry(own, entry.Row):
-			isDuplicate = true
-		}
-		if isDuplicate {
-			c.addViolation(entry.primaryKey, `has a duplicate in unique index "%s"`, index.Name)
+	for _, entry := range entries {
+		if stored.hasAny(entry.competingKeys) {
+			c.addViolation(entry.primaryKey, duplicateFormat, index.Name)
 		}
 	}
 	return err
 }
 
-func (c *IntegrityChecker) listExpectedEntries(index *indexRule, primaryPairs []kv.Pair) ([]expectedEntry, error) {
+// FindLastColumn finds the highest column identifier that one of primaryPairs has a value for.
+func (c *IntegrityChecker) FindLastColumn(primaryPairs []kv.Pair) error {
+	for _, pair := range primaryPairs {
+		for fields := pair.Row.Fields(); fields.Next() && fields.Column <= schema.MaxColumnID; {
+			c.LastColumnID = max(c.LastColumnID, fields.Column)
+		}
+	}
+	return nil
+}
+
+// FindInvalidRows finds those of primaryPairs that violate NOT NULL or CHECK, or that have a lost enum label.
+func (c *IntegrityChecker) FindInvalidRows(primaryPairs []kv.Pair) error {
+	for _, pair := range primaryPairs {
+		row, _, err := c.decodeRow(pair)
+		if err != nil {
+			return err
+		}
+		violationCount := len(c.Violations)
+		for ordinal, column := range c.table.Columns {
+			formatLabel := func() { formatValue(c.state, column.Type, row[ordinal]) }
+			if column.Type.Enum != nil && pgerror.Catch(formatLabel) != nil {
+				c.addViolation(pair.Key, `has a lost enum label in column "%s"`, column.Name)
+			}
+		}
+		if len(c.Violations) > violationCount {
+			continue
+		}
+		if err := c.checkRow(c.state, row, true); isRowError(err) {
+			c.addViolation(pair.Key, "violates a constraint: %v", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listExpectedEntries passes each row for which an expression of index fails to onFailure.
+func (c *IntegrityChecker) listExpectedEntries(index *indexRule, primaryPairs []kv.Pair,
+	onFailure func(primaryKey []byte)) ([]expectedEntry, error) {
 	var entries []expectedEntry
 	for _, pair := range primaryPairs {
 		row, home, err := c.decodeRow(pair)
@@ -169,6 +251,9 @@ func (c *IntegrityChecker) listExpectedEntries(index *indexRule, primaryPairs []
 			return nil, err
 		}
 		if !index.hasRow(row) {
+			if index.evaluateExpressions(c.state, row) != nil {
+				onFailure(pair.Key)
+			}
 			continue
 		}
 		entry := expectedEntry{primaryKey: pair.Key}

@@ -59,6 +59,10 @@ type indexRule struct {
 	bit uint64
 	// determinesHome is the result of rowRules.determinesHome.
 	determinesHome bool
+	// isIncomplete is the result of schema.Table.IsIncomplete.
+	isIncomplete bool
+	// hasFlag is set if rows have a value at flagOrdinal even without a predicate.
+	hasFlag bool
 }
 
 func compileStoredCondition(scope *plan.Scope, text string) (exec.Expr, error) {
@@ -155,9 +159,17 @@ func (r *rowRules) addIndex(scope *plan.Scope, index *table.Index) (err error) {
 			rule.expressions = append(rule.expressions, assignment{column.Ordinal, value})
 		}
 	}
+	if r.table.IsIncomplete(index.Index) {
+		rule.markIncomplete()
+	}
 	r.hasIndexExpressions = r.hasIndexExpressions || rule.predicate != nil || len(rule.expressions) > 0
 	r.indexes = append(r.indexes, rule)
 	return nil
+}
+
+// markIncomplete lets the flag of a stored row exclude it, as in a partial index.
+func (x *indexRule) markIncomplete() {
+	x.isIncomplete, x.hasFlag = true, len(x.expressions) > 0
 }
 
 func (r *rowRules) allocateRow() []types.Value {
@@ -260,11 +272,20 @@ func (r *rowRules) checkRow(s *exec.State, row []types.Value, isExisting bool) e
 
 // extendRow computes the part of row that follows the columns, and returns its home. row may be nil.
 func (r *rowRules) extendRow(s *exec.State, row []types.Value) (home kv.RegionID, err error) {
+	return r.computeExtension(s, row, false)
+}
+
+// extendStoredRow is extendRow, but leaves row out of an incomplete index whose expressions fail for it.
+func (r *rowRules) extendStoredRow(s *exec.State, row []types.Value) (home kv.RegionID, err error) {
+	return r.computeExtension(s, row, true)
+}
+
+func (r *rowRules) computeExtension(s *exec.State, row []types.Value, isStored bool) (home kv.RegionID, err error) {
 	if row == nil {
 		return 0, nil
 	}
 	if r.hasIndexExpressions {
-		if err := r.evaluateIndexExpressions(s, row); err != nil {
+		if err := r.evaluateIndexExpressions(s, row, isStored); err != nil {
 			return 0, err
 		}
 	}
@@ -279,23 +300,32 @@ func (r *rowRules) checkHomeAcceptsRow(s *exec.State, oldHome, newHome kv.Region
 	return nil
 }
 
-func (r *rowRules) evaluateIndexExpressions(s *exec.State, row []types.Value) (err error) {
+func (r *rowRules) evaluateIndexExpressions(s *exec.State, row []types.Value, isStored bool) (err error) {
 	restoreRounding := s.SuspendFloatRounding()
 	defer restoreRounding()
 	copy(r.getSlots(s, r.firstSlot), row)
 	for i := 0; i < len(r.indexes) && err == nil; i++ {
 		index := &r.indexes[i]
-		if index.predicate != nil {
-			row[index.flagOrdinal], err = index.predicate.Eval(s)
+		if err = index.evaluateExpressions(s, row); err != nil && isStored && index.isIncomplete && isRowError(err) {
+			row[index.flagOrdinal], err = types.NewBool(false), nil
 		}
-		if err == nil && index.hasRow(row) {
-			err = applyAssignments(s, index.expressions, row)
-		}
+	}
+	return err
+}
+
+// evaluateExpressions requires that the slots have row.
+func (x *indexRule) evaluateExpressions(s *exec.State, row []types.Value) (err error) {
+	row[x.flagOrdinal] = types.NewBool(true)
+	if x.predicate != nil {
+		row[x.flagOrdinal], err = x.predicate.Eval(s)
+	}
+	if err == nil && x.hasRow(row) {
+		err = applyAssignments(s, x.expressions, row)
 	}
 	return err
 }
 
 // hasRow reports whether the extended row, which may be nil, has an entry in the index.
 func (x *indexRule) hasRow(row []types.Value) bool {
-	return row != nil && (x.predicate == nil || row[x.flagOrdinal].Bool())
+	return row != nil && (x.predicate == nil && !x.hasFlag || row[x.flagOrdinal].Bool())
 }

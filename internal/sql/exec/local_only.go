@@ -22,16 +22,22 @@ type checkedTxn struct {
 func (c *Context) SetKeyChecker(checker KeyChecker) {
 	c.Txn = c.GetUncheckedTxn()
 	if checker != nil {
-		c.Txn = &checkedTxn{c.Txn, checker}
+		c.AddKeyChecker(checker)
 	}
 }
 
+// AddKeyChecker adds checker to those of c.Txn, until the next SetKeyChecker.
+func (c *Context) AddKeyChecker(checker KeyChecker) { c.Txn = &checkedTxn{c.Txn, checker} }
+
 // GetUncheckedTxn returns c.Txn without its KeyChecker.
 func (c *Context) GetUncheckedTxn() kv.Txn {
-	if checked, ok := c.Txn.(*checkedTxn); ok {
-		return checked.Txn
+	for txn := c.Txn; ; {
+		checked, ok := txn.(*checkedTxn)
+		if !ok {
+			return txn
+		}
+		txn = checked.Txn
 	}
-	return c.Txn
 }
 
 func (t *checkedTxn) Get(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kv.Row) error {

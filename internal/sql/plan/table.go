@@ -75,7 +75,7 @@ func (s *Scope) newTableSource(relation *schema.Table, alias string) *tableSourc
 			bound.predicate = exec.SplitConjuncts(foldNulls(bindStored(index.Predicate)))
 		}
 		// Index entries have the exact text of floats.
-		if !s.Environment.RoundsFloats || !bound.formatsFloats() {
+		if (!s.Environment.RoundsFloats || !bound.formatsFloats()) && !relation.IsIncomplete(index.Index) {
 			t.indexes = append(t.indexes, bound)
 		}
 	}

@@ -24,6 +24,8 @@ type Catalog struct {
 	indexTables map[OID]*Table
 	// enumsByType has each enum under its own OID and under that of its array type.
 	enumsByType map[OID]*Enum
+	// unrepairedTables has each table with UnrepairedHomes under the StorageIDs of its secondary indexes.
+	unrepairedTables map[uint32]*Table
 }
 
 // qualifiedName is a name within a database, a namespace or one of the two cluster-wide scopes.
@@ -40,7 +42,8 @@ const (
 
 func newCatalog() *Catalog {
 	return &Catalog{nextOID: FirstUserOID, descriptors: map[OID]Descriptor{}, rows: map[OID]string{},
-		names: map[qualifiedName]Descriptor{}, indexTables: map[OID]*Table{}, enumsByType: map[OID]*Enum{}}
+		names: map[qualifiedName]Descriptor{}, indexTables: map[OID]*Table{}, enumsByType: map[OID]*Enum{},
+		unrepairedTables: map[uint32]*Table{}}
 }
 
 // NewInitialCatalog returns version 0: the superuser root, without a password, and two empty databases.
@@ -96,6 +99,9 @@ func (c *Catalog) add(descriptor Descriptor) {
 	if table, ok := descriptor.(*Table); ok {
 		for i := range table.Indexes {
 			c.indexTables[table.Indexes[i].OID] = table
+			if i > 0 && len(table.Damage.UnrepairedHomes) > 0 {
+				c.unrepairedTables[table.Indexes[i].StorageID] = table
+			}
 		}
 	}
 }
@@ -117,6 +123,7 @@ func (c *Catalog) remove(oid OID) {
 	if table, ok := descriptor.(*Table); ok {
 		for i := range table.Indexes {
 			delete(c.indexTables, table.Indexes[i].OID)
+			delete(c.unrepairedTables, table.Indexes[i].StorageID)
 		}
 	}
 }

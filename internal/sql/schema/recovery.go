@@ -27,3 +27,9 @@ func (e *Editor) SkipLostIdentifiers(recoveryID int64) {
 		e.Put(edited)
 	}
 }
+
+// GetRecoveryID returns the argument of the latest SkipLostIdentifiers, or zero.
+func (c *Catalog) GetRecoveryID() int64 { return c.recoveryID }
+
+// GetKey returns the key of the stored descriptor.
+func (t *Table) GetKey() []byte { return getDescriptorKey(t.OID) }

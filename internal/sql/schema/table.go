@@ -52,6 +52,7 @@ type Table struct {
 	Sequence *Sequence `json:",omitempty"`
 	// Change is the online schema change in progress. Readers ignore it.
 	Change *Change `json:",omitempty"`
+	Damage Damage  `json:",omitzero"`
 }
 
 // MaxColumnID bounds the columns of a table, dropped ones included, as in PostgreSQL.

@@ -72,9 +72,11 @@ func ReadSerialRecord(ctx context.Context, txn kv.Txn, index *Index, options kv.
 
 // DeleteSerialRecord makes the next draw for index start a run.
 func DeleteSerialRecord(txn kv.Txn, index *Index) error {
-	record := SerialRecord{index: index}
-	return txn.Delete(record.getKey(0, 0))
+	return txn.Delete(index.GetSerialRecordKey())
 }
+
+// GetSerialRecordKey requires HasSerialRecord.
+func (x *Index) GetSerialRecordKey() []byte { return (&SerialRecord{index: x}).getKey(0, 0) }
 
 // getKey returns the key of a marker, or with zeros that of the record.
 func (r *SerialRecord) getKey(run, bucket int64) []byte {

@@ -1,0 +1,104 @@
+package ddl
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/dml"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/table"
+)
+
+// commitEdits runs edit in a transaction that has locked the catalog.
+func (m *Manager) commitEdits(ctx context.Context, edit func(kv.Txn, *schema.Editor)) error {
+	return m.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
+		base := pgerror.Must(m.catalogs.LockCatalog(ctx, txn))
+		editor := base.Edit()
+		edit(txn, editor)
+		pgerror.Raise(m.saveEdits(txn, base, editor))
+	})
+}
+
+// cloneForRepair ends a schema change in progress, whose publication would undo the caller's edits.
+func cloneForRepair(relation *schema.Table) *schema.Table {
+	if relation.Change != nil {
+		return relation.CloneWithoutChange()
+	}
+	return schema.Clone(relation)
+}
+
+// PrepareForRecoveredRows precedes the commit after which the region serves again. It keeps statements from the
+// indexes of the tables unrepaired until an IntegrityCheck, and calls endSerialRun for each of serialIndexes.
+func (e *RegionEditor) PrepareForRecoveredRows(
+	ctx context.Context, unrepaired []schema.OID, serialIndexes []*table.Index,
+) error {
+	if len(unrepaired) == 0 && len(serialIndexes) == 0 {
+		return nil
+	}
+	return e.manager.commitEdits(ctx, func(txn kv.Txn, editor *schema.Editor) {
+		isUnrepaired := func(relation *schema.Table) bool { return slices.Contains(unrepaired, relation.OID) }
+		for _, relation := range editor.FilterTables(isUnrepaired) {
+			edited := cloneForRepair(relation)
+			edited.Damage.UnrepairedHomes = schema.SetMembership(edited.Damage.UnrepairedHomes, e.region, true)
+			editor.Put(edited)
+		}
+		for _, index := range serialIndexes {
+			endSerialRun(ctx, txn, editor.Catalog, index)
+		}
+	})
+}
+
+// repairTables starts with the tables that statements wait for.
+func (c *IntegrityCheck) repairTables(ctx context.Context, e *RegionEditor) error {
+	_, layouts, err := e.ListTables(ctx)
+	for _, isUnrepaired := range []bool{true, false} {
+		for _, layout := range layouts {
+			if slices.Contains(layout.Table.Damage.UnrepairedHomes, e.region) == isUnrepaired {
+				err = cmp.Or(err, c.repairTable(ctx, e, layout))
+			}
+		}
+	}
+	return err
+}
+
+func (c *IntegrityCheck) repairTable(ctx context.Context, e *RegionEditor, layout *table.Layout) error {
+	repaired := cloneForRepair(layout.Table)
+	var incomplete []uint32
+	err := c.runPasses(ctx, e, e.planRepairPasses(layout), func(checker *dml.IntegrityChecker) {
+		incomplete = append(incomplete, checker.IncompleteIndexes...)
+		repaired.NextColumnID = max(repaired.NextColumnID, checker.LastColumnID+1)
+	})
+	old := layout.Table.Damage
+	repaired.Damage = schema.Damage{UnrepairedHomes: schema.SetMembership(old.UnrepairedHomes, e.region, false)}
+	for _, index := range repaired.Indexes {
+		repaired.Damage.AddIncompleteHomes(index.StorageID, schema.SetMembership(
+			old.IncompleteHomes[index.StorageID], e.region, slices.Contains(incomplete, index.StorageID)))
+	}
+	if err != nil || schema.Equal(repaired, cloneForRepair(layout.Table)) {
+		return err
+	}
+	return e.manager.commitEdits(ctx, func(_ kv.Txn, editor *schema.Editor) {
+		if !schema.Equal(editor.GetDescriptor(repaired.OID), layout.Table) {
+			pgerror.Raise(errChangedTable)
+		}
+		editor.Put(repaired)
+	})
+}
+
+func (e *RegionEditor) planRepairPasses(layout *table.Layout) (passes []integrityPass) {
+	rows := layout.Primary().GetHomeSpan(e.region)
+	if slices.Contains(layout.Table.Damage.UnrepairedHomes, e.region) {
+		passes = append(passes, integrityPass{layout.Table, rows, (*dml.IntegrityChecker).FindLastColumn})
+	}
+	for position := 1; position < len(layout.Indexes); position++ {
+		passes = append(passes,
+			integrityPass{layout.Table, layout.Indexes[position].GetHomeSpan(e.region),
+				func(c *dml.IntegrityChecker, pairs []kv.Pair) error { return c.RepairStaleEntries(position, pairs) }},
+			integrityPass{layout.Table, rows,
+				func(c *dml.IntegrityChecker, pairs []kv.Pair) error { return c.RepairMissingEntries(position, pairs) }})
+	}
+	return passes
+}

@@ -1,0 +1,69 @@
+package schema
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
+)
+
+// Damage says where a recovery may have left a table's rows and indexes in disagreement (S20).
+type Damage struct {
+	// UnrepairedHomes await the recovery's repair. No statement uses their secondary indexes, and their rows may have
+	// values from NextColumnID up.
+	UnrepairedHomes []kv.RegionID `json:",omitempty"`
+	// IncompleteHomes lists, by StorageID, the homes in which a row has no entry of its own, because it is a
+	// duplicate or its expression fails. No query reads such an index.
+	IncompleteHomes map[uint32][]kv.RegionID `json:",omitempty"`
+}
+
+// SetMembership returns the set homes with home if isMember is set, and otherwise without it.
+func SetMembership(homes []kv.RegionID, home kv.RegionID, isMember bool) (edited []kv.RegionID) {
+	for _, other := range homes {
+		if other != home {
+			edited = append(edited, other)
+		}
+	}
+	if isMember {
+		edited = append(edited, home)
+	}
+	slices.Sort(edited)
+	return edited
+}
+
+// IsIncomplete reports whether index, of t, has IncompleteHomes.
+func (t *Table) IsIncomplete(index *Index) bool {
+	return len(t.Damage.IncompleteHomes[index.StorageID]) > 0
+}
+
+// AddIncompleteHomes does nothing if homes is empty.
+func (d *Damage) AddIncompleteHomes(storageID uint32, homes []kv.RegionID) {
+	if len(homes) == 0 {
+		return
+	}
+	if d.IncompleteHomes == nil {
+		d.IncompleteHomes = map[uint32][]kv.RegionID{}
+	}
+	d.IncompleteHomes[storageID] = homes
+}
+
+// HasUnrepairedTables reports whether CheckKey can fail.
+func (c *Catalog) HasUnrepairedTables() bool { return len(c.unrepairedTables) > 0 }
+
+// CheckKey refuses the keys of secondary indexes in Damage.UnrepairedHomes. It implements exec.KeyChecker.
+func (c *Catalog) CheckKey(key []byte, _ bool) error {
+	storageID := binary.BigEndian.Uint32(key[kv.KeyspacePrefixLength:kv.IndexPrefixLength])
+	table := c.unrepairedTables[storageID]
+	if table == nil || !slices.Contains(table.Damage.UnrepairedHomes, kv.GetPartition(key).Home) {
+		return nil
+	}
+	return table.NewUnrepairedError()
+}
+
+// NewUnrepairedError is for a statement that needs the repair of t.
+func (t *Table) NewUnrepairedError() error {
+	err := pgerror.New(pgerror.RegionUnavailable, `table "%s" has not been repaired since a recovery`, t.Name)
+	err.Hint = "Wait for regionsql region recover, or run it again."
+	return err
+}
