@@ -207,3 +207,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Recovered rows broke indexes](recovered-rows-break-indexes.md) | Unrepaired and incomplete indexes, and a complete list of violations |
 | [A recovery ended serial runs too late and too widely](recovery-and-serial-runs.md) | Serial records newer than the source |
 | [Rows of lost schema changes were misread](global-recovery-misreads-rows.md) | Checks after a recovery of the global group |
+| [A restart dropped a copy's newest rows](restart-drops-last-copy-rows.md) | The saved log tail of a read replica |

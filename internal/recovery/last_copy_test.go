@@ -147,3 +147,21 @@ func TestS20RowsSurviveASecondLossJustAfterTheRecovery(t *testing.T) {
 		expectTrue(t, cluster.Connect(gateway), hasAllOrders)
 	})
 }
+
+func TestS20LastCopySurvivesARestartWhileTheGlobalLogIsStopped(t *testing.T) {
+	runInVirtualTime(t, servertest.Options{NodesPerRegion: 2}, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(5)
+		servertest.Execute(t, connection, createOrders+"; UPDATE orders SET total = 0")
+		time.Sleep(5 * time.Second)
+		servertest.Execute(t, connection, "UPDATE orders SET total = id")
+		time.Sleep(500 * time.Millisecond)
+		cluster.Kill(3, 4, 5, 6)
+		time.Sleep(5 * time.Second)
+		cluster.Restart(1, 2)
+		waitUntilJoined(t, cluster, 1, 2)
+		requireOutput(t, cluster, 1, acceptLoss("global"), "Recovered")
+		wipeAndRestart(t, cluster, 3, 4, 5, 6)
+		requireOutput(t, cluster, 1, acceptLoss("eu-west"), "Recovered")
+		expectTrue(t, cluster.Connect(1), hasAllOrders)
+	})
+}

@@ -55,6 +55,8 @@ type Group struct {
 	advancedAt time.Duration
 	// flushedWriteSequence is that of store at the last flush of the engine.
 	flushedWriteSequence uint64
+	// savedTailIndex is the end of the stored logTail, or zero.
+	savedTailIndex uint64
 
 	member *member // nil on a read replica
 	executor

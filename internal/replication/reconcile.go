@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -103,6 +104,10 @@ func (m *Manager) startGroup(placement *topology.Group) error {
 		manager: m, id: id, placement: placement, store: m.config.Engine.Group(id),
 		logger: m.config.Logger.With("group", id), catchUps: map[kv.NodeID]*catchUp{},
 	}
+	tail, err := g.loadLogTail()
+	if err != nil {
+		return err
+	}
 	g.machine = m.config.OpenStateMachine(placement, g)
 	index, err := g.machine.Restore(nil)
 	if err != nil {
@@ -124,6 +129,8 @@ func (m *Manager) startGroup(placement *topology.Group) error {
 	if log != nil {
 		g.alignFeed(log)
 		m.unstartedLogs[id] = log
+	} else {
+		g.appendLogTail(tail)
 	}
 	g.followFence()
 	g.rankSources()
@@ -174,7 +181,7 @@ func (m *Manager) destroyAndUnlock(g *Group) error {
 	}
 	g.storeUsers.Wait()
 	m.config.CloseStateMachine(g.id)
-	if err := g.store.Destroy(); err != nil {
+	if err := errors.Join(m.config.Engine.SetLogTail(g.id, nil), g.store.Destroy()); err != nil {
 		return fmt.Errorf("destroy group %d: %w", g.id, err)
 	}
 	g.logger.Info("destroyed the replica")
