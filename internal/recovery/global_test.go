@@ -153,3 +153,21 @@ func TestReplicaRemembersACommitThatItsGlobalLogLacks(t *testing.T) {
 		}
 	})
 }
+
+// Nodes 8 and 9 can vote only once they have a checkpoint, for which the global log must close further timestamps.
+func TestS21VoterWithAnOldCheckpointJoinsTheRecoveredGroup(t *testing.T) {
+	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, createPrices)
+		cluster.Isolate(8, 9)
+		for start := time.Now(); time.Since(start) < 10*time.Second; {
+			servertest.Execute(t, connection, "UPDATE prices SET price = price + 1")
+		}
+		cluster.Kill(cluster.ListNodes("us-east", "us-west")...)
+		cluster.Network.ResetConnections(servertest.GetHost(8))
+		cluster.Network.ResetConnections(servertest.GetHost(9))
+		cluster.Network.Heal()
+		testutil.RequireNoError(t, cluster.GetServer(7).Placement().Host.Engine.Flush())
+		requireOutput(t, cluster, 7, acceptLoss("global"), "Recovered")
+	})
+}

@@ -75,6 +75,8 @@ const (
 	presenceInterval   = 200 * time.Millisecond
 	// A recovered global group waits this long for unreachable voters to join. It takes a commit to replace them.
 	recoveredVoterTimeout = 5 * time.Second
+	// After recoveredLeaderDelay it closes timestamps meanwhile, without which a learner may never get its checkpoint.
+	recoveredLeaderDelay = time.Second
 )
 
 // Close intervals: the time between two closed timestamps of a group. journal/fixed-cost.md has the measurements.

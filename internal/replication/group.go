@@ -27,6 +27,7 @@ type Group struct {
 
 	isWoken           atomic.Bool
 	wasRead           atomic.Bool
+	awaitsVoters      atomic.Bool
 	leaseExpiry       atomic.Int64 // monotonic time; zero unless the state machine leads
 	leaseCeiling      atomic.Int64 // the highest timestamp that the lease covers
 	leaderHint        atomic.Uint32
@@ -79,6 +80,9 @@ func (g *Group) HasLease() bool {
 	return int64(g.manager.readMonotonicClock()) < g.leaseExpiry.Load() &&
 		int64(g.manager.config.Clock.Latest()) <= g.leaseCeiling.Load()
 }
+
+// AwaitsVoters reports whether this leader of a recovered global group must still refuse commits.
+func (g *Group) AwaitsVoters() bool { return g.awaitsVoters.Load() && g.HasLease() }
 
 // GetPublishedClosed returns, on a leader, a bound on the closed timestamps that it has sent to other
 // replicas (S18). It may be ahead of the leader's own state machine.

@@ -226,8 +226,10 @@ func (l *leadership) advance() {
 	case phaseWaiting:
 		// A feed that is ahead of Raft may hold a successor's entries.
 		hasAppliedEarlierTerms := g.appliedIndex >= l.firstIndex && g.feed.getLastIndex() <= m.log.committedIndex
+		mayAwaitVoters := m.manager.now < l.electedAt+recoveredLeaderDelay
 		if hasAppliedEarlierTerms && m.manager.now < l.getLeaseExpiry() && m.manager.config.Clock.Now() > l.floor &&
-			!l.awaitsRecoveredQuorum() {
+			!(mayAwaitVoters && l.awaitsRecoveredQuorum()) {
+			g.awaitsVoters.Store(l.awaitsRecoveredQuorum())
 			l.phase = phaseServing
 		}
 	case phaseFinishing:
@@ -262,6 +264,9 @@ func (l *leadership) handleTick(t tick) {
 	case l.phase == phaseWaiting && l.awaitsRecoveredQuorum():
 		l.convergeMembership()
 	case l.phase == phaseServing:
+		if l.group.awaitsVoters.Load() {
+			l.group.awaitsVoters.Store(l.awaitsRecoveredQuorum())
+		}
 		l.convergeMembership()
 		l.successor = l.chooseSuccessor()
 		if l.prepareTransfer() {

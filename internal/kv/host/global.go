@@ -28,6 +28,10 @@ const (
 
 // serveCommit runs a commit, after the delays and the preload that its writes need.
 func (r *Replica) serveCommit(request *protocol.CommitRequest, responder protocol.Responder) {
+	if log := r.log.Load(); log != nil && (*log).AwaitsVoters() {
+		r.refuse(responder, protocol.NotReady)
+		return
+	}
 	if r.host.hasFencedParticipant(request) {
 		r.refuse(responder, protocol.Expired)
 		return

@@ -26,6 +26,8 @@ type Log interface {
 	WakeUrgently()
 	// HasLease reports whether this node leads the group at this instant (S3).
 	HasLease() bool
+	// AwaitsVoters reports whether the global leader has too few voters for a commit.
+	AwaitsVoters() bool
 	// GetPublishedClosed bounds the closed timestamps that this leader has sent to other replicas.
 	GetPublishedClosed() hlc.Timestamp
 	// Leader returns the presumed leader, or zero.

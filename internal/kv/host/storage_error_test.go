@@ -33,6 +33,7 @@ type leasedLog struct{}
 func (leasedLog) Wake()                             {}
 func (leasedLog) HasLease() bool                    { return true }
 func (leasedLog) Leader() kv.NodeID                 { return 1 }
+func (leasedLog) AwaitsVoters() bool                { return false }
 func (leasedLog) LeadTime() time.Duration           { return 0 }
 func (leasedLog) GetPublishedClosed() hlc.Timestamp { return 0 }
 func (leasedLog) NoteRead()                         {}

@@ -188,8 +188,10 @@ type logHandle struct {
 	node kv.NodeID
 }
 
-func (h logHandle) HasLease() bool          { return h.Leader() == h.node && h.hasLease.Load() }
-func (h logHandle) Leader() kv.NodeID       { return kv.NodeID(h.leader.Load()) }
+func (h logHandle) HasLease() bool    { return h.Leader() == h.node && h.hasLease.Load() }
+func (h logHandle) Leader() kv.NodeID { return kv.NodeID(h.leader.Load()) }
+func (logHandle) AwaitsVoters() bool  { return false }
+
 func (h logHandle) LeadTime() time.Duration { return globalLead }
 func (h logHandle) NoteRead()               {}
 func (h logHandle) Preload([]byte) []byte   { return []byte("tag") }
