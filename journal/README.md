@@ -209,3 +209,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Rows of lost schema changes were misread](global-recovery-misreads-rows.md) | Checks after a recovery of the global group |
 | [A restart dropped a copy's newest rows](restart-drops-last-copy-rows.md) | The saved log tail of a read replica |
 | [A recovered global group waited for its voters without end](recovered-leader-awaits-voters.md) | Closing timestamps while commits wait |
+| [A restarted copy forgot that it had released a span](restart-forgets-release.md) | No checkpoint between a release and its purge |

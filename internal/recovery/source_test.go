@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"regionsql/internal/kv"
 	"regionsql/internal/server/servertest"
 )
 
@@ -49,5 +50,28 @@ func TestS20EmptiedNodeLosesATieWithTheCopyThatFilledIt(t *testing.T) {
 		time.Sleep(time.Second)
 		wipeAndRestart(t, cluster, 1)
 		requireOutput(t, cluster, 2, acceptLoss("us-east"), "counters +the read replica on node [23]")
+	})
+}
+
+func TestS20CopyRemembersAReleaseAcrossARestart(t *testing.T) {
+	runWithOneCopy(t, func(t *testing.T, cluster *servertest.Cluster, copyNode, gateway kv.NodeID) {
+		connection := cluster.Connect(gateway)
+		group := findGroup(t, connection, "orders")
+		hasRelease := func() bool {
+			return cluster.GetServer(copyNode).Placement().Host.DescribeRows()[group].Released.Since != 0
+		}
+		servertest.Execute(t, connection, "SELECT regionsql.move_range('orders', 1)")
+		for start := time.Now(); !hasRelease() && time.Since(start) < 10*time.Second; {
+			time.Sleep(time.Millisecond)
+		}
+		wipeAndRestart(t, cluster, 5, 6, 7, 8)
+		time.Sleep(15 * time.Second)
+		hadRelease := hasRelease()
+		cluster.Restart(copyNode)
+		waitUntilJoined(t, cluster, copyNode)
+		time.Sleep(time.Second)
+		if !hadRelease || !hasRelease() {
+			t.Errorf("the copy has the release before the restart: %t, and after it: %t", hadRelease, hasRelease())
+		}
 	})
 }

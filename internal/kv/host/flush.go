@@ -92,7 +92,9 @@ func (r *Replica) prepareFlush(resolved replica.Watermarks) hlc.Timestamp {
 		return 0
 	}
 	r.machine.DropExpired(resolved, now.Timestamp)
-	if r.state.AppliedIndex > r.checkpointIndex && len(r.checkpoints) < maxQueuedCheckpoints {
+	// A checkpoint does not record a release, which a recovery needs until the purge begins (S20).
+	hasRelease := r.regional != nil && r.regional.GetReleasedSpan().Since != 0
+	if r.state.AppliedIndex > r.checkpointIndex && len(r.checkpoints) < maxQueuedCheckpoints && !hasRelease {
 		checkpoint := r.machine.CaptureCheckpoint()
 		if checkpoint == nil {
 			return 0
