@@ -130,21 +130,25 @@ func convertError(err error) error {
 	return pgerror.New(pgerrcode.StatementTooComplex, "cannot decode the syntax tree: %v", err)
 }
 
+var queryKeywords = []string{"select", "with", "values", "table"}
+
 // isStalenessHint reports whether t is a comment /*+ ... */ that names max_staleness.
 func (t token) isStalenessHint() bool {
 	return t.kind == tokenComment && strings.HasPrefix(t.text, "/*+") &&
 		strings.Contains(strings.ToLower(t.text), "max_staleness")
 }
 
-// findStalenessHint looks for /*+ max_staleness(...) */ before and directly after the first keyword. Any other
-// such hint would have no effect, so it is an error unless it repeats that one.
+// findStalenessHint looks for /*+ max_staleness(...) */ before and directly after the first keyword of the
+// query, which may follow a prefix such as EXPLAIN. A later hint is an error unless it repeats that one.
 func findStalenessHint(text string) (hint string, err error) {
 	if !strings.Contains(text, "/*+") {
 		return "", nil
 	}
 	scanner, tokenCount := lexer{source: text}, 0
 	for current := scanner.next(); current.kind != tokenEnd; current = scanner.next() {
-		if current.kind != tokenComment && (tokenCount > 0 || !current.isSymbol('(')) {
+		if tokenCount == 1 && current.isWord("hold") {
+			tokenCount = 0 // The WITH belongs to DECLARE.
+		} else if current.kind != tokenComment && (tokenCount > 0 || slices.ContainsFunc(queryKeywords, current.isWord)) {
 			tokenCount++
 		}
 		if !current.isStalenessHint() {

@@ -78,6 +78,8 @@ func TestStalenessHint(t *testing.T) {
 		"-- x\nSELECT /*+ MAX_STALENESS ('2 seconds') */ 1":                       "2 seconds",
 		"((SELECT /*+ max_staleness(0) */ 1)) UNION SELECT 2":                     "0",
 		"SELECT /*+ max_staleness(0) */ 1 UNION SELECT /*+ max_staleness(0) */ 2": "0",
+		"EXPLAIN (ANALYZE) /*+ max_staleness(5s) */ SELECT 1":                     "5s",
+		"DECLARE c CURSOR WITH HOLD FOR SELECT /*+ max_staleness(5s) */ 1":        "5s",
 		"/* max_staleness(5s) */ SELECT 1":                                        "",
 		"SELECT '/*+ max_staleness(5s) */'":                                       "",
 	} {
