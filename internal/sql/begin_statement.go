@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
 )
@@ -101,7 +102,11 @@ func (s *Session) refreshCatalog(staleness time.Duration) error {
 		}
 		return s.adoptCatalog(catalog, staleness)
 	}
-	return repeatOnRestart(func() error { return s.beginStatement(kv.TxnOptions{}, false, staleness) })
+	err := repeatOnRestart(func() error { return s.beginStatement(kv.TxnOptions{}, false, staleness) })
+	if pgerror.IsRetryable(err) && !s.currentStep.isRunning && len(s.replay.steps) > 0 {
+		return s.replayBeforeMessage(func() error { return s.refreshCatalog(staleness) }, err)
+	}
+	return err
 }
 
 // repeatOnRestart runs a statement that has no output.

@@ -22,6 +22,10 @@ type step struct {
 	prepared   *prepared
 	parameters []types.Value
 	formats    Formats
+	// readSchema replaces that commit if the step stands for a Parse or Bind message.
+	readSchema func() error
+	// isRunning is false in Session.currentStep between steps.
+	isRunning bool
 	// portal and maxRows come from an Execute message. isResumed is set if portal has run before.
 	portal    *portal
 	maxRows   int64
@@ -66,6 +70,7 @@ func newCompletion(command string) completion {
 func (s *Session) runStep(next step) error {
 	st, text := &s.currentStep, s.activity.query
 	*st = next
+	st.isRunning = true
 	if st.prepared != nil {
 		text = st.prepared.getReportedText()
 	}
@@ -79,7 +84,7 @@ func (s *Session) runStep(next step) error {
 	if err := s.admitTransaction(st); err != nil {
 		return err
 	}
-	s.work = statementWork{}
+	s.work, s.replay.unreportedRetryCount = statementWork{retryCount: s.replay.unreportedRetryCount}, 0
 	s.startRecording(st)
 	err := s.attemptStep(st)
 	if err != nil {
@@ -103,7 +108,12 @@ func (s *Session) runStep(next step) error {
 // attemptStep runs st in the current transaction, restarting it while the client has seen nothing.
 func (s *Session) attemptStep(st *step) error {
 	st.start = s.getWrittenOffset()
-	if st.prepared == nil {
+	if st.readSchema != nil {
+		if err := s.checkAssignmentsRepeated(); err != nil {
+			return err
+		}
+		return st.readSchema()
+	} else if st.prepared == nil {
 		return s.commitTransaction()
 	}
 	if err := s.checkUsable(st.prepared); err != nil {

@@ -224,6 +224,7 @@ func (s *Session) addPrepared(name string, p *prepared) error {
 	if err := s.resolveTypes(p); err != nil {
 		return err
 	}
+	s.recordStatementChange(name)
 	s.statements[name] = p
 	s.preparedBytes += p.byteCount
 	return nil
@@ -314,6 +315,7 @@ func (s *Session) DescribeStatement(name string) (Description, error) {
 // CloseStatement drops the prepared statement name, if it exists.
 func (s *Session) CloseStatement(name string) {
 	if p := s.statements[name]; p != nil {
+		s.recordStatementChange(name)
 		s.preparedBytes -= p.byteCount
 		delete(s.statements, name)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/sessionlock"
 	"regionsql/internal/sql/types"
@@ -19,9 +20,10 @@ const (
 	// The first immediateReplays retries do not wait. Each later one waits replayDelayStep longer.
 	immediateReplays = 2
 	replayDelayStep  = 2 * time.Millisecond
-	// maxReplaySteps and maxReplayBytes bound the recorded steps and their parameters.
-	maxReplaySteps = 4096
-	maxReplayBytes = 4 << 20
+	// maxReplayBytes bounds the input of the recorded steps. The flush of their output bounds their number.
+	maxReplayBytes = maxRewindBytes
+	// recordedStepBytes is the memory of a recorded step without its input.
+	recordedStepBytes = 512
 	// maxIdleReplayValues bounds the capacity that a replayLog keeps between transactions.
 	maxIdleReplayValues = 64
 )
@@ -40,6 +42,21 @@ type replayLog struct {
 	steps      []step
 	parameters []types.Value
 	byteCount  int
+	meter      memory.Meter
+
+	// statementChanges are the Parse and Close messages between the steps.
+	statementChanges []statementChange
+	// repeatedCount is the number of steps that the latest retry has completed.
+	repeatedCount int
+	// unreportedRetryCount counts the retries between steps. The statistics of the next step include them.
+	unreportedRetryCount int64
+}
+
+// statementChange follows stepCount steps. previous is nil if it has created the prepared statement name.
+type statementChange struct {
+	stepCount int
+	name      string
+	previous  *prepared
 }
 
 func (l *replayLog) reset(isBroken bool) {
@@ -47,6 +64,7 @@ func (l *replayLog) reset(isBroken bool) {
 	if len(l.steps) == 0 {
 		return
 	}
+	l.statementChanges = nil
 	clear(l.steps)
 	clear(l.parameters)
 	l.steps, l.parameters, l.byteCount = l.steps[:0], l.parameters[:0], 0
@@ -84,14 +102,19 @@ func (s *Session) recordStep(st *step) {
 	if s.execution.Txn == nil || l.isBroken {
 		return
 	}
+	byteCount := len(st.prepared.text)
 	for _, value := range st.parameters {
-		l.byteCount += value.MemorySize()
+		byteCount += value.MemorySize()
 	}
-	l.byteCount += len(st.prepared.text)
+	if st.copyIn != nil {
+		byteCount += len(st.copyIn.kept)
+	}
+	l.byteCount += byteCount
 	canSuspend := st.maxRows > 0 && (st.prepared.returnsRows || st.prepared.statement.isDescribedUtility())
-	isRepeatable := !st.isIrreversible && st.copyIn == nil && !canSuspend
-	isFull := len(l.steps) == maxReplaySteps || l.byteCount > maxReplayBytes
-	if st.isLast || !isRepeatable || isFull {
+	isRepeatable := !st.isIrreversible && !canSuspend
+	isFlushed := len(l.steps) > 0 && !s.isUnflushed(l.steps[0].start)
+	if st.isLast || !isRepeatable || isFlushed || l.byteCount > maxReplayBytes ||
+		l.meter.Add(byteCount+recordedStepBytes) != nil {
 		l.reset(true)
 		return
 	}
@@ -135,12 +158,66 @@ func (s *Session) replaySteps(failed *step, conflict error) error {
 		s.restoreState(l.state)
 		s.sequences.rewind(l.sequences)
 		s.work.retryCount++
+		l.repeatedCount = 0
 		err = ctxtime.Sleep(s.execution.Ctx, time.Duration(attempt+1-immediateReplays)*replayDelayStep)
 		if err == nil {
 			err = s.attemptSteps(separators, failed)
 		}
 	}
+	s.undoSkippedStatementChanges()
 	return err
+}
+
+// recordStatementChange is called before the prepared statement name is created or closed.
+func (s *Session) recordStatementChange(name string) {
+	l := &s.replay
+	if name == "" || len(l.steps) == 0 {
+		return
+	}
+	previous := s.statements[name]
+	l.statementChanges = append(l.statementChanges, statementChange{len(l.steps), name, previous})
+	if previous != nil {
+		l.byteCount += previous.byteCount + recordedStepBytes
+	}
+	if l.byteCount > maxReplayBytes {
+		l.reset(true)
+	}
+}
+
+// undoSkippedStatementChanges follows a retry. If that has failed at an earlier step than the first attempt, the
+// client takes the messages after that step for skipped.
+func (s *Session) undoSkippedStatementChanges() {
+	l := &s.replay
+	if l.repeatedCount == len(l.steps) {
+		return
+	}
+	changes := l.statementChanges
+	l.reset(true)
+	for _, change := range slices.Backward(changes) {
+		if change.stepCount <= l.repeatedCount {
+			return
+		}
+		s.CloseStatement(change.name)
+		if change.previous != nil {
+			s.statements[change.name] = change.previous
+			s.preparedBytes += change.previous.byteCount
+		}
+	}
+}
+
+// replayBeforeMessage retries the transaction after conflict ended readSchema, which a Parse or Bind needs.
+func (s *Session) replayBeforeMessage(readSchema func() error, conflict error) error {
+	if err := s.markActive(s.activity.query); err != nil {
+		return err
+	}
+	defer s.stopTimer()
+	st := &s.currentStep
+	*st = step{readSchema: readSchema, isRunning: true, start: s.getWrittenOffset()}
+	defer func() { *st = step{} }()
+	s.work.retryCount = 0
+	err := s.replaySteps(st, conflict)
+	s.replay.unreportedRetryCount += s.work.retryCount
+	return s.describeConflict(err)
 }
 
 func (s *Session) canReplay(failed *step, err error) bool {
@@ -175,6 +252,7 @@ func (s *Session) attemptRecordedSteps(separators [][]byte) error {
 		// The output may have another length now, and a later step may need another replay.
 		recorded.end = s.getWrittenOffset()
 		s.client.Restore(separator)
+		s.replay.repeatedCount++
 	}
 	return nil
 }
