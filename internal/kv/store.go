@@ -40,6 +40,7 @@ type Store interface {
 	ClearIndex(ctx context.Context, prefix []byte) error
 	// Forward runs a request, encoded anew for each attempt, on the ForwardHandler of the node that leads
 	// target's key. It returns 58R01 if the request was not delivered and 40003 if the reply was lost.
+	// No attempt starts after ctx has ended. One in flight is still awaited, unless target.IsQuery is set.
 	Forward(
 		ctx context.Context, target *ForwardError, options StatementOptions, encodeRequest func() []byte,
 	) ([]byte, error)
@@ -133,6 +134,8 @@ type ForwardError struct {
 	Key []byte
 	// EncodedEscrow, which the SQL layer may add, is a repeatable Escrow that is the statement's whole effect.
 	EncodedEscrow []byte
+	// IsQuery is set for a statement without effects, whose reply an interrupted caller does not need.
+	IsQuery bool
 }
 
 func (*ForwardError) Error() string { return "kv: the statement must run in its rows' home region" }
@@ -185,6 +188,8 @@ type Txn interface {
 	ExemptFromBudget()
 	// MaybeForward returns the *ForwardError that a lock on key would. After nil, the transaction stays here.
 	MaybeForward(key []byte) error
+	// DisableForwarding clears TxnOptions.Forwardable.
+	DisableForwarding()
 	// Savepoint marks the writes so far.
 	Savepoint() Savepoint
 	// RollbackTo discards the writes after savepoint. Locks and reads are kept, and so are the

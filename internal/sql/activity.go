@@ -68,7 +68,11 @@ func (s *Session) markActive(text string) error {
 	defer a.mutex.Unlock()
 	a.isActive, a.query, a.transactionStart, a.queryStart, a.stateChange = true, text,
 		s.execution.TransactionTime, now, now
-	s.setTimerLocked(s.settings.StatementTimeout, errStatementTimeout)
+	timeout := s.settings.StatementTimeout
+	if s.proxy != nil {
+		timeout = max(s.proxy.deadline.Sub(now), time.Nanosecond)
+	}
+	s.setTimerLocked(timeout, errStatementTimeout)
 	if a.isCancelled {
 		return context.Cause(s.execution.Ctx)
 	}

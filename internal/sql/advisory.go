@@ -119,6 +119,7 @@ func (s *Session) AcquireAdvisoryLock(_ context.Context, lock builtin.AdvisoryLo
 	if s.proxy != nil {
 		return false, errNotForwardable
 	}
+	s.disableForwarding()
 	request := sessionlock.Request{Lock: convertAdvisoryLock(lock), IsTransactional: lock.IsTransactional}
 	batch := &s.lockBatch
 	if len(batch.requests) == maxBatchedLocks || batch.isSpeculative == wait {

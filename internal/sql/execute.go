@@ -243,7 +243,7 @@ func (s *Session) runPlanned(st *step, p *prepared, parameters []types.Value) (c
 		return outcome, err
 	}
 	s.discardTxn()
-	if s.isUnflushed(rowsStart) && !st.isIrreversible && !p.plan.returnsRecord() && len(s.sequences.assignments) == 0 {
+	if s.isUnflushed(rowsStart) && !st.isIrreversible && !p.plan.returnsRecord() {
 		s.client.Retract(rowsStart)
 		outcome, err = s.forwardStatement(st, p, values, target)
 		if !errors.Is(err, errNotForwardable) {
@@ -260,7 +260,7 @@ func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]t
 	writes := p.predictWrites()
 	options := kv.TxnOptions{
 		ReadOnly:    st.isSingleStatement && !writes,
-		Forwardable: st.isSingleStatement && writes && !st.isLocal && s.canForward(p),
+		Forwardable: st.isSingleStatement && writes && !st.isLocal && s.canForward(p) && !s.locks.HasGrants(),
 	}
 	options.IsSingleQuery, options.MaySpeculate = options.ReadOnly, st.maySpeculate(p)
 	staleness := s.getStaleness(p.statement, writes)

@@ -20,12 +20,9 @@ import (
 	"regionsql/internal/sql/types"
 )
 
-// maxForwardedDuration bounds a forwarded write, which its client cannot cancel. One that
-// takes longer, such as in a lock wait, is rolled back and runs at the gateway instead.
+// maxForwardedDuration bounds a forwarded write, which its client cannot cancel, from when it is sent. One that
+// takes longer, such as in transit or in a lock wait, is rolled back and runs at the gateway instead.
 const maxForwardedDuration = 2 * time.Second
-
-// maxForwardedCommitDuration is longer, since interrupting a commit can leave its outcome unknown.
-const maxForwardedCommitDuration = 15 * time.Second
 
 // errNotForwardable means that a forwarded statement committed nothing and must run at its
 // gateway: it needs the session's state, runs long, returns much, or met another schema version.
@@ -51,6 +48,14 @@ type forwardRequest struct {
 	unavailableTime time.Duration
 	// sentAtMicros is the gateway's wall clock.
 	sentAtMicros int64
+	// timeout is the rest of statement_timeout at sentAtMicros, and at most maxForwardedDuration.
+	timeout time.Duration
+}
+
+// getDeadline returns when the statement must end, unless its commit has been sent by then.
+func (r *forwardRequest) getDeadline() time.Time {
+	now := time.Now()
+	return now.Add(r.timeout - max(now.Sub(time.UnixMicro(r.sentAtMicros)), 0))
 }
 
 // getUnavailableTime includes the request's transit, which a new connection or a brief partition prolongs.
@@ -77,6 +82,7 @@ func (r *forwardRequest) Code(c *codec.Codec) {
 	codec.Messages(c, &r.draws)
 	codec.Int(c, &r.unavailableTime)
 	codec.Int(c, &r.sentAtMicros)
+	codec.Int(c, &r.timeout)
 }
 
 func (v *sequenceValue) Code(c *codec.Codec) {
@@ -115,6 +121,14 @@ func (r *forwardResponse) Code(c *codec.Codec) {
 // canForward excludes a statement without text, and one whose literals the receiver would read differently.
 func (s *Session) canForward(p *prepared) bool { return !p.statement.isInner && !s.needsLiteralEnv(p) }
 
+// disableForwarding keeps the running statement at its gateway, where it has had an effect on the session.
+func (s *Session) disableForwarding() {
+	s.currentStep.isLocal, s.execution.MayForward = true, false
+	if s.execution.Txn != nil {
+		s.execution.Txn.DisableForwarding()
+	}
+}
+
 // returnsRecord reports whether a forwardResponse would lose the field types of a result column.
 func (p *compiledPlan) returnsRecord() bool {
 	return slices.ContainsFunc(p.Columns, func(column exec.Column) bool {
@@ -126,13 +140,13 @@ func (p *compiledPlan) returnsRecord() bool {
 func (s *Session) forwardStatement(
 	st *step, p *prepared, values []types.Value, target *kv.ForwardError,
 ) (completion, error) {
-	// Cancelling the call would only make its outcome unknown, so it ends with the engine alone.
-	reply, err := s.sendForwardRequest(s.engine.ctx, p, values, target, s.getStatementOptions(0))
+	reply, err := s.sendForwardRequest(s.execution.Ctx, p, values, target, s.getStatementOptions(0))
 	if err != nil {
 		return completion{}, err
 	}
 	r, err := s.decodeResponse(reply, p.plan)
 	if err != nil {
+		s.handleTimeout() // The receiver's timer may have fired before this session's.
 		return completion{}, err
 	}
 	st.isIrreversible = true
@@ -157,6 +171,10 @@ func (s *Session) sendForwardRequest(
 	s.engine.metrics.forwards.Inc()
 	return s.engine.config.Store.Forward(ctx, target, options, func() []byte {
 		request.unavailableTime, request.sentAtMicros = s.unavailableTime.Total, time.Now().UnixMicro()
+		request.timeout = maxForwardedDuration
+		if a := &s.activity; a.timeoutCause != nil {
+			request.timeout = min(request.timeout, time.Until(a.deadline))
+		}
 		return codec.Append(buffer[len(buffer):], &request)
 	})
 }
@@ -197,6 +215,7 @@ type proxy struct {
 	request  forwardRequest
 	response forwardResponse
 	database schema.Database
+	deadline time.Time
 	// encodedSettings are those of the previous request, which the next one usually repeats.
 	encodedSettings []byte
 }
@@ -276,14 +295,15 @@ func (s *Session) runForwarded(encoded []byte) (err error) {
 			return errNotForwardable
 		}
 		shipped.IdleSessionTimeout = 0
-		if shipped.StatementTimeout == 0 || shipped.StatementTimeout > maxForwardedDuration {
-			shipped.StatementTimeout = maxForwardedDuration
-		}
 		s.settings.Replace(shipped, shipped)
 		s.proxy.encodedSettings = bytes.Clone(request.settings)
 	}
 	s.pid, s.database.OID, s.sequences.draws = request.pid, request.database, request.draws
 	s.unavailableTime = request.getUnavailableTime(s.settings.UnavailableTimeout)
+	s.proxy.deadline = request.getDeadline()
+	if time.Until(s.proxy.deadline) <= 0 {
+		return errNotForwardable
+	}
 	if len(request.escrow) > 0 {
 		s.proxy.response.rowCount, err = s.runCombined()
 		if !errors.Is(err, errNotForwardable) {
@@ -298,6 +318,16 @@ func (s *Session) runForwarded(encoded []byte) (err error) {
 	}
 	p.text = p.statement.Source
 	return s.runStep(step{prepared: p, isLast: true, isLocal: true})
+}
+
+// checkForwardedCommit returns errNotForwardable unless a statement that needs locks may still commit. Its gateway
+// holds them, but may have died, been cut off, or given up on the reply. Nil stands for unknown locks.
+func (s *Session) checkForwardedCommit(ctx context.Context, locks []sessionlock.Lock) error {
+	isLocked, err := s.engine.locks.HasConflictingGrant(ctx, locks, s.getStatementOptions(0))
+	if err == nil && (isLocked || time.Until(s.proxy.deadline) <= 0) {
+		return errNotForwardable
+	}
+	return err
 }
 
 // decodeShippedParameters returns the parameter values of the forwarded statement, whose plan is plan.

@@ -35,6 +35,8 @@ type combiningKey struct {
 type updateBatch struct {
 	// followers has a signal for each other request.
 	followers []*eventloop.Signal
+	// deadline is the earliest of the requests.
+	deadline time.Time
 	// rowCount is that of each statement. err is errNotForwardable if nothing was done.
 	rowCount int64
 	err      error
@@ -54,7 +56,9 @@ type updateCombiner struct {
 }
 
 // joinBatch returns the batch of a request. finished is nil if the caller must run it and call finishBatch.
-func (c *updateCombiner) joinBatch(ctx context.Context, key combiningKey) (_ *updateBatch, finished *eventloop.Signal) {
+func (c *updateCombiner) joinBatch(
+	ctx context.Context, key combiningKey, deadline time.Time,
+) (_ *updateBatch, finished *eventloop.Signal) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	update := c.updates[key]
@@ -64,13 +68,16 @@ func (c *updateCombiner) joinBatch(ctx context.Context, key combiningKey) (_ *up
 			c.updates = map[combiningKey]*combinedUpdate{}
 		}
 		c.updates[key] = &combinedUpdate{batchCount: 1}
-		return new(updateBatch), nil
+		return &updateBatch{deadline: deadline}, nil
 	case update.collecting != nil:
 		finished = eventloop.NewSignal()
 		update.collecting.followers = append(update.collecting.followers, finished)
+		if deadline.Before(update.collecting.deadline) {
+			update.collecting.deadline = deadline
+		}
 		return update.collecting, finished
 	}
-	batch := new(updateBatch)
+	batch := &updateBatch{deadline: deadline}
 	update.batchCount++
 	update.collecting = batch
 	c.mutex.Unlock()
@@ -101,7 +108,7 @@ var errBatchInterrupted = pgerror.New(pgerrcode.StatementCompletionUnknown, "a c
 func (s *Session) runCombined() (rowCount int64, err error) {
 	request, combiner := &s.proxy.request, &s.engine.combiner
 	key := combiningKey{string(request.escrow), request.schemaVersion, s.settings.UnavailableTimeout}
-	batch, finished := combiner.joinBatch(s.execution.Ctx, key)
+	batch, finished := combiner.joinBatch(s.execution.Ctx, key, s.proxy.deadline)
 	if finished != nil {
 		finished.Wait(eventloop.NoTimeout)
 		return batch.rowCount, batch.err
@@ -109,12 +116,13 @@ func (s *Session) runCombined() (rowCount int64, err error) {
 	defer combiner.finishBatch(key, batch)
 	batch.err = errBatchInterrupted
 	// The transaction begins after every request of the batch has arrived, so it is fresh for each.
-	batch.rowCount, batch.err = s.commitRepeatedUpdate(int64(1 + len(batch.followers)))
+	count := int64(1 + len(batch.followers))
+	batch.rowCount, batch.err = s.commitRepeatedUpdate(count, batch.deadline)
 	return batch.rowCount, batch.err
 }
 
 // commitRepeatedUpdate runs the update count times in one transaction, and returns the row count of each run.
-func (s *Session) commitRepeatedUpdate(count int64) (rowCount int64, err error) {
+func (s *Session) commitRepeatedUpdate(count int64, deadline time.Time) (rowCount int64, err error) {
 	txn := s.store.Begin(kv.TxnOptions{ProcessID: s.pid})
 	defer txn.Rollback()
 	txn.BeginStatement(s.getStatementOptions(0))
@@ -125,8 +133,11 @@ func (s *Session) commitRepeatedUpdate(count int64) (rowCount int64, err error) 
 	default:
 		return 0, errNotForwardable
 	}
-	ctx, cancel := context.WithTimeoutCause(s.execution.Ctx, maxForwardedCommitDuration, errNotForwardable)
+	ctx, cancel := context.WithDeadlineCause(s.execution.Ctx, deadline, errNotForwardable)
 	defer cancel()
+	if s.checkForwardedCommit(ctx, nil) != nil || ctx.Err() != nil {
+		return 0, errNotForwardable
+	}
 	err = convertRestart(txn.Commit(ctx))
 	if pgerror.IsRetryable(err) {
 		return 0, errNotForwardable

@@ -81,7 +81,7 @@ func (s *Session) maybeForwardQuery(key []byte) error {
 	if !s.isUnflushed(q.rowsStart) || p.plan.returnsRecord() {
 		return nil
 	}
-	ctx, target := s.execution.Ctx, &kv.ForwardError{Key: bytes.Clone(key)}
+	ctx, target := s.execution.Ctx, &kv.ForwardError{Key: bytes.Clone(key), IsQuery: true}
 	reply, err := s.sendForwardRequest(ctx, p, q.values, target, s.getStatementOptions(0))
 	if pgerror.GetCode(err) == pgerror.RegionUnavailable {
 		return err

@@ -130,6 +130,7 @@ func (s *Session) assignPosition(ctx context.Context, relation *schema.Table, po
 	} else if s.proxy != nil {
 		return errNotForwardable // The gateway could not skip the call in its own attempt.
 	}
+	s.disableForwarding()
 	q, assignment := &s.sequences, sequenceAssignment{relation.Sequence.StateID, position}
 	if q.usedAssignments == len(q.assignments) {
 		if err := s.engine.sequences.SetValue(ctx, call, position); err != nil {

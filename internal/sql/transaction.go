@@ -182,8 +182,8 @@ func (s *Session) commitTxn() error {
 	if err := s.locks.CheckBeforeCommit(s.execution.Ctx, s.getStatementOptions(0)); err != nil {
 		return err
 	}
-	if s.proxy != nil {
-		if err := s.extendTimeout(maxForwardedCommitDuration); err != nil {
+	if s.proxy != nil && t.writeCount > 0 {
+		if err := s.checkForwardedCommit(s.execution.Ctx, s.simpleStatement.plan.tableLocks); err != nil {
 			return err
 		}
 	}

@@ -157,6 +157,8 @@ func (t *transaction) MaybeForward(key []byte) error {
 	return nil
 }
 
+func (t *transaction) DisableForwarding() { t.options.Forwardable = false }
+
 func (t *transaction) lockKey(ctx context.Context, key []byte, policy kv.LockPolicy) (isLocked bool, err error) {
 	if t.options.ReadOnly {
 		return false, pgerror.New(pgerrcode.InternalError, "lock in a ReadOnly transaction")

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -63,6 +64,8 @@ type CallOptions struct {
 	ReportsPartition bool
 	// Deadline, if set, replaces the statement's deadline for the responses.
 	Deadline time.Time
+	// AttemptContext, if set, bounds the wait for responses. The context of RunCalls then only prevents retries.
+	AttemptContext context.Context
 }
 
 // RunCall runs a call that belongs to no transaction.
@@ -95,7 +98,7 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 		startedAt := time.Now()
 		s.deadline.expireWaits(startedAt)
 		s.StartCalls(calls)
-		if err := s.awaitCalls(ctx, calls, options, startedAt); err != nil {
+		if err := s.awaitCalls(cmp.Or(options.AttemptContext, ctx), calls, options, startedAt); err != nil {
 			return err
 		}
 		s.recordAttempt(calls, options, startedAt)
@@ -140,7 +143,7 @@ func (s *Session) waitBeforeRetry(ctx context.Context, home kv.RegionID, attempt
 	startedAt := time.Now()
 	err := ctxtime.Sleep(ctx, delay)
 	s.deadline.addWait(time.Since(startedAt))
-	return err
+	return cmp.Or(err, context.Cause(ctx))
 }
 
 func (s *Session) failAsUnavailable(home kv.RegionID) error {

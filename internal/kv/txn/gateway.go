@@ -112,7 +112,8 @@ func (g *Gateway) ClearIndex(ctx context.Context, prefix []byte) error {
 func (g *Gateway) SetForwardHandler(handler kv.ForwardHandler) { g.forwardHandler.Store(&handler) }
 
 func (g *Gateway) serveForward(request transport.Request) {
-	if g.forwardHandler.Load() == nil || g.ctx.Err() != nil {
+	// A node with a bad clock has handed over its leaderships, which only this refusal tells the sender.
+	if g.forwardHandler.Load() == nil || g.ctx.Err() != nil || g.host.Clock.Check() != nil {
 		codec.EncodeTemporarily(&protocol.Response{Status: protocol.NotLeader}, request.Reply)
 		return
 	}
@@ -147,9 +148,14 @@ func (g *Gateway) Forward(
 	c := &forwardCall{router: g.router, key: target.Key, encodeStatement: encodeRequest}
 	c.Home, c.Builder = kv.GetPartition(target.Key).Home, c
 	options.LockTimeout = 0 // The receiver enforces it.
-	err := g.router.RunCall(ctx, &c.call, options, router.CallOptions{
-		WaitsForLocks: true, Retry: router.RetryIfRefused,
-	})
+	if err := context.Cause(ctx); err != nil {
+		return nil, err
+	}
+	callOptions := router.CallOptions{WaitsForLocks: true, Retry: router.RetryIfRefused}
+	if !target.IsQuery {
+		callOptions.AttemptContext = g.ctx // Abandoning an attempt would only make its outcome unknown.
+	}
+	err := g.router.RunCall(ctx, &c.call, options, callOptions)
 	if c.Response == nil || c.IsUnanswered() {
 		return nil, g.router.NewUnknownOutcomeError(c.Home)
 	}
@@ -158,3 +164,6 @@ func (g *Gateway) Forward(
 	}
 	return c.Response.Rows[0], nil
 }
+
+// DisableForwarding implements kv.Txn.
+func (t *transaction) DisableForwarding() { t.options.Forwardable = false }

@@ -139,6 +139,9 @@ func (h *Holder) IsFree(ctx context.Context, lock Lock) (isFree bool, err error)
 	return isFree, err
 }
 
+// HasGrants reports whether the session relies on a lease, which each of its commits must check.
+func (h *Holder) HasGrants() bool { return len(h.granted) > 0 }
+
 func (h *Holder) hasGrant(lock Lock) bool {
 	_, isGranted := h.granted[lock]
 	return isGranted

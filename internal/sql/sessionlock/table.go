@@ -61,6 +61,24 @@ func (m *Manager) getTableGrants(ctx context.Context, options kv.StatementOption
 	return loaded, nil
 }
 
+// HasConflictingGrant reports whether a session holds or awaits a LOCK TABLE that conflicts with one of locks.
+// If locks is nil, every one conflicts.
+func (m *Manager) HasConflictingGrant(ctx context.Context, locks []Lock, options kv.StatementOptions) (bool, error) {
+	grants, err := m.getTableGrants(ctx, options, tableCacheLifetime)
+	if err != nil {
+		return false, err
+	}
+	for relation, list := range grants.byRelation {
+		for _, g := range list {
+			conflicts := func(lock Lock) bool { return lock.Key == relation && g.mode.conflictsWith(lock.Mode) }
+			if locks == nil || slices.ContainsFunc(locks, conflicts) {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
+}
+
 // UseTable takes lock for the transaction without a grant, so it excludes only the locks of LockTable.
 func (h *Holder) UseTable(ctx context.Context, lock Lock, options Options) (hasWaited bool, err error) {
 	if h.HasTransactionLock(lock) {
