@@ -201,6 +201,8 @@ type Txn interface {
 	// RefreshSnapshot, at the start of a statement, makes later reads see every commit that has been
 	// acknowledged so far. It fails with 40001 if an earlier read has changed.
 	RefreshSnapshot(ctx context.Context) error
+	// ExceedsStaleness reports whether the transaction has a snapshot that may lag by more than bound.
+	ExceedsStaleness(bound time.Duration) bool
 	// ReadTimestamp returns the snapshot. If that moves later in the statement, it restarts.
 	ReadTimestamp() hlc.Timestamp
 	// Stats describes the work since BeginStatement. It is also valid after Commit.

@@ -117,3 +117,20 @@ func repeatOnRestart(runStatement func() error) error {
 	}
 	return convertRestart(err)
 }
+
+// enforceStalenessBound precedes a query. If the transaction's snapshot is older than a positive bound, the query
+// moves it to the present. Open portals first compute their remaining rows at the old one.
+func (s *Session) enforceStalenessBound(bound time.Duration) error {
+	if bound == 0 {
+		return nil
+	}
+	s.transaction.hasStaleQueries = true
+	if s.execution.Txn == nil || !s.execution.Txn.ExceedsStaleness(bound) {
+		return nil
+	}
+	if err := s.bufferPortals(false); err != nil {
+		return err
+	}
+	s.transaction.isSnapshotOutdated = true
+	return nil
+}

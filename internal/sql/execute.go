@@ -263,10 +263,13 @@ func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]t
 		Forwardable: st.isSingleStatement && writes && !st.isLocal && s.canForward(p) && !s.locks.HasGrants(),
 	}
 	options.IsSingleQuery, options.MaySpeculate = options.ReadOnly, st.maySpeculate(p)
-	staleness := s.getStaleness(p.statement, writes)
+	staleness := s.getStaleness(p.statement, writes || p.plan != nil && p.plan.HasLastingCalls)
 	if st.needsFreshSchema {
 		// Only a fresh snapshot satisfies the smallest bound, and the query still reports its timestamp.
 		staleness = min(staleness, time.Nanosecond)
+	}
+	if err := s.enforceStalenessBound(staleness); err != nil {
+		return nil, err
 	}
 	if err := s.beginStatement(options, writes, staleness); err != nil {
 		return nil, err
@@ -275,7 +278,7 @@ func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]t
 	switch {
 	case err != nil:
 		return nil, s.retryOnFreshSchema(st, err)
-	case p.plan.Writes != writes:
+	case p.plan.Writes != writes, p.plan.HasLastingCalls && staleness > 0:
 		if st.isSingleStatement {
 			s.discardTxn()
 		}
@@ -284,7 +287,7 @@ func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]t
 		return nil, pgerror.New(pgerrcode.UndefinedParameter, "there is no parameter $%d", len(p.plan.ParameterTypes))
 	case p.plan.denial != nil:
 		return nil, s.retryOnFreshSchema(st, p.plan.denial)
-	case writes && p.statement.MaxStaleness != "":
+	case (writes || p.plan.HasLastingCalls) && p.statement.MaxStaleness != "":
 		return nil, newMisplacedHintError()
 	case writes && s.transaction.isReadOnly && p.plan.Command == "SELECT":
 		return nil, s.checkWritable("SELECT that writes or locks rows")

@@ -133,6 +133,12 @@ func (s *Session) assignPosition(ctx context.Context, relation *schema.Table, po
 	s.disableForwarding()
 	q, assignment := &s.sequences, sequenceAssignment{relation.Sequence.StateID, position}
 	if q.usedAssignments == len(q.assignments) {
+		// No commit follows that would validate the stale reads on which position may depend.
+		if s.transaction.hasStaleQueries {
+			if err := s.execution.Txn.FixSnapshot(ctx); err != nil {
+				return err
+			}
+		}
 		if err := s.engine.sequences.SetValue(ctx, call, position); err != nil {
 			return err
 		}

@@ -52,6 +52,8 @@ type transaction struct {
 	// isSnapshotOutdated is set by an advisory or table lock: the next statement must see what the
 	// previous holder committed.
 	isSnapshotOutdated bool
+	// hasStaleQueries is set once a query has had a staleness bound.
+	hasStaleQueries bool
 
 	// baseCatalog is the committed schema at the snapshot: it lacks the transaction's own changes.
 	baseCatalog *schema.Catalog

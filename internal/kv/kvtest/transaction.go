@@ -381,6 +381,10 @@ func (t *transaction) FixSnapshot(context.Context) error { return nil }
 
 func (t *transaction) RefreshSnapshot(context.Context) error { return t.advanceSnapshot() }
 
+func (t *transaction) ExceedsStaleness(bound time.Duration) bool {
+	return t.timestamp != 0 && time.Since(t.timestamp.Time()) > bound
+}
+
 func (t *transaction) ReadTimestamp() hlc.Timestamp {
 	t.getView(false)
 	return t.timestamp

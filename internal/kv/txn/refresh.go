@@ -1,6 +1,15 @@
 package txn
 
-import "context"
+import (
+	"context"
+	"time"
+)
+
+// ExceedsStaleness implements kv.Txn.
+func (t *transaction) ExceedsStaleness(bound time.Duration) bool {
+	clock := t.gateway.host.Clock
+	return t.snapshot != 0 && t.snapshot < max(clock.Now(), clock.GetUncertaintyLimit()).Add(-bound)
+}
 
 // RefreshSnapshot implements kv.Txn.
 func (t *transaction) RefreshSnapshot(ctx context.Context) error {

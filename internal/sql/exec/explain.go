@@ -45,15 +45,16 @@ func NewExplain(explained *Statement, options ExplainOptions) *Statement {
 		resultType = types.JSON
 	}
 	return &Statement{
-		ParameterTypes: explained.ParameterTypes,
-		Columns:        []Column{{Name: "QUERY PLAN", Type: resultType}},
-		ReturnsRows:    true,
-		Command:        "EXPLAIN",
-		Writes:         options.RunsStatement && explained.Writes,
-		Accesses:       explained.Accesses,
-		Layout:         Layout{SlotCount: 1},
-		Root:           &explainNode{explained, options},
-		Outputs:        []Expr{NewColumnRef(resultType, 0)},
+		ParameterTypes:  explained.ParameterTypes,
+		Columns:         []Column{{Name: "QUERY PLAN", Type: resultType}},
+		ReturnsRows:     true,
+		Command:         "EXPLAIN",
+		Writes:          options.RunsStatement && explained.Writes,
+		HasLastingCalls: options.RunsStatement && explained.HasLastingCalls,
+		Accesses:        explained.Accesses,
+		Layout:          Layout{SlotCount: 1},
+		Root:            &explainNode{explained, options},
+		Outputs:         []Expr{NewColumnRef(resultType, 0)},
 	}
 }
 

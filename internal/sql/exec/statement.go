@@ -60,6 +60,8 @@ type Statement struct {
 	Accesses         []Access
 	// HasSideEffects is set if the statement has a volatile call or a locking clause.
 	HasSideEffects bool
+	// HasLastingCalls is set if the statement changes a sequence or an advisory lock, and so must read fresh data.
+	HasLastingCalls bool
 	// IndexParameters lists the parameters that, as constants, might let the plan use a partial or expression index.
 	IndexParameters []int
 	// InexactParameters lists the untyped parameters that do not mean what a literal in their position would.

@@ -47,6 +47,7 @@ func (s *Scope) resolveCall(call *pg_query.FuncCall) (*builtin.Function, []exec.
 	s.checkAt(call.Location, err)
 	if function.Volatility == builtin.Volatile {
 		s.sideEffectCount++
+		s.statement.HasLastingCalls = s.statement.HasLastingCalls || function.HasLastingEffect()
 	}
 	isAggregate, isWindow := function.Kind == builtin.AggregateKind, function.Kind == builtin.WindowKind
 	reject := func(format string) { s.raiseAt(call.Location, pgerrcode.WrongObjectType, format, name) }
