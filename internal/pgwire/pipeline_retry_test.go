@@ -3,7 +3,6 @@ package pgwire_test
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -16,14 +15,13 @@ func formatExecution(text string) string { return "Parse _ " + text + " | Bind _
 func TestConflictInParseIsReplayed(t *testing.T) {
 	runSequenceTest(t, func(t *testing.T, _ *faultyStore, client, rival *pgx.Conn) {
 		servertest.Execute(t, rival, "BEGIN; SELECT pg_advisory_xact_lock(1); UPDATE t SET v = 1")
-		commit := time.AfterFunc(time.Second, func() { servertest.Execute(t, rival, "COMMIT") })
-		defer commit.Stop()
+		committed := startStatement(t, rival, "SELECT pg_sleep(1); COMMIT")
 		response := exchangeMessages(t, client, formatExecution("SELECT v FROM t WHERE k = 1")+
 			formatExecution("SELECT pg_advisory_xact_lock(1)")+formatExecution("UPDATE t SET v = v + 1")+"Sync")
 		if !strings.HasPrefix(response, `ParseComplete | BindComplete | ["1"]`) || strings.Contains(response, "ERROR") {
 			t.Errorf("got %s, expected the rival's value and no error", response)
 		}
-		time.Sleep(time.Second)
+		expectCode(t, <-committed, success)
 		expectInteger(t, client, "SELECT sum(v) FROM t", 4)
 	})
 }

@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -67,8 +68,9 @@ func TestForwardedCommitIsInterruptedInALockWait(t *testing.T) {
 		holder := cluster.Connect(5)
 		servertest.Execute(t, client, "INSERT INTO absent VALUES (1, 1)")
 		servertest.Execute(t, holder, "BEGIN; INSERT INTO absent VALUES (2, 2)")
-		release := time.AfterFunc(5*time.Second, func() { servertest.Execute(t, holder, "ROLLBACK") })
-		defer release.Stop()
+		var release sync.WaitGroup
+		defer release.Wait()
+		release.Go(func() { servertest.Execute(t, holder, "SELECT pg_sleep(5); ROLLBACK") })
 		expectInterruption("INSERT INTO absent VALUES (2, 2)")
 		time.Sleep(6 * time.Second)
 		servertest.WaitUntilTrue(t, cluster.Connect(1), 0, "SELECT count(*) = 1 FROM absent")
