@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -149,7 +150,13 @@ func (s *Service) liftGlobalFence(ctx context.Context, nodes survey, records glo
 	if len(fenced) == 0 {
 		return nil
 	}
-	if err := s.callGlobalStep(ctx, fenced, stepLiftGlobalFence, records); err != nil {
+	view, err := s.mergeTopologies(ctx, nodes)
+	if err != nil {
+		return err
+	}
+	lift := request{Step: stepLiftGlobalFence, Group: kv.GlobalGroup, Global: records}
+	lift.Topology = codec.Append(nil, view)
+	if err := s.callNodes(ctx, fenced, lift); err != nil {
 		return err
 	}
 	if err := s.waitForFence(ctx, fenced, records.Fence); err != nil {
@@ -165,6 +172,24 @@ func (s *Service) liftGlobalFence(ctx context.Context, nodes survey, records glo
 		}
 	}
 	return nil
+}
+
+// mergeTopologies returns the newest records of nodes. A node saves each record at once, so it can have some whose log
+// entries are lost, and run their groups.
+func (s *Service) mergeTopologies(ctx context.Context, nodes survey) (*topology.Topology, error) {
+	merged := s.Registry.Get()
+	for _, node := range nodes {
+		var view topology.Topology
+		result, err := s.callNode(ctx, node, request{Step: stepGetTopology})
+		if err == nil {
+			err = codec.Decode(result.Topology, &view)
+		}
+		if err != nil {
+			return nil, err
+		}
+		merged = merged.Merge(view.ListRecords()...)
+	}
+	return merged, nil
 }
 
 func (s *Service) haveVotersJoined(ctx context.Context) bool {
@@ -189,7 +214,11 @@ func (s *Service) performGlobalStep(incoming *request) error {
 	case stepEmptyGlobalReplica:
 		return s.Replication.EmptyGlobalReplica(fence.Time)
 	case stepLiftGlobalFence:
-		s.Registry.Merge(fence, &incoming.Global.Group)
+		var view topology.Topology
+		if err := codec.Decode(incoming.Topology, &view); err != nil {
+			return err
+		}
+		s.Registry.Merge(append(view.ListRecords(), fence, &incoming.Global.Group)...)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
+	"regionsql/internal/topology"
 )
 
 func expectExcluded(t *testing.T, cluster *servertest.Cluster, nodes ...kv.NodeID) {
@@ -43,5 +44,16 @@ func TestS21OldMajorityStopsOnceItReachesTheRecoveredCluster(t *testing.T) {
 		cluster.Network.Heal()
 		time.Sleep(3 * time.Second)
 		expectExcluded(t, cluster, 1, 2)
+	})
+}
+
+// The record stands for one that node 6 has saved, and whose log entry no survivor has.
+func TestS21SurvivorsShareTheTopologyOfLostEntries(t *testing.T) {
+	runInVirtualTime(t, servertest.Options{NodesPerRegion: 2}, func(t *testing.T, cluster *servertest.Cluster) {
+		cluster.Kill(1, 2, 3, 4)
+		cluster.GetServer(6).Placement().Registry.Merge(&topology.Group{ID: kv.GlobalGroup + 1, Version: 2})
+		requireOutput(t, cluster, 5, acceptLoss("global"), "Recovered")
+		servertest.Execute(t, cluster.Connect(5), createOrders)
+		expectTrue(t, cluster.Connect(6), hasAllOrders)
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"slices"
 	"time"
 
+	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/regional"
@@ -59,6 +60,7 @@ const (
 	stepTransferRows
 	// The steps for the global group.
 	stepFenceGlobal
+	stepGetTopology
 	stepStartGlobalLog
 	stepEmptyGlobalReplica
 	stepLiftGlobalFence
@@ -78,12 +80,15 @@ type request struct {
 	Transfer   transfer
 	Span       kv.Span
 	Global     globalRecords
+	// Topology is an encoded topology.Topology, as in reply.
+	Topology []byte
 }
 
 type reply struct {
 	Failure  string
 	Node     nodeState
 	Attempts attemptState
+	Topology []byte
 	// Resume is the transfer.Resume of the next step, or nil after the last.
 	Resume []byte
 	// Pairs and UnreadSpan are the results of readRows.
@@ -149,6 +154,9 @@ func (s *Service) performStep(ctx context.Context, incoming *request, result *re
 		return nil
 	case incoming.Process != s.process:
 		return errRestarted
+	case incoming.Step == stepGetTopology:
+		result.Topology = codec.Append(nil, s.Registry.Get())
+		return nil
 	case incoming.Step == stepApplyWholeLog:
 		return s.Replication.ApplyWholeLog(incoming.Group)
 	case incoming.Group == kv.GlobalGroup:
