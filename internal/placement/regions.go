@@ -42,6 +42,12 @@ func (c *Controller) DropRegion(ctx context.Context, region kv.RegionID) error {
 			return planRegionRemoval(view, region, state), nil
 		})
 	}
+	// A participant of a direct commit aborts if the groups that know its outcome have retired (S14).
+	for c.mayHaveNeededOutcomes(ctx, region) {
+		if err := ctxtime.Sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
 	if err := vacate(topology.Decommissioning); err != nil {
 		return err
 	}
@@ -52,6 +58,15 @@ func (c *Controller) DropRegion(ctx context.Context, region kv.RegionID) error {
 		}
 	}
 	return vacate(topology.Decommissioned)
+}
+
+func (c *Controller) mayHaveNeededOutcomes(ctx context.Context, region kv.RegionID) bool {
+	view := c.Registry.Get()
+	reports := c.pollNodes(ctx, view.ListRegionNodes(region), reportRequest{countsOutcomes: true})
+	return slices.ContainsFunc(view.ListGroups(), func(group *topology.Group) bool {
+		leader := reports.FindLeader(group.ID)
+		return group.Partition.Home == region && (leader == 0 || reports[leader].FindReplica(group.ID).PendingCount > 0)
+	})
 }
 
 func (c *Controller) mayHaveGlobalVoter(ctx context.Context, region kv.RegionID) bool {

@@ -96,9 +96,16 @@ func (r Reports) FindLeader(group kv.GroupID) kv.NodeID {
 	return 0
 }
 
-type reportRequest struct{ isFromCoordinator bool }
+type reportRequest struct {
+	isFromCoordinator bool
+	// countsOutcomes adds host.Host.CountNeededOutcomes to each PendingCount.
+	countsOutcomes bool
+}
 
-func (r *reportRequest) Code(c *codec.Codec) { codec.Bool(c, &r.isFromCoordinator) }
+func (r *reportRequest) Code(c *codec.Codec) {
+	codec.Bool(c, &r.isFromCoordinator)
+	codec.Bool(c, &r.countsOutcomes)
+}
 
 // CollectReports asks every node of the cluster for its report.
 func (c *Controller) CollectReports(ctx context.Context) Reports {
@@ -121,7 +128,13 @@ func (c *Controller) serveReport(call transport.Request) {
 	if codec.Decode(call.Payload, &request) == nil && request.isFromCoordinator && call.From < c.Host.Node {
 		c.unpolledCount.Store(0)
 	}
-	call.Reply(codec.Append(nil, c.BuildReport()))
+	report := c.BuildReport()
+	if request.countsOutcomes {
+		for i := range report.Replicas {
+			report.Replicas[i].PendingCount += c.Host.CountNeededOutcomes(report.Replicas[i].Group)
+		}
+	}
+	call.Reply(codec.Append(nil, report))
 }
 
 // BuildReport describes this node.

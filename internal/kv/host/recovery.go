@@ -152,3 +152,16 @@ func (h *Host) canAnswerQueries(group kv.GroupID) bool {
 	view := h.GetTopology()
 	return group != 0 && !isRetired(view, group) && !view.IsFenced(group)
 }
+
+// CountNeededOutcomes returns the number of commits in this node's replica of group that another participant may not
+// have logged yet (S14).
+func (h *Host) CountNeededOutcomes(group kv.GroupID) (count int) {
+	watermarks := h.GetWatermarks()
+	for _, summary := range h.SummarizeAttempts(group) {
+		mayLack := func(other kv.GroupID) bool { return other != group && watermarks[other] < summary.CommittedAt }
+		if slices.ContainsFunc(summary.Participants, mayLack) {
+			count++
+		}
+	}
+	return count
+}
