@@ -212,3 +212,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A restarted copy forgot that it had released a span](restart-forgets-release.md) | No checkpoint between a release and its purge |
 | [A global recovery reused a group identifier](global-recovery-reuses-group-identifier.md) | Merging the survivors' topologies |
 | [Dropping a region aborted a direct commit](region-drop-aborts-direct-commit.md) | Waiting for the other participants |
+| [A restore gave an old session another role](restore-gives-old-session-another-role.md) | Reused OIDs of roles |

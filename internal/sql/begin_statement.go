@@ -81,6 +81,11 @@ func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness t
 }
 
 func (s *Session) adoptCatalog(catalog *schema.Catalog, staleness time.Duration) error {
+	if catalog != s.catalog && s.loginRole != nil {
+		if role := catalog.GetRole(s.loginRole.OID); role != nil && role.RestoreID != s.loginRole.RestoreID {
+			return s.checkLoginRole(catalog)
+		}
+	}
 	s.setCatalog(catalog)
 	if s.execution.Txn != nil {
 		s.usedObjects.AddResolver(&s.resolver)

@@ -140,7 +140,8 @@ func findLoginStaleness(catalog *schema.Catalog, role *schema.Role) time.Duratio
 // findUnchangedRole returns the role in catalog that accepts the login of authenticated, or nil.
 func findUnchangedRole(catalog *schema.Catalog, authenticated *schema.Role) *schema.Role {
 	role := catalog.GetRole(authenticated.OID)
-	if role == nil || !role.CanLogin || role.Verifier != authenticated.Verifier {
+	if role == nil || !role.CanLogin || role.Verifier != authenticated.Verifier ||
+		role.RestoreID != authenticated.RestoreID {
 		return nil
 	}
 	return role

@@ -213,6 +213,11 @@ func (r *restore) publishCatalog(ctx context.Context, txn kv.Txn, editor *schema
 	for _, descriptor := range r.manifest.Catalog.ListDescriptors() {
 		editor.Put(descriptor)
 	}
+	for _, role := range editor.ListRoles() {
+		restored := schema.Clone(role)
+		restored.RestoreID = schema.NewRandomID()
+		editor.Put(restored)
+	}
 	editor.Put(root)
 	for oid, relation := range r.relations {
 		editor.Put(relation)

@@ -72,6 +72,8 @@ type Role struct {
 	Inherit bool
 	// Verifier is "SCRAM-SHA-256$iterations:salt$storedKey:serverKey", or "" without a password.
 	Verifier string `json:",omitempty"`
+	// RestoreID distinguishes a restored role from one that had its OID before the restore.
+	RestoreID int64 `json:",omitempty"`
 	// MemberOf lists the direct memberships.
 	MemberOf []Membership `json:",omitempty"`
 	// Settings are the session defaults of ALTER ROLE ... SET.
