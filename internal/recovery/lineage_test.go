@@ -57,3 +57,14 @@ func TestS21SurvivorsShareTheTopologyOfLostEntries(t *testing.T) {
 		expectTrue(t, cluster.Connect(6), hasAllOrders)
 	})
 }
+
+// A recovery that has not lifted its fence stops no node.
+func TestS21NodesWithDifferentFencesExchangeNoMessage(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		cluster.GetServer(3).Placement().Registry.Merge(&topology.GroupFence{Group: kv.GlobalGroup, Version: 1, Time: 1})
+		time.Sleep(5 * time.Second)
+		if reports := cluster.GetServer(1).Placement().CollectReports(t.Context()); len(reports) != 2 {
+			t.Errorf("node 1 reaches %d nodes, expected only itself and node 2", len(reports))
+		}
+	})
+}

@@ -94,11 +94,12 @@ func TestS20SurvivingVoterKeepsEntriesThatItDidNotKnowToBeCommitted(t *testing.T
 		servertest.Execute(t, cluster.Connect(1),
 			"CREATE TABLE notes (id int) WITH (home_region = 'eu-west', read_replicas = 0)")
 		time.Sleep(5 * time.Second)
-		connection := cluster.Connect(7)
+		connection := cluster.Connect(9) // The leader.
 		servertest.Execute(t, connection, "INSERT INTO notes SELECT generate_series(1, 5000)")
-		cluster.Kill(7, 8)
-		wipeAndRestart(t, cluster, 7, 8)
-		requireOutput(t, cluster, 1, acceptLoss("eu-west"), "notes +the voter on node 9")
+		cluster.Kill(8, 9)
+		cluster.Network.ResetConnections(servertest.GetHost(7))
+		wipeAndRestart(t, cluster, 8, 9)
+		requireOutput(t, cluster, 1, acceptLoss("eu-west"), "notes +the voter on node 7")
 		expectTrue(t, cluster.Connect(7), "SELECT count(*) = 5000 FROM notes")
 	})
 }

@@ -61,7 +61,7 @@ var recoveryMutations = []mutation{
 		"cmp.Compare(first.LoggedThrough, second.LoggedThrough),", ""},
 	{"recovery", "TestRecoveredGroupStopsHoldingBackItsWatermark", "kv/host/report.go",
 		"report.Resolved[id] = hlc.MaxTimestamp", ""},
-	{"recovery", "TestS21OldNodesNeverReachTheRecoveredCluster", "server/directory.go",
+	{"recovery", "TestS21NodesWithDifferentFencesExchangeNoMessage", "server/directory.go",
 		"m.view.GetGlobalFence().Time", "0"},
 	{"recovery", "TestS21OldNodesNeverReachTheRecoveredCluster", "server/join.go",
 		"started.node != 0 && started.fenceTime < fence.Time", "false"},
