@@ -332,7 +332,7 @@ func (b *tableBuilder) alterColumnType(name string, definition *pg_query.ColumnD
 func (b *tableBuilder) addConversion(column *schema.Column, using *pg_query.Node) {
 	text := types.QuoteIdentifier(column.Name)
 	if using != nil {
-		text = b.storeExpression(using, "transform expression")
+		text = b.storeRowExpression(b.original, using, "transform expression")
 	}
 	scope := b.newScope()
 	scope.AddRow(b.original, b.original.Name)

@@ -21,6 +21,11 @@ import (
 // storeExpression returns the stored form of node, in which columns are unqualified and relations
 // are OIDs. So no setting and no renaming of a relation changes its meaning.
 func (b *tableBuilder) storeExpression(node *pg_query.Node, usage string) string {
+	return b.storeRowExpression(b.table, node, usage)
+}
+
+// storeRowExpression is storeExpression for an expression over the row of owner.
+func (b *tableBuilder) storeRowExpression(owner *schema.Table, node *pg_query.Node, usage string) string {
 	if len(parse.ListNodes[*pg_query.SubLink](node)) > 0 {
 		fail(pgerrcode.FeatureNotSupported, "cannot use subquery in %s", usage)
 	}
@@ -31,9 +36,9 @@ func (b *tableBuilder) storeExpression(node *pg_query.Node, usage string) string
 	for _, reference := range parse.ListNodes[*pg_query.ColumnRef](node) {
 		names := listStrings(reference.Fields)
 		last := len(names) - 1
-		rejectIf(names[last] == "" || names[last] == b.table.Name && b.table.FindColumn(names[last]) < 0,
+		rejectIf(names[last] == "" || names[last] == owner.Name && owner.FindColumn(names[last]) < 0,
 			"a whole-row reference in %s", usage)
-		if last > 0 && names[last-1] == b.table.Name {
+		if last > 0 && names[last-1] == owner.Name {
 			reference.Fields = reference.Fields[last:]
 		}
 	}
@@ -41,7 +46,7 @@ func (b *tableBuilder) storeExpression(node *pg_query.Node, usage string) string
 	_ = pgerror.Catch(func() {
 		b.freezeLiterals(node, func(environment *plan.Environment) {
 			scope := plan.NewScope(environment)
-			scope.AddRow(b.table, b.table.Name)
+			scope.AddRow(owner, owner.Name)
 			pgerror.Must(scope.CompileExpression(node))
 		})
 	})
