@@ -9,6 +9,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/settings"
 	"regionsql/internal/sql/types"
@@ -158,7 +159,11 @@ func (s *Session) runSet(st *step, node *pg_query.VariableSetStmt) (completion, 
 	}
 	switch {
 	case node.Kind == pg_query.VariableSetKind_VAR_SET_VALUE:
-		return newCompletion("SET"), s.changeSetting(name, formatSettingArguments(name, node.Args), scope)
+		value, err := plan.FormatSettingArguments(&s.resolver, name, node.Args)
+		if err != nil {
+			return completion{}, err
+		}
+		return newCompletion("SET"), s.changeSetting(name, value, scope)
 	case node.Kind == pg_query.VariableSetKind_VAR_SET_DEFAULT:
 		return newCompletion("SET"), s.resetSetting(name, scope)
 	case node.Kind == pg_query.VariableSetKind_VAR_RESET:
@@ -173,30 +178,6 @@ func (s *Session) runSet(st *step, node *pg_query.VariableSetStmt) (completion, 
 		return completion{}, pgerror.Unsupported("SET TRANSACTION SNAPSHOT")
 	}
 	return completion{}, pgerror.Unsupported("SET FROM CURRENT")
-}
-
-// formatSettingArguments joins the constants of a SET statement into the text of a value.
-func formatSettingArguments(name string, arguments []*pg_query.Node) string {
-	parts := make([]string, len(arguments))
-	for i, argument := range arguments {
-		switch constant := argument.GetAConst(); {
-		case argument.GetTypeCast() != nil: // SET TIME ZONE INTERVAL '...' is an offset east of UTC.
-			text := argument.GetTypeCast().Arg.GetAConst().GetSval().GetSval()
-			parts[i] = "INTERVAL " + text
-			if offset, err := types.ParseText(nil, types.Interval, text); err == nil {
-				parts[i] = strconv.FormatFloat(offset.Interval().ToGoDuration().Hours(), 'f', -1, 64)
-			}
-		case constant.GetIval() != nil:
-			parts[i] = strconv.Itoa(int(constant.GetIval().Ival))
-		case constant.GetFval() != nil:
-			parts[i] = constant.GetFval().Fval
-		case name == "search_path":
-			parts[i] = types.QuoteIdentifier(constant.GetSval().GetSval())
-		default:
-			parts[i] = constant.GetSval().GetSval()
-		}
-	}
-	return strings.Join(parts, ", ")
 }
 
 func newTextColumns(names ...string) (columns []exec.Column) {

@@ -10,8 +10,8 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
-	"regionsql/internal/sql/types"
 )
 
 func (s *statement) getDatabase() *schema.Database { return s.resolveDatabase(s.Environment.Database) }
@@ -118,7 +118,7 @@ func (s *statement) alterDatabaseSetting(alter *pg_query.AlterDatabaseSetStmt) {
 
 // applySetting returns the session defaults of a role or database after a SET or RESET.
 func (s *statement) applySetting(settings map[string]string, set *pg_query.VariableSetStmt) map[string]string {
-	name, values := strings.ToLower(set.Name), listStrings(set.Args)
+	name := strings.ToLower(set.Name)
 	switch set.Kind {
 	case pg_query.VariableSetKind_VAR_RESET_ALL:
 		// As in PostgreSQL, the settings that the user may not change stay.
@@ -130,15 +130,10 @@ func (s *statement) applySetting(settings map[string]string, set *pg_query.Varia
 		return settings
 	}
 	rejectIf(set.Kind != pg_query.VariableSetKind_VAR_SET_VALUE, "this form of SET as a session default")
-	if name == "search_path" {
-		for i, value := range values {
-			values[i] = types.QuoteIdentifier(value)
-		}
-	}
 	if settings == nil {
 		settings = map[string]string{}
 	}
-	settings[name] = strings.Join(values, ", ")
+	settings[name] = pgerror.Must(plan.FormatSettingArguments(s.resolver, name, set.Args))
 	pgerror.Raise(s.CheckSetting(name, settings[name]))
 	return settings
 }
