@@ -45,6 +45,8 @@ type Options struct {
 	characterMap             *charmap.Charmap
 	// These are parallel to columns.
 	forceQuote, forceNotNull, forceNull []bool
+	// isOutputStarted is set once a field has been appended.
+	isOutputStarted bool
 }
 
 func newOptionError(format string, arguments ...any) error {

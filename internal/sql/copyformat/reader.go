@@ -120,6 +120,14 @@ func (r *Reader) checkEnd() error {
 	}
 }
 
+// endAtMarker follows an end marker of the text format. Data before it on its line is the last row.
+func (r *Reader) endAtMarker() error {
+	if err := r.checkEnd(); err != io.EOF || len(r.record) == 0 {
+		return err
+	}
+	return nil
+}
+
 func (r *Reader) readHeader() error {
 	if r.options.Format == Binary {
 		return r.readBinaryHeader()
@@ -200,6 +208,9 @@ func (r *Reader) readRecord() error {
 				r.record = r.record[:length]
 				return nil
 			}
+		case o.Format == Text && r.skipByte('.'):
+			r.record = r.record[:length]
+			return r.endAtMarker()
 		case o.Format == Text:
 			if escaped, err := r.input.ReadByte(); err == nil {
 				r.record = append(r.record, escaped)

@@ -1,6 +1,7 @@
 package copyformat
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 )
@@ -31,6 +32,7 @@ func (o *Options) AppendTrailer(buffer []byte) []byte {
 func (o *Options) AppendField(buffer []byte, column int, text []byte, isNull bool) []byte {
 	buffer = o.appendDelimiter(buffer, column)
 	if isNull {
+		o.isOutputStarted = true
 		return append(buffer, o.null...)
 	}
 	return o.appendText(buffer, text, o.forceQuote[column])
@@ -44,8 +46,13 @@ func (o *Options) appendDelimiter(buffer []byte, column int) []byte {
 }
 
 func (o *Options) appendText(buffer, text []byte, forceQuote bool) []byte {
+	// A Reader would skip an unescaped U+FEFF at the start of the output.
+	resemblesByteOrderMark := !o.isOutputStarted && bytes.HasPrefix(text, []byte("\uFEFF"))
+	o.isOutputStarted = true
 	if o.Format == CSV {
-		return o.appendCSV(buffer, text, forceQuote)
+		return o.appendCSV(buffer, text, forceQuote || resemblesByteOrderMark)
+	} else if resemblesByteOrderMark {
+		buffer = append(buffer, '\\')
 	}
 	for _, b := range text {
 		if '\b' <= b && b <= '\r' {
