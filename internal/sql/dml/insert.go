@@ -19,6 +19,8 @@ type insertion struct {
 	// rows has an expression per column. With a source, its one element applies to each source row.
 	rows   [][]exec.Expr
 	source *rowSource
+	// evaluationOrder, unless nil, lists all ordinals. It replaces the order of the table.
+	evaluationOrder []int
 	// defaults caches the compiled defaults by ordinal.
 	defaults      []exec.Expr
 	override      pg_query.OverridingKind
@@ -146,7 +148,26 @@ func (n *insertion) compileRows(scope *plan.Scope, statement *pg_query.InsertStm
 			return err
 		}
 	}
+	if len(n.rows) > 1 { // PostgreSQL evaluates a single row in the order of the table.
+		n.keepSourceOrder(ordinals)
+	}
 	return nil
+}
+
+// keepSourceOrder evaluates the values at ordinals in that order, and before the other columns, if one is volatile.
+func (n *insertion) keepSourceOrder(ordinals []int) {
+	isVolatile := func(row []exec.Expr) bool {
+		return slices.ContainsFunc(ordinals, func(ordinal int) bool { return exec.IsVolatile(row[ordinal]) })
+	}
+	if !slices.ContainsFunc(n.rows, isVolatile) {
+		return
+	}
+	n.evaluationOrder = slices.Clone(ordinals)
+	for ordinal := range n.table.Columns {
+		if !slices.Contains(ordinals, ordinal) {
+			n.evaluationOrder = append(n.evaluationOrder, ordinal)
+		}
+	}
 }
 
 func (n *insertion) compileQuery(scope *plan.Scope, columns []*pg_query.Node, statement *pg_query.SelectStmt) error {
@@ -166,7 +187,11 @@ func (n *insertion) compileQuery(scope *plan.Scope, columns []*pg_query.Node, st
 		}
 	}
 	n.source = new(newRowSource(scope, query.Node))
-	return n.addRow(scope, ordinals, values)
+	if err := n.addRow(scope, ordinals, values); err != nil {
+		return err
+	}
+	n.keepSourceOrder(ordinals)
+	return nil
 }
 
 // addRow adds a row with values at ordinals. Other columns, and nil values, take their defaults.
@@ -246,8 +271,11 @@ func (n *insertion) evaluateRows(b *batch, visit func(keyOrigins) error) error {
 	evaluate := func() (err error) {
 		for _, expressions := range n.rows {
 			origins := keyOrigins{fresh: n.randomIndexes}
-			for ordinal, expression := range expressions {
-				row[ordinal], err = expression.Eval(s)
+			for ordinal := range expressions {
+				if n.evaluationOrder != nil {
+					ordinal = n.evaluationOrder[ordinal]
+				}
+				row[ordinal], err = expressions[ordinal].Eval(s)
 				if err == nil && len(n.serialKeys) > 0 {
 					err = n.checkDraw(b, ordinal, row[ordinal], &origins)
 				}
