@@ -20,7 +20,7 @@ const (
 var (
 	// regclassLiteral also matches other quoted tokens, so that it never starts inside one.
 	regclassLiteral = regexp.MustCompile(identifierPattern + `|` + stringPattern + `(?:::(?:pg_catalog\.)?regclass)?`)
-	stringLiteral   = regexp.MustCompile(`^` + stringPattern + `$`)
+	stringLiteral   = regexp.MustCompile(`^E?` + stringPattern + `$`)
 	// primaryOutline matches the outline of a constant, name or call, with an optional cast.
 	primaryOutline = regexp.MustCompile(`^[\w.]*(\(\)|\[\])?(::[a-z\d_. ()\[\]]+)*$`)
 )
@@ -67,6 +67,7 @@ func (s snapshot) resolveRegclassLiteral(token string) (schema.OID, bool) {
 // formatExpression spells relation names for the current search path. Unless isPretty, it encloses
 // an operator expression in parentheses.
 func (s snapshot) formatExpression(expression string, isPretty bool) string {
+	expression = s.respellConstant(respellTokens(expression))
 	if strings.Contains(expression, "regclass") {
 		expression = regclassLiteral.ReplaceAllStringFunc(expression, func(token string) string {
 			if oid, ok := s.resolveRegclassLiteral(token); ok && s.getRelationName(oid) != "" {
@@ -117,8 +118,8 @@ func (s snapshot) formatIndex(oid schema.OID, attribute int, isPretty bool) stri
 	})
 	for i, column := range index.Columns {
 		if column.Expression != "" {
-			elements[i] = chooseValue(callOutline.MatchString(getOutline(column.Expression)), column.Expression,
-				"("+s.formatExpression(column.Expression, isPretty)+")")
+			elements[i] = chooseValue(callOutline.MatchString(getOutline(column.Expression)),
+				s.formatExpression(column.Expression, true), "("+s.formatExpression(column.Expression, isPretty)+")")
 		}
 		if attribute == 0 && column.Descending {
 			elements[i] += chooseValue(column.NullsFirst, " DESC", " DESC NULLS LAST")
