@@ -85,13 +85,6 @@ func (s snapshot) formatExpression(expression string, isPretty bool) string {
 	return "(" + expression + ")"
 }
 
-func (s snapshot) formatView(oid schema.OID) string {
-	if view := s.Catalog.GetTable(oid); view != nil && view.Kind == schema.ViewKind {
-		return " " + s.formatExpression(view.Query, true) + ";"
-	}
-	return ""
-}
-
 func formatColumnList(table *schema.Table, ids []kv.ColumnID) string {
 	return "(" + strings.Join(mapSlice(ids,
 		func(id kv.ColumnID) string { return types.QuoteIdentifier(table.GetColumn(id).Name) }), ", ") + ")"

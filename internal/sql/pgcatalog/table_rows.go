@@ -183,10 +183,7 @@ func addViewRules(s *rowSet) {
 // addDependencies lists the dependencies on relations, from which pg_dump derives its order.
 func addDependencies(s *rowSet) {
 	const normal, automatic, internal = "n", "a", "i"
-	environment := plan.Environment{
-		Catalog: s.Catalog, Database: s.session.CurrentDatabase(), FindVirtualTable: FindVirtualTable,
-		Regions: s.Catalog.GetRegions([]string{s.session.GatewayRegion()}),
-	}
+	environment := s.newViewEnvironment()
 	addDependency := func(catalog string, oid, referenced schema.OID, column kv.ColumnID, kind string) {
 		s.add("classid", getCatalogOID(catalog), "objid", oid, "refclassid", getCatalogOID("pg_class"),
 			"refobjid", referenced, "refobjsubid", column, "deptype", kind)

@@ -1,0 +1,83 @@
+package pgcatalog
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/parse"
+	"regionsql/internal/sql/plan"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/types"
+)
+
+// newViewEnvironment returns an environment in which stored queries compile.
+func (s snapshot) newViewEnvironment() plan.Environment {
+	return plan.Environment{
+		Catalog: s.Catalog, Database: s.session.CurrentDatabase(), FindVirtualTable: FindVirtualTable,
+		Regions: s.Catalog.GetRegions([]string{s.session.GatewayRegion()}), User: schema.RootRoleOID,
+	}
+}
+
+// formatView returns a query from which CREATE VIEW recreates the view oid, with its column names.
+func (s snapshot) formatView(oid schema.OID) string {
+	view := s.Catalog.GetTable(oid)
+	if view == nil || view.Kind != schema.ViewKind {
+		return ""
+	}
+	text, hasColumnNames := view.Query, false
+	// If the query no longer parses or compiles, its stored text is still the best description.
+	if query, err := parse.ParseOne(text); err == nil {
+		compiled, err := plan.Compile(new(s.newViewEnvironment()), query.Node, nil)
+		hasColumnNames = err == nil && slices.EqualFunc(compiled.Columns, view.Columns,
+			func(output exec.Column, column schema.Column) bool { return output.Name == column.Name })
+		if s.getLocalityForm() != nativeForm && makeQueryPortable(query.Node) {
+			if portable, err := parse.Deparse(query.Node); err == nil {
+				text = portable
+			}
+		}
+	}
+	if !hasColumnNames {
+		// Renaming the select list instead would change what ORDER BY, GROUP BY and DISTINCT ON refer to.
+		names := mapSlice(view.Columns, func(column schema.Column) string { return types.QuoteIdentifier(column.Name) })
+		text = "SELECT * FROM (" + text + ") renamed(" + strings.Join(names, ", ") + ")"
+	}
+	return " " + s.formatExpression(text, true) + ";"
+}
+
+func isGatewayRegionCall(node *pg_query.Node) bool {
+	names := node.GetFuncCall().GetFuncname()
+	return len(names) > 0 && names[len(names)-1].GetString_().GetSval() == "gateway_region"
+}
+
+// makeQueryPortable prepares query for inlineGatewayRegion, whose constant names no column and cannot be
+// a FROM item. It also gives each subquery the alias that PostgreSQL 15 requires.
+func makeQueryPortable(query *pg_query.Node) (isChanged bool) {
+	for _, target := range parse.ListNodes[*pg_query.ResTarget](query) {
+		value := target.Val
+		for value.GetTypeCast() != nil {
+			value = value.GetTypeCast().Arg
+		}
+		if target.Name == "" && isGatewayRegionCall(value) {
+			target.Name, isChanged = "gateway_region", true
+		}
+	}
+	for _, item := range parse.ListNodes[*pg_query.RangeFunction](query) {
+		if call := &item.Functions[0].GetList().Items[0]; isGatewayRegionCall(*call) {
+			*call = pg_query.MakeFuncCallNode([]*pg_query.Node{pg_query.MakeStrNode("concat")}, []*pg_query.Node{*call}, 0)
+			(*call).GetFuncCall().Funcformat, isChanged = pg_query.CoercionForm_COERCE_EXPLICIT_CALL, true
+			if item.Alias == nil {
+				item.Alias = &pg_query.Alias{Aliasname: "gateway_region"}
+			}
+		}
+	}
+	for i, item := range parse.ListNodes[*pg_query.RangeSubselect](query) {
+		if item.Alias == nil {
+			item.Alias, isChanged = &pg_query.Alias{Aliasname: "unnamed_subquery_" + strconv.Itoa(i+1)}, true
+		}
+	}
+	return isChanged
+}
