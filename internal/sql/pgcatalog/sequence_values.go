@@ -22,7 +22,8 @@ func listSequenceValues(c *exec.Context) (rows [][]types.Value, err error) {
 			return nil, err
 		}
 		if position.IsCalled {
-			rows = append(rows, []types.Value{types.NewInt(int64(relation.OID)), types.NewInt(position.LastValue)})
+			lastValue := position.ClampLastValue(relation.Sequence)
+			rows = append(rows, []types.Value{types.NewInt(int64(relation.OID)), types.NewInt(lastValue)})
 		}
 	}
 	return rows, nil

@@ -215,7 +215,8 @@ func newSequenceTable(relation *schema.Table) *VirtualTable {
 		},
 		ListRows: func(c *exec.Context) ([][]types.Value, error) {
 			position, err := c.ReadSequence(relation)
-			return [][]types.Value{{types.NewInt(position.LastValue), types.NewInt(0), types.NewBool(position.IsCalled)}}, err
+			lastValue := position.ClampLastValue(relation.Sequence)
+			return [][]types.Value{{types.NewInt(lastValue), types.NewInt(0), types.NewBool(position.IsCalled)}}, err
 		},
 	}
 }

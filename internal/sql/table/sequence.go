@@ -73,6 +73,17 @@ type block struct {
 	key                          cacheKey
 }
 
+// narrowBounds keeps the values of b that remain valid if ALTER SEQUENCE has only narrowed its bounds.
+// The rest of the sequence may lie within b, so abandoning b could exhaust it.
+func (b *block) narrowBounds(sequence *schema.Sequence) {
+	key := getCacheKey(sequence)
+	isNarrowed := key != b.key && key.increment == b.key.increment &&
+		key.minimum >= b.key.minimum && key.maximum <= b.key.maximum
+	if isNarrowed && b.count > 0 && key.minimum <= b.next && b.next <= key.maximum {
+		b.key, b.count = key, int64(min(uint64(b.count-1), countSteps(sequence, b.next)))+1
+	}
+}
+
 // Draw is a result of nextval.
 type Draw struct {
 	Value int64
@@ -274,6 +285,9 @@ func (s *Sequences) takeValue(relation *schema.Table, generation int64) (Draw, *
 		}
 		cache = &sequenceCache{}
 		s.caches[key.stateID] = cache
+	}
+	for i := range cache.blocks {
+		cache.blocks[i].narrowBounds(relation.Sequence)
 	}
 	isUsable := func(b block) bool { return b.count > 0 && b.generation >= generation && b.key == key }
 	for len(cache.blocks) > 0 && !isUsable(cache.blocks[0]) {

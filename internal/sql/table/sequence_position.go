@@ -26,6 +26,11 @@ func ReadUntrackedPosition(ctx context.Context, txn kv.Txn, sequence *schema.Seq
 	return SequencePosition{lastValue, isCalled}, err
 }
 
+// ClampLastValue returns p.LastValue within the bounds of sequence, which ALTER SEQUENCE may have moved past it.
+func (p SequencePosition) ClampLastValue(sequence *schema.Sequence) int64 {
+	return min(max(p.LastValue, sequence.Minimum), sequence.Maximum)
+}
+
 // GetNextValue returns the value of the sequence relation that follows p.
 func (p SequencePosition) GetNextValue(relation *schema.Table) (int64, error) {
 	sequence := relation.Sequence
@@ -33,8 +38,7 @@ func (p SequencePosition) GetNextValue(relation *schema.Table) (int64, error) {
 	if sequence.Increment < 0 {
 		first, last, bound = last, first, "minimum"
 	}
-	// ALTER SEQUENCE may have moved a bound past the stored value.
-	value := min(max(p.LastValue, sequence.Minimum), sequence.Maximum)
+	value := p.ClampLastValue(sequence)
 	switch {
 	case !p.IsCalled:
 		return value, nil
