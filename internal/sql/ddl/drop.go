@@ -100,6 +100,12 @@ func (d *dropper) dropRelations(relations ...*schema.Table) {
 		for _, user := range d.listDependents(relation.OID, schema.TableKind) {
 			updateDescriptor(d.statement, user, func(t *schema.Table) { inner.dropDependentDefaults(t, relation.OID) })
 		}
+		hasDependentCheck := func(t *schema.Table) bool {
+			return slices.ContainsFunc(t.Checks, func(c schema.Check) bool { return namesRelation(c, relation.OID) })
+		}
+		for _, user := range d.editor.FilterTables(hasDependentCheck) {
+			updateDescriptor(d.statement, user, func(t *schema.Table) { inner.dropDependentChecks(t, relation.OID) })
+		}
 	}
 }
 
@@ -126,6 +132,21 @@ func (d *dropper) dropDependentDefaults(user *schema.Table, sequence schema.OID)
 		}
 	}
 	setDefaultDependencies(user)
+}
+
+func namesRelation(check schema.Check, oid schema.OID) bool {
+	return slices.Contains(schema.ListDefaultSequences(check.Expression), oid)
+}
+
+// dropDependentChecks removes the checks of user, a private copy, that name the relation oid.
+func (d *dropper) dropDependentChecks(user *schema.Table, oid schema.OID) {
+	user.Checks = slices.DeleteFunc(user.Checks, func(check schema.Check) bool {
+		isDependent := namesRelation(check, oid)
+		if isDependent {
+			d.requireCascade("constraint " + check.Name + " on table " + user.Name)
+		}
+		return isDependent
+	})
 }
 
 func (s *statement) listRelations(namespace schema.OID) []*schema.Table {

@@ -171,12 +171,17 @@ func (b *tableBuilder) findOwnedSequence(column *schema.Column) *schema.Table {
 func (b *tableBuilder) dropOwnedSequences(column kv.ColumnID, d *dropper) {
 	for _, relation := range b.editor.ListOwnedSequences(b.table.OID) {
 		if relation.Sequence.OwnerColumn == column {
-			d.dropDependentDefaults(b.table, relation.OID)
-			// The catalog's version of this table is about to be replaced.
-			updateDescriptor(b.statement, b.table, func(t *schema.Table) { t.Dependencies = nil })
-			d.dropRelations(relation)
+			b.dropOwnedSequence(relation, d)
 		}
 	}
+}
+
+func (b *tableBuilder) dropOwnedSequence(relation *schema.Table, d *dropper) {
+	d.dropDependentDefaults(b.table, relation.OID)
+	d.dropDependentChecks(b.table, relation.OID)
+	// The catalog's version of this table is about to be replaced.
+	updateDescriptor(b.statement, b.table, func(t *schema.Table) { t.Dependencies, t.Checks = nil, nil })
+	d.dropRelations(relation)
 }
 
 func (b *tableBuilder) addIdentity(column *schema.Column, definition *pg_query.Constraint) {
@@ -208,6 +213,7 @@ func (b *tableBuilder) alterIdentity(column *schema.Column, optionList []*pg_que
 
 func (b *tableBuilder) dropIdentity(column *schema.Column) {
 	b.requireIdentity(column)
+	sequence := b.findOwnedSequence(column)
 	column.Identity, column.Default = 0, ""
-	b.dropOwnedSequences(column.ID, &dropper{b.statement, "the identity of column " + column.Name, false})
+	b.dropOwnedSequence(sequence, &dropper{b.statement, "the identity of column " + column.Name, false})
 }

@@ -192,8 +192,9 @@ func addDependencies(s *rowSet) {
 		switch table.Kind {
 		case schema.SequenceKind:
 			if column := s.getOwnerColumn(table.Sequence); column != nil {
+				isIdentity := column.Identity != 0 && slices.Contains(schema.ListDefaultSequences(column.Default), table.OID)
 				addDependency("pg_class", table.OID, table.Sequence.OwnerTable, column.ID,
-					chooseValue(column.Identity != 0, internal, automatic))
+					chooseValue(isIdentity, internal, automatic))
 			}
 		case schema.ViewKind:
 			addDependency("pg_rewrite", table.OID, table.OID, 0, internal)
@@ -208,6 +209,11 @@ func addDependencies(s *rowSet) {
 		default:
 			if target := s.findColocationTarget(table); target != nil {
 				addDependency("pg_class", table.OID, target.OID, 0, normal)
+			}
+			for _, check := range table.Checks {
+				for _, referenced := range schema.ListDefaultSequences(check.Expression) {
+					addDependency("pg_constraint", check.OID, referenced, 0, normal)
+				}
 			}
 		}
 	}
