@@ -105,7 +105,10 @@ func (s *Session) SetSetting(name, value string, isLocal bool) error {
 
 // ResetSetting implements builtin.Session.
 func (s *Session) ResetSetting(name string, isLocal bool) error {
-	return s.SetSetting(name, s.settings.Startup.GetText(strings.ToLower(name)), isLocal)
+	if s.proxy != nil {
+		return errNotForwardable
+	}
+	return s.resetSetting(strings.ToLower(name), getScope(isLocal))
 }
 
 // changeSetting also handles the two settings that are modes of the transaction.
@@ -128,7 +131,11 @@ func (s *Session) changeSetting(name, value string, scope settings.Scope) error 
 }
 
 func (s *Session) resetSetting(name string, scope settings.Scope) error {
-	return s.changeSetting(name, s.settings.Startup.GetText(name), scope)
+	err := s.changeSetting(name, s.settings.Startup.GetText(name), scope)
+	if err == nil && name == "session_authorization" {
+		return s.resetSetting("role", scope)
+	}
+	return err
 }
 
 // applyTransactionModes applies ISOLATION LEVEL, READ ONLY and DEFERRABLE. The grammar names each
