@@ -36,6 +36,9 @@ func (s *Session) runPrepare(st *step, node *pg_query.PrepareStmt) (completion, 
 	}
 	for _, typeName := range node.Argtypes {
 		parameterType, err := plan.ResolveType(&s.resolver, typeName.GetTypeName())
+		if err == nil {
+			err = plan.CheckTypeNamespaces(&s.resolver, typeName)
+		}
 		if err != nil {
 			return completion{}, err
 		}
@@ -89,6 +92,9 @@ func (s *Session) evaluateArguments(
 ) (values []types.Value, err error) {
 	scope, expressions := plan.NewScope(s.newEnvironment(source)), make([]exec.Expr, len(arguments))
 	for i, argument := range arguments {
+		if err := plan.CheckTypeNamespaces(&s.resolver, argument); err != nil {
+			return nil, err
+		}
 		t, _ := s.catalog.GetType(parameterTypes[i].OID) // An enum may have changed.
 		if expressions[i], err = scope.CompileAssignment(argument, t, "$"+strconv.Itoa(i+1)); err != nil {
 			return nil, err

@@ -93,6 +93,8 @@ type compiler struct {
 	isDayFirst bool
 	// hasGroupedMergedQuery calls for checkGroupingUnmerged, whose own compiler has keepsSubqueries.
 	hasGroupedMergedQuery, keepsSubqueries bool
+	// namesEnum calls for CheckTypeNamespaces.
+	namesEnum bool
 	// isParameterUsed is parallel to statement.ParameterTypes.
 	isParameterUsed []bool
 	// references logs the slot of each resolved column. Slots are allocated in increasing order, so
@@ -184,6 +186,9 @@ func Compile(environment *Environment, statement *pg_query.Node, parameterTypes 
 		scope.declareParameters(parameterTypes)
 		scope.compileStatement(statement)
 		scope.finishParameters()
+		if scope.namesEnum {
+			pgerror.Raise(CheckTypeNamespaces(environment.NewResolver(), statement))
+		}
 		if scope.hasGroupedMergedQuery {
 			checkGroupingUnmerged(*environment, statement, parameterTypes)
 		}

@@ -170,7 +170,7 @@ func (s *Scope) bindConnective(expression *pg_query.BoolExpr) exec.Expr {
 }
 
 func (s *Scope) bindCast(cast *pg_query.TypeCast) exec.Expr {
-	target, err := ResolveType(s.Environment.NewResolver(), cast.TypeName)
+	target, err := s.resolveTypeName(cast.TypeName)
 	s.checkAt(cast.TypeName.Location, err)
 	if array := cast.Arg.GetAArrayExpr(); array != nil && target.IsArray() {
 		return s.coerce(s.bindArray(array, target.Element()), target, builtin.Explicit)

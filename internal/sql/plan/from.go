@@ -281,7 +281,7 @@ func (s *Scope) applyColumnDefinitions(function *builtin.Function, definitions [
 	}
 	for _, node := range definitions {
 		definition := node.GetColumnDef()
-		columnType := pgerror.Must(ResolveType(s.Environment.NewResolver(), definition.TypeName))
+		columnType := pgerror.Must(s.resolveTypeName(definition.TypeName))
 		function.Columns = append(function.Columns, types.Field{Name: definition.Colname, Type: columnType})
 	}
 }
