@@ -58,7 +58,7 @@ func parseTree(source string) (tree *pg_query.ParseResult, err error) {
 		return nil, err
 	}
 	err = callWithStack(nestingTokenCount*parserStackBytesPerToken, func() (err error) {
-		tree, err = pg_query.Parse(source)
+		tree, err = parseWithUnreservedWord(source)
 		return convertError(err)
 	})
 	return tree, err
