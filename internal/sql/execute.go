@@ -124,7 +124,8 @@ func (s *Session) attemptStep(st *step) error {
 			return err
 		}
 	}
-	state, sequences := s.getRestorableState(), s.sequences.takeMark()
+	state := s.getRestorableState()
+	s.sequences.markRestart()
 	for restartCount := 0; ; restartCount++ {
 		outcome, err := s.dispatchStep(st)
 		if err == nil {
@@ -149,7 +150,7 @@ func (s *Session) attemptStep(st *step) error {
 			return err
 		}
 		s.restoreState(state)
-		s.sequences.rewind(sequences)
+		s.sequences.rewind(s.sequences.restartMark)
 		s.work.retryCount++
 	}
 }

@@ -212,6 +212,7 @@ func (s *Session) bufferPortals(holdableOnly bool) error {
 			if err := s.bufferAllRows(&p.result); err != nil && !isRowError(err) {
 				return convertRestart(err)
 			}
+			s.sequences.markRestart()
 		}
 	}
 	s.transaction.hasSuspendedPortals = holdableOnly
@@ -284,6 +285,7 @@ func (s *Session) startBoundPortals() error {
 			p.result = result{err: err}
 			return err
 		}
+		s.sequences.markRestart()
 	}
 	return nil
 }

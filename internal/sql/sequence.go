@@ -42,6 +42,9 @@ type sequenceMark struct {
 // the same values and draws the same numbers. It skips each setval that has taken effect.
 type sessionSequences struct {
 	sequenceMark
+	// restartMark is where the running statement restarts. It follows the calls that portals have made for
+	// the rows that they keep.
+	restartMark sequenceMark
 	// ownsValues is false while a mark shares values.
 	ownsValues bool
 	// draws are the results of nextval in the steps that may run again.
@@ -60,6 +63,8 @@ func (q *sessionSequences) takeMark() sequenceMark {
 	return q.sequenceMark
 }
 
+func (q *sessionSequences) markRestart() { q.restartMark = q.takeMark() }
+
 func (q *sessionSequences) rewind(mark sequenceMark) { q.sequenceMark, q.ownsValues = mark, false }
 
 func (q *sessionSequences) setValue(oid schema.OID, value int64) {
@@ -69,6 +74,39 @@ func (q *sessionSequences) setValue(oid schema.OID, value int64) {
 		maps.Copy(q.values, shared)
 	}
 	q.values[oid] = value
+}
+
+// setCurrentValue sets the result of currval for the sequence oid.
+func (s *Session) setCurrentValue(oid schema.OID, value int64) {
+	s.sequences.setValue(oid, value)
+	t := &s.transaction
+	if t.baseCatalog != nil && t.baseCatalog.GetTable(oid) == nil && !slices.Contains(t.createdSequences, oid) {
+		t.createdSequences = append(t.createdSequences, oid)
+	}
+}
+
+// forgetCreatedSequences removes the currval of each sequence of the transaction from firstFreeOID on,
+// since a later sequence may get the same OID.
+func (s *Session) forgetCreatedSequences(firstFreeOID schema.OID) {
+	q := &s.sequences
+	for _, oid := range s.transaction.createdSequences {
+		if oid >= firstFreeOID {
+			q.values = maps.Clone(q.values)
+			delete(q.values, oid)
+		}
+	}
+}
+
+// rollBackCreatedSequences follows a rollback to a savepoint.
+func (s *Session) rollBackCreatedSequences() error {
+	if len(s.transaction.createdSequences) == 0 {
+		return nil
+	}
+	err := s.refreshCatalog(0)
+	if err == nil {
+		s.forgetCreatedSequences(s.catalog.GetNextOID())
+	}
+	return err
 }
 
 // getCommittedSequence returns the version of relation without the transaction's changes. It is nil if the
@@ -212,7 +250,7 @@ func (s *Session) advanceSequence(ctx context.Context, relation *schema.Table) (
 	}
 	draw, err := s.drawValue(ctx, relation)
 	if err == nil {
-		s.sequences.setValue(oid, draw.Value)
+		s.setCurrentValue(oid, draw.Value)
 		s.sequences.setValue(0, int64(oid))
 		s.execution.LastDraw = draw
 	}
@@ -251,7 +289,7 @@ func (s *Session) SetSequenceValue(ctx context.Context, oid schema.OID, value in
 	}
 	err = s.assignPosition(ctx, relation, table.SequencePosition{LastValue: value, IsCalled: isCalled})
 	if err == nil && isCalled {
-		s.sequences.setValue(oid, value)
+		s.setCurrentValue(oid, value)
 	}
 	return err
 }

@@ -55,6 +55,8 @@ type transaction struct {
 	// hasStaleQueries is set once a query has had a staleness bound.
 	hasStaleQueries bool
 
+	// createdSequences are the uncommitted sequences that have a currval.
+	createdSequences []schema.OID
 	// baseCatalog is the committed schema at the snapshot: it lacks the transaction's own changes.
 	baseCatalog *schema.Catalog
 	// hasChangedSchema is set once the kv.Txn has schema changes. pendingChanges are not in it yet.
@@ -206,6 +208,7 @@ func (s *Session) rollBackTransaction() {
 	s.closePortals(func(p *portal) bool { return !p.isHeld })
 	if s.transaction.phase != phaseIdle {
 		s.discardTxn()
+		s.forgetCreatedSequences(0)
 		s.engine.metrics.rollbacks.Inc()
 		s.endTransaction(s.transaction.initialSettings)
 	}
@@ -416,5 +419,8 @@ func (s *Session) rollBackToSavepoint(name string) error {
 	s.locks.ReleaseAfter(target.lockCount)
 	s.restoreState(target.state)
 	s.transaction.phase = phaseExplicit
+	if err := s.rollBackCreatedSequences(); err != nil {
+		return err
+	}
 	return s.rollBackAlteredSequences(target)
 }

@@ -268,3 +268,6 @@ func (c *Catalog) ListReferences(oid OID) []Reference {
 	}
 	return references
 }
+
+// GetNextOID returns the lowest OID that a new object may get.
+func (c *Catalog) GetNextOID() OID { return c.nextOID }
