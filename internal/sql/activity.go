@@ -55,7 +55,7 @@ type activityReport struct {
 func (s *Session) markActive(text string) error {
 	now, a := time.Now(), &s.activity
 	s.execution.StatementTime = now
-	if s.transaction.phase == phaseIdle {
+	if s.transaction.phase == phaseIdle && !s.transaction.hasStartTime {
 		s.execution.TransactionTime = now
 	}
 	if len(text) > maxReportedQueryBytes {

@@ -96,8 +96,8 @@ func (s *Session) decodeParameter(p *prepared, t types.Type, data []byte, isBina
 			return types.Null, err
 		}
 	}
-	if !isBinary && s.transaction.phase == phaseIdle {
-		s.execution.TransactionTime = time.Time{} // The input 'now' must not see an earlier transaction's time.
+	if !isBinary && s.transaction.phase == phaseIdle && !s.transaction.hasStartTime {
+		s.execution.TransactionTime, s.transaction.hasStartTime = time.Now(), true // The input 'now' is now().
 	}
 	if !isBinary && t.IsObjectIdentifier() {
 		if err := s.refreshCatalog(0); err != nil {

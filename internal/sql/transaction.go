@@ -57,6 +57,8 @@ type transaction struct {
 
 	// createdSequences are the uncommitted sequences that have a currval.
 	createdSequences []schema.OID
+	// hasStartTime is set in phaseIdle once a Bind has fixed the value of now().
+	hasStartTime bool
 	// baseCatalog is the committed schema at the snapshot: it lacks the transaction's own changes.
 	baseCatalog *schema.Catalog
 	// hasChangedSchema is set once the kv.Txn has schema changes. pendingChanges are not in it yet.
@@ -205,6 +207,7 @@ func (s *Session) commitTxn() error {
 }
 
 func (s *Session) rollBackTransaction() {
+	s.transaction.hasStartTime = false
 	s.closePortals(func(p *portal) bool { return !p.isHeld })
 	if s.transaction.phase != phaseIdle {
 		s.discardTxn()
@@ -229,6 +232,7 @@ func (s *Session) Sync() error {
 	case phaseExplicit:
 		return s.StartBoundPortals()
 	case phaseIdle:
+		s.transaction.hasStartTime = false
 		s.closePortals(func(p *portal) bool { return !p.isHeld })
 	}
 	return nil
