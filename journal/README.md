@@ -213,3 +213,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A global recovery reused a group identifier](global-recovery-reuses-group-identifier.md) | Merging the survivors' topologies |
 | [Dropping a region aborted a direct commit](region-drop-aborts-direct-commit.md) | Waiting for the other participants |
 | [A restore gave an old session another role](restore-gives-old-session-another-role.md) | Reused OIDs of roles |
+| [A prepared statement kept a stale type modifier](prepared-statement-keeps-modifier.md) | Clients were told the old length or scale of a column |

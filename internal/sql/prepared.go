@@ -275,7 +275,7 @@ func (s *Session) describePlanned(p *prepared) error {
 // checkResultType fails if a schema change has invalidated the description that the client holds.
 func (p *prepared) checkResultType() error {
 	if !p.isDescribed || slices.EqualFunc(p.columns, p.plan.Columns, func(a, b exec.Column) bool {
-		return a.Name == b.Name && a.Type.Is(b.Type)
+		return a.Name == b.Name && a.Type.IsExactly(b.Type)
 	}) {
 		return nil
 	}
