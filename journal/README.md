@@ -214,3 +214,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Dropping a region aborted a direct commit](region-drop-aborts-direct-commit.md) | Waiting for the other participants |
 | [A restore gave an old session another role](restore-gives-old-session-another-role.md) | Reused OIDs of roles |
 | [A prepared statement kept a stale type modifier](prepared-statement-keeps-modifier.md) | Clients were told the old length or scale of a column |
+| [A forwarded write outlived its statement](forwarded-write-outlives-statement.md) | It ignored timeouts, cancellation, termination and locks |
+| [Forwarding kept to a node with a bad clock](forwarding-targets-former-leader.md) | Its refusal looked like an answer |
+| [A block's later queries exceeded `max_staleness`](staleness-bound-ignored-in-block.md) | Only a snapshot that had never been fresh was checked |
+| [`setval` committed a value from a stale read](setval-commits-on-stale-read.md) | Sequence and lock functions counted as reads |
+| [A pipeline got `40001` without a retry](pipeline-conflict-is-not-retried.md) | Conflicts in Parse, long pipelines, `COPY`, and skipped messages |
