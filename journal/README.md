@@ -219,3 +219,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A block's later queries exceeded `max_staleness`](staleness-bound-ignored-in-block.md) | Only a snapshot that had never been fresh was checked |
 | [`setval` committed a value from a stale read](setval-commits-on-stale-read.md) | Sequence and lock functions counted as reads |
 | [A pipeline got `40001` without a retry](pipeline-conflict-is-not-retried.md) | Conflicts in Parse, long pipelines, `COPY`, and skipped messages |
+| [`LOCK TABLE` locked a table that had been replaced](lock-table-kept-replaced-table.md) | The name is resolved again after the lock |
+| [Schema changes ignored `LOCK TABLE`](ddl-ignored-table-locks.md) | Each of their transactions takes the table locks |

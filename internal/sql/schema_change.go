@@ -7,6 +7,7 @@ import (
 
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/ddl"
+	"regionsql/internal/sql/exec"
 )
 
 // canPostponeSave reports whether node should be a pending schema change, which blocks no unrelated one. A
@@ -24,10 +25,12 @@ func (s *Session) executeSchemaChange(request *ddl.Request) (*ddl.Result, error)
 	t := &s.transaction
 	pending := t.pendingChanges
 	if s.canPostponeSave(request.Statement) {
-		request.Pending, request.LockTimeout = &pending, s.settings.LockTimeout
+		request.Pending = &pending
 	} else if err := s.savePendingChanges(); err != nil {
 		return nil, err
 	}
+	request.UseQueryTables = func(query *exec.Statement) error { return s.useTables(s.listPlanLocks(query)) }
+	request.RunWithTableLocks, request.LockTimeout = s.runJobTransaction, s.settings.LockTimeout
 	start := s.execution.Txn.Savepoint()
 	change, err := s.engine.schemaChanges.Execute(request)
 	switch {
@@ -40,7 +43,7 @@ func (s *Session) executeSchemaChange(request *ddl.Request) (*ddl.Result, error)
 	case err != nil:
 		return nil, err
 	}
-	if err := s.useChangedTables(request.Statement, change.ChangedRelations); err != nil {
+	if err := s.useTables(s.listChangeLocks(request.Statement, change.ChangedRelations)); err != nil {
 		s.execution.Txn.RollbackTo(start)
 		return nil, err
 	}

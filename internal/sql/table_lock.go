@@ -9,6 +9,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/sessionlock"
@@ -87,8 +88,8 @@ func (s *Session) listPlanLocks(compiled *exec.Statement) []sessionlock.Lock {
 	return set.locks
 }
 
-// useChangedTables is useTables for the relations that the schema change statement alters or drops.
-func (s *Session) useChangedTables(statement *pg_query.Node, relations []schema.OID) error {
+// listChangeLocks returns the locks on the relations that the schema change statement alters or drops.
+func (s *Session) listChangeLocks(statement *pg_query.Node, relations []schema.OID) []sessionlock.Lock {
 	mode := sessionlock.AccessExclusive
 	switch statement.Node.(type) {
 	case *pg_query.Node_GrantStmt:
@@ -102,7 +103,31 @@ func (s *Session) useChangedTables(statement *pg_query.Node, relations []schema.
 	for _, relation := range relations {
 		set.addLock(relation, mode)
 	}
-	return s.useTables(set.locks)
+	return set.locks
+}
+
+// runJobTransaction implements ddl.Request.RunWithTableLocks. It waits between the calls of run, whose transaction
+// locks the catalog, because the holder of a table lock may need that.
+func (s *Session) runJobTransaction(statement *pg_query.Node, run func(ddl.TableLocker) error) error {
+	defer s.locks.ReleaseAfter(s.locks.CountTransactionLocks())
+	ctx := s.execution.Ctx
+	var requested sessionlock.Lock
+	for {
+		err := run(func(txn kv.Txn, relations []schema.OID) error {
+			for _, requested = range s.listChangeLocks(statement, relations) {
+				if _, err := s.locks.UseTable(ctx, requested, s.getLockOptions(true)); err != nil {
+					return err
+				}
+			}
+			return s.locks.CheckBeforeCommit(ctx, s.getStatementOptions(0))
+		})
+		if !errors.Is(err, sessionlock.ErrNotAvailable) {
+			return err
+		}
+		if _, err := s.locks.UseTable(ctx, requested, s.getLockOptions(false)); err != nil {
+			return err
+		}
+	}
 }
 
 // useTables waits for every LOCK TABLE that conflicts with locks. After a wait the statement restarts, so
@@ -133,17 +158,37 @@ func (s *Session) runLock(st *step, node *pg_query.LockStmt) (completion, error)
 		return completion{}, err
 	}
 	for _, name := range node.Relations {
-		relation, err := s.resolveTable(name.GetRangeVar())
-		if err != nil {
-			return completion{}, err
-		} else if relation.Kind == schema.SequenceKind {
-			return completion{}, pgerror.New(pgerrcode.WrongObjectType, `cannot lock relation "%s"`, relation.Name)
-		}
-		if err := s.lockRelation(relation, s.settings.GetUser(), node, map[schema.OID]bool{}); err != nil {
+		if err := s.lockNamedRelation(name.GetRangeVar(), node); err != nil {
 			return completion{}, err
 		}
 	}
 	return newCompletion("LOCK TABLE"), nil
+}
+
+// lockNamedRelation resolves name again after each new lock, whose previous holder may have replaced the relation.
+func (s *Session) lockNamedRelation(name *pg_query.RangeVar, node *pg_query.LockStmt) error {
+	initialCount := s.locks.CountTransactionLocks()
+	var lockedOID schema.OID
+	for {
+		relation, err := s.resolveTable(name)
+		if err != nil {
+			return err
+		} else if relation.Kind == schema.SequenceKind {
+			return pgerror.New(pgerrcode.WrongObjectType, `cannot lock relation "%s"`, relation.Name)
+		}
+		if relation.OID != lockedOID {
+			s.locks.ReleaseAfter(initialCount)
+			lockedOID = relation.OID
+		}
+		previousCount := s.locks.CountTransactionLocks()
+		err = s.lockRelation(relation, s.settings.GetUser(), node, map[schema.OID]bool{})
+		if err != nil || s.locks.CountTransactionLocks() == previousCount {
+			return err
+		}
+		if err := s.refreshCatalog(0); err != nil {
+			return err
+		}
+	}
 }
 
 // lockRelation locks relation with the privileges of role, and for a view also the relations that it reads.

@@ -95,13 +95,25 @@ func (m *Manager) runTransaction(ctx context.Context, options kv.TxnOptions, bod
 	})
 }
 
+// commitEdits runs edit in a transaction that respects the table locks of other sessions.
+func (j *Job) commitEdits(ctx context.Context, edit func(kv.Txn) *statement) error {
+	return j.request.RunWithTableLocks(j.request.Statement, func(lockTables TableLocker) error {
+		return j.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
+			pgerror.Raise(lockTables(txn, edit(txn).result.ChangedRelations))
+		})
+	})
+}
+
 // Run completes the statement. After an error other than 40003 the schema is as it was before.
 func (j *Job) Run(ctx context.Context) error {
-	for j.staged == nil {
+	for waitStart := time.Now(); j.staged == nil; {
+		if timeout := j.request.LockTimeout; timeout > 0 && time.Since(waitStart) >= timeout {
+			return pgerror.New(pgerrcode.LockNotAvailable, "canceling statement due to lock timeout")
+		}
 		if err := ctxtime.Sleep(ctx, changePollInterval); err != nil {
 			return err
 		}
-		err := j.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) { j.start(ctx, txn) })
+		err := j.commitEdits(ctx, func(txn kv.Txn) *statement { return j.start(ctx, txn) })
 		if !errors.Is(err, errChangeInProgress) && (err != nil || j.staged == nil) {
 			return err
 		}
@@ -135,8 +147,10 @@ func (j *Job) runChange(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	return j.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
-		j.publish(j.newLockingStatement(ctx, txn))
+	return j.commitEdits(ctx, func(txn kv.Txn) *statement {
+		s := j.newLockingStatement(ctx, txn)
+		j.publish(s)
+		return s
 	})
 }
 

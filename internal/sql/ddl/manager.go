@@ -64,7 +64,14 @@ type Request struct {
 	CheckSetting func(name, value string) error
 	// CheckSettingReset returns 42501 if the user may not remove the stored setting name.
 	CheckSettingReset func(name string) error
+	// UseQueryTables takes the table locks of a query within the statement.
+	UseQueryTables func(query *exec.Statement) error
+	// RunWithTableLocks calls run, which commits a transaction of a Job, until its TableLocker finds no conflict.
+	RunWithTableLocks func(statement *pg_query.Node, run func(TableLocker) error) error
 }
+
+// TableLocker takes the table locks for the changes of relations that txn is about to commit. It does not wait.
+type TableLocker func(txn kv.Txn, relations []schema.OID) error
 
 // Result is the outcome of Execute.
 type Result struct {
