@@ -220,3 +220,13 @@ func TestAssigningACounterToItselfLocksTheRow(t *testing.T) {
 		c.expectCode(c.Connect(2), "55P03", "SET lock_timeout = '1s'", "BEGIN", lock)
 	})
 }
+
+func TestNoWaitIgnoresTheLocksOfAnAcknowledgedGlobalCommit(t *testing.T) {
+	runLockTest(t, func(c *lockTest) {
+		connection := c.Connect(servertest.QueryValue[kv.NodeID](c.t, c.observer,
+			"SELECT leader_node_id FROM regionsql.ranges WHERE table_name = 'prices'"))
+		for range 10 {
+			c.expectCode(connection, "", "UPDATE prices SET price = price + 1", "SELECT FROM prices FOR UPDATE NOWAIT")
+		}
+	})
+}

@@ -123,13 +123,17 @@ func (s *State) Tick(now Instant) {
 	if !now.HasLease {
 		return
 	}
+	s.endCommitWaits(now)
+	s.Leader.Locks.ReviewWaiters(now.Timestamp)
+}
+
+func (s *State) endCommitWaits(now Instant) {
 	leader := s.Leader
 	count := leader.countCommitWaitsThrough(now.Timestamp.Add(-s.MaxOffset))
 	for _, ended := range leader.commitWaits[:count] {
 		s.machine.EndCommitWait(ended.txn, now.Timestamp)
 	}
 	leader.commitWaits = slices.Delete(leader.commitWaits, 0, count)
-	leader.Locks.ReviewWaiters(now.Timestamp)
 }
 
 // ListIdleOwners returns the leader's transactions whose holds have expired, and by gateway those that must

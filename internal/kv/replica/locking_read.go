@@ -24,7 +24,13 @@ type Precedence interface {
 }
 
 // Resume implements Operation.
-func (r *Read) Resume(now Instant) { r.State.machine.LockAndRead(r, now) }
+func (r *Read) Resume(now Instant) {
+	if policy := r.Request.LockRows; now.HasLease && (policy == kv.LockNoWait || policy == kv.LockSkipLocked) {
+		// The request cannot wait for the Tick that releases the locks of acknowledged commits.
+		r.State.endCommitWaits(now)
+	}
+	r.State.machine.LockAndRead(r, now)
+}
 
 // ReadWithLocks is the shared part of Machine.LockAndRead, for a leader with a lease. precedence is nil
 // in a group without escrow holds.
