@@ -8,7 +8,4 @@ copy restarted. The plan said `it lacks rows that were being moved`, although th
 **Fix.** A replica queues no checkpoint between a release and the next move step, so a restart replays the release from the log or the [saved
 tail](restart-drops-last-copy-rows.md).
 
-**What remains.** The source purges the span without waiting for the target's read replicas. If those lag when the region is lost, the plan still
-prints that line.
-
 **Test.** `TestS20CopyRemembersAReleaseAcrossARestart`.

@@ -60,7 +60,8 @@ func (sources sourceSet) decideCommits(known attemptSummaries) regional.Outcomes
 		}
 		var timestamps []hlc.Timestamp
 		for _, group := range summary.Participants {
-			if source := sources[group]; source != nil && source.Summaries[id].PreparedAt != 0 {
+			source := sources[group]
+			if source != nil && source.Summaries[id].PreparedAt != 0 && !source.Summaries[id].IsAborted {
 				timestamps = append(timestamps, source.Summaries[id].PreparedAt)
 			}
 		}

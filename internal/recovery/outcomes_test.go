@@ -129,3 +129,15 @@ func TestS20ReleasedSpanIsCompleteOnlyThroughItsRelease(t *testing.T) {
 		}
 	}
 }
+
+// The first run had no copy of group 3.
+func TestS20RepeatedRecoveryKeepsAnAbortOfItsFirstRun(t *testing.T) {
+	both := []kv.GroupID{2, 3}
+	sources := sourceSet{
+		2: newSource(100, attemptSummaries{makeAttemptID(1): {Participants: both, PreparedAt: 10, IsAborted: true}}),
+		3: newSource(100, attemptSummaries{makeAttemptID(1): {Participants: both, PreparedAt: 11}}),
+	}
+	if commits := sources.decideCommits(nil); len(commits) > 0 {
+		t.Errorf("the commits are %v, expected none", commits)
+	}
+}

@@ -75,3 +75,19 @@ func TestS20CopyRemembersAReleaseAcrossARestart(t *testing.T) {
 		}
 	})
 }
+
+func TestS20MoveKeepsItsSourceUntilACopyOfTheTargetHasTheRows(t *testing.T) {
+	runWithOneCopy(t, func(t *testing.T, cluster *servertest.Cluster, copyNode, _ kv.NodeID) {
+		connection := cluster.Connect(copyNode)
+		target := servertest.QueryValue[kv.GroupID](t, connection, "SELECT regionsql.move_range('orders', 1)")
+		lagging := cluster.GetServer(copyNode).Placement().Registry.Get().Groups[target].ReadReplicas[0]
+		cluster.Isolate(lagging)
+		time.Sleep(10 * time.Second)
+		cluster.Kill(5, 6, 7, 8)
+		cluster.Network.ResetConnections(servertest.GetHost(lagging))
+		cluster.Network.Heal()
+		wipeAndRestart(t, cluster, 5, 6, 7, 8)
+		requireOutput(t, cluster, copyNode, acceptLoss("eu-west"))
+		expectTrue(t, connection, hasAllOrders)
+	})
+}

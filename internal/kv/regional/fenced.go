@@ -30,6 +30,8 @@ type AttemptSummary struct {
 	// PreparedAt is zero once the group's log has the outcome. CommittedAt is zero unless that is a commit.
 	PreparedAt, CommittedAt hlc.Timestamp
 	IsBulk                  bool
+	// IsAborted is set if the replica has decided so, although its log has no outcome.
+	IsAborted bool
 }
 
 func (a *attempt) getID() AttemptID { return AttemptID{a.Txn, a.Attempt} }
@@ -58,7 +60,8 @@ func (m *Machine) SummarizeAttempts() map[AttemptID]AttemptSummary {
 		summaries[pending.getID()] = AttemptSummary{
 			Participants: slices.Clone(pending.listParticipants()), IsGlobal: pending.intent.IsGlobal,
 			PreparedAt: pending.timestamp, CommittedAt: pending.commitTimestamp,
-			IsBulk: slices.ContainsFunc(pending.Writes, isBulk),
+			IsBulk:    slices.ContainsFunc(pending.Writes, isBulk),
+			IsAborted: pending.isDecided() && pending.commitTimestamp == 0,
 		}
 	}
 	return summaries
