@@ -223,3 +223,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Schema changes ignored `LOCK TABLE`](ddl-ignored-table-locks.md) | Each of their transactions takes the table locks |
 | [`NOWAIT` met the locks of an acknowledged global commit](nowait-met-committed-locks.md) | The leader releases settled commits first |
 | [A move purged the only copy outside its region](move-purges-last-copy.md) | Waiting for a read replica of the target; repeated recoveries |
+| [Three defects of region changes](region-changes-during-faults.md) | A restart during a drop, last copies, and blocks with DDL |

@@ -43,7 +43,7 @@ func (c *Controller) DropRegion(ctx context.Context, region kv.RegionID) error {
 		})
 	}
 	// A participant of a direct commit aborts if the groups that know its outcome have retired (S14).
-	for c.mayHaveNeededOutcomes(ctx, region) {
+	for c.mayHaveNeededOutcomes(ctx, region) || c.mayHaveLastCopy(ctx, region) {
 		if err := ctxtime.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}
@@ -66,6 +66,15 @@ func (c *Controller) mayHaveNeededOutcomes(ctx context.Context, region kv.Region
 	return slices.ContainsFunc(view.ListGroups(), func(group *topology.Group) bool {
 		leader := reports.FindLeader(group.ID)
 		return group.Partition.Home == region && (leader == 0 || reports[leader].FindReplica(group.ID).PendingCount > 0)
+	})
+}
+
+// mayHaveLastCopy reports whether region has a read replica of a group without a leader (S20).
+func (c *Controller) mayHaveLastCopy(ctx context.Context, region kv.RegionID) bool {
+	view, reports := c.Registry.Get(), c.CollectReports(ctx)
+	return slices.ContainsFunc(view.ListGroups(), func(group *topology.Group) bool {
+		hasReadReplica := !hasVotersIn(group, region) && len(listRegionReplicas(view, group, region)) > 0
+		return hasReadReplica && reports.FindLeader(group.ID) == 0
 	})
 }
 

@@ -148,7 +148,8 @@ func (n *instance) admitNode(started *nodeDescription) (codec.Message, error) {
 		if err := checkSameFence(started, self.registry.Get().GetGlobalFence()); err != nil {
 			return err
 		}
-		record, err := buildNodeRecord(started, getJoinableRegions(self.registry.Get()), n.Clock.ConfiguredMaxOffset())
+		regions := getJoinableRegions(self.registry.Get(), started.node)
+		record, err := buildNodeRecord(started, regions, n.Clock.ConfiguredMaxOffset())
 		if err != nil {
 			return refusedError{err}
 		}
@@ -172,9 +173,13 @@ func checkSameFence(started *nodeDescription, fence topology.GroupFence) error {
 	return nil
 }
 
-// getJoinableRegions returns view.Regions with "" in place of each dropped one.
-func getJoinableRegions(view *topology.Topology) []string {
+// getJoinableRegions returns view.Regions with "" in place of each dropped one. It keeps that of node until the
+// drop has finished, since the global group may need its vote.
+func getJoinableRegions(view *topology.Topology, node kv.NodeID) []string {
 	names := make([]string, len(view.Regions))
+	if member := view.Nodes[node]; member != nil && member.State == topology.Decommissioning {
+		names[member.Region-1] = view.GetRegionName(member.Region)
+	}
 	for _, region := range view.ListRegions() {
 		names[region-1] = view.GetRegionName(region)
 	}

@@ -182,3 +182,53 @@ func TestS22TransactionThatMissedAnOpenedRegionCannotCommit(t *testing.T) {
 		expectRefusal(t, early, "COMMIT", "40001")
 	})
 }
+
+func TestVoterOfARegionRestartsDuringItsDrop(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1})
+		cluster.Kill(2)
+		result := startDrop(t, cluster)
+		time.Sleep(30 * time.Second)
+		cluster.Restart(3)
+		time.Sleep(15 * time.Second)
+		servertest.Execute(t, cluster.Connect(1), "CREATE USER clerk")
+		cluster.Restart(2)
+		testutil.RequireNoError(t, <-result)
+	})
+}
+
+func TestS20DropKeepsTheReadReplicasOfALostRegion(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *servertest.Cluster, _ *pgx.Conn) {
+		cluster.Kill(2)
+		result := startDrop(t, cluster)
+		time.Sleep(30 * time.Second)
+		for _, group := range cluster.GetServer(1).Placement().Registry.Get().ListGroups() {
+			if group.Partition.Home == 2 && !group.HasReplica(3) {
+				t.Errorf("group %d has no quorum, but has lost its read replica on node 3", group.ID)
+			}
+		}
+		cluster.Restart(2)
+		testutil.RequireNoError(t, <-result)
+	})
+}
+
+func TestS22SchemaChangeInABlockOutlastsOneStep(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *servertest.Cluster, connection *pgx.Conn) {
+		const definition = ` (region text)
+			WITH (locality = 'regional_by_row', region_column = 'region', read_replicas = 0)`
+		short, long := cluster.Connect(1), cluster.Connect(1)
+		servertest.Execute(t, connection, "SELECT regionsql.add_region('ap-south')")
+		for name, block := range map[string]*pgx.Conn{"short": short, "long": long} {
+			servertest.Execute(t, block, "BEGIN")
+			servertest.Execute(t, block, "CREATE TABLE "+name+definition)
+		}
+		cluster.StartNode("ap-south")
+		waitForState(t, connection, "ap-south", "opening")
+		servertest.Execute(t, short, "COMMIT")
+		servertest.Execute(t, long, "SELECT FROM users WHERE region = 'us-east'")
+		waitForState(t, connection, "ap-south", "open")
+		servertest.Execute(t, connection, "INSERT INTO short VALUES ('ap-south')")
+		expectRefusal(t, long, "COMMIT", "40001")
+	})
+}

@@ -41,6 +41,8 @@ type Pending struct {
 	// statements is immutable. The first edits base, and each other one the result of the preceding ones.
 	statements    []*statement
 	base, catalog *schema.Catalog
+	// regionGeneration is that in which the first statement ran.
+	regionGeneration int64
 	// The OIDs from nextOID up to endOID are reserved and unused.
 	nextOID, endOID  schema.OID
 	reservedOIDCount schema.OID
@@ -67,6 +69,11 @@ func (p *Pending) rebase(ctx context.Context, txn kv.Txn, base *schema.Catalog) 
 	if p.base != nil && p.base.Version == base.Version {
 		return
 	}
+	if p.IsEmpty() {
+		p.regionGeneration = base.GetRegionGeneration()
+	} else if base.GetRegionGeneration() > p.regionGeneration+1 {
+		pgerror.Raise(errConflictingChange) // S22
+	}
 	rebased := *p
 	rebased.statements, rebased.base, rebased.catalog = nil, base, base
 	for _, original := range p.statements {
@@ -76,6 +83,9 @@ func (p *Pending) rebase(ctx context.Context, txn kv.Txn, base *schema.Catalog) 
 		pgerror.Raise(context.Cause(ctx))
 		if err != nil || !repeated.hasSameEffect(original) {
 			pgerror.Raise(errConflictingChange)
+		}
+		if base.GetRegionGeneration() != p.base.GetRegionGeneration() {
+			repeated.ensurePartitions()
 		}
 		rebased.add(repeated)
 	}
@@ -95,7 +105,7 @@ func (s *statement) hasSameEffect(original *statement) bool {
 	if !slices.EqualFunc(s.result.Notices, original.result.Notices, isSameNotice) {
 		return false
 	}
-	if s.choiceCount != original.choiceCount || s.base.GetRegionGeneration() != original.base.GetRegionGeneration() {
+	if s.choiceCount != original.choiceCount {
 		return false
 	}
 	for _, oid := range slices.Concat(s.listDependencies(), original.listDependencies()) {
