@@ -24,6 +24,21 @@ import (
 // takes longer, such as in transit or in a lock wait, is rolled back and runs at the gateway instead.
 const maxForwardedDuration = 2 * time.Second
 
+// maxMissingDraws bounds how often a statement is forwarded again with one more sequence value.
+const maxMissingDraws = 2
+
+// missingDrawError declines a forwarded statement that needs a value of sequence at index of its draws.
+// Only the gateway draws values, so that they increase for its clients.
+type missingDrawError struct {
+	sequence schema.OID
+	index    int
+}
+
+func (e *missingDrawError) Error() string {
+	return "sql: the statement needs a sequence value from its gateway"
+}
+func (e *missingDrawError) Unwrap() error { return errNotForwardable }
+
 // errNotForwardable means that a forwarded statement committed nothing and must run at its
 // gateway: it needs the session's state, runs long, returns much, or met another schema version.
 var errNotForwardable = errors.New("sql: the statement must run at its gateway")
@@ -99,10 +114,16 @@ type forwardResponse struct {
 	rows            []byte
 	sequenceValues  []sequenceValue
 	unavailableTime time.Duration
+	// missingDraw, unless zero, is the reason for isDeclined.
+	missingDraw missingDrawError
 }
 
 func (r *forwardResponse) Code(c *codec.Codec) {
 	codec.Bool(c, &r.isDeclined)
+	if r.isDeclined {
+		codec.Uint(c, &r.missingDraw.sequence)
+		codec.Int(c, &r.missingDraw.index)
+	}
 	e := &r.failure
 	codec.String(c, &e.Code)
 	if e.Code != "" {
@@ -136,21 +157,30 @@ func (p *compiledPlan) returnsRecord() bool {
 	})
 }
 
-// forwardStatement runs p in the home region of target, in one round trip.
+// forwardStatement runs p in the home region of target, in one round trip unless it lacks sequence values.
 func (s *Session) forwardStatement(
 	st *step, p *prepared, values []types.Value, target *kv.ForwardError,
 ) (completion, error) {
-	reply, err := s.sendForwardRequest(s.execution.Ctx, p, values, target, s.getStatementOptions(0))
-	if err != nil {
-		return completion{}, err
-	}
-	r, err := s.decodeResponse(reply, p.plan)
-	if err != nil {
+	for drawCount := 0; ; drawCount++ {
+		reply, err := s.sendForwardRequest(s.execution.Ctx, p, values, target, s.getStatementOptions(0))
+		if err != nil {
+			return completion{}, err
+		}
+		r, err := s.decodeResponse(reply, p.plan)
+		if err == nil {
+			st.isIrreversible = true
+			return s.deliverResult(&r, st)
+		}
 		s.handleTimeout() // The receiver's timer may have fired before this session's.
-		return completion{}, err
+		missing, isMissing := errors.AsType[*missingDrawError](err)
+		if !isMissing || drawCount == maxMissingDraws || s.execution.Ctx.Err() != nil {
+			return completion{}, err
+		}
+		s.sequences.usedDraws = missing.index
+		if _, err := s.drawValue(s.execution.Ctx, s.catalog.GetTable(missing.sequence)); err != nil {
+			return completion{}, err
+		}
 	}
-	st.isIrreversible = true
-	return s.deliverResult(&r, st)
 }
 
 func (s *Session) sendForwardRequest(
@@ -185,6 +215,9 @@ func (s *Session) decodeResponse(reply []byte, plan *compiledPlan) (result, erro
 	if err == nil && response.isDeclined {
 		s.unavailableTime = kv.UnavailableTime{
 			Total: max(s.unavailableTime.Total, response.unavailableTime), UpdatedAt: time.Now(),
+		}
+		if response.missingDraw.sequence != 0 {
+			return result{}, new(response.missingDraw)
 		}
 		return result{}, errNotForwardable
 	} else if err == nil && response.failure.Code != "" {
@@ -256,6 +289,9 @@ func (e *Engine) serveForwarded(ctx context.Context, request []byte) []byte {
 		s.rollBackTransaction()
 		if errors.Is(err, errNotForwardable) || errors.Is(err, errStatementTimeout) {
 			response.isDeclined = true
+			if missing, ok := errors.AsType[*missingDrawError](err); ok {
+				response.missingDraw = *missing
+			}
 		} else if failure, ok := errors.AsType[*pgerror.Error](err); ok {
 			response.failure = *failure
 		} else {

@@ -140,6 +140,9 @@ func (s *Session) drawValue(ctx context.Context, relation *schema.Table) (table.
 	q := &s.sequences
 	unused := q.draws[q.usedDraws:]
 	if len(unused) == 0 || !unused[0].IsValidFor(relation.Sequence) || unused[0].assignmentCount != q.usedAssignments {
+		if s.proxy != nil {
+			return table.Draw{}, &missingDrawError{relation.OID, q.usedDraws}
+		}
 		// A new value would follow a setval that this attempt has yet to reach.
 		hasSameState := func(a sequenceAssignment) bool { return a.stateID == relation.Sequence.StateID }
 		if slices.ContainsFunc(q.assignments[q.usedAssignments:], hasSameState) {

@@ -26,9 +26,6 @@ type insertion struct {
 	override      pg_query.OverridingKind
 	randomIndexes uint64
 	serialKeys    []serialKey
-	// forwardingKey, unless nil, is a key in the one home of all rows of an INSERT that calls nextval.
-	// Such a statement is forwarded before it draws values that the other gateway would draw again.
-	forwardingKey []byte
 	// hasConstantRegion is set if the region of the first row depends on no other row.
 	hasConstantRegion bool
 	// conflict is nil without ON CONFLICT.
@@ -56,10 +53,6 @@ func compileInsert(scope *plan.Scope, statement *pg_query.InsertStmt) (*plan.Mut
 		return nil, err
 	}
 	w.group.addInsertion(n)
-	if w.table.Locality.Kind == schema.Regional &&
-		slices.ContainsFunc(n.rows[0], func(e exec.Expr) bool { return containsCall(e, "nextval") }) {
-		n.forwardingKey = w.layout.Primary().AppendPrefix(nil, w.layout.Homes[0])
-	}
 	alias := w.table.Name
 	if statement.Relation.Alias != nil {
 		alias = statement.Relation.Alias.Aliasname
@@ -232,13 +225,6 @@ func newGeneratedAlwaysError(format string, column *schema.Column) error {
 	return err
 }
 
-func containsCall(expression exec.Expr, functionName string) bool {
-	return exec.Contains(expression, func(e exec.Expr) bool {
-		call, ok := e.(*exec.Call)
-		return ok && call.Function.Name == functionName
-	})
-}
-
 // findFreshKeys finds the indexes whose keys hold a fresh random UUID or a draw of a sequence in every row.
 // Such a key is in no other region, so inserting it stays a local transaction.
 func (n *insertion) findFreshKeys() {
@@ -304,11 +290,6 @@ func (n *insertion) evaluateRows(b *batch, visit func(keyOrigins) error) error {
 func (n *insertion) Run(s *exec.State, emit func() error) (int64, error) {
 	if err := n.group.preventUselessForwarding(s); err != nil {
 		return 0, err
-	}
-	if n.forwardingKey != nil {
-		if err := s.Txn.MaybeForward(n.forwardingKey); err != nil {
-			return 0, err
-		}
 	}
 	b := n.getBatch(s)
 	before := b.rowCount
