@@ -57,13 +57,13 @@ func (t *Table) isHot(key []byte, columns kv.ColumnSet, now hlc.Timestamp) bool 
 	return t.CountDeltas != nil && t.CountDeltas(key, columns, now.Add(-activityWindow)) >= minSignificantCount
 }
 
-// isHotPastBudget reports whether a refusable request for mode on key is refused at once.
-func (t *Table) isHotPastBudget(key []byte, mode Mode, now hlc.Timestamp) bool {
+// isHotPastBudget reports whether a refusable request of owner for mode on key is refused at once.
+func (t *Table) isHotPastBudget(owner *Owner, key []byte, mode Mode, now hlc.Timestamp) bool {
 	excluded := mode.Shared
 	if mode.IsExclusive {
 		excluded = kv.AllColumns
 	}
-	return t.budget.isExceeded() && t.isHot(key, excluded, now)
+	return t.budget.isExceeded() && t.isHot(key, excluded, now) && !t.isOnlyUser(owner, key, now)
 }
 
 // isRefusable reports whether the budget applies to a cross-region request for mode. own may be nil.
@@ -79,7 +79,7 @@ func (w *Waiter) isRefusable() bool {
 // mustRefuse reports whether the budget ends the wait of waiter.
 func (t *Table) mustRefuse(waiter *Waiter, now hlc.Timestamp) bool {
 	staysBusy := waiter.rank == rankDeferred && now.Sub(waiter.localWaitSince) >= activityWindow
-	return waiter.isRefusable() && (staysBusy || t.isHotPastBudget(waiter.span.Start, waiter.mode, now))
+	return waiter.isRefusable() && (staysBusy || t.isHotPastBudget(waiter.owner, waiter.span.Start, waiter.mode, now))
 }
 
 // FindRowPastBudget returns the key of an exclusive lock of owner that rule 4 would now refuse to a
@@ -89,7 +89,7 @@ func (t *Table) FindRowPastBudget(owner *Owner) []byte {
 		return nil
 	}
 	for _, held := range owner.holds[:min(len(owner.holds), maxPrecededRows)] {
-		if held.mode.IsExclusive && t.isHotPastBudget(held.row.key, held.mode, owner.LastRequestAt) {
+		if held.mode.IsExclusive && t.isHotPastBudget(owner, held.row.key, held.mode, owner.LastRequestAt) {
 			return held.row.key
 		}
 	}

@@ -247,6 +247,7 @@ func (t *Table) AcquireEscrow(owner *Owner, write *protocol.Write, committed kv.
 		// Even if the request waits, the row now counts as one with escrow holds.
 		row.escrow = t.newEscrowState()
 	}
+	t.recordTraffic(owner, write.Key)
 	if conflict := t.findRowConflict(owner, write.Key, row, own, mode); conflict != nil {
 		return protocol.Blocked, conflict
 	}

@@ -123,6 +123,7 @@ type Table struct {
 	// CountDeltas, unless nil, returns the number of holds on columns of key that committed above after.
 	CountDeltas func(key []byte, columns kv.ColumnSet, after hlc.Timestamp) int
 	budget      budget
+	traffic     trafficLog
 
 	owners    map[protocol.TxnID]*Owner
 	rows      keylist.List[*rowLock]
@@ -228,7 +229,7 @@ func (t *Table) findConflictOnRow(owner *Owner, row *rowLock, own *hold, mode Mo
 }
 
 func (t *Table) findRowConflict(owner *Owner, key []byte, row *rowLock, own *hold, mode Mode) *Conflict {
-	if owner.isGlobalTxn && isRefusable(owner, own, mode) && t.isHotPastBudget(key, mode, owner.LastRequestAt) {
+	if owner.isGlobalTxn && isRefusable(owner, own, mode) && t.isHotPastBudget(owner, key, mode, owner.LastRequestAt) {
 		return &Conflict{span: kv.Span{Start: key}, mode: mode}
 	}
 	if conflict := t.findConflictOnRow(owner, row, own, mode); conflict != nil {

@@ -31,6 +31,8 @@ func (id *TxnID) Code(c *codec.Codec) {
 type Priority struct {
 	// FirstStart is TxnID.Start of the first attempt if the transaction is a retry, and otherwise zero.
 	FirstStart hlc.Timestamp
+	// ProcessID names the client's session, or is zero.
+	ProcessID int32
 	// IsInteractive is set if a client runs the transaction statement by statement. It allows OverBudget.
 	IsInteractive bool
 	// IsContended is set once the transaction has waited for an exact lock, so that others likely wait for it.
@@ -53,6 +55,7 @@ type RequestRange struct{ First, Last RequestNumber }
 // Code implements codec.Message.
 func (p *Priority) Code(c *codec.Codec) {
 	codec.Int(c, &p.FirstStart)
+	codec.Int(c, &p.ProcessID)
 	codec.Bool(c, &p.IsInteractive)
 	codec.Bool(c, &p.IsContended)
 	codec.Bool(c, &p.WasVictim)

@@ -76,6 +76,6 @@ func (t *transaction) getPriority() protocol.Priority {
 	return protocol.Priority{
 		FirstStart: t.history.firstStart, IsInteractive: isInteractive, IsContended: t.hasWaited,
 		WasVictim: t.history.wasVictim, HasExactLock: t.hasExactLock,
-		KeepsLocks: t.requiresLocks, RequestNumber: t.requestNumber,
+		KeepsLocks: t.requiresLocks, RequestNumber: t.requestNumber, ProcessID: t.options.ProcessID,
 	}
 }
