@@ -224,3 +224,21 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`NOWAIT` met the locks of an acknowledged global commit](nowait-met-committed-locks.md) | The leader releases settled commits first |
 | [A move purged the only copy outside its region](move-purges-last-copy.md) | Waiting for a read replica of the target; repeated recoveries |
 | [Three defects of region changes](region-changes-during-faults.md) | A restart during a drop, last copies, and blocks with DDL |
+| [`USING` read its literals as the new type](using-literal-takes-new-column-type.md) | A type change stored wrong values |
+| [A restarted write reused the draws of a cursor](restart-reuses-values-buffered-by-cursor.md) | Duplicate sequence values |
+| [`SET TIME ZONE INTERVAL` lost its unit](time-zone-interval-loses-unit.md) | Timestamps were hours off |
+| [`COPY` lost a leading U+FEFF](copy-round-trip-drops-leading-feff.md) | A round trip changed the first value |
+| [Text `COPY` stored an end marker as a dot](copy-stores-end-marker.md) | A marker after data on its line |
+| [`INSERT` reordered volatile calls](insert-select-reorders-volatile-calls.md) | `currval` preceded its `nextval` |
+| [Active Record took defaults for absent](active-record-misreads-defaults.md) | The catalog spelled them differently |
+| [A dump lost the column names of a view](dump-loses-view-column-names.md) | Restored columns could be swapped |
+| [Valid schemas could not be dumped](dump-fails-on-valid-schema.md) | `system_user` and `FROM gateway_region()` |
+| [A lowered `MAXVALUE` exhausted a sequence](lowered-maximum-exhausts-sequence.md) | The reserved block was abandoned |
+| [`currval` outlived a rolled-back sequence](currval-survives-rolled-back-sequence.md) | Its OID was reused |
+| [Forwarding made serial values go backwards](forwarded-insert-makes-serial-go-backwards.md) | Only the gateway draws values |
+| [A session's own updates closed a row to it](own-updates-make-row-hot.md) | `53400` without other traffic |
+| [`DROP IDENTITY` dropped another sequence](drop-identity-drops-other-sequence.md) | Every owned sequence counted as the identity |
+| [A dropped sequence broke a `CHECK`](dropped-sequence-breaks-check.md) | Every later write failed |
+| [A `'now'` parameter differed from `now()`](now-parameter-differs-from-now.md) | Bind and Execute each read the clock |
+| [`RESET SESSION AUTHORIZATION` dropped a stored role](session-authorization-drops-stored-role.md) | The session got the login role's privileges |
+| [A cast ignored `USAGE` on the schema of an enum](cast-ignores-schema-usage.md) | Its labels could be read |
