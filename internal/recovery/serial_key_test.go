@@ -29,11 +29,18 @@ func TestS23RecoveredKeyIsNotDrawnAgain(t *testing.T) {
 
 // Nodes that drew from different runs would replace the serial record in turn, each time in a global transaction.
 func TestSerialKeysAreLocalAgainAfterARecovery(t *testing.T) {
+	// Only the recovery without a copy ends the run.
+	for _, replicaCount := range []string{"1", "0"} {
+		t.Run(replicaCount, func(t *testing.T) { checkSerialKeysAreLocalAgain(t, replicaCount) })
+	}
+}
+
+func checkSerialKeysAreLocalAgain(t *testing.T, replicaCount string) {
 	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
 		const insert = "INSERT INTO orders VALUES ('us-east')"
 		first, second, lost := cluster.Connect(1), cluster.Connect(2), cluster.ListNodes("eu-west")
 		servertest.Execute(t, first, `CREATE TABLE orders (region text, id serial PRIMARY KEY)
-			WITH (locality = 'regional_by_row', region_column = 'region')`)
+			WITH (locality = 'regional_by_row', region_column = 'region', read_replicas = `+replicaCount+`)`)
 		servertest.Execute(t, first, insert)
 		cluster.Kill(lost...)
 		wipeAndRestart(t, cluster, lost...)
