@@ -242,3 +242,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A `'now'` parameter differed from `now()`](now-parameter-differs-from-now.md) | Bind and Execute each read the clock |
 | [`RESET SESSION AUTHORIZATION` dropped a stored role](session-authorization-drops-stored-role.md) | The session got the login role's privileges |
 | [A cast ignored `USAGE` on the schema of an enum](cast-ignores-schema-usage.md) | Its labels could be read |
+| [Commits that a recovery still keeps in part](recovery-keeps-partial-commits.md) | Open: three cases and their reasons |

@@ -28,7 +28,7 @@ var recoveryMutations = []mutation{
 	{"recovery", "TestS20RecoveryCanBeRepeatedAfterAnInterruptionAtAnyTime", "placement/fence.go",
 		"append(slices.DeleteFunc(partition.Moves, isAbandoned), move)", "append(partition.Moves, move)"},
 	{"recovery", "TestRecoveryIsRefusedWithoutItsPrerequisites", "replication/maintenance.go",
-		":= g.mayBeLastCopy() &&", ":= false &&"},
+		"return g.member == nil &&", "return false &&"},
 	{"recovery", "TestRecoveryIsRefusedWithoutItsPrerequisites", "sql/copy_recovery.go",
 		"!catalog.IsSuperuser(s.settings.GetUser())", "false"},
 	{"recovery", "TestOpenSessionOfARevokedSuperuserCannotRecover", "sql/copy_recovery.go",

@@ -1,0 +1,14 @@
+# Commits that a recovery still keeps in part
+
+**Symptom.** Found by a model testing the recovery of regions on real processes. A recovery can keep one part of a transaction and lose another. It
+prints their count, or `unknown`.
+
+**A copy that lags by seconds.** The current copy no longer has the versions for a rollback, and no survivor has the missing part. Keeping all
+versions until every read replica has passed them would fix that, at the cost of unbounded history while one is down. It was not attempted.
+
+**A copy and an older backup.** No surviving disk has the later writes of the table without read replicas, so those transactions cannot be completed.
+Taking all tables back to the backup would discard confirmed commits that have survived, and would split those shared with healthy regions instead.
+
+**A recovery of the global group.** One group may have logged a commit whose record is lost, while the others abort their prepares. Its global writes
+were only in that record. Its regional parts could be completed from the group that logged it, so this case has a fix left to try. It was not
+attempted.
