@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"context"
 	"sync"
 	"sync/atomic"
 
@@ -134,11 +135,17 @@ func (g *GroupStore) EstimateBytes(span kv.Span) (uint64, error) {
 		appendKey(nil, g.group, kindRow, span.Start), appendKey(nil, g.group, kindRow, span.End))
 }
 
-// Destroy durably removes the group's rows and state. The store can be used again afterwards.
+// Destroy durably removes the group's rows and state, also from its open snapshots, and frees their files.
+// The store can be used again afterwards.
 func (g *GroupStore) Destroy() error {
 	empty, err := g.NewImport()
 	if err != nil {
 		return err
 	}
-	return empty.Commit()
+	if err := empty.Commit(); err != nil {
+		return err
+	}
+	// An idle store would not compact the deletion.
+	return g.engine.db.Excise(context.Background(),
+		pebble.KeyRange{Start: appendGroupPrefix(nil, g.group), End: appendGroupPrefix(nil, g.group+1)})
 }
