@@ -55,6 +55,7 @@ type testNode struct {
 	tableSyncDelay  atomic.Int64 // of the store
 	isFull          atomic.Bool
 	hasFailed       atomic.Bool
+	measureDisk     func() (freeBytes, reservedBytes uint64)
 	machines        sync.Map // kv.GroupID to *testMachine
 
 	// nil while the node is down
@@ -137,7 +138,7 @@ func (c *cluster) startNode(n *testNode, view *topology.Topology) {
 		Node: n.id, Clock: clock, Transport: n.transport, Engine: engine,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.id),
 		FS:     errorfs.Wrap(n.disk, errorfs.InjectorFunc(n.injectDiskFault)), Directory: "/wal", SegmentSize: 32 << 10,
-		LogMarker: &n.marker, DiskCheck: n.diskCheck, UsesStopRecords: n.usesStopRecords,
+		LogMarker: &n.marker, DiskCheck: n.diskCheck, UsesStopRecords: n.usesStopRecords, MeasureDisk: n.measureDisk,
 		GetQueueDelay: func() time.Duration { return time.Duration(n.queueDelay.Load()) },
 		OpenStateMachine: func(placement *topology.Group, group *Group) StateMachine {
 			machine := &testMachine{node: n.id, clock: clock, group: group, store: engine.Group(placement.ID), history: c.histories[placement.ID]}

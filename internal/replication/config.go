@@ -36,6 +36,8 @@ type Config struct {
 	DiskCheck DiskCheck
 	// UsesStopRecords states that the caller may use Manager.StopCleanly, and will call Manager.ConsumeStopRecord.
 	UsesStopRecords bool
+	// MeasureDisk, unless nil, returns the free space of the disk and the size of its reserve.
+	MeasureDisk func() (freeBytes, reservedBytes uint64)
 
 	// OpenStateMachine creates the state machine of a replica that is starting.
 	OpenStateMachine func(*topology.Group, *Group) StateMachine

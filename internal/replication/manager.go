@@ -106,6 +106,7 @@ func Open(config Config) (*Manager, error) {
 	m.tasks.Go(m.runMaintenance)
 	config.Transport.Handle(protocol.MethodEnvelope, m.handleEnvelope)
 	config.Transport.Handle(protocol.MethodGetMemberID, m.handleGetMemberID)
+	config.Transport.Handle(protocol.MethodConfirmRedundancy, m.handleRedundancyRequest)
 	config.Transport.Handle(protocol.MethodReadChunk, m.handleChunkRequest)
 	return m, nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -24,6 +25,10 @@ const (
 	maxImportCount     = 2 // the global group does not wait for a slot
 	snapshotTimeout    = 30 * time.Second
 	snapshotRetryDelay = 250 * time.Millisecond
+	// maxChunkReplyBytes fits a chunk of small rows. A larger chunk takes several replies.
+	maxChunkReplyBytes = 272 << 10
+	// A request for cancellingChunkNumber ends its transfer.
+	cancellingChunkNumber = math.MaxUint64
 )
 
 // snapshotTransfers is guarded by Manager.mu.
@@ -53,12 +58,15 @@ type chunkReply struct {
 	index   uint64
 	isEnd   bool
 	data    []byte
+	// isPartial is set if the next reply continues data.
+	isPartial bool
 }
 
 func (r *chunkReply) Code(c *codec.Codec) {
 	codec.String(c, &r.failure)
 	codec.Uint(c, &r.index)
 	codec.Bool(c, &r.isEnd)
+	codec.Bool(c, &r.isPartial)
 	codec.Bytes(c, &r.data)
 }
 
@@ -93,7 +101,7 @@ func (m *Manager) queueChunkRequest(request chunkRequest) error {
 		if len(exports) >= maxExportCount {
 			return fmt.Errorf("%d snapshots are already being sent", len(exports))
 		}
-		requests := make(chan chunkRequest, snapshotWindow)
+		requests := make(chan chunkRequest, snapshotWindow+1) // The last slot is for a cancellation.
 		exports[request.transfer] = requests
 		g.startTask(func() { g.runExport(request.transfer, requests) })
 	}
@@ -127,27 +135,35 @@ func (g *Group) serveChunks(requests <-chan chunkRequest, waiting map[uint64]chu
 		return err
 	}
 	defer export.Close()
+	var unsent []byte
 	for number := uint64(0); len(waiting) <= snapshotWindow; {
 		request, ok := waiting[number]
 		if !ok {
 			select {
 			case request = <-requests:
 				waiting[request.number] = request
-				continue
+				if request.number != cancellingChunkNumber {
+					continue
+				}
 			case <-time.After(snapshotTimeout):
 			case <-g.ctx.Done():
 			}
 			break
 		}
-		data, err := export.Next()
-		if err != nil && err != io.EOF {
-			return err
+		if len(unsent) == 0 {
+			if unsent, err = export.Next(); err != nil && err != io.EOF {
+				return err
+			}
 		}
+		data := unsent[:min(len(unsent), maxChunkReplyBytes)]
+		unsent = unsent[len(data):]
 		if err := g.awaitCatchUpCredit(request.call.From, len(data)); err != nil {
 			return err
 		}
 		delete(waiting, number)
-		request.call.Reply(codec.Append(nil, &chunkReply{index: export.Index, isEnd: err == io.EOF, data: data}))
+		request.call.Reply(codec.Append(nil, &chunkReply{
+			index: export.Index, isEnd: err == io.EOF, data: data, isPartial: len(unsent) > 0,
+		}))
 		number++
 		if err == io.EOF {
 			break
@@ -179,6 +195,11 @@ func (g *Group) startSnapshotFetch(source kv.NodeID) {
 			g.logger.Warn("snapshot transfer failed", "source", source, "error", err)
 			g.failedFetchCount++
 			g.isFetchingSnapshot, g.nextFetchAt = false, m.now+snapshotRetryDelay
+			if errors.Is(err, errRebuildRequired) {
+				g.startRebuild()
+			} else if errors.Is(err, errSnapshotTooLarge) {
+				g.nextFetchAt = m.now + snapshotRetryDelay<<min(g.failedFetchCount, maxDiskRetryDoublings)
+			}
 		}
 		m.mu.Unlock()
 	})
@@ -208,7 +229,16 @@ type chunkResult struct {
 // copyChunks doubles its window with each round trip, so a small snapshot costs few requests.
 func (g *Group) copyChunks(source kv.NodeID, destination *storage.Import) (index uint64, err error) {
 	request := chunkRequest{transfer: rand.Uint64(), group: g.id}
+	defer func() {
+		if err != nil {
+			request.number = cancellingChunkNumber
+			g.manager.config.Transport.Start(source, transport.Bulk, protocol.MethodReadChunk,
+				codec.Append(nil, &request), func([]byte, error) {})
+		}
+	}()
 	var inFlight []chan chunkResult
+	var chunk []byte
+	hasAskedLeader := false
 	for window := 1; ; window = min(window+1, snapshotWindow) {
 		for ; len(inFlight) < window; request.number++ {
 			result := make(chan chunkResult, 1)
@@ -221,10 +251,17 @@ func (g *Group) copyChunks(source kv.NodeID, destination *storage.Import) (index
 		if err != nil || reply.isEnd {
 			return reply.index, err
 		}
-		if err := destination.Write(reply.data); err != nil {
+		chunk, inFlight = append(chunk, reply.data...), inFlight[1:]
+		if reply.isPartial {
+			continue
+		}
+		if err := g.checkImportSpace(len(chunk), &hasAskedLeader); err != nil {
 			return 0, err
 		}
-		inFlight = inFlight[1:]
+		if err := destination.Write(chunk); err != nil {
+			return 0, err
+		}
+		chunk = chunk[:0]
 	}
 }
 

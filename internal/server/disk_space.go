@@ -19,7 +19,8 @@ import (
 const (
 	diskCheckInterval  = 100 * time.Millisecond
 	diskNoticeLifetime = time.Second
-	// The temporary file of a large deletion may use the reserve, down to this fraction of it.
+	// The temporary file of a large deletion, and the rewrite of a committed bulk transaction, may use the reserve
+	// down to this fraction of it.
 	deletionReserveDivisor = 2
 	// A node drops its read replicas this fraction of the reserve before it reaches that, so that they never
 	// cause a refusal. It rebuilds them once it has had more space for readReplicaRebuildDelay.
@@ -27,19 +28,23 @@ const (
 	readReplicaRebuildDelay  = 5 * time.Minute
 )
 
+// measureReserve returns zeros if the size of the disk is unknown.
+func (n *instance) measureReserve() (freeBytes, reservedBytes uint64) {
+	freeBytes, totalBytes := n.measureDisk()
+	return freeBytes, placement.GetReservedBytes(totalBytes)
+}
+
 // hasDiskSpace implements txn.Config.HasDiskSpace.
 func (n *instance) hasDiskSpace(isGrowth bool) bool {
-	freeBytes, totalBytes := n.measureDisk()
-	reservedBytes := placement.GetReservedBytes(totalBytes)
+	freeBytes, reservedBytes := n.measureReserve()
 	if !isGrowth {
-		reservedBytes /= deletionReserveDivisor
+		return freeBytes >= reservedBytes/deletionReserveDivisor
 	}
-	return freeBytes >= reservedBytes
+	return freeBytes >= reservedBytes+n.diskReservations.sumBytes()
 }
 
 func (n *instance) hasSpaceForReadReplicas() bool {
-	freeBytes, totalBytes := n.measureDisk()
-	reservedBytes := placement.GetReservedBytes(totalBytes)
+	freeBytes, reservedBytes := n.measureReserve()
 	return freeBytes >= reservedBytes+reservedBytes/readReplicaMarginDivisor
 }
 
@@ -89,7 +94,11 @@ func (f *fullDiskNotices) listNodes() []kv.NodeID {
 func (n *instance) trackFullDisks(ctx context.Context, l *layers) {
 	notices := &fullDiskNotices{receivedAt: map[kv.NodeID]time.Time{}}
 	n.transport.Handle(protocol.MethodNotifyFullDisk, notices.recordNotice)
+	n.transport.Handle(protocol.MethodReserveDiskSpace, func(call transport.Request) {
+		n.serveDiskReservation(call, call.From == l.host.Node)
+	})
 	for ctxtime.WaitForTick(ctx, diskCheckInterval) == nil {
+		n.diskReservations.releaseRewritten(l.host)
 		fullDisks := notices.listNodes()
 		if !n.hasDiskSpace(true) {
 			fullDisks = append(fullDisks, l.host.Node)

@@ -51,6 +51,8 @@ type instance struct {
 	tasks sync.WaitGroup
 	// closers belong to the task that starts the layers, and run in reverse order after all tasks.
 	closers []func() error
+
+	diskReservations diskReservations
 }
 
 type identity struct {

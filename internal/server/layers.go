@@ -159,12 +159,13 @@ func (n *instance) openReplication(self *identity, l *layers) (err error) {
 		Node: self.node, Region: self.registry.Get().Nodes[self.node].Region,
 		Clock: n.Clock, Transport: n.transport, Engine: l.storage, Logger: n.Logger, DeriveKey: table.DeriveKey,
 		GetTopology: self.registry.Get, MergeTopology: self.registry.Merge, OnStorageError: n.stop,
+		HasSpaceForRewrites: func() bool { return n.hasDiskSpace(false) },
 	})
 	n.addCloser(l.host.Close)
 	l.replication, err = replication.Open(replication.Config{
 		Node: self.node, Clock: n.Clock, Transport: n.transport, Engine: l.storage, Logger: n.Logger,
 		FS: n.FS, Directory: n.getPath(logDirectory), SegmentSize: n.LogSegmentBytes,
-		LogMarker: n.LogMarker, DiskCheck: n.DiskCheck, UsesStopRecords: true,
+		LogMarker: n.LogMarker, DiskCheck: n.DiskCheck, UsesStopRecords: true, MeasureDisk: n.measureReserve,
 		Scheduler: n.Scheduler, GetQueueDelay: n.transport.GetQueueDelay,
 		OpenStateMachine: func(record *topology.Group, log *replication.Group) replication.StateMachine {
 			machine := l.host.AddReplica(record)

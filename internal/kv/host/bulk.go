@@ -57,7 +57,7 @@ func (r *Replica) rewriteNextChunks() (hadWork bool) {
 	r.mutex.RLock()
 	hasOverlays := r.state.IsLoaded && r.state.Versions.CountOverlays() > 0
 	r.mutex.RUnlock()
-	if !hasOverlays {
+	if !hasOverlays || r.host.HasSpaceForRewrites != nil && !r.host.HasSpaceForRewrites() {
 		return false
 	}
 	r.flushMutex.Lock()
@@ -68,6 +68,19 @@ func (r *Replica) rewriteNextChunks() (hadWork bool) {
 		r.fail(fmt.Errorf("rewriting a bulk transaction of group %d: %w", r.state.Group.ID, err))
 	}
 	return hadWork
+}
+
+// CountUnrewrittenChunks returns how many chunks of each committed bulk transaction this node has yet to rewrite.
+func (h *Host) CountUnrewrittenChunks() map[protocol.TxnID]int {
+	counts := map[protocol.TxnID]int{}
+	for _, r := range h.getReplicas() {
+		r.mutex.RLock()
+		if r.state.IsLoaded {
+			r.state.Versions.AddUnrewrittenChunks(counts)
+		}
+		r.mutex.RUnlock()
+	}
+	return counts
 }
 
 const chunkScanIntervalFactor = 100

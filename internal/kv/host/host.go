@@ -45,6 +45,8 @@ type Config struct {
 	// OnStorageError reports data that cannot be read or written. Neither may block.
 	MergeTopology  func(...topology.Record)
 	OnStorageError func(error)
+	// HasSpaceForRewrites, unless nil, pauses the rewriting of bulk transactions while it returns false.
+	HasSpaceForRewrites func() bool
 }
 
 // Registry describes the transactions whose gateway is this node.

@@ -9,6 +9,7 @@ import (
 	"regionsql/internal/base/prefetch"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/storage"
 )
 
@@ -125,11 +126,24 @@ func (t *Table) rewriteBeforeFlush(overlays []*overlay, rows []bucketEntry, clea
 			return err
 		}
 	}
-	keys := make([]kv.Span, len(rows))
-	for i, row := range rows {
-		keys[i].Start = viewAsBytes(row.key)
+	keys := make([]kv.Span, 0, len(rows))
+	for _, row := range rows {
+		if !t.isFlushedChunk(row) {
+			keys = append(keys, kv.Span{Start: viewAsBytes(row.key)})
+		}
 	}
 	return t.rewriteSpans(overlays, keys)
+}
+
+// isFlushedChunk reports whether row is a staged chunk without a version in memory. A bucket still lists it if the
+// previous step ended inside that bucket, and a change of a chunk would rewrite its whole overlay at once.
+func (t *Table) isFlushedChunk(row bucketEntry) bool {
+	if !protocol.StagingSpan.Contains(viewAsBytes(row.key)) {
+		return false
+	}
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return row.replacements == nil && row.deltas == nil
 }
 
 // writeNetChanges adds one change for each of the sorted rows to batch, and returns the newest timestamp in each index.

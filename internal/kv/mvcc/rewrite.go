@@ -61,6 +61,13 @@ func (t *Table) listFlushedOverlays() []*overlay {
 	return slices.Clone(t.overlays[:t.countOverlaysThrough(t.flushed)])
 }
 
+// AddUnrewrittenChunks adds the number of each overlay's remaining chunks to counts. The caller holds the mutex.
+func (t *Table) AddUnrewrittenChunks(counts map[protocol.TxnID]int) {
+	for _, o := range t.overlays {
+		counts[o.run.Txn] += len(o.isRewritten) - o.rewrittenCount
+	}
+}
+
 // RewriteNextChunks rewrites one batch of the oldest overlay, and reports whether there
 // was one. It is called like Flush.
 func (t *Table) RewriteNextChunks() (hadWork bool, err error) {

@@ -20,6 +20,7 @@ const (
 	MethodReadChunk
 	MethodPiece
 	MethodCondensedEnvelope
+	MethodConfirmRedundancy
 	replicationMethodLimit
 )
 
@@ -62,6 +63,8 @@ const (
 	MethodRecordStop
 	// MethodNotifyFullDisk is a message from a node whose disk is down to its reserve.
 	MethodNotifyFullDisk
+	// MethodReserveDiskSpace takes a DiskReservationRequest.
+	MethodReserveDiskSpace
 	serverMethodLimit
 )
 

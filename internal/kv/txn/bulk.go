@@ -122,6 +122,8 @@ type stager struct {
 	// writes collects the runs, and the escrow changes, which are not staged.
 	writes   []protocol.Write
 	runBytes int
+	// rowBytes is the size of the rows that each group will write when it applies its chunks.
+	rowBytes map[kv.GroupID]uint64
 
 	// run is the open run. It takes keys of the same index below limit, which lie in group.
 	run     protocol.Write
@@ -145,7 +147,7 @@ type stageCall struct {
 
 // stageWrites returns the writes that stand for the transaction in its commit.
 func (t *transaction) stageWrites(ctx context.Context) ([]protocol.Write, error) {
-	s := stager{txn: t}
+	s := stager{txn: t, rowBytes: map[kv.GroupID]uint64{}}
 	for written := range t.writes.listFinal {
 		if err := t.gateway.checkGrowth(&written.Write); err != nil {
 			return nil, err
@@ -158,7 +160,10 @@ func (t *transaction) stageWrites(ctx context.Context) ([]protocol.Write, error)
 		}
 	}
 	s.closeRun()
-	return s.writes, s.sendRequests(ctx, len(s.requests), 0)
+	if err := s.sendRequests(ctx, len(s.requests), 0); err != nil {
+		return nil, err
+	}
+	return s.writes, t.reserveDiskSpace(ctx, s.rowBytes)
 }
 
 func (s *stager) add(write *protocol.Write) {
@@ -183,6 +188,9 @@ func (s *stager) add(write *protocol.Write) {
 	}
 	s.chunk, s.lastKey = protocol.AppendToChunk(s.chunk, s.lastKey, write), write.Key
 	s.run.Changed |= write.Changed
+	if isGrowth(write) {
+		s.rowBytes[s.group] += uint64(len(write.Key) + len(write.Value))
+	}
 	if len(s.chunk) >= chunkBytes {
 		s.closeChunk()
 	}

@@ -1,0 +1,66 @@
+package server_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/server"
+	"regionsql/internal/server/servertest"
+)
+
+// runWithSizedDisk runs test with a connection to node 1, and with the disk of node 3, whose reserve is 256 MiB.
+func runWithSizedDisk(t *testing.T, test func(*testing.T, *servertest.Cluster, *pgx.Conn, *sizedFS)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		disk := new(sizedFS)
+		disk.freeBytes.Store(500 << 20)
+		cluster := servertest.Start(t, servertest.Options{Regions: oneRegion,
+			Configure: func(id kv.NodeID, config *server.Config) {
+				if id == 3 {
+					disk.FS, config.FS = config.FS, disk
+				}
+				config.TransactionMemoryBytes = 64 << 10
+			}})
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, "CREATE TABLE carts (id int PRIMARY KEY, version int, body text)")
+		servertest.Execute(t, connection, "INSERT INTO carts VALUES (0, 0)")
+		test(t, cluster, connection, disk)
+	})
+}
+
+func TestFullDiskRefusesAnEscrowUpdateWithAnAssignment(t *testing.T) {
+	runWithSizedDisk(t, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn, disk *sizedFS) {
+		disk.freeBytes.Store(200 << 20)
+		time.Sleep(time.Second)
+		expectDiskFull(t, connection, 3, "UPDATE carts SET version = version + 1, body = 'text' WHERE id = 0")
+		servertest.Execute(t, connection, "UPDATE carts SET version = version + 1 WHERE id = 0")
+		servertest.WaitUntilTrue(t, connection, 0, "SELECT version = 1 AND body IS NULL FROM carts")
+	})
+}
+
+func TestBulkTransactionReservesDiskSpaceForItsRewrite(t *testing.T) {
+	const insertTwoMegabytes = "INSERT INTO carts SELECT n, 0, repeat('x', 1000) FROM generate_series(1, 2000) n"
+	runWithSizedDisk(t, func(t *testing.T, cluster *servertest.Cluster, connection *pgx.Conn, disk *sizedFS) {
+		disk.freeBytes.Store(257 << 20)
+		expectDiskFull(t, connection, 3, insertTwoMegabytes)
+		disk.freeBytes.Store(260 << 20)
+		servertest.Execute(t, connection, insertTwoMegabytes)
+		disk.freeBytes.Store(257 << 20)
+		time.Sleep(300 * time.Millisecond)
+		expectDiskFull(t, connection, 3, "INSERT INTO carts VALUES (-1)")
+
+		disk.freeBytes.Store(100 << 20)
+		time.Sleep(20 * time.Second)
+		if len(cluster.GetServer(3).Placement().Host.CountUnrewrittenChunks()) == 0 {
+			t.Error("node 3 has rewritten the rows with less than half of its reserve")
+		}
+		servertest.WaitUntilTrue(t, connection, 0, "SELECT count(*) = 2001 FROM carts")
+		disk.freeBytes.Store(257 << 20)
+		time.Sleep(5 * time.Second)
+		servertest.Execute(t, connection, "INSERT INTO carts VALUES (-1)")
+	})
+}
