@@ -1,14 +1,16 @@
 package ddl
 
 import (
+	"bytes"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 )
@@ -21,6 +23,8 @@ const (
 	maxBatchRows = 512
 	// Concurrent batches hide the latency of commits across regions.
 	maxConcurrentBatches = 64
+	// maxConcurrentBytes bounds their rows. A batch holds several copies of those.
+	maxConcurrentBytes = 16 << 20
 	// A batch outlasts a failover: it is retried until unavailableRetryTimeout has passed.
 	unavailableRetryTimeout  = time.Minute
 	unavailableRetryInterval = 500 * time.Millisecond
@@ -40,16 +44,23 @@ func (j *Job) runBatches(ctx context.Context) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(len(spans) + maxConcurrentBatches)
-	token := make(chan struct{}, 1)
+	token, concurrentBytes := make(chan struct{}, 1), semaphore.NewWeighted(maxConcurrentBytes)
 	for _, span := range spans {
 		group.Go(func() error {
 			for scan := (kv.Scan{Span: span}); !scan.Done; {
-				keys, err := j.manager.readKeys(ctx, &scan)
+				batches, err := j.manager.readKeys(ctx, &scan)
 				if err != nil {
 					return err
 				}
-				for batchKeys := range slices.Chunk(keys, maxBatchRows) {
-					group.Go(func() error { return j.runBatch(ctx, batchKeys, token) })
+				for _, rows := range batches {
+					byteCount := int64(min(rows.byteCount, maxConcurrentBytes))
+					if concurrentBytes.Acquire(ctx, byteCount) != nil {
+						return context.Cause(ctx)
+					}
+					group.Go(func() error {
+						defer concurrentBytes.Release(byteCount)
+						return j.runBatch(ctx, rows, token)
+					})
 				}
 			}
 			return nil
@@ -73,18 +84,30 @@ func retryWhileUnavailable(ctx context.Context, attempt func() error) error {
 	}
 }
 
+// batchRows is the keys of one batch, and the size of their rows.
+type batchRows struct {
+	keys      [][]byte
+	byteCount int
+}
+
 // readKeys returns the keys of the next batches, and advances position past them.
-func (m *Manager) readKeys(ctx context.Context, position *kv.Scan) (keys [][]byte, err error) {
+func (m *Manager) readKeys(ctx context.Context, position *kv.Scan) (batches []batchRows, err error) {
 	var scans []kv.Scan
 	read := func(txn kv.Txn) error {
-		keys, scans = nil, []kv.Scan{{Span: position.Span}}
-		for byteCount := 0; !scans[0].Done && len(keys) < maxReadRows && byteCount < maxReadBytes; {
-			scans[0].Limit = maxReadRows - len(keys)
+		batches, scans = nil, []kv.Scan{{Span: position.Span}}
+		for rowCount, byteCount := 0, 0; !scans[0].Done && rowCount < maxReadRows && byteCount < maxReadBytes; {
+			scans[0].Limit = maxReadRows - rowCount
 			if err := txn.Scan(ctx, scans, kv.ReadOptions{}); err != nil {
 				return err
 			}
 			for _, pair := range scans[0].Pairs {
-				keys, byteCount = append(keys, pair.Key), byteCount+len(pair.Key)+len(pair.Row)
+				if rowCount%maxBatchRows == 0 {
+					batches = append(batches, batchRows{})
+				}
+				last, pairBytes := &batches[len(batches)-1], len(pair.Key)+len(pair.Row)
+				// The key shares its memory with the row.
+				last.keys, last.byteCount = append(last.keys, bytes.Clone(pair.Key)), last.byteCount+pairBytes
+				rowCount, byteCount = rowCount+1, byteCount+pairBytes
 			}
 		}
 		return nil
@@ -95,14 +118,17 @@ func (m *Manager) readKeys(ctx context.Context, position *kv.Scan) (keys [][]byt
 	if err == nil {
 		*position = scans[0]
 	}
-	return keys, err
+	return batches, err
 }
 
-func (j *Job) runBatch(ctx context.Context, keys [][]byte, token chan struct{}) error {
-	work := j.staged.rowWork
+func (j *Job) runBatch(ctx context.Context, rows batchRows, token chan struct{}) error {
+	work, keys := j.staged.rowWork, rows.keys
 	b := &batch{rowPass: work.rowPass, Table: work.source.OID, ChangeID: work.source.Change.ID,
 		User: j.environment.User, Keys: keys}
 	return retryWhileUnavailable(ctx, func() error {
+		if err := new(memory.Meter).Add(rows.byteCount); err != nil {
+			return err
+		}
 		if work.needsSession {
 			return j.manager.runBatch(ctx, b, &j.context, token)
 		}
