@@ -128,6 +128,9 @@ type UnavailableTime struct {
 // from BeginStatement, or fails with 40001 if the client has seen output.
 var ErrRestartStatement = errors.New("kv: the statement must restart at a new snapshot")
 
+// ErrRowsTooLarge reports that the rows of a Get exceed ReadOptions.MaxBytes. The caller reads fewer keys at a time.
+var ErrRowsTooLarge = errors.New("kv: the rows of the read are too large")
+
 // ForwardError reports that the first lock of a Forwardable transaction lies in another region.
 // The caller rolls back and ships the statement with Store.Forward.
 type ForwardError struct {
@@ -250,6 +253,8 @@ type ReadOptions struct {
 	SeeStatementWrites bool
 	// ReportsPartition returns a PartitionedError instead of waiting for a region that is unreachable.
 	ReportsPartition bool
+	// MaxBytes, unless zero, makes Get return ErrRowsTooLarge if its rows exceed that, or the size of a response.
+	MaxBytes int
 	// Memory, unless nil, may hold the returned keys and rows, which are then valid only until its Reset.
 	Memory *arena.Arena[byte]
 	// IsForInsert marks a locking Get of keys that the caller will write if they are absent. Get may then report

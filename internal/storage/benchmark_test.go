@@ -48,7 +48,7 @@ func BenchmarkRead(b *testing.B) {
 				batch[i] = append(batch[i][:0], keys[(number+i*2000)%(2*rowCount)]...)
 			}
 			if isPrefetched {
-				return store.MultiGet(batch[:], nil, func(kv.Row, hlc.Timestamp) {})
+				return store.MultiGet(batch[:], nil, func(kv.Row, hlc.Timestamp) bool { return true })
 			}
 			for i := 0; i < len(batch) && err == nil; i++ {
 				_, _, err = store.Get(batch[i])

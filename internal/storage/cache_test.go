@@ -87,11 +87,12 @@ func checkMultiGet(t *testing.T, store *GroupStore, expected []modelRow) {
 	for _, entry := range expected {
 		keys = append(keys, entry.key)
 	}
-	err := store.MultiGet(keys, nil, func(row kv.Row, timestamp hlc.Timestamp) {
+	err := store.MultiGet(keys, nil, func(row kv.Row, timestamp hlc.Timestamp) bool {
 		if !bytes.Equal(row, expected[0].row) || timestamp != expected[0].timestamp {
 			t.Fatalf("MultiGet returned %.20q at %d for %q, expected %.20q", row, timestamp, expected[0].key, expected[0].row)
 		}
 		expected = expected[1:]
+		return true
 	})
 	if err != nil || len(expected) > 0 {
 		t.Fatalf("MultiGet omitted %d keys, with error %v", len(expected), err)

@@ -19,7 +19,10 @@ type cachedValue struct {
 }
 
 // MultiGet calls visit with the result of GetInArena for each of keys, of which there are 1 to MaxMultiGetKeys.
-func (g *GroupStore) MultiGet(keys [][]byte, memory *arena.Arena[byte], visit func(kv.Row, hlc.Timestamp)) error {
+// It stops once visit returns false.
+func (g *GroupStore) MultiGet(
+	keys [][]byte, memory *arena.Arena[byte], visit func(kv.Row, hlc.Timestamp) bool,
+) error {
 	var cached [MaxMultiGetKeys]cachedValue
 	if index := g.findIndex(keys[0]); index != nil {
 		index.multiGet(keys, memory, &cached)
@@ -29,10 +32,9 @@ func (g *GroupStore) MultiGet(keys [][]byte, memory *arena.Arena[byte], visit fu
 		if !cached[i].isCached {
 			row, timestamp, err = g.GetInArena(key, memory)
 		}
-		if err != nil {
+		if err != nil || !visit(row, timestamp) {
 			return err
 		}
-		visit(row, timestamp)
 	}
 	return nil
 }

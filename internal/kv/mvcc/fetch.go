@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"regionsql/internal/base/arena"
@@ -21,6 +22,9 @@ const (
 	// minProbedKeys is the size from which a read of keys first probes the spans that cover them.
 	minProbedKeys = 256
 )
+
+// ErrTooLarge reports that the stored rows of several keys exceed Fetched.MaxRowBytes.
+var ErrTooLarge = errors.New("mvcc: the fetched rows are too large")
 
 type storedRow struct {
 	row       kv.Row
@@ -42,11 +46,14 @@ type storedPage struct {
 type Fetched struct {
 	// Memory holds the fetched rows, and the results of Get and Scan.
 	Memory protocol.ReadMemory
+	// MaxRowBytes, unless zero, bounds the sum of the rows that are fetched by key. It exceeds any single row.
+	MaxRowBytes int
 
 	// epoch is zero unless the last Fetch succeeded.
 	epoch     uint64
 	isPinned  bool
 	pageBytes int
+	rowBytes  int
 	rows      []storedRow
 	pages     []storedPage
 	// pairs holds those of all pages.
@@ -68,7 +75,7 @@ func (b *pageBuilder) isFull() bool { return b.remainingRows <= 0 || b.remaining
 
 // Reset discards the fetched rows, and keeps Memory.
 func (f *Fetched) Reset() {
-	f.epoch, f.isPinned, f.chunks = 0, false, nil
+	f.epoch, f.isPinned, f.chunks, f.rowBytes = 0, false, nil, 0
 	f.rows = recycleSlice(f.rows, maxReusedRows)
 	f.pages = recycleSlice(f.pages, maxReusedRows)
 	f.pairs = recycleSlice(f.pairs, maxReusedRows)
@@ -169,16 +176,28 @@ func (f *Fetched) fetchRows(reader storage.Reader, keys [][]byte) error {
 		if err != nil {
 			return err
 		}
-		f.rows = append(f.rows, stored)
+		if !f.addRow(stored.row, stored.timestamp) {
+			return ErrTooLarge
+		}
 	}
 	return nil
 }
 
+// addRow reports whether the rows still fit into MaxRowBytes.
+func (f *Fetched) addRow(row kv.Row, timestamp hlc.Timestamp) bool {
+	f.rows, f.rowBytes = append(f.rows, storedRow{row, timestamp}), f.rowBytes+len(row)
+	return !f.isTooLarge()
+}
+
+func (f *Fetched) isTooLarge() bool { return f.MaxRowBytes > 0 && f.rowBytes > f.MaxRowBytes }
+
 func (f *Fetched) fetchCachedRows(store *storage.GroupStore, keys [][]byte) error {
-	addRow := func(row kv.Row, timestamp hlc.Timestamp) { f.rows = append(f.rows, storedRow{row, timestamp}) }
 	for batch := range slices.Chunk(keys, storage.MaxMultiGetKeys) {
-		if err := store.MultiGet(batch, f.Memory.Bytes, addRow); err != nil {
+		if err := store.MultiGet(batch, f.Memory.Bytes, f.addRow); err != nil {
 			return err
+		}
+		if f.isTooLarge() {
+			return ErrTooLarge
 		}
 	}
 	return nil

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"sync"
 
 	"regionsql/internal/base/invariant"
@@ -26,6 +27,8 @@ type Read struct {
 	// skipsFrom is the lowest timestamp of a prepare that nobody knew of at the first try, or zero (S18).
 	skipsFrom hlc.Timestamp
 	fetched   mvcc.Fetched
+	// isTooLarge spares the try under the mutex a second fetch of rows that exceed a response.
+	isTooLarge bool
 	// response is that of the current try.
 	response *protocol.Response
 }
@@ -36,7 +39,7 @@ var readPool = sync.Pool{New: func() any { return new(Read) }}
 func (s *State) NewRead(request *protocol.ReadRequest, responder protocol.Responder) *Read {
 	r := readPool.Get().(*Read)
 	r.Caller = Caller{State: s, Responder: responder, ReportsStall: request.ReportsStall}
-	r.Request = request
+	r.Request, r.fetched.MaxRowBytes, r.isTooLarge = request, protocol.MaxResponseBytes, false
 	if request.Memory != nil {
 		r.fetched.Memory = *request.Memory
 	}
@@ -88,8 +91,11 @@ func refuseRead(status protocol.Status) ReadResult {
 	return ReadResult{Response: &protocol.Response{Status: status}}
 }
 
-// failRead sends the gateway to another replica.
+// failRead sends the gateway to another replica, or has it divide the request.
 func failRead(err error) ReadResult {
+	if errors.Is(err, mvcc.ErrTooLarge) {
+		return refuseRead(protocol.TooLarge)
+	}
 	return ReadResult{Response: &protocol.Response{Status: protocol.NotLeader}, StorageError: err}
 }
 
@@ -104,11 +110,16 @@ func (r *Read) fetchUnlessCurrent() error {
 	if r.IsFetched() {
 		return nil
 	}
+	if r.isTooLarge {
+		return mvcc.ErrTooLarge
+	}
 	timestamp := r.Request.Timestamp
 	if r.Request.TakesLocks() {
 		timestamp = hlc.MaxTimestamp
 	}
-	return r.State.Versions.Fetch(&r.fetched, r.Request.Keys, r.Request.Cursors, timestamp)
+	err := r.State.Versions.Fetch(&r.fetched, r.Request.Keys, r.Request.Cursors, timestamp)
+	r.isTooLarge = errors.Is(err, mvcc.ErrTooLarge)
+	return err
 }
 
 // ReadAtLeader serves a snapshot read on a regional leader whose clock has reached its timestamp, so

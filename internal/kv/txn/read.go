@@ -34,6 +34,7 @@ func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 	// sources holds the call of each key, or nil if the transaction's own write answers the read.
 	sources := slices.Grow(t.session.rowSources, len(keys))[:len(keys)]
 	defer func() { t.session.rowSources = recycleSlice(sources) }()
+	byteCount := 0
 	err := t.read(ctx, options, func(batch *readBatch) {
 		for i, key := range keys {
 			switch written := t.writes.find(key, position); {
@@ -54,6 +55,7 @@ func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 				stored = t.consumeRow(source, options)
 			}
 			rows[i] = t.writes.find(keys[i], position).apply(stored)
+			byteCount += len(rows[i])
 		}
 	})
 	if err != nil {
@@ -61,6 +63,10 @@ func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 		t.lockedRow = lockedRow{}
 	} else if t.maySpeculate(options) {
 		t.learnAbsence(rows[:len(keys)])
+	}
+	if err == nil && options.MaxBytes > 0 && byteCount > options.MaxBytes {
+		clear(rows[:len(keys)])
+		return kv.ErrRowsTooLarge
 	}
 	return err
 }
@@ -185,6 +191,9 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 		}
 		if err != nil {
 			return err
+		}
+		if options.MaxBytes > 0 && batch.divisionCount > 0 {
+			return kv.ErrRowsTooLarge
 		}
 	}
 	earlierReadCount := len(t.reads)

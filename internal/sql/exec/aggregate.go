@@ -1,7 +1,6 @@
 package exec
 
 import (
-	"bytes"
 	"slices"
 
 	"regionsql/internal/sql/builtin"
@@ -92,6 +91,7 @@ func (n *Aggregate) Describe() Description {
 
 func (n *Aggregate) NewIterator(s *State) Iterator {
 	it := &aggregateIterator{Aggregate: n, s: s, calls: n.newAggregators()}
+	it.hasGrowingGroups = slices.ContainsFunc(n.Calls, (*AggregateCall).retainsInput)
 	if n.IsSorted {
 		return &streamingAggregateIterator{it, newGroupReader(s, n.Input, n.inputSlots, n.GroupSlots)}
 	}
@@ -118,7 +118,10 @@ type aggregateIterator struct {
 	calls    []*aggregator
 	position int
 	// overflow holds the rows of the groups that did not fit into the memory budget.
-	overflow *externalSorter
+	overflow    *externalSorter
+	overflowKey []byte
+	// hasIncompleteGroups is set while overflow may have rows of the groups in memory (aggregate_overflow.go).
+	hasGrowingGroups, hasIncompleteGroups bool
 }
 
 func (it *aggregateIterator) Open() (err error) {
@@ -137,13 +140,14 @@ func (it *aggregateIterator) Open() (err error) {
 		err = forEachRow(it.input, it.addRow)
 	}
 	if err == nil && it.overflow != nil {
+		it.hasIncompleteGroups = it.hasGrowingGroups
 		err = it.overflow.startMerge()
 	}
 	return err
 }
 
 func (it *aggregateIterator) resetGroups() {
-	it.position = 0
+	it.position, it.hasIncompleteGroups = 0, false
 	it.keys.reset(it.s)
 	it.groups.reset(it.s, it.saved)
 	for _, call := range it.calls {
@@ -162,11 +166,11 @@ func (it *aggregateIterator) addGroup() error {
 
 func (it *aggregateIterator) findOrAddGroup() (int, error) {
 	group, isNew, err := it.keys.add(it.s, it.s.encodeSlots(it.GroupSlots))
-	if !isNew || err != nil {
-		return group, err
+	if isNew && err == nil {
+		err = it.addGroup()
 	}
-	err = it.addGroup()
-	if err == nil && group >= len(it.EmptySets) && it.s.shouldSpill(it.countHeldBytes()) {
+	mayGrow := isNew || it.hasGrowingGroups && it.groups.rowCount > 1
+	if err == nil && mayGrow && group >= len(it.EmptySets) && it.s.shouldSpill(it.countHeldBytes()) {
 		it.overflow, err = newExternalSorter(it.s, it.readSlots)
 	}
 	return group, err
@@ -181,13 +185,9 @@ func (it *aggregateIterator) countHeldBytes() int {
 }
 
 func (it *aggregateIterator) addRow() (err error) {
-	group, isFound := 0, false
+	group := 0
 	if it.overflow != nil {
-		key := it.s.encodeSlots(it.GroupSlots)
-		group, isFound = it.keys.find(key)
-		if !isFound {
-			return it.overflow.addRow(key, it.overflow.copyCurrentRow())
-		}
+		return it.addRowAfterSpill()
 	} else if len(it.GroupSlots) > 0 {
 		if group, err = it.findOrAddGroup(); err != nil {
 			return err
@@ -215,14 +215,7 @@ func (it *aggregateIterator) loadOverflowGroup() (bool, error) {
 		it.overflow.close()
 		return false, nil
 	}
-	var err error
-	for key := groupKey; err == nil && ok && bytes.Equal(key, groupKey); key, ok = it.overflow.peekKey() {
-		_, err = it.overflow.restoreNextRow()
-		if err == nil {
-			err = it.addToOnlyGroup()
-		}
-	}
-	return yieldRow(err)
+	return yieldRow(it.visitOverflowRows(groupKey, it.addToOnlyGroup))
 }
 
 func (it *aggregateIterator) Next() (ok bool, err error) {
@@ -230,6 +223,11 @@ func (it *aggregateIterator) Next() (ok bool, err error) {
 		if it.overflow == nil {
 			return false, nil
 		} else if ok, err := it.loadOverflowGroup(); !ok {
+			return false, err
+		}
+	}
+	if it.hasIncompleteGroups {
+		if err := it.completeHeldGroup(it.position); err != nil {
 			return false, err
 		}
 	}
@@ -283,11 +281,18 @@ type aggregator struct {
 	// seen holds the arguments and group of each row of a DISTINCT call.
 	seen    keyTable
 	account memoryAccount
+	// seenBeforeSpill and heldBytes are seen and the size of account before any rows of an overflow were added.
+	seenBeforeSpill *keyTable
+	heldBytes       int
 }
 
 func (a *aggregator) reset(s *State) {
 	a.accumulators, a.unsortedRows = a.accumulators[:0], a.unsortedRows[:0]
 	a.seen.reset(s)
+	if a.seenBeforeSpill != nil {
+		a.seenBeforeSpill.account.reset(s)
+		a.seenBeforeSpill = nil
+	}
 	a.account.reset(s)
 }
 
@@ -307,6 +312,11 @@ func (a *aggregator) addRow(s *State, group int) error {
 	}
 	if a.IsDistinct {
 		s.key = types.AppendGroupKey(s.encodeKey(arguments...), types.NewInt(int64(group)))
+		if a.seenBeforeSpill != nil {
+			if _, isSeen := a.seenBeforeSpill.find(s.key); isSeen {
+				return nil
+			}
+		}
 		if _, isNew, err := a.seen.add(s, s.key); !isNew || err != nil {
 			return err
 		}

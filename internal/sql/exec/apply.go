@@ -292,8 +292,8 @@ func (it *applyIterator) sendMerged(merged *readRequest) (err error) {
 		rows, scans = rows[copy(w.request.rows, rows):], scans[copy(w.request.scans, scans):]
 		w.requestErr = err
 	}
-	if _, isPartitioned := errors.AsType[*kv.PartitionedError](err); isPartitioned {
-		return nil // The workers have asked for this error, and continue in other regions.
+	if _, isPartitioned := errors.AsType[*kv.PartitionedError](err); isPartitioned || errors.Is(err, kv.ErrRowsTooLarge) {
+		return nil // The workers have asked for this error, and continue in other regions or with fewer keys.
 	}
 	return err
 }

@@ -35,6 +35,8 @@ type indexReader struct {
 	group, fetchedGroups int
 	// rowGoal is the number of entries that the consumer still expects to read from one group.
 	rowGoal int
+	// spanLimit and primaryRowLimit bound the keys of a request once rows have been too large (wide_rows.go).
+	spanLimit, primaryRowLimit int
 
 	cache     rowCache
 	keys      [][]byte
@@ -48,14 +50,14 @@ type page struct {
 	position, byteCount int
 	// isExcluded is set if the HomeRule has found that the scan's home has no such entries.
 	isExcluded bool
-	// primaryRows is parallel to Pairs if the read needs the primary index as well.
+	// primaryRows is parallel to a prefix of Pairs if the read needs the primary index as well.
 	primaryRows []kv.Row
 }
 
 func (r *indexReader) reset(rowGoal int) {
 	r.spanBuilder.reset()
 	r.scans, r.groupBounds = r.scans[:0], append(r.groupBounds[:0], 0)
-	r.group, r.fetchedGroups, r.rowGoal = 0, 0, rowGoal
+	r.group, r.fetchedGroups, r.rowGoal, r.spanLimit = 0, 0, rowGoal, maxRequestSpans
 }
 
 // addGroups adds the spans of the current outer row, and returns the number of groups so far.
@@ -92,6 +94,11 @@ func (r *indexReader) next(groupLimit int) (bool, error) {
 			continue
 		}
 		page, row := &r.pages[index], r.s.Slots[r.read.FirstSlot:]
+		if r.read.primaryDecoder != nil && page.position == len(page.primaryRows) {
+			if err := r.getNextPrimaryRows(page, r.scans[index].Pairs); err != nil {
+				return false, err
+			}
+		}
 		pair := &r.scans[index].Pairs[page.position]
 		page.position++
 		if r.read.primaryDecoder != nil {
@@ -128,17 +135,7 @@ func (r *indexReader) skipTo(group int) {
 func (r *indexReader) selectScan() (int, error) {
 	start, end := r.groupBounds[r.group], r.groupBounds[r.group+1]
 	if r.group >= r.fetchedGroups {
-		r.fetchedGroups = r.group + 1
-		for r.fetchedGroups+1 < len(r.groupBounds) && r.groupBounds[r.fetchedGroups+1]-start <= maxRequestSpans {
-			r.fetchedGroups++
-		}
-		bounds := r.groupBounds[r.group : r.fetchedGroups+1]
-		if r.usesHomeRule() {
-			if err := r.applyHomeRule(bounds); err != nil {
-				return -1, err
-			}
-		}
-		if err := r.fetch(bounds); err != nil {
+		if err := r.fetchFirstPages(); err != nil {
 			return -1, err
 		}
 	}
@@ -212,12 +209,15 @@ func (r *indexReader) fetch(bounds []int) (err error) {
 	} else if r.read.Lock == kv.NoLock {
 		options.Join = &r.read.join
 	}
+	if r.access.IsPoint && len(bounds) > 2 {
+		options.MaxBytes = r.s.getMaxRequestBytes()
+	}
 	switch {
 	case !r.access.IsPoint:
 		for i := range scans {
 			scans[i].Limit = max(1, r.rowGoal)
 			if r.read.primaryDecoder != nil {
-				scans[i].Limit = min(scans[i].Limit, maxBatchRows) // No byte limit applies to the table rows.
+				scans[i].Limit = min(scans[i].Limit, maxBatchRows)
 			}
 		}
 		sharePageRows(scans)
@@ -241,12 +241,9 @@ func (r *indexReader) startPages(scans []kv.Scan, pages []page) error {
 	const pairOverhead = 48
 	growth := 0
 	for i := range scans {
-		byteCount := 0
+		byteCount := countRowBytes(pages[i].primaryRows)
 		for _, pair := range scans[i].Pairs {
 			byteCount += pairOverhead + len(pair.Key) + len(pair.Row)
-		}
-		for _, row := range pages[i].primaryRows {
-			byteCount += len(row)
 		}
 		growth += byteCount - pages[i].byteCount
 		pages[i].position, pages[i].byteCount = 0, byteCount
@@ -291,8 +288,8 @@ func (r *indexReader) getKeys(options kv.ReadOptions) error {
 	return r.s.Txn.Get(r.s.Ctx, r.keys, options, r.rows)
 }
 
-// getPrimaryRows reads the table rows of all entries of a secondary index in one request.
-func (r *indexReader) getPrimaryRows(scans []kv.Scan, pages []page) error {
+// readPrimaryRows reads the table rows of the entries in scans into r.rows.
+func (r *indexReader) readPrimaryRows(scans []kv.Scan) error {
 	primary, row := r.access.Index.Layout.Primary(), r.s.Slots[r.read.FirstSlot:]
 	r.keys, r.keyBytes = r.keys[:0], r.keyBytes[:0]
 	for i := range scans {
@@ -309,13 +306,8 @@ func (r *indexReader) getPrimaryRows(scans []kv.Scan, pages []page) error {
 		Columns: r.read.primaryDecoder.Columns, Lock: r.read.Lock, IsUntracked: r.read.IsUntracked,
 		Memory: r.s.RowMemory,
 	}
-	if err := r.getKeys(options); err != nil {
-		return err
+	if len(r.keys) > 1 {
+		options.MaxBytes = r.s.getMaxRequestBytes()
 	}
-	rows := r.rows
-	for i := range scans {
-		count := len(scans[i].Pairs)
-		pages[i].primaryRows, rows = append(pages[i].primaryRows[:0], rows[:count]...), rows[count:]
-	}
-	return nil
+	return r.getKeys(options)
 }
