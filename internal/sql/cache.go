@@ -15,12 +15,13 @@ import (
 	"regionsql/internal/sql/settings"
 )
 
-// A cache entry is charged the length of its text, to which its tree and plans are roughly
-// proportional, plus cacheEntryBytes.
+// A cache entry is charged the length of its text, to which its tree is roughly proportional, plus cacheEntryBytes.
+// The text does not bound a plan, so each compilation adds the plan's memory divided by planChargeDivisor.
 const (
 	maxCachedTextBytes = 32 << 10
 	cacheCapacityBytes = 1 << 20
 	cacheEntryBytes    = 128
+	planChargeDivisor  = 128
 )
 
 // statement is what depends only on a statement's text. All sessions share it.
@@ -49,6 +50,8 @@ type textCache[V any] struct {
 	mutex     sync.RWMutex
 	entries   map[string]V
 	usedBytes int
+	// addedCharges holds the sum of addCharge for each entry.
+	addedCharges map[string]int
 }
 
 func (c *textCache[V]) get(key string) (V, bool) {
@@ -65,17 +68,33 @@ func (c *textCache[V]) put(key string, value V) {
 		return
 	}
 	c.usedBytes += len(key) + cacheEntryBytes
+	c.evictExcess()
+	if c.entries == nil {
+		c.entries, c.addedCharges = map[string]V{}, map[string]int{}
+	}
+	c.entries[key] = value
+}
+
+// addCharge raises the charge of the entry key, if there is one.
+func (c *textCache[V]) addCharge(key string, byteCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if _, exists := c.entries[key]; exists {
+		c.addedCharges[key] += byteCount
+		c.usedBytes += byteCount
+		c.evictExcess()
+	}
+}
+
+func (c *textCache[V]) evictExcess() {
 	for victim := range c.entries {
 		if c.usedBytes <= cacheCapacityBytes {
 			break
 		}
-		c.usedBytes -= len(victim) + cacheEntryBytes
+		c.usedBytes -= len(victim) + cacheEntryBytes + c.addedCharges[victim]
 		delete(c.entries, victim)
+		delete(c.addedCharges, victim)
 	}
-	if c.entries == nil {
-		c.entries = map[string]V{}
-	}
-	c.entries[key] = value
 }
 
 type statementCache struct {

@@ -163,7 +163,8 @@ func convertRestart(err error) error {
 	return err
 }
 
-func (s *Session) dispatchStep(st *step) (completion, error) {
+func (s *Session) dispatchStep(st *step) (_ completion, err error) {
+	defer pgerror.RecoverRaised(&err)
 	switch statement := st.prepared.statement; {
 	case statement == nil:
 		return completion{}, nil

@@ -71,6 +71,7 @@ func (s *Session) compilePlan(st *statement, declaredTypes []types.Type,
 	if err != nil {
 		return nil, err
 	}
+	s.engine.statements.byText.addCharge(st.Source, compiled.PlanBytes/planChargeDivisor)
 	result := &compiledPlan{Statement: compiled, key: s.getPlanKey(), declaredTypes: slices.Clone(declaredTypes)}
 	result.tableLocks = s.listPlanLocks(compiled)
 	// A lockBatch can restart its statement, which undoes no write.

@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
+	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/ddl"
@@ -15,6 +16,9 @@ import (
 
 // maxSavepoints bounds the savepoints that exist at one time in a transaction.
 const maxSavepoints = 100_000
+
+// uncheckedSavepointCount is the number of savepoints that a transaction may have on a node without memory.
+const uncheckedSavepointCount = 4
 
 // phase is the state of a session's transaction. Except for phaseImplicit, which ends before the
 // response does, its value is the status byte of ReadyForQuery.
@@ -364,6 +368,12 @@ func (s *Session) defineSavepoint(name string) error {
 	} else if len(t.savepoints) == maxSavepoints {
 		return pgerror.New(pgerrcode.ProgramLimitExceeded, "a transaction may have at most %d savepoints",
 			maxSavepoints)
+	}
+	// Each savepoint can keep its own version of the settings and of the schema.
+	if len(t.savepoints) >= uncheckedSavepointCount {
+		if err := memory.Check(); err != nil {
+			return err
+		}
 	}
 	defined := savepoint{name: name, state: s.getRestorableState(), lockCount: s.locks.CountTransactionLocks()}
 	if s.execution.Txn != nil {

@@ -7,13 +7,14 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/parse"
 )
 
 const (
-	// Statements of at least largeStatementTokens share maxLargeTreeTokens on a node. Smaller ones are
-	// never refused, so one client cannot keep the others from parsing.
+	// Statements of at least largeStatementTokens share maxLargeTreeTokens on a node. Smaller ones count
+	// only against the node's memory limit, so one client cannot keep the others from parsing.
 	largeStatementTokens = 16 << 10
 	maxLargeTreeTokens   = 2 * parse.MaxTokens
 	// A statement that does not fit waits for at most treeBudgetAttempts times treeBudgetInterval.
@@ -42,17 +43,29 @@ func (b *treeBudget) reserve(tokenCount int) error {
 }
 
 func (b *treeBudget) parseStatement(text string, tokenCount int) (parse.Statement, error) {
-	if tokenCount < largeStatementTokens || tokenCount >= parse.MaxTokens { // The parser refuses the latter.
+	if tokenCount >= parse.MaxTokens { // The parser refuses it.
 		return parse.ParseOne(text)
+	}
+	if tokenCount < largeStatementTokens {
+		return parseReserved(text, tokenCount)
 	}
 	if err := b.reserve(tokenCount); err != nil {
 		return parse.Statement{}, err
 	}
-	parsed, err := parse.ParseOne(text)
+	parsed, err := parseReserved(text, tokenCount)
 	if err != nil {
 		b.release(tokenCount)
 	} else {
 		runtime.AddCleanup(parsed.Node, b.release, tokenCount)
 	}
 	return parsed, err
+}
+
+// parseReserved parses text, unless the node has no memory for its tree.
+func parseReserved(text string, tokenCount int) (parse.Statement, error) {
+	if err := memory.Reserve(tokenCount * treeBytesPerToken); err != nil {
+		return parse.Statement{}, err
+	}
+	defer memory.Release(tokenCount * treeBytesPerToken)
+	return parse.ParseOne(text)
 }

@@ -27,14 +27,17 @@ func GetRaised(recovered any) error {
 
 // Catch calls body and returns the error that it raised, if any.
 func Catch(body func()) (err error) {
-	defer func() {
-		if recovered := recover(); recovered != nil {
-			err = GetRaised(recovered)
-			if err == nil {
-				panic(recovered)
-			}
-		}
-	}()
+	defer RecoverRaised(&err)
 	body()
 	return nil
+}
+
+// RecoverRaised, when deferred, stores a raised error in err. Any other panic continues.
+func RecoverRaised(err *error) {
+	if recovered := recover(); recovered != nil {
+		*err = GetRaised(recovered)
+		if *err == nil {
+			panic(recovered)
+		}
+	}
 }

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/types"
 )
@@ -268,7 +270,17 @@ func fillArray(element, shape Value) (Value, error) {
 		dimensions = append(dimensions, types.Dimension{Length: int32(length.Int()), LowerBound: 1})
 	}
 	count, err := types.CountElements(dimensions)
-	return types.NewShapedArray(slices.Repeat([]Value{element}, count), dimensions), err
+	if err != nil {
+		return types.Null, err
+	}
+	elements, err := memory.Grow([]Value{}, count)
+	if err != nil {
+		return types.Null, err
+	}
+	for range count {
+		elements = append(elements, element)
+	}
+	return types.NewShapedArray(elements, dimensions), nil
 }
 
 func listSubscripts(_ *Context, arguments []Value) (subscripts []Value, _ error) {
@@ -284,12 +296,22 @@ func listSubscripts(_ *Context, arguments []Value) (subscripts []Value, _ error)
 
 func splitToValues(_ *Context, arguments []Value) (values []Value, _ error) {
 	text, nullText := arguments[0].Text(), getOptional(arguments, 2, types.Null)
-	parts := splitString(text, arguments[1].Text())
-	if text == "" || arguments[1].IsNull() {
-		parts = strings.SplitN(text, "", types.MaxArrayElements+1)
+	if text == "" {
+		return nil, nil
 	}
-	for _, part := range parts {
+	parts, count := splitString(text, arguments[1].Text())
+	if arguments[1].IsNull() {
+		parts, count = strings.SplitSeq(text, ""), utf8.RuneCountInString(text)
+	}
+	if err := types.CheckArrayLength(count); err != nil {
+		return nil, err
+	}
+	values, err := memory.Grow(values, count)
+	if err != nil {
+		return nil, err
+	}
+	for part := range parts {
 		values = append(values, nullUnless(nullText.IsNull() || part != nullText.Text(), types.NewString(part)))
 	}
-	return values, types.CheckArrayLength(len(values))
+	return values, nil
 }

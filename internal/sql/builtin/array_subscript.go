@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/types"
 )
@@ -80,7 +81,11 @@ func SetElement(array Value, subscripts []Value, element Value) (Value, error) {
 	if err := types.CheckArrayLength(length); err != nil {
 		return types.Null, err
 	}
-	elements := make([]Value, length)
+	elements, err := memory.Grow([]Value{}, length)
+	if err != nil {
+		return types.Null, err
+	}
+	elements = elements[:length]
 	copy(elements[old.LowerBound-lowerBound:], getElements(array))
 	elements[subscript-lowerBound] = element
 	return newCheckedArray(elements, types.Dimension{Length: int32(length), LowerBound: lowerBound})

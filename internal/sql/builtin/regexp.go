@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/regex"
 	"regionsql/internal/sql/types"
@@ -152,6 +153,7 @@ func countMatches(s patternSearch) (Value, error) {
 
 // findMatches returns an array per match: of its groups, or of the whole match if the pattern has none.
 func findMatches(s patternSearch) (rows []Value, _ error) {
+	var meter memory.Meter
 	err := s.visitMatches(func(match regex.Span) error {
 		spans, err := s.pattern.FindGroups(s.ctx, s.text, match)
 		if err != nil {
@@ -161,8 +163,9 @@ func findMatches(s patternSearch) (rows []Value, _ error) {
 		for _, span := range spans[min(1, len(spans)-1):] {
 			groups = append(groups, s.getText(span))
 		}
-		rows = append(rows, types.NewArray(groups))
-		return types.CheckArrayLength(len(rows) * len(spans))
+		row := types.NewArray(groups)
+		rows, err = memory.Append(rows, row)
+		return cmp.Or(err, meter.Add(row.MemorySize()), types.CheckArrayLength(len(rows)*len(spans)))
 	})
 	return rows, err
 }
@@ -181,12 +184,12 @@ func findFirstGroup(s patternSearch) (Value, error) {
 func splitByPattern(s patternSearch) (parts []Value, _ error) {
 	s.isGlobal = true
 	start := 0
-	err := s.visitMatches(func(match regex.Span) error {
+	err := s.visitMatches(func(match regex.Span) (err error) {
 		if match.Start < len(s.text) && match.End > start {
-			parts = append(parts, types.NewString(s.text[start:match.Start]))
+			parts, err = memory.Append(parts, types.NewString(s.text[start:match.Start]))
 			start = match.End
 		}
-		return types.CheckArrayLength(len(parts) + 1)
+		return cmp.Or(err, types.CheckArrayLength(len(parts)+1))
 	})
 	return append(parts, types.NewString(s.text[start:])), err
 }
@@ -216,7 +219,9 @@ func (s patternSearch) appendReplacement(buffer []byte, template string, match r
 	var groups []regex.Span
 	for template != "" && len(buffer) <= types.MaxValueBytes {
 		literal, escaped, hasEscape := strings.Cut(template, `\`)
-		buffer = append(buffer, literal...)
+		if buffer, err = appendChecked(buffer, literal); err != nil {
+			return nil, err
+		}
 		if !hasEscape {
 			break
 		}
@@ -232,7 +237,9 @@ func (s patternSearch) appendReplacement(buffer []byte, template string, match r
 			}
 		}
 		if groupNumber < len(groups) {
-			buffer = append(buffer, s.getText(groups[groupNumber]).Text()...)
+			if buffer, err = appendChecked(buffer, s.getText(groups[groupNumber]).Text()); err != nil {
+				return nil, err
+			}
 		}
 		template = escaped[1:]
 	}

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"iter"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -69,6 +70,15 @@ func buildString(byteCount int, build func() string) (string, error) {
 	}
 	defer memory.Release(byteCount)
 	return build(), nil
+}
+
+// appendChecked appends text to buffer, unless the node has no memory for that.
+func appendChecked(buffer []byte, text string) ([]byte, error) {
+	buffer, err := memory.Grow(buffer, len(text))
+	if err != nil {
+		return nil, err
+	}
+	return append(buffer, text...), nil
 }
 
 func joinStrings(left, right string) (string, error) {
@@ -219,27 +229,32 @@ func translateString(_ *Context, arguments []Value) (Value, error) {
 	}, arguments[0].Text())), nil
 }
 
-// splitString is strings.Split, except that an empty delimiter does not split.
-func splitString(text, delimiter string) []string {
+// splitString returns the parts of text and their number. An empty delimiter does not split.
+func splitString(text, delimiter string) (parts iter.Seq[string], count int) {
 	if delimiter == "" {
-		return []string{text}
+		return slices.Values([]string{text}), 1
 	}
-	return strings.SplitN(text, delimiter, types.MaxArrayElements+1)
+	return strings.SplitSeq(text, delimiter), 1 + strings.Count(text, delimiter)
 }
 
 func getSplitPart(_ *Context, arguments []Value) (Value, error) {
-	parts, position := splitString(arguments[0].Text(), arguments[1].Text()), int(arguments[2].Int())
+	parts, count := splitString(arguments[0].Text(), arguments[1].Text())
+	position := int(arguments[2].Int())
 	if position == 0 {
 		return types.Null, newParameterError("field position must not be zero")
 	}
+	if err := types.CheckArrayLength(count); err != nil {
+		return types.Null, err
+	}
 	if position < 0 {
-		position += len(parts) + 1
+		position += count + 1
 	}
-	var part string
-	if position >= 1 && position <= len(parts) {
-		part = parts[position-1]
+	for part := range parts {
+		if position--; position == 0 {
+			return types.NewString(part), nil
+		}
 	}
-	return types.NewString(part), types.CheckArrayLength(len(parts))
+	return types.NewString(""), nil
 }
 
 func encodeCharacter(code int) (string, error) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/types"
 )
@@ -41,6 +42,10 @@ func init() {
 func joinValues(c *Context, valueTypes []types.Type, values []Value, separator string, nullText Value) (Value, error) {
 	var buffer []byte
 	for i, v := range values {
+		var err error
+		if buffer, err = memory.Grow(buffer, len(separator)+max(len(v.Text()), len(nullText.Text()))); err != nil {
+			return types.Null, err
+		}
 		if !v.IsNull() {
 			buffer = types.AppendText(append(buffer, separator...), &c.Env, valueTypes[min(i, len(valueTypes)-1)], v)
 		} else if !nullText.IsNull() {
@@ -86,7 +91,10 @@ func formatString(c *Context, argumentTypes []types.Type, arguments []Value) (Va
 		if err != nil {
 			return types.Null, err
 		}
-		buffer, rest = append(buffer, text...), specifier[len(match[0]):]
+		if buffer, err = appendChecked(buffer, text); err != nil {
+			return types.Null, err
+		}
+		rest = specifier[len(match[0]):]
 	}
 }
 

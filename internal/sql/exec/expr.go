@@ -121,7 +121,19 @@ func (e *Call) Eval(s *State) (types.Value, error) {
 	if err != nil || (left.IsNull() || right.IsNull()) && !function.CalledOnNull {
 		return types.Null, err
 	}
+	if needsReservation(left, right) {
+		return e.evalReserved(s, left, right)
+	}
 	return s.checkResult(function.Binary(&s.Context.Context, left, right))
+}
+
+func (e *Call) evalReserved(s *State, arguments ...types.Value) (types.Value, error) {
+	return s.checkResult(callReserved(&e.Operation, arguments, func() (types.Value, error) {
+		if e.Function.Binary != nil {
+			return e.Function.Binary(&s.Context.Context, arguments[0], arguments[1])
+		}
+		return e.Function.Eval(&s.Context.Context, arguments)
+	}))
 }
 
 func (e *Call) evalOnStack(s *State) (types.Value, error) {
@@ -136,6 +148,9 @@ func (e *Call) evalOnStack(s *State) (types.Value, error) {
 	}
 	if !e.Function.CalledOnNull && containsNull(s.arguments[base:]) {
 		return types.Null, nil
+	}
+	if needsReservation(s.arguments[base:]...) {
+		return e.evalReserved(s, s.arguments[base:]...)
 	}
 	return s.checkResult(e.Function.Eval(&s.Context.Context, s.arguments[base:]))
 }
@@ -166,6 +181,11 @@ func (e *Cast) Eval(s *State) (types.Value, error) {
 	value, err := e.Input.Eval(s)
 	if err != nil || value.IsNull() || e.Conversion.Eval == nil {
 		return value, err
+	}
+	if needsReservation(value) {
+		return s.meterResult(callReserved(&e.Operation, []types.Value{value}, func() (types.Value, error) {
+			return e.Conversion.Eval(&s.Context.Context, value)
+		}))
 	}
 	return s.meterResult(e.Conversion.Eval(&s.Context.Context, value))
 }

@@ -60,7 +60,10 @@ func (it *functionIterator) Open() error {
 		it.arguments = resizeSlice(it.arguments, len(call.Arguments))
 		err := it.s.evalInto(it.arguments, call.Arguments)
 		if err == nil && (call.Function.CalledOnNull || !containsNull(it.arguments)) {
-			it.generators[i], err = call.Function.Generate(&it.s.Context.Context, it.arguments)
+			operation := Operation{Result: call.Function.Result, Arguments: call.Arguments}
+			it.generators[i], err = callReserved(&operation, it.arguments, func() (builtin.Generator, error) {
+				return call.Function.Generate(&it.s.Context.Context, it.arguments)
+			})
 		}
 		if err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"regionsql/internal/base/memory"
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
@@ -69,6 +70,8 @@ type Statement struct {
 	// HasSessionLiteral is set if a literal's value may depend on TimeZone or DateStyle, and
 	// HasCurrentTimeLiteral if one depends on the transaction's start, as 'today' does.
 	HasSessionLiteral, HasCurrentTimeLiteral bool
+	// PlanBytes is the approximate memory of the expressions and constants.
+	PlanBytes int
 
 	Layout Layout
 	// EagerConstants are evaluated first, so that one such as 1/0 fails the statement even if no row needs it.
@@ -119,7 +122,8 @@ func (st *Statement) newCursor(s *State) *Cursor {
 	return cursor
 }
 
-func (c *Cursor) start(context *Context, parameters []types.Value) error {
+func (c *Cursor) start(context *Context, parameters []types.Value) (err error) {
+	defer pgerror.RecoverRaised(&err)
 	s, steps := c.state, c.statement.Mutations
 	s.Context, s.Parameters = context, append(s.Parameters[:0], parameters...)
 	s.execution++
@@ -168,6 +172,7 @@ func (c *Cursor) saveReturning() error {
 
 // Next returns the next result row. The next call overwrites the slice.
 func (c *Cursor) Next() (row []types.Value, ok bool, err error) {
+	defer pgerror.RecoverRaised(&err)
 	if c.isExhausted {
 		return nil, false, nil
 	}

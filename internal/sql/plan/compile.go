@@ -177,8 +177,10 @@ func (c *compiler) allocateLocal() int {
 func Compile(environment *Environment, statement *pg_query.Node, parameterTypes []types.Type) (*exec.Statement, error) {
 	return catchError(func() *exec.Statement {
 		if explain := statement.GetExplainStmt(); explain != nil {
-			return exec.NewExplain(pgerror.Must(Compile(environment, explain.Query, parameterTypes)),
-				parseExplainOptions(explain.Options))
+			explained := pgerror.Must(Compile(environment, explain.Query, parameterTypes))
+			result := exec.NewExplain(explained, parseExplainOptions(explain.Options))
+			result.PlanBytes = explained.PlanBytes
+			return result
 		}
 		scope := NewScope(environment)
 		scope.ctx = environment.Ctx

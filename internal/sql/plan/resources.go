@@ -50,5 +50,6 @@ func (c *compiler) checkCancellation() {
 // chargeMemory is checkCancellation for a step that keeps byteCount, and also fails if the node is out of memory.
 func (c *compiler) chargeMemory(byteCount int) {
 	c.checkCancellation()
+	c.statement.PlanBytes += byteCount
 	pgerror.Raise(c.meter.Add(byteCount))
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
 )
 
@@ -135,7 +136,10 @@ func parseVector(element Type, text string) (Value, error) {
 		if element.Is(Int2) && rest != "" && rest[0] != ' ' { // Only int2vector requires a separator.
 			return Null, newSyntaxError(element, text)
 		}
-		elements, text = append(elements, v), rest
+		if elements, err = memory.Append(elements, v); err != nil {
+			return Null, err
+		}
+		text = rest
 	}
 	return NewVector(elements), CheckArrayLength(len(elements))
 }
@@ -298,6 +302,10 @@ func (p *arrayParser) parseElement() error {
 			element = Null
 		}
 	}
-	p.elements = append(p.elements, element)
+	elements, err := memory.Append(p.elements, element)
+	if err != nil {
+		return err
+	}
+	p.elements = elements
 	return CheckArrayLength(len(p.elements))
 }

@@ -73,3 +73,11 @@ func (v Value) CheckExtent() error {
 
 // CheckExtent is Value.CheckExtent for a record that has all the fields of t, at every depth.
 func (t *RecordType) CheckExtent() error { return t.extent.check() }
+
+// GetExpandedSize is GetPayloadSize, but includes the children of an array or record at every depth.
+func (v Value) GetExpandedSize() int {
+	if v.kind < ArrayKind {
+		return len(v.Text())
+	}
+	return v.getExtent().byteCount
+}
