@@ -243,3 +243,15 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`RESET SESSION AUTHORIZATION` dropped a stored role](session-authorization-drops-stored-role.md) | The session got the login role's privileges |
 | [A cast ignored `USAGE` on the schema of an enum](cast-ignores-schema-usage.md) | Its labels could be read |
 | [Commits that a recovery still keeps in part](recovery-keeps-partial-commits.md) | Open: three cases and their reasons |
+| [The rewrite of a bulk transaction filled the disk](bulk-rewrite-fills-disk.md) | Reservations before the commit; a rewrite that pauses |
+| [Escrow updates ignored the disk reserve](escrow-update-ignores-reserve.md) | A delta with assignments is growth |
+| [A snapshot of large rows never arrived](snapshot-of-large-rows.md) | Replies of bounded size; cancelled transfers |
+| [A snapshot needed space for a second copy](snapshot-fills-disk.md) | Rebuilding a redundant replica; excising its files |
+| [Statements below 16,384 tokens bypassed the memory limit](medium-statements-exceed-memory-limit.md) | A reservation for each parse |
+| [Savepoints kept settings beyond the memory limit](savepoints-exceed-memory-limit.md) | A heap check per savepoint |
+| [An online rewrite exceeded the memory limit](online-rewrite-exceeds-memory-limit.md) | Concurrent batches bounded in bytes |
+| [Functions were checked only after they allocated](functions-exceed-memory-limit.md) | A reservation per call; checked growth |
+| [Point reads of wide rows did not stream](point-reads-of-wide-rows.md) | A byte limit on `Get` and on fetches |
+| [GROUP BY did not spill groups that grew](growing-groups-do-not-spill.md) | Later rows of held groups go to the overflow |
+| [An oversized value discarded all savepoints](oversized-value-discards-savepoints.md) | Raised errors end only their statement |
+| [The statement cache did not count plans](statement-cache-ignores-plans.md) | A charge for each compilation |

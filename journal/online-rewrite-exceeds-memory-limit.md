@@ -1,0 +1,10 @@
+# An online rewrite exceeded the memory limit
+
+**Symptom.** Found by a model testing schema changes.
+A type change on 80 rows of 8 MB took 3,400 MiB under `GOMEMLIMIT=500MiB`.
+
+**Cause.** 64 batches ran at once, whatever their size, and each key kept its row alive.
+
+**Fix.** The rows of concurrent batches total at most 16 MiB, keys are copied, and a large batch checks the heap first. Wide tables get less concurrency.
+
+**Test.** `TestConcurrentBatchesAreBoundedInBytes`.

@@ -1,0 +1,13 @@
+# Point reads of wide rows did not stream
+
+**Symptom.** Found by a model testing SQL.
+A sum over 1,100 rows of 300 KB failed with `53200` once it used an index.
+
+**Cause.** Point reads were batched by count only. A replica also fetched all 512 rows of a request before it looked at their size.
+
+**Fix.** A replica stops fetching at the size of a response. `Get` takes a byte limit, and the index reader then retries with a quarter of the keys, and reads
+table rows as it needs them. Narrow rows take the same requests as before.
+
+**What remains.** The workers of a correlated subquery merge their single-key reads without a byte limit.
+
+**Test.** `TestPointReadsOfWideRowsStream`, `TestFetchStopsAtMaxRowBytes`.
