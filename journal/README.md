@@ -255,3 +255,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [GROUP BY did not spill groups that grew](growing-groups-do-not-spill.md) | Later rows of held groups go to the overflow |
 | [An oversized value discarded all savepoints](oversized-value-discards-savepoints.md) | Raised errors end only their statement |
 | [The statement cache did not count plans](statement-cache-ignores-plans.md) | A charge for each compilation |
+| [A bounded-stale cursor read past its timestamp](stale-cursor-moved.md) | The bound applies only at its start |
+| [A cursor saw later commits after a lock](cursor-moved-after-lock.md) | Its rows are buffered before the snapshot moves |
+| [A `FOR UPDATE` portal returned deleted rows](locking-portal-changed-rows.md) | It is a locking cursor |
+| [A row limit took advisory locks of unreturned rows](row-limit-advisory-locks.md) | No reading ahead; unfetched locks are released |

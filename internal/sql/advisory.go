@@ -134,6 +134,8 @@ func (s *Session) AcquireAdvisoryLock(_ context.Context, lock builtin.AdvisoryLo
 	err := s.acquireAdvisoryLocks([]sessionlock.Request{request}, s.getLockOptions(!wait))
 	if errors.Is(err, sessionlock.ErrNotAvailable) {
 		return false, nil
+	} else if err == nil {
+		s.maybeRecordReadAheadLock(request)
 	}
 	return err == nil, err
 }
@@ -159,7 +161,9 @@ func (s *Session) ReleaseAdvisoryLock(_ context.Context, lock builtin.AdvisoryLo
 			return false, err
 		}
 	}
-	wasHeld := s.locks.ReleaseSessionLock(convertAdvisoryLock(lock))
+	released := convertAdvisoryLock(lock)
+	s.forgetReadAheadLocks(func(other readAheadLock) bool { return other.Lock == released })
+	wasHeld := s.locks.ReleaseSessionLock(released)
 	if !s.lockBatch.isOpen {
 		s.locks.RevokeUnusedGrants()
 	}
@@ -178,6 +182,7 @@ func (s *Session) ReleaseAdvisoryLocks(context.Context) error {
 		return errNotForwardable
 	}
 	err := s.flushLockBatch()
+	s.forgetReadAheadLocks(func(readAheadLock) bool { return true })
 	if s.locks.ReleaseSessionLocks() {
 		s.currentStep.isIrreversible = true
 	}

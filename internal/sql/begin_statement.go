@@ -35,7 +35,7 @@ func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness t
 	isFirst := s.execution.Txn == nil
 	if isFirst {
 		s.beginTxn(options)
-	} else if writes {
+	} else if writes || s.movesPortalSnapshot(staleness) {
 		if err := s.bufferPortals(false); err != nil {
 			return err
 		}
@@ -100,7 +100,9 @@ func (s *Session) adoptCatalog(catalog *schema.Catalog, staleness time.Duration)
 // refreshCatalog reads the schema without taking the transaction's snapshot, for a statement that
 // uses no data.
 func (s *Session) refreshCatalog(staleness time.Duration) error {
-	if s.execution.Txn == nil {
+	hasOwnSchema := s.transaction.hasChangedSchema || !s.transaction.pendingChanges.IsEmpty()
+	// The snapshot of a bounded-stale portal may exceed any bound by now.
+	if s.execution.Txn == nil || !hasOwnSchema && s.movesPortalSnapshot(0) {
 		catalog, err := s.engine.readCatalog(s.execution.Ctx, s.getStatementOptions(staleness))
 		if err != nil {
 			return err

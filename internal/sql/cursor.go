@@ -64,13 +64,13 @@ func (s *Session) openCursor(st *step, cursor *portal) error {
 	case p.plan.Writes && cursor.isHoldable:
 		return pgerror.Unsupported("DECLARE CURSOR WITH HOLD ... FOR UPDATE")
 	case p.plan.Writes:
-		cursor.result, err = s.startLockingCursor(p, values)
+		cursor.result, err = s.startLockingCursor(p, values, 0)
 		return err
 	}
 	if cursor.result, err = s.startPlan(p, values); err != nil {
 		return err
 	}
-	return s.suspendResult(&cursor.result, false)
+	return s.suspendResult(&cursor.result, p)
 }
 
 func (s *Session) describeFetch(node *pg_query.FetchStmt) (Description, error) {

@@ -28,8 +28,8 @@ type lockedRows struct {
 	writeCount int
 }
 
-// startLockingCursor runs p, which locks rows, to its end.
-func (s *Session) startLockingCursor(p *prepared, values []types.Value) (result, error) {
+// startLockingCursor runs p, which locks rows, to its end. The caller sends the first sentCount rows at once.
+func (s *Session) startLockingCursor(p *prepared, values []types.Value, sentCount int64) (result, error) {
 	compiled, layouts, err := plan.CompileWithLockedKeys(s.newEnvironment(p.statement.Source),
 		p.statement.Node.GetSelectStmt(), slices.Clone(p.plan.ParameterTypes))
 	if err != nil {
@@ -37,7 +37,7 @@ func (s *Session) startLockingCursor(p *prepared, values []types.Value) (result,
 	}
 	r, err := s.startPlan(&prepared{plan: &compiledPlan{Statement: compiled}}, values)
 	if err == nil {
-		err = s.bufferAllRows(&r)
+		err = s.readAllRowsAhead(&r)
 	}
 	if err != nil {
 		return r, err
@@ -51,6 +51,9 @@ func (s *Session) startLockingCursor(p *prepared, values []types.Value) (result,
 	}
 	for i, row := range r.buffered {
 		r.buffered[i] = row[:len(r.columns)]
+		if int64(i) < sentCount {
+			continue
+		}
 		if err := locked.addKeys(layouts, row[len(r.columns):]); err != nil {
 			return r, err
 		}
@@ -81,7 +84,7 @@ func (l *lockedRows) addKeys(layouts []*table.Layout, keyValues []types.Value) e
 // takeUnchangedRows consumes rows of r until it has count rows that the transaction has not changed.
 func (s *Session) takeUnchangedRows(r *result, count int64) (*result, error) {
 	l := r.locked
-	hasWritten := s.transaction.writeCount != l.writeCount
+	hasWritten := s.transaction.writeCount != l.writeCount && len(r.buffered) > 0
 	for _, relation := range l.untracked {
 		if hasWritten && s.locks.HasTransactionLock(sessionlock.NewTableLock(relation, sessionlock.RowExclusive)) {
 			return nil, pgerror.Unsupported(

@@ -195,13 +195,25 @@ func (s *Session) closePortals(matches func(*portal) bool) {
 }
 
 func (p *portal) close() {
+	if !p.isHeld {
+		p.result.readAhead.releaseUnfetched(len(p.result.buffered))
+	}
 	p.result.close()
 	clear(p.parameters)
 	*p = portal{parameters: p.parameters[:0]}
 }
 
+// movesPortalSnapshot reports whether a statement with the bound staleness would move the snapshot of a portal
+// that has rows left to compute.
+func (s *Session) movesPortalSnapshot(staleness time.Duration) bool {
+	t := &s.transaction
+	return t.hasSuspendedPortals && slices.ContainsFunc(s.listPortals(), func(p *portal) bool {
+		return p.result.cursor != nil && (t.isSnapshotOutdated || staleness == 0 && p.result.options.MaxStaleness > 0)
+	})
+}
+
 // bufferPortals runs the suspended portals to their end, all of them or the holdable ones. A plan
-// that still ran after a write would see that write.
+// that still ran after a write, or at a later snapshot, would see those changes.
 func (s *Session) bufferPortals(holdableOnly bool) error {
 	if !s.transaction.hasSuspendedPortals {
 		return nil
@@ -209,7 +221,7 @@ func (s *Session) bufferPortals(holdableOnly bool) error {
 	for _, p := range s.listPortals() {
 		if p.result.cursor != nil && (p.isHoldable || !holdableOnly) {
 			s.resumeResult(&p.result)
-			if err := s.bufferAllRows(&p.result); err != nil && !isRowError(err) {
+			if err := s.readAllRowsAhead(&p.result); err != nil && !isRowError(err) {
 				return convertRestart(err)
 			}
 			s.sequences.markRestart()
@@ -302,7 +314,7 @@ func (s *Session) startPortal(p *portal) error {
 	if p.prepared.plan.HasSideEffects {
 		err = s.pinResult(&p.result)
 	} else {
-		err = s.suspendResult(&p.result, false)
+		err = s.suspendResult(&p.result, p.prepared)
 	}
 	if err == nil && p.result.options.MaxStaleness > 0 {
 		s.reportReadTimestamp(s.execution.Txn.ReadTimestamp())

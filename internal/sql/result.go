@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 
@@ -20,6 +21,8 @@ const (
 	prefetchBytes = 64 << 10
 	// bufferedRowBytes is the cost of a buffered row without its values.
 	bufferedRowBytes = 24
+	// unboundedStaleness exceeds the age of any snapshot.
+	unboundedStaleness = 100 * 365 * 24 * time.Hour
 )
 
 // result is the rows that a statement has yet to deliver: first those in buffered, then cursor's.
@@ -33,7 +36,8 @@ type result struct {
 	// rowCount is the count of the command tag. It is set when cursor ends.
 	rowCount int64
 	// locked is set for a FOR UPDATE cursor.
-	locked *lockedRows
+	locked    *lockedRows
+	readAhead readAheadLocks
 	// err is the failure that ended cursor.
 	err error
 }
@@ -104,10 +108,28 @@ func isRowError(err error) bool {
 		pgerrcode.IsSyntaxErrororAccessRuleViolation(code) || pgerrcode.IsFeatureNotSupported(code)
 }
 
-// suspendResult prepares r to be read during later statements.
-func (s *Session) suspendResult(r *result, writes bool) error {
-	if writes {
+// suspendExecution is suspendResult for an Execute message of any statement, which is about to send maxRows rows.
+func (s *Session) suspendExecution(r *result, p *prepared, values []types.Value, maxRows int64) (err error) {
+	if !p.plan.Writes {
+		return s.suspendResult(r, p)
+	} else if !p.plan.HasLockingClause || len(p.plan.Mutations) > 0 || p.statement.Node.GetSelectStmt() == nil {
 		return s.bufferAllRows(r)
+	}
+	// Most results end within maxRows, and so need no second plan. A query with lasting calls must run only once.
+	if !p.plan.HasLastingCalls {
+		if err := s.bufferAllRows(r); err != nil || int64(len(r.buffered)) <= maxRows {
+			return err
+		}
+	}
+	r.close()
+	*r, err = s.startLockingCursor(p, values, maxRows)
+	return err
+}
+
+// suspendResult prepares r, the result of the query p, to be read during later statements.
+func (s *Session) suspendResult(r *result, p *prepared) error {
+	if p.plan.HasLastingCalls && len(p.statement.Node.GetSelectStmt().GetFromClause()) > 0 {
+		return s.pinResult(r)
 	}
 	if err := r.bufferRows(prefetchBytes); err != nil && !isRowError(err) {
 		return err
@@ -125,9 +147,14 @@ func (s *Session) pinResult(r *result) error {
 }
 
 func (s *Session) resumeResult(r *result) {
-	if r.cursor != nil {
-		s.execution.Txn.BeginStatement(r.options)
+	if r.cursor == nil {
+		return
 	}
+	options := r.options
+	if options.MaxStaleness > 0 {
+		options.MaxStaleness = unboundedStaleness // The bound applied at the start of the query.
+	}
+	s.execution.Txn.BeginStatement(options)
 }
 
 // prepareFetch returns the result from which to read the next count rows of r, which is suspended.

@@ -77,6 +77,8 @@ type Session struct {
 	// locks stays empty in a session that runs forwarded statements.
 	locks     *sessionlock.Holder
 	lockBatch lockBatch
+	// readAheadResult is set while readAllRowsAhead runs.
+	readAheadResult *result
 	// proxy is set in a session that runs forwarded statements.
 	proxy *proxy
 

@@ -1,0 +1,47 @@
+package pgwire_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"regionsql/internal/server/servertest"
+)
+
+func TestCursorKeepsItsSnapshot(t *testing.T) {
+	runOnTwoNodes(t, func(t *testing.T, reader, writer *pgx.Conn) {
+		servertest.Execute(t, writer, `CREATE TABLE mutex (); CREATE TABLE t (k int PRIMARY KEY, v int);
+			INSERT INTO t VALUES (9000, 0)`)
+		const declaration = "DECLARE c CURSOR FOR SELECT (SELECT v FROM t WHERE k = n) FROM generate_series(1, 9000) n"
+		const hint = "/*+ max_staleness(2s) */"
+		for index, test := range []struct{ hint, statement, expectedCode string }{
+			{"", "SELECT pg_advisory_xact_lock(1); SELECT 1", "40001"},
+			{"", "LOCK mutex; SELECT 1", "40001"},
+			{hint, "", success},
+			{hint, "TABLE mutex", "40001"},
+		} {
+			servertest.Execute(t, reader, "BEGIN")
+			servertest.Execute(t, reader, test.hint+declaration)
+			time.Sleep(3 * time.Second)
+			servertest.Execute(t, writer, "UPDATE t SET v = v + 1")
+			// A transaction has one snapshot, which cannot move past a change of the cursor's rows.
+			if test.expectedCode != success {
+				expectFailure(t, reader, test.statement, test.expectedCode)
+				servertest.Execute(t, writer, "UPDATE t SET v = v - 1")
+				time.Sleep(3 * time.Second)
+				servertest.Execute(t, reader, "ROLLBACK; BEGIN")
+				servertest.Execute(t, reader, test.hint+declaration)
+				servertest.Execute(t, reader, test.statement)
+				servertest.Execute(t, writer, "UPDATE t SET v = v + 1")
+			}
+			servertest.Execute(t, reader, "MOVE 8999 c")
+			var value int
+			err := reader.QueryRow(t.Context(), "FETCH c", pgx.QueryExecModeSimpleProtocol).Scan(&value)
+			if err != nil || value != index {
+				t.Errorf("%+v: fetched %d and %v, expected %d", test, value, err, index)
+			}
+			servertest.Execute(t, reader, "COMMIT")
+		}
+	})
+}
