@@ -31,3 +31,31 @@ func TestS16PrecededHoldCoversNoLocalPrepare(t *testing.T) {
 		t.Error("the hold covers no prepare after the preceding lock is released")
 	}
 }
+
+// A local commit of the replacement could land below the commit timestamp of the reader.
+func TestS16UpgradedHoldWaitsForPrecedingSharedLock(t *testing.T) {
+	key, delta, columns := []byte("stock"), kv.NewRow(nil).AppendInt(1, -3), kv.ColumnID(1).Set()
+	point := kv.Span{Start: key}
+	write := &protocol.Write{Key: key, Kind: protocol.Add, Changed: columns, Value: delta, Hold: &protocol.Hold{Total: delta}}
+	for name, readSpan := range map[string]kv.Span{"row": point, "span": {Start: []byte("a"), End: []byte("z")}} {
+		var table Table
+		buyer := table.GetOrCreateOwner(protocol.TxnID{Start: 1}, 1)
+		table.AcquireEscrow(buyer, write, kv.NewRow(nil).AppendInt(1, 10))
+		table.SetGlobalTxn(buyer, true)
+		reader := table.GetOrCreateOwner(protocol.TxnID{Start: 2}, 2)
+		if table.Acquire(reader, readSpan, Mode{Shared: columns, IsPreceding: true}) != nil ||
+			table.Acquire(buyer, point, Mode{IsExclusive: true}) != nil {
+			t.Fatalf("%s: the shared lock and the upgraded hold are not both held", name)
+		}
+
+		table.SetGlobalTxn(buyer, false)
+		replacement := Mode{IsExclusive: true, Changed: columns}
+		if table.Acquire(buyer, point, replacement) == nil {
+			t.Errorf("%s: a local prepare changes a column that another owner has share-locked", name)
+		}
+		table.Release(reader, protocol.NotReady)
+		if table.Acquire(buyer, point, replacement) != nil {
+			t.Errorf("%s: the prepare conflicts after the shared lock is released", name)
+		}
+	}
+}

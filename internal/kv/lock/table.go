@@ -293,8 +293,7 @@ func (t *Table) findFirstRowConflict(owner *Owner, span kv.Span, mode Mode) *Con
 func (t *Table) acquireRow(owner *Owner, key []byte, mode Mode) *Conflict {
 	row := t.findRow(key)
 	own := row.findHold(owner)
-	// A shared lock may have been granted beside global holds, which this request need not precede.
-	if own != nil && own.mode.union(mode) == own.mode && (mode.isWriter() || !row.isHeldAgainst(own, mode)) {
+	if own != nil && t.coversRequest(own, mode) {
 		return nil
 	}
 	conflict := t.findRowConflict(owner, key, row, own, mode)
@@ -302,6 +301,18 @@ func (t *Table) acquireRow(owner *Owner, key []byte, mode Mode) *Conflict {
 		t.grant(owner, key, row, own, mode)
 	}
 	return conflict
+}
+
+// coversRequest reports whether own suffices for mode. A shared lock and a global hold may have been granted beside
+// each other, and neither then covers a request that must exclude the other (S16).
+func (t *Table) coversRequest(own *hold, mode Mode) bool {
+	if own.mode.union(mode) != own.mode {
+		return false
+	}
+	if mode.Changed != 0 {
+		return own.mode.IsGlobalTxn || !t.isPreceded(own, Mode{Changed: mode.Changed})
+	}
+	return mode.isWriter() || !own.row.isHeldAgainst(own, mode)
 }
 
 // grant adds mode, which no other hold conflicts with, to owner's lock on key. row and own may be nil.
