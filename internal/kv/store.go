@@ -18,6 +18,13 @@ const (
 	MaxRowBytes = 16 << 20
 )
 
+const (
+	// MaxRowGrowthBytes bounds what deltas can add to a row: 2 KiB for each of 1,600 columns.
+	MaxRowGrowthBytes = 3584 << 10
+	// MaxEscrowRowBytes bounds a row that admits escrow holds, so that their deltas leave it within MaxRowBytes.
+	MaxEscrowRowBytes = MaxRowBytes - MaxRowGrowthBytes
+)
+
 // Store is a node's gateway to the cluster's data. It is safe for concurrent use.
 //
 // Errors of Store and Txn are *pgerror.Error values, context.Cause of a cancelled context,
@@ -79,6 +86,8 @@ type TxnOptions struct {
 	MaySpeculate bool
 	// IsInteractive is set if a client runs the transaction statement by statement. It allows 53400.
 	IsInteractive bool
+	// AllowsOversizedRows raises MaxRowBytes by MaxRowGrowthBytes, for rows that an earlier release stored.
+	AllowsOversizedRows bool
 	// ProcessID names the client's session in each Lock of the transaction.
 	ProcessID int32
 	// OnDecided, unless nil, is called if Commit has a durable commit in the global log and only waits

@@ -158,6 +158,9 @@ func (t *Table) ListPrecededKeys(owner *Owner) (keys [][]byte, isIntact bool) {
 // AllowsReplacement reports whether the conditions of the other owners' holds stay true, in every
 // outcome, once owner has replaced the row that it has locked with that of write (S16).
 func (t *Table) AllowsReplacement(owner *Owner, write *protocol.Write) bool {
+	if len(write.Value) > kv.MaxEscrowRowBytes {
+		return false
+	}
 	row := t.findRow(write.Key)
 	own := row.findHold(owner).escrow
 	row.escrow.count(own, -1)

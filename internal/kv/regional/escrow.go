@@ -91,6 +91,10 @@ func (o *escrowOperation) Resume(now replica.Instant) {
 		o.Cancel(protocol.NotLeader)
 		return
 	}
+	if len(committed) > kv.MaxEscrowRowBytes {
+		o.Cancel(protocol.Inapplicable)
+		return
+	}
 	write := request.Write
 	if len(request.Thresholds) > 0 {
 		write.Hold = write.Hold.AddThresholds(request.Thresholds, committed, write.Value)
@@ -182,6 +186,9 @@ func (m *Machine) acquireEscrow(owner *lock.Owner, write *protocol.Write) (proto
 	committed := m.readCommitted(write.Key, new(mvcc.Fetched), &probe)
 	if probe.Err != nil {
 		return protocol.NotLeader, nil
+	}
+	if len(committed) > kv.MaxEscrowRowBytes {
+		return protocol.Inapplicable, nil
 	}
 	return m.Leader.Locks.AcquireEscrow(owner, write, committed)
 }

@@ -204,7 +204,7 @@ func (t *transaction) Put(key []byte, row kv.Row, changed kv.ColumnSet) error {
 	case len(key) > kv.MaxKeyBytes:
 		return pgerror.New(pgerrcode.ProgramLimitExceeded,
 			"index key of %d bytes exceeds the maximum of %d", len(key), kv.MaxKeyBytes)
-	case len(row) > kv.MaxRowBytes:
+	case len(row) > kv.MaxRowBytes && (!t.options.AllowsOversizedRows || len(row) > kv.MaxRowBytes+kv.MaxRowGrowthBytes):
 		return pgerror.New(pgerrcode.ProgramLimitExceeded,
 			"row of %d bytes exceeds the maximum of %d", len(row), kv.MaxRowBytes)
 	}

@@ -184,8 +184,9 @@ func (r *restore) commitBatch(ctx context.Context, next *batch, index *table.Ind
 	target := r.relations[index.Layout.Table.OID].Indexes[slices.Index(index.Layout.Indexes, index)]
 	partition := r.convertPartition(kv.GetPartition(next.prefix))
 	key := kv.AppendIndexPrefix(nil, partition, target.Keyspace, target.StorageID)
+	options := kv.TxnOptions{AllowsOversizedRows: true}
 	for range maxBatchAttempts {
-		err = kv.RunTransaction(ctx, r.store.NewSession(), kv.TxnOptions{}, func(txn kv.Txn) (err error) {
+		err = kv.RunTransaction(ctx, r.store.NewSession(), options, func(txn kv.Txn) (err error) {
 			txn.BeginStatement(kv.StatementOptions{UnavailableTimeout: batchUnavailableTimeout})
 			for i := 0; i < len(next.entries) && err == nil; i++ {
 				key = append(key[:kv.IndexPrefixLength], next.entries[i].keySuffix...)

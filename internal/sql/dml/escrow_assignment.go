@@ -6,7 +6,7 @@ import (
 )
 
 // maxAssignedBytes bounds the assignments of an escrow update, which cannot check the size of the new row.
-// Even assignments of all columns leave a row within protocol.MaxResponseBytes.
+// Even assignments of all columns add less than kv.MaxRowGrowthBytes.
 const maxAssignedBytes = 2 << 10
 
 // buildAssignments adds the assignments to the delta of the request. It returns false if they are too
