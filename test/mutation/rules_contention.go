@@ -41,7 +41,7 @@ var contentionMutations = []mutation{
 	{"kv/lock", "TestScripts", "kv/lock/wait_graph.go", "slices.MaxFunc(cycle", "slices.MinFunc(cycle"},
 	{"kv/lock", "TestScripts", "kv/lock/wait_graph.go", "if edge.IsQueueOrder {", "if false {"},
 	{"tools/workload/contention", "TestBlocksThatRaceForAUniqueKeyDoNotDeadlock", "kv/txn/read.go",
-		"if t.hasLostRaceForKey(batch) &&", "if false &&"},
+		"if t.hasLostRaceForKey(batch) {", "if false {"},
 	{"server", "TestHotRowRefusesNoDecrementThatNeedsALock", "kv/txn/escrow.go", "t.ExemptFromBudget()", ""},
 	{"kv/lock", "TestScripts", "kv/lock/owner.go", "cmp.Or(o.Priority.FirstStart, o.Txn.Start)", "o.Txn.Start"},
 	{"kv/txn", "TestDrainEndsDespiteHoldsThatTurnGlobal", "kv/regional/precedence.go",

@@ -24,6 +24,8 @@ type Edge struct {
 	Waiter, Blocker protocol.TxnID
 	// WaiterStart is the start of the first attempt of Waiter.
 	WaiterStart hlc.Timestamp
+	// RequestNumber tells a new wait from an earlier one that the detector has already ended.
+	RequestNumber protocol.RequestNumber
 	// IsQueueOrder is set if Blocker holds nothing that Waiter needs, and is only ahead of it in a queue.
 	IsQueueOrder bool
 }
@@ -33,6 +35,7 @@ func (e *Edge) Code(c *codec.Codec) {
 	e.Waiter.Code(c)
 	e.Blocker.Code(c)
 	codec.Int(c, &e.WaiterStart)
+	codec.Uint(c, &e.RequestNumber)
 	codec.Bool(c, &e.IsQueueOrder)
 }
 
@@ -141,7 +144,9 @@ func (w *Waiter) hasSameBlockersAs(other *Waiter) bool {
 }
 
 func (w *Waiter) newEdge(blocker *Owner) Edge {
-	return Edge{Waiter: w.owner.Txn, Blocker: blocker.Txn, WaiterStart: w.owner.getFirstStart()}
+	return Edge{
+		Waiter: w.owner.Txn, Blocker: blocker.Txn, WaiterStart: w.owner.getFirstStart(), RequestNumber: w.requestNumber,
+	}
 }
 
 // listEdges iterates over the edges to the holders that waiter waits for, or else to a waiter ahead of it.

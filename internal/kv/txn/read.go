@@ -232,8 +232,8 @@ func (t *transaction) tryReadBatch(ctx context.Context, batch *readBatch) (isSer
 	if err != nil || batch.divideIfTooLarge() {
 		return false, err
 	}
-	if t.hasLostRaceForKey(batch) && t.tryYieldKey() {
-		return false, t.restartStatement()
+	if t.hasLostRaceForKey(batch) {
+		return false, t.yieldKey(ctx, batch.findRefused(isDeadlock))
 	}
 	t.session.joinedRead.replace(batch)
 	return t.checkResponses(ctx, batch)

@@ -143,11 +143,11 @@ func (b *readBatch) divideIfTooLarge() bool {
 // Two inserts of a key that is unique across regions each get its lock in the nearer ones. In a single index they
 // would only queue, so the victim releases its locks and waits for the winner instead of failing.
 func (t *transaction) hasLostRaceForKey(batch *readBatch) bool {
-	victim := batch.findRefused(func(status protocol.Status) bool { return status == protocol.Deadlock })
+	victim := batch.findRefused(isDeadlock)
 	if victim == nil || !batch.isForInsert || t.isBulk() {
 		return false
 	}
-	if t.hasReleasedLocks || t.statementLocks.lostRaceCount > 0 {
+	if t.hasReleasedLocks || t.statementLocks.hasYielded {
 		// The detector may still count those locks.
 		return true
 	}

@@ -1,15 +1,21 @@
 package txn
 
-import "regionsql/internal/kv/protocol"
+import (
+	"bytes"
+	"context"
 
-// maxLostRaces bounds the restarts of a statement whose deadlock may be caused by the locks of earlier statements.
-const maxLostRaces = 4
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+// maxOutdatedDeadlocks bounds the deadlocks that the detector reports from waits for locks that have been withdrawn since.
+const maxOutdatedDeadlocks = 3
 
 // statementLocks describes the lock requests of the current statement, across its restarts.
 type statementLocks struct {
 	firstRequest    protocol.RequestNumber
 	hasEarlierLocks bool
-	lostRaceCount   int
+	hasYielded      bool
 	isRestarting    bool
 }
 
@@ -29,20 +35,43 @@ func (t *transaction) withdrawRequests(first protocol.RequestNumber) {
 	t.requestNumber++
 }
 
-// tryYieldKey releases the locks of a statement that has lost the race for a key, which must then restart. It returns
-// false if that has not ended the deadlock.
-func (t *transaction) tryYieldKey() bool {
+// yieldKey releases the locks of a statement whose call victim has lost the race for a key, and restarts the statement.
+func (t *transaction) yieldKey(ctx context.Context, victim *readCall) error {
 	if !t.statementLocks.hasEarlierLocks {
 		t.releaseLocks()
-		return true
+		return t.restartStatement()
 	}
-	t.statementLocks.lostRaceCount++
-	if t.statementLocks.lostRaceCount > maxLostRaces {
-		return false
-	}
+	t.statementLocks.hasYielded = true
+	restart := t.restartStatement()
 	t.withdrawRequests(t.statementLocks.firstRequest)
-	return true
+	if err := t.awaitKey(ctx, victim.Group, bytes.Clone(victim.Response.Contested.Span.Start)); err != nil {
+		t.statementLocks.isRestarting = false
+		t.withdrawRequests(t.requestNumber)
+		return err
+	}
+	return restart
 }
+
+// awaitKey waits for the lock on key while the statement has no other, so that only earlier statements can cause a deadlock.
+func (t *transaction) awaitKey(ctx context.Context, group kv.GroupID, key []byte) error {
+	for deadlockCount := 0; ; deadlockCount++ {
+		t.requestNumber++
+		batch := &readBatch{template: t.newReadTemplate(kv.ReadOptions{Lock: kv.LockWait})}
+		c := batch.findCall(group, key)
+		c.read.Keys = append(c.read.Keys, key)
+		if err := t.classifyLocks(batch); err != nil {
+			return err
+		}
+		if err := t.runReadBatch(ctx, batch); err != nil || c.Response.Status != protocol.Deadlock {
+			return err
+		}
+		if deadlockCount == maxOutdatedDeadlocks {
+			return t.convertRefusal(&c.call)
+		}
+	}
+}
+
+func isDeadlock(status protocol.Status) bool { return status == protocol.Deadlock }
 
 // isRecoverableLockFailure reports whether a transaction can continue from a savepoint after status.
 func isRecoverableLockFailure(status protocol.Status) bool {
