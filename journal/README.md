@@ -261,3 +261,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A row limit took advisory locks of unreturned rows](row-limit-advisory-locks.md) | No reading ahead; unfetched locks are released |
 | [An upgraded hold passed a preceding shared lock](upgraded-hold-passes-shared-lock.md) | A replacement checks for shared locks, as a delta does |
 | [An escrow assignment stored an oversized row](escrow-exceeds-row-limit.md) | No holds near the limit; a restore accepts such rows |
+| [An upgrade invalidated expression indexes](upgrade-invalidates-expression-index.md) | A version on each index, and a repair in the background |

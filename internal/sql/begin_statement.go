@@ -87,6 +87,7 @@ func (s *Session) adoptCatalog(catalog *schema.Catalog, staleness time.Duration)
 		}
 	}
 	s.setCatalog(catalog)
+	s.guardOutdatedIndexes()
 	if s.execution.Txn != nil {
 		s.usedObjects.AddResolver(&s.resolver)
 		s.usedObjects.Add(s.settings.SessionRole)

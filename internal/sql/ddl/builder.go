@@ -68,6 +68,7 @@ func (s *statement) assignStorage(target *schema.Table, replacesAll bool) {
 	for i := range target.Indexes {
 		if index := &target.Indexes[i]; replacesAll || index.StorageID == 0 {
 			index.StorageID = s.allocateOID()
+			index.MarkUpToDate()
 			index.Keyspace = cmp.Or(index.Keyspace, index.StorageID)
 		}
 	}

@@ -32,6 +32,8 @@ type Manager struct {
 	logger    *slog.Logger
 	cancel    context.CancelFunc
 	collector sync.WaitGroup
+
+	upgradeRequests chan ContextFactory
 }
 
 // NewManager starts the garbage collector of dropped indexes and abandoned schema changes. It runs
@@ -40,6 +42,8 @@ func NewManager(store kv.Store, catalogs *schema.Cache, logger *slog.Logger, isC
 	ctx, cancel := context.WithCancel(context.Background())
 	m := &Manager{store: store, catalogs: catalogs, logger: logger, cancel: cancel}
 	m.collector.Go(func() { m.runCollector(ctx, isCollector) })
+	m.upgradeRequests = make(chan ContextFactory, 1)
+	m.collector.Go(func() { m.runIndexUpgrades(ctx) })
 	return m
 }
 

@@ -80,8 +80,13 @@ func (c *IntegrityCheck) repairTable(ctx context.Context, e *RegionEditor, layou
 	if err != nil || schema.Equal(repaired, cloneForRepair(layout.Table)) {
 		return err
 	}
-	return e.manager.commitEdits(ctx, func(_ kv.Txn, editor *schema.Editor) {
-		if !schema.Equal(editor.GetDescriptor(repaired.OID), layout.Table) {
+	return e.manager.replaceTable(ctx, layout.Table, repaired)
+}
+
+// replaceTable commits repaired, unless the table differs from original by now.
+func (m *Manager) replaceTable(ctx context.Context, original, repaired *schema.Table) error {
+	return m.commitEdits(ctx, func(_ kv.Txn, editor *schema.Editor) {
+		if !schema.Equal(editor.GetDescriptor(repaired.OID), original) {
 			pgerror.Raise(errChangedTable)
 		}
 		editor.Put(repaired)
@@ -94,11 +99,16 @@ func (e *RegionEditor) planRepairPasses(layout *table.Layout) (passes []integrit
 		passes = append(passes, integrityPass{layout.Table, rows, (*dml.IntegrityChecker).FindLastColumn})
 	}
 	for position := 1; position < len(layout.Indexes); position++ {
-		passes = append(passes,
-			integrityPass{layout.Table, layout.Indexes[position].GetHomeSpan(e.region),
-				func(c *dml.IntegrityChecker, pairs []kv.Pair) error { return c.RepairStaleEntries(position, pairs) }},
-			integrityPass{layout.Table, rows,
-				func(c *dml.IntegrityChecker, pairs []kv.Pair) error { return c.RepairMissingEntries(position, pairs) }})
+		passes = append(passes, e.planIndexPasses(layout, position)...)
 	}
 	return passes
+}
+
+func (e *RegionEditor) planIndexPasses(layout *table.Layout, position int) []integrityPass {
+	return []integrityPass{
+		{layout.Table, layout.Indexes[position].GetHomeSpan(e.region),
+			func(c *dml.IntegrityChecker, pairs []kv.Pair) error { return c.RepairStaleEntries(position, pairs) }},
+		{layout.Table, layout.Primary().GetHomeSpan(e.region),
+			func(c *dml.IntegrityChecker, pairs []kv.Pair) error { return c.RepairMissingEntries(position, pairs) }},
+	}
 }

@@ -26,6 +26,8 @@ type Catalog struct {
 	enumsByType map[OID]*Enum
 	// unrepairedTables has each table with UnrepairedHomes under the StorageIDs of its secondary indexes.
 	unrepairedTables map[uint32]*Table
+	// outdatedIndexes has each index for which IsOutdated holds, by StorageID.
+	outdatedIndexes map[uint32]*Index
 }
 
 // qualifiedName is a name within a database, a namespace or one of the two cluster-wide scopes.
@@ -43,7 +45,7 @@ const (
 func newCatalog() *Catalog {
 	return &Catalog{nextOID: FirstUserOID, descriptors: map[OID]Descriptor{}, rows: map[OID]string{},
 		names: map[qualifiedName]Descriptor{}, indexTables: map[OID]*Table{}, enumsByType: map[OID]*Enum{},
-		unrepairedTables: map[uint32]*Table{}}
+		unrepairedTables: map[uint32]*Table{}, outdatedIndexes: map[uint32]*Index{}}
 }
 
 // NewInitialCatalog returns version 0: the superuser root, without a password, and two empty databases.
@@ -99,6 +101,9 @@ func (c *Catalog) add(descriptor Descriptor) {
 	if table, ok := descriptor.(*Table); ok {
 		for i := range table.Indexes {
 			c.indexTables[table.Indexes[i].OID] = table
+			if index := &table.Indexes[i]; index.IsOutdated() {
+				c.outdatedIndexes[index.StorageID] = index
+			}
 			if i > 0 && len(table.Damage.UnrepairedHomes) > 0 {
 				c.unrepairedTables[table.Indexes[i].StorageID] = table
 			}
@@ -123,6 +128,7 @@ func (c *Catalog) remove(oid OID) {
 	if table, ok := descriptor.(*Table); ok {
 		for i := range table.Indexes {
 			delete(c.indexTables, table.Indexes[i].OID)
+			delete(c.outdatedIndexes, table.Indexes[i].StorageID)
 			delete(c.unrepairedTables, table.Indexes[i].StorageID)
 		}
 	}

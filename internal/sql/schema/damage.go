@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"regionsql/internal/base/pgerror"
@@ -32,9 +31,9 @@ func SetMembership(homes []kv.RegionID, home kv.RegionID, isMember bool) (edited
 	return edited
 }
 
-// IsIncomplete reports whether index, of t, has IncompleteHomes.
+// IsIncomplete reports whether index, of t, has IncompleteHomes or is outdated.
 func (t *Table) IsIncomplete(index *Index) bool {
-	return len(t.Damage.IncompleteHomes[index.StorageID]) > 0
+	return len(t.Damage.IncompleteHomes[index.StorageID]) > 0 || index.IsOutdated()
 }
 
 // AddIncompleteHomes does nothing if homes is empty.
@@ -53,8 +52,7 @@ func (c *Catalog) HasUnrepairedTables() bool { return len(c.unrepairedTables) > 
 
 // CheckKey refuses the keys of secondary indexes in Damage.UnrepairedHomes. It implements exec.KeyChecker.
 func (c *Catalog) CheckKey(key []byte, _ bool) error {
-	storageID := binary.BigEndian.Uint32(key[kv.KeyspacePrefixLength:kv.IndexPrefixLength])
-	table := c.unrepairedTables[storageID]
+	table := c.unrepairedTables[getStorageID(key)]
 	if table == nil || !slices.Contains(table.Damage.UnrepairedHomes, kv.GetPartition(key).Home) {
 		return nil
 	}

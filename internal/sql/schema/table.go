@@ -125,6 +125,8 @@ type Index struct {
 	NullsNotDistinct bool `json:",omitempty"`
 	// Predicate is the WHERE clause of a partial index.
 	Predicate string `json:",omitempty"`
+	// EvaluationVersion is the CurrentEvaluationVersion of the release that evaluated the expressions and Predicate.
+	EvaluationVersion int `json:",omitempty"`
 	// ConstraintOID is set if the index implements a PRIMARY KEY or UNIQUE constraint of the same name.
 	ConstraintOID OID `json:",omitempty"`
 	// Hidden marks the primary index of a table without a primary key.

@@ -1,0 +1,115 @@
+package ddl
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/dml"
+	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/table"
+)
+
+const indexUpgradeRetryDelay = time.Second
+
+// ContextFactory returns a context that evaluates the expressions of relation.
+type ContextFactory func(catalog *schema.Catalog, relation *schema.Table) *exec.Context
+
+// RequestIndexUpgrade makes the node repair, in the background, each index for which IsOutdated holds.
+// Several nodes may do that at once.
+func (m *Manager) RequestIndexUpgrade(newContext ContextFactory) {
+	select {
+	case m.upgradeRequests <- newContext:
+	default:
+	}
+}
+
+func (m *Manager) runIndexUpgrades(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case newContext := <-m.upgradeRequests:
+			if err := m.upgradeIndexes(ctx, newContext); err != nil && ctx.Err() == nil {
+				m.logger.Warn("index upgrade failed", "error", err)
+				_ = ctxtime.Sleep(ctx, indexUpgradeRetryDelay) // The select notices a cancellation.
+			}
+		}
+	}
+}
+
+// upgradeIndexes starts with the unique indexes, because writes wait for those.
+func (m *Manager) upgradeIndexes(ctx context.Context, newContext ContextFactory) (err error) {
+	defer func() {
+		// As in a statement, an expression that panics must not stop the node.
+		if value := recover(); value != nil {
+			err = fmt.Errorf("internal error: %v", value)
+		}
+	}()
+	var catalog *schema.Catalog
+	err = m.runTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) {
+		catalog = pgerror.Must(m.catalogs.GetCatalog(ctx, txn))
+	})
+	if err != nil {
+		return err
+	}
+	relations := catalog.ListBaseTables()
+	for _, isUnique := range []bool{true, false} {
+		for i, relation := range relations {
+			for position, index := range relation.Indexes {
+				// The publication of a schema change in progress would undo the result.
+				if !index.IsOutdated() || index.Unique != isUnique || relation.Change != nil {
+					continue
+				}
+				layout := table.NewLayout(relations[i], m.getRegions(catalog))
+				upgraded, upgradeErr := m.upgradeIndex(ctx, newContext(catalog, relation), layout, position)
+				if err = cmp.Or(err, upgradeErr); upgradeErr == nil {
+					relations[i] = upgraded
+				}
+			}
+		}
+	}
+	return err
+}
+
+// upgradeIndex returns the descriptor that it has committed.
+func (m *Manager) upgradeIndex(
+	ctx context.Context, session *exec.Context, layout *table.Layout, position int,
+) (*schema.Table, error) {
+	upgraded, index := schema.Clone(layout.Table), layout.Indexes[position]
+	logger := m.logger.With("table", upgraded.Name, "index", index.Name)
+	// The reports have key values, which the log omits.
+	check := &IntegrityCheck{Session: session, Report: func(string) {}}
+	for _, home := range layout.Homes {
+		e := &RegionEditor{manager: m, region: home}
+		passes := e.planIndexPasses(layout, position)
+		if index.Unique && index.SpansHomes {
+			passes = append(passes, integrityPass{layout.Table, layout.Primary().GetHomeSpan(home),
+				func(c *dml.IntegrityChecker, pairs []kv.Pair) error { return c.FindDuplicates(position, pairs) }})
+		}
+		err := check.runPasses(ctx, e, passes, func(checker *dml.IntegrityChecker) {
+			if slices.Contains(checker.IncompleteIndexes, index.StorageID) {
+				homes := schema.SetMembership(upgraded.Damage.IncompleteHomes[index.StorageID], home, true)
+				upgraded.Damage.AddIncompleteHomes(index.StorageID, homes)
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	upgraded.Indexes[position].MarkUpToDate()
+	if err := m.replaceTable(ctx, layout.Table, upgraded); err != nil {
+		return nil, err
+	}
+	logger.Info("index upgraded", "repaired_entries", check.repairCount)
+	if check.violationCount > 0 {
+		logger.Warn("rows violate an upgraded index; correct them and recreate it", "rows", check.violationCount)
+	}
+	return upgraded, nil
+}

@@ -1,0 +1,69 @@
+package sql
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/schema"
+)
+
+const (
+	indexUpgradePollInterval   = 50 * time.Millisecond
+	defaultIndexUpgradeTimeout = 5 * time.Second
+)
+
+// guardOutdatedIndexes requests the upgrade of the catalog's outdated indexes. The planner ignores them meanwhile.
+func (s *Session) guardOutdatedIndexes() {
+	if !s.catalog.HasOutdatedIndexes() {
+		return
+	}
+	s.engine.schemaChanges.RequestIndexUpgrade(s.engine.newUpgradeContext)
+	if s.execution.Txn != nil {
+		s.execution.AddKeyChecker(outdatedIndexChecker{s, s.catalog})
+	}
+}
+
+func (e *Engine) newUpgradeContext(catalog *schema.Catalog, relation *schema.Table) *exec.Context {
+	s := e.newProxySession()
+	s.database = catalog.GetDatabase(catalog.GetNamespace(relation.Namespace).Database)
+	s.setCatalog(catalog)
+	s.execution.BeforeRemoteRead = nil
+	return &s.execution
+}
+
+// outdatedIndexChecker keeps statements from an outdated unique index, in which they could miss a duplicate.
+type outdatedIndexChecker struct {
+	session *Session
+	catalog *schema.Catalog
+}
+
+// CheckKey waits for the upgrade, and then returns 40001, because the snapshot precedes that.
+func (c outdatedIndexChecker) CheckKey(key []byte, _ bool) error {
+	s, index := c.session, c.catalog.FindOutdatedIndex(key)
+	if index == nil || !index.Unique {
+		return nil
+	}
+	deadline := s.execution.StatementTime.Add(cmp.Or(s.settings.UnavailableTimeout, defaultIndexUpgradeTimeout))
+	for {
+		latest, err := s.engine.readCatalog(s.execution.Ctx, s.getStatementOptions(0))
+		switch {
+		case err != nil:
+			return err
+		case latest.FindOutdatedIndex(key) == nil:
+			return pgerror.New(pgerrcode.SerializationFailure,
+				`could not serialize access due to the upgrade of index "%s"`, index.Name)
+		case time.Now().After(deadline):
+			return pgerror.New(pgerror.RegionUnavailable,
+				`unique index "%s" of an earlier release is still being upgraded`, index.Name)
+		}
+		s.engine.schemaChanges.RequestIndexUpgrade(s.engine.newUpgradeContext)
+		if err := ctxtime.Sleep(s.execution.Ctx, indexUpgradePollInterval); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package schema
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"regionsql/internal/kv"
+)
+
+// CurrentEvaluationVersion must increase in each release that changes the result of an immutable expression.
+const CurrentEvaluationVersion = 1
+
+// IsOutdated reports whether the entries of x depend on expressions that an earlier release evaluated.
+func (x *Index) IsOutdated() bool {
+	isExpression := func(column IndexColumn) bool { return column.Expression != "" }
+	return x.EvaluationVersion < CurrentEvaluationVersion &&
+		(x.Predicate != "" || slices.ContainsFunc(x.Columns, isExpression))
+}
+
+// MarkUpToDate records that this release has computed all entries of x.
+func (x *Index) MarkUpToDate() {
+	if x.IsOutdated() {
+		x.EvaluationVersion = CurrentEvaluationVersion
+	}
+}
+
+// HasOutdatedIndexes reports whether IsOutdated holds for any index.
+func (c *Catalog) HasOutdatedIndexes() bool { return len(c.outdatedIndexes) > 0 }
+
+// FindOutdatedIndex returns the index of key if it is outdated, and otherwise nil.
+func (c *Catalog) FindOutdatedIndex(key []byte) *Index { return c.outdatedIndexes[getStorageID(key)] }
+
+func getStorageID(key []byte) uint32 {
+	return binary.BigEndian.Uint32(key[kv.KeyspacePrefixLength:kv.IndexPrefixLength])
+}
