@@ -262,3 +262,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [An upgraded hold passed a preceding shared lock](upgraded-hold-passes-shared-lock.md) | A replacement checks for shared locks, as a delta does |
 | [An escrow assignment stored an oversized row](escrow-exceeds-row-limit.md) | No holds near the limit; a restore accepts such rows |
 | [An upgrade invalidated expression indexes](upgrade-invalidates-expression-index.md) | A version on each index, and a repair in the background |
+| [A contended advisory lock stayed held](contended-advisory-lock.md) | One attempt per node, without row locks |
+| [Holders of a shared advisory lock were terminated](shared-advisory-lock.md) | Each grant has its own row |
+| [Locks released during a cut stayed for 45 s](lock-release-during-cut.md) | A release is retried |
+| [Advisory and table locks delayed timeout errors](locks-delayed-timeouts.md) | They use the session's timeouts |
+| [A cut of 22 s terminated a lock's holder](lock-holder-terminated-early.md) | Each grant has its own validity |

@@ -137,6 +137,7 @@ func NewEngine(config Config) *Engine {
 func (e *Engine) Close() {
 	e.cancel()
 	e.background.Wait()
+	e.locks.WaitForTasks()
 	e.schemaChanges.Close()
 	e.sequences.Close()
 }

@@ -119,7 +119,7 @@ type edge struct {
 // that began to wait for an advisory or table lock later, so only the latest waiter of a cycle finds it.
 // Row locks are as of notBefore or later.
 func (h *Holder) findCycle(ctx context.Context, notBefore time.Time) []edge {
-	isVisited := map[int32]bool{}
+	isVisited := map[int32]bool{unknownOwner.getPID(): true}
 	var search func(current wait) []edge
 	search = func(current wait) []edge {
 		for _, blocker := range slices.Sorted(slices.Values(current.blockers)) {

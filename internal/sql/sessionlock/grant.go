@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -12,29 +12,36 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/table"
 )
 
 // A grant is a lease, so that the locks of a dead node become free. Its holder relies on it for
 // leaseValidity. The rest of leaseDuration covers the time to notice that, a commit in flight and clock skew.
 const (
-	leaseDuration    = 45 * time.Second
-	leaseValidity    = 30 * time.Second
-	renewalInterval  = 3 * time.Second
-	operationTimeout = 6 * time.Second
+	leaseDuration   = 45 * time.Second
+	leaseValidity   = 30 * time.Second
+	renewalInterval = 3 * time.Second
+	renewalTimeout  = 6 * time.Second
+	// retryInterval follows a failed renewal or revocation.
+	retryInterval = 250 * time.Millisecond
 )
 
 const (
 	grantsColumn kv.ColumnID = 1
+	tokenColumn  kv.ColumnID = 2
 	// fencingFlag is added to the stored mode of a grant that has isFencing set.
 	fencingFlag Mode = 0x40
 )
 
-var errOperationTimeout = pgerror.New(pgerror.RegionUnavailable,
-	"the global log did not record the lock within %s", operationTimeout)
+var errUnconfirmedGrant = pgerror.New(pgerror.RegionUnavailable, "the global log did not confirm the lock in time")
+
+// grantReadOptions take no row lock, which each waiter would keep for a round trip ahead of the holder's release.
+var grantReadOptions = kv.ReadOptions{Columns: kv.AllColumns, SkipsOptionalLocks: true}
 
 type grant struct {
 	owner  owner
@@ -44,7 +51,7 @@ type grant struct {
 	isFencing bool
 }
 
-// grantList is the content of a lock's row, which exists only while it has grants.
+// grantList is the content of a row. It has one grant, or before format version 4 all those of a lock.
 type grantList []grant
 
 func (l *grantList) Code(c *codec.Codec) {
@@ -90,99 +97,152 @@ type grantStore struct {
 	unsettled sync.WaitGroup
 }
 
-func (s *grantStore) getKey(id ID) []byte {
+// getLockPrefix returns the prefix of the keys of all grants of id. Appending to it makes a copy.
+func (s *grantStore) getLockPrefix(id ID) []byte {
 	key := binary.BigEndian.AppendUint32(getKeyPrefix(id.Space), s.database)
-	return binary.BigEndian.AppendUint64(key, uint64(id.Key))
+	return slices.Clip(binary.BigEndian.AppendUint64(key, uint64(id.Key)))
 }
 
-// decodeKey returns the ID.Key within the result of getKey.
-func decodeKey(key []byte) int64 { return int64(binary.BigEndian.Uint64(key[len(key)-8:])) }
+// decodeKey returns the ID.Key within a key that begins with a result of getLockPrefix.
+func decodeKey(key []byte) int64 {
+	const spaceAndDatabaseLength = 1 + 4
+	return int64(binary.BigEndian.Uint64(key[kv.IndexPrefixLength+spaceAndDatabaseLength:]))
+}
 
-// readGrants returns the session's grant of lock, or nil, and the other grants of its row.
-func (s *grantStore) readGrants(ctx context.Context, txn kv.Txn, lock Lock) (own *grant, others grantList, err error) {
-	var rows [1]kv.Row
-	options := kv.ReadOptions{Columns: kv.AllColumns, SeeStatementWrites: true}
-	if err := txn.Get(ctx, [][]byte{s.getKey(lock.ID)}, options, rows[:]); err != nil {
-		return nil, nil, err
+// getKey returns the key of the session's grant of lock. No two holders share a row.
+func (s *grantStore) getKey(lock Lock) []byte {
+	key := append(s.getLockPrefix(lock.ID), byte(lock.Mode))
+	if lock.conflictsWith(lock) {
+		return key
 	}
-	grants, err := decodeGrants(rows[0], txn.ReadTimestamp())
-	for _, g := range grants {
-		if g.owner == s.owner && g.mode == lock.Mode {
-			own = &g
-		} else {
-			others = append(others, g)
+	return binary.BigEndian.AppendUint32(key, uint32(s.owner.getPID()))
+}
+
+// readGrants returns the grants that may conflict with lock, and the keys of such grants that have expired.
+// It does not read those of a shared lock's own mode, so that requests for it do not conflict.
+func (s *grantStore) readGrants(ctx context.Context, txn kv.Txn,
+	lock Lock) (grants grantList, expiredKeys [][]byte, err error) {
+	prefix := s.getLockPrefix(lock.ID)
+	scans := []kv.Scan{{Span: kv.PrefixSpan(prefix)}}
+	if !lock.conflictsWith(lock) {
+		scans = append(scans, scans[0])
+		scans[0].Span.End, scans[1].Span.Start = append(prefix, byte(lock.Mode)), append(prefix, byte(lock.Mode+1))
+	}
+	err = table.VisitPairs(ctx, txn, scans, grantReadOptions, func(pair kv.Pair) error {
+		decoded, err := decodeGrants(pair.Row, txn.ReadTimestamp())
+		if len(decoded) == 0 {
+			expiredKeys = append(expiredKeys, pair.Key)
 		}
-	}
-	return own, others, err
+		grants = append(grants, decoded...)
+		return err
+	})
+	return grants, expiredKeys, err
 }
 
-// writeGrants replaces the row of lock by others and, unless it is nil, own with a new lease.
-func (s *grantStore) writeGrants(txn kv.Txn, lock Lock, own *grant, others grantList) error {
-	grants := others
-	if own != nil {
-		own.expiry = txn.ReadTimestamp().Add(leaseDuration)
-		grants = append(grants, *own)
-	}
-	if len(grants) == 0 {
-		return txn.Delete(s.getKey(lock.ID))
-	}
-	row := kv.NewRow(nil).AppendBytes(grantsColumn, codec.Append(nil, &grants))
-	return txn.Put(s.getKey(lock.ID), row, kv.AllColumns)
+// readLeaseRow returns the row at the key of held, and whether it is that grant.
+func (s *grantStore) readLeaseRow(ctx context.Context, txn kv.Txn, held lease) (row kv.Row, isOwn bool, err error) {
+	var rows [1]kv.Row
+	err = txn.Get(ctx, [][]byte{s.getKey(held.lock)}, grantReadOptions, rows[:])
+	token, hasToken := rows[0].GetInt(tokenColumn)
+	return rows[0], hasToken && token == held.token, err
+}
+
+// writeGrant stores the grant of held with a new expiry.
+func (s *grantStore) writeGrant(txn kv.Txn, held lease, isFencing bool) error {
+	grants := grantList{{s.owner, held.lock.Mode, txn.ReadTimestamp().Add(leaseDuration), isFencing}}
+	row := kv.NewRow(nil).AppendBytes(grantsColumn, codec.Append(nil, &grants)).AppendInt(tokenColumn, held.token)
+	return txn.Put(s.getKey(held.lock), row, kv.AllColumns)
 }
 
 // tryGrants grants locks in one commit, up to the first for which listBlockers finds any among the other
 // grants. It returns blockers only if it has granted none.
-func (s *grantStore) tryGrants(ctx context.Context, locks []Lock,
-	listBlockers func(Lock, grantList) []owner) (granted []Lock, blockers []owner, err error) {
-	err = s.commitGrants(ctx, func(ctx context.Context, txn kv.Txn) error {
+func (s *grantStore) tryGrants(ctx context.Context, locks []Lock, options Options,
+	listBlockers func(Lock, grantList) []owner) (granted []lease, blockers []owner, err error) {
+	token, validUntil := rand.Int64(), time.Now().Add(leaseValidity)
+	err = s.commitGrants(ctx, options, func(txn kv.Txn, claims *attemptClaims) error {
 		granted = nil
 		for _, lock := range locks {
-			_, others, err := s.readGrants(ctx, txn, lock)
-			blockers = listBlockers(lock, others)
-			if err != nil || len(blockers) > 0 {
+			grants, expiredKeys, err := s.readGrants(ctx, txn, lock)
+			if err != nil {
+				return err
+			} else if blockers = listBlockers(lock, grants); len(blockers) > 0 {
+				break
+			} else if !claims.tryClaimKey(s.getKey(lock)) && !options.NoWait {
+				blockers = []owner{unknownOwner}
+				break
+			}
+			for _, key := range expiredKeys {
+				if err := txn.Delete(key); err != nil {
+					return err
+				}
+			}
+			granted = append(granted, lease{lock, token, validUntil})
+		}
+		for _, held := range granted {
+			if err := s.writeGrant(txn, held, false); err != nil {
 				return err
 			}
-			if err := s.writeGrants(txn, lock, &grant{owner: s.owner, mode: lock.Mode}, others); err != nil {
-				return err
-			}
-			granted = append(granted, lock)
 		}
 		return nil
 	})
 	switch {
 	case pgerror.GetCode(err) == pgerrcode.StatementCompletionUnknown:
-		s.revokeGrants(granted)
-		return nil, nil, cmp.Or(context.Cause(ctx), error(errOperationTimeout))
+		s.startRevocation(granted)
+		return nil, nil, convertUnknownOutcome(ctx, err)
 	case err != nil:
 		return nil, nil, err
-	case len(granted) > 0:
-		return granted, nil, nil
+	case len(granted) == 0:
+		return nil, blockers, nil
+	case time.Until(validUntil) < leaseValidity/2:
+		// The commit took so long that the lease might end before its first renewal.
+		s.startRevocation(granted)
+		return s.tryGrants(ctx, locks, options, listBlockers)
 	}
-	return nil, blockers, nil
+	return granted, nil, nil
+}
+
+// convertUnknownOutcome replaces 40003, which would describe the client's transaction.
+func convertUnknownOutcome(ctx context.Context, err error) error {
+	if pgerror.GetCode(err) == pgerrcode.StatementCompletionUnknown {
+		return cmp.Or(context.Cause(ctx), error(errUnconfirmedGrant))
+	}
+	return err
 }
 
 // commitGrants runs a transaction, but does not wait for its commit timestamp to settle. Exclusion does
-// not need that: a rival that misses the grant writes the same row, and the log's order refuses it (S9).
-func (s *grantStore) commitGrants(ctx context.Context, body func(context.Context, kv.Txn) error) error {
+// not need that: a rival that misses the grant has read its key, and the log's order refuses it (S9).
+func (s *grantStore) commitGrants(ctx context.Context, options Options,
+	body func(kv.Txn, *attemptClaims) error) error {
 	outcomes := make(chan error, 2)
+	timeouts := kv.StatementOptions{
+		UnavailableTimeout: options.UnavailableTimeout, UnavailableTime: new(kv.UnavailableTime),
+	}
 	s.unsettled.Go(func() {
-		ctx, cancel := context.WithTimeoutCause(ctx, operationTimeout, errOperationTimeout)
-		defer cancel()
-		options := kv.TxnOptions{OnDecided: func() { outcomes <- nil }}
-		outcomes <- s.manager.runTransaction(ctx, options, func(txn kv.Txn) error { return body(ctx, txn) })
+		claims := &attemptClaims{manager: s.manager}
+		defer claims.releaseKeys()
+		txnOptions := kv.TxnOptions{OnDecided: func() { outcomes <- nil }}
+		outcomes <- s.manager.runTransaction(ctx, txnOptions, func(txn kv.Txn) error {
+			txn.BeginStatement(timeouts)
+			return body(txn, claims)
+		})
 	})
 	return <-outcomes
 }
 
-// changeGrants replaces the session's grant of each of locks, if it has one, by the result of change.
-func (s *grantStore) changeGrants(ctx context.Context, locks []Lock, change func(*grant) *grant) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, operationTimeout, errOperationTimeout)
+// renewGrants returns those of leases that it has renewed. It may miss an unsettled grant.
+func (s *grantStore) renewGrants(ctx context.Context, leases []lease) (renewed []lease, err error) {
+	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
 	defer cancel()
-	err := s.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
-		for _, lock := range locks {
-			own, others, err := s.readGrants(ctx, txn, lock)
-			if err == nil && own != nil {
-				err = s.writeGrants(txn, lock, change(own), others)
+	err = s.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
+		renewed = nil
+		for _, held := range leases {
+			row, isOwn, err := s.readLeaseRow(ctx, txn, held)
+			if err != nil {
+				return err
+			}
+			grants, err := decodeGrants(row, txn.ReadTimestamp())
+			if err == nil && isOwn && len(grants) > 0 {
+				renewed, err = append(renewed, held), s.writeGrant(txn, held, grants[0].isFencing)
 			}
 			if err != nil {
 				return err
@@ -190,29 +250,49 @@ func (s *grantStore) changeGrants(ctx context.Context, locks []Lock, change func
 		}
 		return nil
 	})
-	if pgerror.GetCode(err) == pgerrcode.StatementCompletionUnknown {
-		return errOperationTimeout // 40003 would describe the client's transaction.
-	}
-	return err
+	return renewed, err
 }
 
-// renewGrants may miss an unsettled grant, whose lease is new anyway.
-func (s *grantStore) renewGrants(ctx context.Context, locks []Lock) error {
-	return s.changeGrants(ctx, locks, func(own *grant) *grant { return own })
+// startRevocation removes the grants of leases in the background, and retries until they have expired.
+// It closes the returned channel when it ends.
+func (s *grantStore) startRevocation(leases []lease) <-chan struct{} {
+	ctx, cancel := context.WithTimeout(s.manager.ctx, leaseDuration)
+	s.manager.startTask(func() {
+		defer cancel()
+		err := s.revokeGrants(ctx, leases)
+		for err != nil && ctxtime.Sleep(ctx, retryInterval) == nil {
+			err = s.revokeGrants(ctx, leases)
+		}
+		if err != nil && s.manager.ctx.Err() == nil {
+			s.manager.config.Logger.Warn("locks stay held until their lease ends", "count", len(leases), "error", err)
+		}
+	})
+	return ctx.Done()
 }
 
-func (s *grantStore) markFencing(ctx context.Context, lock Lock) error {
-	return s.changeGrants(ctx, []Lock{lock}, func(own *grant) *grant {
-		own.isFencing = true
-		return own
+// revokeGrants also deletes a row that it finds absent, so that its commit conflicts with an unsettled grant.
+func (s *grantStore) revokeGrants(ctx context.Context, leases []lease) error {
+	return s.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
+		for _, held := range leases {
+			row, isOwn, err := s.readLeaseRow(ctx, txn, held)
+			if err == nil && (isOwn || row == nil) {
+				err = txn.Delete(s.getKey(held.lock))
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 
-// revokeGrants cannot fail: a grant that it does not remove expires.
-func (s *grantStore) revokeGrants(locks []Lock) {
+func (s *grantStore) markFencing(ctx context.Context, held lease, options Options) error {
+	err := s.commitGrants(ctx, options, func(txn kv.Txn, _ *attemptClaims) error {
+		if _, isOwn, err := s.readLeaseRow(ctx, txn, held); err != nil || !isOwn {
+			return cmp.Or(err, error(errUnconfirmedGrant))
+		}
+		return s.writeGrant(txn, held, true)
+	})
 	s.unsettled.Wait()
-	err := s.changeGrants(s.manager.ctx, locks, func(*grant) *grant { return nil })
-	if err != nil && !errors.Is(err, context.Canceled) {
-		s.manager.config.Logger.Warn("locks stay held until their lease ends", "count", len(locks), "error", err)
-	}
+	return convertUnknownOutcome(ctx, err)
 }

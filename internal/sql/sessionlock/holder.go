@@ -2,7 +2,6 @@ package sessionlock
 
 import (
 	"context"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/codec"
-	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
@@ -20,9 +18,6 @@ import (
 
 // maxGrants bounds the distinct advisory locks and strong table locks of one session.
 const maxGrants = 1000
-
-var errLeaseLost = pgerror.New(pgerror.RegionUnavailable,
-	"terminating connection because its advisory or table locks could not be renewed in the global log")
 
 // owner is a session's process ID in the low half. The high half is random and not zero, because
 // process IDs repeat after a restart, or zero where only the process ID is known.
@@ -39,6 +34,9 @@ type Session interface {
 	Terminate(cause error)
 	// IsActiveSince reports whether a statement that began before start is still running.
 	IsActiveSince(start time.Time) bool
+	// WaitForRelease waits until done is closed, or as long as the session's timeouts allow. Only the
+	// session's goroutine calls it.
+	WaitForRelease(done <-chan struct{})
 }
 
 // Options say how a request waits.
@@ -68,9 +66,9 @@ type Holder struct {
 	// granted maps each lock that has a grant to the number of its session-level acquisitions. A lock
 	// whose number is zero is in transactional.
 	granted map[Lock]int
-	// validUntil is when the session must stop relying on its grants, unless they are renewed.
-	validUntil time.Time
-	wait       wait
+	// leases has the same keys as granted.
+	leases map[Lock]lease
+	wait   wait
 }
 
 // NewHolder registers a session. The holder must be closed.
@@ -79,6 +77,7 @@ func (m *Manager) NewHolder(session Session, pid int32, database schema.OID) *Ho
 	h := &Holder{
 		PID: pid, Database: database, manager: m, session: session,
 		store: grantStore{manager: m, database: database, owner: id}, granted: map[Lock]int{},
+		leases: map[Lock]lease{},
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -132,7 +131,7 @@ func (h *Holder) IsFree(ctx context.Context, lock Lock) (isFree bool, err error)
 		return true, nil
 	}
 	err = h.manager.runTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) error {
-		_, others, err := h.store.readGrants(ctx, txn, lock)
+		others, _, err := h.store.readGrants(ctx, txn, lock)
 		isFree = len(h.listBlockers(lock, others)) == 0
 		return err
 	})
@@ -238,28 +237,26 @@ func (h *Holder) obtainGrants(ctx context.Context, locks []Lock, options Options
 		return pgerror.New(pgerrcode.ProgramLimitExceeded,
 			"a session may hold at most %d advisory and table locks", maxGrants)
 	}
-	var attemptTime time.Time
-	var granted []Lock
+	var granted []lease
 	err := h.waitUntilUnblocked(ctx, locks[0], options, func() (blockers []owner, err error) {
-		attemptTime = time.Now()
-		granted, blockers, err = h.store.tryGrants(ctx, locks, h.listBlockers)
+		granted, blockers, err = h.store.tryGrants(ctx, locks, options, h.listBlockers)
 		return blockers, err
 	})
 	if err != nil {
 		return err
 	}
-	// A later grant outlasts validUntil of an earlier one.
 	if len(h.granted) == 0 {
-		h.extendValidity(attemptTime.Add(leaseValidity))
 		h.startRenewal()
 	}
-	for _, lock := range granted {
-		h.setSessionCount(lock, 0)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, held := range granted {
+		h.granted[held.lock], h.leases[held.lock] = 0, held
 	}
 	return nil
 }
 
-// listBlockers returns the owners of those grants of lock's row for which lock has to wait.
+// listBlockers returns the owners of those grants for which lock has to wait.
 func (h *Holder) listBlockers(lock Lock, grants grantList) (blockers []owner) {
 	for _, g := range grants {
 		if g.owner == h.store.owner || !g.mode.conflictsWith(lock.Mode) {
@@ -287,27 +284,25 @@ func (h *Holder) RevokeUnusedGrants() {
 		}
 	}
 	if len(unused) > 0 {
-		h.revokeGrants(unused)
+		h.session.WaitForRelease(h.revokeGrants(unused))
 	}
 }
 
-func (h *Holder) revokeGrants(locks []Lock) {
+// revokeGrants returns a channel that is closed once other sessions can take locks.
+func (h *Holder) revokeGrants(locks []Lock) <-chan struct{} {
 	h.mutex.Lock()
+	var revoked []lease
 	for _, lock := range locks {
+		revoked = append(revoked, h.leases[lock])
 		delete(h.granted, lock)
+		delete(h.leases, lock)
 	}
 	h.mutex.Unlock()
 	if len(h.granted) == 0 {
 		h.stopRenewal()
 		h.stopRenewal = nil
 	}
-	h.store.revokeGrants(locks)
-}
-
-func (h *Holder) listGrants() (locks []Lock, validUntil time.Time) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return slices.Collect(maps.Keys(h.granted)), h.validUntil
+	return h.store.startRevocation(revoked)
 }
 
 // CheckBeforeCommit returns an error if another session may have taken a lock of this one.
@@ -316,45 +311,4 @@ func (h *Holder) CheckBeforeCommit(ctx context.Context, options kv.StatementOpti
 		return err
 	}
 	return h.checkLease()
-}
-
-// checkLease ends the session if its grants may have expired, as after a pause of the process.
-func (h *Holder) checkLease() error {
-	if locks, validUntil := h.listGrants(); len(locks) > 0 && time.Now().After(validUntil) {
-		h.session.Terminate(errLeaseLost)
-		return errLeaseLost
-	}
-	return nil
-}
-
-func (h *Holder) startRenewal() {
-	ctx, cancel := context.WithCancel(h.manager.ctx)
-	var renewal sync.WaitGroup
-	renewal.Go(func() {
-		for ctxtime.Sleep(ctx, renewalInterval) == nil && h.checkLease() == nil {
-			h.renewLeases(ctx)
-		}
-	})
-	h.stopRenewal = func() {
-		cancel()
-		renewal.Wait()
-	}
-}
-
-func (h *Holder) renewLeases(ctx context.Context) {
-	// A grant that is in progress is not renewed, and began at most this much earlier.
-	start := time.Now().Add(-operationTimeout)
-	locks, _ := h.listGrants()
-	if err := h.store.renewGrants(ctx, locks); err != nil {
-		return
-	}
-	if err := h.checkLease(); err == nil {
-		h.extendValidity(start.Add(leaseValidity))
-	}
-}
-
-func (h *Holder) extendValidity(validUntil time.Time) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.validUntil = validUntil
 }

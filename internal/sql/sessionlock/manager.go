@@ -34,9 +34,15 @@ type Manager struct {
 	tableGrants     atomic.Pointer[tableGrants]
 	tableGeneration atomic.Uint64
 	rowLocks        atomic.Pointer[rowLocks]
+	// claimedKeys maps the key of a grant to its *attemptClaims.
+	claimedKeys sync.Map
 
 	mutex   sync.Mutex
 	holders map[int32]*Holder
+
+	// taskMutex orders the start of a task with WaitForTasks.
+	taskMutex sync.Mutex
+	tasks     sync.WaitGroup
 }
 
 // NewManager returns a manager whose work ends with ctx.
@@ -47,6 +53,22 @@ func NewManager(ctx context.Context, config Config) *Manager {
 		config.Transport.Handle(protocol.MethodGetLockWait, m.serveGetWait)
 	}
 	return m
+}
+
+// startTask runs task in the background, unless the manager's context has ended.
+func (m *Manager) startTask(task func()) {
+	m.taskMutex.Lock()
+	defer m.taskMutex.Unlock()
+	if m.ctx.Err() == nil {
+		m.tasks.Go(task)
+	}
+}
+
+// WaitForTasks waits for the renewals and revocations in progress. The manager's context must have ended.
+func (m *Manager) WaitForTasks() {
+	m.taskMutex.Lock()
+	defer m.taskMutex.Unlock()
+	m.tasks.Wait()
 }
 
 // ListHolders returns the holders of all sessions of the node.

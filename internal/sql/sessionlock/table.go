@@ -49,8 +49,10 @@ func (m *Manager) getTableGrants(ctx context.Context, options kv.StatementOption
 		loaded.byRelation = map[int64]grantList{}
 		scans := []kv.Scan{{Span: kv.PrefixSpan(getKeyPrefix(TableSpace)[:kv.IndexPrefixLength])}}
 		readOptions := kv.ReadOptions{Columns: kv.AllColumns}
-		return table.VisitPairs(ctx, txn, scans, readOptions, func(pair kv.Pair) (err error) {
-			loaded.byRelation[decodeKey(pair.Key)], err = decodeGrants(pair.Row, txn.ReadTimestamp())
+		return table.VisitPairs(ctx, txn, scans, readOptions, func(pair kv.Pair) error {
+			relation := decodeKey(pair.Key)
+			grants, err := decodeGrants(pair.Row, txn.ReadTimestamp())
+			loaded.byRelation[relation] = append(loaded.byRelation[relation], grants...)
 			return err
 		})
 	})
@@ -145,7 +147,9 @@ func (h *Holder) LockTable(ctx context.Context, lock Lock, options Options) erro
 	}
 	h.store.unsettled.Wait()
 	if err := h.waitForTableUsers(ctx, lock, options); err != nil {
-		h.revokeGrants([]Lock{lock})
+		if done := h.revokeGrants([]Lock{lock}); pgerror.GetCode(err) != pgerror.RegionUnavailable {
+			h.session.WaitForRelease(done)
+		}
 		return err
 	}
 	h.addTransactionLock(lock)
@@ -160,7 +164,7 @@ func (h *Holder) waitForTableUsers(ctx context.Context, lock Lock, options Optio
 	if err != nil || !poll.hasMissedNode {
 		return err
 	}
-	if err := h.store.markFencing(ctx, lock); err != nil {
+	if err := h.store.markFencing(ctx, h.getLease(lock), options); err != nil {
 		return err
 	}
 	return ctxtime.Sleep(ctx, fenceDelay)

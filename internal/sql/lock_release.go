@@ -1,0 +1,32 @@
+package sql
+
+import "time"
+
+const (
+	// minReleaseTimeout covers a global commit on a healthy cluster, whatever unavailable_timeout is.
+	minReleaseTimeout = 2 * time.Second
+	// cancelledReleaseTimeout bounds how long a release delays the error of a cancelled statement.
+	cancelledReleaseTimeout = time.Second
+)
+
+// WaitForRelease implements sessionlock.Session. On a healthy cluster a released lock is free once the client
+// has its response.
+func (s *Session) WaitForRelease(done <-chan struct{}) {
+	if s.isFailingAsUnavailable {
+		return
+	}
+	timeout := time.After(max(s.settings.UnavailableTimeout, minReleaseTimeout))
+	for cancelled := s.execution.Ctx.Done(); ; cancelled = nil {
+		select {
+		case <-done:
+			return
+		case <-timeout:
+			return
+		case <-cancelled:
+			// After a termination the node may stop, which would end the release.
+			if s.GetTermination() == nil {
+				timeout = time.After(cancelledReleaseTimeout)
+			}
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package sessionlock
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/pgerror"
+)
+
+var errLeaseLost = pgerror.New(pgerror.RegionUnavailable,
+	"terminating connection because its advisory or table locks could not be renewed in the global log")
+
+// lease is what a session knows of one of its grants.
+type lease struct {
+	lock Lock
+	// token is random, and stored with the grant. It keeps a late revocation from removing a later grant.
+	token int64
+	// validUntil is when the session must stop relying on the grant, unless it is renewed.
+	validUntil time.Time
+}
+
+func (l lease) isExpired() bool { return time.Now().After(l.validUntil) }
+
+func (h *Holder) listLeases() []lease {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.Collect(maps.Values(h.leases))
+}
+
+func (h *Holder) getLease(lock Lock) lease {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.leases[lock]
+}
+
+// checkLease ends the session if its grants may have expired, as after a pause of the process.
+func (h *Holder) checkLease() error {
+	if slices.ContainsFunc(h.listLeases(), lease.isExpired) {
+		h.session.Terminate(errLeaseLost)
+		return errLeaseLost
+	}
+	return nil
+}
+
+func (h *Holder) startRenewal() {
+	ctx, cancel := context.WithCancel(h.manager.ctx)
+	h.stopRenewal = cancel
+	h.manager.startTask(func() {
+		for delay := renewalInterval; ctxtime.Sleep(ctx, delay) == nil && h.checkLease() == nil; {
+			delay = renewalInterval
+			if h.renewLeases(ctx) != nil {
+				delay = retryInterval
+			}
+		}
+	})
+}
+
+func (h *Holder) renewLeases(ctx context.Context) error {
+	validUntil := time.Now().Add(leaseValidity)
+	renewed, err := h.store.renewGrants(ctx, h.listLeases())
+	if err != nil {
+		return err
+	} else if err := h.checkLease(); err != nil {
+		return err
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, held := range renewed {
+		if h.leases[held.lock] == held {
+			held.validUntil = validUntil
+			h.leases[held.lock] = held
+		}
+	}
+	return nil
+}
