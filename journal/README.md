@@ -267,3 +267,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Locks released during a cut stayed for 45 s](lock-release-during-cut.md) | A release is retried |
 | [Advisory and table locks delayed timeout errors](locks-delayed-timeouts.md) | They use the session's timeouts |
 | [A cut of 22 s terminated a lock's holder](lock-holder-terminated-early.md) | Each grant has its own validity |
+| [A commit landed under another session's table lock](commit-under-table-lock.md) | Commits validate a fence row |
+| [10,000 row locks hid an advisory deadlock](hidden-advisory-deadlock.md) | The detector asks for waits |
+| [A hold on another column caused a false deadlock](false-advisory-deadlock.md) | Edges follow the columns of a hold |
+| [A table locker lost every deadlock](table-locker-always-victim.md) | Its retry aborts younger waiters |
+| [A backfill ignored `lock_timeout`](backfill-ignored-lock-timeout.md) | Its transactions carry the timeout |

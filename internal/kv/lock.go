@@ -11,6 +11,26 @@ import (
 type LockLister interface {
 	// ListLocks returns the locks of the nodes that answer, as of slightly different times.
 	ListLocks(ctx context.Context) []Lock
+	// ListLockWaits returns their waits in the same way, one for each blocker.
+	ListLockWaits(ctx context.Context) []WaitEdge
+	// BreakLockWaits treats the waiters as the victims of a deadlock.
+	BreakLockWaits(ctx context.Context, waits []WaitEdge)
+}
+
+// WaitEdge says that one transaction waits for a row lock of another.
+type WaitEdge struct {
+	// ProcessID and BlockerProcessID are as Lock.ProcessID.
+	ProcessID, BlockerProcessID int32
+	// Gateway and Start identify the waiting transaction. FirstStart is the start of its first attempt.
+	Gateway           NodeID
+	Start, FirstStart hlc.Timestamp
+}
+
+// GlobalReadRecorder is a Txn whose commit can depend on a cached read of a global row.
+type GlobalReadRecorder interface {
+	// TryRecordGlobalRead, just before Commit, makes a commit of writes fail if key changes after timestamp or
+	// after the snapshot. It returns false if key may differ between those two. It retains key.
+	TryRecordGlobalRead(key []byte, timestamp hlc.Timestamp) bool
 }
 
 // Lock describes a held or awaited lock.

@@ -155,7 +155,8 @@ func (s *faultyStore) Begin(options kv.TxnOptions) kv.Txn {
 }
 
 func (t faultyTxn) Scan(ctx context.Context, scans []kv.Scan, options kv.ReadOptions) error {
-	if t.store.scansUntilFault.Add(-1) == 0 {
+	isLockRequest := options.SkipsOptionalLocks // Its own transaction would absorb the fault.
+	if !isLockRequest && t.store.scansUntilFault.Add(-1) == 0 {
 		return t.store.fault()
 	}
 	return t.Txn.Scan(ctx, scans, options)

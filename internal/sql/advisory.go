@@ -27,7 +27,11 @@ func convertAdvisoryLock(advisory builtin.AdvisoryLock) sessionlock.Lock {
 }
 
 func (s *Session) getLockOptions(noWait bool) sessionlock.Options {
-	return sessionlock.Options{StatementOptions: s.getStatementOptions(0), NoWait: noWait}
+	options := sessionlock.Options{StatementOptions: s.getStatementOptions(0), NoWait: noWait}
+	if s.deadlockCount > 0 {
+		options.FirstStart = s.firstVictimStart
+	}
+	return options
 }
 
 const (

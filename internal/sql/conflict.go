@@ -23,6 +23,9 @@ func (s *Session) maybeDelayDeadlockVictim(err error) {
 	if pgerror.GetCode(err) != pgerrcode.DeadlockDetected {
 		return
 	}
+	if s.deadlockCount == 0 {
+		s.firstVictimStart = s.execution.TransactionTime
+	}
 	s.deadlockCount++
 	if len(s.transaction.savepoints) == 0 {
 		s.discardTxn()

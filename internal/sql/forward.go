@@ -358,8 +358,8 @@ func (s *Session) runForwarded(encoded []byte) (err error) {
 
 // checkForwardedCommit returns errNotForwardable unless a statement that needs locks may still commit. Its gateway
 // holds them, but may have died, been cut off, or given up on the reply. Nil stands for unknown locks.
-func (s *Session) checkForwardedCommit(ctx context.Context, locks []sessionlock.Lock) error {
-	isLocked, err := s.engine.locks.HasConflictingGrant(ctx, locks, s.getStatementOptions(0))
+func (s *Session) checkForwardedCommit(ctx context.Context, txn kv.Txn, locks []sessionlock.Lock) error {
+	isLocked, err := s.engine.locks.HasConflictingGrant(ctx, txn, locks, s.getStatementOptions(0))
 	if err == nil && (isLocked || time.Until(s.proxy.deadline) <= 0) {
 		return errNotForwardable
 	}

@@ -135,7 +135,7 @@ func (s *Session) commitRepeatedUpdate(count int64, deadline time.Time) (rowCoun
 	}
 	ctx, cancel := context.WithDeadlineCause(s.execution.Ctx, deadline, errNotForwardable)
 	defer cancel()
-	if s.checkForwardedCommit(ctx, nil) != nil || ctx.Err() != nil {
+	if s.checkForwardedCommit(ctx, txn, nil) != nil || ctx.Err() != nil {
 		return 0, errNotForwardable
 	}
 	err = convertRestart(txn.Commit(ctx))

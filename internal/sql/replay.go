@@ -38,6 +38,7 @@ type replayLog struct {
 	state      restorableState
 	savepoints []savepoint
 	sequences  sequenceMark
+	lockCount  int
 
 	steps      []step
 	parameters []types.Value
@@ -88,7 +89,7 @@ func (s *Session) startRecording(st *step) {
 	}
 	if s.execution.Txn == nil {
 		l.reset(false)
-		l.sequences = s.sequences.takeMark()
+		l.sequences, l.lockCount = s.sequences.takeMark(), s.locks.CountTransactionLocks()
 		l.phase, l.state, l.savepoints = t.phase, s.getRestorableState(), slices.Clip(t.savepoints)
 	}
 	if st.isResumed {
@@ -155,6 +156,7 @@ func (s *Session) replaySteps(failed *step, conflict error) error {
 		s.discardTxn()
 		s.transaction.phase, s.transaction.savepoints = l.phase, l.savepoints
 		s.transaction.isSentAtOnce = s.transaction.isSentAtOnce || isOverBudget(err)
+		s.locks.ReleaseTableUsesAfter(l.lockCount) // A LOCK TABLE that waits for those may have caused err.
 		s.restoreState(l.state)
 		s.sequences.rewind(l.sequences)
 		s.work.retryCount++

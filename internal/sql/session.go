@@ -61,6 +61,8 @@ type Session struct {
 	replay      replayLog
 	// deadlockCount counts the deadlocks reported to the client since its last commit.
 	deadlockCount int
+	// firstVictimStart is the start of the transaction that the first of those ended.
+	firstVictimStart time.Time
 	// isFailingAsUnavailable is set while Fail handles a 58R01, which has used up unavailable_timeout.
 	isFailingAsUnavailable bool
 	// work accumulates the statistics of the running statement.

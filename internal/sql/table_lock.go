@@ -119,7 +119,7 @@ func (s *Session) runJobTransaction(statement *pg_query.Node, run func(ddl.Table
 					return err
 				}
 			}
-			return s.locks.CheckBeforeCommit(ctx, s.getStatementOptions(0))
+			return s.locks.CheckBeforeCommit(ctx, txn, s.getStatementOptions(0))
 		})
 		if !errors.Is(err, sessionlock.ErrNotAvailable) {
 			return err

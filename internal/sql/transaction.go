@@ -189,11 +189,11 @@ func (s *Session) commitTxn() error {
 	if err := s.savePendingChanges(); err != nil {
 		return err
 	}
-	if err := s.locks.CheckBeforeCommit(s.execution.Ctx, s.getStatementOptions(0)); err != nil {
+	if err := s.locks.CheckBeforeCommit(s.execution.Ctx, txn, s.getStatementOptions(0)); err != nil {
 		return err
 	}
 	if s.proxy != nil && t.writeCount > 0 {
-		if err := s.checkForwardedCommit(s.execution.Ctx, s.simpleStatement.plan.tableLocks); err != nil {
+		if err := s.checkForwardedCommit(s.execution.Ctx, txn, s.simpleStatement.plan.tableLocks); err != nil {
 			return err
 		}
 	}
@@ -247,6 +247,8 @@ func (s *Session) Sync() error {
 func (s *Session) Fail(err error) {
 	s.engine.recordError(err, s.activity.query)
 	s.recordFailedUse(err)
+	s.isFailingAsUnavailable = pgerror.GetCode(err) == pgerror.RegionUnavailable
+	defer func() { s.isFailingAsUnavailable = false }()
 	s.replay.reset(true)
 	s.sequences.forgetCalls()
 	s.stopTimer()

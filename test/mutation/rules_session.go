@@ -11,6 +11,8 @@ var sessionMutations = []mutation{
 	{"pgwire", "TestTableLockFencesTheWritersOfAnUnreachableNode", "sql/sessionlock/grant.go",
 		"s.writeGrant(txn, held, true)", "error(nil)"},
 	{"pgwire", "TestAdvisoryLocksExcludeWithoutAClockWait", "sql/sessionlock/grant.go", " || row == nil", " && row != nil"},
+	{"pgwire", "TestCommitInProgressDoesNotLandUnderATableLock", "sql/sessionlock/grant.go",
+		"writeFences(txn, held)", "error(nil)"},
 	{"pgwire", "TestQueryThatWritesRunsOnceIfItsTriedLockIsTaken", "sql/plan.go",
 		"len(compiled.Mutations) == 0 && ", ""},
 	{"pgwire", "TestOpenTransactionLosesRevokedPrivileges", "sql/access_control.go",

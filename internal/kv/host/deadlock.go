@@ -54,14 +54,7 @@ func (h *Host) reportLockWaits() {
 		if scope.isReporting.Load() || time.Now().Before(scope.nextReportAt) {
 			continue
 		}
-		var edges []lock.Edge
-		for _, r := range h.getReplicas() {
-			r.mutex.RLock()
-			if r.state.Leader != nil {
-				edges = r.state.Leader.Locks.AppendEdges(edges, minReportedLocalWait[index], h.Clock.Now())
-			}
-			r.mutex.RUnlock()
-		}
+		edges := h.ListEdges(minReportedLocalWait[index])
 		if len(edges) == 0 {
 			return
 		}
@@ -75,7 +68,7 @@ func (h *Host) reportLockWaits() {
 			}
 			var victims protocol.TxnList
 			if err := codec.Decode(reply, &victims); err == nil && len(victims) > 0 {
-				h.cancelVictims(victims)
+				h.BreakWaits(victims)
 			}
 		}
 		detector := h.findDetector(index)
@@ -96,7 +89,20 @@ func (h *Host) findDetector(scope int) kv.NodeID {
 	return detector
 }
 
-func (h *Host) cancelVictims(victims protocol.TxnList) {
+// ListEdges returns the waits in the groups that this node leads, except local ones shorter than minLocalWait.
+func (h *Host) ListEdges(minLocalWait time.Duration) (edges []lock.Edge) {
+	for _, r := range h.getReplicas() {
+		r.mutex.RLock()
+		if r.state.Leader != nil {
+			edges = r.state.Leader.Locks.AppendEdges(edges, minLocalWait, h.Clock.Now())
+		}
+		r.mutex.RUnlock()
+	}
+	return edges
+}
+
+// BreakWaits ends the waits of the deadlock victims in the groups that this node leads.
+func (h *Host) BreakWaits(victims protocol.TxnList) {
 	for _, r := range h.getReplicas() {
 		r.mutex.Lock()
 		if r.state.Leader != nil {

@@ -189,6 +189,30 @@ func (s *escrowState) countThreshold(terms []kv.Term, threshold, sign int64) {
 	}
 }
 
+// findRelatedColumns returns operands, and the columns that share a condition of a hold with one of them.
+func (s *escrowState) findRelatedColumns(operands kv.ColumnSet) kv.ColumnSet {
+	operands &^= kv.Existence
+	related := operands
+	for _, form := range s.forms {
+		if columns := protocol.GetConditionColumns([]kv.Condition{{Terms: form.terms}}); columns&operands != 0 {
+			related |= columns
+		}
+	}
+	return related &^ kv.Existence
+}
+
+// getColumns returns the columns that the hold, which may be nil, changes or has conditions on.
+func (h *escrowHold) getColumns() kv.ColumnSet {
+	if h == nil {
+		return 0
+	}
+	columns := h.assigned | protocol.GetConditionColumns(h.conditions)
+	for _, change := range h.changes {
+		columns |= change.column.Set()
+	}
+	return columns
+}
+
 // covers reports whether the hold already guarantees requested.
 func (h *escrowHold) covers(requested *protocol.Hold) bool {
 	if _, assigned := requested.Total.GetDeltaColumns(); assigned&^h.assigned != 0 {
@@ -273,7 +297,8 @@ func (t *Table) AcquireEscrow(owner *Owner, write *protocol.Write, committed kv.
 	case protocol.Blocked:
 		// New assignments of these columns would starve the request.
 		row.escrow.operands |= write.Hold.GetColumns()
-		return status, &Conflict{queue: &row.queue, mode: mode, awaitsEscrow: true}
+		related := row.escrow.findRelatedColumns(write.Hold.GetColumns())
+		return status, &Conflict{queue: &row.queue, mode: mode, awaitsEscrow: true, ignoredColumns: ^related}
 	case protocol.OK:
 		t.extendEscrow(t.grant(owner, write.Key, row, own, mode), write.Hold)
 	}

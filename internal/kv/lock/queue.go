@@ -82,6 +82,8 @@ type Conflict struct {
 	mode Mode
 	// awaitsEscrow is set if the answer depends on the outcomes of other escrow holds.
 	awaitsEscrow bool
+	// ignoredColumns are those whose holds cannot affect that answer.
+	ignoredColumns kv.ColumnSet
 }
 
 // Continuation is the rest of a request that waits. After each Wait it is either cancelled or
@@ -97,8 +99,9 @@ type Waiter struct {
 	ReportsStall bool
 
 	request
-	awaitsEscrow bool
-	continuation Continuation
+	awaitsEscrow   bool
+	ignoredColumns kv.ColumnSet
+	continuation   Continuation
 	// queue is nil unless the waiter is parked.
 	queue *queue
 	// since is the start of the first wait, and localWaitSince that of the wait for local locks only.
@@ -141,6 +144,7 @@ func (t *Table) Wait(waiter *Waiter, owner *Owner, conflict *Conflict, continuat
 		waiter.since, waiter.requestNumber = owner.LastRequestAt, owner.Priority.RequestNumber
 	}
 	waiter.queue, waiter.awaitsEscrow, waiter.continuation = q, conflict.awaitsEscrow, continuation
+	waiter.ignoredColumns = conflict.ignoredColumns
 	q.insert(waiter)
 	owner.waiters = append(owner.waiters, waiter)
 	t.markContended(q)

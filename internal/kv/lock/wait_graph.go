@@ -140,7 +140,8 @@ func (t *Table) AppendEdges(edges []Edge, minLocalWait time.Duration, now hlc.Ti
 }
 
 func (w *Waiter) hasSameBlockersAs(other *Waiter) bool {
-	return w.queue.row != nil && w.mode == other.mode && w.awaitsEscrow == other.awaitsEscrow
+	return w.queue.row != nil && w.mode == other.mode && w.awaitsEscrow == other.awaitsEscrow &&
+		w.ignoredColumns == other.ignoredColumns
 }
 
 func (w *Waiter) newEdge(blocker *Owner) Edge {
@@ -168,7 +169,8 @@ func (t *Table) listEdges(waiter *Waiter) func(yield func(Edge) bool) {
 		default:
 			mode := waiter.mode.extendedBy(row.findHold(waiter.owner))
 			for _, held := range row.holds {
-				isAwaited := mode.conflictsWith(held.mode) || (waiter.awaitsEscrow && held.escrow != nil)
+				isAwaited := mode.conflictsWith(held.mode) ||
+					waiter.awaitsEscrow && held.escrow.getColumns()&^waiter.ignoredColumns != 0
 				if isAwaited && held.owner != waiter.owner && !yield(waiter.newEdge(held.owner)) {
 					return
 				}

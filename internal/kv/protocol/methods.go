@@ -46,6 +46,9 @@ const (
 	MethodListLocks
 	// MethodContendedRead is MethodRead for a request that no other on its connection should wait for.
 	MethodContendedRead
+	// MethodListLockWaits returns who waits for whom. MethodBreakLockWaits takes the victims of a deadlock.
+	MethodListLockWaits
+	MethodBreakLockWaits
 	transactionMethodLimit
 )
 

@@ -65,6 +65,8 @@ func NewGateway(config Config) *Gateway {
 	g.host.SetRegistry(&g.registry)
 	g.host.Transport.Handle(protocol.MethodForward, g.serveForward)
 	g.host.Transport.Handle(protocol.MethodListLocks, g.serveListLocks)
+	g.host.Transport.Handle(protocol.MethodListLockWaits, g.serveListLockWaits)
+	g.host.Transport.Handle(protocol.MethodBreakLockWaits, g.serveBreakLockWaits)
 	return g
 }
 

@@ -124,7 +124,7 @@ func (m *Manager) readKeys(ctx context.Context, position *kv.Scan) (batches []ba
 func (j *Job) runBatch(ctx context.Context, rows batchRows, token chan struct{}) error {
 	work, keys := j.staged.rowWork, rows.keys
 	b := &batch{rowPass: work.rowPass, Table: work.source.OID, ChangeID: work.source.Change.ID,
-		User: j.environment.User, Keys: keys}
+		User: j.environment.User, Keys: keys, LockTimeout: j.request.LockTimeout}
 	return retryWhileUnavailable(ctx, func() error {
 		if err := new(memory.Meter).Add(rows.byteCount); err != nil {
 			return err

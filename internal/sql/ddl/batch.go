@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"runtime/debug"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"golang.org/x/sync/errgroup"
@@ -27,10 +28,11 @@ const forwardedBatchMarker = 0
 // batch is the row work of one transaction of a Job. It is idempotent.
 type batch struct {
 	rowPass
-	Table    schema.OID
-	ChangeID int64
-	User     schema.OID
-	Keys     [][]byte
+	Table       schema.OID
+	ChangeID    int64
+	User        schema.OID
+	Keys        [][]byte
+	LockTimeout time.Duration
 	// locksExclusively is set after repeated conflicts. A shared lock does not wait for a writer that
 	// has not prepared, and then deadlocks with it on the row's new entries.
 	locksExclusively bool
@@ -69,6 +71,7 @@ func (m *Manager) runBatch(ctx context.Context, b *batch, session *exec.Context,
 			return errContendedBatch
 		}
 		attemptCount++
+		txn.BeginStatement(kv.StatementOptions{LockTimeout: b.LockTimeout})
 		if attemptCount >= maxLockingBatchAttempts && b.WritesRows {
 			b.locksExclusively = true
 		}

@@ -99,6 +99,7 @@ func (m *Manager) runTransaction(ctx context.Context, options kv.TxnOptions, bod
 func (j *Job) commitEdits(ctx context.Context, edit func(kv.Txn) *statement) error {
 	return j.request.RunWithTableLocks(j.request.Statement, func(lockTables TableLocker) error {
 		return j.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
+			txn.BeginStatement(kv.StatementOptions{LockTimeout: j.request.LockTimeout})
 			pgerror.Raise(lockTables(txn, edit(txn).result.ChangedRelations))
 		})
 	})

@@ -64,6 +64,7 @@ func (h *Holder) waitUntilUnblocked(ctx context.Context, lock Lock, options Opti
 	defer h.setWait(wait{})
 	start := time.Now()
 	checkTime := start
+	h.victims = nil
 	for {
 		blockers, err := attempt()
 		switch {
@@ -76,7 +77,7 @@ func (h *Holder) waitUntilUnblocked(ctx context.Context, lock Lock, options Opti
 		}
 		h.setWait(wait{lock: lock, start: hlc.Timestamp(start.UnixNano()), blockers: blockers})
 		if time.Since(checkTime) >= deadlockCheckInterval {
-			isUnblocked, err := h.checkDeadlock(ctx, attempt)
+			isUnblocked, err := h.checkDeadlock(ctx, options, attempt)
 			if isUnblocked || err != nil {
 				return err
 			}
@@ -90,7 +91,8 @@ func (h *Holder) waitUntilUnblocked(ctx context.Context, lock Lock, options Opti
 
 // checkDeadlock returns 40P01 if the session is the victim of a deadlock. The waits of a cycle are read at
 // different times, so it counts only if the same waits, this session's included, are found a second time.
-func (h *Holder) checkDeadlock(ctx context.Context, attempt func() ([]owner, error)) (isUnblocked bool, err error) {
+func (h *Holder) checkDeadlock(ctx context.Context, options Options,
+	attempt func() ([]owner, error)) (isUnblocked bool, err error) {
 	cycle := h.findCycle(ctx, time.Now().Add(-deadlockCheckInterval))
 	if cycle == nil {
 		return false, nil
@@ -101,6 +103,8 @@ func (h *Holder) checkDeadlock(ctx context.Context, attempt func() ([]owner, err
 	}
 	switch {
 	case !slices.Equal(cycle, h.findCycle(ctx, time.Now())):
+		return false, nil
+	case !options.FirstStart.IsZero() && h.tryAbortYoungerWaiters(ctx, cycle, options.FirstStart):
 		return false, nil
 	case cycle[len(cycle)-1].isForRow:
 		return false, errRowDeadlock
@@ -179,13 +183,13 @@ func (m *Manager) serveGetWait(request transport.Request) {
 	request.Reply(codec.Append(nil, &current))
 }
 
-// rowLocks is an immutable list of the cluster's row locks, which the node's waiters share.
+// rowLocks is an immutable list of the cluster's waits for row locks, which the node's waiters share.
 type rowLocks struct {
-	locks    []kv.Lock
+	locks    []kv.WaitEdge
 	readTime time.Time
 }
 
-func (m *Manager) listRowLocks(ctx context.Context, notBefore time.Time) []kv.Lock {
+func (m *Manager) listRowLocks(ctx context.Context, notBefore time.Time) []kv.WaitEdge {
 	lister, ok := m.config.Store.(kv.LockLister)
 	if !ok {
 		return nil
@@ -193,31 +197,42 @@ func (m *Manager) listRowLocks(ctx context.Context, notBefore time.Time) []kv.Lo
 	listed := m.rowLocks.Load()
 	if listed == nil || !listed.readTime.After(notBefore) {
 		listed = &rowLocks{readTime: time.Now()}
-		listed.locks = lister.ListLocks(ctx)
+		listed.locks = lister.ListLockWaits(ctx)
 		m.rowLocks.Store(listed)
 	}
 	return listed.locks
 }
 
-// findRowWait returns the wait of session pid for the holders of a row lock, and for the waiters ahead of it.
-func findRowWait(locks []kv.Lock, pid int32) wait {
+// findRowWait returns the wait of session pid for row locks.
+func findRowWait(waits []kv.WaitEdge, pid int32) wait {
 	found := wait{isForRow: true}
-	for _, awaited := range locks {
-		if awaited.ProcessID != pid || awaited.WaitStart == 0 {
-			continue
-		}
-		found.start = max(found.start, awaited.WaitStart)
-		for _, other := range locks {
-			isAhead := other.ProcessID != pid && other.WaitStart < awaited.WaitStart
-			if isAhead && mayConflict(awaited, other) {
-				found.blockers = append(found.blockers, owner(other.ProcessID))
-			}
+	for _, awaited := range waits {
+		if awaited.ProcessID == pid {
+			found.start = max(found.start, awaited.Start)
+			found.blockers = append(found.blockers, owner(awaited.BlockerProcessID))
 		}
 	}
 	return found
 }
 
-func mayConflict(a, b kv.Lock) bool {
-	isShared := func(lock kv.Lock) bool { return !lock.IsExclusive && !lock.IsEscrow }
-	return a.Span.Overlaps(b.Span) && !(isShared(a) && isShared(b))
+// tryAbortYoungerWaiters makes victims of the row-lock waiters that began after firstStart and are in cycle, or
+// block this session while they wait for it. A victim may keep the awaited lock through a server-side retry,
+// so each is aborted only once.
+func (h *Holder) tryAbortYoungerWaiters(ctx context.Context, cycle []edge, firstStart time.Time) bool {
+	if !slices.ContainsFunc(cycle, func(e edge) bool { return e.isForRow }) {
+		return false
+	}
+	var victims []kv.WaitEdge
+	for _, awaited := range h.manager.listRowLocks(ctx, time.Time{}) {
+		isWaiter := func(session owner) bool { return session.getPID() == awaited.ProcessID }
+		isInCycle := slices.ContainsFunc(cycle, func(e edge) bool { return isWaiter(e.blocker) }) ||
+			awaited.BlockerProcessID == h.PID && slices.ContainsFunc(h.wait.blockers, isWaiter)
+		if isInCycle && awaited.FirstStart.Time().After(firstStart) && !slices.Contains(h.victims, awaited.ProcessID) {
+			victims, h.victims = append(victims, awaited), append(h.victims, awaited.ProcessID)
+		}
+	}
+	if len(victims) > 0 {
+		h.manager.config.Store.(kv.LockLister).BreakLockWaits(ctx, victims)
+	}
+	return len(victims) > 0
 }

@@ -82,7 +82,7 @@ func decodeGrants(row kv.Row, now hlc.Timestamp) (grants grantList, err error) {
 // getKeyPrefix puts table locks under the read lease, because every statement depends on them.
 func getKeyPrefix(space Space) []byte {
 	partition := kv.UnleasedGlobal
-	if space == TableSpace {
+	if space == TableSpace || space == fenceSpace {
 		partition = kv.LeasedGlobal
 	}
 	return append(kv.AppendIndexPrefix(nil, partition, kv.SchemaKeyspace, schema.AdvisoryLockIndex), byte(space))
@@ -290,6 +290,9 @@ func (s *grantStore) markFencing(ctx context.Context, held lease, options Option
 	err := s.commitGrants(ctx, options, func(txn kv.Txn, _ *attemptClaims) error {
 		if _, isOwn, err := s.readLeaseRow(ctx, txn, held); err != nil || !isOwn {
 			return cmp.Or(err, error(errUnconfirmedGrant))
+		}
+		if err := writeFences(txn, held); err != nil {
+			return err
 		}
 		return s.writeGrant(txn, held, true)
 	})

@@ -44,6 +44,8 @@ type Options struct {
 	kv.StatementOptions
 	// NoWait fails with ErrNotAvailable instead of waiting.
 	NoWait bool
+	// FirstStart is the start of the first attempt of a transaction that is retried after a deadlock, and else zero.
+	FirstStart time.Time
 }
 
 // Holder is the locks of one session. Only that session's goroutine may call it, unless a method says otherwise.
@@ -56,6 +58,8 @@ type Holder struct {
 	store   grantStore
 	// stopRenewal stops the goroutine that renews the leases. It is nil while there are no grants.
 	stopRenewal func()
+	// victims are the process IDs of the sessions that the current wait has aborted.
+	victims []int32
 
 	// Only the session's goroutine writes transactional and granted, so it reads them without the mutex.
 	mutex sync.Mutex
@@ -172,6 +176,16 @@ func (h *Holder) ReleaseAfter(keptCount int) {
 	if keptCount < len(h.transactional) {
 		h.setTransactional(h.transactional[:keptCount])
 		h.RevokeUnusedGrants()
+	}
+}
+
+// ReleaseTableUsesAfter is ReleaseAfter for the locks of UseTable alone.
+func (h *Holder) ReleaseTableUsesAfter(keptCount int) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if keptCount < len(h.transactional) {
+		rest := slices.DeleteFunc(h.transactional[keptCount:], func(lock Lock) bool { return !h.hasGrant(lock) })
+		h.transactional = h.transactional[:keptCount+len(rest)]
 	}
 }
 
@@ -306,8 +320,8 @@ func (h *Holder) revokeGrants(locks []Lock) <-chan struct{} {
 }
 
 // CheckBeforeCommit returns an error if another session may have taken a lock of this one.
-func (h *Holder) CheckBeforeCommit(ctx context.Context, options kv.StatementOptions) error {
-	if err := h.checkFences(ctx, options); err != nil || len(h.granted) == 0 {
+func (h *Holder) CheckBeforeCommit(ctx context.Context, txn kv.Txn, options kv.StatementOptions) error {
+	if err := h.checkFences(ctx, txn, options); err != nil || len(h.granted) == 0 {
 		return err
 	}
 	return h.checkLease()

@@ -11,6 +11,7 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/sql/table"
@@ -35,6 +36,9 @@ type tableGrants struct {
 	// generation and readTime are from before the read.
 	generation uint64
 	readTime   time.Time
+	timestamp  hlc.Timestamp
+	// fenceKeys caches getFenceKey.
+	fenceKeys sync.Map
 }
 
 func (m *Manager) getTableGrants(ctx context.Context, options kv.StatementOptions,
@@ -47,8 +51,9 @@ func (m *Manager) getTableGrants(ctx context.Context, options kv.StatementOption
 	err := m.runTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) error {
 		txn.BeginStatement(options)
 		loaded.byRelation = map[int64]grantList{}
-		scans := []kv.Scan{{Span: kv.PrefixSpan(getKeyPrefix(TableSpace)[:kv.IndexPrefixLength])}}
+		scans := []kv.Scan{{Span: kv.Span{Start: getKeyPrefix(TableSpace), End: getKeyPrefix(fenceSpace)}}}
 		readOptions := kv.ReadOptions{Columns: kv.AllColumns}
+		defer func() { loaded.timestamp = txn.ReadTimestamp() }()
 		return table.VisitPairs(ctx, txn, scans, readOptions, func(pair kv.Pair) error {
 			relation := decodeKey(pair.Key)
 			grants, err := decodeGrants(pair.Row, txn.ReadTimestamp())
@@ -64,17 +69,22 @@ func (m *Manager) getTableGrants(ctx context.Context, options kv.StatementOption
 }
 
 // HasConflictingGrant reports whether a session holds or awaits a LOCK TABLE that conflicts with one of locks.
-// If locks is nil, every one conflicts.
-func (m *Manager) HasConflictingGrant(ctx context.Context, locks []Lock, options kv.StatementOptions) (bool, error) {
-	grants, err := m.getTableGrants(ctx, options, tableCacheLifetime)
-	if err != nil {
-		return false, err
+// If locks is nil, every one conflicts. It precedes the commit of txn.
+func (m *Manager) HasConflictingGrant(ctx context.Context, txn kv.Txn, locks []Lock,
+	options kv.StatementOptions) (bool, error) {
+	if locks == nil {
+		locks = []Lock{anyTableWrite}
 	}
-	for relation, list := range grants.byRelation {
-		for _, g := range list {
-			conflicts := func(lock Lock) bool { return lock.Key == relation && g.mode.conflictsWith(lock.Mode) }
-			if locks == nil || slices.ContainsFunc(locks, conflicts) {
-				return true, nil
+	for _, lock := range locks {
+		grants, err := m.getGrantsForCommit(ctx, txn, lock, options)
+		if err != nil {
+			return false, err
+		}
+		for relation, list := range grants.byRelation {
+			for _, g := range list {
+				if lock == anyTableWrite || lock.Key == relation && g.mode.conflictsWith(lock.Mode) {
+					return true, nil
+				}
 			}
 		}
 	}
@@ -118,12 +128,12 @@ func (h *Holder) setCandidate(lock Lock) {
 }
 
 // checkFences fails a transaction that changes a table whose locker has not waited for it.
-func (h *Holder) checkFences(ctx context.Context, options kv.StatementOptions) error {
+func (h *Holder) checkFences(ctx context.Context, txn kv.Txn, options kv.StatementOptions) error {
 	for _, lock := range h.transactional {
 		if lock.Space != TableSpace || lock.Mode == AccessShare {
 			continue
 		}
-		grants, err := h.manager.getTableGrants(ctx, options, tableCacheLifetime)
+		grants, err := h.manager.getGrantsForCommit(ctx, txn, lock, options)
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,26 @@
+package txn
+
+import (
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+)
+
+var _ kv.GlobalReadRecorder = (*transaction)(nil)
+
+// TryRecordGlobalRead implements kv.GlobalReadRecorder. The read gets the timestamp of the snapshot, which is pinned.
+func (t *transaction) TryRecordGlobalRead(key []byte, timestamp hlc.Timestamp) bool {
+	if t.writes.getPosition() == 0 {
+		return true
+	}
+	t.addRead(protocol.Read{Span: kv.Span{Start: key}, Columns: kv.AllColumns, Timestamp: timestamp})
+	index := len(t.reads) - 1
+	if timestamp < t.snapshot {
+		if through, _ := t.gateway.host.ValidateGlobalReads(t.reads[index:], t.snapshot); through < t.snapshot {
+			t.discardReads(index)
+			return false
+		}
+	}
+	t.reads[index].Timestamp = t.snapshot
+	return true
+}
