@@ -43,7 +43,11 @@ func TestFullDiskOfAVoterRefusesOnlyGrowthOfItsGroups(t *testing.T) {
 		servertest.Execute(t, remote, "BEGIN; INSERT INTO east SELECT generate_series(1001, 2000)")
 		disk.freeBytes.Store(200 << 20)
 		time.Sleep(time.Second)
-		expectDiskFull(t, remote, 3, "COMMIT")
+		// The reservation would refuse the commit too, but only after its chunks were staged.
+		_, err := remote.Exec(t.Context(), "COMMIT")
+		if servertest.GetSQLState(err) != pgerrcode.DiskFull || !strings.Contains(err.Error(), "node 3 is full") {
+			t.Errorf("COMMIT returned %v, expected 53100 for the full disk of node 3", err)
+		}
 		cluster.Restart(3)
 		cluster.WaitUntilReady(3)
 		time.Sleep(2 * time.Second)

@@ -91,7 +91,8 @@ func (t *transaction) requestDiskSpace(ctx context.Context, nodeBytes map[kv.Nod
 			refusal, err := t.gateway.host.Transport.Call(callContext, node, transport.Control,
 				protocol.MethodReserveDiskSpace, request)
 			if err == nil && len(refusal) > 0 {
-				return newDiskFullError(node)
+				return pgerror.New(pgerrcode.DiskFull,
+					"the disk of node %d has less than the transaction's %d bytes above its reserve", node, byteCount)
 			}
 			return context.Cause(ctx)
 		})
