@@ -53,6 +53,8 @@ type Clock struct {
 	// waitsAfterConfirmation is set by an EstablishFloor that could not use the current time.
 	waitsAfterConfirmation bool
 	hasPeers               bool
+	// hasQuorum, unless nil, is the function of SetQuorumCheck.
+	hasQuorum func(peers []uint32) bool
 	// hasSeveralPeers is set once two peers have been measured.
 	hasSeveralPeers bool
 	samples         map[uint32]sample

@@ -3,6 +3,7 @@ package hlc
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"regionsql/internal/base/ctxtime"
@@ -246,12 +247,30 @@ func (c *Clock) EvaluateOffsets(awaitedPeers ...uint32) {
 	if c.state == stateStepped && (votes.exceeded > 0 || votes.worsened > 0) {
 		return // The clock that stepped is the one at fault in any disagreement.
 	}
+	if votes.total == 0 && c.lacksQuorumForStepLocked(base) {
+		return
+	}
 	if votes.total <= 1 && (c.state != stateStepped || now-c.stepTime >= trustedPeerTimeout) {
 		votes = c.countVotesLocked(base, false) // Most of the cluster restarted or stepped.
 	}
 	if votes.within > votes.exceeded || !c.isRefutedLocked(votes) && 2*votes.plausible > votes.total {
 		c.acceptStepLocked()
 	}
+}
+
+// SetQuorumCheck sets the function that reports whether this node and peers can run the cluster without
+// the other nodes. hasQuorum must not use the clock.
+func (c *Clock) SetQuorumCheck(hasQuorum func(peers []uint32) bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hasQuorum = hasQuorum
+}
+
+// lacksQuorumForStepLocked reports whether base is a step forward by more than E that too few peers can confirm.
+// No HLC returns from such a step, so a partitioned minority would stay ahead of the cluster.
+func (c *Clock) lacksQuorumForStepLocked(base Timestamp) bool {
+	return c.state == stateStepped && base.Sub(Timestamp(c.acceptedBase.Load())) > c.maxOffset &&
+		c.hasQuorum != nil && !c.hasQuorum(slices.Collect(maps.Keys(c.samples)))
 }
 
 // voteCounts classifies the peers by their offset from the local clock.

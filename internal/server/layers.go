@@ -67,6 +67,11 @@ func (n *instance) startLayers(self *identity) (*layers, error) {
 	if err := l.replication.SetTopology(view); err != nil {
 		return nil, err
 	}
+	n.Clock.SetQuorumCheck(func(peers []uint32) bool {
+		return self.registry.Get().Groups[kv.GlobalGroup].HasQuorum(func(voter kv.NodeID) bool {
+			return voter == self.node || slices.Contains(peers, uint32(voter))
+		})
+	})
 	n.openGateway(self, l)
 	l.recovery = recovery.NewService(l.placement, self.cluster, n.startInfallibleTask)
 	n.startTask(func() error { return l.recovery.WatchLineage(n.ctx) })

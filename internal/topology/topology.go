@@ -81,6 +81,17 @@ func (g *Group) HasReplica(node kv.NodeID) bool {
 	return slices.Contains(g.Voters, node) || slices.Contains(g.ReadReplicas, node)
 }
 
+// HasQuorum reports whether isCounted is true for a majority of the voters. It calls isCounted for every voter.
+func (g *Group) HasQuorum(isCounted func(kv.NodeID) bool) bool {
+	voterCount := 0
+	for _, voter := range g.Voters {
+		if isCounted(voter) {
+			voterCount++
+		}
+	}
+	return 2*voterCount > len(g.Voters)
+}
+
 // Partition assigns the routing keys of one regional partition to groups.
 type Partition struct {
 	ID      kv.Partition
