@@ -273,3 +273,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A table locker lost every deadlock](table-locker-always-victim.md) | Its retry aborts younger waiters |
 | [A backfill ignored `lock_timeout`](backfill-ignored-lock-timeout.md) | Its transactions carry the timeout |
 | [A clock step during a cut disabled the region](clock-step-in-cut.md) | A step forward needs a global quorum |
+| [An abandoned online change outlasted a cut](abandoned-change-outlasts-cut.md) | Rollbacks have their own collector |

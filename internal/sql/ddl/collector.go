@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
@@ -110,33 +112,45 @@ func (m *Manager) saveEdits(txn kv.Txn, base *schema.Catalog, editor *schema.Edi
 	return editor.Save(txn)
 }
 
-func (m *Manager) runCollector(ctx context.Context, isCollector func() bool) {
+// cleanupKind is a kind of row. Each has its own collector, so garbage in an unreachable region delays no rollback.
+type cleanupKind int
+
+const (
+	garbageKind cleanupKind = iota
+	heartbeatKind
+)
+
+func getCleanupKind(row kv.Row) cleanupKind {
+	if _, isHeartbeat := row.GetInt(tableColumn); isHeartbeat {
+		return heartbeatKind
+	}
+	return garbageKind
+}
+
+func (m *Manager) runCollector(ctx context.Context, kind cleanupKind, isCollector func() bool) {
 	for ctxtime.Sleep(ctx, collectionInterval) == nil {
 		if isCollector != nil && !isCollector() {
 			continue
 		}
-		if err := m.collect(ctx); err != nil && ctx.Err() == nil {
+		if err := m.collect(ctx, kind); err != nil && ctx.Err() == nil {
 			m.logger.Warn("collection of dropped data failed", "error", err)
 		}
 	}
 }
 
-func (m *Manager) collect(ctx context.Context) error {
+func (m *Manager) collect(ctx context.Context, kind cleanupKind) error {
 	for {
-		claimed, err := m.claimExpiredRows(ctx)
+		claimed, err := m.claimExpiredRows(ctx, kind)
 		if err != nil || len(claimed) == 0 {
 			return err
 		}
+		// A row that fails must not keep the others waiting: they would expire together with it again.
+		var cleanups errgroup.Group
 		for _, pair := range claimed {
-			if oid, isHeartbeat := pair.Row.GetInt(tableColumn); isHeartbeat {
-				changeID, _ := pair.Row.GetInt(changeColumn)
-				err = m.rollBackChange(ctx, schema.OID(oid), changeID)
-			} else {
-				err = m.clearGarbage(ctx, pair)
-			}
-			if err != nil {
-				return err
-			}
+			cleanups.Go(func() error { return m.collectRow(ctx, pair) })
+		}
+		if err := cleanups.Wait(); err != nil {
+			return err
 		}
 		if err := m.deleteUnusedRewrites(ctx); err != nil {
 			return err
@@ -144,9 +158,18 @@ func (m *Manager) collect(ctx context.Context) error {
 	}
 }
 
+func (m *Manager) collectRow(ctx context.Context, pair kv.Pair) error {
+	if getCleanupKind(pair.Row) == garbageKind {
+		return m.clearGarbage(ctx, pair)
+	}
+	oid, _ := pair.Row.GetInt(tableColumn)
+	changeID, _ := pair.Row.GetInt(changeColumn)
+	return m.rollBackChange(ctx, schema.OID(oid), changeID)
+}
+
 // claimExpiredRows postpones the deadlines of the rows that it returns. If there is none, it only
 // reads the local replica.
-func (m *Manager) claimExpiredRows(ctx context.Context) (claimed []kv.Pair, err error) {
+func (m *Manager) claimExpiredRows(ctx context.Context, kind cleanupKind) (claimed []kv.Pair, err error) {
 	span := kv.PrefixSpan(kv.AppendIndexPrefix(nil, kv.UnleasedGlobal, kv.SchemaKeyspace, schema.CleanupIndex))
 	err = kv.RunTransaction(ctx, m.store.NewSession(), kv.TxnOptions{}, func(txn kv.Txn) error {
 		claimed = nil
@@ -155,7 +178,7 @@ func (m *Manager) claimExpiredRows(ctx context.Context) (claimed []kv.Pair, err 
 		return table.VisitPairs(ctx, txn, []kv.Scan{{Span: span}}, options, func(pair kv.Pair) error {
 			deadline, _ := pair.Row.GetInt(deadlineColumn)
 			overdue := time.Since(time.Unix(0, deadline))
-			if overdue < 0 || len(claimed) == maxCollectedRows {
+			if overdue < 0 || len(claimed) == maxCollectedRows || getCleanupKind(pair.Row) != kind {
 				return nil
 			}
 			// This recorded read makes the claim conflict with a renewal of the deadline.

@@ -41,9 +41,10 @@ type Manager struct {
 func NewManager(store kv.Store, catalogs *schema.Cache, logger *slog.Logger, isCollector func() bool) *Manager {
 	ctx, cancel := context.WithCancel(context.Background())
 	m := &Manager{store: store, catalogs: catalogs, logger: logger, cancel: cancel}
-	m.collector.Go(func() { m.runCollector(ctx, isCollector) })
 	m.upgradeRequests = make(chan ContextFactory, 1)
 	m.collector.Go(func() { m.runIndexUpgrades(ctx) })
+	m.collector.Go(func() { m.runCollector(ctx, garbageKind, isCollector) })
+	m.collector.Go(func() { m.runCollector(ctx, heartbeatKind, isCollector) })
 	return m
 }
 
