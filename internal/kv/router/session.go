@@ -183,23 +183,16 @@ func (s *Session) maybeReportPartition(calls []*Call, options CallOptions) error
 	return nil
 }
 
-// isPartitioned reports whether c still needs another region, where no voter of its group is reachable.
+// isPartitioned reports whether c still needs another region, where no quorum of its group is reachable.
 func (s *Session) isPartitioned(c *Call) bool {
 	isUnserved := c.Response == nil || c.Response.Status.IsTransient()
 	return isUnserved && c.Nearby == nil && s.router.IsRemote(c.Home) && s.router.monitorVoters(c.Group)
 }
 
 // monitorVoters has the transport watch every voter of a group, which it does only once asked about it.
-func (r *Router) monitorVoters(id kv.GroupID) (areAllUnreachable bool) {
+func (r *Router) monitorVoters(id kv.GroupID) (isQuorumUnreachable bool) {
 	group := r.GetTopology().Groups[id]
-	if group == nil {
-		return false
-	}
-	areAllUnreachable = len(group.Voters) > 0
-	for _, voter := range group.Voters {
-		areAllUnreachable = !r.Transport.IsReachable(voter) && areAllUnreachable
-	}
-	return areAllUnreachable
+	return group != nil && len(group.Voters) > 0 && !group.HasQuorum(r.Transport.IsReachable)
 }
 
 // StartCalls sends the calls that are neither in flight nor answered. RunCalls then awaits them.
