@@ -275,3 +275,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A clock step during a cut disabled the region](clock-step-in-cut.md) | A step forward needs a global quorum |
 | [An abandoned online change outlasted a cut](abandoned-change-outlasts-cut.md) | Rollbacks have their own collector |
 | [A lost quorum blocked rows of healthy regions](quorum-loss-blocks-healthy-rows.md) | An unreachable majority counts as a partition |
+| [A wait for a cut-off region kept a hold in a third](remote-hold-outlasts-cut.md) | Logged holds are aborted too |
