@@ -276,3 +276,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [An abandoned online change outlasted a cut](abandoned-change-outlasts-cut.md) | Rollbacks have their own collector |
 | [A lost quorum blocked rows of healthy regions](quorum-loss-blocks-healthy-rows.md) | An unreachable majority counts as a partition |
 | [A wait for a cut-off region kept a hold in a third](remote-hold-outlasts-cut.md) | Logged holds are aborted too |
+| [Text UUIDs and partial serial keys needed every region](text-uuid-and-partial-serial-keys.md) | Casts to text; serial records for partial indexes |

@@ -18,6 +18,18 @@ func isRandomCall(expression exec.Expr) bool {
 	return isCall && slices.Contains(randomFunctionNames, call.Function.Name)
 }
 
+// isRandomKey reports whether expression is a fresh random UUID, or the whole text of one.
+func isRandomKey(expression exec.Expr) bool {
+	const uuidTextLength = 36
+	cast, isCast := expression.(*exec.Cast)
+	if !isCast {
+		return isRandomCall(expression)
+	}
+	isText := cast.Result.Is(types.Text) || cast.Result.Is(types.Varchar) || cast.Result.Is(types.BPChar)
+	length, isLimited := cast.Result.MaxLength()
+	return isText && (!isLimited || length >= uuidTextLength) && isRandomKey(cast.Input)
+}
+
 // isRepeatable reports whether a restart of the statement undoes every effect of expression.
 func isRepeatable(expression exec.Expr) bool {
 	hasLastingEffect := func(e exec.Expr) bool {

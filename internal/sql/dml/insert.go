@@ -232,7 +232,7 @@ func (n *insertion) findFreshKeys() {
 	isRandomColumn := func(column schema.IndexColumn) bool {
 		ordinal := n.table.GetOrdinal(column.Column)
 		return ordinal >= 0 && (ordinal == n.rowIDOrdinal || !slices.ContainsFunc(n.rows, func(row []exec.Expr) bool {
-			return !isRandomCall(row[ordinal])
+			return !isRandomKey(row[ordinal])
 		}))
 	}
 	for _, index := range n.indexes {

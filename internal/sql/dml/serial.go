@@ -51,6 +51,9 @@ func (n *insertion) findSerialKeys() {
 		}
 		key := serialKey{index: index}
 		for _, other := range n.indexes {
+			if index.Predicate != "" && other.bit != index.bit {
+				continue // The record of a partial index knows nothing of the rows outside it.
+			}
 			if slices.Contains(other.ListColumnIDs(), n.table.Columns[ordinal].ID) {
 				key.dependentIndexes |= other.bit
 			}

@@ -38,7 +38,7 @@ const (
 // HasSerialRecord reports whether every writer of x must maintain S23. It ignores the column's default, which
 // can change while the index keeps its storage.
 func (x *Index) HasSerialRecord() bool {
-	if !x.Unique || !x.SpansHomes || x.Predicate != "" {
+	if !x.Unique || !x.SpansHomes {
 		return false
 	}
 	return x.PointColumnCount == 1 && x.KeyColumns[0].Expression == "" && x.KeyColumns[0].Type.IsInteger()
