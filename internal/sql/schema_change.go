@@ -36,6 +36,7 @@ func (s *Session) executeSchemaChange(request *ddl.Request) (*ddl.Result, error)
 	switch {
 	case errors.Is(err, ddl.ErrOutdatedCatalog):
 		t.isSnapshotOutdated = true
+		t.pendingChanges.KeepReservedOIDs(&pending)
 		return nil, kv.ErrRestartStatement
 	case errors.Is(err, ddl.ErrCatalogLocked):
 		t.locksCatalog = true

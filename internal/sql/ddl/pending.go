@@ -56,6 +56,12 @@ func (p *Pending) IsFull() bool {
 	return !p.IsEmpty() && len(p.statements)*p.catalog.CountDescriptors() > maxPendingDescriptorCount
 }
 
+// KeepReservedOIDs gives p the unused OIDs of attempt, a copy of p whose statement must run again. A further
+// reservation would wait for another schema change, and so outdate the statement's catalog again.
+func (p *Pending) KeepReservedOIDs(attempt *Pending) {
+	p.nextOID, p.endOID, p.reservedOIDCount = attempt.nextOID, attempt.endOID, attempt.reservedOIDCount
+}
+
 // Apply returns the catalog with p's changes, given the one that the transaction reads.
 func (p *Pending) Apply(ctx context.Context, txn kv.Txn, stored *schema.Catalog) (*schema.Catalog, error) {
 	if p.IsEmpty() {
