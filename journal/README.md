@@ -278,3 +278,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A wait for a cut-off region kept a hold in a third](remote-hold-outlasts-cut.md) | Logged holds are aborted too |
 | [Text UUIDs and partial serial keys needed every region](text-uuid-and-partial-serial-keys.md) | Casts to text; serial records for partial indexes |
 | [CREATE TABLE in a block starved beside other DDL](create-table-in-block-starves.md) | A restart keeps its reserved OIDs |
+| [ALTER DEFAULT PRIVILEGES failed every open writer](default-privileges-abort-writers.md) | A separate row for the users of a database |

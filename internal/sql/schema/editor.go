@@ -102,6 +102,9 @@ func (e *Editor) Save(txn kv.Txn) error {
 		if err := e.saveDescriptor(txn, oid); err != nil {
 			return err
 		}
+		if err := e.saveDatabaseUseRow(txn, oid, changed); err != nil {
+			return err
+		}
 	}
 	if err := txn.Put(getDescriptorKey(headerOID), e.getHeader().encode(), kv.AllColumns); err != nil {
 		return err

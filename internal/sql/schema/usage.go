@@ -67,13 +67,14 @@ func (u *UsedObjects) ListKeys(catalog *Catalog) [][]byte {
 	var databases []OID
 	searchedNames := slices.Clone(u.searchedNames)
 	for _, oid := range catalog.listWithPrerequisites(u.oids) {
-		keys = append(keys, getDescriptorKey(oid))
+		key := getDescriptorKey(oid)
 		switch descriptor := catalog.descriptors[oid].(type) {
 		case *Database:
-			databases = append(databases, oid)
+			databases, key = append(databases, oid), getDatabaseUseKey(oid)
 		case *Role:
 			searchedNames = append(searchedNames, descriptor.Name) // It may stand for "$user".
 		}
+		keys = append(keys, key)
 	}
 	for _, database := range databases {
 		for _, name := range searchedNames {
@@ -116,6 +117,27 @@ func getSearchKey(namespace qualifiedName) []byte {
 	key := kv.AppendIndexPrefix(nil, kv.LeasedGlobal, kv.SchemaKeyspace, searchIndex)
 	key = binary.BigEndian.AppendUint64(key, uint64(namespace.parent))
 	return append(append(key, namespace.name...), 0)
+}
+
+// getDatabaseUseKey returns the row on which every transaction of database depends. No namespace has an empty name.
+func getDatabaseUseKey(database OID) []byte { return getSearchKey(qualifiedName{database, ""}) }
+
+// saveDatabaseUseRow writes the row of getDatabaseUseKey if oid, which the changes of changed affect, is a database.
+// Default privileges are exempt: only a schema change reads them, and that is repeated on the latest catalog.
+func (e *Editor) saveDatabaseUseRow(txn kv.Txn, oid OID, changed []OID) error {
+	original, current := castDescriptor[*Database](e.base.descriptors[oid]), castDescriptor[*Database](e.descriptors[oid])
+	if original == nil {
+		return nil
+	}
+	if current != nil && slices.Equal(changed, []OID{oid}) {
+		reverted := *current
+		reverted.DefaultGrants = original.DefaultGrants
+		if Equal(&reverted, original) {
+			return nil
+		}
+	}
+	// A dropped database keeps the row: it may not exist yet, so a deletion might change nothing.
+	return txn.Put(getDatabaseUseKey(oid), e.newVersionRow(), kv.AllColumns)
 }
 
 // listAffected returns the descriptors whose users conflict with the changes of the descriptors changed.
