@@ -8,7 +8,14 @@
 **Fix.** `pgcatalog/oids.txt` fixes the OIDs of e00228e. Types, schemas, roles and catalog tables already had fixed ones, and no stored type refers to
 an operator.
 
-**What remains.** Values that 0.1.0 or 0.2.0 stored are not converted. A value does not record its release, and a table that has been used with
-e00228e can have both numberings. The changelog gives the manual step.
+A cluster that is upgraded or restored from 0.1.0 or 0.2.0 keeps that release's numbering, so no key, array or index needs a rewrite. The directory's
+format version or the backup's manifest identifies the release, and the catalog records the numbering for later nodes and backups. On real processes,
+every OID of both releases kept its name, except that of the removed `strpos(bytea, bytea)`.
 
-**Test.** `TestBuiltInObjectsKeepTheirOIDs` fails for a view or function that the file lacks.
+**What remains.** Values that an earlier upgrade, to 0.2.0 or e00228e, has already changed. No fix is possible: `pg_settings` stored by 0.2.0 and `pg_indexes`
+stored by e00228e are the same number, in rows of the same format, and an update or a restore replaces a row's timestamp. A node that missed the upgrade to
+e00228e must rejoin with an empty disk, or it would record its old numbering.
+
+**Cost.** A field in root's descriptor, and the file `oid-numbering` in an upgraded directory.
+
+**Tests.** `TestUpgradeKeepsBuiltInOIDs`, `TestRestoreKeepsBuiltInOIDs`. `TestBuiltInObjectsKeepTheirOIDs` fails for a view or function that the file lacks.

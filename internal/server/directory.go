@@ -44,6 +44,8 @@ type membership struct {
 	// isBootstrapPending is set from init until this node has created its part of the global group.
 	isBootstrapPending bool
 	view               topology.Topology
+	// loadedVersion is the format version that loadMembership found.
+	loadedVersion byte
 }
 
 func (m *membership) Code(c *codec.Codec) {
@@ -92,7 +94,7 @@ func (c *Config) loadMembership() (*membership, error) {
 			return nil, fmt.Errorf("the data directory %q has format version %d; this release reads versions %d to %d",
 				c.DataDirectory, data[0], oldestDirectoryFormatVersion, directoryFormatVersion)
 		}
-		member := new(membership)
+		member := &membership{loadedVersion: data[0]}
 		return member, codec.Decode(data[1:bodyLength], member)
 	}
 	for _, name := range []string{storeDirectory, logDirectory} {

@@ -52,6 +52,8 @@ func (n *instance) restoreIdentity() error {
 			return err
 		}
 		member = &membership{cluster: rand.Text(), node: 1, isBootstrapPending: true, view: *view}
+	} else if err := n.saveOIDNumbering(member.loadedVersion); err != nil {
+		return err
 	}
 	return n.adoptMembership(member)
 }

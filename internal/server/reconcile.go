@@ -43,6 +43,9 @@ func (n *instance) joinAndServe() error {
 	if err != nil {
 		return err
 	}
+	if err := n.loadOIDNumbering(l.sqlEngine); err != nil {
+		return err
+	}
 	if n.SingleNode && self.isBootstrapPending {
 		if err := l.sqlEngine.Bootstrap(n.ctx, n.RootPassword); err != nil {
 			return err

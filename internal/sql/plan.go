@@ -51,7 +51,7 @@ func (s *Session) newEnvironment(source string) *plan.Environment {
 		Ctx: s.execution.Ctx, Catalog: s.catalog, Database: s.CurrentDatabase(),
 		User: s.settings.GetUser(), SearchPath: s.settings.SearchPath,
 		Regions: s.execution.Regions, Source: source, CompileMutation: dml.Compile,
-		FindVirtualTable: pgcatalog.FindVirtualTable,
+		FindVirtualTable: pgcatalog.NewVirtualTableFinder(s.catalog),
 		IsDayFirst:       s.execution.IsDayFirst,
 		RoundsFloats:     s.roundsFloats(),
 	}

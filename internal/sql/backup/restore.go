@@ -220,6 +220,7 @@ func (r *restore) publishCatalog(ctx context.Context, txn kv.Txn, editor *schema
 		editor.Put(restored)
 	}
 	editor.Put(root)
+	editor.RecordOIDNumbering(r.manifest.getDefaultOIDNumbering())
 	for oid, relation := range r.relations {
 		editor.Put(relation)
 		if relation.Sequence == nil {
@@ -231,4 +232,15 @@ func (r *restore) publishCatalog(ctx context.Context, txn kv.Txn, editor *schema
 		}
 	}
 	return r.reservation.Release(ctx, txn)
+}
+
+// getDefaultOIDNumbering returns the numbering of the release that wrote the backup.
+func (o *Origin) getDefaultOIDNumbering() schema.OIDNumbering {
+	switch {
+	case o.Cluster == "" && strings.HasPrefix(o.Version, "0.1."):
+		return schema.Release1Numbering
+	case o.Cluster == "" && strings.HasPrefix(o.Version, "0.2."):
+		return schema.Release2Numbering
+	}
+	return schema.FixedNumbering
 }

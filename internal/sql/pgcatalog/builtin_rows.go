@@ -73,7 +73,7 @@ func formatArguments(function *builtin.Function) string {
 func addProcedures(s *rowSet) {
 	for _, oid := range slices.Sorted(maps.Keys(getProcedures())) {
 		if function := getProcedure(oid); !strings.Contains(function.Name, ".") {
-			s.add("oid", oid, "proname", function.Name, "prosrc", function.Name,
+			s.add("oid", getClusterOID(s.Catalog, oid), "proname", function.Name, "prosrc", function.Name,
 				"prokind", "fawf"[function.Kind], "proretset", function.Kind == builtin.SetReturningKind,
 				"proisstrict", !function.CalledOnNull, "provolatile", "isv"[function.Volatility],
 				"prorettype", function.Result.OID, "pronargs", len(function.Arguments),

@@ -70,8 +70,8 @@ func defineDefinitionFunctions() {
 		"pg_get_function_result(oid) text": func(f *builtin.Function) any { return f.Result.String() },
 		"pg_function_is_visible(oid) bool": func(*builtin.Function) any { return true },
 	} {
-		defineInquiry(signature, func(_ snapshot, arguments []types.Value) any {
-			if function := getProcedure(getOID(arguments[0])); function != nil {
+		defineInquiry(signature, func(s snapshot, arguments []types.Value) any {
+			if function := getProcedure(getFixedOID(s.Catalog, getOID(arguments[0]))); function != nil {
 				return toValue(describe(function))
 			}
 			return types.Null

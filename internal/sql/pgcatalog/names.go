@@ -60,7 +60,8 @@ func (s snapshot) LookupObject(t types.Type, text string) (types.OID, error) {
 		}
 		return 0, pgerror.New(pgerrcode.UndefinedObject, `role "%s" does not exist`, name)
 	case types.RegProcOID:
-		return lookupProcedure(name)
+		oid, err := lookupProcedure(name)
+		return getClusterOID(s.Catalog, oid), err
 	}
 	return 0, pgerror.Unsupported("input of type %s by name", t)
 }
@@ -74,7 +75,7 @@ func getDescriptorOID[T schema.Descriptor](descriptor T, err error) (schema.OID,
 
 func (s snapshot) lookupRelation(database, namespace, name string) (schema.OID, error) {
 	if virtual := FindVirtualTable(cmp.Or(namespace, catalogNamespace), name); virtual != nil {
-		return virtual.OID, nil
+		return getClusterOID(s.Catalog, virtual.OID), nil
 	}
 	table, index, err := s.ResolveRelation(database, namespace, name)
 	if index != nil {
@@ -122,7 +123,7 @@ func (s snapshot) GetObjectName(t types.Type, oid types.OID) string {
 		named, exists := s.Catalog.GetType(oid)
 		return chooseValue(exists, s.getTypeName(named), "")
 	case types.RegProcOID, types.RegProcedureOID:
-		if function := getProcedure(oid); function != nil {
+		if function := getProcedure(getFixedOID(s.Catalog, oid)); function != nil {
 			return function.Name + chooseValue(t.Is(types.RegProc), "", "("+formatArguments(function)+")")
 		}
 		return chooseValue(oid == arrayInputOID, arrayInputName, "")
@@ -148,8 +149,9 @@ func (s snapshot) locateRelation(oid schema.OID) (namespace, name string) {
 	if table, index := s.Catalog.GetIndex(oid); index != nil {
 		return s.getNamespaceName(table), index.Name
 	}
+	fixedOID := getFixedOID(s.Catalog, oid)
 	for _, r := range relationsByName {
-		if r.OID == oid {
+		if r.OID == fixedOID {
 			return r.namespace, r.name
 		}
 	}

@@ -12,7 +12,8 @@ import (
 
 func addClasses(s *rowSet) {
 	for _, r := range relations {
-		s.add("oid", r.OID, "relname", r.name, "relnamespace", systemNamespaceOIDs[r.namespace],
+		s.add("oid", getClusterOID(s.Catalog, r.OID), "relname", r.name,
+			"relnamespace", systemNamespaceOIDs[r.namespace],
 			"relnatts", len(r.Columns), "relkind", chooseValue(r.OID < firstViewOID, schema.TableKind, schema.ViewKind))
 	}
 	tables := s.listTables()
@@ -75,7 +76,7 @@ func addAttributes(s *rowSet) {
 		}
 	}
 	for _, r := range relations {
-		addFields(r.OID, r.Columns)
+		addFields(getClusterOID(s.Catalog, r.OID), r.Columns)
 	}
 	for _, table := range s.listTables() {
 		options := s.listFirstColumnOptions(table)

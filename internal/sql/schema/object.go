@@ -74,6 +74,8 @@ type Role struct {
 	Verifier string `json:",omitempty"`
 	// RestoreID distinguishes a restored role from one that had its OID before the restore.
 	RestoreID int64 `json:",omitempty"`
+	// OIDNumbering is that of the whole cluster. Only root has one.
+	OIDNumbering OIDNumbering `json:",omitempty"`
 	// MemberOf lists the direct memberships.
 	MemberOf []Membership `json:",omitempty"`
 	// Settings are the session defaults of ALTER ROLE ... SET.

@@ -165,6 +165,8 @@ const maxCachedCatalogs = 16
 type Cache struct {
 	// recent is immutable, newest first. A lost update only costs another load.
 	recent atomic.Pointer[[]*Catalog]
+	// defaultNumbering is the argument of SetDefaultOIDNumbering.
+	defaultNumbering atomic.Uint32
 }
 
 // GetCatalog returns the catalog that the current statement of txn sees. A cache hit takes no lock
@@ -194,6 +196,7 @@ func (c *Cache) GetCatalog(ctx context.Context, txn kv.Txn) (*Catalog, error) {
 	if concurrent := c.find(version); concurrent != nil {
 		return concurrent, nil
 	}
+	c.applyDefaultOIDNumbering(catalog)
 	recent := append([]*Catalog{catalog}, c.listRecent()...)
 	recent = slices.Delete(recent, min(len(recent), maxCachedCatalogs), len(recent))
 	c.recent.Store(&recent)

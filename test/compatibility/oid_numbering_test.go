@@ -1,0 +1,70 @@
+package compatibility
+
+import (
+	"archive/zip"
+	"bytes"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/server/servertest"
+	"regionsql/internal/sql/backup"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/testutil"
+)
+
+// releaseOIDs holds the OIDs that each release gave to pg_settings and pg_backend_pid.
+var releaseOIDs = map[string][2]int{"0.1.0": {12086, 7337}, "0.2.0": {12086, 7347}, "e00228e": {12104, 7357}}
+
+func checkOIDs(t *testing.T, cluster *servertest.Cluster, release string) {
+	t.Helper()
+	servertest.WaitUntilTrue(t, cluster.Connect(2), 0, fmt.Sprintf(`SELECT
+		%[1]d::regclass::text = 'pg_settings' AND 'pg_settings'::regclass::oid = %[1]d
+		AND %[2]d::regproc::text = 'pg_backend_pid' AND 'pg_backend_pid'::regproc::oid = %[2]d
+		AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = %[1]d AND attname = 'setting')
+		AND (SELECT bool_and(oid::regproc::text = proname) AND count(DISTINCT oid) = count(*) FROM pg_proc)
+		AND (SELECT bool_and(oid::regclass::text = relname) FROM pg_class WHERE relnamespace = 11)`,
+		releaseOIDs[release][0], releaseOIDs[release][1]))
+}
+
+// copyByBackup restores the stored catalog of source, from a backup that names release as its writer.
+func copyByBackup(t *testing.T, source *servertest.Cluster, release string) *servertest.Cluster {
+	var data bytes.Buffer
+	txn := source.GetStore(1).NewSession().Begin(kv.TxnOptions{ReadOnly: true})
+	txn.BeginStatement(kv.StatementOptions{})
+	testutil.RequireNoError(t, txn.FixSnapshot(t.Context()))
+	catalog, err := new(schema.Cache).GetCatalog(t.Context(), txn)
+	testutil.RequireNoError(t, err)
+	origin := backup.Origin{Version: release, Regions: clusterOptions.Regions}
+	testutil.RequireNoError(t, backup.Export(t.Context(), txn, catalog, origin, &data))
+	txn.Rollback()
+	source.Kill(source.ListNodes()...)
+	target := servertest.Start(t, clusterOptions)
+	_, err = backup.Restore(t.Context(), target.GetStore(1), &data, func(line string) { t.Error(line) })
+	testutil.RequireNoError(t, err)
+	return target
+}
+
+func TestUpgradeKeepsBuiltInOIDs(t *testing.T) {
+	for release := range releaseOIDs {
+		fixture, err := zip.OpenReader("testdata/" + release + ".zip")
+		testutil.RequireNoError(t, err)
+		defer fixture.Close()
+		synctest.Test(t, func(t *testing.T) {
+			cluster := openDirectories(t, &fixture.Reader)
+			checkOIDs(t, cluster, release)
+			time.Sleep(10 * time.Second) // The nodes record the numbering in the background.
+			checkOIDs(t, copyByBackup(t, cluster, ""), release)
+		})
+	}
+}
+
+func TestRestoreKeepsBuiltInOIDs(t *testing.T) {
+	for release := range releaseOIDs {
+		synctest.Test(t, func(t *testing.T) {
+			checkOIDs(t, copyByBackup(t, servertest.Start(t, clusterOptions), release), release)
+		})
+	}
+}
