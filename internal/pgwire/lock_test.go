@@ -147,12 +147,16 @@ func TestTableLockFencesTheWritersOfAnUnreachableNode(t *testing.T) {
 		locker, writer := cluster.Connect(1), cluster.Connect(3)
 		createCounters(t, locker)
 		servertest.Execute(t, writer, "BEGIN; INSERT INTO t VALUES (3, 0)")
+		lateWriter := cluster.Connect(3)
+		servertest.Execute(t, lateWriter, "BEGIN; LOCK t IN ROW EXCLUSIVE MODE")
 		cluster.Isolate(3)
 		time.Sleep(5 * time.Second)
 		servertest.Execute(t, locker, "BEGIN; LOCK t")
 		cluster.Network.Heal()
 		time.Sleep(5 * time.Second)
 		expectFailure(t, writer, "COMMIT", "40001")
+		// This snapshot follows the fence rows, so only the grant shows the fence.
+		expectFailure(t, lateWriter, "INSERT INTO t VALUES (4, 0); COMMIT", "40001")
 	})
 }
 
