@@ -6,8 +6,9 @@ Found by a model testing clients. After an advisory lock or `LOCK TABLE`, the un
 
 **Fix.** They are also buffered before that move. Parse and Bind read the schema in a transaction of their own instead, so that they buffer nothing.
 
-**Elsewhere.** A default read after a bounded-stale cursor moved the snapshot too.
+**Elsewhere.** A default read after a bounded-stale cursor moved the snapshot too. So did the cursor's own reads in a retry that locks
+all it reads; such a cursor is now buffered at its start.
 
-**Test.** `TestCursorKeepsItsSnapshot`.
+**Tests.** `TestCursorKeepsItsSnapshot`, `TestCursorOfARetryThatLocksItsReadsKeepsItsSnapshot`.
 
 **Cost.** A transaction has one snapshot. If any row of the cursor has changed, the statement after the lock fails with `40001`, where PostgreSQL continues.

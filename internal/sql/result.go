@@ -141,6 +141,11 @@ func (s *Session) suspendResult(r *result, p *prepared) error {
 func (s *Session) pinResult(r *result) error {
 	if r.cursor == nil {
 		return nil
+	} else if s.execution.Txn.LocksReads() {
+		if err := s.readAllRowsAhead(r); !isRowError(err) {
+			return err
+		}
+		return nil
 	}
 	s.transaction.hasSuspendedPortals = true
 	return s.execution.Txn.FixSnapshot(s.execution.Ctx)

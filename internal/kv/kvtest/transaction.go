@@ -379,6 +379,8 @@ func (t *transaction) RollbackTo(savepoint kv.Savepoint) {
 
 func (t *transaction) FixSnapshot(context.Context) error { return nil }
 
+func (t *transaction) LocksReads() bool { return false }
+
 func (t *transaction) RefreshSnapshot(context.Context) error { return t.advanceSnapshot() }
 
 func (t *transaction) ExceedsStaleness(bound time.Duration) bool {

@@ -67,6 +67,9 @@ func (t *transaction) recordOutcome() {
 	t.session.lastFailure = history
 }
 
+// LocksReads implements kv.Txn.
+func (t *transaction) LocksReads() bool { return t.locksReads }
+
 // ExemptFromBudget implements kv.Txn.
 func (t *transaction) ExemptFromBudget() { t.options.IsInteractive = false }
 
