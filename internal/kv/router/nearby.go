@@ -73,3 +73,22 @@ func (n *NearbyReplicas) recordRefusal(node kv.NodeID) {
 func (n *NearbyReplicas) isExhausted() bool {
 	return n != nil && n.fallbackDeadline.IsZero() && n.attemptCount >= len(n.Nodes)
 }
+
+// maybeCancelHedge lets the late attempt of a bounded-stale read continue if its home region is unreachable, and
+// reports whether it did. That read has no fallback, and the transport fails a call to a dead replica.
+func (s *Session) maybeCancelHedge(c *Call) bool {
+	n, now := c.Nearby, time.Now()
+	if n == nil || !n.fallbackDeadline.IsZero() || now.Before(n.hedgeAt) ||
+		!s.router.IsRemote(c.Home) || !s.router.monitorVoters(c.Group) {
+		return false
+	}
+	n.hedgeAt = now.Add(noTimeout)
+	return true
+}
+
+// areServedNearbyWithoutLag reports whether nearby replicas have served all calls without waiting for their logs.
+func areServedNearbyWithoutLag(calls []*Call) bool {
+	return !slices.ContainsFunc(calls, func(c *Call) bool {
+		return c.Nearby == nil || c.Response.Status != protocol.OK || c.Response.LagWait > 0
+	})
+}

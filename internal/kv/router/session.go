@@ -94,9 +94,13 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 	if err := s.maybeReportPartition(calls, options); err != nil {
 		return err
 	}
+	var initialWait time.Duration
 	for attempt := 0; ; attempt++ {
 		startedAt := time.Now()
 		s.deadline.expireWaits(startedAt)
+		if attempt == 0 {
+			initialWait = s.deadline.used.Total
+		}
 		s.StartCalls(calls)
 		if err := s.awaitCalls(cmp.Or(options.AttemptContext, ctx), calls, options, startedAt); err != nil {
 			return err
@@ -114,6 +118,10 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 			}
 		}
 		if failed == nil {
+			if attempt > 0 && areServedNearbyWithoutLag(calls) {
+				// The abandoned attempts were slow because of their work.
+				s.deadline.used.Total = min(s.deadline.used.Total, initialWait)
+			}
 			return nil
 		}
 		if err := s.waitBeforeRetry(ctx, failed.Home, attempt); err != nil {
@@ -292,7 +300,7 @@ func (s *Session) awaitCalls(ctx context.Context, calls []*Call, options CallOpt
 			case <-leaderReplaced:
 				c.abandonAttempt()
 			default:
-				if !waitsForLocks {
+				if !waitsForLocks && !s.maybeCancelHedge(c) {
 					c.abandonAttempt()
 				}
 			}
