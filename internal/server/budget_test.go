@@ -84,3 +84,22 @@ func TestHotRowRefusesNoDecrementThatNeedsALock(t *testing.T) {
 		servertest.Execute(t, remote, "COMMIT")
 	})
 }
+
+func TestHotRowRefusesNoQueryStringThatEndsItsBlock(t *testing.T) {
+	runWithHotRow(t, "", 1000, func(t *testing.T, cluster *servertest.Cluster, _ *pgx.Conn) {
+		remote := cluster.Connect(2)
+		const lock = "SELECT available FROM stock" + whereFirstSKU + " FOR UPDATE; "
+		for _, block := range []string{
+			"SELECT repeat('x', 1000) FROM generate_series(1, 600);" + lock + "COMMIT",
+			"DECLARE c CURSOR FOR SELECT 1;" + lock + "/* done */ end",
+			"SELECT pg_advisory_lock(1);" + lock + "COMMIT",
+			lock + "ROLLBACK",
+		} {
+			exceedBudget(t, cluster, remote)
+			expectSQLState(t, remote, "whole block", "BEGIN;"+block, "")
+			servertest.Execute(t, remote, "ROLLBACK")
+		}
+		exceedBudget(t, cluster, remote)
+		expectSQLState(t, remote, "open block", "BEGIN;"+lock+"SAVEPOINT s; ROLLBACK TO s", pgerror.HotRowBudgetExceeded)
+	})
+}

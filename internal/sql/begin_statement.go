@@ -35,6 +35,7 @@ func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness t
 	isFirst := s.execution.Txn == nil
 	if isFirst {
 		s.beginTxn(options)
+		s.maybeExemptFromBudget()
 	} else if writes || s.movesPortalSnapshot(staleness) {
 		if err := s.bufferPortals(false); err != nil {
 			return err

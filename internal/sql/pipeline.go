@@ -11,8 +11,15 @@ import (
 )
 
 // A hot row refuses only interactive transactions (53400), and a block that arrives together with its
-// COMMIT is not one. To spare every other block the look-ahead, the session finds that out only after a refusal,
-// and then replays the block.
+// COMMIT or ROLLBACK is not one. A look-ahead in the extended protocol waits for the client, so there the session
+// finds that out only after a refusal, and then replays the block.
+
+// maybeExemptFromBudget is called when the kv.Txn has begun. It covers blocks that could not be replayed.
+func (s *Session) maybeExemptFromBudget() {
+	if s.transaction.phase == phaseExplicit && containsCommit(s.currentStep.laterText) {
+		s.execution.Txn.ExemptFromBudget()
+	}
+}
 
 func isOverBudget(err error) bool {
 	conflict, isConflict := errors.AsType[*kv.ConflictError](err)
@@ -49,6 +56,9 @@ func (p *prepared) isCommit() bool {
 
 func containsCommit(source string) bool {
 	for text, _, rest := parse.CutStatement(source); text != ""; text, _, rest = parse.CutStatement(rest) {
+		if !parse.StartsWithKeyword(text, "commit", "end", "rollback", "abort") {
+			continue
+		}
 		parsed, err := parse.ParseOne(text)
 		if err == nil && isCommitStatement(parsed.Node) {
 			return true
@@ -57,6 +67,9 @@ func containsCommit(source string) bool {
 	return false
 }
 
+// isCommitStatement includes ROLLBACK, which releases the locks as well.
 func isCommitStatement(node *pg_query.Node) bool {
-	return node.GetTransactionStmt().GetKind() == pg_query.TransactionStmtKind_TRANS_STMT_COMMIT
+	kind := node.GetTransactionStmt().GetKind()
+	return kind == pg_query.TransactionStmtKind_TRANS_STMT_COMMIT ||
+		kind == pg_query.TransactionStmtKind_TRANS_STMT_ROLLBACK
 }

@@ -1,6 +1,9 @@
 package parse
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // CutStatement splits source after its first statement, without parsing. The statement keeps its
 // leading comments and starts at byte offset start. It is "" if source holds no statement.
@@ -30,6 +33,16 @@ func CutStatement(source string) (statement string, start int, rest string) {
 			end = scanner.position
 		}
 	}
+}
+
+// StartsWithKeyword reports whether the first token of text after its comments is one of keywords, which are in lower case.
+func StartsWithKeyword(text string, keywords ...string) bool {
+	scanner := lexer{source: text}
+	first := scanner.next()
+	for first.kind == tokenComment {
+		first = scanner.next()
+	}
+	return slices.ContainsFunc(keywords, first.isWord)
 }
 
 // CountTokens returns the number of tokens of text, to which the memory of its tree is proportional.
