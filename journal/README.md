@@ -281,3 +281,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [ALTER DEFAULT PRIVILEGES failed every open writer](default-privileges-abort-writers.md) | A separate row for the users of a database |
 | [The hedge abandoned a replica that was working](hedge-abandons-working-replica.md) | No hedge without a fallback; work is not a wait |
 | [Some blocks that were sent at once got 53400](block-sent-at-once-refused.md) | A look-ahead in the query string |
+| [An unnamed statement failed beside ADD COLUMN](unnamed-statement-fails-on-add-column.md) | Its unsent description is replaced |

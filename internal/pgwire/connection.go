@@ -263,6 +263,9 @@ func (c *connection) handleDescribe(fields fieldReader) error {
 	}
 	if description.ReturnsRows {
 		c.WriteRowDescription(description.Columns, description.Formats)
+		if isPortal && name == "" {
+			c.session.RecordDescriptionEnd()
+		}
 	} else {
 		c.writeMessage(&pgproto3.NoData{})
 	}

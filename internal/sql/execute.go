@@ -86,10 +86,7 @@ func (s *Session) runStep(next step) error {
 	}
 	s.work, s.replay.unreportedRetryCount = statementWork{retryCount: s.replay.unreportedRetryCount}, 0
 	s.startRecording(st)
-	err := s.attemptStep(st)
-	if err != nil {
-		err = s.replaySteps(st, err)
-	}
+	err := s.attemptWithRetries(st)
 	if err == nil {
 		s.recordStep(st)
 	} else {

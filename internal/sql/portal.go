@@ -32,6 +32,8 @@ type portal struct {
 	// hasRun is set from the first Execute on. Any rows that remain are then in result.
 	hasRun bool
 	result result
+	// descriptionStart and descriptionEnd are the offsets of the portal's RowDescription, if it has one.
+	descriptionStart, descriptionEnd int64
 	// savepointCount is the number of savepoints that were defined before the portal.
 	savepointCount int
 	// isHoldable marks WITH HOLD, and isHeld that the transaction which declared it has committed.
@@ -151,6 +153,8 @@ func (s *Session) DescribePortal(name string) (Description, error) {
 	if err != nil {
 		return Description{}, err
 	}
+	p.prepared.descriptionCount++
+	p.descriptionStart = s.getWrittenOffset()
 	description, err := s.describeResult(p.prepared)
 	description.Formats = p.formats
 	return description, err

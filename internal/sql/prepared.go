@@ -47,6 +47,8 @@ type prepared struct {
 	parameterTypes []types.Type
 	columns        []exec.Column
 	returnsRows    bool
+	// descriptionCount is the number of Describe messages for the statement and its portals.
+	descriptionCount int
 	// literalEnv gives the literals their values: see Session.getLiteralEnv.
 	literalEnv types.Env
 	// formats are the result formats of the latest Bind. They are immutable.
@@ -305,6 +307,7 @@ func (s *Session) DescribeStatement(name string) (Description, error) {
 	if err != nil {
 		return Description{}, err
 	}
+	p.descriptionCount++
 	description, err := s.describeResult(p)
 	for _, parameterType := range p.parameterTypes {
 		description.ParameterOIDs = append(description.ParameterOIDs, parameterType.OID)
