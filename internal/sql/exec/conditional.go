@@ -99,6 +99,8 @@ type ArrayComparison struct {
 	// Local then holds its elements.
 	IsHashable bool
 	Local      int
+	// FollowsSettings is set if a change of a setting invalidates the elements in Local.
+	FollowsSettings bool
 }
 
 func (e *ArrayComparison) Eval(s *State) (types.Value, error) {
@@ -141,20 +143,20 @@ func (e *ArrayComparison) compare(s *State, left, right types.Value) (types.Valu
 
 type elementSet struct {
 	keyTable
-	execution uint64
-	hasNull   bool
+	execution, settingsVersion uint64
+	hasNull                    bool
 }
 
 func (e *ArrayComparison) probe(s *State, left types.Value, elements []types.Value) (types.Value, error) {
 	set := GetLocal[elementSet](s, e.Local)
-	if set.execution != s.execution {
+	if set.execution != s.execution || e.FollowsSettings && set.settingsVersion != s.SettingsVersion {
 		set.reset(s)
 		for _, element := range elements {
 			if _, _, err := set.add(s, s.encodeKey(element)); err != nil {
 				return types.Null, err
 			}
 		}
-		set.execution, set.hasNull = s.execution, containsNull(elements)
+		set.execution, set.settingsVersion, set.hasNull = s.execution, s.SettingsVersion, containsNull(elements)
 	}
 	_, found := set.find(s.encodeKey(left))
 	if left.IsNull() || !found && set.hasNull {

@@ -120,7 +120,7 @@ func (s *Scope) compareWithArray(name string, left, array exec.Expr, isAll bool,
 	return &exec.ArrayComparison{
 		Operation: exec.NewOperation(types.Bool, s.coerceArguments(operator, left)[0], array),
 		Operator:  operator, IsAll: isAll, IsHashable: isEquality && (isOnce || exec.IsStatementConstant(array)),
-		Local: s.allocateLocal(),
+		Local: s.allocateLocal(), FollowsSettings: followsSettings(array),
 	}
 }
 

@@ -59,3 +59,10 @@ DISCARD ALL
 --> DISCARD ALL
 SELECT current_setting('app.undone') = '', current_setting('app.total') = ''
 --> t | t
+
+-- A list that is long enough to be hashed follows the setting too.
+SET app.item = 0
+--> SET
+SELECT set_config('app.item', id::text, true), id IN (current_setting('app.item')::int, 11, 12, 13, 14, 15, 16, 17, 18) FROM generate_series(1, 2) id
+--> 1 | t
+--> 2 | t
