@@ -38,6 +38,7 @@ func (b *tableBuilder) keepLiteralTypes(id kv.ColumnID) {
 		}
 		tree := parseExpression(*text)
 		oldTypes, newTypes := b.inferLiteralTypes(b.original, tree), b.inferLiteralTypes(b.table, tree)
+		isCompared := findComparedLiterals(tree)
 		for _, node := range parse.ListNodes[*pg_query.Node](tree) {
 			if cast := node.GetTypeCast(); cast != nil {
 				delete(oldTypes, cast.Arg.GetAConst().GetSval())
@@ -45,12 +46,45 @@ func (b *tableBuilder) keepLiteralTypes(id kv.ColumnID) {
 			literal := node.GetAConst().GetSval()
 			oldType, isInferred := oldTypes[literal]
 			newType, isValid := newTypes[literal]
+			// Without a cast, the expression still matches its original text in ON CONFLICT.
+			isWidened := oldType.Is(types.Date) && newType.Is(types.Timestamp)
+			isNarrowed := oldType.Is(types.Timestamp) && newType.Is(types.Date)
+			if (isWidened || isNarrowed && isCompared[literal]) && isWholeDate(literal.Sval) {
+				continue
+			}
 			if isInferred && !(isValid && (oldType.Is(newType) || table.IsText(oldType) && table.IsText(newType))) {
 				node.Node = parseExpression(b.storeDefaultLiteral(literal.Sval, oldType)).Node
 			}
 		}
 		*text = formatExpression(tree)
 	}
+}
+
+var comparisonOperators = []string{"=", "<>", "<", "<=", ">", ">=", "BETWEEN", "NOT BETWEEN"}
+
+// findComparedLiterals returns the string literals of tree that are operands of a comparison, so that the type of
+// no result follows theirs.
+func findComparedLiterals(tree *pg_query.Node) map[*pg_query.String]bool {
+	isCompared := map[*pg_query.String]bool{}
+	for _, e := range parse.ListNodes[*pg_query.A_Expr](tree) {
+		if e.Kind != pg_query.A_Expr_Kind_AEXPR_NULLIF && slices.Contains(comparisonOperators, getLastString(e.Name)) {
+			for _, operand := range append([]*pg_query.Node{e.Lexpr, e.Rexpr}, e.Rexpr.GetList().GetItems()...) {
+				isCompared[operand.GetAConst().GetSval()] = true
+			}
+		}
+	}
+	return isCompared
+}
+
+// isWholeDate reports whether text is the same point in time as a date and as a timestamp.
+func isWholeDate(text string) bool {
+	date, dateErr := types.ParseText(nil, types.Date, text)
+	timestamp, timestampErr := types.ParseText(nil, types.Timestamp, text)
+	if dateErr != nil || timestampErr != nil {
+		return false
+	}
+	midnight, err := types.ParseText(nil, types.Timestamp, types.FormatText(&types.Env{}, types.Date, date))
+	return err == nil && types.Equal(midnight, timestamp)
 }
 
 // inferLiteralTypes returns the types of the string literals of tree, an expression over the row of owner.

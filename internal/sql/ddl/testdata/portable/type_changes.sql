@@ -90,3 +90,21 @@ ALTER TABLE doubles ALTER twice TYPE text;
 --> ALTER TABLE
 SELECT twice FROM doubles;
 --> 2
+
+-- ON CONFLICT still matches an index with a literal after a change between date and timestamp.
+CREATE TABLE prices (id int PRIMARY KEY, sku int, end_date date, end_time timestamp CHECK (end_time <> '2020-01-01 12:00'));
+--> CREATE TABLE
+CREATE UNIQUE INDEX ON prices (sku) WHERE end_date = '9999-12-31';
+--> CREATE INDEX
+CREATE UNIQUE INDEX ON prices (sku) WHERE end_time = '9999-12-31';
+--> CREATE INDEX
+CREATE UNIQUE INDEX ON prices (sku, coalesce(end_date, 'infinity'));
+--> CREATE INDEX
+ALTER TABLE prices ALTER end_date TYPE timestamp, ALTER end_time TYPE date;
+--> ALTER TABLE
+INSERT INTO prices VALUES (1, 1, '9999-12-31', '9999-12-31') ON CONFLICT (sku) WHERE end_date = '9999-12-31' DO NOTHING;
+--> INSERT 0 1
+INSERT INTO prices VALUES (2, 1, NULL, '9999-12-31') ON CONFLICT (sku) WHERE end_time = '9999-12-31' DO NOTHING;
+--> INSERT 0 0
+INSERT INTO prices VALUES (2, 1, '9999-12-31', '2020-01-01') ON CONFLICT (sku, coalesce(end_date, 'infinity')) DO NOTHING;
+--> INSERT 0 0
