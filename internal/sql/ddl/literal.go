@@ -33,19 +33,25 @@ func (s *statement) newFreezingEnvironment(onRelationLiteral func(*pg_query.Stri
 			return
 		}
 		value := pgerror.Must(types.ParseText(&s.Context.Env, t, literal.Sval))
-		for _, other := range [...]*types.Env{nil, &nonDefaultEnv} {
-			otherValue, err := types.ParseText(other, t, literal.Sval)
-			if err != nil || !types.Equal(value, otherValue) {
-				literal.Sval = types.FormatText(&s.Context.Env, t, value)
-			}
+		if dependsOnSession(literal.Sval, t, value) {
+			literal.Sval = types.FormatText(&s.Context.Env, t, value)
 		}
 	}
 	return &environment
 }
 
+// dependsOnSession reports whether some session does not read text, of type t, as value.
+func dependsOnSession(text string, t types.Type, value types.Value) bool {
+	return slices.ContainsFunc([]*types.Env{nil, &nonDefaultEnv}, func(other *types.Env) bool {
+		otherValue, err := types.ParseText(other, t, text)
+		return err != nil || !types.Equal(value, otherValue)
+	})
+}
+
 // freezeLiterals calls compile, which compiles tree, in a freezing environment. It then gives each literal that has
 // become a regclass without a cast the cast by which bindRelationLiterals recognizes it.
 func (s *statement) freezeLiterals(tree *pg_query.Node, compile func(*plan.Environment)) {
+	s.splitSharedLiterals(tree)
 	needsCast := map[*pg_query.String]bool{}
 	compile(s.newFreezingEnvironment(func(literal *pg_query.String) { needsCast[literal] = true }))
 	if len(needsCast) == 0 {

@@ -34,3 +34,15 @@ SELECT * FROM ratio_audit
 --> 1
 SELECT column_default FROM information_schema.columns WHERE table_name = 'audit' AND column_name = 'source'
 --> 'rates'::regclass
+
+-- A stored literal that is compared with several types keeps its value in each.
+CREATE TABLE offers (id int PRIMARY KEY, start_date date, end_time timestamp CHECK ('01/02/2020 12:00' NOT IN (start_date + 1, end_time)))
+--> CREATE TABLE
+INSERT INTO offers VALUES (1, '2020-01-02', '2020-01-02 00:00'), (2, '2020-01-02', '2020-01-02 15:00'), (3, '2020-01-03', '2020-01-02 14:00')
+--> INSERT 0 3
+CREATE VIEW offer_states AS SELECT id, '01/02/2020 14:00' BETWEEN start_date AND end_time AS a, '01/02/2020 14:00' NOT BETWEEN SYMMETRIC start_date - 1 AND end_time AS b, '01/02/2020 14:00' IN (start_date + 1, end_time, 'x') AS c FROM offers
+--> CREATE VIEW
+SELECT * FROM offer_states ORDER BY id
+--> 1 | f | t | f
+--> 2 | t | f | f
+--> 3 | f | f | t
