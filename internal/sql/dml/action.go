@@ -201,7 +201,7 @@ func (r *reference) appendRemovedKey(b *batch, removed []removedKey, change *row
 			return removed, nil
 		}
 	}
-	key := removedKey{oldValues: appendProjection(nil, change.oldRow, r.parentOrdinals), order: b.parents.order}
+	key := removedKey{oldValues: appendProjection(nil, change.oldRow, r.parentOrdinals), order: b.getEventOrder()}
 	if !isDelete {
 		key.newValues = appendProjection(nil, change.newRow, r.parentOrdinals)
 	}

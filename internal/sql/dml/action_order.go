@@ -14,12 +14,45 @@ import (
 // Referential actions run in the order of PostgreSQL's trigger queue: row by row, each row's foreign keys in the
 // order of their creation, and the rows that actions change after all earlier ones. A round is the events that
 // the statement, or the previous round, has caused. It searches once per foreign key, and then takes each child
-// through the events that concern it.
+// through the events that concern it. PostgreSQL's order of the rows of one scan is physical, so a check passes if
+// it would in any such order.
 
 // eventOrder is the position of a changed parent row in its round.
 type eventOrder struct {
-	// cause is the rank of the event that changed the row, or 0 for the statement itself.
+	// cause is the rank of the event that changed the row, or the EventRank of the mutation that did.
 	cause, rowNumber int
+	// ancestor is the order of the row that caused that event, or nil for a mutation.
+	ancestor *eventOrder
+}
+
+// dependsOnScan reports whether the order of two events of a round follows from that of two rows in one scan.
+func (o *eventOrder) dependsOnScan(other *eventOrder) bool {
+	for ; o != nil && other != nil && o.rowNumber != other.rowNumber; o, other = o.ancestor, other.ancestor {
+		if o.cause == other.cause {
+			return true
+		}
+	}
+	return false
+}
+
+// getEventOrder returns the order of the row that was written last.
+func (b *batch) getEventOrder() eventOrder {
+	order := b.parents.order
+	if order.ancestor == nil && b.state.EventRank != 0 && !slices.ContainsFunc(b.group.writers, (*writer).canReuseKeys) {
+		order.cause = b.state.EventRank
+	}
+	return order
+}
+
+// canReuseKeys reports whether one mutation may update a row to a key that another has removed. Their events must
+// then stay in the order of execution, or the children of the two rows would be confused.
+func (w *writer) canReuseKeys() bool {
+	return w.mutationCount > 1 &&
+		slices.ContainsFunc(w.references, func(r *reference) bool { return r.event != parentDeleted })
+}
+
+func compareEvents(a, b *removedKey) int {
+	return cmp.Or(a.order.cause-b.order.cause, a.order.rowNumber-b.order.rowNumber)
 }
 
 // eventGroup is the events of one reference in a round.
@@ -79,13 +112,12 @@ func (g *writerGroup) takeRound(s *exec.State, onlyChanges bool) (round []*event
 	slices.SortStableFunc(round, func(a, b *eventGroup) int { return cmp.Compare(a.OID, b.OID) })
 	var keys []*removedKey
 	for _, events := range round {
+		slices.SortStableFunc(events.keys, func(a, b removedKey) int { return compareEvents(&a, &b) })
 		for i := range events.keys {
 			keys = append(keys, &events.keys[i])
 		}
 	}
-	slices.SortStableFunc(keys, func(a, b *removedKey) int {
-		return cmp.Or(a.order.cause-b.order.cause, a.order.rowNumber-b.order.rowNumber)
-	})
+	slices.SortStableFunc(keys, compareEvents)
 	for i, key := range keys {
 		key.rank = i + 1
 	}
@@ -125,7 +157,9 @@ type childPass struct {
 	changedChildren childQueue
 	// referencedKeys had a child at their turn under NO ACTION, so another parent must have taken them.
 	referencedKeys parentChecks
-	reservedBytes  int
+	// postponedChecks are the events of RESTRICT and NO ACTION that are applied after the changes of the pass.
+	postponedChecks map[*removedKey]bool
+	reservedBytes   int
 }
 
 type changedChild struct {
@@ -161,8 +195,11 @@ func (p *childPass) run() error {
 	for err == nil && len(p.changedChildren) > 0 {
 		err = p.applyToChangedChild()
 	}
-	p.parents.order.cause = 0
+	p.parents.order.cause, p.parents.order.ancestor = 0, nil
 	if err := p.endMutation(err); err != nil {
+		return err
+	}
+	if err := p.applyPostponedChecks(); err != nil {
 		return err
 	}
 	return cmp.Or(p.referencedKeys.verify(s, true), s.Reserve(-p.reservedBytes))
@@ -176,10 +213,13 @@ func (p *childPass) reserve(byteCount int) error {
 // findMatches returns, in order, the events that concern each stored child, up to the first that changes it.
 func (p *childPass) findMatches() (matches []childMatch, err error) {
 	firstChange := slices.IndexFunc(p.groups, (*eventGroup).changesChildren)
+	hasOneParent := !slices.ContainsFunc(p.groups, func(e *eventGroup) bool {
+		return len(e.keys) > 1 || e.keys[0].order.rowNumber != p.groups[0].keys[0].order.rowNumber
+	})
 	for _, events := range p.groups {
 		err := events.visitChildren(p.state, events.keys, func(child []types.Value, parent *removedKey) error {
 			match := childMatch{reference: events.reference, parent: parent}
-			if firstChange < 0 || parent.rank < p.groups[firstChange].keys[0].rank {
+			if firstChange < 0 || hasOneParent && parent.rank < p.groups[firstChange].keys[0].rank {
 				return p.checkChild(match)
 			}
 			match.primaryKey = slices.Clone(p.getPrimaryKey(child))
@@ -195,7 +235,7 @@ func (p *childPass) findMatches() (matches []childMatch, err error) {
 		return matches, nil
 	}
 	var changed keySet
-	return slices.DeleteFunc(matches, func(match childMatch) bool {
+	return slices.DeleteFunc(p.postponeChecks(matches), func(match childMatch) bool {
 		if changed.find(match.primaryKey) >= 0 {
 			return true
 		} else if match.changesChildren() {
@@ -203,6 +243,50 @@ func (p *childPass) findMatches() (matches []childMatch, err error) {
 		}
 		return false
 	}), nil
+}
+
+// postponeChecks moves to postponedChecks each check whose child another order of a scan would change first.
+func (p *childPass) postponeChecks(matches []childMatch) []childMatch {
+	checksByChild, isPostponed := map[string][]int{}, make([]bool, len(matches))
+	for i, match := range matches {
+		checks := checksByChild[string(match.primaryKey)]
+		if !match.changesChildren() {
+			checksByChild[string(match.primaryKey)] = append(checks, i)
+			continue
+		}
+		for _, check := range checks {
+			isPostponed[check] = isPostponed[check] || match.canRemoveReference(matches[check].reference) &&
+				match.parent.order.dependsOnScan(&matches[check].parent.order)
+		}
+	}
+	p.postponedChecks = map[*removedKey]bool{}
+	remaining := matches[:0]
+	for i, match := range matches {
+		if isPostponed[i] {
+			p.postponedChecks[match.parent] = true
+		} else {
+			remaining = append(remaining, match)
+		}
+	}
+	return remaining
+}
+
+func (p *childPass) applyPostponedChecks() error {
+	for _, events := range p.groups {
+		var keys []removedKey
+		for i := range events.keys {
+			if p.postponedChecks[&events.keys[i]] {
+				keys = append(keys, events.keys[i])
+			}
+		}
+		err := events.visitChildren(p.state, keys, func(_ []types.Value, parent *removedKey) error {
+			return p.checkChild(childMatch{reference: events.reference, parent: parent})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // applyMatches locks the children. Each is as the search saw it: had it changed, taking the lock would have
@@ -264,8 +348,21 @@ func (p *childPass) checkChild(match childMatch) error {
 	if match.action == schema.Restrict {
 		return match.newReferencedError(p.state, match.parent.oldValues)
 	}
-	match.requireOldKey(p.state, &p.referencedKeys)
+	checks := &p.referencedKeys
+	if p.parents.hasRunActionsEarly || p.group.countParentMutations() > 1 {
+		checks = p.parents // The rounds may differ from PostgreSQL's, so only the end of the statement counts.
+	}
+	match.requireOldKey(p.state, checks)
 	return nil
+}
+
+func (g *writerGroup) countParentMutations() (count int) {
+	for _, w := range g.writers {
+		if len(w.references) > 0 {
+			count += w.mutationCount
+		}
+	}
+	return count
 }
 
 func (m childMatch) requireOldKey(s *exec.State, checks *parentChecks) {
@@ -274,7 +371,8 @@ func (m childMatch) requireOldKey(s *exec.State, checks *parentChecks) {
 
 // changeChild applies the action of match to oldRow.
 func (p *childPass) changeChild(match childMatch) error {
-	p.parents.hasChangedChildren, p.parents.order.cause = true, match.parent.rank
+	ancestor := match.parent.order // A copy does not retain the keys of the round.
+	p.parents.hasChangedChildren, p.parents.order.cause, p.parents.order.ancestor = true, match.parent.rank, &ancestor
 	if match.deletesChildren() {
 		return p.write(rowChange{oldRow: p.oldRow})
 	}
@@ -338,13 +436,24 @@ func (e *eventGroup) findKey(child []types.Value, rank int) *removedKey {
 	return nil
 }
 
-// commutesWith reports whether the order of the actions of r and other, which follow deletes, changes no result.
+// commutesWith reports whether the order of the actions of r and other, which follow deletes, changes no result,
+// provided that NO ACTION is checked at the end of the statement.
 func (r *reference) commutesWith(other *reference) bool {
 	switch {
-	case r == other || r.child != other.child || r.deletesChildren() && other.deletesChildren():
+	case r == other || r.child != other.child || r.deletesChildren() && other.deletesChildren(),
+		r.action == schema.NoAction || other.action == schema.NoAction:
 		return true
 	case !r.changesChildren() || !other.changesChildren():
 		return r.changesChildren() == other.changesChildren()
 	}
-	return !slices.ContainsFunc(r.Columns, func(id kv.ColumnID) bool { return slices.Contains(other.Columns, id) })
+	return !r.sharesColumn(other)
+}
+
+// canRemoveReference reports whether the action of r can end a child's reference through other.
+func (r *reference) canRemoveReference(other *reference) bool {
+	return r.deletesChildren() || r.sharesColumn(other)
+}
+
+func (r *reference) sharesColumn(other *reference) bool {
+	return slices.ContainsFunc(r.Columns, func(id kv.ColumnID) bool { return slices.Contains(other.Columns, id) })
 }

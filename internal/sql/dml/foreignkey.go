@@ -117,6 +117,8 @@ type parentChecks struct {
 	key          []byte
 	// hasChangedChildren is set once a referential action or a later statement may have made a check obsolete.
 	hasChangedChildren bool
+	// hasRunActionsEarly is set once a large DELETE has run referential actions before its last row.
+	hasRunActionsEarly bool
 	// order is that of the row that was written last.
 	order eventOrder
 }
@@ -171,7 +173,7 @@ func (p *parentChecks) startExecution(execution uint64) {
 	if p.execution != execution {
 		p.keys.reset()
 		p.execution, p.checks, p.values, p.missingCount = execution, p.checks[:0], p.values[:0], 0
-		p.hasChangedChildren, p.order, p.unsatisfiable = false, eventOrder{}, nil
+		p.hasChangedChildren, p.hasRunActionsEarly, p.order, p.unsatisfiable = false, false, eventOrder{}, nil
 	}
 }
 

@@ -27,8 +27,10 @@ func TestLargeMutationsStayWithinTheMemoryBudget(t *testing.T) {
 		{"INSERT INTO child SELECT g, 80001 - g FROM generate_series(1, 80000, 100) g; INSERT INTO blocker VALUES (1)", "INSERT 0 1"},
 		{"DELETE FROM parent", "23503"},
 		{"DELETE FROM blocker", "DELETE 1"},
-		// As in PostgreSQL, a peer is checked before the cascade of a later row.
-		{"DELETE FROM parent", "child_peer_fkey"},
+		// A peer without a cascade to its child is refused. The order of the parents does not matter.
+		{"DELETE FROM parent WHERE id > 1", "child_peer_fkey"},
+		{"BEGIN; DELETE FROM parent", "DELETE 80000"},
+		{"ROLLBACK", "ROLLBACK"},
 		{"UPDATE child SET peer = least(id + 40000, 80000); INSERT INTO blocker VALUES (1)", "INSERT 0 1"},
 		{"DELETE FROM parent", "blocker_id_fkey"},
 		{"DELETE FROM blocker; DELETE FROM parent", "DELETE 80000"},
@@ -36,6 +38,23 @@ func TestLargeMutationsStayWithinTheMemoryBudget(t *testing.T) {
 	} {
 		if tag, err := connection.Exec(t.Context(), test.statement); !strings.Contains(fmt.Sprint(tag, err), test.expected) {
 			t.Fatalf("%s: got %v, %v; expected %s", test.statement, tag, err, test.expected)
+		}
+	}
+}
+
+func TestCascadeStreamsBesideAnotherForeignKey(t *testing.T) {
+	for _, action := range []string{"NO ACTION", "RESTRICT"} {
+		node := pgwiretest.Start(t, pgwiretest.Options{})
+		_, err := node.Connect(t).Exec(t.Context(), `CREATE TABLE parent (id int PRIMARY KEY);
+			CREATE TABLE child (peer int REFERENCES parent ON DELETE `+action+`,
+				id int PRIMARY KEY REFERENCES parent ON DELETE CASCADE);
+			INSERT INTO parent SELECT generate_series(1, 80000); INSERT INTO child (id) TABLE parent;
+			ALTER ROLE root SET statement_memory_limit = '3MB'`)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if tag, err := node.Connect(t).Exec(t.Context(), "DELETE FROM parent; TABLE child"); tag.String() != "SELECT 0" {
+			t.Errorf("%s: got %v, %v; expected SELECT 0", action, tag, err)
 		}
 	}
 }

@@ -103,7 +103,7 @@ func (g *writerGroup) hasPendingEvents(s *exec.State) bool {
 
 // canRunActionsEarly reports whether no referential action can change a row that a mutation has yet to write,
 // and no result depends on the order of the actions.
-func (w *writer) canRunActionsEarly() bool {
+func (w *writer) canRunActionsEarly(s *exec.State) bool {
 	var references []*reference
 	for _, other := range w.group.writers {
 		if other != w && other.mutationCount > 0 {
@@ -113,18 +113,34 @@ func (w *writer) canRunActionsEarly() bool {
 	}
 	return w.mutationCount == 1 && !slices.ContainsFunc(references, func(r *reference) bool {
 		return r.child == w && r.changesChildren() ||
-			slices.ContainsFunc(references, func(other *reference) bool { return !r.commutesWith(other) })
+			slices.ContainsFunc(references, func(other *reference) bool {
+				return !r.commutesWith(other) && !w.canPrecedeCheck(s, r, other) && !w.canPrecedeCheck(s, other, r)
+			})
 	})
+}
+
+// canPrecedeCheck reports whether change and check are references of w, and some order of its rows puts the pending
+// events of change before those of check.
+func (w *writer) canPrecedeCheck(s *exec.State, change, check *reference) bool {
+	index := slices.Index(w.references, check)
+	return index >= 0 && !check.changesChildren() && slices.Contains(w.references, change) &&
+		(change.OID < check.OID || len(w.getBatch(s).removedKeys[index]) == 0)
+}
+
+func (w *writer) tryRunActionsEarly(s *exec.State) error {
+	if !w.canRunActionsEarly(s) {
+		return nil
+	}
+	w.getBatch(s).parents.hasRunActionsEarly = true
+	return w.group.runActions(s, true)
 }
 
 // releaseRemovedKeys frees memory in the middle of a large DELETE, after a flush. It keeps the keys
 // that still have children, which the rest of the statement may delete. A child that is added
 // later checks for its parent itself.
 func (w *writer) releaseRemovedKeys(s *exec.State) error {
-	if w.canRunActionsEarly() {
-		if err := w.group.runActions(s, true); err != nil {
-			return err
-		}
+	if err := w.tryRunActionsEarly(s); err != nil {
+		return err
 	}
 	for _, parent := range w.group.writers {
 		for i, r := range parent.references {
@@ -136,7 +152,7 @@ func (w *writer) releaseRemovedKeys(s *exec.State) error {
 			*pending = referenced
 		}
 	}
-	return nil
+	return w.tryRunActionsEarly(s) // The keys of RESTRICT that prevented it may have had no children.
 }
 
 // listReferencedKeys returns those of removed that have a child, in their order.

@@ -127,6 +127,8 @@ type State struct {
 	meter                  memory.Meter
 	// rowCounts is not nil under EXPLAIN ANALYZE.
 	rowCounts map[Node]*int64
+	// EventRank is that of the running MutationStep.
+	EventRank int
 }
 
 // NewState returns the state for one execution at a time.

@@ -45,6 +45,8 @@ type MutationStep struct {
 	Operation Mutation
 	Returning []Expr
 	Output    *CommonTable
+	// EventRank orders the referential actions of the steps. It is 0 for the statement's own mutation.
+	EventRank int
 }
 
 // Statement is a compiled statement. It is safe for concurrent use.
@@ -136,7 +138,7 @@ func (c *Cursor) start(context *Context, parameters []types.Value) (err error) {
 		}
 	}
 	for i := range steps {
-		c.step = &steps[i]
+		c.step, s.EventRank = &steps[i], steps[i].EventRank
 		if c.step.Output != nil {
 			c.step.Output.reset(s)
 		}

@@ -39,7 +39,7 @@ func (s *Scope) bindWith(
 		return s, nil
 	}
 	scope = s.newChild()
-	referenceCounts := countRelationNames(statement)
+	referenceCounts, stepIndexes := countRelationNames(statement), map[string]int{}
 	for _, definition := range s.orderDefinitions(clause) {
 		cte := &commonTable{definition: definition, scope: scope}
 		scope = scope.newChild()
@@ -52,6 +52,7 @@ func (s *Scope) bindWith(
 				"WITH clause containing a data-modifying statement must be at the top level")
 		case selection == nil:
 			cte.bindMutation()
+			stepIndexes[definition.Ctename] = len(s.statement.Mutations) - 1
 		case clause.Recursive && listFreeRelationNames(selection)[definition.Ctename] != nil:
 			cte.height = s.nesting.measureHeight(func() { cte.materialize(scope.bindRecursiveQuery(cte, selection)) })
 		case referenceCounts[definition.Ctename] == 1 &&
@@ -63,6 +64,9 @@ func (s *Scope) bindWith(
 		if len(cte.outerSlots) > 0 {
 			correlated = append(correlated, cte.table)
 		}
+	}
+	if len(stepIndexes) > 0 {
+		s.rankMutations(clause, statement, stepIndexes)
 	}
 	return scope, correlated
 }

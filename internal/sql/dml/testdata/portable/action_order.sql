@@ -73,3 +73,36 @@ DELETE FROM codes WHERE id < 9;
 --> DELETE 2
 SELECT id, code FROM uses;
 --> 2 | 9
+
+-- The key order of the parents does not fail a statement, whether it or a cascade deletes them.
+CREATE TABLE teams (id int PRIMARY KEY $LOCALITY;
+--> CREATE TABLE
+CREATE TABLE members (id int PRIMARY KEY, team int REFERENCES teams ON DELETE CASCADE $LOCALITY;
+--> CREATE TABLE
+CREATE TABLE documents (id int PRIMARY KEY, reviewer int REFERENCES members, approver int REFERENCES members ON DELETE RESTRICT, owner int REFERENCES members ON DELETE CASCADE, reader int REFERENCES members ON DELETE SET NULL $LOCALITY;
+--> CREATE TABLE
+INSERT INTO teams (id) VALUES (1);
+--> INSERT 0 1
+INSERT INTO members (id, team) VALUES (6, NULL), (5, NULL), (4, 1), (3, 1), (2, NULL), (1, NULL);
+--> INSERT 0 6
+INSERT INTO documents (id, reviewer, approver, owner, reader) VALUES (1, 1, 1, 2, NULL), (2, 3, 3, 4, NULL), (3, 5, NULL, NULL, 6);
+--> INSERT 0 3
+DELETE FROM members WHERE id + 0 < 3;
+--> DELETE 2
+DELETE FROM teams;
+--> DELETE 1
+DELETE FROM members;
+--> ERROR 23503: update or delete on table "members" violates foreign key constraint "documents_reviewer_fkey" on table "documents"
+--> Key (id)=(5) is still referenced from table "documents".
+
+-- The actions of a WITH query that the statement does not read follow those of the statement, the last query first.
+WITH deleted AS (DELETE FROM orders WHERE id = 1) DELETE FROM customers WHERE id = 1;
+--> ERROR 23503: update or delete on table "customers" violates foreign key constraint "invoices_restricted_fkey" on table "invoices"
+--> Key (id)=(1) is still referenced from table "invoices".
+WITH a AS (DELETE FROM orders WHERE id = 1), b AS (DELETE FROM customers WHERE id = 1) SELECT 1;
+--> ERROR 23503: update or delete on table "customers" violates foreign key constraint "invoices_restricted_fkey" on table "invoices"
+--> Key (id)=(1) is still referenced from table "invoices".
+WITH deleted AS (DELETE FROM customers WHERE id = 2) DELETE FROM orders WHERE id = 2;
+--> DELETE 1
+WITH deleted AS (DELETE FROM orders WHERE id = 1 RETURNING p) DELETE FROM customers WHERE id IN (TABLE deleted);
+--> DELETE 1
