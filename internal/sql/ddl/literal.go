@@ -3,6 +3,7 @@ package ddl
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -21,12 +22,12 @@ var nonDefaultEnv = types.Env{
 
 // newFreezingEnvironment returns an environment in which compiling a syntax tree rewrites its date
 // and time literals, so that they mean in every session what they mean in this one now.
-// It also calls onRelationLiteral for each literal of type regclass.
-func (s *statement) newFreezingEnvironment(onRelationLiteral func(*pg_query.String)) *plan.Environment {
+// It also calls onRelationLiteral for each literal of type regclass or regclass[].
+func (s *statement) newFreezingEnvironment(onRelationLiteral func(*pg_query.String, types.Type)) *plan.Environment {
 	environment := *s.Environment
 	environment.OnLiteralUse = func(literal *pg_query.String, t types.Type) {
-		if t.Is(types.RegClass) {
-			onRelationLiteral(literal)
+		if holdsRelations(t) {
+			onRelationLiteral(literal, t)
 		}
 		if t.Category() != types.DateTimeCategory &&
 			(!t.IsArray() || t.Element().Category() != types.DateTimeCategory) {
@@ -52,8 +53,8 @@ func dependsOnSession(text string, t types.Type, value types.Value) bool {
 // become a regclass without a cast the cast by which bindRelationLiterals recognizes it.
 func (s *statement) freezeLiterals(tree *pg_query.Node, compile func(*plan.Environment)) {
 	s.splitSharedLiterals(tree)
-	needsCast := map[*pg_query.String]bool{}
-	compile(s.newFreezingEnvironment(func(literal *pg_query.String) { needsCast[literal] = true }))
+	needsCast := map[*pg_query.String]types.Type{}
+	compile(s.newFreezingEnvironment(func(literal *pg_query.String, t types.Type) { needsCast[literal] = t }))
 	if len(needsCast) == 0 {
 		return
 	}
@@ -62,10 +63,33 @@ func (s *statement) freezeLiterals(tree *pg_query.Node, compile func(*plan.Envir
 		delete(needsCast, getRegclassLiteral(node))
 	}
 	for _, node := range nodes {
-		if literal := node.GetAConst().GetSval(); needsCast[literal] {
-			node.Node = parseExpression(formatTypedLiteral(literal.Sval, types.RegClass)).Node
+		literal := node.GetAConst().GetSval()
+		if t, ok := needsCast[literal]; ok && t.IsArray() {
+			expandRelationArray(node, literal.Sval)
+		} else if ok {
+			node.Node = parseExpression(formatTypedLiteral(literal.Sval, t)).Node
 		}
 	}
+}
+
+func holdsRelations(t types.Type) bool {
+	return t.Is(types.RegClass) || t.IsArray() && t.Element().Is(types.RegClass)
+}
+
+// expandRelationArray replaces node, the regclass[] literal text, by an ARRAY of regclass literals if it has one
+// dimension with lower bound 1.
+func expandRelationArray(node *pg_query.Node, text string) {
+	names := pgerror.Must(types.ParseText(nil, pgerror.Must(types.ArrayOf(types.Text)), text)).Array()
+	if len(names.Dimensions) != 1 || names.Dimensions[0].LowerBound != 1 {
+		return
+	}
+	elements := slices.Repeat([]string{"NULL::regclass"}, len(names.Elements))
+	for i, name := range names.Elements {
+		if !name.IsNull() {
+			elements[i] = formatTypedLiteral(name.Text(), types.RegClass)
+		}
+	}
+	node.Node = parseExpression("ARRAY[" + strings.Join(elements, ", ") + "]").Node
 }
 
 // storeDefaultLiteral returns the stored form of the literal text as the default of a column of type t.
@@ -76,7 +100,7 @@ func (b *tableBuilder) storeDefaultLiteral(text string, t types.Type) string {
 	env := b.Context.Env
 	env.FloatDigitsDropped = 0
 	stored := formatTypedLiteral(types.FormatText(&env, t, pgerror.Must(types.ParseText(&env, t, text))), t.Base())
-	if t.Is(types.RegClass) {
+	if holdsRelations(t) {
 		return b.storeExpression(parseExpression(stored), "DEFAULT expression")
 	}
 	return stored

@@ -46,3 +46,14 @@ SELECT * FROM offer_states ORDER BY id
 --> 1 | f | t | f
 --> 2 | t | f | f
 --> 3 | f | f | t
+
+-- The elements of a regclass[] literal follow a rename.
+CREATE TABLE feeds (id int PRIMARY KEY, sources regclass[] DEFAULT '{offers,NULL,pg_class}', targets regclass[] DEFAULT '{offers}'::regclass[], others regclass[] DEFAULT '{}')
+--> CREATE TABLE
+ALTER TABLE offers RENAME TO deals
+--> ALTER TABLE
+INSERT INTO feeds (id) VALUES (1) RETURNING *
+--> 1 | {deals,NULL,pg_class} | {deals} | {}
+--> INSERT 0 1
+SELECT column_default FROM information_schema.columns WHERE table_name = 'feeds' AND column_name = 'others'
+--> '{}'::regclass[]
