@@ -282,3 +282,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [The hedge abandoned a replica that was working](hedge-abandons-working-replica.md) | No hedge without a fallback; work is not a wait |
 | [Some blocks that were sent at once got 53400](block-sent-at-once-refused.md) | A look-ahead in the query string |
 | [An unnamed statement failed beside ADD COLUMN](unnamed-statement-fails-on-add-column.md) | Its unsent description is replaced |
+| [A foreign key check depended on key order](checks-depend-on-scan-order.md) | A valid `DELETE` of several parents got `23503` |
+| [A cascading `DELETE` stopped streaming](cascading-delete-exceeds-budget.md) | A second foreign key gave `53200` |
+| [An unread `WITH` query reordered referential actions](unread-with-reorders-actions.md) | `RESTRICT` was bypassed, and `NO ACTION` failed falsely |
+| [A type change broke upserts](type-change-breaks-upsert.md) | `42P10` after a change between `date` and `timestamp` |
+| [A stored literal took the type of its first use](stored-literal-typed-by-first-use.md) | A view lost the time of day before `BETWEEN` |
+| [A hashed list ignored `set_config`](hashed-list-ignores-set-config.md) | Lists of 9 or more items kept their first values |

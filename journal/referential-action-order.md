@@ -19,3 +19,4 @@ So a round still searches once per foreign key, and then follows each changed ch
 version still checked `SET DEFAULT` too late. `TestLargeMutationsStayWithinTheMemoryBudget` expected a `DELETE` to succeed that PostgreSQL refuses. It now expects that refusal, and then deletes as many rows with valid references.
 
 **Cost.** A statement that relied on a later cascade to satisfy `NO ACTION` fails, as in PostgreSQL. A large `DELETE` whose actions do not commute keeps its keys with children in the memory budget.
+[Scan order](checks-depend-on-scan-order.md) and [streaming](cascading-delete-exceeds-budget.md) describe how both costs were later reduced.
