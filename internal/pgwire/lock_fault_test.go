@@ -99,6 +99,7 @@ func TestLocksDelayNoTimeoutInACutOffRegion(t *testing.T) {
 		isolated := make(chan struct{})
 		for _, test := range []struct{ setup, statement, expectedCode string }{
 			{"SET unavailable_timeout = '1s'", "SELECT pg_advisory_lock(1)", "58R01"},
+			{"SET unavailable_timeout = '1s'", "SELECT pg_sleep(0.5); SELECT pg_try_advisory_lock(4)", "58R01"},
 			{"SET unavailable_timeout = '1s'; BEGIN", "LOCK t", "58R01"},
 			{"SET unavailable_timeout = '2s'; BEGIN; SELECT pg_advisory_xact_lock(2)", "DELETE FROM t", "58R01"},
 			{"SET statement_timeout = '1s'; BEGIN; SELECT pg_advisory_xact_lock(3)", "DELETE FROM t", "57014"},

@@ -146,7 +146,7 @@ func (s *Session) AcquireAdvisoryLock(_ context.Context, lock builtin.AdvisoryLo
 
 func (s *Session) addToLockBatch(request sessionlock.Request, isSpeculative bool) (isAdded bool, err error) {
 	if isSpeculative {
-		isFree, err := s.locks.IsFree(s.execution.Ctx, request.Lock)
+		isFree, err := s.locks.IsFree(s.execution.Ctx, request.Lock, s.getStatementOptions(0))
 		if err != nil || !isFree {
 			return false, err
 		}

@@ -130,11 +130,12 @@ func (h *Holder) Acquire(ctx context.Context, requests []Request, options Option
 }
 
 // IsFree reports whether lock would be granted now. It only reads this node's replica.
-func (h *Holder) IsFree(ctx context.Context, lock Lock) (isFree bool, err error) {
+func (h *Holder) IsFree(ctx context.Context, lock Lock, options kv.StatementOptions) (isFree bool, err error) {
 	if h.hasGrant(lock) {
 		return true, nil
 	}
 	err = h.manager.runTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) error {
+		txn.BeginStatement(options)
 		others, _, err := h.store.readGrants(ctx, txn, lock)
 		isFree = len(h.listBlockers(lock, others)) == 0
 		return err
