@@ -288,3 +288,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A type change broke upserts](type-change-breaks-upsert.md) | `42P10` after a change between `date` and `timestamp` |
 | [A stored literal took the type of its first use](stored-literal-typed-by-first-use.md) | A view lost the time of day before `BETWEEN` |
 | [A hashed list ignored `set_config`](hashed-list-ignores-set-config.md) | Lists of 9 or more items kept their first values |
+| [An index build ignored unavailable_timeout](index-build-ignores-unavailable-timeout.md) | Internal transactions take it from their context |

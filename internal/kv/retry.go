@@ -3,6 +3,7 @@ package kv
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 
@@ -12,16 +13,24 @@ import (
 // maxTransactionAttempts bounds the retries of RunTransaction.
 const maxTransactionAttempts = 100
 
+type unavailableTimeoutKey struct{}
+
+// WithUnavailableTimeout returns a context under which RunTransaction uses timeout, or the default if that is zero.
+func WithUnavailableTimeout(ctx context.Context, timeout time.Duration) context.Context {
+	return context.WithValue(ctx, unavailableTimeoutKey{}, timeout)
+}
+
 // RunTransaction runs body as the one statement of a transaction and commits it. It retries
 // conflicts, so body must be repeatable.
 func RunTransaction(ctx context.Context, session Session, options TxnOptions, body func(Txn) error) (err error) {
+	timeout, _ := ctx.Value(unavailableTimeoutKey{}).(time.Duration)
 	txn := session.Begin(options)
 	defer func() { txn.Rollback() }()
 	for range maxTransactionAttempts {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		txn.BeginStatement(StatementOptions{})
+		txn.BeginStatement(StatementOptions{UnavailableTimeout: timeout})
 		err = body(txn)
 		if errors.Is(err, ErrRestartStatement) {
 			continue

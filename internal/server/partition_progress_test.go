@@ -143,3 +143,17 @@ func TestS23PartialIndexHasSerialRecord(t *testing.T) {
 		expectSQLState(t, connection, "row that entered the index", insert, pgerrcode.UniqueViolation)
 	})
 }
+
+func TestUnavailableTimeoutCoversInternalTransactions(t *testing.T) {
+	runOnThreeNodes(t, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(1)
+		createLastUnits(t, connection)
+		cluster.Isolate(3)
+		time.Sleep(5 * time.Second)
+		servertest.Execute(t, connection, "SET unavailable_timeout = '1s'; SET statement_timeout = '3s'")
+		for _, statement := range []string{"CREATE INDEX ON units (available)", "TABLE regionsql.ranges"} {
+			expectSQLState(t, connection, "during a partition", statement, pgerror.RegionUnavailable)
+		}
+		servertest.Execute(t, connection, "BEGIN; ALTER TABLE units ADD note text; COMMIT") // The build was rolled back.
+	})
+}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -26,6 +27,7 @@ func init() {
 
 func listRanges(c *exec.Context) (rows [][]types.Value, err error) {
 	resolver, reports := getResolver(&c.Context), getController(&c.Context).CollectReports(c.Ctx)
+	ctx := kv.WithUnavailableTimeout(c.Ctx, c.Timeouts.UnavailableTimeout)
 	for _, relation := range resolver.Catalog.ListTables(resolver.Database) {
 		// Boundaries are values of rows.
 		if relation.Kind != schema.TableKind || !resolver.Catalog.CanReadRows(resolver.User, relation) {
@@ -34,7 +36,7 @@ func listRanges(c *exec.Context) (rows [][]types.Value, err error) {
 		layout := table.NewLayout(relation, c.Regions)
 		for _, index := range layout.Indexes {
 			for _, home := range layout.Homes {
-				if rows, err = appendRangeRows(rows, &c.Context, reports, index, home); err != nil {
+				if rows, err = appendRangeRows(ctx, rows, &c.Context, reports, index, home); err != nil {
 					return nil, err
 				}
 			}
@@ -44,10 +46,11 @@ func listRanges(c *exec.Context) (rows [][]types.Value, err error) {
 }
 
 func appendRangeRows(
-	rows [][]types.Value, c *builtin.Context, reports placement.Reports, index *table.Index, home kv.RegionID,
+	ctx context.Context, rows [][]types.Value, c *builtin.Context, reports placement.Reports, index *table.Index,
+	home kv.RegionID,
 ) ([][]types.Value, error) {
 	controller, relation := getController(c), index.Layout.Table
-	ranges, err := controller.ListRanges(c.Ctx, kv.AppendRoutingKey(nil, index.AppendPrefix(nil, home)))
+	ranges, err := controller.ListRanges(ctx, kv.AppendRoutingKey(nil, index.AppendPrefix(nil, home)))
 	view, leaders := controller.Registry.Get(), map[kv.GroupID]kv.NodeID{}
 	for _, listed := range ranges {
 		group, target := view.Groups[listed.Group], types.Null

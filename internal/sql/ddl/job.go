@@ -75,6 +75,7 @@ func (j *Job) start(ctx context.Context, txn kv.Txn) *statement {
 	pgerror.Raise(s.editor.LockChanged(ctx, txn))
 	if work := s.rowWork; work != nil {
 		s.ensurePartitions()
+		ctx := kv.WithUnavailableTimeout(ctx, j.context.Timeouts.UnavailableTimeout)
 		if s.IsImplicit && work.isOnline && len(pgerror.Must(j.manager.listOccupiedSpans(ctx, work.source))) > 0 {
 			s.editor.Revert()
 			s.editor.Put(work.source)
