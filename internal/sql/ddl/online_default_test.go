@@ -32,9 +32,16 @@ func newInterleavedChange(t *testing.T, setup string) *interleavedChange {
 // its job have begun. It reports whether that happened.
 func (c *interleavedChange) runChange(t *testing.T, change string, skippedCount int64, interleave func()) (bool, error) {
 	var transactionCount atomic.Int64
+	interleaved := make(chan struct{})
 	c.interleaving.beforeSession.Store(new(func() {
-		if loadTable(t, c.store).Change != nil && transactionCount.Add(1) == skippedCount+1 {
+		if loadTable(t, c.store).Change == nil {
+			return
+		}
+		if number := transactionCount.Add(1); number == skippedCount+1 {
+			defer close(interleaved)
 			interleave()
+		} else if number > skippedCount {
+			<-interleaved // A sequence's background reservation may run interleave, and the job must not overtake it.
 		}
 	}))
 	_, err := c.changer.Exec(t.Context(), change)
