@@ -181,13 +181,20 @@ func (l *leadership) convergeMembership() {
 
 func (l *leadership) chooseMembershipChange() (changeType raftpb.ConfChangeType, member uint64) {
 	g, configuration := l.group, l.member.log.getConfiguration()
+	for _, voter := range configuration.Voters {
+		if !l.isLive(voter) && l.hasLiveMember(configuration.Voters, getNode(voter)) {
+			return raftpb.ConfChangeRemoveNode, voter // the node's new identity has been promoted
+		}
+	}
 	for node, joiner := range l.joinRequests {
-		current := max(findMember(configuration.Voters, node), findMember(configuration.Learners, node))
-		if current != 0 && current != joiner && !l.isLive(current) && l.mayRemoveLostMember(current) {
-			return raftpb.ConfChangeRemoveNode, current // the node has lost that identity's state (S12)
+		members := slices.Concat(configuration.Voters, configuration.Learners)
+		for _, current := range members {
+			if getNode(current) == node && current != joiner && !l.isLive(current) && l.mayRemoveLostMember(current) {
+				return raftpb.ConfChangeRemoveNode, current // the node has lost that identity's state (S12)
+			}
 		}
 		delete(l.joinRequests, node)
-		if current == 0 && g.isListedAsVoter(node) {
+		if !slices.Contains(members, joiner) && !l.hasLiveMember(members, node) && g.isListedAsVoter(node) {
 			return raftpb.ConfChangeAddLearnerNode, joiner
 		}
 	}
@@ -207,7 +214,13 @@ func (g *Group) hasIntendedQuorumSize(voterCount int) bool {
 	return voterCount/2 >= len(g.placement.Voters)/2
 }
 
-// mayRemoveLostMember makes nodes that have lost their state rejoin in turn, if the quorum would otherwise shrink.
+// hasLiveMember reports whether a live element of members runs on node.
+func (l *leadership) hasLiveMember(members []uint64, node kv.NodeID) bool {
+	return slices.ContainsFunc(members, func(member uint64) bool { return getNode(member) == node && l.isLive(member) })
+}
+
+// mayRemoveLostMember reports whether the quorum keeps its size without member. If not, member stays until its
+// node's new identity is a voter.
 func (l *leadership) mayRemoveLostMember(member uint64) bool {
 	g, voterCount := l.group, len(l.member.log.getVoters())
 	return !l.member.log.hasVoter(member) || voterCount >= len(g.placement.Voters) ||
