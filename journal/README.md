@@ -290,3 +290,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A hashed list ignored `set_config`](hashed-list-ignores-set-config.md) | Lists of 9 or more items kept their first values |
 | [An index build ignored unavailable_timeout](index-build-ignores-unavailable-timeout.md) | Internal transactions take it from their context |
 | [A failed rejoin blocked every later one](dead-learner-blocks-rejoin.md) | The new identity is promoted first |
+| [An only voter refused to refill a lost store](only-voter-refuses-refill.md) | Read replicas continue an intact log |

@@ -26,12 +26,26 @@ func VerifyOnlyCopy(fileSystem vfs.FS, directory string, marker *LogMarker, stor
 		return fmt.Errorf("%w: it has no frame, but the store has data", wal.ErrCorrupt)
 	}
 	logs, err := r.buildLogs()
+	var missingGroups MissingGroupsError
 	for id, log := range logs {
 		index, isOnlyVoter := storedIndexes[id], slices.Equal(log.getVoters(), []uint64{log.member})
-		if isOnlyVoter && (index < log.stateIndex || index > log.getLastIndex()) {
+		if isOnlyVoter && index == 0 && log.stateIndex > 0 {
+			missingGroups = append(missingGroups, id)
+		} else if isOnlyVoter && (index < log.stateIndex || index > log.getLastIndex()) {
 			return fmt.Errorf("the store or the log is damaged: the store has group %d through entry %d, "+
 				"but the log continues entries %d to %d", id, index, log.stateIndex, log.getLastIndex())
 		}
 	}
+	if len(missingGroups) > 0 {
+		slices.Sort(missingGroups)
+		return missingGroups
+	}
 	return err
+}
+
+// MissingGroupsError lists the groups whose log needs a checkpoint, and that have none. The log itself is intact.
+type MissingGroupsError []kv.GroupID
+
+func (e MissingGroupsError) Error() string {
+	return fmt.Sprintf("the store is lost or damaged: it lacks the groups %v, which the log continues", []kv.GroupID(e))
 }

@@ -114,3 +114,38 @@ func TestOnlyVoterWithDamagedSyncedDataExitsAndChangesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyVoterRefillsALostStoreFromReadReplicas(t *testing.T) {
+	for _, regions := range [][]string{nil, oneRegion} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := servertest.Start(t, servertest.Options{Regions: regions, NodesPerRegion: 1})
+			voter := kv.NodeID(len(cluster.Regions))
+			connection := cluster.Connect(voter)
+			servertest.Execute(t, connection,
+				"CREATE TABLE notes (id int PRIMARY KEY, body text) WITH (home_region = '"+cluster.Regions[voter-1]+"')")
+			servertest.Execute(t, connection, "INSERT INTO notes VALUES (1, repeat('x', 100000))")
+			time.Sleep(10 * time.Second)
+			testutil.RequireNoError(t, cluster.GetServer(voter).Placement().Host.Engine.Flush())
+			time.Sleep(30 * time.Second) // The log is truncated.
+			servertest.Execute(t, connection, "INSERT INTO notes VALUES (2, '')")
+			cluster.Kill(voter)
+			disk := cluster.CopyDisk(voter)
+			testutil.RequireNoError(t, disk.RemoveAll("data/store"))
+			cluster.ReplaceDisk(voter, disk)
+
+			cluster.Isolate(voter) // The first start creates a store, and cannot refill it.
+			cluster.Restart(voter)
+			time.Sleep(20 * time.Second)
+			hasReadReplicas := voter > 1
+			if err := cluster.KillAndGetError(voter); (err == nil) != hasReadReplicas {
+				t.Fatalf("the node stopped with %v in a cluster of %d regions", err, len(cluster.Regions))
+			}
+			if hasReadReplicas {
+				cluster.Network.Heal()
+				cluster.Restart(voter)
+				cluster.WaitUntilReady(voter)
+				servertest.WaitUntilTrue(t, cluster.Connect(voter), time.Minute, "SELECT count(*) = 2 FROM notes")
+			}
+		})
+	}
+}

@@ -35,7 +35,7 @@ func (n *instance) joinAndServe() error {
 	case <-n.ctx.Done():
 		return nil
 	}
-	if err := n.verifyOnlyCopy(); err != nil {
+	if err := n.verifyOrAllowRefill(n.identity.Load().registry.Get()); err != nil {
 		return err
 	}
 	self := n.identity.Load()
