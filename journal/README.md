@@ -291,3 +291,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [An index build ignored unavailable_timeout](index-build-ignores-unavailable-timeout.md) | Internal transactions take it from their context |
 | [A failed rejoin blocked every later one](dead-learner-blocks-rejoin.md) | The new identity is promoted first |
 | [An only voter refused to refill a lost store](only-voter-refuses-refill.md) | Read replicas continue an intact log |
+| [A start with fast clocks disabled a region](boot-with-fast-clocks.md) | Ceilings wait for a current global entry |
+| [An upgrade with earlier clocks hid commits](upgrade-with-earlier-clocks.md) | A ceiling from the global log |

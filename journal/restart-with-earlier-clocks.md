@@ -30,7 +30,7 @@ frame was one that no peer had heard of yet. The renewal now shares the frame th
   below their commits. Such a snapshot now moves to the present after the schema read. The global group also resumes 2 s later, since regions commit under read leases after its log has stopped.
 - A restore and a recovery run on nodes that have passed their ceilings. They needed no change.
 - A drained node stayed drained after such a restart, since its start seemed to precede the drain. Its start time is now at least its floor.
-- The first start after an upgrade has no ceiling yet, and only the old floor.
+- The first start after an upgrade has no ceiling yet, and [infers one](upgrade-with-earlier-clocks.md).
 
 ## Tests
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
 
@@ -19,12 +20,60 @@ const minCeilingLead = time.Second
 type timestampCeilings struct {
 	// recovered is that of the previous process, and pending that of the last record.
 	recovered, pending, durable hlc.Timestamp
+	// latestProposal is the highest proposal timestamp of a global entry that this process has received.
+	latestProposal hlc.Timestamp
+	// followsClock is set once such an entry was current. Until then the clock may be far ahead, confirmed only by
+	// peers with the same error, and a ceiling from it would outlast the correction.
+	followsClock bool
+}
+
+// observeGlobalEntry records the data of a normal entry of the global log.
+func (m *Manager) observeGlobalEntry(data []byte) {
+	if c, clock := &m.ceilings, m.config.Clock; !c.followsClock {
+		c.latestProposal = max(c.latestProposal, getProposalTimestamp(data))
+		c.followsClock = clock.Physical() <= c.latestProposal.Add(protocol.MaxPartitionedWriteDuration+clock.MaxOffset())
+	}
+}
+
+// getProposalTimestamp returns zero for data without a timestamp.
+func getProposalTimestamp(data []byte) (timestamp hlc.Timestamp) {
+	if len(data) >= proposalTimestampSize {
+		timestamp, _ = splitProposalTimestamp(data)
+	}
+	return timestamp
+}
+
+// inferCeiling returns the lowest ceiling of a node that has stored the global entry data, or zero.
+// Logs of format version 3 and earlier have no ceiling of their own.
+func inferCeiling(data []byte) hlc.Timestamp {
+	if timestamp := getProposalTimestamp(data); timestamp != 0 {
+		return timestamp.Add(minCeilingLead)
+	}
+	return 0
+}
+
+// isCeilingWithheld reports whether the ceiling follows the global log instead of this node's clock.
+func (m *Manager) isCeilingWithheld() bool {
+	return !m.ceilings.followsClock && (len(m.topology.Groups) == 0 || m.topology.Groups[kv.GlobalGroup] != nil)
+}
+
+// closeEarlierTerms lets bounded-stale reads continue while a withheld ceiling keeps this leader from a lease.
+// All its writes are above its floor.
+func (l *leadership) closeEarlierTerms() {
+	if closed := min(l.floor, l.getLeaseCeiling()); closed > l.group.closed.timestamp {
+		l.propose(nil, closed)
+		l.group.markChanged()
+	}
 }
 
 // maybeRaiseCeiling adds a record to the pending frame if the HLC is near the ceiling. The next record may have to
 // wait for one write and then take another.
 func (m *Manager) maybeRaiseCeiling() {
-	required := m.config.Clock.Now().Add(minCeilingLead + 2*min(m.writer.lastWriteDuration, diskStallTimeout))
+	now := m.ceilings.latestProposal
+	if !m.isCeilingWithheld() {
+		now = m.config.Clock.Now()
+	}
+	required := now.Add(minCeilingLead + 2*min(m.writer.lastWriteDuration, diskStallTimeout))
 	if m.ceilings.pending < required {
 		// The next record is due with the frame that even an idle node writes, so it costs no further sync.
 		renewalTime := m.grid.getNextTick(m.now+tickInterval, progressSaveInterval) - tickInterval/2

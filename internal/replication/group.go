@@ -184,6 +184,9 @@ func (g *Group) handleTick(t tick) {
 }
 
 func (g *Group) appendCommitted(data []byte) {
+	if g.isGlobal() {
+		g.manager.observeGlobalEntry(data)
+	}
 	g.feed.append(data)
 	g.advancedAt = g.manager.now
 	g.manager.unflushedSize += len(data) + entryOverhead

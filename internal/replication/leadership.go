@@ -285,6 +285,9 @@ func (l *leadership) handleTick(t tick) {
 		return
 	}
 	l.publishLease() // This node's ceiling may have risen.
+	if l.member.manager.isCeilingWithheld() {
+		l.closeEarlierTerms()
+	}
 	for _, f := range l.followers {
 		l.sendWithheldAppend(f)
 	}

@@ -91,6 +91,9 @@ func (g *Group) appendLogTail(tail logTail) {
 	}
 	for i, data := range tail.entries {
 		if tail.previousIndex+uint64(i) == g.feed.getLastIndex() {
+			if clock := g.manager.config.Clock; g.isGlobal() && inferCeiling(data) > clock.Physical() {
+				clock.SetFloor(inferCeiling(data))
+			}
 			g.appendCommitted(data)
 		}
 	}

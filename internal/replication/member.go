@@ -220,6 +220,11 @@ func (m *member) appendToLog(request *raftpb.Message) {
 		m.log.hardState = state
 	}
 	assertNoError(m.log.Append(request.Entries))
+	for i := range request.Entries {
+		if entry := &request.Entries[i]; m.group.isGlobal() && entry.Type == raftpb.EntryNormal {
+			m.manager.observeGlobalEntry(entry.Data) // The entry's frame then has a ceiling above it (S24).
+		}
+	}
 	if raft.MustSync(m.log.hardState, previous, len(request.Entries)) {
 		m.manager.writeEntries(m.log, request.Entries)
 	}

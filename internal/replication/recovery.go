@@ -99,6 +99,7 @@ func (m *Manager) adoptRecovery(r *recovery, log *wal.Log) (err error) {
 	}
 	m.writer = logWriter{log: log, wake: eventloop.NewSignal()}
 	m.addDiskRecord()
+	r.raiseCeilingToGlobalLog()
 	m.ceilings = timestampCeilings{recovered: r.ceiling, pending: r.ceiling}
 	m.maybeRaiseCeiling()
 	if err := log.Append(m.writer.pending); err != nil {
@@ -112,6 +113,16 @@ func (m *Manager) adoptRecovery(r *recovery, log *wal.Log) (err error) {
 		m.config.Clock.SetFloor(r.ceiling)
 	}
 	return nil
+}
+
+func (r *recovery) raiseCeilingToGlobalLog() {
+	if global := r.groups[kv.GlobalGroup]; global != nil {
+		for _, entry := range global.entries {
+			if entry.Type == raftpb.EntryNormal {
+				r.ceiling = max(r.ceiling, inferCeiling(entry.Data))
+			}
+		}
+	}
 }
 
 func (r *recovery) replayFrame(frame []byte) (err error) {

@@ -67,6 +67,13 @@ func (n *instance) startLayers(self *identity) (*layers, error) {
 	if err := l.replication.SetTopology(view); err != nil {
 		return nil, err
 	}
+	// After an upgrade no ceiling covers the stored global state, which must not pass for a current one (S24).
+	if closed := l.host.GetGlobalDecided(); closed > n.Clock.Physical() {
+		n.Clock.SetFloor(closed)
+	}
+	if err := n.waitForClockFloor(); err != nil {
+		return nil, err
+	}
 	n.Clock.SetQuorumCheck(func(peers []uint32) bool {
 		return self.registry.Get().Groups[kv.GlobalGroup].HasQuorum(func(voter kv.NodeID) bool {
 			return voter == self.node || slices.Contains(peers, uint32(voter))

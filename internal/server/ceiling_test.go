@@ -1,0 +1,76 @@
+package server_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/server/servertest"
+	"regionsql/internal/storage/wal"
+	"regionsql/internal/testutil"
+)
+
+func TestS24MinorityThatStartsWithFastClocksKeepsItsCeilings(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startSkewedCluster(t, servertest.Options{})
+		cluster.Kill(cluster.ListNodes()...)
+		cluster.skew = time.Hour
+		cluster.Restart(7, 8)
+		time.Sleep(10 * time.Second)
+		cluster.Kill(7, 8)
+		cluster.skew = 0
+		cluster.Restart(cluster.ListNodes()...)
+		time.Sleep(10 * time.Second)
+		servertest.WaitUntilTrue(t, cluster.Connect(7), 0, "UPDATE stock SET units = units - 1 RETURNING units = 4")
+	})
+}
+
+func TestS24RegionThatRestartsInAPartitionServesStaleReads(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startSkewedCluster(t, servertest.Options{})
+		cluster.Isolate(7, 8, 9)
+		cluster.Kill(7, 8, 9)
+		time.Sleep(5 * time.Second)
+		cluster.Restart(7, 8, 9)
+		time.Sleep(15 * time.Second)
+		servertest.WaitUntilTrue(t, cluster.Connect(7), 0, "/*+ max_staleness(60s) */ SELECT units = 5 FROM stock",
+			pgx.QueryExecModeSimpleProtocol)
+	})
+}
+
+// clearCeiling leaves a stopped node without a ceiling, as a log of format version 3 is.
+func (c *skewedCluster) clearCeiling(t *testing.T, id kv.NodeID) {
+	const ceilingRecordKind = 5
+	disk := c.CopyDisk(id)
+	log, err := wal.Open(wal.Options{FS: disk, Directory: "data/wal", SegmentSize: 32 << 10},
+		func([]byte) error { return nil })
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, log.Append([]byte{ceilingRecordKind, 0}))
+	testutil.RequireNoError(t, log.Close())
+	c.ReplaceDisk(id, disk)
+}
+
+func TestS24UpgradeWithEarlierClocksHidesNoCommit(t *testing.T) {
+	for name, gateway := range map[string]kv.NodeID{"global voter": 1, "global read replica": 9} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				cluster := startSkewedCluster(t, servertest.Options{})
+				servertest.Execute(t, cluster.Connect(1), "UPDATE stock SET units = 0")
+				cluster.Kill(cluster.ListNodes()...)
+				for _, id := range cluster.ListNodes() {
+					cluster.clearCeiling(t, id)
+				}
+				cluster.skew = -9 * time.Second
+				cluster.Restart(cluster.ListNodes()...)
+				cluster.WaitUntilReady(gateway)
+				servertest.WaitUntilTrue(t, cluster.Connect(gateway), 0, "SELECT units = 0 FROM stock")
+			})
+		})
+	}
+}
