@@ -242,7 +242,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A `'now'` parameter differed from `now()`](now-parameter-differs-from-now.md) | Bind and Execute each read the clock |
 | [`RESET SESSION AUTHORIZATION` dropped a stored role](session-authorization-drops-stored-role.md) | The session got the login role's privileges |
 | [A cast ignored `USAGE` on the schema of an enum](cast-ignores-schema-usage.md) | Its labels could be read |
-| [Commits that a recovery still keeps in part](recovery-keeps-partial-commits.md) | Open: three cases and their reasons |
+| [Commits that a recovery still keeps in part](recovery-keeps-partial-commits.md) | Partly fixed: participants log commit records; the other cases and their reasons |
 | [The rewrite of a bulk transaction filled the disk](bulk-rewrite-fills-disk.md) | Reservations before the commit; a rewrite that pauses |
 | [Escrow updates ignored the disk reserve](escrow-update-ignores-reserve.md) | A delta with assignments is growth |
 | [A snapshot of large rows never arrived](snapshot-of-large-rows.md) | Replies of bounded size; cancelled transfers |

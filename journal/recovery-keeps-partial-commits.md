@@ -9,6 +9,10 @@ versions until every read replica has passed them would fix that, at the cost of
 **A copy and an older backup.** No surviving disk has the later writes of the table without read replicas, so those transactions cannot be completed.
 Taking all tables back to the backup would discard confirmed commits that have survived, and would split those shared with healthy regions instead.
 
-**A recovery of the global group.** One group may have logged a commit whose record is lost, while the others abort their prepares. Its global writes
-were only in that record. Its regional parts could be completed from the group that logged it, so this case has a fix left to try. It was not
-attempted.
+**A recovery of the global group.** One group may have logged a commit whose record is lost, while the others aborted their prepares. Its outcome alone
+cannot complete them: it does not say which attempts the transaction had abandoned. So participants now log the record of a commit without global writes,
+and the recovery appends such records to the new log. That costs one more command per participant, in the entry of the outcome; its effect on speed was
+not measured. `TestS21GlobalRecoveryCompletesALoggedCommit` shows it.
+
+A commit still stays partial if it had global writes, which were only in the lost record, or if no copy has a participant's prepare. So does one whose
+participant's leader did not have the record yet, or whose only copy restarted: checkpoints omit these records.

@@ -10,6 +10,7 @@ import (
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/global"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/placement"
 	"regionsql/internal/replication"
@@ -28,10 +29,12 @@ type GlobalPlan struct {
 	Source
 	// ExcludedNodes can rejoin only with an empty disk.
 	ExcludedNodes []kv.NodeID
-	// PartialCount is the number of commits that a regional group has applied, and that the source lacks.
+	// PartialCount is the number of commits that a regional group has applied, and that cannot be completed.
 	PartialCount int
 
 	nodes survey
+	// rebuiltRecords are in regional logs but not in the source. Their timestamps increase.
+	rebuiltRecords []protocol.CommitRecord
 }
 
 // selectNewestLineage omits the nodes that a completed recovery of the global group has excluded.
@@ -82,7 +85,23 @@ func (p *GlobalPlan) chooseSource() {
 			}
 		}
 	}
+	p.rebuiltRecords = p.nodes.listRecordCopies(p.CompleteThrough)
+	for _, record := range p.rebuiltRecords {
+		delete(partial, record.Txn)
+	}
 	p.PartialCount = len(partial)
+}
+
+// listRecordCopies returns the distinct records above after, in timestamp order.
+func (nodes survey) listRecordCopies(after hlc.Timestamp) (records []protocol.CommitRecord) {
+	for _, node := range nodes {
+		for _, replica := range node.Replicas {
+			records = append(records, replica.RecordCopies...)
+		}
+	}
+	records = slices.DeleteFunc(records, func(record protocol.CommitRecord) bool { return record.Timestamp <= after })
+	slices.SortFunc(records, func(a, b protocol.CommitRecord) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
+	return slices.CompactFunc(records, func(a, b protocol.CommitRecord) bool { return a.Timestamp == b.Timestamp })
 }
 
 // RecoverGlobal carries out plan (S21). It calls onFinalPlan once it has updated plan for the fenced replicas.
@@ -112,7 +131,7 @@ func (s *Service) RecoverGlobal(ctx context.Context, plan *GlobalPlan, onFinalPl
 	}
 	plan.chooseSource()
 	onFinalPlan()
-	if err := s.startGlobalLog(ctx, nodes, records); err != nil {
+	if err := s.startGlobalLog(ctx, plan, records); err != nil {
 		return err
 	}
 	records.Fence.Lineage = records.Fence.Time
@@ -131,9 +150,12 @@ func (s *Service) waitForFence(ctx context.Context, nodes survey, fence topology
 	return s.refreshUntil(ctx, nodes, func(node *nodeState) bool { return node.Global.Fence == fence })
 }
 
-func (s *Service) startGlobalLog(ctx context.Context, nodes survey, records globalRecords) error {
+func (s *Service) startGlobalLog(ctx context.Context, plan *GlobalPlan, records globalRecords) error {
+	nodes := plan.nodes
 	source := nodes.findSource(kv.GlobalGroup)
-	if err := s.callGlobalStep(ctx, survey{source}, stepStartGlobalLog, records); err != nil {
+	start := request{Step: stepStartGlobalLog, Group: kv.GlobalGroup, Global: records}
+	start.RebuiltRecords = plan.rebuiltRecords
+	if err := s.callNodes(ctx, survey{source}, start); err != nil {
 		return err
 	}
 	if replica := source.Replicas[kv.GlobalGroup]; replica.Flushed <= replica.Closed {
@@ -210,7 +232,9 @@ func (s *Service) performGlobalStep(incoming *request) error {
 	}
 	switch incoming.Step {
 	case stepStartGlobalLog:
-		return s.Replication.StartGlobalLog(fence.Time)
+		// An earlier attempt may have added some of the records.
+		loggedThrough := s.Host.GetLastGlobalTimestamp()
+		return s.Replication.StartGlobalLog(fence.Time, global.EncodeRecords(incoming.RebuiltRecords, loggedThrough)...)
 	case stepEmptyGlobalReplica:
 		return s.Replication.EmptyGlobalReplica(fence.Time)
 	case stepLiftGlobalFence:

@@ -80,6 +80,8 @@ type request struct {
 	Transfer   transfer
 	Span       kv.Span
 	Global     globalRecords
+	// RebuiltRecords is GlobalPlan.rebuiltRecords.
+	RebuiltRecords []protocol.CommitRecord
 	// Topology is an encoded topology.Topology, as in reply.
 	Topology []byte
 }

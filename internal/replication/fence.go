@@ -141,8 +141,8 @@ func (m *Manager) ApplyWholeLog(id kv.GroupID) error {
 }
 
 // StartGlobalLog durably replaces this node's Raft state of the fenced global group by a log of its feed, with this
-// node as the only voter. It leads once the fence is lifted.
-func (m *Manager) StartGlobalLog(fenceTime hlc.Timestamp) error {
+// node as the only voter. It leads once the fence is lifted. addedEntries follow those of the feed.
+func (m *Manager) StartGlobalLog(fenceTime hlc.Timestamp, addedEntries ...[]byte) error {
 	g, err := m.lockFencedGlobalGroup(fenceTime)
 	if err != nil {
 		return err
@@ -155,6 +155,11 @@ func (m *Manager) StartGlobalLog(fenceTime hlc.Timestamp) error {
 	var entries []raftpb.Entry
 	for i, entry := range g.feed.entries[base.Index-g.feed.base:] {
 		entries = append(entries, raftpb.Entry{Term: term, Index: base.Index + 1 + uint64(i), Data: entry.data})
+	}
+	for _, data := range addedEntries {
+		lastIndex = max(lastIndex, base.Index) + 1
+		data = appendProposalTimestamp(data, m.config.Clock.Now())
+		entries = append(entries, raftpb.Entry{Term: term, Index: lastIndex, Data: data})
 	}
 	log := m.resetLog(&baseRecord{
 		group: g.id, member: member, base: base, stateIndex: stateIndex,

@@ -31,7 +31,8 @@ var membershipFiles = []string{"membership", "membership.copy"}
 
 // A node saves its membership, and with it directoryFormatVersion, before it opens the store or the log.
 // So the version covers their contents too. Version 2 added log commands and stored descriptors of bulk runs.
-// Version 3 added assignments to the deltas in the log. Version 4 added timestamp ceilings to the log.
+// Version 3 added assignments to the deltas in the log. Version 4 added timestamp ceilings to the log,
+// and commit records to regional logs.
 const (
 	directoryFormatVersion       = 4
 	oldestDirectoryFormatVersion = 1

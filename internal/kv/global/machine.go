@@ -165,7 +165,7 @@ func (m *Machine) CompleteEntry(leadTime time.Duration, physical hlc.Timestamp, 
 func (m *Machine) StartLeading(hlc.Timestamp) {
 	m.BeginLeadership()
 	m.leadership = &leadership{
-		lastTimestamp:    m.closed,
+		lastTimestamp:    m.GetLastTimestamp(),
 		inheritedThrough: m.closed,
 		committing:       map[protocol.TxnID]bool{},
 		queued:           map[protocol.TxnID]*commitOperation{},

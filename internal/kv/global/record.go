@@ -31,6 +31,24 @@ func (m *commitCommand) Code(c *codec.Codec) {
 	codec.Messages(c, &m.writes)
 }
 
+// EncodeRecords returns a log entry for each of records whose timestamp exceeds after.
+func EncodeRecords(records []protocol.CommitRecord, after hlc.Timestamp) (entries [][]byte) {
+	for _, record := range records {
+		if record.Timestamp > after {
+			entries = append(entries, replica.EncodeCommand(nil, &commitCommand{record: &record}))
+		}
+	}
+	return entries
+}
+
+// GetLastTimestamp returns the highest applied timestamp: the entries of EncodeRecords close none. It only reads.
+func (m *Machine) GetLastTimestamp() hlc.Timestamp {
+	if count := len(m.recordLog); count > 0 {
+		return max(m.closed, m.recordLog[count-1].Timestamp)
+	}
+	return m.closed
+}
+
 func (m *Machine) applyCommit(command *commitCommand) {
 	record := command.record
 	m.AssertAboveClosed(record.Timestamp)

@@ -29,6 +29,8 @@ type RowState struct {
 	Owned            replica.Ownership
 	// UnrecordedCommits is the result of regional.Machine.ListUnrecordedCommits.
 	UnrecordedCommits map[protocol.TxnID]hlc.Timestamp
+	// RecordCopies is the result of regional.Machine.ListRecordCopies.
+	RecordCopies []protocol.CommitRecord
 	// Released is the result of regional.Machine.GetReleasedSpan.
 	Released replica.OwnedSpan
 }
@@ -46,6 +48,7 @@ func (h *Host) DescribeRows() map[kv.GroupID]RowState {
 			state.LoadedThrough = r.regional.GetLoadedThrough()
 			state.Released = r.regional.GetReleasedSpan()
 			state.UnrecordedCommits = r.regional.ListUnrecordedCommits()
+			state.RecordCopies = r.regional.ListRecordCopies()
 		}
 		// The timestamps of prepares and move steps increase along the log.
 		state.LoggedThrough = max(state.Closed, state.Flushed, lastWrite)
@@ -110,6 +113,14 @@ func (h *Host) ListGlobalCommits(group kv.GroupID) regional.Outcomes {
 		}
 	}
 	return commits
+}
+
+// GetLastGlobalTimestamp runs global.Machine.GetLastTimestamp on this node's replica.
+func (h *Host) GetLastGlobalTimestamp() hlc.Timestamp {
+	r := h.getGlobal()
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.global.GetLastTimestamp()
 }
 
 // hasFencedParticipant reports whether request would commit a prepare that no recovery will see (S20).

@@ -90,6 +90,9 @@ type CommitRecord struct {
 	Txn          TxnID
 	Timestamp    hlc.Timestamp
 	Participants []Participant
+	// IsRebuildable is set if the commit has several participants and no global writes. The participants then log
+	// the record too, and a recovery of the global group completes the commit from it (S21).
+	IsRebuildable bool
 }
 
 // Code implements codec.Message.
@@ -97,8 +100,7 @@ func (r *CommitRecord) Code(c *codec.Codec) {
 	r.Txn.Code(c)
 	codec.Int(c, &r.Timestamp)
 	codec.Messages(c, &r.Participants)
-	// The stored format has a flag here that nothing reads.
-	codec.Bool(c, new(bool))
+	codec.Bool(c, &r.IsRebuildable)
 }
 
 // AtCommit is the Read.Timestamp of a row that is read only at the commit timestamp.

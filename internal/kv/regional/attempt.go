@@ -224,6 +224,7 @@ func (m *Machine) resolve(pending *attempt, commitTimestamp hlc.Timestamp) {
 	pending.state = resolving
 	m.wakeDependents(pending)
 	m.leadership.lastActivity = max(m.leadership.lastActivity, commitTimestamp)
+	m.maybeLogCommitRecord(pending)
 	m.AppendCommand(&resolveCommand{pending.Txn, pending.Attempt, commitTimestamp})
 }
 

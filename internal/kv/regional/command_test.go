@@ -18,5 +18,6 @@ func FuzzDecodeEntry(f *testing.F) {
 		&attempt{PrepareRequest: protocol.PrepareRequest{Txn: txn, Writes: writes}, timestamp: 3},
 		&prepareCommand{PrepareRequest: parallel, encodedLocks: []byte{0}},
 		&resolveCommand{txn, 1, 4},
+		&recordCommand{protocol.CommitRecord{Txn: txn, Timestamp: 4, IsRebuildable: true}},
 	)
 }

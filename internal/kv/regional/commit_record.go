@@ -5,6 +5,7 @@ import (
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/replica"
 )
 
 // Each replica learns the outcome of a global attempt from its own node's copy of the global log, before
@@ -60,4 +61,35 @@ func (m *Machine) lookUpCommitRecord(pending *attempt) {
 		pending.intent.IsGlobal = false
 		m.Versions.AddIntent(&pending.intent)
 	}
+}
+
+// recordCommand is the copy of a record with IsRebuildable. It decides no attempt.
+type recordCommand struct{ protocol.CommitRecord }
+
+func (*recordCommand) GetKind() replica.CommandKind { return replica.KindRecord }
+
+// maybeLogCommitRecord precedes the resolveCommand of resolved. One copy serves all attempts of the transaction.
+func (m *Machine) maybeLogCommitRecord(resolved *attempt) {
+	hasLoggedCopy := func(other *attempt) bool {
+		return other != resolved && other.state == resolving && other.commitTimestamp != 0
+	}
+	isGlobalCommit := resolved.Mode == protocol.Global && resolved.commitTimestamp != 0
+	if !isGlobalCommit || slices.ContainsFunc(m.attempts[resolved.Txn], hasLoggedCopy) {
+		return
+	}
+	record, _ := m.globalLog.FindCommitRecord(resolved.Txn, m.Group.ID, resolved.timestamp)
+	if record != nil && record.IsRebuildable {
+		m.AppendCommand(&recordCommand{*record})
+	}
+}
+
+func (m *Machine) applyRecord(command *recordCommand) {
+	if command.Timestamp > m.GlobalDecided.Get() {
+		m.outcomes.recordCopies = append(m.outcomes.recordCopies, command.CommitRecord)
+	}
+}
+
+// ListRecordCopies returns the records in the group's log that this node's global log may lack. It only reads.
+func (m *Machine) ListRecordCopies() []protocol.CommitRecord {
+	return slices.Clone(m.outcomes.recordCopies)
 }

@@ -94,6 +94,9 @@ func (m *Machine) addGlobalOutcome(resolved *attempt) {
 }
 
 func (m *Machine) dropRecordedCommits() {
+	m.outcomes.recordCopies = slices.DeleteFunc(m.outcomes.recordCopies, func(record protocol.CommitRecord) bool {
+		return record.Timestamp <= m.GlobalDecided.Get()
+	})
 	m.outcomes.unrecordedCommits = slices.DeleteFunc(m.outcomes.unrecordedCommits, func(commit unrecordedCommit) bool {
 		record, mayBeDropped := m.globalLog.FindCommitRecord(commit.txn, m.Group.ID, commit.preparedAt)
 		return record != nil || mayBeDropped

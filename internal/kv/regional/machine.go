@@ -67,6 +67,8 @@ func (m *Machine) NewCommand(kind replica.CommandKind) replica.Command {
 		return new(attempt)
 	case replica.KindResolve:
 		return new(resolveCommand)
+	case replica.KindRecord:
+		return new(recordCommand)
 	case replica.KindMove:
 		return new(moveCommand)
 	}
@@ -82,6 +84,8 @@ func (m *Machine) ApplyCommand(command replica.Command, _ uint64, now hlc.Timest
 		m.applyPrepare(command, now)
 	case *resolveCommand:
 		m.applyResolve(command)
+	case *recordCommand:
+		m.applyRecord(command)
 	case *moveCommand:
 		m.applyMoveStep(command, now)
 	default:

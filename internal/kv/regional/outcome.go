@@ -80,6 +80,8 @@ type outcomeLog struct {
 	// lastGlobalCommit is the highest timestamp of a global commit that was resolved since the last Load.
 	lastGlobalCommit  hlc.Timestamp
 	unrecordedCommits []unrecordedCommit
+	// recordCopies is the result of Machine.ListRecordCopies.
+	recordCopies []protocol.CommitRecord
 	// droppedThrough is at least the prepare timestamp of every commit that pages lacks.
 	droppedThrough hlc.Timestamp
 	// loadedThrough is the flush timestamp at the last Load.

@@ -27,6 +27,7 @@ const (
 	KindStage
 	KindTag
 	KindPrepare
+	KindRecord
 )
 
 // Command is a state change that a leader has already validated, so applying it cannot fail.
