@@ -293,3 +293,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [An only voter refused to refill a lost store](only-voter-refuses-refill.md) | Read replicas continue an intact log |
 | [A start with fast clocks disabled a region](boot-with-fast-clocks.md) | Ceilings wait for a current global entry |
 | [An upgrade with earlier clocks hid commits](upgrade-with-earlier-clocks.md) | A ceiling from the global log |
+| [A stale read exceeded its bound after a restart with earlier clocks](stale-read-with-earlier-clocks.md) | Stale reads wait for a confirmed clock |

@@ -74,3 +74,25 @@ func TestS24UpgradeWithEarlierClocksHidesNoCommit(t *testing.T) {
 		})
 	}
 }
+
+// Node 1 stops long before the others, so its clock passes its ceiling at once, and its replicas seem recent.
+func TestS24StaleReadKeepsItsBoundAfterRestartWithEarlierClocks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startSkewedCluster(t, servertest.Options{NodesPerRegion: 1})
+		writer := cluster.Connect(3)
+		servertest.Execute(t, writer, "CREATE TABLE products (id int PRIMARY KEY) WITH (locality = 'global')")
+		time.Sleep(time.Second)
+		cluster.Kill(1)
+		time.Sleep(5 * time.Second)
+		servertest.Execute(t, writer, "INSERT INTO products VALUES (1)")
+		time.Sleep(25 * time.Second)
+		cluster.skew = -30 * time.Second
+		cluster.Restart(1, 2, 3)
+		time.Sleep(5 * time.Second)
+		reader := cluster.Connect(1)
+		servertest.Execute(t, reader, "SET unavailable_timeout = '1min'")
+		servertest.WaitUntilTrue(t, reader, 0, "/*+ max_staleness(20s) */ SELECT count(*) = 1 FROM products",
+			pgx.QueryExecModeSimpleProtocol)
+	})
+}

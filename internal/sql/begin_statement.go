@@ -46,6 +46,7 @@ func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness t
 	t.statementOptions, t.countedStats = s.getStatementOptions(staleness), kv.Stats{}
 	t.statementOptions.Profile = s.currentStep.getProfile()
 	t.statementOptions.IsLocalOnly = s.settings.IsLocalOnly
+	t.statementOptions.RequiresConfirmedClock = true
 	if writes {
 		t.hasAccessedTables = true
 		t.writeCount++

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
 )
 
 // After a restart with earlier clocks, other nodes may have committed above this node's clock. The global log
@@ -20,6 +21,19 @@ func (g *Gateway) isClockConfirmed(now hlc.Timestamp) bool {
 	}
 	g.hasSeenCurrentLog.Store(true)
 	return true
+}
+
+// awaitsClockConfirmation reports whether a read must be fresh, because the clock may be too early to measure a
+// staleness bound from. Without a reachable global quorum, nothing can check the clock, and stale reads continue.
+func (t *transaction) awaitsClockConfirmation() bool {
+	host := t.gateway.host
+	return t.isStale() && t.hasReadSchema && t.statement.RequiresConfirmedClock &&
+		!t.gateway.isClockConfirmed(host.Clock.Latest()) &&
+		host.GetTopology().Groups[kv.GlobalGroup].HasQuorum(host.Transport.IsReachable)
+}
+
+func (t *transaction) mustReplaceSnapshot() bool {
+	return t.isSnapshotProvisional && t.hasReadSchema && !t.isSnapshotFixed
 }
 
 // replaceProvisionalSnapshot moves the snapshot above every commit that has been acknowledged.

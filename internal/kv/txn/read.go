@@ -152,7 +152,8 @@ func getReadSize(read protocol.Read) int {
 // read runs the batch that route fills, again whenever the snapshot or a range moves, and then
 // lets consume use the responses.
 func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route func(*readBatch), consume func()) error {
-	if err := t.prepareToRead(ctx, options.Lock != kv.NoLock || options.LockShared); err != nil {
+	needsFresh := options.Lock != kv.NoLock || options.LockShared || t.awaitsClockConfirmation()
+	if err := t.prepareToRead(ctx, needsFresh); err != nil {
 		return err
 	}
 	t.requestNumber++

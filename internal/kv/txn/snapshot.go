@@ -44,7 +44,7 @@ func (t *transaction) prepareToRead(ctx context.Context, needsFresh bool) error 
 	switch {
 	case t.isStale() && t.statement.oldestSnapshot == 0:
 		return t.takeSnapshot(ctx)
-	case t.isSnapshotProvisional && t.hasReadSchema && !t.isSnapshotFixed:
+	case t.mustReplaceSnapshot():
 		return t.replaceProvisionalSnapshot(ctx)
 	case t.options.ReadOnly && !t.omitsReads && len(t.reads) >= maxReadOnlyReads:
 		return t.fixSnapshot(ctx)
@@ -81,6 +81,7 @@ func (t *transaction) takeSnapshot(ctx context.Context) error {
 	if avoidsUncertainty && t.statement.MaxStaleness == 0 && t.snapshot == 0 {
 		now = limit
 	}
+	isProvisional := !t.gateway.isClockConfirmed(now) // The move below may wait for the confirmation.
 	var err error
 	if t.snapshot == 0 {
 		t.setSnapshot(now)
@@ -89,8 +90,11 @@ func (t *transaction) takeSnapshot(ctx context.Context) error {
 		err = t.moveSnapshot(ctx, now)
 	}
 	if t.snapshot >= now {
-		t.uncertaintyLimit, t.isSnapshotProvisional = limit, !t.gateway.isClockConfirmed(now)
+		t.uncertaintyLimit, t.isSnapshotProvisional = limit, isProvisional
 		t.pins[uncertaintyLimitPin].Store(int64(limit))
+	}
+	if err == nil && t.mustReplaceSnapshot() {
+		return t.replaceProvisionalSnapshot(ctx)
 	}
 	return err
 }
