@@ -22,6 +22,8 @@ var errAssignmentNotRepeated = pgerror.New(pgerrcode.SerializationFailure,
 type sequenceAssignment struct {
 	stateID  int64
 	position table.SequencePosition
+	// previous is the position that the first attempt's call overwrote.
+	previous table.SequencePosition
 }
 
 type sequenceValue struct {
@@ -49,7 +51,7 @@ type sessionSequences struct {
 	ownsValues bool
 	// draws are the results of nextval in the steps that may run again.
 	draws []sequenceValue
-	// assignments are those steps' calls of setval. A retry that does not make the same ones fails.
+	// assignments are those steps' calls of setval. A retry that omits one fails.
 	assignments []sequenceAssignment
 }
 
@@ -66,6 +68,16 @@ func (q *sessionSequences) takeMark() sequenceMark {
 func (q *sessionSequences) markRestart() { q.restartMark = q.takeMark() }
 
 func (q *sessionSequences) rewind(mark sequenceMark) { q.sequenceMark, q.ownsValues = mark, false }
+
+// findAssignment returns the first assignment of sequence from firstIndex on, or nil.
+func (q *sessionSequences) findAssignment(sequence *schema.Sequence, firstIndex int) *sequenceAssignment {
+	for i := firstIndex; i < len(q.assignments); i++ {
+		if q.assignments[i].stateID == sequence.StateID {
+			return &q.assignments[i]
+		}
+	}
+	return nil
+}
 
 func (q *sessionSequences) setValue(oid schema.OID, value int64) {
 	if !q.ownsValues {
@@ -144,8 +156,7 @@ func (s *Session) drawValue(ctx context.Context, relation *schema.Table) (table.
 			return table.Draw{}, &missingDrawError{relation.OID, q.usedDraws}
 		}
 		// A new value would follow a setval that this attempt has yet to reach.
-		hasSameState := func(a sequenceAssignment) bool { return a.stateID == relation.Sequence.StateID }
-		if slices.ContainsFunc(q.assignments[q.usedAssignments:], hasSameState) {
+		if q.findAssignment(relation.Sequence, q.usedAssignments) != nil {
 			return table.Draw{}, s.endRetriesAfterAssignment()
 		}
 		draw, err := s.engine.sequences.DrawValue(ctx, s.newSequenceCall(relation))
@@ -172,20 +183,41 @@ func (s *Session) assignPosition(ctx context.Context, relation *schema.Table, po
 		return errNotForwardable // The gateway could not skip the call in its own attempt.
 	}
 	s.disableForwarding()
-	q, assignment := &s.sequences, sequenceAssignment{relation.Sequence.StateID, position}
-	if q.usedAssignments == len(q.assignments) {
-		// No commit follows that would validate the stale reads on which position may depend.
-		if s.transaction.hasStaleQueries {
-			if err := s.execution.Txn.FixSnapshot(ctx); err != nil {
-				return err
-			}
+	q, sequence := &s.sequences, relation.Sequence
+	var earlier *sequenceAssignment
+	if q.usedAssignments < len(q.assignments) {
+		earlier = &q.assignments[q.usedAssignments]
+		if earlier.stateID == sequence.StateID && earlier.position == position {
+			q.usedAssignments++
+			return nil
 		}
-		if err := s.engine.sequences.SetValue(ctx, call, position); err != nil {
+		if earlier.stateID != sequence.StateID || q.findAssignment(sequence, q.usedAssignments+1) != nil {
+			return s.endRetriesAfterAssignment()
+		}
+	}
+	// No commit follows that would validate the stale reads on which position may depend.
+	if s.transaction.hasStaleQueries {
+		if err := s.execution.Txn.FixSnapshot(ctx); err != nil {
 			return err
 		}
-		q.assignments = append(q.assignments, assignment)
-	} else if q.assignments[q.usedAssignments] != assignment {
+	}
+	var previous table.SequencePosition
+	var isAssigned bool
+	err := s.engine.sequences.SetValueIf(ctx, call, position, func(stored table.SequencePosition) bool {
+		// A second call must not hand out again the values that were drawn since the first.
+		previous = stored
+		isAssigned = earlier == nil || stored == earlier.position || position.IsAfter(stored, sequence)
+		return isAssigned
+	})
+	switch {
+	case err != nil:
+		return err
+	case !isAssigned:
 		return s.endRetriesAfterAssignment()
+	case earlier == nil:
+		q.assignments = append(q.assignments, sequenceAssignment{sequence.StateID, position, previous})
+	default:
+		earlier.position, q.draws = position, q.draws[:q.usedDraws]
 	}
 	q.usedAssignments++
 	return nil
@@ -210,10 +242,19 @@ func (s *Session) readSequence(relation *schema.Table) (table.SequencePosition, 
 	ctx := s.execution.Ctx
 	if altered := s.transaction.findAlteredSequence(relation); altered != nil {
 		return altered.position, nil
-	} else if s.transaction.statementOptions.MaxStaleness == 0 {
-		return s.engine.sequences.ReadPosition(ctx, s.newSequenceCall(relation))
+	}
+	if s.transaction.statementOptions.MaxStaleness == 0 || s.sequences.findAssignment(relation.Sequence, 0) != nil {
+		return s.readStoredPosition(ctx, relation)
 	}
 	return table.ReadUntrackedPosition(ctx, s.execution.Txn, relation.Sequence)
+}
+
+// readStoredPosition returns the position of relation without the calls of setval that this attempt has yet to reach.
+func (s *Session) readStoredPosition(ctx context.Context, relation *schema.Table) (table.SequencePosition, error) {
+	if later := s.sequences.findAssignment(relation.Sequence, s.sequences.usedAssignments); later != nil {
+		return later.previous, nil
+	}
+	return s.engine.sequences.ReadPosition(ctx, s.newSequenceCall(relation))
 }
 
 // getSequence returns the sequence oid if the user holds one of privileges on it.

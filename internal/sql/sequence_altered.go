@@ -41,7 +41,7 @@ func (s *Session) openAlteredSequence(ctx context.Context, relation *schema.Tabl
 		if committed := t.getCommittedSequence(relation); committed == nil || table.HaveSameValues(committed, relation.Sequence) {
 			return nil, nil
 		}
-		stored, err := s.engine.sequences.ReadPosition(ctx, s.newSequenceCall(relation))
+		stored, err := s.readStoredPosition(ctx, relation)
 		if err != nil {
 			return nil, err
 		}

@@ -386,6 +386,14 @@ func chooseRun(sequence *schema.Sequence, state kv.Row, first int64) int64 {
 
 // SetValue implements setval.
 func (s *Sequences) SetValue(ctx context.Context, call SequenceCall, position SequencePosition) error {
+	return s.SetValueIf(ctx, call, position, func(SequencePosition) bool { return true })
+}
+
+// SetValueIf is SetValue, but writes nothing unless canReplace accepts the stored position. After an internal
+// conflict it calls canReplace again, and the last call counts.
+func (s *Sequences) SetValueIf(
+	ctx context.Context, call SequenceCall, position SequencePosition, canReplace func(stored SequencePosition) bool,
+) error {
 	// The write is in a second transaction. Its commit would lock the schema version, which the caller may hold.
 	var relation *schema.Table
 	err := s.runCall(ctx, call, func(_ kv.Txn, current *schema.Table) error {
@@ -397,7 +405,8 @@ func (s *Sequences) SetValue(ctx context.Context, call SequenceCall, position Se
 	}
 	return s.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
 		txn.BeginStatement(call.Options)
-		if _, _, err := ReadSequenceState(ctx, txn, relation.Sequence, kv.LockWait); err != nil {
+		lastValue, isCalled, err := ReadSequenceState(ctx, txn, relation.Sequence, kv.LockWait)
+		if err != nil || !canReplace(SequencePosition{lastValue, isCalled}) {
 			return err
 		}
 		return startGeneration(ctx, txn, relation.Sequence, position.LastValue, position.IsCalled)

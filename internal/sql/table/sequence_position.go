@@ -51,6 +51,14 @@ func (p SequencePosition) GetNextValue(relation *schema.Table) (int64, error) {
 		`nextval: reached %s value of sequence "%s" (%d)`, bound, relation.Name, last)
 }
 
+// IsAfter reports whether the LastValue of p follows that of other in the direction of sequence.
+func (p SequencePosition) IsAfter(other SequencePosition, sequence *schema.Sequence) bool {
+	if sequence.Increment < 0 {
+		return p.LastValue < other.LastValue
+	}
+	return p.LastValue > other.LastValue
+}
+
 // CheckBounds returns the error of a setval to p for the sequence relation.
 func (p SequencePosition) CheckBounds(relation *schema.Table) error {
 	sequence := relation.Sequence
