@@ -41,6 +41,10 @@ func (s *Session) openAlteredSequence(ctx context.Context, relation *schema.Tabl
 		if committed := t.getCommittedSequence(relation); committed == nil || table.HaveSameValues(committed, relation.Sequence) {
 			return nil, nil
 		}
+		// The transaction's own draws may have started a reservation.
+		if err := s.engine.sequences.WaitForFetch(ctx, s.newSequenceCall(relation)); err != nil {
+			return nil, err
+		}
 		stored, err := s.readStoredPosition(ctx, relation)
 		if err != nil {
 			return nil, err

@@ -257,20 +257,40 @@ func (s *Sequences) DrawValue(ctx context.Context, call SequenceCall) (Draw, err
 		if fetch == nil {
 			return draw, nil
 		}
-		select {
-		case <-fetch.done:
-			if fetch.err != nil {
-				return Draw{}, fetch.err
-			}
-		case <-time.After(fetchCheckInterval):
-			// No read lease covers this read, so it waits as soon as the global log stops.
-			if _, err := s.ReadPosition(ctx, call); err != nil {
-				return Draw{}, err
-			}
-		case <-ctx.Done():
-			return Draw{}, context.Cause(ctx)
+		if isDone, err := s.pollFetch(ctx, call, fetch); err != nil {
+			return Draw{}, err
+		} else if isDone && fetch.err != nil {
+			return Draw{}, fetch.err
 		}
 	}
+}
+
+// pollFetch waits for fetch, at most for fetchCheckInterval.
+func (s *Sequences) pollFetch(ctx context.Context, call SequenceCall, fetch *blockFetch) (isDone bool, err error) {
+	select {
+	case <-fetch.done:
+		return true, nil
+	case <-time.After(fetchCheckInterval):
+		// No read lease covers this read, so it waits as soon as the global log stops.
+		_, err := s.ReadPosition(ctx, call)
+		return false, err
+	case <-ctx.Done():
+		return false, context.Cause(ctx)
+	}
+}
+
+// WaitForFetch returns once this node's reservation in progress, if any, can no longer move the sequence.
+func (s *Sequences) WaitForFetch(ctx context.Context, call SequenceCall) (err error) {
+	var fetch *blockFetch
+	s.mutex.Lock()
+	if cache := s.caches[call.Relation.Sequence.StateID]; cache != nil {
+		fetch = cache.fetch
+	}
+	s.mutex.Unlock()
+	for isDone := fetch == nil; !isDone && err == nil; {
+		isDone, err = s.pollFetch(ctx, call, fetch)
+	}
+	return err
 }
 
 // takeValue returns a value of generation or a later one, or else the fetch to wait for.
