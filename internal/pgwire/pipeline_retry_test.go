@@ -53,3 +53,12 @@ func TestFailedReplayUndoesLaterParseAndClose(t *testing.T) {
 		expectResponse(t, client, "Parse later SELECT 1 | Bind _ earlier | Sync", "ParseComplete | BindComplete | Ready I")
 	})
 }
+
+func TestFailedReplayRestoresTheUnnamedStatement(t *testing.T) {
+	runSequenceTest(t, func(t *testing.T, store *faultyStore, client, rival *pgx.Conn) {
+		store.failScanAfter(t, rival, "UPDATE t SET v = 1 WHERE k = 1", errInjectedConflict)
+		expectResponse(t, client, formatExecution("SELECT 1 / (1 - v) FROM t WHERE k = 1")+formatExecution("DELETE FROM t")+"Sync",
+			"ParseComplete | BindComplete | ERROR 22012 | Ready I")
+		expectResponse(t, client, "Bind _ _ | Execute _ | Sync", "BindComplete | ERROR 22012 | Ready I")
+	})
+}

@@ -173,12 +173,13 @@ func (s *Session) replaySteps(failed *step, conflict error) error {
 // recordStatementChange is called before the prepared statement name is created or closed.
 func (s *Session) recordStatementChange(name string) {
 	l := &s.replay
-	if name == "" || len(l.steps) == 0 {
+	if len(l.steps) == 0 {
 		return
 	}
 	previous := s.statements[name]
 	l.statementChanges = append(l.statementChanges, statementChange{len(l.steps), name, previous})
-	if previous != nil {
+	// recordStep has counted the statement of the last step, which a pipeline of unnamed statements closes.
+	if previous != nil && previous != l.steps[len(l.steps)-1].prepared {
 		l.byteCount += previous.byteCount + recordedStepBytes
 	}
 	if l.byteCount > maxReplayBytes {
