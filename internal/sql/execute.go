@@ -40,6 +40,9 @@ type step struct {
 	isLocal, isIrreversible bool
 	// needsFreshSchema is set once a bounded-stale statement could not be planned at its snapshot.
 	needsFreshSchema bool
+	// enforcedStaleness is the bound that this attempt has applied. A restart that applied it again would get a new
+	// uncertainty limit, and might never pass one.
+	enforcedStaleness time.Duration
 	// hasSpeculated is set once the statement has failed while it assumed keys to be free.
 	hasSpeculated bool
 
@@ -104,7 +107,7 @@ func (s *Session) runStep(next step) error {
 
 // attemptStep runs st in the current transaction, restarting it while the client has seen nothing.
 func (s *Session) attemptStep(st *step) error {
-	st.start = s.getWrittenOffset()
+	st.start, st.enforcedStaleness = s.getWrittenOffset(), 0
 	if st.readSchema != nil {
 		if err := s.checkAssignmentsRepeated(); err != nil {
 			return err
@@ -267,8 +270,11 @@ func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]t
 		// Only a fresh snapshot satisfies the smallest bound, and the query still reports its timestamp.
 		staleness = min(staleness, time.Nanosecond)
 	}
-	if err := s.enforceStalenessBound(staleness); err != nil {
-		return nil, err
+	if staleness != st.enforcedStaleness {
+		if err := s.enforceStalenessBound(staleness); err != nil {
+			return nil, err
+		}
+		st.enforcedStaleness = staleness
 	}
 	if err := s.beginStatement(options, writes, staleness); err != nil {
 		return nil, err

@@ -292,9 +292,10 @@ func (s *Session) startBoundPortals() error {
 		}
 		p.hasRun = true
 		sequences := s.sequences.takeMark()
+		var st step
 		err := repeatOnRestart(func() error {
 			s.sequences.rewind(sequences)
-			return s.startPortal(p)
+			return s.startPortal(&st, p)
 		})
 		if err != nil {
 			p.result.close()
@@ -306,9 +307,9 @@ func (s *Session) startBoundPortals() error {
 	return nil
 }
 
-func (s *Session) startPortal(p *portal) error {
+func (s *Session) startPortal(st *step, p *portal) error {
 	p.result.close()
-	values, err := s.openPlan(&step{}, p.prepared, p.parameters)
+	values, err := s.openPlan(st, p.prepared, p.parameters)
 	if err != nil {
 		return err
 	}
