@@ -34,6 +34,9 @@ func (t *transaction) isBulk() bool { return t.writes.spilled != nil }
 
 // enforceMemoryBudget spills and condenses the transaction's state if that is due.
 func (t *transaction) enforceMemoryBudget() error {
+	if t.lockMemoryError != nil {
+		return t.fail(t.lockMemoryError)
+	}
 	if t.byteCount > t.gateway.memoryBudgetBytes && !t.options.ReadOnly {
 		t.condenseReads()
 		t.byteCount = 0

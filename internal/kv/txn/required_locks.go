@@ -22,7 +22,12 @@ func (t *transaction) RequireLocks() {
 func (t *transaction) ExcludeHolds() { t.excludesHolds = true }
 
 func (t *transaction) addRequiredLock(span kv.Span, grantedAt hlc.Timestamp) {
-	t.requiredLocks = append(t.requiredLocks, protocol.Read{Span: span, Timestamp: grantedAt, Locked: true})
+	locked := protocol.Read{Span: span, Timestamp: grantedAt, Locked: true}
+	t.requiredLocks = append(t.requiredLocks, locked)
+	// A bulk transaction can neither spill nor condense these, so only the node's memory limit bounds them.
+	if err := t.lockMeter.Add(getReadSize(locked)); err != nil {
+		t.lockMemoryError = err
+	}
 }
 
 // assignRequiredLocks adds to plan the locks that its prepares and its decision must verify.

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"regionsql/internal/base/invariant"
+	"regionsql/internal/base/memory"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
@@ -58,6 +59,9 @@ type transaction struct {
 	learnedLocks []learnedLock
 	// aheadOfSnapshotFrom is set while the snapshot follows a locking read: the lowest timestamp of its results.
 	aheadOfSnapshotFrom hlc.Timestamp
+	// lockMeter counts the growth of requiredLocks. enforceMemoryBudget reports its lockMemoryError.
+	lockMeter       memory.Meter
+	lockMemoryError error
 	// requiredLocks lists the rows locked since RequireLocks set requiresLocks.
 	requiredLocks []protocol.Read
 	requiresLocks bool
