@@ -213,6 +213,9 @@ type Txn interface {
 	// FixSnapshot waits at most the clock bound, after which no unlocked read moves the snapshot.
 	// Call it before the client sees a part of an unfinished statement's output.
 	FixSnapshot(ctx context.Context) error
+	// FixFreshSnapshot is FixSnapshot for a statement without a staleness bound. It fails with 40001 if an earlier
+	// bounded-stale read may have missed an acknowledged commit.
+	FixFreshSnapshot(ctx context.Context) error
 	// LocksReads reports whether the transaction is a retry whose reads all take locks, and so can move the snapshot.
 	LocksReads() bool
 	// RefreshSnapshot, at the start of a statement, makes later reads see every commit that has been

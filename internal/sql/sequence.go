@@ -197,7 +197,7 @@ func (s *Session) assignPosition(ctx context.Context, relation *schema.Table, po
 	}
 	// No commit follows that would validate the stale reads on which position may depend.
 	if s.transaction.hasStaleQueries {
-		if err := s.execution.Txn.FixSnapshot(ctx); err != nil {
+		if err := s.execution.Txn.FixFreshSnapshot(ctx); err != nil {
 			return err
 		}
 	}

@@ -130,6 +130,15 @@ func (t *transaction) FixSnapshot(ctx context.Context) error {
 	return t.fixSnapshot(ctx)
 }
 
+// FixFreshSnapshot implements kv.Txn.
+func (t *transaction) FixFreshSnapshot(ctx context.Context) error {
+	if err := t.FixSnapshot(ctx); err != nil || !t.wasStale {
+		return err
+	}
+	// FixSnapshot keeps a snapshot below the uncertainty limit if an earlier read has changed there.
+	return t.fixSnapshot(ctx)
+}
+
 func (t *transaction) fixSnapshot(ctx context.Context) error {
 	if t.snapshot < t.uncertaintyLimit || t.validity.hasSkipped() {
 		if err := t.moveSnapshot(ctx, max(t.snapshot, t.uncertaintyLimit)); err != nil {
