@@ -294,3 +294,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A start with fast clocks disabled a region](boot-with-fast-clocks.md) | Ceilings wait for a current global entry |
 | [An upgrade with earlier clocks hid commits](upgrade-with-earlier-clocks.md) | A ceiling from the global log |
 | [A stale read exceeded its bound after a restart with earlier clocks](stale-read-with-earlier-clocks.md) | Stale reads wait for a confirmed clock |
+| [A retry read the effect of its later `setval`](retry-reads-its-later-setval.md) | A retry reads the position that the call overwrote |
+| [A changed `setval` ended the server's retries](setval-ends-retries.md) | A retry sets the new value unless that repeats drawn ones |
+| [`setval` used a stale read on a slow clock](setval-keeps-stale-read-under-skew.md) | Stale reads must hold at the uncertainty limit |
+| [A query with a small staleness bound restarted until its timeout](bounded-query-restarts-forever.md) | The bound applies once for each statement |
+| [A skipped Parse replaced the unnamed statement](skipped-parse-replaces-unnamed-statement.md) | A failed retry restores it too |
+| [A block's own draws failed its `ALTER SEQUENCE`](own-prefetch-fails-altered-sequence.md) | It waits for the node's reservation |
+| [A block's list of row locks ignored the memory limit](required-locks-ignore-memory-limit.md) | Its growth is checked against `GOMEMLIMIT` |

@@ -6,6 +6,7 @@ Found by two models, testing schema changes and clients. After one `setval(1000)
 
 **Fix.** The session records the call, and a retry skips it. A retry that has another argument, omits the call, or needs a new value from before it ends in
 `40001`. Ending all retries at `setval` would be simpler, but would fail the usual last statement of an import on any conflict.
+Another argument was [later allowed](setval-ends-retries.md).
 
 **Other places.** A forwarded statement could call `setval` at its gateway, in its home region, and at the gateway again. It now stays at the gateway.
 The list below showed one more bug: after `pg_advisory_unlock_all`, a retry ran the earlier statements again without their locks.

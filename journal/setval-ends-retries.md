@@ -1,0 +1,12 @@
+# A changed `setval` ended the server's retries
+
+Found by a model testing the fixes to transactions. A query string with `setval('keys', max(id))` got `40001` after one conflict that raised the maximum.
+
+**Cause.** 2bd6b8d refused every other argument.
+
+**Fix.** The retry sets the new value if the sequence is still where the first call left it, or if the value lies past all reserved ones. It checks that under the row's lock.
+
+**What remains.** Any other value could be drawn twice after what the client sent as one call, so it still gives `40001`. That includes a slightly higher
+maximum after the first attempt's own `nextval` has reserved a block. So does a retry that omits the call, changes any but a sequence's last one, or needs a new value from before it.
+
+**Test.** `TestRetryReplacesTheValueOfSetval`. `TestRetryDoesNotRepeatSetval` has refusals.
