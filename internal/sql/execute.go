@@ -345,7 +345,9 @@ func (s *Session) runPlanLocally(st *step, p *prepared, values []types.Value) (o
 	isStale := r.options.MaxStaleness > 0
 	// The commit drops a portal, so one that is suspended by the last step needs no snapshot.
 	if isFinal := st.isLast && s.transaction.phase == phaseImplicit; err == nil && st.maxRows > 0 && !isFinal {
-		err = s.suspendExecution(&r, p, values, st.maxRows)
+		suspended := r // Only this copy escapes to the heap.
+		err = s.suspendExecution(&suspended, p, values, st.maxRows)
+		r = suspended
 	}
 	if err == nil {
 		outcome, err = s.deliverResult(&r, st)

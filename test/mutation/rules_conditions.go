@@ -18,7 +18,7 @@ var readSetMutations = []mutation{
 		"form.variables&(1<<i) != 0", "form.coefficients[i] != 0"},
 	{"server", "TestConditionOfADroppedHoldIsValidated", "kv/txn/escrow.go",
 		"t.conditions = append(", "_ = append("},
-	{"kv/txn", "TestS14GatewayTimeoutLeavesTheAttemptToTheParticipants", "kv/txn/commit/attempts.go",
+	{"kv/txn", "TestS14OutcomeTimeoutLeavesTheAttemptToTheParticipants", "kv/txn/commit/attempts.go",
 		"r.inDoubt - 1", "r.inDoubt"},
 	{"kv/txn/commit", "TestScripts", "kv/txn/commit/global.go", "m.attempts.removeGroup(named.Group)", "_ = named"},
 	{"kv/txn", "TestUpdateWithoutChangesDoesNotCommitOnAStaleRead", "kv/txn/snapshot.go", "t.wasStale = true", ""},
