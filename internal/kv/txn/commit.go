@@ -81,7 +81,11 @@ type committer struct {
 
 func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites []protocol.Write) error {
 	clock := t.gateway.host.Clock
-	c.memory = commitMemoryPool.Get().(*commitMemory)
+	if t.attempts.HasLocksIn(kv.GlobalGroup) {
+		c.memory = new(commitMemory) // The global leader keeps it, so it would not return to the pool.
+	} else {
+		c.memory = commitMemoryPool.Get().(*commitMemory)
+	}
 	effects := c.machine.Start(&t.attempts, commit.Options{
 		Region: t.gateway.host.Region, CommitsDirectly: t.options.CommitsDirectly, IsBulk: t.isBulk(),
 		Priority: t.getPriority(),
