@@ -67,9 +67,14 @@ func TestS21NewColumnDoesNotInheritTheValuesOfALostColumn(t *testing.T) {
 		requireOutput(t, cluster, 3, acceptLoss("global"), "Recovered")
 		wipeAndRestart(t, cluster, 1, 2)
 		requireOutput(t, cluster, 3, acceptLoss("us-east"), "Recovered")
+		// The rows of us-west are unchecked, and may have values of any column.
+		expectRefusal(t, connection, "ALTER TABLE counters ADD note text", "58R01")
 		requireOutput(t, cluster, 3, acceptLoss("us-west"), "Recovered")
 		servertest.Execute(t, connection, "ALTER TABLE counters ADD note text")
 		expectTrue(t, connection, "SELECT note IS NULL FROM counters WHERE region = 'us-east'")
+		// The two columns and 32 skipped identifiers precede it, since no check sees the values in a backup.
+		expectTrue(t, connection,
+			"SELECT attnum > 2 + 32 FROM pg_attribute WHERE attrelid = 'counters'::regclass AND attname = 'note'")
 	})
 }
 

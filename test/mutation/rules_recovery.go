@@ -50,6 +50,8 @@ var recoveryMutations = []mutation{
 	{"recovery", "TestS23GlobalRecoveryRevokesReservedValues", "sql/admin/recovery.go", ".Time == 0", ".Time >= 0"},
 	{"recovery", "TestS21NewTableDoesNotInheritTheRowsOfALostTable", "sql/schema/recovery.go",
 		"e.nextOID += maxLostOIDCount", ""},
+	{"recovery", "TestS21NewColumnDoesNotInheritTheValuesOfALostColumn", "sql/schema/recovery.go",
+		"+maxLostColumnCount", ""},
 	{"recovery", "TestS21RowsOfLostSchemaChangesGiveNoWrongAnswer", "sql/ddl/region_repair.go",
 		"checker.LastColumnID+1", "0"},
 	{"kv/txn", "TestS20OldLeaderDoesNotAbortACommitWhoseRecordIsDropped", "kv/host/recovery.go",
