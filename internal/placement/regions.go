@@ -69,12 +69,21 @@ func (c *Controller) mayHaveNeededOutcomes(ctx context.Context, region kv.Region
 	})
 }
 
-// mayHaveLastCopy reports whether region has a read replica of a group without a leader (S20).
+// mayHaveLastCopy reports whether region has a read replica of a group without a leader, or the only current
+// one of several (S20).
 func (c *Controller) mayHaveLastCopy(ctx context.Context, region kv.RegionID) bool {
 	view, reports := c.Registry.Get(), c.CollectReports(ctx)
 	return slices.ContainsFunc(view.ListGroups(), func(group *topology.Group) bool {
 		hasReadReplica := !hasVotersIn(group, region) && len(listRegionReplicas(view, group, region)) > 0
-		return hasReadReplica && reports.FindLeader(group.ID) == 0
+		isCurrent := func(node kv.NodeID) bool {
+			return reports[node] != nil && reports[node].FindReplica(group.ID).isCurrent()
+		}
+		others := slices.DeleteFunc(slices.Clone(group.ReadReplicas), func(node kv.NodeID) bool {
+			return view.Nodes[node].Region == region
+		})
+		hasOnlyCurrent := len(others) > 0 && !slices.ContainsFunc(others, isCurrent) &&
+			slices.ContainsFunc(group.ReadReplicas, isCurrent)
+		return hasReadReplica && (reports.FindLeader(group.ID) == 0 || hasOnlyCurrent)
 	})
 }
 

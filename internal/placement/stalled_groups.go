@@ -44,10 +44,12 @@ func (c *coordinator) findStalledGroups(
 	return stalled
 }
 
+func (r ReplicaReport) isCurrent() bool { return r.HasClosed && r.ClosedLag < maxActiveClosedLag }
+
 func (r Reports) deleteActiveGroups(groups map[kv.GroupID]bool) {
 	for _, report := range r {
 		for _, replica := range report.Replicas {
-			if replica.HasClosed && replica.ClosedLag < maxActiveClosedLag {
+			if replica.isCurrent() {
 				delete(groups, replica.Group)
 			}
 		}

@@ -165,3 +165,20 @@ func TestS20LastCopySurvivesARestartWhileTheGlobalLogIsStopped(t *testing.T) {
 		expectTrue(t, cluster.Connect(1), hasAllOrders)
 	})
 }
+
+func TestS20DropOfARegionWaitsForAnotherCurrentReadReplica(t *testing.T) {
+	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
+		const dropRegion = "SELECT regionsql.drop_region('us-west')"
+		connection := cluster.Connect(7)
+		servertest.Execute(t, connection, createOrders)
+		time.Sleep(5 * time.Second)
+		copyNode := servertest.QueryValue[kv.NodeID](t, connection,
+			"SELECT min(node) FROM regionsql.ranges, unnest(read_replicas) node WHERE table_name = 'orders'")
+		cluster.Kill(copyNode)
+		time.Sleep(5 * time.Second)
+		servertest.Execute(t, connection, "SET statement_timeout = '40s'")
+		expectRefusal(t, connection, dropRegion, "57014")
+		cluster.Restart(copyNode)
+		servertest.Execute(t, connection, dropRegion)
+	})
+}
