@@ -73,23 +73,48 @@ func (i *Importer) runForEachPart(ctx context.Context, run func(context.Context,
 	return tasks.Wait()
 }
 
-// VisitCopies passes the entries that the copies have of the index with prefix to visit. It returns the spans of the
-// index that belong to no lost group.
-func (i *Importer) VisitCopies(
-	ctx context.Context, prefix []byte, visit func([]kv.Pair) error,
-) (otherSpans []kv.Span, err error) {
+// CopyVisitor receives the entries of an index that a rewrite has replaced.
+type CopyVisitor struct {
+	// Timestamp is that of the rewrite.
+	Timestamp hlc.Timestamp
+	// VisitPage receives entries, and the timestamp through which their copy is complete.
+	VisitPage func(pairs []kv.Pair, completeThrough hlc.Timestamp) error
+	// OnIncomplete is called if another region has the index only through an earlier timestamp, which may be zero.
+	OnIncomplete func(region kv.RegionID, completeThrough hlc.Timestamp)
+}
+
+// VisitCopies passes the entries that the copies of the lost groups of any region have of the index with prefix to
+// visitor. It returns the spans of the index that other groups serve.
+func (i *Importer) VisitCopies(ctx context.Context, prefix []byte, visitor CopyVisitor) (otherSpans []kv.Span, _ error) {
+	view, partition := i.service.Registry.Get(), kv.GetPartition(prefix)
+	if !slices.ContainsFunc(view.ListGroups(), func(group *topology.Group) bool { return group.Partition == partition }) {
+		visitor.OnIncomplete(partition.Home, 0) // The region was dropped.
+		return nil, nil
+	}
+	parts, point, isRemote := i.plan.Parts, i.point, partition.Home != i.plan.region
+	if isRemote {
+		parts, point = i.plan.remoteParts, recoveryPoint{Timestamp: hlc.MaxTimestamp}
+	}
 	others := replica.Ownership{{Span: kv.PrefixSpan(prefix)}}
-	for _, part := range i.plan.Parts {
+	for _, part := range parts {
 		span, overlaps := kv.GetIndexSpan(prefix, part.Span)
 		if !overlaps {
 			continue
 		}
 		others = others.Remove(span)
+		if isRemote && part.CompleteThrough < visitor.Timestamp {
+			// The old rows are collected after this recovery, also on a node that returns with newer ones.
+			nodes := slices.Concat(view.Groups[part.Group].Voters, view.Groups[part.Group].ReadReplicas)
+			if err := i.plan.requireReachable(view, part.Group, part.Source, nodes); err != nil {
+				return nil, err
+			}
+			visitor.OnIncomplete(partition.Home, part.CompleteThrough)
+		}
 		for source := i.plan.nodes.findSource(part.Group); source != nil && !span.IsEmpty(); {
 			result, err := i.service.callNode(ctx, source,
-				request{Step: stepReadRows, Group: part.Group, Span: span, Transfer: transfer{Point: i.point}})
+				request{Step: stepReadRows, Group: part.Group, Span: span, Transfer: transfer{Point: point}})
 			if err == nil {
-				err = visit(result.Pairs)
+				err = visitor.VisitPage(result.Pairs, part.CompleteThrough)
 			}
 			if err != nil {
 				return nil, err

@@ -69,6 +69,8 @@ type RegionPlan struct {
 	ledGroups []kv.GroupID
 	// watermarks shows for how long the lost groups have run, at least.
 	watermarks replica.Watermarks
+	// remoteParts are those of the lost groups of other regions, which this recovery only reads.
+	remoteParts []Part
 }
 
 // listGroups returns the groups of region for which view.IsFenced equals isFenced.
@@ -95,12 +97,31 @@ func (s *Service) PlanRegion(ctx context.Context, region kv.RegionID) (*RegionPl
 	plan := &RegionPlan{region: region, nodes: nodes, UnreachableNodes: s.listAbsent(nodes)}
 	plan.watermarks = s.Host.GetWatermarks()
 	plan.ledGroups = slices.DeleteFunc(unfenced, func(group kv.GroupID) bool { return slices.Contains(lost, group) })
+	plan.findRemoteParts(view, lost)
 	lost = slices.DeleteFunc(lost, func(group kv.GroupID) bool {
 		return len(view.Groups[group].Voters) == 0 || view.Groups[group].Partition.Home != region
 	})
 	plan.groups = placement.AddMovePartners(view, append(lost, listGroups(view, region, true)...))
 	plan.chooseSources(view)
 	return plan, nil
+}
+
+func (p *RegionPlan) findRemoteParts(view *topology.Topology, lost []kv.GroupID) {
+	remote := &RegionPlan{nodes: p.nodes}
+	for _, group := range view.ListGroups() {
+		isLost := slices.Contains(lost, group.ID) || view.IsFenced(group.ID)
+		if isLost && group.ID != kv.GlobalGroup && group.Partition.Home != p.region {
+			remote.groups = append(remote.groups, group.ID)
+		}
+	}
+	remote.chooseSources(view)
+	for _, part := range remote.Parts {
+		if node := p.nodes.findSource(part.Group); node != nil {
+			// Its pending transactions stay undecided.
+			part.CompleteThrough = min(part.CompleteThrough, node.Replicas[part.Group].Closed)
+		}
+		p.remoteParts = append(p.remoteParts, part)
+	}
 }
 
 // listSurvivingGroups includes those of other regions, which take part in direct commits.
@@ -184,18 +205,26 @@ func (p *RegionPlan) assignSpans(partition *topology.Partition) (assigned []topo
 	return assigned
 }
 
+// requireReachable returns an error if one of nodes is unreachable, and so may have a newer copy of group than source.
+func (p *RegionPlan) requireReachable(view *topology.Topology, group kv.GroupID, source Source, nodes []kv.NodeID) error {
+	description := "the only copy"
+	if source.Node != 0 {
+		description = "the only current copy"
+	}
+	for _, node := range nodes {
+		if p.isUnreachable(node) && !view.Nodes[node].IsLeaving() {
+			return fmt.Errorf("node %d is unreachable, and may have %s of group %d; "+
+				"start it, with an empty disk if its own is lost", node, description, group)
+		}
+	}
+	return nil
+}
+
 func (p *RegionPlan) findObstacle(view *topology.Topology) error {
 	for group, source := range p.Sources {
-		description := "the only copy"
-		if source.Node != 0 {
-			description = "the only current copy"
-		}
 		isOutdated := source.Node == 0 || p.watermarks[group] > source.CompleteThrough.Add(maxCurrentCopyLag)
-		for _, node := range view.Groups[group].ReadReplicas {
-			if isOutdated && p.isUnreachable(node) && !view.Nodes[node].IsLeaving() {
-				return fmt.Errorf("node %d is unreachable, and may have %s of group %d; "+
-					"start it, with an empty disk if its own is lost", node, description, group)
-			}
+		if err := p.requireReachable(view, group, source, view.Groups[group].ReadReplicas); isOutdated && err != nil {
+			return err
 		}
 	}
 	canVote := func(node *nodeState) bool {

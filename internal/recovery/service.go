@@ -163,6 +163,12 @@ func (s *Service) performStep(ctx context.Context, incoming *request, result *re
 		return s.Replication.ApplyWholeLog(incoming.Group)
 	case incoming.Group == kv.GlobalGroup:
 		return s.performGlobalStep(incoming)
+	case incoming.Step == stepReadRows:
+		source, err := s.Host.GetReplicaForReads(incoming.Group)
+		if err == nil {
+			result.Pairs, result.UnreadSpan, err = readRows(source, incoming.Span, incoming.Transfer.Point)
+		}
+		return err
 	case incoming.Step == stepFinishAttempts:
 		return s.Host.FinishAttempts(ctx, incoming.Group, incoming.Commits)
 	case incoming.Step == stepSummarizeAttempts:
@@ -175,10 +181,6 @@ func (s *Service) performStep(ctx context.Context, incoming *request, result *re
 	}
 	if incoming.Step == stepDecideAttempts {
 		return fenced.DecideAttempts(ctx, incoming.Commits)
-	}
-	if incoming.Step == stepReadRows {
-		result.Pairs, result.UnreadSpan, err = readRows(fenced, incoming.Span, incoming.Transfer.Point)
-		return err
 	}
 	result.Resume, err = s.transferPages(ctx, fenced, incoming.Transfer)
 	return err

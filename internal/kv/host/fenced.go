@@ -140,9 +140,17 @@ type FencedReplica struct {
 
 // GetFencedReplica returns the replica of group, for reads of its newest rows.
 func (h *Host) GetFencedReplica(group kv.GroupID) (*FencedReplica, error) {
-	r := h.findRegional(group)
-	if r == nil || !h.GetTopology().IsFenced(group) {
+	if !h.GetTopology().IsFenced(group) {
 		return nil, fmt.Errorf("this node has no fenced replica of group %d", group)
+	}
+	return h.GetReplicaForReads(group)
+}
+
+// GetReplicaForReads is GetFencedReplica for a group that need not be fenced. The caller must decide no attempt.
+func (h *Host) GetReplicaForReads(group kv.GroupID) (*FencedReplica, error) {
+	r := h.findRegional(group)
+	if r == nil {
+		return nil, fmt.Errorf("this node has no replica of group %d", group)
 	}
 	return &FencedReplica{r, hlc.MaxTimestamp}, nil
 }

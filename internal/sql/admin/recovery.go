@@ -49,6 +49,8 @@ type Recovery struct {
 	backup  *backup.RegionSource
 	// rewrites holds, by table and oldest first, the rewrites that the backup does not reflect.
 	rewrites map[schema.OID][]committedRewrite
+	// reportedLines holds the arguments of reportOnce.
+	reportedLines map[string]bool
 }
 
 // Run prints the plan, and carries it out if AcceptsDataLoss is set. input is a backup, or empty.
@@ -189,7 +191,7 @@ func (r *Recovery) rebuildGroups(ctx context.Context, editor *ddl.RegionEditor, 
 		return err
 	}
 	loadRows := func(ctx context.Context, importer *recovery.Importer) error {
-		if err := r.loadBackup(ctx, importer); err != nil {
+		if err := r.loadBackup(ctx, editor, importer); err != nil {
 			return err
 		}
 		return r.repeatRewrites(ctx, editor, plan, importer)

@@ -31,7 +31,7 @@ func (r *Recovery) getBackupTimestamp(layout *table.Layout) hlc.Timestamp {
 	return hlc.Timestamp(r.backup.SnapshotTime.UnixNano())
 }
 
-func (r *Recovery) loadBackup(ctx context.Context, importer *recovery.Importer) error {
+func (r *Recovery) loadBackup(ctx context.Context, editor *ddl.RegionEditor, importer *recovery.Importer) error {
 	if r.backup == nil {
 		return nil
 	}
@@ -40,7 +40,14 @@ func (r *Recovery) loadBackup(ctx context.Context, importer *recovery.Importer) 
 			importer.ReplaceIndex(index.AppendPrefix(nil, r.region), r.getBackupTimestamp(layout))
 		}
 	}
-	return r.backup.LoadTables(r.layouts, func(pairs []kv.Pair) error {
+	return r.backup.LoadTables(r.layouts, func(pairs []kv.Pair) (err error) {
+		for _, layout := range r.layouts {
+			if rewrites := r.rewrites[layout.Table.OID]; len(rewrites) > 0 && r.getBackupTimestamp(layout) != 0 {
+				if pairs, err = r.applyRewrites(ctx, editor, layout, rewrites, pairs); err != nil {
+					return err
+				}
+			}
+		}
 		return importer.ImportRows(ctx, pairs, hlc.Timestamp(r.backup.SnapshotTime.UnixNano()))
 	})
 }
@@ -50,15 +57,15 @@ func (r *Recovery) loadRewrites(ctx context.Context, editor *ddl.RegionEditor) e
 	if err != nil {
 		return err
 	}
-	r.rewrites = map[schema.OID][]committedRewrite{}
+	r.rewrites, r.reportedLines = map[schema.OID][]committedRewrite{}, map[string]bool{}
 	for _, layout := range r.layouts {
-		if r.getBackupTimestamp(layout) != 0 {
-			continue
-		}
 		for _, rewrite := range history.ListRewrites(layout.Table) {
 			timestamp, err := r.Service.Host.GetGlobalWriteTimestamp(ctx, rewrite.Key)
 			if err != nil {
 				return err
+			}
+			if backupTime := r.getBackupTimestamp(layout); backupTime != 0 && (timestamp <= backupTime || !rewrite.IsInPlace()) {
+				continue
 			}
 			r.rewrites[layout.Table.OID] = append(r.rewrites[layout.Table.OID], committedRewrite{rewrite, timestamp})
 		}
@@ -84,42 +91,107 @@ func (r *Recovery) repeatRewrites(
 	for _, layout := range r.layouts {
 		rewrites := r.rewrites[layout.Table.OID]
 		for i, rewrite := range rewrites {
+			if rewrite.IsInPlace() && i+1 < len(rewrites) {
+				continue // The next rewrite reads the same index.
+			}
 			if !slices.ContainsFunc(r.listIndexParts(plan, layout.Primary()), rewrite.isMissingFrom) {
 				continue
 			}
-			importRows := func(pairs []kv.Pair) error {
-				converted, err := r.convertRows(ctx, editor, layout, rewrites[i:], pairs)
-				if err != nil {
-					return err
-				}
-				return importer.ImportRows(ctx, converted, rewrite.timestamp)
-			}
-			for _, prefix := range editor.ListSourcePrefixes(rewrite.Rewrite) {
-				otherSpans, err := importer.VisitCopies(ctx, prefix, importRows)
-				if err == nil {
-					err = editor.VisitPages(ctx, otherSpans, importRows)
-				}
-				if err != nil {
-					return fmt.Errorf(`repeat a rewrite of table "%s": %w`, layout.Table.Name, err)
-				}
+			if err := r.importOldRows(ctx, editor, importer, layout, i); err != nil {
+				return fmt.Errorf(`repeat a rewrite of table "%s": %w`, layout.Table.Name, err)
 			}
 		}
 	}
 	return nil
 }
 
-// convertRows applies rewrites to pairs, and returns the resulting entries of the indexes of layout.
-func (r *Recovery) convertRows(
+// importOldRows converts and imports the primary index that the table's rewrite at index was the last to read.
+func (r *Recovery) importOldRows(
+	ctx context.Context, editor *ddl.RegionEditor, importer *recovery.Importer, layout *table.Layout, index int,
+) error {
+	rewrites := r.rewrites[layout.Table.OID]
+	rewrite := rewrites[index]
+	visitor := recovery.CopyVisitor{Timestamp: rewrite.timestamp}
+	visitor.VisitPage = func(pairs []kv.Pair, completeThrough hlc.Timestamp) error {
+		if rewrite.IsInPlace() && (completeThrough >= rewrite.timestamp || completeThrough < r.getBackupTimestamp(layout)) {
+			return nil
+		}
+		first := index
+		for first > 0 && rewrites[first-1].IsInPlace() && completeThrough < rewrites[first-1].timestamp {
+			first--
+		}
+		converted, err := r.convertRows(ctx, editor, layout, rewrites[first:], pairs)
+		if err != nil {
+			return err
+		}
+		return importer.ImportRows(ctx, converted, rewrite.timestamp)
+	}
+	visitor.OnIncomplete = func(region kv.RegionID, completeThrough hlc.Timestamp) {
+		reason := "a region that has no complete copy of them"
+		if completeThrough != 0 {
+			reason = fmt.Sprintf("region %s, whose copy is complete through %s",
+				r.Service.Registry.Get().GetRegionName(region), formatTime(completeThrough.Time()))
+		}
+		r.reportOnce(fmt.Sprintf("Table %s may lack rows that an ALTER TABLE moved from %s.",
+			r.catalog.GetFullName(layout.Table), reason))
+	}
+	for _, prefix := range editor.ListSourcePrefixes(rewrite.Rewrite) {
+		otherSpans, err := importer.VisitCopies(ctx, prefix, visitor)
+		if rewrite.IsInPlace() {
+			importer.ReplaceIndex(prefix, rewrite.timestamp)
+		} else if err == nil {
+			err = editor.VisitPages(ctx, otherSpans, func(pairs []kv.Pair) error {
+				return visitor.VisitPage(pairs, hlc.MaxTimestamp)
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Recovery) reportOnce(line string) {
+	if !r.reportedLines[line] {
+		r.reportedLines[line] = true
+		r.Report(line)
+	}
+}
+
+// applyRewrites reports each row that it cannot convert, and each column whose values it cannot reproduce.
+func (r *Recovery) applyRewrites(
 	ctx context.Context, editor *ddl.RegionEditor, layout *table.Layout, rewrites []committedRewrite, pairs []kv.Pair,
 ) (_ []kv.Pair, err error) {
+	name := r.catalog.GetFullName(layout.Table)
 	for _, rewrite := range rewrites {
-		pairs, err = editor.ConvertRows(ctx, r.Session, rewrite.Rewrite, pairs, func(values string, cause error) {
-			r.Report(fmt.Sprintf("Row (%s) of %s is omitted, because a later ALTER TABLE cannot convert it: %v.",
-				values, r.catalog.GetFullName(layout.Table), cause))
-		})
+		outcome := "is omitted"
+		if rewrite.IsInPlace() {
+			outcome = "has NULL in an added column"
+		}
+		var volatileColumns []string
+		pairs, volatileColumns, err = editor.ConvertRows(ctx, r.Session, rewrite.Rewrite, pairs,
+			func(values string, cause error) {
+				r.Report(fmt.Sprintf("Row (%s) of %s %s, because a later ALTER TABLE cannot convert it: %v.",
+					values, name, outcome, cause))
+			})
 		if err != nil {
 			return nil, err
 		}
+		for _, column := range volatileColumns {
+			r.reportOnce(fmt.Sprintf(`Column "%s" of %s is computed again, and its values may differ from the lost ones.`,
+				column, name))
+		}
+	}
+	return pairs, nil
+}
+
+// convertRows applies rewrites to pairs, and returns the resulting entries of the indexes of layout.
+func (r *Recovery) convertRows(
+	ctx context.Context, editor *ddl.RegionEditor, layout *table.Layout, rewrites []committedRewrite, pairs []kv.Pair,
+) ([]kv.Pair, error) {
+	pairs, err := r.applyRewrites(ctx, editor, layout, rewrites, pairs)
+	if err != nil {
+		return nil, err
 	}
 	return slices.DeleteFunc(pairs, func(pair kv.Pair) bool {
 		return !slices.ContainsFunc(layout.Indexes, func(index *table.Index) bool {

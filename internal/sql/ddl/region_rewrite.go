@@ -68,9 +68,9 @@ func (e *RegionEditor) VisitPages(ctx context.Context, spans []kv.Span, visit fu
 
 // ConvertRows is dml.ConvertRows for rewrite, in a copy of session.
 func (e *RegionEditor) ConvertRows(ctx context.Context, session *exec.Context, rewrite *Rewrite, pairs []kv.Pair,
-	onFailure func(values string, cause error)) ([]kv.Pair, error) {
+	onFailure func(values string, cause error)) ([]kv.Pair, []string, error) {
 	txn := e.manager.store.NewSession().Begin(kv.TxnOptions{ReadOnly: true})
 	defer txn.Rollback()
 	environment, execution := e.manager.newRootContext(ctx, session, txn, rewrite.Catalog, rewrite.Source)
-	return dml.ConvertRows(environment, execution, rewrite.Source, pairs, onFailure)
+	return dml.ConvertRows(environment, execution, rewrite.Source, rewrite.Settings, pairs, onFailure)
 }

@@ -7,12 +7,14 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 )
 
-// Rewrite records a schema change that gave a regional table a new primary index. Its publication is a global commit,
-// so it outlasts the loss of a region whose surviving copy has only the old rows. The recovery then repeats it (S20).
+// Rewrite records a schema change that gave a regional table a new primary index, or filled new columns in the
+// existing one. Its publication is a global commit, so it outlasts the loss of a region whose surviving copy has only
+// the old rows. The recovery then repeats it (S20).
 // A copy can be arbitrarily old, so the record stays until the table is dropped or truncated.
 type Rewrite struct {
 	// Key is that of the record, which commits with the publication.
@@ -21,6 +23,8 @@ type Rewrite struct {
 	Source *schema.Table
 	// Catalog has the other objects that the change may have used, apart from roles.
 	Catalog *schema.Catalog
+	// Settings holds the results of the change's calls of current_setting.
+	Settings map[string]string `json:",omitempty"`
 }
 
 const (
@@ -28,34 +32,51 @@ const (
 	unusedStorageID                   = uint32(schema.FirstUserOID - 1)
 )
 
-func getRewriteKey(target *schema.Table) []byte {
-	return table.GetSystemKey(kv.UnleasedGlobal, schema.RewriteIndex, int64(target.PrimaryIndex().StorageID))
+// getRewriteKey takes the first column that a rewrite in place has filled, or else zero.
+func getRewriteKey(target *schema.Table, filledColumn kv.ColumnID) []byte {
+	id := int64(filledColumn)<<32 | int64(target.PrimaryIndex().StorageID)
+	return table.GetSystemKey(kv.UnleasedGlobal, schema.RewriteIndex, id)
+}
+
+// IsInPlace reports whether the table has kept its primary index.
+func (r *Rewrite) IsInPlace() bool {
+	return r.Source.HasStorage(r.Source.Change.Target.PrimaryIndex().StorageID)
 }
 
 // recordRewrite follows the statement's row work.
 func (s *statement) recordRewrite() {
 	source := s.rowWork.source
 	target := source.Change.Target
-	if source.HasStorage(target.PrimaryIndex().StorageID) || target.Locality.Kind == schema.Global {
+	rewrite := &Rewrite{Source: source}
+	if rewrite.IsInPlace() && len(source.Change.Fill) == 0 || target.Locality.Kind == schema.Global {
 		return
 	}
+	key := getRewriteKey(target, 0)
+	if rewrite.IsInPlace() {
+		key = getRewriteKey(target, source.Change.Fill[0])
+	}
+	inputs := pgerror.Must(dml.FindChangeInputs(s.job.newEnvironment(s.base), s.Context, source))
 	used := s.base.Edit()
 	for _, role := range s.base.ListRoles() {
 		used.Remove(role.OID)
 	}
 	used.Put(&schema.Role{Object: schema.Object{OID: schema.RootRoleOID}}) // A catalog needs it.
 	for _, relation := range s.base.FilterTables(nil) {
-		if !slices.Contains(target.Dependencies, relation.OID) {
+		if !slices.Contains(target.Dependencies, relation.OID) && !slices.Contains(inputs.Objects, relation.OID) {
 			used.Remove(relation.OID)
 		}
 	}
-	document := pgerror.Must(json.Marshal(&Rewrite{Source: source, Catalog: used.Catalog}))
+	rewrite.Catalog, rewrite.Settings = used.Catalog, inputs.Settings
+	document := pgerror.Must(json.Marshal(rewrite))
 	row := kv.NewRow(nil).AppendBytes(rewriteDocumentColumn, document)
-	pgerror.Raise(s.Context.Txn.Put(getRewriteKey(target), row, kv.AllColumns))
+	pgerror.Raise(s.Context.Txn.Put(key, row, kv.AllColumns))
 }
 
 // MovesRows reports whether a row may have got another routing key.
 func (r *Rewrite) MovesRows() bool {
+	if r.IsInPlace() {
+		return false
+	}
 	target := r.Source.Change.Target
 	oldIndex, newIndex := r.Source.PrimaryIndex(), target.PrimaryIndex()
 	isComputed := func(id kv.ColumnID) bool {
@@ -84,12 +105,16 @@ func readRewrites(ctx context.Context, txn kv.Txn) RewriteHistory {
 }
 
 // ListRewrites returns the rewrites that have led to the rows of relation, oldest first.
-func (h RewriteHistory) ListRewrites(relation *schema.Table) []*Rewrite {
-	last := h[string(getRewriteKey(relation))]
-	if last == nil {
-		return nil
+func (h RewriteHistory) ListRewrites(relation *schema.Table) (rewrites []*Rewrite) {
+	if last := h[string(getRewriteKey(relation, 0))]; last != nil {
+		rewrites = append(h.ListRewrites(last.Source), last)
 	}
-	return append(h.ListRewrites(last.Source), last)
+	for id := kv.ColumnID(1); id < relation.NextColumnID; id++ {
+		if fill := h[string(getRewriteKey(relation, id))]; fill != nil {
+			rewrites = append(rewrites, fill)
+		}
+	}
+	return rewrites
 }
 
 // deleteUnusedRewrites reads in a transaction of its own, which conflicts with no schema change. An unused record

@@ -42,15 +42,32 @@ func isRowError(err error) bool {
 		pgerrcode.IsProgramLimitExceeded(code)
 }
 
+// isTransientError reports whether a repetition may avoid err, which then says nothing about a row or an expression.
+func isTransientError(err error) bool {
+	code := pgerror.GetCode(err)
+	return code == pgerror.RegionUnavailable || pgerrcode.IsOperatorIntervention(code) || pgerrcode.IsSystemError(code) ||
+		pgerrcode.IsTransactionRollback(code) || pgerrcode.IsInsufficientResources(code) ||
+		pgerrcode.IsConnectionException(code) || pgerrcode.IsInternalError(code) || code == pgerrcode.LockNotAvailable
+}
+
 // ConvertRows returns the entries that Backfill would write for those of pairs that belong to the primary index of
-// source, whatever constraints they violate. It passes each row that has no such entries to onFailure.
-func ConvertRows(environment *plan.Environment, c *exec.Context, source *schema.Table, pairs []kv.Pair,
-	onFailure func(values string, cause error)) ([]kv.Pair, error) {
+// source, whatever constraints they violate. It passes each row that has no such entries to onFailure. If the change
+// keeps the primary index, the result includes the unchanged pairs. settings is ChangeInputs.Settings.
+// volatileColumns names the columns that may have got other values than in the original backfill.
+func ConvertRows(
+	environment *plan.Environment, c *exec.Context, source *schema.Table, settings map[string]string, pairs []kv.Pair,
+	onFailure func(values string, cause error),
+) (_ []kv.Pair, volatileColumns []string, _ error) {
 	source = removeConstraints(source)
+	c.Session = &conversionSession{c.Session, settings,
+		fillSession{sequences: c.Sequences, catalog: environment.Catalog, user: schema.RootRoleOID}}
 	primary, txn := table.NewLayout(source, environment.Regions).Primary(), &recordingTxn{Txn: c.Txn}
 	c.Txn = txn
 	var convertBatch func([]kv.Pair) error
 	convertBatch = func(batch []kv.Pair) error {
+		if len(batch) == 0 {
+			return nil
+		}
 		pairCount := len(txn.pairs)
 		cause := Backfill(environment, c, source, func(_ kv.ReadOptions, visit func(kv.Pair) error) (err error) {
 			for i := 0; i < len(batch) && err == nil; i++ {
@@ -58,7 +75,7 @@ func ConvertRows(environment *plan.Environment, c *exec.Context, source *schema.
 			}
 			return err
 		})
-		if !isRowError(cause) || len(batch) == 0 {
+		if cause == nil || isTransientError(cause) || c.Ctx.Err() != nil {
 			return cause
 		}
 		txn.pairs = txn.pairs[:pairCount]
@@ -75,7 +92,21 @@ func ConvertRows(environment *plan.Environment, c *exec.Context, source *schema.
 	err := convertBatch(slices.DeleteFunc(slices.Clone(pairs), func(pair kv.Pair) bool {
 		return !bytes.HasPrefix(pair.Key, primary.AppendPrefix(nil, kv.GetPartition(pair.Key).Home))
 	}))
-	return txn.pairs, err
+	if len(txn.pairs) > 0 && err == nil {
+		volatileColumns, err = listVolatileColumns(environment, source)
+	}
+	if source.HasStorage(source.Change.Target.PrimaryIndex().StorageID) {
+		isWritten := map[string]bool{}
+		for _, pair := range txn.pairs {
+			isWritten[string(pair.Key)] = true
+		}
+		for _, pair := range pairs {
+			if !isWritten[string(pair.Key)] {
+				txn.pairs = append(txn.pairs, pair)
+			}
+		}
+	}
+	return txn.pairs, volatileColumns, err
 }
 
 // removeConstraints returns a copy of source and its target with only the constraints that a stored key needs.
