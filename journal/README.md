@@ -301,3 +301,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A skipped Parse replaced the unnamed statement](skipped-parse-replaces-unnamed-statement.md) | A failed retry restores it too |
 | [A block's own draws failed its `ALTER SEQUENCE`](own-prefetch-fails-altered-sequence.md) | It waits for the node's reservation |
 | [A block's list of row locks ignored the memory limit](required-locks-ignore-memory-limit.md) | Its growth is checked against `GOMEMLIMIT` |
+| [A rewrite that could not be repeated blocked a recovery](failed-rewrite-blocks-region-recovery.md) | Dropped sequences, custom settings and new keys |
+| [A recovery hung on the old rows of a dropped region](recovery-hangs-on-dropped-region.md) | No group served them |
+| [The recoveries of two lost regions needed each other](two-lost-regions-block-each-other.md) | Old rows come from the other region's copy |
+| [A recovery did not fill an added column](recovery-omits-backfill-of-added-column.md) | NULL in serial and random columns |
+| [A region's drop deleted the only current read replica](region-drop-deletes-current-copy.md) | It waits for another one |
