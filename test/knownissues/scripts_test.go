@@ -1,0 +1,35 @@
+// Package knownissues holds the expected failures: one script for each open bug that README.md lists.
+// SCRIPT BINARY NEW_DIRECTORY exits with 1 if its bug shows, 0 if not, and 2 if it could not run.
+package knownissues
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"regionsql/internal/testutil"
+)
+
+// listScripts returns the paths of the scripts by name. The names of their helper modules have no hyphen.
+func listScripts(t *testing.T) map[string]string {
+	paths, _ := filepath.Glob("testdata/*/*-*.py") // The pattern is valid.
+	if len(paths) == 0 {
+		t.Fatal("testdata has no script")
+	}
+	scripts := map[string]string{}
+	for _, path := range paths {
+		scripts[strings.TrimSuffix(filepath.Base(path), ".py")] = path
+	}
+	return scripts
+}
+
+func TestReadmeListsEveryScript(t *testing.T) {
+	readme, err := os.ReadFile("../../README.md")
+	testutil.RequireNoError(t, err)
+	for _, path := range listScripts(t) {
+		if !strings.Contains(string(readme), "(test/knownissues/"+path+")") {
+			t.Errorf("README.md has no link to %s", path)
+		}
+	}
+}
