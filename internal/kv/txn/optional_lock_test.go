@@ -77,7 +77,14 @@ func TestLearnedUpdateLockAdmitsPlainHolds(t *testing.T) {
 		for _, node := range []kv.NodeID{2, 4} {
 			buyer := c.beginWithProfile(node, profile)
 			buyer.reserve(stock, 1)
-			wait := measureDuration(func() { c.expectCode(<-c.startBuyers(stock, 1)[0], "") })
+			wait := measureDuration(func() {
+				select {
+				case err := <-c.startBuyers(stock, 1)[0]:
+					c.expectCode(err, "")
+				case <-time.After(time.Second):
+					c.Fatal("a plain buyer waits for the update lock")
+				}
+			})
 			expectEqual(c, "virtual time of a plain buyer", wait, 0)
 			buyer.put(newKey(partitionW, "order"), int64(node)).commit()
 		}
