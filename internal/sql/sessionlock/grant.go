@@ -109,8 +109,18 @@ func decodeKey(key []byte) int64 {
 	return int64(binary.BigEndian.Uint64(key[kv.IndexPrefixLength+spaceAndDatabaseLength:]))
 }
 
-// getKey returns the key of the session's grant of lock. No two holders share a row.
+// getKey returns the key of the session's grant of lock. No two holders share a row. Grants of a table lock
+// can coexist in every mode, because a transaction goes ahead of a locker that waits for it.
 func (s *grantStore) getKey(lock Lock) []byte {
+	key := s.getClaimKey(lock)
+	if lock.Space == TableSpace && lock.conflictsWith(lock) {
+		return binary.BigEndian.AppendUint32(key, uint32(s.owner.getPID()))
+	}
+	return key
+}
+
+// getClaimKey returns a key that sessions share if the mode of lock conflicts with itself.
+func (s *grantStore) getClaimKey(lock Lock) []byte {
 	key := append(s.getLockPrefix(lock.ID), byte(lock.Mode))
 	if lock.conflictsWith(lock) {
 		return key
@@ -167,7 +177,7 @@ func (s *grantStore) tryGrants(ctx context.Context, locks []Lock, options Option
 				return err
 			} else if blockers = listBlockers(lock, grants); len(blockers) > 0 {
 				break
-			} else if !claims.tryClaimKey(s.getKey(lock)) && !options.NoWait {
+			} else if !claims.tryClaimKey(s.getClaimKey(lock)) && !options.NoWait {
 				blockers = []owner{unknownOwner}
 				break
 			}
