@@ -108,6 +108,8 @@ func (h *Holder) checkDeadlock(ctx context.Context, options Options,
 		return false, nil
 	case cycle[len(cycle)-1].isForRow:
 		return false, errRowDeadlock
+	case len(h.transactional) == 0 && !h.HasGrants():
+		return false, nil // The last edge is outdated: its waiter's poll is blocked by an unreachable node.
 	}
 	return false, ErrDeadlock
 }
