@@ -166,8 +166,15 @@ func (s *Session) ReleaseAdvisoryLock(_ context.Context, lock builtin.AdvisoryLo
 		}
 	}
 	released := convertAdvisoryLock(lock)
-	s.forgetReadAheadLocks(func(other readAheadLock) bool { return other.Lock == released })
 	wasHeld := s.locks.ReleaseSessionLock(released)
+	excessCount := s.countReadAheadLocks(released) - s.locks.GetSessionCount(released)
+	s.forgetReadAheadLocks(func(other readAheadLock) bool {
+		if other.Lock != released {
+			return false
+		}
+		excessCount--
+		return excessCount >= 0
+	})
 	if !s.lockBatch.isOpen {
 		s.locks.RevokeUnusedGrants()
 	}

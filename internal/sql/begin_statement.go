@@ -36,8 +36,12 @@ func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness t
 	if isFirst {
 		s.beginTxn(options)
 		s.maybeExemptFromBudget()
-	} else if writes || s.movesPortalSnapshot(staleness) {
+	} else if writes {
 		if err := s.bufferPortals(false); err != nil {
+			return err
+		}
+	} else if s.movesPortalSnapshot(staleness) {
+		if err := s.bufferMatchingPortals((*portal).mustKeepSnapshot); err != nil {
 			return err
 		}
 	}

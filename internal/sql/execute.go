@@ -332,7 +332,7 @@ func (s *Session) startPlan(p *prepared, values []types.Value) (result, error) {
 	defer func() { s.execution.LiteralEnv = nil }()
 	cursor, err := p.plan.Start(&s.execution, values)
 	return result{command: p.plan.Command, columns: p.plan.Columns, cursor: cursor,
-		options: s.transaction.statementOptions}, err
+		options: s.transaction.statementOptions, hasAdvisoryCalls: p.plan.HasAdvisoryCalls}, err
 }
 
 func (s *Session) runPlanLocally(st *step, p *prepared, values []types.Value) (outcome completion, err error) {

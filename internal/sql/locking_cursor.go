@@ -35,7 +35,8 @@ func (s *Session) startLockingCursor(p *prepared, values []types.Value, sentCoun
 	if err != nil {
 		return result{}, err
 	}
-	r, err := s.startPlan(&prepared{plan: &compiledPlan{Statement: compiled}}, values)
+	withKeys := &prepared{plan: &compiledPlan{Statement: compiled}, isDescribed: p.isDescribed, literalEnv: p.literalEnv}
+	r, err := s.startPlan(withKeys, values)
 	if err == nil {
 		err = s.readAllRowsAhead(&r)
 	}

@@ -212,9 +212,13 @@ func (p *portal) close() {
 func (s *Session) movesPortalSnapshot(staleness time.Duration) bool {
 	t := &s.transaction
 	return t.hasSuspendedPortals && slices.ContainsFunc(s.listPortals(), func(p *portal) bool {
-		return p.result.cursor != nil && (t.isSnapshotOutdated || staleness == 0 && p.result.options.MaxStaleness > 0)
+		return p.mustKeepSnapshot() && (t.isSnapshotOutdated || staleness == 0 && p.result.options.MaxStaleness > 0)
 	})
 }
+
+// mustKeepSnapshot reports whether p is buffered before the snapshot moves. A query that takes advisory locks
+// continues at the new snapshot instead, because buffering would take the locks of all its rows.
+func (p *portal) mustKeepSnapshot() bool { return p.result.cursor != nil && !p.result.hasAdvisoryCalls }
 
 // bufferPortals runs the suspended portals to their end, all of them or the holdable ones. A plan
 // that still ran after a write, or at a later snapshot, would see those changes.
@@ -222,8 +226,16 @@ func (s *Session) bufferPortals(holdableOnly bool) error {
 	if !s.transaction.hasSuspendedPortals {
 		return nil
 	}
+	if err := s.bufferMatchingPortals(func(p *portal) bool { return p.isHoldable || !holdableOnly }); err != nil {
+		return err
+	}
+	s.transaction.hasSuspendedPortals = holdableOnly
+	return nil
+}
+
+func (s *Session) bufferMatchingPortals(matches func(*portal) bool) error {
 	for _, p := range s.listPortals() {
-		if p.result.cursor != nil && (p.isHoldable || !holdableOnly) {
+		if p.result.cursor != nil && matches(p) {
 			s.resumeResult(&p.result)
 			if err := s.readAllRowsAhead(&p.result); err != nil && !isRowError(err) {
 				return convertRestart(err)
@@ -231,7 +243,6 @@ func (s *Session) bufferPortals(holdableOnly bool) error {
 			s.sequences.markRestart()
 		}
 	}
-	s.transaction.hasSuspendedPortals = holdableOnly
 	return nil
 }
 

@@ -35,6 +35,17 @@ func (s *Session) maybeRecordReadAheadLock(request sessionlock.Request) {
 	}
 }
 
+func (s *Session) countReadAheadLocks(lock sessionlock.Lock) (count int) {
+	for _, p := range s.listPortals() {
+		for _, other := range p.result.readAhead.locks {
+			if other.Lock == lock {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // forgetReadAheadLocks follows a release by the client, which may then take the same locks for itself.
 func (s *Session) forgetReadAheadLocks(isReleased func(readAheadLock) bool) {
 	for _, p := range s.listPortals() {

@@ -38,6 +38,8 @@ type result struct {
 	// locked is set for a FOR UPDATE cursor.
 	locked    *lockedRows
 	readAhead readAheadLocks
+	// hasAdvisoryCalls is set if computing a row may take an advisory lock.
+	hasAdvisoryCalls bool
 	// err is the failure that ended cursor.
 	err error
 }
@@ -115,14 +117,17 @@ func (s *Session) suspendExecution(r *result, p *prepared, values []types.Value,
 	} else if !p.plan.HasLockingClause || len(p.plan.Mutations) > 0 || p.statement.Node.GetSelectStmt() == nil {
 		return s.bufferAllRows(r)
 	}
-	// Most results end within maxRows, and so need no second plan. A query with lasting calls must run only once.
-	if !p.plan.HasLastingCalls {
+	// Most results end within maxRows, and so need no second plan. A query with volatile calls must run only once.
+	if !p.plan.HasVolatileCalls {
 		if err := s.bufferAllRows(r); err != nil || int64(len(r.buffered)) <= maxRows {
 			return err
 		}
 	}
 	r.close()
 	*r, err = s.startLockingCursor(p, values, maxRows)
+	if err == nil {
+		r.locked.untracked = nil // A driver's fetch size must not make a loop that updates each fetched row fail.
+	}
 	return err
 }
 

@@ -4,5 +4,8 @@ import "strings"
 
 // HasLastingEffect reports whether f changes a sequence or an advisory lock, which other sessions see at once.
 func (f *Function) HasLastingEffect() bool {
-	return f.Name == "nextval" || f.Name == "setval" || strings.Contains(f.Name, "_advisory_")
+	return f.Name == "nextval" || f.Name == "setval" || f.UsesAdvisoryLocks()
 }
+
+// UsesAdvisoryLocks reports whether f takes or releases advisory locks.
+func (f *Function) UsesAdvisoryLocks() bool { return strings.Contains(f.Name, "_advisory_") }

@@ -65,6 +65,8 @@ type Statement struct {
 	HasSideEffects bool
 	// HasLastingCalls is set if the statement changes a sequence or an advisory lock, and so must read fresh data.
 	HasLastingCalls bool
+	// HasVolatileCalls is set if it calls a volatile function, and HasAdvisoryCalls if an advisory lock function.
+	HasVolatileCalls, HasAdvisoryCalls bool
 	// IndexParameters lists the parameters that, as constants, might let the plan use a partial or expression index.
 	IndexParameters []int
 	// InexactParameters lists the untyped parameters that do not mean what a literal in their position would.

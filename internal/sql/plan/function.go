@@ -48,6 +48,8 @@ func (s *Scope) resolveCall(call *pg_query.FuncCall) (*builtin.Function, []exec.
 	if function.Volatility == builtin.Volatile {
 		s.sideEffectCount++
 		s.statement.HasLastingCalls = s.statement.HasLastingCalls || function.HasLastingEffect()
+		s.statement.HasAdvisoryCalls = s.statement.HasAdvisoryCalls || function.UsesAdvisoryLocks()
+		s.statement.HasVolatileCalls = true
 	}
 	isAggregate, isWindow := function.Kind == builtin.AggregateKind, function.Kind == builtin.WindowKind
 	reject := func(format string) { s.raiseAt(call.Location, pgerrcode.WrongObjectType, format, name) }
