@@ -218,6 +218,8 @@ type Txn interface {
 	FixFreshSnapshot(ctx context.Context) error
 	// LocksReads reports whether the transaction is a retry whose reads all take locks, and so can move the snapshot.
 	LocksReads() bool
+	// StopLockingReads makes the later reads of such a retry optimistic. It keeps the locks that it has.
+	StopLockingReads()
 	// RefreshSnapshot, at the start of a statement, makes later reads see every commit that has been
 	// acknowledged so far. It fails with 40001 if an earlier read has changed.
 	RefreshSnapshot(ctx context.Context) error

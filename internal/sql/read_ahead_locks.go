@@ -22,9 +22,13 @@ type readAheadLock struct {
 
 // readAllRowsAhead is bufferAllRows for a query that PostgreSQL would run only as far as the client fetches.
 func (s *Session) readAllRowsAhead(r *result) error {
+	return s.recordReadAheadLocks(r, func() error { return s.bufferAllRows(r) })
+}
+
+func (s *Session) recordReadAheadLocks(r *result, bufferRows func() error) error {
 	s.readAheadResult = r
 	defer func() { s.readAheadResult = nil }()
-	err := s.bufferAllRows(r)
+	err := bufferRows()
 	r.readAhead.holder, r.readAhead.rowCount = s.locks, len(r.buffered)
 	return err
 }

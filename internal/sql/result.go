@@ -147,10 +147,13 @@ func (s *Session) pinResult(r *result) error {
 	if r.cursor == nil {
 		return nil
 	} else if s.execution.Txn.LocksReads() {
-		if err := s.readAllRowsAhead(r); !isRowError(err) {
+		err := s.recordReadAheadLocks(r, func() error { return r.bufferRows(s.execution.MemoryLimit) })
+		if isRowError(err) {
+			return nil
+		} else if err != nil || r.cursor == nil {
 			return err
 		}
-		return nil
+		s.execution.Txn.StopLockingReads() // The other rows exceed MemoryLimit, and so need a snapshot that stays.
 	}
 	s.transaction.hasSuspendedPortals = true
 	return s.execution.Txn.FixSnapshot(s.execution.Ctx)

@@ -381,6 +381,8 @@ func (t *transaction) FixSnapshot(context.Context) error { return nil }
 
 func (t *transaction) LocksReads() bool { return false }
 
+func (t *transaction) StopLockingReads() {}
+
 func (t *transaction) FixFreshSnapshot(ctx context.Context) error { return t.FixSnapshot(ctx) }
 
 func (t *transaction) RefreshSnapshot(context.Context) error { return t.advanceSnapshot() }

@@ -70,6 +70,9 @@ func (t *transaction) recordOutcome() {
 // LocksReads implements kv.Txn.
 func (t *transaction) LocksReads() bool { return t.locksReads }
 
+// StopLockingReads implements kv.Txn.
+func (t *transaction) StopLockingReads() { t.locksReads = false }
+
 // ExemptFromBudget implements kv.Txn.
 func (t *transaction) ExemptFromBudget() { t.options.IsInteractive = false }
 
