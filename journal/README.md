@@ -306,3 +306,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [The recoveries of two lost regions needed each other](two-lost-regions-block-each-other.md) | Old rows come from the other region's copy |
 | [A recovery did not fill an added column](recovery-omits-backfill-of-added-column.md) | NULL in serial and random columns |
 | [A region's drop deleted the only current read replica](region-drop-deletes-current-copy.md) | It waits for another one |
+| [A granted `LOCK TABLE` excluded no writer](lock-upgrade-erased-grant.md) | Two lockers shared a row |
+| [A session without locks got `40P01`](false-deadlock-behind-table-locker.md) | An outdated wait of a table locker |
+| [A `FOR UPDATE` portal returned other values, or `0A000`](locking-portal-regressions.md) | Regressions of 6c4c2e0 |
+| [A query made a portal take the advisory locks of all its rows](query-locked-all-portal-rows.md) | Regression of 6c4c2e0 |
+| [A retry's large cursor failed with `53200`](retry-cursor-exceeded-memory.md) | Regression of 0de6eef |
