@@ -311,3 +311,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A `FOR UPDATE` portal returned other values, or `0A000`](locking-portal-regressions.md) | Regressions of 6c4c2e0 |
 | [A query made a portal take the advisory locks of all its rows](query-locked-all-portal-rows.md) | Regression of 6c4c2e0 |
 | [A retry's large cursor failed with `53200`](retry-cursor-exceeded-memory.md) | Regression of 0de6eef |
+| [An upsert stored a duplicate in a partial unique index](upsert-duplicates-partial-serial-key.md) | `DO UPDATE` checks such a key in every region |

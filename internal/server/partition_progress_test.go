@@ -157,3 +157,16 @@ func TestUnavailableTimeoutCoversInternalTransactions(t *testing.T) {
 		servertest.Execute(t, connection, "BEGIN; ALTER TABLE units ADD note text; COMMIT") // The build was rolled back.
 	})
 }
+
+func TestS23UpsertMovesRowIntoPartialIndexBeforeDraw(t *testing.T) {
+	runOnThreeNodes(t, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection,
+			"CREATE TABLE t (region text, code int, is_live bool, id serial, PRIMARY KEY (region, code))"+byRowLocality)
+		servertest.Execute(t, connection, "CREATE UNIQUE INDEX ON t (id) WHERE is_live")
+		servertest.Execute(t, connection, "INSERT INTO t VALUES ('us-east', 1, true)")
+		servertest.Execute(t, connection, "INSERT INTO t VALUES ('us-west', 1, false, 3)")
+		expectSQLState(t, connection, "upsert", `BEGIN; INSERT INTO t VALUES ('us-west', 1, true), ('us-east', 2, true)
+			ON CONFLICT (region, code) DO UPDATE SET is_live = true`, pgerrcode.UniqueViolation)
+	})
+}

@@ -45,6 +45,9 @@ func (n *insertion) findSerialKeys() {
 		if !index.HasSerialRecord() || index.determinesHome {
 			continue
 		}
+		if index.Predicate != "" && n.conflict != nil && len(n.conflict.assignments) > 0 {
+			continue // DO UPDATE can move a row into the index, which stores an explicit key.
+		}
 		ordinal := index.KeyColumns[0].Ordinal
 		if !n.table.Columns[ordinal].NotNull || !n.usesOnlyDefault(ordinal) || !isSequenceCall(n.defaults[ordinal]) {
 			continue
