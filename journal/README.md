@@ -312,3 +312,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A query made a portal take the advisory locks of all its rows](query-locked-all-portal-rows.md) | Regression of 6c4c2e0 |
 | [A retry's large cursor failed with `53200`](retry-cursor-exceeded-memory.md) | Regression of 0de6eef |
 | [An upsert stored a duplicate in a partial unique index](upsert-duplicates-partial-serial-key.md) | `DO UPDATE` checks such a key in every region |
+| [A stored `IN` list mistyped its subqueries](stored-in-list-mistypes-subqueries.md) | The binder classifies the items |

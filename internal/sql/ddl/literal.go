@@ -52,7 +52,7 @@ func dependsOnSession(text string, t types.Type, value types.Value) bool {
 // freezeLiterals calls compile, which compiles tree, in a freezing environment. It then gives each literal that has
 // become a regclass without a cast the cast by which bindRelationLiterals recognizes it.
 func (s *statement) freezeLiterals(tree *pg_query.Node, compile func(*plan.Environment)) {
-	s.splitSharedLiterals(tree)
+	s.splitSharedLiterals(tree, compile)
 	needsCast := map[*pg_query.String]types.Type{}
 	compile(s.newFreezingEnvironment(func(literal *pg_query.String, t types.Type) { needsCast[literal] = t }))
 	if len(needsCast) == 0 {

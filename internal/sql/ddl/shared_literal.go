@@ -7,12 +7,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/sql/parse"
+	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/types"
 )
 
 // splitSharedLiterals expands each BETWEEN and IN of tree whose subject is a session-dependent date or time literal.
 // Each comparison can give the literal another type, and so needs its own copy to freeze.
-func (s *statement) splitSharedLiterals(tree *pg_query.Node) {
+func (s *statement) splitSharedLiterals(tree *pg_query.Node, compile func(*plan.Environment)) {
 	for _, node := range parse.ListNodes[*pg_query.Node](tree) {
 		e := node.GetAExpr()
 		literal := e.GetLexpr().GetAConst().GetSval()
@@ -23,19 +24,23 @@ func (s *statement) splitSharedLiterals(tree *pg_query.Node) {
 		switch {
 		case err != nil || !dependsOnSession(literal.Sval, types.Timestamp, value):
 		case e.Kind == pg_query.A_Expr_Kind_AEXPR_IN:
-			node.Node = expandInList(e).Node
+			// Only name resolution tells whether a subquery reads a column of the list's query.
+			environment, isVariable := *s.Environment, map[*pg_query.Node]bool{}
+			environment.OnVariableListItem = func(item *pg_query.Node) { isVariable[item] = true }
+			compile(&environment)
+			node.Node = expandInList(e, isVariable).Node
 		default:
 			node.Node = expandBetween(e).Node
 		}
 	}
 }
 
-// expandInList leaves the items without a column in one list, because those get a common type.
-func expandInList(e *pg_query.A_Expr) *pg_query.Node {
+// expandInList leaves the items outside isVariable in one list, because those get a common type.
+func expandInList(e *pg_query.A_Expr, isVariable map[*pg_query.Node]bool) *pg_query.Node {
 	operator := getLastString(e.Name)
 	var terms, constants []*pg_query.Node
 	for _, item := range e.Rexpr.GetList().Items {
-		if len(parse.ListNodes[*pg_query.ColumnRef](item)) == 0 {
+		if !isVariable[item] {
 			constants = append(constants, item)
 		} else {
 			terms = append(terms, compareSubject(e, operator, item))

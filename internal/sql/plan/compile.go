@@ -63,6 +63,8 @@ type Environment struct {
 	OnColumnUse func(tableOID uint32, number int16)
 	// OnLiteralUse, unless nil, is called for each string literal that is converted to t.
 	OnLiteralUse func(literal *pg_query.String, t types.Type)
+	// OnVariableListItem, unless nil, is called for each item of an IN list that reads a column of its own query.
+	OnVariableListItem func(item *pg_query.Node)
 }
 
 // NewResolver returns the resolver of stored relations.

@@ -137,6 +137,9 @@ func (s *Scope) bindInList(name string, e *pg_query.A_Expr) exec.Expr {
 		value := s.bindExpression(item)
 		if slices.Contains(s.nameDepths[firstName:], s.depth) {
 			variables = append(variables, value)
+			if onItem := s.Environment.OnVariableListItem; onItem != nil {
+				onItem(item)
+			}
 		} else {
 			constants = append(constants, value)
 		}

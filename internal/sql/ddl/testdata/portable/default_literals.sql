@@ -47,6 +47,12 @@ SELECT * FROM offer_states ORDER BY id
 --> 2 | t | f | f
 --> 3 | f | f | t
 
+-- Uncorrelated subqueries in the list get a common type. Correlated ones keep their own.
+CREATE VIEW offer_bounds AS SELECT '01/02/2020 14:00' IN ((SELECT min(start_date) FROM offers), (SELECT min(end_time) FROM offers)) AS a, '01/02/2020 14:00' IN ((SELECT start_date), (SELECT end_time)) AS b FROM offers WHERE id = 3
+--> CREATE VIEW
+SELECT * FROM offer_bounds
+--> f | t
+
 -- The elements of a regclass[] literal follow a rename.
 CREATE TABLE feeds (id int PRIMARY KEY, sources regclass[] DEFAULT '{offers,NULL,pg_class}', targets regclass[] DEFAULT '{offers}'::regclass[], others regclass[] DEFAULT '{}')
 --> CREATE TABLE
