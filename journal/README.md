@@ -313,3 +313,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A retry's large cursor failed with `53200`](retry-cursor-exceeded-memory.md) | Regression of 0de6eef |
 | [An upsert stored a duplicate in a partial unique index](upsert-duplicates-partial-serial-key.md) | `DO UPDATE` checks such a key in every region |
 | [A stored `IN` list mistyped its subqueries](stored-in-list-mistypes-subqueries.md) | The binder classifies the items |
+| [A returning node renumbered the built-in OIDs](late-node-renumbers-cluster.md) | Every upgrade records its numbering |

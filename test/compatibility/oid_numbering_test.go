@@ -68,3 +68,15 @@ func TestRestoreKeepsBuiltInOIDs(t *testing.T) {
 		})
 	}
 }
+
+// A node that missed the previous upgrade records its own numbering if the catalog has none.
+func TestUpgradeRecordsFixedNumbering(t *testing.T) {
+	fixture, err := zip.OpenReader("testdata/e00228e.zip")
+	testutil.RequireNoError(t, err)
+	defer fixture.Close()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := openDirectories(t, &fixture.Reader)
+		time.Sleep(10 * time.Second)
+		checkOIDs(t, copyByBackup(t, cluster, "0.2.0"), "e00228e")
+	})
+}
