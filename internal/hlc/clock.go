@@ -60,6 +60,7 @@ type Clock struct {
 	samples         map[uint32]sample
 	stepTime        time.Duration // monotonic time of the last step or RequireValidation; earlier samples are void
 	stepBase        Timestamp     // the base after the last step, accepted or not
+	quorumBase      Timestamp     // acceptedBase before any steps that only a minority confirmed
 
 	_      [64]byte // keeps writes to latest off the cache line of the read-mostly fields
 	latest atomic.Int64
@@ -75,6 +76,7 @@ func NewClock(maxOffset time.Duration) *Clock {
 		samples:       make(map[uint32]sample),
 	}
 	c.stepBase = c.measureBase()
+	c.quorumBase = c.stepBase
 	c.acceptedBase.Store(int64(c.stepBase))
 	c.bounds.Store(new(clockBounds))
 	return c

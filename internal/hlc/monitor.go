@@ -247,8 +247,8 @@ func (c *Clock) EvaluateOffsets(awaitedPeers ...uint32) {
 	if c.state == stateStepped && (votes.exceeded > 0 || votes.worsened > 0) {
 		return // The clock that stepped is the one at fault in any disagreement.
 	}
-	if votes.total == 0 && c.lacksQuorumForStepLocked(base) {
-		return
+	if votes.total <= 1 && c.lacksQuorumForStepLocked(base) {
+		return // A single trusted peer may have restarted, and have been confirmed by the clocks that stepped.
 	}
 	if votes.total <= 1 && (c.state != stateStepped || now-c.stepTime >= trustedPeerTimeout) {
 		votes = c.countVotesLocked(base, false) // Most of the cluster restarted or stepped.
@@ -269,8 +269,12 @@ func (c *Clock) SetQuorumCheck(hasQuorum func(peers []uint32) bool) {
 // lacksQuorumForStepLocked reports whether base is a step forward by more than E that too few peers can confirm.
 // No HLC returns from such a step, so a partitioned minority would stay ahead of the cluster.
 func (c *Clock) lacksQuorumForStepLocked(base Timestamp) bool {
-	return c.state == stateStepped && base.Sub(Timestamp(c.acceptedBase.Load())) > c.maxOffset &&
-		c.hasQuorum != nil && !c.hasQuorum(slices.Collect(maps.Keys(c.samples)))
+	return c.state == stateStepped && base.Sub(max(c.quorumBase, Timestamp(c.acceptedBase.Load()))) > c.maxOffset &&
+		c.lacksQuorumLocked()
+}
+
+func (c *Clock) lacksQuorumLocked() bool {
+	return c.hasQuorum != nil && !c.hasQuorum(slices.Collect(maps.Keys(c.samples)))
 }
 
 // voteCounts classifies the peers by their offset from the local clock.
@@ -376,6 +380,9 @@ func (c *Clock) acceptStepLocked() {
 	c.floor = max(c.floor, c.Latest(), c.stepCeiling)
 	if c.waitsAfterConfirmation {
 		c.waitEnd, c.waitsAfterConfirmation = time.Now().Add(c.MaxOffset()), false
+	}
+	if c.state != stateStepped || !c.lacksQuorumLocked() {
+		c.quorumBase = c.stepBase
 	}
 	c.acceptedBase.Store(int64(c.stepBase))
 	c.state = stateTrusted
