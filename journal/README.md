@@ -315,3 +315,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A stored `IN` list mistyped its subqueries](stored-in-list-mistypes-subqueries.md) | The binder classifies the items |
 | [A returning node renumbered the built-in OIDs](late-node-renumbers-cluster.md) | Every upgrade records its numbering |
 | [A cut-off region misjudged two clock steps](minority-clock-steps.md) | A correction needs no quorum; one peer confirms no step |
+| [Commas in strings were reserved as JSON nodes](json-estimate-counts-commas-of-text.md) | The estimate skips strings |

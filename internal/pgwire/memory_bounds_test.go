@@ -94,3 +94,9 @@ func TestStatementCacheIsBoundedByItsPlans(t *testing.T) {
 		t.Errorf("the heap grew by %d bytes, expected the cache to evict plans", growth)
 	}
 }
+
+func TestCommasInStringsReserveNoJSONNodes(t *testing.T) {
+	connection := startNode(t, kvtest.NewStore()).Connect(t)
+	limitMemory(t, 64<<20)
+	expectValue(t, connection, `SELECT length(to_jsonb(repeat(',', 1000000) || '"' || repeat(',', 1000000))::text)`, 2000004)
+}

@@ -1,8 +1,6 @@
 package exec
 
 import (
-	"strings"
-
 	"regionsql/internal/base/memory"
 	"regionsql/internal/sql/types"
 )
@@ -18,17 +16,33 @@ const (
 
 func isJSON(t types.Type) bool { return t.Is(types.JSON) || t.Is(types.JSONB) }
 
+// estimateJSONNodes counts the commas and opening brackets of text that are outside its strings.
+func estimateJSONNodes(text string) int {
+	nodeCount, isInString := 0, false
+	for i := 0; i < len(text); i++ {
+		switch text[i] {
+		case '\\':
+			i++
+		case '"':
+			isInString = !isInString
+		case ',', '[', '{':
+			if !isInString {
+				nodeCount++
+			}
+		}
+	}
+	return min(nodeCount, types.MaxJSONNodes)
+}
+
 // estimateCallBytes returns what o allocates to parse and copy its arguments. A function whose result can be many
 // times their size also uses memory.Grow.
-func (o *Operation) estimateCallBytes(arguments []types.Value) int {
+func (o *Operation) estimateCallBytes(arguments []types.Value, isCast bool) int {
 	category := o.Result.Category()
 	isComposite := category == types.ArrayCategory || o.Result.Record != nil
 	nodeCount, copiedBytes := 0, 0
 	for i, argument := range arguments {
-		if isJSON(o.Result) || isJSON(o.Arguments[i].Type()) {
-			text := argument.Text()
-			nodeCount += min(strings.Count(text, ",")+strings.Count(text, "[")+strings.Count(text, "{"),
-				types.MaxJSONNodes)
+		if isCast && isJSON(o.Result) || isJSON(o.Arguments[i].Type()) {
+			nodeCount += estimateJSONNodes(argument.Text())
 		}
 		if isComposite {
 			copiedBytes += argument.GetPayloadSize()
@@ -40,8 +54,10 @@ func (o *Operation) estimateCallBytes(arguments []types.Value) int {
 }
 
 // callReserved runs call, which applies o to arguments, while the memory for it is reserved.
-func callReserved[T any](o *Operation, arguments []types.Value, call func() (T, error)) (result T, _ error) {
-	byteCount := o.estimateCallBytes(arguments)
+func callReserved[T any](
+	o *Operation, arguments []types.Value, isCast bool, call func() (T, error),
+) (result T, _ error) {
+	byteCount := o.estimateCallBytes(arguments, isCast)
 	if err := memory.Reserve(byteCount); err != nil {
 		return result, err
 	}

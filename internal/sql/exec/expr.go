@@ -128,7 +128,7 @@ func (e *Call) Eval(s *State) (types.Value, error) {
 }
 
 func (e *Call) evalReserved(s *State, arguments ...types.Value) (types.Value, error) {
-	return s.checkResult(callReserved(&e.Operation, arguments, func() (types.Value, error) {
+	return s.checkResult(callReserved(&e.Operation, arguments, false, func() (types.Value, error) {
 		if e.Function.Binary != nil {
 			return e.Function.Binary(&s.Context.Context, arguments[0], arguments[1])
 		}
@@ -183,7 +183,7 @@ func (e *Cast) Eval(s *State) (types.Value, error) {
 		return value, err
 	}
 	if needsReservation(value) {
-		return s.meterResult(callReserved(&e.Operation, []types.Value{value}, func() (types.Value, error) {
+		return s.meterResult(callReserved(&e.Operation, []types.Value{value}, true, func() (types.Value, error) {
 			return e.Conversion.Eval(&s.Context.Context, value)
 		}))
 	}

@@ -61,7 +61,7 @@ func (it *functionIterator) Open() error {
 		err := it.s.evalInto(it.arguments, call.Arguments)
 		if err == nil && (call.Function.CalledOnNull || !containsNull(it.arguments)) {
 			operation := Operation{Result: call.Function.Result, Arguments: call.Arguments}
-			it.generators[i], err = callReserved(&operation, it.arguments, func() (builtin.Generator, error) {
+			it.generators[i], err = callReserved(&operation, it.arguments, false, func() (builtin.Generator, error) {
 				return call.Function.Generate(&it.s.Context.Context, it.arguments)
 			})
 		}
