@@ -12,5 +12,6 @@ become duplicates are kept, and the log counts them. A list of the changed funct
 
 **Cost.** Once after an upgrade, each node with clients scans these indexes and their tables, which needs all their regions. Until then queries use other
 plans, and a write to a unique one gets `58R01` after `unavailable_timeout`. The duration was not measured.
+[Reachable regions and backups](index-upgrade-blocks-healthy-regions.md) do not wait for a region that is down.
 
 **Tests.** `TestOutdatedIndexesAreUpgraded`, `TestIndexUpgradeKeepsRowsThatBecomeDuplicates`.

@@ -73,6 +73,8 @@ func (s *Session) runBackup(options []*pg_query.Node) error {
 	}
 	s.client.StartCopyOut(true, 0)
 	s.usedObjects.AddAll()
+	// An outdated index is exported as it is, and upgraded after the restore.
+	s.execution.RemoveKeyChecker(outdatedIndexChecker{s, s.catalog})
 	err = backup.Export(s.execution.Ctx, s.execution.Txn, s.catalog, origin, copyDataWriter{s.client})
 	if err == nil {
 		s.client.FinishCopyOut()

@@ -139,6 +139,7 @@ func (r *restore) reserveStorage(_ context.Context, txn kv.Txn, editor *schema.E
 				homes = append(homes, r.convertPartition(kv.Partition{Home: home}).Home)
 			}
 			relation.Damage.AddIncompleteHomes(relation.Indexes[j].StorageID, homes)
+			relation.Indexes[j].UpgradedHomes = nil // The regions of this cluster may have other identifiers.
 		}
 		if relation.Sequence != nil {
 			relation.Sequence.StateID = schema.NewRandomID()

@@ -69,7 +69,7 @@ func (m *Manager) upgradeIndexes(ctx context.Context, newContext ContextFactory)
 				}
 				layout := table.NewLayout(relations[i], m.getRegions(catalog))
 				upgraded, upgradeErr := m.upgradeIndex(ctx, newContext(catalog, relation), layout, position)
-				if err = cmp.Or(err, upgradeErr); upgradeErr == nil {
+				if err = cmp.Or(err, upgradeErr); upgraded != nil {
 					relations[i] = upgraded
 				}
 			}
@@ -78,7 +78,8 @@ func (m *Manager) upgradeIndexes(ctx context.Context, newContext ContextFactory)
 	return err
 }
 
-// upgradeIndex returns the descriptor that it has committed.
+// upgradeIndex returns the descriptor that it has committed, if any. If a home fails, it records the others, so that
+// their writes continue, and returns the error too.
 func (m *Manager) upgradeIndex(
 	ctx context.Context, session *exec.Context, layout *table.Layout, position int,
 ) (*schema.Table, error) {
@@ -86,7 +87,12 @@ func (m *Manager) upgradeIndex(
 	logger := m.logger.With("table", upgraded.Name, "index", index.Name)
 	// The reports have key values, which the log omits.
 	check := &IntegrityCheck{Session: session, Report: func(string) {}}
+	var homeErr error
+	descriptor := &upgraded.Indexes[position]
 	for _, home := range layout.Homes {
+		if slices.Contains(descriptor.UpgradedHomes, home) {
+			continue
+		}
 		e := &RegionEditor{manager: m, region: home}
 		passes := e.planIndexPasses(layout, position)
 		if index.Unique && index.SpansHomes {
@@ -99,17 +105,23 @@ func (m *Manager) upgradeIndex(
 				upgraded.Damage.AddIncompleteHomes(index.StorageID, homes)
 			}
 		})
-		if err != nil {
-			return nil, err
+		if homeErr = cmp.Or(homeErr, err); err == nil {
+			descriptor.UpgradedHomes = schema.SetMembership(descriptor.UpgradedHomes, home, true)
 		}
 	}
-	upgraded.Indexes[position].MarkUpToDate()
+	if homeErr == nil {
+		descriptor.MarkUpToDate()
+	} else if !index.Unique || schema.Equal(upgraded, layout.Table) {
+		return nil, homeErr
+	}
 	if err := m.replaceTable(ctx, layout.Table, upgraded); err != nil {
 		return nil, err
 	}
-	logger.Info("index upgraded", "repaired_entries", check.repairCount)
+	if homeErr == nil {
+		logger.Info("index upgraded", "repaired_entries", check.repairCount)
+	}
 	if check.violationCount > 0 {
 		logger.Warn("rows violate an upgraded index; correct them and recreate it", "rows", check.violationCount)
 	}
-	return upgraded, nil
+	return upgraded, homeErr
 }

@@ -2,6 +2,7 @@ package dml
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,6 +14,9 @@ import (
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/types"
 )
+
+// maxRepairReadBytes bounds the table rows that RepairStaleEntries reads at once.
+const maxRepairReadBytes = 4 << 20
 
 // IntegrityChecker compares stored entries of one table with its indexes and constraints, in one transaction. They
 // can disagree only after rows were lost.
@@ -64,8 +68,13 @@ func (s storedRows) hasAny(keys [][]byte) bool {
 }
 
 func (c *IntegrityChecker) getRows(keys [][]byte) (storedRows, error) {
+	return c.getRowsWithin(keys, 0)
+}
+
+// getRowsWithin passes maxBytes as kv.ReadOptions.MaxBytes.
+func (c *IntegrityChecker) getRowsWithin(keys [][]byte, maxBytes int) (storedRows, error) {
 	rows, found := make([]kv.Row, len(keys)), storedRows{}
-	err := c.state.Txn.Get(c.state.Ctx, keys, kv.ReadOptions{Columns: kv.AllColumns}, rows)
+	err := c.state.Txn.Get(c.state.Ctx, keys, kv.ReadOptions{Columns: kv.AllColumns, MaxBytes: maxBytes}, rows)
 	for i, key := range keys {
 		found[string(key)] = rows[i]
 	}
@@ -106,7 +115,17 @@ func (c *IntegrityChecker) RepairStaleEntries(position int, entries []kv.Pair) e
 			primaryKeys = append(primaryKeys, c.layout.Primary().AppendKey(nil, home, keyValues))
 		}
 	}
-	stored, err := c.getRows(primaryKeys)
+	maxBytes := 0
+	if len(entries) > 1 {
+		maxBytes = maxRepairReadBytes
+	}
+	stored, err := c.getRowsWithin(primaryKeys, maxBytes)
+	if errors.Is(err, kv.ErrRowsTooLarge) {
+		if err := c.RepairStaleEntries(position, entries[:len(entries)/2]); err != nil {
+			return err
+		}
+		return c.RepairStaleEntries(position, entries[len(entries)/2:])
+	}
 	for i := 0; i < len(entries) && err == nil; i++ {
 		rowCount := len(splitEntry(entries[i].Row))
 		err, primaryKeys = c.repairStaleEntry(index, entries[i], primaryKeys[:rowCount], stored), primaryKeys[rowCount:]

@@ -29,6 +29,13 @@ func (c *Context) SetKeyChecker(checker KeyChecker) {
 // AddKeyChecker adds checker to those of c.Txn, until the next SetKeyChecker.
 func (c *Context) AddKeyChecker(checker KeyChecker) { c.Txn = &checkedTxn{c.Txn, checker} }
 
+// RemoveKeyChecker undoes the last AddKeyChecker, if that added checker.
+func (c *Context) RemoveKeyChecker(checker KeyChecker) {
+	if checked, ok := c.Txn.(*checkedTxn); ok && checked.checker == checker {
+		c.Txn = checked.Txn
+	}
+}
+
 // GetUncheckedTxn returns c.Txn without its KeyChecker.
 func (c *Context) GetUncheckedTxn() kv.Txn {
 	for txn := c.Txn; ; {

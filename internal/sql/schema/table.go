@@ -127,6 +127,8 @@ type Index struct {
 	Predicate string `json:",omitempty"`
 	// EvaluationVersion is the CurrentEvaluationVersion of the release that evaluated the expressions and Predicate.
 	EvaluationVersion int `json:",omitempty"`
+	// UpgradedHomes has the homes in which the entries of an outdated index already have CurrentEvaluationVersion.
+	UpgradedHomes []kv.RegionID `json:",omitempty"`
 	// ConstraintOID is set if the index implements a PRIMARY KEY or UNIQUE constraint of the same name.
 	ConstraintOID OID `json:",omitempty"`
 	// Hidden marks the primary index of a table without a primary key.
