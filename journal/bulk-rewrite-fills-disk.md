@@ -15,6 +15,7 @@ rewrote the whole overlay at once. It now ignores a chunk without a version in m
 **Cost.** One round trip to the voters per bulk commit (to all nodes for a global table), and a new method between nodes. Compressible rows are refused
 earlier than necessary.
 
-**What remains.** A flush still rewrites the chunks whose keys it changes, whatever the free space.
+**What remains.** A flush still rewrites the chunks whose keys it changes, whatever the free space. A model testing this fix found that an admitted `COPY` can
+still fill the disk, probably with the output of compactions, and that the reservation of compressible rows refuses other writes for seconds.
 
 **Test.** `TestBulkTransactionReservesDiskSpaceForItsRewrite`.

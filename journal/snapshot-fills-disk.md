@@ -17,5 +17,7 @@ space came back. `Destroy` now excises the group's span. That also applies to dr
 **Cost.** The group has one voter fewer until the replica is refilled. There is a new method between nodes.
 
 **What remains.** The global group's replica is never destroyed, so its snapshot needs the space for a second copy.
+A model testing this fix stopped a group by killing its leader during the rejoin, for a snapshot that would have fitted within the reserve. Destroying the replica only at
+half of the reserve kept the vote, but left the disk below its reserve, and no write committed in 20 s either. That change was not kept.
 
 **Test.** `TestS20SnapshotReplacesTheOldCopyOnlyWithAQuorumOfOtherVoters`, `TestDestroyFreesTheFilesDespiteAnotherGroupsSnapshot`.
