@@ -25,6 +25,14 @@ func TestTableLockUpgradeKeepsTheWaitersGrant(t *testing.T) {
 }
 
 func TestSessionWithoutLocksIsNoDeadlockVictim(t *testing.T) {
+	checkWriteBehindOutdatedWait(t, "INSERT INTO t VALUES (2)")
+}
+
+func TestSessionWithUnrelatedLocksIsNoDeadlockVictim(t *testing.T) {
+	checkWriteBehindOutdatedWait(t, "BEGIN; TABLE t; INSERT INTO t VALUES (2); COMMIT")
+}
+
+func checkWriteBehindOutdatedWait(t *testing.T, statement string) {
 	runOnThreeRegions(t, func(t *testing.T, cluster *servertest.Cluster) {
 		locker, writer, remoteWriter := cluster.Connect(1), cluster.Connect(1), cluster.Connect(3)
 		servertest.Execute(t, locker, "CREATE TABLE t (k int) WITH (home_region = 'us-east')")
@@ -34,7 +42,7 @@ func TestSessionWithoutLocksIsNoDeadlockVictim(t *testing.T) {
 		cluster.Isolate(3)
 		time.Sleep(100 * time.Millisecond)
 		servertest.Execute(t, writer, "COMMIT")
-		expectCode(t, <-startStatement(t, writer, "INSERT INTO t VALUES (2)"), success)
+		expectCode(t, <-startStatement(t, writer, statement), success)
 		expectCode(t, <-locked, success)
 		cluster.Network.Heal()
 	})

@@ -37,7 +37,6 @@ var (
 
 // wait describes what a session is waiting for.
 type wait struct {
-	// lock is not sent to other nodes.
 	lock Lock
 	// start is zero if the session is not waiting.
 	start    hlc.Timestamp
@@ -50,6 +49,7 @@ func (w *wait) Code(c *codec.Codec) {
 	codec.Int(c, &w.start)
 	codec.Slice(c, &w.blockers, codec.Uint)
 	codec.Bool(c, &w.isForRow)
+	w.lock.Code(c)
 }
 
 func (h *Holder) setWait(current wait) {
@@ -108,8 +108,6 @@ func (h *Holder) checkDeadlock(ctx context.Context, options Options,
 		return false, nil
 	case cycle[len(cycle)-1].isForRow:
 		return false, errRowDeadlock
-	case len(h.transactional) == 0 && !h.HasGrants():
-		return false, nil // The last edge is outdated: its waiter's poll is blocked by an unreachable node.
 	}
 	return false, ErrDeadlock
 }
@@ -131,7 +129,11 @@ func (h *Holder) findCycle(ctx context.Context, notBefore time.Time) []edge {
 		for _, blocker := range slices.Sorted(slices.Values(current.blockers)) {
 			path := []edge{{blocker, current.start, current.isForRow}}
 			if blocker.matches(h.store.owner) {
-				return path
+				// A table locker's blockers may be outdated, or include a session that only requests a lock.
+				if current.isForRow || h.hasConflictingLock(current.lock) {
+					return path
+				}
+				continue
 			}
 			if isVisited[blocker.getPID()] {
 				continue
@@ -149,6 +151,15 @@ func (h *Holder) findCycle(ctx context.Context, notBefore time.Time) []edge {
 		return nil
 	}
 	return search(h.wait)
+}
+
+func (h *Holder) hasConflictingLock(lock Lock) bool {
+	for held := range h.granted {
+		if lock.conflictsWith(held) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(h.transactional, lock.conflictsWith)
 }
 
 // fetchWait returns the wait of a session on any node. One that cannot be reached counts as not waiting.
