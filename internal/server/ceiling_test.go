@@ -96,3 +96,22 @@ func TestS24StaleReadKeepsItsBoundAfterRestartWithEarlierClocks(t *testing.T) {
 			pgx.QueryExecModeSimpleProtocol)
 	})
 }
+
+func TestS24StaleSchemaKeepsItsBoundAfterRestartWithEarlierClocks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startSkewedCluster(t, servertest.Options{NodesPerRegion: 1})
+		cluster.Kill(1)
+		time.Sleep(5 * time.Second)
+		servertest.Execute(t, cluster.Connect(3), "CREATE TABLE added (id int) WITH (locality = 'global')")
+		time.Sleep(25 * time.Second)
+		cluster.skew = -30 * time.Second
+		cluster.Restart(1, 2, 3)
+		time.Sleep(5 * time.Second)
+		reader := cluster.Connect(1)
+		servertest.Execute(t, reader, "SET unavailable_timeout = '1min'")
+		servertest.WaitUntilTrue(t, reader, 0,
+			"/*+ max_staleness(20s) */ SELECT count(*) = 1 FROM pg_tables WHERE tablename = 'added'",
+			pgx.QueryExecModeSimpleProtocol)
+	})
+}

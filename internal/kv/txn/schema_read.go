@@ -101,6 +101,11 @@ func (t *transaction) GetSchemaVersion(ctx context.Context) (int64, error) {
 		t.session.schema.lastChange = t.newestGlobalChange
 	}
 	t.hasReadSchema, t.statement.readsSchema = true, true
+	if t.awaitsClockConfirmation() { // The statement may read nothing but the schema.
+		if err := t.prepareToRead(ctx, true); err != nil {
+			return 0, err
+		}
+	}
 	if err := t.maybeAwaitSkippedPrepares(ctx); err != nil {
 		return 0, err
 	}
