@@ -319,3 +319,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [The index upgrade blocked healthy regions and backups](index-upgrade-blocks-healthy-regions.md) | Progress for each home; bounded reads |
 | [What the bug fixes cost the shop](cost-of-bug-fixes.md) | CPU, latency and retries against e00228e |
 | [A stale query of the schema exceeded its bound](stale-schema-exceeds-bound.md) | The clock check follows the schema read too |
+| [The index upgrade of a large table blocked small ones](index-upgrade-stops-writes-of-small-table.md) | Eight tables at a time |

@@ -21,13 +21,17 @@ import (
 
 // outdateIndexes gives the table users the indexes of a release whose lower returned the result of upper.
 func outdateIndexes(t *testing.T, cluster *servertest.Cluster) {
+	outdateTableIndexes(t, cluster, "users")
+}
+
+func outdateTableIndexes(t *testing.T, cluster *servertest.Cluster, tableName string) {
 	session := cluster.GetStore(1).NewSession()
 	testutil.RequireNoError(t, kv.RunTransaction(t.Context(), session, kv.TxnOptions{}, func(txn kv.Txn) error {
 		catalog, err := new(schema.Cache).LockCatalog(t.Context(), txn)
 		if err != nil {
 			return err
 		}
-		editor, users := catalog.Edit(), schema.Clone(catalog.FindTable(schema.PublicNamespaceOID, "users"))
+		editor, users := catalog.Edit(), schema.Clone(catalog.FindTable(schema.PublicNamespaceOID, tableName))
 		for i := range users.Indexes {
 			index := &users.Indexes[i]
 			if index.IsOutdated() {
@@ -181,5 +185,22 @@ func TestIndexRepairBoundsItsReadsInBytes(t *testing.T) {
 			}
 			return nil
 		})
+	})
+}
+
+func TestIndexUpgradeDoesNotWaitForAnotherTable(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{})
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, `CREATE TABLE accounts (region text PRIMARY KEY, name text)
+				WITH (locality = 'regional_by_row', region_column = 'region');
+			CREATE TABLE users (id int PRIMARY KEY, name text);
+			CREATE UNIQUE INDEX ON accounts (upper(name)); CREATE UNIQUE INDEX ON users (upper(name))`)
+		servertest.Execute(t, connection, "INSERT INTO accounts VALUES ('eu-west', 'Ann'); SET unavailable_timeout = '3s'")
+		cluster.Kill(cluster.ListNodes("eu-west")...)
+		time.Sleep(10 * time.Second)
+		outdateTableIndexes(t, cluster, "accounts")
+		outdateIndexes(t, cluster)
+		servertest.Execute(t, connection, "INSERT INTO users VALUES (1, 'Ann')")
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
@@ -16,7 +18,11 @@ import (
 	"regionsql/internal/sql/table"
 )
 
-const indexUpgradeRetryDelay = time.Second
+const (
+	indexUpgradeRetryDelay = time.Second
+	// Concurrent upgrades keep a large or unavailable table from delaying the writes of others.
+	maxConcurrentTableUpgrades = 8
+)
 
 // ContextFactory returns a context that evaluates the expressions of relation.
 type ContextFactory func(catalog *schema.Catalog, relation *schema.Table) *exec.Context
@@ -45,15 +51,9 @@ func (m *Manager) runIndexUpgrades(ctx context.Context) {
 }
 
 // upgradeIndexes starts with the unique indexes, because writes wait for those.
-func (m *Manager) upgradeIndexes(ctx context.Context, newContext ContextFactory) (err error) {
-	defer func() {
-		// As in a statement, an expression that panics must not stop the node.
-		if value := recover(); value != nil {
-			err = fmt.Errorf("internal error: %v", value)
-		}
-	}()
+func (m *Manager) upgradeIndexes(ctx context.Context, newContext ContextFactory) error {
 	var catalog *schema.Catalog
-	err = m.runTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) {
+	err := m.runTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) {
 		catalog = pgerror.Must(m.catalogs.GetCatalog(ctx, txn))
 	})
 	if err != nil {
@@ -61,19 +61,34 @@ func (m *Manager) upgradeIndexes(ctx context.Context, newContext ContextFactory)
 	}
 	relations := catalog.ListBaseTables()
 	for _, isUnique := range []bool{true, false} {
-		for i, relation := range relations {
-			for position, index := range relation.Indexes {
-				// The publication of a schema change in progress would undo the result.
-				if !index.IsOutdated() || index.Unique != isUnique || relation.Change != nil {
-					continue
-				}
-				layout := table.NewLayout(relations[i], m.getRegions(catalog))
-				upgraded, upgradeErr := m.upgradeIndex(ctx, newContext(catalog, relation), layout, position)
-				if err = cmp.Or(err, upgradeErr); upgraded != nil {
-					relations[i] = upgraded
-				}
-			}
+		var upgrades errgroup.Group
+		upgrades.SetLimit(maxConcurrentTableUpgrades)
+		for i := range relations {
+			upgrades.Go(func() error { return m.upgradeTable(ctx, newContext, catalog, &relations[i], isUnique) })
 		}
+		err = cmp.Or(err, upgrades.Wait())
+	}
+	return err
+}
+
+// upgradeTable upgrades the indexes whose Unique equals isUnique, and sets *relation to each committed descriptor.
+func (m *Manager) upgradeTable(
+	ctx context.Context, newContext ContextFactory, catalog *schema.Catalog, relation **schema.Table, isUnique bool,
+) (err error) {
+	defer func() {
+		// As in a statement, an expression that panics must not stop the node.
+		if value := recover(); value != nil {
+			err = fmt.Errorf("internal error: %v", value)
+		}
+	}()
+	for position, index := range (*relation).Indexes {
+		// The publication of a schema change in progress would undo the result.
+		if !index.IsOutdated() || index.Unique != isUnique || (*relation).Change != nil {
+			continue
+		}
+		layout := table.NewLayout(*relation, m.getRegions(catalog))
+		upgraded, upgradeErr := m.upgradeIndex(ctx, newContext(catalog, *relation), layout, position)
+		err, *relation = cmp.Or(err, upgradeErr), cmp.Or(upgraded, *relation)
 	}
 	return err
 }
