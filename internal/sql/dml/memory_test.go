@@ -30,6 +30,7 @@ func TestLargeMutationsStayWithinTheMemoryBudget(t *testing.T) {
 		// A peer without a cascade to its child is refused. The order of the parents does not matter.
 		{"DELETE FROM parent WHERE id > 1", "child_peer_fkey"},
 		{"BEGIN; DELETE FROM parent", "DELETE 80000"},
+		{"TABLE child", "SELECT 0"},
 		{"ROLLBACK", "ROLLBACK"},
 		{"UPDATE child SET peer = least(id + 40000, 80000); INSERT INTO blocker VALUES (1)", "INSERT 0 1"},
 		{"DELETE FROM parent", "blocker_id_fkey"},
