@@ -5,8 +5,9 @@
 
 **Cause.** An upgrade from format version 3 recorded no numbering, so the late node recorded its own.
 
-**Fix.** That upgrade records `FixedNumbering`.
+**Fix.** That upgrade records `FixedNumbering`. At first the earliest record won, which a late node that started with the others could be. Now the newest numbering
+wins, unless a restore has marked its own as final, in a new field of root's descriptor.
 
-**What remains.** The first node to record wins, so the late node must not start together with the others.
+**What remains.** A late node that starts together with the others applies its numbering until one of them has recorded theirs.
 
-**Test.** `TestUpgradeRecordsFixedNumbering`.
+**Test.** `TestUpgradeRecordsFixedNumbering`, `TestNewestOIDNumberingWinsUnlessRestored`.

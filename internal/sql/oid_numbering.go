@@ -10,7 +10,7 @@ import (
 
 const numberingRetryDelay = time.Second
 
-// AdoptOIDNumbering makes the cluster keep numbering, unless it has recorded another. It must precede the start of
+// AdoptOIDNumbering makes the cluster keep numbering, if its catalog accepts that. It must precede the start of
 // the node's replicas.
 func (e *Engine) AdoptOIDNumbering(numbering schema.OIDNumbering) {
 	e.catalogs.SetDefaultOIDNumbering(numbering)
@@ -28,7 +28,7 @@ func (e *Engine) recordOIDNumbering(numbering schema.OIDNumbering) error {
 	var stored schema.Cache
 	return e.runSideTransaction(e.ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
 		catalog, err := stored.GetCatalog(e.ctx, txn)
-		if err != nil || catalog.GetOIDNumbering() != 0 {
+		if err != nil || !catalog.AcceptsOIDNumbering(numbering) {
 			return err
 		}
 		if catalog, err = stored.LockCatalog(e.ctx, txn); err != nil {

@@ -1,5 +1,7 @@
 package schema
 
+import "cmp"
+
 // OIDNumbering selects the OIDs of system views and built-in functions, to which stored values may refer.
 // Zero means that none is recorded, and stands for FixedNumbering.
 type OIDNumbering uint32
@@ -25,11 +27,24 @@ func (c *Cache) applyDefaultOIDNumbering(loaded *Catalog) {
 	}
 }
 
-// RecordOIDNumbering does nothing if a numbering is already recorded.
+// AcceptsOIDNumbering reports whether the numbering of a node's data directory replaces the recorded one.
+// The newest wins, because a node with an older one has missed an upgrade.
+func (c *Catalog) AcceptsOIDNumbering(numbering OIDNumbering) bool {
+	return numbering > c.GetOIDNumbering() && !c.GetRole(RootRoleOID).IsNumberingRestored
+}
+
+// RecordOIDNumbering does nothing unless AcceptsOIDNumbering holds.
 func (e *Editor) RecordOIDNumbering(numbering OIDNumbering) {
-	if e.GetOIDNumbering() == 0 {
+	if e.AcceptsOIDNumbering(numbering) {
 		e.Put(e.cloneRootWith(numbering))
 	}
+}
+
+// RestoreOIDNumbering makes the numbering of a restored catalog final. If it has none, that is defaultNumbering.
+func (e *Editor) RestoreOIDNumbering(defaultNumbering OIDNumbering) {
+	root := e.cloneRootWith(cmp.Or(e.GetOIDNumbering(), defaultNumbering))
+	root.IsNumberingRestored = true
+	e.Put(root)
 }
 
 func (c *Catalog) cloneRootWith(numbering OIDNumbering) *Role {
