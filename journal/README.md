@@ -320,3 +320,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [What the bug fixes cost the shop](cost-of-bug-fixes.md) | CPU, latency and retries against e00228e |
 | [A stale query of the schema exceeded its bound](stale-schema-exceeds-bound.md) | The clock check follows the schema read too |
 | [The index upgrade of a large table blocked small ones](index-upgrade-stops-writes-of-small-table.md) | Eight tables at a time |
+| [A retry's `setval` reserved another session's values](retry-reserves-overlapping-sequence-range.md) | No second call from reused sequence state |

@@ -50,3 +50,15 @@ func TestRetryReplacesTheValueOfSetval(t *testing.T) {
 		})
 	}
 }
+
+func TestRetryDoesNotExtendARangeOverConcurrentDraws(t *testing.T) {
+	for _, start := range []string{"(SELECT last_value FROM s)", "nextval('s')", "setval('s', 5)"} {
+		t.Run(start, func(t *testing.T) {
+			runSequenceTest(t, func(t *testing.T, store *faultyStore, first, second *pgx.Conn) {
+				store.failScanAfter(t, second, "SELECT nextval('s'); UPDATE t SET v = 1 WHERE k = 1", errInjectedConflict)
+				query := "SELECT setval('s', " + start + " + 1000 + 1000 * v) FROM t WHERE k = 1; TABLE t"
+				expectCode(t, <-startStatement(t, first, query), "40001")
+			})
+		})
+	}
+}

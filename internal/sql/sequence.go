@@ -24,6 +24,8 @@ type sequenceAssignment struct {
 	position table.SequencePosition
 	// previous is the position that the first attempt's call overwrote.
 	previous table.SequencePosition
+	// isPreviousRead is set once a retry has read previous in place of the stored position.
+	isPreviousRead bool
 }
 
 type sequenceValue struct {
@@ -77,6 +79,13 @@ func (q *sessionSequences) findAssignment(sequence *schema.Sequence, firstIndex 
 		}
 	}
 	return nil
+}
+
+// hasReusedState reports whether a retry has got a position or a value of relation from an earlier attempt before
+// it reaches assignment. A range that it computes from that may include values that were drawn since.
+func (q *sessionSequences) hasReusedState(relation *schema.Table, assignment *sequenceAssignment) bool {
+	return assignment.isPreviousRead || q.findAssignment(relation.Sequence, 0) != assignment ||
+		slices.ContainsFunc(q.draws[:q.usedDraws], func(v sequenceValue) bool { return v.sequence == relation.OID })
 }
 
 func (q *sessionSequences) setValue(oid schema.OID, value int64) {
@@ -206,7 +215,8 @@ func (s *Session) assignPosition(ctx context.Context, relation *schema.Table, po
 	err := s.engine.sequences.SetValueIf(ctx, call, position, func(stored table.SequencePosition) bool {
 		// A second call must not hand out again the values that were drawn since the first.
 		previous = stored
-		isAssigned = earlier == nil || stored == earlier.position || position.IsAfter(stored, sequence)
+		isAssigned = earlier == nil || stored == earlier.position ||
+			position.IsAfter(stored, sequence) && !q.hasReusedState(relation, earlier)
 		return isAssigned
 	})
 	switch {
@@ -215,7 +225,7 @@ func (s *Session) assignPosition(ctx context.Context, relation *schema.Table, po
 	case !isAssigned:
 		return s.endRetriesAfterAssignment()
 	case earlier == nil:
-		q.assignments = append(q.assignments, sequenceAssignment{sequence.StateID, position, previous})
+		q.assignments = append(q.assignments, sequenceAssignment{sequence.StateID, position, previous, false})
 	default:
 		earlier.position, q.draws = position, q.draws[:q.usedDraws]
 	}
@@ -252,6 +262,7 @@ func (s *Session) readSequence(relation *schema.Table) (table.SequencePosition, 
 // readStoredPosition returns the position of relation without the calls of setval that this attempt has yet to reach.
 func (s *Session) readStoredPosition(ctx context.Context, relation *schema.Table) (table.SequencePosition, error) {
 	if later := s.sequences.findAssignment(relation.Sequence, s.sequences.usedAssignments); later != nil {
+		later.isPreviousRead = true
 		return later.previous, nil
 	}
 	return s.engine.sequences.ReadPosition(ctx, s.newSequenceCall(relation))
