@@ -321,3 +321,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A stale query of the schema exceeded its bound](stale-schema-exceeds-bound.md) | The clock check follows the schema read too |
 | [The index upgrade of a large table blocked small ones](index-upgrade-stops-writes-of-small-table.md) | Eight tables at a time |
 | [A retry's `setval` reserved another session's values](retry-reserves-overlapping-sequence-range.md) | No second call from reused sequence state |
+| [A view could not repeat an `IN` list](repeated-in-list-fails-view.md) | One compilation before all expansions |

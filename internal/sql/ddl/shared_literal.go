@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"slices"
 	"strings"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -14,6 +15,7 @@ import (
 // splitSharedLiterals expands each BETWEEN and IN of tree whose subject is a session-dependent date or time literal.
 // Each comparison can give the literal another type, and so needs its own copy to freeze.
 func (s *statement) splitSharedLiterals(tree *pg_query.Node, compile func(*plan.Environment)) {
+	var nodes []*pg_query.Node
 	for _, node := range parse.ListNodes[*pg_query.Node](tree) {
 		e := node.GetAExpr()
 		literal := e.GetLexpr().GetAConst().GetSval()
@@ -21,16 +23,24 @@ func (s *statement) splitSharedLiterals(tree *pg_query.Node, compile func(*plan.
 			continue
 		}
 		value, err := types.ParseText(&s.Context.Env, types.Timestamp, literal.Sval)
-		switch {
-		case err != nil || !dependsOnSession(literal.Sval, types.Timestamp, value):
-		case e.Kind == pg_query.A_Expr_Kind_AEXPR_IN:
-			// Only name resolution tells whether a subquery reads a column of the list's query.
-			environment, isVariable := *s.Environment, map[*pg_query.Node]bool{}
-			environment.OnVariableListItem = func(item *pg_query.Node) { isVariable[item] = true }
-			compile(&environment)
-			node.Node = expandInList(e, isVariable).Node
-		default:
-			node.Node = expandBetween(e).Node
+		if err == nil && dependsOnSession(literal.Sval, types.Timestamp, value) {
+			nodes = append(nodes, node)
+		}
+	}
+	isInList := func(node *pg_query.Node) bool { return node.GetAExpr().Kind == pg_query.A_Expr_Kind_AEXPR_IN }
+	isVariable := map[*pg_query.Node]bool{}
+	if slices.ContainsFunc(nodes, isInList) {
+		// Only name resolution tells whether a subquery reads a column of the list's query. It precedes all
+		// expansions, because GROUP BY and ORDER BY must match the select list.
+		environment := *s.Environment
+		environment.OnVariableListItem = func(item *pg_query.Node) { isVariable[item] = true }
+		compile(&environment)
+	}
+	for _, node := range nodes {
+		if isInList(node) {
+			node.Node = expandInList(node.GetAExpr(), isVariable).Node
+		} else {
+			node.Node = expandBetween(node.GetAExpr()).Node
 		}
 	}
 }

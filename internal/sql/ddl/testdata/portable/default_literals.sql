@@ -53,6 +53,16 @@ CREATE VIEW offer_bounds AS SELECT '01/02/2020 14:00' IN ((SELECT min(start_date
 SELECT * FROM offer_bounds
 --> f | t
 
+-- GROUP BY and ORDER BY may repeat such a list.
+CREATE VIEW offer_groups AS SELECT '01/02/2020' IN (start_date, date '2020-01-03', date '2020-01-02') AS a, count(*) FROM offers GROUP BY '01/02/2020' IN (start_date, date '2020-01-03', date '2020-01-02')
+--> CREATE VIEW
+SELECT * FROM offer_groups
+--> t | 3
+CREATE VIEW offer_matches AS SELECT DISTINCT '01/02/2020' IN (start_date, date '2020-01-03', date '2020-01-02') AS a FROM offers ORDER BY '01/02/2020' IN (start_date, date '2020-01-03', date '2020-01-02')
+--> CREATE VIEW
+SELECT * FROM offer_matches
+--> t
+
 -- The elements of a regclass[] literal follow a rename.
 CREATE TABLE feeds (id int PRIMARY KEY, sources regclass[] DEFAULT '{offers,NULL,pg_class}', targets regclass[] DEFAULT '{offers}'::regclass[], others regclass[] DEFAULT '{}')
 --> CREATE TABLE
