@@ -322,3 +322,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [The index upgrade of a large table blocked small ones](index-upgrade-stops-writes-of-small-table.md) | Eight tables at a time |
 | [A retry's `setval` reserved another session's values](retry-reserves-overlapping-sequence-range.md) | No second call from reused sequence state |
 | [A view could not repeat an `IN` list](repeated-in-list-fails-view.md) | One compilation before all expansions |
+| [A recovery repeated serial values after a `RESTART`](recovery-repeats-serial-values-after-restart.md) | Fills draw from the current sequence state |
+| [A failing `nextval` made a recovery omit all rows](recovery-empties-table-on-sequence-error.md) | The record keeps the table and its sequences; partly open |

@@ -9,5 +9,6 @@
 wins, unless a restore has marked its own as final, in a new field of root's descriptor.
 
 **What remains.** A late node that starts together with the others applies its numbering until one of them has recorded theirs.
+A node of a 0.2.0 cluster that was once started with e00228e imposes that release's numbering when it rejoins, because its directory has format version 3.
 
 **Test.** `TestUpgradeRecordsFixedNumbering`, `TestNewestOIDNumberingWinsUnlessRestored`.

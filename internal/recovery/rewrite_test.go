@@ -46,6 +46,16 @@ func TestS20RecoveryRepeatsTheRewritesThatTheCopyLacks(t *testing.T) {
 			pattern: `Column "number" of defaultdb.public.orders is computed again`,
 			result:  "SELECT count(DISTINCT number) = 100 FROM orders",
 		},
+		"computed sequence name": {
+			setup: "ALTER TABLE orders ADD number serial",
+			statements: []string{
+				"ALTER TABLE orders ALTER number TYPE bigint USING nextval(pg_get_serial_sequence('orders', 'number'))"},
+			result: "SELECT count(DISTINCT number) = 100 FROM orders",
+		},
+		"restarted sequence": {
+			statements: []string{"ALTER TABLE orders ADD number serial", "ALTER SEQUENCE orders_number_seq RESTART 101"},
+			result:     "SELECT max(number) < nextval('orders_number_seq') FROM orders",
+		},
 		"custom setting": {
 			setup: "ALTER TABLE orders ADD price int",
 			statements: []string{"SET app.rate = 3",

@@ -14,7 +14,8 @@ import (
 // LoadRewrites returns the records, with the current roles and regions in their catalogs.
 func (e *RegionEditor) LoadRewrites(ctx context.Context) (history RewriteHistory, err error) {
 	err = e.manager.runTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) {
-		current := pgerror.Must(e.manager.catalogs.GetCatalog(ctx, txn)).Edit()
+		catalog := pgerror.Must(e.manager.catalogs.GetCatalog(ctx, txn))
+		current := catalog.Edit()
 		for _, descriptor := range current.ListDescriptors() {
 			if _, isRole := descriptor.(*schema.Role); !isRole {
 				current.Remove(descriptor.GetObject().OID)
@@ -29,9 +30,22 @@ func (e *RegionEditor) LoadRewrites(ctx context.Context) (history RewriteHistory
 				}
 			}
 			rewrite.Catalog = completed.Catalog
+			rewrite.replaceRestartedSequences(catalog)
 		}
 	})
 	return history, err
+}
+
+// replaceRestartedSequences makes the fills of r draw from the sequence states that later inserts use.
+func (r *Rewrite) replaceRestartedSequences(catalog *schema.Catalog) {
+	for _, current := range catalog.ListOwnedSequences(r.Source.OID) {
+		sequences, column := r.Source.Change.Sequences, current.Sequence.OwnerColumn
+		recorded := sequences[column]
+		if recorded != nil && (recorded.OID == current.OID || recorded.Name == current.Name) &&
+			recorded.Sequence.StateID != current.Sequence.StateID {
+			sequences[column] = current
+		}
+	}
 }
 
 // ListSourcePrefixes returns the prefixes of the old rows that rewrite may have stored in the region.
@@ -72,5 +86,8 @@ func (e *RegionEditor) ConvertRows(ctx context.Context, session *exec.Context, r
 	txn := e.manager.store.NewSession().Begin(kv.TxnOptions{ReadOnly: true})
 	defer txn.Rollback()
 	environment, execution := e.manager.newRootContext(ctx, session, txn, rewrite.Catalog, rewrite.Source)
+	// The argument of pg_get_serial_sequence may name the table without its namespace.
+	environment.SearchPath = []string{rewrite.Catalog.GetNamespace(rewrite.Source.Namespace).Name}
+	execution.Catalog = environment.NewResolver()
 	return dml.ConvertRows(environment, execution, rewrite.Source, rewrite.Settings, pairs, onFailure)
 }

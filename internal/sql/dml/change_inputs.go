@@ -48,7 +48,8 @@ func visitChangeExpressions(scope *plan.Scope, source *schema.Table, visit func(
 	return nil
 }
 
-// FindChangeInputs runs in the session of source.Change. It finds only the names that are constants.
+// FindChangeInputs runs in the session of source.Change. For a name that is not a constant, such as the result of
+// pg_get_serial_sequence, it assumes source or one of its sequences.
 func FindChangeInputs(environment *plan.Environment, c *exec.Context, source *schema.Table) (ChangeInputs, error) {
 	scope, inputs := plan.NewScope(environment), ChangeInputs{Settings: map[string]string{}}
 	evaluateConstant := func(e exec.Expr) (types.Value, bool) {
@@ -68,6 +69,11 @@ func FindChangeInputs(environment *plan.Environment, c *exec.Context, source *sc
 		} else if e.Type().IsObjectIdentifier() {
 			if oid, isKnown := evaluateConstant(e); isKnown {
 				inputs.Objects = append(inputs.Objects, schema.OID(oid.Int()))
+			} else {
+				inputs.Objects = append(inputs.Objects, source.OID)
+				for _, sequence := range environment.Catalog.ListOwnedSequences(source.OID) {
+					inputs.Objects = append(inputs.Objects, sequence.OID)
+				}
 			}
 		}
 		return false
