@@ -324,3 +324,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A view could not repeat an `IN` list](repeated-in-list-fails-view.md) | One compilation before all expansions |
 | [A recovery repeated serial values after a `RESTART`](recovery-repeats-serial-values-after-restart.md) | Fills draw from the current sequence state |
 | [A failing `nextval` made a recovery omit all rows](recovery-empties-table-on-sequence-error.md) | The record keeps the table and its sequences; partly open |
+| [A writer that `LOCK TABLE` had skipped still committed](skipped-writer-commits-after-table-lock.md) | The fence row is compared from the start of the lock |

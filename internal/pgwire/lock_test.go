@@ -149,14 +149,38 @@ func TestTableLockFencesTheWritersOfAnUnreachableNode(t *testing.T) {
 		servertest.Execute(t, writer, "BEGIN; INSERT INTO t VALUES (3, 0)")
 		lateWriter := cluster.Connect(3)
 		servertest.Execute(t, lateWriter, "BEGIN; LOCK t IN ROW EXCLUSIVE MODE")
+		reader := cluster.Connect(3)
+		servertest.Execute(t, reader, "BEGIN; LOCK t IN ACCESS SHARE MODE")
 		cluster.Isolate(3)
 		time.Sleep(5 * time.Second)
 		servertest.Execute(t, locker, "BEGIN; LOCK t")
 		cluster.Network.Heal()
 		time.Sleep(5 * time.Second)
 		expectFailure(t, writer, "COMMIT", "40001")
-		// This snapshot follows the fence rows, so only the grant shows the fence.
 		expectFailure(t, lateWriter, "INSERT INTO t VALUES (4, 0); COMMIT", "40001")
+		// This request follows the fence rows, so only the grant keeps it from going ahead of the locker.
+		expectFailure(t, reader, "LOCK t IN ROW EXCLUSIVE MODE NOWAIT", "55P03")
+	})
+}
+
+func TestTableLockFenceOutlastsItsGrant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, oneRegion)
+		locker, writer := cluster.Connect(1), cluster.Connect(3)
+		createCounters(t, locker)
+		servertest.Execute(t, writer, "BEGIN; LOCK t IN ROW EXCLUSIVE MODE")
+		cluster.Isolate(3)
+		time.Sleep(5 * time.Second)
+		// The fence does not apply to the locker's own earlier lock.
+		servertest.Execute(t, locker, "BEGIN; LOCK t IN ROW EXCLUSIVE MODE; LOCK t; INSERT INTO t VALUES (3, 0)")
+		servertest.Execute(t, locker, "COMMIT")
+		cluster.Network.Heal()
+		time.Sleep(5 * time.Second)
+		// This snapshot follows the fence and the end of its grant.
+		servertest.Execute(t, writer, "INSERT INTO t VALUES (4, 0)")
+		expectFailure(t, writer, "COMMIT", "40001")
+		servertest.Execute(t, writer, "BEGIN; INSERT INTO t VALUES (4, 0)")
+		servertest.Execute(t, writer, "COMMIT")
 	})
 }
 

@@ -1,11 +1,13 @@
 package sessionlock
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/kv"
+	"regionsql/internal/sql/schema"
 )
 
 // A commit can be delayed for any time after its check of the grants. So it also reads a fence row for each of
@@ -19,6 +21,28 @@ func getFenceKey(lock Lock) []byte {
 	return append(binary.BigEndian.AppendUint64(getKeyPrefix(fenceSpace), uint64(lock.Key)), byte(lock.Mode))
 }
 
+func decodeFenceKey(key []byte) (lock Lock, isFence bool) {
+	suffix, isFence := bytes.CutPrefix(key, getKeyPrefix(fenceSpace))
+	if !isFence {
+		return Lock{}, false
+	}
+	return NewTableLock(schema.OID(binary.BigEndian.Uint64(suffix)), Mode(suffix[len(suffix)-1])), true
+}
+
+func encodeFenceRow(held lease) kv.Row { return kv.NewRow(nil).AppendInt(tokenColumn, held.token) }
+
+// recordFenceRow stores row in h.fenceRows, and reports whether that had another row for lock.
+func (h *Holder) recordFenceRow(lock Lock, row string) (isChanged bool) {
+	if h.fenceRows[lock] == row {
+		return false
+	}
+	if h.fenceRows == nil {
+		h.fenceRows = map[Lock]string{}
+	}
+	h.fenceRows[lock] = row
+	return true
+}
+
 // writeFences changes the fence rows of the locks that conflict with held.
 func writeFences(txn kv.Txn, held lease) error {
 	locks := []Lock{anyTableWrite}
@@ -27,7 +51,7 @@ func writeFences(txn kv.Txn, held lease) error {
 			locks = append(locks, Lock{held.lock.ID, mode})
 		}
 	}
-	row := kv.NewRow(nil).AppendInt(tokenColumn, held.token)
+	row := encodeFenceRow(held)
 	for _, lock := range locks {
 		if err := txn.Put(getFenceKey(lock), row, kv.AllColumns); err != nil {
 			return err

@@ -60,6 +60,8 @@ type Holder struct {
 	stopRenewal func()
 	// victims are the process IDs of the sessions that the current wait has aborted.
 	victims []int32
+	// fenceRows holds the fence row that each lock of UseTable had at its latest acquisition.
+	fenceRows map[Lock]string
 
 	// Only the session's goroutine writes transactional and granted, so it reads them without the mutex.
 	mutex sync.Mutex

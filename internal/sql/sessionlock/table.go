@@ -33,6 +33,8 @@ const (
 // tableGrants is an immutable copy of the grants of all table locks.
 type tableGrants struct {
 	byRelation map[int64]grantList
+	// fenceRows holds the encoded fence rows, which are never deleted.
+	fenceRows map[Lock]string
 	// generation and readTime are from before the read.
 	generation uint64
 	readTime   time.Time
@@ -50,11 +52,16 @@ func (m *Manager) getTableGrants(ctx context.Context, options kv.StatementOption
 	loaded := &tableGrants{generation: generation, readTime: time.Now()}
 	err := m.runTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) error {
 		txn.BeginStatement(options)
-		loaded.byRelation = map[int64]grantList{}
-		scans := []kv.Scan{{Span: kv.Span{Start: getKeyPrefix(TableSpace), End: getKeyPrefix(fenceSpace)}}}
+		loaded.byRelation, loaded.fenceRows = map[int64]grantList{}, map[Lock]string{}
+		end := kv.PrefixSpan(getKeyPrefix(fenceSpace)).End
+		scans := []kv.Scan{{Span: kv.Span{Start: getKeyPrefix(TableSpace), End: end}}}
 		readOptions := kv.ReadOptions{Columns: kv.AllColumns}
 		defer func() { loaded.timestamp = txn.ReadTimestamp() }()
 		return table.VisitPairs(ctx, txn, scans, readOptions, func(pair kv.Pair) error {
+			if lock, isFence := decodeFenceKey(pair.Key); isFence {
+				loaded.fenceRows[lock] = string(pair.Row)
+				return nil
+			}
 			relation := decodeKey(pair.Key)
 			grants, err := decodeGrants(pair.Row, txn.ReadTimestamp())
 			loaded.byRelation[relation] = append(loaded.byRelation[relation], grants...)
@@ -117,6 +124,7 @@ func (h *Holder) tryUseTable(ctx context.Context, lock Lock, options Options, ma
 	blockers := h.listBlockers(lock, grants.byRelation[lock.Key])
 	if len(blockers) == 0 {
 		h.addTransactionLock(lock)
+		h.recordFenceRow(lock, grants.fenceRows[lock])
 	}
 	return blockers, nil
 }
@@ -125,6 +133,11 @@ func (h *Holder) setCandidate(lock Lock) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.candidate = lock
+}
+
+func newFencedError() error {
+	return pgerror.New(pgerrcode.SerializationFailure,
+		"could not serialize access due to a LOCK TABLE by a node that could not reach this one")
 }
 
 // checkFences fails a transaction that changes a table whose locker has not waited for it.
@@ -137,10 +150,13 @@ func (h *Holder) checkFences(ctx context.Context, txn kv.Txn, options kv.Stateme
 		if err != nil {
 			return err
 		}
+		// The fencing grant may be gone, and the snapshot of txn may have moved past the fence.
+		if !h.hasGrant(lock) && h.recordFenceRow(lock, grants.fenceRows[lock]) {
+			return newFencedError()
+		}
 		for _, g := range grants.byRelation[lock.Key] {
 			if g.isFencing && g.owner != h.store.owner && g.mode.conflictsWith(lock.Mode) {
-				return pgerror.New(pgerrcode.SerializationFailure,
-					"could not serialize access due to a LOCK TABLE by a node that could not reach this one")
+				return newFencedError()
 			}
 		}
 	}
@@ -176,6 +192,11 @@ func (h *Holder) waitForTableUsers(ctx context.Context, lock Lock, options Optio
 	}
 	if err := h.store.markFencing(ctx, h.getLease(lock), options); err != nil {
 		return err
+	}
+	for _, used := range h.transactional {
+		if lock.conflictsWith(used) {
+			h.recordFenceRow(used, string(encodeFenceRow(h.getLease(lock))))
+		}
 	}
 	return ctxtime.Sleep(ctx, fenceDelay)
 }
