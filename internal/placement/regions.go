@@ -42,8 +42,9 @@ func (c *Controller) DropRegion(ctx context.Context, region kv.RegionID) error {
 			return planRegionRemoval(view, region, state), nil
 		})
 	}
+	seenCurrent := map[kv.GroupID]bool{}
 	// A participant of a direct commit aborts if the groups that know its outcome have retired (S14).
-	for c.mayHaveNeededOutcomes(ctx, region) || c.mayHaveLastCopy(ctx, region) {
+	for c.mayHaveNeededOutcomes(ctx, region) || c.mayHaveLastCopy(ctx, region, seenCurrent) {
 		if err := ctxtime.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}
@@ -70,8 +71,8 @@ func (c *Controller) mayHaveNeededOutcomes(ctx context.Context, region kv.Region
 }
 
 // mayHaveLastCopy reports whether region has a read replica of a group without a leader, or the only current
-// one of several (S20).
-func (c *Controller) mayHaveLastCopy(ctx context.Context, region kv.RegionID) bool {
+// one of several (S20). seenCurrent collects the groups that had a current one in any call, since its node may stop.
+func (c *Controller) mayHaveLastCopy(ctx context.Context, region kv.RegionID, seenCurrent map[kv.GroupID]bool) bool {
 	view, reports := c.Registry.Get(), c.CollectReports(ctx)
 	return slices.ContainsFunc(view.ListGroups(), func(group *topology.Group) bool {
 		hasReadReplica := !hasVotersIn(group, region) && len(listRegionReplicas(view, group, region)) > 0
@@ -81,8 +82,8 @@ func (c *Controller) mayHaveLastCopy(ctx context.Context, region kv.RegionID) bo
 		others := slices.DeleteFunc(slices.Clone(group.ReadReplicas), func(node kv.NodeID) bool {
 			return view.Nodes[node].Region == region
 		})
-		hasOnlyCurrent := len(others) > 0 && !slices.ContainsFunc(others, isCurrent) &&
-			slices.ContainsFunc(group.ReadReplicas, isCurrent)
+		seenCurrent[group.ID] = seenCurrent[group.ID] || slices.ContainsFunc(group.ReadReplicas, isCurrent)
+		hasOnlyCurrent := len(others) > 0 && !slices.ContainsFunc(others, isCurrent) && seenCurrent[group.ID]
 		return hasReadReplica && (reports.FindLeader(group.ID) == 0 || hasOnlyCurrent)
 	})
 }

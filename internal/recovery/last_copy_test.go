@@ -178,6 +178,14 @@ func TestS20DropOfARegionWaitsForAnotherCurrentReadReplica(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		servertest.Execute(t, connection, "SET statement_timeout = '40s'")
 		expectRefusal(t, connection, dropRegion, "57014")
+		// The wait continues if the current replica stops.
+		currentNode := servertest.QueryValue[kv.NodeID](t, connection,
+			"SELECT max(node) FROM regionsql.ranges, unnest(read_replicas) node WHERE table_name = 'orders'")
+		servertest.Execute(t, connection, "SET statement_timeout = '15s'")
+		time.AfterFunc(7*time.Second, func() { cluster.Kill(currentNode) })
+		expectRefusal(t, connection, dropRegion, "57014")
+		servertest.Execute(t, connection, "SET statement_timeout = '40s'")
+		cluster.Restart(currentNode)
 		cluster.Restart(copyNode)
 		servertest.Execute(t, connection, dropRegion)
 	})
