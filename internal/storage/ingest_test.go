@@ -3,11 +3,27 @@ package storage
 import (
 	"errors"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// compactionBlockingFS creates no output of a compaction before released is closed.
+type compactionBlockingFS struct {
+	vfs.FS
+	released <-chan struct{}
+}
+
+func (f compactionBlockingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == "pebble-compaction" {
+		<-f.released
+	}
+	return f.FS.Create(name, category)
+}
 
 func TestS15IngestedDeletionsHideFlushedRows(t *testing.T) {
 	const rowCount = 100
-	engine := openEngine(t, Options{})
+	// The deletions start a compaction, which could replace the ingested table before it is read.
+	engine := openEngine(t, Options{FS: compactionBlockingFS{vfs.NewMem(), t.Context().Done()}})
 	store := engine.Group(1)
 	writeRows(t, store, rowCount, 1)
 	batch := store.NewBatch()
