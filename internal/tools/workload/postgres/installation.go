@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"syscall"
 )
 
@@ -67,6 +68,8 @@ func (i installation) newCommand(ctx context.Context, directory, program string,
 }
 
 func (i installation) run(ctx context.Context, directory, program string, arguments ...string) error {
+	runtime.LockOSThread() // The parent-death signal fires when the starting thread ends, as that of a server does.
+	defer runtime.UnlockOSThread()
 	if output, err := i.newCommand(ctx, directory, program, arguments...).CombinedOutput(); err != nil {
 		return fmt.Errorf("running %s: %w\n%s", program, err, output)
 	}
