@@ -22,5 +22,7 @@ func (t *transaction) TryRecordGlobalRead(key []byte, timestamp hlc.Timestamp) b
 		}
 	}
 	t.reads[index].Timestamp = t.snapshot
+	// There is one such read per table. Counting it could turn a finished local transaction into a bulk one.
+	t.byteCount -= getReadSize(t.reads[index])
 	return true
 }

@@ -1,0 +1,22 @@
+package txn_test
+
+import (
+	"strings"
+	"testing"
+
+	"regionsql/internal/kv"
+)
+
+func TestRecordedGlobalReadsKeepACommitLocal(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		writer := c.begin(1).put(newKey(partitionA, "row"), 1)
+		key := newKey(kv.UnleasedGlobal, strings.Repeat("x", 8000))
+		for range 1000 {
+			if !writer.Txn.(kv.GlobalReadRecorder).TryRecordGlobalRead(key, writer.ReadTimestamp()) {
+				c.Fatal("the read was not recorded")
+			}
+		}
+		writer.put(newKey(partitionA, "other"), 1)
+		expectEqual(c, "kind of commit", writer.PredictCommit(), kv.LocalCommit)
+	})
+}
