@@ -327,3 +327,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A writer that `LOCK TABLE` had skipped still committed](skipped-writer-commits-after-table-lock.md) | The fence row is compared from the start of the lock |
 | [A region's drop discarded a stopped current replica](region-drop-discards-stopped-current-copy.md) | A waiting drop keeps waiting; partly open |
 | [Reads of table lock fences made local transactions bulk](fence-reads-caused-bulk-commits.md) | They no longer count against the budget |
+| [A bounded-stale query reported a future timestamp after a restart](future-timestamp-after-restart.md) | It waits for its new snapshot |

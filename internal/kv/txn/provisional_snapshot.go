@@ -43,6 +43,12 @@ func (t *transaction) replaceProvisionalSnapshot(ctx context.Context) error {
 	if err := clock.Check(); err != nil {
 		return err
 	}
+	if t.wasStale || t.statement.MaxStaleness > 0 {
+		// A query with a staleness bound reports its timestamp, which must not lie in the future.
+		if err := t.gateway.awaitClock(ctx, limit); err != nil {
+			return err
+		}
+	}
 	err := t.moveSnapshot(ctx, limit)
 	t.isSnapshotProvisional = t.snapshot < limit
 	return err
