@@ -14,8 +14,8 @@ import (
 // Referential actions run in the order of PostgreSQL's trigger queue: row by row, each row's foreign keys in the
 // order of their creation, and the rows that actions change after all earlier ones. A round is the events that
 // the statement, or the previous round, has caused. It searches once per foreign key, and then takes each child
-// through the events that concern it. PostgreSQL's order of the rows of one scan is physical, so a check passes if
-// it would in any such order.
+// through the events that concern it. PostgreSQL's order of the rows of one scan is physical, so the checks pass
+// if all of them would in one such order.
 
 // eventOrder is the position of a changed parent row in its round.
 type eventOrder struct {
@@ -23,16 +23,6 @@ type eventOrder struct {
 	cause, rowNumber int
 	// ancestor is the order of the row that caused that event, or nil for a mutation.
 	ancestor *eventOrder
-}
-
-// dependsOnScan reports whether the order of two events of a round follows from that of two rows in one scan.
-func (o *eventOrder) dependsOnScan(other *eventOrder) bool {
-	for ; o != nil && other != nil && o.rowNumber != other.rowNumber; o, other = o.ancestor, other.ancestor {
-		if o.cause == other.cause {
-			return true
-		}
-	}
-	return false
 }
 
 // getEventOrder returns the order of the row that was written last.
@@ -247,18 +237,7 @@ func (p *childPass) findMatches() (matches []childMatch, err error) {
 
 // postponeChecks moves to postponedChecks each check whose child another order of a scan would change first.
 func (p *childPass) postponeChecks(matches []childMatch) []childMatch {
-	checksByChild, isPostponed := map[string][]int{}, make([]bool, len(matches))
-	for i, match := range matches {
-		checks := checksByChild[string(match.primaryKey)]
-		if !match.changesChildren() {
-			checksByChild[string(match.primaryKey)] = append(checks, i)
-			continue
-		}
-		for _, check := range checks {
-			isPostponed[check] = isPostponed[check] || match.canRemoveReference(matches[check].reference) &&
-				match.parent.order.dependsOnScan(&matches[check].parent.order)
-		}
-	}
+	isPostponed, _ := solveScanOrder(matches, p.checksAtStatementEnd())
 	p.postponedChecks = map[*removedKey]bool{}
 	remaining := matches[:0]
 	for i, match := range matches {
@@ -349,11 +328,17 @@ func (p *childPass) checkChild(match childMatch) error {
 		return match.newReferencedError(p.state, match.parent.oldValues)
 	}
 	checks := &p.referencedKeys
-	if p.parents.hasRunActionsEarly || p.group.countParentMutations() > 1 {
-		checks = p.parents // The rounds may differ from PostgreSQL's, so only the end of the statement counts.
+	if p.checksAtStatementEnd() {
+		checks = p.parents
 	}
 	match.requireOldKey(p.state, checks)
 	return nil
+}
+
+// checksAtStatementEnd reports whether the rounds may differ from PostgreSQL's, so that only the end of the
+// statement counts for NO ACTION.
+func (p *childPass) checksAtStatementEnd() bool {
+	return p.parents.hasRunActionsEarly || p.group.countParentMutations() > 1
 }
 
 func (g *writerGroup) countParentMutations() (count int) {

@@ -59,3 +59,26 @@ func TestCascadeStreamsBesideAnotherForeignKey(t *testing.T) {
 		}
 	}
 }
+
+func TestEarlyCascadesObeyRestrict(t *testing.T) {
+	node := pgwiretest.Start(t, pgwiretest.Options{})
+	_, err := node.Connect(t).Exec(t.Context(), `CREATE TABLE parent (id int PRIMARY KEY);
+		CREATE TABLE child (id int PRIMARY KEY REFERENCES parent ON DELETE CASCADE,
+			peer int REFERENCES parent ON DELETE RESTRICT);
+		INSERT INTO parent SELECT generate_series(1, 40000);
+		INSERT INTO child SELECT id, CASE WHEN id IN (1, 40000) THEN 40001 - id END FROM parent WHERE id % 100 < 2;
+		ALTER ROLE root SET statement_memory_limit = '3MB'`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	connection := node.Connect(t)
+	for _, test := range []struct{ statement, expected string }{
+		{"DELETE FROM parent", "child_peer_fkey"},
+		{"DELETE FROM child; INSERT INTO child SELECT id, id FROM parent", "INSERT 0 40000"},
+		{"DELETE FROM parent", "DELETE 40000"},
+	} {
+		if tag, err := connection.Exec(t.Context(), test.statement); !strings.Contains(fmt.Sprint(tag, err), test.expected) {
+			t.Fatalf("%s: got %v, %v; expected %s", test.statement, tag, err, test.expected)
+		}
+	}
+}

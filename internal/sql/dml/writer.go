@@ -131,6 +131,9 @@ func (w *writer) tryRunActionsEarly(s *exec.State) error {
 	if !w.canRunActionsEarly(s) {
 		return nil
 	}
+	if canComeFirst, err := w.canPendingRowsComeFirst(s); !canComeFirst {
+		return err
+	}
 	w.getBatch(s).parents.hasRunActionsEarly = true
 	return w.group.runActions(s, true)
 }

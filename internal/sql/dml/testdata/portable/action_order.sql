@@ -106,3 +106,42 @@ WITH deleted AS (DELETE FROM customers WHERE id = 2) DELETE FROM orders WHERE id
 --> DELETE 1
 WITH deleted AS (DELETE FROM orders WHERE id = 1 RETURNING p) DELETE FROM customers WHERE id IN (TABLE deleted);
 --> DELETE 1
+
+-- One order of the parents must satisfy all checks.
+CREATE TABLE players (id int PRIMARY KEY, team int REFERENCES teams ON DELETE CASCADE $LOCALITY;
+--> CREATE TABLE
+CREATE TABLE games (id int PRIMARY KEY, host int REFERENCES players ON DELETE CASCADE, guest int REFERENCES players ON DELETE CASCADE, referee int REFERENCES players ON DELETE RESTRICT, scorer int REFERENCES players $LOCALITY;
+--> CREATE TABLE
+INSERT INTO teams (id) VALUES (1), (2);
+--> INSERT 0 2
+INSERT INTO players (id, team) VALUES (3, 1), (1, 1), (2, 1), (4, 2), (5, 2);
+--> INSERT 0 5
+INSERT INTO games (id, host, referee) VALUES (1, 1, 2), (2, 2, 1);
+--> INSERT 0 2
+DELETE FROM players;
+--> ERROR 23503: update or delete on table "players" violates foreign key constraint "games_referee_fkey" on table "games"
+--> Key (id)=(1) is still referenced from table "games".
+DELETE FROM teams;
+--> ERROR 23503: update or delete on table "players" violates foreign key constraint "games_referee_fkey" on table "games"
+--> Key (id)=(1) is still referenced from table "games".
+UPDATE games SET scorer = referee, referee = NULL;
+--> UPDATE 2
+DELETE FROM players;
+--> ERROR 23503: update or delete on table "players" violates foreign key constraint "games_scorer_fkey" on table "games"
+--> Key (id)=(1) is still referenced from table "games".
+UPDATE games SET referee = scorer, guest = nullif(id + 1, 2);
+--> UPDATE 2
+BEGIN;
+--> BEGIN
+DELETE FROM players;
+--> DELETE 5
+ROLLBACK;
+--> ROLLBACK
+-- Some order of the players would do, but no order of their teams.
+DELETE FROM games;
+--> DELETE 2
+INSERT INTO games (id, host, referee) VALUES (1, 1, 4), (2, 5, 2);
+--> INSERT 0 2
+DELETE FROM teams;
+--> ERROR 23503: update or delete on table "players" violates foreign key constraint "games_referee_fkey" on table "games"
+--> Key (id)=(2) is still referenced from table "games".
