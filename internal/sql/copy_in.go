@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -112,8 +114,12 @@ func (s *Session) runCopyFrom(st *step, node *pg_query.CopyStmt) (completion, er
 	}
 	st.copyIn.offset = 0
 	var rowCount int64
+	reader := copyformat.NewReader(st.copyIn, load.options)
+	if len(load.ordinals) > 0 && canStartWithByteOrderMark(load.relation.Columns[load.ordinals[0]].Type) {
+		reader.OnAmbiguousMark = s.warnOfAmbiguousMark
+	}
 	err = s.runWithoutSchemaRestart(func() (err error) {
-		if err := load.addRows(copyformat.NewReader(st.copyIn, load.options)); err != nil {
+		if err := load.addRows(reader); err != nil {
 			return err
 		}
 		rowCount, err = load.loader.Finish()
@@ -127,6 +133,20 @@ func (s *Session) runCopyFrom(st *step, node *pg_query.CopyStmt) (completion, er
 		st.isLast, err = s.client.IsSyncNext()
 	}
 	return completion{command: "COPY", rowCount: rowCount}, err
+}
+
+func canStartWithByteOrderMark(t types.Type) bool {
+	return t.Category() == types.StringCategory || t.Category() == types.EnumCategory &&
+		slices.ContainsFunc(t.Enum.Labels, func(label types.EnumLabel) bool {
+			return strings.HasPrefix(label.Text, copyformat.ByteOrderMark)
+		})
+}
+
+func (s *Session) warnOfAmbiguousMark() {
+	warning := pgerror.New(pgerrcode.Warning,
+		"COPY data starts with U+FEFF, which may be a byte order mark, and is kept as part of the first value")
+	warning.Hint = "If it is a byte order mark, remove it from the file, or add a header line and the HEADER option."
+	s.writeNotice("WARNING", warning)
 }
 
 func (l *copyLoad) addRows(reader *copyformat.Reader) error {

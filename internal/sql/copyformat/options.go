@@ -1,8 +1,8 @@
 // Package copyformat reads and writes the text, CSV and binary formats of COPY.
 //
 // It follows PostgreSQL, whose CSV differs from encoding/csv: a quoted empty field is not NULL, and
-// the quote and escape characters are options. Beyond PostgreSQL, it skips a UTF-8 byte-order mark,
-// accepts mixed line endings, and skips empty lines where a row has several columns.
+// the quote and escape characters are options. Beyond PostgreSQL, it skips a UTF-8 byte-order mark
+// that cannot be data, accepts mixed line endings, and skips empty lines where a row has several columns.
 package copyformat
 
 import (

@@ -18,6 +18,8 @@ const (
 	// MaxRecordBytes bounds the decoded fields of one input row.
 	MaxRecordBytes  = 64 << 20
 	readBufferBytes = 64 << 10
+	// ByteOrderMark is U+FEFF in UTF-8.
+	ByteOrderMark = "\uFEFF"
 )
 
 func newFormatError(format string, arguments ...any) *pgerror.Error {
@@ -29,6 +31,10 @@ var errRecordTooLong = pgerror.New(pgerrcode.ProgramLimitExceeded, "COPY row exc
 
 // Reader splits COPY input into rows of fields.
 type Reader struct {
+	// OnAmbiguousMark must be set if a value of the first column can start with U+FEFF. It is called if the input
+	// starts with one that may be either data or a byte order mark. That one is kept as data.
+	OnAmbiguousMark func()
+
 	options *Options
 	input   *bufio.Reader
 	// isSpecial marks the bytes that end a run of plain data.
@@ -132,11 +138,11 @@ func (r *Reader) readHeader() error {
 	if r.options.Format == Binary {
 		return r.readBinaryHeader()
 	}
-	start, _ := r.input.Peek(len("\uFEFF")) // The next read reports an error again.
+	start, _ := r.input.Peek(len(ByteOrderMark)) // The next read reports an error again.
 	if bytes.HasPrefix(start, []byte{0xFF, 0xFE}) || bytes.HasPrefix(start, []byte{0xFE, 0xFF}) {
 		return pgerror.New(pgerrcode.CharacterNotInRepertoire, "COPY data is UTF-16: convert it to UTF-8")
-	} else if string(start) == "\uFEFF" {
-		_, _ = r.input.Discard(len(start))
+	} else if string(start) == ByteOrderMark {
+		r.skipByteOrderMark()
 	}
 	if !r.options.hasHeader {
 		return nil
@@ -152,6 +158,17 @@ func (r *Reader) readHeader() error {
 		}
 	}
 	return err
+}
+
+// skipByteOrderMark consumes the U+FEFF at the start of the input, unless a writer may have meant it as data.
+func (r *Reader) skipByteOrderMark() {
+	start, _ := r.input.Peek(len(ByteOrderMark) + 1)
+	o, next := r.options, start[len(ByteOrderMark):]
+	if r.OnAmbiguousMark == nil || o.hasHeader || len(next) == 0 || o.Format == CSV && next[0] == o.quote {
+		_, _ = r.input.Discard(len(ByteOrderMark))
+	} else {
+		r.OnAmbiguousMark()
+	}
 }
 
 // readPlainData appends input to the record up to the next special byte, which it consumes and returns.

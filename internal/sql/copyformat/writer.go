@@ -46,8 +46,8 @@ func (o *Options) appendDelimiter(buffer []byte, column int) []byte {
 }
 
 func (o *Options) appendText(buffer, text []byte, forceQuote bool) []byte {
-	// A Reader would skip an unescaped U+FEFF at the start of the output.
-	resemblesByteOrderMark := !o.isOutputStarted && bytes.HasPrefix(text, []byte("\uFEFF"))
+	// An unescaped U+FEFF at the start of the output would be ambiguous.
+	resemblesByteOrderMark := !o.isOutputStarted && bytes.HasPrefix(text, []byte(ByteOrderMark))
 	o.isOutputStarted = true
 	if o.Format == CSV {
 		return o.appendCSV(buffer, text, forceQuote || resemblesByteOrderMark)
