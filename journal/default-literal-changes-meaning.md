@@ -9,7 +9,6 @@ float precision, and not bound to an OID as an explicit `regclass` cast is.
 **Fix.** `storeDefaultLiteral` does all three.
 
 **Other places.** Checks, views and other stored expressions also left a literal unbound if only its context made it a `regclass`, as in
-`source IN ('a', 'b')`. The compiler now reports those, and they are bound too. A `regclass[]` literal is stored, and shown, as an `ARRAY[...]` of bound
-literals. One with several dimensions or another lower bound than 1 is still stored as text.
+`source IN ('a', 'b')`. The compiler now reports those, and they are bound too. So are [the elements of a `regclass[]` literal](regclass-array-blocks-drop.md).
 
 **Test.** `ddl/testdata/portable/default_literals.sql`, whose output is PostgreSQL's.

@@ -2,8 +2,8 @@ package ddl
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -58,15 +58,20 @@ func (s *statement) freezeLiterals(tree *pg_query.Node, compile func(*plan.Envir
 	if len(needsCast) == 0 {
 		return
 	}
+	for literal, t := range needsCast {
+		if t.IsArray() {
+			literal.Sval = s.bindRelationArray(literal.Sval)
+		}
+	}
 	nodes := parse.ListNodes[*pg_query.Node](tree)
 	for _, node := range nodes {
-		delete(needsCast, getRegclassLiteral(node))
+		if cast := node.GetTypeCast(); cast != nil && getLastString(cast.TypeName.Names) == "regclass" {
+			delete(needsCast, cast.Arg.GetAConst().GetSval())
+		}
 	}
 	for _, node := range nodes {
 		literal := node.GetAConst().GetSval()
-		if t, ok := needsCast[literal]; ok && t.IsArray() {
-			expandRelationArray(node, literal.Sval)
-		} else if ok {
+		if t, ok := needsCast[literal]; ok {
 			node.Node = parseExpression(formatTypedLiteral(literal.Sval, t)).Node
 		}
 	}
@@ -76,20 +81,30 @@ func holdsRelations(t types.Type) bool {
 	return t.Is(types.RegClass) || t.IsArray() && t.Element().Is(types.RegClass)
 }
 
-// expandRelationArray replaces node, the regclass[] literal text, by an ARRAY of regclass literals if it has one
-// dimension with lower bound 1.
-func expandRelationArray(node *pg_query.Node, text string) {
-	names := pgerror.Must(types.ParseText(nil, pgerror.Must(types.ArrayOf(types.Text)), text)).Array()
-	if len(names.Dimensions) != 1 || names.Dimensions[0].LowerBound != 1 {
-		return
-	}
-	elements := slices.Repeat([]string{"NULL::regclass"}, len(names.Elements))
-	for i, name := range names.Elements {
-		if !name.IsNull() {
-			elements[i] = formatTypedLiteral(name.Text(), types.RegClass)
+// bindRelationArray returns the regclass[] literal text with OIDs for its relation names. As in PostgreSQL, those
+// relations are no dependencies.
+func (s *statement) bindRelationArray(text string) string {
+	textArray := pgerror.Must(types.ArrayOf(types.Text))
+	names := pgerror.Must(types.ParseText(nil, textArray, text))
+	elements := names.Array().Elements
+	for i, name := range elements {
+		if name.IsNull() {
+			continue
+		}
+		if relation := s.findBindableRelation(name.Text()); relation != nil {
+			elements[i] = types.NewString(fmt.Sprint(relation.OID))
 		}
 	}
-	node.Node = parseExpression("ARRAY[" + strings.Join(elements, ", ") + "]").Node
+	return types.FormatText(nil, textArray, names)
+}
+
+// findBindableRelation returns nil for an OID, an index or a system catalog, which stay as they were written.
+func (s *statement) findBindableRelation(text string) *schema.Table {
+	name := parseRelationName(text)
+	if relation, err := s.resolver.ResolveTable(name.Catalogname, name.Schemaname, name.Relname); err == nil {
+		return relation
+	}
+	return nil
 }
 
 // storeDefaultLiteral returns the stored form of the literal text as the default of a column of type t.
@@ -128,9 +143,7 @@ func (s *statement) bindRelationLiterals(tree *pg_query.Node) (oids []schema.OID
 		if literal == nil {
 			continue
 		}
-		// An OID, an index or a system catalog stays as it was written.
-		name := parseRelationName(literal.Sval)
-		if relation, err := s.resolver.ResolveTable(name.Catalogname, name.Schemaname, name.Relname); err == nil {
+		if relation := s.findBindableRelation(literal.Sval); relation != nil {
 			bind(node, relation)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"strings"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
@@ -19,7 +20,7 @@ const (
 
 var (
 	// regclassLiteral also matches other quoted tokens, so that it never starts inside one.
-	regclassLiteral = regexp.MustCompile(identifierPattern + `|` + stringPattern + `(?:::(?:pg_catalog\.)?regclass)?`)
+	regclassLiteral = regexp.MustCompile(identifierPattern + `|` + stringPattern + `(?:::(?:pg_catalog\.)?regclass\[?)?`)
 	stringLiteral   = regexp.MustCompile(`^E?` + stringPattern + `$`)
 	// primaryOutline matches the outline of a constant, name or call, with an optional cast.
 	primaryOutline = regexp.MustCompile(`^[\w.]*(\(\)|\[\])?(::[a-z\d_. ()\[\]]+)*$`)
@@ -59,9 +60,22 @@ func (s snapshot) resolveRegclassLiteral(token string) (schema.OID, bool) {
 	if !strings.HasSuffix(token, "regclass") {
 		return 0, false
 	}
-	name := strings.ReplaceAll(token[1:strings.LastIndexByte(token, '\'')], "''", "'")
-	oid, err := types.ParseText(&types.Env{Names: s}, types.RegClass, name)
+	oid, err := types.ParseText(&types.Env{Names: s}, types.RegClass, unquoteCastLiteral(token))
 	return schema.OID(oid.Int()), err == nil
+}
+
+func unquoteCastLiteral(token string) string {
+	return strings.ReplaceAll(token[1:strings.LastIndexByte(token, '\'')], "''", "'")
+}
+
+// respellRelationArray names the relations in token, a regclass[] literal without its closing bracket.
+func (s snapshot) respellRelationArray(token string) string {
+	env, arrayType := &types.Env{Names: s}, pgerror.Must(types.ArrayOf(types.RegClass))
+	value, err := types.ParseText(env, arrayType, unquoteCastLiteral(token))
+	if err != nil {
+		return token
+	}
+	return respellTokens(types.QuoteLiteral(types.FormatText(env, arrayType, value))) + "::regclass["
 }
 
 // formatExpression spells relation names for the current search path. Unless isPretty, it encloses
@@ -72,6 +86,8 @@ func (s snapshot) formatExpression(expression string, isPretty bool) string {
 		expression = regclassLiteral.ReplaceAllStringFunc(expression, func(token string) string {
 			if oid, ok := s.resolveRegclassLiteral(token); ok && s.getRelationName(oid) != "" {
 				return types.QuoteLiteral(s.getRelationName(oid)) + "::regclass"
+			} else if strings.HasSuffix(token, "[") {
+				return s.respellRelationArray(token)
 			}
 			return token
 		})

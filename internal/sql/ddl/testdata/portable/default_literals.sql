@@ -73,3 +73,30 @@ INSERT INTO feeds (id) VALUES (1) RETURNING *
 --> INSERT 0 1
 SELECT column_default FROM information_schema.columns WHERE table_name = 'feeds' AND column_name = 'others'
 --> '{}'::regclass[]
+
+-- They do so in any shape, and are no dependencies.
+CREATE TABLE "watched, 'one'" (id int)
+--> CREATE TABLE
+CREATE SEQUENCE watched_ids
+--> CREATE SEQUENCE
+CREATE VIEW watchers AS SELECT '{"\"watched, ''one''\""}'::regclass[] AS tables, '[0:0][1:2]={{deals,watched_ids}}'::regclass[] AS grid, ARRAY['deals'::regclass] = '{deals}' AS is_listed
+--> CREATE VIEW
+CREATE TABLE watches (id int PRIMARY KEY, targets regclass[] DEFAULT '{{watched_ids},{deals}}' CHECK (targets <> '{watched_ids}'))
+--> CREATE TABLE
+ALTER TABLE deals RENAME TO bargains
+--> ALTER TABLE
+TABLE watchers
+--> {"\"watched, 'one'\""} | [0:0][1:2]={{bargains,watched_ids}} | t
+SELECT column_default FROM information_schema.columns WHERE table_name = 'watches' AND column_name = 'targets'
+--> '{{watched_ids},{bargains}}'::regclass[]
+SELECT substring(pg_get_viewdef('watchers') FROM '\{".*"\}'), pg_get_viewdef('watchers') LIKE '%''{bargains}''::regclass[]%'
+--> {"\"watched, ''one''\""} | t
+DROP TABLE "watched, 'one'"
+--> DROP TABLE
+DROP SEQUENCE watched_ids
+--> DROP SEQUENCE
+SELECT tables::text ~ '^\{\d+\}$', grid[0][1] FROM watchers
+--> t | bargains
+INSERT INTO watches (id) VALUES (1) RETURNING targets[2][1]
+--> bargains
+--> INSERT 0 1
