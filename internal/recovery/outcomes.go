@@ -164,21 +164,19 @@ func (sources sourceSet) chooseRecoveryPoint(commits attemptSummaries) (point re
 		return sources.isAppliedElsewhere(commits[id])
 	})
 	if len(partial) > 0 {
-		earlier, isPossible := sources.planRollback(sources.findClosedBefore(partial))
-		if isPossible {
-			return earlier, partialCount - len(partial)
+		first := slices.Min(slices.Collect(maps.Values(partial)))
+		for _, timestamp := range []hlc.Timestamp{first - 1, sources.findClosedBefore(first)} {
+			if earlier, isPossible := sources.planRollback(timestamp); isPossible {
+				return earlier, partialCount - len(partial)
+			}
 		}
 	}
 	return recoveryPoint{Timestamp: hlc.MaxTimestamp}, partialCount
 }
 
-// findClosedBefore returns the latest closed timestamp of a source that precedes all of commits. Every replica has
+// findClosedBefore returns the latest closed timestamp of a source that precedes first. Every replica has
 // pinned those timestamps, since they stopped advancing.
-func (sources sourceSet) findClosedBefore(commits regional.Outcomes) (latest hlc.Timestamp) {
-	first := hlc.MaxTimestamp
-	for _, committedAt := range commits {
-		first = min(first, committedAt)
-	}
+func (sources sourceSet) findClosedBefore(first hlc.Timestamp) (latest hlc.Timestamp) {
 	for source := range sources.listCopies {
 		if source.Closed < first {
 			latest = max(latest, source.Closed)

@@ -54,3 +54,24 @@ func TestS20CountOfForgottenPartialCommitsIsUnknown(t *testing.T) {
 		requireOutput(t, cluster, 1, acceptLoss("eu-west"), "only in part: unknown")
 	})
 }
+
+func TestS20RecoveryRollsBackACommitThatALaggingCopyLacks(t *testing.T) {
+	for name, restartsCopy := range map[string]bool{"running copy": false, "restarted copy": true} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
+				losePartOfCommit(t, cluster, 15*time.Second)
+				if restartsCopy {
+					for _, node := range cluster.ListNodes("us-east", "us-west") {
+						cluster.Kill(node)
+						cluster.Restart(node)
+						waitUntilJoined(t, cluster, node)
+						time.Sleep(2 * time.Second)
+					}
+				}
+				requireOutput(t, cluster, 1, acceptLoss("eu-west"), "Recovered")
+				expectTrue(t, cluster.Connect(1),
+					"SELECT count(*) = 0 FROM transfers", "SELECT sum(value) = 0 FROM counters")
+			})
+		})
+	}
+}

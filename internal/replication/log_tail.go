@@ -6,7 +6,7 @@ import (
 )
 
 // logTail is the entries after the checkpoint of a read replica whose group has stopped. They may be the last copy
-// (S20), and no flush stores their rows while the global log has stopped too.
+// (S20), and no flush stores their rows while the global log has stopped too, or a FlushDeferrer defers it.
 type logTail struct {
 	// fenceTime is the result of getTailFenceTime.
 	fenceTime     hlc.Timestamp
@@ -28,13 +28,19 @@ func (g *Group) getTailFenceTime() hlc.Timestamp {
 	return g.manager.topology.GetGlobalFence().Time
 }
 
+func (g *Group) isFlushDeferred() bool {
+	deferrer, canDefer := g.machine.(FlushDeferrer)
+	return g.member == nil && canDefer && deferrer.IsFlushDeferred()
+}
+
 // saveLogTails also deletes the tails that durable checkpoints have passed.
-func (m *Manager) saveLogTails() error {
+func (m *Manager) saveLogTails(includesDeferred bool) error {
 	var unsaved, obsolete []*Group
 	m.lock()
 	for _, g := range m.groups {
 		hasOtherLog := m.unstartedLogs[g.id] != nil || g.isGlobal() && g.isFenced
-		if g.mayBeLastCopy() && !hasOtherLog && g.feed.getLastIndex() > max(g.durableIndex, g.savedTailIndex) {
+		needsTail := g.mayBeLastCopy() || includesDeferred && g.isFlushDeferred()
+		if needsTail && !hasOtherLog && g.feed.getLastIndex() > max(g.durableIndex, g.savedTailIndex) {
 			unsaved = append(unsaved, g)
 		} else if g.savedTailIndex != 0 && g.savedTailIndex <= g.durableIndex {
 			obsolete, g.savedTailIndex = append(obsolete, g), 0

@@ -62,7 +62,7 @@ func (m *Manager) runMaintenance() {
 			m.refreshDurableIndexes()
 		}
 		if err = errors.Join(err, m.compactLogs(current), m.writer.log.PrepareSpare(),
-			m.saveLogTails(), m.destroyUnneededGroups()); err != nil {
+			m.saveLogTails(flushedAt == current.now), m.destroyUnneededGroups()); err != nil {
 			m.fail(fmt.Errorf("log maintenance: %w", err))
 		}
 	})

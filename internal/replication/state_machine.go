@@ -13,6 +13,13 @@ package replication
 
 import "regionsql/internal/hlc"
 
+// FlushDeferrer is a StateMachine that may keep applied entries out of its store for longer than usual. A read
+// replica then saves those entries with each flush of the engine, and at a clean stop.
+type FlushDeferrer interface {
+	// IsFlushDeferred may be called at any time, and must not block.
+	IsFlushDeferred() bool
+}
+
 // StateMachine is the replicated state of one group. Calls for one group never overlap, and are
 // made without any lock that a method of Group takes.
 type StateMachine interface {

@@ -39,6 +39,9 @@ func (m *Manager) StopCleanly() StopRecord {
 	if !wasRunning {
 		return StopRecord{}
 	}
+	if err := m.saveLogTails(true); err != nil {
+		m.config.Logger.Warn("the last entries of the read replicas were not saved", "error", err)
+	}
 	m.lock()
 	defer m.mu.Unlock()
 	m.config.LogMarker.process.Or(markerHasStopRecord)

@@ -29,6 +29,9 @@ func (h *Host) registerHandlers() {
 		h.receiveBatch(batch)
 		request.Reply(nil)
 	})
+	handleMessage(h, protocol.MethodReportProgress, func(_ transport.Request, progress *groupProgress) {
+		h.progress.mergeProgress(*progress)
+	})
 	handleMessage(h, protocol.MethodFindEnded, func(request transport.Request, transactions *protocol.TxnList) {
 		if registry := h.registry.Load(); registry != nil {
 			*transactions = (*registry).FilterEnded(*transactions)

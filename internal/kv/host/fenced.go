@@ -42,22 +42,31 @@ func (h *Host) DescribeRows() map[kv.GroupID]RowState {
 		r.mutex.RLock()
 		state := RowState{AppliedIndex: r.state.AppliedIndex, Closed: r.closed.Get(), Owned: r.state.Owned}
 		state.Flushed, state.Pins = r.state.Versions.DescribeRetention()
-		var lastWrite hlc.Timestamp
 		if r.regional != nil {
-			lastWrite, state.LastGlobalCommit = r.regional.GetLogTimestamps()
+			_, state.LastGlobalCommit = r.regional.GetLogTimestamps()
 			state.LoadedThrough = r.regional.GetLoadedThrough()
 			state.Released = r.regional.GetReleasedSpan()
 			state.UnrecordedCommits = r.regional.ListUnrecordedCommits()
 			state.RecordCopies = r.regional.ListRecordCopies()
 		}
-		// The timestamps of prepares and move steps increase along the log.
-		state.LoggedThrough = max(state.Closed, state.Flushed, lastWrite)
+		state.LoggedThrough = r.getLoggedThroughLocked()
 		if r.state.IsLoaded {
 			states[group] = state
 		}
 		r.mutex.RUnlock()
 	}
 	return states
+}
+
+// getLoggedThroughLocked returns RowState.LoggedThrough.
+func (r *Replica) getLoggedThroughLocked() hlc.Timestamp {
+	flushed, _ := r.state.Versions.DescribeRetention()
+	var lastWrite hlc.Timestamp
+	if r.regional != nil {
+		// The timestamps of prepares and move steps increase along the log.
+		lastWrite, _ = r.regional.GetLogTimestamps()
+	}
+	return max(r.closed.Get(), flushed, lastWrite)
 }
 
 // GetWatermarks returns a copy of the watermarks in this node's global log.

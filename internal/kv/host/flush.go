@@ -24,6 +24,11 @@ const (
 	maxQueuedCheckpoints = 2
 )
 
+type queuedCheckpoint struct {
+	*replica.Checkpoint
+	appliedByteCount int
+}
+
 // runFlushes flushes at each tick. A flush that has passed the next tick is followed by another at once.
 func (h *Host) runFlushes() {
 	for startedAt := time.Now(); ; {
@@ -62,7 +67,8 @@ func (h *Host) flushReplicas(initialPause time.Duration) {
 }
 
 func (r *Replica) flushLocked(through hlc.Timestamp, pins []hlc.Timestamp, resolved replica.Watermarks) error {
-	limit := r.prepareFlush(resolved)
+	through = r.updateRetention(through)
+	limit := r.prepareFlush(through, resolved)
 	through = mvcc.AlignFlushTimestamp(min(through, limit))
 	if through <= 0 {
 		return nil
@@ -78,6 +84,7 @@ func (r *Replica) flushLocked(through hlc.Timestamp, pins []hlc.Timestamp, resol
 	}
 	checkpoint := r.checkpoints[0]
 	r.checkpoints = slices.Delete(r.checkpoints, 0, 1)
+	r.checkpointedByteCount = checkpoint.appliedByteCount
 	checkpoint.Body.DropResolved(resolved)
 	batch := r.store.NewBatch()
 	batch.SetCheckpoint(checkpoint.Index, codec.Append(nil, checkpoint))
@@ -85,11 +92,14 @@ func (r *Replica) flushLocked(through hlc.Timestamp, pins []hlc.Timestamp, resol
 }
 
 // prepareFlush queues a checkpoint, and returns the timestamp at or below which no version can arrive.
-func (r *Replica) prepareFlush(resolved replica.Watermarks) hlc.Timestamp {
+func (r *Replica) prepareFlush(through hlc.Timestamp, resolved replica.Watermarks) hlc.Timestamp {
 	now := r.beginStep()
 	defer r.finishStep()
 	if !r.state.IsLoaded {
 		return 0
+	}
+	if r.IsFlushDeferred() {
+		now.Timestamp = through // A recovery finds the partial commits among the outcomes.
 	}
 	r.machine.DropExpired(resolved, now.Timestamp)
 	// A checkpoint does not record a release, which a recovery needs until the purge begins (S20).
@@ -100,7 +110,7 @@ func (r *Replica) prepareFlush(resolved replica.Watermarks) hlc.Timestamp {
 			return 0
 		}
 		r.checkpointIndex = checkpoint.Index
-		r.checkpoints = append(r.checkpoints, checkpoint)
+		r.checkpoints = append(r.checkpoints, queuedCheckpoint{checkpoint, r.appliedByteCount})
 	}
 	return r.machine.GetFlushLimit()
 }

@@ -54,11 +54,14 @@ type Replica struct {
 	// lockWaits has a sample for each tick at which a request waits.
 	lockWaits requestSampler
 
-	// flushMutex serializes the writers of store and guards the next three fields. It precedes mutex.
+	// flushMutex serializes the writers of store and guards the next four fields. It precedes mutex.
 	flushMutex      sync.Mutex
-	checkpoints     []*replica.Checkpoint
+	checkpoints     []queuedCheckpoint
 	checkpointIndex uint64
-	chunkScan       chunkScanState
+	// checkpointedByteCount is the appliedByteCount of the stored checkpoint.
+	checkpointedByteCount int
+	chunkScan             chunkScanState
+	isFlushDeferred       atomic.Bool
 
 	// mutex guards the machine. A regional replica's precedes the global replica's. Release an exclusive
 	// hold with finishStep.
@@ -68,6 +71,8 @@ type Replica struct {
 	state    *replica.State
 	regional *regional.Machine
 	global   *global.Machine
+	// appliedByteCount is the size of the entries that were applied since the last load.
+	appliedByteCount int
 }
 
 func (h *Host) newReplica(group *topology.Group) *Replica {
@@ -187,6 +192,7 @@ func (r *Replica) Apply(index uint64, data []byte) {
 		now = r.host.Clock.Now()
 	}
 	r.state.ApplyEntry(entry, index, now)
+	r.appliedByteCount += len(data) + retainedEntryOverhead
 	if r.global == nil {
 		r.finishStep()
 		return
@@ -261,6 +267,7 @@ func (r *Replica) unload() {
 	r.checkpoints = nil
 	r.mutex.Lock()
 	defer r.finishStep()
+	r.appliedByteCount, r.checkpointedByteCount = 0, 0
 	r.machine.Unload()
 	r.closed.reset()
 }

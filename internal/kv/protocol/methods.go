@@ -49,6 +49,8 @@ const (
 	// MethodListLockWaits returns who waits for whom. MethodBreakLockWaits takes the victims of a deadlock.
 	MethodListLockWaits
 	MethodBreakLockWaits
+	// MethodReportProgress is a message with the timestamps that the sender's read replicas have reached.
+	MethodReportProgress
 	transactionMethodLimit
 )
 
