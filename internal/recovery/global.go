@@ -86,8 +86,12 @@ func (p *GlobalPlan) chooseSource() {
 		}
 	}
 	p.rebuiltRecords = p.nodes.listRecordCopies(p.CompleteThrough)
+	global.OmitUnrepeatableWrites(p.rebuiltRecords, p.CompleteThrough)
 	for _, record := range p.rebuiltRecords {
 		delete(partial, record.Txn)
+		if writes := record.GlobalWrites; writes != nil && len(writes.Encoded) == 0 {
+			partial[record.Txn] = true
+		}
 	}
 	p.PartialCount = len(partial)
 }
@@ -232,9 +236,11 @@ func (s *Service) performGlobalStep(incoming *request) error {
 	}
 	switch incoming.Step {
 	case stepStartGlobalLog:
-		// An earlier attempt may have added some of the records.
-		loggedThrough := s.Host.GetLastGlobalTimestamp()
-		return s.Replication.StartGlobalLog(fence.Time, global.EncodeRecords(incoming.RebuiltRecords, loggedThrough)...)
+		entries, err := s.Host.EncodeGlobalRecords(incoming.RebuiltRecords)
+		if err != nil {
+			return err
+		}
+		return s.Replication.StartGlobalLog(fence.Time, entries...)
 	case stepEmptyGlobalReplica:
 		return s.Replication.EmptyGlobalReplica(fence.Time)
 	case stepLiftGlobalFence:

@@ -31,16 +31,6 @@ func (m *commitCommand) Code(c *codec.Codec) {
 	codec.Messages(c, &m.writes)
 }
 
-// EncodeRecords returns a log entry for each of records whose timestamp exceeds after.
-func EncodeRecords(records []protocol.CommitRecord, after hlc.Timestamp) (entries [][]byte) {
-	for _, record := range records {
-		if record.Timestamp > after {
-			entries = append(entries, replica.EncodeCommand(nil, &commitCommand{record: &record}))
-		}
-	}
-	return entries
-}
-
 // GetLastTimestamp returns the highest applied timestamp: the entries of EncodeRecords close none. It only reads.
 func (m *Machine) GetLastTimestamp() hlc.Timestamp {
 	if count := len(m.recordLog); count > 0 {
@@ -57,6 +47,10 @@ func (m *Machine) applyCommit(command *commitCommand) {
 	}
 	if count := len(m.recordLog); count > 0 {
 		invariant.Assert(record.Timestamp > m.recordLog[count-1].Timestamp, "commit timestamps increase along the log")
+	}
+	if len(command.writes) > 0 {
+		record.GlobalWrites = m.copyWrites(command)
+		m.lastWriteAt = record.Timestamp
 	}
 	m.installWrites(command.writes, record.Timestamp)
 	if command.intent != nil {

@@ -124,12 +124,12 @@ func (h *Host) ListGlobalCommits(group kv.GroupID) regional.Outcomes {
 	return commits
 }
 
-// GetLastGlobalTimestamp runs global.Machine.GetLastTimestamp on this node's replica.
-func (h *Host) GetLastGlobalTimestamp() hlc.Timestamp {
+// EncodeGlobalRecords runs global.Machine.EncodeRecords on this node's replica.
+func (h *Host) EncodeGlobalRecords(records []protocol.CommitRecord) ([][]byte, error) {
 	r := h.getGlobal()
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return r.global.GetLastTimestamp()
+	return r.global.EncodeRecords(records)
 }
 
 // hasFencedParticipant reports whether request would commit a prepare that no recovery will see (S20).

@@ -93,6 +93,23 @@ type CommitRecord struct {
 	// IsRebuildable is set if the commit has several participants and no global writes. The participants then log
 	// the record too, and a recovery of the global group completes the commit from it (S21).
 	IsRebuildable bool
+	// GlobalWrites is set if the commit has participants and writes global tables. The participants then log it with
+	// the record. Code omits it: each global replica derives it from the commit's log entry.
+	GlobalWrites *GlobalWrites
+}
+
+// GlobalWrites is what a recovery of the global group needs to repeat the global writes of one commit.
+type GlobalWrites struct {
+	// Encoded is empty if the writes are too large for a copy.
+	Encoded []byte
+	// PreviousWriteAt is at least the timestamp of every earlier global write.
+	PreviousWriteAt hlc.Timestamp
+}
+
+// Code implements codec.Message.
+func (w *GlobalWrites) Code(c *codec.Codec) {
+	codec.Bytes(c, &w.Encoded)
+	codec.Int(c, &w.PreviousWriteAt)
 }
 
 // Code implements codec.Message.

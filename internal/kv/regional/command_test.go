@@ -19,5 +19,8 @@ func FuzzDecodeEntry(f *testing.F) {
 		&prepareCommand{PrepareRequest: parallel, encodedLocks: []byte{0}},
 		&resolveCommand{txn, 1, 4},
 		&recordCommand{protocol.CommitRecord{Txn: txn, Timestamp: 4, IsRebuildable: true}},
+		&recordCommand{protocol.CommitRecord{
+			Txn: txn, Timestamp: 4, GlobalWrites: &protocol.GlobalWrites{Encoded: []byte{1}, PreviousWriteAt: 3},
+		}},
 	)
 }

@@ -3,6 +3,7 @@ package regional
 import (
 	"slices"
 
+	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
@@ -63,10 +64,22 @@ func (m *Machine) lookUpCommitRecord(pending *attempt) {
 	}
 }
 
-// recordCommand is the copy of a record with IsRebuildable. It decides no attempt.
+// recordCommand is the copy of a record with IsRebuildable or GlobalWrites. It decides no attempt.
 type recordCommand struct{ protocol.CommitRecord }
 
-func (*recordCommand) GetKind() replica.CommandKind { return replica.KindRecord }
+func (r *recordCommand) GetKind() replica.CommandKind {
+	if r.GlobalWrites != nil {
+		return replica.KindRecordWithWrites
+	}
+	return replica.KindRecord
+}
+
+func (r *recordCommand) Code(c *codec.Codec) {
+	r.CommitRecord.Code(c)
+	if r.GlobalWrites != nil {
+		r.GlobalWrites.Code(c)
+	}
+}
 
 // maybeLogCommitRecord precedes the resolveCommand of resolved. One copy serves all attempts of the transaction.
 func (m *Machine) maybeLogCommitRecord(resolved *attempt) {
@@ -78,7 +91,7 @@ func (m *Machine) maybeLogCommitRecord(resolved *attempt) {
 		return
 	}
 	record, _ := m.globalLog.FindCommitRecord(resolved.Txn, m.Group.ID, resolved.timestamp)
-	if record != nil && record.IsRebuildable {
+	if record != nil && (record.IsRebuildable || record.GlobalWrites != nil) {
 		m.AppendCommand(&recordCommand{*record})
 	}
 }

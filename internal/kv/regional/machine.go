@@ -69,6 +69,8 @@ func (m *Machine) NewCommand(kind replica.CommandKind) replica.Command {
 		return new(resolveCommand)
 	case replica.KindRecord:
 		return new(recordCommand)
+	case replica.KindRecordWithWrites:
+		return &recordCommand{protocol.CommitRecord{GlobalWrites: new(protocol.GlobalWrites)}}
 	case replica.KindMove:
 		return new(moveCommand)
 	}

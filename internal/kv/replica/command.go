@@ -28,6 +28,7 @@ const (
 	KindTag
 	KindPrepare
 	KindRecord
+	KindRecordWithWrites
 )
 
 // Command is a state change that a leader has already validated, so applying it cannot fail.
