@@ -42,9 +42,8 @@ func (c *Controller) DropRegion(ctx context.Context, region kv.RegionID) error {
 			return planRegionRemoval(view, region, state), nil
 		})
 	}
-	seenCurrent := map[kv.GroupID]bool{}
 	// A participant of a direct commit aborts if the groups that know its outcome have retired (S14).
-	for c.mayHaveNeededOutcomes(ctx, region) || c.mayHaveLastCopy(ctx, region, seenCurrent) {
+	for c.mayHaveNeededOutcomes(ctx, region) || c.mayHaveLastCopy(ctx, region) {
 		if err := ctxtime.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}
@@ -70,22 +69,36 @@ func (c *Controller) mayHaveNeededOutcomes(ctx context.Context, region kv.Region
 	})
 }
 
-// mayHaveLastCopy reports whether region has a read replica of a group without a leader, or the only current
-// one of several (S20). seenCurrent collects the groups that had a current one in any call, since its node may stop.
-func (c *Controller) mayHaveLastCopy(ctx context.Context, region kv.RegionID, seenCurrent map[kv.GroupID]bool) bool {
+// mayHaveLastCopy reports whether region has a read replica of a group without a leader, or one that may be newer
+// than those of all other regions (S20).
+func (c *Controller) mayHaveLastCopy(ctx context.Context, region kv.RegionID) bool {
 	view, reports := c.Registry.Get(), c.CollectReports(ctx)
 	return slices.ContainsFunc(view.ListGroups(), func(group *topology.Group) bool {
-		hasReadReplica := !hasVotersIn(group, region) && len(listRegionReplicas(view, group, region)) > 0
-		isCurrent := func(node kv.NodeID) bool {
-			return reports[node] != nil && reports[node].FindReplica(group.ID).isCurrent()
+		isNeeded := func(node kv.NodeID) bool {
+			return reports.FindLeader(group.ID) == 0 || reports.mayHaveNewestReadReplica(view, group, node)
 		}
-		others := slices.DeleteFunc(slices.Clone(group.ReadReplicas), func(node kv.NodeID) bool {
-			return view.Nodes[node].Region == region
-		})
-		seenCurrent[group.ID] = seenCurrent[group.ID] || slices.ContainsFunc(group.ReadReplicas, isCurrent)
-		hasOnlyCurrent := len(others) > 0 && !slices.ContainsFunc(others, isCurrent) && seenCurrent[group.ID]
-		return hasReadReplica && (reports.FindLeader(group.ID) == 0 || hasOnlyCurrent)
+		return !hasVotersIn(group, region) && slices.ContainsFunc(listRegionReplicas(view, group, region), isNeeded)
 	})
+}
+
+// mayHaveNewestReadReplica is false if no other region has a read replica of group. A replica whose lag is unknown may
+// be current, unless its node is being decommissioned.
+func (r Reports) mayHaveNewestReadReplica(view *topology.Topology, group *topology.Group, node kv.NodeID) bool {
+	findReplica := func(node kv.NodeID) (replica ReplicaReport) {
+		if r[node] != nil {
+			replica = r[node].FindReplica(group.ID)
+		}
+		return replica
+	}
+	own := findReplica(node)
+	others := slices.DeleteFunc(slices.Clone(group.ReadReplicas), func(other kv.NodeID) bool {
+		return view.Nodes[other].Region == view.Nodes[node].Region
+	})
+	isAsNew := func(other kv.NodeID) bool {
+		replica := findReplica(other)
+		return replica.isCurrent() || own.HasClosed && replica.HasClosed && replica.ClosedLag <= own.ClosedLag
+	}
+	return len(others) > 0 && !slices.ContainsFunc(others, isAsNew) && (own.HasClosed || !view.Nodes[node].IsLeaving())
 }
 
 func (c *Controller) mayHaveGlobalVoter(ctx context.Context, region kv.RegionID) bool {

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -185,6 +186,10 @@ func TestS20DropOfARegionWaitsForAnotherCurrentReadReplica(t *testing.T) {
 		time.AfterFunc(7*time.Second, func() { cluster.Kill(currentNode) })
 		expectRefusal(t, connection, dropRegion, "57014")
 		servertest.Execute(t, connection, "SET statement_timeout = '40s'")
+		// A drop that has never seen that replica waits too.
+		expectRefusal(t, connection, dropRegion, "57014")
+		expectTrue(t, connection, fmt.Sprintf(
+			"SELECT %d = ANY (read_replicas) FROM regionsql.ranges WHERE table_name = 'orders'", currentNode))
 		cluster.Restart(currentNode)
 		cluster.Restart(copyNode)
 		servertest.Execute(t, connection, dropRegion)
