@@ -6,11 +6,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/recovery"
 	"regionsql/internal/sql/ddl"
+	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 )
@@ -164,18 +166,23 @@ func (r *Recovery) applyRewrites(
 ) (_ []kv.Pair, err error) {
 	name := r.catalog.GetFullName(layout.Table)
 	for _, rewrite := range rewrites {
-		outcome := "is omitted"
-		if rewrite.IsInPlace() {
-			outcome = "has NULL in an added column"
+		reportFailure := func(failure dml.ConversionFailure) {
+			outcome := "is omitted"
+			if len(failure.Substitutions) > 0 {
+				outcome = "has " + strings.Join(failure.Substitutions, " and ")
+			} else if rewrite.IsInPlace() {
+				outcome = "has NULL in an added column"
+			}
+			r.Report(fmt.Sprintf("Row (%s) of %s %s, because a later ALTER TABLE cannot convert it: %v.",
+				failure.Values, name, outcome, failure.Cause))
 		}
 		var volatileColumns []string
-		pairs, volatileColumns, err = editor.ConvertRows(ctx, r.Session, rewrite.Rewrite, pairs,
-			func(values string, cause error) {
-				r.Report(fmt.Sprintf("Row (%s) of %s %s, because a later ALTER TABLE cannot convert it: %v.",
-					values, name, outcome, cause))
-			})
+		pairs, volatileColumns, err = editor.ConvertRows(ctx, r.Session, rewrite.Rewrite, pairs, reportFailure)
 		if err != nil {
 			return nil, err
+		}
+		if rewrite.Conversion.HasExhaustedSequence {
+			r.reportOnce(fmt.Sprintf("A sequence of %s is exhausted, so some rows have values outside of its range.", name))
 		}
 		for _, column := range volatileColumns {
 			r.reportOnce(fmt.Sprintf(`Column "%s" of %s is computed again, and its values may differ from the lost ones.`,

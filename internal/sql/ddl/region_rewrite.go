@@ -30,6 +30,7 @@ func (e *RegionEditor) LoadRewrites(ctx context.Context) (history RewriteHistory
 				}
 			}
 			rewrite.Catalog = completed.Catalog
+			rewrite.Conversion = dml.NewConversion(rewrite.Settings, rewrite.MovesRows())
 			rewrite.replaceRestartedSequences(catalog)
 		}
 	})
@@ -80,14 +81,14 @@ func (e *RegionEditor) VisitPages(ctx context.Context, spans []kv.Span, visit fu
 	return nil
 }
 
-// ConvertRows is dml.ConvertRows for rewrite, in a copy of session.
+// ConvertRows is dml.Conversion.ConvertRows for rewrite, in a copy of session.
 func (e *RegionEditor) ConvertRows(ctx context.Context, session *exec.Context, rewrite *Rewrite, pairs []kv.Pair,
-	onFailure func(values string, cause error)) ([]kv.Pair, []string, error) {
+	onFailure func(dml.ConversionFailure)) ([]kv.Pair, []string, error) {
 	txn := e.manager.store.NewSession().Begin(kv.TxnOptions{ReadOnly: true})
 	defer txn.Rollback()
 	environment, execution := e.manager.newRootContext(ctx, session, txn, rewrite.Catalog, rewrite.Source)
 	// The argument of pg_get_serial_sequence may name the table without its namespace.
 	environment.SearchPath = []string{rewrite.Catalog.GetNamespace(rewrite.Source.Namespace).Name}
 	execution.Catalog = environment.NewResolver()
-	return dml.ConvertRows(environment, execution, rewrite.Source, rewrite.Settings, pairs, onFailure)
+	return rewrite.Conversion.ConvertRows(environment, execution, rewrite.Source, pairs, onFailure)
 }

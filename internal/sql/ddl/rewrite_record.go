@@ -25,6 +25,8 @@ type Rewrite struct {
 	Catalog *schema.Catalog
 	// Settings holds the results of the change's calls of current_setting.
 	Settings map[string]string `json:",omitempty"`
+	// Conversion is set by RegionEditor.LoadRewrites.
+	Conversion *dml.Conversion `json:"-"`
 }
 
 const (

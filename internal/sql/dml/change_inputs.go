@@ -110,13 +110,13 @@ func listVolatileColumns(environment *plan.Environment, source *schema.Table) (n
 // conversionSession gives ConvertRows the settings of the original session, and the sequences dropped since.
 type conversionSession struct {
 	builtin.Session
-	settings map[string]string
-	recorded fillSession
+	conversion *Conversion
+	recorded   fillSession
 }
 
 // GetSetting implements builtin.Session.
 func (s *conversionSession) GetSetting(name string) (string, error) {
-	if value, isRecorded := s.settings[name]; isRecorded {
+	if value, isRecorded := s.conversion.settings[name]; isRecorded {
 		return value, nil
 	}
 	return s.Session.GetSetting(name)
@@ -126,7 +126,10 @@ func (s *conversionSession) GetSetting(name string) (string, error) {
 func (s *conversionSession) NextSequenceValue(ctx context.Context, oid schema.OID) (int64, error) {
 	value, err := s.Session.NextSequenceValue(ctx, oid)
 	if pgerror.GetCode(err) == pgerrcode.UndefinedTable {
-		return s.recorded.NextSequenceValue(ctx, oid)
+		value, err = s.recorded.NextSequenceValue(ctx, oid)
+	}
+	if relation := s.recorded.catalog.GetTable(oid); relation != nil && relation.Sequence != nil {
+		return s.conversion.replaceExhaustedValue(relation.Sequence, value, err)
 	}
 	return value, err
 }

@@ -17,14 +17,20 @@ import (
 	"regionsql/internal/sql/types"
 )
 
-// recordingTxn finds no row, and collects its writes.
+// recordingTxn finds only the rows of keyOwners, and collects its writes.
 type recordingTxn struct {
 	kv.Txn
-	pairs []kv.Pair
+	pairs     []kv.Pair
+	keyOwners map[string]string
 }
 
-func (*recordingTxn) Get(_ context.Context, _ [][]byte, _ kv.ReadOptions, rows []kv.Row) error {
+func (t *recordingTxn) Get(_ context.Context, keys [][]byte, _ kv.ReadOptions, rows []kv.Row) error {
 	clear(rows)
+	for i, key := range keys {
+		if owner, exists := t.keyOwners[string(key)]; exists {
+			rows[i] = kv.NewRow(nil).AppendBytes(ownerColumn, []byte(owner))
+		}
+	}
 	return nil
 }
 
@@ -50,52 +56,131 @@ func isTransientError(err error) bool {
 		pgerrcode.IsConnectionException(code) || pgerrcode.IsInternalError(code) || code == pgerrcode.LockNotAvailable
 }
 
+// Conversion is the state of the calls of ConvertRows for one schema change. It is not safe for concurrent use.
+type Conversion struct {
+	settings map[string]string
+	// HasExhaustedSequence is set once a row has got a value outside of the range of its sequence.
+	HasExhaustedSequence bool
+	// overflowCounts holds the number of such values, by schema.Sequence.StateID.
+	overflowCounts map[int64]int64
+	// keyOwners holds the ownerColumn of each new primary key, up to maxKeyOwnerBytes. It is nil if no key changes.
+	keyOwners         map[string]string
+	keyOwnerByteCount int
+}
+
+const maxKeyOwnerBytes, keyOwnerOverhead = 128 << 20, 64
+
+// NewConversion takes ChangeInputs.Settings.
+func NewConversion(settings map[string]string, mayChangeKeys bool) *Conversion {
+	v := &Conversion{settings: settings, overflowCounts: map[int64]int64{}}
+	if mayChangeKeys {
+		v.keyOwners = map[string]string{}
+	}
+	return v
+}
+
+// addKeyOwners makes a later row with one of the keys of pairs in primary fail, rather than replace the earlier one.
+func (v *Conversion) addKeyOwners(primary *table.Index, pairs []kv.Pair) {
+	for _, pair := range pairs {
+		if !isEntryOf(primary, pair) || v.keyOwnerByteCount > maxKeyOwnerBytes {
+			continue
+		}
+		for fields := pair.Row.Fields(); fields.Next(); {
+			if fields.Column == ownerColumn {
+				v.keyOwners[string(pair.Key)] = string(fields.Bytes)
+				v.keyOwnerByteCount += len(pair.Key) + len(fields.Bytes) + keyOwnerOverhead
+			}
+		}
+	}
+}
+
+func isEntryOf(index *table.Index, pair kv.Pair) bool {
+	return bytes.HasPrefix(pair.Key, index.AppendPrefix(nil, kv.GetPartition(pair.Key).Home))
+}
+
+// ConversionFailure describes a row for which a schema change fails.
+type ConversionFailure struct {
+	// Values are those of the old row.
+	Values string
+	Cause  error
+	// Substitutions describes how the new row differs from the result of the change. It is empty if there is no such row.
+	Substitutions []string
+}
+
 // ConvertRows returns the entries that Backfill would write for those of pairs that belong to the primary index of
-// source, whatever constraints they violate. It passes each row that has no such entries to onFailure. If the change
-// keeps the primary index, the result includes the unchanged pairs. settings is ChangeInputs.Settings.
+// source, whatever constraints they violate. If that fails for a row, it calls onFailure, and omits the row only if that
+// has no free primary key. If the change keeps the primary index, the result includes the unchanged pairs.
 // volatileColumns names the columns that may have got other values than in the original backfill.
-func ConvertRows(
-	environment *plan.Environment, c *exec.Context, source *schema.Table, settings map[string]string, pairs []kv.Pair,
-	onFailure func(values string, cause error),
+func (v *Conversion) ConvertRows(
+	environment *plan.Environment, c *exec.Context, source *schema.Table, pairs []kv.Pair,
+	onFailure func(ConversionFailure),
 ) (_ []kv.Pair, volatileColumns []string, _ error) {
 	source = removeConstraints(source)
-	c.Session = &conversionSession{c.Session, settings,
+	c.Session = &conversionSession{c.Session, v,
 		fillSession{sequences: c.Sequences, catalog: environment.Catalog, user: schema.RootRoleOID}}
-	primary, txn := table.NewLayout(source, environment.Regions).Primary(), &recordingTxn{Txn: c.Txn}
+	primary := table.NewLayout(source, environment.Regions).Primary()
+	targetPrimary := table.NewLayout(source.Change.Target, environment.Regions).Primary()
+	txn := &recordingTxn{Txn: c.Txn, keyOwners: v.keyOwners}
 	c.Txn = txn
+	backfillBatch := func(source *schema.Table, batch []kv.Pair) error {
+		pairCount := len(txn.pairs)
+		err := Backfill(environment, c, source, func(_ kv.ReadOptions, visit func(kv.Pair) error) (err error) {
+			for i := 0; i < len(batch) && err == nil; i++ {
+				err = visit(batch[i])
+			}
+			return err
+		})
+		if err != nil {
+			txn.pairs = txn.pairs[:pairCount]
+		}
+		return err
+	}
+	convertFailedRow := func(pair kv.Pair, cause error) (err error) {
+		failure, earlierPairs, entries := ConversionFailure{Cause: cause}, txn.pairs, []kv.Pair(nil)
+		failure.Substitutions, err = chooseSubstitutions(source, cause, func(substituted *schema.Table) error {
+			txn.pairs = nil
+			err := backfillBatch(substituted, []kv.Pair{pair})
+			if err == nil {
+				entries = txn.pairs
+			}
+			return err
+		})
+		txn.pairs = append(earlierPairs, entries...)
+		if err == nil {
+			failure.Values, err = formatStoredRow(plan.NewScope(environment).NewState(c), primary, pair)
+			onFailure(failure)
+		}
+		return err
+	}
 	var convertBatch func([]kv.Pair) error
 	convertBatch = func(batch []kv.Pair) error {
 		if len(batch) == 0 {
 			return nil
 		}
 		pairCount := len(txn.pairs)
-		cause := Backfill(environment, c, source, func(_ kv.ReadOptions, visit func(kv.Pair) error) (err error) {
-			for i := 0; i < len(batch) && err == nil; i++ {
-				err = visit(batch[i])
+		err := backfillBatch(source, batch)
+		switch {
+		case err == nil || isTransientError(err) || c.Ctx.Err() != nil:
+		case len(batch) == 1:
+			err = convertFailedRow(batch[0], err)
+		default:
+			if err := convertBatch(batch[:len(batch)/2]); err != nil {
+				return err
 			}
-			return err
-		})
-		if cause == nil || isTransientError(cause) || c.Ctx.Err() != nil {
-			return cause
+			return convertBatch(batch[len(batch)/2:])
 		}
-		txn.pairs = txn.pairs[:pairCount]
-		if len(batch) == 1 {
-			values, err := formatStoredRow(plan.NewScope(environment).NewState(c), primary, batch[0])
-			onFailure(values, cause)
-			return err
+		if v.keyOwners != nil {
+			v.addKeyOwners(targetPrimary, txn.pairs[pairCount:])
 		}
-		if err := convertBatch(batch[:len(batch)/2]); err != nil {
-			return err
-		}
-		return convertBatch(batch[len(batch)/2:])
+		return err
 	}
 	err := convertBatch(slices.DeleteFunc(slices.Clone(pairs), func(pair kv.Pair) bool {
-		return !bytes.HasPrefix(pair.Key, primary.AppendPrefix(nil, kv.GetPartition(pair.Key).Home))
+		return !isEntryOf(primary, pair)
 	}))
 	if len(txn.pairs) > 0 && err == nil {
 		volatileColumns, err = listVolatileColumns(environment, source)
 	}
-	if source.HasStorage(source.Change.Target.PrimaryIndex().StorageID) {
+	if source.HasStorage(targetPrimary.StorageID) {
 		isWritten := map[string]bool{}
 		for _, pair := range txn.pairs {
 			isWritten[string(pair.Key)] = true

@@ -93,6 +93,9 @@ func (r *rebuild) compileFills(scope *plan.Scope, source *schema.Table) error {
 		if sequence := source.Change.Sequences[id]; sequence != nil {
 			generate = func(s *exec.State) (types.Value, error) {
 				draw, err := s.Sequences.NextValue(s.Ctx, sequence)
+				if session, isRepeated := s.Session.(*conversionSession); isRepeated {
+					draw.Value, err = session.conversion.replaceExhaustedValue(sequence.Sequence, draw.Value, err)
+				}
 				return types.NewInt(draw.Value), err
 			}
 		} else if column := source.GetColumn(id); column.Default != "" {

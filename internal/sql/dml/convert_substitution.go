@@ -1,0 +1,113 @@
+package dml
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/types"
+)
+
+// substitution removes one step that can fail from the schema.Change of a table, so that ConvertRows keeps the row.
+type substitution struct {
+	description string
+	applyTo     func(source *schema.Table)
+}
+
+func setConversion(source *schema.Table, id kv.ColumnID, expression string) {
+	if source.Change.Conversions == nil {
+		source.Change.Conversions = map[kv.ColumnID]string{}
+	}
+	source.Change.Conversions[id] = expression
+}
+
+func listSubstitutions(source *schema.Table, mayChangeKey bool) (substitutions []substitution) {
+	target := source.Change.Target
+	isInPlace := source.HasStorage(target.PrimaryIndex().StorageID)
+	for _, column := range target.Columns {
+		id, isKey := column.ID, column.NotNull // See removeConstraints.
+		isComputed := source.Change.Conversions[id] != "" || column.Generated != "" && !isInPlace
+		if old := source.GetColumn(id); isKey && isComputed && mayChangeKey && old != nil {
+			substitutions = append(substitutions, substitution{
+				fmt.Sprintf(`its old value in column "%s"`, column.Name),
+				func(source *schema.Table) { setConversion(source, id, types.QuoteIdentifier(old.Name)) },
+			})
+		} else if !isKey && (isComputed || slices.Contains(source.Change.Fill, id)) {
+			storeNull := func(source *schema.Table) {
+				change := source.Change
+				change.Fill = slices.DeleteFunc(change.Fill, func(filled kv.ColumnID) bool { return filled == id })
+				change.Target.GetColumn(id).Generated = ""
+				setConversion(source, id, "NULL")
+			}
+			substitutions = append(substitutions, substitution{fmt.Sprintf(`NULL in column "%s"`, column.Name), storeNull})
+		}
+	}
+	for _, index := range target.Indexes[1:] {
+		omitIndex := func(source *schema.Table) {
+			target := source.Change.Target
+			target.Indexes = slices.DeleteFunc(target.Indexes, func(other schema.Index) bool { return other.OID == index.OID })
+		}
+		if !source.HasStorage(index.StorageID) {
+			substitutions = append(substitutions, substitution{fmt.Sprintf(`no entry in index "%s"`, index.Name), omitIndex})
+		}
+	}
+	return substitutions
+}
+
+// chooseSubstitutions describes a minimal set of substitutions with which convertRow, which has failed for source
+// with cause, succeeds. That set is the one of its last successful call.
+func chooseSubstitutions(
+	source *schema.Table, cause error, convertRow func(substituted *schema.Table) error,
+) (descriptions []string, transientErr error) {
+	isSufficient := func(substitutions []substitution) bool {
+		substituted := schema.Clone(source)
+		for _, s := range substitutions {
+			s.applyTo(substituted)
+		}
+		err := convertRow(substituted)
+		if err != nil && isTransientError(err) {
+			transientErr = err
+		}
+		return err == nil
+	}
+	// If only some rows kept their old keys, they could take the new keys of others.
+	needed := listSubstitutions(source,
+		!isRowError(cause) || pgerror.GetCode(cause) == pgerrcode.SequenceGeneratorLimitExceeded)
+	if len(needed) == 0 || !isSufficient(needed) {
+		return nil, transientErr
+	}
+	for i := 0; i < len(needed); {
+		if fewer := slices.Delete(slices.Clone(needed), i, i+1); len(fewer) > 0 && isSufficient(fewer) {
+			needed = fewer
+		} else {
+			descriptions = append(descriptions, needed[i].description)
+			i++
+		}
+	}
+	return descriptions, transientErr
+}
+
+// replaceExhaustedValue passes the results of nextval on, unless the sequence is exhausted: the lost backfill has used
+// its values already. The replacement lies outside of the sequence's range, so no surviving row has drawn it.
+func (v *Conversion) replaceExhaustedValue(sequence *schema.Sequence, value int64, err error) (int64, error) {
+	if err == nil || pgerror.GetCode(err) != pgerrcode.SequenceGeneratorLimitExceeded {
+		return value, err
+	}
+	_, lowest, highest, _ := sequence.Type.EscrowRange()
+	count := v.overflowCounts[sequence.StateID]
+	switch {
+	case sequence.Minimum > lowest+count:
+		value = sequence.Minimum - 1 - count
+	case sequence.Maximum < highest-count:
+		value = sequence.Maximum + 1 + count
+	default:
+		return 0, err
+	}
+	v.overflowCounts[sequence.StateID]++
+	v.HasExhaustedSequence = true
+	return value, nil
+}
