@@ -1,12 +1,18 @@
 # A failing `nextval` made a recovery omit all rows
 
-Found by a model testing the latest fixes. A copy lacked a rewrite with `USING nextval(pg_get_serial_sequence(...))`. The recovery printed and omitted every row.
+Found by a model testing the latest fixes. A copy lacked a rewrite with `USING nextval(pg_get_serial_sequence(...))`, or a fill whose lost original had
+nearly exhausted its sequence. The recovery printed and omitted every row.
 
-**Cause.** The recorded catalog had only the relations that constants name, and the conversion had no search path.
+**Cause.** Any error in one column omitted the row. The recorded catalog had only the relations that constants name, and the conversion had no search path.
 
-**Fix.** If an expression computes a name, the record keeps the table and its sequences. The conversion searches the table's schema.
+**Fix.** A row that fails is converted with a minimal set of substitutions: NULL for a column, no entry in a new index, or the old value of a key column whose
+expression cannot be repeated. The output names them. An exhausted sequence supplies values outside of its range, which no row has drawn; reusing the lost
+values could collide with other regions' rows. If an expression computes a name, the record keeps the table and its sequences.
 
-**What remains.** The rows are still omitted if a computed name refers to another relation, or if the repeated fill exhausts its sequence, which continues
-after the values of the lost backfill or from a later `RESTART`. No fix was tried for these.
+**The same mistake elsewhere.** Two old rows with one new primary key overwrote each other without a report. The second is now printed.
+That check remembers 128 MiB of keys for each rewrite.
 
-**Test.** `TestS20RecoveryRepeatsTheRewritesThatTheCopyLacks/computed_sequence_name`.
+**What remains.** A row whose own values give no primary key, or a taken one, is printed and omitted: the table cannot hold it. The original statement
+succeeded, so a lost commit had changed or deleted that row. Recoveries of two regions can use the same out-of-range value; the check of unique keys lists that.
+
+**Test.** `TestS20RecoveryRepeatsTheRewritesThatTheCopyLacks`.

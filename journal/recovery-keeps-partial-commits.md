@@ -1,18 +1,57 @@
-# Commits that a recovery still keeps in part
+# Commits that a recovery kept in part
 
-**Symptom.** Found by a model testing the recovery of regions on real processes. A recovery can keep one part of a transaction and lose another. It
-prints their count, or `unknown`.
+**Symptom.** Found by a model testing the recovery of regions on real processes. A recovery kept one part of a transaction and lost another. It
+printed their count, or `unknown`.
 
-**A copy that lags by seconds.** The current copy no longer has the versions for a rollback, and no survivor has the missing part. Keeping all
-versions until every read replica has passed them would fix that, at the cost of unbounded history while one is down. It was not attempted.
+## A copy that lags
 
-**A copy and an older backup.** No surviving disk has the later writes of the table without read replicas, so those transactions cannot be completed.
+**Cause.** A rollback needs old versions. Those existed only at a pin, which the lagging replica had to report itself. An isolated or paused one could not,
+and a restart lost the pins. The outcomes that reveal a partial commit expired after 10 s.
+
+**Fix.** Read replicas of one home tell each other their progress every second. Each flushes no further than the best replica of every other group has
+come, and keeps the outcomes above that. After a restart, the saved log tail restores both. The tail is now also saved with each flush of the engine and at a
+clean stop while a flush is deferred, so such a replica is no less durable. The rollback goes to just before the first partial commit, if every copy can be read there.
+
+| Rejected without a prototype | Why |
+| --- | --- |
+| Before-images in storage | Every flush would read each row. |
+| Each prepare carries the writes of all groups | Those may depend on lost commits of one group, so applying them is not serializable. |
+| Writes wait for a read replica | A fault in another region would stop local commits. |
+
+**Cost.** One small message a second between nodes with such replicas. During a lag, up to 32 MiB for each replica, and a rollback discards up to a minute of
+commits that had survived in some groups. That is why the retention ends after a minute.
+
+**What remains.**
+
+- A longer or larger lag, or a replica that crashed and fell back to its last flush of the engine. Only unbounded, permanent history would cover those.
+- A later commit that a healthy region shares. Let T1 be the partial commit, and T2 a later one in the same group that has read T1's write and has written a healthy
+  region. No disk has the rest of T1. Removing T1 alone leaves T2 with a read of nothing, and removing both takes a confirmed commit from a healthy region.
+  The copies do not keep reads, so every later commit counts as such a T2. Under constant cross-region traffic this is the usual case.
+
+**Test.** `TestS20RecoveryRollsBackACommitThatALaggingCopyLacks`.
+
+## A copy and an older backup
+
+No surviving disk has the later writes of the table without read replicas, so those transactions cannot be completed.
 Taking all tables back to the backup would discard confirmed commits that have survived, and would split those shared with healthy regions instead.
 
-**A recovery of the global group.** One group may have logged a commit whose record is lost, while the others aborted their prepares. Its outcome alone
-cannot complete them: it does not say which attempts the transaction had abandoned. So participants now log the record of a commit without global writes,
-and the recovery appends such records to the new log. That costs one more command per participant, in the entry of the outcome; its effect on speed was
-not measured. `TestS21GlobalRecoveryCompletesALoggedCommit` shows it.
+## A recovery of the global group
 
-A commit still stays partial if it had global writes, which were only in the lost record, or if no copy has a participant's prepare. So does one whose
-participant's leader did not have the record yet, or whose only copy restarted: checkpoints omit these records.
+**Cause.** One group had logged a commit whose record was lost, while the others aborted their prepares. Its outcome alone cannot complete them: it names neither the
+abandoned attempts nor the global writes.
+
+**Fix.** Participants log the record, and the recovery appends such records to the new log. A copy also has the global writes, up to 16 KiB, and the timestamp of the
+previous global write. The recovery repeats the writes only along an unbroken chain of those, so the global tables are a prefix of the lost log. After a gap it
+completes only the regional parts, and counts the commit.
+
+**Cost.** One more command for each participant, in the entry of the outcome, and every node keeps the copied writes for 20 s. The effect on speed was not measured.
+
+**What remains.** A commit stays partial in these cases.
+
+- No copy has a participant's prepare. No disk has those writes.
+- It follows a lost global write, which it may have read or patched. No disk has that write.
+- Its global writes are larger, or include the schema or the topology. The survivors may have acted on other lost records of those.
+- The participant's leader logged the outcome before it had the record. Waiting would keep locks during a lag of the global log.
+
+**Tests.** `TestS21GlobalRecoveryCompletesALoggedCommit`, `TestS21GlobalRecoveryRepeatsTheGlobalWritesOfALoggedCommit` and
+`TestS21GlobalRecoveryRepeatsNoGlobalWriteAfterALostOne`.

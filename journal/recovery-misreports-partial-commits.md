@@ -10,7 +10,6 @@ been dropped. The plan did not look at outcomes at all.
 below its group's watermark or below what another copy loaded from storage: those are the two ways in which a commit is forgotten. The plan runs the
 recovery's decisions on the summaries.
 
-**What remains.** A rollback needs old versions, which a copy has only for about 3 s unless they were pinned. Beyond that, such transactions stay
-partial.
+**What remains.** A rollback needs old versions, which a copy [keeps only within bounds](recovery-keeps-partial-commits.md).
 
 **Tests.** `TestS20PlanShowsTheRollbackOfACommitBelowTheWatermarks` and `TestS20CountOfForgottenPartialCommitsIsUnknown`.

@@ -1,12 +1,13 @@
 # A region's drop discarded a stopped current replica
 
-Found by a model testing the latest fixes. `region drop` waited for the only current read replica of a group, but ended when that replica's node stopped. A later recovery had older rows.
+Found by a model testing the latest fixes. `region drop` deleted the only current read replica of a group while its node was stopped. A later recovery had older rows.
 
-**Cause.** An unreachable replica counted as outdated.
+**Cause.** An unreachable replica counted as outdated. A first fix remembered the replicas that the drop had seen current, which missed one that was stopped at its start.
 
-**Fix.** The drop remembers each group that had a current read replica, and waits for one in another region.
+**Fix.** The drop keeps no state. It waits until another region's replica is current, or is known to be as new as its own.
 
-**What remains.** A drop that starts while the node is stopped still discards it. Waiting for every unreachable replica would block the drop of one of two lost regions.
-If the home region is lost at the moment that the node restarts, the recovery also has older rows, with or without a drop.
+**Cost.** If both are unreachable, the drop waits until one returns or is replaced, or until the operator decommissions the node.
+
+**What remains.** A read replica has no log. If it crashes and the home region is lost before it has caught up, it has the rows of its last flush, with or without a drop.
 
 **Test.** `TestS20DropOfARegionWaitsForAnotherCurrentReadReplica`.

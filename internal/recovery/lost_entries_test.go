@@ -38,7 +38,7 @@ func stopGlobalReplica(cluster *servertest.Cluster, node kv.NodeID) (resume func
 func TestGlobalRecoveryReportsAPartialCommit(t *testing.T) {
 	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
 		servertest.Execute(t, cluster.Connect(3), createPrices+";"+createCounters)
-		loseGlobalEntries(t, cluster,
+		loseGlobalEntries(t, cluster, "UPDATE prices SET price = 1",
 			"UPDATE prices SET price = 0; UPDATE counters SET value = 1 WHERE region = 'us-west'")
 		requireOutput(t, cluster, 3, acceptLoss("global"), `only in part: 1\.`)
 	})
