@@ -24,6 +24,7 @@ def run_scenario(cluster):
         time.sleep(18)
         if not IS_CONTROL:
             cluster.run_command("sim", "fault", "--dir", cluster.cluster_directory, "restart", current_id, check=False)
+            time.sleep(5)  # A read replica has no log, so after a kill it fetches its last rows again.
         print(f"exit status of the drop: {drop.poll()}")
         cluster.kill_nodes([7, 8, 9])
         drop.kill()
