@@ -14,18 +14,81 @@ func (s *Scope) embedQuery(q *query, alias string, isNullable bool) (*joinGraph,
 		return !isSmall(output.value) || isNullable && (!isReference || reference.Slot < q.firstSlot)
 	}
 	outputs := s.inlineOutputProjections(q)
-	canSubstitute := (s.query == nil || !s.query.hasGroupingSetSyntax) && !slices.ContainsFunc(outputs, needsOwnSlot)
+	canSubstitute := !slices.ContainsFunc(outputs, needsOwnSlot)
 	if isNullable && q.from.findInnerRelation() == nil {
 		canSubstitute = false // No relation of q could tell whether its row is present.
 	}
-	if canSubstitute && q.isSimple() && (!s.keepsSubqueries || s.viewDepth > 0) {
-		if s.query != nil {
-			s.query.hasMergedQuery = true
-		}
+	isMergeable := q.isSimple() && (!s.keepsSubqueries || s.viewDepth > 0) &&
+		(s.query == nil || !s.query.hasGroupingSetSyntax)
+	if canSubstitute && isMergeable {
+		s.markMergedQuery()
 		return q.from, outputs
+	} else if isNullable && isMergeable {
+		return s.embedNullableQuery(q, alias)
 	}
 	columns, slots := s.allocateColumns(alias, q.columns)
 	return newGraph(derivedSource{q, slots}, slots, q.dependencies), columns
+}
+
+func (s *Scope) markMergedQuery() {
+	if s.query != nil {
+		s.query.hasMergedQuery = true
+	}
+}
+
+// embedNullableQuery returns q unmerged. A column that is strict in the row of q is NULL wherever that row is
+// absent, so it stands for its expression, whose inputs become further outputs of q.
+func (s *Scope) embedNullableQuery(q *query, alias string) (*joinGraph, []column) {
+	ownSlots, outputs := q.from.listSlots(), slices.Clone(q.columns)
+	isOwnColumn := func(e exec.Expr) bool {
+		reference, ok := e.(*exec.ColumnRef)
+		return ok && ownSlots.Contains(reference.Slot)
+	}
+	var strictIndexes []int
+	indexBySlot := map[int]int{}
+	for i, output := range q.columns {
+		if isOwnColumn(output.value) {
+			indexBySlot[getSlot(output.value)] = i
+		}
+	}
+	for i, output := range q.columns {
+		value := output.value
+		if getSlot(value) >= 0 || !isSmall(value) || !isStrictIn(value, isOwnColumn) || hasCorrelatedSubquery(value) {
+			continue
+		}
+		strictIndexes = append(strictIndexes, i)
+		exec.Walk(value, func(e exec.Expr) bool {
+			if _, isAdded := indexBySlot[getSlot(e)]; isOwnColumn(e) && !isAdded {
+				indexBySlot[getSlot(e)] = len(outputs)
+				outputs = append(outputs, column{name: exec.Format(e), value: e})
+			}
+			return true
+		})
+	}
+	columns, slots := s.allocateColumns(alias, outputs)
+	for _, i := range strictIndexes {
+		s.markMergedQuery()
+		columns[i].value = s.setCollation(exec.Rewrite(q.columns[i].value, func(e exec.Expr) exec.Expr {
+			if !isOwnColumn(e) {
+				return nil
+			}
+			return columns[indexBySlot[getSlot(e)]].value
+		}), s.getCollation(columns[i].value))
+	}
+	return newGraph(extendedSource{q, outputs, slots}, slots, q.dependencies), slices.Clip(columns[:len(q.columns)])
+}
+
+// extendedSource is a derivedSource with outputs in place of the columns of its query.
+type extendedSource struct {
+	query   *query
+	outputs []column
+	slots   exec.SlotSet
+}
+
+func (e extendedSource) plan(c *compiler, requested request) path {
+	extended := *e.query
+	extended.columns = e.outputs
+	return derivedSource{&extended, e.slots}.plan(c, requested)
 }
 
 // inlineOutputProjections returns the columns of q with their own expressions, which an outer query

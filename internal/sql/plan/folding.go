@@ -37,14 +37,18 @@ func foldNulls(expression exec.Expr) exec.Expr {
 }
 
 // foldsToNull reports whether expression is a constant NULL, or a strict operation on one.
-func foldsToNull(expression exec.Expr) bool {
+func foldsToNull(expression exec.Expr) bool { return isStrictIn(expression, isNullConstant) }
+
+// isStrictIn reports whether isOperand accepts expression, or an operand whose NULL makes expression NULL.
+func isStrictIn(expression exec.Expr, isOperand func(exec.Expr) bool) bool {
 	switch e := expression.(type) {
 	case *exec.Cast:
-		return foldsToNull(e.Input)
+		return isStrictIn(e.Input, isOperand)
 	case *exec.Call:
-		return !e.Function.CalledOnNull && slices.ContainsFunc(e.Arguments, foldsToNull)
+		return !e.Function.CalledOnNull &&
+			slices.ContainsFunc(e.Arguments, func(argument exec.Expr) bool { return isStrictIn(argument, isOperand) })
 	}
-	return isNullConstant(expression)
+	return isOperand(expression)
 }
 
 // isDecidedByConstant reports an AND with a constant false operand, or an OR with a constant true one.

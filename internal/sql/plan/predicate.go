@@ -181,7 +181,8 @@ func readsAny(expression exec.Expr, slots exec.SlotSet) (found bool) {
 // rejectsNull reports whether condition is known not to be true when all of slots are NULL.
 func rejectsNull(condition exec.Expr, slots exec.SlotSet) bool {
 	return slices.ContainsFunc(listComparisons(condition), func(term comparison) bool {
-		return term.operator != isNullOperator && slots.Contains(getSlot(term.subject))
+		return term.operator != isNullOperator &&
+			isStrictIn(term.subject, func(e exec.Expr) bool { return slots.Contains(getSlot(e)) })
 	})
 }
 

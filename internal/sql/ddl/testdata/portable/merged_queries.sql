@@ -105,3 +105,32 @@ SELECT (SELECT nextval('draws') + coalesce(NULL, id, 1)), (SELECT nextval('draws
 --> 12 | 13
 --> 15 | 16
 --> 18 | 19
+
+-- A strict column on the nullable side of a join is evaluated only where the query uses it.
+CREATE TABLE parts (id int PRIMARY KEY, quantity int, name text $LOCALITY
+--> CREATE TABLE
+INSERT INTO parts (id, quantity, name) VALUES (1, 0, 'é'), (2, 2, 'b')
+--> INSERT 0 2
+CREATE VIEW shares AS SELECT id, quantity, 10 / quantity AS share, (10 / quantity)::text || name AS label, coalesce(quantity, 0) + 1 AS filled, 7 AS fixed, (name || 'x') COLLATE "C" AS plain FROM parts
+--> CREATE VIEW
+SELECT n, CASE WHEN quantity <> 0 THEN share END, CASE WHEN quantity <> 0 THEN label END, filled, fixed, upper(plain) FROM generate_series(1, 3) n LEFT JOIN shares ON id = n ORDER BY n
+--> 1 | NULL | NULL | 1 | 7 | éX
+--> 2 | 5 | 5b | 3 | 7 | BX
+--> 3 | NULL | NULL | NULL | NULL | NULL
+SELECT sum(share) FILTER (WHERE quantity <> 0), count(*), count(fixed) FROM shares FULL JOIN generate_series(2, 3) n ON id = n
+--> 5 | 3 | 2
+SELECT n, share, shares IS NULL, shares FROM generate_series(2, 3) n LEFT JOIN shares ON id = n AND id > 1 ORDER BY n
+--> 2 | 5 | f | (2,2,5,5b,3,7,bx)
+--> 3 | NULL | t | NULL
+SELECT share, (SELECT share + 1), count(*) FROM generate_series(2, 4) n LEFT JOIN shares ON id = n GROUP BY share ORDER BY 1
+--> 5 | 6 | 1
+--> NULL | NULL | 2
+SELECT share FROM generate_series(2, 4) n LEFT JOIN shares ON id = n GROUP BY quantity
+--> ERROR 42803: column "shares.share" must appear in the GROUP BY clause or be used in an aggregate function
+SELECT n, total, outer_only FROM generate_series(2, 3) n LEFT JOIN LATERAL (SELECT n + quantity AS total, n + 1 AS outer_only FROM parts WHERE id = n) s ON true ORDER BY n
+--> 2 | 4 | 3
+--> 3 | NULL | NULL
+SELECT n, CASE WHEN quantity <> 0 THEN doubled END FROM generate_series(1, 3) n LEFT JOIN (SELECT id, s.quantity, share * 2 AS doubled FROM parts LEFT JOIN shares s USING (id)) s ON id = n ORDER BY n
+--> 1 | NULL
+--> 2 | 10
+--> 3 | NULL
