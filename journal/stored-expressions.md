@@ -20,9 +20,8 @@ A tree has no node for parentheses, but an implicit row of one field prints as `
 
 Wrong guess: that parentheses were the only defect. The deparser's source shows that `x::pg_catalog.bpchar` prints as `char`, which
 truncates, and `'t'::boolean[]` as `true`. The comparison found window names, argument names and `USING` aliases without quotes. Those
-are now respelled. Of 762 queries (the test scripts, PostgreSQL's installed SQL files and model-written corner cases), four stay refused:
-`TRIM` with three arguments, `pg_catalog.bpchar` in a column definition list, a frame offset that is a column named `unbounded`, and
-`GROUP BY` of a function named `rollup`.
+are now respelled. Of 762 queries (the test scripts, PostgreSQL's installed SQL files and model-written corner cases), four stayed refused.
+[Two are now stored, and two are invalid](view-refuses-valid-expression.md).
 
 ## Comparing expressions
 

@@ -114,12 +114,15 @@ func quoteVerbatimNames(tree *pg_query.Node) {
 
 // canonicalizeSpelling replaces the forms that pg_query cannot print by synonyms that it can.
 func canonicalizeSpelling(tree *pg_query.Node) {
+	for _, name := range ListNodes[*pg_query.TypeName](tree) {
+		if getBuiltinName(name.Names) == "bpchar" && len(name.Typmods) == 0 {
+			name.Names = name.Names[1:] // It would become "char", which has length 1.
+		}
+	}
 	for _, cast := range ListNodes[*pg_query.TypeCast](tree) {
-		typeName, literal := getBuiltinName(cast.TypeName.Names), cast.Arg.GetAConst().GetSval().GetSval()
-		// These would become "char", which has length 1, and a constant, even for an array type.
-		isUnlimitedCharacter := typeName == "bpchar" && len(cast.TypeName.Typmods) == 0
-		isAbbreviatedBoolean := typeName == "bool" && (literal == "t" || literal == "f")
-		if isUnlimitedCharacter || isAbbreviatedBoolean {
+		// This would become a constant, even for an array type.
+		literal := cast.Arg.GetAConst().GetSval().GetSval()
+		if getBuiltinName(cast.TypeName.Names) == "bool" && (literal == "t" || literal == "f") {
 			cast.TypeName.Names = cast.TypeName.Names[1:]
 		}
 	}
@@ -143,6 +146,13 @@ func parenthesizeOperands(tree *pg_query.Node) {
 		}
 		if base := node.GetAIndirection().GetArg(); base != nil && !isPrintableBase(base) {
 			enclosed = append(enclosed, base)
+		}
+	}
+	for _, window := range ListNodes[*pg_query.WindowDef](tree) {
+		for _, offset := range []*pg_query.Node{window.StartOffset, window.EndOffset} {
+			if offset.GetColumnRef() != nil { // Its name may be "unbounded".
+				enclosed = append(enclosed, offset)
+			}
 		}
 	}
 	for _, node := range enclosed {

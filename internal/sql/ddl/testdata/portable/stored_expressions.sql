@@ -68,3 +68,13 @@ DROP SEQUENCE old_numbers;
 -- A literal has no type to index.
 CREATE INDEX ON visits (('a' COLLATE "C"));
 --> ERROR 42804: collations are not supported by type unknown
+
+-- Names that the deparser would print with another meaning.
+CREATE VIEW record_fields AS SELECT * FROM json_to_record('{"a": "xyz", "b": ["uv"]}') AS r (a pg_catalog.bpchar, b pg_catalog.bpchar[])
+--> CREATE VIEW
+TABLE record_fields
+--> xyz | {uv}
+CREATE VIEW frame_sums AS SELECT (SELECT sum(n) OVER (ORDER BY n ROWS BETWEEN "unbounded" PRECEDING AND "unbounded" FOLLOWING) FROM generate_series(1, 4) n ORDER BY n LIMIT 1) FROM (SELECT 1 AS unbounded) offsets
+--> CREATE VIEW
+TABLE frame_sums
+--> 3
