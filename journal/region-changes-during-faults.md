@@ -10,4 +10,6 @@ leaders, like a [decommission](last-copy-deleted.md). Test: `TestS20DropKeepsThe
 **Blocks with DDL.** Found by a model testing the operator's tools. One step failed an open block with `40001`, because pending schema changes
 required an unchanged generation. They now follow S22 like other writes, and create the partitions that a new region needs. Test:
 `TestS22SchemaChangeInABlockOutlastsOneStep`.
-A step that is the cluster's very first schema change still fails open blocks, since that change writes all initial descriptors.
+A step that was the very first schema change, which takes a cluster without a root password, still failed open blocks: that change writes all initial descriptors.
+A transaction on the initial catalog now depends on one row instead, which only changes of an initial object or of a schema write. Test:
+`TestFirstSchemaChangeConflictsOnlyIfItAffectsInitialObjects`.

@@ -89,6 +89,9 @@ func (e *Editor) Save(txn kv.Txn) error {
 			return err
 		}
 	}
+	if err := e.saveInitialUseRow(txn, changed); err != nil {
+		return err
+	}
 	if e.base.Version == 0 || e.hasReservedOIDs {
 		// The initial descriptors have no rows yet. After ReserveOIDs, the OIDs of open transactions may be taken.
 		changed = slices.AppendSeq(changed, maps.Keys(e.descriptors))

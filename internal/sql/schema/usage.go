@@ -64,6 +64,9 @@ func (u *UsedObjects) ListKeys(catalog *Catalog) [][]byte {
 			keys = append(keys, getRegionKey(parity))
 		}
 	}
+	if catalog.Version == 0 {
+		return append(keys, getInitialUseKey())
+	}
 	var databases []OID
 	searchedNames := slices.Clone(u.searchedNames)
 	for _, oid := range catalog.listWithPrerequisites(u.oids) {
@@ -121,6 +124,19 @@ func getSearchKey(namespace qualifiedName) []byte {
 
 // getDatabaseUseKey returns the row on which every transaction of database depends. No namespace has an empty name.
 func getDatabaseUseKey(database OID) []byte { return getSearchKey(qualifiedName{database, ""}) }
+
+// getInitialUseKey returns the row that stands for the whole initial catalog. The first change writes the rows of
+// all its objects, whichever it affects.
+func getInitialUseKey() []byte { return getDatabaseUseKey(0) }
+
+// saveInitialUseRow writes the row of getInitialUseKey if the changes of changed may affect a user of that catalog.
+func (e *Editor) saveInitialUseRow(txn kv.Txn, changed []OID) error {
+	isRelevant := func(oid OID) bool { return oid < FirstUserOID || e.GetNamespace(oid) != nil }
+	if !e.hasReservedOIDs && !slices.ContainsFunc(e.listAffected(changed), isRelevant) {
+		return nil
+	}
+	return txn.Put(getInitialUseKey(), e.newVersionRow(), kv.AllColumns)
+}
 
 // saveDatabaseUseRow writes the row of getDatabaseUseKey if oid, which the changes of changed affect, is a database.
 // Default privileges are exempt: only a schema change reads them, and that is repeated on the latest catalog.
