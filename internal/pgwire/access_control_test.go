@@ -2,6 +2,8 @@ package pgwire_test
 
 import (
 	"fmt"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -107,6 +109,67 @@ func TestCutOffNodeStopsTrustingItsRoles(t *testing.T) {
 		expectFailure(t, clerk, query, pgerror.RegionUnavailable)
 		_, err = cluster.TryConnectAs(t.Context(), 3, "clerk", "secret")
 		expectCode(t, err, pgerror.RegionUnavailable)
+	})
+}
+
+func TestRoleDroppedDuringACutChangesNothingAndReadsNothingNewer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1})
+		home := cluster.Connect(1)
+		servertest.Execute(t, home, `CREATE TABLE nearby (k int PRIMARY KEY, v int) WITH (home_region = 'eu-west');
+			CREATE TABLE remote (LIKE nearby INCLUDING INDEXES) WITH (home_region = 'us-east');
+			CREATE TABLE shared (LIKE nearby INCLUDING INDEXES) WITH (locality = 'global'); CREATE SEQUENCE tickets;
+			INSERT INTO nearby SELECT generate_series(1, 3), 0; INSERT INTO remote TABLE nearby;
+			INSERT INTO shared TABLE nearby; CREATE USER clerk SUPERUSER PASSWORD 'secret'`)
+		time.Sleep(2 * time.Second)
+		const sum = "SELECT sum(v) FROM (TABLE nearby UNION ALL TABLE remote UNION ALL TABLE shared) all_rows"
+		var sessions sync.WaitGroup
+		dropped := make(chan struct{})
+		for _, test := range []struct{ before, after string }{
+			{"SELECT 1", "UPDATE nearby SET v = v + 1 WHERE k = 1"},
+			{"SELECT 1", "INSERT INTO nearby VALUES (4, 1)"},
+			{"SELECT 1", "UPDATE remote SET v = v + 1 WHERE k = 1"},
+			{"SELECT 1", "UPDATE shared SET v = v + 1 WHERE k = 1"},
+			{"SELECT 1", "CREATE ROLE successor"},
+			{"SELECT 1", "SELECT setval('tickets', 1000)"},
+			{"BEGIN; UPDATE nearby SET v = 1 WHERE k = 2", "COMMIT"},
+			{"BEGIN; TABLE nearby", "SELECT setval('tickets', 1000)"},
+			{"BEGIN; TABLE nearby", "SELECT nextval('tickets')"},
+			{"SELECT 1", sum},
+			{"SELECT 1", "/*+ max_staleness(1h) */ " + sum},
+			{"SELECT 1", "/*+ max_staleness(1h) */ SELECT sum(v) FROM nearby"},
+			{"BEGIN; SELECT 1", sum},
+			{"BEGIN; SELECT 1", "SELECT sum(v) FROM (SELECT v FROM remote WHERE k = 3 FOR UPDATE) locked"},
+		} {
+			clerk, err := cluster.TryConnectAs(t.Context(), 3, "clerk", "secret")
+			testutil.RequireNoError(t, err)
+			defer clerk.Close(t.Context())
+			servertest.Execute(t, clerk, test.before)
+			sessions.Go(func() {
+				<-dropped
+				// The attempts continue after the cut has healed.
+				for start := time.Now(); time.Since(start) < 20*time.Second; time.Sleep(300 * time.Millisecond) {
+					results, err := clerk.PgConn().Exec(t.Context(), test.after).ReadAll()
+					if err == nil && (!strings.Contains(test.after, "sum(") || string(results[0].Rows[0][0]) != "0") {
+						t.Errorf("%s; %s: got %s, expected an error or the old sum", test.before, test.after, results[0].Rows)
+						return
+					} else if test.after == "COMMIT" {
+						return
+					}
+				}
+			})
+		}
+		local := cluster.Connect(3)
+		cluster.Isolate(3)
+		servertest.Execute(t, home, "DROP ROLE clerk")
+		servertest.Execute(t, home, "UPDATE remote SET v = 100 WHERE k = 3; UPDATE shared SET v = 100 WHERE k = 3")
+		close(dropped)
+		time.AfterFunc(3*time.Second, cluster.Network.Heal)
+		servertest.Execute(t, local, "SET unavailable_timeout = '30s'")
+		servertest.Execute(t, local, "UPDATE nearby SET v = 100 WHERE k = 3")
+		sessions.Wait()
+		expectValue(t, home, sum, 300)
+		expectValue(t, home, "SELECT last_value FROM tickets", 1)
 	})
 }
 
