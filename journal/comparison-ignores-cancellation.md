@@ -9,6 +9,8 @@ Found by a model testing SQL. About 100 bytes of SQL occupied a processor long a
 **Other places.** `array_position`, `array_remove`, `array_replace`, `@>` and `&&` parse a large `jsonb` operand for each element, and now check too.
 `jsonb - text[]`, `ltrim` and `translate` were already quick.
 
-**Left as it is.** One `types.Compare` is bounded, but not interrupted. Two `jsonb` arrays of 900 MB whose elements are equal in value but not in text still ran 5 s after their timeout.
+One comparison of two `jsonb` arrays of 900 MB still ran 5 s after its timeout. The comparison operators, `GREATEST`, `LEAST`, `min` and `max` now check between elements and fields.
+
+**Left as it is.** A sort or a grouping is not interrupted within the encoding or comparison of one value.
 
 **Test.** `TestStatementTimeoutEndsPlanningAndComparisons`.

@@ -13,6 +13,9 @@ import (
 // Each statement takes minutes without the timeout.
 func TestStatementTimeoutEndsPlanningAndComparisons(t *testing.T) {
 	const documents, document = "array_fill(to_jsonb(1), ARRAY[100000])", "to_jsonb(array_fill(1, ARRAY[20000]))"
+	// The elements are equal in value but not in text, so each comparison parses them.
+	const arrays = ` FROM (SELECT array_fill(to_jsonb(array_fill(1, ARRAY[20000])), ARRAY[1000]),
+		array_fill(to_jsonb(array_fill(1.0, ARRAY[20000])), ARRAY[1000]) OFFSET 0) arrays (a, b)`
 	for name, statement := range map[string]string{
 		"planning":       "PREPARE p AS SELECT coalesce(''" + strings.Repeat(", md5(repeat('x', 50000000))", 2000) + ")",
 		"keys":           "SELECT to_jsonb(array_fill(1, ARRAY[100000])) ?| array_fill('a'::text, ARRAY[100000])",
@@ -20,6 +23,11 @@ func TestStatementTimeoutEndsPlanningAndComparisons(t *testing.T) {
 		"array_position": "SELECT array_position(" + documents + ", " + document + ")",
 		"array_remove":   "SELECT array_remove(" + documents + ", " + document + ")",
 		"array_replace":  "SELECT array_replace(" + documents + ", " + document + ", NULL)",
+		"arrays":         "SELECT a = b" + arrays,
+		"records":        "SELECT ARRAY[ROW(a)] < ARRAY[ROW(b)]" + arrays,
+		"fields":         "SELECT ROW(ROW(a)) = ROW(ROW(b))" + arrays,
+		"greatest":       "SELECT cardinality(greatest(a, b))" + arrays,
+		"max":            "SELECT cardinality(max(v))" + arrays + ", LATERAL (VALUES (a), (b)) pair (v)",
 		"overlap":        "SELECT ARRAY[" + document + "] && " + documents,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -18,8 +18,8 @@ func init() {
 	Declare("count(any) int8", Function{NewAccumulator: newCount})
 	for name, order := range map[string]int{"min": -1, "max": 1} {
 		for _, signature := range expandSignature(name+"(T) T", orderedTypes+" anyenum") {
-			extreme := &fold{combine: func(_ *Context, state, v Value) (Value, error) {
-				return selectExtreme(state, v, order), nil
+			extreme := &fold{combine: func(c *Context, state, v Value) (Value, error) {
+				return selectExtreme(c, state, v, order)
 			}}
 			Declare(signature, Function{NewAccumulator: extreme.newAccumulator, Specialize: requireOrdering})
 		}
@@ -48,12 +48,12 @@ func init() {
 
 // selectExtreme returns state if it compares to v as order. Of equal values, which may print differently,
 // PostgreSQL keeps the first for character(n) and the last for other types.
-func selectExtreme(state, v Value, order int) Value {
-	comparison := types.Compare(state, v)
+func selectExtreme(c *Context, state, v Value, order int) (Value, error) {
+	comparison, err := c.CompareValues(state, v)
 	if comparison == order || comparison == 0 && v.Kind() == types.PaddedStringKind {
-		return state
+		return state, err
 	}
-	return v
+	return v, err
 }
 
 func aggregateArrays(_ *Context, argumentTypes []types.Type, arrays []Value) (Value, error) {

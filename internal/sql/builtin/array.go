@@ -112,7 +112,24 @@ func (e *elementComparer) compare(a, b Value) int {
 	if e.err != nil {
 		return 0
 	}
+	if areContainers(a, b) {
+		return types.CompareContainers(a, b, e.compare)
+	}
 	return types.Compare(a, b)
+}
+
+func areContainers(a, b Value) bool {
+	return a.Kind() == b.Kind() && (a.Kind() == types.ArrayKind || a.Kind() == types.RecordKind)
+}
+
+// CompareValues is types.Compare, but checks for cancellation between the elements of arrays and records.
+func (c *Context) CompareValues(a, b Value) (int, error) {
+	if !areContainers(a, b) {
+		return types.Compare(a, b), nil
+	}
+	comparer := elementComparer{context: c}
+	order := types.CompareContainers(a, b, comparer.compare)
+	return order, comparer.err
 }
 
 func removeElements(c *Context, arguments []Value) (Value, error) {

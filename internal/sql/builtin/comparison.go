@@ -20,8 +20,9 @@ var comparableFamilies = []string{integerTypes, "float4 float8", "text name", "n
 
 func init() {
 	for name, outcomes := range comparisonOutcomes {
-		compare := func(_ *Context, left, right Value) (Value, error) {
-			return types.NewInt(outcomes[types.Compare(left, right)+1]), nil
+		compare := func(c *Context, left, right Value) (Value, error) {
+			order, err := c.CompareValues(left, right)
+			return types.NewInt(outcomes[order+1]), err
 		}
 		operator := Function{Binary: compare, IsComparison: true, Specialize: specializeComparison}
 		for _, family := range comparableFamilies {
@@ -31,8 +32,8 @@ func init() {
 				}
 			}
 		}
-		defineOperator(name+"(record, record) bool", func(_ *Context, left, right Value) (Value, error) {
-			order, err := compareRecords(left.Record(), right.Record())
+		defineOperator(name+"(record, record) bool", func(c *Context, left, right Value) (Value, error) {
+			order, err := compareRecords(c, left.Record(), right.Record())
 			return types.NewInt(outcomes[order+1]), err
 		})
 		if name == "=" || name == "<>" { // Transaction identifiers wrap around, so they have no order.
@@ -63,7 +64,7 @@ func checkOrdering(t types.Type) error {
 }
 
 // compareRecords checks the types of the fields only up to the first pair that differs.
-func compareRecords(left, right *types.RecordValue) (int, error) {
+func compareRecords(c *Context, left, right *types.RecordValue) (int, error) {
 	for i := range min(len(left.Fields), len(right.Fields)) {
 		leftType, rightType := left.Fields[i].Type, right.Fields[i].Type
 		if !leftType.Is(rightType) {
@@ -73,8 +74,8 @@ func compareRecords(left, right *types.RecordValue) (int, error) {
 		if err := checkOrdering(leftType); err != nil {
 			return 0, err
 		}
-		if order := types.Compare(left.Values[i], right.Values[i]); order != 0 {
-			return order, nil
+		if order, err := c.CompareValues(left.Values[i], right.Values[i]); order != 0 || err != nil {
+			return order, err
 		}
 	}
 	if len(left.Fields) != len(right.Fields) {

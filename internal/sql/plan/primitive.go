@@ -61,12 +61,15 @@ func newExtremum(name string, t types.Type) *builtin.Function {
 	if name == "LEAST" {
 		sign = -1
 	}
-	return newPrimitive(name, t, func(values []types.Value) (extremum types.Value) {
+	evaluate := func(c *builtin.Context, values []types.Value) (extremum types.Value, _ error) {
 		for _, value := range values {
-			if !value.IsNull() && (extremum.IsNull() || types.Compare(value, extremum)*sign > 0) {
+			if order, err := c.CompareValues(value, extremum); err != nil {
+				return types.Null, err
+			} else if !value.IsNull() && (extremum.IsNull() || order*sign > 0) {
 				extremum = value
 			}
 		}
-		return extremum
-	})
+		return extremum, nil
+	}
+	return &builtin.Function{Name: name, Result: t, CalledOnNull: true, Eval: evaluate}
 }

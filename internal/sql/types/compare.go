@@ -33,16 +33,19 @@ func Compare(a, b Value) int {
 		return cmp.Or(cmp.Compare(leftDays, rightDays), cmp.Compare(leftMicroseconds, rightMicroseconds))
 	case JSONBKind:
 		return compareDocuments(a, b)
-	case ArrayKind:
-		if order := slices.CompareFunc(a.getChildren(), b.getChildren(), Compare); order != 0 {
-			return order
-		}
-		var left, right [2*MaxArrayDimensions + 1]int64
-		return slices.Compare(a.Array().appendShape(left[:0]), b.Array().appendShape(right[:0]))
-	case RecordKind:
-		return slices.CompareFunc(a.getChildren(), b.getChildren(), Compare)
+	case ArrayKind, RecordKind:
+		return CompareContainers(a, b, Compare)
 	}
 	return 0
+}
+
+// CompareContainers is Compare for two arrays or two records, whose elements or fields compareChildren orders.
+func CompareContainers(a, b Value, compareChildren func(a, b Value) int) int {
+	if order := slices.CompareFunc(a.getChildren(), b.getChildren(), compareChildren); order != 0 || a.kind == RecordKind {
+		return order
+	}
+	var left, right [2*MaxArrayDimensions + 1]int64
+	return slices.Compare(a.Array().appendShape(left[:0]), b.Array().appendShape(right[:0]))
 }
 
 func compareDocuments(a, b Value) int {
