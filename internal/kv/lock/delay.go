@@ -89,6 +89,9 @@ func (t *Table) reviewWaiter(waiter *Waiter, now hlc.Timestamp) {
 	if delay > delayedLocally || waiter.localWaitSince == 0 {
 		waiter.localWaitSince = now
 	}
+	if delay == delayedByCrossRegionHold && !waiter.isCrossRegion && waiter.isDrain() {
+		waiter.hasAwaitedDrain = true
+	}
 	switch {
 	case t.mustRefuse(waiter, now):
 		t.cancelWaiter(waiter, protocol.OverBudget)

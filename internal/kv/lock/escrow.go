@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"regionsql/internal/base/invariant"
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
@@ -74,6 +75,7 @@ type escrowHold struct {
 	changes    intervals
 	conditions []kv.Condition
 	assigned   kv.ColumnSet
+	grantedAt  hlc.Timestamp
 	// The arrays spare a typical hold further allocations.
 	changesArray    [2]interval
 	conditionsArray [3]kv.Condition
@@ -234,6 +236,7 @@ func (t *Table) extendEscrow(h *hold, requested *protocol.Hold) {
 	h.row.escrow.count(h.escrow, -1)
 	if h.escrow == nil {
 		h.escrow = t.freeEscrowHolds.take()
+		h.escrow.grantedAt = h.owner.LastRequestAt
 		h.escrow.changes, h.escrow.conditions = h.escrow.changesArray[:0], h.escrow.conditionsArray[:0]
 	}
 	_, assigned := requested.Total.GetDeltaColumns()

@@ -19,8 +19,9 @@ import (
 //  2. A local request does pass a waiter, unless only local locks delay that. Even then, local holds pass a local
 //     waiter for maxBypass.
 //  3. Batches alternate: the holds that have waited for an exact lock go next, and so do the local requests that
-//     have waited for a cross-region one.
+//     have waited for a cross-region one. Local exact requests that have waited for cross-region holds go together.
 //  4. Cross-region exact locks have a budget (budget.go).
+//  5. Holds pass a hold that waits for the outcomes of others, but only until those that it first met have ended.
 //
 // journal/lock-queue-order.md has the effect of each rule.
 
@@ -56,7 +57,7 @@ func (r *request) compareTurn(other *request) int {
 
 // findPredecessor returns a waiter of q that r may not pass, or nil.
 func (t *Table) findPredecessor(q *queue, r *request) *Waiter {
-	if r.owner.passesWaiters || (r.mode.isEscrow() && q.exactCount == 0) {
+	if r.owner.passesWaiters || (r.mode.isEscrow() && q.exactCount+q.starvingCount == 0) {
 		return nil
 	}
 	for _, waiter := range q.waiters[:q.findPosition(r)] {
@@ -74,7 +75,11 @@ func (t *Table) mayPass(r *request, waiter *Waiter) bool {
 	mode.IsPreceding = false
 	isShared, isOlder := mode.isShared(), r.owner.isOlderThan(waiter.owner)
 	switch {
-	case waiter.owner == r.owner || r.rank == rankUpgrade || !mode.conflictsWith(waiter.mode):
+	case waiter.owner == r.owner || r.rank == rankUpgrade:
+		return true
+	case mode.isEscrow() && waiter.isStarving() && mode.Changed&^waiter.ignoredColumns != 0:
+		return false
+	case !mode.conflictsWith(waiter.mode):
 		return true
 	case isShared && isOlder:
 		return true
@@ -93,6 +98,9 @@ func (t *Table) mayPass(r *request, waiter *Waiter) bool {
 	return delay != delayedLocally && delay != delayedByPassingLock
 }
 
+// isStarving reports whether rule 5 stops new holds for w.
+func (w *Waiter) isStarving() bool { return w.awaitsEscrow && w.awaitsOnlyLaterHolds }
+
 func (w *Waiter) admitsLocalHolds(now hlc.Timestamp) bool {
 	return !w.isCrossRegion && w.rank != rankUpgrade && now.Sub(w.since) < maxBypass
 }
@@ -104,9 +112,11 @@ func (t *Table) promoteBatch(q *queue, holder *Owner, span kv.Span) {
 	}
 	oldest := q.findOldestDrain(span)
 	defersRefusable := !holder.isCrossRegion() && t.budget.isExceeded()
+	hasDrainBatch := !holder.isCrossRegion() && q.maybeFormDrainBatch()
 	for _, waiter := range q.waiters {
 		switch {
 		case !waiter.span.Overlaps(span):
+		case hasDrainBatch && waiter.isCrossRegion && waiter.mode.isEscrow():
 		case defersRefusable && waiter.rank < rankPassed && waiter.isRefusable():
 			waiter.rank = rankDeferred
 		default:
@@ -114,6 +124,24 @@ func (t *Table) promoteBatch(q *queue, holder *Owner, span kv.Span) {
 		}
 	}
 	slices.SortStableFunc(q.waiters, func(a, b *Waiter) int { return a.compareTurn(&b.request) })
+}
+
+// maybeFormDrainBatch lets the local exact requests that have waited for cross-region holds go before further such
+// holds, and reports whether any is left. Each would otherwise wait for holds again, and the row would serve two a
+// second. One such batch at most passes a cross-region waiter.
+func (q *queue) maybeFormDrainBatch() (hasBatch bool) {
+	isNew := !slices.ContainsFunc(q.waiters, func(waiter *Waiter) bool { return waiter.followsDrainBatch })
+	for _, waiter := range q.waiters {
+		if waiter.hasAwaitedDrain && (isNew || waiter.rank == rankLocalBatch) {
+			waiter.rank, hasBatch = max(waiter.rank, rankLocalBatch), true
+		}
+	}
+	if hasBatch && isNew {
+		for _, waiter := range q.waiters {
+			waiter.followsDrainBatch = waiter.isCrossRegion
+		}
+	}
+	return hasBatch
 }
 
 // findBatchRank returns the rank that w has earned by waiting for holder. oldestDrain may be nil.

@@ -11,8 +11,13 @@ import (
 	"regionsql/internal/kv/protocol"
 )
 
-// maxQueueLength bounds the waiters of one queue.
-const maxQueueLength = 16384
+const (
+	// maxQueueLength bounds the waiters of one queue.
+	maxQueueLength = 16384
+	// maxShortQueueLength bounds the waiters that one cancellation tries again. ReviewWaiters covers a longer queue,
+	// whose timeouts would otherwise take quadratic time under the group's mutex.
+	maxShortQueueLength = 64
+)
 
 // queue lists waiters in the order in which they are served (policy.go). Each row has one, and the table
 // has one for all waits for span locks.
@@ -22,21 +27,36 @@ type queue struct {
 	waiters []*Waiter
 	// exactCount counts the waiters that ask for more than an escrow hold.
 	exactCount int
+	// starvingCount counts the waiters for which isStarving is true.
+	starvingCount int
 	// resumed is the owner whose request is being tried again. waiters then has only those ahead of it.
 	resumed *Owner
 	// isDirty is set while the queue is in Table.dirty, and isContended while it is in Table.contended.
 	isDirty, isContended bool
+	// hasCancellation is set if a waiter has been cancelled since the last resumeQueue.
+	hasCancellation bool
 }
 
 // findPosition returns the number of waiters whose turn does not come after that of r.
 func (q *queue) findPosition(r *request) int {
+	// resumeQueue inserts the waiters in order.
+	if count := len(q.waiters); count == 0 || r.compareTurn(&q.waiters[count-1].request) >= 0 {
+		return count
+	}
 	return sort.Search(len(q.waiters), func(i int) bool { return r.compareTurn(&q.waiters[i].request) < 0 })
 }
 
 func (q *queue) insert(waiter *Waiter) {
 	q.waiters = slices.Insert(q.waiters, q.findPosition(&waiter.request), waiter)
+	q.countWaiter(waiter, 1)
+}
+
+func (q *queue) countWaiter(waiter *Waiter, change int) {
 	if !waiter.mode.isEscrow() {
-		q.exactCount++
+		q.exactCount += change
+	}
+	if waiter.isStarving() {
+		q.starvingCount += change
 	}
 }
 
@@ -46,9 +66,7 @@ func (q *queue) remove(waiter *Waiter) {
 		return // resumeQueue has yet to reach it.
 	}
 	q.waiters = slices.Delete(q.waiters, position, position+1)
-	if !waiter.mode.isEscrow() {
-		q.exactCount--
-	}
+	q.countWaiter(waiter, -1)
 }
 
 // request is what an owner asks of one queue.
@@ -86,6 +104,13 @@ type Conflict struct {
 	ignoredColumns kv.ColumnSet
 }
 
+func (t *Table) newBlockedRequest(owner *Owner, conflict *Conflict) request {
+	if row := conflict.queue.row; row != nil {
+		return row.newRequest(owner, row.findHold(owner), conflict.mode)
+	}
+	return t.newSpanRequest(owner, conflict.span, conflict.mode)
+}
+
 // Continuation is the rest of a request that waits. After each Wait it is either cancelled or
 // returned by TakeResumable.
 type Continuation interface {
@@ -108,6 +133,10 @@ type Waiter struct {
 	since, localWaitSince hlc.Timestamp
 	// isCharged is set once the wait counts against a budget.
 	isCharged bool
+	// awaitsOnlyLaterHolds is set if the holds that the request first waited for have all been replaced by others.
+	awaitsOnlyLaterHolds bool
+	// hasAwaitedDrain and followsDrainBatch belong to maybeFormDrainBatch.
+	hasAwaitedDrain, followsDrainBatch bool
 	// requestNumber is that of the owner's latest request at the start of the first wait.
 	requestNumber protocol.RequestNumber
 }
@@ -131,11 +160,7 @@ func (t *Table) Wait(waiter *Waiter, owner *Owner, conflict *Conflict, continuat
 		return
 	}
 	previousRank := waiter.rank
-	if q.row != nil {
-		waiter.request = q.row.newRequest(owner, q.row.findHold(owner), conflict.mode)
-	} else {
-		waiter.request = t.newSpanRequest(owner, conflict.span, conflict.mode)
-	}
+	waiter.request = t.newBlockedRequest(owner, conflict)
 	// A waiter keeps the rank of its batch. That of an upgrade would hide its wait for its turn from listEdges.
 	if q.resumed == owner && previousRank != rankUpgrade {
 		waiter.rank = max(waiter.rank, previousRank)
@@ -145,11 +170,21 @@ func (t *Table) Wait(waiter *Waiter, owner *Owner, conflict *Conflict, continuat
 	}
 	waiter.queue, waiter.awaitsEscrow, waiter.continuation = q, conflict.awaitsEscrow, continuation
 	waiter.ignoredColumns = conflict.ignoredColumns
+	if waiter.awaitsEscrow && waiter.mode.isEscrow() && !waiter.awaitsOnlyLaterHolds {
+		waiter.awaitsOnlyLaterHolds = !slices.ContainsFunc(q.row.holds, func(held *hold) bool {
+			return waiter.awaitsOutcomeOf(held) && held.escrow.grantedAt <= waiter.since
+		})
+	}
 	q.insert(waiter)
 	owner.waiters = append(owner.waiters, waiter)
 	t.markContended(q)
 	t.reviewWaiter(waiter, owner.LastRequestAt)
 	t.breakCyclesThrough(waiter)
+}
+
+// awaitsOutcomeOf reports whether the answer to w may depend on the outcome of held.
+func (w *Waiter) awaitsOutcomeOf(held *hold) bool {
+	return w.awaitsEscrow && held.owner != w.owner && held.escrow.getColumns()&^w.ignoredColumns != 0
 }
 
 func (t *Table) markContended(q *queue) {
@@ -168,7 +203,10 @@ func (t *Table) cancelWaiter(waiter *Waiter, status protocol.Status) {
 	q := waiter.queue
 	waiter.unpark()
 	q.remove(waiter)
-	t.markDirty(q)
+	q.hasCancellation = true
+	if len(q.waiters) <= maxShortQueueLength {
+		t.markDirty(q)
+	}
 	waiter.continuation.Cancel(status)
 }
 
@@ -192,7 +230,7 @@ func (t *Table) markDirty(q *queue) {
 func (t *Table) ReviewWaiters(now hlc.Timestamp) {
 	t.budget.decayCount(now)
 	for _, q := range t.contended {
-		if q.exactCount > 0 || q.row.hasExclusiveHold(nil) {
+		if q.hasCancellation || q.exactCount > 0 || q.row.hasExclusiveHold(nil) {
 			t.markDirty(q)
 		}
 		q.isContended = len(q.waiters) > 0 || q.isDirty
@@ -238,7 +276,7 @@ func (t *Table) TakeResumable(now hlc.Timestamp) iter.Seq[Continuation] {
 func (t *Table) resumeQueue(q *queue, now hlc.Timestamp, yield func(Continuation) bool) {
 	t.resuming = append(t.resuming[:0], q.waiters...)
 	clear(q.waiters)
-	q.waiters, q.exactCount = q.waiters[:0], 0
+	q.waiters, q.exactCount, q.starvingCount, q.hasCancellation = q.waiters[:0], 0, 0, false
 	for _, waiter := range t.resuming {
 		if waiter.queue == nil {
 			continue

@@ -150,6 +150,17 @@ func (w *Waiter) newEdge(blocker *Owner) Edge {
 	}
 }
 
+// FindBlocker returns one of the transactions that owner would wait for after conflict, or nil.
+func (t *Table) FindBlocker(owner *Owner, conflict *Conflict) *protocol.TxnID {
+	if conflict.queue == nil {
+		return nil
+	}
+	for edge := range t.listEdges(&Waiter{request: t.newBlockedRequest(owner, conflict), queue: conflict.queue}) {
+		return new(edge.Blocker)
+	}
+	return nil
+}
+
 // listEdges iterates over the edges to the holders that waiter waits for, or else to a waiter ahead of it.
 func (t *Table) listEdges(waiter *Waiter) func(yield func(Edge) bool) {
 	return func(yield func(Edge) bool) {
@@ -169,8 +180,7 @@ func (t *Table) listEdges(waiter *Waiter) func(yield func(Edge) bool) {
 		default:
 			mode := waiter.mode.extendedBy(row.findHold(waiter.owner))
 			for _, held := range row.holds {
-				isAwaited := mode.conflictsWith(held.mode) ||
-					waiter.awaitsEscrow && held.escrow.getColumns()&^waiter.ignoredColumns != 0
+				isAwaited := mode.conflictsWith(held.mode) || waiter.awaitsOutcomeOf(held)
 				if isAwaited && held.owner != waiter.owner && !yield(waiter.newEdge(held.owner)) {
 					return
 				}
