@@ -8,6 +8,6 @@ although no transaction was open. One client shows that by updating the table ju
 **Fix.** `NOWAIT` and `SKIP LOCKED` run that sweep first.
 
 **Elsewhere.** A rollback, a commit without writes and a commit of several regional groups release their locks by a notice that they do not wait for. A request from a
-nearer gateway can still meet those locks, and seed 17 still fails in some runs. That is open.
+nearer gateway could [meet those locks too](nowait-met-ended-transaction.md).
 
 **Test.** `TestNoWaitIgnoresTheLocksOfAnAcknowledgedGlobalCommit`.

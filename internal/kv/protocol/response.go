@@ -101,9 +101,11 @@ type Response struct {
 	// those of the transaction's read, or empty if it was writing. With OK it names a row past its budget, whose
 	// lock the transaction must not keep if it turns global.
 	Contested *Read
-	Rows      []kv.Row
-	Pages     []Page
-	Joined    JoinedRows
+	// Blocker, if set, is a transaction whose lock or request has refused a read with kv.LockNoWait.
+	Blocker *TxnID
+	Rows    []kv.Row
+	Pages   []Page
+	Joined  JoinedRows
 }
 
 // CountBytes returns the size of the keys and rows.
@@ -158,6 +160,11 @@ func (r *Response) Code(c *codec.Codec) {
 	codec.Bool(c, &hasContested)
 	if hasContested {
 		codec.Pointer(c, &r.Contested)
+	}
+	hasBlocker := r.Blocker != nil
+	codec.Bool(c, &hasBlocker)
+	if hasBlocker {
+		codec.Pointer(c, &r.Blocker)
 	}
 	codec.Slice(c, &r.Rows, codec.Bytes)
 	r.Joined.Code(c)

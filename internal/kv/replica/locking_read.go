@@ -75,7 +75,8 @@ func (r *Read) tryWithLocks(precedence Precedence, now hlc.Timestamp) ReadResult
 	conflict := r.acquireLocks(owner, probe.Columns, precedence)
 	if conflict != nil {
 		if request.LockRows == kv.LockNoWait {
-			return refuseRead(protocol.Blocked)
+			blocker := s.Leader.Locks.FindBlocker(owner, conflict)
+			return ReadResult{Response: &protocol.Response{Status: protocol.Blocked, Blocker: blocker}}
 		}
 		r.BeginWait(protocol.LockWait)
 		r.Wait(owner, conflict, r)

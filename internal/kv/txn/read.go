@@ -160,7 +160,7 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 	batch := &t.session.batch
 	batch.divisionCount, batch.hasStalled = 0, false
 	batch.reportsPartition, batch.isForInsert = options.ReportsPartition, options.IsForInsert
-	batch.reservesKeys = options.ReservesKeys
+	batch.reservesKeys, batch.noWait = options.ReservesKeys, noWaitState{}
 	for isServed := false; !isServed; {
 		batch.release()
 		batch.template = t.newReadTemplate(options)
@@ -235,6 +235,9 @@ func (t *transaction) tryReadBatch(ctx context.Context, batch *readBatch) (isSer
 	}
 	if t.hasLostRaceForKey(batch) {
 		return false, t.yieldKey(ctx, batch.findRefused(isDeadlock))
+	}
+	if mustRetry, err := t.maybeAwaitRelease(ctx, batch); mustRetry || err != nil {
+		return false, err
 	}
 	t.session.joinedRead.replace(batch)
 	return t.checkResponses(ctx, batch)

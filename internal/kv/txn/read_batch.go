@@ -40,6 +40,7 @@ type readBatch struct {
 	reportsPartition, isForInsert bool
 	// reservesKeys is kv.ReadOptions.ReservesKeys.
 	reservesKeys bool
+	noWait       noWaitState
 }
 
 // release empties a batch whose responses are no longer needed.

@@ -75,11 +75,14 @@ func (r *registry) ListSnapshots(olderThan hlc.Timestamp) (timestamps []hlc.Time
 func (r *registry) FilterEnded(transactions []protocol.TxnID) []protocol.TxnID {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	isRunning := make(map[protocol.TxnID]bool, len(r.running))
-	for _, running := range r.running {
-		isRunning[running.id] = true
+	hasEnded := make(map[protocol.TxnID]bool, len(transactions))
+	for _, id := range transactions {
+		hasEnded[id] = true
 	}
-	return slices.DeleteFunc(transactions, func(id protocol.TxnID) bool { return isRunning[id] })
+	for _, running := range r.running {
+		delete(hasEnded, running.id)
+	}
+	return slices.DeleteFunc(transactions, func(id protocol.TxnID) bool { return !hasEnded[id] })
 }
 
 func (r *registry) listProcessIDs() map[protocol.TxnID]int32 {
