@@ -121,10 +121,22 @@ type StatementOptions struct {
 	UnavailableTime *UnavailableTime
 	// LockTimeout, if positive, bounds each lock wait (55P03).
 	LockTimeout time.Duration
+	// InterruptedWait, if set, records a lock wait that the context ends, so that another attempt continues it.
+	InterruptedWait *InterruptedWait
 	// IsLocalOnly forbids locks that the statement did not ask for outside the gateway's region.
 	IsLocalOnly bool
 	// Profile identifies the statement, and holds the locks that it has learned. Nil is one for the Session.
 	Profile *StatementProfile
+}
+
+// InterruptedWait is the lock wait in which an attempt of a statement ended, or zero. In the next attempt it sets
+// the age of the transaction, and counts against StatementOptions.LockTimeout.
+type InterruptedWait struct {
+	// RequestNumber is the position of the wait among the statement's lock requests, from 1.
+	RequestNumber int
+	StartedAt     hlc.Timestamp
+	// Duration is the sum over all attempts.
+	Duration time.Duration
 }
 
 // UnavailableTime is the part of StatementOptions.UnavailableTimeout that a statement has used.
@@ -197,7 +209,7 @@ type Txn interface {
 	// Only a fault or a change of leader then ends one early, and the commit fails with 40001 if one was lost.
 	// Without writes, that check costs a round trip.
 	RequireLocks()
-	// ExcludeHolds makes the following locks wait for cross-region escrow holds, which could commit under them (S16).
+	// ExcludeHolds makes later exclusive locks wait for cross-region holds, which could commit under them (S16).
 	ExcludeHolds()
 	// ExemptFromBudget rules out 53400 for the following locks, because the client has no way to avoid them.
 	ExemptFromBudget()

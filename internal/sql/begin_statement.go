@@ -51,6 +51,9 @@ func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness t
 	t.statementOptions.Profile = s.currentStep.getProfile()
 	t.statementOptions.IsLocalOnly = s.settings.IsLocalOnly
 	t.statementOptions.RequiresConfirmedClock = true
+	if writes && s.currentStep.isSingleStatement {
+		t.statementOptions.InterruptedWait = &s.interruptedWait
+	}
 	if writes {
 		t.hasAccessedTables = true
 		t.writeCount++

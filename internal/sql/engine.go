@@ -93,8 +93,9 @@ type Engine struct {
 	// sideSessions pools the kv.Session values of transactions that are not a client's.
 	sideSessions sync.Pool
 	// proxySessions pools the *Session values that run forwarded statements.
-	proxySessions sync.Pool
-	combiner      updateCombiner
+	proxySessions  sync.Pool
+	combiner       updateCombiner
+	fallbackQueues fallbackQueues
 
 	mutex             sync.Mutex
 	sessions          map[int32]*Session

@@ -89,6 +89,7 @@ func (s *Session) runStep(next step) error {
 	}
 	s.work, s.replay.unreportedRetryCount = statementWork{retryCount: s.replay.unreportedRetryCount}, 0
 	s.startRecording(st)
+	defer s.leaveFallbackQueue()
 	err := s.attemptWithRetries(st)
 	if err == nil {
 		s.recordStep(st)
@@ -100,7 +101,7 @@ func (s *Session) runStep(next step) error {
 	s.recordStatistics(st, err)
 	*st = (step{})
 	if s.proxy == nil {
-		s.unavailableTime = kv.UnavailableTime{}
+		s.unavailableTime, s.interruptedWait = kv.UnavailableTime{}, kv.InterruptedWait{}
 	}
 	return err
 }

@@ -21,7 +21,7 @@ import (
 )
 
 // maxForwardedDuration bounds a forwarded write, which its client cannot cancel, from when it is sent. One that
-// takes longer, such as in transit or in a lock wait, is rolled back and runs at the gateway instead.
+// takes longer is rolled back. It runs at the gateway instead, or after a lock wait as forward_fallback.go says.
 const maxForwardedDuration = 2 * time.Second
 
 // maxMissingDraws bounds how often a statement is forwarded again with one more sequence value.
@@ -65,6 +65,8 @@ type forwardRequest struct {
 	sentAtMicros int64
 	// timeout is the rest of statement_timeout at sentAtMicros, and at most maxForwardedDuration.
 	timeout time.Duration
+	// interruptedWait is that of the previous response.
+	interruptedWait kv.InterruptedWait
 }
 
 // getDeadline returns when the statement must end, unless its commit has been sent by then.
@@ -98,6 +100,13 @@ func (r *forwardRequest) Code(c *codec.Codec) {
 	codec.Int(c, &r.unavailableTime)
 	codec.Int(c, &r.sentAtMicros)
 	codec.Int(c, &r.timeout)
+	codeInterruptedWait(c, &r.interruptedWait)
+}
+
+func codeInterruptedWait(c *codec.Codec, wait *kv.InterruptedWait) {
+	codec.Int(c, &wait.RequestNumber)
+	codec.Int(c, &wait.StartedAt)
+	codec.Int(c, &wait.Duration)
 }
 
 func (v *sequenceValue) Code(c *codec.Codec) {
@@ -116,6 +125,8 @@ type forwardResponse struct {
 	unavailableTime time.Duration
 	// missingDraw, unless zero, is the reason for isDeclined.
 	missingDraw missingDrawError
+	// interruptedWait, unless zero, is the lock wait in which a declined statement reached its timeout.
+	interruptedWait kv.InterruptedWait
 }
 
 func (r *forwardResponse) Code(c *codec.Codec) {
@@ -123,6 +134,7 @@ func (r *forwardResponse) Code(c *codec.Codec) {
 	if r.isDeclined {
 		codec.Uint(c, &r.missingDraw.sequence)
 		codec.Int(c, &r.missingDraw.index)
+		codeInterruptedWait(c, &r.interruptedWait)
 	}
 	e := &r.failure
 	codec.String(c, &e.Code)
@@ -157,11 +169,12 @@ func (p *compiledPlan) returnsRecord() bool {
 	})
 }
 
-// forwardStatement runs p in the home region of target, in one round trip unless it lacks sequence values.
+// forwardStatement runs p in the home region of target, in one round trip unless it lacks sequence values
+// or waits long for a lock.
 func (s *Session) forwardStatement(
 	st *step, p *prepared, values []types.Value, target *kv.ForwardError,
 ) (completion, error) {
-	for drawCount := 0; ; drawCount++ {
+	for drawCount := 0; ; {
 		reply, err := s.sendForwardRequest(s.execution.Ctx, p, values, target, s.getStatementOptions(0))
 		if err != nil {
 			return completion{}, err
@@ -172,10 +185,14 @@ func (s *Session) forwardStatement(
 			return s.deliverResult(&r, st)
 		}
 		s.handleTimeout() // The receiver's timer may have fired before this session's.
+		if errors.Is(err, errLockWaitInterrupted) && s.execution.Ctx.Err() == nil && !s.tryFallBack(target.Key) {
+			continue
+		}
 		missing, isMissing := errors.AsType[*missingDrawError](err)
 		if !isMissing || drawCount == maxMissingDraws || s.execution.Ctx.Err() != nil {
 			return completion{}, err
 		}
+		drawCount++
 		s.sequences.usedDraws = missing.index
 		if _, err := s.drawValue(s.execution.Ctx, s.catalog.GetTable(missing.sequence)); err != nil {
 			return completion{}, err
@@ -190,7 +207,7 @@ func (s *Session) sendForwardRequest(
 	request := forwardRequest{
 		text: types.NewString(source).Bytes(), declaredTypes: p.plan.declaredTypes, schemaVersion: s.catalog.Version,
 		database: s.database.OID, settings: s.settings.Encode(), gatewayRegion: s.execution.LocalRegion, pid: s.pid,
-		draws: s.sequences.draws, escrow: target.EncodedEscrow,
+		draws: s.sequences.draws, escrow: target.EncodedEscrow, interruptedWait: s.interruptedWait,
 	}
 	buffer := make([]byte, 0, len(source)+len(request.settings)+len(request.escrow)+32*(len(values)+1))
 	for i, value := range values {
@@ -212,7 +229,13 @@ func (s *Session) sendForwardRequest(
 func (s *Session) decodeResponse(reply []byte, plan *compiledPlan) (result, error) {
 	var response forwardResponse
 	err := codec.Decode(reply, &response)
-	if err == nil && response.isDeclined {
+	if err == nil && response.interruptedWait.RequestNumber != 0 {
+		// The home was available, and the round trips of a long wait must not add up to unavailable_timeout.
+		used := &s.unavailableTime
+		used.Total, used.RoundTrips = max(used.Total-used.RoundTrips, 0), 0
+		s.interruptedWait = response.interruptedWait
+		return result{}, errLockWaitInterrupted
+	} else if err == nil && response.isDeclined {
 		s.unavailableTime = kv.UnavailableTime{
 			Total: max(s.unavailableTime.Total, response.unavailableTime), UpdatedAt: time.Now(),
 		}
@@ -289,6 +312,9 @@ func (e *Engine) serveForwarded(ctx context.Context, request []byte) []byte {
 		s.rollBackTransaction()
 		if errors.Is(err, errNotForwardable) || errors.Is(err, errStatementTimeout) {
 			response.isDeclined = true
+			if s.interruptedWait != s.proxy.request.interruptedWait {
+				response.interruptedWait = s.interruptedWait
+			}
 			if missing, ok := errors.AsType[*missingDrawError](err); ok {
 				response.missingDraw = *missing
 			}
@@ -305,6 +331,7 @@ func (e *Engine) serveForwarded(ctx context.Context, request []byte) []byte {
 		response.sequenceValues = append(response.sequenceValues, current)
 	}
 	reply := codec.Append(make([]byte, 0, len(response.rows)+16), response)
+	s.interruptedWait = kv.InterruptedWait{}
 	s.sequences, s.proxy.request, *response = sessionSequences{}, forwardRequest{}, forwardResponse{}
 	return reply
 }
@@ -352,7 +379,7 @@ func (s *Session) runForwarded(encoded []byte) (err error) {
 	if err != nil || p.statement.utility != nil {
 		return errNotForwardable
 	}
-	p.text = p.statement.Source
+	p.text, s.interruptedWait = p.statement.Source, request.interruptedWait
 	return s.runStep(step{prepared: p, isLast: true, isLocal: true})
 }
 

@@ -69,6 +69,9 @@ type Session struct {
 	work statementWork
 	// unavailableTime spans the attempts of a statement, and the Parse before it.
 	unavailableTime kv.UnavailableTime
+	// interruptedWait spans the attempts of a forwarded statement, and fallbackKey names its queue, if any.
+	interruptedWait kv.InterruptedWait
+	fallbackKey     string
 
 	statements    map[string]*prepared
 	preparedBytes int

@@ -42,6 +42,11 @@ type Session struct {
 	lockTimeout  time.Duration
 	stats        *kv.Stats
 	backOffCount int
+	// interruptedWait is kv.StatementOptions.InterruptedWait.
+	interruptedWait  *kv.InterruptedWait
+	lockRequestCount int
+	// earlierLockWait is how long earlier attempts of the statement have waited in the current lock request.
+	earlierLockWait time.Duration
 }
 
 // NewSession returns a session that runs calls for transaction.
@@ -53,6 +58,7 @@ func (r *Router) NewSession(transaction Transaction) *Session {
 func (s *Session) BeginStatement(options kv.StatementOptions, stats *kv.Stats) {
 	s.deadline.reset(options)
 	s.lockTimeout, s.stats, s.backOffCount = options.LockTimeout, stats, 0
+	s.interruptedWait, s.lockRequestCount = options.InterruptedWait, 0
 }
 
 // CallOptions describe the requests of one RunCalls.
@@ -94,6 +100,9 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 	if err := s.maybeReportPartition(calls, options); err != nil {
 		return err
 	}
+	if options.WaitsForLocks {
+		s.beginLockRequest()
+	}
 	var initialWait time.Duration
 	for attempt := 0; ; attempt++ {
 		startedAt := time.Now()
@@ -118,6 +127,7 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 			}
 		}
 		if failed == nil {
+			s.endLockRequest()
 			if attempt > 0 && areServedNearbyWithoutLag(calls) {
 				// The abandoned attempts were slow because of their work.
 				s.deadline.used.Total = min(s.deadline.used.Total, initialWait)
@@ -296,6 +306,9 @@ func (s *Session) awaitCalls(ctx context.Context, calls []*Call, options CallOpt
 			}
 			select {
 			case <-ctx.Done():
+				if waitsForLocks {
+					s.recordInterruptedWait(startedAt)
+				}
 				return context.Cause(ctx)
 			case <-leaderReplaced:
 				c.abandonAttempt()
@@ -321,6 +334,29 @@ func (s *Session) getResponseTimeout(c *Call, options CallOptions, startedAt tim
 	return time.Until(deadline)
 }
 
+func (s *Session) beginLockRequest() {
+	s.lockRequestCount++
+	s.earlierLockWait = 0
+	if wait := s.interruptedWait; wait != nil && wait.RequestNumber == s.lockRequestCount {
+		s.earlierLockWait = wait.Duration
+	}
+}
+
+// recordInterruptedWait records the current lock request, which this attempt has sent at startedAt.
+func (s *Session) recordInterruptedWait(startedAt time.Time) {
+	if wait := s.interruptedWait; wait != nil {
+		wait.RequestNumber, wait.Duration = s.lockRequestCount, s.earlierLockWait+time.Since(startedAt)
+		wait.StartedAt = cmp.Or(wait.StartedAt, s.router.Clock.Physical().Add(-wait.Duration))
+	}
+}
+
+// endLockRequest keeps a wait that is over from shortening the timeout of a retry of the statement.
+func (s *Session) endLockRequest() {
+	if wait := s.interruptedWait; wait != nil && wait.RequestNumber == s.lockRequestCount {
+		*wait = kv.InterruptedWait{}
+	}
+}
+
 // checkLockWait returns the error that ends a lock wait which began at startedAt, or else the time until
 // the next check. While the global log does not reach this node, the wait counts against the deadline:
 // the holder of the lock may be a global transaction, whose outcome this region cannot learn.
@@ -336,6 +372,7 @@ func (s *Session) checkLockWait(startedAt time.Time) (time.Duration, error) {
 	} else {
 		remaining -= elapsed
 	}
+	elapsed += s.earlierLockWait
 	switch {
 	case s.lockTimeout <= 0:
 		return remaining, nil

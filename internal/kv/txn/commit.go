@@ -40,6 +40,9 @@ func (t *transaction) Commit(ctx context.Context) error {
 func (t *transaction) prepareToCommit(ctx context.Context) (stagedWrites []protocol.Write, err error) {
 	t.addStatementExtent(nil)
 	t.statement.lastWrittenKey = nil
+	if err := t.convertRejectionsToConditions(ctx); err != nil {
+		return nil, err
+	}
 	t.includeConditionsInCommit()
 	// Nothing can restart any more, so every read counts as one of an earlier statement.
 	t.markStatementStart()

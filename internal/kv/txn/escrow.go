@@ -43,6 +43,10 @@ func (t *transaction) addDelta(ctx context.Context, escrow *kv.Escrow, ignoresRe
 		return 0, err
 	}
 	response := hold.Response
+	if response.Status == protocol.Violated && t.locksReads {
+		// The error shows the exact row, which only a lock keeps from changing until the commit.
+		response.Status = protocol.Inapplicable
+	}
 	switch response.Status {
 	case protocol.OK, protocol.NoRow, protocol.Violated:
 	case protocol.Inapplicable:
@@ -76,6 +80,7 @@ func (t *transaction) addDelta(ctx context.Context, escrow *kv.Escrow, ignoresRe
 	}
 	stored := t.recordRejection(hold.write.Key, hold.write.Hold.Guards, response)
 	if stored == nil {
+		t.rejections = append(t.rejections, rejection{hold.write.Key, hold.write.Hold.Guards})
 		return kv.EscrowNoRow, nil
 	}
 	escrow.Row = earlier.apply(stored)

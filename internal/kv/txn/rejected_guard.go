@@ -2,10 +2,53 @@ package txn
 
 import (
 	"context"
+	"slices"
 
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/lock"
+	"regionsql/internal/kv/protocol"
 )
+
+// rejection is an escrow update that one of guards has rejected. Its recorded read shares the memory of key,
+// unless a restart of its statement has discarded that read.
+type rejection struct {
+	key    []byte
+	guards []kv.Condition
+}
+
+// convertRejectionsToConditions replaces the exact read behind a rejection with its negated guard, if the transaction
+// commits a delta of that row. Two such transactions would otherwise deadlock: each would ask for a shared lock on
+// the counter of the other's hold.
+func (t *transaction) convertRejectionsToConditions(ctx context.Context) error {
+	if t.isBulk() {
+		return nil // Its reads are merged.
+	}
+	for _, rejected := range t.rejections {
+		final := t.writes.find(rejected.key, t.writes.getPosition())
+		if final == nil || final.Kind != protocol.Add {
+			continue
+		}
+		index := slices.IndexFunc(t.reads, func(read protocol.Read) bool {
+			return read.Span.IsPoint() && &read.Span.Start[0] == &rejected.key[0]
+		})
+		if index < 0 {
+			continue
+		}
+		for _, guard := range rejected.guards {
+			hold := &protocol.Hold{Total: final.Hold.Total, Guards: []kv.Condition{negateCondition(guard)}}
+			negated := conditionRead{key: rejected.key, hold: hold, grantedAt: t.snapshot, isRolledBack: true}
+			isTrue, err := t.checkConditions(ctx, []conditionRead{negated}, t.snapshot)
+			if err != nil {
+				return err
+			}
+			if isTrue {
+				t.conditions, t.reads[index].Columns = append(t.conditions, negated), kv.Existence
+				break
+			}
+		}
+	}
+	return nil
+}
 
 // tryKeepGuardFalse follows the rejection of escrow. It takes a hold that changes nothing and whose guard is the negation of one
 // of escrow's, so that the commit depends on that guard alone rather than on the exact values of a busy row.

@@ -52,6 +52,7 @@ type transaction struct {
 	// reads and conditions are the read set.
 	reads      []protocol.Read
 	conditions []conditionRead
+	rejections []rejection
 	// committedRow is the kv.Escrow.CommittedRow of an applied update.
 	committedRow *kv.Row
 	// statements divides the read set by statement (learning.go).
@@ -137,6 +138,9 @@ func (t *transaction) BeginStatement(options kv.StatementOptions) {
 	}
 	if len(t.statements) == 0 {
 		t.recognizeRetry(options.Profile)
+		if wait := options.InterruptedWait; wait != nil && t.history.firstStart == 0 {
+			t.history.firstStart = wait.StartedAt
+		}
 	}
 	t.addStatementExtent(options.Profile)
 	t.beginStatementLocks()
@@ -192,7 +196,7 @@ func (t *transaction) releaseResources() {
 	t.reads, t.conditions, t.requiredLocks = recycleSlice(t.reads), recycleSlice(t.conditions), nil
 	t.writes.recycle()
 	t.statements, t.learnedLocks = recycleSlice(t.statements), nil
-	t.assumedKeys = recycleSlice(t.assumedKeys)
+	t.assumedKeys, t.rejections = recycleSlice(t.assumedKeys), nil
 	t.hasEnded, t.failure = true, errEnded
 }
 
