@@ -8,8 +8,8 @@ Found by a model testing the core. A transfer locked two accounts `FOR UPDATE` a
 
 **Elsewhere.** Three other rules took locks without a fault, and no longer apply to such a block: a stall on a hot row, turning global on a row past its budget, and a deadlock
 whose victim continues. The first version left a failed victim's locks in place while it stayed open at a savepoint; its gateway now releases them.
-A `FOR UPDATE` could also precede a cross-region hold, which then changed the locked row. It now waits for the hold. The lock of a plain `UPDATE` or `DELETE` still
-precedes, and its transaction fails if the hold commits first.
+A `FOR UPDATE` could also precede a cross-region hold, which then changed the locked row. It now waits for the hold. The lock of a plain `UPDATE` or `DELETE`
+[followed later](update-lock-admitted-reservation.md).
 
 **Tests.** `TestIdleHoldIsDroppedWithoutTheLocksOfItsTransaction`, `TestStalledTransactionKeepsItsLockOnAHotRow`, `TestForUpdateWaitsForACrossRegionEscrowUpdate`,
 `TestDeadlockVictimWithASavepointUnblocksTheWinner`.

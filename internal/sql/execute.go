@@ -307,7 +307,8 @@ func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]t
 	if writes && !st.isSingleStatement {
 		s.execution.Txn.RequireLocks()
 	}
-	if p.plan.HasLockingClause && !st.isSingleStatement {
+	// That includes queries, because a later write may reuse their learned locks.
+	if !st.isSingleStatement {
 		s.execution.Txn.ExcludeHolds()
 	}
 	if err := s.useTables(p.plan.tableLocks); err != nil {

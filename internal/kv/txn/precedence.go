@@ -70,7 +70,8 @@ func (t *transaction) classifyLocks(batch *readBatch) error {
 			t.locksSchema = t.locksSchema || kv.GetIndexID(c.read.GetFirstKey()).IsInternal()
 		}
 		c.read.IsGlobalTxn, c.read.Priority = t.isGlobalTxn(), t.getPriority()
-		c.read.MayPrecede = !t.excludesHolds && t.isOptimistic() && c.canPrecede()
+		mustAwaitHolds := t.excludesHolds && c.read.LockRows != kv.NoLock
+		c.read.MayPrecede = !mustAwaitHolds && t.isOptimistic() && c.canPrecede()
 		c.read.ExpectsWait = t.statement.Profile != nil && t.statement.Profile.HasWaited.Load()
 		c.read.ReportsStall = !batch.hasStalled && t.shouldReportStall()
 	}
