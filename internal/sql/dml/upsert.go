@@ -126,8 +126,13 @@ func (n *insertion) compileInference(scope *plan.Scope, infer *pg_query.InferCla
 					exec.NewColumnRef(n.table.Columns[ordinal].Type, n.rowRules.firstSlot+ordinal))
 			}
 		}
-		return isSubset(declared, elements) && isSubset(elements, declared) &&
-			plan.ImplyAll(conjuncts, exec.SplitConjuncts(index.predicate))
+		matchesIndex := func(elements, conjuncts []exec.Expr) bool {
+			return isSubset(declared, elements) && isSubset(elements, declared) &&
+				plan.ImplyAll(conjuncts, exec.SplitConjuncts(index.predicate))
+		}
+		stored := append(slices.Clip(declared), index.predicate)
+		return matchesIndex(elements, conjuncts) ||
+			matchesIndex(respellLiterals(elements, stored), respellLiterals(conjuncts, stored))
 	}, nil
 }
 

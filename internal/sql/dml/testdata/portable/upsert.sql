@@ -92,3 +92,25 @@ INSERT INTO sized_slots VALUES (1, 9, 'open') ON CONFLICT (id) WHERE size >= 0 A
 --> ERROR 42P10: there is no unique or exclusion constraint matching the ON CONFLICT specification
 INSERT INTO sized_slots VALUES (1, 9, 'open') ON CONFLICT (id) WHERE size > 0 AND state IN ('open', 'sold') DO NOTHING;
 --> ERROR 42P10: there is no unique or exclusion constraint matching the ON CONFLICT specification
+
+-- A conflict target may spell the literals of its index differently.
+CREATE TABLE tasks (k int, state text, created_at timestamp, deleted_at timestamptz);
+--> CREATE TABLE
+CREATE UNIQUE INDEX ON tasks (k, coalesce(deleted_at, '1970-01-01'));
+--> CREATE INDEX
+CREATE UNIQUE INDEX ON tasks (k) WHERE created_at > '2019-01-01 00:00:00'::timestamp AND deleted_at > '2019-01-01';
+--> CREATE INDEX
+CREATE UNIQUE INDEX ON tasks (state) WHERE state IS DISTINCT FROM 'done'::text;
+--> CREATE INDEX
+INSERT INTO tasks VALUES (1), (1) ON CONFLICT (k, coalesce(deleted_at, '1970-01-01')) DO NOTHING;
+--> INSERT 0 1
+INSERT INTO tasks VALUES (1) ON CONFLICT (k, coalesce(deleted_at, '1970-01-02')) DO NOTHING;
+--> ERROR 42P10: there is no unique or exclusion constraint matching the ON CONFLICT specification
+INSERT INTO tasks VALUES (1) ON CONFLICT (k, coalesce(deleted_at, '1970-01-01 00:00+02')) DO NOTHING;
+--> ERROR 42P10: there is no unique or exclusion constraint matching the ON CONFLICT specification
+INSERT INTO tasks VALUES (2) ON CONFLICT (k) WHERE created_at > '2019-01-01' AND deleted_at > '2019-01-01' DO NOTHING;
+--> INSERT 0 1
+INSERT INTO tasks VALUES (3, 'new'), (4, 'new') ON CONFLICT (state) WHERE state IS DISTINCT FROM 'done' DO NOTHING;
+--> INSERT 0 1
+INSERT INTO tasks VALUES (5) ON CONFLICT (state) WHERE state IS DISTINCT FROM 'new' DO NOTHING;
+--> ERROR 42P10: there is no unique or exclusion constraint matching the ON CONFLICT specification
