@@ -32,7 +32,7 @@ different things in different queries, so a subquery now carries its enclosing q
 
 A view used to replace a changed table by a subquery of its old columns, which froze whole-row values too. Now `*` is expanded, and
 the table gets a list of column aliases, as in PostgreSQL's `pg_get_viewdef`. Aliases are positional, so `DROP COLUMN` edits them. The
-subquery remains where `*` cannot be spelled out (`USING`, `NATURAL`, `ROW(t.*)`), and a view that also has the whole row makes the change `0A000`.
+subquery remains where `*` [cannot be spelled out](add-column-breaks-grouped-view.md), and a view that also has the whole row makes the change `0A000`.
 
 ## The C stack
 

@@ -2,7 +2,6 @@ package ddl
 
 import (
 	"slices"
-	"strings"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
@@ -90,11 +89,13 @@ func (s *statement) propagateEnum(enum *schema.Enum) {
 		}
 	}
 	rename := func(node *pg_query.Node) (isChanged bool) {
-		for _, name := range parse.ListNodes[*pg_query.TypeName](node) {
-			if namesEnum(name, old.Enum) {
-				name.Names, isChanged = buildEnumName(current), true
+		plan.PreserveTargetNames(node, func() {
+			for _, name := range parse.ListNodes[*pg_query.TypeName](node) {
+				if namesEnum(name, old.Enum) {
+					name.Names, isChanged = buildEnumName(current), true
+				}
 			}
-		}
+		})
 		return isChanged
 	}
 	for _, user := range s.listEnumUsers(old.Enum) {
@@ -124,17 +125,32 @@ func (s *statement) renameLabelInExpressions(enumType types.Type, oldText, newTe
 			visitStoredTrees(t, func(node *pg_query.Node) (isChanged bool) {
 				for _, cast := range parse.ListNodes[*pg_query.TypeCast](node) {
 					literal := cast.Arg.GetAConst().GetSval()
-					if literal.GetSval() == oldText && namesEnum(cast.TypeName, enumType.Enum) {
+					if literal == nil || !namesEnum(cast.TypeName, enumType.Enum) {
+						continue
+					}
+					if len(cast.TypeName.ArrayBounds) > 0 {
+						literal.Sval, isChanged = replaceArrayElement(literal.Sval, oldText, newText), true
+					} else if literal.Sval == oldText {
 						literal.Sval, isChanged = newText, true
 					}
 				}
 				for _, constant := range parse.ListNodes[*pg_query.A_Const](node) {
 					text := constant.GetSval().GetSval()
-					rejectIf(text == oldText || strings.Contains(text, "{") && strings.Contains(text, oldText),
+					rejectIf(text == oldText || replaceArrayElement(text, oldText, newText) != text,
 						`renaming the label "%s", which %s may use without a cast,`, oldText, describeObject(t))
 				}
 				return isChanged
 			})
 		})
 	}
+}
+
+// replaceArrayElement returns text unchanged unless it is an array literal with the element oldText.
+func replaceArrayElement(text, oldText, newText string) string {
+	return mapArrayLiteral(text, func(element string) string {
+		if element == oldText {
+			return newText
+		}
+		return element
+	})
 }

@@ -84,27 +84,45 @@ func holdsRelations(t types.Type) bool {
 // bindRelationArray returns the regclass[] literal text with OIDs for its relation names. As in PostgreSQL, those
 // relations are no dependencies.
 func (s *statement) bindRelationArray(text string) string {
-	textArray := pgerror.Must(types.ArrayOf(types.Text))
-	names := pgerror.Must(types.ParseText(nil, textArray, text))
-	elements := names.Array().Elements
-	for i, name := range elements {
-		if name.IsNull() {
-			continue
+	return mapArrayLiteral(text, func(name string) string {
+		if oid := s.findBindableRelation(name); oid != 0 {
+			return fmt.Sprint(oid)
 		}
-		if relation := s.findBindableRelation(name.Text()); relation != nil {
-			elements[i] = types.NewString(fmt.Sprint(relation.OID))
-		}
-	}
-	return types.FormatText(nil, textArray, names)
+		return name
+	})
 }
 
-// findBindableRelation returns nil for an OID, an index or a system catalog, which stay as they were written.
-func (s *statement) findBindableRelation(text string) *schema.Table {
-	name := parseRelationName(text)
-	if relation, err := s.resolver.ResolveTable(name.Catalogname, name.Schemaname, name.Relname); err == nil {
-		return relation
+// mapArrayLiteral returns text unchanged unless it is an array literal of which replace changes an element.
+func mapArrayLiteral(text string, replace func(element string) string) string {
+	textArray := pgerror.Must(types.ArrayOf(types.Text))
+	array, err := types.ParseText(nil, textArray, text)
+	if err != nil {
+		return text
 	}
-	return nil
+	elements, isChanged := array.Array().Elements, false
+	for i, element := range elements {
+		if !element.IsNull() {
+			elements[i] = types.NewString(replace(element.Text()))
+			isChanged = isChanged || !types.Equal(element, elements[i])
+		}
+	}
+	if !isChanged {
+		return text
+	}
+	return types.FormatText(nil, textArray, array)
+}
+
+// findBindableRelation returns the OID of the relation or index that text names. It returns 0 for an OID or a
+// system catalog, which stay as they were written.
+func (s *statement) findBindableRelation(text string) schema.OID {
+	name := parseRelationName(text)
+	relation, index, err := s.resolver.ResolveRelation(name.Catalogname, name.Schemaname, name.Relname)
+	if err != nil {
+		return 0
+	} else if index != nil {
+		return index.OID
+	}
+	return relation.OID
 }
 
 // storeDefaultLiteral returns the stored form of the literal text as the default of a column of type t.
@@ -124,18 +142,20 @@ func (b *tableBuilder) storeDefaultLiteral(text string, t types.Type) string {
 var sequenceFunctions = []string{"nextval", "currval", "setval"}
 
 // bindRelationLiterals replaces the relation names in the regclass literals of tree by OIDs, which
-// no search path and no renaming affects, and returns those.
+// no search path and no renaming affects, and returns those that are no indexes.
 func (s *statement) bindRelationLiterals(tree *pg_query.Node) (oids []schema.OID) {
-	bind := func(node *pg_query.Node, relation *schema.Table) {
-		node.Node = parseExpression(schema.FormatSequenceReference(relation.OID)).Node
-		oids = append(oids, relation.OID)
+	bind := func(node *pg_query.Node, oid schema.OID) {
+		node.Node = parseExpression(schema.FormatSequenceReference(oid)).Node
+		if s.editor.GetTable(oid) != nil {
+			oids = append(oids, oid)
+		}
 	}
 	for _, call := range parse.ListNodes[*pg_query.FuncCall](tree) {
 		if len(call.Args) == 0 || !slices.Contains(sequenceFunctions, getLastString(call.Funcname)) {
 			continue
 		}
 		if literal := cmp.Or(call.Args[0].GetAConst().GetSval(), getRegclassLiteral(call.Args[0])); literal != nil {
-			bind(call.Args[0], s.resolveRelation(parseRelationName(literal.Sval), schema.SequenceKind))
+			bind(call.Args[0], s.resolveRelation(parseRelationName(literal.Sval), schema.SequenceKind).OID)
 		}
 	}
 	for _, node := range parse.ListNodes[*pg_query.Node](tree) {
@@ -143,8 +163,8 @@ func (s *statement) bindRelationLiterals(tree *pg_query.Node) (oids []schema.OID
 		if literal == nil {
 			continue
 		}
-		if relation := s.findBindableRelation(literal.Sval); relation != nil {
-			bind(node, relation)
+		if oid := s.findBindableRelation(literal.Sval); oid != 0 {
+			bind(node, oid)
 		}
 	}
 	return oids

@@ -3,6 +3,7 @@ package ddl
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -139,10 +140,15 @@ func (s *statement) listDependents(oid schema.OID, kind schema.Kind) []*schema.T
 func (s *statement) rewriteViews(relation *schema.Table, rewrite func(relationUse)) {
 	namespaceName := s.editor.GetNamespace(relation.Namespace).Name
 	for _, view := range s.listDependents(relation.OID, schema.ViewKind) {
-		query := pgerror.Must(parse.ParseOne(view.Query)).Node
+		text, getStars := view.Query, func() starExpansions { return nil }
+		if original := s.base.GetTable(view.OID); original != nil && text == original.Query {
+			text = s.aliasAmbiguousRelations(text)
+			getStars = sync.OnceValue(func() starExpansions { return s.listStarExpansions(text) })
+		}
+		query := pgerror.Must(parse.ParseOne(text)).Node
 		visitRelationNames(query, nil, func(node *pg_query.Node) {
 			if name := node.GetRangeVar(); name.Relname == relation.Name && name.Schemaname == namespaceName {
-				rewrite(relationUse{relation: relation, query: query, node: node, name: name})
+				rewrite(relationUse{relation: relation, query: query, node: node, name: name, getStars: getStars})
 			}
 		})
 		updateDescriptor(s, view, func(t *schema.Table) { t.Query = pgerror.Must(parse.Deparse(query)) })

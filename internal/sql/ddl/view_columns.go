@@ -24,6 +24,8 @@ type relationUse struct {
 	// node holds name, until projectColumns replaces it.
 	node *pg_query.Node
 	name *pg_query.RangeVar
+	// getStars returns nothing for a query that the statement has rewritten before.
+	getStars func() starExpansions
 }
 
 func listVisibleNames(relation *schema.Table) (names []string) {
@@ -48,7 +50,9 @@ func (s *statement) renameColumnInViews(relation *schema.Table, oldName, newName
 
 func (s *statement) hideNewColumnFromViews(relation *schema.Table, newName string) {
 	s.rewriteViews(relation, func(use relationUse) {
-		use.expandStars()
+		if use.expandStars(); use.hasStar() {
+			use.getStars().expandSelection(use.getSelection())
+		}
 		switch {
 		case use.hasStar():
 			use.projectColumns("", "")
@@ -229,10 +233,17 @@ func listExpandedValues(root *pg_query.SelectStmt) (values []*pg_query.Node) {
 func (u relationUse) hasStar() bool {
 	selection := u.getSelection()
 	isBareStar := func(target *pg_query.Node) bool { return isStar(target.GetResTarget().Val.GetColumnRef()) }
-	isAliasedJoin := func(item *pg_query.Node) bool { return item.GetJoinExpr().GetAlias() != nil }
+	isJoinReadWhole := func(item *pg_query.Node) bool {
+		alias := item.GetJoinExpr().GetAlias()
+		return alias != nil && slices.ContainsFunc(parse.ListNodes[*pg_query.ColumnRef](selection),
+			func(reference *pg_query.ColumnRef) bool {
+				return isStar(reference, alias.Aliasname) ||
+					slices.Equal(listStrings(reference.Fields), []string{alias.Aliasname})
+			}) || len(alias.GetColnames()) > 0 // A new column would shift those aliases.
+	}
 	expandsWholeRow := len(u.listRowReferences()) > 0 && selectsField(u.query, "")
 	return expandsWholeRow || slices.ContainsFunc(selection.TargetList, isBareStar) ||
-		slices.ContainsFunc(flattenJoins(selection.FromClause...), isAliasedJoin) ||
+		slices.ContainsFunc(flattenJoins(selection.FromClause...), isJoinReadWhole) ||
 		slices.ContainsFunc(listExpandedValues(selection), u.isOwnStar)
 }
 
@@ -281,14 +292,12 @@ func containsName(query *pg_query.Node, names ...string) bool {
 // listViewsOnColumn returns the views that use the column id of relation.
 func (s *statement) listViewsOnColumn(relation *schema.Table, id kv.ColumnID) []*schema.Table {
 	return slices.DeleteFunc(s.listDependents(relation.OID, schema.ViewKind), func(view *schema.Table) bool {
-		environment := *s.Environment
-		environment.Catalog, environment.User, environment.Source = s.base, schema.RootRoleOID, ""
 		isUsed := false
-		environment.OnColumnUse = func(tableOID uint32, number int16) {
-			isUsed = isUsed || tableOID == relation.OID && kv.ColumnID(number) == id
-		}
-		query := pgerror.Must(parse.ParseOne(s.base.GetTable(view.OID).Query))
-		pgerror.Must(plan.Compile(&environment, query.Node, nil))
+		pgerror.Raise(s.compileBaseQuery(s.base.GetTable(view.OID).Query, func(environment *plan.Environment) {
+			environment.OnColumnUse = func(tableOID uint32, number int16) {
+				isUsed = isUsed || tableOID == relation.OID && kv.ColumnID(number) == id
+			}
+		}))
 		return !isUsed
 	})
 }

@@ -61,6 +61,10 @@ type Environment struct {
 	CompileMutation func(*Scope, *pg_query.Node) (*Mutation, error)
 	// OnColumnUse, unless nil, is called for each column that the statement's own text refers to.
 	OnColumnUse func(tableOID uint32, number int16)
+	// OnRelationUse, unless nil, is called with the locations of a ColumnRef that names a relation, and of its RangeVar.
+	OnRelationUse func(referenceLocation, relationLocation int32)
+	// OnStarExpansion, unless nil, is called for each * or name.* with references that are equivalent to it, if any are.
+	OnStarExpansion func(location int32, references [][]string)
 	// OnLiteralUse, unless nil, is called for each string literal that is converted to t.
 	OnLiteralUse func(literal *pg_query.String, t types.Type)
 	// OnVariableListItem, unless nil, is called for each item of an IN list that reads a column of its own query.

@@ -142,7 +142,7 @@ func (s *Scope) bindCatalogRelation(name *pg_query.RangeVar, isNullable bool) (b
 		bound = s.bindVirtualTable(virtual, name)
 	}
 	if name.Alias == nil {
-		bound.items[0].namespace = namespace
+		bound.items[0].namespace, bound.items[0].location = namespace, name.Location
 	}
 	return bound
 }

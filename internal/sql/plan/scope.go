@@ -63,7 +63,9 @@ type rangeItem struct {
 	alias string
 	// namespace is the schema of a relation that has no alias.
 	namespace string
-	columns   []column
+	// location is that of the RangeVar of such a relation in a FROM clause, or else 0.
+	location int32
+	columns  []column
 	// tableOID is the value of the system column tableoid, or 0 if the item is no table.
 	tableOID uint32
 	// needsQualifier marks an input of a join, whose columns the join's own item offers.
@@ -140,7 +142,7 @@ func (s *Scope) useColumns(columns ...column) []column {
 			s.references, s.liveReferences = append(s.references, slot), append(s.liveReferences, slot)
 			s.isSlotUsed[slot] = true
 		})
-		if s.Environment.OnColumnUse != nil && s.view == nil {
+		if s.Environment.OnColumnUse != nil && s.viewDepth == 0 {
 			s.Environment.OnColumnUse(used.tableOID, used.number)
 		}
 	}
@@ -179,6 +181,7 @@ func (s *Scope) resolveItem(qualifiers []string, location int32) *rangeItem {
 	if item == nil {
 		s.raiseAt(location, pgerrcode.UndefinedTable, `missing FROM-clause entry for table "%s"`, alias)
 	}
+	s.reportRelationUse(location, item)
 	return item
 }
 
@@ -236,6 +239,7 @@ func (s *Scope) resolveColumn(reference *pg_query.ColumnRef) column {
 		s.rejectSystemColumn(name, location)
 		s.raiseAt(location, pgerrcode.UndefinedColumn, `column "%s" does not exist`, name)
 	}
+	s.reportRelationUse(location, item)
 	return s.bindWholeRow(item)
 }
 
@@ -265,6 +269,7 @@ func (s *Scope) expandStar(node *pg_query.Node) (columns []column, ok bool) {
 	for _, item := range items {
 		columns = append(columns, s.useColumns(item.columns...)...)
 	}
+	s.reportStarExpansion(reference, items)
 	return columns, true
 }
 

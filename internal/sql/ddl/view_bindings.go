@@ -1,0 +1,145 @@
+package ddl
+
+import (
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/parse"
+	"regionsql/internal/sql/plan"
+	"regionsql/internal/sql/schema"
+)
+
+// This file has the rewrites of a view that need to know how its names resolved before the statement.
+
+// compileBaseQuery compiles the stored query text in the catalog before the statement, after setCallbacks.
+func (s *statement) compileBaseQuery(text string, setCallbacks func(*plan.Environment)) error {
+	environment := *s.Environment
+	environment.Catalog, environment.User, environment.Source = s.base, schema.RootRoleOID, ""
+	setCallbacks(&environment)
+	_, err := plan.Compile(&environment, pgerror.Must(parse.ParseOne(text)).Node, nil)
+	return err
+}
+
+// listAmbiguousRelations returns the relations without an alias that their name alone may not identify.
+func listAmbiguousRelations(query *pg_query.Node) (relations []*pg_query.RangeVar) {
+	itemCounts, needsNamespace, namespaces := map[string]int{}, map[string]bool{}, map[string]string{}
+	for _, name := range listItemNames(query) {
+		itemCounts[name]++
+	}
+	for _, reference := range parse.ListNodes[*pg_query.ColumnRef](query) {
+		if names := listStrings(reference.Fields); len(names) > 2 {
+			needsNamespace[names[len(names)-2]] = true
+		}
+	}
+	visitRelationNames(query, nil, func(node *pg_query.Node) {
+		if name := node.GetRangeVar(); name.Alias == nil {
+			if other, exists := namespaces[name.Relname]; exists && other != name.Schemaname {
+				needsNamespace[name.Relname] = true
+			}
+			namespaces[name.Relname], relations = name.Schemaname, append(relations, name)
+		}
+	})
+	return slices.DeleteFunc(relations, func(name *pg_query.RangeVar) bool {
+		return itemCounts[name.Relname] < 2 || !needsNamespace[name.Relname]
+	})
+}
+
+func listItemNames(query *pg_query.Node) (names []string) {
+	for _, alias := range parse.ListNodes[*pg_query.Alias](query) {
+		names = append(names, alias.Aliasname)
+	}
+	for _, relation := range parse.ListNodes[*pg_query.RangeVar](query) {
+		if relation.Alias == nil {
+			names = append(names, relation.Relname)
+		}
+	}
+	return names
+}
+
+// aliasAmbiguousRelations returns the query text with a unique alias for each of listAmbiguousRelations.
+func (s *statement) aliasAmbiguousRelations(text string) string {
+	query, aliases := pgerror.Must(parse.ParseOne(text)).Node, map[int32]string{}
+	isUsed := func(name string) bool {
+		return containsName(query, name) || slices.Contains(listItemNames(query), name)
+	}
+	for _, relation := range listAmbiguousRelations(query) {
+		s.checkCancellation()
+		aliases[relation.Location] = generateName(relation.Relname, nil, "alias", isUsed)
+		relation.Alias = &pg_query.Alias{Aliasname: aliases[relation.Location]}
+	}
+	if len(aliases) == 0 {
+		return text
+	}
+	qualifiers := map[int32]string{}
+	err := s.compileBaseQuery(text, func(environment *plan.Environment) {
+		environment.OnRelationUse = func(reference, relation int32) { qualifiers[reference] = aliases[relation] }
+	})
+	if pgerrcode.IsSyntaxErrororAccessRuleViolation(pgerror.GetCode(err)) {
+		return text // A view that is already invalid blocks no change.
+	}
+	pgerror.Raise(err)
+	plan.PreserveTargetNames(query, func() {
+		for _, reference := range parse.ListNodes[*pg_query.ColumnRef](query) {
+			if qualifier := qualifiers[reference.Location]; qualifier != "" {
+				column := reference.Fields[max(1, len(reference.Fields)-1):] // A whole row has none.
+				reference.Fields = append([]*pg_query.Node{pg_query.MakeStrNode(qualifier)}, column...)
+			}
+		}
+	})
+	return pgerror.Must(parse.Deparse(query))
+}
+
+// starExpansions holds, by the location of a star, the column references that can replace it.
+type starExpansions map[int32][][]string
+
+func (s *statement) listStarExpansions(text string) starExpansions {
+	expansions := starExpansions{}
+	// After an error the remaining stars get a subquery from projectColumns.
+	_ = s.compileBaseQuery(text, func(environment *plan.Environment) {
+		environment.OnStarExpansion = func(location int32, references [][]string) { expansions[location] = references }
+	})
+	return expansions
+}
+
+func (e starExpansions) expandValues(values ...*pg_query.Node) (expanded []*pg_query.Node) {
+	for _, value := range values {
+		references, isExpandable := e[value.GetColumnRef().GetLocation()]
+		if !isExpandable {
+			expanded = append(expanded, value)
+		}
+		for _, names := range references {
+			var fields []*pg_query.Node
+			for _, name := range names {
+				fields = append(fields, pg_query.MakeStrNode(name))
+			}
+			expanded = append(expanded, pg_query.MakeColumnRefNode(fields, 0))
+		}
+	}
+	return expanded
+}
+
+// expandSelection replaces the stars among listExpandedValues(root).
+func (e starExpansions) expandSelection(root *pg_query.SelectStmt) {
+	for _, selection := range parse.ListNodes[*pg_query.SelectStmt](root) {
+		var targets []*pg_query.Node
+		for _, node := range selection.TargetList {
+			for _, value := range e.expandValues(node.GetResTarget().Val) {
+				if value == node.GetResTarget().Val {
+					targets = append(targets, node)
+				} else {
+					targets = append(targets, pg_query.MakeResTargetNodeWithVal(value, 0))
+				}
+			}
+		}
+		selection.TargetList = targets
+		for _, row := range selection.ValuesLists {
+			row.GetList().Items = e.expandValues(row.GetList().Items...)
+		}
+	}
+	for _, row := range parse.ListNodes[*pg_query.RowExpr](root) {
+		row.Args = e.expandValues(row.Args...)
+	}
+}

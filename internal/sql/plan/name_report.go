@@ -1,0 +1,57 @@
+package plan
+
+import (
+	"slices"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"regionsql/internal/sql/parse"
+)
+
+// This file tells a schema change how the names of a stored query resolve.
+
+func (s *Scope) reportRelationUse(location int32, item *rangeItem) {
+	if s.Environment.OnRelationUse != nil && s.viewDepth == 0 && item.location != 0 {
+		s.Environment.OnRelationUse(location, item.location)
+	}
+}
+
+// reportStarExpansion reports star, which stands for the columns of items.
+func (s *Scope) reportStarExpansion(star *pg_query.ColumnRef, items []*rangeItem) {
+	if s.Environment.OnStarExpansion == nil || s.viewDepth > 0 || star.Location <= 0 {
+		return
+	}
+	qualifiers := slices.Clip(listNames(star.Fields[:len(star.Fields)-1]))
+	columns := slices.Concat(mapSlice(items, func(item *rangeItem) []column { return item.columns })...)
+	var references [][]string
+	for _, expanded := range columns {
+		isIdentifiedIn := func(candidates []column) bool {
+			matches := filterSlice(candidates, func(c column) bool { return c.name == expanded.name })
+			return len(matches) == 1 && matches[0].value == expanded.value
+		}
+		owner := slices.IndexFunc(s.items, func(item *rangeItem) bool {
+			return item.alias != "" && isIdentifiedIn(item.columns)
+		})
+		switch {
+		case len(qualifiers) == 0 && owner >= 0:
+			references = append(references, []string{s.items[owner].alias, expanded.name})
+		case isIdentifiedIn(columns):
+			references = append(references, append(qualifiers, expanded.name))
+		default:
+			return
+		}
+	}
+	s.Environment.OnStarExpansion(star.Location, references)
+}
+
+// PreserveTargetNames calls edit, which changes tree, and spells out each output name that would have changed.
+func PreserveTargetNames(tree *pg_query.Node, edit func()) {
+	targets := parse.ListNodes[*pg_query.ResTarget](tree)
+	names := mapSlice(targets, getTargetName)
+	edit()
+	for i, target := range targets {
+		if !IsStar(target.Val) && getTargetName(target) != names[i] {
+			target.Name = names[i]
+		}
+	}
+}
