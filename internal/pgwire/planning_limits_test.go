@@ -28,7 +28,10 @@ func TestStatementTimeoutEndsPlanningAndComparisons(t *testing.T) {
 		"fields":         "SELECT ROW(ROW(a)) = ROW(ROW(b))" + arrays,
 		"greatest":       "SELECT cardinality(greatest(a, b))" + arrays,
 		"max":            "SELECT cardinality(max(v))" + arrays + ", LATERAL (VALUES (a), (b)) pair (v)",
-		"overlap":        "SELECT ARRAY[" + document + "] && " + documents,
+		"sort": `SELECT cardinality(array_agg(n ORDER BY v)) FROM generate_series(1, 300) n,
+			LATERAL (SELECT CASE n % 2 WHEN 0 THEN (SELECT ` + document + `)
+			ELSE (SELECT to_jsonb(array_fill(1.0, ARRAY[20000]))) END) documents (v)`,
+		"overlap": "SELECT ARRAY[" + document + "] && " + documents,
 	} {
 		t.Run(name, func(t *testing.T) {
 			connection := startNode(t, kvtest.NewStore()).Connect(t)

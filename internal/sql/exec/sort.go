@@ -2,11 +2,13 @@ package exec
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"math"
 	"slices"
 	"strings"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/types"
 )
 
@@ -36,6 +38,14 @@ func compareInOrder(a, b types.Value, order types.KeyOrder) int {
 	return types.Compare(a, b)
 }
 
+// raiseIfCancelled precedes the encoding or comparison of value, which is slow if that is large.
+func (s *State) raiseIfCancelled(value types.Value) {
+	const minInterruptibleBytes = 32 // Each nonempty array or record has at least that.
+	if value.GetPayloadSize() >= minInterruptibleBytes && s.Ctx.Err() != nil {
+		pgerror.Raise(context.Cause(s.Ctx))
+	}
+}
+
 // sorter orders rows by their first len(orders) values, and keeps the order of equal rows.
 type sorter struct {
 	orders  []types.KeyOrder
@@ -56,6 +66,7 @@ func (o *sorter) sort(s *State, rowCount int, getRow func(int) []types.Value) {
 		var prefix [16]byte
 		key, values := s.key[:0], getRow(row)
 		for i := 0; i < len(o.orders) && len(key) <= len(prefix); i++ {
+			s.raiseIfCancelled(values[i])
 			key = types.AppendSortKey(key, values[i], o.orders[i])
 		}
 		isTruncated := copy(prefix[:], key) < len(key)
@@ -73,6 +84,7 @@ func (o *sorter) sort(s *State, rowCount int, getRow func(int) []types.Value) {
 		case a.isTruncated:
 			left, right := getRow(int(a.row)), getRow(int(b.row))
 			for i, order := range o.orders {
+				s.raiseIfCancelled(left[i])
 				if result := compareInOrder(left[i], right[i], order); result != 0 {
 					return result
 				}
@@ -214,6 +226,7 @@ func (it *sortIterator) spillRow(values []types.Value) error {
 	s.key = s.key[:0]
 	for i, order := range it.orders {
 		types.RaiseIfTooLarge(len(s.key))
+		s.raiseIfCancelled(values[i])
 		s.key = types.AppendSortKey(s.key, values[i], order)
 	}
 	return it.external.addRow(s.key, values)
@@ -222,6 +235,7 @@ func (it *sortIterator) spillRow(values []types.Value) error {
 // compareWithRow compares the current row with row, which starts with the values of keys.
 func compareWithRow(s *State, keys []SortKey, row []types.Value) int {
 	for i, key := range keys {
+		s.raiseIfCancelled(row[i])
 		if result := compareInOrder(s.Slots[key.Column.Slot], row[i], key.KeyOrder); result != 0 {
 			return result
 		}
