@@ -91,6 +91,11 @@ func (s *Scope) bindArguments(call *pg_query.FuncCall) (arguments []exec.Expr) {
 		}
 		arguments[position] = s.bindExpression(node)
 	}
+	// JDBC passes the output parameters of a callable statement as void.
+	arguments = slices.DeleteFunc(arguments, func(argument exec.Expr) bool {
+		_, isParameter := argument.(*exec.Parameter)
+		return isParameter && argument.Type().OID == types.VoidOID && !call.AggWithinGroup
+	})
 	if call.AggWithinGroup {
 		for _, item := range call.AggOrder {
 			arguments = append(arguments, s.bindExpression(item.GetSortBy().Node))
