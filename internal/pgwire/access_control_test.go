@@ -89,6 +89,44 @@ func TestKeysAreShownOnlyToRolesThatCanReadTheRows(t *testing.T) {
 	})
 }
 
+func TestBoundsOfColocatedTablesNeedTheRightToReadAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection := servertest.Start(t, oneRegion).Connect(1)
+		servertest.Execute(t, connection, `CREATE TABLE customers (email text PRIMARY KEY); CREATE ROLE clerk;
+			CREATE TABLE notes (email text PRIMARY KEY) WITH (colocate_with = 'customers'); GRANT SELECT ON notes TO clerk`)
+		servertest.Execute(t, connection, "SELECT regionsql.split_range('customers', 'secret')")
+		const query = "SELECT max(start_key) || max(end_key) FROM regionsql.ranges WHERE table_name = 'notes'"
+		expected := servertest.QueryValue[string](t, connection, query)
+		servertest.Execute(t, connection, "SET ROLE clerk")
+		expectValue(t, connection, query, strings.Repeat("<insufficient privilege>", 2))
+		servertest.Execute(t, connection, "RESET ROLE; GRANT SELECT ON customers TO clerk; SET ROLE clerk")
+		expectValue(t, connection, query, expected)
+	})
+}
+
+// The block has read a row that has changed since, so its snapshot cannot move past the drop.
+func TestOpenBlockOfADroppedRoleCannotChangeASequence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, oneRegion)
+		root := cluster.Connect(1)
+		createCounters(t, root)
+		servertest.Execute(t, root, "CREATE SEQUENCE tickets")
+		oid := servertest.QueryValue[int](t, root, "SELECT 'tickets'::regclass::int")
+		for _, statement := range []string{"SELECT setval(%d, 1000)", "SELECT nextval(%d)"} {
+			servertest.Execute(t, root, "CREATE USER clerk SUPERUSER PASSWORD 'secret'")
+			clerk, err := cluster.TryConnectAs(t.Context(), 2, "clerk", "secret")
+			testutil.RequireNoError(t, err)
+			defer clerk.Close(t.Context())
+			servertest.Execute(t, clerk, "BEGIN; TABLE t")
+			time.Sleep(time.Second)
+			servertest.Execute(t, root, "UPDATE t SET v = v + 1; DROP ROLE clerk")
+			_, err = clerk.Exec(t.Context(), fmt.Sprintf(statement, oid))
+			expectCode(t, err, "42501")
+			expectValue(t, root, "SELECT is_called FROM tickets", false)
+		}
+	})
+}
+
 func TestCutOffNodeStopsTrustingItsRoles(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1})

@@ -28,15 +28,24 @@ func init() {
 func listRanges(c *exec.Context) (rows [][]types.Value, err error) {
 	resolver, reports := getResolver(&c.Context), getController(&c.Context).CollectReports(c.Ctx)
 	ctx := kv.WithUnavailableTimeout(c.Ctx, c.Timeouts.UnavailableTimeout)
+	// Boundaries are values of rows, and colocated tables share those of their keyspace.
+	isUnreadable := map[uint32]bool{}
 	for _, relation := range resolver.Catalog.ListTables(resolver.Database) {
-		// Boundaries are values of rows.
+		if relation.Kind == schema.TableKind && !resolver.Catalog.CanReadRows(resolver.User, relation) {
+			for _, index := range relation.Indexes {
+				isUnreadable[index.Keyspace] = true
+			}
+		}
+	}
+	for _, relation := range resolver.Catalog.ListTables(resolver.Database) {
 		if relation.Kind != schema.TableKind || !resolver.Catalog.CanReadRows(resolver.User, relation) {
 			continue
 		}
 		layout := table.NewLayout(relation, c.Regions)
 		for _, index := range layout.Indexes {
 			for _, home := range layout.Homes {
-				if rows, err = appendRangeRows(ctx, rows, &c.Context, reports, index, home); err != nil {
+				rows, err = appendRangeRows(ctx, rows, &c.Context, reports, index, home, isUnreadable[index.Keyspace])
+				if err != nil {
 					return nil, err
 				}
 			}
@@ -47,7 +56,7 @@ func listRanges(c *exec.Context) (rows [][]types.Value, err error) {
 
 func appendRangeRows(
 	ctx context.Context, rows [][]types.Value, c *builtin.Context, reports placement.Reports, index *table.Index,
-	home kv.RegionID,
+	home kv.RegionID, hidesBounds bool,
 ) ([][]types.Value, error) {
 	controller, relation := getController(c), index.Layout.Table
 	ranges, err := controller.ListRanges(ctx, kv.AppendRoutingKey(nil, index.AppendPrefix(nil, home)))
@@ -64,7 +73,7 @@ func appendRangeRows(
 			types.NewString(getResolver(c).Catalog.GetNamespace(relation.Namespace).Name),
 			types.NewString(relation.Name),
 			types.NewString(index.Name), types.NewString(view.GetRegionName(home)),
-			formatBound(c, index, listed.Span.Start), formatBound(c, index, listed.Span.End),
+			formatBound(c, index, listed.Span.Start, hidesBounds), formatBound(c, index, listed.Span.End, hidesBounds),
 			types.NewBool(listed.IsManual()),
 			newInteger(group.ID), newNodeID(leaders[group.ID]), newNodeList(group.Voters),
 			newNodeList(group.ReadReplicas), target,
@@ -74,10 +83,12 @@ func appendRangeRows(
 }
 
 // formatBound prints the values of a routing key, or returns NULL for either end of the keyspace.
-func formatBound(c *builtin.Context, index *table.Index, routingKey []byte) types.Value {
+func formatBound(c *builtin.Context, index *table.Index, routingKey []byte, isHidden bool) types.Value {
 	remainder := routingKey[kv.KeyspacePrefixLength:]
 	if len(remainder) == 0 || remainder[0] == 0xFF {
 		return types.Null
+	} else if isHidden {
+		return types.NewString("<insufficient privilege>")
 	}
 	return types.NewString(index.FormatKeyValues(&c.Env, remainder))
 }
