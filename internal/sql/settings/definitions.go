@@ -303,6 +303,7 @@ func applySearchPath(target *Values, value string) (string, error) {
 
 // ParseDuration accepts milliseconds, a Go duration or a PostgreSQL interval.
 func ParseDuration(value string) (time.Duration, error) {
+	value = strings.TrimSpace(value)
 	if _, err := strconv.ParseFloat(value, 64); err == nil {
 		value += "ms"
 	}

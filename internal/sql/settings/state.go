@@ -100,10 +100,12 @@ func (s *State) Set(authority Authority, name, value string, scope Scope) error 
 
 // ResetAll restores the startup settings, except that it keeps the roles.
 func (s *State) ResetAll(authority Authority) error {
-	for name, value := range s.texts {
-		if !NamesRole(name) && value != s.Startup.texts[name] {
-			if err := s.Set(authority, name, s.Startup.GetText(name), ScopeSession); err != nil {
-				return err
+	for _, values := range []*Values{s.Values, s.Committed} {
+		for name, value := range values.texts {
+			if !NamesRole(name) && value != s.Startup.texts[name] {
+				if err := s.Set(authority, name, s.Startup.GetText(name), ScopeSession); err != nil {
+					return err
+				}
 			}
 		}
 	}
@@ -191,6 +193,9 @@ func (a Authority) deriveValues(base *Values, definition *Definition, value stri
 	default:
 		return nil, pgerror.New(pgerrcode.InsufficientPrivilege,
 			`permission denied to set %s "%s"`, definition.Name, value)
+	}
+	if isSessionRole {
+		return derived.With("role", "none")
 	}
 	return derived, nil
 }

@@ -66,3 +66,37 @@ SET app.item = 0
 SELECT set_config('app.item', id::text, true), id IN (current_setting('app.item')::int, 11, 12, 13, 14, 15, 16, 17, 18) FROM generate_series(1, 2) id
 --> 1 | t
 --> 2 | t
+
+-- Spaces do not change the unit.
+SET lock_timeout = ' 100 '
+--> SET
+SHOW lock_timeout
+--> 100ms
+--> SHOW
+
+-- RESET ALL also resets a value that SET LOCAL hides.
+SET app.shop = '1'
+--> SET
+BEGIN
+--> BEGIN
+SET LOCAL app.shop = ''
+--> SET
+SET LOCAL lock_timeout = 0
+--> SET
+RESET ALL
+--> RESET
+COMMIT
+--> COMMIT
+SELECT current_setting('app.shop') = '', current_setting('lock_timeout')
+--> t | 0
+
+CREATE ROLE first_role
+--> CREATE ROLE
+CREATE ROLE second_role
+--> CREATE ROLE
+SET ROLE first_role
+--> SET
+SET SESSION AUTHORIZATION second_role
+--> SET
+SELECT current_setting('role'), current_user
+--> none | second_role
