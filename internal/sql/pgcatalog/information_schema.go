@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -248,7 +249,8 @@ func addTablePrivileges(s *rowSet) {
 		for _, grant := range addOwnerGrant(table) {
 			for i, name := range schema.PrivilegeNames {
 				if grant.Privileges>>i&1 != 0 {
-					s.addTableRow(table, "grantor", s.getRoleName(table.Owner), "privilege_type", name,
+					s.addTableRow(table, "grantor", s.getRoleName(cmp.Or(grant.Grantor, table.Owner)),
+						"privilege_type", name,
 						"grantee", chooseValue(grant.Grantee == schema.PublicRole,
 							"PUBLIC", s.getRoleName(grant.Grantee)),
 						"is_grantable", formatYesOrNo(grant.Grantee == table.Owner || grant.Grantable>>i&1 != 0),

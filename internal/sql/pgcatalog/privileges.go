@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -33,7 +34,7 @@ func (s snapshot) listACL(descriptor schema.Descriptor) types.Value {
 	return types.NewArray(mapSlice(s.formatGrants(addOwnerGrant(descriptor), object.Owner), types.NewString))
 }
 
-func (s snapshot) formatGrants(grants []schema.Grant, grantor schema.OID) []string {
+func (s snapshot) formatGrants(grants []schema.Grant, owner schema.OID) []string {
 	return mapSlice(grants, func(grant schema.Grant) string {
 		var letters string
 		for i, letter := range schema.PrivilegeLetters {
@@ -41,7 +42,7 @@ func (s snapshot) formatGrants(grants []schema.Grant, grantor schema.OID) []stri
 				letters += string(letter) + chooseValue(grant.Grantable>>i&1 != 0, "*", "")
 			}
 		}
-		return s.formatACLItem(grant.Grantee, letters, grantor)
+		return s.formatACLItem(grant.Grantee, letters, cmp.Or(grant.Grantor, owner))
 	})
 }
 
