@@ -17,11 +17,16 @@ import (
 // qualifyTypeNames makes the user-defined types in node independent of search_path.
 func (s *statement) qualifyTypeNames(node *pg_query.Node) {
 	pgerror.Raise(plan.CheckTypeNamespaces(s.resolver, node))
-	for _, name := range parse.ListNodes[*pg_query.TypeName](node) {
-		if t, err := plan.ResolveType(s.resolver, name); err == nil && t.Enum != nil {
-			name.Names = buildEnumName(t.Enum)
+	plan.PreserveTargetNames(node, func() {
+		for _, name := range parse.ListNodes[*pg_query.TypeName](node) {
+			if t, err := plan.ResolveType(s.resolver, name); err == nil && t.Enum != nil {
+				name.Names = buildEnumName(t.Enum)
+				if t.IsArray() {
+					name.ArrayBounds = []*pg_query.Node{pg_query.MakeIntNode(-1)}
+				}
+			}
 		}
-	}
+	})
 }
 
 func buildEnumName(enum *types.Enum) []*pg_query.Node {

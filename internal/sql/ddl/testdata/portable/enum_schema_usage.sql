@@ -48,3 +48,19 @@ SET ROLE visitor
 --> SET
 SELECT 'low'::private.mood
 --> low
+
+-- The array type has the name that the catalogs show.
+SELECT 'private._mood'::regtype, '{low}'::private._mood
+--> private.mood[] | {low}
+RESET ROLE
+--> RESET
+CREATE VIEW mood_lists AS SELECT _mood FROM (SELECT '{low,high}'::private._mood) lists
+--> CREATE VIEW
+TABLE mood_lists
+--> {low,high}
+REVOKE USAGE ON SCHEMA private FROM visitor
+--> REVOKE
+SET ROLE visitor
+--> SET
+SELECT '{low}'::private._mood
+--> ERROR 42501: permission denied for schema private
