@@ -111,3 +111,24 @@ func TestThirdAttemptLocksTheRowThatViolatesACheck(t *testing.T) {
 		}
 	})
 }
+
+func TestLateWithdrawalDoesNotFailTheLoserOfARaceForAUniqueKey(t *testing.T) {
+	const insert = "INSERT INTO users VALUES ('same')"
+	runLockTest(t, func(c *lockTest) {
+		winner := c.openSession(1, "BEGIN", "INSERT INTO users VALUES ('winner')")
+		loser := c.openSession(4, "BEGIN", "INSERT INTO users VALUES ('loser')")
+		lost := c.startStatements(loser, insert)
+		time.Sleep(10 * time.Millisecond)
+		won := c.startStatements(winner, insert, "COMMIT")
+		// The loser has locked the key in the third region, where its withdrawal will be late.
+		time.Sleep(c.RoundTrip)
+		for _, isBlocked := range []bool{true, false} {
+			for node := kv.NodeID(7); node <= 9; node++ {
+				c.Network.SetBlocked(servertest.GetHost(4), servertest.GetHost(node), isBlocked)
+			}
+			time.Sleep(800 * time.Millisecond)
+		}
+		c.expectResult(won, "")
+		c.expectResult(lost, "23505")
+	})
+}

@@ -3,13 +3,22 @@ package txn
 import (
 	"bytes"
 	"context"
+	"time"
 
+	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
 
-// maxOutdatedDeadlocks bounds the deadlocks that the detector reports from waits for locks that have been withdrawn since.
-const maxOutdatedDeadlocks = 3
+// The detector reports deadlocks from waits for withdrawn locks until the withdrawal has reached their leaders, and
+// their next reports have reached the detector. A deadlock counts as real only beyond both of these bounds.
+const (
+	maxOutdatedDeadlocks = 3
+	maxWithdrawalDelay   = time.Second
+)
+
+// deadlockRetryDelay paces the requests for a key whose leader reports a deadlock at once.
+const deadlockRetryDelay = 10 * time.Millisecond
 
 // statementLocks describes the lock requests of the current statement, across its restarts.
 type statementLocks struct {
@@ -54,7 +63,9 @@ func (t *transaction) yieldKey(ctx context.Context, victim *readCall) error {
 
 // awaitKey waits for the lock on key while the statement has no other, so that only earlier statements can cause a deadlock.
 func (t *transaction) awaitKey(ctx context.Context, group kv.GroupID, key []byte) error {
+	withdrawnAt := time.Now()
 	for deadlockCount := 0; ; deadlockCount++ {
+		isFinal := deadlockCount >= maxOutdatedDeadlocks && time.Since(withdrawnAt) >= maxWithdrawalDelay
 		t.requestNumber++
 		batch := &readBatch{template: t.newReadTemplate(kv.ReadOptions{Lock: kv.LockWait})}
 		c := batch.findCall(group, key)
@@ -65,8 +76,11 @@ func (t *transaction) awaitKey(ctx context.Context, group kv.GroupID, key []byte
 		if err := t.runReadBatch(ctx, batch); err != nil || c.Response.Status != protocol.Deadlock {
 			return err
 		}
-		if deadlockCount == maxOutdatedDeadlocks {
+		if isFinal {
 			return t.convertRefusal(&c.call)
+		}
+		if err := ctxtime.Sleep(ctx, deadlockRetryDelay); err != nil {
+			return err
 		}
 	}
 }
