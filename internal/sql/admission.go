@@ -26,7 +26,14 @@ func (e *Engine) measureQueueDelay() time.Duration {
 // admitTransaction decides on a transaction once, at its first query or DML statement. BEGIN is never
 // refused: a script would go on without a transaction.
 func (s *Session) admitTransaction(st *step) error {
-	if s.transaction.isAdmitted || st.prepared == nil || st.prepared.statement == nil || st.prepared.statement.utility != nil {
+	if s.transaction.isAdmitted || st.prepared == nil || st.prepared.statement == nil {
+		return nil
+	}
+	admitted := st.prepared
+	if execute := admitted.statement.Node.GetExecuteStmt(); execute != nil {
+		admitted, _ = s.findExecutable(execute) // runExecute reports the error.
+	}
+	if admitted == nil || admitted.statement.utility != nil {
 		return nil
 	}
 	if s.transaction.isAdmitted = true; s.execution.Txn != nil || !s.settings.HasAdmissionControl {
@@ -35,7 +42,7 @@ func (s *Session) admitTransaction(st *step) error {
 	class := admission.Read
 	if s.transaction.phase == phaseExplicit {
 		class = admission.Block
-	} else if st.prepared.predictWrites() {
+	} else if admitted.predictWrites() {
 		class = admission.Write
 	}
 	return s.engine.admission.Wait(s.execution.Ctx, class)

@@ -41,3 +41,19 @@ func TestOnlyTheFirstQueryWaitsForAdmission(t *testing.T) {
 		}
 	})
 }
+
+func TestExecuteWaitsForAdmission(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		engine := NewEngine(Config{Store: kvtest.NewStore()})
+		defer engine.Close()
+		exhaustAdmissions(t, engine.admission)
+		s := engine.newSession(nil)
+		s.activity.cancel(errCancelled)
+		query, _ := engine.findStatement("SELECT 1")
+		execute, _ := engine.findStatement("EXECUTE query")
+		s.statements = map[string]*prepared{"query": {statement: query, isDescribed: true}}
+		if err := s.admitTransaction(&step{prepared: &prepared{statement: execute}}); err != errCancelled {
+			t.Errorf("got %v, expected the cancellation of the wait", err)
+		}
+	})
+}
