@@ -46,7 +46,7 @@ A bounded-stale read was held to freshness because a fresh statement followed it
 | --- | --- |
 | After `ROLLBACK TO` in a pipeline, a retried statement ran with NULL parameters: 0 rows, or NULL stored | The replayed rollback closed the portal of the failed statement |
 | A batch that was retried twice got a corrupt reply, or `XX000` | The first retry changed the length of a result, but not its recorded end |
-| No answer for over 15 s among 100 bulk transactions, on about half of the seeds with a small memory budget | A dump of the wait graph had no cycle; retries appear to pass older waiters for span locks. Less frequent since shared spans wait for an older writer, but **not fixed** by this work |
+| No answer for over 15 s among 100 bulk transactions, on about half of the seeds with a small memory budget | A dump of the wait graph had no cycle; retries appear to pass older waiters for span locks. Less frequent since shared spans wait for an older writer, but **not fixed** by this work. With the rewritten lock queue, none of eight such seeds stalled |
 
 The first two are in the session layer. No test of the transaction layer could have found them.
 

@@ -172,7 +172,7 @@ func (t *Table) Wait(waiter *Waiter, owner *Owner, conflict *Conflict, continuat
 	waiter.ignoredColumns = conflict.ignoredColumns
 	if waiter.awaitsEscrow && waiter.mode.isEscrow() && !waiter.awaitsOnlyLaterHolds {
 		waiter.awaitsOnlyLaterHolds = !slices.ContainsFunc(q.row.holds, func(held *hold) bool {
-			return waiter.awaitsOutcomeOf(held) && held.escrow.grantedAt <= waiter.since
+			return held.escrow != nil && held.escrow.grantedAt <= waiter.since && waiter.awaitsOutcomeOf(held)
 		})
 	}
 	q.insert(waiter)

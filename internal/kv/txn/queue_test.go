@@ -111,9 +111,10 @@ func TestWaitForAGlobalLockSpreadsOnceWithinTheBudget(t *testing.T) {
 		written := startOperation(func() error { return writer.put(second, 0).tryCommit() })
 		bought := c.startBuyers(first, 1)[0]
 		c.expectCode(<-committed, "")
-		// The leader releases the global lock on its own timer. A second such lock would take several round trips.
+		// The leader releases the global lock at its next tick.
+		const tickInterval = 20 * time.Millisecond
 		wait := measureDuration(func() { c.expectCode(<-bought, "") })
-		if wait > wanRoundTrip/2 {
+		if wait > tickInterval {
 			c.Errorf("the buyer waited for %v after the global commit", wait)
 		}
 		c.expectCode(<-written, "")

@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"regionsql/internal/kv"
-	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/tools/workload/sqlhistory"
 	"regionsql/internal/tools/workload/workloadtest"
@@ -18,23 +16,9 @@ import (
 // At the default, idle nodes use most of the CPU time. At 100, a history costs a third as much.
 var concurrency = flag.Int("concurrency", 20, "SQL histories that run at a time in each seed")
 
-// drawSQLHistoryOptions keeps the small memory budget on only one seed in six, because a bulk transaction
-// uses no escrow.
-func drawSQLHistoryOptions(t *testing.T, seed uint64) servertest.Options {
-	options := drawOptions(t, seed)
-	configure := options.Configure
-	options.Configure = func(id kv.NodeID, config *server.Config) {
-		configure(id, config)
-		if seed/6%3 != 1 {
-			config.TransactionMemoryBytes = 0
-		}
-	}
-	return options
-}
-
 func TestSQLHistories(t *testing.T) {
 	checkSQLHistories(t, func(t *testing.T, seed uint64) (*sqlhistory.Result, error) {
-		return RunSQLHistories(t.Context(), startSimulation(t, drawSQLHistoryOptions(t, seed)), *concurrency)
+		return RunSQLHistories(t.Context(), startSimulation(t, drawOptions(t, seed)), *concurrency)
 	})
 }
 
@@ -45,7 +29,7 @@ func TestHealthyClusterWithRandomSQL(t *testing.T) {
 			NodesPerRegion: 2, ClockSkew: 20 * time.Millisecond, Seed: seed,
 		})
 		workload, err := sqlhistory.Prepare(t.Context(), workloadtest.DescribeCluster(cluster), sqlhistory.Config{
-			Seed: seed, Duration: *duration, Concurrency: 3 * *concurrency,
+			Seed: seed, Duration: *duration, Concurrency: 5 * *concurrency,
 			ReportEvent: func(message string) { fmt.Fprintln(t.Output(), message) },
 		})
 		if err != nil {

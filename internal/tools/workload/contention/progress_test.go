@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 	"regionsql/internal/tools/workload/client"
 )
 
-var progressSeedCount = flag.Int("seeds", 4, "seeds of TestRandomShapesMakeProgress, from -seed")
+var progressSeedCount = flag.Int("seeds", 4, "seeds of the tests with random shapes, from -seed")
 
 func TestLocalBuyersQueueInsteadOfFailing(t *testing.T) {
 	for _, name := range []string{"read-then-decrement", "decrement-then-update", "count-then-insert"} {
@@ -84,6 +85,38 @@ func TestRandomShapesMakeProgress(t *testing.T) {
 	}
 }
 
+// Each client repeats one of two random transactions until all clients have committed twice.
+func TestRetriedTransactionsDoNotStarve(t *testing.T) {
+	const clientCount, minCommitCount = 9, 2
+	for seed := *mixSeed; seed < *mixSeed+uint64(*progressSeedCount); seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, target *client.Target) {
+				createCounters(t, target)
+				random := rand.New(rand.NewPCG(seed, 1))
+				shapes := [][]string{drawStatements(random, target), drawStatements(random, target)}
+				var clients sync.WaitGroup
+				var finishedCount atomic.Int64
+				for i := range clientCount {
+					clients.Go(func() {
+						for commitCount := 1; finishedCount.Load() < clientCount && !t.Failed(); commitCount++ {
+							// The budget of a hot row may refuse a transaction for minutes.
+							err := retryTransaction(t, target, i, shapes[i%len(shapes)], isConflict)
+							if err != nil && !isOverBudget(err) {
+								t.Errorf("client %d, with %q: %v", i, shapes, err)
+							}
+							if commitCount == minCommitCount {
+								finishedCount.Add(1)
+							}
+							time.Sleep(20 * time.Millisecond)
+						}
+					})
+				}
+				clients.Wait()
+			})
+		})
+	}
+}
+
 func createCounters(t *testing.T, target *client.Target) {
 	err := target.ExecuteAll(t.Context(),
 		`CREATE TABLE counters (region text, id int, n int, PRIMARY KEY (region, id))
@@ -126,18 +159,33 @@ func measureLongestGap(t *testing.T, target *client.Target, shapes [][]string, c
 	return gap
 }
 
+func isConflict(err error) bool   { return client.ClassifyError(err) == client.Conflict }
+func isOverBudget(err error) bool { return client.GetSQLState(err) == pgerror.HotRowBudgetExceeded }
+
 func retryUntilCommitted(t *testing.T, target *client.Target, clientIndex int, statements []string) error {
+	isRetried := func(err error) bool { return isConflict(err) || isOverBudget(err) }
+	return retryTransaction(t, target, clientIndex, statements, isRetried)
+}
+
+func retryTransaction(
+	t *testing.T, target *client.Target, clientIndex int, statements []string, isRetried func(error) bool,
+) error {
 	conn, err := target.Connect(t.Context(), target.Nodes[clientIndex%len(target.Nodes)])
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	conn.SetDeadline(time.Now().Add(2 * time.Minute))
+	failureCounts := map[string]int{}
 	for {
 		err = runTransaction(conn, clientIndex, statements)
-		if client.ClassifyError(err) != client.Conflict && client.GetSQLState(err) != pgerror.HotRowBudgetExceeded {
-			return err
+		if err == nil {
+			return nil
 		}
+		if !isRetried(err) {
+			return fmt.Errorf("%w, after the failures %v", err, failureCounts)
+		}
+		failureCounts[client.GetSQLState(err)]++
 		conn.Rollback()
 		// Virtual time would otherwise stand still.
 		time.Sleep(100 * time.Microsecond)
