@@ -91,6 +91,21 @@ func TestS20RecoveryRepeatsTheRewritesThatTheCopyLacks(t *testing.T) {
 			pattern: "A sequence of defaultdb.public.orders is exhausted",
 			result:  "SELECT count(DISTINCT number) = 100 AND count(DISTINCT rank) = 100 FROM orders",
 		},
+		"equal new unique values": {
+			setup: `CREATE TABLE notes (id int PRIMARY KEY, rank numeric UNIQUE) WITH (home_region = 'eu-west');
+				INSERT INTO notes VALUES (1, 1.1), (2, 1.2)`,
+			statements: []string{"DELETE FROM notes WHERE id = 2", "ALTER TABLE notes ALTER rank TYPE int"},
+			pattern:    `Rows that violate a constraint: [12]`,
+			result:     "SELECT count(*) = 2 FROM notes WHERE rank = 1",
+		},
+		"failing index and generated column": {
+			setup: `CREATE TABLE notes (id int PRIMARY KEY, rank numeric) WITH (home_region = 'eu-west');
+				CREATE INDEX ON notes ((10 / rank)); INSERT INTO notes VALUES (1, 2), (2, 0.1)`,
+			statements: []string{"DELETE FROM notes WHERE id = 2", "ALTER TABLE notes ALTER rank TYPE int",
+				"ALTER TABLE notes ADD share int GENERATED ALWAYS AS (100 / rank) STORED"},
+			pattern: `Row \(2, 0.1\) of defaultdb.public.notes has no entry in index "notes_expr_idx", because`,
+			result:  "SELECT count(rank) = 2 AND sum(share) = 50 FROM notes",
+		},
 		"equal new keys": {
 			setup: `CREATE TABLE notes (id numeric PRIMARY KEY) WITH (home_region = 'eu-west');
 				INSERT INTO notes VALUES (1.1), (1.2)`,

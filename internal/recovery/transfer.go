@@ -129,13 +129,18 @@ func readBatch(reader move.Reader, span kv.Span, resume []byte) (protocol.Page, 
 	return batch, nil
 }
 
-// importRows writes those of pairs that lie in planned.Span to planned.Target.
+// importRows writes those of pairs that lie in planned.Span to planned.Target. Of pairs with one key, such as the
+// entries of duplicates in a unique index, it writes the last.
 func (s *Service) importRows(ctx context.Context, planned topology.Move, pairs []kv.Pair) error {
 	var writes []protocol.Write
 	var routingKey []byte
-	for _, pair := range pairs {
+	lastIndexes := make(map[string]int, len(pairs))
+	for i, pair := range pairs {
+		lastIndexes[string(pair.Key)] = i
+	}
+	for i, pair := range pairs {
 		routingKey = kv.AppendRoutingKey(routingKey[:0], pair.Key)
-		if planned.Span.Contains(routingKey) {
+		if planned.Span.Contains(routingKey) && lastIndexes[string(pair.Key)] == i {
 			writes = append(writes, protocol.Write{Key: pair.Key, Changed: kv.AllColumns, Value: pair.Row})
 		}
 	}
