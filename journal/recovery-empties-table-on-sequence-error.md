@@ -9,8 +9,8 @@ nearly exhausted its sequence. The recovery printed and omitted every row.
 expression cannot be repeated. The output names them. An exhausted sequence supplies values outside of its range, which no row has drawn; reusing the lost
 values could collide with other regions' rows. If an expression computes a name, the record keeps the table and its sequences.
 
-**The same mistake elsewhere.** Two old rows with one new primary key overwrote each other without a report. The second is now printed.
-That check remembers 128 MiB of keys for each rewrite.
+**The same mistake elsewhere.** Two old rows with one new primary key overwrote each other without a report. The second is now printed; that check remembers
+128 MiB of keys for each rewrite. Within one page, such rows, or equal entries of a unique index, violated an invariant and ended the new voters' processes. An import now writes each key once.
 
 **What remains.** A row whose own values give no primary key, or a taken one, is printed and omitted: the table cannot hold it. The original statement
 succeeded, so a lost commit had changed or deleted that row. Recoveries of two regions can use the same out-of-range value; the check of unique keys lists that.

@@ -41,7 +41,7 @@ func (i *Importer) ImportRows(ctx context.Context, pairs []kv.Pair, timestamp hl
 }
 
 // ReplaceIndex states that ImportRows receives all entries that the index with prefix had at timestamp. Those of older
-// copies are then omitted. A copy of a part of a move has no timestamp, and keeps its entries.
+// copies are then omitted.
 func (i *Importer) ReplaceIndex(prefix []byte, timestamp hlc.Timestamp) {
 	i.replacedAt[string(prefix)] = timestamp
 }
@@ -49,7 +49,7 @@ func (i *Importer) ReplaceIndex(prefix []byte, timestamp hlc.Timestamp) {
 func (i *Importer) findReplacedIndexes(part Part) map[string]bool {
 	prefixes := map[string]bool{}
 	for prefix, timestamp := range i.replacedAt {
-		if part.CompleteThrough != 0 && part.CompleteThrough < timestamp {
+		if part.RowTimestamp != 0 && part.RowTimestamp < timestamp {
 			prefixes[prefix] = true
 		}
 	}
@@ -77,7 +77,7 @@ func (i *Importer) runForEachPart(ctx context.Context, run func(context.Context,
 type CopyVisitor struct {
 	// Timestamp is that of the rewrite.
 	Timestamp hlc.Timestamp
-	// VisitPage receives entries, and the timestamp through which their copy is complete.
+	// VisitPage receives entries, and the Part.RowTimestamp of their copy.
 	VisitPage func(pairs []kv.Pair, completeThrough hlc.Timestamp) error
 	// OnIncomplete is called if another region has the index only through an earlier timestamp, which may be zero.
 	OnIncomplete func(region kv.RegionID, completeThrough hlc.Timestamp)
@@ -114,7 +114,7 @@ func (i *Importer) VisitCopies(ctx context.Context, prefix []byte, visitor CopyV
 			result, err := i.service.callNode(ctx, source,
 				request{Step: stepReadRows, Group: part.Group, Span: span, Transfer: transfer{Point: point}})
 			if err == nil {
-				err = visitor.VisitPage(result.Pairs, part.CompleteThrough)
+				err = visitor.VisitPage(result.Pairs, part.RowTimestamp)
 			}
 			if err != nil {
 				return nil, err

@@ -141,3 +141,16 @@ func TestS20RepeatedRecoveryKeepsAnAbortOfItsFirstRun(t *testing.T) {
 		t.Errorf("the commits are %v, expected none", commits)
 	}
 }
+
+func TestS20FilledRowsReplaceThoseOfAnOlderPartOfAMove(t *testing.T) {
+	view := new(topology.Topology).Merge(&topology.Node{ID: 1, State: topology.Active}, &topology.Group{ID: 2},
+		&topology.Partition{Entries: []topology.DirectoryEntry{{Span: kv.PrefixSpan([]byte{1}), Group: 2}}})
+	plan := RegionPlan{groups: []kv.GroupID{2}, nodes: survey{{ID: 1, Replicas: map[kv.GroupID]replicaState{
+		2: {RowState: host.RowState{LoggedThrough: 60}},
+	}}}}
+	plan.chooseSources(view)
+	importer := Importer{replacedAt: map[string]hlc.Timestamp{"earlier": 50, "later": 70}}
+	if replaced := importer.findReplacedIndexes(plan.Parts[0]); !maps.Equal(replaced, map[string]bool{"later": true}) {
+		t.Errorf("the replaced indexes are %v, expected only the later one", replaced)
+	}
+}

@@ -41,6 +41,9 @@ func (nodes survey) describeSource(group kv.GroupID) Source {
 type Part struct {
 	topology.DirectoryEntry
 	Source
+	// RowTimestamp is CompleteThrough, or the end of a copy that has only a part of the rows of a move. The rows reflect
+	// no later commit.
+	RowTimestamp hlc.Timestamp
 }
 
 // RegionPlan is what the recovery of a region keeps. It has no Sources if every group has its quorum.
@@ -69,8 +72,10 @@ type RegionPlan struct {
 	ledGroups []kv.GroupID
 	// watermarks shows for how long the lost groups have run, at least.
 	watermarks replica.Watermarks
-	// remoteParts are those of the lost groups of other regions, which this recovery only reads.
-	remoteParts []Part
+	// remoteGroups are the lost groups of other regions, which this recovery only reads.
+	remoteGroups    []kv.GroupID
+	remoteParts     []Part
+	remoteSummaries map[kv.GroupID]attemptSummaries
 }
 
 // listGroups returns the groups of region for which view.IsFenced equals isFenced.
@@ -114,6 +119,7 @@ func (p *RegionPlan) findRemoteParts(view *topology.Topology, lost []kv.GroupID)
 			remote.groups = append(remote.groups, group.ID)
 		}
 	}
+	p.remoteGroups = remote.groups
 	remote.chooseSources(view)
 	for _, part := range remote.Parts {
 		if node := p.nodes.findSource(part.Group); node != nil {
@@ -156,8 +162,9 @@ func (p *RegionPlan) divideEntries() {
 		remaining := replica.Ownership{{Span: entry.Span}}
 		addParts := func(span kv.Span, ownedThrough hlc.Timestamp) {
 			for _, candidate := range remaining {
-				part := Part{entry, p.Sources[entry.Group]}
+				part := Part{DirectoryEntry: entry, Source: p.Sources[entry.Group]}
 				part.CompleteThrough = min(part.CompleteThrough, ownedThrough)
+				part.RowTimestamp = cmp.Or(part.CompleteThrough, p.Sources[entry.Group].CompleteThrough)
 				if _, part.Span, _ = candidate.Span.Cut(span); !part.Span.IsEmpty() {
 					p.Parts = append(p.Parts, part)
 				}

@@ -67,10 +67,15 @@ func (s *Service) fenceGroups(ctx context.Context, plan *RegionPlan) error {
 	return plan.Obstacle
 }
 
-// describeAttempts returns the state of the sources, and the local commits that any replica of a fenced group or
-// any leader of a surviving group knows of.
+// describeAttempts returns the state of the sources, and the local commits that any replica of a lost group, any
+// leader of a surviving group or an earlier recovery knows of. It sets plan.remoteSummaries.
 func (s *Service) describeAttempts(ctx context.Context, plan *RegionPlan) (sourceSet, attemptSummaries, error) {
-	sources, commits := sourceSet{}, attemptSummaries{}
+	commits, err := s.loadRecoveredCommits(plan.groups)
+	if err != nil {
+		return nil, nil, err
+	}
+	sources := sourceSet{}
+	plan.remoteSummaries = map[kv.GroupID]attemptSummaries{}
 	for _, group := range plan.groups {
 		sources[group] = nil
 	}
@@ -84,6 +89,8 @@ func (s *Service) describeAttempts(ctx context.Context, plan *RegionPlan) (sourc
 		defer mutex.Unlock()
 		if plan.Sources[group].Node == node.ID {
 			sources[group] = &sourceState{node.Replicas[group].RowState, result.Attempts}
+		} else if plan.isRemoteLost(group) && plan.nodes.findSource(group) == node {
+			plan.remoteSummaries[group] = result.Attempts.Summaries
 		}
 		for id, summary := range result.Attempts.Summaries {
 			if summary.CommittedAt != 0 && !summary.IsGlobal {
@@ -93,9 +100,10 @@ func (s *Service) describeAttempts(ctx context.Context, plan *RegionPlan) (sourc
 		return nil
 	}
 	var calls errgroup.Group
-	for _, group := range append(plan.listSurvivingGroups(), plan.groups...) {
+	surviving := plan.listSurvivingGroups()
+	for _, group := range slices.Concat(surviving, plan.groups, plan.remoteGroups) {
 		for _, node := range plan.nodes.selectCopies(group) {
-			if slices.Contains(plan.groups, group) || node.Replicas[group].IsLeader {
+			if !slices.Contains(surviving, group) || node.Replicas[group].IsLeader {
 				calls.Go(func() error { return describeReplica(node, group) })
 			}
 		}
@@ -110,6 +118,9 @@ func (s *Service) decideAttempts(ctx context.Context, plan *RegionPlan) error {
 		return err
 	}
 	decided := sources.decideCommits(commits)
+	if err := plan.abortUnanswerableAttempts(s.Registry.Get(), sources, decided); err != nil {
+		return err
+	}
 	var calls errgroup.Group
 	startStep := func(performed step, groups []kv.GroupID) {
 		for _, group := range groups {
@@ -135,7 +146,7 @@ func (s *Service) completePlan(ctx context.Context, plan *RegionPlan) (point rec
 	if err != nil {
 		return point, err
 	}
-	return plan.applyOutcomes(sources, commits), nil
+	return plan.applyOutcomes(sources, commits), s.saveRemoteCommits(ctx, plan, commits)
 }
 
 // PredictOutcomes updates plan as RecoverRegion will once it has decided the pending transactions. It changes nothing.

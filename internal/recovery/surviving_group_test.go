@@ -89,3 +89,53 @@ func TestS14DropOfARegionWaitsUntilItsOutcomesAreLoggedElsewhere(t *testing.T) {
 		expectTrue(t, connection, "SELECT count(*) = 0 FROM transfers")
 	})
 }
+
+// The global group outlasts the loss of two of these regions.
+var fiveRegions = servertest.Options{
+	NodesPerRegion: 1, Regions: []string{"us-east", "us-west", "eu-west", "ap-south", "sa-east"},
+}
+
+func TestS20RecoveriesOfTwoRegionsKeepADirectCommitThatOneCopyHasApplied(t *testing.T) {
+	for _, regions := range [][]string{{"eu-west", "us-west"}, {"us-west", "eu-west"}} {
+		t.Run(regions[0], func(t *testing.T) {
+			runInVirtualTime(t, fiveRegions, func(t *testing.T, cluster *servertest.Cluster) {
+				commitInOneGroup(t, cluster, "us-west")
+				time.Sleep(time.Second)
+				wipeAndRestart(t, cluster, 2, 3)
+				for _, region := range regions {
+					requireOutput(t, cluster, 1, acceptLoss(region), "Recovered")
+				}
+				expectTrue(t, cluster.Connect(1), "SELECT count(*) = 0 FROM counters WHERE region = 'eu-west'",
+					"SELECT count(*) = 0 FROM transfers")
+			})
+		})
+	}
+}
+
+func TestS20RegionThatMissedARecoveryKeepsADirectCommit(t *testing.T) {
+	runInVirtualTime(t, fiveRegions, func(t *testing.T, cluster *servertest.Cluster) {
+		commitInOneGroup(t, cluster, "us-west")
+		time.Sleep(time.Second)
+		cluster.Kill(2)
+		wipeAndRestart(t, cluster, 3)
+		requireOutput(t, cluster, 1, acceptLoss("eu-west"), "Recovered")
+		cluster.Restart(2)
+		cluster.WaitUntilReady(2)
+		expectTrue(t, cluster.Connect(2), "SELECT count(*) = 0 FROM counters WHERE region = 'eu-west'",
+			"SELECT count(*) = 0 FROM transfers")
+	})
+}
+
+func TestS21GlobalRecoveryDefersTheCheckOfRowsWithAPendingDirectCommit(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		commitInOneGroup(t, cluster, "us-west")
+		time.Sleep(time.Second)
+		cluster.Kill(1, 3)
+		requireOutput(t, cluster, 2, acceptLoss("global"), "Recovered", "The check is deferred")
+		wipeAndRestart(t, cluster, 1, 3)
+		requireOutput(t, cluster, 2, acceptLoss("eu-west"), "Recovered")
+		requireOutput(t, cluster, 2, acceptLoss("us-east"), "Recovered")
+		expectTrue(t, cluster.Connect(2), "SELECT count(*) = 0 FROM transfers")
+		servertest.Execute(t, cluster.Connect(2), "ALTER TABLE transfers ADD amount int")
+	})
+}

@@ -93,6 +93,10 @@ func (r *Replica) findOutcome(query regional.OutcomeQuery) (commitTimestamp hlc.
 	if status == protocol.TooOld && r.awaitsRecovery(query.Groups) {
 		return 0, false
 	}
+	isFencedPeer := func(group kv.GroupID) bool { return group != r.state.Group.ID && h.GetTopology().IsFenced(group) }
+	if status == protocol.TooOld && slices.ContainsFunc(query.Groups, isFencedPeer) {
+		return h.findRecoveredOutcome(regional.AttemptID{Txn: query.Request.Txn, Attempt: query.Request.Attempt})
+	}
 	return commitTimestamp, status != protocol.Unknown
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -128,7 +129,32 @@ func (r *Recovery) recoverGlobal(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.checkIntegrity(ctx, regions...)
+	err = r.checkIntegrity(ctx, regions...)
+	hasLostRegions := len(regions) < len(r.Service.Registry.Get().ListRegions())
+	if err != nil && hasLostRegions && pgerror.GetCode(err) == pgerror.RegionUnavailable {
+		// For example, a direct commit keeps its rows pending until its lost participant is recovered.
+		r.Report("The check is deferred, because it needs a lost region. Recover those, and run this command again.")
+		return nil
+	}
+	return err
+}
+
+// listRegionsToCheck returns r.region. Once no region is lost, it adds those whose repair was deferred.
+func (r *Recovery) listRegionsToCheck(ctx context.Context) ([]kv.RegionID, error) {
+	all, regions := r.Service.Registry.Get().ListRegions(), []kv.RegionID{r.region}
+	for _, relation := range r.catalog.ListBaseTables() {
+		for _, home := range relation.Damage.UnrepairedHomes {
+			if slices.Contains(all, home) && !slices.Contains(regions, home) {
+				regions = append(regions, home)
+			}
+		}
+	}
+	if len(regions) > 1 {
+		if led, err := r.Service.ListLedRegions(ctx); err != nil || len(led) < len(all) {
+			return regions[:1], err
+		}
+	}
+	return regions, nil
 }
 
 func (r *Recovery) checkIntegrity(ctx context.Context, regions ...kv.RegionID) error {
@@ -180,7 +206,11 @@ func (r *Recovery) recoverRegion(ctx context.Context) (err error) {
 		return err
 	}
 	// An earlier run may have been interrupted here.
-	return r.checkIntegrity(ctx, r.region)
+	regions, err := r.listRegionsToCheck(ctx)
+	if err != nil {
+		return err
+	}
+	return r.checkIntegrity(ctx, regions...)
 }
 
 func (r *Recovery) rebuildGroups(ctx context.Context, editor *ddl.RegionEditor, plan *recovery.RegionPlan) error {

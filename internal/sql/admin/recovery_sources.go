@@ -84,7 +84,7 @@ func (r *Recovery) listIndexParts(plan *recovery.RegionPlan, index *table.Index)
 }
 
 func (c committedRewrite) isMissingFrom(part recovery.Part) bool {
-	return part.CompleteThrough != 0 && part.CompleteThrough < c.timestamp
+	return part.RowTimestamp != 0 && part.RowTimestamp < c.timestamp
 }
 
 func (r *Recovery) repeatRewrites(
