@@ -57,6 +57,26 @@ func TestS20PartialTransactionIsRolledBackAndGlobalCommitIsKept(t *testing.T) {
 	})
 }
 
+func TestS20CommitThatWaitedOutAFenceFailsAndStoresNothing(t *testing.T) {
+	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
+		connection, writer := cluster.Connect(1), cluster.Connect(9)
+		servertest.Execute(t, connection, createCounters+"; CREATE TABLE notices (id int) WITH (locality = 'global')")
+		group := findGroup(t, connection, "counters")
+		servertest.Execute(t, writer, "SET unavailable_timeout = '20s'; BEGIN; INSERT INTO notices VALUES (1);"+updateCounter)
+		cluster.Isolate(7, 8, 9)
+		time.Sleep(3 * time.Second)
+		outcome := make(chan error, 1)
+		go func() {
+			_, err := writer.Exec(t.Context(), "COMMIT")
+			outcome <- err
+		}()
+		fenceGroup(t, cluster, group)
+		setBlocked(cluster, []kv.NodeID{9}, cluster.ListNodes("us-east", "us-west"), false)
+		testutil.ExpectError(t, <-outcome, "58R01")
+		expectTrue(t, connection, "SELECT count(*) = 0 FROM notices")
+	})
+}
+
 // The request stands for that of a gateway which has not heard of the fence.
 func TestS20GlobalLogRefusesAPrepareOfAFencedGroup(t *testing.T) {
 	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {

@@ -1,6 +1,8 @@
 package main
 
 var recoveryMutations = []mutation{
+	{"recovery", "TestS20ReturningGatewayDoesNotUseTheOldLeader", "kv/host/replica.go",
+		"if applied.ChangesTopology {", "if applied.ChangesTopology && (r.host.Node != 9 || index < 100) {"},
 	{"recovery", "TestS20FencedGroupGetsNoRequestThroughAnInformedGateway", "kv/router/route.go",
 		" || topology.IsFenced(entry.Group)", ""},
 	{"recovery", "TestS20FencedGroupGetsNoRequestThroughAnInformedGateway", "replication/fence.go",

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"regexp"
 	"slices"
 	"strconv"
@@ -24,6 +25,8 @@ import (
 const (
 	// maxSurvivorGap bounds the time without a local commit in a region that has lost no node.
 	maxSurvivorGap = 3 * time.Second
+	// A copy stops up to maxCopyLag before a rewrite, which starts up to maxRewriteAge before the loss.
+	maxCopyLag, maxRewriteAge = 6 * time.Second, 8 * time.Second
 	// The steps of a recovery that change something lie between these times after its start.
 	earliestInterruption, latestInterruption = 8 * time.Second, 18 * time.Second
 )
@@ -46,8 +49,9 @@ func TestPermanentLossAndARebootOfAGlobalVoter(t *testing.T) {
 		r.loseNodes(lost)
 		r.addReplacements()
 		rebooted := int(r.getOperatorNode())
+		r.recordRestart(rebooted)
 		r.require(r.KillNodes([]int{rebooted}))
-		r.nodes[rebooted].marker, r.allowed.hasRestartedSurvivor = nil, true
+		r.nodes[rebooted].marker = nil
 		r.require(r.Restart(rebooted))
 		r.waitUntilRunning(rebooted)
 		time.Sleep(5 * time.Second)
@@ -70,6 +74,12 @@ type lossRun struct {
 	// regions has the lost ones first. The last is never lost.
 	regions []string
 	allowed allowedLoss
+	// lostNodes is set by isolate. restartedNodes are the survivors that have lost power since.
+	lostNodes, restartedNodes []int
+	// survivorsCommitSince is the time of the loss, or zero once a restart has cost the global group its quorum.
+	survivorsCommitSince time.Time
+	// laggingNode, unless zero, is cut off until the loss.
+	laggingNode int
 	// hasExcludedLostNodes is set by recoverGlobalAfterPowerLoss.
 	hasExcludedLostNodes bool
 }
@@ -84,31 +94,43 @@ func runLoss(t *testing.T, seed uint64, scenario func(*lossRun)) {
 	r.regions = slices.Clone(r.servers.Regions)
 	r.random.Shuffle(len(r.regions), func(i, j int) { r.regions[i], r.regions[j] = r.regions[j], r.regions[i] })
 	r.allowed.completeThrough = map[string]time.Time{}
-	r.workload = startLossWorkload(t, r.servers)
+	variations := rand.New(rand.NewPCG(seed, 4))
+	r.workload = startLossWorkload(t, r.servers, variations.IntN(2) == 0)
 	time.Sleep(5 * time.Second)
 	// The loss comes before, during or after a move.
 	servertest.Execute(t, r.servers.Connect(r.getOperatorNode()), "SELECT regionsql.move_range('events', $1::text)",
 		r.regions[0])
 	time.Sleep(drawDuration(r.random, 0, 3*time.Second))
-	lostAt := time.Now()
+	if variations.IntN(2) == 0 {
+		r.cutOffReadReplica([]string{"events", "receipts"}[variations.IntN(2)])
+		time.Sleep(drawDuration(variations, 0, maxCopyLag))
+	}
+	if variations.IntN(3) == 0 {
+		r.workload.startRewrite(r.servers.ListNodes(r.regions[0])[0])
+		time.Sleep(drawDuration(variations, 0, maxRewriteAge))
+	}
+	r.survivorsCommitSince = time.Now()
 	scenario(r)
 	time.Sleep(10 * time.Second)
 	for _, region := range r.regions {
 		_, wasLost := r.allowed.completeThrough[region]
 		_, wasGlobalLost := r.allowed.completeThrough[topology.GlobalName]
-		start := lostAt
-		if wasLost || wasGlobalLost || r.allowed.hasRestartedSurvivor {
+		start := r.survivorsCommitSince
+		if wasLost || wasGlobalLost || start.IsZero() {
 			start = time.Now().Add(-maxSurvivorGap)
 		}
-		gap, gapStart := r.workload.measureLongestGap(region, start)
-		if gap >= maxSurvivorGap {
-			t.Errorf("region %s acknowledged no local commit for %v after %v", region, gap, gapStart)
-		}
+		r.checkGap(region, start)
 	}
 	r.workload.stop()
 	time.Sleep(protocol.MaxGlobalAttemptAge)
 	for _, region := range r.regions {
 		r.workload.checkRows(r.servers.ListNodes(region)[0], &r.allowed)
+	}
+}
+
+func (r *lossRun) checkGap(region string, start time.Time) {
+	if gap, gapStart := r.workload.measureLongestGap(region, start); gap >= maxSurvivorGap {
+		r.t.Errorf("region %s acknowledged no local commit for %v after %v", region, gap, gapStart)
 	}
 }
 
@@ -130,6 +152,15 @@ func (r *lossRun) listNodes(regions ...string) (ids []int) {
 	return ids
 }
 
+// cutOffReadReplica chooses one of the first lost region's rows of table.
+func (r *lossRun) cutOffReadReplica(table string) {
+	r.laggingNode = servertest.QueryValue[int](r.t, r.servers.Connect(r.getOperatorNode()),
+		"SELECT min(read_replicas[1]) FROM regionsql.ranges WHERE table_name = $1 AND home_region = $2",
+		table, r.regions[0])
+	r.t.Logf("%v: cutting off node %d", time.Now(), r.laggingNode)
+	r.require(r.Block(func(from, to int) bool { return from == r.laggingNode || to == r.laggingNode }))
+}
+
 // isolate cuts the links one node at a time, so that the copies of different groups end at different times.
 func (r *lossRun) isolate(ids []int) {
 	for _, id := range ids {
@@ -137,6 +168,13 @@ func (r *lossRun) isolate(ids []int) {
 			return from == id && !slices.Contains(ids, to) || to == id && !slices.Contains(ids, from)
 		}))
 		time.Sleep(drawDuration(r.random, 0, 100*time.Millisecond))
+	}
+	if r.lostNodes = ids; r.laggingNode != 0 {
+		r.require(r.ResetConnections(r.laggingNode)) // This drops the blocked shipments.
+		maps.DeleteFunc(r.blocked, func(link [2]int, _ bool) bool {
+			return slices.Contains(ids, link[0]) == slices.Contains(ids, link[1])
+		})
+		r.updateNetwork()
 	}
 	r.allowed.until = time.Now().Add(protocol.MaxPartitionedWriteDuration + 2*r.servers.MaxClockOffset)
 }
@@ -266,19 +304,35 @@ func (r *lossRun) recoverWithInterruptions(name string) {
 		})
 		restarted := []int{int(r.getOperatorNode()), running[r.random.IntN(len(running))]}[r.random.IntN(2)]
 		r.t.Logf("%v: restarting node %d", time.Now(), restarted)
-		r.allowed.hasRestartedSurvivor = true
+		r.recordRestart(restarted)
 		r.require(r.Restart(restarted))
 		<-done
 		r.waitUntilRunning(restarted)
 		time.Sleep(5 * time.Second)
 	}
 	err := r.recoverOnce(name, 0)
-	hasAbsentVoters := len(r.listNodes(name)) > r.servers.NodesPerRegion
-	if hasAbsentVoters && r.allowed.hasRestartedSurvivor && servertest.GetSQLState(err) == pgerror.RegionUnavailable {
+	if r.survivorsCommitSince.IsZero() && servertest.GetSQLState(err) == pgerror.RegionUnavailable {
 		r.recoverGlobalAfterPowerLoss()
 		err = r.recoverOnce(name, 0)
 	}
 	r.require(err)
+}
+
+// recordRestart precedes a survivor's loss of power. It clears survivorsCommitSince only if each majority of the
+// global voters then has an absent or a restarted one.
+func (r *lossRun) recordRestart(node int) {
+	r.restartedNodes = append(r.restartedNodes, node)
+	voters := r.servers.GetServer(r.getOperatorNode()).Placement().Registry.Get().Groups[kv.GlobalGroup].Voters
+	undisturbed := slices.DeleteFunc(slices.Clone(voters), func(voter kv.NodeID) bool {
+		return slices.Contains(r.lostNodes, int(voter)) || slices.Contains(r.restartedNodes, int(voter))
+	})
+	hasAbsentVoters := len(r.listNodes(r.regions[0])) > r.servers.NodesPerRegion
+	if hasAbsentVoters && len(undisturbed) <= len(voters)/2 && !r.survivorsCommitSince.IsZero() {
+		for _, region := range r.regions[1:] {
+			r.checkGap(region, r.survivorsCommitSince)
+		}
+		r.survivorsCommitSince = time.Time{}
+	}
 }
 
 // recoverGlobalAfterPowerLoss allows no loss, since a quorum of the global voters still has its disks. The group stops
@@ -306,6 +360,7 @@ func (r *lossRun) rejoinExcludedNodes(lost []int) {
 var (
 	timestampPattern    = regexp.MustCompile(`\d{4}-\S+Z`)
 	partialCountPattern = regexp.MustCompile(`only in part: (\d+)`)
+	unknownCountPattern = regexp.MustCompile(`only in part: .*unknown`)
 )
 
 // recoverOnce adds the output of the command to r.allowed.
@@ -321,7 +376,10 @@ func (r *lossRun) recoverOnce(name string, timeout time.Duration) error {
 		partialCount, _ := strconv.Atoi(match[1])
 		r.allowed.partialCount += partialCount
 	}
-	if err == nil && name != topology.GlobalName && r.allowed.partialCount == 0 && !r.allowed.hasRestartedSurvivor {
+	if r.laggingNode != 0 && unknownCountPattern.MatchString(output) {
+		r.allowed.isCountUnknown = true
+	}
+	if err == nil && name != topology.GlobalName && r.allowed.partialCount == 0 && !r.allowed.isCountUnknown {
 		if !strings.Contains(output, "Index entries repaired: 0.") {
 			r.t.Error("the indexes needed a repair, although no transaction is partial")
 		}

@@ -16,6 +16,7 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil"
 	"regionsql/internal/topology"
 )
 
@@ -56,11 +57,12 @@ func (t *lossTransaction) isProbe() bool { return len(t.rows) == 1 }
 
 // lossWorkload inserts rows through every node, and records enough to tell which of them a loss may take.
 type lossWorkload struct {
-	t       *testing.T
-	cluster *servertest.Cluster
-	ctx     context.Context
-	cancel  context.CancelFunc
-	clients sync.WaitGroup
+	t                *testing.T
+	cluster          *servertest.Cluster
+	ctx              context.Context
+	cancel           context.CancelFunc
+	clients          sync.WaitGroup
+	hasDirectCommits bool
 
 	mutex        sync.Mutex
 	transactions []*lossTransaction
@@ -70,13 +72,13 @@ type lossWorkload struct {
 	missedRows map[insertedRow]string
 }
 
-func startLossWorkload(t *testing.T, cluster *servertest.Cluster) *lossWorkload {
+func startLossWorkload(t *testing.T, cluster *servertest.Cluster, hasDirectCommits bool) *lossWorkload {
 	connection := cluster.Connect(1)
 	servertest.Execute(t, connection, lossSchema)
 	servertest.Execute(t, connection, `INSERT INTO totals SELECT region, id, 0
 		FROM unnest($1::text[]) region, generate_series(0, $2::int) id`, cluster.Regions, totalsPerRegion-1)
 	w := &lossWorkload{t: t, cluster: cluster, latestRows: map[string]insertedRow{},
-		missedRows: map[insertedRow]string{}}
+		missedRows: map[insertedRow]string{}, hasDirectCommits: hasDirectCommits}
 	w.ctx, w.cancel = context.WithCancel(t.Context())
 	t.Cleanup(w.stop)
 	for _, region := range cluster.Regions {
@@ -92,7 +94,8 @@ func (w *lossWorkload) stop() {
 	w.clients.Wait()
 }
 
-// startClients starts a client of node for probes, one for its own region and one for all homes.
+// startClients starts a client of node for probes, one for its own region and one for all homes. With
+// hasDirectCommits, a second one for all homes uses those.
 func (w *lossWorkload) startClients(node kv.NodeID, region string) {
 	w.startClient(node, 2, func(connection *pgx.Conn, _ *rand.Rand) {
 		w.runTransaction(connection, w.newTransaction(insertedRow{table: "probes", region: region}))
@@ -104,13 +107,32 @@ func (w *lossWorkload) startClients(node kv.NodeID, region string) {
 	})
 	homes := append(slices.Clone(w.cluster.Regions), topology.GlobalName)
 	homes = slices.DeleteFunc(homes, func(home string) bool { return home == region })
-	w.startClient(node, 1, func(connection *pgx.Conn, random *rand.Rand) {
+	writeAllHomes := func(connection *pgx.Conn, random *rand.Rand) {
 		w.readLatestRow(connection, node, homes[random.IntN(len(homes))])
 		remote := insertedRow{table: "events", region: homes[random.IntN(len(homes))]}
 		if remote.region == topology.GlobalName {
 			remote.table = "notices"
 		}
 		w.runTransaction(connection, w.newTransaction(receipt, event, remote))
+	}
+	w.startClient(node, 1, writeAllHomes)
+	if w.hasDirectCommits {
+		w.startClient(node, 3, func(connection *pgx.Conn, random *rand.Rand) {
+			if _, err := connection.Exec(w.ctx, "SET direct_commit = on"); err == nil {
+				writeAllHomes(connection, random)
+			}
+		})
+	}
+}
+
+// startRewrite gives events new indexes, unless the loss interrupts that.
+func (w *lossWorkload) startRewrite(node kv.NodeID) {
+	connection, err := w.cluster.TryConnect(w.ctx, node)
+	testutil.RequireNoError(w.t, err)
+	w.clients.Go(func() {
+		defer connection.Close(context.Background())
+		_, err := connection.Exec(w.ctx, "ALTER TABLE events ALTER label TYPE varchar(9) USING lower(label)")
+		w.t.Logf("%v: the rewrite returned %v", time.Now(), err)
 	})
 }
 
@@ -199,8 +221,8 @@ type allowedLoss struct {
 	completeThrough map[string]time.Time
 	until           time.Time
 	partialCount    int
-	// hasRestartedSurvivor is set once a read replica may have forgotten transactions, which partialCount then omits.
-	hasRestartedSurvivor bool
+	// isCountUnknown is set if a copy was cut off before the loss, and a recovery has said that partialCount is incomplete.
+	isCountUnknown bool
 }
 
 // mayLoseRow reports whether transaction was in progress between the reported timestamp of row's source and the loss.
@@ -244,7 +266,7 @@ func (w *lossWorkload) checkRows(node kv.NodeID, allowed *allowedLoss) {
 	}
 	t.Logf("node %d: of %d transactions, %d acknowledged ones lack rows, and %d are partial",
 		node, len(w.transactions), lostCount, partialCount)
-	if partialCount > allowed.partialCount && !allowed.hasRestartedSurvivor {
+	if partialCount > allowed.partialCount && !allowed.isCountUnknown {
 		t.Errorf("%d transactions are partial, but the recovery reported %d", partialCount, allowed.partialCount)
 	}
 	for row, read := range w.missedRows {
@@ -259,7 +281,7 @@ func (w *lossWorkload) checkRows(node kv.NodeID, allowed *allowedLoss) {
 
 // checkTotals lets each total differ from its events by no more than the transactions that it may have lost.
 func (w *lossWorkload) checkTotals(connection *pgx.Conn, allowed *allowedLoss) {
-	if !allowed.hasRestartedSurvivor {
+	if !allowed.isCountUnknown {
 		servertest.WaitUntilTrue(w.t, connection, 0,
 			"SELECT abs((SELECT sum(amount) FROM totals) - count(*)) <= 2 * $1 FROM events", allowed.partialCount)
 	}
