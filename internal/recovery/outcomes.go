@@ -192,6 +192,11 @@ func (sources sourceSet) planRollback(timestamp hlc.Timestamp) (point recoveryPo
 		if timestamp == 0 || !source.isReadableAt(timestamp) || source.LastGlobalCommit > timestamp {
 			return point, false
 		}
+		for group, committedAt := range source.LastDroppedCommits {
+			if _, isLost := sources[group]; !isLost && committedAt > timestamp {
+				return point, false
+			}
+		}
 	}
 	point.Timestamp = timestamp
 	for id, summary := range sources.listSummaries {

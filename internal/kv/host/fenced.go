@@ -29,6 +29,8 @@ type RowState struct {
 	Owned            replica.Ownership
 	// UnrecordedCommits is the result of regional.Machine.ListUnrecordedCommits.
 	UnrecordedCommits map[protocol.TxnID]hlc.Timestamp
+	// LastDroppedCommits is the result of regional.Machine.GetLastDroppedCommits.
+	LastDroppedCommits map[kv.GroupID]hlc.Timestamp
 	// RecordCopies is the result of regional.Machine.ListRecordCopies.
 	RecordCopies []protocol.CommitRecord
 	// Released is the result of regional.Machine.GetReleasedSpan.
@@ -47,6 +49,7 @@ func (h *Host) DescribeRows() map[kv.GroupID]RowState {
 			state.LoadedThrough = r.regional.GetLoadedThrough()
 			state.Released = r.regional.GetReleasedSpan()
 			state.UnrecordedCommits = r.regional.ListUnrecordedCommits()
+			state.LastDroppedCommits = r.regional.GetLastDroppedCommits()
 			state.RecordCopies = r.regional.ListRecordCopies()
 		}
 		state.LoggedThrough = r.getLoggedThroughLocked()

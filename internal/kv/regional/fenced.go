@@ -2,6 +2,7 @@ package regional
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"regionsql/internal/hlc"
@@ -76,6 +77,12 @@ func (m *Machine) GetLogTimestamps() (lastWrite, lastGlobalCommit hlc.Timestamp)
 // GetLoadedThrough bounds the commits whose rows came from storage, and which SummarizeAttempts may therefore omit.
 // It only reads.
 func (m *Machine) GetLoadedThrough() hlc.Timestamp { return m.outcomes.loadedThrough }
+
+// GetLastDroppedCommits returns, for each participant, the latest commit whose outcome has expired since the last
+// Load. It only reads.
+func (m *Machine) GetLastDroppedCommits() map[kv.GroupID]hlc.Timestamp {
+	return maps.Clone(m.outcomes.lastDroppedCommits)
+}
 
 // unrecordedCommit is a global commit that the group's log has, and this node's global log lacks. It stays so only if
 // a recovery of the global group has lost its record, and so has aborted it in other groups.

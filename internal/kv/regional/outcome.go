@@ -84,6 +84,8 @@ type outcomeLog struct {
 	recordCopies []protocol.CommitRecord
 	// droppedThrough is at least the prepare timestamp of every commit that pages lacks.
 	droppedThrough hlc.Timestamp
+	// lastDroppedCommits is the result of Machine.GetLastDroppedCommits.
+	lastDroppedCommits map[kv.GroupID]hlc.Timestamp
 	// loadedThrough is the flush timestamp at the last Load.
 	loadedThrough hlc.Timestamp
 }
@@ -130,6 +132,14 @@ func (l *outcomeLog) dropExpired(resolved replica.Watermarks, now hlc.Timestamp)
 			return
 		}
 		l.droppedThrough = max(l.droppedThrough, newest)
+		if l.lastDroppedCommits == nil {
+			l.lastDroppedCommits = map[kv.GroupID]hlc.Timestamp{}
+		}
+		for dropped := range page.listOutcomes {
+			for _, group := range dropped.participants {
+				l.lastDroppedCommits[group] = max(l.lastDroppedCommits[group], dropped.commitTimestamp)
+			}
+		}
 		l.pages = slices.Delete(l.pages, 0, 1)
 	}
 }
