@@ -15,7 +15,9 @@ import (
 // maxSavedCommitCount bounds one transaction of saveRemoteCommits.
 const maxSavedCommitCount = 2048
 
-func (p *RegionPlan) isRemoteLost(group kv.GroupID) bool { return slices.Contains(p.remoteGroups, group) }
+func (p *RegionPlan) isRemoteLost(group kv.GroupID) bool {
+	return slices.Contains(p.remoteGroups, group)
+}
 
 // abortUnanswerableAttempts adds to decided the aborts of the attempts that would wait for a lost participant.
 func (p *RegionPlan) abortUnanswerableAttempts(view *topology.Topology, sources sourceSet, decided regional.Outcomes) error {
