@@ -30,3 +30,15 @@ func TestForwardedStatementsDrawFromTheirGateway(t *testing.T) {
 		expectInteger(t, remote, "SELECT max(version) FROM events", previous+3)
 	})
 }
+
+func TestFailedForwardedStatementSetsCurrval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		home := kvtest.NewStore()
+		local, remote := startNode(t, home).Connect(t), startNode(t, home.NewGateway(2)).Connect(t)
+		servertest.Execute(t, local, `CREATE SEQUENCE s; CREATE TABLE t (k int PRIMARY KEY, v int CHECK (v = 0));
+			INSERT INTO t VALUES (1, 0)`)
+		expectInteger(t, remote, "SELECT nextval('s')", 1)
+		expectFailure(t, remote, "UPDATE t SET v = nextval('s') WHERE k = 1", "23514")
+		expectInteger(t, remote, "SELECT currval('s')", 2)
+	})
+}

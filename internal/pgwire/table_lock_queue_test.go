@@ -47,3 +47,55 @@ func checkWriteBehindOutdatedWait(t *testing.T, statement string) {
 		cluster.Network.Heal()
 	})
 }
+
+func TestTableLockWaitsForAnUnreachableHolderThatWentAhead(t *testing.T) {
+	runOnThreeRegions(t, func(t *testing.T, cluster *servertest.Cluster) {
+		waiter, holder := cluster.Connect(1), cluster.Connect(3)
+		servertest.Execute(t, waiter, "CREATE TABLE t (k int) WITH (home_region = 'us-east')")
+		servertest.Execute(t, holder, "BEGIN; TABLE t")
+		locked := startWaiting(t, waiter, "BEGIN; LOCK t")
+		servertest.Execute(t, holder, "LOCK t")
+		cluster.Isolate(3)
+		select {
+		case err := <-locked:
+			t.Fatalf("LOCK returned %v, expected it to wait for the holder", err)
+		case <-time.After(10 * time.Second):
+		}
+		cluster.Network.Heal()
+		time.Sleep(5 * time.Second)
+		servertest.Execute(t, holder, "INSERT INTO t VALUES (1); COMMIT")
+		expectCode(t, <-locked, success)
+		expectValue(t, waiter, "SELECT count(*) FROM t", 1)
+	})
+}
+
+func TestSchemaChangesWaitForAShareLock(t *testing.T) {
+	runOnTwoNodes(t, func(t *testing.T, locker, changer *pgx.Conn) {
+		servertest.Execute(t, changer, `CREATE TABLE t (k int PRIMARY KEY, v int); CREATE TABLE u (k int);
+			CREATE TABLE child (k int REFERENCES t); INSERT INTO u VALUES (NULL); SET lock_timeout = '1s'`)
+		servertest.Execute(t, locker, "BEGIN; LOCK t IN SHARE MODE")
+		for _, statement := range []string{
+			"CREATE TABLE other (k int REFERENCES t)", "ALTER TABLE u ADD FOREIGN KEY (k) REFERENCES t",
+			"CREATE INDEX CONCURRENTLY ON t (v)", "ALTER TABLE child DROP CONSTRAINT child_k_fkey", "DROP TABLE child",
+		} {
+			expectFailure(t, changer, statement, "55P03")
+		}
+		servertest.Execute(t, changer, "ALTER TABLE child ADD v int")
+		servertest.Execute(t, changer, "CREATE INDEX ON t (v)")
+	})
+}
+
+func TestRetryKeepsOnlyTheLocksThatItRequests(t *testing.T) {
+	runOnTwoNodes(t, func(t *testing.T, holder, writer *pgx.Conn) {
+		servertest.Execute(t, writer, "CREATE TABLE mutex (); CREATE TABLE t (v int); INSERT INTO t VALUES (1)")
+		retried := startWaiting(t, holder, `BEGIN; SELECT pg_advisory_xact_lock(v) FROM t; SAVEPOINT s;
+			SELECT pg_advisory_xact_lock(9); LOCK mutex; SELECT pg_sleep(5); UPDATE t SET v = 5`)
+		servertest.Execute(t, writer, "UPDATE t SET v = 2")
+		expectCode(t, <-retried, success)
+		const listLocks = `SELECT string_agg(coalesce(objid::text, mode), ' ' ORDER BY objid) FROM pg_locks
+			WHERE locktype IN ('advisory', 'relation')`
+		expectValue(t, holder, listLocks, "2 9 AccessExclusiveLock")
+		servertest.Execute(t, holder, "ROLLBACK TO s")
+		expectValue(t, holder, listLocks, "2")
+	})
+}

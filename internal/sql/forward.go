@@ -243,11 +243,12 @@ func (s *Session) decodeResponse(reply []byte, plan *compiledPlan) (result, erro
 			return result{}, new(response.missingDraw)
 		}
 		return result{}, errNotForwardable
-	} else if err == nil && response.failure.Code != "" {
-		return result{}, &response.failure
 	}
-	for _, v := range response.sequenceValues {
+	for _, v := range response.sequenceValues { // A failure does not undo nextval.
 		s.sequences.setValue(v.sequence, v.Value)
+	}
+	if err == nil && response.failure.Code != "" {
+		return result{}, &response.failure
 	}
 	r := result{command: plan.Command, columns: plan.Columns, rowCount: response.rowCount}
 	for data := response.rows; len(data) > 0 && err == nil; {

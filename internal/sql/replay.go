@@ -150,6 +150,7 @@ func (s *Session) replaySteps(failed *step, conflict error) error {
 	for i, end := len(l.steps)-1, failed.start; i >= 0; i, end = i-1, l.steps[i].start {
 		separators[i] = output[l.steps[i].end-start : end-start]
 	}
+	defer s.locks.ReleaseRetainedLocks()
 	err := conflict
 	for attempt := 0; attempt < maxReplays && s.canReplay(failed, err) && s.isUnflushed(start); attempt++ {
 		s.client.Retract(start)

@@ -44,7 +44,7 @@ func (s *Session) executeSchemaChange(request *ddl.Request) (*ddl.Result, error)
 	case err != nil:
 		return nil, err
 	}
-	if err := s.useTables(s.listChangeLocks(request.Statement, change.ChangedRelations)); err != nil {
+	if err := s.useTables(s.listChangeLocks(request.Statement, change.LockedRelations)); err != nil {
 		s.execution.Txn.RollbackTo(start)
 		return nil, err
 	}

@@ -98,6 +98,9 @@ func (s *Session) listChangeLocks(statement *pg_query.Node, relations []schema.O
 		mode = sessionlock.ShareUpdateExclusive
 	case *pg_query.Node_IndexStmt:
 		mode = sessionlock.Share
+		if statement.GetIndexStmt().Concurrent {
+			mode = sessionlock.ShareUpdateExclusive
+		}
 	}
 	set := s.newTableLockSet()
 	for _, relation := range relations {

@@ -101,7 +101,7 @@ func (j *Job) commitEdits(ctx context.Context, edit func(kv.Txn) *statement) err
 	return j.request.RunWithTableLocks(j.request.Statement, func(lockTables TableLocker) error {
 		return j.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
 			txn.BeginStatement(kv.StatementOptions{LockTimeout: j.request.LockTimeout})
-			pgerror.Raise(lockTables(txn, edit(txn).result.ChangedRelations))
+			pgerror.Raise(lockTables(txn, edit(txn).result.LockedRelations))
 		})
 	})
 }

@@ -84,6 +84,8 @@ type Result struct {
 	Notices []*pgerror.Error
 	// ChangedRelations existed before the statement, which altered or dropped them.
 	ChangedRelations []schema.OID
+	// LockedRelations adds the existing parents of the foreign keys that it added or dropped.
+	LockedRelations []schema.OID
 	// Job, unless nil, completes the statement. The caller commits and then runs it.
 	Job *Job
 }

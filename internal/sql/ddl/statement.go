@@ -133,6 +133,26 @@ func (s *statement) save() {
 func (s *statement) reportChangedRelations() {
 	isNew := func(oid schema.OID) bool { return s.base.GetTable(oid) == nil }
 	s.result.ChangedRelations = slices.DeleteFunc(s.editor.ListChanged(), isNew)
+	locked := s.editor.ListChanged()
+	for _, oid := range s.editor.ListChanged() {
+		original, edited := s.base.GetTable(oid), s.editor.GetTable(oid)
+		locked = appendParentsOfExtraKeys(appendParentsOfExtraKeys(locked, original, edited), edited, original)
+	}
+	s.result.LockedRelations = slices.DeleteFunc(locked, isNew)
+}
+
+// appendParentsOfExtraKeys appends the parent of each foreign key of child that other lacks. Either may be nil.
+func appendParentsOfExtraKeys(parents []schema.OID, child, other *schema.Table) []schema.OID {
+	if child == nil {
+		return parents
+	}
+	for _, key := range child.ListEnforcedForeignKeys() {
+		isSame := func(otherKey schema.ForeignKey) bool { return otherKey.OID == key.OID }
+		if other == nil || !slices.ContainsFunc(other.ListEnforcedForeignKeys(), isSame) {
+			parents = append(parents, key.Parent)
+		}
+	}
+	return parents
 }
 
 // ensurePartitions creates the partitions of the edited tables.

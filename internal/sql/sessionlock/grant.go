@@ -296,10 +296,18 @@ func (s *grantStore) revokeGrants(ctx context.Context, leases []lease) error {
 	})
 }
 
-func (s *grantStore) markFencing(ctx context.Context, held lease, options Options) error {
-	err := s.commitGrants(ctx, options, func(txn kv.Txn, _ *attemptClaims) error {
+// tryFencing marks the grant of held as fencing, unless listBlockers finds any among the other grants. Those went
+// ahead of held. A fence cannot end their locks, which last until their release or the end of their lease.
+func (s *grantStore) tryFencing(ctx context.Context, held lease, options Options,
+	listBlockers func(Lock, grantList) []owner) (blockers []owner, err error) {
+	err = s.commitGrants(ctx, options, func(txn kv.Txn, _ *attemptClaims) error {
 		if _, isOwn, err := s.readLeaseRow(ctx, txn, held); err != nil || !isOwn {
 			return cmp.Or(err, error(errUnconfirmedGrant))
+		}
+		grants, _, err := s.readGrants(ctx, txn, held.lock)
+		blockers = listBlockers(held.lock, grants)
+		if err != nil || len(blockers) > 0 {
+			return err
 		}
 		if err := writeFences(txn, held); err != nil {
 			return err
@@ -307,5 +315,5 @@ func (s *grantStore) markFencing(ctx context.Context, held lease, options Option
 		return s.writeGrant(txn, held, true)
 	})
 	s.unsettled.Wait()
-	return convertUnknownOutcome(ctx, err)
+	return blockers, convertUnknownOutcome(ctx, err)
 }

@@ -62,6 +62,8 @@ type Holder struct {
 	victims []int32
 	// fenceRows holds the fence row that each lock of UseTable had at its latest acquisition.
 	fenceRows map[Lock]string
+	// retainedCount is the number of locks at the end of transactional that only an earlier attempt has requested.
+	retainedCount int
 
 	// Only the session's goroutine writes transactional and granted, so it reads them without the mutex.
 	mutex sync.Mutex
@@ -163,8 +165,23 @@ func (h *Holder) listMissingGrants(requests []Request) (locks []Lock) {
 }
 
 func (h *Holder) addTransactionLock(lock Lock) {
-	if !h.HasTransactionLock(lock) {
-		h.setTransactional(append(h.transactional, lock))
+	if h.HasTransactionLock(lock) {
+		h.maybeReuseRetainedLock(lock)
+		return
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.transactional = slices.Insert(h.transactional, h.CountTransactionLocks(), lock)
+}
+
+// maybeReuseRetainedLock makes lock the latest acquisition, if only an earlier attempt had requested it.
+func (h *Holder) maybeReuseRetainedLock(lock Lock) {
+	retained := h.transactional[h.CountTransactionLocks():]
+	if index := slices.Index(retained, lock); index >= 0 {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		retained[0], retained[index] = lock, retained[0]
+		h.retainedCount--
 	}
 }
 
@@ -172,24 +189,33 @@ func (h *Holder) addTransactionLock(lock Lock) {
 func (h *Holder) HasTransactionLock(lock Lock) bool { return slices.Contains(h.transactional, lock) }
 
 // CountTransactionLocks returns a position for ReleaseAfter.
-func (h *Holder) CountTransactionLocks() int { return len(h.transactional) }
+func (h *Holder) CountTransactionLocks() int { return len(h.transactional) - h.retainedCount }
 
-// ReleaseAfter releases the transaction's locks except for the first keptCount.
+// ReleaseAfter releases the transaction's locks except for the first keptCount and the retained ones.
 func (h *Holder) ReleaseAfter(keptCount int) {
-	if keptCount < len(h.transactional) {
-		h.setTransactional(h.transactional[:keptCount])
+	if count := h.CountTransactionLocks(); keptCount < count {
+		h.mutex.Lock()
+		h.transactional = slices.Delete(h.transactional, keptCount, count)
+		h.mutex.Unlock()
 		h.RevokeUnusedGrants()
 	}
 }
 
-// ReleaseTableUsesAfter is ReleaseAfter for the locks of UseTable alone.
+// ReleaseTableUsesAfter precedes a retry. It is ReleaseAfter for the locks of UseTable. The others are retained:
+// they stay held, but have no position until the retry requests them.
 func (h *Holder) ReleaseTableUsesAfter(keptCount int) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if keptCount < len(h.transactional) {
-		rest := slices.DeleteFunc(h.transactional[keptCount:], func(lock Lock) bool { return !h.hasGrant(lock) })
-		h.transactional = h.transactional[:keptCount+len(rest)]
-	}
+	keptCount = min(keptCount, h.CountTransactionLocks())
+	rest := slices.DeleteFunc(h.transactional[keptCount:], func(lock Lock) bool { return !h.hasGrant(lock) })
+	h.transactional, h.retainedCount = h.transactional[:keptCount+len(rest)], len(rest)
+}
+
+// ReleaseRetainedLocks follows the last retry, and releases the locks that it has not requested.
+func (h *Holder) ReleaseRetainedLocks() {
+	keptCount := h.CountTransactionLocks()
+	h.retainedCount = 0
+	h.ReleaseAfter(keptCount)
 }
 
 // ReleaseSessionLock undoes one session-level request, and reports whether there was one. Other sessions
@@ -242,12 +268,6 @@ func (h *Holder) setSessionCount(lock Lock, count int) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.granted[lock] = count
-}
-
-func (h *Holder) setTransactional(locks []Lock) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.transactional = locks
 }
 
 // obtainGrants waits for a grant of the first of locks, and takes those after it that need no wait.

@@ -101,6 +101,7 @@ func (m *Manager) HasConflictingGrant(ctx context.Context, txn kv.Txn, locks []L
 // UseTable takes lock for the transaction without a grant, so it excludes only the locks of LockTable.
 func (h *Holder) UseTable(ctx context.Context, lock Lock, options Options) (hasWaited bool, err error) {
 	if h.HasTransactionLock(lock) {
+		h.maybeReuseRetainedLock(lock)
 		return false, nil
 	}
 	blockers, err := h.tryUseTable(ctx, lock, options, tableCacheLifetime)
@@ -166,6 +167,7 @@ func (h *Holder) checkFences(ctx context.Context, txn kv.Txn, options kv.Stateme
 // LockTable takes lock for the transaction, once no other transaction uses the table in a conflicting mode.
 func (h *Holder) LockTable(ctx context.Context, lock Lock, options Options) error {
 	if h.hasGrant(lock) {
+		h.maybeReuseRetainedLock(lock)
 		return nil
 	}
 	if err := h.obtainGrants(ctx, []Lock{lock}, options); err != nil {
@@ -185,12 +187,17 @@ func (h *Holder) LockTable(ctx context.Context, lock Lock, options Options) erro
 func (h *Holder) waitForTableUsers(ctx context.Context, lock Lock, options Options) error {
 	poll := userPoll{nodes: h.manager.listNodes()}
 	err := h.waitUntilUnblocked(ctx, lock, options, func() ([]owner, error) {
-		return h.pollTableUsers(ctx, lock, &poll), context.Cause(ctx)
+		users := h.pollTableUsers(ctx, lock, &poll)
+		if len(users) > 0 || !poll.hasMissedNode || ctx.Err() != nil {
+			return users, context.Cause(ctx)
+		}
+		blockers, err := h.store.tryFencing(ctx, h.getLease(lock), options, h.listBlockers)
+		if len(blockers) > 0 {
+			poll = userPoll{nodes: h.manager.listNodes()} // A node that has returned by then needs no fence.
+		}
+		return blockers, err
 	})
 	if err != nil || !poll.hasMissedNode {
-		return err
-	}
-	if err := h.store.markFencing(ctx, h.getLease(lock), options); err != nil {
 		return err
 	}
 	for _, used := range h.transactional {
