@@ -11,4 +11,4 @@ all it reads; such a cursor is now buffered at its start.
 
 **Tests.** `TestCursorKeepsItsSnapshot`, `TestCursorOfARetryThatLocksItsReadsKeepsItsSnapshot`.
 
-**Cost.** A transaction has one snapshot. If any row of the cursor has changed, the statement after the lock fails with `40001`, where PostgreSQL continues.
+**Later.** [Read views](portal-read-views.md) have replaced the buffering.

@@ -7,4 +7,4 @@ reported a timestamp just over the clock bound after its own end.
 
 **Fix.** A query with a staleness bound first waits for that timestamp, for at most the clock bound. Other queries report none.
 
-**Test.** `TestSimulation` with those seeds and `-checkout-rate 10`. They show it only in some runs, and no deterministic test exists yet.
+**Test.** `TestStaleQueryReportsNoFutureTimestampAfterARestart`. The seeds, with `-checkout-rate 10`, showed it only in some runs.

@@ -10,6 +10,4 @@ Found by a model testing reports. `LOCK invoices` waited while the holder rename
 
 **Test.** `TestTableLockResolvesItsNameAfterTheWait`.
 
-**Cost.** A block whose earlier reads have changed gets its `40001` from `LOCK TABLE` itself, one statement earlier.
-
-**Remaining.** Resolving the name again moves the snapshot. If an earlier read has changed, `LOCK TABLE` fails with `40001`, also in a block that would only commit after it.
+**Cost.** Resolving the name again moved the snapshot, which [failed blocks that had only read](table-lock-fails-earlier-read.md).

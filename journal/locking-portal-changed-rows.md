@@ -10,3 +10,5 @@ One that calls a sequence or lock function runs only in the second way.
 **Test.** The script `postgres/locking_portals` of `internal/pgwire`.
 
 **Cost.** Such a query reads its rows twice.
+
+**Later.** [Read views](portal-read-views.md) have replaced the recorded keys.

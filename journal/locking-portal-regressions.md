@@ -11,4 +11,4 @@ If the lock was in a subquery, a loop that updated each fetched row got `0A000`.
 
 **Cost.** A `FOR UPDATE` query with a volatile call and a row limit is planned at each run in a block.
 
-**Remaining.** As in e00228e, a portal that locks in a subquery returns rows that its transaction has since changed. PostgreSQL skips them.
+**Later.** [Read views](portal-read-views.md) have replaced the recorded keys, and cover subqueries.

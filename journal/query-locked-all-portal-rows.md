@@ -11,5 +11,4 @@ An unlock now keeps as many records as the session has acquisitions.
 
 **Tests.** The scripts `postgres/advisory_portal_query` and `postgres/advisory_portal_shared_key` of `internal/pgwire`.
 
-**Remaining.** As in e00228e, such a portal continues at the newer snapshot, because a transaction has only one. `FOR UPDATE` and correlated subqueries
-read a batch before their first row, so the locks of that batch count as fetched and stay.
+**Later.** [Read views](portal-read-views.md) have replaced this exception, under which the portal saw later commits.

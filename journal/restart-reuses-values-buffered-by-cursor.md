@@ -9,3 +9,5 @@ Found by a model testing clients. A write stored 1172, which an open cursor over
 **Other places.** `startBoundPortals` had the same order, and moves the mark too; no test covers that. Transactions with such portals are never replayed.
 
 **Test.** `TestRestartDoesNotReuseDrawsOfCursor`.
+
+**Later.** [Read views](portal-read-views.md) have replaced the buffering before a write.

@@ -10,4 +10,4 @@ Found by a model testing the lock and portal fixes. The third attempt of a trans
 
 **Cost.** The later reads of that attempt can conflict as those of a first attempt do.
 
-**Remaining.** Since 6c4c2e0 such a cursor also fails with `53200` in the statement after an advisory or table lock.
+**Later.** [Read views](portal-read-views.md) have replaced the buffering after a lock, which failed in the same way.

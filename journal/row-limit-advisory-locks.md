@@ -10,3 +10,5 @@ It then records the session-level locks of each row, and releases those of the u
 **Elsewhere.** `DECLARE` had the same defect.
 
 **Test.** The script `postgres/advisory_portals` of `internal/pgwire`.
+
+**Later.** [Read views](portal-read-views.md) have replaced the buffering and those records.

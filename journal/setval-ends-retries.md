@@ -6,7 +6,10 @@ Found by a model testing the fixes to transactions. A query string with `setval(
 
 **Fix.** The retry sets the new value if the sequence is still where the first call left it, or if the value lies past all reserved ones. It checks that under the row's lock.
 
-**What remains.** Any other value could be drawn twice after what the client sent as one call, so it still gives `40001`. That includes a slightly higher
-maximum after the first attempt's own `nextval` has reserved a block. So does a retry that omits the call, changes any but a sequence's last one, or needs a new value from before it.
+That still refused a slightly higher maximum after the first attempt's own `nextval` had reserved a block. The retry now also proceeds if its own draws
+and the node's unused blocks account for every value up to the stored position. The node abandons those blocks in the same step.
 
-**Test.** `TestRetryReplacesTheValueOfSetval`. `TestRetryDoesNotRepeatSetval` has refusals.
+**What remains.** Any other value could be drawn twice after what the client sent as one call, so it still gives `40001`.
+So does a retry that omits the call, changes any but a sequence's last one, or needs a new value from before it.
+
+**Test.** `TestRetryReplacesTheValueOfSetval`. `TestRetryDoesNotRepeatSetval` and `TestRetryDoesNotReuseAConcurrentDrawOfItsBlock` have refusals.

@@ -233,8 +233,14 @@ type Txn interface {
 	// StopLockingReads makes the later reads of such a retry optimistic. It keeps the locks that it has.
 	StopLockingReads()
 	// RefreshSnapshot, at the start of a statement, makes later reads see every commit that has been
-	// acknowledged so far. It fails with 40001 if an earlier read has changed.
+	// acknowledged so far. Moving the snapshot fails with 40001 if an earlier read has changed. So a transaction that
+	// has only read defers the move, in that case or if it has a ReadView, until a read would differ.
 	RefreshSnapshot(ctx context.Context) error
+	// CompleteRefresh makes the move that RefreshSnapshot has deferred, if any.
+	CompleteRefresh(ctx context.Context) error
+	// OpenReadView returns what the current statement sees, so that it can continue during later ones. FixSnapshot
+	// precedes it, unless the statement reads no rows.
+	OpenReadView() ReadView
 	// ExceedsStaleness reports whether the transaction has a snapshot that may lag by more than bound.
 	ExceedsStaleness(bound time.Duration) bool
 	// ReadTimestamp returns the snapshot. If that moves later in the statement, it restarts.
@@ -410,3 +416,14 @@ const (
 	// DirectCommit is that of TxnOptions.CommitsDirectly.
 	DirectCommit
 )
+
+// ReadView is the snapshot of a statement, with the transaction's writes that preceded it.
+type ReadView interface {
+	// SetActive makes the reads of the transaction use the view, or ends that. A locking read still returns the
+	// latest committed row. Any other fails with 40001 if the transaction's snapshot has moved past a change of its rows.
+	SetActive(isActive bool)
+	// IsOverwritten reports whether the transaction has changed the row at key since the view's statement.
+	IsOverwritten(key []byte) bool
+	// Close releases the snapshot. It does nothing after the end of the transaction.
+	Close()
+}

@@ -1,6 +1,9 @@
 package pgwire_test
 
 import (
+	"fmt"
+	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,39 +13,113 @@ import (
 	"regionsql/internal/server/servertest"
 )
 
+// lookupCursor reads the row 9000 of t only for its last row.
+const lookupCursor = "DECLARE c CURSOR FOR SELECT (SELECT v FROM t WHERE k = n) FROM generate_series(1, 9000) n"
+
 func TestCursorKeepsItsSnapshot(t *testing.T) {
 	runOnTwoNodes(t, func(t *testing.T, reader, writer *pgx.Conn) {
 		servertest.Execute(t, writer, `CREATE TABLE mutex (); CREATE TABLE t (k int PRIMARY KEY, v int);
-			INSERT INTO t VALUES (9000, 0)`)
-		const declaration = "DECLARE c CURSOR FOR SELECT (SELECT v FROM t WHERE k = n) FROM generate_series(1, 9000) n"
-		const hint = "/*+ max_staleness(2s) */"
-		for index, test := range []struct{ hint, statement, expectedCode string }{
-			{"", "SELECT pg_advisory_xact_lock(1); SELECT 1", "40001"},
-			{"", "LOCK mutex; SELECT 1", "40001"},
-			{hint, "", success},
-			{hint, "TABLE mutex", "40001"},
+			INSERT INTO t VALUES (9000, 0); SET lock_timeout = '10s'`)
+		const hint, lock = "/*+ max_staleness(2s) */", "SELECT pg_advisory_xact_lock(1); "
+		for index, test := range []struct {
+			hint, statement string
+			// movesSnapshot is set if statement leaves no snapshot that could have the row from before a change.
+			movesSnapshot bool
+		}{
+			{"", lock + "SELECT 1", false},
+			{"", "LOCK mutex; TABLE mutex", false},
+			{"", lock + "TABLE t", true},
+			{"", lock + "INSERT INTO mutex DEFAULT VALUES", true},
+			{hint, "", false},
+			{hint, "TABLE mutex", true},
 		} {
-			servertest.Execute(t, reader, "BEGIN")
-			servertest.Execute(t, reader, test.hint+declaration)
-			time.Sleep(3 * time.Second)
-			servertest.Execute(t, writer, "UPDATE t SET v = v + 1")
-			// A transaction has one snapshot, which cannot move past a change of the cursor's rows.
-			if test.expectedCode != success {
-				expectFailure(t, reader, test.statement, test.expectedCode)
-				servertest.Execute(t, writer, "UPDATE t SET v = v - 1")
+			for _, isChangedFirst := range []bool{true, false} {
+				servertest.Execute(t, writer, "UPDATE t SET v = 0")
 				time.Sleep(3 * time.Second)
-				servertest.Execute(t, reader, "ROLLBACK; BEGIN")
-				servertest.Execute(t, reader, test.hint+declaration)
+				servertest.Execute(t, reader, "BEGIN")
+				// A statement that has caused a conflict would learn to lock.
+				servertest.Execute(t, reader, fmt.Sprintf("%s%s, (SELECT) alias%d%t", test.hint, lookupCursor, index, isChangedFirst))
+				time.Sleep(3 * time.Second)
+				if isChangedFirst {
+					servertest.Execute(t, writer, "UPDATE t SET v = 1")
+				}
 				servertest.Execute(t, reader, test.statement)
-				servertest.Execute(t, writer, "UPDATE t SET v = v + 1")
+				servertest.Execute(t, writer, "UPDATE t SET v = 2")
+				expected := `MOVE 8999 | Columns[v:23] | ["0"] | FETCH 1 | COMMIT | Ready I`
+				if isChangedFirst && test.movesSnapshot {
+					expected = "ERROR 40001 | Ready E"
+				} else if strings.Contains(test.statement, "INSERT") { // The commit validates the cursor's reads.
+					expected = strings.Replace(expected, "COMMIT", "ERROR 40001", 1)
+				}
+				if actual := exchangeMessages(t, reader, "MOVE 8999 c; FETCH c; COMMIT"); actual != expected {
+					t.Errorf("%+v, isChangedFirst %t: got %s, expected %s", test, isChangedFirst, actual, expected)
+				}
+				servertest.Execute(t, reader, "ROLLBACK")
 			}
-			servertest.Execute(t, reader, "MOVE 8999 c")
-			var value int
-			err := reader.QueryRow(t.Context(), "FETCH c", pgx.QueryExecModeSimpleProtocol).Scan(&value)
-			if err != nil || value != index {
-				t.Errorf("%+v: fetched %d and %v, expected %d", test, value, err, index)
-			}
-			servertest.Execute(t, reader, "COMMIT")
+		}
+	})
+}
+
+func TestCursorPinsItsSnapshotAfterTheTransactionMoves(t *testing.T) {
+	runOnTwoNodes(t, func(t *testing.T, reader, writer *pgx.Conn) {
+		servertest.Execute(t, writer, "CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (0, 0), (9000, 0)")
+		servertest.Execute(t, reader, "BEGIN; "+lookupCursor)
+		time.Sleep(time.Second)
+		servertest.Execute(t, writer, "UPDATE t SET v = 1 WHERE k = 0")
+		servertest.Execute(t, reader, "UPDATE t SET v = v + 1; SELECT pg_advisory_xact_lock(1); SELECT")
+		time.Sleep(30 * time.Second)
+		expectResponse(t, reader, "MOVE 8999 c; FETCH c; COMMIT", `MOVE 8999 | Columns[v:23] | ["0"] | FETCH 1 | COMMIT | Ready I`)
+	})
+}
+
+func TestLockFailsAReaderOnlyAtAChangedRow(t *testing.T) {
+	runOnTwoNodes(t, func(t *testing.T, reader, writer *pgx.Conn) {
+		servertest.Execute(t, writer, `CREATE TABLE mutex (); CREATE TABLE t AS SELECT 0 v; CREATE TABLE u AS SELECT 0 v;
+			CREATE TABLE g (v int) WITH (locality = 'global'); INSERT INTO g VALUES (0)`)
+		for index, statement := range []string{"TABLE u", "TABLE g", "INSERT INTO mutex DEFAULT VALUES; COMMIT"} {
+			// With the same first statement, the block would count as a retry and lock its reads.
+			servertest.Execute(t, reader, fmt.Sprintf("BEGIN; SELECT v FROM t alias%d", index))
+			servertest.Execute(t, writer, "UPDATE t SET v = v + 1; UPDATE u SET v = v + 1; UPDATE g SET v = v + 1")
+			servertest.Execute(t, reader, "LOCK mutex; TABLE mutex")
+			expectFailure(t, reader, statement, "40001")
+			servertest.Execute(t, reader, "ROLLBACK")
+		}
+	})
+}
+
+func TestQueryBesideACursorSeesThePreviousHoldersCommit(t *testing.T) {
+	runOnTwoNodes(t, func(t *testing.T, reader, writer *pgx.Conn) {
+		servertest.Execute(t, writer, `CREATE TABLE t (k int PRIMARY KEY, v int); CREATE TABLE u AS SELECT 0 v;
+			CREATE TABLE g (v int) WITH (locality = 'global'); INSERT INTO g VALUES (0)`)
+		servertest.Execute(t, reader, "BEGIN; "+lookupCursor)
+		for _, test := range []struct{ change, query string }{
+			{"UPDATE u SET v = 1", "TABLE u"}, {"UPDATE g SET v = 1", "TABLE g"}, {"CREATE TABLE n AS SELECT 1", "TABLE n"},
+		} {
+			time.Sleep(time.Second)
+			servertest.Execute(t, writer, test.change)
+			servertest.Execute(t, reader, "SELECT pg_advisory_xact_lock(1)")
+			expectValue(t, reader, test.query, 1)
+		}
+	})
+}
+
+func TestLockingCursorLocksAllRowsAtItsDeclaration(t *testing.T) {
+	runOnTwoNodes(t, func(t *testing.T, locker, other *pgx.Conn) {
+		servertest.Execute(t, other, "CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 3000)")
+		servertest.Execute(t, locker, "BEGIN; DECLARE c CURSOR FOR SELECT k FROM t ORDER BY k FOR UPDATE")
+		expectFailure(t, other, "SELECT FROM t WHERE k = 3000 FOR UPDATE NOWAIT", "55P03")
+		servertest.Execute(t, other, "INSERT INTO t VALUES (3001)")
+		expectResponse(t, locker, "MOVE ALL c; COMMIT", "MOVE 3000 | COMMIT | Ready I")
+	})
+}
+
+// TestScripts uses a model of the store.
+func TestPortalScriptsOnACluster(t *testing.T) {
+	runOnTwoNodes(t, func(t *testing.T, connection, _ *pgx.Conn) {
+		paths, _ := filepath.Glob("testdata/scripts/postgres/*_portal*")
+		for _, path := range paths {
+			exchangeMessages(t, connection, "DROP SCHEMA public CASCADE; CREATE SCHEMA public; DEALLOCATE ALL")
+			runScript(t, path, connection)
 		}
 	})
 }

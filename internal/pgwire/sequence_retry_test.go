@@ -39,6 +39,7 @@ func TestRetryReplacesTheValueOfSetval(t *testing.T) {
 		{"relative", "setval('s', (SELECT last_value FROM s) + 100 + v)", update, 102},
 		{"above a concurrent draw", "setval('s', 1000 + 1000 * v)", "SELECT nextval('s'); " + update, 2000},
 		{"above its own draw", "setval('s', 1000 + 1000 * v), nextval('s')", update, 2001},
+		{"within its own block", "setval('s', 1000 + v), nextval('s')", update, 1002},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			runSequenceTest(t, func(t *testing.T, store *faultyStore, first, second *pgx.Conn) {
@@ -49,6 +50,14 @@ func TestRetryReplacesTheValueOfSetval(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRetryDoesNotReuseAConcurrentDrawOfItsBlock(t *testing.T) {
+	runSequenceTest(t, func(t *testing.T, store *faultyStore, first, second *pgx.Conn) {
+		store.failScanAfter(t, second, "SELECT nextval('s'); UPDATE t SET v = 1 WHERE k = 1", errInjectedConflict)
+		query := "SELECT setval('s', 1000 + v), nextval('s') FROM t WHERE k = 1; TABLE t"
+		expectCode(t, <-startStatement(t, first, query), "40001")
+	})
 }
 
 func TestRetryDoesNotExtendARangeOverConcurrentDraws(t *testing.T) {

@@ -14,7 +14,9 @@ func TestRestartDoesNotReuseDrawsOfCursor(t *testing.T) {
 		servertest.Execute(t, first, `BEGIN;
 			DECLARE c CURSOR FOR SELECT nextval('s'), repeat('x', 100) FROM generate_series(1, 3000); FETCH c`)
 		store.failScan(1, func() error { return kv.ErrRestartStatement })
-		expectInteger(t, first, "INSERT INTO t SELECT 3, nextval('s') FROM t LIMIT 1 RETURNING v", 3001)
+		expectInteger(t, first, "INSERT INTO t SELECT 3, nextval('s') FROM t LIMIT 1 RETURNING v", 2)
+		servertest.Execute(t, first, "FETCH c")
+		expectInteger(t, first, "SELECT currval('s')", 3)
 	})
 }
 

@@ -163,13 +163,17 @@ func TestRevokeAppliesToPreparedStatements(t *testing.T) {
 	expectResponse(t, reader, "COPY t FROM STDIN", "ERROR 42501 | Ready I")
 }
 
-func TestCursorStreamsUntilAWriteBuffersIt(t *testing.T) {
+func TestCursorStreamsUntilItIsHeld(t *testing.T) {
 	node := startNode(t, kvtest.NewStore())
 	servertest.Execute(t, node.Connect(t), "ALTER ROLE root SET statement_memory_limit = '1MB'")
 	connection := node.Connect(t)
 	createCounters(t, connection)
 	expectResponse(t, connection, "BEGIN; DECLARE c CURSOR FOR SELECT generate_series(1, 200000); MOVE 100000 c; DELETE FROM t",
-		"BEGIN | DECLARE CURSOR | MOVE 100000 | ERROR 53200 | Ready E")
+		"BEGIN | DECLARE CURSOR | MOVE 100000 | DELETE 2 | Ready T")
+	expectResponse(t, connection, "SELECT FROM pg_advisory_xact_lock(1); SELECT; MOVE ALL c",
+		"Columns[] | [] | SELECT 1 | Columns[] | [] | SELECT 1 | MOVE 100000 | Ready T")
+	expectResponse(t, connection, "DECLARE held CURSOR WITH HOLD FOR SELECT generate_series(1, 200000); COMMIT",
+		"DECLARE CURSOR | ERROR 53200 | Ready I")
 }
 
 func TestSlowStatementLogOmitsSecrets(t *testing.T) {

@@ -138,8 +138,6 @@ func (s *Session) AcquireAdvisoryLock(_ context.Context, lock builtin.AdvisoryLo
 	err := s.acquireAdvisoryLocks([]sessionlock.Request{request}, s.getLockOptions(!wait))
 	if errors.Is(err, sessionlock.ErrNotAvailable) {
 		return false, nil
-	} else if err == nil {
-		s.maybeRecordReadAheadLock(request)
 	}
 	return err == nil, err
 }
@@ -165,16 +163,7 @@ func (s *Session) ReleaseAdvisoryLock(_ context.Context, lock builtin.AdvisoryLo
 			return false, err
 		}
 	}
-	released := convertAdvisoryLock(lock)
-	wasHeld := s.locks.ReleaseSessionLock(released)
-	excessCount := s.countReadAheadLocks(released) - s.locks.GetSessionCount(released)
-	s.forgetReadAheadLocks(func(other readAheadLock) bool {
-		if other.Lock != released {
-			return false
-		}
-		excessCount--
-		return excessCount >= 0
-	})
+	wasHeld := s.locks.ReleaseSessionLock(convertAdvisoryLock(lock))
 	if !s.lockBatch.isOpen {
 		s.locks.RevokeUnusedGrants()
 	}
@@ -193,7 +182,6 @@ func (s *Session) ReleaseAdvisoryLocks(context.Context) error {
 		return errNotForwardable
 	}
 	err := s.flushLockBatch()
-	s.forgetReadAheadLocks(func(readAheadLock) bool { return true })
 	if s.locks.ReleaseSessionLocks() {
 		s.currentStep.isIrreversible = true
 	}

@@ -36,14 +36,6 @@ func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness t
 	if isFirst {
 		s.beginTxn(options)
 		s.maybeExemptFromBudget()
-	} else if writes {
-		if err := s.bufferPortals(false); err != nil {
-			return err
-		}
-	} else if s.movesPortalSnapshot(staleness) {
-		if err := s.bufferMatchingPortals((*portal).mustKeepSnapshot); err != nil {
-			return err
-		}
 	}
 	s.collectStats()
 	t := &s.transaction
@@ -68,6 +60,11 @@ func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness t
 			return err
 		}
 		t.isSnapshotOutdated = false
+	}
+	if writes || staleness > 0 {
+		if err := s.execution.Txn.CompleteRefresh(s.execution.Ctx); err != nil {
+			return err
+		}
 	}
 	catalog, err := s.engine.catalogs.GetCatalog(s.execution.Ctx, s.execution.Txn)
 	if err != nil {
@@ -112,7 +109,7 @@ func (s *Session) adoptCatalog(catalog *schema.Catalog, staleness time.Duration)
 func (s *Session) refreshCatalog(staleness time.Duration) error {
 	hasOwnSchema := s.transaction.hasChangedSchema || !s.transaction.pendingChanges.IsEmpty()
 	// The snapshot of a bounded-stale portal may exceed any bound by now.
-	if s.execution.Txn == nil || !hasOwnSchema && s.movesPortalSnapshot(0) {
+	if s.execution.Txn == nil || !hasOwnSchema && s.hasStalePortals() {
 		catalog, err := s.engine.readCatalog(s.execution.Ctx, s.getStatementOptions(staleness))
 		if err != nil {
 			return err
@@ -136,18 +133,13 @@ func repeatOnRestart(runStatement func() error) error {
 }
 
 // enforceStalenessBound precedes a query. If the transaction's snapshot is older than a positive bound, the query
-// moves it to the present. Open portals first compute their remaining rows at the old one.
-func (s *Session) enforceStalenessBound(bound time.Duration) error {
+// moves it to the present.
+func (s *Session) enforceStalenessBound(bound time.Duration) {
 	if bound == 0 {
-		return nil
+		return
 	}
 	s.transaction.hasStaleQueries = true
-	if s.execution.Txn == nil || !s.execution.Txn.ExceedsStaleness(bound) {
-		return nil
+	if s.execution.Txn != nil && s.execution.Txn.ExceedsStaleness(bound) {
+		s.transaction.isSnapshotOutdated = true
 	}
-	if err := s.bufferPortals(false); err != nil {
-		return err
-	}
-	s.transaction.isSnapshotOutdated = true
-	return nil
 }

@@ -63,14 +63,12 @@ func (s *Session) openCursor(st *step, cursor *portal) error {
 		return pgerror.Unsupported("DECLARE CURSOR with a data-modifying statement in WITH")
 	case p.plan.Writes && cursor.isHoldable:
 		return pgerror.Unsupported("DECLARE CURSOR WITH HOLD ... FOR UPDATE")
-	case p.plan.Writes:
-		cursor.result, err = s.startLockingCursor(p, values, 0)
-		return err
 	}
-	if cursor.result, err = s.startPlan(p, values); err != nil {
-		return err
+	cursor.result, err = s.startPortalResult(p, values, 0)
+	if err == nil {
+		s.keepReadView(&cursor.result)
 	}
-	return s.suspendResult(&cursor.result, p)
+	return err
 }
 
 func (s *Session) describeFetch(node *pg_query.FetchStmt) (Description, error) {
@@ -94,10 +92,9 @@ func (s *Session) runFetch(st *step, node *pg_query.FetchStmt) (outcome completi
 		return outcome, pgerror.Unsupported("FETCH of more rows than the limit of the Execute message")
 	}
 	st.isIrreversible = true
-	rows, err := s.prepareFetch(&cursor.result, node.HowMany)
-	if err != nil {
-		return outcome, err
-	} else if node.Ismove {
+	rows := &cursor.result
+	defer s.resumeResult(rows)()
+	if node.Ismove {
 		return skipRows(rows, node.HowMany)
 	}
 	if st.describesRows {
@@ -111,6 +108,7 @@ func (s *Session) runFetch(st *step, node *pg_query.FetchStmt) (outcome completi
 
 func skipRows(r *result, count int64) (completion, error) {
 	outcome := completion{command: "MOVE"}
+	r.setFetchCount(count)
 	for ; outcome.rowCount < count; outcome.rowCount++ {
 		if _, ok, err := r.readRow(); !ok {
 			return outcome, err

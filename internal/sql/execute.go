@@ -272,9 +272,7 @@ func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]t
 		staleness = min(staleness, time.Nanosecond)
 	}
 	if staleness != st.enforcedStaleness {
-		if err := s.enforceStalenessBound(staleness); err != nil {
-			return nil, err
-		}
+		s.enforceStalenessBound(staleness)
 		st.enforcedStaleness = staleness
 	}
 	if err := s.beginStatement(options, writes, staleness); err != nil {
@@ -314,6 +312,12 @@ func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]t
 	if err := s.useTables(p.plan.tableLocks); err != nil {
 		return nil, err
 	}
+	// A deferred move may restart the statement, which a session-level lock rules out.
+	if p.plan.HasAdvisoryCalls && len(p.plan.Accesses) > 0 {
+		if err := s.execution.Txn.CompleteRefresh(s.execution.Ctx); err != nil {
+			return nil, err
+		}
+	}
 	return values, p.checkResultType()
 }
 
@@ -334,7 +338,14 @@ func (s *Session) startPlan(p *prepared, values []types.Value) (result, error) {
 	defer func() { s.execution.LiteralEnv = nil }()
 	cursor, err := p.plan.Start(&s.execution, values)
 	return result{command: p.plan.Command, columns: p.plan.Columns, cursor: cursor,
-		options: s.transaction.statementOptions, hasAdvisoryCalls: p.plan.HasAdvisoryCalls}, err
+		options: s.transaction.statementOptions}, err
+}
+
+// startSuspendablePlan is startPlan for a query between whose rows other statements may run.
+func (s *Session) startSuspendablePlan(p *prepared, values []types.Value) (result, error) {
+	s.execution.MaySuspend = true
+	defer func() { s.execution.MaySuspend = false }()
+	return s.startPlan(p, values)
 }
 
 func (s *Session) runPlanLocally(st *step, p *prepared, values []types.Value) (outcome completion, err error) {
@@ -342,15 +353,17 @@ func (s *Session) runPlanLocally(st *step, p *prepared, values []types.Value) (o
 		return s.runPlanInLockBatch(st, p, values)
 	}
 	s.execution.AcceptsCommittedRow = s.acceptsCommittedRow(st, p.plan)
-	r, err := s.startPlan(p, values)
+	var r result
+	// The commit drops a portal, so one that is suspended by the last step needs no snapshot.
+	if isFinal := st.isLast && s.transaction.phase == phaseImplicit; st.maxRows > 0 && !isFinal {
+		r, err = s.startPortalResult(p, values, st.maxRows)
+	} else if st.maxRows > 0 && p.plan.HasAdvisoryCalls {
+		r, err = s.startSuspendablePlan(p, values)
+	} else {
+		r, err = s.startPlan(p, values)
+	}
 	deferredRow := s.takeCommittedRow(p.plan)
 	isStale := r.options.MaxStaleness > 0
-	// The commit drops a portal, so one that is suspended by the last step needs no snapshot.
-	if isFinal := st.isLast && s.transaction.phase == phaseImplicit; err == nil && st.maxRows > 0 && !isFinal {
-		suspended := r // Only this copy escapes to the heap.
-		err = s.suspendExecution(&suspended, p, values, st.maxRows)
-		r = suspended
-	}
 	if err == nil {
 		outcome, err = s.deliverResult(&r, st)
 	}

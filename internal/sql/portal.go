@@ -199,61 +199,30 @@ func (s *Session) closePortals(matches func(*portal) bool) {
 }
 
 func (p *portal) close() {
-	if !p.isHeld {
-		p.result.readAhead.releaseUnfetched(len(p.result.buffered))
-	}
 	p.result.close()
 	clear(p.parameters)
 	*p = portal{parameters: p.parameters[:0]}
 }
 
-// movesPortalSnapshot reports whether a statement with the bound staleness would move the snapshot of a portal
-// that has rows left to compute.
-func (s *Session) movesPortalSnapshot(staleness time.Duration) bool {
-	t := &s.transaction
-	return t.hasSuspendedPortals && slices.ContainsFunc(s.listPortals(), func(p *portal) bool {
-		return p.mustKeepSnapshot() && (t.isSnapshotOutdated || staleness == 0 && p.result.options.MaxStaleness > 0)
+// hasStalePortals reports whether a bounded-stale portal has rows left to compute.
+func (s *Session) hasStalePortals() bool {
+	return s.transaction.hasSuspendedPortals && slices.ContainsFunc(s.listPortals(), func(p *portal) bool {
+		return p.result.cursor != nil && p.result.options.MaxStaleness > 0
 	})
 }
 
-// mustKeepSnapshot reports whether p is buffered before the snapshot moves. A query that takes advisory locks
-// continues at the new snapshot instead, because buffering would take the locks of all its rows.
-func (p *portal) mustKeepSnapshot() bool { return p.result.cursor != nil && !p.result.hasAdvisoryCalls }
-
-// bufferPortals runs the suspended portals to their end, all of them or the holdable ones. A plan
-// that still ran after a write, or at a later snapshot, would see those changes.
-func (s *Session) bufferPortals(holdableOnly bool) error {
-	if !s.transaction.hasSuspendedPortals {
-		return nil
-	}
-	if err := s.bufferMatchingPortals(func(p *portal) bool { return p.isHoldable || !holdableOnly }); err != nil {
-		return err
-	}
-	s.transaction.hasSuspendedPortals = holdableOnly
-	return nil
-}
-
-func (s *Session) bufferMatchingPortals(matches func(*portal) bool) error {
-	for _, p := range s.listPortals() {
-		if p.result.cursor != nil && matches(p) {
-			s.resumeResult(&p.result)
-			if err := s.readAllRowsAhead(&p.result); err != nil && !isRowError(err) {
-				return convertRestart(err)
-			}
-			s.sequences.markRestart()
-		}
-	}
-	return nil
-}
-
-// holdCursors prepares the WITH HOLD cursors for the commit, which fails if any of their rows does.
+// holdCursors computes the rows of the WITH HOLD cursors before the commit, which fails if any of them does.
 func (s *Session) holdCursors() error {
-	if err := s.bufferPortals(true); err != nil || len(s.portals) == 0 {
-		return err
-	}
 	for _, p := range s.portals {
-		if p.isHoldable && isRowError(p.result.err) {
-			return p.result.err
+		if !p.isHoldable || p.result.cursor == nil && !isRowError(p.result.err) {
+			continue
+		}
+		suspend := s.resumeResult(&p.result)
+		p.result.setFetchCount(0)
+		err := s.bufferAllRows(&p.result)
+		suspend()
+		if err != nil {
+			return convertRestart(err)
 		}
 	}
 	return nil
@@ -324,16 +293,20 @@ func (s *Session) startPortal(st *step, p *portal) error {
 	if err != nil {
 		return err
 	}
-	if p.result, err = s.startPlan(p.prepared, values); err != nil {
+	if p.result, err = s.startSuspendablePlan(p.prepared, values); err != nil {
 		return err
 	}
 	if p.prepared.plan.HasSideEffects {
-		err = s.pinResult(&p.result)
+		err = s.pinResult(&p.result, p.prepared)
 	} else {
 		err = s.suspendResult(&p.result, p.prepared)
 	}
-	if err == nil && p.result.options.MaxStaleness > 0 {
+	if err != nil {
+		return err
+	}
+	s.keepReadView(&p.result)
+	if p.result.options.MaxStaleness > 0 {
 		s.reportReadTimestamp(s.execution.Txn.ReadTimestamp())
 	}
-	return err
+	return nil
 }

@@ -2,7 +2,6 @@ package sql
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -35,11 +34,8 @@ type result struct {
 	options kv.StatementOptions
 	// rowCount is the count of the command tag. It is set when cursor ends.
 	rowCount int64
-	// locked is set for a FOR UPDATE cursor.
-	locked    *lockedRows
-	readAhead readAheadLocks
-	// hasAdvisoryCalls is set if computing a row may take an advisory lock.
-	hasAdvisoryCalls bool
+	// view is what cursor reads once it has been suspended.
+	view kv.ReadView
 	// err is the failure that ended cursor.
 	err error
 }
@@ -49,6 +45,17 @@ func (r *result) close() {
 		r.rowCount = r.cursor.RowCount()
 		r.cursor.Close()
 		r.cursor = nil
+	}
+	if r.view != nil {
+		r.view.Close()
+		r.view = nil
+	}
+}
+
+// setFetchCount precedes the reading of rowCount rows, or of all if that is zero.
+func (r *result) setFetchCount(rowCount int64) {
+	if r.cursor != nil {
+		r.cursor.SetFetchCount(max(rowCount-int64(len(r.buffered)), 0))
 	}
 }
 
@@ -110,44 +117,39 @@ func isRowError(err error) bool {
 		pgerrcode.IsSyntaxErrororAccessRuleViolation(code) || pgerrcode.IsFeatureNotSupported(code)
 }
 
-// suspendExecution is suspendResult for an Execute message of any statement, which is about to send maxRows rows.
-func (s *Session) suspendExecution(r *result, p *prepared, values []types.Value, maxRows int64) (err error) {
-	if !p.plan.Writes {
-		return s.suspendResult(r, p)
-	} else if !p.plan.HasLockingClause || len(p.plan.Mutations) > 0 || p.statement.Node.GetSelectStmt() == nil {
-		return s.bufferAllRows(r)
+// startPortalResult starts p for a portal or cursor, of which the caller sends the first sentCount rows at once.
+func (s *Session) startPortalResult(p *prepared, values []types.Value, sentCount int64) (result, error) {
+	if p.isLockingQuery() {
+		return s.startLockingCursor(p, values, sentCount)
 	}
-	// Most results end within maxRows, and so need no second plan. A query with volatile calls must run only once.
-	if !p.plan.HasVolatileCalls {
-		if err := s.bufferAllRows(r); err != nil || int64(len(r.buffered)) <= maxRows {
-			return err
-		}
+	r, err := s.startSuspendablePlan(p, values)
+	switch {
+	case err != nil:
+	case p.plan.Writes, sentCount > 0 && p.plan.HasLastingCalls && exec.IsSingleRow(p.plan.Root):
+		err = s.bufferAllRows(&r)
+	default:
+		err = s.suspendResult(&r, p)
 	}
-	r.close()
-	*r, err = s.startLockingCursor(p, values, maxRows)
-	if err == nil {
-		r.locked.untracked = nil // A driver's fetch size must not make a loop that updates each fetched row fail.
-	}
-	return err
+	return r, err
 }
 
 // suspendResult prepares r, the result of the query p, to be read during later statements.
 func (s *Session) suspendResult(r *result, p *prepared) error {
-	if p.plan.HasLastingCalls && len(p.statement.Node.GetSelectStmt().GetFromClause()) > 0 {
-		return s.pinResult(r)
+	if !p.plan.HasLastingCalls {
+		if err := r.bufferRows(prefetchBytes); err != nil && !isRowError(err) {
+			return err
+		}
 	}
-	if err := r.bufferRows(prefetchBytes); err != nil && !isRowError(err) {
-		return err
-	}
-	return s.pinResult(r)
+	return s.pinResult(r, p)
 }
 
-// pinResult makes the rows that r has yet to compute those of the current snapshot.
-func (s *Session) pinResult(r *result) error {
+// pinResult makes the rows that r, the result of p, has yet to compute those of the current snapshot.
+func (s *Session) pinResult(r *result, p *prepared) error {
 	if r.cursor == nil {
 		return nil
-	} else if s.execution.Txn.LocksReads() {
-		err := s.recordReadAheadLocks(r, func() error { return r.bufferRows(s.execution.MemoryLimit) })
+	} else if s.execution.Txn.LocksReads() && !p.plan.HasLastingCalls {
+		// The reads of a view take no locks, which this retry needs for its progress.
+		err := r.bufferRows(s.execution.MemoryLimit)
 		if isRowError(err) {
 			return nil
 		} else if err != nil || r.cursor == nil {
@@ -156,31 +158,42 @@ func (s *Session) pinResult(r *result) error {
 		s.execution.Txn.StopLockingReads() // The other rows exceed MemoryLimit, and so need a snapshot that stays.
 	}
 	s.transaction.hasSuspendedPortals = true
+	if len(p.plan.Accesses) == 0 && p.plan.HasLastingCalls {
+		return nil // The query reads no table, and so needs no clock wait.
+	}
 	return s.execution.Txn.FixSnapshot(s.execution.Ctx)
 }
 
-func (s *Session) resumeResult(r *result) {
-	if r.cursor == nil {
-		return
+// keepReadView ends the statement that has started r. The other rows will not reflect later writes or commits.
+func (s *Session) keepReadView(r *result) {
+	if r.cursor != nil && s.transaction.hasSuspendedPortals {
+		r.view = s.execution.Txn.OpenReadView()
+	}
+}
+
+// resumeResult lets the suspended r compute rows until the call of suspend.
+func (s *Session) resumeResult(r *result) (suspend func()) {
+	view := r.view
+	if view == nil {
+		return func() {}
 	}
 	options := r.options
+	options.LockTimeout = s.settings.LockTimeout
 	if options.MaxStaleness > 0 {
 		options.MaxStaleness = unboundedStaleness // The bound applied at the start of the query.
 	}
 	s.execution.Txn.BeginStatement(options)
-}
-
-// prepareFetch returns the result from which to read the next count rows of r, which is suspended.
-func (s *Session) prepareFetch(r *result, count int64) (*result, error) {
-	if r.locked != nil {
-		return s.takeUnchangedRows(r, count)
+	s.execution.ReadView = view
+	view.SetActive(true)
+	return func() {
+		s.execution.ReadView = nil
+		view.SetActive(false)
 	}
-	s.resumeResult(r)
-	return r, nil
 }
 
 // sendRows writes the rows of r, at most maxRows of them if that is positive.
 func (s *Session) sendRows(r *result, st *step, maxRows int64) (rowCount int64, err error) {
+	r.setFetchCount(maxRows)
 	for maxRows == 0 || rowCount < maxRows {
 		row, ok, err := r.readRow()
 		if !ok {
@@ -220,6 +233,7 @@ func (s *Session) deliverResult(r *result, st *step) (completion, error) {
 	rowCount, err := s.sendRows(r, st, st.maxRows)
 	if err == nil && st.maxRows > 0 && rowCount == st.maxRows {
 		if !st.isResumed {
+			s.keepReadView(r)
 			st.portal.result, *r = *r, result{}
 		}
 		return completion{isSuspended: true, rowCount: rowCount}, nil
@@ -240,10 +254,7 @@ func (s *Session) resumePortal(st *step) (completion, error) {
 		return completion{}, pgerror.New(pgerrcode.ObjectNotInPrerequisiteState,
 			"the portal has completed and cannot be run again")
 	}
-	r, err := s.prepareFetch(r, cmp.Or(st.maxRows, math.MaxInt64))
-	if err != nil {
-		return completion{}, err
-	}
+	defer s.resumeResult(r)()
 	r.command = cmp.Or(r.command, "SELECT")
 	return s.deliverResult(r, st)
 }

@@ -88,6 +88,16 @@ func (q *sessionSequences) hasReusedState(relation *schema.Table, assignment *se
 		slices.ContainsFunc(q.draws[:q.usedDraws], func(v sequenceValue) bool { return v.sequence == relation.OID })
 }
 
+// listDrawsAfterAssignment returns the values of relation that an earlier attempt drew after the next assignment.
+func (q *sessionSequences) listDrawsAfterAssignment(relation *schema.Table) (draws []table.Draw) {
+	for _, v := range q.draws[q.usedDraws:] {
+		if v.sequence == relation.OID && v.assignmentCount > q.usedAssignments {
+			draws = append(draws, v.Draw)
+		}
+	}
+	return draws
+}
+
 func (q *sessionSequences) setValue(oid schema.OID, value int64) {
 	if !q.ownsValues {
 		shared := q.values
@@ -216,7 +226,8 @@ func (s *Session) assignPosition(ctx context.Context, relation *schema.Table, po
 		// A second call must not hand out again the values that were drawn since the first.
 		previous = stored
 		isAssigned = earlier == nil || stored == earlier.position ||
-			position.IsAfter(stored, sequence) && !q.hasReusedState(relation, earlier)
+			position.IsAfter(stored, sequence) && !q.hasReusedState(relation, earlier) ||
+			s.engine.sequences.TryAbandonBlocks(sequence, earlier.position, stored, q.listDrawsAfterAssignment(relation))
 		return isAssigned
 	})
 	switch {

@@ -84,8 +84,6 @@ type Session struct {
 	// locks stays empty in a session that runs forwarded statements.
 	locks     *sessionlock.Holder
 	lockBatch lockBatch
-	// readAheadResult is set while recordReadAheadLocks runs.
-	readAheadResult *result
 	// proxy is set in a session that runs forwarded statements.
 	proxy *proxy
 

@@ -35,6 +35,7 @@ type transaction struct {
 	// statementReads and statementWrites index the current statement's first read and write.
 	statementReads, statementWrites int
 
+	activeView *readView
 	lockedKeys []string
 	waitsFor   *transaction // Guarded by the database's mutex.
 	conflict   error
@@ -101,6 +102,8 @@ func (t *transaction) getView(seeStatementWrites bool) *tree {
 	}
 	if seeStatementWrites {
 		return t.current
+	} else if t.activeView != nil {
+		return t.activeView.rows
 	}
 	return t.visible
 }
@@ -386,6 +389,8 @@ func (t *transaction) StopLockingReads() {}
 func (t *transaction) FixFreshSnapshot(ctx context.Context) error { return t.FixSnapshot(ctx) }
 
 func (t *transaction) RefreshSnapshot(context.Context) error { return t.advanceSnapshot() }
+
+func (t *transaction) CompleteRefresh(context.Context) error { return nil }
 
 func (t *transaction) ExceedsStaleness(bound time.Duration) bool {
 	return t.timestamp != 0 && time.Since(t.timestamp.Time()) > bound

@@ -81,7 +81,7 @@ type lockedRow struct {
 // canReuseLockedRow spares the UPDATE after a SELECT ... FOR UPDATE a round trip between regions.
 // The recorded read is checked whenever the snapshot moves and at the commit, so the row is current.
 func (t *transaction) canReuseLockedRow(keys [][]byte, options kv.ReadOptions) bool {
-	if options.LockShared || t.isBulk() {
+	if options.LockShared || t.isBulk() || t.findSnapshotView(options) != nil {
 		return false
 	}
 	return t.lockedRow.key != nil && len(keys) == 1 && bytes.Equal(keys[0], t.lockedRow.key)
@@ -120,6 +120,8 @@ func (t *transaction) consumeRow(source *readCall, options kv.ReadOptions) kv.Ro
 func (t *transaction) getVisiblePosition(options kv.ReadOptions) int {
 	if options.SeeStatementWrites {
 		return t.writes.getPosition()
+	} else if t.activeView != nil {
+		return t.activeView.writePosition
 	}
 	return t.statement.firstWrite
 }
@@ -156,17 +158,21 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 	if err := t.prepareToRead(ctx, needsFresh); err != nil {
 		return err
 	}
+	if err := t.maybeCompleteRefresh(ctx, options); err != nil {
+		return err
+	}
 	t.requestNumber++
 	batch := &t.session.batch
 	batch.divisionCount, batch.hasStalled = 0, false
 	batch.reportsPartition, batch.isForInsert = options.ReportsPartition, options.IsForInsert
 	batch.reservesKeys, batch.noWait = options.ReservesKeys, noWaitState{}
+	batch.view = t.findSnapshotView(options)
 	for isServed := false; !isServed; {
 		batch.release()
 		batch.template = t.newReadTemplate(options)
 		route(batch)
 		for _, c := range batch.calls {
-			if !options.IsUntracked && !options.SkipsOptionalLocks {
+			if !options.IsUntracked && !options.SkipsOptionalLocks && batch.view == nil && !t.isRefreshDeferred() {
 				t.addReadLocks(c)
 			}
 			isBatchScan := t.releaseBatchSlot != nil && c.Home == kv.GlobalHome && len(c.read.Cursors) > 0
@@ -185,7 +191,7 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 		if err != nil {
 			return err
 		}
-		if t.snapshot < t.uncertaintyLimit && t.prefersReadReplicas(batch) {
+		if batch.view == nil && t.snapshot < t.uncertaintyLimit && t.prefersReadReplicas(batch) {
 			err = t.moveSnapshotForReplicas(ctx)
 		} else {
 			isServed, err = t.tryReadBatch(ctx, batch)
@@ -198,7 +204,9 @@ func (t *transaction) read(ctx context.Context, options kv.ReadOptions, route fu
 		}
 	}
 	earlierReadCount := len(t.reads)
-	consume()
+	if err := t.consumeBatch(ctx, batch, consume); err != nil {
+		return err
+	}
 	if err := t.maybeVerifyReadsAtLimit(ctx, earlierReadCount, options.IsUntracked); err != nil {
 		return err
 	}
@@ -305,6 +313,9 @@ func (t *transaction) newReadTemplate(options kv.ReadOptions) protocol.ReadReque
 		template.OldestTimestamp = t.statement.oldestSnapshot
 	}
 	template.MaySkipPrepares = t.maySkipPrepares() && !options.IsUntracked
+	if view := t.findSnapshotView(options); view != nil {
+		template.Timestamp, template.UncertaintyLimit, template.OldestTimestamp = view.snapshot, 0, 0
+	}
 	return template
 }
 
@@ -362,6 +373,8 @@ func (t *transaction) checkResponses(ctx context.Context, batch *readBatch) (isS
 			// A replica that has restarted lacks the pinned versions, which its leader may still have.
 			t.avoidsReplicas = true
 			return false, nil
+		case status == protocol.TooOld && batch.view != nil:
+			return false, t.fail(newSerializationError("a snapshot that is no longer available"))
 		case status == protocol.TooOld:
 			highest = max(highest+1, t.gateway.host.Clock.Now())
 		default:
@@ -371,7 +384,7 @@ func (t *transaction) checkResponses(ctx context.Context, batch *readBatch) (isS
 	switch {
 	case highest > t.snapshot:
 		return false, t.moveSnapshot(ctx, highest)
-	case lowest < t.snapshot:
+	case lowest < t.snapshot && batch.view == nil:
 		err := t.moveSnapshot(ctx, lowest)
 		return err == nil && t.isStale() && batch.isReadAt(t.snapshot), err
 	}

@@ -41,6 +41,8 @@ type readBatch struct {
 	// reservesKeys is kv.ReadOptions.ReservesKeys.
 	reservesKeys bool
 	noWait       noWaitState
+	// view, unless nil, has the snapshot of the read.
+	view *readView
 }
 
 // release empties a batch whose responses are no longer needed.

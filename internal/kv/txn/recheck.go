@@ -24,6 +24,12 @@ func (g *Gateway) splitByGroup(read protocol.Read, visit func(kv.GroupID, protoc
 // target. If there is none, those without locks become reads at target.
 func (t *transaction) findChangedRead(ctx context.Context, reads []protocol.Read, target hlc.Timestamp,
 	isSelected func(*protocol.Read) bool) (*protocol.Read, error) {
+	return t.findChangedReadSince(ctx, reads, t.snapshot, target, isSelected)
+}
+
+// findChangedReadSince is findChangedRead for reads that are valid at origin, which is pinned.
+func (t *transaction) findChangedReadSince(ctx context.Context, reads []protocol.Read, origin, target hlc.Timestamp,
+	isSelected func(*protocol.Read) bool) (*protocol.Read, error) {
 	batch, err := t.readAt(ctx, target, func(batch *readBatch) {
 		for i := range reads {
 			if isSelected(&reads[i]) {
@@ -37,7 +43,7 @@ func (t *transaction) findChangedRead(ctx context.Context, reads []protocol.Read
 	for _, c := range batch.calls {
 		isSame := c.Response.Status == protocol.OK
 		if c.Response.Status == protocol.TooOld && !slices.ContainsFunc(c.read.Checks, t.mayDifferFromSnapshot) {
-			if isSame, err = t.compareReads(ctx, c.read.Checks, target); err != nil {
+			if isSame, err = t.compareReads(ctx, c.read.Checks, origin, target); err != nil {
 				return nil, err
 			}
 		}
@@ -117,12 +123,12 @@ func (b *readBatch) findRefused(isRefusal func(protocol.Status) bool) *readCall 
 	return nil
 }
 
-// compareReads reports whether reads have the same values at the snapshot and at target. It serves
+// compareReads reports whether reads have the same values at origin and at target. It serves
 // long transactions: the replicas have flushed the changes in between, but both timestamps are pinned.
 func (t *transaction) compareReads(ctx context.Context, reads []protocol.Read,
-	target hlc.Timestamp) (isSame bool, err error) {
+	origin, target hlc.Timestamp) (isSame bool, err error) {
 	for len(reads) > 0 {
-		before, isReadable, err := t.readFirstPages(ctx, reads, t.snapshot)
+		before, isReadable, err := t.readFirstPages(ctx, reads, origin)
 		if err != nil || !isReadable {
 			return false, err
 		}

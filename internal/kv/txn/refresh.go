@@ -2,7 +2,12 @@ package txn
 
 import (
 	"context"
+	"errors"
 	"time"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
 )
 
 // ExceedsStaleness implements kv.Txn.
@@ -22,6 +27,9 @@ func (t *transaction) RefreshSnapshot(ctx context.Context) error {
 	if err := clock.Check(); err != nil {
 		return err
 	}
+	if len(t.views) > 0 && t.hasOnlyRead() && !t.locksReads {
+		return t.deferRefresh(ctx, target, limit)
+	}
 	// S5 applies anew: a write that was prepared after the observed timestamps can now be uncertain.
 	t.uncertaintyLimit, t.observedTimestamps = limit, t.observedTimestamps[:0]
 	t.pins[uncertaintyLimitPin].Store(int64(limit))
@@ -31,5 +39,32 @@ func (t *transaction) RefreshSnapshot(ctx context.Context) error {
 	if target <= t.snapshot {
 		return nil
 	}
-	return t.moveSnapshot(ctx, target)
+	err := t.tryMoveSnapshot(ctx, target)
+	if errors.Is(err, errSnapshotKept) {
+		return t.deferRefresh(ctx, target, limit)
+	}
+	return err
+}
+
+// deferRefresh keeps the snapshot for as long as each further read is the same at limit (consumeBatch). A statement
+// uses the schema without a read, so that must be the same at now, which is above all acknowledged global commits.
+func (t *transaction) deferRefresh(ctx context.Context, now, limit hlc.Timestamp) error {
+	t.refreshTarget, t.lockedRow = limit, lockedRow{}
+	t.pins[refreshTargetPin].Store(int64(limit))
+	reads := []protocol.Read{{Span: kv.Span{Start: kv.SchemaVersionKey}, Columns: kv.AllColumns, Timestamp: t.snapshot}}
+	changed, err := t.findChangedRead(ctx, reads, now, func(read *protocol.Read) bool { return read.Timestamp < now })
+	if changed != nil {
+		return t.CompleteRefresh(ctx)
+	}
+	return err
+}
+
+func (t *transaction) isRefreshDeferred() bool { return t.snapshot < t.refreshTarget }
+
+// CompleteRefresh implements kv.Txn.
+func (t *transaction) CompleteRefresh(ctx context.Context) error {
+	if t.failure != nil || !t.isRefreshDeferred() {
+		return t.failure
+	}
+	return t.moveSnapshot(ctx, t.refreshTarget)
 }

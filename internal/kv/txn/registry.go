@@ -16,6 +16,7 @@ const (
 	uncertaintyLimitPin
 	// targetPin is where the snapshot is moving to.
 	targetPin
+	refreshTargetPin
 	pinCount
 )
 

@@ -118,6 +118,9 @@ func (t *transaction) FixSnapshot(ctx context.Context) error {
 	if err := t.prepareToRead(ctx, false); err != nil {
 		return err
 	}
+	if err := t.CompleteRefresh(ctx); err != nil {
+		return err
+	}
 	if t.snapshot < t.uncertaintyLimit && !t.validity.hasSkipped() {
 		if err := t.endUncertainty(ctx); err != nil {
 			return err

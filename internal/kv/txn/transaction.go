@@ -48,6 +48,11 @@ type transaction struct {
 	// newestGlobalChange is the latest change of a global row that a read has reflected.
 	newestGlobalChange hlc.Timestamp
 	validity           validityInterval
+	// refreshTarget, if it is above snapshot, is where RefreshSnapshot has deferred a move to.
+	refreshTarget hlc.Timestamp
+	// views are the open results of OpenReadView.
+	views      []*readView
+	activeView *readView
 
 	// reads and conditions are the read set.
 	reads      []protocol.Read
@@ -168,6 +173,9 @@ func (t *transaction) RollbackTo(savepoint kv.Savepoint) {
 	t.byteCount -= t.writes.truncate(int(savepoint))
 	t.markConditionsRolledBack(int(savepoint))
 	t.statement.firstWrite = min(t.statement.firstWrite, int(savepoint))
+	for _, view := range t.views {
+		view.writePosition = min(view.writePosition, int(savepoint))
+	}
 }
 
 // Rollback implements kv.Txn.
@@ -183,6 +191,9 @@ func (t *transaction) releaseResources() {
 	invariant.Assert(!t.hasEnded, "a transaction ends once")
 	if t.id.Start != 0 {
 		t.gateway.registry.remove(&t.registration)
+	}
+	for len(t.views) > 0 {
+		t.views[0].Close()
 	}
 	t.recordOutcome()
 	if t.releaseBatchSlot != nil {

@@ -74,7 +74,7 @@ func (n *Apply) NewIterator(s *State) Iterator {
 	if !n.isBatched || s != s.root {
 		return n.NestedLoop.NewIterator(s)
 	}
-	return &applyIterator{Apply: n, s: s, batch: inputBatch{input: s.NewIterator(n.Left)}}
+	return &applyIterator{Apply: n, s: s, batch: inputBatch{input: s.NewIterator(n.Left), source: n}}
 }
 
 type applyIterator struct {

@@ -65,6 +65,9 @@ type inputBatch struct {
 	rowBuffer
 	input       Iterator
 	isExhausted bool
+	// source is the plan that runs for each row of a batch, and effect caches its planEffect.
+	source Node
+	effect planEffect
 	// size is the row limit of the next batch.
 	size, byteLimit int
 }
@@ -85,7 +88,8 @@ func (b *inputBatch) fill(s *State) error {
 		b.restore(s, b.rowCount-1)
 	}
 	b.reset(s, b.slots)
-	for !b.isExhausted && b.rowCount < b.size && b.account.byteCount < b.byteLimit {
+	rowLimit := min(b.size, b.getFetchLimit(s))
+	for !b.isExhausted && b.rowCount < rowLimit && b.account.byteCount < b.byteLimit {
 		ok, err := b.input.Next()
 		b.isExhausted = !ok
 		if ok {

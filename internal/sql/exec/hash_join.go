@@ -47,7 +47,7 @@ func (n *HashJoin) Describe() Description {
 
 func (n *HashJoin) NewIterator(s *State) Iterator {
 	it := &hashJoinIterator{
-		HashJoin: n, s: s, owner: s, left: inputBatch{input: s.NewIterator(n.Left)},
+		HashJoin: n, s: s, owner: s, left: inputBatch{input: s.NewIterator(n.Left), source: n.Left},
 		key: make([]types.Value, len(n.LeftKeys)),
 	}
 	if n.IsRightConstant {
@@ -97,6 +97,8 @@ func (it *hashJoinIterator) Open() error {
 	}
 	if err := it.left.open(it.s, it.leftSlots, nil); err != nil || it.ReadAhead == NoReadAhead {
 		return err
+	} else if it.left.getEffect(it.s) != noEffect {
+		return nil
 	}
 	return it.readLeftAhead()
 }

@@ -67,7 +67,7 @@ func (n *LockRows) Describe() Description {
 }
 
 func (n *LockRows) NewIterator(s *State) Iterator {
-	return &lockIterator{LockRows: n, s: s, batch: inputBatch{input: s.NewIterator(n.Input)}}
+	return &lockIterator{LockRows: n, s: s, batch: inputBatch{input: s.NewIterator(n.Input), source: n.Input}}
 }
 
 type lockIterator struct {
@@ -109,7 +109,7 @@ func (it *lockIterator) Next() (bool, error) {
 // loadRow makes row index of the batch the current row, and reports whether it is part of the result.
 func (it *lockIterator) loadRow(index int) (bool, error) {
 	s, recheck := it.s, it.Recheck
-	if it.rows[index] == nil {
+	if it.rows[index] == nil || s.ReadView != nil && s.ReadView.IsOverwritten(it.keys[index]) {
 		return false, nil
 	}
 	it.batch.restore(s, index)

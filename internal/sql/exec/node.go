@@ -80,6 +80,15 @@ type Values struct {
 // SingleRow produces one row without columns.
 var SingleRow Node = &Values{Rows: [][]Expr{nil}}
 
+// IsSingleRow reports whether node only filters and extends SingleRow.
+func IsSingleRow(node Node) bool {
+	switch node.(type) {
+	case *Project, *Filter, *Limit:
+		return IsSingleRow(node.Describe().Inputs[0])
+	}
+	return node == SingleRow
+}
+
 func (n *Values) Prepare(needed SlotSet) SlotSet {
 	return NewSlotRange(n.FirstSlot, len(n.Rows[0])).Intersect(needed)
 }

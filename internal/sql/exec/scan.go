@@ -169,7 +169,8 @@ func (n *LookupJoin) Describe() Description {
 }
 
 func (n *LookupJoin) NewIterator(s *State) Iterator {
-	return &lookupIterator{LookupJoin: n, s: s, reader: n.newReader(s), batch: inputBatch{input: s.NewIterator(n.Left)}}
+	batch := inputBatch{input: s.NewIterator(n.Left), source: n.Left}
+	return &lookupIterator{LookupJoin: n, s: s, reader: n.newReader(s), batch: batch}
 }
 
 type lookupIterator struct {

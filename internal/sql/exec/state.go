@@ -38,6 +38,10 @@ const (
 type Context struct {
 	builtin.Context
 	Txn kv.Txn
+	// ReadView is the active view of Txn while a suspended execution continues, and else nil.
+	ReadView kv.ReadView
+	// MaySuspend tells Start that other statements may run between the rows.
+	MaySuspend bool
 	// Regions is the result of schema.Catalog.GetRegions.
 	Regions     []string
 	LocalRegion kv.RegionID
@@ -129,6 +133,10 @@ type State struct {
 	rowCounts map[Node]*int64
 	// EventRank is that of the running MutationStep.
 	EventRank int
+	// isIncremental is set if the execution takes locks and may be suspended (incremental.go). fetchCount, if
+	// positive, is the number of rows that the client still waits for.
+	isIncremental bool
+	fetchCount    int64
 }
 
 // NewState returns the state for one execution at a time.

@@ -133,6 +133,8 @@ func (c *Cursor) start(context *Context, parameters []types.Value) (err error) {
 	s.execution++
 	context.MayForward = context.MayForward && len(steps) <= 1 // Another mutation may write in this region.
 	s.memoryUsed, s.memoryPeak, s.meter = 0, 0, memory.Meter{}
+	s.isIncremental = context.MaySuspend && (c.statement.HasAdvisoryCalls || c.statement.HasLockingClause)
+	s.fetchCount = 0
 	c.rowCount, c.isExhausted = 0, c.root == nil
 	for _, constant := range c.statement.EagerConstants {
 		if _, err := constant.Eval(s); err != nil {
@@ -191,6 +193,7 @@ func (c *Cursor) Next() (row []types.Value, ok bool, err error) {
 	if c.countsRows {
 		c.rowCount++
 	}
+	c.state.fetchCount--
 	return c.row, true, nil
 }
 

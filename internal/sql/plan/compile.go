@@ -51,6 +51,8 @@ type Environment struct {
 	RoundsFloats bool
 	// IsDayFirst stands for the order DMY of DateStyle. It affects only errors.
 	IsDayFirst bool
+	// LocksRowsAtFetch passes every locked row through an exec.LockRows, which a suspended query needs.
+	LocksRowsAtFetch bool
 	// Statistics may be nil.
 	Statistics *Statistics
 	// Source is the text to which the tree's locations refer. Without it errors have no position.
@@ -97,6 +99,8 @@ type compiler struct {
 	ctx context.Context
 	// isDayFirst is Environment.IsDayFirst.
 	isDayFirst bool
+	// locksRowsAtFetch is Environment.LocksRowsAtFetch.
+	locksRowsAtFetch bool
 	// hasGroupedMergedQuery calls for checkGroupingUnmerged, whose own compiler has keepsSubqueries.
 	hasGroupedMergedQuery, keepsSubqueries bool
 	// namesEnum calls for CheckTypeNamespaces.
@@ -189,7 +193,7 @@ func Compile(environment *Environment, statement *pg_query.Node, parameterTypes 
 			return result
 		}
 		scope := NewScope(environment)
-		scope.ctx = environment.Ctx
+		scope.ctx, scope.locksRowsAtFetch = environment.Ctx, environment.LocksRowsAtFetch
 		defer func() { scope.ctx = nil }()
 		scope.declareParameters(parameterTypes)
 		scope.compileStatement(statement)

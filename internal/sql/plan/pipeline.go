@@ -160,7 +160,7 @@ func (q *query) listLockedTables(input path) (tables []*tableSource) {
 		if table.lock != kv.NoLock && isNullable {
 			pgerror.Raise(pgerror.Unsupported("FOR UPDATE on the nullable side of an outer join"))
 		}
-		if table.lock != kv.NoLock && !slices.Contains(input.lockedTables, table) {
+		if table.lock != kv.NoLock && (table.compiler.locksRowsAtFetch || !slices.Contains(input.lockedTables, table)) {
 			tables = append(tables, table)
 		}
 	})

@@ -182,6 +182,8 @@ func (t *tableSource) shouldLockOnRead(access *accessPath, requested request, ou
 	switch {
 	case !requested.mayLock || t.lock == kv.NoLock || t.recheck != nil && !access.Index.IsPrimary():
 		return false
+	case t.compiler.locksRowsAtFetch && !isSingleRow: // A locking scan would return rows of later commits.
+		return false
 	case len(access.residual) == 0 && !requested.isFiltered:
 		return requested.rowGoal == nil || isSingleRow || access.spanCount*access.homeCount == 1
 	}

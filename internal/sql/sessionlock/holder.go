@@ -228,9 +228,6 @@ func (h *Holder) ReleaseSessionLock(lock Lock) bool {
 	return count > 0
 }
 
-// GetSessionCount returns the number of session-level requests for lock that have not been undone.
-func (h *Holder) GetSessionCount(lock Lock) int { return h.granted[lock] }
-
 // ReleaseSessionLocks undoes every session-level request, and reports whether there was one.
 func (h *Holder) ReleaseSessionLocks() (wasHeld bool) {
 	for lock, count := range h.granted {

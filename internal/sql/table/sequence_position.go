@@ -83,3 +83,34 @@ func ReplacePosition(ctx context.Context, txn kv.Txn, relation *schema.Table, ex
 	}
 	return startGeneration(ctx, txn, relation.Sequence, position.LastValue, position.IsCalled)
 }
+
+// TryAbandonBlocks reports whether draws are the only values of sequence that anyone has drawn or can draw between
+// the positions start and stored. That holds if this node has all the others, which it then abandons. The caller
+// has locked the stored position.
+func (s *Sequences) TryAbandonBlocks(sequence *schema.Sequence, start, stored SequencePosition, draws []Draw) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	cache := s.caches[sequence.StateID]
+	if cache == nil || len(draws) == 0 {
+		return false
+	}
+	var reserved []block
+	for _, draw := range draws {
+		reserved = append(reserved, block{next: draw.Value, count: 1, generation: draw.generation, key: draw.key})
+	}
+	next := start.LastValue
+	if start.IsCalled {
+		next += sequence.Increment
+	}
+	for _, b := range append(reserved, cache.blocks...) {
+		if b.next != next || b.generation != draws[0].generation || b.key != getCacheKey(sequence) {
+			return false
+		}
+		next += b.count * sequence.Increment
+	}
+	if stored != (SequencePosition{next - sequence.Increment, true}) {
+		return false
+	}
+	cache.blocks = nil
+	return true
+}

@@ -182,7 +182,10 @@ func (s *Sequences) MaybeStartRun(
 		return err // The statement has used up its unavailable timeout.
 	}
 	// After another failure, CheckDraw writes the record in caller.
-	return caller.RefreshSnapshot(ctx)
+	if err := caller.RefreshSnapshot(ctx); err != nil {
+		return err
+	}
+	return caller.CompleteRefresh(ctx)
 }
 
 func (r *SerialRecord) needsRun(draw Draw) bool { return draw.Run != r.run && draw.Run != 0 }

@@ -1,0 +1,67 @@
+package exec
+
+import "math"
+
+// Other statements run between the fetches of a portal. So its operators must not read ahead of the client where
+// that would take an advisory lock, or pass a row through LockRows that the transaction may still change.
+
+// planEffect is the strongest effect of producing a row. The zero value means that it is not known yet.
+type planEffect uint8
+
+const (
+	noEffect planEffect = iota + 1
+	rowLockEffect
+	advisoryLockEffect
+)
+
+func findPlanEffect(node Node) planEffect {
+	description := node.Describe()
+	effect := findExpressionEffect(description.Expressions)
+	if _, locksRows := node.(*LockRows); locksRows {
+		effect = max(effect, rowLockEffect)
+	}
+	for _, input := range description.Inputs {
+		effect = max(effect, findPlanEffect(input))
+	}
+	return effect
+}
+
+func findExpressionEffect(expressions []Expr) planEffect {
+	effect := noEffect
+	for _, expression := range expressions {
+		Walk(expression, func(e Expr) bool {
+			if call, ok := e.(*Call); ok && call.Function.UsesAdvisoryLocks() {
+				effect = advisoryLockEffect
+			} else if subquery, ok := e.(*Subquery); ok {
+				effect = max(effect, findPlanEffect(subquery.Plan), findExpressionEffect(subquery.Outputs))
+			}
+			return true
+		})
+	}
+	return effect
+}
+
+// SetFetchCount announces that the client has asked for the next rowCount rows, or for all if that is zero.
+func (c *Cursor) SetFetchCount(rowCount int64) { c.state.fetchCount = rowCount }
+
+// getEffect returns the effect of reading b's source ahead, as far as a client could observe it.
+func (b *inputBatch) getEffect(s *State) planEffect {
+	if !s.isIncremental {
+		return noEffect
+	}
+	if b.effect == 0 {
+		b.effect = findPlanEffect(b.source)
+	}
+	return b.effect
+}
+
+// getFetchLimit returns the number of rows that b may read for the current fetch.
+func (b *inputBatch) getFetchLimit(s *State) int {
+	switch effect := b.getEffect(s); {
+	case effect == noEffect || s.fetchCount <= 0:
+		return math.MaxInt
+	case effect == advisoryLockEffect:
+		return 1
+	}
+	return int(min(s.fetchCount, maxBatchRows))
+}
