@@ -29,6 +29,7 @@ The `0A000` for a cursor that locks a subquery or view is gone.
 twice, and locks rows as they are fetched, as PostgreSQL does. A view behind its transaction checks each read with a second request. None of this was measured.
 
 **Remaining.** A join above a locking subquery reads as many of its rows as the fetch asks for. If they have several matches each, a later fetch does not skip the surplus ones.
+In PostgreSQL too, that depends on the join method.
 
 **Tests.** In `internal/pgwire`: the script `postgres/lazy_portals`, whose expected output is PostgreSQL's, `TestCursorKeepsItsSnapshot`,
 `TestCursorStreamsUntilItIsHeld`, and the others of `portal_isolation_test.go`.
