@@ -30,13 +30,14 @@ func (b *tableBuilder) invalidateExpressions(id kv.ColumnID) {
 	}
 }
 
-// keepLiteralTypes gives a cast to each stored literal whose type would otherwise follow that of the column id.
+// keepLiteralTypes gives a cast to each literal or operand whose type would otherwise follow that of the column id.
 func (b *tableBuilder) keepLiteralTypes(id kv.ColumnID) {
 	for _, text := range listRowExpressions(b.table) {
 		if !slices.Contains(listUsedColumns(b.table, *text), id) {
 			continue
 		}
 		tree := parseExpression(*text)
+		b.keepImplicitCasts(tree)
 		oldTypes, newTypes := b.inferLiteralTypes(b.original, tree), b.inferLiteralTypes(b.table, tree)
 		isCompared := findComparedLiterals(tree)
 		for _, node := range parse.ListNodes[*pg_query.Node](tree) {
@@ -66,14 +67,62 @@ var comparisonOperators = []string{"=", "<>", "<", "<=", ">", ">=", "BETWEEN", "
 // no result follows theirs.
 func findComparedLiterals(tree *pg_query.Node) map[*pg_query.String]bool {
 	isCompared := map[*pg_query.String]bool{}
-	for _, e := range parse.ListNodes[*pg_query.A_Expr](tree) {
-		if e.Kind != pg_query.A_Expr_Kind_AEXPR_NULLIF && slices.Contains(comparisonOperators, getLastString(e.Name)) {
-			for _, operand := range append([]*pg_query.Node{e.Lexpr, e.Rexpr}, e.Rexpr.GetList().GetItems()...) {
-				isCompared[operand.GetAConst().GetSval()] = true
-			}
-		}
+	for _, operand := range listComparedOperands(tree) {
+		isCompared[operand.GetAConst().GetSval()] = true
 	}
 	return isCompared
+}
+
+func listComparedOperands(tree *pg_query.Node) (operands []*pg_query.Node) {
+	for _, e := range parse.ListNodes[*pg_query.A_Expr](tree) {
+		if e.Kind != pg_query.A_Expr_Kind_AEXPR_NULLIF && slices.Contains(comparisonOperators, getLastString(e.Name)) {
+			operands = append(append(operands, e.Lexpr, e.Rexpr), e.Rexpr.GetList().GetItems()...)
+		}
+	}
+	return operands
+}
+
+// keepImplicitCasts spells out each implicit cast of a number or string in tree that the new column types would lose.
+func (b *tableBuilder) keepImplicitCasts(tree *pg_query.Node) {
+	oldTypes, newTypes := b.inferExpressionTypes(b.original, tree), b.inferExpressionTypes(b.table, tree)
+	isCompared := map[*pg_query.Node]bool{}
+	for _, operand := range listComparedOperands(tree) {
+		isCompared[operand] = true
+	}
+	for node, old := range oldTypes {
+		current, category := newTypes[node].converted, old.own.Category()
+		switch {
+		case old.converted.Is(old.own), old.converted.Is(current), old.converted.Category() != category,
+			category != types.NumericCategory && category != types.StringCategory,
+			table.IsText(old.converted) && table.IsText(current):
+		case category == types.NumericCategory && old.own.Info().Kind == old.converted.Info().Kind:
+			// PostgreSQL has operators for each pair of integer types, and of floats.
+		case category == types.NumericCategory && isCompared[node] && current.IsInteger():
+			// The result is the same, and the expression still matches its original text in ON CONFLICT.
+		default:
+			cast := parseExpression(formatTypedLiteral("", old.converted))
+			cast.GetTypeCast().Arg = &pg_query.Node{Node: node.Node}
+			node.Node = cast.Node
+		}
+	}
+}
+
+// expressionTypes holds the type of an expression before and after its last conversion.
+type expressionTypes struct{ own, converted types.Type }
+
+// inferExpressionTypes is inferLiteralTypes for the other expressions of tree.
+func (b *tableBuilder) inferExpressionTypes(owner *schema.Table, tree *pg_query.Node) map[*pg_query.Node]expressionTypes {
+	inferred, scope := map[*pg_query.Node]expressionTypes{}, b.newScope()
+	scope.OnExpressionType = func(node *pg_query.Node, t types.Type) {
+		known, isKnown := inferred[node]
+		if !isKnown {
+			known.own = t
+		}
+		inferred[node] = expressionTypes{known.own, t}
+	}
+	scope.AddRow(owner, owner.Name)
+	_, _ = scope.CompileExpression(tree) // checkColumnTypes reports the error.
+	return inferred
 }
 
 // isWholeDate reports whether text is the same point in time as a date and as a timestamp.

@@ -18,6 +18,9 @@ func (s *Scope) bindExpression(node *pg_query.Node) exec.Expr {
 	defer s.nesting.ascend(1)
 	referenceCount, nullCount := len(s.liveReferences), s.nullCount
 	expression := s.bindNode(node)
+	if s.OnExpressionType != nil && !expression.Type().Is(types.Unknown) {
+		expression = s.reportExpressionTypes(node, expression)
+	}
 	if isNullConstant(expression) {
 		s.nullCount++
 	}

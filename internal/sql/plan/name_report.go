@@ -5,15 +5,30 @@ import (
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
+	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/parse"
+	"regionsql/internal/sql/types"
 )
 
-// This file tells a schema change how the names of a stored query resolve.
+// This file tells a schema change how the names and types of a stored query resolve.
 
 func (s *Scope) reportRelationUse(location int32, item *rangeItem) {
 	if s.Environment.OnRelationUse != nil && s.viewDepth == 0 && item.location != 0 {
 		s.Environment.OnRelationUse(location, item.location)
 	}
+}
+
+// reportExpressionTypes returns expression, which is bound from node, such that its conversions are reported too.
+func (s *Scope) reportExpressionTypes(node *pg_query.Node, expression exec.Expr) exec.Expr {
+	if node.GetColumnRef() != nil {
+		expression = exec.Clone(expression) // All references to a column share its value.
+	}
+	if s.literalUses == nil {
+		s.literalUses = map[exec.Expr]func(types.Type){}
+	}
+	s.literalUses[expression] = func(t types.Type) { s.OnExpressionType(node, t) }
+	s.OnExpressionType(node, expression.Type())
+	return expression
 }
 
 // reportStarExpansion reports star, which stands for the columns of items.

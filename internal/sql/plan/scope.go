@@ -17,6 +17,9 @@ import (
 // Scope is the names that one clause can see, and the kinds of call that it may make.
 type Scope struct {
 	Environment *Environment
+	// OnExpressionType, unless nil, is called with the type of each typed expression outside subqueries, and then
+	// with each that it is converted to. The compiled expression may then lack collations.
+	OnExpressionType func(expression *pg_query.Node, t types.Type)
 	*compiler
 	parent *Scope
 	depth  int
