@@ -14,7 +14,9 @@ func TestBoundedStaleReadAsksALaggingReplicaOnce(t *testing.T) {
 		c.begin(1).put(key, 1).commit()
 		c.setRoundTrip(4, 5, roundTrip)
 		time.Sleep(time.Second)
-		c.topology.Groups[groupA].ReadReplicas = []kv.NodeID{4}
+		changed := newTopology() // The nodes are reading c.topology.
+		changed.Groups[groupA].ReadReplicas = []kv.NodeID{4}
+		c.topologyAfterPlanning.Store(changed)
 
 		reader := c.begin(5)
 		reader.options.MaxStaleness = 5 * time.Second
