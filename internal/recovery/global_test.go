@@ -171,3 +171,16 @@ func TestS21VoterWithAnOldCheckpointJoinsTheRecoveredGroup(t *testing.T) {
 		requireOutput(t, cluster, 7, acceptLoss("global"), "Recovered")
 	})
 }
+
+func TestS21RecoveryExcludesNoNodeThatHasAnsweredIt(t *testing.T) {
+	runInVirtualTime(t, fiveRegions, func(t *testing.T, cluster *servertest.Cluster) {
+		servertest.Execute(t, cluster.Connect(1), createPrices)
+		time.Sleep(time.Second)
+		cluster.Kill(1, 2, 3)
+		time.AfterFunc(8*time.Second, func() { cluster.Isolate(5) })
+		_, err := cluster.Recover(t.Context(), 4, acceptLoss("global"))
+		testutil.ExpectError(t, err, "node 5 has stopped answering")
+		cluster.Network.Heal()
+		requireOutput(t, cluster, 4, acceptLoss("global"), `: \[1 2 3\]`, "Recovered")
+	})
+}

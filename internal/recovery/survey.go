@@ -81,10 +81,12 @@ func (s *Service) surveyNodes(ctx context.Context) survey {
 }
 
 // surveyUntilLed repeats surveyNodes until each of groups has a leader, or electionTimeout has passed. It returns
-// the last survey, and the groups that had a leader in none.
+// the last survey, and the groups that had a leader in none. It fails if there are such groups and a node has
+// stopped answering meanwhile: that node has survived, and may have their best copies.
 func (s *Service) surveyUntilLed(ctx context.Context, groups []kv.GroupID) (survey, []kv.GroupID, error) {
 	// No leader of before this call can have closed this timestamp.
 	future := s.Host.Clock.Latest().Add(electionTimeout / 2)
+	var answeredNodes []kv.NodeID
 	for deadline := time.Now().Add(electionTimeout); ; {
 		if err := ctxtime.Sleep(ctx, electionPollInterval); err != nil {
 			return nil, nil, err
@@ -92,6 +94,12 @@ func (s *Service) surveyUntilLed(ctx context.Context, groups []kv.GroupID) (surv
 		isLast := !time.Now().Before(deadline)
 		nodes := s.surveyNodes(ctx).selectNewestLineage()
 		groups = slices.DeleteFunc(groups, func(group kv.GroupID) bool { return nodes.hasLeader(group, future) })
+		answeredNodes = append(answeredNodes, nodes.listIDs()...)
+		for _, node := range s.listAbsent(nodes) {
+			if len(groups) > 0 && isLast && ctx.Err() == nil && slices.Contains(answeredNodes, node) {
+				return nil, nil, fmt.Errorf("node %d has stopped answering; run the command again once it is back", node)
+			}
+		}
 		if len(groups) == 0 || isLast {
 			return nodes, groups, context.Cause(ctx)
 		}
