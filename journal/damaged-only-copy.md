@@ -19,12 +19,10 @@ of that process with it. So the marker now also holds 31 bits of the disk's iden
 
 The same check finds a deleted segment, a deleted manifest pointer and an emptied store.
 
-## What remains
-
-After a reboot there is no marker. Damage to frames that the store has not passed, and that no valid frame follows, is then the same as a torn write in a recycled file.
-Telling them apart would take a second synced write for each commit.
+After a reboot there is no marker, and a model testing that fix lost commits again. So a frame with entries of an only voter is now followed by a second synced write,
+of its number to `wal/end`, before anything in it is acknowledged. Sharing one sync was rejected: a power loss could then keep the number without the frame.
 
 ## Test and cost
 
 `TestOnlyVoterWithDamagedSyncedDataExitsAndChangesNothing`, which also recovers from torn tails. An only voter reads its log twice at a start. Starting one from an older
-copy at the same path needs the marker deleted.
+copy at the same path needs the marker deleted. Each of its commits takes two syncs instead of one. Groups with several voters pay nothing.

@@ -28,7 +28,7 @@ func VerifyOnlyCopy(fileSystem vfs.FS, directory string, marker *LogMarker, stor
 	logs, err := r.buildLogs()
 	var missingGroups MissingGroupsError
 	for id, log := range logs {
-		index, isOnlyVoter := storedIndexes[id], slices.Equal(log.getVoters(), []uint64{log.member})
+		index, isOnlyVoter := storedIndexes[id], log.isOnlyVoter()
 		if isOnlyVoter && index == 0 && log.stateIndex > 0 {
 			missingGroups = append(missingGroups, id)
 		} else if isOnlyVoter && (index < log.stateIndex || index > log.getLastIndex()) {
@@ -42,6 +42,8 @@ func VerifyOnlyCopy(fileSystem vfs.FS, directory string, marker *LogMarker, stor
 	}
 	return err
 }
+
+func (l *raftLog) isOnlyVoter() bool { return slices.Equal(l.getVoters(), []uint64{l.member}) }
 
 // MissingGroupsError lists the groups whose log needs a checkpoint, and that have none. The log itself is intact.
 type MissingGroupsError []kv.GroupID

@@ -24,6 +24,8 @@ type logWriter struct {
 	lastWriteDuration time.Duration
 	stallsAt          time.Duration // zero unless a frame is being written
 	deferred          []deferredMessage
+	// hasOnlyCopy is set if pending has entries of an only voter, whose loss no peer would detect (S12).
+	hasOnlyCopy bool
 	// waiters are closed once the pending frame is durable.
 	waiters []chan struct{}
 	scratch entriesRecord
@@ -61,6 +63,7 @@ func (m *Manager) writeEntries(log *raftLog, entries []raftpb.Entry) {
 	}
 	log.requiredSequence = m.writer.addRecord(r)
 	r.entries = nil
+	m.writer.hasOnlyCopy = m.writer.hasOnlyCopy || log.isOnlyVoter()
 }
 
 // resetLog replaces a group's persistent state by a log without entries.
@@ -97,12 +100,17 @@ func (m *Manager) runWriter() {
 		m.addProgressRecords()
 		m.maybeRaiseCeiling()
 		waiters, startedAt, ceiling := w.waiters, m.now, m.ceilings.pending
-		frame, w.pending, w.waiters = w.pending, frame[:0], nil
+		hasOnlyCopy := w.hasOnlyCopy
+		frame, w.pending, w.waiters, w.hasOnlyCopy = w.pending, frame[:0], nil, false
 		w.pendingSequence++
 		w.stallsAt = m.now + diskStallTimeout
 		m.mu.Unlock()
 
-		if err := w.log.Append(frame); err != nil {
+		err := w.log.Append(frame)
+		if err == nil && hasOnlyCopy {
+			err = w.log.RecordEnd()
+		}
+		if err != nil {
 			m.fail(fmt.Errorf("append to the write-ahead log: %w", err))
 		}
 		if cap(frame) > maxEnvelopeSize {

@@ -41,6 +41,7 @@ func readDataFiles(t *testing.T, disk vfs.FS) map[string]string {
 
 func TestOnlyVoterWithDamagedSyncedDataExitsAndChangesNothing(t *testing.T) {
 	const logFiles, manifests = "data/wal/*.wal", "data/store/MANIFEST-*"
+	const lastBody = "the last acknowledged row"
 	trimZeros := func(data string) string { return strings.TrimRight(data, "\x00") }
 	appendGarbage := func(data string) string { return data + strings.Repeat("\xa5", 100) }
 	for name, test := range map[string]struct {
@@ -48,9 +49,18 @@ func TestOnlyVoterWithDamagedSyncedDataExitsAndChangesNothing(t *testing.T) {
 		pattern              string
 		damage               func(data string) string
 		reboots, isTornWrite bool
+		// commitsLast adds a row that only the log has.
+		commitsLast bool
 	}{
 		"overwritten log tail": {pattern: logFiles, damage: func(data string) string {
 			return appendGarbage(data[:len(trimZeros(data))-100])
+		}},
+		"overwritten log tail after a reboot": {pattern: logFiles, reboots: true, commitsLast: true, damage: func(data string) string {
+			return appendGarbage(data[:strings.LastIndex(data, lastBody)])
+		}},
+		"torn log tail after a reboot": {pattern: logFiles, reboots: true, damage: appendGarbage, isTornWrite: true},
+		"torn end record": {pattern: "data/wal/end", reboots: true, isTornWrite: true, damage: func(data string) string {
+			return "\xa5\xa5\xa5\xa5" + data[4:]
 		}},
 		"deleted segment":         {pattern: logFiles, damage: func(string) string { return "" }},
 		"log behind the store":    {pattern: logFiles, reboots: true, damage: func(data string) string { return data[:100] }},
@@ -82,6 +92,9 @@ func TestOnlyVoterWithDamagedSyncedDataExitsAndChangesNothing(t *testing.T) {
 				testutil.RequireNoError(t, cluster.GetServer(1).Placement().Host.Engine.Flush())
 				if test.pattern != logFiles {
 					time.Sleep(30 * time.Second) // The log is truncated.
+				}
+				if test.commitsLast {
+					servertest.Execute(t, connection, "INSERT INTO notes VALUES (2, '"+lastBody+"')")
 				}
 				cluster.Kill(1)
 

@@ -49,6 +49,7 @@ type Log struct {
 
 	// Owned by the goroutine that appends.
 	file         vfs.File
+	endFile      vfs.File     // nil until the first RecordEnd
 	syncer       *asyncSyncer // nil if syncs block a thread
 	salt         uint32
 	offset       int64
@@ -102,8 +103,8 @@ func (l *Log) recoverSegments(replay func(payload []byte) error) error {
 			return err
 		}
 	}
-	if l.isReadOnly {
-		return nil
+	if err := l.checkEndRecord(); err != nil || l.isReadOnly {
+		return err
 	}
 	if err := l.PrepareSpare(); err != nil {
 		return err
@@ -188,8 +189,10 @@ func (l *Log) Close() error {
 	if l.syncer != nil {
 		err = errors.Join(err, l.syncer.close())
 	}
-	if l.file != nil {
-		err = errors.Join(err, l.file.Close())
+	for _, file := range []vfs.File{l.file, l.endFile} {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
 	}
 	return err
 }
