@@ -10,11 +10,20 @@ of rows now becomes a default read, if most global voters are reachable. That fa
 
 The first attempt applied the rule to every stale snapshot of a session. That refused logins, which a recovery needs.
 
-## Test
+Without a reachable majority the node still served, and a model testing that fix got the same wrong answer. Reading the code showed a second way: the clocks of a
+cut-off region step back together. A staleness bound is now measured only on an **anchored** clock, one with evidence that it is not early:
 
-`TestS24StaleReadKeepsItsBoundAfterRestartWithEarlierClocks`.
+- The global log has reached it, or it agrees with a peer whose clock is anchored.
+- Or it is no earlier, relative to the machine's uptime, than the anchored clock of the previous process. A marker in shared memory holds that difference.
+
+A step back by more than E that no quorum has confirmed suspends the anchor. Refusing after every restart in a cut was rejected, since the marker and the peers keep those reads.
+
+## Tests
+
+`TestS24StaleReadKeepsItsBoundAfterRestartWithEarlierClocks`, `TestS24StaleReadWithoutGlobalQuorumNeedsAnAnchoredClock`.
 
 ## Cost and what remains
 
-A restarted node serves no stale rows while most global voters are reachable but have no leader. If they are unreachable, it cannot distinguish a clock that is behind
-from a short outage. It serves, as documented for a partition, and the bound is then wrong by the clock's error. Logins still measure `max_login_staleness` on the unconfirmed clock.
+A restarted node serves no stale rows while most global voters are reachable but have no leader. Nor does a minority all of whose machines have rebooted, until the global log
+returns: it cannot distinguish clocks that are behind from a short outage. Heartbeats have one more field. Logins still measure `max_login_staleness` on a clock without an anchor,
+but such a session can read nothing.

@@ -148,7 +148,11 @@ func (o *startOptions) runNode(ctx context.Context) error {
 	addLogProcessor()
 	memory.SetDefaultLimit()
 	memory.ManageHeap(ctx, config.CacheBytes)
-	if config.LogMarker, err = server.OpenLogMarker(config.DataDirectory); err != nil {
+	if config.LogMarker, err = server.OpenLogMarker(config.DataDirectory); err == nil {
+		config.ClockMarker, err = server.OpenClockMarker(config.DataDirectory)
+		config.ReadUptime = server.ReadUptime
+	}
+	if err != nil {
 		config.Logger.Warn("without shared memory, each restart counts as a reboot for --disk-check", "error", err)
 	}
 	node, err := server.Start(config)

@@ -43,6 +43,8 @@ type Clock struct {
 	suspect          atomic.Bool                 // set whenever Check may fail; written under mutex
 	bounds           atomic.Pointer[clockBounds] // never nil; written under mutex
 	needsTightBounds atomic.Bool
+	// wasAnchored is never cleared. isBehindQuorum is set after a step back that only a minority has confirmed.
+	wasAnchored, isBehindQuorum atomic.Bool
 
 	mutex   sync.Mutex
 	state   state
@@ -167,7 +169,7 @@ func (c *Clock) AddDrift(amount time.Duration) {
 	defer c.mutex.Unlock()
 	c.skew.Add(int64(amount))
 	c.acceptedBase.Add(int64(amount))
-	c.stepBase = c.stepBase.Add(amount)
+	c.stepBase, c.quorumBase = c.stepBase.Add(amount), c.quorumBase.Add(amount)
 	for peer, shifted := range c.samples {
 		shifted.base = shifted.base.Add(amount)
 		c.samples[peer] = shifted

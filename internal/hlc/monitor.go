@@ -78,6 +78,8 @@ type Measurement struct {
 	Physical Timestamp
 	Trusted  bool
 	Spread   Spread
+	// IsAnchored is the peer's IsAnchored.
+	IsAnchored bool
 }
 
 // Check returns a 58R01 error while this node must not serve (S2). Call it after taking the
@@ -191,6 +193,10 @@ func (c *Clock) RecordMeasurement(peer uint32, measurement Measurement) {
 	if sent < c.stepTime {
 		return
 	}
+	if measurement.Trusted && measurement.IsAnchored && c.state == stateTrusted &&
+		next.base.Sub(c.stepBase) <= c.maxOffset {
+		c.MarkAnchored()
+	}
 	if previous, found := c.samples[peer]; found && previous.supersedes(next) {
 		previous.spread = next.spread
 		next = previous
@@ -233,6 +239,9 @@ func (c *Clock) EvaluateOffsets(awaitedPeers ...uint32) {
 	if c.state == stateTrusted {
 		if isOutlier || c.isRefutedLocked(votes) {
 			c.distrustLocked(stateExceeded)
+		} else if c.isBehindQuorum.Load() && c.countVotesLocked(base, false).exceeded == 0 && !c.lacksQuorumLocked() {
+			c.quorumBase = c.stepBase // The other clocks have stepped back too.
+			c.isBehindQuorum.Store(false)
 		}
 		return
 	}
@@ -384,6 +393,7 @@ func (c *Clock) acceptStepLocked() {
 	if c.state != stateStepped || !c.lacksQuorumLocked() {
 		c.quorumBase = c.stepBase
 	}
+	c.isBehindQuorum.Store(c.quorumBase.Sub(c.stepBase) > c.maxOffset)
 	c.acceptedBase.Store(int64(c.stepBase))
 	c.state = stateTrusted
 }

@@ -113,7 +113,7 @@ type StatementOptions struct {
 	// it has no effect after a fresh read, and a later fresh read or write revalidates stale reads.
 	MaxStaleness time.Duration
 	// RequiresConfirmedClock makes reads after the schema read ignore MaxStaleness while a restarted node can expect
-	// the global log to resume (S24). Logins leave it unset, because a recovery needs them.
+	// the global log to resume, or has no anchored clock (S24). Logins leave it unset, because a recovery needs them.
 	RequiresConfirmedClock bool
 	// UnavailableTimeout bounds the sum of the waits for unreachable or lagging replicas (58R01). Zero is 5 s.
 	UnavailableTimeout time.Duration

@@ -51,6 +51,9 @@ type Config struct {
 	DiskCheck              replication.DiskCheck
 	// LogMarker comes from OpenLogMarker. Without one, every start counts as a reboot.
 	LogMarker *replication.LogMarker
+	// ClockMarker, unless nil, comes from OpenClockMarker. ReadUptime is its time base, by default the wall clock.
+	ClockMarker *hlc.ClockMarker
+	ReadUptime  func() time.Duration
 
 	Clock *hlc.Clock
 	// Scheduler runs the connections on event loops. Without one, each is a goroutine.
@@ -66,6 +69,9 @@ func (c *Config) applyDefaults() {
 	c.Clock = cmp.Or(c.Clock, hlc.NewClock(DefaultMaxClockOffset))
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.LogMarker = cmp.Or(c.LogMarker, new(replication.LogMarker))
+	if c.ReadUptime == nil {
+		c.ReadUptime = func() time.Duration { return time.Since(time.Unix(1, 0)) } // A boot time of zero means none.
+	}
 	if c.Network == nil {
 		c.Network = transport.TCP{Scheduler: c.Scheduler}
 	}

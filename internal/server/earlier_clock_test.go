@@ -23,7 +23,9 @@ import (
 // skewedCluster starts each node with a clock that is skew from the true time.
 type skewedCluster struct {
 	*servertest.Cluster
-	skew time.Duration
+	// reboots makes later starts lose their markers.
+	reboots bool
+	skew    time.Duration
 	// clocks holds the clock of each node's latest start.
 	clocks map[kv.NodeID]*hlc.Clock
 }
@@ -34,6 +36,9 @@ func startSkewedCluster(t *testing.T, options servertest.Options) *skewedCluster
 	options.Configure = func(id kv.NodeID, config *server.Config) {
 		config.Clock.SetSkew(c.skew)
 		c.clocks[id] = config.Clock
+		if c.reboots {
+			config.LogMarker, config.ClockMarker = nil, nil
+		}
 	}
 	c.Cluster = servertest.Start(t, options)
 	connection := c.Connect(1)
@@ -162,4 +167,50 @@ func TestRestartWithEarlierClocksEndsADrain(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		cluster.WaitUntilReady(2)
 	})
+}
+
+// The first region misses a commit, and then cannot reach the others.
+func TestS24StaleReadWithoutGlobalQuorumNeedsAnAnchoredClock(t *testing.T) {
+	for name, test := range map[string]struct {
+		skew           time.Duration
+		restartedNodes []kv.NodeID
+		reboots        bool
+	}{
+		"restart with earlier clocks":  {skew: -12 * time.Second, restartedNodes: []kv.NodeID{1, 2}},
+		"reboot with earlier clocks":   {skew: -12 * time.Second, restartedNodes: []kv.NodeID{1, 2}, reboots: true},
+		"step back":                    {skew: -12 * time.Second},
+		"restart":                      {restartedNodes: []kv.NodeID{1, 2}},
+		"reboot beside a running node": {restartedNodes: []kv.NodeID{1}, reboots: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				cluster := startSkewedCluster(t, servertest.Options{NodesPerRegion: 2})
+				writer := cluster.Connect(5)
+				servertest.Execute(t, writer, "CREATE TABLE products (id int PRIMARY KEY) WITH (locality = 'global')")
+				time.Sleep(2 * time.Second)
+				cluster.Isolate(1, 2)
+				cutTime := time.Now()
+				cluster.skew, cluster.reboots = test.skew, test.reboots
+				if test.restartedNodes == nil {
+					cluster.clocks[1].SetSkew(test.skew)
+					cluster.clocks[2].SetSkew(test.skew)
+				}
+				cluster.Restart(test.restartedNodes...)
+				time.Sleep(4 * time.Second)
+				servertest.Execute(t, writer, "INSERT INTO products VALUES (1)")
+				time.Sleep(20*time.Second - time.Since(cutTime))
+
+				bound := "10s"
+				if test.skew == 0 {
+					bound = "30s"
+				}
+				_, err := cluster.Connect(1).Exec(t.Context(),
+					"/*+ max_staleness("+bound+") */ SELECT count(*) FROM products", pgx.QueryExecModeSimpleProtocol)
+				if test.skew == 0 && err != nil || test.skew != 0 && !strings.Contains(fmt.Sprint(err), "58R01") {
+					t.Errorf("the read with a bound of %s and a skew of %v ended with %v", bound, test.skew, err)
+				}
+			})
+		})
+	}
 }

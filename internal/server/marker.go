@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"regionsql/internal/hlc"
 	"regionsql/internal/replication"
 )
 
@@ -16,12 +18,31 @@ const (
 	// sharedMemoryDirectory survives a process but not a reboot, and is part of no disk snapshot.
 	sharedMemoryDirectory = "/dev/shm"
 	tmpfsMagic            = 0x01021994
-	// A marker file holds a replication.LogMarker, followed by the path of its data directory.
+	// A marker file holds a replication.LogMarker or an hlc.ClockMarker, followed by the path of its data directory.
 	markerBytes = int(unsafe.Sizeof(replication.LogMarker{}))
 )
 
 // OpenLogMarker maps the marker of dataDirectory from shared memory, for the life of the process.
 func OpenLogMarker(dataDirectory string) (*replication.LogMarker, error) {
+	mapping, err := mapMarker(dataDirectory, "")
+	return (*replication.LogMarker)(mapping), err
+}
+
+// OpenClockMarker is OpenLogMarker for the marker of the clock.
+func OpenClockMarker(dataDirectory string) (*hlc.ClockMarker, error) {
+	mapping, err := mapMarker(dataDirectory, ".clock")
+	return (*hlc.ClockMarker)(mapping), err
+}
+
+// ReadUptime returns the machine's monotonic clock, which all its processes share.
+func ReadUptime() time.Duration {
+	var uptime unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &uptime) // Every supported system has this clock.
+	return time.Duration(uptime.Nano())
+}
+
+// mapMarker returns markerBytes of the file that dataDirectory and suffix identify.
+func mapMarker(dataDirectory, suffix string) (unsafe.Pointer, error) {
 	dataDirectory, err := filepath.Abs(dataDirectory)
 	if err != nil {
 		return nil, err
@@ -35,8 +56,8 @@ func OpenLogMarker(dataDirectory string) (*replication.LogMarker, error) {
 		return nil, err
 	}
 	removeOrphanedMarkers(directory)
-	file, err := os.OpenFile(filepath.Join(directory, fmt.Sprintf("%x", sha256.Sum256([]byte(dataDirectory)))),
-		os.O_RDWR|os.O_CREATE, 0o600)
+	name := fmt.Sprintf("%x%s", sha256.Sum256([]byte(dataDirectory)), suffix)
+	file, err := os.OpenFile(filepath.Join(directory, name), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +69,7 @@ func OpenLogMarker(dataDirectory string) (*replication.LogMarker, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map %s: %w", file.Name(), err)
 	}
-	return (*replication.LogMarker)(unsafe.Pointer(&mapping[0])), nil
+	return unsafe.Pointer(&mapping[0]), nil
 }
 
 // createMarkerDirectory returns a directory in memory that only this user can change.

@@ -19,17 +19,24 @@ func (g *Gateway) isClockConfirmed(now hlc.Timestamp) bool {
 	if g.host.GetGlobalDecided() < now {
 		return false
 	}
+	g.host.Clock.MarkAnchored()
 	g.hasSeenCurrentLog.Store(true)
 	return true
 }
 
+// ConfirmClock anchors the clock if the global log has reached it.
+func (g *Gateway) ConfirmClock() { g.isClockConfirmed(g.host.Clock.Now()) }
+
 // awaitsClockConfirmation reports whether a read must be fresh, because the clock may be too early to measure a
-// staleness bound from. Without a reachable global quorum, nothing can check the clock, and stale reads continue.
+// staleness bound from. Without a reachable global quorum, stale reads continue if the clock is anchored.
 func (t *transaction) awaitsClockConfirmation() bool {
 	host := t.gateway.host
-	return t.isStale() && t.hasReadSchema && t.statement.RequiresConfirmedClock &&
-		!t.gateway.isClockConfirmed(host.Clock.Latest()) &&
-		host.GetTopology().Groups[kv.GlobalGroup].HasQuorum(host.Transport.IsReachable)
+	if !t.isStale() || !t.hasReadSchema || !t.statement.RequiresConfirmedClock {
+		return false
+	}
+	isConfirmed := t.gateway.isClockConfirmed(host.Clock.Latest())
+	return !host.Clock.IsAnchored() ||
+		!isConfirmed && host.GetTopology().Groups[kv.GlobalGroup].HasQuorum(host.Transport.IsReachable)
 }
 
 func (t *transaction) mustReplaceSnapshot() bool {

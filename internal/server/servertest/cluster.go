@@ -75,6 +75,7 @@ type node struct {
 	skew         time.Duration
 	disk         *vfs.MemFS
 	marker       replication.LogMarker
+	clockMarker  hlc.ClockMarker
 }
 
 // Start returns an initialized cluster whose nodes are all ready. It stops when the test ends.
@@ -194,6 +195,7 @@ func (c *Cluster) buildConfig(id kv.NodeID) server.Config {
 		JoinAddresses: c.listAddresses(), LogSegmentBytes: logSegmentBytes,
 		Clock:   hlc.NewClock(c.MaxClockOffset),
 		Network: c.Network.Host(host), ClientNetwork: c.Network.Host(host), FS: node.disk, LogMarker: &node.marker,
+		ClockMarker: &node.clockMarker,
 	}
 	config.Clock.SetSkew(node.skew)
 	var level slog.Level

@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,6 +51,7 @@ type memoryNode struct {
 	skew        time.Duration
 	disk        *vfs.MemFS
 	marker      *replication.LogMarker
+	clockMarker *hlc.ClockMarker
 	syncLatency time.Duration
 	diskFull    localcluster.DiskFull
 	storeStall  localcluster.StoreStall
@@ -84,8 +84,10 @@ func (c *memoryCluster) configureNode(id int, config *server.Config) {
 			syncLatency: maxSyncLatency >> c.random.IntN(8)}
 		c.nodes[id] = node
 	}
-	node.clock, node.marker = config.Clock, cmp.Or(node.marker, new(replication.LogMarker))
-	config.LogMarker = node.marker
+	if node.marker == nil {
+		node.marker, node.clockMarker = new(replication.LogMarker), new(hlc.ClockMarker)
+	}
+	node.clock, config.LogMarker, config.ClockMarker = config.Clock, node.marker, node.clockMarker
 	node.clock.SetSkew(node.skew)
 	config.FS = errorfs.Wrap(node.disk, errorfs.InjectorFunc(node.interceptOperation))
 }

@@ -21,7 +21,11 @@ def test():
     time.sleep(6)
     with connect(1) as connection:
         age = time.time() - commit_time
-        rows = connection.execute("SELECT /*+ max_staleness(30s) */ v FROM products WHERE k = 1").fetchall()
+        try:
+            rows = connection.execute("SELECT /*+ max_staleness(30s) */ v FROM products WHERE k = 1").fetchall()
+        except psycopg.Error as error:  # No running node has the commit.
+            print("the read was refused:", error.sqlstate, error)
+            return error.sqlstate != "58R01"
     print(f"{age:.0f} s after the commit, with a bound of 30 s: expected [(1,)], actual", rows)
     return rows != [(1,)]
 

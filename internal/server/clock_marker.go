@@ -1,0 +1,25 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"regionsql/internal/base/ctxtime"
+)
+
+const clockMarkerInterval = 100 * time.Millisecond
+
+// maintainClockAnchor anchors the clock even if no client reads, and keeps its marker current, until ctx ends (S24).
+func (n *instance) maintainClockAnchor(ctx context.Context, l *layers) {
+	for {
+		if !n.Clock.IsAnchored() && n.Clock.Check() == nil {
+			l.gateway.ConfirmClock()
+		}
+		if n.ClockMarker != nil {
+			n.Clock.SyncMarker(n.ClockMarker, n.ReadUptime)
+		}
+		if ctxtime.WaitForTick(ctx, clockMarkerInterval) != nil {
+			return
+		}
+	}
+}
