@@ -5,10 +5,14 @@
 
 **Cause.** An upgrade from format version 3 recorded no numbering, so the late node recorded its own.
 
-**Fix.** That upgrade records `FixedNumbering`. At first the earliest record won, which a late node that started with the others could be. Now the newest numbering
-wins, unless a restore has marked its own as final, in a new field of root's descriptor.
+**Failed attempts.** At first the earliest record won, which a late node that started with the others could be. Then the newest numbering won (432beaf). But a late node
+applied its own until another had recorded theirs, and a node of a 0.2.0 cluster that had once been started with e00228e imposed that release's numbering.
 
-**What remains.** A late node that starts together with the others applies its numbering until one of them has recorded theirs.
-A node of a 0.2.0 cluster that was once started with e00228e imposes that release's numbering when it rejoins, because its directory has format version 3.
+**Fix.** No single directory tells which release served last. An upgrade now also saves the term of its last global entry, and a node that finds no recorded numbering asks
+the global voters before it uses a catalog. The highest term in a majority wins, and within that term the older release, which accepts no entries from a newer one.
 
-**Test.** `TestUpgradeRecordsFixedNumbering`, `TestNewestOIDNumberingWinsUnlessRestored`.
+**Cost.** A method between nodes, one more read of the log at an upgrade, and a round trip before the first statement. Without a majority, each login asks again, for up to a second.
+
+**What remains.** A node that joins with an empty directory uses the newest numbering in the moments until an upgraded one has recorded the cluster's.
+
+**Tests.** `TestUpgradeRecordsFixedNumbering`, `TestUpgradeKeepsTheNumberingOfTheReleaseThatServedLast`.

@@ -13,8 +13,7 @@ format version or the backup's manifest identifies the release, and the catalog 
 every OID of both releases kept its name, except that of the removed `strpos(bytea, bytea)`.
 
 **What remains.** Values that an earlier upgrade, to 0.2.0 or e00228e, has already changed. No fix is possible: `pg_settings` stored by 0.2.0 and `pg_indexes`
-stored by e00228e are the same number, in rows of the same format, and an update or a restore replaces a row's timestamp. A node that missed the upgrade to
-e00228e must [start after the others serve](late-node-renumbers-cluster.md), or it may record its old numbering.
+stored by e00228e are the same number, in rows of the same format, and an update or a restore replaces a row's timestamp.
 
 **Cost.** A field in root's descriptor, and the file `oid-numbering` in an upgraded directory.
 

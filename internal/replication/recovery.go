@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionsql/internal/base/codec"
@@ -113,6 +114,18 @@ func (m *Manager) adoptRecovery(r *recovery, log *wal.Log) (err error) {
 		m.config.Clock.SetFloor(r.ceiling)
 	}
 	return nil
+}
+
+// ReadLastGlobalTerm returns the term of the last global entry of the log in directory, or zero if it is unreadable.
+func ReadLastGlobalTerm(fileSystem vfs.FS, directory string) uint64 {
+	r := newRecovery()
+	if _, err := wal.Read(wal.Options{FS: fileSystem, Directory: directory}, r.replayFrame); err != nil {
+		return 0
+	}
+	if logs, _ := r.buildLogs(); logs[kv.GlobalGroup] != nil {
+		return logs[kv.GlobalGroup].getEnd().term
+	}
+	return 0
 }
 
 func (r *recovery) raiseCeilingToGlobalLog() {

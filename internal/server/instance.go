@@ -53,6 +53,7 @@ type instance struct {
 	closers []func() error
 
 	diskReservations diskReservations
+	upgradeOrigin    upgradeOrigin
 }
 
 type identity struct {

@@ -43,6 +43,12 @@ func (n *instance) describeNode() *nodeDescription {
 // restoreIdentity adopts the membership on disk, or creates that of a new single node.
 func (n *instance) restoreIdentity() error {
 	member, err := n.loadMembership()
+	if err == nil && member != nil {
+		err = n.saveOIDNumbering(member.loadedVersion)
+	}
+	if err == nil {
+		err = n.loadUpgradeOrigin()
+	}
 	if err != nil || member == nil && !n.SingleNode {
 		return err
 	}
@@ -52,8 +58,6 @@ func (n *instance) restoreIdentity() error {
 			return err
 		}
 		member = &membership{cluster: rand.Text(), node: 1, isBootstrapPending: true, view: *view}
-	} else if err := n.saveOIDNumbering(member.loadedVersion); err != nil {
-		return err
 	}
 	return n.adoptMembership(member)
 }

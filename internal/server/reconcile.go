@@ -43,9 +43,7 @@ func (n *instance) joinAndServe() error {
 	if err != nil {
 		return err
 	}
-	if err := n.loadOIDNumbering(l.sqlEngine); err != nil {
-		return err
-	}
+	n.adoptOIDNumbering(l.sqlEngine)
 	if n.SingleNode && self.isBootstrapPending {
 		if err := l.sqlEngine.Bootstrap(n.ctx, n.RootPassword); err != nil {
 			return err

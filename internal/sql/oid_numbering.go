@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"errors"
 	"time"
 
 	"regionsql/internal/base/ctxtime"
@@ -10,12 +11,12 @@ import (
 
 const numberingRetryDelay = time.Second
 
-// AdoptOIDNumbering makes the cluster keep numbering, if its catalog accepts that. It must precede the start of
-// the node's replicas.
-func (e *Engine) AdoptOIDNumbering(numbering schema.OIDNumbering) {
-	e.catalogs.SetDefaultOIDNumbering(numbering)
+// AdoptOIDNumbering makes the cluster keep the result of resolve, unless it has recorded a numbering. It must
+// precede the start of the node's replicas.
+func (e *Engine) AdoptOIDNumbering(resolve schema.NumberingResolver) {
+	e.catalogs.SetDefaultOIDNumbering(resolve)
 	e.background.Go(func() {
-		for e.recordOIDNumbering(numbering) != nil {
+		for e.recordOIDNumbering(resolve) != nil {
 			if ctxtime.Sleep(e.ctx, numberingRetryDelay) != nil {
 				return
 			}
@@ -24,12 +25,16 @@ func (e *Engine) AdoptOIDNumbering(numbering schema.OIDNumbering) {
 }
 
 // recordOIDNumbering serves the nodes that join later.
-func (e *Engine) recordOIDNumbering(numbering schema.OIDNumbering) error {
+func (e *Engine) recordOIDNumbering(resolve schema.NumberingResolver) error {
 	var stored schema.Cache
 	return e.runSideTransaction(e.ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
 		catalog, err := stored.GetCatalog(e.ctx, txn)
-		if err != nil || !catalog.AcceptsOIDNumbering(numbering) {
+		if err != nil || catalog.GetOIDNumbering() != 0 {
 			return err
+		}
+		numbering, isFinal := resolve()
+		if !isFinal {
+			return errors.New("too few global voters have reported their OID numbering")
 		}
 		if catalog, err = stored.LockCatalog(e.ctx, txn); err != nil {
 			return err

@@ -3,7 +3,10 @@ package compatibility
 import (
 	"archive/zip"
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
+	"io"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -79,4 +82,50 @@ func TestUpgradeRecordsFixedNumbering(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		checkOIDs(t, copyByBackup(t, cluster, "0.2.0"), "e00228e")
 	})
+}
+
+// setFormatVersion makes the directory of a stopped node look as if the release of version had opened it last.
+func setFormatVersion(t *testing.T, cluster *servertest.Cluster, id kv.NodeID, version byte) {
+	disk := cluster.CopyDisk(id)
+	file, err := disk.Open("data/membership")
+	testutil.RequireNoError(t, err)
+	data, err := io.ReadAll(file)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, file.Close())
+	data = append([]byte{version}, data[1:len(data)-crc32.Size]...)
+	servertest.WriteFile(t, disk, "data/membership", binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
+	cluster.ReplaceDisk(id, disk)
+}
+
+func TestUpgradeKeepsTheNumberingOfTheReleaseThatServedLast(t *testing.T) {
+	for name, test := range map[string]struct {
+		clusterVersion, secondNodeVersion byte
+		missesTerm                        bool
+		expectedRelease                   string
+	}{
+		"missed upgrade":           {3, 2, true, "e00228e"},
+		"abandoned upgrade":        {2, 3, true, "0.2.0"},
+		"abandoned after the stop": {2, 3, false, "0.2.0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}})
+				if test.missesTerm {
+					cluster.Kill(1, 2, 3)
+					cluster.Restart(1, 3)
+					time.Sleep(10 * time.Second)
+				}
+				servertest.Execute(t, cluster.Connect(1), "CREATE ROLE clerk")
+				cluster.Kill(1, 2, 3)
+				setFormatVersion(t, cluster, 1, test.clusterVersion)
+				setFormatVersion(t, cluster, 2, test.secondNodeVersion)
+				cluster.Restart(1, 2)
+				cluster.WaitUntilReady(2)
+				checkOIDs(t, cluster, test.expectedRelease)
+				time.Sleep(10 * time.Second)
+				checkOIDs(t, cluster, test.expectedRelease)
+			})
+		})
+	}
 }

@@ -103,6 +103,8 @@ const (
 	MethodGetLockWait
 	// MethodAnalyze takes a table, and returns it once the node has sampled it.
 	MethodAnalyze
+	// MethodGetUpgradeOrigin returns what decides the OID numbering of an upgraded cluster.
+	MethodGetUpgradeOrigin
 )
 
 // A range that reaches into the next one makes its difference negative, which does not compile.

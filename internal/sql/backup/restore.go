@@ -221,7 +221,7 @@ func (r *restore) publishCatalog(ctx context.Context, txn kv.Txn, editor *schema
 		editor.Put(restored)
 	}
 	editor.Put(root)
-	editor.RestoreOIDNumbering(r.manifest.getDefaultOIDNumbering())
+	editor.RecordOIDNumbering(r.manifest.getDefaultOIDNumbering())
 	for oid, relation := range r.relations {
 		editor.Put(relation)
 		if relation.Sequence == nil {

@@ -76,8 +76,6 @@ type Role struct {
 	RestoreID int64 `json:",omitempty"`
 	// OIDNumbering is that of the whole cluster. Only root has one.
 	OIDNumbering OIDNumbering `json:",omitempty"`
-	// IsNumberingRestored is set if OIDNumbering is that of a backup, which no node's data directory overrides.
-	IsNumberingRestored bool `json:",omitempty"`
 	// MemberOf lists the direct memberships.
 	MemberOf []Membership `json:",omitempty"`
 	// Settings are the session defaults of ALTER ROLE ... SET.

@@ -1,7 +1,5 @@
 package schema
 
-import "cmp"
-
 // OIDNumbering selects the OIDs of system views and built-in functions, to which stored values may refer.
 // Zero means that none is recorded, and stands for FixedNumbering.
 type OIDNumbering uint32
@@ -16,35 +14,28 @@ const (
 // GetOIDNumbering returns the numbering of the cluster.
 func (c *Catalog) GetOIDNumbering() OIDNumbering { return c.GetRole(RootRoleOID).OIDNumbering }
 
-// SetDefaultOIDNumbering applies numbering to the catalogs that record none. It must precede the first load.
-func (c *Cache) SetDefaultOIDNumbering(numbering OIDNumbering) {
-	c.defaultNumbering.Store(uint32(numbering))
-}
+// NumberingResolver returns the numbering of an upgraded cluster. It may block. Its result is a guess until isFinal.
+type NumberingResolver func() (numbering OIDNumbering, isFinal bool)
 
-func (c *Cache) applyDefaultOIDNumbering(loaded *Catalog) {
-	if numbering := OIDNumbering(c.defaultNumbering.Load()); numbering != 0 && loaded.GetOIDNumbering() == 0 {
-		loaded.add(loaded.cloneRootWith(numbering))
+// SetDefaultOIDNumbering applies resolve to the catalogs that record no numbering. It must precede the first load.
+func (c *Cache) SetDefaultOIDNumbering(resolve NumberingResolver) { c.defaultNumbering.Store(&resolve) }
+
+// applyDefaultOIDNumbering reports whether loaded may be cached.
+func (c *Cache) applyDefaultOIDNumbering(loaded *Catalog) bool {
+	resolve := c.defaultNumbering.Load()
+	if resolve == nil || loaded.GetOIDNumbering() != 0 {
+		return true
 	}
+	numbering, isFinal := (*resolve)()
+	loaded.add(loaded.cloneRootWith(numbering))
+	return isFinal
 }
 
-// AcceptsOIDNumbering reports whether the numbering of a node's data directory replaces the recorded one.
-// The newest wins, because a node with an older one has missed an upgrade.
-func (c *Catalog) AcceptsOIDNumbering(numbering OIDNumbering) bool {
-	return numbering > c.GetOIDNumbering() && !c.GetRole(RootRoleOID).IsNumberingRestored
-}
-
-// RecordOIDNumbering does nothing unless AcceptsOIDNumbering holds.
+// RecordOIDNumbering does nothing if a numbering is already recorded.
 func (e *Editor) RecordOIDNumbering(numbering OIDNumbering) {
-	if e.AcceptsOIDNumbering(numbering) {
+	if e.GetOIDNumbering() == 0 {
 		e.Put(e.cloneRootWith(numbering))
 	}
-}
-
-// RestoreOIDNumbering makes the numbering of a restored catalog final. If it has none, that is defaultNumbering.
-func (e *Editor) RestoreOIDNumbering(defaultNumbering OIDNumbering) {
-	root := e.cloneRootWith(cmp.Or(e.GetOIDNumbering(), defaultNumbering))
-	root.IsNumberingRestored = true
-	e.Put(root)
 }
 
 func (c *Catalog) cloneRootWith(numbering OIDNumbering) *Role {

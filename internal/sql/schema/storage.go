@@ -166,7 +166,7 @@ type Cache struct {
 	// recent is immutable, newest first. A lost update only costs another load.
 	recent atomic.Pointer[[]*Catalog]
 	// defaultNumbering is the argument of SetDefaultOIDNumbering.
-	defaultNumbering atomic.Uint32
+	defaultNumbering atomic.Pointer[NumberingResolver]
 }
 
 // GetCatalog returns the catalog that the current statement of txn sees. A cache hit takes no lock
@@ -193,10 +193,12 @@ func (c *Cache) GetCatalog(ctx context.Context, txn kv.Txn) (*Catalog, error) {
 		return nil, pgerror.New(pgerrcode.SerializationFailure,
 			"could not serialize access due to a concurrent schema change")
 	}
+	if !c.applyDefaultOIDNumbering(catalog) {
+		return catalog, nil
+	}
 	if concurrent := c.find(version); concurrent != nil {
 		return concurrent, nil
 	}
-	c.applyDefaultOIDNumbering(catalog)
 	recent := append([]*Catalog{catalog}, c.listRecent()...)
 	recent = slices.Delete(recent, min(len(recent), maxCachedCatalogs), len(recent))
 	c.recent.Store(&recent)
