@@ -147,6 +147,7 @@ func (o *startOptions) runNode(ctx context.Context) error {
 	disableWakeUpPreemption()
 	addLogProcessor()
 	memory.SetDefaultLimit()
+	memory.ConfigureMalloc()
 	memory.ManageHeap(ctx, config.CacheBytes)
 	if config.LogMarker, err = server.OpenLogMarker(config.DataDirectory); err == nil {
 		config.ClockMarker, err = server.OpenClockMarker(config.DataDirectory)

@@ -172,10 +172,15 @@ func (m *Manager) destroyUnneededGroups() error {
 
 // destroyAndUnlock ends an event. The caller holds reconcileToken.
 func (m *Manager) destroyAndUnlock(g *Group) error {
-	g.stop()
-	delete(m.groups, g.id)
 	delete(m.unstartedLogs, g.id)
 	m.writer.addRecord(&discardRecord{g.id})
+	return m.destroyStoreAndUnlock(g)
+}
+
+// destroyStoreAndUnlock is destroyAndUnlock without the removal of the Raft log.
+func (m *Manager) destroyStoreAndUnlock(g *Group) error {
+	g.stop()
+	delete(m.groups, g.id)
 	if err := m.syncAndUnlock(); err != nil {
 		return err
 	}

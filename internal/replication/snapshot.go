@@ -238,7 +238,6 @@ func (g *Group) copyChunks(source kv.NodeID, destination *storage.Import) (index
 	}()
 	var inFlight []chan chunkResult
 	var chunk []byte
-	hasAskedLeader := false
 	for window := 1; ; window = min(window+1, snapshotWindow) {
 		for ; len(inFlight) < window; request.number++ {
 			result := make(chan chunkResult, 1)
@@ -255,7 +254,7 @@ func (g *Group) copyChunks(source kv.NodeID, destination *storage.Import) (index
 		if reply.isPartial {
 			continue
 		}
-		if err := g.checkImportSpace(len(chunk), &hasAskedLeader); err != nil {
+		if err := g.checkImportSpace(len(chunk)); err != nil {
 			return 0, err
 		}
 		if err := destination.Write(chunk); err != nil {

@@ -6,17 +6,17 @@ import (
 	"fmt"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/transport"
 )
 
-// A snapshot is imported beside the replica's old rows. If both do not fit above the disk's reserve, and the group has
-// a quorum without this replica, the replica is destroyed and rejoins like one with an empty disk (S12, S20).
+// A snapshot is imported beside the replica's old rows. If both do not fit, and the group has a quorum without this
+// replica, the old rows are deleted first (S20). A voter keeps its log and its vote, as after the loss of its store.
 const (
-	// The replica is destroyed this fraction of the reserve before that is reached, so that no write is refused.
-	rebuildMarginDivisor = 8
-	// An import that has no such alternative may use the reserve, down to this fraction of it.
+	// An import may use the reserve, down to this fraction of it.
 	importReserveDivisor = 2
 	// maxDiskRetryDoublings bounds the delay between imports that do not fit to about four minutes.
 	maxDiskRetryDoublings = 10
@@ -28,23 +28,20 @@ var (
 )
 
 // checkImportSpace returns an error unless an import may write byteCount more. The caller does not hold Manager.mu.
-func (g *Group) checkImportSpace(byteCount int, hasAskedLeader *bool) error {
+func (g *Group) checkImportSpace(byteCount int) error {
 	if g.manager.config.MeasureDisk == nil {
 		return nil
 	}
 	freeBytes, reservedBytes := g.manager.config.MeasureDisk()
 	freeBytes -= min(freeBytes, uint64(byteCount))
-	if freeBytes < reservedBytes+reservedBytes/rebuildMarginDivisor && !*hasAskedLeader {
-		*hasAskedLeader = true
-		// Entry 1 is empty. A node cannot run without its replica of the global group.
-		if !g.isGlobal() && g.store.DurableIndex() > 1 && g.confirmRedundancy() {
-			return errRebuildRequired
-		}
+	if freeBytes >= reservedBytes/importReserveDivisor {
+		return nil
 	}
-	if freeBytes < reservedBytes/importReserveDivisor {
-		return errSnapshotTooLarge
+	// Entry 1 is empty. A node cannot run without its replica of the global group.
+	if !g.isGlobal() && g.store.DurableIndex() > 1 && g.confirmRedundancy() {
+		return errRebuildRequired
 	}
-	return nil
+	return errSnapshotTooLarge
 }
 
 // redundancyRequest asks a leader whether its group has a quorum without the sender. An empty reply denies that.
@@ -105,7 +102,7 @@ func (g *Group) startRebuild() {
 		if !m.lockIfRunning() {
 			return
 		}
-		if g.isStopped || g.isFenced || m.now > deadline {
+		if g.isStopped || g.isFenced || g.getLeadership() != nil || m.now > deadline {
 			m.mu.Unlock()
 		} else if err := m.rebuildAndUnlock(g); err != nil && !errors.Is(err, ErrStopped) {
 			m.fail(fmt.Errorf("rebuild group %d: %w", g.id, err))
@@ -116,8 +113,13 @@ func (g *Group) startRebuild() {
 // rebuildAndUnlock ends an event. The caller holds reconcileToken.
 func (m *Manager) rebuildAndUnlock(g *Group) error {
 	placement := g.placement
-	if err := m.destroyAndUnlock(g); err != nil {
+	g.disconnect()
+	if err := m.destroyStoreAndUnlock(g); err != nil {
 		return err
+	}
+	// The new member knows nothing of the lease that the old one has supported (S3).
+	if ctxtime.Sleep(m.ctx, hlc.MaxLeaseDuration) != nil {
+		return ErrStopped
 	}
 	if err := m.startGroup(placement); err != nil {
 		return err

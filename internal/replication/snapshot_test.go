@@ -65,11 +65,23 @@ func TestS20SnapshotReplacesTheOldCopyOnlyWithAQuorumOfOtherVoters(t *testing.T)
 		c.network.Heal()
 		c.waitUntil("node 3 has a snapshot", time.Minute, func() bool { return store.DurableIndex() > oldIndex })
 		c.waitForPlacement(regionalGroup)
-		if c.getMemberID(3, regionalGroup) == member {
-			t.Error("node 3 votes under the identity whose log it has discarded")
+		if c.getMemberID(3, regionalGroup) != member {
+			t.Error("node 3 has discarded its log")
 		}
 		c.crash(2)
 		c.write(regionalGroup, 1, 10) // needs node 3
 		c.waitForReplicas(regionalGroup, 3)
+	})
+}
+
+func TestVoterKeepsItsVoteWhileItReplacesItsOldCopy(t *testing.T) {
+	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
+		outdateVoterWithSmallDisk(c)
+		c.start(3)
+		store := c.nodes[3].engine.Group(regionalGroup)
+		c.waitUntil("node 3 deletes its old copy", time.Minute, func() bool { return store.DurableIndex() == 0 })
+		c.crash(1)
+		c.write(regionalGroup, 1, 10) // needs node 3
+		c.waitForReplicas(regionalGroup, 2, 3)
 	})
 }

@@ -10,7 +10,12 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil"
 )
+
+// insertTwoMegabytes stores rows that do not compress.
+const insertTwoMegabytes = `INSERT INTO carts SELECT n, 0, string_agg(md5((n * 100 + part)::text), '')
+	FROM generate_series(1, 2000) n, generate_series(1, 31) part GROUP BY n`
 
 // runWithSizedDisk runs test with a connection to node 1, and with the disk of node 3, whose reserve is 256 MiB.
 func runWithSizedDisk(t *testing.T, test func(*testing.T, *servertest.Cluster, *pgx.Conn, *sizedFS)) {
@@ -43,7 +48,6 @@ func TestFullDiskRefusesAnEscrowUpdateWithAnAssignment(t *testing.T) {
 }
 
 func TestBulkTransactionReservesDiskSpaceForItsRewrite(t *testing.T) {
-	const insertTwoMegabytes = "INSERT INTO carts SELECT n, 0, repeat('x', 1000) FROM generate_series(1, 2000) n"
 	runWithSizedDisk(t, func(t *testing.T, cluster *servertest.Cluster, connection *pgx.Conn, disk *sizedFS) {
 		disk.freeBytes.Store(257 << 20)
 		expectDiskFull(t, connection, 3, insertTwoMegabytes)
@@ -61,6 +65,54 @@ func TestBulkTransactionReservesDiskSpaceForItsRewrite(t *testing.T) {
 		servertest.WaitUntilTrue(t, connection, 0, "SELECT count(*) = 2001 FROM carts")
 		disk.freeBytes.Store(257 << 20)
 		time.Sleep(5 * time.Second)
+		servertest.Execute(t, connection, "INSERT INTO carts VALUES (-1)")
+		if counts := cluster.GetServer(3).Placement().Host.CountUnrewrittenChunks(); len(counts) > 0 {
+			t.Errorf("node 3 has not rewritten the chunks %v", counts)
+		}
+		servertest.WaitUntilTrue(t, cluster.Connect(3), 0, "SELECT sum(length(body)) = 2000 * 31 * 32 FROM carts")
+	})
+}
+
+func TestCompressibleRowsReserveTheirCompressedSize(t *testing.T) {
+	runWithSizedDisk(t, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn, disk *sizedFS) {
+		servertest.Execute(t, connection, "INSERT INTO carts SELECT n, 0, repeat('x', 1000) FROM generate_series(1, 2000) n")
+		disk.freeBytes.Store(257 << 20)
+		time.Sleep(300 * time.Millisecond)
+		servertest.Execute(t, connection, "INSERT INTO carts VALUES (-1)")
+	})
+}
+
+func TestImportInTheReserveRefusesNoWrite(t *testing.T) {
+	runWithSizedDisk(t, func(t *testing.T, cluster *servertest.Cluster, connection *pgx.Conn, disk *sizedFS) {
+		time.Sleep(10 * time.Second) // The rows reach the store.
+		store := cluster.GetServer(3).Placement().Host.Engine.Group(kv.GlobalGroup)
+		export, err := store.Export()
+		testutil.RequireNoError(t, err)
+		defer export.Close()
+		chunk, err := export.Next()
+		testutil.RequireNoError(t, err)
+		destination, err := store.NewImport()
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, destination.Write(chunk))
+		disk.freeBytes.Store(256<<20 - 1)
+		time.Sleep(2 * time.Second)
+		servertest.Execute(t, connection, "INSERT INTO carts VALUES (1)")
+		destination.Abort()
+		time.Sleep(2 * time.Second)
+		expectDiskFull(t, connection, 3, "INSERT INTO carts VALUES (2)")
+	})
+}
+
+func TestUnflushedWritesCountAgainstTheDisk(t *testing.T) {
+	runWithSizedDisk(t, func(t *testing.T, _ *servertest.Cluster, connection *pgx.Conn, disk *sizedFS) {
+		for id := 1; id <= 50; id++ {
+			servertest.Execute(t, connection, "INSERT INTO carts VALUES ($1, 0, repeat('x', 40000))", id)
+		}
+		disk.totalBytes.Store(4 << 20) // The reserve is half of it.
+		disk.freeBytes.Store(2<<20 + 1)
+		time.Sleep(300 * time.Millisecond)
+		expectDiskFull(t, connection, 3, "INSERT INTO carts VALUES (-1)")
+		time.Sleep(10 * time.Second)
 		servertest.Execute(t, connection, "INSERT INTO carts VALUES (-1)")
 	})
 }

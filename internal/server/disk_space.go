@@ -22,6 +22,8 @@ const (
 	// The temporary file of a large deletion, and the rewrite of a committed bulk transaction, may use the reserve
 	// down to this fraction of it.
 	deletionReserveDivisor = 2
+	// The flush of the admitted writes may use the reserve down to this fraction of it, and half of that beside imports.
+	flushReserveDivisor = 2
 	// A node drops its read replicas this fraction of the reserve before it reaches that, so that they never
 	// cause a refusal. It rebuilds them once it has had more space for readReplicaRebuildDelay.
 	readReplicaMarginDivisor = 4
@@ -41,6 +43,16 @@ func (n *instance) hasDiskSpace(isGrowth bool) bool {
 		return freeBytes >= reservedBytes/deletionReserveDivisor
 	}
 	return freeBytes >= reservedBytes+n.diskReservations.sumBytes()
+}
+
+// isDiskFull does not count the files of imports, which replace the old rows or give way at half of the reserve.
+// It leaves space for the committed versions that are only in memory and in the log.
+func (n *instance) isDiskFull(l *layers, importBytes uint64) bool {
+	freeBytes, reservedBytes := n.measureReserve()
+	marginBytes := reservedBytes / flushReserveDivisor
+	marginBytes -= min(importBytes, marginBytes/2)
+	return freeBytes+importBytes < reservedBytes+n.diskReservations.sumBytes() ||
+		reservedBytes > 0 && freeBytes < marginBytes+l.host.CountUnflushedBytes()
 }
 
 func (n *instance) hasSpaceForReadReplicas() bool {
@@ -97,10 +109,16 @@ func (n *instance) trackFullDisks(ctx context.Context, l *layers) {
 	n.transport.Handle(protocol.MethodReserveDiskSpace, func(call transport.Request) {
 		n.serveDiskReservation(call, call.From == l.host.Node)
 	})
+	var importBytes uint64
+	var importTime time.Time
 	for ctxtime.WaitForTick(ctx, diskCheckInterval) == nil {
 		n.diskReservations.releaseRewritten(l.host)
 		fullDisks := notices.listNodes()
-		if !n.hasDiskSpace(true) {
+		// The store deletes the rows that an import has replaced in the background.
+		if current := l.storage.CountImportBytes(); current >= importBytes || time.Since(importTime) > diskNoticeLifetime {
+			importBytes, importTime = current, time.Now()
+		}
+		if n.isDiskFull(l, importBytes) {
 			fullDisks = append(fullDisks, l.host.Node)
 			for _, peer := range l.host.GetTopology().ListNodes() {
 				n.transport.Send(peer.ID, transport.Control, protocol.MethodNotifyFullDisk, nil)

@@ -101,6 +101,7 @@ func (n *instance) addCloser(closeLayer func()) {
 func (n *instance) openStorage(l *layers) (err error) {
 	l.storage, err = storage.Open(storage.Options{
 		FS: n.FS, Directory: n.getPath(storeDirectory), CacheBytes: n.CacheBytes, Logger: n.Logger, OnError: n.stop,
+		MeasureDisk: n.measureReserve,
 	})
 	if err == nil {
 		n.closers = append(n.closers, l.storage.Close)

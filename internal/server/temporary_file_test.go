@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -19,10 +20,12 @@ import (
 type sizedFS struct {
 	vfs.FS
 	freeBytes atomic.Uint64
+	// totalBytes is 1 GiB if zero.
+	totalBytes atomic.Uint64
 }
 
 func (f *sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: f.freeBytes.Load(), TotalBytes: 1 << 30}, nil
+	return vfs.DiskUsage{AvailBytes: f.freeBytes.Load(), TotalBytes: cmp.Or(f.totalBytes.Load(), 1<<30)}, nil
 }
 
 func TestSortSpillsUntilTheDiskReserve(t *testing.T) {

@@ -50,6 +50,8 @@ type Options struct {
 	Logger     *slog.Logger
 	// OnError is called once, at the first corruption or failed background write. It must not block.
 	OnError func(error)
+	// MeasureDisk, unless nil, returns the free space of the disk and the size of its reserve, or zeros.
+	MeasureDisk func() (freeBytes, reservedBytes uint64)
 }
 
 // ErrClosed is the error of a read that starts during or after Engine.Close.
@@ -71,6 +73,8 @@ type Engine struct {
 	openLock sync.RWMutex
 	// lastSequence numbers temporary files.
 	lastSequence atomic.Uint32
+	// importBytes is the size of the files of all unfinished imports.
+	importBytes atomic.Int64
 
 	failOnce sync.Once
 	failure  error // Set before failed is closed.
@@ -100,11 +104,20 @@ func openDatabase(options Options, isReadOnly bool) (*Engine, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
+	if options.MeasureDisk == nil {
+		options.MeasureDisk = func() (freeBytes, reservedBytes uint64) { return 0, 0 }
+	}
+	if !isReadOnly {
+		// Temporary files are never resumed after a crash, and opening may need their space.
+		if err := options.FS.RemoveAll(options.FS.PathJoin(options.Directory, importDirectory)); err != nil {
+			return nil, err
+		}
+	}
 	options.CacheBytes = max(options.CacheBytes, MinCacheBytes)
 	e := &Engine{options: options, failed: make(chan struct{}), groups: map[kv.GroupID]*GroupStore{}}
 	e.monitor.FS = options.FS
 	e.CPU, e.loadSlots = background.NewCPUBucket(), semaphore.NewWeighted(maxConcurrentLoads)
-	e.pacer = pacedFS{FS: &e.monitor, computePause: e.computeTablePause, cpu: e.CPU}
+	e.pacer = pacedFS{FS: &spaceLimitedFS{FS: &e.monitor, engine: e}, computePause: e.computeTablePause, cpu: e.CPU}
 	e.pebbleOptions = e.buildPebbleOptions(&e.pacer)
 	e.pebbleOptions.ReadOnly = isReadOnly
 	err := removeOptionsFiles(options.FS, options.Directory)
@@ -172,6 +185,7 @@ func (e *Engine) buildPebbleOptions(fileSystem vfs.FS) *pebble.Options {
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.FileCacheShards = min(8, runtime.GOMAXPROCS(0))
 	options.EnsureDefaults()
+	e.limitTableSizes(options)
 	return options
 }
 
@@ -181,9 +195,7 @@ func (e *Engine) initialize() (err error) {
 	if err := e.checkFormatVersion(); err != nil {
 		return err
 	}
-	// Files of an import that a crash interrupted are never resumed.
-	directory := e.options.FS.PathJoin(e.options.Directory, importDirectory)
-	if err := errors.Join(e.options.FS.RemoveAll(directory), e.options.FS.MkdirAll(directory, 0o700)); err != nil {
+	if err := e.options.FS.MkdirAll(e.options.FS.PathJoin(e.options.Directory, importDirectory), 0o700); err != nil {
 		return err
 	}
 	e.pool, err = newPagePool(int(e.getPageCacheBytes()))
@@ -219,13 +231,22 @@ func (e *Engine) fail(err error) {
 	})
 }
 
+func (e *Engine) hasFailed() bool {
+	select {
+	case <-e.failed:
+		return true
+	default:
+		return false
+	}
+}
+
 // Group returns the store of one group, which is empty until a batch or an import is committed.
 func (e *Engine) Group(id kv.GroupID) *GroupStore {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	group := e.groups[id]
 	if group == nil {
-		group = &GroupStore{view: view{engine: e, group: id, source: e.db}}
+		group = &GroupStore{view: view{engine: e, group: id, source: e.db}, snapshotToken: make(chan struct{}, 1)}
 		e.groups[id] = group
 	}
 	return group

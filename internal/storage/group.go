@@ -23,6 +23,9 @@ type GroupStore struct {
 	writeSequence atomic.Uint64
 	// indexes maps an indexPrefix to its *cachedIndex, from the first read on.
 	indexes sync.Map
+	// snapshotCount counts the open snapshots. It grows only under snapshotToken, which an import holds while it commits.
+	snapshotCount atomic.Int32
+	snapshotToken chan struct{}
 	// slicer and sliceSchedule belong to the writer (pacing.go).
 	slicer        background.Slicer
 	sliceSchedule background.Schedule
@@ -110,7 +113,10 @@ func (g *GroupStore) GetWriteSequence() uint64 { return g.writeSequence.Load() }
 
 // NewSnapshot returns a Reader of the current state.
 func (g *GroupStore) NewSnapshot() *Snapshot {
-	return &Snapshot{view{engine: g.engine, group: g.group, source: g.engine.db.NewSnapshot()}}
+	g.snapshotToken <- struct{}{}
+	defer func() { <-g.snapshotToken }()
+	g.snapshotCount.Add(1)
+	return &Snapshot{view{engine: g.engine, group: g.group, source: g.engine.db.NewSnapshot()}, g}
 }
 
 // DurableIndex returns the checkpoint index that would survive a crash. The log may be truncated
@@ -146,6 +152,9 @@ func (g *GroupStore) Destroy() error {
 		return err
 	}
 	// An idle store would not compact the deletion.
-	return g.engine.db.Excise(context.Background(),
-		pebble.KeyRange{Start: appendGroupPrefix(nil, g.group), End: appendGroupPrefix(nil, g.group+1)})
+	return g.engine.db.Excise(context.Background(), g.getKeyRange())
+}
+
+func (g *GroupStore) getKeyRange() pebble.KeyRange {
+	return pebble.KeyRange{Start: appendGroupPrefix(nil, g.group), End: appendGroupPrefix(nil, g.group+1)}
 }

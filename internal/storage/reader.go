@@ -142,9 +142,13 @@ func (v *view) LoadState() (State, error) {
 }
 
 // Snapshot is a Reader of a fixed state. Later batches, imports and Destroy do not affect it.
-type Snapshot struct{ view }
+type Snapshot struct {
+	view
+	store *GroupStore
+}
 
 // Close releases the snapshot. No read may be in progress.
 func (s *Snapshot) Close() {
 	_ = s.source.Close() // pebble.Snapshot.Close always returns nil.
+	s.store.snapshotCount.Add(-1)
 }

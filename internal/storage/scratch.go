@@ -32,7 +32,8 @@ func (e *Engine) NewScratch() (*Scratch, error) {
 		return nil, err
 	}
 	options := &pebble.Options{
-		FS: e.options.FS, DisableWAL: true, DisableTableStats: true, Logger: pebbleLogger{e.options.Logger},
+		FS:         &spaceLimitedFS{FS: e.options.FS, engine: e},
+		DisableWAL: true, DisableTableStats: true, Logger: pebbleLogger{e.options.Logger},
 		MemTableSize: uint64(memoryBytes / scratchMemTableDivisor), CacheSize: int64(memoryBytes),
 		L0StopWritesThreshold: 100,
 		EventListener:         &pebble.EventListener{BackgroundError: e.fail}, FormatMajorVersion: pebbleFormat,

@@ -84,6 +84,16 @@ type Import struct {
 	// writer writes the last of paths, whose span starts at fileStart.
 	writer    *sstable.Writer
 	fileStart []byte
+	// finishedBytes is the size of the closed files, and countedBytes this import's part of Engine.importBytes.
+	finishedBytes, countedBytes int64
+}
+
+// CountImportBytes returns the disk space that aborting all imports would free.
+func (e *Engine) CountImportBytes() uint64 { return uint64(e.importBytes.Load()) }
+
+func (i *Import) setCountedBytes(byteCount int64) {
+	i.store.engine.importBytes.Add(byteCount - i.countedBytes)
+	i.countedBytes = byteCount
 }
 
 // NewImport starts an import. The group is unchanged until Commit.
@@ -116,6 +126,7 @@ func (e *Engine) createTable() (writer *sstable.Writer, path string, err error) 
 func (i *Import) finishFile(end []byte) error {
 	writer := i.writer
 	i.writer = nil
+	i.finishedBytes += int64(writer.Raw().EstimatedSize())
 	return errors.Join(writer.DeleteRange(i.fileStart, end), writer.Close())
 }
 
@@ -134,6 +145,9 @@ func (i *Import) Write(chunk []byte) (err error) {
 		key = append(key[:groupPrefixLength], entry.key...)
 		err = i.writeEntry(key, entry.value)
 	}
+	if err == nil {
+		i.setCountedBytes(i.finishedBytes + int64(i.writer.Raw().EstimatedSize()))
+	}
 	return err
 }
 
@@ -149,15 +163,22 @@ func (i *Import) writeEntry(key, value []byte) error {
 	return i.writer.Set(key, value)
 }
 
-// Commit atomically and durably replaces the group's rows and state with the chunks written.
+// Commit atomically and durably replaces the group's rows and state with the chunks written. It frees the old
+// files at once, which an idle store would never compact. Only an open snapshot of the group prevents that.
 func (i *Import) Commit() error {
 	defer i.Abort()
 	if err := i.finishFile(appendGroupPrefix(nil, i.store.group+1)); err != nil {
 		return err
 	}
+	i.store.snapshotToken <- struct{}{}
+	defer func() { <-i.store.snapshotToken }()
 	return i.store.runWrite(func() error {
 		defer i.store.clearCache(allIndexes)
-		return i.store.engine.db.Ingest(context.Background(), i.paths)
+		if i.store.snapshotCount.Load() > 0 {
+			return i.store.engine.db.Ingest(context.Background(), i.paths)
+		}
+		_, err := i.store.engine.db.IngestAndExcise(context.Background(), i.paths, nil, nil, i.store.getKeyRange())
+		return err
 	})
 }
 
@@ -171,4 +192,5 @@ func (i *Import) Abort() {
 		_ = i.store.engine.options.FS.Remove(path)
 	}
 	i.writer, i.paths = nil, nil
+	i.setCountedBytes(0)
 }

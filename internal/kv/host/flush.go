@@ -114,3 +114,13 @@ func (r *Replica) prepareFlush(through hlc.Timestamp, resolved replica.Watermark
 	}
 	return r.machine.GetFlushLimit()
 }
+
+// CountUnflushedBytes returns an upper estimate of what the replicas have yet to flush.
+func (h *Host) CountUnflushedBytes() (byteCount uint64) {
+	for _, r := range h.getReplicas() {
+		r.mutex.RLock()
+		byteCount += uint64(r.state.Versions.ByteCount())
+		r.mutex.RUnlock()
+	}
+	return byteCount
+}

@@ -125,8 +125,8 @@ type stager struct {
 	// writes collects the runs, and the escrow changes, which are not staged.
 	writes   []protocol.Write
 	runBytes int
-	// rowBytes is the size of the rows that each group will write when it applies its chunks.
-	rowBytes map[kv.GroupID]uint64
+	// rowSizes has the size of the rows that each group will write when it applies its chunks.
+	rowSizes map[kv.GroupID]*storedSizeEstimator
 
 	// run is the open run. It takes keys of the same index below limit, which lie in group.
 	run     protocol.Write
@@ -150,7 +150,7 @@ type stageCall struct {
 
 // stageWrites returns the writes that stand for the transaction in its commit.
 func (t *transaction) stageWrites(ctx context.Context) ([]protocol.Write, error) {
-	s := stager{txn: t, rowBytes: map[kv.GroupID]uint64{}}
+	s := stager{txn: t, rowSizes: map[kv.GroupID]*storedSizeEstimator{}}
 	for written := range t.writes.listFinal {
 		if err := t.gateway.checkGrowth(&written.Write); err != nil {
 			return nil, err
@@ -166,7 +166,7 @@ func (t *transaction) stageWrites(ctx context.Context) ([]protocol.Write, error)
 	if err := s.sendRequests(ctx, len(s.requests), 0); err != nil {
 		return nil, err
 	}
-	return s.writes, t.reserveDiskSpace(ctx, s.rowBytes)
+	return s.writes, t.reserveDiskSpace(ctx, s.rowSizes)
 }
 
 func (s *stager) add(write *protocol.Write) {
@@ -192,7 +192,10 @@ func (s *stager) add(write *protocol.Write) {
 	s.chunk, s.lastKey = protocol.AppendToChunk(s.chunk, s.lastKey, write), write.Key
 	s.run.Changed |= write.Changed
 	if isGrowth(write) {
-		s.rowBytes[s.group] += uint64(len(write.Key) + len(write.Value))
+		if s.rowSizes[s.group] == nil {
+			s.rowSizes[s.group] = new(storedSizeEstimator)
+		}
+		s.rowSizes[s.group].addRow(write)
 	}
 	if len(s.chunk) >= chunkBytes {
 		s.closeChunk()

@@ -53,17 +53,17 @@ func (g *Gateway) checkGrowth(write *protocol.Write) error {
 	return nil
 }
 
-// reserveDiskSpace returns 53100 unless the nodes that checkGrowth considers have space for the rowBytes of their
+// reserveDiskSpace returns 53100 unless the nodes that checkGrowth considers have space for the rowSizes of their
 // groups. They write the rows of a bulk transaction after its commit, and before compactions free its chunks.
-func (t *transaction) reserveDiskSpace(ctx context.Context, rowBytes map[kv.GroupID]uint64) error {
+func (t *transaction) reserveDiskSpace(ctx context.Context, rowSizes map[kv.GroupID]*storedSizeEstimator) error {
 	if t.gateway.hasDiskSpace == nil {
 		return nil
 	}
 	view, nodeBytes := t.gateway.host.GetTopology(), map[kv.NodeID]uint64{}
-	for id, byteCount := range rowBytes {
+	for id, size := range rowSizes {
 		for _, node := range view.ListNodes() {
 			if group := view.Groups[id]; group != nil && mustStoreGroup(node.ID, group) {
-				nodeBytes[node.ID] += byteCount
+				nodeBytes[node.ID] += size.sumBytes()
 			}
 		}
 	}
