@@ -33,7 +33,7 @@ equals a power loss of all three at the time of the copy, after which A stays do
 | Witnesses that confirm each acknowledgement | Exact, but equals more voters on the commit path. Not built |
 | Recognize the copy locally, and only then wait for every voter (chosen) | Exact for file copies; blind to snapshots |
 
-A known weakness stays: a rolled-back node that writes more frames than it lost, and restarts before it meets a witness, passes
+One weakness was [fixed only later](older-disk-reuses-frame-numbers.md): a rolled-back node that writes more frames than it lost, and restarts before it meets a witness, passes
 that witness's check. The comparison of log ends covers this whenever the group's voters are still those of the copy.
 
 ## What failed

@@ -14,7 +14,8 @@ import (
 type envelope struct {
 	sender diskProgress
 	// startSequence is the last log frame that the sender found on its disk when its process started.
-	startSequence uint64
+	startSequence  uint64
+	unprovenStarts []processStart
 	// mirrorSequence numbers the envelopes that travel on two paths; it is zero on the others.
 	mirrorSequence uint64
 	messages       []message
@@ -23,6 +24,7 @@ type envelope struct {
 func (e *envelope) Code(c *codec.Codec) {
 	e.sender.Code(c)
 	codec.Uint(c, &e.startSequence)
+	codec.Messages(c, &e.unprovenStarts)
 	codec.Uint(c, &e.mirrorSequence)
 	codec.Messages(c, &e.messages)
 }

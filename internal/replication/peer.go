@@ -70,7 +70,10 @@ func (m *Manager) send(to kv.NodeID, stream streamKind, group kv.GroupID, body m
 }
 
 func (m *Manager) flushOutbox(box *outbox) {
-	m.outgoing = envelope{sender: m.getDiskProgress(), startSequence: m.startSequence, messages: box.messages}
+	m.outgoing = envelope{
+		sender: m.getDiskProgress(), startSequence: m.startSequence, unprovenStarts: m.unprovenStarts,
+		messages: box.messages,
+	}
 	if box.stream == mirroredStream {
 		box.peer.sentMirrorSequence++
 		m.outgoing.mirrorSequence = box.peer.sentMirrorSequence

@@ -18,6 +18,7 @@ const (
 	recordDisk
 	recordProgress
 	recordCeiling
+	recordAncestry
 )
 
 var recordConstructors = [...]func() record{
@@ -27,6 +28,7 @@ var recordConstructors = [...]func() record{
 	recordDisk:     func() record { return new(diskRecord) },
 	recordProgress: func() record { return new(progressRecord) },
 	recordCeiling:  func() record { return new(ceilingRecord) },
+	recordAncestry: func() record { return new(ancestryRecord) },
 }
 
 type record interface {

@@ -19,6 +19,7 @@ import (
 type recovery struct {
 	disk         diskRecord
 	ceiling      hlc.Timestamp
+	starts       []processStart
 	joinedGroups map[kv.GroupID]bool
 	groups       map[kv.GroupID]*recoveredGroup
 	observations map[kv.NodeID]*progressRecord
@@ -80,6 +81,9 @@ func (m *Manager) adoptRecovery(r *recovery, log *wal.Log) (err error) {
 	m.diskIdentity = diskIdentity{
 		disk: r.disk.disk, process: drawIdentity(),
 		startSequence: log.GetLastSequence(), joinedGroups: r.joinedGroups,
+	}
+	if r.disk.provenProcess == 0 {
+		m.unprovenStarts = r.starts
 	}
 	m.recoveredEnd = StopRecord{r.disk.provenProcess, m.startSequence}
 	markedEnd, mayHaveStopRecord := m.config.LogMarker.load()
@@ -177,6 +181,8 @@ func (r *recovery) replayRecord(decoded record) {
 		r.observations[decoded.node] = decoded
 	case *ceilingRecord:
 		r.ceiling = decoded.ceiling
+	case *ancestryRecord:
+		r.starts = decoded.starts
 	}
 }
 

@@ -39,6 +39,8 @@ type diskIdentity struct {
 	joinedGroups map[kv.GroupID]bool
 	// provenProcess equals process once the log is known to be current, and is zero until then.
 	provenProcess uint64
+	// unprovenStarts lists the earlier processes since the log was last known to be current, oldest first.
+	unprovenStarts []processStart
 	// recoveredEnd is the end of the log that this process found.
 	recoveredEnd  StopRecord
 	stopRecord    stopRecordState
@@ -89,7 +91,7 @@ func (m *Manager) admitEnvelope(from *peer, incoming *envelope) bool {
 	}
 	// A delayed envelope of a dead process also gets this check result, which its successor ignores.
 	isRolledBack := sender.disk == known.disk && sender.process != known.process &&
-		incoming.startSequence < known.sequence
+		incoming.getInheritedSequence(known.process) < known.sequence
 	m.send(from.id, controlStream, 0, &diskCheckResult{process: sender.process, isRolledBack: isRolledBack}, 0)
 	if isRolledBack {
 		return false
@@ -197,11 +199,12 @@ func (m *Manager) abandonDisk(reason string, observer kv.NodeID) {
 
 func (m *Manager) drawDiskIdentity() {
 	m.disk, m.process, m.isNewDisk = drawIdentity(), drawIdentity(), true
-	m.provenProcess = uint64(m.process)
+	m.provenProcess, m.unprovenStarts = uint64(m.process), nil
 }
 
 func (m *Manager) addDiskRecord() {
 	m.writer.addRecord(&diskRecord{m.config.Node, m.disk, m.provenProcess, slices.Sorted(maps.Keys(m.joinedGroups))})
+	m.addAncestryRecord()
 }
 
 // addProgressRecords saves the observed peers' progress that has changed.

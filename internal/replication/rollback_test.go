@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -75,6 +76,33 @@ func TestS12PeersRememberProgressAcrossTheirRestart(t *testing.T) {
 			return c.getStatus(2, regionalGroup).Role == RoleLearner && c.getMemberID(2, regionalGroup) != member
 		})
 	})
+}
+
+func TestS12OlderDiskIsDetectedAfterItHasRunAlone(t *testing.T) {
+	for _, isRestored := range []bool{true, false} {
+		t.Run(fmt.Sprint("restored=", isRestored), func(t *testing.T) {
+			runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
+				member, older := c.getMemberID(2, regionalGroup), c.copyDisk(2)
+				c.write(regionalGroup, 3, 10)
+				time.Sleep(2 * progressSaveInterval)
+				c.crash(threeVoters...)
+				if isRestored {
+					c.nodes[2].disk = older
+				}
+				c.start(2)
+				for range 1000 { // It writes more frames than it has lost.
+					c.nodes[2].manager.lock()
+					c.requireNoError(c.nodes[2].manager.syncAndUnlock())
+				}
+				c.crash(2)
+				c.start(2, 3)
+				time.Sleep(5 * time.Second)
+				if hasRejoined := c.getMemberID(2, regionalGroup) != member; hasRejoined != isRestored {
+					t.Errorf("node 2 has a new identity: %t", hasRejoined)
+				}
+			})
+		})
+	}
 }
 
 // Node 3 is down during the lost writes, so it accepts the older disk. Node 1 answers later.

@@ -72,7 +72,7 @@ func (m *Manager) maybeProveDisk() {
 			return
 		}
 	}
-	m.provenProcess = uint64(m.process)
+	m.provenProcess, m.unprovenStarts = uint64(m.process), nil
 	m.addDiskRecord()
 }
 

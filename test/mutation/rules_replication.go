@@ -35,7 +35,7 @@ var replicationMutations = []mutation{
 	{"replication", "TestS3IsolatedLeaderStopsServingAndClosing", "replication/proposer.go", "!g.HasLease()", "false"},
 	{"replication", "TestS3FailedTransferNeverResumesTheLease", "replication/leadership.go",
 		`l.stepDown("the leadership transfer timed out")`, "l.phase = phaseServing; l.member.node.TransferLeader(l.member.id)"},
-	{"replication", "TestS12VoterThatLostAWriteDoesNotVote", "replication/rollback.go", "incoming.startSequence < known.sequence", "false"},
+	{"replication", "TestS12VoterThatLostAWriteDoesNotVote", "replication/rollback.go", "incoming.getInheritedSequence(known.process) < known.sequence", "false"},
 	{"replication", "TestS12VoterWaitsForTheDiskCheckOfASlowPeer", "replication/verification.go", "m.manager.isNewDisk ||", "true ||"},
 	{"replication", "TestS12PeersRememberProgressAcrossTheirRestart", "replication/rollback.go", "p.progress != p.savedProgress", "false"},
 	{"replication", "TestS12SuspectDiskWaitsForEveryVoter", "replication/stop_record.go", "recovered.sequence >= r.sequence", "true"},

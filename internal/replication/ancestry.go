@@ -1,0 +1,43 @@
+package replication
+
+import (
+	"slices"
+
+	"regionsql/internal/base/codec"
+)
+
+// maxAncestryLength bounds what a node in a restart loop adds to each envelope.
+const maxAncestryLength = 64
+
+// processStart is a process, with the last log frame that it found.
+type processStart struct {
+	process  uint32
+	sequence uint64
+}
+
+func (s *processStart) Code(c *codec.Codec) {
+	codec.Uint(c, &s.process)
+	codec.Uint(c, &s.sequence)
+}
+
+// ancestryRecord holds diskIdentity.unprovenStarts, followed by the start of the process that wrote it.
+type ancestryRecord struct{ starts []processStart }
+
+func (*ancestryRecord) getKind() recordKind { return recordAncestry }
+
+func (r *ancestryRecord) Code(c *codec.Codec) { codec.Messages(c, &r.starts) }
+
+func (m *Manager) addAncestryRecord() {
+	starts := append(slices.Clone(m.unprovenStarts), processStart{m.process, m.startSequence})
+	m.writer.addRecord(&ancestryRecord{starts[max(0, len(starts)-maxAncestryLength):]})
+}
+
+// getInheritedSequence returns the last frame of process that the sender's disk can have. A process that started from
+// an older copy has reused the numbers of the lost frames (S12).
+func (e *envelope) getInheritedSequence(process uint32) uint64 {
+	successor := 1 + slices.IndexFunc(e.unprovenStarts, func(start processStart) bool { return start.process == process })
+	if successor < len(e.unprovenStarts) {
+		return min(e.unprovenStarts[successor].sequence, e.startSequence)
+	}
+	return e.startSequence
+}
