@@ -6,10 +6,13 @@ Found by a model testing clients. The first value of a table lost its first char
 
 **Fix** (755106b). At the start of its output the writer escapes or quotes the character.
 
-A file from PostgreSQL has the same bytes as one with a byte order mark, so the reader now skips the character only where it cannot be data: before a header,
-before a CSV quote, or in a column whose type has no such value. Otherwise it is stored, as in PostgreSQL, and a warning names it. An error would refuse valid dumps.
+The reader skips the character silently only where it cannot be data: before a header, before a CSV quote, or in a column whose type has no such value.
+Otherwise the text format, which `pg_dump` writes, stores it with a warning. An error would refuse valid dumps.
 
-**Cost.** A file with a byte order mark, no header and unquoted text in its first field now keeps the mark.
+A spreadsheet's CSV with a byte order mark and PostgreSQL's CSV of such a value are byte-identical, so no rule serves both. 5007a51 kept the character there too, and
+so stored a wrong key for the far commoner file. CSV now skips it, with a notice that says to quote such a value.
+
+**Cost.** Such a CSV value from PostgreSQL still loses the character. A text-format file with a byte order mark before a text value keeps the mark.
 
 **Other places.** A header's first name takes the same path. The binary format skips nothing.
 

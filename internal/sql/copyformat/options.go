@@ -2,7 +2,7 @@
 //
 // It follows PostgreSQL, whose CSV differs from encoding/csv: a quoted empty field is not NULL, and
 // the quote and escape characters are options. Beyond PostgreSQL, it skips a UTF-8 byte-order mark
-// that cannot be data, accepts mixed line endings, and skips empty lines where a row has several columns.
+// (see Reader.OnAmbiguousMark), accepts mixed line endings, and skips empty lines where a row has several columns.
 package copyformat
 
 import (

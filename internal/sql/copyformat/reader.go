@@ -32,8 +32,9 @@ var errRecordTooLong = pgerror.New(pgerrcode.ProgramLimitExceeded, "COPY row exc
 // Reader splits COPY input into rows of fields.
 type Reader struct {
 	// OnAmbiguousMark must be set if a value of the first column can start with U+FEFF. It is called if the input
-	// starts with one that may be either data or a byte order mark. That one is kept as data.
-	OnAmbiguousMark func()
+	// starts with one that may be either data or a byte order mark. That one is skipped in CSV, which spreadsheets
+	// write, and kept in the text format, which pg_dump writes.
+	OnAmbiguousMark func(isKept bool)
 
 	options *Options
 	input   *bufio.Reader
@@ -160,14 +161,17 @@ func (r *Reader) readHeader() error {
 	return err
 }
 
-// skipByteOrderMark consumes the U+FEFF at the start of the input, unless a writer may have meant it as data.
+// skipByteOrderMark consumes the U+FEFF at the start of the input, unless it may be data of the text format.
 func (r *Reader) skipByteOrderMark() {
 	start, _ := r.input.Peek(len(ByteOrderMark) + 1)
 	o, next := r.options, start[len(ByteOrderMark):]
-	if r.OnAmbiguousMark == nil || o.hasHeader || len(next) == 0 || o.Format == CSV && next[0] == o.quote {
+	isAmbiguous := r.OnAmbiguousMark != nil && !o.hasHeader && len(next) > 0 && (o.Format == Text || next[0] != o.quote)
+	isKept := isAmbiguous && o.Format == Text
+	if isAmbiguous {
+		r.OnAmbiguousMark(isKept)
+	}
+	if !isKept {
 		_, _ = r.input.Discard(len(ByteOrderMark))
-	} else {
-		r.OnAmbiguousMark()
 	}
 }
 
