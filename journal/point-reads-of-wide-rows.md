@@ -8,6 +8,6 @@ A sum over 1,100 rows of 300 KB failed with `53200` once it used an index.
 **Fix.** A replica stops fetching at the size of a response. `Get` takes a byte limit, and the index reader then retries with a quarter of the keys, and reads
 table rows as it needs them. Narrow rows take the same requests as before.
 
-**What remains.** The workers of a correlated subquery merge their single-key reads without a byte limit.
+**Elsewhere.** The workers of a correlated subquery merged up to 256 single-key reads without a byte limit. They now share one, and fewer of them run after it is exceeded.
 
-**Test.** `TestPointReadsOfWideRowsStream`, `TestFetchStopsAtMaxRowBytes`.
+**Test.** `TestPointReadsOfWideRowsStream`, `TestCorrelatedPointReadsAreBoundedInBytes`, `TestFetchStopsAtMaxRowBytes`.

@@ -85,6 +85,8 @@ type applyIterator struct {
 	workers []*worker
 	// position is the index in the batch of the next left row, and candidate that of its next right row.
 	position, candidate int
+	// waiterLimit, unless zero, bounds the workers of one request, after the rows of more were too large.
+	waiterLimit int
 
 	unfinished, waiting, merged []*worker
 	request                     readRequest
@@ -127,7 +129,13 @@ type worker struct {
 var errWorkerStopped = errors.New("exec: the merged storage request failed")
 
 func (w *worker) Get(_ context.Context, keys [][]byte, options kv.ReadOptions, rows []kv.Row) error {
-	return w.submit(readRequest{options: options, keys: keys, rows: rows})
+	for {
+		// Without MaxBytes, that error concerns only the merged request.
+		err := w.submit(readRequest{options: options, keys: keys, rows: rows})
+		if options.MaxBytes > 0 || !errors.Is(err, kv.ErrRowsTooLarge) {
+			return err
+		}
+	}
 }
 
 func (w *worker) Scan(_ context.Context, scans []kv.Scan, options kv.ReadOptions) error {
@@ -139,6 +147,7 @@ func (w *worker) submit(request readRequest) error {
 	if !w.suspend(struct{}{}) {
 		return errWorkerStopped
 	}
+	w.request = readRequest{} // It would retain rows that the budget no longer counts.
 	return w.requestErr
 }
 
@@ -148,7 +157,7 @@ func (w *worker) run(suspend func(struct{}) bool) {
 }
 
 func (it *applyIterator) Open() error {
-	it.loop, it.position = joinLoop{}, 0
+	it.loop, it.position, it.waiterLimit = joinLoop{}, 0, 0
 	return it.batch.open(it.s, it.leftSlots, it.RowGoal)
 }
 
@@ -209,7 +218,7 @@ func (it *applyIterator) runBatch() error {
 func (it *applyIterator) resumeWorkers(memoryThreshold int64) {
 	it.waiting = it.waiting[:0]
 	it.unfinished = slices.DeleteFunc(it.unfinished, func(w *worker) (isFinished bool) {
-		if len(it.waiting) > 0 && it.s.memoryUsed > memoryThreshold {
+		if len(it.waiting) > 0 && (it.s.memoryUsed > memoryThreshold || len(it.waiting) == it.waiterLimit) {
 			return false
 		}
 		if _, isWaiting := w.resume(); isWaiting {
@@ -285,7 +294,13 @@ func (it *applyIterator) sendMerged(merged *readRequest) (err error) {
 		sharePageRows(merged.scans)
 		err = it.s.Txn.Scan(it.s.Ctx, merged.scans, merged.options)
 	} else {
-		err = it.s.Txn.Get(it.s.Ctx, merged.keys, merged.options, merged.rows)
+		if len(it.merged) > 1 {
+			merged.options.MaxBytes = it.s.getMaxRequestBytes()
+		}
+		if err = it.s.Txn.Get(it.s.Ctx, merged.keys, merged.options, merged.rows); errors.Is(err, kv.ErrRowsTooLarge) {
+			it.waiterLimit = max(1, len(it.merged)/requestShrinkFactor)
+			clear(merged.rows)
+		}
 	}
 	rows, scans := merged.rows, merged.scans
 	for _, w := range it.merged {

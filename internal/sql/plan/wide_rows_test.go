@@ -1,0 +1,51 @@
+package plan_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/exec"
+	"regionsql/internal/testutil"
+)
+
+// measuringTxn enforces ReadOptions.MaxBytes, and records the largest result of a Get.
+type measuringTxn struct {
+	kv.Txn
+	largestByteCount *int
+}
+
+func (m measuringTxn) Get(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kv.Row) error {
+	err, byteCount := m.Txn.Get(ctx, keys, options, rows), 0
+	for _, row := range rows {
+		byteCount += len(row)
+	}
+	if options.MaxBytes > 0 && byteCount > options.MaxBytes {
+		clear(rows)
+		return kv.ErrRowsTooLarge
+	}
+	*m.largestByteCount = max(*m.largestByteCount, byteCount)
+	return err
+}
+
+func TestCorrelatedPointReadsAreBoundedInBytes(t *testing.T) {
+	const memoryLimit = 2 << 20
+	d, largestByteCount := newTestDatabase(t, "company.sql"), 0
+	for _, statement := range []string{
+		"CREATE TABLE wide_documents (id int PRIMARY KEY, body text)",
+		"INSERT INTO wide_documents SELECT n, repeat('x', 2000 * n) FROM generate_series(1, 200) n",
+		// A wrong length is a division by zero.
+		`SELECT sum(1 / (coalesce(length, 0) = 2000 * greatest(n, 0))::int) FROM (SELECT n,
+			(SELECT length(body) FROM wide_documents WHERE id = n) FROM generate_series(-600, 200) n OFFSET 0) lengths`,
+	} {
+		if strings.HasPrefix(statement, "SELECT") {
+			d.configure = func(c *exec.Context) { c.Txn, c.MemoryLimit = measuringTxn{c.Txn, &largestByteCount}, memoryLimit }
+		}
+		_, err := d.runStatement(statement)
+		testutil.RequireNoError(t, err)
+	}
+	if largestByteCount > memoryLimit {
+		t.Errorf("one Get returned %d bytes, expected at most %d", largestByteCount, memoryLimit)
+	}
+}
