@@ -44,6 +44,9 @@ func TestOpenSchemaChangeBlocksNoUnrelatedOne(t *testing.T) {
 			{"CREATE ROLE clerk PASSWORD 'p'; GRANT SELECT ON a TO clerk",
 				"SELECT has_table_privilege('clerk', 'a', 'SELECT')"},
 			{"CREATE TYPE mood AS ENUM ('good'); ALTER TABLE a ADD m mood DEFAULT 'good'", "SELECT m = 'good' FROM a"},
+			{"CREATE TABLE d AS TABLE a; CREATE TABLE IF NOT EXISTS d AS TABLE a", "SELECT sum(id) = 1 FROM d"},
+			{"CREATE TABLE d AS WITH moved AS (DELETE FROM a RETURNING id) TABLE moved; CREATE INDEX ON d (id)",
+				"SELECT count(*) = 1 FROM (SELECT FROM a UNION ALL SELECT FROM d WHERE id = 1) both_tables"},
 			{"TRUNCATE a; SAVEPOINT s; DROP TABLE a; ROLLBACK TO s", "SELECT count(*) = 0 FROM a"},
 		} {
 			open, other := connectToNewSchema(t, cluster)
@@ -66,6 +69,7 @@ func TestSchemaChangeOfTheSameObjectWaitsForAnOpenOne(t *testing.T) {
 			{"ALTER TABLE a ADD x int", "ALTER TABLE a ADD y int", "SELECT x, y FROM a"},
 			{"CREATE TABLE d (x int)", "BEGIN; CREATE TABLE IF NOT EXISTS d (); COMMIT", "SELECT x FROM d"},
 			{"CREATE TABLE d (x int)", "CREATE TABLE IF NOT EXISTS d ()", "SELECT x FROM d"},
+			{"CREATE TABLE d AS TABLE a", "BEGIN; CREATE TABLE IF NOT EXISTS d AS TABLE c; COMMIT", "SELECT n FROM d"},
 			{"TRUNCATE a", "CREATE TABLE d (x int REFERENCES a)", "SELECT x FROM d"},
 		} {
 			open, other := connectToNewSchema(t, cluster)
@@ -90,6 +94,8 @@ func TestOpenSchemaChangeFailsIfAnotherChangesItsResult(t *testing.T) {
 		for _, test := range []struct{ first, second string }{
 			{"DROP TABLE a", "CREATE VIEW d AS TABLE a"},
 			{"CREATE VIEW d AS TABLE a", "DROP TABLE a"},
+			{"CREATE TABLE d AS TABLE a", "ALTER TABLE a ADD x int"},
+			{"CREATE TABLE d AS TABLE a", "TRUNCATE a"},
 			{"CREATE TABLE d (LIKE a)", "ALTER TABLE a ADD x int"},
 			{"DROP TABLE IF EXISTS d, c", "CREATE TABLE d ()"},
 			{"CREATE TABLE IF NOT EXISTS a (); TRUNCATE c", "DROP TABLE a"},
@@ -102,12 +108,13 @@ func TestOpenSchemaChangeFailsIfAnotherChangesItsResult(t *testing.T) {
 	})
 }
 
-// CREATE TABLE AS saves the earlier changes, after the savepoint.
+// DDL that follows a query of pg_catalog saves the earlier changes, after the savepoint.
 func TestRollbackToASavepointKeepsEarlierSchemaChanges(t *testing.T) {
 	runOnThreeNodes(t, func(t *testing.T, cluster *servertest.Cluster) {
 		open, other := connectToNewSchema(t, cluster)
 		executeSingly(t, open, `BEGIN; CREATE TABLE d (id int); INSERT INTO d VALUES (1);
-			SAVEPOINT s; CREATE TABLE e AS TABLE d; ROLLBACK TO s; CREATE TABLE e (id int); COMMIT`)
+			SAVEPOINT s; CREATE TABLE e AS TABLE d; ROLLBACK TO s;
+			SELECT FROM pg_class; CREATE TABLE e AS TABLE d; ROLLBACK TO s; CREATE TABLE e (id int); COMMIT`)
 		servertest.WaitUntilTrue(t, other, 0, "SELECT sum(id) = 1 FROM (TABLE d UNION ALL TABLE e) both_tables")
 	})
 }

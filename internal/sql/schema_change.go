@@ -3,28 +3,26 @@ package sql
 import (
 	"errors"
 
-	pg_query "github.com/pganalyze/pg_query_go/v6"
-
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/exec"
 )
 
-// canPostponeSave reports whether node should be a pending schema change, which blocks no unrelated one. A
-// transaction that depends on the whole schema would fail if one committed, and CREATE TABLE AS cannot be repeated.
-func (s *Session) canPostponeSave(node *pg_query.Node) bool {
+// canPostponeSave reports whether the statement should be a pending schema change, which blocks no unrelated one. A
+// transaction that depends on the whole schema would fail if one committed.
+func (s *Session) canPostponeSave() bool {
 	t := &s.transaction
 	if t.phase != phaseExplicit || t.isSentAtOnce || t.locksCatalog {
 		return false
 	}
-	return !t.pendingChanges.IsFull() && !s.usedObjects.IncludesAll() && node.GetCreateTableAsStmt() == nil
+	return !t.pendingChanges.IsFull() && !s.usedObjects.IncludesAll()
 }
 
 // executeSchemaChange runs request in the statement that has begun. After an error the statement may restart.
 func (s *Session) executeSchemaChange(request *ddl.Request) (*ddl.Result, error) {
 	t := &s.transaction
 	pending := t.pendingChanges
-	if s.canPostponeSave(request.Statement) {
+	if s.canPostponeSave() {
 		request.Pending = &pending
 	} else if err := s.savePendingChanges(); err != nil {
 		return nil, err

@@ -75,7 +75,7 @@ func (s *statement) createTableAs(create *pg_query.CreateTableAsStmt) {
 		}
 		pgerror.Raise(s.editor.CheckPrivilege(role, access.Table, schema.ParsePrivilege(access.Privilege)))
 	}
-	pgerror.Raise(s.UseQueryTables(query))
+	s.runQuery = func() { pgerror.Raise(s.UseQueryTables(query)) }
 	created := s.startRelation(into.Rel, schema.TableKind, create.IfNotExists)
 	if created == nil {
 		return
@@ -85,12 +85,13 @@ func (s *statement) createTableAs(create *pg_query.CreateTableAsStmt) {
 	b.setParameters(into.Options, nil)
 	b.finish()
 	if !into.SkipData {
-		s.ensurePartitions()
-		s.result.Tag = fmt.Sprintf("SELECT %d", s.loadQuery(created, query))
+		s.runQuery = func() { s.result.Tag = fmt.Sprintf("SELECT %d", s.loadQuery(created, query)) }
 	}
 }
 
 func (s *statement) loadQuery(target *schema.Table, query *exec.Statement) (rowCount int64) {
+	pgerror.Raise(s.UseQueryTables(query))
+	s.ensurePartitions()
 	// The mutations of query keep deferred keys and draws in the session's context, of which s.Context is a copy.
 	execution := s.job.request.Context
 	invariant.Assert(execution.Txn == s.Context.Txn, "CREATE TABLE AS runs in the client's transaction")

@@ -73,6 +73,9 @@ func (j *Job) start(ctx context.Context, txn kv.Txn) *statement {
 	s := j.newLockingStatement(ctx, txn)
 	s.editCatalog()
 	pgerror.Raise(s.editor.LockChanged(ctx, txn))
+	if s.runQuery != nil {
+		s.runQuery()
+	}
 	if work := s.rowWork; work != nil {
 		s.ensurePartitions()
 		ctx := kv.WithUnavailableTimeout(ctx, j.context.Timeouts.UnavailableTimeout)

@@ -160,6 +160,9 @@ func (j *Job) startPending(ctx context.Context, txn kv.Txn, p *Pending) *stateme
 	pgerror.Raise(s.editor.LockChanged(ctx, txn))
 	j.manager.requireLatestCatalog(ctx, p.base)
 	s.ensurePartitions()
+	if s.runQuery != nil {
+		s.runQuery()
+	}
 	if s.rowWork != nil {
 		s.runRowWork()
 		s.recordRewrite()

@@ -33,6 +33,8 @@ type statement struct {
 	result   Result
 	// rowWork is set if the edits need a pass over the rows of a table.
 	rowWork *rowWork
+	// runQuery is set by CREATE TABLE AS. It is not called when the edits are repeated on a newer catalog.
+	runQuery func()
 	// choices logs the results of choose; choiceCount of them have been used in this run.
 	choices     []any
 	choiceCount int
