@@ -27,8 +27,17 @@ func (s *Session) applySettings(current *settings.Values) {
 	s.execution.Location, s.execution.FloatDigitsDropped = current.Location, current.FloatDigitsDropped
 	s.execution.HasISOIntervals, s.execution.IsDayFirst = current.HasISOIntervals, current.IsDayFirst
 	s.execution.ConstraintModes, s.execution.MemoryLimit = current.ConstraintModes, current.MemoryLimit
-	s.resolver.User, s.resolver.SearchPath = current.GetUser(), current.SearchPath
+	s.resolver.User, s.resolver.SearchPath = cmp.Or(s.settings.ActingUser, current.GetUser()), current.SearchPath
 	s.execution.SettingsVersion++
+}
+
+// setActingUser implements exec.Context.SetActingUser.
+func (s *Session) setActingUser(user schema.OID) {
+	s.settings.ActingUser = user
+	if s.resolver.User != s.settings.GetUser() {
+		s.resolver.User = s.settings.GetUser()
+		s.execution.SettingsVersion++
+	}
 }
 
 func (s *Session) getAuthority() settings.Authority {

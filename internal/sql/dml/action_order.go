@@ -173,6 +173,12 @@ func (q *childQueue) Pop() any {
 
 func (p *childPass) run() error {
 	s := p.state
+	// As in PostgreSQL, the child's defaults and checks have the privileges of its owner.
+	updatesChildren := func(e *eventGroup) bool { return e.changesChildren() && !e.deletesChildren() }
+	if s.SetActingUser != nil && slices.ContainsFunc(p.groups, updatesChildren) {
+		s.SetActingUser(p.table.Owner)
+		defer s.SetActingUser(0)
+	}
 	matches, err := p.findMatches()
 	if err != nil {
 		return err

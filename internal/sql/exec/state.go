@@ -50,6 +50,8 @@ type Context struct {
 	Timeouts kv.StatementOptions
 	// ReadSequence returns last_value and is_called of a sequence.
 	ReadSequence func(relation *schema.Table) (table.SequencePosition, error)
+	// SetActingUser, unless nil, makes user the current_user of all expressions, until it is called with 0.
+	SetActingUser func(user schema.OID)
 	// LastDraw is set by each call of nextval.
 	LastDraw table.Draw
 	// SerialRecordReads holds the StorageID of each index whose table.SerialRecord Txn has read.

@@ -2,6 +2,7 @@
 package settings
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -34,6 +35,8 @@ type State struct {
 	// Values are in force. Committed lacks the effects of SET LOCAL, and Startup is what RESET restores.
 	*Values
 	Committed, Startup *Values
+	// ActingUser, unless zero, replaces the user of Values during a referential action.
+	ActingUser schema.OID
 
 	onChange func(*Values)
 	// customNames are the settings that the application has defined. As in PostgreSQL, they outlast their values.
@@ -48,6 +51,9 @@ func NewState(onChange func(*Values)) State {
 	onChange(defaults)
 	return State{Values: defaults, Committed: defaults, Startup: defaults, onChange: onChange}
 }
+
+// GetUser returns current_user.
+func (s *State) GetUser() schema.OID { return cmp.Or(s.ActingUser, s.Values.GetUser()) }
 
 // Replace puts current in force, and keeps committed for after the transaction.
 func (s *State) Replace(current, committed *Values) {
@@ -74,6 +80,10 @@ func (s *State) Set(authority Authority, name, value string, scope Scope) error 
 	definition, err := Find(name)
 	if err != nil {
 		return err
+	}
+	if s.ActingUser != 0 && NamesRole(name) {
+		return pgerror.New(pgerrcode.InsufficientPrivilege,
+			`cannot set parameter "%s" within security-definer function`, name)
 	}
 	current, err := authority.deriveValues(s.Values, definition, value)
 	if err != nil {
