@@ -130,6 +130,7 @@ func NewEngine(config Config) *Engine {
 		config.Transport.Handle(protocol.MethodSignal, e.serveSignal)
 		config.Transport.Handle(protocol.MethodListSessions, e.serveListSessions)
 		config.Transport.Handle(protocol.MethodAnalyze, e.serveAnalyze)
+		e.enableSequenceTransfers()
 	}
 	return e
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/transport"
 )
 
@@ -21,4 +22,16 @@ func (e *Engine) callPeers(ctx context.Context, peers []kv.NodeID, method transp
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return e.config.Transport.CallNodes(ctx, peers, transport.Control, method, request)
+}
+
+// sequenceTransferTimeout is the wait for the reserved values of other nodes, before a sequence counts as exhausted.
+const sequenceTransferTimeout = time.Second
+
+func (e *Engine) enableSequenceTransfers() {
+	e.sequences.CallPeers = func(ctx context.Context, request []byte) map[kv.NodeID][]byte {
+		return e.callPeers(ctx, e.listPeers(), protocol.MethodTransferSequenceValue, request, sequenceTransferTimeout)
+	}
+	e.config.Transport.Handle(protocol.MethodTransferSequenceValue, func(request transport.Request) {
+		request.Reply(e.sequences.ServeTransfer(request.Payload))
+	})
 }

@@ -105,6 +105,8 @@ const (
 	MethodAnalyze
 	// MethodGetUpgradeOrigin returns what decides the OID numbering of an upgraded cluster.
 	MethodGetUpgradeOrigin
+	// MethodTransferSequenceValue takes an exhausted sequence, and returns a value that the node had reserved, if any.
+	MethodTransferSequenceValue
 )
 
 // A range that reaches into the next one makes its difference negative, which does not compile.

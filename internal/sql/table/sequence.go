@@ -45,6 +45,9 @@ const (
 // background once half is used. SetValue starts a new generation; NextValue reads the generation
 // from the local replica each time, so every node abandons its blocks at once.
 type Sequences struct {
+	// CallPeers, unless nil, returns the replies of ServeTransfer on the other reachable nodes.
+	CallPeers func(ctx context.Context, request []byte) map[kv.NodeID][]byte
+
 	store    kv.Store
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -71,6 +74,10 @@ func HaveSameValues(a, b *schema.Sequence) bool {
 type block struct {
 	next, count, generation, run int64
 	key                          cacheKey
+}
+
+func (b block) isUsable(key cacheKey, minGeneration int64) bool {
+	return b.count > 0 && b.generation >= minGeneration && b.key == key
 }
 
 // narrowBounds keeps the values of b that remain valid if ALTER SEQUENCE has only narrowed its bounds.
@@ -121,6 +128,7 @@ type sequenceCache struct {
 	blockSize   int64
 	lastFetched time.Time
 	fetch       *blockFetch
+	lastDraw    Draw
 }
 
 // blockFetch is a reservation in progress. err is valid once done is closed.
@@ -309,8 +317,7 @@ func (s *Sequences) takeValue(relation *schema.Table, generation int64) (Draw, *
 	for i := range cache.blocks {
 		cache.blocks[i].narrowBounds(relation.Sequence)
 	}
-	isUsable := func(b block) bool { return b.count > 0 && b.generation >= generation && b.key == key }
-	for len(cache.blocks) > 0 && !isUsable(cache.blocks[0]) {
+	for len(cache.blocks) > 0 && !cache.blocks[0].isUsable(key, generation) {
 		if cache.blocks[0].count > 0 {
 			// An abandoned block is no evidence of demand.
 			cache.blockSize = 0
@@ -318,18 +325,19 @@ func (s *Sequences) takeValue(relation *schema.Table, generation int64) (Draw, *
 		cache.blocks = cache.blocks[1:]
 	}
 	if len(cache.blocks) == 0 {
-		return Draw{}, s.startFetchLocked(relation, cache)
+		return Draw{}, s.startFetchLocked(relation, cache, generation)
 	}
 	current := &cache.blocks[0]
 	value := current.next
 	current.next, current.count = value+relation.Sequence.Increment, current.count-1
 	if len(cache.blocks) == 1 && current.count == cache.blockSize/2 && current.count > 0 {
-		s.startFetchLocked(relation, cache)
+		s.startFetchLocked(relation, cache, generation)
 	}
-	return Draw{value, current.run, key, current.generation}, nil
+	cache.lastDraw = Draw{value, current.run, key, current.generation}
+	return cache.lastDraw, nil
 }
 
-func (s *Sequences) startFetchLocked(relation *schema.Table, cache *sequenceCache) *blockFetch {
+func (s *Sequences) startFetchLocked(relation *schema.Table, cache *sequenceCache, generation int64) *blockFetch {
 	if cache.fetch != nil {
 		return cache.fetch
 	}
@@ -342,16 +350,23 @@ func (s *Sequences) startFetchLocked(relation *schema.Table, cache *sequenceCach
 	size = min(max(size, minBlockSize, relation.Sequence.Cache), maxBlockSize)
 	fetch := &blockFetch{done: make(chan struct{})}
 	cache.fetch = fetch
+	transfer, mayTransfer := cache.newTransferRequest(relation.Sequence, generation), len(cache.blocks) == 0
 	s.fetchers.Go(func() {
 		var reserved block
 		fetch.err = s.runTransaction(s.ctx, kv.TxnOptions{}, func(txn kv.Txn) (err error) {
 			reserved, err = reserveBlock(s.ctx, txn, relation, size)
 			return err
 		})
+		var transferred []block
+		if mayTransfer && s.CallPeers != nil && pgerror.GetCode(fetch.err) == pgerrcode.SequenceGeneratorLimitExceeded {
+			transferred = s.requestTransfers(transfer)
+		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		cache.fetch = nil
-		if fetch.err == nil {
+		if len(transferred) > 0 {
+			cache.blocks, fetch.err = transferred, nil
+		} else if fetch.err == nil {
 			cache.blocks = append(cache.blocks, reserved)
 			cache.blockSize = reserved.count
 			cache.lastFetched = time.Now()

@@ -40,7 +40,7 @@ func (p SequencePosition) GetNextValue(relation *schema.Table) (int64, error) {
 	}
 	value := p.ClampLastValue(sequence)
 	switch {
-	case !p.IsCalled:
+	case !p.IsCalled && !p.IsAfter(SequencePosition{LastValue: value}, sequence):
 		return value, nil
 	case countSteps(sequence, value) > 0:
 		return value + sequence.Increment, nil
