@@ -1,7 +1,9 @@
 package server
 
 import (
+	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"regionsql/internal/base/codec"
@@ -17,6 +19,8 @@ const uncommittedReservationTimeout = 10 * time.Second
 type diskReservations struct {
 	mutex sync.Mutex
 	byTxn map[protocol.TxnID]*diskReservation
+	// inferredBytes stands for the reservations that this node has missed, or has lost in a restart.
+	inferredBytes atomic.Uint64
 }
 
 type diskReservation struct {
@@ -36,7 +40,7 @@ func (r *diskReservations) sumBytesLocked() (byteCount uint64) {
 	for _, reservation := range r.byTxn {
 		byteCount += reservation.remainingBytes
 	}
-	return byteCount
+	return byteCount + r.inferredBytes.Load()
 }
 
 // tryReserve adds request, unless all reservations would then exceed limitBytes.
@@ -55,6 +59,14 @@ func (r *diskReservations) tryReserve(request protocol.DiskReservationRequest, l
 		expiresAt: time.Now().Add(uncommittedReservationTimeout),
 	}
 	return true
+}
+
+// inferMissing reserves the size of their chunks for the committed transactions without a reservation.
+func (r *diskReservations) inferMissing(h *host.Host) {
+	r.mutex.Lock()
+	byTxn := maps.Clone(r.byTxn)
+	r.mutex.Unlock()
+	r.inferredBytes.Store(h.EstimateUnrewrittenBytes(func(txn protocol.TxnID) bool { return byTxn[txn] == nil }))
 }
 
 // releaseRewritten shrinks each reservation by the fraction of its chunks that h has rewritten.

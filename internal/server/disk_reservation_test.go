@@ -1,10 +1,12 @@
 package server_test
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"regionsql/internal/kv"
@@ -113,6 +115,28 @@ func TestUnflushedWritesCountAgainstTheDisk(t *testing.T) {
 		time.Sleep(300 * time.Millisecond)
 		expectDiskFull(t, connection, 3, "INSERT INTO carts VALUES (-1)")
 		time.Sleep(10 * time.Second)
+		servertest.Execute(t, connection, "INSERT INTO carts VALUES (-1)")
+	})
+}
+
+func TestRestartedNodeReservesDiskSpaceForAnUnfinishedRewrite(t *testing.T) {
+	runWithSizedDisk(t, func(t *testing.T, cluster *servertest.Cluster, connection *pgx.Conn, disk *sizedFS) {
+		servertest.Execute(t, connection, insertTwoMegabytes)
+		disk.freeBytes.Store(100 << 20) // The rewrite pauses.
+		time.Sleep(20 * time.Second)
+		testutil.RequireNoError(t, cluster.GetServer(3).Placement().Host.Engine.Flush())
+		cluster.Kill(3)
+		time.Sleep(5 * time.Second) // Its notices expire.
+		disk.freeBytes.Store(257 << 20)
+		cluster.Restart(3)
+		servertest.WaitUntil(t, 10*time.Second, func() error {
+			_, err := connection.Exec(t.Context(), "UPDATE carts SET body = random()::text WHERE id = 0")
+			if servertest.GetSQLState(err) != pgerrcode.DiskFull {
+				return fmt.Errorf("the update returned %v, expected 53100", err)
+			}
+			return nil
+		})
+		time.Sleep(5 * time.Second)
 		servertest.Execute(t, connection, "INSERT INTO carts VALUES (-1)")
 	})
 }

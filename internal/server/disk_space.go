@@ -113,6 +113,7 @@ func (n *instance) trackFullDisks(ctx context.Context, l *layers) {
 	var importTime time.Time
 	for ctxtime.WaitForTick(ctx, diskCheckInterval) == nil {
 		n.diskReservations.releaseRewritten(l.host)
+		n.diskReservations.inferMissing(l.host)
 		fullDisks := notices.listNodes()
 		// The store deletes the rows that an import has replaced in the background.
 		if current := l.storage.CountImportBytes(); current >= importBytes || time.Since(importTime) > diskNoticeLifetime {

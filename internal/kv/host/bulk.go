@@ -3,6 +3,7 @@ package host
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"regionsql/internal/base/background"
@@ -81,6 +82,25 @@ func (h *Host) CountUnrewrittenChunks() map[protocol.TxnID]int {
 		r.mutex.RUnlock()
 	}
 	return counts
+}
+
+// EstimateUnrewrittenBytes returns the size on disk of the remaining chunks of the transactions that isSelected
+// accepts. It omits the read replicas of regional groups, which a node drops if it lacks the space.
+func (h *Host) EstimateUnrewrittenBytes(isSelected func(protocol.TxnID) bool) (byteCount uint64) {
+	for id, r := range h.getReplicas() {
+		group := h.GetTopology().Groups[id]
+		if id != kv.GlobalGroup && (group == nil || !slices.Contains(group.Voters, h.Node)) {
+			continue
+		}
+		r.mutex.RLock()
+		spans := r.state.Versions.ListUnrewrittenChunkSpans(isSelected)
+		r.mutex.RUnlock()
+		for _, span := range spans {
+			spanBytes, _ := r.store.EstimateBytes(span) // The rewrite reports an unreadable store.
+			byteCount += spanBytes
+		}
+	}
+	return byteCount
 }
 
 const chunkScanIntervalFactor = 100

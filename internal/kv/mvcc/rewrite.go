@@ -68,6 +68,22 @@ func (t *Table) AddUnrewrittenChunks(counts map[protocol.TxnID]int) {
 	}
 }
 
+// ListUnrewrittenChunkSpans returns, for each overlay that isSelected accepts, the span of its stored chunks from the
+// first remaining one on. The caller holds the mutex.
+func (t *Table) ListUnrewrittenChunkSpans(isSelected func(protocol.TxnID) bool) (spans []kv.Span) {
+	for _, o := range t.overlays {
+		if !isSelected(o.run.Txn) {
+			continue
+		}
+		first := 0
+		for first < len(o.isRewritten) && o.isRewritten[first].Load() {
+			first++
+		}
+		spans = append(spans, kv.Span{Start: o.getChunkKey(first), End: o.getChunkKey(len(o.isRewritten))})
+	}
+	return spans
+}
+
 // RewriteNextChunks rewrites one batch of the oldest overlay, and reports whether there
 // was one. It is called like Flush.
 func (t *Table) RewriteNextChunks() (hadWork bool, err error) {
