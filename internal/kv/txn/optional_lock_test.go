@@ -108,3 +108,18 @@ func TestHoldsSurviveADeadlockOfLearnedUpdateLocks(t *testing.T) {
 		expectEqual(c, "units left", c.read(1, first)+c.read(1, second), 196)
 	})
 }
+
+func TestReusedLearnedLockIsNoLongerOptional(t *testing.T) {
+	runWithLearnedLock(t, func(c *testCluster, first, second []byte, profile *kv.StatementProfile) {
+		holder, writer := c.beginWithProfile(2, profile), c.begin(1).put(second, 0)
+		holder.options.LockTimeout, writer.options.LockTimeout = 10*time.Millisecond, time.Second
+		holder.get(first)
+		holder.RequireLocks()
+		holder.lock(first)
+		_, err := holder.tryGet(second, kv.ReadOptions{Columns: valueColumn.Set()})
+		c.expectCode(writer.tryPut(first, 0), "55P03")
+		c.expectCode(err, "55P03")
+		holder.commit()
+		writer.commit()
+	})
+}

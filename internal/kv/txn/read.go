@@ -21,6 +21,8 @@ const (
 func (t *transaction) Get(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kv.Row) error {
 	position := t.getVisiblePosition(options)
 	if t.canReuseLockedRow(keys, options) {
+		// The lock may have been optional so far.
+		t.hasRequestedLocks = t.hasRequestedLocks || options.Lock != kv.NoLock
 		rows[0] = t.writes.find(keys[0], position).apply(t.lockedRow.row)
 		return t.prepareToRead(ctx, true)
 	}

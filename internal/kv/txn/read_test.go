@@ -171,12 +171,13 @@ func TestS4StaleStatementRereadsWhenItsSnapshotStepsBack(t *testing.T) {
 		c.begin(1).put(keys[0], 2).put(keys[1], 2).commit()
 		time.Sleep(time.Second)
 
-		reader, rows, group := c.begin(5), make([]kv.Row, len(keys)), c.topology.Groups[groupA]
-		reader.options.MaxStaleness, group.ReadReplicas = 5*time.Second, []kv.NodeID{4}
+		reader, rows := c.begin(5), make([]kv.Row, len(keys))
+		reader.options.MaxStaleness = 5 * time.Second
+		c.setReadReplicas(groupA, 4)
 		c.expectCode(reader.runStatement(func() (err error) {
 			for i := 0; i < len(keys) && err == nil; i++ {
 				err = reader.Get(c.Context(), keys[i:i+1], kv.ReadOptions{Columns: valueColumn.Set()}, rows[i:i+1])
-				group.ReadReplicas = []kv.NodeID{5}
+				c.setReadReplicas(groupA, 5)
 			}
 			return err
 		}), "")

@@ -7,6 +7,13 @@ import (
 	"regionsql/internal/kv"
 )
 
+// setReadReplicas replaces the topology, because the nodes are reading the old one.
+func (c *testCluster) setReadReplicas(group kv.GroupID, nodes ...kv.NodeID) {
+	changed := newTopology()
+	changed.Groups[group].ReadReplicas = nodes
+	c.topologyAfterPlanning.Store(changed)
+}
+
 func TestBoundedStaleReadAsksALaggingReplicaOnce(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		const roundTrip = 2 * time.Millisecond
@@ -14,9 +21,7 @@ func TestBoundedStaleReadAsksALaggingReplicaOnce(t *testing.T) {
 		c.begin(1).put(key, 1).commit()
 		c.setRoundTrip(4, 5, roundTrip)
 		time.Sleep(time.Second)
-		changed := newTopology() // The nodes are reading c.topology.
-		changed.Groups[groupA].ReadReplicas = []kv.NodeID{4}
-		c.topologyAfterPlanning.Store(changed)
+		c.setReadReplicas(groupA, 4)
 
 		reader := c.begin(5)
 		reader.options.MaxStaleness = 5 * time.Second
