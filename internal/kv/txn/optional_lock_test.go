@@ -117,6 +117,7 @@ func TestReusedLearnedLockIsNoLongerOptional(t *testing.T) {
 		holder.RequireLocks()
 		holder.lock(first)
 		_, err := holder.tryGet(second, kv.ReadOptions{Columns: valueColumn.Set()})
+		time.Sleep(time.Millisecond) // The request is withdrawn.
 		c.expectCode(writer.tryPut(first, 0), "55P03")
 		c.expectCode(err, "55P03")
 		holder.commit()
