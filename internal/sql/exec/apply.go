@@ -226,7 +226,9 @@ func (it *applyIterator) resumeWorkers(memoryThreshold int64) {
 			return false
 		}
 		bufferBytes := w.state.heldBytes - w.rows.account.byteCount
-		if int64(bufferBytes)*maxApplyWorkers > it.s.getMemoryLimit()/workerBudgetDivisor {
+		// Slots and iterators may still refer to rows whose bytes have been refunded.
+		peakBytes := w.state.peakHeldBytes - w.rows.account.byteCount
+		if int64(peakBytes)*maxApplyWorkers > it.s.getMemoryLimit()/workerBudgetDivisor {
 			it.s.memoryUsed -= int64(bufferBytes)
 			it.replaceState(w)
 		}

@@ -123,7 +123,7 @@ type State struct {
 	key       []byte
 	rowTicks  uint
 	// heldBytes is the sum of the accounts of this State. Only workers of Apply keep it current.
-	heldBytes int
+	heldBytes, peakHeldBytes int
 
 	// The remaining fields are used in the root only.
 
@@ -222,6 +222,7 @@ type memoryAccount struct {
 func (a *memoryAccount) grow(s *State, byteCount int) error {
 	a.byteCount += byteCount
 	s.heldBytes += byteCount
+	s.peakHeldBytes = max(s.peakHeldBytes, s.heldBytes)
 	return s.Reserve(byteCount)
 }
 

@@ -2,18 +2,22 @@ package plan_test
 
 import (
 	"context"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
+	"weak"
 
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/testutil"
 )
 
-// measuringTxn enforces ReadOptions.MaxBytes, and records the largest result of a Get.
+// measuringTxn enforces ReadOptions.MaxBytes, and records the most bytes of its results that were reachable at once.
 type measuringTxn struct {
 	kv.Txn
 	largestByteCount *int
+	byteCounts       map[weak.Pointer[byte]]int
 }
 
 func (m measuringTxn) Get(ctx context.Context, keys [][]byte, options kv.ReadOptions, rows []kv.Row) error {
@@ -24,6 +28,20 @@ func (m measuringTxn) Get(ctx context.Context, keys [][]byte, options kv.ReadOpt
 	if options.MaxBytes > 0 && byteCount > options.MaxBytes {
 		clear(rows)
 		return kv.ErrRowsTooLarge
+	}
+	if byteCount > 0 && len(m.byteCounts)%20 == 0 { // A collection is slow.
+		runtime.GC()
+		for pointer, count := range m.byteCounts {
+			if pointer.Value() != nil {
+				byteCount += count
+			}
+		}
+	}
+	for i, row := range rows {
+		if len(row) > 0 {
+			rows[i] = slices.Clone(row)
+			m.byteCounts[weak.Make(&rows[i][0])] = len(row)
+		}
 	}
 	*m.largestByteCount = max(*m.largestByteCount, byteCount)
 	return err
@@ -40,12 +58,14 @@ func TestCorrelatedPointReadsAreBoundedInBytes(t *testing.T) {
 			(SELECT length(body) FROM wide_documents WHERE id = n) FROM generate_series(-600, 200) n OFFSET 0) lengths`,
 	} {
 		if strings.HasPrefix(statement, "SELECT") {
-			d.configure = func(c *exec.Context) { c.Txn, c.MemoryLimit = measuringTxn{c.Txn, &largestByteCount}, memoryLimit }
+			d.configure = func(c *exec.Context) {
+				c.Txn, c.MemoryLimit = measuringTxn{c.Txn, &largestByteCount, map[weak.Pointer[byte]]int{}}, memoryLimit
+			}
 		}
 		_, err := d.runStatement(statement)
 		testutil.RequireNoError(t, err)
 	}
 	if largestByteCount > memoryLimit {
-		t.Errorf("one Get returned %d bytes, expected at most %d", largestByteCount, memoryLimit)
+		t.Errorf("%d bytes of rows were reachable, expected at most %d", largestByteCount, memoryLimit)
 	}
 }
