@@ -70,8 +70,9 @@ func (l *grantList) Code(c *codec.Codec) {
 	})
 }
 
-// decodeGrants returns the grants of row, which may be nil, that have not expired at now.
-func decodeGrants(row kv.Row, now hlc.Timestamp) (grants grantList, err error) {
+// decodeGrants returns the grants of row, which may be nil, that have not expired at the snapshot of txn.
+func (m *Manager) decodeGrants(row kv.Row, txn kv.Txn) (grants grantList, err error) {
+	now := m.expiryClock.removeRecentSteps(txn.ReadTimestamp())
 	fields := row.Fields()
 	if fields.Next() {
 		err = codec.Decode(fields.Bytes, &grants)
@@ -139,7 +140,7 @@ func (s *grantStore) readGrants(ctx context.Context, txn kv.Txn,
 		scans[0].Span.End, scans[1].Span.Start = append(prefix, byte(lock.Mode)), append(prefix, byte(lock.Mode+1))
 	}
 	err = table.VisitPairs(ctx, txn, scans, grantReadOptions, func(pair kv.Pair) error {
-		decoded, err := decodeGrants(pair.Row, txn.ReadTimestamp())
+		decoded, err := s.manager.decodeGrants(pair.Row, txn)
 		if len(decoded) == 0 {
 			expiredKeys = append(expiredKeys, pair.Key)
 		}
@@ -250,7 +251,7 @@ func (s *grantStore) renewGrants(ctx context.Context, leases []lease) (renewed [
 			if err != nil {
 				return err
 			}
-			grants, err := decodeGrants(row, txn.ReadTimestamp())
+			grants, err := s.manager.decodeGrants(row, txn)
 			if err == nil && isOwn && len(grants) > 0 {
 				renewed, err = append(renewed, held), s.writeGrant(txn, held, grants[0].isFencing)
 			}

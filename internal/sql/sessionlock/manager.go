@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
@@ -36,6 +37,7 @@ type Manager struct {
 	rowLocks        atomic.Pointer[rowLocks]
 	// claimedKeys maps the key of a grant to its *attemptClaims.
 	claimedKeys sync.Map
+	expiryClock *expiryClock
 
 	mutex   sync.Mutex
 	holders map[int32]*Holder
@@ -47,7 +49,7 @@ type Manager struct {
 
 // NewManager returns a manager whose work ends with ctx.
 func NewManager(ctx context.Context, config Config) *Manager {
-	m := &Manager{config: config, ctx: ctx, holders: map[int32]*Holder{}}
+	m := &Manager{config: config, ctx: ctx, holders: map[int32]*Holder{}, expiryClock: newExpiryClock()}
 	if config.Transport != nil {
 		config.Transport.Handle(protocol.MethodListTableUsers, m.serveListTableUsers)
 		config.Transport.Handle(protocol.MethodGetLockWait, m.serveGetWait)
@@ -107,5 +109,12 @@ func (m *Manager) callNode(ctx context.Context, node kv.NodeID, method transport
 }
 
 func (m *Manager) runTransaction(ctx context.Context, options kv.TxnOptions, body func(kv.Txn) error) error {
-	return kv.RunTransaction(ctx, m.config.Store.NewSession(), options, body)
+	return kv.RunTransaction(ctx, m.config.Store.NewSession(), options, func(txn kv.Txn) error {
+		start := time.Now()
+		err := body(txn)
+		if err == nil {
+			m.expiryClock.recordRead(start, txn.ReadTimestamp())
+		}
+		return err
+	})
 }

@@ -63,7 +63,7 @@ func (m *Manager) getTableGrants(ctx context.Context, options kv.StatementOption
 				return nil
 			}
 			relation := decodeKey(pair.Key)
-			grants, err := decodeGrants(pair.Row, txn.ReadTimestamp())
+			grants, err := m.decodeGrants(pair.Row, txn)
 			loaded.byRelation[relation] = append(loaded.byRelation[relation], grants...)
 			return err
 		})
