@@ -218,6 +218,21 @@ func addDependencies(s *rowSet) {
 			}
 		}
 	}
+	for _, c := range s.listConstraints(s.listTables()) {
+		if c.foreignKey != nil {
+			addDependency("pg_constraint", c.OID, c.index.OID, 0, normal)
+			for i, column := range c.Columns {
+				addDependency("pg_constraint", c.OID, c.table.OID, column, automatic)
+				addDependency("pg_constraint", c.OID, c.parent.OID, c.foreignKey.ParentColumns[i], normal)
+			}
+		} else if c.index != nil {
+			s.add("classid", getCatalogOID("pg_class"), "objid", c.index.OID, "deptype", internal,
+				"refclassid", getCatalogOID("pg_constraint"), "refobjid", c.OID)
+			for _, column := range c.Columns {
+				addDependency("pg_constraint", c.OID, c.table.OID, column, automatic)
+			}
+		}
+	}
 	s.visitColumnDefaults(func(oid schema.OID, table *schema.Table, column kv.ColumnID, expression string) {
 		addDependency("pg_attrdef", oid, table.OID, column, automatic)
 		for _, literal := range regclassLiteral.FindAllString(expression, -1) {
