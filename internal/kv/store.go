@@ -5,6 +5,7 @@ package kv
 import (
 	"context"
 	"errors"
+	"iter"
 	"time"
 
 	"regionsql/internal/base/arena"
@@ -105,6 +106,8 @@ type SchemaUser interface {
 	// VerifiesSchemaUse reports whether the running statement fails by itself if it uses a schema row beyond
 	// those that were listed. Any other restarts when its snapshot passes a schema change.
 	VerifiesSchemaUse() bool
+	// IsStorageReplaced reports whether a committed schema change has dropped or rewritten the table of one of keys.
+	IsStorageReplaced(ctx context.Context, keys iter.Seq[[]byte]) (bool, error)
 }
 
 // StatementOptions apply until the next BeginStatement.

@@ -230,3 +230,23 @@ func TestNoWaitIgnoresTheLocksOfAnAcknowledgedGlobalCommit(t *testing.T) {
 		}
 	})
 }
+
+func TestCommitFailsAfterALockedTableIsRewritten(t *testing.T) {
+	runLockTest(t, func(c *lockTest) {
+		for _, test := range []struct{ change, code string }{
+			{"ALTER TABLE accounts ADD note text", ""},
+			{"CREATE INDEX ON accounts (note)", ""},
+			{"TRUNCATE prices", ""},
+			{"ALTER TABLE accounts ALTER balance TYPE numeric(10,2)", "40001"},
+			{"ALTER TABLE accounts SET (read_replicas = 0)", "40001"},
+			{"ALTER TABLE accounts SET (home_region = 'eu-west')", "40001"},
+			{"TRUNCATE accounts; INSERT INTO accounts VALUES (1, 1)", "40001"},
+			{"DROP TABLE accounts", "40001"},
+		} {
+			c.t.Log(test.change)
+			holder := c.openSession(1, "BEGIN", "SELECT FROM prices", formatAccountLock(1))
+			c.expectCode(c.observer, "", test.change)
+			c.expectCode(holder, test.code, "SELECT 1", "COMMIT")
+		}
+	})
+}

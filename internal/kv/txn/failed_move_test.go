@@ -2,6 +2,7 @@ package txn_test
 
 import (
 	"context"
+	"iter"
 	"testing"
 
 	"github.com/jackc/pgerrcode"
@@ -19,6 +20,10 @@ func (u cancellingSchemaUser) ListUsedSchemaKeys() [][]byte {
 }
 
 func (cancellingSchemaUser) VerifiesSchemaUse() bool { return false }
+
+func (cancellingSchemaUser) IsStorageReplaced(context.Context, iter.Seq[[]byte]) (bool, error) {
+	return false, nil
+}
 
 func TestS7FailedSnapshotMoveKeepsEarlierReads(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {

@@ -62,7 +62,34 @@ func (t *transaction) verifyRequiredLocks(ctx context.Context) error {
 	if batch.findRefused(func(status protocol.Status) bool { return status != protocol.OK }) != nil {
 		return t.fail(newSerializationError("the loss of a row lock"))
 	}
-	return nil
+	return t.verifyLockedStorage(ctx)
+}
+
+// verifyLockedStorage fails the transaction if a locked row has got another key, which its lock does not protect.
+func (t *transaction) verifyLockedStorage(ctx context.Context) error {
+	if t.options.SchemaUser == nil {
+		return nil
+	}
+	// No transaction uses a new schema before every clock has passed it (S6).
+	now := t.gateway.host.Clock.Now()
+	reads := []protocol.Read{{Span: kv.Span{Start: kv.SchemaVersionKey}, Columns: kv.AllColumns, Timestamp: t.snapshot}}
+	changed, err := t.findChangedRead(ctx, reads, now, func(read *protocol.Read) bool { return read.Timestamp < now })
+	if changed == nil {
+		return err
+	}
+	isReplaced, err := t.options.SchemaUser.IsStorageReplaced(ctx, t.listRequiredKeys)
+	if isReplaced {
+		return t.fail(newSerializationError("a schema change that has replaced a locked row"))
+	}
+	return err
+}
+
+func (t *transaction) listRequiredKeys(yield func([]byte) bool) {
+	for _, locked := range t.requiredLocks {
+		if !yield(locked.Span.Start) {
+			return
+		}
+	}
 }
 
 // addCheck adds each group's part of read to the checks of batch.
