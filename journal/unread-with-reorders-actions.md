@@ -9,3 +9,6 @@ Events keep the order of execution if two mutations of one table can reuse a key
 PostgreSQL's order of the queries that it reads depends on its plan, so such statements check `NO ACTION` at their end.
 
 **Test.** `dml/testdata/portable/action_order.sql`, which also passes on PostgreSQL 15.
+
+**What remains.** A model testing clients found that the order shows if an unread mutation and the statement change the same rows. PostgreSQL documents that
+result as unpredictable. No reordering was attempted.
