@@ -17,6 +17,8 @@ A model testing this fix found that the uncompressed size of compressible rows r
 rows in blocks, as the store will, and reserves one and a half times the result, at most their uncompressed size. Exempting small writes from the reservation was
 rejected, because they could then take the space of an acknowledged commit. The same model found that [compactions still filled the disk](admitted-writes-fill-disk.md).
 
+The reservation after a restart at first made a disk of unknown size count as full, which `TestSQLHistories` found.
+
 **Cost.** One round trip to the voters per bulk commit (to all nodes for a global table), a new method between nodes, and one more compression of the rows.
 
 **What remains.** A flush still rewrites the chunks whose keys it changes, whatever the free space. That matters only to a voter that was down during the commit and

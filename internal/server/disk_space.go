@@ -51,8 +51,8 @@ func (n *instance) isDiskFull(l *layers, importBytes uint64) bool {
 	freeBytes, reservedBytes := n.measureReserve()
 	marginBytes := reservedBytes / flushReserveDivisor
 	marginBytes -= min(importBytes, marginBytes/2)
-	return freeBytes+importBytes < reservedBytes+n.diskReservations.sumBytes() ||
-		reservedBytes > 0 && freeBytes < marginBytes+l.host.CountUnflushedBytes()
+	return reservedBytes > 0 && (freeBytes+importBytes < reservedBytes+n.diskReservations.sumBytes() ||
+		freeBytes < marginBytes+l.host.CountUnflushedBytes())
 }
 
 func (n *instance) hasSpaceForReadReplicas() bool {
@@ -113,7 +113,9 @@ func (n *instance) trackFullDisks(ctx context.Context, l *layers) {
 	var importTime time.Time
 	for ctxtime.WaitForTick(ctx, diskCheckInterval) == nil {
 		n.diskReservations.releaseRewritten(l.host)
-		n.diskReservations.inferMissing(l.host)
+		if _, reservedBytes := n.measureReserve(); reservedBytes > 0 { // A disk of unknown size takes no reservation.
+			n.diskReservations.inferMissing(l.host)
+		}
 		fullDisks := notices.listNodes()
 		// The store deletes the rows that an import has replaced in the background.
 		if current := l.storage.CountImportBytes(); current >= importBytes || time.Since(importTime) > diskNoticeLifetime {
