@@ -50,6 +50,7 @@ type lossTransaction struct {
 	// acknowledgedAt is zero unless the client saw the commit succeed.
 	acknowledgedAt time.Time
 	hasFailed      bool
+	isDirect       bool
 }
 
 // isProbe reports whether t is too small to be a bulk transaction, and conflicts with no other.
@@ -107,19 +108,21 @@ func (w *lossWorkload) startClients(node kv.NodeID, region string) {
 	})
 	homes := append(slices.Clone(w.cluster.Regions), topology.GlobalName)
 	homes = slices.DeleteFunc(homes, func(home string) bool { return home == region })
-	writeAllHomes := func(connection *pgx.Conn, random *rand.Rand) {
+	writeAllHomes := func(connection *pgx.Conn, random *rand.Rand, isDirect bool) {
 		w.readLatestRow(connection, node, homes[random.IntN(len(homes))])
 		remote := insertedRow{table: "events", region: homes[random.IntN(len(homes))]}
 		if remote.region == topology.GlobalName {
 			remote.table = "notices"
 		}
-		w.runTransaction(connection, w.newTransaction(receipt, event, remote))
+		transaction := w.newTransaction(receipt, event, remote)
+		transaction.isDirect = isDirect && remote.region != topology.GlobalName
+		w.runTransaction(connection, transaction)
 	}
-	w.startClient(node, 1, writeAllHomes)
+	w.startClient(node, 1, func(connection *pgx.Conn, random *rand.Rand) { writeAllHomes(connection, random, false) })
 	if w.hasDirectCommits {
 		w.startClient(node, 3, func(connection *pgx.Conn, random *rand.Rand) {
 			if _, err := connection.Exec(w.ctx, "SET direct_commit = on"); err == nil {
-				writeAllHomes(connection, random)
+				writeAllHomes(connection, random, true)
 			}
 		})
 	}
@@ -312,6 +315,11 @@ func (w *lossWorkload) checkTransaction(transaction *lossTransaction, missing []
 		w.t.Errorf("transaction %v failed, but has stored rows", transaction.rows)
 	}
 	if transaction.acknowledgedAt.IsZero() && len(missing) == len(transaction.rows) {
+		return
+	}
+	// A direct commit whose outcome only the lost region had is aborted in all regions.
+	if transaction.isDirect && len(missing) == len(transaction.rows) && allowed.covers(transaction, missing[0].region) {
+		w.t.Logf("the direct commit %v is lost with its gateway's region", transaction.rows)
 		return
 	}
 	for _, row := range missing {
