@@ -242,7 +242,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A `'now'` parameter differed from `now()`](now-parameter-differs-from-now.md) | Bind and Execute each read the clock |
 | [`RESET SESSION AUTHORIZATION` dropped a stored role](session-authorization-drops-stored-role.md) | The session got the login role's privileges |
 | [A cast ignored `USAGE` on the schema of an enum](cast-ignores-schema-usage.md) | Its labels could be read |
-| [Commits that a recovery still keeps in part](recovery-keeps-partial-commits.md) | Partly fixed: participants log commit records; the other cases and their reasons |
+| [Commits that a recovery kept in part](recovery-keeps-partial-commits.md) | Partly fixed: participants log commit records; the other cases and their reasons |
 | [The rewrite of a bulk transaction filled the disk](bulk-rewrite-fills-disk.md) | Reservations before the commit; a rewrite that pauses |
 | [Escrow updates ignored the disk reserve](escrow-update-ignores-reserve.md) | A delta with assignments is growth |
 | [A snapshot of large rows never arrived](snapshot-of-large-rows.md) | Replies of bounded size; cancelled transfers |
@@ -323,8 +323,47 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A retry's `setval` reserved another session's values](retry-reserves-overlapping-sequence-range.md) | No second call from reused sequence state |
 | [A view could not repeat an `IN` list](repeated-in-list-fails-view.md) | One compilation before all expansions |
 | [A recovery repeated serial values after a `RESTART`](recovery-repeats-serial-values-after-restart.md) | Fills draw from the current sequence state |
-| [A failing `nextval` made a recovery omit all rows](recovery-empties-table-on-sequence-error.md) | The record keeps the table and its sequences; partly open |
+| [A failing `nextval` made a recovery omit all rows](recovery-empties-table-on-sequence-error.md) | The record keeps the table and its sequences, and failing rows are kept |
 | [A writer that `LOCK TABLE` had skipped still committed](skipped-writer-commits-after-table-lock.md) | The fence row is compared from the start of the lock |
-| [A region's drop discarded a stopped current replica](region-drop-discards-stopped-current-copy.md) | A waiting drop keeps waiting; partly open |
+| [A region's drop discarded a stopped current replica](region-drop-discards-stopped-current-copy.md) | The drop waits for a replica that may be the newest |
 | [Reads of table lock fences made local transactions bulk](fence-reads-caused-bulk-commits.md) | They no longer count against the budget |
 | [A bounded-stale query reported a future timestamp after a restart](future-timestamp-after-restart.md) | It waits for its new snapshot |
+| [Two sessions held `ACCESS EXCLUSIVE`](waiter-overtakes-table-lock.md) | A fence waits for the grants that went ahead |
+| [After a retry, `ROLLBACK TO` kept a later lock](retry-keeps-lock-after-rollback-to.md) | Retained grants count once they are requested again |
+| [Some schema changes ignored a `SHARE` lock](ddl-ignores-share-lock.md) | Foreign keys lock their parent |
+| [A failed forwarded statement left `currval` unchanged](failed-forward-keeps-currval.md) | The values are applied before the error |
+| [Buffered portals gave wrong rows and locks](portal-read-views.md) | A portal continues lazily at its own read view |
+| [`LOCK TABLE` failed a block that had only read](table-lock-fails-earlier-read.md) | The snapshot moves only when a read needs it |
+| [A step of all clocks granted a lock twice](clock-step-grants-lock-twice.md) | A forward step counts for expiry only after a lease |
+| [A reservation committed under the lock of an `UPDATE`](update-lock-admitted-reservation.md) | No exclusive lock of a block precedes holds |
+| [`NOWAIT` met the lock of a transaction that had ended](nowait-met-ended-transaction.md) | It asks the holder's gateway |
+| [Forwarded statements that waited 2 s stalled their row for a minute](forwarded-waiters-stalled-row.md) | One for each row and gateway falls back |
+| [A request for the last units starved](escrow-waiter-starved.md) | A passed waiter stops new holds |
+| [Timeouts in a long lock queue made its group unavailable](long-queue-stalled-group.md) | Cancellations share one pass |
+| [A rejected guard and a hold on the same row deadlocked](rejection-beside-hold-deadlocked.md) | The commit depends on the negated guard |
+| [The loser of a race for a unique key got `40P01`](unique-race-false-deadlock.md) | Its withdrawal gets 1 s to arrive |
+| [`EXECUTE` bypassed admission control](execute-bypassed-admission.md) | It is admitted as its statement |
+| [Lock queues that are slow but fair](slow-lock-queues.md) | No change: no waiter starves |
+| [A `FOR UPDATE` lock was released with the learned locks](reused-learned-lock-released.md) | A reused lock counts as requested |
+| [`COMMIT` succeeded after a rewrite had ended its row lock](rewrite-dropped-row-lock.md) | The commit checks the table's storage |
+| [A recovery split a direct commit if a second region was down](direct-commit-lost-with-two-regions.md) | Outcomes from other regions' copies, stored in the global group |
+| [A recovery's rollback undid its half of an old direct commit](rollback-undoes-expired-direct-commit.md) | The latest expired commit with each participant |
+| [A global recovery excluded a survivor that was restarting](recovery-excludes-restarting-survivor.md) | It fails if a surveyed node stops answering |
+| [Mutual cascades bypassed `RESTRICT`](mutual-cascades-bypass-restrict.md) | One order of the parents must pass all checks |
+| [A `regclass[]` literal blocked a drop](regclass-array-blocks-drop.md) | One literal of OIDs, without dependencies |
+| [A view refused valid expressions](view-refuses-valid-expression.md) | `bpchar` in a column list; a frame offset named `unbounded` |
+| [A rename changed the rows of a view](rename-rebinds-view-reference.md) | Tables of one name get unique aliases |
+| [`DROP COLUMN ... CASCADE` dropped unrelated views](index-counts-as-view-use.md) | An index expression is no use by a view |
+| [`ADD COLUMN` broke a view with `*` and `USING`](add-column-breaks-grouped-view.md) | The binder expands the star |
+| [`ON CONFLICT` missed an index with a timestamp literal](upsert-misses-index-with-literal.md) | Literals are compared by value |
+| [A colocated table exposed the keys of another](colocation-exposes-split-keys.md) | Shared range bounds are hidden |
+| [Leads in schemas and queries](schema-and-query-leads.md) | The outcome of each; JDBC's callable statements |
+| [A dump lost the grantor of a privilege](dump-loses-grantor.md) | Access lists name it |
+| [The name of an enum's array type was unknown](enum-array-type-name.md) | `_mood` resolves |
+| [Three settings kept wrong values](settings-keep-wrong-values.md) | `RESET ALL`, `SHOW role`, and a duration with a space |
+| [A type change lost implicit casts](type-change-loses-implicit-casts.md) | `cents / 100` became an integer division |
+| [An open `CREATE TABLE AS` blocked all DDL](open-create-table-as-blocks-ddl.md) | Its edits are repeated without its query |
+| [A referential action ran with the caller's privileges](referential-action-runs-as-caller.md) | It runs as the child's owner |
+| [A parallel restore omitted a foreign key](parallel-restore-omits-foreign-key.md) | `pg_depend` lists keys |
+| [Admitted writes filled the disk](admitted-writes-fill-disk.md) | Compactions and unflushed rows respect the reserve |
+| [An older disk that had run alone passed its observers](older-disk-reuses-frame-numbers.md) | It reports every start since its last proof |
