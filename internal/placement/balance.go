@@ -191,6 +191,10 @@ func (p *planner) listMovableReplicas(from, to kv.NodeID) []*topology.Group {
 		if p.isChanged(group) || (hasVotersIn(group, p.region) && !p.isConverged(group)) {
 			return true
 		}
+		if !hasVotersIn(group, p.region) &&
+			len(listRegionReplicas(p.view, group, p.region)) > getTargetCount(p.view, group, p.region) {
+			return true // An earlier move of a read replica is in progress.
+		}
 		zoneCounts := countZones(p.view, group, p.region)
 		return fromZone != toZone && zoneCounts[toZone] >= zoneCounts[fromZone]
 	})

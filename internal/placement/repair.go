@@ -68,21 +68,32 @@ func (p *planner) repairGroup(group *topology.Group, dead map[kv.NodeID]bool) {
 	if p.stalledGroups[group.ID] {
 		return
 	}
-	hasSurplus := len(replicas) > getTargetCount(p.view, group, p.region)
+	isDeadOrLeaving := func(id kv.NodeID) bool { return dead[id] || p.view.Nodes[id].IsLeaving() }
+	healthyCount := len(slices.DeleteFunc(slices.Clone(replicas), isDeadOrLeaving))
+	targetCount, areVoters := getTargetCount(p.view, group, p.region), hasVotersIn(group, p.region)
+	hasSurplus := len(replicas) > targetCount
 	for _, id := range replicas {
-		if isLeaving := p.view.Nodes[id].IsLeaving(); isLeaving || dead[id] {
-			var replacement kv.NodeID
-			if !hasSurplus {
-				replacement = p.chooseNode(replaceReplica(group, id, 0), p.region)
-			}
-			if replacement != 0 || hasSurplus || isLeaving && !hasVotersIn(group, p.region) {
-				p.moveReplica(group, id, replacement, "the node is dead or leaving")
-			}
+		if !isDeadOrLeaving(id) {
+			continue
+		}
+		var replacement kv.NodeID
+		if !hasSurplus || !areVoters && healthyCount < targetCount {
+			replacement = p.chooseNode(replaceReplica(group, id, 0), p.region)
+		}
+		isUnneeded := hasSurplus || !areVoters && p.view.Nodes[id].IsLeaving()
+		isAbandoned := dead[id] && p.view.Nodes[id].IsLeaving()
+		if replacement != 0 || isUnneeded && (isAbandoned || p.canRemoveReplica(group, id)) {
+			p.moveReplica(group, id, replacement, "the node is dead or leaving")
 			return
 		}
 	}
+	if healthyCount < len(replicas) {
+		return
+	}
 	if hasSurplus {
-		p.moveReplica(group, replicas[len(replicas)-1], 0, "the region needs fewer")
+		if last := replicas[len(replicas)-1]; p.canRemoveReplica(group, last) {
+			p.moveReplica(group, last, 0, "the region needs fewer")
+		}
 		return
 	}
 	zoneCounts := countZones(p.view, group, p.region)
@@ -98,8 +109,23 @@ func (p *planner) repairGroup(group *topology.Group, dead map[kv.NodeID]bool) {
 	}
 }
 
+// canRemoveReplica is false for a read replica with rows until another one of the region is current (S20), provided
+// that any node remains in the region. Raft protects the rows of a voter.
+func (p *planner) canRemoveReplica(group *topology.Group, node kv.NodeID) bool {
+	isEmpty := p.reports[node] != nil && p.reports[node].FindReplica(group.ID).AppliedIndex == 0
+	return hasVotersIn(group, p.region) || isEmpty || len(ListVoterCandidates(p.view, p.region)) == 0 ||
+		slices.ContainsFunc(listRegionReplicas(p.view, group, p.region), func(other kv.NodeID) bool {
+			return other != node && p.reports[other] != nil && p.reports[other].FindReplica(group.ID).isCurrent()
+		})
+}
+
+// moveReplica keeps a read replica that it replaces at the end of the list, from where repairGroup removes it.
 func (p *planner) moveReplica(group *topology.Group, from, to kv.NodeID, reason string) {
-	p.addChange(replaceReplica(group, from, to))
+	edited := replaceReplica(group, from, to)
+	if to != 0 && !hasVotersIn(group, p.region) {
+		edited.ReadReplicas = append(edited.ReadReplicas, from)
+	}
+	p.addChange(edited)
 	p.addReason("move a replica of group %d from node %d to node %d: %s", group.ID, from, to, reason)
 }
 

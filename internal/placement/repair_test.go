@@ -1,0 +1,83 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/topology"
+)
+
+// buildReadReplicaTopology returns a cluster whose group 2 has readReplicas, among the nodes 1 to 5 of region 1.
+func buildReadReplicaTopology(readReplicas []kv.NodeID, leavingNodes ...kv.NodeID) *topology.Topology {
+	view := buildTopology(2, 5, kv.Partition{Home: 2, Class: uint8(len(readReplicas))})
+	group := view.Groups[2].Edit()
+	group.ReadReplicas = readReplicas
+	for _, id := range leavingNodes {
+		node := view.Nodes[id].Edit()
+		node.State = topology.Decommissioning
+		view = view.Merge(node)
+	}
+	return view.Merge(group)
+}
+
+// runRepairs applies several rounds of repairs, during which only the replicas on currentNodes are current.
+func runRepairs(view *topology.Topology, dead map[kv.NodeID]bool, currentNodes ...kv.NodeID) *topology.Topology {
+	for range 5 {
+		p := newConvergedPlanner(view, 0)
+		for node, report := range p.reports {
+			for i := range report.Replicas {
+				report.Replicas[i].HasClosed = slices.Contains(currentNodes, node)
+			}
+		}
+		for node := range dead {
+			delete(p.reports, node)
+		}
+		p.planRepairs(dead)
+		view = p.view
+	}
+	return view
+}
+
+func TestS20ReadReplicaStaysUntilItsReplacementIsCurrent(t *testing.T) {
+	view := buildReadReplicaTopology([]kv.NodeID{5})
+	balancer := newConvergedPlanner(view, 0)
+	balancer.moveReplica(view.Groups[2], 5, 4, "test")
+	for name, test := range map[string]struct {
+		view *topology.Topology
+		dead map[kv.NodeID]bool
+	}{
+		"leaving":  {view: buildReadReplicaTopology([]kv.NodeID{5}, 5)},
+		"dead":     {view, map[kv.NodeID]bool{5: true}},
+		"balanced": {view: balancer.view},
+	} {
+		t.Run(name, func(t *testing.T) {
+			copying := runRepairs(test.view, test.dead, 5)
+			replicas := copying.Groups[2].ReadReplicas
+			if len(replicas) != 2 || replicas[1] != 5 {
+				t.Fatalf("during the copy the read replicas are %v, expected a new one and node 5", replicas)
+			}
+			final := runRepairs(copying, test.dead, replicas...).Groups[2].ReadReplicas
+			if !slices.Equal(final, replicas[:1]) {
+				t.Errorf("after the copy the read replicas are %v, expected %v", final, replicas[:1])
+			}
+		})
+	}
+}
+
+func TestDeadReplacementOfAReadReplicaIsReplaced(t *testing.T) {
+	view := runRepairs(buildReadReplicaTopology([]kv.NodeID{5}, 5), nil, 5)
+	deadNode := view.Groups[2].ReadReplicas[0]
+	replicas := runRepairs(view, map[kv.NodeID]bool{deadNode: true}, 5).Groups[2].ReadReplicas
+	if len(replicas) != 2 || !slices.Contains(replicas, 5) || slices.Contains(replicas, deadNode) {
+		t.Errorf("after node %d died the read replicas are %v, expected a new one and node 5", deadNode, replicas)
+	}
+}
+
+func TestDeadReadReplicaWithoutASpareNodeDoesNotBlockADecommission(t *testing.T) {
+	view := buildReadReplicaTopology([]kv.NodeID{1, 2, 3, 4, 5}, 5)
+	replicas := runRepairs(view, map[kv.NodeID]bool{4: true}, 1, 2, 3, 5).Groups[2].ReadReplicas
+	if expected := []kv.NodeID{1, 2, 3, 4}; !slices.Equal(replicas, expected) {
+		t.Errorf("the read replicas are %v, expected %v", replicas, expected)
+	}
+}
