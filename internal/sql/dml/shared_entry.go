@@ -12,6 +12,9 @@ import (
 // the first, each after its length. The entry then stays right, whichever of the rows the operator corrects.
 const duplicatesColumn = ownerColumn + 1
 
+// IsDuplicatesColumn reports whether id is the field that a copy of a unique entry needs besides the table's columns.
+func IsDuplicatesColumn(id kv.ColumnID) bool { return id == duplicatesColumn }
+
 // splitEntry returns the value of each row that shares stored, which may be nil.
 func splitEntry(stored kv.Row) []kv.Row {
 	if stored == nil {
