@@ -87,7 +87,8 @@ type CopyVisitor struct {
 // visitor. It returns the spans of the index that other groups serve.
 func (i *Importer) VisitCopies(ctx context.Context, prefix []byte, visitor CopyVisitor) (otherSpans []kv.Span, _ error) {
 	view, partition := i.service.Registry.Get(), kv.GetPartition(prefix)
-	if !slices.ContainsFunc(view.ListGroups(), func(group *topology.Group) bool { return group.Partition == partition }) {
+	servesPartition := func(group *topology.Group) bool { return group.Partition == partition }
+	if partition.Home != kv.GlobalHome && !slices.ContainsFunc(view.ListGroups(), servesPartition) {
 		visitor.OnIncomplete(partition.Home, 0) // The region was dropped.
 		return nil, nil
 	}

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 	"time"
@@ -130,5 +131,33 @@ func TestS23RecoveryKeepsARunThatItsCopyFollows(t *testing.T) {
 		wipeAndRestart(t, cluster, 4)
 		requireOutput(t, cluster, 1, acceptLoss("d"), "Recovered")
 		servertest.Execute(t, connection, "INSERT INTO orders VALUES ('a')")
+	})
+}
+
+func TestS20BackupKeepsAnEntryThatDuplicatesShare(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection, options := loseChanges(t, cluster, createUsers+"INSERT INTO users VALUES (1, 'a'), (2, 'a')",
+			"DELETE FROM users", "CREATE UNIQUE INDEX ON users (email)")
+		requireOutput(t, cluster, 1, options, "violate a constraint: 1")
+		restored := servertest.Start(t, oneNodePerRegion).Connect(1)
+		_, err := restored.PgConn().CopyFrom(t.Context(), bytes.NewReader(takeBackup(t, connection, "")),
+			"COPY regionsql.backup FROM STDIN")
+		testutil.RequireNoError(t, err)
+		servertest.Execute(t, restored, "DELETE FROM users WHERE id = 2")
+		expectRefusal(t, restored, "INSERT INTO users VALUES (3, 'a')", pgerrcode.UniqueViolation)
+	})
+}
+
+func TestCheckThatNeedsAnotherLostRegionIsDeferred(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		servertest.Execute(t, cluster.Connect(3), "CREATE TABLE users (id int PRIMARY KEY, region text) WITH ("+byRow+`);
+			INSERT INTO users VALUES (1, 'us-east'), (2, 'us-west'), (3, 'eu-west')`)
+		time.Sleep(2 * time.Second)
+		cluster.Kill(1, 2)
+		requireOutput(t, cluster, 3, acceptLoss("global"), "Recovered", "The check is deferred")
+		wipeAndRestart(t, cluster, 1, 2)
+		requireOutput(t, cluster, 3, acceptLoss("us-east"), "Recovered", "The check is deferred")
+		requireOutput(t, cluster, 3, acceptLoss("us-west"), "Recovered", "violate a constraint: 0")
+		requireOutput(t, cluster, 3, acceptLoss("us-east"), "violate a constraint: 0")
 	})
 }

@@ -115,3 +115,23 @@ func TestS21GlobalRecoveryChecksTheSurvivingRegions(t *testing.T) {
 		expectTrue(t, connection, "SELECT count(*) = 1 FROM orders WHERE total = 1")
 	})
 }
+
+// DropRegion alone stands for a drop of which only the topology records have survived.
+func TestS21GlobalRecoveryCompletesALostDropOfARegion(t *testing.T) {
+	options := servertest.Options{NodesPerRegion: 1, Regions: []string{"us-east", "us-west", "eu-west", "ap-south"}}
+	runInVirtualTime(t, options, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(3)
+		servertest.Execute(t, connection, "CREATE TABLE users (id int PRIMARY KEY, region text) WITH ("+byRow+`);
+			INSERT INTO users VALUES (1, 'eu-west'); CREATE TABLE notes (id int) WITH (home_region = 'ap-south')`)
+		testutil.RequireNoError(t, cluster.GetServer(3).Placement().DropRegion(t.Context(), 4))
+		time.Sleep(2 * time.Second)
+		cluster.Kill(1, 2)
+		requireOutput(t, cluster, 3, acceptLoss("global"), "Recovered", "notes has its home in the dropped region ap-south")
+		wipeAndRestart(t, cluster, 1, 2)
+		requireOutput(t, cluster, 3, acceptLoss("us-east"), "Recovered")
+		requireOutput(t, cluster, 3, acceptLoss("us-west"), "Recovered")
+		expectTrue(t, connection, "SELECT count(*) = 1 FROM users")
+		servertest.Execute(t, connection, "DROP TABLE notes")
+		servertest.Execute(t, connection, "SELECT regionsql.drop_region('ap-south')")
+	})
+}

@@ -23,7 +23,7 @@ import (
 //
 // Nothing is destroyed before step 4, and a repetition starts over at step 2, with further new groups.
 func (s *Service) RecoverRegion(
-	ctx context.Context, plan *RegionPlan, loadRows RowLoader, onFinalPlan func(), prepareCommit func() error,
+	ctx context.Context, plan *RegionPlan, loadRows RowLoader, onFinalPlan, prepareCommit func() error,
 ) error {
 	if err := s.fenceGroups(ctx, plan); err != nil {
 		return err
@@ -32,7 +32,9 @@ func (s *Service) RecoverRegion(
 	if err != nil {
 		return err
 	}
-	onFinalPlan()
+	if err := onFinalPlan(); err != nil {
+		return err
+	}
 	moves, err := s.CreateReplacements(ctx, plan.groups, plan.nodes.listIDs())
 	if err != nil {
 		return err

@@ -7,6 +7,9 @@ import (
 
 	"regionsql/internal/kv"
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/sql/ddl"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/testutil"
 	"regionsql/internal/topology"
 )
 
@@ -130,6 +133,12 @@ func TestS20RecoveryRepeatsTheRewritesThatTheCopyLacks(t *testing.T) {
 			statements: []string{"ALTER TABLE notes SET (home_region = 'eu-west')"},
 			result:     "SELECT count(*) = 2 FROM notes",
 		},
+		"global table without a read lease": {
+			setup: `CREATE TABLE notes (id int PRIMARY KEY) WITH (locality = 'global', read_lease = off);
+				INSERT INTO notes VALUES (1), (2)`,
+			statements: []string{"ALTER TABLE notes SET (locality = 'regional', home_region = 'eu-west')"},
+			result:     "SELECT count(*) = 2 FROM notes",
+		},
 		"inconvertible row": {
 			setup: "ALTER TABLE orders ADD price int DEFAULT 1; UPDATE orders SET price = 1000000 WHERE id = 7",
 			statements: []string{"UPDATE orders SET price = 1",
@@ -231,4 +240,40 @@ func stopRegionalReplicas(cluster *servertest.Cluster, node kv.NodeID, regions .
 			registry.Merge(&topology.GroupFence{Group: group.ID, Version: 1})
 		}
 	}
+}
+
+func TestS20RecoveryRepeatsARewriteThatCommitsDuringItsPlan(t *testing.T) {
+	runWithOneCopy(t, func(t *testing.T, cluster *servertest.Cluster, copyNode, gateway kv.NodeID) {
+		connection, blocker := cluster.Connect(gateway), cluster.Connect(gateway)
+		// The backfill of these rows lasts until the table is locked.
+		servertest.Execute(t, connection, "INSERT INTO orders SELECT generate_series(101, 20000), 0")
+		time.Sleep(2 * time.Second)
+		cluster.Isolate(copyNode)
+		time.Sleep(8 * time.Second)
+		result := make(chan error, 1)
+		go func() {
+			_, err := connection.Exec(t.Context(), "ALTER TABLE orders ALTER total TYPE numeric")
+			result <- err
+		}()
+		editor := ddl.NewRegionEditor(cluster.GetStore(gateway), new(schema.Cache), 2)
+		for hasStarted := false; !hasStarted && len(result) == 0; time.Sleep(time.Millisecond) {
+			_, layouts, err := editor.ListTables(t.Context())
+			testutil.RequireNoError(t, err)
+			hasStarted = layouts[0].Table.Change != nil
+		}
+		// The lock delays only the last commit of the change.
+		servertest.Execute(t, blocker, "BEGIN; LOCK TABLE orders IN SHARE MODE")
+		time.Sleep(10 * time.Second)
+		cluster.Kill(5, 6, 7, 8)
+		cluster.Network.ResetConnections(servertest.GetHost(copyNode))
+		cluster.Network.Heal()
+		wipeAndRestart(t, cluster, 5, 6, 7, 8)
+		if len(result) > 0 {
+			t.Fatalf("ALTER TABLE ended before the recovery, with the error %v", <-result)
+		}
+		time.AfterFunc(2*time.Second, func() { _ = blocker.Close(t.Context()) })
+		requireOutput(t, cluster, gateway, acceptLoss("eu-west"), "Recovered")
+		testutil.RequireNoError(t, <-result)
+		expectTrue(t, connection, "SELECT count(*) = 20000 FROM orders")
+	})
 }

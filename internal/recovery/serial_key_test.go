@@ -69,3 +69,19 @@ func TestS23GlobalRecoveryRevokesReservedValues(t *testing.T) {
 		expectTrue(t, connection, "SELECT nextval('ids') > 100")
 	})
 }
+
+func TestS21SequencesSkipTheValuesOfLostReservations(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		const insert = "INSERT INTO invoices (amount) SELECT generate_series(1, 100)"
+		connection := cluster.Connect(3)
+		servertest.Execute(t, connection, `CREATE SEQUENCE ranks INCREMENT -7; CREATE TABLE invoices
+			(amount int, number bigserial, line smallserial, rank int DEFAULT nextval('ranks'))`)
+		loseGlobalEntries(t, cluster, insert)
+		requireOutput(t, cluster, 3, acceptLoss("global"), "Recovered")
+		wipeAndRestart(t, cluster, 1, 2)
+		requireOutput(t, cluster, 3, acceptLoss("us-east"), "Recovered")
+		servertest.Execute(t, connection, insert)
+		expectTrue(t, connection, "SELECT count(DISTINCT number) = 200 FROM invoices",
+			"SELECT count(DISTINCT line) = 200 FROM invoices", "SELECT count(DISTINCT rank) = 200 FROM invoices")
+	})
+}

@@ -124,19 +124,38 @@ func (r *Recovery) recoverGlobal(ctx context.Context) error {
 	if err := ddl.FinishGlobalRecovery(ctx, r.Service.Store, fence.Time); err != nil {
 		return err
 	}
+	if err := r.finishRegionDrops(ctx); err != nil {
+		return err
+	}
 	// The recovery of each other region checks it.
 	regions, err := r.Service.ListLedRegions(ctx)
 	if err != nil {
 		return err
 	}
-	err = r.checkIntegrity(ctx, regions...)
-	hasLostRegions := len(regions) < len(r.Service.Registry.Get().ListRegions())
-	if err != nil && hasLostRegions && pgerror.GetCode(err) == pgerror.RegionUnavailable {
-		// For example, a direct commit keeps its rows pending until its lost participant is recovered.
-		r.Report("The check is deferred, because it needs a lost region. Recover those, and run this command again.")
-		return nil
+	return r.checkIntegrity(ctx, regions...)
+}
+
+// finishRegionDrops makes the schema agree with the topology on the dropped regions.
+func (r *Recovery) finishRegionDrops(ctx context.Context) error {
+	view := r.Service.Registry.Get()
+	for region := kv.PrimaryRegion; int(region) <= len(view.Regions); region++ {
+		if !view.IsRegionDropped(region) {
+			continue
+		}
+		editor := ddl.NewRegionEditor(r.Service.Store, new(schema.Cache), region)
+		if err := editor.FinishDrop(ctx); err != nil {
+			return err
+		}
+		catalog, layouts, err := editor.ListTables(ctx)
+		if err != nil {
+			return err
+		}
+		for _, layout := range layouts {
+			r.Report(fmt.Sprintf("Table %s has its home in the dropped region %s, and its rows are lost. Drop it.",
+				catalog.GetFullName(layout.Table), view.GetRegionName(region)))
+		}
 	}
-	return err
+	return nil
 }
 
 // listRegionsToCheck returns r.region. Once no region is lost, it adds those whose repair was deferred.
@@ -162,7 +181,19 @@ func (r *Recovery) checkIntegrity(ctx context.Context, regions ...kv.RegionID) e
 	for _, region := range regions {
 		editors = append(editors, ddl.NewRegionEditor(r.Service.Store, new(schema.Cache), region))
 	}
-	return (&ddl.IntegrityCheck{Session: r.Session, Report: r.Report}).Run(ctx, editors...)
+	err := (&ddl.IntegrityCheck{Session: r.Session, Report: r.Report}).Run(ctx, editors...)
+	if err == nil || pgerror.GetCode(err) != pgerror.RegionUnavailable {
+		return err
+	}
+	led, listErr := r.Service.ListLedRegions(ctx)
+	isLost := func(region kv.RegionID) bool { return !slices.Contains(led, region) }
+	if listErr != nil || slices.ContainsFunc(regions, isLost) ||
+		!slices.ContainsFunc(r.Service.Registry.Get().ListRegions(), isLost) {
+		return err
+	}
+	// For example, a key is unique across regions, or a direct commit is pending until its participant is recovered.
+	r.Report("The check is deferred, because it needs a lost region. Recover those, and run this command again.")
+	return nil
 }
 
 func (r *Recovery) reportGlobalPlan(plan *recovery.GlobalPlan) {
@@ -179,13 +210,16 @@ func (r *Recovery) reportGlobalPlan(plan *recovery.GlobalPlan) {
 	}
 }
 
-func (r *Recovery) recoverRegion(ctx context.Context) (err error) {
-	editor := ddl.NewRegionEditor(r.Service.Store, new(schema.Cache), r.region)
-	r.catalog, r.layouts, err = editor.ListTables(ctx)
-	if err == nil {
-		err = r.loadRewrites(ctx, editor)
+func (r *Recovery) loadSchema(ctx context.Context, editor *ddl.RegionEditor) (err error) {
+	if r.catalog, r.layouts, err = editor.ListTables(ctx); err != nil {
+		return err
 	}
-	if err != nil {
+	return r.loadRewrites(ctx, editor)
+}
+
+func (r *Recovery) recoverRegion(ctx context.Context) error {
+	editor := ddl.NewRegionEditor(r.Service.Store, new(schema.Cache), r.region)
+	if err := r.loadSchema(ctx, editor); err != nil {
 		return err
 	}
 	plan, err := r.Service.PlanRegion(ctx, r.region)
@@ -217,8 +251,20 @@ func (r *Recovery) rebuildGroups(ctx context.Context, editor *ddl.RegionEditor, 
 	if plan.Obstacle != nil {
 		return plan.Obstacle
 	}
-	if err := editor.RollBackChanges(ctx, r.catalog); err != nil {
+	if err := editor.RollBackChanges(ctx); err != nil {
 		return err
+	}
+	// A change may have started or committed since the first loadSchema. After the fences and this rollback, none
+	// can replace the storage of the lost rows.
+	onFinalPlan := func() error {
+		if err := editor.RollBackChanges(ctx); err != nil {
+			return err
+		}
+		if err := r.loadSchema(ctx, editor); err != nil {
+			return err
+		}
+		r.reportPlan(plan)
+		return nil
 	}
 	loadRows := func(ctx context.Context, importer *recovery.Importer) error {
 		if err := r.loadBackup(ctx, editor, importer); err != nil {
@@ -228,7 +274,7 @@ func (r *Recovery) rebuildGroups(ctx context.Context, editor *ddl.RegionEditor, 
 	}
 	prepareCommit := func() error { return r.prepareSchema(ctx, editor, plan) }
 	// The plan is final before the last step, so an interruption cannot keep it from the operator.
-	if err := r.Service.RecoverRegion(ctx, plan, loadRows, func() { r.reportPlan(plan) }, prepareCommit); err != nil {
+	if err := r.Service.RecoverRegion(ctx, plan, loadRows, onFinalPlan, prepareCommit); err != nil {
 		return fmt.Errorf("the recovery is incomplete; run it again: %w", err)
 	}
 	r.Report(fmt.Sprintf("Recovered region %s.", r.Name))

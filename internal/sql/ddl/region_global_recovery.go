@@ -28,3 +28,13 @@ func FinishGlobalRecovery(ctx context.Context, store kv.Store, fenceTime hlc.Tim
 		m.endAllRuns(ctx, txn, editor.Catalog)
 	})
 }
+
+// FinishDrop removes the region, which the topology has dropped, from the schema. A recovery of the global group can
+// keep the topology records of a drop without its earlier steps.
+func (e *RegionEditor) FinishDrop(ctx context.Context) error {
+	state, err := e.GetState(ctx)
+	if err != nil || state == schema.RegionDropped {
+		return err
+	}
+	return e.runStep(ctx, state, schema.RegionDropped, nil)
+}

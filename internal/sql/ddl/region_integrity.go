@@ -39,7 +39,11 @@ func (e *RegionEditor) ListTables(ctx context.Context) (catalog *schema.Catalog,
 }
 
 // RollBackChanges ends the online schema changes of all tables. One that had backfilled lost rows must not finish.
-func (e *RegionEditor) RollBackChanges(ctx context.Context, catalog *schema.Catalog) error {
+func (e *RegionEditor) RollBackChanges(ctx context.Context) error {
+	catalog, _, err := e.ListTables(ctx)
+	if err != nil {
+		return err
+	}
 	for _, relation := range catalog.FilterTables(func(t *schema.Table) bool { return t.Change != nil }) {
 		if err := e.manager.rollBackChange(ctx, relation.OID, relation.Change.ID); err != nil {
 			return err

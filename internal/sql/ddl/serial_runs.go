@@ -22,11 +22,11 @@ func endSerialRun(ctx context.Context, txn kv.Txn, catalog *schema.Catalog, inde
 	}
 }
 
-// endAllRuns ends the run of each sequence, and deletes each serial record.
+// endAllRuns ends the run of each sequence, skips the values of its lost reservations, and deletes each serial record.
 func (m *Manager) endAllRuns(ctx context.Context, txn kv.Txn, catalog *schema.Catalog) {
 	for _, relation := range catalog.FilterTables(nil) {
 		if relation.Sequence != nil {
-			pgerror.Raise(table.EndRun(ctx, txn, relation.Sequence))
+			pgerror.Raise(table.SkipLostValues(ctx, txn, relation.Sequence))
 		}
 		for _, index := range table.NewLayout(relation, m.getRegions(catalog)).Indexes {
 			if index.HasSerialRecord() {

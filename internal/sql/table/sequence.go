@@ -25,6 +25,10 @@ const (
 	maxCachedSequences = 1 << 16
 	// fetchCheckInterval is how often a wait for a block reads the global group under its statement's timeouts.
 	fetchCheckInterval = 500 * time.Millisecond
+	// SkipLostValues advances a sequence by maxSkippedDistance, which a column of type integer can still hold, but by
+	// at most its remaining range divided by skippedRangeDivisor.
+	maxSkippedDistance  = 1 << 26
+	skippedRangeDivisor = 16
 )
 
 // errUnconfirmedUpdate replaces 40003, which would describe the client's transaction. That has not committed.
@@ -220,6 +224,20 @@ func EndRun(ctx context.Context, txn kv.Txn, sequence *schema.Sequence) error {
 	lastValue, isCalled, err := ReadSequenceState(ctx, txn, sequence, kv.NoLock)
 	if err != nil {
 		return err
+	}
+	return startGeneration(ctx, txn, sequence, lastValue, isCalled)
+}
+
+// SkipLostValues is EndRun, but also skips the values that reservations in a lost part of the global log may have had.
+func SkipLostValues(ctx context.Context, txn kv.Txn, sequence *schema.Sequence) error {
+	lastValue, isCalled, err := ReadSequenceState(ctx, txn, sequence, kv.NoLock)
+	if err != nil {
+		return err
+	}
+	if sequence.Minimum <= lastValue && lastValue <= sequence.Maximum {
+		stepCount := maxSkippedDistance / sequence.Increment
+		stepCount = min(max(stepCount, -stepCount), int64(countSteps(sequence, lastValue)/skippedRangeDivisor))
+		lastValue += stepCount * sequence.Increment
 	}
 	return startGeneration(ctx, txn, sequence, lastValue, isCalled)
 }
