@@ -105,7 +105,9 @@ func exportIndex(ctx context.Context, txn kv.Txn, index *table.Index, writer *fr
 	}
 	builders := make([]batchBuilder, int(homes[len(homes)-1])+1)
 	// A stored row keeps the values of dropped columns until it is next written.
-	isLive := func(id kv.ColumnID) bool { return index.Layout.Table.GetColumn(id) != nil || dml.IsDuplicatesColumn(id) }
+	isLive := func(id kv.ColumnID) bool {
+		return index.Layout.Table.GetColumn(id) != nil || dml.IsDuplicatesColumn(id)
+	}
 	err := table.VisitPairs(ctx, txn, table.NewScans(index.ListSpans(), 0), kv.ReadOptions{Columns: kv.AllColumns},
 		func(pair kv.Pair) error {
 			pair.Row = pair.Row.RetainColumns(isLive)
