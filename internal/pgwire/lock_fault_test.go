@@ -133,3 +133,17 @@ func TestLockHolderSurvivesACutWithinItsLease(t *testing.T) {
 		expectValue(t, holder, "SELECT pg_advisory_unlock(1)", true)
 	})
 }
+
+func TestCutOffLockHolderIsTerminatedAtTheEndOfItsLease(t *testing.T) {
+	runOnThreeRegions(t, func(t *testing.T, cluster *servertest.Cluster) {
+		holder := cluster.Connect(3)
+		servertest.Execute(t, holder, "SET unavailable_timeout = '20s'; SELECT pg_advisory_lock(1)")
+		start := time.Now()
+		cluster.Isolate(3)
+		_, err := holder.WaitForNotification(t.Context())
+		const limit = 30 * time.Second
+		if elapsed := time.Since(start); getCode(err) != "58R01" || elapsed > limit {
+			t.Errorf("got %v after %s of virtual time, expected 58R01 within %s", err, elapsed, limit)
+		}
+	})
+}

@@ -1,6 +1,10 @@
 package sql
 
-import "time"
+import (
+	"time"
+
+	"regionsql/internal/base/pgerror"
+)
 
 const (
 	// minReleaseTimeout covers a global commit on a healthy cluster, whatever unavailable_timeout is.
@@ -24,8 +28,10 @@ func (s *Session) WaitForRelease(done <-chan struct{}) {
 			return
 		case <-cancelled:
 			// After a termination the node may stop, which would end the release.
-			if s.GetTermination() == nil {
+			if termination := s.GetTermination(); termination == nil {
 				timeout = time.After(cancelledReleaseTimeout)
+			} else if pgerror.GetCode(termination) == pgerror.RegionUnavailable {
+				return // The client must learn of a lost lease before another session gets the lock.
 			}
 		}
 	}

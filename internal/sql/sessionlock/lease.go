@@ -45,9 +45,24 @@ func (h *Holder) checkLease() error {
 	return nil
 }
 
+// getExpiryCheckDelay returns the time until the first lease has expired. Its limit covers leases that are added meanwhile.
+func (h *Holder) getExpiryCheckDelay() time.Duration {
+	delay := renewalInterval
+	for _, held := range h.listLeases() {
+		delay = min(delay, time.Until(held.validUntil)+time.Nanosecond)
+	}
+	return delay
+}
+
 func (h *Holder) startRenewal() {
 	ctx, cancel := context.WithCancel(h.manager.ctx)
 	h.stopRenewal = cancel
+	h.manager.startTask(func() {
+		// A renewal can block past the end of a lease, so this is a task of its own.
+		for delay := renewalInterval; ctxtime.Sleep(ctx, delay) == nil && h.checkLease() == nil; {
+			delay = h.getExpiryCheckDelay()
+		}
+	})
 	h.manager.startTask(func() {
 		for delay := renewalInterval; ctxtime.Sleep(ctx, delay) == nil && h.checkLease() == nil; {
 			delay = renewalInterval
