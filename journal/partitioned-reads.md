@@ -6,7 +6,7 @@ A bounded-stale read runs at the last closed timestamp of the region's read repl
 timestamp too, and those versions were flushed 3 s later. Each node now reports the closed timestamp of a stalled replica as a pin,
 like the snapshot of a long query. Holding back all flushes instead would have filled the memory for versions within minutes.
 The pin ends after 6 hours, so that a lost region does not keep overwritten rows forever. A read that must step below an undecided
-write on its own key runs at another timestamp, and can still fail.
+write on its own key runs at [a second pinned timestamp](stale-read-below-undecided-write.md).
 
 ## Unique keys without the region
 

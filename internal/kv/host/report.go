@@ -36,7 +36,7 @@ func (h *Host) maybeSendReport() {
 	}
 	for group, r := range h.getReplicas() {
 		if stalled := r.detectStalledClosed(now); stalled != 0 {
-			report.Pins.Timestamps = append(report.Pins.Timestamps, stalled)
+			report.Pins.Timestamps = append(report.Pins.Timestamps, stalled, min(stalled, r.findOldestLocalIntent()-1))
 		}
 		if watermark := r.getWatermark(resolved[group]); watermark > resolved[group] {
 			report.Resolved[group] = watermark
@@ -70,6 +70,16 @@ func (r *Replica) detectStalledClosed(now hlc.Timestamp) hlc.Timestamp {
 		return 0
 	}
 	return closed
+}
+
+// findOldestLocalIntent returns the timestamp just below which a stalled replica serves a row with an undecided write.
+func (r *Replica) findOldestLocalIntent() hlc.Timestamp {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	if !r.state.IsLoaded {
+		return hlc.MaxTimestamp
+	}
+	return r.state.Versions.FindOldestLocalIntent()
 }
 
 func (r *Replica) getWatermark(logged hlc.Timestamp) hlc.Timestamp {

@@ -66,6 +66,18 @@ func (s *intentSet) remove(intent *Intent) {
 	s.freeSlots = append(s.freeSlots, intent.slot)
 }
 
+// FindOldestLocalIntent returns the lowest Timestamp of an intent without IsGlobal, or hlc.MaxTimestamp. It visits
+// every intent.
+func (t *Table) FindOldestLocalIntent() hlc.Timestamp {
+	oldest := hlc.MaxTimestamp
+	for _, intent := range t.intents.slots {
+		if intent != nil && !intent.IsGlobal {
+			oldest = min(oldest, intent.Timestamp)
+		}
+	}
+	return oldest
+}
+
 // AddIntent makes readers of the intent's keys aware of it.
 func (t *Table) AddIntent(intent *Intent) {
 	t.intents.add(intent)

@@ -193,6 +193,12 @@ func (r *Read) evaluateDecided(probe *mvcc.Probe, now hlc.Timestamp) (
 			return r.waitForDecision(probe), false
 		}
 		// A bounded-stale read moves below an undecided write rather than wait for it.
+		if probe.Blocker != nil && now.Sub(decided) > protocol.FlushDelay {
+			// Other groups keep so old a timestamp only if it is pinned, as the one below all intents of a stalled replica is.
+			if pinned := r.State.Versions.FindOldestLocalIntent() - 1; pinned < decided && r.acceptsTimestamp(pinned) {
+				decided = pinned
+			}
+		}
 		*probe = initial
 		probe.Timestamp = decided
 	}
