@@ -277,3 +277,15 @@ func TestS20RecoveryRepeatsARewriteThatCommitsDuringItsPlan(t *testing.T) {
 		expectTrue(t, connection, "SELECT count(*) = 20000 FROM orders")
 	})
 }
+
+func TestS20RecoveryRepeatsAMoveIntoAGroupWithoutACopy(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, `CREATE TABLE notes (id int PRIMARY KEY, rank int UNIQUE)
+			WITH (read_replicas = 0); INSERT INTO notes VALUES (1, 10), (2, 20)`)
+		servertest.Execute(t, connection, "ALTER TABLE notes SET (home_region = 'eu-west')")
+		wipeAndRestart(t, cluster, 3)
+		requireOutput(t, cluster, 1, acceptLoss("eu-west"), "no copy +its rows are lost, except", "Recovered")
+		expectTrue(t, connection, "SELECT count(*) = 2 FROM notes", "SELECT id = 2 FROM notes WHERE rank = 20")
+	})
+}

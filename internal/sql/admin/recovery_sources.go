@@ -83,8 +83,9 @@ func (r *Recovery) listIndexParts(plan *recovery.RegionPlan, index *table.Index)
 	})
 }
 
+// isMissingFrom is true for a part without a copy only if other groups may have the old rows.
 func (c committedRewrite) isMissingFrom(part recovery.Part) bool {
-	return part.RowTimestamp != 0 && part.RowTimestamp < c.timestamp
+	return (part.RowTimestamp != 0 || c.MovesRows()) && part.RowTimestamp < c.timestamp
 }
 
 func (r *Recovery) repeatRewrites(
@@ -251,6 +252,9 @@ func (r *Recovery) describeTableSources(plan *recovery.RegionPlan, layout *table
 			description = "the backup\t" + formatTime(r.backup.SnapshotTime)
 		case part.Node == 0:
 			description = "no copy\tits rows are lost"
+			if slices.ContainsFunc(r.rewrites[layout.Table.OID], hasMovedRows) {
+				description += ", except those that other groups still have from before an ALTER TABLE"
+			}
 		case part.CompleteThrough == 0:
 			description = describeSource(part.Source) + "\tit lacks rows that were being moved"
 		case slices.ContainsFunc(r.rewrites[layout.Table.OID], hasMovedRows):
