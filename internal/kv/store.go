@@ -231,6 +231,9 @@ type Txn interface {
 	// FixFreshSnapshot is FixSnapshot for a statement without a staleness bound. It fails with 40001 if an earlier
 	// bounded-stale read may have missed an acknowledged commit.
 	FixFreshSnapshot(ctx context.Context) error
+	// DelayRangeMoves makes range moves wait for the transaction as for one with an old snapshot, and moves the snapshot
+	// past those that it is too late to delay. Call it in the first statement, before FixSnapshot.
+	DelayRangeMoves(ctx context.Context) error
 	// LocksReads reports whether the transaction is a retry whose reads all take locks, and so can move the snapshot.
 	LocksReads() bool
 	// StopLockingReads makes the later reads of such a retry optimistic. It keeps the locks that it has.

@@ -67,6 +67,9 @@ func (s *Session) runBackup(options []*pg_query.Node) error {
 	if err != nil {
 		return err
 	}
+	if err := s.execution.Txn.DelayRangeMoves(s.execution.Ctx); err != nil {
+		return err
+	}
 	config := &s.engine.config
 	origin := backup.Origin{
 		Version: config.Version, Cluster: config.ClusterID, Regions: s.execution.Regions, ExcludedRegions: excluded,

@@ -382,6 +382,8 @@ func (t *transaction) RollbackTo(savepoint kv.Savepoint) {
 
 func (t *transaction) FixSnapshot(context.Context) error { return nil }
 
+func (t *transaction) DelayRangeMoves(context.Context) error { return nil }
+
 func (t *transaction) LocksReads() bool { return false }
 
 func (t *transaction) StopLockingReads() {}

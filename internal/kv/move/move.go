@@ -39,6 +39,12 @@ const (
 	maxMoveBatchPages = 8
 )
 
+// GetHandOverDuration returns how long a hand-over can take after its wait for long readers, if no leader fails.
+// It allows a second for the replication of the pins, the release and the acquisition.
+func GetHandOverDuration(maxOffset time.Duration) time.Duration {
+	return maxGlobalFreezeDuration + 2*maxOffset + maxFreezeDuration + time.Second
+}
+
 // SourceLeader is this node's replica of the source. regional.OutgoingMove documents its steps.
 type SourceLeader interface {
 	Reader

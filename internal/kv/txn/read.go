@@ -369,13 +369,19 @@ func (t *transaction) checkResponses(ctx context.Context, batch *readBatch) (isS
 		case t.isStale():
 			// No replica can serve within the bound, so this becomes a default read.
 			return false, t.prepareToRead(ctx, true)
-		case status == protocol.Uncertain:
-			highest = max(highest, c.Response.Timestamp)
+		case status == protocol.Uncertain && batch.view == nil:
+			target := c.Response.Timestamp
+			if t.snapshot < t.uncertaintyLimit && t.statement.firstRead > 0 && t.hasOnlyRead() {
+				// No write above the limit is uncertain, and any of those may have changed an earlier read.
+				target = min(target, t.uncertaintyLimit)
+			}
+			highest = max(highest, target)
 		case status == protocol.TooOld && c.Nearby != nil:
 			// A replica that has restarted lacks the pinned versions, which its leader may still have.
 			t.avoidsReplicas = true
 			return false, nil
-		case status == protocol.TooOld && batch.view != nil:
+		case (status == protocol.TooOld || status == protocol.Uncertain) && batch.view != nil:
+			// A view cannot move, and has no uncertainty: Uncertain means that the range has moved since.
 			return false, t.fail(newSerializationError("a snapshot that is no longer available"))
 		case status == protocol.TooOld:
 			highest = max(highest+1, t.gateway.host.Clock.Now())

@@ -228,3 +228,16 @@ func TestS4RemoteReadIsFreshWithoutWaitingOutSkew(t *testing.T) {
 		}
 	})
 }
+
+func TestS5ReaderMovesItsSnapshotOnlyToTheUncertaintyLimit(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		first, second := newKey(partitionA, "row"), newKey(partitionB, "row")
+		reader := c.begin(3)
+		expectEqual(c, "first row", reader.get(first), absent)
+		time.Sleep(maxOffset / 5)
+		c.begin(3).put(second, 1).commit()
+		time.Sleep(300 * time.Millisecond)
+		c.begin(1).put(first, 1).commit()
+		expectEqual(c, "second row", reader.get(second), 1)
+	})
+}

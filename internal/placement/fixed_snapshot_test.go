@@ -1,0 +1,53 @@
+package placement_test
+
+import (
+	"context"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"regionsql/internal/server/servertest"
+)
+
+func TestCursorFailsAtRowsThatMovedAfterItsSnapshot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, connection := prepareStock(t)
+		reader := cluster.Connect(4)
+		servertest.Execute(t, reader, `BEGIN; DECLARE c CURSOR FOR
+			SELECT generate_series(1, 100000) UNION ALL SELECT available FROM stock WHERE id = 2`)
+		servertest.Execute(t, connection, "UPDATE stock SET available = 7")
+		moveStockRow(t, connection, 2)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		if tag, err := reader.Exec(ctx, "MOVE ALL c"); servertest.GetSQLState(err) != "40001" {
+			t.Errorf("MOVE returned %q and the error %v, expected 40001", tag, err)
+		}
+	})
+}
+
+func TestBackupSucceedsBesideAMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, connection := prepareStock(t)
+		// Each table costs the backup a round trip between regions.
+		for _, name := range "abcdefghijklmnopqrstuvwxyz" {
+			servertest.Execute(t, connection, "CREATE TABLE "+string(name)+" (id int PRIMARY KEY) WITH (read_replicas = 0)")
+		}
+		servertest.Execute(t, connection, "INSERT INTO z VALUES (1)")
+		reader := cluster.Connect(4)
+		for moveDelay := -time.Second; moveDelay <= time.Second; moveDelay += 250 * time.Millisecond {
+			result := make(chan error, 1)
+			go func() {
+				time.Sleep(-moveDelay)
+				_, err := reader.PgConn().CopyTo(t.Context(), io.Discard, "COPY regionsql.backup TO STDOUT")
+				result <- err
+			}()
+			time.Sleep(moveDelay)
+			servertest.Execute(t, connection, "SELECT regionsql.move_range('z', 1)")
+			if err := <-result; err != nil {
+				t.Errorf("a move %v after the start of the backup: %v", moveDelay, err)
+			}
+			waitForMoves(t, connection)
+		}
+	})
+}
