@@ -161,3 +161,47 @@ func beginLockingRetry(t *testing.T, reader, writer *pgx.Conn) {
 	}
 	servertest.Execute(t, reader, firstStatement)
 }
+
+func TestCursorReadsCatalogTablesAsOfItsDeclaration(t *testing.T) {
+	runOnTwoNodes(t, func(t *testing.T, connection, _ *pgx.Conn) {
+		servertest.Execute(t, connection, "CREATE TABLE earlier ()")
+		servertest.Execute(t, connection, `BEGIN; DECLARE c CURSOR FOR SELECT generate_series(1, 6000)
+			UNION ALL SELECT length(relname) FROM pg_class WHERE relname IN ('earlier', 'later');
+			ALTER TABLE earlier RENAME TO later; TABLE later; MOVE 6000 c`)
+		expectResponse(t, connection, "FETCH c", `Columns[generate_series:23] | ["7"] | FETCH 1 | Ready T`)
+		servertest.Execute(t, connection, "TABLE later; COMMIT")
+	})
+}
+
+func TestCursorReadsASortedLockingSubqueryAtOnce(t *testing.T) {
+	runOnTwoNodes(t, func(t *testing.T, connection, _ *pgx.Conn) {
+		servertest.Execute(t, connection, "CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t SELECT generate_series(1, 10), 0")
+		const subquery = "(SELECT k FROM t ORDER BY k LIMIT 3 FOR UPDATE SKIP LOCKED)"
+		for _, source := range []string{subquery + " s ORDER BY k", "t WHERE k IN " + subquery} {
+			servertest.Execute(t, connection, "BEGIN; DECLARE c CURSOR FOR SELECT k FROM "+source+"; MOVE c; UPDATE t SET v = 1 WHERE k = 2")
+			expectResponse(t, connection, "FETCH ALL c; ROLLBACK", `Columns[k:23] | ["2"] | ["3"] | FETCH 2 | ROLLBACK | Ready I`)
+			servertest.Execute(t, connection, "BEGIN; DECLARE c CURSOR FOR SELECT k FROM "+source+"; DELETE FROM t WHERE k < 10")
+			expectResponse(t, connection, "FETCH ALL c; ROLLBACK", `Columns[k:23] | ["10"] | FETCH 1 | ROLLBACK | Ready I`)
+		}
+	})
+}
+
+func TestRetryOfAVolatileLockingCursorLocksAllRows(t *testing.T) {
+	runOnTwoNodes(t, func(t *testing.T, locker, writer *pgx.Conn) {
+		servertest.Execute(t, writer, `CREATE TABLE t (k int PRIMARY KEY, v int); CREATE SEQUENCE s;
+			INSERT INTO t SELECT generate_series(1, 3000), 0; SET lock_timeout = '1s'`)
+		for _, query := range []string{"v FROM t WHERE clock_timestamp() > '2000-01-01'", "v, nextval('s') FROM t"} {
+			response := ""
+			for attempt := 0; attempt < 6 && !strings.Contains(response, "COMMIT"); attempt++ {
+				servertest.Execute(t, locker, "ROLLBACK")
+				servertest.Execute(t, locker, "BEGIN; DECLARE c CURSOR FOR SELECT "+query+" ORDER BY k FOR UPDATE; MOVE c")
+				time.Sleep(100 * time.Millisecond)
+				exchangeMessages(t, writer, "UPDATE t SET v = v * 2 + 1 WHERE k = 3000")
+				response = exchangeMessages(t, locker, "MOVE ALL c; COMMIT")
+			}
+			if expected := "MOVE 2999 | COMMIT | Ready I"; response != expected {
+				t.Errorf("%s: the last attempt got %s, expected %s", query, response, expected)
+			}
+		}
+	})
+}

@@ -30,6 +30,16 @@ func (s *Session) startLockingCursor(p *prepared, values []types.Value, sentCoun
 		if _, err := skipRows(&r, math.MaxInt64); err != nil {
 			return r, err
 		}
+	} else if s.execution.Txn.LocksReads() && p.plan.HasRepeatableRoot() {
+		// This retry would fail again if a row changed before its fetch.
+		r, err := s.startPlan(p, values)
+		if err == nil {
+			err = r.cursor.SkipRemainingRows()
+		}
+		r.close()
+		if err != nil {
+			return r, err
+		}
 	}
 	environment := s.newEnvironment(p.statement.Source)
 	environment.LocksRowsAtFetch = true

@@ -11,6 +11,7 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
 
@@ -34,8 +35,9 @@ type result struct {
 	options kv.StatementOptions
 	// rowCount is the count of the command tag. It is set when cursor ends.
 	rowCount int64
-	// view is what cursor reads once it has been suspended.
-	view kv.ReadView
+	// view and catalog are what cursor reads once it has been suspended.
+	view    kv.ReadView
+	catalog *schema.Catalog
 	// err is the failure that ended cursor.
 	err error
 }
@@ -167,7 +169,7 @@ func (s *Session) pinResult(r *result, p *prepared) error {
 // keepReadView ends the statement that has started r. The other rows will not reflect later writes or commits.
 func (s *Session) keepReadView(r *result) {
 	if r.cursor != nil && s.transaction.hasSuspendedPortals {
-		r.view = s.execution.Txn.OpenReadView()
+		r.view, r.catalog = s.execution.Txn.OpenReadView(), s.catalog
 	}
 }
 
@@ -183,10 +185,10 @@ func (s *Session) resumeResult(r *result) (suspend func()) {
 		options.MaxStaleness = unboundedStaleness // The bound applied at the start of the query.
 	}
 	s.execution.Txn.BeginStatement(options)
-	s.execution.ReadView = view
+	s.execution.ReadView, s.execution.ViewCatalog = view, r.catalog
 	view.SetActive(true)
 	return func() {
-		s.execution.ReadView = nil
+		s.execution.ReadView, s.execution.ViewCatalog = nil, nil
 		view.SetActive(false)
 	}
 }

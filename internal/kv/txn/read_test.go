@@ -238,6 +238,7 @@ func TestS5ReaderMovesItsSnapshotOnlyToTheUncertaintyLimit(t *testing.T) {
 		c.begin(3).put(second, 1).commit()
 		time.Sleep(300 * time.Millisecond)
 		c.begin(1).put(first, 1).commit()
+		time.Sleep(maxOffset / 5)
 		expectEqual(c, "second row", reader.get(second), 1)
 	})
 }

@@ -50,7 +50,7 @@ func (t *transaction) recordOutcome() {
 	t.session.lastFailure = retryHistory{}
 	t.evaluateLearnedLocks()
 	t.learnFromConflict()
-	if !pgerror.IsRetryable(t.failure) {
+	if !pgerror.IsRetryable(t.failure) && !t.statement.hasFailedFetch {
 		return
 	}
 	history := t.history

@@ -252,6 +252,7 @@ func (t *transaction) restartStatement() error {
 	t.RollbackTo(kv.Savepoint(t.statement.firstWrite))
 	t.hasReadSchema = t.hasReadSchema && !t.statement.readsSchema
 	t.restartCount++
+	t.statement.hasFailedFetch = t.activeView != nil
 	if t.restartCount >= restartsBeforeEscalation && !t.isStale() {
 		t.locksReads = !t.options.ReadOnly
 		if t.options.ReadOnly && len(t.reads) == 0 {

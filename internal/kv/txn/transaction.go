@@ -128,6 +128,8 @@ type statementState struct {
 	// lastHoldColumns are the columns that the request changes, if isLastWriteEscrow is set.
 	lastHoldColumns kv.ColumnSet
 	stats           kv.Stats
+	// hasFailedFetch is set if the statement of a view needed a restart. It cannot make one, so its client gets 40001.
+	hasFailedFetch bool
 }
 
 // observedTimestamp is a leader's clock at the transaction's first read in its group (S5).

@@ -9,3 +9,12 @@ func (f *Function) HasLastingEffect() bool {
 
 // UsesAdvisoryLocks reports whether f takes or releases advisory locks.
 func (f *Function) UsesAdvisoryLocks() bool { return strings.Contains(f.Name, "_advisory_") }
+
+// IsRepeatable reports whether a client cannot observe an additional call of f.
+func (f *Function) IsRepeatable() bool {
+	switch f.Name {
+	case "clock_timestamp", "timeofday", "random", "gen_random_uuid":
+		return true
+	}
+	return f.Volatility != Volatile
+}

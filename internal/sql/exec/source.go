@@ -2,6 +2,7 @@ package exec
 
 import (
 	"regionsql/internal/sql/builtin"
+	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
 
@@ -134,6 +135,11 @@ type virtualIterator struct {
 func (it *virtualIterator) Open() error {
 	it.position = 0
 	if root := it.s.root; it.table.execution != root.execution {
+		if resolver, ok := root.Catalog.(*schema.Resolver); ok && root.ViewCatalog != nil {
+			current := resolver.Catalog
+			resolver.Catalog = root.ViewCatalog
+			defer func() { resolver.Catalog = current }()
+		}
 		rows, err := it.ListRows(root.Context)
 		if err != nil {
 			return err

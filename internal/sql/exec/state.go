@@ -40,6 +40,8 @@ type Context struct {
 	Txn kv.Txn
 	// ReadView is the active view of Txn while a suspended execution continues, and else nil.
 	ReadView kv.ReadView
+	// ViewCatalog accompanies ReadView. It is the catalog that virtual tables show.
+	ViewCatalog *schema.Catalog
 	// MaySuspend tells Start that other statements may run between the rows.
 	MaySuspend bool
 	// Regions is the result of schema.Catalog.GetRegions.

@@ -67,6 +67,8 @@ type Statement struct {
 	HasLastingCalls bool
 	// HasVolatileCalls is set if it calls a volatile function, and HasAdvisoryCalls if an advisory lock function.
 	HasVolatileCalls, HasAdvisoryCalls bool
+	// UnrepeatableCallCount counts the calls for which builtin.Function.IsRepeatable is false.
+	UnrepeatableCallCount int
 	// IndexParameters lists the parameters that, as constants, might let the plan use a partial or expression index.
 	IndexParameters []int
 	// InexactParameters lists the untyped parameters that do not mean what a literal in their position would.
@@ -195,6 +197,30 @@ func (c *Cursor) Next() (row []types.Value, ok bool, err error) {
 	}
 	c.state.fetchCount--
 	return c.row, true, nil
+}
+
+// SkipRemainingRows takes the row locks of the remaining rows, without evaluating Outputs.
+func (c *Cursor) SkipRemainingRows() (err error) {
+	defer pgerror.RecoverRaised(&err)
+	for ok := !c.isExhausted; ok; {
+		ok, err = c.root.Next()
+	}
+	c.isExhausted = true
+	return err
+}
+
+// HasRepeatableRoot reports whether all calls that must not be repeated are in Outputs.
+func (st *Statement) HasRepeatableRoot() bool {
+	calls := map[*Call]bool{}
+	for _, output := range st.Outputs {
+		Walk(output, func(e Expr) bool {
+			if call, ok := e.(*Call); ok && !call.Function.IsRepeatable() {
+				calls[call] = true
+			}
+			return true
+		})
+	}
+	return len(calls) == st.UnrepeatableCallCount
 }
 
 // RowCount returns the rows that a mutation affected, or that a query has returned so far.

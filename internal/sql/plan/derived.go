@@ -131,6 +131,8 @@ func (d derivedSource) plan(c *compiler, requested request) path {
 	}
 	d.query = d.limitByRowNumber(remaining)
 	q, isOrdered := d.applyOrdering(requested.ordering)
+	// PostgreSQL sorts locked rows again, and so has read them all before the transaction can change one.
+	isOrdered = isOrdered && !(c.locksRowsAtFetch && q.hasSideEffects && len(q.listLockedTables(path{})) > 0)
 	result, projection := q.plan(c, inner), &exec.Project{}
 	for i, slot := range d.slots {
 		projection.Assignments = append(projection.Assignments, exec.Assignment{

@@ -50,6 +50,9 @@ func (s *Scope) resolveCall(call *pg_query.FuncCall) (*builtin.Function, []exec.
 		s.statement.HasLastingCalls = s.statement.HasLastingCalls || function.HasLastingEffect()
 		s.statement.HasAdvisoryCalls = s.statement.HasAdvisoryCalls || function.UsesAdvisoryLocks()
 		s.statement.HasVolatileCalls = true
+		if !function.IsRepeatable() {
+			s.statement.UnrepeatableCallCount++
+		}
 	}
 	isAggregate, isWindow := function.Kind == builtin.AggregateKind, function.Kind == builtin.WindowKind
 	reject := func(format string) { s.raiseAt(call.Location, pgerrcode.WrongObjectType, format, name) }

@@ -137,6 +137,10 @@ func (p *joinPlanner) startWithSemiJoin(empty *partialJoin, r *relation) *partia
 	next.conjuncts = append(next.conjuncts, shared...)
 	next.path = r.source.plan(p.compiler, request{filters: local})
 	if !next.isSingleRow {
+		if p.locksRowsAtFetch && r.hasSideEffects {
+			// As in PostgreSQL, the first fetch reads the whole subquery. A sort without keys keeps its order.
+			next.node = &exec.Sort{Input: next.node}
+		}
 		next.node = &exec.Distinct{Input: next.node, Slots: keySlots}
 		next.cost += hashProbeCost * next.rowCount
 		next.setRowCount(p.estimateGroupCount(keys.RightKeys, local, next.rowCount))
