@@ -367,3 +367,22 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A parallel restore omitted a foreign key](parallel-restore-omits-foreign-key.md) | `pg_depend` lists keys |
 | [Admitted writes filled the disk](admitted-writes-fill-disk.md) | Compactions and unflushed rows respect the reserve |
 | [An older disk that had run alone passed its observers](older-disk-reuses-frame-numbers.md) | It reports every start since its last proof |
+| [A cut-off lock holder was terminated late](lock-holder-terminated-late.md) | The error waits for no renewal or release |
+| [A row with an undecided write failed bounded-stale reads in a cut](stale-read-below-undecided-write.md) | A pin below the oldest undecided prepare |
+| [Open refusals and delays in cuts and failovers](open-cut-and-timeout-bugs.md) | Open: what each fix needs |
+| [A rewrite that committed during a recovery lost the rows of the region](rewrite-published-during-recovery.md) | The schema is read again after the fences |
+| [A decommission deleted the only read replica before its replacement had rows](decommission-deletes-only-read-replica.md) | The old replica stays listed until another is current |
+| [A dead read replica blocked the decommission of another node](dead-replica-blocks-decommission.md) | The repair goes on to the next replica |
+| [A recovery skipped the old rows of a global table without a read lease](recovery-skips-unleased-global-source.md) | The global home is never taken for a dropped region |
+| [A sequence repeated values after a recovery of the global group](global-recovery-repeats-sequence-values.md) | Each sequence skips a bounded range |
+| [A backup dropped part of a unique entry that duplicates share](backup-drops-shared-unique-entry.md) | The export keeps that field |
+| [The check of a recovery failed while another region was lost](global-recovery-check-needs-lost-region.md) | The check is deferred |
+| [A recovery of the global group revived a dropped region in the schema](global-recovery-revives-dropped-region.md) | The recovery completes the drop |
+| [A recovery did not repeat a move into a group without a copy](recovery-skips-move-without-copy.md) | The old rows are used there too |
+| [A cursor left its snapshot after a range move](cursor-after-range-move.md) | Its `FETCH` gets `40001` |
+| [A range move failed a backup that had just started](range-move-failed-backup.md) | A backup delays moves before it takes its snapshot |
+| [A reading block failed on a change after its uncertainty limit](reader-moved-past-uncertainty-limit.md) | Its snapshot moves only to the limit |
+| [A locking cursor skipped a row that only another session had changed](locking-cursor-skipped-unchanged-row.md) | Only the write buffer decides |
+| [Three regressions of read views](read-view-regressions.md) | A cursor keeps its catalog, sorts a locking subquery, and locks first on a retry |
+| [Workers that lock jobs in key order deadlock](ordered-queue-deadlocks.md) | Open |
+| [A change of locality makes local writes remote](locality-change-makes-writes-remote.md) | Open |
