@@ -62,6 +62,16 @@ func TestS21OldNodesNeverReachTheRecoveredCluster(t *testing.T) {
 		cluster.Restart(1)
 		time.Sleep(2 * time.Minute)
 		expectExcluded(t, cluster, 1, 4, 5, 6)
+
+		// Node 2 reaches only a node that is not in its topology, so only the refusal of its join can stop it.
+		added := cluster.AddNode("eu-west")
+		cluster.Isolate(2)
+		cluster.Network.SetBlocked(servertest.GetHost(2), servertest.GetHost(added), false)
+		cluster.Network.SetBlocked(servertest.GetHost(added), servertest.GetHost(2), false)
+		cluster.Restart(2)
+		time.Sleep(2 * time.Minute)
+		expectExcluded(t, cluster, 2)
+
 		cluster.Restart(7, 8, 9)
 		cluster.WaitUntilReady(7, 8, 9)
 		for _, node := range cluster.ListNodes("eu-west") {

@@ -334,7 +334,8 @@ func TestS12CopyFromBeforeJoiningIsChecked(t *testing.T) {
 }
 
 // Node 4 has replaced node 1 since the snapshot, and alone has the lost writes. The former voters accept
-// the snapshot, because node 2 has restarted more often than it lost frames.
+// the snapshot, because node 2 has reused the numbers of its lost frames, and then restarted until its ancestry
+// no longer shows that.
 func TestS12SnapshotWaitsForVotersThatItDoesNotKnow(t *testing.T) {
 	runRegionalGroup(t, 4, func(t *testing.T, c *cluster) {
 		older := c.copyDisk(2)
@@ -346,6 +347,10 @@ func TestS12SnapshotWaitsForVotersThatItDoesNotKnow(t *testing.T) {
 		c.nodes[2].disk = older
 		for lost := c.nodes[2].marker.sequence.Load(); c.nodes[2].marker.sequence.Load() <= lost; c.crash(2) {
 			c.start(2)
+		}
+		for range maxAncestryLength {
+			c.start(2)
+			c.crash(2)
 		}
 		c.start(1, 2, 3)
 		c.requireNoLeader(2 * logEndTimeout)
