@@ -37,7 +37,7 @@ This entry gives each its outcome. Figures under "Symptom" are from the original
 | H23 | A slow disk read may delay a connection's other requests (from reading older code) | Open, not attempted. No script |
 | H24 | Draining a long lock queue is quadratic, and made other rows unavailable | [Fixed](long-queue-stalled-group.md) for timeouts: `TestCancellationsInALongQueueShareOneRetry`. A release still visits every waiter, but those passes do not accumulate |
 | H25 | A saturated disk causes no refusals; logins and Parse bypass admission | Speed only: admission is promised only for a transaction's first query. The related bypass by `EXECUTE` is [fixed](execute-bypassed-admission.md): `TestExecuteWaitsForAdmission` |
-| H26 | While a table is locked, a stall of the global log delays ordinary statements | Open. No script. One run on 78b5410 showed stalls of 3.6 s, but did not isolate the lock as their cause |
+| H26 | While a table is locked, a stall of the global log delays ordinary statements | Open. No script. In 2 runs on 78b5410, repeated pauses of 1.5 s in two of three regions delayed a local update of another table for up to 3.8 s. A run without the lock did so too, so they do not show this bug |
 | H27 | A bulk `UPDATE` that lost its locks runs to its commit before `40001` | Speed only: the docs promise `40001` at the commit after a lost lock, and nothing earlier. Not run |
 | H28 | The store retries a failed flush without a pause | Open, not attempted. No script |
 
