@@ -386,3 +386,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Three regressions of read views](read-view-regressions.md) | A cursor keeps its catalog, sorts a locking subquery, and locks first on a retry |
 | [Workers that lock jobs in key order deadlock](ordered-queue-deadlocks.md) | Open |
 | [A change of locality makes local writes remote](locality-change-makes-writes-remote.md) | Open |
+| [Outcomes of earlier stalls and failures](earlier-stalls-and-failures.md) | Each hang, broken bound and unexplained failure that was known at e00228e |
