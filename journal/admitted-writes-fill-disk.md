@@ -17,6 +17,6 @@ The same delay now follows a failed flush or compaction, which Pebble retries at
 
 **Cost.** Smaller tables, of at most 128 MiB. A fast load of a nearly full disk gets `53100` earlier.
 
-**What remains.** A compaction that never fits is repeated until space is freed. A voter that was down receives the writes that it missed, whatever its free space.
+**What remains.** A compaction that never fits is repeated until space is freed.
 
 **Tests.** `TestCompactionWaitsForDiskSpace`, `TestUnflushedWritesCountAgainstTheDisk`, `TestFailedFlushIsRetriedAfterADelay`.

@@ -108,7 +108,7 @@ func (m *member) receive(message *raftMessage) {
 	switch message.Type {
 	case raftpb.MsgApp:
 		// The leader repeats a dropped append after the next heartbeat.
-		if m.group.getUnappliedSize() <= maxUnappliedSize && !m.manager.writer.isBacklogged() {
+		if m.group.getUnappliedSize() <= maxUnappliedSize && !m.manager.writer.isBacklogged() && m.hasSpaceForAppend(message) {
 			m.step(message.Message)
 		}
 		m.updateBacklog(message)

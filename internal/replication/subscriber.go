@@ -217,6 +217,10 @@ func (g *Group) handleShipment(from kv.NodeID, incoming *shipment) {
 	g.pendingClosed.push(incoming.closed)
 	g.shippedClosed = max(g.shippedClosed, incoming.closed.timestamp)
 	lastIndex := g.feed.getLastIndex()
+	if incoming.previousIndex <= lastIndex && !g.hasSpaceForShipment(incoming) {
+		g.startSnapshotFetch(from) // It omits deleted rows, and can replace the old ones.
+		return
+	}
 	// A shipment that is dropped for lack of memory leaves a gap, which a rewind fills.
 	if incoming.previousIndex <= lastIndex && g.getUnappliedSize() <= maxUnappliedSize {
 		for _, data := range incoming.entries[min(lastIndex-incoming.previousIndex, uint64(len(incoming.entries))):] {

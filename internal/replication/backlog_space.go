@@ -1,0 +1,44 @@
+package replication
+
+// Writes are admitted by the free space of the running voters. A member that was down or cut off therefore checks
+// that the committed entries it has missed fit its disk. If they do not, it ends up with a snapshot (snapshot_space.go).
+
+// maxUncheckedBacklogBytes may use all of the reserve, so that a full node still restarts and applies deletions.
+const maxUncheckedBacklogBytes = 4 << 20
+
+// hasSpaceForAppend reports whether the disk fits the entries of message. Uncommitted entries always fit.
+func (m *member) hasSpaceForAppend(message *raftMessage) bool {
+	batchBytes := 0
+	for i := range message.Entries {
+		batchBytes += len(message.Entries[i].Data)
+	}
+	return m.manager.hasSpaceForBacklog(message.Index, message.Commit, len(message.Entries), batchBytes)
+}
+
+// hasSpaceForShipment is true for a read replica, which placement drops from a full disk.
+func (g *Group) hasSpaceForShipment(incoming *shipment) bool {
+	if g.member == nil {
+		return true
+	}
+	batchBytes := 0
+	for _, data := range incoming.entries {
+		batchBytes += len(data)
+	}
+	committedIndex := max(g.member.offeredBase, incoming.closed.index)
+	return g.manager.hasSpaceForBacklog(incoming.previousIndex, committedIndex, len(incoming.entries), batchBytes)
+}
+
+// hasSpaceForBacklog reports whether a member may take a batch of entryCount entries after previousIndex. The size
+// of the backlog through committedIndex is extrapolated from batchBytes.
+func (m *Manager) hasSpaceForBacklog(previousIndex, committedIndex uint64, entryCount, batchBytes int) bool {
+	if m.config.MeasureDisk == nil || entryCount == 0 || committedIndex <= previousIndex ||
+		(committedIndex-previousIndex)*uint64(batchBytes/entryCount) <= maxUncheckedBacklogBytes {
+		return true
+	}
+	unwrittenBytes := 2*batchBytes + len(m.writer.pending) // An entry goes to both the log and the store.
+	for _, g := range m.groups {
+		unwrittenBytes += g.feed.getSizeAfter(g.durableIndex)
+	}
+	freeBytes, reservedBytes := m.config.MeasureDisk()
+	return reservedBytes == 0 || freeBytes >= reservedBytes/importReserveDivisor+uint64(unwrittenBytes)
+}

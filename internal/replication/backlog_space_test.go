@@ -1,0 +1,47 @@
+package replication
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// restartWithSmallDisk makes node 3 miss entryCount entries of 100 kB, and restarts it with a quarter of its reserve.
+func restartWithSmallDisk(c *cluster, entryCount int) (freeBytes *atomic.Uint64, appliedIndex uint64) {
+	c.write(regionalGroup, 10, 1000)
+	c.waitForReplicas(regionalGroup, 3)
+	appliedIndex = c.getStatus(3, regionalGroup).AppliedIndex
+	c.crash(3)
+	c.write(regionalGroup, entryCount, 100_000)
+	freeBytes = new(atomic.Uint64)
+	freeBytes.Store(64 << 20)
+	c.nodes[3].measureDisk = func() (uint64, uint64) { return freeBytes.Load(), 256 << 20 }
+	c.start(3)
+	return freeBytes, appliedIndex
+}
+
+func TestLargeBacklogWaitsForDiskSpace(t *testing.T) {
+	runRegionalGroup(t, 3, func(_ *testing.T, c *cluster) {
+		freeBytes, appliedIndex := restartWithSmallDisk(c, 80)
+		lacksBacklog := func() bool { return c.getStatus(3, regionalGroup).AppliedIndex < appliedIndex+10 }
+		c.requireThroughout("node 3 drops the appends", 2*time.Second, lacksBacklog)
+		c.crash(3)
+		for _, id := range c.listNodes()[:2] { // Only their feeds keep the backlog.
+			c.requireNoError(c.nodes[id].engine.Flush())
+			c.nodes[id].manager.refreshDurableIndexes()
+			c.inspectGroup(id, regionalGroup, func(g *Group) { g.member.log.compact(g.durableIndex, g.durableIndex) })
+		}
+		c.start(3)
+		c.requireThroughout("node 3 takes no shipment or snapshot", 2*time.Second, lacksBacklog)
+		freeBytes.Store(1 << 30)
+		c.waitUntil("node 3 catches up", time.Minute, func() bool { return !lacksBacklog() })
+		c.waitForReplicas(regionalGroup, 3)
+	})
+}
+
+func TestSmallBacklogMayUseTheDiskReserve(t *testing.T) {
+	runRegionalGroup(t, 3, func(_ *testing.T, c *cluster) {
+		restartWithSmallDisk(c, 10)
+		c.waitForReplicas(regionalGroup, 3)
+	})
+}
