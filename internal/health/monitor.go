@@ -21,6 +21,8 @@ type Config struct {
 	IsDraining func() bool
 	// CheckSchemaReadable makes the read that every statement starts with.
 	CheckSchemaReadable func(context.Context) error
+	// GetCertificateExpiry returns the end of the node certificate's validity. It is nil on an insecure node.
+	GetCertificateExpiry func() time.Time
 	// StartTask runs a function in the background, and keeps the node open meanwhile.
 	StartTask func(func(context.Context))
 }
@@ -66,6 +68,11 @@ func (m *Monitor) diagnoseMachine(ctx context.Context, view *topology.Topology) 
 	}
 	if m.IsDraining() || view.Nodes[host.Node].IsLeaving() {
 		addProblem(Draining, "is draining")
+	}
+	if m.GetCertificateExpiry != nil {
+		if expiry := m.GetCertificateExpiry(); time.Now().After(expiry) {
+			addProblem(CertificateExpired, "has a certificate that expired at "+expiry.UTC().Format(time.RFC3339))
+		}
 	}
 	if err := host.Clock.Check(); err != nil {
 		addProblem(ClockUntrusted, "refuses SQL: "+err.Error())

@@ -21,6 +21,7 @@ const (
 	ClockUntrusted       Kind = "clock_untrusted"
 	SchemaUnreadable     Kind = "schema_unreadable"
 	DiskStalled          Kind = "disk_stalled"
+	CertificateExpired   Kind = "certificate_expired"
 	DiskFull             Kind = "disk_full"
 	NetworkSlow          Kind = "network_slow"
 	VoteWithheld         Kind = "vote_withheld"
@@ -32,8 +33,8 @@ const (
 
 // Kinds lists every Kind, causes before their effects.
 var Kinds = []Kind{
-	NodeUnreachable, ClockUntrusted, DiskStalled, DiskFull, LinkDown, NetworkSlow, Draining, VoteWithheld,
-	GroupUnavailable, SchemaUnreadable, GroupUnderReplicated,
+	CertificateExpired, NodeUnreachable, ClockUntrusted, DiskStalled, DiskFull, LinkDown, NetworkSlow, Draining,
+	VoteWithheld, GroupUnavailable, SchemaUnreadable, GroupUnderReplicated,
 }
 
 // Problem is one current fault.

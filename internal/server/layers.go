@@ -213,10 +213,14 @@ func (n *instance) openGateway(self *identity, l *layers) {
 }
 
 func (n *instance) openHealthMonitor(l *layers) {
-	l.health = health.NewMonitor(health.Config{
+	healthConfig := health.Config{
 		Placement: l.placement, IsDraining: n.isDraining.Load, CheckSchemaReadable: l.checkSchemaReadable,
 		StartTask: n.startInfallibleTask,
-	})
+	}
+	if n.Certificates != nil {
+		healthConfig.GetCertificateExpiry = n.Certificates.GetExpiry
+	}
+	l.health = health.NewMonitor(healthConfig)
 }
 
 func (n *instance) measureDisk() (freeBytes, totalBytes uint64) {
