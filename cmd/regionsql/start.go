@@ -163,6 +163,7 @@ func (o *startOptions) runNode(ctx context.Context) error {
 	config.Logger.Info("listening", "version", config.Version, "address", node.Address(),
 		"sql", node.SQLAddress(), "http", node.HTTPAddress(), "tls", config.Certificates != nil)
 	select {
+	case err = <-node.GetCloseTimeouts():
 	case <-node.Done():
 	case <-ctx.Done():
 		drainCtx, cancel := context.WithTimeout(context.Background(), server.DefaultDrainTimeout)
@@ -170,8 +171,10 @@ func (o *startOptions) runNode(ctx context.Context) error {
 		node.Drain(drainCtx)
 		node.RecordStop()
 	}
+	if err == nil {
+		err = node.Close()
+	}
 	// A decommissioned node exits with status 0, so that its service manager does not restart it.
-	err = node.Close()
 	if errors.Is(err, server.ErrDecommissioned) {
 		config.Logger.Info(err.Error())
 		return nil

@@ -17,6 +17,8 @@ import (
 
 const readinessPollInterval = 20 * time.Millisecond
 
+const closeTimeout = 10 * time.Second
+
 // ErrDecommissioned is the reason for which a node that has left its cluster stops.
 var ErrDecommissioned = errors.New("this node has been decommissioned")
 
@@ -29,6 +31,8 @@ type Server struct {
 	current atomic.Pointer[instance]
 	err     error // Set before done is closed.
 	done    chan struct{}
+	// closeTimeouts has a capacity of one.
+	closeTimeouts chan error
 }
 
 // Start returns once the node is listening. It serves clients after it has joined a cluster.
@@ -51,7 +55,7 @@ func Start(config Config) (*Server, error) {
 	config.SQLAddress, config.HTTPAddress = listeners.sql.Addr().String(), listeners.http.Addr().String()
 
 	ctx, cancel := context.WithCancelCause(context.Background())
-	s := &Server{config: config, cancel: cancel, done: make(chan struct{})}
+	s := &Server{config: config, cancel: cancel, done: make(chan struct{}), closeTimeouts: make(chan error, 1)}
 	s.current.Store(startInstance(ctx, &s.config, listeners))
 	go s.supervise(ctx, lock)
 	return s, nil
@@ -62,7 +66,16 @@ func (s *Server) supervise(ctx context.Context, lock io.Closer) {
 	defer close(s.done)
 	defer lock.Close()
 	for {
-		s.err = s.current.Load().waitAndClose()
+		n := s.current.Load()
+		<-n.ctx.Done()
+		timer := time.AfterFunc(closeTimeout, func() {
+			select {
+			case s.closeTimeouts <- context.Cause(n.ctx):
+			default:
+			}
+		})
+		s.err = n.waitAndClose()
+		timer.Stop()
 		if !storage.IsCorruption(s.err) {
 			return
 		}
@@ -128,6 +141,10 @@ func (s *Server) Drain(ctx context.Context) { s.current.Load().drain(ctx) }
 
 // Done is closed once the server has stopped.
 func (s *Server) Done() <-chan struct{} { return s.done }
+
+// GetCloseTimeouts delivers the reason for which the node stopped, if it has not closed closeTimeout later. The
+// process must then exit: a write that waits for a flush cannot be cancelled, and that flush may never succeed.
+func (s *Server) GetCloseTimeouts() <-chan error { return s.closeTimeouts }
 
 // Close stops the node without notice to its peers or clients, as a crash does. If the node had
 // already stopped by itself, Close returns the reason.
