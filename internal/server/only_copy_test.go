@@ -51,6 +51,8 @@ func TestOnlyVoterWithDamagedSyncedDataExitsAndChangesNothing(t *testing.T) {
 		reboots, isTornWrite bool
 		// commitsLast adds a row that only the log has.
 		commitsLast bool
+		// extendsEndRecord also appends garbage to the end record.
+		extendsEndRecord bool
 	}{
 		"overwritten log tail": {pattern: logFiles, damage: func(data string) string {
 			return appendGarbage(data[:len(trimZeros(data))-100])
@@ -58,6 +60,10 @@ func TestOnlyVoterWithDamagedSyncedDataExitsAndChangesNothing(t *testing.T) {
 		"overwritten log tail after a reboot": {pattern: logFiles, reboots: true, commitsLast: true, damage: func(data string) string {
 			return appendGarbage(data[:strings.LastIndex(data, lastBody)])
 		}},
+		"overwritten log tail and extended end record": {
+			pattern: logFiles, reboots: true, commitsLast: true, extendsEndRecord: true,
+			damage: func(data string) string { return appendGarbage(data[:strings.LastIndex(data, lastBody)]) },
+		},
 		"torn log tail after a reboot": {pattern: logFiles, reboots: true, damage: appendGarbage, isTornWrite: true},
 		"torn end record": {pattern: "data/wal/end", reboots: true, isTornWrite: true, damage: func(data string) string {
 			return "\xa5\xa5\xa5\xa5" + data[4:]
@@ -108,6 +114,11 @@ func TestOnlyVoterWithDamagedSyncedDataExitsAndChangesNothing(t *testing.T) {
 				testutil.RequireNoError(t, disk.Remove(newest))
 				if damaged := test.damage(files[newest]); damaged != "" {
 					servertest.WriteFile(t, disk, newest, []byte(damaged))
+				}
+				if test.extendsEndRecord {
+					const endRecordPath = "data/wal/end"
+					testutil.RequireNoError(t, disk.Remove(endRecordPath))
+					servertest.WriteFile(t, disk, endRecordPath, []byte(appendGarbage(files[endRecordPath])))
 				}
 				files = readDataFiles(t, disk)
 				cluster.ReplaceDisk(1, disk)

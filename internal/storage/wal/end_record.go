@@ -56,7 +56,7 @@ func (l *Log) checkEndRecord() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if len(data) != endRecordSize || crc32.Checksum(data[:8], checksumTable) != byteOrder.Uint32(data[8:]) {
+	if len(data) < endRecordSize || crc32.Checksum(data[:8], checksumTable) != byteOrder.Uint32(data[8:]) {
 		return nil
 	}
 	if sequence := byteOrder.Uint64(data); sequence > l.GetLastSequence() {
