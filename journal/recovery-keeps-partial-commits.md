@@ -10,7 +10,7 @@ and a restart lost the pins. The outcomes that reveal a partial commit expired a
 
 **Fix.** Read replicas of one home tell each other their progress every second. Each flushes no further than the best replica of every other group has
 come, and keeps the outcomes above that. After a restart, the saved log tail restores both. The tail is now also saved with each flush of the engine and at a
-clean stop while a flush is deferred, so such a replica is no less durable. The rollback goes to just before the first partial commit, if every copy can be read there.
+clean stop while a flush is deferred, so such a replica is no less durable. If no closed timestamp serves, the rollback goes to just before the first partial commit.
 
 | Rejected without a prototype | Why |
 | --- | --- |

@@ -165,7 +165,7 @@ func (sources sourceSet) chooseRecoveryPoint(commits attemptSummaries) (point re
 	})
 	if len(partial) > 0 {
 		first := slices.Min(slices.Collect(maps.Values(partial)))
-		for _, timestamp := range []hlc.Timestamp{first - 1, sources.findClosedBefore(first)} {
+		for _, timestamp := range []hlc.Timestamp{sources.findClosedBefore(first), first - 1} {
 			if earlier, isPossible := sources.planRollback(timestamp); isPossible {
 				return earlier, partialCount - len(partial)
 			}
