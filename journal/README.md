@@ -387,3 +387,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Workers that lock jobs in key order deadlock](ordered-queue-deadlocks.md) | Open |
 | [A change of locality makes local writes remote](locality-change-makes-writes-remote.md) | Open |
 | [Outcomes of earlier stalls and failures](earlier-stalls-and-failures.md) | Each hang, broken bound and unexplained failure that was known at e00228e |
+| [A voter filled its disk while it caught up](catch-up-fills-disk.md) | Missed entries may use half of the reserve |
+| [A node with an expired certificate was ready](ready-with-expired-certificate.md) | The problem `certificate_expired` |
+| [A node whose store had failed did not exit](failed-store-never-exits.md) | A timeout of 10 s on closing |
+| [Open bugs found by testing fixes](open-regressions.md) | Open |
+| [A rollback's timestamp followed a lost commit](rollback-timestamp-follows-lost-commit.md) | The closed timestamp is preferred; partly open |
+| [An extra byte disabled the log's end record](extended-end-record-disables-check.md) | Its first 12 bytes count |
