@@ -393,3 +393,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Open bugs found by testing fixes](open-regressions.md) | Open |
 | [A rollback's timestamp followed a lost commit](rollback-timestamp-follows-lost-commit.md) | The closed timestamp is preferred; partly open |
 | [An extra byte disabled the log's end record](extended-end-record-disables-check.md) | Its first 12 bytes count |
+| [A large FETCH after a lock failed a block that only reads](large-fetch-completed-refresh.md) | A flush leaves the move of the snapshot deferred |

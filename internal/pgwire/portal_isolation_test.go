@@ -60,6 +60,20 @@ func TestCursorKeepsItsSnapshot(t *testing.T) {
 	})
 }
 
+func TestCursorKeepsItsSnapshotWhileAFetchIsFlushed(t *testing.T) {
+	runOnTwoNodes(t, func(t *testing.T, reader, writer *pgx.Conn) {
+		servertest.Execute(t, writer, "CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (9000, 0)")
+		servertest.Execute(t, reader, "BEGIN READ ONLY; "+strings.Replace(lookupCursor, " FROM g", ", repeat('x', 1000) FROM g", 1))
+		time.Sleep(time.Second)
+		servertest.Execute(t, writer, "UPDATE t SET v = 1")
+		servertest.Execute(t, reader, "SELECT pg_advisory_xact_lock(1); SELECT 1")
+		servertest.Execute(t, reader, "FETCH 8999 c")
+		if actual := exchangeMessages(t, reader, "FETCH c; COMMIT"); !strings.Contains(actual, `["0" `) {
+			t.Errorf("got %s, expected v = 0", actual)
+		}
+	})
+}
+
 func TestCursorPinsItsSnapshotAfterTheTransactionMoves(t *testing.T) {
 	runOnTwoNodes(t, func(t *testing.T, reader, writer *pgx.Conn) {
 		servertest.Execute(t, writer, "CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (0, 0), (9000, 0)")

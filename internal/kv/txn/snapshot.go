@@ -118,6 +118,9 @@ func (t *transaction) FixSnapshot(ctx context.Context) error {
 	if err := t.prepareToRead(ctx, false); err != nil {
 		return err
 	}
+	if t.activeView != nil && t.isRefreshDeferred() {
+		return nil // The snapshot of a view is fixed, and the deferred move could only conflict with it.
+	}
 	if err := t.CompleteRefresh(ctx); err != nil {
 		return err
 	}
