@@ -94,6 +94,7 @@ func TestS21RowsOfLostSchemaChangesGiveNoWrongAnswer(t *testing.T) {
 		expectRefusal(t, connection, "ALTER TABLE orders ADD other int", "58R01")
 		wipeAndRestart(t, cluster, 1, 2)
 		requireOutput(t, cluster, 3, acceptLoss("us-east"), `Row \(1\).*lost enum label`)
+		expectRefusal(t, connection, "SELECT state::text FROM orders", "XX001")
 		servertest.Execute(t, connection, "ALTER TABLE orders ADD note int; ALTER TYPE state ADD VALUE 'paid'")
 		expectTrue(t, connection, "SELECT note IS NULL FROM orders WHERE total = 10",
 			"SELECT state <> 'paid' FROM orders", "UPDATE orders SET state = 'new' RETURNING true")

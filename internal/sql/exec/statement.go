@@ -184,14 +184,14 @@ func (c *Cursor) Next() (row []types.Value, ok bool, err error) {
 	if c.isExhausted {
 		return nil, false, nil
 	}
-	ok, err = c.root.Next()
-	if ok {
-		ok, err = yieldRow(c.state.evalInto(c.row, c.statement.Outputs))
-	}
-	c.isExhausted = !ok
-	if !ok {
+	c.isExhausted = true // An error that is raised also ends the cursor, with ok unset.
+	if hasRow, err := c.root.Next(); !hasRow {
 		return nil, false, err
 	}
+	if err := c.state.evalInto(c.row, c.statement.Outputs); err != nil {
+		return nil, false, err
+	}
+	c.isExhausted = false
 	if c.countsRows {
 		c.rowCount++
 	}
