@@ -394,3 +394,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A rollback's timestamp followed a lost commit](rollback-timestamp-follows-lost-commit.md) | The closed timestamp is preferred; partly open |
 | [An extra byte disabled the log's end record](extended-end-record-disables-check.md) | Its first 12 bytes count |
 | [A large FETCH after a lock failed a block that only reads](large-fetch-completed-refresh.md) | A flush leaves the move of the snapshot deferred |
+| [An error in an output expression became a row without fields](raised-error-gives-empty-row.md) | `Cursor.Next` returned a row together with a raised error |
+| [The planner trusted `NOT NULL` after a recovery](substituted-null-sorts-wrongly.md) | Only the primary key excludes NULL |

@@ -72,6 +72,15 @@ func TestS20RecoveryRepeatsTheRewritesThatTheCopyLacks(t *testing.T) {
 			pattern: `Row \(7\) of defaultdb.public.notes has NULL in column "id", because`,
 			result:  "SELECT count(*) = 1 FROM notes",
 		},
+		"NULL in a NOT NULL column": {
+			setup: `CREATE TABLE notes (price text NOT NULL, id int PRIMARY KEY) WITH (home_region = 'eu-west');
+				CREATE INDEX ON notes (price); INSERT INTO notes VALUES ('1', 1), ('x', 2), ('3', 3)`,
+			statements: []string{"UPDATE notes SET price = '2' WHERE id = 2",
+				"ALTER TABLE notes ALTER price TYPE int USING price::int"},
+			pattern: `has NULL in column "price", because`,
+			result: `SELECT (SELECT id FROM notes ORDER BY price DESC NULLS LAST LIMIT 1) = 3 AND count(marked.one) = 3
+				FROM orders LEFT JOIN (SELECT id, 1 AS one FROM notes) marked USING (id)`,
+		},
 		"unrepeatable key": {
 			setup: "CREATE SEQUENCE numbers",
 			statements: []string{"SELECT nextval('numbers')",

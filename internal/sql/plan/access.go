@@ -230,7 +230,8 @@ func (a *accessPath) matchOrdering(t *tableSource, index *boundIndex, r *restric
 	}
 }
 
+// isNotNull is true only for the primary key. A recovery can leave NULL in any other NOT NULL column (S20).
 func (t *tableSource) isNotNull(value exec.Expr) bool {
 	slot := getSlot(value)
-	return t.slots.Contains(slot) && t.layout.Table.Columns[slot-t.firstSlot].NotNull
+	return t.slots.Contains(slot) && slices.Contains(t.layout.ListPrimaryKeyOrdinals(), slot-t.firstSlot)
 }

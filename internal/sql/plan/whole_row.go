@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"regionsql/internal/sql/exec"
-	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
 
@@ -43,8 +42,7 @@ func (c *compiler) addPresenceMarker(graph *joinGraph) exec.Expr {
 	switch source := inner.source.(type) {
 	case *tableSource:
 		columns := source.layout.Table.Columns
-		// The primary key has such a column.
-		ordinal := slices.IndexFunc(columns, func(definition schema.Column) bool { return definition.NotNull })
+		ordinal := slices.Min(source.layout.ListPrimaryKeyOrdinals()) // See tableSource.isNotNull.
 		return newNamedRef(columns[ordinal].Type, source.firstSlot+ordinal, source.alias+"."+columns[ordinal].Name)
 	case *markedSource:
 		return source.marker
