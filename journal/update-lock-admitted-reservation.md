@@ -21,4 +21,6 @@ Single runs of the ordinary local checkout:
 | 350 | 1,856 | 53% time out |
 | 500 | 25% time out | 70% time out |
 
+That collapse was worse than the bug, so [the rule now ends at a hot row](blocks-waited-on-hot-rows.md).
+
 **Tests.** `TestUpdateInABlockWaitsForACrossRegionEscrowUpdate`, and `drain_batch.txt` of the lock scripts.

@@ -213,6 +213,7 @@ type Txn interface {
 	// Without writes, that check costs a round trip.
 	RequireLocks()
 	// ExcludeHolds makes later exclusive locks wait for cross-region holds, which could commit under them (S16).
+	// That ends with the first lock on a hot row, whose other writers such a wait would stop.
 	ExcludeHolds()
 	// ExemptFromBudget rules out 53400 for the following locks, because the client has no way to avoid them.
 	ExemptFromBudget()

@@ -45,7 +45,7 @@ func (o *commitOperation) Resume(now replica.Instant) {
 		return
 	}
 	owner := m.Leader.Locks.FindOwner(request.Txn)
-	if m.HasLostLock(owner, request.RequiredLocks) {
+	if m.HasLostLock(owner, request.RequiredLocks, now.Timestamp) {
 		o.refuse(&protocol.Response{Status: protocol.Conflict, Timestamp: now.Timestamp})
 		return
 	}

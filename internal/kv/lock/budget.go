@@ -57,6 +57,9 @@ func (t *Table) isHot(key []byte, columns kv.ColumnSet, now hlc.Timestamp) bool 
 	return t.CountDeltas != nil && t.CountDeltas(key, columns, now.Add(-activityWindow)) >= minSignificantCount
 }
 
+// IsRowHot reports whether the row at key has frequent holds.
+func (t *Table) IsRowHot(key []byte, now hlc.Timestamp) bool { return t.isHot(key, kv.AllColumns, now) }
+
 // isHotPastBudget reports whether a refusable request of owner for mode on key is refused at once.
 func (t *Table) isHotPastBudget(owner *Owner, key []byte, mode Mode, now hlc.Timestamp) bool {
 	excluded := mode.Shared

@@ -95,6 +95,8 @@ type ReadRequest struct {
 	LockAhead bool
 	// MayPrecede lets row locks and shared locks precede the escrow holds of global transactions (S16).
 	MayPrecede bool
+	// PrecedesOnlyIfHot makes row locks wait for those holds in spite of MayPrecede, up to the first hot row.
+	PrecedesOnlyIfHot bool
 	// IsGlobalTxn is set if the transaction will commit through the global log.
 	IsGlobalTxn bool
 	// ReportsStall allows the status Stalled.
@@ -145,6 +147,7 @@ func (r *ReadRequest) Code(c *codec.Codec) {
 	codec.Bool(c, &r.LockSpans)
 	codec.Bool(c, &r.LockAhead)
 	codec.Bool(c, &r.MayPrecede)
+	codec.Bool(c, &r.PrecedesOnlyIfHot)
 	codec.Bool(c, &r.IsGlobalTxn)
 	codec.Bool(c, &r.ReportsStall)
 	r.Priority.Code(c)

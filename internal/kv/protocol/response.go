@@ -92,6 +92,8 @@ type Response struct {
 	SkippedPrepare hlc.Timestamp
 	// StableThrough, if set, is the highest ValidThrough at which the locks still precede holds (S16).
 	StableThrough hlc.Timestamp
+	// HasHotRow is set if a request with PrecedesOnlyIfHot has locked a hot row.
+	HasHotRow bool
 	// LockedColumns, unless empty, are the only columns of Rows[0] that a lock protects.
 	LockedColumns kv.ColumnSet
 	// LockWait is how long the request waited for locks, and LagWait for a closed timestamp or for the
@@ -153,6 +155,7 @@ func (r *Response) Code(c *codec.Codec) {
 	codec.Int(c, &r.LastChange)
 	codec.Int(c, &r.SkippedPrepare)
 	codec.Int(c, &r.StableThrough)
+	codec.Bool(c, &r.HasHotRow)
 	codeColumns(c, &r.LockedColumns)
 	codec.Int(c, &r.LockWait)
 	codec.Int(c, &r.LagWait)

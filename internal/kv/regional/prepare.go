@@ -97,8 +97,8 @@ func (o *prepareOperation) Resume(now replica.Instant) {
 	}
 	owner := m.Leader.Locks.GetOrCreateOwner(request.Txn, now.Timestamp)
 	owner.Priority = request.Priority
-	if m.HasLostLock(owner, request.RequiredLocks) {
-		o.refuse(owner, &protocol.Response{Status: protocol.Conflict})
+	if m.HasLostLock(owner, request.RequiredLocks, now.Timestamp) {
+		o.refuse(owner, m.RefuseLostLock(owner))
 		return
 	}
 	refusal := m.findPrecedenceRefusal(owner, request, now.Timestamp)

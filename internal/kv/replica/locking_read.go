@@ -56,7 +56,7 @@ func (r *Read) tryWithLocks(precedence Precedence, now hlc.Timestamp) ReadResult
 		return refusal
 	}
 	if request.VerifiesLocks {
-		return ReadResult{Response: &protocol.Response{Status: s.verifyLocks(request, now)}}
+		return ReadResult{Response: s.verifyLocks(request, precedence, now)}
 	}
 	r.evaluate(&probe)
 	if probe.Err != nil {
@@ -139,26 +139,44 @@ func (s *State) RefusePrecedence(owner *lock.Owner, outcome lock.PrecedenceOutco
 
 // HasLostLock reports whether owner, which may be nil, has not held each of locks since its timestamp. An owner loses
 // its exclusive locks together or not at all.
-func (s *State) HasLostLock(owner *lock.Owner, locks []protocol.Read) bool {
+func (s *State) HasLostLock(owner *lock.Owner, locks []protocol.Read, now hlc.Timestamp) bool {
 	return slices.ContainsFunc(locks, func(granted protocol.Read) bool {
 		owned, _ := s.Owned.Find(granted.Span)
-		return owner == nil || max(owner.CreatedAt, owned.Since) > granted.Timestamp
+		if owner == nil || max(owner.CreatedAt, owned.Since) > granted.Timestamp {
+			return true
+		}
+		// A hold that the lock precedes may have taken effect (S16).
+		return owner.HasPrecededIn(granted.Span) && !s.isUnchanged(granted.Span, granted.Timestamp, now)
 	})
 }
 
+// RefuseLostLock returns the response that ends a transaction after HasLostLock. owner may be nil.
+func (s *State) RefuseLostLock(owner *lock.Owner) *protocol.Response {
+	if owner != nil && owner.HasPreceded() {
+		return s.RefusePrecedence(owner, lock.PrecedenceLost)
+	}
+	return &protocol.Response{Status: protocol.Conflict}
+}
+
 // verifyLocks answers a request with VerifiesLocks.
-func (s *State) verifyLocks(request *protocol.ReadRequest, now hlc.Timestamp) protocol.Status {
+func (s *State) verifyLocks(request *protocol.ReadRequest, precedence Precedence, now hlc.Timestamp) *protocol.Response {
 	owner := s.Leader.Locks.FindOwner(request.Txn)
-	if s.HasLostLock(owner, request.Checks) {
-		return protocol.Conflict
+	// The commit of a preceded hold may not have reached this replica yet.
+	isUnstable := owner != nil && owner.HasPreceded() && precedence.CheckPrecedence(owner, nil, now) == 0
+	if isUnstable || s.HasLostLock(owner, request.Checks, now) {
+		return s.RefuseLostLock(owner)
 	}
-	for _, check := range request.Checks {
-		// A hold that the lock precedes may have taken effect (S16).
-		if owner.HasPrecededIn(check.Span) && !s.isUnchanged(check.Span, check.Timestamp, now) {
-			return protocol.Conflict
-		}
+	return &protocol.Response{Status: protocol.OK}
+}
+
+// admitsPrecedence applies PrecedesOnlyIfHot to the lock on key, and sets HasHotRow in r.response.
+func (r *Read) admitsPrecedence(key []byte) bool {
+	if !r.Request.PrecedesOnlyIfHot {
+		return true
 	}
-	return protocol.OK
+	response := r.response
+	response.HasHotRow = response.HasHotRow || r.State.Leader.Locks.IsRowHot(key, response.Timestamp)
+	return response.HasHotRow
 }
 
 // acquireLocks locks what r.response holds, and removes from it the rows that are skipped.
@@ -182,7 +200,7 @@ func (r *Read) acquireLocks(owner *lock.Owner, columns kv.ColumnSet, precedence 
 		if conflict != nil || mode == (lock.Mode{}) {
 			return false
 		}
-		if mayPrecede && mode.IsExclusive {
+		if mayPrecede && mode.IsExclusive && r.admitsPrecedence(span.Start) {
 			conflict = precedence.AcquirePreceding(owner, span.Start, r.response.Timestamp)
 			return false
 		}

@@ -70,8 +70,9 @@ func (t *transaction) classifyLocks(batch *readBatch) error {
 			t.locksSchema = t.locksSchema || kv.GetIndexID(c.read.GetFirstKey()).IsInternal()
 		}
 		c.read.IsGlobalTxn, c.read.Priority = t.isGlobalTxn(), t.getPriority()
-		mustAwaitHolds := t.excludesHolds && c.read.LockRows != kv.NoLock
-		c.read.MayPrecede = !mustAwaitHolds && t.isOptimistic() && c.canPrecede()
+		c.read.MayPrecede = t.isOptimistic() && c.canPrecede()
+		// A wait for holds would stop the writers of a hot row that the transaction has locked.
+		c.read.PrecedesOnlyIfHot = t.excludesHolds && !t.locksHotRow
 		c.read.ExpectsWait = t.statement.Profile != nil && t.statement.Profile.HasWaited.Load()
 		c.read.ReportsStall = !batch.hasStalled && t.shouldReportStall()
 	}
@@ -93,6 +94,7 @@ func (t *transaction) recordGrant(c *readCall) {
 		t.precededKey = c.read.GetFirstKey()
 	}
 	t.recordStability(response)
+	t.locksHotRow = t.locksHotRow || response.HasHotRow
 	if response.Contested != nil {
 		t.pastBudget = response.Contested
 	}

@@ -72,6 +72,8 @@ type transaction struct {
 	requiredLocks []protocol.Read
 	requiresLocks bool
 	excludesHolds bool
+	// locksHotRow ends the effect of excludesHolds.
+	locksHotRow bool
 	// requestNumber is that of the current lock requests (withdrawal.go).
 	requestNumber  protocol.RequestNumber
 	statementLocks statementLocks

@@ -71,6 +71,8 @@ type cartOutcomes struct {
 type cartMix struct {
 	*testing.T
 	target    *client.Target
+	rate      float64
+	duration  time.Duration
 	start     time.Time
 	running   sync.WaitGroup
 	mutex     sync.Mutex
@@ -80,15 +82,20 @@ type cartMix struct {
 
 // With -v and its flags, this test is the benchmark for waits that spread from row to row. It has the
 // arrivals, carts and skew of the shop in two regions, without the statements that touch no hot row.
-func TestMixedCarts(t *testing.T) {
+func TestMixedCarts(t *testing.T) { runCartMix(t, *mixRate, *mixDuration) }
+
+// At this rate the queues grow without limit if the locks of blocks wait for cross-region holds on hot rows.
+func TestMixedCartsAtAHighRate(t *testing.T) { runCartMix(t, 400, 15*time.Second) }
+
+func runCartMix(t *testing.T, rate float64, duration time.Duration) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		target := workloadtest.DescribeCluster(servertest.Start(t, servertest.Options{
 			NodesPerRegion: 1, RoundTrip: 140 * time.Millisecond, ClockSkew: 20 * time.Millisecond, Seed: *mixSeed,
 		}))
-		m := &cartMix{T: t, target: target, outcomes: map[string]*cartOutcomes{}}
+		m := &cartMix{T: t, rate: rate, duration: duration, target: target, outcomes: map[string]*cartOutcomes{}}
 		m.createStock()
-		m.start = time.Now().Add(*mixDuration / 6)
+		m.start = time.Now().Add(m.duration / 6)
 		m.running.Go(func() { m.runArrivals(0) })
 		m.running.Go(func() { m.runArrivals(1) })
 		m.running.Wait()
@@ -111,7 +118,7 @@ func (m *cartMix) createStock() {
 func (m *cartMix) runArrivals(regionIndex int) {
 	home, other := m.target.Regions[regionIndex], m.target.Regions[1-regionIndex]
 	// The pool is first in, first out, so a retry never gets its previous connection.
-	pool := make(chan *client.Conn, int(*mixRate))
+	pool := make(chan *client.Conn, int(m.rate))
 	for range cap(pool) {
 		conn, err := m.target.Connect(m.Context(), m.target.ListNodes(home)[0])
 		if err != nil {
@@ -127,15 +134,15 @@ func (m *cartMix) runArrivals(regionIndex int) {
 		rankings[i] = rand.New(rand.NewPCG(*mixSeed, uint64(2+i))).Perm(storedProductCount)
 	}
 	startedAt := time.Now()
-	for time.Since(m.start) < *mixDuration {
-		time.Sleep(time.Duration(random.ExpFloat64() / *mixRate * float64(time.Second)))
-		drawn := drawCart(random, rankings[time.Since(startedAt)/rankingLifetime%2], home, other)
+	for time.Since(m.start) < m.duration {
+		time.Sleep(time.Duration(random.ExpFloat64() / m.rate * float64(time.Second)))
+		drawn := m.drawCart(random, rankings[time.Since(startedAt)/rankingLifetime%2], home, other)
 		m.running.Go(func() { m.checkOut(pool, drawn) })
 	}
 }
 
 // drawCart returns lines in the order of their SKUs, which is zero for a product that is not stored.
-func drawCart(random *rand.Rand, skus []int, home, other string) cart {
+func (m *cartMix) drawCart(random *rand.Rand, skus []int, home, other string) cart {
 	drawn := cart{class: "ordinary", statements: []string{reserveLineSQL}}
 	if index := random.IntN(20); index < len(exactShapes) {
 		drawn = cart{class: "exact", statements: exactShapes[index]}
@@ -147,7 +154,7 @@ func drawCart(random *rand.Rand, skus []int, home, other string) cart {
 		line := cartLine{region: home}
 		// This inverts the harmonic sum, whose limit is ln(rank + 0.5) + 0.5772.
 		rank := int(math.Exp(random.Float64()*harmonicSum-0.5772) - 0.5)
-		highestRate = max(highestRate, *mixRate*meanLineCount/harmonicSum/float64(rank+1))
+		highestRate = max(highestRate, m.rate*meanLineCount/harmonicSum/float64(rank+1))
 		if rank < storedProductCount {
 			line.sku = skus[rank] + 1
 		}

@@ -1,0 +1,54 @@
+package server_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"regionsql/internal/server/servertest"
+)
+
+// openBlockBesideHolds makes row 1 hot. It returns a cross-region block with holds on rows 1 and 2, and a local
+// block that has run statements meanwhile.
+func (c *lockTest) openBlockBesideHolds(statements ...string) (remote, local *pgx.Conn) {
+	c.t.Helper()
+	remote, local = c.openSession(7, "BEGIN", formatDeposit(1), formatDeposit(2)), c.Connect(1)
+	for range 4 {
+		c.expectCode(local, "", formatDeposit(1))
+	}
+	c.expectCode(local, "", "BEGIN", "SET LOCAL lock_timeout = '100ms'")
+	c.expectCode(local, "", statements...)
+	return remote, local
+}
+
+func TestBlockWithAHotRowPrecedesCrossRegionHolds(t *testing.T) {
+	runLockTest(t, func(c *lockTest) {
+		remote, local := c.openBlockBesideHolds(formatAccountLock(1), formatAccountLock(2), doubleBalance)
+		c.expectCode(local, "", "COMMIT")
+		c.expectCode(remote, "", "COMMIT")
+		servertest.WaitUntilTrue(c.t, c.observer, 0, "SELECT balance = 209 FROM accounts WHERE id = 1")
+	})
+}
+
+func TestCommitFailsAfterAHoldCommitsUnderItsLock(t *testing.T) {
+	const lockWithoutCounter = "SELECT FROM accounts WHERE id IN (1, 2) FOR UPDATE"
+	for name, statements := range map[string][]string{
+		"no write":             {formatAccountLock(1)},
+		"write of the row":     {doubleBalance},
+		"unread counter":       {lockWithoutCounter},
+		"write of another row": {lockWithoutCounter, formatDeposit(3)},
+		"lock after rollback":  {"SAVEPOINT s", doubleBalance, "ROLLBACK TO s", lockWithoutCounter, formatDeposit(3)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, delay := range []time.Duration{0, 2 * time.Second} {
+				runLockTest(t, func(c *lockTest) {
+					remote, local := c.openBlockBesideHolds(statements...)
+					c.expectCode(remote, "", "COMMIT")
+					time.Sleep(delay)
+					c.expectCode(local, "40001", "COMMIT")
+				})
+			}
+		})
+	}
+}

@@ -1,0 +1,24 @@
+# The mix with all shapes collapsed
+
+Found by a model measuring throughput. At 2,000 checkouts a second the shop with all nine shapes committed about 1,300, and 30% of the ordinary local checkouts failed. e00228e committed 1,900.
+
+**Cause.** [Two](locks-dropped-with-hold.md) [fixes](update-lock-admitted-reservation.md) made a block's exclusive locks wait for cross-region holds. A hot row always has some,
+so each lock waited half a second. Meanwhile the block kept its locks on other hot rows, and their buyers queued.
+
+**Fix.** A block's locks wait only until it locks a hot row. That lock and the later ones precede the holds (S16), as in e00228e. The leader decides, and tells the gateway.
+
+A hold can therefore commit under such a lock again. The block's `COMMIT` then fails with `40001`. That check ran only in a commit without writes, and a prepare compared only the columns
+that the block had read. Both now use `HasLostLock`. A commit without writes also fails if the leader has not seen the global log up to the present.
+
+**Options.** `TestMixedCarts -mix-duration 20s`, in virtual time, one run each. The figures are the p99 in ms of the ordinary local checkout, and of the local one that locks its rows.
+
+| A block's lock waits for cross-region holds | 350 checkouts a second in each region | 500 |
+| --- | --- | --- |
+| Always | 34% and 53% time out | Not run |
+| Unless that row is hot | 13, 283 | 66, 295 |
+| Until the block locks a hot row (chosen) | 10, 143 | 12, 102 |
+| Never | 9, 80 | 12, 80 |
+
+**Cost.** A slow block that locks a hot row with cross-region traffic can fail with `40001` up to four times. Its next attempt waits.
+
+**Tests.** `TestMixedCartsAtAHighRate`, `TestBlockWithAHotRowPrecedesCrossRegionHolds`, `TestCommitFailsAfterAHoldCommitsUnderItsLock`.
