@@ -19,6 +19,6 @@ that the block had read. Both now use `HasLostLock`. A commit without writes als
 | Until the block locks a hot row (chosen) | 10, 143 | 12, 102 |
 | Never | 9, 80 | 12, 80 |
 
-**Cost.** A slow block that locks a hot row with cross-region traffic can fail with `40001` up to four times. Its next attempt waits.
+**Cost.** A slow block that locks a hot row with cross-region traffic can fail with `40001` up to three times. Its next attempt waits.
 
 **Tests.** `TestMixedCartsAtAHighRate`, `TestBlockWithAHotRowPrecedesCrossRegionHolds`, `TestCommitFailsAfterAHoldCommitsUnderItsLock`.

@@ -13,7 +13,7 @@ type LockLister interface {
 	ListLocks(ctx context.Context) []Lock
 	// ListLockWaits returns their waits in the same way, one for each blocker.
 	ListLockWaits(ctx context.Context) []WaitEdge
-	// BreakLockWaits treats the waiters as the victims of a deadlock.
+	// BreakLockWaits treats the waiters as the victims of a deadlock. One that only awaits its turn passes its queue.
 	BreakLockWaits(ctx context.Context, waits []WaitEdge)
 }
 
@@ -24,6 +24,8 @@ type WaitEdge struct {
 	// Gateway and Start identify the waiting transaction. FirstStart is the start of its first attempt.
 	Gateway           NodeID
 	Start, FirstStart hlc.Timestamp
+	// IsQueueOrder is set if the blocker is only ahead of the waiter in a queue.
+	IsQueueOrder bool
 }
 
 // GlobalReadRecorder is a Txn whose commit can depend on a cached read of a global row.

@@ -294,6 +294,10 @@ func (t *Table) AcquireEscrow(owner *Owner, write *protocol.Write, committed kv.
 	bounds.requested = bounds.requested.widen(write.Hold.Total)
 	bounds.others.count(held, -1)
 	status := bounds.decide(write.Hold)
+	var doubtfulForms [][]kv.Term
+	if status == protocol.Blocked {
+		doubtfulForms = bounds.listDoubtfulForms(write.Hold)
+	}
 	bounds.others.count(held, 1)
 
 	switch status {
@@ -301,8 +305,18 @@ func (t *Table) AcquireEscrow(owner *Owner, write *protocol.Write, committed kv.
 		// New assignments of these columns would starve the request.
 		row.escrow.operands |= write.Hold.GetColumns()
 		related := row.escrow.findRelatedColumns(write.Hold.GetColumns())
-		return status, &Conflict{queue: &row.queue, mode: mode, awaitsEscrow: true, ignoredColumns: ^related}
+		return status, &Conflict{
+			queue: &row.queue, mode: mode, awaitsEscrow: true, ignoredColumns: ^related, doubtfulForms: doubtfulForms,
+		}
 	case protocol.OK:
+		// Rule 5 delays only a grant, since a rejection takes no hold.
+		if row != nil && row.queue.starvingCount > 0 {
+			asked := row.newRequest(owner, own, mode)
+			asked.grantableDelta = write.Hold.Total
+			if t.findPredecessor(&row.queue, &asked) != nil {
+				return protocol.Blocked, &Conflict{queue: &row.queue, mode: mode, grantableDelta: asked.grantableDelta}
+			}
+		}
 		t.extendEscrow(t.grant(owner, write.Key, row, own, mode), write.Hold)
 	}
 	return status, nil
@@ -360,16 +374,39 @@ func (b *escrowBounds) decide(requested *protocol.Hold) protocol.Status {
 		return status
 	}
 	for _, form := range b.others.forms {
-		worst, _, ok := b.evaluate(form.terms)
-		if !ok {
-			return protocol.Inapplicable
-		}
-		lowest, _ := b.requested.getRange(form.terms)
-		if lowest < 0 && worst+lowest < form.getHighestThreshold() {
-			return protocol.Blocked
+		if status := b.decideForm(form); status != protocol.OK {
+			return status
 		}
 	}
 	return protocol.OK
+}
+
+// decideForm returns OK if the request keeps the conditions of other holds on form true in every outcome.
+func (b *escrowBounds) decideForm(form linearForm) protocol.Status {
+	worst, _, ok := b.evaluate(form.terms)
+	if !ok {
+		return protocol.Inapplicable
+	}
+	lowest, _ := b.requested.getRange(form.terms)
+	if lowest < 0 && worst+lowest < form.getHighestThreshold() {
+		return protocol.Blocked
+	}
+	return protocol.OK
+}
+
+// listDoubtfulForms returns the sums that are too low for requested in some outcome of the other holds.
+func (b *escrowBounds) listDoubtfulForms(requested *protocol.Hold) (forms [][]kv.Term) {
+	for _, condition := range slices.Concat(requested.Guards, requested.Constraints) {
+		if worst, _, ok := b.evaluate(condition.Terms); ok && worst < condition.Minimum {
+			forms = append(forms, condition.Terms)
+		}
+	}
+	for _, form := range b.others.forms {
+		if b.decideForm(form) == protocol.Blocked {
+			forms = append(forms, form.terms)
+		}
+	}
+	return forms
 }
 
 // decideConditions returns OK if all conditions hold in every outcome, and whenFalse if one holds in none.

@@ -22,6 +22,7 @@ import (
 //     have waited for a cross-region one. Local exact requests that have waited for cross-region holds go together.
 //  4. Cross-region exact locks have a budget (budget.go).
 //  5. Holds pass a hold that waits for the outcomes of others, but only until those that it first met have ended.
+//     Those that only help it, such as a restock, always pass.
 //
 // journal/lock-queue-order.md has the effect of each rule.
 
@@ -77,7 +78,7 @@ func (t *Table) mayPass(r *request, waiter *Waiter) bool {
 	switch {
 	case waiter.owner == r.owner || r.rank == rankUpgrade:
 		return true
-	case mode.isEscrow() && waiter.isStarving() && mode.Changed&^waiter.ignoredColumns != 0:
+	case r.grantableDelta != nil && waiter.isStarving() && r.prolongsWaitOf(waiter):
 		return false
 	case !mode.conflictsWith(waiter.mode):
 		return true
@@ -100,6 +101,23 @@ func (t *Table) mayPass(r *request, waiter *Waiter) bool {
 
 // isStarving reports whether rule 5 stops new holds for w.
 func (w *Waiter) isStarving() bool { return w.awaitsEscrow && w.awaitsOnlyLaterHolds }
+
+// prolongsWaitOf reports whether the hold r changes columns that waiter depends on, unless it raises one of
+// waiter.doubtfulForms and lowers none. The commit of such a hold brings waiter closer to its grant.
+func (r *request) prolongsWaitOf(waiter *Waiter) bool {
+	if r.mode.Changed&^waiter.ignoredColumns == 0 {
+		return false
+	}
+	changes, raisesForm := intervals(nil).widen(r.grantableDelta), false
+	for _, terms := range waiter.doubtfulForms {
+		lowest, highest := changes.getRange(terms)
+		if lowest < 0 {
+			return true
+		}
+		raisesForm = raisesForm || highest > 0
+	}
+	return !raisesForm
+}
 
 func (w *Waiter) admitsLocalHolds(now hlc.Timestamp) bool {
 	return !w.isCrossRegion && w.rank != rankUpgrade && now.Sub(w.since) < maxBypass

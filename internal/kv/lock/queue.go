@@ -77,6 +77,8 @@ type request struct {
 	// isCrossRegion is set if the transaction will commit through the global log.
 	isCrossRegion bool
 	rank          rank
+	// grantableDelta is the change of a hold that S11 admits. Rule 5 applies only if it is set.
+	grantableDelta kv.Row
 }
 
 // newRequest returns a request of owner. isUpgrade says whether owner already has a lock in span.
@@ -102,11 +104,17 @@ type Conflict struct {
 	awaitsEscrow bool
 	// ignoredColumns are those whose holds cannot affect that answer.
 	ignoredColumns kv.ColumnSet
+	// doubtfulForms are the sums that are too low for the request in some of those outcomes.
+	doubtfulForms [][]kv.Term
+	// grantableDelta is as in request.
+	grantableDelta kv.Row
 }
 
 func (t *Table) newBlockedRequest(owner *Owner, conflict *Conflict) request {
 	if row := conflict.queue.row; row != nil {
-		return row.newRequest(owner, row.findHold(owner), conflict.mode)
+		blocked := row.newRequest(owner, row.findHold(owner), conflict.mode)
+		blocked.grantableDelta = conflict.grantableDelta
+		return blocked
 	}
 	return t.newSpanRequest(owner, conflict.span, conflict.mode)
 }
@@ -126,6 +134,7 @@ type Waiter struct {
 	request
 	awaitsEscrow   bool
 	ignoredColumns kv.ColumnSet
+	doubtfulForms  [][]kv.Term
 	continuation   Continuation
 	// queue is nil unless the waiter is parked.
 	queue *queue
@@ -169,7 +178,7 @@ func (t *Table) Wait(waiter *Waiter, owner *Owner, conflict *Conflict, continuat
 		waiter.since, waiter.requestNumber = owner.LastRequestAt, owner.Priority.RequestNumber
 	}
 	waiter.queue, waiter.awaitsEscrow, waiter.continuation = q, conflict.awaitsEscrow, continuation
-	waiter.ignoredColumns = conflict.ignoredColumns
+	waiter.ignoredColumns, waiter.doubtfulForms = conflict.ignoredColumns, conflict.doubtfulForms
 	if waiter.awaitsEscrow && waiter.mode.isEscrow() && !waiter.awaitsOnlyLaterHolds {
 		waiter.awaitsOnlyLaterHolds = !slices.ContainsFunc(q.row.holds, func(held *hold) bool {
 			return held.escrow != nil && held.escrow.grantedAt <= waiter.since && waiter.awaitsOutcomeOf(held)

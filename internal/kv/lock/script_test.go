@@ -30,7 +30,7 @@ var rewritesScripts = flag.Bool("rewrite", false, "replace the expected output i
 //
 // "lock" is exclusive, "precede" too but beside global holds, and "write" also excludes readers. A request
 // "read-other" is for a column that nobody changes. The options are global, interactive, victim, reports-stall,
-// has-lock, retry-of=TXN and needs-all, a guard that any other hold puts in doubt.
+// has-lock, retry-of=TXN, restocks, which adds a unit, and needs-all, a guard that any other hold puts in doubt.
 func TestScripts(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/*.txt")
 	if len(paths) == 0 {
@@ -223,6 +223,9 @@ func (r *scriptRequest) acquireSpan(owner *Owner, keys string) *Conflict {
 	switch r.verb {
 	case "hold":
 		delta := kv.NewRow(nil).AppendInt(column, -1)
+		if slices.Contains(r.options, "restocks") {
+			delta = kv.NewRow(nil).AppendInt(column, 1)
+		}
 		write := &protocol.Write{
 			Key: span.Start, Kind: protocol.Add, Changed: column.Set(), Value: delta,
 			Hold: &protocol.Hold{Total: delta},

@@ -36,6 +36,7 @@ func (g *Gateway) ListLockWaits(ctx context.Context) (waits []kv.WaitEdge) {
 		waits = append(waits, kv.WaitEdge{
 			ProcessID: processIDs[edge.Waiter], BlockerProcessID: processIDs[edge.Blocker],
 			Gateway: edge.Waiter.Gateway, Start: edge.Waiter.Start, FirstStart: edge.WaiterStart,
+			IsQueueOrder: edge.IsQueueOrder,
 		})
 	}
 	return waits

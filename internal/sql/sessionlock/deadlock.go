@@ -104,6 +104,8 @@ func (h *Holder) checkDeadlock(ctx context.Context, options Options,
 	switch {
 	case !slices.Equal(cycle, h.findCycle(ctx, time.Now())):
 		return false, nil
+	case h.tryReorderQueue(ctx, cycle):
+		return false, nil
 	case !options.FirstStart.IsZero() && h.tryAbortYoungerWaiters(ctx, cycle, options.FirstStart):
 		return false, nil
 	case cycle[len(cycle)-1].isForRow:
@@ -226,6 +228,24 @@ func findRowWait(waits []kv.WaitEdge, pid int32) wait {
 		}
 	}
 	return found
+}
+
+// tryReorderQueue breaks cycle without a victim if one of its sessions waits only for its turn in the queue of a row.
+func (h *Holder) tryReorderQueue(ctx context.Context, cycle []edge) bool {
+	for i := 1; i < len(cycle); i++ {
+		if !cycle[i].isForRow {
+			continue
+		}
+		for _, awaited := range h.manager.listRowLocks(ctx, time.Time{}) {
+			isInCycle := awaited.ProcessID == cycle[i-1].blocker.getPID() &&
+				awaited.BlockerProcessID == cycle[i].blocker.getPID()
+			if isInCycle && awaited.IsQueueOrder {
+				h.manager.config.Store.(kv.LockLister).BreakLockWaits(ctx, []kv.WaitEdge{awaited})
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // tryAbortYoungerWaiters makes victims of the row-lock waiters that began after firstStart and are in cycle, or
