@@ -396,3 +396,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A large FETCH after a lock failed a block that only reads](large-fetch-completed-refresh.md) | A flush leaves the move of the snapshot deferred |
 | [An error in an output expression became a row without fields](raised-error-gives-empty-row.md) | `Cursor.Next` returned a row together with a raised error |
 | [The planner trusted `NOT NULL` after a recovery](substituted-null-sorts-wrongly.md) | Only the primary key excludes NULL |
+| [The mix with all shapes collapsed](blocks-waited-on-hot-rows.md) | A block's locks precede cross-region holds from its first hot row on |
+| [A restock waited behind a request for the last units](restock-behind-starving-waiter.md) | Rejections and holds that help the waiter pass |
+| [The order of a row's queue caused a deadlock with a table lock](queue-order-in-session-lock-cycle.md) | The queue is reordered |
