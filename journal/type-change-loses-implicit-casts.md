@@ -6,7 +6,7 @@ Found by a model testing clients. After `numeric` became `bigint`, `cents / 100`
 **Cause.** Stored text has no implicit casts, and [only those of string literals](type-change-reinterprets-literals.md) were added.
 
 **Fix.** The same comparison of two compilations now covers every implicit cast between numbers or between strings. Two kinds get none: casts for which
-PostgreSQL has a mixed operator, and numbers that are now compared as integers.
+PostgreSQL has a mixed operator ([at first too many](type-change-loses-widening-cast.md)), and numbers that are now compared as integers.
 
 **Elsewhere.** Dates and timestamps have mixed operators too.
 

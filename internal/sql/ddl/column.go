@@ -160,7 +160,7 @@ func formatTypedLiteral(text string, t types.Type) string {
 	switch {
 	case t.Is(types.Bool):
 		return strconv.FormatBool(text == "t")
-	case t.Is(types.Int4) && text[0] != '-':
+	case t.Is(types.Int4) && text != "" && text[0] != '-':
 		return text
 	}
 	// A cast to "character" would truncate to one character.

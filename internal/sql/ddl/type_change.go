@@ -89,14 +89,17 @@ func (b *tableBuilder) keepImplicitCasts(tree *pg_query.Node) {
 	for _, operand := range listComparedOperands(tree) {
 		isCompared[operand] = true
 	}
+	hasMixedOperator := findMixedOperands(tree)
 	for node, old := range oldTypes {
 		current, category := newTypes[node].converted, old.own.Category()
 		switch {
 		case old.converted.Is(old.own), old.converted.Is(current), old.converted.Category() != category,
 			category != types.NumericCategory && category != types.StringCategory,
 			table.IsText(old.converted) && table.IsText(current):
-		case category == types.NumericCategory && old.own.Info().Kind == old.converted.Info().Kind:
-			// PostgreSQL has operators for each pair of integer types, and of floats.
+		case category == types.NumericCategory && old.own.Info().Kind == old.converted.Info().Kind && hasMixedOperator[node]:
+		case old.converted.IsInteger() && isIntegerSubtype(old.converted, current) &&
+			(current.IsInteger() || newTypes[node].own.Is(old.own)):
+			// The cast would change no value.
 		case category == types.NumericCategory && isCompared[node] && current.IsInteger():
 			// The result is the same, and the expression still matches its original text in ON CONFLICT.
 		default:
@@ -105,6 +108,30 @@ func (b *tableBuilder) keepImplicitCasts(tree *pg_query.Node) {
 			node.Node = cast.Node
 		}
 	}
+}
+
+// findMixedOperands returns the operands in tree of the operators that PostgreSQL has for each pair of integer
+// types, and of floats, and so applies without a cast.
+func findMixedOperands(tree *pg_query.Node) map[*pg_query.Node]bool {
+	isMixed, operators := map[*pg_query.Node]bool{}, append([]string{"+", "-", "*", "/"}, comparisonOperators...)
+	for _, e := range parse.ListNodes[*pg_query.A_Expr](tree) {
+		if slices.Contains(operators, getLastString(e.Name)) {
+			for _, operand := range append([]*pg_query.Node{e.Lexpr, e.Rexpr}, e.Rexpr.GetList().GetItems()...) {
+				isMixed[operand] = true
+			}
+		}
+	}
+	for _, e := range parse.ListNodes[*pg_query.CaseExpr](tree) {
+		for _, branch := range e.Args {
+			isMixed[e.Arg], isMixed[branch.GetCaseWhen().Expr] = true, true
+		}
+	}
+	return isMixed
+}
+
+// isIntegerSubtype reports whether the type other holds each value of the type integer.
+func isIntegerSubtype(integer, other types.Type) bool {
+	return other.Is(types.Numeric) || other.IsInteger() && hasSameEncoding(integer, other)
 }
 
 // expressionTypes holds the type of an expression before and after its last conversion.
