@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -89,6 +90,11 @@ func (s *statement) aliasAmbiguousRelations(text string) string {
 			}
 		}
 	})
+	for _, clause := range parse.ListNodes[*pg_query.LockingClause](query) {
+		for _, name := range parse.ListNodes[*pg_query.RangeVar](clause) {
+			name.Relname = cmp.Or(qualifiers[name.Location], name.Relname)
+		}
+	}
 	return pgerror.Must(parse.Deparse(query))
 }
 

@@ -63,8 +63,11 @@ type Environment struct {
 	CompileMutation func(*Scope, *pg_query.Node) (*Mutation, error)
 	// OnColumnUse, unless nil, is called for each column that the statement's own text refers to.
 	OnColumnUse func(tableOID uint32, number int16)
-	// OnRelationUse, unless nil, is called with the locations of a ColumnRef that names a relation, and of its RangeVar.
+	// OnRelationUse, unless nil, is called with the location of a ColumnRef or FOR UPDATE OF item that names a
+	// relation, and with that of the relation's RangeVar.
 	OnRelationUse func(referenceLocation, relationLocation int32)
+	// OnAliasedJoin, unless nil, is called for each join with an alias. Its columns have only TableOID and Number.
+	OnAliasedJoin func(join *pg_query.JoinExpr, columns []exec.Column)
 	// OnStarExpansion, unless nil, is called for each * or name.* with references that are equivalent to it, if any are.
 	OnStarExpansion func(location int32, references [][]string)
 	// OnLiteralUse, unless nil, is called for each string literal that is converted to t.

@@ -242,6 +242,7 @@ func (s *Scope) resolveLockedItem(name *pg_query.RangeVar) *rangeItem {
 	case s.items[index].lock == nil:
 		s.checkAt(name.Location, pgerror.Unsupported("FOR UPDATE on a join, function, system catalog or WITH query"))
 	}
+	s.reportRelationUse(name.Location, s.items[index])
 	return s.items[index]
 }
 
