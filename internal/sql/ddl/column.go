@@ -265,6 +265,7 @@ func (b *tableBuilder) dropColumn(column schema.Column, cascades bool) {
 		}
 	}
 	b.dropColumnFromViews(b.table, column.Name)
+	b.dropColumnFromJoinAliases(column.ID)
 	b.table.Columns = slices.DeleteFunc(b.table.Columns, func(c schema.Column) bool { return c.ID == column.ID })
 	b.dropOwnedSequences(column.ID, d)
 }

@@ -8,6 +8,8 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
@@ -17,10 +19,14 @@ import (
 
 // compileBaseQuery compiles the stored query text in the catalog before the statement, after setCallbacks.
 func (s *statement) compileBaseQuery(text string, setCallbacks func(*plan.Environment)) error {
+	return s.compileBaseTree(pgerror.Must(parse.ParseOne(text)).Node, setCallbacks)
+}
+
+func (s *statement) compileBaseTree(query *pg_query.Node, setCallbacks func(*plan.Environment)) error {
 	environment := *s.Environment
 	environment.Catalog, environment.User, environment.Source = s.base, schema.RootRoleOID, ""
 	setCallbacks(&environment)
-	_, err := plan.Compile(&environment, pgerror.Must(parse.ParseOne(text)).Node, nil)
+	_, err := plan.Compile(&environment, query, nil)
 	return err
 }
 
@@ -96,6 +102,41 @@ func (s *statement) aliasAmbiguousRelations(text string) string {
 		}
 	}
 	return pgerror.Must(parse.Deparse(query))
+}
+
+// listAliasedJoins returns the joins of query that have an alias. No rewrite changes their order.
+func listAliasedJoins(query *pg_query.Node) []*pg_query.JoinExpr {
+	return slices.DeleteFunc(parse.ListNodes[*pg_query.JoinExpr](query), func(join *pg_query.JoinExpr) bool {
+		return join.Alias == nil
+	})
+}
+
+// dropColumnFromJoinAliases removes the aliases that the joins of views give to the column id, which no view uses.
+func (b *tableBuilder) dropColumnFromJoinAliases(id kv.ColumnID) {
+	for _, view := range b.listDependents(b.table.OID, schema.ViewKind) {
+		query := pgerror.Must(parse.ParseOne(view.Query)).Node
+		joins := listAliasedJoins(query)
+		if len(joins) == 0 {
+			continue
+		}
+		baseQuery := pgerror.Must(parse.ParseOne(b.base.GetTable(view.OID).Query)).Node
+		baseJoins, origins := listAliasedJoins(baseQuery), map[*pg_query.JoinExpr][]exec.Column{}
+		pgerror.Raise(b.compileBaseTree(baseQuery, func(environment *plan.Environment) {
+			environment.OnAliasedJoin = func(join *pg_query.JoinExpr, columns []exec.Column) { origins[join] = columns }
+		}))
+		for i, join := range joins {
+			columns := slices.DeleteFunc(origins[baseJoins[i]], func(column exec.Column) bool {
+				owner := b.getTable(column.TableOID) // The statement may already have dropped other columns.
+				return owner != nil && owner.Kind == schema.TableKind && owner.GetColumn(kv.ColumnID(column.Number)) == nil
+			})
+			for position, column := range slices.Backward(columns) {
+				if position < len(join.Alias.Colnames) && column.TableOID == b.table.OID && kv.ColumnID(column.Number) == id {
+					join.Alias.Colnames = slices.Delete(join.Alias.Colnames, position, position+1)
+				}
+			}
+		}
+		updateDescriptor(b.statement, view, func(t *schema.Table) { t.Query = pgerror.Must(parse.Deparse(query)) })
+	}
 }
 
 // starExpansions holds, by the location of a star, the column references that can replace it.

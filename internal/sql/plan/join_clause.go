@@ -33,6 +33,7 @@ func (s *Scope) bindJoin(join *pg_query.JoinExpr, isNullable bool) fromItem {
 		condition = s.withItems(inputs).inClause("JOIN conditions", 0).bindCondition(join.Quals, "JOIN/ON")
 	}
 	bound := s.newItem(combineGraphs(join.Jointype, left.graph, right.graph, condition), "", join.Alias, columns)
+	s.reportAliasedJoin(join, columns)
 	if join.JoinUsingAlias != nil {
 		inputs = s.concatenateItems(inputs, []*rangeItem{
 			{alias: join.JoinUsingAlias.Aliasname, columns: columns[:len(usingNames)]},

@@ -18,6 +18,14 @@ func (s *Scope) reportRelationUse(location int32, item *rangeItem) {
 	}
 }
 
+func (s *Scope) reportAliasedJoin(join *pg_query.JoinExpr, columns []column) {
+	if s.Environment.OnAliasedJoin != nil && join.Alias != nil {
+		s.Environment.OnAliasedJoin(join, mapSlice(columns, func(c column) exec.Column {
+			return exec.Column{TableOID: c.tableOID, Number: c.number}
+		}))
+	}
+}
+
 // reportExpressionTypes returns expression, which is bound from node, such that its conversions are reported too.
 func (s *Scope) reportExpressionTypes(node *pg_query.Node, expression exec.Expr) exec.Expr {
 	if node.GetColumnRef() != nil {
