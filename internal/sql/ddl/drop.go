@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -97,16 +98,35 @@ func (d *dropper) dropRelations(relations ...*schema.Table) {
 		for _, view := range d.listDependents(relation.OID, schema.ViewKind) {
 			inner.dropDependentRelation(view)
 		}
-		for _, user := range d.listDependents(relation.OID, schema.TableKind) {
-			updateDescriptor(d.statement, user, func(t *schema.Table) { inner.dropDependentDefaults(t, relation.OID) })
-		}
-		hasDependentCheck := func(t *schema.Table) bool {
-			return slices.ContainsFunc(t.Checks, func(c schema.Check) bool { return namesRelation(c, relation.OID) })
-		}
-		for _, user := range d.editor.FilterTables(hasDependentCheck) {
-			updateDescriptor(d.statement, user, func(t *schema.Table) { inner.dropDependentChecks(t, relation.OID) })
+		inner.dropDependentExpressions(relation.OID)
+		for _, index := range relation.Indexes {
+			if !index.Hidden {
+				inner.dropIndexDependents(index.OID)
+			}
 		}
 	}
+}
+
+// dropDependentExpressions removes the defaults and checks that name the relation or index oid.
+func (d *dropper) dropDependentExpressions(oid schema.OID) {
+	for _, user := range d.listDependents(oid, schema.TableKind) {
+		updateDescriptor(d.statement, user, func(t *schema.Table) { d.dropDependentDefaults(t, oid) })
+	}
+	hasDependentCheck := func(t *schema.Table) bool {
+		return slices.ContainsFunc(t.Checks, func(c schema.Check) bool { return namesRelation(c, oid) })
+	}
+	for _, user := range d.editor.FilterTables(hasDependentCheck) {
+		updateDescriptor(d.statement, user, func(t *schema.Table) { d.dropDependentChecks(t, oid) })
+	}
+}
+
+// dropIndexDependents removes the views, defaults and checks that have a regclass literal of the index oid.
+func (d *dropper) dropIndexDependents(oid schema.OID) {
+	literal := schema.FormatSequenceReference(oid)
+	for _, view := range d.editor.FilterTables(func(t *schema.Table) bool { return strings.Contains(t.Query, literal) }) {
+		d.dropDependentRelation(view)
+	}
+	d.dropDependentExpressions(oid)
 }
 
 func (d *dropper) dropDependentRelation(relation *schema.Table) {

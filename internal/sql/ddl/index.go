@@ -162,8 +162,10 @@ func (b *tableBuilder) dropViewsOnPrimaryKey(d *dropper) {
 	}
 }
 
-// removeIndex also removes the views and foreign keys that need the index.
+// removeIndex also removes the views, expressions and foreign keys that need the index.
 func (b *tableBuilder) removeIndex(oid schema.OID, d *dropper) {
+	b.dropOwnDependents(oid, d)
+	d.dropIndexDependents(oid)
 	if primary := b.table.PrimaryIndex(); primary.OID == oid {
 		b.dropViewsOnPrimaryKey(d)
 		*primary, b.needsRewrite = schema.Index{Hidden: true, Keyspace: primary.Keyspace}, true

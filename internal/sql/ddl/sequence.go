@@ -177,11 +177,16 @@ func (b *tableBuilder) dropOwnedSequences(column kv.ColumnID, d *dropper) {
 }
 
 func (b *tableBuilder) dropOwnedSequence(relation *schema.Table, d *dropper) {
-	d.dropDependentDefaults(b.table, relation.OID)
-	d.dropDependentChecks(b.table, relation.OID)
+	b.dropOwnDependents(relation.OID, d)
+	d.dropRelations(relation)
+}
+
+// dropOwnDependents removes the defaults and checks of the table being built that name the sequence or index oid.
+func (b *tableBuilder) dropOwnDependents(oid schema.OID, d *dropper) {
+	d.dropDependentDefaults(b.table, oid)
+	d.dropDependentChecks(b.table, oid)
 	// The catalog's version of this table is about to be replaced.
 	updateDescriptor(b.statement, b.table, func(t *schema.Table) { t.Dependencies, t.Checks = nil, nil })
-	d.dropRelations(relation)
 }
 
 func (b *tableBuilder) addIdentity(column *schema.Column, definition *pg_query.Constraint) {

@@ -199,6 +199,11 @@ func addDependencies(s *rowSet) {
 			}
 		case schema.ViewKind:
 			addDependency("pg_rewrite", table.OID, table.OID, 0, internal)
+			for _, referenced := range schema.ListDefaultSequences(table.Query) {
+				if !slices.Contains(table.Dependencies, referenced) { // It is an index.
+					addDependency("pg_rewrite", table.OID, referenced, 0, normal)
+				}
+			}
 			for _, referenced := range table.Dependencies {
 				addDependency("pg_rewrite", table.OID, referenced, 0, normal)
 				if plan.NeedsPrimaryKey(environment, table, referenced) {
