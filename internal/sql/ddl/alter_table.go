@@ -97,7 +97,7 @@ func (b *tableBuilder) applyCommands(commands []*pg_query.AlterTableCmd) {
 				requireUnusedColumnName(b.table, column.Colname)
 			}) {
 				b.hideNewColumnFromViews(b.table, column.Colname)
-				constraints = append(constraints, b.addColumn(column)...)
+				constraints = append(constraints, mergeEqualKeys(b.addColumn(column))...)
 			}
 		case pg_query.AlterTableType_AT_AddConstraint:
 			constraints = append(constraints, command.Def.GetConstraint())

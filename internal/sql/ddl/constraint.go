@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
@@ -17,11 +18,8 @@ import (
 // addConstraints adds CHECK, PRIMARY KEY, UNIQUE and FOREIGN KEY constraints, in that order.
 func (b *tableBuilder) addConstraints(constraints []*pg_query.Constraint) {
 	b.checkGeneratedColumns()
-	slices.SortStableFunc(constraints, func(first, second *pg_query.Constraint) int {
-		return int(first.Contype - second.Contype)
-	})
 	b.constraintNames = nameGenerator{}
-	for _, constraint := range constraints {
+	for _, constraint := range sortConstraints(constraints) {
 		b.checkCancellation()
 		rejectIf(constraint.Deferrable && constraint.Contype != pg_query.ConstrType_CONSTR_FOREIGN,
 			"a DEFERRABLE constraint other than a foreign key")
@@ -89,6 +87,33 @@ func resolveKeyColumns(owner *schema.Table, names []*pg_query.Node, usage string
 	return ids
 }
 
+// mergeEqualKeys returns constraints without each UNIQUE constraint that repeats the primary key or an earlier one.
+// As in PostgreSQL, the key that stays has the first name among them.
+func mergeEqualKeys(constraints []*pg_query.Constraint) (merged []*pg_query.Constraint) {
+	keys := map[string]*pg_query.Constraint{}
+	for _, constraint := range sortConstraints(constraints) {
+		isUnique := constraint.Contype == pg_query.ConstrType_CONSTR_UNIQUE
+		if isUnique || constraint.Contype == pg_query.ConstrType_CONSTR_PRIMARY {
+			signature := fmt.Sprintf("%q %q %t %t %q", listStrings(constraint.Keys), listStrings(constraint.Including),
+				constraint.NullsNotDistinct, constraint.Deferrable, constraint.Indexname)
+			if key := keys[signature]; key != nil && isUnique {
+				key.Conname = cmp.Or(key.Conname, constraint.Conname)
+				continue
+			}
+			constraint = proto.CloneOf(constraint)
+			keys[signature] = constraint
+		}
+		merged = append(merged, constraint)
+	}
+	return merged
+}
+
+func sortConstraints(constraints []*pg_query.Constraint) []*pg_query.Constraint {
+	return slices.SortedStableFunc(slices.Values(constraints), func(first, second *pg_query.Constraint) int {
+		return int(first.Contype - second.Contype)
+	})
+}
+
 // addKey adds a PRIMARY KEY or UNIQUE constraint.
 func (b *tableBuilder) addKey(definition *pg_query.Constraint) {
 	checkIndexStorage(definition.Indexspace, definition.Options)
@@ -101,15 +126,10 @@ func (b *tableBuilder) addKey(definition *pg_query.Constraint) {
 		index = b.takeIndex(definition.Indexname)
 		index.Name = cmp.Or(definition.Conname, index.Name)
 	}
-	isRepeated := b.original == nil && index.Name == "" &&
-		slices.ContainsFunc(b.table.Indexes, func(other schema.Index) bool {
-			return slices.Equal(other.Columns, index.Columns) && slices.Equal(other.Include, index.Include) &&
-				other.NullsNotDistinct == index.NullsNotDistinct
-		})
 	index.ConstraintOID = b.allocateOID()
 	if definition.Contype == pg_query.ConstrType_CONSTR_PRIMARY {
 		b.setPrimaryKey(index)
-	} else if !isRepeated {
+	} else {
 		b.addIndex(index, "key")
 	}
 }

@@ -42,7 +42,7 @@ func (s *statement) createTable(create *pg_query.CreateStmt) {
 			constraints = append(constraints, element.GetConstraint())
 		}
 	}
-	b.addConstraints(constraints)
+	b.addConstraints(mergeEqualKeys(constraints))
 	b.setParameters(create.Options, nil)
 	b.finish()
 }

@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -86,13 +87,17 @@ func (b *tableBuilder) listNameParts(index *schema.Index) (parts []string) {
 	for _, column := range index.Columns {
 		if column.Expression == "" {
 			parts = append(parts, b.table.GetColumn(column.Column).Name)
-		} else if call := parseExpression(column.Expression).GetFuncCall(); call != nil {
-			parts = append(parts, getLastString(call.Funcname))
 		} else {
-			parts = append(parts, "expr")
+			parts = append(parts, plan.InferIndexColumnName(parseExpression(column.Expression)))
 		}
 	}
-	return append(parts, b.listColumnNames(index.Include)...)
+	parts = append(parts, b.listColumnNames(index.Include)...)
+	for i, name := range parts {
+		for number := 1; slices.Contains(parts[:i], parts[i]); number++ {
+			parts[i] = name + strconv.Itoa(number)
+		}
+	}
+	return parts
 }
 
 // resolveKeyType returns the type of part, and validates its expression.

@@ -123,6 +123,14 @@ func inferColumnName(node *pg_query.Node) (name string, isStrong bool) {
 	return name, true
 }
 
+// InferIndexColumnName returns the name of an index's column whose value is expression.
+func InferIndexColumnName(expression *pg_query.Node) string {
+	if name, _ := inferColumnName(expression); name != "?column?" {
+		return name
+	}
+	return "expr"
+}
+
 func inferSubqueryName(link *pg_query.SubLink) string {
 	switch link.SubLinkType {
 	case pg_query.SubLinkType_EXISTS_SUBLINK:
