@@ -200,6 +200,22 @@ func TestCursorReadsASortedLockingSubqueryAtOnce(t *testing.T) {
 	})
 }
 
+func TestCursorRunsALockingSubqueryAtItsFirstFetch(t *testing.T) {
+	runOnTwoNodes(t, func(t *testing.T, connection, _ *pgx.Conn) {
+		servertest.Execute(t, connection, "CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 10)")
+		const subquery = "(SELECT k FROM t ORDER BY k LIMIT 1 FOR UPDATE SKIP LOCKED)"
+		for _, query := range []string{
+			"k FROM t WHERE k = ANY (ARRAY" + subquery + ")", "k FROM t WHERE k = " + subquery,
+			"max(k) AS k FROM " + subquery + " s", "k FROM " + subquery + " s GROUP BY k",
+			"max(k) OVER () AS k FROM " + subquery + " s", "k FROM unnest(ARRAY" + subquery + ") k",
+			"k FROM generate_series(1, 10) k FULL JOIN " + subquery + " s USING (k) WHERE s IS NOT NULL",
+		} {
+			servertest.Execute(t, connection, "BEGIN; DECLARE c CURSOR FOR SELECT "+query+"; DELETE FROM t WHERE k < 3")
+			expectResponse(t, connection, "FETCH ALL c; ROLLBACK", `Columns[k:23] | ["3"] | FETCH 1 | ROLLBACK | Ready I`)
+		}
+	})
+}
+
 func TestRetryOfAVolatileLockingCursorLocksAllRows(t *testing.T) {
 	runOnTwoNodes(t, func(t *testing.T, locker, writer *pgx.Conn) {
 		servertest.Execute(t, writer, `CREATE TABLE t (k int PRIMARY KEY, v int); CREATE SEQUENCE s;

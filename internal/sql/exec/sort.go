@@ -159,20 +159,9 @@ type sortIterator struct {
 	cutoff []types.Value
 	// external replaces rows once those have outgrown the memory budget.
 	external *externalSorter
-	// isOpenDeferred is set until the first Next if the input skips the rows that the transaction changes before that.
-	isOpenDeferred bool
 }
 
-func (it *sortIterator) Open() error {
-	it.isOpenDeferred = it.s.isIncremental && findPlanEffect(it.Input) == rowLockEffect
-	if it.isOpenDeferred {
-		return nil
-	}
-	return it.openInput()
-}
-
-func (it *sortIterator) openInput() (err error) {
-	it.isOpenDeferred = false
+func (it *sortIterator) Open() (err error) {
 	it.rowLimit, err = evalRowGoal(it.s, it.RowLimit, math.MaxInt32)
 	if err != nil {
 		return err
@@ -274,11 +263,6 @@ func (it *sortIterator) truncate(rowCount int) error {
 func (it *sortIterator) sortRows() { it.sort(it.s, it.rows.rowCount, it.rows.getRow) }
 
 func (it *sortIterator) Next() (bool, error) {
-	if it.isOpenDeferred {
-		if err := it.openInput(); err != nil {
-			return false, err
-		}
-	}
 	ok, err := it.restoreNextRow()
 	if ok || err != nil || !it.input.hasGroup() {
 		return ok, err

@@ -101,6 +101,9 @@ type Cursor struct {
 	// countsRows is false if rowCount is that of a mutation.
 	countsRows  bool
 	isExhausted bool
+	// isOpenDeferred is set until the first row is asked for, if root takes locks and may be suspended. Opening it
+	// could read rows that the transaction changes before that.
+	isOpenDeferred bool
 	// step is the running mutation, and emit is the method value of saveReturning.
 	step *MutationStep
 	emit func() error
@@ -161,10 +164,21 @@ func (c *Cursor) start(context *Context, parameters []types.Value) (err error) {
 			return err
 		}
 	}
-	if c.root == nil {
+	c.isOpenDeferred = s.isIncremental
+	if c.root == nil || c.isOpenDeferred {
 		return nil
 	}
 	return c.root.Open()
+}
+
+func (c *Cursor) advanceRoot() (bool, error) {
+	if c.isOpenDeferred {
+		c.isOpenDeferred = false
+		if err := c.root.Open(); err != nil {
+			return false, err
+		}
+	}
+	return c.root.Next()
 }
 
 func (c *Cursor) saveReturning() error {
@@ -185,7 +199,7 @@ func (c *Cursor) Next() (row []types.Value, ok bool, err error) {
 		return nil, false, nil
 	}
 	c.isExhausted = true // An error that is raised also ends the cursor, with ok unset.
-	if hasRow, err := c.root.Next(); !hasRow {
+	if hasRow, err := c.advanceRoot(); !hasRow {
 		return nil, false, err
 	}
 	if err := c.state.evalInto(c.row, c.statement.Outputs); err != nil {
@@ -203,7 +217,7 @@ func (c *Cursor) Next() (row []types.Value, ok bool, err error) {
 func (c *Cursor) SkipRemainingRows() (err error) {
 	defer pgerror.RecoverRaised(&err)
 	for ok := !c.isExhausted; ok; {
-		ok, err = c.root.Next()
+		ok, err = c.advanceRoot()
 	}
 	c.isExhausted = true
 	return err
