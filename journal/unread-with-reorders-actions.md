@@ -10,5 +10,4 @@ PostgreSQL's order of the queries that it reads depends on its plan, so such sta
 
 **Test.** `dml/testdata/portable/action_order.sql`, which also passes on PostgreSQL 15.
 
-**What remains.** A model testing clients found that the order shows if an unread mutation and the statement change the same rows. PostgreSQL documents that
-result as unpredictable. No reordering was attempted.
+**Later.** The mutations of one table [now run in that order too](unread-mutation-runs-first.md), which removed the exception for reused keys.

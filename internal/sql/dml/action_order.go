@@ -28,17 +28,10 @@ type eventOrder struct {
 // getEventOrder returns the order of the row that was written last.
 func (b *batch) getEventOrder() eventOrder {
 	order := b.parents.order
-	if order.ancestor == nil && b.state.EventRank != 0 && !slices.ContainsFunc(b.group.writers, (*writer).canReuseKeys) {
+	if order.ancestor == nil && b.state.EventRank != 0 {
 		order.cause = b.state.EventRank
 	}
 	return order
-}
-
-// canReuseKeys reports whether one mutation may update a row to a key that another has removed. Their events must
-// then stay in the order of execution, or the children of the two rows would be confused.
-func (w *writer) canReuseKeys() bool {
-	return w.mutationCount > 1 &&
-		slices.ContainsFunc(w.references, func(r *reference) bool { return r.event != parentDeleted })
 }
 
 func compareEvents(a, b *removedKey) int {

@@ -47,6 +47,7 @@ type MutationStep struct {
 	Output    *CommonTable
 	// EventRank orders the referential actions of the steps. It is 0 for the statement's own mutation.
 	EventRank int
+	TableOID  schema.OID
 }
 
 // Statement is a compiled statement. It is safe for concurrent use.
@@ -82,7 +83,7 @@ type Statement struct {
 	Layout Layout
 	// EagerConstants are evaluated first, so that one such as 1/0 fails the statement even if no row needs it.
 	EagerConstants []Expr
-	// Mutations run in order before Root opens. The statement's own mutation is the last.
+	// Mutations run in order before Root opens.
 	Mutations []MutationStep
 	// Root is nil unless ReturnsRows is set. Outputs are evaluated on each of its rows.
 	Root    Node
@@ -155,7 +156,7 @@ func (c *Cursor) start(context *Context, parameters []types.Value) (err error) {
 		if err != nil {
 			return err
 		}
-		if !c.countsRows {
+		if !c.countsRows && c.step.EventRank == 0 {
 			c.rowCount = rowCount
 		}
 	}

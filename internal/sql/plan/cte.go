@@ -40,7 +40,8 @@ func (s *Scope) bindWith(
 	}
 	scope = s.newChild()
 	referenceCounts, stepIndexes := countRelationNames(statement), map[string]int{}
-	for _, definition := range s.orderDefinitions(clause) {
+	definitions := s.orderDefinitions(clause)
+	for _, definition := range definitions {
 		cte := &commonTable{definition: definition, scope: scope}
 		scope = scope.newChild()
 		scope.commonTable = cte
@@ -66,7 +67,7 @@ func (s *Scope) bindWith(
 		}
 	}
 	if len(stepIndexes) > 0 {
-		s.rankMutations(clause, statement, stepIndexes)
+		s.rankMutations(clause, definitions, statement, stepIndexes)
 	}
 	return scope, correlated
 }
