@@ -399,3 +399,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [The mix with all shapes collapsed](blocks-waited-on-hot-rows.md) | A block's locks precede cross-region holds from its first hot row on |
 | [A restock waited behind a request for the last units](restock-behind-starving-waiter.md) | Rejections and holds that help the waiter pass |
 | [The order of a row's queue caused a deadlock with a table lock](queue-order-in-session-lock-cycle.md) | The queue is reordered |
+| [A type change lost a widening cast](type-change-loses-widening-cast.md) | Only the operands of mixed operators get none |
+| [A schema change broke a view's `FOR UPDATE OF`](view-alias-breaks-locking-clause.md) | The new alias is applied there too |
+| [`DROP COLUMN` shifted the column aliases of a join](drop-column-shifts-join-aliases.md) | The binder reports their positions |
+| [A `regclass` literal outlived its index](recreated-index-leaves-stale-regclass.md) | The drop needs `CASCADE` |
+| [Generated indexes differed from PostgreSQL's](duplicate-unique-and-index-names.md) | Equal keys are merged, and expressions named, by PostgreSQL's rules |
+| [A cursor ran its locking subquery at `DECLARE`](locking-subquery-runs-at-declare.md) | The whole plan opens at the first fetch |
+| [An unread `WITH` query ran before its statement](unread-mutation-runs-first.md) | The mutations of one table have PostgreSQL's order |
