@@ -47,6 +47,7 @@ type testNode struct {
 	disk            *vfs.MemFS
 	skew            time.Duration
 	marker          LogMarker // survives crash, but not reboot
+	otherMarkers    []*LogMarker
 	diskCheck       DiskCheck
 	usesStopRecords bool
 	queueDelay      atomic.Int64
@@ -138,7 +139,8 @@ func (c *cluster) startNode(n *testNode, view *topology.Topology) {
 		Node: n.id, Clock: clock, Transport: n.transport, Engine: engine,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.id),
 		FS:     errorfs.Wrap(n.disk, errorfs.InjectorFunc(n.injectDiskFault)), Directory: "/wal", SegmentSize: 32 << 10,
-		LogMarker: &n.marker, DiskCheck: n.diskCheck, UsesStopRecords: n.usesStopRecords, MeasureDisk: n.measureDisk,
+		LogMarker: &n.marker, OtherLogMarkers: n.otherMarkers,
+		DiskCheck: n.diskCheck, UsesStopRecords: n.usesStopRecords, MeasureDisk: n.measureDisk,
 		GetQueueDelay: func() time.Duration { return time.Duration(n.queueDelay.Load()) },
 		OpenStateMachine: func(placement *topology.Group, group *Group) StateMachine {
 			machine := &testMachine{node: n.id, clock: clock, group: group, store: engine.Group(placement.ID), history: c.histories[placement.ID]}

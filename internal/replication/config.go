@@ -33,7 +33,9 @@ type Config struct {
 	SegmentSize int64
 	// LogMarker is what the previous process on this machine left, or the zero value. It must not be nil.
 	LogMarker *LogMarker
-	DiskCheck DiskCheck
+	// OtherLogMarkers are those of the machine's other data directories, some of which may be copies of this one.
+	OtherLogMarkers []*LogMarker
+	DiskCheck       DiskCheck
 	// UsesStopRecords states that the caller may use Manager.StopCleanly, and will call Manager.ConsumeStopRecord.
 	UsesStopRecords bool
 	// MeasureDisk, unless nil, returns the free space of the disk and the size of its reserve.

@@ -18,7 +18,7 @@ func VerifyOnlyCopy(fileSystem vfs.FS, directory string, marker *LogMarker, stor
 	if err != nil {
 		return err
 	}
-	if markedEnd, _ := marker.load(); marker.describesDisk(r.disk.disk) && lastSequence < markedEnd.sequence {
+	if markedEnd, _ := marker.load(); marker.contradictsLog(r.disk.disk, lastSequence) {
 		return fmt.Errorf("%w: it ends at frame %d, but frame %d had been synced (to start from an older "+
 			"copy on purpose, delete /dev/shm/regionsql-UID)", wal.ErrCorrupt, lastSequence, markedEnd.sequence)
 	}

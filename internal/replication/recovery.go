@@ -88,6 +88,7 @@ func (m *Manager) adoptRecovery(r *recovery, log *wal.Log) (err error) {
 	m.recoveredEnd = StopRecord{r.disk.provenProcess, m.startSequence}
 	markedEnd, mayHaveStopRecord := m.config.LogMarker.load()
 	isCurrent := markedEnd.isReachedBy(m.recoveredEnd)
+	m.compareMarkers()
 	if m.disk == 0 {
 		m.drawDiskIdentity()
 	} else if isCurrent {

@@ -402,3 +402,48 @@ func TestS12SnapshotStaysSuspectForAGroupThatItDoesNotKnow(t *testing.T) {
 		c.requireRecovery()
 	})
 }
+
+// switchPath makes the crashed node n start from another path, whose marker is other. other becomes that of the former.
+func (n *testNode) switchPath(other *LogMarker) {
+	other.process.Store(n.marker.process.Swap(other.process.Load()))
+	other.sequence.Store(n.marker.sequence.Swap(other.sequence.Load()))
+	n.otherMarkers = []*LogMarker{other}
+}
+
+func TestS12OriginalDirectoryIsSuspectAfterItsCopyHasRun(t *testing.T) {
+	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
+		c.crash(2, 3)
+		node, original, otherMarker := c.nodes[2], c.copyDisk(2), new(LogMarker)
+		node.switchPath(otherMarker)
+		node.diskCheck = DiskCheckMajority
+		c.start(2)
+		c.write(regionalGroup, 3, 10)
+		c.crash(1, 2)
+		node.switchPath(otherMarker)
+		node.disk, node.diskCheck = original, DiskCheckAll
+		c.start(2, 3)
+		c.requireNoLeader(2 * logEndTimeout)
+		c.requireRecovery()
+	})
+}
+
+func TestS12MajorityCheckRejectsADiskThatAMarkerContradicts(t *testing.T) {
+	for name, hasOtherPath := range map[string]bool{"same path": false, "other path": true} {
+		t.Run(name, func(t *testing.T) {
+			runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
+				c.rollBackUnobserved(3, 0)
+				if hasOtherPath {
+					c.nodes[2].switchPath(new(LogMarker))
+				}
+				c.nodes[2].diskCheck = DiskCheckMajority
+				for range 2 { // Only the node's own marker tells the second start.
+					c.start(2, 3)
+					c.requireNoLeader(2 * logEndTimeout)
+					c.crash(2)
+					c.nodes[2].otherMarkers = nil
+				}
+				c.requireRecovery()
+			})
+		})
+	}
+}

@@ -66,5 +66,6 @@ func (m *member) awaitsStopRecord() bool {
 // isDiskSuspect reports whether the member's state may be older than what it has acknowledged.
 func (m *member) isDiskSuspect() bool {
 	isProvenByRecord := m.manager.stopRecord == stopRecordMatched && !m.group.isGlobal()
-	return m.manager.provenProcess == 0 && !isProvenByRecord && m.manager.config.DiskCheck != DiskCheckMajority
+	isTrusted := m.manager.config.DiskCheck == DiskCheckMajority && !m.manager.isKnownOlder
+	return m.manager.provenProcess == 0 && !isProvenByRecord && !isTrusted
 }

@@ -29,8 +29,8 @@ const (
 	// them may have made a commit that a restored snapshot lacks.
 	DiskCheckAll DiskCheck = "all"
 	// DiskCheckMajority lets a group with a dead voter survive the reboot of another. It is not the default
-	// because a restored snapshot can then lose commits. Use it if the disk is known to be current
-	// (journal/older-disks.md).
+	// because a restored snapshot can then lose commits, unless a LogMarker exposes it. Use it if the disk is known
+	// to be current (journal/older-disks.md).
 	DiskCheckMajority DiskCheck = "majority"
 )
 
@@ -156,6 +156,11 @@ func (m *member) requestDiskChecks(t tick) {
 	case !t.crosses(logEndTimeout):
 	case m.awaitsStopRecord():
 		m.group.logger.Warn("not voting until the global group has recorded this start")
+	case m.manager.isKnownOlder && m.isDiskSuspect():
+		m.group.logger.Warn(
+			"not voting until the other voters answer, because this machine has run a newer copy of this disk; to "+
+				"accept the loss of its commits, delete /dev/shm/regionsql-UID and restart with --disk-check majority",
+			"unresponsive_voters", unresponsiveNodes)
 	default:
 		m.group.logger.Warn(
 			"not voting until other nodes confirm that this disk is current; if they are lost and the disk "+

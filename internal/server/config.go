@@ -51,6 +51,8 @@ type Config struct {
 	DiskCheck              replication.DiskCheck
 	// LogMarker comes from OpenLogMarker. Without one, every start counts as a reboot.
 	LogMarker *replication.LogMarker
+	// OtherLogMarkers comes from OpenOtherLogMarkers.
+	OtherLogMarkers []*replication.LogMarker
 	// ClockMarker, unless nil, comes from OpenClockMarker. ReadUptime is its time base, by default the wall clock.
 	ClockMarker *hlc.ClockMarker
 	ReadUptime  func() time.Duration
