@@ -407,3 +407,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A cursor ran its locking subquery at `DECLARE`](locking-subquery-runs-at-declare.md) | The whole plan opens at the first fetch |
 | [An unread `WITH` query ran before its statement](unread-mutation-runs-first.md) | The mutations of one table have PostgreSQL's order |
 | [An older disk lost a commit although a marker contradicted it](markers-of-other-paths.md) | The markers of all paths count; open across machines and reboots |
+| [A table's first serial insert needed every region](first-serial-insert-needs-every-region.md) | A new table has a serial record |

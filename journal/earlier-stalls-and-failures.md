@@ -57,7 +57,7 @@ This entry gives each its outcome. Figures under "Symptom" are from the original
 | B10 | Blocks that only read get `40001` | Fixed for [old snapshots](aged-snapshot-failed.md) (`TestOldReadingBlockFailsOnlyForASecondUncertainRow`) and [later changes](reader-moved-past-uncertainty-limit.md) (`TestS5ReaderMovesItsSnapshotOnlyToTheUncertaintyLimit`). Open, with no script, if both rows change within the clock bound: S5 then requires a newer snapshot, and the client has already seen the older one |
 | B11 | An application that never retries loses some of its first checkouts to `40001` | Open. One run on 78b5410 gave `40001` to 6 of the first 48 blocks that read and then wrote one row, and lost no update. No script: it breaks no promise, since the docs require clients to retry such blocks |
 | B12 | A commit lands under another session's `LOCK TABLE` | [Fixed](commit-under-table-lock.md): `TestCommitInProgressDoesNotLandUnderATableLock` |
-| B13 | A table's first serial insert needs every region | Open, analysed: progress/first-serial-insert-needs-every-region.py |
+| B13 | A table's first serial insert needs every region | [Fixed](first-serial-insert-needs-every-region.md) for a new or truncated table: `TestFirstDrawOfAnEmptyTableNeedsNoOtherRegion`. Open after `setval` or explicit keys |
 | B14 | A bounded-stale read of a cut-off row with an undecided write fails | [Fixed](stale-read-below-undecided-write.md): `TestStaleReadOfAPartitionedRegionStepsBelowAnUndecidedWrite`. Open, with no script, for a bound that ends between the oldest prepare and the row's own |
 | B15 | A long reader gets `40001` after a replica restarts | [Fixed](restarted-replica-failed-readers.md): `TestLongReaderOutlastsTheRestartOfItsReadReplica` |
 | B16 | Killing the leader in a flash sale gives thousands of `40003` | Open. Reproduced, no attempt at a fix recorded: faults/leader-kill-gives-unknown-outcomes.py |

@@ -65,3 +65,69 @@ func TestDrawFromBeforeSetvalStartsNoRun(t *testing.T) {
 		expectLocalInsert(t, other)
 	})
 }
+
+const createSerialOrders = "CREATE TABLE orders (id serial PRIMARY KEY, region text DEFAULT gateway_region())" + byRowLocality
+
+func TestFirstDrawOfAnEmptyTableNeedsNoOtherRegion(t *testing.T) {
+	for name, statements := range map[string][]string{
+		"new":          {createSerialOrders},
+		"in a block":   {"BEGIN", createSerialOrders, "COMMIT"},
+		"after setval": {createSerialOrders, "SELECT setval('orders_id_seq', 1000)"},
+		"truncated":    {createSerialOrders, insertSerialOrder, "TRUNCATE orders RESTART IDENTITY"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnThreeNodes(t, func(t *testing.T, cluster *servertest.Cluster) {
+				connection := cluster.Connect(2)
+				for _, statement := range statements {
+					servertest.Execute(t, connection, statement)
+				}
+				cluster.Isolate(3)
+				time.Sleep(5 * time.Second)
+				expectSQLState(t, connection, "first insert during a partition", insertSerialOrder, "")
+			})
+		})
+	}
+}
+
+func TestS23FirstDrawFindsAnExplicitKey(t *testing.T) {
+	const insertExplicitKey = "INSERT INTO orders VALUES (1, 'eu-west')"
+	for name, statements := range map[string][]string{
+		"committed":              {createSerialOrders, insertExplicitKey},
+		"in the creating block":  {"BEGIN", createSerialOrders, insertExplicitKey, "COMMIT"},
+		"uncommitted":            {"BEGIN", createSerialOrders, insertExplicitKey},
+		"in a truncating block":  {createSerialOrders, "BEGIN", "TRUNCATE orders", insertExplicitKey, "COMMIT"},
+		"truncation rolled back": {createSerialOrders, insertExplicitKey, "BEGIN", "TRUNCATE orders", "ROLLBACK"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnThreeNodes(t, func(t *testing.T, cluster *servertest.Cluster) {
+				connection := cluster.Connect(2)
+				for _, statement := range statements {
+					servertest.Execute(t, connection, statement)
+				}
+				expectSQLState(t, connection, "first draw", insertSerialOrder, pgerrcode.UniqueViolation)
+			})
+		})
+	}
+}
+
+func TestS23FirstDrawRacesWithAnExplicitKey(t *testing.T) {
+	runOnThreeNodes(t, func(t *testing.T, cluster *servertest.Cluster) {
+		drawer, other := cluster.Connect(2), cluster.Connect(3)
+		servertest.Execute(t, drawer, createSerialOrders)
+		for delay := time.Duration(0); delay < 2*time.Second; delay += 50 * time.Millisecond {
+			servertest.Execute(t, drawer, "TRUNCATE orders RESTART IDENTITY")
+			servertest.Execute(t, other, "BEGIN; INSERT INTO orders VALUES (1, 'eu-west')")
+			result := make(chan error, 1)
+			go func() {
+				time.Sleep(delay)
+				_, err := other.Exec(t.Context(), "COMMIT")
+				result <- err
+			}()
+			time.Sleep(500 * time.Millisecond)
+			_, drawErr := drawer.Exec(t.Context(), insertSerialOrder)
+			if commitErr := <-result; (drawErr == nil) == (commitErr == nil) {
+				t.Errorf("delay %v: the draw returned %v and the commit %v, expected one success", delay, drawErr, commitErr)
+			}
+		}
+	})
+}

@@ -45,6 +45,7 @@ func (s *statement) createTable(create *pg_query.CreateStmt) {
 	b.addConstraints(mergeEqualKeys(constraints))
 	b.setParameters(create.Options, nil)
 	b.finish()
+	s.emptiedTables = append(s.emptiedTables, created.OID)
 }
 
 // appendResultColumns adds the result columns of a query to relation, renamed by aliases.

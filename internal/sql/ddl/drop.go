@@ -215,6 +215,7 @@ func (s *statement) truncateTables(truncate *pg_query.TruncateStmt) {
 	}
 	for _, target := range targets {
 		updateDescriptor(s, target, func(t *schema.Table) { s.assignStorage(t, true) })
+		s.emptiedTables = append(s.emptiedTables, target.OID)
 		if truncate.RestartSeqs {
 			for _, sequence := range s.editor.ListOwnedSequences(target.OID) {
 				updateDescriptor(s, requireOwner(s, sequence), func(t *schema.Table) {

@@ -73,6 +73,7 @@ func (j *Job) start(ctx context.Context, txn kv.Txn) *statement {
 	s := j.newLockingStatement(ctx, txn)
 	s.editCatalog()
 	pgerror.Raise(s.editor.LockChanged(ctx, txn))
+	s.createSerialRecords()
 	if s.runQuery != nil {
 		s.runQuery()
 	}

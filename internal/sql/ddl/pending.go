@@ -160,6 +160,7 @@ func (j *Job) startPending(ctx context.Context, txn kv.Txn, p *Pending) *stateme
 	pgerror.Raise(s.editor.LockChanged(ctx, txn))
 	j.manager.requireLatestCatalog(ctx, p.base)
 	s.ensurePartitions()
+	s.createSerialRecords()
 	if s.runQuery != nil {
 		s.runQuery()
 	}

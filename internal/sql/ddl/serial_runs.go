@@ -9,6 +9,23 @@ import (
 	"regionsql/internal/sql/table"
 )
 
+// createSerialRecords lets the first draws for the tables that s has given empty storage skip the other regions (S23).
+// It must precede every write to that storage.
+func (s *statement) createSerialRecords() {
+	for _, oid := range s.emptiedTables {
+		relation := s.editor.GetTable(oid)
+		for _, index := range table.NewLayout(relation, s.manager.getRegions(s.editor.Catalog)).Indexes {
+			if !index.HasSerialRecord() || len(index.Layout.Homes) == 1 {
+				continue
+			}
+			// With a record, the first explicit key writes a global row, which only a later draw repays.
+			if len(schema.ListDefaultSequences(relation.Columns[index.KeyColumns[0].Ordinal].Default)) > 0 {
+				pgerror.Raise(table.CreateSerialRecord(s.Context.Txn, index))
+			}
+		}
+	}
+}
+
 // A loss of data can void the invariant of S23: deleted keys may return, and markers and reservations may be missing.
 
 // endSerialRun deletes the serial record of index, which a statement that has already drawn its key could still use,

@@ -35,6 +35,8 @@ type statement struct {
 	rowWork *rowWork
 	// runQuery is set by CREATE TABLE AS. It is not called when the edits are repeated on a newer catalog.
 	runQuery func()
+	// emptiedTables lists the tables that CREATE TABLE or TRUNCATE has given empty storage.
+	emptiedTables []schema.OID
 	// choices logs the results of choose; choiceCount of them have been used in this run.
 	choices     []any
 	choiceCount int

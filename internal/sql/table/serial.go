@@ -19,8 +19,13 @@ import (
 // markers there, each for a run and a bucket of consecutive keys. The invariant: each stored key above the floor
 // either is in a marked bucket, or was inserted by the statement that drew it from that run. A run repeats no
 // value, so a new draw above the floor and in an unmarked bucket is stored in no region.
+//
+// A new index starts with a record of emptyRun, which has no draws and only one bucket. While that bucket is
+// unmarked the index is empty, so the first real run starts without a read of any region.
 
 const (
+	// emptyRun differs from every Draw.Run.
+	emptyRun = -1
 	// bucketBits trades the markers of a bulk load against the draws that one explicit key makes global.
 	bucketBits = 6
 	// maxInspectedKeys bounds the keys of each home that a new record marks. Its floor covers the others.
@@ -73,6 +78,16 @@ func ReadSerialRecord(ctx context.Context, txn kv.Txn, index *Index, options kv.
 // DeleteSerialRecord makes the next draw for index start a run.
 func DeleteSerialRecord(txn kv.Txn, index *Index) error {
 	return txn.Delete(index.GetSerialRecordKey())
+}
+
+// CreateSerialRecord writes the first record of index, whose storage txn has just created.
+func CreateSerialRecord(txn kv.Txn, index *Index) error {
+	return (&SerialRecord{index: index, run: emptyRun, floor: math.MinInt64}).write(txn)
+}
+
+func (r *SerialRecord) write(txn kv.Txn) error {
+	row := kv.NewRow(nil).AppendInt(recordRunColumn, r.run).AppendInt(recordFloorColumn, r.floor)
+	return txn.Put(r.getKey(0, 0), row, kv.AllColumns)
 }
 
 // GetSerialRecordKey requires HasSerialRecord.
@@ -148,6 +163,9 @@ func (r *SerialRecord) MarkKey(ctx context.Context, txn kv.Txn, key int64) error
 
 func (r *SerialRecord) readMarker(ctx context.Context, txn kv.Txn, key int64, options kv.ReadOptions) error {
 	bucket := key >> bucketBits
+	if r.run == emptyRun {
+		bucket = 0
+	}
 	if r.hasBucket && r.bucket == bucket {
 		return nil
 	}
@@ -199,7 +217,14 @@ func (r *SerialRecord) startRun(ctx context.Context, txn kv.Txn, draw Draw) erro
 	if err != nil || isRevoked {
 		return err
 	}
+	isEmpty, err := r.provesIndexEmpty(ctx, txn)
+	if err != nil {
+		return err
+	}
 	r.run, r.hasBucket = draw.Run, false
+	if isEmpty {
+		return r.write(txn)
+	}
 	var outliers []int64
 	if outliers, r.floor, err = r.readHighestKeys(ctx, txn, draw.Value); err != nil {
 		return err
@@ -209,8 +234,16 @@ func (r *SerialRecord) startRun(ctx context.Context, txn kv.Txn, draw Draw) erro
 			return err
 		}
 	}
-	row := kv.NewRow(nil).AppendInt(recordRunColumn, r.run).AppendInt(recordFloorColumn, r.floor)
-	return txn.Put(r.getKey(0, 0), row, kv.AllColumns)
+	return r.write(txn)
+}
+
+// provesIndexEmpty reports whether no home has a key above the floor. txn conflicts with the insert of one.
+func (r *SerialRecord) provesIndexEmpty(ctx context.Context, txn kv.Txn) (bool, error) {
+	if r.run != emptyRun {
+		return false, nil
+	}
+	marker, err := r.getRow(ctx, txn, emptyRun, 0, kv.ReadOptions{})
+	return marker == nil, err
 }
 
 // readHighestKeys returns some stored keys from minimum up, and a bound on all other keys of every home.
