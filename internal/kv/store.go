@@ -115,6 +115,9 @@ type StatementOptions struct {
 	// MaxStaleness, if positive, lets reads lag by that much. A transaction has one snapshot, so
 	// it has no effect after a fresh read, and a later fresh read or write revalidates stale reads.
 	MaxStaleness time.Duration
+	// ForbidsOlderSnapshot keeps a bounded-stale transaction from moving back to the timestamp of a cut-off region's
+	// replicas, which would falsify a timestamp that the client takes for that of all its reads.
+	ForbidsOlderSnapshot bool
 	// RequiresConfirmedClock makes reads after the schema read ignore MaxStaleness while a restarted node can expect
 	// the global log to resume, or has no anchored clock (S24). Logins leave it unset, because a recovery needs them.
 	RequiresConfirmedClock bool

@@ -60,3 +60,44 @@ func TestSequenceAndLockCallsReadFreshData(t *testing.T) {
 		}
 	})
 }
+
+func TestStaleBlockMovesBackToThePartitionedRegion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1})
+		connection := cluster.Connect(2)
+		for table, parameters := range map[string]string{
+			"stock": "home_region = 'eu-west', read_replicas = 1", "prices": "locality = 'global'",
+			"orders": "home_region = 'us-west'", "carts": "home_region = 'us-east', read_replicas = 1",
+		} {
+			servertest.Execute(t, connection, "CREATE TABLE "+table+" (k int PRIMARY KEY, v int) WITH ("+parameters+")")
+			servertest.Execute(t, connection, "INSERT INTO "+table+" VALUES (1, 0), (2, 0)")
+		}
+		time.Sleep(5 * time.Second)
+		cluster.Isolate(3)
+		time.Sleep(5 * time.Second)
+		servertest.Execute(t, connection, "UPDATE prices SET v = 1 WHERE k = 2; UPDATE orders SET v = 1 WHERE k = 2")
+		servertest.Execute(t, connection, "INSERT INTO carts VALUES (3, 0)")
+		time.Sleep(10 * time.Second)
+		const query = "SELECT stock.v + prices.v = 0 AND read_timestamp() < now() - interval '10s' FROM stock, prices"
+		for firstQuery, expectedCode := range map[string]string{
+			"SELECT v FROM prices WHERE k = 1":                      "",
+			"SELECT * FROM orders JOIN carts USING (k) WHERE k = 1": "",
+			"SELECT count(*) FROM orders":                           "",
+			"SELECT v FROM prices WHERE k = 2":                      "58R01",
+			"SELECT sum(v) FROM orders":                             "58R01",
+			"SELECT v FROM carts WHERE k = 3":                       "58R01",
+			"SELECT count(*) FROM carts":                            "58R01",
+			"SELECT read_timestamp()":                               "58R01",
+			"DECLARE c CURSOR FOR TABLE prices":                     "58R01",
+		} {
+			servertest.Execute(t, connection, "BEGIN; SET LOCAL max_staleness = '1h'")
+			servertest.Execute(t, connection, firstQuery)
+			var isOld bool
+			err := connection.QueryRow(t.Context(), query+" WHERE stock.k = 1 AND prices.k = 2").Scan(&isOld)
+			if servertest.GetSQLState(err) != expectedCode || err == nil && !isOld {
+				t.Errorf("after %s: result %t and error %v, expected SQLSTATE %q", firstQuery, isOld, err, expectedCode)
+			}
+			servertest.Execute(t, connection, "ROLLBACK")
+		}
+	})
+}

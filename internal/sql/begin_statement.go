@@ -42,6 +42,7 @@ func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness t
 	t.statementOptions, t.countedStats = s.getStatementOptions(staleness), kv.Stats{}
 	t.statementOptions.Profile = s.currentStep.getProfile()
 	t.statementOptions.IsLocalOnly = s.settings.IsLocalOnly
+	t.statementOptions.ForbidsOlderSnapshot = t.hasReturnedTimestamp
 	t.statementOptions.RequiresConfirmedClock = true
 	if writes && s.currentStep.isSingleStatement {
 		t.statementOptions.InterruptedWait = &s.interruptedWait

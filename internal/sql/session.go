@@ -219,4 +219,7 @@ func (s *Session) GatewayRegion() string {
 }
 
 // ReadTimestamp implements builtin.Session.
-func (s *Session) ReadTimestamp() time.Time { return s.execution.Txn.ReadTimestamp().Time() }
+func (s *Session) ReadTimestamp() time.Time {
+	s.transaction.hasReturnedTimestamp = true
+	return s.execution.Txn.ReadTimestamp().Time()
+}

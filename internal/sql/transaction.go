@@ -56,6 +56,8 @@ type transaction struct {
 	// isSnapshotOutdated is set by an advisory or table lock: the next statement must see what the
 	// previous holder committed.
 	isSnapshotOutdated bool
+	// hasReturnedTimestamp is set once a statement has evaluated read_timestamp().
+	hasReturnedTimestamp bool
 	// hasStaleQueries is set once a query has had a staleness bound.
 	hasStaleQueries bool
 
@@ -121,7 +123,7 @@ func (s *Session) beginTxn(options kv.TxnOptions) {
 	s.execution.SerialRecordReads = s.execution.SerialRecordReads[:0]
 	s.execution.Txn = s.store.Begin(options)
 	t.countedStats, t.hasChangedSchema, t.isSnapshotOutdated = kv.Stats{}, false, false
-	t.pendingChanges = ddl.Pending{}
+	t.pendingChanges, t.hasReturnedTimestamp = ddl.Pending{}, false
 	for i := range t.savepoints {
 		t.savepoints[i].position, t.savepoints[i].pendingChanges = s.execution.Txn.Savepoint(), ddl.Pending{}
 	}

@@ -232,7 +232,16 @@ func (t *transaction) tryReadBatch(ctx context.Context, batch *readBatch) (isSer
 	if isAnswered {
 		return t.checkResponses(ctx, batch)
 	}
+	mayLower := !batch.reportsPartition && t.mayLowerSnapshot()
+	batch.reportsPartition = batch.reportsPartition || mayLower
 	err = t.runReadBatch(ctx, batch)
+	if mayLower {
+		batch.reportsPartition = false
+		if partitioned := (*kv.PartitionedError)(nil); err != nil && errors.As(err, &partitioned) {
+			t.statement.lowering = loweringActive
+			return false, nil
+		}
+	}
 	if batch.takesLocks() && (err != nil || batch.findRefused(isRecoverableLockFailure) != nil) {
 		t.withdrawRequests(t.requestNumber)
 	}
@@ -311,7 +320,7 @@ func (t *transaction) newReadTemplate(options kv.ReadOptions) protocol.ReadReque
 	if options.AllowsHolds && options.Lock == kv.LockWait && !t.isBulk() {
 		template.UsedColumns = options.Columns | kv.Existence
 	}
-	if t.isStale() && t.statement.firstRead == 0 && !t.isSnapshotFixed {
+	if t.isStale() && (t.statement.firstRead == 0 || t.statement.lowering == loweringActive) && !t.isSnapshotFixed {
 		template.OldestTimestamp = t.statement.oldestSnapshot
 	}
 	template.MaySkipPrepares = t.maySkipPrepares() && !options.IsUntracked
@@ -366,6 +375,9 @@ func (t *transaction) checkResponses(ctx context.Context, batch *readBatch) (isS
 			// The read runs again without them. Only a write makes the transaction fail.
 			t.pastBudget = c.Response.Contested
 			return false, nil
+		case t.isStale() && t.statement.lowering == loweringActive:
+			t.statement.lowering = loweringRefused
+			return false, nil
 		case t.isStale():
 			// No replica can serve within the bound, so this becomes a default read.
 			return false, t.prepareToRead(ctx, true)
@@ -392,6 +404,8 @@ func (t *transaction) checkResponses(ctx context.Context, batch *readBatch) (isS
 	switch {
 	case highest > t.snapshot:
 		return false, t.moveSnapshot(ctx, highest)
+	case lowest < t.snapshot && t.isStale() && t.statement.lowering == loweringActive:
+		return false, t.lowerSnapshot(ctx, lowest)
 	case lowest < t.snapshot && batch.view == nil:
 		err := t.moveSnapshot(ctx, lowest)
 		return err == nil && t.isStale() && batch.isReadAt(t.snapshot), err

@@ -122,6 +122,7 @@ type statementState struct {
 	firstRead, firstCondition, firstRequiredLock, firstWrite int
 	// oldestSnapshot is the bound of a bounded-stale statement, once it has read.
 	oldestSnapshot  hlc.Timestamp
+	lowering        loweringState
 	exposesSnapshot bool
 	readsSchema     bool
 	// lastWrittenKey is the first key of the latest request for a hold or an explicit lock.
