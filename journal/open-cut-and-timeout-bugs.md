@@ -5,7 +5,6 @@ none of the options was built, and it does not show that no fix exists. The name
 
 | Bug | Why the simple fix is unsafe or insufficient | What a fix needs |
 | --- | --- | --- |
-| `restart-in-cut-ends-stale-reads` | A pin is a storage snapshot, which ends with its process. The stored global rows are newer than the cut, so serving them breaks S4. | Durable pins, or reads of the global rows at another node that still has the pin. |
 | `scan-work-counts-as-unavailability` | The gateway cannot tell a replica that works on a page from a lagging or paused one. Not counting abandoned hedges would make real refusals late. | A report of progress from the replica. |
 | `global-write-outlasts-timeout` | A write must lie above the read lease of every silent holder (S13). Once it is sent, `58R01` could be false. | `40003` at the timeout, or a deadline at which the leader refuses an announced write. |
 | `transfer-refuses-commits` | From a distant region, a transfer and a second attempt take longer than 500 ms. A grace period [broke the timeout's promise](global-failover.md). | An old leader that passes commits to its successor; the transfer can still outlast a short timeout. |

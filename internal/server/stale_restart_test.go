@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"regionsql/internal/kv"
 	"regionsql/internal/server/servertest"
 )
 
@@ -38,4 +39,35 @@ func TestRestartDoesNotRenewTheStalenessBound(t *testing.T) {
 		servertest.Execute(t, reader, `SELECT /*+ max_staleness(1ms) */ (SELECT sold FROM stock WHERE region = 'us-east' AND sku = 1),
 			(SELECT pg_sleep(0.3)), (SELECT sold FROM stock WHERE region = 'eu-west' AND sku = 1)`)
 	})
+}
+
+func TestStaleReadOfAPartitionedRegionOutlastsARestart(t *testing.T) {
+	for name, isClean := range map[string]bool{"stop": true, "kill": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 3})
+				writer := cluster.Connect(1)
+				servertest.Execute(t, writer, `CREATE TABLE prices (k int PRIMARY KEY, v int) WITH (locality = 'global');
+					CREATE TABLE stock (k int PRIMARY KEY, v int) WITH (home_region = 'eu-west', read_replicas = 1)`)
+				servertest.Execute(t, writer, "INSERT INTO prices VALUES (1, 7); INSERT INTO stock VALUES (1, 10)")
+				time.Sleep(10 * time.Second)
+				cluster.Isolate(7, 8, 9)
+				time.Sleep(5 * time.Second)
+				servertest.Execute(t, writer, "UPDATE prices SET v = 8")
+				time.Sleep(10 * time.Second)
+				for _, node := range []kv.NodeID{4, 5, 6} {
+					if isClean {
+						cluster.GetServer(node).Drain(t.Context())
+						cluster.GetServer(node).RecordStop()
+					}
+					cluster.Restart(node)
+					time.Sleep(10 * time.Second)
+				}
+				const query = "SELECT /*+ max_staleness(1h) */ stock.v * prices.v FROM stock JOIN prices USING (k)"
+				if total := servertest.QueryValue[int](t, cluster.Connect(4), query); total != 70 {
+					t.Errorf("total %d, expected 70 from before the partition", total)
+				}
+			})
+		})
+	}
 }

@@ -179,6 +179,9 @@ func (t *transaction) pickReplicas(c *readCall) {
 	if c.Home == kv.GlobalHome {
 		// An acknowledged global commit is settled, so it lies below every clock: none is uncertain.
 		read.UncertaintyLimit = 0
+		if t.readsGlobalAtLeader && t.isStale() {
+			return
+		}
 		c.IsLocalOnly = read.OldestTimestamp == 0
 		if !c.IsLocalOnly {
 			c.Nearby = &router.NearbyReplicas{Nodes: []kv.NodeID{host.Node}}

@@ -43,6 +43,8 @@ type transaction struct {
 	mayKeepSnapshot, readsAtLeaders bool
 	// verifiesReadsAtLimit is set by endUncertainty, and avoidsReplicas once a read replica has lacked the snapshot.
 	verifiesReadsAtLimit, avoidsReplicas bool
+	// readsGlobalAtLeader is set once this node has lacked the global rows of a bounded-stale snapshot.
+	readsGlobalAtLeader bool
 	// wasStale is set once a bounded-stale snapshot has moved to the present.
 	wasStale bool
 	// newestGlobalChange is the latest change of a global row that a read has reflected.
