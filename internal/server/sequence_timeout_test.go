@@ -8,13 +8,14 @@ import (
 	"regionsql/internal/server/servertest"
 )
 
-// The first insert starts a run in a separate transaction, which needs every region.
+// The first insert starts a run in a separate transaction, which needs every region after an explicit key.
 func TestUnavailableTimeoutBoundsTheFirstSerialInsert(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startWithRemoteTables(t)
 		connection := cluster.Connect(1)
 		servertest.Execute(t, connection, `CREATE TABLE orders (id serial PRIMARY KEY, region text)
 			WITH (locality = 'regional_by_row', region_column = 'region')`)
+		servertest.Execute(t, connection, "INSERT INTO orders VALUES (0, 'a')")
 		servertest.Execute(t, connection, "SELECT nextval('orders_id_seq')")
 		setIsolated(cluster, 5, true)
 		time.Sleep(unavailableTimeout)
