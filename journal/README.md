@@ -410,3 +410,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A table's first serial insert needed every region](first-serial-insert-needs-every-region.md) | A new table has a serial record |
 | [A bounded-stale block could read a cut-off region only in its first query](stale-block-fails-in-cut.md) | The block moves back if its reads allow it |
 | [A restart ended a node's bounded-stale reads of a cut-off region](restart-in-cut-ends-stale-reads.md) | The global leader serves the pinned rows; partly open |
+| [Restarts filled the disk](restarts-fill-disk.md) | A start shrinks the mostly unused log segments |

@@ -11,6 +11,6 @@ In the first case, 191 MiB stayed free in the 20 s after the restart.
 
 **Cost.** Such a voter acknowledges no write until it has space. If a second voter of three fails meanwhile, the group's writes wait.
 
-**What remains.** The size of the backlog is extrapolated from one batch. Each restart begins a log segment of 16 MiB, which returns only when the log is truncated.
+**What remains.** The size of the backlog is extrapolated from one batch.
 
 **Tests.** `TestLargeBacklogWaitsForDiskSpace`, and `TestSmallBacklogMayUseTheDiskReserve` for the exemption.

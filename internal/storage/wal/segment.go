@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -88,6 +89,32 @@ func (l *Log) rewriteFrame(path string, offset int, frame []byte) (err error) {
 		return err
 	}
 	return file.SyncData()
+}
+
+// maybeShrinkSegment replaces a segment that is at most half used by a copy of its first usedSize bytes. Each Open
+// starts a segment, so a series of restarts would otherwise fill the disk. A vfs.File cannot be truncated.
+func (l *Log) maybeShrinkSegment(path string, usedSize int) error {
+	fs := l.options.FS
+	info, err := fs.Stat(path)
+	if err != nil || int64(usedSize) > info.Size()/2 {
+		return err
+	}
+	data, err := l.readSegment(path)
+	if err != nil {
+		return err
+	}
+	copyPath := fs.PathJoin(l.options.Directory, "shrunk")
+	file, err := fs.Create(copyPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data[:usedSize])
+	if err := errors.Join(err, file.Sync(), file.Close()); errors.Is(err, syscall.ENOSPC) {
+		return fs.Remove(copyPath) // The spare may still let the log open.
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(fs.Rename(copyPath, path), l.directory.Sync())
 }
 
 // startSegment makes a spare, or else an empty file, the segment that starts at nextSequence. The

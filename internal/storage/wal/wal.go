@@ -98,13 +98,20 @@ func (l *Log) recoverSegments(replay func(payload []byte) error) error {
 	if len(l.segments) > 0 {
 		l.nextSequence = l.segments[0]
 	}
-	for _, firstSequence := range l.segments {
-		if err := l.recoverSegment(l.getPath(firstSequence, segmentSuffix), replay); err != nil {
+	usedSizes := make([]int, len(l.segments))
+	for i, firstSequence := range l.segments {
+		var err error
+		if usedSizes[i], err = l.recoverSegment(l.getPath(firstSequence, segmentSuffix), replay); err != nil {
 			return err
 		}
 	}
 	if err := l.checkEndRecord(); err != nil || l.isReadOnly {
 		return err
+	}
+	for i, firstSequence := range l.segments {
+		if err := l.maybeShrinkSegment(l.getPath(firstSequence, segmentSuffix), usedSizes[i]); err != nil {
+			return err
+		}
 	}
 	if err := l.PrepareSpare(); err != nil {
 		return err
@@ -113,10 +120,11 @@ func (l *Log) recoverSegments(replay func(payload []byte) error) error {
 	return l.startSegment()
 }
 
-func (l *Log) recoverSegment(path string, replay func(payload []byte) error) error {
+// recoverSegment returns the size of the header and the valid frames.
+func (l *Log) recoverSegment(path string, replay func(payload []byte) error) (usedSize int, err error) {
 	data, err := l.readSegment(path)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	lastFrameOffset, endOffset := segmentHeaderSize, segmentHeaderSize
 	l.nextSequence, err = decodeSegment(data, l.nextSequence, func(payload []byte) error {
@@ -125,13 +133,13 @@ func (l *Log) recoverSegment(path string, replay func(payload []byte) error) err
 		return replay(bytes.Clone(payload))
 	})
 	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return 0, fmt.Errorf("%s: %w", path, err)
 	}
 	if l.isReadOnly {
-		return nil
+		return endOffset, nil
 	}
 	// A frame is written only after its predecessor is synced, so only the last may be missing from the disk.
-	return l.rewriteFrame(path, lastFrameOffset, data[lastFrameOffset:endOffset])
+	return endOffset, l.rewriteFrame(path, lastFrameOffset, data[lastFrameOffset:endOffset])
 }
 
 // Append writes payload as the next frame and returns once it is durable. After a write error,

@@ -156,3 +156,27 @@ func BenchmarkAppend(b *testing.B) {
 		})
 	}
 }
+
+func TestRestartsTakeNoDiskSpace(t *testing.T) {
+	const restartCount = 40
+	disk := vfs.NewMem()
+	for expectedCount := range restartCount {
+		log, payloads, err := openLog(disk)
+		testutil.RequireNoError(t, err)
+		if len(payloads) != expectedCount {
+			t.Fatalf("%d payloads, expected %d", len(payloads), expectedCount)
+		}
+		testutil.RequireNoError(t, errors.Join(log.Append([]byte("start")), log.PrepareSpare(), log.Close()))
+	}
+	names, err := disk.List("/wal")
+	testutil.RequireNoError(t, err)
+	var totalSize int64
+	for _, name := range names {
+		info, err := disk.Stat("/wal/" + name)
+		testutil.RequireNoError(t, err)
+		totalSize += info.Size()
+	}
+	if totalSize >= 3*testSegmentSize {
+		t.Errorf("the log takes %d bytes, expected little more than one segment and one spare", totalSize)
+	}
+}
