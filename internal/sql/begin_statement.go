@@ -108,9 +108,8 @@ func (s *Session) adoptCatalog(catalog *schema.Catalog, staleness time.Duration)
 // refreshCatalog reads the schema without taking the transaction's snapshot, for a statement that
 // uses no data.
 func (s *Session) refreshCatalog(staleness time.Duration) error {
-	hasOwnSchema := s.transaction.hasChangedSchema || !s.transaction.pendingChanges.IsEmpty()
 	// The snapshot of a bounded-stale portal may exceed any bound by now.
-	if s.execution.Txn == nil || !hasOwnSchema && s.hasStalePortals() {
+	if s.execution.Txn == nil || !s.transaction.hasOwnSchema() && s.hasStalePortals() {
 		catalog, err := s.engine.readCatalog(s.execution.Ctx, s.getStatementOptions(staleness))
 		if err != nil {
 			return err

@@ -173,6 +173,14 @@ func (s *Session) keepReadView(r *result) {
 	}
 }
 
+// refreshPortalCatalog follows a schema change or its rollback, since resumeResult reads no catalog for the functions.
+func (s *Session) refreshPortalCatalog() error {
+	if !s.transaction.hasSuspendedPortals {
+		return nil
+	}
+	return s.refreshCatalog(0)
+}
+
 // resumeResult lets the suspended r compute rows until the call of suspend.
 func (s *Session) resumeResult(r *result) (suspend func()) {
 	view := r.view

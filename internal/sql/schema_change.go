@@ -8,6 +8,8 @@ import (
 	"regionsql/internal/sql/exec"
 )
 
+func (t *transaction) hasOwnSchema() bool { return t.hasChangedSchema || !t.pendingChanges.IsEmpty() }
+
 // canPostponeSave reports whether the statement should be a pending schema change, which blocks no unrelated one. A
 // transaction that depends on the whole schema would fail if one committed.
 func (s *Session) canPostponeSave() bool {

@@ -430,6 +430,7 @@ func (s *Session) rollBackToSavepoint(name string) error {
 	target := s.transaction.savepoints[index]
 	s.truncateSavepoints(index + 1)
 	s.closePortals(func(p *portal) bool { return !p.isHeld && p.savepointCount > index })
+	hadOwnSchema := s.transaction.hasOwnSchema()
 	if s.execution.Txn != nil {
 		s.execution.Txn.RollbackTo(target.position)
 		s.transaction.pendingChanges = target.pendingChanges
@@ -437,6 +438,11 @@ func (s *Session) rollBackToSavepoint(name string) error {
 	s.locks.ReleaseAfter(target.lockCount)
 	s.restoreState(target.state)
 	s.transaction.phase = phaseExplicit
+	if hadOwnSchema {
+		if err := s.refreshPortalCatalog(); err != nil {
+			return err
+		}
+	}
 	if err := s.rollBackCreatedSequences(); err != nil {
 		return err
 	}

@@ -136,6 +136,11 @@ func (s *Session) runSchemaChange(st *step, node *pg_query.Node) (completion, er
 	if err != nil {
 		return completion{}, err
 	}
+	if change.Job == nil {
+		if err := s.refreshPortalCatalog(); err != nil {
+			return completion{}, err
+		}
+	}
 	for _, notice := range change.Notices {
 		severity := "NOTICE"
 		if pgerrcode.IsWarning(notice.Code) {

@@ -1,0 +1,48 @@
+-- The functions of a cursor see the schema changes that its transaction has made or rolled back.
+CREATE SEQUENCE s
+--> CREATE SEQUENCE
+BEGIN
+--> BEGIN
+DECLARE c CURSOR FOR SELECT nextval('s') FROM generate_series(1, 9)
+--> DECLARE CURSOR
+FETCH c
+--> 1
+--> FETCH 1
+SAVEPOINT a
+--> SAVEPOINT
+ALTER SEQUENCE s RESTART 100 INCREMENT 10
+--> ALTER SEQUENCE
+FETCH 2 c
+--> 100
+--> 110
+--> FETCH 2
+SELECT nextval('s')
+--> 120
+ROLLBACK TO a
+--> ROLLBACK
+FETCH c
+--> 2
+--> FETCH 1
+ALTER SEQUENCE s RESTART 200
+--> ALTER SEQUENCE
+FETCH c
+--> 200
+--> FETCH 1
+COMMIT
+--> COMMIT
+SELECT nextval('s')
+--> 201
+BEGIN
+--> BEGIN
+DECLARE c CURSOR WITH HOLD FOR SELECT nextval('s') FROM generate_series(1, 2)
+--> DECLARE CURSOR
+ALTER SEQUENCE s RESTART 300
+--> ALTER SEQUENCE
+COMMIT
+--> COMMIT
+FETCH ALL c
+--> 300
+--> 301
+--> FETCH 2
+SELECT nextval('s')
+--> 302
