@@ -22,6 +22,7 @@ type planKey struct {
 	database, user schema.OID
 	searchPath     string
 	roundsFloats   bool
+	isDayFirst     bool
 }
 
 type compiledPlan struct {
@@ -40,8 +41,14 @@ type compiledPlan struct {
 
 func (p *compiledPlan) isValidFor(key planKey) bool { return p.key == key && !p.family.isOutdated() }
 
-func (s *Session) getPlanKey() planKey {
-	return planKey{s.catalog.Version, s.database.OID, s.settings.GetUser(), s.settings.SearchPathText, s.roundsFloats()}
+func (s *Session) getPlanKey(p *prepared) planKey {
+	isDayFirst := s.execution.IsDayFirst
+	if p.isDescribed {
+		isDayFirst = p.literalEnv.IsDayFirst
+	}
+	return planKey{
+		s.catalog.Version, s.database.OID, s.settings.GetUser(), s.settings.SearchPathText, s.roundsFloats(), isDayFirst,
+	}
 }
 
 func (s *Session) roundsFloats() bool { return s.settings.FloatDigitsDropped > 0 }
@@ -57,10 +64,11 @@ func (s *Session) newEnvironment(source string) *plan.Environment {
 	}
 }
 
-func (s *Session) compilePlan(st *statement, declaredTypes []types.Type,
+func (s *Session) compilePlan(st *statement, key planKey, declaredTypes []types.Type,
 	statistics *plan.Statistics) (*compiledPlan, error) {
 	s.engine.metrics.plans.Inc()
 	environment := s.newEnvironment(st.Source)
+	environment.IsDayFirst = key.isDayFirst
 	environment.Statistics, statistics.LocalRegion = statistics, s.execution.LocalRegion
 	if s.engine.config.GetTableStatistics != nil {
 		statistics.GetTable = s.engine.config.GetTableStatistics
@@ -72,7 +80,7 @@ func (s *Session) compilePlan(st *statement, declaredTypes []types.Type,
 		return nil, err
 	}
 	s.engine.statements.byText.addCharge(st.Source, compiled.PlanBytes/planChargeDivisor)
-	result := &compiledPlan{Statement: compiled, key: s.getPlanKey(), declaredTypes: slices.Clone(declaredTypes)}
+	result := &compiledPlan{Statement: compiled, key: key, declaredTypes: slices.Clone(declaredTypes)}
 	result.tableLocks = s.listPlanLocks(compiled)
 	// A lockBatch can restart its statement, which undoes no write.
 	result.batchesLocks = len(compiled.Mutations) == 0 && canBatchLocks(st.Node)
@@ -88,18 +96,17 @@ func (s *Session) compilePlan(st *statement, declaredTypes []types.Type,
 	return result, nil
 }
 
-func (s *Session) findPlan(st *statement, declaredTypes []types.Type) (*compiledPlan, error) {
+func (s *Session) findPlan(st *statement, key planKey, declaredTypes []types.Type) (*compiledPlan, error) {
 	var plans []*compiledPlan
 	if cached := st.plans.Load(); cached != nil {
 		plans = *cached
 	}
-	key := s.getPlanKey()
 	for _, candidate := range plans {
 		if candidate.isValidFor(key) && slices.Equal(candidate.declaredTypes, declaredTypes) {
 			return candidate, nil
 		}
 	}
-	compiled, err := s.compileFamily(st, declaredTypes)
+	compiled, err := s.compileFamily(st, key, declaredTypes)
 	if err != nil {
 		return nil, err
 	}
@@ -116,8 +123,8 @@ func (s *Session) updatePlan(p *prepared, parameters []types.Value) (_ []types.V
 	if s.proxy != nil && s.proxy.request.schemaVersion != s.catalog.Version {
 		return nil, errNotForwardable
 	}
-	if p.plan == nil || !p.plan.isValidFor(s.getPlanKey()) {
-		p.plan, err = s.findPlan(p.statement, p.declaredTypes)
+	if key := s.getPlanKey(p); p.plan == nil || !p.plan.isValidFor(key) {
+		p.plan, err = s.findPlan(p.statement, key, p.declaredTypes)
 	}
 	if s.proxy != nil && err == nil {
 		return s.decodeShippedParameters(p.plan)

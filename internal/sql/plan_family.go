@@ -38,7 +38,7 @@ func (f *planFamily) isOutdated() bool {
 }
 
 // compileFamily returns the plan of st that needs no parameter values.
-func (s *Session) compileFamily(st *statement, declaredTypes []types.Type) (*compiledPlan, error) {
+func (s *Session) compileFamily(st *statement, key planKey, declaredTypes []types.Type) (*compiledPlan, error) {
 	family := &planFamily{}
 	statistics := &plan.Statistics{GetTable: func(relation *schema.Table) *tablestats.Table {
 		entry := s.getTableStatistics(relation.OID)
@@ -46,7 +46,7 @@ func (s *Session) compileFamily(st *statement, declaredTypes []types.Type) (*com
 		family.tables = append(family.tables, planned)
 		return planned.statistics
 	}}
-	compiled, err := s.compilePlan(st, declaredTypes, statistics)
+	compiled, err := s.compilePlan(st, key, declaredTypes, statistics)
 	if err != nil {
 		return nil, err
 	}
@@ -86,7 +86,7 @@ func (s *Session) specializePlan(p *prepared, values []types.Value) error {
 		GetTable:  func(t *schema.Table) *tablestats.Table { return s.getTableStatistics(t.OID).GetStatistics() },
 		Arguments: arguments,
 	}
-	compiled, err := s.compilePlan(p.statement, p.plan.declaredTypes, statistics)
+	compiled, err := s.compilePlan(p.statement, p.plan.key, p.plan.declaredTypes, statistics)
 	if err != nil {
 		return err
 	}

@@ -8,11 +8,11 @@ import (
 )
 
 // respellLiterals replaces each literal in the expressions of a conflict target by one of stored with its value.
-func respellLiterals(expressions, stored []exec.Expr) (respelled []exec.Expr) {
+func respellLiterals(expressions, stored []exec.Expr, isDayFirst bool) (respelled []exec.Expr) {
 	findStored := func(literal exec.Expr) (found exec.Expr) {
 		for _, root := range stored {
 			exec.Walk(root, func(candidate exec.Expr) bool {
-				if found == nil && isSameLiteral(literal, candidate) {
+				if found == nil && isSameLiteral(literal, candidate, isDayFirst) {
 					found = candidate
 				}
 				return found == nil
@@ -26,7 +26,7 @@ func respellLiterals(expressions, stored []exec.Expr) (respelled []exec.Expr) {
 	return respelled
 }
 
-func isSameLiteral(literal, stored exec.Expr) bool {
+func isSameLiteral(literal, stored exec.Expr, isDayFirst bool) bool {
 	if constant, ok := literal.(*exec.Constant); ok { // An operand of IS DISTINCT FROM keeps the type unknown.
 		other, ok := stored.(*exec.Constant)
 		return ok && constant.Type().Category() == types.UnknownCategory && types.Equal(constant.Value, other.Value)
@@ -40,7 +40,7 @@ func isSameLiteral(literal, stored exec.Expr) bool {
 		return false
 	}
 	// Sessions of all time zones share a plan, so text is read in the zone in which the index was defined.
-	var env types.Env
+	env := types.Env{IsDayFirst: isDayFirst}
 	if local, err := types.ParseText(nil, types.Timestamp, storedText); err == nil && t.Is(types.TimestampTZ) {
 		offset := time.Duration(local.Int()-storedValue.Int()) * time.Microsecond
 		env.Location = time.FixedZone("", int(offset.Seconds()))

@@ -131,8 +131,9 @@ func (n *insertion) compileInference(scope *plan.Scope, infer *pg_query.InferCla
 				plan.ImplyAll(conjuncts, exec.SplitConjuncts(index.predicate))
 		}
 		stored := append(slices.Clip(declared), index.predicate)
+		isDayFirst := scope.Environment.IsDayFirst
 		return matchesIndex(elements, conjuncts) ||
-			matchesIndex(respellLiterals(elements, stored), respellLiterals(conjuncts, stored))
+			matchesIndex(respellLiterals(elements, stored, isDayFirst), respellLiterals(conjuncts, stored, isDayFirst))
 	}, nil
 }
 

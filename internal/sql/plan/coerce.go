@@ -187,7 +187,7 @@ func (c *compiler) checkLiteral(text string, t types.Type) {
 	if !t.Is(types.Interval) { // The fields of an interval type decide what its literal means.
 		t = t.Base()
 	}
-	// A plan is shared by sessions of either DateStyle, but an error is not.
+	// Text that is valid in the other DateStyle fails only when it is evaluated.
 	if _, err := types.ParseText(&types.Env{IsDayFirst: !c.isDayFirst}, t, text); err != nil {
 		pgerror.Must(types.ParseText(&types.Env{IsDayFirst: c.isDayFirst}, t, text))
 	}

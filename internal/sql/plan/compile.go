@@ -49,7 +49,7 @@ type Environment struct {
 	Regions    []string
 	// RoundsFloats is set if extra_float_digits is below 1.
 	RoundsFloats bool
-	// IsDayFirst stands for the order DMY of DateStyle. It affects only errors.
+	// IsDayFirst stands for the order DMY of DateStyle. It affects only errors and conflict targets.
 	IsDayFirst bool
 	// LocksRowsAtFetch passes every locked row through an exec.LockRows, which a suspended query needs.
 	LocksRowsAtFetch bool
