@@ -136,7 +136,10 @@ func (s *Session) runCopyFrom(st *step, node *pg_query.CopyStmt) (completion, er
 }
 
 func canStartWithByteOrderMark(t types.Type) bool {
-	return t.Category() == types.StringCategory || t.Category() == types.EnumCategory &&
+	if t.Category() == types.StringCategory || t.Is(types.Bytea) || t.Is(types.Char) {
+		return true
+	}
+	return t.Category() == types.EnumCategory &&
 		slices.ContainsFunc(t.Enum.Labels, func(label types.EnumLabel) bool {
 			return strings.HasPrefix(label.Text, copyformat.ByteOrderMark)
 		})
