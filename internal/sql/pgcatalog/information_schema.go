@@ -72,7 +72,7 @@ func addStandardColumns(s *rowSet) {
 		for _, column := range listVisibleColumns(table) {
 			added := s.addTableRow(table, "column_name", column.Name, "ordinal_position", column.ID,
 				"is_nullable", formatYesOrNo(!column.NotNull), "udt_catalog", s.session.CurrentDatabase(),
-				"udt_schema", catalogNamespace, "udt_name", column.Type.Name(), "dtd_identifier",
+				"udt_schema", catalogNamespace, "udt_name", s.Catalog.GetTypeName(column.Type), "dtd_identifier",
 				strconv.Itoa(int(column.ID)), "is_updatable", formatYesOrNo(table.Kind == schema.TableKind),
 				"is_generated", chooseValue(column.Generated != "", "ALWAYS", "NEVER"),
 				chooseValue(column.Generated != "", "generation_expression", "column_default"),

@@ -24,7 +24,7 @@ func (s snapshot) getTypeName(t types.Type) string {
 func (s *rowSet) addType(oid types.OID) row {
 	t, _ := s.Catalog.GetType(oid)
 	info := t.Info()
-	return s.add("oid", oid, "typname", info.Name, "typlen", info.Size, "typbyval", isPassedByValue(t),
+	return s.add("oid", oid, "typname", s.Catalog.GetTypeName(t), "typlen", info.Size, "typbyval", isPassedByValue(t),
 		"typtype", chooseValue(t.IsStorable(), "b", "p"), "typcategory", info.Category,
 		"typispreferred", info.Preferred, "typelem", info.Element, "typarray", info.Array,
 		"typinput", chooseValue(t.IsArray() && strings.HasPrefix(info.Name, "_"), arrayInputOID, 0),

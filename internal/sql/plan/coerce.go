@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/jackc/pgerrcode"
@@ -38,8 +37,8 @@ func ResolveType(resolver *schema.Resolver, name *pg_query.TypeName) (types.Type
 		namespaceName, typeName := names[len(names)-2], names[len(names)-1]
 		if enum := resolver.FindEnum(namespaceName, typeName); enum != nil {
 			t, err = resolver.Catalog.GetEnumType(enum), nil
-		} else if element := resolver.FindEnum(namespaceName, strings.TrimPrefix(typeName, "_")); element != nil {
-			t, err = types.ArrayOf(resolver.Catalog.GetEnumType(element))
+		} else if array, exists := resolver.FindEnumArray(namespaceName, typeName); exists {
+			t, err = array, nil
 		} else if relation, _ := resolver.ResolveTable("", namespaceName, typeName); relation != nil {
 			err = pgerror.Unsupported(`the row type of %s "%s"`, relation.Kind, relation.Name)
 		}

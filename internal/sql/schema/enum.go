@@ -1,6 +1,10 @@
 package schema
 
 import (
+	"cmp"
+	"slices"
+	"strings"
+
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
@@ -33,6 +37,50 @@ func (c *Catalog) ListEnums(database OID) []*Enum {
 func (c *Catalog) GetEnumType(enum *Enum) types.Type {
 	return types.Enum{OID: enum.OID, ArrayOID: enum.ArrayOID, NamespaceName: c.GetNamespace(enum.Namespace).Name,
 		Name: enum.Name, Labels: enum.Labels}.NewType()
+}
+
+// GetTypeName returns the name of t in pg_type. As in PostgreSQL, that of an enum's array type gets further
+// underscores while another type has it.
+func (c *Catalog) GetTypeName(t types.Type) string {
+	element := c.enumsByType[t.OID]
+	if element == nil || !t.IsArray() {
+		return t.Name()
+	}
+	isTaken := map[string]bool{}
+	for _, enum := range c.listRelatedEnums(element) {
+		name := "_" + enum.Name
+		for len(name) < types.MaxNameBytes && (isTaken[name] || c.FindEnum(enum.Namespace, name) != nil) {
+			name = "_" + name
+		}
+		if enum == element && len(name) <= types.MaxNameBytes {
+			return name
+		}
+		isTaken[name] = true
+	}
+	return t.Name()
+}
+
+// listRelatedEnums returns, ordered by OID, the enums whose names differ from that of enum only in leading underscores.
+func (c *Catalog) listRelatedEnums(enum *Enum) (related []*Enum) {
+	for name := strings.TrimLeft(enum.Name, "_"); len(name) <= types.MaxNameBytes; name = "_" + name {
+		if other := c.FindEnum(enum.Namespace, name); other != nil {
+			related = append(related, other)
+		}
+	}
+	slices.SortFunc(related, func(a, b *Enum) int { return cmp.Compare(a.OID, b.OID) })
+	return related
+}
+
+// FindEnumArray returns the enum's array type that GetTypeName calls name, and whether there is one.
+func (r *Resolver) FindEnumArray(namespaceName, name string) (types.Type, bool) {
+	for elementName, ok := strings.CutPrefix(name, "_"); ok; elementName, ok = strings.CutPrefix(elementName, "_") {
+		if element := r.FindEnum(namespaceName, elementName); element != nil {
+			if t, _ := r.Catalog.GetType(element.ArrayOID); r.Catalog.GetTypeName(t) == name {
+				return t, true
+			}
+		}
+	}
+	return types.Type{}, false
 }
 
 // GetType returns the built-in or user-defined type oid, and whether it exists.
