@@ -1,7 +1,10 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
+	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -35,8 +38,8 @@ func (e *Engine) NewScratch() (*Scratch, error) {
 		FS:         &spaceLimitedFS{FS: e.options.FS, engine: e},
 		DisableWAL: true, DisableTableStats: true, Logger: pebbleLogger{e.options.Logger},
 		MemTableSize: uint64(memoryBytes / scratchMemTableDivisor), CacheSize: int64(memoryBytes),
-		L0StopWritesThreshold: 100,
-		EventListener:         &pebble.EventListener{BackgroundError: e.fail}, FormatMajorVersion: pebbleFormat,
+		L0StopWritesThreshold: 100, Merger: concatenatingMerger,
+		EventListener: &pebble.EventListener{BackgroundError: e.fail}, FormatMajorVersion: pebbleFormat,
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
@@ -82,4 +85,37 @@ func (s *Scratch) Scan(span kv.Span, reverse bool, visit func(key, value []byte)
 func (s *Scratch) Close() error {
 	defer memory.Release(s.memoryBytes)
 	return errors.Join(s.db.Close(), s.engine.options.FS.RemoveAll(s.directory))
+}
+
+// concatenatingMerger takes linear time. Pebble's default merger copies the whole value for each older operand.
+var concatenatingMerger = &pebble.Merger{
+	Name: "regionsql.concatenate",
+	Merge: func(_, value []byte) (pebble.ValueMerger, error) {
+		return &concatenation{newer: bytes.Clone(value)}, nil
+	},
+}
+
+// concatenation implements pebble.ValueMerger.
+type concatenation struct {
+	// older holds the operands before newer, the oldest last.
+	older [][]byte
+	newer []byte
+}
+
+func (c *concatenation) MergeNewer(value []byte) error {
+	c.newer = append(c.newer, value...)
+	return nil
+}
+
+func (c *concatenation) MergeOlder(value []byte) error {
+	c.older = append(c.older, bytes.Clone(value))
+	return nil
+}
+
+func (c *concatenation) Finish(bool) ([]byte, io.Closer, error) {
+	if len(c.older) == 0 {
+		return c.newer, nil, nil
+	}
+	slices.Reverse(c.older)
+	return slices.Concat(append(c.older, c.newer)...), nil, nil
 }
