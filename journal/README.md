@@ -411,3 +411,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A bounded-stale block could read a cut-off region only in its first query](stale-block-fails-in-cut.md) | The block moves back if its reads allow it |
 | [A restart ended a node's bounded-stale reads of a cut-off region](restart-in-cut-ends-stale-reads.md) | The global leader serves the pinned rows; partly open |
 | [Restarts filled the disk](restarts-fill-disk.md) | A start shrinks the mostly unused log segments |
+| [`FETCH` ignored the preceding `ALTER SEQUENCE`](fetch-ignores-own-schema-change.md) | The catalog is read after the change |
+| [`ON CONFLICT` ignored `DateStyle`](conflict-target-ignores-date-style.md) | The order is part of a plan's key |
+| [`COPY` lost a leading U+FEFF of a `bytea`](copy-drops-feff-of-bytea.md) | It is data there too |
+| [An enum's array type had the name of another enum](enum-array-name-collides.md) | It gets further underscores |
+| [A long block of schema changes slowed down](long-ddl-block-slows-down.md) | The temporary store's merge was quadratic |
