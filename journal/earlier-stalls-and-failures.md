@@ -63,7 +63,7 @@ This entry gives each its outcome. Figures under "Symptom" are from the original
 | B16 | Killing the leader in a flash sale gives thousands of `40003` | Open. Reproduced, no attempt at a fix recorded: faults/leader-kill-gives-unknown-outcomes.py |
 | B17 | An insert gets `40003`, not `58R01`, as its region loses its majority | No fix possible while the first request is the commit (S19): it may be in a silent voter's log, so `58R01` could be false. One run on 78b5410 gave `40003` at the timeout of 5 s, which the docs allow |
 | B18 | Two concurrent drains both pass the quorum check | [Fixed](drain-loses-quorum.md): `TestOnlyOneOfTwoConcurrentDrainsPasses` |
-| B19 | A stopping node refuses cancel requests | Open. Reproduced in 2 of 2 runs on 78b5410, and not in 1 without SIGTERM. No fix attempted: progress/stopping-node-refuses-cancel.py |
+| B19 | A stopping node refuses cancel requests | [Fixed](stopping-node-refused-cancel.md) |
 | B20 | One voter with a full disk stops inserts into all its groups | Open, not attempted. No script. It is the [documented](../docs/operations.md#a-full-disk) `53100` |
 | B21 | Statements that reach the memory limit together all fail | Open, not attempted. No script. It is the [documented](../docs/limits.md) `53200` |
 | B22 | A hash join above the memory budget fails; plans are worse after a restart | Open, not attempted. No script. The failure is a documented limit |

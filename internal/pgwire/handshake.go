@@ -39,6 +39,9 @@ func (c *connection) runHandshake() error {
 	if err != nil {
 		return err
 	}
+	if err := c.server.checkNotDraining(); err != nil {
+		return err
+	}
 	config := &c.server.config
 	login, err := config.Engine.StartLogin(c.server.ctx, parameters)
 	if err != nil {

@@ -64,13 +64,16 @@ type Server struct {
 	cancel   context.CancelFunc
 	monitor  sync.WaitGroup
 	handlers sync.WaitGroup
+	// openSessions counts what sessionCount does, for Drain.
+	openSessions sync.WaitGroup
 
 	mutex sync.Mutex
 	// sessions maps each open socket to its session, which is nil during the handshake.
 	sessions     map[net.Conn]*sql.Session
 	sessionCount int
 	listeners    []net.Listener
-	isDraining   bool
+	// isDraining refuses new sessions, and isClosed new sockets too.
+	isDraining, isClosed bool
 }
 
 // NewServer returns a server that must be closed.
@@ -90,7 +93,7 @@ func NewServer(config Config) *Server {
 func (s *Server) Serve(listener net.Listener) {
 	s.mutex.Lock()
 	s.listeners = append(s.listeners, listener)
-	if s.isDraining {
+	if s.isClosed {
 		listener.Close()
 	}
 	s.mutex.Unlock()
@@ -119,7 +122,7 @@ func (s *Server) acceptSocket(listener net.Listener) (net.Conn, error) {
 func (s *Server) startHandler(socket net.Conn) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isDraining || len(s.sessions) >= s.config.MaxConnections+s.config.MaxHandshakes {
+	if s.isClosed || len(s.sessions) >= s.config.MaxConnections+s.config.MaxHandshakes {
 		return false
 	}
 	s.sessions[socket] = nil
@@ -131,11 +134,24 @@ func (s *Server) startHandler(socket net.Conn) bool {
 	return true
 }
 
+func newDrainingError() *pgerror.Error {
+	return pgerror.New(pgerrcode.CannotConnectNow, "the database system is shutting down")
+}
+
+func (s *Server) checkNotDraining() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isDraining {
+		return newDrainingError()
+	}
+	return nil
+}
+
 func (s *Server) addSession(socket net.Conn, session *sql.Session) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isDraining {
-		return pgerror.New(pgerrcode.CannotConnectNow, "the database system is shutting down")
+		return newDrainingError()
 	}
 	if s.sessionCount >= s.config.MaxConnections {
 		return pgerror.New(pgerrcode.TooManyConnections, "too many clients: this node allows %d connections",
@@ -143,6 +159,7 @@ func (s *Server) addSession(socket net.Conn, session *sql.Session) error {
 	}
 	s.sessions[socket] = session
 	s.sessionCount++
+	s.openSessions.Add(1)
 	return nil
 }
 
@@ -151,14 +168,23 @@ func (s *Server) removeSocket(socket net.Conn) {
 	defer s.mutex.Unlock()
 	if s.sessions[socket] != nil {
 		s.sessionCount--
+		s.openSessions.Done()
 	}
 	delete(s.sessions, socket)
 }
 
-// stopAccepting closes the listeners and the sockets without a session, and returns the sessions.
-func (s *Server) stopAccepting() []*sql.Session {
+// refuseSessions returns the open sessions, which are the last.
+func (s *Server) refuseSessions() []*sql.Session {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.isDraining = true
+	return slices.DeleteFunc(slices.Collect(maps.Values(s.sessions)), func(session *sql.Session) bool { return session == nil })
+}
+
+// stopAccepting follows refuseSessions. It closes the listeners and the sockets without a session.
+func (s *Server) stopAccepting() {
+	s.mutex.Lock()
+	s.isClosed = true
 	listeners, sessions := s.listeners, maps.Clone(s.sessions)
 	s.listeners = nil
 	s.mutex.Unlock()
@@ -168,29 +194,31 @@ func (s *Server) stopAccepting() []*sql.Session {
 	for socket, session := range sessions {
 		if session == nil {
 			socket.Close()
-			delete(sessions, socket)
 		}
 	}
-	return slices.Collect(maps.Values(sessions))
 }
 
 func newShutdownError() *pgerror.Error {
 	return pgerror.New(pgerrcode.AdminShutdown, "terminating connection because the node is shutting down")
 }
 
-// Drain stops accepting connections, and closes each open one with 57P01 once it is outside a
-// transaction. It returns when all are closed. When ctx ends it closes the rest as Close does.
+// Drain refuses new sessions with 57P03, and closes each open one with 57P01 once it is outside a transaction. Until
+// all are closed it serves cancel requests, and then it returns. When ctx ends it closes the rest as Close does.
 func (s *Server) Drain(ctx context.Context) {
-	for _, session := range s.stopAccepting() {
+	for _, session := range s.refuseSessions() {
 		session.TerminateWhenIdle(newShutdownError())
 	}
 	defer context.AfterFunc(ctx, s.terminateSessions)()
+	s.openSessions.Wait()
+	s.stopAccepting()
 	s.handlers.Wait()
 }
 
 func (s *Server) terminateSessions() {
 	s.cancel()
-	for _, session := range s.stopAccepting() {
+	sessions := s.refuseSessions()
+	s.stopAccepting()
+	for _, session := range sessions {
 		session.Terminate(newShutdownError())
 	}
 }

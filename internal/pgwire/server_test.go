@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -107,6 +108,30 @@ func TestDrainLetsTransactionsFinish(t *testing.T) {
 		expectCode(t, receiveError(t, committing), "57P01")
 		expectCode(t, receiveError(t, late), "57P01")
 		expectValue(t, startNode(t, store).Connect(t), "SELECT sum(v) FROM t", 1)
+	})
+}
+
+func TestDrainingNodeServesCancelRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := startNode(t, kvtest.NewStore())
+		connection := node.Connect(t)
+		result := startWaiting(t, connection, "SELECT pg_sleep(60)")
+		var drain sync.WaitGroup
+		drain.Go(func() { node.Server.Drain(t.Context()) })
+		synctest.Wait()
+		_, err := pgx.ConnectConfig(t.Context(), node.NewConfig(t))
+		if getCode(err) != "57P03" {
+			t.Errorf("a new connection got %v, expected SQLSTATE 57P03", err)
+		}
+		if err := connection.PgConn().CancelRequest(t.Context()); err != nil {
+			t.Error(err)
+		}
+		expectCode(t, <-result, "57014")
+		drain.Wait()
+		if socket, err := node.Dial(t.Context()); err == nil {
+			socket.Close()
+			t.Error("the listener is open after the drain")
+		}
 	})
 }
 

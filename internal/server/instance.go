@@ -202,9 +202,11 @@ func (n *instance) drain(ctx context.Context) {
 	n.isDraining.Store(true)
 	err := n.useLayers(ctx, func(ctx context.Context, running *layers) error {
 		n.Logger.Info("draining")
-		_ = n.sqlListener.Close() // The SQL server knows the listener only after the first client.
 		var clients sync.WaitGroup
-		clients.Go(func() { running.sqlServer.Drain(ctx) })
+		clients.Go(func() {
+			running.sqlServer.Drain(ctx)
+			_ = n.sqlListener.Close() // The SQL server knows the listener only after the first client.
+		})
 		err := running.replication.Drain(ctx)
 		clients.Wait()
 		running.host.ReleaseReadLease()
