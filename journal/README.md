@@ -416,3 +416,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`COPY` lost a leading U+FEFF of a `bytea`](copy-drops-feff-of-bytea.md) | It is data there too |
 | [An enum's array type had the name of another enum](enum-array-name-collides.md) | It gets further underscores |
 | [A long block of schema changes slowed down](long-ddl-block-slows-down.md) | The temporary store's merge was quadratic |
+| [A lock holder that waited for a commit was terminated late](busy-lock-holder-terminated-late.md) | The loss of a lease ends the session's commits and releases |
+| [A `COMMIT` without data did not check its leases](commit-without-data-skipped-lease.md) | Every commit checks them |
+| [A cancel request could not reach a stopping node](stopping-node-refused-cancel.md) | The listener stays open during a drain |

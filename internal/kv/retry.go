@@ -20,6 +20,23 @@ func WithUnavailableTimeout(ctx context.Context, timeout time.Duration) context.
 	return context.WithValue(ctx, unavailableTimeoutKey{}, timeout)
 }
 
+type outcomeContextKey struct{}
+
+// WithOutcomeContext returns a context under which a commit that has been sent ends with 40003 once the result of
+// getContext ends. The cancellation of ctx itself does not end that wait. getContext may return nil, and
+// any goroutine may call it.
+func WithOutcomeContext(ctx context.Context, getContext func() context.Context) context.Context {
+	return context.WithValue(ctx, outcomeContextKey{}, getContext)
+}
+
+// FindOutcomeContext returns the current result of the getContext of WithOutcomeContext, or nil.
+func FindOutcomeContext(ctx context.Context) context.Context {
+	if getContext, isSet := ctx.Value(outcomeContextKey{}).(func() context.Context); isSet {
+		return getContext()
+	}
+	return nil
+}
+
 // RunTransaction runs body as the one statement of a transaction and commits it. It retries
 // conflicts, so body must be repeatable.
 func RunTransaction(ctx context.Context, session Session, options TxnOptions, body func(Txn) error) (err error) {

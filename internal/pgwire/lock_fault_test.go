@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/pgwire/pgwiretest"
 	"regionsql/internal/server/servertest"
 )
 
@@ -134,6 +135,36 @@ func TestLockHolderSurvivesACutWithinItsLease(t *testing.T) {
 	})
 }
 
+func TestBusyLockHolderIsTerminatedAtTheEndOfItsLease(t *testing.T) {
+	for _, test := range []struct{ setup, statement, expectedCode string }{
+		{"BEGIN; INSERT INTO prices VALUES (1)", "COMMIT", "40003"},
+		{"SELECT 1", "SELECT pg_advisory_lock(2)", "58R01"},
+		{"SELECT 1", "SELECT pg_advisory_unlock(1)", success},
+		{"SET idle_in_transaction_session_timeout = '20s'; BEGIN", "", "25P03"},
+	} {
+		t.Run(test.setup+"; "+test.statement, func(t *testing.T) {
+			runOnThreeRegions(t, func(t *testing.T, cluster *servertest.Cluster) {
+				holder := cluster.Connect(3)
+				servertest.Execute(t, holder, "CREATE TABLE prices (id int PRIMARY KEY) WITH (locality = 'global')")
+				servertest.Execute(t, holder, "SET unavailable_timeout = '60s'; SELECT pg_advisory_lock(1), pg_sleep(1)")
+				servertest.Execute(t, holder, test.setup)
+				start := time.Now()
+				cluster.Isolate(3)
+				var err error
+				if test.statement == "" {
+					_, err = holder.WaitForNotification(t.Context())
+				} else {
+					_, err = holder.Exec(t.Context(), test.statement)
+				}
+				const limit = 30 * time.Second
+				if elapsed := time.Since(start); getCode(err) != test.expectedCode || elapsed > limit {
+					t.Errorf("got %v after %s of virtual time, expected %s within %s", err, elapsed, test.expectedCode, limit)
+				}
+			})
+		})
+	}
+}
+
 func TestCutOffLockHolderIsTerminatedAtTheEndOfItsLease(t *testing.T) {
 	runOnThreeRegions(t, func(t *testing.T, cluster *servertest.Cluster) {
 		holder := cluster.Connect(3)
@@ -146,4 +177,22 @@ func TestCutOffLockHolderIsTerminatedAtTheEndOfItsLease(t *testing.T) {
 			t.Errorf("got %v after %s of virtual time, expected 58R01 within %s", err, elapsed, limit)
 		}
 	})
+}
+
+func TestCommitWithoutDataChecksItsLeases(t *testing.T) {
+	for _, lock := range []string{"SELECT pg_advisory_xact_lock(1); SELECT 1", "SELECT pg_advisory_xact_lock(1)", "LOCK t"} {
+		t.Run(lock, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				node := pgwiretest.Start(t, pgwiretest.Options{})
+				holder := node.Connect(t)
+				createCounters(t, holder)
+				servertest.Execute(t, holder, "BEGIN; "+lock)
+				// As in a paused process, no task renews the lease or notices its end.
+				node.Engine.Close()
+				time.Sleep(time.Minute)
+				_, err := holder.Exec(t.Context(), "COMMIT")
+				expectCode(t, err, "58R01")
+			})
+		})
+	}
 }

@@ -250,3 +250,36 @@ func TestCommitFailsAfterALockedTableIsRewritten(t *testing.T) {
 		}
 	})
 }
+
+func TestLaterStatementsDoNotHideTheRewriteOfALockedTable(t *testing.T) {
+	for _, change := range []string{
+		"ALTER TABLE accounts ALTER balance TYPE numeric(10,2)", "TRUNCATE accounts", "DROP TABLE accounts",
+	} {
+		t.Run(change, func(t *testing.T) {
+			runLockTest(t, func(c *lockTest) {
+				c.expectCode(c.observer, "", "CREATE TABLE notes (id int PRIMARY KEY)",
+					"INSERT INTO accounts SELECT generate_series(4, 20), 100")
+				var holders []*pgx.Conn
+				statements := []string{
+					"SELECT * FROM notes", "SELECT * FROM prices", "INSERT INTO notes VALUES (2)", "UPDATE prices SET price = 3",
+					"SELECT FROM notes FOR UPDATE", "SELECT pg_advisory_xact_lock(1)", "LOCK notes", "CREATE TABLE other (id int)",
+				}
+				for index := range 2 * len(statements) {
+					holder := c.openSession(1, "BEGIN", "SAVEPOINT s", formatAccountLock(index+1))
+					if index >= len(statements) {
+						c.expectCode(holder, "", "ROLLBACK TO s", formatAccountLock(index+1))
+					}
+					holders = append(holders, holder)
+				}
+				c.expectCode(c.observer, "", change, "INSERT INTO notes VALUES (1)", "UPDATE prices SET price = 2")
+				for index, holder := range holders {
+					statement := statements[index%len(statements)]
+					if err := <-c.startStatements(holder, statement, "COMMIT"); servertest.GetSQLState(err) != "40001" {
+						t.Errorf("%s: got %v, expected SQLSTATE 40001", statement, err)
+					}
+					c.expectCode(holder, "", "ROLLBACK")
+				}
+			})
+		})
+	}
+}

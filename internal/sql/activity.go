@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/kv"
 	"regionsql/internal/sql/settings"
 )
 
@@ -79,6 +80,17 @@ func (s *Session) markActive(text string) error {
 	return nil
 }
 
+// resetContext gives the following statements a context that is not cancelled.
+func (s *Session) resetContext() {
+	ctx := kv.WithOutcomeContext(context.Background(), func() context.Context {
+		if s.locks == nil {
+			return nil
+		}
+		return s.locks.GetLeaseContext()
+	})
+	s.execution.Ctx, s.activity.cancel = context.WithCancelCause(ctx)
+}
+
 func (s *Session) markIdle() {
 	a := &s.activity
 	if a.isActive {
@@ -88,7 +100,7 @@ func (s *Session) markIdle() {
 	defer a.mutex.Unlock()
 	a.isActive, a.phase, a.settings, a.stateChange = false, s.transaction.phase, s.settings.Values, s.work.endTime
 	if a.isCancelled && a.termination == nil {
-		s.execution.Ctx, a.cancel = context.WithCancelCause(context.Background())
+		s.resetContext()
 		a.isCancelled = false
 	}
 	if a.phase != phaseIdle {

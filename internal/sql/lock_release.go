@@ -15,11 +15,11 @@ const (
 
 // WaitForRelease implements sessionlock.Session. On a healthy cluster a released lock is free once the client
 // has its response.
-func (s *Session) WaitForRelease(done <-chan struct{}) {
+func (s *Session) WaitForRelease(done <-chan struct{}, leaseEnd time.Time) {
 	if s.isFailingAsUnavailable {
 		return
 	}
-	timeout := time.After(max(s.settings.UnavailableTimeout, minReleaseTimeout))
+	timeout := time.After(min(max(s.settings.UnavailableTimeout, minReleaseTimeout), time.Until(leaseEnd)))
 	for cancelled := s.execution.Ctx.Done(); ; cancelled = nil {
 		select {
 		case <-done:

@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"context"
 	"net"
 	"runtime/debug"
 	"slices"
@@ -109,7 +108,7 @@ func (e *Engine) newSession(client Client) *Session {
 	s.execution.Session, s.execution.Cluster, s.execution.BeforeRemoteRead = s, e.config.Cluster, s.maybeForwardQuery
 	s.execution.GuessHome, s.execution.FinishAnalysis = s.guessHome, s.finishAnalysis
 	s.execution.ReadSequence, s.execution.SetActingUser = s.readSequence, s.setActingUser
-	s.execution.Ctx, s.activity.cancel = context.WithCancelCause(context.Background())
+	s.resetContext()
 	s.execution.Catalog, s.execution.Names = &s.resolver, pgcatalog.NewNames(&s.execution.Context)
 	if create := e.config.CreateTemporaryFile; create != nil {
 		s.execution.TemporaryFiles = exec.NewTemporaryFiles(create)

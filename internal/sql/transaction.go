@@ -164,6 +164,8 @@ func (s *Session) commitTransaction() error {
 		if err := s.commitTxn(); err != nil {
 			return err
 		}
+	} else if err := s.locks.CheckBeforeCommit(s.execution.Ctx, nil, kv.StatementOptions{}); err != nil {
+		return err
 	}
 	s.closePortals(func(p *portal) bool {
 		p.isHeld = p.isHoldable

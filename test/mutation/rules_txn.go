@@ -6,7 +6,7 @@ var txnMutations = []mutation{
 	{"kv/txn", "TestS6GlobalReadsNeverGoBackInTime", "kv/txn/snapshot.go", "t.gateway.commitWait(ctx, t.newestGlobalChange)", "nil"},
 	{"kv/txn", "TestS8LocalCommitNeedsCurrentGlobalReads", "kv/txn/commit.go", "ValidateGlobalReads(effects.GlobalReads,", "ValidateGlobalReads(nil,"},
 	{"kv/txn", "TestS10CommitIsSettledBeforeAcknowledgementAndRelease", "kv/txn/commit.go",
-		"g.commitWait(g.ctx, effects.Timestamp)", "nil"},
+		"g.commitWait(c.outcomeCtx, effects.Timestamp)", "nil"},
 	{"kv/txn", "TestS8DependentAttemptBoundsItsLocalAttempt", "kv/txn/commit/local.go", "min(m.validThrough, dependent.validThrough)", "result.Timestamp"},
 	{"kv/txn", "TestS4StaleStatementRereadsWhenItsSnapshotStepsBack", "kv/txn/snapshot.go", "mayBeNewer := target < t.snapshot", "mayBeNewer := false"},
 	{"kv/txn", "TestS4StaleBatchRereadsWhatItsReplicasServedAtDifferentTimestamps", "kv/txn/read.go",

@@ -80,9 +80,18 @@ type committer struct {
 	results      []commit.Result
 	// outcomeDeadline bounds the prepares of a local attempt together with the queries about them.
 	outcomeDeadline time.Time
+	// outcomeCtx is the gateway's context, which kv.FindOutcomeContext may end earlier.
+	outcomeCtx context.Context
 }
 
 func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites []protocol.Write) error {
+	c.outcomeCtx = t.gateway.ctx
+	if limit := kv.FindOutcomeContext(ctx); limit != nil {
+		var cancel context.CancelCauseFunc
+		c.outcomeCtx, cancel = context.WithCancelCause(t.gateway.ctx)
+		defer cancel(nil)
+		defer context.AfterFunc(limit, func() { cancel(context.Cause(limit)) })()
+	}
 	clock := t.gateway.host.Clock
 	if t.attempts.HasLocksIn(kv.GlobalGroup) {
 		c.memory = new(commitMemory) // The global leader keeps it, so it would not return to the pool.
@@ -131,7 +140,7 @@ func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites 
 }
 
 // performEffects runs the operation that effects.State awaits, and appends to c.results. The states that
-// learn an outcome use the gateway's context: a client's cancellation would only make the outcome unknown.
+// learn an outcome use c.outcomeCtx: a client's cancellation would only make the outcome unknown.
 func (c *committer) performEffects(ctx context.Context, t *transaction, effects *commit.Effects) error {
 	g := t.gateway
 	switch effects.State {
@@ -149,12 +158,12 @@ func (c *committer) performEffects(ctx context.Context, t *transaction, effects 
 	case commit.Preparing:
 		c.outcomeDeadline = t.calls.GetOutcomeDeadline()
 		options := router.CallOptions{Retry: router.RetryNever, Deadline: c.outcomeDeadline}
-		return c.sendMessages(g.ctx, t, effects, options)
+		return c.sendMessages(c.outcomeCtx, t, effects, options)
 	case commit.InDoubt:
 		c.queryParticipants(t, effects)
 	case commit.AwaitingDependencies:
 		options := router.CallOptions{Retry: router.RetryNever, Deadline: time.Now().Add(g.host.Clock.MaxOffset())}
-		return c.sendMessages(g.ctx, t, effects, options)
+		return c.sendMessages(c.outcomeCtx, t, effects, options)
 	case commit.Locking:
 		if err := c.sendMessages(ctx, t, effects, router.CallOptions{WaitsForLocks: true}); err != nil {
 			return err
@@ -175,7 +184,7 @@ func (c *committer) performEffects(ctx context.Context, t *transaction, effects 
 		if effects.State == commit.CommitWait && t.options.OnDecided != nil {
 			t.options.OnDecided()
 		}
-		return g.commitWait(g.ctx, effects.Timestamp)
+		return g.commitWait(c.outcomeCtx, effects.Timestamp)
 	case commit.ConflictWait:
 		return g.commitWait(ctx, effects.Timestamp)
 	case commit.Rechecking:
@@ -260,14 +269,14 @@ func (c *committer) sendMessages(ctx context.Context, t *transaction, effects *c
 }
 
 func (c *committer) queryParticipants(t *transaction, effects *commit.Effects) {
-	ctx, endWait := t.calls.BeginWait(t.gateway.ctx, c.outcomeDeadline)
+	ctx, endWait := t.calls.BeginWait(c.outcomeCtx, c.outcomeDeadline)
 	defer endWait()
 	timestamp, status := t.gateway.host.QueryRound(ctx, *effects.Query, effects.QueriedGroups)
 	c.addResult(status, timestamp)
 }
 
 func (c *committer) sendFence(t *transaction, fence protocol.Request) error {
-	ctx, endWait := t.calls.BeginWait(t.gateway.ctx, t.calls.GetOutcomeDeadline())
+	ctx, endWait := t.calls.BeginWait(c.outcomeCtx, t.calls.GetOutcomeDeadline())
 	defer endWait()
 	response, err := t.gateway.router.CallLeader(ctx, fence)
 	if err == nil {

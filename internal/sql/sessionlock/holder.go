@@ -34,9 +34,9 @@ type Session interface {
 	Terminate(cause error)
 	// IsActiveSince reports whether a statement that began before start is still running.
 	IsActiveSince(start time.Time) bool
-	// WaitForRelease waits until done is closed, or as long as the session's timeouts allow. Only the
-	// session's goroutine calls it.
-	WaitForRelease(done <-chan struct{})
+	// WaitForRelease waits until done is closed, as long as the session's timeouts allow, but not beyond
+	// leaseEnd. Only the session's goroutine calls it.
+	WaitForRelease(done <-chan struct{}, leaseEnd time.Time)
 }
 
 // Options say how a request waits.
@@ -58,6 +58,9 @@ type Holder struct {
 	store   grantStore
 	// stopRenewal stops the goroutine that renews the leases. It is nil while there are no grants.
 	stopRenewal func()
+	// leaseCtx is the result of GetLeaseContext.
+	leaseCtx       context.Context
+	cancelLeaseCtx context.CancelCauseFunc
 	// victims are the process IDs of the sessions that the current wait has aborted.
 	victims []int32
 	// fenceRows holds the fence row that each lock of UseTable had at its latest acquisition.
@@ -87,6 +90,7 @@ func (m *Manager) NewHolder(session Session, pid int32, database schema.OID) *Ho
 		store: grantStore{manager: m, database: database, owner: id}, granted: map[Lock]int{},
 		leases: map[Lock]lease{},
 	}
+	h.leaseCtx, h.cancelLeaseCtx = context.WithCancelCause(context.Background())
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.holders[pid] = h
@@ -325,8 +329,10 @@ func (h *Holder) RevokeUnusedGrants() {
 	}
 }
 
-// revokeGrants returns a channel that is closed once other sessions can take locks.
-func (h *Holder) revokeGrants(locks []Lock) <-chan struct{} {
+// revokeGrants returns a channel that is closed once other sessions can take locks, and the time until which
+// the session could rely on its leases.
+func (h *Holder) revokeGrants(locks []Lock) (done <-chan struct{}, leaseEnd time.Time) {
+	leaseEnd = h.getFirstExpiry()
 	h.mutex.Lock()
 	var revoked []lease
 	for _, lock := range locks {
@@ -339,13 +345,19 @@ func (h *Holder) revokeGrants(locks []Lock) <-chan struct{} {
 		h.stopRenewal()
 		h.stopRenewal = nil
 	}
-	return h.store.startRevocation(revoked)
+	return h.store.startRevocation(revoked), leaseEnd
 }
 
 // CheckBeforeCommit returns an error if another session may have taken a lock of this one.
+// txn is nil if the transaction has used no data.
 func (h *Holder) CheckBeforeCommit(ctx context.Context, txn kv.Txn, options kv.StatementOptions) error {
-	if err := h.checkFences(ctx, txn, options); err != nil || len(h.granted) == 0 {
-		return err
+	if txn != nil {
+		if err := h.checkFences(ctx, txn, options); err != nil {
+			return err
+		}
+	}
+	if len(h.granted) == 0 {
+		return nil
 	}
 	return h.checkLease()
 }

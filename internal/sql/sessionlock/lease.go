@@ -40,9 +40,26 @@ func (h *Holder) getLease(lock Lock) lease {
 func (h *Holder) checkLease() error {
 	if slices.ContainsFunc(h.listLeases(), lease.isExpired) {
 		h.session.Terminate(errLeaseLost)
+		h.cancelLeaseCtx(errLeaseLost)
 		return errLeaseLost
 	}
 	return nil
+}
+
+// GetLeaseContext returns a context that ends when the session has lost a lease, or nil if it has none. The client
+// must learn of that before another session gets the lock, so no wait may outlast it. Any goroutine may call it.
+func (h *Holder) GetLeaseContext() context.Context {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if len(h.leases) == 0 {
+		return nil
+	}
+	return h.leaseCtx
+}
+
+// getFirstExpiry returns the end of the lease that ends first. The session must have one.
+func (h *Holder) getFirstExpiry() time.Time {
+	return slices.MinFunc(h.listLeases(), func(a, b lease) int { return a.validUntil.Compare(b.validUntil) }).validUntil
 }
 
 // getExpiryCheckDelay returns the time until the first lease has expired. Its limit covers leases that are added meanwhile.

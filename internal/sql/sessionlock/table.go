@@ -175,8 +175,8 @@ func (h *Holder) LockTable(ctx context.Context, lock Lock, options Options) erro
 	}
 	h.store.unsettled.Wait()
 	if err := h.waitForTableUsers(ctx, lock, options); err != nil {
-		if done := h.revokeGrants([]Lock{lock}); pgerror.GetCode(err) != pgerror.RegionUnavailable {
-			h.session.WaitForRelease(done)
+		if done, leaseEnd := h.revokeGrants([]Lock{lock}); pgerror.GetCode(err) != pgerror.RegionUnavailable {
+			h.session.WaitForRelease(done, leaseEnd)
 		}
 		return err
 	}
