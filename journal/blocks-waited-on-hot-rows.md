@@ -7,8 +7,8 @@ so each lock waited half a second. Meanwhile the block kept its locks on other h
 
 **Fix.** A block's locks wait only until it locks a hot row. That lock and the later ones precede the holds (S16), as in e00228e. The leader decides, and tells the gateway.
 
-A hold can therefore commit under such a lock again. The block's `COMMIT` then fails with `40001`. That check ran only in a commit without writes, and a prepare compared only the columns
-that the block had read. Both now use `HasLostLock`. A commit without writes also fails if the leader has not seen the global log up to the present.
+A hold can therefore commit under such a lock again. The block's `COMMIT` then fails with `40001`. `HasLostLock` checks that for commits with and without writes.
+One without writes now also fails if the leader has not seen the global log up to the present, since it could miss such a hold. No test isolates that case.
 
 **Options.** `TestMixedCarts -mix-duration 20s`, in virtual time, one run each. The figures are the p99 in ms of the ordinary local checkout, and of the local one that locks its rows.
 
