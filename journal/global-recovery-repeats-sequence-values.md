@@ -10,9 +10,16 @@ skips OIDs and column numbers. The distance fits a `bigint` sequence that fills 
 the owning column was considered and not built: the surviving regions draw values before the lost rows can be read, and
 it would miss sequences without an owner.
 
-Values can still repeat if the lost entries had advanced a sequence further, or held a `setval` or `RESTART`. The
-surviving log does not say how far they went.
+A backup can be much newer than the surviving global log, and has the position of each sequence. So a region's recovery
+from a backup that precedes the recovery of the global group skips from that position too, if it is ahead. It leaves a
+sequence with `CYCLE` alone, and one that was restarted: the lost log may have had that `RESTART`, but so may the new one.
+
+**What remains.** Values can still repeat if the lost entries had advanced a sequence further, or held a `setval` or
+`RESTART`, and no backup has that. If the values only went to clients, the surviving disks are those of a history without
+the calls, so no recovery can know them. If they are in surviving rows, the highest one cannot be told from an explicit
+value, such as a sentinel at the end of the range, past which the sequence would be exhausted. Values that are drawn
+between the two recoveries can also equal those of the backup; the check of unique keys lists them.
 
 **Cost.** A gap in each sequence, of 3% of the range of a `serial`.
 
-**Test.** `TestS21SequencesSkipTheValuesOfLostReservations`.
+**Tests.** `TestS21SequencesSkipTheValuesOfLostReservations` and `TestS21SequencesSkipTheValuesOfANewerBackup`.

@@ -85,3 +85,25 @@ func TestS21SequencesSkipTheValuesOfLostReservations(t *testing.T) {
 			"SELECT count(DISTINCT line) = 200 FROM invoices", "SELECT count(DISTINCT rank) = 200 FROM invoices")
 	})
 }
+
+func TestS21SequencesSkipTheValuesOfANewerBackup(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		const insert = "INSERT INTO invoices (amount) SELECT generate_series(1, 3000)"
+		connection := cluster.Connect(3)
+		servertest.Execute(t, connection, `CREATE SEQUENCE ranks INCREMENT -7 MINVALUE -100000; CREATE SEQUENCE batches;
+			CREATE TABLE invoices (amount int, line smallserial, rank int DEFAULT nextval('ranks'));
+			SELECT setval('batches', 1000000000)`)
+		resumeGlobalReplica := stopGlobalReplica(cluster, 3)
+		servertest.Execute(t, cluster.Connect(1), insert)
+		backup := takeBackup(t, cluster.Connect(1), "")
+		cluster.Kill(1, 2)
+		resumeGlobalReplica()
+		requireOutput(t, cluster, 3, acceptLoss("global"), "Recovered")
+		servertest.Execute(t, connection, "ALTER SEQUENCE batches RESTART")
+		wipeAndRestart(t, cluster, 1, 2)
+		requireOutput(t, cluster, 3, servertest.RecoverOptions{Name: "us-east", AcceptsDataLoss: true, Backup: backup})
+		servertest.Execute(t, connection, insert)
+		expectTrue(t, connection, "SELECT count(DISTINCT line) = 6000 FROM invoices",
+			"SELECT count(DISTINCT rank) = 6000 FROM invoices", "SELECT nextval('batches') = 1")
+	})
+}

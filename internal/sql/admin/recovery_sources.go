@@ -37,6 +37,9 @@ func (r *Recovery) loadBackup(ctx context.Context, editor *ddl.RegionEditor, imp
 	if r.backup == nil {
 		return nil
 	}
+	if err := r.skipBackupSequenceValues(ctx, editor); err != nil {
+		return err
+	}
 	for _, layout := range r.layouts {
 		for _, index := range layout.Indexes {
 			importer.ReplaceIndex(index.AppendPrefix(nil, r.region), r.getBackupTimestamp(layout))
@@ -52,6 +55,18 @@ func (r *Recovery) loadBackup(ctx context.Context, editor *ddl.RegionEditor, imp
 		}
 		return importer.ImportRows(ctx, pairs, hlc.Timestamp(r.backup.SnapshotTime.UnixNano()))
 	})
+}
+
+// skipBackupSequenceValues covers the reservations that the backup has, and a later recovery of the global group has lost.
+func (r *Recovery) skipBackupSequenceValues(ctx context.Context, editor *ddl.RegionEditor) error {
+	if r.catalog.GetRecoveryID() < r.backup.SnapshotTime.UnixNano() {
+		return nil
+	}
+	positions := map[int64]table.SequencePosition{}
+	for _, relation := range r.backup.ListRelations(schema.SequenceKind) {
+		positions[relation.Sequence.StateID] = table.SequencePosition(r.backup.Sequences[relation.OID])
+	}
+	return editor.SkipReservedValues(ctx, positions)
 }
 
 func (r *Recovery) loadRewrites(ctx context.Context, editor *ddl.RegionEditor) error {

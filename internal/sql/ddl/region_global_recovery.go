@@ -3,6 +3,7 @@ package ddl
 import (
 	"context"
 
+	"regionsql/internal/base/pgerror"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
@@ -26,6 +27,18 @@ func FinishGlobalRecovery(ctx context.Context, store kv.Store, fenceTime hlc.Tim
 			}
 		}
 		m.endAllRuns(ctx, txn, editor.Catalog)
+	})
+}
+
+// SkipReservedValues advances each sequence past its element of positions, which are by StateID.
+func (e *RegionEditor) SkipReservedValues(ctx context.Context, positions map[int64]table.SequencePosition) error {
+	return e.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
+		catalog := pgerror.Must(e.manager.catalogs.GetCatalog(ctx, txn))
+		for _, relation := range catalog.FilterTables(func(t *schema.Table) bool { return t.Sequence != nil }) {
+			if position, exists := positions[relation.Sequence.StateID]; exists && !relation.Sequence.Cycle {
+				pgerror.Raise(table.SkipValuesThrough(ctx, txn, relation.Sequence, position))
+			}
+		}
 	})
 }
 

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -234,6 +235,21 @@ func SkipLostValues(ctx context.Context, txn kv.Txn, sequence *schema.Sequence) 
 	if err != nil {
 		return err
 	}
+	return skipValuesAfter(ctx, txn, sequence, lastValue, isCalled)
+}
+
+// SkipValuesThrough is SkipLostValues from reserved, a position that the lost part of the global log may have had. It does
+// nothing unless that is ahead of the stored one.
+func SkipValuesThrough(ctx context.Context, txn kv.Txn, sequence *schema.Sequence, reserved SequencePosition) error {
+	lastValue, _, err := ReadSequenceState(ctx, txn, sequence, kv.LockWait)
+	reservedValue := min(max(reserved.LastValue, sequence.Minimum), sequence.Maximum)
+	if err != nil || cmp.Compare(reservedValue, lastValue) != cmp.Compare(sequence.Increment, 0) {
+		return err
+	}
+	return skipValuesAfter(ctx, txn, sequence, reservedValue, reserved.IsCalled)
+}
+
+func skipValuesAfter(ctx context.Context, txn kv.Txn, sequence *schema.Sequence, lastValue int64, isCalled bool) error {
 	if sequence.Minimum <= lastValue && lastValue <= sequence.Maximum {
 		stepCount := maxSkippedDistance / sequence.Increment
 		stepCount = min(max(stepCount, -stepCount), int64(countSteps(sequence, lastValue)/skippedRangeDivisor))
