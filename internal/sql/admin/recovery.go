@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/recovery"
 	"regionsql/internal/sql/backup"
@@ -97,6 +98,12 @@ func describeSource(source recovery.Source) string {
 }
 
 func formatTime(instant time.Time) string { return instant.UTC().Format("2006-01-02T15:04:05.000000Z") }
+
+// formatCompleteThrough returns the time, by any node's clock, before which every acknowledged commit is at or below
+// timestamp. A commit's timestamp comes from a clock that may be ahead.
+func (r *Recovery) formatCompleteThrough(timestamp hlc.Timestamp) string {
+	return formatTime(timestamp.Add(-r.Service.Host.Clock.MaxOffset()).Time())
+}
 
 func (r *Recovery) recoverGlobal(ctx context.Context) error {
 	plan, err := r.Service.PlanGlobal(ctx)
@@ -198,7 +205,7 @@ func (r *Recovery) checkIntegrity(ctx context.Context, regions ...kv.RegionID) e
 
 func (r *Recovery) reportGlobalPlan(plan *recovery.GlobalPlan) {
 	r.Report(fmt.Sprintf("The source of the global group is %s, complete through %s.",
-		describeSource(plan.Source), formatTime(plan.CompleteThrough.Time())))
+		describeSource(plan.Source), r.formatCompleteThrough(plan.CompleteThrough)))
 	r.Report(fmt.Sprintf("Unreachable nodes, which can rejoin only with empty data directories: %v.",
 		plan.ExcludedNodes))
 	if plan.PartialCount > 0 {

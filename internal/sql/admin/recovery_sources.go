@@ -148,7 +148,7 @@ func (r *Recovery) importOldRows(
 		reason := "a region that has no complete copy of them"
 		if completeThrough != 0 {
 			reason = fmt.Sprintf("region %s, whose copy is complete through %s",
-				r.Service.Registry.Get().GetRegionName(region), formatTime(completeThrough.Time()))
+				r.Service.Registry.Get().GetRegionName(region), r.formatCompleteThrough(completeThrough))
 		}
 		r.reportOnce(fmt.Sprintf("Table %s may lack rows that an ALTER TABLE moved from %s.",
 			r.catalog.GetFullName(layout.Table), reason))
@@ -261,10 +261,10 @@ func (r *Recovery) describeTableSources(plan *recovery.RegionPlan, layout *table
 	for _, part := range r.listIndexParts(plan, layout.Primary()) {
 		// The old rows of such a rewrite may be in another group, which may have deleted them.
 		hasMovedRows := func(rewrite committedRewrite) bool { return rewrite.isMissingFrom(part) && rewrite.MovesRows() }
-		description := describeSource(part.Source) + "\t" + formatTime(part.CompleteThrough.Time())
+		description := describeSource(part.Source) + "\t" + r.formatCompleteThrough(part.CompleteThrough)
 		switch {
 		case part.CompleteThrough < r.getBackupTimestamp(layout):
-			description = "the backup\t" + formatTime(r.backup.SnapshotTime)
+			description = "the backup\t" + r.formatCompleteThrough(r.getBackupTimestamp(layout))
 		case part.Node == 0:
 			description = "no copy\tits rows are lost"
 			if slices.ContainsFunc(r.rewrites[layout.Table.OID], hasMovedRows) {

@@ -34,7 +34,22 @@ const (
 // TestPermanentLoss loses a region, a majority of its nodes, or a majority of all regions under load, and recovers
 // with interruptions. Then the lost nodes return. The seed modulo 5 selects the loss.
 func TestPermanentLoss(t *testing.T) {
-	forEachSeed(t, func(t *testing.T, seed uint64) { runLoss(t, seed, lossScenarios[seed%uint64(len(lossScenarios))]) })
+	runPlainAndVaried(t, func(t *testing.T, isVaried bool) {
+		forEachSeed(t, func(t *testing.T, seed uint64) {
+			runLoss(t, seed, lossScenarios[seed%uint64(len(lossScenarios))], isVaried)
+		})
+	})
+}
+
+// runPlainAndVaried calls run with both values of isVaried, which lets a seed add direct commits, a rewrite and a
+// lagging read replica. Only a plain run always checks the count of partial commits.
+func runPlainAndVaried(t *testing.T, run func(t *testing.T, isVaried bool)) {
+	for name, isVaried := range map[string]bool{"plain": false, "varied": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			run(t, isVaried)
+		})
+	}
 }
 
 // These cover the losses that the default seeds of TestPermanentLoss do not.
@@ -86,26 +101,28 @@ type lossRun struct {
 
 func runLossOnce(t *testing.T, scenario func(*lossRun)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { runLoss(t, *firstSeed, scenario) })
+	runPlainAndVaried(t, func(t *testing.T, isVaried bool) {
+		synctest.Test(t, func(t *testing.T) { runLoss(t, *firstSeed, scenario, isVaried) })
+	})
 }
 
-func runLoss(t *testing.T, seed uint64, scenario func(*lossRun)) {
+func runLoss(t *testing.T, seed uint64, scenario func(*lossRun), isVaried bool) {
 	r := &lossRun{t: t, memoryCluster: startMemoryCluster(t, drawOptions(t, seed), basePacketLossPercent)}
 	r.regions = slices.Clone(r.servers.Regions)
 	r.random.Shuffle(len(r.regions), func(i, j int) { r.regions[i], r.regions[j] = r.regions[j], r.regions[i] })
 	r.allowed.completeThrough = map[string]time.Time{}
 	variations := rand.New(rand.NewPCG(seed, 4))
-	r.workload = startLossWorkload(t, r.servers, variations.IntN(2) == 0)
+	r.workload = startLossWorkload(t, r.servers, isVaried && variations.IntN(2) == 0)
 	time.Sleep(5 * time.Second)
 	// The loss comes before, during or after a move.
 	servertest.Execute(t, r.servers.Connect(r.getOperatorNode()), "SELECT regionsql.move_range('events', $1::text)",
 		r.regions[0])
 	time.Sleep(drawDuration(r.random, 0, 3*time.Second))
-	if variations.IntN(2) == 0 {
+	if isVaried && variations.IntN(2) == 0 {
 		r.cutOffReadReplica([]string{"events", "receipts"}[variations.IntN(2)])
 		time.Sleep(drawDuration(variations, 0, maxCopyLag))
 	}
-	if variations.IntN(3) == 0 {
+	if isVaried && variations.IntN(3) == 0 {
 		r.workload.startRewrite(r.servers.ListNodes(r.regions[0])[0])
 		time.Sleep(drawDuration(variations, 0, maxRewriteAge))
 	}
@@ -370,7 +387,7 @@ func (r *lossRun) recoverOnce(name string, timeout time.Duration) error {
 	r.t.Logf("%v: the recovery of %s returned %v after:\n%s", time.Now(), name, err, output)
 	if timestamps := timestampPattern.FindAllString(output, -1); len(timestamps) > 0 {
 		through, _ := time.Parse(time.RFC3339Nano, slices.Min(timestamps))
-		r.allowed.completeThrough[name] = through.Add(-r.servers.MaxClockOffset)
+		r.allowed.completeThrough[name] = through
 	}
 	if match := partialCountPattern.FindStringSubmatch(output); match != nil {
 		partialCount, _ := strconv.Atoi(match[1])
