@@ -391,7 +391,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A node with an expired certificate was ready](ready-with-expired-certificate.md) | The problem `certificate_expired` |
 | [A node whose store had failed did not exit](failed-store-never-exits.md) | A timeout of 10 s on closing |
 | [Open bugs found by testing fixes](open-regressions.md) | Open |
-| [A rollback's timestamp followed a lost commit](rollback-timestamp-follows-lost-commit.md) | The closed timestamp is preferred; partly open |
+| [A rollback's timestamp followed a lost commit](rollback-timestamp-follows-lost-commit.md) | The printed timestamps allow for the clock offset |
 | [An extra byte disabled the log's end record](extended-end-record-disables-check.md) | Its first 12 bytes count |
 | [A large FETCH after a lock failed a block that only reads](large-fetch-completed-refresh.md) | A flush leaves the move of the snapshot deferred |
 | [An error in an output expression became a row without fields](raised-error-gives-empty-row.md) | `Cursor.Next` returned a row together with a raised error |
@@ -419,3 +419,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A lock holder that waited for a commit was terminated late](busy-lock-holder-terminated-late.md) | The loss of a lease ends the session's commits and releases |
 | [A `COMMIT` without data did not check its leases](commit-without-data-skipped-lease.md) | Every commit checks them |
 | [A cancel request could not reach a stopping node](stopping-node-refused-cancel.md) | The listener stays open during a drain |
+| [A clean stop of a read replica prevented a rollback](clean-stop-splits-commits.md) | It saves every log tail; a crash is still open |
+| [A bulk commit of the lost region prevented a rollback](bulk-commit-prevents-rollback.md) | Replicas remember the participants of global commits |
+| [A surviving voter prevented a rollback](surviving-voter-prevents-rollback.md) | The rollback reads a read replica instead |
+| [Variants had replaced the scenarios of the loss simulation](loss-variants-replaced-scenarios.md) | Each seed runs both |

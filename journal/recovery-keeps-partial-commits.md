@@ -23,10 +23,17 @@ commits that had survived in some groups. That is why the retention ends after a
 
 **What remains.**
 
-- A longer or larger lag, or a replica that crashed and fell back to its last flush of the engine. Only unbounded, permanent history would cover those.
+- A longer or larger lag. Only unbounded, permanent history would cover that.
+- A group's only read replica that [crashed before the loss](clean-stop-splits-commits.md#what-remains).
 - A later commit that a healthy region shares. Let T1 be the partial commit, and T2 a later one in the same group that has read T1's write and has written a healthy
   region. No disk has the rest of T1. Removing T1 alone leaves T2 with a read of nothing, and removing both takes a confirmed commit from a healthy region.
   The copies do not keep reads, so every later commit counts as such a T2. Under constant cross-region traffic this is the usual case.
+
+A second model looked for a way around the last point, on paper only. Rolling back and replaying the writes of T2 makes the reproduction's count zero. But its T2 is a `DELETE`
+that reported one row, which T1 had inserted, so the result explains no acknowledged history either. If T2 is an `UPDATE`, its logged row contains the changes of T1, which stays
+partial on that row, and now uncounted. If T2 inserts the child of a row that is rolled back, the replay splits a foreign key that was whole. Replaying only a T2 that read
+nothing newer than the rollback is correct, and is done where the prepare proves that. For later prepares it would take the reads and writes of each shared commit, kept for a
+minute, and would not cover the reproduction.
 
 **Test.** `TestS20RecoveryRollsBackACommitThatALaggingCopyLacks`.
 
@@ -34,6 +41,9 @@ commits that had survived in some groups. That is why the retention ends after a
 
 No surviving disk has the later writes of the table without read replicas, so those transactions cannot be completed.
 Taking all tables back to the backup would discard confirmed commits that have survived, and would split those shared with healthy regions instead.
+The reproduction has one sale: the backup has the stock before it, and a copy has its order. The same disks and backup result if the order was inserted alone, in a transaction
+that never wrote the stock, once the outcome with its participants has expired. A recovery must keep the order in that history, so no rule gives both their right result.
+It prints both sources, and an unknown count. An operator who prefers one older state restores the whole backup.
 
 ## A recovery of the global group
 

@@ -111,7 +111,7 @@ func (i *Importer) VisitCopies(ctx context.Context, prefix []byte, visitor CopyV
 			}
 			visitor.OnIncomplete(partition.Home, part.CompleteThrough)
 		}
-		for source := i.plan.nodes.findSource(part.Group); source != nil && !span.IsEmpty(); {
+		for source := i.plan.nodes.findNode(part.Node); source != nil && !span.IsEmpty(); {
 			result, err := i.service.callNode(ctx, source,
 				request{Step: stepReadRows, Group: part.Group, Span: span, Transfer: transfer{Point: point}})
 			if err == nil {

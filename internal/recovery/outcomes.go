@@ -19,13 +19,15 @@ type attemptSummaries = map[regional.AttemptID]regional.AttemptSummary
 // attemptState is the result of host.Host.SummarizeAttempts.
 type attemptState struct {
 	Summaries     attemptSummaries
-	GlobalCommits regional.Outcomes
+	GlobalCommits attemptSummaries
 }
 
 // sourceState describes the copy from which a group is rebuilt.
 type sourceState struct {
 	host.RowState
 	attemptState
+	// otherCopies are the group's less advanced replicas.
+	otherCopies map[kv.NodeID]*sourceState
 }
 
 // sourceSet has an element for each lost group, which is nil if the group has no copy.
@@ -84,11 +86,24 @@ func (s *sourceState) getCompleteThrough() hlc.Timestamp {
 	return through
 }
 
-// isReadableAt is false if s has dropped the versions of timestamp, or a later move may have brought rows without theirs.
-func (s *sourceState) isReadableAt(timestamp hlc.Timestamp) bool {
+func (s *sourceState) hasVersionsOf(timestamp hlc.Timestamp) bool {
+	return timestamp >= s.Flushed || slices.Contains(s.Pins, timestamp)
+}
+
+// hasMoveAfter reports whether a move may have brought rows without their versions of timestamp.
+func (s *sourceState) hasMoveAfter(timestamp hlc.Timestamp) bool {
 	isNewer := func(owned replica.OwnedSpan) bool { return owned.Since > timestamp }
-	hasVersions := timestamp >= s.Flushed || slices.Contains(s.Pins, timestamp)
-	return hasVersions && !slices.ContainsFunc(s.Owned, isNewer) && !isNewer(s.Released)
+	return slices.ContainsFunc(s.Owned, isNewer) || isNewer(s.Released)
+}
+
+// hasOutcomesThrough reports whether s has every write through timestamp, and has decided it.
+func (s *sourceState) hasOutcomesThrough(timestamp hlc.Timestamp) bool {
+	for _, summary := range s.Summaries {
+		if summary.CommittedAt == 0 && !summary.IsAborted && summary.PreparedAt <= timestamp {
+			return false
+		}
+	}
+	return s.LoggedThrough >= timestamp
 }
 
 // lacksCommit reports whether the log of s ends before its part of a commit.
@@ -99,10 +114,15 @@ func (s *sourceState) lacksCommit(id regional.AttemptID, committedAt hlc.Timesta
 
 // isAppliedElsewhere reports whether a group outside of the recovery takes part in commit.
 func (sources sourceSet) isAppliedElsewhere(commit regional.AttemptSummary) bool {
-	return commit.IsGlobal || slices.ContainsFunc(commit.Participants, func(group kv.GroupID) bool {
-		_, isLost := sources[group]
-		return !isLost
-	})
+	if commit.IsGlobal {
+		return len(commit.WrittenGroups) == 0 || slices.ContainsFunc(commit.WrittenGroups, sources.isSurviving)
+	}
+	return slices.ContainsFunc(commit.Participants, sources.isSurviving)
+}
+
+func (sources sourceSet) isSurviving(group kv.GroupID) bool {
+	_, isLost := sources[group]
+	return !isLost
 }
 
 // findPartialLocalCommits returns those of commits that a source lacks.
@@ -118,20 +138,50 @@ func (sources sourceSet) findPartialLocalCommits(commits attemptSummaries) regio
 	return partial
 }
 
-// countPartialGlobalCommits returns the number of global commits that either the global log or a source lacks.
-func (sources sourceSet) countPartialGlobalCommits() int {
+// countPartialGlobalCommits returns the number of global commits that either the global log or a source lacks, and
+// that a rollback to timestamp does not remove.
+func (sources sourceSet) countPartialGlobalCommits(timestamp hlc.Timestamp) int {
 	partial := map[protocol.TxnID]bool{}
-	for source := range sources.listCopies {
+	for group, source := range sources {
+		if source == nil {
+			continue
+		}
 		for txn := range source.UnrecordedCommits {
 			partial[txn] = true
 		}
-		for id, committedAt := range source.GlobalCommits {
-			if committedAt > source.LastGlobalCommit && source.lacksCommit(id, committedAt) {
+		lastResolved := max(source.LastGlobalCommit, source.LastRebuildableCommits[group])
+		for id, commit := range source.GlobalCommits {
+			isRemoved := commit.CommittedAt > timestamp && !sources.isAppliedElsewhere(commit)
+			if commit.CommittedAt > lastResolved && source.lacksCommit(id, commit.CommittedAt) && !isRemoved {
 				partial[id.Txn] = true
 			}
 		}
 	}
 	return len(partial)
+}
+
+// lacksRebuildableCommit reports whether the source of group lacks a global commit without global writes, such as a
+// bulk transaction, that another source has. The global log may have dropped its record.
+func (sources sourceSet) lacksRebuildableCommit(group kv.GroupID) bool {
+	own := sources[group]
+	knownThrough := max(own.LoggedThrough, own.LastGlobalCommit, own.LastRebuildableCommits[group])
+	for _, summary := range own.Summaries {
+		if summary.IsGlobal {
+			knownThrough = max(knownThrough, summary.CommittedAt)
+		}
+	}
+	for source := range sources.listCopies {
+		if source.LastRebuildableCommits[group] > knownThrough {
+			return true
+		}
+	}
+	for _, summary := range sources.listSummaries {
+		isConfined := slices.Contains(summary.WrittenGroups, group) && !sources.isAppliedElsewhere(summary)
+		if isConfined && summary.CommittedAt > knownThrough {
+			return true
+		}
+	}
+	return false
 }
 
 // mayLackForgottenCommits reports whether a source may lack a commit that no survivor lists. Commits are forgotten
@@ -153,25 +203,46 @@ func (sources sourceSet) mayLackForgottenCommits(watermarks replica.Watermarks) 
 type recoveryPoint struct {
 	Timestamp hlc.Timestamp
 	Replayed  []regional.AttemptID
+	// Substitutes has the copies that are read instead of the sources that lack the versions of Timestamp.
+	Substitutes map[kv.GroupID]kv.NodeID
 }
 
-// chooseRecoveryPoint keeps every commit, unless a local one has survived only in part. Then all sources go back to
-// one timestamp before it, if they can. partialCount is the number of commits that remain incomplete.
+// chooseRecoveryPoint keeps every commit, unless one of only lost groups has survived in part. Then all sources go
+// back to one timestamp before it, if they can. partialCount is the number of commits that remain incomplete.
 func (sources sourceSet) chooseRecoveryPoint(commits attemptSummaries) (point recoveryPoint, partialCount int) {
 	partial := sources.findPartialLocalCommits(commits)
-	partialCount = len(partial) + sources.countPartialGlobalCommits()
-	maps.DeleteFunc(partial, func(id regional.AttemptID, _ hlc.Timestamp) bool {
-		return sources.isAppliedElsewhere(commits[id])
+	firstLocal := hlc.MaxTimestamp
+	for id, committedAt := range partial {
+		if !sources.isAppliedElsewhere(commits[id]) {
+			firstLocal = min(firstLocal, committedAt)
+		}
+	}
+	first := firstLocal
+	for group, source := range sources {
+		if source != nil && sources.lacksRebuildableCommit(group) {
+			first = min(first, source.LoggedThrough+1)
+		}
+	}
+	point = sources.chooseRollback(first, firstLocal)
+	maps.DeleteFunc(partial, func(id regional.AttemptID, committedAt hlc.Timestamp) bool {
+		return committedAt > point.Timestamp && !sources.isAppliedElsewhere(commits[id])
 	})
-	if len(partial) > 0 {
-		first := slices.Min(slices.Collect(maps.Values(partial)))
+	return point, len(partial) + sources.countPartialGlobalCommits(point.Timestamp)
+}
+
+// chooseRollback returns a point before the earliest possible one of limits, which ascend. hlc.MaxTimestamp is no limit.
+func (sources sourceSet) chooseRollback(limits ...hlc.Timestamp) recoveryPoint {
+	for _, first := range limits {
+		if first == hlc.MaxTimestamp {
+			break
+		}
 		for _, timestamp := range []hlc.Timestamp{sources.findClosedBefore(first), first - 1} {
-			if earlier, isPossible := sources.planRollback(timestamp); isPossible {
-				return earlier, partialCount - len(partial)
+			if point, isPossible := sources.planRollback(timestamp); isPossible {
+				return point
 			}
 		}
 	}
-	return recoveryPoint{Timestamp: hlc.MaxTimestamp}, partialCount
+	return recoveryPoint{Timestamp: hlc.MaxTimestamp}
 }
 
 // findClosedBefore returns the latest closed timestamp of a source that precedes first. Every replica has
@@ -185,28 +256,71 @@ func (sources sourceSet) findClosedBefore(first hlc.Timestamp) (latest hlc.Times
 	return latest
 }
 
-// planRollback undoes no commit that a group outside of the recovery has applied (S20). Such a commit is replayed,
-// which is correct only if it was prepared, and so had its locks, by timestamp.
+// planRollback undoes no commit that a group outside of the recovery has applied (S20).
 func (sources sourceSet) planRollback(timestamp hlc.Timestamp) (point recoveryPoint, isPossible bool) {
-	for source := range sources.listCopies {
-		if timestamp == 0 || !source.isReadableAt(timestamp) || source.LastGlobalCommit > timestamp {
+	point.Timestamp = timestamp
+	for group, source := range sources {
+		if source == nil {
+			continue
+		}
+		replayed, isPossible := sources.listReplayed(source, timestamp)
+		if timestamp == 0 || !isPossible {
 			return point, false
 		}
-		for group, committedAt := range source.LastDroppedCommits {
-			if _, isLost := sources[group]; !isLost && committedAt > timestamp {
-				return point, false
+		point.Replayed = append(point.Replayed, replayed...)
+		if source.hasVersionsOf(timestamp) {
+			continue
+		}
+		node := sources.findSubstitute(source, timestamp)
+		if node == 0 || len(replayed) > 0 {
+			return point, false
+		}
+		if point.Substitutes == nil {
+			point.Substitutes = map[kv.GroupID]kv.NodeID{}
+		}
+		point.Substitutes[group] = node
+	}
+	return point, true
+}
+
+// listReplayed returns the commits of source above timestamp that a surviving group has applied. Their replay is
+// correct only if they were prepared, and so had their locks, by timestamp.
+func (sources sourceSet) listReplayed(
+	source *sourceState, timestamp hlc.Timestamp,
+) (replayed []regional.AttemptID, isPossible bool) {
+	if source.hasMoveAfter(timestamp) || source.LastGlobalCommit > timestamp {
+		return nil, false
+	}
+	for _, lastCommits := range []map[kv.GroupID]hlc.Timestamp{source.LastDroppedCommits, source.LastRebuildableCommits} {
+		for group, committedAt := range lastCommits {
+			if sources.isSurviving(group) && committedAt > timestamp {
+				return nil, false
 			}
 		}
 	}
-	point.Timestamp = timestamp
-	for id, summary := range sources.listSummaries {
+	for id, summary := range source.Summaries {
 		if summary.CommittedAt <= timestamp || !sources.isAppliedElsewhere(summary) {
 			continue
 		}
 		if summary.PreparedAt == 0 || summary.PreparedAt > timestamp || summary.IsBulk {
-			return point, false
+			return nil, false
 		}
-		point.Replayed = append(point.Replayed, id)
+		replayed = append(replayed, id)
 	}
-	return point, true
+	return replayed, true
+}
+
+// findSubstitute returns the node of another copy that has the rows of source at timestamp, or zero. A voter, unlike a
+// read replica, keeps no versions for a rollback.
+func (sources sourceSet) findSubstitute(source *sourceState, timestamp hlc.Timestamp) kv.NodeID {
+	// Only the other copy can show that no survivor shares a commit that source has loaded from storage.
+	through := max(timestamp, source.LoadedThrough)
+	for _, node := range slices.Sorted(maps.Keys(source.otherCopies)) {
+		other := source.otherCopies[node]
+		replayed, isPossible := sources.listReplayed(other, timestamp)
+		if isPossible && len(replayed) == 0 && other.hasVersionsOf(timestamp) && other.hasOutcomesThrough(through) {
+			return node
+		}
+	}
+	return 0
 }

@@ -21,7 +21,7 @@ func makeAttemptID(number hlc.Timestamp) regional.AttemptID {
 
 func newSource(closed hlc.Timestamp, summaries attemptSummaries) *sourceState {
 	rows := host.RowState{LoggedThrough: closed, Closed: closed, Flushed: closed}
-	return &sourceState{rows, attemptState{Summaries: summaries}}
+	return &sourceState{RowState: rows, attemptState: attemptState{Summaries: summaries}}
 }
 
 func TestS20AttemptCommitsIfKnownToOrPreparedEverywhere(t *testing.T) {
@@ -58,12 +58,27 @@ func TestS20RollbackUndoesNothingThatASurvivorApplied(t *testing.T) {
 	}{
 		"only local commits": {func(*sourceState) {}, recoveryPoint{Timestamp: 100}},
 		"earlier global prepare": {addGlobal(regional.AttemptSummary{PreparedAt: 90}),
-			recoveryPoint{100, []regional.AttemptID{globalID}}},
+			recoveryPoint{Timestamp: 100, Replayed: []regional.AttemptID{globalID}}},
 		"later global prepare":   {addGlobal(regional.AttemptSummary{PreparedAt: 110}), keepsAll},
 		"bulk commit":            {addGlobal(regional.AttemptSummary{PreparedAt: 90, IsBulk: true}), keepsAll},
 		"resolved global commit": {func(s *sourceState) { s.LastGlobalCommit = 105 }, keepsAll},
-		"no pin":                 {func(s *sourceState) { s.Pins = nil }, keepsAll},
-		"later move":             {func(s *sourceState) { s.Owned = replica.Ownership{{Since: 105}} }, keepsAll},
+		"pending commit of lost groups": {
+			addGlobal(regional.AttemptSummary{PreparedAt: 110, WrittenGroups: []kv.GroupID{3}}), recoveryPoint{Timestamp: 100}},
+		"pending commit with a survivor": {
+			addGlobal(regional.AttemptSummary{PreparedAt: 110, WrittenGroups: []kv.GroupID{3, 9}}), keepsAll},
+		"substitute": {func(s *sourceState) {
+			s.Pins, s.otherCopies = nil, map[kv.NodeID]*sourceState{7: newSource(100, nil)}
+		}, recoveryPoint{Timestamp: 100, Substitutes: map[kv.GroupID]kv.NodeID{3: 7}}},
+		"substitute that lags or is undecided": {func(s *sourceState) {
+			s.Pins, s.otherCopies = nil, map[kv.NodeID]*sourceState{
+				7: newSource(99, nil), 8: newSource(100, attemptSummaries{globalID: {PreparedAt: 90}}),
+			}
+		}, keepsAll},
+		"substitute that ends before a restart of the source": {func(s *sourceState) {
+			s.Pins, s.LoadedThrough, s.otherCopies = nil, 120, map[kv.NodeID]*sourceState{7: newSource(100, nil)}
+		}, keepsAll},
+		"no pin":     {func(s *sourceState) { s.Pins = nil }, keepsAll},
+		"later move": {func(s *sourceState) { s.Owned = replica.Ownership{{Since: 105}} }, keepsAll},
 		"commit with a survivor": {func(s *sourceState) {
 			s.Summaries[globalID] = regional.AttemptSummary{Participants: []kv.GroupID{3, 9}, CommittedAt: 115}
 		}, keepsAll},

@@ -34,7 +34,7 @@ func (nodes survey) describeSource(group kv.GroupID) Source {
 		return Source{}
 	}
 	state := node.Replicas[group]
-	return Source{Node: node.ID, IsVoter: state.LastTerm != 0, CompleteThrough: state.LoggedThrough}
+	return Source{Node: node.ID, IsVoter: state.isVoter(), CompleteThrough: state.LoggedThrough}
 }
 
 // Part is a span of a lost group. Its Source is that of the group, but complete only while the copy owned the span.

@@ -78,8 +78,9 @@ func (s *Service) describeAttempts(ctx context.Context, plan *RegionPlan) (sourc
 	}
 	sources := sourceSet{}
 	plan.remoteSummaries = map[kv.GroupID]attemptSummaries{}
+	otherCopies := map[kv.GroupID]map[kv.NodeID]*sourceState{}
 	for _, group := range plan.groups {
-		sources[group] = nil
+		sources[group], otherCopies[group] = nil, map[kv.NodeID]*sourceState{}
 	}
 	var mutex sync.Mutex
 	describeReplica := func(node *nodeState, group kv.GroupID) error {
@@ -89,8 +90,11 @@ func (s *Service) describeAttempts(ctx context.Context, plan *RegionPlan) (sourc
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
+		state := &sourceState{RowState: node.Replicas[group].RowState, attemptState: result.Attempts}
 		if plan.Sources[group].Node == node.ID {
-			sources[group] = &sourceState{node.Replicas[group].RowState, result.Attempts}
+			sources[group], state.otherCopies = state, otherCopies[group]
+		} else if !sources.isSurviving(group) {
+			otherCopies[group][node.ID] = state
 		} else if plan.isRemoteLost(group) && plan.nodes.findSource(group) == node {
 			plan.remoteSummaries[group] = result.Attempts.Summaries
 		}
@@ -175,6 +179,9 @@ func (p *RegionPlan) applyOutcomes(sources sourceSet, commits attemptSummaries) 
 	for group, source := range p.Sources {
 		if source.Node != 0 {
 			source.CompleteThrough = min(source.CompleteThrough, sources[group].getCompleteThrough(), point.Timestamp)
+			if node := p.nodes.findNode(point.Substitutes[group]); node != nil {
+				source.Node, source.IsVoter = node.ID, node.Replicas[group].isVoter()
+			}
 			p.Sources[group] = source
 		}
 	}

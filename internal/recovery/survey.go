@@ -45,6 +45,8 @@ type replicaState struct {
 // hasRows is false for the replica of a node that has started with an empty disk.
 func (r replicaState) hasRows() bool { return r.LoggedThrough > 0 }
 
+func (r replicaState) isVoter() bool { return r.LastTerm != 0 }
+
 func (s *Service) describeNode() nodeState {
 	// In this order, the rows of a log that IsApplied have all of its entries.
 	logs, view := s.Replication.DescribeLogs()
@@ -168,6 +170,14 @@ func (s *Service) completeLogs(ctx context.Context, nodes survey, groups []kv.Gr
 
 func (nodes survey) selectNodes(isSelected func(*nodeState) bool) survey {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node *nodeState) bool { return !isSelected(node) })
+}
+
+// findNode returns nil if id is not among nodes.
+func (nodes survey) findNode(id kv.NodeID) *nodeState {
+	if index := slices.Index(nodes.listIDs(), id); index >= 0 {
+		return nodes[index]
+	}
+	return nil
 }
 
 // selectLatestVoters returns the nodes whose Raft log is a prefix of the log of the last known leader of group.

@@ -43,7 +43,7 @@ func (s *Service) fillReplacements(
 	}
 	return importer.runForEachPart(ctx, func(ctx context.Context, part Part, planned topology.Move) error {
 		first := transfer{Move: planned, Point: point, OmittedPrefixes: importer.findReplacedIndexes(part)}
-		if err := s.transferSpan(ctx, plan.nodes.findSource(planned.Source), first); err != nil {
+		if err := s.transferSpan(ctx, plan.nodes.findNode(part.Node), first); err != nil {
 			return err
 		}
 		// The target has no history, so a transaction that read the fenced group fails its validation.

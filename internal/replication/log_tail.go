@@ -33,13 +33,17 @@ func (g *Group) isFlushDeferred() bool {
 	return g.member == nil && canDefer && deferrer.IsFlushDeferred()
 }
 
-// saveLogTails also deletes the tails that durable checkpoints have passed.
-func (m *Manager) saveLogTails(includesDeferred bool) error {
+// isReadReplica reports whether only a tail can keep the entries after the checkpoint.
+func (g *Group) isReadReplica() bool { return g.member == nil }
+
+// saveLogTails saves those of the groups that isSelected accepts, and of each that may be the last copy. It also deletes
+// the tails that durable checkpoints have passed.
+func (m *Manager) saveLogTails(isSelected func(*Group) bool) error {
 	var unsaved, obsolete []*Group
 	m.lock()
 	for _, g := range m.groups {
 		hasOtherLog := m.unstartedLogs[g.id] != nil || g.isGlobal() && g.isFenced
-		needsTail := g.mayBeLastCopy() || includesDeferred && g.isFlushDeferred()
+		needsTail := g.mayBeLastCopy() || isSelected(g)
 		if needsTail && !hasOtherLog && g.feed.getLastIndex() > max(g.durableIndex, g.savedTailIndex) {
 			unsaved = append(unsaved, g)
 		} else if g.savedTailIndex != 0 && g.savedTailIndex <= g.durableIndex {

@@ -61,8 +61,9 @@ func (m *Manager) runMaintenance() {
 		if flushedAt == current.now || current.crosses(durableIndexInterval) {
 			m.refreshDurableIndexes()
 		}
+		needsTail := func(g *Group) bool { return flushedAt == current.now && g.isFlushDeferred() }
 		if err = errors.Join(err, m.compactLogs(current), m.writer.log.PrepareSpare(),
-			m.saveLogTails(flushedAt == current.now), m.destroyUnneededGroups()); err != nil {
+			m.saveLogTails(needsTail), m.destroyUnneededGroups()); err != nil {
 			m.fail(fmt.Errorf("log maintenance: %w", err))
 		}
 	})

@@ -39,7 +39,8 @@ func (m *Manager) StopCleanly() StopRecord {
 	if !wasRunning {
 		return StopRecord{}
 	}
-	if err := m.saveLogTails(true); err != nil {
+	// The read replicas of sibling groups keep their versions only from the progress that this node has reported (S20).
+	if err := m.saveLogTails((*Group).isReadReplica); err != nil {
 		m.config.Logger.Warn("the last entries of the read replicas were not saved", "error", err)
 	}
 	m.lock()

@@ -24,7 +24,9 @@ type RowState struct {
 	LoadedThrough hlc.Timestamp
 	// Pins lists the timestamps below Flushed at which the replica can be read.
 	Pins []hlc.Timestamp
-	// LastGlobalCommit is the highest timestamp of a global commit whose outcome the regional log has.
+	// LastRebuildableCommits is the result of regional.Machine.GetLastRebuildableCommits.
+	LastRebuildableCommits map[kv.GroupID]hlc.Timestamp
+	// LastGlobalCommit is the highest timestamp of any other global commit whose outcome the regional log has.
 	LastGlobalCommit hlc.Timestamp
 	Owned            replica.Ownership
 	// UnrecordedCommits is the result of regional.Machine.ListUnrecordedCommits.
@@ -46,6 +48,7 @@ func (h *Host) DescribeRows() map[kv.GroupID]RowState {
 		state.Flushed, state.Pins = r.state.Versions.DescribeRetention()
 		if r.regional != nil {
 			_, state.LastGlobalCommit = r.regional.GetLogTimestamps()
+			state.LastRebuildableCommits = r.regional.GetLastRebuildableCommits()
 			state.LoadedThrough = r.regional.GetLoadedThrough()
 			state.Released = r.regional.GetReleasedSpan()
 			state.UnrecordedCommits = r.regional.ListUnrecordedCommits()
@@ -111,16 +114,18 @@ func (h *Host) FinishAttempts(ctx context.Context, group kv.GroupID, commits reg
 	}
 }
 
-// ListGlobalCommits returns the timestamps of the retained commit records that name group.
-func (h *Host) ListGlobalCommits(group kv.GroupID) regional.Outcomes {
-	r, commits := h.getGlobal(), regional.Outcomes{}
+// ListGlobalCommits describes the retained commit records that name group.
+func (h *Host) ListGlobalCommits(group kv.GroupID) map[regional.AttemptID]regional.AttemptSummary {
+	r, commits := h.getGlobal(), map[regional.AttemptID]regional.AttemptSummary{}
 	r.mutex.RLock()
 	records := r.global.ListCommitRecords()
 	r.mutex.RUnlock()
 	for _, record := range records {
 		for _, participant := range record.Participants {
 			if participant.Group == group {
-				commits[regional.AttemptID{Txn: record.Txn, Attempt: participant.Attempt}] = record.Timestamp
+				commits[regional.AttemptID{Txn: record.Txn, Attempt: participant.Attempt}] = regional.AttemptSummary{
+					IsGlobal: true, WrittenGroups: regional.ListWrittenGroups(record), CommittedAt: record.Timestamp,
+				}
 			}
 		}
 	}

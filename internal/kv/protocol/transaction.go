@@ -90,8 +90,8 @@ type CommitRecord struct {
 	Txn          TxnID
 	Timestamp    hlc.Timestamp
 	Participants []Participant
-	// IsRebuildable is set if the commit has several participants and no global writes. The participants then log
-	// the record too, and a recovery of the global group completes the commit from it (S21).
+	// IsRebuildable is set if the commit has participants and no global writes. The participants then log the record
+	// too. A recovery of the global group completes the commit from it (S21), and that of a region may undo it (S20).
 	IsRebuildable bool
 	// GlobalWrites is set if the commit has participants and writes global tables. The participants then log it with
 	// the record. Code omits it: each global replica derives it from the commit's log entry.

@@ -52,6 +52,8 @@ type attempt struct {
 	// commitTimestamp is zero for an abort.
 	commitTimestamp hlc.Timestamp
 	intent          mvcc.Intent
+	// record is the commit record of a global attempt's transaction, once this replica has seen it.
+	record *protocol.CommitRecord
 	// attemptsArray holds the entry of Machine.attempts while the transaction has no other attempt.
 	attemptsArray [1]*attempt
 	// isRetained keeps attemptPool from reusing the attempt.

@@ -20,6 +20,7 @@ func (m *Machine) LearnCommit(record *protocol.CommitRecord) {
 			continue
 		}
 		wasDecided := pending.isDecided()
+		pending.record = record
 		m.decide(pending, record.Timestamp)
 		if !wasDecided && m.leadership != nil {
 			m.leadership.addUpcoming(pending)
@@ -97,6 +98,9 @@ func (m *Machine) maybeLogCommitRecord(resolved *attempt) {
 }
 
 func (m *Machine) applyRecord(command *recordCommand) {
+	for _, pending := range m.attempts[command.Txn] {
+		pending.record = &command.CommitRecord
+	}
 	if command.Timestamp > m.GlobalDecided.Get() {
 		m.outcomes.recordCopies = append(m.outcomes.recordCopies, command.CommitRecord)
 	}

@@ -28,6 +28,8 @@ type AttemptSummary struct {
 	Participants []kv.GroupID
 	// IsGlobal is set if this node's global log has the outcome.
 	IsGlobal bool
+	// WrittenGroups lists the participants of a global commit that is known to have no global writes.
+	WrittenGroups []kv.GroupID
 	// PreparedAt is zero once the group's log has the outcome. CommittedAt is zero unless that is a commit.
 	PreparedAt, CommittedAt hlc.Timestamp
 	IsBulk                  bool
@@ -43,6 +45,16 @@ func (a *attempt) listParticipants() []kv.GroupID {
 		return a.Participants
 	}
 	return append(slices.Clip(a.Participants), a.Dependent)
+}
+
+// ListWrittenGroups returns AttemptSummary.WrittenGroups. record may be nil.
+func ListWrittenGroups(record *protocol.CommitRecord) (groups []kv.GroupID) {
+	if record != nil && record.IsRebuildable {
+		for _, participant := range record.Participants {
+			groups = append(groups, participant.Group)
+		}
+	}
+	return groups
 }
 
 // SummarizeAttempts returns the unresolved attempts, and the remembered commits in several groups. It only reads.
@@ -61,15 +73,16 @@ func (m *Machine) SummarizeAttempts() map[AttemptID]AttemptSummary {
 		summaries[pending.getID()] = AttemptSummary{
 			Participants: slices.Clone(pending.listParticipants()), IsGlobal: pending.intent.IsGlobal,
 			PreparedAt: pending.timestamp, CommittedAt: pending.commitTimestamp,
-			IsBulk:    slices.ContainsFunc(pending.Writes, isBulk),
-			IsAborted: pending.isDecided() && pending.commitTimestamp == 0,
+			IsBulk:        slices.ContainsFunc(pending.Writes, isBulk),
+			WrittenGroups: ListWrittenGroups(pending.record),
+			IsAborted:     pending.isDecided() && pending.commitTimestamp == 0,
 		}
 	}
 	return summaries
 }
 
 // GetLogTimestamps returns the timestamp of the last applied prepare or move step, and the highest one of a global
-// commit whose outcome the log has. It only reads.
+// commit whose outcome the log has, apart from those of GetLastRebuildableCommits. It only reads.
 func (m *Machine) GetLogTimestamps() (lastWrite, lastGlobalCommit hlc.Timestamp) {
 	return max(m.outcomes.lastPrepare, m.lastMoveStepAt), m.outcomes.lastGlobalCommit
 }
@@ -84,6 +97,12 @@ func (m *Machine) GetLastDroppedCommits() map[kv.GroupID]hlc.Timestamp {
 	return maps.Clone(m.outcomes.lastDroppedCommits)
 }
 
+// GetLastRebuildableCommits returns, for each participant, the latest global commit without global writes whose
+// outcome the log has. It only reads.
+func (m *Machine) GetLastRebuildableCommits() map[kv.GroupID]hlc.Timestamp {
+	return maps.Clone(m.outcomes.lastRebuildableCommits)
+}
+
 // unrecordedCommit is a global commit that the group's log has, and this node's global log lacks. It stays so only if
 // a recovery of the global group has lost its record, and so has aborted it in other groups.
 type unrecordedCommit struct {
@@ -93,7 +112,17 @@ type unrecordedCommit struct {
 
 func (m *Machine) addGlobalOutcome(resolved *attempt) {
 	log := &m.outcomes
-	log.lastGlobalCommit = max(log.lastGlobalCommit, resolved.commitTimestamp)
+	if record := resolved.record; record == nil || !record.IsRebuildable {
+		log.lastGlobalCommit = max(log.lastGlobalCommit, resolved.commitTimestamp)
+	} else {
+		if log.lastRebuildableCommits == nil {
+			log.lastRebuildableCommits = map[kv.GroupID]hlc.Timestamp{}
+		}
+		for _, participant := range record.Participants {
+			group := participant.Group
+			log.lastRebuildableCommits[group] = max(log.lastRebuildableCommits[group], record.Timestamp)
+		}
+	}
 	if resolved.commitTimestamp > m.GlobalDecided.Get() {
 		commit := unrecordedCommit{resolved.Txn, resolved.timestamp, resolved.commitTimestamp}
 		log.unrecordedCommits = append(log.unrecordedCommits, commit)

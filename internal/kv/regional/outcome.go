@@ -77,9 +77,10 @@ type outcomeLog struct {
 	pages []outcomePage
 	// lastPrepare is the timestamp of the latest applied prepare. These increase along the log.
 	lastPrepare hlc.Timestamp
-	// lastGlobalCommit is the highest timestamp of a global commit that was resolved since the last Load.
-	lastGlobalCommit  hlc.Timestamp
-	unrecordedCommits []unrecordedCommit
+	// lastGlobalCommit and lastRebuildableCommits cover the global commits that were resolved since the last Load.
+	lastGlobalCommit       hlc.Timestamp
+	lastRebuildableCommits map[kv.GroupID]hlc.Timestamp
+	unrecordedCommits      []unrecordedCommit
 	// recordCopies is the result of Machine.ListRecordCopies.
 	recordCopies []protocol.CommitRecord
 	// droppedThrough is at least the prepare timestamp of every commit that pages lacks.
