@@ -110,4 +110,8 @@ Surviving regions lose no commit in a region's recovery. In that of the global g
 With `-checkout-rate 400`, seed 1 had 741 mismatches and one oversold product, and seed 5 had 754 and one. Inserting the lost orders and restocks again left no finding.
 
 **Changes of the regions** gave no wrong answer with unique, foreign and serial keys, `region_from`, generated regions, rewrites into a closed region, old snapshots,
-statistics, restores, or a reused name. Not examined: the reuse of group identifiers after a loss of topology records.
+statistics, restores, or a reused name. A later test found [a reused group identifier](global-recovery-reuses-group-identifier.md).
+
+**Backups and backfills during a change of the regions** were later run twice by a model, on real processes with one node in each region. Two clients moved rows and amounts among 20,000 rows while a
+region was added, filled and dropped. All 31 index builds, plain and unique, had the right count and sum. So had the 34 backups that were restored, which covered every state of the region, some
+with a reader that paused across two steps. The delay of local commits during such a change was not measured, because the machine was overloaded.
