@@ -423,3 +423,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A bulk commit of the lost region prevented a rollback](bulk-commit-prevents-rollback.md) | Replicas remember the participants of global commits |
 | [A surviving voter prevented a rollback](surviving-voter-prevents-rollback.md) | The rollback reads a read replica instead |
 | [Variants had replaced the scenarios of the loss simulation](loss-variants-replaced-scenarios.md) | Each seed runs both |
+| [A range move blocked writers behind one open reservation](move-blocks-writers.md) | The freeze waits for earlier prepares; partly open |

@@ -29,7 +29,7 @@ This entry gives each its outcome. Figures under "Symptom" are from the original
 | H15 | A node that missed much of the global log answers `58R01` for 27 s | Speed only: promise 3 lets a node refuse what it cannot serve fresh, and no time is promised for catching up |
 | H16 | An open `CREATE TABLE AS`, or DDL with a read of `pg_catalog`, blocks all DDL | [Fixed](open-create-table-as-blocks-ddl.md) for the first: `TestOpenSchemaChangeBlocksNoUnrelatedOne`. Open for the second, with no script |
 | H17 | `regionsql.ranges` takes 25 s on 300 nodes | Speed only: no time is promised for that query |
-| H18 | Long readers delay a range move, and a hand-over refuses writes | The delay is speed only: no time is promised for a move. The writers' bound is open: storage/move-blocks-writers.py |
+| H18 | Long readers delay a range move, and a hand-over refuses writes | The delay is speed only: no time is promised for a move. The writers' bound is [mostly fixed](move-blocks-writers.md): `TestMoveAwaitsAnOpenReservationWithoutBlockingWriters` |
 | H19 | A busy leader with a slow network is not replaced | Open. Reproduced, no attempt at a fix recorded: faults/busy-slow-leader-stays.py |
 | H20 | Global voters that receive few packets keep changing leaders | Open, not attempted. No script |
 | H21 | A failure of the global leader stalls some reads for 1 s | Open. Reproduced; a fix needs another commit phase: faults/global-failover-stalls-reads.py |

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -77,6 +78,12 @@ func (s moveSource) Freeze(level regional.FreezeLevel) (hasPending bool) {
 	s.mutex.Lock()
 	defer s.finishStep()
 	return s.outgoing.Freeze(level)
+}
+
+func (s moveSource) HasGlobalPrepareOlderThan(age time.Duration) bool {
+	now := s.beginStep()
+	defer s.finishStep()
+	return s.outgoing.HasGlobalPrepareBefore(now.Timestamp.Add(-age))
 }
 
 func (s moveSource) ProposeRelease(responder protocol.Responder) {

@@ -53,6 +53,7 @@ type SourceLeader interface {
 	GetPosition() (protocol.MovePosition, error)
 	TakeChanges(minCount int) []protocol.Write
 	Freeze(level regional.FreezeLevel) (hasPending bool)
+	HasGlobalPrepareOlderThan(age time.Duration) bool
 	ProposeRelease(responder protocol.Responder)
 	// HasLongReader reports whether a snapshot in the cluster is older than the versions in memory.
 	HasLongReader() bool
@@ -265,10 +266,14 @@ func (m *Mover) catchUpUntil(ctx context.Context, interval time.Duration, isDone
 }
 
 func (m *Mover) waitForGlobalPrepares(ctx context.Context) error {
-	deadline := time.Now().Add(maxLongReaderDelay)
+	startedAt := time.Now()
 	err := m.catchUpUntil(ctx, catchUpInterval, func() bool {
 		_, err := m.Leader.GetPosition()
-		return err != nil || !m.Leader.HasLongReader() || time.Now().After(deadline)
+		elapsed := time.Since(startedAt)
+		// A reservation stays prepared while its transaction is open. A freeze would refuse other writers meanwhile,
+		// so it starts only once the earlier prepares have ended, and none has lasted as long as a freeze may.
+		return err != nil || elapsed > maxLongReaderDelay ||
+			!m.Leader.HasGlobalPrepareOlderThan(min(elapsed, maxGlobalFreezeDuration)) && !m.Leader.HasLongReader()
 	})
 	if err != nil {
 		return err

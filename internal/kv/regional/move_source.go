@@ -154,6 +154,21 @@ func (o *OutgoingMove) isSubjectToFreeze(pending *attempt) bool {
 	if o.freeze == FreezeNothing || (o.freeze == FreezeGlobalPrepares && !crossesRegions(pending.Mode)) {
 		return false
 	}
+	return o.usesMovedKey(pending)
+}
+
+// HasGlobalPrepareBefore reports whether FreezeGlobalPrepares would wait for an attempt from before timestamp.
+func (o *OutgoingMove) HasGlobalPrepareBefore(timestamp hlc.Timestamp) bool {
+	for pending := range o.source.listAttempts {
+		isEarlier := pending.state != resolving && crossesRegions(pending.Mode) && pending.timestamp < timestamp
+		if isEarlier && o.usesMovedKey(pending) {
+			return true
+		}
+	}
+	return false
+}
+
+func (o *OutgoingMove) usesMovedKey(pending *attempt) bool {
 	isMovedRead := func(read protocol.Read) bool { return coversKeyOf(o.Span, read.Span) }
 	isMovedWrite := func(write protocol.Write) bool { return coversKeyOf(o.Span, write.GetSpan()) }
 	return slices.ContainsFunc(pending.Reads, isMovedRead) || slices.ContainsFunc(pending.Writes, isMovedWrite)
