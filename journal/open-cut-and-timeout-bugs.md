@@ -1,11 +1,11 @@
 # Open refusals and delays in cuts and failovers
 
 Found by models testing faults and comparing the promises. Each is an error or a delay, and none is a wrong answer. This analysis comes from reading the code and the safety rules:
-none of the options was built, and it does not show that no fix exists. The names are scripts of `test/knownissues/testdata`.
+none of the options in the table was built, and it does not show that no fix exists. The names are scripts of `test/knownissues/testdata`.
 
 | Bug | Why the simple fix is unsafe or insufficient | What a fix needs |
 | --- | --- | --- |
-| `scan-work-counts-as-unavailability` | The gateway cannot tell a replica that works on a page from a lagging or paused one. Not counting abandoned hedges would make real refusals late. | A report of progress from the replica. |
+| `scan-work-counts-as-unavailability` | The gateway cannot tell a replica that works on a page from a lagging or paused one. Not counting abandoned hedges would make real refusals late. [Later pages are now exempt](scan-work-counts-as-unavailability.md). | A report of progress from the replica. |
 | `global-write-outlasts-timeout` | A write must lie above the read lease of every silent holder (S13). Once it is sent, `58R01` could be false. | `40003` at the timeout, or a deadline at which the leader refuses an announced write. |
 | `transfer-refuses-commits` | From a distant region, a transfer and a second attempt take longer than 500 ms. A grace period [broke the timeout's promise](global-failover.md). | An old leader that passes commits to its successor; the transfer can still outlast a short timeout. |
 | `repeated-small-clock-steps` | Each step needs 500 ms of confirmation (S2), and looks like a suspension, after which leases may have ended. | Another proof that the machine was not suspended. |

@@ -31,6 +31,8 @@ type statementDeadline struct {
 	ownUsed kv.UnavailableTime
 	// throttledSince is zero unless a leader throttled the latest attempt.
 	throttledSince time.Time
+	// deferredWait is the time of the current call's late scan pages. It counts only if the fallback fails too.
+	deferredWait time.Duration
 }
 
 func (d *statementDeadline) reset(options kv.StatementOptions) {
@@ -76,7 +78,7 @@ func (d *statementDeadline) addRoundTrip(roundTrip time.Duration) {
 // recordAttempt counts one attempt of calls, which ran in parallel since startedAt, against the deadline.
 func (s *Session) recordAttempt(calls []*Call, options CallOptions, startedAt time.Time) {
 	var lockWait, lagWait, roundTrip, handshakeWait time.Duration
-	var hasFailed, isThrottled bool
+	var hasFailed, hasLatePage, isThrottled bool
 	for _, c := range calls {
 		lockWait, lagWait = max(lockWait, c.Response.LockWait), max(lagWait, c.Response.LagWait)
 		roundTrip = max(roundTrip, s.router.Transport.RoundTrip(c.node))
@@ -87,7 +89,11 @@ func (s *Session) recordAttempt(calls []*Call, options CallOptions, startedAt ti
 			// There is no report, but the node was available until its last reply to any request.
 			lockWait = max(lockWait, time.Since(startedAt)-s.router.Transport.GetTimeSinceReply(c.node))
 		}
-		hasFailed = hasFailed || c.hasFailed()
+		if s.isLatePage(c) {
+			hasLatePage = true
+		} else {
+			hasFailed = hasFailed || c.hasFailed()
+		}
 		isThrottled = isThrottled || c.Response.Status == protocol.Throttled
 	}
 	s.stats.LockWait += lockWait
@@ -98,7 +104,13 @@ func (s *Session) recordAttempt(calls []*Call, options CallOptions, startedAt ti
 		d.throttledSince = time.Time{}
 	}
 	if hasFailed {
-		d.addWait(time.Since(startedAt) - lockWait)
+		d.addWait(d.deferredWait + time.Since(startedAt) - lockWait)
+		d.deferredWait = 0
+		return
+	}
+	if hasLatePage {
+		d.deferredWait += time.Since(startedAt) - lagWait
+		d.addWait(lagWait)
 		return
 	}
 	if handshakeWait > 0 {
@@ -106,6 +118,16 @@ func (s *Session) recordAttempt(calls []*Call, options CallOptions, startedAt ti
 	}
 	d.addWait(lagWait)
 	d.addRoundTrip(handshakeWait + roundTrip)
+}
+
+// isLatePage reports whether c's attempt is a scan that a nearby replica is probably still working on: those replicas
+// have served the statement before, so they do not lag. The fallback to a reachable home bounds such attempts.
+func (s *Session) isLatePage(c *Call) bool {
+	if c.Nearby == nil || !c.IsUnanswered() || s.stats.ReplicaHomes&(1<<c.Home) == 0 {
+		return false
+	}
+	read, isRead := c.Request.(*protocol.ReadRequest)
+	return isRead && len(read.Cursors) > 0 && !s.router.monitorVoters(c.Group)
 }
 
 // hasFailed reports whether c's attempt found its group unavailable. One nearby replica's refusal does not show that.

@@ -86,9 +86,10 @@ func (s *Session) maybeCancelHedge(c *Call) bool {
 	return true
 }
 
-// areServedNearbyWithoutLag reports whether nearby replicas have served all calls without waiting for their logs.
-func areServedNearbyWithoutLag(calls []*Call) bool {
+// areServedWithoutLag reports whether nearby replicas, or leaders if acceptsLeaders is set, have served all calls
+// without waiting for their logs.
+func areServedWithoutLag(calls []*Call, acceptsLeaders bool) bool {
 	return !slices.ContainsFunc(calls, func(c *Call) bool {
-		return c.Nearby == nil || c.Response.Status != protocol.OK || c.Response.LagWait > 0
+		return c.Nearby == nil && !acceptsLeaders || c.Response.Status != protocol.OK || c.Response.LagWait > 0
 	})
 }

@@ -55,3 +55,29 @@ func TestWorkOfReplicaDoesNotCountAsUnavailability(t *testing.T) {
 		}
 	})
 }
+
+func TestLateScanPagesCountOnlyIfTheFallbackFails(t *testing.T) {
+	const timeout = 500 * time.Millisecond
+	for name, homeStatus := range map[string]protocol.Status{"healthy home": protocol.OK, "no leader": protocol.NotLeader} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				router := startRouter(t, memnet.New(1), func(kv.NodeID) protocol.Status { return homeStatus })
+				router.GetTopology().Regions = []string{"us-east", "us-west", "eu-west"}
+				router.ServeLocally = func(protocol.Request, protocol.Responder) {}
+				session, startedAt := router.NewSession(noTransaction{}), time.Now()
+				session.BeginStatement(kv.StatementOptions{UnavailableTimeout: timeout}, &kv.Stats{ReplicaHomes: 1 << 2})
+				var err error
+				for page := 0; page < 100 && err == nil; page++ {
+					read := newReplicaRead(time.Now().Add(homeFallbackDelay))
+					read.Request.(*protocol.ReadRequest).Cursors = []protocol.Cursor{
+						{Span: kv.PrefixSpan(kv.AppendIndexPrefix(nil, kv.Partition{Home: 2}, kv.FirstUserKeyspace, 1)), Limit: 1},
+					}
+					err = session.RunCalls(t.Context(), []*Call{read}, CallOptions{})
+				}
+				if elapsed := time.Since(startedAt); (err == nil) != (homeStatus == protocol.OK) || err != nil && elapsed > timeout {
+					t.Errorf("error %v after %v, expected one within %v only without a leader", err, elapsed, timeout)
+				}
+			})
+		})
+	}
+}

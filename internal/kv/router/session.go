@@ -108,7 +108,7 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 		startedAt := time.Now()
 		s.deadline.expireWaits(startedAt)
 		if attempt == 0 {
-			initialWait = s.deadline.used.Total
+			initialWait, s.deadline.deferredWait = s.deadline.used.Total, 0
 		}
 		s.StartCalls(calls)
 		if err := s.awaitCalls(cmp.Or(options.AttemptContext, ctx), calls, options, startedAt); err != nil {
@@ -128,7 +128,7 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 		}
 		if failed == nil {
 			s.endLockRequest()
-			if attempt > 0 && areServedNearbyWithoutLag(calls) {
+			if attempt > 0 && areServedWithoutLag(calls, s.deadline.deferredWait > 0) {
 				// The abandoned attempts were slow because of their work.
 				s.deadline.used.Total = min(s.deadline.used.Total, initialWait)
 			}
