@@ -25,7 +25,7 @@ This entry gives each its outcome. Figures under "Symptom" are from the original
 | H11 | Many small repricings stall reads for 2.4 s; in one run 14% of a region's pages failed | Open, not attempted. No script |
 | H12 | Loading the catalog on 45 machines changes the global leader | Open, not attempted: it needs separate machines. No script |
 | H13 | With `direct_commit = on`, a cut leaves healthy rows unreadable | Open. Reproduced, no attempt at a fix recorded: faults/direct-commit-blocks-healthy-rows.py |
-| H14 | A group stays down if one of three voters is lost and another reboots uncleanly | No fix possible: the rebooted voter cannot prove that its disk is current (S12), and a commit may be on it and the lost voter alone. storage/majority-check-trusts-older-disk.py shows the loss if it is trusted |
+| H14 | A group stays down if one of three voters is lost and another reboots uncleanly | No fix possible: the rebooted voter cannot prove that its disk is current (S12), and a commit may be on it and the lost voter alone. [Trusting it](older-disk-reuses-frame-numbers.md) loses that commit |
 | H15 | A node that missed much of the global log answers `58R01` for 27 s | Speed only: promise 3 lets a node refuse what it cannot serve fresh, and no time is promised for catching up |
 | H16 | An open `CREATE TABLE AS`, or DDL with a read of `pg_catalog`, blocks all DDL | [Fixed](open-create-table-as-blocks-ddl.md) for the first: `TestOpenSchemaChangeBlocksNoUnrelatedOne`. Open for the second, with no script |
 | H17 | `regionsql.ranges` takes 25 s on 300 nodes | Speed only: no time is promised for that query |

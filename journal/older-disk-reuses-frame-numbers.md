@@ -10,6 +10,9 @@ successor of the process that it remembers, or with the oldest.
 
 **Cost.** A log record, and one byte in each envelope.
 
+**What remains.** The list holds the last 64 starts, so a disk that restarts more often without a proof passes its observers again. It stays suspect, and so still waits for the other voters' logs
+(`TestS12SnapshotWaitsForVotersThatItDoesNotKnow`). Keeping the oldest start instead was rejected from reading: an observer that remembers an omitted process would condemn a current disk.
+
 **Test.** `TestS12OlderDiskIsDetectedAfterItHasRunAlone`.
 
 ## Two related cases have no fix

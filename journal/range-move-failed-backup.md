@@ -12,6 +12,6 @@ its check already, it also waits out the freezes of a hand-over. It takes its sn
 **Cost.** A backup starts a report interval and a global round trip later, or about 4 s later beside a move.
 
 **Remaining.** A hand-over still fails a backup after its five minutes, or if a fault delays its last step beyond that wait.
-The tester also saw `40001` after a pause or cut of the backup's node for 6 s at its start, before the snapshot's own pin is logged. That was not addressed.
+The tester also saw `40001` after a pause or cut of the backup's node for 6 s at its start, which is [a separate bug](early-pause-fails-backup.md).
 
 **Test.** `TestBackupSucceedsBesideAMove`.

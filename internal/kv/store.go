@@ -238,6 +238,9 @@ type Txn interface {
 	// DelayRangeMoves makes range moves wait for the transaction as for one with an old snapshot, and moves the snapshot
 	// past those that it is too late to delay. Call it in the first statement, before FixSnapshot.
 	DelayRangeMoves(ctx context.Context) error
+	// PinSnapshot is FixSnapshot, but also waits until the global log has pinned the snapshot, which then outlasts a
+	// pause or cut of this node. It fails with 40001 if the pin is late. Call it in the first statement.
+	PinSnapshot(ctx context.Context) error
 	// LocksReads reports whether the transaction is a retry whose reads all take locks, and so can move the snapshot.
 	LocksReads() bool
 	// StopLockingReads makes the later reads of such a retry optimistic. It keeps the locks that it has.

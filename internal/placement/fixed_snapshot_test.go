@@ -51,3 +51,32 @@ func TestBackupSucceedsBesideAMove(t *testing.T) {
 		}
 	})
 }
+
+func TestBackupOutlastsAnEarlyCutOfItsNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, connection := prepareStock(t)
+		// Each table costs the backup a round trip between regions.
+		for _, name := range "abcdefghijklmnopqrstuvwxyz" {
+			servertest.Execute(t, connection, "CREATE TABLE "+string(name)+" (id int PRIMARY KEY) WITH (read_replicas = 0)")
+		}
+		servertest.Execute(t, connection, "INSERT INTO z VALUES (1)")
+		reader := cluster.Connect(4)
+		servertest.Execute(t, reader, "SET unavailable_timeout = '1min'")
+		for cutDelay := time.Duration(0); cutDelay < 2500*time.Millisecond; cutDelay += 400 * time.Millisecond {
+			result := make(chan error, 1)
+			go func() {
+				_, err := reader.PgConn().CopyTo(t.Context(), io.Discard, "COPY regionsql.backup TO STDOUT")
+				result <- err
+			}()
+			time.Sleep(cutDelay)
+			cluster.Isolate(4)
+			servertest.Execute(t, connection, "UPDATE z SET id = id + 1")
+			time.Sleep(6 * time.Second)
+			cluster.Network.Heal()
+			if err := <-result; err != nil {
+				t.Errorf("a cut %v after the start of the backup: %v", cutDelay, err)
+			}
+			time.Sleep(5 * time.Second)
+		}
+	})
+}

@@ -70,6 +70,10 @@ func (s *Session) runBackup(options []*pg_query.Node) error {
 	if err := s.execution.Txn.DelayRangeMoves(s.execution.Ctx); err != nil {
 		return err
 	}
+	// The server can retry only before the first output.
+	if err := s.execution.Txn.PinSnapshot(s.execution.Ctx); err != nil {
+		return err
+	}
 	config := &s.engine.config
 	origin := backup.Origin{
 		Version: config.Version, Cluster: config.ClusterID, Regions: s.execution.Regions, ExcludedRegions: excluded,

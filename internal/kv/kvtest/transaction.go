@@ -384,6 +384,8 @@ func (t *transaction) FixSnapshot(context.Context) error { return nil }
 
 func (t *transaction) DelayRangeMoves(context.Context) error { return nil }
 
+func (t *transaction) PinSnapshot(context.Context) error { return nil }
+
 func (t *transaction) LocksReads() bool { return false }
 
 func (t *transaction) StopLockingReads() {}

@@ -19,3 +19,18 @@ func (t *transaction) DelayRangeMoves(ctx context.Context) error {
 	}
 	return t.RefreshSnapshot(ctx)
 }
+
+// PinSnapshot implements kv.Txn.
+func (t *transaction) PinSnapshot(ctx context.Context) error {
+	if err := t.FixSnapshot(ctx); err != nil {
+		return err
+	}
+	host := t.gateway.host
+	// No replica flushes past the snapshot before this time has passed.
+	timeout := t.snapshot.Add(protocol.FlushDelay).Sub(host.Clock.Latest())
+	isLogged, err := host.WaitForPin(ctx, t.snapshot, timeout)
+	if err == nil && !isLogged {
+		return t.fail(newSerializationError("a snapshot that was not pinned in time"))
+	}
+	return err
+}
