@@ -40,8 +40,13 @@ func TestCatchUpAfterACutStallsNoOtherRegion(t *testing.T) {
 				warmUpProbes(writers, local)
 				cluster.Network.Heal()
 				time.Sleep(25 * time.Second)
-				local.expectMaxLatency("local reservations", 3*time.Second)
+				local.expectMaxLatency("local reservations", time.Second)
 				writers.expectMaxLatency("large writes", 3*time.Second)
+
+				reads := startProbes(t, cluster, cluster.ListNodes("eu-west"), "SELECT id FROM blobs WHERE id = 5 + $1")
+				warmUpProbes(reads)
+				time.Sleep(time.Second)
+				reads.expectMaxLatency("reads in the healed region", 200*time.Millisecond)
 
 				// Only a replica that has caught up can answer this.
 				cluster.Isolate(cluster.ListNodes("eu-west")...)

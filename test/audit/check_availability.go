@@ -29,8 +29,12 @@ func (c *checker) checkErrors() {
 
 func (c *checker) isExpectedError(t *transaction) bool {
 	switch t.SQLState {
-	case pgerrcode.SerializationFailure, pgerrcode.DeadlockDetected, pgerrcode.StatementCompletionUnknown, "58R01":
+	case pgerrcode.SerializationFailure, pgerrcode.DeadlockDetected, pgerrcode.ConfigurationLimitExceeded:
 		return true
+	case "58R01":
+		return slices.ContainsFunc(c.Faults, t.overlapsFault)
+	case pgerrcode.StatementCompletionUnknown:
+		return t.Shape == interruptedShape || slices.ContainsFunc(c.Faults, t.overlapsFault)
 	case pgerrcode.CheckViolation, pgerrcode.UniqueViolation:
 		return t.Claim != nil && t.Claim.IsRejected
 	case pgerrcode.QueryCanceled:
@@ -38,7 +42,12 @@ func (c *checker) isExpectedError(t *transaction) bool {
 	case stateConnectionLost, pgerrcode.AdminShutdown:
 		return t.Shape == interruptedShape || slices.ContainsFunc(c.Faults, t.hasFaultyGateway)
 	}
-	return pgerrcode.IsInsufficientResources(t.SQLState)
+	return pgerrcode.IsInsufficientResources(t.SQLState) && slices.ContainsFunc(c.Faults, t.overlapsFault)
+}
+
+// overlapsFault reports whether t ran during f, or during the stall that may follow its repair.
+func (t *transaction) overlapsFault(f faultRecord) bool {
+	return t.Start < f.End+f.MaxStall && f.Start < t.End
 }
 
 func (t *transaction) hasFaultyGateway(f faultRecord) bool {

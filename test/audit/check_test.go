@@ -58,6 +58,7 @@ var plantedHistories = []struct {
 	build    func(*history)
 }{
 	{"unknown outcome that commits late", nil, func(h *history) {
+		h.Faults = []faultRecord{{End: time.Millisecond}}
 		h.addTransaction(0, 1).withWrite(rowX, 1).withError(unknown, "40003")
 		h.addTransaction(2, 3).withRead(rowX, 0).withWrite(rowX, 2)
 		h.addTransaction(4, 5).withRead(rowX, 3)
@@ -85,6 +86,7 @@ var plantedHistories = []struct {
 		h.storeTotal(rowX, 1)
 	}},
 	{"half of a commit", []promise{atomicity}, func(h *history) {
+		h.Faults = []faultRecord{{End: time.Millisecond}}
 		h.addTransaction(0, 1).withWrite(rowX, 1).withWrite(rowY, 1).withError(unknown, "40003")
 		h.storeTotal(rowX, 1)
 	}},
@@ -168,9 +170,20 @@ var plantedHistories = []struct {
 		h.addProbe(3, 3600, "east")
 	}},
 	{"late refusal", []promise{timelyRefusal}, func(h *history) {
+		h.addRegionCut("east")
 		h.addTransaction(0, 2501).withError(failed, "58R01").UnavailableTimeout = 2 * time.Second
 	}},
+	{"refusal without a fault", []promise{documentedErrors}, func(h *history) {
+		h.addTransaction(0, 1).withError(failed, "58R01")
+	}},
+	{"unknown outcome without a fault", []promise{documentedErrors}, func(h *history) {
+		h.addTransaction(0, 1).withError(unknown, "40003")
+	}},
+	{"overload without a fault", []promise{documentedErrors}, func(h *history) {
+		h.addTransaction(0, 1).withError(failed, "53000")
+	}},
 	{"serial key stored twice", []promise{noOversell}, func(h *history) {
+		h.Faults = []faultRecord{{End: time.Millisecond}}
 		ticket := rowKey{"tickets", globalHome, 1}
 		h.addTransaction(0, 1).Claim = &claim{Row: ticket}
 		h.addTransaction(0, 1).withError(unknown, "40003").Claim = &claim{Row: ticket}

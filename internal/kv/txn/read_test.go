@@ -96,8 +96,9 @@ func TestS5UncertaintyUsesThePrepareTime(t *testing.T) {
 	runCluster(t, map[kv.NodeID]time.Duration{1: 45 * time.Millisecond}, func(c *testCluster) {
 		first, second := newKey(partitionA, "row"), newKey(partitionB, "row")
 		// The commit timestamp comes from the fast leader of A, and reaches the leader of B late.
-		c.setRoundTrip(2, 3, 10*time.Millisecond)
-		for value := range int64(10) {
+		// The hybrid clock of B trails that of A by 4 to 7 ms, so only a shorter commit stays above it.
+		for value := range int64(30) {
+			c.setRoundTrip(2, 3, []time.Duration{10, 4, 2}[value/10]*time.Millisecond)
 			writer := c.begin(3).put(first, value).put(second, value)
 			time.Sleep(73 * time.Millisecond)
 			writer.commit()

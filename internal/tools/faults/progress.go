@@ -22,6 +22,8 @@ const (
 	maxProgressGap         = 4500 * time.Millisecond
 	progressGapOffsetCount = 4
 	progressInterval       = 150 * time.Millisecond
+	// maxRecoveryGap replaces that bound for local increments after a failed link or three dead machines.
+	maxRecoveryGap = 3 * time.Second
 )
 
 // createProgressTable creates one row in each region, for which all progress clients contend.
@@ -47,6 +49,15 @@ func listProgressTransactions(region, partner string) []string {
 // checkProgress runs clients during a fault, and fails the run if one goes too long without a commit. It
 // has none on faultyNodes, or in a region with several of those.
 func (r *runner) checkProgress(faultyNodes ...int) {
+	r.checkProgressWithLocalGap(r.getMaxProgressGap(), faultyNodes...)
+}
+
+func (r *runner) getMaxProgressGap() time.Duration {
+	return maxProgressGap + progressGapOffsetCount*r.Target.MaxClockOffset()
+}
+
+// checkProgressWithLocalGap is checkProgress with maxLocalGap as the bound of the local increments.
+func (r *runner) checkProgressWithLocalGap(maxLocalGap time.Duration, faultyNodes ...int) {
 	var gateways []client.Node
 	for _, index := range r.random.Perm(len(r.Target.Regions)) {
 		nodes, choice := r.Target.ListNodes(r.Target.Regions[index]), r.random.Int()
@@ -57,24 +68,28 @@ func (r *runner) checkProgress(faultyNodes ...int) {
 			gateways = append(gateways, healthy[choice%len(healthy)])
 		}
 	}
-	maxGap := maxProgressGap + progressGapOffsetCount*r.Target.MaxClockOffset()
 	var clients errgroup.Group
 	for i, gateway := range gateways {
-		for _, transaction := range listProgressTransactions(gateway.Region, gateways[(i+1)%len(gateways)].Region) {
+		for index, transaction := range listProgressTransactions(gateway.Region, gateways[(i+1)%len(gateways)].Region) {
+			maxGap := r.getMaxProgressGap()
+			if index == 0 {
+				maxGap = maxLocalGap
+			}
 			clients.Go(func() error { return r.repeatTransaction(gateway, transaction, maxGap) })
 		}
 	}
 	r.record(clients.Wait(), "check the progress of %d regions", len(gateways))
 }
 
-// repeatTransaction returns an error if maxGap passes without a commit. It ends with the first commit after maxGap.
+// repeatTransaction returns an error if maxGap passes without a commit. It ends with the first commit after
+// getMaxProgressGap.
 func (r *runner) repeatTransaction(gateway client.Node, transaction string, maxGap time.Duration) error {
 	target := *r.Target
 	target.Nodes = []client.Node{gateway}
 	session := target.NewSession(gateway.Region, 0)
 	defer session.Close()
 	start := time.Now()
-	for committedAt := start; committedAt.Sub(start) < maxGap; {
+	for committedAt := start; committedAt.Sub(start) < r.getMaxProgressGap(); {
 		err := session.Attempt(r.ctx, maxGap-time.Since(committedAt), func(conn *client.Conn) error {
 			_, err := conn.QueryText(transaction)
 			return err
@@ -101,7 +116,7 @@ func (r *runner) cutLink() {
 	first := r.pickRegion()
 	second := regions[(slices.Index(regions, first)+1+r.random.IntN(len(regions)-1))%len(regions)]
 	defer r.partition(r.listNodes(first), r.listNodes(second))()
-	r.checkProgress()
+	r.checkProgressWithLocalGap(maxRecoveryGap)
 }
 
 func (r *runner) killThreeNodes() {
@@ -110,7 +125,7 @@ func (r *runner) killThreeNodes() {
 		ids = ids[:1] // The global group may have too few voters for more.
 	}
 	defer r.killNodes(ids...)()
-	r.checkProgress(ids...)
+	r.checkProgressWithLocalGap(maxRecoveryGap, ids...)
 }
 
 func (r *runner) blackholeConnection() {

@@ -110,16 +110,13 @@ func (d *regionDriver) probeLocality(scheduled time.Duration, random *rand.Rand)
 		region = d.name
 	}
 	sql = client.InlineArguments("EXPLAIN ANALYZE "+sql, region, d.design.encodeSKU(d.sampler.drawSKU(random, scheduled)))
+	d.probeCount.Add(1)
 	err := d.retry(home.pool, client.NewWork, func(conn *client.Conn) error {
 		result, err := conn.QueryText(sql)
-		if err != nil {
-			return err // A failed probe is reported as an error. It shows nothing about locality.
-		}
-		d.probeCount.Add(1)
-		if strings.Contains(result.String(), "cross-region round trips: 0") {
+		if err == nil && strings.Contains(result.String(), "cross-region round trips: 0") {
 			d.localProbeCount.Add(1)
 		}
-		return nil
+		return err
 	})
 	if err != nil {
 		d.recordError("EXPLAIN ANALYZE in "+d.name, err)
