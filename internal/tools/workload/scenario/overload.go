@@ -31,6 +31,7 @@ func (r *run) prepareOverload(context.Context) error {
 	maxQueueTime := time.Duration(maxQueuedOperationCount / (r.config.Rate * shop.OperationsPerCheckout) * float64(time.Second))
 	r.config.ServerQueueTime = min(overloadQueueTime, maxQueueTime)
 	r.config.PoolTimeout = cmp.Or(r.config.PoolTimeout, overloadPoolTimeout)
+	r.config.MayRefuseReads = func(string) bool { return true }
 	return r.reserveDriverCores()
 }
 

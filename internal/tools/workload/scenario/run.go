@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -43,6 +44,8 @@ type run struct {
 	result    *report.Report
 	// repricingHalfway is closed by shop.Repricing.OnHalfway.
 	repricingHalfway chan struct{}
+	// isRegionCutOff is set once region has been isolated.
+	isRegionCutOff atomic.Bool
 
 	mutex   sync.Mutex
 	sockets map[string][]net.Conn // by the node's SQL address
@@ -97,6 +100,7 @@ func newRun(ctx context.Context, cluster *localcluster.Cluster, config shop.Conf
 		undoFault: func() error { return nil }, sockets: map[string][]net.Conn{},
 	}
 	target.Dial = r.dial
+	r.config.MayRefuseReads = func(region string) bool { return r.isRegionCutOff.Load() && region == r.region }
 	r.dataset, err = shop.ReadDataset(ctx, target, target.PrimaryRegion)
 	return r, err
 }
@@ -171,6 +175,7 @@ func (r *run) pauseNode(context.Context) (string, error) {
 
 func (r *run) isolateRegion(context.Context) (string, error) {
 	r.undoFault = r.cluster.Heal
+	r.isRegionCutOff.Store(true)
 	return r.region + " is cut off", r.cluster.Isolate(r.region)
 }
 

@@ -136,6 +136,35 @@ func TestAcknowledgedOrdersSurvivePowerLossOfAllNodes(t *testing.T) {
 	})
 }
 
+func TestFailedLocalityProbeCounts(t *testing.T) { checkLocalityDuringCut(t, false) }
+
+func TestExpectedFailureOfALocalityProbeDoesNotCount(t *testing.T) { checkLocalityDuringCut(t, true) }
+
+func checkLocalityDuringCut(t *testing.T, mayRefuse bool) {
+	const cutOffRegion = "eu-west"
+	runWithShop(t, servertest.Options{NodesPerRegion: 1}, func(s *testShop) {
+		result := s.requireCorrectRun(Config{
+			Rate: 10, Duration: 8 * time.Second,
+			MayRefuseReads: func(region string) bool { return mayRefuse && region == cutOffRegion },
+			InjectFaults: func(func(string)) error {
+				s.cluster.Isolate(s.cluster.ListNodes(cutOffRegion)...)
+				return nil
+			},
+			EndFaults: func() error {
+				s.cluster.Network.Heal()
+				time.Sleep(5 * time.Second)
+				return nil
+			},
+		})
+		index := slices.IndexFunc(result.Criteria, func(c report.Criterion) bool { return c.Description == localityCriterion })
+		if criterion := result.Criteria[index]; criterion.IsMet != mayRefuse {
+			s.Errorf("%+v; expected IsMet = %v", criterion, mayRefuse)
+		} else {
+			s.Log(criterion.Measured)
+		}
+	})
+}
+
 func TestSeveralDrivers(t *testing.T) {
 	runWithShop(t, servertest.Options{NodesPerRegion: 1}, func(s *testShop) {
 		var drivers sync.WaitGroup

@@ -63,6 +63,9 @@ type Config struct {
 	InjectFaults func(recordEvent func(description string)) error
 	// EndFaults, if set, is called after the last operation and before the final state is read.
 	EndFaults func() error
+	// MayRefuseReads, if set, reports whether reads in or of region are expected to fail at present. A locality
+	// probe that fails is then not sampled. Any other failed probe counts as a read that is not local.
+	MayRefuseReads func(region string) bool
 
 	// LogDirectory receives the order log that Check reads.
 	LogDirectory string

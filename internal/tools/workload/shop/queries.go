@@ -110,7 +110,6 @@ func (d *regionDriver) probeLocality(scheduled time.Duration, random *rand.Rand)
 		region = d.name
 	}
 	sql = client.InlineArguments("EXPLAIN ANALYZE "+sql, region, d.design.encodeSKU(d.sampler.drawSKU(random, scheduled)))
-	d.probeCount.Add(1)
 	err := d.retry(home.pool, client.NewWork, func(conn *client.Conn) error {
 		result, err := conn.QueryText(sql)
 		if err == nil && strings.Contains(result.String(), "cross-region round trips: 0") {
@@ -118,6 +117,9 @@ func (d *regionDriver) probeLocality(scheduled time.Duration, random *rand.Rand)
 		}
 		return err
 	})
+	if mayRefuse := d.config.MayRefuseReads; err == nil || mayRefuse == nil || !mayRefuse(d.name) && !mayRefuse(region) {
+		d.probeCount.Add(1)
+	}
 	if err != nil {
 		d.recordError("EXPLAIN ANALYZE in "+d.name, err)
 	}
