@@ -125,6 +125,7 @@ func TestUpgradeKeepsTheNumberingOfTheReleaseThatServedLast(t *testing.T) {
 				checkOIDs(t, cluster, test.expectedRelease)
 				time.Sleep(10 * time.Second)
 				checkOIDs(t, cluster, test.expectedRelease)
+				checkOIDs(t, copyByBackup(t, cluster, ""), test.expectedRelease)
 			})
 		})
 	}
