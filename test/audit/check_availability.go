@@ -45,9 +45,10 @@ func (c *checker) isExpectedError(t *transaction) bool {
 	return pgerrcode.IsInsufficientResources(t.SQLState) && slices.ContainsFunc(c.Faults, t.overlapsFault)
 }
 
-// overlapsFault reports whether t ran during f, or during the stall that may follow its repair.
+// overlapsFault reports whether t ran during f, or during the stall that may follow its repair. A fault without a
+// MaxStall can outlast its repair too: a connection that packet loss has stalled is closed later.
 func (t *transaction) overlapsFault(f faultRecord) bool {
-	return t.Start < f.End+f.MaxStall && f.Start < t.End
+	return t.Start < f.End+max(f.MaxStall, maxFailoverStall) && f.Start < t.End
 }
 
 func (t *transaction) hasFaultyGateway(f faultRecord) bool {

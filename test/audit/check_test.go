@@ -179,6 +179,10 @@ var plantedHistories = []struct {
 	{"unknown outcome without a fault", []promise{documentedErrors}, func(h *history) {
 		h.addTransaction(0, 1).withError(unknown, "40003")
 	}},
+	{"refusal long after a fault", []promise{documentedErrors}, func(h *history) {
+		h.Faults = []faultRecord{{End: time.Millisecond}}
+		h.addTransaction(3001, 3002).withError(failed, "58R01")
+	}},
 	{"overload without a fault", []promise{documentedErrors}, func(h *history) {
 		h.addTransaction(0, 1).withError(failed, "53000")
 	}},
