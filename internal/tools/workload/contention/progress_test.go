@@ -99,9 +99,7 @@ func TestRetriedTransactionsDoNotStarve(t *testing.T) {
 				for i := range clientCount {
 					clients.Go(func() {
 						for commitCount := 1; finishedCount.Load() < clientCount && !t.Failed(); commitCount++ {
-							// The budget of a hot row may refuse a transaction for minutes.
-							err := retryTransaction(t, target, i, shapes[i%len(shapes)], isConflict)
-							if err != nil && !isOverBudget(err) {
+							if err := retryUntilCommitted(t, target, i, shapes[i%len(shapes)]); err != nil {
 								t.Errorf("client %d, with %q: %v", i, shapes, err)
 							}
 							if commitCount == minCommitCount {
@@ -159,17 +157,7 @@ func measureLongestGap(t *testing.T, target *client.Target, shapes [][]string, c
 	return gap
 }
 
-func isConflict(err error) bool   { return client.ClassifyError(err) == client.Conflict }
-func isOverBudget(err error) bool { return client.GetSQLState(err) == pgerror.HotRowBudgetExceeded }
-
 func retryUntilCommitted(t *testing.T, target *client.Target, clientIndex int, statements []string) error {
-	isRetried := func(err error) bool { return isConflict(err) || isOverBudget(err) }
-	return retryTransaction(t, target, clientIndex, statements, isRetried)
-}
-
-func retryTransaction(
-	t *testing.T, target *client.Target, clientIndex int, statements []string, isRetried func(error) bool,
-) error {
 	conn, err := target.Connect(t.Context(), target.Nodes[clientIndex%len(target.Nodes)])
 	if err != nil {
 		return err
@@ -182,7 +170,7 @@ func retryTransaction(
 		if err == nil {
 			return nil
 		}
-		if !isRetried(err) {
+		if client.ClassifyError(err) != client.Conflict && client.GetSQLState(err) != pgerror.HotRowBudgetExceeded {
 			return fmt.Errorf("%w, after the failures %v", err, failureCounts)
 		}
 		failureCounts[client.GetSQLState(err)]++
