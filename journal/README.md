@@ -426,3 +426,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A range move blocked writers behind one open reservation](move-blocks-writers.md) | The freeze waits for earlier prepares; partly open |
 | [The pages of a slow scan counted as unavailability](scan-work-counts-as-unavailability.md) | Late pages count only if the home fails too; partly open |
 | [An early pause of its node failed a backup](early-pause-fails-backup.md) | A backup waits for its pin |
+| [Checks that had been weakened](weakened-checks.md) | The outcome of each, and an independent review |

@@ -13,6 +13,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/testutil"
 	"regionsql/internal/transport/link"
 )
 
@@ -140,6 +141,36 @@ func TestLockWaitsEndInAPartitionedRegion(t *testing.T) {
 		}
 		waiters.Wait()
 	})
+}
+
+// A waiter for an advisory or table lock reads its grants, which the region can do for up to 3 s after the cut.
+func TestWaitsForOtherLocksEndInAPartitionedRegion(t *testing.T) {
+	const maxReadableDuration = 3 * time.Second
+	for statement, maxDuration := range map[string]time.Duration{
+		"SELECT pg_advisory_xact_lock(1)":                  unavailableTimeout + maxReadableDuration,
+		"LOCK TABLE stock":                                 unavailableTimeout + maxReadableDuration,
+		"UPDATE prices SET price = price * 2 WHERE id = 0": unavailableTimeout + maxWorkDuration,
+		"ALTER TABLE prices ADD COLUMN note text":          unavailableTimeout + maxWorkDuration,
+	} {
+		t.Run(statement, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				cluster := startFiveRegions(t, 1, nil)
+				createStock(t, cluster, 0)
+				waiter := cluster.Connect(3)
+				servertest.Execute(t, cluster.Connect(1), "BEGIN; "+statement)
+				servertest.Execute(t, waiter, "SET statement_timeout = '20s'; BEGIN")
+				const cutDelay = time.Second
+				time.AfterFunc(cutDelay, func() { cluster.Isolate(3) })
+				start := time.Now()
+				_, err := waiter.Exec(t.Context(), statement)
+				testutil.ExpectError(t, err, "58R01")
+				if elapsed := time.Since(start) - cutDelay; elapsed > maxDuration {
+					t.Errorf("refused %v after the cut, expected at most %v", elapsed, maxDuration)
+				}
+			})
+		})
+	}
 }
 
 func TestStaleReadsOfAPartitionedRegionSurviveWritesAndSchemaChanges(t *testing.T) {

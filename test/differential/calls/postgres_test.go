@@ -158,6 +158,10 @@ func TestRandomCallsAgainstPostgres(t *testing.T) {
 	t.Logf("%d targets: %d equal results, %d equal errors", len(targets), r.valueCount, r.errorCount)
 	t.Logf("%d refused with 0A000: %v", r.refusalCount, r.refusalCounts)
 	t.Logf("excluded: %v", r.exclusionCounts)
+	// About 0.2% of all calls are refused, but far more of some targets.
+	if maxRefusalCount := *callCount / 100; *targetNames == "" && r.refusalCount > maxRefusalCount {
+		t.Errorf("%d calls were refused with 0A000, expected at most %d", r.refusalCount, maxRefusalCount)
+	}
 }
 
 func TestRecordedResultsEqualPostgres(t *testing.T) {
