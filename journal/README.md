@@ -427,3 +427,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [The pages of a slow scan counted as unavailability](scan-work-counts-as-unavailability.md) | Late pages count only if the home fails too; partly open |
 | [An early pause of its node failed a backup](early-pause-fails-backup.md) | A backup waits for its pin |
 | [Checks that had been weakened](weakened-checks.md) | The outcome of each, and an independent review |
+| [A refusal came late after a slow read or a clock step](late-refusal-after-slow-read.md) | Delayed lookups and clock waits count against the timeout |

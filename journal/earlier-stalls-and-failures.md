@@ -45,7 +45,7 @@ This entry gives each its outcome. Figures under "Symptom" are from the original
 
 | Row | Symptom | Outcome |
 | --- | --- | --- |
-| B1 | The audit saw refusals up to 0.63 s after `unavailable_timeout` | Open, analysed. Not reproduced in a brief attempt. No script |
+| B1 | The audit saw refusals up to 0.63 s after `unavailable_timeout` | Two causes are [fixed](late-refusal-after-slow-read.md): `TestUnavailableTimeoutCountsTheDelayOfAnAnsweredRead`. That they explain the audit's runs is inferred |
 | B2 | After three kills, a global write outlasts its timeout | Open, analysed: faults/global-write-outlasts-timeout.py |
 | B3 | A transfer of the global leadership fails commits that have a short timeout | Open, analysed: faults/transfer-refuses-commits.py |
 | B4 | Overload refusals take up to 1 s | Open. Reproduced, no attempt at a fix recorded: progress/late-overload-refusals.py |
@@ -85,7 +85,7 @@ On 3260751, 32 runs (1,027,623 transactions, 336 faults) and 1,000 simulation se
 | F5 | Seed 202053: a cross-region commit took over 4.5 s while one node was partly cut off | Open, not attempted. No script. Its [fix](final-fault-runs.md) comes from reading |
 | F6 | Seed 520013: a damaged byte and a cut left the global group without a majority for 4 s | Open, not attempted. No script |
 | F7 | One `cut-link` run missed read locality: 221 of 224 | Open, not attempted. No script |
-| F8 | `TestS5UncertaintyUsesThePrepareTime` passes without its rule | Open, not attempted. No script. `TestS5VersionIsUncertainIfPreparedByTheObservedTimestamp` [covers the rule](lock-liveness.md) |
+| F8 | `TestS5UncertaintyUsesThePrepareTime` passes without its rule | [Fixed](weakened-checks.md): it detects its mutation again |
 | F9 | `TestS16HoldThatTurnsLocalWaitsForThePrecedingLock` passes without its rule | Open, not attempted. No script. `TestS16PrecededHoldCoversNoLocalPrepare` [covers the rule](core-layout.md) |
 | F10 | `TestS21RestartedReadReplicasEndWithTheSameRows` detected its mutation in 23 of 24 runs | Open, not attempted. No script. The test [repeats its scenario](lock-liveness.md) three times |
 | F11 | A clock that keeps making small steps stops its node from serving | Open, analysed: faults/repeated-small-clock-steps.py |

@@ -14,12 +14,7 @@ none of the options in the table was built, and it does not show that no fix exi
 
 ## Late refusals in the audit
 
-Not reproduced, so the cause is still unknown. These waits are not counted against `unavailable_timeout`:
-
-- An answered attempt counts the transport's estimated round trip, not its elapsed time. So queues and retransmissions are free.
-- Round trips beyond half of the timeout.
-- `WaitUntilServing` (up to 1.5 s), `awaitClock` and the commit wait of a read, in `internal/kv/txn/snapshot.go`.
-- Hedges of a silent replica, once another nearby replica has answered without lag.
+See [late-refusal-after-slow-read.md](late-refusal-after-slow-read.md).
 
 ## A paused read replica
 

@@ -58,11 +58,16 @@ func TestUnavailableTimeoutBoundsTheSumOfAStatementsWaits(t *testing.T) {
 
 func expectRefusalAtTimeout(t *testing.T, connection *pgx.Conn, statement string) {
 	t.Helper()
+	expectRefusalAfter(t, connection, statement, unavailableTimeout)
+}
+
+func expectRefusalAfter(t *testing.T, connection *pgx.Conn, statement string, timeout time.Duration) {
+	t.Helper()
 	start := time.Now()
 	_, err := connection.Exec(t.Context(), statement)
 	refusal, _ := errors.AsType[*pgconn.PgError](err)
-	if elapsed := time.Since(start); refusal == nil || refusal.Code != pgerror.RegionUnavailable || (elapsed-unavailableTimeout).Abs() > maxWorkDuration {
-		t.Errorf("%s: error %v after %v, expected 58R01 after %v", statement, err, elapsed, unavailableTimeout)
+	if elapsed := time.Since(start); refusal == nil || refusal.Code != pgerror.RegionUnavailable || (elapsed-timeout).Abs() > maxWorkDuration {
+		t.Errorf("%s: error %v after %v, expected 58R01 after %v", statement, err, elapsed, timeout)
 	}
 }
 
@@ -157,4 +162,39 @@ func TestStatementOfManyRoundTripsSurvivesAFailover(t *testing.T) {
 			servertest.Execute(t, connection, "COMMIT")
 		}
 	})
+}
+
+// The first read is answered, but as late as after a few retransmissions.
+func TestUnavailableTimeoutCountsTheDelayOfAnAnsweredRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startWithRemoteTables(t)
+		connection := cluster.Connect(1)
+		setIsolated(cluster, 5, true)
+		time.Sleep(unavailableTimeout)
+		gateway, home := servertest.GetHost(1), servertest.GetHost(4)
+		for _, subquery := range []string{"SELECT next FROM returns WHERE id = 1", "SELECT max(next) FROM returns"} {
+			cluster.Network.SetBlocked(gateway, home, true)
+			time.AfterFunc(600*time.Millisecond, func() { cluster.Network.SetBlocked(gateway, home, false) })
+			expectRefusalAtTimeout(t, connection, "SELECT * FROM absent WHERE id = ("+subquery+")")
+		}
+	})
+}
+
+func TestUnavailableTimeoutCountsTheWaitAfterAClockStep(t *testing.T) {
+	for name, test := range map[string]struct{ step, timeout time.Duration }{
+		"confirmed step": {10 * time.Millisecond, unavailableTimeout},
+		"wrong clock":    {time.Hour, 500 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := startWithRemoteTables(t)
+				connection := cluster.Connect(1)
+				servertest.Execute(t, connection, fmt.Sprintf("SET unavailable_timeout = '%v'", test.timeout))
+				setIsolated(cluster, 5, true)
+				time.Sleep(unavailableTimeout)
+				cluster.GetServer(1).Placement().Host.Clock.SetSkew(test.step)
+				expectRefusalAfter(t, connection, "SELECT * FROM absent WHERE id = 1", test.timeout)
+			})
+		})
+	}
 }

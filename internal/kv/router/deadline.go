@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"regionsql/internal/kv"
@@ -20,6 +21,8 @@ const (
 	// minOutcomeTimeout is how long a commit may wait for its outcome even if earlier waits have used
 	// up the unavailable timeout. It covers a failover, which would otherwise end in 40003.
 	minOutcomeTimeout = 2 * time.Second
+	// A lookup is a read within these limits on its keys and spans, and on its result. A replica's work for it is negligible.
+	maxLookupKeyCount, maxLookupBytes = 16, 4 << 10
 )
 
 // statementDeadline is the one deadline of a statement, kept as the part of its timeout that is used.
@@ -113,11 +116,28 @@ func (s *Session) recordAttempt(calls []*Call, options CallOptions, startedAt ti
 		d.addWait(lagWait)
 		return
 	}
-	if handshakeWait > 0 {
-		handshakeWait = max(min(handshakeWait, time.Since(startedAt)-lockWait-lagWait-roundTrip), 0)
+	// The time beyond the estimated round trip is a replica's work, unless a handshake or a lookup shows otherwise.
+	var networkDelay time.Duration
+	if areLookups := s.areRemoteLookups(calls); areLookups || handshakeWait > 0 {
+		networkDelay = max(time.Since(startedAt)-lockWait-lagWait-roundTrip, 0)
+		if !areLookups {
+			networkDelay = min(networkDelay, handshakeWait)
+		}
 	}
 	d.addWait(lagWait)
-	d.addRoundTrip(handshakeWait + roundTrip)
+	d.addRoundTrip(networkDelay + roundTrip)
+}
+
+// areRemoteLookups reports whether calls, which have their responses, are lookups, and at least one went to
+// another node. Their time, other than reported waits, is then spent in retransmissions and queues.
+func (s *Session) areRemoteLookups(calls []*Call) bool {
+	mayNeedWork := func(c *Call) bool {
+		read, isRead := c.Request.(*protocol.ReadRequest)
+		return !isRead || len(read.Checks) > 0 || len(read.Keys)+len(read.Cursors) > maxLookupKeyCount ||
+			c.Response.CountBytes() > maxLookupBytes
+	}
+	isRemote := func(c *Call) bool { return c.node != s.router.Node }
+	return slices.ContainsFunc(calls, isRemote) && !slices.ContainsFunc(calls, mayNeedWork)
 }
 
 // isLatePage reports whether c's attempt is a scan that a nearby replica is probably still working on: those replicas
@@ -141,6 +161,26 @@ func (c *Call) hasFailed() bool {
 // GetOutcomeDeadline returns the deadline for learning the outcome of a commit that is sent now.
 func (s *Session) GetOutcomeDeadline() time.Time {
 	return time.Now().Add(max(s.deadline.getRemaining(), minOutcomeTimeout))
+}
+
+// WaitForClock is hlc.Clock.WaitUntilServing within the statement's deadline.
+func (s *Session) WaitForClock(parent context.Context) error {
+	clock := s.router.Clock
+	if clock.Check() == nil {
+		return nil
+	}
+	now := time.Now()
+	s.deadline.expireWaits(now)
+	ctx, endWait := s.BeginWait(parent, now.Add(s.deadline.getRemaining()))
+	err := clock.WaitUntilServing(ctx)
+	endWait()
+	if err == nil || parent.Err() != nil {
+		return err
+	}
+	if err = clock.Check(); err != nil {
+		*s.deadline.used = kv.UnavailableTime{} // The statement ends here.
+	}
+	return err
 }
 
 // BeginWait returns a context that ends at deadline. endWait cancels it, and counts the time that has

@@ -129,8 +129,12 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 		if failed == nil {
 			s.endLockRequest()
 			if attempt > 0 && areServedWithoutLag(calls, s.deadline.deferredWait > 0) {
-				// The abandoned attempts were slow because of their work.
-				s.deadline.used.Total = min(s.deadline.used.Total, initialWait)
+				// The abandoned attempts were slow because of their work, or of the network if they had none.
+				abandonedWait := max(s.deadline.used.Total-initialWait, 0)
+				s.deadline.used.Total -= abandonedWait
+				if s.areRemoteLookups(calls) {
+					s.deadline.addRoundTrip(abandonedWait + s.deadline.deferredWait)
+				}
 			}
 			return nil
 		}

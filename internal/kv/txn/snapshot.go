@@ -57,7 +57,7 @@ func (t *transaction) prepareToRead(ctx context.Context, needsFresh bool) error 
 
 func (t *transaction) takeSnapshot(ctx context.Context) error {
 	host := t.gateway.host
-	if err := host.Clock.WaitUntilServing(ctx); err != nil {
+	if err := t.calls.WaitForClock(ctx); err != nil {
 		return err
 	}
 	now := host.Clock.Now()
