@@ -428,3 +428,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [An early pause of its node failed a backup](early-pause-fails-backup.md) | A backup waits for its pin |
 | [Checks that had been weakened](weakened-checks.md) | The outcome of each, and an independent review |
 | [A refusal came late after a slow read or a clock step](late-refusal-after-slow-read.md) | Delayed lookups and clock waits count against the timeout |
+| [Undetected clock faults give stale reads](undetected-clock-faults.md) | Open |
+| [Reproductions that were wrong for the fixed system](corrected-reproductions.md) | Seven scripts and their corrected copies |

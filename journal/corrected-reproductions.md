@@ -1,0 +1,17 @@
+# Reproductions that were wrong for the fixed system
+
+Seven scripts that models wrote against e00228e failed after their bugs were fixed. A model that wrote neither them nor the fixes compared each failure with the docs,
+and wrote a corrected copy. Each copy shows its bug on e00228e and passes on the fixed code, in one run each.
+
+| Script | Why the original is wrong | What the copy requires |
+| --- | --- | --- |
+| `setval-commits-on-stale-read` | It crashes on the `0A000` for the hint, which its own report expects. | `0A000`, and an unchanged sequence. |
+| `pipeline-conflict-is-not-retried` | The request for `COPY` data delivers the result of the earlier query, and a retry could contradict that. | With `COPY` first, a hidden retry that stores each row once. |
+| `decommission-deletes-last-copy` | It waits for the decommission before it recovers, but the last copy must stay until the recovery. | The decommission runs for 30 s first. All rows remain, and it succeeds after the recovery. |
+| `partial-count-omits-lagging-copy` | It reads the count `unknown` as zero. The commit records have expired, so no survivor can count them. | A sufficient count or `unknown`, and no `unknown` without the lag. |
+| `known-W3-cut-off-minority` | It writes through an old node, which now exits after the heal. | All six exit with the documented message, or the two sides agree. |
+| `known-W4-index-and-constraints` | It crashes on the `58R01` of an unrepaired index, and takes a listed violation for an unlisted one. | That refusal or the right row; the right row after the repair; each violating row in the output. |
+| `bulk-rewrite-fills-disk` | It crashes on `53100`, which its own report expects. 1,150 MiB do not fit twice on 2,000 MiB. | No row stored and no exit. A `COPY` of half the size is acknowledged, and survives its rewrite. |
+
+Three copies pass although a part of the bug remains. The 20 transactions of `partial-count-omits-lagging-copy` are still [kept in part](recovery-keeps-partial-commits.md).
+The minority of `known-W3-cut-off-minority` still splits the cluster [until the heal](old-nodes-keep-running.md). `known-W4-index-and-constraints` still restores a row that violates a `CHECK`.
