@@ -60,7 +60,7 @@ A mutation is an entry of `test/mutation`: it removes one rule, and its test mus
 | Check | How it was weakened | Outcome |
 | --- | --- | --- |
 | `TestTransferOfTheGlobalLeadershipCausesNoLateRefusal` | Accepts `58R01` for up to twice the timeout of 500 ms (4d610f2). | The strict form is the **expected failure** `transfer-refuses-commits`. In 4 runs, 4 or 5 commits were refused, after 0.48 to 0.79 s. The docs give a sent commit 2 s to learn its outcome. |
-| Successive reads in the SQL histories | Nothing after a write statement counted as a reread (fe038a2). | **Narrowed** to the rows that the statement may write, whose reread can return the transaction's own write. The limit to a first reader of one row is confirmed: the docs promise no order for more. |
+| Successive reads in the SQL histories | Nothing after a write statement counted as a reread (fe038a2). | **Narrowed** to the rows that the statement may write, whose reread can return the transaction's own write. 12,587 histories pass. The limit to a first reader of one row is confirmed: the docs promise no order for more. |
 | `0A000` in the function fuzzer | No limit. | **Limited** to 1% of the calls. About 0.2% are refused. |
 | The SQL histories' timeout | 1 minute instead of 40 s, and no report of the slowest (ac1e12f). | Unchanged. `TestRetriedTransactionsDoNotStarve` now bounds the time of each client. |
 | Seven mutations | Moved to targeted tests. | Confirmed: the former tests remain, and CI requires each mutation to be detected. |
@@ -76,7 +76,7 @@ A mutation is an entry of `test/mutation`: it removes one rule, and its test mus
 | Exclusions of the differential tests | Rules for differences from PostgreSQL, functions of the environment, two arrays of vectors, and a reference without merge joins. | **Not restored**, and not examined one by one. docs/sql-types.md lists the differences. |
 | Escrow with two or more guards | `22003` and `0A000` are not compared. | Confirmed: SQL leaves the order of the guards open. |
 | The audit's allowances | 0.5 s on each bound, 2 s for a sent commit, and no check of a paused gateway or of writes with an unknown home. | Unchanged. The 2 s are documented, and real processes need some allowance. Tests in virtual time allow 0.3 s. |
-| Refusals under overload | Only their p99 is checked. | The strict form is the **expected failure** `late-overload-refusals`, which checks the slowest. |
+| Refusals under overload | Only their p99 is checked. | The strict form is the **expected failure** `late-overload-refusals`, which checks the slowest. From reading: refusals are capped at one for each admission, and happen only once a pass. Lifting the cap [costs goodput](admission-control.md), and leaves the wait in the socket. No fix was tried. |
 | The audit and the race detector in CI | No audit, and two directories. | Unchanged: the audit asserts durations, which a shared machine can miss. |
 
 ## Caveats in the documents

@@ -96,7 +96,7 @@ func isRereadBy(first, second *transaction) bool {
 	if !endsBefore(first, second) || first.mayHaveWritten() {
 		return false
 	}
-	var firstRows, rereadRows rowSet
+	var firstRows, rereadRows, writtenRows rowSet
 	for _, next := range first.steps {
 		firstRows |= next.rows
 		if next.kind == mutation || next.readsLines {
@@ -105,10 +105,9 @@ func isRereadBy(first, second *transaction) bool {
 	}
 	for _, next := range second.steps {
 		if next.kind == mutation {
-			break
-		}
-		if next.readsWholeRows && next.hasSucceeded() {
-			rereadRows |= next.rows
+			writtenRows |= next.rows // A later read of these may return only the transaction's own write.
+		} else if next.readsWholeRows && next.hasSucceeded() {
+			rereadRows |= next.rows &^ writtenRows
 		}
 	}
 	return firstRows.countRows() == 1 && firstRows&rereadRows != 0
