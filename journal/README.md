@@ -390,7 +390,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A voter filled its disk while it caught up](catch-up-fills-disk.md) | Missed entries may use half of the reserve |
 | [A node with an expired certificate was ready](ready-with-expired-certificate.md) | The problem `certificate_expired` |
 | [A node whose store had failed did not exit](failed-store-never-exits.md) | A timeout of 10 s on closing |
-| [Open bugs found by testing fixes](open-regressions.md) | Open |
 | [A rollback's timestamp followed a lost commit](rollback-timestamp-follows-lost-commit.md) | The printed timestamps allow for the clock offset |
 | [An extra byte disabled the log's end record](extended-end-record-disables-check.md) | Its first 12 bytes count |
 | [A large FETCH after a lock failed a block that only reads](large-fetch-completed-refresh.md) | A flush leaves the move of the snapshot deferred |

@@ -1,11 +1,16 @@
-"""The scenario of the scripts in which a voter returns with an older disk."""
+#!/usr/bin/python3
+"""A voter reboots, and starts from an older copy with --disk-check majority while the only other holder of a commit is down."""
+import hashlib
+import os
 import shutil
+import sys
 import time
 
-from cluster_helper import IS_CONTROL, wait_until
+sys.dont_write_bytecode = True
+from cluster_helper import IS_CONTROL, run_reproduction, wait_until
 
 
-def lose_commit(cluster, runs_elsewhere):
+def lose_commit(cluster):
     restored, lost, lagging = [cluster.add_node() for _ in range(3)]
     cluster.start_nodes()
     restored.run_sql("CREATE TABLE orders (id int PRIMARY KEY)")
@@ -15,19 +20,20 @@ def lose_commit(cluster, runs_elsewhere):
     restored.stop_process()
     original, copy = restored.data_directory, restored.data_directory + "-copy"
     shutil.copytree(original, copy)
-    if runs_elsewhere:
-        restored.data_directory, restored.flags = copy, ["--disk-check=majority"]  # This copy is current.
     restored.start_process()
     if not wait_until(lambda: lost.run_sql("INSERT INTO orders VALUES (2) ON CONFLICT DO NOTHING") >= 0, 60):
         raise RuntimeError("two voters commit nothing")
     lost.stop_process()
     restored.stop_process()
-    if not IS_CONTROL:
-        restored.data_directory = original if runs_elsewhere else copy
-    restored.flags = [] if runs_elsewhere else ["--disk-check=majority"]
+    # A reboot deletes this node's marker.
+    os.remove(f"/dev/shm/regionsql-{os.geteuid()}/{hashlib.sha256(original.encode()).hexdigest()}")
+    restored.data_directory, restored.flags = original if IS_CONTROL else copy, ["--disk-check=majority"]
     restored.start_process()
     lagging.start_process()
     rows = wait_until(lambda: lagging.run_sql("SELECT count(*) FROM orders"), 60)
     if not rows:
         return False, "the group refuses to serve"
     return rows != [(2,)], f"2 inserts were acknowledged; count(*) is {rows[0][0]}"
+
+
+run_reproduction(lose_commit)

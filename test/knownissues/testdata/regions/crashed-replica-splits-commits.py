@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 # Depends on timing.
-"""A recovery keeps transactions in part if a read replica's node was stopped cleanly a few seconds before the loss.
+"""A recovery keeps transactions in part if a group's only read replica crashed seconds before the loss.
 
-CONTROL=1 isolates that node instead. Imports regions/cluster_helper.py.
+CONTROL=1 stops that node cleanly instead.
 """
 import signal
 import threading
@@ -14,9 +14,17 @@ from cluster_helper import IS_CONTROL, TWO_REGIONS, log_message, run_reproductio
 def run_scenario(cluster):
     cluster.start_nodes(TWO_REGIONS, node_flags=["--no-balancing"])
     cluster.run_query(1, "CREATE TABLE a (id int PRIMARY KEY) WITH (home_region = 'eu-west', read_replicas = 1)")
-    cluster.run_query(1, "CREATE TABLE b (id int PRIMARY KEY) WITH (home_region = 'eu-west', read_replicas = 2)")
+    cluster.run_query(1, "CREATE TABLE b (id int PRIMARY KEY) WITH (home_region = 'eu-west', read_replicas = 1)")
+    cluster.run_query(4, "INSERT INTO a VALUES (-1); INSERT INTO b VALUES (-1)")
+    cluster.run_query(1, "SELECT regionsql.move_range('b', 0)")
+    wait_until(lambda: cluster.list_read_replicas("a") != cluster.list_read_replicas("b"), 30, "another node for b")
     time.sleep(4)
     (stopped_id,) = cluster.list_read_replicas("a")
+    # The clean stop saves a first state of the replica.
+    cluster.signal_nodes([stopped_id], signal.SIGTERM)
+    wait_until(lambda: not cluster.is_running(stopped_id), 40, "the clean stop")
+    cluster.inject_fault("restart", stopped_id)
+    cluster.wait_for_nodes([stopped_id])
     connection, stop_event = cluster.open_connection(4), threading.Event()
 
     def insert_rows():
@@ -28,17 +36,13 @@ def run_scenario(cluster):
     writer = threading.Thread(target=insert_rows)
     writer.start()
     time.sleep(8)
-    if IS_CONTROL:
-        cluster.inject_fault("isolate-node", stopped_id)
-    else:
-        cluster.signal_nodes([stopped_id], signal.SIGTERM)
-        wait_until(lambda: not cluster.is_running(stopped_id), 40, "the clean stop")
+    cluster.signal_nodes([stopped_id], signal.SIGTERM if IS_CONTROL else signal.SIGKILL)
+    wait_until(lambda: not cluster.is_running(stopped_id), 40, "the end of the process")
     time.sleep(7)
     stop_event.set()
     writer.join()
-    log_message("acknowledged:", connection.execute("SELECT count(*) FROM a").fetchone())
     cluster.kill_nodes([4, 5, 6])
-    cluster.inject_fault(*(["heal"] if IS_CONTROL else ["restart", stopped_id]))
+    cluster.inject_fault("restart", stopped_id)
     cluster.replace_nodes([4, 5, 6])
     cluster.recover_region("eu-west")
     ((a_count, b_count),) = cluster.run_query(4, "SELECT (SELECT count(*) FROM a), count(*) FROM b")
