@@ -9,6 +9,6 @@ so it still reflects the previous holder's commit. A write, a row lock, a stalen
 
 **Elsewhere.** The statement after an advisory lock follows the same rule.
 
-**Remaining.** Any schema change since the snapshot also makes the move, because a statement uses the schema without reading it.
+**Later.** Any schema change since the snapshot also made the move, [until the used objects were checked](table-lock-fails-reader-after-ddl.md).
 
 **Tests.** `TestLockFailsAReaderOnlyAtAChangedRow`, `TestQueryBesideACursorSeesThePreviousHoldersCommit`.

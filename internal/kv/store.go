@@ -121,6 +121,9 @@ type StatementOptions struct {
 	// RequiresConfirmedClock makes reads after the schema read ignore MaxStaleness while a restarted node can expect
 	// the global log to resume, or has no anchored clock (S24). Logins leave it unset, because a recovery needs them.
 	RequiresConfirmedClock bool
+	// ChecksSchemaUse promises a call of Txn.CheckSchemaUse after this statement and each later one, and needs a
+	// SchemaUser. RefreshSnapshot may then defer its move although the schema has changed.
+	ChecksSchemaUse bool
 	// UnavailableTimeout bounds the sum of the waits for unreachable or lagging replicas (58R01). Zero is 5 s.
 	UnavailableTimeout time.Duration
 	// UnavailableTime, if set, holds that sum, so that it outlasts a restart or a retry of the statement.
@@ -251,6 +254,8 @@ type Txn interface {
 	RefreshSnapshot(ctx context.Context) error
 	// CompleteRefresh makes the move that RefreshSnapshot has deferred, if any.
 	CompleteRefresh(ctx context.Context) error
+	// CheckSchemaUse fails with 40001 if a deferred move would change a part of the schema that the SchemaUser has used.
+	CheckSchemaUse(ctx context.Context) error
 	// OpenReadView returns what the current statement sees, so that it can continue during later ones. FixSnapshot
 	// precedes it, unless the statement reads no rows.
 	OpenReadView() ReadView

@@ -129,7 +129,7 @@ func (c *connection) serveMessage() error {
 	}
 	endsRequest := kind == syncMessage || kind == queryMessage || kind == functionCallMessage
 	if err := c.handleMessage(kind, fieldReader{rest: body}); err != nil {
-		c.session.Fail(err)
+		err = c.session.Fail(err)
 		if fatal := cmp.Or(c.session.GetTermination(), c.reader.err); fatal != nil {
 			if isOutcomeUnknown(err) {
 				return err

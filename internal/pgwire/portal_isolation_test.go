@@ -1,6 +1,7 @@
 package pgwire_test
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"regionsql/internal/server/servertest"
 )
@@ -96,6 +98,45 @@ func TestLockFailsAReaderOnlyAtAChangedRow(t *testing.T) {
 			servertest.Execute(t, writer, "UPDATE t SET v = v + 1; UPDATE u SET v = v + 1; UPDATE g SET v = v + 1")
 			servertest.Execute(t, reader, "LOCK mutex; TABLE mutex")
 			expectFailure(t, reader, statement, "40001")
+			servertest.Execute(t, reader, "ROLLBACK")
+		}
+	})
+}
+
+func TestLockFailsAReaderOnlyAtAChangedSchemaObject(t *testing.T) {
+	runOnTwoNodes(t, func(t *testing.T, reader, writer *pgx.Conn) {
+		servertest.Execute(t, writer, `CREATE TABLE mutex (); CREATE TABLE t AS SELECT 0 v; CREATE TABLE u AS SELECT 0 v;
+			CREATE TABLE altered (); CREATE TABLE replaced (); CREATE TABLE shadowed (); CREATE VIEW w AS SELECT 0;
+			CREATE TYPE state AS ENUM ('new'); CREATE SCHEMA first`)
+		servertest.Execute(t, reader, "SET search_path = first, public")
+		for index, test := range []struct{ change, statement, expectedCode string }{
+			{"CREATE TABLE unrelated ()", "TABLE u", ""},
+			{"CREATE TABLE created ()", "TABLE created", "40001"},
+			{"CREATE TABLE listed ()", "SELECT count(*) FROM pg_class", "40001"},
+			{"CREATE TABLE named ()", "SELECT to_regclass('named')", "40001"},
+			{"ALTER TABLE altered ADD v int", "TABLE altered", "40001"},
+			{"DROP TABLE replaced; CREATE TABLE replaced ()", "LOCK replaced", "40001"},
+			{"CREATE TABLE first.shadowed ()", "TABLE shadowed", "40001"},
+			{"CREATE OR REPLACE VIEW w AS SELECT 1", "TABLE w", "40001"},
+			{"ALTER TYPE state ADD VALUE 'paid'", "SELECT 'paid'::state", "40001"},
+			{"ALTER TYPE state ADD VALUE 'void'", "SELECT enum_range(NULL::state)", "40001"},
+		} {
+			// With the same first statement, the block would count as a retry and lock its reads.
+			servertest.Execute(t, reader, fmt.Sprintf("BEGIN; SELECT v FROM t alias%d", index))
+			servertest.Execute(t, writer, "UPDATE t SET v = v + 1")
+			servertest.Execute(t, writer, test.change)
+			_, err := reader.Exec(t.Context(), "LOCK mutex")
+			if err == nil { // The extended protocol reports a missing object at its Parse message.
+				_, err = reader.PgConn().ExecParams(t.Context(), test.statement, nil, nil, nil, nil).Close()
+			}
+			actualCode := ""
+			if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
+				actualCode, err = failure.Code, nil
+			}
+			if err != nil || actualCode != test.expectedCode {
+				t.Errorf("%s after %s: code=%q and err=%v, expected %q", test.statement, test.change, actualCode, err,
+					test.expectedCode)
+			}
 			servertest.Execute(t, reader, "ROLLBACK")
 		}
 	})

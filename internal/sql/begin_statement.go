@@ -44,6 +44,7 @@ func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness t
 	t.statementOptions.IsLocalOnly = s.settings.IsLocalOnly
 	t.statementOptions.ForbidsOlderSnapshot = t.hasReturnedTimestamp
 	t.statementOptions.RequiresConfirmedClock = true
+	t.statementOptions.ChecksSchemaUse = s.replay.isBroken || s.isReplayFlushed() // Otherwise a retry hides the conflict.
 	if writes && s.currentStep.isSingleStatement {
 		t.statementOptions.InterruptedWait = &s.interruptedWait
 	}

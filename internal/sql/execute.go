@@ -130,6 +130,9 @@ func (s *Session) attemptStep(st *step) error {
 	for restartCount := 0; ; restartCount++ {
 		outcome, err := s.dispatchStep(st)
 		if err == nil {
+			err = s.checkSchemaUse()
+		}
+		if err == nil {
 			err = s.finishStatement(st, outcome)
 			if err == nil {
 				return nil
@@ -310,6 +313,9 @@ func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]t
 		s.execution.Txn.ExcludeHolds()
 	}
 	if err := s.useTables(p.plan.tableLocks); err != nil {
+		return nil, err
+	}
+	if err := s.checkSchemaUse(); err != nil {
 		return nil, err
 	}
 	// A deferred move may restart the statement, which a session-level lock rules out.

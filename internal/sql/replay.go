@@ -97,6 +97,11 @@ func (s *Session) startRecording(st *step) {
 	}
 }
 
+// isReplayFlushed reports whether the client has been sent a result of the recorded steps.
+func (s *Session) isReplayFlushed() bool {
+	return len(s.replay.steps) > 0 && !s.isUnflushed(s.replay.steps[0].start)
+}
+
 // recordStep is called after st succeeded.
 func (s *Session) recordStep(st *step) {
 	l := &s.replay
@@ -113,8 +118,7 @@ func (s *Session) recordStep(st *step) {
 	l.byteCount += byteCount
 	canSuspend := st.maxRows > 0 && (st.prepared.returnsRows || st.prepared.statement.isDescribedUtility())
 	isRepeatable := !st.isIrreversible && !canSuspend
-	isFlushed := len(l.steps) > 0 && !s.isUnflushed(l.steps[0].start)
-	if st.isLast || !isRepeatable || isFlushed || l.byteCount > maxReplayBytes ||
+	if st.isLast || !isRepeatable || s.isReplayFlushed() || l.byteCount > maxReplayBytes ||
 		l.meter.Add(byteCount+recordedStepBytes) != nil {
 		l.reset(true)
 		return

@@ -1,6 +1,8 @@
 package sql
 
 import (
+	"cmp"
+
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
@@ -42,6 +44,15 @@ func (s *Session) runWithoutSchemaRestart(work func() error) error {
 	return nil
 }
 
+// checkSchemaUse follows the planning and the execution of a statement, which may have used a schema from before the
+// commit of a lock's previous holder.
+func (s *Session) checkSchemaUse() error {
+	if s.execution.Txn == nil {
+		return nil
+	}
+	return s.execution.Txn.CheckSchemaUse(s.execution.Ctx)
+}
+
 // recordUsedTables records the relations of locks, which cover views, foreign keys and referential actions.
 func (s *Session) recordUsedTables(locks []sessionlock.Lock) {
 	for _, lock := range locks {
@@ -51,9 +62,14 @@ func (s *Session) recordUsedTables(locks []sessionlock.Lock) {
 
 // recordFailedUse accounts for err, after which the transaction may continue from a savepoint. Unless it is
 // about rows, it can reveal a part of the schema that no plan has recorded, such as the absence of a table.
-func (s *Session) recordFailedUse(err error) {
+// It returns the error for the client, which is 40001 if an outdated schema may have caused err.
+func (s *Session) recordFailedUse(err error) error {
 	code := pgerror.GetCode(err)
 	if !pgerrcode.IsIntegrityConstraintViolation(code) && code != pgerrcode.LockNotAvailable {
 		s.usedObjects.AddAll()
 	}
+	if isRowError(err) || code == pgerrcode.InvalidSchemaName {
+		return cmp.Or(s.checkSchemaUse(), err)
+	}
+	return err
 }

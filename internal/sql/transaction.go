@@ -247,10 +247,10 @@ func (s *Session) Sync() error {
 }
 
 // Fail aborts the transaction because of err. An explicit one stays failed until the client ends it,
-// but keeps its locks only if a savepoint could revive it.
-func (s *Session) Fail(err error) {
+// but keeps its locks only if a savepoint could revive it. It returns the error to report.
+func (s *Session) Fail(err error) error {
+	err = s.recordFailedUse(err)
 	s.engine.recordError(err, s.activity.query)
-	s.recordFailedUse(err)
 	s.isFailingAsUnavailable = pgerror.GetCode(err) == pgerror.RegionUnavailable
 	defer func() { s.isFailingAsUnavailable = false }()
 	s.replay.reset(true)
@@ -267,6 +267,7 @@ func (s *Session) Fail(err error) {
 		t.phase = phaseFailed
 		s.locks.ReleaseAfter(t.savepoints[len(t.savepoints)-1].lockCount)
 	}
+	return err
 }
 
 // checkUsable refuses p in a failed transaction, unless p ends that state.

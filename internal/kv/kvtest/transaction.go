@@ -396,6 +396,8 @@ func (t *transaction) RefreshSnapshot(context.Context) error { return t.advanceS
 
 func (t *transaction) CompleteRefresh(context.Context) error { return nil }
 
+func (t *transaction) CheckSchemaUse(context.Context) error { return nil }
+
 func (t *transaction) ExceedsStaleness(bound time.Duration) bool {
 	return t.timestamp != 0 && time.Since(t.timestamp.Time()) > bound
 }

@@ -48,13 +48,38 @@ func (t *transaction) RefreshSnapshot(ctx context.Context) error {
 
 // deferRefresh keeps the snapshot for as long as each further read is the same at limit (consumeBatch). A statement
 // uses the schema without a read, so that must be the same at now, which is above all acknowledged global commits.
+// If it differs and the snapshot cannot move, CheckSchemaUse may stand in for that.
 func (t *transaction) deferRefresh(ctx context.Context, now, limit hlc.Timestamp) error {
 	t.refreshTarget, t.lockedRow = limit, lockedRow{}
 	t.pins[refreshTargetPin].Store(int64(limit))
-	reads := []protocol.Read{{Span: kv.Span{Start: kv.SchemaVersionKey}, Columns: kv.AllColumns, Timestamp: t.snapshot}}
+	reads := newSchemaReads(t.snapshot, kv.SchemaVersionKey)
 	changed, err := t.findChangedRead(ctx, reads, now, func(read *protocol.Read) bool { return read.Timestamp < now })
-	if changed != nil {
+	switch {
+	case changed == nil:
+		return err
+	case !t.statement.ChecksSchemaUse:
 		return t.CompleteRefresh(ctx)
+	}
+	if err := t.tryMoveSnapshot(ctx, limit); !errors.Is(err, errSnapshotKept) {
+		return err
+	}
+	t.newerSchemaTimestamp = now
+	return nil
+}
+
+// CheckSchemaUse implements kv.Txn.
+func (t *transaction) CheckSchemaUse(ctx context.Context) error {
+	if t.failure != nil || t.snapshot >= t.newerSchemaTimestamp {
+		return nil
+	}
+	keys := t.options.SchemaUser.ListUsedSchemaKeys()
+	if len(keys) == 0 {
+		return t.failWithConflict(kv.GlobalHome, &newSchemaReads(t.snapshot, kv.SchemaVersionKey)[0])
+	}
+	reads := newSchemaReads(t.snapshot, keys...)
+	changed, err := t.findChangedRead(ctx, reads, t.newerSchemaTimestamp, func(*protocol.Read) bool { return true })
+	if changed != nil {
+		return t.failWithConflict(kv.GlobalHome, changed)
 	}
 	return err
 }

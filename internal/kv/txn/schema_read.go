@@ -22,6 +22,14 @@ func isGlobalRead(read protocol.Read) bool {
 	return kv.GetPartition(read.Span.Start).Home == kv.GlobalHome
 }
 
+func newSchemaReads(timestamp hlc.Timestamp, keys ...[]byte) []protocol.Read {
+	reads := make([]protocol.Read, len(keys))
+	for i, key := range keys {
+		reads[i] = protocol.Read{Span: kv.Span{Start: key}, Columns: kv.AllColumns, Timestamp: timestamp}
+	}
+	return reads
+}
+
 // narrowSchemaRead replaces an earlier statement's read of the schema version, and reports whether it could.
 // The transaction must not use the schema again before it has read the version anew.
 func (t *transaction) narrowSchemaRead() bool {
@@ -35,10 +43,9 @@ func (t *transaction) narrowSchemaRead() bool {
 	}
 	replaced := t.reads[index]
 	t.byteCount -= getReadSize(replaced)
-	narrowed := make([]protocol.Read, len(keys))
-	for i, key := range keys {
-		narrowed[i] = protocol.Read{Span: kv.Span{Start: key}, Columns: kv.AllColumns, Timestamp: replaced.Timestamp}
-		t.byteCount += getReadSize(narrowed[i])
+	narrowed := newSchemaReads(replaced.Timestamp, keys...)
+	for _, read := range narrowed {
+		t.byteCount += getReadSize(read)
 	}
 	t.reads = slices.Replace(t.reads, index, index+1, narrowed...)
 	addedCount := len(narrowed) - 1

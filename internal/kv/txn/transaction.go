@@ -52,6 +52,8 @@ type transaction struct {
 	validity           validityInterval
 	// refreshTarget, if it is above snapshot, is where RefreshSnapshot has deferred a move to.
 	refreshTarget hlc.Timestamp
+	// newerSchemaTimestamp, if it is above snapshot, is where that move would have found another schema.
+	newerSchemaTimestamp hlc.Timestamp
 	// views are the open results of OpenReadView.
 	views      []*readView
 	activeView *readView
