@@ -294,6 +294,10 @@ func (t *transaction) bufferWrite(key []byte, row kv.Row) error {
 	return nil
 }
 
+func (t *transaction) HasWritten(key []byte) bool {
+	return slices.ContainsFunc(t.writes, func(write kv.Pair) bool { return bytes.Equal(write.Key, key) })
+}
+
 func (t *transaction) Put(key []byte, row kv.Row, _ kv.ColumnSet) error {
 	t.store.Puts.Add(1)
 	return t.bufferWrite(key, row)

@@ -221,6 +221,11 @@ func (t *transaction) Put(key []byte, row kv.Row, changed kv.ColumnSet) error {
 // Delete implements kv.Txn.
 func (t *transaction) Delete(key []byte) error { return t.Put(key, nil, kv.AllColumns) }
 
+// HasWritten implements kv.Txn. After a failed read of the temporary file it reports true.
+func (t *transaction) HasWritten(key []byte) bool {
+	return t.writes.find(key, t.writes.getPosition()) != nil || t.isBulk() && t.writes.spilled.err != nil
+}
+
 func (t *transaction) bufferWrite(added bufferedWrite) error {
 	if t.failure != nil {
 		return t.failure

@@ -286,10 +286,14 @@ func findOrphan(s *exec.State, missing []parentCheck) error {
 				keys = append(keys, removedKey{oldValues: check.values})
 			}
 		}
-		err := newChildSearch(first.foreignKey).visitChildren(s, keys, func(_ []types.Value, parent *removedKey) error {
-			return missing[slices.IndexFunc(missing, func(check parentCheck) bool {
+		err := newChildSearch(first.foreignKey).visitChildren(s, keys, func(row []types.Value, parent *removedKey) error {
+			check := missing[slices.IndexFunc(missing, func(check parentCheck) bool {
 				return first.hasSameConstraint(check) && slices.EqualFunc(check.values, parent.oldValues, types.Equal)
-			})].newError(s)
+			})]
+			if !check.isRemoval && check.foreignKey.isExempt(s, row) {
+				return nil
+			}
+			return check.newError(s)
 		})
 		if err != nil {
 			return err
@@ -297,6 +301,15 @@ func findOrphan(s *exec.State, missing []parentCheck) error {
 		missing = slices.DeleteFunc(missing, first.hasSameConstraint)
 	}
 	return nil
+}
+
+// isExempt reports whether k is NOT VALID and the transaction has not written child, which may then lack its parent.
+func (k *foreignKey) isExempt(s *exec.State, child []types.Value) bool {
+	if !k.NotValid {
+		return false
+	}
+	home, err := k.child.layout.GetHome(child)
+	return err == nil && !s.Txn.HasWritten(k.child.layout.Primary().AppendKey(nil, home, child))
 }
 
 // searchOtherHomes returns copies of the checks whose parent is neither in rows nor in another home.

@@ -109,3 +109,49 @@ CREATE TABLE tickets (id serial PRIMARY KEY $LOCALITY;
 --> CREATE TABLE
 CREATE TABLE issued AS WITH inserted AS (INSERT INTO tickets DEFAULT VALUES RETURNING id) TABLE inserted;
 --> SELECT 1
+
+-- A row that NOT VALID exempts does not fail the check of another row with its key.
+CREATE TABLE authors (id int PRIMARY KEY $LOCALITY;
+--> CREATE TABLE
+CREATE TABLE books (id int PRIMARY KEY, author int $LOCALITY;
+--> CREATE TABLE
+CREATE INDEX ON books (author);
+--> CREATE INDEX
+INSERT INTO books VALUES (1, 5);
+--> INSERT 0 1
+ALTER TABLE books ADD FOREIGN KEY (author) REFERENCES authors DEFERRABLE INITIALLY DEFERRED NOT VALID;
+--> ALTER TABLE
+BEGIN;
+--> BEGIN
+SAVEPOINT a;
+--> SAVEPOINT
+INSERT INTO books VALUES (2, 5);
+--> INSERT 0 1
+ROLLBACK TO a;
+--> ROLLBACK
+INSERT INTO books VALUES (3, 5);
+--> INSERT 0 1
+DELETE FROM books WHERE id = 3;
+--> DELETE 1
+COMMIT;
+--> COMMIT
+BEGIN;
+--> BEGIN
+INSERT INTO books VALUES (2, 5);
+--> INSERT 0 1
+UPDATE books SET id = 3 WHERE id = 2;
+--> UPDATE 1
+COMMIT;
+--> ERROR 23503: insert or update on table "books" violates foreign key constraint "books_author_fkey"
+--> Key (author)=(5) is not present in table "authors".
+BEGIN;
+--> BEGIN
+INSERT INTO authors VALUES (5);
+--> INSERT 0 1
+DELETE FROM authors;
+--> DELETE 1
+COMMIT;
+--> ERROR 23503: update or delete on table "authors" violates foreign key constraint "books_author_fkey" on table "books"
+--> Key (id)=(5) is still referenced from table "books".
+SELECT id FROM books;
+--> 1
