@@ -21,7 +21,7 @@ func (st *step) maySpeculate(p *prepared) bool {
 // the statement may have another error or none. The restart reads the keys.
 func (s *Session) restartIfSpeculative(st *step, err error) error {
 	txn := s.execution.Txn
-	if txn == nil || !txn.Stats().HasSpeculated || !st.maySpeculate(st.prepared) {
+	if txn == nil || !(s.work.hasSpeculated || txn.Stats().HasSpeculated) || !st.maySpeculate(st.prepared) {
 		return err
 	}
 	if pgerror.IsRetryable(err) || pgerror.GetCode(err) == pgerror.RegionUnavailable {

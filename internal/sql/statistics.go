@@ -32,6 +32,8 @@ type statementWork struct {
 	rowCount, retryCount, roundTripCount int64
 	lockWait                             time.Duration
 	endTime                              time.Time
+	// hasSpeculated is kv.Stats.HasSpeculated over the step's statements, which include the checks of its commit.
+	hasSpeculated bool
 }
 
 // statementStatistics are the totals of the statements with one fingerprint.

@@ -153,6 +153,7 @@ func (s *Session) collectStats() {
 	stats, counted := s.execution.Txn.Stats(), &s.transaction.countedStats
 	s.work.roundTripCount += int64(stats.CrossRegionRoundTrips - counted.CrossRegionRoundTrips)
 	s.work.lockWait += stats.LockWait - counted.LockWait
+	s.work.hasSpeculated = s.work.hasSpeculated || stats.HasSpeculated
 	*counted = stats
 }
 

@@ -155,3 +155,19 @@ COMMIT;
 --> Key (id)=(5) is still referenced from table "books".
 SELECT id FROM books;
 --> 1
+
+-- A proposed row that is not inserted needs no parent.
+CREATE TABLE counters (id int PRIMARY KEY, author int REFERENCES authors DEFERRABLE INITIALLY DEFERRED, hits int $LOCALITY;
+--> CREATE TABLE
+INSERT INTO counters VALUES (1, NULL, 0);
+--> INSERT 0 1
+INSERT INTO counters VALUES (1, 99) ON CONFLICT DO NOTHING;
+--> INSERT 0 0
+INSERT INTO counters VALUES (1, 99) ON CONFLICT (id) DO UPDATE SET hits = counters.hits + 1;
+--> INSERT 0 1
+INSERT INTO counters VALUES (1, 99);
+--> ERROR 23505: duplicate key value violates unique constraint "counters_pkey"
+--> Key (id)=(1) already exists.
+INSERT INTO counters VALUES (2, 99) ON CONFLICT DO NOTHING;
+--> ERROR 23503: insert or update on table "counters" violates foreign key constraint "counters_author_fkey"
+--> Key (author)=(99) is not present in table "authors".
