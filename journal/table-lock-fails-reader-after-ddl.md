@@ -12,7 +12,6 @@ retry the block, the lock fails as before, so that the retry hides the conflict.
 
 **Cost.** Two local checks for each statement in that state, not measured.
 
-**Remaining.** A query of `pg_catalog` depends on the whole schema. So `pg_dump` gets `40001` if its `LOCK TABLE` waits for a transaction that changes the schema, or if such a
-transaction commits a row that it dumps within the clock bound of its start. Beside a loop of DDL that happened in 4 and in 1 of 12 dumps, and in none of 36 beside DDL that did neither.
+**Remaining.** A query of `pg_catalog` depends on the whole schema, so its block still fails. [`pg_dump` does not](dump-fails-beside-ddl.md).
 
 **Test.** `TestLockFailsAReaderOnlyAtAChangedSchemaObject`.

@@ -6,6 +6,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
+	"regionsql/internal/sql/pgcatalog"
 	"regionsql/internal/sql/schema"
 )
 
@@ -57,6 +58,11 @@ func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness t
 	s.execution.Timeouts = s.getStatementOptions(0)
 	s.execution.MayForward = isFirst && options.Forwardable && !s.settings.IsLocalOnly
 	s.execution.Txn.BeginStatement(t.statementOptions)
+	if isFirst && staleness == 0 && s.isDumping() {
+		if err := s.execution.Txn.FixSnapshot(s.execution.Ctx); err != nil {
+			return err
+		}
+	}
 	if t.isSnapshotOutdated {
 		if err := s.execution.Txn.RefreshSnapshot(s.execution.Ctx); err != nil {
 			return err
@@ -86,6 +92,13 @@ func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness t
 		}
 	}
 	return s.adoptCatalog(catalog, staleness)
+}
+
+// isDumping reports whether the transaction is that of pg_dump, which reads the whole schema first and never retries.
+// Its snapshot could not move past a schema change, so it is fixed at once, and stays after a table lock.
+func (s *Session) isDumping() bool {
+	return s.transaction.isReadOnly && s.transaction.phase == phaseExplicit &&
+		s.settings.GetText("application_name") == pgcatalog.DumpApplicationName
 }
 
 func (s *Session) adoptCatalog(catalog *schema.Catalog, staleness time.Duration) error {

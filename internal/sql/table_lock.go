@@ -145,7 +145,7 @@ func (s *Session) useTables(locks []sessionlock.Lock) error {
 		hasWaited, err := s.locks.UseTable(s.execution.Ctx, lock, s.getLockOptions(false))
 		if err != nil {
 			return err
-		} else if hasWaited {
+		} else if hasWaited && !s.isDumping() {
 			s.transaction.isSnapshotOutdated = true
 			return kv.ErrRestartStatement
 		}
@@ -236,7 +236,7 @@ func (s *Session) acquireTableLock(lock sessionlock.Lock, options sessionlock.Op
 	} else {
 		err = s.locks.LockTable(s.execution.Ctx, lock, options)
 	}
-	if err == nil && mayFollowHolder {
+	if err == nil && mayFollowHolder && !s.isDumping() {
 		s.transaction.isSnapshotOutdated = true
 	}
 	return err

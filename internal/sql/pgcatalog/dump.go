@@ -32,9 +32,12 @@ var (
 		`|\b(?:pg_catalog\.)?gateway_region\(\)`)
 )
 
+// DumpApplicationName is the application_name by which the server recognizes pg_dump.
+const DumpApplicationName = "pg_dump"
+
 func (s snapshot) isDumping() bool {
 	application, _ := s.session.GetSetting("application_name")
-	return application == "pg_dump"
+	return application == DumpApplicationName
 }
 
 func (s snapshot) getLocalityForm() localityForm {
