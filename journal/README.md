@@ -429,3 +429,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A refusal came late after a slow read or a clock step](late-refusal-after-slow-read.md) | Delayed lookups and clock waits count against the timeout |
 | [Undetected clock faults give stale reads](undetected-clock-faults.md) | Open |
 | [Reproductions that were wrong for the fixed system](corrected-reproductions.md) | Seven scripts and their corrected copies |
+| [`LOCK TABLE` failed a reader after an unrelated schema change](table-lock-fails-reader-after-ddl.md) | The objects that it uses are checked instead |
+| [An exempt row failed the deferred check of another](undone-deferred-violation-fails-commit.md) | Only rows that the transaction has written count |
+| [An upsert checked the deferred key of a row that it skips](upsert-checks-deferred-key-of-skipped-row.md) | The restart covers the checks of the commit |
+| [`pg_dump` got `40001` beside a migration](dump-fails-beside-ddl.md) | Its snapshot is fixed at its start |
