@@ -27,10 +27,6 @@ func respellLiterals(expressions, stored []exec.Expr, isDayFirst bool) (respelle
 }
 
 func isSameLiteral(literal, stored exec.Expr, isDayFirst bool) bool {
-	if constant, ok := literal.(*exec.Constant); ok { // An operand of IS DISTINCT FROM keeps the type unknown.
-		other, ok := stored.(*exec.Constant)
-		return ok && constant.Type().Category() == types.UnknownCategory && types.Equal(constant.Value, other.Value)
-	}
 	t, text, storedText := literal.Type(), getDateTimeText(literal), getDateTimeText(stored)
 	if text == "" || storedText == "" || !t.IsExactly(stored.Type()) {
 		return false

@@ -212,8 +212,9 @@ func (s *Scope) bindDistinctTest(e *pg_query.A_Expr) exec.Expr {
 	}
 	tests := make([]exec.Expr, len(left))
 	for i := range left {
-		tests[i] = s.shareValues([]exec.Expr{left[i], right[i]}, func(pair []exec.Expr) exec.Expr {
-			return s.newCall(isDistinctFunction, pair[0], pair[1], s.applyOperator("=", pair[0], pair[1], e.Location))
+		operator := s.resolveOperator("=", left[i].Type(), right[i].Type(), e.Location)
+		tests[i] = s.shareValues(s.coerceArguments(operator, left[i], right[i]), func(pair []exec.Expr) exec.Expr {
+			return s.newCall(isDistinctFunction, pair[0], pair[1], s.newCall(operator, pair...))
 		})
 	}
 	return exec.NewOr(tests...)

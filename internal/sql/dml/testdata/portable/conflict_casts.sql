@@ -1,0 +1,17 @@
+-- A conflict target matches whether or not it spells out the implicit casts of IS DISTINCT FROM, as pg_dump does.
+CREATE TABLE t (id int, k int, m numeric, f float8, s text $LOCALITY
+--> CREATE TABLE
+CREATE UNIQUE INDEX ON t (id) WHERE m IS DISTINCT FROM (0)::numeric
+--> CREATE INDEX
+CREATE UNIQUE INDEX ON t (k) WHERE f IS NOT DISTINCT FROM 0
+--> CREATE INDEX
+CREATE UNIQUE INDEX ON t (f) WHERE (k)::numeric IS DISTINCT FROM m AND s IS DISTINCT FROM 'a'::text
+--> CREATE INDEX
+INSERT INTO t VALUES (1), (1) ON CONFLICT (id) WHERE m IS DISTINCT FROM 0 DO NOTHING
+--> INSERT 0 1
+INSERT INTO t VALUES (2) ON CONFLICT (id) WHERE m IS DISTINCT FROM 1 DO NOTHING
+--> ERROR 42P10: there is no unique or exclusion constraint matching the ON CONFLICT specification
+INSERT INTO t VALUES (3) ON CONFLICT (k) WHERE f IS NOT DISTINCT FROM 0::float8 DO NOTHING
+--> INSERT 0 1
+INSERT INTO t VALUES (4) ON CONFLICT (f) WHERE k IS DISTINCT FROM m AND s IS DISTINCT FROM 'a' DO NOTHING
+--> INSERT 0 1
