@@ -15,3 +15,6 @@ and wrote a corrected copy. Each copy shows its bug on e00228e and passes on the
 
 Three copies pass although a part of the bug remains. The 20 transactions of `partial-count-omits-lagging-copy` are still [kept in part](recovery-keeps-partial-commits.md).
 The minority of `known-W3-cut-off-minority` still splits the cluster [until the heal](old-nodes-keep-running.md). `known-W4-index-and-constraints` still restores a row that violates a `CHECK`.
+
+A refused `COPY` keeps its staged rows on the disks for about a minute (two runs). In a third, with four refused loads a minute apart on a loaded machine, a voter still had only
+230 of 2,000 MiB free a minute after the last. That was not repeated.

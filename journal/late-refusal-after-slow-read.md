@@ -1,13 +1,15 @@
 # A refusal came late after a slow read or a clock step
 
 **Symptom.** Found by a model running the audit: in 3 of 8 runs on 8 cores, one `58R01` came 0.53 to 0.63 s after `unavailable_timeout`.
-Where the journal names the late statements, they had several subqueries. The audit did not repeat this on 32 loaded cores, so the link to the
+Where the journal names the late statements, they had several subqueries. Seeds 1 to 8 did not repeat this on 32 loaded cores, so the link to the
 causes below is inferred. A model that looked for uncounted waits reproduced both in virtual time.
 
 | Cause | Effect | Fix |
 | --- | --- | --- |
 | An answered request counted the transport's estimate of its round trip. Retransmissions and queues passed for the replica's work. | A subquery that was answered 0.5 s late delayed the next one's refusal by that much. | A **lookup**, which reads up to 16 keys or spans at another node and returns up to 4 KiB, has no work to speak of. All its time counts as a round trip, abandoned hedges included, except for the waits that the replica reports. |
 | The wait for the confirmation of a clock step was not counted, and had its own limit of 1.5 s. | After a step, a refusal was 0.5 s late. With a wrong clock and a timeout of 500 ms it came after 1.5 s. | The wait before a snapshot counts, and ends at the timeout. |
+
+On real processes, with a first read delayed by 0.6 s and a timeout of 2 s, five refusals came after 2.50 to 2.53 s before the fix, and after 1.91 to 1.93 s with it.
 
 Counting the elapsed time of every request would be simpler, but a long scan would then use up half of its timeout by working.
 

@@ -93,8 +93,8 @@ ends 6.1 s after the cut, and one for a table lock 7.1 s, since the region can r
 | --- | --- |
 | Failed locality probes count | **Corrected.** A scenario with a cut could never pass: 90 of 121 probes succeed there, as promised. `TestFailedLocalityProbeCounts` and `TestExpectedFailureOfALocalityProbeDoesNotCount` check both sides. |
 | The audit accepts errors only around faults | **Corrected.** Faults without a bound on their stall got no time after their repair. Seed 3 failed for a `40003` 1.2 s after the end of 5% packet loss, when its node closed a stalled connection. |
-| The other restored checks | Confirmed. The healed cut passed 52 further runs, the S5 test 100, and the simulation 24 seeds. |
+| The other restored checks | Confirmed. The healed cut passed 72 further runs, the S5 test 100, and the simulation 24 seeds. |
 | `TestRetriedTransactionsDoNotStarve` | **Corrected.** It counted `53400` as a commit, so a client that never committed passed. |
 | The additions to `TestS12SnapshotWaitsForVotersThatItDoesNotKnow` and `TestS21OldNodesNeverReachTheRecoveredCluster` (d12e31b1) | Confirmed. They remove no assertion, and both detect their mutations. The ancestry record has its own tests. |
 | A sleep of E/5 in `TestS5ReaderMovesItsSnapshotOnlyToTheUncertaintyLimit` (ca2e9486) | Confirmed. It makes the test stricter: with the rule removed, the test fails 100 of 100 runs with the sleep and 0 of 100 without. |
-| The tests of OID numbering | **Extended:** a missed or abandoned upgrade is now also checked through a backup. The restore test writes its own backups, since those of the fixtures name no release. |
+| The tests of OID numbering | **Extended:** a missed or abandoned upgrade is now also checked through a backup. The restore test writes its own backups, since those of the fixtures name no release. Backups by the binaries of 0.1.0, 0.2.0 and e00228e kept their OIDs, in one run each. |
