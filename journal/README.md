@@ -434,3 +434,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [An upsert checked the deferred key of a row that it skips](upsert-checks-deferred-key-of-skipped-row.md) | The restart covers the checks of the commit |
 | [`pg_dump` got `40001` beside a migration](dump-fails-beside-ddl.md) | Its snapshot is fixed at its start |
 | [`ON CONFLICT` missed a predicate with `IS DISTINCT FROM`](conflict-target-misses-distinct-cast.md) | Its operands are converted first |
+| [A region change removed a global voter before its replacement voted](region-change-shrinks-global-group.md) | The list of voters keeps its length |

@@ -38,8 +38,9 @@ func CountRequiredNodes(view *topology.Topology) int {
 // It is idempotent.
 func (c *Controller) DropRegion(ctx context.Context, region kv.RegionID) error {
 	vacate := func(state topology.NodeState) error {
+		reports := c.CollectReports(ctx)
 		return c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
-			return planRegionRemoval(view, region, state), nil
+			return planRegionRemoval(view, region, state, reports), nil
 		})
 	}
 	// A participant of a direct commit aborts if the groups that know its outcome have retired (S14).
@@ -108,8 +109,11 @@ func (c *Controller) mayHaveGlobalVoter(ctx context.Context, region kv.RegionID)
 	return leader == 0 || slices.ContainsFunc(reports[leader].FindReplica(kv.GlobalGroup).Voters, isInRegion)
 }
 
-// planRegionRemoval returns the records that leave region without replicas, and its nodes in state.
-func planRegionRemoval(view *topology.Topology, region kv.RegionID, state topology.NodeState) []topology.Record {
+// planRegionRemoval returns the records that leave region without replicas, and its nodes in state. Nodes
+// with reports replace its global voters in the same change, so that Raft promotes them before it removes any.
+func planRegionRemoval(
+	view *topology.Topology, region kv.RegionID, state topology.NodeState, reports Reports,
+) []topology.Record {
 	dropped := view.EditRegion(region)
 	dropped.IsDropped = true
 	records := []topology.Record{dropped}
@@ -131,6 +135,11 @@ func planRegionRemoval(view *topology.Topology, region kv.RegionID, state topolo
 			edited := group.Edit()
 			replicas := getReplicaList(edited, region)
 			*replicas = slices.DeleteFunc(*replicas, isInRegion)
+			if group.ID == kv.GlobalGroup {
+				hasAnswered := func(node kv.NodeID) bool { return reports[node] != nil }
+				a := allocator{view: view.Merge(records...), isLive: hasAnswered, reports: reports}
+				a.fillAllRegions(edited)
+			}
 			records = append(records, edited)
 		}
 	}

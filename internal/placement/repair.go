@@ -72,12 +72,15 @@ func (p *planner) repairGroup(group *topology.Group, dead map[kv.NodeID]bool) {
 	healthyCount := len(slices.DeleteFunc(slices.Clone(replicas), isDeadOrLeaving))
 	targetCount, areVoters := getTargetCount(p.view, group, p.region), hasVotersIn(group, p.region)
 	hasSurplus := len(replicas) > targetCount
+	// Each region changes its own global voters. Raft keeps as many voters as are listed, so the list must not shrink
+	// before the other regions have added theirs.
+	awaitsOtherRegions := group.ID == kv.GlobalGroup && len(group.Voters) <= planGlobalVoters(p.view).sum()
 	for _, id := range replicas {
 		if !isDeadOrLeaving(id) {
 			continue
 		}
 		var replacement kv.NodeID
-		if !hasSurplus || !areVoters && healthyCount < targetCount {
+		if !hasSurplus || awaitsOtherRegions || !areVoters && healthyCount < targetCount {
 			replacement = p.chooseNode(replaceReplica(group, id, 0), p.region)
 		}
 		isUnneeded := hasSurplus || !areVoters && p.view.Nodes[id].IsLeaving()
@@ -91,7 +94,7 @@ func (p *planner) repairGroup(group *topology.Group, dead map[kv.NodeID]bool) {
 		return
 	}
 	if hasSurplus {
-		if last := replicas[len(replicas)-1]; p.canRemoveReplica(group, last) {
+		if last := replicas[len(replicas)-1]; !awaitsOtherRegions && p.canRemoveReplica(group, last) {
 			p.moveReplica(group, last, 0, "the region needs fewer")
 		}
 		return

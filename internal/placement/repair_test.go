@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -79,5 +80,32 @@ func TestDeadReadReplicaWithoutASpareNodeDoesNotBlockADecommission(t *testing.T)
 	replicas := runRepairs(view, map[kv.NodeID]bool{4: true}, 1, 2, 3, 5).Groups[2].ReadReplicas
 	if expected := []kv.NodeID{1, 2, 3, 4}; !slices.Equal(replicas, expected) {
 		t.Errorf("the read replicas are %v, expected %v", replicas, expected)
+	}
+}
+
+func TestSurplusGlobalVoterStaysUntilTheNewRegionHasListedItsVoter(t *testing.T) {
+	view := buildTopology(3, 3).Merge(&topology.Region{ID: 4, Version: 1, Name: "region4"})
+	view = view.Merge(&topology.Node{ID: 10, Region: 4, Zone: "a", State: topology.Active})
+	view = runRepairs(view, nil)
+	if voters := view.Groups[kv.GlobalGroup].Voters; len(voters) != 7 {
+		t.Fatalf("before node 10 is listed the voters are %v, expected seven", voters)
+	}
+	group := view.Groups[kv.GlobalGroup].Edit()
+	group.Voters = append(group.Voters, 10)
+	voters := runRepairs(view.Merge(group), nil).Groups[kv.GlobalGroup].Voters
+	if expected := []kv.NodeID{1, 2, 4, 5, 7, 8, 10}; !slices.Equal(voters, expected) {
+		t.Errorf("the voters are %v, expected %v", voters, expected)
+	}
+}
+
+func TestOnlyRegionKeepsItsGlobalVotersWhileRegionsAreAdded(t *testing.T) {
+	view := buildTopology(1, 3)
+	for region := kv.RegionID(2); region <= 3; region++ {
+		view = view.Merge(&topology.Region{ID: region, Version: 1, Name: fmt.Sprint("region", region)})
+		view = view.Merge(&topology.Node{ID: kv.NodeID(region) + 2, Region: region, Zone: "a", State: topology.Active})
+		view = runRepairs(view, nil)
+		if voters := view.Groups[kv.GlobalGroup].Voters; len(voters) != 3 {
+			t.Errorf("with %d regions the voters are %v, expected three", region, voters)
+		}
 	}
 }
