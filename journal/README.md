@@ -435,3 +435,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`pg_dump` got `40001` beside a migration](dump-fails-beside-ddl.md) | Its snapshot is fixed at its start |
 | [`ON CONFLICT` missed a predicate with `IS DISTINCT FROM`](conflict-target-misses-distinct-cast.md) | Its operands are converted first |
 | [A region change removed a global voter before its replacement voted](region-change-shrinks-global-group.md) | The list of voters keeps its length |
+| [An added region was read before its nodes had the global tables](region-opens-before-catch-up.md) | It opens once its groups have leaders |

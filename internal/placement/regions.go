@@ -34,6 +34,22 @@ func CountRequiredNodes(view *topology.Topology) int {
 	return min(view.VoterCount, len(view.ListRegionNodes(kv.PrimaryRegion)))
 }
 
+// IsRegionServing reports whether a majority of region's required nodes has copied the global tables, and every group
+// that is homed there has a leader.
+func (c *Controller) IsRegionServing(ctx context.Context, region kv.RegionID) bool {
+	view, currentCount := c.Registry.Get(), 0
+	reports := c.pollNodes(ctx, view.ListRegionNodes(region), reportRequest{})
+	for _, report := range reports {
+		if report.FindReplica(kv.GlobalGroup).isCurrent() {
+			currentCount++
+		}
+	}
+	lacksLeader := func(group *topology.Group) bool {
+		return group.Partition.Home == region && reports.FindLeader(group.ID) == 0
+	}
+	return 2*currentCount > CountRequiredNodes(view) && !slices.ContainsFunc(view.ListGroups(), lacksLeader)
+}
+
 // DropRegion retires the groups of region, which the schema no longer uses, and decommissions its nodes.
 // It is idempotent.
 func (c *Controller) DropRegion(ctx context.Context, region kv.RegionID) error {

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -21,6 +22,8 @@ import (
 )
 
 const regionPollInterval = time.Second
+
+var errRegionNotServing = pgerror.New(pgerror.RegionUnavailable, "the region's nodes do not serve yet")
 
 func init() {
 	pgcatalog.Register("regionsql.regions", "region text, is_primary bool, state text, node_count int4", listRegions)
@@ -57,7 +60,7 @@ func addRegion(c *builtin.Context, arguments []types.Value) (types.Value, error)
 	return newInteger(placement.CountRequiredNodes(controller.Registry.Get())), err
 }
 
-// OpenAddedRegions makes each added region accept rows once enough of its nodes have joined, until ctx ends. The
+// OpenAddedRegions makes each added region accept rows once enough of its nodes serve, until ctx ends. The
 // leader of the global group does that.
 func OpenAddedRegions(ctx context.Context, controller *placement.Controller) {
 	var catalogs schema.Cache
@@ -71,8 +74,13 @@ func OpenAddedRegions(ctx context.Context, controller *placement.Controller) {
 			if len(view.ListRegionNodes(region)) < placement.CountRequiredNodes(view) {
 				continue
 			}
-			err := openRegion(ctx, ddl.NewRegionEditor(controller.Store, &catalogs, region))
-			if err != nil && ctx.Err() == nil {
+			err := openRegion(ctx, ddl.NewRegionEditor(controller.Store, &catalogs, region), func() error {
+				if !controller.IsRegionServing(ctx, region) {
+					return errRegionNotServing
+				}
+				return nil
+			})
+			if err != nil && !errors.Is(err, errRegionNotServing) && ctx.Err() == nil {
 				controller.Host.Logger.Warn("opening a region failed and will be repeated",
 					"region", view.GetRegionName(region), "error", err)
 			}
@@ -80,12 +88,18 @@ func OpenAddedRegions(ctx context.Context, controller *placement.Controller) {
 	}
 }
 
-func openRegion(ctx context.Context, editor *ddl.RegionEditor) error {
+func openRegion(ctx context.Context, editor *ddl.RegionEditor, checkServing func() error) error {
 	state, err := editor.GetState(ctx)
 	if err != nil || state != schema.RegionUnchanged && state != schema.RegionOpening {
 		return err
 	}
-	return editor.Open(ctx)
+	// This check spares the schema's lock, and creates no groups on nodes that never catch up.
+	if state == schema.RegionUnchanged {
+		if err := checkServing(); err != nil {
+			return err
+		}
+	}
+	return editor.Open(ctx, checkServing)
 }
 
 // findRegion also finds a dropped region.

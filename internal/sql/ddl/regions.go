@@ -49,12 +49,14 @@ func (e *RegionEditor) getStateIn(catalog *schema.Catalog) schema.RegionState {
 	return state
 }
 
-// Open makes a new region, whose nodes are running, accept rows.
-func (e *RegionEditor) Open(ctx context.Context) error {
+// Open makes a new region, whose nodes are running, accept rows. checkServing runs once the region's groups exist. If
+// it fails, statements do not begin to read the region.
+func (e *RegionEditor) Open(ctx context.Context, checkServing func() error) error {
 	ensurePartitions := func(catalog *schema.Catalog) {
 		regions := make([]string, e.region)
 		regions[e.region-1] = e.name
 		pgerror.Raise(EnsurePartitions(ctx, e.manager.store, listAllVersions(catalog), regions))
+		pgerror.Raise(checkServing())
 	}
 	if err := e.runStep(ctx, schema.RegionUnchanged, schema.RegionOpening, ensurePartitions); err != nil {
 		return err
