@@ -65,7 +65,8 @@ func (m *Monitor) diagnoseGroups() (problems Problems) {
 			}
 			start.position = position
 			faults[key] = start
-			if time.Since(start.time) >= minFaultDuration || problem.Kind == VoteWithheld && state.IsRejoining {
+			isCertain := problem.Kind == VoteWithheld && state.IsRejoining || problem.isLagOf(m.Placement.Host.Node)
+			if time.Since(start.time) >= minFaultDuration || isCertain {
 				problems = append(problems, problem)
 			}
 		}

@@ -49,6 +49,11 @@ type Problem struct {
 	BlocksReadiness bool `json:"blocksReadiness"`
 }
 
+// isLagOf reports whether p, which reporter has diagnosed, says that reporter's own replica lacks entries.
+func (p Problem) isLagOf(reporter kv.NodeID) bool {
+	return p.Kind == GroupUnderReplicated && slices.Contains(p.Nodes, reporter)
+}
+
 // Problems is the diagnosis of one node, or the summary of a cluster.
 type Problems []Problem
 

@@ -27,17 +27,57 @@ func (m *Monitor) CheckStoppable(ctx context.Context, node kv.NodeID) error {
 		}
 		// During a move the group needs a quorum of its present voters, and later one of the listed voters.
 		for _, voters := range [][]kv.NodeID{findRaftVoters(reports, group.ID), group.Voters} {
-			lostVoters := slices.DeleteFunc(slices.Clone(voters), keepsVoting)
-			if slices.Contains(voters, node) && !hasQuorum(voters, lostVoters) {
+			lostVoters := diagnosis.listLostVoters(voters, keepsVoting, node)
+			isNeeded := slices.Contains(voters, node) ||
+				hasQuorum(voters, diagnosis.listLostVoters(voters, keepsVoting, 0))
+			if isNeeded && !hasQuorum(voters, lostVoters) {
 				err := pgerror.New(pgerrcode.ObjectNotInPrerequisiteState,
 					"stopping node %d would leave %s without a quorum: of its %d voters it would lack %s",
 					node, formatGroup(view, group), len(voters), formatNodes(view, lostVoters...))
-				err.Hint = "Restore the other voters first, or use regionsql node drain --force."
+				err.Hint = "Restore the other voters and their links first, or use regionsql node drain --force."
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// listLostVoters returns the voters whose votes the best-connected one lacks once stoppedNode, unless 0,
+// relays nothing.
+func (d Diagnosis) listLostVoters(
+	voters []kv.NodeID, keepsVoting func(kv.NodeID) bool, stoppedNode kv.NodeID,
+) []kv.NodeID {
+	fewest := voters
+	for _, leader := range voters {
+		lost := slices.DeleteFunc(slices.Clone(voters), func(voter kv.NodeID) bool {
+			return keepsVoting(leader) && keepsVoting(voter) && d.hasPath(leader, voter, stoppedNode)
+		})
+		if len(lost) < len(fewest) {
+			fewest = lost
+		}
+	}
+	return fewest
+}
+
+// hasPath reports whether two nodes have a link, or a relay that is neither stoppedNode nor drained. As in the
+// transport, the traffic of a region does not leave it.
+func (d Diagnosis) hasPath(from, to, stoppedNode kv.NodeID) bool {
+	region := d.view.Nodes[from].Region
+	return d.hasLink(from, to) || slices.ContainsFunc(d.view.ListNodes(), func(relay *topology.Node) bool {
+		return relay.ID != stoppedNode && d.hasAnswered(relay.ID) && relay.State != topology.Draining &&
+			(relay.Region == region || d.view.Nodes[to].Region != region) &&
+			d.hasLink(from, relay.ID) && d.hasLink(relay.ID, to)
+	})
+}
+
+// hasLink is true unless one of two nodes reports that it has no direct link to the other.
+func (d Diagnosis) hasLink(first, second kv.NodeID) bool {
+	reportsFailure := func(node, peer kv.NodeID) bool {
+		return slices.ContainsFunc(d.byNode[node], func(problem Problem) bool {
+			return (problem.Kind == LinkDown || problem.Kind == NodeUnreachable) && slices.Contains(problem.Nodes, peer)
+		})
+	}
+	return first == second || !reportsFailure(first, second) && !reportsFailure(second, first)
 }
 
 // findRaftVoters returns the Raft configuration of the member of group that has applied the most entries.
@@ -52,15 +92,16 @@ func findRaftVoters(reports placement.Reports, group kv.GroupID) []kv.NodeID {
 	return latest.Voters
 }
 
-// canVote is false for a drained node too, which still votes but is about to be stopped.
+// canVote is false for a drained node too, which still votes but is about to be stopped. A node with an expired
+// certificate cannot open the connections that a new leader needs.
 func (d Diagnosis) canVote(node kv.NodeID, group kv.GroupID) bool {
 	if !d.hasAnswered(node) || d.view.Nodes[node].State == topology.Draining {
 		return false
 	}
 	return !slices.ContainsFunc(d.byNode[node], func(problem Problem) bool {
-		if problem.Kind == VoteWithheld {
+		if problem.Kind == VoteWithheld || problem.isLagOf(node) {
 			return problem.Group == group
 		}
-		return problem.Kind == DiskStalled || problem.Kind == Draining
+		return problem.Kind == DiskStalled || problem.Kind == Draining || problem.Kind == CertificateExpired
 	})
 }

@@ -4,10 +4,12 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
+	"regionsql/internal/kv"
 	"regionsql/internal/server/servertest"
 )
 
@@ -36,5 +38,36 @@ func TestOnlyOneOfTwoConcurrentDrainsPasses(t *testing.T) {
 		if slices.Sort(codes); !slices.Equal(codes, []string{"", pgerrcode.ObjectNotInPrerequisiteState}) {
 			c.t.Errorf("the drains returned the SQLSTATEs %q, expected one success and one 55000", codes)
 		}
+	})
+}
+
+func (c testCluster) expectDrainResult(node kv.NodeID, expectedState string) {
+	c.t.Helper()
+	_, err := c.connection.Exec(c.t.Context(), "SELECT regionsql.drain_node($1)", int(node))
+	if servertest.GetSQLState(err) != expectedState {
+		c.t.Errorf("the drain of node %d returned %v, expected the SQLSTATE %q", node, err, expectedState)
+	}
+}
+
+func (c testCluster) blockLink(first, second kv.NodeID) {
+	c.Network.SetBlocked(servertest.GetHost(first), servertest.GetHost(second), true)
+	c.Network.SetBlocked(servertest.GetHost(second), servertest.GetHost(first), true)
+	time.Sleep(detectionTime)
+}
+
+func TestDrainRefusesTheOnlyRelayOfTwoVoters(t *testing.T) {
+	runWithCluster(t, nil, func(c testCluster) {
+		c.blockLink(8, 9)
+		c.expectDrainResult(7, pgerrcode.ObjectNotInPrerequisiteState)
+		c.expectDrainResult(8, "")
+	})
+}
+
+func TestDrainCountsARelayThatIsNoVoter(t *testing.T) {
+	runWithCluster(t, nil, func(c testCluster) {
+		relay := c.AddNode("eu-west")
+		c.blockLink(8, 9)
+		c.expectDrainResult(7, "")
+		c.expectDrainResult(relay, pgerrcode.ObjectNotInPrerequisiteState)
 	})
 }

@@ -7,12 +7,23 @@ package replication
 const maxUncheckedBacklogBytes = 4 << 20
 
 // hasSpaceForAppend reports whether the disk fits the entries of message. Uncommitted entries always fit.
+// It records a refusal in refusedCommitIndex.
 func (m *member) hasSpaceForAppend(message *raftMessage) bool {
 	batchBytes := 0
 	for i := range message.Entries {
 		batchBytes += len(message.Entries[i].Data)
 	}
-	return m.manager.hasSpaceForBacklog(message.Index, message.Commit, len(message.Entries), batchBytes)
+	hasSpace := m.manager.hasSpaceForBacklog(message.Index, message.Commit, len(message.Entries), batchBytes)
+	if !hasSpace {
+		m.refusedCommitIndex = message.Commit
+	}
+	return hasSpace
+}
+
+// isLaggingVoter reports whether this voter needs a snapshot, or lacks committed entries for which it had no space.
+// It answers heartbeats, but the group cannot rely on it to acknowledge new entries.
+func (m *member) isLaggingVoter() bool {
+	return m.log.hasVoter(m.id) && (m.isCatchingUp() || m.log.committedIndex < m.refusedCommitIndex)
 }
 
 // hasSpaceForShipment is true for a read replica, which placement drops from a full disk.

@@ -30,6 +30,7 @@ type GroupHealth struct {
 	// IsRejoining is set while the group counts on a vote or a copy that this node has lost, and not yet regained.
 	IsRejoining bool
 	// MissingVoters lists the voters of the topology that are not live members. Only a leader knows them.
+	// A follower lists itself while it is a lagging voter.
 	MissingVoters []kv.NodeID
 }
 
@@ -68,6 +69,9 @@ func (g *Group) getHealth() GroupHealth {
 	if m := g.member; m != nil && m.withholdsVote() {
 		health.WithholdsVote = true
 		health.AwaitedNodes = slices.DeleteFunc(m.listVoterNodes(), m.hasDiskCheckResult)
+	}
+	if m := g.member; m != nil && m.isLaggingVoter() {
+		health.MissingVoters = []kv.NodeID{getNode(m.id)}
 	}
 	return health
 }

@@ -45,6 +45,8 @@ type member struct {
 	lastLedTerm  uint64 // the last term with a known leader, or the term at start
 	// offeredBase is the base of the leader's log, if this member's log ends before it.
 	offeredBase uint64
+	// refusedCommitIndex is the leader's commit index in the last append for which the disk had no space.
+	refusedCommitIndex uint64
 	// compactionIndex was the committed index at the last periodic compaction.
 	compactionIndex    uint64
 	followersMatchedAt time.Duration // when no follower last lacked a flushed entry

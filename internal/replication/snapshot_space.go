@@ -73,7 +73,8 @@ func (m *Manager) handleRedundancyRequest(call transport.Request) {
 	call.Reply(reply)
 }
 
-// hasQuorumWithout reports whether this replica leads a majority of live, current voters that excludes node.
+// hasQuorumWithout reports whether this replica leads a majority of live, current voters that excludes node. An
+// ineligible voter does not count: it is draining, and so about to stop, or has a fault.
 func (g *Group) hasQuorumWithout(node kv.NodeID) bool {
 	l := g.getServingLeadership()
 	if l == nil {
@@ -81,7 +82,11 @@ func (g *Group) hasQuorumWithout(node kv.NodeID) bool {
 	}
 	voters, currentCount := l.member.log.getVoters(), 0
 	for _, voter := range voters {
-		if getNode(voter) != node && (voter == l.member.id || l.isLive(voter) && l.isCaughtUp(voter)) {
+		isReliable := g.manager.getEligibility(g) != ineligible
+		if voter != l.member.id {
+			isReliable = l.isCaughtUp(voter) && l.getFollower(voter).eligibility != ineligible
+		}
+		if getNode(voter) != node && isReliable {
 			currentCount++
 		}
 	}

@@ -85,3 +85,17 @@ func TestVoterKeepsItsVoteWhileItReplacesItsOldCopy(t *testing.T) {
 		c.waitForReplicas(regionalGroup, 2, 3)
 	})
 }
+
+func TestS20DrainingVoterDoesNotJustifyTheDeletionOfAnOldCopy(t *testing.T) {
+	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
+		outdateVoterWithSmallDisk(c)
+		c.requireNoError(c.nodes[2].manager.Drain(t.Context()))
+		time.Sleep(memberLivenessTimeout)
+		c.start(3)
+		store := c.nodes[3].engine.Group(regionalGroup)
+		oldIndex := store.DurableIndex()
+		c.requireThroughout("node 3 keeps its old copy", 10*time.Second, func() bool {
+			return oldIndex > 1 && store.DurableIndex() == oldIndex
+		})
+	})
+}
