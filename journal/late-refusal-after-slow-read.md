@@ -16,6 +16,9 @@ Counting the elapsed time of every request would be simpler, but a long scan wou
 **Elsewhere.** These still do not count: the delay of a larger read or of a write, which the gateway cannot tell from work; round trips beyond
 half of the timeout; and a clock step during a commit wait, which must not end early.
 
+**What remains.** With the fix, audit seeds 1 to 4 and 6 passed, at a load average near 100. In seed 5 a bounded-stale query of five subqueries succeeded after 3.1 s with a timeout of 2 s,
+while three killed nodes restarted, one of them in its region. Its cause is unknown; the limit of half of the timeout on round trips is a candidate. Only the audit shows it.
+
 **Cost.** A timeout below about 0.6 s now refuses a statement that meets a harmless clock step. One more clock reading for each lookup; not measured.
 
 **Tests.** `TestUnavailableTimeoutCountsTheDelayOfAnAnsweredRead`, `TestUnavailableTimeoutCountsTheWaitAfterAClockStep`.

@@ -81,8 +81,8 @@ A mutation is an entry of `test/mutation`: it removes one rule, and its test mus
 
 ## Caveats in the documents
 
-Those about restarting a read replica, constraints on rows from a backup, `CREATE TABLE AS`, `NOWAIT`, the memory of functions, most cases of lost locks, and the audit's
-late refusals are gone with their bugs. The others remain true.
+Those about restarting a read replica, constraints on rows from a backup, `CREATE TABLE AS`, `NOWAIT`, the memory of functions and most cases of lost locks
+are gone with their bugs. The others remain true.
 
 "Every statement in a cut-off region ends within the timeout, lock waits included" was not restored. It holds for row locks and schema changes, but a wait for an advisory lock
 ends 6.1 s after the cut, and one for a table lock 7.1 s, since the region can read their grants for that much longer (`TestWaitsForOtherLocksEndInAPartitionedRegion`).
