@@ -437,3 +437,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A region change removed a global voter before its replacement voted](region-change-shrinks-global-group.md) | The list of voters keeps its length |
 | [An added region was read before its nodes had the global tables](region-opens-before-catch-up.md) | It opens once its groups have leaders |
 | [A drain counted voters that could not form a quorum](drain-counts-unusable-voters.md) | Lagging voters and failed links count against it |
+| [One restart of a leader failed a running backup](leader-restart-fails-backup.md) | The read goes to the other replicas; partly open |

@@ -7,6 +7,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/placement"
 	"regionsql/internal/server/servertest"
 )
 
@@ -77,6 +81,38 @@ func TestBackupOutlastsAnEarlyCutOfItsNode(t *testing.T) {
 				t.Errorf("a cut %v after the start of the backup: %v", cutDelay, err)
 			}
 			time.Sleep(5 * time.Second)
+		}
+	})
+}
+
+func TestPinnedSnapshotOutlastsARestartOfALeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, servertest.Options{Regions: twoRegions}, placement.Policy{})
+		connection := cluster.Connect(5)
+		servertest.Execute(t, connection, "CREATE TABLE stock (id int PRIMARY KEY, available int) WITH (read_replicas = 0)")
+		servertest.Execute(t, connection, "INSERT INTO stock VALUES (1, 1)")
+		const isUnchanged = "SELECT sum(available) = 1 FROM stock"
+		readers := []*pgx.Conn{cluster.Connect(4), cluster.Connect(4)}
+		servertest.Execute(t, readers[0], "BEGIN READ ONLY; "+isUnchanged)
+		servertest.Execute(t, readers[1],
+			"BEGIN; DECLARE c CURSOR FOR SELECT false FROM generate_series(1, 100000) UNION ALL "+isUnchanged)
+		time.Sleep(3 * time.Second)
+		const leaderQuery = "SELECT node_id FROM regionsql.replicas WHERE home_region = 'us-east' AND role = 'leader'"
+		leader := kv.NodeID(servertest.QueryValue[int](t, connection, leaderQuery))
+		servertest.Execute(t, connection, "UPDATE stock SET available = 0")
+		time.Sleep(10 * time.Second)
+		cluster.GetServer(leader).Drain(t.Context()) // It flushes the store, so the restart does not replay the update.
+		cluster.Restart(leader)
+		cluster.WaitUntilReady(leader)
+		servertest.WaitUntilTrue(t, connection, time.Minute, "SELECT $1 IN ("+leaderQuery+")", int(leader))
+		if _, err := readers[1].Exec(t.Context(), "MOVE 100000 c"); err != nil {
+			t.Errorf("MOVE returned %v", err)
+		}
+		for i, query := range []string{isUnchanged, "FETCH c"} {
+			var isEqual bool
+			if err := readers[i].QueryRow(t.Context(), query).Scan(&isEqual); err != nil || !isEqual {
+				t.Errorf("%s returned %t and the error %v, expected the row as of the snapshot", query, isEqual, err)
+			}
 		}
 	})
 }

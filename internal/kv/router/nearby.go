@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -48,6 +49,32 @@ func (r *Router) PickNearbyReplicas(read *protocol.ReadRequest) *NearbyReplicas 
 		nearby.fallbackDeadline = time.Now().Add(nearby.expectedWait + delay)
 	}
 	return nearby
+}
+
+// RetryAtOtherReplicas sends c, a snapshot read without locks that its leader has refused, once to each other reachable
+// replica of its group, voters first. c keeps the refusal unless one of them serves it.
+func (s *Session) RetryAtOtherReplicas(ctx context.Context, c *Call) error {
+	group := s.router.GetTopology().Groups[c.Group]
+	if group == nil {
+		return nil
+	}
+	refusal, leader := c.Response, c.node
+	defer func() { c.Nearby = nil }()
+	for _, node := range slices.Concat(group.Voters, group.ReadReplicas) {
+		if node == leader || !s.router.Transport.IsReachable(node) {
+			continue
+		}
+		// There is no hedge, since the transport fails a call to a dead replica.
+		c.Response, c.Nearby = nil, &NearbyReplicas{Nodes: []kv.NodeID{node}, expectedWait: noTimeout}
+		if err := s.RunCalls(ctx, []*Call{c}, CallOptions{Retry: RetryNever}); err != nil {
+			return err
+		}
+		if status := c.Response.Status; status == protocol.OK || status == protocol.TooLarge {
+			return nil
+		}
+	}
+	c.Response = refusal
+	return nil
 }
 
 // pickNext returns the node to ask, or zero once the nearby replicas are exhausted.

@@ -113,6 +113,7 @@ func (t *transaction) runReadCalls(ctx context.Context, calls []*call, options r
 	err := t.calls.RunCalls(ctx, calls, options)
 	if err == nil {
 		t.recordReplicaWaits(calls)
+		err = t.retryTooOldReads(ctx, calls)
 	}
 	for _, c := range calls {
 		if !c.IsReusable() {
@@ -120,6 +121,28 @@ func (t *transaction) runReadCalls(ctx context.Context, calls []*call, options r
 		}
 	}
 	return err
+}
+
+// retryTooOldReads asks other replicas for a snapshot that a regional leader lacks. A replica loses its pinned versions
+// when it restarts, and may then lead again. A transaction that may write moves its snapshot instead.
+func (t *transaction) retryTooOldReads(ctx context.Context, calls []*call) error {
+	if t.isStale() || !t.isSnapshotFixed && !t.options.ReadOnly && t.session.batch.view == nil {
+		return nil
+	}
+	for _, c := range calls {
+		if c.Response.Status != protocol.TooOld || c.Nearby != nil || c.Home == kv.GlobalHome {
+			continue
+		}
+		// Only a leader has locks and recent changes, and resolves uncertainty.
+		read := c.Request.(*protocol.ReadRequest)
+		if read.TakesLocks() || len(read.Checks) > 0 || read.UncertaintyLimit > read.Timestamp {
+			continue
+		}
+		if err := t.calls.RetryAtOtherReplicas(ctx, c); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (t *transaction) recordReplicaWaits(calls []*call) {
