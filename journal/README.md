@@ -438,3 +438,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [An added region was read before its nodes had the global tables](region-opens-before-catch-up.md) | It opens once its groups have leaders |
 | [A drain counted voters that could not form a quorum](drain-counts-unusable-voters.md) | Lagging voters and failed links count against it |
 | [One restart of a leader failed a running backup](leader-restart-fails-backup.md) | The read goes to the other replicas; partly open |
+| [SIGTERM cancelled the exit of a failed node](sigterm-cancels-failed-node-exit.md) | The close timeout applies after a signal too |

@@ -163,22 +163,43 @@ func (o *startOptions) runNode(ctx context.Context) error {
 	}
 	config.Logger.Info("listening", "version", config.Version, "address", node.Address(),
 		"sql", node.SQLAddress(), "http", node.HTTPAddress(), "tls", config.Certificates != nil)
-	select {
-	case err = <-node.GetCloseTimeouts():
-	case <-node.Done():
-	case <-ctx.Done():
-		drainCtx, cancel := context.WithTimeout(context.Background(), server.DefaultDrainTimeout)
-		defer cancel()
-		node.Drain(drainCtx)
-		node.RecordStop()
-	}
-	if err == nil {
-		err = node.Close()
-	}
+	err = waitForStop(ctx, node)
 	// A decommissioned node exits with status 0, so that its service manager does not restart it.
 	if errors.Is(err, server.ErrDecommissioned) {
 		config.Logger.Info(err.Error())
 		return nil
 	}
 	return err
+}
+
+// stoppableNode is the part of server.Server that waitForStop uses.
+type stoppableNode interface {
+	Done() <-chan struct{}
+	Drain(context.Context)
+	RecordStop()
+	Close() error
+	GetCloseTimeouts() <-chan error
+}
+
+// waitForStop returns the reason for which node has stopped, and stops it once ctx ends. On a failed store each step
+// of that may block, so the close timeout applies throughout.
+func waitForStop(ctx context.Context, node stoppableNode) error {
+	closeResult := make(chan error, 1)
+	go func() {
+		select {
+		case <-node.Done():
+		case <-ctx.Done():
+			drainCtx, cancel := context.WithTimeout(context.Background(), server.DefaultDrainTimeout)
+			defer cancel()
+			node.Drain(drainCtx)
+			node.RecordStop()
+		}
+		closeResult <- node.Close()
+	}()
+	select {
+	case err := <-node.GetCloseTimeouts():
+		return err
+	case err := <-closeResult:
+		return err
+	}
 }
