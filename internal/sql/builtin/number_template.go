@@ -15,6 +15,7 @@ import (
 
 func init() {
 	Define("pg_size_pretty(int8) text", adaptUnary(formatByteCount))
+	declareIn(retiredFunctions, "pg_size_pretty(int8) text", Function{Eval: adaptUnary(formatByteCount)})
 	Define("pg_size_pretty(numeric) text", adaptCheckedUnary(func(v Value) (string, error) {
 		size, isExact := v.ScaledInt(0)
 		if !isExact || v.Scale() > 0 {

@@ -147,6 +147,8 @@ func defineSubstringFunctions(typeName string, getOffset func(text string, count
 	defineBinary(expand("position(T, T) int4"), findPosition)
 	if typeName == "text" {
 		defineBinary("strpos(text, text) int4", findPosition)
+	} else {
+		declareIn(retiredFunctions, expand("strpos(T, T) int4"), Function{Binary: findPosition})
 	}
 }
 

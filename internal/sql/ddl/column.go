@@ -174,7 +174,9 @@ func formatTypedLiteral(text string, t types.Type) string {
 // checkGeneratedColumns validates the generation expressions once all columns are known.
 func (b *tableBuilder) checkGeneratedColumns() {
 	for _, column := range b.table.Columns {
-		if column.Generated != "" && !isImmutable(compileValue(b.newRowScope(), column.Generated, &column)) {
+		isUnchanged := b.keepsColumnTypes(append(listUsedColumns(b.table, column.Generated), column.ID))
+		if column.Generated != "" && !isUnchanged &&
+			!isImmutable(compileValue(b.newRowScope(), column.Generated, &column)) {
 			fail(pgerrcode.InvalidObjectDefinition, "generation expression is not immutable")
 		}
 		for _, id := range listUsedColumns(b.table, column.Generated) {
@@ -355,13 +357,28 @@ func (b *tableBuilder) addConversion(column *schema.Column, using *pg_query.Node
 	b.change.Conversions[column.ID], column.Missing, b.needsRewrite = text, nil, true
 }
 
+// keepsColumnTypes reports whether the original table has the columns ids, with the same types and collations.
+// An expression over them is not validated again: an earlier release may have stored one that this one rejects.
+func (b *tableBuilder) keepsColumnTypes(ids []kv.ColumnID) bool {
+	return b.original != nil && !slices.ContainsFunc(ids, func(id kv.ColumnID) bool {
+		old, column := b.original.GetColumn(id), b.table.GetColumn(id)
+		return old == nil || column == nil || !old.Type.IsExactly(column.Type) || old.Collation != column.Collation
+	})
+}
+
 // checkColumnTypes validates everything that depends on the types of columns.
 func (b *tableBuilder) checkColumnTypes() {
 	for _, check := range b.table.Checks {
-		b.compileCondition(check.Expression, "CHECK")
+		if !b.keepsColumnTypes(check.Columns) {
+			b.compileCondition(check.Expression, "CHECK")
+		}
 	}
 	for i := range b.table.Indexes {
-		b.resolveIndexTypes(&b.table.Indexes[i])
+		index := &b.table.Indexes[i]
+		keyColumns := slices.DeleteFunc(index.ListColumnIDs(), func(id kv.ColumnID) bool { return id == 0 })
+		if !b.keepsColumnTypes(append(keyColumns, b.listExpressionColumns(index)...)) {
+			b.resolveIndexTypes(index)
+		}
 	}
 	for _, key := range b.table.ForeignKeys {
 		checkForeignKeyTypes(b.table, b.getTable(key.Parent), &key)

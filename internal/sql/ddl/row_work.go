@@ -86,7 +86,7 @@ func (b *tableBuilder) needsSession() bool {
 		}
 	}
 	return slices.ContainsFunc(b.table.Checks, func(check schema.Check) bool {
-		return !isImmutable(b.compileCondition(check.Expression, "CHECK"))
+		return !isImmutable(pgerror.Must(b.newRowScope().CompileStoredCondition(check.Expression)))
 	})
 }
 

@@ -25,6 +25,7 @@ func (s *statement) compileBaseQuery(text string, setCallbacks func(*plan.Enviro
 func (s *statement) compileBaseTree(query *pg_query.Node, setCallbacks func(*plan.Environment)) error {
 	environment := *s.Environment
 	environment.Catalog, environment.User, environment.Source = s.base, schema.RootRoleOID, ""
+	environment.IsStored = true
 	setCallbacks(&environment)
 	_, err := plan.Compile(&environment, query, nil)
 	return err

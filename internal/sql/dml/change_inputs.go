@@ -38,7 +38,7 @@ func visitChangeExpressions(scope *plan.Scope, source *schema.Table, visit func(
 			if text == "" {
 				continue
 			}
-			value, err := compileStoredValue(scope, text, columnTypes[i], column.Name)
+			value, err := scope.CompileStoredValue(text, columnTypes[i], column.Name)
 			if err != nil {
 				return err
 			}

@@ -3,6 +3,7 @@ package dml
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -41,10 +42,11 @@ func (t *recordingTxn) Put(key []byte, row kv.Row, _ kv.ColumnSet) error {
 	return nil
 }
 
-// isRowError reports whether the values of a row have caused err.
+// isRowError reports whether the values of a row have caused err, or an expression that fails for every row.
 func isRowError(err error) bool {
 	code := pgerror.GetCode(err)
-	return pgerrcode.IsDataException(code) || pgerrcode.IsIntegrityConstraintViolation(code) ||
+	_, isInvalid := errors.AsType[plan.InvalidExpressionError](err)
+	return isInvalid || pgerrcode.IsDataException(code) || pgerrcode.IsIntegrityConstraintViolation(code) ||
 		pgerrcode.IsProgramLimitExceeded(code)
 }
 

@@ -99,7 +99,7 @@ func (r *rebuild) compileFills(scope *plan.Scope, source *schema.Table) error {
 				return types.NewInt(draw.Value), err
 			}
 		} else if column := source.GetColumn(id); column.Default != "" {
-			value, err := compileStoredValue(scope, column.Default, column.Type, column.Name)
+			value, err := scope.CompileStoredValue(column.Default, column.Type, column.Name)
 			if err != nil {
 				return err
 			}

@@ -76,7 +76,7 @@ func compileRebuild(scope *plan.Scope, source *rowRules) (r *rebuild, err error)
 		column := &change.Target.Columns[ordinal]
 		var value exec.Expr = exec.NewConstant(column.Type, table.GetMissingValue(column))
 		if text, ok := change.Conversions[column.ID]; ok {
-			if value, err = compileStoredValue(scope, text, column.Type, column.Name); err != nil {
+			if value, err = scope.CompileStoredValue(text, column.Type, column.Name); err != nil {
 				return nil, err
 			}
 		} else if sourceOrdinal := source.table.GetOrdinal(column.ID); sourceOrdinal >= 0 {

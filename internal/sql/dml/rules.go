@@ -6,7 +6,6 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
-	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
@@ -65,28 +64,12 @@ type indexRule struct {
 	hasFlag bool
 }
 
-func compileStoredCondition(scope *plan.Scope, text string) (exec.Expr, error) {
-	node, err := parse.ParseExpression(text)
-	if err != nil {
-		return nil, err
-	}
-	return scope.CompileCondition(node, "CHECK")
-}
-
-func compileStoredValue(scope *plan.Scope, text string, t types.Type, columnName string) (exec.Expr, error) {
-	node, err := parse.ParseExpression(text)
-	if err != nil {
-		return nil, err
-	}
-	return scope.CompileAssignment(node, t, columnName)
-}
-
 // compileDefault returns NULL for a hidden column, which batch.completeRow fills.
 func compileDefault(scope *plan.Scope, column *schema.Column) (exec.Expr, error) {
 	if column.Default == "" || column.Hidden {
 		return exec.NewConstant(column.Type, types.Null), nil
 	}
-	value, err := compileStoredValue(scope.NewSibling(), column.Default, column.Type, column.Name)
+	value, err := scope.NewSibling().CompileStoredValue(column.Default, column.Type, column.Name)
 	if err != nil || column.Identity == 0 {
 		return value, err
 	}
@@ -120,7 +103,7 @@ func compileRules(scope *plan.Scope, target *schema.Table) (*rowRules, error) {
 			r.notNull = append(r.notNull, ordinal)
 		}
 		if column.Generated != "" {
-			value, err := compileStoredValue(scope, column.Generated, column.Type, column.Name)
+			value, err := scope.CompileStoredValue(column.Generated, column.Type, column.Name)
 			if err != nil {
 				return nil, err
 			}
@@ -128,7 +111,7 @@ func compileRules(scope *plan.Scope, target *schema.Table) (*rowRules, error) {
 		}
 	}
 	for i := range target.Checks {
-		condition, err := compileStoredCondition(scope, target.Checks[i].Expression)
+		condition, err := scope.CompileStoredCondition(target.Checks[i].Expression)
 		if err != nil {
 			return nil, err
 		}
@@ -146,13 +129,13 @@ func (r *rowRules) addIndex(scope *plan.Scope, index *table.Index) (err error) {
 	rule := indexRule{Index: index, flagOrdinal: r.layout.Width + len(r.indexes), bit: 1 << len(r.indexes)}
 	rule.determinesHome = r.determinesHome(scope.Environment.Catalog, index.Index)
 	if index.Predicate != "" {
-		if rule.predicate, err = compileStoredCondition(scope, index.Predicate); err != nil {
+		if rule.predicate, err = scope.CompileStoredCondition(index.Predicate); err != nil {
 			return err
 		}
 	}
 	for _, column := range index.KeyColumns {
 		if column.Expression != "" {
-			value, err := compileStoredValue(scope, column.Expression, column.Type, index.Name)
+			value, err := scope.CompileStoredValue(column.Expression, column.Type, index.Name)
 			if err != nil {
 				return err
 			}

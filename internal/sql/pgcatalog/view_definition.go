@@ -18,7 +18,7 @@ import (
 func (s snapshot) newViewEnvironment() plan.Environment {
 	return plan.Environment{
 		Catalog: s.Catalog, Database: s.session.CurrentDatabase(), FindVirtualTable: FindVirtualTable,
-		Regions: s.Catalog.GetRegions([]string{s.session.GatewayRegion()}), User: schema.RootRoleOID,
+		Regions: s.Catalog.GetRegions([]string{s.session.GatewayRegion()}), User: schema.RootRoleOID, IsStored: true,
 	}
 }
 

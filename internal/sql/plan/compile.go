@@ -53,6 +53,8 @@ type Environment struct {
 	IsDayFirst bool
 	// LocksRowsAtFetch passes every locked row through an exec.LockRows, which a suspended query needs.
 	LocksRowsAtFetch bool
+	// IsStored is set for text from the catalog, which may have calls that only an earlier release accepts.
+	IsStored bool
 	// Statistics may be nil.
 	Statistics *Statistics
 	// Source is the text to which the tree's locations refer. Without it errors have no position.

@@ -172,7 +172,7 @@ func (s *Scope) bindStoredRelation(relation *schema.Table, name *pg_query.RangeV
 func (s *Scope) newDetachedScope() *Scope {
 	environment := *s.Environment
 	// The creator's right to use the schemas was checked when the text was stored.
-	environment.Source, environment.User = "", schema.RootRoleOID
+	environment.Source, environment.User, environment.IsStored = "", schema.RootRoleOID, true
 	return &Scope{Environment: &environment, compiler: s.compiler, depth: s.depth + 1, viewDepth: s.viewDepth + 1}
 }
 

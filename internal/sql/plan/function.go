@@ -43,7 +43,11 @@ func hasAggregateClause(call *pg_query.FuncCall) bool {
 // resolveCall selects the function, converts the arguments, and checks that the call's syntax suits it.
 func (s *Scope) resolveCall(call *pg_query.FuncCall) (*builtin.Function, []exec.Expr) {
 	name, arguments := getBuiltinName(call.Funcname), s.bindArguments(call)
-	function, err := builtin.ResolveFunction(name, mapSlice(arguments, exec.Expr.Type))
+	resolveFunction := builtin.ResolveFunction
+	if s.Environment.IsStored {
+		resolveFunction = builtin.ResolveStoredFunction
+	}
+	function, err := resolveFunction(name, mapSlice(arguments, exec.Expr.Type))
 	s.checkAt(call.Location, err)
 	if function.Volatility == builtin.Volatile {
 		s.sideEffectCount++

@@ -5,7 +5,6 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/exec"
-	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 )
@@ -26,8 +25,7 @@ func (s *Scope) bindHomeRule(t *tableSource) *exec.HomeRule {
 	if region == nil || region.Generated == "" {
 		return nil
 	}
-	generated := pgerror.Must(parse.ParseExpression(region.Generated))
-	rule := &exec.HomeRule{Region: pgerror.Must(s.CompileAssignment(generated, region.Type, region.Name))}
+	rule := &exec.HomeRule{Region: pgerror.Must(s.CompileStoredValue(region.Generated, region.Type, region.Name))}
 	for _, slot := range exec.CollectSlots(rule.Region).Intersect(t.slots) {
 		rule.Ordinals = append(rule.Ordinals, slot-t.firstSlot)
 	}

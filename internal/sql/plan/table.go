@@ -8,10 +8,10 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
-	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 	"regionsql/internal/sql/tablestats"
+	"regionsql/internal/sql/types"
 )
 
 // tableSource is one occurrence of a stored table in a statement.
@@ -59,20 +59,22 @@ func (s *Scope) newTableSource(relation *schema.Table, alias string) *tableSourc
 	if ordinal := t.layout.RegionOrdinal; ordinal >= 0 {
 		t.region = exec.NewColumnRef(relation.Columns[ordinal].Type, t.firstSlot+ordinal)
 	}
-	bindStored := func(text string) exec.Expr { return scope.bindExpression(pgerror.Must(parse.ParseExpression(text))) }
+	bindStored := func(text string, t types.Type) exec.Expr {
+		return pgerror.Must(scope.compileStored(text, t, (*Scope).CompileExpression))
+	}
 	referenceCount := len(s.references)
 	for _, index := range t.layout.Indexes {
 		bound := boundIndex{Index: index}
 		// Past PointColumnCount, most keys of a unique index have no columns.
 		for _, key := range index.KeyColumns[:index.PointColumnCount] {
 			if key.Expression != "" {
-				bound.keys = append(bound.keys, bindStored(key.Expression))
+				bound.keys = append(bound.keys, bindStored(key.Expression, key.Type))
 			} else {
 				bound.keys = append(bound.keys, exec.NewColumnRef(key.Type, t.firstSlot+key.Ordinal))
 			}
 		}
 		if index.Predicate != "" {
-			bound.predicate = exec.SplitConjuncts(foldNulls(bindStored(index.Predicate)))
+			bound.predicate = exec.SplitConjuncts(foldNulls(bindStored(index.Predicate, types.Bool)))
 		}
 		// Index entries have the exact text of floats.
 		if (!s.Environment.RoundsFloats || !bound.formatsFloats()) && !relation.IsIncomplete(index.Index) {

@@ -18,6 +18,7 @@ func NeedsPrimaryKey(environment Environment, view *schema.Table, oid schema.OID
 		return false
 	}
 	environment.User, environment.Source, environment.Statistics = schema.RootRoleOID, "", nil
+	environment.IsStored = true
 	compileView := func() error {
 		query, err := parse.ParseOne(view.Query)
 		if err == nil {
