@@ -26,20 +26,23 @@ func (m *member) isLaggingVoter() bool {
 	return m.log.hasVoter(m.id) && (m.isCatchingUp() || m.log.committedIndex < m.refusedCommitIndex)
 }
 
-// hasSpaceForShipment is true for a read replica, which placement drops from a full disk.
+// hasSpaceForShipment is true for a read replica of a regional group, which a node drops from a full disk.
 func (g *Group) hasSpaceForShipment(incoming *shipment) bool {
-	if g.member == nil {
+	if g.member == nil && !g.isGlobal() {
 		return true
 	}
 	batchBytes := 0
 	for _, data := range incoming.entries {
 		batchBytes += len(data)
 	}
-	committedIndex := max(g.member.offeredBase, incoming.closed.index)
+	committedIndex := incoming.committedIndex
+	if g.member != nil {
+		committedIndex = max(committedIndex, g.member.offeredBase)
+	}
 	return g.manager.hasSpaceForBacklog(incoming.previousIndex, committedIndex, len(incoming.entries), batchBytes)
 }
 
-// hasSpaceForBacklog reports whether a member may take a batch of entryCount entries after previousIndex. The size
+// hasSpaceForBacklog reports whether a replica may take a batch of entryCount entries after previousIndex. The size
 // of the backlog through committedIndex is extrapolated from batchBytes.
 func (m *Manager) hasSpaceForBacklog(previousIndex, committedIndex uint64, entryCount, batchBytes int) bool {
 	if m.config.MeasureDisk == nil || entryCount == 0 || committedIndex <= previousIndex ||

@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"regionsql/internal/kv"
 )
 
 // restartWithSmallDisk makes node 3 miss entryCount entries of 100 kB, and restarts it with a quarter of its reserve.
@@ -43,5 +45,25 @@ func TestSmallBacklogMayUseTheDiskReserve(t *testing.T) {
 	runRegionalGroup(t, 3, func(_ *testing.T, c *cluster) {
 		restartWithSmallDisk(c, 10)
 		c.waitForReplicas(regionalGroup, 3)
+	})
+}
+
+func TestGlobalNonVoterWaitsForDiskSpace(t *testing.T) {
+	runCluster(t, 1, []int{4}, func(_ *testing.T, c *cluster) {
+		c.createGroup(kv.GlobalGroup, threeVoters)
+		c.write(kv.GlobalGroup, 10, 1000)
+		c.waitForReplicas(kv.GlobalGroup, 4)
+		appliedIndex := c.getStatus(4, kv.GlobalGroup).AppliedIndex
+		c.crash(4)
+		c.write(kv.GlobalGroup, 80, 100_000)
+		var freeBytes atomic.Uint64
+		freeBytes.Store(64 << 20)
+		c.nodes[4].measureDisk = func() (uint64, uint64) { return freeBytes.Load(), 256 << 20 }
+		c.start(4)
+		lacksBacklog := func() bool { return c.getStatus(4, kv.GlobalGroup).AppliedIndex < appliedIndex+10 }
+		c.requireThroughout("node 4 takes no shipment or snapshot", 2*time.Second, lacksBacklog)
+		freeBytes.Store(1 << 30)
+		c.waitUntil("node 4 catches up", time.Minute, func() bool { return !lacksBacklog() })
+		c.waitForReplicas(kv.GlobalGroup, 4)
 	})
 }

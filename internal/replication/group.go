@@ -52,6 +52,8 @@ type Group struct {
 	durableIndex  uint64
 	closed        closedTimestamp // the newest whose index is in the feed
 	pendingClosed closedQueue
+	// shippedCommittedIndex is the highest committedIndex of a shipment, which a relay passes on while it catches up.
+	shippedCommittedIndex uint64
 	// advancedAt is when the feed or closed last advanced.
 	advancedAt time.Duration
 	// flushedWriteSequence is that of store at the last flush of the engine.

@@ -173,6 +173,8 @@ type shipment struct {
 	leaderTerm    uint64
 	// isTrimmed reports that the source no longer has the entry after previousIndex.
 	isTrimmed bool
+	// committedIndex is the last index that the source knows to be committed. It may not have that entry yet.
+	committedIndex uint64
 }
 
 func (*shipment) getKind() messageKind { return kindShipment }
@@ -184,6 +186,7 @@ func (s *shipment) Code(c *codec.Codec) {
 	codec.Uint(c, &s.leader)
 	codec.Uint(c, &s.leaderTerm)
 	codec.Bool(c, &s.isTrimmed)
+	codec.Uint(c, &s.committedIndex)
 }
 
 type subscriptionAction uint8

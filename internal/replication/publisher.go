@@ -136,6 +136,7 @@ func (g *Group) sendShipment(cursor *subscriberCursor) {
 	outgoing := &shipment{
 		previousIndex: cursor.sentIndex, isTrimmed: cursor.sentIndex < g.feed.base,
 		closed: g.closed, leader: g.Leader(), leaderTerm: g.leaderTerm,
+		committedIndex: max(g.feed.getLastIndex(), g.shippedCommittedIndex),
 	}
 	dataSize := 0
 	batchSize := g.getShippableSize(cursor)

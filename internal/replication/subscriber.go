@@ -216,6 +216,7 @@ func (g *Group) handleShipment(from kv.NodeID, incoming *shipment) {
 	}
 	g.pendingClosed.push(incoming.closed)
 	g.shippedClosed = max(g.shippedClosed, incoming.closed.timestamp)
+	g.shippedCommittedIndex = max(g.shippedCommittedIndex, incoming.committedIndex)
 	lastIndex := g.feed.getLastIndex()
 	if incoming.previousIndex <= lastIndex && !g.hasSpaceForShipment(incoming) {
 		g.startSnapshotFetch(from) // It omits deleted rows, and can replace the old ones.
