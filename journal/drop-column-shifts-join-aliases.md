@@ -8,7 +8,7 @@ Found by a model testing clients. A view over `(a CROSS JOIN b) j (unused, id, a
 
 **Elsewhere.** The aliases of a subquery or `WITH` query name columns that the view uses, so the drop is refused. `ADD COLUMN` already hides its column from such joins.
 
-**Remaining.** After such an `ADD COLUMN` the view lists the table's older columns, so dropping one of them needs `CASCADE`.
+After such an `ADD COLUMN` the view [depended on the older columns](join-aliases-block-drop-column.md).
 
 **Cost.** One more compilation of such a view for each dropped column, not measured.
 

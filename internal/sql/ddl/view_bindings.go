@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
@@ -13,6 +14,7 @@ import (
 	"regionsql/internal/sql/parse"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/types"
 )
 
 // This file has the rewrites of a view that need to know how its names resolved before the statement.
@@ -138,6 +140,42 @@ func (b *tableBuilder) dropColumnFromJoinAliases(id kv.ColumnID) {
 		}
 		updateDescriptor(b.statement, view, func(t *schema.Table) { t.Query = pgerror.Must(parse.Deparse(query)) })
 	}
+}
+
+// addColumnToJoinAliases gives the joins of query an unused alias wherever the column newName, which relation is
+// about to get, would shift the others. If it cannot find those positions, it changes nothing and returns false.
+func (s *statement) addColumnToJoinAliases(query *pg_query.Node, relation *schema.Table, newName string) bool {
+	if relation.Kind != schema.TableKind || len(relation.PrimaryIndex().Columns) == 0 {
+		return false
+	}
+	extended, editor, adjusted := schema.Clone(relation), s.editor.Edit(), proto.CloneOf(query)
+	added := appendColumn(extended, schema.Column{Name: newName, Type: types.Int4})
+	editor.Put(extended)
+	pending := listAliasedJoins(adjusted)
+	addAliases := func(join *pg_query.JoinExpr, columns []exec.Column) {
+		index := slices.Index(pending, join)
+		if index < 0 {
+			return
+		}
+		pending = slices.Delete(pending, index, index+1)
+		for position, column := range columns {
+			if position < len(join.Alias.Colnames) && column.TableOID == relation.OID && kv.ColumnID(column.Number) == added.ID {
+				name := generateName(newName, nil, "unused", func(name string) bool { return containsName(adjusted, name) })
+				join.Alias.Colnames = slices.Insert(join.Alias.Colnames, position, pg_query.MakeStrNode(name))
+			}
+		}
+	}
+	err := s.compileBaseTree(adjusted, func(environment *plan.Environment) {
+		environment.Catalog, environment.OnAliasedJoin = editor.Catalog, addAliases
+	})
+	if err != nil || len(pending) > 0 {
+		return false
+	}
+	adjustedJoins := listAliasedJoins(adjusted)
+	for i, join := range listAliasedJoins(query) {
+		join.Alias.Colnames = adjustedJoins[i].Alias.Colnames
+	}
+	return true
 }
 
 // starExpansions holds, by the location of a star, the column references that can replace it.

@@ -63,6 +63,17 @@ func (s *statement) hideNewColumnFromViews(relation *schema.Table, newName strin
 			use.name.Alias.Colnames = append(use.name.Alias.Colnames, pg_query.MakeStrNode(unusedName))
 		}
 	})
+	isAdjusted := map[*pg_query.Node]bool{}
+	s.rewriteViews(relation, func(use relationUse) {
+		if isAdjusted[use.query] || !use.hasJoinColumnAliases() {
+			return
+		}
+		if isAdjusted[use.query] = s.addColumnToJoinAliases(use.query, relation, newName); !isAdjusted[use.query] {
+			alias := use.ensureAlias()
+			alias.Colnames = alias.Colnames[:min(len(alias.Colnames), len(listVisibleNames(relation)))]
+			use.projectColumns("", "")
+		}
+	})
 }
 
 // dropColumnFromViews removes the aliases of a column that no view uses, since aliases are positional.
@@ -239,12 +250,19 @@ func (u relationUse) hasStar() bool {
 			func(reference *pg_query.ColumnRef) bool {
 				return isStar(reference, alias.Aliasname) ||
 					slices.Equal(listStrings(reference.Fields), []string{alias.Aliasname})
-			}) || len(alias.GetColnames()) > 0 // A new column would shift those aliases.
+			})
 	}
 	expandsWholeRow := len(u.listRowReferences()) > 0 && selectsField(u.query, "")
 	return expandsWholeRow || slices.ContainsFunc(selection.TargetList, isBareStar) ||
 		slices.ContainsFunc(flattenJoins(selection.FromClause...), isJoinReadWhole) ||
 		slices.ContainsFunc(listExpandedValues(selection), u.isOwnStar)
+}
+
+// hasJoinColumnAliases reports whether a new column of u may shift the column aliases of a join.
+func (u relationUse) hasJoinColumnAliases() bool {
+	return slices.ContainsFunc(flattenJoins(u.getSelection().FromClause...), func(item *pg_query.Node) bool {
+		return len(item.GetJoinExpr().GetAlias().GetColnames()) > 0
+	})
 }
 
 func (u relationUse) hasNaturalJoin() bool {

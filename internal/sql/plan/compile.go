@@ -68,7 +68,8 @@ type Environment struct {
 	// OnRelationUse, unless nil, is called with the location of a ColumnRef or FOR UPDATE OF item that names a
 	// relation, and with that of the relation's RangeVar.
 	OnRelationUse func(referenceLocation, relationLocation int32)
-	// OnAliasedJoin, unless nil, is called for each join with an alias. Its columns have only TableOID and Number.
+	// OnAliasedJoin, unless nil, is called for each join with an alias, which it may still change. Its columns have
+	// only TableOID and Number.
 	OnAliasedJoin func(join *pg_query.JoinExpr, columns []exec.Column)
 	// OnStarExpansion, unless nil, is called for each * or name.* with references that are equivalent to it, if any are.
 	OnStarExpansion func(location int32, references [][]string)

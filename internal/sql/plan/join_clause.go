@@ -32,8 +32,8 @@ func (s *Scope) bindJoin(join *pg_query.JoinExpr, isNullable bool) fromItem {
 	if join.Quals != nil {
 		condition = s.withItems(inputs).inClause("JOIN conditions", 0).bindCondition(join.Quals, "JOIN/ON")
 	}
-	bound := s.newItem(combineGraphs(join.Jointype, left.graph, right.graph, condition), "", join.Alias, columns)
 	s.reportAliasedJoin(join, columns)
+	bound := s.newItem(combineGraphs(join.Jointype, left.graph, right.graph, condition), "", join.Alias, columns)
 	if join.JoinUsingAlias != nil {
 		inputs = s.concatenateItems(inputs, []*rangeItem{
 			{alias: join.JoinUsingAlias.Aliasname, columns: columns[:len(usingNames)]},

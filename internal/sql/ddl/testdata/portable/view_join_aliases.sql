@@ -29,3 +29,36 @@ COMMIT
 --> COMMIT
 SELECT * FROM crossed, merged, nested, single
 --> 1 | 2 | 1 | 2 | 3 | 2 | 2 | 7 | 3 | 2
+-- A new column makes such a view depend on no other column.
+CREATE TABLE c (unused int, id int, spare int)
+--> CREATE TABLE
+CREATE TABLE d (id int, amount int)
+--> CREATE TABLE
+INSERT INTO c VALUES (9, 1, 8)
+--> INSERT 0 1
+INSERT INTO d VALUES (1, 5)
+--> INSERT 0 1
+CREATE VIEW totals AS SELECT k, amount FROM (c CROSS JOIN d) j (x1, k, x2, x3, amount)
+--> CREATE VIEW
+CREATE VIEW joined AS SELECT k, a, t FROM (c JOIN d USING (id) CROSS JOIN totals) j (k, x1, x2, a, x3, t)
+--> CREATE VIEW
+CREATE VIEW pairs AS SELECT p, q, amount FROM ((c l CROSS JOIN c r) i (y1, y2, y3, y4) CROSS JOIN d) j (x1, p, x2, x3, q, x4, x5)
+--> CREATE VIEW
+ALTER TABLE c ADD note text, ADD amount text, ADD k int
+--> ALTER TABLE
+SELECT * FROM totals, joined, pairs
+--> 1 | 5 | 1 | 5 | 5 | 1 | 1 | 5
+ALTER TABLE c DROP unused, DROP note, ADD a text
+--> ALTER TABLE
+ALTER TABLE c DROP amount, DROP spare
+--> ALTER TABLE
+ALTER TABLE d ADD p int
+--> ALTER TABLE
+SELECT * FROM totals, joined, pairs
+--> 1 | 5 | 1 | 5 | 5 | 1 | 1 | 5
+ALTER TABLE c ADD PRIMARY KEY (id)
+--> ALTER TABLE
+ALTER TABLE c DROP CONSTRAINT c_pkey, ADD amount int
+--> ALTER TABLE
+SELECT * FROM totals, joined, pairs
+--> 1 | 5 | 1 | 5 | 5 | 1 | 1 | 5
