@@ -439,3 +439,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A drain counted voters that could not form a quorum](drain-counts-unusable-voters.md) | Lagging voters and failed links count against it |
 | [One restart of a leader failed a running backup](leader-restart-fails-backup.md) | The read goes to the other replicas; partly open |
 | [SIGTERM cancelled the exit of a failed node](sigterm-cancels-failed-node-exit.md) | The close timeout applies after a signal too |
+| [A rejected stored expression made its table unreadable](rejected-stored-expression.md) | Retired calls still resolve; others fail only when evaluated |
+| [A global non-voter filled its disk](global-non-voter-fills-disk.md) | Shipments carry the committed index, and it checks its backlog |
+| [Join aliases blocked `DROP COLUMN` after `ADD COLUMN`](join-aliases-block-drop-column.md) | The new column gets an unused alias |
