@@ -442,3 +442,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A rejected stored expression made its table unreadable](rejected-stored-expression.md) | Retired calls still resolve; others fail only when evaluated |
 | [A global non-voter filled its disk](global-non-voter-fills-disk.md) | Shipments carry the committed index, and it checks its backlog |
 | [Join aliases blocked `DROP COLUMN` after `ADD COLUMN`](join-aliases-block-drop-column.md) | The new column gets an unused alias |
+| [An exempt row failed a commit after an update or a rollback](updated-exempt-row-fails-commit.md) | Only changes of the key count, and `ROLLBACK TO` discards checks |

@@ -10,6 +10,6 @@ Found by a model testing clients. Under a deferred `NOT VALID` foreign key, `COM
 
 **Elsewhere.** The checks after a referential action use the same search.
 
-**Remaining.** The false error stays if the transaction also updates that old row, or inserts and deletes its parent and rolls both back to a savepoint.
+The false error [stayed](updated-exempt-row-fails-commit.md) after an update of that old row, or a removal of its parent that was rolled back.
 
 **Cost.** One lookup in the write buffer for each such row. **Test.** `deferred.sql`, recorded from PostgreSQL 15.

@@ -206,8 +206,9 @@ type Txn interface {
 	Put(key []byte, row Row, changed ColumnSet) error
 	// Delete buffers the removal of key.
 	Delete(key []byte) error
-	// HasWritten reports whether the transaction has a write of key, the current statement's included.
-	HasWritten(key []byte) bool
+	// HasWritten reports whether the transaction has a write of key that may change one of columns, the current
+	// statement's included.
+	HasWritten(key []byte, columns ColumnSet) bool
 	// Add applies a delta to one regional row under an escrow lock.
 	Add(ctx context.Context, escrow *Escrow) (EscrowResult, error)
 	// QueueAdd announces an Add of the current statement, so that those in other regions share one round trip.

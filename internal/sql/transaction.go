@@ -93,6 +93,8 @@ type savepoint struct {
 	lockCount      int
 	pendingChanges ddl.Pending
 	writeCount     int
+	// deferredKeyCount is the length of exec.Context.DeferredKeys.
+	deferredKeyCount int
 }
 
 func (s *Session) getRestorableState() restorableState {
@@ -126,6 +128,7 @@ func (s *Session) beginTxn(options kv.TxnOptions) {
 	t.pendingChanges, t.hasReturnedTimestamp = ddl.Pending{}, false
 	for i := range t.savepoints {
 		t.savepoints[i].position, t.savepoints[i].pendingChanges = s.execution.Txn.Savepoint(), ddl.Pending{}
+		t.savepoints[i].deferredKeyCount = 0
 	}
 }
 
@@ -386,7 +389,7 @@ func (s *Session) defineSavepoint(name string) error {
 	defined := savepoint{name: name, state: s.getRestorableState(), lockCount: s.locks.CountTransactionLocks()}
 	if s.execution.Txn != nil {
 		defined.position, defined.pendingChanges = s.execution.Txn.Savepoint(), t.pendingChanges
-		defined.writeCount = t.writeCount
+		defined.writeCount, defined.deferredKeyCount = t.writeCount, len(s.execution.DeferredKeys)
 	}
 	t.savepoints = append(t.savepoints, defined)
 	return nil
@@ -438,6 +441,7 @@ func (s *Session) rollBackToSavepoint(name string) error {
 	if s.execution.Txn != nil {
 		s.execution.Txn.RollbackTo(target.position)
 		s.transaction.pendingChanges = target.pendingChanges
+		s.execution.DeferredKeys = s.execution.DeferredKeys[:target.deferredKeyCount]
 	}
 	s.locks.ReleaseAfter(target.lockCount)
 	s.restoreState(target.state)

@@ -32,6 +32,8 @@ type transaction struct {
 
 	reads  []read
 	writes []kv.Pair
+	// changedColumns is parallel to writes, and may be longer.
+	changedColumns []kv.ColumnSet
 	// statementReads and statementWrites index the current statement's first read and write.
 	statementReads, statementWrites int
 
@@ -280,7 +282,7 @@ func (t *transaction) scanPage(ctx context.Context, scan *kv.Scan, options kv.Re
 	return nil
 }
 
-func (t *transaction) bufferWrite(key []byte, row kv.Row) error {
+func (t *transaction) bufferWrite(key []byte, row kv.Row, changed kv.ColumnSet) error {
 	if t.options.ReadOnly {
 		return pgerror.New(pgerrcode.InternalError, "write in a ReadOnly transaction")
 	}
@@ -290,22 +292,28 @@ func (t *transaction) bufferWrite(key []byte, row kv.Row) error {
 	}
 	write := kv.Pair{Key: bytes.Clone(key), Row: bytes.Clone(row)}
 	applyWrites(t.getView(true), write)
+	t.changedColumns = append(t.changedColumns[:len(t.writes)], changed)
 	t.writes = append(t.writes, write)
 	return nil
 }
 
-func (t *transaction) HasWritten(key []byte) bool {
-	return slices.ContainsFunc(t.writes, func(write kv.Pair) bool { return bytes.Equal(write.Key, key) })
+func (t *transaction) HasWritten(key []byte, columns kv.ColumnSet) bool {
+	for i, write := range t.writes {
+		if bytes.Equal(write.Key, key) && t.changedColumns[i]&columns != 0 {
+			return true
+		}
+	}
+	return false
 }
 
-func (t *transaction) Put(key []byte, row kv.Row, _ kv.ColumnSet) error {
+func (t *transaction) Put(key []byte, row kv.Row, changed kv.ColumnSet) error {
 	t.store.Puts.Add(1)
-	return t.bufferWrite(key, row)
+	return t.bufferWrite(key, row, changed)
 }
 
 func (t *transaction) Delete(key []byte) error {
 	t.store.Deletes.Add(1)
-	return t.bufferWrite(key, nil)
+	return t.bufferWrite(key, nil, kv.AllColumns)
 }
 
 // evaluateConditions reports whether all conditions hold, and whether all their fields are integers.
@@ -362,7 +370,11 @@ func (t *transaction) Add(ctx context.Context, escrow *kv.Escrow) (kv.EscrowResu
 			return kv.EscrowInapplicable, nil
 		}
 	}
-	return kv.EscrowApplied, t.bufferWrite(escrow.Key, updated)
+	var changed kv.ColumnSet
+	for fields := escrow.Delta.Fields(); fields.Next(); {
+		changed |= fields.Column.Set()
+	}
+	return kv.EscrowApplied, t.bufferWrite(escrow.Key, updated, changed)
 }
 
 func (*transaction) QueueAdd(*kv.Escrow) {}

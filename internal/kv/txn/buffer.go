@@ -222,8 +222,9 @@ func (t *transaction) Put(key []byte, row kv.Row, changed kv.ColumnSet) error {
 func (t *transaction) Delete(key []byte) error { return t.Put(key, nil, kv.AllColumns) }
 
 // HasWritten implements kv.Txn. After a failed read of the temporary file it reports true.
-func (t *transaction) HasWritten(key []byte) bool {
-	return t.writes.find(key, t.writes.getPosition()) != nil || t.isBulk() && t.writes.spilled.err != nil
+func (t *transaction) HasWritten(key []byte, columns kv.ColumnSet) bool {
+	write := t.writes.find(key, t.writes.getPosition())
+	return write != nil && write.Changed&columns != 0 || t.isBulk() && t.writes.spilled.err != nil
 }
 
 func (t *transaction) bufferWrite(added bufferedWrite) error {

@@ -32,7 +32,7 @@ func deferChecks(s *exec.State, missing []parentCheck) (immediate []parentCheck,
 }
 
 // VerifyDeferredKeys checks those of c.DeferredKeys that modes does not defer. It looks at the current
-// rows, so keys that were rolled back or whose constraint was dropped pass.
+// rows, so keys whose children are gone or whose constraint was dropped pass.
 func VerifyDeferredKeys(environment *plan.Environment, c *exec.Context, modes exec.ConstraintModes) error {
 	scope, foreignKeys := plan.NewScope(environment), map[schema.OID]*foreignKey{}
 	for _, deferred := range c.DeferredKeys {

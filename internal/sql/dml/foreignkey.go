@@ -303,13 +303,18 @@ func findOrphan(s *exec.State, missing []parentCheck) error {
 	return nil
 }
 
-// isExempt reports whether k is NOT VALID and the transaction has not written child, which may then lack its parent.
+// isExempt reports whether k is NOT VALID and the transaction has not written child's columns of k. It may
+// then lack its parent.
 func (k *foreignKey) isExempt(s *exec.State, child []types.Value) bool {
 	if !k.NotValid {
 		return false
 	}
+	var columns kv.ColumnSet
+	for _, ordinal := range k.childOrdinals {
+		columns |= k.child.table.Columns[ordinal].ID.Set()
+	}
 	home, err := k.child.layout.GetHome(child)
-	return err == nil && !s.Txn.HasWritten(k.child.layout.Primary().AppendKey(nil, home, child))
+	return err == nil && !s.Txn.HasWritten(k.child.layout.Primary().AppendKey(nil, home, child), columns)
 }
 
 // searchOtherHomes returns copies of the checks whose parent is neither in rows nor in another home.

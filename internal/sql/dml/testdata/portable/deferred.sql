@@ -171,3 +171,55 @@ INSERT INTO counters VALUES (1, 99);
 INSERT INTO counters VALUES (2, 99) ON CONFLICT DO NOTHING;
 --> ERROR 23503: insert or update on table "counters" violates foreign key constraint "counters_author_fkey"
 --> Key (author)=(99) is not present in table "authors".
+
+-- Neither an update of another column nor a removal that was rolled back ends that exemption.
+ALTER TABLE books ADD title text;
+--> ALTER TABLE
+BEGIN;
+--> BEGIN
+INSERT INTO books (id, author) VALUES (2, 5);
+--> INSERT 0 1
+DELETE FROM books WHERE id = 2;
+--> DELETE 1
+UPDATE books SET title = 'a', author = author;
+--> UPDATE 1
+SAVEPOINT a;
+--> SAVEPOINT
+INSERT INTO authors VALUES (5);
+--> INSERT 0 1
+DELETE FROM authors;
+--> DELETE 1
+ROLLBACK TO a;
+--> ROLLBACK
+COMMIT;
+--> COMMIT
+BEGIN;
+--> BEGIN
+UPDATE books SET author = NULL;
+--> UPDATE 1
+UPDATE books SET author = 5;
+--> UPDATE 1
+UPDATE books SET title = 'b';
+--> UPDATE 1
+COMMIT;
+--> ERROR 23503: insert or update on table "books" violates foreign key constraint "books_author_fkey"
+--> Key (author)=(5) is not present in table "authors".
+BEGIN;
+--> BEGIN
+INSERT INTO books (id, author) VALUES (2, 6);
+--> INSERT 0 1
+SAVEPOINT a;
+--> SAVEPOINT
+UPDATE books SET author = NULL;
+--> UPDATE 2
+SET CONSTRAINTS ALL IMMEDIATE;
+--> SET CONSTRAINTS
+ROLLBACK TO a;
+--> ROLLBACK
+UPDATE books SET title = 'c';
+--> UPDATE 2
+COMMIT;
+--> ERROR 23503: insert or update on table "books" violates foreign key constraint "books_author_fkey"
+--> Key (author)=(6) is not present in table "authors".
+SELECT id, title FROM books;
+--> 1 | a
