@@ -12,7 +12,8 @@ it would miss sequences without an owner.
 
 A backup can be much newer than the surviving global log, and has the position of each sequence. So a region's recovery
 from a backup that precedes the recovery of the global group skips from that position too, if it is ahead. It leaves a
-sequence with `CYCLE` alone, and one that was restarted: the lost log may have had that `RESTART`, but so may the new one.
+sequence with `CYCLE` alone, and one that was
+[set or restarted since](backup-undoes-setval.md).
 
 **What remains.** Values can still repeat if the lost entries had advanced a sequence further, or held a `setval` or
 `RESTART`, and no backup has that. If the values only went to clients, the surviving disks are those of a history without

@@ -107,3 +107,31 @@ func TestS21SequencesSkipTheValuesOfANewerBackup(t *testing.T) {
 			"SELECT count(DISTINCT rank) = 6000 FROM invoices", "SELECT nextval('batches') = 1")
 	})
 }
+
+func TestS21BackupAdvancesASequenceOnlyAfterItsLastSurvivingAssignment(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(3)
+		servertest.Execute(t, connection, `CREATE TABLE notes (id int); CREATE SEQUENCE set_before MAXVALUE 9999;
+			CREATE SEQUENCE set_after MAXVALUE 9999; CREATE SEQUENCE reversed MAXVALUE 9999`)
+		servertest.Execute(t, connection, "SELECT setval('set_before', 9999)")
+		oldBackup := takeBackup(t, cluster.Connect(1), "")
+		servertest.Execute(t, connection, "SELECT setval('set_before', 1), setval('reversed', 100)")
+		servertest.Execute(t, connection, `CREATE SEQUENCE restarted MAXVALUE 9999;
+			CREATE TABLE west (id int) WITH (home_region = 'us-west')`)
+		time.Sleep(3 * time.Second)
+		resumeGlobalReplica := stopGlobalReplica(cluster, 3)
+		servertest.Execute(t, cluster.Connect(1), "ALTER SEQUENCE restarted RESTART 5000")
+		servertest.Execute(t, cluster.Connect(1), "SELECT setval('set_after', 9999)")
+		newBackup := takeBackup(t, cluster.Connect(1), "")
+		cluster.Kill(1, 2)
+		resumeGlobalReplica()
+		requireOutput(t, cluster, 3, acceptLoss("global"), "Recovered")
+		servertest.Execute(t, connection, "SELECT setval('set_after', 1)")
+		servertest.Execute(t, connection, "ALTER SEQUENCE reversed INCREMENT -1")
+		wipeAndRestart(t, cluster, 1, 2)
+		requireOutput(t, cluster, 3, servertest.RecoverOptions{Name: "us-east", AcceptsDataLoss: true, Backup: oldBackup})
+		requireOutput(t, cluster, 3, servertest.RecoverOptions{Name: "us-west", AcceptsDataLoss: true, Backup: newBackup})
+		expectTrue(t, connection, "SELECT nextval('set_before') < 1000", "SELECT nextval('set_after') = 2",
+			"SELECT nextval('reversed') > 100", "SELECT nextval('restarted') > 5000")
+	})
+}

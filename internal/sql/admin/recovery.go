@@ -128,7 +128,7 @@ func (r *Recovery) recoverGlobal(ctx context.Context) error {
 		return err
 	}
 	// An earlier run may have been interrupted here.
-	if err := ddl.FinishGlobalRecovery(ctx, r.Service.Store, fence.Time); err != nil {
+	if err := ddl.FinishGlobalRecovery(ctx, r.Service.Store, fence.Time, plan.CompleteThrough); err != nil {
 		return err
 	}
 	if err := r.finishRegionDrops(ctx); err != nil {

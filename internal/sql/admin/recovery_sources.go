@@ -62,11 +62,13 @@ func (r *Recovery) skipBackupSequenceValues(ctx context.Context, editor *ddl.Reg
 	if r.catalog.GetRecoveryID() < r.backup.SnapshotTime.UnixNano() {
 		return nil
 	}
-	positions := map[int64]table.SequencePosition{}
+	sequences := map[schema.OID]ddl.SavedSequence{}
 	for _, relation := range r.backup.ListRelations(schema.SequenceKind) {
-		positions[relation.Sequence.StateID] = table.SequencePosition(r.backup.Sequences[relation.OID])
+		sequences[relation.OID] = ddl.SavedSequence{
+			Position: table.SequencePosition(r.backup.Sequences[relation.OID]), IsAscending: relation.Sequence.Increment > 0,
+		}
 	}
-	return editor.SkipReservedValues(ctx, positions)
+	return editor.SkipReservedValues(ctx, sequences, hlc.Timestamp(r.backup.SnapshotTime.UnixNano()))
 }
 
 func (r *Recovery) loadRewrites(ctx context.Context, editor *ddl.RegionEditor) error {

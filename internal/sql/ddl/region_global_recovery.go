@@ -11,8 +11,8 @@ import (
 )
 
 // FinishGlobalRecovery keeps the schema from relying on commits that the recovery with fenceTime may have lost.
-// After a failure it can be called again.
-func FinishGlobalRecovery(ctx context.Context, store kv.Store, fenceTime hlc.Timestamp) error {
+// Those follow completeThrough, which is zero if it is unknown. After a failure it can be called again.
+func FinishGlobalRecovery(ctx context.Context, store kv.Store, fenceTime, completeThrough hlc.Timestamp) error {
 	m := NewRegionEditor(store, new(schema.Cache), kv.PrimaryRegion).manager
 	return m.commitEdits(ctx, func(txn kv.Txn, editor *schema.Editor) {
 		if editor.GetRecoveryID() == int64(fenceTime) {
@@ -26,17 +26,26 @@ func FinishGlobalRecovery(ctx context.Context, store kv.Store, fenceTime hlc.Tim
 				editor.Put(edited)
 			}
 		}
-		m.endAllRuns(ctx, txn, editor.Catalog)
+		m.endAllRuns(ctx, txn, editor.Catalog, completeThrough)
 	})
 }
 
-// SkipReservedValues advances each sequence past its element of positions, which are by StateID.
-func (e *RegionEditor) SkipReservedValues(ctx context.Context, positions map[int64]table.SequencePosition) error {
+// SavedSequence is the state of a sequence in a backup.
+type SavedSequence struct {
+	Position    table.SequencePosition
+	IsAscending bool
+}
+
+// SkipReservedValues calls table.SkipValuesThrough for each of sequences, which were saved at timestamp.
+func (e *RegionEditor) SkipReservedValues(
+	ctx context.Context, sequences map[schema.OID]SavedSequence, timestamp hlc.Timestamp,
+) error {
 	return e.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
 		catalog := pgerror.Must(e.manager.catalogs.GetCatalog(ctx, txn))
 		for _, relation := range catalog.FilterTables(func(t *schema.Table) bool { return t.Sequence != nil }) {
-			if position, exists := positions[relation.Sequence.StateID]; exists && !relation.Sequence.Cycle {
-				pgerror.Raise(table.SkipValuesThrough(ctx, txn, relation.Sequence, position))
+			saved, exists := sequences[relation.OID]
+			if exists && !relation.Sequence.Cycle && saved.IsAscending == (relation.Sequence.Increment > 0) {
+				pgerror.Raise(table.SkipValuesThrough(ctx, txn, relation.Sequence, saved.Position, timestamp))
 			}
 		}
 	})

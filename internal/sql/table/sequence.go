@@ -10,6 +10,7 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
 )
@@ -42,6 +43,9 @@ const (
 	isCalledColumn   kv.ColumnID = 2
 	runColumn        kv.ColumnID = 3
 	generationColumn kv.ColumnID = 1
+	// lostAfterColumn is the timestamp after which a recovery of the global group may have lost reservations. The next
+	// setval removes it.
+	lostAfterColumn kv.ColumnID = 2
 )
 
 // Sequences hands out a node's sequence values. It is safe for concurrent use.
@@ -226,49 +230,78 @@ func EndRun(ctx context.Context, txn kv.Txn, sequence *schema.Sequence) error {
 	if err != nil {
 		return err
 	}
-	return startGeneration(ctx, txn, sequence, lastValue, isCalled)
+	lostAfter, err := readLostAfter(ctx, txn, sequence)
+	if err != nil {
+		return err
+	}
+	return startGeneration(ctx, txn, sequence, SequencePosition{lastValue, isCalled}, lostAfter)
 }
 
-// SkipLostValues is EndRun, but also skips the values that reservations in a lost part of the global log may have had.
-func SkipLostValues(ctx context.Context, txn kv.Txn, sequence *schema.Sequence) error {
+// readLostAfter returns lostAfterColumn, or zero.
+func readLostAfter(ctx context.Context, txn kv.Txn, sequence *schema.Sequence) (hlc.Timestamp, error) {
+	row, err := GetRow(ctx, txn, getGenerationKey(sequence), kv.NoLock)
+	lostAfter, _ := row.GetInt(lostAfterColumn)
+	return hlc.Timestamp(lostAfter), err
+}
+
+// SkipLostValues is EndRun, but also skips the values that reservations in the lost part of the global log may have
+// had. That part follows completeThrough, which is zero if it is unknown.
+func SkipLostValues(ctx context.Context, txn kv.Txn, sequence *schema.Sequence, completeThrough hlc.Timestamp) error {
 	lastValue, isCalled, err := ReadSequenceState(ctx, txn, sequence, kv.NoLock)
 	if err != nil {
 		return err
 	}
-	return skipValuesAfter(ctx, txn, sequence, lastValue, isCalled)
-}
-
-// SkipValuesThrough is SkipLostValues from reserved, a position that the lost part of the global log may have had. It does
-// nothing unless that is ahead of the stored one.
-func SkipValuesThrough(ctx context.Context, txn kv.Txn, sequence *schema.Sequence, reserved SequencePosition) error {
-	lastValue, _, err := ReadSequenceState(ctx, txn, sequence, kv.LockWait)
-	reservedValue := min(max(reserved.LastValue, sequence.Minimum), sequence.Maximum)
-	if err != nil || cmp.Compare(reservedValue, lastValue) != cmp.Compare(sequence.Increment, 0) {
+	lostAfter, err := readLostAfter(ctx, txn, sequence)
+	if err != nil {
 		return err
 	}
-	return skipValuesAfter(ctx, txn, sequence, reservedValue, reserved.IsCalled)
+	return skipValuesAfter(ctx, txn, sequence, SequencePosition{lastValue, isCalled}, cmp.Or(lostAfter, completeThrough, 1))
 }
 
-func skipValuesAfter(ctx context.Context, txn kv.Txn, sequence *schema.Sequence, lastValue int64, isCalled bool) error {
-	if sequence.Minimum <= lastValue && lastValue <= sequence.Maximum {
+// SkipValuesThrough is SkipLostValues from reserved, the position at timestamp. It does nothing unless that is ahead of
+// the stored one, the global log has lost timestamp, and no setval or RESTART has followed the recovery of that log.
+func SkipValuesThrough(
+	ctx context.Context, txn kv.Txn, sequence *schema.Sequence, reserved SequencePosition, timestamp hlc.Timestamp,
+) error {
+	lastValue, _, err := ReadSequenceState(ctx, txn, sequence, kv.LockWait)
+	reserved.LastValue = min(max(reserved.LastValue, sequence.Minimum), sequence.Maximum)
+	if err != nil || cmp.Compare(reserved.LastValue, lastValue) != cmp.Compare(sequence.Increment, 0) {
+		return err
+	}
+	lostAfter, err := readLostAfter(ctx, txn, sequence)
+	if err != nil || lostAfter == 0 || timestamp <= lostAfter {
+		return err
+	}
+	return skipValuesAfter(ctx, txn, sequence, reserved, lostAfter)
+}
+
+func skipValuesAfter(
+	ctx context.Context, txn kv.Txn, sequence *schema.Sequence, position SequencePosition, lostAfter hlc.Timestamp,
+) error {
+	if lastValue := position.LastValue; sequence.Minimum <= lastValue && lastValue <= sequence.Maximum {
 		stepCount := maxSkippedDistance / sequence.Increment
 		stepCount = min(max(stepCount, -stepCount), int64(countSteps(sequence, lastValue)/skippedRangeDivisor))
-		lastValue += stepCount * sequence.Increment
+		position.LastValue += stepCount * sequence.Increment
 	}
-	return startGeneration(ctx, txn, sequence, lastValue, isCalled)
+	return startGeneration(ctx, txn, sequence, position, lostAfter)
 }
 
-// startGeneration is WriteSequenceState, but also revokes the reserved values.
-func startGeneration(ctx context.Context, txn kv.Txn, sequence *schema.Sequence, lastValue int64, isCalled bool) error {
+// startGeneration is WriteSequenceState, but also revokes the reserved values, and replaces lostAfterColumn.
+func startGeneration(
+	ctx context.Context, txn kv.Txn, sequence *schema.Sequence, position SequencePosition, lostAfter hlc.Timestamp,
+) error {
 	generation, err := readGeneration(ctx, txn, sequence)
 	if err != nil {
 		return err
 	}
 	row := kv.NewRow(nil).AppendInt(generationColumn, generation+1)
+	if lostAfter != 0 {
+		row = row.AppendInt(lostAfterColumn, int64(lostAfter))
+	}
 	if err := txn.Put(getGenerationKey(sequence), row, kv.AllColumns); err != nil {
 		return err
 	}
-	return WriteSequenceState(txn, sequence, lastValue, isCalled)
+	return WriteSequenceState(txn, sequence, position.LastValue, position.IsCalled)
 }
 
 // NextValue is DrawValue for exactly this version of the sequence relation.
@@ -478,6 +511,6 @@ func (s *Sequences) SetValueIf(
 		if err != nil || !canReplace(SequencePosition{lastValue, isCalled}) {
 			return err
 		}
-		return startGeneration(ctx, txn, relation.Sequence, position.LastValue, position.IsCalled)
+		return startGeneration(ctx, txn, relation.Sequence, position, 0)
 	})
 }

@@ -81,7 +81,14 @@ func ReplacePosition(ctx context.Context, txn kv.Txn, relation *schema.Table, ex
 		return pgerror.New(pgerrcode.SerializationFailure,
 			`could not serialize access due to a concurrent use of the altered sequence "%s"`, relation.Name)
 	}
-	return startGeneration(ctx, txn, relation.Sequence, position.LastValue, position.IsCalled)
+	lostAfter, err := readLostAfter(ctx, txn, relation.Sequence)
+	if err != nil {
+		return err
+	}
+	if expected.IsAfter(position, relation.Sequence) {
+		lostAfter = 0 // This was a setval, and not only nextval.
+	}
+	return startGeneration(ctx, txn, relation.Sequence, position, lostAfter)
 }
 
 // TryAbandonBlocks reports whether draws are the only values of sequence that anyone has drawn or can draw between
