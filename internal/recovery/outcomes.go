@@ -160,9 +160,9 @@ func (sources sourceSet) countPartialGlobalCommits(timestamp hlc.Timestamp) int 
 	return len(partial)
 }
 
-// lacksRebuildableCommit reports whether the source of group lacks a global commit without global writes, such as a
-// bulk transaction, that another source has. The global log may have dropped its record.
-func (sources sourceSet) lacksRebuildableCommit(group kv.GroupID) bool {
+// findMissingRebuildableCommit returns the timestamp of the latest global commit without global writes, such as a bulk
+// transaction, that the source of group lacks and another has, or zero. The global log may have dropped its record.
+func (sources sourceSet) findMissingRebuildableCommit(group kv.GroupID) (latest hlc.Timestamp) {
 	own := sources[group]
 	knownThrough := max(own.LoggedThrough, own.LastGlobalCommit, own.LastRebuildableCommits[group])
 	for _, summary := range own.Summaries {
@@ -172,16 +172,35 @@ func (sources sourceSet) lacksRebuildableCommit(group kv.GroupID) bool {
 	}
 	for source := range sources.listCopies {
 		if source.LastRebuildableCommits[group] > knownThrough {
-			return true
+			latest = max(latest, source.LastRebuildableCommits[group])
 		}
 	}
 	for _, summary := range sources.listSummaries {
 		isConfined := slices.Contains(summary.WrittenGroups, group) && !sources.isAppliedElsewhere(summary)
 		if isConfined && summary.CommittedAt > knownThrough {
-			return true
+			latest = max(latest, summary.CommittedAt)
 		}
 	}
-	return false
+	return latest
+}
+
+// listRebuildableLimits returns limits for chooseRollback that remove the commit of findMissingRebuildableCommit, and
+// as many earlier ones as possible. A restart lowers the LoggedThrough of an idle group to its last write, for which
+// the other copies may have no versions. So the oldest versions of each copy give a limit too.
+func (sources sourceSet) listRebuildableLimits(group kv.GroupID) []hlc.Timestamp {
+	committedAt, loggedThrough := sources.findMissingRebuildableCommit(group), sources[group].LoggedThrough
+	if committedAt == 0 {
+		return nil
+	}
+	limits := []hlc.Timestamp{loggedThrough + 1}
+	for source := range sources.listCopies {
+		for _, state := range append(slices.Collect(maps.Values(source.otherCopies)), source) {
+			if loggedThrough < state.Flushed && state.Flushed < committedAt {
+				limits = append(limits, state.Flushed+1)
+			}
+		}
+	}
+	return limits
 }
 
 // mayLackForgottenCommits reports whether a source may lack a commit that no survivor lists. Commits are forgotten
@@ -217,13 +236,14 @@ func (sources sourceSet) chooseRecoveryPoint(commits attemptSummaries) (point re
 			firstLocal = min(firstLocal, committedAt)
 		}
 	}
-	first := firstLocal
+	limits := []hlc.Timestamp{firstLocal}
 	for group, source := range sources {
-		if source != nil && sources.lacksRebuildableCommit(group) {
-			first = min(first, source.LoggedThrough+1)
+		if source != nil {
+			limits = append(limits, sources.listRebuildableLimits(group)...)
 		}
 	}
-	point = sources.chooseRollback(first, firstLocal)
+	slices.Sort(limits)
+	point = sources.chooseRollback(limits[:slices.Index(limits, firstLocal)+1]...)
 	maps.DeleteFunc(partial, func(id regional.AttemptID, committedAt hlc.Timestamp) bool {
 		return committedAt > point.Timestamp && !sources.isAppliedElsewhere(commits[id])
 	})

@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,21 +63,74 @@ func expectLedgerEntries(t *testing.T, cluster *servertest.Cluster, expected str
 		"SELECT array_agg(id ORDER BY id) = '"+expected+"' FROM credits")
 }
 
+func stopCleanly(t *testing.T, cluster *servertest.Cluster, node kv.NodeID) {
+	cluster.GetServer(node).Drain(t.Context())
+	cluster.GetServer(node).RecordStop()
+	cluster.Kill(node)
+}
+
+// recoverWithStoppedNode loses eu-west before stoppedNode can catch up.
+func recoverWithStoppedNode(t *testing.T, cluster *servertest.Cluster, stoppedNode kv.NodeID) {
+	t.Helper()
+	cluster.Kill(4, 5, 6)
+	cluster.Restart(stoppedNode)
+	wipeAndRestart(t, cluster, 4, 5, 6)
+	requireOutput(t, cluster, 1, acceptLoss("eu-west"), "Recovered")
+}
+
 func TestS20RollbackReachesAReadReplicaThatStoppedCleanly(t *testing.T) {
 	runInVirtualTime(t, servertest.Options{Regions: twoRegions}, func(t *testing.T, cluster *servertest.Cluster) {
 		connection, stoppedNode := startLedger(t, cluster)
 		servertest.Execute(t, connection, insertEntry, 1)
 		time.Sleep(1500 * time.Millisecond)
-		cluster.GetServer(stoppedNode).Drain(t.Context())
-		cluster.GetServer(stoppedNode).RecordStop()
-		cluster.Kill(stoppedNode)
+		stopCleanly(t, cluster, stoppedNode)
 		servertest.Execute(t, connection, insertEntry, 2)
 		time.Sleep(7 * time.Second)
-		cluster.Kill(4, 5, 6)
-		cluster.Restart(stoppedNode)
-		wipeAndRestart(t, cluster, 4, 5, 6)
-		requireOutput(t, cluster, 1, acceptLoss("eu-west"), "Recovered")
+		recoverWithStoppedNode(t, cluster, stoppedNode)
 		expectLedgerEntries(t, cluster, "{0,1}")
+	})
+}
+
+// The restart forgets the closed timestamp of debits, whose last write precedes the versions that credits retains.
+func TestS20RollbackRemovesABulkCommitThatAStoppedIdleReplicaLacks(t *testing.T) {
+	runInVirtualTime(t, smallTransactions, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(4)
+		servertest.Execute(t, connection, `
+			CREATE TABLE debits (id int PRIMARY KEY) WITH (home_region = 'eu-west', read_replicas = 1);
+			CREATE TABLE credits (id int PRIMARY KEY, body text) WITH (home_region = 'eu-west', read_replicas = 1)`)
+		servertest.Execute(t, connection, insertEntry, 0)
+		servertest.Execute(t, connection, "SELECT regionsql.move_range('credits', 0)")
+		time.Sleep(15 * time.Second)
+		stoppedNode := listLedgerNodes(t, connection, "debits", "read_replicas")[0]
+		if nodes := listLedgerNodes(t, connection, "credits", "read_replicas"); slices.Contains(nodes, stoppedNode) {
+			t.Fatalf("the read replicas %v of credits include that of debits, %d", nodes, stoppedNode)
+		}
+		stopCleanly(t, cluster, stoppedNode)
+		time.Sleep(2 * time.Second)
+		servertest.Execute(t, connection, insertBulkCredits+"; INSERT INTO debits VALUES (1)")
+		servertest.Execute(t, connection, strings.ReplaceAll(insertBulkCredits, "(1000, 1200)", "(2000, 2200)")+
+			"; INSERT INTO debits VALUES (2)")
+		time.Sleep(7 * time.Second)
+		recoverWithStoppedNode(t, cluster, stoppedNode)
+		expectLedgerEntries(t, cluster, "{0}")
+	})
+}
+
+func TestS20RestartedReadReplicaRetainsVersionsForAStoppedSibling(t *testing.T) {
+	runInVirtualTime(t, servertest.Options{Regions: twoRegions}, func(t *testing.T, cluster *servertest.Cluster) {
+		connection, stoppedNode := startLedger(t, cluster)
+		stopCleanly(t, cluster, stoppedNode)
+		servertest.Execute(t, connection, insertEntry, 1)
+		time.Sleep(time.Second)
+		for _, node := range listLedgerNodes(t, connection, "credits", "read_replicas") {
+			if node != stoppedNode {
+				stopCleanly(t, cluster, node)
+				cluster.Restart(node)
+			}
+		}
+		time.Sleep(20 * time.Second)
+		recoverWithStoppedNode(t, cluster, stoppedNode)
+		expectLedgerEntries(t, cluster, "{0}")
 	})
 }
 

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -19,8 +20,9 @@ import (
 
 const (
 	progressInterval = time.Second
-	// initialProgressTimeout is how long a new process waits for the first progress of a sibling.
-	initialProgressTimeout = 5 * progressInterval
+	// initialProgressTimeout is how long a new process waits for the first progress of a sibling. One whose read
+	// replicas are down sends none, but may have sent some to the previous process.
+	initialProgressTimeout = maxRetainedLag
 	// maxRetainedLag also bounds the surviving commits that a rollback to retained versions discards.
 	maxRetainedLag = time.Minute
 	// maxRetainedBytes bounds a replica's versions plus the log after its checkpoint. That log must fit in the tail
@@ -109,7 +111,8 @@ func (r *Replica) updateRetention(through hlc.Timestamp) hlc.Timestamp {
 		r.mutex.RLock()
 		byteCount := r.state.Versions.ByteCount() + r.appliedByteCount - r.checkpointedByteCount
 		r.mutex.RUnlock()
-		if byteCount <= maxRetainedBytes && (lowest == 0 || r.closed.Get().Add(-maxRetainedLag) <= lowest) {
+		oldestRetained := max(0, r.closed.Get().Add(-maxRetainedLag))
+		if lowest = cmp.Or(lowest, oldestRetained); byteCount <= maxRetainedBytes && oldestRetained <= lowest {
 			limit = min(limit, lowest)
 		}
 	}
