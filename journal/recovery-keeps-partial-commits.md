@@ -33,7 +33,8 @@ A second model looked for a way around the last point, on paper only. Rolling ba
 that reported one row, which T1 had inserted, so the result explains no acknowledged history either. If T2 is an `UPDATE`, its logged row contains the changes of T1, which stays
 partial on that row, and now uncounted. If T2 inserts the child of a row that is rolled back, the replay splits a foreign key that was whole. Replaying only a T2 that read
 nothing newer than the rollback is correct, and is done where the prepare proves that. For later prepares it would take the reads and writes of each shared commit, kept for a
-minute, and would not cover the reproduction.
+minute, and would not cover the reproduction. A third model noted that cross-region commits could wait until the earlier entries of their homes have left the region. That would
+cost their latency and availability, and was not built.
 
 **Test.** `TestS20RecoveryRollsBackACommitThatALaggingCopyLacks`.
 
@@ -42,7 +43,9 @@ minute, and would not cover the reproduction.
 No surviving disk has the later writes of the table without read replicas, so those transactions cannot be completed.
 Taking all tables back to the backup would discard confirmed commits that have survived, and would split those shared with healthy regions instead.
 The reproduction has one sale: the backup has the stock before it, and a copy has its order. The same disks and backup result if the order was inserted alone, in a transaction
-that never wrote the stock, once the outcome with its participants has expired. A recovery must keep the order in that history, so no rule gives both their right result.
+that never wrote the stock, once the outcome has expired and the copy's node has restarted. A recovery must keep the order in that history, so no rule gives both their right result.
+A model that checked this argument noted that, without a restart, `lastDroppedCommits` does tell the two apart. The recovery could then take the linked tables from the backup too.
+That discards surviving commits, so leaving it out is a trade-off.
 It prints both sources, and an unknown count. An operator who prefers one older state restores the whole backup.
 
 ## A recovery of the global group
