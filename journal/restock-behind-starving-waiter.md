@@ -10,6 +10,6 @@ A test of the sign of the delta would not do, because `reserved + n <= on_hand` 
 
 **Elsewhere.** Exact requests have no such rule: they conflict with every hold.
 
-**Cost.** Not measured. A request for more than the stock can be kept in doubt by overlapping restocks that all roll back, as in e00228e.
+**Cost.** Not measured. Overlapping restocks could keep a request in doubt without end, so [their passing is now bounded](cart-edits-starve-buyers.md).
 
 **Tests.** `TestRejectionAndDepositPassAStarvingWithdrawal`, and `starving_hold.txt` of the lock scripts.

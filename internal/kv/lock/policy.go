@@ -22,7 +22,7 @@ import (
 //     have waited for a cross-region one. Local exact requests that have waited for cross-region holds go together.
 //  4. Cross-region exact locks have a budget (budget.go).
 //  5. Holds pass a hold that waits for the outcomes of others, but only until those that it first met have ended.
-//     Those that only help it, such as a restock, always pass.
+//     Those that only help it, such as a restock, pass until the holds that were open at that time have ended too.
 //
 // journal/lock-queue-order.md has the effect of each rule.
 
@@ -100,13 +100,17 @@ func (t *Table) mayPass(r *request, waiter *Waiter) bool {
 }
 
 // isStarving reports whether rule 5 stops new holds for w.
-func (w *Waiter) isStarving() bool { return w.awaitsEscrow && w.awaitsOnlyLaterHolds }
+func (w *Waiter) isStarving() bool { return w.awaitsEscrow && w.starvingSince != 0 }
 
 // prolongsWaitOf reports whether the hold r changes columns that waiter depends on, unless it raises one of
-// waiter.doubtfulForms and lowers none. The commit of such a hold brings waiter closer to its grant.
+// waiter.doubtfulForms and lowers none. The commit of such a hold brings waiter closer to its grant. It may also roll back or
+// lower the sum later, so waiter.stopsAllHolds ends the exception.
 func (r *request) prolongsWaitOf(waiter *Waiter) bool {
 	if r.mode.Changed&^waiter.ignoredColumns == 0 {
 		return false
+	}
+	if waiter.stopsAllHolds {
+		return true
 	}
 	changes, raisesForm := intervals(nil).widen(r.grantableDelta), false
 	for _, terms := range waiter.doubtfulForms {

@@ -142,8 +142,10 @@ type Waiter struct {
 	since, localWaitSince hlc.Timestamp
 	// isCharged is set once the wait counts against a budget.
 	isCharged bool
-	// awaitsOnlyLaterHolds is set if the holds that the request first waited for have all been replaced by others.
-	awaitsOnlyLaterHolds bool
+	// starvingSince, unless zero, is when the holds that the request first waited for had all been replaced by others.
+	starvingSince hlc.Timestamp
+	// stopsAllHolds is set once the holds granted through starvingSince have ended too.
+	stopsAllHolds bool
 	// hasAwaitedDrain and followsDrainBatch belong to maybeFormDrainBatch.
 	hasAwaitedDrain, followsDrainBatch bool
 	// requestNumber is that of the owner's latest request at the start of the first wait.
@@ -179,10 +181,12 @@ func (t *Table) Wait(waiter *Waiter, owner *Owner, conflict *Conflict, continuat
 	}
 	waiter.queue, waiter.awaitsEscrow, waiter.continuation = q, conflict.awaitsEscrow, continuation
 	waiter.ignoredColumns, waiter.doubtfulForms = conflict.ignoredColumns, conflict.doubtfulForms
-	if waiter.awaitsEscrow && waiter.mode.isEscrow() && !waiter.awaitsOnlyLaterHolds {
-		waiter.awaitsOnlyLaterHolds = !slices.ContainsFunc(q.row.holds, func(held *hold) bool {
-			return held.escrow != nil && held.escrow.grantedAt <= waiter.since && waiter.awaitsOutcomeOf(held)
-		})
+	if waiter.awaitsEscrow && waiter.mode.isEscrow() {
+		if waiter.starvingSince == 0 && !waiter.awaitsHoldGrantedThrough(waiter.since) {
+			waiter.starvingSince = owner.LastRequestAt
+		} else if waiter.starvingSince != 0 && !waiter.awaitsHoldGrantedThrough(waiter.starvingSince) {
+			waiter.stopsAllHolds = true
+		}
 	}
 	q.insert(waiter)
 	owner.waiters = append(owner.waiters, waiter)
@@ -194,6 +198,13 @@ func (t *Table) Wait(waiter *Waiter, owner *Owner, conflict *Conflict, continuat
 // awaitsOutcomeOf reports whether the answer to w may depend on the outcome of held.
 func (w *Waiter) awaitsOutcomeOf(held *hold) bool {
 	return w.awaitsEscrow && held.owner != w.owner && held.escrow.getColumns()&^w.ignoredColumns != 0
+}
+
+// awaitsHoldGrantedThrough reports whether the answer to w may depend on a hold granted at or before timestamp.
+func (w *Waiter) awaitsHoldGrantedThrough(timestamp hlc.Timestamp) bool {
+	return slices.ContainsFunc(w.queue.row.holds, func(held *hold) bool {
+		return held.escrow != nil && held.escrow.grantedAt <= timestamp && w.awaitsOutcomeOf(held)
+	})
 }
 
 func (t *Table) markContended(q *queue) {
