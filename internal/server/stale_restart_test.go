@@ -67,6 +67,12 @@ func TestStaleReadOfAPartitionedRegionOutlastsARestart(t *testing.T) {
 				if total := servertest.QueryValue[int](t, cluster.Connect(4), query); total != 70 {
 					t.Errorf("total %d, expected 70 from before the partition", total)
 				}
+				block := cluster.Connect(4)
+				servertest.Execute(t, block, "BEGIN; SET LOCAL max_staleness = '1h'")
+				servertest.Execute(t, block, "SELECT 1")
+				if quantity := servertest.QueryValue[int](t, block, "SELECT v FROM stock WHERE k = 1"); quantity != 10 {
+					t.Errorf("quantity %d in the second query of a block, expected 10", quantity)
+				}
 			})
 		})
 	}

@@ -375,9 +375,7 @@ func (t *transaction) checkResponses(ctx context.Context, batch *readBatch) (isS
 			// The read runs again without them. Only a write makes the transaction fail.
 			t.pastBudget = c.Response.Contested
 			return false, nil
-		case status == protocol.TooOld && c.Home == kv.GlobalHome && t.isStale() && !t.readsGlobalAtLeader:
-			// A restart ends this node's pins, such as that of a cut-off region's timestamp. The leader may have them.
-			t.readsGlobalAtLeader = true
+		case t.tryRedirectGlobalReads(c):
 			return false, nil
 		case t.isStale() && t.statement.lowering == loweringActive:
 			t.statement.lowering = loweringRefused

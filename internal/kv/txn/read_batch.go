@@ -192,6 +192,16 @@ func (t *transaction) hasLostRaceForKey(batch *readBatch) bool {
 	})
 }
 
+// tryRedirectGlobalReads reports whether c must be repeated at the global leader, and then sets readsGlobalAtLeader.
+// A restart ends this node's pins, such as that of a cut-off region's timestamp. The leader may have them.
+func (t *transaction) tryRedirectGlobalReads(c *readCall) bool {
+	if c.Response.Status != protocol.TooOld || c.Home != kv.GlobalHome || !t.isStale() || t.readsGlobalAtLeader {
+		return false
+	}
+	t.readsGlobalAtLeader = true
+	return true
+}
+
 // pickReplicas decides who serves a read without locks. The default is the group's leader.
 func (t *transaction) pickReplicas(c *readCall) {
 	host, read := t.gateway.host, &c.read

@@ -104,6 +104,11 @@ func (t *transaction) readAt(ctx context.Context, timestamp hlc.Timestamp, route
 		} else if batch.divideIfTooLarge() {
 			continue
 		}
+		// TooOld for a check means only that the versions are flushed, which a comparison of values follows.
+		isRedirected := func(c *readCall) bool { return len(c.read.Checks) == 0 && t.tryRedirectGlobalReads(c) }
+		if slices.ContainsFunc(batch.calls, isRedirected) {
+			continue
+		}
 		moved := batch.findRefused(func(status protocol.Status) bool { return status == protocol.NotOwner })
 		if moved == nil {
 			return batch, nil
