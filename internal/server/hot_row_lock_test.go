@@ -52,3 +52,27 @@ func TestCommitFailsAfterAHoldCommitsUnderItsLock(t *testing.T) {
 		})
 	}
 }
+
+// A flush removes the versions that would show whether a hold has committed under the lock.
+func TestPrecedingLockIsVerifiedAfterAFlush(t *testing.T) {
+	for name, statements := range map[string][]string{
+		"no write":             {formatAccountLock(1)},
+		"write of the row":     {doubleBalance},
+		"write of another row": {formatAccountLock(1), formatDeposit(3)},
+		"unread counter":       {"SELECT FROM accounts WHERE id IN (1, 2) FOR UPDATE"},
+	} {
+		for remoteEnd, expectedCode := range map[string]string{"ROLLBACK": "", "SELECT 1": "", "COMMIT": "40001"} {
+			t.Run(name+"/"+remoteEnd, func(t *testing.T) {
+				runLockTest(t, func(c *lockTest) {
+					remote, local := c.openBlockBesideHolds(statements...)
+					c.expectCode(remote, "", remoteEnd)
+					for range 20 {
+						c.expectCode(c.observer, "", formatDeposit(3))
+						time.Sleep(time.Second)
+					}
+					c.expectCode(local, expectedCode, "COMMIT")
+				})
+			})
+		}
+	}
+}

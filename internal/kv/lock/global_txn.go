@@ -3,6 +3,7 @@ package lock
 import (
 	"slices"
 
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 )
@@ -138,6 +139,26 @@ func (o *Owner) GetFirstPrecededKey() []byte { return o.precededKeys[0] }
 // HasPrecededIn is HasPreceded for the rows of span, which can change although they are locked.
 func (o *Owner) HasPrecededIn(span kv.Span) bool {
 	return slices.ContainsFunc(o.precededKeys, span.Contains)
+}
+
+// RecordHoldCommits records that the deltas among writes commit at commitTimestamp, which may lie in the future.
+func (t *Table) RecordHoldCommits(writes []protocol.Write, commitTimestamp hlc.Timestamp) {
+	for i := range writes {
+		if writes[i].Kind != protocol.Add {
+			continue
+		}
+		if row := t.findRow(writes[i].Key); row != nil {
+			row.lastHoldCommit = max(row.lastHoldCommit, commitTimestamp)
+		}
+	}
+}
+
+// HasHoldCommitAbove reports whether a hold commits above timestamp on a row of span on which owner has preceded holds.
+// Unlike the row's versions, that record outlasts a flush.
+func (t *Table) HasHoldCommitAbove(owner *Owner, span kv.Span, timestamp hlc.Timestamp) bool {
+	return slices.ContainsFunc(owner.precededKeys, func(key []byte) bool {
+		return span.Contains(key) && t.findRow(key).lastHoldCommit > timestamp
+	})
 }
 
 // ListPrecededKeys returns the rows on which owner's locks still precede holds. isIntact is false

@@ -99,6 +99,8 @@ type rowLock struct {
 	queue  queue
 	// precedenceFailureCount counts the locks in a row that failed to precede the row's holds.
 	precedenceFailureCount int
+	// lastHoldCommit is the highest timestamp that RecordHoldCommits has reported for the row.
+	lastHoldCommit hlc.Timestamp
 	// Most rows have one hold; these spare it two allocations.
 	holdsArray [1]*hold
 	modesArray [1]modeCount

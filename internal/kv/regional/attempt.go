@@ -211,6 +211,9 @@ func (m *Machine) installWrites(committed *attempt) {
 		preparedAt = committed.commitTimestamp
 	}
 	m.Versions.CommitIntent(&committed.intent, committed.getCommitOrder(), preparedAt)
+	if m.Leader != nil {
+		m.Leader.Locks.RecordHoldCommits(committed.Writes, committed.commitTimestamp)
+	}
 	if m.leadership != nil && m.leadership.outgoing != nil {
 		m.leadership.outgoing.recordWrites(committed.Writes, committed.commitTimestamp)
 	}
@@ -284,6 +287,7 @@ func (m *Machine) restoreLocks(pending *attempt, now hlc.Timestamp) {
 	locks.Restore(owner, pending.Reads, pending.Writes)
 	locks.SetGlobalTxn(owner, pending.Mode == protocol.Global)
 	if needsCommitWait {
+		locks.RecordHoldCommits(pending.Writes, pending.commitTimestamp)
 		m.Leader.AddCommitWait(pending.Txn, pending.commitTimestamp)
 		m.leadership.addUpcoming(pending)
 	}

@@ -146,7 +146,8 @@ func (s *State) HasLostLock(owner *lock.Owner, locks []protocol.Read, now hlc.Ti
 			return true
 		}
 		// A hold that the lock precedes may have taken effect (S16).
-		return owner.HasPrecededIn(granted.Span) && !s.isUnchanged(granted.Span, granted.Timestamp, now)
+		return s.Leader.Locks.HasHoldCommitAbove(owner, granted.Span, granted.Timestamp) &&
+			!s.isUnchanged(granted.Span, granted.Timestamp, now)
 	})
 }
 

@@ -50,9 +50,10 @@ func (s *State) LockExclusively(owner *lock.Owner, write *protocol.Write) (proto
 	return protocol.OK, nil
 }
 
-// isLockedSinceRead reports whether owner has held the lock of read, here, ever since the read.
+// isLockedSinceRead reports whether owner has held the lock of read, here, ever since the read, and no hold that
+// the lock precedes has committed (S16).
 func (s *State) isLockedSinceRead(owner *lock.Owner, read protocol.Read) bool {
-	if !read.Locked || owner == nil || owner.HasPrecededIn(read.Span) {
+	if !read.Locked || owner == nil || s.Leader.Locks.HasHoldCommitAbove(owner, read.Span, read.Timestamp) {
 		return false
 	}
 	owned, _ := s.Owned.Find(read.Span)
@@ -70,14 +71,15 @@ func (s *State) ValidateRead(owner *lock.Owner, read protocol.Read) (protocol.St
 func (s *State) ValidateReadThrough(owner *lock.Owner, read protocol.Read, through hlc.Timestamp) (
 	protocol.Status, hlc.Timestamp,
 ) {
-	if s.isLockedSinceRead(owner, read) {
+	isLocked := s.isLockedSinceRead(owner, read)
+	if isLocked && !owner.HasPrecededIn(read.Span) {
 		return protocol.OK, hlc.MaxTimestamp
 	}
 	change := s.Versions.FindNextChange(read.Span, read.Columns, read.Timestamp)
 	if change <= through {
 		return protocol.Conflict, change
 	}
-	if !s.hasChangesInMemory(read.Span, read.Timestamp) {
+	if !isLocked && !s.hasChangesInMemory(read.Span, read.Timestamp) {
 		return protocol.TooOld, 0
 	}
 	return protocol.OK, change
