@@ -446,3 +446,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A recovery from a backup undid a `setval`](backup-undoes-setval.md) | Each sequence records the end of the surviving global log |
 | [A clean stop of an idle read replica split a bulk commit](clean-stop-splits-bulk-commit.md) | The rollback also tries each copy's oldest versions |
 | [A restarted read replica dropped the versions for a rollback](restart-drops-retained-versions.md) | It waits a minute for a silent sibling |
+| [Overlapping increments kept a large order in doubt](cart-edits-starve-buyers.md) | Restocks pass a starving hold for one generation |
+| [A bounded-stale block failed in a later query after a restart](restart-fails-stale-block.md) | Its earlier reads are compared at the global leader |
+| [`COMMIT` got `40001` although its lock was kept](intact-hot-row-lock-fails-commit.md) | The lock table records the commits of holds |
