@@ -449,3 +449,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Overlapping increments kept a large order in doubt](cart-edits-starve-buyers.md) | Restocks pass a starving hold for one generation |
 | [A bounded-stale block failed in a later query after a restart](restart-fails-stale-block.md) | Its earlier reads are compared at the global leader |
 | [`COMMIT` got `40001` although its lock was kept](intact-hot-row-lock-fails-commit.md) | The lock table records the commits of holds |
+| [A block got `40001` for an uncommitted local reservation](stalled-local-hold-fails-locker.md) | Its lock stays ahead of a hold whose stall ends |

@@ -76,3 +76,25 @@ func TestPrecedingLockIsVerifiedAfterAFlush(t *testing.T) {
 		}
 	}
 }
+
+func TestLockPrecedesALocalHoldAfterItsStall(t *testing.T) {
+	for statement, expectedBalance := range map[string]string{formatAccountLock(1): "105", doubleBalance: "209"} {
+		runLockTest(t, func(c *lockTest) {
+			remote := c.openSession(7, "BEGIN", formatDeposit(2))
+			buyer, locker := c.openSession(2, "BEGIN", formatDeposit(1)), c.Connect(1)
+			stalled := c.startStatements(buyer, formatAccountLock(2))
+			time.Sleep(500 * time.Millisecond)
+			for range 4 {
+				c.expectCode(locker, "", formatDeposit(1))
+			}
+			c.expectCode(locker, "", "BEGIN", "SET LOCAL lock_timeout = '100ms'", formatAccountLock(1))
+			c.expectCode(remote, "", "COMMIT")
+			c.expectResult(stalled, "")
+			buyerCommit := c.startStatements(buyer, "COMMIT")
+			time.Sleep(200 * time.Millisecond)
+			c.expectCode(locker, "", statement, "COMMIT")
+			c.expectResult(buyerCommit, "")
+			servertest.WaitUntilTrue(c.t, c.observer, 0, "SELECT balance = "+expectedBalance+" FROM accounts WHERE id = 1")
+		})
+	}
+}

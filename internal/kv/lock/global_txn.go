@@ -162,7 +162,7 @@ func (t *Table) HasHoldCommitAbove(owner *Owner, span kv.Span, timestamp hlc.Tim
 }
 
 // ListPrecededKeys returns the rows on which owner's locks still precede holds. isIntact is false
-// if one of those holds has lost Mode.IsGlobalTxn.
+// if one of those holds has taken effect.
 func (t *Table) ListPrecededKeys(owner *Owner) (keys [][]byte, isIntact bool) {
 	for _, key := range owner.precededKeys {
 		row := t.findRow(key)

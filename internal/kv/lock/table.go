@@ -33,6 +33,9 @@ type Mode struct {
 	IsPreceding bool
 	// IsEffective replaces IsGlobalTxn once that transaction has taken effect.
 	IsEffective bool
+	// extendsPrecedingLock marks a request by the owner of the row's preceding lock. That lock stays ahead of a hold
+	// that has turned local, since HoldsEscrow makes the hold's prepare wait for it.
+	extendsPrecedingLock bool
 }
 
 func (m Mode) isCrossRegion() bool { return m.IsGlobalTxn || m.IsEffective }
@@ -47,6 +50,9 @@ func (m Mode) isExact() bool { return !m.isEscrow() || m.Shared&m.Changed != 0 }
 // conflictsWith reports whether a request for m must wait for held.
 func (m Mode) conflictsWith(held Mode) bool {
 	if m.IsPreceding && held.IsGlobalTxn && held.isEscrow() {
+		held.Changed = 0
+	}
+	if m.extendsPrecedingLock && !held.IsEffective && held.isEscrow() {
 		held.Changed = 0
 	}
 	writersConflict := (m.IsExclusive && held.isWriter()) || (held.IsExclusive && m.isWriter())
@@ -69,7 +75,7 @@ func (m Mode) union(other Mode) Mode {
 
 // extendedBy returns the mode of a request for m by the owner of own, which may be nil.
 func (m Mode) extendedBy(own *hold) Mode {
-	m.IsPreceding = m.IsPreceding || (own != nil && own.mode.IsPreceding)
+	m.extendsPrecedingLock = own != nil && own.mode.IsPreceding
 	return m
 }
 
