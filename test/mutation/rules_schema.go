@@ -28,7 +28,7 @@ var schemaConflictMutations = []mutation{
 	{"server", schemaConflictTest, schemaUsageFile, "pending = append(pending, descriptor.Owner)", ""},
 	{"server", schemaConflictTest, schemaUsageFile, "pending = append(pending, descriptor.Namespace)", ""},
 	{"server", schemaConflictTest, schemaUsageFile, "pending = append(pending, c.ListMemberships(oid, false)...)", ""},
-	{"server", "TestFailedStatementDependsOnTheWholeSchema", "sql/transaction.go", "s.recordFailedUse(err)", ""},
+	{"server", "TestFailedStatementDependsOnTheWholeSchema", "sql/transaction.go", "err = s.recordFailedUse(err)", ""},
 	{"server", "TestCopyOutlastsUnrelatedSchemaChanges", "sql/schema_use.go", "check.listedKeyCount = len(keys)", ""},
 	{"server", rewriteTest, "sql/dml/rebuild.go", `change.Conversions[column.Column] != "" || `, ""},
 	{"server", rewriteTest, "sql/dml/rebuild.go", "len(change.Conversions) == 0", "true"},
