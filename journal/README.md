@@ -450,3 +450,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A bounded-stale block failed in a later query after a restart](restart-fails-stale-block.md) | Its earlier reads are compared at the global leader |
 | [`COMMIT` got `40001` although its lock was kept](intact-hot-row-lock-fails-commit.md) | The lock table records the commits of holds |
 | [A block got `40001` for an uncommitted local reservation](stalled-local-hold-fails-locker.md) | Its lock stays ahead of a hold whose stall ends |
+| [An older disk lost a commit after a reboot](persistent-marker.md) | A marker outside the data directory exposes it; open for snapshots of a whole machine |

@@ -14,6 +14,6 @@ that would destroy a whole cluster that is restored from cold copies.
 
 **Cost.** A start maps one page for each other data directory on the machine; not measured. After a copy has run, the original needs every voter, as after a reboot.
 
-**What remains.** The same with another machine, user or container, or after a reboot. There the argument holds.
+**What remains.** The same with another machine, user or container, where the argument holds. It does not hold for a reboot: see [the persistent marker](persistent-marker.md).
 
 **Tests.** `TestS12OriginalDirectoryIsSuspectAfterItsCopyHasRun`, `TestS12MajorityCheckRejectsADiskThatAMarkerContradicts`.

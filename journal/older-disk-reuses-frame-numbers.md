@@ -20,8 +20,11 @@ successor of the process that it remembers, or with the oldest.
 In both, voters A and B acknowledge a commit while C is down. B is then lost, and A returns with an older disk.
 
 - A had run from a copy of its directory on another machine, and now starts from the original, whose marker is still there.
-- A reboots, and starts from a snapshot with `--disk-check majority`, or is a virtual machine that was restored with its memory.
+- A starts from a snapshot of its whole machine with `--disk-check majority`, or is a virtual machine that was restored with its memory.
 
 The disks and the memory of A and C are then exactly those of a history without that commit, in which A merely restarted. There the group must resume, because it
 promises to survive the loss of one voter, or because the operator has asked for that. No rule can resume in one history and refuse in the other. Only a further node that
 saw the commit can tell them apart, and the observers already do that. On one machine and without a reboot, [the markers do tell them apart](markers-of-other-paths.md).
+
+This entry first claimed the same for any restore after a reboot. That was wrong: if only the data directory is restored, the rest of the machine differs between
+the two histories, and [a persistent marker](persistent-marker.md) records it.

@@ -21,7 +21,7 @@ survives outside the snapshot, separates them.
 | Always wait for every voter | Safe, but killing two processes of three and restarting one stops the group |
 | A marker in shared memory (chosen) | Exact when only the process ended. Costs two memory stores per log frame |
 | Wait only for an answer from each quorum (chosen) | Exact. Five voters, as in the global group of five regions, survive a power loss of all with one dead |
-| A marker in `/tmp` or `/var/tmp` | A snapshot of the root file system would include it. Not built |
+| A marker in `/tmp` or `/var/tmp` | A snapshot of the root file system would include it, so it cannot prove a disk current. [It can expose an older one](persistent-marker.md) |
 | Remove a dead voter at once, leaving two | The two then survive reboots, but the loss of either's disk loses the group, even if the third returns. Not built |
 | Record at outside witnesses that a voter is excluded from quorums | Exact for a voter that died well before the reboot, but a second consensus protocol, and no help when all fail together. Not built |
 

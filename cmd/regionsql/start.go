@@ -149,6 +149,7 @@ func (o *startOptions) runNode(ctx context.Context) error {
 	memory.SetDefaultLimit()
 	memory.ConfigureMalloc()
 	memory.ManageHeap(ctx, config.CacheBytes)
+	config.PersistentMarkers = server.MarkerFiles{}
 	config.OtherLogMarkers = server.OpenOtherLogMarkers(config.DataDirectory)
 	if config.LogMarker, err = server.OpenLogMarker(config.DataDirectory); err == nil {
 		config.ClockMarker, err = server.OpenClockMarker(config.DataDirectory)

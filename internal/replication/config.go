@@ -35,7 +35,9 @@ type Config struct {
 	LogMarker *LogMarker
 	// OtherLogMarkers are those of the machine's other data directories, some of which may be copies of this one.
 	OtherLogMarkers []*LogMarker
-	DiskCheck       DiskCheck
+	// PersistentMarkers may be nil.
+	PersistentMarkers PersistentMarkers
+	DiskCheck         DiskCheck
 	// UsesStopRecords states that the caller may use Manager.StopCleanly, and will call Manager.ConsumeStopRecord.
 	UsesStopRecords bool
 	// MeasureDisk, unless nil, returns the free space of the disk and the size of its reserve.

@@ -48,6 +48,15 @@ func (m *Manager) compareMarkers() {
 	}
 }
 
+// clearOtherMarkers follows a proof by the other voters, which shows that no commit needs the frames of another copy.
+func (m *Manager) clearOtherMarkers() {
+	for _, other := range m.config.OtherLogMarkers {
+		if other.contradictsLog(m.disk, m.startSequence) {
+			other.process.Store(0)
+		}
+	}
+}
+
 // updateMarker must run after each frame is synced, and before anything in that frame is acknowledged.
 func (m *Manager) updateMarker() {
 	process := m.provenProcess | encodeMarkerDisk(m.disk)

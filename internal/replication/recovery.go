@@ -87,8 +87,9 @@ func (m *Manager) adoptRecovery(r *recovery, log *wal.Log) (err error) {
 	}
 	m.recoveredEnd = StopRecord{r.disk.provenProcess, m.startSequence}
 	markedEnd, mayHaveStopRecord := m.config.LogMarker.load()
-	isCurrent := markedEnd.isReachedBy(m.recoveredEnd)
 	m.compareMarkers()
+	isCurrent := markedEnd.isReachedBy(m.recoveredEnd) && !m.isKnownOlder
+	m.comparePersistentMarker() // It lags a proof, so it does not override one.
 	if m.disk == 0 {
 		m.drawDiskIdentity()
 	} else if isCurrent {

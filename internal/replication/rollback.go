@@ -39,7 +39,7 @@ type diskIdentity struct {
 	joinedGroups map[kv.GroupID]bool
 	// provenProcess equals process once the log is known to be current, and is zero until then.
 	provenProcess uint64
-	// isKnownOlder means that a LogMarker on this machine records frames that the log lacked at an unproven start.
+	// isKnownOlder means that a marker on this machine records frames that the log lacked at a start.
 	isKnownOlder bool
 	// unprovenStarts lists the earlier processes since the log was last known to be current, oldest first.
 	unprovenStarts []processStart

@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -446,4 +447,75 @@ func TestS12MajorityCheckRejectsADiskThatAMarkerContradicts(t *testing.T) {
 			})
 		})
 	}
+}
+
+// testPersistentMarkers survives a reboot and a restore of the data directory.
+type testPersistentMarkers struct{ sequences sync.Map }
+
+func (k *testPersistentMarkers) LoadSequence(disk uint32) uint64 {
+	sequence, _ := k.sequences.LoadOrStore(disk, uint64(0))
+	return sequence.(uint64)
+}
+
+func (k *testPersistentMarkers) SaveSequence(disk uint32, sequence uint64) error {
+	k.sequences.Store(disk, sequence)
+	return nil
+}
+
+func TestS12MajorityCheckRejectsAnOlderDiskAfterAReboot(t *testing.T) {
+	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
+		c.rollBackUnobserved(3, persistentMarkerInterval)
+		node := c.nodes[2]
+		node.diskCheck = DiskCheckMajority
+		for lost := node.marker.sequence.Load(); ; {
+			c.reboot(2)
+			c.start(2, 3)
+			c.requireNoLeader(2 * logEndTimeout)
+			if node.manager.startSequence > lost {
+				break
+			}
+		}
+		c.requireRecovery()
+
+		// The node has caught up, so its marker no longer contradicts it.
+		time.Sleep(logEndTimeout)
+		c.reboot(1, 2)
+		c.start(2)
+		c.write(regionalGroup, 1, 10)
+	})
+}
+
+// A process that is still running when its copy starts restores the proof that the copy has revoked.
+func TestS12MarkerOfANewerCopyOverridesTheProofOfTheOriginal(t *testing.T) {
+	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
+		c.crash(2, 3)
+		node, original, otherMarker := c.nodes[2], c.copyDisk(2), new(LogMarker)
+		proof := node.marker.process.Load()
+		node.switchPath(otherMarker)
+		node.diskCheck = DiskCheckMajority
+		c.start(2)
+		c.write(regionalGroup, 3, 10)
+		c.crash(1, 2)
+		node.switchPath(otherMarker)
+		node.marker.process.Store(proof)
+		node.disk, node.diskCheck = original, DiskCheckAll
+		c.start(2, 3)
+		c.requireNoLeader(2 * logEndTimeout)
+		c.requireRecovery()
+	})
+}
+
+// The marker belongs to a directory that a restore of the whole cluster has replaced.
+func TestProvenDiskIgnoresTheMarkerOfAnAbandonedCopy(t *testing.T) {
+	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
+		c.crash(2)
+		node, abandoned := c.nodes[2], new(LogMarker)
+		node.switchPath(abandoned)
+		abandoned.sequence.Add(1 << 20)
+		c.requireRecovery()
+		time.Sleep(logEndTimeout)
+		c.crash(1, 2)
+		c.start(2)
+		c.write(regionalGroup, 1, 10)
+	})
 }

@@ -29,7 +29,7 @@ const (
 	// them may have made a commit that a restored snapshot lacks.
 	DiskCheckAll DiskCheck = "all"
 	// DiskCheckMajority lets a group with a dead voter survive the reboot of another. It is not the default
-	// because a restored snapshot can then lose commits, unless a LogMarker exposes it. Use it if the disk is known
+	// because a restored snapshot can then lose commits, unless a marker exposes it. Use it if the disk is known
 	// to be current (journal/older-disks.md).
 	DiskCheckMajority DiskCheck = "majority"
 )
@@ -73,6 +73,7 @@ func (m *Manager) maybeProveDisk() {
 		}
 	}
 	m.provenProcess, m.unprovenStarts = uint64(m.process), nil
+	m.clearOtherMarkers()
 	m.addDiskRecord()
 }
 
@@ -159,7 +160,8 @@ func (m *member) requestDiskChecks(t tick) {
 	case m.manager.isKnownOlder && m.isDiskSuspect():
 		m.group.logger.Warn(
 			"not voting until the other voters answer, because this machine has run a newer copy of this disk; to "+
-				"accept the loss of its commits, delete /dev/shm/regionsql-UID and restart with --disk-check majority",
+				"accept the loss of its commits, delete /dev/shm/regionsql-UID and $XDG_STATE_HOME/regionsql "+
+				"(by default ~/.local/state/regionsql), and restart with --disk-check majority",
 			"unresponsive_voters", unresponsiveNodes)
 	default:
 		m.group.logger.Warn(

@@ -53,6 +53,8 @@ type Config struct {
 	LogMarker *replication.LogMarker
 	// OtherLogMarkers comes from OpenOtherLogMarkers.
 	OtherLogMarkers []*replication.LogMarker
+	// PersistentMarkers, unless nil, is MarkerFiles.
+	PersistentMarkers replication.PersistentMarkers
 	// ClockMarker, unless nil, comes from OpenClockMarker. ReadUptime is its time base, by default the wall clock.
 	ClockMarker *hlc.ClockMarker
 	ReadUptime  func() time.Duration
