@@ -1,6 +1,7 @@
 package parse
 
 import (
+	pg_query "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
@@ -12,9 +13,11 @@ func walkTree(message proto.Message, visit func(proto.Message) bool) {
 	}
 }
 
-// WalkChildren calls visit on each child of message and, if that returns true, on the messages within the child.
+// WalkChildren calls visit on each child of message, in the order of the fields, and, if that returns true, on the
+// messages within the child.
 func WalkChildren(message proto.Message, visit func(proto.Message) bool) {
-	message.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+	reflected := message.ProtoReflect()
+	walkField := func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		switch {
 		case field.Message() == nil:
 		case field.IsList():
@@ -25,10 +28,21 @@ func WalkChildren(message proto.Message, visit func(proto.Message) bool) {
 			walkTree(value.Message().Interface(), visit)
 		}
 		return true
-	})
+	}
+	if _, isNode := message.(*pg_query.Node); isNode {
+		reflected.Range(walkField) // At most one of its many fields is set.
+		return
+	}
+	// The order of Range varies between builds.
+	fields := reflected.Descriptor().Fields()
+	for i := range fields.Len() {
+		if field := fields.Get(i); field.Message() != nil && reflected.Has(field) {
+			walkField(field, reflected.Get(field))
+		}
+	}
 }
 
-// ListNodes returns all messages of type T within root, in no particular order.
+// ListNodes returns all messages of type T within root, in preorder.
 func ListNodes[T proto.Message](root proto.Message) (found []T) {
 	walkTree(root, func(message proto.Message) bool {
 		if node, ok := message.(T); ok {

@@ -39,7 +39,7 @@ func (s *Scope) bindWith(
 		return s, nil
 	}
 	scope = s.newChild()
-	referenceCounts, stepIndexes := countRelationNames(statement), map[string]int{}
+	referenceCounts, stepIndexes := countRelationNames(statement), map[*pg_query.CommonTableExpr]int{}
 	definitions := s.orderDefinitions(clause)
 	for _, definition := range definitions {
 		cte := &commonTable{definition: definition, scope: scope}
@@ -53,7 +53,7 @@ func (s *Scope) bindWith(
 				"WITH clause containing a data-modifying statement must be at the top level")
 		case selection == nil:
 			cte.bindMutation()
-			stepIndexes[definition.Ctename] = len(s.statement.Mutations) - 1
+			stepIndexes[definition] = len(s.statement.Mutations) - 1
 		case clause.Recursive && listFreeRelationNames(selection)[definition.Ctename] != nil:
 			cte.height = s.nesting.measureHeight(func() { cte.materialize(scope.bindRecursiveQuery(cte, selection)) })
 		case referenceCounts[definition.Ctename] == 1 &&

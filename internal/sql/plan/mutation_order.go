@@ -7,59 +7,35 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/sql/exec"
-	"regionsql/internal/sql/parse"
 )
 
-// rankMutations sets the EventRank of the mutations of clause, whose steps stepIndexes has by name. PostgreSQL runs
-// a WITH query when it is read, and the unread mutations after statement, from the last to the first.
-// Each of definitions can read only those before it.
+// rankMutations sets the EventRank of the mutations of clause, whose steps stepIndexes has. PostgreSQL runs a WITH
+// query when it is read, and the unread mutations after statement, from the last of definitions to the first.
 func (s *Scope) rankMutations(
 	clause *pg_query.WithClause, definitions []*pg_query.CommonTableExpr, statement proto.Message,
-	stepIndexes map[string]int,
+	stepIndexes map[*pg_query.CommonTableExpr]int,
 ) {
-	unvisited, isInClause := map[string]int{}, map[*pg_query.RangeVar]bool{}
-	for position, definition := range definitions {
-		unvisited[definition.Ctename] = position
-	}
-	for _, reference := range parse.ListNodes[*pg_query.RangeVar](clause) {
-		isInClause[reference] = true
-	}
-	var orderedSteps []int
-	var visitQuery func(schemaName, name string, visibleCount int)
-	visitQuery = func(schemaName, name string, visibleCount int) {
-		position, isUnvisited := unvisited[name]
-		if !isUnvisited || schemaName != "" || position >= visibleCount {
-			return
-		}
-		delete(unvisited, name)
-		for _, reference := range parse.ListNodes[*pg_query.RangeVar](definitions[position]) {
-			visitQuery(reference.Schemaname, reference.Relname, position)
-		}
-		if index, isMutation := stepIndexes[name]; isMutation {
-			orderedSteps = append(orderedSteps, index)
-		}
-	}
-	// The target of a mutation is no Node, and never names a WITH query.
-	for _, node := range parse.ListNodes[*pg_query.Node](statement) {
-		if reference := node.GetRangeVar(); reference != nil && !isInClause[reference] {
-			visitQuery(reference.Schemaname, reference.Relname, len(definitions))
-		}
-	}
-	readCount := len(orderedSteps)
+	order := readOrder{isVisited: map[proto.Message]bool{}}
+	order.visitTree(statement, nil)
+	readCount, scope := len(order.definitions), (*withScope)(nil).addClause(clause)
 	for _, definition := range slices.Backward(definitions) {
-		visitQuery("", definition.Ctename, len(definitions))
+		if _, isMutation := stepIndexes[definition]; isMutation {
+			order.visitName(definition.Ctename, scope)
+		}
 	}
-	for position, index := range orderedSteps {
+	for position, definition := range order.definitions {
 		rank := position - readCount
 		if rank >= 0 {
 			rank++
 		}
-		s.statement.Mutations[index].EventRank = rank
+		if index, isMutation := stepIndexes[definition]; isMutation {
+			s.statement.Mutations[index].EventRank = rank
+		}
 	}
 }
 
 // orderMutations returns steps, which are in the order of their definitions, such that those of one table run in
-// the order of EventRank. Otherwise earlier steps run first, so that a child with region_from finds its new parent.
+// the order of EventRank. Otherwise earlier steps run first, so that a child with region_from rarely has to move.
 func orderMutations(steps []exec.MutationStep) (ordered []exec.MutationStep) {
 	if len(steps) < 2 {
 		return steps

@@ -47,3 +47,19 @@ WITH RECURSIVE a AS (INSERT INTO tags SELECT id + 1 FROM b), b AS (DELETE FROM t
 SELECT id FROM tags ORDER BY id
 --> 10
 --> 20
+-- Queries start in the order of evaluation: an uncorrelated WHERE, FROM, the rest of WHERE, then the select list.
+WITH old AS (DELETE FROM tags WHERE id = 10 RETURNING id), new AS (INSERT INTO tags VALUES (10, 1) RETURNING v) SELECT id, (SELECT v FROM new) FROM old
+--> 10 | 1
+WITH old AS (DELETE FROM tags WHERE id = 10 RETURNING id), new AS (INSERT INTO tags VALUES (10, 2) RETURNING v) SELECT v FROM new WHERE v > 0 AND EXISTS (SELECT FROM old)
+--> 2
+WITH new AS (INSERT INTO tags VALUES (10, 3) RETURNING id), old AS (DELETE FROM tags WHERE id = 10 RETURNING id) SELECT id FROM old WHERE NOT EXISTS (SELECT FROM new WHERE new.id <> old.id)
+--> 10
+-- Neither a hidden name nor an unread query reads a mutation.
+WITH a AS (UPDATE tags SET v = 7 RETURNING id) UPDATE tags SET v = (WITH a AS (SELECT 8 x) SELECT x FROM a) RETURNING v
+--> 8
+--> 8
+--> UPDATE 2
+WITH a AS (UPDATE tags SET v = 1 RETURNING id), b AS (UPDATE tags SET v = 2), c AS (TABLE a) SELECT 1
+--> 1
+SELECT DISTINCT v FROM tags
+--> 2
