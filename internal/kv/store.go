@@ -241,6 +241,9 @@ type Txn interface {
 	// FixFreshSnapshot is FixSnapshot for a statement without a staleness bound. It fails with 40001 if an earlier
 	// bounded-stale read may have missed an acknowledged commit.
 	FixFreshSnapshot(ctx context.Context) error
+	// ExcludeLaterCommits follows FixSnapshot, which may move the snapshot into the future. It waits at most twice the
+	// clock bound, until every commit that starts afterwards is above the snapshot.
+	ExcludeLaterCommits(ctx context.Context) error
 	// DelayRangeMoves makes range moves wait for the transaction as for one with an old snapshot, and moves the snapshot
 	// past those that it is too late to delay. Call it in the first statement, before FixSnapshot.
 	DelayRangeMoves(ctx context.Context) error

@@ -257,6 +257,22 @@ func TestCursorRunsALockingSubqueryAtItsFirstFetch(t *testing.T) {
 	})
 }
 
+func TestUnreadCursorExcludesLaterCommits(t *testing.T) {
+	runOnTwoNodes(t, func(t *testing.T, reader, writer *pgx.Conn) {
+		servertest.Execute(t, writer, `CREATE TABLE t (v int); CREATE TABLE u (k int); CREATE SEQUENCE s;
+			INSERT INTO t VALUES (1); INSERT INTO u VALUES (1)`)
+		for _, query := range []string{
+			"max(v) AS v FROM t WHERE pg_try_advisory_xact_lock(7)", "v FROM t WHERE nextval('s') > 0",
+			"(SELECT v FROM t) FROM u WHERE random() >= 0 FOR SHARE",
+		} {
+			servertest.Execute(t, writer, "UPDATE t SET v = 1")
+			servertest.Execute(t, reader, "BEGIN; DECLARE c CURSOR FOR SELECT "+query)
+			servertest.Execute(t, writer, "UPDATE t SET v = 2")
+			expectResponse(t, reader, "FETCH ALL c; ROLLBACK", `Columns[v:23] | ["1"] | FETCH 1 | ROLLBACK | Ready I`)
+		}
+	})
+}
+
 func TestRetryOfAVolatileLockingCursorLocksAllRows(t *testing.T) {
 	runOnTwoNodes(t, func(t *testing.T, locker, writer *pgx.Conn) {
 		servertest.Execute(t, writer, `CREATE TABLE t (k int PRIMARY KEY, v int); CREATE SEQUENCE s;

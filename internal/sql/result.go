@@ -121,9 +121,20 @@ func isRowError(err error) bool {
 
 // startPortalResult starts p for a portal or cursor, of which the caller sends the first sentCount rows at once.
 func (s *Session) startPortalResult(p *prepared, values []types.Value, sentCount int64) (result, error) {
+	start := s.startUnlockedCursor
 	if p.isLockingQuery() {
-		return s.startLockingCursor(p, values, sentCount)
+		start = s.startLockingCursor
 	}
+	r, err := start(p, values, sentCount)
+	// A query that cannot read ahead has not made its snapshot known to any leader.
+	isUnread := sentCount == 0 && (p.plan.HasLastingCalls || p.isLockingQuery() && p.plan.HasVolatileCalls)
+	if err == nil && isUnread && r.cursor != nil && len(p.plan.Accesses) > 0 {
+		err = s.execution.Txn.ExcludeLaterCommits(s.execution.Ctx)
+	}
+	return r, err
+}
+
+func (s *Session) startUnlockedCursor(p *prepared, values []types.Value, sentCount int64) (result, error) {
 	r, err := s.startSuspendablePlan(p, values)
 	switch {
 	case err != nil:

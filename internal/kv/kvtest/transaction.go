@@ -398,6 +398,8 @@ func (t *transaction) RollbackTo(savepoint kv.Savepoint) {
 
 func (t *transaction) FixSnapshot(context.Context) error { return nil }
 
+func (t *transaction) ExcludeLaterCommits(context.Context) error { return nil }
+
 func (t *transaction) DelayRangeMoves(context.Context) error { return nil }
 
 func (t *transaction) PinSnapshot(context.Context) error { return nil }

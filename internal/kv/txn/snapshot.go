@@ -145,6 +145,11 @@ func (t *transaction) FixFreshSnapshot(ctx context.Context) error {
 	return t.fixSnapshot(ctx)
 }
 
+// ExcludeLaterCommits implements kv.Txn.
+func (t *transaction) ExcludeLaterCommits(ctx context.Context) error {
+	return t.gateway.commitWait(ctx, t.snapshot)
+}
+
 func (t *transaction) fixSnapshot(ctx context.Context) error {
 	if t.snapshot < t.uncertaintyLimit || t.validity.hasSkipped() {
 		if err := t.moveSnapshot(ctx, max(t.snapshot, t.uncertaintyLimit)); err != nil {
