@@ -84,12 +84,13 @@ func listComparedOperands(tree *pg_query.Node) (operands []*pg_query.Node) {
 
 // keepImplicitCasts spells out each implicit cast of a number or string in tree that the new column types would lose.
 func (b *tableBuilder) keepImplicitCasts(tree *pg_query.Node) {
-	oldTypes, newTypes := b.inferExpressionTypes(b.original, tree), b.inferExpressionTypes(b.table, tree)
+	oldTypes, _ := b.inferExpressionTypes(b.original, tree)
+	newTypes, isValid := b.inferExpressionTypes(b.table, tree)
 	isCompared := map[*pg_query.Node]bool{}
 	for _, operand := range listComparedOperands(tree) {
 		isCompared[operand] = true
 	}
-	hasMixedOperator := findMixedOperands(tree)
+	hasMixedOperator := findMixedOperands(tree, oldTypes)
 	for node, old := range oldTypes {
 		current, category := newTypes[node].converted, old.own.Category()
 		switch {
@@ -97,7 +98,7 @@ func (b *tableBuilder) keepImplicitCasts(tree *pg_query.Node) {
 			category != types.NumericCategory && category != types.StringCategory,
 			table.IsText(old.converted) && table.IsText(current):
 		case category == types.NumericCategory && old.own.Info().Kind == old.converted.Info().Kind && hasMixedOperator[node]:
-		case old.converted.IsInteger() && isIntegerSubtype(old.converted, current) &&
+		case isValid && old.converted.IsInteger() && isIntegerSubtype(old.converted, current) &&
 			(current.IsInteger() || newTypes[node].own.Is(old.own)):
 			// The cast would change no value.
 		case category == types.NumericCategory && isCompared[node] && current.IsInteger():
@@ -112,10 +113,16 @@ func (b *tableBuilder) keepImplicitCasts(tree *pg_query.Node) {
 
 // findMixedOperands returns the operands in tree of the operators that PostgreSQL has for each pair of integer
 // types, and of floats, and so applies without a cast.
-func findMixedOperands(tree *pg_query.Node) map[*pg_query.Node]bool {
+func findMixedOperands(tree *pg_query.Node, inferred map[*pg_query.Node]expressionTypes) map[*pg_query.Node]bool {
 	isMixed, operators := map[*pg_query.Node]bool{}, append([]string{"+", "-", "*", "/"}, comparisonOperators...)
+	isOtherType := func(operand *pg_query.Node) bool {
+		known, isKnown := inferred[operand]
+		return isKnown && known.converted.Category() != types.NumericCategory
+	}
 	for _, e := range parse.ListNodes[*pg_query.A_Expr](tree) {
-		if slices.Contains(operators, getLastString(e.Name)) {
+		// The operators of a date or jsonb take only integer.
+		hasOtherType := e.Kind == pg_query.A_Expr_Kind_AEXPR_OP && (isOtherType(e.Lexpr) || isOtherType(e.Rexpr))
+		if slices.Contains(operators, getLastString(e.Name)) && !hasOtherType {
 			for _, operand := range append([]*pg_query.Node{e.Lexpr, e.Rexpr}, e.Rexpr.GetList().GetItems()...) {
 				isMixed[operand] = true
 			}
@@ -138,7 +145,9 @@ func isIntegerSubtype(integer, other types.Type) bool {
 type expressionTypes struct{ own, converted types.Type }
 
 // inferExpressionTypes is inferLiteralTypes for the other expressions of tree.
-func (b *tableBuilder) inferExpressionTypes(owner *schema.Table, tree *pg_query.Node) map[*pg_query.Node]expressionTypes {
+func (b *tableBuilder) inferExpressionTypes(
+	owner *schema.Table, tree *pg_query.Node,
+) (_ map[*pg_query.Node]expressionTypes, isValid bool) {
 	inferred, scope := map[*pg_query.Node]expressionTypes{}, b.newScope()
 	scope.OnExpressionType = func(node *pg_query.Node, t types.Type) {
 		known, isKnown := inferred[node]
@@ -148,8 +157,8 @@ func (b *tableBuilder) inferExpressionTypes(owner *schema.Table, tree *pg_query.
 		inferred[node] = expressionTypes{known.own, t}
 	}
 	scope.AddRow(owner, owner.Name)
-	_, _ = scope.CompileExpression(tree) // checkColumnTypes reports the error.
-	return inferred
+	_, err := scope.CompileExpression(tree) // checkColumnTypes reports the error.
+	return inferred, err == nil
 }
 
 // isWholeDate reports whether text is the same point in time as a date and as a timestamp.

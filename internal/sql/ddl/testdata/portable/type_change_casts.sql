@@ -72,3 +72,13 @@ INSERT INTO sums VALUES (2000000000) ON CONFLICT (coalesce(b, 0)) DO NOTHING
 --> INSERT 0 1
 INSERT INTO sums VALUES (1, 1, 1) ON CONFLICT (coalesce(c, 0)) WHERE c IN (1, 2) DO NOTHING
 --> INSERT 0 1
+-- A function or operator that takes only integer keeps the cast from smallint.
+CREATE TABLE terms (n smallint, starts date CHECK (starts + n < '2100-01-01'), price numeric CHECK (round(price, n) = price));
+--> CREATE TABLE
+ALTER TABLE terms ALTER n TYPE bigint;
+--> ALTER TABLE
+INSERT INTO terms VALUES (1, '2020-01-01', 1.5);
+--> INSERT 0 1
+INSERT INTO terms VALUES (1, '2020-01-01', 1.55);
+--> ERROR 23514: new row for relation "terms" violates check constraint "terms_check1"
+--> Failing row contains (1, 2020-01-01, 1.55).
