@@ -57,6 +57,11 @@ type childMatch struct {
 func (g *writerGroup) runActions(s *exec.State, onlyChanges bool) error {
 	var cycle moveCycle
 	for {
+		if !onlyChanges {
+			if err := g.repeatEventsInChildHomes(s); err != nil {
+				return err
+			}
+		}
 		round := g.takeRound(s, onlyChanges)
 		if len(round) == 0 {
 			return nil

@@ -130,6 +130,9 @@ type parentCheck struct {
 	isRemoval bool
 	// hasGuessedRegion is that of the child's keyOrigins.
 	hasGuessedRegion bool
+	// isNewReference is set if a child has got these values, and eventRank is then that of the first such mutation.
+	isNewReference bool
+	eventRank      int
 	// others are the checks of other foreign keys for the same parent.
 	others []parentCheck
 }
@@ -148,6 +151,9 @@ func (c *parentCheck) merge(check parentCheck) {
 	if check.hasSameConstraint(*c) {
 		c.isRemoval = c.isRemoval || check.isRemoval
 		c.hasGuessedRegion = c.hasGuessedRegion && check.hasGuessedRegion
+		if check.isNewReference && (!c.isNewReference || check.eventRank < c.eventRank) {
+			c.isNewReference, c.eventRank = true, check.eventRank
+		}
 		return
 	}
 	check.values = slices.Clone(check.values)
@@ -195,6 +201,7 @@ func (p *parentChecks) addChild(s *exec.State, key *foreignKey, change *rowChang
 	start := len(p.values)
 	p.values = appendProjection(p.values, change.newRow, key.childOrdinals)
 	check := parentCheck{foreignKey: key, values: p.values[start:], hasGuessedRegion: change.origins.hasGuessedRegion}
+	check.isNewReference, check.eventRank = !change.keepsColumns(key.listDeclaredOrdinals()), s.EventRank
 	if !check.isSatisfiable() && !s.ConstraintModes.IsDeferred(&key.ForeignKey) {
 		return check.newError(s)
 	}

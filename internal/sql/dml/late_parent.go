@@ -6,25 +6,67 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
+	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
 
 // This file handles a statement that writes both a child with region_from and its parent.
 
-// addInsertedParents compiles the moves of the children whose parent the statement may insert after them.
+// addInsertedParents compiles the moves of the children whose parent may get its key after them, by an insert or
+// an update.
 func (g *writerGroup) addInsertedParents(scope *plan.Scope) error {
-	for _, n := range g.insertions {
-		for _, incoming := range scope.Environment.Catalog.ListReferences(n.table.OID) {
+	for i := 0; i < len(g.writers); i++ { // addReference may add writers.
+		parent := g.writers[i]
+		isInserted := slices.ContainsFunc(g.insertions, func(n *insertion) bool { return n.writer == parent })
+		for _, incoming := range scope.Environment.Catalog.ListReferences(parent.table.OID) {
+			changesKey := slices.ContainsFunc(parent.references, func(r *reference) bool {
+				return r.OID == incoming.ForeignKey.OID && r.event == parentKeyChanged
+			})
 			isChild := func(w *writer) bool { return w.table.OID == incoming.Child.OID }
-			if !incoming.ForeignKey.SharesRegion() || !slices.ContainsFunc(g.writers, isChild) {
+			if !isInserted && !changesKey || !incoming.ForeignKey.SharesRegion() || !slices.ContainsFunc(g.writers, isChild) {
 				continue
 			}
-			if err := n.addReference(scope, incoming, parentMoved); err != nil {
+			if err := parent.addReference(scope, incoming, parentMoved); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// repeatEventsInChildHomes repeats each pending event for the other homes in which the statement has written a child
+// with its key. Such a child took the region of a new parent with that key, or found none.
+func (g *writerGroup) repeatEventsInChildHomes(s *exec.State) error {
+	var buffer []byte
+	for _, parent := range g.writers {
+		for i, r := range parent.references {
+			if !r.SharesRegion() || r.child.mutationCount == 0 || r.event == parentMoved || r.action == schema.NoAction {
+				continue
+			}
+			b := parent.getBatch(s)
+			for _, key := range b.removedKeys[i] {
+				ownHomes := r.parentPrefix.listHomes(key.oldValues)
+				for _, home := range r.parentIndex.Layout.Homes {
+					buffer = r.parentPrefix.appendKey(buffer[:0], home, key.oldValues)
+					if slices.Contains(ownHomes, home) || b.parents.keys.find(buffer) < 0 {
+						continue
+					}
+					repeated := key
+					repeated.oldValues = r.replaceRegion(s, key.oldValues, home)
+					b.removedKeys[i] = append(b.removedKeys[i], repeated)
+					if err := s.Reserve(measureRemovedKeys(repeated)); err != nil {
+						return err
+					}
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// replaceRegion returns a copy of values, those of k, with the region of home.
+func (k *foreignKey) replaceRegion(s *exec.State, values []types.Value, home kv.RegionID) []types.Value {
+	return append(slices.Clone(values[:len(k.Columns)]), types.NewString(s.Regions[home-1]))
 }
 
 // findPendingMoves returns the events that move the children of k, or nil if the statement can have none.
@@ -81,8 +123,7 @@ func queueMovesToParents(s *exec.State, missing []parentCheck) (remaining []pare
 			if home := kv.GetPartition(parentKeys[i]).Home; home == kv.GlobalHome {
 				remaining = append(remaining, check)
 			} else {
-				newValues := append(slices.Clone(check.values[:len(key.Columns)]), types.NewString(s.Regions[home-1]))
-				added = append(added, removedKey{oldValues: check.values, newValues: newValues})
+				added = append(added, removedKey{oldValues: check.values, newValues: key.replaceRegion(s, check.values, home)})
 			}
 		}
 		*moves = append(added, *moves...)

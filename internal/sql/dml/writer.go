@@ -84,6 +84,9 @@ func getWriter(scope *plan.Scope, target *schema.Table) (*writer, error) {
 // Finish implements exec.Mutation: it runs referential actions until none is left, then checks
 // the foreign keys.
 func (w *writer) Finish(s *exec.State) error {
+	if err := w.group.verifyChecksBeforeActions(s); err != nil {
+		return err
+	}
 	for {
 		if err := w.group.runActions(s, false); err != nil {
 			return err
