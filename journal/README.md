@@ -451,3 +451,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`COMMIT` got `40001` although its lock was kept](intact-hot-row-lock-fails-commit.md) | The lock table records the commits of holds |
 | [A block got `40001` for an uncommitted local reservation](stalled-local-hold-fails-locker.md) | Its lock stays ahead of a hold whose stall ends |
 | [An older disk lost a commit after a reboot](persistent-marker.md) | A marker outside the data directory exposes it; open for snapshots of a whole machine |
+| [A mutation that the select list reads ran first](select-list-mutation-runs-first.md) | Queries are ranked in the order of evaluation |
+| [A cursor returned rows committed after `DECLARE`](advisory-cursor-leaves-declare-snapshot.md) | It waits until every clock has passed its snapshot |
+| [A change from `smallint` to `bigint` got `42883`](type-change-refuses-widened-smallint.md) | The cast to `integer` stays |
+| [A child missed a parent that got its key later](child-mutation-precedes-parent-key-update.md) | It moves, and is checked before later actions |
