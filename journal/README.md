@@ -455,3 +455,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A cursor returned rows committed after `DECLARE`](advisory-cursor-leaves-declare-snapshot.md) | It waits until every clock has passed its snapshot |
 | [A change from `smallint` to `bigint` got `42883`](type-change-refuses-widened-smallint.md) | The cast to `integer` stays |
 | [A child missed a parent that got its key later](child-mutation-precedes-parent-key-update.md) | It moves, and is checked before later actions |
+| [A global write outlasted its timeout after several failures](global-write-outlasts-timeout.md) | A failed attempt's wait for read leases counts; open for the last attempt |

@@ -46,9 +46,9 @@ This entry gives each its outcome. Figures under "Symptom" are from the original
 | Row | Symptom | Outcome |
 | --- | --- | --- |
 | B1 | The audit saw refusals up to 0.63 s after `unavailable_timeout` | Two causes are [fixed](late-refusal-after-slow-read.md): `TestUnavailableTimeoutCountsTheDelayOfAnAnsweredRead`. That they explain the audit's runs is inferred |
-| B2 | After three kills, a global write outlasts its timeout | Open, analysed: faults/global-write-outlasts-timeout.py |
+| B2 | After three kills, a global write outlasts its timeout | [Fixed](global-write-outlasts-timeout.md), except for the lease wait of the last attempt |
 | B3 | A transfer of the global leadership fails commits that have a short timeout | Open, analysed: faults/transfer-refuses-commits.py |
-| B4 | Overload refusals take up to 1 s | Open. Reproduced, no attempt at a fix recorded: progress/late-overload-refusals.py |
+| B4 | Overload refusals take up to 1 s | Open, [one attempt failed](open-cut-and-timeout-bugs.md#attempts-that-failed): progress/late-overload-refusals.py |
 | B5 | Goodput under overload fell to 74% | Speed only: 80% is a benchmark's goal, and the guarantees name no goodput |
 | B6 | A sudden overload gave `40003` and `58R01`, not only `53000` | Open, not attempted. No script |
 | B7 | Cross-region blocks that lock a hot row get `53400`, possibly for minutes | Open. Reproduced in 3 of 3 runs on 78b5410, where one client was refused at each of 83 to 168 attempts, and not in 1 without other writers. No fix attempted: the refusal is the [budget](../docs/contention.md#the-budget) at work. Each admitted block stops the row for half a second, so serving the three clients of progress/hot-row-refuses-every-retry.py within 20 retries each would stop its buyers for most of the time |
@@ -88,7 +88,7 @@ On 3260751, 32 runs (1,027,623 transactions, 336 faults) and 1,000 simulation se
 | F8 | `TestS5UncertaintyUsesThePrepareTime` passes without its rule | [Fixed](weakened-checks.md): it detects its mutation again |
 | F9 | `TestS16HoldThatTurnsLocalWaitsForThePrecedingLock` passes without its rule | Open, not attempted. No script. `TestS16PrecededHoldCoversNoLocalPrepare` [covers the rule](core-layout.md) |
 | F10 | `TestS21RestartedReadReplicasEndWithTheSameRows` detected its mutation in 23 of 24 runs | Open, not attempted. No script. The test [repeats its scenario](lock-liveness.md) three times |
-| F11 | A clock that keeps making small steps stops its node from serving | Open, analysed: faults/repeated-small-clock-steps.py |
+| F11 | A clock that keeps making small steps stops its node from serving | Open, [one attempt failed](open-cut-and-timeout-bugs.md#attempts-that-failed): faults/repeated-small-clock-steps.py |
 | F12 | Scenarios with a slow leader or a cut missed their bounds, mostly on contended cores | Open, not attempted. No script of its own; see H19 |
 | F13 | Writes stalled for a second on a store of 22 GB with a shared disk | Speed only: the docs allow write throttling of up to 2 minutes |
 | F14 | A dropped table's space returns after five to six minutes | Speed only: the docs promise about six minutes |

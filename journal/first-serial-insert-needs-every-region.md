@@ -13,5 +13,7 @@ that stands for all keys. A run that starts without that marker reads no region.
 
 **What remains.** A run that starts over stored keys, after `setval`, a restore or a rewrite, needs every region: the cut-off one may hold the drawn key.
 So does the first draw of a table that `ALTER TABLE` or an earlier release has given its index.
+Starting the run in `setval` was considered from reading, and not built. It would make `setval` wait for every region, and it would miss explicit keys without a `setval`, and a dump,
+which adds its keys afterwards. Once the cut has begun no fix is possible: the one marker for all keys does not say which of them the cut-off region holds.
 
 **Tests.** `TestFirstDrawOfAnEmptyTableNeedsNoOtherRegion`. `TestS23FirstDrawFindsAnExplicitKey` and `TestS23FirstDrawRacesWithAnExplicitKey` guard uniqueness.

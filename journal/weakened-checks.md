@@ -76,7 +76,7 @@ A mutation is an entry of `test/mutation`: it removes one rule, and its test mus
 | Exclusions of the differential tests | Rules for differences from PostgreSQL, functions of the environment, two arrays of vectors, and a reference without merge joins. | **Not restored**, and not examined one by one. docs/sql-types.md lists the differences. |
 | Escrow with two or more guards | `22003` and `0A000` are not compared. | Confirmed: SQL leaves the order of the guards open. |
 | The audit's allowances | 0.5 s on each bound, 2 s for a sent commit, and no check of a paused gateway or of writes with an unknown home. | Unchanged. The 2 s are documented, and real processes need some allowance. Tests in virtual time allow 0.3 s. |
-| Refusals under overload | Only their p99 is checked. | The strict form is the **expected failure** `late-overload-refusals`, which checks the slowest. From reading: refusals are capped at one for each admission, and happen only once a pass. Lifting the cap [costs goodput](admission-control.md), and leaves the wait in the socket. No fix was tried. |
+| Refusals under overload | Only their p99 is checked. | The strict form is the **expected failure** `late-overload-refusals`, which checks the slowest. From reading: refusals are capped at one for each admission, and happen only once a pass. Lifting the cap [costs goodput](admission-control.md), and leaves the wait in the socket. [A trial](open-cut-and-timeout-bugs.md#attempts-that-failed) still missed the bound. |
 | The audit and the race detector in CI | No audit, and two directories. | Unchanged: the audit asserts durations, which a shared machine can miss. |
 
 ## Caveats in the documents

@@ -59,6 +59,7 @@ func (m *Machine) applyAnnouncement(announced *announcement, index uint64) {
 	spans := m.announcedSpans
 	m.pauseEntry(func() { spans.add(announced) })
 	m.applied.NeedsAcknowledgement = true
+	m.holder.recordAnnouncement(announced.txn)
 	if announced.commit != nil {
 		announced.commit.wait = m.getOrAddHolderWait(index)
 		announced.commit = nil

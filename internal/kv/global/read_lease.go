@@ -3,6 +3,7 @@ package global
 import (
 	"maps"
 	"math"
+	"sync"
 	"sync/atomic"
 
 	"regionsql/internal/base/codec"
@@ -34,6 +35,8 @@ type Holder struct {
 	// maxLeasedReadTimestamp is the highest timestamp of a read or validation that needed the lease.
 	maxLeasedReadTimestamp atomic.Int64
 	hasReleased            atomic.Bool
+	// watches maps the protocol.TxnID of each watched commit to its *AnnouncementWatch.
+	watches sync.Map
 }
 
 // NewHolder returns the holder for the run of node that began at startedAt.

@@ -192,3 +192,8 @@ func (h *Host) ReleaseReadLease() {
 
 // GetGlobalDecided returns the timestamp through which this node knows all global commits.
 func (h *Host) GetGlobalDecided() hlc.Timestamp { return h.globalDecided.Get() }
+
+// WatchAnnouncement is global.Holder.WatchAnnouncement.
+func (h *Host) WatchAnnouncement(txn protocol.TxnID) *global.AnnouncementWatch {
+	return h.holder.WatchAnnouncement(txn)
+}

@@ -107,6 +107,11 @@ func (s *Session) recordAttempt(calls []*Call, options CallOptions, startedAt ti
 		d.throttledSince = time.Time{}
 	}
 	if hasFailed {
+		if options.GetLockGrantTime != nil {
+			if grantedAt := options.GetLockGrantTime(); !grantedAt.Before(startedAt) {
+				lockWait = min(lockWait, grantedAt.Sub(startedAt))
+			}
+		}
 		d.addWait(d.deferredWait + time.Since(startedAt) - lockWait)
 		d.deferredWait = 0
 		return

@@ -65,7 +65,9 @@ func (s *Session) BeginStatement(options kv.StatementOptions, stats *kv.Stats) {
 type CallOptions struct {
 	// WaitsForLocks lets a request that a leader has accepted outlast the statement's deadline.
 	WaitsForLocks bool
-	Retry         RetryPolicy
+	// GetLockGrantTime, if set, returns a time by which the latest accepted attempt had its locks, or zero.
+	GetLockGrantTime func() time.Time
+	Retry            RetryPolicy
 	// ReportsPartition returns a kv.PartitionedError once another region is found unreachable.
 	ReportsPartition bool
 	// Deadline, if set, replaces the statement's deadline for the responses.

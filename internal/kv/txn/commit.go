@@ -172,8 +172,7 @@ func (c *committer) performEffects(ctx context.Context, t *transaction, effects 
 	case commit.PreparingGlobal:
 		return c.sendMessages(ctx, t, effects, router.CallOptions{WaitsForLocks: true, Retry: router.RetryNever})
 	case commit.Deciding:
-		options := router.CallOptions{WaitsForLocks: true, Retry: router.RetryIfRefused}
-		if err := c.sendMessages(ctx, t, effects, options); err != nil {
+		if err := c.requestDecision(ctx, t, effects); err != nil {
 			return err
 		}
 		return c.repeatAfterSchemaChange(ctx, t, effects)
@@ -195,6 +194,18 @@ func (c *committer) performEffects(ctx context.Context, t *transaction, effects 
 		invariant.Failf("commit state %d has no operation", effects.State)
 	}
 	return nil
+}
+
+// requestDecision sends the commit to the global leader. If that fails, the wait for read leases (S13) counts against
+// the statement's deadline, and the wait for locks does not.
+func (c *committer) requestDecision(ctx context.Context, t *transaction, effects *commit.Effects) error {
+	options := router.CallOptions{WaitsForLocks: true, Retry: router.RetryIfRefused}
+	if request := effects.Messages[0].Request.(*protocol.CommitRequest); len(request.Writes) > 0 {
+		watch := t.gateway.host.WatchAnnouncement(request.Txn)
+		defer watch.Stop()
+		options.GetLockGrantTime = watch.GetAppliedTime
+	}
+	return c.sendMessages(ctx, t, effects, options)
 }
 
 // hasFencedParticipant follows the validation, which may have used global entries that the plan preceded (S20).

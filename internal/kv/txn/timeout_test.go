@@ -99,3 +99,31 @@ func TestWaitForACutOffRegionReleasesTheLocksInOthers(t *testing.T) {
 		})
 	}
 }
+
+// The first leader fails after longer than the timeout, while the write waits for a read lease or for a lock.
+func TestOnlyTheLeaseWaitOfAFailedGlobalCommitConsumesTheUnavailableTimeout(t *testing.T) {
+	for name, expectedCode := range map[string]string{"lease": "58R01", "lock": ""} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, nil, func(c *testCluster) {
+				price, log := newKey(kv.LeasedGlobal, "price"), c.logs[kv.GlobalGroup]
+				c.begin(1).put(price, 1).commit()
+				time.Sleep(time.Second)
+				leader := kv.NodeID(log.leader.Load())
+				if name == "lease" {
+					log.setStalled(true, 5)
+				} else {
+					c.begin(1).put(price, 3)
+				}
+				writer := c.begin(4)
+				writer.BeginStatement(kv.StatementOptions{UnavailableTimeout: 1500 * time.Millisecond})
+				c.expectCode(writer.Put(price, newRow(2), kv.AllColumns), "")
+				committed := startOperation(writer.tryCommit)
+				time.Sleep(1900 * time.Millisecond)
+				c.isolate(leader)
+				log.changeLeader(1)
+				c.expectCode(<-committed, expectedCode)
+				expectEqual(c, "whether the price has changed", c.read(1, price) == 2, expectedCode == "")
+			})
+		})
+	}
+}
