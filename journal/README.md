@@ -456,3 +456,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A change from `smallint` to `bigint` got `42883`](type-change-refuses-widened-smallint.md) | The cast to `integer` stays |
 | [A child missed a parent that got its key later](child-mutation-precedes-parent-key-update.md) | It moves, and is checked before later actions |
 | [A global write outlasted its timeout after several failures](global-write-outlasts-timeout.md) | A failed attempt's wait for read leases counts; open for the last attempt |
+| [A void parameter shifted named arguments](void-parameter-shifts-named-arguments.md) | It is dropped before they get their positions |
+| [`ON CONFLICT` did not match a predicate with an array of dates](date-array-in-conflict-target.md) | Arrays are compared by value |

@@ -45,9 +45,13 @@ func isSameLiteral(literal, stored exec.Expr, isDayFirst bool) bool {
 	return err == nil && types.Equal(value, storedValue)
 }
 
-// getDateTimeText returns the text of a date or time literal, or "" for any other expression.
+// getDateTimeText returns the text of a date or time literal, or of an array of those, or "" for any other expression.
 func getDateTimeText(expression exec.Expr) string {
-	if cast, ok := expression.(*exec.Cast); ok && cast.Type().Category() == types.DateTimeCategory {
+	t := expression.Type()
+	if t.IsArray() {
+		t = t.Element()
+	}
+	if cast, ok := expression.(*exec.Cast); ok && t.Category() == types.DateTimeCategory {
 		if constant, ok := cast.Input.(*exec.Constant); ok && constant.Value.Kind() == types.StringKind {
 			return constant.Value.Text()
 		}

@@ -97,12 +97,12 @@ func (s *Scope) bindArguments(call *pg_query.FuncCall) (arguments []exec.Expr) {
 				"function %s with these argument names does not exist", name)
 		}
 		arguments[position] = s.bindExpression(node)
+		// JDBC passes the output parameters of a callable statement as void.
+		parameter, isParameter := arguments[position].(*exec.Parameter)
+		if isParameter && parameter.Type().OID == types.VoidOID && !hasNamed && !call.AggWithinGroup {
+			arguments = arguments[:position]
+		}
 	}
-	// JDBC passes the output parameters of a callable statement as void.
-	arguments = slices.DeleteFunc(arguments, func(argument exec.Expr) bool {
-		_, isParameter := argument.(*exec.Parameter)
-		return isParameter && argument.Type().OID == types.VoidOID && !call.AggWithinGroup
-	})
 	if call.AggWithinGroup {
 		for _, item := range call.AggOrder {
 			arguments = append(arguments, s.bindExpression(item.GetSortBy().Node))

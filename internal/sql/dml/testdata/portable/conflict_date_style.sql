@@ -23,3 +23,11 @@ INSERT INTO t VALUES (1, '2020-03-01') ON CONFLICT (id) WHERE day > '01/02/2020'
 --> ERROR 42P10: there is no unique or exclusion constraint matching the ON CONFLICT specification
 INSERT INTO t VALUES (1, '2020-03-01') ON CONFLICT (id) WHERE day > '02/01/2020' DO NOTHING
 --> INSERT 0 0
+SET DateStyle = 'ISO, DMY'
+--> SET
+CREATE UNIQUE INDEX ON t (id) WHERE day = ANY ('{01/02/2019}')
+--> CREATE INDEX
+INSERT INTO t VALUES (3, '2019-02-01'), (3, '2019-02-01') ON CONFLICT (id) WHERE day = ANY ('{01/02/2019}') DO NOTHING
+--> INSERT 0 1
+INSERT INTO t VALUES (3, '2019-02-01') ON CONFLICT (id) WHERE day = ANY ('{02/01/2019}') DO NOTHING
+--> ERROR 42P10: there is no unique or exclusion constraint matching the ON CONFLICT specification
