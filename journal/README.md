@@ -458,3 +458,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A global write outlasted its timeout after several failures](global-write-outlasts-timeout.md) | A failed attempt's wait for read leases counts; open for the last attempt |
 | [A void parameter shifted named arguments](void-parameter-shifts-named-arguments.md) | It is dropped before they get their positions |
 | [`ON CONFLICT` did not match a predicate with an array of dates](date-array-in-conflict-target.md) | Arrays are compared by value |
+| [An outage of a surplus voter shrank the global group](dead-surplus-voter-shrinks-global-group.md) | It stays until the new region has a voter |
+| [A region drop waited for a dead replacement voter](drop-waits-for-dead-replacement.md) | It is unlisted after `--dead-node-timeout` |
+| [A region drop ignored a drained spare node](drop-ignores-drained-spare-node.md) | It becomes the voter if there is no other |
+| [The drop of a lost region that never opened hung](drop-of-unopened-region-hangs.md) | Its unused groups need no leader; partly open |

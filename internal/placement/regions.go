@@ -51,8 +51,8 @@ func (c *Controller) IsRegionServing(ctx context.Context, region kv.RegionID) bo
 }
 
 // DropRegion retires the groups of region, which the schema no longer uses, and decommissions its nodes.
-// It is idempotent.
-func (c *Controller) DropRegion(ctx context.Context, region kv.RegionID) error {
+// It is idempotent. wasNeverOpened says that no transaction has used those groups, so they need no leaders.
+func (c *Controller) DropRegion(ctx context.Context, region kv.RegionID, wasNeverOpened bool) error {
 	vacate := func(state topology.NodeState) error {
 		reports := c.CollectReports(ctx)
 		return c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
@@ -60,7 +60,7 @@ func (c *Controller) DropRegion(ctx context.Context, region kv.RegionID) error {
 		})
 	}
 	// A participant of a direct commit aborts if the groups that know its outcome have retired (S14).
-	for c.mayHaveNeededOutcomes(ctx, region) || c.mayHaveLastCopy(ctx, region) {
+	for !wasNeverOpened && c.mayHaveNeededOutcomes(ctx, region) || c.mayHaveLastCopy(ctx, region) {
 		if err := ctxtime.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}
@@ -155,9 +155,24 @@ func planRegionRemoval(
 				hasAnswered := func(node kv.NodeID) bool { return reports[node] != nil }
 				a := allocator{view: view.Merge(records...), isLive: hasAnswered, reports: reports}
 				a.fillAllRegions(edited)
+				// A drained node votes, so it is the last resort.
+				a.view = activateDrainedNodes(a.view)
+				a.fillAllRegions(edited)
 			}
 			records = append(records, edited)
 		}
 	}
 	return records
+}
+
+// activateDrainedNodes returns a copy of view in which the drained nodes are candidates for new replicas.
+func activateDrainedNodes(view *topology.Topology) *topology.Topology {
+	for _, node := range view.ListNodes() {
+		if node.State == topology.Draining {
+			edited := node.Edit()
+			edited.State = topology.Active
+			view = view.Merge(edited)
+		}
+	}
+	return view
 }

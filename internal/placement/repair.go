@@ -83,8 +83,10 @@ func (p *planner) repairGroup(group *topology.Group, dead map[kv.NodeID]bool) {
 		if !hasSurplus || awaitsOtherRegions || !areVoters && healthyCount < targetCount {
 			replacement = p.chooseNode(replaceReplica(group, id, 0), p.region)
 		}
-		isUnneeded := hasSurplus || !areVoters && p.view.Nodes[id].IsLeaving()
-		isAbandoned := dead[id] && p.view.Nodes[id].IsLeaving()
+		isLeaving := p.view.Nodes[id].IsLeaving()
+		isUnneeded := hasSurplus && (isLeaving || !awaitsOtherRegions) || !areVoters && isLeaving ||
+			group.ID == kv.GlobalGroup && p.blocksRegionDrop(id)
+		isAbandoned := dead[id] && isLeaving
 		if replacement != 0 || isUnneeded && (isAbandoned || p.canRemoveReplica(group, id)) {
 			p.moveReplica(group, id, replacement, "the node is dead or leaving")
 			return
@@ -110,6 +112,21 @@ func (p *planner) repairGroup(group *topology.Group, dead map[kv.NodeID]bool) {
 			}
 		}
 	}
+}
+
+// blocksRegionDrop reports whether Raft keeps a global voter of a dropped region because the listed voter node has not
+// been promoted. If node is removed from the list, fillRegion adds it again when it returns.
+func (p *planner) blocksRegionDrop(node kv.NodeID) bool {
+	var latest ReplicaReport
+	for _, report := range p.reports {
+		if replica := report.FindReplica(kv.GlobalGroup); len(replica.Voters) > 0 &&
+			replica.AppliedIndex >= latest.AppliedIndex {
+			latest = replica
+		}
+	}
+	return !slices.Contains(latest.Voters, node) && slices.ContainsFunc(latest.Voters, func(voter kv.NodeID) bool {
+		return p.view.Nodes[voter] != nil && !slices.Contains(p.view.ListRegions(), p.view.Nodes[voter].Region)
+	})
 }
 
 // canRemoveReplica is false for a read replica with rows until another one of the region is current (S20), provided

@@ -109,3 +109,38 @@ func TestOnlyRegionKeepsItsGlobalVotersWhileRegionsAreAdded(t *testing.T) {
 		}
 	}
 }
+
+func TestDeadSurplusGlobalVoterStaysUntilTheNewRegionHasListedItsVoter(t *testing.T) {
+	view := buildTopology(1, 3).Merge(&topology.Region{ID: 2, Version: 1, Name: "region2"})
+	view = view.Merge(&topology.Node{ID: 4, Region: 2, Zone: "a", State: topology.Active})
+	if voters := runRepairs(view, map[kv.NodeID]bool{3: true}).Groups[kv.GlobalGroup].Voters; len(voters) != 3 {
+		t.Errorf("the voters are %v, expected three", voters)
+	}
+}
+
+func TestDeadReplacementVoterDoesNotBlockARegionDrop(t *testing.T) {
+	view := buildTopology(2, 3)
+	raftVoters := view.Groups[kv.GlobalGroup].Voters
+	reports := newConvergedPlanner(view, 0).reports
+	view = view.Merge(planRegionRemoval(view, 2, topology.Decommissioning, reports)...)
+	group := view.Groups[kv.GlobalGroup].Edit()
+	group.Voters = []kv.NodeID{1, 2, 3}
+	view = view.Merge(group)
+	for _, test := range []struct{ raftVoters, expected []kv.NodeID }{
+		{[]kv.NodeID{1, 2, raftVoters[len(raftVoters)-1]}, []kv.NodeID{1, 2}},
+		{[]kv.NodeID{1, 2, 3, raftVoters[len(raftVoters)-1]}, []kv.NodeID{1, 2, 3}},
+		{[]kv.NodeID{1, 2}, []kv.NodeID{1, 2, 3}},
+	} {
+		p := newConvergedPlanner(view, 0)
+		delete(p.reports, 3)
+		for _, report := range p.reports {
+			for i := range report.Replicas {
+				report.Replicas[i].Voters = test.raftVoters
+			}
+		}
+		p.planRepairs(map[kv.NodeID]bool{3: true})
+		if voters := p.view.Groups[kv.GlobalGroup].Voters; !slices.Equal(voters, test.expected) {
+			t.Errorf("with the Raft voters %v the list is %v, expected %v", test.raftVoters, voters, test.expected)
+		}
+	}
+}

@@ -124,7 +124,7 @@ func TestS21GlobalRecoveryCompletesALostDropOfARegion(t *testing.T) {
 		connection := cluster.Connect(3)
 		servertest.Execute(t, connection, "CREATE TABLE users (id int PRIMARY KEY, region text) WITH ("+byRow+`);
 			INSERT INTO users VALUES (1, 'eu-west'); CREATE TABLE notes (id int) WITH (home_region = 'ap-south')`)
-		testutil.RequireNoError(t, cluster.GetServer(3).Placement().DropRegion(t.Context(), 4))
+		testutil.RequireNoError(t, cluster.GetServer(3).Placement().DropRegion(t.Context(), 4, false))
 		time.Sleep(2 * time.Second)
 		cluster.Kill(1, 2)
 		requireOutput(t, cluster, 3, acceptLoss("global"), "Recovered", "notes has its home in the dropped region ap-south")

@@ -130,8 +130,13 @@ func dropRegion(c *builtin.Context, arguments []types.Value) (types.Value, error
 		return types.Null, pgerror.New(pgerrcode.ObjectInUse,
 			`this connection is to region "%s"; connect to another region`, name)
 	}
-	if err := ddl.NewRegionEditor(controller.Store, new(schema.Cache), region).Drop(c.Ctx); err != nil {
+	editor := ddl.NewRegionEditor(controller.Store, new(schema.Cache), region)
+	wasNeverOpened, err := editor.DropIfNeverOpened(c.Ctx)
+	if err == nil {
+		err = editor.Drop(c.Ctx)
+	}
+	if err != nil {
 		return types.Null, err
 	}
-	return types.NewString(""), controller.DropRegion(c.Ctx, region)
+	return types.NewString(""), controller.DropRegion(c.Ctx, region, wasNeverOpened)
 }

@@ -1,12 +1,14 @@
 package admin_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/topology"
 )
 
 func TestAddedRegionIsNotReadWhileItsNodeCopiesTheGlobalTables(t *testing.T) {
@@ -27,5 +29,23 @@ func TestAddedRegionIsNotReadWhileItsNodeCopiesTheGlobalTables(t *testing.T) {
 			servertest.Execute(t, connection, "SELECT count(*) FROM users")
 			time.Sleep(200 * time.Millisecond)
 		}
+	})
+}
+
+func TestDropOfANeverOpenedRegionNeedsNoLeaderOfItsGroups(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *servertest.Cluster, connection *pgx.Conn) {
+		servertest.Execute(t, connection, "SELECT regionsql.add_region('ap-south')")
+		cluster.StartNode("ap-south")
+		registry := cluster.GetServer(1).Placement().Registry
+		region := registry.Get().FindRegion("ap-south")
+		isHomedInRegion := func(group *topology.Group) bool { return group.Partition.Home == region }
+		for !slices.ContainsFunc(registry.Get().ListGroups(), isHomedInRegion) {
+			time.Sleep(time.Millisecond)
+		}
+		cluster.Kill(registry.Get().ListRegionNodes(region)[0].ID)
+		time.Sleep(10 * time.Second)
+		waitForState(t, connection, "ap-south", "waiting for nodes")
+		servertest.Execute(t, connection, "SET statement_timeout = '1min'")
+		servertest.Execute(t, connection, "SELECT regionsql.drop_region('ap-south')")
 	})
 }

@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,6 +21,27 @@ func TestDropOfARegionKeepsTheNumberOfGlobalVoters(t *testing.T) {
 		}
 		if err := <-result; err != nil || minVoterCount < 7 {
 			t.Errorf("the drop returned %v, and left as few as %d voters, expected 7", err, minVoterCount)
+		}
+	})
+}
+
+func TestDrainedNodeReplacesTheGlobalVoterOfADroppedRegion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east", "us-west", "ap-south", "eu-west"}})
+		listVoters := func() []kv.NodeID {
+			return cluster.GetServer(1).Placement().BuildReport().FindReplica(kv.GlobalGroup).Voters
+		}
+		if voters := listVoters(); len(voters) != 7 || slices.Contains(voters, 3) {
+			t.Fatalf("the voters are %v, expected seven without node 3", voters)
+		}
+		servertest.Execute(t, cluster.Connect(1), "SELECT regionsql.drain_node(3)")
+		select {
+		case err := <-startDrop(t, cluster):
+			if voters := listVoters(); err != nil || len(voters) < 7 {
+				t.Errorf("the drop returned %v and left the voters %v, expected seven", err, voters)
+			}
+		case <-time.After(time.Minute):
+			t.Error("the drop did not end")
 		}
 	})
 }

@@ -64,6 +64,18 @@ func (e *RegionEditor) Open(ctx context.Context, checkServing func() error) erro
 	return e.runStep(ctx, schema.RegionOpening, schema.RegionOpen, nil)
 }
 
+// DropIfNeverOpened removes the region from the schema if no statement has ever read it, and reports whether it did.
+func (e *RegionEditor) DropIfNeverOpened(ctx context.Context) (bool, error) {
+	if state, err := e.GetState(ctx); err != nil || state != schema.RegionUnchanged {
+		return false, err
+	}
+	isDropped, err := e.changeState(ctx, schema.RegionUnchanged, schema.RegionDropped, nil)
+	if !isDropped {
+		return false, err
+	}
+	return true, ctxtime.Sleep(ctx, regionStepInterval)
+}
+
 // Drop removes the region from the schema. It returns 55000, and leaves the region open, if rows are homed there.
 func (e *RegionEditor) Drop(ctx context.Context) error {
 	err := e.closeAndDrop(ctx)
@@ -110,10 +122,19 @@ func (e *RegionEditor) closeAndDrop(ctx context.Context) error {
 	return err
 }
 
-// runStep changes the state of the region if that is from. prepare, unless nil, runs first, under the schema's lock.
+// runStep calls changeState, and waits for regionStepInterval after a change.
 func (e *RegionEditor) runStep(ctx context.Context, from, to schema.RegionState, prepare func(*schema.Catalog)) error {
-	var isChanged bool
-	err := e.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
+	if isChanged, err := e.changeState(ctx, from, to, prepare); err != nil || !isChanged {
+		return err
+	}
+	return ctxtime.Sleep(ctx, regionStepInterval)
+}
+
+// changeState sets the state of the region if that is from. prepare, unless nil, runs first, under the schema's lock.
+func (e *RegionEditor) changeState(
+	ctx context.Context, from, to schema.RegionState, prepare func(*schema.Catalog),
+) (isChanged bool, err error) {
+	err = e.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
 		catalog := pgerror.Must(e.manager.catalogs.LockCatalog(ctx, txn))
 		isChanged = e.getStateIn(catalog) == from
 		if !isChanged {
@@ -126,10 +147,7 @@ func (e *RegionEditor) runStep(ctx context.Context, from, to schema.RegionState,
 		editor.SetRegionState(e.manager.store.InitialRegions(), e.region, e.name, to)
 		pgerror.Raise(editor.Save(txn))
 	})
-	if err != nil || !isChanged {
-		return err
-	}
-	return ctxtime.Sleep(ctx, regionStepInterval)
+	return isChanged && err == nil, err
 }
 
 // checkEmpty returns 55000 if a table or a row is homed in the region. generation is that of its snapshot.
