@@ -116,3 +116,39 @@ func TestPinnedSnapshotOutlastsARestartOfALeader(t *testing.T) {
 		}
 	})
 }
+
+func TestPinnedSnapshotWaitsForAnUnreachableVoter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, servertest.Options{Regions: twoRegions}, placement.Policy{})
+		connection, reader := cluster.Connect(5), cluster.Connect(4)
+		servertest.Execute(t, connection, "CREATE TABLE stock (id int PRIMARY KEY, available int) WITH (read_replicas = 0)")
+		servertest.Execute(t, connection, "INSERT INTO stock VALUES (1, 1)")
+		const isUnchanged = "SELECT sum(available) = 1 FROM stock"
+		servertest.Execute(t, reader, "SET unavailable_timeout = '1min'")
+		servertest.Execute(t, reader, "BEGIN READ ONLY; "+isUnchanged)
+		time.Sleep(3 * time.Second)
+		servertest.Execute(t, connection, "UPDATE stock SET available = 0")
+		time.Sleep(10 * time.Second)
+		const leaderQuery = "SELECT node_id FROM regionsql.replicas WHERE home_region = 'us-east' AND role = 'leader'"
+		leader := kv.NodeID(servertest.QueryValue[int](t, connection, leaderQuery))
+		restarted, blocked := leader%3+1, (leader+1)%3+1
+		for _, node := range []kv.NodeID{restarted, leader} {
+			cluster.GetServer(node).Drain(t.Context())
+			cluster.Restart(node)
+			cluster.WaitUntilReady(node)
+		}
+		servertest.WaitUntilTrue(t, connection, time.Minute, "SELECT $1 IN ("+leaderQuery+")", int(leader))
+		setBlocked := func(isBlocked bool) {
+			for _, node := range cluster.ListNodes() {
+				cluster.Network.SetBlocked(servertest.GetHost(blocked), servertest.GetHost(node), isBlocked)
+				cluster.Network.SetBlocked(servertest.GetHost(node), servertest.GetHost(blocked), isBlocked)
+			}
+		}
+		setBlocked(true)
+		defer time.AfterFunc(5*time.Second, func() { setBlocked(false) }).Stop()
+		var isEqual bool
+		if err := reader.QueryRow(t.Context(), isUnchanged).Scan(&isEqual); err != nil || !isEqual {
+			t.Errorf("the read returned %t and the error %v, expected the row as of the snapshot", isEqual, err)
+		}
+	})
+}

@@ -51,30 +51,51 @@ func (r *Router) PickNearbyReplicas(read *protocol.ReadRequest) *NearbyReplicas 
 	return nearby
 }
 
-// RetryAtOtherReplicas sends c, a snapshot read without locks that its leader has refused, once to each other reachable
-// replica of its group, voters first. c keeps the refusal unless one of them serves it.
+// RetryAtOtherReplicas sends c, a snapshot read without locks that its leader has refused, to the other replicas of its
+// group, voters first. A voter that is unreachable or fails transiently is asked again until the statement's deadline.
+// c keeps the refusal unless a replica serves it.
 func (s *Session) RetryAtOtherReplicas(ctx context.Context, c *Call) error {
-	group := s.router.GetTopology().Groups[c.Group]
-	if group == nil {
-		return nil
-	}
-	refusal, leader := c.Response, c.node
+	refusal, refusingNodes := c.Response, []kv.NodeID{c.node}
 	defer func() { c.Nearby = nil }()
-	for _, node := range slices.Concat(group.Voters, group.ReadReplicas) {
-		if node == leader || !s.router.Transport.IsReachable(node) {
-			continue
+	for {
+		group := s.router.GetTopology().Groups[c.Group]
+		if group == nil {
+			break
 		}
-		// There is no hedge, since the transport fails a call to a dead replica.
-		c.Response, c.Nearby = nil, &NearbyReplicas{Nodes: []kv.NodeID{node}, expectedWait: noTimeout}
-		if err := s.RunCalls(ctx, []*Call{c}, CallOptions{Retry: RetryNever}); err != nil {
-			return err
+		awaitsVoter := false
+		for _, node := range slices.Concat(group.Voters, group.ReadReplicas) {
+			if slices.Contains(refusingNodes, node) {
+				continue
+			}
+			status, err := s.readAtReplica(ctx, c, node)
+			switch {
+			case err != nil || status == protocol.OK || status == protocol.TooLarge:
+				return err
+			case status.IsTransient() && status != protocol.NotOwner && slices.Contains(group.Voters, node):
+				awaitsVoter = true
+			default:
+				refusingNodes = append(refusingNodes, node)
+			}
 		}
-		if status := c.Response.Status; status == protocol.OK || status == protocol.TooLarge {
-			return nil
+		if !awaitsVoter || s.BackOff(ctx, c.Home) != nil {
+			break
 		}
 	}
 	c.Response = refusal
-	return nil
+	return context.Cause(ctx)
+}
+
+// readAtReplica makes one attempt of c at node. The status is protocol.Unknown if node is unreachable.
+func (s *Session) readAtReplica(ctx context.Context, c *Call, node kv.NodeID) (protocol.Status, error) {
+	if !s.router.Transport.IsReachable(node) {
+		return protocol.Unknown, nil
+	}
+	// There is no hedge, since the transport fails a call to a dead replica.
+	c.Response, c.Nearby = nil, &NearbyReplicas{Nodes: []kv.NodeID{node}, expectedWait: noTimeout}
+	if err := s.RunCalls(ctx, []*Call{c}, CallOptions{Retry: RetryNever}); err != nil {
+		return protocol.Unknown, err
+	}
+	return c.Response.Status, nil
 }
 
 // pickNext returns the node to ask, or zero once the nearby replicas are exhausted.

@@ -138,7 +138,8 @@ func (t *transaction) retryTooOldReads(ctx context.Context, calls []*call) error
 		if read.TakesLocks() || len(read.Checks) > 0 || read.UncertaintyLimit > read.Timestamp {
 			continue
 		}
-		if err := t.calls.RetryAtOtherReplicas(ctx, c); err != nil {
+		// One final refusal fails the whole read, so the other calls do not wait too.
+		if err := t.calls.RetryAtOtherReplicas(ctx, c); err != nil || c.Response.Status == protocol.TooOld {
 			return err
 		}
 	}
