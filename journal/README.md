@@ -463,3 +463,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A region drop ignored a drained spare node](drop-ignores-drained-spare-node.md) | It becomes the voter if there is no other |
 | [The drop of a lost region that never opened hung](drop-of-unopened-region-hangs.md) | Its unused groups need no leader; partly open |
 | [A pause of the last voter with the snapshot failed a backup](paused-replica-fails-backup.md) | That voter is asked until the deadline |
+| [A node with a stalled store did not exit after SIGTERM](sigterm-hangs-on-stalled-store.md) | The whole stop has a timeout of 30 s |

@@ -182,14 +182,20 @@ type stoppableNode interface {
 	GetCloseTimeouts() <-chan error
 }
 
-// waitForStop returns the reason for which node has stopped, and stops it once ctx ends. On a failed store each step
-// of that may block, so the close timeout applies throughout.
+// stopTimeout bounds a drain, the stop record and the close together.
+const stopTimeout = server.DefaultDrainTimeout + 15*time.Second
+
+var errStopTimeout = fmt.Errorf("the node did not stop within %v of the signal; its store may be stalled", stopTimeout)
+
+// waitForStop returns the reason for which node has stopped, and stops it once ctx ends. On a failed or stalled store
+// each step of that may block, so the close timeout and stopTimeout apply throughout.
 func waitForStop(ctx context.Context, node stoppableNode) error {
-	closeResult := make(chan error, 1)
+	closeResult := make(chan error, 2)
 	go func() {
 		select {
 		case <-node.Done():
 		case <-ctx.Done():
+			defer time.AfterFunc(stopTimeout, func() { closeResult <- errStopTimeout }).Stop()
 			drainCtx, cancel := context.WithTimeout(context.Background(), server.DefaultDrainTimeout)
 			defer cancel()
 			node.Drain(drainCtx)

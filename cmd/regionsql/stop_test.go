@@ -38,3 +38,16 @@ func TestSignalDoesNotCancelTheCloseTimeout(t *testing.T) {
 		<-node.closed
 	})
 }
+
+func TestStopAfterASignalEndsWithoutACloseTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := stalledNode{closed: make(chan struct{})}
+		time.AfterFunc(time.Minute, func() { close(node.closed) })
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		if err := waitForStop(ctx, node); err == nil {
+			t.Error("waitForStop waited for the stalled node, expected a timeout error")
+		}
+		<-node.closed
+	})
+}
