@@ -418,7 +418,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A lock holder that waited for a commit was terminated late](busy-lock-holder-terminated-late.md) | The loss of a lease ends the session's commits and releases |
 | [A `COMMIT` without data did not check its leases](commit-without-data-skipped-lease.md) | Every commit checks them |
 | [A cancel request could not reach a stopping node](stopping-node-refused-cancel.md) | The listener stays open during a drain |
-| [A clean stop of a read replica prevented a rollback](clean-stop-splits-commits.md) | It saves every log tail; a crash is still open |
+| [A clean stop of a read replica prevented a rollback](clean-stop-splits-commits.md) | It saves every log tail |
 | [A bulk commit of the lost region prevented a rollback](bulk-commit-prevents-rollback.md) | Replicas remember the participants of global commits |
 | [A surviving voter prevented a rollback](surviving-voter-prevents-rollback.md) | The rollback reads a read replica instead |
 | [Variants had replaced the scenarios of the loss simulation](loss-variants-replaced-scenarios.md) | Each seed runs both |

@@ -11,13 +11,4 @@ deferred, so it restarted with an earlier state, which the others could no longe
 
 **Test.** `TestS20RollbackReachesAReadReplicaThatStoppedCleanly`.
 
-## What remains
-
-A replica that crashes falls back to the last flush of the engine, up to a minute earlier than its reported progress. That matters if it is the group's best copy, and the region
-is lost before it has caught up again. A fix is possible. Three were considered, and not built.
-
-| Repair | Obstacle |
-| --- | --- |
-| Report only durable progress | Every read replica would always hold about a minute of versions. That is the bound on the lag, and a busy group reaches the bound of 32 MiB much earlier. |
-| Give read replicas a log on disk | Each node would sync the entries of every other region. |
-| Save the log tail every few seconds, and report only the saved progress | A tail is durable only after a flush of the whole engine, so it would need a file of its own. This is the most promising one. |
+A crash had [the same effect](crashed-replica-splits-commits.md).

@@ -9,8 +9,8 @@ printed their count, or `unknown`.
 and a restart lost the pins. The outcomes that reveal a partial commit expired after 10 s.
 
 **Fix.** Read replicas of one home tell each other their progress every second. Each flushes no further than the best replica of every other group has
-come, and keeps the outcomes above that. After a restart, the saved log tail restores both. The tail is now also saved with each flush of the engine and at a
-clean stop while a flush is deferred, so such a replica is no less durable. If no closed timestamp serves, the rollback goes to just before the first partial commit.
+come, and keeps the outcomes above that. After a restart, the saved log tail restores both. The tail is now also saved [every 5 s](crashed-replica-splits-commits.md)
+and at a clean stop, so such a replica is no less durable. If no closed timestamp serves, the rollback goes to just before the first partial commit.
 
 | Rejected without a prototype | Why |
 | --- | --- |
@@ -24,7 +24,6 @@ commits that had survived in some groups. That is why the retention ends after a
 **What remains.**
 
 - A longer or larger lag. Only unbounded, permanent history would cover that.
-- A group's only read replica that [crashed before the loss](clean-stop-splits-commits.md#what-remains).
 - A later commit that a healthy region shares. Let T1 be the partial commit, and T2 a later one in the same group that has read T1's write and has written a healthy
   region. No disk has the rest of T1. Removing T1 alone leaves T2 with a read of nothing, and removing both takes a confirmed commit from a healthy region.
   The copies do not keep reads, so every later commit counts as such a T2. Under constant cross-region traffic this is the usual case.

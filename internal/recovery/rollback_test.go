@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -132,6 +133,30 @@ func TestS20RestartedReadReplicaRetainsVersionsForAStoppedSibling(t *testing.T) 
 		recoverWithStoppedNode(t, cluster, stoppedNode)
 		expectLedgerEntries(t, cluster, "{0}")
 	})
+}
+
+func TestS20RollbackReachesAReadReplicaThatCrashed(t *testing.T) {
+	for _, entryCount := range []int{8, 10, 12} {
+		t.Run(fmt.Sprint(entryCount, " entries before the crash"), func(t *testing.T) {
+			runInVirtualTime(t, servertest.Options{Regions: twoRegions}, func(t *testing.T, cluster *servertest.Cluster) {
+				connection, crashedNode := startLedger(t, cluster)
+				stopCleanly(t, cluster, crashedNode) // This saves a first state of the replica.
+				cluster.Restart(crashedNode)
+				waitUntilJoined(t, cluster, crashedNode)
+				for id := 1; id <= entryCount+7; id++ {
+					servertest.Execute(t, connection, insertEntry, id)
+					time.Sleep(time.Second)
+					if id == entryCount {
+						cluster.Kill(crashedNode)
+					}
+				}
+				recoverWithStoppedNode(t, cluster, crashedNode)
+				expectTrue(t, cluster.Connect(1),
+					"SELECT (SELECT array_agg(id ORDER BY id) FROM debits) = array_agg(id ORDER BY id) FROM credits",
+					fmt.Sprintf("SELECT max(id) >= %d FROM debits", entryCount-6))
+			})
+		})
+	}
 }
 
 func TestS20RollbackUndoesABulkCommitOnlyIfItWroteNoSurvivor(t *testing.T) {

@@ -34,6 +34,7 @@ type Group struct {
 	publishedClosed   atomic.Int64 // the timestamp of closed
 	lead              atomic.Int64
 	idleLeadExtension atomic.Int64 // non-zero during a TakeProposals that the next follows after idleCloseInterval
+	durablePosition   atomic.Pointer[closedTimestamp]
 
 	// The fields below are guarded by Manager.mu.
 	placement  *topology.Group
@@ -60,6 +61,8 @@ type Group struct {
 	flushedWriteSequence uint64
 	// savedTailIndex is the end of the stored logTail, or zero.
 	savedTailIndex uint64
+	// writtenTail and durableTail are the ends of the feed at the last write of a logTail, and at the last durable one.
+	writtenTail, durableTail closedTimestamp
 
 	member *member // nil on a read replica
 	executor

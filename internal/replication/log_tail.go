@@ -1,12 +1,18 @@
 package replication
 
 import (
+	"math"
+	"time"
+
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
 )
 
-// logTail is the entries after the checkpoint of a read replica whose group has stopped. They may be the last copy
-// (S20), and no flush stores their rows while the global log has stopped too, or a FlushDeferrer defers it.
+// tailSaveInterval bounds the entries that a crash takes from a replica with FlushDeferrer.ReportsDurablePosition.
+const tailSaveInterval = 5 * time.Second
+
+// logTail is the entries after the checkpoint of a read replica. They may be the last copy (S20), and no flush stores
+// their rows while the global log has stopped, or a FlushDeferrer defers it.
 type logTail struct {
 	// fenceTime is the result of getTailFenceTime.
 	fenceTime     hlc.Timestamp
@@ -28,23 +34,90 @@ func (g *Group) getTailFenceTime() hlc.Timestamp {
 	return g.manager.topology.GetGlobalFence().Time
 }
 
-func (g *Group) isFlushDeferred() bool {
-	deferrer, canDefer := g.machine.(FlushDeferrer)
-	return g.member == nil && canDefer && deferrer.IsFlushDeferred()
-}
-
 // isReadReplica reports whether only a tail can keep the entries after the checkpoint.
 func (g *Group) isReadReplica() bool { return g.member == nil }
 
-// saveLogTails saves those of the groups that isSelected accepts, and of each that may be the last copy. It also deletes
-// the tails that durable checkpoints have passed.
+func (g *Group) needsPeriodicTail() bool {
+	deferrer, canDefer := g.machine.(FlushDeferrer)
+	return g.member == nil && canDefer && deferrer.ReportsDurablePosition()
+}
+
+// GetDurablePosition returns the index of the last entry that a crash would keep, and a timestamp that is closed there.
+func (g *Group) GetDurablePosition() (index uint64, closed hlc.Timestamp) {
+	if position := g.durablePosition.Load(); position != nil {
+		return position.index, position.timestamp
+	}
+	return 0, 0
+}
+
+func (g *Group) publishDurablePosition() {
+	position := closedTimestamp{max(g.durableIndex, g.durableTail.index), g.durableTail.timestamp}
+	if g.member != nil {
+		position.index = math.MaxUint64 // It applies only what its Raft log has.
+	}
+	if g.closed.index <= position.index {
+		g.durableTail.timestamp, position.timestamp = g.closed.timestamp, g.closed.timestamp
+	}
+	g.durablePosition.Store(&position)
+}
+
+// periodicTailSaver saves the tails of Group.needsPeriodicTail, without waiting for the disk.
+type periodicTailSaver struct {
+	// flushed is the result of storage.Engine.StartFlush, or nil if no save is in progress.
+	flushed <-chan struct{}
+}
+
+func (s *periodicTailSaver) handleTick(m *Manager, current tick) error {
+	select {
+	case <-s.flushed:
+		s.flushed = nil
+		m.markTailsDurable()
+	default:
+	}
+	m.lock()
+	for _, g := range m.groups {
+		g.publishDurablePosition()
+	}
+	m.mu.Unlock()
+	if s.flushed != nil || !current.crosses(tailSaveInterval) {
+		return nil
+	}
+	writtenCount, err := m.writeLogTails((*Group).needsPeriodicTail)
+	if err == nil && writtenCount > 0 {
+		s.flushed, err = m.config.Engine.StartFlush()
+	}
+	return err
+}
+
+// markTailsDurable requires a complete flush of the engine that began after the last write of a tail.
+func (m *Manager) markTailsDurable() {
+	m.lock()
+	defer m.mu.Unlock()
+	for _, g := range m.groups {
+		g.durableTail = closedTimestamp{g.writtenTail.index, max(g.writtenTail.timestamp, g.durableTail.timestamp)}
+	}
+}
+
+// saveLogTails saves those of the groups that isSelected accepts, and waits for the disk.
 func (m *Manager) saveLogTails(isSelected func(*Group) bool) error {
+	writtenCount, err := m.writeLogTails(isSelected)
+	if err != nil || writtenCount == 0 {
+		return err
+	}
+	if err := m.config.Engine.Flush(); err != nil {
+		return err
+	}
+	m.markTailsDurable()
+	return nil
+}
+
+// writeLogTails does not flush the engine. It also deletes the tails that durable checkpoints have passed.
+func (m *Manager) writeLogTails(isSelected func(*Group) bool) (writtenCount int, _ error) {
 	var unsaved, obsolete []*Group
 	m.lock()
 	for _, g := range m.groups {
 		hasOtherLog := m.unstartedLogs[g.id] != nil || g.isGlobal() && g.isFenced
-		needsTail := g.mayBeLastCopy() || isSelected(g)
-		if needsTail && !hasOtherLog && g.feed.getLastIndex() > max(g.durableIndex, g.savedTailIndex) {
+		if !hasOtherLog && g.feed.getLastIndex() > max(g.durableIndex, g.durableTail.index) && isSelected(g) {
 			unsaved = append(unsaved, g)
 		} else if g.savedTailIndex != 0 && g.savedTailIndex <= g.durableIndex {
 			obsolete, g.savedTailIndex = append(obsolete, g), 0
@@ -53,18 +126,15 @@ func (m *Manager) saveLogTails(isSelected func(*Group) bool) error {
 	m.mu.Unlock()
 	for _, g := range obsolete {
 		if err := m.config.Engine.SetLogTail(g.id, nil); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	for _, g := range unsaved {
 		if err := g.saveLogTail(); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	if len(unsaved) == 0 {
-		return nil
-	}
-	return m.config.Engine.Flush()
+	return len(unsaved), nil
 }
 
 func (g *Group) saveLogTail() error {
@@ -75,6 +145,7 @@ func (g *Group) saveLogTail() error {
 	m := g.manager
 	m.lock()
 	g.savedTailIndex = g.feed.getLastIndex()
+	g.writtenTail = closedTimestamp{g.savedTailIndex, g.closed.timestamp}
 	tail := logTail{fenceTime: g.getTailFenceTime()}
 	tail.previousIndex = min(max(state.Index, g.feed.base), g.savedTailIndex)
 	if !g.isGlobal() || !g.isFenced { // A fence may have arrived meanwhile.
@@ -108,4 +179,5 @@ func (g *Group) appendLogTail(tail logTail) {
 		}
 	}
 	g.savedTailIndex = min(tail.previousIndex+uint64(len(tail.entries)), g.feed.getLastIndex())
+	g.writtenTail.index, g.durableTail.index = g.savedTailIndex, g.savedTailIndex
 }

@@ -48,22 +48,23 @@ const (
 // runMaintenance does the periodic work that waits for the disk.
 func (m *Manager) runMaintenance() {
 	var previous, flushedAt time.Duration
+	var saver periodicTailSaver
 	m.repeat(maintenanceInterval, func() {
 		current := tick{previous, m.readMonotonicClock(), m.grid}
 		previous = current.now
 		var err error
 		switch m.takeFlushRequest(current.now - flushedAt) {
 		case routineFlush:
-			flushedAt, err = current.now, m.config.Engine.StartFlush()
+			flushedAt = current.now
+			_, err = m.config.Engine.StartFlush()
 		case urgentFlush:
 			flushedAt, err = current.now, m.config.Engine.Flush()
 		}
 		if flushedAt == current.now || current.crosses(durableIndexInterval) {
 			m.refreshDurableIndexes()
 		}
-		needsTail := func(g *Group) bool { return flushedAt == current.now && g.isFlushDeferred() }
 		if err = errors.Join(err, m.compactLogs(current), m.writer.log.PrepareSpare(),
-			m.saveLogTails(needsTail), m.destroyUnneededGroups()); err != nil {
+			m.saveLogTails((*Group).mayBeLastCopy), saver.handleTick(m, current), m.destroyUnneededGroups()); err != nil {
 			m.fail(fmt.Errorf("log maintenance: %w", err))
 		}
 	})

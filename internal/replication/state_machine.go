@@ -13,11 +13,12 @@ package replication
 
 import "regionsql/internal/hlc"
 
-// FlushDeferrer is a StateMachine that may keep applied entries out of its store for longer than usual. A read
-// replica then saves those entries with each flush of the engine, and at a clean stop.
+// FlushDeferrer is a StateMachine that may keep applied entries out of its store until the read replicas of other
+// groups have saved theirs.
 type FlushDeferrer interface {
-	// IsFlushDeferred may be called at any time, and must not block.
-	IsFlushDeferred() bool
+	// ReportsDurablePosition reports whether this replica takes part in that. Its entries are then saved once per
+	// tailSaveInterval. It may be called at any time, and must not block.
+	ReportsDurablePosition() bool
 }
 
 // StateMachine is the replicated state of one group. Calls for one group never overlap, and are

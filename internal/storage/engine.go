@@ -269,11 +269,8 @@ func (e *Engine) ListGroups() ([]kv.GroupID, error) {
 // Flush makes every committed batch durable.
 func (e *Engine) Flush() error { return e.pacer.runAwaitingFlush(e.flushMemTable) }
 
-// StartFlush is Flush in the background, at the pace of compactions.
-func (e *Engine) StartFlush() error {
-	_, err := e.db.AsyncFlush()
-	return err
-}
+// StartFlush is Flush in the background, at the pace of compactions. flushed is closed once it has succeeded.
+func (e *Engine) StartFlush() (flushed <-chan struct{}, err error) { return e.db.AsyncFlush() }
 
 func (e *Engine) flushMemTable() error {
 	flushed, err := e.db.AsyncFlush()

@@ -98,7 +98,7 @@ func (r *Replica) prepareFlush(through hlc.Timestamp, resolved replica.Watermark
 	if !r.state.IsLoaded {
 		return 0
 	}
-	if r.IsFlushDeferred() {
+	if r.isFlushDeferred.Load() {
 		now.Timestamp = through // A recovery finds the partial commits among the outcomes.
 	}
 	r.machine.DropExpired(resolved, now.Timestamp)

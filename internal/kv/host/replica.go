@@ -30,6 +30,8 @@ type Log interface {
 	AwaitsVoters() bool
 	// GetPublishedClosed bounds the closed timestamps that this leader has sent to other replicas.
 	GetPublishedClosed() hlc.Timestamp
+	// GetDurablePosition returns the index of the last entry that a crash would keep, and a timestamp that is closed there.
+	GetDurablePosition() (index uint64, closed hlc.Timestamp)
 	// Leader returns the presumed leader, or zero.
 	Leader() kv.NodeID
 	// LeadTime returns how far ahead of its clock the global leader stamps entries.

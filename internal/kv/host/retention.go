@@ -23,15 +23,16 @@ const (
 	// initialProgressTimeout is how long a new process waits for the first progress of a sibling. One whose read
 	// replicas are down sends none, but may have sent some to the previous process.
 	initialProgressTimeout = maxRetainedLag
-	// maxRetainedLag also bounds the surviving commits that a rollback to retained versions discards.
-	maxRetainedLag = time.Minute
+	// maxRetainedLag also bounds the surviving commits that a rollback to retained versions discards. It is a minute
+	// plus the delay with which package replication saves the entries of a read replica.
+	maxRetainedLag = time.Minute + 5*time.Second
 	// maxRetainedBytes bounds a replica's versions plus the log after its checkpoint. That log must fit in the tail
 	// that package replication saves, which counts retainedEntryOverhead for each entry.
 	maxRetainedBytes      = 32 << 20
 	retainedEntryOverhead = 128
 )
 
-// groupProgress holds, for each group, a timestamp through which a read replica has every write.
+// groupProgress holds, for each group, a timestamp through which a read replica has saved every write.
 type groupProgress map[kv.GroupID]hlc.Timestamp
 
 func (p *groupProgress) Code(c *codec.Codec) { codec.Map(c, p, codec.Uint, codec.Int) }
@@ -80,6 +81,28 @@ func (h *Host) isRegionalReadReplica(view *topology.Topology, group kv.GroupID) 
 	return group != kv.GlobalGroup && listed != nil && slices.Contains(listed.ReadReplicas, h.Node)
 }
 
+// getDurableProgress returns the timestamp through which the replica would have every write after a crash, or zero.
+func (r *Replica) getDurableProgress() hlc.Timestamp {
+	log := r.log.Load()
+	if log == nil {
+		return 0
+	}
+	durableIndex, closed := (*log).GetDurablePosition()
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	// A crash leaves no copy at all of a new replica, but an isolated one needs the versions of its siblings.
+	if r.state.AppliedIndex <= durableIndex || durableIndex == 0 {
+		return r.getLoggedThroughLocked()
+	}
+	return closed
+}
+
+// ReportsDurablePosition implements replication.FlushDeferrer.
+func (r *Replica) ReportsDurablePosition() bool {
+	view, group := r.host.GetTopology(), r.state.Group.ID
+	return r.host.isRegionalReadReplica(view, group) && len(listSiblings(view, group)) > 0
+}
+
 // sendProgress informs the read replicas of the siblings, which may be on this node too.
 func (h *Host) sendProgress() {
 	view, progress, receivers := h.GetTopology(), groupProgress{}, map[kv.NodeID]bool{}
@@ -87,9 +110,7 @@ func (h *Host) sendProgress() {
 		if !h.isRegionalReadReplica(view, group) {
 			continue
 		}
-		r.mutex.RLock()
-		progress[group] = r.getLoggedThroughLocked()
-		r.mutex.RUnlock()
+		progress[group] = r.getDurableProgress()
 		for _, sibling := range listSiblings(view, group) {
 			for _, node := range sibling.ReadReplicas {
 				receivers[node] = true
@@ -119,6 +140,3 @@ func (r *Replica) updateRetention(through hlc.Timestamp) hlc.Timestamp {
 	r.isFlushDeferred.Store(limit < through)
 	return limit
 }
-
-// IsFlushDeferred implements replication.FlushDeferrer.
-func (r *Replica) IsFlushDeferred() bool { return r.isFlushDeferred.Load() }

@@ -40,6 +40,8 @@ func (leasedLog) NoteRead()                         {}
 func (leasedLog) Preload([]byte) []byte             { return nil }
 func (leasedLog) WakeUrgently()                     {}
 
+func (leasedLog) GetDurablePosition() (uint64, hlc.Timestamp) { return 0, 0 }
+
 // testLeader is a host that leads testGroup. Virtual time does not advance, so no background work runs.
 type testLeader struct {
 	*Replica
