@@ -464,3 +464,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [The drop of a lost region that never opened hung](drop-of-unopened-region-hangs.md) | Its unused groups need no leader; partly open |
 | [A pause of the last voter with the snapshot failed a backup](paused-replica-fails-backup.md) | That voter is asked until the deadline |
 | [A node with a stalled store did not exit after SIGTERM](sigterm-hangs-on-stalled-store.md) | The whole stop has a timeout of 30 s |
+| [A crash of a read replica prevented a rollback](crashed-replica-splits-commits.md) | It saves its log tail every 5 s, and reports only that |
+| [An independent cross-region commit prevented a rollback](independent-shared-commit-prevents-rollback.md) | It is replayed; a dependent one is still open |

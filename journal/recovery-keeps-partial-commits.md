@@ -26,26 +26,40 @@ commits that had survived in some groups. That is why the retention ends after a
 - A longer or larger lag. Only unbounded, permanent history would cover that.
 - A later commit that a healthy region shares. Let T1 be the partial commit, and T2 a later one in the same group that has read T1's write and has written a healthy
   region. No disk has the rest of T1. Removing T1 alone leaves T2 with a read of nothing, and removing both takes a confirmed commit from a healthy region.
-  The copies do not keep reads, so every later commit counts as such a T2. Under constant cross-region traffic this is the usual case.
+  A T2 that depends on nothing after the rollback [is replayed](independent-shared-commit-prevents-rollback.md). With hot rows, a dependent one is the usual case.
 
 A second model looked for a way around the last point, on paper only. Rolling back and replaying the writes of T2 makes the reproduction's count zero. But its T2 is a `DELETE`
 that reported one row, which T1 had inserted, so the result explains no acknowledged history either. If T2 is an `UPDATE`, its logged row contains the changes of T1, which stays
-partial on that row, and now uncounted. If T2 inserts the child of a row that is rolled back, the replay splits a foreign key that was whole. Replaying only a T2 that read
-nothing newer than the rollback is correct, and is done where the prepare proves that. For later prepares it would take the reads and writes of each shared commit, kept for a
-minute, and would not cover the reproduction. A third model noted that cross-region commits could wait until the earlier entries of their homes have left the region. That would
-cost their latency and availability, and was not built.
+partial on that row, and now uncounted. If T2 inserts the child of a row that is rolled back, the replay splits a foreign key that was whole. So no recovery can repair the reproduction.
+
+A third model noted that it could be prevented: a cross-region commit could wait until the earlier entries of all groups of its homes have left the region. Local commits would
+not wait. That was not built. In the reproduction T2 would wait as long as one node of a third region is isolated, so the failure of one node would stop those commits.
 
 **Test.** `TestS20RecoveryRollsBackACommitThatALaggingCopyLacks`.
 
 ## A copy and an older backup
 
 No surviving disk has the later writes of the table without read replicas, so those transactions cannot be completed.
-Taking all tables back to the backup would discard confirmed commits that have survived, and would split those shared with healthy regions instead.
-The reproduction has one sale: the backup has the stock before it, and a copy has its order. The same disks and backup result if the order was inserted alone, in a transaction
-that never wrote the stock, once the outcome has expired and the copy's node has restarted. A recovery must keep the order in that history, so no rule gives both their right result.
-A model that checked this argument noted that, without a restart, `lastDroppedCommits` does tell the two apart. The recovery could then take the linked tables from the backup too.
-That discards surviving commits, so leaving it out is a trade-off.
-It prints both sources, and an unknown count. An operator who prefers one older state restores the whole backup.
+They can only be removed, by taking other tables from the backup too. An earlier argument here said that a recovery cannot tell which tables are linked. A model that checked it
+found that `lastDroppedCommits` does, until a restart. So this is a trade-off, and it was tried.
+
+**The attempt.** The plan followed each copy's commits after the backup to their partner groups, and dropped the copy of every group that was linked, also indirectly, to one that came
+from the backup. It gave up if one of those groups shared a later commit with a survivor, or had been loaded from storage since. The reproduction then passed on real processes.
+Each run below, in virtual time, has a backup and then one sale, which changes `stock`, without read replicas, and inserts an order. `reviews` is an unrelated table in the group of `orders`.
+
+| After the sale | The sale | Confirmed reviews kept |
+| --- | --- | --- |
+| Nothing | Removed | |
+| 100 reviews | Removed | **0 of 100** |
+| 100 reviews, and one more that also writes another region | Partial | All |
+| 100 reviews, and one more that also writes a global table | Partial | All |
+| 100 reviews, and a restart of the copies' nodes | Partial | All |
+
+**Why it was not kept.** Where it works, it discards every confirmed commit of the linked groups since the backup, which may be hours old, although healthy regions hold those commits
+whole. The recovery then deletes the copies, so nobody can undo that, whereas a partial sale can be corrected with SQL. One shared commit or restart since the backup disables it.
+Removing only the linked commits would need the writes of each commit since the backup, and everything that read them. No copy keeps those.
+
+The recovery prints both sources, and an unknown count. An operator who prefers one older state restores the whole backup.
 
 ## A recovery of the global group
 

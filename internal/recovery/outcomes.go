@@ -20,6 +20,7 @@ type attemptSummaries = map[regional.AttemptID]regional.AttemptSummary
 type attemptState struct {
 	Summaries     attemptSummaries
 	GlobalCommits attemptSummaries
+	Shared        regional.SharedCommitList
 }
 
 // sourceState describes the copy from which a group is rebuilt.
@@ -303,31 +304,67 @@ func (sources sourceSet) planRollback(timestamp hlc.Timestamp) (point recoveryPo
 	return point, true
 }
 
-// listReplayed returns the commits of source above timestamp that a surviving group has applied. Their replay is
-// correct only if they were prepared, and so had their locks, by timestamp.
+// listReplayed returns the commits of source above timestamp that a surviving group has applied. The replay of one is
+// correct if it was prepared, and so had its locks, by timestamp, or if isIndependent accepts it.
 func (sources sourceSet) listReplayed(
 	source *sourceState, timestamp hlc.Timestamp,
 ) (replayed []regional.AttemptID, isPossible bool) {
-	if source.hasMoveAfter(timestamp) || source.LastGlobalCommit > timestamp {
-		return nil, false
-	}
-	for _, lastCommits := range []map[kv.GroupID]hlc.Timestamp{source.LastDroppedCommits, source.LastRebuildableCommits} {
+	hasSurvivorAfter := func(lastCommits map[kv.GroupID]hlc.Timestamp) bool {
 		for group, committedAt := range lastCommits {
 			if sources.isSurviving(group) && committedAt > timestamp {
-				return nil, false
+				return true
 			}
 		}
+		return false
+	}
+	if source.hasMoveAfter(timestamp) || source.LastGlobalCommit > timestamp || hasSurvivorAfter(source.LastDroppedCommits) ||
+		hasSurvivorAfter(source.LastRebuildableCommits) && !source.hasSharedCommitsAfter(timestamp) {
+		return nil, false
 	}
 	for id, summary := range source.Summaries {
 		if summary.CommittedAt <= timestamp || !sources.isAppliedElsewhere(summary) {
 			continue
 		}
-		if summary.PreparedAt == 0 || summary.PreparedAt > timestamp || summary.IsBulk {
+		hadLocks := summary.PreparedAt != 0 && summary.PreparedAt <= timestamp && !summary.IsBulk
+		if !hadLocks && !sources.isIndependent(source, id, timestamp) {
+			return nil, false
+		}
+		replayed = append(replayed, id)
+	}
+	for id, commit := range source.Shared.Commits {
+		_, isSummarized := source.Summaries[id]
+		isSurviving := func(participant protocol.Participant) bool { return sources.isSurviving(participant.Group) }
+		if isSummarized || commit.CommittedAt <= timestamp || !slices.ContainsFunc(commit.Participants, isSurviving) {
+			continue
+		}
+		if !sources.isIndependent(source, id, timestamp) {
 			return nil, false
 		}
 		replayed = append(replayed, id)
 	}
 	return replayed, true
+}
+
+// hasSharedCommitsAfter reports whether s.Shared has every shared commit above timestamp.
+func (s *sourceState) hasSharedCommitsAfter(timestamp hlc.Timestamp) bool {
+	return s.Shared.CompleteFrom != 0 && max(s.Shared.CompleteFrom, s.LoadedThrough) <= timestamp
+}
+
+// isIndependent reports whether attempt id of source has read and written only rows that were unchanged since timestamp,
+// and whether each other lost participant has its part, so that listReplayed checks that too.
+func (sources sourceSet) isIndependent(source *sourceState, id regional.AttemptID, timestamp hlc.Timestamp) bool {
+	commit, isListed := source.Shared.Commits[id]
+	if !isListed || !source.hasSharedCommitsAfter(timestamp) || commit.LastDependencyAt > timestamp {
+		return false
+	}
+	return !slices.ContainsFunc(commit.Participants, func(participant protocol.Participant) bool {
+		other, isLost := sources[participant.Group]
+		if !isLost || other == nil {
+			return isLost
+		}
+		_, hasPart := other.Shared.Commits[regional.AttemptID{Txn: id.Txn, Attempt: participant.Attempt}]
+		return !hasPart
+	})
 }
 
 // findSubstitute returns the node of another copy that has the rows of source at timestamp, or zero. A voter, unlike a

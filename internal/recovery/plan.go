@@ -64,6 +64,9 @@ type RegionPlan struct {
 	MayHaveMorePartial bool
 	// HasLaggingReplicas is set if RecoverRegion has stopped waiting for a read replica of the new groups.
 	HasLaggingReplicas bool
+	// LastImportAt is the highest timestamp that the caller may pass to the Importer. Such rows replace those of a
+	// rollback to an earlier timestamp, the replayed ones included.
+	LastImportAt hlc.Timestamp
 
 	region kv.RegionID
 	groups []kv.GroupID

@@ -174,6 +174,11 @@ func (s *Service) PredictOutcomes(ctx context.Context, plan *RegionPlan) error {
 }
 
 func (p *RegionPlan) applyOutcomes(sources sourceSet, commits attemptSummaries) (point recoveryPoint) {
+	for source := range sources.listCopies {
+		if source.Shared.CompleteFrom != 0 {
+			source.Shared.CompleteFrom = max(source.Shared.CompleteFrom, p.LastImportAt)
+		}
+	}
 	point, p.PartialCount = sources.chooseRecoveryPoint(commits)
 	p.MayHaveMorePartial = sources.mayLackForgottenCommits(p.watermarks)
 	for group, source := range p.Sources {

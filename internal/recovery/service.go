@@ -190,7 +190,7 @@ func (s *Service) summarizeAttempts(group kv.GroupID, lostGroups []kv.GroupID) a
 	summaries := s.Host.SummarizeAttempts(group)
 	isLost := func(group kv.GroupID) bool { return slices.Contains(lostGroups, group) }
 	if isLost(group) {
-		return attemptState{summaries, s.Host.ListGlobalCommits(group)}
+		return attemptState{summaries, s.Host.ListGlobalCommits(group), s.Host.ListSharedCommits(group)}
 	}
 	maps.DeleteFunc(summaries, func(_ regional.AttemptID, summary regional.AttemptSummary) bool {
 		return !slices.ContainsFunc(summary.Participants, isLost)

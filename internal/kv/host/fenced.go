@@ -92,6 +92,16 @@ func (h *Host) SummarizeAttempts(group kv.GroupID) map[regional.AttemptID]region
 	return r.regional.SummarizeAttempts()
 }
 
+// ListSharedCommits runs regional.Machine.ListSharedCommits on this node's replica of group, if any.
+func (h *Host) ListSharedCommits(group kv.GroupID) (list regional.SharedCommitList) {
+	if r := h.findRegional(group); r != nil {
+		r.mutex.RLock()
+		defer r.mutex.RUnlock()
+		list = r.regional.ListSharedCommits()
+	}
+	return list
+}
+
 // FinishAttempts tells the leader of group, which is not fenced, of those of commits that are unresolved in this
 // node's replica. It returns once the log has their outcomes.
 func (h *Host) FinishAttempts(ctx context.Context, group kv.GroupID, commits regional.Outcomes) error {

@@ -102,6 +102,10 @@ func (r *Replica) prepareFlush(through hlc.Timestamp, resolved replica.Watermark
 		now.Timestamp = through // A recovery finds the partial commits among the outcomes.
 	}
 	r.machine.DropExpired(resolved, now.Timestamp)
+	// The plan of a recovery may rely on those of a fenced group.
+	if r.regional != nil && !r.host.GetTopology().IsFenced(r.state.Group.ID) {
+		r.regional.DropSharedCommits()
+	}
 	// A checkpoint does not record a release, which a recovery needs until the purge begins (S20).
 	hasRelease := r.regional != nil && r.regional.GetReleasedSpan().Since != 0
 	if r.state.AppliedIndex > r.checkpointIndex && len(r.checkpoints) < maxQueuedCheckpoints && !hasRelease {

@@ -96,6 +96,11 @@ func (h *Host) newReplica(group *topology.Group) *Replica {
 	} else {
 		r.regional = regional.NewMachine(config, h)
 		r.machine, r.state = r.regional, &r.regional.State
+		r.regional.IsReadReplica = func() bool { return h.isRegionalReadReplica(h.GetTopology(), group.ID) }
+		r.regional.IsRemoteGroup = func(id kv.GroupID) bool {
+			other := h.GetTopology().Groups[id]
+			return other == nil || other.Partition.Home != group.Partition.Home
+		}
 	}
 	return r
 }

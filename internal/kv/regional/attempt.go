@@ -182,6 +182,7 @@ func (m *Machine) applyResolve(command *resolveCommand) {
 	} else if command.commitTimestamp != 0 {
 		m.outcomes.add(resolved)
 	}
+	m.maybeRetainSharedCommit(resolved)
 	m.pool.release(resolved)
 }
 

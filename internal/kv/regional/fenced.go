@@ -173,11 +173,16 @@ func (m *Machine) DecideAttempts(outcomes Outcomes) map[AttemptID]OutcomeQuery {
 
 // ListWrites returns the writes of the committed attempts ids, in the order of their timestamps. It only reads.
 func (m *Machine) ListWrites(ids []AttemptID) (writes []protocol.Write) {
-	compareCommits := func(a, b *attempt) int { return cmp.Compare(a.commitTimestamp, b.commitTimestamp) }
-	for _, committed := range slices.SortedFunc(m.listAttempts, compareCommits) {
-		if slices.Contains(ids, committed.getID()) {
-			writes = append(writes, committed.Writes...)
-		}
+	isListed := map[AttemptID]bool{}
+	for _, id := range ids {
+		isListed[id] = true
+	}
+	attempts := slices.DeleteFunc(m.listReplayableAttempts(), func(a *attempt) bool { return !isListed[a.getID()] })
+	slices.SortFunc(attempts, func(a, b *attempt) int {
+		return cmp.Or(cmp.Compare(a.commitTimestamp, b.commitTimestamp), a.Txn.Compare(b.Txn), cmp.Compare(a.Attempt, b.Attempt))
+	})
+	for _, committed := range attempts {
+		writes = append(writes, committed.Writes...)
 	}
 	return writes
 }

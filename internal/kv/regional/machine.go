@@ -27,6 +27,11 @@ type GlobalLog interface {
 // Machine implements replica.Machine.
 type Machine struct {
 	replica.State
+	// IsRemoteGroup, unless nil, reports whether a group has another home.
+	IsRemoteGroup func(kv.GroupID) bool
+	// IsReadReplica, unless nil, reports whether the topology lists this replica as one.
+	IsReadReplica func() bool
+
 	globalLog    GlobalLog
 	attempts     map[protocol.TxnID][]*attempt
 	pool         attemptPool

@@ -87,6 +87,9 @@ type outcomeLog struct {
 	droppedThrough hlc.Timestamp
 	// lastDroppedCommits is the result of Machine.GetLastDroppedCommits.
 	lastDroppedCommits map[kv.GroupID]hlc.Timestamp
+	// sharedCommits is in the order of the log, and omits none above sharedCommitsFrom.
+	sharedCommits     []*attempt
+	sharedCommitsFrom hlc.Timestamp
 	// loadedThrough is the flush timestamp at the last Load.
 	loadedThrough hlc.Timestamp
 }

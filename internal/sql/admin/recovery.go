@@ -230,6 +230,9 @@ func (r *Recovery) recoverRegion(ctx context.Context) error {
 		return err
 	}
 	plan, err := r.Service.PlanRegion(ctx, r.region)
+	if err == nil {
+		plan.LastImportAt = r.findLastImportTimestamp()
+	}
 	switch {
 	case err != nil:
 	case len(plan.Sources) == 0:

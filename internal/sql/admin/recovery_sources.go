@@ -33,6 +33,17 @@ func (r *Recovery) getBackupTimestamp(layout *table.Layout) hlc.Timestamp {
 	return hlc.Timestamp(r.backup.SnapshotTime.UnixNano())
 }
 
+// findLastImportTimestamp returns recovery.RegionPlan.LastImportAt.
+func (r *Recovery) findLastImportTimestamp() (last hlc.Timestamp) {
+	for _, layout := range r.layouts {
+		last = max(last, r.getBackupTimestamp(layout))
+		for _, rewrite := range r.rewrites[layout.Table.OID] {
+			last = max(last, rewrite.timestamp)
+		}
+	}
+	return last
+}
+
 func (r *Recovery) loadBackup(ctx context.Context, editor *ddl.RegionEditor, importer *recovery.Importer) error {
 	if r.backup == nil {
 		return nil
