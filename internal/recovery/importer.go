@@ -83,13 +83,39 @@ type CopyVisitor struct {
 	OnIncomplete func(region kv.RegionID, completeThrough hlc.Timestamp)
 }
 
+func isPartitionDropped(view *topology.Topology, partition kv.Partition) bool {
+	servesPartition := func(group *topology.Group) bool { return group.Partition == partition }
+	return partition.Home != kv.GlobalHome && !slices.ContainsFunc(view.ListGroups(), servesPartition)
+}
+
+// ListCompleteSpans returns the spans of the index with prefix that a group with a quorum serves, or whose copy is
+// complete through timestamp.
+func (i *Importer) ListCompleteSpans(prefix []byte, timestamp hlc.Timestamp) (spans []kv.Span) {
+	partition, parts := kv.GetPartition(prefix), i.plan.Parts
+	if isPartitionDropped(i.service.Registry.Get(), partition) {
+		return nil
+	}
+	if partition.Home != i.plan.region {
+		parts = i.plan.remoteParts
+	}
+	complete := replica.Ownership{{Span: kv.PrefixSpan(prefix)}}
+	for _, part := range parts {
+		if span, overlaps := kv.GetIndexSpan(prefix, part.Span); overlaps && part.CompleteThrough < timestamp {
+			complete = complete.Remove(span)
+		}
+	}
+	for _, owned := range complete {
+		spans = append(spans, owned.Span)
+	}
+	return spans
+}
+
 // VisitCopies passes the entries that the copies of the lost groups of any region have of the index with prefix to
 // visitor. It returns the spans of the index that other groups serve.
 func (i *Importer) VisitCopies(ctx context.Context, prefix []byte, visitor CopyVisitor) (otherSpans []kv.Span, _ error) {
 	view, partition := i.service.Registry.Get(), kv.GetPartition(prefix)
-	servesPartition := func(group *topology.Group) bool { return group.Partition == partition }
-	if partition.Home != kv.GlobalHome && !slices.ContainsFunc(view.ListGroups(), servesPartition) {
-		visitor.OnIncomplete(partition.Home, 0) // The region was dropped.
+	if isPartitionDropped(view, partition) {
+		visitor.OnIncomplete(partition.Home, 0)
 		return nil, nil
 	}
 	parts, point, isRemote := i.plan.Parts, i.point, partition.Home != i.plan.region

@@ -298,3 +298,21 @@ func TestS20RecoveryRepeatsAMoveIntoAGroupWithoutACopy(t *testing.T) {
 		expectTrue(t, connection, "SELECT count(*) = 2 FROM notes", "SELECT id = 2 FROM notes WHERE rank = 20")
 	})
 }
+
+func TestS20RecoveryAfterTwoMovesKeepsTheDeletesBetweenThem(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(1)
+		for _, name := range []string{"users", "emptied"} {
+			servertest.Execute(t, connection, "CREATE TABLE "+name+" (id int PRIMARY KEY) WITH (read_replicas = 0)")
+			servertest.Execute(t, connection, "INSERT INTO "+name+" SELECT generate_series(1, 6)")
+			servertest.Execute(t, connection, "ALTER TABLE "+name+" SET (home_region = 'us-west')")
+		}
+		servertest.Execute(t, connection, "DELETE FROM users WHERE id > 3; UPDATE users SET id = 11 WHERE id = 1; DELETE FROM emptied")
+		servertest.Execute(t, connection, "ALTER TABLE users SET (home_region = 'eu-west')")
+		servertest.Execute(t, connection, "ALTER TABLE emptied SET (home_region = 'eu-west')")
+		wipeAndRestart(t, cluster, 3)
+		requireOutput(t, cluster, 1, acceptLoss("eu-west"), "Recovered")
+		expectTrue(t, connection,
+			"SELECT array_agg(id ORDER BY id) = '{2,3,11}' FROM users", "SELECT count(*) = 0 FROM emptied")
+	})
+}

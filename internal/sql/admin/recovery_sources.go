@@ -23,6 +23,8 @@ import (
 type committedRewrite struct {
 	*ddl.Rewrite
 	timestamp hlc.Timestamp
+	// supersededSpans are the spans of the old primary index in which rows from an earlier index are outdated.
+	supersededSpans []kv.Span
 }
 
 // getBackupTimestamp returns zero if no backup has the table.
@@ -97,7 +99,7 @@ func (r *Recovery) loadRewrites(ctx context.Context, editor *ddl.RegionEditor) e
 			if backupTime := r.getBackupTimestamp(layout); backupTime != 0 && (timestamp <= backupTime || !rewrite.IsInPlace()) {
 				continue
 			}
-			r.rewrites[layout.Table.OID] = append(r.rewrites[layout.Table.OID], committedRewrite{rewrite, timestamp})
+			r.rewrites[layout.Table.OID] = append(r.rewrites[layout.Table.OID], committedRewrite{rewrite, timestamp, nil})
 		}
 	}
 	return nil
@@ -128,7 +130,7 @@ func (r *Recovery) repeatRewrites(
 			if !slices.ContainsFunc(r.listIndexParts(plan, layout.Primary()), rewrite.isMissingFrom) {
 				continue
 			}
-			if err := r.importOldRows(ctx, editor, importer, layout, i); err != nil {
+			if err := r.importOldRows(ctx, editor, plan, importer, layout, i); err != nil {
 				return fmt.Errorf(`repeat a rewrite of table "%s": %w`, layout.Table.Name, err)
 			}
 		}
@@ -136,11 +138,42 @@ func (r *Recovery) repeatRewrites(
 	return nil
 }
 
+// setSupersededSpans finds the spans in which the source of a later one of rewrites replaces that of the first. A row
+// that the later source lacks there has been deleted.
+func (r *Recovery) setSupersededSpans(
+	ctx context.Context, editor *ddl.RegionEditor, plan *recovery.RegionPlan, importer *recovery.Importer,
+	layout *table.Layout, rewrites []committedRewrite,
+) error {
+	uncollected, err := editor.LoadUncollectedPrefixes(ctx)
+	if err != nil {
+		return err
+	}
+	sourceCreatedAt := rewrites[0].timestamp
+	for i := 1; i < len(rewrites); i++ {
+		later := &rewrites[i]
+		if later.IsInPlace() {
+			continue
+		}
+		isImported := slices.ContainsFunc(r.listIndexParts(plan, layout.Primary()), later.isMissingFrom)
+		for _, prefix := range editor.ListSourcePrefixes(later.Rewrite) {
+			if isImported && uncollected[string(prefix)] {
+				later.supersededSpans = append(later.supersededSpans, importer.ListCompleteSpans(prefix, sourceCreatedAt)...)
+			}
+		}
+		sourceCreatedAt = later.timestamp
+	}
+	return nil
+}
+
 // importOldRows converts and imports the primary index that the table's rewrite at index was the last to read.
 func (r *Recovery) importOldRows(
-	ctx context.Context, editor *ddl.RegionEditor, importer *recovery.Importer, layout *table.Layout, index int,
+	ctx context.Context, editor *ddl.RegionEditor, plan *recovery.RegionPlan, importer *recovery.Importer,
+	layout *table.Layout, index int,
 ) error {
-	rewrites := r.rewrites[layout.Table.OID]
+	rewrites := slices.Clone(r.rewrites[layout.Table.OID])
+	if err := r.setSupersededSpans(ctx, editor, plan, importer, layout, rewrites[index:]); err != nil {
+		return err
+	}
 	rewrite := rewrites[index]
 	visitor := recovery.CopyVisitor{Timestamp: rewrite.timestamp}
 	visitor.VisitPage = func(pairs []kv.Pair, completeThrough hlc.Timestamp) error {
@@ -195,6 +228,9 @@ func (r *Recovery) applyRewrites(
 ) (_ []kv.Pair, err error) {
 	name := r.catalog.GetFullName(layout.Table)
 	for _, rewrite := range rewrites {
+		pairs = slices.DeleteFunc(pairs, func(pair kv.Pair) bool {
+			return slices.ContainsFunc(rewrite.supersededSpans, func(span kv.Span) bool { return span.Contains(pair.Key) })
+		})
 		reportFailure := func(failure dml.ConversionFailure) {
 			outcome := "is omitted"
 			if len(failure.Substitutions) > 0 {

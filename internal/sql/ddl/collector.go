@@ -39,6 +39,10 @@ func newDeadlineRow(timeout time.Duration) kv.Row {
 	return kv.NewRow(nil).AppendInt(deadlineColumn, time.Now().Add(timeout).UnixNano())
 }
 
+func getCleanupSpan() kv.Span {
+	return kv.PrefixSpan(kv.AppendIndexPrefix(nil, kv.UnleasedGlobal, kv.SchemaKeyspace, schema.CleanupIndex))
+}
+
 func newGarbageKey() []byte {
 	return table.GetSystemKey(kv.UnleasedGlobal, schema.CleanupIndex, schema.NewRandomID())
 }
@@ -170,7 +174,7 @@ func (m *Manager) collectRow(ctx context.Context, pair kv.Pair) error {
 // claimExpiredRows postpones the deadlines of the rows that it returns. If there is none, it only
 // reads the local replica.
 func (m *Manager) claimExpiredRows(ctx context.Context, kind cleanupKind) (claimed []kv.Pair, err error) {
-	span := kv.PrefixSpan(kv.AppendIndexPrefix(nil, kv.UnleasedGlobal, kv.SchemaKeyspace, schema.CleanupIndex))
+	span := getCleanupSpan()
 	err = kv.RunTransaction(ctx, m.store.NewSession(), kv.TxnOptions{}, func(txn kv.Txn) error {
 		claimed = nil
 		// A recorded scan would conflict with each schema change that adds a row, and its retry would block them.

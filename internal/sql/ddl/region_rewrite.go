@@ -62,6 +62,21 @@ func (e *RegionEditor) ListSourcePrefixes(rewrite *Rewrite) (prefixes [][]byte) 
 	return prefixes
 }
 
+// LoadUncollectedPrefixes returns the prefixes of the replaced indexes whose collection has not finished.
+func (e *RegionEditor) LoadUncollectedPrefixes(ctx context.Context) (map[string]bool, error) {
+	prefixes := map[string]bool{}
+	return prefixes, e.VisitPages(ctx, []kv.Span{getCleanupSpan()}, func(pairs []kv.Pair) error {
+		for _, pair := range pairs {
+			for fields := pair.Row.Fields(); fields.Next(); {
+				if fields.IsBytes {
+					prefixes[string(fields.Bytes)] = true
+				}
+			}
+		}
+		return nil
+	})
+}
+
 // VisitPages reads each page of spans in a transaction of its own.
 func (e *RegionEditor) VisitPages(ctx context.Context, spans []kv.Span, visit func([]kv.Pair) error) error {
 	for _, span := range spans {
