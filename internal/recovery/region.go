@@ -11,6 +11,7 @@ import (
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/regional"
 )
 
 // RecoverRegion carries out plan, which has no Obstacle (S20). It calls onFinalPlan once it has updated plan for the
@@ -100,7 +101,7 @@ func (s *Service) describeAttempts(ctx context.Context, plan *RegionPlan) (sourc
 		}
 		for id, summary := range result.Attempts.Summaries {
 			if summary.CommittedAt != 0 && !summary.IsGlobal {
-				commits[id] = summary
+				addCommit(commits, id, summary)
 			}
 		}
 		return nil
@@ -115,6 +116,14 @@ func (s *Service) describeAttempts(ctx context.Context, plan *RegionPlan) (sourc
 		}
 	}
 	return sources, commits, calls.Wait()
+}
+
+// addCommit keeps the participants that another replica has reported, since a dependent attempt lists only some.
+func addCommit(commits attemptSummaries, id regional.AttemptID, summary regional.AttemptSummary) {
+	participants := slices.Concat(summary.Participants, commits[id].Participants)
+	slices.Sort(participants)
+	summary.Participants = slices.Compact(participants)
+	commits[id] = summary
 }
 
 // decideAttempts gives each attempt of the sources an outcome, and passes the commits on to the surviving groups.
@@ -165,7 +174,8 @@ func (s *Service) PredictOutcomes(ctx context.Context, plan *RegionPlan) error {
 		for source := range sources.listCopies {
 			if summary, exists := source.Summaries[id]; exists {
 				summary.CommittedAt = committedAt
-				source.Summaries[id], commits[id] = summary, summary
+				source.Summaries[id] = summary
+				addCommit(commits, id, summary)
 			}
 		}
 	}
@@ -180,6 +190,7 @@ func (p *RegionPlan) applyOutcomes(sources sourceSet, commits attemptSummaries) 
 		}
 	}
 	point, p.PartialCount = sources.chooseRecoveryPoint(commits)
+	p.PartialCount += p.countRemotePartialCommits(sources, commits)
 	p.MayHaveMorePartial = sources.mayLackForgottenCommits(p.watermarks)
 	for group, source := range p.Sources {
 		if source.Node != 0 {

@@ -36,6 +36,23 @@ func (p *RegionPlan) abortUnanswerableAttempts(view *topology.Topology, sources 
 	return nil
 }
 
+// countRemotePartialCommits returns the number of commits that sources have, and that the copy of a lost participant
+// in another region lacks. No rollback removes them, because that participant may still return with its disks.
+func (p *RegionPlan) countRemotePartialCommits(sources sourceSet, commits attemptSummaries) int {
+	remoteSources := sourceSet{}
+	for _, group := range p.remoteGroups {
+		remoteSources[group] = &sourceState{attemptState: attemptState{Summaries: p.remoteSummaries[group]}}
+		if node := p.nodes.findSource(group); node != nil {
+			remoteSources[group].RowState = node.Replicas[group].RowState
+		}
+	}
+	partial := remoteSources.findPartialLocalCommits(commits)
+	for id := range sources.findPartialLocalCommits(commits) {
+		delete(partial, id) // chooseRecoveryPoint has counted it.
+	}
+	return len(partial)
+}
+
 // saveRemoteCommits stores each of commits that a lost participant, or its copy, may lack or have as pending.
 func (s *Service) saveRemoteCommits(ctx context.Context, plan *RegionPlan, commits attemptSummaries) error {
 	var needed []host.RecoveredCommit

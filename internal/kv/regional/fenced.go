@@ -24,7 +24,7 @@ type Outcomes map[AttemptID]hlc.Timestamp
 
 // AttemptSummary is what one replica knows of an attempt.
 type AttemptSummary struct {
-	// Participants is empty if IsGlobal is set.
+	// Participants is empty if IsGlobal is set. A dependent attempt knows only its own group and its coordinator.
 	Participants []kv.GroupID
 	// IsGlobal is set if this node's global log has the outcome.
 	IsGlobal bool
@@ -47,6 +47,15 @@ func (a *attempt) listParticipants() []kv.GroupID {
 	return append(slices.Clip(a.Participants), a.Dependent)
 }
 
+// addOwnGroup completes the participants of a dependent attempt or of its one-phase coordinator, each of which lists
+// only the other.
+func (m *Machine) addOwnGroup(participants []kv.GroupID) []kv.GroupID {
+	if len(participants) == 0 || slices.Contains(participants, m.Group.ID) {
+		return participants
+	}
+	return append(slices.Clip(participants), m.Group.ID)
+}
+
 // ListWrittenGroups returns AttemptSummary.WrittenGroups. record may be nil.
 func ListWrittenGroups(record *protocol.CommitRecord) (groups []kv.GroupID) {
 	if record != nil && record.IsRebuildable {
@@ -63,7 +72,7 @@ func (m *Machine) SummarizeAttempts() map[AttemptID]AttemptSummary {
 	for _, page := range m.outcomes.pages {
 		for commit := range page.listOutcomes {
 			if slices.ContainsFunc(commit.participants, func(group kv.GroupID) bool { return group != m.Group.ID }) {
-				summary := AttemptSummary{Participants: commit.participants, CommittedAt: commit.commitTimestamp}
+				summary := AttemptSummary{Participants: m.addOwnGroup(commit.participants), CommittedAt: commit.commitTimestamp}
 				summaries[AttemptID{commit.txn, commit.attempt}] = summary
 			}
 		}
@@ -71,7 +80,7 @@ func (m *Machine) SummarizeAttempts() map[AttemptID]AttemptSummary {
 	isBulk := func(write protocol.Write) bool { return write.Kind == protocol.Bulk }
 	for pending := range m.listAttempts {
 		summaries[pending.getID()] = AttemptSummary{
-			Participants: slices.Clone(pending.listParticipants()), IsGlobal: pending.intent.IsGlobal,
+			Participants: m.addOwnGroup(slices.Clone(pending.listParticipants())), IsGlobal: pending.intent.IsGlobal,
 			PreparedAt: pending.timestamp, CommittedAt: pending.commitTimestamp,
 			IsBulk:        slices.ContainsFunc(pending.Writes, isBulk),
 			WrittenGroups: ListWrittenGroups(pending.record),
