@@ -466,3 +466,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A node with a stalled store did not exit after SIGTERM](sigterm-hangs-on-stalled-store.md) | The whole stop has a timeout of 30 s |
 | [A crash of a read replica prevented a rollback](crashed-replica-splits-commits.md) | It saves its log tail every 5 s, and reports only that |
 | [An independent cross-region commit prevented a rollback](independent-shared-commit-prevents-rollback.md) | It is replayed; a dependent one is still open |
+| [A direct commit with a remote hold caused a needless rollback](dependent-attempt-hides-partial-commit.md) | Each summary names its own group |
+| [After two moves, a recovery brought deleted rows back](two-moves-undo-healthy-deletes.md) | A complete later source replaces earlier ones |
+| [Two lost regions kept a direct commit in part, silently](two-lost-regions-split-direct-commits.md) | The first plan counts it; the split is open |
+| [Sequences repeated values during a global recovery](sequences-during-global-recovery.md) | They fail until they have advanced |

@@ -135,3 +135,20 @@ func TestS21BackupAdvancesASequenceOnlyAfterItsLastSurvivingAssignment(t *testin
 			"SELECT nextval('reversed') > 100", "SELECT nextval('restarted') > 5000")
 	})
 }
+
+func TestS21BackupKeepsAForwardSetvalInTheTransactionOfAnAlterSequence(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(3)
+		servertest.Execute(t, connection, "CREATE TABLE notes (id int); CREATE SEQUENCE tickets MAXVALUE 30000")
+		resumeGlobalReplica := stopGlobalReplica(cluster, 3)
+		servertest.Execute(t, cluster.Connect(1), "SELECT setval('tickets', 12000)")
+		backup := takeBackup(t, cluster.Connect(1), "")
+		cluster.Kill(1, 2)
+		resumeGlobalReplica()
+		requireOutput(t, cluster, 3, acceptLoss("global"), "Recovered")
+		servertest.Execute(t, connection, "BEGIN; ALTER SEQUENCE tickets INCREMENT 2; SELECT setval('tickets', 5000); COMMIT")
+		wipeAndRestart(t, cluster, 1, 2)
+		requireOutput(t, cluster, 3, servertest.RecoverOptions{Name: "us-east", AcceptsDataLoss: true, Backup: backup})
+		expectTrue(t, connection, "SELECT nextval('tickets') = 5002")
+	})
+}

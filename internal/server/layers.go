@@ -244,6 +244,7 @@ func (n *instance) openSQL(self *identity, l *layers) {
 		Version: n.Version, Cluster: l.health,
 		Transport: n.transport, IsFollower: l.isFollower, IsGlobalLeader: l.isGlobalLeader,
 		ClusterID: self.cluster, ScanStored: l.host.ScanLatestGlobal,
+		GetGlobalFenceTime: func() hlc.Timestamp { return self.registry.Get().GetGlobalFence().Time },
 		Recover: func(ctx context.Context, request sql.RecoveryRequest) error {
 			run := admin.Recovery{
 				Service: l.recovery, Cluster: self.cluster,

@@ -12,6 +12,7 @@ import (
 
 	"regionsql/internal/kv"
 	"regionsql/internal/placement"
+	"regionsql/internal/recovery"
 	"regionsql/internal/storage"
 )
 
@@ -117,6 +118,11 @@ func (s *Server) Placement() *placement.Controller {
 
 // Store returns the node's gateway. Call it after WaitUntilReady.
 func (s *Server) Store() kv.Store { return s.Placement().Store }
+
+// GetRecoveryService lets tests run single steps of a recovery. Placement must have returned a controller.
+func (s *Server) GetRecoveryService() *recovery.Service {
+	return s.current.Load().running.Load().recovery
+}
 
 // WaitUntilReady blocks until the node serves clients, the server stops or ctx ends.
 func (s *Server) WaitUntilReady(ctx context.Context) error {

@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"regionsql/internal/admission"
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/sql/ddl"
@@ -69,6 +70,8 @@ type Config struct {
 	Recover   RecoveryHandler
 	// ScanStored returns the newest rows of a global span that this node has, however old.
 	ScanStored func(kv.Span) ([]kv.Pair, error)
+	// GetGlobalFenceTime is table.Sequences.GetGlobalFenceTime.
+	GetGlobalFenceTime func() hlc.Timestamp
 }
 
 // Engine holds what the sessions of one node share. It is safe for concurrent use.
@@ -113,6 +116,7 @@ func NewEngine(config Config) *Engine {
 	e.initialRegions = config.Store.InitialRegions()
 	e.schemaChanges = ddl.NewManager(config.Store, &e.catalogs, config.Logger, config.IsGlobalLeader)
 	e.sequences = table.NewSequences(config.Store)
+	e.sequences.GetGlobalFenceTime = config.GetGlobalFenceTime
 	e.tableStatistics = tablestats.NewCollector(config.Store, config.Logger)
 	e.locks = sessionlock.NewManager(e.ctx, sessionlock.Config{
 		Store: config.Store, Logger: config.Logger, NodeID: config.NodeID,

@@ -18,6 +18,8 @@ type alteredSequence struct {
 	// writeCount is transaction.writeCount at the first call under options.
 	writeCount       int
 	stored, position table.SequencePosition
+	// isAssigned is set if position follows from a setval.
+	isAssigned bool
 }
 
 // findAlteredSequence returns the newest entry for the state of relation, or nil.
@@ -51,7 +53,9 @@ func (s *Session) openAlteredSequence(ctx context.Context, relation *schema.Tabl
 		}
 		previous = &alteredSequence{stored: stored, position: stored}
 	}
-	altered := &alteredSequence{relation.OID, *relation.Sequence, t.writeCount, previous.stored, previous.position}
+	altered := &alteredSequence{
+		relation.OID, *relation.Sequence, t.writeCount, previous.stored, previous.position, previous.isAssigned,
+	}
 	t.alteredSequences = append(t.alteredSequences, altered)
 	return altered, nil
 }
@@ -87,7 +91,8 @@ func (s *Session) saveAlteredSequences() error {
 			if relation == nil || t.findAlteredSequence(relation) != altered {
 				continue
 			}
-			err := table.ReplacePosition(s.execution.Ctx, s.execution.Txn, relation, altered.stored, altered.position)
+			err := table.ReplacePosition(s.execution.Ctx, s.execution.Txn, relation,
+				altered.stored, altered.position, altered.isAssigned)
 			if err != nil {
 				return err
 			}
@@ -108,7 +113,7 @@ func (a *alteredSequence) drawValue(relation *schema.Table) (table.Draw, error) 
 func (a *alteredSequence) setPosition(relation *schema.Table, position table.SequencePosition) error {
 	err := position.CheckBounds(relation)
 	if err == nil {
-		a.position = position
+		a.position, a.isAssigned = position, true
 	}
 	return err
 }

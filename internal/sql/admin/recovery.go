@@ -128,7 +128,7 @@ func (r *Recovery) recoverGlobal(ctx context.Context) error {
 		return err
 	}
 	// An earlier run may have been interrupted here.
-	if err := ddl.FinishGlobalRecovery(ctx, r.Service.Store, fence.Time, plan.CompleteThrough); err != nil {
+	if err := r.finishGlobalRecovery(ctx, fence.Time, plan.CompleteThrough); err != nil {
 		return err
 	}
 	if err := r.finishRegionDrops(ctx); err != nil {
@@ -140,6 +140,22 @@ func (r *Recovery) recoverGlobal(ctx context.Context) error {
 		return err
 	}
 	return r.checkIntegrity(ctx, regions...)
+}
+
+// finishGlobalRecovery calls ddl.FinishGlobalRecovery. completeThrough is zero after an interruption. The last write of
+// a sequence's descriptor or generation then replaces it: that has survived, and no setval or RESTART has followed it.
+func (r *Recovery) finishGlobalRecovery(ctx context.Context, fenceTime, completeThrough hlc.Timestamp) error {
+	return ddl.FinishGlobalRecovery(ctx, r.Service.Store, fenceTime, func(relation *schema.Table) (hlc.Timestamp, error) {
+		if completeThrough != 0 {
+			return completeThrough, nil
+		}
+		alteredAt, err := r.Service.Host.GetGlobalWriteTimestamp(ctx, relation.GetKey())
+		if err != nil {
+			return 0, err
+		}
+		assignedAt, err := r.Service.Host.GetGlobalWriteTimestamp(ctx, table.GetGenerationKey(relation.Sequence))
+		return max(alteredAt, assignedAt), err
+	})
 }
 
 // finishRegionDrops makes the schema agree with the topology on the dropped regions.
@@ -228,6 +244,16 @@ func (r *Recovery) recoverRegion(ctx context.Context) error {
 	editor := ddl.NewRegionEditor(r.Service.Store, new(schema.Cache), r.region)
 	if err := r.loadSchema(ctx, editor); err != nil {
 		return err
+	}
+	// The recovery of the global group may have been interrupted before it advanced the sequences.
+	fenceTime := r.Service.Registry.Get().GetGlobalFence().Time
+	if r.AcceptsDataLoss && r.catalog.GetRecoveryID() < int64(fenceTime) {
+		if err := r.finishGlobalRecovery(ctx, fenceTime, 0); err != nil {
+			return err
+		}
+		if err := r.loadSchema(ctx, editor); err != nil {
+			return err
+		}
 	}
 	plan, err := r.Service.PlanRegion(ctx, r.region)
 	if err == nil {

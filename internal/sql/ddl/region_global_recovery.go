@@ -11,8 +11,10 @@ import (
 )
 
 // FinishGlobalRecovery keeps the schema from relying on commits that the recovery with fenceTime may have lost.
-// Those follow completeThrough, which is zero if it is unknown. After a failure it can be called again.
-func FinishGlobalRecovery(ctx context.Context, store kv.Store, fenceTime, completeThrough hlc.Timestamp) error {
+// For a sequence, those follow the result of getCompleteThrough. After a failure it can be called again.
+func FinishGlobalRecovery(
+	ctx context.Context, store kv.Store, fenceTime hlc.Timestamp, getCompleteThrough func(*schema.Table) (hlc.Timestamp, error),
+) error {
 	m := NewRegionEditor(store, new(schema.Cache), kv.PrimaryRegion).manager
 	return m.commitEdits(ctx, func(txn kv.Txn, editor *schema.Editor) {
 		if editor.GetRecoveryID() == int64(fenceTime) {
@@ -26,7 +28,7 @@ func FinishGlobalRecovery(ctx context.Context, store kv.Store, fenceTime, comple
 				editor.Put(edited)
 			}
 		}
-		m.endAllRuns(ctx, txn, editor.Catalog, completeThrough)
+		m.endAllRuns(ctx, txn, editor.Catalog, getCompleteThrough)
 	})
 }
 

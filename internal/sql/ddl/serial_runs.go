@@ -41,10 +41,12 @@ func endSerialRun(ctx context.Context, txn kv.Txn, catalog *schema.Catalog, inde
 }
 
 // endAllRuns ends the run of each sequence, skips the values of its lost reservations, and deletes each serial record.
-func (m *Manager) endAllRuns(ctx context.Context, txn kv.Txn, catalog *schema.Catalog, completeThrough hlc.Timestamp) {
+func (m *Manager) endAllRuns(
+	ctx context.Context, txn kv.Txn, catalog *schema.Catalog, getCompleteThrough func(*schema.Table) (hlc.Timestamp, error),
+) {
 	for _, relation := range catalog.FilterTables(nil) {
 		if relation.Sequence != nil {
-			pgerror.Raise(table.SkipLostValues(ctx, txn, relation.Sequence, completeThrough))
+			pgerror.Raise(table.SkipLostValues(ctx, txn, relation.Sequence, pgerror.Must(getCompleteThrough(relation))))
 		}
 		for _, index := range table.NewLayout(relation, m.getRegions(catalog)).Indexes {
 			if index.HasSerialRecord() {

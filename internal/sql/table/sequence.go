@@ -56,7 +56,10 @@ const (
 type Sequences struct {
 	// CallPeers, unless nil, returns the replies of ServeTransfer on the other reachable nodes.
 	CallPeers func(ctx context.Context, request []byte) map[kv.NodeID][]byte
+	// GetGlobalFenceTime, unless nil, identifies the latest recovery of the global group, or returns zero.
+	GetGlobalFenceTime func() hlc.Timestamp
 
+	catalogs schema.Cache
 	store    kv.Store
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -125,7 +128,7 @@ func (d *Draw) Code(c *codec.Codec) {
 
 // isRevoked reports whether txn sees a setval that followed the reservation of d.
 func (d Draw) isRevoked(ctx context.Context, txn kv.Txn) (bool, error) {
-	key := getGenerationKey(&schema.Sequence{StateID: d.key.stateID})
+	key := GetGenerationKey(&schema.Sequence{StateID: d.key.stateID})
 	rows := make([]kv.Row, 1)
 	err := txn.Get(ctx, [][]byte{key}, kv.ReadOptions{Columns: kv.AllColumns, IsUntracked: true}, rows)
 	generation, _ := rows[0].GetInt(generationColumn)
@@ -162,13 +165,14 @@ func getStateKey(sequence *schema.Sequence) []byte {
 	return GetSystemKey(kv.UnleasedGlobal, schema.SequenceStateIndex, sequence.StateID)
 }
 
-func getGenerationKey(sequence *schema.Sequence) []byte {
+// GetGenerationKey returns the key of the row that each setval of sequence changes.
+func GetGenerationKey(sequence *schema.Sequence) []byte {
 	return GetSystemKey(kv.LeasedGlobal, schema.SequenceGenerationIndex, sequence.StateID)
 }
 
 // ListSequenceKeys returns the keys of the rows that hold the state of sequence.
 func ListSequenceKeys(sequence *schema.Sequence) [][]byte {
-	return [][]byte{getStateKey(sequence), getGenerationKey(sequence)}
+	return [][]byte{getStateKey(sequence), GetGenerationKey(sequence)}
 }
 
 func (s *Sequences) runTransaction(ctx context.Context, options kv.TxnOptions, body func(kv.Txn) error) error {
@@ -191,7 +195,7 @@ func (s *Sequences) runTransaction(ctx context.Context, options kv.TxnOptions, b
 }
 
 func readGeneration(ctx context.Context, txn kv.Txn, sequence *schema.Sequence) (int64, error) {
-	row, err := GetRow(ctx, txn, getGenerationKey(sequence), kv.NoLock)
+	row, err := GetRow(ctx, txn, GetGenerationKey(sequence), kv.NoLock)
 	generation, _ := row.GetInt(generationColumn)
 	return generation, err
 }
@@ -239,7 +243,7 @@ func EndRun(ctx context.Context, txn kv.Txn, sequence *schema.Sequence) error {
 
 // readLostAfter returns lostAfterColumn, or zero.
 func readLostAfter(ctx context.Context, txn kv.Txn, sequence *schema.Sequence) (hlc.Timestamp, error) {
-	row, err := GetRow(ctx, txn, getGenerationKey(sequence), kv.NoLock)
+	row, err := GetRow(ctx, txn, GetGenerationKey(sequence), kv.NoLock)
 	lostAfter, _ := row.GetInt(lostAfterColumn)
 	return hlc.Timestamp(lostAfter), err
 }
@@ -298,7 +302,7 @@ func startGeneration(
 	if lostAfter != 0 {
 		row = row.AppendInt(lostAfterColumn, int64(lostAfter))
 	}
-	if err := txn.Put(getGenerationKey(sequence), row, kv.AllColumns); err != nil {
+	if err := txn.Put(GetGenerationKey(sequence), row, kv.AllColumns); err != nil {
 		return err
 	}
 	return WriteSequenceState(txn, sequence, position.LastValue, position.IsCalled)
@@ -313,20 +317,26 @@ func (s *Sequences) NextValue(ctx context.Context, relation *schema.Table) (Draw
 // follows a restart may have found the old state deleted.
 func (s *Sequences) DrawValue(ctx context.Context, call SequenceCall) (Draw, error) {
 	// A setval during the call need not apply to it, so a series of them cannot starve it.
+	// A recovery of the global group must apply: the blocks of earlier generations may repeat lost values.
 	var stateID, minGeneration int64
+	var previousFenceTime hlc.Timestamp
 	for {
 		var relation *schema.Table
 		var generation int64
+		var fenceTime hlc.Timestamp
 		err := s.runCall(ctx, call, func(txn kv.Txn, current *schema.Table) (err error) {
 			relation = current
-			generation, err = readGeneration(ctx, txn, relation.Sequence)
+			if generation, err = readGeneration(ctx, txn, relation.Sequence); err != nil {
+				return err
+			}
+			fenceTime, err = s.checkGlobalRecovery(ctx, txn)
 			return err
 		})
 		if err != nil {
 			return Draw{}, err
 		}
-		if stateID != relation.Sequence.StateID {
-			stateID, minGeneration = relation.Sequence.StateID, generation
+		if stateID != relation.Sequence.StateID || fenceTime != previousFenceTime {
+			stateID, minGeneration, previousFenceTime = relation.Sequence.StateID, generation, fenceTime
 		}
 		draw, fetch := s.takeValue(relation, minGeneration)
 		if fetch == nil {
@@ -498,8 +508,11 @@ func (s *Sequences) SetValueIf(
 ) error {
 	// The write is in a second transaction. Its commit would lock the schema version, which the caller may hold.
 	var relation *schema.Table
-	err := s.runCall(ctx, call, func(_ kv.Txn, current *schema.Table) error {
+	err := s.runCall(ctx, call, func(txn kv.Txn, current *schema.Table) error {
 		relation = current
+		if _, err := s.checkGlobalRecovery(ctx, txn); err != nil {
+			return err
+		}
 		return position.CheckBounds(relation)
 	})
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
 )
@@ -43,6 +44,23 @@ func (s *Sequences) runCall(ctx context.Context, call SequenceCall, body func(kv
 			`could not serialize access due to a concurrent drop of sequence "%s"`, call.Relation.Name)
 	}
 	return err
+}
+
+// checkGlobalRecovery returns the result of GetGlobalFenceTime. It fails unless txn sees the SkipLostValues of that
+// recovery, before which the stored positions may be behind values that were drawn (S21).
+func (s *Sequences) checkGlobalRecovery(ctx context.Context, txn kv.Txn) (fenceTime hlc.Timestamp, _ error) {
+	if s.GetGlobalFenceTime != nil {
+		fenceTime = s.GetGlobalFenceTime()
+	}
+	if fenceTime == 0 {
+		return 0, nil
+	}
+	catalog, err := s.catalogs.GetCatalog(ctx, txn)
+	if err == nil && catalog.GetRecoveryID() < int64(fenceTime) {
+		err = pgerror.New(pgerror.RegionUnavailable,
+			`sequences are unavailable until "regionsql region recover global" has finished`)
+	}
+	return fenceTime, err
 }
 
 // ReadPosition returns the present position of the sequence.

@@ -71,8 +71,10 @@ func (p SequencePosition) CheckBounds(relation *schema.Table) error {
 }
 
 // ReplacePosition moves the sequence relation from expected to position in txn, and revokes its reserved values.
-// It fails with 40001 if the sequence is not at expected.
-func ReplacePosition(ctx context.Context, txn kv.Txn, relation *schema.Table, expected, position SequencePosition) error {
+// It fails with 40001 if the sequence is not at expected. isAssigned is set if position follows from a setval.
+func ReplacePosition(
+	ctx context.Context, txn kv.Txn, relation *schema.Table, expected, position SequencePosition, isAssigned bool,
+) error {
 	lastValue, isCalled, err := ReadSequenceState(ctx, txn, relation.Sequence, kv.LockWait)
 	if err != nil {
 		return err
@@ -85,8 +87,8 @@ func ReplacePosition(ctx context.Context, txn kv.Txn, relation *schema.Table, ex
 	if err != nil {
 		return err
 	}
-	if expected.IsAfter(position, relation.Sequence) {
-		lostAfter = 0 // This was a setval, and not only nextval.
+	if isAssigned {
+		lostAfter = 0
 	}
 	return startGeneration(ctx, txn, relation.Sequence, position, lostAfter)
 }
