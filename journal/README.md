@@ -470,3 +470,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [After two moves, a recovery brought deleted rows back](two-moves-undo-healthy-deletes.md) | A complete later source replaces earlier ones |
 | [Two lost regions kept a direct commit in part, silently](two-lost-regions-split-direct-commits.md) | The first plan counts it; the split is open |
 | [Sequences repeated values during a global recovery](sequences-during-global-recovery.md) | They fail until they have advanced |
+| [The rollback of a bulk commit discarded earlier commits](rollback-discards-earlier-commits.md) | It stops before the first commit that a copy lacks; open in part |

@@ -10,8 +10,9 @@ A backup advances a sequence, matched by OID, only if the timestamp is there and
 
 **The same mistake elsewhere.** A backup older than a backward `setval` of the surviving log undid that too. So did one from before a change of the sign of `INCREMENT`. Both are fixed.
 
-**What remains.** If `region recover global` is interrupted after it has restored the quorum and before it has advanced the sequences, its repetition does not know the end of the
+**What remained.** If `region recover global` is interrupted after it has restored the quorum and before it has advanced the sequences, its repetition does not know the end of the
 surviving log. Every earlier backup then counts, which can undo a backward `setval` from before the loss. The other choice would repeat values.
+[A later fix](sequences-during-global-recovery.md) closed this.
 
 **Cost.** One more read of a row that the same transaction reads anyway, outside of `nextval` and `setval`. Not measured.
 

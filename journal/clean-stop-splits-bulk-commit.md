@@ -11,6 +11,6 @@ would leave an earlier bulk commit partial. Saving the closed timestamp would ch
 
 **The same mistake elsewhere.** A local commit has its own timestamp in the outcomes, and was not affected. The printed timestamp is still the end of the copy, which is safe.
 
-**Cost.** None outside of a recovery.
+**Cost.** None outside of a recovery. The rollback [discarded earlier commits](rollback-discards-earlier-commits.md) at first.
 
 **Test.** `TestS20RollbackRemovesABulkCommitThatAStoppedIdleReplicaLacks`.

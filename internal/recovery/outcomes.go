@@ -201,7 +201,27 @@ func (sources sourceSet) listRebuildableLimits(group kv.GroupID) []hlc.Timestamp
 			}
 		}
 	}
+	for i, limit := range limits {
+		limits[i] = sources.raiseRebuildableLimit(group, limit, committedAt)
+	}
 	return limits
+}
+
+// raiseRebuildableLimit returns the timestamp of the first shared commit of group at or above limit, which is at most
+// latest. It returns limit unless the sources have all versions and shared commits from there on.
+func (sources sourceSet) raiseRebuildableLimit(group kv.GroupID, limit, latest hlc.Timestamp) hlc.Timestamp {
+	isGroup := func(participant protocol.Participant) bool { return participant.Group == group }
+	for source := range sources.listCopies {
+		if source.Flushed >= limit || source != sources[group] && !source.hasSharedCommitsAfter(limit-1) {
+			return limit
+		}
+		for _, commit := range source.Shared.Commits {
+			if commit.CommittedAt >= limit && slices.ContainsFunc(commit.Participants, isGroup) {
+				latest = min(latest, commit.CommittedAt)
+			}
+		}
+	}
+	return latest
 }
 
 // mayLackForgottenCommits reports whether a source may lack a commit that no survivor lists. Commits are forgotten

@@ -97,6 +97,7 @@ func TestS20RollbackRemovesABulkCommitThatAStoppedIdleReplicaLacks(t *testing.T)
 	runInVirtualTime(t, smallTransactions, func(t *testing.T, cluster *servertest.Cluster) {
 		connection := cluster.Connect(4)
 		servertest.Execute(t, connection, `
+			CREATE TABLE earlier (id int) WITH (home_region = 'eu-west', read_replicas = 3);
 			CREATE TABLE debits (id int PRIMARY KEY) WITH (home_region = 'eu-west', read_replicas = 1);
 			CREATE TABLE credits (id int PRIMARY KEY, body text) WITH (home_region = 'eu-west', read_replicas = 1)`)
 		servertest.Execute(t, connection, insertEntry, 0)
@@ -108,12 +109,14 @@ func TestS20RollbackRemovesABulkCommitThatAStoppedIdleReplicaLacks(t *testing.T)
 		}
 		stopCleanly(t, cluster, stoppedNode)
 		time.Sleep(2 * time.Second)
+		servertest.Execute(t, connection, "INSERT INTO earlier VALUES (1)")
 		servertest.Execute(t, connection, insertBulkCredits+"; INSERT INTO debits VALUES (1)")
 		servertest.Execute(t, connection, strings.ReplaceAll(insertBulkCredits, "(1000, 1200)", "(2000, 2200)")+
 			"; INSERT INTO debits VALUES (2)")
 		time.Sleep(7 * time.Second)
 		recoverWithStoppedNode(t, cluster, stoppedNode)
 		expectLedgerEntries(t, cluster, "{0}")
+		expectTrue(t, cluster.Connect(1), "SELECT count(*) = 1 FROM earlier")
 	})
 }
 
