@@ -9,7 +9,9 @@ lost, and its recovery kept none of the 15.
 
 **Fix.** Read replicas now list their shared commits. `raiseRebuildableLimit` moves each limit up to the first listed commit that includes the lagging group.
 
-**Still open.** The case above still discards the 15 commits on real processes; only the simulated one is fixed. If a source cannot list them from that limit on, as a voter or after a restart, the rollback goes as far back as before. The plan prints that timestamp.
+**Still open.** On real processes, one of two runs kept the 15 commits. The other went back to the end of the lagging copy. Its cause is not
+confirmed: the other copy may have pinned that timestamp, which is then not raised, or `chooseRollback` may have preferred it as a closed timestamp.
+If a source cannot list them from that limit on, as a voter or after a restart, the rollback goes as far back as before. The plan prints that timestamp.
 
 **Elsewhere.** A local commit already gave its own timestamp as the limit.
 
