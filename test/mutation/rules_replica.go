@@ -39,6 +39,8 @@ var replicaMutations = []mutation{
 	{"kv/txn", "TestS14OutcomeIsKeptForTheDependentGroup", "kv/regional/fenced.go", "a.Dependent == 0", "true"},
 	{"kv/txn", "TestS14DependentAttemptDoesNotDeadlockWithAReader", "kv/regional/recovery.go", "a.Mode.IsDecidedByParticipants()", "a.Mode == protocol.Parallel"},
 	{"kv/txn", "TestS16PrecedingReadIsValidated", "kv/replica/validate.go", "isLocked && !owner.HasPrecededIn(read.Span)", "isLocked || read.Locked && owner != nil && owner.HasPrecededIn(read.Span)"},
+	{"kv/txn", "TestS16PrecedingReadIsValidatedAfterAFlush", "kv/replica/validate.go",
+		" || s.Leader.Locks.HasHoldCommitAbove(owner, read.Span, read.Timestamp)", ""},
 	{"kv/txn", "TestS16ReadDoesNotPrecedeBeyondTheGlobalLog", "kv/regional/precedence.go", "request.ValidThrough > stableThrough", "false"},
 	{"kv/txn", "TestS16LockDoesNotPrecedeBeyondTheGlobalLog", "kv/regional/precedence.go", "m.GlobalDecided.Get(), ", ""},
 	{"kv/txn", "TestS16GlobalTransactionDoesNotPrecede", "kv/regional/precedence.go", "stableThrough != hlc.MaxTimestamp &&", "false &&"},

@@ -76,6 +76,22 @@ func TestS16PrecedingReadIsValidated(t *testing.T) {
 	})
 }
 
+// The later commits flush the version that the hold's commit wrote, so only the lock table records that commit.
+func TestS16PrecedingReadIsValidatedAfterAFlush(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		stock, buyer := c.startRemoteReservation("stock")
+		writer := c.begin(2)
+		writer.update(stock, writer.lock(stock)-1)
+		buyer.commit()
+		for i := range 20 {
+			c.begin(1).put(newKey(partitionA, "other"), int64(i)).commit()
+			time.Sleep(time.Second)
+		}
+		c.expectCode(writer.tryCommit(), "40001")
+		expectEqual(c, "stock", c.read(1, stock), 7)
+	})
+}
+
 func TestS16SlowParticipantCannotPushTheCommitPastAHold(t *testing.T) {
 	runCluster(t, nil, func(c *testCluster) {
 		c.setRoundTrip(1, 2, 80*time.Millisecond)
