@@ -77,3 +77,46 @@ func TestStaleReadOfAPartitionedRegionOutlastsARestart(t *testing.T) {
 		})
 	}
 }
+
+// Node 4 has the global rows of the block's snapshot, but not those of the cut-off region's timestamp.
+func TestFailedMoveOfAStaleBlockKeepsGlobalReadsLocal(t *testing.T) {
+	for name, isLeaderReachable := range map[string]bool{"refused": true, "unavailable": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 3})
+				writer := cluster.Connect(1)
+				servertest.Execute(t, writer, `CREATE TABLE prices (k int PRIMARY KEY, v int) WITH (locality = 'global');
+					CREATE TABLE stock (k int PRIMARY KEY, v int) WITH (home_region = 'eu-west', read_replicas = 1)`)
+				servertest.Execute(t, writer, "INSERT INTO prices VALUES (1, 7); INSERT INTO stock VALUES (1, 10)")
+				time.Sleep(10 * time.Second)
+				cluster.Isolate(7, 8, 9)
+				time.Sleep(5 * time.Second)
+				servertest.Execute(t, writer, "UPDATE prices SET v = 8")
+				time.Sleep(10 * time.Second)
+				for _, node := range []kv.NodeID{4, 5, 6} {
+					cluster.GetServer(node).Drain(t.Context())
+					cluster.GetServer(node).RecordStop()
+					cluster.Restart(node)
+					time.Sleep(10 * time.Second)
+				}
+				if !isLeaderReachable {
+					cluster.Isolate(4, 5, 6)
+					time.Sleep(2 * time.Second)
+				}
+				const globalQuery = "SELECT v FROM prices WHERE k = 1"
+				block := cluster.Connect(4)
+				servertest.Execute(t, block, "SET unavailable_timeout = '2s'")
+				servertest.Execute(t, block, "BEGIN READ ONLY; SET LOCAL max_staleness = '1h'; SAVEPOINT s")
+				servertest.Execute(t, block, globalQuery)
+				if _, err := block.Exec(t.Context(), "SELECT v FROM stock WHERE k = 1"); servertest.GetSQLState(err) != "58R01" {
+					t.Fatalf("read of the cut-off region: %v, expected 58R01", err)
+				}
+				servertest.Execute(t, block, "ROLLBACK TO s")
+				cluster.Isolate(4, 5, 6)
+				if price := servertest.QueryValue[int](t, block, globalQuery); price != 8 {
+					t.Errorf("price %d, expected 8", price)
+				}
+			})
+		})
+	}
+}

@@ -36,8 +36,11 @@ func (t *transaction) lowerSnapshot(ctx context.Context, target hlc.Timestamp) e
 	t.statement.lowering = loweringRefused
 	t.pins[targetPin].Store(int64(target))
 	earlierReads := t.reads[:t.statement.firstRead]
+	didReadGlobalAtLeader := t.readsGlobalAtLeader
 	for reads := range slices.Chunk(earlierReads, maxComparedReadCount) {
 		if isSame, err := t.compareReads(ctx, reads, t.snapshot, target); err != nil || !isSame {
+			// The snapshot stays, so it does not matter that this node lacks the global rows of target.
+			t.readsGlobalAtLeader = didReadGlobalAtLeader
 			return err
 		}
 	}
