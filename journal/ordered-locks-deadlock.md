@@ -1,0 +1,14 @@
+# Two local blocks that lock rows in the same order can deadlock
+
+Open. Found by a model testing the lock fixes. Block B reserves hot row X, and stalls on row Y behind a cross-region hold. Block L locks X ahead of B's hold.
+The stall ends, B locks Y, and its `COMMIT` waits for L's lock on X. L then locks Y and gets `40P01`. No data is wrong, and the client can retry.
+
+**Cause.** `AcquirePreceding` treats the hold of a stalled transaction as a global one. Unlike a global hold, its prepare waits for the preceding lock (`HoldsEscrow`), which reverses the order on X.
+It is probably a regression of [the fix for the collapse of the shop mix](blocks-waited-on-hot-rows.md), which is the worse bug.
+
+**Failed attempt.** No lock precedes a hold whose owner has `hasStalled`. The deadlock disappears in 3 of 3 rounds, but a cross-region wait spreads to the stalled transaction's other rows again.
+`TestWaitForAGlobalLockDoesNotSpreadToOtherRows`, `TestWaitersStallOnceTheLockHolderTurnsGlobal` and `TestLockPrecedesALocalHoldAfterItsStall` fail.
+
+**Not tried.** Limiting that rule to the locks of blocks, which still contradicts the last of those tests. Letting B commit under L's lock, which would turn L's `40P01` into `40001`.
+
+**Test.** The known-issue script `ordered-locks-deadlock.py`.
