@@ -471,3 +471,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Two lost regions kept a direct commit in part, silently](two-lost-regions-split-direct-commits.md) | The first plan counts it; the split is open |
 | [Sequences repeated values during a global recovery](sequences-during-global-recovery.md) | They fail until they have advanced |
 | [The rollback of a bulk commit discarded earlier commits](rollback-discards-earlier-commits.md) | It stops before the first commit that a copy lacks; open in part |
+| [A failed query sent a stale block's global reads to the leader](failed-query-redirects-global-reads.md) | They stay local unless the snapshot moves |
+| [Blocks that lock rows in one order deadlock after a stall](ordered-locks-deadlock.md) | Open; waiting for stalled holds spreads cross-region waits |
