@@ -208,17 +208,23 @@ func (sources sourceSet) listRebuildableLimits(group kv.GroupID) []hlc.Timestamp
 }
 
 // raiseRebuildableLimit returns the timestamp of the first shared commit of group at or above limit, which is at most
-// latest. It returns limit unless the sources have all versions and shared commits from there on.
+// latest. It returns limit unless the sources list all shared commits from limit on, and have the versions that precede
+// the result.
 func (sources sourceSet) raiseRebuildableLimit(group kv.GroupID, limit, latest hlc.Timestamp) hlc.Timestamp {
 	isGroup := func(participant protocol.Participant) bool { return participant.Group == group }
 	for source := range sources.listCopies {
-		if source.Flushed >= limit || source != sources[group] && !source.hasSharedCommitsAfter(limit-1) {
+		if source != sources[group] && !source.hasSharedCommitsAfter(limit-1) {
 			return limit
 		}
 		for _, commit := range source.Shared.Commits {
 			if commit.CommittedAt >= limit && slices.ContainsFunc(commit.Participants, isGroup) {
 				latest = min(latest, commit.CommittedAt)
 			}
+		}
+	}
+	for source := range sources.listCopies {
+		if source.Flushed >= latest {
+			return limit
 		}
 	}
 	return latest

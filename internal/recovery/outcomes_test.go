@@ -169,3 +169,22 @@ func TestS20FilledRowsReplaceThoseOfAnOlderPartOfAMove(t *testing.T) {
 		t.Errorf("the replaced indexes are %v, expected only the later one", replaced)
 	}
 }
+
+// Group 2 ends at 100 and lacks a bulk commit at 300. Only the second copy of group 3 has the versions of 100.
+func TestS20RollbackUsesAnOlderCopyOnlyIfTheSourceCannotRemoveTheBulkCommit(t *testing.T) {
+	for name, test := range map[string]struct{ flushed, completeFrom, expected hlc.Timestamp }{
+		"the source has the versions":      {200, 1, 299},
+		"the source lacks the versions":    {300, 1, 100},
+		"the source has forgotten commits": {200, 150, 100},
+	} {
+		lagging, source := newSource(100, nil), newSource(400, nil)
+		lagging.Closed, source.Flushed = 0, test.flushed
+		source.LastRebuildableCommits = map[kv.GroupID]hlc.Timestamp{2: 300, 3: 300}
+		source.Shared.CompleteFrom = test.completeFrom
+		source.otherCopies = map[kv.NodeID]*sourceState{4: newSource(100, nil)}
+		point, _ := sourceSet{2: lagging, 3: source}.chooseRecoveryPoint(nil)
+		if point.Timestamp != test.expected {
+			t.Errorf("if %s, the rollback goes to %d, expected %d", name, point.Timestamp, test.expected)
+		}
+	}
+}
