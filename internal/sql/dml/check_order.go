@@ -17,9 +17,9 @@ func (g *writerGroup) verifyChecksBeforeActions(s *exec.State) error {
 				s.ConstraintModes.IsDeferred(&r.ForeignKey) {
 				continue
 			}
-			b, firstRank := parent.getBatch(s), g.findFirstActionRank(s, parent, r.child)
+			b, firstRank := parent.getBatch(s), g.findFirstActionRank(s, parent, r)
 			for _, key := range b.removedKeys[i] {
-				if err := r.verifyEarlierCheck(b, key, firstRank); err != nil {
+				if err := r.verifyEarlierCheck(b, key, min(firstRank, key.order.cause)); err != nil {
 					return err
 				}
 			}
@@ -28,12 +28,14 @@ func (g *writerGroup) verifyChecksBeforeActions(s *exec.State) error {
 	return nil
 }
 
-// findFirstActionRank returns the lowest EventRank of the pending actions that may change one of targets.
-func (g *writerGroup) findFirstActionRank(s *exec.State, targets ...*writer) int {
+// findFirstActionRank returns the lowest EventRank of the pending actions that may change either table of checked,
+// a reference of owner. It omits those of checked's own foreign key, which change only the children of their keys.
+func (g *writerGroup) findFirstActionRank(s *exec.State, owner *writer, checked *reference) int {
 	rank := math.MaxInt
 	for _, parent := range g.writers {
 		for i, r := range parent.references {
-			if r.changesChildren() && r.event != parentMoved && slices.Contains(targets, r.child) {
+			isRelevant := r.child == owner || r.child == checked.child && r.OID != checked.OID
+			if r.changesChildren() && r.event != parentMoved && isRelevant {
 				for _, key := range parent.getBatch(s).removedKeys[i] {
 					rank = min(rank, key.order.cause)
 				}
@@ -45,7 +47,8 @@ func (g *writerGroup) findFirstActionRank(s *exec.State, targets ...*writer) int
 
 // verifyEarlierCheck fails if a mutation below firstRank has given a child the key removed, and no parent has taken it.
 func (r *reference) verifyEarlierCheck(b *batch, removed removedKey, firstRank int) error {
-	s, homes := b.state, r.parentPrefix.listHomes(removed.oldValues)
+	s, ownHomes := b.state, r.parentPrefix.listHomes(removed.oldValues)
+	homes := ownHomes
 	if r.SharesRegion() {
 		homes = r.parentIndex.Layout.Homes
 	}
@@ -60,7 +63,10 @@ func (r *reference) verifyEarlierCheck(b *batch, removed removedKey, firstRank i
 		}
 		first := b.parents.checks[position]
 		for _, check := range append([]parentCheck{first}, first.others...) {
-			if check.foreignKey.OID == r.OID && check.isNewReference && check.eventRank < firstRank {
+			// PostgreSQL may write the child of a partly read mutation after the removal. Such a child passes, unless it
+			// has missed its parent's home.
+			isOrdered := !check.isPartlyRead || !slices.Contains(ownHomes, home)
+			if check.foreignKey.OID == r.OID && check.isNewReference && check.eventRank < firstRank && isOrdered {
 				earlier = &check
 			}
 		}

@@ -132,7 +132,9 @@ type parentCheck struct {
 	hasGuessedRegion bool
 	// isNewReference is set if a child has got these values, and eventRank is then that of the first such mutation.
 	isNewReference bool
-	eventRank      int
+	// isPartlyRead is the IsPartlyRead of that mutation.
+	isPartlyRead bool
+	eventRank    int
 	// others are the checks of other foreign keys for the same parent.
 	others []parentCheck
 }
@@ -152,7 +154,7 @@ func (c *parentCheck) merge(check parentCheck) {
 		c.isRemoval = c.isRemoval || check.isRemoval
 		c.hasGuessedRegion = c.hasGuessedRegion && check.hasGuessedRegion
 		if check.isNewReference && (!c.isNewReference || check.eventRank < c.eventRank) {
-			c.isNewReference, c.eventRank = true, check.eventRank
+			c.isNewReference, c.eventRank, c.isPartlyRead = true, check.eventRank, check.isPartlyRead
 		}
 		return
 	}
@@ -202,6 +204,7 @@ func (p *parentChecks) addChild(s *exec.State, key *foreignKey, change *rowChang
 	p.values = appendProjection(p.values, change.newRow, key.childOrdinals)
 	check := parentCheck{foreignKey: key, values: p.values[start:], hasGuessedRegion: change.origins.hasGuessedRegion}
 	check.isNewReference, check.eventRank = !change.keepsColumns(key.listDeclaredOrdinals()), s.EventRank
+	check.isPartlyRead = s.IsPartlyRead
 	if !check.isSatisfiable() && !s.ConstraintModes.IsDeferred(&key.ForeignKey) {
 		return check.newError(s)
 	}
@@ -210,7 +213,7 @@ func (p *parentChecks) addChild(s *exec.State, key *foreignKey, change *rowChang
 	}
 	// Verifying early bounds the memory. If a parent that was found is removed later, its removal is checked.
 	if len(p.checks)+len(p.unsatisfiable) >= 2*p.missingCount+maxBatchRows {
-		return p.dropSatisfied(s)
+		return p.dropSatisfied(s, key.child.group)
 	}
 	return nil
 }
@@ -252,9 +255,17 @@ func (p *parentChecks) takeMissing(s *exec.State) (missing []parentCheck, err er
 	return missing, err
 }
 
-// dropSatisfied keeps only the checks whose parent the rest of the statement has yet to add.
-func (p *parentChecks) dropSatisfied(s *exec.State) error {
+// dropSatisfied keeps only the checks whose parent the rest of the statement has yet to add, and those
+// that repeatEventsInChildHomes needs.
+func (p *parentChecks) dropSatisfied(s *exec.State, g *writerGroup) error {
+	var retained []parentCheck
+	for child := range g.findChildrenInOtherHomes(s) {
+		check := p.checks[child.checkIndex]
+		check.values = slices.Clone(check.values)
+		retained = append(retained, check)
+	}
 	missing, err := p.takeMissing(s)
+	missing = append(missing, retained...)
 	for _, check := range missing {
 		p.add(s, check, kv.GlobalHome)
 	}

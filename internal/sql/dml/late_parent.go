@@ -1,6 +1,7 @@
 package dml
 
 import (
+	"iter"
 	"slices"
 
 	"regionsql/internal/kv"
@@ -37,31 +38,50 @@ func (g *writerGroup) addInsertedParents(scope *plan.Scope) error {
 // repeatEventsInChildHomes repeats each pending event for the other homes in which the statement has written a child
 // with its key. Such a child took the region of a new parent with that key, or found none.
 func (g *writerGroup) repeatEventsInChildHomes(s *exec.State) error {
-	var buffer []byte
-	for _, parent := range g.writers {
-		for i, r := range parent.references {
-			if !r.SharesRegion() || r.child.mutationCount == 0 || r.event == parentMoved || r.action == schema.NoAction {
-				continue
-			}
-			b := parent.getBatch(s)
-			for _, key := range b.removedKeys[i] {
-				ownHomes := r.parentPrefix.listHomes(key.oldValues)
-				for _, home := range r.parentIndex.Layout.Homes {
-					buffer = r.parentPrefix.appendKey(buffer[:0], home, key.oldValues)
-					if slices.Contains(ownHomes, home) || b.parents.keys.find(buffer) < 0 {
-						continue
-					}
-					repeated := key
-					repeated.oldValues = r.replaceRegion(s, key.oldValues, home)
-					b.removedKeys[i] = append(b.removedKeys[i], repeated)
-					if err := s.Reserve(measureRemovedKeys(repeated)); err != nil {
-						return err
+	for child := range g.findChildrenInOtherHomes(s) {
+		repeated := child.event
+		repeated.oldValues = child.reference.replaceRegion(s, repeated.oldValues, child.home)
+		*child.events = append(*child.events, repeated)
+		if err := s.Reserve(measureRemovedKeys(repeated)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// remoteChild is a written child that has the key of event, one of the pending events of reference, in another home.
+type remoteChild struct {
+	reference *reference
+	events    *[]removedKey
+	event     removedKey
+	home      kv.RegionID
+	// checkIndex is the index of its check in parentChecks.
+	checkIndex int
+}
+
+func (g *writerGroup) findChildrenInOtherHomes(s *exec.State) iter.Seq[remoteChild] {
+	return func(yield func(remoteChild) bool) {
+		var buffer []byte
+		for _, parent := range g.writers {
+			for i, r := range parent.references {
+				if !r.SharesRegion() || r.child.mutationCount == 0 || r.event == parentMoved || r.action == schema.NoAction {
+					continue
+				}
+				b := parent.getBatch(s)
+				for _, key := range b.removedKeys[i] {
+					ownHomes := r.parentPrefix.listHomes(key.oldValues)
+					for _, home := range r.parentIndex.Layout.Homes {
+						buffer = r.parentPrefix.appendKey(buffer[:0], home, key.oldValues)
+						index := b.parents.keys.find(buffer)
+						if index >= 0 && !slices.Contains(ownHomes, home) &&
+							!yield(remoteChild{reference: r, events: &b.removedKeys[i], event: key, home: home, checkIndex: index}) {
+							return
+						}
 					}
 				}
 			}
 		}
 	}
-	return nil
 }
 
 // replaceRegion returns a copy of values, those of k, with the region of home.

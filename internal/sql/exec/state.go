@@ -135,8 +135,9 @@ type State struct {
 	meter                  memory.Meter
 	// rowCounts is not nil under EXPLAIN ANALYZE.
 	rowCounts map[Node]*int64
-	// EventRank is that of the running MutationStep.
-	EventRank int
+	// IsPartlyRead and EventRank are those of the running MutationStep.
+	IsPartlyRead bool
+	EventRank    int
 	// isIncremental is set if the execution takes locks and may be suspended (incremental.go). fetchCount, if
 	// positive, is the number of rows that the client still waits for.
 	isIncremental bool

@@ -48,6 +48,8 @@ type MutationStep struct {
 	// EventRank orders the referential actions of the steps. It is 0 for the statement's own mutation.
 	EventRank int
 	TableOID  schema.OID
+	// IsPartlyRead is set if PostgreSQL may write some of the step's rows later than EventRank says.
+	IsPartlyRead bool
 }
 
 // Statement is a compiled statement. It is safe for concurrent use.
@@ -148,7 +150,7 @@ func (c *Cursor) start(context *Context, parameters []types.Value) (err error) {
 		}
 	}
 	for i := range steps {
-		c.step, s.EventRank = &steps[i], steps[i].EventRank
+		c.step, s.EventRank, s.IsPartlyRead = &steps[i], steps[i].EventRank, steps[i].IsPartlyRead
 		if c.step.Output != nil {
 			c.step.Output.reset(s)
 		}

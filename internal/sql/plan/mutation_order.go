@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/parse"
 )
 
 // rankMutations sets the EventRank of the mutations of clause, whose steps stepIndexes has. PostgreSQL runs a WITH
@@ -23,6 +24,7 @@ func (s *Scope) rankMutations(
 			order.visitName(definition.Ctename, scope)
 		}
 	}
+	partlyRead := listPartlyReadQueries(statement, scope)
 	for position, definition := range order.definitions {
 		rank := position - readCount
 		if rank >= 0 {
@@ -30,8 +32,36 @@ func (s *Scope) rankMutations(
 		}
 		if index, isMutation := stepIndexes[definition]; isMutation {
 			s.statement.Mutations[index].EventRank = rank
+			s.statement.Mutations[index].IsPartlyRead = slices.Contains(partlyRead, definition)
 		}
 	}
+}
+
+// listPartlyReadQueries returns the WITH queries of scope that PostgreSQL may not have read to the end when a row
+// of their reader is written: those under EXISTS, ANY, ALL, LIMIT or RETURNING.
+func listPartlyReadQueries(statement proto.Message, scope *withScope) []*pg_query.CommonTableExpr {
+	order := readOrder{isVisited: map[proto.Message]bool{}}
+	visit := func(tree proto.Message) bool {
+		switch node := tree.(type) {
+		case *pg_query.SubLink:
+			switch node.SubLinkType {
+			case pg_query.SubLinkType_EXISTS_SUBLINK, pg_query.SubLinkType_ANY_SUBLINK, pg_query.SubLinkType_ALL_SUBLINK:
+				order.visitTree(node, scope)
+			}
+		case *pg_query.SelectStmt:
+			if node.LimitCount != nil {
+				order.visitTree(node, scope)
+			}
+		case interface{ GetReturningList() []*pg_query.Node }:
+			for _, target := range node.GetReturningList() {
+				order.visitTree(target, scope)
+			}
+		}
+		return true
+	}
+	visit(statement)
+	parse.WalkChildren(statement, visit)
+	return order.definitions
 }
 
 // orderMutations returns steps, which are in the order of their definitions, such that those of one table run in

@@ -39,3 +39,32 @@ WITH a AS (DELETE FROM orders WHERE k = 30) INSERT INTO notes (n, p) VALUES (3, 
 --> Key (p)=(30) is not present in table "orders".
 WITH a AS (INSERT INTO notes (n, p) VALUES (3, 30)) DELETE FROM orders WHERE k = 30
 --> DELETE 1
+-- A partly read mutation writes its other rows after the statement's action is queued.
+CREATE TABLE owners (k int PRIMARY KEY)
+--> CREATE TABLE
+CREATE TABLE pets (p int REFERENCES owners ON UPDATE CASCADE)
+--> CREATE TABLE
+INSERT INTO owners VALUES (1), (2), (3), (4)
+--> INSERT 0 4
+WITH a AS (INSERT INTO pets VALUES (1), (2) RETURNING p) UPDATE owners SET k = 12 WHERE k = 2 AND EXISTS (TABLE a)
+--> UPDATE 1
+WITH a AS (INSERT INTO pets VALUES (1), (3) RETURNING p) UPDATE owners SET k = 13 WHERE k = 3 AND (TABLE a LIMIT 1) = 1
+--> UPDATE 1
+WITH a AS (INSERT INTO pets VALUES (1), (4) RETURNING p) UPDATE owners SET k = 14 WHERE k = 4 AND (SELECT count(*) FROM a) > 0
+--> ERROR 23503: insert or update on table "pets" violates foreign key constraint "pets_p_fkey"
+--> Key (p)=(4) is not present in table "owners".
+WITH a AS (INSERT INTO pets VALUES (4) RETURNING p) UPDATE owners SET k = 14 WHERE k = 4 RETURNING (SELECT count(*) FROM a)
+--> 1
+--> UPDATE 1
+SELECT p FROM pets ORDER BY p
+--> 1
+--> 1
+--> 12
+--> 13
+--> 14
+-- An earlier action for another key does not postpone a check.
+INSERT INTO orders (k, id) VALUES (41, 1), (42, 2)
+--> INSERT 0 2
+WITH a AS (DELETE FROM orders WHERE k = 41), b AS (INSERT INTO notes (n, p) VALUES (4, 41)) DELETE FROM orders WHERE k = 42
+--> ERROR 23503: insert or update on table "notes" violates foreign key constraint "notes_p_fkey"
+--> Key (p)=(41) is not present in table "orders".
