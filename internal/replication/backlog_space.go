@@ -39,6 +39,10 @@ func (g *Group) hasSpaceForShipment(incoming *shipment) bool {
 	if g.member != nil {
 		committedIndex = max(committedIndex, g.member.offeredBase)
 	}
+	isSizeKnown := incoming.backlogBytes > 0 && committedIndex == incoming.committedIndex
+	if isSizeKnown && incoming.backlogBytes <= maxUncheckedBacklogBytes {
+		return true
+	}
 	return g.manager.hasSpaceForBacklog(incoming.previousIndex, committedIndex, len(incoming.entries), batchBytes)
 }
 

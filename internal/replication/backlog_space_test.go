@@ -67,3 +67,18 @@ func TestGlobalNonVoterWaitsForDiskSpace(t *testing.T) {
 		c.waitForReplicas(kv.GlobalGroup, 4)
 	})
 }
+
+// An extrapolation from the first batch, which is one large entry, would exceed maxUncheckedBacklogBytes.
+func TestSmallGlobalBacklogOfUnevenEntriesMayUseTheDiskReserve(t *testing.T) {
+	runCluster(t, 1, []int{4}, func(_ *testing.T, c *cluster) {
+		c.createGroup(kv.GlobalGroup, threeVoters)
+		c.write(kv.GlobalGroup, 10, 1000)
+		c.waitForReplicas(kv.GlobalGroup, 4)
+		c.crash(4)
+		c.write(kv.GlobalGroup, 1, 1_500_000)
+		c.write(kv.GlobalGroup, 100, 10)
+		c.nodes[4].measureDisk = func() (uint64, uint64) { return 64 << 20, 256 << 20 }
+		c.start(4)
+		c.waitForReplicas(kv.GlobalGroup, 4)
+	})
+}

@@ -42,6 +42,11 @@ func (f *feed) getEndOffset() int { return f.getOffset(f.getLastIndex()) }
 
 func (f *feed) getSizeAfter(index uint64) int { return f.getEndOffset() - f.getOffset(index) }
 
+// getDataSizeAfter excludes entryOverhead. It requires base <= index <= getLastIndex().
+func (f *feed) getDataSizeAfter(index uint64) int {
+	return f.getSizeAfter(index) - entryOverhead*int(f.getLastIndex()-index)
+}
+
 // getBatchAfter returns the entries after index, through the first that reaches size. It
 // requires base <= index <= getLastIndex().
 func (f *feed) getBatchAfter(index uint64, size int) []feedEntry {

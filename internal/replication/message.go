@@ -175,6 +175,8 @@ type shipment struct {
 	isTrimmed bool
 	// committedIndex is the last index that the source knows to be committed. It may not have that entry yet.
 	committedIndex uint64
+	// backlogBytes is the size of the data in (previousIndex, committedIndex], or zero if the source lacks some of it.
+	backlogBytes uint64
 }
 
 func (*shipment) getKind() messageKind { return kindShipment }
@@ -187,6 +189,7 @@ func (s *shipment) Code(c *codec.Codec) {
 	codec.Uint(c, &s.leaderTerm)
 	codec.Bool(c, &s.isTrimmed)
 	codec.Uint(c, &s.committedIndex)
+	codec.Uint(c, &s.backlogBytes)
 }
 
 type subscriptionAction uint8

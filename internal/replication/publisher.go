@@ -141,6 +141,9 @@ func (g *Group) sendShipment(cursor *subscriberCursor) {
 	dataSize := 0
 	batchSize := g.getShippableSize(cursor)
 	if batchSize > 0 {
+		if outgoing.committedIndex == g.feed.getLastIndex() {
+			outgoing.backlogBytes = uint64(g.feed.getDataSizeAfter(cursor.sentIndex))
+		}
 		entries := g.feed.getBatchAfter(cursor.sentIndex, batchSize)
 		outgoing.entries = make([][]byte, len(entries))
 		for i, entry := range entries {
