@@ -477,3 +477,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A partly read insert got a false `23503`](partly-read-insert-fails-check.md) | It gets no early check |
 | [A child of a large insert escaped an action](large-insert-escapes-action.md) | Checks that match a pending event are retained |
 | [An action reaches a new child whose check PostgreSQL fails first](early-check-misses-new-children.md) | Open |
+| [A stale proof overrode the persistent marker](stale-proof-overrides-persistent-marker.md) | The later frame wins; two costs of the markers are open |
+| [A small global backlog kept a nearly full node unavailable](small-global-backlog-blocks-restart.md) | A shipment carries the backlog's size |

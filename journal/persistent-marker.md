@@ -22,7 +22,7 @@ Only synced frames are saved, so a lagging, restored or missing file never conde
 **Cost.** One sync of 8 bytes a second, which no commit waits for; not measured. Each disk identity leaves one small file. A cluster and its copy that run
 on one machine share the file, so `majority` may refuse the one that has fewer frames, or accept an older disk of the other.
 
-**What remains.** A snapshot of the whole machine, or another machine, user or container: [no fix is possible](older-disk-reuses-frame-numbers.md#two-related-cases-have-no-fix).
+**What remains.** A snapshot of the whole machine, or another machine, user or container with its own state directory: [no fix is possible](older-disk-reuses-frame-numbers.md#two-related-cases-have-no-fix).
 A copy from after the last save, normally the node's last second, passes after a reboot too; the first rejected option would close that. All of these need `majority`,
 which the operator may use only if no disk was restored, except the return from another machine.
 

@@ -88,8 +88,8 @@ func (m *Manager) adoptRecovery(r *recovery, log *wal.Log) (err error) {
 	m.recoveredEnd = StopRecord{r.disk.provenProcess, m.startSequence}
 	markedEnd, mayHaveStopRecord := m.config.LogMarker.load()
 	m.compareMarkers()
+	m.comparePersistentMarker() // A copy that ran with other shared memory has not revoked this log's proof.
 	isCurrent := markedEnd.isReachedBy(m.recoveredEnd) && !m.isKnownOlder
-	m.comparePersistentMarker() // It lags a proof, so it does not override one.
 	if m.disk == 0 {
 		m.drawDiskIdentity()
 	} else if isCurrent {

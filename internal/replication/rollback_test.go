@@ -519,3 +519,23 @@ func TestProvenDiskIgnoresTheMarkerOfAnAbandonedCopy(t *testing.T) {
 		c.write(regionalGroup, 1, 10)
 	})
 }
+
+// The copy runs with its own shared memory, so it cannot revoke the proof of the original.
+func TestS12PersistentMarkerOverridesAStaleProof(t *testing.T) {
+	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
+		c.crash(2, 3)
+		node, original := c.nodes[2], c.copyDisk(2)
+		proof, sequence := node.marker.process.Load(), node.marker.sequence.Load()
+		node.diskCheck = DiskCheckMajority
+		c.start(2)
+		c.write(regionalGroup, 3, 10)
+		time.Sleep(2 * persistentMarkerInterval)
+		c.crash(1, 2)
+		node.marker.process.Store(proof)
+		node.marker.sequence.Store(sequence)
+		node.disk, node.diskCheck = original, DiskCheckAll
+		c.start(2, 3)
+		c.requireNoLeader(2 * logEndTimeout)
+		c.requireRecovery()
+	})
+}
