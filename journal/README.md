@@ -479,3 +479,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [An action reaches a new child whose check PostgreSQL fails first](early-check-misses-new-children.md) | Open |
 | [A stale proof overrode the persistent marker](stale-proof-overrides-persistent-marker.md) | The later frame wins; two costs of the markers are open |
 | [A small global backlog kept a nearly full node unavailable](small-global-backlog-blocks-restart.md) | A shipment carries the backlog's size |
+| [A start from an older copy made the current disk suspect](older-start-condemns-current-disk.md) | The persistent marker names its process |

@@ -19,7 +19,7 @@ Only synced frames are saved, so a lagging, restored or missing file never conde
 | Map the file, as the marker in shared memory is | A store could block, or raise `SIGBUS` on a full disk, under the mutex of all groups |
 | Keep the shared markers of deleted directories | Each start maps all of them, and a reboot still clears them |
 
-**Cost.** One sync of 8 bytes a second, which no commit waits for; not measured. Each disk identity leaves one small file. A cluster and its copy that run
+**Cost.** One sync of 12 bytes a second, which no commit waits for; not measured. Each disk identity leaves one small file. A cluster and its copy that run
 on one machine share the file, so `majority` may refuse the one that has fewer frames, or accept an older disk of the other.
 
 **What remains.** A snapshot of the whole machine, or another machine, user or container with its own state directory: [no fix is possible](older-disk-reuses-frame-numbers.md#two-related-cases-have-no-fix).

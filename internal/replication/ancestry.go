@@ -35,9 +35,13 @@ func (m *Manager) addAncestryRecord() {
 // getInheritedSequence returns the last frame of process that the sender's disk can have. A process that started from
 // an older copy has reused the numbers of the lost frames (S12).
 func (e *envelope) getInheritedSequence(process uint32) uint64 {
-	successor := 1 + slices.IndexFunc(e.unprovenStarts, func(start processStart) bool { return start.process == process })
-	if successor < len(e.unprovenStarts) {
-		return min(e.unprovenStarts[successor].sequence, e.startSequence)
+	return findInheritedSequence(e.unprovenStarts, e.startSequence, process)
+}
+
+func findInheritedSequence(unprovenStarts []processStart, startSequence uint64, process uint32) uint64 {
+	successor := 1 + slices.IndexFunc(unprovenStarts, func(start processStart) bool { return start.process == process })
+	if successor < len(unprovenStarts) {
+		return min(unprovenStarts[successor].sequence, startSequence)
 	}
-	return e.startSequence
+	return startSequence
 }

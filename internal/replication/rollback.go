@@ -41,6 +41,8 @@ type diskIdentity struct {
 	provenProcess uint64
 	// isKnownOlder means that a marker on this machine records frames that the log lacked at a start.
 	isKnownOlder bool
+	// lacksSavedFrame means that the persistent marker is such a marker.
+	lacksSavedFrame bool
 	// unprovenStarts lists the earlier processes since the log was last known to be current, oldest first.
 	unprovenStarts []processStart
 	// recoveredEnd is the end of the log that this process found.

@@ -452,13 +452,13 @@ func TestS12MajorityCheckRejectsADiskThatAMarkerContradicts(t *testing.T) {
 // testPersistentMarkers survives a reboot and a restore of the data directory.
 type testPersistentMarkers struct{ sequences sync.Map }
 
-func (k *testPersistentMarkers) LoadSequence(disk uint32) uint64 {
-	sequence, _ := k.sequences.LoadOrStore(disk, uint64(0))
-	return sequence.(uint64)
+func (k *testPersistentMarkers) LoadSequence(disk uint32) (uint32, uint64) {
+	saved, _ := k.sequences.LoadOrStore(disk, diskProgress{})
+	return saved.(diskProgress).process, saved.(diskProgress).sequence
 }
 
-func (k *testPersistentMarkers) SaveSequence(disk uint32, sequence uint64) error {
-	k.sequences.Store(disk, sequence)
+func (k *testPersistentMarkers) SaveSequence(disk, process uint32, sequence uint64) error {
+	k.sequences.Store(disk, diskProgress{disk, process, sequence})
 	return nil
 }
 
@@ -537,5 +537,25 @@ func TestS12PersistentMarkerOverridesAStaleProof(t *testing.T) {
 		c.start(2, 3)
 		c.requireNoLeader(2 * logEndTimeout)
 		c.requireRecovery()
+	})
+}
+
+func TestMajorityCheckAcceptsTheCurrentDiskAfterAStartFromAnOlderCopy(t *testing.T) {
+	runRegionalGroup(t, 3, func(_ *testing.T, c *cluster) {
+		c.crash(2, 3)
+		node, older := c.nodes[2], c.copyDisk(2)
+		node.diskCheck = DiskCheckMajority
+		c.start(2)
+		c.write(regionalGroup, 3, 10)
+		time.Sleep(2 * persistentMarkerInterval)
+		c.reboot(1, 2)
+		current := c.copyDisk(2)
+		node.disk = older
+		c.start(2) // Node 3 stays down, since an observer would remember the frames of the older copy.
+		time.Sleep(2 * persistentMarkerInterval)
+		c.reboot(2)
+		node.disk = current
+		c.start(2, 3)
+		c.write(regionalGroup, 1, 10)
 	})
 }

@@ -26,19 +26,19 @@ func (MarkerFiles) getPath(disk uint32) (string, error) {
 }
 
 // LoadSequence implements replication.PersistentMarkers.
-func (f MarkerFiles) LoadSequence(disk uint32) uint64 {
+func (f MarkerFiles) LoadSequence(disk uint32) (process uint32, sequence uint64) {
 	path, err := f.getPath(disk)
 	if err != nil {
-		return 0 // SaveSequence reports the error.
+		return 0, 0 // SaveSequence reports the error.
 	}
-	if data, _ := os.ReadFile(path); len(data) == 8 {
-		return binary.BigEndian.Uint64(data)
+	if data, _ := os.ReadFile(path); len(data) == 12 {
+		return binary.BigEndian.Uint32(data[8:]), binary.BigEndian.Uint64(data)
 	}
-	return 0
+	return 0, 0
 }
 
 // SaveSequence implements replication.PersistentMarkers. It overwrites a part of one sector, which is atomic.
-func (f MarkerFiles) SaveSequence(disk uint32, sequence uint64) error {
+func (f MarkerFiles) SaveSequence(disk, process uint32, sequence uint64) error {
 	path, err := f.getPath(disk)
 	if err != nil {
 		return err
@@ -51,7 +51,7 @@ func (f MarkerFiles) SaveSequence(disk uint32, sequence uint64) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(binary.BigEndian.AppendUint64(nil, sequence))
+	_, err = file.Write(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, sequence), process))
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil || statErr == nil {
 		return err
 	}
