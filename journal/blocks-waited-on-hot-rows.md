@@ -21,7 +21,8 @@ One without writes now also fails if the leader has not seen the global log up t
 
 No checkout failed at 700 or 900 a second either. There the ordinary p99 is 29 and 54 ms, against 10 ms in e00228e, probably because a stalled block now keeps its locks.
 
-**Not confirmed on an idle machine.** With a load average of 110 to 185 on 32 cores, the real mix at 2,000 a second on 15 nodes collapsed with every binary. In one run each, with 50,000 products,
+**On real processes.** On an idle machine the mix [no longer collapses](cost-of-bug-fixes.md#the-mix-with-all-shapes), but the ordinary p99 is five to nine times that of e00228e.
+With a load average of 110 to 185 on 32 cores, the real mix at 2,000 a second on 15 nodes collapsed with every binary. In one run each, with 50,000 products,
 it committed 1,094 a second with this fix, 859 without, and 1,271 with e00228e. At 600 a second on 5 nodes it committed 593, and the only error was `53400`.
 
 **Cost.** A slow block that locks a hot row with cross-region traffic can fail with `40001` up to three times. Its next attempt waits.

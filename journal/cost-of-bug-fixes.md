@@ -1,17 +1,34 @@
 # What the bug fixes cost the shop
 
-e00228e against 8e97adb, in three alternating runs each on a 32-vCPU AMD EPYC machine: nine nodes in three regions, 50,000 products, and
-`workload run shop --rate 1920 --duration 20s --warmup 4s`. Latencies are those of us-east. Every run passed the shop's checks.
+Each comparison has three alternating runs of both commits on a 32-vCPU AMD EPYC machine, with 50,000 products. Latencies are those of us-east.
+The highest rate was not measured.
 
-| | e00228e | 8e97adb |
+## The plain shop
+
+15 nodes in five regions, and `workload run shop --rate 1920 --duration 25s --warmup 5s`. Every run passed the shop's checks.
+
+| | e00228e | 0fe8af2f |
 | --- | --- | --- |
-| Server CPU per checkout, ms | 4.77, 3.53, 3.38 | 4.17, 3.44, 3.47 |
-| p99 of local checkouts, ms | 2,628, 18.8, 15.8 | 74.9, 15.9, 16.5 |
-| Slowest local checkout, ms | 2,762, 29.5, 24.2 | 207, 54.4, 71.8 |
-| p99 of cross-region checkouts, ms | 2,953, 348, 327 | 398, 328, 328 |
-| Retries by clients, of about 38,000 checkouts | 3, 1, 1 | 11, 5, 13 |
-| CPU time that the host withheld, s | 222, 37, 0.6 | 176, 0.6, 0.7 |
+| Server CPU per checkout, ms | 5.19, 4.77, 4.85 | 4.80, 4.96, 4.98 |
+| p99 of local checkouts, ms | 18.1, 16.8, 17.4 | 16.7, 17.9, 17.8 |
+| Slowest local checkout, ms | 71.1, 24.5, 24.7 | 62.1, 65.7, 78.8 |
+| p99 of cross-region checkouts, ms | 453, 452, 453 | 453, 453, 453 |
+| Slowest product page, ms | 16.6, 12.6, 10.2 | 54.5, 55.0, 54.9 |
+| Retries by clients, of about 47,500 checkouts | 4, 0, 2 | 23, 11, 22 |
 
-The first pair was short of CPU. In the three undisturbed runs the fixes cost 2 to 3% of CPU, which is within the spread of the runs. Retries and the slowest checkout
-rose in every comparable pair; their cause was not established. The highest rate was not measured, and this shop has no `FOR UPDATE`, whose
-[cost on hot rows](locks-dropped-with-hold.md) is larger.
+The median CPU time rose by 2.3%, which is within the spread of the runs. Retries and the slowest requests rose; their cause was not established.
+An earlier comparison with 8e97adb, on nine nodes in three regions, also gave 2 to 3% and more retries.
+
+## The mix with all shapes
+
+The same cluster, with all nine `--shapes` and `--rate 2000 --duration 40s --warmup 10s`.
+
+| | e00228e | e5694519 |
+| --- | --- | --- |
+| Checkouts committed per second | 1,526, 1,856, 1,944 | 1,548, 1,967, 1,956 |
+| CPU time that the host withheld, s | 659, 424, 2 | 633, 3, 4 |
+| Undisturbed runs: server CPU per checkout, ms | 4.71 | 4.87, 4.86 |
+| Undisturbed runs: p99 of ordinary local checkouts, ms | 19.6 | 102, 174 |
+
+No ordinary local checkout failed in the undisturbed runs, but their p99 now misses the objective of 25 ms. The likely cause is
+[the locks that a stalled block keeps](blocks-waited-on-hot-rows.md).
