@@ -13,7 +13,7 @@ lost, and its recovery kept none of the 15.
 read another copy that still had the old versions. A wait of 7 s after the bulk commit showed that. A source now needs only the versions
 that precede the raised limit, since its list of shared commits states from where it is complete.
 
-**Still open.** If the lagging copy was paused instead of restarted, the recovery keeps 1 of the 15 commits. `chooseRollback` prefers a closed timestamp,
+**Still open.** If the lagging copy was paused instead of restarted, the recovery keeps at most 1 of the 15 commits. `chooseRollback` prefers a closed timestamp,
 and only a restart forgets that of the lagging copy. The opposite order was not tried, since it would change the rollback of every local commit too.
 If a source cannot list the shared commits from the limit on, as a voter or after a restart, the rollback goes as far back as before. The plan prints that timestamp.
 
