@@ -480,3 +480,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A stale proof overrode the persistent marker](stale-proof-overrides-persistent-marker.md) | The later frame wins; two costs of the markers are open |
 | [A small global backlog kept a nearly full node unavailable](small-global-backlog-blocks-restart.md) | A shipment carries the backlog's size |
 | [A start from an older copy made the current disk suspect](older-start-condemns-current-disk.md) | The persistent marker names its process |
+| [A stale cached leader blocked a region's recovery](stale-leader-blocks-recovery.md) | The decided commits go to all voters |

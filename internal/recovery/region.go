@@ -71,7 +71,7 @@ func (s *Service) fenceGroups(ctx context.Context, plan *RegionPlan) error {
 }
 
 // describeAttempts returns the state of the sources, and the local commits that any replica of a lost group, any
-// leader of a surviving group or an earlier recovery knows of. It sets plan.remoteSummaries.
+// surviving group or an earlier recovery knows of. It sets plan.remoteSummaries.
 func (s *Service) describeAttempts(ctx context.Context, plan *RegionPlan) (sourceSet, attemptSummaries, error) {
 	commits, err := s.loadRecoveredCommits(plan.groups)
 	if err != nil {
@@ -109,10 +109,14 @@ func (s *Service) describeAttempts(ctx context.Context, plan *RegionPlan) (sourc
 	var calls errgroup.Group
 	surviving := plan.listSurvivingGroups()
 	for _, group := range slices.Concat(surviving, plan.groups, plan.remoteGroups) {
-		for _, node := range plan.nodes.selectCopies(group) {
-			if !slices.Contains(surviving, group) || node.Replicas[group].IsLeader {
-				calls.Go(func() error { return describeReplica(node, group) })
-			}
+		copies := plan.nodes.selectCopies(group)
+		leaders := copies.selectNodes(func(node *nodeState) bool { return node.Replicas[group].IsLeader })
+		// The survey lacks the leader of a surviving group during an election, or if only other nodes reach it.
+		if slices.Contains(surviving, group) && len(leaders) > 0 {
+			copies = leaders
+		}
+		for _, node := range copies {
+			calls.Go(func() error { return describeReplica(node, group) })
 		}
 	}
 	return sources, commits, calls.Wait()

@@ -110,7 +110,7 @@ func (h *Host) FinishAttempts(ctx context.Context, group kv.GroupID, commits reg
 		for id, summary := range h.SummarizeAttempts(group) {
 			if summary.PreparedAt != 0 && commits[id] != 0 {
 				unresolvedCount++
-				h.Router.SendFinish(protocol.Finish{
+				h.Router.BroadcastFinish(protocol.Finish{
 					Groups: []kv.GroupID{group}, Txn: id.Txn, Attempt: id.Attempt, CommitTimestamp: commits[id],
 				})
 			}

@@ -157,6 +157,28 @@ func (r *Router) SendFinish(notice protocol.Finish) {
 	}
 }
 
+// BroadcastFinish sends notice to all voters of its groups, of which only the leaders act on it. A notice has no
+// response that could correct a stale result of FindLeader, so each repetition of SendFinish may miss the leader.
+func (r *Router) BroadcastFinish(notice protocol.Finish) {
+	var nodes []kv.NodeID
+	for _, group := range notice.Groups {
+		// During a membership change, the topology may not list the leader as a voter.
+		nodes = append(nodes, r.GetLeaderHint(group))
+		if placed := r.GetTopology().Groups[group]; placed != nil {
+			nodes = append(nodes, placed.Voters...)
+		}
+	}
+	slices.Sort(nodes)
+	payload := codec.Append(nil, &notice)
+	for _, node := range slices.Compact(nodes) {
+		if node == r.Node {
+			r.FinishLocally(&notice)
+		} else if node != 0 {
+			r.Transport.Send(node, transport.Foreground, protocol.MethodFinish, payload)
+		}
+	}
+}
+
 // FindLeader returns the node that most likely leads group. For an unknown group it returns this
 // node, which answers NotLeader.
 func (r *Router) FindLeader(group kv.GroupID) kv.NodeID {
