@@ -18,6 +18,10 @@ the plan did not count the group's partial commits. It now reads all copies in t
 group, or use requests whose refusal corrects the cache. A gateway's `SendFinish` follows its own prepare, and the leader queries an overdue
 outcome.
 
+**On real processes.** Nine nodes ran direct commits from `eu-west` to `us-west`. The link between those regions was cut, and 100 ms later
+`eu-west` was killed and wiped. The recovery failed in 4 of 4 runs before the fix, and succeeded in 5 of 5 after it. One of the failing runs
+had no injected leader change. Each failure named a replaced node of `eu-west`; which node it took for the leader, and why, was not traced.
+
 **Cost.** During a recovery, one message per voter instead of one for each unresolved commit, every 100 ms.
 
 **Tests.** `TestS20RecoveryReachesASurvivingGroupAfterALeaderChange` and
