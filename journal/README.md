@@ -481,3 +481,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A small global backlog kept a nearly full node unavailable](small-global-backlog-blocks-restart.md) | A shipment carries the backlog's size |
 | [A start from an older copy made the current disk suspect](older-start-condemns-current-disk.md) | The persistent marker names its process |
 | [A stale cached leader blocked a region's recovery](stale-leader-blocks-recovery.md) | The decided commits go to all voters |
+| [A longer log of an abandoned disk passed the persistent marker](longer-log-passes-persistent-marker.md) | The log keeps its last 64 starts |

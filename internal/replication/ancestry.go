@@ -20,16 +20,28 @@ func (s *processStart) Code(c *codec.Codec) {
 	codec.Uint(c, &s.sequence)
 }
 
-// ancestryRecord holds diskIdentity.unprovenStarts, followed by the start of the process that wrote it.
+// ancestryRecord holds diskIdentity.recentStarts or unprovenStarts, followed by the start of the process that wrote it.
 type ancestryRecord struct{ starts []processStart }
 
 func (*ancestryRecord) getKind() recordKind { return recordAncestry }
 
 func (r *ancestryRecord) Code(c *codec.Codec) { codec.Messages(c, &r.starts) }
 
+// addAncestryRecord writes unprovenStarts last, since earlier versions read only the last record.
 func (m *Manager) addAncestryRecord() {
-	starts := append(slices.Clone(m.unprovenStarts), processStart{m.process, m.startSequence})
-	m.writer.addRecord(&ancestryRecord{starts[max(0, len(starts)-maxAncestryLength):]})
+	for _, earlierStarts := range [...][]processStart{m.recentStarts, m.unprovenStarts} {
+		starts := append(slices.Clone(earlierStarts), processStart{m.process, m.startSequence})
+		m.writer.addRecord(&ancestryRecord{starts[max(0, len(starts)-maxAncestryLength):]})
+	}
+}
+
+// replayAncestry sets recentStarts to the longest record of the last process.
+func (r *recovery) replayAncestry(starts []processStart) {
+	r.starts = starts
+	suffixOffset := len(r.recentStarts) - len(starts)
+	if suffixOffset < 0 || !slices.Equal(r.recentStarts[suffixOffset:], starts) {
+		r.recentStarts = starts
+	}
 }
 
 // getInheritedSequence returns the last frame of process that the sender's disk can have. A process that started from

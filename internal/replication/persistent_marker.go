@@ -21,13 +21,14 @@ type PersistentMarkers interface {
 	SaveSequence(disk, process uint32, sequence uint64) error
 }
 
-// comparePersistentMarker must precede maintainPersistentMarker.
+// comparePersistentMarker must precede maintainPersistentMarker. A process that recentStarts omits either ended
+// before recentStarts[0] or ran on another copy of the disk.
 func (m *Manager) comparePersistentMarker() {
 	if m.config.PersistentMarkers == nil {
 		return
 	}
 	process, sequence := m.config.PersistentMarkers.LoadSequence(m.disk)
-	if findInheritedSequence(m.unprovenStarts, m.startSequence, process) < sequence {
+	if findInheritedSequence(m.recentStarts, m.startSequence, process) < sequence {
 		m.isKnownOlder, m.lacksSavedFrame = true, true
 	}
 }

@@ -20,6 +20,7 @@ type recovery struct {
 	disk         diskRecord
 	ceiling      hlc.Timestamp
 	starts       []processStart
+	recentStarts []processStart
 	joinedGroups map[kv.GroupID]bool
 	groups       map[kv.GroupID]*recoveredGroup
 	observations map[kv.NodeID]*progressRecord
@@ -80,7 +81,7 @@ func (m *Manager) adoptRecovery(r *recovery, log *wal.Log) (err error) {
 	}
 	m.diskIdentity = diskIdentity{
 		disk: r.disk.disk, process: drawIdentity(),
-		startSequence: log.GetLastSequence(), joinedGroups: r.joinedGroups,
+		startSequence: log.GetLastSequence(), joinedGroups: r.joinedGroups, recentStarts: r.recentStarts,
 	}
 	if r.disk.provenProcess == 0 {
 		m.unprovenStarts = r.starts
@@ -184,7 +185,7 @@ func (r *recovery) replayRecord(decoded record) {
 	case *ceilingRecord:
 		r.ceiling = decoded.ceiling
 	case *ancestryRecord:
-		r.starts = decoded.starts
+		r.replayAncestry(decoded.starts)
 	}
 }
 

@@ -45,6 +45,8 @@ type diskIdentity struct {
 	lacksSavedFrame bool
 	// unprovenStarts lists the earlier processes since the log was last known to be current, oldest first.
 	unprovenStarts []processStart
+	// recentStarts lists the latest earlier processes of the log, proven or not, oldest first.
+	recentStarts []processStart
 	// recoveredEnd is the end of the log that this process found.
 	recoveredEnd  StopRecord
 	stopRecord    stopRecordState

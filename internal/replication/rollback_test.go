@@ -559,3 +559,57 @@ func TestMajorityCheckAcceptsTheCurrentDiskAfterAStartFromAnOlderCopy(t *testing
 		c.write(regionalGroup, 1, 10)
 	})
 }
+
+// The original has more frames than the copy that acknowledged the writes, but none of the copy's process.
+func TestS12PersistentMarkerExposesALongerLogOfAnotherProcess(t *testing.T) {
+	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
+		c.crash(1, 3)
+		node, copied := c.nodes[2], c.copyDisk(2)
+		for range 1000 {
+			node.manager.lock()
+			c.requireNoError(node.manager.syncAndUnlock())
+		}
+		c.crash(2)
+		c.start(2) // The last process of the original starts after the last frame of the copy.
+		c.crash(2)
+		original, proof, sequence := c.copyDisk(2), node.marker.process.Load(), node.marker.sequence.Load()
+		c.reboot(2)
+		node.savedMarkers.sequences.Clear()
+		node.disk, node.diskCheck = copied, DiskCheckMajority
+		c.start(1, 2)
+		c.write(regionalGroup, 3, 10)
+		time.Sleep(2 * persistentMarkerInterval)
+		c.crash(1, 2)
+		if copiedSequence := node.marker.sequence.Load(); copiedSequence >= sequence {
+			t.Fatalf("the copy has %d frames, expected fewer than %d", copiedSequence, sequence)
+		}
+		node.marker.process.Store(proof)
+		node.marker.sequence.Store(sequence)
+		node.disk = original
+		for range 2 { // Only the persistent marker and the ancestry expose the second start.
+			c.start(2, 3)
+			c.requireNoLeader(2 * logEndTimeout)
+			c.reboot(2)
+		}
+		c.requireRecovery()
+	})
+}
+
+func TestCurrentDiskIgnoresThePersistentMarkerOfAnEarlierProcess(t *testing.T) {
+	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
+		node := c.nodes[2]
+		disk, process := node.manager.disk, node.manager.process
+		c.crash(1, 2)
+		sequence := node.marker.sequence.Load()
+		for round := range 6 {
+			if round >= 3 {
+				c.reboot(2)
+				node.diskCheck = DiskCheckMajority
+			}
+			c.requireNoError(node.savedMarkers.SaveSequence(disk, process, sequence))
+			c.start(2)
+			c.write(regionalGroup, 1, 10)
+			c.crash(2)
+		}
+	})
+}
