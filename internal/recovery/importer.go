@@ -88,6 +88,21 @@ func isPartitionDropped(view *topology.Topology, partition kv.Partition) bool {
 	return partition.Home != kv.GlobalHome && !slices.ContainsFunc(view.ListGroups(), servesPartition)
 }
 
+// IsRebuiltAfter reports whether a recovery has replaced a group of the partition of prefix after timestamp. The
+// partition may then lack earlier rows, although its groups have quorums.
+func (i *Importer) IsRebuiltAfter(ctx context.Context, prefix []byte, timestamp hlc.Timestamp) (bool, error) {
+	view, partition := i.service.Registry.Get(), kv.GetPartition(prefix)
+	for _, group := range view.Groups {
+		if group.Partition == partition && len(group.Voters) == 0 && view.IsFenced(group.ID) {
+			retiredAt, err := i.service.Host.GetGlobalWriteTimestamp(ctx, group.GetKey())
+			if err != nil || retiredAt > timestamp {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
+}
+
 // ListCompleteSpans returns the spans of the index with prefix that a group with a quorum serves, or whose copy is
 // complete through timestamp.
 func (i *Importer) ListCompleteSpans(prefix []byte, timestamp hlc.Timestamp) (spans []kv.Span) {

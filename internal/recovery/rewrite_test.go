@@ -316,3 +316,33 @@ func TestS20RecoveryAfterTwoMovesKeepsTheDeletesBetweenThem(t *testing.T) {
 			"SELECT array_agg(id ORDER BY id) = '{2,3,11}' FROM users", "SELECT count(*) = 0 FROM emptied")
 	})
 }
+
+func TestS20RecoveryAfterTwoMovesKeepsTheRowsThatARebuiltSourceLacks(t *testing.T) {
+	runInVirtualTime(t, fiveRegions, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, "CREATE TABLE users (id int PRIMARY KEY) WITH (read_replicas = 0)")
+		servertest.Execute(t, connection, "INSERT INTO users SELECT generate_series(1, 6)")
+		servertest.Execute(t, connection, "ALTER TABLE users SET (home_region = 'us-west')")
+		servertest.Execute(t, connection, "ALTER TABLE users SET (home_region = 'eu-west')")
+		wipeAndRestart(t, cluster, 2, 3)
+		requireOutput(t, cluster, 1, acceptLoss("us-west"), "Recovered")
+		requireOutput(t, cluster, 1, acceptLoss("eu-west"), "Recovered", "from region us-west, which was recovered since")
+		expectTrue(t, connection, "SELECT count(*) = 6 FROM users")
+	})
+}
+
+func TestS20RecoveryKeepsTheDeletesInASourceThatWasRebuiltBeforeItsMove(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, "CREATE TABLE users (id int PRIMARY KEY) WITH (read_replicas = 0)")
+		servertest.Execute(t, connection, "INSERT INTO users SELECT generate_series(1, 6)")
+		servertest.Execute(t, connection, "ALTER TABLE users SET (home_region = 'us-west')")
+		wipeAndRestart(t, cluster, 2)
+		requireOutput(t, cluster, 1, acceptLoss("us-west"), "Recovered")
+		servertest.Execute(t, connection, "DELETE FROM users WHERE id > 3")
+		servertest.Execute(t, connection, "ALTER TABLE users SET (home_region = 'eu-west')")
+		wipeAndRestart(t, cluster, 3)
+		requireOutput(t, cluster, 1, acceptLoss("eu-west"), "Recovered")
+		expectTrue(t, connection, "SELECT array_agg(id ORDER BY id) = '{1,2,3}' FROM users")
+	})
+}

@@ -156,9 +156,20 @@ func (r *Recovery) setSupersededSpans(
 		}
 		isImported := slices.ContainsFunc(r.listIndexParts(plan, layout.Primary()), later.isMissingFrom)
 		for _, prefix := range editor.ListSourcePrefixes(later.Rewrite) {
-			if isImported && uncollected[string(prefix)] {
-				later.supersededSpans = append(later.supersededSpans, importer.ListCompleteSpans(prefix, sourceCreatedAt)...)
+			if !isImported || !uncollected[string(prefix)] {
+				continue
 			}
+			isRebuilt, err := importer.IsRebuiltAfter(ctx, prefix, later.timestamp)
+			if err != nil {
+				return err
+			}
+			if isRebuilt {
+				r.reportOnce(fmt.Sprintf("Table %s may lack rows or have deleted ones, because an ALTER TABLE moved it "+
+					"from region %s, which was recovered since.",
+					r.catalog.GetFullName(layout.Table), r.Service.Registry.Get().GetRegionName(kv.GetPartition(prefix).Home)))
+				continue
+			}
+			later.supersededSpans = append(later.supersededSpans, importer.ListCompleteSpans(prefix, sourceCreatedAt)...)
 		}
 		sourceCreatedAt = later.timestamp
 	}

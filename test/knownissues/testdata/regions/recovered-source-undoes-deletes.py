@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 # Depends on timing.
-"""After two moves of a table and the loss of both new homes, a recovery drops the rows that the first home still has.
+"""After two moves of a table and the loss of both new homes, a recovery brings back rows deleted between the moves.
 
-The intermediate home is recovered first, without the table's rows. Its groups then have quorums, so the second
-recovery takes their empty index to mean that the rows were deleted.
+The intermediate home is recovered first, from a complete copy. Nothing records that, so the second recovery also
+imports the rows of the first home.
 
 CONTROL=1 recovers the final home first.
 """
@@ -24,15 +24,16 @@ def run_scenario(cluster: Cluster) -> str | None:
     cluster.run_query(1, "CREATE TABLE orders (id int PRIMARY KEY) WITH (home_region = 'us-east', read_replicas = 0)")
     cluster.run_query(1, f"INSERT INTO orders SELECT generate_series(1, {ROW_COUNT})")
     lost_regions = ["us-west", "eu-west"]
-    for region in lost_regions:
-        cluster.run_query(1, f"ALTER TABLE orders SET (home_region = '{region}')")
-    time.sleep(1)
+    cluster.run_query(1, "ALTER TABLE orders SET (home_region = 'us-west', read_replicas = 1)")
+    cluster.run_query(1, "DELETE FROM orders WHERE id > 10")
+    cluster.run_query(1, "ALTER TABLE orders SET (home_region = 'eu-west', read_replicas = 0)")
+    time.sleep(3)
     cluster.kill_nodes([2, 3])
     cluster.replace_nodes([2, 3])
     for region in reversed(lost_regions) if IS_CONTROL else lost_regions:
         cluster.recover_region(region)
-    missing_count = ROW_COUNT - cluster.run_query(1, "SELECT count(*) FROM orders")[0][0]
-    return f"{missing_count} of {ROW_COUNT} rows that us-east had are missing" if missing_count else None
+    restored_count = cluster.run_query(1, "SELECT count(*) FROM orders WHERE id > 10")[0][0]
+    return f"{restored_count} deleted rows are back" if restored_count else None
 
 
 run_reproduction(run_scenario)
