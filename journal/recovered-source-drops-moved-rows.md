@@ -8,13 +8,17 @@ the table had 0 of its 30 rows, although us-east still stored them and the plan 
 **Cause.** `ListCompleteSpans` took every group with a quorum as complete. That is false for one that a recovery has rebuilt without the intermediate index.
 `applyRewrites` then dropped the rows of the first source as deleted. For the same reason the line `may lack rows that an ALTER TABLE moved` was not printed.
 
-**Fix.** A later source replaces no earlier rows if a recovery has rebuilt a group of its partition since the rewrite that read it. The write timestamp
-of the fenced group's retirement tells when. The recovery then prints that the table may lack rows or have deleted ones.
+**Fix.** The commit that retires a fenced group records in its fence through which timestamp its copy was complete. A later source replaces no earlier rows
+if a group of its partition was rebuilt since the rewrite that read it, from a copy that lacks the previous rewrite. If the copy lacks only the later rewrite,
+it still replaces them. In both cases the recovery prints that the table may lack rows or have deleted ones.
 
-**Remainder.** Nothing records through which timestamp a rebuilt group is complete. So one that was rebuilt from a complete copy is distrusted too, and rows
-that were deleted between the moves return. `test/knownissues/testdata/regions/recovered-source-undoes-deletes.py` shows that, as an expected failure.
+**Rejected.** Distrusting every rebuilt group brought 20 deleted rows back, although the group had been rebuilt from a complete read replica.
 
-**Cost.** That remainder, and one local read for each group that a recovery has retired in the source's partition; not measured.
+**Remainder.** The decision covers a whole partition. If only some of its groups had no such copy, or an older version rebuilt them, rows that were deleted
+between the moves return in all of it, with that warning.
 
-**Test.** `TestS20RecoveryAfterTwoMovesKeepsTheRowsThatARebuiltSourceLacks`. `TestS20RecoveryKeepsTheDeletesInASourceThatWasRebuiltBeforeItsMove` checks
-that an earlier recovery has no such effect.
+**Cost.** A regional fence now uses its field `Time`; the encoding is unchanged. A recovery writes one more row for each group, and reads one locally for each
+retired group of a source's partition; not measured.
+
+**Test.** `TestS20RecoveryAfterTwoMovesKeepsTheRowsThatARebuiltSourceLacks`. Deletes stay in effect in
+`TestS20RecoveryKeepsTheDeletesInASourceThatWasRebuiltBeforeItsMove` and `TestS20RecoveryKeepsTheDeletesInASourceThatWasRebuiltFromACompleteCopy`.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/topology"
 )
@@ -86,9 +87,10 @@ func (p *planner) addReplacement(fenced *topology.Group) topology.Move {
 }
 
 // CommitReplacements gives each of entries, which name fenced groups, to that group's replacement, and retires the
-// fenced groups. moves is the result of CreateReplacements.
+// fenced groups. moves is the result of CreateReplacements. Each fence records the result of getCompleteThrough.
 func (c *Controller) CommitReplacements(
 	ctx context.Context, moves map[kv.GroupID]topology.Move, entries []topology.DirectoryEntry,
+	getCompleteThrough func(kv.GroupID) hlc.Timestamp,
 ) error {
 	return c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
 		p := newPlanner(view, kv.GlobalHome, c.Policy, nil)
@@ -99,6 +101,7 @@ func (c *Controller) CommitReplacements(
 			}
 			partition.Moves = slices.DeleteFunc(partition.Moves, move.Equal)
 			p.addChange(retireGroup(view.Groups[id]))
+			p.addChange(&topology.GroupFence{Group: id, Version: view.GetFence(id).Version + 1, Time: getCompleteThrough(id)})
 		}
 		for _, entry := range entries {
 			partition := p.editPartition(view.Groups[entry.Group].Partition)

@@ -88,19 +88,24 @@ func isPartitionDropped(view *topology.Topology, partition kv.Partition) bool {
 	return partition.Home != kv.GlobalHome && !slices.ContainsFunc(view.ListGroups(), servesPartition)
 }
 
-// IsRebuiltAfter reports whether a recovery has replaced a group of the partition of prefix after timestamp. The
-// partition may then lack earlier rows, although its groups have quorums.
-func (i *Importer) IsRebuiltAfter(ctx context.Context, prefix []byte, timestamp hlc.Timestamp) (bool, error) {
-	view, partition := i.service.Registry.Get(), kv.GetPartition(prefix)
+// GetRebuiltCompleteThrough returns the lowest Part.CompleteThrough of the copies from which a recovery has rebuilt the
+// partition of prefix after timestamp, or hlc.MaxTimestamp if none has.
+func (i *Importer) GetRebuiltCompleteThrough(
+	ctx context.Context, prefix []byte, timestamp hlc.Timestamp,
+) (hlc.Timestamp, error) {
+	view, partition, completeThrough := i.service.Registry.Get(), kv.GetPartition(prefix), hlc.MaxTimestamp
 	for _, group := range view.Groups {
 		if group.Partition == partition && len(group.Voters) == 0 && view.IsFenced(group.ID) {
 			retiredAt, err := i.service.Host.GetGlobalWriteTimestamp(ctx, group.GetKey())
-			if err != nil || retiredAt > timestamp {
-				return err == nil, err
+			if err != nil {
+				return 0, err
+			}
+			if retiredAt > timestamp {
+				completeThrough = min(completeThrough, view.GetFence(group.ID).Time)
 			}
 		}
 	}
-	return false, nil
+	return completeThrough, nil
 }
 
 // ListCompleteSpans returns the spans of the index with prefix that a group with a quorum serves, or whose copy is

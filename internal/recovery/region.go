@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/regional"
@@ -48,7 +49,18 @@ func (s *Service) RecoverRegion(
 	if err := prepareCommit(); err != nil {
 		return err
 	}
-	return s.CommitReplacements(ctx, moves, plan.Entries)
+	return s.CommitReplacements(ctx, moves, plan.Entries, plan.getCompleteThrough)
+}
+
+// getCompleteThrough returns the lowest CompleteThrough of the parts of group.
+func (p *RegionPlan) getCompleteThrough(group kv.GroupID) hlc.Timestamp {
+	completeThrough := hlc.MaxTimestamp
+	for _, part := range p.Parts {
+		if part.Group == group {
+			completeThrough = min(completeThrough, part.CompleteThrough)
+		}
+	}
+	return completeThrough
 }
 
 // fenceGroups chooses the sources again once they can no longer change.

@@ -346,3 +346,19 @@ func TestS20RecoveryKeepsTheDeletesInASourceThatWasRebuiltBeforeItsMove(t *testi
 		expectTrue(t, connection, "SELECT array_agg(id ORDER BY id) = '{1,2,3}' FROM users")
 	})
 }
+
+func TestS20RecoveryKeepsTheDeletesInASourceThatWasRebuiltFromACompleteCopy(t *testing.T) {
+	runInVirtualTime(t, fiveRegions, func(t *testing.T, cluster *servertest.Cluster) {
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, "CREATE TABLE users (id int PRIMARY KEY) WITH (read_replicas = 0)")
+		servertest.Execute(t, connection, "INSERT INTO users SELECT generate_series(1, 6)")
+		servertest.Execute(t, connection, "ALTER TABLE users SET (home_region = 'us-west', read_replicas = 1)")
+		servertest.Execute(t, connection, "DELETE FROM users WHERE id > 3")
+		servertest.Execute(t, connection, "ALTER TABLE users SET (home_region = 'eu-west', read_replicas = 0)")
+		time.Sleep(3 * time.Second)
+		wipeAndRestart(t, cluster, 2, 3)
+		requireOutput(t, cluster, 1, acceptLoss("us-west"), "Recovered")
+		requireOutput(t, cluster, 1, acceptLoss("eu-west"), "Recovered")
+		expectTrue(t, connection, "SELECT array_agg(id ORDER BY id) = '{1,2,3}' FROM users")
+	})
+}

@@ -14,7 +14,8 @@ import (
 type GroupFence struct {
 	Group   kv.GroupID
 	Version uint64
-	// The remaining fields are used by the global group only. Time identifies one attempt of its recovery.
+	// Time identifies one attempt of the global group's recovery. For a retired regional group, it is the timestamp
+	// through which the replacement has every commit, or zero if that is unknown.
 	Time hlc.Timestamp
 	// Lineage is the Time of the last attempt that was completed, or zero. It equals Time once the fence is lifted.
 	Lineage hlc.Timestamp
@@ -43,9 +44,12 @@ func (t *Topology) IsFenced(group kv.GroupID) bool {
 }
 
 // GetGlobalFence returns the latest fence of the global group. Before the first one, that is lifted and has no Time.
-func (t *Topology) GetGlobalFence() GroupFence {
-	if fence := t.fences[kv.GlobalGroup]; fence != nil {
+func (t *Topology) GetGlobalFence() GroupFence { return t.GetFence(kv.GlobalGroup) }
+
+// GetFence returns the latest fence of group, or one with Version zero.
+func (t *Topology) GetFence(group kv.GroupID) GroupFence {
+	if fence := t.fences[group]; fence != nil {
 		return *fence
 	}
-	return GroupFence{Group: kv.GlobalGroup}
+	return GroupFence{Group: group}
 }

@@ -159,14 +159,16 @@ func (r *Recovery) setSupersededSpans(
 			if !isImported || !uncollected[string(prefix)] {
 				continue
 			}
-			isRebuilt, err := importer.IsRebuiltAfter(ctx, prefix, later.timestamp)
+			completeThrough, err := importer.GetRebuiltCompleteThrough(ctx, prefix, later.timestamp)
 			if err != nil {
 				return err
 			}
-			if isRebuilt {
+			if completeThrough < later.timestamp {
 				r.reportOnce(fmt.Sprintf("Table %s may lack rows or have deleted ones, because an ALTER TABLE moved it "+
 					"from region %s, which was recovered since.",
 					r.catalog.GetFullName(layout.Table), r.Service.Registry.Get().GetRegionName(kv.GetPartition(prefix).Home)))
+			}
+			if completeThrough < sourceCreatedAt {
 				continue
 			}
 			later.supersededSpans = append(later.supersededSpans, importer.ListCompleteSpans(prefix, sourceCreatedAt)...)
