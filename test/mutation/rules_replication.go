@@ -38,7 +38,7 @@ var replicationMutations = []mutation{
 	{"replication", "TestS12VoterThatLostAWriteDoesNotVote", "replication/rollback.go", "incoming.getInheritedSequence(known.process) < known.sequence", "false"},
 	{"replication", "TestS12VoterWaitsForTheDiskCheckOfASlowPeer", "replication/verification.go", "m.manager.isNewDisk ||", "true ||"},
 	{"replication", "TestS12PeersRememberProgressAcrossTheirRestart", "replication/rollback.go", "p.progress != p.savedProgress", "false"},
-	{"replication", "TestS12SuspectDiskWaitsForEveryVoter", "replication/stop_record.go", "recovered.sequence >= r.sequence", "true"},
+	{"replication", "TestS12StopRecordProvesOnlyTheDiskThatStopped", "replication/stop_record.go", "recovered.sequence >= r.sequence", "true"},
 	{"replication", "TestS12SuspectDiskWaitsForEveryVoter", "replication/stop_record.go", "recovered.process == r.process", "true"},
 	{"replication", "TestS12SnapshotWaitsForVotersThatItDoesNotKnow", "replication/verification.go", "mergeNodes(nodes, m.reportedVoters)", "mergeNodes(nodes, nil)"},
 	{"replication", "TestS12SnapshotStaysSuspectForAGroupThatItDoesNotKnow", "replication/verification.go", " || !m.isTopologyConfirmed", ""},
