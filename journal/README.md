@@ -483,3 +483,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A start from an older copy made the current disk suspect](older-start-condemns-current-disk.md) | The persistent marker names its process |
 | [A stale cached leader blocked a region's recovery](stale-leader-blocks-recovery.md) | The decided commits go to all voters |
 | [A longer log of an abandoned disk passed the persistent marker](longer-log-passes-persistent-marker.md) | The log keeps its last 64 starts |
+| [A returning gateway committed what a recovery had aborted](gateway-commits-after-recovery-abort.md) | Open |
