@@ -484,3 +484,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A stale cached leader blocked a region's recovery](stale-leader-blocks-recovery.md) | The decided commits go to all voters |
 | [A longer log of an abandoned disk passed the persistent marker](longer-log-passes-persistent-marker.md) | The log keeps its last 64 starts |
 | [A returning gateway committed what a recovery had aborted](gateway-commits-after-recovery-abort.md) | Open |
+| [`ON CONFLICT` ignores the session's time zone](conflict-target-ignores-time-zone.md) | Open |
+| [CSV `COPY` drops a last row `\.` without a line ending](csv-drops-unterminated-marker-row.md) | Open |
+| [`ALTER TYPE` recomputes a generated column](type-change-recomputes-generated-column.md) | Open |
+| [`UPDATE` evaluates volatile calls in the order of `SET`](update-evaluates-in-list-order.md) | Open |
+| [an inner join with `USING` returns the right column](using-returns-right-column.md) | Open |
