@@ -488,4 +488,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [CSV `COPY` drops a last row `\.` without a line ending](csv-drops-unterminated-marker-row.md) | Open |
 | [`ALTER TYPE` recomputes a generated column](type-change-recomputes-generated-column.md) | Open |
 | [`UPDATE` evaluates volatile calls in the order of `SET`](update-evaluates-in-list-order.md) | Open |
-| [an inner join with `USING` returns the right column](using-returns-right-column.md) | Open |
+| [An inner join with `USING` returns the right column](using-returns-right-column.md) | Open |
