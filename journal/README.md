@@ -489,3 +489,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`ALTER TYPE` recomputes a generated column](type-change-recomputes-generated-column.md) | Open |
 | [`UPDATE` evaluates volatile calls in the order of `SET`](update-evaluates-in-list-order.md) | Open |
 | [An inner join with `USING` returns the right column](using-returns-right-column.md) | Open |
+| [`COPY FROM` reads a backslash at the very end of its input differently](copy-input-without-final-newline.md) | Open |
+| [A nearly full global non-voter answers no read after a crash](crash-of-nearly-full-non-voter.md) | Open |
+| [A queue worker in another region never gets a job](remote-queue-worker-starves.md) | Open |
