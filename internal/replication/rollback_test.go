@@ -429,15 +429,23 @@ func TestS12OriginalDirectoryIsSuspectAfterItsCopyHasRun(t *testing.T) {
 }
 
 func TestS12MajorityCheckRejectsADiskThatAMarkerContradicts(t *testing.T) {
-	for name, hasOtherPath := range map[string]bool{"same path": false, "other path": true} {
+	for name, test := range map[string]struct{ hasOtherPath, losesPersistentMarker bool }{
+		"same path":                        {false, false},
+		"other path":                       {true, false},
+		"same path, no persistent marker":  {false, true},
+		"other path, no persistent marker": {true, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
 				c.rollBackUnobserved(3, 0)
-				if hasOtherPath {
+				if test.hasOtherPath {
 					c.nodes[2].switchPath(new(LogMarker))
 				}
 				c.nodes[2].diskCheck = DiskCheckMajority
 				for range 2 { // Only the node's own marker tells the second start.
+					if test.losesPersistentMarker {
+						c.nodes[2].savedMarkers.sequences.Clear()
+					}
 					c.start(2, 3)
 					c.requireNoLeader(2 * logEndTimeout)
 					c.crash(2)

@@ -39,6 +39,7 @@ var replicationMutations = []mutation{
 	{"replication", "TestS12VoterWaitsForTheDiskCheckOfASlowPeer", "replication/verification.go", "m.manager.isNewDisk ||", "true ||"},
 	{"replication", "TestS12PeersRememberProgressAcrossTheirRestart", "replication/rollback.go", "p.progress != p.savedProgress", "false"},
 	{"replication", "TestS12StopRecordProvesOnlyTheDiskThatStopped", "replication/stop_record.go", "recovered.sequence >= r.sequence", "true"},
+	{"replication", "TestS12MajorityCheckRejectsADiskThatAMarkerContradicts", "replication/marker.go", "k.sequence.Load() > lastSequence", "false"},
 	{"replication", "TestS12SuspectDiskWaitsForEveryVoter", "replication/stop_record.go", "recovered.process == r.process", "true"},
 	{"replication", "TestS12SnapshotWaitsForVotersThatItDoesNotKnow", "replication/verification.go", "mergeNodes(nodes, m.reportedVoters)", "mergeNodes(nodes, nil)"},
 	{"replication", "TestS12SnapshotStaysSuspectForAGroupThatItDoesNotKnow", "replication/verification.go", " || !m.isTopologyConfirmed", ""},
