@@ -493,3 +493,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A nearly full global non-voter answers no read after a crash](crash-of-nearly-full-non-voter.md) | Open |
 | [A queue worker in another region never gets a job](remote-queue-worker-starves.md) | Open |
 | [A child that `SET DEFAULT` moves misses its new parent's action](set-default-child-misses-action.md) | Open |
+| [A paused gateway acknowledged commits that a recovery had aborted](paused-gateway-acknowledges-aborted-commits.md) | Open |
