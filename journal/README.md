@@ -471,7 +471,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [After two moves and two lost regions, a recovery dropped rows](recovered-source-drops-moved-rows.md) | A fence records how complete the rebuilt group is |
 | [Two lost regions kept a direct commit in part, silently](two-lost-regions-split-direct-commits.md) | The first plan counts it; the split is open |
 | [Sequences repeated values during a global recovery](sequences-during-global-recovery.md) | They fail until they have advanced |
-| [The rollback of a bulk commit discarded earlier commits](rollback-discards-earlier-commits.md) | It stops before the first commit that a copy lacks; open in part |
+| [The rollback of a bulk commit discarded earlier commits](rollback-discards-earlier-commits.md) | It stops just before the first commit that a copy lacks |
 | [A failed query sent a stale block's global reads to the leader](failed-query-redirects-global-reads.md) | They stay local unless the snapshot moves |
 | [Blocks that lock rows in one order deadlock after a stall](ordered-locks-deadlock.md) | Open; waiting for stalled holds spreads cross-region waits |
 | [An action for another key let a cascade delete a new child](unrelated-action-skips-check.md) | An action of the same foreign key counts only for its key |

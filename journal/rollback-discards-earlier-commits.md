@@ -13,13 +13,17 @@ lost, and its recovery kept none of the 15.
 read another copy that still had the old versions. A wait of 7 s after the bulk commit showed that. A source now needs only the versions
 that precede the raised limit, since its list of shared commits states from where it is complete.
 
-**Still open.** If the lagging copy was paused instead of restarted, the recovery keeps at most 1 of the 15 commits. `chooseRollback` prefers a closed timestamp,
-and only a restart forgets that of the lagging copy. The opposite order was not tried, since it would change the rollback of every local commit too.
-If a source cannot list the shared commits from the limit on, as a voter or after a restart, the rollback goes as far back as before. The plan prints that timestamp.
+**Third cause.** If the lagging copy was paused or cut off instead of restarted, the recovery still kept at most 1 of the 15. `chooseRollback` preferred the closed timestamp of that copy,
+which only a restart forgets. It now goes to just before the partial commit. The closed timestamp comes first only if `mayLackCommitBefore` finds that an earlier commit may be partial too.
 
-**Elsewhere.** A local commit already gave its own timestamp as the limit.
+**Elsewhere.** The third cause also applied to a partial local commit, and the same change fixes that.
+
+**What remains.** If a source cannot list the commits since the end of the lagging copy, as a voter, after a restart or once their outcomes have expired, the rollback goes as far back as before.
+So it does if a source lacks the versions just before the partial commit. The plan prints that timestamp.
 
 **Cost.** One pass over the listed commits for each limit; not measured.
 
 **Test.** `TestS20RollbackRemovesABulkCommitThatAStoppedIdleReplicaLacks` now also requires an earlier commit to survive.
 `TestS20RollbackUsesAnOlderCopyOnlyIfTheSourceCannotRemoveTheBulkCommit` shows the second cause.
+`TestS20RollbackKeepsTheCommitsBeforeThePartialOneOfAnIsolatedReplica` shows the third, for both kinds of commit, and
+`TestS20RollbackGoesToTheClosedTimestampOnlyIfAnEarlierCommitMayBePartial` covers the choice.

@@ -283,13 +283,39 @@ func (sources sourceSet) chooseRollback(limits ...hlc.Timestamp) recoveryPoint {
 		if first == hlc.MaxTimestamp {
 			break
 		}
-		for _, timestamp := range []hlc.Timestamp{sources.findClosedBefore(first), first - 1} {
+		timestamps := []hlc.Timestamp{first - 1, sources.findClosedBefore(first)}
+		if sources.mayLackCommitBefore(first) {
+			slices.Reverse(timestamps)
+		}
+		for _, timestamp := range timestamps {
 			if point, isPossible := sources.planRollback(timestamp); isPossible {
 				return point
 			}
 		}
 	}
 	return recoveryPoint{Timestamp: hlc.MaxTimestamp}
+}
+
+// mayLackCommitBefore reports whether a source may lack a commit before first that another source has, apart from those
+// of findPartialLocalCommits: a local commit that the other no longer lists, or a shared commit.
+func (sources sourceSet) mayLackCommitBefore(first hlc.Timestamp) bool {
+	for group, lagging := range sources {
+		if lagging == nil || lagging.LoggedThrough >= first-1 {
+			continue
+		}
+		through := lagging.LoggedThrough
+		hasSharedCommit := sources.findMissingRebuildableCommit(group) != 0
+		for source := range sources.listCopies {
+			if max(source.LoadedThrough, source.LastDroppedCommits[group]) > through {
+				return true
+			}
+			hasSharedCommit = hasSharedCommit || source.LastRebuildableCommits[group] > through
+		}
+		if hasSharedCommit && sources.raiseRebuildableLimit(group, through+1, first) < first {
+			return true
+		}
+	}
+	return false
 }
 
 // findClosedBefore returns the latest closed timestamp of a source that precedes first. Every replica has

@@ -188,3 +188,36 @@ func TestS20RollbackUsesAnOlderCopyOnlyIfTheSourceCannotRemoveTheBulkCommit(t *t
 		}
 	}
 }
+
+// Group 2 is closed at 100 and lacks a commit at 300.
+func TestS20RollbackGoesToTheClosedTimestampOnlyIfAnEarlierCommitMayBePartial(t *testing.T) {
+	addSharedCommit := func(s *sourceState, committedAt hlc.Timestamp) {
+		s.LastRebuildableCommits = map[kv.GroupID]hlc.Timestamp{2: committedAt, 3: committedAt}
+		s.Shared.Commits = map[regional.AttemptID]regional.SharedCommit{
+			makeAttemptID(2): {Participants: []protocol.Participant{{Group: 2}, {Group: 3}}, CommittedAt: committedAt},
+		}
+	}
+	for name, test := range map[string]struct {
+		change   func(ahead *sourceState)
+		expected hlc.Timestamp
+	}{
+		"every commit is listed":    {func(*sourceState) {}, 299},
+		"no versions":               {func(s *sourceState) { s.Flushed = 300 }, 100},
+		"restart after a flush":     {func(s *sourceState) { s.LoadedThrough = 150 }, 100},
+		"expired outcome":           {func(s *sourceState) { s.LastDroppedCommits = map[kv.GroupID]hlc.Timestamp{2: 150} }, 100},
+		"expired unrelated outcome": {func(s *sourceState) { s.LastDroppedCommits = map[kv.GroupID]hlc.Timestamp{3: 150} }, 299},
+		"earlier bulk commit":       {func(s *sourceState) { addSharedCommit(s, 250) }, 249},
+		"later bulk commit":         {func(s *sourceState) { addSharedCommit(s, 350) }, 299},
+		"unlisted bulk commits":     {func(s *sourceState) { addSharedCommit(s, 350); s.Shared.CompleteFrom = 150 }, 100},
+	} {
+		commits := attemptSummaries{makeAttemptID(1): {Participants: []kv.GroupID{2, 3}, CommittedAt: 300}}
+		ahead := newSource(400, maps.Clone(commits))
+		ahead.Flushed, ahead.Pins, ahead.Shared.CompleteFrom = 200, []hlc.Timestamp{100}, 1
+		test.change(ahead)
+		point, partialCount := sourceSet{2: newSource(100, nil), 3: ahead}.chooseRecoveryPoint(commits)
+		if point.Timestamp != test.expected || partialCount != 0 {
+			t.Errorf("%s: the rollback goes to %d with %d partial commits, expected %d with none",
+				name, point.Timestamp, partialCount, test.expected)
+		}
+	}
+}

@@ -257,3 +257,25 @@ func TestS20PrintedTimestampPrecedesTheAcknowledgementOfALostCommit(t *testing.T
 		}
 	})
 }
+
+func TestS20RollbackKeepsTheCommitsBeforeThePartialOneOfAnIsolatedReplica(t *testing.T) {
+	for name, insertCredits := range map[string]string{"local": "INSERT INTO credits VALUES (1000)", "bulk": insertBulkCredits} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, smallTransactions, func(t *testing.T, cluster *servertest.Cluster) {
+				connection, laggingNode := startLedger(t, cluster)
+				cluster.Isolate(laggingNode)
+				time.Sleep(4 * time.Second)
+				for id := 1; id <= 3; id++ {
+					servertest.Execute(t, connection, "INSERT INTO credits VALUES ($1)", id)
+				}
+				servertest.Execute(t, connection, insertCredits+"; INSERT INTO debits VALUES (1)")
+				servertest.Execute(t, connection, insertEntry, 4)
+				time.Sleep(5 * time.Second)
+				wipeAndReconnect(t, cluster, laggingNode, 4, 5, 6)
+				requireOutput(t, cluster, 1, acceptLoss("eu-west"), "Recovered")
+				expectTrue(t, cluster.Connect(1), "SELECT array_agg(id) = '{0}' FROM debits",
+					"SELECT array_agg(id ORDER BY id) = '{0,1,2,3}' FROM credits")
+			})
+		})
+	}
+}
