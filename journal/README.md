@@ -490,7 +490,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`UPDATE` evaluates volatile calls in the order of `SET`](update-evaluates-in-list-order.md) | Open |
 | [An inner join with `USING` returns the right column](using-returns-right-column.md) | Open |
 | [`COPY FROM` reads a backslash at the very end of its input differently](copy-input-without-final-newline.md) | Open |
-| [A nearly full global non-voter answers no read after a crash](crash-of-nearly-full-non-voter.md) | Open |
+| [A nearly full global non-voter answers no read after a crash](crash-of-nearly-full-non-voter.md) | It flushes its store early; open for the last seconds before the crash |
 | [A queue worker in another region never gets a job](remote-queue-worker-starves.md) | Open |
 | [A child that `SET DEFAULT` moves misses its new parent's action](set-default-child-misses-action.md) | Open |
 | [A paused gateway acknowledged commits that a recovery had aborted](paused-gateway-acknowledges-aborted-commits.md) | Open |

@@ -1,10 +1,35 @@
 package replication
 
+import "regionsql/internal/kv"
+
 // Writes are admitted by the free space of the running voters. A member that was down or cut off therefore checks
 // that the committed entries it has missed fit its disk. If they do not, it ends up with a snapshot (snapshot_space.go).
 
 // maxUncheckedBacklogBytes may use all of the reserve, so that a full node still restarts and applies deletions.
 const maxUncheckedBacklogBytes = 4 << 20
+
+// needsFlushForRestart reports whether the store has entries of a global non-voter that a crash would turn into a
+// backlog for which the disk may have no space. Such a replica has no log, and restarts from the last flush.
+func (m *Manager) needsFlushForRestart() bool {
+	const minFlushedBytes = maxUncheckedBacklogBytes / 2
+	m.lock()
+	g, unflushedBytes := m.groups[kv.GlobalGroup], uint64(m.unflushedSize)
+	hasBacklog := g != nil && g.member == nil && g.feed.getSizeAfter(g.durableIndex) >= minFlushedBytes
+	m.mu.Unlock()
+	if !hasBacklog || m.config.MeasureDisk == nil {
+		return false
+	}
+	// Compactions wait in the last quarter of the reserve, so further flushes there would hasten a write stall.
+	freeBytes, reservedBytes := m.config.MeasureDisk()
+	if freeBytes >= reservedBytes || freeBytes < reservedBytes/4+unflushedBytes {
+		return false
+	}
+	// The checkpoint lags the feed, and a flush keeps only the entries through it.
+	state, err := g.store.LoadState()
+	m.lock()
+	defer m.mu.Unlock()
+	return err == nil && g.feed.getOffset(state.Index)-g.feed.getOffset(g.durableIndex) >= minFlushedBytes
+}
 
 // hasSpaceForAppend reports whether the disk fits the entries of message. Uncommitted entries always fit.
 // It records a refusal in refusedCommitIndex.

@@ -82,3 +82,22 @@ func TestSmallGlobalBacklogOfUnevenEntriesMayUseTheDiskReserve(t *testing.T) {
 		c.waitForReplicas(kv.GlobalGroup, 4)
 	})
 }
+
+func TestNearlyFullGlobalNonVoterCatchesUpAfterACrash(t *testing.T) {
+	runCluster(t, 1, []int{4}, func(_ *testing.T, c *cluster) {
+		c.createGroup(kv.GlobalGroup, threeVoters)
+		var freeBytes atomic.Uint64
+		freeBytes.Store(1 << 30)
+		c.crash(4)
+		c.nodes[4].cacheBytes = 1 << 30 // The memtable then fits all entries, so the engine does not flush by itself.
+		c.nodes[4].measureDisk = func() (uint64, uint64) { return freeBytes.Load(), 256 << 20 }
+		c.start(4)
+		c.write(kv.GlobalGroup, 80, 100_000)
+		c.waitForReplicas(kv.GlobalGroup, 4)
+		freeBytes.Store(100 << 20)
+		time.Sleep(2 * time.Second)
+		c.crash(4)
+		c.start(4)
+		c.waitForReplicas(kv.GlobalGroup, 4)
+	})
+}

@@ -58,6 +58,7 @@ type testNode struct {
 	isFull          atomic.Bool
 	hasFailed       atomic.Bool
 	measureDisk     func() (freeBytes, reservedBytes uint64)
+	cacheBytes      int64
 	machines        sync.Map // kv.GroupID to *testMachine
 
 	// nil while the node is down
@@ -133,7 +134,7 @@ func (c *cluster) startNode(n *testNode, view *topology.Topology) {
 	clock := hlc.NewClock(c.maxOffset)
 	clock.SetSkew(n.skew)
 	storeDisk := errorfs.Wrap(n.disk, errorfs.InjectorFunc(n.delayTableSync))
-	engine, err := storage.Open(storage.Options{FS: storeDisk, Directory: "/store"})
+	engine, err := storage.Open(storage.Options{FS: storeDisk, Directory: "/store", CacheBytes: n.cacheBytes})
 	c.requireNoError(err)
 	n.engine, n.transport = engine, transporttest.Start(c.t, c.network, n.id, clock)
 	n.manager, err = Open(Config{

@@ -81,10 +81,13 @@ const (
 
 // takeFlushRequest returns how the caller must flush the engine.
 func (m *Manager) takeFlushRequest(sinceFlush time.Duration) (urgency flushUrgency) {
+	if sinceFlush >= time.Second && m.needsFlushForRestart() {
+		urgency = urgentFlush
+	}
 	m.lock()
 	defer m.mu.Unlock()
 	if m.unflushedSize >= maxUnflushedSize {
-		urgency = routineFlush
+		urgency = max(urgency, routineFlush)
 		if sinceFlush < minRoutineFlushInterval {
 			urgency = urgentFlush
 		}
