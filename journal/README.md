@@ -438,6 +438,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [An added region was read before its nodes had the global tables](region-opens-before-catch-up.md) | It opens once its groups have leaders |
 | [A drain counted voters that could not form a quorum](drain-counts-unusable-voters.md) | Lagging voters and failed links count against it |
 | [One restart of a leader failed a running backup](leader-restart-fails-backup.md) | The read goes to the other replicas; partly open |
+| [A rolling restart failed a running backup](rolling-restart-fails-backup.md) | The command starts over; open for a client's own `COPY` |
 | [SIGTERM cancelled the exit of a failed node](sigterm-cancels-failed-node-exit.md) | The close timeout applies after a signal too |
 | [A rejected stored expression made its table unreadable](rejected-stored-expression.md) | Retired calls still resolve; others fail only when evaluated |
 | [A global non-voter filled its disk](global-non-voter-fills-disk.md) | Shipments carry the committed index, and it checks its backlog |

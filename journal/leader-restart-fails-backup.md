@@ -8,6 +8,7 @@
 
 **Cost.** Each such read asks the leader first, so it takes at least two requests. Not measured.
 
-**What remains.** A restart of every replica of a group during one backup can still fail it, since pins are not durable. That would need a new stored format, and was not attempted.
+**What remains.** A restart of every replica of a group during one backup can still lose its snapshot, since pins are not durable. That would need a new stored format, and was not attempted.
+The command then [starts over](rolling-restart-fails-backup.md).
 
 **Test.** `TestPinnedSnapshotOutlastsARestartOfALeader`. Its first versions wiped the leader and passed without the fix, probably because the new replica replayed the whole log. It now flushes the store and restarts.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/schollz/progressbar/v3"
@@ -25,6 +26,9 @@ import (
 
 // backupSettings override the role's defaults, which suit short transactions.
 const backupSettings = "SET statement_timeout = 0; SET admission_control = off; SET unavailable_timeout = '1min'"
+
+// maxBackupAttempts bounds the snapshots that one backup command takes.
+const maxBackupAttempts = 3
 
 // unknownTotal makes a progress bar show a count instead of a percentage.
 const unknownTotal = -1
@@ -43,7 +47,7 @@ func newBackupCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			var summary backup.Summary
-			err := createFileAtomically(arguments[0], func(file io.Writer) (err error) {
+			err := createBackupFile(arguments[0], command.ErrOrStderr(), func(file io.Writer) (err error) {
 				summary, err = downloadBackup(command.Context(), url, excludedRegions, file, command.ErrOrStderr())
 				return err
 			})
@@ -57,6 +61,19 @@ func newBackupCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&excludedRegions, "exclude-region", nil,
 		"leave out the rows that are homed in this region, which may be unavailable")
 	return command
+}
+
+// createBackupFile is createFileAtomically, but starts over with an empty file if download fails with 40001. That
+// means that no replica of some group has its snapshot any more, as after a rolling restart.
+func createBackupFile(path string, progress io.Writer, download func(io.Writer) error) error {
+	for attempt := 1; ; attempt++ {
+		err := createFileAtomically(path, download)
+		var serverError *pgconn.PgError
+		if attempt == maxBackupAttempts || !errors.As(err, &serverError) || serverError.Code != pgerrcode.SerializationFailure {
+			return err
+		}
+		fmt.Fprintf(progress, "Starting over with a new snapshot: %v\n", err)
+	}
 }
 
 func connectForBackup(ctx context.Context, url string) (*pgconn.PgConn, error) {

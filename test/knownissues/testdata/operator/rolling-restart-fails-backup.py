@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A rolling restart of a group's voters fails a backup that runs through another node.
+"""A rolling restart of a group's voters fails a COPY of the backup that runs through another node.
 
 CONTROL=1 restarts only two of the three.
 """
