@@ -14,10 +14,17 @@ the shared file, or if it was restored from an older copy and killed within a se
 
 ## Two costs of the markers that stay open
 
-The same model found both. Neither loses data, and no fix was attempted.
+The same model found both. Neither loses data. The options below were rejected from reading, and none was built.
 
 **A clone makes the original suspect.** A stopped clone that shares `/dev/shm` and has written more frames contradicts the original's proof. If a voter is lost and another restarts,
 the group waits until the markers are deleted. The markers look the same as those of a newer copy that acknowledged commits in the original's cluster, and ignoring those loses the commits.
 
-**A frozen state file system blocks the exit.** Commits continue and a new process can start, but the old one does not exit after SIGTERM until the file system thaws.
-The inferred cause is the thread that saves the marker, in an uninterruptible write. Only a separate process for that write would avoid it.
+| Option | Why not |
+| --- | --- |
+| Trust a proof that was renewed after the copy's last frame | An original that is cut off renews it too, while the copy serves its cluster |
+| Draw a new disk identity when a copy starts | The markers would no longer describe the earlier copies of that disk, so they would pass `majority` |
+| Let the running original have all voters confirm it again, and then clear the clone's marker | It would work, but needs a change of the protocol: a `diskCheckResult` names only the process, so one that was sent before the copy ran would count |
+
+**A frozen state file system blocks the exit.** Commits continue, but the process does not exit after SIGTERM until the file system thaws. Its main thread has exited, and it has released its ports and its data directory.
+The inferred cause is the thread that saves the marker, in an uninterruptible write. Only a separate process for that write would avoid it. That would restore no service:
+on real processes, a new node with that state directory did not serve during the stall either, and it must read the marker first. A systemd unit or a container would also wait for the separate process.
