@@ -1,0 +1,13 @@
+# Open: a global recovery advances a sequence past the range of its column
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** A `smallint` key with one row took its default from a `bigint` sequence, the type that `CREATE SEQUENCE` gives. After `region recover global`,
+every insert failed with `22003`, although no reservation was lost. So did a `serial` column that had been altered to `smallint`. The command printed nothing about it.
+A `smallserial` or a `smallint` identity column is not affected: it skips 2,047 values.
+
+**Cause.** `skipValuesAfter` in `internal/sql/table/sequence.go` bounds the distance of 2^26 by the sequence's range, and ignores the type of the column.
+
+**Fix.** Open. The remaining range could end at the bound of the owning column's type. Until then, `setval` repairs it.
+
+**Test.** `test/knownissues/testdata/operator/sequence-skip-exceeds-column.py`, an expected failure.
