@@ -497,3 +497,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A paused gateway acknowledged commits that a recovery had aborted](paused-gateway-acknowledges-aborted-commits.md) | Open |
 | [A backup during a global recovery stores sequences that repeat values](backup-before-sequence-skip.md) | Open |
 | [A global recovery advances a sequence past the range of its column](sequence-skip-exceeds-column.md) | Open |
+| [A decommission waits for a dead node of an added region](decommission-waits-for-dead-added-voter.md) | Open |
