@@ -488,6 +488,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`ON CONFLICT` ignores the session's time zone](conflict-target-ignores-time-zone.md) | Open |
 | [CSV `COPY` drops a last row `\.` without a line ending](csv-drops-unterminated-marker-row.md) | Open |
 | [`ALTER TYPE` recomputes a generated column](type-change-recomputes-generated-column.md) | Open |
+| [An online change with a generated key brought deleted rows back](online-generated-column-keeps-old-entries.md) | Old entries are found by the generated values |
 | [`UPDATE` evaluates volatile calls in the order of `SET`](update-evaluates-in-list-order.md) | Open |
 | [An inner join with `USING` returns the right column](using-returns-right-column.md) | Open |
 | [`COPY FROM` reads a backslash at the very end of its input differently](copy-input-without-final-newline.md) | Open |

@@ -126,3 +126,39 @@ func TestChangeOfCrashedGatewayIsRolledBack(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlineChangeReplacesEntriesOfGeneratedColumn(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]string{
+		"converted":       "ALTER TABLE t ALTER third TYPE numeric(14,4)",
+		"new unique key":  "ALTER TABLE t ADD doubled int GENERATED ALWAYS AS (code * 2) STORED UNIQUE",
+		"new primary key": "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD doubled int GENERATED ALWAYS AS (code * 2) STORED PRIMARY KEY",
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const rowCount = 600
+				cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1})
+				connection := cluster.Connect(2)
+				servertest.Execute(t, connection, fmt.Sprintf(accountsTable, rowCount))
+				servertest.Execute(t, connection, "ALTER TABLE t ADD third numeric(12,2) GENERATED ALWAYS AS (code / 3.0) STORED")
+				servertest.Execute(t, connection, "CREATE INDEX ON t (third)")
+				var load writeLoad
+				for number, node := range slices.Repeat(cluster.ListNodes(), 2) {
+					writer := cluster.Connect(node)
+					load.writers.Go(func() { load.runWriter(t, writer, number, rowCount) })
+				}
+				_, err := connection.Exec(t.Context(), change)
+				load.isStopped.Store(true)
+				load.writers.Wait()
+				if err != nil {
+					t.Fatal(err)
+				}
+				checkIndexes(t, cluster.GetStore(1))
+				expected := fmt.Sprintf("%d %d", rowCount+load.insertCount.Load(), load.depositCount.Load())
+				if actual := servertest.QueryValue[string](t, connection, "SELECT count(*) || ' ' || sum(balance) FROM t"); actual != expected {
+					t.Errorf("row count and total balance are %s, expected %s", actual, expected)
+				}
+			})
+		})
+	}
+}

@@ -200,6 +200,8 @@ func (b *batch) buildTargetEntries(
 	s.Env = sessionEnvironment
 	if err == nil && isNew {
 		err = target.checkRow(s, converted, b.isBackfill)
+	} else if err == nil {
+		err = target.evaluateGenerated(s, converted) // The keys of the old entries may have a new generated column.
 	}
 	if err != nil {
 		return nil, nil, err
