@@ -486,13 +486,15 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A longer log of an abandoned disk passed the persistent marker](longer-log-passes-persistent-marker.md) | The log keeps its last 64 starts |
 | [A returning gateway committed what a recovery had aborted](gateway-commits-after-recovery-abort.md) | Open |
 | [`ON CONFLICT` ignores the session's time zone](conflict-target-ignores-time-zone.md) | Open |
-| [CSV `COPY` drops a last row `\.` without a line ending](csv-drops-unterminated-marker-row.md) | Open |
+| [CSV `COPY` dropped a last row `\.` without a line ending](csv-drops-unterminated-marker-row.md) | The marker needs a line ending |
 | [`ALTER TYPE` recomputes a generated column](type-change-recomputes-generated-column.md) | Open |
 | [An online change with a generated key brought deleted rows back](online-generated-column-keeps-old-entries.md) | Old entries are found by the generated values |
 | [`UPDATE` evaluates volatile calls in the order of `SET`](update-evaluates-in-list-order.md) | Open |
 | [An inner join with `USING` returns the right column](using-returns-right-column.md) | Open |
 | [`COPY FROM` reads a backslash at the very end of its input differently](copy-input-without-final-newline.md) | Open |
 | [A nearly full global non-voter answers no read after a crash](crash-of-nearly-full-non-voter.md) | It flushes its store early; open for the last seconds before the crash |
+| [`COPY FROM` stored a backslash at the very end of its input](copy-input-without-final-newline.md) | It is ignored, as in PostgreSQL |
+| [A nearly full global non-voter answers no read after a crash](crash-of-nearly-full-non-voter.md) | Open |
 | [A queue worker in another region never gets a job](remote-queue-worker-starves.md) | Open |
 | [A child that `SET DEFAULT` moves misses its new parent's action](set-default-child-misses-action.md) | Open |
 | [A paused gateway acknowledged commits that a recovery had aborted](paused-gateway-acknowledges-aborted-commits.md) | Open |

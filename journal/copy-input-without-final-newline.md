@@ -1,10 +1,10 @@
-# `COPY FROM` reads a backslash at the very end of its input differently
+# `COPY FROM` stored a backslash at the very end of its input
 
-**Symptom.** Found by a model that compared random `COPY` inputs with PostgreSQL 15. If the input has no final newline, a last CSV line `\.` is dropped, where PostgreSQL stores it as a value.
-In the text format a final lone backslash is stored, where PostgreSQL drops it. Neither is a listed difference.
+Found by a model that compared random `COPY` inputs with PostgreSQL 15. In the text format a final lone backslash was stored, where PostgreSQL drops it.
+The same comparison showed [a lost CSV row](csv-drops-unterminated-marker-row.md).
 
-**Cause.** Not traced. The end of the input seems to count as the end of a line.
+**Cause.** `cutTextField` took a backslash without a following byte for data.
 
-**Fix.** None yet.
+**Fix.** It ignores that backslash, also when it compares the field with the `NULL` string.
 
-**Test.** `test/knownissues/testdata/clients/copy-input-without-final-newline.py`, an expected failure.
+**Elsewhere.** In CSV a backslash is data, and stays so. **Cost.** None. **Test.** `TestBackslashAtEndOfInput`.

@@ -57,3 +57,27 @@ func TestEndMarkerWithinTextRow(t *testing.T) {
 		}
 	}
 }
+
+// The expected rows are those of PostgreSQL 15, which however ignores data after an end marker.
+func TestBackslashAtEndOfInput(t *testing.T) {
+	for _, test := range []struct{ format, data, expected string }{
+		{"csv", "a\n\\.", `[a][\.]`},
+		{"csv", "\"a\nb\"\r\n\\.", "[a\nb][\\.]"},
+		{"csv", "a\n\\.\n", "[a]"},
+		{"csv", "a\r\\.\r", "[a]"},
+		{"csv, HEADER", "\\.\na", "22P04"},
+		{"csv, HEADER", "\\.\n", ""},
+		{"csv", "a\\", `[a\]`},
+		{"text", "a\\", "[a]"},
+		{"text", "a\n\\", "[a][]"},
+		{"text", "a\\\\", `[a\]`},
+		{"text", "a\\\\\\", `[a\]`},
+		{"text, NULL 'a'", "a\\", "[]"},
+	} {
+		options := parseTestOptions(t, "FORMAT "+test.format)
+		options.columns = options.columns[:1]
+		if actual := formatRows(test.data, options); actual != test.expected {
+			t.Errorf("%s: %q was read as %q, expected %q", test.format, test.data, actual, test.expected)
+		}
+	}
+}

@@ -107,13 +107,16 @@ func (r *Reader) ReadRow() ([][]byte, error) {
 	for {
 		if err := r.readRecord(); err != nil {
 			return nil, err
-		} else if string(r.record) == `\.` {
+		} else if r.isAtEndMarker() {
 			return nil, r.checkEnd()
 		} else if len(r.record) > 0 || len(r.options.columns) <= 1 {
 			return r.splitRecord()
 		}
 	}
 }
+
+// isAtEndMarker reports whether r.record is the end marker of CSV, which without a line ending is data.
+func (r *Reader) isAtEndMarker() bool { return string(r.record) == `\.` && r.lineCount == r.line }
 
 // checkEnd returns io.EOF if nothing but line endings follows an end marker. PostgreSQL ignores the
 // rest of a text file, which silently loses rows.
@@ -148,8 +151,12 @@ func (r *Reader) readHeader() error {
 	if !r.options.hasHeader {
 		return nil
 	}
-	if err := r.readRecord(); err != nil || !r.options.matchesHeader {
+	if err := r.readRecord(); err != nil {
 		return err
+	} else if r.isAtEndMarker() {
+		return r.checkEnd()
+	} else if !r.options.matchesHeader {
+		return nil
 	}
 	fields, err := r.splitRecord()
 	for i, field := range fields {
@@ -304,7 +311,10 @@ func (r *Reader) cutTextField(data []byte) (field, rest []byte) {
 	start, end := len(r.decoded), 0
 	for end < len(data) && data[end] != r.options.delimiter {
 		value, length := data[end], 1
-		if value == '\\' && end+1 < len(data) {
+		if value == '\\' && end+1 == len(data) {
+			data = data[:end] // As in PostgreSQL, a backslash at the end of the input is ignored.
+			break
+		} else if value == '\\' {
 			value, length = decodeEscape(data[end:])
 		}
 		r.decoded, end = append(r.decoded, value), end+length
