@@ -487,7 +487,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A returning gateway committed what a recovery had aborted](gateway-commits-after-recovery-abort.md) | Open |
 | [`ON CONFLICT` ignores the session's time zone](conflict-target-ignores-time-zone.md) | Open |
 | [CSV `COPY` dropped a last row `\.` without a line ending](csv-drops-unterminated-marker-row.md) | The marker needs a line ending |
-| [`ALTER TYPE` recomputes a generated column](type-change-recomputes-generated-column.md) | Open |
+| [`ALTER TYPE` recomputed a generated column](type-change-recomputes-generated-column.md) | Stored values are converted, and kept until an input is assigned |
 | [An online change with a generated key brought deleted rows back](online-generated-column-keeps-old-entries.md) | Old entries are found by the generated values |
 | [`UPDATE` evaluates volatile calls in the order of `SET`](update-evaluates-in-list-order.md) | Open |
 | [An inner join with `USING` returns the right column](using-returns-right-column.md) | Open |

@@ -369,7 +369,7 @@ func (p *childPass) changeChild(match childMatch) error {
 		match.requireOldKey(p.state, p.parents)
 		return p.queueNextEvent(p.oldRow, match.parent.rank)
 	}
-	change := rowChange{oldRow: p.oldRow, newRow: p.newRow}
+	change := rowChange{oldRow: p.oldRow, newRow: p.newRow, assignments: match.replacements}
 	change.hasParentRegion = match.action == schema.Cascade && match.SharesRegion()
 	copy(p.newRow, p.oldRow)
 	copy(p.state.Slots[match.newKeySlot:], match.parent.newValues)

@@ -92,6 +92,8 @@ type rowChange struct {
 	origins          keyOrigins
 	// hasParentRegion is set if a cascade has copied the region of newRow from its parent.
 	hasParentRegion bool
+	// assignments, unless nil, have produced newRow, and limit the generated columns that are computed again.
+	assignments []assignment
 }
 
 func (w *writer) getBatch(s *exec.State) *batch {
@@ -150,7 +152,13 @@ func (b *batch) completeRow(change *rowChange) error {
 			return err
 		}
 	}
-	return b.checkRow(b.state, row, false)
+	if change.assignments == nil || len(b.generated) == 0 {
+		return b.checkRow(b.state, row, false)
+	}
+	if err := b.updateGenerated(b.state, change); err != nil {
+		return err
+	}
+	return b.checkConstraints(b.state, row, false)
 }
 
 func (b *batch) writeCompleted(change rowChange) (err error) {

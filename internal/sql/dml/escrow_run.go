@@ -119,7 +119,7 @@ func (m *modification) findViolation(e *escrowUpdate, b *batch, request *kv.Escr
 	if err := applyAssignments(b.state, m.assignments, b.newRow); err != nil {
 		return err
 	}
-	return b.checkRow(b.state, b.newRow, false)
+	return b.checkConstraints(b.state, b.newRow, false)
 }
 
 // readMatchingRow reports whether the row exists and passes filters.

@@ -74,7 +74,7 @@ func (m *modification) lockAndUpdate(e *escrowUpdate, b *batch, emit func() erro
 		return 0, e.checkGuardOverflow(s, request.Key, row)
 	}
 	copy(b.oldRow, row)
-	return 1, b.updateRow(m.assignments, m.firstSlot, emit)
+	return 1, b.updateRow(m.assignments, m.firstSlot, false, emit)
 }
 
 // buildLockConditions returns kv.ReadOptions.Update, which is nil if a condition cannot be evaluated.

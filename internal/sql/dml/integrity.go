@@ -251,7 +251,10 @@ func (c *IntegrityChecker) FindInvalidRows(primaryPairs []kv.Pair) error {
 		if len(c.Violations) > violationCount {
 			continue
 		}
-		if err := c.checkRow(c.state, row, true); isRowError(err) {
+		if err = c.evaluateGenerated(c.state, slices.Clone(row)); err == nil {
+			err = c.checkConstraints(c.state, row, true)
+		}
+		if isRowError(err) {
 			c.addViolation(pair.Key, "violates a constraint: %v", err)
 		} else if err != nil {
 			return err

@@ -135,6 +135,11 @@ func hasRandomFill(source *schema.Table, index schema.Index) bool {
 func (r *rebuild) removeEnforcedRules(source *schema.Table) []int {
 	target := r.target
 	if !source.HasStorage(target.table.PrimaryIndex().StorageID) {
+		// As in PostgreSQL, stored values are only converted. The region must equal its expression, which lookups use.
+		target.generated = slices.DeleteFunc(target.generated, func(generated assignment) bool {
+			isStored := source.GetColumn(target.table.Columns[generated.ordinal].ID) != nil
+			return isStored && generated.ordinal != target.layout.RegionOrdinal
+		})
 		return exec.NewSlotRange(0, len(target.table.Columns))
 	}
 	target.generated = nil

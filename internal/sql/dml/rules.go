@@ -28,9 +28,11 @@ type rowRules struct {
 	// firstSlot is where the expressions read the columns.
 	firstSlot int
 	generated []assignment
-	notNull   []int
-	checks    []check
-	indexes   []indexRule
+	// generatedInputs has the columns that each generated column reads, by its ordinal.
+	generatedInputs map[int][]int
+	notNull         []int
+	checks          []check
+	indexes         []indexRule
 	// hasIndexExpressions is set if one of indexes is partial or has an expression.
 	hasIndexExpressions bool
 }
@@ -96,6 +98,7 @@ func compileRules(scope *plan.Scope, target *schema.Table) (*rowRules, error) {
 		namespaceName: scope.Environment.Catalog.GetNamespace(target.Namespace).Name,
 		firstSlot:     scope.AddRow(target, target.Name)}
 	r.readOnlyRegions = scope.Environment.Catalog.ListReadOnlyRegions()
+	r.generatedInputs = map[int][]int{}
 	r.schemaVersion = scope.Environment.Catalog.Version
 	r.isReadable = scope.Environment.Catalog.HasPrivilege(scope.Environment.User, target, schema.Select)
 	for ordinal, column := range target.Columns {
@@ -108,6 +111,7 @@ func compileRules(scope *plan.Scope, target *schema.Table) (*rowRules, error) {
 				return nil, err
 			}
 			r.generated = append(r.generated, assignment{ordinal, value})
+			r.generatedInputs[ordinal] = r.listReadOrdinals(r.firstSlot, value)
 		}
 	}
 	for i := range target.Checks {
@@ -222,6 +226,27 @@ func (r *rowRules) evaluateGenerated(s *exec.State, row []types.Value) error {
 	return applyAssignments(s, r.generated, row)
 }
 
+// updateGenerated computes the generated columns of change.newRow that read an assigned or changed column, and the
+// region. The others keep their values, which after ALTER TYPE may differ from the results of their expressions.
+func (r *rowRules) updateGenerated(s *exec.State, change *rowChange) (err error) {
+	restoreRounding := s.SuspendFloatRounding()
+	defer restoreRounding()
+	copy(r.getSlots(s, r.firstSlot), change.newRow)
+	region := r.layout.RegionOrdinal
+	for _, generated := range r.generated {
+		inputs := r.generatedInputs[generated.ordinal]
+		assignsInput := func(a assignment) bool { return slices.Contains(inputs, a.ordinal) }
+		// region_from changes the region without an assignment.
+		readsNewRegion := slices.Contains(inputs, region) && !change.keepsColumns([]int{region})
+		if generated.ordinal != region && !readsNewRegion && !slices.ContainsFunc(change.assignments, assignsInput) {
+			change.newRow[generated.ordinal] = change.oldRow[generated.ordinal] // Undoes SET column = DEFAULT.
+		} else if change.newRow[generated.ordinal], err = generated.value.Eval(s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // checkRow computes the generated columns of row and enforces NOT NULL and CHECK. isExisting marks
 // a row that a schema change validates.
 func (r *rowRules) checkRow(s *exec.State, row []types.Value, isExisting bool) error {
@@ -230,6 +255,11 @@ func (r *rowRules) checkRow(s *exec.State, row []types.Value, isExisting bool) e
 			return err
 		}
 	}
+	return r.checkConstraints(s, row, isExisting)
+}
+
+// checkConstraints is checkRow for a row whose generated columns have their values.
+func (r *rowRules) checkConstraints(s *exec.State, row []types.Value, isExisting bool) error {
 	for _, ordinal := range r.notNull {
 		if row[ordinal].IsNull() {
 			return r.newNullError(s, row, ordinal, isExisting)

@@ -101,7 +101,7 @@ func (m *modification) Run(s *exec.State, emit func() error) (int64, error) {
 			return nil
 		}
 		if len(m.assignments) > 0 {
-			err = b.updateRow(m.assignments, m.firstSlot, emit)
+			err = b.updateRow(m.assignments, m.firstSlot, false, emit)
 		} else if err = b.write(rowChange{oldRow: b.oldRow}); err == nil {
 			err = emit()
 		}
@@ -123,12 +123,17 @@ func (m *modification) Run(s *exec.State, emit func() error) (int64, error) {
 }
 
 // updateRow applies assignments to oldRow, which is also in the slots from firstSlot.
-func (b *batch) updateRow(assignments []assignment, firstSlot int, emit func() error) error {
+// As in PostgreSQL 15, it computes all generated columns again only if isUpsert is set.
+func (b *batch) updateRow(assignments []assignment, firstSlot int, isUpsert bool, emit func() error) error {
 	copy(b.newRow, b.oldRow)
 	if err := applyAssignments(b.state, assignments, b.newRow); err != nil {
 		return err
 	}
-	if err := b.write(rowChange{oldRow: b.oldRow, newRow: b.newRow}); err != nil {
+	change := rowChange{oldRow: b.oldRow, newRow: b.newRow}
+	if !isUpsert {
+		change.assignments = assignments
+	}
+	if err := b.write(change); err != nil {
 		return err
 	}
 	err := b.emitRow(b.newRow, firstSlot, emit)

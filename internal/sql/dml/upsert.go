@@ -57,6 +57,11 @@ func (n *insertion) compileConflict(
 	if c.assignments, err = n.compileAssignments(scope, n.firstSlot, clause.TargetList); err != nil {
 		return nil, err
 	}
+	// A column that ALTER TYPE has converted can change when it is computed again, although its inputs do not.
+	recomputed := slices.DeleteFunc(listOrdinals(n.generated), func(o int) bool { return o == n.layout.RegionOrdinal })
+	if err := n.addReferences(scope, false, recomputed); err != nil {
+		return nil, err
+	}
 	if clause.WhereClause != nil {
 		c.condition, err = scope.CompileCondition(clause.WhereClause, "WHERE")
 	}
@@ -381,5 +386,5 @@ func (n *insertion) updateConflictingRow(b *batch, primaryKey []byte, excluded [
 		}
 	}
 	b.getEntry(primaryKey).stored = nil
-	return b.updateRow(c.assignments, n.firstSlot, emit)
+	return b.updateRow(c.assignments, n.firstSlot, true, emit)
 }
