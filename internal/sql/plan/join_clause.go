@@ -94,7 +94,8 @@ func (s *Scope) bindUsing(joinType pg_query.JoinType, names []string, left, righ
 		switch {
 		case joinType == pg_query.JoinType_JOIN_FULL:
 			value = &exec.Coalesce{Operation: exec.NewOperation(commonType, values...)}
-		case joinType == pg_query.JoinType_JOIN_RIGHT, joinType == pg_query.JoinType_JOIN_INNER && value != pair[0]:
+		case joinType == pg_query.JoinType_JOIN_RIGHT,
+			joinType == pg_query.JoinType_JOIN_INNER && values[0] != pair[0] && values[1] == pair[1]:
 			value = values[1]
 		}
 		merged = append(merged, column{name: name, value: value})
