@@ -493,6 +493,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [An inner join with `USING` returns the right column](using-returns-right-column.md) | Open |
 | [`COPY FROM` reads a backslash at the very end of its input differently](copy-input-without-final-newline.md) | Open |
 | [A nearly full global non-voter answers no read after a crash](crash-of-nearly-full-non-voter.md) | It flushes its store early; open for the last seconds before the crash |
+| [`UPDATE` evaluated volatile calls in the order of `SET`](update-evaluates-in-list-order.md) | Assignments are sorted by column |
 | [An inner join with `USING` returned the right column](using-returns-right-column.md) | The left one is used if both need a conversion |
 | [`COPY FROM` stored a backslash at the very end of its input](copy-input-without-final-newline.md) | It is ignored, as in PostgreSQL |
 | [A nearly full global non-voter answers no read after a crash](crash-of-nearly-full-non-voter.md) | Open |

@@ -22,17 +22,27 @@ type setList struct {
 	oldValue exec.Expr
 	// record holds the row of the latest SET (a, b) = (SELECT ...) or ROW(alias.*).
 	record *exec.Temporary
+	// firstColumn is the Colno of the item that evaluates record, or 0 if record is one of correlatedRecords.
+	firstColumn int32
+	// correlatedRecords are evaluated before all assignments.
+	correlatedRecords []exec.Expr
+	// remaining has the items of the clause from the current one on.
+	remaining []*pg_query.Node
+	table     *schema.Table
 }
 
 // compileAssignments compiles a SET list for the row at firstSlot, and the referential actions that it may cause.
+// It returns the assignments in PostgreSQL's order of evaluation: correlated subqueries for several columns, then
+// the order of the table's columns.
 func (w *writer) compileAssignments(
 	scope *plan.Scope, firstSlot int, targets []*pg_query.Node,
 ) (assignments []assignment, err error) {
-	list := setList{scope: scope}
+	list := setList{scope: scope, table: w.table}
 	var ordinals []int
 	lastIndexes := map[int]int{} // The latest assignment to each column.
-	for _, node := range targets {
+	for i, node := range targets {
 		target := node.GetResTarget()
+		list.remaining = targets[i:]
 		ordinal, err := resolveColumn(w.table, target)
 		if err != nil {
 			return nil, err
@@ -50,6 +60,13 @@ func (w *writer) compileAssignments(
 			return nil, err
 		}
 		ordinals, assignments = append(ordinals, ordinal), append(assignments, assignment{ordinal, value})
+	}
+	slices.SortStableFunc(assignments, func(a, b assignment) int { return a.ordinal - b.ordinal })
+	if len(list.correlatedRecords) > 0 {
+		first := assignments[0].value
+		assignments[0].value = &exec.Call{
+			Operation: exec.NewOperation(first.Type(), append(list.correlatedRecords, first)...), Function: selectLast,
+		}
 	}
 	return assignments, w.addReferences(scope, false, ordinals)
 }
@@ -105,7 +122,7 @@ func (l *setList) compileElement(
 	if err != nil {
 		return nil, err
 	}
-	arguments := []exec.Expr{l.oldValue, element}
+	arguments := []exec.Expr{l.oldValue}
 	for _, subscript := range subscripts {
 		value, err := l.scope.CompileAssignment(subscript.GetAIndices().Uidx, types.Int4, column.Name)
 		if err != nil {
@@ -113,31 +130,55 @@ func (l *setList) compileElement(
 		}
 		arguments = append(arguments, value)
 	}
-	return &exec.Call{Operation: exec.NewOperation(column.Type, arguments...), Function: setElement}, nil
+	return &exec.Call{Operation: exec.NewOperation(column.Type, append(arguments, element)...), Function: setElement}, nil
 }
 
 var setElement = &builtin.Function{Name: "set_element", CalledOnNull: true,
 	Eval: func(_ *builtin.Context, arguments []types.Value) (types.Value, error) {
-		return builtin.SetElement(arguments[0], arguments[2:], arguments[1])
+		last := len(arguments) - 1
+		return builtin.SetElement(arguments[0], arguments[1:last], arguments[last])
+	}}
+
+var selectLast = &builtin.Function{Name: "select_last", CalledOnNull: true, Volatility: builtin.Volatile,
+	Eval: func(_ *builtin.Context, arguments []types.Value) (types.Value, error) {
+		return arguments[len(arguments)-1], nil
 	}}
 
 func newColumnCountError() error {
 	return pgerror.New(pgerrcode.SyntaxError, "number of columns does not match number of values")
 }
 
-// compileRecordField evaluates the source for the first column, and keeps its row for the others.
+// compileRecordField evaluates the source for l.firstColumn, and keeps its row for the others.
 func (l *setList) compileRecordField(multiple *pg_query.MultiAssignRef) (exec.Expr, error) {
-	if multiple.Colno > 1 {
-		l.record = &exec.Temporary{Operation: exec.NewOperation(l.record.Type()), Slot: l.record.Slot}
-	} else if err := l.compileRecord(multiple); err != nil {
-		return nil, err
+	if multiple.Colno == 1 {
+		if err := l.compileRecord(multiple); err != nil {
+			return nil, err
+		}
+		l.chooseFirstColumn(multiple)
+	}
+	record := l.record
+	if multiple.Colno != l.firstColumn {
+		record = &exec.Temporary{Operation: exec.NewOperation(record.Type()), Slot: record.Slot}
 	}
 	field := l.record.Type().Record.Fields[multiple.Colno-1]
 	selectField := &builtin.Function{Name: field.Name, Volatility: builtin.Volatile,
 		Eval: func(_ *builtin.Context, arguments []types.Value) (types.Value, error) {
 			return arguments[0].Record().Values[multiple.Colno-1], nil
 		}}
-	return &exec.Call{Operation: exec.NewOperation(field.Type, l.record), Function: selectField}, nil
+	return &exec.Call{Operation: exec.NewOperation(field.Type, record), Function: selectField}, nil
+}
+
+// chooseFirstColumn decides when the new l.record is evaluated.
+func (l *setList) chooseFirstColumn(multiple *pg_query.MultiAssignRef) {
+	if multiple.Source.GetSubLink() != nil && len(exec.CollectSlots(l.record)) > 0 {
+		l.firstColumn, l.correlatedRecords = 0, append(l.correlatedRecords, l.record)
+		return
+	}
+	ordinals := make([]int, multiple.Ncolumns)
+	for i := range ordinals {
+		ordinals[i], _ = resolveColumn(l.table, l.remaining[i].GetResTarget()) // compileAssignments reports the error.
+	}
+	l.firstColumn = int32(slices.Index(ordinals, slices.Min(ordinals)) + 1)
 }
 
 // convertToRecord returns an expression whose value is the row of a ROW constructor or subquery.
