@@ -485,7 +485,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A stale cached leader blocked a region's recovery](stale-leader-blocks-recovery.md) | The decided commits go to all voters |
 | [A longer log of an abandoned disk passed the persistent marker](longer-log-passes-persistent-marker.md) | The log keeps its last 64 starts |
 | [A returning gateway committed what a recovery had aborted](gateway-commits-after-recovery-abort.md) | Open |
-| [`ON CONFLICT` ignores the session's time zone](conflict-target-ignores-time-zone.md) | Open |
+| [`ON CONFLICT` ignored the session's time zone](conflict-target-ignores-time-zone.md) | Such a plan serves one zone |
 | [CSV `COPY` dropped a last row `\.` without a line ending](csv-drops-unterminated-marker-row.md) | The marker needs a line ending |
 | [`ALTER TYPE` recomputed a generated column](type-change-recomputes-generated-column.md) | Stored values are converted, and kept until an input is assigned |
 | [An online change with a generated key brought deleted rows back](online-generated-column-keeps-old-entries.md) | Old entries are found by the generated values |

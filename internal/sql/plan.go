@@ -3,6 +3,7 @@ package sql
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/exec"
@@ -23,6 +24,8 @@ type planKey struct {
 	searchPath     string
 	roundsFloats   bool
 	isDayFirst     bool
+	// location matters only to a plan with DependsOnTimeZone.
+	location *time.Location
 }
 
 type compiledPlan struct {
@@ -39,15 +42,21 @@ type compiledPlan struct {
 	assumptions plan.Assumptions
 }
 
-func (p *compiledPlan) isValidFor(key planKey) bool { return p.key == key && !p.family.isOutdated() }
+func (p *compiledPlan) isValidFor(key planKey) bool {
+	if !p.DependsOnTimeZone || p.key.location.String() == key.location.String() {
+		key.location = p.key.location
+	}
+	return p.key == key && !p.family.isOutdated()
+}
 
 func (s *Session) getPlanKey(p *prepared) planKey {
-	isDayFirst := s.execution.IsDayFirst
+	env := &s.execution.Env
 	if p.isDescribed {
-		isDayFirst = p.literalEnv.IsDayFirst
+		env = &p.literalEnv
 	}
 	return planKey{
-		s.catalog.Version, s.database.OID, s.settings.GetUser(), s.settings.SearchPathText, s.roundsFloats(), isDayFirst,
+		s.catalog.Version, s.database.OID, s.settings.GetUser(), s.settings.SearchPathText, s.roundsFloats(),
+		env.IsDayFirst, env.Location,
 	}
 }
 
@@ -60,6 +69,7 @@ func (s *Session) newEnvironment(source string) *plan.Environment {
 		Regions: s.execution.Regions, Source: source, CompileMutation: dml.Compile,
 		FindVirtualTable: pgcatalog.NewVirtualTableFinder(s.catalog),
 		IsDayFirst:       s.execution.IsDayFirst,
+		Location:         s.execution.Location,
 		RoundsFloats:     s.roundsFloats(),
 	}
 }
@@ -68,7 +78,7 @@ func (s *Session) compilePlan(st *statement, key planKey, declaredTypes []types.
 	statistics *plan.Statistics) (*compiledPlan, error) {
 	s.engine.metrics.plans.Inc()
 	environment := s.newEnvironment(st.Source)
-	environment.IsDayFirst = key.isDayFirst
+	environment.IsDayFirst, environment.Location = key.isDayFirst, key.location
 	environment.Statistics, statistics.LocalRegion = statistics, s.execution.LocalRegion
 	if s.engine.config.GetTableStatistics != nil {
 		statistics.GetTable = s.engine.config.GetTableStatistics

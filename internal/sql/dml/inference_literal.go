@@ -1,18 +1,17 @@
 package dml
 
 import (
-	"time"
-
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/types"
 )
 
 // respellLiterals replaces each literal in the expressions of a conflict target by one of stored with its value.
-func respellLiterals(expressions, stored []exec.Expr, isDayFirst bool) (respelled []exec.Expr) {
+func respellLiterals(expressions, stored []exec.Expr, scope *plan.Scope) (respelled []exec.Expr) {
 	findStored := func(literal exec.Expr) (found exec.Expr) {
 		for _, root := range stored {
 			exec.Walk(root, func(candidate exec.Expr) bool {
-				if found == nil && isSameLiteral(literal, candidate, isDayFirst) {
+				if found == nil && isSameLiteral(literal, candidate, scope) {
 					found = candidate
 				}
 				return found == nil
@@ -26,7 +25,7 @@ func respellLiterals(expressions, stored []exec.Expr, isDayFirst bool) (respelle
 	return respelled
 }
 
-func isSameLiteral(literal, stored exec.Expr, isDayFirst bool) bool {
+func isSameLiteral(literal, stored exec.Expr, scope *plan.Scope) bool {
 	t, text, storedText := literal.Type(), getDateTimeText(literal), getDateTimeText(stored)
 	if text == "" || storedText == "" || !t.IsExactly(stored.Type()) {
 		return false
@@ -35,13 +34,7 @@ func isSameLiteral(literal, stored exec.Expr, isDayFirst bool) bool {
 	if err != nil {
 		return false
 	}
-	// Sessions of all time zones share a plan, so text is read in the zone in which the index was defined.
-	env := types.Env{IsDayFirst: isDayFirst}
-	if local, err := types.ParseText(nil, types.Timestamp, storedText); err == nil && t.Is(types.TimestampTZ) {
-		offset := time.Duration(local.Int()-storedValue.Int()) * time.Microsecond
-		env.Location = time.FixedZone("", int(offset.Seconds()))
-	}
-	value, err := types.ParseText(&env, t, text)
+	value, err := scope.ParseSessionLiteral(t, text)
 	return err == nil && types.Equal(value, storedValue)
 }
 

@@ -136,9 +136,8 @@ func (n *insertion) compileInference(scope *plan.Scope, infer *pg_query.InferCla
 				plan.ImplyAll(conjuncts, exec.SplitConjuncts(index.predicate))
 		}
 		stored := append(slices.Clip(declared), index.predicate)
-		isDayFirst := scope.Environment.IsDayFirst
 		return matchesIndex(elements, conjuncts) ||
-			matchesIndex(respellLiterals(elements, stored, isDayFirst), respellLiterals(conjuncts, stored, isDayFirst))
+			matchesIndex(respellLiterals(elements, stored, scope), respellLiterals(conjuncts, stored, scope))
 	}, nil
 }
 

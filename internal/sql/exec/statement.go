@@ -79,6 +79,8 @@ type Statement struct {
 	// HasSessionLiteral is set if a literal's value may depend on TimeZone or DateStyle, and
 	// HasCurrentTimeLiteral if one depends on the transaction's start, as 'today' does.
 	HasSessionLiteral, HasCurrentTimeLiteral bool
+	// DependsOnTimeZone is set if the plan is valid only in the time zone of its compilation.
+	DependsOnTimeZone bool
 	// PlanBytes is the approximate memory of the expressions and constants.
 	PlanBytes int
 

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -51,6 +52,8 @@ type Environment struct {
 	RoundsFloats bool
 	// IsDayFirst stands for the order DMY of DateStyle. It affects only errors and conflict targets.
 	IsDayFirst bool
+	// Location is the TimeZone, or nil for UTC. It affects only conflict targets.
+	Location *time.Location
 	// LocksRowsAtFetch passes every locked row through an exec.LockRows, which a suspended query needs.
 	LocksRowsAtFetch bool
 	// IsStored is set for text from the catalog, which may have calls that only an earlier release accepts.

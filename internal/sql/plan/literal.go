@@ -47,3 +47,10 @@ func (c *compiler) requireLiteral(text string, converted exec.Expr) {
 	}
 	c.statement.EagerConstants = append(c.statement.EagerConstants, converted)
 }
+
+// ParseSessionLiteral returns the value of the date or time literal text at compile time. The plan then serves only
+// the sessions of one time zone.
+func (s *Scope) ParseSessionLiteral(t types.Type, text string) (types.Value, error) {
+	s.statement.DependsOnTimeZone = true
+	return types.ParseText(&types.Env{IsDayFirst: s.Environment.IsDayFirst, Location: s.Environment.Location}, t, text)
+}
