@@ -454,6 +454,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [An older disk lost a commit after a reboot](persistent-marker.md) | A marker outside the data directory exposes it; open for snapshots of a whole machine |
 | [A mutation that the select list reads ran first](select-list-mutation-runs-first.md) | Queries are ranked in the order of evaluation |
 | [A cursor returned rows committed after `DECLARE`](advisory-cursor-leaves-declare-snapshot.md) | It waits until every clock has passed its snapshot |
+| [A locking cursor on one key returned a later commit](locking-cursor-returns-later-commit.md) | Its fetch reads at the cursor's snapshot before it locks |
 | [A change from `smallint` to `bigint` got `42883`](type-change-refuses-widened-smallint.md) | The cast to `integer` stays |
 | [A child missed a parent that got its key later](child-mutation-precedes-parent-key-update.md) | It moves, and is checked before later actions |
 | [A global write outlasted its timeout after several failures](global-write-outlasts-timeout.md) | A failed attempt's wait for read leases counts; open for the last attempt |

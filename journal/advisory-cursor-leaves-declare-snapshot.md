@@ -10,9 +10,7 @@ So a commit just after `DECLARE` got a timestamp below the snapshot.
 **Elsewhere.** `nextval`, and the unlocked reads of a `FOR UPDATE` query with a volatile call, had the same bug. A cursor that reads ahead has waited for its own clock, so only a range
 that it has not reached, on a leader with a slower clock, could show it. A large cursor did not in a short test, and gets no wait.
 
-**Remaining.** A later test showed that the fix does not cover a volatile `FOR UPDATE` cursor on one primary key, in a transaction that has read nothing else.
-Its fetch locks the row and returns the newest version, even one committed after `DECLARE`. With a range of rows, or after another read, the fetch gets `40001`.
-PostgreSQL returns that version under `READ COMMITTED`, and `40001` at the higher levels. No fix has been attempted. `locking-cursor-returns-later-commit.py` shows it.
+A locking read of one key had [another cause](locking-cursor-returns-later-commit.md).
 
 **Cost.** By calculation, up to twice the clock bound at such a `DECLARE`, of which an immediate `FETCH` already waited half. A conflict at that fetch is a little more likely.
 

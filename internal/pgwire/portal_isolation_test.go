@@ -273,6 +273,42 @@ func TestUnreadCursorExcludesLaterCommits(t *testing.T) {
 	})
 }
 
+func TestLockingCursorOnOneKeyExcludesLaterCommits(t *testing.T) {
+	runOnTwoNodes(t, func(t *testing.T, reader, writer *pgx.Conn) {
+		servertest.Execute(t, writer, `CREATE TABLE t (k int PRIMARY KEY, code int UNIQUE, v int, unused int);
+			CREATE TABLE u (k int PRIMARY KEY); INSERT INTO u VALUES (1)`)
+		const (
+			update, updateUnused    = "UPDATE t SET v = 2", "UPDATE t SET unused = 1"
+			insert                  = "INSERT INTO t VALUES (2, 2, 2, 0)"
+			oldRow, noRow, conflict = `["1"] | FETCH 1`, "FETCH 0", "40001"
+		)
+		for _, test := range []struct{ source, write, expected string }{
+			{"t WHERE k = 1 FOR UPDATE", update, conflict},
+			{"t WHERE k = 1 FOR UPDATE", "DELETE FROM t", conflict},
+			{"t WHERE k = 1 FOR UPDATE", updateUnused, oldRow},
+			{"t WHERE k = 2 FOR UPDATE", insert, noRow},
+			{"t WHERE k = 1 FOR UPDATE NOWAIT", update, conflict},
+			{"t WHERE code = 1 FOR UPDATE", update, conflict},
+			{"u JOIN t USING (k) WHERE k = 1 FOR UPDATE", update, conflict},
+			{"(SELECT (SELECT v FROM t WHERE t.k = u.k FOR UPDATE) FROM u) s", update, conflict},
+			{"t WHERE k = 1 FOR UPDATE SKIP LOCKED", update, noRow},
+			{"t WHERE k = 2 FOR UPDATE SKIP LOCKED", insert, noRow},
+			{"t FOR UPDATE SKIP LOCKED", update, noRow},
+			{"t FOR UPDATE SKIP LOCKED", updateUnused, oldRow},
+		} {
+			servertest.Execute(t, writer, "DELETE FROM t; INSERT INTO t VALUES (1, 1, 1, 0)")
+			// A transaction that starts with the same statement as a failed one would lock as a retry.
+			servertest.Execute(t, reader, "SELECT count(*) FROM u")
+			servertest.Execute(t, reader, "BEGIN; DECLARE c CURSOR FOR SELECT v + floor(random())::int FROM "+test.source)
+			servertest.Execute(t, writer, test.write)
+			if response := exchangeMessages(t, reader, "FETCH ALL c"); !strings.Contains(response, test.expected) {
+				t.Errorf("%s, after %s: got %s, expected %s", test.source, test.write, response, test.expected)
+			}
+			servertest.Execute(t, reader, "ROLLBACK")
+		}
+	})
+}
+
 func TestRetryOfAVolatileLockingCursorLocksAllRows(t *testing.T) {
 	runOnTwoNodes(t, func(t *testing.T, locker, writer *pgx.Conn) {
 		servertest.Execute(t, writer, `CREATE TABLE t (k int PRIMARY KEY, v int); CREATE SEQUENCE s;

@@ -35,6 +35,8 @@ type Recheck struct {
 	// have changed is skipped.
 	FixedSlots SlotSet
 	decoder    *table.Decoder
+	// usedColumns are the stored columns that the consumer reads.
+	usedColumns kv.ColumnSet
 }
 
 // ListKeySlots returns the slots that identify a row of layout's table, whose columns start at firstSlot.
@@ -53,6 +55,11 @@ func (n *LockRows) Prepare(needed SlotSet) SlotSet {
 	if n.Recheck != nil {
 		decoded = NewSlotRange(n.FirstSlot, len(n.Layout.Table.Columns)).Intersect(needed)
 		n.Recheck.decoder = n.Layout.Primary().NewFullDecoder()
+		var ordinals []int
+		for _, slot := range decoded {
+			ordinals = append(ordinals, slot-n.FirstSlot)
+		}
+		n.Recheck.usedColumns = n.Layout.Primary().NewDecoder(ordinals).Columns
 		needed = needed.Subtract(decoded).Union(n.Recheck.FixedSlots)
 	}
 	n.saved = n.Input.Prepare(needed.Union(ListKeySlots(n.Layout, n.FirstSlot)))
@@ -145,5 +152,27 @@ func (it *lockIterator) lockBatch() error {
 		it.keys = append(it.keys, slices.Clip(it.keyBytes[start:]))
 	}
 	it.rows = resizeSlice(it.rows, len(it.keys))
-	return it.s.Txn.Get(it.s.Ctx, it.keys, kv.ReadOptions{Lock: it.Policy}, it.rows)
+	if err := it.s.Txn.Get(it.s.Ctx, it.keys, kv.ReadOptions{Lock: it.Policy}, it.rows); err != nil {
+		return err
+	}
+	if it.Recheck != nil && it.s.ReadView != nil {
+		return it.skipChangedRows()
+	}
+	return nil
+}
+
+// skipChangedRows drops the rows of the batch whose locked version differs in usedColumns from that of the active
+// ReadView. Their writers have locked them since the view's snapshot, so SKIP LOCKED may omit them.
+func (it *lockIterator) skipChangedRows() error {
+	viewRows := make([]kv.Row, len(it.keys))
+	options := kv.ReadOptions{Columns: it.Recheck.usedColumns, IsUntracked: true}
+	if err := it.s.Txn.Get(it.s.Ctx, it.keys, options, viewRows); err != nil {
+		return err
+	}
+	for i, viewRow := range viewRows {
+		if !kv.EqualColumns(viewRow, it.rows[i], options.Columns) {
+			it.rows[i] = nil
+		}
+	}
+	return nil
 }

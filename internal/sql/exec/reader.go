@@ -194,6 +194,15 @@ func (r *indexReader) fetchNextPages(start, end int) error {
 	return r.fetch([]int{start, end})
 }
 
+// getLockPolicy leaves the lock to LockRows while a ReadView is active, because a locking read returns the rows
+// of commits after the view's snapshot.
+func (r *indexReader) getLockPolicy() kv.LockPolicy {
+	if r.read.DefersLockInView && r.s.ReadView != nil {
+		return kv.NoLock
+	}
+	return r.read.Lock
+}
+
 // fetch replaces the pages of the groups between bounds.
 func (r *indexReader) fetch(bounds []int) (err error) {
 	start, end := bounds[0], bounds[len(bounds)-1]
@@ -205,7 +214,7 @@ func (r *indexReader) fetch(bounds []int) (err error) {
 	}
 	options := kv.ReadOptions{Columns: r.read.decoder.Columns, IsUntracked: r.read.IsUntracked, Memory: r.s.RowMemory}
 	if r.read.primaryDecoder == nil {
-		options.Lock, options.AllowsHolds = r.read.Lock, r.access.IsPoint
+		options.Lock, options.AllowsHolds = r.getLockPolicy(), r.access.IsPoint
 	} else if r.read.Lock == kv.NoLock {
 		options.Join = &r.read.join
 	}
@@ -303,7 +312,7 @@ func (r *indexReader) readPrimaryRows(scans []kv.Scan) error {
 		}
 	}
 	options := kv.ReadOptions{
-		Columns: r.read.primaryDecoder.Columns, Lock: r.read.Lock, IsUntracked: r.read.IsUntracked,
+		Columns: r.read.primaryDecoder.Columns, Lock: r.getLockPolicy(), IsUntracked: r.read.IsUntracked,
 		Memory: r.s.RowMemory,
 	}
 	if len(r.keys) > 1 {

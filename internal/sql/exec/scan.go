@@ -18,6 +18,8 @@ type TableRead struct {
 	FirstSlot int
 	// Lock applies to every row that Access yields.
 	Lock kv.LockPolicy
+	// DefersLockInView suspends Lock while a ReadView is active. A LockRows must then lock the rows.
+	DefersLockInView bool
 	// IsUntracked marks the input of a LockRows that has a Recheck.
 	IsUntracked bool
 	// RowGoal, unless nil or NULL, is the number of rows that the consumer expects to read.

@@ -112,7 +112,10 @@ func (t *tableSource) isCoveredBy(index *table.Index) bool {
 }
 
 func (t *tableSource) newRead(access *accessPath, rowGoal exec.Expr) exec.TableRead {
-	return exec.TableRead{Access: access.IndexAccess, Alias: t.alias, FirstSlot: t.firstSlot, RowGoal: rowGoal}
+	return exec.TableRead{
+		Access: access.IndexAccess, Alias: t.alias, FirstSlot: t.firstSlot, RowGoal: rowGoal,
+		DefersLockInView: t.compiler.locksRowsAtFetch && t.recheck == nil,
+	}
 }
 
 // maxUnionArms bounds the scans of an index union, and the disjunctions that are tried as one.
