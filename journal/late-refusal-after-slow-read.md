@@ -16,9 +16,12 @@ Counting the elapsed time of every request would be simpler, but a long scan wou
 **Elsewhere.** These still do not count: the delay of a larger read or of a write, which the gateway cannot tell from work; round trips beyond
 half of the timeout; and a clock step during a commit wait, which must not end early.
 
-**What remains.** With the fix, audit seeds 1 to 4 and 6 passed, at a load average near 100. In seed 5 a bounded-stale query of five subqueries succeeded after 3.1 s with a timeout of 2 s,
-while three killed nodes restarted, one of them in its region. Its cause is unknown; the limit of half of the timeout on round trips is a candidate. Only the audit shows it.
+**Several slow reads.** With those fixes, audit seeds 1 to 4 and 6 passed, at a load average near 100. In seed 5 a bounded-stale query of five subqueries succeeded after 3.1 s with a timeout of 2 s,
+while three killed nodes restarted. A model reproduced that on real processes by delaying the home's node by 520 ms: 3.0 s in 3 of 3 rounds. The delays of lookups shared the limit of the round trips,
+half of the timeout. Now a lookup without locks that is late by a tenth of the timeout, and at least 200 ms, counts as a wait, and the query is refused after 2.0 s.
+That this was the cause in the audit is inferred. Shorter delays keep the limit, or jitter would add up to a refusal of any long statement. So do abandoned hedges, which may be slow pages of a scan,
+and a delay that lasts until the transport takes it for the round trip.
 
-**Cost.** A timeout below about 0.6 s now refuses a statement that meets a harmless clock step. One more clock reading for each lookup; not measured.
+**Cost.** A timeout below about 0.6 s now refuses a statement that meets a harmless clock step. A statement whose stalled lookups add up to the timeout is refused, where it used to succeed late. One more clock reading for each lookup; not measured.
 
-**Tests.** `TestUnavailableTimeoutCountsTheDelayOfAnAnsweredRead`, `TestUnavailableTimeoutCountsTheWaitAfterAClockStep`.
+**Tests.** `TestUnavailableTimeoutCountsTheDelayOfAnAnsweredRead`, `TestUnavailableTimeoutCountsTheWaitAfterAClockStep`, `TestUnavailableTimeoutBoundsTheSumOfStalledLookups`.

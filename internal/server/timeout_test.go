@@ -14,6 +14,7 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/server/servertest"
+	"regionsql/internal/transport/link"
 )
 
 const unavailableTimeout, firstOutage, maxWorkDuration = 5 * time.Second, 3 * time.Second, 300 * time.Millisecond
@@ -178,6 +179,40 @@ func TestUnavailableTimeoutCountsTheDelayOfAnAnsweredRead(t *testing.T) {
 			expectRefusalAtTimeout(t, connection, "SELECT * FROM absent WHERE id = ("+subquery+")")
 		}
 	})
+}
+
+// Every read is answered within the timeout, but the sum of their delays exceeds it.
+func TestUnavailableTimeoutBoundsTheSumOfStalledLookups(t *testing.T) {
+	const timeout = 2 * time.Second
+	for name, test := range map[string]struct {
+		delay       time.Duration
+		lookupCount int
+		isRefused   bool
+	}{
+		"stalls":       {520 * time.Millisecond, 5, true},
+		"short delays": {150 * time.Millisecond, 15, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := startWithRemoteTables(t)
+				connection := cluster.Connect(1)
+				servertest.Execute(t, connection, fmt.Sprintf("SET unavailable_timeout = '%v'", timeout))
+				query := "SELECT /*+ max_staleness(30s) */ 0"
+				for id := range test.lookupCount {
+					query += fmt.Sprintf(", (SELECT next FROM returns WHERE id = %d)", id)
+				}
+				time.Sleep(10 * time.Second)
+				servertest.Execute(t, connection, query)
+				cluster.Network.UpdateConditions(servertest.GetHost(4), servertest.GetHost(1),
+					func(conditions *link.Conditions) { conditions.Delay += test.delay })
+				if test.isRefused {
+					expectRefusalAfter(t, connection, query, timeout)
+				} else {
+					servertest.Execute(t, connection, query)
+				}
+			})
+		})
+	}
 }
 
 func TestUnavailableTimeoutCountsTheWaitAfterAClockStep(t *testing.T) {

@@ -23,6 +23,8 @@ const (
 	minOutcomeTimeout = 2 * time.Second
 	// A lookup is a read within these limits on its keys and spans, and on its result. A replica's work for it is negligible.
 	maxLookupKeyCount, maxLookupBytes = 16, 4 << 10
+	// A lookup has stalled if its delay reaches both minStallDelay and the timeout divided by stallTimeoutDivisor.
+	minStallDelay, stallTimeoutDivisor = 200 * time.Millisecond, 10
 )
 
 // statementDeadline is the one deadline of a statement, kept as the part of its timeout that is used.
@@ -78,6 +80,16 @@ func (d *statementDeadline) addRoundTrip(roundTrip time.Duration) {
 	d.used.RoundTrips += roundTrip
 }
 
+// addLookupDelay counts the time that answered lookups took beyond their round trip. A stall is a wait, to which the
+// limit of addRoundTrip does not apply. The delay of a locking read may include a wait for another transaction.
+func (d *statementDeadline) addLookupDelay(delay time.Duration, options CallOptions) {
+	if delay >= max(minStallDelay, d.timeout/stallTimeoutDivisor) && !options.WaitsForLocks {
+		d.addWait(delay)
+	} else {
+		d.addRoundTrip(delay)
+	}
+}
+
 // recordAttempt counts one attempt of calls, which ran in parallel since startedAt, against the deadline.
 func (s *Session) recordAttempt(calls []*Call, options CallOptions, startedAt time.Time) {
 	var lockWait, lagWait, roundTrip, handshakeWait time.Duration
@@ -122,15 +134,16 @@ func (s *Session) recordAttempt(calls []*Call, options CallOptions, startedAt ti
 		return
 	}
 	// The time beyond the estimated round trip is a replica's work, unless a handshake or a lookup shows otherwise.
-	var networkDelay time.Duration
 	if areLookups := s.areRemoteLookups(calls); areLookups || handshakeWait > 0 {
-		networkDelay = max(time.Since(startedAt)-lockWait-lagWait-roundTrip, 0)
-		if !areLookups {
-			networkDelay = min(networkDelay, handshakeWait)
+		networkDelay := max(time.Since(startedAt)-lockWait-lagWait-roundTrip, 0)
+		handshakeDelay := min(networkDelay, handshakeWait)
+		roundTrip += handshakeDelay
+		if areLookups {
+			d.addLookupDelay(networkDelay-handshakeDelay, options)
 		}
 	}
 	d.addWait(lagWait)
-	d.addRoundTrip(networkDelay + roundTrip)
+	d.addRoundTrip(roundTrip)
 }
 
 // areRemoteLookups reports whether calls, which have their responses, are lookups, and at least one went to
