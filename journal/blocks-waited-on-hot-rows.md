@@ -21,6 +21,15 @@ One without writes now also fails if the leader has not seen the global log up t
 
 No checkout failed at 700 or 900 a second either. There the ordinary p99 is 29 and 54 ms, against 10 ms in e00228e, probably because a stalled block now keeps its locks.
 
+**Failed attempt to remove the cost.** A block's first lock on a hot row waits for the holds, and only the later ones precede them. The known-issue scripts `hot-row-lock-admits-reservation.py` and
+`ordered-locks-deadlock.py` then pass, though a second hot row would keep both bugs. But the collapse returns. With `TestMixedCarts -mix-duration 15s`, one run each:
+
+| Checkouts a second in each region | Unchanged | First lock waits |
+| --- | --- | --- |
+| 400: p99 in ms, ordinary and locking local checkout | 10, 171 | 63, 1,169 |
+| 900: the same | 56, 229 | 8,083, 9,771 |
+| 900: checkouts that fail or time out | 0 | 1,840 |
+
 **On real processes.** On an idle machine the mix [no longer collapses](cost-of-bug-fixes.md#the-mix-with-all-shapes), but the ordinary p99 is five to nine times that of e00228e.
 With a load average of 110 to 185 on 32 cores, the real mix at 2,000 a second on 15 nodes collapsed with every binary. In one run each, with 50,000 products,
 it committed 1,094 a second with this fix, 859 without, and 1,271 with e00228e. At 600 a second on 5 nodes it committed 593, and the only error was `53400`.

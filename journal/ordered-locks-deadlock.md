@@ -9,6 +9,8 @@ It is probably a regression of [the fix for the collapse of the shop mix](blocks
 **Failed attempt.** No lock precedes a hold whose owner has `hasStalled`. The deadlock disappears in 3 of 3 rounds, but a cross-region wait spreads to the stalled transaction's other rows again.
 `TestWaitForAGlobalLockDoesNotSpreadToOtherRows`, `TestWaitersStallOnceTheLockHolderTurnsGlobal` and `TestLockPrecedesALocalHoldAfterItsStall` fail.
 
+Making a block's first lock on a hot row wait also removes this deadlock, but [the shop mix collapses again](blocks-waited-on-hot-rows.md).
+
 **Not tried.** Limiting that rule to the locks of blocks, which still contradicts the last of those tests. Letting B commit under L's lock, which would turn L's `40P01` into `40001`.
 
 **Test.** The known-issue script `ordered-locks-deadlock.py`.

@@ -6,6 +6,10 @@
 **Cause.** From reading: `lockIterator.lockBatch` locks only as many candidates as the `LIMIT` still needs, so each candidate costs a WAN round trip. By then the local worker has deleted that row,
 and the next one too. A single statement normally escapes because it is forwarded.
 
-**Fix.** None yet.
+**Failed attempt.** Each batch that misses doubles the next one. The remote block then gets a job in 0.4 s, but keeps the surplus locks. Of eight open blocks that each claim one of eight jobs,
+four get no row; without the change each gets one. An empty result beside unclaimed jobs is worse than the stall.
+
+**Not tried.** Withdrawing the surplus locks, which would still hide those jobs for a round trip. A request that makes the leader stop at the first free row would avoid that. It needs a new field of
+`ReadRequest`, and the leader would have to pass over the rows that no longer match, whose condition only the gateway can evaluate.
 
 **Test.** `test/knownissues/testdata/clients/remote-queue-worker-starves.py`, an expected failure.
