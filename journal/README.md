@@ -479,7 +479,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [An action for another key let a cascade delete a new child](unrelated-action-skips-check.md) | An action of the same foreign key counts only for its key |
 | [A partly read insert got a false `23503`](partly-read-insert-fails-check.md) | It gets no early check |
 | [A child of a large insert escaped an action](large-insert-escapes-action.md) | Checks that match a pending event are retained |
-| [An action reaches a new child whose check PostgreSQL fails first](early-check-misses-new-children.md) | Open |
+| [An action reached a new child whose check PostgreSQL fails first](early-check-misses-new-children.md) | Checks and actions are ordered by row |
 | [A stale proof overrode the persistent marker](stale-proof-overrides-persistent-marker.md) | The later frame wins; two costs of the markers are open |
 | [A small global backlog kept a nearly full node unavailable](small-global-backlog-blocks-restart.md) | A shipment carries the backlog's size |
 | [A start from an older copy made the current disk suspect](older-start-condemns-current-disk.md) | The persistent marker names its process |

@@ -14,7 +14,6 @@ Found by a model testing [the order of mutations](unread-mutation-runs-first.md)
 
 Of 6,000 statements, 39 differed before and 2 do now.
 
-**Remaining.** In those two, a cascade removes the new child's parent. The child is then cascaded too, where PostgreSQL reports `23503`. No row is left without a parent.
-A check is also left to the end if an earlier action may change its child or parent, since PostgreSQL then skips it.
+In those two, a cascade removes the new child's parent, which was [fixed later](early-check-misses-new-children.md).
 
 **Cost.** A key update under `NO ACTION` searches all regions for the old key before it fails or defers. Not measured. **Test.** `late_parent_keys.sql`, recorded from PostgreSQL 15.

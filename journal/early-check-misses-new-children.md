@@ -1,8 +1,20 @@
-# Open: an action reaches a new child whose check PostgreSQL fails first
+# An action reached a new child whose check PostgreSQL fails first
 
-Found by a model testing [the early check of new children](child-mutation-precedes-parent-key-update.md). In each case the statement succeeds and cascades to the child,
-where PostgreSQL reports `23503`. No row is left without a parent. No fix has been attempted.
+Found by a model testing [the early check of new children](child-mutation-precedes-parent-key-update.md). In each case the statement succeeded and cascaded to the child,
+where PostgreSQL reports `23503`. No row was left without a parent.
 
-- `large-insert-skips-early-check.py`: beyond 8,192 children, `dropSatisfied` has discarded the check before the parent is removed. Keeping all checks would make such a statement's memory unbounded.
-- `self-reference-follows-rekeyed-parent.py`: one mutation writes the child and then changes the parent's key. `verifyEarlierCheck` compares the ranks of mutations, not the order of rows.
-- `partly-read-insert-skips-check.py`: the child is among the rows that are read of [a partly read insert](partly-read-insert-fails-check.md).
+| Case | Cause | Fix |
+|---|---|---|
+| Over 8,192 children | `dropSatisfied` had discarded the check | `newChildren` keeps the written values until the statement ends |
+| One mutation writes the child, then changes the parent's key | Only the ranks of mutations were compared | `IsWrittenBefore` compares rows |
+| The child is among the rows that are read of [a partly read insert](partly-read-insert-fails-check.md) | Such an insert had no early check | Each reader records the rows that it has read |
+| A cascade removes the child's parent | Only the removals of mutations were examined | `verifyChecksAfterActions` examines those of the first round |
+
+**Elsewhere.** Any earlier action on the child's table suppressed the check. Now only one that changes a row with the same value does.
+`ALL`, `ANY` without `=`, upserts and inserts with `region_from` read ahead of PostgreSQL, which gave false errors in a first version. The former two count for one row, and the others for the rows read when each was evaluated.
+
+**Remaining.** Where PostgreSQL reads more rows of the insert than regionsql, the others get no early check, as under `1 IN (TABLE added)` (`constant-in-skips-early-check.py`).
+Neither does a child whose value an earlier action finds in another row. The rows of one `UPDATE` are in scan order, which can differ from PostgreSQL's physical order.
+
+**Cost.** A statement that both writes a child table and can cascade to it is charged about 130 bytes for each distinct value of that foreign key, so about two million exhaust the default memory budget.
+It also keeps 8 bytes, uncharged, for each row that it reads of a mutation. No round trip is added. **Test.** `check_order.sql`, recorded from PostgreSQL 15.

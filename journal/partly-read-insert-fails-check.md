@@ -7,7 +7,7 @@ Found by a model testing [the early check of new children](child-mutation-preced
 
 **Fix.** A mutation that is read under `EXISTS`, `ANY`, `ALL`, `LIMIT` or `RETURNING` gets no early check, unless its child is in another region than the removed parent.
 
-**Remaining.** The rows that PostgreSQL does read first get no early check either, so the action reaches them where PostgreSQL reports `23503`, as it did before that check existed.
-A join that PostgreSQL interleaves with the insert still counts as a complete read.
+**Remaining.** The rows that PostgreSQL does read first got their early check [later](early-check-misses-new-children.md).
+A join that only PostgreSQL interleaves with the insert still counts as a complete read.
 
 **Cost.** One more walk of a statement that has a mutation in `WITH`. Not measured. **Test.** `late_parent_keys.sql`, which also runs on PostgreSQL 15.

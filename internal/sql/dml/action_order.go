@@ -23,13 +23,15 @@ type eventOrder struct {
 	cause, rowNumber int
 	// ancestor is the order of the row that caused that event, or nil for a mutation.
 	ancestor *eventOrder
+	// position is zero for a row that an action has changed.
+	position exec.RowPosition
 }
 
 // getEventOrder returns the order of the row that was written last.
 func (b *batch) getEventOrder() eventOrder {
 	order := b.parents.order
-	if order.ancestor == nil && b.state.EventRank != 0 {
-		order.cause = b.state.EventRank
+	if position := b.state.Position; order.ancestor == nil && position.Step != nil {
+		order.cause, order.position = position.Step.EventRank, position
 	}
 	return order
 }
@@ -82,7 +84,7 @@ func (g *writerGroup) runActions(s *exec.State, onlyChanges bool) error {
 				return err
 			}
 		}
-		if err := s.Reserve(-byteCount); err != nil {
+		if err := cmp.Or(s.Reserve(-byteCount), g.verifyChecksAfterActions(s)); err != nil {
 			return err
 		}
 	}
@@ -362,6 +364,9 @@ func (m childMatch) requireOldKey(s *exec.State, checks *parentChecks) {
 func (p *childPass) changeChild(match childMatch) error {
 	ancestor := match.parent.order // A copy does not retain the keys of the round.
 	p.parents.hasChangedChildren, p.parents.order.cause, p.parents.order.ancestor = true, match.parent.rank, &ancestor
+	if err := p.recordChildChange(match); err != nil {
+		return err
+	}
 	if match.deletesChildren() {
 		return p.write(rowChange{oldRow: p.oldRow})
 	}

@@ -107,6 +107,7 @@ func (w *writer) getBatch(s *exec.State) *batch {
 		b.reset()
 		b.writtenRows.reset()
 		b.parents.startExecution(execution)
+		s.TracksReads = w.group.hasOrderedChecks
 		clear(b.removedKeys)
 		if w.rebuild != nil {
 			// A rewrite makes updates lock that are otherwise concurrent.

@@ -24,7 +24,10 @@ func Compile(scope *plan.Scope, node *pg_query.Node) (*plan.Mutation, error) {
 	if err != nil {
 		return nil, err
 	}
-	return mutation, getWriterGroup(scope).addInsertedParents(scope)
+	group := getWriterGroup(scope)
+	err = group.addInsertedParents(scope)
+	group.markOrderedChecks()
+	return mutation, err
 }
 
 func compileMutation(scope *plan.Scope, node *pg_query.Node) (*plan.Mutation, error) {

@@ -20,6 +20,8 @@ type foreignKey struct {
 	parentIndex                   *table.Index
 	// parentPrefix locates the parent's entry.
 	parentPrefix keyPrefix
+	// hasOrderedCheck is set if an action of the statement may reach a child that one of its mutations has written.
+	hasOrderedCheck bool
 }
 
 // keyPrefix builds the leading columns of an index's keys from the values of a foreign key.
@@ -121,6 +123,8 @@ type parentChecks struct {
 	hasRunActionsEarly bool
 	// order is that of the row that was written last.
 	order eventOrder
+	// newChildren has the values that mutations have written to foreign keys with hasOrderedCheck.
+	newChildren map[string]*newChildren
 }
 
 type parentCheck struct {
@@ -130,11 +134,6 @@ type parentCheck struct {
 	isRemoval bool
 	// hasGuessedRegion is that of the child's keyOrigins.
 	hasGuessedRegion bool
-	// isNewReference is set if a child has got these values, and eventRank is then that of the first such mutation.
-	isNewReference bool
-	// isPartlyRead is the IsPartlyRead of that mutation.
-	isPartlyRead bool
-	eventRank    int
 	// others are the checks of other foreign keys for the same parent.
 	others []parentCheck
 }
@@ -153,9 +152,6 @@ func (c *parentCheck) merge(check parentCheck) {
 	if check.hasSameConstraint(*c) {
 		c.isRemoval = c.isRemoval || check.isRemoval
 		c.hasGuessedRegion = c.hasGuessedRegion && check.hasGuessedRegion
-		if check.isNewReference && (!c.isNewReference || check.eventRank < c.eventRank) {
-			c.isNewReference, c.eventRank, c.isPartlyRead = true, check.eventRank, check.isPartlyRead
-		}
 		return
 	}
 	check.values = slices.Clone(check.values)
@@ -182,6 +178,7 @@ func (p *parentChecks) startExecution(execution uint64) {
 		p.keys.reset()
 		p.execution, p.checks, p.values, p.missingCount = execution, p.checks[:0], p.values[:0], 0
 		p.hasChangedChildren, p.hasRunActionsEarly, p.order, p.unsatisfiable = false, false, eventOrder{}, nil
+		p.newChildren = nil
 	}
 }
 
@@ -203,10 +200,14 @@ func (p *parentChecks) addChild(s *exec.State, key *foreignKey, change *rowChang
 	start := len(p.values)
 	p.values = appendProjection(p.values, change.newRow, key.childOrdinals)
 	check := parentCheck{foreignKey: key, values: p.values[start:], hasGuessedRegion: change.origins.hasGuessedRegion}
-	check.isNewReference, check.eventRank = !change.keepsColumns(key.listDeclaredOrdinals()), s.EventRank
-	check.isPartlyRead = s.IsPartlyRead
 	if !check.isSatisfiable() && !s.ConstraintModes.IsDeferred(&key.ForeignKey) {
 		return check.newError(s)
+	}
+	if key.hasOrderedCheck && s.Position.Step != nil && p.order.ancestor == nil &&
+		!change.keepsColumns(key.listDeclaredOrdinals()) && !s.ConstraintModes.IsDeferred(&key.ForeignKey) {
+		if err := p.recordNewChild(s, key, check.values); err != nil {
+			return err
+		}
 	}
 	if !p.add(s, check, change.newHome) {
 		p.values = p.values[:start]

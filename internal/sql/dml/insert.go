@@ -269,6 +269,7 @@ func (n *insertion) evaluateRows(b *batch, visit func(keyOrigins) error) error {
 					return err
 				}
 			}
+			origins.readCount = s.Position.ReadCount
 			if n.searchesParentsInBatches() {
 				err = b.queueChildRow(origins, visit)
 			} else {

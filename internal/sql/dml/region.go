@@ -160,6 +160,7 @@ func (b *batch) visitChildRows(visit func(keyOrigins) error) error {
 	err := b.parentRegion.fillKnownRegions(b.state, rows)
 	for i := 0; i < len(rows.origins) && err == nil; i++ {
 		copy(b.newRow, rows.getRow(i))
+		b.state.Position.ReadCount = rows.origins[i].readCount
 		err = visit(rows.origins[i])
 	}
 	return err

@@ -27,6 +27,8 @@ type keyOrigins struct {
 	drawn uint64
 	// hasGuessedRegion is set if region_from found no parent from which to take the region.
 	hasGuessedRegion bool
+	// readCount is the exec.RowPosition.ReadCount at which the row was evaluated.
+	readCount int
 }
 
 func isSequenceCall(expression exec.Expr) bool {

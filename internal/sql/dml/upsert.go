@@ -303,6 +303,7 @@ func (n *insertion) upsertRows(b *batch, proposed *proposedRows, emit func() err
 		}
 	}
 	for i, origins := range proposed.origins {
+		b.state.Position.ReadCount = origins.readCount
 		if err := n.upsertRow(b, proposed.getRow(i), origins, emit); err != nil {
 			return err
 		}

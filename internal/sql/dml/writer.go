@@ -38,6 +38,8 @@ type writerGroup struct {
 	insertions []*insertion
 	// local holds the parentChecks.
 	local int
+	// hasOrderedChecks is set if a foreign key has hasOrderedCheck.
+	hasOrderedChecks bool
 }
 
 func getWriterGroup(scope *plan.Scope) *writerGroup {

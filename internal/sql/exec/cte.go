@@ -16,6 +16,9 @@ type commonTableState struct {
 	input      Iterator
 	isOpen     bool
 	isComplete bool
+	// firstRowNumber and readers belong to the Output of a mutation. The former is the Number of its first RowPosition.
+	firstRowNumber int
+	readers        []outputReader
 }
 
 // reset empties the table and makes s its owner.
@@ -23,6 +26,7 @@ func (t *CommonTable) reset(s *State) *commonTableState {
 	local := GetLocal[commonTableState](s, t.Local)
 	local.execution, local.isOpen, local.isComplete = s.root.execution, false, t.Plan == nil
 	local.rows.reset(s, t.Slots)
+	local.readers = nil
 	return local
 }
 
@@ -99,6 +103,9 @@ func (it *commonTableIterator) Next() (bool, error) {
 		}
 	}
 	copy(it.s.Slots[it.FirstSlot:], it.local.rows.getRow(it.position))
+	if root := it.s.root; root.TracksReads && root.Position.Step != nil && it.Table.Plan == nil {
+		root.recordRead(it.local, it.position)
+	}
 	it.position++
 	return yieldRow(it.s.CheckCancellation())
 }

@@ -135,9 +135,11 @@ type State struct {
 	meter                  memory.Meter
 	// rowCounts is not nil under EXPLAIN ANALYZE.
 	rowCounts map[Node]*int64
-	// IsPartlyRead and EventRank are those of the running MutationStep.
-	IsPartlyRead bool
-	EventRank    int
+	// Position is that of the next row of the running MutationStep. Its Step is nil outside of one.
+	Position RowPosition
+	// TracksReads makes the execution record the reads that IsWrittenBefore needs.
+	TracksReads bool
+	readCount   int
 	// isIncremental is set if the execution takes locks and may be suspended (incremental.go). fetchCount, if
 	// positive, is the number of rows that the client still waits for.
 	isIncremental bool

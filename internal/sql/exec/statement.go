@@ -50,6 +50,8 @@ type MutationStep struct {
 	TableOID  schema.OID
 	// IsPartlyRead is set if PostgreSQL may write some of the step's rows later than EventRank says.
 	IsPartlyRead bool
+	// IsReadAhead is set if a reader may buffer all rows of Output where PostgreSQL reads only the first.
+	IsReadAhead bool
 }
 
 // Statement is a compiled statement. It is safe for concurrent use.
@@ -144,7 +146,7 @@ func (c *Cursor) start(context *Context, parameters []types.Value) (err error) {
 	context.MayForward = context.MayForward && len(steps) <= 1 // Another mutation may write in this region.
 	s.memoryUsed, s.memoryPeak, s.meter = 0, 0, memory.Meter{}
 	s.isIncremental = context.MaySuspend && (c.statement.HasAdvisoryCalls || c.statement.HasLockingClause)
-	s.fetchCount = 0
+	s.fetchCount, s.Position = 0, RowPosition{}
 	c.rowCount, c.isExhausted = 0, c.root == nil
 	for _, constant := range c.statement.EagerConstants {
 		if _, err := constant.Eval(s); err != nil {
@@ -152,9 +154,9 @@ func (c *Cursor) start(context *Context, parameters []types.Value) (err error) {
 		}
 	}
 	for i := range steps {
-		c.step, s.EventRank, s.IsPartlyRead = &steps[i], steps[i].EventRank, steps[i].IsPartlyRead
+		c.step, s.Position.Step = &steps[i], &steps[i]
 		if c.step.Output != nil {
-			c.step.Output.reset(s)
+			c.step.Output.reset(s).firstRowNumber = s.Position.Number
 		}
 		rowCount, err := c.step.Operation.Run(s, c.emit)
 		if err != nil {
@@ -164,6 +166,7 @@ func (c *Cursor) start(context *Context, parameters []types.Value) (err error) {
 			c.rowCount = rowCount
 		}
 	}
+	s.Position.Step = nil
 	for i := range steps {
 		if err := steps[i].Operation.Finish(s); err != nil {
 			return err
@@ -188,7 +191,7 @@ func (c *Cursor) advanceRoot() (bool, error) {
 
 func (c *Cursor) saveReturning() error {
 	s, output := c.state, c.step.Output
-	if output == nil {
+	if s.Position.Number++; output == nil {
 		return nil
 	}
 	if err := s.evalInto(s.Slots[output.Slots[0]:], c.step.Returning); err != nil {

@@ -24,7 +24,7 @@ func (s *Scope) rankMutations(
 			order.visitName(definition.Ctename, scope)
 		}
 	}
-	partlyRead := listPartlyReadQueries(statement, scope)
+	partlyRead, readAhead := listPartlyReadQueries(statement, scope), listReadAheadQueries(statement, scope)
 	for position, definition := range order.definitions {
 		rank := position - readCount
 		if rank >= 0 {
@@ -33,6 +33,7 @@ func (s *Scope) rankMutations(
 		if index, isMutation := stepIndexes[definition]; isMutation {
 			s.statement.Mutations[index].EventRank = rank
 			s.statement.Mutations[index].IsPartlyRead = slices.Contains(partlyRead, definition)
+			s.statement.Mutations[index].IsReadAhead = slices.Contains(readAhead, definition)
 		}
 	}
 }
@@ -61,6 +62,20 @@ func listPartlyReadQueries(statement proto.Message, scope *withScope) []*pg_quer
 	}
 	visit(statement)
 	parse.WalkChildren(statement, visit)
+	return order.definitions
+}
+
+// listReadAheadQueries returns the WITH queries of scope under ALL, or under ANY with another operator than =.
+// PostgreSQL does not hash those, and stops at the first row that decides the comparison.
+func listReadAheadQueries(statement proto.Message, scope *withScope) []*pg_query.CommonTableExpr {
+	order := readOrder{isVisited: map[proto.Message]bool{}}
+	for _, link := range parse.ListNodes[*pg_query.SubLink](statement) {
+		isEquality := len(link.OperName) == 0 || link.OperName[len(link.OperName)-1].GetString_().GetSval() == "="
+		if link.SubLinkType == pg_query.SubLinkType_ALL_SUBLINK ||
+			link.SubLinkType == pg_query.SubLinkType_ANY_SUBLINK && !isEquality {
+			order.visitTree(link, scope)
+		}
+	}
 	return order.definitions
 }
 
