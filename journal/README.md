@@ -444,6 +444,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A global non-voter filled its disk](global-non-voter-fills-disk.md) | Shipments carry the committed index, and it checks its backlog |
 | [Join aliases blocked `DROP COLUMN` after `ADD COLUMN`](join-aliases-block-drop-column.md) | The new column gets an unused alias |
 | [An exempt row failed a commit after an update or a rollback](updated-exempt-row-fails-commit.md) | Only changes of the key count, and `ROLLBACK TO` discards checks |
+| [An exempt row failed a commit after a change of its primary key](rekeyed-exempt-row-fails-commit.md) | The exemption follows the row |
 | [A recovery from a backup undid a `setval`](backup-undoes-setval.md) | Each sequence records the end of the surviving global log |
 | [A clean stop of an idle read replica split a bulk commit](clean-stop-splits-bulk-commit.md) | The rollback also tries each copy's oldest versions |
 | [A restarted read replica dropped the versions for a rollback](restart-drops-retained-versions.md) | It waits a minute for a silent sibling |

@@ -9,6 +9,6 @@ of an old row with that key. It also did for a removal of the missing parent tha
 
 **Elsewhere.** A spilled write buffer and concurrent updates keep the same column sets.
 
-**Remaining.** The false error stays if the update changes the old row's primary key or region, or a column whose identifier is a multiple of 63 from one of the key's.
+**Remaining.** The false error stays if the update changes a column whose identifier is a multiple of 63 from one of the key's. A change of the primary key or region was [fixed later](rekeyed-exempt-row-fails-commit.md).
 
 **Cost.** None. **Test.** `deferred.sql`, recorded from PostgreSQL 15.

@@ -199,6 +199,9 @@ func (b *batch) writeCompleted(change rowChange) (err error) {
 		}
 	}
 	for _, key := range b.foreignKeys {
+		if change.newRow != nil {
+			key.trackExemption(b.state, &change, b.parents.order.ancestor == nil)
+		}
 		if err := b.parents.addChild(b.state, key, &change); err != nil {
 			return err
 		}

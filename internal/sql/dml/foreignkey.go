@@ -322,20 +322,6 @@ func findOrphan(s *exec.State, missing []parentCheck) error {
 	return nil
 }
 
-// isExempt reports whether k is NOT VALID and the transaction has not written child's columns of k. It may
-// then lack its parent.
-func (k *foreignKey) isExempt(s *exec.State, child []types.Value) bool {
-	if !k.NotValid {
-		return false
-	}
-	var columns kv.ColumnSet
-	for _, ordinal := range k.childOrdinals {
-		columns |= k.child.table.Columns[ordinal].ID.Set()
-	}
-	home, err := k.child.layout.GetHome(child)
-	return err == nil && !s.Txn.HasWritten(k.child.layout.Primary().AppendKey(nil, home, child), columns)
-}
-
 // searchOtherHomes returns copies of the checks whose parent is neither in rows nor in another home.
 func (p *parentChecks) searchOtherHomes(s *exec.State, rows []kv.Row) (missing []parentCheck, err error) {
 	var keys [][]byte

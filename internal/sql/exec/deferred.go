@@ -13,6 +13,13 @@ type DeferredKey struct {
 	IsRemoval bool
 }
 
+// ExemptRows identifies, by constraint and primary key, the rows that predate a NOT VALID foreign key and that the
+// transaction has moved without changing their reference.
+type ExemptRows struct {
+	Keys      map[string]bool
+	ByteCount int
+}
+
 // ConstraintModes is the immutable result of SET CONSTRAINTS: true for DEFERRED.
 type ConstraintModes map[schema.OID]bool
 

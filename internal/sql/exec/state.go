@@ -67,6 +67,8 @@ type Context struct {
 	RowMemory *arena.Arena[byte]
 	// DeferredKeys belong to Txn, which must not commit while a row has one of them without a parent.
 	DeferredKeys []DeferredKey
+	// ExemptRows also belongs to Txn.
+	ExemptRows ExemptRows
 	// AcceptsCommittedRow lets the statement's mutation set GetCommittedRow instead of emitting its only row.
 	// The caller then calls that after the commit.
 	AcceptsCommittedRow bool
