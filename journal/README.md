@@ -500,7 +500,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`COPY FROM` stored a backslash at the very end of its input](copy-input-without-final-newline.md) | It is ignored, as in PostgreSQL |
 | [A nearly full global non-voter answers no read after a crash](crash-of-nearly-full-non-voter.md) | Open |
 | [A queue worker in another region never gets a job](remote-queue-worker-starves.md) | Open |
-| [A child that `SET DEFAULT` moves misses its new parent's action](set-default-child-misses-action.md) | Open |
+| [A child that `SET DEFAULT` moved missed its new parent's action](set-default-child-misses-action.md) | It is matched without its region |
 | [A paused gateway acknowledged commits that a recovery had aborted](paused-gateway-acknowledges-aborted-commits.md) | Open |
 | [A backup during a global recovery stores sequences that repeat values](backup-before-sequence-skip.md) | Open |
 | [A global recovery advances a sequence past the range of its column](sequence-skip-exceeds-column.md) | Open |

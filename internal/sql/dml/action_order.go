@@ -84,6 +84,9 @@ func (g *writerGroup) runActions(s *exec.State, onlyChanges bool) error {
 				return err
 			}
 		}
+		if err := g.verifyDefaultedChildren(s); err != nil {
+			return err
+		}
 		if err := cmp.Or(s.Reserve(-byteCount), g.verifyChecksAfterActions(s)); err != nil {
 			return err
 		}
@@ -387,7 +390,12 @@ func (p *childPass) changeChild(match childMatch) error {
 	if err := p.write(change); err != nil {
 		return err
 	}
-	return p.queueNextEvent(p.newRow, match.parent.rank)
+	queuedCount := len(p.changedChildren)
+	err := p.queueNextEvent(p.newRow, match.parent.rank)
+	if len(p.changedChildren) == queuedCount {
+		p.recordDefaultedChild(match)
+	}
+	return err
 }
 
 func (m childMatch) movesToHigherHome() bool {
@@ -415,14 +423,19 @@ func (e *eventGroup) findKey(child []types.Value, rank int) *removedKey {
 	if e.keys[len(e.keys)-1].rank <= rank || countNulls(child, e.childOrdinals) > 0 {
 		return nil
 	}
+	ordinals := e.childOrdinals
+	if e.reachesOtherHomes() {
+		// SET DEFAULT leaves a child in its own home if the statement has removed the default parent.
+		ordinals = e.listDeclaredOrdinals()
+	}
 	if e.keysByValue == nil {
 		e.keysByValue = make(map[string][]*removedKey, len(e.keys))
 		for i := range e.keys {
-			value := string(appendGroupKeys(nil, e.keys[i].oldValues))
+			value := string(appendGroupKeys(nil, e.keys[i].oldValues[:len(ordinals)]))
 			e.keysByValue[value] = append(e.keysByValue[value], &e.keys[i])
 		}
 	}
-	for _, key := range e.keysByValue[string(appendGroupKeys(nil, appendProjection(nil, child, e.childOrdinals)))] {
+	for _, key := range e.keysByValue[string(appendGroupKeys(nil, appendProjection(nil, child, ordinals)))] {
 		if key.rank > rank {
 			return key
 		}

@@ -46,8 +46,13 @@ func (g *writerGroup) markOrderedChecks() {
 
 // findNewChildren returns the entry for values of key, or nil. It leaves the entry's map key in p.key.
 func (p *parentChecks) findNewChildren(key *foreignKey, values []types.Value) *newChildren {
+	return p.newChildren[string(p.encodeReference(key, values))]
+}
+
+// encodeReference sets p.key to the OID of key and to values, without a shared region, and returns it.
+func (p *parentChecks) encodeReference(key *foreignKey, values []types.Value) []byte {
 	p.key = appendGroupKeys(binary.BigEndian.AppendUint64(p.key[:0], uint64(key.OID)), values[:len(key.Columns)])
-	return p.newChildren[string(p.key)]
+	return p.key
 }
 
 // recordNewChild notes that the running mutation gives its current row the values of key.

@@ -125,6 +125,8 @@ type parentChecks struct {
 	order eventOrder
 	// newChildren has the values that mutations have written to foreign keys with hasOrderedCheck.
 	newChildren map[string]*newChildren
+	// defaultedChildren has the first event of the current round whose SET DEFAULT has written each value.
+	defaultedChildren map[string]*removedKey
 }
 
 type parentCheck struct {
@@ -178,7 +180,7 @@ func (p *parentChecks) startExecution(execution uint64) {
 		p.keys.reset()
 		p.execution, p.checks, p.values, p.missingCount = execution, p.checks[:0], p.values[:0], 0
 		p.hasChangedChildren, p.hasRunActionsEarly, p.order, p.unsatisfiable = false, false, eventOrder{}, nil
-		p.newChildren = nil
+		p.newChildren, p.defaultedChildren = nil, nil
 	}
 }
 

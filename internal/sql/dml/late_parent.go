@@ -64,7 +64,7 @@ func (g *writerGroup) findChildrenInOtherHomes(s *exec.State) iter.Seq[remoteChi
 		var buffer []byte
 		for _, parent := range g.writers {
 			for i, r := range parent.references {
-				if !r.SharesRegion() || r.child.mutationCount == 0 || r.event == parentMoved || r.action == schema.NoAction {
+				if !r.reachesOtherHomes() || r.child.mutationCount == 0 && !g.setsDefaultIn(r) {
 					continue
 				}
 				b := parent.getBatch(s)
@@ -82,6 +82,20 @@ func (g *writerGroup) findChildrenInOtherHomes(s *exec.State) iter.Seq[remoteChi
 			}
 		}
 	}
+}
+
+// reachesOtherHomes reports whether the action of r concerns a child with the parent's key in another home.
+func (r *reference) reachesOtherHomes() bool {
+	return r.SharesRegion() && r.event != parentMoved && r.action != schema.NoAction
+}
+
+// setsDefaultIn reports whether an action of the statement can assign a default to a child column of target.
+func (g *writerGroup) setsDefaultIn(target *reference) bool {
+	return slices.ContainsFunc(g.writers, func(parent *writer) bool {
+		return slices.ContainsFunc(parent.references, func(r *reference) bool {
+			return r.action == schema.SetDefault && r.child == target.child && r.sharesColumn(target)
+		})
+	})
 }
 
 // replaceRegion returns a copy of values, those of k, with the region of home.
