@@ -478,6 +478,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A failed query sent a stale block's global reads to the leader](failed-query-redirects-global-reads.md) | They stay local unless the snapshot moves |
 | [Blocks that lock rows in one order deadlock after a stall](ordered-locks-deadlock.md) | Open; waiting for stalled holds spreads cross-region waits |
 | [An action for another key let a cascade delete a new child](unrelated-action-skips-check.md) | An action of the same foreign key counts only for its key |
+| [A mutation that only `RETURNING` reads ran before the statement](returning-reads-mutation-early.md) | It runs after the first row |
 | [A partly read insert got a false `23503`](partly-read-insert-fails-check.md) | It gets no early check |
 | [A child of a large insert escaped an action](large-insert-escapes-action.md) | Checks that match a pending event are retained |
 | [An action reached a new child whose check PostgreSQL fails first](early-check-misses-new-children.md) | Checks and actions are ordered by row |

@@ -73,6 +73,9 @@ func (m *modification) runEscrow(b *batch, emit func() error) (rowCount int64, i
 	if e.candidates == nil {
 		return m.updateInEscrow(b, emit)
 	}
+	if s.RunPostponedSteps != nil {
+		return 0, false, nil // A postponed mutation may change a row whose hold is already queued.
+	}
 	buffers := exec.GetLocal[candidateBuffers](s, e.candidates.local)
 	defer func() { clear(buffers.values) }()
 	if err := e.collectCandidates(s, buffers); errors.Is(err, errNeedsExclusiveLocks) {

@@ -270,7 +270,7 @@ func (n *insertion) evaluateRows(b *batch, visit func(keyOrigins) error) error {
 				}
 			}
 			origins.readCount = s.Position.ReadCount
-			if n.searchesParentsInBatches() {
+			if n.searchesParentsInBatches() && s.RunPostponedSteps == nil {
 				err = b.queueChildRow(origins, visit)
 			} else {
 				err = visit(origins)
@@ -293,6 +293,7 @@ func (n *insertion) Run(s *exec.State, emit func() error) (int64, error) {
 		return 0, err
 	}
 	b := n.getBatch(s)
+	emit = b.runPostponedBefore(emit)
 	before := b.rowCount
 	var err error
 	if n.conflict != nil {

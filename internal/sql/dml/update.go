@@ -82,6 +82,7 @@ func (m *modification) Run(s *exec.State, emit func() error) (int64, error) {
 		return 0, err
 	}
 	b := m.getBatch(s)
+	emit = b.runPostponedBefore(emit)
 	if m.escrow != nil {
 		if rowCount, isDone, err := m.runEscrow(b, emit); isDone || err != nil {
 			return rowCount, err

@@ -170,7 +170,7 @@ func (n *insertion) runUpsert(b *batch, emit func() error) error {
 			return err
 		}
 		proposed.addRow(b.newRow, change.origins)
-		if !proposed.isFull() {
+		if !proposed.isFull() && b.state.RunPostponedSteps == nil {
 			return nil
 		}
 		err := n.upsertRows(b, proposed, emit)

@@ -36,6 +36,8 @@ func (s *State) IsWrittenBefore(first, second RowPosition) bool {
 	switch {
 	case first.Step == second.Step:
 		return first.Number < second.Number
+	case first.Step.EventRank == 0 && second.Step.IsReadByReturning:
+		return first.Number == GetLocal[commonTableState](s.root, first.Step.Output.Local).firstRowNumber
 	case first.Step.EventRank > second.Step.EventRank:
 		return false
 	case first.Step.Output == nil || !first.Step.IsPartlyRead && first.Step.EventRank <= 0 && second.Step.EventRank > 0:

@@ -139,6 +139,9 @@ type State struct {
 	rowCounts map[Node]*int64
 	// Position is that of the next row of the running MutationStep. Its Step is nil outside of one.
 	Position RowPosition
+	// RunPostponedSteps is set until the steps with IsPostponed run. The running mutation calls it before it emits its
+	// first row, and must have no other row buffered then.
+	RunPostponedSteps func() error
 	// TracksReads makes the execution record the reads that IsWrittenBefore needs.
 	TracksReads bool
 	readCount   int

@@ -52,6 +52,10 @@ type MutationStep struct {
 	IsPartlyRead bool
 	// IsReadAhead is set if a reader may buffer all rows of Output where PostgreSQL reads only the first.
 	IsReadAhead bool
+	// IsReadByReturning is set if the statement's own mutation reads the step only in RETURNING.
+	IsReadByReturning bool
+	// IsPostponed is set if such a step runs after the first row of that mutation, which it follows in Mutations.
+	IsPostponed bool
 }
 
 // Statement is a compiled statement. It is safe for concurrent use.
@@ -112,8 +116,9 @@ type Cursor struct {
 	// could read rows that the transaction changes before that.
 	isOpenDeferred bool
 	// step is the running mutation, and emit is the method value of saveReturning.
-	step *MutationStep
-	emit func() error
+	step          *MutationStep
+	emit          func() error
+	nextStepIndex int
 }
 
 // Start runs the statement's mutations and returns a cursor before the first result row.
@@ -153,17 +158,10 @@ func (c *Cursor) start(context *Context, parameters []types.Value) (err error) {
 			return err
 		}
 	}
-	for i := range steps {
-		c.step, s.Position.Step = &steps[i], &steps[i]
-		if c.step.Output != nil {
-			c.step.Output.reset(s).firstRowNumber = s.Position.Number
-		}
-		rowCount, err := c.step.Operation.Run(s, c.emit)
-		if err != nil {
+	c.nextStepIndex = 0
+	for c.nextStepIndex < len(steps) {
+		if err := c.runNextStep(); err != nil {
 			return err
-		}
-		if !c.countsRows && c.step.EventRank == 0 {
-			c.rowCount = rowCount
 		}
 	}
 	s.Position.Step = nil
@@ -177,6 +175,37 @@ func (c *Cursor) start(context *Context, parameters []types.Value) (err error) {
 		return nil
 	}
 	return c.root.Open()
+}
+
+func (c *Cursor) runNextStep() error {
+	s, step := c.state, &c.statement.Mutations[c.nextStepIndex]
+	c.step, s.Position.Step, s.RunPostponedSteps = step, step, nil
+	if c.nextStepIndex++; step.EventRank == 0 && c.isNextStepPostponed() {
+		s.RunPostponedSteps = c.runPostponedSteps
+	}
+	if step.Output != nil {
+		step.Output.reset(s).firstRowNumber = s.Position.Number
+	}
+	rowCount, err := step.Operation.Run(s, c.emit)
+	if !c.countsRows && step.EventRank == 0 {
+		c.rowCount = rowCount
+	}
+	return err
+}
+
+func (c *Cursor) isNextStepPostponed() bool {
+	return c.nextStepIndex < len(c.statement.Mutations) && c.statement.Mutations[c.nextStepIndex].IsPostponed
+}
+
+func (c *Cursor) runPostponedSteps() error {
+	step := c.step
+	for c.isNextStepPostponed() {
+		if err := c.runNextStep(); err != nil {
+			return err
+		}
+	}
+	c.step, c.state.Position.Step = step, step
+	return nil
 }
 
 func (c *Cursor) advanceRoot() (bool, error) {

@@ -17,7 +17,15 @@ func (s *Scope) rankMutations(
 	stepIndexes map[*pg_query.CommonTableExpr]int,
 ) {
 	order := readOrder{isVisited: map[proto.Message]bool{}}
+	returning := getReturningList(statement)
+	for _, target := range returning {
+		order.isVisited[target] = true
+	}
 	order.visitTree(statement, nil)
+	inputCount := len(order.definitions)
+	for _, target := range returning {
+		order.visitTree(target.GetResTarget(), (*withScope)(nil).addClause(clause))
+	}
 	readCount, scope := len(order.definitions), (*withScope)(nil).addClause(clause)
 	for _, definition := range slices.Backward(definitions) {
 		if _, isMutation := stepIndexes[definition]; isMutation {
@@ -34,8 +42,37 @@ func (s *Scope) rankMutations(
 			s.statement.Mutations[index].EventRank = rank
 			s.statement.Mutations[index].IsPartlyRead = slices.Contains(partlyRead, definition)
 			s.statement.Mutations[index].IsReadAhead = slices.Contains(readAhead, definition)
+			s.statement.Mutations[index].IsReadByReturning = position >= inputCount && position < readCount
 		}
 	}
+}
+
+// getReturningList returns nil unless statement is a mutation with RETURNING.
+func getReturningList(statement proto.Message) []*pg_query.Node {
+	node, _ := statement.(*pg_query.Node)
+	return slices.Concat(node.GetInsertStmt().GetReturningList(), node.GetUpdateStmt().GetReturningList(),
+		node.GetDeleteStmt().GetReturningList())
+}
+
+// postponeMutations ranks the steps with IsReadByReturning after the last of steps, the statement's own mutation, and
+// sorts steps by rank. It returns false, having done nothing, if none of them changes the table of that mutation.
+func postponeMutations(steps []exec.MutationStep) bool {
+	tableOID, shift, isNeeded := steps[len(steps)-1].TableOID, 0, false
+	for _, step := range steps {
+		if step.IsReadByReturning {
+			shift, isNeeded = max(shift, 1-step.EventRank), isNeeded || step.TableOID == tableOID
+		}
+	}
+	if !isNeeded {
+		return false
+	}
+	for i := range steps {
+		if step := &steps[i]; step.IsReadByReturning || step.EventRank > 0 {
+			step.EventRank, step.IsPostponed = step.EventRank+shift, step.IsReadByReturning
+		}
+	}
+	slices.SortFunc(steps, func(a, b exec.MutationStep) int { return a.EventRank - b.EventRank })
+	return true
 }
 
 // listPartlyReadQueries returns the WITH queries of scope that PostgreSQL may not have read to the end when a row
@@ -82,7 +119,7 @@ func listReadAheadQueries(statement proto.Message, scope *withScope) []*pg_query
 // orderMutations returns steps, which are in the order of their definitions, such that those of one table run in
 // the order of EventRank. Otherwise earlier steps run first, so that a child with region_from rarely has to move.
 func orderMutations(steps []exec.MutationStep) (ordered []exec.MutationStep) {
-	if len(steps) < 2 {
+	if len(steps) < 2 || postponeMutations(steps) {
 		return steps
 	}
 	// A step can read only the output of a step with both a lower index and a lower rank.
