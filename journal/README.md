@@ -492,14 +492,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [CSV `COPY` dropped a last row `\.` without a line ending](csv-drops-unterminated-marker-row.md) | The marker needs a line ending |
 | [`ALTER TYPE` recomputed a generated column](type-change-recomputes-generated-column.md) | Stored values are converted, and kept until an input is assigned |
 | [An online change with a generated key brought deleted rows back](online-generated-column-keeps-old-entries.md) | Old entries are found by the generated values |
-| [`UPDATE` evaluates volatile calls in the order of `SET`](update-evaluates-in-list-order.md) | Open |
-| [An inner join with `USING` returns the right column](using-returns-right-column.md) | Open |
-| [`COPY FROM` reads a backslash at the very end of its input differently](copy-input-without-final-newline.md) | Open |
 | [A nearly full global non-voter answers no read after a crash](crash-of-nearly-full-non-voter.md) | It flushes its store early; open for the last seconds before the crash |
 | [`UPDATE` evaluated volatile calls in the order of `SET`](update-evaluates-in-list-order.md) | Assignments are sorted by column |
 | [An inner join with `USING` returned the right column](using-returns-right-column.md) | The left one is used if both need a conversion |
 | [`COPY FROM` stored a backslash at the very end of its input](copy-input-without-final-newline.md) | It is ignored, as in PostgreSQL |
-| [A nearly full global non-voter answers no read after a crash](crash-of-nearly-full-non-voter.md) | Open |
 | [A queue worker in another region never gets a job](remote-queue-worker-starves.md) | Open |
 | [A child that `SET DEFAULT` moved missed its new parent's action](set-default-child-misses-action.md) | It is matched without its region |
 | [A paused gateway acknowledged commits that a recovery had aborted](paused-gateway-acknowledges-aborted-commits.md) | Open |
