@@ -507,3 +507,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A statement before `Flush` or `Close` counts as part of a block](statement-before-flush-counts-as-block.md) | Open |
 | [`BETWEEN` evaluates a volatile operand once](between-evaluates-operand-once.md) | Open |
 | [A string constant cannot continue after a comment](string-continuation-after-comment.md) | Open |
+| [A returning gateway committed what a recovery had aborted](gateway-commits-after-recovery-abort.md) | A survivor ignores a gateway's commit once a participant may be fenced |
+| [`ON CONFLICT` ignores the session's time zone](conflict-target-ignores-time-zone.md) | Open |
+| [CSV `COPY` drops a last row `\.` without a line ending](csv-drops-unterminated-marker-row.md) | Open |
+| [`ALTER TYPE` recomputes a generated column](type-change-recomputes-generated-column.md) | Open |
+| [`UPDATE` evaluates volatile calls in the order of `SET`](update-evaluates-in-list-order.md) | Open |
+| [An inner join with `USING` returns the right column](using-returns-right-column.md) | Open |
+| [`COPY FROM` reads a backslash at the very end of its input differently](copy-input-without-final-newline.md) | Open |
+| [A nearly full global non-voter answers no read after a crash](crash-of-nearly-full-non-voter.md) | Open |
+| [A queue worker in another region never gets a job](remote-queue-worker-starves.md) | Open |
+| [A child that `SET DEFAULT` moves misses its new parent's action](set-default-child-misses-action.md) | Open |
+| [A paused gateway acknowledged commits that a recovery had aborted](paused-gateway-acknowledges-aborted-commits.md) | The recovery commits what every participant has prepared |

@@ -149,6 +149,11 @@ func (s *Service) decideAttempts(ctx context.Context, plan *RegionPlan) error {
 		return err
 	}
 	decided := sources.decideCommits(commits)
+	queryCtx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	if err := s.addPreparedCommits(queryCtx, plan, sources, decided); err != nil {
+		return err
+	}
 	if err := plan.abortUnanswerableAttempts(s.Registry.Get(), sources, decided); err != nil {
 		return err
 	}
@@ -186,7 +191,11 @@ func (s *Service) PredictOutcomes(ctx context.Context, plan *RegionPlan) error {
 	if err != nil {
 		return err
 	}
-	for id, committedAt := range sources.decideCommits(commits) {
+	decided := sources.decideCommits(commits)
+	queryCtx, cancel := context.WithTimeout(ctx, protocol.OutcomeQueryTimeout)
+	defer cancel()
+	_ = s.addPreparedCommits(queryCtx, plan, sources, decided) // An attempt without an answer is predicted to abort.
+	for id, committedAt := range decided {
 		for source := range sources.listCopies {
 			if summary, exists := source.Summaries[id]; exists {
 				summary.CommittedAt = committedAt

@@ -112,6 +112,7 @@ func (h *Host) FinishAttempts(ctx context.Context, group kv.GroupID, commits reg
 				unresolvedCount++
 				h.Router.BroadcastFinish(protocol.Finish{
 					Groups: []kv.GroupID{group}, Txn: id.Txn, Attempt: id.Attempt, CommitTimestamp: commits[id],
+					IsFromRecovery: true,
 				})
 			}
 		}

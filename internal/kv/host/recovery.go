@@ -103,9 +103,40 @@ func (r *Replica) findOutcome(query regional.OutcomeQuery) (commitTimestamp hlc.
 // mayHaveRetired reports whether a recovery may have replaced this group, so that the global log no longer keeps
 // its commit records. A fence precedes the retirement by protocol.ReadLeaseDuration (S20).
 func (r *Replica) mayHaveRetired() bool {
-	h := r.host
-	mayLackFence := h.getGlobal().closed.Get() < h.Clock.Now().Add(-protocol.ReadLeaseDuration)
-	return mayLackFence || isRetired(h.GetTopology(), r.state.Group.ID)
+	return r.host.MayLackFence() || isRetired(r.host.GetTopology(), r.state.Group.ID)
+}
+
+// MayLackFence reports whether this node may not know of a fence whose recovery has begun to decide attempts (S20).
+// The result covers a later call of GetTopology, not an earlier one.
+func (h *Host) MayLackFence() bool {
+	return h.getGlobal().closed.Get() < h.Clock.Now().Add(-protocol.ReadLeaseDuration)
+}
+
+// mayRecoveryDecide implements regional.Machine.MayRecoveryDecide.
+func (h *Host) mayRecoveryDecide(prepare *protocol.PrepareRequest, now hlc.Timestamp) bool {
+	// ValidThrough lies within the gateway's read lease, which a recovery outwaits. That of a dependent attempt need not.
+	isDependent, isLate := prepare.Mode == protocol.Dependent, now > prepare.ValidThrough
+	if !isLate && !isDependent {
+		return false
+	}
+	if h.MayLackFence() {
+		return true
+	}
+	view := h.GetTopology()
+	if slices.ContainsFunc(prepare.Participants, view.IsFenced) {
+		return true
+	}
+	coordinator := view.Groups[prepare.Participants[0]]
+	if !isDependent || coordinator == nil {
+		return false
+	}
+	// Any group with the coordinator's home may be a participant that prepare does not list.
+	for id, group := range view.Groups {
+		if group.Partition.Home == coordinator.Partition.Home && view.IsFenced(id) && (isLate || !isRetired(view, id)) {
+			return true
+		}
+	}
+	return false
 }
 
 func isRetired(view *topology.Topology, group kv.GroupID) bool {

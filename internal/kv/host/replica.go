@@ -97,6 +97,7 @@ func (h *Host) newReplica(group *topology.Group) *Replica {
 		r.regional = regional.NewMachine(config, h)
 		r.machine, r.state = r.regional, &r.regional.State
 		r.regional.IsReadReplica = func() bool { return h.isRegionalReadReplica(h.GetTopology(), group.ID) }
+		r.regional.MayRecoveryDecide = h.mayRecoveryDecide
 		r.regional.IsRemoteGroup = func(id kv.GroupID) bool {
 			other := h.GetTopology().Groups[id]
 			return other == nil || other.Partition.Home != group.Partition.Home
@@ -205,10 +206,10 @@ func (r *Replica) Apply(index uint64, data []byte) {
 		return
 	}
 	applied := r.global.TakeAppliedEntry()
-	r.closed.advance(applied.Closed)
 	if applied.ChangesTopology {
 		r.publishTopologyLocked()
 	}
+	r.closed.advance(applied.Closed) // MayLackFence reads it without the mutex, so it follows the topology.
 	r.finishStep()
 	r.host.publishGlobalEntry(applied)
 }

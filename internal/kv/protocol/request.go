@@ -261,6 +261,8 @@ type Finish struct {
 	KeepLocks bool
 	// IsGlobalTxn announces that the transaction needs the global log, or with IsStalled waits for one that does.
 	IsGlobalTxn, IsStalled bool
+	// IsFromRecovery is set if the recovery of a fenced participant has decided the commit (S20).
+	IsFromRecovery bool
 	// HasSingleHold announces that the transaction commits holds on one row only, and no global row (S17).
 	HasSingleHold bool
 	// Withdrawn lists lock requests whose responses the gateway does not use.
@@ -275,8 +277,24 @@ func (f *Finish) Code(c *codec.Codec) {
 	codec.Int(c, &f.CommitTimestamp)
 	codec.Bool(c, &f.KeepLocks)
 	codec.Bool(c, &f.IsGlobalTxn)
-	codec.Bool(c, &f.IsStalled)
+	f.codeFlags(c)
 	codec.Bool(c, &f.HasSingleHold)
 	codec.Uint(c, &f.Withdrawn.First)
 	codec.Uint(c, &f.Withdrawn.Last)
+}
+
+// codeFlags codes IsStalled and IsFromRecovery in one byte, which is the boolean IsStalled in a gateway's notice.
+func (f *Finish) codeFlags(c *codec.Codec) {
+	const stalledFlag, recoveryFlag = 1, 2
+	var flags uint8
+	if f.IsStalled {
+		flags |= stalledFlag
+	}
+	if f.IsFromRecovery {
+		flags |= recoveryFlag
+	}
+	codec.Uint(c, &flags)
+	if c.Decoding() {
+		f.IsStalled, f.IsFromRecovery = flags&stalledFlag != 0, flags&recoveryFlag != 0
+	}
 }

@@ -244,6 +244,8 @@ func (m *Machine) Finish(notice *protocol.Finish, now hlc.Timestamp) {
 		switch {
 		case pending.Attempt < notice.Attempt:
 			m.resolve(pending, 0)
+		case notice.CommitTimestamp != 0 && !notice.IsFromRecovery && !m.acceptsGatewayCommit(pending, now):
+			// The outcome comes from a query, or from the recovery.
 		case notice.CommitTimestamp != 0 && notice.KeepLocks:
 			m.commitAndKeepLocks(pending, notice.CommitTimestamp)
 		default:
@@ -260,6 +262,14 @@ func (m *Machine) Finish(notice *protocol.Finish, now hlc.Timestamp) {
 		m.MaybeReleaseLocks(notice.Txn, now)
 	}
 	m.resumeDependents(now)
+}
+
+// acceptsGatewayCommit is false if a recovery may abort pending, or has, without this group's knowledge (S20).
+func (m *Machine) acceptsGatewayCommit(pending *attempt, now hlc.Timestamp) bool {
+	if pending.commitTimestamp != 0 || !pending.Mode.IsDecidedByParticipants() || m.MayRecoveryDecide == nil {
+		return true
+	}
+	return len(pending.Participants) == 0 || !m.MayRecoveryDecide(&pending.PrepareRequest, now)
 }
 
 // NeedsLocks implements replica.Machine.

@@ -57,6 +57,10 @@ func (m *Machine) AwaitDependencies(
 		return
 	}
 	if committed := m.findAttempt(request.Txn, request.Attempt); committed != nil {
+		if !m.acceptsGatewayCommit(committed, now.Timestamp) {
+			m.Refuse(responder, protocol.NotReady)
+			return
+		}
 		m.commitAndKeepLocks(committed, request.CommitTimestamp)
 	}
 	m.resumeDependent(dependencyWait{*request, responder}, now.Timestamp)

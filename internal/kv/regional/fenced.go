@@ -35,6 +35,9 @@ type AttemptSummary struct {
 	IsBulk                  bool
 	// IsAborted is set if the replica has decided so, although its log has no outcome.
 	IsAborted bool
+	// IsDependent and ValidThrough describe the prepare of an unresolved attempt.
+	IsDependent  bool
+	ValidThrough hlc.Timestamp
 }
 
 func (a *attempt) getID() AttemptID { return AttemptID{a.Txn, a.Attempt} }
@@ -85,6 +88,7 @@ func (m *Machine) SummarizeAttempts() map[AttemptID]AttemptSummary {
 			IsBulk:        slices.ContainsFunc(pending.Writes, isBulk),
 			WrittenGroups: ListWrittenGroups(pending.record),
 			IsAborted:     pending.isDecided() && pending.commitTimestamp == 0,
+			IsDependent:   pending.Mode == protocol.Dependent, ValidThrough: pending.ValidThrough,
 		}
 	}
 	return summaries

@@ -31,6 +31,9 @@ type Machine struct {
 	IsRemoteGroup func(kv.GroupID) bool
 	// IsReadReplica, unless nil, reports whether the topology lists this replica as one.
 	IsReadReplica func() bool
+	// MayRecoveryDecide, unless nil, reports whether the recovery of a participant may have begun to decide the attempt
+	// of prepare, which has Participants (S20).
+	MayRecoveryDecide func(prepare *protocol.PrepareRequest, now hlc.Timestamp) bool
 
 	globalLog    GlobalLog
 	attempts     map[protocol.TxnID][]*attempt

@@ -121,6 +121,9 @@ func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites 
 		if event.Err == nil && (state == commit.Validating || state == commit.PreparingGlobal) {
 			event.Err = clock.Check()
 		}
+		if state == commit.Preparing || state == commit.InDoubt {
+			c.discardOverruledResults(t, effects.Messages, &event, now)
+		}
 		effects = c.machine.Step(&event, now)
 		t.sendNotice(effects.Notice)
 	}

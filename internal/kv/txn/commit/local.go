@@ -133,6 +133,9 @@ func (m *Machine) queryParticipants(results []Result) {
 
 func (m *Machine) handleQueries(event *Event) {
 	result := event.Results[0]
+	if event.Err != nil {
+		result.Status = protocol.Unknown
+	}
 	switch result.Status {
 	case protocol.Committed:
 		m.commitTimestamp = max(m.commitTimestamp, result.Timestamp)

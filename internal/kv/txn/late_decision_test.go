@@ -1,0 +1,47 @@
+package txn_test
+
+import (
+	"testing"
+	"time"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/topology"
+)
+
+// The last response to a direct commit of node 3 is delayed by 10 s, in which its global replica may be stalled.
+func TestS20GatewayDoesNotAcknowledgeAnAttemptThatARecoveryMayHaveAborted(t *testing.T) {
+	for name, test := range map[string]struct {
+		isStalled, isFenced bool
+	}{
+		"known fence":   {isFenced: true},
+		"unknown fence": {isStalled: true, isFenced: true},
+		"no fence":      {isStalled: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, nil, func(c *testCluster) {
+				writer := c.beginDirect(3)
+				writer.options.UnavailableTimeout = time.Minute
+				writer.put(newKey(partitionA, "row"), 1).put(newKey(partitionW, "row"), 1)
+				c.logs[groupA].setHoldsCommits(true)
+				committed := startOperation(writer.tryCommit)
+				time.Sleep(time.Second)
+				c.logs[kv.GlobalGroup].setStalled(test.isStalled, 3)
+				time.Sleep(9 * time.Second)
+				if test.isStalled {
+					c.logs[groupA].setHoldsCommits(false)
+					time.Sleep(time.Second)
+				}
+				if test.isFenced {
+					c.topologyAfterPlanning.Store(c.topology.Merge(&topology.GroupFence{Group: groupW, Version: 1}))
+				}
+				c.logs[groupA].setHoldsCommits(false)
+				c.logs[kv.GlobalGroup].setStalled(false, 3)
+				if err := <-committed; test.isFenced {
+					c.expectCode(err, "40003")
+				} else if err != nil {
+					t.Errorf("the commit failed with %v, expected success", err)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,167 @@
+package recovery_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/server/servertest"
+	"regionsql/internal/sql/ddl"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/testutil"
+)
+
+// The tables of manualGateway. The first two are in different groups of eu-west, and the third is in us-west.
+const (
+	firstLostTable = iota
+	secondLostTable
+	survivingTable
+)
+
+const (
+	expectNoRow    = "SELECT NOT EXISTS (TABLE first UNION ALL TABLE surviving)"
+	expectAllRows  = "SELECT count(*) = 3 FROM (TABLE first UNION ALL TABLE second UNION ALL TABLE surviving) AS rows"
+	prepareTimeout = 4 * time.Second
+)
+
+// manualGateway sends the requests of one attempt, which deletes the only row of each table that it prepares.
+type manualGateway struct {
+	t       *testing.T
+	cluster *servertest.Cluster
+	txn     protocol.TxnID
+	groups  []kv.GroupID
+	keys    [][]byte
+	// commitTimestamp is the highest prepare timestamp.
+	commitTimestamp hlc.Timestamp
+}
+
+func newManualGateway(t *testing.T, cluster *servertest.Cluster) *manualGateway {
+	t.Helper()
+	g, connection, host := &manualGateway{t: t, cluster: cluster}, cluster.Connect(1), cluster.GetServer(1).Placement().Host
+	servertest.Execute(t, connection, `CREATE TABLE first (id int PRIMARY KEY) WITH (home_region = 'eu-west');
+		CREATE TABLE second (id int PRIMARY KEY) WITH (home_region = 'eu-west', read_replicas = 3);
+		CREATE TABLE surviving (id int PRIMARY KEY) WITH (home_region = 'us-west')`)
+	for i, name := range []string{"first", "second", "surviving"} {
+		servertest.Execute(t, connection, "INSERT INTO "+name+" VALUES (1)")
+		group := servertest.QueryValue[kv.GroupID](t, connection,
+			"SELECT group_id FROM regionsql.ranges WHERE table_name = $1", name)
+		home := host.GetTopology().Groups[group].Partition.Home
+		_, layouts, err := ddl.NewRegionEditor(cluster.GetStore(1), new(schema.Cache), home).ListTables(t.Context())
+		testutil.RequireNoError(t, err)
+		g.groups = append(g.groups, group)
+		g.keys = append(g.keys, findOnlyKey(t, cluster.GetStore(1), layouts[i%survivingTable].Primary().AppendPrefix(nil, home)))
+	}
+	time.Sleep(5 * time.Second)
+	g.txn = protocol.TxnID{Gateway: 1, Start: host.Clock.Now()}
+	return g
+}
+
+// prepareDeletion completes request for the row of table, and sends it.
+func (g *manualGateway) prepareDeletion(table int, request protocol.PrepareRequest) {
+	g.t.Helper()
+	request.Group, request.Txn, request.Attempt = g.groups[table], g.txn, 1
+	request.ValidThrough = g.txn.Start.Add(prepareTimeout)
+	request.Writes = []protocol.Write{{Key: g.keys[table], Changed: kv.AllColumns}}
+	response, err := g.cluster.GetServer(1).Placement().Host.Router.CallLeader(g.t.Context(), &request)
+	if err != nil || response.Status != protocol.OK {
+		g.t.Fatalf("the deletion in group %d returned %+v and %v", request.Group, response, err)
+	}
+	g.commitTimestamp = max(g.commitTimestamp, response.Timestamp)
+}
+
+// prepareParallel prepares tables for an attempt of firstLostTable and survivingTable.
+func (g *manualGateway) prepareParallel(tables ...int) {
+	g.t.Helper()
+	participants := []kv.GroupID{g.groups[firstLostTable], g.groups[survivingTable]}
+	for _, table := range tables {
+		g.prepareDeletion(table, protocol.PrepareRequest{Mode: protocol.Parallel, Participants: participants})
+	}
+}
+
+// prepareWithDependent prepares tables for an attempt of both lost tables, after a dependent one of survivingTable.
+func (g *manualGateway) prepareWithDependent(tables ...int) {
+	g.t.Helper()
+	g.prepareDeletion(survivingTable, protocol.PrepareRequest{Mode: protocol.Dependent, Participants: g.groups[:1]})
+	for _, table := range tables {
+		g.prepareDeletion(table, protocol.PrepareRequest{
+			Mode: protocol.Parallel, Participants: g.groups[:survivingTable], Dependent: g.groups[survivingTable],
+		})
+	}
+}
+
+// sendNotice delivers the gateway's commit to node 2, the only voter of survivingTable.
+func (g *manualGateway) sendNotice() {
+	g.cluster.GetServer(2).Placement().Host.Router.SendFinish(protocol.Finish{
+		Groups: g.groups[survivingTable:], Txn: g.txn, Attempt: 1, CommitTimestamp: g.commitTimestamp,
+	})
+}
+
+// sendDependencyRequest is sendNotice for a commit with assignments.
+func (g *manualGateway) sendDependencyRequest() {
+	ctx, cancel := context.WithTimeout(g.t.Context(), time.Second)
+	defer cancel()
+	// A refused request is repeated until the timeout.
+	_, _ = g.cluster.GetServer(2).Placement().Host.Router.CallLeader(ctx, &protocol.DependencyRequest{
+		Group: g.groups[survivingTable], Txn: g.txn, Attempt: 1, CommitTimestamp: g.commitTimestamp,
+	})
+}
+
+// The gateway may acknowledge such an attempt at any later time.
+func TestS20RecoveryCommitsAnAttemptThatEveryParticipantHasPrepared(t *testing.T) {
+	for name, test := range map[string]struct {
+		prepare  func(*manualGateway)
+		expected string
+	}{
+		"parallel":          {func(g *manualGateway) { g.prepareParallel(firstLostTable, survivingTable) }, expectNoRow},
+		"dependent":         {func(g *manualGateway) { g.prepareWithDependent(firstLostTable, secondLostTable) }, expectNoRow},
+		"survivor lacks it": {func(g *manualGateway) { g.prepareParallel(firstLostTable) }, expectAllRows},
+		"source lacks it":   {func(g *manualGateway) { g.prepareWithDependent(firstLostTable) }, expectAllRows},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+				test.prepare(newManualGateway(t, cluster))
+				time.Sleep(time.Second)
+				wipeAndRestart(t, cluster, 3)
+				requireOutput(t, cluster, 1, acceptLoss("eu-west"), "Recovered")
+				expectTrue(t, cluster.Connect(1), test.expected)
+			})
+		})
+	}
+}
+
+// The prepare that is not sent stands for one that the gateway has seen logged, and that the copy of its group lacks.
+func TestS20SurvivorIgnoresACommitThatARecoveryMayHaveAborted(t *testing.T) {
+	prepareSurvivor := func(g *manualGateway) { g.prepareParallel(survivingTable) }
+	for name, test := range map[string]struct {
+		prepare, commit func(*manualGateway)
+		isIsolated      bool
+	}{
+		"notice":             {prepareSurvivor, (*manualGateway).sendNotice, false},
+		"dependency request": {prepareSurvivor, (*manualGateway).sendDependencyRequest, false},
+		"unknown fence":      {prepareSurvivor, (*manualGateway).sendNotice, true},
+		"unlisted participant": {
+			func(g *manualGateway) { g.prepareWithDependent(firstLostTable) }, (*manualGateway).sendNotice, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+				gateway := newManualGateway(t, cluster)
+				test.prepare(gateway)
+				if test.isIsolated {
+					cluster.Isolate(2)
+				}
+				if fenceGroup(t, cluster, gateway.groups[secondLostTable]); name != "unlisted participant" {
+					fenceGroup(t, cluster, gateway.groups[firstLostTable])
+				}
+				time.Sleep(2 * prepareTimeout)
+				test.commit(gateway)
+				cluster.Network.Heal()
+				time.Sleep(5 * time.Second)
+				requireOutput(t, cluster, 1, acceptLoss("eu-west"), "Recovered")
+				expectTrue(t, cluster.Connect(1), expectAllRows)
+			})
+		})
+	}
+}
