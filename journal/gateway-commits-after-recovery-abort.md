@@ -13,7 +13,7 @@ survivor, committed, and `Machine.Finish` accepted its notice.
 
 **Fix.** The recovery now [commits an attempt that every participant has prepared](paused-gateway-acknowledges-aborted-commits.md). It still aborts one
 that a source lacks. So a survivor ignores a gateway's commit, in a notice or a dependency request, if `mayRecoveryDecide` holds: a participant is
-fenced, or the node's global replica is more than a read lease behind. It takes the outcome from a query, or from the recovery, whose notice has
+fenced, the node's global replica is more than a read lease behind, or its clock is not trusted. It takes the outcome from a query, or from the recovery, whose notice has
 `IsFromRecovery`. A dependent attempt lists only its coordinator, so any fence in the coordinator's region counts.
 
 **Why it holds.** The recovery reads the survivors a read lease after the fence. A survivor accepts a gateway's commit only before that: within the

@@ -114,6 +114,9 @@ func (h *Host) MayLackFence() bool {
 
 // mayRecoveryDecide implements regional.Machine.MayRecoveryDecide.
 func (h *Host) mayRecoveryDecide(prepare *protocol.PrepareRequest, now hlc.Timestamp) bool {
+	if h.Clock.Check() != nil {
+		return true // After a step, such as the suspension of a machine, now may lie far in the past.
+	}
 	// ValidThrough lies within the gateway's read lease, which a recovery outwaits. That of a dependent attempt need not.
 	isDependent, isLate := prepare.Mode == protocol.Dependent, now > prepare.ValidThrough
 	if !isLate && !isDependent {
