@@ -487,7 +487,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A start from an older copy made the current disk suspect](older-start-condemns-current-disk.md) | The persistent marker names its process |
 | [A stale cached leader blocked a region's recovery](stale-leader-blocks-recovery.md) | The decided commits go to all voters |
 | [A longer log of an abandoned disk passed the persistent marker](longer-log-passes-persistent-marker.md) | The log keeps its last 64 starts |
-| [A returning gateway committed what a recovery had aborted](gateway-commits-after-recovery-abort.md) | Open |
 | [`ON CONFLICT` ignored the session's time zone](conflict-target-ignores-time-zone.md) | Such a plan serves one zone |
 | [CSV `COPY` dropped a last row `\.` without a line ending](csv-drops-unterminated-marker-row.md) | The marker needs a line ending |
 | [`ALTER TYPE` recomputed a generated column](type-change-recomputes-generated-column.md) | Stored values are converted, and kept until an input is assigned |
@@ -496,9 +495,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`UPDATE` evaluated volatile calls in the order of `SET`](update-evaluates-in-list-order.md) | Assignments are sorted by column |
 | [An inner join with `USING` returned the right column](using-returns-right-column.md) | The left one is used if both need a conversion |
 | [`COPY FROM` stored a backslash at the very end of its input](copy-input-without-final-newline.md) | It is ignored, as in PostgreSQL |
-| [A queue worker in another region never gets a job](remote-queue-worker-starves.md) | Open |
 | [A child that `SET DEFAULT` moved missed its new parent's action](set-default-child-misses-action.md) | It is matched without its region |
-| [A paused gateway acknowledged commits that a recovery had aborted](paused-gateway-acknowledges-aborted-commits.md) | Open |
 | [A backup during a global recovery stores sequences that repeat values](backup-before-sequence-skip.md) | Open |
 | [A global recovery advances a sequence past the range of its column](sequence-skip-exceeds-column.md) | Open |
 | [A decommission waits for a dead node of an added region](decommission-waits-for-dead-added-voter.md) | Open |
@@ -508,13 +505,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`BETWEEN` evaluates a volatile operand once](between-evaluates-operand-once.md) | Open |
 | [A string constant cannot continue after a comment](string-continuation-after-comment.md) | Open |
 | [A returning gateway committed what a recovery had aborted](gateway-commits-after-recovery-abort.md) | A survivor ignores a gateway's commit once a participant may be fenced |
-| [`ON CONFLICT` ignores the session's time zone](conflict-target-ignores-time-zone.md) | Open |
-| [CSV `COPY` drops a last row `\.` without a line ending](csv-drops-unterminated-marker-row.md) | Open |
-| [`ALTER TYPE` recomputes a generated column](type-change-recomputes-generated-column.md) | Open |
-| [`UPDATE` evaluates volatile calls in the order of `SET`](update-evaluates-in-list-order.md) | Open |
-| [An inner join with `USING` returns the right column](using-returns-right-column.md) | Open |
-| [`COPY FROM` reads a backslash at the very end of its input differently](copy-input-without-final-newline.md) | Open |
-| [A nearly full global non-voter answers no read after a crash](crash-of-nearly-full-non-voter.md) | Open |
 | [A queue worker in another region never gets a job](remote-queue-worker-starves.md) | Open |
-| [A child that `SET DEFAULT` moves misses its new parent's action](set-default-child-misses-action.md) | Open |
 | [A paused gateway acknowledged commits that a recovery had aborted](paused-gateway-acknowledges-aborted-commits.md) | The recovery commits what every participant has prepared |
