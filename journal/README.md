@@ -509,3 +509,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A paused gateway acknowledged commits that a recovery had aborted](paused-gateway-acknowledges-aborted-commits.md) | The recovery commits what every participant has prepared |
 | [Rows of a lost widening exceed their column](lost-widening-truncates-values.md) | Open |
 | [A backup resets a column whose drop was lost](backup-resets-revived-column.md) | Open |
+| [A child that `SET DEFAULT` moves misses its new parent's action](set-default-child-misses-action.md) | Open |
+| [A paused gateway acknowledged commits that a recovery had aborted](paused-gateway-acknowledges-aborted-commits.md) | Open |
+| [A table with a `uuid_generate_v4()` default can be moved neither in nor out](dump-with-uuid-ossp.md) | Open |
+| [A PostgreSQL dump that calls `jsonb_extract_path_text` does not restore](dump-with-variadic-call-fails-restore.md) | Open |
+| [A statement before `Flush` or `Close` counts as part of a block](statement-before-flush-counts-as-block.md) | Open |
+| [`BETWEEN` evaluates a volatile operand once](between-evaluates-operand-once.md) | Open |
+| [A string constant cannot continue after a comment](string-continuation-after-comment.md) | Open |
