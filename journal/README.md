@@ -516,3 +516,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A statement before `Flush` or `Close` counts as part of a block](statement-before-flush-counts-as-block.md) | Open |
 | [`BETWEEN` evaluates a volatile operand once](between-evaluates-operand-once.md) | Open |
 | [A string constant cannot continue after a comment](string-continuation-after-comment.md) | Open |
+| [Names in strings are not read as identifiers](search-path-misreads-schema-name.md) | Open |
+| [The dump of a table with a `toast.` parameter does not restore into PostgreSQL](dump-quotes-toast-parameter.md) | Open |
