@@ -1,10 +1,13 @@
-# Open: names in strings are not read as identifiers
+# Names in strings were not read as identifiers
 
-Found by a model comparing sessions with PostgreSQL 15. After `CREATE SCHEMA` with a name of over 63 bytes, `SET search_path = 'that name', public` skips the schema,
-so queries and inserts use the tables of `public` without an error. So does an unquoted `Österreich` in `set_config`.
-With such names, `nextval`, `regclass` and `pg_get_serial_sequence` give `42P01`, and `to_regclass` returns NULL. `SET ROLE` with a long name in a string gives `22023`.
+Found by a model comparing sessions with PostgreSQL 15. After `CREATE SCHEMA` with a name of over 63 bytes, `SET search_path = 'that name', public` skipped the schema,
+so queries and inserts used the tables of `public` without an error. So did an unquoted `Österreich` in `set_config`.
+With such names, `nextval`, `regclass` and `pg_get_serial_sequence` gave `42P01`, and `to_regclass` returned NULL. `SET ROLE` with a long name in a string gave `22023`.
 
-**Cause.** The parser truncates identifiers to 63 bytes and folds only ASCII letters. `applySearchPath` and `SplitQualifiedName` truncate nothing and use `strings.ToLower`.
-No fix has been attempted.
+**Cause.** The parser truncates identifiers to 63 bytes and folds only ASCII letters. `applySearchPath` and `SplitQualifiedName` truncated nothing and used `strings.ToLower`.
 
-**Test.** `search-path-misreads-schema-name.py`.
+**Fix.** Both call `types.ParseIdentifier`, and so do the settings that name a role. The other calls of `strings.ToLower` in `internal/sql` fold no name of a schema object.
+
+**Test.** `TestScripts/postgres/names_in_strings`, recorded from PostgreSQL 15.
+
+**Cost.** An unquoted `Österreich` in a string no longer names `österreich`. Rows that went to the wrong schema stay there.

@@ -286,7 +286,7 @@ func applyTimeZone(target *Values, value string) (_ string, err error) {
 	return target.Location.String(), nil
 }
 
-var pathElementPattern = regexp.MustCompile(`^(?:"((?:[^"]|"")*)"|([^\s,"]+))\s*(?:,\s*|$)`)
+var pathElementPattern = regexp.MustCompile(`^("(?:[^"]|"")*"|[^\s,"]+)\s*(?:,\s*|$)`)
 
 func applySearchPath(target *Values, value string) (string, error) {
 	target.SearchPath, target.SearchPathText = nil, value
@@ -295,7 +295,7 @@ func applySearchPath(target *Values, value string) (string, error) {
 		if match == nil {
 			return "", errors.New("expected schema names separated by commas")
 		}
-		target.SearchPath = append(target.SearchPath, strings.ReplaceAll(match[1], `""`, `"`)+strings.ToLower(match[2]))
+		target.SearchPath = append(target.SearchPath, types.ParseIdentifier(match[1]))
 		rest = rest[len(match[0]):]
 	}
 	return value, nil

@@ -10,6 +10,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/types"
 )
 
 // Scope says where a change of a setting comes from, and so how long it lasts.
@@ -188,7 +189,8 @@ func (a Authority) deriveValues(base *Values, definition *Definition, value stri
 	if err != nil || !NamesRole(definition.Name) {
 		return derived, err
 	}
-	target, isSessionRole := a.Catalog.FindRole(value), definition.Name != "role"
+	truncatedName := types.ParseIdentifier(types.QuoteIdentifier(value))
+	target, isSessionRole := a.Catalog.FindRole(truncatedName), definition.Name != "role"
 	derived.role = 0
 	switch {
 	case value == definition.DefaultValue && isSessionRole:

@@ -11,6 +11,20 @@ import (
 
 var nameComponent = regexp.MustCompile(`^\s*("(?:[^"]|"")+"|[^\s."]+)\s*(\.|$)`)
 
+// ParseIdentifier returns the name for which token, a quoted or unquoted identifier, stands. Like the SQL scanner, it
+// folds only ASCII letters and truncates the name to MaxNameBytes.
+func ParseIdentifier(token string) string {
+	if token[0] == '"' {
+		return truncateName(strings.ReplaceAll(token[1:len(token)-1], `""`, `"`))
+	}
+	return truncateName(strings.Map(func(character rune) rune {
+		if 'A' <= character && character <= 'Z' {
+			return character - 'A' + 'a'
+		}
+		return character
+	}, token))
+}
+
 // SplitQualifiedName parses [[database.]schema.]name and returns its three parts.
 func SplitQualifiedName(text string) (parts [3]string, err error) {
 	for range parts {
@@ -18,11 +32,7 @@ func SplitQualifiedName(text string) (parts [3]string, err error) {
 		if match == nil {
 			break
 		}
-		part := strings.ToLower(match[1])
-		if part[0] == '"' {
-			part = strings.ReplaceAll(match[1][1:len(match[1])-1], `""`, `"`)
-		}
-		parts, text = [3]string{parts[1], parts[2], part}, text[len(match[0]):]
+		parts, text = [3]string{parts[1], parts[2], ParseIdentifier(match[1])}, text[len(match[0]):]
 		if match[2] == "" {
 			return parts, nil
 		}
