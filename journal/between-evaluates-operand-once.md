@@ -1,7 +1,13 @@
-# Open: `BETWEEN` evaluates a volatile operand once
+# `BETWEEN` evaluated a volatile operand once
 
-Found by a model comparing queries with PostgreSQL 15. `nextval('s') BETWEEN 1 AND 1` is true and draws one value. PostgreSQL draws two and returns false.
+Found by a model comparing queries with PostgreSQL 15. `nextval('s') BETWEEN 1 AND 1` was true and drew one value. PostgreSQL draws two and returns false.
 
-**Cause.** `bindBetween` shares the operand between both comparisons, where PostgreSQL copies the expression. No fix has been attempted.
+**Cause.** `bindBetween` shared its operands between the comparisons, where PostgreSQL copies the expressions. `IN` did the same with a row, or with a list that reads columns.
 
-**Test.** `between-evaluates-operand-once.py`.
+**Fix.** Each comparison binds its own copy of the operands if one is volatile. The other callers of `shareValues` (`CASE`, `NULLIF`, `IS DISTINCT FROM` and
+row comparisons) evaluate once in PostgreSQL too.
+
+**Test.** `TestScripts/postgres/volatile_operands`, recorded from PostgreSQL 15.
+
+**Remainder.** An operand whose plan takes over 1 MiB is still shared, because each level of nesting would double the plan.
+So is the result of an aggregate or window function with a volatile argument.

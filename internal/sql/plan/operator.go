@@ -130,7 +130,8 @@ func (s *Scope) bindInList(name string, e *pg_query.A_Expr) exec.Expr {
 	if e.Lexpr.GetRowExpr() != nil {
 		return s.bindRowInList(name, e)
 	}
-	subject := s.bindExpression(e.Lexpr)
+	operands, isVolatile := s.bindComparedValues(func() []exec.Expr { return []exec.Expr{s.bindExpression(e.Lexpr)} })
+	subject := operands[0]
 	var constants, variables []exec.Expr
 	values := mapSlice(items, func(item *pg_query.Node) exec.Expr {
 		firstName := len(s.nameDepths)
@@ -145,11 +146,23 @@ func (s *Scope) bindInList(name string, e *pg_query.A_Expr) exec.Expr {
 		}
 		return value
 	})
+	compareCopies := func(first exec.Expr, remaining []exec.Expr) exec.Expr {
+		return combineConditions(isNegated, append([]exec.Expr{first}, mapSlice(remaining, func(value exec.Expr) exec.Expr {
+			return s.applyOperator(name, s.bindExpression(e.Lexpr), value, e.Location)
+		})...))
+	}
 	if elements := s.unifyListItems(subject, constants); elements != nil {
-		if variables == nil && len(exec.CollectSlots(elements...)) == 0 {
+		compareElements := func() exec.Expr {
 			return s.compareWithArray(name, subject, s.newArray(elements[0].Type(), elements), isNegated, e.Location)
 		}
+		if variables == nil && len(exec.CollectSlots(elements...)) == 0 {
+			return compareElements()
+		} else if isVolatile {
+			return compareCopies(compareElements(), variables)
+		}
 		values = append(elements, variables...)
+	} else if isVolatile {
+		return compareCopies(s.applyOperator(name, subject, values[0], e.Location), values[1:])
 	}
 	return s.shareValues([]exec.Expr{subject}, func(left []exec.Expr) exec.Expr {
 		return combineConditions(isNegated, mapSlice(values, func(value exec.Expr) exec.Expr {
@@ -174,9 +187,34 @@ func (c *compiler) unifyListItems(subject exec.Expr, items []exec.Expr) []exec.E
 	return elements
 }
 
+// maxCopiedOperandBytes bounds the plan memory of an operand that is bound again. Each level of nesting doubles it.
+const maxCopiedOperandBytes = 1 << 20
+
+// bindComparedValues calls bind for the operands of BETWEEN or IN. If isVolatile, each comparison after the first must
+// bind its own copy, which is evaluated separately as in PostgreSQL. Otherwise the comparisons share values.
+func (s *Scope) bindComparedValues(bind func() []exec.Expr) (values []exec.Expr, isVolatile bool) {
+	sideEffectCount, planBytes := s.sideEffectCount, s.statement.PlanBytes
+	values = bind()
+	if s.sideEffectCount == sideEffectCount || s.statement.PlanBytes-planBytes > maxCopiedOperandBytes {
+		return values, false
+	}
+	// The result of an aggregate or window function is computed once, even if its arguments are volatile.
+	return values, slices.ContainsFunc(values, func(value exec.Expr) bool {
+		return exec.Contains(value, func(e exec.Expr) bool {
+			subquery, isSubquery := e.(*exec.Subquery)
+			return isSubquery && subquery.IsVolatile || exec.GetOwnVolatility(e) == builtin.Volatile
+		})
+	})
+}
+
 func (s *Scope) bindRowInList(name string, e *pg_query.A_Expr) exec.Expr {
-	return s.shareValues(s.bindRowOperand(e.Lexpr), func(left []exec.Expr) exec.Expr {
-		return combineConditions(name == "<>", mapSlice(e.Rexpr.GetList().Items, func(item *pg_query.Node) exec.Expr {
+	fields, isVolatile := s.bindComparedValues(func() []exec.Expr { return s.bindRowOperand(e.Lexpr) })
+	items := e.Rexpr.GetList().Items
+	compareItems := func(left []exec.Expr) exec.Expr {
+		return combineConditions(name == "<>", mapSlice(items, func(item *pg_query.Node) exec.Expr {
+			if isVolatile && item != items[0] {
+				left = s.bindRowOperand(e.Lexpr)
+			}
 			if !isRowOperand(item) {
 				record := s.newRecord(mapSlice(left, func(value exec.Expr) column { return column{value: value} }))
 				return s.applyOperator(name, record, s.bindExpression(item), e.Location)
@@ -187,22 +225,39 @@ func (s *Scope) bindRowInList(name string, e *pg_query.A_Expr) exec.Expr {
 			}
 			return s.compareRows(name, left, right, e.Location)
 		}))
-	})
+	}
+	if isVolatile {
+		return compareItems(fields)
+	}
+	return s.shareValues(fields, compareItems)
 }
 
 func (s *Scope) bindBetween(e *pg_query.A_Expr, isSymmetric bool) exec.Expr {
 	bounds := e.Rexpr.GetList().Items
-	return s.shareValues(s.bindExpressions([]*pg_query.Node{e.Lexpr, bounds[0], bounds[1]}),
-		func(values []exec.Expr) exec.Expr {
-			testRange := func(lower, upper exec.Expr) exec.Expr {
-				return exec.NewAnd(s.applyOperator(">=", values[0], lower, e.Location),
-					s.applyOperator("<=", values[0], upper, e.Location))
+	nodes := []*pg_query.Node{e.Lexpr, bounds[0], bounds[1]}
+	operands, isVolatile := s.bindComparedValues(func() []exec.Expr { return s.bindExpressions(nodes) })
+	compareBounds := func(values []exec.Expr) exec.Expr {
+		var isUsed [3]bool
+		getOperand := func(index int) exec.Expr {
+			if isVolatile && isUsed[index] {
+				return s.bindExpression(nodes[index])
 			}
-			if isSymmetric {
-				return exec.NewOr(testRange(values[1], values[2]), testRange(values[2], values[1]))
-			}
-			return testRange(values[1], values[2])
-		})
+			isUsed[index] = true
+			return values[index]
+		}
+		testRange := func(lowerIndex, upperIndex int) exec.Expr {
+			return exec.NewAnd(s.applyOperator(">=", getOperand(0), getOperand(lowerIndex), e.Location),
+				s.applyOperator("<=", getOperand(0), getOperand(upperIndex), e.Location))
+		}
+		if isSymmetric {
+			return exec.NewOr(testRange(1, 2), testRange(2, 1))
+		}
+		return testRange(1, 2)
+	}
+	if isVolatile {
+		return compareBounds(operands)
+	}
+	return s.shareValues(operands, compareBounds)
 }
 
 func (s *Scope) bindDistinctTest(e *pg_query.A_Expr) exec.Expr {
