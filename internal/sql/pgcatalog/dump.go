@@ -30,6 +30,9 @@ var (
 	// gatewayRegionCall also matches quoted tokens, so that it never starts inside one.
 	gatewayRegionCall = regexp.MustCompile(identifierPattern + `|` + stringPattern +
 		`|\b(?:pg_catalog\.)?gateway_region\(\)`)
+	// randomUUIDCall matches quoted tokens for the same reason.
+	randomUUIDCall = regexp.MustCompile(`(?:(?:` + identifierPattern + `|[\w$]+)\.)?` +
+		`\b(?:uuid_generate_v4|uuidv4|gen_random_uuid)\(\)|` + identifierPattern + `|` + stringPattern)
 )
 
 // DumpApplicationName is the application_name by which the server recognizes pg_dump.
@@ -121,5 +124,13 @@ func (s snapshot) inlineGatewayRegion(expression string) string {
 	}
 	return gatewayRegionCall.ReplaceAllStringFunc(expression, func(token string) string {
 		return chooseValue(token[len(token)-1] == ')', constant, token)
+	})
+}
+
+// respellRandomUUIDCalls replaces each call that returns a version 4 UUID by the one that PostgreSQL 15 has
+// without an extension.
+func respellRandomUUIDCalls(expression string) string {
+	return randomUUIDCall.ReplaceAllStringFunc(expression, func(token string) string {
+		return chooseValue(token[len(token)-1] == ')', "gen_random_uuid()", token)
 	})
 }

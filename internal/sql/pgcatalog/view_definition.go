@@ -53,9 +53,37 @@ func isGatewayRegionCall(node *pg_query.Node) bool {
 	return len(names) > 0 && names[len(names)-1].GetString_().GetSval() == "gateway_region"
 }
 
+// getRespelledCallName returns the function that node calls if respellRandomUUIDCalls renames it, or else "".
+func getRespelledCallName(node *pg_query.Node) string {
+	names := node.GetFuncCall().GetFuncname()
+	if len(names) == 0 {
+		return ""
+	}
+	name := names[len(names)-1].GetString_().GetSval()
+	return chooseValue(name == "uuid_generate_v4" || name == "uuidv4", name, "")
+}
+
+// renameRandomUUIDCalls does to query what respellRandomUUIDCalls does to text, and keeps the names of its columns.
+func renameRandomUUIDCalls(query *pg_query.Node) (isChanged bool) {
+	for _, item := range parse.ListNodes[*pg_query.RangeFunction](query) {
+		if name := getRespelledCallName(item.Functions[0].GetList().Items[0]); name != "" && item.Alias == nil {
+			item.Alias = &pg_query.Alias{Aliasname: name}
+		}
+	}
+	plan.PreserveTargetNames(query, func() {
+		for _, node := range parse.ListNodes[*pg_query.Node](query) {
+			if getRespelledCallName(node) != "" {
+				node.GetFuncCall().Funcname, isChanged = []*pg_query.Node{pg_query.MakeStrNode("gen_random_uuid")}, true
+			}
+		}
+	})
+	return isChanged
+}
+
 // makeQueryPortable prepares query for inlineGatewayRegion, whose constant names no column and cannot be
 // a FROM item. It also gives each subquery the alias that PostgreSQL 15 requires.
 func makeQueryPortable(query *pg_query.Node) (isChanged bool) {
+	isChanged = renameRandomUUIDCalls(query)
 	for _, target := range parse.ListNodes[*pg_query.ResTarget](query) {
 		value := target.Val
 		for value.GetTypeCast() != nil {

@@ -40,8 +40,12 @@ func listNames(nodes []*pg_query.Node) []string {
 	return mapSlice(nodes, func(node *pg_query.Node) string { return node.GetString_().GetSval() })
 }
 
-// getBuiltinName joins a qualified name and omits the schema pg_catalog.
+// getBuiltinName joins a qualified name and omits the schema pg_catalog. It omits any schema of the functions
+// of uuid-ossp and pgcrypto, because CREATE EXTENSION accepts any schema and does not record it.
 func getBuiltinName(nodes []*pg_query.Node) string {
+	if name := getLastName(nodes); len(nodes) == 2 && (name == "uuid_generate_v4" || name == "gen_random_uuid") {
+		return name
+	}
 	return strings.TrimPrefix(strings.Join(listNames(nodes), "."), "pg_catalog.")
 }
 
