@@ -518,4 +518,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A string constant cannot continue after a comment](string-continuation-after-comment.md) | Open |
 | [Names in strings are not read as identifiers](search-path-misreads-schema-name.md) | Open |
 | [Names in strings were not read as identifiers](search-path-misreads-schema-name.md) | They are truncated, and only ASCII letters are folded |
-| [The dump of a table with a `toast.` parameter does not restore into PostgreSQL](dump-quotes-toast-parameter.md) | Open |
+| [The dump of a table with a `toast.` parameter did not restore into PostgreSQL](dump-quotes-toast-parameter.md) | The dump omits the parameter |

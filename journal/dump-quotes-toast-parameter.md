@@ -1,7 +1,11 @@
-# Open: the dump of a table with a `toast.` parameter does not restore into PostgreSQL
+# The dump of a table with a `toast.` parameter did not restore into PostgreSQL
 
-Found by a model testing dumps. It has `WITH ("toast.autovacuum_enabled"='false')`, which PostgreSQL rejects as an unrecognized parameter.
+Found by a model testing dumps. It had `WITH ("toast.autovacuum_enabled"='false')`, which PostgreSQL rejects as an unrecognized parameter.
 
-**Cause.** `listStorageOptions` lists the parameter in the table's own `reloptions`, and pg_dump quotes a name with a dot. No fix has been attempted.
+**Cause.** `listStorageOptions` listed the parameter in the table's own `reloptions`, and pg_dump quotes a name with a dot. No other accepted parameter has a namespace.
 
-**Test.** `dump-quotes-toast-parameter.py`.
+**Fix.** pg_dump sees these parameters only with `regionsql.dump_locality = on`.
+
+**Test.** `TestDumpOmitsToastParameters`.
+
+**Cost.** The parameters, which have no effect in regionsql, must be set again in PostgreSQL.

@@ -3,6 +3,7 @@ package pgcatalog
 import (
 	"regexp"
 	"slices"
+	"strings"
 
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
@@ -79,7 +80,9 @@ func (s snapshot) listParameters(table *schema.Table) (parameters []schema.Param
 // listStorageOptions returns pg_class.reloptions.
 func (s snapshot) listStorageOptions(table *schema.Table) (options []string) {
 	for _, parameter := range s.listParameters(table) {
-		if !isLocalityParameter(parameter) || s.getLocalityForm() == nativeForm {
+		// pg_dump would quote "toast.name" as one identifier, which PostgreSQL rejects.
+		isPortable := !isLocalityParameter(parameter) && !strings.HasPrefix(parameter.Name, "toast.")
+		if isPortable || s.getLocalityForm() == nativeForm {
 			options = append(options, parameter.Name+"="+parameter.Value)
 		}
 	}
