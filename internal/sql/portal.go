@@ -167,6 +167,8 @@ func (s *Session) Execute(name string, maxRows int64, isLast bool) error {
 	if err != nil {
 		return err
 	}
+	// As in PostgreSQL, such a statement commits at once if it is the first of a pipeline.
+	isLast = isLast || s.transaction.phase == phaseIdle && p.prepared.statement.needsOwnTransaction()
 	execution := step{prepared: p.prepared, parameters: p.parameters, formats: p.formats, portal: p,
 		maxRows: maxRows, isResumed: p.hasRun, isLast: isLast}
 	p.hasRun = true

@@ -43,6 +43,17 @@ func (st *statement) isDescribedUtility() bool {
 	return st != nil && st.utility != nil && st.utility.describe != nil
 }
 
+// needsOwnTransaction reports whether PostgreSQL refuses st inside a transaction block.
+func (st *statement) needsOwnTransaction() bool {
+	if st == nil || st.utility == nil {
+		return false
+	}
+	node := st.Node
+	return node.GetDiscardStmt().GetTarget() == pg_query.DiscardMode_DISCARD_ALL ||
+		node.GetCreatedbStmt() != nil || node.GetDropdbStmt() != nil ||
+		node.GetIndexStmt().GetConcurrent() || node.GetDropStmt().GetConcurrent()
+}
+
 // findUtility returns nil for a statement that package plan compiles.
 func findUtility(node *pg_query.Node) *utility {
 	if ddl.GetTag(node) != "" {
