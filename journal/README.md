@@ -500,7 +500,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A global recovery advances a sequence past the range of its column](sequence-skip-exceeds-column.md) | Open |
 | [A decommission waits for a dead node of an added region](decommission-waits-for-dead-added-voter.md) | Open |
 | [A table with a `uuid_generate_v4()` default could be moved neither in nor out](dump-with-uuid-ossp.md) | Any schema qualifies it, and a dump calls `gen_random_uuid()` |
-| [A PostgreSQL dump that calls `jsonb_extract_path_text` does not restore](dump-with-variadic-call-fails-restore.md) | Open |
+| [A PostgreSQL dump that calls `jsonb_extract_path_text` did not restore](dump-with-variadic-call-fails-restore.md) | The array is expanded to arguments |
 | [A statement before `Flush` or `Close` counted as part of a block](statement-before-flush-counts-as-block.md) | It commits at once, as in PostgreSQL |
 | [`BETWEEN` evaluated a volatile operand once](between-evaluates-operand-once.md) | Each comparison binds its own copy, also in `IN` |
 | [A string constant cannot continue after a comment](string-continuation-after-comment.md) | Open |

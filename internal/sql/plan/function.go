@@ -75,14 +75,30 @@ func (s *Scope) resolveCall(call *pg_query.FuncCall) (*builtin.Function, []exec.
 	return function, s.coerceArguments(function, arguments...)
 }
 
-// bindArguments returns the arguments by position. Those of WITHIN GROUP come last.
-func (s *Scope) bindArguments(call *pg_query.FuncCall) (arguments []exec.Expr) {
-	if call.FuncVariadic {
+var jsonPathFunctions = []string{
+	"json_extract_path", "json_extract_path_text", "jsonb_extract_path", "jsonb_extract_path_text",
+}
+
+// listArguments expands VARIADIC ARRAY[...] in a call of one of jsonPathFunctions. PostgreSQL dumps every call of
+// those in that form. Any other use of VARIADIC is refused.
+func listArguments(call *pg_query.FuncCall) []*pg_query.Node {
+	if !call.FuncVariadic {
+		return call.Args
+	}
+	path := call.Args[len(call.Args)-1].GetAArrayExpr().GetElements()
+	isArray := func(element *pg_query.Node) bool { return element.GetAArrayExpr() != nil }
+	if !slices.Contains(jsonPathFunctions, getBuiltinName(call.Funcname)) || len(call.Args) != 2 ||
+		len(path) == 0 || slices.ContainsFunc(path, isArray) {
 		pgerror.Raise(pgerror.Unsupported("VARIADIC in a function call"))
 	}
+	return slices.Concat(call.Args[:1], path)
+}
+
+// bindArguments returns the arguments by position. Those of WITHIN GROUP come last.
+func (s *Scope) bindArguments(call *pg_query.FuncCall) (arguments []exec.Expr) {
 	name, omitted := getBuiltinName(call.Funcname), exec.Expr(exec.NewConstant(types.Int4, types.NewInt(0)))
 	parameters, hasNamed := builtin.NamedParameters[name], false
-	for _, node := range call.Args {
+	for _, node := range listArguments(call) {
 		position := len(arguments)
 		if named := node.GetNamedArgExpr(); named != nil && parameters != nil {
 			position, node, hasNamed = slices.Index(parameters, named.Name), named.Arg, true
