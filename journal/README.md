@@ -517,5 +517,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`BETWEEN` evaluates a volatile operand once](between-evaluates-operand-once.md) | Open |
 | [A string constant cannot continue after a comment](string-continuation-after-comment.md) | Open |
 | [Names in strings are not read as identifiers](search-path-misreads-schema-name.md) | Open |
+| [A string constant could not continue after a comment](string-continuation-after-comment.md) | The comment is blanked before parsing |
 | [Names in strings were not read as identifiers](search-path-misreads-schema-name.md) | They are truncated, and only ASCII letters are folded |
 | [The dump of a table with a `toast.` parameter did not restore into PostgreSQL](dump-quotes-toast-parameter.md) | The dump omits the parameter |

@@ -41,6 +41,8 @@ func (t token) isWord(keyword string) bool {
 type lexer struct {
 	source   string
 	position int
+	// blanked, unless nil, is a copy of source in which the lexer overwrites the comments within string constants.
+	blanked []byte
 }
 
 func isDigit(b byte) bool        { return '0' <= b && b <= '9' }
@@ -145,7 +147,7 @@ func (l *lexer) scanString(hasEscapes bool) tokenKind {
 }
 
 // skipToContinuation advances to a quote that continues the previous string: one that follows
-// only whitespace, with at least one newline. Unlike PostgreSQL, pg_query allows no comment there.
+// only whitespace and -- comments, with at least one newline.
 func (l *lexer) skipToContinuation() bool {
 	ahead, hasNewline := *l, false
 	for {
@@ -153,13 +155,32 @@ func (l *lexer) skipToContinuation() bool {
 		case isWhitespace(current):
 			hasNewline = hasNewline || !isInLine(current)
 			ahead.position++
+		case current == '-' && ahead.peek(1) == '-':
+			ahead.skipWhile(isInLine)
 		case current == '\'' && hasNewline:
+			for i := l.position; l.blanked != nil && i < ahead.position; i++ {
+				if isInLine(l.blanked[i]) {
+					l.blanked[i] = ' '
+				}
+			}
 			*l = ahead
 			return true
 		default:
 			return false
 		}
 	}
+}
+
+// blankContinuationComments overwrites each byte of the comments between the parts of a string constant with a
+// space. Unlike PostgreSQL, pg_query allows no comment there.
+func blankContinuationComments(source string) string {
+	if !strings.Contains(source, "--") {
+		return source
+	}
+	scanner := lexer{source: source, blanked: []byte(source)}
+	for scanner.next().kind != tokenEnd {
+	}
+	return string(scanner.blanked)
 }
 
 func (l *lexer) scanDollar() tokenKind {

@@ -58,7 +58,14 @@ func parseTree(source string) (tree *pg_query.ParseResult, err error) {
 		return nil, err
 	}
 	err = callWithStack(nestingTokenCount*parserStackBytesPerToken, func() (err error) {
-		tree, err = parseWithUnreservedWord(source)
+		blanked := blankContinuationComments(source)
+		tree, err = parseWithUnreservedWord(blanked)
+		if syntaxError, ok := errors.AsType[*parser.Error](err); ok && syntaxError.Cursorpos > 0 && blanked != source {
+			// Cursorpos counts characters, and a blanked comment has one for each of its bytes.
+			characters := []rune(blanked)
+			prefix := string(characters[:min(syntaxError.Cursorpos-1, len(characters))])
+			syntaxError.Cursorpos = GetPosition(source, int32(len(prefix)))
+		}
 		return convertError(err)
 	})
 	return tree, err

@@ -158,7 +158,7 @@ func FuzzLexer(f *testing.F) {
 		if _, err := Parse(source); pgerror.GetCode(err) == "22021" {
 			return
 		}
-		scanned, err := pg_query.Scan(source)
+		scanned, err := pg_query.Scan(blankContinuationComments(source)) // The text that Parse passes to it.
 		for _, current := range scanned.GetTokens() {
 			if strings.ContainsRune(",;()[]", rune(current.Token)) {
 				expected = append(expected, int(current.Start))
