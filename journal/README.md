@@ -496,7 +496,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [An inner join with `USING` returned the right column](using-returns-right-column.md) | The left one is used if both need a conversion |
 | [`COPY FROM` stored a backslash at the very end of its input](copy-input-without-final-newline.md) | It is ignored, as in PostgreSQL |
 | [A child that `SET DEFAULT` moved missed its new parent's action](set-default-child-misses-action.md) | It is matched without its region |
-| [A backup during a global recovery stores sequences that repeat values](backup-before-sequence-skip.md) | Open |
+| [A backup during a global recovery stored sequences that repeat values](backup-before-sequence-skip.md) | A backup and a read of a sequence fail until the sequences have advanced |
 | [A global recovery advances a sequence past the range of its column](sequence-skip-exceeds-column.md) | Open |
 | [A decommission waits for a dead node of an added region](decommission-waits-for-dead-added-voter.md) | Open |
 | [A table with a `uuid_generate_v4()` default could be moved neither in nor out](dump-with-uuid-ossp.md) | Any schema qualifies it, and a dump calls `gen_random_uuid()` |

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"io"
 	"testing"
 	"time"
 
@@ -24,11 +25,25 @@ func TestS21SequencesAreUnavailableUntilTheyHaveSkippedLostValues(t *testing.T) 
 		servertest.Execute(t, connection, "CREATE SEQUENCE ids")
 		loseGlobalEntries(t, cluster, "SELECT nextval('ids') FROM generate_series(1, 100)")
 		restoreGlobalQuorum(t, cluster)
-		servertest.WaitUntilTrue(t, connection, time.Minute, "SELECT NOT is_called FROM ids")
+		servertest.WaitUntil(t, time.Minute, func() error {
+			_, err := connection.Exec(t.Context(), "CREATE TABLE IF NOT EXISTS quorum_probe (id int) WITH (locality = 'global')")
+			return err
+		})
+		expectTrue(t, connection, "SELECT /*+ max_staleness(5s) */ NOT is_called FROM ids")
 		expectRefusal(t, connection, "SELECT nextval('ids')", pgerror.RegionUnavailable)
 		expectRefusal(t, connection, "SELECT setval('ids', 5)", pgerror.RegionUnavailable)
+		for _, statement := range []string{
+			"SELECT last_value FROM ids",
+			"SELECT last_value FROM pg_sequences",
+			"ALTER SEQUENCE ids INCREMENT 2; SELECT nextval('ids')",
+		} {
+			expectRefusal(t, connection, statement, "sequences are unavailable")
+		}
+		_, err := connection.PgConn().CopyTo(t.Context(), io.Discard, "COPY regionsql.backup TO STDOUT")
+		testutil.ExpectError(t, err, "sequences are unavailable")
 		requireOutput(t, cluster, 3, acceptLoss("global"))
-		expectTrue(t, connection, "SELECT nextval('ids') > 100")
+		expectTrue(t, connection, "SELECT last_value > 100 FROM ids", "SELECT nextval('ids') > 100")
+		takeBackup(t, connection, "")
 	})
 }
 

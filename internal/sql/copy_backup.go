@@ -74,6 +74,12 @@ func (s *Session) runBackup(options []*pg_query.Node) error {
 	if err := s.execution.Txn.PinSnapshot(s.execution.Ctx); err != nil {
 		return err
 	}
+	// A restored cluster has no fence, so it would never skip the lost values.
+	if len(s.catalog.FilterTables(func(relation *schema.Table) bool { return relation.Sequence != nil })) > 0 {
+		if err := s.engine.sequences.CheckPositionsRecovered(s.execution.Ctx, s.execution.Txn); err != nil {
+			return err
+		}
+	}
 	config := &s.engine.config
 	origin := backup.Origin{
 		Version: config.Version, Cluster: config.ClusterID, Regions: s.execution.Regions, ExcludedRegions: excluded,

@@ -63,11 +63,19 @@ func (s *Sequences) checkGlobalRecovery(ctx context.Context, txn kv.Txn) (fenceT
 	return fenceTime, err
 }
 
+// CheckPositionsRecovered fails with 58R01 if txn sees positions that a recovery of the global group has yet to advance.
+func (s *Sequences) CheckPositionsRecovered(ctx context.Context, txn kv.Txn) error {
+	_, err := s.checkGlobalRecovery(ctx, txn)
+	return err
+}
+
 // ReadPosition returns the present position of the sequence.
 func (s *Sequences) ReadPosition(ctx context.Context, call SequenceCall) (position SequencePosition, err error) {
 	err = s.runCall(ctx, call, func(txn kv.Txn, relation *schema.Table) (err error) {
-		position, err = ReadUntrackedPosition(ctx, txn, relation.Sequence)
-		return err
+		if position, err = ReadUntrackedPosition(ctx, txn, relation.Sequence); err != nil {
+			return err
+		}
+		return s.CheckPositionsRecovered(ctx, txn)
 	})
 	return position, err
 }
