@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -52,7 +53,10 @@ func (c *coordinator) runRound(ctx context.Context) error {
 		return nil
 	}
 	p := newPlanner(c.Registry.Get(), c.Host.Region, c.Policy, reports)
-	dead := c.findDeadNodes(nodes, reports)
+	blockers := p.listDecommissionBlockers()
+	replies := c.pollNodes(ctx, blockers, reportRequest{})
+	maps.Copy(replies, reports)
+	dead := c.findDeadNodes(slices.Concat(nodes, blockers), replies)
 	p.stalledGroups = c.findStalledGroups(ctx, p.view, reports, dead)
 	p.planRepairs(dead)
 	if len(p.changes) == 0 && !c.DisableBalancing && time.Since(c.baselineTime) >= c.BalanceInterval {

@@ -65,7 +65,7 @@ func (p *planner) repairGroup(group *topology.Group, dead map[kv.NodeID]bool) {
 		p.addReason("add replicas to group %d", group.ID)
 		return
 	}
-	if p.stalledGroups[group.ID] {
+	if p.stalledGroups[group.ID] || group.ID == kv.GlobalGroup && p.replaceDeadBlocker(group, dead) {
 		return
 	}
 	isDeadOrLeaving := func(id kv.NodeID) bool { return dead[id] || p.view.Nodes[id].IsLeaving() }
@@ -117,6 +117,14 @@ func (p *planner) repairGroup(group *topology.Group, dead map[kv.NodeID]bool) {
 // blocksRegionDrop reports whether Raft keeps a global voter of a dropped region because the listed voter node has not
 // been promoted. If node is removed from the list, fillRegion adds it again when it returns.
 func (p *planner) blocksRegionDrop(node kv.NodeID) bool {
+	raftVoters := p.listGlobalRaftVoters()
+	return !slices.Contains(raftVoters, node) && slices.ContainsFunc(raftVoters, func(voter kv.NodeID) bool {
+		return p.view.Nodes[voter] != nil && !slices.Contains(p.view.ListRegions(), p.view.Nodes[voter].Region)
+	})
+}
+
+// listGlobalRaftVoters returns the voters of the global group according to the most advanced replica in p.reports.
+func (p *planner) listGlobalRaftVoters() []kv.NodeID {
 	var latest ReplicaReport
 	for _, report := range p.reports {
 		if replica := report.FindReplica(kv.GlobalGroup); len(replica.Voters) > 0 &&
@@ -124,9 +132,44 @@ func (p *planner) blocksRegionDrop(node kv.NodeID) bool {
 			latest = replica
 		}
 	}
-	return !slices.Contains(latest.Voters, node) && slices.ContainsFunc(latest.Voters, func(voter kv.NodeID) bool {
-		return p.view.Nodes[voter] != nil && !slices.Contains(p.view.ListRegions(), p.view.Nodes[voter].Region)
-	})
+	return latest.Voters
+}
+
+// listDecommissionBlockers returns the listed global voters of other regions that have not been promoted, if a node of
+// this region is being decommissioned and Raft keeps an unlisted voter of this region for them.
+func (p *planner) listDecommissionBlockers() (blockers []*topology.Node) {
+	nodes, listed, raftVoters := p.view.ListRegionNodes(p.region), p.view.Groups[kv.GlobalGroup].Voters, p.listGlobalRaftVoters()
+	isDecommissioning := func(node *topology.Node) bool { return node.State == topology.Decommissioning }
+	isSurplus := func(node *topology.Node) bool {
+		return slices.Contains(raftVoters, node.ID) && !slices.Contains(listed, node.ID)
+	}
+	if !slices.ContainsFunc(nodes, isDecommissioning) || !slices.ContainsFunc(nodes, isSurplus) {
+		return nil
+	}
+	for _, id := range listed {
+		if node := p.view.Nodes[id]; node.Region != p.region && !slices.Contains(raftVoters, id) {
+			blockers = append(blockers, node)
+		}
+	}
+	return blockers
+}
+
+// replaceDeadBlocker lists a node of this region instead of a dead one of listDecommissionBlockers, whose region may
+// have no coordinator. The list keeps its length, and so does Raft. fillRegion adds the dead node again when it returns.
+func (p *planner) replaceDeadBlocker(group *topology.Group, dead map[kv.NodeID]bool) (isChanged bool) {
+	for _, blocker := range p.listDecommissionBlockers() {
+		if !dead[blocker.ID] {
+			continue
+		}
+		if replacement := p.chooseNode(group, p.region); replacement != 0 {
+			edited := replaceReplica(group, blocker.ID, replacement)
+			p.fillRegion(edited, p.region) // It restores the order of the voters.
+			p.addChange(edited)
+			p.addReason("replace the dead, unpromoted global voter %d by node %d", blocker.ID, replacement)
+			return true
+		}
+	}
+	return false
 }
 
 // canRemoveReplica is false for a read replica with rows until another one of the region is current (S20), provided
