@@ -503,6 +503,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A PostgreSQL dump that calls `jsonb_extract_path_text` did not restore](dump-with-variadic-call-fails-restore.md) | The array is expanded to arguments |
 | [A statement before `Flush` or `Close` counted as part of a block](statement-before-flush-counts-as-block.md) | It commits at once, as in PostgreSQL |
 | [`BETWEEN` evaluated a volatile operand once](between-evaluates-operand-once.md) | Each comparison binds its own copy, also in `IN` |
+| [A global recovery advanced a sequence past the range of its column](sequence-skip-exceeds-column.md) | The skip takes at most half of the columns' remaining range |
 | [A decommission waited for a dead node of an added region](decommission-waits-for-dead-added-voter.md) | The decommissioning region replaces the unpromoted voter |
 | [A table with a `uuid_generate_v4()` default can be moved neither in nor out](dump-with-uuid-ossp.md) | Open |
 | [A PostgreSQL dump that calls `jsonb_extract_path_text` does not restore](dump-with-variadic-call-fails-restore.md) | Open |

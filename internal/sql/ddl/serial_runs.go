@@ -44,9 +44,11 @@ func endSerialRun(ctx context.Context, txn kv.Txn, catalog *schema.Catalog, inde
 func (m *Manager) endAllRuns(
 	ctx context.Context, txn kv.Txn, catalog *schema.Catalog, getCompleteThrough func(*schema.Table) (hlc.Timestamp, error),
 ) {
+	columnMaxima := findColumnMaxima(catalog)
 	for _, relation := range catalog.FilterTables(nil) {
 		if relation.Sequence != nil {
-			pgerror.Raise(table.SkipLostValues(ctx, txn, relation.Sequence, pgerror.Must(getCompleteThrough(relation))))
+			completeThrough := pgerror.Must(getCompleteThrough(relation))
+			pgerror.Raise(table.SkipLostValues(ctx, txn, relation.Sequence, columnMaxima[relation.OID], completeThrough))
 		}
 		for _, index := range table.NewLayout(relation, m.getRegions(catalog)).Indexes {
 			if index.HasSerialRecord() {
