@@ -513,7 +513,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A returning gateway committed what a recovery had aborted](gateway-commits-after-recovery-abort.md) | A survivor ignores a gateway's commit once a participant may be fenced |
 | [A queue worker in another region never gets a job](remote-queue-worker-starves.md) | Open |
 | [A paused gateway acknowledged commits that a recovery had aborted](paused-gateway-acknowledges-aborted-commits.md) | The recovery commits what every participant has prepared |
-| [Rows of a lost widening exceed their column](lost-widening-truncates-values.md) | Open |
+| [Rows of a lost widening exceeded their column, and were not listed](lost-widening-truncates-values.md) | The check lists them |
 | [A backup resets a column whose drop was lost](backup-resets-revived-column.md) | Open |
 | [A string constant could not continue after a comment](string-continuation-after-comment.md) | The comment is blanked before parsing |
 | [Names in strings were not read as identifiers](search-path-misreads-schema-name.md) | They are truncated, and only ASCII letters are folded |

@@ -1,4 +1,4 @@
-# Open: rows of a lost widening exceed their column, and are not listed
+# Rows of a lost widening exceeded their column, and were not listed
 
 **Found by** a model testing the operator's tools.
 
@@ -6,9 +6,17 @@
 The `integer` column held 5000000000, which a client with binary results read as 705032704. The command printed `Rows that violate a constraint: 0`.
 A `varchar(3)` held six characters and a `numeric(4,2)` held 12345.67 in the same way.
 
-**Cause.** A widening changes only the descriptor, so the backup's rows fit the old storage. `FindInvalidRows` in `internal/sql/dml/integrity.go` checks
+**Cause.** A widening changes only the descriptor, so the backup's rows fit the old storage. `FindInvalidRows` in `internal/sql/dml/integrity.go` checked
 enum labels and constraints, but not the range or the modifier of a type.
 
-**Fix.** Open. The check could list each value that an assignment to its column would refuse. Repeating the `ALTER TABLE` repairs the table.
+**Fix.** The check lists each value outside the range, length or precision of its column, as it lists a violated `CHECK` or a lost enum label.
+Repeating the `ALTER TABLE` repairs the table.
 
-**Test.** `test/knownissues/testdata/operator/lost-widening-truncates-values.py`, an expected failure.
+**Elsewhere.** The same check covers rows from a copy, and those of surviving regions.
+
+**What remains.** Until the operator has corrected a listed row, a client with binary results still gets a truncated integer for it. Widening the column
+automatically was not attempted: views, foreign keys and later DDL may rely on the surviving type, and a copy has no descriptor.
+
+**Cost.** One more comparison for each value in that check.
+
+**Test.** `TestS21RecoveryListsTheValuesOfALostWidening`.

@@ -234,7 +234,8 @@ func (c *IntegrityChecker) FindLastColumn(primaryPairs []kv.Pair) error {
 	return nil
 }
 
-// FindInvalidRows finds those of primaryPairs that violate NOT NULL or CHECK, or that have a lost enum label.
+// FindInvalidRows finds those of primaryPairs that violate NOT NULL or CHECK, that have a lost enum label, or that
+// exceed a type whose widening is lost.
 func (c *IntegrityChecker) FindInvalidRows(primaryPairs []kv.Pair) error {
 	for _, pair := range primaryPairs {
 		row, _, err := c.decodeRow(pair)
@@ -246,6 +247,8 @@ func (c *IntegrityChecker) FindInvalidRows(primaryPairs []kv.Pair) error {
 			formatLabel := func() { formatValue(c.state, column.Type, row[ordinal]) }
 			if column.Type.Enum != nil && pgerror.Catch(formatLabel) != nil {
 				c.addViolation(pair.Key, `has a lost enum label in column "%s"`, column.Name)
+			} else if exceedsType(column.Type, row[ordinal]) {
+				c.addViolation(pair.Key, `exceeds the type %s in column "%s"`, column.Type, column.Name)
 			}
 		}
 		if len(c.Violations) > violationCount {
@@ -261,6 +264,16 @@ func (c *IntegrityChecker) FindInvalidRows(primaryPairs []kv.Pair) error {
 		}
 	}
 	return nil
+}
+
+// exceedsType reports whether value is outside the range, length or precision of t.
+func exceedsType(t types.Type, value types.Value) bool {
+	if t.IsInteger() && !value.IsNull() {
+		_, minimum, maximum, _ := t.EscrowRange()
+		return value.Int() < minimum || value.Int() > maximum
+	}
+	_, err := types.ApplyModifier(t, value, false)
+	return err != nil
 }
 
 // listExpectedEntries passes each row for which an expression of index fails to onFailure.
