@@ -518,3 +518,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A string constant could not continue after a comment](string-continuation-after-comment.md) | The comment is blanked before parsing |
 | [Names in strings were not read as identifiers](search-path-misreads-schema-name.md) | They are truncated, and only ASCII letters are folded |
 | [The dump of a table with a `toast.` parameter did not restore into PostgreSQL](dump-quotes-toast-parameter.md) | The dump omits the parameter |
+| [A backup reset a column whose drop a global recovery had lost](backup-resets-revived-column.md) | The column keeps the values of the copy |
+| [A child that `SET DEFAULT` moves misses its new parent's action](set-default-child-misses-action.md) | Open |
+| [A paused gateway acknowledged commits that a recovery had aborted](paused-gateway-acknowledges-aborted-commits.md) | Open |
+| [A table with a `uuid_generate_v4()` default can be moved neither in nor out](dump-with-uuid-ossp.md) | Open |
+| [A PostgreSQL dump that calls `jsonb_extract_path_text` does not restore](dump-with-variadic-call-fails-restore.md) | Open |
+| [A statement before `Flush` or `Close` counts as part of a block](statement-before-flush-counts-as-block.md) | Open |
+| [`BETWEEN` evaluates a volatile operand once](between-evaluates-operand-once.md) | Open |
+| [A string constant cannot continue after a comment](string-continuation-after-comment.md) | Open |
+| [Names in strings are not read as identifiers](search-path-misreads-schema-name.md) | Open |
+| [The dump of a table with a `toast.` parameter does not restore into PostgreSQL](dump-quotes-toast-parameter.md) | Open |

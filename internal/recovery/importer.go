@@ -175,6 +175,28 @@ func (i *Importer) VisitCopies(ctx context.Context, prefix []byte, visitor CopyV
 	return otherSpans, nil
 }
 
+// VisitOlderCopies passes the entries in span, of one index of the region, to visitPage. It reads only the copies whose
+// rows ImportRows replaces at timestamp.
+func (i *Importer) VisitOlderCopies(ctx context.Context, span kv.Span, timestamp hlc.Timestamp, visitPage func([]kv.Pair)) error {
+	for _, part := range i.plan.Parts {
+		owned, overlaps := kv.GetIndexSpan(span.Start[:kv.IndexPrefixLength], part.Span)
+		if !overlaps || part.CompleteThrough >= timestamp {
+			continue
+		}
+		_, unread, _ := owned.Cut(span)
+		for source := i.plan.nodes.findNode(part.Node); source != nil && !unread.IsEmpty(); {
+			result, err := i.service.callNode(ctx, source,
+				request{Step: stepReadRows, Group: part.Group, Span: unread, Transfer: transfer{Point: i.point}})
+			if err != nil {
+				return err
+			}
+			visitPage(result.Pairs)
+			unread = result.UnreadSpan
+		}
+	}
+	return nil
+}
+
 // readRows runs on the source. It returns the first rows that span, of one index, has at point.
 func readRows(fenced *host.FencedReplica, span kv.Span, point recoveryPoint) (_ []kv.Pair, unread kv.Span, _ error) {
 	fenced.Timestamp = point.Timestamp

@@ -303,7 +303,7 @@ func (r *Recovery) rebuildGroups(ctx context.Context, editor *ddl.RegionEditor, 
 		return nil
 	}
 	loadRows := func(ctx context.Context, importer *recovery.Importer) error {
-		if err := r.loadBackup(ctx, editor, importer); err != nil {
+		if err := r.loadBackup(ctx, editor, plan, importer); err != nil {
 			return err
 		}
 		return r.repeatRewrites(ctx, editor, plan, importer)

@@ -46,20 +46,36 @@ func (r *Recovery) findLastImportTimestamp() (last hlc.Timestamp) {
 	return last
 }
 
-func (r *Recovery) loadBackup(ctx context.Context, editor *ddl.RegionEditor, importer *recovery.Importer) error {
+func (r *Recovery) loadBackup(
+	ctx context.Context, editor *ddl.RegionEditor, plan *recovery.RegionPlan, importer *recovery.Importer,
+) error {
 	if r.backup == nil {
 		return nil
 	}
 	if err := r.skipBackupSequenceValues(ctx, editor); err != nil {
 		return err
 	}
+	revivedColumns := map[schema.OID][]kv.ColumnID{}
 	for _, layout := range r.layouts {
 		for _, index := range layout.Indexes {
 			importer.ReplaceIndex(index.AppendPrefix(nil, r.region), r.getBackupTimestamp(layout))
 		}
+		revivedColumns[layout.Table.OID] = r.listRevivedColumns(layout)
+		isReplaced := func(part recovery.Part) bool { return part.CompleteThrough < r.getBackupTimestamp(layout) }
+		if !slices.ContainsFunc(r.listIndexParts(plan, layout.Primary()), isReplaced) {
+			continue
+		}
+		for _, id := range revivedColumns[layout.Table.OID] {
+			r.reportOnce(fmt.Sprintf(`The backup lacks column "%s" of %s. A row has its value from the older copy, `+
+				"or else NULL or the default with which the column was added.",
+				layout.Table.GetColumn(id).Name, r.catalog.GetFullName(layout.Table)))
+		}
 	}
 	return r.backup.LoadTables(r.layouts, func(pairs []kv.Pair) (err error) {
 		for _, layout := range r.layouts {
+			if err := r.mergeRevivedColumns(ctx, importer, layout, revivedColumns[layout.Table.OID], pairs); err != nil {
+				return err
+			}
 			if rewrites := r.rewrites[layout.Table.OID]; len(rewrites) > 0 && r.getBackupTimestamp(layout) != 0 {
 				if pairs, err = r.applyRewrites(ctx, editor, layout, rewrites, pairs); err != nil {
 					return err
@@ -67,6 +83,46 @@ func (r *Recovery) loadBackup(ctx context.Context, editor *ddl.RegionEditor, imp
 			}
 		}
 		return importer.ImportRows(ctx, pairs, hlc.Timestamp(r.backup.SnapshotTime.UnixNano()))
+	})
+}
+
+// listRevivedColumns returns the columns that the backup has dropped, and that a later recovery of the global group has
+// brought back.
+func (r *Recovery) listRevivedColumns(layout *table.Layout) (ids []kv.ColumnID) {
+	saved := r.backup.Catalog.GetTable(layout.Table.OID)
+	if saved == nil || !r.backup.HasTable(layout) || r.catalog.GetRecoveryID() < r.backup.SnapshotTime.UnixNano() {
+		return nil
+	}
+	for _, column := range layout.Table.Columns {
+		// A backup also omits a column whose fill is in progress.
+		isFilled := slices.ContainsFunc(r.rewrites[layout.Table.OID], func(rewrite committedRewrite) bool {
+			return slices.Contains(rewrite.Source.Change.Fill, column.ID)
+		})
+		if column.ID < saved.NextColumnID && saved.GetColumn(column.ID) == nil && !isFilled {
+			ids = append(ids, column.ID)
+		}
+	}
+	return ids
+}
+
+// mergeRevivedColumns adds the copy's values of the columns ids to pairs, if that batch of the backup has rows of layout.
+func (r *Recovery) mergeRevivedColumns(
+	ctx context.Context, importer *recovery.Importer, layout *table.Layout, ids []kv.ColumnID, pairs []kv.Pair,
+) error {
+	if len(ids) == 0 || len(pairs) == 0 || !bytes.HasPrefix(pairs[0].Key, layout.Primary().AppendPrefix(nil, r.region)) {
+		return nil
+	}
+	isRevived := func(id kv.ColumnID) bool { return slices.Contains(ids, id) }
+	compareKey := func(pair kv.Pair, key []byte) int { return bytes.Compare(pair.Key, key) }
+	slices.SortFunc(pairs, func(a, b kv.Pair) int { return compareKey(a, b.Key) })
+	span := kv.Span{Start: pairs[0].Key, End: slices.Concat(pairs[len(pairs)-1].Key, []byte{0})}
+	return importer.VisitOlderCopies(ctx, span, r.getBackupTimestamp(layout), func(copied []kv.Pair) {
+		for _, pair := range copied {
+			if i, exists := slices.BinarySearchFunc(pairs, pair.Key, compareKey); exists {
+				kept := pairs[i].Row.RetainColumns(func(id kv.ColumnID) bool { return !isRevived(id) })
+				pairs[i].Row = kv.MergeRows(kept, pair.Row.RetainColumns(isRevived))
+			}
+		}
 	})
 }
 
