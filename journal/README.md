@@ -528,3 +528,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A string constant cannot continue after a comment](string-continuation-after-comment.md) | Open |
 | [Names in strings are not read as identifiers](search-path-misreads-schema-name.md) | Open |
 | [The dump of a table with a `toast.` parameter does not restore into PostgreSQL](dump-quotes-toast-parameter.md) | Open |
+| [A new group's empty read replica prevents a recovery's rollback](empty-read-replica-prevents-rollback.md) | Open |
+| [An index predicate from 0.1.0 follows each writer's `DateStyle`](old-index-predicate-follows-datestyle.md) | Open |
+| [A waiting statement misses the recovery of its region](waiting-statement-misses-recovery.md) | Open |
