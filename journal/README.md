@@ -497,37 +497,20 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`COPY FROM` stored a backslash at the very end of its input](copy-input-without-final-newline.md) | It is ignored, as in PostgreSQL |
 | [A child that `SET DEFAULT` moved missed its new parent's action](set-default-child-misses-action.md) | It is matched without its region |
 | [A backup during a global recovery stored sequences that repeat values](backup-before-sequence-skip.md) | A backup and a read of a sequence fail until the sequences have advanced |
-| [A global recovery advances a sequence past the range of its column](sequence-skip-exceeds-column.md) | Open |
-| [A decommission waits for a dead node of an added region](decommission-waits-for-dead-added-voter.md) | Open |
 | [A table with a `uuid_generate_v4()` default could be moved neither in nor out](dump-with-uuid-ossp.md) | Any schema qualifies it, and a dump calls `gen_random_uuid()` |
 | [A PostgreSQL dump that calls `jsonb_extract_path_text` did not restore](dump-with-variadic-call-fails-restore.md) | The array is expanded to arguments |
 | [A statement before `Flush` or `Close` counted as part of a block](statement-before-flush-counts-as-block.md) | It commits at once, as in PostgreSQL |
 | [`BETWEEN` evaluated a volatile operand once](between-evaluates-operand-once.md) | Each comparison binds its own copy, also in `IN` |
 | [A global recovery advanced a sequence past the range of its column](sequence-skip-exceeds-column.md) | The skip takes at most half of the columns' remaining range |
 | [A decommission waited for a dead node of an added region](decommission-waits-for-dead-added-voter.md) | The decommissioning region replaces the unpromoted voter |
-| [A table with a `uuid_generate_v4()` default can be moved neither in nor out](dump-with-uuid-ossp.md) | Open |
-| [A PostgreSQL dump that calls `jsonb_extract_path_text` does not restore](dump-with-variadic-call-fails-restore.md) | Open |
-| [A statement before `Flush` or `Close` counts as part of a block](statement-before-flush-counts-as-block.md) | Open |
-| [`BETWEEN` evaluates a volatile operand once](between-evaluates-operand-once.md) | Open |
-| [A string constant cannot continue after a comment](string-continuation-after-comment.md) | Open |
 | [A returning gateway committed what a recovery had aborted](gateway-commits-after-recovery-abort.md) | A survivor ignores a gateway's commit once a participant may be fenced |
 | [A queue worker in another region never gets a job](remote-queue-worker-starves.md) | Open |
 | [A paused gateway acknowledged commits that a recovery had aborted](paused-gateway-acknowledges-aborted-commits.md) | The recovery commits what every participant has prepared |
 | [Rows of a lost widening exceeded their column, and were not listed](lost-widening-truncates-values.md) | The check lists them |
-| [A backup resets a column whose drop was lost](backup-resets-revived-column.md) | Open |
 | [A string constant could not continue after a comment](string-continuation-after-comment.md) | The comment is blanked before parsing |
 | [Names in strings were not read as identifiers](search-path-misreads-schema-name.md) | They are truncated, and only ASCII letters are folded |
 | [The dump of a table with a `toast.` parameter did not restore into PostgreSQL](dump-quotes-toast-parameter.md) | The dump omits the parameter |
 | [A backup reset a column whose drop a global recovery had lost](backup-resets-revived-column.md) | The column keeps the values of the copy |
-| [A child that `SET DEFAULT` moves misses its new parent's action](set-default-child-misses-action.md) | Open |
-| [A paused gateway acknowledged commits that a recovery had aborted](paused-gateway-acknowledges-aborted-commits.md) | Open |
-| [A table with a `uuid_generate_v4()` default can be moved neither in nor out](dump-with-uuid-ossp.md) | Open |
-| [A PostgreSQL dump that calls `jsonb_extract_path_text` does not restore](dump-with-variadic-call-fails-restore.md) | Open |
-| [A statement before `Flush` or `Close` counts as part of a block](statement-before-flush-counts-as-block.md) | Open |
-| [`BETWEEN` evaluates a volatile operand once](between-evaluates-operand-once.md) | Open |
-| [A string constant cannot continue after a comment](string-continuation-after-comment.md) | Open |
-| [Names in strings are not read as identifiers](search-path-misreads-schema-name.md) | Open |
-| [The dump of a table with a `toast.` parameter does not restore into PostgreSQL](dump-quotes-toast-parameter.md) | Open |
 | [A new group's empty read replica prevents a recovery's rollback](empty-read-replica-prevents-rollback.md) | Open |
 | [An index predicate from 0.1.0 follows each writer's `DateStyle`](old-index-predicate-follows-datestyle.md) | Open |
 | [A waiting statement misses the recovery of its region](waiting-statement-misses-recovery.md) | Open |
