@@ -131,13 +131,20 @@ func (n *insertion) compileInference(scope *plan.Scope, infer *pg_query.InferCla
 					exec.NewColumnRef(n.table.Columns[ordinal].Type, n.rowRules.firstSlot+ordinal))
 			}
 		}
-		matchesIndex := func(elements, conjuncts []exec.Expr) bool {
-			return isSubset(declared, elements) && isSubset(elements, declared) &&
-				plan.ImplyAll(conjuncts, exec.SplitConjuncts(index.predicate))
+		predicate := exec.SplitConjuncts(index.predicate)
+		impliesPredicate := func(conjuncts []exec.Expr) bool { return plan.ImplyAll(conjuncts, predicate) }
+		matchesColumns := func(elements []exec.Expr) bool {
+			return isSubset(declared, elements) && isSubset(elements, declared)
 		}
 		stored := append(slices.Clip(declared), index.predicate)
-		return matchesIndex(elements, conjuncts) ||
-			matchesIndex(respellLiterals(elements, stored, scope), respellLiterals(conjuncts, stored, scope))
+		if !matchesColumns(elements) && !matchesColumns(respellLiterals(elements, stored, scope)) {
+			return false
+		} else if impliesPredicate(conjuncts) {
+			return true
+		}
+		respelled := respellLiterals(conjuncts, stored, scope)
+		return impliesPredicate(respelled) || plan.ImplyAll(
+			evaluateInstants(respelled, scope.ParseSessionLiteral), evaluateInstants(predicate, parseStoredLiteral))
 	}, nil
 }
 

@@ -31,12 +31,8 @@ func (c *compiler) requireLiteral(text string, converted exec.Expr) {
 	}
 	switch {
 	case scalarType.Category() == types.DateTimeCategory:
-		const offset = 25 * time.Hour // It changes both the date and the time of day.
-		epoch := time.Unix(0, 0)
-		earlier, _ := types.ParseText(&types.Env{TransactionTime: epoch}, t, text)
-		later, _ := types.ParseText(&types.Env{TransactionTime: epoch.Add(offset)}, t, text)
 		c.statement.HasSessionLiteral = true
-		c.statement.HasCurrentTimeLiteral = c.statement.HasCurrentTimeLiteral || !types.Equal(earlier, later)
+		c.statement.HasCurrentTimeLiteral = c.statement.HasCurrentTimeLiteral || IsCurrentTimeLiteral(t, text)
 	case scalarType.Is(types.RegClass), scalarType.OID == types.RegNamespaceOID, scalarType.OID == types.RegRoleOID:
 		// Catalog queries name system objects that only PostgreSQL has, in conditions that no row reaches.
 		if strings.Contains(text, "pg_") {
@@ -46,6 +42,15 @@ func (c *compiler) requireLiteral(text string, converted exec.Expr) {
 		return
 	}
 	c.statement.EagerConstants = append(c.statement.EagerConstants, converted)
+}
+
+// IsCurrentTimeLiteral reports whether the value of the date or time literal text depends on the transaction's start.
+func IsCurrentTimeLiteral(t types.Type, text string) bool {
+	const offset = 25 * time.Hour // It changes both the date and the time of day.
+	epoch := time.Unix(0, 0)
+	earlier, _ := types.ParseText(&types.Env{TransactionTime: epoch}, t, text)
+	later, _ := types.ParseText(&types.Env{TransactionTime: epoch.Add(offset)}, t, text)
+	return !types.Equal(earlier, later)
 }
 
 // ParseSessionLiteral returns the value of the date or time literal text at compile time. The plan then serves only

@@ -45,3 +45,17 @@ SET TimeZone = 2
 --> SET
 INSERT INTO t VALUES (2, '2022-01-01') ON CONFLICT (id) WHERE slot > '2021-01-01 00:00' DO NOTHING
 --> ERROR 42P10: there is no unique or exclusion constraint matching the ON CONFLICT specification
+
+-- A later instant implies the index's predicate.
+SET TimeZone = 'America/New_York'
+--> SET
+INSERT INTO t VALUES (2, '2022-01-01') ON CONFLICT (id) WHERE slot > '2021-01-01 00:00' DO NOTHING
+--> INSERT 0 0
+INSERT INTO t VALUES (2, '2022-01-01') ON CONFLICT (id) WHERE slot > '2020-12-31 17:00' DO NOTHING
+--> ERROR 42P10: there is no unique or exclusion constraint matching the ON CONFLICT specification
+CREATE UNIQUE INDEX ON t (slot) WHERE slot < '2000-06-01'
+--> CREATE INDEX
+INSERT INTO t VALUES (9, '1999-01-01') ON CONFLICT (slot) WHERE slot < '2000-05-01' DO NOTHING
+--> INSERT 0 1
+INSERT INTO t VALUES (9, '1999-01-01') ON CONFLICT (slot) WHERE slot < 'today' DO NOTHING
+--> ERROR 42P10: there is no unique or exclusion constraint matching the ON CONFLICT specification
