@@ -37,6 +37,14 @@ func (s *Session) writeCommittedRow(st *step, row committedRow) error {
 	if err != nil {
 		return pgerror.New(pgerrcode.StatementCompletionUnknown, "cannot decode the committed row: %v", err)
 	}
-	s.client.WriteRow(&s.execution.Env, row.columns, st.formats, values)
+	return writeCommittedResult(func() { s.client.WriteRow(&s.execution.Env, row.columns, st.formats, values) })
+}
+
+// writeCommittedResult calls write, which encodes the result of a statement that has committed. It converts a raised
+// error to 40003, because any other SQLSTATE would tell the client that nothing has committed.
+func writeCommittedResult(write func()) error {
+	if err := pgerror.Catch(write); err != nil {
+		return pgerror.New(pgerrcode.StatementCompletionUnknown, "cannot send the result after the commit: %v", err)
+	}
 	return nil
 }

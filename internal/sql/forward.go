@@ -2,6 +2,7 @@ package sql
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -182,7 +183,9 @@ func (s *Session) forwardStatement(
 		r, err := s.decodeResponse(reply, p.plan)
 		if err == nil {
 			st.isIrreversible = true
-			return s.deliverResult(&r, st)
+			var outcome completion
+			encodingErr := writeCommittedResult(func() { outcome, err = s.deliverResult(&r, st) })
+			return outcome, cmp.Or(encodingErr, err)
 		}
 		s.handleTimeout() // The receiver's timer may have fired before this session's.
 		if errors.Is(err, errLockWaitInterrupted) && s.execution.Ctx.Err() == nil && !s.tryFallBack(target.Key) {
