@@ -59,6 +59,9 @@ func (p *parentChecks) encodeReference(key *foreignKey, values []types.Value) []
 func (p *parentChecks) recordNewChild(s *exec.State, key *foreignKey, values []types.Value) error {
 	children := p.findNewChildren(key, values)
 	if children == nil {
+		if len(p.newChildren) >= maxBatchRows && s.HasUsedHalfOfBudget() {
+			return nil // Writes must stream. This value is checked only after the actions.
+		}
 		if p.newChildren == nil {
 			p.newChildren = map[string]*newChildren{}
 		}

@@ -82,3 +82,24 @@ func TestEarlyCascadesObeyRestrict(t *testing.T) {
 		}
 	}
 }
+
+func TestInsertStreamsBesideAPossibleCascade(t *testing.T) {
+	node := pgwiretest.Start(t, pgwiretest.Options{})
+	_, err := node.Connect(t).Exec(t.Context(), `CREATE TABLE parent (id int PRIMARY KEY);
+		CREATE TABLE child (id int REFERENCES parent ON DELETE CASCADE);
+		CREATE TABLE nodes (id int PRIMARY KEY, parent_id int REFERENCES nodes ON UPDATE CASCADE);
+		INSERT INTO parent SELECT generate_series(0, 40000); INSERT INTO child VALUES (0);
+		ALTER ROLE root SET statement_memory_limit = '4MB'`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, statement := range []string{
+		`INSERT INTO nodes SELECT i, nullif(i - 1, 0) FROM generate_series(1, 40000) i
+			ON CONFLICT (id) DO UPDATE SET id = excluded.id`,
+		"WITH deleted AS (DELETE FROM parent WHERE id = 0) INSERT INTO child SELECT generate_series(1, 40000)",
+	} {
+		if tag, err := node.Connect(t).Exec(t.Context(), statement); tag.String() != "INSERT 0 40000" {
+			t.Errorf("%s: got %v, %v; expected INSERT 0 40000", statement, tag, err)
+		}
+	}
+}
