@@ -526,3 +526,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Names in strings are not read as identifiers](search-path-misreads-schema-name.md) | Open |
 | [The dump of a table with a `toast.` parameter does not restore into PostgreSQL](dump-quotes-toast-parameter.md) | Open |
 | [An `UPDATE` failed with `53200` or `54000` although it had committed](returning-error-follows-commit.md) | It gets `40003` |
+| [A recovery rolls back for a participant that only read](rollback-for-read-only-participant.md) | Open |
