@@ -80,6 +80,14 @@ func (d *statementDeadline) addRoundTrip(roundTrip time.Duration) {
 	d.used.RoundTrips += roundTrip
 }
 
+// addReplicaWait counts wait, of which up to transitWait is network time. A replica of a healthy group waits that
+// long for each new snapshot, so the limit of addRoundTrip must apply, or enough retries would end in a refusal.
+func (d *statementDeadline) addReplicaWait(wait, transitWait time.Duration) {
+	transitWait = min(max(wait, 0), transitWait)
+	d.addRoundTrip(transitWait)
+	d.addWait(wait - transitWait)
+}
+
 // addLookupDelay counts the time that answered lookups took beyond their round trip. A stall is a wait, to which the
 // limit of addRoundTrip does not apply. The delay of a locking read may include a wait for another transaction.
 func (d *statementDeadline) addLookupDelay(delay time.Duration, options CallOptions) {
@@ -92,11 +100,14 @@ func (d *statementDeadline) addLookupDelay(delay time.Duration, options CallOpti
 
 // recordAttempt counts one attempt of calls, which ran in parallel since startedAt, against the deadline.
 func (s *Session) recordAttempt(calls []*Call, options CallOptions, startedAt time.Time) {
-	var lockWait, lagWait, roundTrip, handshakeWait time.Duration
+	var lockWait, lagWait, transitWait, roundTrip, handshakeWait time.Duration
 	var hasFailed, hasLatePage, isThrottled bool
 	for _, c := range calls {
 		lockWait, lagWait = max(lockWait, c.Response.LockWait), max(lagWait, c.Response.LagWait)
 		roundTrip = max(roundTrip, s.router.Transport.RoundTrip(c.node))
+		if c.Nearby != nil {
+			transitWait, c.Nearby.transitWait = max(transitWait, c.Nearby.transitWait), 0
+		}
 		if c.path == transport.Connecting {
 			handshakeWait = max(handshakeWait, transport.HandshakeRoundTrips*s.router.Transport.RoundTrip(c.node))
 		}
@@ -124,13 +135,13 @@ func (s *Session) recordAttempt(calls []*Call, options CallOptions, startedAt ti
 				lockWait = min(lockWait, grantedAt.Sub(startedAt))
 			}
 		}
-		d.addWait(d.deferredWait + time.Since(startedAt) - lockWait)
+		d.addReplicaWait(d.deferredWait+time.Since(startedAt)-lockWait, transitWait)
 		d.deferredWait = 0
 		return
 	}
 	if hasLatePage {
 		d.deferredWait += time.Since(startedAt) - lagWait
-		d.addWait(lagWait)
+		d.addReplicaWait(lagWait, transitWait)
 		return
 	}
 	// The time beyond the estimated round trip is a replica's work, unless a handshake or a lookup shows otherwise.
@@ -142,7 +153,7 @@ func (s *Session) recordAttempt(calls []*Call, options CallOptions, startedAt ti
 			d.addLookupDelay(networkDelay-handshakeDelay, options)
 		}
 	}
-	d.addWait(lagWait)
+	d.addReplicaWait(lagWait, transitWait)
 	d.addRoundTrip(roundTrip)
 }
 
