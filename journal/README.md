@@ -428,6 +428,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Checks that had been weakened](weakened-checks.md) | The outcome of each, and an independent review |
 | [A refusal came late after a slow read or a clock step](late-refusal-after-slow-read.md) | Delayed lookups and clock waits count against the timeout |
 | [Retries were refused with `58R01` in a healthy cluster](false-refusal-after-retries.md) | The normal wait of a read replica counts as a round trip |
+| [A forwarded statement was refused late after a heal](late-refusal-after-handshake.md) | It waits for its connection at the gateway, within the timeout |
 | [Undetected clock faults give stale reads](undetected-clock-faults.md) | Open |
 | [Reproductions that were wrong for the fixed system](corrected-reproductions.md) | Seven scripts and their corrected copies |
 | [`LOCK TABLE` failed a reader after an unrelated schema change](table-lock-fails-reader-after-ddl.md) | The objects that it uses are checked instead |

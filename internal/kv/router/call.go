@@ -17,6 +17,8 @@ type Call struct {
 	Home    kv.RegionID
 	// IsLocalOnly sends the request to this node rather than to the leader.
 	IsLocalOnly bool
+	// IsForwarded marks a forwarded statement. Once it is sent, only its receiver enforces the deadline.
+	IsForwarded bool
 	// Nearby, if set, lists replicas to ask in turn before the leader.
 	Nearby *NearbyReplicas
 	// Builder, if set, fills Request and Group before each attempt. The call then follows a range that moves.

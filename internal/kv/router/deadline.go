@@ -25,6 +25,8 @@ const (
 	maxLookupKeyCount, maxLookupBytes = 16, 4 << 10
 	// A lookup has stalled if its delay reaches both minStallDelay and the timeout divided by stallTimeoutDivisor.
 	minStallDelay, stallTimeoutDivisor = 200 * time.Millisecond, 10
+	// A statement has met an outage if its waits exceed the timeout divided by outageTimeoutDivisor.
+	outageTimeoutDivisor = 4
 )
 
 // statementDeadline is the one deadline of a statement, kept as the part of its timeout that is used.
@@ -185,6 +187,17 @@ func (c *Call) hasFailed() bool {
 		return c.IsUnanswered()
 	}
 	return c.Response.Status.IsTransient() || c.Response.Status == protocol.Expired
+}
+
+// isHandshakeTooLate reports whether a request to node would wait for a handshake that may outlast the deadline of a
+// statement that has met an outage. Round trips alone must not cause a refusal, however short the timeout is.
+func (s *Session) isHandshakeTooLate(node kv.NodeID) bool {
+	d, network := &s.deadline, s.router.Transport
+	if d.used.Total-d.used.RoundTrips <= d.timeout/outageTimeoutDivisor {
+		return false
+	}
+	return d.getRemaining() < transport.HandshakeRoundTrips*network.RoundTrip(node) &&
+		node != s.router.Node && network.IsReachable(node) && network.GetPath(node) == transport.Connecting
 }
 
 // GetOutcomeDeadline returns the deadline for learning the outcome of a commit that is sent now.

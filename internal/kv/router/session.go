@@ -237,6 +237,11 @@ func (s *Session) StartCalls(calls []*Call) {
 			continue
 		}
 		regions |= 1 << s.pickNode(c)
+		if c.IsForwarded && s.isHandshakeTooLate(c.node) {
+			r.Transport.Connect(c.node, transport.Foreground)
+			c.Response = &protocol.Response{Status: protocol.NotReady}
+			continue
+		}
 		if c.slot == nil {
 			c.slot = &c.firstSlot
 			c.slot.buffer, c.slot.replyMemory = c.ResponseBuffer, c.ReplyMemory

@@ -148,7 +148,7 @@ func (g *Gateway) Forward(
 	ctx context.Context, target *kv.ForwardError, options kv.StatementOptions, encodeRequest func() []byte,
 ) ([]byte, error) {
 	c := &forwardCall{router: g.router, key: target.Key, encodeStatement: encodeRequest}
-	c.Home, c.Builder = kv.GetPartition(target.Key).Home, c
+	c.Home, c.Builder, c.IsForwarded = kv.GetPartition(target.Key).Home, c, true
 	options.LockTimeout = 0 // The receiver enforces it.
 	if err := context.Cause(ctx); err != nil {
 		return nil, err
