@@ -8,7 +8,8 @@ conflict. Each attempt has a new snapshot, for which the local read replicas wai
 full against `unavailable_timeout`. Round trips count for at most half of the timeout, and with a round trip of 240 ms these waits used the other half of 2 s in eight attempts.
 Inserts that wait for the same sequence block make their attempts together, so they also fail together.
 
-A model traced these waits in virtual time, under a workload like the audit's. That the audit's two statements took this path is inferred.
+A model traced these waits in virtual time, under a workload like the audit's. On real processes, with a timeout of 2 s and 12 s of explicit keys, one of two
+serial inserts got the audit's error before the fix, and both succeeded with it. That the audit's two statements took this path is inferred.
 
 **Fix.** A nearby replica's first attempt counts as a round trip, up to its expected wait and the 20 ms that precede a hedge. Any further lag counts in full.
 
