@@ -10,3 +10,5 @@ Found by a model comparing random `COPY` input with PostgreSQL 15, which stores 
 Of 5,000 random short inputs, none that both systems accept gave other rows.
 
 **Cost.** As in PostgreSQL, CSV of several columns that ends in `\.` without a line ending gets `22P04`. **Test.** `TestBackslashAtEndOfInput`.
+
+A model testing the fix found that `HEADER MATCH` accepted the marker in place of the header. It is compared with the column names again.

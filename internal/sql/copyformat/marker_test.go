@@ -67,6 +67,7 @@ func TestBackslashAtEndOfInput(t *testing.T) {
 		{"csv", "a\r\\.\r", "[a]"},
 		{"csv, HEADER", "\\.\na", "22P04"},
 		{"csv, HEADER", "\\.\n", ""},
+		{"csv, HEADER MATCH", "\\.\n", "22P04"},
 		{"csv", "a\\", `[a\]`},
 		{"text", "a\\", "[a]"},
 		{"text", "a\n\\", "[a][]"},

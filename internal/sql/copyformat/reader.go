@@ -153,7 +153,7 @@ func (r *Reader) readHeader() error {
 	}
 	if err := r.readRecord(); err != nil {
 		return err
-	} else if r.isAtEndMarker() {
+	} else if !r.options.matchesHeader && r.isAtEndMarker() {
 		return r.checkEnd()
 	} else if !r.options.matchesHeader {
 		return nil
