@@ -520,4 +520,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A recovery rolls back for a participant that only read](rollback-for-read-only-participant.md) | Open |
 | [A cursor computes its first rows under the settings of its `DECLARE`](cursor-keeps-earlier-settings.md) | Open |
 | [`BETWEEN` and `IN` run a volatile `WITH` query twice](between-runs-with-query-twice.md) | Open |
-| [A cascade deletes a child that was inserted from an earlier row of the `DELETE`](child-precedes-streamed-parent-delete.md) | Open |
+| [A cascade deleted a child that was inserted from an earlier row of the `DELETE`](child-precedes-streamed-parent-delete.md) | The write is ordered against the read |

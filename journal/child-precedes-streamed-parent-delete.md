@@ -1,8 +1,12 @@
-# Open: a cascade deletes a child that was inserted from an earlier row of the `DELETE`
+# A cascade deleted a child that was inserted from an earlier row of the `DELETE`
 
 Found by a model testing [the order of checks and actions](early-check-misses-new-children.md). An insert reads the first row of a `DELETE` in `WITH` and references the second.
-PostgreSQL reports `23503`. Here the statement succeeds and the cascade deletes the child.
+PostgreSQL reports `23503`. Here the statement succeeded and the cascade deleted the child.
 
-**Cause.** PostgreSQL writes the child before it deletes the second row. `IsWrittenBefore` is false whenever the first step has the higher `EventRank`. No fix has been attempted.
+**Cause.** PostgreSQL writes the child before it deletes the second row. `IsWrittenBefore` was false whenever the first step had the higher `EventRank`.
 
-**Test.** `child-precedes-streamed-parent-delete.py`.
+**Fix.** If that step alone reads the other's rows, `isWrittenBeforeRead` compares its write with its read of the deleted row.
+
+**Elsewhere.** With several readers the order is still taken as unknown. Of 5,280 random statements with several mutations, the fix changed none, and 52 differ from PostgreSQL's with and without it.
+
+**Test.** The last cases of `check_order.sql`, which failed without the fix and pass on PostgreSQL 15.

@@ -39,7 +39,7 @@ func (s *State) IsWrittenBefore(first, second RowPosition) bool {
 	case first.Step.EventRank == 0 && second.Step.IsReadByReturning:
 		return first.Number == GetLocal[commonTableState](s.root, first.Step.Output.Local).firstRowNumber
 	case first.Step.EventRank > second.Step.EventRank:
-		return false
+		return s.isWrittenBeforeRead(first, second)
 	case first.Step.Output == nil || !first.Step.IsPartlyRead && first.Step.EventRank <= 0 && second.Step.EventRank > 0:
 		return true
 	}
@@ -56,4 +56,18 @@ func (s *State) IsWrittenBefore(first, second RowPosition) bool {
 		}
 	}
 	return !isReadBySecond && !first.Step.IsPartlyRead
+}
+
+// isWrittenBeforeRead reports whether the step of first alone reads the rows of second's, and wrote first before it
+// read second.
+func (s *State) isWrittenBeforeRead(first, second RowPosition) bool {
+	if second.Step.Output == nil {
+		return false
+	}
+	output := GetLocal[commonTableState](s.root, second.Step.Output.Local)
+	if len(output.readers) != 1 || output.readers[0].step != first.Step {
+		return false
+	}
+	rowIndex, readCounts := second.Number-output.firstRowNumber, output.readers[0].readCounts
+	return rowIndex >= 0 && rowIndex < len(readCounts) && readCounts[rowIndex] > first.ReadCount
 }

@@ -87,3 +87,22 @@ WITH a AS (INSERT INTO pets SELECT generate_series(6, 10000) RETURNING p) DELETE
 WITH a AS (DELETE FROM owners WHERE k = 6) INSERT INTO pets SELECT generate_series(6, 10000)
 --> ERROR 23503: insert or update on table "pets" violates foreign key constraint "pets_p_fkey"
 --> Key (p)=(6) is not present in table "owners".
+
+-- A mutation that streams the rows of a DELETE writes its child before the later ones are deleted.
+CREATE TABLE streamed_parents (id int PRIMARY KEY)
+--> CREATE TABLE
+CREATE TABLE streamed_children (parent_id int REFERENCES streamed_parents ON DELETE CASCADE)
+--> CREATE TABLE
+INSERT INTO streamed_parents VALUES (4), (5), (6)
+--> INSERT 0 3
+WITH removed AS (DELETE FROM streamed_parents RETURNING id) INSERT INTO streamed_children SELECT 5 FROM removed WHERE id = 4
+--> ERROR 23503: insert or update on table "streamed_children" violates foreign key constraint "streamed_children_parent_id_fkey"
+--> Key (parent_id)=(5) is not present in table "streamed_parents".
+BEGIN
+--> BEGIN
+WITH removed AS (DELETE FROM streamed_parents RETURNING id) INSERT INTO streamed_children SELECT 5 FROM removed WHERE id = 6
+--> INSERT 0 1
+ROLLBACK
+--> ROLLBACK
+WITH removed AS (DELETE FROM streamed_parents RETURNING id) INSERT INTO streamed_children SELECT min(id) + 1 FROM removed
+--> INSERT 0 1
