@@ -514,7 +514,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [The dump of a table with a `toast.` parameter did not restore into PostgreSQL](dump-quotes-toast-parameter.md) | The dump omits the parameter |
 | [A backup reset a column whose drop a global recovery had lost](backup-resets-revived-column.md) | The column keeps the values of the copy |
 | [A new group's empty read replica prevents a recovery's rollback](empty-read-replica-prevents-rollback.md) | Open |
-| [An index predicate from 0.1.0 follows each writer's `DateStyle`](old-index-predicate-follows-datestyle.md) | Open |
+| [An index predicate from 0.1.0 followed each writer's `DateStyle`](old-index-predicate-follows-datestyle.md) | It is read as `MDY` |
 | [A waiting statement misses the recovery of its region](waiting-statement-misses-recovery.md) | Open |
 | [An `UPDATE` failed with `53200` or `54000` although it had committed](returning-error-follows-commit.md) | It gets `40003` |
 | [A recovery rolls back for a participant that only read](rollback-for-read-only-participant.md) | Open |

@@ -106,7 +106,9 @@ func compileRules(scope *plan.Scope, target *schema.Table) (*rowRules, error) {
 			r.notNull = append(r.notNull, ordinal)
 		}
 		if column.Generated != "" {
+			restoreDateOrder := scope.PinDateOrder()
 			value, err := scope.CompileStoredValue(column.Generated, column.Type, column.Name)
+			restoreDateOrder()
 			if err != nil {
 				return nil, err
 			}
@@ -130,6 +132,7 @@ func compileRules(scope *plan.Scope, target *schema.Table) (*rowRules, error) {
 }
 
 func (r *rowRules) addIndex(scope *plan.Scope, index *table.Index) (err error) {
+	defer scope.PinDateOrder()()
 	rule := indexRule{Index: index, flagOrdinal: r.layout.Width + len(r.indexes), bit: 1 << len(r.indexes)}
 	rule.determinesHome = r.determinesHome(scope.Environment.Catalog, index.Index)
 	if index.Predicate != "" {

@@ -158,6 +158,9 @@ func (c *compiler) tryCoerce(value exec.Expr, target types.Type, context builtin
 	if !ok {
 		return nil
 	}
+	if c.readsMonthFirst {
+		value = respellMonthFirst(value, target.Base())
+	}
 	isSessionLiteral := c.isOwnLiteral[value] && conversion.Volatility == builtin.Stable
 	if isSessionLiteral {
 		conversion.Eval = withLiteralEnv(conversion.Eval)

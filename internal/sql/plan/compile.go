@@ -108,6 +108,8 @@ type compiler struct {
 	ctx context.Context
 	// isDayFirst is Environment.IsDayFirst.
 	isDayFirst bool
+	// readsMonthFirst is set between PinDateOrder and the call of its result.
+	readsMonthFirst bool
 	// locksRowsAtFetch is Environment.LocksRowsAtFetch.
 	locksRowsAtFetch bool
 	// hasGroupedMergedQuery calls for checkGroupingUnmerged, whose own compiler has keepsSubqueries.

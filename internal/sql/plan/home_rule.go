@@ -25,6 +25,7 @@ func (s *Scope) bindHomeRule(t *tableSource) *exec.HomeRule {
 	if region == nil || region.Generated == "" {
 		return nil
 	}
+	defer s.PinDateOrder()()
 	rule := &exec.HomeRule{Region: pgerror.Must(s.CompileStoredValue(region.Generated, region.Type, region.Name))}
 	for _, slot := range exec.CollectSlots(rule.Region).Intersect(t.slots) {
 		rule.Ordinals = append(rule.Ordinals, slot-t.firstSlot)

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"errors"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -35,6 +36,35 @@ func (s *Scope) CompileStoredValue(text string, t types.Type, columnName string)
 	return s.compileStored(text, t, func(scope *Scope, node *pg_query.Node) (exec.Expr, error) {
 		return scope.CompileAssignment(node, t, columnName)
 	})
+}
+
+// PinDateOrder makes s read date literals as MDY until the call of restore. It is for the expressions of indexes and
+// generated columns: only release 0.1.0, which had no DMY, stored a literal there that depends on DateStyle.
+func (s *Scope) PinDateOrder() (restore func()) {
+	previous := s.readsMonthFirst
+	s.readsMonthFirst = true
+	return func() { s.readsMonthFirst = previous }
+}
+
+// respellMonthFirst returns value, in ISO form if it is a string constant whose value as type t depends on DateStyle.
+// The text must change, because the planner takes two casts of the same text for the same value.
+func respellMonthFirst(value exec.Expr, t types.Type) exec.Expr {
+	literal, ok := value.(*exec.Constant)
+	isString := value.Type().Is(types.Unknown) || value.Type().Category() == types.StringCategory
+	isDateTime := t.Category() == types.DateTimeCategory || t.IsArray() && t.Element().Category() == types.DateTimeCategory
+	if !ok || !isString || !isDateTime || literal.Value.IsNull() {
+		return value
+	}
+	env := types.Env{TransactionTime: time.Unix(0, 0)}
+	monthFirst, err := types.ParseText(&env, t, literal.Value.Text())
+	if err != nil {
+		return value
+	}
+	env.IsDayFirst = true
+	if dayFirst, err := types.ParseText(&env, t, literal.Value.Text()); err == nil && types.Equal(monthFirst, dayFirst) {
+		return value
+	}
+	return exec.NewConstant(value.Type(), types.NewString(types.FormatText(nil, t, monthFirst)))
 }
 
 func (s *Scope) compileStored(

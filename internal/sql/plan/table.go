@@ -60,6 +60,7 @@ func (s *Scope) newTableSource(relation *schema.Table, alias string) *tableSourc
 		t.region = exec.NewColumnRef(relation.Columns[ordinal].Type, t.firstSlot+ordinal)
 	}
 	bindStored := func(text string, t types.Type) exec.Expr {
+		defer scope.PinDateOrder()()
 		return pgerror.Must(scope.compileStored(text, t, (*Scope).CompileExpression))
 	}
 	referenceCount := len(s.references)
