@@ -518,6 +518,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A waiting statement misses the recovery of its region](waiting-statement-misses-recovery.md) | Open |
 | [An `UPDATE` failed with `53200` or `54000` although it had committed](returning-error-follows-commit.md) | It gets `40003` |
 | [A recovery rolls back for a participant that only read](rollback-for-read-only-participant.md) | Open |
-| [A cursor computes its first rows under the settings of its `DECLARE`](cursor-keeps-earlier-settings.md) | Open |
+| [A cursor computes its first rows under the settings of its `DECLARE`](cursor-keeps-earlier-settings.md) | It does not read ahead. Open for sorts, portals and stale reads |
 | [`BETWEEN` and `IN` run a volatile `WITH` query twice](between-runs-with-query-twice.md) | Open |
 | [A cascade deleted a child that was inserted from an earlier row of the `DELETE`](child-precedes-streamed-parent-delete.md) | The write is ordered against the read |
