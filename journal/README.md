@@ -519,5 +519,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [An `UPDATE` failed with `53200` or `54000` although it had committed](returning-error-follows-commit.md) | It gets `40003` |
 | [A recovery rolls back for a participant that only read](rollback-for-read-only-participant.md) | Open |
 | [A cursor computes its first rows under the settings of its `DECLARE`](cursor-keeps-earlier-settings.md) | It does not read ahead. Open for sorts, portals and stale reads |
+| [Inserts of explicit keys starve the first serial insert after `setval`](explicit-keys-starve-serial-insert.md) | Open |
+| [`BETWEEN` computes an aggregate with a volatile argument once](between-computes-aggregate-once.md) | Open |
 | [`BETWEEN` and `IN` run a volatile `WITH` query twice](between-runs-with-query-twice.md) | Open |
 | [A cascade deleted a child that was inserted from an earlier row of the `DELETE`](child-precedes-streamed-parent-delete.md) | The write is ordered against the read |
