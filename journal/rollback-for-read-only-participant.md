@@ -1,13 +1,16 @@
-# Open: A recovery rolls back for a participant that only read
+# A recovery rolled back a direct commit that had only read another lost region
 
-**Found by** a model testing the [rollback across two lost regions](two-lost-regions-split-direct-commits.md), which introduced it.
+**Found by** a model testing the fix of [a split direct commit](two-lost-regions-split-direct-commits.md), which caused it. No release had it.
 
-**How it showed.** A direct commit read an unchanged row of one region and inserted a row in another. Nine local inserts followed. Both regions were lost,
-and the copy of the first lacked the prepare. The recovery of the second kept none of the ten rows, although its copy had them all. Before that change it kept all ten.
+**How it showed.** A direct commit read an unchanged row of one region and wrote another. Both were lost, and the copy of the first lacked the
+prepare. The recovery of the second discarded that commit and nine later ones, although its copy had them all and none was partial.
 
-**Cause.** `findOrphanedCommits` treats a commit as partial if the copy of any participant lacks it. `AttemptSummary.Participants` includes the groups that only
-validate reads, in which a commit has nothing to lose.
+**Cause.** The rollback counted a commit as partial if any participant's copy lacked it. `PrepareRequest.Participants` does not tell readers from writers.
 
-**Fix.** None yet.
+**Fix.** The rollback for another region's participants is reverted. Telling them apart needs a new field in the prepare and in the stored outcomes.
 
-**Test.** `test/knownissues/testdata/regions/rollback-for-read-only-participant.py`, an expected failure.
+**Elsewhere.** By the code, the rollback within one region makes the same assumption for a lagging copy, and so does the plan's count of partial transactions.
+
+**Cost.** A direct commit that wrote two lost regions may be kept in part again, in either order of the recoveries. The plan counts it.
+
+**Test.** `TestS20RecoveryKeepsADirectCommitThatOnlyReadAnotherLostRegion`. It replaces the test that required the rollback.

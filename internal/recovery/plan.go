@@ -79,8 +79,6 @@ type RegionPlan struct {
 	remoteGroups    []kv.GroupID
 	remoteParts     []Part
 	remoteSummaries map[kv.GroupID]attemptSummaries
-	// finalGroups is the result of listFinalGroups.
-	finalGroups []kv.GroupID
 }
 
 // listGroups returns the groups of region for which view.IsFenced equals isFenced.

@@ -83,14 +83,14 @@ func (s *Service) fenceGroups(ctx context.Context, plan *RegionPlan) error {
 }
 
 // describeAttempts returns the state of the sources, and the local commits that any replica of a lost group, any
-// surviving group or an earlier recovery knows of. It sets plan.remoteSummaries and plan.finalGroups.
+// surviving group or an earlier recovery knows of. It sets plan.remoteSummaries.
 func (s *Service) describeAttempts(ctx context.Context, plan *RegionPlan) (sourceSet, attemptSummaries, error) {
 	commits, err := s.loadRecoveredCommits(plan.groups)
 	if err != nil {
 		return nil, nil, err
 	}
 	sources := sourceSet{}
-	plan.remoteSummaries, plan.finalGroups = map[kv.GroupID]attemptSummaries{}, plan.listFinalGroups(s.Registry.Get())
+	plan.remoteSummaries = map[kv.GroupID]attemptSummaries{}
 	otherCopies := map[kv.GroupID]map[kv.NodeID]*sourceState{}
 	for _, group := range plan.groups {
 		sources[group], otherCopies[group] = nil, map[kv.NodeID]*sourceState{}
@@ -216,7 +216,6 @@ func (p *RegionPlan) applyOutcomes(sources sourceSet, commits attemptSummaries) 
 	}
 	point, p.PartialCount = sources.chooseRecoveryPoint(commits)
 	p.PartialCount += p.countRemotePartialCommits(sources, commits)
-	point = p.removeOrphanedCommits(sources, commits, point)
 	p.MayHaveMorePartial = sources.mayLackForgottenCommits(p.watermarks)
 	for group, source := range p.Sources {
 		if source.Node != 0 {

@@ -37,7 +37,7 @@ func (p *RegionPlan) abortUnanswerableAttempts(view *topology.Topology, sources 
 }
 
 // countRemotePartialCommits returns the number of commits that sources have, and that the copy of a lost participant
-// in another region lacks. No rollback removes them while that participant may still return with its disks.
+// in another region lacks. No rollback removes them, because that participant may still return with its disks.
 func (p *RegionPlan) countRemotePartialCommits(sources sourceSet, commits attemptSummaries) int {
 	remoteSources := sourceSet{}
 	for _, group := range p.remoteGroups {

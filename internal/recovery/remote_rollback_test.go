@@ -8,7 +8,8 @@ import (
 )
 
 // loseRemotePartOfCommit kills us-west and eu-west after a direct commit that only the copies of eu-west have.
-func loseRemotePartOfCommit(t *testing.T, cluster *servertest.Cluster) {
+// remoteStatement is its part in us-west.
+func loseRemotePartOfCommit(t *testing.T, cluster *servertest.Cluster, remoteStatement string) {
 	t.Helper()
 	connection := cluster.Connect(3)
 	servertest.Execute(t, connection, `CREATE TABLE payer (id int PRIMARY KEY) WITH (home_region = 'eu-west');
@@ -16,7 +17,7 @@ func loseRemotePartOfCommit(t *testing.T, cluster *servertest.Cluster) {
 	servertest.Execute(t, connection, "SET direct_commit = on")
 	servertest.Execute(t, connection, "INSERT INTO payer VALUES (1); INSERT INTO payee VALUES (1)")
 	time.Sleep(5 * time.Second)
-	servertest.Execute(t, connection, "BEGIN; INSERT INTO payer VALUES (2); INSERT INTO payee VALUES (2)")
+	servertest.Execute(t, connection, "BEGIN; INSERT INTO payer VALUES (2); "+remoteStatement)
 	survivors := cluster.ListNodes("us-east", "ap-south", "sa-east")
 	setBlocked(cluster, cluster.ListNodes("us-west"), survivors, true)
 	servertest.Execute(t, connection, "COMMIT")
@@ -29,20 +30,20 @@ func loseRemotePartOfCommit(t *testing.T, cluster *servertest.Cluster) {
 	time.Sleep(15 * time.Second)
 }
 
-func TestS20RecoveryRollsBackADirectCommitThatAnotherRegionHasLost(t *testing.T) {
+func TestS20RecoveryKeepsADirectCommitThatOnlyReadAnotherLostRegion(t *testing.T) {
 	runInVirtualTime(t, fiveRegions, func(t *testing.T, cluster *servertest.Cluster) {
-		loseRemotePartOfCommit(t, cluster)
+		loseRemotePartOfCommit(t, cluster, "SELECT id FROM payee WHERE id = 1")
 		wipeAndRestart(t, cluster, 2, 3)
 		for _, region := range []string{"eu-west", "us-west"} {
 			requireOutput(t, cluster, 1, acceptLoss(region), "Recovered")
 		}
-		expectTrue(t, cluster.Connect(1), "SELECT array_agg(id) = '{1}' FROM payer", "SELECT array_agg(id) = '{1}' FROM payee")
+		expectTrue(t, cluster.Connect(1), "SELECT count(*) = 2 FROM payer", "SELECT array_agg(id) = '{1}' FROM payee")
 	})
 }
 
 func TestS20RecoveryKeepsADirectCommitOfARegionThatMayReturn(t *testing.T) {
 	runInVirtualTime(t, fiveRegions, func(t *testing.T, cluster *servertest.Cluster) {
-		loseRemotePartOfCommit(t, cluster)
+		loseRemotePartOfCommit(t, cluster, "INSERT INTO payee VALUES (2)")
 		wipeAndRestart(t, cluster, 3)
 		requireOutput(t, cluster, 1, acceptLoss("eu-west"), "only in part: 1")
 		cluster.Restart(2)

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # Depends on timing.
-"""The recoveries of two lost regions keep a direct commit between them in part if the region whose copies lack it comes first.
+"""The recoveries of two lost regions keep a direct commit between them in part if the copies of one region lack it.
 
 CONTROL=1 cuts no link.
 """
@@ -38,7 +38,7 @@ def run_scenario(cluster: Cluster) -> str | None:
     time.sleep(8)  # The cut connections time out, so that the heal delivers no buffered entry.
     cluster.inject_fault("heal")
     cluster.replace_nodes([4, 5])
-    output = "".join(cluster.recover_region(region).stdout for region in reversed(LOST_REGIONS))
+    output = "".join(cluster.recover_region(region).stdout for region in LOST_REGIONS)
     printed_counts = re.findall(r"kept only in part: (\w+)", output)
     balances = wait_until(lambda: cluster.run_query(1, SELECT_BALANCES), 30, SELECT_BALANCES)[0]
     log_message(f"balances: {balances}")
