@@ -509,7 +509,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A returning gateway committed what a recovery had aborted](gateway-commits-after-recovery-abort.md) | A survivor ignores a gateway's commit once a participant may be fenced |
 | [A queue worker in another region never gets a job](remote-queue-worker-starves.md) | Open |
 | [A paused gateway acknowledged commits that a recovery had aborted](paused-gateway-acknowledges-aborted-commits.md) | The recovery commits what every participant has prepared |
-| [Rows of a lost widening exceeded their column, and were not listed](lost-widening-truncates-values.md) | The check lists them |
+| [Rows of a lost widening exceeded their column, and were not listed](lost-widening-truncates-values.md) | The check lists them, and encoding one fails |
 | [A string constant could not continue after a comment](string-continuation-after-comment.md) | The comment is blanked before parsing |
 | [Names in strings were not read as identifiers](search-path-misreads-schema-name.md) | They are truncated, and only ASCII letters are folded |
 | [The dump of a table with a `toast.` parameter did not restore into PostgreSQL](dump-quotes-toast-parameter.md) | The dump omits the parameter |
@@ -517,6 +517,16 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A new group's empty read replica prevents a recovery's rollback](empty-read-replica-prevents-rollback.md) | Open |
 | [An index predicate from 0.1.0 followed each writer's `DateStyle`](old-index-predicate-follows-datestyle.md) | It is read as `MDY` |
 | [A waiting statement misses the recovery of its region](waiting-statement-misses-recovery.md) | Open |
+| [A backup resets a column whose drop was lost](backup-resets-revived-column.md) | Open |
+| [A child that `SET DEFAULT` moves misses its new parent's action](set-default-child-misses-action.md) | Open |
+| [A paused gateway acknowledged commits that a recovery had aborted](paused-gateway-acknowledges-aborted-commits.md) | Open |
+| [A table with a `uuid_generate_v4()` default can be moved neither in nor out](dump-with-uuid-ossp.md) | Open |
+| [A PostgreSQL dump that calls `jsonb_extract_path_text` does not restore](dump-with-variadic-call-fails-restore.md) | Open |
+| [A statement before `Flush` or `Close` counts as part of a block](statement-before-flush-counts-as-block.md) | Open |
+| [`BETWEEN` evaluates a volatile operand once](between-evaluates-operand-once.md) | Open |
+| [A string constant cannot continue after a comment](string-continuation-after-comment.md) | Open |
+| [Names in strings are not read as identifiers](search-path-misreads-schema-name.md) | Open |
+| [The dump of a table with a `toast.` parameter does not restore into PostgreSQL](dump-quotes-toast-parameter.md) | Open |
 | [An `UPDATE` failed with `53200` or `54000` although it had committed](returning-error-follows-commit.md) | It gets `40003` |
 | [A recovery rolls back for a participant that only read](rollback-for-read-only-participant.md) | Open |
 | [A cursor computes its first rows under the settings of its `DECLARE`](cursor-keeps-earlier-settings.md) | It does not read ahead. Open for sorts, portals and stale reads |

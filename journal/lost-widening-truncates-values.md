@@ -14,9 +14,12 @@ Repeating the `ALTER TABLE` repairs the table.
 
 **Elsewhere.** The same check covers rows from a copy, and those of surviving regions.
 
-**What remains.** Until the operator has corrected a listed row, a client with binary results still gets a truncated integer for it. Widening the column
+`AppendBinary` also raises `22003` for an `integer` or `smallint` outside its range, where it used to truncate. It encodes binary results, binary `COPY`,
+stored arrays and the rows of a forwarded statement, so text clients in another region had the truncated value too.
+
+**What remains.** A query that returns a listed value may fail until the operator has corrected it; a cast to `text` reads it. Widening the column
 automatically was not attempted: views, foreign keys and later DDL may rely on the surviving type, and a copy has no descriptor.
 
-**Cost.** One more comparison for each value in that check.
+**Cost.** One more comparison for each value in that check, and for each integer in binary format.
 
-**Test.** `TestS21RecoveryListsTheValuesOfALostWidening`.
+**Test.** `TestS21RecoveryListsTheValuesOfALostWidening`, `TestS21ValueOfALostWideningIsNotTruncated`.

@@ -21,6 +21,10 @@ func AppendBinary(buffer []byte, t Type, v Value) []byte {
 		if t.Enum != nil {
 			return t.Enum.appendLabel(buffer, v)
 		}
+		if t.OID == Int4OID && v.first != int64(int32(v.first)) || t.OID == Int2OID && v.first != int64(int16(v.first)) {
+			// A column has such a value if a recovery of the global group has lost its widening (S21).
+			pgerror.Raise(NewRangeError(t))
+		}
 		return appendBigEndian(buffer, uint64(v.first), t.Size())
 	case FloatKind:
 		if t.OID == Float4OID {

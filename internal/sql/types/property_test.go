@@ -63,7 +63,7 @@ func generateBaseValue(random *rand.Rand, t Type) (Value, error) {
 	number := generateInt(random)
 	switch t.Info().Kind {
 	case IntKind:
-		return parseBaseBinary(t, AppendBinary(nil, t, NewInt(number)))
+		return parseBaseBinary(t, appendBigEndian(nil, uint64(number), t.Size()))
 	case FloatKind:
 		float := pickOne(random, math.Float64frombits(random.Uint64()), float64(number)/8, math.NaN(), math.Inf(int(number)), math.Copysign(0, float64(number)))
 		return parseBaseBinary(t, AppendBinary(nil, t, NewFloat(float)))
