@@ -517,6 +517,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A new group's empty read replica prevents a recovery's rollback](empty-read-replica-prevents-rollback.md) | Open |
 | [An index predicate from 0.1.0 followed each writer's `DateStyle`](old-index-predicate-follows-datestyle.md) | It is read as `MDY` |
 | [A waiting statement misses the recovery of its region](waiting-statement-misses-recovery.md) | Open |
+| [An index predicate from 0.1.0 follows each writer's `DateStyle`](old-index-predicate-follows-datestyle.md) | Open |
+| [A waiting statement missed the recovery of its region](waiting-statement-misses-recovery.md) | A read leaves a fenced group |
 | [A backup resets a column whose drop was lost](backup-resets-revived-column.md) | Open |
 | [A child that `SET DEFAULT` moves misses its new parent's action](set-default-child-misses-action.md) | Open |
 | [A paused gateway acknowledged commits that a recovery had aborted](paused-gateway-acknowledges-aborted-commits.md) | Open |

@@ -70,6 +70,9 @@ type CallOptions struct {
 	Retry            RetryPolicy
 	// ReportsPartition returns a kv.PartitionedError once another region is found unreachable.
 	ReportsPartition bool
+	// LeavesFencedGroups answers a repetition for a fenced regional group with NotOwner (S20). An earlier attempt may
+	// have reached that group, so the requests must log no write.
+	LeavesFencedGroups bool
 	// Deadline, if set, replaces the statement's deadline for the responses.
 	Deadline time.Time
 	// AttemptContext, if set, bounds the wait for responses. The context of RunCalls then only prevents retries.
@@ -146,6 +149,10 @@ func (s *Session) RunCalls(ctx context.Context, calls []*Call, options CallOptio
 		for _, c := range calls {
 			if c.needsRetry(options.Retry) {
 				c.Response = nil
+				if options.LeavesFencedGroups && c.Group != kv.GlobalGroup && s.router.GetTopology().IsFenced(c.Group) {
+					// The new slot keeps IsReusable false, since the last attempt may have been abandoned.
+					c.Response, c.slot = &protocol.Response{Status: protocol.NotOwner}, new(responseSlot)
+				}
 			}
 		}
 	}

@@ -110,6 +110,7 @@ func (t *transaction) runReadBatch(ctx context.Context, batch *readBatch) error 
 }
 
 func (t *transaction) runReadCalls(ctx context.Context, calls []*call, options router.CallOptions) error {
+	options.LeavesFencedGroups = true
 	err := t.calls.RunCalls(ctx, calls, options)
 	if err == nil {
 		t.recordReplicaWaits(calls)
