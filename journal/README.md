@@ -517,6 +517,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A new group's empty read replica prevents a recovery's rollback](empty-read-replica-prevents-rollback.md) | Open |
 | [An index predicate from 0.1.0 followed each writer's `DateStyle`](old-index-predicate-follows-datestyle.md) | It is read as `MDY` |
 | [A waiting statement misses the recovery of its region](waiting-statement-misses-recovery.md) | Open |
+| [A recovery rolls back commits that only read a group whose copy lags](rollback-for-lagging-read-participant.md) | Open |
 | [An index predicate from 0.1.0 follows each writer's `DateStyle`](old-index-predicate-follows-datestyle.md) | Open |
 | [A waiting statement missed the recovery of its region](waiting-statement-misses-recovery.md) | A read leaves a fenced group |
 | [A backup resets a column whose drop was lost](backup-resets-revived-column.md) | Open |

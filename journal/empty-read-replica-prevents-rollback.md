@@ -9,6 +9,8 @@ table, and the count `unknown`. Without the pause, a loss 50 ms to 1.2 s after t
 **Cause.** `hasRows` in `internal/recovery/survey.go` is false for a replica that has applied no entry, so the group has no source.
 `findPartialLocalCommits` and `chooseRecoveryPoint` in `outcomes.go` skip such a group, although it was empty until a timestamp to which the other copy could go back.
 
-**Fix.** Open. A listed read replica that has run since before the group's creation could count as a copy through that creation.
+**Fix.** Open. One attempt counted a read replica without rows as an empty copy when choosing the recovery point. The script then left 0 debits and
+0 credits. But when the twenty transactions only read the new table, it discarded them all too, whereas the unchanged recovery keeps them, complete.
+No copy records [which participants wrote](rollback-for-lagging-read-participant.md), so the attempt was reverted.
 
 **Test.** `test/knownissues/testdata/operator/empty-read-replica-prevents-rollback.py`, an expected failure.

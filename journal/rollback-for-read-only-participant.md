@@ -9,7 +9,7 @@ prepare. The recovery of the second discarded that commit and nine later ones, a
 
 **Fix.** The rollback for another region's participants is reverted. Telling them apart needs a new field in the prepare and in the stored outcomes.
 
-**Elsewhere.** By the code, the rollback within one region makes the same assumption for a lagging copy, and so does the plan's count of partial transactions.
+**Elsewhere.** The rollback [within one region](rollback-for-lagging-read-participant.md) makes the same assumption, and so does the plan's count of partial transactions.
 
 **Cost.** A direct commit that wrote two lost regions may be kept in part again, in either order of the recoveries. The plan counts it.
 
