@@ -504,6 +504,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A PostgreSQL dump that calls `jsonb_extract_path_text` did not restore](dump-with-variadic-call-fails-restore.md) | The array is expanded to arguments |
 | [A statement before `Flush` or `Close` counted as part of a block](statement-before-flush-counts-as-block.md) | It commits at once, as in PostgreSQL |
 | [`BETWEEN` evaluated a volatile operand once](between-evaluates-operand-once.md) | Each comparison binds its own copy, also in `IN` |
+| [`BETWEEN` and `IN` ran a volatile `WITH` query twice](between-runs-with-query-twice.md) | The copies of an operand read one table |
 | [A global recovery advanced a sequence past the range of its column](sequence-skip-exceeds-column.md) | The skip takes at most half of the columns' remaining range |
 | [A decommission waited for a dead node of an added region](decommission-waits-for-dead-added-voter.md) | The decommissioning region replaces the unpromoted voter |
 | [A returning gateway committed what a recovery had aborted](gateway-commits-after-recovery-abort.md) | A survivor ignores a gateway's commit once a participant may be fenced |
@@ -537,3 +538,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`BETWEEN` computes an aggregate with a volatile argument once](between-computes-aggregate-once.md) | Open |
 | [`BETWEEN` and `IN` run a volatile `WITH` query twice](between-runs-with-query-twice.md) | Open |
 | [A cascade deleted a child that was inserted from an earlier row of the `DELETE`](child-precedes-streamed-parent-delete.md) | The write is ordered against the read |
+| [A cursor computes its first rows under the settings of its `DECLARE`](cursor-keeps-earlier-settings.md) | Open |
+| [A cascade deletes a child that was inserted from an earlier row of the `DELETE`](child-precedes-streamed-parent-delete.md) | Open |

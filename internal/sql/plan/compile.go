@@ -126,6 +126,8 @@ type compiler struct {
 	nullCount      int
 	// nameDepths logs the depth of the scope in which each name was found.
 	nameDepths []int
+	// volatileInlineDepths logs the depth of the defining scope of each inlined WITH query that has side effects.
+	volatileInlineDepths []int
 	// sideEffectCount counts the volatile calls and locking clauses bound so far.
 	sideEffectCount int
 	relationCount   int

@@ -213,11 +213,16 @@ func (s *Scope) bindCommonTableReference(cte *commonTable, name *pg_query.RangeV
 	if cte.isInlined {
 		q := cte.bindQuery()
 		if !q.hasSideEffects || len(q.outerSlots) > 0 {
+			if q.hasSideEffects {
+				s.volatileInlineDepths = append(s.volatileInlineDepths, cte.scope.depth)
+			}
 			bound := s.newSubqueryItem(q, name.Relname, name.Alias, isNullable)
 			bound.items[0].lock = nil
 			return bound
 		}
 		cte.materialize(q)
+		// BETWEEN and IN may bind this reference again, and each copy must read the same table.
+		cte.isInlined = false
 	}
 	if cte.table == nil {
 		s.raiseAt(name.Location, pgerrcode.FeatureNotSupported, `WITH query "%s" does not have a RETURNING clause`,

@@ -193,9 +193,13 @@ const maxCopiedOperandBytes = 1 << 20
 // bindComparedValues calls bind for the operands of BETWEEN or IN. If isVolatile, each comparison after the first must
 // bind its own copy, which is evaluated separately as in PostgreSQL. Otherwise the comparisons share values.
 func (s *Scope) bindComparedValues(bind func() []exec.Expr) (values []exec.Expr, isVolatile bool) {
-	sideEffectCount, planBytes := s.sideEffectCount, s.statement.PlanBytes
+	sideEffectCount, planBytes, firstInline := s.sideEffectCount, s.statement.PlanBytes, len(s.volatileInlineDepths)
 	values = bind()
 	if s.sideEffectCount == sideEffectCount || s.statement.PlanBytes-planBytes > maxCopiedOperandBytes {
+		return values, false
+	}
+	// A copy would repeat the side effects of an inlined WITH query that is defined outside the operands.
+	if slices.ContainsFunc(s.volatileInlineDepths[firstInline:], func(depth int) bool { return depth < s.depth }) {
 		return values, false
 	}
 	// The result of an aggregate or window function is computed once, even if its arguments are volatile.
