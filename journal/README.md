@@ -505,7 +505,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A statement before `Flush` or `Close` counted as part of a block](statement-before-flush-counts-as-block.md) | It commits at once, as in PostgreSQL |
 | [`BETWEEN` evaluated a volatile operand once](between-evaluates-operand-once.md) | Each comparison binds its own copy, also in `IN` |
 | [`BETWEEN` and `IN` ran a volatile `WITH` query twice](between-runs-with-query-twice.md) | The copies of an operand read one table |
-| [A global recovery advanced a sequence past the range of its column](sequence-skip-exceeds-column.md) | The skip takes at most half of the columns' remaining range |
+| [A global recovery advances a sequence past the range of its column](sequence-skip-exceeds-column.md) | Open |
 | [A decommission waited for a dead node of an added region](decommission-waits-for-dead-added-voter.md) | The decommissioning region replaces the unpromoted voter |
 | [A returning gateway committed what a recovery had aborted](gateway-commits-after-recovery-abort.md) | A survivor ignores a gateway's commit once a participant may be fenced |
 | [A queue worker in another region never gets a job](remote-queue-worker-starves.md) | Open |
@@ -517,26 +517,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A backup reset a column whose drop a global recovery had lost](backup-resets-revived-column.md) | The column keeps the values of the copy |
 | [A new group's empty read replica prevents a recovery's rollback](empty-read-replica-prevents-rollback.md) | Open |
 | [An index predicate from 0.1.0 followed each writer's `DateStyle`](old-index-predicate-follows-datestyle.md) | It is read as `MDY` |
-| [A waiting statement misses the recovery of its region](waiting-statement-misses-recovery.md) | Open |
 | [A recovery rolls back commits that only read a group whose copy lags](rollback-for-lagging-read-participant.md) | Open |
-| [An index predicate from 0.1.0 follows each writer's `DateStyle`](old-index-predicate-follows-datestyle.md) | Open |
 | [A waiting statement missed the recovery of its region](waiting-statement-misses-recovery.md) | A read leaves a fenced group |
-| [A backup resets a column whose drop was lost](backup-resets-revived-column.md) | Open |
-| [A child that `SET DEFAULT` moves misses its new parent's action](set-default-child-misses-action.md) | Open |
-| [A paused gateway acknowledged commits that a recovery had aborted](paused-gateway-acknowledges-aborted-commits.md) | Open |
-| [A table with a `uuid_generate_v4()` default can be moved neither in nor out](dump-with-uuid-ossp.md) | Open |
-| [A PostgreSQL dump that calls `jsonb_extract_path_text` does not restore](dump-with-variadic-call-fails-restore.md) | Open |
-| [A statement before `Flush` or `Close` counts as part of a block](statement-before-flush-counts-as-block.md) | Open |
-| [`BETWEEN` evaluates a volatile operand once](between-evaluates-operand-once.md) | Open |
-| [A string constant cannot continue after a comment](string-continuation-after-comment.md) | Open |
-| [Names in strings are not read as identifiers](search-path-misreads-schema-name.md) | Open |
-| [The dump of a table with a `toast.` parameter does not restore into PostgreSQL](dump-quotes-toast-parameter.md) | Open |
 | [An `UPDATE` failed with `53200` or `54000` although it had committed](returning-error-follows-commit.md) | It gets `40003` |
-| [A recovery rolls back for a participant that only read](rollback-for-read-only-participant.md) | Open |
-| [A cursor computes its first rows under the settings of its `DECLARE`](cursor-keeps-earlier-settings.md) | It does not read ahead. Open for sorts, portals and stale reads |
 | [Inserts of explicit keys starve the first serial insert after `setval`](explicit-keys-starve-serial-insert.md) | Open |
 | [`BETWEEN` computes an aggregate with a volatile argument once](between-computes-aggregate-once.md) | Open |
-| [`BETWEEN` and `IN` run a volatile `WITH` query twice](between-runs-with-query-twice.md) | Open |
 | [A cascade deleted a child that was inserted from an earlier row of the `DELETE`](child-precedes-streamed-parent-delete.md) | The write is ordered against the read |
 | [A cursor computes its first rows under the settings of its `DECLARE`](cursor-keeps-earlier-settings.md) | Open |
-| [A cascade deletes a child that was inserted from an earlier row of the `DELETE`](child-precedes-streamed-parent-delete.md) | Open |

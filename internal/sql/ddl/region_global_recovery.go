@@ -2,14 +2,12 @@ package ddl
 
 import (
 	"context"
-	"math"
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
-	"regionsql/internal/sql/types"
 )
 
 // FinishGlobalRecovery keeps the schema from relying on commits that the recovery with fenceTime may have lost.
@@ -34,29 +32,6 @@ func FinishGlobalRecovery(
 	})
 }
 
-// findColumnMaxima returns, for each sequence that a default names, the maximum of the widest type among those columns.
-// That is math.MaxInt64 unless each default is a plain nextval for a smallint or integer column.
-func findColumnMaxima(catalog *schema.Catalog) map[schema.OID]int64 {
-	maxima := map[schema.OID]int64{}
-	for _, relation := range catalog.FilterTables(nil) {
-		for _, column := range relation.Columns {
-			for _, oid := range schema.ListDefaultSequences(column.Default) {
-				maximum := int64(math.MaxInt64)
-				if column.Default == "nextval("+schema.FormatSequenceReference(oid)+")" {
-					switch column.Type.OID {
-					case types.Int2OID:
-						maximum = math.MaxInt16
-					case types.Int4OID:
-						maximum = math.MaxInt32
-					}
-				}
-				maxima[oid] = max(maxima[oid], maximum)
-			}
-		}
-	}
-	return maxima
-}
-
 // SavedSequence is the state of a sequence in a backup.
 type SavedSequence struct {
 	Position    table.SequencePosition
@@ -69,11 +44,10 @@ func (e *RegionEditor) SkipReservedValues(
 ) error {
 	return e.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
 		catalog := pgerror.Must(e.manager.catalogs.GetCatalog(ctx, txn))
-		columnMaxima := findColumnMaxima(catalog)
 		for _, relation := range catalog.FilterTables(func(t *schema.Table) bool { return t.Sequence != nil }) {
 			saved, exists := sequences[relation.OID]
 			if exists && !relation.Sequence.Cycle && saved.IsAscending == (relation.Sequence.Increment > 0) {
-				pgerror.Raise(table.SkipValuesThrough(ctx, txn, relation.Sequence, columnMaxima[relation.OID], saved.Position, timestamp))
+				pgerror.Raise(table.SkipValuesThrough(ctx, txn, relation.Sequence, saved.Position, timestamp))
 			}
 		}
 	})

@@ -44,11 +44,9 @@ func endSerialRun(ctx context.Context, txn kv.Txn, catalog *schema.Catalog, inde
 func (m *Manager) endAllRuns(
 	ctx context.Context, txn kv.Txn, catalog *schema.Catalog, getCompleteThrough func(*schema.Table) (hlc.Timestamp, error),
 ) {
-	columnMaxima := findColumnMaxima(catalog)
 	for _, relation := range catalog.FilterTables(nil) {
 		if relation.Sequence != nil {
-			completeThrough := pgerror.Must(getCompleteThrough(relation))
-			pgerror.Raise(table.SkipLostValues(ctx, txn, relation.Sequence, columnMaxima[relation.OID], completeThrough))
+			pgerror.Raise(table.SkipLostValues(ctx, txn, relation.Sequence, pgerror.Must(getCompleteThrough(relation))))
 		}
 		for _, index := range table.NewLayout(relation, m.getRegions(catalog)).Indexes {
 			if index.HasSerialRecord() {

@@ -28,10 +28,9 @@ const (
 	// fetchCheckInterval is how often a wait for a block reads the global group under its statement's timeouts.
 	fetchCheckInterval = 500 * time.Millisecond
 	// SkipLostValues advances a sequence by maxSkippedDistance, which a column of type integer can still hold, but by
-	// at most its remaining range divided by skippedRangeDivisor, and that of its columns by skippedColumnRangeDivisor.
-	maxSkippedDistance        = 1 << 26
-	skippedRangeDivisor       = 16
-	skippedColumnRangeDivisor = 2
+	// at most its remaining range divided by skippedRangeDivisor.
+	maxSkippedDistance  = 1 << 26
+	skippedRangeDivisor = 16
 )
 
 // errUnconfirmedUpdate replaces 40003, which would describe the client's transaction. That has not committed.
@@ -250,11 +249,8 @@ func readLostAfter(ctx context.Context, txn kv.Txn, sequence *schema.Sequence) (
 }
 
 // SkipLostValues is EndRun, but also skips the values that reservations in the lost part of the global log may have
-// had. That part follows completeThrough, which is zero if it is unknown. columnMaximum, unless zero, is the maximum of
-// the widest integer type that stores those values.
-func SkipLostValues(
-	ctx context.Context, txn kv.Txn, sequence *schema.Sequence, columnMaximum int64, completeThrough hlc.Timestamp,
-) error {
+// had. That part follows completeThrough, which is zero if it is unknown.
+func SkipLostValues(ctx context.Context, txn kv.Txn, sequence *schema.Sequence, completeThrough hlc.Timestamp) error {
 	lastValue, isCalled, err := ReadSequenceState(ctx, txn, sequence, kv.NoLock)
 	if err != nil {
 		return err
@@ -263,15 +259,13 @@ func SkipLostValues(
 	if err != nil {
 		return err
 	}
-	position := SequencePosition{lastValue, isCalled}
-	return skipValuesAfter(ctx, txn, sequence, columnMaximum, position, cmp.Or(lostAfter, completeThrough, 1))
+	return skipValuesAfter(ctx, txn, sequence, SequencePosition{lastValue, isCalled}, cmp.Or(lostAfter, completeThrough, 1))
 }
 
 // SkipValuesThrough is SkipLostValues from reserved, the position at timestamp. It does nothing unless that is ahead of
 // the stored one, the global log has lost timestamp, and no setval or RESTART has followed the recovery of that log.
 func SkipValuesThrough(
-	ctx context.Context, txn kv.Txn, sequence *schema.Sequence, columnMaximum int64, reserved SequencePosition,
-	timestamp hlc.Timestamp,
+	ctx context.Context, txn kv.Txn, sequence *schema.Sequence, reserved SequencePosition, timestamp hlc.Timestamp,
 ) error {
 	lastValue, _, err := ReadSequenceState(ctx, txn, sequence, kv.LockWait)
 	reserved.LastValue = min(max(reserved.LastValue, sequence.Minimum), sequence.Maximum)
@@ -282,20 +276,15 @@ func SkipValuesThrough(
 	if err != nil || lostAfter == 0 || timestamp <= lostAfter {
 		return err
 	}
-	return skipValuesAfter(ctx, txn, sequence, columnMaximum, reserved, lostAfter)
+	return skipValuesAfter(ctx, txn, sequence, reserved, lostAfter)
 }
 
 func skipValuesAfter(
-	ctx context.Context, txn kv.Txn, sequence *schema.Sequence, columnMaximum int64, position SequencePosition,
-	lostAfter hlc.Timestamp,
+	ctx context.Context, txn kv.Txn, sequence *schema.Sequence, position SequencePosition, lostAfter hlc.Timestamp,
 ) error {
 	if lastValue := position.LastValue; sequence.Minimum <= lastValue && lastValue <= sequence.Maximum {
 		stepCount := maxSkippedDistance / sequence.Increment
 		stepCount = min(max(stepCount, -stepCount), int64(countSteps(sequence, lastValue)/skippedRangeDivisor))
-		column := schema.Sequence{Increment: sequence.Increment, Minimum: -columnMaximum - 1, Maximum: columnMaximum}
-		if columnMaximum != 0 && column.Minimum <= lastValue && lastValue <= column.Maximum {
-			stepCount = min(stepCount, int64(countSteps(&column, lastValue)/skippedColumnRangeDivisor))
-		}
 		position.LastValue += stepCount * sequence.Increment
 	}
 	return startGeneration(ctx, txn, sequence, position, lostAfter)
