@@ -476,6 +476,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [After two moves and two lost regions, a recovery dropped rows](recovered-source-drops-moved-rows.md) | A fence records how complete the rebuilt group is |
 | [Two lost regions kept a direct commit in part, silently](two-lost-regions-split-direct-commits.md) | The first plan counts it; the split is open |
 | [A recovery rolled back a direct commit that had only read another lost region](rollback-for-read-only-participant.md) | That rollback is reverted |
+| [A pending direct commit prevented a recovery's rollback](pending-direct-commit-prevents-rollback.md) | The recovery aborts it in that case |
 | [Sequences repeated values during a global recovery](sequences-during-global-recovery.md) | They fail until they have advanced |
 | [The rollback of a bulk commit discarded earlier commits](rollback-discards-earlier-commits.md) | It stops just before the first commit that a copy lacks |
 | [A failed query sent a stale block's global reads to the leader](failed-query-redirects-global-reads.md) | They stay local unless the snapshot moves |

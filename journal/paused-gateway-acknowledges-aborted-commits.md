@@ -20,7 +20,7 @@ used another rule: it aborted an attempt with a surviving participant unless one
 answers under its lease, says "aborted" only when it can no longer accept the prepare, and does not abort by itself before the lost groups retire.
 So if the sources have the prepare, the recovery commits, at the gateway's timestamp, however late the gateway acknowledges.
 
-Otherwise a source lacks the prepare, or a participant is in a second region without a leader and no copy has the outcome. The commit then
+Otherwise a source lacks the prepare, the commit [would prevent a rollback](pending-direct-commit-prevents-rollback.md), or a participant is in a second region without a leader and no copy has the outcome. The commit then
 lies above the printed timestamp, in the loss that the operator has accepted, and [no survivor applies it later](gateway-commits-after-recovery-abort.md).
 Part 2 turns these into `40003`. It cannot help if the pause comes between the check and the write to the client, and nothing can: that is the same
 as a slow network to the client. Such a commit was decided before the recovery, like any other that the copy lacks.

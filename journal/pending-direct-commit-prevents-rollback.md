@@ -1,4 +1,4 @@
-# Open: A pending direct commit prevents a recovery's rollback
+# A pending direct commit prevented a recovery's rollback
 
 **Found by** a model testing the [recovery of pending direct commits](paused-gateway-acknowledges-aborted-commits.md), which introduced it.
 
@@ -9,6 +9,10 @@ Before that change it aborted the commit, and rolled the 20 back.
 **Cause.** `addPreparedCommits` commits the attempt before the recovery point is chosen. The attempt depends on a row that changed during the lag, so it cannot be replayed,
 and `planRollback` refuses to undo it.
 
-**Fix.** None yet.
+**Fix.** `omitBlockingCommits` predicts the recovery point with and without those attempts. If omitting the ones above the earlier point leaves fewer
+partial commits, they get no outcome in advance. They then abort everywhere, unless a survivor knows of their commit. The plan predicts the same.
 
-**Test.** `test/knownissues/testdata/regions/pending-direct-commit-prevents-rollback.py`, an expected failure.
+**Cost.** A paused gateway may have decided to commit such an attempt. It lies above the printed timestamp, in the loss that the operator has accepted,
+and the gateway reports `40003` once it knows of the fence.
+
+**Test.** `TestS20PendingCommitIsOmittedOnlyIfItPreventsARollback`, a unit test of the decision. On real processes, the scenario above leaves no partial commit.

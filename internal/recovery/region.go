@@ -154,6 +154,7 @@ func (s *Service) decideAttempts(ctx context.Context, plan *RegionPlan) error {
 	if err := s.addPreparedCommits(queryCtx, plan, sources, decided); err != nil {
 		return err
 	}
+	plan.omitBlockingCommits(sources, commits, decided)
 	if err := plan.abortUnanswerableAttempts(s.Registry.Get(), sources, decided); err != nil {
 		return err
 	}
@@ -195,6 +196,14 @@ func (s *Service) PredictOutcomes(ctx context.Context, plan *RegionPlan) error {
 	queryCtx, cancel := context.WithTimeout(ctx, protocol.OutcomeQueryTimeout)
 	defer cancel()
 	_ = s.addPreparedCommits(queryCtx, plan, sources, decided) // An attempt without an answer is predicted to abort.
+	plan.omitBlockingCommits(sources, commits, decided)
+	sources.markCommitted(commits, decided)
+	plan.applyOutcomes(sources, commits)
+	return nil
+}
+
+// markCommitted adds decided to the summaries of sources and to commits.
+func (sources sourceSet) markCommitted(commits attemptSummaries, decided regional.Outcomes) {
 	for id, committedAt := range decided {
 		for source := range sources.listCopies {
 			if summary, exists := source.Summaries[id]; exists {
@@ -204,16 +213,19 @@ func (s *Service) PredictOutcomes(ctx context.Context, plan *RegionPlan) error {
 			}
 		}
 	}
-	plan.applyOutcomes(sources, commits)
-	return nil
+}
+
+// limitSharedCommits makes the lists of shared commits incomplete below lastImportAt.
+func (sources sourceSet) limitSharedCommits(lastImportAt hlc.Timestamp) {
+	for source := range sources.listCopies {
+		if source.Shared.CompleteFrom != 0 {
+			source.Shared.CompleteFrom = max(source.Shared.CompleteFrom, lastImportAt)
+		}
+	}
 }
 
 func (p *RegionPlan) applyOutcomes(sources sourceSet, commits attemptSummaries) (point recoveryPoint) {
-	for source := range sources.listCopies {
-		if source.Shared.CompleteFrom != 0 {
-			source.Shared.CompleteFrom = max(source.Shared.CompleteFrom, p.LastImportAt)
-		}
-	}
+	sources.limitSharedCommits(p.LastImportAt)
 	point, p.PartialCount = sources.chooseRecoveryPoint(commits)
 	p.PartialCount += p.countRemotePartialCommits(sources, commits)
 	p.MayHaveMorePartial = sources.mayLackForgottenCommits(p.watermarks)

@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -68,4 +69,35 @@ func (s *Service) addPreparedCommits(ctx context.Context, plan *RegionPlan, sour
 		})
 	}
 	return calls.Wait()
+}
+
+// omitBlockingCommits deletes from decided the commits of addPreparedCommits that follow a rollback, if the rollback is
+// possible only without them. Such an attempt aborts unless a survivor knows of its commit, and lies in the printed loss.
+func (p *RegionPlan) omitBlockingCommits(sources sourceSet, commits attemptSummaries, decided regional.Outcomes) {
+	predictPoint := func(outcomes regional.Outcomes) (recoveryPoint, int) {
+		cloned, clonedCommits := maps.Clone(sources), maps.Clone(commits)
+		for group, source := range sources {
+			if source != nil {
+				cloned[group] = new(*source)
+				cloned[group].Summaries = maps.Clone(source.Summaries)
+			}
+		}
+		cloned.markCommitted(clonedCommits, outcomes)
+		cloned.limitSharedCommits(p.LastImportAt)
+		return cloned.chooseRecoveryPoint(clonedCommits)
+	}
+	required := sources.decideCommits(commits)
+	point, partialCount := predictPoint(decided)
+	earlier, _ := predictPoint(required)
+	if earlier.Timestamp >= point.Timestamp {
+		return
+	}
+	isOmitted := func(id regional.AttemptID, committedAt hlc.Timestamp) bool {
+		return required[id] == 0 && committedAt > earlier.Timestamp
+	}
+	remaining := maps.Clone(decided)
+	maps.DeleteFunc(remaining, isOmitted)
+	if _, remainingCount := predictPoint(remaining); remainingCount < partialCount {
+		maps.DeleteFunc(decided, isOmitted)
+	}
 }
