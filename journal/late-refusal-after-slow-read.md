@@ -19,6 +19,7 @@ half of the timeout; and a clock step during a commit wait, which must not end e
 **Several slow reads.** With those fixes, audit seeds 1 to 4 and 6 passed, at a load average near 100. In seed 5 a bounded-stale query of five subqueries succeeded after 3.1 s with a timeout of 2 s,
 while three killed nodes restarted. A model reproduced that on real processes by delaying the home's node by 520 ms: 3.0 s in 3 of 3 rounds. The delays of lookups shared the limit of the round trips,
 half of the timeout. Now a lookup without locks that is late by a tenth of the timeout, and at least 200 ms, counts as a wait, and the query is refused after 2.0 s.
+That applies only [while most lookups have stalled](packet-loss-refuses-long-statement.md).
 That this was the cause in the audit is inferred. Shorter delays keep the limit, or jitter would add up to a refusal of any long statement. So do abandoned hedges, which may be slow pages of a scan,
 and a delay that lasts until the transport takes it for the round trip.
 

@@ -153,7 +153,11 @@ type UnavailableTime struct {
 	Total time.Duration
 	// RoundTrips is how much network time of answered requests has been added to Total.
 	RoundTrips time.Duration
-	UpdatedAt  time.Time
+	// StallWaits is the part of Total that consists of delays of stalled lookups and is not in RoundTrips.
+	StallWaits time.Duration
+	// LookupCount counts the answered attempts of small reads without locks, and StalledLookupCount the late ones.
+	LookupCount, StalledLookupCount int
+	UpdatedAt                       time.Time
 }
 
 // ErrRestartStatement reports that the snapshot moved and invalidated reads of the current

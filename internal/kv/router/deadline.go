@@ -51,7 +51,7 @@ func (d *statementDeadline) reset(options kv.StatementOptions) {
 // survives any number of separate failovers.
 func (d *statementDeadline) expireWaits(now time.Time) {
 	if d.used.Total > 0 && now.Sub(d.used.UpdatedAt) > d.timeout {
-		d.used.Total = 0
+		d.used.Total, d.used.StallWaits = 0, 0
 	}
 }
 
@@ -90,12 +90,30 @@ func (d *statementDeadline) addReplicaWait(wait, transitWait time.Duration) {
 	d.addWait(wait - transitWait)
 }
 
-// addLookupDelay counts the time that answered lookups took beyond their round trip. A stall is a wait, to which the
-// limit of addRoundTrip does not apply. The delay of a locking read may include a wait for another transaction.
+// addLookupDelay counts the time that answered lookups took beyond their round trip. While most lookups of the statement
+// have stalled, stalls are waits. Otherwise the limit of addRoundTrip applies to them, earlier ones included, or occasional
+// retransmissions would add up to a refusal of any long statement.
 func (d *statementDeadline) addLookupDelay(delay time.Duration, options CallOptions) {
-	if delay >= max(minStallDelay, d.timeout/stallTimeoutDivisor) && !options.WaitsForLocks {
+	if options.WaitsForLocks {
+		d.addRoundTrip(delay) // The delay may include a wait for another transaction.
+		return
+	}
+	used := d.used
+	isStalled := delay >= max(minStallDelay, d.timeout/stallTimeoutDivisor)
+	used.LookupCount++
+	if isStalled {
+		used.StalledLookupCount++
+	}
+	switch {
+	case 2*used.StalledLookupCount <= used.LookupCount:
+		used.Total = max(used.Total-used.StallWaits, 0)
+		d.addRoundTrip(used.StallWaits + delay)
+		used.StallWaits = 0
+	case isStalled:
+		previousTotal := used.Total
 		d.addWait(delay)
-	} else {
+		used.StallWaits += used.Total - previousTotal
+	default:
 		d.addRoundTrip(delay)
 	}
 }
