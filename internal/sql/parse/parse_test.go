@@ -3,6 +3,7 @@ package parse
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -147,6 +148,9 @@ func FuzzLexer(f *testing.F) {
 	f.Add("SELECT a$b$, $b$,$b$, E'\\','\n--,\n'\\',', x'1'',', \"a\"\",\" /*/*,*/,*/ +--,\n(1.e5,$1,U&'\\',n'\\')")
 	f.Add("E''--\n'\\''('")
 	f.Add("0$b$(0$b$")
+	f.Add("SELECT 'a',\n'b' --")
+	f.Add("'a',\n'b'+--")
+	commentAfterQuote := regexp.MustCompile(`'\s*--`)
 	f.Fuzz(func(t *testing.T, source string) {
 		var actual, expected []int
 		scanner := lexer{source: source}
@@ -158,7 +162,14 @@ func FuzzLexer(f *testing.F) {
 		if _, err := Parse(source); pgerror.GetCode(err) == "22021" {
 			return
 		}
-		scanned, err := pg_query.Scan(blankContinuationComments(source)) // The text that Parse passes to it.
+		// Blanking uses the lexer under test, so it applies only if pg_query rejects a text with a comment after a quote.
+		scannedText := source
+		if commentAfterQuote.MatchString(source) {
+			if _, err := pg_query.Parse(source); err != nil {
+				scannedText = blankContinuationComments(source)
+			}
+		}
+		scanned, err := pg_query.Scan(scannedText)
 		for _, current := range scanned.GetTokens() {
 			if strings.ContainsRune(",;()[]", rune(current.Token)) {
 				expected = append(expected, int(current.Start))
