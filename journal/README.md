@@ -526,16 +526,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [`BETWEEN` computes an aggregate with a volatile argument once](between-computes-aggregate-once.md) | Open |
 | [A cascade deleted a child that was inserted from an earlier row of the `DELETE`](child-precedes-streamed-parent-delete.md) | The write is ordered against the read |
 | [A cursor computes its first rows under the settings of its `DECLARE`](cursor-keeps-earlier-settings.md) | Open |
-| [Rows of a lost widening exceed their column](lost-widening-truncates-values.md) | Open |
-| [A backup resets a column whose drop was lost](backup-resets-revived-column.md) | Open |
-| [A child that `SET DEFAULT` moves misses its new parent's action](set-default-child-misses-action.md) | Open |
-| [A paused gateway acknowledged commits that a recovery had aborted](paused-gateway-acknowledges-aborted-commits.md) | Open |
-| [A table with a `uuid_generate_v4()` default can be moved neither in nor out](dump-with-uuid-ossp.md) | Open |
-| [A PostgreSQL dump that calls `jsonb_extract_path_text` does not restore](dump-with-variadic-call-fails-restore.md) | Open |
-| [A statement before `Flush` or `Close` counts as part of a block](statement-before-flush-counts-as-block.md) | Open |
-| [`BETWEEN` evaluates a volatile operand once](between-evaluates-operand-once.md) | Open |
-| [A string constant cannot continue after a comment](string-continuation-after-comment.md) | Open |
-| [Names in strings are not read as identifiers](search-path-misreads-schema-name.md) | Open |
-| [The dump of a table with a `toast.` parameter does not restore into PostgreSQL](dump-quotes-toast-parameter.md) | Open |
-| [A recovery rolls back for a participant that only read](rollback-for-read-only-participant.md) | Open |
-| [A pending direct commit prevents a recovery's rollback](pending-direct-commit-prevents-rollback.md) | Open |
+| [Unrelated DDL fails the fetch of a locking cursor](unrelated-ddl-fails-locking-cursor.md) | Open |
