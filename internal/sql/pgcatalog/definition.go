@@ -95,7 +95,7 @@ func (s snapshot) formatExpression(expression string, isPretty bool) string {
 	if strings.Contains(expression, "gateway_region") && s.getLocalityForm() != nativeForm {
 		expression = s.inlineGatewayRegion(expression)
 	}
-	if strings.Contains(expression, "uuid") && s.getLocalityForm() != nativeForm {
+	if strings.Contains(expression, "uuid") && !s.keepsRandomUUIDNames && s.getLocalityForm() != nativeForm {
 		expression = respellRandomUUIDCalls(expression)
 	}
 	if isPretty || expression == "" || primaryOutline.MatchString(getOutline(expression)) {

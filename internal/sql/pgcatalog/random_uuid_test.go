@@ -45,3 +45,21 @@ func TestDumpedViewNeedsNoExtension(t *testing.T) {
 		}
 	}
 }
+
+func TestDumpedViewKeepsColumnNamesOfRowsFrom(t *testing.T) {
+	connection := connectToSample(t)
+	for _, query := range []string{
+		"SELECT * FROM ROWS FROM (generate_series(1, 1), uuid_generate_v4())",
+		"SELECT * FROM ROWS FROM (uuidv4(), generate_series(1, 1))",
+		"SELECT x.uuid_generate_v4 FROM ROWS FROM (generate_series(1, 1), uuid_generate_v4()) x",
+	} {
+		expected := runQuery(t, connection, "DROP VIEW IF EXISTS v, restored; CREATE VIEW v AS "+query+
+			"; SELECT json_object_keys(to_json(v)) FROM v")
+		definition := runQuery(t, connection, "SET LOCAL application_name = pg_dump; SELECT pg_get_viewdef('v')")
+		actual := runQuery(t, connection, "CREATE VIEW restored AS"+definition+
+			"SELECT json_object_keys(to_json(r)) FROM restored r")
+		if actual != expected {
+			t.Errorf("%s\nwas dumped as%s\nwith columns %s\nexpected %s", query, definition, actual, expected)
+		}
+	}
+}

@@ -11,6 +11,8 @@ import (
 type snapshot struct {
 	*schema.Resolver
 	session builtin.Session
+	// keepsRandomUUIDNames disables respellRandomUUIDCalls while one view is formatted.
+	keepsRandomUUIDNames bool
 }
 
 // getSnapshot makes the transaction depend on the whole catalog.
@@ -21,7 +23,7 @@ func getSnapshot(c *builtin.Context) snapshot {
 }
 
 func getUnrecordedSnapshot(c *builtin.Context) snapshot {
-	return snapshot{c.Catalog.(*schema.Resolver), c.Session}
+	return snapshot{Resolver: c.Catalog.(*schema.Resolver), session: c.Session}
 }
 
 func (s snapshot) listTables() []*schema.Table { return s.Catalog.ListTables(s.Database) }

@@ -34,6 +34,7 @@ func (s snapshot) formatView(oid schema.OID) string {
 		compiled, err := plan.Compile(new(s.newViewEnvironment()), query.Node, nil)
 		hasColumnNames = err == nil && slices.EqualFunc(compiled.Columns, view.Columns,
 			func(output exec.Column, column schema.Column) bool { return output.Name == column.Name })
+		s.keepsRandomUUIDNames = len(listColumnNamingUUIDCalls(query.Node)) > 0
 		if s.getLocalityForm() != nativeForm && makeQueryPortable(query.Node) {
 			if portable, err := parse.Deparse(query.Node); err == nil {
 				text = portable
@@ -63,8 +64,22 @@ func getRespelledCallName(node *pg_query.Node) string {
 	return chooseValue(name == "uuid_generate_v4" || name == "uuidv4", name, "")
 }
 
+// listColumnNamingUUIDCalls returns the calls in a ROWS FROM of several functions that must not be renamed,
+// because each names a column.
+func listColumnNamingUUIDCalls(query *pg_query.Node) (calls []*pg_query.Node) {
+	for _, item := range parse.ListNodes[*pg_query.RangeFunction](query) {
+		for _, function := range item.Functions {
+			if call := function.GetList().Items[0]; len(item.Functions) > 1 && getRespelledCallName(call) != "" {
+				calls = append(calls, call)
+			}
+		}
+	}
+	return calls
+}
+
 // renameRandomUUIDCalls does to query what respellRandomUUIDCalls does to text, and keeps the names of its columns.
 func renameRandomUUIDCalls(query *pg_query.Node) (isChanged bool) {
+	keptCalls := listColumnNamingUUIDCalls(query)
 	for _, item := range parse.ListNodes[*pg_query.RangeFunction](query) {
 		if name := getRespelledCallName(item.Functions[0].GetList().Items[0]); name != "" && item.Alias == nil {
 			item.Alias = &pg_query.Alias{Aliasname: name}
@@ -72,7 +87,7 @@ func renameRandomUUIDCalls(query *pg_query.Node) (isChanged bool) {
 	}
 	plan.PreserveTargetNames(query, func() {
 		for _, node := range parse.ListNodes[*pg_query.Node](query) {
-			if getRespelledCallName(node) != "" {
+			if getRespelledCallName(node) != "" && !slices.Contains(keptCalls, node) {
 				node.GetFuncCall().Funcname, isChanged = []*pg_query.Node{pg_query.MakeStrNode("gen_random_uuid")}, true
 			}
 		}
