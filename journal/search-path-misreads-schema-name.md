@@ -11,3 +11,4 @@ With such names, `nextval`, `regclass` and `pg_get_serial_sequence` gave `42P01`
 **Test.** `TestScripts/postgres/names_in_strings`, recorded from PostgreSQL 15.
 
 **Cost.** An unquoted `Österreich` in a string no longer names `österreich`. Rows that went to the wrong schema stay there.
+That also applies to stored text: `nextval('Österreich_seq'::text)` for `österreich_seq` gets `42P01`, and a dump omits `colocate_with = 'Ärger'` for `ärger`.
