@@ -130,7 +130,7 @@ func (s *Scope) bindInList(name string, e *pg_query.A_Expr) exec.Expr {
 	if e.Lexpr.GetRowExpr() != nil {
 		return s.bindRowInList(name, e)
 	}
-	operands, isVolatile := s.bindComparedValues(func() []exec.Expr { return []exec.Expr{s.bindExpression(e.Lexpr)} })
+	operands, isVolatile := s.bindComparedValues(len(items), func() []exec.Expr { return []exec.Expr{s.bindExpression(e.Lexpr)} })
 	subject := operands[0]
 	var constants, variables []exec.Expr
 	values := mapSlice(items, func(item *pg_query.Node) exec.Expr {
@@ -192,10 +192,15 @@ const maxCopiedOperandBytes = 1 << 20
 
 // bindComparedValues calls bind for the operands of BETWEEN or IN. If isVolatile, each comparison after the first must
 // bind its own copy, which is evaluated separately as in PostgreSQL. Otherwise the comparisons share values.
-func (s *Scope) bindComparedValues(bind func() []exec.Expr) (values []exec.Expr, isVolatile bool) {
+func (s *Scope) bindComparedValues(comparisonCount int, bind func() []exec.Expr) (values []exec.Expr, isVolatile bool) {
 	sideEffectCount, planBytes, firstInline := s.sideEffectCount, s.statement.PlanBytes, len(s.volatileInlineDepths)
+	relationCount := s.relationCount
 	values = bind()
 	if s.sideEffectCount == sideEffectCount || s.statement.PlanBytes-planBytes > maxCopiedOperandBytes {
+		return values, false
+	}
+	// The copies must leave half of maxRelationCount for the rest of the statement.
+	if added := s.relationCount - relationCount; added > 0 && relationCount+added*comparisonCount > maxRelationCount/2 {
 		return values, false
 	}
 	// A copy would repeat the side effects of an inlined WITH query that is defined outside the operands.
@@ -212,8 +217,8 @@ func (s *Scope) bindComparedValues(bind func() []exec.Expr) (values []exec.Expr,
 }
 
 func (s *Scope) bindRowInList(name string, e *pg_query.A_Expr) exec.Expr {
-	fields, isVolatile := s.bindComparedValues(func() []exec.Expr { return s.bindRowOperand(e.Lexpr) })
 	items := e.Rexpr.GetList().Items
+	fields, isVolatile := s.bindComparedValues(len(items), func() []exec.Expr { return s.bindRowOperand(e.Lexpr) })
 	compareItems := func(left []exec.Expr) exec.Expr {
 		return combineConditions(name == "<>", mapSlice(items, func(item *pg_query.Node) exec.Expr {
 			if isVolatile && item != items[0] {
@@ -237,9 +242,10 @@ func (s *Scope) bindRowInList(name string, e *pg_query.A_Expr) exec.Expr {
 }
 
 func (s *Scope) bindBetween(e *pg_query.A_Expr, isSymmetric bool) exec.Expr {
+	const maxBetweenComparisons = 4
 	bounds := e.Rexpr.GetList().Items
 	nodes := []*pg_query.Node{e.Lexpr, bounds[0], bounds[1]}
-	operands, isVolatile := s.bindComparedValues(func() []exec.Expr { return s.bindExpressions(nodes) })
+	operands, isVolatile := s.bindComparedValues(maxBetweenComparisons, func() []exec.Expr { return s.bindExpressions(nodes) })
 	compareBounds := func(values []exec.Expr) exec.Expr {
 		var isUsed [3]bool
 		getOperand := func(index int) exec.Expr {
