@@ -64,14 +64,7 @@ func (s *Session) openCursor(st *step, cursor *portal) error {
 	case p.plan.Writes && cursor.isHoldable:
 		return pgerror.Unsupported("DECLARE CURSOR WITH HOLD ... FOR UPDATE")
 	}
-	// No statement can change a setting before the commit of a single DECLARE. A bounded-stale query must read at
-	// once, because that chooses its snapshot.
-	if p.plan.FollowsSettings && !p.plan.Writes && !st.isSingleStatement &&
-		s.transaction.statementOptions.MaxStaleness == 0 {
-		cursor.result, err = s.startUnreadCursor(p, values)
-	} else {
-		cursor.result, err = s.startPortalResult(p, values, 0)
-	}
+	cursor.result, err = s.startPortalResult(p, values, 0)
 	if err == nil {
 		s.keepReadView(&cursor.result)
 	}

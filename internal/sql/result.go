@@ -134,18 +134,6 @@ func (s *Session) startPortalResult(p *prepared, values []types.Value, sentCount
 	return r, err
 }
 
-// startUnreadCursor starts the query p without reading ahead, so that each row follows the settings of its FETCH.
-func (s *Session) startUnreadCursor(p *prepared, values []types.Value) (result, error) {
-	r, err := s.startSuspendablePlan(p, values)
-	if err == nil {
-		err = s.pinResult(&r, p)
-	}
-	if err == nil && r.cursor != nil && len(p.plan.Accesses) > 0 {
-		err = s.execution.Txn.ExcludeLaterCommits(s.execution.Ctx)
-	}
-	return r, err
-}
-
 func (s *Session) startUnlockedCursor(p *prepared, values []types.Value, sentCount int64) (result, error) {
 	r, err := s.startSuspendablePlan(p, values)
 	switch {

@@ -74,8 +74,6 @@ type Statement struct {
 	HasSideEffects bool
 	// HasLastingCalls is set if the statement changes a sequence or an advisory lock, and so must read fresh data.
 	HasLastingCalls bool
-	// FollowsSettings is set if a call or cast, other than that of a literal, may depend on the session's settings.
-	FollowsSettings bool
 	// HasVolatileCalls is set if it calls a volatile function, and HasAdvisoryCalls if an advisory lock function.
 	HasVolatileCalls, HasAdvisoryCalls bool
 	// UnrepeatableCallCount counts the calls for which builtin.Function.IsRepeatable is false.

@@ -68,9 +68,6 @@ func (c *compiler) finishOperation(expression exec.Expr) exec.Expr {
 // it. An error is left for the execution, which may never evaluate the expression.
 func (c *compiler) simplify(expression exec.Expr) exec.Expr {
 	volatility := exec.GetOwnVolatility(expression)
-	if (volatility == builtin.Stable || volatility == builtin.FloatFormatted) && followsSettings(expression) {
-		c.statement.FollowsSettings = true
-	}
 	hasVariable := slices.ContainsFunc(exec.GetArguments(expression), func(e exec.Expr) bool { return !isConstant(e) })
 	if volatility == builtin.Immutable && !hasVariable {
 		value, err := expression.Eval(newFoldingState())
