@@ -5,7 +5,8 @@ PostgreSQL reports `23503`. Here the statement succeeded and the cascade deleted
 
 **Cause.** PostgreSQL writes the child before it deletes the second row. `IsWrittenBefore` was false whenever the first step had the higher `EventRank`.
 
-**Fix.** If that step alone reads the other's rows, `isWrittenBeforeRead` compares its write with its read of the deleted row.
+**Fix.** If that step is the statement's own mutation and alone reads the other's rows, `isWrittenBeforeRead` compares its write with its read of the deleted row.
+A first version also did so for a mutation in `WITH`. A model testing it got a false `23503`, because the reads of a main `SELECT` are not recorded.
 
 **Elsewhere.** With several readers the order is still taken as unknown. Of 5,280 random statements with several mutations, the fix changed none, and 52 differ from PostgreSQL's with and without it.
 

@@ -14,9 +14,10 @@ where PostgreSQL reports `23503`. No row was left without a parent.
 `ALL`, `ANY` without `=`, upserts and inserts with `region_from` read ahead of PostgreSQL, which gave false errors in a first version. The former two count for one row, and the others for the rows read when each was evaluated.
 
 **A regression.** A model testing the fix got `53200` for large upserts and inserts that had streamed. Past 8,192 values, a statement now records no further one once half of its budget is used
-(`TestInsertStreamsBesideAPossibleCascade`). Refusing only the statements with a pending action would still have broken `WITH d AS (DELETE ...) INSERT`.
+(`TestInsertStreamsBesideAPossibleCascade`). Another tester found that a large source then ended the checks after 8,192 values, so the values must also take a sixteenth of the budget (`TestLargeSourceDoesNotEndTheEarlyChecks`).
+Refusing only the statements with a pending action would still have broken `WITH d AS (DELETE ...) INSERT`.
 
-**Remaining.** The values after those, from about a million with the default budget, get no early check (`large-insert-skips-early-check.py`).
+**Remaining.** The values after those, from about a million with the default budget, or 150,000 beside a large source, get no early check (`large-insert-skips-early-check.py`).
 Where PostgreSQL reads more rows of the insert than regionsql, the others get no early check, as under `1 IN (TABLE added)` (`constant-in-skips-early-check.py`).
 Neither does a child whose value an earlier action finds in another row. The rows of one `UPDATE` are in scan order, which can differ from PostgreSQL's physical order.
 

@@ -59,7 +59,7 @@ func (p *parentChecks) encodeReference(key *foreignKey, values []types.Value) []
 func (p *parentChecks) recordNewChild(s *exec.State, key *foreignKey, values []types.Value) error {
 	children := p.findNewChildren(key, values)
 	if children == nil {
-		if len(p.newChildren) >= maxBatchRows && s.HasUsedHalfOfBudget() {
+		if len(p.newChildren) >= maxBatchRows && s.ExceedsBudgetShare(len(p.newChildren)*newChildrenBytes) {
 			return nil // Writes must stream. This value is checked only after the actions.
 		}
 		if p.newChildren == nil {

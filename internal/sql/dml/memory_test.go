@@ -103,3 +103,20 @@ func TestInsertStreamsBesideAPossibleCascade(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeSourceDoesNotEndTheEarlyChecks(t *testing.T) {
+	node := pgwiretest.Start(t, pgwiretest.Options{})
+	_, err := node.Connect(t).Exec(t.Context(), `CREATE TABLE parent (id int PRIMARY KEY);
+		CREATE TABLE child (id int REFERENCES parent ON DELETE CASCADE);
+		INSERT INTO parent SELECT generate_series(1, 10000); ALTER ROLE root SET statement_memory_limit = '32MB'`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	tag, err := node.Connect(t).Exec(t.Context(), `
+		WITH source AS MATERIALIZED (SELECT i, repeat('x', 2000) || i AS body FROM generate_series(1, 10000) i),
+		added AS (INSERT INTO child SELECT i FROM source WHERE (SELECT max(body) FROM source) > '' RETURNING id)
+		DELETE FROM parent WHERE id = (SELECT max(id) FROM added)`)
+	if !strings.Contains(fmt.Sprint(err), "23503") {
+		t.Errorf("got %v, %v; expected 23503", tag, err)
+	}
+}

@@ -25,7 +25,12 @@ const (
 
 // shouldSpill tells an operator that holds byteCount to continue with an externalSorter.
 func (s *State) shouldSpill(byteCount int) bool {
-	return s.TemporaryFiles != nil && s.HasUsedHalfOfBudget() && int64(byteCount) > s.getMemoryLimit()/runBudgetDivisor
+	return s.TemporaryFiles != nil && s.ExceedsBudgetShare(byteCount)
+}
+
+// ExceedsBudgetShare reports whether half of the memory budget is used, and byteCount is a significant part of that.
+func (s *State) ExceedsBudgetShare(byteCount int) bool {
+	return s.HasUsedHalfOfBudget() && int64(byteCount) > s.getMemoryLimit()/runBudgetDivisor
 }
 
 // externalSorter orders rows by an encoded key, and keeps the order of equal rows. It writes sorted

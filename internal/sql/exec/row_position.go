@@ -58,10 +58,11 @@ func (s *State) IsWrittenBefore(first, second RowPosition) bool {
 	return !isReadBySecond && !first.Step.IsPartlyRead
 }
 
-// isWrittenBeforeRead reports whether the step of first alone reads the rows of second's, and wrote first before it
+// isWrittenBeforeRead reports whether the statement's own mutation alone reads the rows of second's, and wrote first before it
 // read second.
 func (s *State) isWrittenBeforeRead(first, second RowPosition) bool {
-	if second.Step.Output == nil {
+	// The reads of a main SELECT are not recorded, so a WITH query's mutation may not be the only reader.
+	if second.Step.Output == nil || first.Step.EventRank != 0 {
 		return false
 	}
 	output := GetLocal[commonTableState](s.root, second.Step.Output.Local)

@@ -106,3 +106,8 @@ ROLLBACK
 --> ROLLBACK
 WITH removed AS (DELETE FROM streamed_parents RETURNING id) INSERT INTO streamed_children SELECT min(id) + 1 FROM removed
 --> INSERT 0 1
+-- A query that reads the DELETE first leaves no parent to delete after the child.
+INSERT INTO streamed_parents VALUES (4), (5)
+--> INSERT 0 2
+WITH removed AS (DELETE FROM streamed_parents RETURNING id), added AS (INSERT INTO streamed_children SELECT 5 FROM removed) SELECT count(*) FROM removed
+--> 2
