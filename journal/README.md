@@ -527,3 +527,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A cascade deleted a child that was inserted from an earlier row of the `DELETE`](child-precedes-streamed-parent-delete.md) | The write is ordered against the read |
 | [A cursor computes its first rows under the settings of its `DECLARE`](cursor-keeps-earlier-settings.md) | Open |
 | [Unrelated DDL fails the fetch of a locking cursor](unrelated-ddl-fails-locking-cursor.md) | Open |
+| [A recovery does not list the rows of a lost `DROP EXPRESSION`](lost-drop-expression-is-not-listed.md) | Open |
