@@ -528,3 +528,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A cursor computes its first rows under the settings of its `DECLARE`](cursor-keeps-earlier-settings.md) | Open |
 | [Unrelated DDL fails the fetch of a locking cursor](unrelated-ddl-fails-locking-cursor.md) | Open |
 | [A recovery does not list the rows of a lost `DROP EXPRESSION`](lost-drop-expression-is-not-listed.md) | Open |
+| [An upsert that reads a `WITH` update of its table gets `21000`](upsert-fed-by-update-fails.md) | Open |
