@@ -531,3 +531,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [An upsert that reads a `WITH` update of its table gets `21000`](upsert-fed-by-update-fails.md) | Open |
 | [A login does not truncate a name of over 63 bytes](login-does-not-truncate-names.md) | Open |
 | [Unrelated DDL fails a block that copies `regtype` values](unrelated-ddl-fails-regtype-copy.md) | Open |
+| [A waiting direct commit keeps its locks after a recovery](waiting-commit-keeps-locks-after-recovery.md) | Open |
