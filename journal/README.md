@@ -532,3 +532,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A login does not truncate a name of over 63 bytes](login-does-not-truncate-names.md) | Open |
 | [Unrelated DDL fails a block that copies `regtype` values](unrelated-ddl-fails-regtype-copy.md) | Open |
 | [A waiting direct commit keeps its locks after a recovery](waiting-commit-keeps-locks-after-recovery.md) | Open |
+| [The first recovery of two lost regions does not count partial commits of the global log](first-plan-omits-partial-commits.md) | Open |
