@@ -428,7 +428,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Checks that had been weakened](weakened-checks.md) | The outcome of each, and an independent review |
 | [A refusal came late after a slow read or a clock step](late-refusal-after-slow-read.md) | Delayed lookups and clock waits count against the timeout |
 | [Packet loss refused a statement of many remote lookups](packet-loss-refuses-long-statement.md) | Stalls count in full only while they are the majority |
-| [Retries were refused with `58R01` in a healthy cluster](false-refusal-after-retries.md) | The normal wait of a read replica counts as a round trip |
+| [Retries are refused with `58R01` in a healthy cluster](false-refusal-after-retries.md) | Open |
 | [A forwarded statement was refused late after a heal](late-refusal-after-handshake.md) | It waits for its connection at the gateway, within the timeout |
 | [Undetected clock faults give stale reads](undetected-clock-faults.md) | Open |
 | [Reproductions that were wrong for the fixed system](corrected-reproductions.md) | Seven scripts and their corrected copies |

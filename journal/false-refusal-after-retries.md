@@ -1,4 +1,4 @@
-# Retries were refused with `58R01` in a healthy cluster
+# Open: retries are refused with `58R01` in a healthy cluster
 
 **Symptom.** Found by a model running the audit, in seed 5. Two serial inserts on one node got `58R01` for another region at the same instant,
 11 s after the last fault and 4 s after a `setval`.
@@ -9,16 +9,10 @@ full against `unavailable_timeout`. Round trips count for at most half of the ti
 Inserts that wait for the same sequence block make their attempts together, so they also fail together.
 
 A model traced these waits in virtual time, under a workload like the audit's. On real processes, with a timeout of 2 s and 12 s of explicit keys, one of two
-serial inserts got the audit's error before the fix, and both succeeded with it. That the audit's two statements took this path is inferred.
+serial inserts got the audit's error, and both succeeded with the attempt below. That the audit's two statements took this path is inferred.
 
-**Fix.** A nearby replica's first attempt counts as a round trip, up to its expected wait and the 20 ms that precede a hedge. Any further lag counts in full.
+**Failed attempt.** 9bad9e1e counted a nearby replica's normal wait as a round trip. The start of a run takes no locks, so the insert then waited for as long as
+one client inserted explicit keys. A model testing it also saw refusals 3.0 s after a cut with a timeout of 2 s, against at most 2.56 s before. A wait without an end and a weaker bound are worse than
+an error that the client can retry, so it was undone. A fix has to make the start of a run take precedence over explicit keys.
 
-**Elsewhere.** The fix is in the router, so it covers every retried statement that reads replicas. The shared reservation of a sequence block is not
-the cause: it needs only the global group.
-
-**Cost.** A statement whose round trips have used half of its timeout is refused later by that wait, about 0.15 s for each snapshot.
-
-**Remainder.** A wait for the outcome of another transaction's commit still counts in full. The start of a run takes no locks, so explicit keys that
-are inserted without a pause can delay it: by 101 s for 100 of them in virtual time. The false refusal used to end that wait.
-
-**Test.** `TestRetriesOfReplicaReadsDoNotUseUpUnavailableTimeout`.
+**Test.** `explicit-keys-starve-serial-insert.py`.

@@ -82,14 +82,6 @@ func (d *statementDeadline) addRoundTrip(roundTrip time.Duration) {
 	d.used.RoundTrips += roundTrip
 }
 
-// addReplicaWait counts wait, of which up to transitWait is network time. A replica of a healthy group waits that
-// long for each new snapshot, so the limit of addRoundTrip must apply, or enough retries would end in a refusal.
-func (d *statementDeadline) addReplicaWait(wait, transitWait time.Duration) {
-	transitWait = min(max(wait, 0), transitWait)
-	d.addRoundTrip(transitWait)
-	d.addWait(wait - transitWait)
-}
-
 // addLookupDelay counts the time that answered lookups took beyond their round trip. While most lookups of the statement
 // have stalled, stalls are waits. Otherwise the limit of addRoundTrip applies to them, earlier ones included, or occasional
 // retransmissions would add up to a refusal of any long statement.
@@ -120,14 +112,11 @@ func (d *statementDeadline) addLookupDelay(delay time.Duration, options CallOpti
 
 // recordAttempt counts one attempt of calls, which ran in parallel since startedAt, against the deadline.
 func (s *Session) recordAttempt(calls []*Call, options CallOptions, startedAt time.Time) {
-	var lockWait, lagWait, transitWait, roundTrip, handshakeWait time.Duration
+	var lockWait, lagWait, roundTrip, handshakeWait time.Duration
 	var hasFailed, hasLatePage, isThrottled bool
 	for _, c := range calls {
 		lockWait, lagWait = max(lockWait, c.Response.LockWait), max(lagWait, c.Response.LagWait)
 		roundTrip = max(roundTrip, s.router.Transport.RoundTrip(c.node))
-		if c.Nearby != nil {
-			transitWait, c.Nearby.transitWait = max(transitWait, c.Nearby.transitWait), 0
-		}
 		if c.path == transport.Connecting {
 			handshakeWait = max(handshakeWait, transport.HandshakeRoundTrips*s.router.Transport.RoundTrip(c.node))
 		}
@@ -155,13 +144,13 @@ func (s *Session) recordAttempt(calls []*Call, options CallOptions, startedAt ti
 				lockWait = min(lockWait, grantedAt.Sub(startedAt))
 			}
 		}
-		d.addReplicaWait(d.deferredWait+time.Since(startedAt)-lockWait, transitWait)
+		d.addWait(d.deferredWait + time.Since(startedAt) - lockWait)
 		d.deferredWait = 0
 		return
 	}
 	if hasLatePage {
 		d.deferredWait += time.Since(startedAt) - lagWait
-		d.addReplicaWait(lagWait, transitWait)
+		d.addWait(lagWait)
 		return
 	}
 	// The time beyond the estimated round trip is a replica's work, unless a handshake or a lookup shows otherwise.
@@ -173,7 +162,7 @@ func (s *Session) recordAttempt(calls []*Call, options CallOptions, startedAt ti
 			d.addLookupDelay(networkDelay-handshakeDelay, options)
 		}
 	}
-	d.addReplicaWait(lagWait, transitWait)
+	d.addWait(lagWait)
 	d.addRoundTrip(roundTrip)
 }
 

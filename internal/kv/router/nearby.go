@@ -25,8 +25,6 @@ type NearbyReplicas struct {
 	Nodes []kv.NodeID
 	// expectedWait is the time until the read's timestamp should be closed in this region.
 	expectedWait time.Duration
-	// transitWait is the part of the first attempt that the log's transit to this region explains, with its jitter.
-	transitWait time.Duration
 	// fallbackDeadline is zero for a read that does not wait, which asks each node once and never the leader.
 	fallbackDeadline time.Time
 	attemptCount     int
@@ -44,9 +42,6 @@ func (r *Router) PickNearbyReplicas(read *protocol.ReadRequest) *NearbyReplicas 
 		r.Clock.RequestTightBounds()
 		roundTrip := r.Transport.RoundTrip(r.FindLeader(read.Group))
 		nearby.expectedWait = max(read.Timestamp.Sub(r.Clock.Latest())+roundTrip/2, 0)
-		if nearby.expectedWait > 0 {
-			nearby.transitWait = nearby.expectedWait + hedgeDelay
-		}
 		delay := 2*roundTrip + homeFallbackDelay
 		if len(nodes) == 1 && nodes[0] != r.Node {
 			delay = min(delay, soleReplicaFallbackDelay+r.Clock.MaxOffset())

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The first serial insert after setval does not finish while other sessions insert explicit keys without a pause.
+"""The first serial insert after setval times out or gets 58R01 while other sessions insert explicit keys without a pause.
 
 CONTROL=1 stops the inserts of explicit keys first.
 """
@@ -28,7 +28,7 @@ def detect_bug() -> bool:
     result = run_sql(connection, "SET statement_timeout = '12s'", "INSERT INTO orders DEFAULT VALUES")
     stop_event.set()
     print(result, "explicit keys:", [writer.result() for writer in writers])
-    return result.code == "57014"
+    return result.code in ("57014", "58R01")
 
 
 run_test(detect_bug, region_count=3)
