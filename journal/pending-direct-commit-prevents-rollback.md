@@ -9,10 +9,13 @@ Before that change it aborted the commit, and rolled the 20 back.
 **Cause.** `addPreparedCommits` commits the attempt before the recovery point is chosen. The attempt depends on a row that changed during the lag, so it cannot be replayed,
 and `planRollback` refuses to undo it.
 
-**Fix.** `omitBlockingCommits` predicts the recovery point with and without those attempts. If omitting the ones above the earlier point leaves fewer
+**Fix.** `omitBlockingCommits` predicts the recovery point with and without those attempts. If omitting the ones above the earlier point leaves no more
 partial commits, they get no outcome in advance. They then abort everywhere, unless a survivor knows of their commit. The plan predicts the same.
+
+A first version omitted them only if that left fewer. A model testing it found that two pending escrow updates of one row each seemed independent, because `findLastDependency` sees only
+committed versions. The plan predicted a rollback, and the recovery kept 20 transactions in part. That tester proposed the present rule.
 
 **Cost.** A paused gateway may have decided to commit such an attempt. It lies above the printed timestamp, in the loss that the operator has accepted,
 and the gateway reports `40003` once it knows of the fence.
 
-**Test.** `TestS20PendingCommitIsOmittedOnlyIfItPreventsARollback`, a unit test of the decision. On real processes, the scenario above leaves no partial commit.
+**Test.** `TestS20PendingCommitIsOmittedOnlyIfItPreventsARollback`, and `TestS20PendingCommitAfterARollbackIsOmittedEvenIfItSeemsIndependent`, unit tests of the decision. On real processes, both scenarios leave no partial commit.

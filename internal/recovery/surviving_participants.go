@@ -71,8 +71,8 @@ func (s *Service) addPreparedCommits(ctx context.Context, plan *RegionPlan, sour
 	return calls.Wait()
 }
 
-// omitBlockingCommits deletes from decided the commits of addPreparedCommits that follow a rollback, if the rollback is
-// possible only without them. Such an attempt aborts unless a survivor knows of its commit, and lies in the printed loss.
+// omitBlockingCommits deletes from decided the commits of addPreparedCommits that follow a rollback. Each may prevent it,
+// also by depending on another. Such an attempt aborts unless a survivor knows of its commit, and lies in the printed loss.
 func (p *RegionPlan) omitBlockingCommits(sources sourceSet, commits attemptSummaries, decided regional.Outcomes) {
 	predictPoint := func(outcomes regional.Outcomes) (recoveryPoint, int) {
 		cloned, clonedCommits := maps.Clone(sources), maps.Clone(commits)
@@ -89,7 +89,7 @@ func (p *RegionPlan) omitBlockingCommits(sources sourceSet, commits attemptSumma
 	required := sources.decideCommits(commits)
 	point, partialCount := predictPoint(decided)
 	earlier, _ := predictPoint(required)
-	if earlier.Timestamp >= point.Timestamp {
+	if earlier.Timestamp == hlc.MaxTimestamp || earlier.Timestamp > point.Timestamp {
 		return
 	}
 	isOmitted := func(id regional.AttemptID, committedAt hlc.Timestamp) bool {
@@ -97,7 +97,7 @@ func (p *RegionPlan) omitBlockingCommits(sources sourceSet, commits attemptSumma
 	}
 	remaining := maps.Clone(decided)
 	maps.DeleteFunc(remaining, isOmitted)
-	if _, remainingCount := predictPoint(remaining); remainingCount < partialCount {
+	if _, remainingCount := predictPoint(remaining); remainingCount <= partialCount {
 		maps.DeleteFunc(decided, isOmitted)
 	}
 }
