@@ -533,3 +533,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Unrelated DDL fails a block that copies `regtype` values](unrelated-ddl-fails-regtype-copy.md) | Open |
 | [A waiting direct commit keeps its locks after a recovery](waiting-commit-keeps-locks-after-recovery.md) | Open |
 | [The first recovery of two lost regions does not count partial commits of the global log](first-plan-omits-partial-commits.md) | Open |
+| [`IN` evaluates a volatile row for an item that a constant excludes](row-in-draws-extra-value.md) | Open |
