@@ -377,6 +377,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A sequence repeated values after a recovery of the global group](global-recovery-repeats-sequence-values.md) | Each sequence skips a bounded range |
 | [A backup dropped part of a unique entry that duplicates share](backup-drops-shared-unique-entry.md) | The export keeps that field |
 | [The check of a recovery failed while another region was lost](global-recovery-check-needs-lost-region.md) | The check is deferred |
+| [A recovery's step was dropped as a duplicate of another node's step](recovery-step-taken-for-duplicate.md) | Each sender starts with an empty step |
 | [A recovery of the global group revived a dropped region in the schema](global-recovery-revives-dropped-region.md) | The recovery completes the drop |
 | [A recovery did not repeat a move into a group without a copy](recovery-skips-move-without-copy.md) | The old rows are used there too |
 | [A cursor left its snapshot after a range move](cursor-after-range-move.md) | Its `FETCH` gets `40001` |

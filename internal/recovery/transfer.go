@@ -46,10 +46,17 @@ func (s *Service) fillReplacements(
 		if err := s.transferSpan(ctx, plan.nodes.findNode(part.Node), first); err != nil {
 			return err
 		}
-		// The target has no history, so a transaction that read the fenced group fails its validation.
-		acquisition := protocol.MoveRequest{Step: protocol.MoveAcquire, ChangesSince: hlc.MaxTimestamp}
-		return s.sendMoveStep(ctx, planned, acquisition)
+		return s.acquireSpan(ctx, planned)
 	})
+}
+
+// acquireSpan makes planned.Target the owner of planned.Span.
+func (s *Service) acquireSpan(ctx context.Context, planned topology.Move) error {
+	if err := s.advanceMovePosition(ctx, planned); err != nil {
+		return err
+	}
+	// The target has no history, so a transaction that read the fenced group fails its validation.
+	return s.sendMoveStep(ctx, planned, protocol.MoveRequest{Step: protocol.MoveAcquire, ChangesSince: hlc.MaxTimestamp})
 }
 
 // waitForReadReplicas lets the targets of moves survive a second loss of the region before the old copies are deleted.
@@ -90,6 +97,9 @@ func (s *Service) transferSpan(ctx context.Context, source *nodeState, next tran
 
 // transferPages runs on the source. It returns the next Resume, or nil once the span is complete.
 func (s *Service) transferPages(ctx context.Context, fenced *host.FencedReplica, current transfer) ([]byte, error) {
+	if err := s.advanceMovePosition(ctx, current.Move); err != nil {
+		return nil, err
+	}
 	fenced.Timestamp = current.Point.Timestamp
 	resume := current.Resume
 	isOmitted := func(pair kv.Pair) bool { return current.OmittedPrefixes[string(pair.Key[:kv.IndexPrefixLength])] }
@@ -151,6 +161,13 @@ func (s *Service) importRows(ctx context.Context, planned topology.Move, pairs [
 		}
 	}
 	return nil
+}
+
+// advanceMovePosition must precede a step to planned.Target whose predecessor may have come from another node. Two clocks
+// can return the same timestamp, and the target acknowledges a step at its last position as a duplicate, without applying
+// it. Once this empty step is acknowledged, every later timestamp of this node exceeds that position.
+func (s *Service) advanceMovePosition(ctx context.Context, planned topology.Move) error {
+	return s.sendMoveStep(ctx, planned, protocol.MoveRequest{Step: protocol.MoveImport})
 }
 
 // sendMoveStep repeats a step that the target ignored because the previous one came from a node with a faster clock.
