@@ -19,6 +19,18 @@ The highest rate was not measured.
 The median CPU time rose by 2.3%, which is within the spread of the runs. Retries and the slowest requests rose; their cause was not established.
 An earlier comparison with 8e97adb, on nine nodes in three regions, also gave 2 to 3% and more retries.
 
+At `--rate 1000`, with all fixes:
+
+| | e00228e | 5723a318 |
+| --- | --- | --- |
+| Server CPU per checkout, ms | 7.37, 6.62, 6.58 | 6.90, 6.67, 6.61 |
+| p99 of local checkouts, ms | 21.7, 14.2, 15.1 | 14.4, 14.4, 14.8 |
+| p99 of cross-region checkouts, ms | 454, 450, 449 | 450, 449, 452 |
+| Retries by clients, of about 25,000 checkouts | 19, 7, 2 | 1, 0, 6 |
+
+The medians of CPU time differ by under 1%. The host withheld 59 s of CPU time in the first run, and at most 8 s in the others.
+A comparison of 02155c5a at `--rate 1920` is void: the host withheld 400 to 750 s in each run, and both commits failed operations.
+
 ## The mix with all shapes
 
 The same cluster, with all nine `--shapes` and `--rate 2000 --duration 40s --warmup 10s`.
