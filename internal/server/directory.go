@@ -32,9 +32,9 @@ var membershipFiles = []string{"membership", "membership.copy"}
 // A node saves its membership, and with it directoryFormatVersion, before it opens the store or the log.
 // So the version covers their contents too. Version 2 added log commands and stored descriptors of bulk runs.
 // Version 3 added assignments to the deltas in the log. Version 4 added timestamp ceilings to the log,
-// and commit records to regional logs.
+// and commit records to regional logs. Version 5 added witnesses, standbys and the export frontier.
 const (
-	directoryFormatVersion       = 4
+	directoryFormatVersion       = 5
 	oldestDirectoryFormatVersion = 1
 )
 

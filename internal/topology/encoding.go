@@ -20,6 +20,11 @@ func codeRecord(c *codec.Codec, record *Record) {
 	case !c.Decoding():
 	case kind == kindNode:
 		*record = new(Node)
+	case kind == kindGroupV1:
+		group := new(Group)
+		group.codeV1(c)
+		*record = group
+		return
 	case kind == kindGroup:
 		*record = new(Group)
 	case kind == kindPartition:
@@ -28,6 +33,8 @@ func codeRecord(c *codec.Codec, record *Record) {
 		*record = new(Region)
 	case kind == kindGroupFence:
 		*record = new(GroupFence)
+	case kind == kindExportPolicy:
+		*record = new(ExportPolicy)
 	default:
 		c.Fail()
 		*record = new(Node)
@@ -64,6 +71,12 @@ func (n *Node) Code(c *codec.Codec) {
 
 // Code implements codec.Message.
 func (g *Group) Code(c *codec.Codec) {
+	g.codeV1(c)
+	codec.Slice(c, &g.Standbys, codec.Uint)
+	codec.Slice(c, &g.Witnesses, codec.Uint)
+}
+
+func (g *Group) codeV1(c *codec.Codec) {
 	codec.Uint(c, &g.ID)
 	codec.Uint(c, &g.Version)
 	codePartitionID(c, &g.Partition)

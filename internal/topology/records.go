@@ -11,7 +11,7 @@ import (
 	"regionsql/internal/kv"
 )
 
-// Record is a *Node, *Group, *Partition, *Region or *GroupFence: one row of kv.TopologyKeyspace.
+// Record is a *Node, *Group, *Partition, *Region, *GroupFence or *ExportPolicy: one row of kv.TopologyKeyspace.
 //
 // Each change raises a record's version by one, and no record is ever deleted, so views from any
 // sources combine by keeping the higher version. The records that a cluster is initialized with
@@ -28,10 +28,13 @@ type recordKind uint8
 
 const (
 	kindNode recordKind = iota + 1
-	kindGroup
+	// kindGroupV1 is a Group without Standbys and Witnesses, as format versions 1 to 4 store it. It is only decoded.
+	kindGroupV1
 	kindPartition
 	kindRegion
 	kindGroupFence
+	kindGroup
+	kindExportPolicy
 )
 
 const recordColumn kv.ColumnID = 1
@@ -43,8 +46,10 @@ func makeKey(kind recordKind, id uint32) []byte {
 	return binary.BigEndian.AppendUint32(append(bytes.Clone(RecordSpan.Start), byte(kind)), id)
 }
 
-func (n *Node) GetKey() []byte  { return makeKey(kindNode, uint32(n.ID)) }
-func (g *Group) GetKey() []byte { return makeKey(kindGroup, uint32(g.ID)) }
+func (n *Node) GetKey() []byte { return makeKey(kindNode, uint32(n.ID)) }
+
+// GetKey is the same for both encodings, so that a new version replaces the row of an earlier release.
+func (g *Group) GetKey() []byte { return makeKey(kindGroupV1, uint32(g.ID)) }
 func (p *Partition) GetKey() []byte {
 	return makeKey(kindPartition, uint32(p.ID.Home)<<8|uint32(p.ID.Class))
 }
@@ -80,6 +85,7 @@ func (t *Topology) Merge(records ...Record) *Topology {
 		changedRegions:   maps.Collect(maps.All(t.changedRegions)),
 		addedRegionCount: t.addedRegionCount,
 		fences:           maps.Collect(maps.All(t.fences)),
+		exportPolicies:   maps.Collect(maps.All(t.exportPolicies)),
 	}
 	changed := false
 	for _, record := range records {
@@ -109,6 +115,9 @@ func (t *Topology) ListRecords() (records []Record) {
 	for _, fence := range t.fences {
 		records = append(records, fence)
 	}
+	for _, policy := range t.exportPolicies {
+		records = append(records, policy)
+	}
 	return records
 }
 
@@ -123,6 +132,7 @@ func (n *Node) Edit() *Node {
 func (g *Group) Edit() *Group {
 	next := *g
 	next.Version, next.Voters, next.ReadReplicas = g.Version+1, slices.Clone(g.Voters), slices.Clone(g.ReadReplicas)
+	next.Standbys, next.Witnesses = slices.Clone(g.Standbys), slices.Clone(g.Witnesses)
 	return &next
 }
 

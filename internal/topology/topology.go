@@ -31,6 +31,7 @@ type Topology struct {
 	changedRegions   map[kv.RegionID]*Region
 	addedRegionCount int
 	fences           map[kv.GroupID]*GroupFence
+	exportPolicies   map[kv.RegionID]*ExportPolicy
 }
 
 // NodeState is the operator's intent for a node.
@@ -70,15 +71,20 @@ type Group struct {
 	Voters []kv.NodeID
 	// ReadReplicas is empty for the global group, which every node replicates.
 	ReadReplicas []kv.NodeID
+	// Standbys are nodes in other regions whose replicas store nothing above the export frontier (X3). One
+	// serves reads only if it is also among ReadReplicas.
+	Standbys []kv.NodeID
+	// Witnesses are nodes in other regions that sync the committed log. A witness needs no replica.
+	Witnesses []kv.NodeID
 	// InitialMembers holds the Raft identities of the first voters.
 	InitialMembers []uint64
 	// OwnsPartitionInitially is set on a partition's first group. Other groups start without ranges.
 	OwnsPartitionInitially bool
 }
 
-// HasReplica reports whether node is listed as a voter or as a read replica.
+// HasReplica reports whether node is listed as a voter, a read replica or a standby.
 func (g *Group) HasReplica(node kv.NodeID) bool {
-	return slices.Contains(g.Voters, node) || slices.Contains(g.ReadReplicas, node)
+	return slices.Contains(g.Voters, node) || slices.Contains(g.ReadReplicas, node) || slices.Contains(g.Standbys, node)
 }
 
 // HasQuorum reports whether isCounted is true for a majority of the voters. It calls isCounted for every voter.

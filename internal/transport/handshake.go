@@ -18,7 +18,7 @@ import (
 const (
 	protocolMagic = "RSQL"
 	// protocolVersion covers the framing and the payload of every method.
-	protocolVersion  = 4
+	protocolVersion  = 5
 	handshakeTimeout = 3 * time.Second
 	acceptRetryDelay = 50 * time.Millisecond
 	// HandshakeRoundTrips counts those of TCP, TLS and hello.
