@@ -3,535 +3,8 @@
 Each entry records one decision: the problem, the options tried with their measurements, and the wrong guesses. An entry describes the code
 of its time; [docs](../docs/architecture.md) describes the present. Older entries say *round* for a prepare attempt, and *fold* for a flush of versions.
 
-## Transactions
-
-| Entry | Subject |
+| Directory | Entries |
 | --- | --- |
-| [Fences, rounds and watermarks](commit-protocol.md) | Where the commit protocols save a log write or a message, and their state machine |
-| [State machines and a host in place of one replica package](core-layout.md) | Separating protocol logic from I/O |
-| [Cross-region commit: the global log, or two-phase commit between the regions](direct-commit.md) | Both designs compared on the shop |
-| [One deadline for a statement](statement-deadline.md) | What counts toward `unavailable_timeout` |
-| [Guards are reads](guards-are-reads.md) | How stock was oversold, and the rule that prevents it |
-| [Reads below prepares](reads-below-prepares.md) | When a query need not wait for a commit, with a proof |
-| [Fewer calls between gateway and leader](assumed-absence.md) | Inserts that skip their lock request |
-| [Bulk transactions and repricing](bulk-transactions.md) | Changing 2 million rows atomically |
-| [Price changes beside checkouts and reads](price-changes.md) | Starved checkouts, and many small global transactions |
-| [Reads while another region is cut off](partitioned-reads.md) | Stale reads and unique lookups during a partition |
-
-## Contention
-
-| Entry | Subject |
-| --- | --- |
-| [Exclusive locks on hot rows](hot-row-locks.md) | Two designs of the lock queue, and the gain of each rule |
-| [The order of lock queues, and one budget for a group](lock-queue-order.md) | What ordinary checkouts waited for; ranks; races for a unique key |
-| [Three waits without end](lock-liveness.md) | A starved span lock, a hidden deadlock and a spinning victim |
-| [Learned locks that harm no other transaction](optional-locks.md) | Four feedback loops, and blocks that only read |
-| [Escrow for the updates that applications write](wider-escrow.md) | Holds with assignments, `CHECK`, partial indexes and `RETURNING` |
-| [Escrow for joins and key lists](escrow-for-joins.md) | Holds for a checkout in one statement |
-| [50,000 reservations a second on five rows](flash-sale.md) | The limits of one leader, and combining equal updates |
-| [SKIP LOCKED under serializability](skip-locked.md) | Job queues whose workers do not conflict |
-| [Table and advisory locks](table-and-advisory-locks.md) | `LOCK TABLE` without a message in ordinary statements |
-| [Checkouts of an unmodified Vendure](vendure.md) | An unmodified shop that never retries |
-
-## Clocks, replication and placement
-
-| Entry | Subject |
-| --- | --- |
-| [Fresh remote reads without waiting out the skew](clock-bounds.md) | Measured offsets in place of the configured bound |
-| [Detecting a bad clock](clock-monitor.md) | How a node notices that its own clock is wrong |
-| [Write-ahead log](write-ahead-log.md) | The cost of a sync, and recovery after a failed one |
-| [Pacing and paths of replication](replication-pacing.md) | Batching proposals, and the routes of the log |
-| [Catching up, joining, and detecting an older disk](replica-recovery.md) | One way for every kind of replica to catch up |
-| [Detecting a restored snapshot by default](older-disks.md) | Markers and stop records |
-| [Voters of the global group](global-voters.md) | Surviving any three machines |
-| [Failover of the global leader, and its load](global-failover.md) | Bringing a global election under 3 s |
-| [Replacing a leader that is slow, not dead](slow-leaders.md) | Comparing a node's latency with its neighbours' |
-| [Node-to-node transport](transport.md) | The cost of a call between nodes |
-| [Catch-up after a partition](catch-up.md) | Pacing a backlog by the delay of probes; restarts that needed a snapshot |
-| [What tolerating partial failures costs](fault-tolerance-cost.md) | CPU and commit latency, one mechanism at a time |
-| [Failed links and dead connections](relays.md) | Routing through a third node |
-| [Topology, ranges and balancing](placement.md) | Storing the topology, and when to spread rows and leaders |
-| [Moving a span between groups](range-moves.md) | Moves under load that survive any crash |
-
-## SQL
-
-| Entry | Subject |
-| --- | --- |
-| [From the socket to the plan](statement-path.md) | Statement caching and inlined literals |
-| [Planning without statistics](planning-without-statistics.md) | Plans that stay acceptable as tables grow |
-| [Table statistics](table-statistics.md) | Sampling on each node, and one plan for each class of values |
-| [Query execution](query-execution.md) | An executor that batches its storage requests |
-| [The representation of SQL values](value-representation.md) | Values that do not allocate |
-| [The SQL write path](write-path.md) | Constraint checks without a round trip for each row |
-| [Large reports](large-reports.md) | Forwarding long queries, and spilling to disk |
-| [Stored expressions](stored-expressions.md) | Lost parentheses, and the parser's stack |
-| [Online schema changes](online-schema-changes.md) | Backfills and validation beside writers |
-| [Schema changes that conflict only with their users](schema-conflicts.md) | Narrowing a transaction's read of the schema |
-| [System catalogs and pg_dump](catalog-and-dumps.md) | Dumps that restore into both PostgreSQL and regionsql |
-| [Access control](access-control.md) | `REVOKE` in open transactions, and logins during a partition |
-
-## Operations
-
-| Entry | Subject |
-| --- | --- |
-| [Admission control](admission-control.md) | Keeping goodput under overload |
-| [Node memory limit](node-memory-limit.md) | Bounding the sum of all statements |
-| [Health reporting, full disks and the memory limit](health-reporting.md) | One diagnosis for readiness, the status page and alerts |
-| [Backup and restore](backup.md) | A consistent copy of all regions under load |
-| [Recovering a lost region, and changing the regions](region-recovery.md) | Fences, replacement groups, and generations of the region list |
-
-## CPU, memory and storage
-
-| Entry | Subject |
-| --- | --- |
-| [Where a checkout's CPU goes](checkout-cpu.md) | A profile against the CPU budget |
-| [What limits one region](one-region-bottleneck.md) | Why less CPU time per checkout did not raise the rate |
-| [What a local commit costs](local-commit-cost.md) | Log entries and messages of a checkout |
-| [Routing clients to the leaders](leader-routing.md) | Saving the hop from a follower, with ordinary drivers |
-| [The cost that does not depend on the rate](fixed-cost.md) | Timers and messages of an idle cluster |
-| [What takes one region past the latency objective](tail-latency.md) | The waits of a slow checkout, bursts of background work, and scheduling |
-| [Why a checkout costs more in five regions](five-region-cost.md) | Wake-ups of lightly loaded nodes, not log shipping |
-| [Shops with secondary indexes and generated keys](index-join.md) | Fewer calls to the leader |
-| [Event loops instead of a goroutine per connection](event-loop.md) | Fewer system calls and thread wake-ups |
-| [One measure of load](one-load-signal.md) | Five controllers reduced to the queue delay |
-| [Pacing writes by queueing delay](write-pacing.md) | Batching socket writes on a saturated node |
-| [Taking statements off the collected heap](gateway-allocation.md) | Arenas and pools in the transaction layer |
-| [Taking replicas off the collected heap](replica-memory.md) | Slabs for versions |
-| [Ordered keys, prefetching and the hash table](ordered-keys.md) | Three data structures measured against library ones |
-| [Background work and the tail of reads](background-work.md) | Pacing flushes, compactions and garbage collection |
-| [One version in Pebble, the rest in memory](single-version-storage.md) | Why old versions never reach the disk |
-| [A page cache in front of Pebble](page-cache.md) | Cheaper point reads and short scans |
-| [Compaction, the tail and the size of the data](compaction.md) | Pebble's options on a large store |
-
-## Measurements
-
-| Entry | Subject |
-| --- | --- |
-| [The baseline](baseline.md) | The first commit that was checked end to end |
-| [The load generator](load-generator.md) | A driver that hides no queueing and checks every answer |
-| [Comparison with PostgreSQL](postgresql-comparison.md) | The highest checkout rate on the same cores |
-| [The rate that holds for 60 s](sustained-rate.md) | Sustained checkout rates against release 0.2.0 |
-| [Tests on separate machines](separate-machines.md) | Scale and faults on a real network |
-
-## Tests and reviews
-
-| Entry | Subject |
-| --- | --- |
-| [The history checker](history-checker.md) | Checking strict serializability from outside |
-| [Random SQL histories](sql-histories.md) | Searching for a serial order of arbitrary transactions |
-| [Testing with faults](fault-simulation.md) | A whole cluster in virtual time |
-| [Fault runs before 0.2.0](final-fault-runs.md) | Batches of up to 10,000 seeds |
-| [Repeated test runs](repeated-test-runs.md) | Failures that depend on goroutine order |
-| [Differential fuzzing of functions](differential-fuzzing.md) | Random calls compared with PostgreSQL |
-| [Locality of a conventional schema](locality.md) | Children in their parent's region, serial keys that commit locally, and forwarding by key |
-| [Equivalence of queries, dates and templates with PostgreSQL](query-equivalence.md) | Wrong answers that the random queries missed |
-| [Review of the transaction protocols](protocol-review.md) | Defects found by reading the transaction code |
-| [Review of replication](replication-review.md) | Defects found by reading replication, storage and clocks |
-| [Review of the contention protocols](contention-review.md) | Defects where two hot-row features meet |
-| [Review of local keys and later protocols](locality-review.md) | Defects of `region_from`, serial keys and batched advisory locks |
-| [Release audit](release-audit.md) | The documented promises, checked by separate clients |
-
-## Bugs found after e00228e
-
-One entry for each bug: who found it, how it showed, its cause, the fix and its test.
-
-| Entry | Subject |
-| --- | --- |
-| [A normalized literal lost its meaning](normalized-literal-loses-meaning.md) | `'30'::interval day` was 30 seconds, and a literal before `BETWEEN` or `IN` was truncated |
-| [A column changed the types of an `IN` list](in-list-with-column-types.md) | Constants beside a column had no common type |
-| [Literals were converted too late](prepared-literal-follows-settings.md) | A prepared literal followed later settings, and a `regclass` of no relation was accepted |
-| [Placement and low disk space deleted the last copy](last-copy-deleted.md) | Read replicas of a group without a quorum |
-| [A restarted voter counted as no copy](restarted-voter-counts-as-no-copy.md) | Move steps in the timestamp of a copy |
-| [A restore kept dropped initial objects](restore-keeps-dropped-initial-objects.md) | Removed descriptors after `ReserveOIDs` |
-| [A backup replaced a file that appeared meanwhile](backup-replaces-existing-file.md) | Two backups with one path |
-| [`init` skipped the root password](init-skips-root-password.md) | A schema change before the last step of `init` |
-| [An upgrade changed stored catalog references](stable-catalog-oids.md) | Fixed OIDs of views and functions |
-| [A restart with earlier clocks hid commits](restart-with-earlier-clocks.md) | Durable timestamp ceilings (S24) |
-| [A lock request outlived its statement](withdrawn-lock-requests.md) | Timeouts, cancellation and `NOWAIT` withdraw a request |
-| [`COMMIT` succeeded after a lost row lock](commit-after-lost-lock.md) | Every lock of a block is verified |
-| [Row locks were taken from running transactions](locks-dropped-with-hold.md) | Idle holds, stalls and preceding locks |
-| [A race for a unique key released earlier row locks](unique-race-released-locks.md) | The loser gives up only its statement's locks |
-| [`SET n = n` did not lock its row](self-assignment-took-no-lock.md) | An assignment was taken for an increment |
-| [A record field of another type corrupted a table](record-field-corrupts-table.md) | Text was stored in an integer column |
-| [A nested record ended the node](nested-record-overflows-stack.md) | A stack overflow from one read-only query |
-| [`set_config` was ignored or missed](set-config.md) | A NULL argument changed nothing, and `current_setting` kept its first value |
-| [`COPY` replaced undefined bytes](copy-replaces-undefined-bytes.md) | `WIN1252` input was stored with U+FFFD |
-| [`MSK` in a skipped hour](abbreviation-in-skipped-hour.md) | `'2011-03-27 02:20 MSK'` was an hour late |
-| [A password verifier disabled the node](http-verifier-iterations.md) | HTTP logins derived keys without a bound |
-| [HTTP ignored `max_login_staleness`](http-login-ignores-staleness-bound.md) | A cut-off node accepted a dropped superuser for an hour |
-| [A type change ignored the settings](type-change-ignores-settings.md) | Day and month were swapped for good |
-| [A wider type kept stale indexes and checks](type-change-keeps-stale-indexes.md) | `number << 16` after `integer` became `bigint` |
-| [An online default ran in other sessions](online-default-uses-writer-session.md) | A wrong `lastval()`, `42501`, and a stale index entry |
-| [A retry reused values of a restarted sequence](retry-reuses-sequence-values.md) | Saved draws were matched by OID alone |
-| [A retry repeated `setval`](retry-repeats-setval.md) | Effects that outlive a rollback, and what a retry does about each |
-| [Sequence calls used the wrong version of a sequence](sequence-ignores-schema-changes.md) | An open transaction ignored `RESTART`, and a rolled-back `ALTER SEQUENCE` repeated values |
-| [Sequence calls waited too long](sequence-calls-wait-too-long.md) | `setval` waited for its own transaction, and no call obeyed `unavailable_timeout` |
-| [A termination replaced the outcome of a commit](termination-replaces-commit-outcome.md) | A stored commit was answered with `58R01` or `57P01` |
-| [A `max_staleness` hint was ignored](staleness-hint-ignored.md) | After a parenthesis, or later in the statement |
-| [A `DEFAULT` literal was stored with another meaning](default-literal-changes-meaning.md) | Interval units, float digits and `regclass` names were lost |
-| [Grouping saw through subqueries](grouping-over-merged-queries.md) | Ungrouped columns were accepted, and a grouped one was refused |
-| [A view's columns were evaluated outside their guards](view-columns-evaluated-eagerly.md) | An unused subquery defeated `CASE` and `FILTER` |
-| [A subquery ran for each row after its outer reference was folded away](folded-outer-reference.md) | A volatile call in it gave other results than in PostgreSQL |
-| [A `RANGE` offset overflowed `float8`](range-offset-overflow.md) | An error where PostgreSQL saturates |
-| [A recovery lost the rows of a rewritten table](rewrite-loses-old-rows.md) | Records of rewrites, and their repetition |
-| [A recovery preferred an outdated copy](outdated-copy-overrides-backup.md) | A newer backup, and ties between copies |
-| [A group created during an outage had one voter](group-created-with-one-voter.md) | Unreachable nodes count toward a new quorum |
-| [A node with an empty disk was ready before it voted](ready-before-empty-disk-votes.md) | Readiness follows the Raft configuration |
-| [A duplicate address made a healthy voter discard its state](duplicate-node.md) | One running process for each node identifier |
-| [A single node continued on a damaged log or manifest](damaged-only-copy.md) | A read-only check before an only voter opens its files |
-| [A drain passed its check and cost a quorum](drain-loses-quorum.md) | Outgoing voters and concurrent drains |
-| [Old nodes formed a second cluster](old-nodes-keep-running.md) | Noticing a missed recovery of the global group |
-| [A recovery aborted a healthy region's part of direct commits](direct-commit-half-aborted.md) | Outcomes for the groups of all regions |
-| [A recovery misreported partial commits](recovery-misreports-partial-commits.md) | Retained outcomes, the predicted rollback and unknown counts |
-| [An outdated copy cancelled the refusal](outdated-copy-cancels-refusal.md) | Watermarks as evidence of a newer copy |
-| [A second loss just after a recovery lost old rows](second-loss-after-recovery.md) | Waiting for the new read replicas |
-| [A generated UUID key was stored twice](random-key-in-two-regions.md) | A client inserted a key that it had seen before the commit |
-| [Referential actions ran in the wrong order](referential-action-order.md) | A row got the wrong parent, and `RESTRICT` was bypassed |
-| [A second foreign key defeated `region_from`](second-key-defeats-region-from.md) | Rows in the wrong region, and duplicate keys |
-| [`CREATE TABLE AS` committed orphans](create-table-as-skips-deferred-keys.md) | Its mutations deferred checks to a copy of the context |
-| [A validated foreign key had orphans](validation-misses-parent-conversion.md) | The parent key was converted during the validation |
-| [A deferred foreign key failed at once](deferred-key-checked-at-once.md) | Partly NULL keys and unknown regions |
-| [DDL skipped the `CREATE` privilege](ddl-without-create-privilege.md) | An owner could take any name in a schema |
-| [Planning ignored cancellation and the memory limit](planning-without-limits.md) | One statement took 4.5 GB, or a processor for good |
-| [Comparisons could not be cancelled](comparison-ignores-cancellation.md) | `?&`, `ANY`, and arrays or records with shared elements |
-| [A block with a rejected guard never committed](rejected-guard-starved.md) | A retry holds the negated guard |
-| [A block with a stale read and a write never committed](stale-read-starved.md) | The third try reads fresh |
-| [A retry after price changes locked the schema](retry-locked-catalog.md) | Schema conflicts are counted apart |
-| [A read-only block with a savepoint took learned locks](read-only-savepoint-locked.md) | Only a writable savepoint counts |
-| [A learned lock failed a large reader at `COMMIT`](large-reader-failed-at-commit.md) | Optional locks need no prepare |
-| [A reading block failed once it was a second old](aged-snapshot-failed.md) | Reads are compared at the uncertainty limit |
-| [A restart of a read replica failed long readers and backups](restarted-replica-failed-readers.md) | They continue at the leader |
-| [A type change reinterpreted literals](type-change-reinterprets-literals.md) | Checks changed their meaning, and `USING` was ignored |
-| [`region_from` refused valid statements](child-and-parent-in-one-statement.md) | A child and its parent in one statement |
-| [A view lost the primary key that it groups by](view-depends-on-primary-key.md) | Broken views and dumps |
-| [Recovered rows broke indexes](recovered-rows-break-indexes.md) | Unrepaired and incomplete indexes, and a complete list of violations |
-| [A recovery ended serial runs too late and too widely](recovery-and-serial-runs.md) | Serial records newer than the source |
-| [Rows of lost schema changes were misread](global-recovery-misreads-rows.md) | Checks after a recovery of the global group |
-| [A restart dropped a copy's newest rows](restart-drops-last-copy-rows.md) | The saved log tail of a read replica |
-| [A recovered global group waited for its voters without end](recovered-leader-awaits-voters.md) | Closing timestamps while commits wait |
-| [A restarted copy forgot that it had released a span](restart-forgets-release.md) | No checkpoint between a release and its purge |
-| [A global recovery reused a group identifier](global-recovery-reuses-group-identifier.md) | Merging the survivors' topologies |
-| [Dropping a region aborted a direct commit](region-drop-aborts-direct-commit.md) | Waiting for the other participants |
-| [A restore gave an old session another role](restore-gives-old-session-another-role.md) | Reused OIDs of roles |
-| [A prepared statement kept a stale type modifier](prepared-statement-keeps-modifier.md) | Clients were told the old length or scale of a column |
-| [A forwarded write outlived its statement](forwarded-write-outlives-statement.md) | It ignored timeouts, cancellation, termination and locks |
-| [Forwarding kept to a node with a bad clock](forwarding-targets-former-leader.md) | Its refusal looked like an answer |
-| [A block's later queries exceeded `max_staleness`](staleness-bound-ignored-in-block.md) | Only a snapshot that had never been fresh was checked |
-| [`setval` committed a value from a stale read](setval-commits-on-stale-read.md) | Sequence and lock functions counted as reads |
-| [A pipeline got `40001` without a retry](pipeline-conflict-is-not-retried.md) | Conflicts in Parse, long pipelines, `COPY`, and skipped messages |
-| [`LOCK TABLE` locked a table that had been replaced](lock-table-kept-replaced-table.md) | The name is resolved again after the lock |
-| [Schema changes ignored `LOCK TABLE`](ddl-ignored-table-locks.md) | Each of their transactions takes the table locks |
-| [`NOWAIT` met the locks of an acknowledged global commit](nowait-met-committed-locks.md) | The leader releases settled commits first |
-| [A move purged the only copy outside its region](move-purges-last-copy.md) | Waiting for a read replica of the target; repeated recoveries |
-| [Three defects of region changes](region-changes-during-faults.md) | A restart during a drop, last copies, and blocks with DDL |
-| [`USING` read its literals as the new type](using-literal-takes-new-column-type.md) | A type change stored wrong values |
-| [A restarted write reused the draws of a cursor](restart-reuses-values-buffered-by-cursor.md) | Duplicate sequence values |
-| [`SET TIME ZONE INTERVAL` lost its unit](time-zone-interval-loses-unit.md) | Timestamps were hours off |
-| [`COPY` lost a leading U+FEFF](copy-round-trip-drops-leading-feff.md) | A round trip changed the first value |
-| [Text `COPY` stored an end marker as a dot](copy-stores-end-marker.md) | A marker after data on its line |
-| [`INSERT` reordered volatile calls](insert-select-reorders-volatile-calls.md) | `currval` preceded its `nextval` |
-| [Active Record took defaults for absent](active-record-misreads-defaults.md) | The catalog spelled them differently |
-| [A dump lost the column names of a view](dump-loses-view-column-names.md) | Restored columns could be swapped |
-| [Valid schemas could not be dumped](dump-fails-on-valid-schema.md) | `system_user` and `FROM gateway_region()` |
-| [A lowered `MAXVALUE` exhausted a sequence](lowered-maximum-exhausts-sequence.md) | The reserved block was abandoned |
-| [`currval` outlived a rolled-back sequence](currval-survives-rolled-back-sequence.md) | Its OID was reused |
-| [Forwarding made serial values go backwards](forwarded-insert-makes-serial-go-backwards.md) | Only the gateway draws values |
-| [A session's own updates closed a row to it](own-updates-make-row-hot.md) | `53400` without other traffic |
-| [`DROP IDENTITY` dropped another sequence](drop-identity-drops-other-sequence.md) | Every owned sequence counted as the identity |
-| [A dropped sequence broke a `CHECK`](dropped-sequence-breaks-check.md) | Every later write failed |
-| [A `'now'` parameter differed from `now()`](now-parameter-differs-from-now.md) | Bind and Execute each read the clock |
-| [`RESET SESSION AUTHORIZATION` dropped a stored role](session-authorization-drops-stored-role.md) | The session got the login role's privileges |
-| [A cast ignored `USAGE` on the schema of an enum](cast-ignores-schema-usage.md) | Its labels could be read |
-| [Commits that a recovery kept in part](recovery-keeps-partial-commits.md) | Partly fixed: participants log commit records; the other cases and their reasons |
-| [The rewrite of a bulk transaction filled the disk](bulk-rewrite-fills-disk.md) | Reservations before the commit; a rewrite that pauses |
-| [Escrow updates ignored the disk reserve](escrow-update-ignores-reserve.md) | A delta with assignments is growth |
-| [A snapshot of large rows never arrived](snapshot-of-large-rows.md) | Replies of bounded size; cancelled transfers |
-| [A snapshot needed space for a second copy](snapshot-fills-disk.md) | Rebuilding a redundant replica; excising its files |
-| [Statements below 16,384 tokens bypassed the memory limit](medium-statements-exceed-memory-limit.md) | A reservation for each parse |
-| [Savepoints kept settings beyond the memory limit](savepoints-exceed-memory-limit.md) | A heap check per savepoint |
-| [An online rewrite exceeded the memory limit](online-rewrite-exceeds-memory-limit.md) | Concurrent batches bounded in bytes |
-| [Functions were checked only after they allocated](functions-exceed-memory-limit.md) | A reservation per call; checked growth |
-| [Point reads of wide rows did not stream](point-reads-of-wide-rows.md) | A byte limit on `Get` and on fetches |
-| [GROUP BY did not spill groups that grew](growing-groups-do-not-spill.md) | Later rows of held groups go to the overflow |
-| [An oversized value discarded all savepoints](oversized-value-discards-savepoints.md) | Raised errors end only their statement |
-| [The statement cache did not count plans](statement-cache-ignores-plans.md) | A charge for each compilation |
-| [A bounded-stale cursor read past its timestamp](stale-cursor-moved.md) | The bound applies only at its start |
-| [A cursor saw later commits after a lock](cursor-moved-after-lock.md) | Its rows are buffered before the snapshot moves |
-| [A `FOR UPDATE` portal returned deleted rows](locking-portal-changed-rows.md) | It is a locking cursor |
-| [A row limit took advisory locks of unreturned rows](row-limit-advisory-locks.md) | No reading ahead; unfetched locks are released |
-| [An upgraded hold passed a preceding shared lock](upgraded-hold-passes-shared-lock.md) | A replacement checks for shared locks, as a delta does |
-| [An escrow assignment stored an oversized row](escrow-exceeds-row-limit.md) | No holds near the limit; a restore accepts such rows |
-| [An upgrade invalidated expression indexes](upgrade-invalidates-expression-index.md) | A version on each index, and a repair in the background |
-| [A contended advisory lock stayed held](contended-advisory-lock.md) | One attempt per node, without row locks |
-| [Holders of a shared advisory lock were terminated](shared-advisory-lock.md) | Each grant has its own row |
-| [Locks released during a cut stayed for 45 s](lock-release-during-cut.md) | A release is retried |
-| [Advisory and table locks delayed timeout errors](locks-delayed-timeouts.md) | They use the session's timeouts |
-| [A cut of 22 s terminated a lock's holder](lock-holder-terminated-early.md) | Each grant has its own validity |
-| [A commit landed under another session's table lock](commit-under-table-lock.md) | Commits validate a fence row |
-| [10,000 row locks hid an advisory deadlock](hidden-advisory-deadlock.md) | The detector asks for waits |
-| [A hold on another column caused a false deadlock](false-advisory-deadlock.md) | Edges follow the columns of a hold |
-| [A table locker lost every deadlock](table-locker-always-victim.md) | Its retry aborts younger waiters |
-| [A backfill ignored `lock_timeout`](backfill-ignored-lock-timeout.md) | Its transactions carry the timeout |
-| [A clock step during a cut disabled the region](clock-step-in-cut.md) | A step forward needs a global quorum |
-| [An abandoned online change outlasted a cut](abandoned-change-outlasts-cut.md) | Rollbacks have their own collector |
-| [A lost quorum blocked rows of healthy regions](quorum-loss-blocks-healthy-rows.md) | An unreachable majority counts as a partition |
-| [A wait for a cut-off region kept a hold in a third](remote-hold-outlasts-cut.md) | Logged holds are aborted too |
-| [Text UUIDs and partial serial keys needed every region](text-uuid-and-partial-serial-keys.md) | Casts to text; serial records for partial indexes |
-| [CREATE TABLE in a block starved beside other DDL](create-table-in-block-starves.md) | A restart keeps its reserved OIDs |
-| [ALTER DEFAULT PRIVILEGES failed every open writer](default-privileges-abort-writers.md) | A separate row for the users of a database |
-| [The hedge abandoned a replica that was working](hedge-abandons-working-replica.md) | No hedge without a fallback; work is not a wait |
-| [Some blocks that were sent at once got 53400](block-sent-at-once-refused.md) | A look-ahead in the query string |
-| [An unnamed statement failed beside ADD COLUMN](unnamed-statement-fails-on-add-column.md) | Its unsent description is replaced |
-| [A foreign key check depended on key order](checks-depend-on-scan-order.md) | A valid `DELETE` of several parents got `23503` |
-| [A cascading `DELETE` stopped streaming](cascading-delete-exceeds-budget.md) | A second foreign key gave `53200` |
-| [An unread `WITH` query reordered referential actions](unread-with-reorders-actions.md) | `RESTRICT` was bypassed, and `NO ACTION` failed falsely |
-| [A type change broke upserts](type-change-breaks-upsert.md) | `42P10` after a change between `date` and `timestamp` |
-| [A stored literal took the type of its first use](stored-literal-typed-by-first-use.md) | A view lost the time of day before `BETWEEN` |
-| [A hashed list ignored `set_config`](hashed-list-ignores-set-config.md) | Lists of 9 or more items kept their first values |
-| [An index build ignored unavailable_timeout](index-build-ignores-unavailable-timeout.md) | Internal transactions take it from their context |
-| [A failed rejoin blocked every later one](dead-learner-blocks-rejoin.md) | The new identity is promoted first |
-| [An only voter refused to refill a lost store](only-voter-refuses-refill.md) | Read replicas continue an intact log |
-| [A start with fast clocks disabled a region](boot-with-fast-clocks.md) | Ceilings wait for a current global entry |
-| [An upgrade with earlier clocks hid commits](upgrade-with-earlier-clocks.md) | A ceiling from the global log |
-| [A stale read exceeded its bound after a restart with earlier clocks](stale-read-with-earlier-clocks.md) | Stale reads wait for a confirmed clock |
-| [A retry read the effect of its later `setval`](retry-reads-its-later-setval.md) | A retry reads the position that the call overwrote |
-| [A changed `setval` ended the server's retries](setval-ends-retries.md) | A retry sets the new value unless that repeats drawn ones |
-| [`setval` used a stale read on a slow clock](setval-keeps-stale-read-under-skew.md) | Stale reads must hold at the uncertainty limit |
-| [A query with a small staleness bound restarted until its timeout](bounded-query-restarts-forever.md) | The bound applies once for each statement |
-| [A skipped Parse replaced the unnamed statement](skipped-parse-replaces-unnamed-statement.md) | A failed retry restores it too |
-| [A block's own draws failed its `ALTER SEQUENCE`](own-prefetch-fails-altered-sequence.md) | It waits for the node's reservation |
-| [A block's list of row locks ignored the memory limit](required-locks-ignore-memory-limit.md) | Its growth is checked against `GOMEMLIMIT` |
-| [A rewrite that could not be repeated blocked a recovery](failed-rewrite-blocks-region-recovery.md) | Dropped sequences, custom settings and new keys |
-| [A recovery hung on the old rows of a dropped region](recovery-hangs-on-dropped-region.md) | No group served them |
-| [The recoveries of two lost regions needed each other](two-lost-regions-block-each-other.md) | Old rows come from the other region's copy |
-| [A recovery did not fill an added column](recovery-omits-backfill-of-added-column.md) | NULL in serial and random columns |
-| [A region's drop deleted the only current read replica](region-drop-deletes-current-copy.md) | It waits for another one |
-| [A granted `LOCK TABLE` excluded no writer](lock-upgrade-erased-grant.md) | Two lockers shared a row |
-| [A session without locks got `40P01`](false-deadlock-behind-table-locker.md) | An outdated wait of a table locker |
-| [A `FOR UPDATE` portal returned other values, or `0A000`](locking-portal-regressions.md) | Regressions of 6c4c2e0 |
-| [A query made a portal take the advisory locks of all its rows](query-locked-all-portal-rows.md) | Regression of 6c4c2e0 |
-| [A retry's large cursor failed with `53200`](retry-cursor-exceeded-memory.md) | Regression of 0de6eef |
-| [An upsert stored a duplicate in a partial unique index](upsert-duplicates-partial-serial-key.md) | `DO UPDATE` checks such a key in every region |
-| [A stored `IN` list mistyped its subqueries](stored-in-list-mistypes-subqueries.md) | The binder classifies the items |
-| [A returning node renumbered the built-in OIDs](late-node-renumbers-cluster.md) | Every upgrade records its numbering |
-| [A cut-off region misjudged two clock steps](minority-clock-steps.md) | A correction needs no quorum; one peer confirms no step |
-| [Commas in strings were reserved as JSON nodes](json-estimate-counts-commas-of-text.md) | The estimate skips strings |
-| [The index upgrade blocked healthy regions and backups](index-upgrade-blocks-healthy-regions.md) | Progress for each home; bounded reads |
-| [What the bug fixes cost the shop](cost-of-bug-fixes.md) | CPU, latency and retries against e00228e |
-| [A stale query of the schema exceeded its bound](stale-schema-exceeds-bound.md) | The clock check follows the schema read too |
-| [The index upgrade of a large table blocked small ones](index-upgrade-stops-writes-of-small-table.md) | Eight tables at a time |
-| [A retry's `setval` reserved another session's values](retry-reserves-overlapping-sequence-range.md) | No second call from reused sequence state |
-| [A view could not repeat an `IN` list](repeated-in-list-fails-view.md) | One compilation before all expansions |
-| [A recovery repeated serial values after a `RESTART`](recovery-repeats-serial-values-after-restart.md) | Fills draw from the current sequence state |
-| [A failing `nextval` made a recovery omit all rows](recovery-empties-table-on-sequence-error.md) | The record keeps the table and its sequences, and failing rows are kept |
-| [A writer that `LOCK TABLE` had skipped still committed](skipped-writer-commits-after-table-lock.md) | The fence row is compared from the start of the lock |
-| [A region's drop discarded a stopped current replica](region-drop-discards-stopped-current-copy.md) | The drop waits for a replica that may be the newest |
-| [Reads of table lock fences made local transactions bulk](fence-reads-caused-bulk-commits.md) | They no longer count against the budget |
-| [A bounded-stale query reported a future timestamp after a restart](future-timestamp-after-restart.md) | It waits for its new snapshot |
-| [Two sessions held `ACCESS EXCLUSIVE`](waiter-overtakes-table-lock.md) | A fence waits for the grants that went ahead |
-| [After a retry, `ROLLBACK TO` kept a later lock](retry-keeps-lock-after-rollback-to.md) | Retained grants count once they are requested again |
-| [Some schema changes ignored a `SHARE` lock](ddl-ignores-share-lock.md) | Foreign keys lock their parent |
-| [A failed forwarded statement left `currval` unchanged](failed-forward-keeps-currval.md) | The values are applied before the error |
-| [Buffered portals gave wrong rows and locks](portal-read-views.md) | A portal continues lazily at its own read view |
-| [`LOCK TABLE` failed a block that had only read](table-lock-fails-earlier-read.md) | The snapshot moves only when a read needs it |
-| [A step of all clocks granted a lock twice](clock-step-grants-lock-twice.md) | A forward step counts for expiry only after a lease |
-| [A reservation committed under the lock of an `UPDATE`](update-lock-admitted-reservation.md) | No exclusive lock of a block precedes holds |
-| [`NOWAIT` met the lock of a transaction that had ended](nowait-met-ended-transaction.md) | It asks the holder's gateway |
-| [Forwarded statements that waited 2 s stalled their row for a minute](forwarded-waiters-stalled-row.md) | One for each row and gateway falls back |
-| [A request for the last units starved](escrow-waiter-starved.md) | A passed waiter stops new holds |
-| [Timeouts in a long lock queue made its group unavailable](long-queue-stalled-group.md) | Cancellations share one pass |
-| [A rejected guard and a hold on the same row deadlocked](rejection-beside-hold-deadlocked.md) | The commit depends on the negated guard |
-| [The loser of a race for a unique key got `40P01`](unique-race-false-deadlock.md) | Its withdrawal gets 1 s to arrive |
-| [`EXECUTE` bypassed admission control](execute-bypassed-admission.md) | It is admitted as its statement |
-| [Lock queues that are slow but fair](slow-lock-queues.md) | No change: no waiter starves |
-| [A `FOR UPDATE` lock was released with the learned locks](reused-learned-lock-released.md) | A reused lock counts as requested |
-| [`COMMIT` succeeded after a rewrite had ended its row lock](rewrite-dropped-row-lock.md) | The commit checks the table's storage |
-| [A recovery split a direct commit if a second region was down](direct-commit-lost-with-two-regions.md) | Outcomes from other regions' copies, stored in the global group |
-| [A recovery's rollback undid its half of an old direct commit](rollback-undoes-expired-direct-commit.md) | The latest expired commit with each participant |
-| [A global recovery excluded a survivor that was restarting](recovery-excludes-restarting-survivor.md) | It fails if a surveyed node stops answering |
-| [Mutual cascades bypassed `RESTRICT`](mutual-cascades-bypass-restrict.md) | One order of the parents must pass all checks |
-| [A `regclass[]` literal blocked a drop](regclass-array-blocks-drop.md) | One literal of OIDs, without dependencies |
-| [A view refused valid expressions](view-refuses-valid-expression.md) | `bpchar` in a column list; a frame offset named `unbounded` |
-| [A rename changed the rows of a view](rename-rebinds-view-reference.md) | Tables of one name get unique aliases |
-| [`DROP COLUMN ... CASCADE` dropped unrelated views](index-counts-as-view-use.md) | An index expression is no use by a view |
-| [`ADD COLUMN` broke a view with `*` and `USING`](add-column-breaks-grouped-view.md) | The binder expands the star |
-| [`ON CONFLICT` missed an index with a timestamp literal](upsert-misses-index-with-literal.md) | Literals are compared by value |
-| [A colocated table exposed the keys of another](colocation-exposes-split-keys.md) | Shared range bounds are hidden |
-| [Leads in schemas and queries](schema-and-query-leads.md) | The outcome of each; JDBC's callable statements |
-| [A dump lost the grantor of a privilege](dump-loses-grantor.md) | Access lists name it |
-| [The name of an enum's array type was unknown](enum-array-type-name.md) | `_mood` resolves |
-| [Three settings kept wrong values](settings-keep-wrong-values.md) | `RESET ALL`, `SHOW role`, and a duration with a space |
-| [A type change lost implicit casts](type-change-loses-implicit-casts.md) | `cents / 100` became an integer division |
-| [An open `CREATE TABLE AS` blocked all DDL](open-create-table-as-blocks-ddl.md) | Its edits are repeated without its query |
-| [A referential action ran with the caller's privileges](referential-action-runs-as-caller.md) | It runs as the child's owner |
-| [A parallel restore omitted a foreign key](parallel-restore-omits-foreign-key.md) | `pg_depend` lists keys |
-| [Admitted writes filled the disk](admitted-writes-fill-disk.md) | Compactions and unflushed rows respect the reserve |
-| [An older disk that had run alone passed its observers](older-disk-reuses-frame-numbers.md) | It reports every start since its last proof |
-| [A cut-off lock holder was terminated late](lock-holder-terminated-late.md) | The error waits for no renewal or release |
-| [A row with an undecided write failed bounded-stale reads in a cut](stale-read-below-undecided-write.md) | A pin below the oldest undecided prepare |
-| [Open refusals and delays in cuts and failovers](open-cut-and-timeout-bugs.md) | Open: what each fix needs |
-| [A rewrite that committed during a recovery lost the rows of the region](rewrite-published-during-recovery.md) | The schema is read again after the fences |
-| [A decommission deleted the only read replica before its replacement had rows](decommission-deletes-only-read-replica.md) | The old replica stays listed until another is current |
-| [A dead read replica blocked the decommission of another node](dead-replica-blocks-decommission.md) | The repair goes on to the next replica |
-| [A recovery skipped the old rows of a global table without a read lease](recovery-skips-unleased-global-source.md) | The global home is never taken for a dropped region |
-| [A sequence repeated values after a recovery of the global group](global-recovery-repeats-sequence-values.md) | Each sequence skips a bounded range |
-| [A backup dropped part of a unique entry that duplicates share](backup-drops-shared-unique-entry.md) | The export keeps that field |
-| [The check of a recovery failed while another region was lost](global-recovery-check-needs-lost-region.md) | The check is deferred |
-| [A recovery's step was dropped as a duplicate of another node's step](recovery-step-taken-for-duplicate.md) | Each sender starts with an empty step |
-| [A recovery of the global group revived a dropped region in the schema](global-recovery-revives-dropped-region.md) | The recovery completes the drop |
-| [A recovery did not repeat a move into a group without a copy](recovery-skips-move-without-copy.md) | The old rows are used there too |
-| [A cursor left its snapshot after a range move](cursor-after-range-move.md) | Its `FETCH` gets `40001` |
-| [A range move failed a backup that had just started](range-move-failed-backup.md) | A backup delays moves before it takes its snapshot |
-| [A reading block failed on a change after its uncertainty limit](reader-moved-past-uncertainty-limit.md) | Its snapshot moves only to the limit |
-| [A locking cursor skipped a row that only another session had changed](locking-cursor-skipped-unchanged-row.md) | Only the write buffer decides |
-| [Three regressions of read views](read-view-regressions.md) | A cursor keeps its catalog, sorts a locking subquery, and locks first on a retry |
-| [Workers that lock jobs in key order deadlock](ordered-queue-deadlocks.md) | Open |
-| [A change of locality makes local writes remote](locality-change-makes-writes-remote.md) | Open |
-| [Outcomes of earlier stalls and failures](earlier-stalls-and-failures.md) | Each hang, broken bound and unexplained failure that was known at e00228e |
-| [A voter filled its disk while it caught up](catch-up-fills-disk.md) | Missed entries may use half of the reserve |
-| [A node with an expired certificate was ready](ready-with-expired-certificate.md) | The problem `certificate_expired` |
-| [A node whose store had failed did not exit](failed-store-never-exits.md) | A timeout of 10 s on closing |
-| [A rollback's timestamp followed a lost commit](rollback-timestamp-follows-lost-commit.md) | The printed timestamps allow for the clock offset |
-| [An extra byte disabled the log's end record](extended-end-record-disables-check.md) | Its first 12 bytes count |
-| [A large FETCH after a lock failed a block that only reads](large-fetch-completed-refresh.md) | A flush leaves the move of the snapshot deferred |
-| [An error in an output expression became a row without fields](raised-error-gives-empty-row.md) | `Cursor.Next` returned a row together with a raised error |
-| [The planner trusted `NOT NULL` after a recovery](substituted-null-sorts-wrongly.md) | Only the primary key excludes NULL |
-| [The mix with all shapes collapsed](blocks-waited-on-hot-rows.md) | A block's locks precede cross-region holds from its first hot row on |
-| [A restock waited behind a request for the last units](restock-behind-starving-waiter.md) | Rejections and holds that help the waiter pass |
-| [The order of a row's queue caused a deadlock with a table lock](queue-order-in-session-lock-cycle.md) | The queue is reordered |
-| [A type change lost a widening cast](type-change-loses-widening-cast.md) | Only the operands of mixed operators get none |
-| [A schema change broke a view's `FOR UPDATE OF`](view-alias-breaks-locking-clause.md) | The new alias is applied there too |
-| [`DROP COLUMN` shifted the column aliases of a join](drop-column-shifts-join-aliases.md) | The binder reports their positions |
-| [A `regclass` literal outlived its index](recreated-index-leaves-stale-regclass.md) | The drop needs `CASCADE` |
-| [Generated indexes differed from PostgreSQL's](duplicate-unique-and-index-names.md) | Equal keys are merged, and expressions named, by PostgreSQL's rules |
-| [A cursor ran its locking subquery at `DECLARE`](locking-subquery-runs-at-declare.md) | The whole plan opens at the first fetch |
-| [An unread `WITH` query ran before its statement](unread-mutation-runs-first.md) | The mutations of one table have PostgreSQL's order |
-| [An older disk lost a commit although a marker contradicted it](markers-of-other-paths.md) | The markers of all paths count; open across machines and reboots |
-| [A table's first serial insert needed every region](first-serial-insert-needs-every-region.md) | A new table has a serial record |
-| [A bounded-stale block could read a cut-off region only in its first query](stale-block-fails-in-cut.md) | The block moves back if its reads allow it |
-| [A restart ended a node's bounded-stale reads of a cut-off region](restart-in-cut-ends-stale-reads.md) | The global leader serves the pinned rows; partly open |
-| [Restarts filled the disk](restarts-fill-disk.md) | A start shrinks the mostly unused log segments |
-| [`FETCH` ignored the preceding `ALTER SEQUENCE`](fetch-ignores-own-schema-change.md) | The catalog is read after the change |
-| [`ON CONFLICT` ignored `DateStyle`](conflict-target-ignores-date-style.md) | The order is part of a plan's key |
-| [`COPY` lost a leading U+FEFF of a `bytea`](copy-drops-feff-of-bytea.md) | It is data there too |
-| [An enum's array type had the name of another enum](enum-array-name-collides.md) | It gets further underscores |
-| [A long block of schema changes slowed down](long-ddl-block-slows-down.md) | The temporary store's merge was quadratic |
-| [A lock holder that waited for a commit was terminated late](busy-lock-holder-terminated-late.md) | The loss of a lease ends the session's commits and releases |
-| [A `COMMIT` without data did not check its leases](commit-without-data-skipped-lease.md) | Every commit checks them |
-| [A cancel request could not reach a stopping node](stopping-node-refused-cancel.md) | The listener stays open during a drain |
-| [A clean stop of a read replica prevented a rollback](clean-stop-splits-commits.md) | It saves every log tail |
-| [A bulk commit of the lost region prevented a rollback](bulk-commit-prevents-rollback.md) | Replicas remember the participants of global commits |
-| [A surviving voter prevented a rollback](surviving-voter-prevents-rollback.md) | The rollback reads a read replica instead |
-| [Variants had replaced the scenarios of the loss simulation](loss-variants-replaced-scenarios.md) | Each seed runs both |
-| [A range move blocked writers behind one open reservation](move-blocks-writers.md) | The freeze waits for earlier prepares; partly open |
-| [The pages of a slow scan counted as unavailability](scan-work-counts-as-unavailability.md) | Late pages count only if the home fails too; partly open |
-| [An early pause of its node failed a backup](early-pause-fails-backup.md) | A backup waits for its pin |
-| [Checks that had been weakened](weakened-checks.md) | The outcome of each, and an independent review |
-| [A refusal came late after a slow read or a clock step](late-refusal-after-slow-read.md) | Delayed lookups and clock waits count against the timeout |
-| [Packet loss refused a statement of many remote lookups](packet-loss-refuses-long-statement.md) | Stalls count in full only while they are the majority |
-| [Retries are refused with `58R01` in a healthy cluster](false-refusal-after-retries.md) | Open |
-| [A forwarded statement was refused late after a heal](late-refusal-after-handshake.md) | It waits for its connection at the gateway, within the timeout |
-| [Undetected clock faults give stale reads](undetected-clock-faults.md) | Open |
-| [Reproductions that were wrong for the fixed system](corrected-reproductions.md) | Seven scripts and their corrected copies |
-| [`LOCK TABLE` failed a reader after an unrelated schema change](table-lock-fails-reader-after-ddl.md) | The objects that it uses are checked instead |
-| [An exempt row failed the deferred check of another](undone-deferred-violation-fails-commit.md) | Only rows that the transaction has written count |
-| [An upsert checked the deferred key of a row that it skips](upsert-checks-deferred-key-of-skipped-row.md) | The restart covers the checks of the commit |
-| [`pg_dump` got `40001` beside a migration](dump-fails-beside-ddl.md) | Its snapshot is fixed at its start |
-| [`ON CONFLICT` missed a predicate with `IS DISTINCT FROM`](conflict-target-misses-distinct-cast.md) | Its operands are converted first |
-| [A region change removed a global voter before its replacement voted](region-change-shrinks-global-group.md) | The list of voters keeps its length |
-| [An added region was read before its nodes had the global tables](region-opens-before-catch-up.md) | It opens once its groups have leaders |
-| [A drain counted voters that could not form a quorum](drain-counts-unusable-voters.md) | Lagging voters and failed links count against it |
-| [One restart of a leader failed a running backup](leader-restart-fails-backup.md) | The read goes to the other replicas; partly open |
-| [A rolling restart failed a running backup](rolling-restart-fails-backup.md) | The command starts over; open for a client's own `COPY` |
-| [SIGTERM cancelled the exit of a failed node](sigterm-cancels-failed-node-exit.md) | The close timeout applies after a signal too |
-| [A rejected stored expression made its table unreadable](rejected-stored-expression.md) | Retired calls still resolve; others fail only when evaluated |
-| [A global non-voter filled its disk](global-non-voter-fills-disk.md) | Shipments carry the committed index, and it checks its backlog |
-| [Join aliases blocked `DROP COLUMN` after `ADD COLUMN`](join-aliases-block-drop-column.md) | The new column gets an unused alias |
-| [An exempt row failed a commit after an update or a rollback](updated-exempt-row-fails-commit.md) | Only changes of the key count, and `ROLLBACK TO` discards checks |
-| [An exempt row failed a commit after a change of its primary key](rekeyed-exempt-row-fails-commit.md) | The exemption follows the row |
-| [A recovery from a backup undid a `setval`](backup-undoes-setval.md) | Each sequence records the end of the surviving global log |
-| [A clean stop of an idle read replica split a bulk commit](clean-stop-splits-bulk-commit.md) | The rollback also tries each copy's oldest versions |
-| [A restarted read replica dropped the versions for a rollback](restart-drops-retained-versions.md) | It waits a minute for a silent sibling |
-| [Overlapping increments kept a large order in doubt](cart-edits-starve-buyers.md) | Restocks pass a starving hold for one generation |
-| [A bounded-stale block failed in a later query after a restart](restart-fails-stale-block.md) | Its earlier reads are compared at the global leader |
-| [`COMMIT` got `40001` although its lock was kept](intact-hot-row-lock-fails-commit.md) | The lock table records the commits of holds |
-| [A block got `40001` for an uncommitted local reservation](stalled-local-hold-fails-locker.md) | Its lock stays ahead of a hold whose stall ends |
-| [An older disk lost a commit after a reboot](persistent-marker.md) | A marker outside the data directory exposes it; open for snapshots of a whole machine |
-| [A mutation that the select list reads ran first](select-list-mutation-runs-first.md) | Queries are ranked in the order of evaluation |
-| [A cursor returned rows committed after `DECLARE`](advisory-cursor-leaves-declare-snapshot.md) | It waits until every clock has passed its snapshot |
-| [A locking cursor on one key returned a later commit](locking-cursor-returns-later-commit.md) | Its fetch reads at the cursor's snapshot before it locks |
-| [A change from `smallint` to `bigint` got `42883`](type-change-refuses-widened-smallint.md) | The cast to `integer` stays |
-| [A child missed a parent that got its key later](child-mutation-precedes-parent-key-update.md) | It moves, and is checked before later actions |
-| [A global write outlasted its timeout after several failures](global-write-outlasts-timeout.md) | A failed attempt's wait for read leases counts; open for the last attempt |
-| [A void parameter shifted named arguments](void-parameter-shifts-named-arguments.md) | It is dropped before they get their positions |
-| [`ON CONFLICT` did not match a predicate with an array of dates](date-array-in-conflict-target.md) | Arrays are compared by value |
-| [An outage of a surplus voter shrank the global group](dead-surplus-voter-shrinks-global-group.md) | It stays until the new region has a voter |
-| [A region drop waited for a dead replacement voter](drop-waits-for-dead-replacement.md) | It is unlisted after `--dead-node-timeout` |
-| [A region drop ignored a drained spare node](drop-ignores-drained-spare-node.md) | It becomes the voter if there is no other |
-| [The drop of a lost region that never opened hung](drop-of-unopened-region-hangs.md) | Its unused groups need no leader; partly open |
-| [A pause of the last voter with the snapshot failed a backup](paused-replica-fails-backup.md) | That voter is asked until the deadline |
-| [A node with a stalled store did not exit after SIGTERM](sigterm-hangs-on-stalled-store.md) | The whole stop has a timeout of 30 s |
-| [A crash of a read replica prevented a rollback](crashed-replica-splits-commits.md) | It saves its log tail every 5 s, and reports only that |
-| [An independent cross-region commit prevented a rollback](independent-shared-commit-prevents-rollback.md) | It is replayed; a dependent one is still open |
-| [A direct commit with a remote hold caused a needless rollback](dependent-attempt-hides-partial-commit.md) | Each summary names its own group |
-| [After two moves, a recovery brought deleted rows back](two-moves-undo-healthy-deletes.md) | A complete later source replaces earlier ones |
-| [After two moves and two lost regions, a recovery dropped rows](recovered-source-drops-moved-rows.md) | A fence records how complete the rebuilt group is |
-| [Two lost regions kept a direct commit in part, silently](two-lost-regions-split-direct-commits.md) | The first plan counts it; the split is open |
-| [A recovery rolled back a direct commit that had only read another lost region](rollback-for-read-only-participant.md) | That rollback is reverted |
-| [A pending direct commit prevented a recovery's rollback](pending-direct-commit-prevents-rollback.md) | The recovery aborts it in that case |
-| [Sequences repeated values during a global recovery](sequences-during-global-recovery.md) | They fail until they have advanced |
-| [The rollback of a bulk commit discarded earlier commits](rollback-discards-earlier-commits.md) | It stops just before the first commit that a copy lacks |
-| [A failed query sent a stale block's global reads to the leader](failed-query-redirects-global-reads.md) | They stay local unless the snapshot moves |
-| [Blocks that lock rows in one order deadlock after a stall](ordered-locks-deadlock.md) | Open; waiting for stalled holds spreads cross-region waits |
-| [An action for another key let a cascade delete a new child](unrelated-action-skips-check.md) | An action of the same foreign key counts only for its key |
-| [A mutation that only `RETURNING` reads ran before the statement](returning-reads-mutation-early.md) | It runs after the first row |
-| [A partly read insert got a false `23503`](partly-read-insert-fails-check.md) | It gets no early check |
-| [A child of a large insert escaped an action](large-insert-escapes-action.md) | Checks that match a pending event are retained |
-| [An action reached a new child whose check PostgreSQL fails first](early-check-misses-new-children.md) | Checks and actions are ordered by row |
-| [A stale proof overrode the persistent marker](stale-proof-overrides-persistent-marker.md) | The later frame wins; two costs of the markers are open |
-| [A small global backlog kept a nearly full node unavailable](small-global-backlog-blocks-restart.md) | A shipment carries the backlog's size |
-| [A start from an older copy made the current disk suspect](older-start-condemns-current-disk.md) | The persistent marker names its process |
-| [A stale cached leader blocked a region's recovery](stale-leader-blocks-recovery.md) | The decided commits go to all voters |
-| [A longer log of an abandoned disk passed the persistent marker](longer-log-passes-persistent-marker.md) | The log keeps its last 64 starts |
-| [`ON CONFLICT` ignored the session's time zone](conflict-target-ignores-time-zone.md) | Such a plan serves one zone |
-| [CSV `COPY` dropped a last row `\.` without a line ending](csv-drops-unterminated-marker-row.md) | The marker needs a line ending |
-| [`ALTER TYPE` recomputed a generated column](type-change-recomputes-generated-column.md) | Stored values are converted, and kept until an input is assigned |
-| [An online change with a generated key brought deleted rows back](online-generated-column-keeps-old-entries.md) | Old entries are found by the generated values |
-| [A nearly full global non-voter answers no read after a crash](crash-of-nearly-full-non-voter.md) | It flushes its store early; open for the last seconds before the crash |
-| [`UPDATE` evaluated volatile calls in the order of `SET`](update-evaluates-in-list-order.md) | Assignments are sorted by column |
-| [An inner join with `USING` returned the right column](using-returns-right-column.md) | The left one is used if both need a conversion |
-| [`COPY FROM` stored a backslash at the very end of its input](copy-input-without-final-newline.md) | It is ignored, as in PostgreSQL |
-| [A child that `SET DEFAULT` moved missed its new parent's action](set-default-child-misses-action.md) | It is matched without its region |
-| [A backup during a global recovery stored sequences that repeat values](backup-before-sequence-skip.md) | A backup and a read of a sequence fail until the sequences have advanced |
-| [A table with a `uuid_generate_v4()` default could be moved neither in nor out](dump-with-uuid-ossp.md) | Any schema qualifies it, and a dump calls `gen_random_uuid()` |
-| [A PostgreSQL dump that calls `jsonb_extract_path_text` did not restore](dump-with-variadic-call-fails-restore.md) | The array is expanded to arguments |
-| [A statement before `Flush` or `Close` counted as part of a block](statement-before-flush-counts-as-block.md) | It commits at once, as in PostgreSQL |
-| [`BETWEEN` evaluated a volatile operand once](between-evaluates-operand-once.md) | Each comparison binds its own copy, also in `IN` |
-| [`BETWEEN` and `IN` ran a volatile `WITH` query twice](between-runs-with-query-twice.md) | The copies of an operand read one table |
-| [A global recovery advances a sequence past the range of its column](sequence-skip-exceeds-column.md) | Open |
-| [A decommission waited for a dead node of an added region](decommission-waits-for-dead-added-voter.md) | The decommissioning region replaces the unpromoted voter |
-| [A returning gateway committed what a recovery had aborted](gateway-commits-after-recovery-abort.md) | A survivor ignores a gateway's commit once a participant may be fenced |
-| [A queue worker in another region never gets a job](remote-queue-worker-starves.md) | Open |
-| [A paused gateway acknowledged commits that a recovery had aborted](paused-gateway-acknowledges-aborted-commits.md) | The recovery commits what every participant has prepared |
-| [Rows of a lost widening exceeded their column, and were not listed](lost-widening-truncates-values.md) | The check lists them, and encoding one fails |
-| [A string constant could not continue after a comment](string-continuation-after-comment.md) | The comment is blanked before parsing |
-| [Names in strings were not read as identifiers](search-path-misreads-schema-name.md) | They are truncated, and only ASCII letters are folded |
-| [The dump of a table with a `toast.` parameter did not restore into PostgreSQL](dump-quotes-toast-parameter.md) | The dump omits the parameter |
-| [A backup reset a column whose drop a global recovery had lost](backup-resets-revived-column.md) | The column keeps the values of the copy |
-| [A new group's empty read replica prevents a recovery's rollback](empty-read-replica-prevents-rollback.md) | Open |
-| [An index predicate from 0.1.0 followed each writer's `DateStyle`](old-index-predicate-follows-datestyle.md) | It is read as `MDY` |
-| [A recovery rolls back commits that only read a group whose copy lags](rollback-for-lagging-read-participant.md) | Open |
-| [A waiting statement missed the recovery of its region](waiting-statement-misses-recovery.md) | A read leaves a fenced group |
-| [An `UPDATE` failed with `53200` or `54000` although it had committed](returning-error-follows-commit.md) | It gets `40003` |
-| [Inserts of explicit keys starve the first serial insert after `setval`](explicit-keys-starve-serial-insert.md) | Open |
-| [`BETWEEN` computes an aggregate with a volatile argument once](between-computes-aggregate-once.md) | Open |
-| [A cascade deleted a child that was inserted from an earlier row of the `DELETE`](child-precedes-streamed-parent-delete.md) | The write is ordered against the read |
-| [A cursor computes its first rows under the settings of its `DECLARE`](cursor-keeps-earlier-settings.md) | Open |
-| [Unrelated DDL fails the fetch of a locking cursor](unrelated-ddl-fails-locking-cursor.md) | Open |
-| [A recovery does not list the rows of a lost `DROP EXPRESSION`](lost-drop-expression-is-not-listed.md) | Open |
-| [An upsert that reads a `WITH` update of its table gets `21000`](upsert-fed-by-update-fails.md) | Open |
-| [A login does not truncate a name of over 63 bytes](login-does-not-truncate-names.md) | Open |
-| [Unrelated DDL fails a block that copies `regtype` values](unrelated-ddl-fails-regtype-copy.md) | Open |
-| [A waiting direct commit keeps its locks after a recovery](waiting-commit-keeps-locks-after-recovery.md) | Open |
-| [The first recovery of two lost regions does not count partial commits of the global log](first-plan-omits-partial-commits.md) | Open |
-| [`IN` evaluates a volatile row for an item that a constant excludes](row-in-draws-extra-value.md) | Open |
+| [design](design/README.md) | Decisions on transactions, contention, replication, SQL, operations and storage |
+| [measurements](measurements/README.md) | Benchmarks, test runs and reviews. [The baseline](measurements/baseline.md) names the commit that speed is compared with |
+| [bugs](bugs/README.md) | Each bug's symptom, cause, fix and test |

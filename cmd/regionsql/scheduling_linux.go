@@ -8,7 +8,7 @@ import (
 )
 
 // disableWakeUpPreemption keeps a thread that wakes up from preempting a worker, which may hold a latch or a
-// batch of requests (journal/tail-latency.md). New threads inherit the policy. It leaves one that the operator
+// batch of requests (journal/design/tail-latency.md). New threads inherit the policy. It leaves one that the operator
 // has chosen, and after an error a thread runs as it is.
 func disableWakeUpPreemption() {
 	threads, _ := procfs.AllThreads(os.Getpid())

@@ -36,7 +36,7 @@ type startOptions struct {
 	simNode        int
 	// disablesEventLoop gives each connection a goroutine, so that a statement which blocks unexpectedly never
 	// delays another. It is off because that costs CPU and tail latency under load. Turn it on in a sandbox that
-	// emulates epoll or timerfd poorly. journal/event-loop.md has the comparison.
+	// emulates epoll or timerfd poorly. journal/design/event-loop.md has the comparison.
 	disablesEventLoop bool
 }
 

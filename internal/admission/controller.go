@@ -4,7 +4,7 @@
 // It measures that queue directly, with a probe that takes one pass through the ready work, so waits
 // for the WAN, a disk or a lock never count as load. During an overload a fixed number of transactions
 // starts per pass. That needs no tuning to the workload, and admits at once when the CPUs are idle.
-// journal/admission-control.md has the alternatives.
+// journal/design/admission-control.md has the alternatives.
 package admission
 
 import (

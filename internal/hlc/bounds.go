@@ -40,7 +40,7 @@ func (r *reference) getLowerBound(now time.Duration) Timestamp {
 }
 
 // clockBounds holds the peers that are provably slowest and fastest. It is immutable once published.
-// Neither bound assumes anything of the network; journal/clock-bounds.md has the argument.
+// Neither bound assumes anything of the network; journal/design/clock-bounds.md has the argument.
 type clockBounds struct {
 	slowest, fastest reference
 	// highestBase is the base of the fastest trusted clock, unless the path to it is clearly asymmetric.

@@ -36,7 +36,7 @@ const (
 	// conflictLifetime is the time without contention after which a score below minLockingScore expires.
 	conflictLifetime = 30 * time.Second
 	// lockLifetime replaces it for a statement that locks. Learning the lock again fails transactions, and
-	// those of a small application may not overlap for minutes (journal/vendure.md).
+	// those of a small application may not overlap for minutes (journal/design/vendure.md).
 	lockLifetime = 10 * time.Minute
 )
 

@@ -80,7 +80,7 @@ type TxnOptions struct {
 	// of through the global log. A cross-region checkout then takes one round trip, about 300 ms less.
 	// It is off by default because every reader of a row waits while such a write is in doubt: a round
 	// trip on popular rows, and until the link heals if a region is cut off, which breaks promise 5.
-	// Turn it on where cross-region writes go to rows that few others read. See journal/direct-commit.md.
+	// Turn it on where cross-region writes go to rows that few others read. See journal/design/direct-commit.md.
 	CommitsDirectly bool
 	// MaySpeculate is set if the transaction is one statement, of which the client sees nothing before the commit.
 	// If that fails with Stats.HasSpeculated, the caller must run it again without this option.

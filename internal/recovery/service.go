@@ -1,5 +1,5 @@
 // Package recovery rebuilds groups that have lost their quorum, from their surviving replicas. It acts only on an
-// operator's command. journal/region-recovery.md has the design.
+// operator's command. journal/design/region-recovery.md has the design.
 //
 // The node that receives the command surveys all nodes (survey.go) and drives the steps, which the other nodes
 // perform (service.go). It keeps no state of its own, so the command can be repeated on any node. A regional group is

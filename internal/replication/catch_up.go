@@ -14,7 +14,7 @@ import (
 // After a partition, all replicas of a region ask for their backlogs at once. At full speed those would queue
 // ahead of heartbeats and commits. So a replica in another region that is behind receives the log at
 // minCatchUpFactor times its growth, plus a surplus. The surplus rises while nothing queues on the way to the
-// replica. A queue suspends and halves it. journal/catch-up.md has the measurements.
+// replica. A queue suspends and halves it. journal/design/catch-up.md has the measurements.
 const (
 	minCatchUpFactor      = 2
 	initialSurplusPerTick = 8 << 10

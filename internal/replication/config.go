@@ -85,7 +85,7 @@ const (
 	recoveredLeaderDelay = time.Second
 )
 
-// Close intervals: the time between two closed timestamps of a group. journal/fixed-cost.md has the measurements.
+// Close intervals: the time between two closed timestamps of a group. journal/design/fixed-cost.md has the measurements.
 const (
 	// A regional group ships to a read replica at readCloseInterval while fresh reads wait there. After a write
 	// it ships to the others at writeCloseInterval, which keeps an occasional fresh read within its objective.

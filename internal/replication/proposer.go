@@ -9,7 +9,7 @@ import (
 
 // A batch of proposals costs three syncs and four messages whatever it holds. That matters only once messages
 // queue for a processor, so batches are queueDelaysPerBatch queue delays apart, up to maxBatchInterval. Writers
-// that leave the processors idle are not delayed. journal/one-load-signal.md has the measurements.
+// that leave the processors idle are not delayed. journal/design/one-load-signal.md has the measurements.
 const (
 	queueDelaysPerBatch = 16
 	maxBatchInterval    = 5 * time.Millisecond

@@ -30,7 +30,7 @@ const (
 	DiskCheckAll DiskCheck = "all"
 	// DiskCheckMajority lets a group with a dead voter survive the reboot of another. It is not the default
 	// because a restored snapshot can then lose commits, unless a marker exposes it. Use it if the disk is known
-	// to be current (journal/older-disks.md).
+	// to be current (journal/design/older-disks.md).
 	DiskCheckMajority DiskCheck = "majority"
 )
 

@@ -16,7 +16,7 @@ import (
 // A forwarded statement whose whole effect is one repeatable kv.Escrow carries that update. The home node runs
 // equal updates that arrive together as one transaction, so a hot row needs one lock, one log command and one
 // version for all of them. That equals running the statements one after another. If they would not all have the
-// same answer, or would have to wait, each runs as an ordinary statement. journal/flash-sale.md has the gain.
+// same answer, or would have to wait, each runs as an ordinary statement. journal/design/flash-sale.md has the gain.
 const (
 	// combiningDelay is how long a batch collects updates. An update without a running equal one does not wait.
 	combiningDelay = 2 * time.Millisecond

@@ -180,7 +180,7 @@ func (e *Engine) buildPebbleOptions(fileSystem vfs.FS) *pebble.Options {
 	// A flushable ingestion is made durable by the write-ahead log, which is off.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// At the default of 0.1, a table of short-lived rows pushes every file that it shares to the last
-	// level, which doubles the bytes that compactions write (journal/compaction.md).
+	// level, which doubles the bytes that compactions write (journal/design/compaction.md).
 	options.Experimental.TombstoneDenseCompactionThreshold = 0.5
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.FileCacheShards = min(8, runtime.GOMAXPROCS(0))

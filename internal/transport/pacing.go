@@ -10,7 +10,7 @@ import (
 // A write costs both machines far more than a frame does, and the more peers a node has, the fewer
 // frames share one by chance. So once messages queue for processors anyway, each connection is written
 // at most once per write interval, which equals that queueing delay. The load then falls
-// until the delay stops growing. An unloaded node has no interval. journal/write-pacing.md has the measurements.
+// until the delay stops growing. An unloaded node has no interval. journal/design/write-pacing.md has the measurements.
 const (
 	// At a median delay of minWriteInterval, the slowest requests already take several milliseconds.
 	minWriteInterval = 1500 * time.Microsecond

@@ -27,13 +27,18 @@ var (
 
 func TestJournalIndexListsEveryEntryOnce(t *testing.T) {
 	linkCounts := map[string]int{}
-	for _, link := range listLinks(t, "journal/README.md") {
-		linkCounts[link]++
+	files := listFiles(t, "journal", ".md")
+	for _, file := range files {
+		if path.Base(file) == "README.md" {
+			for _, link := range listLinks(t, file) {
+				linkCounts[file+" "+link]++
+			}
+		}
 	}
-	for _, file := range listFiles(t, "journal", ".md") {
-		name := path.Base(file)
-		if name != "README.md" && linkCounts[name] != 1 {
-			t.Errorf("journal/README.md has %d links to %s, expected 1", linkCounts[name], name)
+	for _, file := range files {
+		index, name := path.Join(path.Dir(file), "README.md"), path.Base(file)
+		if count := linkCounts[index+" "+name]; file != index && count != 1 {
+			t.Errorf("%s has %d links to %s, expected 1", index, count, name)
 		}
 	}
 }

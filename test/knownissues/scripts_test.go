@@ -1,4 +1,4 @@
-// Package knownissues holds the expected failures: one script for each open bug that README.md lists.
+// Package knownissues holds the expected failures: one script for each open bug that docs/known-issues.md lists.
 // SCRIPT BINARY NEW_DIRECTORY exits with 1 if its bug shows, 0 if not, and 2 if it could not run.
 package knownissues
 
@@ -24,12 +24,12 @@ func listScripts(t *testing.T) map[string]string {
 	return scripts
 }
 
-func TestReadmeListsEveryScript(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+func TestKnownIssuesPageListsEveryScript(t *testing.T) {
+	page, err := os.ReadFile("../../docs/known-issues.md")
 	testutil.RequireNoError(t, err)
 	for _, path := range listScripts(t) {
-		if !strings.Contains(string(readme), "(test/knownissues/"+path+")") {
-			t.Errorf("README.md has no link to %s", path)
+		if !strings.Contains(string(page), "(../test/knownissues/"+path+")") {
+			t.Errorf("docs/known-issues.md has no link to %s", path)
 		}
 	}
 }

@@ -1,5 +1,5 @@
 // Package background keeps a node's background work from delaying its requests. A Bucket bounds the rate
-// of work that can wait, and a Slicer divides work that cannot. journal/background-work.md has the measurements.
+// of work that can wait, and a Slicer divides work that cannot. journal/design/background-work.md has the measurements.
 package background
 
 import (

@@ -8,7 +8,7 @@
 // A task is ordinary Go code, and may block or compute for as long as it needs. It parks in Signal.Wait,
 // announces other waits with Detach, and is otherwise left behind by the watchdog, which replaces its
 // worker. Every function also works outside a task, and a nil *Scheduler runs tasks as goroutines.
-// journal/event-loop.md has the measurements.
+// journal/design/event-loop.md has the measurements.
 package eventloop
 
 import (

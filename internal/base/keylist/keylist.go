@@ -2,7 +2,7 @@
 //
 // It is a B+ tree whose nodes hold 8 bytes of each key, those after the node's common prefix. A lookup
 // searches one array in each node and reads a key only on a tie, where a general B-tree takes a dependent
-// cache miss for each comparison. journal/ordered-keys.md has the measurements.
+// cache miss for each comparison. journal/design/ordered-keys.md has the measurements.
 package keylist
 
 import (

@@ -3,7 +3,7 @@
 // sync.RWMutex parks a goroutine at the first conflict, and later hands it the lock before it runs
 // again. Everyone else then waits for the scheduler rather than for a critical section, and under
 // load that convoy never dissolves. This lock spins first, and is only ever taken by a running
-// goroutine. journal/checkout-cpu.md has the measurements.
+// goroutine. journal/design/checkout-cpu.md has the measurements.
 package latch
 
 import (

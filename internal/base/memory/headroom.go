@@ -24,7 +24,7 @@ const (
 // its live heap, and prefaults that memory as it is needed, until ctx ends. It belongs at the start of the
 // process, does not block, and does nothing if GOGC is set. A node's caches lie outside the Go heap,
 // whose live part is therefore so small that the collector would run many times a second, and each cycle
-// delays the requests that it overlaps (journal/background-work.md).
+// delays the requests that it overlaps (journal/design/background-work.md).
 func ManageHeap(ctx context.Context, headroomBytes int64) {
 	if os.Getenv("GOGC") != "" {
 		return

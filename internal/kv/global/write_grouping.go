@@ -18,7 +18,7 @@ import (
 //	a reader of a and b  fails, retries, commits
 //
 // A group is part of one log entry. This only delays a commit, so no safety rule depends on it.
-// journal/price-changes.md has the alternatives.
+// journal/design/price-changes.md has the alternatives.
 const (
 	// Reads are recorded for recordingDuration after a failure, and remembered for contestedRetention.
 	recordingDuration                    = time.Second

@@ -18,7 +18,7 @@ const (
 	// flushInterval keeps short the steps of a flush that cannot pause: its sort and its commit.
 	flushInterval = 100 * time.Millisecond
 	// initialFlushPause spreads a busy node's flush over most of flushInterval. Done in a fifth of that time, it
-	// overloads the node meanwhile (journal/tail-latency.md).
+	// overloads the node meanwhile (journal/design/tail-latency.md).
 	initialFlushPause = 4 * time.Millisecond
 	// maxQueuedCheckpoints spaces checkpoints out, and bounds their memory while flushing stalls.
 	maxQueuedCheckpoints = 2

@@ -6,7 +6,7 @@ import (
 )
 
 // A scan of a secondary index is usually followed by a read of the rows that its entries name. The node that
-// answers the scan makes that read at once, which saves the gateway a round trip (journal/index-join.md).
+// answers the scan makes that read at once, which saves the gateway a round trip (journal/design/index-join.md).
 // If it fails, the scan is answered alone, and the gateway sends the read itself.
 
 const (

@@ -12,7 +12,7 @@ import (
 // take effect at a timestamp that the global log announces ahead of time. A hot row always has some.
 // An exclusive lock on it therefore either precedes them, if its transaction commits before any of
 // them takes effect (S16), or waits for them, which stops new ones. Neither stops the holds of
-// local transactions meanwhile. journal/hot-row-locks.md has the alternatives.
+// local transactions meanwhile. journal/design/hot-row-locks.md has the alternatives.
 
 const (
 	// maxPrecededRows bounds the preceding locks of one owner, which each of its prepares visits.

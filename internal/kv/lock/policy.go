@@ -24,7 +24,7 @@ import (
 //  5. Holds pass a hold that waits for the outcomes of others, but only until those that it first met have ended.
 //     Those that only help it, such as a restock, pass until the holds that were open at that time have ended too.
 //
-// journal/lock-queue-order.md has the effect of each rule.
+// journal/design/lock-queue-order.md has the effect of each rule.
 
 // maxBypass is several local transactions, so that an exact request usually finds a gap between holds.
 const maxBypass = 100 * time.Millisecond

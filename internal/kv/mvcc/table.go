@@ -8,7 +8,7 @@
 //
 // Flushing moves versions to storage with blind writes, which is all the garbage collection there
 // is. A reader older than the flush timestamp needs a pin: a storage snapshot at exactly its timestamp.
-// journal/single-version-storage.md has the alternatives.
+// journal/design/single-version-storage.md has the alternatives.
 package mvcc
 
 import (

@@ -12,7 +12,7 @@ import (
 
 // One read of kv.SchemaVersionKey stands for all schema rows that a transaction uses: while the version is
 // unchanged, so are they. Once it has changed, reads of those rows replace it, with the same timestamp, and
-// S8 and S9 check them like any other global read. journal/schema-conflicts.md has the rule.
+// S8 and S9 check them like any other global read. journal/design/schema-conflicts.md has the rule.
 
 func isSchemaRead(read protocol.Read) bool {
 	return read.Span.IsPoint() && bytes.Equal(read.Span.Start, kv.SchemaVersionKey)

@@ -9,7 +9,7 @@ import (
 
 // A leader may answer a single query without waiting for a prepare that cannot have been acknowledged
 // (S18). Requests still name the snapshot, which keeps them fresh, but the query is then serialized just
-// below that prepare, and must see no change at or above it. journal/reads-below-prepares.md has the proof.
+// below that prepare, and must see no change at or above it. journal/design/reads-below-prepares.md has the proof.
 
 // validityInterval holds the timestamps, up to the snapshot, at which every read so far has the same result.
 type validityInterval struct {

@@ -15,7 +15,7 @@ import (
 
 const (
 	// batchBytes is the size at which a batch ends. Restore commits each batch in one transaction,
-	// which at this size is a bulk one and keeps no state per row in memory; see journal/backup.md.
+	// which at this size is a bulk one and keeps no state per row in memory; see journal/design/backup.md.
 	batchBytes = 8 << 20
 	// entryOverheadBytes is added for each entry, which bounds the entries of a batch.
 	entryOverheadBytes = 48

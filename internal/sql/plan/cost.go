@@ -2,7 +2,7 @@ package plan
 
 import "math"
 
-// Costs are in units of one narrow row of a long scan (journal/table-statistics.md).
+// Costs are in units of one narrow row of a long scan (journal/design/table-statistics.md).
 const (
 	// seekCost starts a scan of a span, and getCost reads a row by its whole key.
 	seekCost = 14

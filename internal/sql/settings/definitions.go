@@ -54,7 +54,7 @@ var Definitions = []Definition{
 		apply: acceptFlag(func(c *Values) *bool { return &c.IsReadOnlyByDefault }), IsReported: true,
 	},
 	// kv.TxnOptions.CommitsDirectly says what this gains, why it is off and when to turn it on
-	// (journal/direct-commit.md).
+	// (journal/design/direct-commit.md).
 	{
 		Name: "direct_commit", DefaultValue: "off",
 		apply: acceptFlag(func(c *Values) *bool { return &c.CommitsDirectly }),
@@ -70,9 +70,9 @@ var Definitions = []Definition{
 	},
 	{Name: "IntervalStyle", DefaultValue: "postgres", apply: applyIntervalStyle, IsReported: true},
 	// This spares most statements the call to a leader. It is off because it closes connections when leaders move,
-	// and loads few nodes. Turn it on for pooled clients that list their region's nodes (journal/leader-routing.md).
+	// and loads few nodes. Turn it on for pooled clients that list their region's nodes (journal/design/leader-routing.md).
 	{Name: "leader_routing", DefaultValue: "off", apply: acceptBoolean},
-	// For an application's tests. Off by default because a few statements must cross regions (journal/locality.md).
+	// For an application's tests. Off by default because a few statements must cross regions (journal/measurements/locality.md).
 	{Name: "local_only", DefaultValue: "off", apply: acceptFlag(func(c *Values) *bool { return &c.IsLocalOnly })},
 	{
 		Name: "lock_timeout", DefaultValue: "0",

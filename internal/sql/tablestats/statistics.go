@@ -1,7 +1,7 @@
 // Package tablestats estimates the row count of each table and the distribution of each column, for the planner.
 //
 // Each node samples for itself and keeps the results in memory. So statistics add nothing to any log, conflict with
-// no transaction, and store no value outside the regions that have its row (journal/table-statistics.md).
+// no transaction, and store no value outside the regions that have its row (journal/design/table-statistics.md).
 package tablestats
 
 import (

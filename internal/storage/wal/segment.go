@@ -173,7 +173,7 @@ func (l *Log) PrepareSpare() error {
 }
 
 func fillWithZeros(file vfs.File, size int64) error {
-	// A file filled one page at a time costs less CPU per later sync (journal/write-ahead-log.md).
+	// A file filled one page at a time costs less CPU per later sync (journal/design/write-ahead-log.md).
 	zeros := make([]byte, 4096)
 	for written := int64(0); written < size; {
 		clear(zeros) // a vfs.File may modify the buffer

@@ -177,7 +177,7 @@ func (l *Log) writeFrame(payload []byte) error {
 }
 
 // syncFile prefers the kernel's thread, which takes less CPU time than a goroutine. But that thread is bound to the
-// caller's processor, where it would wait for the other tasks (journal/tail-latency.md).
+// caller's processor, where it would wait for the other tasks (journal/design/tail-latency.md).
 func (l *Log) syncFile() error {
 	if l.syncer != nil && !eventloop.HasQueuedTasks() {
 		if err := l.syncer.syncData(l.file.Fd()); err != errNotSubmitted {

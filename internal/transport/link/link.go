@@ -1,6 +1,6 @@
 // Package link models one direction of a network path as a TCP stream experiences it. The
 // in-memory network and the simulator's link shaper share it. It is calibrated against Linux with BBR
-// (journal/separate-machines.md), which does not reduce its rate after a random loss.
+// (journal/measurements/separate-machines.md), which does not reduce its rate after a random loss.
 package link
 
 import (

@@ -9,7 +9,7 @@
 //	Condense(message) references to preloaded pieces; other large parts become pieces now,
 //	                  and the stream waits for those
 //
-// journal/bulk-transactions.md has the alternatives.
+// journal/design/bulk-transactions.md has the alternatives.
 package sideload
 
 import (

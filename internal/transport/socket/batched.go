@@ -12,7 +12,7 @@ const maxDeferredBytes = 4 << 10
 
 // BatchedConn defers a task's short Write to the end of its event loop's turn. The kernel then sends for all
 // connections with its code in the processor's caches, and wakes each receiving thread once
-// (journal/tail-latency.md). The error of a deferred write is returned by the following calls.
+// (journal/design/tail-latency.md). The error of a deferred write is returned by the following calls.
 type BatchedConn struct {
 	Conn
 	// deferredCall is startDeferredWrite, bound once to save an allocation per write.

@@ -26,7 +26,7 @@ func startPostgreSQL(t *testing.T, isolation string) *client.Target {
 }
 
 // At SERIALIZABLE, PostgreSQL occasionally lets a transaction without writes see the second of two
-// concurrent commits without the first (journal/history-checker.md). Only such a cycle is accepted.
+// concurrent commits without the first (journal/measurements/history-checker.md). Only such a cycle is accepted.
 func TestCheckerAcceptsPostgreSQLSerializable(t *testing.T) {
 	config := Config{Seed: 1, Duration: 3 * time.Second, ClientsPerRegion: 16, ThinkTime: time.Microsecond}
 	recorded := recordHistory(t, startPostgreSQL(t, "serializable"), config)

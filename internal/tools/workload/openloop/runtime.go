@@ -20,7 +20,7 @@ const (
 // TuneRuntime prepares a process that only drives load for statementRate round trips a second, and
 // returns a function that undoes it. It lowers GOMAXPROCS, unless the environment sets it: with idle
 // processors Go's scheduler wakes a thread for most replies, which doubles the driver's CPU time
-// (journal/load-generator.md).
+// (journal/measurements/load-generator.md).
 func TuneRuntime(statementRate float64) (restore func()) {
 	reserved := make([]byte, reservedHeapBytes)
 	runtime.GC()

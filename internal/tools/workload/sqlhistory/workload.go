@@ -1,6 +1,6 @@
 // Package sqlhistory runs many small histories of random SQL transactions, each on a few rows of its
 // own, and searches for the serial orders that the guarantees promise. A model of the tables gives the
-// answers that a serial execution would. journal/sql-histories.md explains the design.
+// answers that a serial execution would. journal/measurements/sql-histories.md explains the design.
 package sqlhistory
 
 import (

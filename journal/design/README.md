@@ -1,0 +1,101 @@
+# Design decisions
+
+## Transactions
+
+| Entry | Subject |
+| --- | --- |
+| [Fences, rounds and watermarks](commit-protocol.md) | Where the commit protocols save a log write or a message, and their state machine |
+| [State machines and a host in place of one replica package](core-layout.md) | Separating protocol logic from I/O |
+| [Cross-region commit: the global log, or two-phase commit between the regions](direct-commit.md) | Both designs compared on the shop |
+| [One deadline for a statement](statement-deadline.md) | What counts toward `unavailable_timeout` |
+| [Guards are reads](guards-are-reads.md) | How stock was oversold, and the rule that prevents it |
+| [Reads below prepares](reads-below-prepares.md) | When a query need not wait for a commit, with a proof |
+| [Fewer calls between gateway and leader](assumed-absence.md) | Inserts that skip their lock request |
+| [Bulk transactions and repricing](bulk-transactions.md) | Changing 2 million rows atomically |
+| [Price changes beside checkouts and reads](price-changes.md) | Starved checkouts, and many small global transactions |
+| [Reads while another region is cut off](partitioned-reads.md) | Stale reads and unique lookups during a partition |
+
+## Contention
+
+| Entry | Subject |
+| --- | --- |
+| [Exclusive locks on hot rows](hot-row-locks.md) | Two designs of the lock queue, and the gain of each rule |
+| [The order of lock queues, and one budget for a group](lock-queue-order.md) | What ordinary checkouts waited for; ranks; races for a unique key |
+| [Three waits without end](lock-liveness.md) | A starved span lock, a hidden deadlock and a spinning victim |
+| [Learned locks that harm no other transaction](optional-locks.md) | Four feedback loops, and blocks that only read |
+| [Escrow for the updates that applications write](wider-escrow.md) | Holds with assignments, `CHECK`, partial indexes and `RETURNING` |
+| [Escrow for joins and key lists](escrow-for-joins.md) | Holds for a checkout in one statement |
+| [50,000 reservations a second on five rows](flash-sale.md) | The limits of one leader, and combining equal updates |
+| [SKIP LOCKED under serializability](skip-locked.md) | Job queues whose workers do not conflict |
+| [Table and advisory locks](table-and-advisory-locks.md) | `LOCK TABLE` without a message in ordinary statements |
+| [Checkouts of an unmodified Vendure](vendure.md) | An unmodified shop that never retries |
+
+## Clocks, replication and placement
+
+| Entry | Subject |
+| --- | --- |
+| [Fresh remote reads without waiting out the skew](clock-bounds.md) | Measured offsets in place of the configured bound |
+| [Detecting a bad clock](clock-monitor.md) | How a node notices that its own clock is wrong |
+| [Write-ahead log](write-ahead-log.md) | The cost of a sync, and recovery after a failed one |
+| [Pacing and paths of replication](replication-pacing.md) | Batching proposals, and the routes of the log |
+| [Catching up, joining, and detecting an older disk](replica-recovery.md) | One way for every kind of replica to catch up |
+| [Detecting a restored snapshot by default](older-disks.md) | Markers and stop records |
+| [Voters of the global group](global-voters.md) | Surviving any three machines |
+| [Failover of the global leader, and its load](global-failover.md) | Bringing a global election under 3 s |
+| [Replacing a leader that is slow, not dead](slow-leaders.md) | Comparing a node's latency with its neighbours' |
+| [Node-to-node transport](transport.md) | The cost of a call between nodes |
+| [Catch-up after a partition](catch-up.md) | Pacing a backlog by the delay of probes; restarts that needed a snapshot |
+| [What tolerating partial failures costs](fault-tolerance-cost.md) | CPU and commit latency, one mechanism at a time |
+| [Failed links and dead connections](relays.md) | Routing through a third node |
+| [Topology, ranges and balancing](placement.md) | Storing the topology, and when to spread rows and leaders |
+| [Moving a span between groups](range-moves.md) | Moves under load that survive any crash |
+
+## SQL
+
+| Entry | Subject |
+| --- | --- |
+| [From the socket to the plan](statement-path.md) | Statement caching and inlined literals |
+| [Planning without statistics](planning-without-statistics.md) | Plans that stay acceptable as tables grow |
+| [Table statistics](table-statistics.md) | Sampling on each node, and one plan for each class of values |
+| [Query execution](query-execution.md) | An executor that batches its storage requests |
+| [The representation of SQL values](value-representation.md) | Values that do not allocate |
+| [The SQL write path](write-path.md) | Constraint checks without a round trip for each row |
+| [Large reports](large-reports.md) | Forwarding long queries, and spilling to disk |
+| [Stored expressions](stored-expressions.md) | Lost parentheses, and the parser's stack |
+| [Online schema changes](online-schema-changes.md) | Backfills and validation beside writers |
+| [Schema changes that conflict only with their users](schema-conflicts.md) | Narrowing a transaction's read of the schema |
+| [System catalogs and pg_dump](catalog-and-dumps.md) | Dumps that restore into both PostgreSQL and regionsql |
+| [Access control](access-control.md) | `REVOKE` in open transactions, and logins during a partition |
+
+## Operations
+
+| Entry | Subject |
+| --- | --- |
+| [Admission control](admission-control.md) | Keeping goodput under overload |
+| [Node memory limit](node-memory-limit.md) | Bounding the sum of all statements |
+| [Health reporting, full disks and the memory limit](health-reporting.md) | One diagnosis for readiness, the status page and alerts |
+| [Backup and restore](backup.md) | A consistent copy of all regions under load |
+| [Recovering a lost region, and changing the regions](region-recovery.md) | Fences, replacement groups, and generations of the region list |
+
+## CPU, memory and storage
+
+| Entry | Subject |
+| --- | --- |
+| [Where a checkout's CPU goes](checkout-cpu.md) | A profile against the CPU budget |
+| [What limits one region](one-region-bottleneck.md) | Why less CPU time per checkout did not raise the rate |
+| [What a local commit costs](local-commit-cost.md) | Log entries and messages of a checkout |
+| [Routing clients to the leaders](leader-routing.md) | Saving the hop from a follower, with ordinary drivers |
+| [The cost that does not depend on the rate](fixed-cost.md) | Timers and messages of an idle cluster |
+| [What takes one region past the latency objective](tail-latency.md) | The waits of a slow checkout, bursts of background work, and scheduling |
+| [Why a checkout costs more in five regions](five-region-cost.md) | Wake-ups of lightly loaded nodes, not log shipping |
+| [Shops with secondary indexes and generated keys](index-join.md) | Fewer calls to the leader |
+| [Event loops instead of a goroutine per connection](event-loop.md) | Fewer system calls and thread wake-ups |
+| [One measure of load](one-load-signal.md) | Five controllers reduced to the queue delay |
+| [Pacing writes by queueing delay](write-pacing.md) | Batching socket writes on a saturated node |
+| [Taking statements off the collected heap](gateway-allocation.md) | Arenas and pools in the transaction layer |
+| [Taking replicas off the collected heap](replica-memory.md) | Slabs for versions |
+| [Ordered keys, prefetching and the hash table](ordered-keys.md) | Three data structures measured against library ones |
+| [Background work and the tail of reads](background-work.md) | Pacing flushes, compactions and garbage collection |
+| [One version in Pebble, the rest in memory](single-version-storage.md) | Why old versions never reach the disk |
+| [A page cache in front of Pebble](page-cache.md) | Cheaper point reads and short scans |
+| [Compaction, the tail and the size of the data](compaction.md) | Pebble's options on a large store |

@@ -1,0 +1,58 @@
+# Detecting a restored snapshot by default
+
+## Problem
+
+The default recognized a copy of the data directory by the inode and change time of one file. A file system or block snapshot keeps
+both, so it was trusted once a majority and one outside witness had answered, and could lose an acknowledged commit
+([replication-review.md](../measurements/replication-review.md)). Only `--disk-check all` was safe.
+
+## What is impossible
+
+Voters A, B and C. A and B sync a commit that has not reached C, and all three lose power. A stays dead, and B returns from a snapshot
+taken a millisecond before the commit. Every surviving bit equals that of a power loss a millisecond earlier, in which B and C should
+elect a leader. So a default either waits in both cases or loses the commit in one. Only a third synchronous copy, or evidence that
+survives outside the snapshot, separates them.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Witnesses outside the group suffice (the former default) | Available, but blind to the last 0.2 to 1.2 s, and to everything in a cluster of three. They still veto a disk |
+| Always wait for every voter | Safe, but killing two processes of three and restarting one stops the group |
+| A marker in shared memory (chosen) | Exact when only the process ended. Costs two memory stores per log frame |
+| Wait only for an answer from each quorum (chosen) | Exact. Five voters, as in the global group of five regions, survive a power loss of all with one dead |
+| A marker in `/tmp` or `/var/tmp` | A snapshot of the root file system would include it, so it cannot prove a disk current. [It can expose an older one](../bugs/persistent-marker.md) |
+| Remove a dead voter at once, leaving two | The two then survive reboots, but the loss of either's disk loses the group, even if the third returns. Not built |
+| Record at outside witnesses that a voter is excluded from quorums | Exact for a voter that died well before the reboot, but a second consensus protocol, and no help when all fail together. Not built |
+
+What remains is the case above: three voters, one lost, another rebooted before repair has replaced the first. We chose safety.
+The node logs what it waits for, and `--disk-check majority` is the operator's statement that no disk was restored.
+
+## A second hole
+
+A snapshot knows only the voters of its time. With one of them replaced, and the snapshot restarted until it had written as many
+frames as it had lost, the former voters accepted it even under `all`. Answers now name the voters that their sender knows, and those
+must answer too (`TestS12SnapshotWaitsForVotersThatItDoesNotKnow`).
+
+## What failed
+
+`TestRandomFaults`, with reboots added, found two ways in which a group with every node up stayed without a leader:
+
+- A suspect voter refused every candidate for good. We attribute that to a longer log reported by a learner, or by a voter that then
+  lost its unsynced end. Learners now report none, and reports are refreshed.
+- 6 of 900 seeds: a voter named only by others was never asked again to accept the disk. After the fix 1,800 seeds passed.
+
+## A clean stop
+
+The documented rolling restart met the remaining case whenever one voter was already lost. A node that stops cleanly can leave evidence
+outside its disk: it saves the end of its log in the global group. The record must be consumed before the node acknowledges anything,
+even if its marker or the other voters would let it vote. Otherwise a copy made during the stop would still match later. The global group
+cannot wait for a commit of its own, so its members ignore the record.
+
+| Alternative | Outcome |
+| --- | --- |
+| Keep the record at the progress observers | Consuming it needs a quorum of them, which is a second consensus protocol. Not built |
+| Wait for the global group after every start | Delays the recovery from a crash. A bit in the marker says whether a record can exist |
+
+The first version also delayed the collection of the other voters' answers until the record was consumed. The simulation cut off a second
+voter within that second, and the group had no leader. Answers are now collected at once.

@@ -1,0 +1,29 @@
+# Measurements, tests and reviews
+
+## Measurements
+
+| Entry | Subject |
+| --- | --- |
+| [The baseline](baseline.md) | The first commit that was checked end to end |
+| [The load generator](load-generator.md) | A driver that hides no queueing and checks every answer |
+| [Comparison with PostgreSQL](postgresql-comparison.md) | The highest checkout rate on the same cores |
+| [The rate that holds for 60 s](sustained-rate.md) | Sustained checkout rates against release 0.2.0 |
+| [Tests on separate machines](separate-machines.md) | Scale and faults on a real network |
+
+## Tests and reviews
+
+| Entry | Subject |
+| --- | --- |
+| [The history checker](history-checker.md) | Checking strict serializability from outside |
+| [Random SQL histories](sql-histories.md) | Searching for a serial order of arbitrary transactions |
+| [Testing with faults](fault-simulation.md) | A whole cluster in virtual time |
+| [Fault runs before 0.2.0](final-fault-runs.md) | Batches of up to 10,000 seeds |
+| [Repeated test runs](repeated-test-runs.md) | Failures that depend on goroutine order |
+| [Differential fuzzing of functions](differential-fuzzing.md) | Random calls compared with PostgreSQL |
+| [Locality of a conventional schema](locality.md) | Children in their parent's region, serial keys that commit locally, and forwarding by key |
+| [Equivalence of queries, dates and templates with PostgreSQL](query-equivalence.md) | Wrong answers that the random queries missed |
+| [Review of the transaction protocols](protocol-review.md) | Defects found by reading the transaction code |
+| [Review of replication](replication-review.md) | Defects found by reading replication, storage and clocks |
+| [Review of the contention protocols](contention-review.md) | Defects where two hot-row features meet |
+| [Review of local keys and later protocols](locality-review.md) | Defects of `region_from`, serial keys and batched advisory locks |
+| [Release audit](release-audit.md) | The documented promises, checked by separate clients |
