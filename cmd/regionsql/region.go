@@ -68,8 +68,11 @@ func dropRegion(ctx context.Context, connection *pgx.Conn, arguments []string, o
 
 type recoverOptions struct {
 	*nodeOptions
-	acceptsDataLoss bool
-	backupPath      string
+	acceptsDataLoss            bool
+	acceptsPartialTransactions bool
+	isWholeRegion              bool
+	destroyedRegions           []string
+	backupPath                 string
 }
 
 func newRecoverCommand(shared *nodeOptions) *cobra.Command {
@@ -77,10 +80,10 @@ func newRecoverCommand(shared *nodeOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover NAME",
 		Short: "Rebuild the groups of a region that have lost their quorum",
-		Long: "Rebuild each group of the region NAME that has lost its quorum, from its most advanced copy.\n" +
+		Long: "Rebuild the groups of the region NAME that have lost their quorum, from their standbys and witnesses.\n" +
 			"The name \"global\" stands for the global group. Without --accept-data-loss only the plan is printed.\n" +
 			"Start the region's replacement nodes first. After an interruption, run the command again.",
-		Example: "  regionsql region recover sa-east --url postgres://root@east1/defaultdb --backup shop.backup",
+		Example: "  regionsql region recover sa-east --url postgres://root@east1/defaultdb",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if options.backupPath == "" {
@@ -100,6 +103,12 @@ func newRecoverCommand(shared *nodeOptions) *cobra.Command {
 	}
 	command.Flags().BoolVar(&options.acceptsDataLoss, "accept-data-loss", false,
 		"carry out the plan, and give up the commits that only the lost nodes have")
+	command.Flags().BoolVar(&options.acceptsPartialTransactions, "accept-partial-transactions", false,
+		"proceed although transactions cannot be kept whole")
+	command.Flags().BoolVar(&options.isWholeRegion, "whole-region", false,
+		"also rebuild the groups that have their quorum, and discard their commits since the failure")
+	command.Flags().StringSliceVar(&options.destroyedRegions, "destroyed", nil,
+		"for global: the regions whose nodes will not return with their disks")
 	command.Flags().StringVar(&options.backupPath, "backup", "",
 		"a backup of this cluster, for the rows that have no copy")
 	return command
@@ -125,10 +134,24 @@ func (o *recoverOptions) runRecovery(command *cobra.Command, name string, backup
 		return err
 	}
 	defer connection.Close(ctx)
+	_, err = connection.CopyFrom(ctx, backup, o.buildStatement(name))
+	return err
+}
+
+func (o *recoverOptions) buildStatement(name string) string {
 	copyOptions := "region " + pgx.Identifier{name}.Sanitize()
 	if o.acceptsDataLoss {
 		copyOptions += ", accept_data_loss"
 	}
-	_, err = connection.CopyFrom(ctx, backup, "COPY regionsql.recovery FROM STDIN ("+copyOptions+")")
-	return err
+	if o.acceptsPartialTransactions {
+		copyOptions += ", accept_partial_transactions"
+	}
+	if o.isWholeRegion {
+		copyOptions += ", whole_region"
+	}
+	if len(o.destroyedRegions) > 0 {
+		// An identifier would be truncated to 63 bytes.
+		copyOptions += ", destroyed '" + strings.ReplaceAll(strings.Join(o.destroyedRegions, ","), "'", "''") + "'"
+	}
+	return "COPY regionsql.recovery FROM STDIN (" + copyOptions + ")"
 }

@@ -249,7 +249,8 @@ func (n *instance) openSQL(self *identity, l *layers) {
 			run := admin.Recovery{
 				Service: l.recovery, Cluster: self.cluster,
 				Name: request.Name, AcceptsDataLoss: request.AcceptsDataLoss, Report: request.Report,
-				Authorize: request.Authorize, Session: request.Session,
+				AcceptsPartialTransactions: request.AcceptsPartialTransactions, IsWholeRegion: request.IsWholeRegion,
+				DestroyedRegions: request.DestroyedRegions, Authorize: request.Authorize, Session: request.Session,
 			}
 			return run.Run(ctx, request.Input)
 		},

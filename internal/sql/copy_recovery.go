@@ -3,6 +3,7 @@ package sql
 import (
 	"context"
 	"io"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -13,11 +14,17 @@ import (
 	"regionsql/internal/topology"
 )
 
-// RecoveryRequest is a statement COPY regionsql.recovery FROM STDIN (region 'NAME' [, accept_data_loss]).
+const recoverySyntax = "COPY regionsql.recovery FROM STDIN (region 'NAME' [, accept_data_loss] " +
+	"[, accept_partial_transactions] [, whole_region] [, destroyed 'NAME,...'])"
+
+// RecoveryRequest is a statement with recoverySyntax.
 type RecoveryRequest struct {
 	// Name is that of a region, or topology.GlobalName.
-	Name            string
-	AcceptsDataLoss bool
+	Name                       string
+	AcceptsDataLoss            bool
+	AcceptsPartialTransactions bool
+	IsWholeRegion              bool
+	DestroyedRegions           []string
 	// Input is a backup, or empty.
 	Input io.Reader
 	// Report sends a line to the client as a notice.
@@ -47,13 +54,18 @@ func parseRecoveryRequest(node *pg_query.CopyStmt) (request RecoveryRequest, err
 			request.Name = option.Arg.GetString_().GetSval()
 		case option.Defname == "accept_data_loss" && option.Arg == nil:
 			request.AcceptsDataLoss = true
+		case option.Defname == "accept_partial_transactions" && option.Arg == nil:
+			request.AcceptsPartialTransactions = true
+		case option.Defname == "whole_region" && option.Arg == nil:
+			request.IsWholeRegion = true
+		case option.Defname == "destroyed" && option.Arg.GetString_() != nil && request.DestroyedRegions == nil:
+			request.DestroyedRegions = strings.Split(option.Arg.GetString_().GetSval(), ",")
 		default:
 			isValid = false
 		}
 	}
 	if !isValid || request.Name == "" {
-		return request, pgerror.New(pgerrcode.SyntaxError,
-			"expected COPY regionsql.recovery FROM STDIN (region 'NAME' [, accept_data_loss])")
+		return request, pgerror.New(pgerrcode.SyntaxError, "expected %s", recoverySyntax)
 	}
 	return request, checkCopySupported(node)
 }
@@ -79,7 +91,8 @@ func (s *Session) runRecoveryCopy(st *step, node *pg_query.CopyStmt) (completion
 	request.Authorize = s.authorizeRecovery
 	request.Session = &s.execution
 	err = s.engine.config.Recover(s.execution.Ctx, request)
-	logger.Info("recovery ended", "accepts_data_loss", request.AcceptsDataLoss, "error", err)
+	logger.Info("recovery ended", "accepts_data_loss", request.AcceptsDataLoss,
+		"accepts_partial_transactions", request.AcceptsPartialTransactions, "error", err)
 	return newCompletion("COPY"), err
 }
 

@@ -16,9 +16,12 @@ import (
 
 // RecoverOptions are the arguments of regionsql region recover.
 type RecoverOptions struct {
-	Name            string
-	AcceptsDataLoss bool
-	Backup          []byte
+	Name                       string
+	AcceptsDataLoss            bool
+	AcceptsPartialTransactions bool
+	IsWholeRegion              bool
+	DestroyedRegions           []string
+	Backup                     []byte
 	// User and Password default to those of root.
 	User, Password string
 	// Timeout, if positive, interrupts the recovery.
@@ -52,6 +55,15 @@ func (c *Cluster) Recover(ctx context.Context, id kv.NodeID, options RecoverOpti
 	statement := "COPY regionsql.recovery FROM STDIN (region '" + options.Name + "'"
 	if options.AcceptsDataLoss {
 		statement += ", accept_data_loss"
+	}
+	if options.AcceptsPartialTransactions {
+		statement += ", accept_partial_transactions"
+	}
+	if options.IsWholeRegion {
+		statement += ", whole_region"
+	}
+	if len(options.DestroyedRegions) > 0 {
+		statement += ", destroyed '" + strings.Join(options.DestroyedRegions, ",") + "'"
 	}
 	// PgConn.CopyFrom waits on a mutex, which stops virtual time.
 	result, frontend := connection.Exec(ctx, statement+")"), connection.Frontend()

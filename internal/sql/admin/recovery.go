@@ -38,6 +38,12 @@ type Recovery struct {
 	// Name is that of a region, or topology.GlobalName.
 	Name            string
 	AcceptsDataLoss bool
+	// AcceptsPartialTransactions overrides a refusal.
+	AcceptsPartialTransactions bool
+	// IsWholeRegion includes the groups that have their quorums.
+	IsWholeRegion bool
+	// DestroyedRegions names the regions that a recovery of the global group gives up.
+	DestroyedRegions []string
 	// Report sends a line of output to the operator.
 	Report func(line string)
 	// Authorize is sql.RecoveryRequest.Authorize.
