@@ -21,7 +21,7 @@ func codeRecord(c *codec.Codec, record *Record) {
 	case kind == kindNode:
 		*record = new(Node)
 	case kind == kindGroupV1:
-		group := new(Group)
+		group := &Group{ExportState: Unexported}
 		group.codeV1(c)
 		*record = group
 		return
@@ -74,6 +74,7 @@ func (g *Group) Code(c *codec.Codec) {
 	g.codeV1(c)
 	codec.Slice(c, &g.Standbys, codec.Uint)
 	codec.Slice(c, &g.Witnesses, codec.Uint)
+	codec.Uint(c, &g.ExportState)
 }
 
 func (g *Group) codeV1(c *codec.Codec) {

@@ -76,6 +76,8 @@ type Group struct {
 	Standbys []kv.NodeID
 	// Witnesses are nodes in other regions that sync the committed log. A witness needs no replica.
 	Witnesses []kv.NodeID
+	// ExportState has no meaning for the global group.
+	ExportState ExportState
 	// InitialMembers holds the Raft identities of the first voters.
 	InitialMembers []uint64
 	// OwnsPartitionInitially is set on a partition's first group. Other groups start without ranges.
