@@ -82,7 +82,7 @@ func (f *mixFlags) register(command *cobra.Command) {
 		"connections per region for local writes (default: from the rate)")
 	flags.IntVar(&f.SharedConnectionCount, "connections", 0,
 		"connections per region in one pool for local reads and writes, instead of two pools")
-	flags.StringToStringVar(&f.Settings, "set", nil, "session settings of every connection, such as direct_commit=on")
+	flags.StringToStringVar(&f.Settings, "set", nil, "session settings of every connection, such as commit_durability=region")
 	flags.DurationVar(&f.PoolTimeout, "pool-timeout", 0,
 		"how long a new arrival waits for a connection (default: 3s, or 100ms in the overload scenario)")
 	flags.StringVar(&f.htmlPath, "html", "", "also write a report with latency-over-time plots to this file")

@@ -76,12 +76,6 @@ type TxnOptions struct {
 	IsSingleQuery bool
 	// Forwardable allows a *ForwardError. Set it for an implicit single-statement write.
 	Forwardable bool
-	// CommitsDirectly commits rows of several regions by two-phase commit between their groups instead
-	// of through the global log. A cross-region checkout then takes one round trip, about 300 ms less.
-	// It is off by default because every reader of a row waits while such a write is in doubt: a round
-	// trip on popular rows, and until the link heals if a region is cut off, which breaks promise 5.
-	// Turn it on where cross-region writes go to rows that few others read. See journal/design/direct-commit.md.
-	CommitsDirectly bool
 	// MaySpeculate is set if the transaction is one statement, of which the client sees nothing before the commit.
 	// If that fails with Stats.HasSpeculated, the caller must run it again without this option.
 	MaySpeculate bool
@@ -441,8 +435,6 @@ const (
 	NoCommit CommitKind = iota
 	LocalCommit
 	GlobalCommit
-	// DirectCommit is that of TxnOptions.CommitsDirectly.
-	DirectCommit
 )
 
 // ReadView is the snapshot of a statement, with the transaction's writes that preceded it.

@@ -9,7 +9,6 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
-	"regionsql/internal/topology"
 )
 
 // losePartOfCommit loses eu-west, lag after a commit that the copies of transfers have, but those of counters lack.
@@ -75,24 +74,4 @@ func TestS20RecoveryRollsBackACommitThatALaggingCopyLacks(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestS20RollbackKeepsADirectCommitWhoseOutcomeHasExpired(t *testing.T) {
-	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
-		connection := cluster.Connect(3)
-		servertest.Execute(t, connection, createTransfers+"; CREATE TABLE east (id int)")
-		fence := &topology.GroupFence{Group: findGroup(t, connection, "counters"), Version: 1}
-		time.Sleep(5 * time.Second)
-		for _, node := range []kv.NodeID{1, 2} {
-			cluster.GetServer(node).Placement().Registry.Merge(fence) // Its replica stops, and pins that timestamp.
-		}
-		servertest.Execute(t, connection, "SET direct_commit = on")
-		servertest.Execute(t, connection, "INSERT INTO transfers VALUES (1); INSERT INTO east VALUES (1)")
-		time.Sleep(75 * time.Second)
-		servertest.Execute(t, connection, updateCounter+"; INSERT INTO transfers VALUES (2)")
-		time.Sleep(time.Second)
-		wipeAndRestart(t, cluster, 3)
-		requireOutput(t, cluster, 1, acceptLoss("eu-west"), "only in part: 1")
-		expectTrue(t, cluster.Connect(1), "SELECT count(*) = 1 FROM transfers JOIN east USING (id)")
-	})
 }

@@ -29,33 +29,30 @@ func TestS20RollbackReplaysOnlyIndependentSharedCommits(t *testing.T) {
 		"global write":            {statement: "INSERT INTO credits VALUES (7); INSERT INTO prices VALUES (7)", expected: "{0,1,7}"},
 		"newer backup":            {statement: "INSERT INTO credits VALUES (7)", usesBackup: true, expected: "{0,1,7}"},
 	} {
-		for _, directCommit := range []string{"off", "on"} {
-			t.Run(name+", direct_commit "+directCommit, func(t *testing.T) {
-				runInVirtualTime(t, servertest.Options{Regions: twoRegions}, func(t *testing.T, cluster *servertest.Cluster) {
-					connection, laggingNode := startLedger(t, cluster)
-					servertest.Execute(t, connection, "SET direct_commit = "+directCommit)
-					cluster.Isolate(laggingNode)
-					time.Sleep(4 * time.Second)
-					servertest.Execute(t, connection, insertEntry, 1)
-					options := acceptLoss("eu-west")
-					if test.usesBackup {
-						options.Backup = takeBackup(t, connection, "")
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, servertest.Options{Regions: twoRegions}, func(t *testing.T, cluster *servertest.Cluster) {
+				connection, laggingNode := startLedger(t, cluster)
+				cluster.Isolate(laggingNode)
+				time.Sleep(4 * time.Second)
+				servertest.Execute(t, connection, insertEntry, 1)
+				options := acceptLoss("eu-west")
+				if test.usesBackup {
+					options.Backup = takeBackup(t, connection, "")
+				}
+				servertest.Execute(t, connection, test.statement+writeEast)
+				time.Sleep(5 * time.Second)
+				wipeAndReconnect(t, cluster, laggingNode, 4, 5, 6)
+				if test.restartsCopies {
+					for _, node := range cluster.ListNodes("us-east") {
+						cluster.Restart(node)
+						waitUntilJoined(t, cluster, node)
 					}
-					servertest.Execute(t, connection, test.statement+writeEast)
-					time.Sleep(5 * time.Second)
-					wipeAndReconnect(t, cluster, laggingNode, 4, 5, 6)
-					if test.restartsCopies {
-						for _, node := range cluster.ListNodes("us-east") {
-							cluster.Restart(node)
-							waitUntilJoined(t, cluster, node)
-						}
-					}
-					requireOutput(t, cluster, 1, options, "Recovered")
-					const listCredits = "ARRAY(SELECT id || coalesce(body, '') FROM credits ORDER BY id)"
-					expectTrue(t, cluster.Connect(1), "SELECT count(*) = 1 FROM east",
-						fmt.Sprintf("SELECT %s = '%s'", listCredits, test.expected))
-				})
+				}
+				requireOutput(t, cluster, 1, options, "Recovered")
+				const listCredits = "ARRAY(SELECT id || coalesce(body, '') FROM credits ORDER BY id)"
+				expectTrue(t, cluster.Connect(1), "SELECT count(*) = 1 FROM east",
+					fmt.Sprintf("SELECT %s = '%s'", listCredits, test.expected))
 			})
-		}
+		})
 	}
 }

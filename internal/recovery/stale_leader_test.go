@@ -56,30 +56,3 @@ func TestS20RecoveryReachesASurvivingGroupAfterALeaderChange(t *testing.T) {
 			"SELECT count(*) = 0 FROM transfers")
 	})
 }
-
-func TestS20PlanCountsADirectCommitOfASurvivingGroupWhoseLeaderIsUnreachable(t *testing.T) {
-	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
-		connection := cluster.Connect(7)
-		servertest.Execute(t, connection, `CREATE TABLE lost (id int) WITH (home_region = 'eu-west');
-			CREATE TABLE surviving (id int) WITH (home_region = 'us-east')`)
-		time.Sleep(10 * time.Second)
-		copyNodes := servertest.QueryValue[[]kv.NodeID](t, connection,
-			"SELECT read_replicas FROM regionsql.ranges WHERE table_name = 'lost'")
-		leader := servertest.QueryValue[kv.NodeID](t, connection,
-			"SELECT leader_node_id FROM regionsql.ranges WHERE table_name = 'surviving'")
-		cluster.Isolate(copyNodes...)
-		time.Sleep(6 * time.Second)
-		servertest.Execute(t, connection, "SET direct_commit = on")
-		servertest.Execute(t, connection, "INSERT INTO lost VALUES (1); INSERT INTO surviving VALUES (1)")
-		time.Sleep(150 * time.Millisecond)
-		cluster.Kill(7, 8, 9)
-		for _, node := range copyNodes {
-			cluster.Network.ResetConnections(servertest.GetHost(node))
-		}
-		cluster.Network.Heal()
-		wipeAndRestart(t, cluster, 7, 8, 9)
-		time.Sleep(time.Minute)
-		setBlocked(cluster, []kv.NodeID{4}, []kv.NodeID{leader}, true)
-		requireOutput(t, cluster, 4, servertest.RecoverOptions{Name: "eu-west"}, "only in part: 1")
-	})
-}

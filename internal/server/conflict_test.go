@@ -93,9 +93,9 @@ func TestStatementStatisticsShowLockWaitsAndGlobalCommits(t *testing.T) {
 			servertest.Execute(t, first, statement)
 		}
 		actual := servertest.QueryValue[string](t, first, `SELECT concat_ws(' ', calls, round(lock_wait_ms),
-			global_commits, direct_commits, learned_lock)
+			global_commits, learned_lock)
 			FROM regionsql.statement_statistics WHERE query LIKE 'UPDATE accounts%'`)
-		if expected := "2 300 1 0 none"; actual != expected {
+		if expected := "2 300 1 none"; actual != expected {
 			t.Errorf("got %q, expected %q", actual, expected)
 		}
 	})

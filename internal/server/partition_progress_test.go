@@ -67,35 +67,33 @@ func TestWaitForGroupWithoutQuorumReleasesLocks(t *testing.T) {
 }
 
 func TestWaitForPartitionedRegionReleasesRemoteHold(t *testing.T) {
-	for _, directCommit := range []string{"off", "on"} {
-		for _, hasBuyer := range []bool{false, true} {
-			t.Run(fmt.Sprintf("direct_commit=%s,buyer=%v", directCommit, hasBuyer), func(t *testing.T) {
-				runOnThreeNodes(t, func(t *testing.T, cluster *servertest.Cluster) {
-					waiter, buyer := cluster.Connect(1), cluster.Connect(2)
-					createLastUnits(t, waiter)
-					servertest.Execute(t, waiter, "SET unavailable_timeout = '20s'; SET direct_commit = "+directCommit)
-					servertest.Execute(t, buyer, "SET statement_timeout = '1s'")
-					cluster.Isolate(3)
-					time.Sleep(5 * time.Second)
-					servertest.Execute(t, waiter, "BEGIN;"+formatUnitSale("us-east")+";"+formatUnitSale("us-west"))
-					var wait sync.WaitGroup
-					wait.Go(func() { expectSQLState(t, waiter, "waiter", formatUnitSale("eu-west"), "") })
-					time.Sleep(2 * time.Second)
-					expectedCode, expectedUnits := "", "0,0,0"
-					if hasBuyer {
-						expectSQLState(t, buyer, "buyer", formatUnitSale("us-west"), "")
-						expectedCode, expectedUnits = pgerrcode.SerializationFailure, "1,1,0"
-					}
-					cluster.Network.Heal()
-					wait.Wait()
-					expectSQLState(t, waiter, "waiter", "COMMIT", expectedCode)
-					const query = "SELECT string_agg(available::text, ',' ORDER BY region) FROM units"
-					if units := servertest.QueryValue[string](t, waiter, query); units != expectedUnits {
-						t.Errorf("the available units are %s, expected %s", units, expectedUnits)
-					}
-				})
+	for _, hasBuyer := range []bool{false, true} {
+		t.Run(fmt.Sprintf("buyer=%v", hasBuyer), func(t *testing.T) {
+			runOnThreeNodes(t, func(t *testing.T, cluster *servertest.Cluster) {
+				waiter, buyer := cluster.Connect(1), cluster.Connect(2)
+				createLastUnits(t, waiter)
+				servertest.Execute(t, waiter, "SET unavailable_timeout = '20s'")
+				servertest.Execute(t, buyer, "SET statement_timeout = '1s'")
+				cluster.Isolate(3)
+				time.Sleep(5 * time.Second)
+				servertest.Execute(t, waiter, "BEGIN;"+formatUnitSale("us-east")+";"+formatUnitSale("us-west"))
+				var wait sync.WaitGroup
+				wait.Go(func() { expectSQLState(t, waiter, "waiter", formatUnitSale("eu-west"), "") })
+				time.Sleep(2 * time.Second)
+				expectedCode, expectedUnits := "", "0,0,0"
+				if hasBuyer {
+					expectSQLState(t, buyer, "buyer", formatUnitSale("us-west"), "")
+					expectedCode, expectedUnits = pgerrcode.SerializationFailure, "1,1,0"
+				}
+				cluster.Network.Heal()
+				wait.Wait()
+				expectSQLState(t, waiter, "waiter", "COMMIT", expectedCode)
+				const query = "SELECT string_agg(available::text, ',' ORDER BY region) FROM units"
+				if units := servertest.QueryValue[string](t, waiter, query); units != expectedUnits {
+					t.Errorf("the available units are %s, expected %s", units, expectedUnits)
+				}
 			})
-		}
+		})
 	}
 }
 

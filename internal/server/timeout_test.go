@@ -83,29 +83,6 @@ func TestUnavailableTimeoutCountsTheWaitAtACutOffLeader(t *testing.T) {
 	})
 }
 
-// No request fails during the first wait, which is for a direct commit whose other region returns.
-func TestUnavailableTimeoutCountsTheWaitForACommitInDoubt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cluster := startWithRemoteTables(t)
-		reader, writer := cluster.Connect(1), cluster.Connect(4)
-		servertest.Execute(t, reader, "CREATE TABLE pending (id int PRIMARY KEY, next int); INSERT INTO pending VALUES (1, 0)")
-		servertest.Execute(t, writer, "SET direct_commit = on")
-		setIsolated(cluster, 5, true)
-		time.Sleep(unavailableTimeout)
-		servertest.Execute(t, writer, "BEGIN; UPDATE returns SET next = 2; UPDATE pending SET next = 2")
-		setIsolatedAfter := func(delay time.Duration, isIsolated bool) {
-			time.AfterFunc(delay, func() { setIsolated(cluster, 4, isIsolated) })
-		}
-		setIsolatedAfter(cluster.RoundTrip*3/4, true)
-		setIsolatedAfter(firstOutage, false)
-		var commit sync.WaitGroup
-		defer commit.Wait()
-		commit.Go(func() { _, _ = writer.Exec(t.Context(), "COMMIT") }) // Either outcome ends the reader's wait.
-		time.Sleep(cluster.RoundTrip)
-		expectRefusalAtTimeout(t, reader, "SELECT * FROM absent WHERE id = (SELECT next FROM pending WHERE id = 1)")
-	})
-}
-
 // The gateway has used only the leader of the remote group, so it does not yet monitor the other voters.
 func TestGatewayDetectsAllVotersOfACutOffRegionTogether(t *testing.T) {
 	const maxOutage = 2 * time.Second // One failure detection, not two.

@@ -40,7 +40,7 @@ type statementWork struct {
 type statementStatistics struct {
 	fingerprint                                           string
 	calls, errors, rows, retries, roundTrips, nanoseconds atomic.Int64
-	lockWaitNanoseconds, globalCommits, directCommits     atomic.Int64
+	lockWaitNanoseconds, globalCommits                    atomic.Int64
 	profile                                               kv.StatementProfile
 }
 
@@ -80,8 +80,6 @@ func (w *writerSet) recordCommit(kind kv.CommitKind) {
 			return
 		case kind == kv.GlobalCommit:
 			writer.globalCommits.Add(1)
-		case kind == kv.DirectCommit:
-			writer.directCommits.Add(1)
 		}
 	}
 }

@@ -118,7 +118,7 @@ func (s *Session) beginTxn(options kv.TxnOptions) {
 	// A rollback to a savepoint can make the transaction writable again.
 	allowsWrites := func(restorable savepoint) bool { return !restorable.state.isReadOnly }
 	options.ReadOnly = options.ReadOnly || t.isReadOnly && !slices.ContainsFunc(t.savepoints, allowsWrites)
-	options.ProcessID, options.CommitsDirectly = s.pid, s.settings.CommitsDirectly
+	options.ProcessID = s.pid
 	options.IsInteractive = t.phase == phaseExplicit && !t.isSentAtOnce
 	options.SchemaUser = s
 	s.usedObjects.Reset()

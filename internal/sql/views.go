@@ -27,7 +27,7 @@ func init() {
 			"state text, query text", (*Session).listActivity)
 	registerView("regionsql.statement_statistics",
 		"query text, calls int8, errors int8, rows int8, retries int8, cross_region_round_trips int8, "+
-			"total_ms float8, mean_ms float8, lock_wait_ms float8, global_commits int8, direct_commits int8, "+
+			"total_ms float8, mean_ms float8, lock_wait_ms float8, global_commits int8, "+
 			"learned_lock text", (*Session).listStatistics)
 }
 
@@ -140,7 +140,7 @@ func (s *Session) listStatistics() (rows [][]types.Value) {
 			types.NewInt(t.rows.Load()), types.NewInt(t.retries.Load()), types.NewInt(t.roundTrips.Load()),
 			types.NewFloat(milliseconds), types.NewFloat(milliseconds / float64(calls)),
 			types.NewFloat(float64(t.lockWaitNanoseconds.Load()) / 1e6),
-			types.NewInt(t.globalCommits.Load()), types.NewInt(t.directCommits.Load()),
+			types.NewInt(t.globalCommits.Load()),
 			types.NewString(learnedLockNames[t.profile.GetHighestReadLock(now)]),
 		})
 	}

@@ -29,7 +29,7 @@ func expectStaleRead(t *testing.T, reader *pgx.Conn) {
 	t.Helper()
 	var price int
 	if err := reader.QueryRow(t.Context(), "SELECT price FROM prices WHERE id = 1").Scan(&price); err != nil || price != 100 {
-		t.Errorf("price %d and error %v, expected the stale price 100; if that is fixed, remove this test here and from README.md",
+		t.Errorf("price %d and error %v, expected the stale price 100; if that is fixed, remove this test here and from docs/known-issues.md",
 			price, err)
 	}
 }

@@ -44,7 +44,7 @@ func TestKnownIssuesStillFail(t *testing.T) {
 			if dependsOnTiming {
 				t.Skipf("this machine could not set up %s in %d runs", path, maxRunCount)
 			}
-			t.Errorf("%s did not reproduce its bug in %d runs; if that is fixed, remove it here and from README.md",
+			t.Errorf("%s did not reproduce its bug in %d runs; if that is fixed, remove it here and from docs/known-issues.md",
 				path, maxRunCount)
 		})
 	}

@@ -64,5 +64,4 @@ var escrowMutations = []mutation{
 		"!probe.MetGlobalIntent", "true"},
 	{"server", "TestThresholdOfADroppedHoldIsValidated", "kv/txn/escrow.go",
 		"len(granted.thresholds) > 0", "false"},
-	{"kv/txn/commit", "TestScripts", "kv/txn/commit/local.go", "dependent.Prepare.HasAssignments()", "false"},
 }

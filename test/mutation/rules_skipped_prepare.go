@@ -11,7 +11,7 @@ var skippedPrepareMutations = []mutation{
 		"min(request.ValidThrough, ", "min("},
 	{"kv/regional", "TestS18PrepareIsNotSkippedAboveACommitThatItPrecedes", "kv/regional/prepare.go",
 		", reads.nextChange-1", ""},
-	{"kv/txn", "TestS18QueryWaitsForATransactionWithAssignments", "kv/txn/commit/local.go", "!hasAssignments && ", ""},
+	{"kv/txn", "TestS18QueryWaitsForATransactionWithAssignments", "kv/txn/commit/local.go", "= !hasAssignments", "= true"},
 	{"kv/txn", "TestS18QuerySeesNoChangeAboveASkippedPrepare", "kv/txn/skipped_prepare.go",
 		"lastChange < t.validity.skippedPrepare", "lastChange >= 0"},
 	{"kv/txn", "TestS18QueryNeverSeesHalfOfASkippedCommit", "kv/txn/skipped_prepare.go",

@@ -7,7 +7,6 @@ var txnMutations = []mutation{
 	{"kv/txn", "TestS8LocalCommitNeedsCurrentGlobalReads", "kv/txn/commit.go", "ValidateGlobalReads(effects.GlobalReads,", "ValidateGlobalReads(nil,"},
 	{"kv/txn", "TestS10CommitIsSettledBeforeAcknowledgementAndRelease", "kv/txn/commit.go",
 		"g.commitWait(c.outcomeCtx, effects.Timestamp)", "nil"},
-	{"kv/txn", "TestS8DependentAttemptBoundsItsLocalAttempt", "kv/txn/commit/local.go", "min(m.validThrough, dependent.validThrough)", "result.Timestamp"},
 	{"kv/txn", "TestS4StaleStatementRereadsWhenItsSnapshotStepsBack", "kv/txn/snapshot.go", "mayBeNewer := target < t.snapshot", "mayBeNewer := false"},
 	{"kv/txn", "TestS4StaleBatchRereadsWhatItsReplicasServedAtDifferentTimestamps", "kv/txn/read.go",
 		"c.Response.Timestamp != timestamp", "c.Response.Timestamp < timestamp"},

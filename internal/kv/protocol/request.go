@@ -40,21 +40,13 @@ type EscrowRequest struct {
 	// ReportsStall allows the status Stalled.
 	ReportsStall bool
 	Priority     Priority
-	// Attempt, if set, also logs Write as a prepare: a Dependent one if Coordinator is set, else a Global one.
-	Attempt      AttemptNumber
-	Coordinator  kv.GroupID
-	ValidThrough hlc.Timestamp
+	// Attempt, if set, also logs Write as a Global prepare.
+	Attempt AttemptNumber
 }
 
 // GetPrepare returns the prepare that a request with an Attempt logs.
 func (r *EscrowRequest) GetPrepare() PrepareRequest {
-	prepare := PrepareRequest{Txn: r.Txn, Attempt: r.Attempt, Mode: Global, Writes: []Write{r.Write}}
-	if r.Coordinator != 0 {
-		prepare.Mode = Dependent
-		prepare.Participants = []kv.GroupID{r.Coordinator}
-		prepare.ValidThrough = r.ValidThrough
-	}
-	return prepare
+	return PrepareRequest{Txn: r.Txn, Attempt: r.Attempt, Mode: Global, Writes: []Write{r.Write}}
 }
 
 // Route implements Request.
@@ -74,8 +66,6 @@ func (r *EscrowRequest) Code(c *codec.Codec) {
 	codec.Bool(c, &r.ReportsStall)
 	r.Priority.Code(c)
 	codec.Uint(c, &r.Attempt)
-	codec.Uint(c, &r.Coordinator)
-	codec.Int(c, &r.ValidThrough)
 }
 
 // PrepareMode says what decides the outcome of a prepare.
@@ -91,7 +81,7 @@ const (
 	// LockOnly waits for the locks, which OnePhase and Parallel never do (S14), and logs nothing.
 	LockOnly
 	// Dependent has the outcome of the attempt with the same number in Participants[0], its coordinator.
-	// That attempt is sent only after this one is logged, and with at most its ValidThrough.
+	// Only logs and checkpoints of format version 4 and earlier have it, for the two-phase commit between regions.
 	Dependent
 )
 

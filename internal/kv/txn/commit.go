@@ -99,7 +99,7 @@ func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites 
 		c.memory = commitMemoryPool.Get().(*commitMemory)
 	}
 	effects := c.machine.Start(&t.attempts, commit.Options{
-		Region: t.gateway.host.Region, CommitsDirectly: t.options.CommitsDirectly, IsBulk: t.isBulk(),
+		Region: t.gateway.host.Region, IsBulk: t.isBulk(),
 		Priority: t.getPriority(),
 	})
 	var now hlc.Timestamp

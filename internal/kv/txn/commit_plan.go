@@ -18,19 +18,15 @@ func (t *transaction) PredictCommit() kv.CommitKind {
 	if t.writes.getPosition() == 0 {
 		return kv.NoCommit
 	}
-	isGlobal, isRemote := t.attempts.HasLocksIn(kv.GlobalGroup), false
+	isGlobal := t.attempts.HasLocksIn(kv.GlobalGroup)
 	for written := range t.writes.listFinal {
-		home := kv.GetPartition(written.Key).Home
-		isGlobal, isRemote = isGlobal || home == kv.GlobalHome, isRemote || t.isRemote(home)
+		isGlobal = isGlobal || kv.GetPartition(written.Key).Home != t.gateway.host.Region
 	}
 	for _, read := range t.reads {
-		isRemote = isRemote || t.isRemote(kv.GetPartition(read.Span.Start).Home)
+		isGlobal = isGlobal || t.isRemote(kv.GetPartition(read.Span.Start).Home)
 	}
-	switch {
-	case isGlobal, isRemote && !t.options.CommitsDirectly:
+	if isGlobal {
 		return kv.GlobalCommit
-	case isRemote:
-		return kv.DirectCommit
 	}
 	return kv.LocalCommit
 }
@@ -97,16 +93,13 @@ func (m *commitMemory) getOrAddPrepare(plan *commit.Plan, group kv.GroupID, key 
 	return &participant.Prepare
 }
 
-// describeRemoteParticipant fills in what can spare participant a round trip, or says how long that takes.
+// describeRemoteParticipant fills in what can spare participant a round trip.
 func (t *transaction) describeRemoteParticipant(participant *commit.Participant) {
 	transport, leader := t.gateway.host.Transport, t.gateway.router.FindLeader(participant.Prepare.Group)
 	verifiesLocks := t.isBulk() || len(participant.Prepare.RequiredLocks) > 0
 	if !verifiesLocks && !slices.ContainsFunc(participant.Prepare.Reads, t.needsPrepare) {
 		participant.LoggedAttempts, participant.OldestLoggedAt = t.listLoggedAttempts(&participant.Prepare)
 		participant.IsLeaderReachable = transport.IsReachable(leader)
-	}
-	if t.options.CommitsDirectly {
-		participant.OneWayDelay = transport.RoundTrip(leader) / 2
 	}
 }
 

@@ -57,7 +57,8 @@ func (c *escrowCall) BuildRequest() protocol.Request {
 		AddsUpdateLock: c.addsUpdateLock,
 	}
 	if t.isRemote(c.Home) {
-		t.assignEscrowAttempt(request)
+		// A request with a lost reply may be logged too. No commit record will name its attempt.
+		request.Attempt = t.attempts.StartGlobalAttempt()
 	}
 	t.attempts.AddGroup(request.Group)
 	return request
@@ -68,8 +69,7 @@ func (c *escrowCall) getRequest() *protocol.EscrowRequest { return c.Request.(*p
 // QueueAdd implements kv.Txn.
 func (t *transaction) QueueAdd(escrow *kv.Escrow) {
 	earlier := t.writes.find(escrow.Key, t.writes.getPosition())
-	// A direct commit has one attempt at a time.
-	if t.options.CommitsDirectly || !t.canUseEscrow(escrow, earlier) || t.findQueuedHold(escrow.Key) >= 0 {
+	if !t.canUseEscrow(escrow, earlier) || t.findQueuedHold(escrow.Key) >= 0 {
 		return
 	}
 	queued := t.newEscrowCall(escrow, earlier)

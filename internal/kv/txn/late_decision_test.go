@@ -8,7 +8,7 @@ import (
 	"regionsql/internal/topology"
 )
 
-// The last response to a direct commit of node 3 is delayed by 10 s, in which its global replica may be stalled.
+// The last response to a local commit of node 3 is delayed by 10 s, in which its global replica may be stalled.
 func TestS20GatewayDoesNotAcknowledgeAnAttemptThatARecoveryMayHaveAborted(t *testing.T) {
 	for name, test := range map[string]struct {
 		isStalled, isFenced bool
@@ -19,9 +19,9 @@ func TestS20GatewayDoesNotAcknowledgeAnAttemptThatARecoveryMayHaveAborted(t *tes
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, nil, func(c *testCluster) {
-				writer := c.beginDirect(3)
+				writer := c.begin(3)
 				writer.options.UnavailableTimeout = time.Minute
-				writer.put(newKey(partitionA, "row"), 1).put(newKey(partitionW, "row"), 1)
+				writer.put(newKey(partitionA, "row"), 1).put(newKey(partitionB, "row"), 1)
 				c.logs[groupA].setHoldsCommits(true)
 				committed := startOperation(writer.tryCommit)
 				time.Sleep(time.Second)
@@ -32,7 +32,7 @@ func TestS20GatewayDoesNotAcknowledgeAnAttemptThatARecoveryMayHaveAborted(t *tes
 					time.Sleep(time.Second)
 				}
 				if test.isFenced {
-					c.topologyAfterPlanning.Store(c.topology.Merge(&topology.GroupFence{Group: groupW, Version: 1}))
+					c.topologyAfterPlanning.Store(c.topology.Merge(&topology.GroupFence{Group: groupB, Version: 1}))
 				}
 				c.logs[groupA].setHoldsCommits(false)
 				c.logs[kv.GlobalGroup].setStalled(false, 3)

@@ -32,7 +32,7 @@ func (t *transaction) recordLockHome(home kv.RegionID) error {
 	return nil
 }
 
-func (t *transaction) isGlobalTxn() bool { return t.locksOtherHomes && !t.options.CommitsDirectly }
+func (t *transaction) isGlobalTxn() bool { return t.locksOtherHomes }
 func (t *transaction) hasPreceded() bool { return t.stableThrough != 0 }
 
 // isRefused reports whether the transaction can only read from now on, because of a row's budget.

@@ -77,10 +77,6 @@ func (t *transaction) runReadBatch(ctx context.Context, batch *readBatch) error 
 	calls := make([]*call, 0, 4)
 	contactsLeader := false
 	for _, c := range batch.calls {
-		if t.isRemote(c.Home) {
-			// The commit must prepare this read, and the read could wait for the attempt itself.
-			t.abortDependentAttempt()
-		}
 		if c.read.TakesLocks() {
 			options.WaitsForLocks = true
 			t.attempts.AddGroup(c.Group)

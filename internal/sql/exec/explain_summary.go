@@ -28,7 +28,7 @@ type byteCount int64
 func (c byteCount) String() string { return strconv.FormatInt(int64(c), 10) + " bytes" }
 
 var commitNames = [...]string{
-	kv.NoCommit: "none", kv.LocalCommit: "local", kv.GlobalCommit: "global", kv.DirectCommit: "direct",
+	kv.NoCommit: "none", kv.LocalCommit: "local", kv.GlobalCommit: "global",
 }
 
 // describeCommit says how statement would commit as a transaction of its own.

@@ -53,12 +53,6 @@ var Definitions = []Definition{
 		Name: "default_transaction_read_only", DefaultValue: "off",
 		apply: acceptFlag(func(c *Values) *bool { return &c.IsReadOnlyByDefault }), IsReported: true,
 	},
-	// kv.TxnOptions.CommitsDirectly says what this gains, why it is off and when to turn it on
-	// (journal/design/direct-commit.md).
-	{
-		Name: "direct_commit", DefaultValue: "off",
-		apply: acceptFlag(func(c *Values) *bool { return &c.CommitsDirectly }),
-	},
 	{Name: "extra_float_digits", DefaultValue: "1", apply: applyFloatDigits},
 	{
 		Name: "idle_in_transaction_session_timeout", DefaultValue: "0",

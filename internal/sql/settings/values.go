@@ -47,7 +47,6 @@ type Values struct {
 	HasISOIntervals, IsDayFirst              bool
 	IsDeferrableByDefault                    bool
 	IsLocalOnly                              bool
-	CommitsDirectly                          bool
 	ConstraintModes                          exec.ConstraintModes
 	FloatDigitsDropped                       int
 	IsReadOnlyByDefault, HasAdmissionControl bool

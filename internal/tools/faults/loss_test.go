@@ -41,7 +41,7 @@ func TestPermanentLoss(t *testing.T) {
 	})
 }
 
-// runPlainAndVaried calls run with both values of isVaried, which lets a seed add direct commits, a rewrite and a
+// runPlainAndVaried calls run with both values of isVaried, which lets a seed add a rewrite and a
 // lagging read replica. Only a plain run always checks the count of partial commits.
 func runPlainAndVaried(t *testing.T, run func(t *testing.T, isVaried bool)) {
 	for name, isVaried := range map[string]bool{"plain": false, "varied": true} {
@@ -112,7 +112,7 @@ func runLoss(t *testing.T, seed uint64, scenario func(*lossRun), isVaried bool) 
 	r.random.Shuffle(len(r.regions), func(i, j int) { r.regions[i], r.regions[j] = r.regions[j], r.regions[i] })
 	r.allowed.completeThrough = map[string]time.Time{}
 	variations := rand.New(rand.NewPCG(seed, 4))
-	r.workload = startLossWorkload(t, r.servers, isVaried && variations.IntN(2) == 0)
+	r.workload = startLossWorkload(t, r.servers)
 	time.Sleep(5 * time.Second)
 	// The loss comes before, during or after a move.
 	servertest.Execute(t, r.servers.Connect(r.getOperatorNode()), "SELECT regionsql.move_range('events', $1::text)",

@@ -50,7 +50,6 @@ type lossTransaction struct {
 	// acknowledgedAt is zero unless the client saw the commit succeed.
 	acknowledgedAt time.Time
 	hasFailed      bool
-	isDirect       bool
 }
 
 // isProbe reports whether t is too small to be a bulk transaction, and conflicts with no other.
@@ -58,12 +57,11 @@ func (t *lossTransaction) isProbe() bool { return len(t.rows) == 1 }
 
 // lossWorkload inserts rows through every node, and records enough to tell which of them a loss may take.
 type lossWorkload struct {
-	t                *testing.T
-	cluster          *servertest.Cluster
-	ctx              context.Context
-	cancel           context.CancelFunc
-	clients          sync.WaitGroup
-	hasDirectCommits bool
+	t       *testing.T
+	cluster *servertest.Cluster
+	ctx     context.Context
+	cancel  context.CancelFunc
+	clients sync.WaitGroup
 
 	mutex        sync.Mutex
 	transactions []*lossTransaction
@@ -73,13 +71,13 @@ type lossWorkload struct {
 	missedRows map[insertedRow]string
 }
 
-func startLossWorkload(t *testing.T, cluster *servertest.Cluster, hasDirectCommits bool) *lossWorkload {
+func startLossWorkload(t *testing.T, cluster *servertest.Cluster) *lossWorkload {
 	connection := cluster.Connect(1)
 	servertest.Execute(t, connection, lossSchema)
 	servertest.Execute(t, connection, `INSERT INTO totals SELECT region, id, 0
 		FROM unnest($1::text[]) region, generate_series(0, $2::int) id`, cluster.Regions, totalsPerRegion-1)
 	w := &lossWorkload{t: t, cluster: cluster, latestRows: map[string]insertedRow{},
-		missedRows: map[insertedRow]string{}, hasDirectCommits: hasDirectCommits}
+		missedRows: map[insertedRow]string{}}
 	w.ctx, w.cancel = context.WithCancel(t.Context())
 	t.Cleanup(w.stop)
 	for _, region := range cluster.Regions {
@@ -95,8 +93,7 @@ func (w *lossWorkload) stop() {
 	w.clients.Wait()
 }
 
-// startClients starts a client of node for probes, one for its own region and one for all homes. With
-// hasDirectCommits, a second one for all homes uses those.
+// startClients starts a client of node for probes, one for its own region and one for all homes.
 func (w *lossWorkload) startClients(node kv.NodeID, region string) {
 	w.startClient(node, 2, func(connection *pgx.Conn, _ *rand.Rand) {
 		w.runTransaction(connection, w.newTransaction(insertedRow{table: "probes", region: region}))
@@ -108,24 +105,14 @@ func (w *lossWorkload) startClients(node kv.NodeID, region string) {
 	})
 	homes := append(slices.Clone(w.cluster.Regions), topology.GlobalName)
 	homes = slices.DeleteFunc(homes, func(home string) bool { return home == region })
-	writeAllHomes := func(connection *pgx.Conn, random *rand.Rand, isDirect bool) {
+	w.startClient(node, 1, func(connection *pgx.Conn, random *rand.Rand) {
 		w.readLatestRow(connection, node, homes[random.IntN(len(homes))])
 		remote := insertedRow{table: "events", region: homes[random.IntN(len(homes))]}
 		if remote.region == topology.GlobalName {
 			remote.table = "notices"
 		}
-		transaction := w.newTransaction(receipt, event, remote)
-		transaction.isDirect = isDirect && remote.region != topology.GlobalName
-		w.runTransaction(connection, transaction)
-	}
-	w.startClient(node, 1, func(connection *pgx.Conn, random *rand.Rand) { writeAllHomes(connection, random, false) })
-	if w.hasDirectCommits {
-		w.startClient(node, 3, func(connection *pgx.Conn, random *rand.Rand) {
-			if _, err := connection.Exec(w.ctx, "SET direct_commit = on"); err == nil {
-				writeAllHomes(connection, random, true)
-			}
-		})
-	}
+		w.runTransaction(connection, w.newTransaction(receipt, event, remote))
+	})
 }
 
 // startRewrite gives events new indexes, unless the loss interrupts that.
@@ -315,11 +302,6 @@ func (w *lossWorkload) checkTransaction(transaction *lossTransaction, missing []
 		w.t.Errorf("transaction %v failed, but has stored rows", transaction.rows)
 	}
 	if transaction.acknowledgedAt.IsZero() && len(missing) == len(transaction.rows) {
-		return
-	}
-	// A direct commit whose outcome only the lost region had is aborted in all regions.
-	if transaction.isDirect && len(missing) == len(transaction.rows) && allowed.covers(transaction, missing[0].region) {
-		w.t.Logf("the direct commit %v is lost with its gateway's region", transaction.rows)
 		return
 	}
 	for _, row := range missing {

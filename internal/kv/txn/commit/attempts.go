@@ -22,24 +22,9 @@ type Attempts struct {
 	abortedThrough, last protocol.AttemptNumber
 	// inDoubt, unless zero, is an attempt that its participants may have committed without the gateway
 	// knowing. Aborting it in one group could contradict its commit in another (S14).
-	inDoubt   protocol.AttemptNumber
-	dependent dependentAttempt
+	inDoubt protocol.AttemptNumber
 	// awaitsPartitionedRegion is set if the latest request found another region unreachable.
 	awaitsPartitionedRegion bool
-}
-
-// dependentAttempt describes the last attempt if it has the mode protocol.Dependent. If the only work of a
-// direct commit in another region is one escrow update, that statement logs its delta as such an attempt.
-// The commit gives its local attempt the same number, and needs no round trip between regions:
-//
-//	gateway ---- escrow, attempt n ----> remote group    logged, in doubt
-//	gateway ---- prepare, attempt n ---> local groups    committed once all have logged it
-//	gateway ---- finish -------------> remote group    or it asks the coordinator, a local group
-type dependentAttempt struct {
-	// group is zero unless the attempt may be logged and is neither aborted nor continued by the commit.
-	group, coordinator kv.GroupID
-	// validThrough bounds the prepares that can commit the attempt, since group may abort it afterwards.
-	validThrough hlc.Timestamp
 }
 
 // Reset makes r describe txn, which has no lock yet. It keeps r's memory.
@@ -64,34 +49,18 @@ func (r *Attempts) CanCommit(attempt protocol.AttemptNumber) bool { return attem
 // StartGlobalAttempt returns a new attempt, which commits only if a record in the global log names it.
 func (r *Attempts) StartGlobalAttempt() protocol.AttemptNumber { return r.startAttempt() }
 
-// StartDependentAttempt returns a new attempt for group, which will have the outcome of an attempt in
-// coordinator that is prepared by validThrough.
-func (r *Attempts) StartDependentAttempt(
-	group, coordinator kv.GroupID, validThrough hlc.Timestamp,
-) protocol.AttemptNumber {
-	attempt := r.startAttempt()
-	r.dependent = dependentAttempt{group, coordinator, validThrough}
-	return attempt
-}
-
-// HasDependentAttempt reports whether the last attempt is a dependent one that a commit can still use.
-func (r *Attempts) HasDependentAttempt() bool { return r.dependent.group != 0 }
-
 func (r *Attempts) startAttempt() protocol.AttemptNumber {
 	// A participant takes a higher number as proof that the earlier attempts have failed.
-	invariant.Assert(r.inDoubt == 0 && !r.HasDependentAttempt(), "no attempt starts while another may commit by itself")
+	invariant.Assert(r.inDoubt == 0, "no attempt starts while another may commit by itself")
 	r.last++
 	return r.last
 }
 
 // startLocalAttempt returns an attempt that commits as soon as all its participants have logged it, and is
-// therefore in doubt. It continues the dependent attempt, if there is one.
+// therefore in doubt.
 func (r *Attempts) startLocalAttempt() protocol.AttemptNumber {
-	if !r.HasDependentAttempt() {
-		r.startAttempt()
-	}
-	r.inDoubt, r.dependent = r.last, dependentAttempt{}
-	return r.last
+	r.inDoubt = r.startAttempt()
+	return r.inDoubt
 }
 
 // recordRefusal records that one participant will never log the attempt in doubt.
@@ -135,7 +104,7 @@ func (r *Attempts) announceSingleHold(group kv.GroupID) protocol.Finish {
 // Abort aborts every attempt so far and releases the locks.
 func (r *Attempts) Abort() protocol.Finish {
 	invariant.Assert(r.inDoubt == 0, "a gateway aborts no attempt in doubt")
-	r.abortedThrough, r.dependent = r.last, dependentAttempt{}
+	r.abortedThrough = r.last
 	return protocol.Finish{Groups: r.groups, Txn: r.txn, Attempt: r.last}
 }
 

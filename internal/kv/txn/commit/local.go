@@ -10,51 +10,20 @@ import (
 	"regionsql/internal/kv/protocol"
 )
 
-// A local attempt commits once every participant has logged it. A direct commit runs
-// it across regions. The safety rules do not depend on distance, but a reader of a prepared
-// row waits for the outcome, which then crosses regions.
+// A local attempt commits once every participant has logged it.
 
 const (
 	// A prepare must reach its leader within a window, which doubles each time that it does not. A
 	// short one keeps recovery quick and does not delay writes to leased global rows.
 	minPrepareWindow     = 60 * time.Millisecond
 	prepareWindowPerByte = 20 * time.Nanosecond
-	// maxDirectExpiries is the number of expired attempts after which the global log commits instead.
-	// Without a read lease, ValidThrough may never lie far enough ahead for a prepare to cross regions.
-	maxDirectExpiries = 2
 )
 
 func (m *Machine) startLocalAttempt(now hlc.Timestamp) {
-	var delay time.Duration
-	for _, participant := range m.plan.Participants {
-		if participant.Prepare.Group != m.attempts.dependent.group {
-			delay = max(delay, participant.OneWayDelay)
-		}
-	}
-	window := minPrepareWindow + time.Duration(m.plan.ByteCount)*prepareWindowPerByte + delay
+	window := minPrepareWindow + time.Duration(m.plan.ByteCount)*prepareWindowPerByte
 	window = min(window<<min(m.expiryCount, 8), protocol.MaxPrepareWindow)
 	m.attemptStart = now
 	m.effects.State, m.effects.GlobalReads, m.effects.Timestamp = Validating, m.plan.GlobalReads, now.Add(window)
-}
-
-// canCommitDependentAttempt reports whether a local attempt that includes the coordinator, together with
-// the dependent attempt, is exactly the transaction.
-func (m *Machine) canCommitDependentAttempt(now hlc.Timestamp) bool {
-	attempt := m.attempts.dependent
-	dependent := m.plan.FindParticipant(attempt.group)
-	if dependent == nil || len(dependent.LoggedAttempts) == 0 || m.plan.FindParticipant(attempt.coordinator) == nil {
-		return false
-	}
-	if dependent.Prepare.HasAssignments() {
-		// Only a participant's commit dependencies are awaited (S17).
-		return false
-	}
-	for _, participant := range m.plan.Participants {
-		if participant != dependent && m.isRemote(participant) {
-			return false
-		}
-	}
-	return now < attempt.validThrough && !m.needsGlobalLog()
 }
 
 func (m *Machine) handleValidation(result Result) {
@@ -64,11 +33,6 @@ func (m *Machine) handleValidation(result Result) {
 		return
 	}
 	m.validThrough = result.Timestamp
-	dependent := m.attempts.dependent
-	if dependent.group != 0 {
-		m.plan.removeParticipant(dependent.group)
-		m.validThrough = min(m.validThrough, dependent.validThrough)
-	}
 	invariant.Assert(len(m.plan.Participants) > 0, "a local attempt has a participant")
 	mode := protocol.OnePhase
 	var groups []kv.GroupID
@@ -84,8 +48,8 @@ func (m *Machine) handleValidation(result Result) {
 	m.clearMessages()
 	for _, participant := range m.plan.Participants {
 		prepare := &participant.Prepare
-		prepare.ValidThrough, prepare.Participants, prepare.Dependent = m.validThrough, groups, dependent.group
-		prepare.IsSkippable = !hasAssignments && dependent.group == 0
+		prepare.ValidThrough, prepare.Participants = m.validThrough, groups
+		prepare.IsSkippable = !hasAssignments
 		m.addPrepare(participant, attempt, mode)
 	}
 	m.effects.State = Preparing
@@ -173,7 +137,7 @@ func (m *Machine) abandonLocalAttempt() {
 	m.attempts.recordRefusal()
 	refusal := m.effects.Refusal
 	prepare := m.plan.FindParticipant(refusal.Group).Prepare
-	if prepare.Mode == protocol.Parallel || prepare.Dependent != 0 {
+	if prepare.Mode == protocol.Parallel {
 		m.effects.Notice = m.attempts.AbortForRetry()
 	}
 	switch refusal.Status {

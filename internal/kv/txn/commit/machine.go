@@ -1,7 +1,7 @@
 // Package commit is the gateway's side of the commit protocols, as a state machine without I/O. Each
 // state names the operation whose result it awaits. The caller performs that and passes the result to Step.
 //
-//	local, direct:  Planning -> Validating -> Preparing ------------> Committed
+//	local:          Planning -> Validating -> Preparing ------------> Committed
 //	                                             `-> InDoubt -------> Committed or Unknown
 //	global:         Planning -> PreparingGlobal -> Deciding --------> CommitWait -> Committed
 //	                                                  `-> Fencing --> CommitWait or Unknown
@@ -70,8 +70,6 @@ func (s State) IsFinal() bool { return s >= Committed }
 type Options struct {
 	// Region is that of the gateway.
 	Region kv.RegionID
-	// CommitsDirectly is kv.TxnOptions.CommitsDirectly.
-	CommitsDirectly bool
 	// IsBulk is set if the writes are staged runs, which only the global log can commit (S15).
 	IsBulk   bool
 	Priority protocol.Priority
@@ -204,35 +202,18 @@ func (m *Machine) stepUndecided(event *Event, now hlc.Timestamp) {
 }
 
 func (m *Machine) startAttempt(now hlc.Timestamp) {
-	switch {
-	case m.attempts.HasDependentAttempt() && !m.canCommitDependentAttempt(now):
-		// The state stays Planning, because the plan counts on that attempt.
-		m.effects.Notice = m.attempts.AbortForRetry()
-	case m.needsGlobalLog():
+	if m.needsGlobalLog() {
 		m.effects.Kind = kv.GlobalCommit
 		m.startGlobalAttempt(now)
-	case slices.ContainsFunc(m.plan.Participants, m.isRemote):
-		m.effects.Kind = kv.DirectCommit
-		m.startLocalAttempt(now)
-	default:
-		m.effects.Kind = kv.LocalCommit
-		m.startLocalAttempt(now)
+		return
 	}
+	m.effects.Kind = kv.LocalCommit
+	m.startLocalAttempt(now)
 }
 
 func (m *Machine) needsGlobalLog() bool {
-	if m.options.IsBulk || len(m.plan.GlobalWrites) > 0 || m.attempts.HasLocksIn(kv.GlobalGroup) {
-		return true
-	}
-	if m.options.CommitsDirectly && m.expiryCount < maxDirectExpiries {
-		return false
-	}
-	for _, participant := range m.plan.Participants {
-		if m.isRemote(participant) {
-			return true
-		}
-	}
-	return false
+	return m.options.IsBulk || len(m.plan.GlobalWrites) > 0 || m.attempts.HasLocksIn(kv.GlobalGroup) ||
+		slices.ContainsFunc(m.plan.Participants, m.isRemote)
 }
 
 func (m *Machine) isRemote(participant *Participant) bool {

@@ -2,7 +2,6 @@ package commit
 
 import (
 	"slices"
-	"time"
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -30,9 +29,8 @@ type Participant struct {
 	// OldestLoggedAt is their lowest prepare timestamp.
 	LoggedAttempts []protocol.Participant
 	OldestLoggedAt hlc.Timestamp
-	// IsLeaderReachable is needed only with LoggedAttempts, and OneWayDelay only for a direct commit.
+	// IsLeaderReachable is needed only with LoggedAttempts.
 	IsLeaderReachable bool
-	OneWayDelay       time.Duration
 }
 
 // FindParticipant returns the participant in group, or nil.

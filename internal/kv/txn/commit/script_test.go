@@ -19,8 +19,8 @@ import (
 // TestScripts runs testdata/. Times are milliseconds. Group 1 is the global group, groups 2 and 3 are in
 // the gateway's region, and the others are remote. Each command prints the effects of its step.
 //
-//	begin [direct] [bulk] [locked=(GROUP,...)]            start a transaction
-//	escrow group=G at=T [coordinator=G valid-through=T]   a statement logs its delta in G
+//	begin [bulk] [locked=(GROUP,...)]                     start a transaction
+//	escrow group=G at=T                                   a statement logs its delta in G
 //	plan groups=(G,...) now=T [assigns=(G,...)] [global-write] [unreachable]
 //	reply STATUS[=T]... [error] [now=T]                   the results of the awaited operation
 func TestScripts(t *testing.T) {
@@ -64,9 +64,7 @@ func (s *script) runCommand(t *testing.T, data *datadriven.TestData) string {
 		for _, group := range parseNumbers(t, data, "locked") {
 			s.attempts.AddGroup(kv.GroupID(group))
 		}
-		s.machine.Start(&s.attempts, Options{
-			Region: 1, CommitsDirectly: data.HasArg("direct"), IsBulk: data.HasArg("bulk"),
-		})
+		s.machine.Start(&s.attempts, Options{Region: 1, IsBulk: data.HasArg("bulk")})
 		return ""
 	case "escrow":
 		return s.logDelta(t, data)
@@ -84,12 +82,7 @@ func (s *script) logDelta(t *testing.T, data *datadriven.TestData) string {
 	delta := loggedDelta{timestamp: parseTime(t, data, "at")}
 	delta.Group = kv.GroupID(parseNumbers(t, data, "group")[0])
 	s.attempts.AddGroup(delta.Group)
-	if data.HasArg("coordinator") {
-		coordinator := kv.GroupID(parseNumbers(t, data, "coordinator")[0])
-		delta.Attempt = s.attempts.StartDependentAttempt(delta.Group, coordinator, parseTime(t, data, "valid-through"))
-	} else {
-		delta.Attempt = s.attempts.StartGlobalAttempt()
-	}
+	delta.Attempt = s.attempts.StartGlobalAttempt()
 	s.deltas = append(s.deltas, delta)
 	return fmt.Sprintln("attempt", delta.Attempt)
 }
@@ -194,9 +187,6 @@ func formatRequest(request protocol.Request) string {
 		output := fmt.Sprintf("prepare attempt %d, %s", request.Attempt, modeNames[request.Mode])
 		if request.Mode == protocol.OnePhase || request.Mode == protocol.Parallel {
 			output += ", valid through " + formatTime(request.ValidThrough)
-		}
-		if request.Dependent != 0 {
-			output += fmt.Sprint(", dependent ", request.Dependent)
 		}
 		return output
 	case *protocol.CommitRequest:

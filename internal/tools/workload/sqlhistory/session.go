@@ -28,15 +28,14 @@ func openSession(target *client.Target, region string, nodeIndex int, settings m
 
 // sessionPool holds the sessions that successive histories reuse.
 type sessionPool struct {
-	target             *client.Target
-	random             *rand.Rand
-	allowsDirectCommit bool
+	target *client.Target
+	random *rand.Rand
 	// The first session of each region has the default settings, and the others have random ones.
 	byRegion map[string][]*session
 }
 
-func newSessionPool(target *client.Target, random *rand.Rand, allowsDirectCommit bool) *sessionPool {
-	return &sessionPool{target, random, allowsDirectCommit, map[string][]*session{}}
+func newSessionPool(target *client.Target, random *rand.Rand) *sessionPool {
+	return &sessionPool{target, random, map[string][]*session{}}
 }
 
 func (p *sessionPool) addSession(region string, settings map[string]string) {
@@ -74,9 +73,6 @@ func (p *sessionPool) drawSettings() map[string]string {
 	settings := map[string]string{}
 	if p.random.IntN(5) == 0 {
 		settings[pick(p.random, "lock_timeout", "statement_timeout")] = pick(p.random, "20ms", "100ms", "400ms")
-	}
-	if p.allowsDirectCommit && p.random.IntN(2) == 0 {
-		settings["direct_commit"] = "on"
 	}
 	return settings
 }

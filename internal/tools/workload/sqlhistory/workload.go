@@ -110,7 +110,6 @@ func (w *Workload) Run(ctx context.Context, injectFaults func()) {
 	random := rand.New(rand.NewPCG(0, w.config.Seed))
 	forkRandom := func() *rand.Rand { return rand.New(rand.NewPCG(random.Uint64(), 0)) }
 	var tasks sync.WaitGroup
-	allowsDirectCommit := random.IntN(3) == 0 && !w.target.IsPostgreSQL
 	if !w.target.IsPostgreSQL {
 		for _, changed := range changedTables[w.config.Seed%uint64(len(changedTables))] {
 			changes := forkRandom()
@@ -123,7 +122,7 @@ func (w *Workload) Run(ctx context.Context, injectFaults func()) {
 		}
 	}
 	for range w.config.Concurrency {
-		sessions := newSessionPool(w.target, forkRandom(), allowsDirectCommit)
+		sessions := newSessionPool(w.target, forkRandom())
 		tasks.Go(func() {
 			w.runHistories(ctx, starting, sessions, func() *history {
 				return drawHistory(w.config.Seed, int(w.lastHistoryID.Add(1)), w.homes)
@@ -131,7 +130,7 @@ func (w *Workload) Run(ctx context.Context, injectFaults func()) {
 		})
 	}
 	for range 1 + w.config.Concurrency/derivedRegionDivisor {
-		sessions := newSessionPool(w.target, forkRandom(), allowsDirectCommit)
+		sessions := newSessionPool(w.target, forkRandom())
 		tasks.Go(func() {
 			w.runHistories(ctx, starting, sessions, func() *history {
 				return drawDerivedRegionHistory(w.config.Seed, int(w.lastDerivedRegionID.Add(-1)), w.homes)
@@ -310,7 +309,7 @@ func (w *Workload) Finish(ctx context.Context) (*Result, error) {
 	var readers sync.WaitGroup
 	for i := range w.config.Concurrency {
 		readers.Go(func() {
-			sessions := newSessionPool(w.target, rand.New(rand.NewPCG(w.config.Seed, uint64(i))), false)
+			sessions := newSessionPool(w.target, rand.New(rand.NewPCG(w.config.Seed, uint64(i))))
 			defer sessions.close()
 			for ctx.Err() == nil {
 				h := w.takeUnreadHistory(time.Now().Add(finalReadDelay))
