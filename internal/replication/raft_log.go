@@ -1,13 +1,13 @@
 package replication
 
 import (
-	"fmt"
 	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/kv"
 )
 
@@ -53,7 +53,7 @@ func newRaftLog(state *baseRecord) *raftLog {
 // assertNoError checks the result of an in-memory operation whose arguments were validated.
 func assertNoError(err error) {
 	if err != nil {
-		panic(fmt.Sprintf("replication: violated invariant: %v", err))
+		invariant.Failf("replication: %v", err)
 	}
 }
 

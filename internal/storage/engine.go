@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"regionsql/internal/base/background"
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/kv"
 )
 
@@ -341,5 +342,5 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 
 // Fatalf must not return: Pebble calls it when its state on disk is undetermined.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic(fmt.Sprintf("storage: "+format, arguments...))
+	invariant.Failf("storage: "+format, arguments...)
 }

@@ -11,6 +11,7 @@ var mutations = slices.Concat(
 	skippedPrepareMutations,
 	clockMutations,
 	healthMutations,
+	faultMutations,
 	replicaMutations,
 	replicaMemoryMutations,
 	replicationMutations,

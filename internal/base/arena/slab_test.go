@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+
+	"regionsql/internal/base/invariant"
 )
 
 // Each list is referenced only from an object in the slab, which the garbage collector does not scan.
@@ -67,10 +69,7 @@ func TestFreeingTwiceViolatesAnInvariant(t *testing.T) {
 	var slab Slab
 	object := NewObject[int](&slab)
 	FreeObject(&slab, object)
-	defer func() {
-		if recover() == nil {
-			t.Error("the second FreeObject succeeded")
-		}
-	}()
-	FreeObject(&slab, object)
+	if invariant.CaptureViolation(func() { FreeObject(&slab, object) }) == "" {
+		t.Error("the second FreeObject succeeded")
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/latch"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -137,6 +138,7 @@ func (r *Replica) beginStep() replica.Instant {
 
 // finishStep resumes the requests whose locks the step has released, releases the mutex, and performs the effects.
 func (r *Replica) finishStep() {
+	invariant.AssertNoPanic(recover()) // A deferred call must not publish the state of a step that panicked.
 	if leader := r.state.Leader; leader != nil && leader.Locks.HasResumable() {
 		r.state.ResumeLockWaiters(r.readTimeLocked)
 	}

@@ -1,12 +1,15 @@
 package host
 
 import (
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
 )
 
-// serve runs a request on this node's replica of its group.
+// serve runs a request on this node's replica of its group. A local gateway calls it, and finish, on the goroutine
+// of a client's connection, which recovers panics.
 func (h *Host) serve(request protocol.Request, responder protocol.Responder) {
+	defer invariant.ExitOnPanic()
 	group, _ := request.Route()
 	r := h.findReplica(group)
 	if r == nil {
@@ -67,6 +70,7 @@ func (r *Replica) runAndRelease(operation replica.PooledOperation) {
 }
 
 func (h *Host) finish(notice *protocol.Finish) {
+	defer invariant.ExitOnPanic()
 	for _, group := range notice.Groups {
 		r := h.findReplica(group)
 		if r == nil {

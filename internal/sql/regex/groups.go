@@ -2,9 +2,9 @@ package regex
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
-	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/pgerror"
 )
 
@@ -85,7 +85,9 @@ func (d *divider) chooseEnd(f *fragment, span Span, minimum int, restStarts *off
 			}
 		}
 	}
-	invariant.Assert(chosen >= 0, "a span that a fragment matches can be divided among its children")
+	if chosen < 0 { // A bug, but it affects no shared state, so only the statement fails.
+		pgerror.Raise(fmt.Errorf("internal error: cannot divide the match %v of a regular expression", span))
+	}
 	return chosen
 }
 

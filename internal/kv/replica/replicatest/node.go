@@ -1,12 +1,12 @@
 package replicatest
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"regionsql/internal/base/invariant"
 	"regionsql/internal/base/latch"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv/mvcc"
@@ -89,13 +89,9 @@ func ExpectReplies(t testing.TB, state *replica.State, expected ...protocol.Stat
 // ExpectViolation checks that step fails an assertion whose description contains expected.
 func ExpectViolation(t testing.TB, expected string, step func()) {
 	t.Helper()
-	defer func() {
-		description := fmt.Sprint(recover())
-		if !strings.HasPrefix(description, "invariant violated") || !strings.Contains(description, expected) {
-			t.Errorf("got panic %q, expected a violation with %q", description, expected)
-		}
-	}()
-	step()
+	if description := invariant.CaptureViolation(step); !strings.Contains(description, expected) {
+		t.Errorf("got the violation %q, expected one with %q", description, expected)
+	}
 }
 
 // Responder names the caller of a request. A machine never calls it: its replies are effects.

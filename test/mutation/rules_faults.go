@@ -1,0 +1,7 @@
+package main
+
+// faultMutations remove the handling of a node's own faults: bugs, stalled stores, damaged files and bad clocks.
+var faultMutations = []mutation{
+	{"kv/host", "TestPanicInAReplicaStepEndsTheProcess", "kv/host/replica.go", "AssertNoPanic(recover())", "AssertNoPanic(nil)"},
+	{"kv/host", "TestPanicInAReplicaStepEndsTheProcess", "base/invariant/invariant.go", "AssertNoPanic(recover())", ""},
+}
