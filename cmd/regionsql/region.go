@@ -117,12 +117,16 @@ func newRecoverCommand(shared *nodeOptions) *cobra.Command {
 func (o *recoverOptions) runRecovery(command *cobra.Command, name string, backup io.Reader) error {
 	ctx, cancel := context.WithTimeout(command.Context(), o.timeout)
 	defer cancel()
+	return o.sendStatement(ctx, command.OutOrStdout(), name, backup)
+}
+
+func (o *recoverOptions) sendStatement(ctx context.Context, output io.Writer, name string, backup io.Reader) error {
 	config, err := pgconn.ParseConfig(o.url)
 	if err != nil {
 		return err
 	}
 	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) {
-		fmt.Fprintln(command.OutOrStdout(), notice.Message)
+		fmt.Fprintln(output, notice.Message)
 	}
 	config.RuntimeParams["statement_timeout"] = "0"
 	config.RuntimeParams["admission_control"] = "off"

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"regionsql/internal/tools/workload/client"
 	"regionsql/internal/tools/workload/report"
@@ -28,6 +29,8 @@ type CheckResult struct {
 	UnknownCount      int `json:"unknown_order_count"`
 	StoredOrderCount  int `json:"stored_order_count"`
 	StockRowCount     int `json:"stock_row_count"`
+	// DiscardedOrderCount counts the acknowledged orders that CheckAfterRecovery allows to be missing, and that are.
+	DiscardedOrderCount int `json:"discarded_order_count,omitempty"`
 	// LateStockRowCount counts the rows changed by orders of unknown outcome that committed during the check.
 	LateStockRowCount int              `json:"late_stock_row_count"`
 	Violations        []report.Finding `json:"violations"`
@@ -52,10 +55,11 @@ func (r *CheckResult) WriteText(w io.Writer) {
 // audit is the state of one call of Check. Each task applies its findings only
 // after its last statement has succeeded, which makes it safe to retry.
 type audit struct {
-	target     *client.Target
-	dataset    Dataset
-	design     *design
-	violations report.Tally
+	target      *client.Target
+	dataset     Dataset
+	design      *design
+	violations  report.Tally
+	keptThrough map[string]time.Time
 
 	mutex        sync.Mutex
 	result       CheckResult
@@ -71,11 +75,19 @@ type audit struct {
 // logDirectory are stored if and only if they were acknowledged, every order's
 // total and prices are right, and every stock row matches the orders.
 func Check(ctx context.Context, target *client.Target, logDirectory string, progress io.Writer) (*CheckResult, error) {
+	return CheckAfterRecovery(ctx, target, logDirectory, progress, nil)
+}
+
+// CheckAfterRecovery is Check with one exception: a local order of a region in keptThrough may be missing, together
+// with its reservations, if it was acknowledged after that region's time.
+func CheckAfterRecovery(ctx context.Context, target *client.Target, logDirectory string, progress io.Writer,
+	keptThrough map[string]time.Time,
+) (*CheckResult, error) {
 	dataset, err := ReadDataset(ctx, target, target.PrimaryRegion)
 	if err != nil {
 		return nil, err
 	}
-	a := &audit{target: target, dataset: dataset, design: dataset.getDesign(),
+	a := &audit{target: target, dataset: dataset, design: dataset.getDesign(), keptThrough: keptThrough,
 		soldUnits: make([]int, dataset.ProductCount*len(target.Regions)), unknownUnits: map[int]int{}}
 	if a.unseenOrders, a.result.OrderLogCount, err = readOrderLogs(logDirectory, dataset); err != nil {
 		return nil, err
@@ -127,7 +139,11 @@ func (a *audit) checkAllOrders(ctx context.Context, progress io.Writer) error {
 		return err
 	}
 	for id, order := range a.unseenOrders {
-		if order.Outcome == orderAcknowledged {
+		switch {
+		case order.Outcome != orderAcknowledged:
+		case a.mayBeDiscarded(order):
+			a.result.DiscardedOrderCount++
+		default:
 			a.violations.Addf(lostOrder, "acknowledged order %v is not stored", id)
 		}
 	}
@@ -135,6 +151,15 @@ func (a *audit) checkAllOrders(ctx context.Context, progress io.Writer) error {
 		a.violations.Addf(lostOrder, "%d preloaded orders are stored, expected %d", a.preloadedCount, expectedPreloadedCount)
 	}
 	return nil
+}
+
+func (a *audit) mayBeDiscarded(order loggedOrder) bool {
+	for region, keptThrough := range a.keptThrough {
+		if slices.Index(a.target.Regions, region) == int(order.RegionIndex) {
+			return !order.IsCrossRegion && order.FinishedAtNanoseconds > keptThrough.UnixNano()
+		}
+	}
+	return false
 }
 
 type storedOrder struct {

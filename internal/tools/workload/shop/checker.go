@@ -38,6 +38,8 @@ type checker struct {
 	maxClockOffset time.Duration
 	// hasOtherWriters is set when other processes drive other regions. The ceilings then bound nothing.
 	hasOtherWriters bool
+	// mayHaveLostCommits is Config.MayHaveLostCommits.
+	mayHaveLostCommits func(region string) bool
 
 	origin        time.Time
 	priceVersions []counter // by SKU
@@ -71,8 +73,16 @@ func (c *checker) getCeiling(value *counter) int {
 	return value.getCeiling()
 }
 
+func (c *checker) getStockRegion(stockIndex int) string {
+	return c.regions[stockIndex/c.dataset.ProductCount]
+}
+
+func (c *checker) mayHaveLostSales(stockIndex int) bool {
+	return c.mayHaveLostCommits != nil && c.mayHaveLostCommits(c.getStockRegion(stockIndex))
+}
+
 func (c *checker) describeStock(stockIndex int) string {
-	return fmt.Sprintf("stock (%s, %d)", c.regions[stockIndex/c.dataset.ProductCount], stockIndex%c.dataset.ProductCount+1)
+	return fmt.Sprintf("stock (%s, %d)", c.getStockRegion(stockIndex), stockIndex%c.dataset.ProductCount+1)
 }
 
 // reportf records a violation in an answer from node.
@@ -130,7 +140,7 @@ func (c *checker) checkAvailable(node client.Node, staleKind string, stockIndex,
 		c.reportf(node, wrongResult, "%s is missing", c.describeStock(stockIndex))
 	case available < 0:
 		c.reportf(node, oversell, "%s has available = %d", c.describeStock(stockIndex), available)
-	case available > initialStock-floor:
+	case available > initialStock-floor && !c.mayHaveLostSales(stockIndex):
 		c.reportf(node, staleKind, "%s has available = %d, but %d was acknowledged or read earlier", c.describeStock(stockIndex), available, initialStock-floor)
 	case available < initialStock-ceiling:
 		c.reportf(node, uncommittedRead, "%s has available = %d, expected at least %d", c.describeStock(stockIndex), available, initialStock-ceiling)
@@ -156,7 +166,7 @@ func (c *checker) checkSoldOut(node client.Node, lines ...cartLine) {
 // acknowledgeSale records a confirmed reservation.
 func (c *checker) acknowledgeSale(node client.Node, stockIndex int, sold increment) {
 	c.sales.acknowledge(stockIndex, sold, func() time.Duration { return time.Since(c.origin) })
-	if excess := sold.counter.getFloor() - initialStock; excess > 0 {
+	if excess := sold.counter.getFloor() - initialStock; excess > 0 && !c.mayHaveLostSales(stockIndex) {
 		c.reportf(node, oversell, "%s confirmed %d units more than it had, or than it reported", c.describeStock(stockIndex), excess)
 	}
 }

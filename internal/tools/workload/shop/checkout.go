@@ -52,7 +52,9 @@ func (s *session) checkOut() *checkout {
 	s.record(series, s.scheduled, err)
 	s.recordIfExact(err)
 	entry := loggedOrder{ID: c.orderID, Outcome: c.outcome, Total: int64(c.total), RegionIndex: uint8(s.index), ShopperID: int64(s.shopperID)}
+	entry.FinishedAtNanoseconds = time.Now().UnixNano()
 	for _, line := range s.lines {
+		entry.IsCrossRegion = entry.IsCrossRegion || s.getStockRegion(line.stockIndex) != s.name
 		entry.Digest += digestLine(s.index, s.shopperID, line.stockIndex, line.quantity)
 	}
 	s.orderLog.append(entry)

@@ -66,6 +66,9 @@ type Config struct {
 	// MayRefuseReads, if set, reports whether reads in or of region are expected to fail at present. A locality
 	// probe that fails is then not sampled. Any other failed probe counts as a read that is not local.
 	MayRefuseReads func(region string) bool
+	// MayHaveLostCommits, if set, reports whether a recovery may have discarded local commits of region. Its stock
+	// can then exceed what was acknowledged or read earlier.
+	MayHaveLostCommits func(region string) bool
 
 	// LogDirectory receives the order log that Check reads.
 	LogDirectory string

@@ -32,6 +32,10 @@ type loggedOrder struct {
 	// RegionIndex and ShopperID complete the primary key.
 	RegionIndex uint8
 	ShopperID   int64
+	// IsCrossRegion is set if a line was reserved in another region.
+	IsCrossRegion bool
+	// FinishedAtNanoseconds is the Unix time at which the client had Outcome.
+	FinishedAtNanoseconds int64
 }
 
 func digestLine(regionIndex, shopperID, stockIndex, quantity int) uint64 {
@@ -47,7 +51,7 @@ type orderLog struct {
 
 // getOrderLogPattern names the version of loggedOrder, so that a log with another layout is never read.
 func getOrderLogPattern(dataset Dataset) string {
-	return fmt.Sprintf("shop-v2-%x-*.orders", dataset.id)
+	return fmt.Sprintf("shop-v3-%x-*.orders", dataset.id)
 }
 
 func createOrderLog(directory string, dataset Dataset) (*orderLog, error) {

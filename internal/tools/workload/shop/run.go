@@ -83,6 +83,7 @@ func Run(ctx context.Context, target *client.Target, config Config) (*report.Rep
 		checker: newChecker(target, dataset, hasOtherWriters), config: config, target: target,
 		sampler: newProductSampler(dataset, config.IsUniform, config.Seed),
 	}
+	r.mayHaveLostCommits = config.MayHaveLostCommits
 	if r.orderLog, err = createOrderLog(config.LogDirectory, dataset); err != nil {
 		return nil, err
 	}
