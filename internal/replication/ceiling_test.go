@@ -11,7 +11,7 @@ import (
 // clearCeiling leaves a stopped node without a ceiling, as a log of format version 3 is.
 func (c *cluster) clearCeiling(id kv.NodeID) {
 	log, err := wal.Open(wal.Options{FS: c.nodes[id].disk, Directory: "/wal", SegmentSize: 32 << 10},
-		func([]byte) error { return nil })
+		func(wal.Position, []byte) error { return nil })
 	c.requireNoError(err)
 	var writer logWriter
 	writer.addRecord(new(ceilingRecord))

@@ -141,7 +141,8 @@ func (c *cluster) startNode(n *testNode, view *topology.Topology) {
 		Node: n.id, Clock: clock, Transport: n.transport, Engine: engine,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.id),
 		FS:     errorfs.Wrap(n.disk, errorfs.InjectorFunc(n.injectDiskFault)), Directory: "/wal", SegmentSize: 32 << 10,
-		LogMarker: &n.marker, OtherLogMarkers: n.otherMarkers, PersistentMarkers: &n.savedMarkers,
+		WitnessDirectory: "/witness",
+		LogMarker:        &n.marker, OtherLogMarkers: n.otherMarkers, PersistentMarkers: &n.savedMarkers,
 		DiskCheck: n.diskCheck, UsesStopRecords: n.usesStopRecords, MeasureDisk: n.measureDisk,
 		GetQueueDelay: func() time.Duration { return time.Duration(n.queueDelay.Load()) },
 		OpenStateMachine: func(placement *topology.Group, group *Group) StateMachine {

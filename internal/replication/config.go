@@ -9,6 +9,7 @@ import (
 	"regionsql/internal/base/eventloop"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/replication/witness"
 	"regionsql/internal/storage"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport"
@@ -29,6 +30,8 @@ type Config struct {
 	// FS and Directory locate the write-ahead log.
 	FS        vfs.FS
 	Directory string
+	// WitnessDirectory locates the witnessed logs on FS.
+	WitnessDirectory string
 	// SegmentSize is the size of a log file in bytes; zero selects wal.DefaultSegmentSize.
 	SegmentSize int64
 	// LogMarker is what the previous process on this machine left, or the zero value. It must not be nil.
@@ -48,6 +51,9 @@ type Config struct {
 	// CloseStateMachine is called after the last call to a state machine whose data is about to be
 	// destroyed. Manager.Close does not call it.
 	CloseStateMachine func(kv.GroupID)
+	// OnWitnessSync, unless nil, receives the closed timestamps that a sync of the witnessed logs has made
+	// durable (X1). It must not block or retain its argument.
+	OnWitnessSync func([]witness.Progress)
 	// CheckRecoverable returns an error if other nodes cannot replace a corrupt log, which is then left in place.
 	CheckRecoverable func() error
 	// OnStorageError reports the first failure of the disk, after which the manager takes no part in

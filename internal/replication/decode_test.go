@@ -46,7 +46,7 @@ func FuzzLogRecords(f *testing.F) {
 	f.Add(seed.pending)
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		r := newRecovery()
-		err := r.replayFrame(frame)
+		err := r.replayFrame(wal.Position{}, frame)
 		if err == nil {
 			_, err = r.buildLogs()
 		}

@@ -25,16 +25,17 @@ type Group struct {
 	// storeUsers counts the state machine calls and snapshot transfers in progress.
 	storeUsers sync.WaitGroup
 
-	isWoken           atomic.Bool
-	wasRead           atomic.Bool
-	awaitsVoters      atomic.Bool
-	leaseExpiry       atomic.Int64 // monotonic time; zero unless the state machine leads
-	leaseCeiling      atomic.Int64 // the highest timestamp that the lease covers
-	leaderHint        atomic.Uint32
-	publishedClosed   atomic.Int64 // the timestamp of closed
-	lead              atomic.Int64
-	idleLeadExtension atomic.Int64 // non-zero during a TakeProposals that the next follows after idleCloseInterval
-	durablePosition   atomic.Pointer[closedTimestamp]
+	isWoken            atomic.Bool
+	wasRead            atomic.Bool
+	awaitsVoters       atomic.Bool
+	exportAwaitedUntil atomic.Int64 // monotonic time
+	leaseExpiry        atomic.Int64 // monotonic time; zero unless the state machine leads
+	leaseCeiling       atomic.Int64 // the highest timestamp that the lease covers
+	leaderHint         atomic.Uint32
+	publishedClosed    atomic.Int64 // the timestamp of closed
+	lead               atomic.Int64
+	idleLeadExtension  atomic.Int64 // non-zero during a TakeProposals that the next follows after idleCloseInterval
+	durablePosition    atomic.Pointer[closedTimestamp]
 
 	// The fields below are guarded by Manager.mu.
 	placement  *topology.Group
@@ -114,6 +115,15 @@ func (g *Group) LeadTime() time.Duration {
 func (g *Group) NoteRead() {
 	if !g.wasRead.Load() {
 		g.wasRead.Store(true)
+	}
+}
+
+// NoteExportWait records that commits wait for this group's export. For the next activityRetentionDuration its
+// leader then sends closed timestamps to the witnesses at writeCloseInterval, even without writes.
+func (g *Group) NoteExportWait() {
+	now := g.manager.readMonotonicClock()
+	if g.exportAwaitedUntil.Swap(int64(now+activityRetentionDuration)) <= int64(now) && g.HasLease() {
+		g.Wake()
 	}
 }
 

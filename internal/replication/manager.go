@@ -12,6 +12,7 @@ import (
 	"regionsql/internal/base/eventloop"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/replication/witness"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport/sideload"
 )
@@ -31,6 +32,7 @@ type Manager struct {
 	closeLog     func() error
 	wakeProposer *eventloop.Signal
 	sideloader   *sideload.Endpoint
+	witnessStore *witness.Store
 	// hasUrgentCommand makes the next batch of proposals due at once.
 	hasUrgentCommand atomic.Bool
 	// reconcileToken is held while replicas are started or destroyed. It is a channel, not a mutex,
@@ -91,8 +93,12 @@ func Open(config Config) (*Manager, error) {
 	if err := m.recoverLog(); err != nil {
 		return nil, fmt.Errorf("open the write-ahead log in %s: %w", config.Directory, err)
 	}
+	if err := m.openWitnessStore(); err != nil {
+		err = fmt.Errorf("open the witnessed logs in %s: %w", config.WitnessDirectory, err)
+		return nil, errors.Join(err, m.writer.log.Close())
+	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.closeLog = sync.OnceValue(m.writer.log.Close)
+	m.closeLog = sync.OnceValue(func() error { return errors.Join(m.writer.log.Close(), m.witnessStore.Close()) })
 	var err error
 	if m.sideloader, err = sideload.NewEndpoint(m.ctx, sideload.Config{
 		Transport: config.Transport, PieceMethod: protocol.MethodPiece,
@@ -100,7 +106,7 @@ func Open(config Config) (*Manager, error) {
 	}); err != nil {
 		return nil, errors.Join(err, m.closeLog())
 	}
-	for _, run := range []func(){m.runWriter, m.runProposer, m.runTicker} {
+	for _, run := range []func(){m.runWriter, m.runWitnessWriter, m.runProposer, m.runTicker} {
 		m.tasks.Go(func() { config.Scheduler.RunTask(run) })
 	}
 	m.tasks.Go(m.runMaintenance)
@@ -135,6 +141,7 @@ func (m *Manager) stop() bool {
 	m.cancel()
 	m.wakeProposer.Notify()
 	m.writer.wake.Notify()
+	m.witnessStore.Stop()
 	return true
 }
 

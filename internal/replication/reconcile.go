@@ -90,7 +90,8 @@ func (m *Manager) loadStoredGroups() error {
 func (m *Manager) isListed(placement *topology.Group) bool {
 	node := m.config.Node
 	return placement.ID == kv.GlobalGroup || slices.Contains(placement.Voters, node) ||
-		len(placement.Voters) > 0 && slices.Contains(placement.ReadReplicas, node) && !m.dropsReadReplicas
+		len(placement.Voters) > 0 && (slices.Contains(placement.Standbys, node) ||
+			slices.Contains(placement.ReadReplicas, node) && !m.dropsReadReplicas)
 }
 
 func (m *Manager) isInitialVoter(placement *topology.Group) bool {

@@ -48,13 +48,18 @@ func (m *Manager) recoverLog() error {
 	if refusal := m.config.CheckRecoverable(); refusal != nil {
 		return errors.Join(err, refusal)
 	}
-	destination := fmt.Sprintf("%s.corrupt-%d", m.config.Directory, m.config.Clock.Physical())
-	m.config.Logger.Error("the write-ahead log is corrupt; this node rejoins its groups under new identities",
-		"error", err, "moved_to", destination)
-	if err := m.config.FS.Rename(m.config.Directory, destination); err != nil {
+	const message = "the write-ahead log is corrupt; this node rejoins its groups under new identities"
+	if err := m.setAside(m.config.Directory, message, err); err != nil {
 		return err
 	}
 	return m.openLog()
+}
+
+// setAside logs message, and renames a directory that has failed to open with cause.
+func (m *Manager) setAside(directory, message string, cause error) error {
+	destination := fmt.Sprintf("%s.corrupt-%d", directory, m.config.Clock.Physical())
+	m.config.Logger.Error(message, "error", cause, "moved_to", destination)
+	return m.config.FS.Rename(directory, destination)
 }
 
 func (m *Manager) openLog() error {
@@ -145,7 +150,7 @@ func (r *recovery) raiseCeilingToGlobalLog() {
 	}
 }
 
-func (r *recovery) replayFrame(frame []byte) (err error) {
+func (r *recovery) replayFrame(_ wal.Position, frame []byte) (err error) {
 	for len(frame) > 0 {
 		kind := frame[0]
 		if int(kind) >= len(recordConstructors) {

@@ -32,6 +32,8 @@ type GroupStatus struct {
 	Voters         []kv.NodeID
 	CommittedIndex uint64
 	AppliedIndex   uint64
+	// DurableIndex is that of the checkpoint from which the replica would restart.
+	DurableIndex uint64
 	// Closed is the last value passed to StateMachine.AdvanceClosed; zero in the global group.
 	Closed hlc.Timestamp
 }
@@ -59,6 +61,7 @@ func (g *Group) getStatus() GroupStatus {
 	status := GroupStatus{
 		Group: g.id, Role: RoleReadReplica, Leader: g.Leader(), Term: g.leaderTerm,
 		CommittedIndex: g.feed.getLastIndex(), AppliedIndex: g.appliedIndex, Closed: g.appliedClosed,
+		DurableIndex: g.durableIndex,
 	}
 	switch m := g.member; {
 	case m == nil:

@@ -48,7 +48,7 @@ func (c *skewedCluster) clearCeiling(t *testing.T, id kv.NodeID) {
 	const ceilingRecordKind = 5
 	disk := c.CopyDisk(id)
 	log, err := wal.Open(wal.Options{FS: disk, Directory: "data/wal", SegmentSize: 32 << 10},
-		func([]byte) error { return nil })
+		func(wal.Position, []byte) error { return nil })
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, log.Append([]byte{ceilingRecordKind, 0}))
 	testutil.RequireNoError(t, log.Close())

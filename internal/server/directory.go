@@ -19,9 +19,10 @@ import (
 
 // The entries of a data directory.
 const (
-	lockFile       = "LOCK"
-	storeDirectory = "store"
-	logDirectory   = "wal"
+	lockFile         = "LOCK"
+	storeDirectory   = "store"
+	logDirectory     = "wal"
+	witnessDirectory = "witness"
 	// quarantineDirectory holds the last store that was found corrupt.
 	quarantineDirectory = "store.corrupt"
 )

@@ -28,7 +28,7 @@ func TestTaskAppendsWithAsynchronousSyncs(t *testing.T) {
 	testutil.RequireNoError(t, errors.Join(err, log.Close()))
 
 	var sequence uint64
-	log, err = Open(options, func(payload []byte) error {
+	log, err = Open(options, func(_ Position, payload []byte) error {
 		sequence++
 		if !bytes.Equal(payload, makePayload(sequence)) {
 			t.Errorf("frame %d has changed", sequence)

@@ -133,6 +133,7 @@ func (l *Log) startSegment() error {
 		return err
 	}
 	previous := l.file
+	l.openSegment = l.nextSequence
 	l.file, l.salt, l.offset = file, rand.Uint32(), segmentHeaderSize
 	if previous != nil {
 		if err := previous.Close(); err != nil {

@@ -51,9 +51,11 @@ type Log struct {
 	file         vfs.File
 	endFile      vfs.File     // nil until the first RecordEnd
 	syncer       *asyncSyncer // nil if syncs block a thread
+	openSegment  uint64       // first sequence of file
 	salt         uint32
 	offset       int64
 	nextSequence uint64
+	lastPosition Position
 	buffer       []byte
 	failure      error // after a failed write or sync, the contents of the file are unknown
 
@@ -64,9 +66,12 @@ type Log struct {
 	spares   []uint64 // numbers of the files that are ready to become segments
 }
 
+// ReplayFunc receives a stored frame. It may retain payload.
+type ReplayFunc func(position Position, payload []byte) error
+
 // Open passes each stored payload to replay, in order, and returns the log ready for appending. It
-// creates the log if it does not exist. replay may retain the payloads.
-func Open(options Options, replay func(payload []byte) error) (*Log, error) {
+// creates the log if it does not exist.
+func Open(options Options, replay ReplayFunc) (*Log, error) {
 	options.SegmentSize = cmp.Or(options.SegmentSize, DefaultSegmentSize)
 	l := &Log{options: options, nextSequence: 1}
 	if err := l.openDirectory(); err != nil {
@@ -82,7 +87,7 @@ func Open(options Options, replay func(payload []byte) error) (*Log, error) {
 }
 
 // Read is Open without any change to the files. It returns the number of the last frame, or zero.
-func Read(options Options, replay func(payload []byte) error) (lastSequence uint64, err error) {
+func Read(options Options, replay ReplayFunc) (lastSequence uint64, err error) {
 	if _, err := options.FS.Stat(options.Directory); errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
 	}
@@ -91,7 +96,7 @@ func Read(options Options, replay func(payload []byte) error) (lastSequence uint
 	return l.GetLastSequence(), err
 }
 
-func (l *Log) recoverSegments(replay func(payload []byte) error) error {
+func (l *Log) recoverSegments(replay ReplayFunc) error {
 	if err := l.listFiles(); err != nil {
 		return err
 	}
@@ -121,16 +126,18 @@ func (l *Log) recoverSegments(replay func(payload []byte) error) error {
 }
 
 // recoverSegment returns the size of the header and the valid frames.
-func (l *Log) recoverSegment(path string, replay func(payload []byte) error) (usedSize int, err error) {
+func (l *Log) recoverSegment(path string, replay ReplayFunc) (usedSize int, err error) {
 	data, err := l.readSegment(path)
 	if err != nil {
 		return 0, err
 	}
 	lastFrameOffset, endOffset := segmentHeaderSize, segmentHeaderSize
+	position := Position{Sequence: l.nextSequence - 1, Segment: l.nextSequence}
 	l.nextSequence, err = decodeSegment(data, l.nextSequence, func(payload []byte) error {
 		lastFrameOffset = endOffset
 		endOffset += getFrameSize(len(payload))
-		return replay(bytes.Clone(payload))
+		position = Position{position.Sequence + 1, position.Segment, uint32(lastFrameOffset), uint32(len(payload))}
+		return replay(position, bytes.Clone(payload))
 	})
 	if err != nil {
 		return 0, fmt.Errorf("%s: %w", path, err)
@@ -171,6 +178,7 @@ func (l *Log) writeFrame(payload []byte) error {
 	if err := l.syncFile(); err != nil {
 		return err
 	}
+	l.lastPosition = Position{l.nextSequence, l.openSegment, uint32(l.offset), uint32(len(payload))}
 	l.offset += int64(len(frame))
 	l.nextSequence++
 	return nil

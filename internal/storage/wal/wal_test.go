@@ -18,7 +18,7 @@ import (
 const testSegmentSize = 32 << 10
 
 func openLog(fs vfs.FS) (log *Log, payloads [][]byte, err error) {
-	log, err = Open(Options{FS: fs, Directory: "/wal", SegmentSize: testSegmentSize}, func(payload []byte) error {
+	log, err = Open(Options{FS: fs, Directory: "/wal", SegmentSize: testSegmentSize}, func(_ Position, payload []byte) error {
 		payloads = append(payloads, payload)
 		return nil
 	})
@@ -146,7 +146,7 @@ func FuzzDecodeSegment(f *testing.F) {
 func BenchmarkAppend(b *testing.B) {
 	for _, size := range []int{256, 4096, 65536} {
 		b.Run(fmt.Sprint("bytes=", size), func(b *testing.B) {
-			log, err := Open(Options{FS: vfs.Default, Directory: b.TempDir()}, ignorePayload)
+			log, err := Open(Options{FS: vfs.Default, Directory: b.TempDir()}, nil)
 			testutil.RequireNoError(b, err)
 			defer log.Close()
 			payload := make([]byte, size)

@@ -1,0 +1,109 @@
+package witness
+
+import (
+	"cmp"
+	"slices"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/storage/wal"
+)
+
+// Range describes the consecutive entries in [FirstIndex, LastIndex]. An empty one has FirstIndex = LastIndex+1.
+type Range struct {
+	FirstIndex, LastIndex uint64
+	// Closed, unless zero, is a timestamp at or below which every write has an index of at most LastIndex.
+	Closed hlc.Timestamp
+	// IsContiguous states that the range began at index 1, or has continued a standby's durable checkpoint, and
+	// has since released only entries that the standbys' checkpoints cover.
+	IsContiguous bool
+}
+
+// LogState describes the synced part of one group's log.
+type LogState struct {
+	// Ranges is ascending. A gap separates each from the next, and only the last grows.
+	Ranges []Range
+	// LeaderTerm is the latest term in which the witness knows of a leader.
+	LeaderTerm uint64
+	// IsFenced states that nothing is being synced, and that nothing more will be appended or released.
+	IsFenced bool
+	// IsOverQuota states that the store exceeds its quota, and that this log is at least of average size.
+	IsOverQuota bool
+	SizeBytes   int
+}
+
+// GetLastRange returns the zero value if nothing is synced.
+func (s LogState) GetLastRange() Range { return getLastRange(s.Ranges) }
+
+func getLastRange(ranges []Range) Range {
+	if len(ranges) == 0 {
+		return Range{}
+	}
+	return ranges[len(ranges)-1]
+}
+
+// Progress reports the last range of a group after a sync.
+type Progress struct {
+	Group     kv.GroupID
+	LastIndex uint64
+	// Closed is zero unless the range is contiguous.
+	Closed hlc.Timestamp
+}
+
+// groupLog indexes the records of one group. Its fields are guarded by Store.mu.
+type groupLog struct {
+	// accepted includes the changes that are not yet synced.
+	accepted, synced stateRecord
+	// stateSequence is the frame that holds synced, or zero.
+	stateSequence uint64
+	// batches is ascending, and covers synced.ranges. The first may also hold released entries.
+	batches   []batch
+	sizeBytes int
+	// isDirty states that accepted is due in the next frame, and isSyncing that it is in the current one.
+	isDirty, isSyncing bool
+	isFenced           bool
+}
+
+// batch locates one entriesRecord.
+type batch struct {
+	lastIndex uint64
+	frame     wal.Position
+	// offset and size bound the record in the frame's payload, without its kind.
+	offset, size uint32
+}
+
+// findBatch returns the position in batches of the first that ends at or after index.
+func (l *groupLog) findBatch(index uint64) (position int, endsAtIndex bool) {
+	return slices.BinarySearchFunc(l.batches, index, func(b batch, index uint64) int { return cmp.Compare(b.lastIndex, index) })
+}
+
+// putBatch appends a new batch, or updates the location of one that compaction has written again.
+func (l *groupLog) putBatch(added batch) {
+	if position, exists := l.findBatch(added.lastIndex); exists {
+		l.batches[position] = added
+	} else if position == len(l.batches) {
+		l.batches = append(l.batches, added)
+		l.sizeBytes += int(added.size)
+	}
+}
+
+func (l *groupLog) dropReleasedBatches() {
+	count, _ := l.findBatch(l.synced.ranges[0].FirstIndex)
+	for _, released := range l.batches[:count] {
+		l.sizeBytes -= int(released.size)
+	}
+	l.batches = l.batches[count:]
+}
+
+// release removes the entries through index, and reports whether that changed the state. The last range stays, as
+// does one that ends at index: its closed timestamp still applies to a checkpoint there.
+func (r *stateRecord) release(index uint64) (isChanged bool) {
+	for len(r.ranges) > 1 && r.ranges[0].LastIndex < index {
+		r.ranges, isChanged = r.ranges[1:], true
+	}
+	first := &r.ranges[0]
+	if firstIndex := min(index, first.LastIndex) + 1; firstIndex > first.FirstIndex {
+		first.FirstIndex, isChanged = firstIndex, true
+	}
+	return isChanged
+}

@@ -1,0 +1,57 @@
+package replication
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/replication/witness"
+	"regionsql/internal/storage/wal"
+)
+
+// maxWitnessSegmentSize is below wal.DefaultSegmentSize because even an idle node has two such files.
+const maxWitnessSegmentSize = 4 << 20
+
+// DescribeWitnessedLogs returns the synced logs of regional groups that this node holds as a witness, or as a
+// former one.
+func (m *Manager) DescribeWitnessedLogs() map[kv.GroupID]witness.LogState {
+	states := m.witnessStore.Describe()
+	delete(states, kv.GlobalGroup)
+	return states
+}
+
+// ReadWitnessedLog is witness.Store.Read for a regional group. It waits for the disk.
+func (m *Manager) ReadWitnessedLog(group kv.GroupID, firstIndex uint64, maxBytes int) ([][]byte, error) {
+	return m.witnessStore.Read(group, firstIndex, maxBytes)
+}
+
+// openWitnessStore sets a corrupt store aside. Its entries are committed, so other nodes have them.
+func (m *Manager) openWitnessStore() (err error) {
+	options := witness.Options{OnSync: m.handleWitnessSync, Log: wal.Options{
+		Scheduler: m.config.Scheduler, FS: m.config.FS, Directory: m.config.WitnessDirectory,
+		SegmentSize: min(cmp.Or(m.config.SegmentSize, wal.DefaultSegmentSize), maxWitnessSegmentSize),
+	}}
+	if m.witnessStore, err = witness.Open(options); !errors.Is(err, wal.ErrCorrupt) {
+		return err
+	}
+	if err := m.setAside(options.Log.Directory, "the witnessed logs are corrupt; this node starts them again", err); err != nil {
+		return err
+	}
+	m.witnessStore, err = witness.Open(options)
+	return err
+}
+
+func (m *Manager) runWitnessWriter() {
+	if err := m.witnessStore.RunWriter(); err != nil {
+		m.fail(fmt.Errorf("append to the witnessed logs: %w", err))
+	}
+}
+
+func (m *Manager) handleWitnessSync(synced []witness.Progress) {
+	synced = slices.DeleteFunc(synced, func(progress witness.Progress) bool { return progress.Closed == 0 })
+	if len(synced) > 0 && m.config.OnWitnessSync != nil {
+		m.config.OnWitnessSync(synced)
+	}
+}
