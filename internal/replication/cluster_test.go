@@ -259,6 +259,7 @@ func (c *cluster) createGroup(id kv.GroupID, voters []kv.NodeID, readReplicas ..
 func (c *cluster) moveGroup(id kv.GroupID, voters []kv.NodeID, readReplicas ...kv.NodeID) {
 	placement := *c.topology.Groups[id]
 	placement.Voters, placement.ReadReplicas = voters, readReplicas
+	placement.Version++
 	c.publishPlacement(&placement)
 }
 

@@ -272,10 +272,7 @@ type logEndReply struct {
 	logEnd
 	// isComplete states that the log has every entry that committed before the requester restarted.
 	isComplete bool
-	// voters lists every node that the sender takes for a voter. An older disk may not know them.
-	voters []kv.NodeID
-	// voterCount is the number of voters in the configuration of its log.
-	voterCount int
+	voters     voterReport
 }
 
 func (*logEndReply) getKind() messageKind { return kindLogEndReply }
@@ -284,6 +281,5 @@ func (r *logEndReply) Code(c *codec.Codec) {
 	codec.Uint(c, &r.term)
 	codec.Uint(c, &r.index)
 	codec.Bool(c, &r.isComplete)
-	codec.Slice(c, &r.voters, codec.Uint)
-	codec.Int(c, &r.voterCount)
+	r.voters.Code(c)
 }

@@ -334,9 +334,21 @@ func TestS12CopyFromBeforeJoiningIsChecked(t *testing.T) {
 	})
 }
 
-// Node 4 has replaced node 1 since the snapshot, and alone has the lost writes. The former voters accept
-// the snapshot, because node 2 has reused the numbers of its lost frames, and then restarted until its ancestry
-// no longer shows that.
+// restoreUndetectably gives the crashed node id an older disk that its observers accept: it reuses the numbers of the
+// lost frames, and then restarts until its ancestry no longer shows that.
+func (c *cluster) restoreUndetectably(id kv.NodeID, older *vfs.MemFS) {
+	n := c.nodes[id]
+	n.disk = older
+	for lost := n.marker.sequence.Load(); n.marker.sequence.Load() <= lost; c.crash(id) {
+		c.start(id)
+	}
+	for range maxAncestryLength {
+		c.start(id)
+		c.crash(id)
+	}
+}
+
+// Node 4 has replaced node 1 since the snapshot, and alone has the lost writes.
 func TestS12SnapshotWaitsForVotersThatItDoesNotKnow(t *testing.T) {
 	runRegionalGroup(t, 4, func(t *testing.T, c *cluster) {
 		older := c.copyDisk(2)
@@ -345,14 +357,7 @@ func TestS12SnapshotWaitsForVotersThatItDoesNotKnow(t *testing.T) {
 		c.crash(3)
 		c.write(regionalGroup, 3, 10)
 		c.crash(1, 2, 4)
-		c.nodes[2].disk = older
-		for lost := c.nodes[2].marker.sequence.Load(); c.nodes[2].marker.sequence.Load() <= lost; c.crash(2) {
-			c.start(2)
-		}
-		for range maxAncestryLength {
-			c.start(2)
-			c.crash(2)
-		}
+		c.restoreUndetectably(2, older)
 		c.start(1, 2, 3)
 		c.requireNoLeader(2 * logEndTimeout)
 		c.start(4)

@@ -50,8 +50,8 @@ type verification struct {
 	isNewIdentity bool // drawn by this process
 	// logEnds holds the reports of the nodes that have accepted this node's disk.
 	logEnds map[kv.NodeID]logEnd
-	// reportedVoters lists the voters that those nodes named. minVoterCount is their smallest configuration.
-	reportedVoters []kv.NodeID
+	// reportedVoters merges the voters that those nodes named. minVoterCount is their smallest configuration.
+	reportedVoters voterReport
 	minVoterCount  int
 }
 
@@ -87,14 +87,16 @@ func (m *Manager) handleLogEndRequest(from *peer, group kv.GroupID) {
 		}
 	}
 	if log != nil {
-		reply.logEnd, reply.voters, reply.voterCount = log.getEnd(), log.listVoterNodes(), len(log.getVoters())
-		// A learner's log counts toward no commit, and cannot be elected however long it is.
+		reply.logEnd, reply.voters = log.getEnd(), log.reportVoters()
+		// A learner or a removed voter cannot be elected, so its uncommitted entries must not block an election.
 		if m.unstartedLogs[group] == nil && !log.hasVoter(log.member) {
-			reply.logEnd = logEnd{}
+			reply.logEnd = reply.voters.committedEnd
 		}
+	} else if len(m.topology.Nodes) == 0 {
+		return // The request is repeated after SetTopology, which may name voters that the requester does not know.
 	}
 	if placement := m.topology.Groups[group]; placement != nil {
-		reply.voters = append(reply.voters, placement.Voters...)
+		reply.voters.placementVersion, reply.voters.listedVoters = placement.Version, placement.Voters
 	}
 	m.send(from.id, controlStream, group, reply, 0)
 }
@@ -111,8 +113,8 @@ func (m *member) handleLogEndReply(from *peer, reply *logEndReply) {
 		return
 	}
 	if m.isDiskSuspect() {
-		m.reportedVoters = mergeNodes(m.reportedVoters, reply.voters)
-		m.minVoterCount = min(m.minVoterCount, reply.voterCount)
+		m.reportedVoters.merge(reply.voters)
+		m.minVoterCount = min(m.minVoterCount, len(reply.voters.committedVoters))
 	}
 	// A leader's report suffices, which matters if the voters that the member knows of have all been replaced.
 	m.logEnds[from.id] = reply.logEnd
@@ -126,24 +128,23 @@ func (m *member) hasDiskCheckResult(node kv.NodeID) bool {
 	return hasReported || node == getNode(m.id)
 }
 
-func (l *raftLog) listVoterNodes() (nodes []kv.NodeID) {
-	for _, voter := range l.getVoters() {
-		nodes = append(nodes, getNode(voter))
-	}
-	return nodes
-}
-
-// listVoterNodes uses the topology if the log has no configuration: the member may have joined after the copy was made.
+// listVoterNodes returns the nodes whose check results count.
 func (m *member) listVoterNodes() []kv.NodeID {
-	nodes := m.log.listVoterNodes()
-	if len(nodes) == 0 {
-		nodes = m.group.placement.Voters
+	own, placement := m.log.reportVoters(), m.group.placement
+	newest := own
+	// A log without a configuration may be a copy from before the member joined. Otherwise the member's own topology
+	// only supersedes a reported one, so an only voter waits for no node that is about to join.
+	if len(own.committedVoters) == 0 || len(m.reportedVoters.listedVoters) > 0 {
+		newest.placementVersion, newest.listedVoters = placement.Version, placement.Voters
 	}
-	return mergeNodes(nodes, m.reportedVoters)
-}
-
-func mergeNodes(first, second []kv.NodeID) []kv.NodeID {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
+	newest.merge(m.reportedVoters)
+	nodes := slices.Concat(newest.committedVoters, newest.listedVoters)
+	if len(newest.committedVoters) <= 2 {
+		// This member and a removed voter were a quorum of the preceding configuration.
+		nodes = append(nodes, own.committedVoters...)
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
 }
 
 func (m *member) requestDiskChecks(t tick) {

@@ -4,4 +4,5 @@ package main
 var faultMutations = []mutation{
 	{"kv/host", "TestPanicInAReplicaStepEndsTheProcess", "kv/host/replica.go", "AssertNoPanic(recover())", "AssertNoPanic(nil)"},
 	{"kv/host", "TestPanicInAReplicaStepEndsTheProcess", "base/invariant/invariant.go", "AssertNoPanic(recover())", ""},
+	{"replication", "TestS12UnstartedLogReportsItsCommittedVoters", "replication/voter_report.go", "max(l.committedIndex, l.hardState.Commit)", "l.committedIndex"},
 }

@@ -41,7 +41,7 @@ var replicationMutations = []mutation{
 	{"replication", "TestS12StopRecordProvesOnlyTheDiskThatStopped", "replication/stop_record.go", "recovered.sequence >= r.sequence", "true"},
 	{"replication", "TestS12MajorityCheckRejectsADiskThatAMarkerContradicts", "replication/marker.go", "k.sequence.Load() > lastSequence", "false"},
 	{"replication", "TestS12SuspectDiskWaitsForEveryVoter", "replication/stop_record.go", "recovered.process == r.process", "true"},
-	{"replication", "TestS12SnapshotWaitsForVotersThatItDoesNotKnow", "replication/verification.go", "mergeNodes(nodes, m.reportedVoters)", "mergeNodes(nodes, nil)"},
+	{"replication", "TestS12SnapshotWaitsForVotersThatItDoesNotKnow", "replication/verification.go", "m.reportedVoters.merge(reply.voters)", ""},
 	{"replication", "TestS12SnapshotStaysSuspectForAGroupThatItDoesNotKnow", "replication/verification.go", " || !m.isTopologyConfirmed", ""},
 	{"replication", "TestS12FiveRebootedVotersTolerateOneUnresponsiveVoterButNotTwo", "replication/verification.go", "2*(unresponsiveCount+1) <", "2*unresponsiveCount <"},
 	{"storage/wal", "TestS12FlippedByteIsCorruptionUnlessInTheLastFrame", "storage/wal/format.go", "len(rest) >= frameHeaderSize", "false"},
