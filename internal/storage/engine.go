@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -108,9 +107,12 @@ func openDatabase(options Options, isReadOnly bool) (*Engine, error) {
 	if options.MeasureDisk == nil {
 		options.MeasureDisk = func() (freeBytes, reservedBytes uint64) { return 0, 0 }
 	}
-	if !isReadOnly {
+	if isReadOnly {
+		options.FS = optionsHidingFS{options.FS}
+	} else {
 		// Temporary files are never resumed after a crash, and opening may need their space.
-		if err := options.FS.RemoveAll(options.FS.PathJoin(options.Directory, importDirectory)); err != nil {
+		err := options.FS.RemoveAll(options.FS.PathJoin(options.Directory, importDirectory))
+		if err := errors.Join(err, removeOptionsFiles(options.FS, options.Directory)); err != nil {
 			return nil, err
 		}
 	}
@@ -121,11 +123,9 @@ func openDatabase(options Options, isReadOnly bool) (*Engine, error) {
 	e.pacer = pacedFS{FS: &spaceLimitedFS{FS: &e.monitor, engine: e}, computePause: e.computeTablePause, cpu: e.CPU}
 	e.pebbleOptions = e.buildPebbleOptions(&e.pacer)
 	e.pebbleOptions.ReadOnly = isReadOnly
-	err := removeOptionsFiles(options.FS, options.Directory)
-	if err == nil {
-		e.db, err = pebble.Open(options.Directory, e.pebbleOptions)
-		e.pacer.isOpened.Store(err == nil)
-	}
+	var err error
+	e.db, err = pebble.Open(options.Directory, e.pebbleOptions)
+	e.pacer.isOpened.Store(err == nil)
 	if errors.Is(err, fs.ErrNotExist) { // A table is lost, or a damaged manifest names a deleted one.
 		err = errors.Join(ErrCorrupt, err)
 	}
@@ -133,21 +133,6 @@ func openDatabase(options Options, isReadOnly bool) (*Engine, error) {
 		return nil, fmt.Errorf("open the store in %q: %w", options.Directory, err)
 	}
 	return e, nil
-}
-
-// removeOptionsFiles removes the only files of Pebble that have no checksum. Opening writes a new
-// one, whereas a damaged one would be taken for a mismatch of options.
-func removeOptionsFiles(fileSystem vfs.FS, directory string) error {
-	names, err := fileSystem.List(directory)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	for _, name := range names {
-		if strings.HasPrefix(name, "OPTIONS-") {
-			err = errors.Join(err, fileSystem.Remove(fileSystem.PathJoin(directory, name)))
-		}
-	}
-	return err
 }
 
 func (e *Engine) buildPebbleOptions(fileSystem vfs.FS) *pebble.Options {
@@ -169,6 +154,8 @@ func (e *Engine) buildPebbleOptions(fileSystem vfs.FS) *pebble.Options {
 		Logger:                      pebbleLogger{e.options.Logger},
 		EventListener: &pebble.EventListener{
 			BackgroundError: e.fail,
+			WriteStallBegin: e.monitor.beginWriteStall,
+			WriteStallEnd:   e.monitor.endWriteStall,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { e.fail(errors.Join(ErrCorrupt, info.Details)) },
 		},
 	}
@@ -271,6 +258,7 @@ func (e *Engine) ListGroups() ([]kv.GroupID, error) {
 func (e *Engine) Flush() error { return e.pacer.runAwaitingFlush(e.flushMemTable) }
 
 // StartFlush is Flush in the background, at the pace of compactions. flushed is closed once it has succeeded.
+// Like any write, the call blocks during a write stall.
 func (e *Engine) StartFlush() (flushed <-chan struct{}, err error) { return e.db.AsyncFlush() }
 
 func (e *Engine) flushMemTable() error {

@@ -37,9 +37,12 @@ func (w *boundedFilterWriter) AddKey(key []byte) {
 }
 
 func (w *boundedFilterWriter) Finish(buffer []byte) []byte {
-	if w.keyCount <= maxFilteredKeys {
+	isComplete := w.keyCount <= maxFilteredKeys
+	w.keyCount = 0
+	if isComplete {
 		return w.writer.Finish(buffer)
 	}
+	w.writer.Finish(nil) // It resets the writer for reuse.
 	// A stored filter is lines of 64 bytes | probe count (1) | line count (4).
 	return binary.LittleEndian.AppendUint32(append(append(buffer, bytes.Repeat([]byte{0xFF}, 64)...), 1), 1)
 }

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -13,10 +14,13 @@ type monitoredFS struct {
 	vfs.FS
 	// startTimes holds a *time.Time for each unfinished operation, as keys.
 	startTimes sync.Map
+	// writeStall is the key of Pebble's last write stall. Its commit mutex lets only one writer stall at a time.
+	writeStall *time.Time
 	reads      readMonitor
 }
 
-// MeasureStall returns how long the oldest unfinished write or sync of the store has taken, or zero.
+// MeasureStall returns how long the oldest unfinished write or sync of the store has taken, or zero. That includes
+// a write that Pebble blocks until a flush or a compaction ends.
 func (e *Engine) MeasureStall() (longest time.Duration) {
 	for startTime := range e.monitor.startTimes.Range {
 		longest = max(longest, time.Since(*startTime.(*time.Time)))
@@ -31,6 +35,10 @@ func (m *monitoredFS) beginOperation() *time.Time {
 }
 
 func (m *monitoredFS) endOperation(startTime *time.Time) { m.startTimes.Delete(startTime) }
+
+func (m *monitoredFS) beginWriteStall(pebble.WriteStallBeginInfo) { m.writeStall = m.beginOperation() }
+
+func (m *monitoredFS) endWriteStall() { m.endOperation(m.writeStall) }
 
 func (m *monitoredFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
