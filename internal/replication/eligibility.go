@@ -60,7 +60,9 @@ func (m *Manager) detectDiskStall(t tick) {
 		return
 	}
 	isLogStalled := m.writer.stallsAt != 0 && m.now >= m.writer.stallsAt
-	isStoreStalled := m.config.Engine.MeasureStall() >= diskStallTimeout
+	storeStall := m.config.Engine.MeasureStall()
+	m.updateStoreBacklog(storeStall)
+	isStoreStalled := storeStall >= diskStallTimeout
 	wasStalled := m.isDiskStalled
 	m.isDiskStalled = isLogStalled || isStoreStalled
 	if m.isDiskStalled && !wasStalled {

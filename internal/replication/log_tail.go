@@ -61,7 +61,7 @@ func (g *Group) publishDurablePosition() {
 	g.durablePosition.Store(&position)
 }
 
-// periodicTailSaver saves the tails of Group.needsPeriodicTail, without waiting for the disk.
+// periodicTailSaver saves the tails of Group.needsPeriodicTail, and waits for the disk only in a write stall.
 type periodicTailSaver struct {
 	// flushed is the result of storage.Engine.StartFlush, or nil if no save is in progress.
 	flushed <-chan struct{}

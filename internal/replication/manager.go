@@ -50,6 +50,7 @@ type Manager struct {
 	isPartitionedFromRegion bool
 	isDiskStalled           bool
 	diskDegradedUntil       time.Duration
+	storeBacklog            storeBacklog
 
 	diskIdentity
 	writer   logWriter
@@ -81,6 +82,7 @@ func Open(config Config) (*Manager, error) {
 		wakeProposer:   eventloop.NewSignal(),
 		reconcileToken: make(chan struct{}, 1),
 		topology:       &topology.Topology{},
+		storeBacklog:   storeBacklog{maxSize: maxStoreBacklogSize},
 		groups:         map[kv.GroupID]*Group{},
 		snapshots:      snapshotTransfers{exports: map[uint64]chan chunkRequest{}},
 

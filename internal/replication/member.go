@@ -110,7 +110,7 @@ func (m *member) receive(message *raftMessage) {
 	switch message.Type {
 	case raftpb.MsgApp:
 		// The leader repeats a dropped append after the next heartbeat.
-		if m.group.getUnappliedSize() <= maxUnappliedSize && !m.manager.writer.isBacklogged() && m.hasSpaceForAppend(message) {
+		if m.group.hasMemoryForEntries() && !m.manager.writer.isBacklogged() && m.hasSpaceForAppend(message) {
 			m.step(message.Message)
 		}
 		m.updateBacklog(message)

@@ -104,6 +104,7 @@ func (m *Manager) handleEnvelope(request transport.Request) {
 		m.config.Logger.Warn("dropped a malformed replication message", "from", request.From, "error", err)
 		return
 	}
+	incoming.detachEntries(len(request.Payload))
 	if !m.lockIfRunning() {
 		return
 	}

@@ -223,7 +223,7 @@ func (g *Group) handleShipment(from kv.NodeID, incoming *shipment) {
 		return
 	}
 	// A shipment that is dropped for lack of memory leaves a gap, which a rewind fills.
-	if incoming.previousIndex <= lastIndex && g.getUnappliedSize() <= maxUnappliedSize {
+	if incoming.previousIndex <= lastIndex && g.hasMemoryForEntries() {
 		for _, data := range incoming.entries[min(lastIndex-incoming.previousIndex, uint64(len(incoming.entries))):] {
 			g.appendCommitted(data)
 		}
