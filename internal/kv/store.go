@@ -219,6 +219,11 @@ type Txn interface {
 	// Only a fault or a change of leader then ends one early, and the commit fails with 40001 if one was lost.
 	// Without writes, that check costs a round trip.
 	RequireLocks()
+	// RequireExport says that the transaction publishes the result of other transactions or move steps in region: those
+	// from the timestamp since until this call. Its commit waits until they would survive the loss of region (X2). It
+	// fails with 58R01 if that takes too long, or if a recovery has discarded a part of that period (X5). A since of
+	// zero stands for the time of the call. The transaction must write a global row.
+	RequireExport(region RegionID, since hlc.Timestamp)
 	// ExcludeHolds makes later exclusive locks wait for cross-region holds, which could commit under them (S16).
 	// That ends with the first lock on a hot row, whose other writers such a wait would stop.
 	ExcludeHolds()

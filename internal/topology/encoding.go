@@ -35,6 +35,8 @@ func codeRecord(c *codec.Codec, record *Record) {
 		*record = new(GroupFence)
 	case kind == kindExportPolicy:
 		*record = new(ExportPolicy)
+	case kind == kindRecoveryPoint:
+		*record = new(RecoveryPoint)
 	default:
 		c.Fail()
 		*record = new(Node)

@@ -11,7 +11,8 @@ import (
 	"regionsql/internal/kv"
 )
 
-// Record is a *Node, *Group, *Partition, *Region, *GroupFence or *ExportPolicy: one row of kv.TopologyKeyspace.
+// Record is a *Node, *Group, *Partition, *Region, *GroupFence, *ExportPolicy or *RecoveryPoint: one row of
+// kv.TopologyKeyspace.
 //
 // Each change raises a record's version by one, and no record is ever deleted, so views from any
 // sources combine by keeping the higher version. The records that a cluster is initialized with
@@ -35,6 +36,7 @@ const (
 	kindGroupFence
 	kindGroup
 	kindExportPolicy
+	kindRecoveryPoint
 )
 
 const recordColumn kv.ColumnID = 1
@@ -86,6 +88,7 @@ func (t *Topology) Merge(records ...Record) *Topology {
 		addedRegionCount: t.addedRegionCount,
 		fences:           maps.Collect(maps.All(t.fences)),
 		exportPolicies:   maps.Collect(maps.All(t.exportPolicies)),
+		recoveryPoints:   maps.Collect(maps.All(t.recoveryPoints)),
 	}
 	changed := false
 	for _, record := range records {
@@ -117,6 +120,9 @@ func (t *Topology) ListRecords() (records []Record) {
 	}
 	for _, policy := range t.exportPolicies {
 		records = append(records, policy)
+	}
+	for _, point := range t.recoveryPoints {
+		records = append(records, point)
 	}
 	return records
 }

@@ -32,6 +32,7 @@ type Topology struct {
 	addedRegionCount int
 	fences           map[kv.GroupID]*GroupFence
 	exportPolicies   map[kv.RegionID]*ExportPolicy
+	recoveryPoints   map[kv.GroupID]*RecoveryPoint
 }
 
 // NodeState is the operator's intent for a node.

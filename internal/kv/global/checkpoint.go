@@ -6,6 +6,7 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/frontier"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
 	"regionsql/internal/storage"
@@ -30,6 +31,7 @@ type replicatedState struct {
 	announcements map[protocol.TxnID]*announcement
 	// announcedSpans is derived from announcements.
 	announcedSpans *announcementIndex
+	exports        *frontier.State
 }
 
 func newReplicatedState() replicatedState {
@@ -41,6 +43,7 @@ func newReplicatedState() replicatedState {
 		leases:         map[holderID]hlc.Timestamp{},
 		announcements:  map[protocol.TxnID]*announcement{},
 		announcedSpans: new(announcementIndex),
+		exports:        new(frontier.State),
 	}
 }
 
@@ -48,13 +51,21 @@ func newReplicatedState() replicatedState {
 type checkpointBody replicatedState
 
 func (b *checkpointBody) Code(c *codec.Codec) {
-	replica.CodeEmptyFields(c, replica.RegionalFieldCount)
+	// The flag replaces the first regional field, which is zero in the checkpoints of format versions 1 to 4.
+	hasExports := true
+	codec.Bool(c, &hasExports)
+	replica.CodeEmptyFields(c, replica.RegionalFieldCount-1)
 	codec.Int(c, &b.closed)
 	codec.Slice(c, &b.recordLog, codec.Pointer)
 	b.resolved.Code(c)
 	codec.Map(c, &b.pins, codec.Uint, codec.Nested)
 	codec.Map(c, &b.leases, codec.Nested, codec.Int)
 	codec.Map(c, &b.announcements, codec.Nested, codec.Pointer)
+	if hasExports {
+		codec.Pointer(c, &b.exports)
+	} else {
+		b.exports = new(frontier.State)
+	}
 }
 
 func (b *checkpointBody) DropResolved(resolved replica.Watermarks) {
@@ -81,6 +92,7 @@ func (m *Machine) CaptureCheckpoint() *replica.Checkpoint {
 		pins:          maps.Clone(m.pins),
 		leases:        maps.Clone(m.leases),
 		announcements: maps.Clone(m.announcements),
+		exports:       m.exports,
 	})
 	captured.Newest = max(captured.Newest, m.closed)
 	return captured
@@ -111,6 +123,9 @@ func (m *Machine) DropExpired(replica.Watermarks, hlc.Timestamp) {
 	maps.DeleteFunc(m.fences, func(_ protocol.TxnID, through hlc.Timestamp) bool { return through <= expired })
 	maps.DeleteFunc(m.leases, func(_ holderID, expiry hlc.Timestamp) bool { return expiry <= m.closed })
 	maps.DeleteFunc(m.pins, func(_ kv.NodeID, pins PinList) bool { return m.closed.Sub(pins.ReportedAt) > pinLifetime })
+	if m.leadership != nil {
+		m.leadership.gate.progress.DropUnlisted(m.getTopology())
+	}
 }
 
 // GetFlushLimit implements replica.Machine.

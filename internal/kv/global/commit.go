@@ -19,6 +19,8 @@ type commitOperation struct {
 	isQueued   bool
 	wait       *holderWait
 	preloadTag []byte
+	// exportDeadline ends the wait for the frontiers. It is zero before the first try.
+	exportDeadline hlc.Timestamp
 }
 
 // NewCommit returns the operation for request, and needs no mutex. preloadTag is nil unless the writes
@@ -42,6 +44,9 @@ func (o *commitOperation) Resume(now replica.Instant) {
 	}
 	if request.OldestPrepare <= max(m.droppedThrough, m.fences[request.Txn]) {
 		o.Cancel(protocol.Expired)
+		return
+	}
+	if !o.passExportGate(now.Timestamp) {
 		return
 	}
 	owner := m.Leader.Locks.FindOwner(request.Txn)
@@ -142,6 +147,9 @@ func (o *commitOperation) propose(now hlc.Timestamp) {
 	if len(request.Writes) > 0 {
 		commit.intent = &mvcc.Intent{Writes: request.Writes, Timestamp: timestamp}
 		m.Versions.AddCommitIntent(commit.intent)
+	}
+	for _, dependency := range request.After {
+		m.leadership.gate.recordDependency(dependency)
 	}
 	m.AppendPreloadTag(o.preloadTag)
 	response := &protocol.Response{Timestamp: timestamp}

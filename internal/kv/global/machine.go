@@ -12,8 +12,10 @@ import (
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/frontier"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
+	"regionsql/internal/topology"
 )
 
 // Machine implements replica.Machine.
@@ -21,6 +23,8 @@ type Machine struct {
 	replica.State
 	replicatedState
 	holder *Holder
+	// getTopology returns a view that reflects every applied entry.
+	getTopology func() *topology.Topology
 	// acknowledgements holds each holder's latest. They may arrive before this replica starts to lead.
 	acknowledgements map[holderID]Acknowledgement
 	// applied collects the effects of the entry that is being applied.
@@ -49,6 +53,7 @@ type leadership struct {
 	lastLeaseAt hlc.Timestamp
 	// lastReportTimes keeps the second copy of a report out of the log.
 	lastReportTimes map[kv.NodeID]hlc.Timestamp
+	gate            exportGate
 }
 
 // AppliedEntry is the effect of one log entry on the rest of the node.
@@ -62,9 +67,10 @@ type AppliedEntry struct {
 }
 
 // NewMachine returns a machine that serves nothing before Load.
-func NewMachine(config replica.Config, holder *Holder) *Machine {
+func NewMachine(config replica.Config, holder *Holder, getTopology func() *topology.Topology) *Machine {
 	m := &Machine{
 		replicatedState: newReplicatedState(), holder: holder, acknowledgements: map[holderID]Acknowledgement{},
+		getTopology: getTopology,
 	}
 	m.State = replica.NewState(config, m)
 	return m
@@ -87,6 +93,10 @@ func (*Machine) NewCommand(kind replica.CommandKind) replica.Command {
 		return new(announcement)
 	case replica.KindWithdraw:
 		return new(withdrawCommand)
+	case replica.KindFrontier:
+		return new(frontierCommand)
+	case replica.KindGlobalRecovery:
+		return new(recoveryCommand)
 	}
 	return nil
 }
@@ -109,6 +119,10 @@ func (m *Machine) ApplyCommand(command replica.Command, index uint64, _ hlc.Time
 		m.applyAnnouncement(command, index)
 	case *withdrawCommand:
 		m.resolveAnnouncement(command.txn)
+	case *frontierCommand:
+		m.exports = m.exports.UpdateRegions(command.Regions)
+	case *recoveryCommand:
+		m.exports = m.exports.AddGlobalRecovery(command.lostGroups, frontier.LostPeriod{After: m.closed, Through: command.fencedAt})
 	default:
 		invariant.Failf("the global group applies a command of kind %d", command.GetKind())
 	}
@@ -140,6 +154,7 @@ func (m *closeCommand) Code(c *codec.Codec)        { codec.Int(c, &m.timestamp) 
 
 // CloseEntry implements replica.Machine. The closed timestamp is part of the entry, so it needs no lease.
 func (m *Machine) CloseEntry(hlc.Timestamp) hlc.Timestamp {
+	m.maybeLogFrontiers()
 	m.AppendCommand(&closeCommand{m.leadership.lastTimestamp})
 	return 0
 }
@@ -155,6 +170,7 @@ func (m *Machine) TakeWriteTimestamp(floor hlc.Timestamp) hlc.Timestamp {
 // leadTime ahead of now: every healthy region applies the entry before its clocks get that far. physical
 // is the node's own clock, which unlike now no message has advanced.
 func (m *Machine) CompleteEntry(leadTime time.Duration, physical hlc.Timestamp, now replica.Instant) {
+	m.advanceFrontiers(now)
 	closed := max(m.leadership.lastTimestamp+1, now.Timestamp.Add(leadTime))
 	m.resumeQueued(closed, leadTime, now)
 	m.TakeWriteTimestamp(closed)
@@ -170,6 +186,7 @@ func (m *Machine) StartLeading(hlc.Timestamp) {
 		committing:       map[protocol.TxnID]bool{},
 		queued:           map[protocol.TxnID]*commitOperation{},
 		lastReportTimes:  map[kv.NodeID]hlc.Timestamp{},
+		gate:             newExportGate(m.exports),
 	}
 	// Only the leader that announced a write can commit it (S13).
 	for txn := range m.announcements {
@@ -186,6 +203,9 @@ func (m *Machine) StopLeading() {
 		}
 	}
 	for _, waiting := range m.leadership.queued {
+		m.Refuse(waiting.Responder, protocol.NotLeader)
+	}
+	for _, waiting := range m.leadership.gate.commits {
 		m.Refuse(waiting.Responder, protocol.NotLeader)
 	}
 	m.leadership = nil

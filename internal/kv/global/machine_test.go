@@ -18,7 +18,8 @@ var testTxn = protocol.TxnID{Gateway: 1, Start: 1}
 
 func newTestLeader(t *testing.T) *Machine {
 	node := replicatest.NewNode(t, &topology.Group{ID: kv.GlobalGroup})
-	leader := NewMachine(node.Config, NewHolder(1, 1))
+	view := new(topology.Topology).Merge(&topology.Group{ID: participantGroup, Voters: []kv.NodeID{1}})
+	leader := NewMachine(node.Config, NewHolder(1, 1), func() *topology.Topology { return view })
 	if err := leader.Load(storage.State{}); err != nil {
 		t.Fatal(err)
 	}

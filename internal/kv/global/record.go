@@ -56,8 +56,10 @@ func (m *Machine) applyCommit(command *commitCommand) {
 	if command.intent != nil {
 		m.RemoveIntent(command.intent)
 	}
-	if slices.ContainsFunc(command.writes, isTopologyWrite) {
-		m.applied.ChangesTopology = true
+	for _, write := range command.writes {
+		if isTopologyWrite(write) {
+			m.applyTopologyWrite(write, record.Timestamp)
+		}
 	}
 	m.resolveAnnouncement(record.Txn)
 	m.records[record.Txn] = record

@@ -8,7 +8,9 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
+	"regionsql/internal/topology"
 )
 
 // pinLifetime is how long a node's pins outlive its last report.
@@ -34,7 +36,7 @@ func (p *PinList) NeedsReport(logged PinList) bool {
 	return len(p.Timestamps) > 0 && p.ReportedAt.Sub(logged.ReportedAt) >= pinLifetime/4
 }
 
-// Report is what a node tells all others through the global log.
+// Report is what a node tells all others through the global log. Pins.ReportedAt is read after Resolved is computed.
 type Report struct {
 	Node     kv.NodeID
 	Pins     PinList
@@ -51,12 +53,58 @@ func (r *Report) Code(c *codec.Codec) {
 	r.Resolved.Code(c)
 }
 
-// ReceiveReport logs report if this replica leads.
+// waitingWatermark was computed at or before the clock reading computedAt. It lets other groups drop the outcomes of
+// its group's attempts, so it waits until the commands that resolved those are exported (X2).
+type waitingWatermark struct{ watermark, computedAt hlc.Timestamp }
+
+// ReceiveReport logs the pins of report and queues its watermarks, if this replica leads.
 func (m *Machine) ReceiveReport(report *Report) {
-	if m.leadership != nil && report.Pins.ReportedAt > m.leadership.lastReportTimes[report.Node] {
-		m.leadership.lastReportTimes[report.Node] = report.Pins.ReportedAt
-		m.AppendCommand(report)
+	l := m.leadership
+	if l == nil || report.Pins.ReportedAt <= l.lastReportTimes[report.Node] {
+		return
 	}
+	l.lastReportTimes[report.Node] = report.Pins.ReportedAt
+	m.AppendCommand(&Report{Node: report.Node, Pins: report.Pins})
+	for group, watermark := range report.Resolved {
+		// The older one stays, or else a frontier that lags by more than the reports' interval would admit none.
+		if _, isWaiting := l.gate.watermarks[group]; !isWaiting {
+			l.gate.watermarks[group] = waitingWatermark{watermark, report.Pins.ReportedAt}
+		}
+	}
+}
+
+func (m *Machine) logExportedWatermarks(view *topology.Topology) {
+	gate, admitted := &m.leadership.gate, replica.Watermarks{}
+	for id, waiting := range gate.watermarks {
+		status := gate.admitWatermark(view, view.Groups[id], waiting.computedAt)
+		if status == protocol.OK {
+			admitted[id] = waiting.watermark
+		}
+		if status != protocol.NotExported {
+			delete(gate.watermarks, id)
+		}
+	}
+	if len(admitted) > 0 {
+		m.AppendCommand(&Report{Resolved: admitted})
+	}
+}
+
+// admitWatermark is checkDependency for a watermark of group, followed after OK by recordDependency.
+func (g *exportGate) admitWatermark(
+	view *topology.Topology, group *topology.Group, computedAt hlc.Timestamp,
+) protocol.Status {
+	switch {
+	case group == nil, view.IsFenced(group.ID) && len(group.Voters) > 0:
+		return protocol.Discarded
+	case !view.LimitsFrontier(group):
+		return protocol.OK
+	}
+	dependency := protocol.ExportDependency{Region: group.Partition.Home, Since: computedAt, Through: computedAt}
+	status := g.checkDependency(view, dependency)
+	if status == protocol.OK {
+		g.recordDependency(dependency)
+	}
+	return status
 }
 
 func (m *Machine) applyReport(report *Report) {

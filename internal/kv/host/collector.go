@@ -7,6 +7,7 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/frontier"
 	"regionsql/internal/kv/global"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/topology"
@@ -29,19 +30,23 @@ const (
 
 // leaderBatch holds messages for the global leader. Each may be lost, repeated or reordered.
 type leaderBatch struct {
-	// isAwaited is set if a write waits for one of the acknowledgements.
+	// isAwaited is set if a write waits for one of the acknowledgements, or may wait for a witness report.
 	isAwaited        bool
 	acknowledgements []global.Acknowledgement
 	reports          []global.Report
+	witnessReports   []frontier.Report
 }
 
 func (b *leaderBatch) Code(c *codec.Codec) {
 	codec.Bool(c, &b.isAwaited)
 	codec.Messages(c, &b.acknowledgements)
 	codec.Messages(c, &b.reports)
+	codec.Messages(c, &b.witnessReports)
 }
 
-func (b *leaderBatch) countMessages() int { return len(b.acknowledgements) + len(b.reports) }
+func (b *leaderBatch) countMessages() int {
+	return len(b.acknowledgements) + len(b.reports) + len(b.witnessReports)
+}
 
 // collector is this node's state as a sender to collectors, and as one of them.
 type collector struct {
@@ -103,6 +108,7 @@ func (h *Host) collectBatch(received *leaderBatch) {
 	}
 	c.pending.acknowledgements = append(c.pending.acknowledgements, received.acknowledgements...)
 	c.pending.reports = append(c.pending.reports, received.reports...)
+	c.pending.witnessReports = append(c.pending.witnessReports, received.witnessReports...)
 }
 
 func (h *Host) flushCollected() {

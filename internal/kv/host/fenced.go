@@ -151,14 +151,6 @@ func (h *Host) EncodeGlobalRecords(records []protocol.CommitRecord) ([][]byte, e
 	return r.global.EncodeRecords(records)
 }
 
-// hasFencedParticipant reports whether request would commit a prepare that no recovery will see (S20).
-func (h *Host) hasFencedParticipant(request *protocol.CommitRequest) bool {
-	view := h.GetTopology()
-	return slices.ContainsFunc(request.Participants, func(p protocol.Participant) bool {
-		return view.IsFenced(p.Group)
-	})
-}
-
 // FencedReplica is this node's replica of a fenced regional group.
 type FencedReplica struct {
 	replica *Replica

@@ -32,10 +32,6 @@ func (r *Replica) serveCommit(request *protocol.CommitRequest, responder protoco
 		r.refuse(responder, protocol.NotReady)
 		return
 	}
-	if r.host.hasFencedParticipant(request) {
-		r.refuse(responder, protocol.Expired)
-		return
-	}
 	writes := (*global.WriteList)(&request.Writes)
 	if !writes.IsPaced() && !writes.NeedsPreload() {
 		r.runCommitAfter(0, request, responder)
@@ -150,6 +146,9 @@ func (h *Host) buildAcknowledgement() *leaderBatch {
 func (h *Host) sendAcknowledgement(isAwaited bool) {
 	batch := h.buildAcknowledgement()
 	batch.isAwaited = isAwaited
+	if !isAwaited {
+		batch.witnessReports = h.listWitnessReports()
+	}
 	h.sendToGlobalLeader(batch)
 }
 
@@ -160,6 +159,7 @@ func (h *Host) receiveBatch(batch *leaderBatch) {
 	for _, received := range batch.acknowledgements {
 		r.global.ReceiveAcknowledgement(received, h.Clock.Physical())
 	}
+	r.global.ReceiveWitnessReports(batch.witnessReports)
 	for i := range batch.reports {
 		r.global.ReceiveReport(&batch.reports[i])
 	}

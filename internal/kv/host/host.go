@@ -19,6 +19,7 @@ import (
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/frontier"
 	"regionsql/internal/kv/global"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/router"
@@ -73,6 +74,9 @@ type Host struct {
 	globalDecided horizon
 	holder        *global.Holder
 	collector     collector
+	// exports follows the global replica, after the topology.
+	exports   atomic.Pointer[frontier.State]
+	witnesses localWitnesses
 	// wan paces the bulk writes of this node's leaders, and preloadingByteCount is the size of those that wait.
 	wan                 *background.WANBucket
 	preloadingByteCount atomic.Int64
@@ -99,6 +103,8 @@ func NewHost(config Config) *Host {
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.globalDecided.scheduler = h.Transport.GetScheduler()
+	h.exports.Store(new(frontier.State))
+	h.witnesses.progress = frontier.Progress{}
 	h.replicas.Store(&map[kv.GroupID]*Replica{})
 	h.global.Store(h.newReplica(&topology.Group{ID: kv.GlobalGroup}))
 	h.Router = router.New(router.Config{

@@ -92,7 +92,7 @@ func (h *Host) newReplica(group *topology.Group) *Replica {
 		ReportWait:    protocol.ReportWait,
 	}
 	if group.ID == kv.GlobalGroup {
-		r.global = global.NewMachine(config, h.holder)
+		r.global = global.NewMachine(config, h.holder, h.GetTopology)
 		r.machine, r.state = r.global, &r.global.State
 	} else {
 		r.regional = regional.NewMachine(config, h)
@@ -211,6 +211,7 @@ func (r *Replica) Apply(index uint64, data []byte) {
 	if applied.ChangesTopology {
 		r.publishTopologyLocked()
 	}
+	r.host.exports.Store(r.global.GetExports())
 	r.closed.advance(applied.Closed) // MayLackFence reads it without the mutex, so it follows the topology.
 	r.finishStep()
 	r.host.publishGlobalEntry(applied)
@@ -267,6 +268,7 @@ func (r *Replica) load(stored storage.State) error {
 	}
 	if r.global != nil {
 		r.publishTopologyLocked()
+		r.host.exports.Store(r.global.GetExports())
 		r.closed.advance(r.global.GetAppliedTimestamp())
 	}
 	return nil

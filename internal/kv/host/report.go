@@ -30,7 +30,7 @@ func (h *Host) getReportedState() (replica.Watermarks, map[kv.NodeID]global.PinL
 func (h *Host) maybeSendReport() {
 	resolved, pinsByNode := h.getReportedState()
 	now := h.Clock.Now()
-	report := global.Report{Node: h.Node, Pins: global.PinList{ReportedAt: now}, Resolved: replica.Watermarks{}}
+	report := global.Report{Node: h.Node, Resolved: replica.Watermarks{}}
 	if registry := h.registry.Load(); registry != nil {
 		report.Pins.Timestamps = (*registry).ListSnapshots(now.Add(-protocol.PinAge))
 	}
@@ -50,6 +50,7 @@ func (h *Host) maybeSendReport() {
 			}
 		}
 	}
+	report.Pins.ReportedAt = h.Clock.Now()
 	slices.Sort(report.Pins.Timestamps)
 	report.Pins.Timestamps = slices.Compact(report.Pins.Timestamps)
 	areWatermarksDue := len(report.Resolved) > 0 && time.Since(h.watermarksSentAt) >= watermarkInterval

@@ -194,6 +194,8 @@ type CommitRequest struct {
 	Writes        []Write
 	// RequiredLocks are as in a PrepareRequest.
 	RequiredLocks []Read
+	// After covers the prepares of the exported participants, and what kv.Txn.RequireExport has added.
+	After ExportDependencies
 }
 
 // Route implements Request.
@@ -204,6 +206,7 @@ func (r *CommitRequest) Code(c *codec.Codec) {
 	r.Txn.Code(c)
 	codec.Messages(c, &r.Participants)
 	codec.Int(c, &r.OldestPrepare)
+	codec.Messages(c, (*[]ExportDependency)(&r.After))
 	codec.Messages(c, &r.RequiredLocks)
 	codec.Messages(c, &r.Reads)
 	codec.Messages(c, &r.Writes)

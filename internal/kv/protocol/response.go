@@ -52,6 +52,10 @@ const (
 	Stalled
 	// OverBudget refuses an interactive cross-region transaction the exact value of a hot row.
 	OverBudget
+	// NotExported means that a region's frontier has not reached an ExportDependency within MaxExportWait.
+	NotExported
+	// Discarded means that a recovery has discarded a timestamp of an ExportDependency.
+	Discarded
 )
 
 // MaxResponseBytes bounds the keys and rows that one response carries to another node. It exceeds

@@ -41,6 +41,8 @@ const (
 	MaxGlobalAttemptAge = 10 * time.Second
 	// MaxCommitPacingDelay bounds how long the global leader delays a large commit.
 	MaxCommitPacingDelay = 10 * time.Second
+	// MaxExportWait, plus the clock bound, is how long a commit waits at the global leader for a frontier (X2).
+	MaxExportWait = 1500 * time.Millisecond
 	// RecordRetention is how long commit records and fences outlive their timestamps, at least.
 	RecordRetention = 20 * time.Second
 

@@ -29,6 +29,8 @@ const (
 	KindPrepare
 	KindRecord
 	KindRecordWithWrites
+	KindFrontier
+	KindGlobalRecovery
 )
 
 // Command is a state change that a leader has already validated, so applying it cannot fail.

@@ -193,7 +193,8 @@ func (c *Call) hasFailed() bool {
 	if c.Nearby != nil {
 		return c.IsUnanswered()
 	}
-	return c.Response.Status.IsTransient() || c.Response.Status == protocol.Expired
+	status := c.Response.Status
+	return status.IsTransient() || status == protocol.Expired || status == protocol.NotExported
 }
 
 // isHandshakeTooLate reports whether a request to node would wait for a handshake that may outlast the deadline of a

@@ -173,6 +173,9 @@ func (c *committer) performEffects(ctx context.Context, t *transaction, effects 
 		}
 		return context.Cause(ctx)
 	case commit.PreparingGlobal:
+		if err := c.awaitCurrentFrontiers(ctx, t); err != nil {
+			return err
+		}
 		return c.sendMessages(ctx, t, effects, router.CallOptions{WaitsForLocks: true, Retry: router.RetryNever})
 	case commit.Deciding:
 		if err := c.requestDecision(ctx, t, effects); err != nil {
@@ -192,6 +195,12 @@ func (c *committer) performEffects(ctx context.Context, t *transaction, effects 
 	case commit.Rechecking:
 		return t.moveSnapshot(ctx, max(t.snapshot, g.host.Clock.Now()))
 	case commit.BackingOff:
+		if effects.Kind == kv.GlobalCommit {
+			// A stalled frontier is the cause that the error should name.
+			if err := c.awaitCurrentFrontiers(ctx, t); err != nil {
+				return err
+			}
+		}
 		return t.calls.BackOff(ctx, effects.Refusal.Home)
 	default:
 		invariant.Failf("commit state %d has no operation", effects.State)

@@ -58,7 +58,9 @@ func (t *transaction) partitionByGroup(stagedWrites []protocol.Write) commit.Pla
 	}
 	t.assignAssumedKeys(&plan)
 	t.assignRequiredLocks(&plan)
+	plan.After = t.requiredExports
 	for _, participant := range plan.Participants {
+		participant.IsExported = t.gateway.isExported(participant.Prepare.Group)
 		if t.isRemote(participant.Home) {
 			t.describeRemoteParticipant(participant)
 		}
@@ -98,7 +100,7 @@ func (t *transaction) describeRemoteParticipant(participant *commit.Participant)
 	transport, leader := t.gateway.host.Transport, t.gateway.router.FindLeader(participant.Prepare.Group)
 	verifiesLocks := t.isBulk() || len(participant.Prepare.RequiredLocks) > 0
 	if !verifiesLocks && !slices.ContainsFunc(participant.Prepare.Reads, t.needsPrepare) {
-		participant.LoggedAttempts, participant.OldestLoggedAt = t.listLoggedAttempts(&participant.Prepare)
+		t.fillLoggedAttempts(participant)
 		participant.IsLeaderReachable = transport.IsReachable(leader)
 	}
 }
@@ -118,19 +120,20 @@ func (t *transaction) needsPrepare(read protocol.Read) bool {
 	return unprotected != 0
 }
 
-// listLoggedAttempts returns the attempts in which statements have logged the deltas that the writes of
-// prepare sum, and their lowest timestamp. It returns nil if one is missing or aborted, or if its row has moved.
-func (t *transaction) listLoggedAttempts(prepare *protocol.PrepareRequest) ([]protocol.Participant, hlc.Timestamp) {
+// fillLoggedAttempts lists the attempts in which statements have logged the deltas that the writes of participant
+// sum, with their timestamps. It lists none if one is missing or aborted, or if its row has moved.
+func (t *transaction) fillLoggedAttempts(participant *commit.Participant) {
 	var attempts []protocol.Participant
-	oldest, end := hlc.MaxTimestamp, t.writes.getPosition()
+	prepare, end := &participant.Prepare, t.writes.getPosition()
+	oldest, newest := hlc.MaxTimestamp, hlc.Timestamp(0)
 	for _, write := range prepare.Writes {
 		for entry := t.writes.find(write.Key, end); entry != nil; entry = t.writes.findBefore(entry.previous, end) {
 			if !t.attempts.CanCommit(entry.logged.Attempt) || entry.logged.Group != prepare.Group {
-				return nil, 0
+				return
 			}
 			attempts = append(attempts, entry.logged)
-			oldest = min(oldest, entry.loggedAt)
+			oldest, newest = min(oldest, entry.loggedAt), max(newest, entry.loggedAt)
 		}
 	}
-	return attempts, oldest
+	participant.LoggedAttempts, participant.OldestLoggedAt, participant.NewestLoggedAt = attempts, oldest, newest
 }

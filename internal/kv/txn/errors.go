@@ -60,6 +60,8 @@ func (t *transaction) convertStatus(
 		return t.failWithConflict(home, contested)
 	case protocol.TooOld:
 		return t.failOn(contested, newSerializationError("a snapshot that is too old"))
+	case protocol.Discarded:
+		return t.fail(t.newDiscardedError())
 	case protocol.OverBudget:
 		return t.failOn(contested, newBudgetError())
 	case protocol.Deadlock:

@@ -111,6 +111,11 @@ func (t *transaction) requestHold(ctx context.Context, hold *escrowCall) error {
 	if err := t.gateway.awaitClock(ctx, t.snapshot); err != nil {
 		return err
 	}
+	if t.isGlobalTxn() && t.gateway.isExported(t.gateway.router.RouteKey(hold.write.Key)) {
+		if err := t.awaitCurrentFrontier(ctx, hold.Home); err != nil {
+			return err
+		}
+	}
 	hold.reportsStall, hold.addsUpdateLock = t.shouldReportStall(), t.shouldAddUpdateLock(hold)
 	calls, options := []*call{&hold.call}, router.CallOptions{WaitsForLocks: true}
 	for _, queued := range t.statement.queuedHolds {

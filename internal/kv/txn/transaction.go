@@ -83,6 +83,8 @@ type transaction struct {
 	statementLocks statementLocks
 	// assumedKeys were reported absent without a read (assumption.go).
 	assumedKeys [][]byte
+	// requiredExports holds the arguments of RequireExport.
+	requiredExports protocol.ExportDependencies
 	// omitsReads is set once a read-only transaction with a fixed snapshot stops recording.
 	omitsReads bool
 	writes     writeBuffer

@@ -1,6 +1,8 @@
 package commit
 
 import (
+	"slices"
+
 	"regionsql/internal/base/invariant"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
@@ -12,7 +14,7 @@ import (
 func (m *Machine) startGlobalAttempt(now hlc.Timestamp) {
 	m.decision = &protocol.CommitRequest{
 		Txn: m.attempts.txn, OldestPrepare: hlc.MaxTimestamp, Reads: m.plan.GlobalReads, Writes: m.plan.GlobalWrites,
-		RequiredLocks: m.plan.GlobalLocks,
+		RequiredLocks: m.plan.GlobalLocks, After: slices.Clone(m.plan.After),
 	}
 	attempt := m.attempts.StartGlobalAttempt()
 	m.clearMessages()
@@ -24,9 +26,18 @@ func (m *Machine) startGlobalAttempt(now hlc.Timestamp) {
 		} else {
 			m.decision.Participants = append(m.decision.Participants, participant.LoggedAttempts...)
 			m.decision.OldestPrepare = min(m.decision.OldestPrepare, participant.OldestLoggedAt)
+			m.addExportDependency(participant, participant.OldestLoggedAt)
+			m.addExportDependency(participant, participant.NewestLoggedAt)
 		}
 	}
 	m.effects.State = PreparingGlobal
+}
+
+// addExportDependency makes the decision wait for the export of a prepare, even of one without writes (X2).
+func (m *Machine) addExportDependency(participant *Participant, preparedAt hlc.Timestamp) {
+	if participant.IsExported {
+		m.decision.After.Add(participant.Home, preparedAt)
+	}
 }
 
 // needsPrepare reports whether LoggedAttempts cannot stand in for a prepare. Preparing again also refuses
@@ -44,7 +55,8 @@ func (m *Machine) handleGlobalPrepares(event *Event, now hlc.Timestamp) {
 		return
 	}
 	m.decision.OldestPrepare = min(m.decision.OldestPrepare, now)
-	for _, result := range event.Results {
+	for i, result := range event.Results {
+		m.addExportDependency(m.plan.FindParticipant(m.effects.Messages[i].Group), result.Timestamp)
 		m.decision.OldestPrepare = min(m.decision.OldestPrepare, result.Timestamp)
 	}
 	if len(m.decision.Writes) > 0 {
@@ -73,7 +85,7 @@ func (m *Machine) handleDecision(event *Event) {
 		// The conflicting version may lie in the future. The locks need not wait for it.
 		m.effects.Notice = m.attempts.Abort()
 		m.effects.State, m.effects.Timestamp = ConflictWait, refusal.Timestamp
-	case refusal.Status == protocol.Expired:
+	case refusal.Status == protocol.Expired, refusal.Status == protocol.NotExported:
 		m.retryFencedAttempt()
 	default:
 		m.recoverFromRefusal(refusal)
@@ -93,7 +105,8 @@ func (m *Machine) handleFence(event *Event) {
 	}
 }
 
-// retryFencedAttempt aborts the attempts so far, since the fence refuses every commit that names one.
+// retryFencedAttempt aborts the attempts so far, since the fence refuses every commit that names one. After
+// NotExported they would stay pending for as long as the frontier stalls.
 func (m *Machine) retryFencedAttempt() {
 	m.effects.Notice = m.attempts.AbortForRetry()
 	m.recoverFromRefusal(Refusal{Result{Status: protocol.Expired}, kv.GlobalGroup, kv.GlobalHome})

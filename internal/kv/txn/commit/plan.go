@@ -16,6 +16,8 @@ type Plan struct {
 	GlobalWrites []protocol.Write
 	// GlobalLocks become protocol.CommitRequest.RequiredLocks.
 	GlobalLocks []protocol.Read
+	// After is what a global commit depends on besides its prepares (X2).
+	After protocol.ExportDependencies
 	// ByteCount estimates the size of all reads and writes.
 	ByteCount int
 }
@@ -25,10 +27,12 @@ type Participant struct {
 	// Prepare has Group, Reads and Writes. The Machine fills in the rest.
 	Prepare protocol.PrepareRequest
 	Home    kv.RegionID
+	// IsExported is set if a global commit must wait until the prepare would survive the loss of Home (X2).
+	IsExported bool
 	// LoggedAttempts, unless empty, lists the attempts in which statements have already logged the whole part.
-	// OldestLoggedAt is their lowest prepare timestamp.
-	LoggedAttempts []protocol.Participant
-	OldestLoggedAt hlc.Timestamp
+	// OldestLoggedAt and NewestLoggedAt bound their prepare timestamps.
+	LoggedAttempts                 []protocol.Participant
+	OldestLoggedAt, NewestLoggedAt hlc.Timestamp
 	// IsLeaderReachable is needed only with LoggedAttempts.
 	IsLeaderReachable bool
 }

@@ -1,0 +1,120 @@
+package frontier
+
+import (
+	"maps"
+	"slices"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/topology"
+)
+
+// Region is what the global log records about the export of one region. Neither timestamp decreases.
+type Region struct {
+	// Frontier is the logged F.
+	Frontier hlc.Timestamp
+	// Required is the highest timestamp of the region's state that a command of the global log depends on. It exceeds
+	// Frontier only if that command was logged with k = 0.
+	Required hlc.Timestamp
+}
+
+// Code implements codec.Message.
+func (r *Region) Code(c *codec.Codec) {
+	codec.Int(c, &r.Frontier)
+	codec.Int(c, &r.Required)
+}
+
+// Regions omits a region whose timestamps are zero.
+type Regions map[kv.RegionID]Region
+
+// Code implements codec.Message.
+func (r *Regions) Code(c *codec.Codec) { codec.Map(c, r, codec.Uint, codec.Nested) }
+
+// LostPeriod holds the timestamps above After and at or below Through, whose global commits a recovery of the global
+// group may have lost.
+type LostPeriod struct{ After, Through hlc.Timestamp }
+
+// Code implements codec.Message.
+func (p *LostPeriod) Code(c *codec.Codec) {
+	codec.Int(c, &p.After)
+	codec.Int(c, &p.Through)
+}
+
+// State is the part of the global group's replicated state that concerns exports. It is immutable: each change returns
+// a copy. The zero value is that of an empty log.
+type State struct {
+	Regions Regions
+	// EmptyThrough has the groups that were created in state topology.AwaitingExport, until they retire. The value is
+	// the timestamp of the commit that ended that state, or hlc.MaxTimestamp before it. A group has no write or move
+	// step at or below it, and so counts as exported through it (X1).
+	EmptyThrough map[kv.GroupID]hlc.Timestamp
+	// LostGroups lists the groups of the regions that a recovery of the global group has left out, until they retire.
+	// Their logs above the frontier may depend on lost global entries.
+	LostGroups  []kv.GroupID
+	LostPeriods []LostPeriod
+}
+
+// Code implements codec.Message.
+func (s *State) Code(c *codec.Codec) {
+	s.Regions.Code(c)
+	codec.Map(c, &s.EmptyThrough, codec.Uint, codec.Int)
+	codec.Slice(c, &s.LostGroups, codec.Uint)
+	codec.Messages(c, &s.LostPeriods)
+}
+
+// UpdateRegions returns s with the entries of changed.
+func (s *State) UpdateRegions(changed Regions) *State {
+	next := *s
+	next.Regions = make(Regions, len(s.Regions))
+	maps.Copy(next.Regions, s.Regions)
+	maps.Copy(next.Regions, changed)
+	return &next
+}
+
+// UpdateGroup returns s after a commit at timestamp has written the record group.
+func (s *State) UpdateGroup(group *topology.Group, timestamp hlc.Timestamp) *State {
+	next := *s
+	next.EmptyThrough = maps.Collect(maps.All(s.EmptyThrough))
+	switch {
+	case len(group.Voters) == 0:
+		delete(next.EmptyThrough, group.ID)
+		next.LostGroups = slices.DeleteFunc(slices.Clone(s.LostGroups), func(id kv.GroupID) bool { return id == group.ID })
+	case group.ExportState == topology.AwaitingExport:
+		next.EmptyThrough[group.ID] = hlc.MaxTimestamp
+	case s.EmptyThrough[group.ID] == hlc.MaxTimestamp:
+		next.EmptyThrough[group.ID] = timestamp
+	}
+	return &next
+}
+
+// AddGlobalRecovery returns s after a recovery of the global group. It is idempotent.
+func (s *State) AddGlobalRecovery(lostGroups []kv.GroupID, period LostPeriod) *State {
+	next := *s
+	next.LostGroups = slices.Concat(s.LostGroups, lostGroups)
+	slices.Sort(next.LostGroups)
+	next.LostGroups = slices.Compact(next.LostGroups)
+	if !slices.ContainsFunc(s.LostPeriods, func(known LostPeriod) bool { return known.Through == period.Through }) {
+		next.LostPeriods = append(slices.Clip(s.LostPeriods), period)
+	}
+	return &next
+}
+
+// freezesFrontier reports whether group is lost and its recovery point is not stored yet (X5).
+func (s *State) freezesFrontier(view *topology.Topology, group *topology.Group) bool {
+	isLost := view.IsFenced(group.ID) || slices.Contains(s.LostGroups, group.ID)
+	return isLost && group.ExportState == topology.Exported && awaitsRecoveryPoint(view, group)
+}
+
+func awaitsRecoveryPoint(view *topology.Topology, group *topology.Group) bool {
+	return len(group.Voters) > 0 && view.FindRecoveryPoint(group.ID) == nil
+}
+
+// IsFrozenByGlobalRecovery reports whether region has one of LostGroups without a recovery point. That point must not
+// exceed the region's logged frontier.
+func (s *State) IsFrozenByGlobalRecovery(view *topology.Topology, region kv.RegionID) bool {
+	return slices.ContainsFunc(s.LostGroups, func(id kv.GroupID) bool {
+		group := view.Groups[id]
+		return group != nil && group.Partition.Home == region && awaitsRecoveryPoint(view, group)
+	})
+}

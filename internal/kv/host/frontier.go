@@ -1,0 +1,62 @@
+package host
+
+import (
+	"sync"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/frontier"
+	"regionsql/internal/kv/protocol"
+)
+
+// GetExports returns what this node's replica of the global log records about exports. It takes no mutex. A topology
+// that is read afterwards reflects at least the same entries.
+func (h *Host) GetExports() *frontier.State { return h.exports.Load() }
+
+// GetLoggedFrontier returns the frontier of region in this node's replica of the global log (X1). It takes no mutex.
+func (h *Host) GetLoggedFrontier(region kv.RegionID) hlc.Timestamp {
+	return h.GetExports().Regions[region].Frontier
+}
+
+// localWitnesses is the progress of this node's witnesses.
+type localWitnesses struct {
+	mutex    sync.Mutex
+	progress frontier.Progress
+}
+
+// ReportWitnessSync reports the closed timestamps that one sync of this node's witness log has made durable. It neither
+// blocks nor keeps closedByGroup.
+func (h *Host) ReportWitnessSync(closedByGroup map[kv.GroupID]hlc.Timestamp) {
+	reports := make([]frontier.Report, 0, len(closedByGroup))
+	for group, closed := range closedByGroup {
+		if group != kv.GlobalGroup {
+			reports = append(reports, frontier.Report{Witness: frontier.Witness{Group: group, Node: h.Node}, Closed: closed})
+		}
+	}
+	if len(reports) == 0 {
+		return
+	}
+	h.witnesses.mutex.Lock()
+	h.witnesses.progress.AddReports(reports)
+	h.witnesses.mutex.Unlock()
+	h.sendToGlobalLeader(&leaderBatch{isAwaited: true, witnessReports: reports})
+}
+
+// listWitnessReports returns the last report of each of this node's witnesses. They are repeated periodically, since
+// a group without a leader causes no further sync.
+func (h *Host) listWitnessReports() (reports []frontier.Report) {
+	h.witnesses.mutex.Lock()
+	defer h.witnesses.mutex.Unlock()
+	h.witnesses.progress.DropUnlisted(h.GetTopology())
+	for witness, closed := range h.witnesses.progress {
+		reports = append(reports, frontier.Report{Witness: witness, Closed: closed})
+	}
+	return reports
+}
+
+// IsFrontierStalled reports whether global commits wait for the frontier of region, and that trails the global log by
+// more than protocol.MaxExportWait.
+func (h *Host) IsFrontierStalled(region kv.RegionID) bool {
+	lag := min(h.globalDecided.Get(), h.Clock.Latest()).Sub(h.GetLoggedFrontier(region))
+	return lag > protocol.MaxExportWait+h.Clock.MaxOffset() && h.GetTopology().GetExportPolicy(region).EnforcedLosses > 0
+}

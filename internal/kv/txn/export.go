@@ -1,0 +1,79 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/topology"
+)
+
+// RequireExport implements kv.Txn.
+func (t *transaction) RequireExport(region kv.RegionID, since hlc.Timestamp) {
+	if region == kv.GlobalHome {
+		return
+	}
+	through := t.gateway.host.Clock.GetUncertaintyLimit()
+	t.requiredExports.Add(region, through)
+	t.requiredExports.Add(region, cmp.Or(since, through))
+}
+
+// isExported reports whether a global commit must wait for the export of its prepare in the group (X2, X6).
+func (g *Gateway) isExported(id kv.GroupID) bool {
+	group := g.host.GetTopology().Groups[id]
+	return group != nil && group.ExportState != topology.Unexported
+}
+
+// awaitCurrentFrontier backs off while the global leader would refuse a commit that depends on region. The holds and
+// prepares of that commit would only delay other transactions.
+func (t *transaction) awaitCurrentFrontier(ctx context.Context, region kv.RegionID) error {
+	for t.gateway.host.IsFrontierStalled(region) {
+		err := t.calls.BackOff(ctx, region)
+		if refusal, isRefusal := errors.AsType[*pgerror.Error](err); isRefusal && refusal.Code == pgerror.RegionUnavailable {
+			refusal.Detail = "The log of one of its groups does not reach other regions, which a cross-region commit needs."
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitCurrentFrontiers is awaitCurrentFrontier for each region that the planned global attempt depends on.
+func (c *committer) awaitCurrentFrontiers(ctx context.Context, t *transaction) error {
+	for _, participant := range c.participants {
+		if !participant.IsExported {
+			continue
+		}
+		if err := t.awaitCurrentFrontier(ctx, participant.Home); err != nil {
+			return err
+		}
+	}
+	for _, dependency := range t.requiredExports {
+		if err := t.awaitCurrentFrontier(ctx, dependency.Region); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// newDiscardedError returns the error for protocol.Discarded. A retry prepares again, but cannot repeat what
+// RequireExport has named.
+func (t *transaction) newDiscardedError() error {
+	view := t.gateway.host.GetTopology()
+	index := slices.IndexFunc(t.requiredExports, func(dependency protocol.ExportDependency) bool {
+		return view.HasDiscarded(dependency.Region, dependency.Since, dependency.Through)
+	})
+	if index < 0 {
+		return newSerializationError("the recovery of a region")
+	}
+	err := pgerror.New(pgerror.RegionUnavailable, "%s was recovered to an earlier state during this operation",
+		t.gateway.router.DescribeHome(t.requiredExports[index].Region))
+	err.Hint = "Start the operation again."
+	return err
+}
