@@ -188,6 +188,7 @@ func (n *instance) openReplication(self *identity, l *layers) (err error) {
 			return machine
 		},
 		CloseStateMachine: l.host.RemoveReplica,
+		OnWitnessSync:     l.host.ReportWitnessSync,
 		CheckRecoverable:  n.checkRecoverable,
 		OnStorageError:    n.stop,
 	})

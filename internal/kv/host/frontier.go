@@ -1,12 +1,14 @@
 package host
 
 import (
+	"slices"
 	"sync"
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/frontier"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/replication/witness"
 )
 
 // GetExports returns what this node's replica of the global log records about exports. It takes no mutex. A topology
@@ -25,12 +27,13 @@ type localWitnesses struct {
 }
 
 // ReportWitnessSync reports the closed timestamps that one sync of this node's witness log has made durable. It neither
-// blocks nor keeps closedByGroup.
-func (h *Host) ReportWitnessSync(closedByGroup map[kv.GroupID]hlc.Timestamp) {
-	reports := make([]frontier.Report, 0, len(closedByGroup))
-	for group, closed := range closedByGroup {
-		if group != kv.GlobalGroup {
-			reports = append(reports, frontier.Report{Witness: frontier.Witness{Group: group, Node: h.Node}, Closed: closed})
+// blocks nor keeps synced.
+func (h *Host) ReportWitnessSync(synced []witness.Progress) {
+	reports := make([]frontier.Report, 0, len(synced))
+	for _, progress := range synced {
+		if progress.Group != kv.GlobalGroup {
+			id := frontier.Witness{Group: progress.Group, Node: h.Node}
+			reports = append(reports, frontier.Report{Witness: id, Closed: progress.Closed})
 		}
 	}
 	if len(reports) == 0 {
@@ -48,8 +51,8 @@ func (h *Host) listWitnessReports() (reports []frontier.Report) {
 	h.witnesses.mutex.Lock()
 	defer h.witnesses.mutex.Unlock()
 	h.witnesses.progress.DropUnlisted(h.GetTopology())
-	for witness, closed := range h.witnesses.progress {
-		reports = append(reports, frontier.Report{Witness: witness, Closed: closed})
+	for id, closed := range h.witnesses.progress {
+		reports = append(reports, frontier.Report{Witness: id, Closed: closed})
 	}
 	return reports
 }
@@ -59,4 +62,23 @@ func (h *Host) listWitnessReports() (reports []frontier.Report) {
 func (h *Host) IsFrontierStalled(region kv.RegionID) bool {
 	lag := min(h.globalDecided.Get(), h.Clock.Latest()).Sub(h.GetLoggedFrontier(region))
 	return lag > protocol.MaxExportWait+h.Clock.MaxOffset() && h.GetTopology().GetExportPolicy(region).EnforcedLosses > 0
+}
+
+// noteExportWait makes this node's regional leaders close timestamps frequently for the next few seconds. Every group
+// of a region limits its frontier, the idle ones too.
+func (h *Host) noteExportWait() {
+	for _, r := range h.getReplicas() {
+		if log := r.log.Load(); log != nil && r.state.Group.Partition.Home == h.Region {
+			(*log).NoteExportWait()
+		}
+	}
+}
+
+// hasLocalParticipant reports whether record has waited for the frontier of this node's region.
+func (h *Host) hasLocalParticipant(record *protocol.CommitRecord) bool {
+	view := h.GetTopology()
+	return slices.ContainsFunc(record.Participants, func(participant protocol.Participant) bool {
+		group := view.Groups[participant.Group]
+		return group != nil && group.Partition.Home == h.Region && view.LimitsFrontier(group)
+	})
 }

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -85,6 +86,9 @@ func (h *Host) publishGlobalEntry(applied global.AppliedEntry) {
 		}
 	}
 	h.globalDecided.advance(applied.Closed)
+	if slices.ContainsFunc(applied.Records, h.hasLocalParticipant) {
+		h.noteExportWait()
+	}
 	if applied.NeedsAcknowledgement {
 		h.sendAcknowledgement(true)
 	}

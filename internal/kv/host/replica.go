@@ -39,6 +39,8 @@ type Log interface {
 	LeadTime() time.Duration
 	// NoteRead tells the leader that reads wait for this replica's closed timestamp.
 	NoteRead()
+	// NoteExportWait tells a leader that commits wait for the closed timestamps that it sends to its witnesses.
+	NoteExportWait()
 	// Preload sends payload to the other regions on bulk connections. An entry in which the returned
 	// tag precedes the same bytes then delays no closed timestamp. The tag may be nil.
 	Preload(payload []byte) (tag []byte)

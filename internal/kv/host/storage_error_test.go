@@ -37,6 +37,7 @@ func (leasedLog) AwaitsVoters() bool                { return false }
 func (leasedLog) LeadTime() time.Duration           { return 0 }
 func (leasedLog) GetPublishedClosed() hlc.Timestamp { return 0 }
 func (leasedLog) NoteRead()                         {}
+func (leasedLog) NoteExportWait()                   {}
 func (leasedLog) Preload([]byte) []byte             { return nil }
 func (leasedLog) WakeUrgently()                     {}
 

@@ -194,6 +194,7 @@ func (logHandle) AwaitsVoters() bool  { return false }
 
 func (h logHandle) LeadTime() time.Duration { return globalLead }
 func (h logHandle) NoteRead()               {}
+func (h logHandle) NoteExportWait()         {}
 func (h logHandle) Preload([]byte) []byte   { return []byte("tag") }
 
 func (logHandle) GetDurablePosition() (uint64, hlc.Timestamp) { return 0, 0 }
