@@ -148,13 +148,13 @@ func canStartWithByteOrderMark(t types.Type) bool {
 func (s *Session) warnOfAmbiguousMark(isKept bool) {
 	if !isKept {
 		notice := pgerror.New(pgerrcode.SuccessfulCompletion, "COPY skipped the byte order mark (U+FEFF) of the CSV data")
-		notice.Hint = "If U+FEFF is part of the first value, enclose that value in quotes."
+		notice.Hint = "If U+FEFF is part of the first value, add the option BYTE_ORDER_MARK keep."
 		s.writeNotice("NOTICE", notice)
 		return
 	}
 	warning := pgerror.New(pgerrcode.Warning,
 		"COPY data starts with U+FEFF, which may be a byte order mark, and is kept as part of the first value")
-	warning.Hint = "If it is a byte order mark, remove it from the file, or add a header line and the HEADER option."
+	warning.Hint = "If it is a byte order mark, add the option BYTE_ORDER_MARK skip."
 	s.writeNotice("WARNING", warning)
 }
 

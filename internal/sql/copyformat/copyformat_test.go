@@ -36,9 +36,6 @@ func FuzzRoundTrip(f *testing.F) {
 	f.Fuzz(func(t *testing.T, second, third string) {
 		for _, text := range textualOptions {
 			options, row := parseTestOptions(t, text), [][]byte{nil, []byte(second), []byte(third)}
-			if options.Format == Text && (second == "nil" || third == "nil") {
-				continue // As in PostgreSQL, the text format cannot tell this value from NULL.
-			}
 			data := options.AppendHeader(nil)
 			for column, field := range row {
 				data = options.AppendField(data, column, field, field == nil)

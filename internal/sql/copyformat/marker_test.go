@@ -82,3 +82,19 @@ func TestBackslashAtEndOfInput(t *testing.T) {
 		}
 	}
 }
+
+func TestByteOrderMarkOption(t *testing.T) {
+	for text, expected := range map[string]string{
+		"FORMAT csv":                        "a",
+		"FORMAT csv, BYTE_ORDER_MARK keep":  "\uFEFFa",
+		"FORMAT text":                       "\uFEFFa",
+		"FORMAT text, BYTE_ORDER_MARK skip": "a",
+	} {
+		reader, isReported := NewReader(strings.NewReader("\uFEFFa,b,c\n"), parseTestOptions(t, text+", DELIMITER ','")), false
+		reader.OnAmbiguousMark = func(bool) { isReported = true }
+		fields, err := reader.ReadRow()
+		if err != nil || string(fields[0]) != expected || isReported == strings.Contains(text, "MARK") {
+			t.Errorf("%s: fields %q, isReported %t, error %v; expected the first field %q", text, fields, isReported, err, expected)
+		}
+	}
+}

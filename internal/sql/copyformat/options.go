@@ -28,6 +28,12 @@ const (
 	Binary Format = "binary"
 )
 
+// The values of the option BYTE_ORDER_MARK.
+const (
+	skipMark = "skip"
+	keepMark = "keep"
+)
+
 // characterMaps holds the values of the ENCODING option. UTF-8 needs no conversion.
 var characterMaps = map[string]*charmap.Charmap{
 	"utf8": nil, "win1252": charmap.Windows1252, "windows1252": charmap.Windows1252, "latin1": charmap.ISO8859_1,
@@ -42,7 +48,9 @@ type Options struct {
 	delimiter, quote, escape byte
 	null                     string
 	hasHeader, matchesHeader bool
-	characterMap             *charmap.Charmap
+	// byteOrderMark is the option BYTE_ORDER_MARK: skipMark, keepMark, or "" for the default of Reader.OnAmbiguousMark.
+	byteOrderMark string
+	characterMap  *charmap.Charmap
 	// These are parallel to columns.
 	forceQuote, forceNotNull, forceNull []bool
 	// isOutputStarted is set once a field has been appended.
@@ -101,17 +109,20 @@ func ParseOptions(statement *pg_query.CopyStmt, columns []string) (*Options, err
 	if !isGiven["escape"] {
 		o.escape = o.quote
 	}
-	return o, o.checkCharacters()
+	if err := o.checkCharacters(); err != nil || statement.IsFrom {
+		return o, err
+	}
+	return o, o.checkNullIsReadable()
 }
 
 func (o *Options) checkApplicable(name string, isFrom bool) error {
 	isForce := strings.HasPrefix(name, "force_")
 	switch {
-	case o.Format == Binary && (name == "delimiter" || name == "null" || name == "header"):
+	case o.Format == Binary && (name == "delimiter" || name == "null" || name == "header" || name == "byte_order_mark"):
 		return pgerror.New(pgerrcode.SyntaxError, "cannot specify %s in BINARY mode", strings.ToUpper(name))
 	case o.Format != CSV && (isForce || name == "quote" || name == "escape"):
 		return pgerror.New(pgerrcode.FeatureNotSupported, "COPY %s requires CSV mode", strings.ToUpper(name))
-	case isForce && isFrom == (name == "force_quote"):
+	case isForce && isFrom == (name == "force_quote"), name == "byte_order_mark" && !isFrom:
 		return pgerror.New(pgerrcode.FeatureNotSupported, "COPY %s cannot be used in this direction",
 			strings.ToUpper(name))
 	}
@@ -136,6 +147,10 @@ func (o *Options) applyOption(option *pg_query.DefElem) error {
 			return pgerror.New(pgerrcode.SyntaxError, `header requires a Boolean value or "match"`)
 		}
 		o.hasHeader = o.matchesHeader || hasHeader.Bool()
+	case "byte_order_mark":
+		if o.byteOrderMark = strings.ToLower(argument); o.byteOrderMark != skipMark && o.byteOrderMark != keepMark {
+			return newOptionError(`COPY BYTE_ORDER_MARK "%s" is neither "skip" nor "keep"`, argument)
+		}
 	case "encoding":
 		var isKnown bool
 		o.characterMap, isKnown = characterMaps[strings.NewReplacer("-", "", "_", "").Replace(
@@ -194,6 +209,17 @@ func (o *Options) checkCharacters() error {
 		return newOptionError("COPY delimiter and quote must be different")
 	case strings.ContainsAny(o.null, string([]byte{'\r', '\n', o.delimiter, o.quote})):
 		return newOptionError("COPY null representation cannot contain a newline, the delimiter or the quote")
+	}
+	return nil
+}
+
+// checkNullIsReadable rejects a NULL string of COPY TO that COPY FROM would take for a byte order mark, an end marker
+// or the start of an escape sequence. Unlike a value, it can be neither quoted nor escaped.
+func (o *Options) checkNullIsReadable() error {
+	unpaired := strings.ReplaceAll(o.null, `\\`, "")
+	if strings.HasPrefix(o.null, ByteOrderMark) || o.mayFormEndMarker([]byte(o.null)) ||
+		o.Format == Text && (strings.Contains(unpaired, endMarker) || strings.HasSuffix(unpaired, `\`)) {
+		return newOptionError("COPY FROM could not read the null representation %q", o.null)
 	}
 	return nil
 }

@@ -20,6 +20,7 @@ const (
 	readBufferBytes = 64 << 10
 	// ByteOrderMark is U+FEFF in UTF-8.
 	ByteOrderMark = "\uFEFF"
+	endMarker     = `\.`
 )
 
 func newFormatError(format string, arguments ...any) *pgerror.Error {
@@ -116,7 +117,7 @@ func (r *Reader) ReadRow() ([][]byte, error) {
 }
 
 // isAtEndMarker reports whether r.record is the end marker of CSV, which without a line ending is data.
-func (r *Reader) isAtEndMarker() bool { return string(r.record) == `\.` && r.lineCount == r.line }
+func (r *Reader) isAtEndMarker() bool { return string(r.record) == endMarker && r.lineCount == r.line }
 
 // checkEnd returns io.EOF if nothing but line endings follows an end marker. PostgreSQL ignores the
 // rest of a text file, which silently loses rows.
@@ -145,7 +146,7 @@ func (r *Reader) readHeader() error {
 	start, _ := r.input.Peek(len(ByteOrderMark)) // The next read reports an error again.
 	if bytes.HasPrefix(start, []byte{0xFF, 0xFE}) || bytes.HasPrefix(start, []byte{0xFE, 0xFF}) {
 		return pgerror.New(pgerrcode.CharacterNotInRepertoire, "COPY data is UTF-16: convert it to UTF-8")
-	} else if string(start) == ByteOrderMark {
+	} else if string(start) == ByteOrderMark && r.options.byteOrderMark != keepMark {
 		r.skipByteOrderMark()
 	}
 	if !r.options.hasHeader {
@@ -172,7 +173,8 @@ func (r *Reader) readHeader() error {
 func (r *Reader) skipByteOrderMark() {
 	start, _ := r.input.Peek(len(ByteOrderMark) + 1)
 	o, next := r.options, start[len(ByteOrderMark):]
-	isAmbiguous := r.OnAmbiguousMark != nil && !o.hasHeader && len(next) > 0 && (o.Format == Text || next[0] != o.quote)
+	isAmbiguous := r.OnAmbiguousMark != nil && o.byteOrderMark == "" && !o.hasHeader && len(next) > 0 &&
+		(o.Format == Text || next[0] != o.quote)
 	isKept := isAmbiguous && o.Format == Text
 	if isAmbiguous {
 		r.OnAmbiguousMark(isKept)

@@ -2,6 +2,7 @@ package copyformat
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 )
@@ -49,11 +50,21 @@ func (o *Options) appendText(buffer, text []byte, forceQuote bool) []byte {
 	// An unescaped U+FEFF at the start of the output would be ambiguous.
 	resemblesByteOrderMark := !o.isOutputStarted && bytes.HasPrefix(text, []byte(ByteOrderMark))
 	o.isOutputStarted = true
+	start := len(buffer)
 	if o.Format == CSV {
 		return o.appendCSV(buffer, text, forceQuote || resemblesByteOrderMark)
 	} else if resemblesByteOrderMark {
 		buffer = append(buffer, '\\')
 	}
+	buffer = o.appendEscaped(buffer, text)
+	if len(text) > 0 && string(buffer[start:]) == o.null {
+		// The reader compares a field with the NULL string before it decodes escape sequences.
+		buffer = o.appendEscaped(fmt.Appendf(buffer[:start], `\%03o`, text[0]), text[1:])
+	}
+	return buffer
+}
+
+func (o *Options) appendEscaped(buffer, text []byte) []byte {
 	for _, b := range text {
 		if '\b' <= b && b <= '\r' {
 			buffer = append(buffer, '\\', escapeLetters[strings.IndexByte(escapedControls, b)])
@@ -68,7 +79,7 @@ func (o *Options) appendText(buffer, text []byte, forceQuote bool) []byte {
 
 func (o *Options) appendCSV(buffer, text []byte, forceQuote bool) []byte {
 	isSpecial := func(b byte) bool { return b == o.delimiter || b == o.quote || b == '\n' || b == '\r' }
-	if !forceQuote && string(text) != o.null && string(text) != `\.` && !slices.ContainsFunc(text, isSpecial) {
+	if !forceQuote && string(text) != o.null && !o.mayFormEndMarker(text) && !slices.ContainsFunc(text, isSpecial) {
 		return append(buffer, text...)
 	}
 	buffer = append(buffer, o.quote)
@@ -79,4 +90,9 @@ func (o *Options) appendCSV(buffer, text []byte, forceQuote bool) []byte {
 		buffer = append(buffer, b)
 	}
 	return append(buffer, o.quote)
+}
+
+// mayFormEndMarker reports whether the unquoted text, alone or with one delimiter, spells the end marker.
+func (o *Options) mayFormEndMarker(text []byte) bool {
+	return string(text) == endMarker || o.delimiter == '\\' && string(text) == "." || o.delimiter == '.' && string(text) == `\`
 }
