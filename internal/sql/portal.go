@@ -216,7 +216,7 @@ func (s *Session) hasStalePortals() bool {
 // holdCursors computes the rows of the WITH HOLD cursors before the commit, which fails if any of them does.
 func (s *Session) holdCursors() error {
 	for _, p := range s.portals {
-		if !p.isHoldable || p.result.cursor == nil && !isRowError(p.result.err) {
+		if !p.isHoldable || p.result.cursor == nil && p.result.deferredOutputs == nil && !isRowError(p.result.err) {
 			continue
 		}
 		suspend := s.resumeResult(&p.result)

@@ -31,6 +31,8 @@ type result struct {
 	columns  []exec.Column
 	buffered [][]types.Value
 	cursor   *exec.Cursor
+	// deferredOutputs, unless nil, completes each row of buffered and cursor when it is fetched.
+	deferredOutputs *exec.DeferredOutputs
 	// options are those under which cursor reads.
 	options kv.StatementOptions
 	// rowCount is the count of the command tag. It is set when cursor ends.
@@ -73,16 +75,22 @@ func (r *result) readCursor() (row []types.Value, ok bool, err error) {
 
 func (r *result) readRow() (row []types.Value, ok bool, err error) {
 	if len(r.buffered) == 0 {
-		return r.readCursor()
+		row, ok, err = r.readCursor()
+	} else {
+		row, ok, r.buffered[0], r.buffered = r.buffered[0], true, nil, r.buffered[1:]
 	}
-	row, r.buffered[0], r.buffered = r.buffered[0], nil, r.buffered[1:]
-	return row, true, nil
+	if ok && r.deferredOutputs != nil {
+		row, err = r.deferredOutputs.ComputeRow(row)
+	}
+	return row, ok && err == nil, err
 }
 
 // bufferRows moves about byteLimit bytes of rows from the cursor to the buffer.
-func (r *result) bufferRows(byteLimit int64) error {
+func (r *result) bufferRows(byteLimit int64) error { return r.bufferRowsFrom(r.readCursor, byteLimit) }
+
+func (r *result) bufferRowsFrom(readRow func() ([]types.Value, bool, error), byteLimit int64) error {
 	for meter := (memory.Meter{}); byteLimit > 0; {
-		row, ok, err := r.readCursor()
+		row, ok, err := readRow()
 		if !ok {
 			return err
 		}
@@ -99,12 +107,16 @@ func (r *result) bufferRows(byteLimit int64) error {
 	return nil
 }
 
+// bufferAllRows computes the remaining rows of r, including their deferred outputs.
 func (s *Session) bufferAllRows(r *result) error {
-	limit := s.execution.MemoryLimit
-	if err := r.bufferRows(limit); err != nil || r.cursor == nil {
-		return err
+	limit, source := s.execution.MemoryLimit, *r
+	defer source.close()
+	r.buffered, r.cursor, r.view, r.deferredOutputs = nil, nil, nil, nil
+	r.err = r.bufferRowsFrom(source.readRow, limit)
+	r.rowCount = source.rowCount
+	if r.err != nil || source.cursor == nil && len(source.buffered) == 0 {
+		return r.err
 	}
-	r.close()
 	r.buffered = nil
 	r.err = pgerror.New(pgerrcode.OutOfMemory, "the unread rows of a cursor exceed the memory budget of %d bytes",
 		limit)
@@ -149,6 +161,7 @@ func (s *Session) startUnlockedCursor(p *prepared, values []types.Value, sentCou
 // suspendResult prepares r, the result of the query p, to be read during later statements.
 func (s *Session) suspendResult(r *result, p *prepared) error {
 	if !p.plan.HasLastingCalls {
+		r.deferredOutputs = r.cursor.DeferOutputs()
 		if err := r.bufferRows(prefetchBytes); err != nil && !isRowError(err) {
 			return err
 		}

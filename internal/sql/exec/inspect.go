@@ -92,6 +92,32 @@ func IsStatementConstant(expression Expr) bool {
 	})
 }
 
+// FollowsSettings reports whether the value of expression may change with a setting in the course of a
+// statement. As in PostgreSQL, a literal and an uncorrelated subquery do not.
+func FollowsSettings(expression Expr) bool {
+	switch e := expression.(type) {
+	case *Once:
+		return e.FollowsSettings
+	case *Subquery:
+		return false
+	case *Cast:
+		if e.Input.Type().Is(types.Unknown) {
+			return false
+		}
+	}
+	return GetOwnVolatility(expression) != builtin.Immutable ||
+		slices.ContainsFunc(GetArguments(expression), FollowsSettings)
+}
+
+// IsConditional reports whether expression may skip some of its operands.
+func IsConditional(expression Expr) bool {
+	switch expression.(type) {
+	case *And, *Or, *Case, *Coalesce:
+		return true
+	}
+	return false
+}
+
 // AreEqual reports whether two expressions, which may be nil, have the same structure.
 func AreEqual(a, b Expr) bool {
 	if a == b {

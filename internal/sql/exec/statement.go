@@ -107,8 +107,11 @@ type Cursor struct {
 	statement *Statement
 	state     *State
 	root      Iterator
-	row       []types.Value
-	rowCount  int64
+	// outputs are evaluated into row. They are those of statement, unless hasDeferredOutputs is set.
+	outputs            []Expr
+	hasDeferredOutputs bool
+	row                []types.Value
+	rowCount           int64
 	// countsRows is false if rowCount is that of a mutation.
 	countsRows  bool
 	isExhausted bool
@@ -135,7 +138,7 @@ func (st *Statement) Start(c *Context, parameters []types.Value) (*Cursor, error
 }
 
 func (st *Statement) newCursor(s *State) *Cursor {
-	cursor := &Cursor{statement: st, state: s, row: make([]types.Value, len(st.Outputs))}
+	cursor := &Cursor{statement: st, state: s, outputs: st.Outputs, row: make([]types.Value, len(st.Outputs))}
 	cursor.emit, cursor.countsRows = cursor.saveReturning, st.Command == "SELECT" || st.Command == "EXPLAIN"
 	if st.Root != nil {
 		cursor.root = s.NewIterator(st.Root)
@@ -239,7 +242,7 @@ func (c *Cursor) Next() (row []types.Value, ok bool, err error) {
 	if hasRow, err := c.advanceRoot(); !hasRow {
 		return nil, false, err
 	}
-	if err := c.state.evalInto(c.row, c.statement.Outputs); err != nil {
+	if err := c.state.evalInto(c.row, c.outputs); err != nil {
 		return nil, false, err
 	}
 	c.isExhausted = false
@@ -280,6 +283,9 @@ func (c *Cursor) RowCount() int64 { return c.rowCount }
 // Close ends the execution. Another session may then reuse c, so call it exactly once.
 func (c *Cursor) Close() {
 	c.state.TemporaryFiles.closeFiles(func(_ TemporaryFile, owner *State) bool { return owner == c.state })
+	if c.hasDeferredOutputs {
+		return // They still use c.state.
+	}
 	c.state.Context = nil
 	if c.state.memoryPeak <= maxPooledBytes {
 		c.statement.cursors.Put(c)

@@ -98,25 +98,8 @@ var getCancelledContext = sync.OnceValue(func() context.Context {
 func (c *compiler) evalOnce(expression exec.Expr) exec.Expr {
 	return &exec.Once{
 		Operation: exec.NewOperation(expression.Type(), expression), Local: c.allocateLocal(),
-		FollowsSettings: followsSettings(expression),
+		FollowsSettings: exec.FollowsSettings(expression),
 	}
-}
-
-// followsSettings reports whether expression, which reads no row, may change with a setting in the course of a
-// statement. As in PostgreSQL, a literal and an uncorrelated subquery do not.
-func followsSettings(expression exec.Expr) bool {
-	switch e := expression.(type) {
-	case *exec.Once:
-		return e.FollowsSettings
-	case *exec.Subquery:
-		return false
-	case *exec.Cast:
-		if e.Input.Type().Is(types.Unknown) {
-			return false
-		}
-	}
-	return exec.GetOwnVolatility(expression) != builtin.Immutable ||
-		slices.ContainsFunc(exec.GetArguments(expression), followsSettings)
 }
 
 // newCall calls function on arguments that already have its argument types.

@@ -163,13 +163,10 @@ func (s *Scope) bindParameter(reference *pg_query.ParamRef) exec.Expr {
 func (s *Scope) bindConnective(expression *pg_query.BoolExpr) exec.Expr {
 	name := strings.TrimSuffix(expression.Boolop.String(), "_EXPR")
 	arguments := mapSlice(expression.Args, func(node *pg_query.Node) exec.Expr { return s.bindCondition(node, name) })
-	switch expression.Boolop {
-	case pg_query.BoolExprType_AND_EXPR:
-		return exec.NewAnd(arguments...)
-	case pg_query.BoolExprType_OR_EXPR:
-		return exec.NewOr(arguments...)
+	if expression.Boolop == pg_query.BoolExprType_NOT_EXPR {
+		return s.newCall(notFunction, arguments...)
 	}
-	return s.newCall(notFunction, arguments...)
+	return s.combineConditions(expression.Boolop == pg_query.BoolExprType_AND_EXPR, arguments)
 }
 
 func (s *Scope) bindCast(cast *pg_query.TypeCast) exec.Expr {

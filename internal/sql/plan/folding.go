@@ -61,6 +61,18 @@ func isDecidedByConstant(expression exec.Expr) bool {
 	})
 }
 
+// moveConstantsFirst orders the operands of AND or OR so that no volatile one runs if a constant decides the result.
+// Folding would not suffice, because a session replaces literals with parameters.
+func moveConstantsFirst(operands []exec.Expr) []exec.Expr {
+	constants, others := partitionSlice(operands, func(operand exec.Expr) bool {
+		return isDecidedByConstant(operand) || exec.IsStatementConstant(operand) && !exec.FollowsSettings(operand)
+	})
+	if len(constants) == 0 || !slices.ContainsFunc(others, hasVolatileCall) {
+		return operands
+	}
+	return append(constants, others...)
+}
+
 // bindBranch calls bind for an operand of CASE or COALESCE, whose references are not live if it isUnreachable.
 func (c *compiler) bindBranch(isUnreachable bool, bind func()) {
 	referenceCount := len(c.liveReferences)
@@ -75,11 +87,36 @@ func (q *query) foldResultNulls() {
 	for _, expression := range q.listGroupedExpressions() {
 		*expression = foldNulls(*expression)
 	}
+	q.dropUnreachableAggregates()
 	for depth, calls := range slices.Backward(q.setCalls) {
-		used := exec.CollectSlots(mapSlice(q.listGroupedExpressions(), func(e *exec.Expr) exec.Expr { return *e })...)
+		used := q.collectResultSlots()
 		q.setCalls[depth] = filterSlice(calls, func(call *exec.SetCall) bool { return call.Slots.Overlaps(used) })
 	}
 	q.setCalls = filterSlice(q.setCalls, func(calls []*exec.SetCall) bool { return calls != nil })
+}
+
+func (q *query) collectResultSlots() exec.SlotSet {
+	return exec.CollectSlots(mapSlice(q.listGroupedExpressions(), func(e *exec.Expr) exec.Expr { return *e })...)
+}
+
+// dropUnreachableAggregates removes the aggregates with volatile arguments whose results only folded expressions read.
+func (q *query) dropUnreachableAggregates() {
+	isVolatile := func(call *exec.AggregateCall) bool { return slices.ContainsFunc(call.ListExpressions(), hasVolatileCall) }
+	if !slices.ContainsFunc(q.aggregates, isVolatile) {
+		return
+	}
+	for _, expression := range q.listGroupedExpressions() {
+		*expression = exec.Rewrite(*expression, func(e exec.Expr) exec.Expr {
+			if _, isOr := e.(*exec.Or); isDecidedByConstant(e) {
+				return exec.NewConstant(types.Bool, types.NewBool(isOr))
+			}
+			return nil
+		})
+	}
+	used := q.collectResultSlots()
+	q.aggregates = filterSlice(q.aggregates, func(call *exec.AggregateCall) bool {
+		return used.Contains(call.Slot) || !isVolatile(call)
+	})
 }
 
 func markNulls(expression exec.Expr, isNull map[exec.Expr]bool) {
@@ -112,7 +149,7 @@ func (c *compiler) requireConstants(expression exec.Expr) {
 	for i, operand := range exec.GetArguments(expression) {
 		c.requireConstants(operand)
 		isCaseResult := isCase && i%2 == 1
-		if isConditional(expression) && !isCaseResult && mayFold(operand) {
+		if exec.IsConditional(expression) && !isCaseResult && mayFold(operand) {
 			return
 		}
 	}
@@ -136,20 +173,12 @@ func isFoldable(expression exec.Expr) bool {
 	return false
 }
 
-func isConditional(expression exec.Expr) bool {
-	switch expression.(type) {
-	case *exec.And, *exec.Or, *exec.Case, *exec.Coalesce:
-		return true
-	}
-	return false
-}
-
 // mayFold reports whether expression may have one value for all rows.
 func mayFold(expression exec.Expr) bool {
 	if _, isColumn := expression.(*exec.ColumnRef); isColumn {
 		return false
 	}
-	if isConditional(expression) {
+	if exec.IsConditional(expression) {
 		return slices.ContainsFunc(exec.GetArguments(expression), mayFold)
 	}
 	return matchAll(exec.GetArguments(expression), mayFold)

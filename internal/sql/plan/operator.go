@@ -75,7 +75,7 @@ func (s *Scope) compareRows(name string, left, right []exec.Expr, location int32
 		for i := range left {
 			comparisons[i] = s.applyOperator(name, left[i], right[i], location)
 		}
-		return combineConditions(name == "=", comparisons)
+		return s.combineConditions(name == "=", comparisons)
 	case commutedOperators[name] == "":
 		s.checkAt(location, pgerror.Unsupported("operator %s in a row comparison", name))
 	}
@@ -87,7 +87,10 @@ func (s *Scope) compareRows(name string, left, right []exec.Expr, location int32
 	})
 }
 
-func combineConditions(isConjunction bool, conditions []exec.Expr) exec.Expr {
+func (c *compiler) combineConditions(isConjunction bool, conditions []exec.Expr) exec.Expr {
+	if c.statement.HasVolatileCalls {
+		conditions = moveConstantsFirst(conditions)
+	}
 	if isConjunction {
 		return exec.NewAnd(conditions...)
 	}
@@ -120,7 +123,7 @@ func (s *Scope) compareWithArray(name string, left, array exec.Expr, isAll bool,
 	return &exec.ArrayComparison{
 		Operation: exec.NewOperation(types.Bool, s.coerceArguments(operator, left)[0], array),
 		Operator:  operator, IsAll: isAll, IsHashable: isEquality && (isOnce || exec.IsStatementConstant(array)),
-		Local: s.allocateLocal(), FollowsSettings: followsSettings(array),
+		Local: s.allocateLocal(), FollowsSettings: exec.FollowsSettings(array),
 	}
 }
 
@@ -147,7 +150,7 @@ func (s *Scope) bindInList(name string, e *pg_query.A_Expr) exec.Expr {
 		return value
 	})
 	compareCopies := func(first exec.Expr, remaining []exec.Expr) exec.Expr {
-		return combineConditions(isNegated, append([]exec.Expr{first}, mapSlice(remaining, func(value exec.Expr) exec.Expr {
+		return s.combineConditions(isNegated, append([]exec.Expr{first}, mapSlice(remaining, func(value exec.Expr) exec.Expr {
 			return s.applyOperator(name, s.bindExpression(e.Lexpr), value, e.Location)
 		})...))
 	}
@@ -165,7 +168,7 @@ func (s *Scope) bindInList(name string, e *pg_query.A_Expr) exec.Expr {
 		return compareCopies(s.applyOperator(name, subject, values[0], e.Location), values[1:])
 	}
 	return s.shareValues([]exec.Expr{subject}, func(left []exec.Expr) exec.Expr {
-		return combineConditions(isNegated, mapSlice(values, func(value exec.Expr) exec.Expr {
+		return s.combineConditions(isNegated, mapSlice(values, func(value exec.Expr) exec.Expr {
 			return s.applyOperator(name, left[0], value, e.Location)
 		}))
 	})
@@ -207,20 +210,14 @@ func (s *Scope) bindComparedValues(comparisonCount int, bind func() []exec.Expr)
 	if slices.ContainsFunc(s.volatileInlineDepths[firstInline:], func(depth int) bool { return depth < s.depth }) {
 		return values, false
 	}
-	// The result of an aggregate or window function is computed once, even if its arguments are volatile.
-	return values, slices.ContainsFunc(values, func(value exec.Expr) bool {
-		return exec.Contains(value, func(e exec.Expr) bool {
-			subquery, isSubquery := e.(*exec.Subquery)
-			return isSubquery && subquery.IsVolatile || exec.GetOwnVolatility(e) == builtin.Volatile
-		})
-	})
+	return values, true
 }
 
 func (s *Scope) bindRowInList(name string, e *pg_query.A_Expr) exec.Expr {
 	items := e.Rexpr.GetList().Items
 	fields, isVolatile := s.bindComparedValues(len(items), func() []exec.Expr { return s.bindRowOperand(e.Lexpr) })
 	compareItems := func(left []exec.Expr) exec.Expr {
-		return combineConditions(name == "<>", mapSlice(items, func(item *pg_query.Node) exec.Expr {
+		return s.combineConditions(name == "<>", mapSlice(items, func(item *pg_query.Node) exec.Expr {
 			if isVolatile && item != items[0] {
 				left = s.bindRowOperand(e.Lexpr)
 			}
@@ -256,8 +253,10 @@ func (s *Scope) bindBetween(e *pg_query.A_Expr, isSymmetric bool) exec.Expr {
 			return values[index]
 		}
 		testRange := func(lowerIndex, upperIndex int) exec.Expr {
-			return exec.NewAnd(s.applyOperator(">=", getOperand(0), getOperand(lowerIndex), e.Location),
-				s.applyOperator("<=", getOperand(0), getOperand(upperIndex), e.Location))
+			return s.combineConditions(true, []exec.Expr{
+				s.applyOperator(">=", getOperand(0), getOperand(lowerIndex), e.Location),
+				s.applyOperator("<=", getOperand(0), getOperand(upperIndex), e.Location),
+			})
 		}
 		if isSymmetric {
 			return exec.NewOr(testRange(1, 2), testRange(2, 1))
@@ -282,7 +281,7 @@ func (s *Scope) bindDistinctTest(e *pg_query.A_Expr) exec.Expr {
 			return s.newCall(isDistinctFunction, pair[0], pair[1], s.newCall(operator, pair...))
 		})
 	}
-	return exec.NewOr(tests...)
+	return s.combineConditions(false, tests)
 }
 
 func (s *Scope) bindNullIf(e *pg_query.A_Expr) exec.Expr {
