@@ -391,9 +391,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A waiting statement missed the recovery of its region](waiting-statement-misses-recovery.md) | A read leaves a fenced group |
 | [An `UPDATE` failed with `53200` or `54000` although it had committed](returning-error-follows-commit.md) | It gets `40003` |
 | [Inserts of explicit keys starve the first serial insert after `setval`](explicit-keys-starve-serial-insert.md) | Open |
-| [`BETWEEN` computes an aggregate with a volatile argument once](between-computes-aggregate-once.md) | Open |
+| [`BETWEEN` computed an aggregate with a volatile argument once](between-computes-aggregate-once.md) | Each comparison binds its own aggregate |
 | [A cascade deleted a child that was inserted from an earlier row of the `DELETE`](child-precedes-streamed-parent-delete.md) | The write is ordered against the read |
-| [A cursor computes its first rows under the settings of its `DECLARE`](cursor-keeps-earlier-settings.md) | Open |
+| [A cursor computed its first rows under the settings of its `DECLARE`](cursor-keeps-earlier-settings.md) | The select list runs at `FETCH` |
 | [Unrelated DDL fails the fetch of a locking cursor](unrelated-ddl-fails-locking-cursor.md) | Open |
 | [A recovery does not list the rows of a lost `DROP EXPRESSION`](lost-drop-expression-is-not-listed.md) | Open |
 | [An upsert that reads a `WITH` update of its table gets `21000`](upsert-fed-by-update-fails.md) | Open |
@@ -401,4 +401,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Unrelated DDL fails a block that copies `regtype` values](unrelated-ddl-fails-regtype-copy.md) | Open |
 | [A waiting direct commit keeps its locks after a recovery](waiting-commit-keeps-locks-after-recovery.md) | Open |
 | [The first recovery of two lost regions does not count partial commits of the global log](first-plan-omits-partial-commits.md) | Open |
-| [`IN` evaluates a volatile row for an item that a constant excludes](row-in-draws-extra-value.md) | Open |
+| [`IN` evaluated a volatile row for an item that a constant excludes](row-in-draws-extra-value.md) | Constant operands of `AND` and `OR` run first |
+| [Some `COPY` output did not load back](copy-output-did-not-load-back.md) | The NULL string, the end marker, and U+FEFF from other writers |

@@ -11,4 +11,4 @@ row comparisons) evaluate once in PostgreSQL too.
 
 **Remainder.** An operand whose plan takes over 1 MiB is still shared, because each level of nesting would double the plan.
 So is one whose copies would bring the statement past 1,000 `FROM` items: a model testing this fix got `54001` from a join `IN` 1,000 rows
-(`TestLongInListAcceptsVolatileSubquery`). So is the result of an aggregate or window function with a volatile argument.
+(`TestLongInListAcceptsVolatileSubquery`). An aggregate or window function with a volatile argument was [fixed later](between-computes-aggregate-once.md).

@@ -1,4 +1,4 @@
-# Open: a cursor computes its first rows under the settings of its `DECLARE`
+# A cursor computed its first rows under the settings of its `DECLARE`
 
 Found by a model comparing cursors with PostgreSQL 15. After `SET TimeZone`, a `FETCH` returns `timestamptz` values in the new zone, but their casts to `date` or `text` in the old one.
 
@@ -7,4 +7,10 @@ Found by a model comparing cursors with PostgreSQL 15. After `SET TimeZone`, a `
 **Failed attempt.** f7193c58 stopped reading ahead if the query had a call or cast that depends on the session. Such a `DECLARE` then had to fix its snapshot, which took 110 ms.
 A model testing it got a false `40001` in a read-only block that had read one row which another session then updated, even for a query that only calls `now()`. That is plain use, so it was undone.
 
-**Test.** `cursor-keeps-earlier-settings.py`.
+**Fix.** The cursor still reads ahead, but buffers the inputs of each output that follows a setting: its columns and subquery results. `exec.DeferredOutputs` computes the output at the fetch,
+or at the commit for `WITH HOLD`. That reads no table, so it needs no fixed snapshot.
+
+**What is unspecified.** In PostgreSQL the time of an evaluation follows the plan: below a sort it computed all casts at the first `FETCH`, and in a plain scan at each.
+Here a condition, a subquery, an arm of `UNION`, and a select list that has a call such as `set_config` can still run before their fetch. `docs/sessions.md` says so.
+
+**Test.** `TestScripts/postgres/cursor_settings`, recorded from PostgreSQL 15.

@@ -101,7 +101,9 @@ func (q *query) collectResultSlots() exec.SlotSet {
 
 // dropUnreachableAggregates removes the aggregates with volatile arguments whose results only folded expressions read.
 func (q *query) dropUnreachableAggregates() {
-	isVolatile := func(call *exec.AggregateCall) bool { return slices.ContainsFunc(call.ListExpressions(), hasVolatileCall) }
+	isVolatile := func(call *exec.AggregateCall) bool {
+		return slices.ContainsFunc(call.ListExpressions(), hasVolatileCall)
+	}
 	if !slices.ContainsFunc(q.aggregates, isVolatile) {
 		return
 	}
