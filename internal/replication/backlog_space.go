@@ -1,35 +1,12 @@
 package replication
 
-import "regionsql/internal/kv"
+import "regionsql/internal/replication/shipping"
 
 // Writes are admitted by the free space of the running voters. A member that was down or cut off therefore checks
 // that the committed entries it has missed fit its disk. If they do not, it ends up with a snapshot (snapshot_space.go).
 
 // maxUncheckedBacklogBytes may use all of the reserve, so that a full node still restarts and applies deletions.
 const maxUncheckedBacklogBytes = 4 << 20
-
-// needsFlushForRestart reports whether the store has entries of a global non-voter that a crash would turn into a
-// backlog for which the disk may have no space. Such a replica has no log, and restarts from the last flush.
-func (m *Manager) needsFlushForRestart() bool {
-	const minFlushedBytes = maxUncheckedBacklogBytes / 2
-	m.lock()
-	g, unflushedBytes := m.groups[kv.GlobalGroup], uint64(m.unflushedSize)
-	hasBacklog := g != nil && g.member == nil && g.feed.getSizeAfter(g.durableIndex) >= minFlushedBytes
-	m.mu.Unlock()
-	if !hasBacklog || m.config.MeasureDisk == nil {
-		return false
-	}
-	// Compactions wait in the last quarter of the reserve, so further flushes there would hasten a write stall.
-	freeBytes, reservedBytes := m.config.MeasureDisk()
-	if freeBytes >= reservedBytes || freeBytes < reservedBytes/4+unflushedBytes {
-		return false
-	}
-	// The checkpoint lags the feed, and a flush keeps only the entries through it.
-	state, err := g.store.LoadState()
-	m.lock()
-	defer m.mu.Unlock()
-	return err == nil && g.feed.getOffset(state.Index)-g.feed.getOffset(g.durableIndex) >= minFlushedBytes
-}
 
 // hasSpaceForAppend reports whether the disk fits the entries of message. Uncommitted entries always fit.
 // It records a refusal in refusedCommitIndex.
@@ -52,23 +29,19 @@ func (m *member) isLaggingVoter() bool {
 }
 
 // hasSpaceForShipment is true for a read replica of a regional group, which a node drops from a full disk.
-func (g *Group) hasSpaceForShipment(incoming *shipment) bool {
+func (g *Group) hasSpaceForShipment(incoming *shipping.Shipment) bool {
 	if g.member == nil && !g.isGlobal() {
 		return true
 	}
-	batchBytes := 0
-	for _, data := range incoming.entries {
-		batchBytes += len(data)
-	}
-	committedIndex := incoming.committedIndex
+	committedIndex := incoming.CommittedIndex
 	if g.member != nil {
 		committedIndex = max(committedIndex, g.member.offeredBase)
 	}
-	isSizeKnown := incoming.backlogBytes > 0 && committedIndex == incoming.committedIndex
-	if isSizeKnown && incoming.backlogBytes <= maxUncheckedBacklogBytes {
+	isSizeKnown := incoming.BacklogBytes > 0 && committedIndex == incoming.CommittedIndex
+	if isSizeKnown && incoming.BacklogBytes <= maxUncheckedBacklogBytes {
 		return true
 	}
-	return g.manager.hasSpaceForBacklog(incoming.previousIndex, committedIndex, len(incoming.entries), batchBytes)
+	return g.manager.hasSpaceForBacklog(incoming.PreviousIndex, committedIndex, len(incoming.Entries), incoming.GetDataSize())
 }
 
 // hasSpaceForBacklog reports whether a replica may take a batch of entryCount entries after previousIndex. The size
@@ -80,7 +53,7 @@ func (m *Manager) hasSpaceForBacklog(previousIndex, committedIndex uint64, entry
 	}
 	unwrittenBytes := 2*batchBytes + len(m.writer.pending) // An entry goes to both the log and the store.
 	for _, g := range m.groups {
-		unwrittenBytes += g.feed.getSizeAfter(g.durableIndex)
+		unwrittenBytes += g.feed.GetSizeAfter(g.durableIndex)
 	}
 	freeBytes, reservedBytes := m.config.MeasureDisk()
 	return reservedBytes == 0 || freeBytes >= reservedBytes/importReserveDivisor+uint64(unwrittenBytes)

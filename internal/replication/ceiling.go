@@ -60,7 +60,7 @@ func (m *Manager) isCeilingWithheld() bool {
 // closeEarlierTerms lets bounded-stale reads continue while a withheld ceiling keeps this leader from a lease.
 // All its writes are above its floor.
 func (l *leadership) closeEarlierTerms() {
-	if closed := min(l.floor, l.getLeaseCeiling()); closed > l.group.closed.timestamp {
+	if closed := min(l.floor, l.getLeaseCeiling()); closed > l.group.closed.Timestamp {
 		l.propose(nil, closed)
 		l.group.markChanged()
 	}

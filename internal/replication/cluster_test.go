@@ -379,9 +379,9 @@ func (c *cluster) dropFlushedEntries(ids ...kv.NodeID) {
 		n.manager.lock()
 		for _, g := range n.manager.groups {
 			if g.member != nil {
-				g.member.log.compact(g.feed.skipEmptyEntries(g.durableIndex), g.durableIndex)
+				g.member.log.compact(g.feed.SkipEmptyEntries(g.durableIndex), g.durableIndex)
 			}
-			g.feed.trim(g.durableIndex, 0)
+			g.feed.Trim(g.durableIndex, 0)
 		}
 		n.manager.mu.Unlock()
 	}

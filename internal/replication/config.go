@@ -9,6 +9,7 @@ import (
 	"regionsql/internal/base/eventloop"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/replication/shipping"
 	"regionsql/internal/replication/witness"
 	"regionsql/internal/storage"
 	"regionsql/internal/topology"
@@ -63,7 +64,7 @@ type Config struct {
 
 // Elections and leases.
 const (
-	tickInterval      = 50 * time.Millisecond
+	tickInterval      = shipping.TickInterval
 	heartbeatInterval = 2 * tickInterval
 	// A voter withholds its vote for this long after a heartbeat. In the global group, which has no
 	// lease, that only protects a working leader from elections, and a pre-vote between regions adds a round trip to
@@ -104,31 +105,18 @@ const (
 	activityRetentionDuration = 3 * time.Second
 )
 
-// Log shipping.
-const (
-	subscriptionRenewalInterval = 500 * time.Millisecond
-	subscriptionTimeout         = 3 * time.Second
-	// A source has stalled when it reports no progress for this long, plus a round trip.
-	sourceStallTimeout = 3 * idleCloseInterval
-	maxStalledSources  = 2
-	// The first read replicas of a region receive a log over the WAN and relay it to the others.
-	relaysPerRegion = 2
-	// Each pair of replicas of the global group feeds this many pairs in its region.
-	relayFanOut = 3
-)
-
 // MaxEntrySize is the most that StateMachine.TakeProposals may return, in bytes: an entry must fit one frame.
 const MaxEntrySize = transport.MaxPayloadBytes - 4*maxEnvelopeSize
 
 // Limits, in bytes.
 const (
-	maxBatchSize          = 1 << 20 // of the entries of one append or shipment, unless there is only one
-	maxEnvelopeSize       = 4 << 20 // before its last message
-	maxInflightAppendSize = 16 << 20
-	maxUnacknowledgedSize = 8 << 20 // shipped to one subscriber
-	maxUncommittedSize    = 32 << 20
-	maxUnappliedSize      = 128 << 20
-	maxUnsyncedSize       = 128 << 20
+	maxBatchSize           = shipping.MaxBatchSize
+	maxEnvelopeSize        = 4 << 20 // before its last message
+	maxInflightAppendSize  = 16 << 20
+	maxUncommittedSize     = 32 << 20
+	maxUnappliedSize       = 128 << 20
+	maxPausedUnappliedSize = 8 << 20 // while Standby.IsApplyPaused
+	maxUnsyncedSize        = 128 << 20
 	// Up to this much is applied on the goroutine that learned of the commit, which saves a wake-up.
 	maxInlineApplySize = 128 << 10
 )

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/replication/shipping"
 	"regionsql/internal/storage/wal"
 )
 
@@ -16,7 +17,8 @@ func FuzzEnvelope(f *testing.F) {
 	for _, body := range []messageBody{
 		&raftMessage{Message: raftpb.Message{Type: raftpb.MsgApp, Index: 4, Entries: []raftpb.Entry{{Term: 2, Data: []byte("entry")}}}},
 		&raftMessage{Message: raftpb.Message{Type: raftpb.MsgSnap, Snapshot: &raftpb.Snapshot{}}},
-		&shipment{entries: [][]byte{nil, []byte("entry")}}, &subscription{}, &presence{}, &removal{}, &lagReport{}, &diskCheckResult{}, &commitNotice{},
+		&shipment{shipping.Shipment{Entries: [][]byte{nil, []byte("entry")}}}, &retentionRequest{}, &retentionReply{},
+		&subscription{}, &presence{}, &removal{}, &lagReport{}, &diskCheckResult{}, &commitNotice{},
 	} {
 		seed.messages = append(seed.messages, message{body.getKind(), regionalGroup, body})
 	}

@@ -179,7 +179,7 @@ func (m *member) receiveHeartbeat(heartbeat *raftMessage) {
 	}
 	m.processReady()
 	m.supportLeader()
-	g.pendingClosed.push(heartbeat.closed)
+	g.pendingClosed.Push(heartbeat.closed)
 	m.send(&raftMessage{
 		Message: raftpb.Message{
 			Type: raftpb.MsgHeartbeatResp, From: m.id, To: heartbeat.From, Term: heartbeat.Term,

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"regionsql/internal/replication/shipping"
 	"time"
 )
 
@@ -38,7 +39,7 @@ func (m *Manager) updateStoreBacklog(stall time.Duration) {
 	backlog.isExceeded = size > backlog.maxSize
 }
 
-func (g *Group) getUnflushedSize() int { return g.feed.getSizeAfter(g.durableIndex) }
+func (g *Group) getUnflushedSize() int { return g.feed.GetSizeAfter(g.durableIndex) }
 
 // hasMemoryForEntries reports whether the replica may accept an append or a shipment. Each group may use its share of
 // storeBacklog.maxSize in any case, so that a bulk load does not stop the global log. The total is at most twice that size.
@@ -64,7 +65,7 @@ func (e *envelope) detachEntries(payloadSize int) {
 func detachData(entryCount int, getData func(index int) *[]byte, payloadSize int) {
 	size := 0
 	for i := range entryCount {
-		size += len(*getData(i)) + entryOverhead
+		size += len(*getData(i)) + shipping.EntryOverhead
 	}
 	for i := 0; i < entryCount && 2*size < payloadSize; i++ {
 		*getData(i) = bytes.Clone(*getData(i))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"regionsql/internal/hlc"
+	"regionsql/internal/replication/shipping"
 )
 
 // applyMode says whether the goroutine of an event may call state machines itself.
@@ -19,13 +20,14 @@ const (
 // Manager.mu and releases the mutex during each call.
 type executor struct {
 	machine   StateMachine
+	standby   Standby // machine, or nil
 	isClaimed bool
 	// isProposalBlocked is set if the proposer found the machine claimed.
 	isProposalBlocked bool
 
 	appliedIndex    uint64
 	appliedClosed   hlc.Timestamp
-	unappliedClosed closedQueue
+	unappliedClosed shipping.ClosedQueue
 	// machineLeadership is the leadership for which StartLeading was called and StopLeading was not.
 	machineLeadership *leadership
 	pendingInstall    *installation
@@ -72,8 +74,23 @@ func (g *Group) hasTransition() bool {
 }
 
 func (g *Group) hasMachineWork() bool {
-	return g.hasTransition() || !g.isStopped && (g.appliedIndex < g.feed.getLastIndex() || len(g.unappliedClosed) > 0)
+	index := g.getApplicableIndex()
+	hasClosed := len(g.unappliedClosed) > 0 && g.unappliedClosed[0].Index <= index
+	return g.hasTransition() || !g.isStopped && (g.appliedIndex < index || hasClosed)
 }
+
+// getApplicableIndex returns the last entry that the state machine may receive now. It is at least appliedIndex.
+func (g *Group) getApplicableIndex() uint64 {
+	switch {
+	case g.isGlobal():
+		return max(g.syncedIndex, g.appliedIndex) // X4
+	case g.isApplyPaused():
+		return g.appliedIndex
+	}
+	return g.feed.GetLastIndex()
+}
+
+func (g *Group) isApplyPaused() bool { return g.standby != nil && g.standby.IsApplyPaused() }
 
 // scheduleMachine claims the machine if it has work. It returns true if the caller must call applyInline.
 func (g *Group) scheduleMachine(mode applyMode) bool {
@@ -154,27 +171,28 @@ func (g *Group) applyEntries() {
 	if g.hasTransition() {
 		return // a successor's entries must not reach a machine that still leads
 	}
-	entries := g.feed.getBatchAfter(g.appliedIndex, maxBatchSize)
+	entries := g.feed.GetBatchAfter(g.appliedIndex, maxBatchSize)
 	index := g.appliedIndex
-	closed := g.unappliedClosed.popThrough(index + uint64(len(entries)))
+	entries = entries[:min(uint64(len(entries)), g.getApplicableIndex()-index)]
+	closed := g.unappliedClosed.PopThrough(index + uint64(len(entries)))
 
 	var lag time.Duration
 	g.callUnlocked(func() {
 		for _, entry := range entries {
 			index++
-			if g.isGlobal() && entry.data != nil {
-				proposedAt, data := splitProposalTimestamp(entry.data)
+			if g.isGlobal() && entry.Data != nil {
+				proposedAt, data := splitProposalTimestamp(entry.Data)
 				g.machine.Apply(index, data)
 				lag = max(lag, g.manager.config.Clock.Now().Sub(proposedAt))
 			} else {
-				g.machine.Apply(index, entry.data)
+				g.machine.Apply(index, entry.Data)
 			}
 		}
-		if closed.timestamp != 0 {
-			g.machine.AdvanceClosed(closed.timestamp)
+		if closed.Timestamp != 0 {
+			g.machine.AdvanceClosed(closed.Timestamp)
 		}
 	})
-	g.appliedIndex, g.appliedClosed = index, max(g.appliedClosed, closed.timestamp)
+	g.appliedIndex, g.appliedClosed = index, max(g.appliedClosed, closed.Timestamp)
 	g.leadEstimator.addSample(lag)
 	g.advanceLeadership()
 }
@@ -183,7 +201,7 @@ func (g *Group) applyEntries() {
 // state machine must not stop and start leading within one term, with its own entries in flight.
 func (g *Group) queueInstall(install *installation) {
 	if g.getLeadership() != nil {
-		g.isFetchingSnapshot = false
+		g.isFetching = false
 		g.callUnlocked(install.abort)
 		return
 	}
@@ -193,8 +211,8 @@ func (g *Group) queueInstall(install *installation) {
 
 func (g *Group) installSnapshot() {
 	install := g.pendingInstall
-	defer func() { g.pendingInstall, g.isFetchingSnapshot = nil, false }()
-	if g.isStopped || g.isFenced || g.getLeadership() != nil || install.index <= g.feed.getLastIndex() {
+	defer func() { g.pendingInstall, g.isFetching = nil, false }()
+	if g.isStopped || g.isFenced || g.getLeadership() != nil || install.index <= g.feed.GetLastIndex() {
 		g.callUnlocked(install.abort)
 		return
 	}
@@ -208,10 +226,8 @@ func (g *Group) installSnapshot() {
 		}
 	})
 	g.appliedIndex, g.durableIndex = install.index, install.index
-	if g.feed.getLastIndex() < install.index {
-		g.feed = feed{base: install.index}
+	if g.feed.GetLastIndex() < install.index {
+		g.feed = shipping.NewFeed(install.index)
 	}
-	for _, source := range g.sources {
-		source.needsRewind = true
-	}
+	g.subscriber.ScheduleRewind()
 }

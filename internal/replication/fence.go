@@ -37,7 +37,8 @@ func (m *Manager) DescribeLogs() (map[kv.GroupID]LogState, *topology.Topology) {
 	for id, g := range m.groups {
 		state := LogState{
 			IsFenced: g.isFenced, IsLeader: g.HasLease() && !g.getHealth().IsUnavailable, LeaderTerm: g.leaderTerm,
-			IsApplied: !g.isClaimed && !g.hasMachineWork(), IdleDuration: m.now - g.advancedAt,
+			IsApplied:    !g.isClaimed && !g.hasMachineWork() && !g.hasUnsyncedEntries(),
+			IdleDuration: m.now - g.advancedAt,
 		}
 		log := m.unstartedLogs[id]
 		if g.member != nil {
@@ -78,7 +79,9 @@ func (g *Group) disconnect() {
 	if g.member != nil {
 		g.manager.unstartedLogs[g.id] = g.member.log
 	}
-	g.member, g.sources, g.subscribers = nil, nil, nil
+	g.member = nil
+	g.subscriber.DropSources()
+	g.publisher.DropSubscribers()
 	g.leaseExpiry.Store(0)
 	g.leaderHint.Store(0)
 	g.markChanged()
@@ -89,7 +92,7 @@ func (m *Manager) getFirstGlobalTerm() uint64 { return uint64(m.topology.GetGlob
 
 // appendFromLog extends the feed through lastIndex, if log continues it.
 func (g *Group) appendFromLog(log *raftLog, lastIndex uint64) {
-	feedIndex := g.feed.getLastIndex()
+	feedIndex := g.feed.GetLastIndex()
 	if feedIndex < log.base.Index || feedIndex >= lastIndex {
 		return
 	}
@@ -148,13 +151,13 @@ func (m *Manager) StartGlobalLog(fenceTime hlc.Timestamp, addedEntries ...[]byte
 		return err
 	}
 	term, member := m.getFirstGlobalTerm(), makeMemberID(m.config.Node, drawIdentity())
-	stateIndex, lastIndex := max(g.durableIndex, g.feed.base), g.feed.getLastIndex()
+	stateIndex, lastIndex := max(g.durableIndex, g.feed.GetBase()), g.feed.GetLastIndex()
 	// Entry 1 of every log is empty.
 	base := raftpb.SnapshotMetadata{Index: max(stateIndex, 1), Term: term}
 	base.ConfState.Voters = []uint64{member}
 	var entries []raftpb.Entry
-	for i, entry := range g.feed.entries[base.Index-g.feed.base:] {
-		entries = append(entries, raftpb.Entry{Term: term, Index: base.Index + 1 + uint64(i), Data: entry.data})
+	for i, entry := range g.feed.GetBatchAfter(base.Index, g.feed.GetSizeAfter(base.Index)) {
+		entries = append(entries, raftpb.Entry{Term: term, Index: base.Index + 1 + uint64(i), Data: entry.Data})
 	}
 	for _, data := range addedEntries {
 		lastIndex = max(lastIndex, base.Index) + 1

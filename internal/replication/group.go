@@ -10,6 +10,7 @@ import (
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/replication/shipping"
 	"regionsql/internal/storage"
 	"regionsql/internal/topology"
 )
@@ -35,7 +36,7 @@ type Group struct {
 	publishedClosed    atomic.Int64 // the timestamp of closed
 	lead               atomic.Int64
 	idleLeadExtension  atomic.Int64 // non-zero during a TakeProposals that the next follows after idleCloseInterval
-	durablePosition    atomic.Pointer[closedTimestamp]
+	durablePosition    atomic.Pointer[shipping.ClosedTimestamp]
 
 	// The fields below are guarded by Manager.mu.
 	placement  *topology.Group
@@ -49,11 +50,11 @@ type Group struct {
 	// A voter that placement adds later takes nothing from the group.
 	mustRejoin bool
 
-	// feed.base <= durableIndex <= appliedIndex <= feed.getLastIndex()
-	feed          feed
+	// feed.GetBase() <= durableIndex <= appliedIndex <= feed.GetLastIndex()
+	feed          shipping.Feed
 	durableIndex  uint64
-	closed        closedTimestamp // the newest whose index is in the feed
-	pendingClosed closedQueue
+	closed        shipping.ClosedTimestamp // the newest whose index is in the feed
+	pendingClosed shipping.ClosedQueue
 	// shippedCommittedIndex is the highest committedIndex of a shipment, which a relay passes on while it catches up.
 	shippedCommittedIndex uint64
 	// advancedAt is when the feed or closed last advanced.
@@ -63,14 +64,16 @@ type Group struct {
 	// savedTailIndex is the end of the stored logTail, or zero.
 	savedTailIndex uint64
 	// writtenTail and durableTail are the ends of the feed at the last write of a logTail, and at the last durable one.
-	writtenTail, durableTail closedTimestamp
+	writtenTail, durableTail shipping.ClosedTimestamp
 
 	member *member // nil on a read replica
 	executor
-	publisher
-	subscriber
+	shippingState
+	snapshotFetch
+	globalLogSync
 	leadEstimator leadEstimator
-	catchUps      map[kv.NodeID]*catchUp
+	// unneededSince is when the replica was first found neither listed nor a member, or zero.
+	unneededSince hlc.Timestamp
 }
 
 // Wake requests a call to StateMachine.TakeProposals.
@@ -167,13 +170,23 @@ func (g *Group) advance() {
 	if g.member != nil {
 		g.member.advance()
 	}
-	if closed := g.pendingClosed.popThrough(g.feed.getLastIndex()); closed.timestamp > g.closed.timestamp {
-		g.closed, g.advancedAt = closed, g.manager.now
-		g.publishedClosed.Store(int64(closed.timestamp))
-		g.unappliedClosed.push(closed)
-	}
+	g.raiseClosed(g.pendingClosed.PopThrough(g.feed.GetLastIndex()))
 	if g.isShipmentDue || !g.pacesShipments() {
-		g.shipToSubscribers()
+		g.isShipmentDue = false
+		g.publisher.Ship(g.pacesShipments())
+	}
+	if g.isGlobal() {
+		g.logGlobalEntries()
+	}
+}
+
+// raiseClosed ignores a timestamp that is not new, or whose index the feed lacks.
+func (g *Group) raiseClosed(closed shipping.ClosedTimestamp) {
+	if closed.Timestamp > g.closed.Timestamp && closed.Index <= g.feed.GetLastIndex() {
+		g.closed, g.advancedAt = closed, g.manager.now
+		g.publishedClosed.Store(int64(closed.Timestamp))
+		g.unappliedClosed.Push(closed)
+		g.feed.SampleClosed(closed)
 	}
 }
 
@@ -189,8 +202,8 @@ func (g *Group) handleTick(t tick) {
 		g.member.handleTick(t)
 	}
 	g.mustRejoin = g.mustRejoin && g.isListedAsVoter(g.manager.config.Node) && !g.isCompleteVoter()
-	g.expireSubscribers()
-	g.paceCatchUps()
+	g.publisher.ExpireSubscribers()
+	g.pacer.HandleTick()
 	g.maintainSources(t)
 	if g.isGlobal() && t.crosses(lagReportInterval) {
 		g.reportLag()
@@ -202,12 +215,12 @@ func (g *Group) appendCommitted(data []byte) {
 	if g.isGlobal() {
 		g.manager.observeGlobalEntry(data)
 	}
-	g.feed.append(data)
+	g.feed.Append(data)
 	g.advancedAt = g.manager.now
-	g.manager.unflushedSize += len(data) + entryOverhead
+	g.manager.unflushedSize += len(data) + shipping.EntryOverhead
 }
 
-func (g *Group) getUnappliedSize() int { return g.feed.getSizeAfter(g.appliedIndex) }
+func (g *Group) getUnappliedSize() int { return g.feed.GetSizeAfter(g.appliedIndex) }
 
 // observeLeader updates the hint from a report that leader, or an unknown node if zero, leads term.
 func (g *Group) observeLeader(leader kv.NodeID, term uint64) {

@@ -64,7 +64,7 @@ func (g *Group) getHealth() GroupHealth {
 		return health
 	}
 	hasLeader := g.member != nil && now < g.member.contactUntil
-	hasSource := slices.ContainsFunc(g.sources, func(s *source) bool { return now < s.stallsAt })
+	hasSource := g.subscriber.HasWorkingSource() || g.isFedByWitness() || g.isApplyPaused()
 	health.IsUnavailable = !hasLeader && !hasSource && g.manager.isListed(g.placement)
 	if m := g.member; m != nil && m.withholdsVote() {
 		health.WithholdsVote = true

@@ -79,7 +79,7 @@ func (g *Group) reportLag() {
 	if lag, ok := g.leadEstimator.closeWindow(); ok {
 		g.leadEstimator.addReport(m.config.Node, lag, m.now)
 	}
-	lag, recipient := g.getReportedLag(), cmp.Or(g.findWorkingRelay(), g.Leader())
+	lag, recipient := g.getReportedLag(), cmp.Or(g.subscriber.FindWorkingRelay(), g.Leader())
 	if lag != 0 && recipient != 0 && g.getLeadership() == nil {
 		g.sendControl(recipient, &lagReport{lag})
 	}

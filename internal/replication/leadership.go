@@ -13,6 +13,7 @@ import (
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/replication/shipping"
 )
 
 type leadershipPhase uint8
@@ -41,7 +42,7 @@ type leadership struct {
 	followers       map[uint64]*follower
 	joinRequests    map[kv.NodeID]uint64
 	uncommittedSize int
-	pendingClosed   closedQueue
+	pendingClosed   shipping.ClosedQueue
 	// membershipIndex is the last entry that may be a membership change.
 	membershipIndex uint64
 
@@ -209,15 +210,15 @@ func (l *leadership) propose(data []byte, closed hlc.Timestamp) {
 		l.uncommittedSize += len(data)
 	}
 	if closed != 0 {
-		l.pendingClosed.push(closedTimestamp{l.lastIndex, closed})
+		l.pendingClosed.Push(shipping.ClosedTimestamp{Index: l.lastIndex, Timestamp: closed})
 	}
 }
 
 // advance publishes closed timestamps and moves through the phases.
 func (l *leadership) advance() {
 	g, m := l.group, l.member
-	if closed := l.pendingClosed.popThrough(m.log.committedIndex); closed.timestamp != 0 {
-		g.pendingClosed.push(closed)
+	if closed := l.pendingClosed.PopThrough(m.log.committedIndex); closed.Timestamp != 0 {
+		g.pendingClosed.Push(closed)
 	}
 	if g.isGlobal() && l.announcedIndex < m.log.committedIndex {
 		l.announceCommit()
@@ -225,7 +226,7 @@ func (l *leadership) advance() {
 	switch l.phase {
 	case phaseWaiting:
 		// A feed that is ahead of Raft may hold a successor's entries.
-		hasAppliedEarlierTerms := g.appliedIndex >= l.firstIndex && g.feed.getLastIndex() <= m.log.committedIndex
+		hasAppliedEarlierTerms := g.appliedIndex >= l.firstIndex && g.feed.GetLastIndex() <= m.log.committedIndex
 		mayAwaitVoters := m.manager.now < l.electedAt+recoveredLeaderDelay
 		if hasAppliedEarlierTerms && m.manager.now < l.getLeaseExpiry() && m.manager.config.Clock.Now() > l.floor &&
 			!(mayAwaitVoters && l.awaitsRecoveredQuorum()) {
@@ -336,5 +337,5 @@ func (l *leadership) getProgress(member uint64) (result tracker.Progress) {
 func (l *leadership) isCaughtUp(member uint64) bool {
 	progress, feed := l.getProgress(member), &l.group.feed
 	return l.isLive(member) && progress.State == tracker.StateReplicate &&
-		progress.Match >= max(feed.base, l.membershipIndex) && feed.getSizeAfter(progress.Match) <= maxBatchSize
+		progress.Match >= max(feed.GetBase(), l.membershipIndex) && feed.GetSizeAfter(progress.Match) <= maxBatchSize
 }

@@ -6,6 +6,7 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
+	"regionsql/internal/replication/shipping"
 )
 
 // tailSaveInterval bounds the entries that a crash takes from a replica with FlushDeferrer.ReportsDurablePosition.
@@ -45,18 +46,18 @@ func (g *Group) needsPeriodicTail() bool {
 // GetDurablePosition returns the index of the last entry that a crash would keep, and a timestamp that is closed there.
 func (g *Group) GetDurablePosition() (index uint64, closed hlc.Timestamp) {
 	if position := g.durablePosition.Load(); position != nil {
-		return position.index, position.timestamp
+		return position.Index, position.Timestamp
 	}
 	return 0, 0
 }
 
 func (g *Group) publishDurablePosition() {
-	position := closedTimestamp{max(g.durableIndex, g.durableTail.index), g.durableTail.timestamp}
+	position := shipping.ClosedTimestamp{Index: max(g.durableIndex, g.durableTail.Index), Timestamp: g.durableTail.Timestamp}
 	if g.member != nil {
-		position.index = math.MaxUint64 // It applies only what its Raft log has.
+		position.Index = math.MaxUint64 // It applies only what its Raft log has.
 	}
-	if g.closed.index <= position.index {
-		g.durableTail.timestamp, position.timestamp = g.closed.timestamp, g.closed.timestamp
+	if g.closed.Index <= position.Index {
+		g.durableTail.Timestamp, position.Timestamp = g.closed.Timestamp, g.closed.Timestamp
 	}
 	g.durablePosition.Store(&position)
 }
@@ -94,7 +95,7 @@ func (m *Manager) markTailsDurable() {
 	m.lock()
 	defer m.mu.Unlock()
 	for _, g := range m.groups {
-		g.durableTail = closedTimestamp{g.writtenTail.index, max(g.writtenTail.timestamp, g.durableTail.timestamp)}
+		g.durableTail = shipping.ClosedTimestamp{Index: g.writtenTail.Index, Timestamp: max(g.writtenTail.Timestamp, g.durableTail.Timestamp)}
 	}
 }
 
@@ -117,7 +118,7 @@ func (m *Manager) writeLogTails(isSelected func(*Group) bool) (writtenCount int,
 	m.lock()
 	for _, g := range m.groups {
 		hasOtherLog := m.unstartedLogs[g.id] != nil || g.isGlobal() && g.isFenced
-		if !hasOtherLog && g.feed.getLastIndex() > max(g.durableIndex, g.durableTail.index) && isSelected(g) {
+		if !hasOtherLog && g.feed.GetLastIndex() > max(g.durableIndex, g.durableTail.Index) && isSelected(g) {
 			unsaved = append(unsaved, g)
 		} else if g.savedTailIndex != 0 && g.savedTailIndex <= g.durableIndex {
 			obsolete, g.savedTailIndex = append(obsolete, g), 0
@@ -144,13 +145,13 @@ func (g *Group) saveLogTail() error {
 	}
 	m := g.manager
 	m.lock()
-	g.savedTailIndex = g.feed.getLastIndex()
-	g.writtenTail = closedTimestamp{g.savedTailIndex, g.closed.timestamp}
+	g.savedTailIndex = g.feed.GetLastIndex()
+	g.writtenTail = shipping.ClosedTimestamp{Index: g.savedTailIndex, Timestamp: g.closed.Timestamp}
 	tail := logTail{fenceTime: g.getTailFenceTime()}
-	tail.previousIndex = min(max(state.Index, g.feed.base), g.savedTailIndex)
+	tail.previousIndex = min(max(state.Index, g.feed.GetBase()), g.savedTailIndex)
 	if !g.isGlobal() || !g.isFenced { // A fence may have arrived meanwhile.
-		for _, entry := range g.feed.getBatchAfter(tail.previousIndex, maxUnflushedSize) {
-			tail.entries = append(tail.entries, entry.data)
+		for _, entry := range g.feed.GetBatchAfter(tail.previousIndex, maxUnflushedSize) {
+			tail.entries = append(tail.entries, entry.Data)
 		}
 	}
 	m.mu.Unlock()
@@ -170,14 +171,7 @@ func (g *Group) appendLogTail(tail logTail) {
 	if tail.fenceTime != g.getTailFenceTime() {
 		return
 	}
-	for i, data := range tail.entries {
-		if tail.previousIndex+uint64(i) == g.feed.getLastIndex() {
-			if clock := g.manager.config.Clock; g.isGlobal() && inferCeiling(data) > clock.Physical() {
-				clock.SetFloor(inferCeiling(data))
-			}
-			g.appendCommitted(data)
-		}
-	}
-	g.savedTailIndex = min(tail.previousIndex+uint64(len(tail.entries)), g.feed.getLastIndex())
-	g.writtenTail.index, g.durableTail.index = g.savedTailIndex, g.savedTailIndex
+	g.appendStoredEntries(&shipping.Shipment{PreviousIndex: tail.previousIndex, Entries: tail.entries})
+	g.savedTailIndex = min(tail.previousIndex+uint64(len(tail.entries)), g.feed.GetLastIndex())
+	g.writtenTail.Index, g.durableTail.Index = g.savedTailIndex, g.savedTailIndex
 }

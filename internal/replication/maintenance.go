@@ -63,7 +63,7 @@ func (m *Manager) runMaintenance() {
 		if flushedAt == current.now || current.crosses(durableIndexInterval) {
 			m.refreshDurableIndexes()
 		}
-		if err = errors.Join(err, m.compactLogs(current), m.writer.log.PrepareSpare(),
+		if err = errors.Join(err, m.compactLogs(current), m.writer.log.PrepareSpare(), m.compactWitnessStore(),
 			m.saveLogTails((*Group).mayBeLastCopy), saver.handleTick(m, current), m.destroyUnneededGroups()); err != nil {
 			m.fail(fmt.Errorf("log maintenance: %w", err))
 		}
@@ -81,9 +81,6 @@ const (
 
 // takeFlushRequest returns how the caller must flush the engine.
 func (m *Manager) takeFlushRequest(sinceFlush time.Duration) (urgency flushUrgency) {
-	if sinceFlush >= time.Second && m.needsFlushForRestart() {
-		urgency = urgentFlush
-	}
 	m.lock()
 	defer m.mu.Unlock()
 	if m.unflushedSize >= maxUnflushedSize {
@@ -107,7 +104,7 @@ func (m *Manager) takeFlushRequest(sinceFlush time.Duration) (urgency flushUrgen
 }
 
 func (g *Group) getFlushUrgency(sinceFlush time.Duration) flushUrgency {
-	coveredIndex := g.feed.skipEmptyEntries(g.durableIndex)
+	coveredIndex := g.feed.SkipEmptyEntries(g.durableIndex)
 	hasUnsavedCopy := g.mayBeLastCopy() && g.store.GetWriteSequence() != g.flushedWriteSequence
 	awaitsLeaderBase := g.member != nil && coveredIndex < g.member.offeredBase && g.member.offeredBase <= g.appliedIndex
 	switch {
@@ -193,32 +190,28 @@ func (m *Manager) releaseOldFrames(log *raftLog) uint64 {
 }
 
 func (g *Group) compact(t tick) {
-	pinnedIndex := g.durableIndex
+	pinnedIndex := min(g.durableIndex, g.publisher.GetAcknowledgedIndex())
 	if g.member != nil {
 		pinnedIndex = min(pinnedIndex, g.member.compactLog(t))
 	}
-	for _, cursor := range g.subscribers {
-		// A subscriber below the base is fetching a snapshot, and will resume from this feed.
-		pinnedIndex = min(pinnedIndex, cursor.acknowledgedIndex)
-	}
-	g.feed.trim(pinnedIndex, retainedFeedSize/len(g.manager.groups))
-	g.feed.trim(g.durableIndex, maxPinnedFeedSize)
+	g.feed.Trim(pinnedIndex, retainedFeedSize/len(g.manager.groups))
+	g.feed.Trim(g.durableIndex, maxPinnedFeedSize)
 }
 
 // compactLog returns the index through which entries are flushed and no follower is awaited.
 func (m *member) compactLog(t tick) uint64 {
 	g, now := m.group, m.manager.now
-	index := g.feed.skipEmptyEntries(g.durableIndex)
+	index := g.feed.SkipEmptyEntries(g.durableIndex)
 	if m.isRemoved {
 		return index // a restart must replay the removal
 	}
-	flushedSize := g.feed.getOffset(index) - g.feed.getOffset(m.log.base.Index)
+	flushedSize := g.feed.GetOffset(index) - g.feed.GetOffset(m.log.base.Index)
 	if matched := m.getLowestMatchedIndex(); matched >= index {
 		m.followersMatchedAt = now
 	} else if now < m.followersMatchedAt+g.getMaxFollowerWait() && flushedSize < maxPinnedFeedSize/2 {
 		index = matched
 	}
-	if m.log.base.Index < g.feed.base || flushedSize > maxRetainedLogSize {
+	if m.log.base.Index < g.feed.GetBase() || flushedSize > maxRetainedLogSize {
 		m.log.compact(index, g.durableIndex)
 	} else if t.crosses(compactionInterval) {
 		m.log.compact(min(index, m.compactionIndex), g.durableIndex)

@@ -43,6 +43,7 @@ type Manager struct {
 	now               time.Duration // monotonic time at which mu was taken
 	topology          *topology.Topology
 	groups            map[kv.GroupID]*Group
+	witnesses         map[kv.GroupID]*groupWitness
 	peers             map[kv.NodeID]*peer
 	isDraining        bool
 	dropsReadReplicas bool
@@ -84,6 +85,7 @@ func Open(config Config) (*Manager, error) {
 		topology:       &topology.Topology{},
 		storeBacklog:   storeBacklog{maxSize: maxStoreBacklogSize},
 		groups:         map[kv.GroupID]*Group{},
+		witnesses:      map[kv.GroupID]*groupWitness{},
 		snapshots:      snapshotTransfers{exports: map[uint64]chan chunkRequest{}},
 
 		lostMemberDeadlines: map[kv.GroupID]time.Duration{},
@@ -119,6 +121,7 @@ func Open(config Config) (*Manager, error) {
 	config.Transport.Handle(protocol.MethodGetMemberID, m.handleGetMemberID)
 	config.Transport.Handle(protocol.MethodConfirmRedundancy, m.handleRedundancyRequest)
 	config.Transport.Handle(protocol.MethodReadChunk, m.handleChunkRequest)
+	config.Transport.Handle(protocol.MethodFetchEntries, m.handleFetchRequest)
 	return m, nil
 }
 
@@ -209,6 +212,9 @@ func (m *Manager) runTicker() {
 		m.maybeRaiseCeiling()
 		for _, g := range m.groups {
 			g.handleTick(current)
+		}
+		for _, w := range m.witnesses {
+			w.handleTick(current)
 		}
 		m.exchangeDiskChecks(current)
 		m.dispatchAndUnlock(applyInBackground)

@@ -12,6 +12,7 @@ import (
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/replication/shipping"
 )
 
 const maxInflightAppendCount = 4096
@@ -67,7 +68,7 @@ func (g *Group) startMember(log *raftLog) {
 	m.logEnds, m.minVoterCount = map[kv.NodeID]logEnd{}, math.MaxInt
 	m.isNewIdentity = log.getLastIndex() == 0 && log.requiredSequence > 0
 	m.isVerified = m.isNewIdentity
-	m.contactUntil = g.manager.now + sourceStallTimeout
+	m.contactUntil = g.manager.now + shipping.StallTimeout
 	m.restartNode()
 	m.processReady() // replays the committed membership changes
 	m.scheduleFirstCampaign()
@@ -160,7 +161,7 @@ func (m *member) receiveBase(message *raftMessage) {
 		return
 	}
 	m.offeredBase = base.Index
-	if g.feed.skipEmptyEntries(g.durableIndex) < base.Index {
+	if g.feed.SkipEmptyEntries(g.durableIndex) < base.Index {
 		return
 	}
 	state := m.log.getBaseRecord()
@@ -171,7 +172,7 @@ func (m *member) receiveBase(message *raftMessage) {
 
 // isCatchingUp reports whether the leader's appends cannot extend the feed.
 func (m *member) isCatchingUp() bool {
-	return m.log.committedIndex < max(m.offeredBase, 1) || m.group.feed.getLastIndex() < m.log.base.Index
+	return m.log.committedIndex < max(m.offeredBase, 1) || m.group.feed.GetLastIndex() < m.log.base.Index
 }
 
 func (m *member) advance() {
@@ -181,7 +182,7 @@ func (m *member) advance() {
 		m.leadership.advance()
 		m.processReady()
 	}
-	g.appendRaftEntries(m.log.getCommittedAfter(g.feed.getLastIndex()))
+	g.appendRaftEntries(m.log.getCommittedAfter(g.feed.GetLastIndex()))
 }
 
 func (g *Group) appendRaftEntries(entries []raftpb.Entry) {

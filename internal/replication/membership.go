@@ -14,6 +14,7 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/replication/shipping"
 	"regionsql/internal/transport"
 )
 
@@ -275,7 +276,8 @@ func (l *leadership) announceLeader() {
 	g := l.group
 	for _, node := range g.placement.Voters {
 		if findMember(l.member.log.getVoters(), node) == 0 {
-			g.manager.send(node, logStream, g.id, &shipment{leader: g.Leader(), leaderTerm: l.term}, 0)
+			header := shipping.Header{Leader: g.Leader(), LeaderTerm: l.term}
+			g.publisher.Host.SendShipment(node, g.id, shipping.Shipment{Header: header})
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/replication/shipping"
 )
 
 // envelope is one transport payload: everything that a node has for a peer, from all groups.
@@ -42,19 +43,23 @@ const (
 	kindCommitNotice
 	kindLogEndRequest
 	kindLogEndReply
+	kindRetentionRequest
+	kindRetentionReply
 )
 
 var messageConstructors = [...]func() messageBody{
-	kindRaft:            func() messageBody { return new(raftMessage) },
-	kindShipment:        func() messageBody { return new(shipment) },
-	kindSubscription:    func() messageBody { return new(subscription) },
-	kindPresence:        func() messageBody { return new(presence) },
-	kindRemoval:         func() messageBody { return new(removal) },
-	kindLagReport:       func() messageBody { return new(lagReport) },
-	kindDiskCheckResult: func() messageBody { return new(diskCheckResult) },
-	kindCommitNotice:    func() messageBody { return new(commitNotice) },
-	kindLogEndRequest:   func() messageBody { return new(logEndRequest) },
-	kindLogEndReply:     func() messageBody { return new(logEndReply) },
+	kindRaft:             func() messageBody { return new(raftMessage) },
+	kindShipment:         func() messageBody { return new(shipment) },
+	kindSubscription:     func() messageBody { return new(subscription) },
+	kindPresence:         func() messageBody { return new(presence) },
+	kindRemoval:          func() messageBody { return new(removal) },
+	kindLagReport:        func() messageBody { return new(lagReport) },
+	kindDiskCheckResult:  func() messageBody { return new(diskCheckResult) },
+	kindCommitNotice:     func() messageBody { return new(commitNotice) },
+	kindLogEndRequest:    func() messageBody { return new(logEndRequest) },
+	kindLogEndReply:      func() messageBody { return new(logEndReply) },
+	kindRetentionRequest: func() messageBody { return new(retentionRequest) },
+	kindRetentionReply:   func() messageBody { return new(retentionReply) },
 }
 
 type messageBody interface {
@@ -87,7 +92,7 @@ type raftMessage struct {
 	// sentAt is the leader's monotonic time in a heartbeat, and is echoed by the response.
 	sentAt time.Duration
 	// closed is the leader's closed timestamp, in a heartbeat.
-	closed closedTimestamp
+	closed shipping.ClosedTimestamp
 	// eligibility is the sender's, in a heartbeat response.
 	eligibility eligibility
 	// ceiling is at or above every timestamp that the leader served or closed, in MsgTimeoutNow. In a heartbeat
@@ -164,55 +169,33 @@ func (n *commitNotice) Code(c *codec.Codec) {
 	codec.Uint(c, &n.index)
 }
 
-// shipment carries committed entries, possibly none, from a source to a subscriber.
-type shipment struct {
-	previousIndex uint64
-	entries       [][]byte
-	closed        closedTimestamp
-	leader        kv.NodeID
-	leaderTerm    uint64
-	// isTrimmed reports that the source no longer has the entry after previousIndex.
-	isTrimmed bool
-	// committedIndex is the last index that the source knows to be committed. It may not have that entry yet.
-	committedIndex uint64
-	// backlogBytes is the size of the data in (previousIndex, committedIndex], or zero if the source lacks some of it.
-	backlogBytes uint64
-}
+type shipment struct{ shipping.Shipment }
 
 func (*shipment) getKind() messageKind { return kindShipment }
 
-func (s *shipment) Code(c *codec.Codec) {
-	codec.Uint(c, &s.previousIndex)
-	codec.Slice(c, &s.entries, codec.Bytes)
-	s.closed.Code(c)
-	codec.Uint(c, &s.leader)
-	codec.Uint(c, &s.leaderTerm)
-	codec.Bool(c, &s.isTrimmed)
-	codec.Uint(c, &s.committedIndex)
-	codec.Uint(c, &s.backlogBytes)
-}
-
-type subscriptionAction uint8
-
-const (
-	actionRenew  subscriptionAction = iota
-	actionRewind                    // ship from lastIndex, whatever was shipped before
-	actionCancel
-)
-
-// subscription starts, renews or cancels shipping, and acknowledges the entries through lastIndex.
-type subscription struct {
-	action     subscriptionAction
-	lastIndex  uint64
-	hasReaders bool
-}
+type subscription struct{ shipping.Subscription }
 
 func (*subscription) getKind() messageKind { return kindSubscription }
 
-func (s *subscription) Code(c *codec.Codec) {
-	codec.Uint(c, &s.action)
-	codec.Uint(c, &s.lastIndex)
-	codec.Bool(c, &s.hasReaders)
+// retentionRequest is sent by a witness, or a former one, to the nodes whose progress releases its entries.
+type retentionRequest struct{}
+
+func (*retentionRequest) getKind() messageKind { return kindRetentionRequest }
+
+func (*retentionRequest) Code(*codec.Codec) {}
+
+// retentionReply describes what a crash would leave of a group on the sender.
+type retentionReply struct {
+	// checkpointIndex is that of its replica, and witnessedClosed what it reports as a witness. Either may be zero.
+	checkpointIndex uint64
+	witnessedClosed hlc.Timestamp
+}
+
+func (*retentionReply) getKind() messageKind { return kindRetentionReply }
+
+func (r *retentionReply) Code(c *codec.Codec) {
+	codec.Uint(c, &r.checkpointIndex)
+	codec.Int(c, &r.witnessedClosed)
 }
 
 // presence is sent to the voters by a member that no leader contacts.

@@ -134,6 +134,12 @@ func (m *Manager) handleMessage(from *peer, message message) applyMode {
 		m.handleLogEndRequest(from, message.group)
 	case *raftMessage:
 		m.detectLostMember(message.group, body)
+	case *retentionRequest:
+		m.handleRetentionRequest(from.id, message.group)
+	case *shipment, *retentionReply:
+		if w := m.witnesses[message.group]; w != nil {
+			w.handleMessage(from.id, body)
+		}
 	}
 	g := m.groups[message.group]
 	if g == nil || g.isFenced {
@@ -158,10 +164,10 @@ func (m *Manager) handleMessage(from *peer, message message) applyMode {
 			g.member.handleLogEndReply(from, body)
 		}
 	case *shipment:
-		g.handleShipment(from.id, body)
+		g.handleShipment(from.id, &body.Shipment)
 		return applyInline
 	case *subscription:
-		g.handleSubscription(from.id, body)
+		g.handleSubscription(from.id, &body.Subscription)
 	case *presence:
 		if g.member != nil && getNode(body.member) == from.id {
 			g.member.handlePresence(body)

@@ -15,10 +15,7 @@ func (g *Group) Preload(payload []byte) (tag []byte) {
 	if !m.lockIfRunning() {
 		return nil
 	}
-	nodes := slices.Clone(g.placement.Voters)
-	for _, cursor := range g.subscribers {
-		nodes = append(nodes, cursor.node)
-	}
+	nodes := slices.Concat(g.placement.Voters, g.publisher.ListSubscribers())
 	nodes = slices.DeleteFunc(nodes, func(node kv.NodeID) bool { return m.isInLocalRegion(node) || !m.config.Transport.IsReachable(node) })
 	m.mu.Unlock()
 	if len(nodes) == 0 {

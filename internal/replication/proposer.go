@@ -135,7 +135,7 @@ func (l *leadership) scheduleClose() {
 			}
 		}
 	default:
-		interval := g.getCloseInterval()
+		interval := g.publisher.GetShortestInterval(idleCloseInterval)
 		l.nextCloseAt = m.grid.getNextTick(m.now, interval)
 		if interval < idleCloseInterval {
 			m.config.Clock.RequestTightBounds()

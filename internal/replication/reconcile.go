@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/replication/shipping"
 	"regionsql/internal/topology"
 )
 
@@ -48,12 +49,13 @@ func (m *Manager) reconcileAfter(change func()) error {
 	var missing []*topology.Group
 	for _, id := range slices.Sorted(maps.Keys(m.topology.Groups)) {
 		placement := m.topology.Groups[id]
+		m.reconcileWitness(placement)
 		if g := m.groups[id]; g != nil {
 			if !slices.Equal(g.placement.Voters, placement.Voters) {
 				g.votersChangedAt = m.now
 			}
 			g.placement = placement
-			g.rankSources()
+			g.subscriber.RankCandidates(m.topology, placement)
 			g.followFence()
 		} else if m.isListed(placement) || m.unstartedLogs[id] != nil || m.storedGroups[id] ||
 			m.isInitialVoter(placement) {
@@ -103,14 +105,20 @@ func (m *Manager) startGroup(placement *topology.Group) error {
 	id := placement.ID
 	g := &Group{
 		manager: m, id: id, placement: placement, store: m.config.Engine.Group(id),
-		logger: m.config.Logger.With("group", id), catchUps: map[kv.NodeID]*catchUp{},
+		logger: m.config.Logger.With("group", id),
 	}
+	g.initializeShipping()
 	tail, err := g.loadLogTail()
 	if err != nil {
 		return err
 	}
 	g.machine = m.config.OpenStateMachine(placement, g)
+	g.standby, _ = g.machine.(Standby)
 	index, err := g.machine.Restore(nil)
+	var synced shipping.Shipment
+	if err == nil && g.isGlobal() {
+		synced, err = m.readGlobalEntries(index)
+	}
 	if err != nil {
 		m.config.CloseStateMachine(id)
 		return err
@@ -121,7 +129,7 @@ func (m *Manager) startGroup(placement *topology.Group) error {
 	}
 	m.groups[id] = g
 	g.ctx, g.cancel = context.WithCancel(m.ctx)
-	g.feed.base, g.appliedIndex, g.durableIndex = index, index, min(index, durableIndex)
+	g.feed, g.appliedIndex, g.durableIndex = shipping.NewFeed(index), index, min(index, durableIndex)
 	log := m.unstartedLogs[id]
 	delete(m.storedGroups, id)
 	if log == nil && m.isInitialVoter(placement) {
@@ -134,7 +142,10 @@ func (m *Manager) startGroup(placement *topology.Group) error {
 		g.appendLogTail(tail)
 	}
 	g.followFence()
-	g.rankSources()
+	if g.isGlobal() {
+		g.restoreGlobalEntries(&synced, log)
+	}
+	g.subscriber.RankCandidates(m.topology, placement)
 	g.handleTick(tick{m.now, m.now, m.grid})
 	m.dispatchAndUnlock(applyInBackground)
 	return nil
@@ -145,9 +156,9 @@ func (g *Group) alignFeed(log *raftLog) {
 	if g.appliedIndex < log.stateIndex || g.appliedIndex > log.hardState.Commit {
 		return
 	}
-	g.feed.base = min(g.appliedIndex, log.base.Index) // subscribers may need the older entries
-	for g.feed.getLastIndex() < log.base.Index {
-		g.feed.append(nil)
+	g.feed = shipping.NewFeed(min(g.appliedIndex, log.base.Index)) // subscribers may need the older entries
+	for g.feed.GetLastIndex() < log.base.Index {
+		g.feed.Append(nil)
 	}
 }
 
@@ -186,6 +197,11 @@ func (m *Manager) destroyStoreAndUnlock(g *Group) error {
 		return err
 	}
 	g.storeUsers.Wait()
+	if g.isGlobal() {
+		if err := m.dropGlobalEntries(); err != nil {
+			return err
+		}
+	}
 	m.config.CloseStateMachine(g.id)
 	if err := errors.Join(m.config.Engine.SetLogTail(g.id, nil), g.store.Destroy()); err != nil {
 		return fmt.Errorf("destroy group %d: %w", g.id, err)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/replication/shipping"
 	"regionsql/internal/transport/link"
 	"regionsql/internal/transport/transporttest"
 )
@@ -15,8 +16,8 @@ import (
 func (c *cluster) countRemoteSources(group kv.GroupID, ids ...kv.NodeID) (count int) {
 	for _, id := range ids {
 		c.inspectGroup(id, group, func(g *Group) {
-			for _, s := range g.sources {
-				if !g.manager.isInLocalRegion(s.node) {
+			for _, source := range g.subscriber.ListSources() {
+				if !g.manager.isInLocalRegion(source) {
 					count++
 				}
 			}
@@ -100,7 +101,9 @@ func TestDeposedLeaderIgnoresShipments(t *testing.T) {
 		c.isolate(1)
 		expected := c.getStatus(1, regionalGroup).CommittedIndex
 		c.inspectGroup(1, regionalGroup, func(g *Group) {
-			g.handleShipment(2, &shipment{previousIndex: expected, entries: [][]byte{nil}, leader: 2, leaderTerm: g.leaderTerm + 1})
+			g.handleShipment(2, &shipping.Shipment{
+				PreviousIndex: expected, Entries: [][]byte{nil}, Header: shipping.Header{Leader: 2, LeaderTerm: g.leaderTerm + 1},
+			})
 		})
 		if actual := c.getStatus(1, regionalGroup).CommittedIndex; actual != expected {
 			t.Errorf("committed index = %d, expected %d", actual, expected)

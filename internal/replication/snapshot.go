@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/storage"
@@ -37,6 +38,16 @@ type snapshotTransfers struct {
 	importCount int
 }
 
+// snapshotFetch is a replica's state while no subscription has its next entry.
+type snapshotFetch struct {
+	// isFetching also covers a standby's search for the entries among the witnesses.
+	isFetching       bool
+	failedFetchCount int
+	nextFetchAt      time.Duration
+	// refusedAtIndex is the end of the feed when Standby.AcceptsSnapshot last refused one, or zero.
+	refusedAtIndex uint64
+}
+
 // chunkRequest asks for one chunk of a transfer. Chunk 0 starts the transfer; the others may arrive
 // out of order, by less than snapshotWindow.
 type chunkRequest struct {
@@ -54,10 +65,11 @@ func (r *chunkRequest) Code(c *codec.Codec) {
 }
 
 type chunkReply struct {
-	failure string
-	index   uint64
-	isEnd   bool
-	data    []byte
+	failure        string
+	index          uint64
+	flushedThrough hlc.Timestamp
+	isEnd          bool
+	data           []byte
 	// isPartial is set if the next reply continues data.
 	isPartial bool
 }
@@ -65,6 +77,7 @@ type chunkReply struct {
 func (r *chunkReply) Code(c *codec.Codec) {
 	codec.String(c, &r.failure)
 	codec.Uint(c, &r.index)
+	codec.Int(c, &r.flushedThrough)
 	codec.Bool(c, &r.isEnd)
 	codec.Bool(c, &r.isPartial)
 	codec.Bytes(c, &r.data)
@@ -74,7 +87,10 @@ func (r *chunkRequest) refuse(err error) {
 	r.call.Reply(codec.Append(nil, &chunkReply{failure: err.Error()}))
 }
 
-var errTransferEnded = errors.New("the transfer has ended")
+var (
+	errTransferEnded = errors.New("the transfer has ended")
+	errAboveFrontier = errors.New("the snapshot has rows above the export frontier")
+)
 
 func (m *Manager) handleChunkRequest(call transport.Request) {
 	request := chunkRequest{call: call}
@@ -162,7 +178,8 @@ func (g *Group) serveChunks(requests <-chan chunkRequest, waiting map[uint64]chu
 		}
 		delete(waiting, number)
 		request.call.Reply(codec.Append(nil, &chunkReply{
-			index: export.Index, isEnd: err == io.EOF, data: data, isPartial: len(unsent) > 0,
+			index: export.Index, flushedThrough: export.FlushedThrough,
+			isEnd: err == io.EOF, data: data, isPartial: len(unsent) > 0,
 		}))
 		number++
 		if err == io.EOF {
@@ -174,14 +191,14 @@ func (g *Group) serveChunks(requests <-chan chunkRequest, waiting map[uint64]chu
 
 func (g *Group) startSnapshotFetch(source kv.NodeID) {
 	m := g.manager
-	if g.isFetchingSnapshot || m.now < g.nextFetchAt || m.snapshots.importCount >= maxImportCount && !g.isGlobal() {
+	if g.isFetching || m.now < g.nextFetchAt || m.snapshots.importCount >= maxImportCount && !g.isGlobal() {
 		return
 	}
 	// Every other retry asks a random neighbour, so that many new nodes do not queue at two relays.
-	if g.failedFetchCount%2 == 1 && len(g.localRelays) > 0 {
-		source = g.localRelays[rand.IntN(len(g.localRelays))]
+	if g.failedFetchCount%2 == 1 && len(g.subscriber.LocalRelays) > 0 {
+		source = g.subscriber.LocalRelays[rand.IntN(len(g.subscriber.LocalRelays))]
 	}
-	g.isFetchingSnapshot = true
+	g.isFetching = true
 	m.snapshots.importCount++
 	g.startTask(func() {
 		install, err := g.fetchSnapshot(source)
@@ -194,9 +211,11 @@ func (g *Group) startSnapshotFetch(source kv.NodeID) {
 		} else if !g.isStopped {
 			g.logger.Warn("snapshot transfer failed", "source", source, "error", err)
 			g.failedFetchCount++
-			g.isFetchingSnapshot, g.nextFetchAt = false, m.now+snapshotRetryDelay
+			g.isFetching, g.nextFetchAt = false, m.now+snapshotRetryDelay
 			if errors.Is(err, errRebuildRequired) {
 				g.startRebuild()
+			} else if errors.Is(err, errAboveFrontier) {
+				g.refusedAtIndex = g.feed.GetLastIndex()
 			} else if errors.Is(err, errSnapshotTooLarge) {
 				g.nextFetchAt = m.now + snapshotRetryDelay<<min(g.failedFetchCount, maxDiskRetryDoublings)
 			}
@@ -249,6 +268,9 @@ func (g *Group) copyChunks(source kv.NodeID, destination *storage.Import) (index
 		reply, err := awaitChunk(g.ctx, inFlight[0])
 		if err != nil || reply.isEnd {
 			return reply.index, err
+		}
+		if g.standby != nil && !g.standby.AcceptsSnapshot(reply.flushedThrough) {
+			return 0, errAboveFrontier
 		}
 		chunk, inFlight = append(chunk, reply.data...), inFlight[1:]
 		if reply.isPartial {

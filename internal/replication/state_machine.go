@@ -2,8 +2,9 @@
 // leases, log shipping to read replicas, snapshots, and recovery from a lost or outdated disk.
 //
 // Every replica has a feed, the recent committed entries of its group. The feed is filled by a Raft
-// member (member.go), by subscriptions to other replicas (subscriber.go), or by both, and is consumed
-// by the state machine (executor.go) and by the replica's own subscribers (publisher.go).
+// member (member.go), by subscriptions to other replicas (subscription.go), or by both, and is consumed
+// by the state machine (executor.go) and by the replica's own subscribers. Package shipping has that protocol.
+// A witness (witness.go) subscribes likewise, but only syncs the entries.
 //
 // One mutex guards the protocol state of all groups. There is no event loop: the goroutine that has
 // an event (a connection's reader, the log writer, the proposer, the ticker) takes the mutex, steps the
@@ -19,6 +20,15 @@ type FlushDeferrer interface {
 	// ReportsDurablePosition reports whether this replica takes part in that. Its entries are then saved once per
 	// tailSaveInterval. It may be called at any time, and must not block.
 	ReportsDurablePosition() bool
+}
+
+// Standby is a StateMachine that may have to store nothing above the export frontier (X3). Its methods may be called
+// at any time, and must not block.
+type Standby interface {
+	// IsApplyPaused reports whether the replica has reached its memory bound.
+	IsApplyPaused() bool
+	// AcceptsSnapshot reports whether the replica may install a snapshot that has the rows through flushedThrough.
+	AcceptsSnapshot(flushedThrough hlc.Timestamp) bool
 }
 
 // StateMachine is the replicated state of one group. Calls for one group never overlap, and are

@@ -34,6 +34,8 @@ type GroupStatus struct {
 	AppliedIndex   uint64
 	// DurableIndex is that of the checkpoint from which the replica would restart.
 	DurableIndex uint64
+	// NeedsSnapshot is set on a standby that has found its next entry nowhere, and has refused a snapshot (X3).
+	NeedsSnapshot bool
 	// Closed is the last value passed to StateMachine.AdvanceClosed; zero in the global group.
 	Closed hlc.Timestamp
 }
@@ -60,8 +62,8 @@ func (m *Manager) GetStatus() []GroupStatus {
 func (g *Group) getStatus() GroupStatus {
 	status := GroupStatus{
 		Group: g.id, Role: RoleReadReplica, Leader: g.Leader(), Term: g.leaderTerm,
-		CommittedIndex: g.feed.getLastIndex(), AppliedIndex: g.appliedIndex, Closed: g.appliedClosed,
-		DurableIndex: g.durableIndex,
+		CommittedIndex: g.feed.GetLastIndex(), AppliedIndex: g.appliedIndex, Closed: g.appliedClosed,
+		DurableIndex: g.durableIndex, NeedsSnapshot: g.refusedAtIndex != 0 && g.refusedAtIndex == g.feed.GetLastIndex(),
 	}
 	switch m := g.member; {
 	case m == nil:

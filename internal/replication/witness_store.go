@@ -11,8 +11,15 @@ import (
 	"regionsql/internal/storage/wal"
 )
 
-// maxWitnessSegmentSize is below wal.DefaultSegmentSize because even an idle node has two such files.
-const maxWitnessSegmentSize = 4 << 20
+const (
+	// maxWitnessSegmentSize is below wal.DefaultSegmentSize because even an idle node has two such files.
+	maxWitnessSegmentSize = 4 << 20
+	// The quota is this fraction of the space outside the disk's reserve. The files can take four times the quota.
+	witnessQuotaDivisor = 8
+	// minWitnessQuota exceeds what a working standby has not flushed. maxWitnessQuota bounds the replay at a start.
+	minWitnessQuota = 2 * maxUnflushedSize
+	maxWitnessQuota = 2 << 30
+)
 
 // DescribeWitnessedLogs returns the synced logs of regional groups that this node holds as a witness, or as a
 // former one.
@@ -24,7 +31,8 @@ func (m *Manager) DescribeWitnessedLogs() map[kv.GroupID]witness.LogState {
 
 // ReadWitnessedLog is witness.Store.Read for a regional group. It waits for the disk.
 func (m *Manager) ReadWitnessedLog(group kv.GroupID, firstIndex uint64, maxBytes int) ([][]byte, error) {
-	return m.witnessStore.Read(group, firstIndex, maxBytes)
+	entries, _, err := m.witnessStore.Read(group, firstIndex, maxBytes)
+	return entries, err
 }
 
 // openWitnessStore sets a corrupt store aside. Its entries are committed, so other nodes have them.
@@ -50,8 +58,32 @@ func (m *Manager) runWitnessWriter() {
 }
 
 func (m *Manager) handleWitnessSync(synced []witness.Progress) {
-	synced = slices.DeleteFunc(synced, func(progress witness.Progress) bool { return progress.Closed == 0 })
+	synced = slices.DeleteFunc(synced, func(progress witness.Progress) bool {
+		if progress.Group == kv.GlobalGroup {
+			m.handleGlobalSync(progress.LastIndex)
+		}
+		return progress.Closed == 0
+	})
 	if len(synced) > 0 && m.config.OnWitnessSync != nil {
 		m.config.OnWitnessSync(synced)
 	}
+}
+
+func (m *Manager) compactWitnessStore() error {
+	m.lock()
+	if g := m.groups[kv.GlobalGroup]; g != nil {
+		m.witnessStore.SetCheckpoints(g.id, g.durableIndex)
+	}
+	m.mu.Unlock()
+	return m.witnessStore.Compact(m.getWitnessQuota)
+}
+
+// getWitnessQuota returns the quota of a store that has usedBytes of entries.
+func (m *Manager) getWitnessQuota(usedBytes int) int {
+	if m.config.MeasureDisk == nil || usedBytes <= minWitnessQuota {
+		return maxWitnessQuota
+	}
+	freeBytes, reservedBytes := m.config.MeasureDisk()
+	availableBytes := min(freeBytes-min(freeBytes, reservedBytes), witnessQuotaDivisor*maxWitnessQuota)
+	return min(max((int(availableBytes)+usedBytes)/witnessQuotaDivisor, minWitnessQuota), maxWitnessQuota)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/hlc"
 )
 
 const (
@@ -32,8 +33,10 @@ func (e *chunkEntry) Code(c *codec.Codec) {
 // Export streams a consistent copy of a group's rows and state.
 type Export struct {
 	// Index is the checkpoint index of the copy.
-	Index    uint64
-	iterator *pebble.Iterator
+	Index uint64
+	// FlushedThrough is State.FlushedThrough of the copy.
+	FlushedThrough hlc.Timestamp
+	iterator       *pebble.Iterator
 }
 
 // Export starts a copy of the current state.
@@ -51,7 +54,7 @@ func (g *GroupStore) Export() (*Export, error) {
 		return nil, err
 	}
 	iterator.First()
-	return &Export{Index: state.Index, iterator: iterator}, nil
+	return &Export{Index: state.Index, FlushedThrough: state.FlushedThrough, iterator: iterator}, nil
 }
 
 // Next returns the next chunk, which the caller owns, or io.EOF.

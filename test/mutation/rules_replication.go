@@ -4,7 +4,7 @@ var replicationMutations = []mutation{
 	{"transport/sideload", "TestDuplicateOfAMessageDelaysNoLaterOne", "transport/sideload/receiver.go", "e.usedPieces.get(id)", "false"},
 	{"server", "TestUniqueRowIsFoundWithoutAPartitionedRegion", "kv/search.go", "return search(options, isPartitioned)", "return nil"},
 	{"server", "TestStaleReadsOfAPartitionedRegionSurviveWritesAndSchemaChanges", "kv/host/report.go", "stalled != 0", "false"},
-	{"server", "TestCatchUpAfterACutStallsNoOtherRegion", "replication/catch_up.go", "m.isInLocalRegion(node)", "true"},
+	{"server", "TestCatchUpAfterACutStallsNoOtherRegion", "replication/shipping/pacer.go", "p.Host.IsInLocalRegion(node)", "true"},
 	{"server", "TestLockWaitsEndInAPartitionedRegion", "kv/router/session.go", "lag > 0 && lag >= remaining", "false"},
 	{"server", "TestUnavailableTimeoutCoversTheRoundTripsOfSubqueries", "kv/router/deadline.go", "d.used.Total += roundTrip", ""},
 	{"replication", "TestDistantVoterTakesItsBacklogFromAnotherReplica", "replication/catch_up.go",

@@ -22,5 +22,5 @@ var skippedPrepareMutations = []mutation{
 	{"kv/txn", "TestS18ReportedTimestampLiesBelowASkippedPrepare", "kv/txn/skipped_prepare.go",
 		" || t.statement.exposesSnapshot", ""},
 	{"replication", "TestS18NoReplicaIsClosedBeyondWhatTheLeaderReports", "replication/group.go",
-		"g.publishedClosed.Store(int64(closed.timestamp))", "g.publishedClosed.Store(int64(g.appliedClosed))"},
+		"g.publishedClosed.Store(int64(closed.Timestamp))", "g.publishedClosed.Store(int64(g.appliedClosed))"},
 }

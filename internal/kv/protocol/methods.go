@@ -21,6 +21,7 @@ const (
 	MethodPiece
 	MethodCondensedEnvelope
 	MethodConfirmRedundancy
+	MethodFetchEntries
 	replicationMethodLimit
 )
 

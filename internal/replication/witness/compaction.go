@@ -11,11 +11,11 @@ const (
 
 // Compact frees the files that hold only released entries, and enforces the quota. Calls must not overlap.
 //
-// Above quotaBytes it only sets LogState.IsOverQuota, so that placement can replace a standby that has stopped.
+// Above the result of getQuota it only sets LogState.IsOverQuota, so that placement can replace a standby that has stopped.
 // Above twice as much it releases the older half of the largest log, which then is not contiguous.
-func (s *Store) Compact(quotaBytes int) error {
-	s.enforceQuota(quotaBytes)
+func (s *Store) Compact(getQuota func(usedBytes int) int) error {
 	firstNeeded, totalBytes := s.findFirstNeededFrame()
+	s.enforceQuota(getQuota(totalBytes))
 	if err := s.file.Truncate(firstNeeded); err != nil {
 		return err
 	}

@@ -42,12 +42,22 @@ func getLastRange(ranges []Range) Range {
 	return ranges[len(ranges)-1]
 }
 
-// Progress reports the last range of a group after a sync.
+// Progress is the synced end of a group's log.
 type Progress struct {
 	Group     kv.GroupID
 	LastIndex uint64
-	// Closed is zero unless the range is contiguous.
+	// Closed is that of the last contiguous range, or zero.
 	Closed hlc.Timestamp
+}
+
+func (r *stateRecord) getProgress() Progress {
+	progress := Progress{Group: r.group, LastIndex: getLastRange(r.ranges).LastIndex}
+	for _, next := range r.ranges {
+		if next.IsContiguous {
+			progress.Closed = max(progress.Closed, next.Closed)
+		}
+	}
+	return progress
 }
 
 // groupLog indexes the records of one group. Its fields are guarded by Store.mu.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/storage/wal"
 )
@@ -14,21 +15,21 @@ import (
 var ErrNotRetained = errors.New("the witness does not have the entry")
 
 // Read returns consecutive synced entries of group from firstIndex: at least one, and about maxBytes unless their
-// range ends first. An entry without data is nil.
-func (s *Store) Read(group kv.GroupID, firstIndex uint64, maxBytes int) ([][]byte, error) {
+// range ends first. An entry without data is nil. The timestamp, unless zero, is closed at the last entry.
+func (s *Store) Read(group kv.GroupID, firstIndex uint64, maxBytes int) ([][]byte, hlc.Timestamp, error) {
 	batches := s.listBatches(group, firstIndex, maxBytes)
 	for len(batches) > 0 {
-		entries, err := s.readEntries(batches, firstIndex)
+		entries, closed, err := s.readEntries(batches, firstIndex)
 		if err == nil {
-			return entries, nil
+			return entries, closed, nil
 		}
 		// Compact may have moved or released the batches meanwhile.
 		previous := batches
 		if batches = s.listBatches(group, firstIndex, maxBytes); slices.Equal(previous, batches[:min(len(previous), len(batches))]) {
-			return nil, fmt.Errorf("read entry %d of group %d: %w", firstIndex, group, err)
+			return nil, 0, fmt.Errorf("read entry %d of group %d: %w", firstIndex, group, err)
 		}
 	}
-	return nil, fmt.Errorf("%w: index %d of group %d", ErrNotRetained, firstIndex, group)
+	return nil, 0, fmt.Errorf("%w: index %d of group %d", ErrNotRetained, firstIndex, group)
 }
 
 func (s *Store) listBatches(group kv.GroupID, firstIndex uint64, maxBytes int) (batches []batch) {
@@ -54,21 +55,21 @@ func (s *Store) listBatches(group kv.GroupID, firstIndex uint64, maxBytes int) (
 	return batches
 }
 
-func (s *Store) readEntries(batches []batch, firstIndex uint64) (entries [][]byte, _ error) {
+func (s *Store) readEntries(batches []batch, firstIndex uint64) (entries [][]byte, closed hlc.Timestamp, _ error) {
 	reader := s.file.NewReader()
 	defer reader.Close()
 	for _, next := range batches {
 		record, err := readBatch(reader, next)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		nextIndex := firstIndex + uint64(len(entries))
 		if nextIndex <= record.previousIndex {
-			return nil, fmt.Errorf("%w: entry %d is missing", wal.ErrCorrupt, nextIndex)
+			return nil, 0, fmt.Errorf("%w: entry %d is missing", wal.ErrCorrupt, nextIndex)
 		}
-		entries = append(entries, record.entries[nextIndex-record.previousIndex-1:]...)
+		entries, closed = append(entries, record.entries[nextIndex-record.previousIndex-1:]...), record.closed
 	}
-	return entries, nil
+	return entries, closed, nil
 }
 
 func readBatch(reader *wal.Reader, location batch) (record entriesRecord, _ error) {

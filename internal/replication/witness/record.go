@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"regionsql/internal/base/codec"
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/storage/wal"
 )
@@ -21,12 +22,15 @@ type entriesRecord struct {
 	group         kv.GroupID
 	previousIndex uint64
 	entries       [][]byte
+	// closed is Range.Closed as of the last of entries.
+	closed hlc.Timestamp
 }
 
 func (r *entriesRecord) Code(c *codec.Codec) {
 	codec.Uint(c, &r.group)
 	codec.Uint(c, &r.previousIndex)
 	codec.Slice(c, &r.entries, codec.Bytes)
+	codec.Int(c, &r.closed)
 }
 
 func (r *entriesRecord) getLastIndex() uint64 { return r.previousIndex + uint64(len(r.entries)) }

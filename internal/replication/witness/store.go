@@ -97,7 +97,7 @@ func (s *Store) Append(group kv.GroupID, update Update) (isAccepted bool) {
 	}
 	last := &state.ranges[len(state.ranges)-1]
 	if knownCount := last.LastIndex - update.PreviousIndex; knownCount < uint64(len(update.Entries)) {
-		record := entriesRecord{group, last.LastIndex, update.Entries[knownCount:]}
+		record := entriesRecord{group, last.LastIndex, update.Entries[knownCount:], max(last.Closed, update.Closed)}
 		last.LastIndex = record.getLastIndex()
 		s.addEntries(log, &record)
 	}
@@ -116,6 +116,16 @@ func (s *Store) GetAcceptedRange(group kv.GroupID) Range {
 		return getLastRange(log.accepted.ranges)
 	}
 	return Range{}
+}
+
+// GetProgress returns what Options.OnSync has last received for group, or would have before a restart.
+func (s *Store) GetProgress(group kv.GroupID) Progress {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if log := s.logs[group]; log != nil {
+		return log.synced.getProgress()
+	}
+	return Progress{}
 }
 
 // SetCheckpoints takes the durable checkpoint index of every standby of group, with zero for an unknown one. It

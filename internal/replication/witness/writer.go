@@ -160,13 +160,11 @@ func (s *Store) finishFrame(f *frame) {
 		written.log.putBatch(written.batch)
 	}
 	for _, written := range f.states {
-		log, last := written.log, getLastRange(written.ranges)
+		log := written.log
 		log.synced, log.stateSequence, log.isSyncing = written.stateRecord, position.Sequence, false
-		log.dropReleasedBatches()
-		if !last.IsContiguous {
-			last.Closed = 0
+		if log.dropReleasedBatches(); s.isCurrent(log) {
+			f.progress = append(f.progress, log.synced.getProgress())
 		}
-		f.progress = append(f.progress, Progress{written.group, last.LastIndex, last.Closed})
 	}
 	for _, waiter := range f.waiters {
 		close(waiter)

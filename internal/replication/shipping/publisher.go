@@ -1,0 +1,162 @@
+package shipping
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+)
+
+// Publisher ships a replica's feed to its subscribers. The caller sets the exported fields before any call.
+type Publisher struct {
+	Host  Host
+	Group kv.GroupID
+	Feed  *Feed
+	Pacer *Pacer
+	// GetHeader returns the current state of the replica. Its closed timestamp has an index in Feed.
+	GetHeader func() Header
+	// GetInterval returns the time between the paced shipments to one kind of subscriber.
+	GetInterval func(hasReaders, isWitness bool) time.Duration
+
+	cursors []*cursor
+}
+
+// cursor is a publisher's state about one subscriber.
+type cursor struct {
+	node              kv.NodeID
+	isWitness         bool
+	expiresAt         time.Duration
+	acknowledgedIndex uint64
+	sentIndex         uint64
+	sentClosed        hlc.Timestamp
+	sentLeader        kv.NodeID
+	// readUntil follows a report of fresh reads on the subscriber or on a replica that it feeds.
+	readUntil time.Duration
+	// shippedAt is when Ship last served it.
+	shippedAt time.Duration
+	// wasShipped is cleared by each renewal. A renewal that finds it clear gets an empty shipment,
+	// which reveals a lost one.
+	wasShipped bool
+	// hasCaughtUp is set once sentIndex has reached the end of the feed. Until then Pacer limits the shipments.
+	hasCaughtUp bool
+}
+
+// ReaderRetention is how long a report of readers counts.
+const ReaderRetention = 2 * RenewalInterval
+
+// HandleSubscription applies request to the cursor of its sender.
+func (p *Publisher) HandleSubscription(from kv.NodeID, request *Subscription) {
+	isSender := func(c *cursor) bool { return c.node == from && c.isWitness == request.IsForWitness }
+	if request.Action != ActionRenew {
+		p.cursors = slices.DeleteFunc(p.cursors, isSender)
+	}
+	if request.Action == ActionCancel {
+		return
+	}
+	index := slices.IndexFunc(p.cursors, isSender)
+	if index < 0 {
+		index, p.cursors = len(p.cursors), append(p.cursors, &cursor{node: from, isWitness: request.IsForWitness})
+	}
+	c, now := p.cursors[index], p.Host.GetTime()
+	c.expiresAt, c.acknowledgedIndex = now+subscriptionTimeout, request.LastIndex
+	c.sentIndex = max(c.sentIndex, request.LastIndex)
+	if request.HasReaders {
+		c.readUntil = now + ReaderRetention
+	}
+	if !c.wasShipped {
+		p.sendShipment(c, p.GetHeader())
+	}
+	c.wasShipped = false
+}
+
+// ExpireSubscribers drops those that have not renewed their subscriptions.
+func (p *Publisher) ExpireSubscribers() {
+	p.cursors = slices.DeleteFunc(p.cursors, func(c *cursor) bool { return p.Host.GetTime() >= c.expiresAt })
+}
+
+// DropSubscribers ends all subscriptions.
+func (p *Publisher) DropSubscribers() { p.cursors = nil }
+
+// ListSubscribers may repeat a node.
+func (p *Publisher) ListSubscribers() (nodes []kv.NodeID) {
+	for _, c := range p.cursors {
+		nodes = append(nodes, c.node)
+	}
+	return nodes
+}
+
+// GetAcknowledgedIndex returns the highest index that all subscribers have. A subscriber below the base of the feed
+// is fetching a snapshot or older entries, and will resume from this feed.
+func (p *Publisher) GetAcknowledgedIndex() uint64 {
+	index := uint64(math.MaxUint64)
+	for _, c := range p.cursors {
+		index = min(index, c.acknowledgedIndex)
+	}
+	return index
+}
+
+// GetShortestInterval returns the shortest interval that a subscriber needs, up to limit.
+func (p *Publisher) GetShortestInterval(limit time.Duration) time.Duration {
+	for _, c := range p.cursors {
+		limit = min(limit, p.getCursorInterval(c))
+	}
+	return limit
+}
+
+func (p *Publisher) getCursorInterval(c *cursor) time.Duration {
+	return p.GetInterval(p.Host.GetTime() < c.readUntil, c.isWitness)
+}
+
+// Ship sends each subscriber what it lacks. With isPaced it skips those whose interval has not ended.
+func (p *Publisher) Ship(isPaced bool) {
+	if len(p.cursors) == 0 {
+		return
+	}
+	now, header := p.Host.GetTime(), p.GetHeader()
+	for _, c := range p.cursors {
+		if isPaced && now < p.Host.GetNextTick(c.shippedAt, p.getCursorInterval(c)) {
+			continue
+		}
+		c.shippedAt = now
+		for p.getShippableSize(c) > 0 {
+			p.sendShipment(c, header)
+		}
+		if c.sentLeader != header.Leader || c.sentClosed < header.Closed.Timestamp && c.sentIndex >= header.Closed.Index {
+			p.sendShipment(c, header)
+		}
+	}
+}
+
+// getShippableSize returns the size of the next batch of entries, if it is positive.
+func (p *Publisher) getShippableSize(c *cursor) int {
+	switch {
+	case c.sentIndex < p.Feed.base || c.sentIndex >= p.Feed.GetLastIndex():
+		return 0
+	case p.Feed.GetOffset(c.sentIndex)-p.Feed.GetOffset(c.acknowledgedIndex) >= maxUnacknowledgedSize:
+		return 0
+	case c.hasCaughtUp:
+		return MaxBatchSize
+	}
+	return min(p.Pacer.RequestCredit(c.node), MaxBatchSize)
+}
+
+func (p *Publisher) sendShipment(c *cursor, header Header) {
+	outgoing := Shipment{Header: header, PreviousIndex: c.sentIndex, BaseIndex: p.Feed.base, IsForWitness: c.isWitness}
+	if batchSize := p.getShippableSize(c); batchSize > 0 {
+		if header.CommittedIndex == p.Feed.GetLastIndex() {
+			outgoing.BacklogBytes = uint64(p.Feed.getDataSizeAfter(c.sentIndex))
+		}
+		outgoing.Entries = p.Feed.ListDataAfter(c.sentIndex, batchSize)
+		if c.sentIndex = outgoing.GetLastIndex(); c.sentIndex < header.Closed.Index {
+			outgoing.EarlierClosed = p.Feed.FindClosed(c.sentIndex)
+		}
+	}
+	if !c.hasCaughtUp {
+		p.Pacer.SpendCredit(c.node, outgoing.GetDataSize())
+		c.hasCaughtUp = c.sentIndex >= p.Feed.GetLastIndex()
+	}
+	c.sentClosed, c.sentLeader, c.wasShipped = header.Closed.Timestamp, header.Leader, true
+	p.Host.SendShipment(c.node, p.Group, outgoing)
+}

@@ -1,0 +1,199 @@
+package replication
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/replication/shipping"
+	"regionsql/internal/replication/witness"
+	"regionsql/internal/topology"
+)
+
+// A witness syncs the committed log of a group in another region, without rows or a vote. It is in one of three states:
+//
+//   - Listed: it subscribes to the log, and appends it to the node's witness.Store.
+//   - Replaced: it only retains and serves its entries, until the standbys and its successors have passed them.
+//   - Fenced: its log is immutable until the group retires.
+//
+// In the first two it asks the standbys for their durable checkpoints, which release its entries. It asks, instead of
+// being told, because no record lists the replaced witnesses.
+
+// A witness that cannot report yet asks once per heartbeatInterval instead.
+const retentionRequestInterval = time.Second
+
+// groupWitness is this node's witness of one group. It is guarded by Manager.mu.
+type groupWitness struct {
+	manager    *Manager
+	placement  *topology.Group
+	subscriber shipping.Subscriber
+	// lastIndex is the last entry that the store has accepted.
+	lastIndex     uint64
+	pendingClosed shipping.ClosedQueue
+	leader        kv.NodeID
+	leaderTerm    uint64
+	isFetching    bool
+	replies       map[kv.NodeID]retentionReply
+}
+
+// reconcileWitness starts, updates or deletes the witness of a group, as the topology says.
+func (m *Manager) reconcileWitness(placement *topology.Group) {
+	id := placement.ID
+	w := m.witnesses[id]
+	if w == nil {
+		hasLog := id != kv.GlobalGroup && m.witnessStore.GetAcceptedRange(id) != witness.Range{}
+		if !hasLog && !slices.Contains(placement.Witnesses, m.config.Node) {
+			return
+		}
+		w = m.startWitness(id)
+	}
+	w.placement = placement
+	w.subscriber.RankCandidates(m.topology, placement)
+	maps.DeleteFunc(w.replies, func(node kv.NodeID, _ retentionReply) bool { return !slices.Contains(placement.Standbys, node) })
+	switch isFenced := m.topology.IsFenced(id); {
+	case len(placement.Voters) == 0 || !isFenced && m.topology.IsExcluded(placement.Partition):
+		w.deleteLog()
+	case isFenced:
+		m.witnessStore.Fence(id)
+	}
+}
+
+func (m *Manager) startWitness(id kv.GroupID) *groupWitness {
+	w := &groupWitness{
+		manager: m, lastIndex: m.witnessStore.GetAcceptedRange(id).LastIndex, replies: map[kv.NodeID]retentionReply{},
+	}
+	w.subscriber = shipping.Subscriber{
+		Host: m.getShippingHost(), Node: m.config.Node, Group: id, IsWitness: true,
+		GetLastIndex: func() uint64 { return w.lastIndex },
+		HasReaders:   func() bool { return m.groups[id] != nil && m.groups[id].hasReaders() },
+	}
+	m.witnesses[id] = w
+	return w
+}
+
+func (w *groupWitness) deleteLog() {
+	delete(w.manager.witnesses, w.placement.ID)
+	w.manager.witnessStore.Drop(w.placement.ID)
+}
+
+// isListed reports whether the witness takes entries.
+func (w *groupWitness) isListed() bool {
+	m, id := w.manager, w.placement.ID
+	return m.witnesses[id] == w && slices.Contains(w.placement.Witnesses, m.config.Node) && !m.topology.IsFenced(id)
+}
+
+func (w *groupWitness) handleTick(t tick) {
+	m, id := w.manager, w.placement.ID
+	demand := shipping.Demand{Leader: w.leader, IsRenewalDue: t.crosses(shipping.RenewalInterval)}
+	if w.isListed() {
+		demand.PathCount = 1
+	}
+	w.subscriber.Maintain(demand)
+	if !t.crosses(heartbeatInterval) || m.topology.IsFenced(id) {
+		return
+	}
+	last, isDue := m.witnessStore.GetAcceptedRange(id), t.crosses(retentionRequestInterval)
+	switch {
+	case w.isListed():
+		if isDue || !last.IsContiguous {
+			w.requestRetention(w.placement.Standbys)
+		}
+	case w.isSuperseded(last):
+		w.deleteLog()
+	case isDue:
+		w.requestRetention(mergeNodes(w.placement.Standbys, w.placement.Witnesses))
+	}
+}
+
+// isSuperseded reports whether no recovery needs the log of this replaced witness, which ends with last. Its closed
+// timestamp may have set the frontier, so witnesses in as many regions as that takes must have reached it.
+func (w *groupWitness) isSuperseded(last witness.Range) bool {
+	m := w.manager
+	listedRegions, currentRegions := map[kv.RegionID]bool{}, map[kv.RegionID]bool{}
+	for _, node := range w.placement.Witnesses {
+		listedRegions[m.getRegion(node)] = true
+		if closed := w.replies[node].witnessedClosed; closed != 0 && closed >= m.witnessStore.GetProgress(w.placement.ID).Closed {
+			currentRegions[m.getRegion(node)] = true
+		}
+	}
+	requiredCount := max(m.topology.GetExportPolicy(w.placement.Partition.Home).EnforcedLosses, 1)
+	return len(currentRegions) >= min(requiredCount, len(listedRegions)) &&
+		!slices.ContainsFunc(w.listCheckpoints(), func(index uint64) bool { return index < last.LastIndex })
+}
+
+// listCheckpoints returns the durable checkpoint of each standby, or zero where that is unknown.
+func (w *groupWitness) listCheckpoints() (indexes []uint64) {
+	for _, node := range w.placement.Standbys {
+		indexes = append(indexes, w.replies[node].checkpointIndex)
+	}
+	return indexes
+}
+
+func (w *groupWitness) requestRetention(nodes []kv.NodeID) {
+	m, id := w.manager, w.placement.ID
+	for _, node := range nodes {
+		if node == m.config.Node {
+			w.handleMessage(node, m.describeRetention(id))
+		} else if m.config.Transport.IsReachable(node) {
+			m.send(node, controlStream, id, new(retentionRequest), 0)
+		}
+	}
+}
+
+func (m *Manager) handleRetentionRequest(from kv.NodeID, id kv.GroupID) {
+	m.send(from, controlStream, id, m.describeRetention(id), 0)
+}
+
+func (m *Manager) describeRetention(id kv.GroupID) *retentionReply {
+	reply := &retentionReply{witnessedClosed: m.witnessStore.GetProgress(id).Closed}
+	// A replica that does not know its role yet does not obey X3.
+	if g := m.groups[id]; g != nil && g.isListedAsStandby() {
+		reply.checkpointIndex = g.durableIndex
+	}
+	return reply
+}
+
+func (g *Group) isListedAsStandby() bool {
+	return slices.Contains(g.placement.Standbys, g.manager.config.Node)
+}
+
+func (w *groupWitness) handleMessage(from kv.NodeID, body messageBody) {
+	switch body := body.(type) {
+	case *retentionReply:
+		w.replies[from] = *body
+		w.manager.witnessStore.SetCheckpoints(w.placement.ID, w.listCheckpoints()...)
+	case *shipment:
+		if body.IsForWitness && w.isListed() {
+			w.handleShipment(from, &body.Shipment)
+		}
+	}
+}
+
+func (w *groupWitness) handleShipment(from kv.NodeID, incoming *shipping.Shipment) {
+	if incoming.Leader != 0 && incoming.LeaderTerm >= w.leaderTerm {
+		w.leader, w.leaderTerm = incoming.Leader, incoming.LeaderTerm
+	}
+	lastIndex := w.lastIndex
+	if incoming.PreviousIndex <= lastIndex && !incoming.IsTrimmed() {
+		w.appendShipped(incoming)
+	}
+	if w.subscriber.RecordShipment(from, incoming, lastIndex) {
+		w.fetchDroppedEntries(incoming.BaseIndex)
+	}
+}
+
+// appendShipped starts a new range if incoming does not continue the log. If the store refuses the entries, the
+// next shipment reveals a gap, which a rewind fills.
+func (w *groupWitness) appendShipped(incoming *shipping.Shipment) (isAccepted bool) {
+	lastIndex := max(w.lastIndex, incoming.GetLastIndex())
+	w.pendingClosed.Push(incoming.Closed)
+	isAccepted = w.manager.witnessStore.Append(w.placement.ID, witness.Update{
+		PreviousIndex: incoming.PreviousIndex, Entries: incoming.Entries, LeaderTerm: w.leaderTerm,
+		Closed: max(w.pendingClosed.PopThrough(lastIndex).Timestamp, incoming.EarlierClosed.Timestamp),
+	})
+	if isAccepted {
+		w.lastIndex = lastIndex
+	}
+	return isAccepted
+}
