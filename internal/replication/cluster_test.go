@@ -17,6 +17,7 @@ import (
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/replication/witness"
 	"regionsql/internal/storage"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport"
@@ -43,23 +44,25 @@ type cluster struct {
 }
 
 type testNode struct {
-	id              kv.NodeID
-	disk            *vfs.MemFS
-	skew            time.Duration
-	marker          LogMarker // survives crash, but not reboot
-	otherMarkers    []*LogMarker
-	savedMarkers    testPersistentMarkers
-	diskCheck       DiskCheck
-	usesStopRecords bool
-	queueDelay      atomic.Int64
-	syncDelay       atomic.Int64 // of the write-ahead log
-	syncCount       atomic.Int64
-	tableSyncDelay  atomic.Int64 // of the store
-	isFull          atomic.Bool
-	hasFailed       atomic.Bool
-	measureDisk     func() (freeBytes, reservedBytes uint64)
-	cacheBytes      int64
-	machines        sync.Map // kv.GroupID to *testMachine
+	id               kv.NodeID
+	disk             *vfs.MemFS
+	skew             time.Duration
+	marker           LogMarker // survives crash, but not reboot
+	otherMarkers     []*LogMarker
+	savedMarkers     testPersistentMarkers
+	diskCheck        DiskCheck
+	usesStopRecords  bool
+	queueDelay       atomic.Int64
+	syncDelay        atomic.Int64 // of the write-ahead log
+	witnessSyncDelay atomic.Int64 // of the witnessed logs, in addition
+	syncCount        atomic.Int64
+	tableSyncDelay   atomic.Int64 // of the store
+	isFull           atomic.Bool
+	hasFailed        atomic.Bool
+	measureDisk      func() (freeBytes, reservedBytes uint64)
+	cacheBytes       int64
+	machines         sync.Map     // kv.GroupID to *testMachine
+	witnessedClosed  atomic.Int64 // the last report of Config.OnWitnessSync
 
 	// nil while the node is down
 	manager   *Manager
@@ -151,6 +154,7 @@ func (c *cluster) startNode(n *testNode, view *topology.Topology) {
 			return machine
 		},
 		CloseStateMachine: func(group kv.GroupID) { n.machines.Delete(group) },
+		OnWitnessSync:     func(synced []witness.Progress) { n.witnessedClosed.Store(int64(synced[0].Closed)) },
 		CheckRecoverable:  func() error { return nil },
 		OnStorageError: func(err error) {
 			if n.hasFailed.Store(true); !n.isFull.Load() {
@@ -168,6 +172,9 @@ func (n *testNode) injectDiskFault(operation errorfs.Op) error {
 	}
 	n.syncCount.Add(1)
 	time.Sleep(time.Duration(n.syncDelay.Load()))
+	if strings.HasPrefix(operation.Path, "/witness") {
+		time.Sleep(time.Duration(n.witnessSyncDelay.Load()))
+	}
 	if n.isFull.Load() {
 		return errorfs.ErrInjected
 	}

@@ -59,7 +59,7 @@ func (m *Manager) detectDiskStall(t tick) {
 	if t.isLate() {
 		return
 	}
-	isLogStalled := m.writer.stallsAt != 0 && m.now >= m.writer.stallsAt
+	isLogStalled := m.writer.stallsAt != 0 && m.now >= m.writer.stallsAt || m.witnessStore.MeasureStall() >= diskStallTimeout
 	storeStall := m.config.Engine.MeasureStall()
 	m.updateStoreBacklog(storeStall)
 	isStoreStalled := storeStall >= diskStallTimeout

@@ -2,8 +2,9 @@ package replication
 
 import (
 	"bytes"
-	"regionsql/internal/replication/shipping"
 	"time"
+
+	"regionsql/internal/replication/shipping"
 )
 
 // This file bounds the memory of the entries that a node receives. An entry stays in memory until the store has
@@ -57,7 +58,7 @@ func (e *envelope) detachEntries(payloadSize int) {
 		case *raftMessage:
 			detachData(len(body.Entries), func(i int) *[]byte { return &body.Entries[i].Data }, payloadSize)
 		case *shipment:
-			detachData(len(body.entries), func(i int) *[]byte { return &body.entries[i] }, payloadSize)
+			detachData(len(body.Entries), func(i int) *[]byte { return &body.Entries[i] }, payloadSize)
 		}
 	}
 }

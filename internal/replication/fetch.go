@@ -86,7 +86,7 @@ type entryFetcher struct {
 }
 
 func (m *Manager) newEntryFetcher(placement *topology.Group) *entryFetcher {
-	others := slices.DeleteFunc(mergeNodes(placement.Witnesses, placement.Standbys),
+	others := slices.DeleteFunc(listExportNodes(placement),
 		func(node kv.NodeID) bool { return node == m.config.Node })
 	return &entryFetcher{m, placement, append([]kv.NodeID{m.config.Node}, others...)}
 }
@@ -139,18 +139,19 @@ func (g *Group) fetchDroppedEntries(source kv.NodeID, baseIndex uint64) {
 	g.startTask(func() {
 		m.lock()
 		defer m.mu.Unlock()
-		for needsEntries() {
+		isMissing := false
+		for !isMissing && needsEntries() {
 			var fetched *shipping.Shipment
 			index := g.feed.GetLastIndex()
-			if g.callUnlocked(func() { fetched, _ = fetcher.fetchAfter(g.ctx, index) }); fetched == nil || !needsEntries() {
-				break
+			g.callUnlocked(func() { fetched, _ = fetcher.fetchAfter(g.ctx, index) })
+			if isMissing = fetched == nil; !isMissing && needsEntries() {
+				g.appendShipped(fetched)
+				g.markChanged()
+				m.dispatchAndUnlock(applyInBackground)
+				m.lock()
 			}
-			g.appendShipped(fetched)
-			g.markChanged()
-			m.dispatchAndUnlock(applyInBackground)
-			m.lock()
 		}
-		if g.isFetching = false; needsEntries() {
+		if g.isFetching = false; isMissing && needsEntries() {
 			g.startSnapshotFetch(source)
 		} else {
 			g.subscriber.ScheduleRewind()

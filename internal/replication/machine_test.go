@@ -69,6 +69,10 @@ type testMachine struct {
 	isInCall     atomic.Bool
 	applyDelay   atomic.Int64
 	installCount atomic.Int32
+	// These stand for the memory bound and the export frontier of a standby.
+	isPaused, isMemoryBound, refusesSnapshots atomic.Bool
+	// unclosedBytes counts the data applied since the last closed timestamp, which no flush could store.
+	unclosedBytes atomic.Int64
 
 	mu               sync.Mutex
 	index            uint64
@@ -91,6 +95,12 @@ func (m *testMachine) enterCall() (leave func()) {
 		m.isInCall.Store(false)
 	}
 }
+
+func (m *testMachine) IsApplyPaused() bool {
+	return m.isPaused.Load() || m.isMemoryBound.Load() && m.unclosedBytes.Load() > 3*maxBatchSize
+}
+
+func (m *testMachine) AcceptsSnapshot(hlc.Timestamp) bool { return !m.refusesSnapshots.Load() }
 
 func (m *testMachine) Restore(install func() error) (uint64, error) {
 	defer m.enterCall()()
@@ -137,6 +147,7 @@ func (m *testMachine) applyData(data []byte) {
 	h, timestamp := m.history, hlc.Timestamp(binary.BigEndian.Uint64(data))
 	key := binary.BigEndian.AppendUint64([]byte{1}, m.index)
 	m.addToHash(key, data)
+	m.unclosedBytes.Add(int64(len(data)))
 	batch := m.store.NewBatch()
 	batch.Put(key, timestamp, data)
 	batch.SetCheckpoint(m.index, nil)
@@ -172,6 +183,7 @@ func (m *testMachine) AdvanceClosed(closed hlc.Timestamp) {
 		h.t.Errorf("the closed timestamp of node %d regresses by %v", m.node, m.closed.Sub(closed))
 	}
 	m.closed = closed
+	m.unclosedBytes.Store(0)
 	h.update(func() { h.closedByIndex[m.index] = max(h.closedByIndex[m.index], closed) })
 }
 

@@ -43,7 +43,7 @@ func TestRegionalLogIsRelayedInsideARegion(t *testing.T) {
 		c.write(regionalGroup, 10, 10)
 		c.waitForReplicas(regionalGroup, replicas...)
 		time.Sleep(2 * activityRetentionDuration)
-		if count := c.countRemoteSources(regionalGroup, replicas...); count != relaysPerRegion {
+		if count := c.countRemoteSources(regionalGroup, replicas...); count != shipping.RelaysPerRegion {
 			t.Errorf("the log crosses the WAN %d times", count)
 		}
 		idleLag := wanRoundTrip/2 + idleCloseInterval + time.Millisecond
@@ -69,7 +69,7 @@ func TestRelayReportsAReaderWithoutWaitingForItsRenewal(t *testing.T) {
 		c.createGroup(regionalGroup, threeVoters, 4, 5, 6)
 		c.write(regionalGroup, 1, 10)
 		elapsed := time.Since(c.nodes[4].manager.startTime)
-		time.Sleep(c.nodes[4].manager.grid.getNextTick(elapsed+2*activityRetentionDuration, subscriptionRenewalInterval) + time.Millisecond - elapsed)
+		time.Sleep(c.nodes[4].manager.grid.getNextTick(elapsed+2*activityRetentionDuration, shipping.RenewalInterval) + time.Millisecond - elapsed)
 		c.getMachine(6, regionalGroup).group.NoteRead()
 		time.Sleep(tickInterval + wanRoundTrip + idleCloseInterval)
 		c.requireThroughout("a read speeds up closing", time.Second, c.isFresh(regionalGroup, activeLag, 6))

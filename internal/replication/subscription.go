@@ -137,8 +137,7 @@ func (g *Group) receivesAppends() bool {
 func (g *Group) isFedByWitness() bool { return g.manager.now < g.fedByWitnessUntil }
 
 func (g *Group) isFeedFull() bool {
-	size := g.getUnappliedSize()
-	return size > maxUnappliedSize || size > maxPausedUnappliedSize && g.isApplyPaused()
+	return !g.hasMemoryForEntries() || g.getUnappliedSize() > maxPausedUnappliedSize && g.isApplyPaused()
 }
 
 // handleShipment accepts entries from any replica, since they are committed. That includes those for this node's

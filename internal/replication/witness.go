@@ -102,7 +102,7 @@ func (w *groupWitness) handleTick(t tick) {
 	case w.isSuperseded(last):
 		w.deleteLog()
 	case isDue:
-		w.requestRetention(mergeNodes(w.placement.Standbys, w.placement.Witnesses))
+		w.requestRetention(listExportNodes(w.placement))
 	}
 }
 
@@ -196,4 +196,9 @@ func (w *groupWitness) appendShipped(incoming *shipping.Shipment) (isAccepted bo
 		w.lastIndex = lastIndex
 	}
 	return isAccepted
+}
+
+// listExportNodes returns the witnesses and standbys of a group, each once.
+func listExportNodes(placement *topology.Group) []kv.NodeID {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(placement.Witnesses, placement.Standbys))))
 }

@@ -9,7 +9,7 @@ import (
 
 const (
 	// The first read replicas of a region receive a log over the WAN and relay it to the others.
-	relaysPerRegion = 2
+	RelaysPerRegion = 2
 	// Each pair of replicas of the global group feeds this many pairs in its region.
 	relayFanOut = 3
 )
@@ -42,10 +42,10 @@ func (s *Subscriber) RankCandidates(view *topology.Topology, placement *topology
 	switch position := len(relays); {
 	case isGlobal:
 		relays = rankTreeRelays(relays)
-	case position < relaysPerRegion:
+	case position < RelaysPerRegion:
 		relays = nil
 	default:
-		relays[0], relays[position%relaysPerRegion] = relays[position%relaysPerRegion], relays[0]
+		relays[0], relays[position%RelaysPerRegion] = relays[position%RelaysPerRegion], relays[0]
 	}
 	s.Candidates = Candidates{LocalRelays: relays, Fallbacks: replicas}
 }
@@ -54,12 +54,12 @@ func (s *Subscriber) RankCandidates(view *topology.Topology, placement *topology
 // in which each pair feeds relayFanOut pairs. After its parents a replica prefers its nearest
 // predecessors, so that a stall of the whole log adds only a few subscriptions to any node.
 func rankTreeRelays(preceding []kv.NodeID) []kv.NodeID {
-	pair := len(preceding) / relaysPerRegion
+	pair := len(preceding) / RelaysPerRegion
 	if pair == 0 {
 		return preceding
 	}
-	first := (pair - 1) / relayFanOut * relaysPerRegion
-	others := slices.Concat(preceding[:first], preceding[first+relaysPerRegion:])
+	first := (pair - 1) / relayFanOut * RelaysPerRegion
+	others := slices.Concat(preceding[:first], preceding[first+RelaysPerRegion:])
 	slices.Reverse(others)
-	return slices.Concat(preceding[first:first+relaysPerRegion], others)
+	return slices.Concat(preceding[first:first+RelaysPerRegion], others)
 }
