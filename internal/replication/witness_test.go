@@ -37,7 +37,7 @@ func runWitnessedGroup(t *testing.T, test func(*testing.T, *cluster)) {
 // waitForReports waits until each of the witnesses has reported the present.
 func (c *cluster) waitForReports(ids ...kv.NodeID) {
 	c.t.Helper()
-	now := time.Now().UnixNano()
+	now := time.Now().Add(time.Millisecond).UnixNano() // Earlier writes may have taken no virtual time.
 	c.waitUntil("the witnesses report", 10*time.Second, func() bool {
 		return !slices.ContainsFunc(ids, func(id kv.NodeID) bool { return c.nodes[id].witnessedClosed.Load() < now })
 	})
