@@ -137,7 +137,6 @@ func (s *Session) discardTxn() {
 	if txn := s.execution.Txn; txn != nil {
 		s.collectStats()
 		s.execution.Txn, s.execution.DeferredKeys, s.transaction.alteredSequences = nil, nil, nil
-		s.execution.ExemptRows.Keys, s.execution.ExemptRows.ByteCount = nil, 0
 		txn.Rollback()
 	}
 }

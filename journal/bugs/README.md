@@ -396,7 +396,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A cursor computed its first rows under the settings of its `DECLARE`](cursor-keeps-earlier-settings.md) | The select list runs at `FETCH` |
 | [Unrelated DDL fails the fetch of a locking cursor](unrelated-ddl-fails-locking-cursor.md) | Open |
 | [A recovery does not list the rows of a lost `DROP EXPRESSION`](lost-drop-expression-is-not-listed.md) | Open |
-| [An upsert that reads a `WITH` update of its table gets `21000`](upsert-fed-by-update-fails.md) | Open |
+| [An upsert that reads a `WITH` update of its table gets `21000`](upsert-fed-by-update-fails.md) | Unspecified in PostgreSQL, and documented |
 | [A login does not truncate a name of over 63 bytes](login-does-not-truncate-names.md) | Open |
 | [Unrelated DDL fails a block that copies `regtype` values](unrelated-ddl-fails-regtype-copy.md) | Open |
 | [A waiting direct commit keeps its locks after a recovery](waiting-commit-keeps-locks-after-recovery.md) | Open |

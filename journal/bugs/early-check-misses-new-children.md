@@ -23,3 +23,5 @@ Neither does a child whose value an earlier action finds in another row. The row
 
 **Cost.** A statement that both writes a child table and can cascade to it is charged about 130 bytes for each distinct value of that foreign key, up to half of its memory budget.
 It also keeps 8 bytes, uncharged, for each row that it reads of a mutation. No round trip is added. **Test.** `check_order.sql`, recorded from PostgreSQL 15.
+
+[The event queue](../design/row-event-queue.md) later replaced this fix, and lists which of the remaining cases it ended.

@@ -14,3 +14,5 @@ so a rollback to a savepoint cannot give a violating row an exemption.
 **Remaining.** The false error stays if a referential action moves the row, if the transaction has stored another row at the new primary key, or beyond 16 MB of recorded keys.
 
 **Cost.** Up to 16 MB for a transaction that moves rows under a deferrable `NOT VALID` key. **Test.** `exempt_rows.sql`, recorded from PostgreSQL 15.
+
+[The event queue](../design/row-event-queue.md) later replaced this fix, and lists which of the remaining cases it ended.

@@ -12,3 +12,5 @@ Found by a model testing [the order of mutations](unread-mutation-runs-first.md)
 (`nested-returning-reads-mutation-early.py`). PostgreSQL documents the winner as unpredictable.
 
 **Cost.** Such a statement writes its first row in a batch of its own, and locks exclusively where it would update a list of keys in escrow. **Test.** `returning_order.sql`, recorded from PostgreSQL 15.
+
+[The event queue](../design/row-event-queue.md) later replaced this fix, and lists which of the remaining cases it ended.

@@ -10,3 +10,5 @@ It succeeded without the child, where PostgreSQL reports `23503`.
 **Remaining.** By reading, an earlier action of another foreign key of the child, or one on the parent's table, still postpones the check even if it changes neither row.
 
 **Cost.** None expected; not measured. **Test.** `late_parent_keys.sql`, which also runs on PostgreSQL 15.
+
+[The event queue](../design/row-event-queue.md) later replaced this fix, and lists which of the remaining cases it ended.

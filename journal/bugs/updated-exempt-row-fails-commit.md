@@ -12,3 +12,5 @@ of an old row with that key. It also did for a removal of the missing parent tha
 **Remaining.** The false error stays if the update changes a column whose identifier is a multiple of 63 from one of the key's. A change of the primary key or region was [fixed later](rekeyed-exempt-row-fails-commit.md).
 
 **Cost.** None. **Test.** `deferred.sql`, recorded from PostgreSQL 15.
+
+[The event queue](../design/row-event-queue.md) later replaced this fix, and lists which of the remaining cases it ended.

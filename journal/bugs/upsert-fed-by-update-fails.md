@@ -10,4 +10,4 @@ and documents two changes of one row in a statement as unpredictable.
 
 **Fix.** None yet. The statement changes nothing.
 
-**Test.** `test/knownissues/testdata/clients/upsert-fed-by-update-fails.py`, an expected failure.
+**Outcome.** PostgreSQL leaves two mutations of one row unspecified. `docs/sql.md` states the order here, and `dml/testdata/unspecified_order.sql` tests it.

@@ -2,6 +2,7 @@
 package pgwiretest
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"regionsql/internal/kv/kvtest"
 	"regionsql/internal/pgwire"
 	"regionsql/internal/sql"
+	"regionsql/internal/sql/exec"
 	"regionsql/internal/transport/memnet"
 )
 
@@ -41,6 +43,9 @@ func Start(t testing.TB, options Options) *Node {
 	t.Helper()
 	if options.Engine.Store == nil {
 		options.Engine.Store = kvtest.NewStore()
+	}
+	if options.Engine.CreateTemporaryFile == nil {
+		options.Engine.CreateTemporaryFile = func() (exec.TemporaryFile, error) { return &memoryFile{}, nil }
 	}
 	node := &Node{Engine: sql.NewEngine(options.Engine)}
 	t.Cleanup(node.Engine.Close)
@@ -97,3 +102,12 @@ func (n *Node) Connect(t testing.TB) *pgx.Conn {
 	t.Cleanup(func() { connection.Close(context.Background()) })
 	return connection
 }
+
+// memoryFile is an exec.TemporaryFile.
+type memoryFile struct{ bytes.Buffer }
+
+func (f *memoryFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	return bytes.NewReader(f.Bytes()).ReadAt(buffer, offset)
+}
+
+func (f *memoryFile) Close() error { return nil }

@@ -1,6 +1,7 @@
 package dml
 
 import (
+	"cmp"
 	"slices"
 
 	"regionsql/internal/kv"
@@ -33,6 +34,9 @@ type reference struct {
 	// replacements compute a child's new values. A cascade reads the parent's from newKeySlot on.
 	replacements []assignment
 	newKeySlot   int
+	kind         eventKind
+	// dependsOnScanOrder is set for a check that the action of another deleted row of the same table can satisfy.
+	dependsOnScanOrder bool
 }
 
 // childSearch finds the rows that reference given parent keys.
@@ -58,18 +62,10 @@ func newChildSearch(key *foreignKey) childSearch {
 	return r
 }
 
-// removedKey is a referenced key that a parent row no longer has. newValues is nil after a delete.
-type removedKey struct {
-	oldValues, newValues []types.Value
-	order                eventOrder
-	// rank is the 1-based position of the event in its round.
-	rank int
-}
-
 // addReferences compiles the actions that follow from deleting rows, or from assigning the columns
 // at ordinals, and the actions that those cause in turn.
 func (w *writer) addReferences(scope *plan.Scope, isDelete bool, ordinals []int) error {
-	ordinals = w.addDerivedOrdinals(ordinals)
+	ordinals, w.writesNewRows = w.addDerivedOrdinals(ordinals), w.writesNewRows || !isDelete
 	for _, incoming := range scope.Environment.Catalog.ListReferences(w.table.OID) {
 		for _, event := range []parentEvent{parentDeleted, parentKeyChanged, parentMoved} {
 			if !w.canCause(event, &incoming.ForeignKey, isDelete, ordinals) {
@@ -118,7 +114,9 @@ func (w *writer) addReference(scope *plan.Scope, incoming schema.Reference, even
 	if err != nil {
 		return err
 	}
+	w.group.addEventKind(&r.kind, r.foreignKey, r)
 	w.references = append(w.references, r)
+	slices.SortStableFunc(w.references, func(a, b *reference) int { return cmp.Compare(a.OID, b.OID) })
 	if !r.changesChildren() {
 		return nil
 	}
@@ -130,7 +128,10 @@ func compileReference(scope *plan.Scope, incoming schema.Reference, event parent
 	if err != nil {
 		return nil, err
 	}
-	r := &reference{childSearch: newChildSearch(newForeignKey(scope.Environment, child, incoming.ForeignKey)),
+	index := slices.IndexFunc(child.foreignKeys, func(key *foreignKey) bool {
+		return key.OID == incoming.ForeignKey.OID && key.SharesRegion() == incoming.ForeignKey.SharesRegion()
+	})
+	r := &reference{childSearch: newChildSearch(child.foreignKeys[index]),
 		event: event, action: incoming.ForeignKey.OnUpdate, rowDecoder: child.layout.Primary().NewFullDecoder()}
 	switch event {
 	case parentDeleted:
@@ -184,35 +185,20 @@ func (r *reference) deletesChildren() bool {
 	return r.event == parentDeleted && r.action == schema.Cascade
 }
 
-// appendRemovedKey appends the key that change takes from a parent row, if any.
-// A key is also taken if it becomes an equal value of another representation, which a cascade must copy.
-func (r *reference) appendRemovedKey(b *batch, removed []removedKey, change *rowChange) ([]removedKey, error) {
+// isCausedBy reports whether change, to a parent row, is the event of r.
+// A key also changes if it becomes an equal value of another representation, which a cascade must copy.
+func (r *reference) isCausedBy(b *batch, change *rowChange) bool {
 	isDelete := r.event == parentDeleted
 	if change.oldRow == nil || isDelete != (change.newRow == nil) || countNulls(change.oldRow, r.parentOrdinals) > 0 {
-		return removed, nil
+		return false
+	} else if isDelete {
+		return true
 	}
-	isChanged := func(ordinal int) bool {
+	firstChanged := slices.IndexFunc(r.parentOrdinals, func(ordinal int) bool {
 		return !b.areIdentical(b.table.Columns[ordinal].Type, change.oldRow[ordinal], change.newRow[ordinal])
-	}
-	if !isDelete {
-		firstChanged := slices.IndexFunc(r.parentOrdinals, isChanged)
-		isMove := firstChanged == len(r.Columns)
-		if firstChanged < 0 || isMove != (r.event == parentMoved) {
-			return removed, nil
-		}
-	}
-	key := removedKey{oldValues: appendProjection(nil, change.oldRow, r.parentOrdinals), order: b.getEventOrder()}
-	if !isDelete {
-		key.newValues = appendProjection(nil, change.newRow, r.parentOrdinals)
-	}
-	return append(removed, key), b.state.Reserve(measureRemovedKeys(key))
-}
-
-func measureRemovedKeys(keys ...removedKey) (byteCount int) {
-	for _, key := range keys {
-		byteCount += retainedKeyOverheadBytes + types.MeasureValues(key.oldValues) + types.MeasureValues(key.newValues)
-	}
-	return byteCount
+	})
+	isMove := firstChanged == len(r.Columns)
+	return firstChanged >= 0 && isMove == (r.event == parentMoved)
 }
 
 func appendGroupKeys(buffer []byte, values []types.Value) []byte {
@@ -222,20 +208,13 @@ func appendGroupKeys(buffer []byte, values []types.Value) []byte {
 	return buffer
 }
 
-// visitChildren scans each distinct prefix once, so a child table without a suitable index is read
-// once for all removed keys. Of equal keys, visit gets the first.
-func (r childSearch) visitChildren(
-	s *exec.State, removed []removedKey, visit func(child []types.Value, parent *removedKey) error,
-) error {
-	parents := make(map[string]*removedKey, len(removed))
+// visitCandidates visits the children of keys, and possibly other rows. It scans each distinct prefix once, so a
+// child table without a suitable index is read once for all keys.
+func (r childSearch) visitCandidates(s *exec.State, keys [][]types.Value, visit func(child []types.Value) error) error {
 	var prefixes keySet
 	var scans []kv.Scan
 	var buffer []byte
-	for i := range removed {
-		values := removed[i].oldValues
-		if buffer = appendGroupKeys(buffer[:0], values); parents[string(buffer)] == nil {
-			parents[string(buffer)] = &removed[i]
-		}
+	for _, values := range keys {
 		for _, home := range r.childPrefix.listHomes(values) {
 			buffer = r.childPrefix.appendKey(buffer[:0], home, values)
 			if _, isNew := prefixes.add(buffer); isNew {
@@ -243,19 +222,14 @@ func (r childSearch) visitChildren(
 			}
 		}
 	}
-	row, values := r.child.allocateRow(), []types.Value(nil)
+	row := r.child.allocateRow()
 	options := kv.ReadOptions{Columns: r.childDecoder.Columns, SeeStatementWrites: true}
 	for chunk := range slices.Chunk(scans, maxScansPerCall) {
 		err := table.VisitPairs(s.Ctx, s.Txn, chunk, options, func(pair kv.Pair) error {
 			if err := r.childDecoder.Decode(pair.Key, pair.Row, row); err != nil {
 				return err
 			}
-			values = appendProjection(values[:0], row, r.childOrdinals)
-			buffer = appendGroupKeys(buffer[:0], values)
-			if parent := parents[string(buffer)]; parent != nil {
-				return visit(row, parent)
-			}
-			return nil
+			return visit(row)
 		})
 		if err != nil {
 			return err

@@ -21,15 +21,13 @@ const (
 // retainedKeyOverheadBytes is charged to the memory budget for each key that outlives its batch.
 const retainedKeyOverheadBytes = 48
 
-// batch collects the writes of one writer in one execution.
+// batch collects the writes of one execution to one table, in the order in which its rowWriters make them.
 type batch struct {
 	*writer
 	state     *exec.State
 	execution uint64
-	parents   *parentChecks
+	events    *eventQueue
 
-	// oldRow and newRow are extended rows that callers may fill and pass to write.
-	oldRow, newRow           []types.Value
 	oldKey, newKey, otherKey []byte
 	value, otherValue        []byte
 
@@ -45,8 +43,8 @@ type batch struct {
 	// serialRecords and parentSearch hold what the execution has read so far.
 	serialRecords map[*indexRule]*table.SerialRecord
 	parentSearch  parentSearch
-	// childRows wait for the regions of their parents.
-	childRows proposedRows
+	// hasExplicitSerialKey is set once the execution has marked a key in one of serialRecords.
+	hasExplicitSerialKey bool
 
 	// writes are held back until the claims are verified. writeBuffer holds their keys and values.
 	writes      []pendingWrite
@@ -54,15 +52,15 @@ type batch struct {
 
 	// rowCount counts the calls of write. failedRow is its value for the row with a duplicate key.
 	rowCount, flushedRowCount, failedRow int64
+	// flushCount changes whenever the batch forgets its unique keys.
+	flushCount int
 	// writtenRows holds primary keys if tracksRows is set.
 	writtenRows keySet
 	// comparesVersions is set once a large upsert stops adding changed rows to writtenRows, and
 	// recognizes them by their difference from the version at the start of the statement.
 	comparesVersions bool
-	// removedKeys is parallel to references.
-	removedKeys   [][]removedKey
-	rebuiltRows   []rebuiltRow
-	rebuildMemory rebuildMemory
+	rebuiltRows      []rebuiltRow
+	rebuildMemory    rebuildMemory
 	// isBackfill is set while a schema change passes existing rows to write.
 	isBackfill bool
 }
@@ -84,129 +82,32 @@ type pendingWrite struct {
 	changed                kv.ColumnSet
 }
 
-// rowChange is an insert if oldRow is nil and a delete if newRow is nil. Both are extended rows.
-type rowChange struct {
-	oldRow, newRow   []types.Value
-	oldHome, newHome kv.RegionID
-	changed          kv.ColumnSet
-	origins          keyOrigins
-	// hasParentRegion is set if a cascade has copied the region of newRow from its parent.
-	hasParentRegion bool
-	// assignments, unless nil, have produced newRow, and limit the generated columns that are computed again.
-	assignments []assignment
-}
-
 func (w *writer) getBatch(s *exec.State) *batch {
 	b := exec.GetLocal[batch](s, w.local)
 	if b.writer == nil {
-		*b = batch{writer: w, state: s, parents: exec.GetLocal[parentChecks](s, w.group.local),
-			oldRow: w.allocateRow(), newRow: w.allocateRow(), removedKeys: make([][]removedKey, len(w.references))}
+		b.writer, b.state = w, s
 	}
 	if execution := s.GetExecution(); b.execution != execution {
 		b.execution, b.rowCount, b.comparesVersions = execution, 0, false
 		b.reset()
 		b.writtenRows.reset()
-		b.parents.startExecution(execution)
-		s.TracksReads = w.group.hasOrderedChecks
-		clear(b.removedKeys)
+		b.events, b.hasExplicitSerialKey = w.group.getQueue(s), false
 		if w.rebuild != nil {
 			// A rewrite makes updates lock that are otherwise concurrent.
 			s.Txn.ExemptFromBudget()
 		}
 		clear(b.serialRecords)
-		b.childRows.reset()
 	}
 	return b
 }
 
 func (b *batch) reset() {
+	b.flushCount++
 	b.uniqueKeys.reset()
 	b.commonParent.childCount, b.freshKeyCount = 0, 0
 	b.parentSearch.foundKey = b.parentSearch.foundKey[:0]
 	b.uniqueEntries, b.claimValues, b.lockedCount, b.needsLock = b.uniqueEntries[:0], b.claimValues[:0], 0, false
 	b.writes, b.writeBuffer, b.rebuiltRows, b.flushedRowCount = b.writes[:0], b.writeBuffer[:0], nil, b.rowCount
-}
-
-// write checks one change and buffers its writes. It completes change.newRow in place.
-func (b *batch) write(change rowChange) error {
-	if change.newRow != nil {
-		if err := b.completeRow(&change); err != nil {
-			return err
-		}
-	}
-	return b.writeCompleted(change)
-}
-
-// completeRow sets the region and the hidden and generated columns of change.newRow, and enforces NOT NULL and CHECK.
-func (b *batch) completeRow(change *rowChange) error {
-	row := change.newRow
-	if b.parentRegion != nil {
-		if err := b.parentRegion.fillRegion(b, change); err != nil {
-			return err
-		}
-	}
-	if b.rowIDOrdinal >= 0 && row[b.rowIDOrdinal].IsNull() {
-		row[b.rowIDOrdinal] = table.NewRowID()
-	}
-	if b.rebuild != nil {
-		if err := b.fillRow(row); err != nil || b.isBackfill {
-			return err
-		}
-	}
-	if change.assignments == nil || len(b.generated) == 0 {
-		return b.checkRow(b.state, row, false)
-	}
-	if err := b.updateGenerated(b.state, change); err != nil {
-		return err
-	}
-	return b.checkConstraints(b.state, row, false)
-}
-
-func (b *batch) writeCompleted(change rowChange) (err error) {
-	b.rowCount++
-	if change.oldHome, err = b.extendStoredRow(b.state, change.oldRow); err != nil {
-		return err
-	}
-	if change.newHome, err = b.extendRow(b.state, change.newRow); err != nil {
-		return err
-	}
-	if err := b.checkHomeAcceptsRow(b.state, change.oldHome, change.newHome); err != nil {
-		return err
-	}
-	change.changed = b.findChangedColumns(change.oldRow, change.newRow)
-	if b.tracksRows && (!b.comparesVersions || change.changed == 0) {
-		if err := b.state.Reserve(b.trackRow(change.oldRow, change.oldHome) + b.trackRow(change.newRow, change.newHome)); err != nil {
-			return err
-		}
-	}
-	if b.rebuild != nil {
-		if err := b.rebuildRow(&change); err != nil {
-			return err
-		}
-	}
-	if change.changed == 0 {
-		return nil
-	}
-	for i := range b.indexes {
-		if err := b.writeIndex(&b.indexes[i], &change); err != nil {
-			return err
-		}
-	}
-	b.parents.order.rowNumber++
-	for i, r := range b.references {
-		if b.removedKeys[i], err = r.appendRemovedKey(b, b.removedKeys[i], &change); err != nil {
-			return err
-		}
-	}
-	for _, key := range b.foreignKeys {
-		if change.newRow != nil {
-			key.trackExemption(b.state, &change, b.parents.order.ancestor == nil)
-		}
-		if err := b.parents.addChild(b.state, key, &change); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // trackRow adds row, which may be nil, to writtenRows and returns the memory that this takes.
@@ -293,8 +194,8 @@ func (b *batch) writeIndex(index *indexRule, change *rowChange) error {
 	}
 	if hadEntry {
 		b.bufferWrite(b.oldKey, nil, kv.AllColumns)
-		// A batch that deletes rows claims no keys, so only an update has to record the free key.
-		if index.Unique && change.newRow != nil {
+		// A batch that only deletes rows claims no keys, and so need not record the free ones.
+		if index.Unique && b.writesNewRows {
 			entry := b.getEntry(b.oldKey)
 			entry.isKnown, entry.isPresent, entry.stored = true, false, nil
 		}

@@ -1,9 +1,9 @@
 // Package dml compiles and runs INSERT, UPDATE and DELETE, and the row passes of schema changes.
 //
-// Each changed row goes through one path. rowRules completes and checks it. A batch turns it into
-// index writes, assuming that its new unique keys are free; batch.flush verifies that with one
-// locking Get for all rows, and only then hands the writes to the transaction. After all mutations
-// of the statement, writer.Finish runs the referential actions and checks the foreign keys.
+// Each changed row goes through a rowWriter. That completes and checks it by the table's rowRules, and queues its
+// events. The table's batch turns it into index writes, assuming that its new unique keys are free; batch.flush
+// verifies that with one locking Get for all rows, and only then hands the writes to the transaction. After all
+// mutations of the statement, the eventQueue runs the referential actions and checks the foreign keys.
 package dml
 
 import (
@@ -26,7 +26,7 @@ func Compile(scope *plan.Scope, node *pg_query.Node) (*plan.Mutation, error) {
 	}
 	group := getWriterGroup(scope)
 	err = group.addInsertedParents(scope)
-	group.markOrderedChecks()
+	group.markObservableOrders()
 	return mutation, err
 }
 
@@ -96,16 +96,21 @@ func newRowSource(scope *plan.Scope, node exec.Node) rowSource {
 	return rowSource{node, scope.AllocateLocal()}
 }
 
-func (r rowSource) visitRows(s *exec.State, visit func() error) error {
+func (r rowSource) getIterator(s *exec.State) exec.Iterator {
 	iterator := exec.GetLocal[exec.Iterator](s, r.local)
 	if *iterator == nil {
 		*iterator = s.NewIterator(r.node)
 	}
-	if err := (*iterator).Open(); err != nil {
+	return *iterator
+}
+
+func (r rowSource) visitRows(s *exec.State, visit func() error) error {
+	iterator := r.getIterator(s)
+	if err := iterator.Open(); err != nil {
 		return err
 	}
 	for {
-		if ok, err := (*iterator).Next(); !ok {
+		if ok, err := iterator.Next(); !ok {
 			return err
 		}
 		if err := visit(); err != nil {

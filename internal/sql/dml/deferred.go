@@ -1,6 +1,9 @@
 package dml
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
@@ -8,6 +11,7 @@ import (
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/types"
 )
 
 // maxDeferredKeys bounds the violations that a transaction postpones.
@@ -16,19 +20,54 @@ const maxDeferredKeys = 1 << 20
 // deferChecks moves the checks of deferred foreign keys to s.DeferredKeys, and returns the others.
 func deferChecks(s *exec.State, missing []parentCheck) (immediate []parentCheck, err error) {
 	for _, check := range missing {
-		switch key := check.foreignKey; {
-		case !s.ConstraintModes.IsDeferred(&key.ForeignKey):
+		if !s.ConstraintModes.IsDeferred(&check.foreignKey.ForeignKey) {
 			immediate = append(immediate, check)
-		case len(s.DeferredKeys) == maxDeferredKeys:
-			return nil, pgerror.New(pgerrcode.ProgramLimitExceeded,
-				"a transaction may defer at most %d foreign key violations", maxDeferredKeys)
-		default:
-			s.DeferredKeys = append(s.DeferredKeys, exec.DeferredKey{
-				Child: key.child.table.OID, Constraint: key.OID, Values: check.values, IsRemoval: check.isRemoval,
-			})
+		} else if err := deferCheck(s, check, nil); err != nil {
+			return nil, err
 		}
 	}
 	return immediate, nil
+}
+
+// deferCheck adds check, which has failed, to s.DeferredKeys. primaryKey is that of exec.DeferredKey.
+func deferCheck(s *exec.State, check parentCheck, primaryKey []byte) error {
+	if len(s.DeferredKeys) >= maxDeferredKeys {
+		return pgerror.New(pgerrcode.ProgramLimitExceeded,
+			"a transaction may defer at most %d foreign key violations", maxDeferredKeys)
+	}
+	key := check.foreignKey
+	s.DeferredKeys = append(s.DeferredKeys, exec.DeferredKey{
+		Child: key.child.table.OID, Constraint: key.OID, Values: check.values, IsRemoval: check.isRemoval,
+		PrimaryKey: primaryKey,
+	})
+	return nil
+}
+
+// exemptMovedRow follows an update that needs no check of key. If that moves the row to the primary key of a row
+// that the transaction has removed, the deferred check of that row must not apply to it.
+func exemptMovedRow(w *rowWriter, key *foreignKey, update *rowChange) error {
+	if !key.NotValid || len(w.state.DeferredKeys) == 0 || !w.changesPrimaryKey(update) {
+		return nil
+	}
+	primaryKey := w.getPrimaryKey(update.newRow)
+	if !w.state.Txn.HasWritten(primaryKey, kv.AllColumns) {
+		return nil
+	}
+	return deferCheck(w.state, parentCheck{foreignKey: key}, slices.Clone(primaryKey))
+}
+
+// checkedRows has the children to which the deferred checks of one NOT VALID foreign key apply.
+type checkedRows struct {
+	primaryKeys map[string]bool
+	// hasAllRows is set if a check does not know its row, or the table has been rewritten since.
+	hasAllRows bool
+}
+
+func (r *checkedRows) add(child *writer, deferred exec.DeferredKey) {
+	key := deferred.PrimaryKey
+	r.primaryKeys[string(key)] = deferred.Values != nil
+	r.hasAllRows = r.hasAllRows || key == nil ||
+		!bytes.HasPrefix(key, child.layout.Primary().AppendPrefix(nil, kv.GetPartition(key).Home))
 }
 
 // VerifyDeferredKeys checks those of c.DeferredKeys that modes does not defer. It looks at the current
@@ -47,14 +86,31 @@ func VerifyDeferredKeys(environment *plan.Environment, c *exec.Context, modes ex
 			}
 		}
 	}
-	s, checks := scope.NewState(c), parentChecks{hasChangedChildren: true}
+	s, checks, checked := scope.NewState(c), parentChecks{}, map[*foreignKey]*checkedRows{}
 	for _, deferred := range c.DeferredKeys {
-		// After a rollback to a savepoint, another constraint can have the same OID.
 		key := foreignKeys[deferred.Constraint]
-		if key != nil && len(key.childOrdinals) == len(deferred.Values) && !modes.IsDeferred(&key.ForeignKey) {
+		if key == nil || modes.IsDeferred(&key.ForeignKey) {
+			continue
+		}
+		// After a rollback to a savepoint, another constraint can have the same OID.
+		if len(key.childOrdinals) == len(deferred.Values) {
 			checks.add(s, parentCheck{foreignKey: key, values: deferred.Values, isRemoval: deferred.IsRemoval},
 				kv.GlobalHome)
 		}
+		if key.NotValid && !deferred.IsRemoval {
+			if checked[key] == nil {
+				checked[key] = &checkedRows{primaryKeys: map[string]bool{}}
+			}
+			checked[key].add(key.child, deferred)
+		}
 	}
-	return checks.verify(s, false)
+	missing, err := checks.takeMissing(s)
+	if err != nil {
+		return err
+	}
+	return findOrphan(s, missing, func(check parentCheck, child []types.Value) (isExempt bool) {
+		rows := checked[check.foreignKey]
+		return rows != nil && !check.isRemoval && !rows.hasAllRows &&
+			!rows.primaryKeys[string(check.foreignKey.child.getBatch(s).getPrimaryKey(child))]
+	})
 }

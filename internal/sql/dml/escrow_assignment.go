@@ -11,7 +11,7 @@ const maxAssignedBytes = 2 << 10
 
 // buildAssignments adds the assignments to the delta of the request. It returns false if they are too
 // large or may be an error, which the exclusive path reports only for a row that matches.
-func (e *escrowUpdate) buildAssignments(b *batch, buffers *escrowBuffers) bool {
+func (e *escrowUpdate) buildAssignments(b *rowWriter, buffers *escrowBuffers) bool {
 	if len(e.assignments) == 0 {
 		return true
 	}

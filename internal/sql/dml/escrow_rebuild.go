@@ -73,7 +73,7 @@ func (r *rebuild) listExclusiveOrdinals(source *rowRules) []int {
 
 // addToBoth applies request to the source's row, whose key columns are in row, and to its copy if
 // the backfill has made one. It requires preservesPrimaryKey.
-func (r *rebuild) addToBoth(b *batch, row []types.Value, request *kv.Escrow) (kv.EscrowResult, error) {
+func (r *rebuild) addToBoth(b *rowWriter, row []types.Value, request *kv.Escrow) (kv.EscrowResult, error) {
 	s, savepoint := b.state, b.state.Txn.Savepoint()
 	if result, err := s.Txn.Add(s.Ctx, request); err != nil || result != kv.EscrowApplied {
 		return result, err

@@ -68,13 +68,10 @@ func (m *modification) planCandidates(
 }
 
 // runEscrow returns isDone = false, having changed nothing, if the update has to run under exclusive locks.
-func (m *modification) runEscrow(b *batch, emit func() error) (rowCount int64, isDone bool, err error) {
+func (m *modification) runEscrow(b *rowWriter, emit func() error) (rowCount int64, isDone bool, err error) {
 	e, s := m.escrow, b.state
 	if e.candidates == nil {
 		return m.updateInEscrow(b, emit)
-	}
-	if s.RunPostponedSteps != nil {
-		return 0, false, nil // A postponed mutation may change a row whose hold is already queued.
 	}
 	buffers := exec.GetLocal[candidateBuffers](s, e.candidates.local)
 	defer func() { clear(buffers.values) }()
@@ -101,7 +98,7 @@ func (e *escrowUpdate) loadCandidate(s *exec.State, buffers *candidateBuffers, i
 }
 
 // queueRemoteCandidates lets the holds in other regions share one round trip.
-func (e *escrowUpdate) queueRemoteCandidates(b *batch, candidates *candidateBuffers) {
+func (e *escrowUpdate) queueRemoteCandidates(b *rowWriter, candidates *candidateBuffers) {
 	s := b.state
 	buffers := exec.GetLocal[escrowBuffers](s, e.local)
 	for i := range candidates.rowCount {
@@ -133,7 +130,7 @@ func (e *escrowUpdate) collectCandidates(s *exec.State, buffers *candidateBuffer
 }
 
 // updateCandidate applies the candidate in the slots, unless its target row is in updatedKeys.
-func (m *modification) updateCandidate(b *batch, updatedKeys *keySet, emit func() error) error {
+func (m *modification) updateCandidate(b *rowWriter, updatedKeys *keySet, emit func() error) error {
 	row := m.getSlots(b.state, m.firstSlot)
 	if err := applyAssignments(b.state, m.escrow.key, row); err != nil ||
 		updatedKeys.find(b.getPrimaryKey(row)) >= 0 || b.hasWritten(row) {

@@ -10,7 +10,7 @@ import (
 )
 
 // updateInEscrow updates one row. It returns isDone = false if that has to run under an exclusive lock.
-func (m *modification) updateInEscrow(b *batch, emit func() error) (rowCount int64, isDone bool, err error) {
+func (m *modification) updateInEscrow(b *rowWriter, emit func() error) (rowCount int64, isDone bool, err error) {
 	e, s := m.escrow, b.state
 	buffers, row := exec.GetLocal[escrowBuffers](s, e.local), b.getSlots(s, e.firstSlot)
 	request := &buffers.request
@@ -49,7 +49,7 @@ func (m *modification) updateInEscrow(b *batch, emit func() error) (rowCount int
 // addIfMatching applies request. With ReadColumns it reads those into row, and undoes the update unless
 // they pass the filters.
 func (e *escrowUpdate) addIfMatching(
-	b *batch, row []types.Value, request *kv.Escrow,
+	b *rowWriter, row []types.Value, request *kv.Escrow,
 ) (result kv.EscrowResult, err error) {
 	s := b.state
 	savepoint := s.Txn.Savepoint()
@@ -75,7 +75,7 @@ func (e *escrowUpdate) addIfMatching(
 }
 
 // buildRequest fills buffers.request, and reports whether escrow can apply it.
-func (e *escrowUpdate) buildRequest(b *batch, row []types.Value, buffers *escrowBuffers) bool {
+func (e *escrowUpdate) buildRequest(b *rowWriter, row []types.Value, buffers *escrowBuffers) bool {
 	s := b.state
 	if e.returnedOrdinals != nil {
 		if !s.AcceptsCommittedRow {
@@ -108,7 +108,7 @@ func (e *escrowUpdate) checkGuardOverflow(s *exec.State, key []byte, row []types
 
 // findViolation returns the error that the update has on request.Row. There may be none, because
 // some constraints of a request are stricter than the table's.
-func (m *modification) findViolation(e *escrowUpdate, b *batch, request *kv.Escrow, row []types.Value) error {
+func (m *modification) findViolation(e *escrowUpdate, b *rowWriter, request *kv.Escrow, row []types.Value) error {
 	stored := request.Row
 	request.Row = nil
 	matches, err := decodeMatchingRow(b.state, e.fullDecoder, request.Key, stored, row, e.fallibleGuards)

@@ -20,8 +20,11 @@ type foreignKey struct {
 	parentIndex                   *table.Index
 	// parentPrefix locates the parent's entry.
 	parentPrefix keyPrefix
-	// hasOrderedCheck is set if an action of the statement may reach a child that one of its mutations has written.
-	hasOrderedCheck bool
+	// number is unique among the foreign keys of the statement.
+	number int
+	check  eventKind
+	// hasOrderedChecks is set if an action of the statement may change a child or a parent.
+	hasOrderedChecks bool
 }
 
 // keyPrefix builds the leading columns of an index's keys from the values of a foreign key.
@@ -107,7 +110,6 @@ func (c *rowChange) keepsColumns(ordinals []int) bool {
 
 // parentChecks are the distinct parent keys that must exist at the end of the statement.
 type parentChecks struct {
-	execution uint64
 	// keys and checks are parallel.
 	keys   keySet
 	checks []parentCheck
@@ -117,16 +119,8 @@ type parentChecks struct {
 	missingCount int
 	values       []types.Value
 	key          []byte
-	// hasChangedChildren is set once a referential action or a later statement may have made a check obsolete.
+	// hasChangedChildren is set once a referential action may have made a check obsolete.
 	hasChangedChildren bool
-	// hasRunActionsEarly is set once a large DELETE has run referential actions before its last row.
-	hasRunActionsEarly bool
-	// order is that of the row that was written last.
-	order eventOrder
-	// newChildren has the values that mutations have written to foreign keys with hasOrderedCheck.
-	newChildren map[string]*newChildren
-	// defaultedChildren has the first event of the current round whose SET DEFAULT has written each value.
-	defaultedChildren map[string]*removedKey
 }
 
 type parentCheck struct {
@@ -138,13 +132,17 @@ type parentCheck struct {
 	hasGuessedRegion bool
 	// others are the checks of other foreign keys for the same parent.
 	others []parentCheck
+	// state, unless nil, waits for the result. The parent may then be in another home than a shared region names.
+	state *keyState
 }
 
 func (c parentCheck) hasSameConstraint(other parentCheck) bool {
-	return c.foreignKey.OID == other.foreignKey.OID
+	return c.foreignKey == other.foreignKey
 }
 
-func (c parentCheck) acceptsAnyHome() bool { return c.foreignKey.hasParentAnywhere() }
+func (c parentCheck) acceptsAnyHome() bool {
+	return c.foreignKey.hasParentAnywhere() || c.state != nil && c.foreignKey.SharesRegion()
+}
 
 // merge adds a check for the same parent. As in PostgreSQL, a removal is reported first.
 func (c *parentCheck) merge(check parentCheck) {
@@ -175,48 +173,37 @@ func (c parentCheck) newError(s *exec.State) error {
 	return c.foreignKey.newMissingParentError(s, c.values)
 }
 
-func (p *parentChecks) startExecution(execution uint64) {
-	if p.execution != execution {
-		p.keys.reset()
-		p.execution, p.checks, p.values, p.missingCount = execution, p.checks[:0], p.values[:0], 0
-		p.hasChangedChildren, p.hasRunActionsEarly, p.order, p.unsatisfiable = false, false, eventOrder{}, nil
-		p.newChildren, p.defaultedChildren = nil, nil
-	}
+func (p *parentChecks) reset() {
+	p.keys.reset()
+	p.checks, p.values, p.missingCount, p.hasChangedChildren, p.unsatisfiable = p.checks[:0], p.values[:0], 0, false, nil
 }
 
 // evadesValidation reports whether an update changes the primary key of a row while a schema change
 // validates k. The validation visits the keys that it has listed, so it may miss that row.
 func (k *foreignKey) evadesValidation(update *rowChange) bool {
-	return k.child.table.IsValidating(k.OID) && !update.keepsColumns(k.child.layout.ListPrimaryKeyOrdinals())
+	return k.child.table.IsValidating(k.OID) && k.child.changesPrimaryKey(update)
 }
 
-// addChild requires the parent of the new row of change.
+// needsParent is false if the NULLs of child satisfy k.
+func (k *foreignKey) needsParent(child []types.Value) bool {
+	nullCount := countNulls(child, k.childOrdinals)
+	return nullCount == 0 || k.MatchFull && nullCount != len(k.Columns)
+}
+
+// addChild requires the parent of the new row of change, for which needsParent is true.
 func (p *parentChecks) addChild(s *exec.State, key *foreignKey, change *rowChange) error {
-	if change.newRow == nil || change.keepsColumns(key.childOrdinals) && !key.evadesValidation(change) {
-		return nil
-	}
-	nullCount := countNulls(change.newRow, key.childOrdinals)
-	if nullCount > 0 && (!key.MatchFull || nullCount == len(key.Columns)) {
-		return nil
-	}
 	start := len(p.values)
 	p.values = appendProjection(p.values, change.newRow, key.childOrdinals)
 	check := parentCheck{foreignKey: key, values: p.values[start:], hasGuessedRegion: change.origins.hasGuessedRegion}
-	if !check.isSatisfiable() && !s.ConstraintModes.IsDeferred(&key.ForeignKey) {
+	if !check.isSatisfiable() && !key.hasOrderedChecks && !s.ConstraintModes.IsDeferred(&key.ForeignKey) {
 		return check.newError(s)
-	}
-	if key.hasOrderedCheck && s.Position.Step != nil && p.order.ancestor == nil &&
-		!change.keepsColumns(key.listDeclaredOrdinals()) && !s.ConstraintModes.IsDeferred(&key.ForeignKey) {
-		if err := p.recordNewChild(s, key, check.values); err != nil {
-			return err
-		}
 	}
 	if !p.add(s, check, change.newHome) {
 		p.values = p.values[:start]
 	}
 	// Verifying early bounds the memory. If a parent that was found is removed later, its removal is checked.
 	if len(p.checks)+len(p.unsatisfiable) >= 2*p.missingCount+maxBatchRows {
-		return p.dropSatisfied(s, key.child.group)
+		return p.dropSatisfied(s)
 	}
 	return nil
 }
@@ -258,17 +245,9 @@ func (p *parentChecks) takeMissing(s *exec.State) (missing []parentCheck, err er
 	return missing, err
 }
 
-// dropSatisfied keeps only the checks whose parent the rest of the statement has yet to add, and those
-// that repeatEventsInChildHomes needs.
-func (p *parentChecks) dropSatisfied(s *exec.State, g *writerGroup) error {
-	var retained []parentCheck
-	for child := range g.findChildrenInOtherHomes(s) {
-		check := p.checks[child.checkIndex]
-		check.values = slices.Clone(check.values)
-		retained = append(retained, check)
-	}
+// dropSatisfied keeps only the checks whose parent the rest of the statement has yet to add.
+func (p *parentChecks) dropSatisfied(s *exec.State) error {
 	missing, err := p.takeMissing(s)
-	missing = append(missing, retained...)
 	for _, check := range missing {
 		p.add(s, check, kv.GlobalHome)
 	}
@@ -292,29 +271,31 @@ func (p *parentChecks) verify(s *exec.State, mayDefer bool) error {
 	case err != nil || len(missing) == 0:
 		return err
 	case p.hasChangedChildren:
-		return findOrphan(s, missing)
+		return findOrphan(s, missing, nil)
 	}
 	return missing[0].newError(s)
 }
 
-// findOrphan returns the error of one of missing whose values a child row still has, or nil.
-func findOrphan(s *exec.State, missing []parentCheck) error {
+// findOrphan returns the error of one of missing whose values a child row still has, or nil. isExempt, unless nil,
+// selects children that need no parent.
+func findOrphan(s *exec.State, missing []parentCheck, isExempt func(parentCheck, []types.Value) bool) error {
 	for len(missing) > 0 {
-		first := missing[0]
-		var keys []removedKey
+		first, checks := missing[0], map[string]parentCheck{}
+		var keys [][]types.Value
 		for _, check := range missing {
 			if first.hasSameConstraint(check) {
-				keys = append(keys, removedKey{oldValues: check.values})
+				keys, checks[string(appendGroupKeys(nil, check.values))] = append(keys, check.values), check
 			}
 		}
-		err := newChildSearch(first.foreignKey).visitChildren(s, keys, func(row []types.Value, parent *removedKey) error {
-			check := missing[slices.IndexFunc(missing, func(check parentCheck) bool {
-				return first.hasSameConstraint(check) && slices.EqualFunc(check.values, parent.oldValues, types.Equal)
-			})]
-			if !check.isRemoval && check.foreignKey.isExempt(s, row) {
-				return nil
+		var values []types.Value
+		var buffer []byte
+		err := newChildSearch(first.foreignKey).visitCandidates(s, keys, func(row []types.Value) error {
+			values = appendProjection(values[:0], row, first.foreignKey.childOrdinals)
+			buffer = appendGroupKeys(buffer[:0], values)
+			if check, ok := checks[string(buffer)]; ok && (isExempt == nil || !isExempt(check, row)) {
+				return check.newError(s)
 			}
-			return check.newError(s)
+			return nil
 		})
 		if err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/plan"
 )
 
 const typicalEscrowBytes = 64
@@ -40,7 +41,8 @@ func (n *insertion) findConstantHome(s *exec.State) (home kv.RegionID, isKnown b
 }
 
 // addInsertion records n, whose rows are compiled.
-func (g *writerGroup) addInsertion(n *insertion) {
+func (g *writerGroup) addInsertion(scope *plan.Scope, n *insertion) {
+	n.runLocal, n.writesNewRows = scope.AllocateLocal(), true
 	g.insertions = append(g.insertions, n)
 	if n.layout.RegionOrdinal >= 0 {
 		region := n.rows[0][n.layout.RegionOrdinal]
@@ -51,7 +53,7 @@ func (g *writerGroup) addInsertion(n *insertion) {
 // maybeForwardEscrow adds request to err if that is a *kv.ForwardError, and if the result of request alone decides
 // the outcome of the transaction. The home region then need not run the statement. No request depends on
 // other rows, since none has a subquery.
-func (m *modification) maybeForwardEscrow(b *batch, request *kv.Escrow, err error) {
+func (m *modification) maybeForwardEscrow(b *rowWriter, request *kv.Escrow, err error) {
 	target, isForwarded := errors.AsType[*kv.ForwardError](err)
 	if !isForwarded {
 		return

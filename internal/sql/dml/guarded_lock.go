@@ -42,7 +42,7 @@ func (m *modification) compileConstraints() escrowUpdate {
 }
 
 // runGuardedLock returns isDone = false, having done nothing, if the planned source has to find the row.
-func (m *modification) runGuardedLock(b *batch, emit func() error) (rowCount int64, isDone bool, err error) {
+func (m *modification) runGuardedLock(b *rowWriter, emit func() error) (rowCount int64, isDone bool, err error) {
 	request := &exec.GetLocal[escrowBuffers](b.state, m.guarded.local).request
 	row := m.getSlots(b.state, m.firstSlot)
 	hasKey := m.guarded.buildKey(b.state, row, request)
@@ -54,7 +54,7 @@ func (m *modification) runGuardedLock(b *batch, emit func() error) (rowCount int
 }
 
 // lockAndUpdate updates, under an exclusive lock, the one row for which e.buildKey has run.
-func (m *modification) lockAndUpdate(e *escrowUpdate, b *batch, emit func() error) (rowCount int64, err error) {
+func (m *modification) lockAndUpdate(e *escrowUpdate, b *rowWriter, emit func() error) (rowCount int64, err error) {
 	s := b.state
 	buffers, row := exec.GetLocal[escrowBuffers](s, e.local), m.getSlots(s, m.firstSlot)
 	request := &buffers.request
@@ -74,7 +74,9 @@ func (m *modification) lockAndUpdate(e *escrowUpdate, b *batch, emit func() erro
 		return 0, e.checkGuardOverflow(s, request.Key, row)
 	}
 	copy(b.oldRow, row)
-	return 1, b.updateRow(m.assignments, m.firstSlot, false, emit)
+	before := b.writtenCount
+	err = b.updateRow(m.assignments, m.firstSlot, false, emit)
+	return b.writtenCount - before, err
 }
 
 // buildLockConditions returns kv.ReadOptions.Update, which is nil if a condition cannot be evaluated.

@@ -32,6 +32,8 @@ type insertion struct {
 	conflict *conflictClause
 	// firstSlot is where RETURNING reads the row.
 	firstSlot int
+	// runLocal holds the insertRun.
+	runLocal int
 }
 
 func newInsertion(w *writer, override pg_query.OverridingKind) *insertion {
@@ -52,7 +54,7 @@ func compileInsert(scope *plan.Scope, statement *pg_query.InsertStmt) (*plan.Mut
 	if err := n.compileRows(scope.NewSibling(), statement); err != nil {
 		return nil, err
 	}
-	w.group.addInsertion(n)
+	w.group.addInsertion(scope, n)
 	alias := w.table.Name
 	if statement.Relation.Alias != nil {
 		alias = statement.Relation.Alias.Aliasname
@@ -241,80 +243,6 @@ func (n *insertion) findFreshKeys() {
 			n.reservesKeys = n.reservesKeys || index.isCheckedEverywhere() && !index.Hidden
 		}
 	}
-}
-
-// visitProposedRows evaluates each row into b.newRow and calls visit.
-func (n *insertion) visitProposedRows(b *batch, visit func(keyOrigins) error) error {
-	if err := n.evaluateRows(b, visit); err != nil {
-		return err
-	}
-	return b.visitChildRows(visit)
-}
-
-// evaluateRows is visitProposedRows, but may leave the last rows in b.childRows.
-func (n *insertion) evaluateRows(b *batch, visit func(keyOrigins) error) error {
-	s, row := b.state, b.newRow
-	evaluate := func() (err error) {
-		for _, expressions := range n.rows {
-			origins := keyOrigins{fresh: n.randomIndexes}
-			for ordinal := range expressions {
-				if n.evaluationOrder != nil {
-					ordinal = n.evaluationOrder[ordinal]
-				}
-				row[ordinal], err = expressions[ordinal].Eval(s)
-				if err == nil && len(n.serialKeys) > 0 {
-					err = n.checkDraw(b, ordinal, row[ordinal], &origins)
-				}
-				if err != nil {
-					return err
-				}
-			}
-			origins.readCount = s.Position.ReadCount
-			if n.searchesParentsInBatches() && s.RunPostponedSteps == nil {
-				err = b.queueChildRow(origins, visit)
-			} else {
-				err = visit(origins)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	if n.source == nil {
-		return evaluate()
-	}
-	return n.source.visitRows(s, evaluate)
-}
-
-// Run implements exec.Mutation.
-func (n *insertion) Run(s *exec.State, emit func() error) (int64, error) {
-	if err := n.group.preventUselessForwarding(s); err != nil {
-		return 0, err
-	}
-	b := n.getBatch(s)
-	emit = b.runPostponedBefore(emit)
-	before := b.rowCount
-	var err error
-	if n.conflict != nil {
-		err = n.runUpsert(b, emit)
-	} else {
-		err = n.visitProposedRows(b, func(origins keyOrigins) error {
-			if err := b.write(rowChange{newRow: b.newRow, origins: origins}); err != nil {
-				return err
-			}
-			if err := b.emitRow(b.newRow, n.firstSlot, emit); err != nil {
-				return err
-			}
-			return b.flushIfFull()
-		})
-	}
-	return b.rowCount - before, b.endMutation(err)
-}
-
-func (b *batch) emitRow(row []types.Value, firstSlot int, emit func() error) error {
-	copy(b.getSlots(b.state, firstSlot), row)
-	return emit()
 }
 
 // Describe implements exec.Mutation.

@@ -1,13 +1,11 @@
 package dml
 
 import (
-	"iter"
 	"slices"
 
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
-	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
 
@@ -35,67 +33,56 @@ func (g *writerGroup) addInsertedParents(scope *plan.Scope) error {
 	return nil
 }
 
-// repeatEventsInChildHomes repeats each pending event for the other homes in which the statement has written a child
-// with its key. Such a child took the region of a new parent with that key, or found none.
-func (g *writerGroup) repeatEventsInChildHomes(s *exec.State) error {
-	for child := range g.findChildrenInOtherHomes(s) {
-		repeated := child.event
-		repeated.oldValues = child.reference.replaceRegion(s, repeated.oldValues, child.home)
-		*child.events = append(*child.events, repeated)
-		if err := s.Reserve(measureRemovedKeys(repeated)); err != nil {
-			return err
+// appendChildKeys appends the values under which the children of e, the event of a reference, are stored. A child
+// that the statement has written may be in another home than its parent: it took the region of a new parent with that
+// key, or found none.
+func (q *eventQueue) appendChildKeys(keys [][]types.Value, e *event) [][]types.Value {
+	keys = append(keys, e.getKeyValues())
+	if !e.key.SharesRegion() || e.reference.event == parentMoved {
+		return keys
+	}
+	ownHomes := e.key.parentPrefix.listHomes(e.getKeyValues())
+	for _, home := range e.key.child.layout.Homes {
+		if q.activity[e.key.number].childHomes&(1<<home) != 0 && !slices.Contains(ownHomes, home) {
+			keys = append(keys, e.key.replaceRegion(q.state, e.getKeyValues(), home))
 		}
 	}
-	return nil
+	return keys
 }
 
-// remoteChild is a written child that has the key of event, one of the pending events of reference, in another home.
-type remoteChild struct {
-	reference *reference
-	events    *[]removedKey
-	event     removedKey
-	home      kv.RegionID
-	// checkIndex is the index of its check in parentChecks.
-	checkIndex int
+// moveCycle detects, by Brent's algorithm, rows that take their regions from each other and keep exchanging them.
+type moveCycle struct {
+	// saved is the first move of savedRound, whose number at least doubles each time.
+	saved                  event
+	roundCount, savedRound int
+	isDetected             bool
 }
 
-func (g *writerGroup) findChildrenInOtherHomes(s *exec.State) iter.Seq[remoteChild] {
-	return func(yield func(remoteChild) bool) {
-		var buffer []byte
-		for _, parent := range g.writers {
-			for i, r := range parent.references {
-				if !r.reachesOtherHomes() || r.child.mutationCount == 0 && !g.setsDefaultIn(r) {
-					continue
-				}
-				b := parent.getBatch(s)
-				for _, key := range b.removedKeys[i] {
-					ownHomes := r.parentPrefix.listHomes(key.oldValues)
-					for _, home := range r.parentIndex.Layout.Homes {
-						buffer = r.parentPrefix.appendKey(buffer[:0], home, key.oldValues)
-						index := b.parents.keys.find(buffer)
-						if index >= 0 && !slices.Contains(ownHomes, home) &&
-							!yield(remoteChild{reference: r, events: &b.removedKeys[i], event: key, home: home, checkIndex: index}) {
-							return
-						}
-					}
-				}
-			}
-		}
+// observe is called with each event of a reference.
+func (c *moveCycle) observe(e *event) {
+	if e.reference.event != parentMoved || c.roundCount == c.savedRound {
+		return
+	}
+	if e.eventKind == c.saved.eventKind && slices.EqualFunc(e.values, c.saved.values, types.Equal) {
+		c.isDetected = true
+	}
+	if c.roundCount > 2*c.savedRound {
+		c.saved, c.savedRound = *e, c.roundCount
 	}
 }
 
-// reachesOtherHomes reports whether the action of r concerns a child with the parent's key in another home.
-func (r *reference) reachesOtherHomes() bool {
-	return r.SharesRegion() && r.event != parentMoved && r.action != schema.NoAction
-}
-
-// setsDefaultIn reports whether an action of the statement can assign a default to a child column of target.
-func (g *writerGroup) setsDefaultIn(target *reference) bool {
-	return slices.ContainsFunc(g.writers, func(parent *writer) bool {
-		return slices.ContainsFunc(parent.references, func(r *reference) bool {
-			return r.action == schema.SetDefault && r.child == target.child && r.sharesColumn(target)
-		})
-	})
+// followsParent reports whether the move e applies to child. In a cycle, a child follows its parent only to a lower
+// home, so that all rows settle in one.
+func (w *window) followsParent(e *event, child []types.Value) bool {
+	oldValues, prefix := e.getKeyValues(), &e.key.parentPrefix
+	if position := len(e.key.Columns); !types.Equal(child[e.key.childOrdinals[position]], oldValues[position]) {
+		return false
+	}
+	if w.cycle.isDetected && prefix.listHomes(e.getOtherValues())[0] > prefix.listHomes(oldValues)[0] {
+		w.requireOldKey(e)
+		return false
+	}
+	return true
 }
 
 // replaceRegion returns a copy of values, those of k, with the region of home.
@@ -103,13 +90,11 @@ func (k *foreignKey) replaceRegion(s *exec.State, values []types.Value, home kv.
 	return append(slices.Clone(values[:len(k.Columns)]), types.NewString(s.Regions[home-1]))
 }
 
-// findPendingMoves returns the events that move the children of k, or nil if the statement can have none.
-func (k *foreignKey) findPendingMoves(s *exec.State) *[]removedKey {
-	for _, parent := range k.child.group.writers {
-		for i, r := range parent.references {
-			if r.OID == k.OID && r.event == parentMoved {
-				return &parent.getBatch(s).removedKeys[i]
-			}
+// findMove returns the kind of the events that move the children of k, or nil if the statement can have none.
+func (k *foreignKey) findMove() *eventKind {
+	for _, kind := range k.child.group.eventKinds {
+		if kind.key == k && kind.reference != nil && kind.reference.event == parentMoved {
+			return kind
 		}
 	}
 	return nil
@@ -118,11 +103,7 @@ func (k *foreignKey) findPendingMoves(s *exec.State) *[]removedKey {
 // hasOneHome reports whether all entries of index with one key are in one home. That does not hold between
 // the move of a parent and that of its children.
 func (b *batch) hasOneHome(index *indexRule) bool {
-	if !index.determinesHome || b.parentRegion == nil {
-		return index.determinesHome
-	}
-	moves := b.parentRegion.findPendingMoves(b.state)
-	return moves == nil || len(*moves) == 0
+	return index.determinesHome && (b.parentRegion == nil || !b.events.activity[b.parentRegion.number].hasMovedParent)
 }
 
 // queueMovesToParents queues a move for each of missing whose parent is in another home, unless the client has
@@ -130,13 +111,13 @@ func (b *batch) hasOneHome(index *indexRule) bool {
 func queueMovesToParents(s *exec.State, missing []parentCheck) (remaining []parentCheck, err error) {
 	for len(missing) > 0 {
 		first := missing[0]
-		key, moves := first.foreignKey, first.foreignKey.findPendingMoves(s)
+		key, move := first.foreignKey, first.foreignKey.findMove()
 		var movable []parentCheck
 		var parentKeys [][]byte
 		for _, check := range missing {
 			switch {
 			case !first.hasSameConstraint(check):
-			case moves != nil && (check.isRemoval || check.hasGuessedRegion) && check.isSatisfiable():
+			case move != nil && (check.isRemoval || check.hasGuessedRegion) && check.isSatisfiable():
 				home := key.parentPrefix.listHomes(check.values)[0]
 				movable = append(movable, check)
 				parentKeys = append(parentKeys, key.parentPrefix.appendKey(nil, home, check.values))
@@ -152,17 +133,18 @@ func queueMovesToParents(s *exec.State, missing []parentCheck) (remaining []pare
 		if err := key.parentIndex.FindHomes(s.Ctx, s.Txn, parentKeys, options); err != nil {
 			return nil, err
 		}
-		var added []removedKey
+		queue := key.child.group.getQueue(s)
 		for i, check := range movable {
-			if home := kv.GetPartition(parentKeys[i]).Home; home == kv.GlobalHome {
+			home := kv.GetPartition(parentKeys[i]).Home
+			if home == kv.GlobalHome {
 				remaining = append(remaining, check)
-			} else {
-				added = append(added, removedKey{oldValues: check.values, newValues: key.replaceRegion(s, check.values, home)})
+				continue
 			}
-		}
-		*moves = append(added, *moves...)
-		if err := s.Reserve(measureRemovedKeys(added...)); err != nil {
-			return nil, err
+			queue.rowNumber++
+			values := slices.Concat(check.values, key.replaceRegion(s, check.values, home))
+			if err := queue.addEvent(nil, move, values); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return remaining, nil

@@ -14,7 +14,7 @@ import (
 // Loader inserts a stream of rows as one statement. The caller checks the INSERT privilege.
 type Loader struct {
 	insertion *insertion
-	batch     *batch
+	run       *insertRun
 	valueSlot int
 	// rowNumber is the 1-based number of the row that is being evaluated or written.
 	rowNumber int64
@@ -36,49 +36,73 @@ func NewLoader(environment *plan.Environment, c *exec.Context, target *schema.Ta
 		return nil, err
 	}
 	n.findFreshKeys()
-	w.group.addInsertion(n)
+	w.group.addInsertion(scope, n)
 	if err := w.group.addInsertedParents(scope); err != nil {
 		return nil, err
 	}
-	return &Loader{insertion: n, batch: w.getBatch(scope.NewState(c)), valueSlot: valueSlot}, nil
+	w.group.markObservableOrders()
+	run := &insertRun{}
+	run.attach(w.getBatch(scope.NewState(c)))
+	return &Loader{insertion: n, run: run, valueSlot: valueSlot}, nil
 }
 
 // Add inserts a row whose values have the types of their columns. The error may concern an earlier row.
 func (l *Loader) Add(values []types.Value) error {
-	l.rowNumber = l.batch.rowCount + int64(len(l.batch.childRows.origins)) + 1
-	copy(l.batch.state.Slots[l.valueSlot:], values)
-	if err := l.insertion.evaluateRows(l.batch, l.writeRow); err != nil {
+	n, run := l.insertion, l.run
+	l.rowNumber = run.rowCount + int64(len(run.proposed.origins)) + 1
+	copy(run.state.Slots[l.valueSlot:], values)
+	origins, err := n.evaluateRow(run, n.rows[0])
+	switch {
+	case err != nil:
+	case !n.searchesParentsInBatches():
+		err = run.write(rowChange{newRow: run.newRow, origins: origins})
+	default:
+		if run.proposed.addRow(run.newRow, origins); run.proposed.isFull() {
+			err = l.writeProposedRows()
+		}
+	}
+	if err != nil {
 		return l.recordFailure(err)
 	}
-	return l.batch.flushIfFull()
+	return run.flushIfFull()
 }
 
-func (l *Loader) writeRow(origins keyOrigins) error {
-	l.rowNumber = l.batch.rowCount + 1
-	return l.batch.write(rowChange{newRow: l.batch.newRow, origins: origins})
+// writeProposedRows writes the rows that wait for the regions of their parents.
+func (l *Loader) writeProposedRows() error {
+	run, rows := l.run, &l.run.proposed
+	if len(rows.origins) == 0 {
+		return nil
+	}
+	defer rows.reset()
+	err := run.parentRegion.fillKnownRegions(run.state, rows)
+	for i := 0; i < len(rows.origins) && err == nil; i++ {
+		l.rowNumber = run.rowCount + 1
+		err = run.write(rowChange{newRow: rows.getRow(i), origins: rows.origins[i]})
+	}
+	return err
 }
 
 // recordFailure returns err, which concerns the current row, or else the error of an earlier row.
 func (l *Loader) recordFailure(err error) error {
-	err = l.batch.endMutation(err)
-	l.batch.failedRow = cmp.Or(l.batch.failedRow, l.rowNumber)
+	err = l.run.endMutation(err)
+	l.run.failedRow = cmp.Or(l.run.failedRow, l.rowNumber)
 	return err
 }
 
 // Finish writes the remaining rows, checks the foreign keys and returns the number of rows.
 func (l *Loader) Finish() (rowCount int64, err error) {
-	if err := l.batch.visitChildRows(l.writeRow); err != nil {
+	if err := l.writeProposedRows(); err != nil {
 		return 0, l.recordFailure(err)
 	}
-	if err := l.batch.flush(); err != nil {
+	if err := l.run.flush(); err != nil {
 		return 0, err
 	}
-	rowCount = l.batch.rowCount // Finish may move rows, and counts them again.
-	return rowCount, l.batch.Finish(l.batch.state)
+	rowCount = l.run.rowCount // Finish may move rows, and counts them again.
+	return rowCount, l.run.Finish(l.run.state)
 }
 
 // CountCheckedRows returns the number of leading rows that GetFailedRow can no longer return.
-func (l *Loader) CountCheckedRows() int64 { return l.batch.flushedRowCount }
+func (l *Loader) CountCheckedRows() int64 { return l.run.flushedRowCount }
 
 // GetFailedRow returns the 1-based number of the row that caused an error, or 0 if that is unknown.
-func (l *Loader) GetFailedRow() int64 { return l.batch.failedRow }
+func (l *Loader) GetFailedRow() int64 { return l.run.failedRow }

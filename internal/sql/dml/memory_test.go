@@ -120,3 +120,28 @@ func TestLargeSourceDoesNotEndTheEarlyChecks(t *testing.T) {
 		t.Errorf("got %v, %v; expected 23503", tag, err)
 	}
 }
+
+func TestEventsBeyondTheMemoryBudgetKeepTheirOrder(t *testing.T) {
+	node := pgwiretest.Start(t, pgwiretest.Options{})
+	_, err := node.Connect(t).Exec(t.Context(), `CREATE TABLE parent (id int PRIMARY KEY);
+		CREATE TABLE child (n int PRIMARY KEY, id int REFERENCES parent ON DELETE CASCADE ON UPDATE CASCADE);
+		CREATE INDEX ON child (id);
+		INSERT INTO parent SELECT generate_series(1, 20000); ALTER ROLE root SET statement_memory_limit = '2MB'`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	connection := node.Connect(t)
+	for _, test := range []struct{ statement, expected string }{
+		{`WITH added AS (INSERT INTO child SELECT id, id FROM parent RETURNING id)
+			DELETE FROM parent WHERE id = (SELECT max(id) FROM added)`, "23503"},
+		{"INSERT INTO child SELECT id, id FROM parent; UPDATE parent SET id = id - 1", "UPDATE 20000"},
+		{"SELECT FROM child WHERE id = n - 1", "SELECT 20000"},
+		// The children of one parent exceed the budget.
+		{"UPDATE child SET id = 7; UPDATE parent SET id = -id WHERE id < 10; SELECT FROM child WHERE id = -7", "SELECT 20000"},
+		{"DELETE FROM parent; TABLE child", "SELECT 0"},
+	} {
+		if tag, err := connection.Exec(t.Context(), test.statement); !strings.Contains(fmt.Sprint(tag, err), test.expected) {
+			t.Fatalf("%s: got %v, %v; expected %s", test.statement, tag, err, test.expected)
+		}
+	}
+}

@@ -19,8 +19,8 @@ func Backfill(environment *plan.Environment, c *exec.Context, source *schema.Tab
 	if err != nil {
 		return err
 	}
-	b := w.getBatch(scope.NewState(c))
-	b.isBackfill = true
+	b := new(rowWriter).attach(w.getBatch(scope.NewState(c)))
+	b.isBackfill, w.writesNewRows = true, true
 	decoder, lock := w.layout.Primary().NewDecoder(w.rebuild.readOrdinals), kv.NoLock
 	if len(w.rebuild.fills) > 0 {
 		decoder, lock = w.layout.Primary().NewFullDecoder(), kv.LockWait
@@ -47,23 +47,24 @@ func ValidateForeignKey(
 	if err != nil {
 		return err
 	}
-	key, b := newForeignKey(environment, w, reference.ForeignKey), w.getBatch(scope.NewState(c))
+	key, b := newForeignKey(environment, w, reference.ForeignKey), new(rowWriter).attach(w.getBatch(scope.NewState(c)))
+	var parents parentChecks
 	decoder := w.layout.Primary().NewDecoder(append(w.layout.ListPrimaryKeyOrdinals(), key.childOrdinals...))
 	err = b.visitStoredRows(rows, decoder, kv.NoLock, func() error {
 		home, err := w.layout.GetHome(b.oldRow)
-		if err != nil {
+		if err != nil || !key.needsParent(b.oldRow) {
 			return err
 		}
-		return b.parents.addChild(b.state, key, &rowChange{newRow: b.oldRow, newHome: home})
+		return parents.addChild(b.state, key, &rowChange{newRow: b.oldRow, newHome: home})
 	})
 	if err != nil {
 		return err
 	}
-	return b.parents.verify(b.state, false)
+	return parents.verify(b.state, false)
 }
 
 // visitStoredRows decodes each of rows into oldRow and calls visit.
-func (b *batch) visitStoredRows(rows RowReader, decoder *table.Decoder, lock kv.LockPolicy, visit func() error) error {
+func (b *rowWriter) visitStoredRows(rows RowReader, decoder *table.Decoder, lock kv.LockPolicy, visit func() error) error {
 	options := kv.ReadOptions{Columns: decoder.Columns, Lock: lock, SeeStatementWrites: true}
 	return rows(options, func(pair kv.Pair) error {
 		if err := decoder.Decode(pair.Key, pair.Row, b.oldRow); err != nil {

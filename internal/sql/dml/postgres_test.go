@@ -3,9 +3,11 @@
 package dml_test
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"strings"
 	"testing"
 
 	"regionsql/internal/sql/transcript"
@@ -111,3 +113,57 @@ func TestRandomReferentialActionsMatchPostgres(t *testing.T) {
 	}
 	transcript.CompareWithPostgres(t, statements)
 }
+
+// Each statement has up to three mutations that read one another. The ids are in the same order physically, by key and
+// by region. No delete has a check, which could block its row.
+func TestRandomEventOrdersMatchPostgres(t *testing.T) {
+	random := rand.New(rand.NewPCG(*eventOrderSeed, 1))
+	choose := func(options ...string) string { return options[random.IntN(len(options))] }
+	placeholder := regexp.MustCompile(`[#@]`)
+	generateMutation := func(tableNumber int, input string) string {
+		condition := "true"
+		if input != "" {
+			condition = strings.ReplaceAll(choose("true", "EXISTS (TABLE m)", "(SELECT count(*) FROM m) > 0",
+				"(TABLE m LIMIT 1) >= 0", "# IN (TABLE m)", "# <= ANY (TABLE m)"), " m", " "+input)
+		}
+		template := choose("DELETE FROM t%d WHERE id >= @ AND %s", "DELETE FROM t%d WHERE id = @ AND %s",
+			"UPDATE t%d SET p = p + 4 WHERE id >= @ AND %s", "UPDATE t%d SET p = #, b = b + 4 WHERE id = @ AND %s",
+			"UPDATE t%d SET b = # WHERE id = @ AND %s",
+			"INSERT INTO t%d (id, p, b) SELECT * FROM (VALUES (8, #, NULL::int), (11, NULL, #)) v WHERE %s")
+		return placeholder.ReplaceAllStringFunc(fmt.Sprintf(template, tableNumber, condition), func(symbol string) string {
+			if symbol == "@" {
+				return choose("0", "1", "2", "5")
+			}
+			return fmt.Sprint(random.IntN(6))
+		})
+	}
+	var statements []string
+	for range 60 {
+		for number := range 4 {
+			definition, locality := "id int PRIMARY KEY, p int UNIQUE, b int UNIQUE DEFAULT 1", "$LOCALITY"
+			for _, column := range []string{"p", "b", "b"}[:min(number, 1)*(1+random.IntN(3))] {
+				parent := random.IntN(number + 1)
+				if column == "p" && number == 3 && parent < 3 {
+					locality = "$PARENT_LOCALITY"
+				}
+				definition += fmt.Sprintf(", FOREIGN KEY (%s) REFERENCES t%d (%s) ON UPDATE %s ON DELETE %s", column, parent,
+					choose("p", "b"), choose("CASCADE", "CASCADE", "CASCADE", "SET NULL", "SET DEFAULT", "NO ACTION", "RESTRICT"),
+					choose("CASCADE", "CASCADE", "SET NULL", "SET DEFAULT"))
+			}
+			statements = append(statements, fmt.Sprintf("CREATE TABLE t%d (%s %s", number, definition, locality), fmt.Sprintf(
+				"INSERT INTO t%d (id, p, b) SELECT n + n / 3 * 2, n, n FROM generate_series(0, %d) n", number, 3-number/2))
+		}
+		for range 20 {
+			tables := random.Perm(4)
+			statement := fmt.Sprintf("WITH m0 AS (%s RETURNING p), m1 AS (%s RETURNING p) %s", generateMutation(tables[0], ""),
+				generateMutation(tables[1], choose("", "m0")),
+				choose(generateMutation(tables[2], choose("", "m0", "m1")), "SELECT 1", "TABLE m0 LIMIT 1", "TABLE m1"))
+			statements = append(statements, "BEGIN", statement, "SELECT 1, id, p, b FROM t1 UNION ALL "+
+				"SELECT 2, id, p, b FROM t2 UNION ALL SELECT 3, id, p, b FROM t3 ORDER BY 1, 2", "ROLLBACK")
+		}
+		statements = append(statements, "DROP TABLE t0, t1, t2, t3")
+	}
+	transcript.CompareWithPostgres(t, statements)
+}
+
+var eventOrderSeed = flag.Uint64("event-order-seed", 1, "seed of TestRandomEventOrdersMatchPostgres")

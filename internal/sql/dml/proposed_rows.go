@@ -25,3 +25,8 @@ func (p *proposedRows) getRow(index int) []types.Value {
 	width := len(p.values) / len(p.origins)
 	return p.values[index*width:][:width]
 }
+
+// getRowsFrom returns a view of the rows from index on.
+func (p *proposedRows) getRowsFrom(index int) proposedRows {
+	return proposedRows{values: p.values[index*len(p.values)/len(p.origins):], origins: p.origins[index:]}
+}

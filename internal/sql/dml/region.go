@@ -127,7 +127,7 @@ func (p *parentRegion) findParentHome(s *exec.State, search *parentSearch, row [
 			return home, nil
 		}
 	}
-	err := p.parentIndex.FindHomes(s.Ctx, s.Txn, [][]byte{search.key}, kv.ReadOptions{SeeStatementWrites: true})
+	err := p.findHomes(s, [][]byte{search.key})
 	home = kv.GetPartition(search.key).Home
 	if err == nil && home != kv.GlobalHome {
 		search.foundKey = append(search.foundKey[:0], search.key...)
@@ -135,35 +135,10 @@ func (p *parentRegion) findParentHome(s *exec.State, search *parentSearch, row [
 	return home, err
 }
 
-// searchesParentsInBatches reports whether new rows wait in batch.childRows. They do not if one may be the
-// parent of the next.
+// searchesParentsInBatches reports whether new rows share one search for their parents. They do not if one may be
+// the parent of the next.
 func (w *writer) searchesParentsInBatches() bool {
 	return w.parentRegion != nil && w.parentRegion.Parent != w.table.OID
-}
-
-// queueChildRow postpones the visit of b.newRow, so that many rows share one search for their parents.
-func (b *batch) queueChildRow(origins keyOrigins, visit func(keyOrigins) error) error {
-	b.childRows.addRow(b.newRow, origins)
-	if !b.childRows.isFull() {
-		return nil
-	}
-	return b.visitChildRows(visit)
-}
-
-// visitChildRows empties childRows. It copies each row to b.newRow, with its parent's region, and calls visit.
-func (b *batch) visitChildRows(visit func(keyOrigins) error) error {
-	rows := &b.childRows
-	if len(rows.origins) == 0 {
-		return nil
-	}
-	defer rows.reset()
-	err := b.parentRegion.fillKnownRegions(b.state, rows)
-	for i := 0; i < len(rows.origins) && err == nil; i++ {
-		copy(b.newRow, rows.getRow(i))
-		b.state.Position.ReadCount = rows.origins[i].readCount
-		err = visit(rows.origins[i])
-	}
-	return err
 }
 
 // fillKnownRegions sets the omitted region of each of rows whose parent exists. It leaves the others to fillRegion.
@@ -183,8 +158,7 @@ func (p *parentRegion) fillKnownRegions(s *exec.State, rows *proposedRows) error
 	if len(parents.keys) == 0 {
 		return nil
 	}
-	options := kv.ReadOptions{SeeStatementWrites: true}
-	if err := p.parentIndex.FindHomes(s.Ctx, s.Txn, parents.keys, options); err != nil {
+	if err := p.findHomes(s, parents.keys); err != nil {
 		return err
 	}
 	for i, parentIndex := range parentIndexes {
@@ -193,6 +167,19 @@ func (p *parentRegion) fillKnownRegions(s *exec.State, rows *proposedRows) error
 		}
 	}
 	return nil
+}
+
+// findHomes is table.Index.FindHomes, and also sees the parents that another mutation or an action has buffered.
+func (p *parentRegion) findHomes(s *exec.State, keys [][]byte) error {
+	for _, parent := range p.child.group.writers {
+		if parent.table.OID != p.Parent || parent == p.child || len(parent.getBatch(s).writes) == 0 {
+			continue
+		}
+		if err := parent.getBatch(s).flush(); err != nil {
+			return err
+		}
+	}
+	return p.parentIndex.FindHomes(s.Ctx, s.Txn, keys, kv.ReadOptions{SeeStatementWrites: true})
 }
 
 func (p *parentRegion) getNearestHome(s *exec.State) kv.RegionID {

@@ -27,8 +27,6 @@ type keyOrigins struct {
 	drawn uint64
 	// hasGuessedRegion is set if region_from found no parent from which to take the region.
 	hasGuessedRegion bool
-	// readCount is the exec.RowPosition.ReadCount at which the row was evaluated.
-	readCount int
 }
 
 func isSequenceCall(expression exec.Expr) bool {
@@ -148,5 +146,15 @@ func (b *batch) markExplicitKey(index *indexRule, row []types.Value) error {
 	if err != nil || key.IsNull() {
 		return err
 	}
+	b.hasExplicitSerialKey = true
 	return record.MarkKey(b.state.Ctx, b.state.Txn, key.Int())
+}
+
+// confirmOrigins returns the origins of a row that is about to be written. Since its draws, another mutation may have
+// stored the same value as an explicit key in another home.
+func (n *insertion) confirmOrigins(b *batch, origins keyOrigins) keyOrigins {
+	if n.mutationCount > 1 && b.hasExplicitSerialKey {
+		origins.fresh &= n.randomIndexes
+	}
+	return origins
 }

@@ -1,7 +1,6 @@
 package dml
 
 import (
-	"cmp"
 	"fmt"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -9,9 +8,6 @@ import (
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 )
-
-// minReleaseRows is the least number of deleted rows between two calls of releaseRemovedKeys.
-const minReleaseRows = 8192
 
 // modification is a compiled UPDATE, or a DELETE if it has no assignments.
 type modification struct {
@@ -26,6 +22,8 @@ type modification struct {
 	exclusiveReason string
 	// guarded, unless nil, is tried before source. Only its key, guards and constraints are used.
 	guarded *escrowUpdate
+	// runLocal holds the modificationRun.
+	runLocal int
 }
 
 func compileUpdate(scope *plan.Scope, statement *pg_query.UpdateStmt) (*plan.Mutation, error) {
@@ -46,7 +44,8 @@ func compileModification(scope *plan.Scope, command string, statement *pg_query.
 	if err != nil {
 		return nil, err
 	}
-	m := &modification{writer: w, firstSlot: source.FirstSlot, hasReturning: len(statement.ReturningList) > 0}
+	m := &modification{writer: w, firstSlot: source.FirstSlot, hasReturning: len(statement.ReturningList) > 0,
+		runLocal: scope.AllocateLocal()}
 	if len(statement.TargetList) == 0 {
 		err = w.addReferences(scope, true, nil)
 	} else {
@@ -76,70 +75,95 @@ func compileModification(scope *plan.Scope, command string, statement *pg_query.
 	return mutation, err
 }
 
-// Run implements exec.Mutation.
-func (m *modification) Run(s *exec.State, emit func() error) (int64, error) {
+// modificationRun is the state of a modification in one execution.
+type modificationRun struct {
+	rowWriter
+	triesEscrow bool
+	// source is nil until it is open.
+	source exec.Iterator
+}
+
+// Start implements exec.Mutation.
+func (m *modification) Start(s *exec.State, step *exec.MutationStep) error {
 	if err := m.group.preventUselessForwarding(s); err != nil {
-		return 0, err
+		return err
 	}
-	b := m.getBatch(s)
-	emit = b.runPostponedBefore(emit)
-	if m.escrow != nil {
-		if rowCount, isDone, err := m.runEscrow(b, emit); isDone || err != nil {
-			return rowCount, err
+	run := exec.GetLocal[modificationRun](s, m.runLocal)
+	run.attach(m.getBatch(s))
+	// The mutation that RETURNING reads could change a row whose escrow request is already queued.
+	run.triesEscrow, run.source = m.escrow != nil && (m.escrow.candidates == nil || !step.ReturningWrites), nil
+	return nil
+}
+
+// Advance implements exec.Mutation.
+func (m *modification) Advance(s *exec.State, emit func() error) (rowCount int64, isDone bool, err error) {
+	run := exec.GetLocal[modificationRun](s, m.runLocal)
+	if run.source == nil {
+		if rowCount, isDone, err := m.updateByKey(run, emit); isDone || err != nil {
+			return rowCount, true, err
+		}
+		run.source = m.source.getIterator(s)
+		if err := run.source.Open(); err != nil {
+			return 0, true, err
 		}
 	}
-	if m.guarded != nil {
-		if rowCount, isDone, err := m.runGuardedLock(b, emit); isDone {
-			return rowCount, err
+	before := run.writtenCount
+	hasRow, err := run.source.Next()
+	if hasRow {
+		err = m.changeRow(&run.rowWriter, emit)
+	}
+	if !hasRow || err != nil {
+		return 0, true, run.endMutation(err)
+	}
+	return run.writtenCount - before, false, run.flushIfFull()
+}
+
+// updateByKey returns isDone = false, having changed nothing, if the planned source has to find the rows.
+func (m *modification) updateByKey(run *modificationRun, emit func() error) (rowCount int64, isDone bool, err error) {
+	if run.triesEscrow {
+		if rowCount, isDone, err = m.runEscrow(&run.rowWriter, emit); isDone || err != nil {
+			return rowCount, true, err
 		}
 	}
-	before := b.rowCount
-	var nextRelease, releaseInterval int64
-	err := m.source.visitRows(s, func() (err error) {
-		copy(b.oldRow, m.getSlots(s, m.firstSlot))
-		if b.hasWritten(b.oldRow) {
-			// As in PostgreSQL, only the first of a statement's mutations changes a row.
-			return nil
-		}
-		if len(m.assignments) > 0 {
-			err = b.updateRow(m.assignments, m.firstSlot, false, emit)
-		} else if err = b.write(rowChange{oldRow: b.oldRow}); err == nil {
-			err = emit()
-		}
-		if err != nil {
-			return err
-		}
-		if len(m.assignments) > 0 || len(m.references) == 0 || b.rowCount < nextRelease || !s.HasUsedHalfOfBudget() {
-			return b.flushIfFull()
-		}
-		// The interval bounds the scans of child tables when other buffers fill the budget.
-		releaseInterval = cmp.Or(releaseInterval, max(minReleaseRows, (b.rowCount-before)/2))
-		nextRelease = b.rowCount + releaseInterval
-		if err := b.flush(); err != nil {
-			return err
-		}
-		return m.releaseRemovedKeys(s)
-	})
-	return b.rowCount - before, b.endMutation(err)
+	if m.guarded == nil {
+		return 0, false, nil
+	}
+	return m.runGuardedLock(&run.rowWriter, emit)
+}
+
+// changeRow updates or deletes the row in the slots. As in PostgreSQL, only the first of a statement's mutations
+// changes a row.
+func (m *modification) changeRow(w *rowWriter, emit func() error) error {
+	copy(w.oldRow, m.getSlots(w.state, m.firstSlot))
+	if w.hasWritten(w.oldRow) {
+		return nil
+	} else if len(m.assignments) > 0 {
+		return w.updateRow(m.assignments, m.firstSlot, false, emit)
+	}
+	if err := w.write(rowChange{oldRow: w.oldRow}); err != nil {
+		return err
+	}
+	return emit()
 }
 
 // updateRow applies assignments to oldRow, which is also in the slots from firstSlot.
 // As in PostgreSQL 15, it computes all generated columns again only if isUpsert is set.
-func (b *batch) updateRow(assignments []assignment, firstSlot int, isUpsert bool, emit func() error) error {
-	copy(b.newRow, b.oldRow)
-	if err := applyAssignments(b.state, assignments, b.newRow); err != nil {
+func (w *rowWriter) updateRow(assignments []assignment, firstSlot int, isUpsert bool, emit func() error) error {
+	copy(w.newRow, w.oldRow)
+	// An assignment may read, and so advance, another mutation of the row.
+	if err := applyAssignments(w.state, assignments, w.newRow); err != nil || w.mutationCount > 1 && w.hasWritten(w.oldRow) {
 		return err
 	}
-	change := rowChange{oldRow: b.oldRow, newRow: b.newRow}
+	change := rowChange{oldRow: w.oldRow, newRow: w.newRow}
 	if !isUpsert {
 		change.assignments = assignments
 	}
-	if err := b.write(change); err != nil {
+	if err := w.write(change); err != nil {
 		return err
 	}
-	err := b.emitRow(b.newRow, firstSlot, emit)
+	err := w.emitRow(w.newRow, firstSlot, emit)
 	// A join may rely on the slots of its outer row until that advances.
-	copy(b.getSlots(b.state, firstSlot), b.oldRow)
+	copy(w.getSlots(w.state, firstSlot), w.oldRow)
 	return err
 }
 

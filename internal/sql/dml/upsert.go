@@ -24,8 +24,6 @@ type conflictClause struct {
 	condition    exec.Expr
 	excludedSlot int
 	rowDecoder   *table.Decoder
-	// local holds the proposedRows.
-	local int
 }
 
 // arbiter is a unique index whose conflicts the clause handles.
@@ -38,7 +36,7 @@ type arbiter struct {
 func (n *insertion) compileConflict(
 	scope *plan.Scope, alias string, clause *pg_query.OnConflictClause,
 ) (c *conflictClause, err error) {
-	c = &conflictClause{local: scope.AllocateLocal(), rowDecoder: n.layout.Primary().NewFullDecoder()}
+	c = &conflictClause{rowDecoder: n.layout.Primary().NewFullDecoder()}
 	if c.arbiters, err = n.inferArbiters(scope, alias, clause.Infer); err != nil {
 		return nil, err
 	}
@@ -168,45 +166,20 @@ func (c *conflictClause) describe() []string {
 	return []string{"Conflict Resolution: " + resolution, "Conflict Arbiter Indexes: " + strings.Join(names, ", ")}
 }
 
-func (n *insertion) runUpsert(b *batch, emit func() error) error {
-	proposed := exec.GetLocal[proposedRows](b.state, n.conflict.local)
-	proposed.reset()
-	err := n.visitProposedRows(b, func(origins keyOrigins) error {
-		change := rowChange{newRow: b.newRow, origins: origins}
-		if err := n.requestUniqueKeys(b, &change); err != nil {
-			return err
-		}
-		proposed.addRow(b.newRow, change.origins)
-		if !proposed.isFull() && b.state.RunPostponedSteps == nil {
-			return nil
-		}
-		err := n.upsertRows(b, proposed, emit)
-		proposed.reset()
-		return b.endMutation(err)
-	})
-	if err != nil {
+// completeProposedRow computes all of the extended row, on which its conflicts depend.
+func completeProposedRow(b *batch, row []types.Value, origins *keyOrigins) error {
+	change := rowChange{newRow: row, origins: *origins}
+	if err := b.completeRow(&change); err != nil {
 		return err
 	}
-	return n.upsertRows(b, proposed, emit)
-}
-
-// requestUniqueKeys completes a proposed row and adds its unique keys in its own home to the next locking Get.
-func (n *insertion) requestUniqueKeys(b *batch, change *rowChange) error {
-	row := change.newRow
-	if err := b.completeRow(change); err != nil {
-		return err
-	}
-	home, err := b.extendRow(b.state, row)
-	if err != nil {
-		return err
-	}
-	n.visitUniqueKeys(b, row, home, allIndexes, b.requestKey)
-	return nil
+	*origins = change.origins
+	_, err := b.extendRow(b.state, row)
+	return err
 }
 
 // lockKeysInOtherHomes locks the unique keys of the proposed rows in the other homes, except those of a row
 // that conflicts in one: a unique key that was found is in no other region.
-func (n *insertion) lockKeysInOtherHomes(b *batch, proposed *proposedRows) error {
+func (n *insertion) lockKeysInOtherHomes(b *rowWriter, proposed *proposedRows) error {
 	spansHomes := func(index indexRule) bool { return index.Unique && index.SpansHomes && !b.hasOneHome(&index) }
 	if !slices.ContainsFunc(b.indexes, spansHomes) {
 		return nil
@@ -228,7 +201,7 @@ func (n *insertion) lockKeysInOtherHomes(b *batch, proposed *proposedRows) error
 }
 
 // visitUndecidedKeys visits the unique keys of the proposed rows for which no conflict has been found yet.
-func (n *insertion) visitUndecidedKeys(b *batch, proposed *proposedRows, visit func([]byte) bool) error {
+func (n *insertion) visitUndecidedKeys(b *rowWriter, proposed *proposedRows, visit func([]byte) bool) error {
 	for i, origins := range proposed.origins {
 		row := proposed.getRow(i)
 		home, err := b.layout.GetHome(row)
@@ -247,7 +220,7 @@ func (n *insertion) visitUndecidedKeys(b *batch, proposed *proposedRows, visit f
 }
 
 // isDecidedByKnownKeys reports whether row has a conflict that no key in another home could change.
-func (c *conflictClause) isDecidedByKnownKeys(b *batch, row []types.Value) (bool, error) {
+func (c *conflictClause) isDecidedByKnownKeys(b *rowWriter, row []types.Value) (bool, error) {
 	if len(c.assignments) > 0 && len(c.arbiters) > 1 {
 		return false, nil // The first arbiter with a conflict selects the row to update.
 	}
@@ -263,7 +236,7 @@ const allIndexes = ^uint64(0)
 
 // visitUniqueKeys visits the unique keys of row: those of the set localIndexes only in home.
 func (n *insertion) visitUniqueKeys(
-	b *batch, row []types.Value, home kv.RegionID, localIndexes uint64, visit func([]byte) bool,
+	b *rowWriter, row []types.Value, home kv.RegionID, localIndexes uint64, visit func([]byte) bool,
 ) {
 	for i := range b.indexes {
 		if index := &b.indexes[i]; index.hasRow(row) && index.IsUniqueKey(row) {
@@ -279,10 +252,19 @@ func (b *batch) requestKey(key []byte) bool {
 	return true
 }
 
-// upsertRows reads the requested keys, then the rows behind conflicts in secondary indexes, and
-// handles the proposed rows in order.
-func (n *insertion) upsertRows(b *batch, proposed *proposedRows, emit func() error) error {
-	c := n.conflict
+// lockProposedKeys reads the unique keys of the proposed rows that have yet to be written, and then the rows behind
+// conflicts in secondary indexes.
+func (n *insertion) lockProposedKeys(run *insertRun) error {
+	c, b, remaining := n.conflict, &run.rowWriter, run.proposed.getRowsFrom(run.position)
+	proposed := &remaining
+	run.lockedAtFlush = b.flushCount
+	for i := range proposed.origins {
+		home, err := b.layout.GetHome(proposed.getRow(i))
+		if err != nil {
+			return err
+		}
+		n.visitUniqueKeys(b, proposed.getRow(i), home, allIndexes, b.requestKey)
+	}
 	if err := b.lockKeys(); err != nil {
 		return err
 	}
@@ -305,15 +287,7 @@ func (n *insertion) upsertRows(b *batch, proposed *proposedRows, emit func() err
 	}
 	b.comparesVersions = b.comparesVersions || b.tracksRows && b.mutationCount == 1 && b.state.HasUsedHalfOfBudget()
 	if b.comparesVersions {
-		if err := b.forgetRewrittenEntries(); err != nil {
-			return err
-		}
-	}
-	for i, origins := range proposed.origins {
-		b.state.Position.ReadCount = origins.readCount
-		if err := n.upsertRow(b, proposed.getRow(i), origins, emit); err != nil {
-			return err
-		}
+		return b.forgetRewrittenEntries()
 	}
 	return nil
 }
@@ -331,7 +305,7 @@ func (b *batch) forgetRewrittenEntries() error {
 }
 
 // findConflict returns the primary key of the row that has row's key, or nil if the batch wrote that key.
-func (a *arbiter) findConflict(b *batch, row []types.Value) (primaryKey []byte, isFound bool, err error) {
+func (a *arbiter) findConflict(b *rowWriter, row []types.Value) (primaryKey []byte, isFound bool, err error) {
 	if !a.hasRow(row) || !a.IsUniqueKey(row) {
 		return nil, false, nil
 	}
@@ -356,7 +330,7 @@ func (a *arbiter) findConflict(b *batch, row []types.Value) (primaryKey []byte, 
 	return primaryKey, isFound, err
 }
 
-func (n *insertion) upsertRow(b *batch, row []types.Value, origins keyOrigins, emit func() error) error {
+func (n *insertion) upsertRow(b *rowWriter, row []types.Value, origins keyOrigins, emit func() error) error {
 	for i := range n.conflict.arbiters {
 		primaryKey, isFound, err := n.conflict.arbiters[i].findConflict(b, row)
 		if err != nil || isFound && len(n.conflict.assignments) == 0 {
@@ -366,13 +340,13 @@ func (n *insertion) upsertRow(b *batch, row []types.Value, origins keyOrigins, e
 			return n.updateConflictingRow(b, primaryKey, row, emit)
 		}
 	}
-	if err := b.writeCompleted(rowChange{newRow: row, origins: origins}); err != nil {
+	if err := b.writeCompleted(rowChange{newRow: row, origins: n.confirmOrigins(b.batch, origins)}); err != nil {
 		return err
 	}
 	return b.emitRow(row, n.firstSlot, emit)
 }
 
-func (n *insertion) updateConflictingRow(b *batch, primaryKey []byte, excluded []types.Value, emit func() error) error {
+func (n *insertion) updateConflictingRow(b *rowWriter, primaryKey []byte, excluded []types.Value, emit func() error) error {
 	c, s := n.conflict, b.state
 	if primaryKey == nil || b.getEntry(primaryKey).stored == nil ||
 		b.tracksRows && b.writtenRows.find(primaryKey) >= 0 {

@@ -203,7 +203,7 @@ func (it *applyIterator) runBatch() error {
 			w.stop()
 		}
 	}()
-	memoryThreshold := it.s.memoryUsed + it.s.getMemoryLimit()/workerBudgetDivisor
+	memoryThreshold := it.s.memoryUsed + it.s.GetMemoryLimit()/workerBudgetDivisor
 	for len(it.unfinished) > 0 {
 		it.resumeWorkers(memoryThreshold)
 		if err := it.serveRequests(); err != nil {
@@ -228,7 +228,7 @@ func (it *applyIterator) resumeWorkers(memoryThreshold int64) {
 		bufferBytes := w.state.heldBytes - w.rows.account.byteCount
 		// Slots and iterators may still refer to rows whose bytes have been refunded.
 		peakBytes := w.state.peakHeldBytes - w.rows.account.byteCount
-		if int64(peakBytes)*maxApplyWorkers > it.s.getMemoryLimit()/workerBudgetDivisor {
+		if int64(peakBytes)*maxApplyWorkers > it.s.GetMemoryLimit()/workerBudgetDivisor {
 			it.s.memoryUsed -= int64(bufferBytes)
 			it.replaceState(w)
 		}

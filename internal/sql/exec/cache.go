@@ -57,7 +57,7 @@ func (c *rowCache) getRows(s *State, keys [][]byte, options kv.ReadOptions, rows
 }
 
 func (c *rowCache) addRow(s *State, key []byte, row kv.Row) error {
-	if s.root.memoryUsed > s.getMemoryLimit()/cacheBudgetDivisor {
+	if s.root.memoryUsed > s.GetMemoryLimit()/cacheBudgetDivisor {
 		return nil
 	}
 	if _, isNew, err := c.keys.add(s, key); !isNew || err != nil {

@@ -8,6 +8,8 @@ type CommonTable struct {
 	Plan  Node
 	Slots SlotSet
 	Local int
+	// stepNumber, unless zero, is the 1-based position of the mutation that fills the table on demand.
+	stepNumber int
 }
 
 type commonTableState struct {
@@ -16,17 +18,13 @@ type commonTableState struct {
 	input      Iterator
 	isOpen     bool
 	isComplete bool
-	// firstRowNumber and readers belong to the Output of a mutation. The former is the Number of its first RowPosition.
-	firstRowNumber int
-	readers        []outputReader
 }
 
 // reset empties the table and makes s its owner.
 func (t *CommonTable) reset(s *State) *commonTableState {
 	local := GetLocal[commonTableState](s, t.Local)
-	local.execution, local.isOpen, local.isComplete = s.root.execution, false, t.Plan == nil
+	local.execution, local.isOpen, local.isComplete = s.root.execution, false, t.Plan == nil && t.stepNumber == 0
 	local.rows.reset(s, t.Slots)
-	local.readers = nil
 	return local
 }
 
@@ -42,6 +40,12 @@ func (t *CommonTable) findOwner(s *State) (*State, *commonTableState) {
 
 // extend adds one row or marks the table as complete.
 func (t *CommonTable) extend(s *State, local *commonTableState) error {
+	if t.stepNumber > 0 {
+		run := &s.stepRuns[t.stepNumber-1]
+		err := run.advance()
+		local.isComplete = run.isDone
+		return err
+	}
 	if local.input == nil {
 		local.input = s.NewIterator(t.Plan)
 	}
@@ -103,9 +107,6 @@ func (it *commonTableIterator) Next() (bool, error) {
 		}
 	}
 	copy(it.s.Slots[it.FirstSlot:], it.local.rows.getRow(it.position))
-	if root := it.s.root; root.TracksReads && root.Position.Step != nil && it.Table.Plan == nil {
-		root.recordRead(it.local, it.position)
-	}
 	it.position++
 	return yieldRow(it.s.CheckCancellation())
 }

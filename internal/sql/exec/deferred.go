@@ -11,13 +11,9 @@ type DeferredKey struct {
 	Values            []types.Value
 	// IsRemoval means that the statement removed the parent's key, rather than added the child's.
 	IsRemoval bool
-}
-
-// ExemptRows identifies, by constraint and primary key, the rows that predate a NOT VALID foreign key and that the
-// transaction has moved without changing their reference.
-type ExemptRows struct {
-	Keys      map[string]bool
-	ByteCount int
+	// PrimaryKey, unless nil, is the key of the only child that the check concerns if the foreign key is NOT VALID.
+	// Without Values, it cancels the earlier checks of that key, at which an exempt row has since been stored.
+	PrimaryKey []byte
 }
 
 // ConstraintModes is the immutable result of SET CONSTRAINTS: true for DEFERRED.

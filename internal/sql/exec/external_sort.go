@@ -25,12 +25,7 @@ const (
 
 // shouldSpill tells an operator that holds byteCount to continue with an externalSorter.
 func (s *State) shouldSpill(byteCount int) bool {
-	return s.TemporaryFiles != nil && s.ExceedsBudgetShare(byteCount)
-}
-
-// ExceedsBudgetShare reports whether half of the memory budget is used, and byteCount is a significant part of that.
-func (s *State) ExceedsBudgetShare(byteCount int) bool {
-	return s.HasUsedHalfOfBudget() && int64(byteCount) > s.getMemoryLimit()/runBudgetDivisor
+	return s.TemporaryFiles != nil && s.HasUsedHalfOfBudget() && int64(byteCount) > s.GetMemoryLimit()/runBudgetDivisor
 }
 
 // externalSorter orders rows by an encoded key, and keeps the order of equal rows. It writes sorted
@@ -97,7 +92,7 @@ func (e *externalSorter) addRow(key []byte, values []types.Value) error {
 	record := e.pending[start:]
 	binary.LittleEndian.PutUint32(record[4:], uint32(len(record)-recordHeaderBytes-len(key)))
 	if err := e.account.grow(e.s, len(record)); err != nil ||
-		int64(len(e.pending)) < e.s.getMemoryLimit()/runBudgetDivisor {
+		int64(len(e.pending)) < e.s.GetMemoryLimit()/runBudgetDivisor {
 		return err
 	}
 	return e.writeRun()

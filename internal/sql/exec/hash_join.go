@@ -106,7 +106,7 @@ func (it *hashJoinIterator) Open() error {
 func (it *hashJoinIterator) readLeftAhead() error {
 	it.left.size = math.MaxInt32 // Only byteLimit bounds the batch.
 	if it.ReadAhead == LongReadAhead && !it.s.HasUsedHalfOfBudget() {
-		it.left.byteLimit = max(maxBatchBytes, int(it.s.getMemoryLimit()/readAheadBudgetDivisor))
+		it.left.byteLimit = max(maxBatchBytes, int(it.s.GetMemoryLimit()/readAheadBudgetDivisor))
 	}
 	it.leftKeys.reset(it.s)
 	err := it.left.fill(it.s)

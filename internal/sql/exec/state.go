@@ -67,8 +67,6 @@ type Context struct {
 	RowMemory *arena.Arena[byte]
 	// DeferredKeys belong to Txn, which must not commit while a row has one of them without a parent.
 	DeferredKeys []DeferredKey
-	// ExemptRows also belongs to Txn.
-	ExemptRows ExemptRows
 	// AcceptsCommittedRow lets the statement's mutation set GetCommittedRow instead of emitting its only row.
 	// The caller then calls that after the commit.
 	AcceptsCommittedRow bool
@@ -86,7 +84,8 @@ type Context struct {
 	FinishAnalysis func(writes bool) (Analysis, error)
 }
 
-func (c *Context) getMemoryLimit() int64 { return cmp.Or(c.MemoryLimit, DefaultMemoryLimit) }
+// GetMemoryLimit returns the statement's memory budget in bytes.
+func (c *Context) GetMemoryLimit() int64 { return cmp.Or(c.MemoryLimit, DefaultMemoryLimit) }
 
 // announceRead calls BeforeRemoteRead, if that applies to a request for the keys that getKey marks as read.
 func (c *Context) announceRead(keyCount int, getKey func(index int) (key []byte, isRead bool)) error {
@@ -137,14 +136,7 @@ type State struct {
 	meter                  memory.Meter
 	// rowCounts is not nil under EXPLAIN ANALYZE.
 	rowCounts map[Node]*int64
-	// Position is that of the next row of the running MutationStep. Its Step is nil outside of one.
-	Position RowPosition
-	// RunPostponedSteps is set until the steps with IsPostponed run. The running mutation calls it before it emits its
-	// first row, and must have no other row buffered then.
-	RunPostponedSteps func() error
-	// TracksReads makes the execution record the reads that IsWrittenBefore needs.
-	TracksReads bool
-	readCount   int
+	stepRuns  []stepRun
 	// isIncremental is set if the execution takes locks and may be suspended (incremental.go). fetchCount, if
 	// positive, is the number of rows that the client still waits for.
 	isIncremental bool
@@ -182,11 +174,14 @@ func (s *State) Reserve(byteCount int) error {
 	}
 	growth := root.memoryUsed - root.memoryPeak
 	root.memoryPeak = root.memoryUsed
-	if limit := s.getMemoryLimit(); root.memoryUsed > limit {
+	if limit := s.GetMemoryLimit(); root.memoryUsed > limit {
 		return pgerror.New(pgerrcode.OutOfMemory, "statement exceeds its memory budget of %d bytes", limit)
 	}
 	return root.meter.Add(int(growth))
 }
+
+// Release refunds byteCount, which Reserve has charged.
+func (s *State) Release(byteCount int) { s.root.memoryUsed -= int64(byteCount) }
 
 // minMeteredBytes is the size from which a computed value counts against the node's memory.
 const minMeteredBytes = 256
@@ -210,7 +205,7 @@ func (s *State) SuspendFloatRounding() (restore func()) {
 }
 
 // HasUsedHalfOfBudget tells an operator to trade time for memory.
-func (s *State) HasUsedHalfOfBudget() bool { return s.root.memoryUsed > s.getMemoryLimit()/2 }
+func (s *State) HasUsedHalfOfBudget() bool { return s.root.memoryUsed > s.GetMemoryLimit()/2 }
 
 // CheckCancellation is called for each row by every loop that generates rows.
 func (s *State) CheckCancellation() error {

@@ -31,33 +31,6 @@ type Access struct {
 	View *schema.Table
 }
 
-// Mutation is an INSERT, UPDATE or DELETE.
-type Mutation interface {
-	// Run calls emit for each affected row, with the slots that RETURNING reads set.
-	Run(s *State, emit func() error) (rowCount int64, err error)
-	// Finish runs after all mutations of the statement have run.
-	Finish(s *State) error
-	Describe() Description
-}
-
-// MutationStep runs Operation and stores the values of Returning, if any, in Output.
-type MutationStep struct {
-	Operation Mutation
-	Returning []Expr
-	Output    *CommonTable
-	// EventRank orders the referential actions of the steps. It is 0 for the statement's own mutation.
-	EventRank int
-	TableOID  schema.OID
-	// IsPartlyRead is set if PostgreSQL may write some of the step's rows later than EventRank says.
-	IsPartlyRead bool
-	// IsReadAhead is set if a reader may buffer all rows of Output where PostgreSQL reads only the first.
-	IsReadAhead bool
-	// IsReadByReturning is set if the statement's own mutation reads the step only in RETURNING.
-	IsReadByReturning bool
-	// IsPostponed is set if such a step runs after the first row of that mutation, which it follows in Mutations.
-	IsPostponed bool
-}
-
 // Statement is a compiled statement. It is safe for concurrent use.
 type Statement struct {
 	ParameterTypes []types.Type
@@ -93,11 +66,15 @@ type Statement struct {
 	Layout Layout
 	// EagerConstants are evaluated first, so that one such as 1/0 fails the statement even if no row needs it.
 	EagerConstants []Expr
-	// Mutations run in order before Root opens.
+	// Mutations are in the order of their definitions. All have ended when Start returns.
 	Mutations []MutationStep
 	// Root is nil unless ReturnsRows is set. Outputs are evaluated on each of its rows.
 	Root    Node
 	Outputs []Expr
+	// buffersResult is set if Root reads a mutation that runs on demand. Start then stores Outputs in resultSlots,
+	// which are the last slots.
+	buffersResult bool
+	resultSlots   SlotSet
 
 	cursors sync.Pool
 }
@@ -118,10 +95,8 @@ type Cursor struct {
 	// isOpenDeferred is set until the first row is asked for, if root takes locks and may be suspended. Opening it
 	// could read rows that the transaction changes before that.
 	isOpenDeferred bool
-	// step is the running mutation, and emit is the method value of saveReturning.
-	step          *MutationStep
-	emit          func() error
-	nextStepIndex int
+	// result has the rows of a statement with buffersResult.
+	result rowQueue
 }
 
 // Start runs the statement's mutations and returns a cursor before the first result row.
@@ -139,7 +114,7 @@ func (st *Statement) Start(c *Context, parameters []types.Value) (*Cursor, error
 
 func (st *Statement) newCursor(s *State) *Cursor {
 	cursor := &Cursor{statement: st, state: s, outputs: st.Outputs, row: make([]types.Value, len(st.Outputs))}
-	cursor.emit, cursor.countsRows = cursor.saveReturning, st.Command == "SELECT" || st.Command == "EXPLAIN"
+	s.stepRuns, cursor.countsRows = newStepRuns(s, st.Mutations), st.Command == "SELECT" || st.Command == "EXPLAIN"
 	if st.Root != nil {
 		cursor.root = s.NewIterator(st.Root)
 	}
@@ -154,64 +129,32 @@ func (c *Cursor) start(context *Context, parameters []types.Value) (err error) {
 	context.MayForward = context.MayForward && len(steps) <= 1 // Another mutation may write in this region.
 	s.memoryUsed, s.memoryPeak, s.meter = 0, 0, memory.Meter{}
 	s.isIncremental = context.MaySuspend && (c.statement.HasAdvisoryCalls || c.statement.HasLockingClause)
-	s.fetchCount, s.Position = 0, RowPosition{}
+	s.fetchCount = 0
 	c.rowCount, c.isExhausted = 0, c.root == nil
 	for _, constant := range c.statement.EagerConstants {
 		if _, err := constant.Eval(s); err != nil {
 			return err
 		}
 	}
-	c.nextStepIndex = 0
-	for c.nextStepIndex < len(steps) {
-		if err := c.runNextStep(); err != nil {
-			return err
-		}
-	}
-	s.Position.Step = nil
-	for i := range steps {
-		if err := steps[i].Operation.Finish(s); err != nil {
+	if len(steps) > 0 {
+		if err := c.runMutations(); err != nil {
 			return err
 		}
 	}
 	c.isOpenDeferred = s.isIncremental
-	if c.root == nil || c.isOpenDeferred {
+	if c.root == nil || c.isOpenDeferred || c.statement.buffersResult {
 		return nil
 	}
 	return c.root.Open()
 }
 
-func (c *Cursor) runNextStep() error {
-	s, step := c.state, &c.statement.Mutations[c.nextStepIndex]
-	c.step, s.Position.Step, s.RunPostponedSteps = step, step, nil
-	if c.nextStepIndex++; step.EventRank == 0 && c.isNextStepPostponed() {
-		s.RunPostponedSteps = c.runPostponedSteps
-	}
-	if step.Output != nil {
-		step.Output.reset(s).firstRowNumber = s.Position.Number
-	}
-	rowCount, err := step.Operation.Run(s, c.emit)
-	if !c.countsRows && step.EventRank == 0 {
-		c.rowCount = rowCount
-	}
-	return err
-}
-
-func (c *Cursor) isNextStepPostponed() bool {
-	return c.nextStepIndex < len(c.statement.Mutations) && c.statement.Mutations[c.nextStepIndex].IsPostponed
-}
-
-func (c *Cursor) runPostponedSteps() error {
-	step := c.step
-	for c.isNextStepPostponed() {
-		if err := c.runNextStep(); err != nil {
-			return err
-		}
-	}
-	c.step, c.state.Position.Step = step, step
-	return nil
-}
-
 func (c *Cursor) advanceRoot() (bool, error) {
+	if c.statement.buffersResult {
+		if c.result.position == c.result.rowCount {
+			return false, nil
+		}
+		return yieldRow(c.result.restoreNext(c.state))
+	}
 	if c.isOpenDeferred {
 		c.isOpenDeferred = false
 		if err := c.root.Open(); err != nil {
@@ -219,17 +162,6 @@ func (c *Cursor) advanceRoot() (bool, error) {
 		}
 	}
 	return c.root.Next()
-}
-
-func (c *Cursor) saveReturning() error {
-	s, output := c.state, c.step.Output
-	if s.Position.Number++; output == nil {
-		return nil
-	}
-	if err := s.evalInto(s.Slots[output.Slots[0]:], c.step.Returning); err != nil {
-		return err
-	}
-	return GetLocal[commonTableState](s, output.Local).rows.save(s)
 }
 
 // Next returns the next result row. The next call overwrites the slice.
@@ -242,7 +174,9 @@ func (c *Cursor) Next() (row []types.Value, ok bool, err error) {
 	if hasRow, err := c.advanceRoot(); !hasRow {
 		return nil, false, err
 	}
-	if err := c.state.evalInto(c.row, c.outputs); err != nil {
+	if slots := c.state.Slots; c.statement.buffersResult {
+		copy(c.row, slots[len(slots)-len(c.row):])
+	} else if err := c.state.evalInto(c.row, c.outputs); err != nil {
 		return nil, false, err
 	}
 	c.isExhausted = false

@@ -13,7 +13,7 @@ const (
 	requestShrinkFactor  = 4
 )
 
-func (s *State) getMaxRequestBytes() int { return int(s.getMemoryLimit() / requestBudgetDivisor) }
+func (s *State) getMaxRequestBytes() int { return int(s.GetMemoryLimit() / requestBudgetDivisor) }
 
 // fetchFirstPages requests the first page of the current group, and of as many later ones as fit into one request.
 func (r *indexReader) fetchFirstPages() error {

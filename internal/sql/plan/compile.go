@@ -210,8 +210,8 @@ func Compile(environment *Environment, statement *pg_query.Node, parameterTypes 
 		defer func() { scope.ctx = nil }()
 		scope.declareParameters(parameterTypes)
 		scope.compileStatement(statement)
-		scope.statement.Mutations = orderMutations(scope.statement.Mutations)
 		scope.finishParameters()
+		scope.statement.ScheduleMutations()
 		if scope.namesEnum {
 			pgerror.Raise(CheckTypeNamespaces(environment.NewResolver(), statement))
 		}

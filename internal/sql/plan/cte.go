@@ -39,9 +39,8 @@ func (s *Scope) bindWith(
 		return s, nil
 	}
 	scope = s.newChild()
-	referenceCounts, stepIndexes := countRelationNames(statement), map[*pg_query.CommonTableExpr]int{}
-	definitions := s.orderDefinitions(clause)
-	for _, definition := range definitions {
+	referenceCounts := countRelationNames(statement)
+	for _, definition := range s.orderDefinitions(clause) {
 		cte := &commonTable{definition: definition, scope: scope}
 		scope = scope.newChild()
 		scope.commonTable = cte
@@ -53,7 +52,6 @@ func (s *Scope) bindWith(
 				"WITH clause containing a data-modifying statement must be at the top level")
 		case selection == nil:
 			cte.bindMutation()
-			stepIndexes[definition] = len(s.statement.Mutations) - 1
 		case clause.Recursive && listFreeRelationNames(selection)[definition.Ctename] != nil:
 			cte.height = s.nesting.measureHeight(func() { cte.materialize(scope.bindRecursiveQuery(cte, selection)) })
 		case referenceCounts[definition.Ctename] == 1 &&
@@ -65,9 +63,6 @@ func (s *Scope) bindWith(
 		if len(cte.outerSlots) > 0 {
 			correlated = append(correlated, cte.table)
 		}
-	}
-	if len(stepIndexes) > 0 {
-		s.rankMutations(clause, definitions, statement, stepIndexes)
 	}
 	return scope, correlated
 }

@@ -30,14 +30,13 @@ func (s *Scope) bindMutation(
 	node *pg_query.Node, isTopLevel bool,
 ) (command string, mutation *Mutation, output *exec.CommonTable) {
 	var with *pg_query.WithClause
-	var target *pg_query.RangeVar
 	switch statement := node.Node.(type) {
 	case *pg_query.Node_InsertStmt:
-		command, with, target = "INSERT", statement.InsertStmt.WithClause, statement.InsertStmt.Relation
+		command, with = "INSERT", statement.InsertStmt.WithClause
 	case *pg_query.Node_UpdateStmt:
-		command, with, target = "UPDATE", statement.UpdateStmt.WithClause, statement.UpdateStmt.Relation
+		command, with = "UPDATE", statement.UpdateStmt.WithClause
 	case *pg_query.Node_DeleteStmt:
-		command, with, target = "DELETE", statement.DeleteStmt.WithClause, statement.DeleteStmt.Relation
+		command, with = "DELETE", statement.DeleteStmt.WithClause
 	}
 	if command == "" || s.Environment.CompileMutation == nil {
 		pgerror.Raise(pgerror.Unsupported("%s", strings.ToUpper(strings.TrimSuffix(getNodeName(node), "Stmt"))))
@@ -52,7 +51,6 @@ func (s *Scope) bindMutation(
 	s.statement.Writes = true
 	s.statement.Mutations = append(s.statement.Mutations, exec.MutationStep{
 		Operation: mutation.Operation, Returning: mutation.Returning, Output: output,
-		TableOID: pgerror.Must(s.ResolveTable(target, command)).OID,
 	})
 	return command, mutation, output
 }

@@ -174,7 +174,10 @@ func (s *Scope) bindAnyTerm(link *pg_query.SubLink, graph *joinGraph) {
 	operands := s.bindTestOperands(link, q)
 	// An uncorrelated inequality is faster as an expression, which keeps only the extremes.
 	// A join would repeat a volatile query whose outer references are folded away.
-	if slices.ContainsFunc(operands, exec.IsVolatile) || getTestOperator(link) != "=" && len(q.outerSlots) == 0 ||
+	// PostgreSQL hashes all rows for a constant operand. A join would leave those of a mutation unwritten until later.
+	readsAllRows := len(s.statement.Mutations) > 0 && len(exec.CollectSlots(operands...)) == 0
+	if slices.ContainsFunc(operands, exec.IsVolatile) ||
+		(getTestOperator(link) != "=" || readsAllRows) && len(q.outerSlots) == 0 ||
 		len(q.outerSlots) > 0 && q.ignoresOuterRow && q.hasSideEffects {
 		graph.addCondition(s.newQuantifiedComparison(operands, q, link))
 		return

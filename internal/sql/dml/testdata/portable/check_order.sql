@@ -111,3 +111,24 @@ INSERT INTO streamed_parents VALUES (4), (5)
 --> INSERT 0 2
 WITH removed AS (DELETE FROM streamed_parents RETURNING id), added AS (INSERT INTO streamed_children SELECT 5 FROM removed) SELECT count(*) FROM removed
 --> 2
+
+-- A search for a constant reads all rows of the insert, and so writes them before the reader's row.
+WITH a AS (INSERT INTO pets VALUES (11), (12) RETURNING p) DELETE FROM owners WHERE k = 12 AND 11 IN (TABLE a)
+--> ERROR 23503: insert or update on table "pets" violates foreign key constraint "pets_p_fkey"
+--> Key (p)=(12) is not present in table "owners".
+-- An action that changes another row with the same value does not cancel the check.
+INSERT INTO c (p, q) VALUES (9, 8)
+--> INSERT 0 1
+WITH gone AS (DELETE FROM b WHERE p = 9), added AS (INSERT INTO c (p) VALUES (9)) DELETE FROM a WHERE id = 8
+--> ERROR 23503: insert or update on table "c" violates foreign key constraint "c_p_fkey"
+--> Key (p)=(9) is not present in table "b".
+-- An action that changes another column of a new child moves its check to the end of the queue.
+CREATE TABLE pairs (id int PRIMARY KEY, x int REFERENCES owners ON DELETE SET NULL, y int REFERENCES a ON DELETE CASCADE $LOCALITY
+--> CREATE TABLE
+WITH gone AS (DELETE FROM a WHERE id = 9), added AS (INSERT INTO pairs VALUES (1, 20, 9)) DELETE FROM owners WHERE k = 20
+--> DELETE 1
+WITH added AS (INSERT INTO pairs VALUES (1, 21, 99)) DELETE FROM owners WHERE k = 21
+--> ERROR 23503: insert or update on table "pairs" violates foreign key constraint "pairs_y_fkey"
+--> Key (y)=(99) is not present in table "a".
+SELECT id FROM pairs
+--> SELECT 0

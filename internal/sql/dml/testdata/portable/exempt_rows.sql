@@ -109,3 +109,18 @@ COMMIT
 --> Key (parent)=(5) is not present in table "parents".
 SELECT id, parent FROM children
 --> 1 | 5
+-- The row also stays exempt at the primary key of a violating row that is gone, or if an action moves it.
+BEGIN; INSERT INTO children VALUES (2, 5); DELETE FROM children WHERE id = 2; UPDATE children SET id = 2
+--> BEGIN
+COMMIT
+--> COMMIT
+CREATE TABLE numbers (id int PRIMARY KEY); INSERT INTO numbers VALUES (2), (3)
+--> CREATE TABLE
+ALTER TABLE children ADD FOREIGN KEY (id) REFERENCES numbers ON UPDATE CASCADE
+--> ALTER TABLE
+BEGIN; INSERT INTO children VALUES (3, 5); DELETE FROM children WHERE id = 3; UPDATE numbers SET id = 4 WHERE id = 2
+--> BEGIN
+COMMIT
+--> COMMIT
+SELECT id, parent FROM children
+--> 4 | 5

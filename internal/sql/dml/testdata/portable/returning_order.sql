@@ -74,3 +74,11 @@ SELECT n, p FROM c ORDER BY n
 --> 3 | 4
 --> 4 | 5
 --> 5 | 1
+-- The same holds for the RETURNING list of a WITH query. A mutation that SET reads changes the row first.
+WITH a AS (UPDATE t SET v = 1 WHERE id = 9 RETURNING v), b AS (UPDATE t SET v = 9 WHERE id = 9 RETURNING (SELECT v FROM a)) TABLE b
+--> NULL
+WITH a AS (UPDATE t SET v = 2 WHERE id = 5 RETURNING v) UPDATE t SET v = (SELECT v + 1 FROM a) WHERE id = 5
+--> UPDATE 0
+SELECT id, v FROM t WHERE id >= 5 ORDER BY id
+--> 5 | 2
+--> 9 | 9

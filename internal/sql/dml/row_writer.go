@@ -1,0 +1,121 @@
+package dml
+
+import (
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/table"
+	"regionsql/internal/sql/types"
+)
+
+// rowWriter writes the rows of one mutation, or of the referential actions, to a table. Several of them can be in the
+// middle of a row at once, since an expression of one mutation can advance another.
+type rowWriter struct {
+	*batch
+	// oldRow and newRow are extended rows that the owner may fill and pass to write.
+	oldRow, newRow []types.Value
+	writtenCount   int64
+}
+
+// attach prepares w for an execution.
+func (w *rowWriter) attach(b *batch) *rowWriter {
+	if w.batch == nil {
+		w.batch, w.oldRow, w.newRow = b, b.allocateRow(), b.allocateRow()
+	}
+	return w
+}
+
+func (w *writer) getActionWriter(s *exec.State) *rowWriter {
+	return exec.GetLocal[rowWriter](s, w.actionLocal).attach(w.getBatch(s))
+}
+
+// rowChange is an insert if oldRow is nil and a delete if newRow is nil. Both are extended rows.
+type rowChange struct {
+	oldRow, newRow   []types.Value
+	oldHome, newHome kv.RegionID
+	changed          kv.ColumnSet
+	origins          keyOrigins
+	// hasParentRegion is set if a cascade has copied the region of newRow from its parent.
+	hasParentRegion bool
+	// assignments, unless nil, have produced newRow, and limit the generated columns that are computed again.
+	assignments []assignment
+	// isAction is set for a referential action, and isRewrite if oldRow is the result of one that may still be buffered.
+	isAction, isRewrite bool
+}
+
+// write checks one change and buffers its writes. It completes change.newRow in place.
+func (w *rowWriter) write(change rowChange) error {
+	if change.newRow != nil {
+		if err := w.completeRow(&change); err != nil {
+			return err
+		}
+	}
+	return w.writeCompleted(change)
+}
+
+// completeRow sets the region and the hidden and generated columns of change.newRow, and enforces NOT NULL and CHECK.
+func (b *batch) completeRow(change *rowChange) error {
+	row := change.newRow
+	if b.parentRegion != nil {
+		if err := b.parentRegion.fillRegion(b, change); err != nil {
+			return err
+		}
+	}
+	if b.rowIDOrdinal >= 0 && row[b.rowIDOrdinal].IsNull() {
+		row[b.rowIDOrdinal] = table.NewRowID()
+	}
+	if b.rebuild != nil {
+		if err := b.fillRow(row); err != nil || b.isBackfill {
+			return err
+		}
+	}
+	if change.assignments == nil || len(b.generated) == 0 {
+		return b.checkRow(b.state, row, false)
+	}
+	if err := b.updateGenerated(b.state, change); err != nil {
+		return err
+	}
+	return b.checkConstraints(b.state, row, false)
+}
+
+func (w *rowWriter) writeCompleted(change rowChange) (err error) {
+	w.rowCount, w.writtenCount = w.rowCount+1, w.writtenCount+1
+	if change.oldHome, err = w.extendStoredRow(w.state, change.oldRow); err != nil {
+		return err
+	}
+	if change.newHome, err = w.extendRow(w.state, change.newRow); err != nil {
+		return err
+	}
+	if err := w.checkHomeAcceptsRow(w.state, change.oldHome, change.newHome); err != nil {
+		return err
+	}
+	change.changed = w.findChangedColumns(change.oldRow, change.newRow)
+	if w.tracksRows && (!w.comparesVersions || change.changed == 0) {
+		if err := w.state.Reserve(w.trackRow(change.oldRow, change.oldHome) + w.trackRow(change.newRow, change.newHome)); err != nil {
+			return err
+		}
+	}
+	if w.rebuild != nil {
+		if err := w.rebuildRow(&change); err != nil {
+			return err
+		}
+	}
+	if change.changed == 0 {
+		return nil
+	}
+	for i := range w.indexes {
+		if err := w.writeIndex(&w.indexes[i], &change); err != nil {
+			return err
+		}
+	}
+	return w.events.addRow(w, &change)
+}
+
+// changesPrimaryKey reports whether update stores its row under another key.
+func (w *writer) changesPrimaryKey(update *rowChange) bool {
+	return !update.keepsColumns(w.layout.ListPrimaryKeyOrdinals())
+}
+
+func (b *batch) emitRow(row []types.Value, firstSlot int, emit func() error) error {
+	copy(b.getSlots(b.state, firstSlot), row)
+	return emit()
+}

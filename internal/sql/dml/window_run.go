@@ -1,0 +1,192 @@
+package dml
+
+import (
+	"slices"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/types"
+)
+
+// run runs the window's events, or those up to the end of the first scan that has blocked rows, and returns their number.
+func (w *window) run() (eventCount int, err error) {
+	for err == nil && eventCount < len(w.events) {
+		if eventCount > 0 && w.events[eventCount].scanNumber != w.events[eventCount-1].scanNumber && w.hasBlockedRows() {
+			break
+		}
+		end := eventCount + countRowEvents(w.events[eventCount:])
+		err = w.runOrBlockRow(eventRange{eventCount, end})
+		eventCount = end
+	}
+	w.state.Release(w.keyBytes + w.childBytes)
+	return eventCount, w.flushBatches(err)
+}
+
+func (w *window) runEvent(index int) error {
+	e, key := &w.events[index], w.keys[index]
+	if err := w.state.CheckCancellation(); err != nil {
+		return err
+	}
+	if e.reference == nil {
+		return w.checkNewChild(e, key)
+	}
+	w.scanOwner = nil
+	w.cycle.observe(e)
+	if !w.isStreaming {
+		return w.applyReference(e, key)
+	}
+	applyToChunk := func() error {
+		defer w.forgetChildren()
+		w.listUnlocked()
+		return w.flushBatches(w.applyReference(e, key))
+	}
+	if err := w.searchChildren(w.foreignKeys[0], applyToChunk); err != nil {
+		return err
+	}
+	return applyToChunk()
+}
+
+// checkNewChild fails if the row of e lacks its parent. As in PostgreSQL, it passes if an action has replaced that row.
+func (w *window) checkNewChild(e *event, key *keyState) error {
+	if hasParent, err := w.hasParent(key); hasParent || err != nil {
+		return err
+	}
+	child := e.key.child
+	row := e.restoreIdentity()
+	primaryKey := slices.Clone(child.getBatch(w.state).getPrimaryKey(row))
+	if child.isActionTarget {
+		if err := w.flushBatches(nil); err != nil {
+			return err
+		}
+		decoder := child.layout.Primary().NewDecoder(child.identityOrdinals)
+		exists, err := readMatchingRow(w.state, decoder, kv.ReadOptions{SeeStatementWrites: true}, primaryKey, row, nil)
+		if !exists || !slices.EqualFunc(appendProjection(nil, row, child.identityOrdinals), e.getOtherValues(), areNotDistinct) {
+			return err
+		}
+	}
+	check := parentCheck{foreignKey: e.key, values: e.getKeyValues()}
+	if w.state.ConstraintModes.IsDeferred(&e.key.ForeignKey) {
+		return deferCheck(w.state, check, primaryKey)
+	}
+	return check.newError(w.state)
+}
+
+func areNotDistinct(a, b types.Value) bool { return types.Compare(a, b) == 0 }
+
+// restoreIdentity returns a row with the columns that the check e has of its child.
+func (e *event) restoreIdentity() []types.Value {
+	row := e.key.child.allocateRow()
+	for i, ordinal := range e.key.child.identityOrdinals {
+		row[ordinal] = e.getOtherValues()[i]
+	}
+	return row
+}
+
+// getChildHome returns the home of the row of a check, where its parent is most likely, and else kv.GlobalHome.
+func (e *event) getChildHome() kv.RegionID {
+	if e.reference != nil || !e.key.hasParentAnywhere() {
+		return kv.GlobalHome
+	}
+	home, _ := e.key.child.layout.GetHome(e.restoreIdentity()) // A written row has a valid home.
+	return home
+}
+
+// applyReference runs the action or check of e on the children of key.
+func (w *window) applyReference(e *event, key *keyState) error {
+	if e.reference.changesChildren() {
+		if err := w.changeChildren(e, key); err != nil || e.reference.event == parentMoved {
+			return err
+		}
+	}
+	// An action leaves a child with the old key if that is its default, or the new key rounded to its type.
+	if !key.hasChild() {
+		return nil
+	}
+	if isForbidden, err := w.forbidsChildren(e.reference, key); err != nil {
+		return err
+	} else if isForbidden {
+		return e.key.newReferencedError(w.state, e.getKeyValues())
+	}
+	w.requireOldKey(e)
+	return nil
+}
+
+// forbidsChildren reports whether r fails now if it leaves a child of key.
+func (w *window) forbidsChildren(r *reference, key *keyState) (bool, error) {
+	switch {
+	case r.action == schema.Restrict:
+		return true, nil
+	case r.action != schema.SetDefault && w.state.ConstraintModes.IsDeferred(&r.ForeignKey):
+		return false, nil
+	}
+	hasParent, err := w.hasParent(key)
+	return !hasParent, err
+}
+
+// requireOldKey leaves the children of e to the end of the statement, which defers their check or moves them
+// to the home of their new parent.
+func (w *window) requireOldKey(e *event) {
+	if e.key.SharesRegion() || w.state.ConstraintModes.IsDeferred(&e.key.ForeignKey) {
+		w.parents.add(w.state, parentCheck{foreignKey: e.key, values: e.getKeyValues(), isRemoval: true}, kv.GlobalHome)
+	}
+}
+
+func (w *window) changeChildren(e *event, key *keyState) error {
+	s, writer := w.state, e.key.child.getActionWriter(w.state)
+	// As in PostgreSQL, the child's defaults and checks have the privileges of its owner.
+	if s.SetActingUser != nil && len(key.children) > 0 && !e.reference.deletesChildren() {
+		s.SetActingUser(writer.table.Owner)
+		defer s.SetActingUser(0)
+	}
+	for _, child := range key.children {
+		if !child.hasKey(key) {
+			continue
+		}
+		if err := w.changeChild(e, child, writer); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *window) changeChild(e *event, child *childRow, writer *rowWriter) error {
+	r := e.reference
+	if err := w.readChild(r, child, writer.oldRow); err != nil {
+		return err
+	}
+	if r.event == parentMoved && !w.followsParent(e, writer.oldRow) {
+		return nil
+	}
+	change := rowChange{oldRow: writer.oldRow, isAction: true, isRewrite: child.values != nil}
+	if !r.deletesChildren() {
+		change.newRow, change.assignments = writer.newRow, r.replacements
+		change.hasParentRegion = r.action == schema.Cascade && r.SharesRegion()
+		copy(writer.newRow, writer.oldRow)
+		copy(w.state.Slots[r.newKeySlot:], e.getOtherValues())
+		if err := applyAssignments(w.state, r.replacements, writer.newRow); err != nil {
+			return err
+		}
+	}
+	w.parents.hasChangedChildren = true
+	if err := writer.write(change); err != nil {
+		return err
+	}
+	if err := w.recordChange(child, &change); err != nil {
+		return err
+	}
+	return writer.flushIfFull()
+}
+
+// readChild locks child, and stores its current values in row.
+func (w *window) readChild(r *reference, child *childRow, row []types.Value) error {
+	if child.values != nil {
+		copy(row, child.values)
+		return nil
+	}
+	if child.stored == nil {
+		if err := w.lockChild(child); err != nil {
+			return err
+		}
+	}
+	return r.rowDecoder.Decode(child.primaryKey, child.stored, row)
+}
