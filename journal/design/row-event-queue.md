@@ -37,6 +37,9 @@ Release 0.3.0 differs from PostgreSQL within the first 500. These known cases no
 - a mutation that the `RETURNING` list of a `WITH` query reads;
 - an exempt row that an action moves, or that moves to the key of a deleted row.
 
+Three of six further seeds found another bug: a unique key that `region_from` confines to one region missed its duplicate after the statement had
+deleted their parent. Such a key is now also checked in the regions of the removed parents.
+
 ## Costs and limits
 
 - The old search also reordered the *ancestors* of the rows that block each other. That would need an undo of finished actions, and is gone.

@@ -217,7 +217,7 @@ func (b *batch) writeIndex(index *indexRule, change *rowChange) error {
 			return err
 		}
 	}
-	return b.claimKey(index, change.newRow, isFresh || isMoved || index.determinesHome)
+	return b.claimKey(index, change.newRow, b.listCompetingHomes(index, isFresh || isMoved))
 }
 
 func (b *batch) bufferWrite(key, value []byte, changed kv.ColumnSet) {
@@ -234,24 +234,33 @@ func (b *batch) getEntry(key []byte) *uniqueEntry {
 	return &b.uniqueEntries[position]
 }
 
-// visitCompetingKeys calls visit with key, and then with the same key in each other home in which
-// it would be a duplicate, until visit returns false. It changes key's home in place and restores it.
-func visitCompetingKeys(index *table.Index, key []byte, ownHomeOnly bool, visit func(key []byte) bool) {
-	if !visit(key) || !index.SpansHomes || ownHomeOnly {
+// visitKeyInHomes calls visit with key, and then with the same key in each other one of homes,
+// until visit returns false. It changes key's home in place and restores it.
+func visitKeyInHomes(index *table.Index, key []byte, homes homeSet, visit func(key []byte) bool) {
+	if !visit(key) || !index.SpansHomes || homes == 0 {
 		return
 	}
 	ownHome := kv.GetPartition(key).Home
 	for _, home := range index.Layout.Homes {
-		if index.AppendPrefix(key[:0], home); home != ownHome && !visit(key) {
+		if index.AppendPrefix(key[:0], home); home != ownHome && homes.contains(home) && !visit(key) {
 			break
 		}
 	}
 	index.AppendPrefix(key[:0], ownHome)
 }
 
+// visitCompetingKeys is visitKeyInHomes for all homes in which key would be a duplicate.
+func visitCompetingKeys(index *table.Index, key []byte, ownHomeOnly bool, visit func(key []byte) bool) {
+	if ownHomeOnly {
+		visit(key)
+	} else {
+		visitKeyInHomes(index, key, allHomes, visit)
+	}
+}
+
 // findBufferedHome returns the home in which a row of the batch has key, which belongs to a unique index.
 func (b *batch) findBufferedHome(index *table.Index, key []byte) (home kv.RegionID, isFound bool) {
-	visitCompetingKeys(index, key, false, func(key []byte) bool {
+	visitKeyInHomes(index, key, allHomes, func(key []byte) bool {
 		position := b.uniqueKeys.find(key)
 		home, isFound = kv.GetPartition(key).Home, position >= 0 && b.uniqueEntries[position].isPresent
 		return !isFound
@@ -260,11 +269,11 @@ func (b *batch) findBufferedHome(index *table.Index, key []byte) (home kv.Region
 }
 
 // claimKey makes row the owner of newKey, on the assumption that unread keys are absent.
-func (b *batch) claimKey(index *indexRule, row []types.Value, ownHomeOnly bool) (err error) {
+func (b *batch) claimKey(index *indexRule, row []types.Value, homes homeSet) (err error) {
 	start := len(b.claimValues)
 	b.claimValues = index.appendDeclaredValues(b.claimValues, row)
 	values, isOwnHome := b.claimValues[start:], true
-	visitCompetingKeys(index.Index, b.newKey, ownHomeOnly, func(key []byte) bool {
+	visitKeyInHomes(index.Index, b.newKey, homes, func(key []byte) bool {
 		entry := b.getEntry(key)
 		if !entry.isKnown {
 			*entry, b.needsLock = uniqueEntry{isKnown: true, claimant: index, claimValues: values, claimRow: b.rowCount}, true

@@ -66,10 +66,8 @@ type eventQueue struct {
 
 // keyActivity is what the execution has done to one foreign key so far.
 type keyActivity struct {
-	// childHomes has bit n set if a child in home n has needed a check.
-	childHomes uint64
-	// hasMovedParent is set once a parent has changed its home.
-	hasMovedParent bool
+	// childHomes are those of the children that have needed a check, and parentHomes those of the removed parent keys.
+	childHomes, parentHomes homeSet
 }
 
 func (g *writerGroup) getQueue(s *exec.State) *eventQueue {
@@ -92,6 +90,7 @@ func (q *eventQueue) addRow(w *rowWriter, change *rowChange) error {
 		if !r.isCausedBy(w.batch, change) {
 			continue
 		}
+		q.activity[r.number].parentHomes |= 1 << change.oldHome
 		values := appendProjection(nil, change.oldRow, r.parentOrdinals)
 		if change.newRow != nil {
 			values = appendProjection(values, change.newRow, r.parentOrdinals)
@@ -149,9 +148,6 @@ func (q *eventQueue) mayCancelCheck(w *rowWriter, key *foreignKey, update *rowCh
 func (q *eventQueue) addEvent(owner *rowWriter, kind *eventKind, values []types.Value) error {
 	if q.scanOwner != owner {
 		q.scanOwner, q.scanNumber = owner, q.scanNumber+1
-	}
-	if kind.reference != nil && kind.reference.event == parentMoved {
-		q.activity[kind.key.number].hasMovedParent = true
 	}
 	return q.pending.add(q.state, event{kind, values, q.rowNumber, q.scanNumber})
 }

@@ -43,7 +43,7 @@ func (q *eventQueue) appendChildKeys(keys [][]types.Value, e *event) [][]types.V
 	}
 	ownHomes := e.key.parentPrefix.listHomes(e.getKeyValues())
 	for _, home := range e.key.child.layout.Homes {
-		if q.activity[e.key.number].childHomes&(1<<home) != 0 && !slices.Contains(ownHomes, home) {
+		if q.activity[e.key.number].childHomes.contains(home) && !slices.Contains(ownHomes, home) {
 			keys = append(keys, e.key.replaceRegion(q.state, e.getKeyValues(), home))
 		}
 	}
@@ -100,10 +100,23 @@ func (k *foreignKey) findMove() *eventKind {
 	return nil
 }
 
-// hasOneHome reports whether all entries of index with one key are in one home. That does not hold between
-// the move of a parent and that of its children.
-func (b *batch) hasOneHome(index *indexRule) bool {
-	return index.determinesHome && (b.parentRegion == nil || !b.events.activity[b.parentRegion.number].hasMovedParent)
+// homeSet has bit n set for kv.RegionID n.
+type homeSet uint64
+
+const allHomes = ^homeSet(0)
+
+func (s homeSet) contains(home kv.RegionID) bool { return s&(1<<home) != 0 }
+
+// listCompetingHomes returns where, besides its own home, a new key of index may have a duplicate. A key that
+// determines its parent may have one where the statement has removed a parent, until its children have followed.
+func (b *batch) listCompetingHomes(index *indexRule, isInNoOtherHome bool) homeSet {
+	switch {
+	case isInNoOtherHome || index.determinesHome && b.parentRegion == nil:
+		return 0
+	case index.determinesHome:
+		return b.events.activity[b.parentRegion.number].parentHomes
+	}
+	return allHomes
 }
 
 // queueMovesToParents queues a move for each of missing whose parent is in another home, unless the client has

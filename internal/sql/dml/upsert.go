@@ -180,7 +180,9 @@ func completeProposedRow(b *batch, row []types.Value, origins *keyOrigins) error
 // lockKeysInOtherHomes locks the unique keys of the proposed rows in the other homes, except those of a row
 // that conflicts in one: a unique key that was found is in no other region.
 func (n *insertion) lockKeysInOtherHomes(b *rowWriter, proposed *proposedRows) error {
-	spansHomes := func(index indexRule) bool { return index.Unique && index.SpansHomes && !b.hasOneHome(&index) }
+	spansHomes := func(index indexRule) bool {
+		return index.Unique && index.SpansHomes && b.listCompetingHomes(&index, false) != 0
+	}
 	if !slices.ContainsFunc(b.indexes, spansHomes) {
 		return nil
 	}
@@ -241,7 +243,7 @@ func (n *insertion) visitUniqueKeys(
 	for i := range b.indexes {
 		if index := &b.indexes[i]; index.hasRow(row) && index.IsUniqueKey(row) {
 			b.newKey = index.AppendKey(b.newKey[:0], home, row)
-			visitCompetingKeys(index.Index, b.newKey, localIndexes&index.bit != 0 || b.hasOneHome(index), visit)
+			visitKeyInHomes(index.Index, b.newKey, b.listCompetingHomes(index, localIndexes&index.bit != 0), visit)
 		}
 	}
 }
@@ -311,7 +313,7 @@ func (a *arbiter) findConflict(b *rowWriter, row []types.Value) (primaryKey []by
 	}
 	home, err := b.layout.GetHome(row)
 	b.newKey = a.AppendKey(b.newKey[:0], home, row)
-	visitCompetingKeys(a.Index, b.newKey, b.hasOneHome(a.indexRule), func(key []byte) bool {
+	visitKeyInHomes(a.Index, b.newKey, b.listCompetingHomes(a.indexRule, false), func(key []byte) bool {
 		position := b.uniqueKeys.find(key)
 		if position < 0 {
 			return true // This home was not needed.

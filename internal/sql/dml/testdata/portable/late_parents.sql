@@ -28,3 +28,11 @@ SELECT code, language, b.p FROM users JOIN profiles ON p = code LEFT JOIN badges
 --> 6 | NULL | 6
 SELECT p FROM badges WHERE p = 6;
 --> 6
+-- A new child is a duplicate of one in the region of its deleted parent, although a cascade would remove both.
+CREATE TABLE avatars (p int PRIMARY KEY REFERENCES users ON DELETE CASCADE $PARENT_LOCALITY;
+--> CREATE TABLE
+INSERT INTO users VALUES (20); INSERT INTO avatars (p) VALUES (20);
+--> INSERT 0 1
+WITH deleted AS (DELETE FROM users WHERE id = 20 RETURNING id) INSERT INTO avatars (p) TABLE deleted;
+--> ERROR 23505: duplicate key value violates unique constraint "avatars_pkey"
+--> Key (p)=(20) already exists.
