@@ -6,7 +6,7 @@ var sqlHistoryMutations = []mutation{
 		"portal{}, maps.Clone(named)", "unnamed, maps.Clone(named)"},
 	{"pgwire", "TestSecondReplayKeepsTheMessagesBetweenSteps", "sql/replay.go",
 		"recorded.end = s.getWrittenOffset()", ""},
-	{"sql/ddl", "TestNoOrphanEscapesOnlineValidation", "sql/dml/foreignkey.go",
+	{"sql/ddl", "TestNoOrphanEscapesOnlineValidation", "sql/dml/event.go",
 		" && !key.evadesValidation(change)", ""},
 	{"sql/ddl", "TestNoOrphanEscapesOnlineValidation", "sql/dml/deferred.go",
 		"child.ListEnforcedForeignKeys()", "child.ForeignKeys"},
