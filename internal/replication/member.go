@@ -1,8 +1,7 @@
 package replication
 
 import (
-	"io"
-	"log"
+	"log/slog"
 	"math"
 	"slices"
 	"time"
@@ -76,19 +75,21 @@ func (g *Group) startMember(log *raftLog) {
 }
 
 // restartNode replaces the Raft instance by a follower with the same persistent state.
-func (m *member) restartNode() {
-	var err error
-	m.node, err = raft.NewRawNode(&raft.Config{
-		ID: m.id, Storage: m.log, Applied: m.log.committedIndex,
+func (m *member) restartNode() { m.node = newRawNode(m.log, m.group.logger) }
+
+func newRawNode(log *raftLog, logger *slog.Logger) *raft.RawNode {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: log.member, Storage: log, Applied: log.committedIndex,
 		// Only a leader is ticked, once per heartbeat. Elections follow the monotonic clock.
 		HeartbeatTick: 1, ElectionTick: quorumCheckHeartbeats,
 		PreVote: true, CheckQuorum: true, StepDownOnRemoval: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: maxBatchSize, MaxCommittedSizePerReady: math.MaxUint64,
 		MaxInflightMsgs: maxInflightAppendCount, MaxInflightBytes: maxInflightAppendSize,
-		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)},
 	})
 	assertNoError(err)
+	return node
 }
 
 // step ignores the errors of RawNode.Step: they report responses from removed members.

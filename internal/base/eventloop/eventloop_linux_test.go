@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -287,6 +288,29 @@ func TestQueueDelayIsLowWhileBurstsLeaveTheLoopIdle(t *testing.T) {
 		}
 		if actual := time.Duration(meter.mean.Load()); actual != expected {
 			t.Errorf("one turn per %v gives a delay of %v, expected %v", period, actual, expected)
+		}
+	}
+}
+
+// poll blocks in a raw system call, so a collection would wait for its timeout if the runtime sent no signal.
+func TestGarbageCollectionInterruptsAPoll(t *testing.T) {
+	const timeout = time.Minute
+	w, startedAt, isPolling := newManualWorker(t), time.Now(), make(chan struct{})
+	w.loop.poller.poll(&w.events, 0) // The interrupt descriptor is writable, which is an event.
+	go func() {
+		defer close(isPolling)
+		isPolling <- struct{}{}
+		w.loop.poller.poll(&w.events, timeout)
+	}()
+	for <-isPolling; ; {
+		runtime.GC()
+		select {
+		case <-isPolling:
+			if time.Since(startedAt) >= timeout {
+				t.Error("the collection waited for the timeout of the poll")
+			}
+			return
+		default:
 		}
 	}
 }
