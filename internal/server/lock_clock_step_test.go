@@ -5,6 +5,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 )
 
@@ -36,6 +39,43 @@ func TestLocksOutlastAForwardStepOfAllClocks(t *testing.T) {
 			servertest.Execute(t, rival, "SELECT pg_try_advisory_xact_lock(1)")
 		}
 		checkLocks(true)
+		cluster.Network.Heal()
+	})
+}
+
+// The holder is cut off and cannot renew its grant. Node 2 has not seen the step, so it must learn of it from a peer.
+func TestLockOutlastsAStartAfterAForwardStep(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		skew, clocks := -time.Hour, map[kv.NodeID]*hlc.Clock{}
+		cluster := servertest.Start(t, servertest.Options{
+			Regions: oneRegion, NodesPerRegion: 4,
+			Configure: func(id kv.NodeID, config *server.Config) {
+				config.Clock.SetSkew(skew)
+				clocks[id] = config.Clock
+			},
+		})
+		expectHeldLock := func(node kv.NodeID) {
+			t.Helper()
+			if servertest.QueryValue[bool](t, cluster.Connect(node), "SELECT pg_try_advisory_xact_lock(1)") {
+				t.Errorf("node %d granted the lock that a session of node 4 holds", node)
+			}
+		}
+		servertest.Execute(t, cluster.Connect(4), "SELECT pg_advisory_lock(1)")
+		expectHeldLock(1)
+		cluster.Isolate(4)
+		skew = 0
+		for _, clock := range clocks {
+			clock.SetSkew(skew)
+		}
+		time.Sleep(5 * time.Second)
+		cluster.Kill(2)
+		cluster.Restart(2)
+		cluster.WaitUntilReady(2)
+		expectHeldLock(2)
+		time.Sleep(3 * time.Second)
+		expectHeldLock(2)
+		servertest.WaitUntilTrue(t, cluster.Connect(2), time.Minute, "SELECT pg_try_advisory_xact_lock(1) FROM pg_sleep(2)")
 		cluster.Network.Heal()
 	})
 }

@@ -11,6 +11,9 @@ Live holders have renewed by then, and keep their locks.
 
 **Cost.** After such a step, the locks of a dead node can take 90 s to pass on.
 
-**Remaining.** A node that starts between the step and the holder's next renewal, normally 3 s later, has seen no step, and takes the grant for expired. This was not reproduced.
+**A second form.** A node that started between the step and the holder's next renewal had seen no step, and granted the lock again. It now adopts the earliest expiry time of up to 16 peers, and expires no grant
+until they have answered or timed out. Expiring none for 45 s after each start was rejected: the leftover grant of a crashed node would block its table after every restart.
 
-**Test.** `TestLocksOutlastAForwardStepOfAllClocks`.
+**Remaining.** The holder cannot renew, and all nodes that answer have also restarted since the step. To them the step looks like a long outage.
+
+**Tests.** `TestLocksOutlastAForwardStepOfAllClocks`, `TestLockOutlastsAStartAfterAForwardStep`.

@@ -102,6 +102,8 @@ const (
 	MethodListTableUsers
 	// MethodGetLockWait takes a session and returns the sessions that it is waiting for.
 	MethodGetLockWait
+	// MethodGetExpiryTime returns the time by which the node expires the grants of locks.
+	MethodGetExpiryTime
 	// MethodAnalyze takes a table, and returns it once the node has sampled it.
 	MethodAnalyze
 	// MethodGetUpgradeOrigin returns what decides the OID numbering of an upgraded cluster.

@@ -53,6 +53,9 @@ func NewManager(ctx context.Context, config Config) *Manager {
 	if config.Transport != nil {
 		config.Transport.Handle(protocol.MethodListTableUsers, m.serveListTableUsers)
 		config.Transport.Handle(protocol.MethodGetLockWait, m.serveGetWait)
+		m.expiryClock.awaitsPeers = true
+		config.Transport.Handle(protocol.MethodGetExpiryTime, m.serveGetExpiryTime)
+		m.startTask(m.adoptPeerExpiryTimes)
 	}
 	return m
 }
