@@ -2,6 +2,7 @@ package replication
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"regionsql/internal/base/ctxtime"
@@ -21,14 +22,15 @@ type PersistentMarkers interface {
 	SaveSequence(disk, process uint32, sequence uint64) error
 }
 
-// comparePersistentMarker must precede maintainPersistentMarker. A process that recentStarts omits either ended
-// before recentStarts[0] or ran on another copy of the disk.
+// comparePersistentMarker must precede maintainPersistentMarker. A process that recentStarts omits ran on another
+// copy of the disk, unless none of the last maxAncestryLength processes could save the marker.
 func (m *Manager) comparePersistentMarker() {
 	if m.config.PersistentMarkers == nil {
 		return
 	}
 	process, sequence := m.config.PersistentMarkers.LoadSequence(m.disk)
-	if findInheritedSequence(m.recentStarts, m.startSequence, process) < sequence {
+	isAncestor := slices.ContainsFunc(m.recentStarts, func(start processStart) bool { return start.process == process })
+	if sequence > 0 && !isAncestor || findInheritedSequence(m.recentStarts, m.startSequence, process) < sequence {
 		m.isKnownOlder, m.lacksSavedFrame = true, true
 	}
 }

@@ -575,6 +575,12 @@ func TestMajorityCheckAcceptsTheCurrentDiskAfterAStartFromAnOlderCopy(t *testing
 
 // The original has more frames than the copy that acknowledged the writes, but none of the copy's process.
 func TestS12PersistentMarkerExposesALongerLogOfAnotherProcess(t *testing.T) {
+	for _, startCount := range []int{1, maxAncestryLength} {
+		t.Run(fmt.Sprint("starts=", startCount), func(t *testing.T) { testLongerLogOfAnotherProcess(t, startCount) })
+	}
+}
+
+func testLongerLogOfAnotherProcess(t *testing.T, startCount int) {
 	runRegionalGroup(t, 3, func(t *testing.T, c *cluster) {
 		c.crash(1, 3)
 		node, copied := c.nodes[2], c.copyDisk(2)
@@ -583,8 +589,10 @@ func TestS12PersistentMarkerExposesALongerLogOfAnotherProcess(t *testing.T) {
 			c.requireNoError(node.manager.syncAndUnlock())
 		}
 		c.crash(2)
-		c.start(2) // The last process of the original starts after the last frame of the copy.
-		c.crash(2)
+		for range startCount { // These processes of the original start after the last frame of the copy.
+			c.start(2)
+			c.crash(2)
+		}
 		original, proof, sequence := c.copyDisk(2), node.marker.process.Load(), node.marker.sequence.Load()
 		c.reboot(2)
 		node.savedMarkers.sequences.Clear()

@@ -13,8 +13,8 @@ A first attempt used the existing ancestry, which a proof shortens to one proces
 **Cost.** Each disk record has a second ancestry record of up to 64 starts, under 1 KB. It precedes the other, so earlier versions ignore it. Envelopes are unchanged.
 A disk is now suspect if another copy has last written the shared marker, also if that copy has fewer frames and acknowledged nothing. It then needs the answers of all three voters.
 
-**What remains.** The marker still misses the copy if the oldest start that the original remembers follows the copy's last frame. That takes 64 starts of the original after those frames,
-or a start after them with an earlier version, which keeps only the unproven ones. This is inferred from the code, and was not reproduced.
+**A second form.** After 64 starts of the original, its oldest remembered start followed the copy's last frame, and the marker missed the copy again. Now any process that the log does not remember makes it suspect.
+Each process saves the marker at its start, so that wrongly suspects a disk only after 64 failed saves in a row.
 
 **Test.** `TestS12PersistentMarkerExposesALongerLogOfAnotherProcess` fails without the fix. `TestCurrentDiskIgnoresThePersistentMarkerOfAnEarlierProcess` covers crashes and reboots with a lagging marker.
 The tester's script lost the commit before the fix. With it, the group waits for the other holder.
