@@ -33,7 +33,7 @@ groups:
         annotations:
           summary: "Node {{ $labels.node }} ({{ $labels.region }}) reports {{ $labels.kind }}"
       - alert: RegionsqlNodeDegraded
-        expr: max by (kind, node, region) (regionsql_problem_info{kind=~"network_slow|vote_withheld"})
+        expr: max by (kind, node, region) (regionsql_problem_info{kind=~"network_slow|vote_withheld|clock_unsynchronized"})
         for: 2m
         labels: {severity: warning}
         annotations:

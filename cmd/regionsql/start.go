@@ -27,13 +27,14 @@ const (
 )
 
 type startOptions struct {
-	config         server.Config
-	security       securityFlags
-	maxClockOffset time.Duration
-	logLevel       slog.Level
-	logsJSON       bool
-	simDirectory   string
-	simNode        int
+	config          server.Config
+	security        securityFlags
+	maxClockOffset  time.Duration
+	logLevel        slog.Level
+	logsJSON        bool
+	simDirectory    string
+	simNode         int
+	acceptsDataLoss bool
 	// disablesEventLoop gives each connection a goroutine, so that a statement which blocks unexpectedly never
 	// delays another. It is off because that costs CPU and tail latency under load. Turn it on in a sandbox that
 	// emulates epoll or timerfd poorly. journal/design/event-loop.md has the comparison.
@@ -87,6 +88,7 @@ func (o *startOptions) addFlags(command *cobra.Command) {
 	flags.StringVar((*string)(&config.DiskCheck), "disk-check", string(replication.DiskCheckAll),
 		"voters that must confirm after a reboot that the disk is current: all, "+
 			"or majority (unsafe if it was restored from a snapshot)")
+	flags.BoolVar(&o.acceptsDataLoss, "accept-data-loss", false, "confirm --disk-check majority")
 	flags.BoolVar(&o.disablesEventLoop, "no-event-loop", false,
 		"run each connection on a goroutine, which takes more CPU")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
@@ -108,6 +110,9 @@ func (o *startOptions) buildConfig() (config server.Config, err error) {
 		return config, fmt.Errorf("--cache-size must be at least %v", new(byteSize(storage.MinCacheBytes)))
 	case config.Placement.DeadNodeTimeout <= 0 || config.MaxConnections < 0:
 		return config, errors.New("--dead-node-timeout must be positive, and --max-connections must not be negative")
+	case config.DiskCheck == replication.DiskCheckMajority && !o.acceptsDataLoss:
+		return config, errors.New("--disk-check majority can lose acknowledged commits if this disk was restored " +
+			"from a copy or snapshot; add --accept-data-loss to confirm it")
 	}
 	if config.Certificates, err = o.security.loadCertificates(); err != nil {
 		return config, err
@@ -149,6 +154,7 @@ func (o *startOptions) runNode(ctx context.Context) error {
 	memory.SetDefaultLimit()
 	memory.ConfigureMalloc()
 	memory.ManageHeap(ctx, config.CacheBytes)
+	config.ReadKernelClockError = server.ReadKernelClockError
 	config.PersistentMarkers = server.MarkerFiles{}
 	config.OtherLogMarkers = server.OpenOtherLogMarkers(config.DataDirectory)
 	if config.LogMarker, err = server.OpenLogMarker(config.DataDirectory); err == nil {

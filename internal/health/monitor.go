@@ -63,7 +63,7 @@ func (m *Monitor) diagnoseMachine(ctx context.Context, view *topology.Topology) 
 	addProblem := func(kind Kind, predicate string) {
 		problems = append(problems, Problem{
 			Kind: kind, Nodes: []kv.NodeID{host.Node}, Message: formatNodes(view, host.Node) + " " + predicate,
-			BlocksReadiness: kind != NetworkSlow && kind != DiskFull,
+			BlocksReadiness: kind != NetworkSlow && kind != DiskFull && kind != ClockUnsynchronized,
 		})
 	}
 	if m.IsDraining() || view.Nodes[host.Node].IsLeaving() {
@@ -78,6 +78,9 @@ func (m *Monitor) diagnoseMachine(ctx context.Context, view *topology.Topology) 
 		addProblem(ClockUntrusted, "refuses SQL: "+err.Error())
 	} else if err := m.CheckSchemaReadable(ctx); err != nil {
 		addProblem(SchemaUnreadable, "cannot read the current schema: "+err.Error())
+	}
+	if host.Clock.LacksErrorBound() {
+		addProblem(ClockUnsynchronized, "has no time daemon that bounds the error of its clock")
 	}
 	replicationHealth := m.Placement.Replication.GetHealth()
 	if replicationHealth.IsDiskStalled {

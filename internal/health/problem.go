@@ -19,6 +19,7 @@ type Kind string
 const (
 	Draining             Kind = "draining"
 	ClockUntrusted       Kind = "clock_untrusted"
+	ClockUnsynchronized  Kind = "clock_unsynchronized"
 	SchemaUnreadable     Kind = "schema_unreadable"
 	DiskStalled          Kind = "disk_stalled"
 	CertificateExpired   Kind = "certificate_expired"
@@ -34,7 +35,7 @@ const (
 // Kinds lists every Kind, causes before their effects.
 var Kinds = []Kind{
 	CertificateExpired, NodeUnreachable, ClockUntrusted, DiskStalled, DiskFull, LinkDown, NetworkSlow, Draining,
-	VoteWithheld, GroupUnavailable, SchemaUnreadable, GroupUnderReplicated,
+	VoteWithheld, GroupUnavailable, SchemaUnreadable, GroupUnderReplicated, ClockUnsynchronized,
 }
 
 // Problem is one current fault.

@@ -56,7 +56,8 @@ type Clock struct {
 	waitsAfterConfirmation bool
 	hasPeers               bool
 	// hasQuorum, unless nil, is the function of SetQuorumCheck.
-	hasQuorum func(peers []uint32) bool
+	hasQuorum  func(peers []uint32) bool
+	errorBound errorBound
 	// hasSeveralPeers is set once two peers have been measured.
 	hasSeveralPeers bool
 	samples         map[uint32]sample

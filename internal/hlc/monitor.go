@@ -95,6 +95,9 @@ func (c *Clock) Check() error {
 		return pgerror.New(pgerror.RegionUnavailable, "the clock of this node %s (maximum clock offset %v)",
 			stateDescriptions[c.state], c.maxOffset)
 	}
+	if err := c.checkErrorBoundLocked(); err != nil {
+		return err
+	}
 	if wait := max(c.floor.Sub(physical), time.Until(c.waitEnd)); wait > 0 {
 		return pgerror.New(pgerror.RegionUnavailable,
 			"the clock of this node must advance by %v to pass the timestamps and leases that it may have issued", wait)

@@ -162,12 +162,12 @@ func (m *member) requestDiskChecks(t tick) {
 		m.group.logger.Warn(
 			"not voting until the other voters answer, because this machine has run a newer copy of this disk; to "+
 				"accept the loss of its commits, delete /dev/shm/regionsql-UID and $XDG_STATE_HOME/regionsql "+
-				"(by default ~/.local/state/regionsql), and restart with --disk-check majority",
+				"(by default ~/.local/state/regionsql), and restart with --disk-check majority --accept-data-loss",
 			"unresponsive_voters", unresponsiveNodes)
 	default:
 		m.group.logger.Warn(
 			"not voting until other nodes confirm that this disk is current; if they are lost and the disk "+
-				"was not restored from a copy or snapshot, restart with --disk-check majority",
+				"was not restored from a copy or snapshot, restart with --disk-check majority --accept-data-loss",
 			"unresponsive_voters", unresponsiveNodes, "is_disk_suspect", m.isDiskSuspect())
 	}
 }

@@ -58,6 +58,8 @@ type Config struct {
 	// ClockMarker, unless nil, comes from OpenClockMarker. ReadUptime is its time base, by default the wall clock.
 	ClockMarker *hlc.ClockMarker
 	ReadUptime  func() time.Duration
+	// ReadKernelClockError, unless nil, is the function of that name.
+	ReadKernelClockError func() time.Duration
 
 	Clock *hlc.Clock
 	// Scheduler runs the connections on event loops. Without one, each is a goroutine.

@@ -68,7 +68,7 @@ func (m *membership) getTransportCluster() string {
 }
 
 func (c *Config) lockDataDirectory() (io.Closer, error) {
-	if err := c.FS.MkdirAll(c.DataDirectory, 0o700); err != nil {
+	if err := createDirectory(c.FS, c.DataDirectory); err != nil {
 		return nil, err
 	}
 	if err := syncDirectory(c.FS, c.FS.PathDir(c.FS.PathJoin(c.DataDirectory))); err != nil {
@@ -88,8 +88,7 @@ func (c *Config) loadMembership() (*membership, error) {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
-		bodyLength := len(data) - crc32.Size
-		if bodyLength < 1 || crc32.ChecksumIEEE(data[:bodyLength]) != binary.BigEndian.Uint32(data[bodyLength:]) {
+		if !hasValidChecksum(data) {
 			continue
 		}
 		if data[0] < oldestDirectoryFormatVersion || data[0] > directoryFormatVersion {
@@ -97,7 +96,7 @@ func (c *Config) loadMembership() (*membership, error) {
 				c.DataDirectory, data[0], oldestDirectoryFormatVersion, directoryFormatVersion)
 		}
 		member := &membership{loadedVersion: data[0]}
-		return member, codec.Decode(data[1:bodyLength], member)
+		return member, codec.Decode(data[1:len(data)-crc32.Size], member)
 	}
 	for _, name := range []string{storeDirectory, logDirectory} {
 		if _, err := c.FS.Stat(c.getPath(name)); err == nil {
@@ -109,8 +108,7 @@ func (c *Config) loadMembership() (*membership, error) {
 }
 
 func (c *Config) saveMembership(member *membership) error {
-	data := codec.Append([]byte{directoryFormatVersion}, member)
-	data = binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+	data := appendChecksum(codec.Append([]byte{directoryFormatVersion}, member))
 	for _, name := range membershipFiles {
 		if err := replaceFile(c.FS, c.getPath(name), data); err != nil {
 			return err
@@ -164,6 +162,16 @@ func (c *Config) quarantineStore() error {
 	return syncDirectory(c.FS, c.DataDirectory)
 }
 
+func appendChecksum(body []byte) []byte {
+	return binary.BigEndian.AppendUint32(body, crc32.ChecksumIEEE(body))
+}
+
+// hasValidChecksum reports whether data is the result of appendChecksum for a body that is not empty.
+func hasValidChecksum(data []byte) bool {
+	bodyLength := len(data) - crc32.Size
+	return bodyLength > 0 && crc32.ChecksumIEEE(data[:bodyLength]) == binary.BigEndian.Uint32(data[bodyLength:])
+}
+
 func readFile(fileSystem vfs.FS, path string) ([]byte, error) {
 	file, err := fileSystem.Open(path)
 	if err != nil {
@@ -184,6 +192,21 @@ func replaceFile(fileSystem vfs.FS, path string, data []byte) error {
 		return err
 	}
 	return fileSystem.Rename(temporaryPath, path)
+}
+
+// createDirectory creates path and its missing parents, and syncs the directory entry of each.
+func createDirectory(fileSystem vfs.FS, path string) error {
+	parent := fileSystem.PathDir(fileSystem.PathJoin(path))
+	if _, err := fileSystem.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := createDirectory(fileSystem, parent); err != nil {
+		return err
+	}
+	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncDirectory(fileSystem, parent)
 }
 
 func syncDirectory(fileSystem vfs.FS, path string) error {

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 	"unsafe"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"regionsql/internal/hlc"
@@ -62,13 +62,6 @@ func OpenClockMarker(dataDirectory string) (*hlc.ClockMarker, error) {
 	return (*hlc.ClockMarker)(mapping), err
 }
 
-// ReadUptime returns the machine's monotonic clock, which all its processes share.
-func ReadUptime() time.Duration {
-	var uptime unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &uptime) // Every supported system has this clock.
-	return time.Duration(uptime.Nano())
-}
-
 // mapMarker returns markerBytes of the file that dataDirectory and suffix identify.
 func mapMarker(dataDirectory, suffix string) (unsafe.Pointer, error) {
 	dataDirectory, err := filepath.Abs(dataDirectory)
@@ -76,7 +69,7 @@ func mapMarker(dataDirectory, suffix string) (unsafe.Pointer, error) {
 		return nil, err
 	}
 	// Otherwise another node that starts now would take the marker for an orphan.
-	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
+	if err := createDirectory(vfs.Default, dataDirectory); err != nil {
 		return nil, err
 	}
 	directory, err := createMarkerDirectory()

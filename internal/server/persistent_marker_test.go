@@ -1,9 +1,12 @@
 package server
 
 import (
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"regionsql/internal/testutil"
 )
 
 func TestMarkerFilesKeepTheLastSequenceOfEachDisk(t *testing.T) {
@@ -30,5 +33,27 @@ func TestMarkerFilesKeepTheLastSequenceOfEachDisk(t *testing.T) {
 		if _, sequence := markers.LoadSequence(1); sequence != 0 {
 			t.Errorf("sequence of an empty file = %d, expected 0", sequence)
 		}
+	}
+}
+
+func TestDamagedMarkerFileContradictsEveryLog(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	markers := MarkerFiles{}
+	testutil.RequireNoError(t, markers.SaveSequence(1, 9, 7))
+	path, err := markers.getPath(1)
+	testutil.RequireNoError(t, err)
+	data, err := os.ReadFile(path)
+	testutil.RequireNoError(t, err)
+	expectSequence := func(contents []byte, expected uint64) {
+		testutil.RequireNoError(t, os.WriteFile(path, contents, 0o600))
+		if _, sequence := markers.LoadSequence(1); sequence != expected {
+			t.Errorf("the file %x has the sequence %d, expected %d", contents, sequence, expected)
+		}
+	}
+	expectSequence(data[:markerBodyBytes], 7) // format version 4
+	for index := range data {
+		data[index] ^= 1
+		expectSequence(data, math.MaxUint64)
+		data[index] ^= 1
 	}
 }

@@ -7,4 +7,7 @@ var faultMutations = []mutation{
 	{"replication", "TestS12UnstartedLogReportsItsCommittedVoters", "replication/voter_report.go", "max(l.committedIndex, l.hardState.Commit)", "l.committedIndex"},
 	{"replication", "TestReplicasWithStalledStoresBoundTheirBacklog", "replication/entry_memory.go", "!backlog.isExceeded", "true"},
 	{"storage", "TestWriteStallIsMeasured", "storage/stall.go", "m.writeStall = m.beginOperation()", ""},
+	{"hlc", "TestS2ClockFollowsTheErrorBoundOfTheTimeDaemon", "hlc/error_bound.go", "c.maxOffset/2", "c.maxOffset"},
+	{"replication", "TestS12PersistentMarkerExposesALongerLogOfAnotherProcess", "replication/persistent_marker.go", "sequence > 0 &&", "false &&"},
+	{"server", "TestLockOutlastsAStartAfterAForwardStep", "sql/sessionlock/expiry_clock.go", "maxExpiryClockPeers = 16", "maxExpiryClockPeers = 0"},
 }

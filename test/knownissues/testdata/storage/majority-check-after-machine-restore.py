@@ -33,7 +33,7 @@ def lose_commit(cluster):
     os.remove(f"/dev/shm/regionsql-{os.geteuid()}/{hashlib.sha256(original.encode()).hexdigest()}")
     if not IS_CONTROL:
         restored.environment["XDG_STATE_HOME"] = copy + "-state"
-    restored.data_directory, restored.flags = original if IS_CONTROL else copy, ["--disk-check=majority"]
+    restored.data_directory, restored.flags = original if IS_CONTROL else copy, ["--disk-check=majority", "--accept-data-loss"]
     restored.start_process()
     lagging.start_process()
     rows = wait_until(lambda: lagging.run_sql("SELECT count(*) FROM orders"), 60)
