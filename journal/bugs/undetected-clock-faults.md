@@ -1,6 +1,7 @@
 # Undetected clock faults give stale reads
 
 Open. Listed by a model that read the journal. Both faults break the assumptions of docs/guarantees.md.
+A node now refuses service if its time daemon reports the drift. [The rest has no fix](../design/clock-error-bound.md#why-the-rest-has-no-fix).
 
 | Fault | Expected failure in `test/knownissues` | Why the node cannot notice |
 | --- | --- | --- |

@@ -36,10 +36,12 @@
 | --- | --- |
 | [Fresh remote reads without waiting out the skew](clock-bounds.md) | Measured offsets in place of the configured bound |
 | [Detecting a bad clock](clock-monitor.md) | How a node notices that its own clock is wrong |
+| [Using the time daemon's error bound](clock-error-bound.md) | When a node refuses service, and why two clock faults have no fix |
 | [Write-ahead log](write-ahead-log.md) | The cost of a sync, and recovery after a failed one |
 | [Pacing and paths of replication](replication-pacing.md) | Batching proposals, and the routes of the log |
 | [Catching up, joining, and detecting an older disk](replica-recovery.md) | One way for every kind of replica to catch up |
 | [Detecting a restored snapshot by default](older-disks.md) | Markers and stop records |
+| [What we assume of Pebble, etcd/raft, Linux and the Go runtime](dependency-contracts.md) | Mismatches with their contracts, and the tests that pin private behaviour |
 | [Voters of the global group](global-voters.md) | Surviving any three machines |
 | [Failover of the global leader, and its load](global-failover.md) | Bringing a global election under 3 s |
 | [Replacing a leader that is slow, not dead](slow-leaders.md) | Comparing a node's latency with its neighbours' |
