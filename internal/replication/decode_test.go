@@ -17,7 +17,7 @@ func FuzzEnvelope(f *testing.F) {
 	for _, body := range []messageBody{
 		&raftMessage{Message: raftpb.Message{Type: raftpb.MsgApp, Index: 4, Entries: []raftpb.Entry{{Term: 2, Data: []byte("entry")}}}},
 		&raftMessage{Message: raftpb.Message{Type: raftpb.MsgSnap, Snapshot: &raftpb.Snapshot{}}},
-		&shipment{shipping.Shipment{Entries: [][]byte{nil, []byte("entry")}}}, &retentionRequest{}, &retentionReply{},
+		&shipment{shipping.Shipment{Entries: [][]byte{nil, []byte("entry")}}}, &copyStateRequest{}, &copyState{},
 		&subscription{}, &presence{}, &removal{}, &lagReport{}, &diskCheckResult{}, &commitNotice{},
 	} {
 		seed.messages = append(seed.messages, message{body.getKind(), regionalGroup, body})

@@ -141,6 +141,8 @@ func (m *member) handleTick(t tick) {
 	}
 	if !m.mayParticipate() {
 		m.requestDiskChecks(t)
+	} else if t.crosses(logEndTimeout) {
+		m.warnOfLongerCopy()
 	}
 	if t.isLate() && m.campaignAt > t.previous {
 		// Heartbeats may be waiting in the socket, or the leader may share the starved machine.

@@ -34,12 +34,12 @@ func (r *fetchRequest) Code(c *codec.Codec) {
 // fetchReply has no entries if the node lacks the one after previousIndex.
 type fetchReply struct {
 	shipping.Shipment
-	retention retentionReply
+	copies copyState
 }
 
 func (r *fetchReply) Code(c *codec.Codec) {
 	r.Shipment.Code(c)
-	r.retention.Code(c)
+	r.copies.Code(c)
 }
 
 func (m *Manager) handleFetchRequest(call transport.Request) {
@@ -56,7 +56,7 @@ func (m *Manager) handleFetchRequest(call transport.Request) {
 func (m *Manager) readRetainedEntries(request fetchRequest) *fetchReply {
 	id, index := request.group, request.previousIndex
 	m.lock()
-	reply := &fetchReply{shipping.Shipment{PreviousIndex: index}, *m.describeRetention(id)}
+	reply := &fetchReply{shipping.Shipment{PreviousIndex: index}, *m.describeCopies(id)}
 	// The feed of a fenced voter may have entries that are not committed.
 	if g := m.groups[id]; g != nil && !g.isFenced && g.feed.GetBase() <= index && index < g.feed.GetLastIndex() {
 		reply.Entries = g.feed.ListDataAfter(index, maxFetchSize)
@@ -99,8 +99,8 @@ func (f *entryFetcher) fetchAfter(ctx context.Context, index uint64) (_ *shippin
 		case len(reply.Entries) > 0:
 			f.nodes[0], f.nodes[i] = f.nodes[i], f.nodes[0]
 			return &reply.Shipment, nil
-		case reply.retention.checkpointIndex > index && slices.Contains(f.placement.Standbys, node):
-			checkpoints = append(checkpoints, reply.retention.checkpointIndex)
+		case reply.copies.checkpointIndex > index && slices.Contains(f.placement.Standbys, node):
+			checkpoints = append(checkpoints, reply.copies.checkpointIndex)
 		}
 	}
 	return nil, checkpoints

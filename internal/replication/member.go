@@ -65,6 +65,7 @@ func (g *Group) startMember(log *raftLog) {
 	g.member = m
 	g.mustRejoin = g.mustRejoin || !g.manager.isTopologyConfirmed
 	m.logEnds, m.minVoterCount = map[kv.NodeID]logEnd{}, math.MaxInt
+	m.copiedIndexes, m.startedAt = map[kv.NodeID]uint64{}, g.manager.now
 	m.isNewIdentity = log.getLastIndex() == 0 && log.requiredSequence > 0
 	m.isVerified = m.isNewIdentity
 	m.contactUntil = g.manager.now + shipping.StallTimeout

@@ -43,8 +43,8 @@ const (
 	kindCommitNotice
 	kindLogEndRequest
 	kindLogEndReply
-	kindRetentionRequest
-	kindRetentionReply
+	kindCopyStateRequest
+	kindCopyState
 )
 
 var messageConstructors = [...]func() messageBody{
@@ -58,8 +58,8 @@ var messageConstructors = [...]func() messageBody{
 	kindCommitNotice:     func() messageBody { return new(commitNotice) },
 	kindLogEndRequest:    func() messageBody { return new(logEndRequest) },
 	kindLogEndReply:      func() messageBody { return new(logEndReply) },
-	kindRetentionRequest: func() messageBody { return new(retentionRequest) },
-	kindRetentionReply:   func() messageBody { return new(retentionReply) },
+	kindCopyStateRequest: func() messageBody { return new(copyStateRequest) },
+	kindCopyState:        func() messageBody { return new(copyState) },
 }
 
 type messageBody interface {
@@ -177,25 +177,29 @@ type subscription struct{ shipping.Subscription }
 
 func (*subscription) getKind() messageKind { return kindSubscription }
 
-// retentionRequest is sent by a witness, or a former one, to the nodes whose progress releases its entries.
-type retentionRequest struct{}
+// copyStateRequest is sent by a witness, or a former one, to the nodes whose progress releases its entries.
+// A recovered member sends it too (outside_copies.go).
+type copyStateRequest struct{}
 
-func (*retentionRequest) getKind() messageKind { return kindRetentionRequest }
+func (*copyStateRequest) getKind() messageKind { return kindCopyStateRequest }
 
-func (*retentionRequest) Code(*codec.Codec) {}
+func (*copyStateRequest) Code(*codec.Codec) {}
 
-// retentionReply describes what a crash would leave of a group on the sender.
-type retentionReply struct {
-	// checkpointIndex is that of its replica, and witnessedClosed what it reports as a witness. Either may be zero.
+// copyState describes the sender's replica and witnessed log of a group.
+type copyState struct {
+	// checkpointIndex is durable, and zero except on a standby. witnessedClosed is what it reports as a witness.
 	checkpointIndex uint64
 	witnessedClosed hlc.Timestamp
+	// committedIndex is the last entry of either copy.
+	committedIndex uint64
 }
 
-func (*retentionReply) getKind() messageKind { return kindRetentionReply }
+func (*copyState) getKind() messageKind { return kindCopyState }
 
-func (r *retentionReply) Code(c *codec.Codec) {
+func (r *copyState) Code(c *codec.Codec) {
 	codec.Uint(c, &r.checkpointIndex)
 	codec.Int(c, &r.witnessedClosed)
+	codec.Uint(c, &r.committedIndex)
 }
 
 // presence is sent to the voters by a member that no leader contacts.

@@ -134,9 +134,9 @@ func (m *Manager) handleMessage(from *peer, message message) applyMode {
 		m.handleLogEndRequest(from, message.group)
 	case *raftMessage:
 		m.detectLostMember(message.group, body)
-	case *retentionRequest:
-		m.handleRetentionRequest(from.id, message.group)
-	case *shipment, *retentionReply:
+	case *copyStateRequest:
+		m.handleCopyStateRequest(from.id, message.group)
+	case *shipment, *copyState:
 		if w := m.witnesses[message.group]; w != nil {
 			w.handleMessage(from.id, body)
 		}
@@ -162,6 +162,10 @@ func (m *Manager) handleMessage(from *peer, message message) applyMode {
 	case *logEndReply:
 		if g.member != nil {
 			g.member.handleLogEndReply(from, body)
+		}
+	case *copyState:
+		if g.member != nil {
+			g.member.copiedIndexes[from.id] = body.committedIndex
 		}
 	case *shipment:
 		g.handleShipment(from.id, &body.Shipment)

@@ -53,6 +53,9 @@ type verification struct {
 	// reportedVoters merges the voters that those nodes named. minVoterCount is their smallest configuration.
 	reportedVoters voterReport
 	minVoterCount  int
+	// copiedIndexes holds the reports of outside_copies.go, which are awaited from startedAt.
+	copiedIndexes map[kv.NodeID]uint64
+	startedAt     time.Duration
 }
 
 // logEnd identifies the last entry of a Raft log.
@@ -154,6 +157,7 @@ func (m *member) requestDiskChecks(t tick) {
 		m.manager.sendAcceptance(m.manager.getPeer(node))
 		m.group.sendControl(node, new(logEndRequest))
 	}
+	m.requestCopiedIndexes()
 	switch {
 	case !t.crosses(logEndTimeout):
 	case m.awaitsStopRecord():
@@ -201,7 +205,7 @@ func (m *member) verifyDisk() bool {
 	m.verifiedAt = m.manager.now
 	m.isVerified = m.manager.isNewDisk || resultCount == len(voters) ||
 		2*resultCount > len(voters) && m.manager.now >= diskCheckTimeout &&
-			m.toleratesUnresponsive(len(voters)-resultCount)
+			m.toleratesUnresponsive(len(voters)-resultCount) && m.hasComparedWithCopies()
 	return m.isVerified
 }
 
@@ -219,5 +223,5 @@ func (m *member) canElect(end logEnd) bool {
 			return false
 		}
 	}
-	return true
+	return end.index >= m.getCopiedIndex()
 }

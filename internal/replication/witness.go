@@ -21,7 +21,7 @@ import (
 // being told, because no record lists the replaced witnesses.
 
 // A witness that cannot report yet asks once per heartbeatInterval instead.
-const retentionRequestInterval = time.Second
+const copyStateInterval = time.Second
 
 // groupWitness is this node's witness of one group. It is guarded by Manager.mu.
 type groupWitness struct {
@@ -34,7 +34,7 @@ type groupWitness struct {
 	leader        kv.NodeID
 	leaderTerm    uint64
 	isFetching    bool
-	replies       map[kv.NodeID]retentionReply
+	replies       map[kv.NodeID]copyState
 }
 
 // reconcileWitness starts, updates or deletes the witness of a group, as the topology says.
@@ -50,7 +50,7 @@ func (m *Manager) reconcileWitness(placement *topology.Group) {
 	}
 	w.placement = placement
 	w.subscriber.RankCandidates(m.topology, placement)
-	maps.DeleteFunc(w.replies, func(node kv.NodeID, _ retentionReply) bool { return !slices.Contains(placement.Standbys, node) })
+	maps.DeleteFunc(w.replies, func(node kv.NodeID, _ copyState) bool { return !slices.Contains(placement.Standbys, node) })
 	switch isFenced := m.topology.IsFenced(id); {
 	case len(placement.Voters) == 0 || !isFenced && m.topology.IsExcluded(placement.Partition):
 		w.deleteLog()
@@ -61,7 +61,7 @@ func (m *Manager) reconcileWitness(placement *topology.Group) {
 
 func (m *Manager) startWitness(id kv.GroupID) *groupWitness {
 	w := &groupWitness{
-		manager: m, lastIndex: m.witnessStore.GetAcceptedRange(id).LastIndex, replies: map[kv.NodeID]retentionReply{},
+		manager: m, lastIndex: m.witnessStore.GetAcceptedRange(id).LastIndex, replies: map[kv.NodeID]copyState{},
 	}
 	w.subscriber = shipping.Subscriber{
 		Host: m.getShippingHost(), Node: m.config.Node, Group: id, IsWitness: true,
@@ -93,16 +93,16 @@ func (w *groupWitness) handleTick(t tick) {
 	if !t.crosses(heartbeatInterval) || m.topology.IsFenced(id) {
 		return
 	}
-	last, isDue := m.witnessStore.GetAcceptedRange(id), t.crosses(retentionRequestInterval)
+	last, isDue := m.witnessStore.GetAcceptedRange(id), t.crosses(copyStateInterval)
 	switch {
 	case w.isListed():
 		if isDue || !last.IsContiguous {
-			w.requestRetention(w.placement.Standbys)
+			w.requestCopyStates(w.placement.Standbys)
 		}
 	case w.isSuperseded(last):
 		w.deleteLog()
 	case isDue:
-		w.requestRetention(listExportNodes(w.placement))
+		w.requestCopyStates(listExportNodes(w.placement))
 	}
 }
 
@@ -130,25 +130,29 @@ func (w *groupWitness) listCheckpoints() (indexes []uint64) {
 	return indexes
 }
 
-func (w *groupWitness) requestRetention(nodes []kv.NodeID) {
+func (w *groupWitness) requestCopyStates(nodes []kv.NodeID) {
 	m, id := w.manager, w.placement.ID
 	for _, node := range nodes {
 		if node == m.config.Node {
-			w.handleMessage(node, m.describeRetention(id))
+			w.handleMessage(node, m.describeCopies(id))
 		} else if m.config.Transport.IsReachable(node) {
-			m.send(node, controlStream, id, new(retentionRequest), 0)
+			m.send(node, controlStream, id, new(copyStateRequest), 0)
 		}
 	}
 }
 
-func (m *Manager) handleRetentionRequest(from kv.NodeID, id kv.GroupID) {
-	m.send(from, controlStream, id, m.describeRetention(id), 0)
+func (m *Manager) handleCopyStateRequest(from kv.NodeID, id kv.GroupID) {
+	m.send(from, controlStream, id, m.describeCopies(id), 0)
 }
 
-func (m *Manager) describeRetention(id kv.GroupID) *retentionReply {
-	reply := &retentionReply{witnessedClosed: m.witnessStore.GetProgress(id).Closed}
+func (m *Manager) describeCopies(id kv.GroupID) *copyState {
+	progress, g := m.witnessStore.GetProgress(id), m.groups[id]
+	reply := &copyState{witnessedClosed: progress.Closed, committedIndex: progress.LastIndex}
+	if g != nil && !g.isFenced {
+		reply.committedIndex = max(reply.committedIndex, g.feed.GetLastIndex())
+	}
 	// A replica that does not know its role yet does not obey X3.
-	if g := m.groups[id]; g != nil && g.isListedAsStandby() {
+	if g != nil && g.isListedAsStandby() {
 		reply.checkpointIndex = g.durableIndex
 	}
 	return reply
@@ -160,7 +164,7 @@ func (g *Group) isListedAsStandby() bool {
 
 func (w *groupWitness) handleMessage(from kv.NodeID, body messageBody) {
 	switch body := body.(type) {
-	case *retentionReply:
+	case *copyState:
 		w.replies[from] = *body
 		w.manager.witnessStore.SetCheckpoints(w.placement.ID, w.listCheckpoints()...)
 	case *shipment:

@@ -110,7 +110,7 @@ func TestWitnessReportsOnlyWhatItHasSynced(t *testing.T) {
 
 func TestWitnessReleasesOnlyWhatTheStandbyHasMadeDurable(t *testing.T) {
 	runWitnessedGroup(t, func(t *testing.T, c *cluster) {
-		time.Sleep(2 * retentionRequestInterval)
+		time.Sleep(2 * copyStateInterval)
 		c.requireRecoverable()
 		c.waitForReplicas(regionalGroup, 4)
 		c.dropFlushedEntries(4)

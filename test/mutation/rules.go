@@ -15,6 +15,7 @@ var mutations = slices.Concat(
 	replicaMutations,
 	replicaMemoryMutations,
 	replicationMutations,
+	witnessMutations,
 	eventLoopMutations,
 	lockMutations,
 	contentionMutations,

@@ -1,0 +1,210 @@
+package witness
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/storage/wal"
+	"regionsql/internal/testutil"
+)
+
+const (
+	testSegmentSize            = 8 << 10
+	idleGroup       kv.GroupID = 2
+	busyGroup       kv.GroupID = 3
+)
+
+type testStore struct {
+	*Store
+	t       *testing.T
+	disk    *vfs.MemFS
+	stopped chan error
+}
+
+func openTestStore(t *testing.T) *testStore {
+	s := &testStore{t: t, disk: vfs.NewCrashableMem(), stopped: make(chan error)}
+	s.openAndRun()
+	t.Cleanup(s.stopAndClose)
+	return s
+}
+
+func (s *testStore) openAndRun() {
+	store, err := Open(Options{
+		Log: wal.Options{FS: s.disk, Directory: "/witness", SegmentSize: testSegmentSize}, OnSync: func([]Progress) {},
+	})
+	testutil.RequireNoError(s.t, err)
+	s.Store = store
+	go func() { s.stopped <- store.RunWriter() }()
+}
+
+func (s *testStore) stopAndClose() {
+	s.Stop()
+	testutil.RequireNoError(s.t, errors.Join(<-s.stopped, s.Close()))
+}
+
+// cutPower restarts the store with a random half of its unsynced writes.
+func (s *testStore) cutPower(random *rand.Rand) {
+	s.disk = s.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
+	s.stopAndClose()
+	s.openAndRun()
+}
+
+// buildEntry makes every seventh entry nil.
+func buildEntry(group kv.GroupID, index uint64) []byte {
+	if index%7 == 0 {
+		return nil
+	}
+	return bytes.Repeat(fmt.Appendf(nil, "%d:%d,", group, index), 20)
+}
+
+// appendEntries closes the timestamp that equals the last index.
+func (s *testStore) appendEntries(group kv.GroupID, previousIndex, count uint64) {
+	update := Update{PreviousIndex: previousIndex, Closed: hlc.Timestamp(previousIndex + count)}
+	for i := range count {
+		update.Entries = append(update.Entries, buildEntry(group, previousIndex+1+i))
+	}
+	if !s.Append(group, update) {
+		s.t.Fatalf("group %d refused the entries after %d", group, previousIndex)
+	}
+}
+
+func (s *testStore) compactWithQuota(quotaBytes int) {
+	testutil.RequireNoError(s.t, s.Compact(func(int) int { return quotaBytes }))
+}
+
+// checkEntries requires Read to return exactly what Describe lists.
+func (s *testStore) checkEntries() {
+	s.t.Helper()
+	for group, state := range s.Describe() {
+		for _, r := range state.Ranges {
+			index := r.FirstIndex
+			for index <= r.LastIndex {
+				entries, closed, err := s.Read(group, index, 500)
+				testutil.RequireNoError(s.t, err)
+				for _, data := range entries {
+					if expected := buildEntry(group, index); !bytes.Equal(data, expected) || (data == nil) != (expected == nil) {
+						s.t.Fatalf("entry %d of group %d is %q", index, group, data)
+					}
+					index++
+				}
+				if closed != hlc.Timestamp(index-1) {
+					s.t.Fatalf("entry %d of group %d has the closed timestamp %d", index-1, group, closed)
+				}
+			}
+			for _, outside := range []uint64{r.FirstIndex - 1, index} {
+				if _, _, err := s.Read(group, outside, 1); !errors.Is(err, ErrNotRetained) {
+					s.t.Fatalf("got error %v for entry %d outside %+v", err, outside, r)
+				}
+			}
+		}
+	}
+}
+
+func TestSyncedEntriesSurviveCompactionAndPowerLoss(t *testing.T) {
+	for seed := range uint64(20) {
+		random, s := rand.New(rand.NewPCG(seed, 0)), openTestStore(t)
+		// required holds the synced indexes that no checkpoint has covered.
+		required := map[kv.GroupID][]uint64{}
+		for range 400 {
+			group := kv.GroupID(2 + random.IntN(3))
+			lastIndex := s.GetAcceptedRange(group).LastIndex
+			switch operation := random.IntN(40); {
+			case operation < 15:
+				s.appendEntries(group, lastIndex-min(lastIndex, random.Uint64N(3)), random.Uint64N(20))
+			case operation < 20:
+				s.appendEntries(group, lastIndex, 1)
+				<-s.StartSync()
+				required[group] = append(required[group], lastIndex+1)
+			case operation < 21:
+				s.appendEntries(group, lastIndex+5, 2)
+			case operation < 22:
+				s.Drop(group)
+				delete(required, group)
+			case operation < 29 && group != idleGroup:
+				checkpoint := lastIndex - min(lastIndex, random.Uint64N(10))
+				s.SetCheckpoints(group, lastIndex, checkpoint)
+				required[group] = slices.DeleteFunc(required[group], func(index uint64) bool { return index <= checkpoint })
+			case operation < 38:
+				s.compactWithQuota(1 << 30)
+			default:
+				s.cutPower(random)
+				s.checkEntries()
+			}
+			for _, index := range required[group] {
+				if _, _, err := s.Read(group, index, 1); err != nil {
+					t.Fatalf("seed %d: %v", seed, err)
+				}
+			}
+		}
+	}
+}
+
+func TestIdleLogDoesNotRetainTheFilesOfOthers(t *testing.T) {
+	s := openTestStore(t)
+	s.appendEntries(idleGroup, 0, 3)
+	for index := uint64(0); index < 3000; index += 10 {
+		s.appendEntries(busyGroup, index, 10)
+		s.SetCheckpoints(busyGroup, index)
+		<-s.StartSync()
+		s.compactWithQuota(1 << 30)
+	}
+	if fileCount, _ := s.file.MeasureFrom(0); fileCount > minCompactedFileCount+1 {
+		t.Errorf("the store has %d files", fileCount)
+	}
+	s.cutPower(rand.New(rand.NewPCG(1, 0)))
+	s.checkEntries()
+	if r, expected := s.Describe()[idleGroup].GetLastRange(), (Range{1, 3, 3, true}); r != expected {
+		t.Errorf("the idle log is %+v, expected %+v", r, expected)
+	}
+}
+
+func TestLogOverItsQuotaIsReportedAndThenShortened(t *testing.T) {
+	s := openTestStore(t)
+	s.appendEntries(idleGroup, 0, 3)
+	for index := uint64(0); index < 100; index += 10 {
+		s.appendEntries(busyGroup, index, 10)
+	}
+	<-s.StartSync()
+	sizeBytes := s.Describe()[busyGroup].SizeBytes
+	expectState := func(firstIndex uint64, closed hlc.Timestamp) {
+		t.Helper()
+		<-s.StartSync()
+		states := s.Describe()
+		if !states[busyGroup].IsOverQuota || states[idleGroup].IsOverQuota ||
+			states[busyGroup].Ranges[0].FirstIndex != firstIndex || s.GetProgress(busyGroup).Closed != closed {
+			t.Errorf("got %+v, expected first index %d and a report of %d", states, firstIndex, closed)
+		}
+	}
+	s.compactWithQuota(sizeBytes * 2 / 3)
+	expectState(1, 100)
+	s.compactWithQuota(sizeBytes / 4)
+	expectState(61, 0)
+	s.SetCheckpoints(busyGroup, 59, 101)
+	expectState(61, 0)
+	s.SetCheckpoints(busyGroup, 59, 60)
+	expectState(61, 100)
+}
+
+func FuzzReplay(f *testing.F) {
+	seed := codec.Append([]byte{kindEntries}, &entriesRecord{group: 2, entries: [][]byte{nil, []byte("entry")}})
+	f.Add(codec.Append(append(seed, kindState), &stateRecord{group: 2, ranges: []Range{{1, 2, 3, true}}}))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		s := &Store{logs: map[kv.GroupID]*groupLog{}}
+		err := s.replayFrame(wal.Position{}, frame)
+		if err == nil {
+			err = s.finishReplay()
+		}
+		if err != nil && !errors.Is(err, wal.ErrCorrupt) {
+			t.Errorf("error %v is not wal.ErrCorrupt", err)
+		}
+	})
+}

@@ -1,0 +1,25 @@
+package main
+
+var witnessMutations = []mutation{
+	{"replication", "TestX4RestartedNodeHasEveryGlobalEntryThatItApplied", "replication/executor.go",
+		"max(g.syncedIndex, g.appliedIndex)", "g.feed.GetLastIndex()"},
+	{"replication", "TestX4RestartedNodeHasEveryGlobalEntryThatItApplied", "replication/reconcile.go",
+		"g.restoreGlobalEntries(&synced, log)", "_ = synced"},
+	{"replication", "TestWitnessReportsOnlyWhatItHasSynced", "replication/witness/writer.go",
+		"log.synced.getProgress()", "log.accepted.getProgress()"},
+	{"replication", "TestWitnessReleasesOnlyWhatTheStandbyHasMadeDurable", "replication/witness.go",
+		"g.durableIndex", "g.appliedIndex"},
+	{"replication", "TestWitnessReportsNothingAfterAGapUntilACheckpointPassesIt", "replication/witness/group_log.go",
+		"if next.IsContiguous {", "if true {"},
+	{"replication", "TestReplacedWitnessKeepsItsLogUntilOthersHavePassedIt", "replication/witness.go",
+		"index < last.LastIndex", "false"},
+	{"replication", "TestReplacedWitnessKeepsItsLogUntilOthersHavePassedIt", "replication/witness.go",
+		"min(requiredCount, len(listedRegions))", "min(requiredCount, 0)"},
+	{"replication", "TestFencedWitnessAcceptsNothingAndIsDeletedAtRetirement", "replication/witness.go",
+		"m.witnessStore.Fence(id)", ""},
+	{"replication", "TestMemoryBoundStandbyResumesWithoutASnapshot", "replication/subscription.go",
+		"g.raiseClosed(incoming.EarlierClosed)", ""},
+	{"replication", "TestMemoryBoundStandbyResumesWithoutASnapshot", "replication/fetch.go", "!g.isListedAsStandby()", "true"},
+	{"replication", "TestS12WitnessExposesAnOlderDiskThatNoMarkerDoes", "replication/verification.go",
+		"end.index >= m.getCopiedIndex()", "true"},
+}
