@@ -49,6 +49,10 @@ func (m *Manager) handleFetchRequest(call transport.Request) {
 		return
 	}
 	defer m.mu.Unlock()
+	if placement := m.topology.Groups[request.group]; placement != nil && !m.mayHoldCopy(placement, call.From) {
+		call.Reply(nil)
+		return
+	}
 	m.tasks.Go(func() { call.Reply(codec.Append(nil, m.readRetainedEntries(request))) })
 }
 

@@ -56,6 +56,7 @@ func (m *Manager) reconcileAfter(change func()) error {
 			}
 			g.placement = placement
 			g.subscriber.RankCandidates(m.topology, placement)
+			g.publisher.RetainSubscribers(g.mayShipTo)
 			g.followFence()
 		} else if m.isListed(placement) || m.unstartedLogs[id] != nil || m.storedGroups[id] ||
 			m.isInitialVoter(placement) {
@@ -92,7 +93,7 @@ func (m *Manager) loadStoredGroups() error {
 func (m *Manager) isListed(placement *topology.Group) bool {
 	node := m.config.Node
 	return placement.ID == kv.GlobalGroup || slices.Contains(placement.Voters, node) ||
-		len(placement.Voters) > 0 && (slices.Contains(placement.Standbys, node) ||
+		len(placement.Voters) > 0 && m.mayHoldCopy(placement, node) && (slices.Contains(placement.Standbys, node) ||
 			slices.Contains(placement.ReadReplicas, node) && !m.dropsReadReplicas)
 }
 
@@ -218,6 +219,8 @@ func (m *Manager) findUnneededGroup() *Group {
 		case len(g.placement.Voters) == 0:
 			return g
 		case g.member != nil:
+		case !m.mayHoldCopy(g.placement, m.config.Node):
+			return g
 		case g.unneededSince == 0:
 			g.unneededSince = m.config.Clock.Now()
 		case g.shippedClosed > g.unneededSince:

@@ -114,6 +114,9 @@ func (m *Manager) queueChunkRequest(request chunkRequest) error {
 		if g == nil {
 			return fmt.Errorf("no replica of group %d", request.group)
 		}
+		if !g.mayShipTo(request.call.From) {
+			return fmt.Errorf("the rows of group %d must stay in their region", g.id)
+		}
 		if len(exports) >= maxExportCount {
 			return fmt.Errorf("%d snapshots are already being sent", len(exports))
 		}

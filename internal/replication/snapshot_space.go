@@ -37,8 +37,11 @@ func (g *Group) checkImportSpace(byteCount int) error {
 	if freeBytes >= reservedBytes/importReserveDivisor {
 		return nil
 	}
+	g.manager.lock()
+	isStandby := g.isListedAsStandby() // Its checkpoint may be the only one outside the region (X3).
+	g.manager.mu.Unlock()
 	// Entry 1 is empty. A node cannot run without its replica of the global group.
-	if !g.isGlobal() && g.store.DurableIndex() > 1 && g.confirmRedundancy() {
+	if !g.isGlobal() && !isStandby && g.store.DurableIndex() > 1 && g.confirmRedundancy() {
 		return errRebuildRequired
 	}
 	return errSnapshotTooLarge

@@ -86,6 +86,9 @@ func (g *Group) hasReaders() bool { return g.manager.now < g.readUntil }
 
 // handleSubscription passes the first report of readers on to this replica's own sources at once.
 func (g *Group) handleSubscription(from kv.NodeID, request *shipping.Subscription) {
+	if !g.mayShipTo(from) {
+		return
+	}
 	g.publisher.HandleSubscription(from, request)
 	if request.HasReaders && request.Action != shipping.ActionCancel {
 		g.extendReadPeriod(shipping.ReaderRetention)

@@ -51,10 +51,10 @@ func (m *Manager) reconcileWitness(placement *topology.Group) {
 	w.placement = placement
 	w.subscriber.RankCandidates(m.topology, placement)
 	maps.DeleteFunc(w.replies, func(node kv.NodeID, _ copyState) bool { return !slices.Contains(placement.Standbys, node) })
-	switch isFenced := m.topology.IsFenced(id); {
-	case len(placement.Voters) == 0 || !isFenced && m.topology.IsExcluded(placement.Partition):
+	switch {
+	case len(placement.Voters) == 0 || !m.mayHoldCopy(placement, m.config.Node):
 		w.deleteLog()
-	case isFenced:
+	case m.topology.IsFenced(id):
 		m.witnessStore.Fence(id)
 	}
 }

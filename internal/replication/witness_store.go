@@ -35,6 +35,9 @@ func (m *Manager) ReadWitnessedLog(group kv.GroupID, firstIndex uint64, maxBytes
 	return entries, err
 }
 
+// GetWitnessStatistics includes the global log.
+func (m *Manager) GetWitnessStatistics() witness.Statistics { return m.witnessStore.GetStatistics() }
+
 // openWitnessStore sets a corrupt store aside. Its entries are committed, so other nodes have them.
 func (m *Manager) openWitnessStore() (err error) {
 	options := witness.Options{OnSync: m.handleWitnessSync, Log: wal.Options{

@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -335,4 +336,23 @@ func (c *cluster) injectWitnessFault() {
 		c.network.Heal()
 		c.start()
 	}
+}
+
+func TestExcludedGroupSendsNothingToNodesThatMissedTheExclusion(t *testing.T) {
+	runWitnessedGroup(t, func(t *testing.T, c *cluster) {
+		excluded := c.topology.Groups[regionalGroup].Edit()
+		excluded.Partition.Class = 0
+		view, expectedIndex := c.topology.Merge(excluded), c.describeWitness(5).GetLastRange().LastIndex
+		for _, id := range threeVoters {
+			c.requireNoError(c.nodes[id].manager.SetTopology(view))
+		}
+		c.write(regionalGroup, 3, 100)
+		c.requireThroughout("no entry leaves the region", 3*time.Second, func() bool {
+			return max(c.describeWitness(5).GetLastRange().LastIndex, c.getStatus(4, regionalGroup).CommittedIndex) == expectedIndex
+		})
+		c.requireNoError(errors.Join(c.nodes[4].manager.SetTopology(view), c.nodes[5].manager.SetTopology(view)))
+		c.waitUntil("the copies are deleted", time.Second, func() bool {
+			return len(c.describeWitness(5).Ranges) == 0 && c.getMachine(4, regionalGroup) == nil
+		})
+	})
 }

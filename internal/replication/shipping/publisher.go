@@ -79,6 +79,11 @@ func (p *Publisher) ExpireSubscribers() {
 // DropSubscribers ends all subscriptions.
 func (p *Publisher) DropSubscribers() { p.cursors = nil }
 
+// RetainSubscribers ends the subscriptions of the nodes for which isRetained is false.
+func (p *Publisher) RetainSubscribers(isRetained func(kv.NodeID) bool) {
+	p.cursors = slices.DeleteFunc(p.cursors, func(c *cursor) bool { return !isRetained(c.node) })
+}
+
 // ListSubscribers may repeat a node.
 func (p *Publisher) ListSubscribers() (nodes []kv.NodeID) {
 	for _, c := range p.cursors {
