@@ -224,6 +224,10 @@ type Txn interface {
 	// fails with 58R01 if that takes too long, or if a recovery has discarded a part of that period (X5). A since of
 	// zero stands for the time of the call. The transaction must write a global row.
 	RequireExport(region RegionID, since hlc.Timestamp)
+	// RequireRegionDurability makes Commit succeed only once what the transaction has written and read would survive the
+	// loss of its regions. That wait holds no lock. It ends in 40003, or in 58R01 for a transaction without writes. A
+	// commit with a participant that no frontier covers fails with 55000.
+	RequireRegionDurability()
 	// ExcludeHolds makes later exclusive locks wait for cross-region holds, which could commit under them (S16).
 	// That ends with the first lock on a hot row, whose other writers such a wait would stop.
 	ExcludeHolds()

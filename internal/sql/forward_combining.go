@@ -29,6 +29,7 @@ type combiningKey struct {
 	escrow             string
 	schemaVersion      int64
 	unavailableTimeout time.Duration
+	isRegionDurable    bool
 }
 
 // updateBatch is run by the task of its first request.
@@ -107,7 +108,9 @@ var errBatchInterrupted = pgerror.New(pgerrcode.StatementCompletionUnknown, "a c
 // statement instead.
 func (s *Session) runCombined() (rowCount int64, err error) {
 	request, combiner := &s.proxy.request, &s.engine.combiner
-	key := combiningKey{string(request.escrow), request.schemaVersion, s.settings.UnavailableTimeout}
+	key := combiningKey{
+		string(request.escrow), request.schemaVersion, s.settings.UnavailableTimeout, s.settings.IsRegionDurable,
+	}
 	batch, finished := combiner.joinBatch(s.execution.Ctx, key, s.proxy.deadline)
 	if finished != nil {
 		finished.Wait(eventloop.NoTimeout)
@@ -137,6 +140,9 @@ func (s *Session) commitRepeatedUpdate(count int64, deadline time.Time) (rowCoun
 	defer cancel()
 	if s.checkForwardedCommit(ctx, txn, nil) != nil || ctx.Err() != nil {
 		return 0, errNotForwardable
+	}
+	if s.settings.IsRegionDurable {
+		txn.RequireRegionDurability()
 	}
 	err = convertRestart(txn.Commit(ctx))
 	if pgerror.IsRetryable(err) {

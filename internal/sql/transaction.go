@@ -205,6 +205,9 @@ func (s *Session) commitTxn() error {
 			return err
 		}
 	}
+	if s.settings.IsRegionDurable {
+		txn.RequireRegionDurability()
+	}
 	t.isCommitting = true
 	err := txn.Commit(s.execution.Ctx)
 	t.isCommitting = false

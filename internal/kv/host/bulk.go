@@ -24,6 +24,9 @@ func (r *Replica) serveStage(request *protocol.StageRequest, responder protocol.
 	r.mutex.RLock()
 	status := r.state.CheckStageable(r.readTimeLocked())
 	r.mutex.RUnlock()
+	if status == protocol.OK && r.host.mustPauseForExport(request.Group) {
+		status = protocol.Throttled
+	}
 	if status != protocol.OK {
 		r.refuse(responder, status)
 		return

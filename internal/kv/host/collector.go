@@ -58,32 +58,44 @@ type collector struct {
 }
 
 // listCollectorCandidates omits the voters of the global group, which the collectors relieve.
-func (h *Host) listCollectorCandidates() []kv.NodeID {
+func listCollectorCandidates(view *topology.Topology, region kv.RegionID) (candidates []kv.NodeID) {
+	nodes := view.ListRegionNodes(region)
+	for _, node := range nodes {
+		if len(nodes) > maxDirectRegionSize && !slices.Contains(view.Groups[kv.GlobalGroup].Voters, node.ID) {
+			candidates = append(candidates, node.ID)
+		}
+	}
+	return candidates
+}
+
+// getCollectorCandidates is listCollectorCandidates for this node's region.
+func (h *Host) getCollectorCandidates() []kv.NodeID {
 	c, current := &h.collector, h.GetTopology()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.topology != current {
-		c.topology, c.candidates = current, nil
-		nodes := current.ListRegionNodes(h.Region)
-		for _, node := range nodes {
-			if len(nodes) > maxDirectRegionSize && !slices.Contains(current.Groups[kv.GlobalGroup].Voters, node.ID) {
-				c.candidates = append(c.candidates, node.ID)
+		c.topology, c.candidates = current, listCollectorCandidates(current, h.Region)
+	}
+	return c.candidates
+}
+
+// selectCollectors returns the first collectorCount reachable candidates, or nil if there are fewer.
+func (h *Host) selectCollectors(candidates []kv.NodeID) (collectors []kv.NodeID) {
+	for _, node := range candidates {
+		if h.Transport.IsReachable(node) {
+			if collectors = append(collectors, node); len(collectors) == collectorCount {
+				return collectors
 			}
 		}
 	}
-	return c.candidates
+	return nil
 }
 
 // sendToGlobalLeader sends acknowledgements on two paths: a write waits for the slowest holder, so
 // neither a lost packet nor a paused collector may delay them.
 func (h *Host) sendToGlobalLeader(batch *leaderBatch) {
-	var collectors []kv.NodeID
-	for _, node := range h.listCollectorCandidates() {
-		if len(collectors) < collectorCount && h.Transport.IsReachable(node) {
-			collectors = append(collectors, node)
-		}
-	}
-	if len(collectors) < collectorCount {
+	collectors := h.selectCollectors(h.getCollectorCandidates())
+	if collectors == nil {
 		h.deliverBatch(batch, transport.Log, transport.LogAlternate)
 		return
 	}
@@ -123,6 +135,7 @@ func (h *Host) flushCollected() {
 }
 
 func (h *Host) deliverBatch(batch *leaderBatch, classes ...transport.Class) {
+	h.sendToSubscribers(batch.witnessReports)
 	h.Router.ConnectToStandbys(transport.Log)
 	if leader := h.getGlobal().getLeaderHint(); leader != 0 {
 		payload := codec.Append(nil, batch)

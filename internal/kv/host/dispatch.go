@@ -32,6 +32,12 @@ func (h *Host) registerHandlers() {
 	handleMessage(h, protocol.MethodReportProgress, func(_ transport.Request, progress *groupProgress) {
 		h.progress.mergeProgress(*progress)
 	})
+	handleMessage(h, protocol.MethodSubscribeToReports, func(request transport.Request, received *subscription) {
+		h.receiveSubscription(request.From, received.region)
+	})
+	handleMessage(h, protocol.MethodPublishReports, func(_ transport.Request, reports *reportList) {
+		h.receiveSubscribedReports(*reports)
+	})
 	handleMessage(h, protocol.MethodFindEnded, func(request transport.Request, transactions *protocol.TxnList) {
 		if registry := h.registry.Load(); registry != nil {
 			*transactions = (*registry).FilterEnded(*transactions)

@@ -82,3 +82,20 @@ func (h *Host) hasLocalParticipant(record *protocol.CommitRecord) bool {
 		return group != nil && group.Partition.Home == h.Region && view.LimitsFrontier(group)
 	})
 }
+
+// observeExportLag follows each global entry.
+func (h *Host) observeExportLag() {
+	isLagging := false
+	if h.GetTopology().GetExportPolicy(h.Region).EnforcedLosses > 0 {
+		isLagging = h.exportLag.Observe(h.GetLoggedFrontier(h.Region), h.Clock.Now())
+	}
+	h.isExportLagging.Store(isLagging)
+}
+
+// mustPauseForExport reports whether moves and bulk writes must add nothing to the log of a group of this node's
+// region. They could send it faster than its witnesses receive it, which would delay every commit that involves the region.
+func (h *Host) mustPauseForExport(id kv.GroupID) bool {
+	view := h.GetTopology()
+	group := view.Groups[id]
+	return h.isExportLagging.Load() && group != nil && view.LimitsFrontier(group)
+}

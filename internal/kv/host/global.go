@@ -89,6 +89,7 @@ func (h *Host) publishGlobalEntry(applied global.AppliedEntry) {
 	if slices.ContainsFunc(applied.Records, h.hasLocalParticipant) {
 		h.noteExportWait()
 	}
+	h.observeExportLag()
 	if applied.NeedsAcknowledgement {
 		h.sendAcknowledgement(true)
 	}
@@ -196,6 +197,11 @@ func (h *Host) ReleaseReadLease() {
 
 // GetGlobalDecided returns the timestamp through which this node knows all global commits.
 func (h *Host) GetGlobalDecided() hlc.Timestamp { return h.globalDecided.Get() }
+
+// AwaitGlobalDecided waits until GetGlobalDecided has reached timestamp, or ctx ends.
+func (h *Host) AwaitGlobalDecided(ctx context.Context, timestamp hlc.Timestamp) error {
+	return h.globalDecided.await(ctx, timestamp, nil)
+}
 
 // WatchAnnouncement is global.Holder.WatchAnnouncement.
 func (h *Host) WatchAnnouncement(txn protocol.TxnID) *global.AnnouncementWatch {

@@ -1,10 +1,12 @@
 package host
 
 import (
+	"context"
 	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"regionsql/internal/base/eventloop"
 	"regionsql/internal/hlc"
@@ -47,6 +49,23 @@ func (h *horizon) wait(timestamp hlc.Timestamp, resume func()) bool {
 		h.waiters = slices.Insert(h.waiters, h.countWaitersThroughLocked(timestamp), horizonWaiter{timestamp, resume})
 	}
 	return true
+}
+
+// await blocks until the horizon reaches timestamp, or ctx ends. It calls onPoll, unless nil, at each pollInterval.
+func (h *horizon) await(ctx context.Context, timestamp hlc.Timestamp, onPoll func()) error {
+	// The poll also serves a caller that wait has refused, or that reset has resumed.
+	const pollInterval = 250 * time.Millisecond
+	advanced := eventloop.NewSignal()
+	h.wait(timestamp, advanced.Notify)
+	for h.Get() < timestamp {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if !advanced.WaitOrCancel(ctx, nil, pollInterval) && onPoll != nil {
+			onPoll()
+		}
+	}
+	return nil
 }
 
 func (h *horizon) advance(timestamp hlc.Timestamp) {

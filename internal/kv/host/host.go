@@ -75,8 +75,13 @@ type Host struct {
 	holder        *global.Holder
 	collector     collector
 	// exports follows the global replica, after the topology.
-	exports   atomic.Pointer[frontier.State]
-	witnesses localWitnesses
+	exports     atomic.Pointer[frontier.State]
+	witnesses   localWitnesses
+	watcher     frontierWatcher
+	subscribers subscriberSet
+	// exportLag belongs to observeExportLag, which sets isExportLagging.
+	exportLag       frontier.LagMonitor
+	isExportLagging atomic.Bool
 	// wan paces the bulk writes of this node's leaders, and preloadingByteCount is the size of those that wait.
 	wan                 *background.WANBucket
 	preloadingByteCount atomic.Int64
@@ -105,6 +110,8 @@ func NewHost(config Config) *Host {
 	h.globalDecided.scheduler = h.Transport.GetScheduler()
 	h.exports.Store(new(frontier.State))
 	h.witnesses.progress = frontier.Progress{}
+	h.watcher.progress, h.watcher.regions = frontier.Progress{}, map[kv.RegionID]*watchedFrontier{}
+	h.subscribers.expiries = map[subscriber]time.Time{}
 	h.replicas.Store(&map[kv.GroupID]*Replica{})
 	h.global.Store(h.newReplica(&topology.Group{ID: kv.GlobalGroup}))
 	h.Router = router.New(router.Config{

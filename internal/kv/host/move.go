@@ -40,7 +40,7 @@ func (h *Host) newMover(planned topology.Move) (*move.Mover, error) {
 	source := moveSource{r, r.regional.NewOutgoingMove(planned)}
 	return &move.Mover{
 		Move: planned, Leader: source, Router: h.Router, Logger: h.Logger, MaxOffset: h.Clock.MaxOffset(),
-		CPU: h.Engine.CPU,
+		CPU: h.Engine.CPU, MustPause: h.mustPauseForExport,
 	}, nil
 }
 

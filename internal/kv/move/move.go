@@ -68,6 +68,8 @@ type Mover struct {
 	CPU    *background.CPUBucket
 	// MaxOffset bounds the difference between any two clocks.
 	MaxOffset time.Duration
+	// MustPause reports whether a copy or a purge must wait before its next step in a group.
+	MustPause func(kv.GroupID) bool
 
 	copiedRowCount  int
 	levelStartTimes [regional.FreezeAllPrepares + 1]time.Time
@@ -157,7 +159,16 @@ func (m *Mover) PurgeGroup(ctx context.Context, group kv.GroupID) error {
 			return err
 		}
 		resume = response.Pages[0].Boundary
-		err = m.CPU.Wait(ctx, maxMovePageRows*moveCostPerRow)
+		err = m.pauseBetweenPages(ctx, group, maxMovePageRows*moveCostPerRow)
+	}
+	return err
+}
+
+// pauseBetweenPages follows a step in group that has taken cost from the CPU bucket.
+func (m *Mover) pauseBetweenPages(ctx context.Context, group kv.GroupID, cost time.Duration) error {
+	err := m.CPU.Wait(ctx, cost)
+	for err == nil && m.MustPause(group) {
+		err = ctxtime.Sleep(ctx, catchUpInterval)
 	}
 	return err
 }
@@ -175,7 +186,7 @@ func (m *Mover) copyRows(ctx context.Context) error {
 			break
 		}
 		lastDuration = time.Since(start)
-		err = errors.Join(err, m.CPU.Wait(ctx, cost-lastDuration))
+		err = errors.Join(err, m.pauseBetweenPages(ctx, m.Target, cost-lastDuration))
 	}
 	return err
 }

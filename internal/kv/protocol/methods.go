@@ -52,6 +52,9 @@ const (
 	MethodBreakLockWaits
 	// MethodReportProgress is a message with the timestamps that the sender's read replicas have reached.
 	MethodReportProgress
+	// MethodSubscribeToReports is a message that asks for the witnesses' reports about a region, by MethodPublishReports.
+	MethodSubscribeToReports
+	MethodPublishReports
 	transactionMethodLimit
 )
 

@@ -26,7 +26,11 @@ func (t *transaction) Commit(ctx context.Context) error {
 		if err := t.verifyStaleReads(ctx); err != nil {
 			return err
 		}
-		return t.verifyRequiredLocks(ctx)
+		if err := t.verifyRequiredLocks(ctx); err != nil {
+			return err
+		}
+		t.Rollback()
+		return t.awaitDurableReads(ctx)
 	}
 	stagedWrites, err := t.prepareToCommit(ctx)
 	if err != nil {
@@ -109,6 +113,9 @@ func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites 
 		if state == commit.Planning {
 			event.Plan = t.partitionByGroup(stagedWrites)
 			c.participants = event.Plan.Participants
+			if t.durability.isRequired {
+				event.Err = t.gateway.checkRegionDurability(c.participants)
+			}
 		} else {
 			c.results = c.results[:0]
 			event.Err = c.performEffects(ctx, t, effects)
@@ -127,12 +134,15 @@ func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites 
 		effects = c.machine.Step(&event, now)
 		t.sendNotice(effects.Notice)
 	}
-	c.memory.release()
-	c.memory, c.participants = nil, nil
+	defer c.releaseMemory()
 	switch {
 	case effects.State == commit.Committed:
 		t.statement.stats.Commit = effects.Kind
-		return t.readAtCommit(effects.Timestamp)
+		err := t.readAtCommit(effects.Timestamp)
+		if err == nil && effects.Kind == kv.LocalCommit && t.durability.isRequired {
+			return c.awaitDurableCommit(t, effects.Timestamp)
+		}
+		return err
 	case effects.State == commit.Unknown:
 		return t.gateway.router.NewUnknownOutcomeError(effects.Refusal.Home)
 	case effects.Err != nil:
@@ -140,6 +150,11 @@ func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites 
 	}
 	refusal := &effects.Refusal
 	return t.convertStatus(refusal.Status, refusal.Group, refusal.Home, refusal.Contested)
+}
+
+func (c *committer) releaseMemory() {
+	c.memory.release()
+	c.memory, c.participants = nil, nil
 }
 
 // performEffects runs the operation that effects.State awaits, and appends to c.results. The states that
@@ -186,8 +201,13 @@ func (c *committer) performEffects(ctx context.Context, t *transaction, effects 
 		return c.sendFence(t, effects.Messages[0].Request)
 	case commit.CommitWait, commit.DependencyWait:
 		t.releasePins()
-		if effects.State == commit.CommitWait && t.options.OnDecided != nil {
-			t.options.OnDecided()
+		if effects.State == commit.CommitWait {
+			if err := c.awaitLocalRecord(t, effects.Timestamp); err != nil {
+				return err
+			}
+			if t.options.OnDecided != nil {
+				t.options.OnDecided()
+			}
 		}
 		return g.commitWait(c.outcomeCtx, effects.Timestamp)
 	case commit.ConflictWait:

@@ -42,6 +42,7 @@ func (t *transaction) addDelta(ctx context.Context, escrow *kv.Escrow, ignoresRe
 	if err := t.requestHold(ctx, hold); err != nil {
 		return 0, err
 	}
+	t.recordReadDependency(&hold.call)
 	response := hold.Response
 	if response.Status == protocol.Violated && t.locksReads {
 		// The error shows the exact row, which only a lock keeps from changing until the commit.

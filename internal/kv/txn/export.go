@@ -33,15 +33,31 @@ func (g *Gateway) isExported(id kv.GroupID) bool {
 // prepares of that commit would only delay other transactions.
 func (t *transaction) awaitCurrentFrontier(ctx context.Context, region kv.RegionID) error {
 	for t.gateway.host.IsFrontierStalled(region) {
-		err := t.calls.BackOff(ctx, region)
-		if refusal, isRefusal := errors.AsType[*pgerror.Error](err); isRefusal && refusal.Code == pgerror.RegionUnavailable {
-			refusal.Detail = "The log of one of its groups does not reach other regions, which a cross-region commit needs."
-		}
-		if err != nil {
-			return err
+		if err := t.calls.BackOff(ctx, region); err != nil {
+			return addStallDetail(err)
 		}
 	}
 	return nil
+}
+
+// addStallDetail explains a 58R01 for a region that may well be reachable. It returns err.
+func addStallDetail(err error) error {
+	if refusal, isRefusal := errors.AsType[*pgerror.Error](err); isRefusal && refusal.Code == pgerror.RegionUnavailable {
+		refusal.Detail = "The transaction must survive the loss of that region, but the log of one of its groups " +
+			"does not reach other regions."
+	}
+	return err
+}
+
+// awaitLocalRecord waits until this node has synced the commit record at timestamp (X4). The caller may use what the
+// commit has reserved, such as sequence values, in rows that a recovery of the global group keeps.
+func (c *committer) awaitLocalRecord(t *transaction, timestamp hlc.Timestamp) error {
+	if t.gateway.host.GetGlobalDecided() >= timestamp {
+		return nil
+	}
+	ctx, endWait := t.calls.BeginWait(c.outcomeCtx, t.calls.GetOutcomeDeadline())
+	defer endWait()
+	return t.gateway.host.AwaitGlobalDecided(ctx, timestamp)
 }
 
 // awaitCurrentFrontiers is awaitCurrentFrontier for each region that the planned global attempt depends on.

@@ -113,6 +113,9 @@ func (t *transaction) runReadCalls(ctx context.Context, calls []*call, options r
 		err = t.retryTooOldReads(ctx, calls)
 	}
 	for _, c := range calls {
+		if err == nil {
+			t.recordReadDependency(c)
+		}
 		if !c.IsReusable() {
 			t.session.queryKeys = arena.Arena[byte]{} // A replica may still be using them.
 		}

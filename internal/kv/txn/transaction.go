@@ -85,6 +85,7 @@ type transaction struct {
 	assumedKeys [][]byte
 	// requiredExports holds the arguments of RequireExport.
 	requiredExports protocol.ExportDependencies
+	durability      durabilityState
 	// omitsReads is set once a read-only transaction with a fixed snapshot stops recording.
 	omitsReads bool
 	writes     writeBuffer

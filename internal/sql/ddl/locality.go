@@ -28,6 +28,7 @@ var localityParameters = map[string][]schema.LocalityKind{
 	"region_from":   {schema.RegionalByRow},
 	"read_replicas": {schema.Regional, schema.RegionalByRow},
 	"colocate_with": {schema.Regional, schema.RegionalByRow},
+	"durability":    {schema.Regional, schema.RegionalByRow},
 	"read_lease":    {schema.Global},
 }
 
@@ -89,6 +90,10 @@ func (b *tableBuilder) setParameters(setOptions, resetOptions []*pg_query.Node) 
 		}
 		return isInapplicable
 	})
+	durability := strings.ToLower(b.getParameter("durability", schema.ZoneDurability))
+	if durability != schema.ZoneDurability && durability != schema.RegionDurability {
+		fail(pgerrcode.InvalidParameterValue, `invalid durability "%s"; valid values are: zone, region`, durability)
+	}
 	locality := b.resolveLocality(kind)
 	b.needsRewrite, b.table.Locality = b.needsRewrite || locality != b.table.Locality, locality
 	colocation := b.getParameter("colocate_with", "")

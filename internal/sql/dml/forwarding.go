@@ -60,7 +60,7 @@ func (m *modification) maybeForwardEscrow(b *rowWriter, request *kv.Escrow, err 
 	}
 	isOnlyWrite := b.state.AcceptsCommittedRow && m.escrow.candidates == nil && b.rebuild == nil
 	needsRow := m.hasReturning || m.escrow.fallibleGuards != nil
-	if isOnlyWrite && !needsRow && request.IsRepeatable() {
+	if isOnlyWrite && !needsRow && request.IsRepeatable() && !b.layout.Table.IsRegionDurable() {
 		target.EncodedEscrow = codec.Append(make([]byte, 0, typicalEscrowBytes), request)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
 
@@ -47,6 +48,9 @@ var Definitions = []Definition{
 	{Name: "client_min_messages", DefaultValue: "notice",
 		apply: acceptOneOf("debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice",
 			"warning", "error")},
+	// With "region" the loss of a region loses no acknowledged commit. That is not the default because each local commit
+	// then takes a round trip to the nearest region, and needs three regions (journal/design/export-frontier.md).
+	{Name: "commit_durability", DefaultValue: schema.ZoneDurability, apply: applyDurability},
 	{Name: "DateStyle", DefaultValue: "ISO, MDY", apply: applyDateStyle, IsReported: true},
 	{Name: "default_transaction_isolation", DefaultValue: "serializable", apply: applyIsolation},
 	{
@@ -209,6 +213,12 @@ func acceptOnly(name, canonical, synonyms string) applyFunc {
 func applyIsolation(target *Values, value string) (string, error) {
 	_, err := acceptOneOf(isolationLevels...)(target, value)
 	return isolationLevels[0], err
+}
+
+func applyDurability(target *Values, value string) (string, error) {
+	canonical, err := acceptOneOf(schema.ZoneDurability, schema.RegionDurability)(target, value)
+	target.IsRegionDurable = canonical == schema.RegionDurability
+	return canonical, err
 }
 
 func acceptFlag(getField func(*Values) *bool) applyFunc {

@@ -46,7 +46,7 @@ type Values struct {
 	MemoryLimit                              int64
 	HasISOIntervals, IsDayFirst              bool
 	IsDeferrableByDefault                    bool
-	IsLocalOnly                              bool
+	IsLocalOnly, IsRegionDurable             bool
 	ConstraintModes                          exec.ConstraintModes
 	FloatDigitsDropped                       int
 	IsReadOnlyByDefault, HasAdmissionControl bool
