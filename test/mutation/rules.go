@@ -30,4 +30,5 @@ var mutations = slices.Concat(
 	sqlHistoryMutations,
 	functionMutations,
 	recoveryMutations,
+	frontierMutations,
 )

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/frontier"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/replica"
 	"regionsql/internal/kv/replica/replicatest"
@@ -15,6 +16,8 @@ func FuzzDecodeEntry(f *testing.F) {
 	replicatest.FuzzEntries(f, new(Machine),
 		&commitCommand{record: record, writes: []protocol.Write{{Key: kv.SchemaVersionKey, Value: kv.NewRow(nil)}}},
 		&Report{Node: 1, Resolved: replica.Watermarks{2: 6}},
+		&frontierCommand{frontier.Regions{1: {Frontier: 4, Required: 3}}},
+		&recoveryCommand{[]kv.GroupID{2}, 9},
 		&leaseCommand{[]holderID{{1, 7}}, 8},
 		&announcement{txn: txn, spans: []kv.Span{kv.PrefixSpan(kv.SchemaVersionKey)}},
 	)

@@ -26,6 +26,9 @@ func (r *Replica) serveStage(request *protocol.StageRequest, responder protocol.
 	r.mutex.RUnlock()
 	if status == protocol.OK && r.host.mustPauseForExport(request.Group) {
 		status = protocol.Throttled
+		if r.host.IsFrontierStalled(r.host.Region) {
+			status = protocol.NotReady // Unlike throttling, this counts against the unavailable timeout.
+		}
 	}
 	if status != protocol.OK {
 		r.refuse(responder, status)

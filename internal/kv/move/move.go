@@ -164,9 +164,14 @@ func (m *Mover) PurgeGroup(ctx context.Context, group kv.GroupID) error {
 	return err
 }
 
+var errExportLags = errors.New("the logs of the region reach other regions too slowly")
+
 // pauseBetweenPages follows a step in group that has taken cost from the CPU bucket.
 func (m *Mover) pauseBetweenPages(ctx context.Context, group kv.GroupID, cost time.Duration) error {
 	err := m.CPU.Wait(ctx, cost)
+	// The timeout bounds the changes that the source remembers meanwhile.
+	ctx, cancel := context.WithTimeoutCause(ctx, moveStepTimeout, errExportLags)
+	defer cancel()
 	for err == nil && m.MustPause(group) {
 		err = ctxtime.Sleep(ctx, catchUpInterval)
 	}

@@ -1,6 +1,7 @@
 package txn_test
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -50,6 +51,8 @@ type testNode struct {
 	engine  *storage.Engine
 	host    *host.Host
 	gateway *txn.Gateway
+	// view, if set, replaces the topology of the cluster, and follows the global log.
+	view atomic.Pointer[topology.Topology]
 }
 
 type testCluster struct {
@@ -116,7 +119,8 @@ func (c *testCluster) startNode(member *topology.Node, skew time.Duration) {
 	node.host = host.NewHost(host.Config{
 		Node: member.ID, Region: member.Region, Clock: node.clock, Engine: engine,
 		Transport: transporttest.Start(c.TB, c.network, member.ID, node.clock), Logger: slog.New(slog.DiscardHandler),
-		GetTopology: c.getTopology, MergeTopology: func(...topology.Record) {},
+		GetTopology:    func() *topology.Topology { return cmp.Or(node.view.Load(), c.getTopology()) },
+		MergeTopology:  node.mergeTopology,
 		OnStorageError: func(err error) { c.Error(err) }, DeriveKey: useRecipeAsKey,
 	})
 	node.gateway = txn.NewGateway(txn.Config{Host: node.host, MemoryBudgetBytes: 8 << 10})

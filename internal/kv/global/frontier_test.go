@@ -1,0 +1,60 @@
+package global
+
+import (
+	"slices"
+	"testing"
+
+	"regionsql/internal/base/codec"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/frontier"
+	"regionsql/internal/storage"
+	"regionsql/internal/topology"
+)
+
+// The witness has more of the lost region's log than the surviving global log accounts for.
+func TestX5GlobalRecoveryFreezesTheFrontierAcrossARestart(t *testing.T) {
+	const lostRegion, witnessNode = 1, 2
+	view := (&topology.Topology{Regions: []string{"lost", "surviving"}}).Merge(
+		&topology.Node{ID: witnessNode, Region: 2},
+		&topology.Group{
+			ID: participantGroup, Partition: kv.Partition{Home: lostRegion},
+			Voters: []kv.NodeID{1}, Witnesses: []kv.NodeID{witnessNode},
+		})
+	leader := newTestLeader(t)
+	leader.getTopology = func() *topology.Topology { return view }
+	expectFrontier := func(reported, expected hlc.Timestamp) {
+		t.Helper()
+		witness := frontier.Witness{Group: participantGroup, Node: witnessNode}
+		leader.ReceiveWitnessReports([]frontier.Report{{Witness: witness, Closed: reported}})
+		logEntry(t, leader, reported+10)
+		logEntry(t, leader, reported+20)
+		if actual := leader.GetExports().Regions[lostRegion].Frontier; actual != expected {
+			t.Errorf("the frontier is %d after a report of %d, expected %d", actual, reported, expected)
+		}
+	}
+	expectFrontier(100, 100)
+
+	leader.StopLeading()
+	for range 2 {
+		entry, err := leader.DecodeEntry(EncodeRecoveryEntry([]kv.GroupID{participantGroup}, 190))
+		if err != nil {
+			t.Fatal(err)
+		}
+		leader.ApplyEntry(entry, leader.AppliedIndex+1, 0)
+	}
+	checkpoint := leader.CaptureCheckpoint()
+	if err := leader.Load(storage.State{Index: checkpoint.Index, Checkpoint: codec.Append(nil, checkpoint)}); err != nil {
+		t.Fatal(err)
+	}
+	leader.StartLeading(200)
+	expectFrontier(200, 100)
+	logged := leader.GetExports()
+	if !slices.Equal(logged.LostPeriods, []frontier.LostPeriod{{After: 120, Through: 190}}) ||
+		!logged.IsFrozenByGlobalRecovery(view, lostRegion) {
+		t.Errorf("got %+v, expected a frozen region and the lost period from 120 to 190", logged)
+	}
+
+	view = view.Merge(&topology.RecoveryPoint{Group: participantGroup, Timestamp: 100, DiscardedThrough: 250})
+	expectFrontier(300, 300)
+}
