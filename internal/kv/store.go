@@ -228,6 +228,9 @@ type Txn interface {
 	// loss of its regions. That wait holds no lock. It ends in 40003, or in 58R01 for a transaction without writes. A
 	// commit with a participant that no frontier covers fails with 55000.
 	RequireRegionDurability()
+	// AwaitDurableReads waits until what the transaction has read would survive the loss of its regions. It ignores rows
+	// that no frontier covers, and bounded-stale reads, which a cut-off region must serve.
+	AwaitDurableReads(ctx context.Context) error
 	// ExcludeHolds makes later exclusive locks wait for cross-region holds, which could commit under them (S16).
 	// That ends with the first lock on a hot row, whose other writers such a wait would stop.
 	ExcludeHolds()

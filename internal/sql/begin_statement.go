@@ -55,6 +55,7 @@ func (s *Session) beginStatement(options kv.TxnOptions, writes bool, staleness t
 		t.writers.add(&s.currentStep)
 	}
 	s.applyLocalOnly()
+	s.execution.IsRegionDurable = s.settings.IsRegionDurable
 	s.execution.Timeouts = s.getStatementOptions(0)
 	s.execution.MayForward = isFirst && options.Forwardable && !s.settings.IsLocalOnly
 	s.execution.Txn.BeginStatement(t.statementOptions)

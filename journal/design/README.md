@@ -7,6 +7,7 @@
 | [Fences, rounds and watermarks](commit-protocol.md) | Where the commit protocols save a log write or a message, and their state machine |
 | [State machines and a host in place of one replica package](core-layout.md) | Separating protocol logic from I/O |
 | [Cross-region commit: the global log, or two-phase commit between the regions](direct-commit.md) | Both designs compared on the shop |
+| [The export frontier, and commits that survive their region](export-frontier.md) | Where global commits wait for other regions to have a log, and what that costs |
 | [One deadline for a statement](statement-deadline.md) | What counts toward `unavailable_timeout` |
 | [Guards are reads](guards-are-reads.md) | How stock was oversold, and the rule that prevents it |
 | [Reads below prepares](reads-below-prepares.md) | When a query need not wait for a commit, with a proof |

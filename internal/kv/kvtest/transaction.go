@@ -148,6 +148,8 @@ func (t *transaction) tryLock(key string, willWait bool) (<-chan struct{}, error
 // ExemptFromBudget implements kv.Txn.
 func (t *transaction) ExemptFromBudget() {}
 
+func (t *transaction) AwaitDurableReads(context.Context) error { return nil }
+
 func (t *transaction) RequireRegionDurability() {}
 
 func (t *transaction) RequireExport(kv.RegionID, hlc.Timestamp) {}

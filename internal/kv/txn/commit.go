@@ -26,11 +26,11 @@ func (t *transaction) Commit(ctx context.Context) error {
 		if err := t.verifyStaleReads(ctx); err != nil {
 			return err
 		}
-		if err := t.verifyRequiredLocks(ctx); err != nil {
+		if err := t.verifyRequiredLocks(ctx); err != nil || !t.durability.isRequired {
 			return err
 		}
 		t.Rollback()
-		return t.awaitDurableReads(ctx)
+		return t.AwaitDurableReads(ctx)
 	}
 	stagedWrites, err := t.prepareToCommit(ctx)
 	if err != nil {

@@ -89,10 +89,9 @@ func (c *committer) awaitDurableCommit(t *transaction, timestamp hlc.Timestamp) 
 	return err
 }
 
-// awaitDurableReads ends a region-durable transaction without writes. It ignores the rows that no frontier covers, and
-// bounded-stale reads, which a cut-off region must serve.
-func (t *transaction) awaitDurableReads(parent context.Context) error {
-	if !t.durability.isRequired || t.isStale() {
+// AwaitDurableReads implements kv.Txn.
+func (t *transaction) AwaitDurableReads(parent context.Context) error {
+	if t.isStale() {
 		return nil
 	}
 	host := t.gateway.host

@@ -35,7 +35,6 @@ func (m *modification) updateInEscrow(b *rowWriter, emit func() error) (rowCount
 	case result == kv.EscrowViolated:
 		return 0, false, m.findViolation(e, b, request, row)
 	}
-	b.applyDurability()
 	if b.tracksRows {
 		b.writtenRows.add(request.Key)
 	}

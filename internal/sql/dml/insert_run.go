@@ -30,6 +30,7 @@ func (n *insertion) Start(s *exec.State, step *exec.MutationStep) error {
 	}
 	run := n.getRun(s)
 	run.attach(n.getBatch(s))
+	run.applyDurability()
 	run.proposed.reset()
 	run.rowIndex, run.isExhausted, run.position = 0, false, 0
 	run.readsAhead = !step.InputWrites || !n.hasOrderedEvents()

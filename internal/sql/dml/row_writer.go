@@ -42,8 +42,17 @@ type rowChange struct {
 	isAction, isRewrite bool
 }
 
+// applyDurability accompanies each change of a row, and each statement on the table: one that changes nothing may
+// tell its client that an earlier attempt has committed.
+func (w *rowWriter) applyDurability() {
+	if w.table.IsRegionDurable() && !w.isBackfill {
+		w.state.Txn.RequireRegionDurability()
+	}
+}
+
 // write checks one change and buffers its writes. It completes change.newRow in place.
 func (w *rowWriter) write(change rowChange) error {
+	w.applyDurability()
 	if change.newRow != nil {
 		if err := w.completeRow(&change); err != nil {
 			return err

@@ -90,6 +90,7 @@ func (m *modification) Start(s *exec.State, step *exec.MutationStep) error {
 	}
 	run := exec.GetLocal[modificationRun](s, m.runLocal)
 	run.attach(m.getBatch(s))
+	run.applyDurability()
 	// The mutation that RETURNING reads could change a row whose escrow request is already queued.
 	run.triesEscrow, run.source = m.escrow != nil && (m.escrow.candidates == nil || !step.ReturningWrites), nil
 	return nil

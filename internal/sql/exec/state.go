@@ -76,6 +76,8 @@ type Context struct {
 	BeforeRemoteRead func(key []byte) error
 	// MayForward lets the statement end with a *kv.ForwardError, whatever it has locked.
 	MayForward bool
+	// IsRegionDurable stands for commit_durability = 'region'.
+	IsRegionDurable bool
 	// GuessHome returns the home in which a key of index has existed recently, other than the one that key names,
 	// or else kv.GlobalHome. It is set if MayForward is.
 	GuessHome func(index *table.Index, key []byte) kv.RegionID

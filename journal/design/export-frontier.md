@@ -1,0 +1,29 @@
+# The export frontier, and commits that survive their region
+
+## Problem
+
+A region was destroyed under load while one of its copies lagged by 12 s. The recovery reported success, and left 193 of 600 balances in disagreement with
+their ledger. The global log had committed transactions whose regional parts, or whose reads, had never left the region. No recovery can reconstruct those.
+So the global log now waits for them (X1, X2 and X5 in docs/safety-rules.md).
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Where are F and `Required` logged? | In one command at the end of each entry. An entry is atomic, so the order within it does not matter. | In each commit record: a new stored format for the most frequent command, and about 20 bytes more per commit on every node. |
+| When does the leader compute F? | Once per entry. | At each report. A resumed commit waits for the next entry anyway, and takes the same timestamp in it. |
+| How is the freeze stored? | It is derived: a region is frozen while it has a lost group without a `RecoveryPoint` record. | A flag that a command sets and another clears. It could disagree with the fence, and a second recovery of the region would need a counter. |
+| What does a new group count as? | As exported through the timestamp of its assignment, which each replica notes as it applies that commit. | Relying on the cap of F alone. That was our first guess. F passes the group's last report before the assignment, so a loss just afterwards gave T < `Required`: a refusal within k. |
+| Which watermark waits? | The oldest of each group. Newer ones are dropped, and sent again later. | The newest. With a lag above the reports' interval of 1 s, none would ever be logged. |
+| What does a publication depend on? | A period: from the start of its work to the uncertainty limit at its end. | One timestamp. Work that began before a recovery and ended after it would pass, although a part of it was discarded. Making every schema change wait for all regions would stop DDL during any cut. |
+| How does a gateway learn F? | It subscribes to the nodes that send reports to the global leader, and computes F. | The logged F. It adds the trip to the global leader, its quorum and the way back: 200 to 300 ms in the default topology, by calculation. |
+| What does a region-durable query wait for? | The newest change that it has read, or else the time at which versions are flushed and lose their timestamps. | Its snapshot, which costs every query a round trip. |
+
+The documented retry after `40003` takes `23505` as proof that the first attempt committed. That makes the error an acknowledgement, so a region-durable
+transaction waits before it reports one.
+
+## Costs that remain
+
+- One group without a leader stops every global commit that involves its region. A timeout that ignored the group would bring the partial transactions back.
+- While a frontier stalls, no watermark of its region is logged. So all its groups keep the outcomes of their multi-group commits in memory, as they already did
+  for commits with a leaderless participant.
