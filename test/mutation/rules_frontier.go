@@ -20,6 +20,8 @@ var frontierMutations = []mutation{
 	{"kv/txn", "TestX2PublicationWaitsForEarlierWork", "kv/txn/commit_plan.go", "plan.After = t.requiredExports", ""},
 	{"kv/txn", "TestX4CommitIsAcknowledgedOnlyOnceTheGatewayHasItsRecord", "kv/txn/export.go",
 		"t.gateway.host.GetGlobalDecided() >= timestamp", "true"},
+	{"kv/txn", "TestX4ForwardedStatementWaitsForTheReservationsOfItsGateway", "kv/txn/gateway.go",
+		"g.host.GetGlobalDecided() < request.LastGlobalWrite", "false"},
 	{"kv/txn", "TestX5FenceFreezesTheFrontierUntilItsRecoveryPointIsStored", "kv/frontier/state.go",
 		"view.IsFenced(group.ID) || ", ""},
 	{"kv/txn", "TestX5FenceFreezesTheFrontierUntilItsRecoveryPointIsStored", "kv/global/report.go",
@@ -31,7 +33,7 @@ var frontierMutations = []mutation{
 	{"kv/txn", "TestX5DiscardedDurableCommitIsNotAcknowledged", "kv/txn/durability.go",
 		"!host.GetTopology().HasDiscarded(host.Region, timestamp, timestamp)", "true"},
 	{"kv/txn", "TestX6CommitWaitsForNoUnexportedGroupAndNoRegionWithoutToleratedLosses", "kv/txn/export.go",
-		" && group.ExportState != topology.Unexported", ""},
+		"!= topology.Unexported", "<= topology.Unexported"},
 	{"kv/txn", "TestDurableQueryWaitsOnlyForUnexportedChanges", "kv/txn/durability.go",
 		"d.lastChange = max(d.lastChange, answered.Response.LastChange)", ""},
 }

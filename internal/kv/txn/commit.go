@@ -107,12 +107,13 @@ func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites 
 		Priority: t.getPriority(),
 	})
 	var now hlc.Timestamp
+	hasGlobalWrites := false
 	for !effects.State.IsFinal() {
 		var event commit.Event
 		state := effects.State
 		if state == commit.Planning {
 			event.Plan = t.partitionByGroup(stagedWrites)
-			c.participants = event.Plan.Participants
+			c.participants, hasGlobalWrites = event.Plan.Participants, len(event.Plan.GlobalWrites) > 0
 			if t.durability.isRequired {
 				event.Err = t.gateway.checkRegionDurability(c.participants)
 			}
@@ -138,6 +139,9 @@ func (c *committer) runCommit(ctx context.Context, t *transaction, stagedWrites 
 	switch {
 	case effects.State == commit.Committed:
 		t.statement.stats.Commit = effects.Kind
+		if hasGlobalWrites {
+			t.gateway.recordGlobalWrite(effects.Timestamp)
+		}
 		err := t.readAtCommit(effects.Timestamp)
 		if err == nil && effects.Kind == kv.LocalCommit && t.durability.isRequired {
 			return c.awaitDurableCommit(t, effects.Timestamp)

@@ -60,6 +60,12 @@ func (c *committer) awaitLocalRecord(t *transaction, timestamp hlc.Timestamp) er
 	return t.gateway.host.AwaitGlobalDecided(ctx, timestamp)
 }
 
+func (g *Gateway) recordGlobalWrite(timestamp hlc.Timestamp) {
+	for last := g.lastGlobalWrite.Load(); last < int64(timestamp); last = g.lastGlobalWrite.Load() {
+		g.lastGlobalWrite.CompareAndSwap(last, int64(timestamp))
+	}
+}
+
 // awaitCurrentFrontiers is awaitCurrentFrontier for each region that the planned global attempt depends on.
 func (c *committer) awaitCurrentFrontiers(ctx context.Context, t *transaction) error {
 	for _, participant := range c.participants {

@@ -1,6 +1,7 @@
 package txn_test
 
 import (
+	"context"
 	"strconv"
 	"strings"
 	"testing"
@@ -200,6 +201,22 @@ func TestX4CommitIsAcknowledgedOnlyOnceTheGatewayHasItsRecord(t *testing.T) {
 		c.expectWaiting(committed, time.Second)
 		c.logs[kv.GlobalGroup].setStalled(false, 4)
 		c.expectCode(<-committed, "")
+	})
+}
+
+func TestX4ForwardedStatementWaitsForTheReservationsOfItsGateway(t *testing.T) {
+	runCluster(t, nil, func(c *testCluster) {
+		c.nodes[4].gateway.SetForwardHandler(func(_ context.Context, request []byte) []byte { return request })
+		c.logs[kv.GlobalGroup].setStalled(true, 4)
+		c.begin(1).put(newKey(kv.UnleasedGlobal, "sequence"), 1).commit()
+		forwarded := startOperation(func() error {
+			_, err := c.nodes[1].gateway.Forward(c.Context(), &kv.ForwardError{Key: keyInW}, kv.StatementOptions{},
+				func() []byte { return []byte("a reserved value") })
+			return err
+		})
+		c.expectWaiting(forwarded, time.Second)
+		c.logs[kv.GlobalGroup].setStalled(false, 4)
+		c.expectCode(<-forwarded, "")
 	})
 }
 

@@ -19,6 +19,7 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/protocol"
@@ -51,6 +52,8 @@ type Gateway struct {
 	fullDisks atomic.Pointer[[]kv.NodeID]
 	// hasSeenCurrentLog is set once the global log has reached the clock.
 	hasSeenCurrentLog atomic.Bool
+	// lastGlobalWrite is protocol.ForwardRequest.LastGlobalWrite.
+	lastGlobalWrite atomic.Int64
 	// ctx bounds the steps of a commit that a client's cancellation must not interrupt.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -125,7 +128,11 @@ func (g *Gateway) serveForward(request transport.Request) {
 func (g *Gateway) runForwarded(caller transport.Request) {
 	var request protocol.ForwardRequest
 	response := protocol.Response{Status: protocol.Unknown}
-	if codec.Decode(caller.Payload, &request) == nil {
+	switch {
+	case codec.Decode(caller.Payload, &request) != nil:
+	case g.host.GetGlobalDecided() < request.LastGlobalWrite:
+		response.Status = protocol.NotReady
+	default:
 		response = protocol.Response{Rows: []kv.Row{(*g.forwardHandler.Load())(g.ctx, request.Statement)}}
 	}
 	codec.EncodeTemporarily(&response, caller.Reply)
@@ -134,20 +141,23 @@ func (g *Gateway) runForwarded(caller transport.Request) {
 // forwardCall implements router.RequestBuilder: each attempt carries the time that the statement has used.
 type forwardCall struct {
 	call
-	router          *router.Router
+	gateway         *Gateway
 	key             []byte
 	encodeStatement func() []byte
 }
 
 func (c *forwardCall) BuildRequest() protocol.Request {
-	return &protocol.ForwardRequest{Group: c.router.RouteKey(c.key), Statement: c.encodeStatement()}
+	return &protocol.ForwardRequest{
+		Group: c.gateway.router.RouteKey(c.key), Statement: c.encodeStatement(),
+		LastGlobalWrite: hlc.Timestamp(c.gateway.lastGlobalWrite.Load()),
+	}
 }
 
 // Forward implements kv.Store.
 func (g *Gateway) Forward(
 	ctx context.Context, target *kv.ForwardError, options kv.StatementOptions, encodeRequest func() []byte,
 ) ([]byte, error) {
-	c := &forwardCall{router: g.router, key: target.Key, encodeStatement: encodeRequest}
+	c := &forwardCall{gateway: g, key: target.Key, encodeStatement: encodeRequest}
 	c.Home, c.Builder, c.IsForwarded = kv.GetPartition(target.Key).Home, c, true
 	options.LockTimeout = 0 // The receiver enforces it.
 	if err := context.Cause(ctx); err != nil {
