@@ -96,9 +96,6 @@ func (w *writer) getBatch(s *exec.State) *batch {
 			// A rewrite makes updates lock that are otherwise concurrent.
 			s.Txn.ExemptFromBudget()
 		}
-		if w.layout.Table.IsRegionDurable() {
-			s.Txn.RequireRegionDurability()
-		}
 		clear(b.serialRecords)
 	}
 	return b

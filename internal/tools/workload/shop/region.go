@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -122,19 +123,39 @@ func (d *regionDriver) openLocalPools(ctx context.Context) (err error) {
 		return err
 	}
 	const readsPerCheckout, writesPerCheckout = productPagesPerCheckout + 3, meanLineCount + 1
-	size := d.computePoolSize(d.rate * readsPerCheckout * (localReadObjective.P99/2 + d.config.ServerQueueTime).Seconds())
+	delay := d.config.ServerQueueTime + d.getExportRoundTrip()
+	size := d.computePoolSize(d.rate * readsPerCheckout * (localReadObjective.P99/2 + delay).Seconds())
 	if d.readPool, err = d.openPool(ctx, cmp.Or(d.config.ReadConnectionCount, size), reads...); err != nil {
 		return err
 	}
-	size = d.computePoolSize(d.rate * writesPerCheckout * (localWriteObjective.P99/4 + d.config.ServerQueueTime).Seconds())
+	size = d.computePoolSize(d.rate * writesPerCheckout * (localWriteObjective.P99/4 + delay).Seconds())
 	d.writePool, err = d.openPool(ctx, cmp.Or(d.config.WriteConnectionCount, size), writes...)
 	return err
 }
 
 func (r *run) isMultiRegion() bool { return len(r.regions) > 1 }
 
+// getExportRoundTrip returns the round trip to the nearest other region if commits wait for that, and otherwise zero.
+func (d *regionDriver) getExportRoundTrip() (nearest time.Duration) {
+	if !strings.EqualFold(d.target.Settings["commit_durability"], "region") {
+		return 0
+	}
+	for _, region := range d.regions {
+		if roundTrip := d.target.RoundTrip(d.name, region); region != d.name {
+			nearest = min(cmp.Or(nearest, roundTrip), roundTrip)
+		}
+	}
+	return nearest
+}
+
 func (d *regionDriver) addLocalSeries() {
-	d.localCheckouts = []*report.Series{d.addSeries(LocalCheckout, localWriteObjective)}
+	writeObjective, readObjective := localWriteObjective, localReadObjective
+	if roundTrip := d.getExportRoundTrip(); roundTrip > 0 {
+		// A fresh query of a row that has just changed waits as long as its writer.
+		writeObjective.P99 = roundTrip + 50*time.Millisecond
+		readObjective = writeObjective
+	}
+	d.localCheckouts = []*report.Series{d.addSeries(LocalCheckout, writeObjective)}
 	d.crossRegionCheckouts = []*report.Series{d.addSeries(CrossRegionCheckout, crossRegionObjective)}
 	for _, name := range ListShapeNames() {
 		// The other shapes may be slower, but must not starve.
@@ -143,10 +164,10 @@ func (d *regionDriver) addLocalSeries() {
 		d.crossRegionCheckouts = append(d.crossRegionCheckouts, d.addSeries(CrossRegionCheckout+" ("+name+")", objective))
 	}
 	d.soldOutCheckout = d.addSeries(SoldOutCheckout, report.Objective{})
-	d.addToCart = d.addSeries(AddToCart, localWriteObjective)
-	d.viewCart = d.addSeries(ViewCart, localReadObjective)
-	d.orderHistory = d.addSeries(OrderHistory, localReadObjective)
-	d.productPage = d.addSeries(ProductPage, localReadObjective)
+	d.addToCart = d.addSeries(AddToCart, writeObjective)
+	d.viewCart = d.addSeries(ViewCart, readObjective)
+	d.orderHistory = d.addSeries(OrderHistory, readObjective)
+	d.productPage = d.addSeries(ProductPage, readObjective)
 	d.categoryPage = d.addSeries(CategoryPage, localReadObjective)
 	d.staleStockRead = d.addSeries(StaleStockRead, localReadObjective)
 }
