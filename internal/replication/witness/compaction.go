@@ -47,10 +47,11 @@ func (s *Store) enforceQuota(quotaBytes int) {
 		return
 	}
 	index, state := largest.batches[len(largest.batches)/2].lastIndex, &largest.accepted
-	if state.release(index) {
-		state.ranges[0].IsContiguous = false
-		s.markDirty(largest)
+	for i := range state.ranges {
+		state.ranges[i].IsContiguous = state.ranges[i].IsContiguous && state.ranges[i].FirstIndex > index
 	}
+	state.release(index)
+	s.markDirty(largest)
 }
 
 func (s *Store) findFirstNeededFrame() (sequence uint64, totalBytes int) {

@@ -98,22 +98,37 @@ func (l *groupLog) putBatch(added batch) {
 }
 
 func (l *groupLog) dropReleasedBatches() {
-	count, _ := l.findBatch(l.synced.ranges[0].FirstIndex)
+	count, _ := l.findBatch(l.synced.getFirstIndex())
 	for _, released := range l.batches[:count] {
 		l.sizeBytes -= int(released.size)
 	}
 	l.batches = l.batches[count:]
 }
 
-// release removes the entries through index, and reports whether that changed the state. The last range stays, as
-// does one that ends at index: its closed timestamp still applies to a checkpoint there.
+// release removes the entries through index, and reports whether that changed the state. The last range stays even if
+// it is empty. So does the one with the reported timestamp, from which a recovery may have to compute T.
 func (r *stateRecord) release(index uint64) (isChanged bool) {
-	for len(r.ranges) > 1 && r.ranges[0].LastIndex < index {
-		r.ranges, isChanged = r.ranges[1:], true
+	reported, lastIndex := r.getProgress().Closed, getLastRange(r.ranges).LastIndex
+	kept := r.ranges[:0]
+	for _, next := range r.ranges {
+		firstIndex := max(next.FirstIndex, min(index, next.LastIndex)+1)
+		isReported := next.IsContiguous && next.Closed == reported
+		isKept := next.LastIndex >= min(index, lastIndex) || isReported
+		isChanged = isChanged || !isKept || firstIndex != next.FirstIndex
+		if next.FirstIndex = firstIndex; isKept {
+			kept = append(kept, next)
+		}
 	}
-	first := &r.ranges[0]
-	if firstIndex := min(index, first.LastIndex) + 1; firstIndex > first.FirstIndex {
-		first.FirstIndex, isChanged = firstIndex, true
-	}
+	r.ranges = kept
 	return isChanged
+}
+
+// getFirstIndex returns the first retained entry, or the next one if there is none.
+func (r *stateRecord) getFirstIndex() uint64 {
+	for _, next := range r.ranges {
+		if next.FirstIndex <= next.LastIndex {
+			return next.FirstIndex
+		}
+	}
+	return getLastRange(r.ranges).FirstIndex
 }

@@ -194,6 +194,25 @@ func TestLogOverItsQuotaIsReportedAndThenShortened(t *testing.T) {
 	expectState(61, 100)
 }
 
+func TestReportedTimestampOutlastsTheEntriesOfItsRange(t *testing.T) {
+	s := openTestStore(t)
+	s.appendEntries(busyGroup, 0, 40)
+	s.appendEntries(busyGroup, 60, 30)
+	for _, step := range []struct {
+		checkpoint uint64
+		expected   []Range
+	}{
+		{41, []Range{{41, 40, 40, true}, {61, 90, 90, false}}},
+		{70, []Range{{71, 90, 90, true}}},
+	} {
+		s.SetCheckpoints(busyGroup, step.checkpoint)
+		<-s.StartSync()
+		if ranges := s.Describe()[busyGroup].Ranges; !slices.Equal(ranges, step.expected) {
+			t.Errorf("got %+v after checkpoint %d, expected %+v", ranges, step.checkpoint, step.expected)
+		}
+	}
+}
+
 func FuzzReplay(f *testing.F) {
 	seed := codec.Append([]byte{kindEntries}, &entriesRecord{group: 2, entries: [][]byte{nil, []byte("entry")}})
 	f.Add(codec.Append(append(seed, kindState), &stateRecord{group: 2, ranges: []Range{{1, 2, 3, true}}}))
