@@ -27,7 +27,7 @@ func newRootCommand() *cobra.Command {
 		Short:        "A multi-region SQL database that speaks the PostgreSQL protocol",
 		SilenceUsage: true,
 	}
-	root.AddCommand(newStartCommand(), newInitCommand(), newNodeCommand(), newRegionCommand())
+	root.AddCommand(newStartCommand(), newInitCommand(), newNodeCommand(), newJobCommand(), newRegionCommand())
 	root.AddCommand(newBackupCommand(), newRestoreCommand())
 	root.AddCommand(newVersionCommand())
 	root.AddCommand(newSimCommand())

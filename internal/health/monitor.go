@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/jobs"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/placement"
@@ -18,6 +19,7 @@ const sampleInterval = 500 * time.Millisecond
 // Config is what a Monitor needs from its node.
 type Config struct {
 	Placement  *placement.Controller
+	Jobs       *jobs.Registry
 	IsDraining func() bool
 	// CheckSchemaReadable makes the read that every statement starts with.
 	CheckSchemaReadable func(context.Context) error

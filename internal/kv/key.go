@@ -56,7 +56,9 @@ const (
 	// TopologyKeyspace, in UnleasedGlobal, holds membership, groups and the range directory.
 	TopologyKeyspace uint32 = 1
 	// SchemaKeyspace holds descriptors and roles in LeasedGlobal, and sequences in UnleasedGlobal.
-	SchemaKeyspace    uint32 = 2
+	SchemaKeyspace uint32 = 2
+	// JobKeyspace, in UnleasedGlobal, holds the records and checkpoints of jobs.
+	JobKeyspace       uint32 = 3
 	FirstUserKeyspace uint32 = 16
 )
 

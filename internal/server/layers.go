@@ -8,6 +8,7 @@ import (
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/health"
 	"regionsql/internal/hlc"
+	"regionsql/internal/jobs"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/txn"
@@ -19,6 +20,7 @@ import (
 	"regionsql/internal/sql/admin"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/table"
+	"regionsql/internal/sql/tablestats"
 	"regionsql/internal/status"
 	"regionsql/internal/storage"
 	"regionsql/internal/topology"
@@ -36,6 +38,7 @@ type layers struct {
 	gateway     *txn.Gateway
 	placement   *placement.Controller
 	recovery    *recovery.Service
+	jobs        *jobs.Registry
 	health      *health.Monitor
 	sqlEngine   *sql.Engine
 	sqlServer   *pgwire.Server
@@ -82,6 +85,7 @@ func (n *instance) startLayers(self *identity) (*layers, error) {
 	n.openGateway(self, l)
 	l.recovery = recovery.NewService(l.placement, self.cluster, n.startInfallibleTask)
 	n.startTask(func() error { return l.recovery.WatchLineage(n.ctx) })
+	n.openJobs(l)
 	n.openHealthMonitor(l)
 	n.openSQL(self, l)
 	l.statusPage = status.NewPage(status.Config{
@@ -218,7 +222,7 @@ func (n *instance) openGateway(self *identity, l *layers) {
 func (n *instance) openHealthMonitor(l *layers) {
 	healthConfig := health.Config{
 		Placement: l.placement, IsDraining: n.isDraining.Load, CheckSchemaReadable: l.checkSchemaReadable,
-		StartTask: n.startInfallibleTask,
+		StartTask: n.startInfallibleTask, Jobs: l.jobs,
 	}
 	if n.Certificates != nil {
 		healthConfig.GetCertificateExpiry = n.Certificates.GetExpiry
@@ -231,20 +235,21 @@ func (n *instance) measureDisk() (freeBytes, totalBytes uint64) {
 	return usage.AvailBytes, usage.TotalBytes
 }
 
-func (l *layers) isGlobalLeader() bool {
-	for _, status := range l.replication.GetStatus() {
-		if status.Group == kv.GlobalGroup {
-			return status.Leader == l.host.Node
-		}
-	}
-	return false
+func (n *instance) openJobs(l *layers) {
+	l.jobs = jobs.NewRegistry(jobs.Config{
+		Store: l.gateway, Router: l.host.Router, Logger: n.Logger, Metrics: n.metrics,
+		EstimateBytes: func(spans []kv.Span, scan func([]kv.Scan) error) (int64, error) {
+			return tablestats.EstimateBytes(spans, scan)
+		},
+	})
+	admin.RegisterRegionJobs(l.jobs, l.placement)
 }
 
 func (n *instance) openSQL(self *identity, l *layers) {
 	l.sqlEngine = sql.NewEngine(sql.Config{
 		Store: l.gateway, NodeID: self.node, Logger: n.Logger, Metrics: n.metrics,
 		Version: n.Version, Cluster: l.health,
-		Transport: n.transport, IsFollower: l.isFollower, IsGlobalLeader: l.isGlobalLeader,
+		Transport: n.transport, IsFollower: l.isFollower, Jobs: l.jobs,
 		ClusterID: self.cluster, ScanStored: l.host.ScanLatestGlobal,
 		GetGlobalFenceTime: func() hlc.Timestamp { return self.registry.Get().GetGlobalFence().Time },
 		Recover: func(ctx context.Context, request sql.RecoveryRequest) error {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"regionsql/internal/replication"
-	"regionsql/internal/sql/admin"
 	"regionsql/internal/topology"
 )
 
@@ -59,7 +58,6 @@ func (n *instance) joinAndServe() error {
 		return nil
 	})
 	n.startInfallibleTask(l.placement.Run)
-	n.startInfallibleTask(func(ctx context.Context) { admin.OpenAddedRegions(ctx, l.placement) })
 	n.startInfallibleTask(l.health.Run)
 	n.startInfallibleTask(func(ctx context.Context) { n.trackFullDisks(ctx, l) })
 	n.startInfallibleTask(func(ctx context.Context) { n.maintainClockAnchor(ctx, l) })

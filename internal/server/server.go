@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regionsql/internal/jobs"
 	"regionsql/internal/kv"
 	"regionsql/internal/placement"
 	"regionsql/internal/recovery"
@@ -115,6 +116,9 @@ func (s *Server) Placement() *placement.Controller {
 	}
 	return nil
 }
+
+// Jobs returns the node's registry of jobs. The node must have started.
+func (s *Server) Jobs() *jobs.Registry { return s.current.Load().running.Load().jobs }
 
 // Store returns the node's gateway. Call it after WaitUntilReady.
 func (s *Server) Store() kv.Store { return s.Placement().Store }

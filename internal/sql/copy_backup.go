@@ -118,7 +118,7 @@ func (s *Session) runRestore(st *step) (completion, error) {
 	if err != nil {
 		return completion{}, err
 	}
-	rowCount, err := backup.Restore(s.execution.Ctx, s.engine.config.Store, input, func(line string) {
+	rowCount, err := backup.Restore(s.execution.Ctx, s.engine.config.Store, s.engine.config.Jobs, input, func(line string) {
 		s.writeNotice("WARNING", pgerror.New(pgerrcode.Warning, "%s", line))
 	})
 	s.engine.config.Logger.Info("restore ended", "user", s.loginRole.Name, "rows", rowCount,

@@ -25,8 +25,10 @@ import (
 
 	"regionsql/internal/admission"
 	"regionsql/internal/hlc"
+	"regionsql/internal/jobs"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/sql/backup"
 	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
@@ -61,8 +63,8 @@ type Config struct {
 	CreateTemporaryFile func() (exec.TemporaryFile, error)
 	// IsFollower reports whether sessions with leader_routing belong on another node.
 	IsFollower func() bool
-	// IsGlobalLeader selects the one node that collects dropped data. If it is nil, this node does.
-	IsGlobalLeader func() bool
+	// Jobs is closed with the engine. If it is nil, this node runs all jobs.
+	Jobs *jobs.Registry
 	// GetTableStatistics, which tests set, replaces the sampled statistics in each compilation.
 	GetTableStatistics func(*schema.Table) *tablestats.Table
 	// ClusterID identifies the cluster in its backups.
@@ -111,10 +113,16 @@ type Engine struct {
 // closed after all of its sessions.
 func NewEngine(config Config) *Engine {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.Jobs == nil {
+		config.Jobs = jobs.NewRegistry(jobs.Config{Store: config.Store, Logger: config.Logger})
+	}
 	e := &Engine{config: config, sessions: map[int32]*Session{}, admission: admission.NewController()}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.initialRegions = config.Store.InitialRegions()
-	e.schemaChanges = ddl.NewManager(config.Store, &e.catalogs, config.Logger, config.IsGlobalLeader)
+	e.schemaChanges = ddl.NewManager(ddl.Config{
+		Store: config.Store, Catalogs: &e.catalogs, Logger: config.Logger, Jobs: config.Jobs, Sessions: jobSessions{e},
+		GetGlobalFenceTime: config.GetGlobalFenceTime,
+	})
 	e.sequences = table.NewSequences(config.Store)
 	e.sequences.GetGlobalFenceTime = config.GetGlobalFenceTime
 	e.tableStatistics = tablestats.NewCollector(config.Store, config.Logger)
@@ -129,7 +137,9 @@ func NewEngine(config Config) *Engine {
 	e.background.Go(func() { e.admission.Run(e.ctx, e.measureQueueDelay) })
 	e.background.Go(e.watchLeadership)
 	e.background.Go(func() { e.tableStatistics.Run(e.ctx, e.readCatalog) })
-	config.Store.SetForwardHandler(e.schemaChanges.WrapForwardHandler(e.serveForwarded))
+	e.schemaChanges.RegisterJobs()
+	backup.RegisterJobs(config.Jobs)
+	config.Store.SetForwardHandler(e.serveForwarded)
 	if config.Transport != nil {
 		config.Transport.Handle(protocol.MethodSignal, e.serveSignal)
 		config.Transport.Handle(protocol.MethodListSessions, e.serveListSessions)
@@ -141,10 +151,10 @@ func NewEngine(config Config) *Engine {
 
 // Close stops the engine's background work.
 func (e *Engine) Close() {
+	e.config.Jobs.Close()
 	e.cancel()
 	e.background.Wait()
 	e.locks.WaitForTasks()
-	e.schemaChanges.Close()
 	e.sequences.Close()
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
 )
 
@@ -17,23 +16,11 @@ const (
 	defaultIndexUpgradeTimeout = 5 * time.Second
 )
 
-// guardOutdatedIndexes requests the upgrade of the catalog's outdated indexes. The planner ignores them meanwhile.
+// guardOutdatedIndexes applies until jobs have upgraded the catalog's outdated indexes. The planner ignores them.
 func (s *Session) guardOutdatedIndexes() {
-	if !s.catalog.HasOutdatedIndexes() {
-		return
-	}
-	s.engine.schemaChanges.RequestIndexUpgrade(s.engine.newUpgradeContext)
-	if s.execution.Txn != nil {
+	if s.catalog.HasOutdatedIndexes() && s.execution.Txn != nil {
 		s.execution.AddKeyChecker(outdatedIndexChecker{s, s.catalog})
 	}
-}
-
-func (e *Engine) newUpgradeContext(catalog *schema.Catalog, relation *schema.Table) *exec.Context {
-	s := e.newProxySession()
-	s.database = catalog.GetDatabase(catalog.GetNamespace(relation.Namespace).Database)
-	s.setCatalog(catalog)
-	s.execution.BeforeRemoteRead = nil
-	return &s.execution
 }
 
 // outdatedIndexChecker keeps statements from an outdated unique index, in which they could miss a duplicate.
@@ -49,6 +36,7 @@ func (c outdatedIndexChecker) CheckKey(key []byte, _ bool) error {
 		return nil
 	}
 	deadline := s.execution.StatementTime.Add(cmp.Or(s.settings.UnavailableTimeout, defaultIndexUpgradeTimeout))
+	s.engine.config.Jobs.WakeCoordinator()
 	for {
 		latest, err := s.engine.readCatalog(s.execution.Ctx, s.getStatementOptions(0))
 		switch {
@@ -61,7 +49,6 @@ func (c outdatedIndexChecker) CheckKey(key []byte, _ bool) error {
 			return pgerror.New(pgerror.RegionUnavailable,
 				`unique index "%s" of an earlier release is still being upgraded`, index.Name)
 		}
-		s.engine.schemaChanges.RequestIndexUpgrade(s.engine.newUpgradeContext)
 		if err := ctxtime.Sleep(s.execution.Ctx, indexUpgradePollInterval); err != nil {
 			return err
 		}

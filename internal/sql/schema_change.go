@@ -31,6 +31,7 @@ func (s *Session) executeSchemaChange(request *ddl.Request) (*ddl.Result, error)
 	}
 	request.UseQueryTables = func(query *exec.Statement) error { return s.useTables(s.listPlanLocks(query)) }
 	request.RunWithTableLocks, request.LockTimeout = s.runJobTransaction, s.settings.LockTimeout
+	request.DescribeSession = s.describeSession
 	start := s.execution.Txn.Savepoint()
 	change, err := s.engine.schemaChanges.Execute(request)
 	switch {

@@ -9,6 +9,7 @@ import (
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/jobs"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/schema"
@@ -83,7 +84,7 @@ func (e *Engine) applySignal(message *signal) signalOutcome {
 		subtle.ConstantTimeCompare(message.cancelKey, target.cancelKey[:]) != 1:
 		return signalDenied
 	case message.terminates:
-		target.Terminate(pgerror.New(pgerrcode.AdminShutdown, "terminating connection due to administrator command"))
+		target.Terminate(jobs.ErrSessionTerminated)
 	default:
 		target.cancelStatement()
 	}

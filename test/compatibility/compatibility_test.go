@@ -105,7 +105,7 @@ func restoreBackup(t *testing.T, fixture *zip.Reader) *servertest.Cluster {
 	cluster := servertest.Start(t, clusterOptions)
 	data, err := fs.ReadFile(fixture, backupName)
 	testutil.RequireNoError(t, err)
-	_, err = backup.Restore(t.Context(), cluster.GetStore(1), bytes.NewReader(data), func(line string) { t.Error(line) })
+	_, err = backup.Restore(t.Context(), cluster.GetStore(1), cluster.GetServer(1).Jobs(), bytes.NewReader(data), func(line string) { t.Error(line) })
 	testutil.RequireNoError(t, err)
 	return cluster
 }

@@ -45,7 +45,7 @@ func copyByBackup(t *testing.T, source *servertest.Cluster, release string) *ser
 	txn.Rollback()
 	source.Kill(source.ListNodes()...)
 	target := servertest.Start(t, clusterOptions)
-	_, err = backup.Restore(t.Context(), target.GetStore(1), &data, func(line string) { t.Error(line) })
+	_, err = backup.Restore(t.Context(), target.GetStore(1), target.GetServer(1).Jobs(), &data, func(line string) { t.Error(line) })
 	testutil.RequireNoError(t, err)
 	return target
 }

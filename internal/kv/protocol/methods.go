@@ -11,6 +11,7 @@ const (
 	firstStatusMethod      transport.Method = 104
 	firstPlacementMethod   transport.Method = 112
 	firstSQLMethod         transport.Method = 128
+	firstJobMethod         transport.Method = 160
 )
 
 // The methods of package replication.
@@ -113,6 +114,17 @@ const (
 	MethodGetUpgradeOrigin
 	// MethodTransferSequenceValue takes an exhausted sequence, and returns a value that the node had reserved, if any.
 	MethodTransferSequenceValue
+	sqlMethodLimit
+)
+
+// The methods of package jobs.
+const (
+	// MethodWakeCoordinator is a message that follows a change of a job's record.
+	MethodWakeCoordinator = firstJobMethod + iota
+	// MethodProcessSpan takes a jobspb.WorkRequest and returns a jobspb.WorkResponse.
+	MethodProcessSpan
+	// MethodProbeJob takes the ID of an attached job, and returns whether the node runs it.
+	MethodProbeJob
 )
 
 // A range that reaches into the next one makes its difference negative, which does not compile.
@@ -120,6 +132,7 @@ const (
 	_ = firstTransactionMethod - replicationMethodLimit
 	_ = firstServerMethod - transactionMethodLimit
 	_ = firstStatusMethod - serverMethodLimit
+	_ = firstJobMethod - sqlMethodLimit
 	_ = firstPlacementMethod - statusMethodLimit
 	_ = firstSQLMethod - placementMethodLimit
 )

@@ -100,7 +100,7 @@ func TestRegionsChangeUnderOpenSessionsAndSurviveRestartAndRestore(t *testing.T)
 func restoreBackup(t *testing.T, input io.Reader, warn func(string), regions ...string) *pgx.Conn {
 	t.Helper()
 	cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1, Regions: regions})
-	_, err := backup.Restore(t.Context(), cluster.GetStore(1), input, warn)
+	_, err := backup.Restore(t.Context(), cluster.GetStore(1), cluster.GetServer(1).Jobs(), input, warn)
 	testutil.RequireNoError(t, err)
 	return cluster.Connect(1)
 }

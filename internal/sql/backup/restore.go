@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/jobs"
+	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/ddl"
 	"regionsql/internal/sql/schema"
@@ -19,6 +21,7 @@ import (
 )
 
 const (
+	restoreKind = "restore"
 	// maxConcurrentBatches hides the latency of commits across regions, and bounds memory.
 	maxConcurrentBatches = 6
 	// maxBatchAttempts bounds the attempts of a batch that is refused or has an unknown outcome.
@@ -37,8 +40,10 @@ type restore struct {
 	store    kv.Store
 	catalogs schema.Cache
 	// relations are those of the backup, with their new storage identifiers.
-	relations   map[schema.OID]*schema.Table
-	reservation *ddl.Reservation
+	relations map[schema.OID]*schema.Table
+	job       *jobs.AttachedJob
+	// homes are those of the batches so far.
+	homes []kv.RegionID
 	// regions and regionGeneration are those of the cluster when the restore began.
 	regions          []string
 	regionGeneration int64
@@ -48,7 +53,7 @@ type restore struct {
 // root keeps its password. After any error but 40003 the cluster is still empty.
 // warn receives the result of Manifest.DescribeMissingRows.
 func Restore(
-	ctx context.Context, store kv.Store, input io.Reader, warn func(line string),
+	ctx context.Context, store kv.Store, registry *jobs.Registry, input io.Reader, warn func(line string),
 ) (rowCount int64, err error) {
 	r := &restore{store: store}
 	if r.reader, err = newReader(input); err != nil {
@@ -57,20 +62,47 @@ func Restore(
 	for _, line := range r.manifest.DescribeMissingRows() {
 		warn(line)
 	}
-	if err := r.editEmptyCatalog(ctx, r.reserveStorage); err != nil {
-		return 0, convertUnknownOutcome(err)
+	defineJob := func(txn kv.Txn) (jobs.Definition, error) {
+		err := r.editEmptyCatalog(ctx, txn, r.reserveStorage)
+		return r.defineJob(), err
 	}
-	if err := ddl.EnsurePartitions(ctx, store, slices.Collect(maps.Values(r.relations)), r.regions); err != nil {
-		return 0, convertUnknownOutcome(err)
-	}
-	err = r.reservation.RenewDuring(ctx, store, func(ctx context.Context) (err error) {
-		rowCount, err = r.loadBatches(ctx)
-		return err
+	isLoaded := false
+	err = registry.RunAttached(ctx, schema.NewRandomID(), defineJob, func(job *jobs.AttachedJob) (err error) {
+		r.job = job
+		if err := ddl.EnsurePartitions(ctx, store, slices.Collect(maps.Values(r.relations)), r.regions); err != nil {
+			return err
+		}
+		if rowCount, err = r.loadBatches(ctx); err != nil {
+			return err
+		}
+		isLoaded = true
+		return job.Finish(ctx, r.homes, func(txn kv.Txn) error { return r.editEmptyCatalog(ctx, txn, r.publishCatalog) })
 	})
-	if err != nil {
+	if !isLoaded {
 		return 0, convertUnknownOutcome(err)
 	}
-	return rowCount, r.editEmptyCatalog(ctx, r.publishCatalog)
+	registry.WakeCoordinator() // The backup may have outdated indexes.
+	return rowCount, err
+}
+
+func (r *restore) defineJob() jobs.Definition {
+	storage := new(jobspb.Storage)
+	for _, relation := range r.relations {
+		storage.Keys = append(storage.Keys, ddl.ListStorage(relation, r.regions)...)
+	}
+	return jobs.Definition{
+		Kind: restoreKind, Owner: schema.RootRoleOID, Payload: storage,
+		Description: "backup of " + r.manifest.SnapshotTime.UTC().Format(time.RFC3339),
+	}
+}
+
+// RegisterJobs lets this node discard the rows of a restore that has failed.
+func RegisterJobs(registry *jobs.Registry) {
+	registry.Register(jobs.Kind{Name: restoreKind, RollBack: func(_ context.Context, txn kv.Txn, job *jobs.Execution) error {
+		var storage jobspb.Storage
+		pgerror.Raise(job.DecodePayload(&storage))
+		return ddl.DiscardStorage(txn, storage.Keys, schema.RootRoleOID, "rows of a failed restore")
+	}})
 }
 
 // convertUnknownOutcome is for the transactions before the last one, which publish nothing.
@@ -91,34 +123,30 @@ func checkRegions(backupRegions, clusterRegions []string) error {
 		strings.Join(clusterRegions, ","), strings.Join(backupRegions, ","))
 }
 
-// editEmptyCatalog commits edit if the cluster has only the objects that it was initialized with.
-func (r *restore) editEmptyCatalog(
-	ctx context.Context, edit func(context.Context, kv.Txn, *schema.Editor) error,
-) error {
-	return kv.RunTransaction(ctx, r.store.NewSession(), kv.TxnOptions{}, func(txn kv.Txn) error {
-		catalog, err := r.catalogs.LockCatalog(ctx, txn)
-		if err != nil {
-			return err
+// editEmptyCatalog saves edit in txn if the cluster has only the objects that it was initialized with.
+func (r *restore) editEmptyCatalog(ctx context.Context, txn kv.Txn, edit func(kv.Txn, *schema.Editor) error) error {
+	catalog, err := r.catalogs.LockCatalog(ctx, txn)
+	if err != nil {
+		return err
+	}
+	for _, descriptor := range catalog.ListDescriptors() {
+		if object := descriptor.GetObject(); object.OID >= schema.FirstUserOID {
+			return pgerror.New(pgerrcode.ObjectNotInPrerequisiteState,
+				`a restore needs an empty cluster, but this one has a role, database, schema or relation "%s"`,
+				object.Name)
 		}
-		for _, descriptor := range catalog.ListDescriptors() {
-			if object := descriptor.GetObject(); object.OID >= schema.FirstUserOID {
-				return pgerror.New(pgerrcode.ObjectNotInPrerequisiteState,
-					`a restore needs an empty cluster, but this one has a role, database, schema or relation "%s"`,
-					object.Name)
-			}
-		}
-		editor := catalog.Edit()
-		editor.ReserveOIDs(r.manifest.Catalog)
-		if err := edit(ctx, txn, editor); err != nil {
-			return err
-		}
-		return editor.Save(txn)
-	})
+	}
+	editor := catalog.Edit()
+	editor.ReserveOIDs(r.manifest.Catalog)
+	if err := edit(txn, editor); err != nil {
+		return err
+	}
+	return editor.Save(txn)
 }
 
 // reserveStorage also renews the identifiers of sequence states: if the backup came from this
 // cluster, the old ones may still await the garbage collector.
-func (r *restore) reserveStorage(_ context.Context, txn kv.Txn, editor *schema.Editor) (err error) {
+func (r *restore) reserveStorage(_ kv.Txn, editor *schema.Editor) error {
 	r.regions, r.regionGeneration = editor.GetRegions(r.store.InitialRegions()), editor.GetRegionGeneration()
 	if err := checkRegions(schema.ListRegionNames(r.manifest.Regions), schema.ListRegionNames(r.regions)); err != nil {
 		return err
@@ -127,8 +155,7 @@ func (r *restore) reserveStorage(_ context.Context, txn kv.Txn, editor *schema.E
 		return errRegionChange
 	}
 	r.relations = map[schema.OID]*schema.Table{}
-	relations := r.manifest.Catalog.FilterTables(nil)
-	for i, original := range relations {
+	for _, original := range r.manifest.Catalog.FilterTables(nil) {
 		relation := schema.Clone(original)
 		relation.Locality.Partition = r.convertPartition(relation.Locality.Partition)
 		relation.Damage = schema.Damage{} // A backup has no entries of an unrepaired index.
@@ -144,10 +171,9 @@ func (r *restore) reserveStorage(_ context.Context, txn kv.Txn, editor *schema.E
 		if relation.Sequence != nil {
 			relation.Sequence.StateID = schema.NewRandomID()
 		}
-		relations[i], r.relations[relation.OID] = relation, relation
+		r.relations[relation.OID] = relation
 	}
-	r.reservation, err = ddl.ReserveStorage(txn, relations, r.regions)
-	return err
+	return nil
 }
 
 // convertPartition finds the home of a partition of the backup by its name. Dropped regions leave gaps between the
@@ -168,9 +194,8 @@ func (r *restore) loadBatches(ctx context.Context) (rowCount int64, err error) {
 		if next, index, err = r.readBatch(); err != nil {
 			break
 		}
-		if index.IsPrimary() {
-			rowCount += int64(len(next.entries))
-		}
+		r.homes = schema.SetMembership(r.homes, r.convertPartition(kv.GetPartition(next.prefix)).Home, true)
+		rowCount += int64(countRows(next, index))
 		tasks.Go(func() error { return r.commitBatch(ctx, next, index) })
 		err = context.Cause(ctx)
 	}
@@ -180,6 +205,14 @@ func (r *restore) loadBatches(ctx context.Context) (rowCount int64, err error) {
 	return rowCount, err
 }
 
+// countRows does not count the entries of secondary indexes.
+func countRows(entries *batch, index *table.Index) int {
+	if !index.IsPrimary() {
+		return 0
+	}
+	return len(entries.entries)
+}
+
 // commitBatch may repeat a transaction whose outcome is unknown, because its writes are idempotent.
 func (r *restore) commitBatch(ctx context.Context, next *batch, index *table.Index) (err error) {
 	target := r.relations[index.Layout.Table.OID].Indexes[slices.Index(index.Layout.Indexes, index)]
@@ -187,7 +220,7 @@ func (r *restore) commitBatch(ctx context.Context, next *batch, index *table.Ind
 	key := kv.AppendIndexPrefix(nil, partition, target.Keyspace, target.StorageID)
 	options := kv.TxnOptions{AllowsOversizedRows: true}
 	for range maxBatchAttempts {
-		err = kv.RunTransaction(ctx, r.store.NewSession(), options, func(txn kv.Txn) (err error) {
+		err = r.job.CommitBatch(ctx, countRows(next, index), options, func(txn kv.Txn) (err error) {
 			txn.BeginStatement(kv.StatementOptions{UnavailableTimeout: batchUnavailableTimeout})
 			for i := 0; i < len(next.entries) && err == nil; i++ {
 				key = append(key[:kv.IndexPrefixLength], next.entries[i].keySuffix...)
@@ -203,7 +236,7 @@ func (r *restore) commitBatch(ctx context.Context, next *batch, index *table.Ind
 	return err
 }
 
-func (r *restore) publishCatalog(ctx context.Context, txn kv.Txn, editor *schema.Editor) error {
+func (r *restore) publishCatalog(txn kv.Txn, editor *schema.Editor) error {
 	if editor.GetRegionGeneration() != r.regionGeneration {
 		return errRegionChange
 	}
@@ -232,7 +265,7 @@ func (r *restore) publishCatalog(ctx context.Context, txn kv.Txn, editor *schema
 			return err
 		}
 	}
-	return r.reservation.Release(ctx, txn)
+	return nil
 }
 
 // getDefaultOIDNumbering returns the numbering of the release that wrote the backup.

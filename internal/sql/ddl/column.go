@@ -205,9 +205,14 @@ func (b *tableBuilder) initializeExistingRows(column *schema.Column) {
 		b.needsOneTransaction = b.needsOneTransaction || !dml.CanFillOnline(value)
 		return
 	}
-	missing := choose(b.statement, func() types.Value { return pgerror.Must(value.Eval(scope.NewState(b.Context))) })
-	if !missing.IsNull() {
-		column.Missing = types.AppendField(kv.NewRow(nil), column.ID, column.Type, missing)
+	encoded := choose(b.statement, func() string {
+		if missing := pgerror.Must(value.Eval(scope.NewState(b.Context))); !missing.IsNull() {
+			return string(types.AppendField(kv.NewRow(nil), column.ID, column.Type, missing))
+		}
+		return ""
+	})
+	if encoded != "" {
+		column.Missing = []byte(encoded)
 	}
 }
 

@@ -17,9 +17,17 @@ import (
 type interleavingStore struct {
 	*kvtest.Store
 	beforeSession atomic.Pointer[func()]
+	// turn admits one call of beforeSession at a time, during which no other transaction starts.
+	turn chan struct{}
+}
+
+func newInterleavingStore(store *kvtest.Store) *interleavingStore {
+	return &interleavingStore{Store: store.NewGateway(kv.PrimaryRegion), turn: make(chan struct{}, 1)}
 }
 
 func (s *interleavingStore) NewSession() kv.Session {
+	s.turn <- struct{}{}
+	defer func() { <-s.turn }()
 	if callback := s.beforeSession.Load(); callback != nil {
 		(*callback)()
 	}
@@ -39,7 +47,7 @@ func TestNoOrphanEscapesOnlineValidation(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				store := kvtest.NewStore()
-				interleaving := &interleavingStore{Store: store.NewGateway(kv.PrimaryRegion)}
+				interleaving := newInterleavingStore(store)
 				writer, changer := connect(t, store), connect(t, interleaving)
 				servertest.Execute(t, writer, `CREATE TABLE t (id int PRIMARY KEY, code int);
 					INSERT INTO t VALUES (1, 10), (2, 99);
@@ -54,6 +62,7 @@ func TestNoOrphanEscapesOnlineValidation(t *testing.T) {
 				}))
 				_, err := changer.Exec(t.Context(), test.change)
 				interleaving.beforeSession.Store(nil)
+				synctest.Wait()
 				if servertest.GetSQLState(err) != pgerrcode.ForeignKeyViolation || refusalCount == 0 {
 					orphanCount := servertest.QueryValue[int](t, writer, "SELECT count(*) FROM t WHERE code = 99")
 					t.Errorf("error %v, %d refused writes and %d orphans; expected SQLSTATE 23503 and a refusal",

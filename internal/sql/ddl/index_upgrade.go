@@ -1,142 +1,170 @@
 package ddl
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/jackc/pgerrcode"
 
-	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/jobs"
+	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/dml"
-	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 )
 
+// An index upgrade repairs the entries of an index for which IsOutdated holds.
+const indexUpgradeKind = "index upgrade"
+
+// The passes of an upgrade.
 const (
-	indexUpgradeRetryDelay = time.Second
-	// Concurrent upgrades keep a large or unavailable table from delaying the writes of others.
-	maxConcurrentTableUpgrades = 8
+	staleEntriesPass = iota
+	missingEntriesPass
+	duplicatesPass
 )
 
-// ContextFactory returns a context that evaluates the expressions of relation.
-type ContextFactory func(catalog *schema.Catalog, relation *schema.Table) *exec.Context
+// The counters of an upgrade.
+const (
+	repairCounter    = "repaired_entries"
+	violationCounter = "violations"
+	// incompleteCounter is positive if a row cannot have an entry of its own. Its name ends with the row's home.
+	incompleteCounter = "incomplete_in_"
+)
 
-// RequestIndexUpgrade makes the node repair, in the background, each index for which IsOutdated holds.
-// Several nodes may do that at once.
-func (m *Manager) RequestIndexUpgrade(newContext ContextFactory) {
-	select {
-	case m.upgradeRequests <- newContext:
-	default:
-	}
-}
+var errUpgradeAwaitsChange = pgerror.New(pgerrcode.ObjectInUse, "a schema change of the index's table is in progress")
 
-func (m *Manager) runIndexUpgrades(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case newContext := <-m.upgradeRequests:
-			if err := m.upgradeIndexes(ctx, newContext); err != nil && ctx.Err() == nil {
-				m.logger.Warn("index upgrade failed", "error", err)
-				_ = ctxtime.Sleep(ctx, indexUpgradeRetryDelay) // The select notices a cancellation.
+// discoverIndexUpgrades gives a unique index one job per home, because writes wait for it and must not wait for an
+// unavailable region.
+func (m *Manager) discoverIndexUpgrades(ctx context.Context) error {
+	return m.config.Jobs.EnsureJobs(ctx, func(txn kv.Txn) (definitions []jobs.Definition, err error) {
+		catalog, err := m.catalogs.GetCatalog(ctx, txn)
+		if err != nil || !catalog.HasOutdatedIndexes() {
+			return nil, err
+		}
+		for _, relation := range catalog.ListBaseTables() {
+			homes := table.NewLayout(relation, m.getRegions(catalog)).Homes
+			for _, index := range relation.Indexes {
+				switch outdated := listOutdatedHomes(&index, homes); {
+				case !index.IsOutdated():
+				case index.Unique && len(outdated) > 0:
+					for home := range slices.Chunk(outdated, 1) {
+						definitions = append(definitions, defineIndexUpgrade(catalog, relation, &index, home))
+					}
+				default:
+					definitions = append(definitions, defineIndexUpgrade(catalog, relation, &index, outdated))
+				}
 			}
 		}
-	}
-}
-
-// upgradeIndexes starts with the unique indexes, because writes wait for those.
-func (m *Manager) upgradeIndexes(ctx context.Context, newContext ContextFactory) error {
-	var catalog *schema.Catalog
-	err := m.runTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) {
-		catalog = pgerror.Must(m.catalogs.GetCatalog(ctx, txn))
+		return definitions, nil
 	})
-	if err != nil {
-		return err
-	}
-	relations := catalog.ListBaseTables()
-	for _, isUnique := range []bool{true, false} {
-		var upgrades errgroup.Group
-		upgrades.SetLimit(maxConcurrentTableUpgrades)
-		for i := range relations {
-			upgrades.Go(func() error { return m.upgradeTable(ctx, newContext, catalog, &relations[i], isUnique) })
-		}
-		err = cmp.Or(err, upgrades.Wait())
-	}
-	return err
 }
 
-// upgradeTable upgrades the indexes whose Unique equals isUnique, and sets *relation to each committed descriptor.
-func (m *Manager) upgradeTable(
-	ctx context.Context, newContext ContextFactory, catalog *schema.Catalog, relation **schema.Table, isUnique bool,
-) (err error) {
-	defer func() {
-		// As in a statement, an expression that panics must not stop the node.
-		if value := recover(); value != nil {
-			err = fmt.Errorf("internal error: %v", value)
-		}
-	}()
-	for position, index := range (*relation).Indexes {
-		// The publication of a schema change in progress would undo the result.
-		if !index.IsOutdated() || index.Unique != isUnique || (*relation).Change != nil {
-			continue
-		}
-		layout := table.NewLayout(*relation, m.getRegions(catalog))
-		upgraded, upgradeErr := m.upgradeIndex(ctx, newContext(catalog, *relation), layout, position)
-		err, *relation = cmp.Or(err, upgradeErr), cmp.Or(upgraded, *relation)
-	}
-	return err
+func listOutdatedHomes(index *schema.Index, homes []kv.RegionID) []kv.RegionID {
+	isUpgraded := func(home kv.RegionID) bool { return slices.Contains(index.UpgradedHomes, home) }
+	return slices.DeleteFunc(slices.Clone(homes), isUpgraded)
 }
 
-// upgradeIndex returns the descriptor that it has committed, if any. If a home fails, it records the others, so that
-// their writes continue, and returns the error too.
-func (m *Manager) upgradeIndex(
-	ctx context.Context, session *exec.Context, layout *table.Layout, position int,
-) (*schema.Table, error) {
-	upgraded, index := schema.Clone(layout.Table), layout.Indexes[position]
-	logger := m.logger.With("table", upgraded.Name, "index", index.Name)
-	// The reports have key values, which the log omits.
-	check := &IntegrityCheck{Session: session, Report: func(string) {}}
-	var homeErr error
-	descriptor := &upgraded.Indexes[position]
+func defineIndexUpgrade(
+	catalog *schema.Catalog, relation *schema.Table, index *schema.Index, homes []kv.RegionID,
+) jobs.Definition {
+	upgrade := &jobspb.IndexUpgrade{Table: relation.OID, StorageId: index.StorageID}
+	for _, home := range homes {
+		upgrade.Homes = append(upgrade.Homes, uint32(home))
+	}
+	return jobs.Definition{
+		ID: jobs.DeriveID(indexUpgradeKind, index.StorageID, upgrade.Homes), Kind: indexUpgradeKind, Payload: upgrade,
+		Description: fmt.Sprintf("index %s of %s", index.Name, catalog.GetFullName(relation)),
+		Owner:       relation.Owner, IsIrreversible: true,
+	}
+}
+
+// findUpgradedIndex returns a nil layout if the index of upgrade has been dropped or rebuilt.
+func (m *Manager) findUpgradedIndex(catalog *schema.Catalog, upgrade *jobspb.IndexUpgrade) (_ *table.Layout, position int) {
+	relation := catalog.GetTable(upgrade.Table)
+	if relation == nil || !relation.HasStorage(upgrade.StorageId) {
+		return nil, 0
+	}
+	position = slices.IndexFunc(relation.Indexes, func(index schema.Index) bool { return index.StorageID == upgrade.StorageId })
+	return table.NewLayout(relation, m.getRegions(catalog)), position
+}
+
+func (m *Manager) runIndexUpgrade(ctx context.Context, job *jobs.Execution) error {
+	upgrade := new(jobspb.IndexUpgrade)
+	pgerror.Raise(job.DecodePayload(upgrade))
+	layout, position := m.findUpgradedIndex(m.loadCatalog(ctx, job), upgrade)
+	if layout == nil {
+		return job.CommitAndFinish(ctx, func(kv.Txn) error { return nil })
+	}
+	index := layout.Indexes[position]
+	var entries, rows jobs.Pass
 	for _, home := range layout.Homes {
-		if slices.Contains(descriptor.UpgradedHomes, home) {
-			continue
-		}
-		e := &RegionEditor{manager: m, region: home}
-		passes := e.planIndexPasses(layout, position)
-		if index.Unique && index.SpansHomes {
-			passes = append(passes, integrityPass{layout.Table, layout.Primary().GetHomeSpan(home),
-				func(c *dml.IntegrityChecker, pairs []kv.Pair) error { return c.FindDuplicates(position, pairs) }})
-		}
-		err := check.runPasses(ctx, e, passes, func(checker *dml.IntegrityChecker) {
-			if slices.Contains(checker.IncompleteIndexes, index.StorageID) {
-				homes := schema.SetMembership(upgraded.Damage.IncompleteHomes[index.StorageID], home, true)
-				upgraded.Damage.AddIncompleteHomes(index.StorageID, homes)
-			}
-		})
-		if homeErr = cmp.Or(homeErr, err); err == nil {
-			descriptor.UpgradedHomes = schema.SetMembership(descriptor.UpgradedHomes, home, true)
+		if slices.Contains(upgrade.Homes, uint32(home)) {
+			entries.Spans = append(entries.Spans, index.GetHomeSpan(home))
+			rows.Spans = append(rows.Spans, layout.Primary().GetHomeSpan(home))
 		}
 	}
-	if homeErr == nil {
-		descriptor.MarkUpToDate()
-	} else if !index.Unique || schema.Equal(upgraded, layout.Table) {
-		return nil, homeErr
+	passes := []jobs.Pass{staleEntriesPass: entries, missingEntriesPass: rows}
+	if index.Unique && index.SpansHomes {
+		passes = append(passes, jobs.Pass{Spans: rows.Spans, IsReadOnly: true})
 	}
-	if err := m.replaceTable(ctx, layout.Table, upgraded); err != nil {
-		return nil, err
+	counters := pgerror.Must(job.ProcessSpans(ctx, passes...))
+	pgerror.Raise(job.CommitAndFinish(ctx, func(txn kv.Txn) error { return m.publishUpgrade(ctx, txn, upgrade, counters) }))
+	logger := m.config.Logger.With("table", layout.Table.Name, "index", index.Name)
+	logger.Info("index upgraded", "homes", upgrade.Homes, "repaired_entries", counters[repairCounter])
+	if counters[violationCounter] > 0 {
+		logger.Warn("rows violate an upgraded index; correct them and recreate it", "rows", counters[violationCounter])
 	}
-	if homeErr == nil {
-		logger.Info("index upgraded", "repaired_entries", check.repairCount)
+	return nil
+}
+
+func (m *Manager) processUpgradeBatch(ctx context.Context, txn kv.Txn, batch *jobs.Batch) error {
+	upgrade := new(jobspb.IndexUpgrade)
+	pgerror.Raise(batch.DecodePayload(upgrade))
+	catalog := pgerror.Must(m.catalogs.GetCatalog(ctx, txn))
+	layout, position := m.findUpgradedIndex(catalog, upgrade)
+	pairs := pgerror.Must(batch.ReadRows(ctx, txn, kv.ReadOptions{Columns: kv.AllColumns}))
+	if layout == nil || len(pairs) == 0 {
+		return nil
+	} else if layout.Table.Change != nil {
+		return errUpgradeAwaitsChange
 	}
-	if check.violationCount > 0 {
-		logger.Warn("rows violate an upgraded index; correct them and recreate it", "rows", check.violationCount)
+	session := &jobspb.Session{Database: catalog.GetNamespace(layout.Table.Namespace).Database, SessionRole: schema.RootRoleOID}
+	environment, execution := m.newBatchContext(ctx, txn, session, catalog)
+	checker := pgerror.Must(dml.NewIntegrityChecker(environment, execution, layout.Table))
+	check := []func(int, []kv.Pair) error{
+		staleEntriesPass: checker.RepairStaleEntries, missingEntriesPass: checker.RepairMissingEntries,
+		duplicatesPass: checker.FindDuplicates,
+	}[batch.Pass]
+	err := check(position, pairs)
+	batch.Counters[repairCounter], batch.Counters[violationCounter] = int64(checker.RepairCount), int64(len(checker.Violations))
+	batch.Counters[fmt.Sprint(incompleteCounter, kv.GetPartition(pairs[0].Key).Home)] = int64(len(checker.IncompleteIndexes))
+	return err
+}
+
+func (m *Manager) publishUpgrade(ctx context.Context, txn kv.Txn, upgrade *jobspb.IndexUpgrade, counters map[string]int64) error {
+	base := pgerror.Must(m.catalogs.LockCatalog(ctx, txn))
+	layout, position := m.findUpgradedIndex(base, upgrade)
+	if layout == nil || !layout.Table.Indexes[position].IsOutdated() {
+		return nil
+	} else if layout.Table.Change != nil {
+		return errUpgradeAwaitsChange // Its publication requires the descriptor that it started with.
 	}
-	return upgraded, homeErr
+	editor, upgraded := base.Edit(), schema.Clone(layout.Table)
+	index := &upgraded.Indexes[position]
+	for _, number := range upgrade.Homes {
+		home := kv.RegionID(number)
+		index.UpgradedHomes = schema.SetMembership(index.UpgradedHomes, home, true)
+		if counters[fmt.Sprint(incompleteCounter, home)] > 0 {
+			homes := schema.SetMembership(upgraded.Damage.IncompleteHomes[index.StorageID], home, true)
+			upgraded.Damage.AddIncompleteHomes(index.StorageID, homes)
+		}
+	}
+	if len(listOutdatedHomes(index, layout.Homes)) == 0 {
+		index.MarkUpToDate()
+	}
+	editor.Put(upgraded)
+	return editor.Save(txn)
 }

@@ -3,7 +3,6 @@ package ddl
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -16,12 +15,8 @@ import (
 	"regionsql/internal/sql/schema"
 )
 
-const (
-	// changePollInterval is how often a statement that waits for another schema change tries again.
-	changePollInterval = 500 * time.Millisecond
-	// rollbackTimeout bounds the rollback of a failed job. After it the collector takes over.
-	rollbackTimeout = 10 * time.Second
-)
+// changePollInterval is how often a statement that waits for another schema change tries again.
+const changePollInterval = 500 * time.Millisecond
 
 // Job is the part of a statement that runs after the client's transaction: the wait for another
 // schema change of the table, and the online pass over the rows.
@@ -32,6 +27,10 @@ type Job struct {
 	environment plan.Environment
 	// staged is the run that saved a schema.Change, or nil.
 	staged *statement
+}
+
+func (m *Manager) newJob(request *Request) *Job {
+	return &Job{manager: m, request: *request, context: *request.Context, environment: *request.Environment}
 }
 
 // newContext returns the session's context for a statement of txn.
@@ -80,10 +79,10 @@ func (j *Job) start(ctx context.Context, txn kv.Txn) *statement {
 	if work := s.rowWork; work != nil {
 		s.ensurePartitions()
 		ctx := kv.WithUnavailableTimeout(ctx, j.context.Timeouts.UnavailableTimeout)
-		if s.IsImplicit && work.isOnline && len(pgerror.Must(j.manager.listOccupiedSpans(ctx, work.source))) > 0 {
+		if s.IsImplicit && work.isOnline && pgerror.Must(j.manager.hasRows(ctx, work.source)) {
 			s.editor.Revert()
 			s.editor.Put(work.source)
-			pgerror.Raise(writeHeartbeat(txn, work.source))
+			s.createJob()
 			j.staged = s
 		} else {
 			s.runRowWork()
@@ -124,90 +123,10 @@ func (j *Job) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	source, startTime := j.staged.rowWork.source, time.Now()
-	err := j.runChange(ctx)
-	j.manager.logger.Info("online schema change ended", "table", source.Name, "duration", time.Since(startTime),
-		"sqlstate", pgerror.GetCode(err))
-	if err != nil {
-		rollbackContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), rollbackTimeout)
-		defer cancel()
-		if err := j.manager.rollBackChange(rollbackContext, source.OID, source.Change.ID); err != nil {
-			j.manager.logger.Warn("rollback of a schema change is left to the collector",
-				"table", source.Name, "error", err)
-		}
-	}
-	return err
+	return j.manager.config.Jobs.Await(ctx, j.staged.rowWork.source.Change.ID)
 }
 
-func (j *Job) runChange(ctx context.Context) error {
-	var heartbeat sync.WaitGroup
-	defer heartbeat.Wait()
-	heartbeatContext, cancel := context.WithCancel(ctx)
-	defer cancel()
-	heartbeat.Go(func() { j.manager.runHeartbeat(heartbeatContext, j.staged.rowWork.source) })
-	if err := j.runBatches(ctx); ctx.Err() != nil {
-		return context.Cause(ctx)
-	} else if pgerror.GetCode(err) == pgerrcode.StatementCompletionUnknown {
-		return pgerror.New(pgerror.RegionUnavailable,
-			"the schema change was rolled back because a batch of its backfill was not confirmed")
-	} else if err != nil {
-		return err
-	}
-	return j.commitEdits(ctx, func(txn kv.Txn) *statement {
-		s := j.newLockingStatement(ctx, txn)
-		j.publish(s)
-		return s
-	})
-}
-
-// findChange returns the table oid if its change in progress is changeID, or else nil.
-func findChange(catalog *schema.Catalog, oid schema.OID, changeID int64) *schema.Table {
-	if current := catalog.GetTable(oid); current != nil && current.Change != nil && current.Change.ID == changeID {
-		return current
-	}
-	return nil
-}
-
-// requireChange is findChange, but raises an error if the change was rolled back or its table was dropped.
-func requireChange(catalog *schema.Catalog, oid schema.OID, changeID int64) *schema.Table {
-	current := findChange(catalog, oid, changeID)
-	if current == nil {
-		pgerror.Raise(errConcurrentChange)
-	}
-	return current
-}
-
-// publish repeats the statement's edits on the current catalog. Other schema changes may have
-// committed since the first run, and the second one finds every conflict with them.
-func (j *Job) publish(s *statement) {
-	source := j.staged.rowWork.source
-	requireChange(s.base, source.OID, source.Change.ID)
-	s.editor.Put(j.staged.base.GetTable(source.OID))
-	s.choices = j.staged.choices
-	s.editCatalog()
-	if s.rowWork == nil || !schema.Equal(s.rowWork.source, source) {
-		pgerror.Raise(errConcurrentChange)
-	}
-	s.validateLateKeys()
-	s.recordRewrite()
-	pgerror.Raise(s.Context.Txn.Delete(getHeartbeatKey(source.Change.ID)))
-	s.save()
-}
-
-// rollBackChange removes the change changeID, unless it has ended, and its heartbeat.
+// rollBackChange removes the change changeID, unless it has ended, and fails its job.
 func (m *Manager) rollBackChange(ctx context.Context, oid schema.OID, changeID int64) error {
-	return kv.RunTransaction(ctx, m.store.NewSession(), kv.TxnOptions{}, func(txn kv.Txn) error {
-		base, err := m.catalogs.LockCatalog(ctx, txn)
-		if err != nil {
-			return err
-		}
-		editor := base.Edit()
-		if current := findChange(base, oid, changeID); current != nil {
-			editor.Put(current.CloneWithoutChange())
-		}
-		if err := txn.Delete(getHeartbeatKey(changeID)); err != nil {
-			return err
-		}
-		return m.saveEdits(txn, base, editor)
-	})
+	return m.commitEdits(ctx, func(_ kv.Txn, editor *schema.Editor) { removeChange(editor, oid, changeID) })
 }

@@ -13,45 +13,66 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync"
 	"time"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
+	"golang.org/x/sync/semaphore"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/hlc"
+	"regionsql/internal/jobs"
+	"regionsql/internal/jobs/jobspb"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/exec"
 	"regionsql/internal/sql/plan"
 	"regionsql/internal/sql/schema"
 )
 
-// Manager executes a node's schema changes and cleans up after them. It is safe for concurrent use.
+// Config configures a Manager.
+type Config struct {
+	Store    kv.Store
+	Catalogs *schema.Cache
+	Logger   *slog.Logger
+	Jobs     *jobs.Registry
+	Sessions Sessions
+	// GetGlobalFenceTime, unless nil, identifies the last recovery of the global group.
+	GetGlobalFenceTime func() hlc.Timestamp
+}
+
+// Sessions restores, for a job on any node, the session that Request.DescribeSession has described.
+type Sessions interface {
+	// NewContext returns what evaluates stored expressions. The caller sets its Txn.
+	NewContext(ctx context.Context, state *jobspb.Session, catalog *schema.Catalog) (*plan.Environment, *exec.Context, error)
+	// RunRequest calls run with the request for the statement text.
+	RunRequest(ctx context.Context, state *jobspb.Session, catalog *schema.Catalog, text string, run func(*Request) error) error
+}
+
+// Manager executes a node's schema changes. It is safe for concurrent use.
 type Manager struct {
-	store     kv.Store
-	catalogs  *schema.Cache
-	logger    *slog.Logger
-	cancel    context.CancelFunc
-	collector sync.WaitGroup
-
-	upgradeRequests chan ContextFactory
+	store    kv.Store
+	catalogs *schema.Cache
+	config   Config
 }
 
-// NewManager starts the garbage collector of dropped indexes and abandoned schema changes. It runs
-// while isCollector, which should hold on one node of a cluster, is nil or returns true.
-func NewManager(store kv.Store, catalogs *schema.Cache, logger *slog.Logger, isCollector func() bool) *Manager {
-	ctx, cancel := context.WithCancel(context.Background())
-	m := &Manager{store: store, catalogs: catalogs, logger: logger, cancel: cancel}
-	m.upgradeRequests = make(chan ContextFactory, 1)
-	m.collector.Go(func() { m.runIndexUpgrades(ctx) })
-	m.collector.Go(func() { m.runCollector(ctx, garbageKind, isCollector) })
-	m.collector.Go(func() { m.runCollector(ctx, heartbeatKind, isCollector) })
-	return m
+// NewManager returns a manager whose jobs this node does not run until RegisterJobs.
+func NewManager(config Config) *Manager {
+	return &Manager{store: config.Store, catalogs: config.Catalogs, config: config}
 }
 
-// Close stops the garbage collector.
-func (m *Manager) Close() {
-	m.cancel()
-	m.collector.Wait()
+// RegisterJobs adds the kinds of this package to Config.Jobs.
+func (m *Manager) RegisterJobs() {
+	for _, name := range []string{indexBuildKind, rewriteKind, validationKind} {
+		m.config.Jobs.Register(jobs.Kind{
+			Name: name, Run: m.runOnlineChange, RollBack: m.rollBackOnlineChange, ProcessBatch: m.processChangeBatch,
+		})
+	}
+	m.config.Jobs.Register(jobs.Kind{
+		Name: garbageKind, Run: m.collectGarbage, Discover: m.convertCleanupRows,
+		Slots: semaphore.NewWeighted(maxConcurrentCollections),
+	})
+	m.config.Jobs.Register(jobs.Kind{
+		Name: indexUpgradeKind, Run: m.runIndexUpgrade, Discover: m.discoverIndexUpgrades, ProcessBatch: m.processUpgradeBatch,
+	})
 }
 
 // Request is a statement for which GetTag is not empty.
@@ -71,6 +92,8 @@ type Request struct {
 	CheckSettingReset func(name string) error
 	// UseQueryTables takes the table locks of a query within the statement.
 	UseQueryTables func(query *exec.Statement) error
+	// DescribeSession returns what Sessions needs. It is called only if IsImplicit is set.
+	DescribeSession func() *jobspb.Session
 	// RunWithTableLocks calls run, which commits a transaction of a Job, until its TableLocker finds no conflict.
 	RunWithTableLocks func(statement *pg_query.Node, run func(TableLocker) error) error
 }
@@ -92,7 +115,7 @@ type Result struct {
 
 // Execute runs request in its transaction.
 func (m *Manager) Execute(request *Request) (*Result, error) {
-	job := &Job{manager: m, request: *request, context: *request.Context, environment: *request.Environment}
+	job := m.newJob(request)
 	var s *statement
 	err := pgerror.Catch(func() {
 		if request.Pending != nil {

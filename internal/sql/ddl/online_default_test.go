@@ -7,7 +7,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"regionsql/internal/kv"
 	"regionsql/internal/kv/kvtest"
 	"regionsql/internal/server/servertest"
 )
@@ -21,7 +20,7 @@ type interleavedChange struct {
 
 func newInterleavedChange(t *testing.T, setup string) *interleavedChange {
 	c := &interleavedChange{store: kvtest.NewStore()}
-	c.interleaving = &interleavingStore{Store: c.store.NewGateway(kv.PrimaryRegion)}
+	c.interleaving = newInterleavingStore(c.store)
 	c.writer, c.changer = connect(t, c.store), connect(t, c.interleaving)
 	servertest.Execute(t, c.writer, setup)
 	synctest.Wait()
@@ -32,20 +31,14 @@ func newInterleavedChange(t *testing.T, setup string) *interleavedChange {
 // its job have begun. It reports whether that happened.
 func (c *interleavedChange) runChange(t *testing.T, change string, skippedCount int64, interleave func()) (bool, error) {
 	var transactionCount atomic.Int64
-	interleaved := make(chan struct{})
 	c.interleaving.beforeSession.Store(new(func() {
-		if loadTable(t, c.store).Change == nil {
-			return
-		}
-		if number := transactionCount.Add(1); number == skippedCount+1 {
-			defer close(interleaved)
+		if loadTable(t, c.store).Change != nil && transactionCount.Add(1) == skippedCount+1 {
 			interleave()
-		} else if number > skippedCount {
-			<-interleaved // A sequence's background reservation may run interleave, and the job must not overtake it.
 		}
 	}))
 	_, err := c.changer.Exec(t.Context(), change)
 	c.interleaving.beforeSession.Store(nil)
+	synctest.Wait()
 	return transactionCount.Load() > skippedCount, err
 }
 

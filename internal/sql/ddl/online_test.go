@@ -96,13 +96,15 @@ func TestSchemaChangesUnderWriteLoad(t *testing.T) {
 	})
 }
 
-func TestChangeOfCrashedGatewayIsRolledBack(t *testing.T) {
+func TestChangeOfCrashedGatewayIsCompleted(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := servertest.Start(t, servertest.Options{NodesPerRegion: 1})
 		survivor, victim, store := cluster.Connect(1), cluster.Connect(3), cluster.GetStore(1)
 		servertest.Execute(t, survivor, fmt.Sprintf(accountsTable, 5000))
 		const change = "ALTER TABLE t ADD token uuid NOT NULL DEFAULT gen_random_uuid() UNIQUE"
+		holder := cluster.Connect(1)
+		servertest.Execute(t, holder, "BEGIN; SELECT FROM t WHERE id = 5000 FOR UPDATE") // This blocks the last batch.
 		var client sync.WaitGroup
 		client.Go(func() { victim.Exec(t.Context(), change) })
 		for loadTable(t, store).Change == nil {
@@ -119,7 +121,8 @@ func TestChangeOfCrashedGatewayIsRolledBack(t *testing.T) {
 		if _, err := survivor.Exec(t.Context(), "SELECT 1; "+change); servertest.GetSQLState(err) != pgerrcode.ObjectInUse {
 			t.Errorf("a change in a transaction block returned %v, expected 55006", err)
 		}
-		servertest.Execute(t, survivor, change)
+		servertest.Execute(t, holder, "ROLLBACK")
+		servertest.Execute(t, survivor, "COMMENT ON TABLE t IS 'waits for the change'")
 		checkIndexes(t, store)
 		if count := servertest.QueryValue[string](t, survivor, "SELECT count(DISTINCT token)::text FROM t"); count != "5001" {
 			t.Errorf("the table has %s tokens, expected 5001", count)

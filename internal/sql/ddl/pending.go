@@ -144,7 +144,7 @@ func (p *Pending) Save(ctx context.Context, txn kv.Txn) error {
 	return pgerror.Catch(func() {
 		p.rebase(ctx, txn, pgerror.Must(p.statements[0].manager.catalogs.LockCatalog(ctx, txn)))
 		for _, s := range p.statements {
-			pgerror.Raise(s.manager.saveEdits(txn, s.base, s.editor))
+			pgerror.Raise(s.manager.saveEdits(ctx, txn, s.base, s.editor))
 		}
 		*p = Pending{}
 	})

@@ -18,7 +18,7 @@ func (m *Manager) commitEdits(ctx context.Context, edit func(kv.Txn, *schema.Edi
 		base := pgerror.Must(m.catalogs.LockCatalog(ctx, txn))
 		editor := base.Edit()
 		edit(txn, editor)
-		pgerror.Raise(m.saveEdits(txn, base, editor))
+		pgerror.Raise(m.saveEdits(ctx, txn, base, editor))
 	})
 }
 

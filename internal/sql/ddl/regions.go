@@ -9,6 +9,7 @@ import (
 
 	"regionsql/internal/base/ctxtime"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/jobs"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
@@ -26,11 +27,13 @@ type RegionEditor struct {
 	manager *Manager
 	region  kv.RegionID
 	name    string
+	// Job, unless nil, is the job whose lease each change of the state checks. Drop requires it.
+	Job *jobs.Execution
 }
 
 // NewRegionEditor returns the editor of region, which the topology must know.
 func NewRegionEditor(store kv.Store, catalogs *schema.Cache, region kv.RegionID) *RegionEditor {
-	return &RegionEditor{&Manager{store: store, catalogs: catalogs}, region, store.GetRegionName(region)}
+	return &RegionEditor{manager: NewManager(Config{Store: store, Catalogs: catalogs}), region: region, name: store.GetRegionName(region)}
 }
 
 // GetState returns the current state of the region. That of an unchanged initial region is schema.RegionOpen.
@@ -64,40 +67,26 @@ func (e *RegionEditor) Open(ctx context.Context, checkServing func() error) erro
 	return e.runStep(ctx, schema.RegionOpening, schema.RegionOpen, nil)
 }
 
-// DropIfNeverOpened removes the region from the schema if no statement has ever read it, and reports whether it did.
-func (e *RegionEditor) DropIfNeverOpened(ctx context.Context) (bool, error) {
-	if state, err := e.GetState(ctx); err != nil || state != schema.RegionUnchanged {
-		return false, err
-	}
-	isDropped, err := e.changeState(ctx, schema.RegionUnchanged, schema.RegionDropped, nil)
-	if !isDropped {
-		return false, err
-	}
-	return true, ctxtime.Sleep(ctx, regionStepInterval)
+// DropIfNeverOpened returns the state of the region. If no statement has ever read it, txn removes it from the schema.
+func (e *RegionEditor) DropIfNeverOpened(ctx context.Context, txn kv.Txn) (schema.RegionState, error) {
+	return e.editState(ctx, txn, schema.RegionDropped, nil, schema.RegionUnchanged)
 }
 
-// Drop removes the region from the schema. It returns 55000, and leaves the region open, if rows are homed there.
-func (e *RegionEditor) Drop(ctx context.Context) error {
-	err := e.closeAndDrop(ctx)
-	if pgerror.GetCode(err) != pgerrcode.ObjectNotInPrerequisiteState {
-		return err
-	}
-	for _, from := range []schema.RegionState{schema.RegionClosing, schema.RegionClosed} {
-		if err := e.runStep(ctx, from, schema.RegionOpen, nil); err != nil {
-			return err
-		}
-	}
+// Reopen undoes, in txn, the steps of a Drop that has not removed the region.
+func (e *RegionEditor) Reopen(ctx context.Context, txn kv.Txn) error {
+	_, err := e.editState(ctx, txn, schema.RegionOpen, nil, schema.RegionClosing, schema.RegionClosed)
 	return err
 }
 
-func (e *RegionEditor) closeAndDrop(ctx context.Context) error {
+// Drop removes the region from the schema, which makes e.Job irreversible. It returns 55000 if rows are homed there.
+func (e *RegionEditor) Drop(ctx context.Context) error {
 	// This check spares a region that is in use from being read-only.
 	if _, err := e.checkEmpty(ctx); err != nil {
 		return err
 	}
 	for _, step := range [][2]schema.RegionState{
-		{schema.RegionUnchanged, schema.RegionDropped}, {schema.RegionOpening, schema.RegionClosing},
-		{schema.RegionOpen, schema.RegionClosing}, {schema.RegionClosing, schema.RegionClosed},
+		{schema.RegionOpening, schema.RegionClosing}, {schema.RegionOpen, schema.RegionClosing},
+		{schema.RegionClosing, schema.RegionClosed},
 	} {
 		if err := e.runStep(ctx, step[0], step[1], nil); err != nil {
 			return err
@@ -107,47 +96,57 @@ func (e *RegionEditor) closeAndDrop(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = e.runStep(ctx, schema.RegionClosed, schema.RegionDropped, func(catalog *schema.Catalog) {
-		if catalog.GetRegionGeneration() != checkedGeneration {
-			pgerror.Raise(errConcurrentRegionChange)
+	err = e.Job.RunTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
+		state := pgerror.Must(e.editState(ctx, txn, schema.RegionDropped, func(catalog *schema.Catalog) {
+			if catalog.GetRegionGeneration() != checkedGeneration {
+				pgerror.Raise(errConcurrentRegionChange)
+			}
+		}, schema.RegionClosed))
+		if state != schema.RegionClosed && state != schema.RegionDropped {
+			return errConcurrentRegionChange
 		}
+		return e.Job.MakeIrreversible(ctx, txn)
 	})
 	if err != nil {
-		return err
-	}
-	state, err := e.GetState(ctx)
-	if err == nil && state != schema.RegionDropped {
-		return errConcurrentRegionChange
-	}
-	return err
-}
-
-// runStep calls changeState, and waits for regionStepInterval after a change.
-func (e *RegionEditor) runStep(ctx context.Context, from, to schema.RegionState, prepare func(*schema.Catalog)) error {
-	if isChanged, err := e.changeState(ctx, from, to, prepare); err != nil || !isChanged {
 		return err
 	}
 	return ctxtime.Sleep(ctx, regionStepInterval)
 }
 
-// changeState sets the state of the region if that is from. prepare, unless nil, runs first, under the schema's lock.
-func (e *RegionEditor) changeState(
-	ctx context.Context, from, to schema.RegionState, prepare func(*schema.Catalog),
-) (isChanged bool, err error) {
-	err = e.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
-		catalog := pgerror.Must(e.manager.catalogs.LockCatalog(ctx, txn))
-		isChanged = e.getStateIn(catalog) == from
-		if !isChanged {
-			return
+// runStep commits editState, and waits for regionStepInterval after a change.
+func (e *RegionEditor) runStep(ctx context.Context, from, to schema.RegionState, prepare func(*schema.Catalog)) error {
+	var previous schema.RegionState
+	err := e.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
+		previous = pgerror.Must(e.editState(ctx, txn, to, prepare, from))
+		if e.Job != nil {
+			pgerror.Raise(e.Job.CheckLease(ctx, txn))
 		}
-		if prepare != nil {
-			prepare(catalog)
-		}
-		editor := catalog.Edit()
-		editor.SetRegionState(e.manager.store.InitialRegions(), e.region, e.name, to)
-		pgerror.Raise(editor.Save(txn))
 	})
-	return isChanged && err == nil, err
+	if err != nil || previous != from {
+		return err
+	}
+	return ctxtime.Sleep(ctx, regionStepInterval)
+}
+
+// editState returns the state of the region, and replaces it with to if it is one of from. prepare, unless nil,
+// precedes that change, under the schema's lock.
+func (e *RegionEditor) editState(
+	ctx context.Context, txn kv.Txn, to schema.RegionState, prepare func(*schema.Catalog), from ...schema.RegionState,
+) (schema.RegionState, error) {
+	catalog, err := e.manager.catalogs.LockCatalog(ctx, txn)
+	if err != nil {
+		return "", err
+	}
+	state := e.getStateIn(catalog)
+	if !slices.Contains(from, state) {
+		return state, nil
+	}
+	if prepare != nil {
+		prepare(catalog)
+	}
+	editor := catalog.Edit()
+	editor.SetRegionState(e.manager.store.InitialRegions(), e.region, e.name, to)
+	return state, editor.Save(txn)
 }
 
 // checkEmpty returns 55000 if a table or a row is homed in the region. generation is that of its snapshot.

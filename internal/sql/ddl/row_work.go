@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"regionsql/internal/base/pgerror"
@@ -22,8 +23,6 @@ type rowWork struct {
 	lateKeys []schema.Reference
 	// isOnline means that concurrent writers can apply the change to their own rows.
 	isOnline bool
-	// needsSession means that rowPass evaluates an expression that may use the client's session.
-	needsSession bool
 }
 
 // rowPass is the part of rowWork that can be done a few rows at a time.
@@ -67,7 +66,6 @@ func (b *tableBuilder) planRowWork() {
 	b.change.User, b.change.FloatDigitsDropped = b.user, b.Context.FloatDigitsDropped
 	b.change.HasISOIntervals, b.change.IsDayFirst = b.Context.HasISOIntervals, b.Context.IsDayFirst
 	b.change.StartTime = choose(b.statement, b.Context.TransactionTime.UnixMicro)
-	work.needsSession = b.needsSession()
 	work.source = schema.Clone(old)
 	work.source.Change, work.source.NextColumnID = &b.change, target.NextColumnID
 	for _, id := range b.change.Fill {
@@ -77,17 +75,6 @@ func (b *tableBuilder) planRowWork() {
 		})
 	}
 	b.rowWork = work
-}
-
-func (b *tableBuilder) needsSession() bool {
-	for _, text := range b.fillDefaults {
-		if text != "gen_random_uuid()" {
-			return true
-		}
-	}
-	return slices.ContainsFunc(b.table.Checks, func(check schema.Check) bool {
-		return !isImmutable(pgerror.Must(b.newRowScope().CompileStoredCondition(check.Expression)))
-	})
 }
 
 func (b *tableBuilder) isConverted(id kv.ColumnID) bool { return b.change.Conversions[id] != "" }
@@ -161,32 +148,17 @@ func (s *statement) validateLateKeys() {
 	}
 }
 
-// listOccupiedSpans returns, for each home with rows, the span up to its last row. It reads in a
-// transaction of its own.
-func (m *Manager) listOccupiedSpans(ctx context.Context, source *schema.Table) (occupied []kv.Span, err error) {
-	err = kv.RunTransaction(ctx, m.store.NewSession(), kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) error {
-		catalog, err := m.catalogs.GetCatalog(ctx, txn)
-		if err != nil {
-			return err
-		}
-		scans := table.NewScans(listRowSpans(source, m.getRegions(catalog)), 1)
-		for i := range scans {
-			scans[i].Reverse = true
-		}
-		for occupied = nil; len(scans) > 0; {
-			if err := txn.Scan(ctx, scans, kv.ReadOptions{}); err != nil {
-				return err
-			}
-			scans = slices.DeleteFunc(scans, func(scan kv.Scan) bool {
-				for _, last := range scan.Pairs {
-					occupied = append(occupied, kv.Span{
-						Start: last.Key[:kv.IndexPrefixLength], End: kv.PrefixSpan(last.Key).End,
-					})
-				}
-				return scan.Done || len(scan.Pairs) > 0
-			})
-		}
-		return nil
+var errFoundRow = errors.New("ddl: the table has a row")
+
+// hasRows reads in a transaction of its own.
+func (m *Manager) hasRows(ctx context.Context, source *schema.Table) (bool, error) {
+	err := m.runTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) {
+		spans := listRowSpans(source, m.getRegions(pgerror.Must(m.catalogs.GetCatalog(ctx, txn))))
+		stop := func(kv.Pair) error { return errFoundRow }
+		pgerror.Raise(table.VisitPairs(ctx, txn, table.NewScans(spans, 1), kv.ReadOptions{}, stop))
 	})
-	return occupied, err
+	if errors.Is(err, errFoundRow) {
+		return true, nil
+	}
+	return false, err
 }

@@ -54,20 +54,6 @@ func rejectIf(isUsed bool, format string, arguments ...any) {
 	}
 }
 
-// choose returns a value that is not a function of the catalog. A second run of the statement gets
-// the values of the first, so it builds the same descriptors.
-func choose[T any](s *statement, generate func() T) T {
-	s.choiceCount++
-	if s.choiceCount > len(s.choices) {
-		s.choices = append(s.choices, generate())
-	}
-	value, ok := s.choices[s.choiceCount-1].(T)
-	if !ok {
-		pgerror.Raise(errConcurrentChange)
-	}
-	return value
-}
-
 // checkCancellation belongs in each loop whose length the user controls.
 func (s *statement) checkCancellation() { pgerror.Raise(context.Cause(s.Context.Ctx)) }
 
@@ -131,7 +117,7 @@ func (s *statement) checkNoChangeInProgress() {
 func (s *statement) save() {
 	s.ensurePartitions()
 	s.reportChangedRelations()
-	pgerror.Raise(s.manager.saveEdits(s.Context.Txn, s.base, s.editor))
+	pgerror.Raise(s.manager.saveEdits(s.Context.Ctx, s.Context.Txn, s.base, s.editor))
 }
 
 func (s *statement) reportChangedRelations() {

@@ -3,7 +3,6 @@ package plan_test
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"os"
 	"slices"
 	"strings"
@@ -47,8 +46,7 @@ func readScript(t testing.TB, name string) string {
 
 func newTestDatabase(t testing.TB, scriptName string) *testDatabase {
 	d := &testDatabase{t: t, store: kvtest.NewStore()}
-	d.manager = ddl.NewManager(d.store, &d.cache, slog.New(slog.DiscardHandler), nil)
-	t.Cleanup(d.manager.Close)
+	d.manager = ddl.NewManager(ddl.Config{Store: d.store, Catalogs: &d.cache})
 	statements, err := parse.Parse(readScript(t, scriptName))
 	testutil.RequireNoError(t, err)
 	for _, statement := range statements {

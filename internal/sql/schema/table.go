@@ -228,7 +228,7 @@ type Sequence struct {
 // Change is a schema change that has to visit the rows. While it is set, writers convert each row
 // to Target, enforce Target's constraints and maintain the indexes that only Target has.
 type Change struct {
-	// ID is random. It names the heartbeat row of the node that runs the change.
+	// ID is random. The job that runs the change has the same.
 	ID     int64
 	Target *Table
 	// Conversions are the expressions, over the table's row, of the Target columns whose values change.

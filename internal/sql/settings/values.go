@@ -187,14 +187,9 @@ func Decode(encoded []byte) (*Values, error) {
 	if err := codec.Decode(encoded, &shipped); err != nil {
 		return nil, err
 	}
-	decoded := new(*defaults)
-	decoded.SessionRole, decoded.role = shipped.sessionRole, shipped.role
+	texts := map[string]string{}
 	for _, pair := range shipped.namesAndValues {
-		changed, err := decoded.With(pair[0], pair[1])
-		if err != nil {
-			return nil, err
-		}
-		decoded = changed
+		texts[pair[0]] = pair[1]
 	}
-	return decoded, nil
+	return Import(shipped.sessionRole, shipped.role, texts)
 }

@@ -1,0 +1,107 @@
+package jobs
+
+import (
+	"context"
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"regionsql/internal/jobs/jobspb"
+	"regionsql/internal/kv"
+)
+
+// maxDescriptionLength, in characters, bounds the size of the history.
+const maxDescriptionLength = 1000
+
+// Definition describes a new job.
+type Definition struct {
+	// ID is positive: random, or a result of DeriveID.
+	ID int64
+	// Kind is the Name of a Kind.
+	Kind string
+	// Description is shown to Owner, a role, and to superusers. It must contain no credentials.
+	Description string
+	Owner       uint32
+	Payload     proto.Message
+	// Delay postpones the start.
+	Delay time.Duration
+	// IsIrreversible means that the job can neither fail nor be cancelled.
+	IsIrreversible bool
+}
+
+// DeriveID returns the ID of the job of kind for subject, of which at most one may be active.
+func DeriveID(kind string, subject ...any) int64 {
+	hash := fnv.New64a()
+	fmt.Fprintln(hash, kind, subject)
+	return int64(hash.Sum64()>>1 | 1)
+}
+
+func (d Definition) newRecord(gateway, holder kv.NodeID) (*jobspb.Record, error) {
+	payload, err := proto.Marshal(d.Payload)
+	now := time.Now()
+	return &jobspb.Record{
+		FormatVersion: formatVersion, Id: d.ID, Kind: d.Kind, Owner: d.Owner, Payload: payload,
+		Description: fmt.Sprintf("%.*s", maxDescriptionLength, d.Description), IsIrreversible: d.IsIrreversible,
+		CreateTime: now.UnixMicro(), StartTime: now.Add(d.Delay).UnixMicro(),
+		Gateway: uint32(gateway), Holder: uint32(holder),
+		// A worker of an earlier job with the same ID must not find its own epoch.
+		Epoch: 1 + rand.Int64N(1<<62),
+	}, err
+}
+
+func (d Definition) putRecord(txn kv.Txn, gateway, holder kv.NodeID) error {
+	record, err := d.newRecord(gateway, holder)
+	if err != nil {
+		return err
+	}
+	return putActiveRecord(txn, record, kv.AllColumns)
+}
+
+// Enqueue creates a job for which nobody waits, once txn commits. The coordinator finds it within scanInterval.
+func Enqueue(txn kv.Txn, definition Definition) error { return definition.putRecord(txn, 0, 0) }
+
+// Create creates a job once txn commits. The coordinator has its lease from the start, which saves a commit.
+// Await or WakeCoordinator should follow.
+func (r *Registry) Create(txn kv.Txn, definition Definition) error {
+	return definition.putRecord(txn, r.node, r.findCoordinator())
+}
+
+// CreateUnlessActive is Create for an ID from DeriveID. It reports whether it has created the job.
+func (r *Registry) CreateUnlessActive(ctx context.Context, txn kv.Txn, definition Definition) (bool, error) {
+	if active, err := getActiveRecord(ctx, txn, definition.ID, kv.NoLock); err != nil || active != nil {
+		return false, err
+	}
+	return true, r.Create(txn, definition)
+}
+
+// EnsureJobs commits CreateUnlessActive for each result of listDefinitions, and starts the new jobs.
+func (r *Registry) EnsureJobs(ctx context.Context, listDefinitions func(kv.Txn) ([]Definition, error)) error {
+	hasCreated := false
+	err := r.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) error {
+		definitions, err := listDefinitions(txn)
+		for i := 0; i < len(definitions) && err == nil; i++ {
+			var isCreated bool
+			isCreated, err = r.CreateUnlessActive(ctx, txn, definitions[i])
+			hasCreated = hasCreated || isCreated
+		}
+		return err
+	})
+	if err == nil && hasCreated {
+		r.WakeCoordinator()
+	}
+	return err
+}
+
+// Fail ends the job id with cause, unless it has ended. txn itself must do what Kind.RollBack would.
+func Fail(ctx context.Context, txn kv.Txn, id int64, cause error) error {
+	record, err := getActiveRecord(ctx, txn, id, kv.LockWait)
+	if err != nil || record == nil {
+		return err
+	}
+	record.State = jobspb.State_ROLLING_BACK
+	setError(record, cause)
+	return endJob(ctx, txn, record)
+}

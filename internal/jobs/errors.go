@@ -1,0 +1,96 @@
+package jobs
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/jobs/jobspb"
+)
+
+const (
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = 2 * time.Second
+	// resourceTimeout bounds the retries after a lack of memory or disk space, which the job itself may cause.
+	resourceTimeout = time.Minute
+)
+
+var (
+	// errLeaseLost means that the job's epoch has changed, or that the job has ended.
+	errLeaseLost = pgerror.New(pgerrcode.OperatorIntervention, "the job was paused, cancelled or moved to another node")
+	errStopping  = pgerror.New(pgerrcode.AdminShutdown, "a node that ran the job is shutting down")
+	errCancelled = pgerror.New(pgerrcode.QueryCanceled, "canceling job due to user request")
+)
+
+// retrySchedule spaces the attempts of one operation. The zero value precedes the first failure.
+type retrySchedule struct {
+	delay time.Duration
+	// shortageStart is the time of the first of consecutive errors of class 53.
+	shortageStart time.Time
+}
+
+// recordFailure sets s.delay, and reports whether err is transient. An outage is transient however long it lasts.
+func (s *retrySchedule) recordFailure(err error) (isTransient bool) {
+	s.delay = min(max(2*s.delay, minRetryDelay), maxRetryDelay)
+	code := pgerror.GetCode(err)
+	if pgerrcode.IsInsufficientResources(code) {
+		if s.shortageStart.IsZero() {
+			s.shortageStart = time.Now()
+		}
+		return time.Since(s.shortageStart) < resourceTimeout && !errors.As(err, new(finalError))
+	}
+	s.shortageStart = time.Time{}
+	return code == pgerror.RegionUnavailable || pgerrcode.IsTransactionRollback(code) ||
+		pgerrcode.IsOperatorIntervention(code)
+}
+
+// finalError wraps an error whose retries have been used up.
+type finalError struct{ error }
+
+func (e finalError) Unwrap() error { return e.error }
+
+// recoverPanic, when deferred, keeps a bug that a user's expression reaches from stopping every node that resumes the job.
+func (r *Registry) recoverPanic(err *error) {
+	value := recover()
+	if value == nil {
+		return
+	}
+	if *err = pgerror.GetRaised(value); *err == nil {
+		r.config.Logger.Error("job panicked", "panic", value, "stack", string(debug.Stack()))
+		*err = fmt.Errorf("internal error in a job: %v", value)
+	}
+}
+
+func encodeError(err error) *jobspb.Error {
+	if err == nil {
+		return nil
+	}
+	e, hasCode := errors.AsType[*pgerror.Error](err)
+	if !hasCode {
+		e = pgerror.New(pgerrcode.InternalError, "%v", err)
+	}
+	// Protobuf refuses other strings, and a message can quote the bytes of a value.
+	sanitize := func(text string) string { return strings.ToValidUTF8(text, "?") }
+	return &jobspb.Error{
+		Code: e.Code, Message: sanitize(e.Message), Detail: sanitize(e.Detail), Hint: e.Hint, Where: sanitize(e.Where),
+		Schema: e.Schema, Table: e.Table, Column: e.Column, Constraint: e.Constraint,
+	}
+}
+
+func decodeError(e *jobspb.Error) error {
+	if e == nil {
+		return nil
+	}
+	return &pgerror.Error{
+		Code: e.Code, Message: e.Message, Detail: e.Detail, Hint: e.Hint, Where: e.Where,
+		Schema: e.Schema, Table: e.Table, Column: e.Column, Constraint: e.Constraint,
+	}
+}
+
+// isLeaseLost also recognizes errLeaseLost in the response of a worker.
+func isLeaseLost(err error) bool { return pgerror.GetCode(err) == errLeaseLost.Code }

@@ -1,0 +1,203 @@
+package jobs
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/jobs/jobspb"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/protocol"
+	"regionsql/internal/transport"
+)
+
+// Pass is one visit of the rows in Spans, each of which lies in one index and home.
+type Pass struct {
+	Spans []kv.Span
+	// IsReadOnly promises that the batches neither write nor lock.
+	IsReadOnly bool
+	// LockTimeout, if positive, bounds each lock wait of a batch. The job then fails with 55P03.
+	LockTimeout time.Duration
+	// StartsOnGateway sends the first request for each span to the node that created the job. The rows of a small
+	// table then take their sequence values from the same block as the client's other statements.
+	StartsOnGateway bool
+}
+
+// ProcessSpans runs Kind.ProcessBatch on every row of passes that has existed since the job began, at least once, and
+// returns the sums of Batch.Counters. In each home the passes follow one another. Homes, and the groups of a home,
+// proceed in parallel. Each Execution of a job calls it at most once and with the same passes, and it continues from
+// their checkpoints.
+func (e *Execution) ProcessSpans(ctx context.Context, passes ...Pass) (counters map[string]int64, err error) {
+	homes, homeContext := errgroup.WithContext(ctx)
+	for _, pass := range passes {
+		for _, span := range pass.Spans {
+			home := kv.GetPartition(span.Start).Home
+			if !slices.ContainsFunc(e.homes, func(p *homeProgress) bool { return p.home == home }) {
+				progress := e.trackHome(ctx, home)
+				homes.Go(func() error { return e.processHome(homeContext, progress, passes) })
+			}
+		}
+	}
+	err = homes.Wait()
+	return e.sumProgress().Counters, err
+}
+
+func (e *Execution) processHome(ctx context.Context, p *homeProgress, passes []Pass) error {
+	checkpoint, err := e.loadCheckpoint(ctx, p.home)
+	if err != nil {
+		return err
+	}
+	p.update(func() { addTotals(p.totals, checkpoint.GetTotals()) })
+	for pass := checkpoint.GetPass(); int(pass) < len(passes); pass, checkpoint = pass+1, nil {
+		spans := checkpoint.GetRemaining()
+		for _, span := range passes[pass].Spans {
+			if checkpoint == nil && kv.GetPartition(span.Start).Home == p.home {
+				spans = append(spans, &jobspb.Span{Start: span.Start, End: span.End})
+			}
+		}
+		d := &dispatcher{lease: e.lease, progress: p, passIndex: pass, pass: passes[pass]}
+		if d.pass.StartsOnGateway && checkpoint == nil {
+			d.firstWorker = kv.NodeID(e.record.Gateway)
+		}
+		d.tasks, d.ctx = errgroup.WithContext(ctx)
+		p.update(func() {
+			p.pass = pass
+			for _, span := range spans {
+				d.startTaskLocked(span)
+			}
+		})
+		if err := d.tasks.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dispatcher sends the spans of one pass in one home to their workers. Each task has a goroutine and one request at a
+// time. A request ends after about workDuration, and the next is routed anew, so tasks follow ranges and leaders.
+type dispatcher struct {
+	lease
+	progress  *homeProgress
+	passIndex uint32
+	pass      Pass
+	// firstWorker, unless zero, gets the first request of each task.
+	firstWorker kv.NodeID
+	ctx         context.Context
+	tasks       *errgroup.Group
+}
+
+func (d *dispatcher) startTaskLocked(span *jobspb.Span) {
+	t := &task{span: span}
+	d.progress.tasks[t] = true
+	d.tasks.Go(func() error { return d.runTask(t) })
+}
+
+func convertSpan(span *jobspb.Span) kv.Span {
+	return kv.Span{Start: span.GetStart(), End: span.GetEnd()}
+}
+
+// splitByGroup returns the group of the first keys of t, and moves the keys of other groups to a new task.
+func (d *dispatcher) splitByGroup(t *task) kv.GroupID {
+	group, boundary := d.registry.config.Router.RouteSpan(convertSpan(t.span), false)
+	if boundary != nil {
+		d.progress.update(func() {
+			d.startTaskLocked(&jobspb.Span{Start: boundary, End: t.span.End})
+			t.span = &jobspb.Span{Start: t.span.Start, End: boundary}
+		})
+	}
+	return group
+}
+
+func (d *dispatcher) runTask(t *task) error {
+	var retries retrySchedule
+	for hints, p := (leaderHints{}), d.progress; ; {
+		startTime := time.Now()
+		response := d.sendRequest(t, hints)
+		err := decodeError(response.Error)
+		if d.ctx.Err() != nil || isLeaseLost(err) {
+			return cmp.Or(context.Cause(d.ctx), err)
+		}
+		hasAdvanced := response.Remaining == nil || response.Totals.GetRowCount() > 0
+		p.update(func() {
+			addTotals(p.totals, response.Totals)
+			t.span, p.isChanged = response.Remaining, p.isChanged || hasAdvanced
+			t.rowsPerSecond = float64(response.Totals.GetRowCount()) / max(time.Since(startTime), workDuration).Seconds()
+			if response.Remaining == nil {
+				delete(p.tasks, t)
+			}
+		})
+		if response.Remaining == nil {
+			return nil
+		} else if hasAdvanced {
+			retries = retrySchedule{}
+		}
+		if err == nil {
+			continue
+		} else if !retries.recordFailure(err) {
+			return finalError{err}
+		}
+		p.update(func() { p.lastError = err })
+		if err := ctxtime.Sleep(d.ctx, retries.delay); err != nil {
+			return err
+		}
+	}
+}
+
+// leaderHints holds the node that gets a task's next request for each group. Any node can process any span, so a
+// wrong hint costs only time.
+type leaderHints map[kv.GroupID]kv.NodeID
+
+// sendRequest reports a failure to reach the worker in the response.
+func (d *dispatcher) sendRequest(t *task, hints leaderHints) *jobspb.WorkResponse {
+	request := &jobspb.WorkRequest{
+		Job: d.record.Id, Epoch: d.record.Epoch, Pass: d.passIndex, IsReadOnly: d.pass.IsReadOnly,
+		LockTimeoutNanoseconds: int64(d.pass.LockTimeout),
+	}
+	router := d.registry.config.Router
+	if router == nil {
+		request.Span = t.span
+		return d.registry.runWork(d.ctx, request)
+	}
+	group := d.splitByGroup(t)
+	request.Span = t.span
+	placed := router.GetTopology().Groups[group]
+	if placed == nil || len(placed.Voters) == 0 {
+		return newFailedResponse(request, router.NewUnavailableError(d.progress.home))
+	}
+	node := cmp.Or(hints[group], router.FindLeader(group))
+	if len(hints) == 0 {
+		node = cmp.Or(d.firstWorker, node)
+	}
+	response, err := d.callWorker(node, request)
+	if err != nil {
+		response = newFailedResponse(request, pgerror.New(pgerror.RegionUnavailable,
+			"node %d of %s did not answer: %v", node, router.DescribeHome(d.progress.home), err))
+	}
+	if hints[group] = kv.NodeID(response.Leader); response.Error != nil {
+		hints[group] = placed.Voters[(slices.Index(placed.Voters, node)+1)%len(placed.Voters)]
+	}
+	return response
+}
+
+func (d *dispatcher) callWorker(node kv.NodeID, request *jobspb.WorkRequest) (*jobspb.WorkResponse, error) {
+	payload, err := proto.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := d.registry.config.Router.Transport.Call(d.ctx, node, transport.Foreground, protocol.MethodProcessSpan, payload)
+	if err != nil {
+		return nil, err
+	}
+	response := new(jobspb.WorkResponse)
+	return response, proto.Unmarshal(reply, response)
+}
+
+func newFailedResponse(request *jobspb.WorkRequest, err error) *jobspb.WorkResponse {
+	return &jobspb.WorkResponse{Remaining: request.Span, Error: encodeError(err)}
+}

@@ -1,0 +1,189 @@
+package jobs
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"google.golang.org/protobuf/proto"
+
+	"regionsql/internal/base/pgerror"
+	"regionsql/internal/jobs/jobspb"
+	"regionsql/internal/kv"
+)
+
+// formatVersion is the highest jobspb.Record.FormatVersion that this release runs.
+const formatVersion = 1
+
+// The indexes of kv.JobKeyspace. Each key starts with the job's ID.
+const (
+	activeIndex uint32 = iota + 1
+	// A key of checkpointIndex ends with a home.
+	checkpointIndex
+	endedIndex
+)
+
+const (
+	messageColumn kv.ColumnID = 1
+	// epochColumn repeats jobspb.Record.Epoch, so that its readers conflict with no other change of the record.
+	epochColumn kv.ColumnID = 2
+)
+
+func getIndexPrefix(index uint32) []byte {
+	return kv.AppendIndexPrefix(nil, kv.UnleasedGlobal, kv.JobKeyspace, index)
+}
+
+func getKey(index uint32, id int64) []byte {
+	return binary.BigEndian.AppendUint64(getIndexPrefix(index), uint64(id))
+}
+
+func getCheckpointKey(id int64, home kv.RegionID) []byte {
+	return append(getKey(checkpointIndex, id), byte(home))
+}
+
+func encodeRow(message proto.Message) (kv.Row, error) {
+	encoded, err := proto.Marshal(message)
+	return kv.NewRow(nil).AppendBytes(messageColumn, encoded), err
+}
+
+// messagePointer is a pointer to the protobuf message M.
+type messagePointer[M any] interface {
+	*M
+	proto.Message
+}
+
+// decodeRow returns nil for an absent row.
+func decodeRow[M any, P messagePointer[M]](row kv.Row) (P, error) {
+	if row == nil {
+		return nil, nil
+	}
+	message, fields := P(new(M)), row.Fields()
+	fields.Next()
+	if err := proto.Unmarshal(fields.Bytes, message); err != nil {
+		return nil, pgerror.New(pgerrcode.DataCorrupted, "a row of a job is malformed: %v", err)
+	}
+	return message, nil
+}
+
+// getRow takes no lock but the requested one: a lock on a global row would make a batch a global transaction.
+func getRow(ctx context.Context, txn kv.Txn, key []byte, options kv.ReadOptions) (kv.Row, error) {
+	var rows [1]kv.Row
+	options.SkipsOptionalLocks = true
+	err := txn.Get(ctx, [][]byte{key}, options, rows[:])
+	return rows[0], err
+}
+
+func getMessage[M any, P messagePointer[M]](ctx context.Context, txn kv.Txn, key []byte, lock kv.LockPolicy) (P, error) {
+	row, err := getRow(ctx, txn, key, kv.ReadOptions{Columns: kv.AllColumns, Lock: lock})
+	if err != nil {
+		return nil, err
+	}
+	return decodeRow[M, P](row)
+}
+
+// scanMessages returns the messages under prefix, and their keys.
+func scanMessages[M any, P messagePointer[M]](
+	ctx context.Context, txn kv.Txn, prefix []byte,
+) (messages []P, keys [][]byte, err error) {
+	for scans := []kv.Scan{{Span: kv.PrefixSpan(prefix)}}; !scans[0].Done; {
+		if err := txn.Scan(ctx, scans, kv.ReadOptions{Columns: kv.AllColumns}); err != nil {
+			return nil, nil, err
+		}
+		for _, pair := range scans[0].Pairs {
+			message, err := decodeRow[M, P](pair.Row)
+			if err != nil {
+				return nil, nil, err
+			}
+			messages, keys = append(messages, message), append(keys, pair.Key)
+		}
+	}
+	return messages, keys, nil
+}
+
+// getActiveRecord returns nil unless the job id exists and has not ended.
+func getActiveRecord(ctx context.Context, txn kv.Txn, id int64, lock kv.LockPolicy) (*jobspb.Record, error) {
+	return getMessage[jobspb.Record](ctx, txn, getKey(activeIndex, id), lock)
+}
+
+func putActiveRecord(txn kv.Txn, record *jobspb.Record, changed kv.ColumnSet) error {
+	row, err := encodeRow(record)
+	if err != nil {
+		return err
+	}
+	return txn.Put(getKey(activeIndex, record.Id), row.AppendInt(epochColumn, record.Epoch), changed)
+}
+
+// putNextEpoch saves a change of the state or the holder of record, which txn has locked.
+func putNextEpoch(txn kv.Txn, record *jobspb.Record) error {
+	record.Epoch++
+	return putActiveRecord(txn, record, kv.AllColumns)
+}
+
+func setError(record *jobspb.Record, err error) {
+	record.Error, record.ErrorTime = encodeError(err), time.Now().UnixMicro()
+}
+
+// beginRollback saves the state ROLLING_BACK in record, which txn has locked.
+func beginRollback(txn kv.Txn, record *jobspb.Record, cause error) error {
+	record.State, record.IsAttached = jobspb.State_ROLLING_BACK, false
+	setError(record, cause)
+	return putNextEpoch(txn, record)
+}
+
+// getFinalState returns the state in which the job of an active record ends.
+func getFinalState(record *jobspb.Record) jobspb.State {
+	switch {
+	case record.State != jobspb.State_ROLLING_BACK:
+		return jobspb.State_SUCCEEDED
+	case record.Error.GetCode() == errCancelled.Code:
+		return jobspb.State_CANCELLED
+	}
+	return jobspb.State_FAILED
+}
+
+func hasEnded(record *jobspb.Record) bool { return record.EndTime != 0 }
+
+// endJob moves record, which txn has locked, to endedIndex and deletes its checkpoints.
+func endJob(ctx context.Context, txn kv.Txn, record *jobspb.Record) error {
+	checkpoints, keys, err := scanMessages[jobspb.Checkpoint](ctx, txn, getKey(checkpointIndex, record.Id))
+	if err != nil {
+		return err
+	}
+	record.State, record.EndTime, record.Payload, record.Holder = getFinalState(record), time.Now().UnixMicro(), nil, 0
+	record.RowCount = max(record.RowCount, sumTotals(checkpoints).RowCount)
+	row, err := encodeRow(record)
+	if err != nil {
+		return err
+	}
+	if err := deleteKeys(txn, append(keys, getKey(activeIndex, record.Id))); err != nil {
+		return err
+	}
+	return txn.Put(getKey(endedIndex, record.Id), row, kv.AllColumns)
+}
+
+func deleteKeys(txn kv.Txn, keys [][]byte) (err error) {
+	for i := 0; i < len(keys) && err == nil; i++ {
+		err = txn.Delete(keys[i])
+	}
+	return err
+}
+
+// loadRecord returns the current record of the job id, whether or not it has ended, or nil.
+func (r *Registry) loadRecord(ctx context.Context, id int64) (record *jobspb.Record, err error) {
+	err = r.runTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) (err error) {
+		if record, err = getActiveRecord(ctx, txn, id, kv.NoLock); err == nil && record == nil {
+			record, err = getMessage[jobspb.Record](ctx, txn, getKey(endedIndex, id), kv.NoLock)
+		}
+		return err
+	})
+	return record, err
+}
+
+func (r *Registry) loadRecords(ctx context.Context, index uint32) (records []*jobspb.Record, err error) {
+	err = r.runTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) (err error) {
+		records, _, err = scanMessages[jobspb.Record](ctx, txn, getIndexPrefix(index))
+		return err
+	})
+	return records, err
+}
