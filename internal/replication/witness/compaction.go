@@ -57,6 +57,9 @@ func (s *Store) enforceQuota(quotaBytes int) {
 func (s *Store) findFirstNeededFrame() (sequence uint64, totalBytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.dropSequence > s.syncedSequence {
+		return 0, s.sumSizes() // A crash would restore the dropped log, which needs all its frames.
+	}
 	sequence = s.syncedSequence + 1
 	for _, log := range s.logs {
 		if log.stateSequence != 0 {

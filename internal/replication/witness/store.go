@@ -55,6 +55,7 @@ func Open(options Options) (*Store, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	s.syncedSequence = s.file.GetLastSequence()
+	s.pendingSequence = s.syncedSequence + 1
 	return s, nil
 }
 
@@ -166,6 +167,7 @@ func (s *Store) Drop(group kv.GroupID) {
 	if s.logs[group] != nil {
 		delete(s.logs, group)
 		s.pending = codec.Append(append(s.pending, kindState), &stateRecord{group: group})
+		s.dropSequence = s.pendingSequence
 		s.wake.Notify()
 	}
 }

@@ -12,15 +12,18 @@ const maxRetainedFrameBytes = 4 << 20
 
 // writer collects the records that arrive during one sync into the next frame. Its fields are guarded by Store.mu.
 type writer struct {
-	// pending holds the records of the next frame, except for the states of dirtyLogs.
-	pending        []byte
-	pendingBatches []pendingBatch
-	dirtyLogs      []*groupLog
-	waiters        []chan struct{}
-	syncedSequence uint64
-	syncStartedAt  time.Time // zero between syncs
-	isStopped      bool
-	statistics     Statistics
+	// pending holds the records of frame pendingSequence, except for the states of dirtyLogs.
+	pending         []byte
+	pendingBatches  []pendingBatch
+	dirtyLogs       []*groupLog
+	waiters         []chan struct{}
+	pendingSequence uint64
+	syncedSequence  uint64
+	// dropSequence is the frame that holds the last Drop.
+	dropSequence  uint64
+	syncStartedAt time.Time // zero between syncs
+	isStopped     bool
+	statistics    Statistics
 }
 
 // Statistics counts the work since Open.
@@ -140,6 +143,7 @@ func (s *Store) takeFrame(f *frame) (hasWork, isStopped bool) {
 	f.payload, s.pending = s.pending, f.payload[:0]
 	f.batches, s.pendingBatches = s.pendingBatches, f.batches[:0]
 	f.waiters, s.waiters = s.waiters, nil
+	s.pendingSequence++
 	s.syncStartedAt = time.Now()
 	return true, false
 }
