@@ -54,6 +54,7 @@ func newInitCommand() *cobra.Command {
 		"order of the regions, the primary one first (default: that of the nodes)")
 	flags.IntVar(&config.VoterCount, "voters", server.DefaultVoterCount, "voting replicas of each range: 3 or 5")
 	flags.DurationVar(&timeout, "timeout", time.Minute, "how long to wait for the nodes")
+	addExportFlags(flags, &config.ExportSettings)
 	security.addFlags(command)
 	return command
 }

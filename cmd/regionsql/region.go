@@ -19,7 +19,7 @@ import (
 
 func newRegionCommand() *cobra.Command {
 	var options nodeOptions
-	command := &cobra.Command{Use: "region", Short: "List, add, drop and recover the regions of a running cluster"}
+	command := &cobra.Command{Use: "region", Short: "List, add, configure, drop and recover the regions of a running cluster"}
 	addURLFlag(command.PersistentFlags(), &options.url)
 	command.PersistentFlags().DurationVar(&options.timeout, "timeout", 24*time.Hour,
 		"how long to wait; afterwards, run the command again")
@@ -36,7 +36,7 @@ func newRegionCommand() *cobra.Command {
 	addSubcommand("list", "List the regions", listRegions)
 	addSubcommand("add NAME", "Add a region, which accepts rows once its nodes have joined", addRegion)
 	addSubcommand("drop NAME", "Remove a region without rows, and decommission its nodes", dropRegion)
-	command.AddCommand(newRecoverCommand(&options))
+	command.AddCommand(newRegionSetCommand(&options), newRecoverCommand(&options))
 	return command
 }
 
@@ -50,7 +50,8 @@ func addRegion(ctx context.Context, connection *pgx.Conn, arguments []string, ou
 		return err
 	}
 	_, err := fmt.Fprintf(output, "Added region %[1]s. Start its nodes with --region %[1]s and --join.\n"+
-		"It accepts rows once it has %[2]s; regionsql region list then shows it as open.\n",
+		"It accepts rows once it has %[2]s; regionsql region list then shows it as open.\n"+
+		"It starts with export = replicated; see regionsql region set --help.\n",
 		arguments[0], english.Plural(nodeCount, "node", ""))
 	return err
 }

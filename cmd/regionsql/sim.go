@@ -36,6 +36,7 @@ func addClusterFlags(command *cobra.Command, directory *string) func() (localclu
 	flags.Float64Var(&options.PacketLossPercent, "packet-loss", options.PacketLossPercent,
 		"packet loss between regions, in percent")
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the random choices")
+	addExportFlags(flags, &options.ExportSettings)
 	flags.BoolVar(&options.UsesTLS, "tls", false,
 		"encrypt all connections, with certificates in the cluster's directory")
 	flags.StringArrayVar(&options.NodeArguments, "node-flag", nil,

@@ -10,9 +10,10 @@ import (
 
 // The relative costs of a node's roles, which rank the candidates for a new replica.
 const (
-	leaderWeight      = 8
-	voterWeight       = 2
-	readReplicaWeight = 1
+	leaderWeight      = 32
+	voterWeight       = 8
+	readReplicaWeight = 4
+	witnessWeight     = 1
 )
 
 // allocator chooses the nodes of replicas.
@@ -22,6 +23,8 @@ type allocator struct {
 	isLive func(kv.NodeID) bool
 	// reports, which may be nil, gives the sizes of replicas and disks.
 	reports Reports
+	// distanceRanks, which may be nil, orders the regions for witnesses and standbys, the nearest first.
+	distanceRanks map[kv.RegionID]int
 }
 
 func (a *allocator) computeWeights() map[kv.NodeID]int {
@@ -34,16 +37,26 @@ func (a *allocator) computeWeights() map[kv.NodeID]int {
 		for _, node := range group.ReadReplicas {
 			weights[node] += readReplicaWeight
 		}
+		for _, node := range group.Standbys {
+			if !group.ServesReads(node) {
+				weights[node] += readReplicaWeight
+			}
+		}
+		for _, node := range group.Witnesses {
+			if !group.HasReplica(node) {
+				weights[node] += witnessWeight
+			}
+		}
 	}
 	return weights
 }
 
 // chooseNode returns the best node of region for a further replica of group, or 0. It prefers a
-// disk with free space, then a zone with fewer replicas, then a node that already exchanges logs with the
-// group's leader, so that messages and syncs are shared, then the least weight.
+// disk with free space, then a zone with fewer replicas, then a standby, which has the rows, then a node that already
+// exchanges logs with the group's leader, so that messages and syncs are shared, then the least weight.
 func (a *allocator) chooseNode(group *topology.Group, region kv.RegionID) kv.NodeID {
 	candidates := slices.DeleteFunc(a.view.ListRegionNodes(region), func(node *topology.Node) bool {
-		return node.State != topology.Active || group.HasReplica(node.ID)
+		return node.State != topology.Active || group.ServesReads(node.ID)
 	})
 	zoneCounts := countZones(a.view, group, region)
 	sharedCounts := a.countSharedGroups(group)
@@ -58,6 +71,7 @@ func (a *allocator) chooseNode(group *topology.Group, region kv.RegionID) kv.Nod
 		return cmp.Or(
 			cmp.Compare(fullDiskRanks[x.ID], fullDiskRanks[y.ID]),
 			cmp.Compare(zoneCounts[x.Zone], zoneCounts[y.Zone]),
+			cmp.Compare(rankTrueFirst(group.HasReplica(x.ID)), rankTrueFirst(group.HasReplica(y.ID))),
 			cmp.Compare(sharedCounts[y.ID], sharedCounts[x.ID]),
 			cmp.Compare(weights[x.ID], weights[y.ID]))
 	})
@@ -90,7 +104,9 @@ func (a *allocator) countSharedGroups(group *topology.Group) map[kv.NodeID]int {
 		}
 		peers := other.Voters
 		if other.Voters[0] == group.Voters[0] {
-			peers = slices.Concat(peers, other.ReadReplicas)
+			peers = slices.Concat(peers, other.ReadReplicas, other.Standbys, other.Witnesses)
+			slices.Sort(peers)
+			peers = slices.Compact(peers)
 		}
 		for _, node := range peers {
 			counts[node]++

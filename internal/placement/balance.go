@@ -185,7 +185,7 @@ func (p *planner) shedReplica(busy, spare *nodeLoad) bool {
 func (p *planner) listMovableReplicas(from, to kv.NodeID) []*topology.Group {
 	fromZone, toZone := p.view.Nodes[from].Zone, p.view.Nodes[to].Zone
 	return slices.DeleteFunc(p.view.ListGroups(), func(group *topology.Group) bool {
-		if !group.HasReplica(from) || group.HasReplica(to) || p.stalledGroups[group.ID] {
+		if !group.ServesReads(from) || group.ServesReads(to) || p.stalledGroups[group.ID] {
 			return true
 		}
 		if p.isChanged(group) || (hasVotersIn(group, p.region) && !p.isConverged(group)) {

@@ -5,7 +5,8 @@
 // (spread.go), and balancing by load (balance.go) and by size (disk.go). A plan is a
 // compare-and-swap on topology records, so two coordinators at once do no harm. Package replication
 // then brings each group's Raft membership in line with its record, and the leader of a move's
-// source group performs the move (moves.go). Leaders also split and merge their ranges (resize.go).
+// source group performs the move (moves.go). Leaders also split and merge their ranges (resize.go), and
+// place the witnesses and standbys of their groups (exporter.go).
 package placement
 
 import (
@@ -83,6 +84,8 @@ type Controller struct {
 	// runningMoves holds the source groups of the moves that this node is performing.
 	runningMoves sync.Map
 	keysCalls    chan transport.Request
+	// toleratedLosses holds the results of GetToleratedLosses.
+	toleratedLosses atomic.Pointer[map[kv.GroupID]int]
 }
 
 // NewController returns a controller that answers other nodes. Its background work is in Run.
@@ -112,6 +115,8 @@ func (c *Controller) Run(ctx context.Context) {
 	}
 	repeat("coordinate", pollInterval, newCoordinator(c).runRound)
 	repeat("resize", resizeInterval, (&resizer{Controller: c}).runRound)
+	repeat("export", moveInterval, (&exporter{Controller: c}).runRound)
+	repeat("checkpoint", pollInterval, (&checkpointer{Controller: c}).runRound)
 	repeat("move", moveInterval, func(ctx context.Context) error {
 		c.startLocalMoves(ctx, &tasks)
 		return nil

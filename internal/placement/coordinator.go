@@ -21,9 +21,8 @@ const (
 // coordinator plans for a region while no node with a lower identifier does.
 type coordinator struct {
 	*Controller
-	// missedPolls counts each node's consecutive unanswered polls. Unlike elapsed time, it does not
-	// grow while this node is paused or cut off.
-	missedPolls map[kv.NodeID]int
+	// liveness is reset while this node is cut off.
+	liveness livenessTracker
 	// baseline holds the reports at the start of the current period of measurement.
 	baseline       Reports
 	baselineTime   time.Time
@@ -56,9 +55,16 @@ func (c *coordinator) runRound(ctx context.Context) error {
 	blockers := p.listDecommissionBlockers()
 	replies := c.pollNodes(ctx, blockers, reportRequest{})
 	maps.Copy(replies, reports)
-	dead := c.findDeadNodes(slices.Concat(nodes, blockers), replies)
+	c.liveness.recordPoll(slices.Concat(nodes, blockers), replies)
+	dead := c.liveness.findDeadNodes(c.DeadNodeTimeout)
 	p.stalledGroups = c.findStalledGroups(ctx, p.view, reports, dead)
+	// A retirement waits for the frontier (X2), which may be waiting for a repair of the same plan.
+	var retired []kv.GroupID
+	if !c.Host.IsFrontierStalled(c.Host.Region) {
+		retired = p.planRetirements()
+	}
 	p.planRepairs(dead)
+	p.planEnforcedLosses()
 	if len(p.changes) == 0 && !c.DisableBalancing && time.Since(c.baselineTime) >= c.BalanceInterval {
 		loads := computeLoads(c.baseline, reports)
 		c.baseline, c.baselineTime = reports, time.Now()
@@ -72,7 +78,7 @@ func (c *coordinator) runRound(ctx context.Context) error {
 		}
 	}
 	remainingPlans := p.continueSpreading(c.spreadPlans)
-	err := c.executePlan(ctx, p)
+	err := c.executePlan(ctx, p, retired)
 	if err == nil {
 		c.spreadPlans = remainingPlans
 	} else if errors.Is(err, errStaleRecord) {
@@ -124,19 +130,7 @@ func (c *coordinator) isElected(nodes []*topology.Node) bool {
 	return (rank == 0 || rank > 0 && isUnpolled) && c.Host.Clock.Check() == nil
 }
 
-func (c *coordinator) findDeadNodes(nodes []*topology.Node, reports Reports) map[kv.NodeID]bool {
-	missedPolls, dead := map[kv.NodeID]int{}, map[kv.NodeID]bool{}
-	for _, node := range nodes {
-		if reports[node.ID] == nil {
-			missedPolls[node.ID] = c.missedPolls[node.ID] + 1
-			dead[node.ID] = time.Duration(missedPolls[node.ID])*pollInterval > c.DeadNodeTimeout
-		}
-	}
-	c.missedPolls = missedPolls
-	return dead
-}
-
-func (c *coordinator) executePlan(ctx context.Context, p *planner) error {
+func (c *coordinator) executePlan(ctx context.Context, p *planner, retired []kv.GroupID) error {
 	for _, division := range p.divisions {
 		keys, err := c.requestKeys(ctx, p.view, division.request)
 		if err != nil {
@@ -153,7 +147,7 @@ func (c *coordinator) executePlan(ctx context.Context, p *planner) error {
 	if err := c.fillInitialMembers(ctx, records); err != nil {
 		return err
 	}
-	if err := c.commitRecords(ctx, records); err != nil {
+	if err := c.commitRecords(ctx, records, retired...); err != nil {
 		return err
 	}
 	for _, reason := range p.reasons {

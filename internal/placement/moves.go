@@ -22,12 +22,6 @@ import (
 // moveRetryDelay follows a failed attempt, which may have delayed writes to the span.
 const moveRetryDelay = 2 * time.Second
 
-// A source waits up to maxPurgeDelay for a read replica of the target.
-const (
-	maxPurgeDelay     = 5 * time.Minute
-	purgePollInterval = 200 * time.Millisecond
-)
-
 // MoveRange starts to move the regional range that contains routingKey to another group of its
 // partition, and returns that group. It creates a group if no other has free space.
 func (c *Controller) MoveRange(ctx context.Context, routingKey []byte) (target kv.GroupID, err error) {
@@ -83,6 +77,9 @@ func (c *Controller) startLocalMoves(ctx context.Context, tasks *sync.WaitGroup)
 
 // runMove performs the remaining steps of move. Each step is idempotent.
 func (c *Controller) runMove(ctx context.Context, move topology.Move) error {
+	if err := c.waitForAssignment(ctx, move.Target); err != nil {
+		return err
+	}
 	if err := c.Host.HandOverSpan(ctx, move); err != nil {
 		return err
 	}
@@ -97,31 +94,12 @@ func (c *Controller) runMove(ctx context.Context, move topology.Move) error {
 	if err != nil {
 		return err
 	}
-	for start := time.Now(); time.Since(start) < maxPurgeDelay && c.isSourceOnlyCopy(ctx, move, start); {
-		if err := ctxtime.Sleep(ctx, purgePollInterval); err != nil {
-			return err
-		}
-	}
 	if err := c.Host.PurgeSource(ctx, move); err != nil {
 		return err
 	}
 	return c.updateMove(ctx, move, func(partition *topology.Partition) {
 		partition.Moves = slices.DeleteFunc(partition.Moves, move.Equal)
 	})
-}
-
-// isSourceOnlyCopy reports whether a purge would reach a read replica of the source while none of the target is known
-// to be complete through handedOverAt. The loss of the region would then lose the moved rows (S20).
-func (c *Controller) isSourceOnlyCopy(ctx context.Context, move topology.Move, handedOverAt time.Time) bool {
-	view := c.Registry.Get()
-	hasCurrentReplica := func(group kv.GroupID, maxLag time.Duration) bool {
-		return slices.ContainsFunc(view.Groups[group].ReadReplicas, func(node kv.NodeID) bool {
-			report := c.pollNodes(ctx, []*topology.Node{view.Nodes[node]}, reportRequest{})[node]
-			return report != nil && report.FindReplica(group).HasClosed && report.FindReplica(group).ClosedLag < maxLag
-		})
-	}
-	return hasCurrentReplica(move.Source, maxActiveClosedLag) &&
-		!hasCurrentReplica(move.Target, time.Since(handedOverAt))
 }
 
 // updateMove edits the partition of move, unless the move has finished.
@@ -133,7 +111,7 @@ func (c *Controller) updateMove(ctx context.Context, move topology.Move, edit fu
 		}
 		edit(partition)
 		return []topology.Record{partition}, nil
-	})
+	}, move.Source, move.Target)
 }
 
 func (c *Controller) receiveHandOver(call transport.Request) {

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,34 +14,42 @@ import (
 
 const collectMembersTimeout = 4 * time.Second
 
-// EnsurePartitions creates the first group of each regional partition that lacks one.
+// EnsurePartitions creates the first group of each regional partition that lacks one, and waits until those groups
+// accept writes.
 func (c *Controller) EnsurePartitions(ctx context.Context, partitions []kv.Partition) error {
-	return c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
-		a := allocator{view: view, isLive: c.Host.Transport.IsReachable}
-		records := a.addPartitions(partitions)
+	err := c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
+		p := newPlanner(view, kv.GlobalHome, c.Policy, nil)
+		p.isLive = c.Host.Transport.IsReachable
+		p.addPartitions(partitions)
+		records := p.listRecords()
 		return records, c.fillInitialMembers(ctx, records)
 	})
+	for _, group := range c.Registry.Get().ListGroups() {
+		if err == nil && group.OwnsPartitionInitially && group.ID != kv.GlobalGroup &&
+			slices.Contains(partitions, group.Partition) {
+			err = c.waitForAssignment(ctx, group.ID)
+		}
+	}
+	return err
 }
 
-// addPartitions returns the records of the missing partitions and of their first groups.
-func (a *allocator) addPartitions(partitions []kv.Partition) (records []topology.Record) {
+// addPartitions adds the missing partitions and their first groups.
+func (p *planner) addPartitions(partitions []kv.Partition) {
 	var groups []*topology.Group
 	for _, id := range partitions {
-		if id.Home == kv.GlobalHome || a.view.Partitions[id] != nil {
+		if id.Home == kv.GlobalHome || p.view.Partitions[id] != nil {
 			continue
 		}
-		group := a.addFirstGroup(id)
-		a.addUnavailableVoters(group, a.view.VoterCount)
+		group := p.addFirstGroup(id)
+		p.addUnavailableVoters(group, p.view.VoterCount)
 		entry := topology.DirectoryEntry{Span: id.RoutingSpan(), Group: group.ID}
-		partition := &topology.Partition{ID: id, Version: 1, Entries: []topology.DirectoryEntry{entry}}
-		a.view = a.view.Merge(partition)
-		groups, records = append(groups, group), append(records, group, partition)
+		p.addChange(&topology.Partition{ID: id, Version: 1, Entries: []topology.DirectoryEntry{entry}})
+		groups = append(groups, group)
 	}
 	// Read replicas are placed last, so that they avoid the leaders of all new groups.
 	for _, group := range groups {
-		a.fillAllRegions(group)
+		p.addNewGroup(group)
 	}
-	return records
 }
 
 // fillInitialMembers asks the voters of each new group among records for their Raft identities.

@@ -48,7 +48,8 @@ func newPlanner(view *topology.Topology, region kv.RegionID, policy Policy, repo
 	}
 	// A read replica on a dead node of another region is replaced by that region's coordinator.
 	p.allocator = allocator{
-		view, func(id kv.NodeID) bool { return reports[id] != nil || view.Nodes[id].Region != region }, reports,
+		view: view, reports: reports,
+		isLive: func(id kv.NodeID) bool { return reports[id] != nil || view.Nodes[id].Region != region },
 	}
 	return p
 }
@@ -129,13 +130,19 @@ func (p *planner) findOrAddTarget(source *topology.Group, leader kv.NodeID) *top
 	return p.addTarget(source.Partition, voters, p.view.VoterCount)
 }
 
-// addTarget creates an empty group, with its read replicas.
+// addTarget creates an empty group, with its read replicas, standbys and witnesses.
 func (p *planner) addTarget(partition kv.Partition, voters []kv.NodeID, minVoterCount int) *topology.Group {
 	group := p.addGroup(partition, voters...)
 	p.addUnavailableVoters(group, minVoterCount)
-	p.fillAllRegions(group)
-	p.addChange(group)
+	p.addNewGroup(group)
 	return group
+}
+
+// addNewGroup completes a group that has its voters.
+func (p *planner) addNewGroup(group *topology.Group) {
+	p.placeOutsideHome(group)
+	p.addChange(group)
+	p.editExportPolicy(group.Partition.Home) // It conflicts with a concurrent change of the policy.
 }
 
 // findMoveSource returns the group that holds all of span, provided that it is in no move.

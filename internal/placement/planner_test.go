@@ -23,8 +23,9 @@ func buildTopology(regionCount, nodesPerRegion int, partitions ...kv.Partition) 
 		}
 	}
 	view := BuildInitialTopology(regions, 3, nodes)
-	a := allocator{view: view, isLive: func(kv.NodeID) bool { return true }}
-	return view.Merge(a.addPartitions(partitions)...)
+	p := newPlanner(view, kv.GlobalHome, Policy{}, nil)
+	p.addPartitions(partitions)
+	return p.view
 }
 
 // newConvergedPlanner returns a planner for region 1, whose replicas are all where view lists them.

@@ -68,8 +68,8 @@ func (c *Controller) DropRegion(ctx context.Context, region kv.RegionID, wasNeve
 	if err := vacate(topology.Decommissioning); err != nil {
 		return err
 	}
-	// A decommissioned node exits, so the global group must not count on its vote any more.
-	for c.mayHaveGlobalVoter(ctx, region) {
+	// A decommissioned node exits, so no group may count on its vote or its copies any more.
+	for c.mayHaveGlobalVoter(ctx, region) || c.hasExportedData(ctx, region) {
 		if err := ctxtime.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}
@@ -125,8 +125,21 @@ func (c *Controller) mayHaveGlobalVoter(ctx context.Context, region kv.RegionID)
 	return leader == 0 || slices.ContainsFunc(reports[leader].FindReplica(kv.GlobalGroup).Voters, isInRegion)
 }
 
-// planRegionRemoval returns the records that leave region without replicas, and its nodes in state. Nodes
-// with reports replace its global voters in the same change, so that Raft promotes them before it removes any.
+// hasExportedData reports whether a node of region is a standby or a witness, or still retains the log of a witness.
+func (c *Controller) hasExportedData(ctx context.Context, region kv.RegionID) bool {
+	view := c.Registry.Get()
+	nodes := view.ListRegionNodes(region)
+	reports := c.pollNodes(ctx, nodes, reportRequest{omitsSizes: true})
+	return slices.ContainsFunc(view.ListGroups(), func(group *topology.Group) bool {
+		return slices.ContainsFunc(nodes, func(node *topology.Node) bool {
+			isRetained := reports[node.ID].FindWitness(group.ID).Group != 0
+			return group.IsExportedTo(node.ID) || isRetained && len(group.Standbys) > 0
+		})
+	})
+}
+
+// planRegionRemoval returns the records that leave region without voters and read replicas, and its nodes in state.
+// Nodes with reports replace its global voters in the same change, so that Raft promotes them before it removes any.
 func planRegionRemoval(
 	view *topology.Topology, region kv.RegionID, state topology.NodeState, reports Reports,
 ) []topology.Record {

@@ -64,14 +64,14 @@ func (r *Registry) update(derive func(*topology.Topology) *topology.Topology) {
 // updateTopology commits the records that plan derives from the current view, and plans again
 // after a conflict. plan returns no records if nothing is left to change.
 func (c *Controller) updateTopology(
-	ctx context.Context, plan func(*topology.Topology) ([]topology.Record, error),
+	ctx context.Context, plan func(*topology.Topology) ([]topology.Record, error), dependencies ...kv.GroupID,
 ) error {
 	for range maxUpdateAttempts {
 		records, err := plan(c.Registry.Get())
 		if err != nil || len(records) == 0 {
 			return err
 		}
-		if err := c.commitRecords(ctx, records); !errors.Is(err, errStaleRecord) {
+		if err := c.commitRecords(ctx, records, dependencies...); !errors.Is(err, errStaleRecord) {
 			return err
 		}
 		if err := ctxtime.Sleep(ctx, rand.N(maxUpdateBackoff)); err != nil {
@@ -81,13 +81,19 @@ func (c *Controller) updateTopology(
 	return errStaleRecord
 }
 
-// commitRecords atomically stores records, unless a stored version is at least as high as its new one.
-func (c *Controller) commitRecords(ctx context.Context, records []topology.Record) error {
+// commitRecords atomically stores records, unless a stored version is at least as high as its new one. The commit
+// waits for the export of what the groups in dependencies have logged so far (X2), if they limit the frontier (X6).
+func (c *Controller) commitRecords(ctx context.Context, records []topology.Record, dependencies ...kv.GroupID) error {
 	keys, rows := make([][]byte, len(records)), make([]kv.Row, len(records))
 	for i, record := range records {
 		keys[i] = record.GetKey()
 	}
 	err := kv.RunTransaction(ctx, c.Store.NewSession(), kv.TxnOptions{}, func(txn kv.Txn) error {
+		for _, id := range dependencies {
+			if group := c.Registry.Get().Groups[id]; group.ExportState == topology.Exported {
+				txn.RequireExport(group.Partition.Home, 0)
+			}
+		}
 		if err := txn.Get(ctx, keys, kv.ReadOptions{Columns: kv.AllColumns}, rows); err != nil {
 			return err
 		}

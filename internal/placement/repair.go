@@ -7,19 +7,16 @@ import (
 	"regionsql/internal/topology"
 )
 
-// planRepairs restores the number and the zone diversity of the region's replicas, completes
-// decommissions and retires empty groups.
+// planRepairs restores the number and the zone diversity of the region's replicas, and completes
+// decommissions.
 func (p *planner) planRepairs(dead map[kv.NodeID]bool) {
 	for _, node := range p.view.ListRegionNodes(p.region) {
-		if node.State == topology.Decommissioning && p.isUnreferenced(node.ID) && !p.hasReadReplica(node.ID) {
+		if node.State == topology.Decommissioning && p.isUnreferenced(node.ID) && !p.hasForeignData(node.ID) {
 			edited := node.Edit()
 			edited.State = topology.Decommissioned
 			p.addChange(edited)
 			p.addReason("node %d is decommissioned", node.ID)
 		}
-	}
-	for _, group := range p.listHomeGroups() {
-		p.maybeRetireGroup(group)
 	}
 	for _, group := range p.view.ListGroups() {
 		// Without a leader a group cannot add a voter, and needs its unresponsive ones back.
@@ -33,25 +30,31 @@ func (p *planner) planRepairs(dead map[kv.NodeID]bool) {
 // isUnreferenced reports whether no group depends on node any more.
 func (p *planner) isUnreferenced(node kv.NodeID) bool {
 	return !slices.ContainsFunc(p.view.ListGroups(), func(group *topology.Group) bool {
-		return group.HasReplica(node) || hasVotersIn(group, p.region) && !p.isConverged(group)
+		return group.HasReplica(node) || group.IsExportedTo(node) || hasVotersIn(group, p.region) && !p.isConverged(group)
 	})
 }
 
-func (p *planner) maybeRetireGroup(group *topology.Group) {
-	ownsRanges := slices.ContainsFunc(p.view.Partitions[group.Partition].Entries,
-		func(entry topology.DirectoryEntry) bool { return entry.Group == group.ID })
-	if ownsRanges || !p.isStable(group) || !p.reports[group.Voters[0]].FindReplica(group.ID).IsRetirable {
-		return
+// planRetirements retires the region's empty groups, and returns them.
+func (p *planner) planRetirements() (retired []kv.GroupID) {
+	for _, group := range p.listHomeGroups() {
+		ownsRanges := slices.ContainsFunc(p.view.Partitions[group.Partition].Entries,
+			func(entry topology.DirectoryEntry) bool { return entry.Group == group.ID })
+		if ownsRanges || !p.isStable(group) || !p.reports[group.Voters[0]].FindReplica(group.ID).IsRetirable {
+			continue
+		}
+		p.addChange(retireGroup(group))
+		p.editPartition(group.Partition) // It conflicts with a concurrent move to the group.
+		p.addReason("retire the empty group %d", group.ID)
+		retired = append(retired, group.ID)
 	}
-	p.addChange(retireGroup(group))
-	p.editPartition(group.Partition) // It conflicts with a concurrent move to the group.
-	p.addReason("retire the empty group %d", group.ID)
+	return retired
 }
 
 // retireGroup returns the last version of group, which has no replicas.
 func retireGroup(group *topology.Group) *topology.Group {
 	retired := group.Edit()
 	retired.Voters, retired.ReadReplicas, retired.InitialMembers = nil, nil, nil
+	clearExport(retired)
 	return retired
 }
 

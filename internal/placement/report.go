@@ -2,13 +2,13 @@ package placement
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/replication"
+	"regionsql/internal/replication/witness"
 	"regionsql/internal/storage"
 	"regionsql/internal/topology"
 	"regionsql/internal/transport"
@@ -21,7 +21,20 @@ type NodeReport struct {
 	BusyTime time.Duration
 	// FreeBytes and TotalBytes are the results of Policy.MeasureDisk.
 	FreeBytes, TotalBytes uint64
-	Replicas              []ReplicaReport
+	// IsLowOnSpace is set while the node drops its read replicas.
+	IsLowOnSpace bool
+	Replicas     []ReplicaReport
+	// Witnesses includes the logs that the node retains for groups that no longer list it.
+	Witnesses []WitnessReport
+}
+
+// WitnessReport describes the log of one witness.
+type WitnessReport struct {
+	Group kv.GroupID
+	// Range is the part of the log after its last gap.
+	witness.Range
+	IsOverQuota bool
+	DiskBytes   uint64
 }
 
 // ReplicaReport describes one replica.
@@ -45,6 +58,12 @@ type ReplicaReport struct {
 	LockCount int
 	// IsRetirable is set on the leader of a group that owns nothing and that no transaction needs.
 	IsRetirable bool
+	// DurableIndex is the index of the checkpoint that a crash would keep.
+	DurableIndex uint64
+	// IsStoreExported is that of host.Status.
+	IsStoreExported bool
+	// ToleratedLosses is the result of Controller.GetToleratedLosses.
+	ToleratedLosses int
 }
 
 // Code implements codec.Message.
@@ -53,7 +72,20 @@ func (r *NodeReport) Code(c *codec.Codec) {
 	codec.Int(c, &r.BusyTime)
 	codec.Uint(c, &r.FreeBytes)
 	codec.Uint(c, &r.TotalBytes)
+	codec.Bool(c, &r.IsLowOnSpace)
 	codec.Messages(c, &r.Replicas)
+	codec.Messages(c, &r.Witnesses)
+}
+
+// Code implements codec.Message.
+func (r *WitnessReport) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Group)
+	codec.Uint(c, &r.FirstIndex)
+	codec.Uint(c, &r.LastIndex)
+	codec.Int(c, &r.Closed)
+	codec.Bool(c, &r.IsContiguous)
+	codec.Bool(c, &r.IsOverQuota)
+	codec.Uint(c, &r.DiskBytes)
 }
 
 // Code implements codec.Message.
@@ -72,15 +104,29 @@ func (r *ReplicaReport) Code(c *codec.Codec) {
 	codec.Int(c, &r.PendingCount)
 	codec.Int(c, &r.LockCount)
 	codec.Bool(c, &r.IsRetirable)
+	codec.Uint(c, &r.DurableIndex)
+	codec.Bool(c, &r.IsStoreExported)
+	codec.Int(c, &r.ToleratedLosses)
 }
 
-// FindReplica returns the node's replica of group, or the zero value.
+// FindReplica returns the node's replica of group, or the zero value. r may be nil.
 func (r *NodeReport) FindReplica(group kv.GroupID) ReplicaReport {
-	index := slices.IndexFunc(r.Replicas, func(replica ReplicaReport) bool { return replica.Group == group })
-	if index >= 0 {
-		return r.Replicas[index]
+	for i := 0; r != nil && i < len(r.Replicas); i++ {
+		if r.Replicas[i].Group == group {
+			return r.Replicas[i]
+		}
 	}
 	return ReplicaReport{}
+}
+
+// FindWitness returns the node's witness log of group, or the zero value. r may be nil.
+func (r *NodeReport) FindWitness(group kv.GroupID) WitnessReport {
+	for i := 0; r != nil && i < len(r.Witnesses); i++ {
+		if r.Witnesses[i].Group == group {
+			return r.Witnesses[i]
+		}
+	}
+	return WitnessReport{}
 }
 
 // Reports holds the reports of the nodes that answered.
@@ -100,11 +146,14 @@ type reportRequest struct {
 	isFromCoordinator bool
 	// countsOutcomes adds host.Host.CountNeededOutcomes to each PendingCount.
 	countsOutcomes bool
+	// omitsSizes leaves each ReplicaReport.DiskBytes zero, which spares the node a search of its store.
+	omitsSizes bool
 }
 
 func (r *reportRequest) Code(c *codec.Codec) {
 	codec.Bool(c, &r.isFromCoordinator)
 	codec.Bool(c, &r.countsOutcomes)
+	codec.Bool(c, &r.omitsSizes)
 }
 
 // CollectReports asks every node of the cluster for its report.
@@ -128,7 +177,7 @@ func (c *Controller) serveReport(call transport.Request) {
 	if codec.Decode(call.Payload, &request) == nil && request.isFromCoordinator && call.From < c.Host.Node {
 		c.unpolledCount.Store(0)
 	}
-	report := c.BuildReport()
+	report := c.buildReport(request)
 	if request.countsOutcomes {
 		for i := range report.Replicas {
 			report.Replicas[i].PendingCount += c.Host.CountNeededOutcomes(report.Replicas[i].Group)
@@ -138,8 +187,14 @@ func (c *Controller) serveReport(call transport.Request) {
 }
 
 // BuildReport describes this node.
-func (c *Controller) BuildReport() *NodeReport {
-	report := &NodeReport{Uptime: time.Since(c.startTime)}
+func (c *Controller) BuildReport() *NodeReport { return c.buildReport(reportRequest{}) }
+
+func (c *Controller) buildReport(request reportRequest) *NodeReport {
+	report := &NodeReport{Uptime: time.Since(c.startTime), IsLowOnSpace: c.Replication.DropsReadReplicas()}
+	for group, log := range c.Replication.DescribeWitnessedLogs() {
+		report.Witnesses = append(report.Witnesses,
+			WitnessReport{group, log.GetLastRange(), log.IsOverQuota, uint64(log.SizeBytes)})
+	}
 	if c.MeasureBusyTime != nil {
 		report.BusyTime = c.MeasureBusyTime()
 	}
@@ -150,16 +205,20 @@ func (c *Controller) BuildReport() *NodeReport {
 	for _, status := range c.Replication.GetStatus() {
 		replica := ReplicaReport{
 			Group: status.Group, Role: status.Role, Leader: status.Leader, Voters: status.Voters,
-			AppliedIndex: status.AppliedIndex,
+			AppliedIndex: status.AppliedIndex, DurableIndex: status.DurableIndex,
 			RequestCount: c.Host.CountRequests(status.Group), IsRetirable: c.Host.IsRetirable(status.Group),
 		}
-		// The engine reports a failed read itself; the size is then 0.
-		replica.DiskBytes, _ = c.Host.Engine.Group(status.Group).EstimateBytes(storage.AllKeys)
+		if !request.omitsSizes {
+			// The engine reports a failed read itself; the size is then 0.
+			replica.DiskBytes, _ = c.Host.Engine.Group(status.Group).EstimateBytes(storage.AllKeys)
+		}
+		replica.ToleratedLosses, _ = c.GetToleratedLosses(status.Group)
 		for _, machine := range machines {
 			if machine.Group == status.Group {
 				replica.HasClosed, replica.ClosedLag = machine.Closed != 0, c.Host.Clock.Physical().Sub(machine.Closed)
 				replica.PendingCount, replica.LockCount = machine.PendingCount, machine.LockOwnerCount
 				replica.UnflushedBytes, replica.IsRewriting = machine.UnflushedBytes, machine.IsRewriting
+				replica.IsStoreExported = machine.IsStoreExported
 			}
 		}
 		report.Replicas = append(report.Replicas, replica)

@@ -56,10 +56,12 @@ func (r Reports) deleteActiveGroups(groups map[kv.GroupID]bool) {
 	}
 }
 
-// hasReadReplica reports whether node runs a read replica of a regional group. It keeps one that is no longer listed
-// until the group has a quorum.
-func (p *planner) hasReadReplica(node kv.NodeID) bool {
-	return p.reports[node] != nil && slices.ContainsFunc(p.reports[node].Replicas, func(replica ReplicaReport) bool {
+// hasForeignData reports whether node has a replica or a witness log of another region's group. It keeps one that is no
+// longer listed for as long as a recovery may need it.
+func (p *planner) hasForeignData(node kv.NodeID) bool {
+	report := p.reports[node]
+	isForeign := func(replica ReplicaReport) bool {
 		return replica.Group != kv.GlobalGroup && replica.Role == replication.RoleReadReplica
-	})
+	}
+	return report != nil && (len(report.Witnesses) > 0 || slices.ContainsFunc(report.Replicas, isForeign))
 }

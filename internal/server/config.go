@@ -46,6 +46,8 @@ type Config struct {
 	MaxConnections  int
 	Version         string
 	Placement       placement.Policy
+	// StandbyMemoryBytes is that of host.Config.
+	StandbyMemoryBytes int
 	// TransactionMemoryBytes is txn.Config.MemoryBudgetBytes.
 	TransactionMemoryBytes int
 	DiskCheck              replication.DiskCheck

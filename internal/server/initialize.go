@@ -42,7 +42,9 @@ type InitConfig struct {
 	// Regions lists the primary region first. It defaults to the nodes' regions, in their order.
 	Regions []string
 	// VoterCount is 3, the default, or 5.
-	VoterCount   int
+	VoterCount int
+	// ExportSettings apply to every region.
+	placement.ExportSettings
 	RootPassword string
 	// Network defaults to TCP. TLS is nil for insecure nodes.
 	Network transport.Network
@@ -66,6 +68,9 @@ func Initialize(ctx context.Context, config InitConfig) (*topology.Topology, err
 	}
 	view, err := planCluster(nodes, config.Regions, voterCount)
 	if err != nil {
+		return nil, err
+	}
+	if view, err = placement.AddInitialExportPolicies(view, config.ExportSettings); err != nil {
 		return nil, err
 	}
 	if err := distributeMemberships(ctx, endpoint, view); err != nil {

@@ -177,6 +177,7 @@ func (n *instance) openReplication(self *identity, l *layers) (err error) {
 		Clock: n.Clock, Transport: n.transport, Engine: l.storage, Logger: n.Logger, DeriveKey: table.DeriveKey,
 		GetTopology: self.registry.Get, MergeTopology: self.registry.Merge, OnStorageError: n.stop,
 		HasSpaceForRewrites: func() bool { return n.hasDiskSpace(false) },
+		HasSpaceForStandbys: n.hasSpaceForReadReplicas, StandbyMemoryBytes: n.StandbyMemoryBytes,
 	})
 	n.addCloser(l.host.Close)
 	l.replication, err = replication.Open(replication.Config{

@@ -5,9 +5,9 @@ import (
 	"context"
 	"slices"
 
+	"regionsql/internal/health"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
-	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 )
 
@@ -57,7 +57,7 @@ func (p *Page) listHotRows(ctx context.Context, reports map[kv.NodeID]*nodeRepor
 			continue
 		}
 		row := HotRow{
-			Table:                qualifyTableName(catalog, index.Layout.Table),
+			Table:                health.QualifyTableName(catalog, index.Layout.Table),
 			Home:                 view.GetRegionName(kv.GetPartition(load.Key).Home),
 			Key:                  index.FormatKeyValues(nil, load.Key[kv.IndexPrefixLength:]),
 			RequestsPerSecond:    load.RequestsPerSecond,
@@ -73,9 +73,4 @@ func (p *Page) listHotRows(ctx context.Context, reports map[kv.NodeID]*nodeRepor
 		return cmp.Or(cmp.Compare(b.RequestsPerSecond, a.RequestsPerSecond), cmp.Compare(a.Key, b.Key))
 	})
 	return rows[:min(len(rows), maxHotRows)]
-}
-
-func qualifyTableName(catalog *schema.Catalog, relation *schema.Table) string {
-	namespace := catalog.GetNamespace(relation.Namespace)
-	return catalog.GetDatabase(namespace.Database).Name + "." + namespace.Name + "." + relation.Name
 }

@@ -87,7 +87,17 @@ type Group struct {
 
 // HasReplica reports whether node is listed as a voter, a read replica or a standby.
 func (g *Group) HasReplica(node kv.NodeID) bool {
-	return slices.Contains(g.Voters, node) || slices.Contains(g.ReadReplicas, node) || slices.Contains(g.Standbys, node)
+	return g.ServesReads(node) || slices.Contains(g.Standbys, node)
+}
+
+// ServesReads reports whether node is listed as a voter or a read replica.
+func (g *Group) ServesReads(node kv.NodeID) bool {
+	return slices.Contains(g.Voters, node) || slices.Contains(g.ReadReplicas, node)
+}
+
+// IsExportedTo reports whether node is listed as a standby or a witness.
+func (g *Group) IsExportedTo(node kv.NodeID) bool {
+	return slices.Contains(g.Standbys, node) || slices.Contains(g.Witnesses, node)
 }
 
 // HasQuorum reports whether isCounted is true for a majority of the voters. It calls isCounted for every voter.

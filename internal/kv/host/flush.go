@@ -64,10 +64,12 @@ func (h *Host) flushReplicas(initialPause time.Duration) {
 			r.fail(fmt.Errorf("flushing group %d: %w", group, err))
 		}
 	}
+	h.pauseStandbys(through)
 }
 
 func (r *Replica) flushLocked(through hlc.Timestamp, pins []hlc.Timestamp, resolved replica.Watermarks) error {
 	through = r.updateRetention(through)
+	through = r.limitFlush(through)
 	limit := r.prepareFlush(through, resolved)
 	through = mvcc.AlignFlushTimestamp(min(through, limit))
 	if through <= 0 {
@@ -88,6 +90,7 @@ func (r *Replica) flushLocked(through hlc.Timestamp, pins []hlc.Timestamp, resol
 	checkpoint.Body.DropResolved(resolved)
 	batch := r.store.NewBatch()
 	batch.SetCheckpoint(checkpoint.Index, codec.Append(nil, checkpoint))
+	r.standby.hasCheckpoint.Store(true)
 	return batch.Commit()
 }
 

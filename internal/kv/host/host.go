@@ -48,6 +48,10 @@ type Config struct {
 	OnStorageError func(error)
 	// HasSpaceForRewrites, unless nil, pauses the rewriting of bulk transactions while it returns false.
 	HasSpaceForRewrites func() bool
+	// HasSpaceForStandbys, unless nil, pauses the standbys while it returns false.
+	HasSpaceForStandbys func() bool
+	// StandbyMemoryBytes, unless zero, replaces defaultStandbyMemoryBytes.
+	StandbyMemoryBytes int
 }
 
 // Registry describes the transactions whose gateway is this node.

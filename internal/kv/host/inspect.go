@@ -29,6 +29,8 @@ type Status struct {
 	IsRewriting     bool
 	LockOwnerCount  int
 	LockWaiterCount int
+	// IsStoreExported is set on a standby whose store has nothing above the logged frontier.
+	IsStoreExported bool
 }
 
 // ListStatuses describes this node's replicas, in no particular order.
@@ -36,13 +38,14 @@ func (h *Host) ListStatuses() (statuses []Status) {
 	for group, r := range h.getReplicas() {
 		r.mutex.RLock()
 		status := Status{
-			Group:          group,
-			IsLeader:       r.state.Leader != nil,
-			AppliedIndex:   r.state.AppliedIndex,
-			Closed:         r.closed.Get(),
-			PendingCount:   r.machine.CountPending(),
-			UnflushedBytes: r.state.Versions.ByteCount(),
-			IsRewriting:    r.state.Versions.CountOverlays() > 0,
+			Group:           group,
+			IsLeader:        r.state.Leader != nil,
+			AppliedIndex:    r.state.AppliedIndex,
+			Closed:          r.closed.Get(),
+			PendingCount:    r.machine.CountPending(),
+			UnflushedBytes:  r.state.Versions.ByteCount(),
+			IsRewriting:     r.state.Versions.CountOverlays() > 0,
+			IsStoreExported: r.state.IsLoaded && r.isStoreExported(),
 		}
 		if r.state.Leader != nil {
 			status.LockOwnerCount = r.state.Leader.Locks.CountOwners()

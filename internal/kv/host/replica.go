@@ -59,6 +59,8 @@ type Replica struct {
 	// lockWaits has a sample for each tick at which a request waits.
 	lockWaits requestSampler
 
+	standby standbyState
+
 	// flushMutex serializes the writers of store and guards the next four fields. It precedes mutex.
 	flushMutex      sync.Mutex
 	checkpoints     []queuedCheckpoint
@@ -252,6 +254,8 @@ func (r *Replica) Restore(install func() error) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	r.standby.hasCheckpoint.Store(stored.Index != 0)
+	r.standby.storedThrough.Store(int64(stored.FlushedThrough))
 	if err := r.load(stored); err != nil {
 		return 0, err
 	}

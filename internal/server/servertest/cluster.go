@@ -20,6 +20,7 @@ import (
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
+	"regionsql/internal/placement"
 	"regionsql/internal/replication"
 	"regionsql/internal/server"
 	"regionsql/internal/transport/memnet"
@@ -55,6 +56,9 @@ type Options struct {
 	// ClockSkew bounds the offset of each node's clock, which is drawn from Seed.
 	ClockSkew time.Duration
 	Seed      uint64
+	// Export and ToleratedLosses are the placement.ExportSettings of every region.
+	Export          string
+	ToleratedLosses *int
 	// Configure, if not nil, adjusts the configuration of each start of a node.
 	Configure func(kv.NodeID, *server.Config)
 }
@@ -117,6 +121,7 @@ func StartUninitialized(t testing.TB, options Options) *Cluster {
 func (c *Cluster) GetInitConfig() server.InitConfig {
 	return server.InitConfig{
 		Addresses: c.listAddresses(), RootPassword: RootPassword, Network: c.Network.Host(ClientHost),
+		ExportSettings: placement.ExportSettings{Export: c.Export, ToleratedLosses: c.ToleratedLosses},
 	}
 }
 

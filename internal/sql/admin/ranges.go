@@ -20,7 +20,7 @@ import (
 func init() {
 	pgcatalog.Register("regionsql.ranges", "schema_name text, table_name text, index_name text, home_region text, "+
 		"start_key text, end_key text, is_manual_split bool, group_id int4, leader_node_id int4, voters _int4, "+
-		"read_replicas _int4, moving_to_group_id int4", listRanges)
+		"read_replicas _int4, moving_to_group_id int4, standbys _int4, witnesses _int4", listRanges)
 	declareKeyFunction("regionsql.split_range(regclass, any...) void volatile", splitRange)
 	declareKeyFunction("regionsql.move_range(regclass, any...) int4 volatile", moveRange)
 }
@@ -76,7 +76,7 @@ func appendRangeRows(
 			formatBound(c, index, listed.Span.Start, hidesBounds), formatBound(c, index, listed.Span.End, hidesBounds),
 			types.NewBool(listed.IsManual()),
 			newInteger(group.ID), newNodeID(leaders[group.ID]), newNodeList(group.Voters),
-			newNodeList(group.ReadReplicas), target,
+			newNodeList(group.ReadReplicas), target, newNodeList(group.Standbys), newNodeList(group.Witnesses),
 		})
 	}
 	return rows, err

@@ -4,6 +4,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/health"
 	"regionsql/internal/kv"
 	"regionsql/internal/placement"
 	"regionsql/internal/sql/builtin"
@@ -17,7 +18,9 @@ import (
 )
 
 func init() {
-	pgcatalog.Register("regionsql.regions", "region text, is_primary bool, state text, node_count int4", listRegions)
+	pgcatalog.Register("regionsql.regions", "region text, is_primary bool, state text, node_count int4, export text, "+
+		"tolerated_losses int4, enforced_losses int4, unexported_group_count int4, excluded_tables _text", listRegions)
+	builtin.Define("regionsql.set_region(text, text, int4) void volatile nonstrict", setRegion)
 	builtin.Define("regionsql.add_region(text) int4 volatile", addRegion)
 	builtin.Define("regionsql.drop_region(text) void volatile", dropRegion)
 }
@@ -33,12 +36,45 @@ func listRegions(c *exec.Context) (rows [][]types.Value, err error) {
 		if state == schema.RegionUnchanged {
 			state = "waiting for nodes"
 		}
+		export := getMonitor(&c.Context).DescribeExport(region)
+		var excludedTables []types.Value
+		for _, name := range health.ListExcludedTables(getResolver(&c.Context).Catalog, view, region) {
+			excludedTables = append(excludedTables, types.NewString(name))
+		}
 		rows = append(rows, []types.Value{
 			types.NewString(view.GetRegionName(region)), types.NewBool(region == kv.PrimaryRegion),
 			types.NewString(string(state)), newInteger(len(view.ListRegionNodes(region))),
+			types.NewString(export.Setting), newInteger(export.ToleratedLosses), newInteger(export.EnforcedLosses),
+			newInteger(export.UnexportedGroupCount), types.NewArray(excludedTables),
 		})
 	}
 	return rows, nil
+}
+
+// setRegion takes the region's name, its export and its tolerated losses. NULL leaves a setting as it is.
+func setRegion(c *builtin.Context, arguments []types.Value) (types.Value, error) {
+	if err := checkSuperuser(c); err != nil {
+		return types.Null, err
+	}
+	if arguments[0].IsNull() {
+		return types.Null, pgerror.New(pgerrcode.NullValueNotAllowedDataException, "the region name must not be null")
+	}
+	controller, name := getController(c), arguments[0].Text()
+	region, err := findRegion(controller.Registry.Get(), name)
+	if err != nil {
+		return types.Null, err
+	}
+	if controller.Registry.Get().IsRegionDropped(region) {
+		return types.Null, pgerror.New(pgerrcode.ObjectNotInPrerequisiteState, `region "%s" has been dropped`, name)
+	}
+	var settings placement.ExportSettings
+	if !arguments[1].IsNull() {
+		settings.Export = arguments[1].Text()
+	}
+	if !arguments[2].IsNull() {
+		settings.ToleratedLosses = new(int(arguments[2].Int()))
+	}
+	return types.NewString(""), controller.SetExportPolicy(c.Ctx, region, settings)
 }
 
 // addRegion returns the number of nodes that the region needs.

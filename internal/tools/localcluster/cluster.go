@@ -174,6 +174,12 @@ func (c *Cluster) startNodes(ctx context.Context, s *state, stopped []*nodeState
 func (c *Cluster) initialize(ctx context.Context, s *state) error {
 	command := exec.CommandContext(ctx, c.binary, "init", s.getSecurityFlag(),
 		"--join", strings.Join(s.listAddresses(), ","), "--regions", strings.Join(s.Topology.Regions, ","))
+	if export := s.ExportSettings.Export; export != "" {
+		command.Args = append(command.Args, "--export", export)
+	}
+	if lossCount := s.ExportSettings.ToleratedLosses; lossCount != nil {
+		command.Args = append(command.Args, "--tolerated-losses", fmt.Sprint(*lossCount))
+	}
 	command.Env = append(os.Environ(), "REGIONSQL_ROOT_PASSWORD="+s.Password)
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("regionsql init: %w: %s", err, output)

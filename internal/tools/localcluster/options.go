@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"regionsql/internal/base/memory"
+	"regionsql/internal/placement"
 )
 
 const (
@@ -37,14 +38,15 @@ type Options struct {
 	// Binary is the regionsql executable. It defaults to the running one.
 	Binary string
 
-	Topology          Topology      // creation
-	NodesPerRegion    int           // creation
-	MaxClockOffset    time.Duration // creation
-	ClockSkew         time.Duration // creation; each node gets a fixed offset within plus or minus this
-	PacketLossPercent float64       // creation; between regions
-	Seed              uint64        // creation; of skews and packet loss
-	NodeArguments     []string      // creation; extra flags of `regionsql start`
-	UsesTLS           bool          // creation; between nodes and for clients
+	Topology                 Topology      // creation
+	NodesPerRegion           int           // creation
+	MaxClockOffset           time.Duration // creation
+	ClockSkew                time.Duration // creation; each node gets a fixed offset within plus or minus this
+	PacketLossPercent        float64       // creation; between regions
+	Seed                     uint64        // creation; of skews and packet loss
+	NodeArguments            []string      // creation; extra flags of `regionsql start`
+	UsesTLS                  bool          // creation; between nodes and for clients
+	placement.ExportSettings               // creation
 
 	// ProcessorsPerNode and CacheBytesPerNode default to a share of the machine.
 	ProcessorsPerNode int
@@ -72,6 +74,8 @@ func (o *Options) validate() error {
 	case o.ClockSkew < 0 || o.ClockSkew > o.MaxClockOffset/2:
 		return fmt.Errorf("--clock-skew %v must be from 0 to half of --max-clock-offset %v, since two nodes may be skewed in opposite directions",
 			o.ClockSkew, o.MaxClockOffset)
+	case o.ToleratedLosses != nil && 2**o.ToleratedLosses >= len(o.Topology.Regions):
+		return fmt.Errorf("--tolerated-losses %d needs at least %d regions", *o.ToleratedLosses, 2**o.ToleratedLosses+1)
 	case o.ProcessorsPerNode < 0:
 		return errors.New("--processors-per-node must not be negative")
 	}
@@ -94,7 +98,7 @@ func (o *Options) report(format string, arguments ...any) {
 func newState(options *Options) *state {
 	s := &state{Version: stateVersion, Topology: options.Topology.normalize(), MaxClockOffset: options.MaxClockOffset,
 		PacketLossPercent: options.PacketLossPercent, Seed: options.Seed, NodeArguments: options.NodeArguments,
-		Password: cryptorand.Text()}
+		Password: cryptorand.Text(), ExportSettings: options.ExportSettings}
 	random := rand.New(rand.NewPCG(options.Seed, 0))
 	for _, region := range s.Topology.Regions {
 		for i := range options.NodesPerRegion {

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"regionsql/internal/placement"
 )
 
 const (
@@ -55,6 +57,7 @@ type state struct {
 	Seed              uint64
 	Password          string
 	Initialized       bool
+	ExportSettings    placement.ExportSettings
 	ProcessorsPerNode int
 	CacheBytesPerNode int64
 	NodeArguments     []string

@@ -36,6 +36,7 @@ var environmentTests = []struct{ testName, functions string }{
 	{"TestDecommissionUnderLoad", "regionsql.decommission_node"},
 	{"TestRegionsChangeUnderOpenSessionsAndSurviveRestartAndRestore", "regionsql.add_region regionsql.drop_region"},
 	{"TestDrainLastsUntilRestart", "regionsql.drain_node"},
+	{"TestExportSettingsTakeEffect", "regionsql.set_region"},
 	{"TestMovesUnderLoadRefuseNoTransaction", "regionsql.move_range"},
 	{"TestRangesAndGroupsFollowSize", "regionsql.split_range"},
 }

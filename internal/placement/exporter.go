@@ -1,0 +1,146 @@
+package placement
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"regionsql/internal/kv"
+	"regionsql/internal/topology"
+)
+
+// witnessedRoundTripPercent discounts the round trip to a region that has a witness, so that two regions at a similar
+// distance do not alternate.
+const witnessedRoundTripPercent = 75
+
+// reseedPollCount is the number of consecutive polls with stuck standbys after which those are replaced. It leaves time
+// for a witness to fill its gap from another node.
+const reseedPollCount = 5
+
+// exporter polls the witnesses and standbys of the groups that this node leads, and commits the changes of an
+// exportPlanner. Those nodes are the leader's peers already, and their own regions may be down as a whole. A group
+// without a leader keeps its witnesses and standbys, which may be its last copies (S20).
+type exporter struct {
+	*Controller
+	liveness livenessTracker
+	polledAt time.Time
+	// stuckPollCounts holds the consecutive polls in which each group had stuck standbys.
+	stuckPollCounts map[kv.GroupID]int
+}
+
+// runRound is called once per moveInterval, but polls that often only for a group whose assignment is awaited.
+func (e *exporter) runRound(ctx context.Context) error {
+	view := e.Registry.Get()
+	groups := slices.DeleteFunc(view.ListGroups(), func(group *topology.Group) bool {
+		return group.Partition.Home != e.Host.Region || view.IsFenced(group.ID) || !e.IsLeader(group.ID)
+	})
+	isDue := time.Since(e.polledAt) > pollInterval-moveInterval/2
+	isAwaited := func(group *topology.Group) bool { return group.ExportState == topology.AwaitingExport }
+	if isDue {
+		e.polledAt = time.Now()
+	} else if !slices.ContainsFunc(groups, isAwaited) {
+		return nil
+	}
+	p := &exportPlanner{allocator{view: view}, e.Host.Clock.Now(), e.Host.GetLoggedFrontier(e.Host.Region)}
+	nodes := slices.DeleteFunc(view.ListNodes(), func(node *topology.Node) bool {
+		return !slices.ContainsFunc(groups, func(group *topology.Group) bool { return group.IsExportedTo(node.ID) })
+	})
+	p.reports = e.pollNodes(ctx, nodes, reportRequest{omitsSizes: true})
+	if isDue {
+		e.recordPoll(p, nodes, groups)
+	}
+	return e.commitChanges(ctx, e.planGroups(ctx, p, nodes, groups))
+}
+
+// recordPoll updates the state that spans rounds, after nodes were asked for the reports of p.
+func (e *exporter) recordPoll(p *exportPlanner, nodes []*topology.Node, groups []*topology.Group) {
+	e.liveness.recordPoll(nodes, p.reports)
+	stuckPollCounts, toleratedLosses := map[kv.GroupID]int{}, map[kv.GroupID]int{}
+	for _, group := range groups {
+		if len(p.listStuckStandbys(group)) > 0 {
+			stuckPollCounts[group.ID] = e.stuckPollCounts[group.ID] + 1
+		}
+		toleratedLosses[group.ID] = p.countToleratedLosses(group)
+	}
+	e.stuckPollCounts = stuckPollCounts
+	e.toleratedLosses.Store(&toleratedLosses)
+}
+
+// planGroups returns the changed records of groups. It polls each candidate that is not among polled when p first
+// considers it.
+func (e *exporter) planGroups(
+	ctx context.Context, p *exportPlanner, polled []*topology.Node, groups []*topology.Group,
+) (records []topology.Record) {
+	dead := e.liveness.findDeadNodes(e.DeadNodeTimeout)
+	for _, group := range groups {
+		p.distanceRanks = e.rankRegionsByDistance(p.view, group)
+		p.isLive = func(id kv.NodeID) bool {
+			if node := p.view.Nodes[id]; !slices.Contains(polled, node) {
+				polled = append(polled, node)
+				maps.Copy(p.reports, e.pollNodes(ctx, []*topology.Node{node}, reportRequest{omitsSizes: true}))
+			}
+			if report := p.reports[id]; report != nil {
+				return !report.IsLowOnSpace
+			}
+			return group.IsExportedTo(id) && !dead[id]
+		}
+		var stuck []kv.NodeID
+		if e.stuckPollCounts[group.ID] >= reseedPollCount {
+			stuck, e.stuckPollCounts[group.ID] = p.listStuckStandbys(group), 0
+		}
+		if next := p.planGroup(group, stuck); next != nil {
+			records, p.view = append(records, next), p.view.Merge(next)
+		}
+	}
+	return records
+}
+
+func (e *exporter) commitChanges(ctx context.Context, records []topology.Record) error {
+	if len(records) == 0 {
+		return nil
+	}
+	if err := e.commitRecords(ctx, records); errors.Is(err, errStaleRecord) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for _, record := range records {
+		group := record.(*topology.Group)
+		e.Host.Logger.Info("the export of a group changed", "group", group.ID, "witnesses", group.Witnesses,
+			"standbys", group.Standbys, "limits_frontier", group.ExportState == topology.Exported)
+	}
+	return nil
+}
+
+// rankRegionsByDistance returns the round trip to each region, or nil if every other region gets a witness anyway.
+func (e *exporter) rankRegionsByDistance(view *topology.Topology, group *topology.Group) map[kv.RegionID]int {
+	if view.CountRegions()-1 <= witnessCount {
+		return nil
+	}
+	ranks := map[kv.RegionID]int{}
+	for _, region := range view.ListRegions() {
+		nodes := view.ListRegionNodes(region)
+		percent := 100
+		if slices.ContainsFunc(nodes, func(node *topology.Node) bool { return group.IsExportedTo(node.ID) }) {
+			percent = witnessedRoundTripPercent
+		}
+		if len(nodes) > 0 {
+			roundTrip := cmp.Or(e.Host.Transport.RoundTrip(nodes[0].ID).Microseconds(), math.MaxInt32)
+			ranks[region] = int(roundTrip) * percent
+		}
+	}
+	return ranks
+}
+
+// GetToleratedLosses returns how many regions, its home included, could be destroyed without losing the exported rows of
+// group. isKnown is false unless this node has recently polled the group's witnesses and standbys as its leader.
+func (c *Controller) GetToleratedLosses(group kv.GroupID) (lossCount int, isKnown bool) {
+	if counts := c.toleratedLosses.Load(); counts != nil && c.IsLeader(group) {
+		lossCount, isKnown = (*counts)[group]
+	}
+	return lossCount, isKnown
+}
