@@ -26,6 +26,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Group {{ $labels.group }} lacks the vote of node {{ $labels.node }} ({{ $labels.region }})"
+      - alert: RegionsqlExportStalled
+        expr: max(regionsql_problems{kind="export_stalled"}) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "A region's logs do not reach their witnesses; regionsql node status names it"
+      - alert: RegionsqlGroupUnrecoverable
+        expr: regionsql_problems{kind="group_unrecoverable"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups that {{ $labels.instance }} leads would not survive the loss of their region"
       - alert: RegionsqlNodeFaulty
         expr: max by (kind, node, region) (regionsql_problem_info{kind=~"clock_untrusted|disk_stalled|disk_full"})
         for: 30s

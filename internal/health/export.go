@@ -1,11 +1,12 @@
 package health
 
 import (
+	"fmt"
 	"slices"
+	"time"
 
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
-	"regionsql/internal/sql/table"
 	"regionsql/internal/topology"
 )
 
@@ -18,31 +19,71 @@ type RegionExport struct {
 	EnforcedLosses  int `json:"enforcedLosses"`
 	// UnexportedGroupCount is the number of groups that Setting includes, but that the frontier does not cover yet.
 	UnexportedGroupCount int `json:"unexportedGroupCount"`
+	ExcludedGroupCount   int `json:"excludedGroupCount"`
+	// LagMS is this node's clock minus the logged frontier. It is nil while no group of the region has been exported.
+	LagMS *float64 `json:"lagMs"`
 }
 
 // DescribeExport asks no other node.
 func (m *Monitor) DescribeExport(region kv.RegionID) RegionExport {
 	view := m.Placement.Registry.Get()
-	policy := view.GetExportPolicy(region)
+	host, policy := m.Placement.Host, view.GetExportPolicy(region)
+	frontier := host.GetLoggedFrontier(region)
 	export := RegionExport{
 		Setting: policy.FormatExportSetting(), ToleratedLosses: view.GetTargetLosses(region),
 		EnforcedLosses: policy.EnforcedLosses,
 	}
 	for _, group := range view.ListGroups() {
-		if group.Partition.Home == region && !view.IsExcluded(group.Partition) && !view.LimitsFrontier(group) {
+		switch {
+		case group.Partition.Home != region:
+		case view.IsExcluded(group.Partition):
+			export.ExcludedGroupCount++
+		case group.ExportState != topology.Exported:
 			export.UnexportedGroupCount++
+		case frontier != 0:
+			export.LagMS = new(float64(host.Clock.Physical().Sub(frontier).Round(time.Millisecond).Milliseconds()))
 		}
 	}
 	return export
+}
+
+func (m *Monitor) diagnoseFrontiers(view *topology.Topology) (problems Problems) {
+	for _, region := range view.ListRegions() {
+		if m.Placement.Host.IsFrontierStalled(region) {
+			problems = append(problems, Problem{Kind: ExportStalled, Message: fmt.Sprintf(
+				"a log of region %s does not reach its witnesses, so cross-region commits that involve that region fail",
+				view.GetRegionName(region))})
+		}
+	}
+	return problems
+}
+
+// describeGroupExport returns a problem if this node leads group, and that tolerates fewer losses than its region should.
+func (m *Monitor) describeGroupExport(view *topology.Topology, group *topology.Group) Problems {
+	status, isKnown := m.Placement.GetExportStatus(group.ID)
+	if !isKnown || view.IsExcluded(group.Partition) || group.ExportState == topology.AwaitingExport ||
+		status.ToleratedLosses >= view.GetTargetLosses(group.Partition.Home) {
+		return nil
+	}
+	message := formatGroup(view, group) + " would not survive the loss of its region"
+	if status.ToleratedLosses > 0 {
+		message += " and another"
+	}
+	if len(status.UnreadyNodes) > 0 {
+		message += ": it lacks the copy on " + formatNodes(view, status.UnreadyNodes...)
+	}
+	return Problems{{Kind: GroupUnrecoverable, Nodes: status.UnreadyNodes, Group: group.ID, Message: message}}
 }
 
 // ListExcludedTables returns the sorted, qualified names of the tables whose rows in region have no copy elsewhere.
 func ListExcludedTables(catalog *schema.Catalog, view *topology.Topology, region kv.RegionID) []string {
 	names := []string{}
 	for _, relation := range catalog.ListBaseTables() {
-		if slices.ContainsFunc(table.NewLayout(relation, view.Regions).ListPartitions(), func(partition kv.Partition) bool {
-			return partition.Home == region && view.IsExcluded(partition)
-		}) {
+		partition := relation.Locality.Partition
+		if relation.Locality.Kind == schema.RegionalByRow {
+			partition.Home = region
+		}
+		if partition.Home == region && view.IsExcluded(partition) {
 			names = append(names, QualifyTableName(catalog, relation))
 		}
 	}

@@ -112,5 +112,5 @@ func (m *Monitor) describeGroup(
 			Message: formatGroup(view, group) + " lacks the vote of " + formatNodes(view, state.MissingVoters...),
 		})
 	}
-	return problems
+	return append(problems, m.describeGroupExport(view, group)...)
 }

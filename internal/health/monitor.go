@@ -57,6 +57,7 @@ func (m *Monitor) DiagnoseNode(ctx context.Context) Problems {
 	view := m.Placement.Registry.Get()
 	problems := m.diagnoseMachine(ctx, view)
 	problems = append(problems, m.diagnoseLinks(view)...)
+	problems = append(problems, m.diagnoseFrontiers(view)...)
 	return append(problems, m.diagnoseGroups()...)
 }
 

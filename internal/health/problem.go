@@ -30,12 +30,15 @@ const (
 	LinkDown             Kind = "link_down"
 	GroupUnavailable     Kind = "group_unavailable"
 	GroupUnderReplicated Kind = "group_under_replicated"
+	ExportStalled        Kind = "export_stalled"
+	GroupUnrecoverable   Kind = "group_unrecoverable"
 )
 
 // Kinds lists every Kind, causes before their effects.
 var Kinds = []Kind{
 	CertificateExpired, NodeUnreachable, ClockUntrusted, DiskStalled, DiskFull, LinkDown, NetworkSlow, Draining,
-	VoteWithheld, GroupUnavailable, SchemaUnreadable, GroupUnderReplicated, ClockUnsynchronized,
+	VoteWithheld, GroupUnavailable, SchemaUnreadable, ExportStalled, GroupUnderReplicated, GroupUnrecoverable,
+	ClockUnsynchronized,
 }
 
 // Problem is one current fault.

@@ -13,7 +13,7 @@ import (
 	"regionsql/internal/topology"
 )
 
-// CheckStoppable returns 55000 if a group would have no quorum without node.
+// CheckStoppable returns 55000 if a group would have no quorum, or too few witnesses, without node.
 func (m *Monitor) CheckStoppable(ctx context.Context, node kv.NodeID) error {
 	diagnosis, reports := m.DiagnoseCluster(ctx), m.Placement.CollectReports(ctx)
 	view := diagnosis.view
@@ -38,8 +38,32 @@ func (m *Monitor) CheckStoppable(ctx context.Context, node kv.NodeID) error {
 				return err
 			}
 		}
+		lossCount := view.GetExportPolicy(group.Partition.Home).EnforcedLosses
+		if view.LimitsFrontier(group) && countWitnessRegions(view, group, reports, 0) == lossCount &&
+			countWitnessRegions(view, group, reports, node) < lossCount {
+			err := pgerror.New(pgerrcode.ObjectNotInPrerequisiteState,
+				"stopping node %d would leave %s with witnesses in %d other regions, but its cross-region commits need %d",
+				node, formatGroup(view, group), lossCount-1, lossCount)
+			err.Hint = "Restore the other witnesses first, or use regionsql node drain --force."
+			return err
+		}
 	}
 	return nil
+}
+
+// countWitnessRegions returns the number of regions with a working witness of group that is neither stoppedNode nor
+// drained.
+func countWitnessRegions(
+	view *topology.Topology, group *topology.Group, reports placement.Reports, stoppedNode kv.NodeID,
+) int {
+	regions := map[kv.RegionID]bool{}
+	for _, id := range group.Witnesses {
+		node := view.Nodes[id]
+		if id != stoppedNode && node.State != topology.Draining && reports[id].FindWitness(group.ID).IsContiguous {
+			regions[node.Region] = true
+		}
+	}
+	return len(regions)
 }
 
 // listLostVoters returns the voters whose votes the best-connected one lacks once stoppedNode, unless 0,

@@ -84,8 +84,8 @@ type Controller struct {
 	// runningMoves holds the source groups of the moves that this node is performing.
 	runningMoves sync.Map
 	keysCalls    chan transport.Request
-	// toleratedLosses holds the results of GetToleratedLosses.
-	toleratedLosses atomic.Pointer[map[kv.GroupID]int]
+	// exportStatuses holds the results of GetExportStatus.
+	exportStatuses atomic.Pointer[map[kv.GroupID]ExportStatus]
 }
 
 // NewController returns a controller that answers other nodes. Its background work is in Run.

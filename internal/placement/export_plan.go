@@ -57,7 +57,7 @@ func (p *exportPlanner) convergeNodes(
 	for _, node := range p.listExportCandidates(group) {
 		candidates = append(candidates, node.ID)
 	}
-	surplus := slices.DeleteFunc(slices.Clone(current), func(node kv.NodeID) bool { return slices.Contains(intended, node) })
+	surplus := subtractNodes(current, intended)
 	isPending := func(node kv.NodeID) bool { return !slices.Contains(current, node) || !isReady(node) }
 	switch {
 	case len(surplus) == 0 && len(intended) == len(current):
@@ -74,7 +74,7 @@ func (p *exportPlanner) planStandbys(edited *topology.Group, stuck []kv.NodeID) 
 	if len(intended) > 0 && slices.Contains(stuck, intended[0]) && p.hasGap(edited) {
 		// The frontier waits for a checkpoint above it, and no other node can store one. So this node stops being a
 		// standby until it is current, or has destroyed its replica.
-		edited.Standbys = slices.DeleteFunc(edited.Standbys, func(node kv.NodeID) bool { return node == intended[0] })
+		edited.Standbys = subtractNodes(edited.Standbys, intended[:1])
 		return intended
 	}
 	witnessCount := len(p.listCurrentWitnesses(edited))
@@ -155,13 +155,19 @@ func (p *exportPlanner) countContinuingWitnesses(group *topology.Group, standby 
 	return count
 }
 
-// countToleratedLosses returns how many regions, the home of group included, could be destroyed without losing the
-// group's exported rows.
-func (p *exportPlanner) countToleratedLosses(group *topology.Group) int {
+func (p *exportPlanner) describeExport(group *topology.Group) (status ExportStatus) {
+	witnesses := p.listCurrentWitnesses(group)
 	standbys := slices.DeleteFunc(slices.Clone(group.Standbys), func(node kv.NodeID) bool {
 		return p.countContinuingWitnesses(group, node) == 0
 	})
-	return min(p.countRegions(standbys), p.countRegions(p.listCurrentWitnesses(group)))
+	return ExportStatus{
+		ToleratedLosses: min(p.countRegions(standbys), p.countRegions(witnesses)),
+		UnreadyNodes:    slices.Concat(subtractNodes(group.Standbys, standbys), subtractNodes(group.Witnesses, witnesses)),
+	}
+}
+
+func subtractNodes(nodes, removed []kv.NodeID) []kv.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node kv.NodeID) bool { return slices.Contains(removed, node) })
 }
 
 func (p *exportPlanner) countRegions(nodes []kv.NodeID) int {

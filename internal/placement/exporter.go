@@ -59,15 +59,15 @@ func (e *exporter) runRound(ctx context.Context) error {
 // recordPoll updates the state that spans rounds, after nodes were asked for the reports of p.
 func (e *exporter) recordPoll(p *exportPlanner, nodes []*topology.Node, groups []*topology.Group) {
 	e.liveness.recordPoll(nodes, p.reports)
-	stuckPollCounts, toleratedLosses := map[kv.GroupID]int{}, map[kv.GroupID]int{}
+	stuckPollCounts, statuses := map[kv.GroupID]int{}, map[kv.GroupID]ExportStatus{}
 	for _, group := range groups {
 		if len(p.listStuckStandbys(group)) > 0 {
 			stuckPollCounts[group.ID] = e.stuckPollCounts[group.ID] + 1
 		}
-		toleratedLosses[group.ID] = p.countToleratedLosses(group)
+		statuses[group.ID] = p.describeExport(group)
 	}
 	e.stuckPollCounts = stuckPollCounts
-	e.toleratedLosses.Store(&toleratedLosses)
+	e.exportStatuses.Store(&statuses)
 }
 
 // planGroups returns the changed records of groups. It polls each candidate that is not among polled when p first
@@ -136,11 +136,18 @@ func (e *exporter) rankRegionsByDistance(view *topology.Topology, group *topolog
 	return ranks
 }
 
-// GetToleratedLosses returns how many regions, its home included, could be destroyed without losing the exported rows of
-// group. isKnown is false unless this node has recently polled the group's witnesses and standbys as its leader.
-func (c *Controller) GetToleratedLosses(group kv.GroupID) (lossCount int, isKnown bool) {
-	if counts := c.toleratedLosses.Load(); counts != nil && c.IsLeader(group) {
-		lossCount, isKnown = (*counts)[group]
+// ExportStatus is the result of a leader's last poll of the witnesses and standbys of a group.
+type ExportStatus struct {
+	// ToleratedLosses is how many regions, the group's home included, could be destroyed without losing its exported rows.
+	ToleratedLosses int
+	// UnreadyNodes are the witnesses that are not current, and the standbys from which no recovery could start.
+	UnreadyNodes []kv.NodeID
+}
+
+// GetExportStatus returns isKnown = false unless this node leads group, and has polled for it.
+func (c *Controller) GetExportStatus(group kv.GroupID) (status ExportStatus, isKnown bool) {
+	if statuses := c.exportStatuses.Load(); statuses != nil && c.IsLeader(group) {
+		status, isKnown = (*statuses)[group]
 	}
-	return lossCount, isKnown
+	return status, isKnown
 }

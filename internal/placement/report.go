@@ -33,6 +33,8 @@ type WitnessReport struct {
 	Group kv.GroupID
 	// Range is the part of the log after its last gap.
 	witness.Range
+	// ClosedLag is the node's clock minus Closed.
+	ClosedLag   time.Duration
 	IsOverQuota bool
 	DiskBytes   uint64
 }
@@ -62,7 +64,7 @@ type ReplicaReport struct {
 	DurableIndex uint64
 	// IsStoreExported is that of host.Status.
 	IsStoreExported bool
-	// ToleratedLosses is the result of Controller.GetToleratedLosses.
+	// ToleratedLosses is that of the leader's ExportStatus.
 	ToleratedLosses int
 }
 
@@ -84,6 +86,7 @@ func (r *WitnessReport) Code(c *codec.Codec) {
 	codec.Uint(c, &r.LastIndex)
 	codec.Int(c, &r.Closed)
 	codec.Bool(c, &r.IsContiguous)
+	codec.Int(c, &r.ClosedLag)
 	codec.Bool(c, &r.IsOverQuota)
 	codec.Uint(c, &r.DiskBytes)
 }
@@ -192,8 +195,10 @@ func (c *Controller) BuildReport() *NodeReport { return c.buildReport(reportRequ
 func (c *Controller) buildReport(request reportRequest) *NodeReport {
 	report := &NodeReport{Uptime: time.Since(c.startTime), IsLowOnSpace: c.Replication.DropsReadReplicas()}
 	for group, log := range c.Replication.DescribeWitnessedLogs() {
-		report.Witnesses = append(report.Witnesses,
-			WitnessReport{group, log.GetLastRange(), log.IsOverQuota, uint64(log.SizeBytes)})
+		report.Witnesses = append(report.Witnesses, WitnessReport{
+			Group: group, Range: log.GetLastRange(), ClosedLag: c.Host.Clock.Physical().Sub(log.GetLastRange().Closed),
+			IsOverQuota: log.IsOverQuota, DiskBytes: uint64(log.SizeBytes),
+		})
 	}
 	if c.MeasureBusyTime != nil {
 		report.BusyTime = c.MeasureBusyTime()
@@ -212,7 +217,8 @@ func (c *Controller) buildReport(request reportRequest) *NodeReport {
 			// The engine reports a failed read itself; the size is then 0.
 			replica.DiskBytes, _ = c.Host.Engine.Group(status.Group).EstimateBytes(storage.AllKeys)
 		}
-		replica.ToleratedLosses, _ = c.GetToleratedLosses(status.Group)
+		export, _ := c.GetExportStatus(status.Group)
+		replica.ToleratedLosses = export.ToleratedLosses
 		for _, machine := range machines {
 			if machine.Group == status.Group {
 				replica.HasClosed, replica.ClosedLag = machine.Closed != 0, c.Host.Clock.Physical().Sub(machine.Closed)

@@ -64,6 +64,16 @@ var (
 		"group")
 )
 
+var (
+	exportLag            = newGauge("export_lag_seconds", "Clock minus a region's logged export frontier.", "home_region")
+	toleratedLosses      = newGauge("tolerated_losses", "Destroyed regions that a region is set to survive.", "home_region")
+	enforcedLosses       = newGauge("enforced_losses", "Other regions whose witnesses a global commit waits for.", "home_region")
+	unexportedGroupCount = newGauge("unexported_groups", "Groups that are still being copied to other regions.",
+		"home_region")
+	excludedGroupCount = newGauge("excluded_groups", "Groups whose rows the loss of a region would destroy.", "home_region")
+	witnessBytes       = newGauge("witness_log_bytes", "Size of the entries that the node retains as a witness.", "group")
+)
+
 // nodeCollector reports the layers below SQL.
 type nodeCollector struct {
 	instance *instance
@@ -85,6 +95,7 @@ func (c *nodeCollector) Collect(samples chan<- prometheus.Metric) {
 	c.collectPeers(samples)
 	c.collectLoops(samples)
 	c.collectHealth(samples)
+	c.collectExports(samples)
 	if n.Certificates != nil {
 		samples <- certificateExpiry.makeSample(float64(n.Certificates.GetExpiry().Unix()))
 	}
@@ -117,6 +128,23 @@ func (c *nodeCollector) collectHealth(samples chan<- prometheus.Metric) {
 	}
 	for _, kind := range health.Kinds {
 		samples <- problemCount.makeSample(float64(counts[kind]), string(kind))
+	}
+}
+
+func (c *nodeCollector) collectExports(samples chan<- prometheus.Metric) {
+	view := c.layers.host.GetTopology()
+	for _, region := range view.ListRegions() {
+		export, name := c.layers.health.DescribeExport(region), view.GetRegionName(region)
+		samples <- toleratedLosses.makeSample(float64(export.ToleratedLosses), name)
+		samples <- enforcedLosses.makeSample(float64(export.EnforcedLosses), name)
+		samples <- unexportedGroupCount.makeSample(float64(export.UnexportedGroupCount), name)
+		samples <- excludedGroupCount.makeSample(float64(export.ExcludedGroupCount), name)
+		if export.LagMS != nil {
+			samples <- exportLag.makeSample(*export.LagMS/1000, name)
+		}
+	}
+	for group, log := range c.layers.replication.DescribeWitnessedLogs() {
+		samples <- witnessBytes.makeSample(float64(log.SizeBytes), fmt.Sprint(group))
 	}
 }
 

@@ -2,12 +2,12 @@ package status
 
 import (
 	"cmp"
-	"context"
 	"slices"
 
 	"regionsql/internal/health"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
+	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
 )
 
@@ -43,11 +43,7 @@ func sumKeyLoads(reports map[kv.NodeID]*nodeReport) map[string]host.KeyLoad {
 }
 
 // listHotRows omits the tables that user may not read, because keys are values of rows.
-func (p *Page) listHotRows(ctx context.Context, reports map[kv.NodeID]*nodeReport, user string) []HotRow {
-	catalog, _, err := p.Engine.ReadRecentCatalog(ctx)
-	if err != nil {
-		return nil
-	}
+func (p *Page) listHotRows(catalog *schema.Catalog, reports map[kv.NodeID]*nodeReport, user string) []HotRow {
 	view, role, rows := p.Placement.Host.GetTopology(), catalog.FindRole(user), []HotRow{}
 	indexes := table.NewIndexDirectory(catalog, view.Regions)
 	for _, load := range sumKeyLoads(reports) {

@@ -27,8 +27,11 @@ type Region struct {
 	Name string `json:"name"`
 	// RoundTripsMS and ClosedLagsMS hold the highest value of any node. The latter is by home, and
 	// is negative for global tables, whose timestamps close ahead of the clock.
-	RoundTripsMS map[string]float64 `json:"roundTripsMs"`
-	ClosedLagsMS map[string]float64 `json:"closedLagsMs"`
+	RoundTripsMS map[string]float64  `json:"roundTripsMs"`
+	ClosedLagsMS map[string]float64  `json:"closedLagsMs"`
+	Export       health.RegionExport `json:"export"`
+	// ExcludedTables is nil while the node cannot read the schema.
+	ExcludedTables []string `json:"excludedTables"`
 }
 
 // Node is a member of the cluster.
@@ -63,14 +66,23 @@ func (p *Page) takeSnapshot(ctx context.Context, user string) *Snapshot {
 	view, offsets := host.GetTopology(), host.Clock.GetOffsets()
 	snapshot := &Snapshot{
 		ServingNode: host.Node, MaxClockOffsetMS: toMilliseconds(host.Clock.ConfiguredMaxOffset()),
-		HotRows: p.listHotRows(ctx, reports, user),
+	}
+	catalog, _, catalogErr := p.Engine.ReadRecentCatalog(ctx)
+	if catalogErr == nil {
+		snapshot.HotRows = p.listHotRows(catalog, reports, user)
 	}
 	diagnosis := <-diagnosed
 	snapshot.Problems = diagnosis.Summarize()
 	regions := view.ListRegions()
 	for _, region := range regions {
-		name := view.GetRegionName(region)
-		snapshot.Regions = append(snapshot.Regions, Region{name, map[string]float64{}, map[string]float64{}})
+		described := Region{
+			Name: view.GetRegionName(region), RoundTripsMS: map[string]float64{}, ClosedLagsMS: map[string]float64{},
+			Export: p.Health.DescribeExport(region),
+		}
+		if catalogErr == nil {
+			described.ExcludedTables = health.ListExcludedTables(catalog, view, region)
+		}
+		snapshot.Regions = append(snapshot.Regions, described)
 	}
 	for _, member := range view.ListNodes() {
 		node := Node{

@@ -5,6 +5,7 @@ package admin
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 
@@ -27,7 +28,9 @@ func init() {
 			"replica_count int4, leader_count int4, disk_bytes int8, uptime_seconds int8", listNodes)
 	pgcatalog.Register("regionsql.replicas", "group_id int4, home_region text, node_id int4, region text, role text, "+
 		"leader_node_id int4, voters _int4, applied_index int8, closed_timestamp_lag_ms float8, disk_bytes int8, "+
-		"request_count int8, pending_count int4, lock_count int4", listReplicas)
+		"request_count int8, pending_count int4, lock_count int4, is_standby bool", listReplicas)
+	pgcatalog.Register("regionsql.witnesses", "group_id int4, home_region text, node_id int4, region text, state text, "+
+		"first_index int8, last_index int8, closed_timestamp_lag_ms float8, disk_bytes int8", listWitnesses)
 	pgcatalog.Register("regionsql.problems", "kind text, node_ids _int4, group_id int4, message text", listProblems)
 	builtin.Define("regionsql.drain_node(int4) void volatile", newStateSetter(topology.Draining))
 	builtin.Define("regionsql.drain_node(int4, bool) void volatile", newStateSetter(topology.Draining))
@@ -105,19 +108,51 @@ func listReplicas(c *exec.Context) (rows [][]types.Value, err error) {
 				continue
 			}
 			if replica.HasClosed {
-				lag = types.NewFloat(float64(replica.ClosedLag.Microseconds()) / 1000)
+				lag = newMilliseconds(replica.ClosedLag)
 			}
-			rows = append(rows, []types.Value{
-				newInteger(group.ID), types.NewString(view.GetRegionName(group.Partition.Home)),
-				newNodeID(id), types.NewString(view.GetRegionName(view.Nodes[id].Region)),
-				types.NewString(string(replica.Role)),
+			rows = append(rows, append(describeLocation(view, group, id), types.NewString(string(replica.Role)),
 				newNodeID(replica.Leader), newNodeList(replica.Voters), newInteger(replica.AppliedIndex), lag,
 				newInteger(replica.DiskBytes), newInteger(replica.RequestCount), newInteger(replica.PendingCount),
-				newInteger(replica.LockCount),
-			})
+				newInteger(replica.LockCount), types.NewBool(slices.Contains(group.Standbys, id))))
 		}
 	}
 	return rows, nil
+}
+
+func listWitnesses(c *exec.Context) (rows [][]types.Value, err error) {
+	controller := getController(&c.Context)
+	reports, view := controller.CollectReports(c.Ctx), controller.Registry.Get()
+	for _, group := range view.ListGroups() {
+		for _, id := range slices.Sorted(maps.Keys(reports)) {
+			log, state, lag := reports[id].FindWitness(group.ID), "reporting", types.Null
+			switch {
+			case log.Group == 0:
+				continue
+			case !slices.Contains(group.Witnesses, id):
+				state = "replaced"
+			case !log.IsContiguous:
+				state = "awaiting checkpoint"
+			}
+			if log.Closed != 0 {
+				lag = newMilliseconds(log.ClosedLag)
+			}
+			rows = append(rows, append(describeLocation(view, group, id), types.NewString(state),
+				newInteger(log.FirstIndex), newInteger(log.LastIndex), lag, newInteger(log.DiskBytes)))
+		}
+	}
+	return rows, nil
+}
+
+// describeLocation returns the columns group_id, home_region, node_id and region.
+func describeLocation(view *topology.Topology, group *topology.Group, node kv.NodeID) []types.Value {
+	return []types.Value{
+		newInteger(group.ID), types.NewString(view.GetRegionName(group.Partition.Home)),
+		newNodeID(node), types.NewString(view.GetRegionName(view.Nodes[node].Region)),
+	}
+}
+
+func newMilliseconds(duration time.Duration) types.Value {
+	return types.NewFloat(float64(duration.Microseconds()) / 1000)
 }
 
 func listProblems(c *exec.Context) (rows [][]types.Value, err error) {

@@ -19,7 +19,8 @@ import (
 
 func init() {
 	pgcatalog.Register("regionsql.regions", "region text, is_primary bool, state text, node_count int4, export text, "+
-		"tolerated_losses int4, enforced_losses int4, unexported_group_count int4, excluded_tables _text", listRegions)
+		"tolerated_losses int4, enforced_losses int4, unexported_group_count int4, export_lag_ms float8, "+
+		"excluded_tables _text", listRegions)
 	builtin.Define("regionsql.set_region(text, text, int4) void volatile nonstrict", setRegion)
 	builtin.Define("regionsql.add_region(text) int4 volatile", addRegion)
 	builtin.Define("regionsql.drop_region(text) void volatile", dropRegion)
@@ -37,6 +38,10 @@ func listRegions(c *exec.Context) (rows [][]types.Value, err error) {
 			state = "waiting for nodes"
 		}
 		export := getMonitor(&c.Context).DescribeExport(region)
+		lag := types.Null
+		if export.LagMS != nil {
+			lag = types.NewFloat(*export.LagMS)
+		}
 		var excludedTables []types.Value
 		for _, name := range health.ListExcludedTables(getResolver(&c.Context).Catalog, view, region) {
 			excludedTables = append(excludedTables, types.NewString(name))
@@ -45,7 +50,7 @@ func listRegions(c *exec.Context) (rows [][]types.Value, err error) {
 			types.NewString(view.GetRegionName(region)), types.NewBool(region == kv.PrimaryRegion),
 			types.NewString(string(state)), newInteger(len(view.ListRegionNodes(region))),
 			types.NewString(export.Setting), newInteger(export.ToleratedLosses), newInteger(export.EnforcedLosses),
-			newInteger(export.UnexportedGroupCount), types.NewArray(excludedTables),
+			newInteger(export.UnexportedGroupCount), lag, types.NewArray(excludedTables),
 		})
 	}
 	return rows, nil

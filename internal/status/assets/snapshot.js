@@ -9,7 +9,10 @@
  * @property {{kind: string, message: string}[]} problems causes first
  * @property {HotRow[] | null} hotRows
  *
- * @typedef {{name: string, roundTripsMs: Record<string, number>, closedLagsMs: Record<string, number>}} Region
+ * @typedef {{name: string, roundTripsMs: Record<string, number>, closedLagsMs: Record<string, number>,
+ *   export: RegionExport, excludedTables: string[] | null}} Region
+ * @typedef {{setting: string, toleratedLosses: number, enforcedLosses: number, unexportedGroupCount: number,
+ *   lagMs: number | null}} RegionExport
  * @typedef {{id: number, region: string, zone: string, address: string, state: string, isReady: boolean,
  *   activity: Activity | null}} ClusterNode
  * @typedef {{table: string, index: string, home: string, key: string, requestsPerSecond: number,

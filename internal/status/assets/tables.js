@@ -34,6 +34,24 @@ export function renderRegions({ regions }) {
   const names = regions.map((region) => region.name);
   renderTable("#round-trips", regions, listDelayColumns(names, "roundTripsMs"));
   renderTable("#lags", regions, listDelayColumns(["global", ...names], "closedLagsMs"));
+  renderTable("#exports", regions, [
+    { title: "Region", getText: (region) => region.name },
+    { title: "Export", getText: (region) => region.export.setting },
+    {
+      title: "Tolerated losses",
+      className: "numeric",
+      getText: (region) => `${region.export.enforcedLosses} of ${region.export.toleratedLosses}`,
+      isWarning: (region) => region.export.enforcedLosses < region.export.toleratedLosses,
+    },
+    { title: "Groups being copied", className: "numeric", getText: (region) => formatCount(region.export.unexportedGroupCount) },
+    {
+      title: "Export lag",
+      className: "numeric",
+      getText: (region) => formatMilliseconds(region.export.lagMs),
+      isWarning: (region) => (region.export.lagMs ?? 0) > DELAY_WARNING_MS,
+    },
+    { title: "Excluded tables", className: "message", getText: (region) => region.excludedTables?.join(", ") ?? "unknown" },
+  ]);
 }
 
 /** @param {Snapshot} snapshot */
