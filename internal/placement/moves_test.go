@@ -28,7 +28,13 @@ var twoRegions = []string{"us-east", "us-west"}
 
 func startCluster(t *testing.T, options servertest.Options, policy placement.Policy) *servertest.Cluster {
 	options.ClockSkew = 20 * time.Millisecond
-	options.Configure = func(_ kv.NodeID, config *server.Config) { config.Placement = policy }
+	configure := options.Configure
+	options.Configure = func(id kv.NodeID, config *server.Config) {
+		config.Placement = policy
+		if configure != nil {
+			configure(id, config)
+		}
+	}
 	return servertest.Start(t, options)
 }
 
