@@ -86,13 +86,13 @@ func loadStoredState(t *testing.T, cluster *servertest.Cluster, node kv.NodeID, 
 func TestX3StandbyStoresNothingWhileAnotherGroupStalls(t *testing.T) {
 	runStallableCluster(t, "replicated", func(t *testing.T, c stallableCluster) {
 		group := findGroup(t, c.Cluster, c.connection, "stock")
-		standby, readReplica := group.Standbys[0], 4-group.Standbys[0]
+		standby := group.Standbys[0]
 		servertest.Execute(t, c.connection, "INSERT INTO stock VALUES (1, 'below the frontier')")
 		time.Sleep(time.Second)
 		c.stallFrontier()
 		lastIndex := c.GetServer(2).Placement().BuildReport().FindReplica(group.ID).AppliedIndex
 		servertest.Execute(t, c.connection, "INSERT INTO stock VALUES (2, 'above the frontier')")
-		waitForStoredText(t, c.Cluster, readReplica, group.ID, "above the frontier")
+		waitForStoredText(t, c.Cluster, 2, group.ID, "above the frontier")
 		for range 2 {
 			time.Sleep(2 * time.Second)
 			if !hasStoredText(t, c.Cluster, standby, group.ID, "below") || hasStoredText(t, c.Cluster, standby, group.ID, "above") {
@@ -159,7 +159,7 @@ func TestX3GapInAllWitnessesSeedsANewStandby(t *testing.T) {
 }
 
 func checkGapInAllWitnesses(t *testing.T, nodesPerRegion int) {
-	cluster := startCluster(t, servertest.Options{Regions: twoRegions, NodesPerRegion: nodesPerRegion}, placement.Policy{})
+	cluster := startWithPrimaryMajority(t, twoRegions, nodesPerRegion)
 	east, west, connection := cluster.ListNodes("us-east"), cluster.ListNodes("us-west"), cluster.Connect(1)
 	servertest.Execute(t, connection, "CREATE TABLE east (note text PRIMARY KEY, copy text); INSERT INTO east VALUES ('a', 'early')")
 	flushStores(t, cluster)
@@ -167,7 +167,7 @@ func checkGapInAllWitnesses(t *testing.T, nodesPerRegion int) {
 	standby := group.Standbys[0]
 	cluster.Kill(west...)
 	servertest.Execute(t, connection, "INSERT INTO east VALUES ('b', 'late')")
-	trimLogs(t, cluster, connection, east)
+	trimLogs(t, cluster, east)
 	cluster.Restart(west...)
 	cluster.WaitUntilReady(west...)
 	host := cluster.GetServer(1).Placement().Host
@@ -193,8 +193,18 @@ func checkGapInAllWitnesses(t *testing.T, nodesPerRegion int) {
 	waitForStoredText(t, cluster, standby, group.ID, "late")
 }
 
+// startWithPrimaryMajority returns a cluster of one or two regions whose first region has a majority of the global voters.
+func startWithPrimaryMajority(t *testing.T, regions []string, nodesPerRegion int) *servertest.Cluster {
+	cluster := startCluster(t, servertest.Options{Regions: regions, NodesPerRegion: nodesPerRegion}, placement.Policy{})
+	if len(cluster.ListNodes()) == 2 {
+		servertest.WaitUntilTrue(t, cluster.Connect(cluster.AddNode(regions[0])), time.Minute,
+			"SELECT bool_and(cardinality(voters) = 3) FROM regionsql.replicas")
+	}
+	return cluster
+}
+
 // trimLogs makes nodes drop the entries that they have applied.
-func trimLogs(t *testing.T, cluster *servertest.Cluster, connection *pgx.Conn, nodes []kv.NodeID) {
+func trimLogs(t *testing.T, cluster *servertest.Cluster, nodes []kv.NodeID) {
 	time.Sleep(5 * time.Second)
 	for _, id := range nodes {
 		testutil.RequireNoError(t, cluster.GetServer(id).Placement().Host.Engine.Flush())
@@ -294,9 +304,9 @@ func TestX6NothingWaitsForAnExcludedGroupOrAfterToleratedLossesAreSetToZero(t *t
 func TestX6PrimaryOfTwoRegionsCreatesATableAndMovesARangeDuringACut(t *testing.T) {
 	for _, regions := range [][]string{oneRegion, twoRegions} {
 		synctest.Test(t, func(t *testing.T) {
-			cluster := startCluster(t, servertest.Options{Regions: regions, NodesPerRegion: 1}, placement.Policy{})
+			cluster := startWithPrimaryMajority(t, regions, 1)
 			connection := cluster.Connect(1)
-			cluster.Isolate(1)
+			cluster.Isolate(cluster.ListNodes("us-east")...)
 			servertest.Execute(t, connection, "CREATE TABLE east (id int PRIMARY KEY); INSERT INTO east VALUES (1)")
 			target := servertest.QueryValue[int](t, connection, "SELECT regionsql.move_range('east', 1)")
 			waitForRanges(t, connection, 5*time.Second, "east", fmt.Sprint("moving_to_group_id IS NULL AND group_id = ", target))
