@@ -196,7 +196,6 @@ func TestNoByteOfAnExcludedTableLeavesItsRegion(t *testing.T) {
 		waitForWest(t, connection, time.Minute, "unexported_group_count = 0")
 		servertest.Execute(t, connection, "INSERT INTO orders VALUES (3, 'exported-3'); INSERT INTO east VALUES (3)")
 		servertest.Execute(t, connection, "SELECT regionsql.set_region('us-west', 'replicated', NULL)")
-		time.Sleep(10 * time.Second) // TODO: end the subscriptions at once.
 		servertest.Execute(t, connection, "INSERT INTO orders VALUES (4, 'resident-4')")
 		servertest.WaitUntilTrue(t, connection, 5*time.Second, `SELECT count(*) = 0 FROM (
 			SELECT group_id, region FROM regionsql.replicas UNION ALL SELECT group_id, region FROM regionsql.witnesses) copies

@@ -71,7 +71,6 @@ var (
 	unexportedGroupCount = newGauge("unexported_groups", "Groups that are still being copied to other regions.",
 		"home_region")
 	excludedGroupCount = newGauge("excluded_groups", "Groups whose rows the loss of a region would destroy.", "home_region")
-	witnessBytes       = newGauge("witness_log_bytes", "Size of the entries that the node retains as a witness.", "group")
 )
 
 // nodeCollector reports the layers below SQL.
@@ -92,6 +91,7 @@ func (c *nodeCollector) Collect(samples chan<- prometheus.Metric) {
 	samples <- nodeInfo.makeSample(1, fmt.Sprint(n.identity.Load().node), n.Region, n.Zone, n.Version)
 	c.collectStorage(samples)
 	c.collectReplicas(samples)
+	c.collectWitnesses(samples)
 	c.collectPeers(samples)
 	c.collectLoops(samples)
 	c.collectHealth(samples)
@@ -142,9 +142,6 @@ func (c *nodeCollector) collectExports(samples chan<- prometheus.Metric) {
 		if export.LagMS != nil {
 			samples <- exportLag.makeSample(*export.LagMS/1000, name)
 		}
-	}
-	for group, log := range c.layers.replication.DescribeWitnessedLogs() {
-		samples <- witnessBytes.makeSample(float64(log.SizeBytes), fmt.Sprint(group))
 	}
 }
 

@@ -16,6 +16,7 @@ var mutations = slices.Concat(
 	replicaMemoryMutations,
 	replicationMutations,
 	witnessMutations,
+	placementMutations,
 	eventLoopMutations,
 	lockMutations,
 	contentionMutations,

@@ -1,0 +1,27 @@
+package main
+
+var placementMutations = []mutation{
+	{"placement", "TestX1NewGroupGetsNoWriteOrMoveStepUntilItsAssignmentIsSettled", "placement/assignment.go",
+		"assignedAt.Add(c.Host.Clock.MaxOffset())", "0"},
+	{"placement", "TestX1NewGroupGetsNoWriteOrMoveStepUntilItsAssignmentIsSettled", "placement/moves.go",
+		"waitForAssignment(ctx, move.Target)", "waitForAssignment(ctx, move.Source)"},
+	{"placement", "TestX2DirectoryNamesTheTargetOnlyOnceTheFrontierHasPassedTheMove", "placement/moves.go",
+		"}, move.Source, move.Target)", "})"},
+	{"placement", "TestX3StandbyStoresNothingWhileAnotherGroupStalls", "kv/host/standby.go",
+		"return frontier, true", "return max(frontier, hlc.MaxTimestamp), true"},
+	{"placement", "TestX3StandbyPausesAtItsMemoryBoundAndResumes", "kv/host/standby.go",
+		"isHeld && lacksMemory", "isHeld && lacksMemory && false"},
+	{"placement", "TestX3FencedStandbyStoresNothing", "kv/host/standby.go", "view.IsFenced(id):", "false:"},
+	{"placement", "TestX3GapInAllWitnessesSeedsANewStandby", "kv/host/standby.go",
+		"flushedThrough <= limit ||", "flushedThrough <= limit || true ||"},
+	{"placement", "TestX3StandbyIsRemovedOnlyOnceItsSuccessorCanRecoverTheGroup", "placement/export_plan.go",
+		"replica.IsStoreExported &&", ""},
+	{"placement", "TestX3StandbyIsRemovedOnlyOnceItsSuccessorCanRecoverTheGroup", "placement/export_plan.go",
+		"FirstIndex <= replica.DurableIndex+1", "FirstIndex > 0"},
+	{"placement", "TestX6NothingWaitsForAnExcludedGroupOrAfterToleratedLossesAreSetToZero", "placement/registry.go",
+		"group.ExportState == topology.Exported", "true"},
+	{"placement", "TestX6PrimaryOfTwoRegionsCreatesATableAndMovesARangeDuringACut", "topology/export_policy.go",
+		"if region != t.Nodes[voters[0]].Region {", "{"},
+	{"placement", "TestNoByteOfAnExcludedTableLeavesItsRegion", "topology/export_policy.go",
+		"partition.Class == 0 &&", "false &&"},
+}
