@@ -2,17 +2,11 @@ package builtin
 
 import (
 	"crypto/md5"
-	"crypto/rand"
-	"crypto/sha256"
-	"crypto/sha512"
 	"encoding/base64"
-	"encoding/binary"
 	"encoding/hex"
 	"fmt"
-	"hash"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgerrcode"
 
@@ -43,31 +37,9 @@ func init() {
 			return hex.EncodeToString(digest[:])
 		}))
 	}
-	for name, newHash := range map[string]func() hash.Hash{
-		"sha224": sha256.New224, "sha256": sha256.New, "sha384": sha512.New384, "sha512": sha512.New,
-	} {
-		Define(name+"(bytea) bytea", adaptUnary(func(data []byte) []byte {
-			digest := newHash()
-			digest.Write(data)
-			return digest.Sum(nil)
-		}))
+	for _, name := range []string{"sha224", "sha256", "sha384", "sha512"} {
+		Define(name+"(bytea) bytea", adaptUnary(func(data []byte) []byte { return computeHash(hashesByName[name](), data) }))
 	}
-	Define("gen_random_uuid uuidv4 uuid_generate_v4() uuid volatile", func(*Context, []Value) (Value, error) {
-		return generateUUID(4), nil
-	})
-	Define("uuidv7() uuid volatile", func(*Context, []Value) (Value, error) { return generateUUID(7), nil })
-}
-
-// generateUUID follows RFC 9562. Version 7 starts with the time, to 1/4096 of a millisecond.
-func generateUUID(version byte) Value {
-	var id [16]byte
-	rand.Read(id[:])
-	if version == 7 {
-		now := time.Now()
-		binary.BigEndian.PutUint64(id[:], uint64(now.UnixMilli())<<16|uint64(now.Nanosecond()%1e6*4096/1e6))
-	}
-	id[6], id[8] = id[6]&0x0F|version<<4, id[8]&0x3F|0x80
-	return types.NewUUID(id)
 }
 
 const base64BytesPerLine = 57

@@ -27,7 +27,7 @@ func ResolveFunction(name string, arguments []types.Type) (*Function, error) {
 		return nil, newResolutionError(pgerrcode.AmbiguousFunction, "function "+call+" is not unique",
 			"Could not choose a best candidate function.")
 	}
-	if existsInPostgres(pgnames.Function, name, arguments) {
+	if existsInPostgres(pgnames.Function, name, arguments) || functions[name] == nil && IsExtensionFunction(name) {
 		return nil, pgerror.Unsupported("function %s", call)
 	}
 	return nil, newResolutionError(pgerrcode.UndefinedFunction, "function "+call+" does not exist",

@@ -38,7 +38,8 @@ func (s *statement) setComment(comment *pg_query.CommentStmt) {
 		s.requireRoleManager(role)
 		setObjectComment(role)
 	case comment.Objtype == pg_query.ObjectType_OBJECT_EXTENSION:
-		s.acceptExtension(formatArgument(comment.Object))
+		name := formatArgument(comment.Object)
+		s.updateExtension(name, func(d *schema.Database) { d.FindExtension(name).Comment = text })
 	default:
 		setObjectComment(requireOwner(s, s.resolveContainer(comment.Objtype, formatArgument(comment.Object))))
 	}

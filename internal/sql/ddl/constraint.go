@@ -25,6 +25,10 @@ func (b *tableBuilder) addConstraints(constraints []*pg_query.Constraint) {
 			"a DEFERRABLE constraint other than a foreign key")
 		rejectIf(constraint.Contype == pg_query.ConstrType_CONSTR_EXCLUSION, "an EXCLUDE constraint")
 		if constraint.Conname != "" {
+			isKey := constraint.Contype == pg_query.ConstrType_CONSTR_PRIMARY || constraint.Contype == pg_query.ConstrType_CONSTR_UNIQUE
+			if isKey && constraint.Conname != constraint.Indexname && b.isRelationNameUsed(constraint.Conname) {
+				failDuplicateRelation(constraint.Conname) // PostgreSQL creates the key's index first.
+			}
 			b.requireUnusedConstraintName(constraint.Conname)
 		}
 		if constraint.Contype != pg_query.ConstrType_CONSTR_CHECK {

@@ -137,15 +137,3 @@ func (s *statement) applySetting(settings map[string]string, set *pg_query.Varia
 	pgerror.Raise(s.CheckSetting(name, settings[name]))
 	return settings
 }
-
-// acceptExtension accepts the extensions that applications install for their UUID functions.
-func (s *statement) acceptExtension(name string) {
-	if name == "plpgsql" { // Schema files of Rails name it, whether or not they use it.
-		s.addNotice(pgerrcode.SuccessfulCompletion,
-			`extension "%s" is not installed; functions and DO blocks are not supported`, name)
-		return
-	}
-	rejectIf(name != "pgcrypto" && name != "uuid-ossp", `extension "%s"`, name)
-	s.addNotice(pgerrcode.SuccessfulCompletion,
-		`extension "%s" is not installed; gen_random_uuid() and uuid_generate_v4() are built in`, name)
-}

@@ -49,7 +49,7 @@ func dispatchStatement(s *statement, node *pg_query.Node) (tag string, edit func
 	case *pg_query.Node_CreatedbStmt:
 		return "CREATE DATABASE", func() { s.createDatabase(n.CreatedbStmt) }
 	case *pg_query.Node_CreateExtensionStmt:
-		return "CREATE EXTENSION", func() { s.acceptExtension(n.CreateExtensionStmt.Extname) }
+		return "CREATE EXTENSION", func() { s.createExtension(n.CreateExtensionStmt) }
 	case *pg_query.Node_CreateRoleStmt:
 		return "CREATE ROLE", func() { s.createRole(n.CreateRoleStmt) }
 	case *pg_query.Node_AlterTableStmt:

@@ -53,6 +53,8 @@ func (s *statement) dropObjects(drop *pg_query.DropStmt) {
 				owner := s.resolveIndex(name)
 				s.requireDropPrivilege(owner, owner.Namespace)
 				s.dropIndex(owner, name.Relname, d.cascades)
+			case drop.RemoveType == pg_query.ObjectType_OBJECT_EXTENSION:
+				s.dropExtension(formatArgument(object))
 			default:
 				d.dropNamespace(requireOwner(s, s.resolveContainer(drop.RemoveType, formatArgument(object))))
 			}
@@ -186,6 +188,7 @@ func (d *dropper) dropNamespace(namespace schema.Descriptor) {
 		inner.requireCascade(describeObject(enum))
 		inner.dropEnum(enum)
 	}
+	inner.dropDependentExtensions(namespace.GetObject().OID)
 	d.editor.Remove(namespace.GetObject().OID)
 	d.removeDefaultGrants(func(rule *schema.DefaultGrant) bool { return rule.Namespace == namespace.GetObject().OID })
 }

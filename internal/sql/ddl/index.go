@@ -55,12 +55,6 @@ func (s *statement) createIndex(create *pg_query.IndexStmt) {
 }
 
 func (b *tableBuilder) resolveIndexElement(element *pg_query.IndexElem) (column schema.IndexColumn) {
-	if len(element.Opclass) > 0 {
-		// These classes compare bytes, as the default does here.
-		class := getLastString(element.Opclass)
-		rejectIf(!slices.Contains([]string{"text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops", "text_ops"},
-			class), `operator class "%s"`, class)
-	}
 	column.Descending = element.Ordering == pg_query.SortByDir_SORTBY_DESC
 	column.NullsFirst = element.NullsOrdering == pg_query.SortByNulls_SORTBY_NULLS_FIRST ||
 		column.Descending && element.NullsOrdering != pg_query.SortByNulls_SORTBY_NULLS_LAST
@@ -79,7 +73,21 @@ func (b *tableBuilder) resolveIndexElement(element *pg_query.IndexElem) (column 
 	keyType := b.resolveKeyType(column)
 	checkCollation(element.Collation, keyType)
 	checkCollation(element.Expr.GetCollateClause().GetCollname(), keyType)
+	if class := element.Opclass; len(class) > 0 && getLastString(class) != schema.GetDefaultOperatorClass(keyType).Name {
+		column.OperatorClass = getLastString(class)
+	}
+	if len(element.Opclassopts) > 0 {
+		fail(pgerrcode.InvalidParameterValue, "operator class %s has no options", getLastString(element.Opclass))
+	}
 	return column
+}
+
+func checkOperatorClass(name string, keyType types.Type) {
+	if class := schema.FindOperatorClass(name); class.OID == 0 {
+		fail(pgerrcode.UndefinedObject, `operator class "%s" does not exist for access method "btree"`, name)
+	} else if !class.Accepts(keyType) {
+		fail(pgerrcode.DatatypeMismatch, `operator class "%s" does not accept data type %s`, name, keyType.Base())
+	}
 }
 
 // listNameParts returns the words that stand for the columns of index in a generated name.
@@ -122,6 +130,9 @@ func (b *tableBuilder) resolveIndexTypes(index *schema.Index) {
 		keyType := b.resolveKeyType(*part)
 		if part.Expression != "" {
 			part.Type = keyType
+		}
+		if part.OperatorClass != "" {
+			checkOperatorClass(part.OperatorClass, keyType)
 		}
 		if !keyType.IsOrdered() || !keyType.IsStorable() {
 			fail(pgerrcode.UndefinedObject, `data type %s has no default operator class for access method "btree"`,

@@ -10,19 +10,18 @@ import (
 	"regionsql/internal/sql/types"
 )
 
-// OIDs of built-in objects. All but the last two equal PostgreSQL's.
+// OIDs of built-in objects. All but the last equal PostgreSQL's.
 const (
-	heapMethodOID           = 2
-	btreeMethodOID          = 403
-	defaultCollationOID     = 100
-	cCollationOID           = 950
-	posixCollationOID       = 951
-	ucsBasicCollationOID    = 962
-	defaultTablespaceOID    = 1663
-	internalLanguageOID     = 12
-	arrayInputOID           = 750
-	defaultOperatorClassOID = 10000
-	firstOperatorOID        = 4000
+	heapMethodOID        = 2
+	btreeMethodOID       = 403
+	defaultCollationOID  = 100
+	cCollationOID        = 950
+	posixCollationOID    = 951
+	ucsBasicCollationOID = 962
+	defaultTablespaceOID = 1663
+	internalLanguageOID  = 12
+	arrayInputOID        = 750
+	firstOperatorOID     = 4000
 )
 
 // arrayInputName is the one input function that pg_type names, because drivers recognize array
@@ -100,9 +99,11 @@ func addAccessMethods(s *rowSet) {
 }
 
 func addOperatorClasses(s *rowSet) {
-	s.add("oid", defaultOperatorClassOID, "opcname", "default_ops", "opcmethod", btreeMethodOID, "opcdefault", true,
-		"opcnamespace", systemNamespaceOIDs[catalogNamespace], "opcowner", schema.RootRoleOID,
-		"opcintype", types.AnyElementOID)
+	for _, class := range schema.OperatorClasses {
+		s.add("oid", class.OID, "opcname", class.Name, "opcmethod", btreeMethodOID, "opcdefault", class.IsDefault,
+			"opcnamespace", systemNamespaceOIDs[catalogNamespace], "opcowner", schema.RootRoleOID,
+			"opcfamily", class.Family, "opcintype", builtin.MustLookupType(class.InputTypeName).OID)
+	}
 }
 
 func addCollations(s *rowSet) {

@@ -2,6 +2,7 @@ package pgcatalog
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
 	"strings"
 
@@ -98,6 +99,9 @@ func (s snapshot) formatExpression(expression string, isPretty bool) string {
 	if strings.Contains(expression, "uuid") && !s.keepsRandomUUIDNames && s.getLocalityForm() != nativeForm {
 		expression = respellRandomUUIDCalls(expression)
 	}
+	if len(s.getDatabase().Extensions) > 0 && s.isDumping() {
+		expression = s.qualifyExtensionCalls(expression)
+	}
 	if isPretty || expression == "" || primaryOutline.MatchString(getOutline(expression)) {
 		return expression
 	}
@@ -133,6 +137,9 @@ func (s snapshot) formatIndex(oid schema.OID, attribute int, isPretty bool) stri
 			elements[i] = chooseValue(callOutline.MatchString(getOutline(column.Expression)),
 				s.formatExpression(column.Expression, true), "("+s.formatExpression(column.Expression, isPretty)+")")
 		}
+		if attribute == 0 && column.OperatorClass != "" {
+			elements[i] += " " + column.OperatorClass
+		}
 		if attribute == 0 && column.Descending {
 			elements[i] += chooseValue(column.NullsFirst, " DESC", " DESC NULLS LAST")
 		} else if attribute == 0 && column.NullsFirst {
@@ -151,6 +158,24 @@ func (s snapshot) formatIndex(oid schema.OID, attribute int, isPretty bool) stri
 		strings.Join(elements[:len(index.Columns)], ", ")) +
 		formatInclude(table, index) + formatNullsNotDistinct(index) + chooseValue(index.Predicate != "",
 		" WHERE "+s.formatExpression(index.Predicate, isPretty), "")
+}
+
+// getIndexColumnProperty implements pg_index_column_has_property.
+func (s snapshot) getIndexColumnProperty(oid schema.OID, attribute int, property string) any {
+	_, index := s.Catalog.GetIndex(oid)
+	if index == nil || attribute < 1 || attribute > len(index.Columns)+len(index.Include) {
+		return types.Null
+	}
+	properties := map[string]bool{"returnable": true, "orderable": attribute <= len(index.Columns), "distance_orderable": false}
+	if attribute <= len(index.Columns) {
+		column := index.Columns[attribute-1]
+		maps.Copy(properties, map[string]bool{
+			"asc": !column.Descending, "desc": column.Descending, "nulls_first": column.NullsFirst,
+			"nulls_last": !column.NullsFirst, "search_array": true, "search_nulls": true,
+		})
+	}
+	value, isDefined := properties[strings.ToLower(property)]
+	return chooseValue[any](isDefined, value, types.Null)
 }
 
 var actionKeywords = map[schema.Action]string{

@@ -59,6 +59,9 @@ func defineDefinitionFunctions() {
 				getOptional(arguments, 2).Bool())
 		})
 	}
+	defineInquiry("pg_index_column_has_property(regclass, int4, text) bool", func(s snapshot, arguments []types.Value) any {
+		return s.getIndexColumnProperty(getOID(arguments[0]), int(arguments[1].Int()), arguments[2].Text())
+	})
 	defineInquiry("format_type(oid, int4) text nonstrict", func(s snapshot, arguments []types.Value) any {
 		return chooseValue(arguments[0].IsNull(), "", s.formatType(getOID(arguments[0]), arguments[1]))
 	})
@@ -143,6 +146,11 @@ func defineCommentFunctions() {
 }
 
 func (s snapshot) getComment(oid schema.OID) string {
+	for _, extension := range s.getDatabase().Extensions {
+		if extension.OID == oid {
+			return extension.Comment
+		}
+	}
 	if descriptor := s.Catalog.GetDescriptor(oid); descriptor != nil {
 		return descriptor.GetObject().Comment
 	}

@@ -58,8 +58,8 @@ var rowSources = map[string]func(*rowSet){
 	"pg_default_acl":     addDefaultPrivileges, "pg_type": addTypes, "pg_enum": addEnumLabels, "pg_proc": addProcedures,
 	"pg_am":        addAccessMethods,
 	"pg_collation": addCollations, "pg_tablespace": addTablespaces, "pg_language": addLanguages,
-	"pg_opclass": addOperatorClasses,
-	"pg_authid":  addRolesWithVerifiers, "pg_operator": addOperators,
+	"pg_opclass": addOperatorClasses, "pg_extension": addExtensions, "pg_available_extensions": addAvailableExtensions,
+	"pg_authid": addRolesWithVerifiers, "pg_operator": addOperators,
 
 	"schemata": addStandardSchemata, "tables": addStandardTables, "columns": addStandardColumns,
 	"views":     addStandardViews,

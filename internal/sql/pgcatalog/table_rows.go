@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -125,12 +126,15 @@ func addIndexes(s *rowSet) {
 	for _, table := range s.listTables() {
 		for _, index := range listVisibleIndexes(table) {
 			var options []int
+			var classes []schema.OID
 			var expressions string
-			for _, column := range index.Columns {
+			attributes := listIndexAttributes(table, index)
+			for i, column := range index.Columns {
+				class := cmp.Or(schema.FindOperatorClass(column.OperatorClass), schema.GetDefaultOperatorClass(attributes[i].Type))
+				classes = append(classes, class.OID)
 				options = append(options, chooseValue(column.Descending, 1, 0)|chooseValue(column.NullsFirst, 2, 0))
 				expressions += chooseValue(expressions != "" && column.Expression != "", ", ", "") + column.Expression
 			}
-			attributes := listIndexAttributes(table, index)
 			keys := attributes[:len(index.Columns)]
 			s.add("indexrelid", index.OID, "indrelid", table.OID, "indnatts", len(attributes), "indnkeyatts", len(keys),
 				"indisunique", index.Unique, "indnullsnotdistinct", index.NullsNotDistinct,
@@ -139,7 +143,7 @@ func addIndexes(s *rowSet) {
 				"indcollation", toVector(mapSlice(keys, func(key types.Field) schema.OID {
 					return getCollation(key.Type)
 				})),
-				"indclass", toVector(slices.Repeat([]int{defaultOperatorClassOID}, len(keys))),
+				"indclass", toVector(classes),
 				"indexprs", nullIfEmpty(expressions), "indpred", nullIfEmpty(index.Predicate))
 		}
 	}
@@ -255,6 +259,9 @@ func (s *rowSet) addDescription(catalog string, oid schema.OID, comment string, 
 }
 
 func addDescriptions(s *rowSet) {
+	for _, extension := range s.getDatabase().Extensions {
+		s.addDescription("pg_extension", extension.OID, extension.Comment)
+	}
 	for _, enum := range s.Catalog.ListEnums(s.Database) {
 		s.addDescription("pg_type", enum.OID, enum.Comment)
 	}

@@ -1,4 +1,4 @@
-// Package pgnames lists the functions, operators, types and settings of PostgreSQL 15. A statement that uses one
+// Package pgnames lists the functions, operators, types, settings and system relations of PostgreSQL 15. A statement that uses one
 // which regionsql lacks is valid, so it gets 0A000 instead of the error for a misspelled name.
 package pgnames
 
@@ -17,6 +17,8 @@ const (
 	Operator Kind = "operator"
 	Type     Kind = "type"
 	Setting  Kind = "setting"
+	// Relation has qualified names.
+	Relation Kind = "relation"
 )
 
 // namesText has the output of a query of PostgreSQL's catalog, which TestNamesEqualPostgreSQL repeats.

@@ -34,6 +34,7 @@ const namesQuery = `
 		UNION SELECT 'type', typname, NULL FROM pg_type
 			WHERE typnamespace = 'pg_catalog'::regnamespace AND typcategory <> 'A'
 		UNION SELECT 'setting', lower(name), NULL FROM pg_settings
+		UNION SELECT 'relation', table_schema || '.' || table_name, NULL FROM information_schema.tables
 	)
 	SELECT string_agg(line || E'\n', '' ORDER BY line COLLATE "C") FROM (
 		SELECT concat_ws(' ', kind, name, string_agg(signature, ' ' ORDER BY signature COLLATE "C"))

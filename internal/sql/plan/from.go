@@ -11,6 +11,7 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/exec"
+	"regionsql/internal/sql/pgnames"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
@@ -133,7 +134,11 @@ func (s *Scope) bindCatalogRelation(name *pg_query.RangeVar, isNullable bool) (b
 	namespace := cmp.Or(name.Schemaname, "pg_catalog")
 	switch virtual := s.findVirtualTable(name); {
 	case virtual == nil:
-		relation := pgerror.Must(s.ResolveTable(name, "SELECT"))
+		relation, err := s.ResolveTable(name, "SELECT")
+		if pgerror.GetCode(err) == pgerrcode.UndefinedTable && pgnames.HasName(pgnames.Relation, namespace+"."+name.Relname) {
+			err = pgerror.Unsupported("the system relation %s.%s", namespace, name.Relname)
+		}
+		pgerror.Raise(err)
 		bound = s.bindStoredRelation(relation, name, isNullable)
 		namespace = s.Environment.Catalog.GetNamespace(relation.Namespace).Name
 	case virtual.Query != "":

@@ -5,7 +5,9 @@ import (
 	"strings"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
+
 	"google.golang.org/protobuf/proto"
+	"regionsql/internal/sql/builtin"
 
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql/parse"
@@ -41,9 +43,9 @@ func listNames(nodes []*pg_query.Node) []string {
 }
 
 // getBuiltinName joins a qualified name and omits the schema pg_catalog. It omits any schema of the functions
-// of uuid-ossp and pgcrypto, because CREATE EXTENSION accepts any schema and does not record it.
+// of extensions, because stored expressions keep a schema's name after it is renamed.
 func getBuiltinName(nodes []*pg_query.Node) string {
-	if name := getLastName(nodes); len(nodes) == 2 && (name == "uuid_generate_v4" || name == "gen_random_uuid") {
+	if name := getLastName(nodes); len(nodes) == 2 && builtin.IsExtensionFunction(name) {
 		return name
 	}
 	return strings.TrimPrefix(strings.Join(listNames(nodes), "."), "pg_catalog.")

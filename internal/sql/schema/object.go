@@ -51,6 +51,26 @@ type Database struct {
 	Settings map[string]string `json:",omitempty"`
 	// DefaultGrants are the rules of ALTER DEFAULT PRIVILEGES.
 	DefaultGrants []DefaultGrant `json:",omitempty"`
+	Extensions    []Extension    `json:",omitempty"`
+}
+
+// Extension records a CREATE EXTENSION of one of builtin.Extensions.
+type Extension struct {
+	OID  OID
+	Name string
+	// Namespace is 0 for pg_catalog.
+	Namespace OID    `json:",omitempty"`
+	Comment   string `json:",omitempty"`
+}
+
+// FindExtension returns the installed extension name, or nil.
+func (d *Database) FindExtension(name string) *Extension {
+	for i := range d.Extensions {
+		if d.Extensions[i].Name == name {
+			return &d.Extensions[i]
+		}
+	}
+	return nil
 }
 
 // Namespace is what SQL calls a schema. The virtual schemas, such as pg_catalog, have no descriptor.

@@ -144,6 +144,8 @@ type IndexColumn struct {
 	Type       types.Type  `json:",omitzero"`
 	Descending bool        `json:",omitempty"`
 	NullsFirst bool        `json:",omitempty"`
+	// OperatorClass is empty for the default of the column's type.
+	OperatorClass string `json:",omitempty"`
 }
 
 // Constraint holds what CHECK and FOREIGN KEY constraints have in common.

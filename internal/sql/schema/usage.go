@@ -139,7 +139,7 @@ func (e *Editor) saveInitialUseRow(txn kv.Txn, changed []OID) error {
 }
 
 // saveDatabaseUseRow writes the row of getDatabaseUseKey if oid, which the changes of changed affect, is a database.
-// Default privileges are exempt: only a schema change reads them, and that is repeated on the latest catalog.
+// Default privileges and extensions are exempt: only a schema change reads them, and that is repeated on the latest catalog.
 func (e *Editor) saveDatabaseUseRow(txn kv.Txn, oid OID, changed []OID) error {
 	original, current := castDescriptor[*Database](e.base.descriptors[oid]), castDescriptor[*Database](e.descriptors[oid])
 	if original == nil {
@@ -148,6 +148,7 @@ func (e *Editor) saveDatabaseUseRow(txn kv.Txn, oid OID, changed []OID) error {
 	if current != nil && slices.Equal(changed, []OID{oid}) {
 		reverted := *current
 		reverted.DefaultGrants = original.DefaultGrants
+		reverted.Extensions = original.Extensions
 		if Equal(&reverted, original) {
 			return nil
 		}

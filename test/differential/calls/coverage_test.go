@@ -70,6 +70,9 @@ func readFile(t *testing.T, path string) string {
 func TestNamedTestsCallTheirFunctions(t *testing.T) {
 	sources := readTestSources(t)
 	sources["TestCallsReturnRecordedResults"] = readFile(t, "testdata/environment.txt")
+	for _, script := range []string{"extensions.sql", "operator_classes.sql"} {
+		sources["TestScripts/"+script] = readFile(t, "../../../internal/sql/ddl/testdata/portable/"+script)
+	}
 	for _, test := range environmentTests {
 		for name := range strings.FieldsSeq(test.functions) {
 			if !regexp.MustCompile(`\b` + name + `\b`).MatchString(sources[test.testName]) {

@@ -21,6 +21,9 @@ type domain struct {
 const (
 	flaggedRegexpFunctions = "regexp_like regexp_match regexp_matches regexp_split_to_array regexp_split_to_table"
 	regexpFunctions        = flaggedRegexpFunctions + " regexp_replace regexp_count regexp_substr substring ~ ~* !~ !~*"
+	hashNames              = "md5 sha1 SHA1 sha224 sha256 sha-256 sha384 sha512 sha512-224 sha512-256 sha3-224 sha3-256 sha3-384 sha3-512 other"
+	cipherFunctions        = "encrypt decrypt encrypt_iv decrypt_iv"
+	cipherNames            = "aes AES-CBC rijndael aes-ecb aes/pad:none aes/pad:none aes-ecb/pad:none aes-cbc/pad:pkcs aes-ctr aes/pad:other other"
 	likeFunctions          = "~~ ~~* !~~ !~~*"
 	pathFunctions          = "json_extract_path json_extract_path_text jsonb_extract_path jsonb_extract_path_text"
 	nestedPathFunctions    = pathFunctions + " #> #>> #- jsonb_set jsonb_insert"
@@ -41,6 +44,14 @@ var domains = []domain{
 	{"format", 0, "text", joinWords(3, "%s %s %I %L %% %1$s %2$L %5s %-5s %*s %*2$s %1$*2$I %0$s %05s % %d é -")},
 	{"encode decode", 1, "text", pickFromWords("hex base64 escape HEX other")},
 	{"decode", 0, "text", joinWords(4, `61 6 fF YQ YWI YWJj = == \\ \141 \ é`)},
+	{"digest", 1, "text", pickFromWords(hashNames)},
+	{"hmac", 2, "text", pickFromWords(hashNames)},
+	{"encrypt decrypt", 2, "text", pickFromWords(cipherNames)},
+	{"encrypt_iv decrypt_iv", 3, "text", pickFromWords(cipherNames)},
+	{cipherFunctions, 0, "bytea", joinWords(3, "0123456789abcdef fedcba9876543210 fedcba9876543210 a")},
+	{cipherFunctions, 1, "bytea", joinWords(5, "0123456789abcdef 01234567 a")},
+	{"crypt", 1, "text", pickFromWords(`$1$ $1$a$b $1$abcdefghij $2a$04$abcdefghijklmnopqrstuv $2a$04$abcdefghijklmnopqrstuvwx
+		$2a$03$abcdefghijklmnopqrstuv $2a$04$abc $2a$04$abcdefghijklmnopqrstu!`)},
 	{"convert_to convert_from", 1, "name", pickFromWords("UTF8 utf-8")},
 	{"repeat lpad rpad", 1, "int4", pickFromWords("-2147483648 -1 0 1 2 3 5 20")},
 	{"array_fill", 1, "_int4", func(g *generator) string {

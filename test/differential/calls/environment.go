@@ -27,6 +27,8 @@ var environmentTests = []struct{ testName, functions string }{
 		pg_try_advisory_xact_lock_shared pg_ts_config_is_visible pg_type_is_visible random session_user set_config
 		setval shobj_description statement_timestamp to_regclass to_regnamespace to_regproc to_regrole to_regtype
 		transaction_timestamp user version`},
+	{"TestScripts/extensions.sql", "gen_random_bytes gen_salt uuid_generate_v1 uuid_generate_v1mc"},
+	{"TestScripts/operator_classes.sql", "pg_index_column_has_property"},
 	{"TestTableSizes", "pg_database_size pg_indexes_size pg_relation_size pg_table_size pg_total_relation_size"},
 	{"TestFunctionsThatPostgresLacks", "name_subscript uuid_generate_v4 uuidv4 uuidv7"},
 	{"TestQueryIsShippedToItsRows", "gateway_region"},

@@ -58,6 +58,9 @@ func startPostgres(t *testing.T) func(*testing.T) *pgconn.PgConn {
 		t.Fatal(err)
 	}
 	config.Database = "unicode"
+	if err := connect(t).Exec(t.Context(), `CREATE EXTENSION pgcrypto; CREATE EXTENSION "uuid-ossp"`).Close(); err != nil {
+		t.Fatal(err)
+	}
 	createTypes(t, connect(t))
 	return connect
 }

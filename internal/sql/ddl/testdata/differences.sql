@@ -23,6 +23,12 @@ CREATE EXTENSION postgis;
 --> ERROR 0A000: extension "postgis" is not supported
 CREATE EXTENSION IF NOT EXISTS "uuid-ossp";
 --> CREATE EXTENSION
+SELECT public.pgp_sym_encrypt('a', 'b');
+--> ERROR 0A000: function pgp_sym_encrypt(unknown, unknown) is not supported
+SELECT gen_salt('des');
+--> ERROR 0A000: salt algorithm "des" is not supported
+SELECT * FROM pg_replication_slots;
+--> ERROR 0A000: the system relation pg_catalog.pg_replication_slots is not supported
 ALTER TABLE t ENABLE ROW LEVEL SECURITY;
 --> ERROR 0A000: the ALTER TABLE command EnableRowSecurity is not supported
 GRANT SELECT (id) ON t TO PUBLIC;

@@ -1,0 +1,68 @@
+package pgcatalog
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"regionsql/internal/sql/builtin"
+	"regionsql/internal/sql/parse"
+	"regionsql/internal/sql/schema"
+)
+
+func (s snapshot) getDatabase() *schema.Database {
+	database, _ := s.Catalog.GetDescriptor(s.Database).(*schema.Database)
+	return cmp.Or(database, &schema.Database{}) // Another session may have dropped it.
+}
+
+func addExtensions(s *rowSet) {
+	for _, extension := range s.getDatabase().Extensions {
+		s.add("oid", extension.OID, "extname", extension.Name, "extowner", s.getDatabase().Owner, "extrelocatable", true,
+			"extnamespace", cmp.Or(extension.Namespace, systemNamespaceOIDs[catalogNamespace]),
+			"extversion", builtin.FindExtension(extension.Name).Version)
+	}
+}
+
+func addAvailableExtensions(s *rowSet) {
+	for _, extension := range builtin.Extensions {
+		added := s.add("name", extension.Name, "default_version", extension.Version, "comment", extension.Comment)
+		if s.getDatabase().FindExtension(extension.Name) != nil {
+			added.set("installed_version", extension.Version)
+		}
+	}
+}
+
+// functionName matches the possibly qualified name at the start of a call.
+var functionName = regexp.MustCompile(`^(?:(?:` + identifierPattern + `|[^.("]+)\.)?\w+`)
+
+// qualifyExtensionCalls gives each call in text, an expression or a query, the schema of its function's extension.
+// A dump restores with an empty search path, under which PostgreSQL finds no such function.
+func (s snapshot) qualifyExtensionCalls(text string) string {
+	const prefix = "SELECT ("
+	statement, err := parse.ParseOne(prefix + text + ")")
+	if err != nil {
+		return text
+	}
+	calls := parse.ListNodes[*pg_query.FuncCall](statement.Node)
+	slices.SortFunc(calls, func(a, b *pg_query.FuncCall) int { return cmp.Compare(b.Location, a.Location) })
+	for _, call := range calls {
+		name := call.Funcname[len(call.Funcname)-1].GetString_().GetSval()
+		if namespace := s.findExtensionNamespace(name); namespace != nil && name != "gen_random_uuid" {
+			start := int(call.Location) - len(prefix)
+			text = text[:start] + functionName.ReplaceAllLiteralString(text[start:], qualifyName(namespace.Name, name))
+		}
+	}
+	return text
+}
+
+// findExtensionNamespace returns the namespace of the installed extension that has the function name, or nil.
+func (s snapshot) findExtensionNamespace(name string) *schema.Namespace {
+	for _, extension := range s.getDatabase().Extensions {
+		if slices.Contains(builtin.FindExtension(extension.Name).FunctionNames, name) {
+			return s.Catalog.GetNamespace(extension.Namespace)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,64 @@
+package schema
+
+import (
+	"slices"
+
+	"regionsql/internal/sql/types"
+)
+
+// OperatorClass is a B-tree operator class of PostgreSQL 15, with its OIDs there. Text compares by bytes here, so all
+// classes of a type give one order. They matter only to tools that read the catalog, and to dumps.
+type OperatorClass struct {
+	OID, Family OID
+	Name        string
+	// InputTypeName is a name of pg_type.
+	InputTypeName string
+	IsDefault     bool
+}
+
+// OperatorClasses covers the types that an index accepts.
+var OperatorClasses = []OperatorClass{
+	{1978, 1976, "int4_ops", "int4", true}, {1979, 1976, "int2_ops", "int2", true}, {1981, 1989, "oid_ops", "oid", true},
+	{3122, 434, "date_ops", "date", true}, {3123, 1970, "float8_ops", "float8", true}, {3124, 1976, "int8_ops", "int8", true},
+	{3125, 1988, "numeric_ops", "numeric", true}, {3126, 1994, "text_ops", "text", true},
+	{3127, 434, "timestamptz_ops", "timestamptz", true}, {3128, 434, "timestamp_ops", "timestamp", true},
+	{4217, 2095, "text_pattern_ops", "text", false}, {4218, 2095, "varchar_pattern_ops", "text", false},
+	{4219, 2097, "bpchar_pattern_ops", "bpchar", false}, {10000, 397, "array_ops", "anyarray", true},
+	{10003, 424, "bool_ops", "bool", true}, {10004, 426, "bpchar_ops", "bpchar", true}, {10006, 428, "bytea_ops", "bytea", true},
+	{10007, 429, "char_ops", "char", true}, {10012, 1970, "float4_ops", "float4", true},
+	{10022, 1982, "interval_ops", "interval", true}, {10028, 1994, "name_ops", "name", true},
+	{10032, 1991, "oidvector_ops", "oidvector", true}, {10038, 1996, "time_ops", "time", true},
+	{10044, 1994, "varchar_ops", "text", false}, {10065, 2968, "uuid_ops", "uuid", true},
+	{10069, 3522, "enum_ops", "anyenum", true}, {10088, 4033, "jsonb_ops", "jsonb", true},
+}
+
+// FindOperatorClass returns the class name. Its OID is 0 if there is none.
+func FindOperatorClass(name string) OperatorClass {
+	if index := slices.IndexFunc(OperatorClasses, func(c OperatorClass) bool { return c.Name == name }); index >= 0 {
+		return OperatorClasses[index]
+	}
+	return OperatorClass{}
+}
+
+// GetDefaultOperatorClass returns the class of an index column of type t that names none.
+func GetDefaultOperatorClass(t types.Type) OperatorClass {
+	name := t.Name()
+	switch {
+	case t.Category() == types.EnumCategory:
+		name = "enum"
+	case t.IsArray() && t.OID != types.OidVectorOID:
+		name = "array"
+	case t.IsObjectIdentifier():
+		name = "oid"
+	case name == "varchar":
+		name = "text"
+	}
+	return FindOperatorClass(name + "_ops")
+}
+
+// Accepts reports whether an index column of type t may have the class.
+func (c OperatorClass) Accepts(t types.Type) bool {
+	name := GetDefaultOperatorClass(t).InputTypeName
+	// PostgreSQL has an implicit cast without a conversion between these pairs.
+	return name == c.InputTypeName || name == "text" && c.InputTypeName == "bpchar" || name == "int4" && c.InputTypeName == "oid"
+}
