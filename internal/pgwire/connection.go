@@ -285,13 +285,6 @@ func (c *connection) handleExecute(fields fieldReader) error {
 	return c.session.Execute(portal, int64(max(maxRows, 0)), isLast)
 }
 
-// IsSyncNext implements sql.Client. A client of the extended protocol may expect no response before it
-// sends Sync or Flush, so it is safe to wait.
-func (c *connection) IsSyncNext() (bool, error) {
-	next := c.reader.peekKind()
-	return next == syncMessage, c.reader.err
-}
-
 func (c *connection) handleClose(fields fieldReader) error {
 	isPortal, name, err := readTarget(fields, "Close")
 	if err != nil {

@@ -79,16 +79,6 @@ func (r *messageReader) readBytes(length int) ([]byte, error) {
 	return data, err
 }
 
-// peekKind waits for the next message and returns its type, or 0 after an error.
-func (r *messageReader) peekKind() byte {
-	var data []byte
-	data, r.err = r.input.Peek(1)
-	if r.err != nil {
-		return 0
-	}
-	return data[0]
-}
-
 // fieldReader decodes a message body without allocating, which pgproto3's decoders do not.
 type fieldReader struct {
 	rest        []byte

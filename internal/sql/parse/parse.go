@@ -59,7 +59,7 @@ func parseTree(source string) (tree *pg_query.ParseResult, err error) {
 	}
 	err = callWithStack(nestingTokenCount*parserStackBytesPerToken, func() (err error) {
 		blanked := blankContinuationComments(source)
-		tree, err = parseWithUnreservedWord(blanked)
+		tree, err = parseWithUnreservedWords(blanked)
 		if syntaxError, ok := errors.AsType[*parser.Error](err); ok && syntaxError.Cursorpos > 0 && blanked != source {
 			// Cursorpos counts characters, and a blanked comment has one for each of its bytes.
 			characters := []rune(blanked)
@@ -68,7 +68,10 @@ func parseTree(source string) (tree *pg_query.ParseResult, err error) {
 		}
 		return convertError(err)
 	})
-	return tree, err
+	if err != nil {
+		return nil, err
+	}
+	return tree, respellNumbers(tree, source)
 }
 
 // ParseOne parses a source that holds exactly one statement.
@@ -131,7 +134,7 @@ func convertError(err error) error {
 		return pgerror.New(pgerrcode.CharacterNotInRepertoire, `invalid byte sequence for encoding "UTF8"`)
 	case ok:
 		return &pgerror.Error{
-			Code: pgerrcode.SyntaxError, Message: syntaxError.Message, Position: syntaxError.Cursorpos,
+			Code: getErrorCode(syntaxError), Message: syntaxError.Message, Position: syntaxError.Cursorpos,
 		}
 	}
 	return pgerror.New(pgerrcode.StatementTooComplex, "cannot decode the syntax tree: %v", err)

@@ -3,6 +3,7 @@ package parse
 import (
 	"crypto/rand"
 	"errors"
+	"slices"
 	"strings"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -11,20 +12,25 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// unreservedWord is an identifier in PostgreSQL 15, whose clients do not quote it. The grammar of pg_query reserves it.
-const unreservedWord = "system_user"
+// unreservedWords are identifiers in PostgreSQL 15, whose clients do not quote them. The grammar of pg_query, which is
+// that of version 17, restricts their use.
+var unreservedWords = strings.Fields(`system_user merge_action json_array json_arrayagg json_exists json_object
+	json_objectagg json_query json_scalar json_serialize json_table json_value`)
 
-// parseWithUnreservedWord is pg_query.Parse with unreservedWord as an identifier. The grammar sees a random
-// identifier of the same length instead, so all locations remain valid for source.
-func parseWithUnreservedWord(source string) (*pg_query.ParseResult, error) {
+// parseWithUnreservedWords is pg_query.Parse with unreservedWords as identifiers. The grammar sees a random
+// identifier of the same length instead of each, so all locations remain valid for source.
+func parseWithUnreservedWords(source string) (*pg_query.ParseResult, error) {
 	var substituted []byte
-	var placeholder string
+	var wordsByPlaceholder map[string]string
+	var suffix string
 	scanner := lexer{source: source}
 	for current := scanner.next(); current.kind != tokenEnd; current = scanner.next() {
-		if current.isWord(unreservedWord) {
+		if index := slices.IndexFunc(unreservedWords, current.isWord); index >= 0 {
 			if substituted == nil {
-				substituted, placeholder = []byte(source), "_"+strings.ToLower(rand.Text()[1:len(unreservedWord)])
+				substituted, wordsByPlaceholder, suffix = []byte(source), map[string]string{}, strings.ToLower(rand.Text())
 			}
+			placeholder := "_" + string(rune('a'+index)) + suffix[2:len(current.text)]
+			wordsByPlaceholder[placeholder] = unreservedWords[index]
 			copy(substituted[current.start:], placeholder)
 		}
 	}
@@ -33,15 +39,17 @@ func parseWithUnreservedWord(source string) (*pg_query.ParseResult, error) {
 	}
 	tree, err := pg_query.Parse(string(substituted))
 	if syntaxError, ok := errors.AsType[*parser.Error](err); ok {
-		syntaxError.Message = strings.ReplaceAll(syntaxError.Message, placeholder, unreservedWord)
+		for placeholder, word := range wordsByPlaceholder {
+			syntaxError.Message = strings.ReplaceAll(syntaxError.Message, placeholder, word)
+		}
 	}
 	if err != nil {
 		return nil, err
 	}
 	walkTree(tree, func(message proto.Message) bool {
 		message.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-			if text, ok := value.Interface().(string); ok && text == placeholder {
-				message.ProtoReflect().Set(field, protoreflect.ValueOfString(unreservedWord))
+			if text, ok := value.Interface().(string); ok && wordsByPlaceholder[text] != "" {
+				message.ProtoReflect().Set(field, protoreflect.ValueOfString(wordsByPlaceholder[text]))
 			}
 			return true
 		})
