@@ -14,6 +14,7 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/sql"
 	"regionsql/internal/sql/schema"
+	"regionsql/internal/sql/types"
 )
 
 // The codes that take the place of the protocol version in a first message.
@@ -122,6 +123,8 @@ func (c *connection) readParameters(fields fieldReader, version uint32) (map[str
 	for name := string(fields.readString()); name != ""; name = string(fields.readString()) {
 		if value := string(fields.readString()); strings.HasPrefix(name, "_pq_.") {
 			extensions = append(extensions, name)
+		} else if name == "user" || name == "database" {
+			parameters[name] = types.TruncateName(value)
 		} else {
 			parameters[name] = value
 		}

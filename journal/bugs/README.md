@@ -397,8 +397,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [Unrelated DDL fails the fetch of a locking cursor](unrelated-ddl-fails-locking-cursor.md) | Open |
 | [A recovery does not list the rows of a lost `DROP EXPRESSION`](lost-drop-expression-is-not-listed.md) | Open |
 | [An upsert that reads a `WITH` update of its table gets `21000`](upsert-fed-by-update-fails.md) | Unspecified in PostgreSQL, and documented |
-| [A login does not truncate a name of over 63 bytes](login-does-not-truncate-names.md) | Open |
-| [Unrelated DDL fails a block that copies `regtype` values](unrelated-ddl-fails-regtype-copy.md) | Open |
+| [A login did not truncate a name of over 63 bytes](login-does-not-truncate-names.md) | The handshake truncates both names |
+| [Unrelated DDL failed a block that copies `regtype` values](unrelated-ddl-fails-regtype-copy.md) | A type name needs no dependency on the whole catalog |
 | [A waiting direct commit keeps its locks after a recovery](waiting-commit-keeps-locks-after-recovery.md) | Open |
 | [The first recovery of two lost regions does not count partial commits of the global log](first-plan-omits-partial-commits.md) | Open |
 | [`IN` evaluated a volatile row for an item that a constant excludes](row-in-draws-extra-value.md) | Constant operands of `AND` and `OR` run first |

@@ -1,4 +1,4 @@
-# Open: A login does not truncate a name of over 63 bytes
+# A login did not truncate a name of over 63 bytes
 
 **Found by** a model testing the open leads of earlier testers.
 
@@ -7,6 +7,6 @@ PostgreSQL 15 truncates both startup parameters too.
 
 **Cause.** `OpenSession` in `internal/sql/login.go` looks up `user` and `database` as the client sent them.
 
-**Fix.** None yet. A login with the first 63 bytes works.
+**Fix.** The handshake truncates both, as the SQL scanner does.
 
-**Test.** `test/knownissues/testdata/clients/login-does-not-truncate-names.py`, an expected failure.
+**Test.** `TestLoginTruncatesLongNames`.

@@ -1,4 +1,4 @@
-# Open: Unrelated DDL fails a block that copies `regtype` values
+# Unrelated DDL failed a block that copies `regtype` values
 
 **Found by** a model testing the open leads of earlier testers.
 
@@ -7,6 +7,6 @@ another table, and the block's `COMMIT` fails. The cases in [schema changes](../
 
 **Cause.** `LookupObject` in `internal/sql/pgcatalog/names.go` passes the OID to `RecordUse`, which records a dependency on the whole catalog for any OID that is not a relation's.
 
-**Fix.** None yet.
+**Fix.** A type or function that is found records nothing, as a cast to that type does. A change of any enum already conflicts with all transactions of its database.
 
-**Test.** `test/knownissues/testdata/clients/unrelated-ddl-fails-regtype-copy.py`, an expected failure.
+**Test.** The cases "type by name" and "renamed type" in `internal/server/schema_conflict_test.go`.

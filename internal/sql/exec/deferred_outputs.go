@@ -29,9 +29,9 @@ func (e *deferredInput) Eval(*State) (types.Value, error) { return e.owner.input
 func (e *deferredInput) getLabel() string                 { return "input" }
 
 // DeferOutputs makes Next return the input rows of the result, which stays valid after Close. It returns nil, and
-// changes nothing, if no output depends on a setting, or if the statement may change a setting between its rows.
+// changes nothing, if no output depends on a setting, or if a side effect could not stay in order with the outputs.
 func (c *Cursor) DeferOutputs() *DeferredOutputs {
-	if c.statement.UnrepeatableCallCount > 0 || !slices.ContainsFunc(c.outputs, isDeferrable) {
+	if !slices.ContainsFunc(c.outputs, isDeferrable) || !c.statement.canDeferSideEffects() {
 		return nil
 	}
 	d := &DeferredOutputs{state: c.state}
@@ -47,6 +47,16 @@ func (c *Cursor) DeferOutputs() *DeferredOutputs {
 	}
 	c.outputs, c.row, c.hasDeferredOutputs = d.inputs, make([]types.Value, len(d.inputs)), true
 	return d
+}
+
+// canDeferSideEffects reports whether st has none, or only calls of set_config in outputs that are deferred as a whole.
+func (st *Statement) canDeferSideEffects() bool {
+	runsBeforeFetch := func(e Expr) bool {
+		call, isCall := e.(*Call)
+		return readsSnapshot(e) || isCall && !call.Function.IsRepeatable() && call.Function.Name != "set_config"
+	}
+	return st.UnrepeatableCallCount == 0 || st.HasRepeatableRoot() &&
+		!slices.ContainsFunc(st.Outputs, func(output Expr) bool { return Contains(output, runsBeforeFetch) })
 }
 
 // isDeferrable excludes an output with a conditional subquery, because an input is evaluated for every row.

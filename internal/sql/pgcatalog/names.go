@@ -22,7 +22,10 @@ type contextNames struct{ context *builtin.Context }
 func (n contextNames) LookupObject(t types.Type, name string) (types.OID, error) {
 	s := getUnrecordedSnapshot(n.context)
 	oid, err := s.LookupObject(t, name)
-	s.RecordUse(oid)
+	// Functions are built in, and every transaction of a database already depends on all of its types.
+	if err != nil || !t.Is(types.RegType) && !t.Is(types.RegProc) {
+		s.RecordUse(oid)
+	}
 	return oid, err
 }
 

@@ -48,11 +48,11 @@ func (c *Catalog) GetTypeName(t types.Type) string {
 	}
 	isTaken := map[string]bool{}
 	for _, enum := range c.listRelatedEnums(element) {
-		name := "_" + enum.Name
-		for len(name) < types.MaxNameBytes && (isTaken[name] || c.FindEnum(enum.Namespace, name) != nil) {
-			name = "_" + name
+		name := types.TruncateName("_" + enum.Name)
+		for i := 0; i < types.MaxNameBytes && (isTaken[name] || c.FindEnum(enum.Namespace, name) != nil); i++ {
+			name = types.TruncateName("_" + name)
 		}
-		if enum == element && len(name) <= types.MaxNameBytes {
+		if enum == element {
 			return name
 		}
 		isTaken[name] = true
@@ -60,9 +60,19 @@ func (c *Catalog) GetTypeName(t types.Type) string {
 	return t.Name()
 }
 
-// listRelatedEnums returns, ordered by OID, the enums whose names differ from that of enum only in leading underscores.
+// minTruncatedNameBytes is the length from which underscores may truncate an array type's name. A shorter name needs
+// over 30 related enums for that.
+const minTruncatedNameBytes = types.MaxNameBytes / 2
+
+// listRelatedEnums returns, ordered by OID, the enums whose array types may compete for a name with that of enum.
 func (c *Catalog) listRelatedEnums(enum *Enum) (related []*Enum) {
-	for name := strings.TrimLeft(enum.Name, "_"); len(name) <= types.MaxNameBytes; name = "_" + name {
+	stem := strings.TrimLeft(enum.Name, "_")
+	if len(stem) >= minTruncatedNameBytes {
+		return listDescriptors(c, func(other *Enum) bool {
+			return other.Namespace == enum.Namespace && strings.Contains(other.Name, stem[:minTruncatedNameBytes])
+		})
+	}
+	for name := stem; len(name) <= types.MaxNameBytes; name = "_" + name {
 		if other := c.FindEnum(enum.Namespace, name); other != nil {
 			related = append(related, other)
 		}
@@ -73,11 +83,11 @@ func (c *Catalog) listRelatedEnums(enum *Enum) (related []*Enum) {
 
 // FindEnumArray returns the enum's array type that GetTypeName calls name, and whether there is one.
 func (r *Resolver) FindEnumArray(namespaceName, name string) (types.Type, bool) {
-	for elementName, ok := strings.CutPrefix(name, "_"); ok; elementName, ok = strings.CutPrefix(elementName, "_") {
-		if element := r.FindEnum(namespaceName, elementName); element != nil {
-			if t, _ := r.Catalog.GetType(element.ArrayOID); r.Catalog.GetTypeName(t) == name {
-				return t, true
-			}
+	stem := strings.TrimLeft(name, "_")
+	for _, element := range listDescriptors(r.Catalog, func(enum *Enum) bool { return strings.Contains(enum.Name, stem) }) {
+		t, _ := r.Catalog.GetType(element.ArrayOID)
+		if r.FindEnum(namespaceName, element.Name) == element && r.Catalog.GetTypeName(t) == name {
+			return t, true
 		}
 	}
 	return types.Type{}, false

@@ -34,7 +34,7 @@ func (e Enum) NewType() Type {
 		OID: e.OID, Name: e.Name, SQLName: name, Size: 4, Category: EnumCategory, Kind: IntKind, Array: e.ArrayOID,
 	}
 	e.arrayInfo = Info{
-		OID: e.ArrayOID, Name: truncateName("_" + e.Name), SQLName: name + "[]", Size: -1, Category: ArrayCategory,
+		OID: e.ArrayOID, Name: TruncateName("_" + e.Name), SQLName: name + "[]", Size: -1, Category: ArrayCategory,
 		Kind: ArrayKind, Element: e.OID,
 	}
 	return Type{OID: e.OID, Modifier: NoModifier, Enum: &e}

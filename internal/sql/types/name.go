@@ -15,9 +15,9 @@ var nameComponent = regexp.MustCompile(`^\s*("(?:[^"]|"")+"|[^\s."]+)\s*(\.|$)`)
 // folds only ASCII letters and truncates the name to MaxNameBytes.
 func ParseIdentifier(token string) string {
 	if token[0] == '"' {
-		return truncateName(strings.ReplaceAll(token[1:len(token)-1], `""`, `"`))
+		return TruncateName(strings.ReplaceAll(token[1:len(token)-1], `""`, `"`))
 	}
-	return truncateName(strings.Map(func(character rune) rune {
+	return TruncateName(strings.Map(func(character rune) rune {
 		if 'A' <= character && character <= 'Z' {
 			return character - 'A' + 'a'
 		}

@@ -81,7 +81,7 @@ func parseBaseText(env *Env, t Type, text string) (Value, error) {
 	case BPCharOID:
 		return NewPaddedString(text), nil
 	case NameOID:
-		return NewString(truncateName(text)), nil
+		return NewString(TruncateName(text)), nil
 	case CharOID:
 		return parseChar(text), nil
 	case ByteaOID:
@@ -199,9 +199,10 @@ func parseFloat(t Type, text string) (Value, error) {
 	return NewFloat(number), nil
 }
 
-func truncateName(text string) string {
+// TruncateName returns the whole characters within the first MaxNameBytes of text.
+func TruncateName(text string) string {
 	end := min(len(text), MaxNameBytes)
-	for end < len(text) && !utf8.RuneStart(text[end]) {
+	for end > 0 && end < len(text) && !utf8.RuneStart(text[end]) {
 		end--
 	}
 	return text[:end]

@@ -30,3 +30,12 @@ SELECT udt_name FROM information_schema.columns WHERE table_name = 't' ORDER BY 
 --> ___en
 SELECT pg_typeof('b'::_en), pg_typeof('{a}'::__en), pg_typeof('{b}'::___en), pg_typeof('{c}'::other._en)
 --> _en | en[] | _en[] | other.en[]
+CREATE TYPE nnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnna AS ENUM ('a')
+--> CREATE TYPE
+CREATE TYPE nnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnb AS ENUM ('b')
+--> CREATE TYPE
+SELECT typname FROM pg_type WHERE typname LIKE '%nnnnn' ORDER BY 1
+--> __nnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnn
+--> _nnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnn
+SELECT '{a}'::_nnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnn, '{b}'::__nnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnn
+--> {a} | {b}
