@@ -37,7 +37,7 @@ const unrelatedChanges = `CREATE TABLE added (id serial PRIMARY KEY REFERENCES o
 
 var schemaConflictCases = []struct{ name, use, change, code string }{
 	{"unrelated", `DELETE FROM parent; TABLE parents; SELECT nextval('numbers'), 'good'::mood`, unrelatedChanges, ""},
-	{"type by name", `SELECT name::regtype::oid FROM unnest('{integer,mood}'::text[]) name`, unrelatedChanges, ""},
+	{"type by name", `SELECT name::regtype::oid FROM unnest('{integer,mood}'::text[]) name`, "TRUNCATE other", ""},
 	{"renamed type", `SELECT 'mood'::text::regtype::oid`, "ALTER TYPE mood RENAME TO temper", "40001"},
 	{"child of a table that is only read", "TABLE parent", "ALTER TABLE child ADD note text", ""},
 	{"written table", "", "ALTER TABLE log ADD CHECK (value = '') NOT VALID", "40001"},
