@@ -46,6 +46,16 @@ func TestLocksOutlastAForwardStepOfAllClocks(t *testing.T) {
 // The holder is cut off and cannot renew its grant. Node 2 has not seen the step, so it must learn of it from a peer.
 func TestLockOutlastsAStartAfterAForwardStep(t *testing.T) {
 	t.Parallel()
+	checkLockAfterStepAndRestart(t, 2)
+}
+
+// No node that node 2 can reach has seen the step.
+func TestLockOutlastsARestartOfAllPeersAfterAForwardStep(t *testing.T) {
+	t.Parallel()
+	checkLockAfterStepAndRestart(t, 1, 2, 3)
+}
+
+func checkLockAfterStepAndRestart(t *testing.T, restartedNodes ...kv.NodeID) {
 	synctest.Test(t, func(t *testing.T) {
 		skew, clocks := -time.Hour, map[kv.NodeID]*hlc.Clock{}
 		cluster := servertest.Start(t, servertest.Options{
@@ -69,13 +79,38 @@ func TestLockOutlastsAStartAfterAForwardStep(t *testing.T) {
 			clock.SetSkew(skew)
 		}
 		time.Sleep(5 * time.Second)
-		cluster.Kill(2)
-		cluster.Restart(2)
+		for _, node := range restartedNodes {
+			cluster.Kill(node)
+		}
+		for _, node := range restartedNodes {
+			cluster.Restart(node)
+		}
 		cluster.WaitUntilReady(2)
 		expectHeldLock(2)
 		time.Sleep(3 * time.Second)
 		expectHeldLock(2)
 		servertest.WaitUntilTrue(t, cluster.Connect(2), time.Minute, "SELECT pg_try_advisory_xact_lock(1) FROM pg_sleep(2)")
 		cluster.Network.Heal()
+	})
+}
+
+// Node 1 starts before node 3, whose expired grant must not block the table until node 1 has run for a whole lease.
+func TestExpiredGrantDoesNotBlockARestartedCluster(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startSkewedCluster(t, servertest.Options{Regions: oneRegion})
+		servertest.Execute(t, cluster.Connect(3), "BEGIN; LOCK stock")
+		cluster.Isolate(3)
+		for _, node := range []kv.NodeID{3, 2, 1} {
+			cluster.Kill(node)
+		}
+		cluster.Network.Heal()
+		time.Sleep(time.Minute)
+		cluster.Restart(1)
+		cluster.Restart(2)
+		time.Sleep(10 * time.Second)
+		cluster.Restart(3)
+		cluster.WaitUntilReady(3)
+		servertest.Execute(t, cluster.Connect(1), "SET lock_timeout = '3s'; TABLE stock")
 	})
 }

@@ -11,9 +11,11 @@ Live holders have renewed by then, and keep their locks.
 
 **Cost.** After such a step, the locks of a dead node can take 90 s to pass on.
 
-**A second form.** A node that started between the step and the holder's next renewal had seen no step, and granted the lock again. It now adopts the earliest expiry time of up to 16 peers, and expires no grant
-until they have answered or timed out. Expiring none for 45 s after each start was rejected: the leftover grant of a crashed node would block its table after every restart.
+**A second form.** A node that started between the step and the holder's next renewal had seen no step, and granted the lock again. It now adopts the earliest expiry time of up to 16 peers.
+Expiring none for 45 s after each start was rejected: the leftover grant of a crashed node would block its table after every restart.
 
-**Remaining.** The holder cannot renew, and all nodes that answer have also restarted since the step. To them the step looks like a long outage.
+**A third form.** The holder cannot renew, and all nodes that answer have also restarted since the step, which looks to them like a long outage. It was found by reading, and then reproduced in virtual time.
+A peer's answer now says for how long it, or the peers that it asked, has observed the clock. Until that is 45 s, a grant expires only if its holder's own node has answered or has left the cluster.
+That node has either seen the step, or restarted and lost its sessions. The cost: if all nodes restart and a crashed holder's node stays down, its leftover grant blocks for 45 s after the start.
 
-**Tests.** `TestLocksOutlastAForwardStepOfAllClocks`, `TestLockOutlastsAStartAfterAForwardStep`.
+**Tests.** `TestLocksOutlastAForwardStepOfAllClocks`, `TestLockOutlastsAStartAfterAForwardStep`, `TestLockOutlastsARestartOfAllPeersAfterAForwardStep`, `TestExpiredGrantDoesNotBlockARestartedCluster`.

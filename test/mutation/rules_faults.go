@@ -9,5 +9,7 @@ var faultMutations = []mutation{
 	{"storage", "TestWriteStallIsMeasured", "storage/stall.go", "m.writeStall = m.beginOperation()", ""},
 	{"hlc", "TestS2ClockFollowsTheErrorBoundOfTheTimeDaemon", "hlc/error_bound.go", "c.maxOffset/2", "c.maxOffset"},
 	{"replication", "TestS12PersistentMarkerExposesALongerLogOfAnotherProcess", "replication/persistent_marker.go", "sequence > 0 &&", "false &&"},
-	{"server", "TestLockOutlastsAStartAfterAForwardStep", "sql/sessionlock/expiry_clock.go", "maxExpiryClockPeers = 16", "maxExpiryClockPeers = 0"},
+	{"server", "TestLockOutlastsAStartAfterAForwardStep", "sql/sessionlock/expiry_clock.go", "min(c.acceptedBase, reading.", "max(c.acceptedBase, reading."},
+	{"server", "TestLockOutlastsARestartOfAllPeersAfterAForwardStep", "sql/sessionlock/expiry_clock.go", "if isAccounted ||", "if true || isAccounted ||"},
+	{"server", "TestExpiredGrantDoesNotBlockARestartedCluster", "sql/sessionlock/expiry_clock.go", "m.requestExpiryTime(node)", ""},
 }

@@ -72,12 +72,11 @@ func (l *grantList) Code(c *codec.Codec) {
 
 // decodeGrants returns the grants of row, which may be nil, that have not expired at the snapshot of txn.
 func (m *Manager) decodeGrants(row kv.Row, txn kv.Txn) (grants grantList, err error) {
-	now := m.expiryClock.removeRecentSteps(txn.ReadTimestamp())
 	fields := row.Fields()
 	if fields.Next() {
 		err = codec.Decode(fields.Bytes, &grants)
 	}
-	return slices.DeleteFunc(grants, func(g grant) bool { return g.expiry < now }), err
+	return slices.DeleteFunc(grants, func(g grant) bool { return m.isGrantExpired(g, txn.ReadTimestamp()) }), err
 }
 
 // getKeyPrefix puts table locks under the read lease, because every statement depends on them.

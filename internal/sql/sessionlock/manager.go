@@ -44,6 +44,7 @@ type Manager struct {
 
 	// taskMutex orders the start of a task with WaitForTasks.
 	taskMutex sync.Mutex
+	isStopped bool
 	tasks     sync.WaitGroup
 }
 
@@ -53,9 +54,8 @@ func NewManager(ctx context.Context, config Config) *Manager {
 	if config.Transport != nil {
 		config.Transport.Handle(protocol.MethodListTableUsers, m.serveListTableUsers)
 		config.Transport.Handle(protocol.MethodGetLockWait, m.serveGetWait)
-		m.expiryClock.awaitsPeers = true
 		config.Transport.Handle(protocol.MethodGetExpiryTime, m.serveGetExpiryTime)
-		m.startTask(m.adoptPeerExpiryTimes)
+		m.startTask(m.requestPeerExpiryTimes)
 	}
 	return m
 }
@@ -64,7 +64,7 @@ func NewManager(ctx context.Context, config Config) *Manager {
 func (m *Manager) startTask(task func()) {
 	m.taskMutex.Lock()
 	defer m.taskMutex.Unlock()
-	if m.ctx.Err() == nil {
+	if !m.isStopped && m.ctx.Err() == nil {
 		m.tasks.Go(task)
 	}
 }
@@ -72,7 +72,8 @@ func (m *Manager) startTask(task func()) {
 // WaitForTasks waits for the renewals and revocations in progress. The manager's context must have ended.
 func (m *Manager) WaitForTasks() {
 	m.taskMutex.Lock()
-	defer m.taskMutex.Unlock()
+	m.isStopped = true
+	m.taskMutex.Unlock() // A task can call startTask, so the wait must not hold taskMutex.
 	m.tasks.Wait()
 }
 
