@@ -13,13 +13,20 @@ import (
 	"regionsql/internal/server/servertest"
 )
 
+func newKernelErrorReader(nanoseconds *atomic.Int64) func() hlc.KernelError {
+	return func() hlc.KernelError {
+		reading := time.Duration(nanoseconds.Load())
+		return hlc.KernelError{Bound: reading, Estimate: reading}
+	}
+}
+
 func TestS2NodeRefusesServiceWhileItsClockErrorIsTooLarge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var kernelErrors [4]atomic.Int64
 		cluster := servertest.Start(t, servertest.Options{
 			Regions: []string{"us-east"},
 			Configure: func(id kv.NodeID, config *server.Config) {
-				config.ReadKernelClockError = func() time.Duration { return time.Duration(kernelErrors[id].Load()) }
+				config.ReadKernelClockError = newKernelErrorReader(&kernelErrors[id])
 			},
 		})
 		affected, healthy := cluster.Connect(1), cluster.Connect(2)
@@ -34,7 +41,7 @@ func TestS2NodeRefusesServiceWhileItsClockErrorIsTooLarge(t *testing.T) {
 		waitForProblems(85*time.Millisecond, "clock_untrusted")
 		servertest.Execute(t, healthy, "UPDATE prices SET price = 200")
 		_, err := affected.Exec(t.Context(), "SELECT price FROM prices")
-		if servertest.GetSQLState(err) != "58R01" || !strings.Contains(err.Error(), "clock error of up to 85ms") {
+		if servertest.GetSQLState(err) != "58R01" || !strings.Contains(err.Error(), "clock error of 85ms") {
 			t.Errorf("got %v, expected 58R01 for the clock error", err)
 		}
 		waitForProblems(time.Millisecond, "")
@@ -52,7 +59,7 @@ func TestSingleNodeIgnoresItsClockError(t *testing.T) {
 		cluster := servertest.Start(t, servertest.Options{
 			Regions: []string{"us-east"}, NodesPerRegion: 1,
 			Configure: func(_ kv.NodeID, config *server.Config) {
-				config.ReadKernelClockError = func() time.Duration { return time.Duration(kernelError.Load()) }
+				config.ReadKernelClockError = newKernelErrorReader(&kernelError)
 			},
 		})
 		for _, reading := range []time.Duration{time.Second, hlc.MaxKernelError} {

@@ -12,14 +12,27 @@ import (
 	"regionsql/internal/hlc"
 )
 
-// ReadKernelClockError returns the kernel's maximum error of the wall clock. It ignores STA_UNSYNC, which chrony
+// ReadKernelClockError returns the time daemon's report on the wall clock. It ignores STA_UNSYNC, which chrony
 // clears only with its rtcsync directive.
-func ReadKernelClockError() time.Duration {
+func ReadKernelClockError() hlc.KernelError {
 	var state unix.Timex // Without Modes, the call changes nothing and needs no privilege.
 	if _, err := unix.Adjtimex(&state); err != nil {
-		return hlc.MaxKernelError // A seccomp filter forbids the call.
+		return hlc.KernelError{Bound: hlc.MaxKernelError} // A seccomp filter forbids the call.
 	}
-	return time.Duration(state.Maxerror) * time.Microsecond
+	return convertTimex(state)
+}
+
+// convertTimex takes the uncorrected offset from Offset for ntpd and systemd-timesyncd, and from Esterror for chrony.
+func convertTimex(state unix.Timex) hlc.KernelError {
+	estimate := time.Duration(state.Offset).Abs()
+	if state.Status&unix.STA_NANO == 0 {
+		estimate *= time.Microsecond
+	}
+	// Esterror keeps its initial value under a daemon that does not set it.
+	if stored := time.Duration(state.Esterror) * time.Microsecond; stored < hlc.MaxKernelError {
+		estimate = max(estimate, stored)
+	}
+	return hlc.KernelError{Bound: time.Duration(state.Maxerror) * time.Microsecond, Estimate: estimate}
 }
 
 // ReadUptime returns the time since the machine's boot, including suspensions. It is the same in all time namespaces.

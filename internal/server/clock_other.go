@@ -11,7 +11,7 @@ import (
 )
 
 // ReadKernelClockError reports an unknown error, since only Linux has adjtimex.
-func ReadKernelClockError() time.Duration { return hlc.MaxKernelError }
+func ReadKernelClockError() hlc.KernelError { return hlc.KernelError{Bound: hlc.MaxKernelError} }
 
 // ReadUptime returns the machine's monotonic clock, which all its processes share.
 func ReadUptime() time.Duration {

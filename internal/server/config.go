@@ -61,7 +61,7 @@ type Config struct {
 	ClockMarker *hlc.ClockMarker
 	ReadUptime  func() time.Duration
 	// ReadKernelClockError, unless nil, is the function of that name.
-	ReadKernelClockError func() time.Duration
+	ReadKernelClockError func() hlc.KernelError
 
 	Clock *hlc.Clock
 	// Scheduler runs the connections on event loops. Without one, each is a goroutine.

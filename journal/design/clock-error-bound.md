@@ -15,7 +15,7 @@ No daemon ran on the test machine. The behaviour below was read in the sources o
 | Refuse on `STA_UNSYNC` | chrony leaves it set unless `rtcsync` is configured |
 | Use `esterror` | An estimate, not a bound |
 | Ask the daemon | One protocol for each daemon, and none is reachable from a container |
-| Refuse while the value at the daemon's last update exceeds E/2 (chosen) | A reading that is not the previous one plus the kernel's growth is an update. The refusal lasts until a better update, also if the daemon then loses its source |
+| Refuse while the value at the daemon's last update exceeds E/2 (chosen first, [now a warning](#checked-by-a-second-model)) | A reading that is not the previous one plus the kernel's growth is an update. The refusal lasts until a better update, also if the daemon then loses its source |
 
 ## A clock without a bound
 
@@ -36,3 +36,24 @@ For both remaining faults there is a history H′ without a fault, in which the 
 The node must give the same answer in both. The old value is right in H′ and stale in H. To be right in H, it would have to refuse or wait in H′ too: for a round trip in each read, since a suspension has no bound, or for a further
 one-way delay against drift. The second is what a larger `--max-clock-offset` does, and an operator can choose it. The first gives up local reads, which are the purpose of the system.
 So both faults stay among the assumptions, with expected-failure tests in `test/knownissues/clock_test.go`.
+
+## Checked by a second model
+
+It read the same sources, chrony's `reference.c`, and ntpd's `clock_update` and `local_clock`. Again no daemon ran. Refusing on the bound was wrong in both directions.
+
+| Daemon | `maxerror` | Where its measured offset is |
+| --- | --- | --- |
+| chrony | Half the root delay, the root dispersion and the uncorrected offset | `esterror`, unless the standard deviation is larger |
+| ntpd | Half the root delay and the root dispersion, which grows by 15 ppm of a sample's age | `offset` |
+| systemd-timesyncd | Zero | `offset`, up to the 0.4 s that it slews |
+
+- **It could stop a healthy cluster under the defaults.** A root delay above 50 ms was enough. Under ntpd, so was less: a sample that is 1,024 s old adds 15 ms. Nodes share their sources, so all would stop together,
+  while nodes without any daemon served.
+- **It missed reported errors:** every offset that systemd-timesyncd slews, and any report from before the node's start.
+
+A node now refuses while the larger of `esterror` and `offset` exceeds E/2. The kernel adds to neither, so both also count at a start. A bound above E/2 gives `clock_unsynchronized`, as no bound does.
+The price is that a clock which is wrong through an asymmetric path to its source, which only the bound covers, gets a warning and no refusal. A source that jumps by over E/2 still stops all its nodes until they have followed it.
+
+**The argument holds for the suspension.** For the drift, H′ is a valid history, so no node can prove the fault. But it does not follow that nothing helps: refusing in H′ is safe, and costs only availability on a link that is as asymmetric as in H′.
+The test's offset of 85 ms needs one-way delays of 5 and 75 ms there. A node could refuse on the midpoint estimate of its offset, as it does after a step, or the operator could configure a least one-way delay.
+Either narrows the undetected range from half a round trip to the link's asymmetry, and neither closes it. Neither is built: with the first, lasting congestion in one direction would stop a region whose clocks are right.
