@@ -25,8 +25,9 @@ var (
 
 // tutorial is the SQL of docs/tutorial.md.
 type tutorial struct {
-	setup, move     string
-	localOperations []string
+	setup, move         string
+	localOperations     []string
+	expirySetup, expiry string
 }
 
 func readTutorial(t *testing.T) tutorial {
@@ -38,8 +39,8 @@ func readTutorial(t *testing.T) tutorial {
 	for _, match := range sqlBlockPattern.FindAllStringSubmatch(string(page), -1) {
 		blocks = append(blocks, match[1])
 	}
-	last := len(blocks) - 1
-	parsed := tutorial{strings.Join(blocks[:last-1], ""), blocks[last], strings.Split(blocks[last-1], "\n\n")}
+	moveIndex := len(blocks) - 3
+	parsed := tutorial{strings.Join(blocks[:moveIndex-1], ""), blocks[moveIndex], strings.Split(blocks[moveIndex-1], "\n\n"), blocks[moveIndex+1], blocks[moveIndex+2]}
 	if len(parsed.localOperations) != 5 {
 		t.Fatalf("the tutorial has %d local operations, expected 5", len(parsed.localOperations))
 	}
@@ -144,6 +145,8 @@ func TestTutorialShopIsLocal(t *testing.T) {
 		expectCrossRegionAccess(t, client.connection, "INSERT INTO customers (email) VALUES ('bob@example.com')")
 		servertest.Execute(t, client.connection, "RESET local_only")
 		cluster.WaitUntilReady(cluster.ListNodes()...)
+		client.runScript(script.expirySetup + script.localOperations[0] + "UPDATE carts SET updated_at = now() - interval '31 days';")
+		client.runScript("SET local_only = on;" + script.expiry + "RESET local_only;")
 		client.runScript(script.move)
 		const listRegions = "SELECT string_agg(DISTINCT region, ', ') FROM order_lines"
 		if regions := servertest.QueryValue[string](t, client.connection, listRegions); regions != "us-west" {

@@ -104,6 +104,6 @@ With its data in memory, and so without the wait for a disk, `FOR UPDATE` ran 1.
 
 ## Real processes
 
-[performance.md](../../docs/performance.md#hot-rows) has the results. Before those, the mix ran on clusters of five separate machines, one for each region. Their speed varied too much to judge the
+[figures-before-0.3.0.md](../measurements/figures-before-0.3.0.md#hot-rows) has the results. Before those, the mix ran on clusters of five separate machines, one for each region. Their speed varied too much to judge the
 objective: the plain mix alone had a p99 of 11 to 135 ms, and one machine a median of 244 ms. That one failed a third of its checkouts with all shapes. The best seller needs
 about 14 local exact locks a second there, so its queue grows without bound once each takes 70 ms, and uses up the client's connections. Nothing refuses a local lock.

@@ -46,7 +46,7 @@ express that with the existing validation of schema reads. Identifiers are never
 
 ## On separate machines
 
-Six machines of 8 cores with the default round trips each ran one region's three nodes and its driver, on 400,000 products. [performance.md](../../docs/performance.md#changing-and-recovering-regions)
+Six machines of 8 cores with the default round trips each ran one region's three nodes and its driver, on 400,000 products. [figures-before-0.3.0.md](../measurements/figures-before-0.3.0.md#changing-and-recovering-regions)
 has the figures. The documented procedure worked as written: backup, loss of sa-east's machine under load, replacements at new addresses, a backup
 without the region, the plan, the recovery, and three decommissions, after which `node status` had no problems.
 

@@ -76,7 +76,7 @@ which may also have met a limit: a slow leader hands over to no voter that is st
 
 ## With cores for the driver
 
-`--products 20000 --rate 1000`, with a new cluster for each run, on a shared 32-core machine. [The manual](../../docs/performance.md#faults) has the
+`--products 20000 --rate 1000`, with a new cluster for each run, on a shared 32-core machine. [The manual](../measurements/figures-before-0.3.0.md#faults) has the
 runs with little other work on their cores. A leader under delay or loss handed over in both runs whose logs we read.
 `slow-leader-delay` missed twice. Once the regions without a fault had a product page p99 of 5.0 to 5.2 ms too. Once 7 of 627 checkouts were late, for a cause that we did not find.
 

@@ -38,7 +38,7 @@ Each table is assumed to have gained 10,000 unknown rows since its sample. That 
 
 The second 40 queries were written when the planner was considered finished. On a separate four-core machine their first run had 35 within three times, with a highest ratio of 3.9,
 which missed the goal of nine in ten. (On an overloaded machine it was 37, and 4.4.) Three of the five read 12% to 17% of a table through an index: a read by key
-had been charged 6 scanned rows, and costs 6 to 19. It is now charged 10. [performance.md](../../docs/performance.md#application-queries) has the figures since.
+had been charged 6 scanned rows, and costs 6 to 19. It is now charged 10. [figures-before-0.3.0.md](../measurements/figures-before-0.3.0.md#application-queries) has the figures since.
 
 54 further statements, written to find bad plans, found eight over 20 times. Single runs on an overloaded machine, as ratios to PostgreSQL:
 
