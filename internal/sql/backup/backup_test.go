@@ -10,6 +10,7 @@ import (
 	"testing/iotest"
 	"time"
 
+	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/testutil"
@@ -154,7 +155,7 @@ func TestFailedRestorePublishesNothingAndCanBeRepeated(t *testing.T) {
 			servertest.Execute(t, connection, "DROP TABLE items")
 		}
 		time.Sleep(10 * time.Second)
-		if countStoredRegionalRows(t, cluster) == 0 {
+		if cluster.CountStoredRows(1, kv.GlobalGroup+1) == 0 {
 			t.Fatal("the failed restores loaded no row")
 		}
 		// The pause exceeds the time after which the rows of an abandoned restore are collected.
@@ -163,7 +164,7 @@ func TestFailedRestorePublishesNothingAndCanBeRepeated(t *testing.T) {
 		}
 		time.Sleep(2 * time.Minute)
 		expectTrue(t, cluster.Connect(1), "SELECT count(*) = 3000 FROM items WHERE name = md5(id::text)")
-		if rowCount := countStoredRegionalRows(t, cluster); rowCount != 9000 {
+		if rowCount := cluster.CountStoredRows(1, kv.GlobalGroup+1); rowCount != 9000 {
 			t.Errorf("the store has %d index entries, expected 9000", rowCount)
 		}
 	})
@@ -180,6 +181,28 @@ func TestRestoreFailsOnceItsRowsWereCollected(t *testing.T) {
 		}))
 		testutil.ExpectError(t, err, "discarded")
 		expectTrue(t, cluster.Connect(1), "SELECT to_regclass('items') IS NULL")
+	})
+}
+
+func TestRestoreCanBeCancelledAndPaused(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		data, cluster := createBackup(t, singleNode, createItems), servertest.Start(t, threeNodes)
+		operator := cluster.Connect(2)
+		runCommand := func(name string) {
+			time.Sleep(10 * time.Second)
+			servertest.Execute(t, operator,
+				"SELECT regionsql."+name+"_job(job_id) FROM regionsql.jobs WHERE kind = 'restore' AND ended_at IS NULL")
+		}
+		err := tryRestore(t, cluster.Connect(3), insertHook(data, func() { runCommand("cancel") }))
+		testutil.ExpectError(t, err, "canceling job")
+		time.AfterFunc(2*time.Minute, func() {
+			expectTrue(t, operator, "SELECT to_regclass('items') IS NULL")
+			runCommand("resume")
+		})
+		testutil.RequireNoError(t, tryRestore(t, cluster.Connect(3), insertHook(data, func() { runCommand("pause") })))
+		time.Sleep(time.Second)
+		expectTrue(t, operator, "SELECT count(*) = 3000 FROM items",
+			"SELECT row_count = 3000 FROM regionsql.jobs WHERE kind = 'restore' AND state = 'succeeded'")
 	})
 }
 

@@ -10,12 +10,10 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/sql/backup"
 	"regionsql/internal/sql/schema"
-	"regionsql/internal/storage"
 )
 
 var (
@@ -126,17 +124,6 @@ func (hook hookReader) Read([]byte) (int, error) {
 func insertHook(data []byte, hook func()) io.Reader {
 	offset := len(data) * 3 / 4
 	return io.MultiReader(bytes.NewReader(data[:offset]), hookReader(hook), bytes.NewReader(data[offset:]))
-}
-
-func countStoredRegionalRows(t *testing.T, cluster *servertest.Cluster) (rowCount int) {
-	err := cluster.GetServer(1).Placement().Host.Engine.Group(kv.GlobalGroup+1).Scan(storage.AllKeys, false, func([]byte, kv.Row, hlc.Timestamp) bool {
-		rowCount++
-		return true
-	})
-	if err != nil {
-		t.Error(err)
-	}
-	return rowCount
 }
 
 func readTable(t *testing.T, cluster *servertest.Cluster, name string) (relation *schema.Table) {
