@@ -193,6 +193,11 @@ func (w *worker) estimateUnreadBytes(ctx context.Context) int64 {
 	if w.registry.config.EstimateBytes == nil {
 		return 0
 	}
+	release, err := w.registry.pacer.admitBatch(ctx, 0)
+	if err != nil {
+		return 0
+	}
+	defer release()
 	byteCount, err := w.registry.config.EstimateBytes([]kv.Span{w.unread}, func(scans []kv.Scan) error {
 		for part := range slices.Chunk(scans, maxSampleScans) {
 			if err := w.readSample(ctx, part); err != nil {
@@ -208,11 +213,6 @@ func (w *worker) estimateUnreadBytes(ctx context.Context) int64 {
 }
 
 func (w *worker) readSample(ctx context.Context, scans []kv.Scan) error {
-	release, err := w.registry.pacer.admitBatch(ctx, 0)
-	if err != nil {
-		return err
-	}
-	defer release()
 	initial := slices.Clone(scans)
 	return w.registry.runTransaction(ctx, kv.TxnOptions{ReadOnly: true}, func(txn kv.Txn) error {
 		for i, scan := range initial {

@@ -20,6 +20,8 @@ type Snapshot struct {
 	Problems         health.Problems `json:"problems"`
 	// HotRows is nil while the node cannot read the schema.
 	HotRows []HotRow `json:"hotRows"`
+	// Jobs is nil while the node cannot read them.
+	Jobs []Job `json:"jobs"`
 }
 
 // Region holds the measurements of one region's nodes, by the name of the other region.
@@ -61,6 +63,8 @@ type Activity struct {
 
 func (p *Page) takeSnapshot(ctx context.Context, user string) *Snapshot {
 	diagnosed := make(chan health.Diagnosis)
+	listedJobs := make(chan []Job)
+	go func() { listedJobs <- p.listJobs(ctx, user) }()
 	go func() { diagnosed <- p.Health.DiagnoseCluster(ctx) }()
 	host, reports := p.Placement.Host, p.collectReports(ctx)
 	view, offsets := host.GetTopology(), host.Clock.GetOffsets()
@@ -71,6 +75,7 @@ func (p *Page) takeSnapshot(ctx context.Context, user string) *Snapshot {
 	if catalogErr == nil {
 		snapshot.HotRows = p.listHotRows(catalog, reports, user)
 	}
+	snapshot.Jobs = <-listedJobs
 	diagnosis := <-diagnosed
 	snapshot.Problems = diagnosis.Summarize()
 	regions := view.ListRegions()

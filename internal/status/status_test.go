@@ -85,3 +85,26 @@ func TestHotRowsNeedTheSelectPrivilegeAndExpire(t *testing.T) {
 		}
 	})
 }
+
+func TestJobsAreShownToTheirOwnersAndExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{Regions: []string{"us-east"}, NodesPerRegion: 1})
+		connection := cluster.Connect(1)
+		servertest.Execute(t, connection, "CREATE TABLE items AS VALUES (1), (1); CREATE USER monitor PASSWORD 'watch'")
+		if _, err := connection.Exec(t.Context(), "CREATE UNIQUE INDEX ON items (column1)"); err == nil {
+			t.Fatal("the index has duplicates")
+		}
+		time.Sleep(time.Second)
+		jobs := fetchSnapshot(t, cluster, "root:secret@node1").Jobs
+		if len(jobs) != 2 || jobs[0].State != "scheduled" || jobs[1].State != "failed" || jobs[1].LastError == "" {
+			t.Errorf("the jobs are %+v, expected a scheduled garbage collection and a failed index build", jobs)
+		}
+		if jobs := fetchSnapshot(t, cluster, "monitor:watch@node1").Jobs; len(jobs) != 0 {
+			t.Errorf("another role sees %+v", jobs)
+		}
+		time.Sleep(12 * time.Minute)
+		if jobs := fetchSnapshot(t, cluster, "root:secret@node1").Jobs; len(jobs) != 0 {
+			t.Errorf("the page still shows %+v", jobs)
+		}
+	})
+}

@@ -12,6 +12,7 @@ var mutations = slices.Concat(
 	clockMutations,
 	healthMutations,
 	faultMutations,
+	jobMutations,
 	replicaMutations,
 	replicaMemoryMutations,
 	replicationMutations,

@@ -25,10 +25,8 @@ func init() {
 	builtin.Define("regionsql.cancel_job(int8) void volatile", newJobCommand((*jobs.Registry).Cancel))
 }
 
-// canManageJob is the rule of pg_cancel_backend, for a job of the role owner.
 func canManageJob(resolver *schema.Resolver, owner schema.OID) bool {
-	catalog := resolver.Catalog
-	return catalog.IsSuperuser(resolver.User) || catalog.HasPrivilegesOf(resolver.User, owner) && !catalog.IsSuperuser(owner)
+	return resolver.Catalog.CanManageWorkOf(resolver.User, owner)
 }
 
 func newJobCommand(command func(*jobs.Registry, context.Context, int64, jobs.Authorizer) error) builtin.EvalFunc {

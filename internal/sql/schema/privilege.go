@@ -181,3 +181,8 @@ func (c *Catalog) CheckOwner(role OID, descriptor Descriptor) error {
 	return pgerror.New(pgerrcode.InsufficientPrivilege, "must be owner of %s %s",
 		GetNoun(descriptor), descriptor.GetObject().Name)
 }
+
+// CanManageWorkOf reports whether user may see and cancel the sessions and jobs of role.
+func (c *Catalog) CanManageWorkOf(user, role OID) bool {
+	return c.IsSuperuser(user) || c.HasPrivilegesOf(user, role) && !c.IsSuperuser(role)
+}

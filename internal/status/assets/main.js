@@ -5,7 +5,7 @@ import { getElement } from "./dom.js";
 import { formatMilliseconds, formatRate } from "./format.js";
 import { computeRate, estimateLatency, listIntervals } from "./rates.js";
 import { fetchSnapshot } from "./snapshot.js";
-import { renderHotRows, renderNodes, renderProblems, renderRegions } from "./tables.js";
+import { renderHotRows, renderJobs, renderNodes, renderProblems, renderRegions } from "./tables.js";
 
 /** @import {Formatter} from "./format.js" */
 /** @import {Interval} from "./rates.js" */
@@ -97,6 +97,7 @@ function renderPage(samples) {
   renderCharts(samples, latest);
   renderRegions(latest.snapshot);
   renderNodes(latest.snapshot, latest.earlier);
+  renderJobs(latest.snapshot);
   renderHotRows(latest.snapshot);
 }
 

@@ -8,6 +8,7 @@
  * @property {ClusterNode[]} nodes
  * @property {{kind: string, message: string}[]} problems causes first
  * @property {HotRow[] | null} hotRows
+ * @property {Job[] | null} jobs
  *
  * @typedef {{name: string, roundTripsMs: Record<string, number>, closedLagsMs: Record<string, number>,
  *   export: RegionExport, excludedTables: string[] | null}} Region
@@ -17,6 +18,8 @@
  *   activity: Activity | null}} ClusterNode
  * @typedef {{table: string, index: string, home: string, key: string, requestsPerSecond: number,
  *   localWritesPerSecond: number, globalWritesPerSecond: number, lockWaitMs: number}} HotRow
+ * @typedef {{id: string, kind: string, state: string, description: string, fraction: number | null, rowCount: number,
+ *   rowsPerSecond: number, lastError: string}} Job
  *
  * @typedef {object} Activity
  * @property {string} version

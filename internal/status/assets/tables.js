@@ -1,4 +1,4 @@
-// The tables of problems, regions, nodes and hot rows.
+// The tables of problems, regions, nodes, jobs and hot rows.
 
 import { getElement, renderTable } from "./dom.js";
 import { formatBytes, formatCount, formatFraction, formatMilliseconds, formatRate, formatSeconds } from "./format.js";
@@ -113,6 +113,21 @@ export function renderNodes({ nodes, servingNode, maxClockOffsetMs }, earlier) {
     createGaugeColumn("Leaders", formatCount, (activity) => activity.leaderCount),
     createGaugeColumn("On disk", formatBytes, (activity) => activity.diskBytes),
     createGaugeColumn("Uptime", formatSeconds, (activity) => activity.uptimeSeconds),
+  ]);
+}
+
+/** @param {Snapshot} snapshot */
+export function renderJobs({ jobs }) {
+  getElement("#job-section").toggleAttribute("hidden", !jobs?.length);
+  renderTable("#jobs", jobs ?? [], [
+    { title: "Job", getText: (job) => job.id },
+    { title: "Kind", getText: (job) => job.kind },
+    { title: "State", getText: (job) => job.state, isWarning: (job) => ["paused", "failed"].includes(job.state) },
+    { title: "Progress", className: "numeric", getText: (job) => formatFraction(job.fraction) },
+    { title: "Rows", className: "numeric", getText: (job) => formatCount(job.rowCount) },
+    { title: "Rate", className: "numeric", getText: (job) => formatRate(job.rowsPerSecond) },
+    { title: "Description", className: "message", getText: (job) => job.description },
+    { title: "Last error", className: "message", getText: (job) => job.lastError },
   ]);
 }
 

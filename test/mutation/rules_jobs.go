@@ -1,0 +1,11 @@
+package main
+
+// jobMutations remove the rules of the job framework.
+var jobMutations = []mutation{
+	{"jobs", "TestNoBatchCommitsAfterAPause", "jobs/execution.go", "err == nil && epoch != l.record.Epoch", "epoch < 0"},
+	{"jobs", "TestX2JobRecordsOnlyExportedWork", "jobs/execution.go", "progress.requireExport(txn)", "_ = progress"},
+	{"jobs", "TestX2JobRecordsOnlyExportedWork", "jobs/checkpoint.go", "\t\tp.requireExport(txn)\n", ""},
+	{"jobs", "TestOnlyTransientErrorsAreRetried", "jobs/worker.go", "remaining.Start = batch.firstKey", ""},
+	{"jobs", "TestRecordOfALaterFormatIsKeptButNotRun", "jobs/storage.go", "formatVersion = 1", "formatVersion = 2"},
+	{"jobs", "TestJobFollowsAMovedRange", "jobs/spans.go", "d.startTaskLocked(&jobspb.Span{Start: boundary, End: t.span.End})", ""},
+}
