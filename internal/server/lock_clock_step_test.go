@@ -71,6 +71,7 @@ func checkLockAfterStepAndRestart(t *testing.T, restartedNodes ...kv.NodeID) {
 				t.Errorf("node %d granted the lock that a session of node 4 holds", node)
 			}
 		}
+		time.Sleep(time.Minute) // Every node has observed its clock for longer than a lease.
 		servertest.Execute(t, cluster.Connect(4), "SELECT pg_advisory_lock(1)")
 		expectHeldLock(1)
 		cluster.Isolate(4)
