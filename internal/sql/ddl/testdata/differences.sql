@@ -30,7 +30,7 @@ SELECT gen_salt('des');
 SELECT * FROM pg_replication_slots;
 --> ERROR 0A000: the system relation pg_catalog.pg_replication_slots is not supported
 ALTER TABLE t ENABLE ROW LEVEL SECURITY;
---> ERROR 0A000: the ALTER TABLE command EnableRowSecurity is not supported
+--> ERROR 0A000: ROW LEVEL SECURITY is not supported
 GRANT SELECT (id) ON t TO PUBLIC;
 --> ERROR 0A000: a column privilege is not supported
 DROP FUNCTION f;
