@@ -38,6 +38,7 @@ var environmentTests = []struct{ testName, functions string }{
 	{"TestDecommissionUnderLoad", "regionsql.decommission_node"},
 	{"TestRegionsChangeUnderOpenSessionsAndSurviveRestartAndRestore", "regionsql.add_region regionsql.drop_region"},
 	{"TestDrainLastsUntilRestart", "regionsql.drain_node"},
+	{"TestOnlyOwnersAndSuperusersManageAJob", "regionsql.cancel_job regionsql.pause_job regionsql.resume_job"},
 	{"TestExportSettingsTakeEffect", "regionsql.set_region"},
 	{"TestMovesUnderLoadRefuseNoTransaction", "regionsql.move_range"},
 	{"TestRangesAndGroupsFollowSize", "regionsql.split_range"},
