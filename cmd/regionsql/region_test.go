@@ -30,10 +30,10 @@ func TestRegionCommandsRecoverAWipedRegion(t *testing.T) {
 	expectOutput("backup partial --exclude-region West", "Missing: all rows of region West")
 
 	executeCommandLine(t, "sim fault wipe 2 --dir cluster")
-	expectOutput("region recover global --accept-data-loss", "Recovered the global group")
+	expectOutput("region recover global --destroyed West --accept-data-loss", "Recovered the global group")
 	executeCommandLine(t, "sim fault restart 2 --dir cluster")
 	servertest.WaitUntil(t, time.Minute, func() error {
-		arguments := strings.Fields("region recover West --accept-data-loss --backup complete" + urlFlag)
+		arguments := strings.Fields("region recover West --accept-data-loss --accept-partial-transactions --backup complete" + urlFlag)
 		_, err := executeCommand(t.Context(), arguments...)
 		return err
 	})

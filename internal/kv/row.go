@@ -177,21 +177,6 @@ func (r Row) RetainColumns(isRetained func(ColumnID) bool) Row {
 	return retained
 }
 
-// MergeRows returns a new row with the fields of a and of b, which have no column in common.
-func MergeRows(a, b Row) Row {
-	result, left, right := NewRow(nil), a.Fields(), b.Fields()
-	for hasLeft, hasRight := left.Next(), right.Next(); hasLeft || hasRight; {
-		if !hasRight || hasLeft && left.Column < right.Column {
-			result = result.appendField(&left)
-			hasLeft = left.Next()
-		} else {
-			result = result.appendField(&right)
-			hasRight = right.Next()
-		}
-	}
-	return result
-}
-
 // ReplaceColumns builds, in buffer's capacity, the row with columns from source and the rest from row.
 func ReplaceColumns(buffer []byte, row, source Row, columns ColumnSet) Row {
 	result := NewRow(buffer)

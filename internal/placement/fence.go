@@ -5,12 +5,11 @@ import (
 	"errors"
 	"slices"
 
-	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/topology"
 )
 
-// This file has the three changes of the topology by which package recovery replaces regional groups (S20).
+// This file has the changes of the topology by which package recovery replaces regional groups (S20).
 
 // AddMovePartners returns groups, and the groups that take part in a move with them, in increasing order. Either
 // side of a move may have its rows. The result omits the targets of an interrupted recovery.
@@ -40,6 +39,25 @@ func (c *Controller) FenceGroups(ctx context.Context, groups []kv.GroupID) error
 			partition.Moves = slices.DeleteFunc(partition.Moves, func(m topology.Move) bool { return m.Source == id })
 		}
 		return p.listRecords(), nil
+	})
+}
+
+// StoreRecoveryPoints stores point for each exported one of the fenced groups that has none in planned, the topology
+// from which point was chosen.
+func (c *Controller) StoreRecoveryPoints(
+	ctx context.Context, fenced []kv.GroupID, planned *topology.Topology, point topology.RecoveryPoint,
+) error {
+	return c.updateTopology(ctx, func(view *topology.Topology) (records []topology.Record, _ error) {
+		for _, point.Group = range fenced {
+			switch stored := view.FindRecoveryPoint(point.Group); {
+			case planned.FindRecoveryPoint(point.Group) != nil || view.Groups[point.Group].ExportState != topology.Exported:
+			case stored == nil:
+				records = append(records, new(point))
+			case stored.Timestamp != point.Timestamp:
+				return nil, errConcurrentRecovery
+			}
+		}
+		return records, nil
 	})
 }
 
@@ -78,20 +96,24 @@ func (p *planner) addReplacement(fenced *topology.Group) topology.Move {
 	})
 	// Lost nodes are listed only if the quorum would otherwise be smaller than that of the fenced group.
 	minVoterCount := len(fenced.Voters) / 2 * 2
-	move := topology.Move{
-		ID: partition.Version, Span: fenced.Partition.RoutingSpan(),
-		Source: fenced.ID, Target: p.addTarget(fenced.Partition, voters, minVoterCount).ID,
+	target := p.addTarget(fenced.Partition, voters, minVoterCount)
+	if !p.view.IsExcluded(fenced.Partition) {
+		target.ExportState = topology.Exported // It gets its spans only after its export.
 	}
+	move := topology.Move{ID: partition.Version, Span: fenced.Partition.RoutingSpan(), Source: fenced.ID, Target: target.ID}
 	partition.Moves = append(slices.DeleteFunc(partition.Moves, isAbandoned), move)
 	return move
 }
 
 // CommitReplacements gives each of entries, which name fenced groups, to that group's replacement, and retires the
-// fenced groups. moves is the result of CreateReplacements. Each fence records the result of getCompleteThrough.
+// fenced groups. moves is the result of CreateReplacements.
 func (c *Controller) CommitReplacements(
 	ctx context.Context, moves map[kv.GroupID]topology.Move, entries []topology.DirectoryEntry,
-	getCompleteThrough func(kv.GroupID) hlc.Timestamp,
 ) error {
+	var targets []kv.GroupID
+	for _, move := range moves {
+		targets = append(targets, move.Target)
+	}
 	return c.updateTopology(ctx, func(view *topology.Topology) ([]topology.Record, error) {
 		p := newPlanner(view, kv.GlobalHome, c.Policy, nil)
 		for id, move := range moves {
@@ -101,14 +123,14 @@ func (c *Controller) CommitReplacements(
 			}
 			partition.Moves = slices.DeleteFunc(partition.Moves, move.Equal)
 			p.addChange(retireGroup(view.Groups[id]))
-			p.addChange(&topology.GroupFence{Group: id, Version: view.GetFence(id).Version + 1, Time: getCompleteThrough(id)})
+			p.addChange(&topology.GroupFence{Group: id, Version: view.GetFence(id).Version + 1, Time: c.Host.Clock.Now()})
 		}
 		for _, entry := range entries {
 			partition := p.editPartition(view.Groups[entry.Group].Partition)
 			partition.Entries = topology.AssignSpan(partition.Entries, entry.Span, moves[entry.Group].Target)
 		}
 		return p.listRecords(), nil
-	})
+	}, targets...)
 }
 
 // ChooseGlobalVoters returns the voters of a global group that first leads, and that only liveNodes can join.

@@ -13,8 +13,12 @@ import (
 	"regionsql/internal/topology"
 )
 
-func startRecovery(t *testing.T, cluster *servertest.Cluster, node kv.NodeID, name string) <-chan error {
+func startRecovery(t *testing.T, cluster *servertest.Cluster, node kv.NodeID, name string, acceptsPartial bool) <-chan error {
 	result, options := make(chan error, 1), acceptLoss(name)
+	if name == "global" {
+		options = destroyOthers(cluster, node)
+	}
+	options.AcceptsPartialTransactions = acceptsPartial
 	options.Timeout = 2 * time.Minute
 	go func() {
 		_, err := cluster.Recover(t.Context(), node, options)
@@ -40,9 +44,9 @@ func TestConcurrentRecoveriesLoseNothing(t *testing.T) {
 					if name != "global" {
 						wipeAndRestart(t, cluster, lost...)
 					}
-					first := startRecovery(t, cluster, 1, name)
+					first := startRecovery(t, cluster, 1, name, false)
 					time.Sleep(delay)
-					second := startRecovery(t, cluster, 2, name)
+					second := startRecovery(t, cluster, 2, name, false)
 					firstErr, insert := <-first, "INSERT INTO "+table+" VALUES (3)"
 					if firstErr == nil {
 						servertest.Execute(t, connection, "SET unavailable_timeout = '1min';"+insert)
@@ -106,7 +110,7 @@ func TestS20RecoveryOutlastsTheReadLeaseOfAnOldNode(t *testing.T) {
 		start := time.Now()
 		requireOutput(t, cluster, 2, servertest.RecoverOptions{Name: "eu-west"}, "no copy", "Warning: .* only cut off")
 		planDuration := time.Since(start)
-		result := startRecovery(t, cluster, 2, "eu-west")
+		result := startRecovery(t, cluster, 2, "eu-west", true)
 		time.Sleep(planDuration - 50*time.Millisecond)
 		expectTrue(t, old, "SELECT count(*) = 0 FROM notes")
 		cluster.Isolate(3)

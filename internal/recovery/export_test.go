@@ -15,8 +15,7 @@ func (s *Service) AcquireSpan(ctx context.Context, planned topology.Move) error 
 func (s *Service) TransferLocalRows(ctx context.Context, planned topology.Move) error {
 	fenced, err := s.Host.GetFencedReplica(planned.Source)
 	if err == nil {
-		point := recoveryPoint{Timestamp: s.Host.Clock.Latest()}
-		_, err = s.transferPages(ctx, fenced, transfer{Move: planned, Point: point})
+		_, err = s.transferPages(ctx, fenced, transfer{Move: planned})
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -30,28 +31,33 @@ func fenceGroup(t *testing.T, cluster *servertest.Cluster, group kv.GroupID) {
 	testutil.RequireNoError(t, cluster.GetServer(1).Placement().FenceGroups(t.Context(), []kv.GroupID{group}))
 }
 
-func TestS20PartialTransactionIsRolledBackAndGlobalCommitIsKept(t *testing.T) {
-	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
-		remote, local := cluster.Connect(1), cluster.Connect(7)
+// stopExport makes the nodes of the other regions ignore the further entries of group, which is in eu-west.
+func stopExport(cluster *servertest.Cluster, group kv.GroupID) {
+	for _, node := range cluster.ListNodes() {
+		if !slices.Contains(cluster.ListNodes("eu-west"), node) {
+			cluster.GetServer(node).Placement().Registry.Merge(&topology.GroupFence{Group: group, Version: 1})
+		}
+	}
+	time.Sleep(100 * time.Millisecond)
+}
+
+func TestS20LocalCommitAboveTheRecoveryTimestampIsDiscardedAndGlobalCommitIsKept(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		remote, local := cluster.Connect(1), cluster.Connect(3)
 		servertest.Execute(t, remote, createTransfers)
-		counterCopies := servertest.QueryValue[[]kv.NodeID](t, remote,
-			"SELECT read_replicas FROM regionsql.ranges WHERE table_name = 'counters' AND home_region = 'eu-west'")
+		group := findGroup(t, remote, "counters")
 		servertest.Execute(t, local, updateCounter+"; INSERT INTO transfers VALUES (1)")
 		servertest.Execute(t, remote, `BEGIN; UPDATE counters SET value = value - 100 WHERE region = 'us-east';
 			UPDATE counters SET value = value + 100 WHERE region = 'eu-west'`)
 		time.Sleep(300 * time.Millisecond)
-		setBlocked(cluster, counterCopies, cluster.ListNodes("eu-west"), true)
-		servertest.Execute(t, local, updateCounter+"; INSERT INTO transfers VALUES (2)")
-		time.Sleep(200 * time.Millisecond)
-		cluster.Kill(7, 8, 9)
+		// The export stops between the commit record and its timestamp.
+		time.AfterFunc(120*time.Millisecond, func() { stopExport(cluster, group) })
 		servertest.Execute(t, remote, "COMMIT")
-		time.Sleep(time.Minute)
-		for _, node := range counterCopies {
-			cluster.Network.ResetConnections(servertest.GetHost(node)) // This drops the blocked shipments.
-		}
-		cluster.Network.Heal()
-		wipeAndRestart(t, cluster, 7, 8, 9)
-		requireOutput(t, cluster, 1, acceptLoss("eu-west"))
+		servertest.Execute(t, local, updateCounter+"; INSERT INTO transfers VALUES (2)")
+		servertest.Execute(t, local, "INSERT INTO transfers VALUES (3)")
+		time.Sleep(70 * time.Second) // Each store is flushed once a minute.
+		wipeAndRestart(t, cluster, 3)
+		requireOutput(t, cluster, 1, acceptLoss("eu-west"), "keeps its local commits through")
 		expectTrue(t, remote, "SELECT array_agg(id) = '{1}' FROM transfers",
 			"SELECT array_agg(value ORDER BY region) = '{101,-100,0}' FROM counters")
 	})

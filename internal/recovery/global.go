@@ -3,7 +3,6 @@ package recovery
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"regionsql/internal/base/codec"
@@ -11,7 +10,6 @@ import (
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/global"
-	"regionsql/internal/kv/protocol"
 	"regionsql/internal/placement"
 	"regionsql/internal/replication"
 	"regionsql/internal/topology"
@@ -21,20 +19,6 @@ import (
 type globalRecords struct {
 	Fence topology.GroupFence
 	Group topology.Group
-}
-
-// GlobalPlan is what the recovery of the global group keeps.
-type GlobalPlan struct {
-	// Source has no Node if the group has a leader.
-	Source
-	// ExcludedNodes can rejoin only with an empty disk.
-	ExcludedNodes []kv.NodeID
-	// PartialCount is the number of commits that a regional group has applied, and that cannot be completed.
-	PartialCount int
-
-	nodes survey
-	// rebuiltRecords are in regional logs but not in the source. Their timestamps increase.
-	rebuiltRecords []protocol.CommitRecord
 }
 
 // selectNewestLineage omits the nodes that a completed recovery of the global group has excluded.
@@ -54,64 +38,11 @@ func (nodes survey) findNewestRecords() globalRecords {
 	}).Global
 }
 
-// PlanGlobal changes nothing.
-func (s *Service) PlanGlobal(ctx context.Context) (*GlobalPlan, error) {
-	nodes, lost, err := s.surveyUntilLed(ctx, []kv.GroupID{kv.GlobalGroup})
-	if err != nil {
-		return nil, err
-	}
-	if !slices.Contains(nodes.listIDs(), s.Host.Node) {
-		return nil, errors.New("an earlier recovery has excluded the node of this connection; connect to another")
-	}
-	plan := &GlobalPlan{ExcludedNodes: s.listAbsent(nodes), nodes: nodes}
-	if len(lost) > 0 || !nodes.findNewestRecords().Fence.IsLifted() {
-		plan.chooseSource()
-		if plan.Node == 0 {
-			return nil, errors.New("no reachable node has a copy of the global group; restore a backup")
-		}
-	}
-	return plan, nil
-}
-
-func (p *GlobalPlan) chooseSource() {
-	p.Source = p.nodes.describeSource(kv.GlobalGroup)
-	partial := map[protocol.TxnID]bool{}
-	for _, node := range p.nodes {
-		for _, replica := range node.Replicas {
-			for txn, committedAt := range replica.UnrecordedCommits {
-				if committedAt > p.CompleteThrough {
-					partial[txn] = true
-				}
-			}
-		}
-	}
-	p.rebuiltRecords = p.nodes.listRecordCopies(p.CompleteThrough)
-	global.OmitUnrepeatableWrites(p.rebuiltRecords, p.CompleteThrough)
-	for _, record := range p.rebuiltRecords {
-		delete(partial, record.Txn)
-		if writes := record.GlobalWrites; writes != nil && len(writes.Encoded) == 0 {
-			partial[record.Txn] = true
-		}
-	}
-	p.PartialCount = len(partial)
-}
-
-// listRecordCopies returns the distinct records above after, in timestamp order.
-func (nodes survey) listRecordCopies(after hlc.Timestamp) (records []protocol.CommitRecord) {
-	for _, node := range nodes {
-		for _, replica := range node.Replicas {
-			records = append(records, replica.RecordCopies...)
-		}
-	}
-	records = slices.DeleteFunc(records, func(record protocol.CommitRecord) bool { return record.Timestamp <= after })
-	slices.SortFunc(records, func(a, b protocol.CommitRecord) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
-	return slices.CompactFunc(records, func(a, b protocol.CommitRecord) bool { return a.Timestamp == b.Timestamp })
-}
-
 // RecoverGlobal carries out plan (S21). It calls onFinalPlan once it has updated plan for the fenced replicas.
 //
 //  1. Every reachable node saves a new fence, and from then on talks only to the nodes that have it too.
-//  2. The most advanced replica writes a Raft log in which it is the only voter.
+//  2. The most advanced replica writes a Raft log in which it is the only voter. Its first new entry freezes the
+//     frontiers of the destroyed regions (X5).
 //  3. The fence is lifted. The other voters discard their Raft state and join as after the loss of a disk.
 //
 // A repetition starts over with a new fence, unless step 3 had begun.
@@ -133,7 +64,7 @@ func (s *Service) RecoverGlobal(ctx context.Context, plan *GlobalPlan, onFinalPl
 	if err := s.completeLogs(ctx, nodes, []kv.GroupID{kv.GlobalGroup}); err != nil {
 		return err
 	}
-	plan.chooseSource()
+	plan.Source = nodes.describeBestReplica(kv.GlobalGroup)
 	onFinalPlan()
 	if err := s.startGlobalLog(ctx, plan, records); err != nil {
 		return err
@@ -156,9 +87,13 @@ func (s *Service) waitForFence(ctx context.Context, nodes survey, fence topology
 
 func (s *Service) startGlobalLog(ctx context.Context, plan *GlobalPlan, records globalRecords) error {
 	nodes := plan.nodes
-	source := nodes.findSource(kv.GlobalGroup)
+	source := nodes.findBestReplica(kv.GlobalGroup)
 	start := request{Step: stepStartGlobalLog, Group: kv.GlobalGroup, Global: records}
-	start.RebuiltRecords = plan.rebuiltRecords
+	view, err := s.mergeTopologies(ctx, nodes)
+	if err != nil {
+		return err
+	}
+	start.LostGroups, start.FencedGroups = plan.listDestroyedGroups(view)
 	if err := s.callNodes(ctx, survey{source}, start); err != nil {
 		return err
 	}
@@ -236,11 +171,10 @@ func (s *Service) performGlobalStep(incoming *request) error {
 	}
 	switch incoming.Step {
 	case stepStartGlobalLog:
-		entries, err := s.Host.EncodeGlobalRecords(incoming.RebuiltRecords)
-		if err != nil {
-			return err
+		for _, group := range incoming.FencedGroups {
+			s.Registry.Merge(&topology.GroupFence{Group: group, Version: 1}) // mergeTopologies passes it on.
 		}
-		return s.Replication.StartGlobalLog(fence.Time, entries...)
+		return s.Replication.StartGlobalLog(fence.Time, global.EncodeRecoveryEntry(incoming.LostGroups, fence.Time))
 	case stepEmptyGlobalReplica:
 		return s.Replication.EmptyGlobalReplica(fence.Time)
 	case stepLiftGlobalFence:

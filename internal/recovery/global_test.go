@@ -38,7 +38,7 @@ func TestGlobalRecoveryAuthenticatesAfterALongOutage(t *testing.T) {
 		_, err = cluster.TryConnect(t.Context(), 5)
 		testutil.ExpectError(t, err, "58R01")
 
-		requireOutput(t, cluster, 5, acceptLoss("global"), "Recovered")
+		requireOutput(t, cluster, 5, destroyOthers(cluster, 5), "Recovered")
 		expectTrue(t, cluster.Connect(5), "UPDATE prices SET price = price + 1 RETURNING price = 11")
 		wipeAndRestart(t, cluster, 1, 2, 3, 4)
 		cluster.WaitUntilReady(1, 2, 3, 4)
@@ -55,7 +55,7 @@ func TestS21OldNodesNeverReachTheRecoveredCluster(t *testing.T) {
 		servertest.Execute(t, old, "INSERT INTO prices VALUES (2, 20)")
 		time.Sleep(time.Minute)
 		cluster.Kill(1, 2, 3)
-		requireOutput(t, cluster, 9, acceptLoss("global"), `\[1 2 3 4 5 6\]`)
+		requireOutput(t, cluster, 9, destroyOthers(cluster, 9), `\[1 2 3 4 5 6\]`)
 		servertest.Execute(t, cluster.Connect(7), "UPDATE prices SET price = 11")
 
 		cluster.Network.Heal()
@@ -114,7 +114,7 @@ func checkRecoveryFromRestartedReadReplicas(t *testing.T) {
 		cluster.Kill(cluster.ListNodes()...)
 		cluster.Restart(survivors...)
 		waitUntilJoined(t, cluster, survivors...)
-		requireOutput(t, cluster, 6, acceptLoss("global"), "the read replica on node")
+		requireOutput(t, cluster, 6, destroyOthers(cluster, survivors...), "the read replica on node")
 		const query = "SELECT count(*) FROM prices"
 		count := servertest.QueryValue[int](t, cluster.Connect(9), query)
 		other, minimum := servertest.QueryValue[int](t, cluster.Connect(6), query), max(savedCount, 10)
@@ -143,27 +143,6 @@ func TestS21VotersNeverResumeTheOldLog(t *testing.T) {
 	})
 }
 
-func TestReplicaRemembersACommitThatItsGlobalLogLacks(t *testing.T) {
-	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
-		connection, survivor := cluster.Connect(2), cluster.GetServer(3).Placement()
-		servertest.Execute(t, connection, createPrices+";"+createCounters)
-		// This stops only the survivor's replica of the global group.
-		survivor.Host.RemoveReplica(kv.GlobalGroup)
-		servertest.Execute(t, connection,
-			"UPDATE prices SET price = 0; UPDATE counters SET value = 1 WHERE region = 'us-west'")
-		time.Sleep(time.Second)
-		for node, expected := range map[kv.NodeID]int{1: 0, 3: 1} {
-			count := 0
-			for _, rows := range cluster.GetServer(node).Placement().Host.DescribeRows() {
-				count += len(rows.UnrecordedCommits)
-			}
-			if count != expected {
-				t.Errorf("node %d has %d commits without a record, expected %d", node, count, expected)
-			}
-		}
-	})
-}
-
 // Nodes 8 and 9 can vote only once they have a checkpoint, for which the global log must close further timestamps.
 func TestS21VoterWithAnOldCheckpointJoinsTheRecoveredGroup(t *testing.T) {
 	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
@@ -178,7 +157,7 @@ func TestS21VoterWithAnOldCheckpointJoinsTheRecoveredGroup(t *testing.T) {
 		cluster.Network.ResetConnections(servertest.GetHost(9))
 		cluster.Network.Heal()
 		testutil.RequireNoError(t, cluster.GetServer(7).Placement().Host.Engine.Flush())
-		requireOutput(t, cluster, 7, acceptLoss("global"), "Recovered")
+		requireOutput(t, cluster, 7, destroyOthers(cluster, 7), "Recovered")
 	})
 }
 
@@ -188,9 +167,26 @@ func TestS21RecoveryExcludesNoNodeThatHasAnsweredIt(t *testing.T) {
 		time.Sleep(time.Second)
 		cluster.Kill(1, 2, 3)
 		time.AfterFunc(8*time.Second, func() { cluster.Isolate(5) })
-		_, err := cluster.Recover(t.Context(), 4, acceptLoss("global"))
+		_, err := cluster.Recover(t.Context(), 4, destroyOthers(cluster, 4, 5))
 		testutil.ExpectError(t, err, "node 5 has stopped answering")
 		cluster.Network.Heal()
-		requireOutput(t, cluster, 4, acceptLoss("global"), `: \[1 2 3\]`, "Recovered")
+		requireOutput(t, cluster, 4, destroyOthers(cluster, 4, 5), `: \[1 2 3\]`, "Recovered")
+	})
+}
+
+func TestS21GlobalRecoveryNeedsTheNameOfEachUnreachableRegion(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection, options := cluster.Connect(1), acceptPartial("global")
+		servertest.Execute(t, connection, createPrices)
+		cluster.Isolate(3)
+		requireRefusal(t, cluster, 3, options, "add --destroyed us-east,us-west")
+		options.DestroyedRegions = []string{"us-west"}
+		requireRefusal(t, cluster, 3, options, "no node of us-east is reachable")
+		options.DestroyedRegions = cluster.Regions
+		requireRefusal(t, cluster, 3, options, "every node of eu-west is reachable")
+		servertest.Execute(t, connection, "UPDATE prices SET price = 200")
+		cluster.Network.Heal()
+		cluster.WaitUntilReady(3)
+		expectTrue(t, cluster.Connect(3), "SELECT price = 200 FROM prices")
 	})
 }

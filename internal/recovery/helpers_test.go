@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,7 +65,14 @@ func requireOutput(t *testing.T, cluster *servertest.Cluster, node kv.NodeID, op
 	t.Helper()
 	options.Timeout = 2 * time.Minute
 	output, err := cluster.Recover(t.Context(), node, options)
-	testutil.RequireNoError(t, err)
+	if err != nil {
+		t.Fatalf("the recovery failed: %v. Its output is:\n%s", err, output)
+	}
+	expectMatches(t, output, patterns)
+}
+
+func expectMatches(t *testing.T, output string, patterns []string) {
+	t.Helper()
 	for _, pattern := range patterns {
 		if !regexp.MustCompile(pattern).MatchString(output) {
 			t.Errorf("the output does not match %q:\n%s", pattern, output)
@@ -90,4 +99,44 @@ func setBlocked(cluster *servertest.Cluster, first, second []kv.NodeID, isBlocke
 			cluster.Network.SetBlocked(servertest.GetHost(b), servertest.GetHost(a), isBlocked)
 		}
 	}
+}
+
+func acceptPartial(name string) servertest.RecoverOptions {
+	return servertest.RecoverOptions{Name: name, AcceptsDataLoss: true, AcceptsPartialTransactions: true}
+}
+
+// destroyOthers recovers the global group without the regions of all nodes but survivors.
+func destroyOthers(cluster *servertest.Cluster, survivors ...kv.NodeID) servertest.RecoverOptions {
+	options := acceptLoss("global")
+	options.DestroyedRegions = slices.DeleteFunc(slices.Clone(cluster.Regions), func(region string) bool {
+		return slices.ContainsFunc(cluster.ListNodes(region), func(node kv.NodeID) bool { return slices.Contains(survivors, node) })
+	})
+	return options
+}
+
+// requireRefusal is requireOutput for a recovery that must be refused, and fence nothing.
+func requireRefusal(t *testing.T, cluster *servertest.Cluster, node kv.NodeID, options servertest.RecoverOptions,
+	patterns ...string) {
+	t.Helper()
+	registry := cluster.GetServer(node).Placement().Registry
+	before := registry.Get()
+	output, err := cluster.Recover(t.Context(), node, options)
+	if err == nil || !strings.Contains(err.Error(), "the recovery is refused") {
+		t.Fatalf("the recovery returned %v, expected a refusal. Its output is:\n%s", err, output)
+	}
+	expectMatches(t, output+err.Error(), patterns)
+	for id := range before.Groups {
+		if registry.Get().IsFenced(id) && !before.IsFenced(id) {
+			t.Errorf("the refused recovery has fenced group %d", id)
+		}
+	}
+}
+
+// killBeforeHeal keeps the blocked messages of lost from arriving after the heal.
+func killBeforeHeal(cluster *servertest.Cluster, lost ...kv.NodeID) {
+	cluster.Kill(lost...)
+	for _, node := range cluster.ListNodes() {
+		cluster.Network.ResetConnections(servertest.GetHost(node))
+	}
+	cluster.Network.Heal()
 }

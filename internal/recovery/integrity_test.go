@@ -22,7 +22,7 @@ func loseChanges(
 	t *testing.T, cluster *servertest.Cluster, setup string, changes ...string,
 ) (*pgx.Conn, servertest.RecoverOptions) {
 	t.Helper()
-	connection, options := cluster.Connect(1), acceptLoss("eu-west")
+	connection, options := cluster.Connect(1), acceptPartial("eu-west")
 	servertest.Execute(t, connection, setup)
 	options.Backup = takeBackup(t, connection, "")
 	for _, change := range changes {
@@ -150,14 +150,16 @@ func TestS20BackupKeepsAnEntryThatDuplicatesShare(t *testing.T) {
 
 func TestCheckThatNeedsAnotherLostRegionIsDeferred(t *testing.T) {
 	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
-		servertest.Execute(t, cluster.Connect(3), "CREATE TABLE users (id int PRIMARY KEY, region text) WITH ("+byRow+`);
+		servertest.Execute(t, cluster.Connect(3), "CREATE TABLE users (id int PRIMARY KEY, region text) WITH ("+byRow+`, read_replicas = 0);
 			INSERT INTO users VALUES (1, 'us-east'), (2, 'us-west'), (3, 'eu-west')`)
+		options := acceptPartial("us-east")
+		options.Backup = takeBackup(t, cluster.Connect(3), "")
 		time.Sleep(2 * time.Second)
 		cluster.Kill(1, 2)
-		requireOutput(t, cluster, 3, acceptLoss("global"), "Recovered", "The check is deferred")
+		requireOutput(t, cluster, 3, destroyOthers(cluster, 3), "Recovered")
 		wipeAndRestart(t, cluster, 1, 2)
-		requireOutput(t, cluster, 3, acceptLoss("us-east"), "Recovered", "The check is deferred")
-		requireOutput(t, cluster, 3, acceptLoss("us-west"), "Recovered", "violate a constraint: 0")
+		requireOutput(t, cluster, 3, options, "Recovered", "The check is deferred")
+		requireOutput(t, cluster, 3, acceptPartial("us-west"), "Recovered", "violate a constraint: 0")
 		requireOutput(t, cluster, 3, acceptLoss("us-east"), "violate a constraint: 0")
 	})
 }

@@ -102,7 +102,7 @@ func TestS20LowDiskSpaceKeepsTheLastCopy(t *testing.T) {
 	})
 }
 
-func TestS20OutdatedCopyDoesNotCancelTheRefusal(t *testing.T) {
+func TestS20WitnessesCompleteAnOutdatedCopy(t *testing.T) {
 	options := servertest.Options{NodesPerRegion: 4}
 	runInVirtualTime(t, options, func(t *testing.T, cluster *servertest.Cluster) {
 		connection := cluster.Connect(1)
@@ -117,8 +117,8 @@ func TestS20OutdatedCopyDoesNotCancelTheRefusal(t *testing.T) {
 		cluster.Network.ResetConnections(servertest.GetHost(copyNodes[0]))
 		cluster.Network.Heal()
 		wipeAndRestart(t, cluster, cluster.ListNodes("eu-west")...)
-		_, err := cluster.Recover(t.Context(), 1, acceptLoss("eu-west"))
-		testutil.ExpectError(t, err, "may have the only current copy")
+		requireOutput(t, cluster, 1, acceptLoss("eu-west"), "Recovered")
+		expectTrue(t, cluster.Connect(1), "SELECT count(*) = 101 FROM orders")
 	})
 }
 
@@ -141,7 +141,7 @@ func TestS20RowsSurviveASecondLossJustAfterTheRecovery(t *testing.T) {
 			time.AfterFunc(5*time.Second, cluster.Network.Heal)
 			lagging <- node
 		}()
-		requireOutput(t, cluster, voters[0], acceptLoss("eu-west"), "the voter", "Recovered")
+		requireOutput(t, cluster, voters[0], acceptLoss("eu-west"), "Recovered")
 		cluster.Network.ResetConnections(servertest.GetHost(<-lagging))
 		wipeAndRestart(t, cluster, 5, 6, 7, 8)
 		requireOutput(t, cluster, gateway, acceptLoss("eu-west"), "Recovered")
@@ -160,7 +160,7 @@ func TestS20LastCopySurvivesARestartWhileTheGlobalLogIsStopped(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		cluster.Restart(1, 2)
 		waitUntilJoined(t, cluster, 1, 2)
-		requireOutput(t, cluster, 1, acceptLoss("global"), "Recovered")
+		requireOutput(t, cluster, 1, destroyOthers(cluster, 1), "Recovered")
 		wipeAndRestart(t, cluster, 3, 4, 5, 6)
 		requireOutput(t, cluster, 1, acceptLoss("eu-west"), "Recovered")
 		expectTrue(t, cluster.Connect(1), hasAllOrders)
@@ -178,16 +178,16 @@ func TestS20DropOfARegionWaitsForAnotherCurrentReadReplica(t *testing.T) {
 		cluster.Kill(copyNode)
 		time.Sleep(5 * time.Second)
 		servertest.Execute(t, connection, "SET statement_timeout = '40s'")
-		expectRefusal(t, connection, dropRegion, "57014")
+		expectRefusal(t, connection, dropRegion, "may still complete")
 		// The wait continues if the current replica stops.
 		currentNode := servertest.QueryValue[kv.NodeID](t, connection,
 			"SELECT max(node) FROM regionsql.ranges, unnest(read_replicas) node WHERE table_name = 'orders'")
 		servertest.Execute(t, connection, "SET statement_timeout = '15s'")
 		time.AfterFunc(7*time.Second, func() { cluster.Kill(currentNode) })
-		expectRefusal(t, connection, dropRegion, "57014")
+		expectRefusal(t, connection, dropRegion, "may still complete")
 		servertest.Execute(t, connection, "SET statement_timeout = '40s'")
 		// A drop that has never seen that replica waits too.
-		expectRefusal(t, connection, dropRegion, "57014")
+		expectRefusal(t, connection, dropRegion, "may still complete")
 		expectTrue(t, connection, fmt.Sprintf(
 			"SELECT %d = ANY (read_replicas) FROM regionsql.ranges WHERE table_name = 'orders'", currentNode))
 		cluster.Restart(currentNode)

@@ -14,16 +14,15 @@ import (
 	"regionsql/internal/testutil"
 )
 
-// The tables of manualGateway. The first two are in different groups of eu-west, and the third is in us-west.
+// The tables of manualGateway. They are in different groups of eu-west.
 const (
-	firstLostTable = iota
-	secondLostTable
+	lostTable = iota
 	survivingTable
 )
 
 const (
 	expectNoRow    = "SELECT NOT EXISTS (TABLE first UNION ALL TABLE surviving)"
-	expectAllRows  = "SELECT count(*) = 3 FROM (TABLE first UNION ALL TABLE second UNION ALL TABLE surviving) AS rows"
+	expectAllRows  = "SELECT count(*) = 2 FROM (TABLE first UNION ALL TABLE surviving) AS rows"
 	prepareTimeout = 4 * time.Second
 )
 
@@ -42,9 +41,8 @@ func newManualGateway(t *testing.T, cluster *servertest.Cluster) *manualGateway 
 	t.Helper()
 	g, connection, host := &manualGateway{t: t, cluster: cluster}, cluster.Connect(1), cluster.GetServer(1).Placement().Host
 	servertest.Execute(t, connection, `CREATE TABLE first (id int PRIMARY KEY) WITH (home_region = 'eu-west');
-		CREATE TABLE second (id int PRIMARY KEY) WITH (home_region = 'eu-west', read_replicas = 3);
-		CREATE TABLE surviving (id int PRIMARY KEY) WITH (home_region = 'us-west')`)
-	for i, name := range []string{"first", "second", "surviving"} {
+		CREATE TABLE surviving (id int PRIMARY KEY) WITH (home_region = 'eu-west', read_replicas = 3)`)
+	for i, name := range []string{"first", "surviving"} {
 		servertest.Execute(t, connection, "INSERT INTO "+name+" VALUES (1)")
 		group := servertest.QueryValue[kv.GroupID](t, connection,
 			"SELECT group_id FROM regionsql.ranges WHERE table_name = $1", name)
@@ -52,7 +50,7 @@ func newManualGateway(t *testing.T, cluster *servertest.Cluster) *manualGateway 
 		_, layouts, err := ddl.NewRegionEditor(cluster.GetStore(1), new(schema.Cache), home).ListTables(t.Context())
 		testutil.RequireNoError(t, err)
 		g.groups = append(g.groups, group)
-		g.keys = append(g.keys, findOnlyKey(t, cluster.GetStore(1), layouts[i%survivingTable].Primary().AppendPrefix(nil, home)))
+		g.keys = append(g.keys, findOnlyKey(t, cluster.GetStore(1), layouts[i].Primary().AppendPrefix(nil, home)))
 	}
 	time.Sleep(5 * time.Second)
 	g.txn = protocol.TxnID{Gateway: 1, Start: host.Clock.Now()}
@@ -72,29 +70,18 @@ func (g *manualGateway) prepareDeletion(table int, request protocol.PrepareReque
 	g.commitTimestamp = max(g.commitTimestamp, response.Timestamp)
 }
 
-// prepareParallel prepares tables for an attempt of firstLostTable and survivingTable.
+// prepareParallel prepares tables for an attempt of lostTable and survivingTable.
 func (g *manualGateway) prepareParallel(tables ...int) {
 	g.t.Helper()
-	participants := []kv.GroupID{g.groups[firstLostTable], g.groups[survivingTable]}
+	participants := []kv.GroupID{g.groups[lostTable], g.groups[survivingTable]}
 	for _, table := range tables {
 		g.prepareDeletion(table, protocol.PrepareRequest{Mode: protocol.Parallel, Participants: participants})
 	}
 }
 
-// prepareWithDependent prepares tables for an attempt of both lost tables, after a dependent one of survivingTable.
-func (g *manualGateway) prepareWithDependent(tables ...int) {
-	g.t.Helper()
-	g.prepareDeletion(survivingTable, protocol.PrepareRequest{Mode: protocol.Dependent, Participants: g.groups[:1]})
-	for _, table := range tables {
-		g.prepareDeletion(table, protocol.PrepareRequest{
-			Mode: protocol.Parallel, Participants: g.groups[:survivingTable], Dependent: g.groups[survivingTable],
-		})
-	}
-}
-
-// sendNotice delivers the gateway's commit to node 2, the only voter of survivingTable.
+// sendNotice delivers the gateway's commit to node 3, the only voter of survivingTable.
 func (g *manualGateway) sendNotice() {
-	g.cluster.GetServer(2).Placement().Host.Router.SendFinish(protocol.Finish{
+	g.cluster.GetServer(3).Placement().Host.Router.SendFinish(protocol.Finish{
 		Groups: g.groups[survivingTable:], Txn: g.txn, Attempt: 1, CommitTimestamp: g.commitTimestamp,
 	})
 }
@@ -104,7 +91,7 @@ func (g *manualGateway) sendDependencyRequest() {
 	ctx, cancel := context.WithTimeout(g.t.Context(), time.Second)
 	defer cancel()
 	// A refused request is repeated until the timeout.
-	_, _ = g.cluster.GetServer(2).Placement().Host.Router.CallLeader(ctx, &protocol.DependencyRequest{
+	_, _ = g.cluster.GetServer(3).Placement().Host.Router.CallLeader(ctx, &protocol.DependencyRequest{
 		Group: g.groups[survivingTable], Txn: g.txn, Attempt: 1, CommitTimestamp: g.commitTimestamp,
 	})
 }
@@ -115,16 +102,21 @@ func TestS20RecoveryCommitsAnAttemptThatEveryParticipantHasPrepared(t *testing.T
 		prepare  func(*manualGateway)
 		expected string
 	}{
-		"parallel":          {func(g *manualGateway) { g.prepareParallel(firstLostTable, survivingTable) }, expectNoRow},
-		"dependent":         {func(g *manualGateway) { g.prepareWithDependent(firstLostTable, secondLostTable) }, expectNoRow},
-		"survivor lacks it": {func(g *manualGateway) { g.prepareParallel(firstLostTable) }, expectAllRows},
-		"source lacks it":   {func(g *manualGateway) { g.prepareWithDependent(firstLostTable) }, expectAllRows},
+		"parallel":          {func(g *manualGateway) { g.prepareParallel(lostTable, survivingTable) }, expectNoRow},
+		"whole region":      {func(g *manualGateway) { g.prepareParallel(lostTable, survivingTable) }, expectNoRow},
+		"source lacks it":   {func(g *manualGateway) { g.prepareParallel(survivingTable) }, expectAllRows},
+		"survivor lacks it": {func(g *manualGateway) { g.prepareParallel(lostTable) }, expectAllRows},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
-				test.prepare(newManualGateway(t, cluster))
+				gateway := newManualGateway(t, cluster)
+				test.prepare(gateway)
 				time.Sleep(time.Second)
-				wipeAndRestart(t, cluster, 3)
+				if name == "whole region" {
+					wipeAndRestart(t, cluster, 3)
+				} else {
+					fenceGroup(t, cluster, gateway.groups[lostTable])
+				}
 				requireOutput(t, cluster, 1, acceptLoss("eu-west"), "Recovered")
 				expectTrue(t, cluster.Connect(1), test.expected)
 			})
@@ -142,19 +134,15 @@ func TestS20SurvivorIgnoresACommitThatARecoveryMayHaveAborted(t *testing.T) {
 		"notice":             {prepareSurvivor, (*manualGateway).sendNotice, false},
 		"dependency request": {prepareSurvivor, (*manualGateway).sendDependencyRequest, false},
 		"unknown fence":      {prepareSurvivor, (*manualGateway).sendNotice, true},
-		"unlisted participant": {
-			func(g *manualGateway) { g.prepareWithDependent(firstLostTable) }, (*manualGateway).sendNotice, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
 				gateway := newManualGateway(t, cluster)
 				test.prepare(gateway)
 				if test.isIsolated {
-					cluster.Isolate(2)
+					cluster.Isolate(3)
 				}
-				if fenceGroup(t, cluster, gateway.groups[secondLostTable]); name != "unlisted participant" {
-					fenceGroup(t, cluster, gateway.groups[firstLostTable])
-				}
+				fenceGroup(t, cluster, gateway.groups[lostTable])
 				time.Sleep(2 * prepareTimeout)
 				test.commit(gateway)
 				cluster.Network.Heal()

@@ -23,7 +23,7 @@ func TestS21OldMajorityThatStartsWithinReachServesNothing(t *testing.T) {
 		time.Sleep(time.Second)
 		lost := cluster.ListNodes("us-east", "us-west")
 		cluster.Kill(lost...)
-		requireOutput(t, cluster, 7, acceptLoss("global"), "Recovered")
+		requireOutput(t, cluster, 7, destroyOthers(cluster, 7), "Recovered")
 		cluster.Restart(lost...)
 		for start := time.Now(); time.Since(start) < 10*time.Second; time.Sleep(50 * time.Millisecond) {
 			if connection, err := cluster.TryConnect(t.Context(), 1); err == nil {
@@ -40,7 +40,7 @@ func TestS21OldMajorityThatStartsWithinReachServesNothing(t *testing.T) {
 func TestS21OldMajorityStopsOnceItReachesTheRecoveredCluster(t *testing.T) {
 	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
 		cluster.Isolate(3)
-		requireOutput(t, cluster, 3, acceptLoss("global"), "Recovered")
+		requireOutput(t, cluster, 3, destroyOthers(cluster, 3), "Recovered")
 		cluster.Network.Heal()
 		time.Sleep(3 * time.Second)
 		expectExcluded(t, cluster, 1, 2)
@@ -52,7 +52,7 @@ func TestS21SurvivorsShareTheTopologyOfLostEntries(t *testing.T) {
 	runInVirtualTime(t, servertest.Options{NodesPerRegion: 2}, func(t *testing.T, cluster *servertest.Cluster) {
 		cluster.Kill(1, 2, 3, 4)
 		cluster.GetServer(6).Placement().Registry.Merge(&topology.Group{ID: kv.GlobalGroup + 1, Version: 2})
-		requireOutput(t, cluster, 5, acceptLoss("global"), "Recovered")
+		requireOutput(t, cluster, 5, destroyOthers(cluster, 5), "Recovered")
 		servertest.Execute(t, cluster.Connect(5), createOrders)
 		expectTrue(t, cluster.Connect(6), hasAllOrders)
 	})

@@ -8,8 +8,6 @@ import (
 
 	"regionsql/internal/kv"
 	"regionsql/internal/server/servertest"
-	"regionsql/internal/sql/ddl"
-	"regionsql/internal/sql/schema"
 	"regionsql/internal/testutil"
 	"regionsql/internal/topology"
 )
@@ -35,51 +33,97 @@ func stopGlobalReplica(cluster *servertest.Cluster, node kv.NodeID) (resume func
 	return func() { registry.Merge(&topology.GroupFence{Group: kv.GlobalGroup, Version: 2}) }
 }
 
-func TestGlobalRecoveryReportsAPartialCommit(t *testing.T) {
+func TestS21DestroyedRegionKeepsNothingThatUsedALostEntry(t *testing.T) {
 	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
-		servertest.Execute(t, cluster.Connect(3), createPrices+";"+createCounters)
-		loseGlobalEntries(t, cluster, "UPDATE prices SET price = 1",
-			"UPDATE prices SET price = 0; UPDATE counters SET value = 1 WHERE region = 'us-west'")
-		requireOutput(t, cluster, 3, acceptLoss("global"), `only in part: 1\.`)
+		connection := cluster.Connect(3)
+		servertest.Execute(t, connection, createPrices+";"+createCounters+`; CREATE TYPE state AS ENUM ('new');
+			CREATE TABLE orders (id int PRIMARY KEY, total int GENERATED ALWAYS AS (id * 2) STORED, state state);
+			CREATE INDEX totals ON orders (total); INSERT INTO orders (id, state) VALUES (1, 'new')`)
+		loseGlobalEntries(t, cluster, "UPDATE prices SET price = 0; UPDATE counters SET value = 1 WHERE region = 'us-west'",
+			"DROP INDEX totals", "ALTER TYPE state ADD VALUE 'cancelled'", "ALTER TABLE orders ALTER total DROP EXPRESSION",
+			"INSERT INTO orders VALUES (2, 15, 'cancelled')")
+		requireOutput(t, cluster, 3, destroyOthers(cluster, 3), `Recovered the global group.\n$`)
+		wipeAndRestart(t, cluster, 1, 2)
+		requireOutput(t, cluster, 3, acceptLoss("us-east"), "Region us-west is lost too. Its recovery keeps",
+			"not certified: the global group was lost", `Recovered region us-east.\n$`)
+		requireOutput(t, cluster, 3, acceptLoss("us-west"), "Recovered")
+		expectTrue(t, connection, "SELECT price = 10 FROM prices", "SELECT sum(value) = 0 FROM counters",
+			"SELECT string_agg(orders::text, ',') = '(1,2,new)' FROM orders")
 	})
 }
 
-func TestS21NewTableDoesNotInheritTheRowsOfALostTable(t *testing.T) {
+func TestS21LossOfAMajorityUnderLoadKeepsNoCommitInPart(t *testing.T) {
 	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
-		const columns = " (id int PRIMARY KEY, body text) WITH (home_region = 'us-east')"
-		connection := cluster.Connect(3)
-		servertest.Execute(t, connection, createCounters)
-		loseGlobalEntries(t, cluster, "CREATE TABLE secrets"+columns, "INSERT INTO secrets VALUES (1, 'secret')")
-		requireOutput(t, cluster, 3, acceptLoss("global"), "Recovered")
+		servertest.Execute(t, cluster.Connect(1), `CREATE TABLE east (id int PRIMARY KEY);
+			CREATE TABLE west (id int PRIMARY KEY) WITH (home_region = 'us-west');
+			CREATE TABLE catalog (id int PRIMARY KEY) WITH (locality = 'global')`)
+		stopClients := startInserts(t, cluster, []kv.NodeID{2}, "west", "east", "catalog")
+		time.Sleep(2 * time.Second)
+		setBlocked(cluster, []kv.NodeID{1}, []kv.NodeID{3}, true)
+		time.Sleep(450 * time.Millisecond)
+		killBeforeHeal(cluster, 1, 2)
+		stopClients()
+		requireOutput(t, cluster, 3, destroyOthers(cluster, 3), "Recovered")
 		wipeAndRestart(t, cluster, 1, 2)
-		requireOutput(t, cluster, 3, acceptLoss("us-east"), "Recovered")
+		// Node 3 can have global entries from node 2 that depend on what only node 2 has witnessed.
+		if output, err := cluster.Recover(t.Context(), 3, acceptLoss("us-east")); err != nil {
+			expectMatches(t, output+err.Error(), []string{"is refused", "global commits depend on the region through"})
+			return
+		}
+		requireOutput(t, cluster, 3, acceptLoss("us-west"), "Recovered")
+		expectTrue(t, cluster.Connect(3),
+			"SELECT count(*) > 0 AND count(east.id + west.id + catalog.id) = count(*) FROM east FULL JOIN west USING (id) FULL JOIN catalog USING (id)")
+	})
+}
+
+func TestS21BackupFromTheLostPeriodIsRefused(t *testing.T) {
+	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		connection, options := cluster.Connect(1), acceptPartial("us-east")
+		servertest.Execute(t, connection, `CREATE TABLE items (price int, total int GENERATED ALWAYS AS (price * 2) STORED)
+			WITH (read_replicas = 0); INSERT INTO items VALUES (1)`)
+		earlierBackup := takeBackup(t, connection, "")
+		resumeGlobalReplica := stopGlobalReplica(cluster, 3)
+		servertest.Execute(t, connection, "ALTER TABLE items ALTER total DROP EXPRESSION")
+		servertest.Execute(t, connection, "INSERT INTO items VALUES (10, 15)")
+		options.Backup = takeBackup(t, connection, "")
+		cluster.Kill(1, 2)
+		resumeGlobalReplica()
+		requireOutput(t, cluster, 3, destroyOthers(cluster, 3), "Recovered")
+		wipeAndRestart(t, cluster, 1, 2)
+		_, err := cluster.Recover(t.Context(), 3, options)
+		testutil.ExpectError(t, err, "a time that the recovery of the global group has lost")
+		options.Backup = earlierBackup
+		requireOutput(t, cluster, 3, options, "Recovered")
+		expectTrue(t, cluster.Connect(3), "SELECT array_agg(total) = '{2}' FROM items")
+	})
+}
+
+// With oneRegion, node 3 is a voter of the regional groups, and so keeps the rows that were written after lost entries.
+var oneRegion = servertest.Options{Regions: []string{"us-east"}}
+
+// recoverPartially follows loseGlobalEntries. patterns match the output of the region's recovery.
+func recoverPartially(t *testing.T, cluster *servertest.Cluster, patterns ...string) {
+	t.Helper()
+	requireRefusal(t, cluster, 3, acceptLoss("global"), "unreachable nodes of us-east may have applied lost global commits")
+	requireOutput(t, cluster, 3, acceptPartial("global"), "Recovered")
+	wipeAndRestart(t, cluster, 1, 2)
+	requireOutput(t, cluster, 3, acceptPartial("us-east"), patterns...)
+}
+
+func TestS21NewTableDoesNotInheritTheRowsOfALostTable(t *testing.T) {
+	runInVirtualTime(t, oneRegion, func(t *testing.T, cluster *servertest.Cluster) {
+		const columns = " (id int PRIMARY KEY, body text)"
+		connection := cluster.Connect(3)
+		servertest.Execute(t, connection, "CREATE TABLE earlier"+columns)
+		loseGlobalEntries(t, cluster, "CREATE TABLE secrets"+columns, "INSERT INTO secrets VALUES (1, 'secret')")
+		recoverPartially(t, cluster)
 		servertest.Execute(t, connection, "CREATE TABLE notes"+columns)
 		expectTrue(t, connection, "SELECT count(*) = 0 FROM notes")
 	})
 }
 
-func TestS21NewColumnDoesNotInheritTheValuesOfALostColumn(t *testing.T) {
-	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
-		connection := cluster.Connect(3)
-		servertest.Execute(t, connection, createCounters)
-		loseGlobalEntries(t, cluster, "ALTER TABLE counters ADD secret text",
-			"UPDATE counters SET secret = 'secret' WHERE region = 'us-east'")
-		requireOutput(t, cluster, 3, acceptLoss("global"), "Recovered")
-		wipeAndRestart(t, cluster, 1, 2)
-		requireOutput(t, cluster, 3, acceptLoss("us-east"), "Recovered")
-		// The rows of us-west are unchecked, and may have values of any column.
-		expectRefusal(t, connection, "ALTER TABLE counters ADD note text", "58R01")
-		requireOutput(t, cluster, 3, acceptLoss("us-west"), "Recovered")
-		servertest.Execute(t, connection, "ALTER TABLE counters ADD note text")
-		expectTrue(t, connection, "SELECT note IS NULL FROM counters WHERE region = 'us-east'")
-		// The two columns and 32 skipped identifiers precede it, since no check sees the values in a backup.
-		expectTrue(t, connection,
-			"SELECT attnum > 2 + 32 FROM pg_attribute WHERE attrelid = 'counters'::regclass AND attname = 'note'")
-	})
-}
-
 func TestS21RowsOfLostSchemaChangesGiveNoWrongAnswer(t *testing.T) {
-	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
+	runInVirtualTime(t, oneRegion, func(t *testing.T, cluster *servertest.Cluster) {
 		connection := cluster.Connect(3)
 		servertest.Execute(t, connection, `CREATE TYPE state AS ENUM ('new');
 			CREATE TABLE orders (id int PRIMARY KEY, total int, state state); CREATE INDEX totals ON orders (total)`)
@@ -90,30 +134,14 @@ func TestS21RowsOfLostSchemaChangesGiveNoWrongAnswer(t *testing.T) {
 		loseGlobalEntries(t, cluster, "DROP INDEX totals", "ALTER TYPE state ADD VALUE 'cancelled'",
 			"ALTER TABLE orders "+strings.Join(additions, ", "),
 			"INSERT INTO orders VALUES (1, 10, 'cancelled'"+strings.Repeat(", 7", len(additions))+")")
-		requireOutput(t, cluster, 3, acceptLoss("global"), "Recovered")
+		requireOutput(t, cluster, 3, acceptPartial("global"), "Recovered")
 		expectRefusal(t, connection, "ALTER TABLE orders ADD other int", "58R01")
 		wipeAndRestart(t, cluster, 1, 2)
-		requireOutput(t, cluster, 3, acceptLoss("us-east"), `Row \(1\).*lost enum label`)
+		requireOutput(t, cluster, 3, acceptPartial("us-east"), `Row \(1\).*lost enum label`)
 		expectRefusal(t, connection, "SELECT state::text FROM orders", "XX001")
 		servertest.Execute(t, connection, "ALTER TABLE orders ADD note int; ALTER TYPE state ADD VALUE 'paid'")
 		expectTrue(t, connection, "SELECT note IS NULL FROM orders WHERE total = 10",
 			"SELECT state <> 'paid' FROM orders", "UPDATE orders SET state = 'new' RETURNING true")
-	})
-}
-
-// The deleted entry stands for an insert after a lost DROP INDEX.
-func TestS21GlobalRecoveryChecksTheSurvivingRegions(t *testing.T) {
-	runInVirtualTime(t, oneNodePerRegion, func(t *testing.T, cluster *servertest.Cluster) {
-		connection := cluster.Connect(3)
-		servertest.Execute(t, connection, createOrders+"; CREATE INDEX ON orders (total)")
-		_, layouts, err := ddl.NewRegionEditor(cluster.GetStore(3), new(schema.Cache), 3).ListTables(t.Context())
-		testutil.RequireNoError(t, err)
-		key := findOnlyKey(t, cluster.GetStore(3), layouts[0].Indexes[1].AppendPrefix(nil, 3))
-		testutil.RequireNoError(t, kv.RunTransaction(t.Context(), cluster.GetStore(3).NewSession(), kv.TxnOptions{},
-			func(txn kv.Txn) error { return txn.Delete(key) }))
-		cluster.Kill(1, 2)
-		requireOutput(t, cluster, 3, acceptLoss("global"), "repaired: 1")
-		expectTrue(t, connection, "SELECT count(*) = 1 FROM orders WHERE total = 1")
 	})
 }
 
@@ -127,7 +155,7 @@ func TestS21GlobalRecoveryCompletesALostDropOfARegion(t *testing.T) {
 		testutil.RequireNoError(t, cluster.GetServer(3).Placement().DropRegion(t.Context(), 4, false))
 		time.Sleep(2 * time.Second)
 		cluster.Kill(1, 2)
-		requireOutput(t, cluster, 3, acceptLoss("global"), "Recovered", "notes has its home in the dropped region ap-south")
+		requireOutput(t, cluster, 3, destroyOthers(cluster, 3), "Recovered", "notes has its home in the dropped region ap-south")
 		wipeAndRestart(t, cluster, 1, 2)
 		requireOutput(t, cluster, 3, acceptLoss("us-east"), "Recovered")
 		requireOutput(t, cluster, 3, acceptLoss("us-west"), "Recovered")

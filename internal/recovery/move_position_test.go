@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/recovery"
@@ -38,9 +37,7 @@ func TestS20StepAtTheTimestampOfAnotherNodesStepIsApplied(t *testing.T) {
 					runStep("acquisition", service.AcquireSpan)
 					entries = append(entries, topology.DirectoryEntry{Span: planned.Span, Group: planned.Source})
 				}
-				now := service.Host.Clock.Now()
-				testutil.RequireNoError(t, service.CommitReplacements(t.Context(), moves, entries,
-					func(kv.GroupID) hlc.Timestamp { return now }))
+				testutil.RequireNoError(t, service.CommitReplacements(t.Context(), moves, entries))
 				time.Sleep(2 * time.Second)
 				expectTrue(t, connection, hasAllOrders)
 			})
@@ -58,6 +55,9 @@ func createLocalReplacements(t *testing.T, service *recovery.Service, nodes []kv
 	}
 	testutil.RequireNoError(t, service.FenceGroups(t.Context(), groups))
 	time.Sleep(2 * time.Second)
+	now := service.Host.Clock.Now()
+	point := topology.RecoveryPoint{Timestamp: now, DiscardedThrough: now}
+	testutil.RequireNoError(t, service.StoreRecoveryPoints(t.Context(), groups, service.Registry.Get(), point))
 	moves, err := service.CreateReplacements(t.Context(), groups, nodes)
 	testutil.RequireNoError(t, err)
 	time.Sleep(5 * time.Second)

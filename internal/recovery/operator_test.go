@@ -79,7 +79,7 @@ func TestOldPasswordIsRefusedIfASurvivorHasNewerRoles(t *testing.T) {
 		time.AfterFunc(3*time.Second, cluster.Network.Heal)
 		_, err := cluster.Recover(t.Context(), 5, asOperator)
 		testutil.ExpectError(t, err, "28P01")
-		requireOutput(t, cluster, 4, acceptLoss("global"), "Recovered")
+		requireOutput(t, cluster, 4, destroyOthers(cluster, 4, 5), "Recovered")
 	})
 }
 

@@ -19,7 +19,7 @@ func TestChildThatLostItsParentCanBeCorrectedByItsKey(t *testing.T) {
 		time.Sleep(10 * time.Second) // The read replicas start.
 		cluster.Kill(lost...)
 		wipeAndRestart(t, cluster, lost...)
-		requireOutput(t, cluster, 1, acceptLoss("eu-west"), "has lost the parent")
+		requireOutput(t, cluster, 1, acceptPartial("eu-west"), "has lost the parent")
 		expectTrue(t, connection, "SELECT count(*) = 1 FROM lines WHERE order_id = 1")
 		servertest.Execute(t, connection, "DELETE FROM lines WHERE order_id = 1 AND line = 1")
 		expectTrue(t, connection, "SELECT count(*) = 0 FROM lines")

@@ -1,16 +1,16 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
-	"regionsql/internal/kv/replica"
+	"regionsql/internal/kv/regional"
 	"regionsql/internal/placement"
 	"regionsql/internal/topology"
 )
@@ -18,67 +18,44 @@ import (
 // maxCurrentCopyLag exceeds what a read replica loses in a restart.
 const maxCurrentCopyLag = protocol.FlushDelay + 2*time.Second
 
-// Source is the copy from which a group is rebuilt.
-type Source struct {
-	// Node is zero if no copy has survived.
-	Node    kv.NodeID
-	IsVoter bool
-	// CompleteThrough is the timestamp through which the copy has every commit. It is zero if the copy has only
-	// a part of the rows of a move.
-	CompleteThrough hlc.Timestamp
-}
-
-func (nodes survey) describeSource(group kv.GroupID) Source {
-	node := nodes.findSource(group)
-	if node == nil {
-		return Source{}
-	}
-	state := node.Replicas[group]
-	return Source{Node: node.ID, IsVoter: state.isVoter(), CompleteThrough: state.LoggedThrough}
-}
-
-// Part is a span of a lost group. Its Source is that of the group, but complete only while the copy owned the span.
-type Part struct {
-	topology.DirectoryEntry
-	Source
-	// RowTimestamp is CompleteThrough, or the end of a copy that has only a part of the rows of a move. The rows reflect
-	// no later commit.
-	RowTimestamp hlc.Timestamp
-}
-
 // RegionPlan is what the recovery of a region keeps. It has no Sources if every group has its quorum.
 type RegionPlan struct {
-	Sources map[kv.GroupID]Source
-	// Entries assigns the routing keys of the lost groups to those groups.
-	Entries []topology.DirectoryEntry
-	// Parts subdivides Entries.
+	Region kv.RegionID
+	// IsWholeRegion is set if the recovery replaces every group of the region.
+	IsWholeRegion bool
+	// Timestamp is T, or hlc.MaxTimestamp if no group is exported. With IsWholeRegion and without Refusals, the exported
+	// groups keep the local commits through it, and later ones only from a surviving voter.
+	Timestamp hlc.Timestamp
+	Sources   map[kv.GroupID]Source
+	// Refusals says why the transactions of the exported groups cannot be kept whole.
+	Refusals []string
+	// PartialCommits may lack those that the groups have forgotten.
+	PartialCommits []PartialCommit
+	// ZeroLossDoubt says why a commit with commit_durability = 'region' may be lost. It is empty if none is.
+	ZeroLossDoubt string
+
+	// Entries assigns the routing keys of the lost groups to those groups, and Parts subdivides them.
+	Entries          []topology.DirectoryEntry
 	Parts            []Part
 	UnreachableNodes []kv.NodeID
 	// HasUnreachableVoters is set if the groups may have newer copies, or even their quorums, out of reach.
 	HasUnreachableVoters bool
-	// Obstacle, unless nil, keeps the plan from being carried out.
-	Obstacle error
-	// PartialCount is the number of committed transactions of which a copy lacks a part.
-	PartialCount int
-	// MayHaveMorePartial is set if the survivors may have forgotten further such transactions.
-	MayHaveMorePartial bool
-	// HasLaggingReplicas is set if RecoverRegion has stopped waiting for a read replica of the new groups.
-	HasLaggingReplicas bool
-	// LastImportAt is the highest timestamp that the caller may pass to the Importer. Such rows replace those of a
-	// rollback to an earlier timestamp, the replayed ones included.
-	LastImportAt hlc.Timestamp
+	// PreconditionError, unless nil, keeps the plan from being carried out.
+	PreconditionError error
+	// OtherRegions has the plans, without Entries and Parts, of the other regions with lost groups.
+	OtherRegions []*RegionPlan
+	// HasUnexportedRows is set if RecoverRegion has stopped waiting for an export that the region does not enforce.
+	HasUnexportedRows bool
 
-	region kv.RegionID
 	groups []kv.GroupID
-	nodes  survey
-	// ledGroups are the groups of all regions that had a leader.
-	ledGroups []kv.GroupID
-	// watermarks shows for how long the lost groups have run, at least.
-	watermarks replica.Watermarks
-	// remoteGroups are the lost groups of other regions, which this recovery only reads.
-	remoteGroups    []kv.GroupID
-	remoteParts     []Part
-	remoteSummaries map[kv.GroupID]attemptSummaries
+	// survivingGroups are the other groups of the region that had a leader.
+	survivingGroups []kv.GroupID
+	nodes           survey
+	// view and required are those from which Timestamp was chosen.
+	view     *topology.Topology
+	required hlc.Timestamp
+	// commits has the pending local attempts that commit.
+	commits regional.Outcomes
 }
 
 // listGroups returns the groups of region for which view.IsFenced equals isFenced.
@@ -91,128 +68,123 @@ func listGroups(view *topology.Topology, region kv.RegionID, isFenced bool) (gro
 	return groups
 }
 
-// PlanRegion changes nothing.
-func (s *Service) PlanRegion(ctx context.Context, region kv.RegionID) (*RegionPlan, error) {
+// PlanRegion changes nothing. If a group of region is lost, isWholeRegion includes the others.
+func (s *Service) PlanRegion(ctx context.Context, region kv.RegionID, isWholeRegion bool) (*RegionPlan, error) {
 	var unfenced []kv.GroupID
 	for _, home := range s.Registry.Get().ListRegions() {
 		unfenced = append(unfenced, listGroups(s.Registry.Get(), home, false)...)
 	}
-	nodes, lost, err := s.surveyUntilLed(ctx, slices.Clone(unfenced))
+	nodes, leaderless, err := s.surveyUntilLed(ctx, unfenced)
 	if err != nil {
 		return nil, err
 	}
+	plan := s.planSources(region, nodes, leaderless, isWholeRegion)
+	if len(plan.groups) == 0 {
+		return plan, nil
+	}
+	for _, home := range s.Registry.Get().ListRegions() {
+		if other := s.planSources(home, nodes, leaderless, false); home != region && len(other.groups) > 0 {
+			plan.OtherRegions = append(plan.OtherRegions, other)
+		}
+	}
+	return plan, s.completePlan(ctx, plan, false)
+}
+
+func (s *Service) getExportState(region kv.RegionID) exportState {
+	return newExportState(s.Host.GetExports(), s.Registry.Get(), region)
+}
+
+func (s *Service) planSources(region kv.RegionID, nodes survey, leaderless []kv.GroupID, isWholeRegion bool) *RegionPlan {
+	export := s.getExportState(region)
+	view := export.view
+	plan := &RegionPlan{Region: region, nodes: nodes, UnreachableNodes: s.listAbsent(nodes)}
+	all := placement.AddMovePartners(view, append(listGroups(view, region, false), listGroups(view, region, true)...))
+	plan.groups = placement.AddMovePartners(view, slices.DeleteFunc(slices.Clone(all), func(group kv.GroupID) bool {
+		return !slices.Contains(leaderless, group) && !view.IsFenced(group)
+	}))
+	if isWholeRegion && len(plan.groups) > 0 || export.isDestroyed {
+		plan.groups = all
+	}
+	plan.chooseSources(export)
+	return plan
+}
+
+// chooseSources follows a change of p.groups or p.nodes.
+func (p *RegionPlan) chooseSources(export exportState) {
+	p.survivingGroups = slices.DeleteFunc(placement.AddMovePartners(export.view, listGroups(export.view, p.Region, false)),
+		func(group kv.GroupID) bool { return slices.Contains(p.groups, group) })
+	p.IsWholeRegion = len(p.survivingGroups) == 0
+	p.view, p.required = export.view, export.Required
+	p.chooseTimestamp(export)
+}
+
+// completePlan adds what depends on the attempts and spans of the sources. It changes no replica.
+func (s *Service) completePlan(ctx context.Context, plan *RegionPlan, isFinal bool) error {
 	view := s.Registry.Get()
-	plan := &RegionPlan{region: region, nodes: nodes, UnreachableNodes: s.listAbsent(nodes)}
-	plan.watermarks = s.Host.GetWatermarks()
-	plan.ledGroups = slices.DeleteFunc(unfenced, func(group kv.GroupID) bool { return slices.Contains(lost, group) })
-	plan.findRemoteParts(view, lost)
-	lost = slices.DeleteFunc(lost, func(group kv.GroupID) bool {
-		return len(view.Groups[group].Voters) == 0 || view.Groups[group].Partition.Home != region
-	})
-	plan.groups = placement.AddMovePartners(view, append(lost, listGroups(view, region, true)...))
-	plan.chooseSources(view)
-	return plan, nil
+	if err := s.preferSurvivingVoters(ctx, plan); err != nil {
+		return err
+	}
+	sources, known, err := s.describeSources(ctx, plan)
+	if err != nil {
+		return err
+	}
+	plan.commits = sources.decideCommits(known)
+	// Before the fence, an attempt without an answer is predicted to abort.
+	if err := s.addPreparedCommits(ctx, plan, sources); err != nil && isFinal {
+		return err
+	}
+	plan.refusePartialCommits(view, sources, known)
+	for group, source := range plan.Sources {
+		source.CompleteThrough = sources.getCompleteThrough(group, plan.commits)
+		plan.Sources[group] = source
+		plan.HasUnreachableVoters = plan.HasUnreachableVoters || slices.ContainsFunc(view.Groups[group].Voters, plan.isUnreachable)
+	}
+	plan.assignParts(view, sources)
+	plan.ZeroLossDoubt = plan.findZeroLossDoubt(s.getExportState(plan.Region))
+	plan.PreconditionError = s.checkPreconditions(view, plan)
+	return nil
 }
 
-func (p *RegionPlan) findRemoteParts(view *topology.Topology, lost []kv.GroupID) {
-	remote := &RegionPlan{nodes: p.nodes}
-	for _, group := range view.ListGroups() {
-		isLost := slices.Contains(lost, group.ID) || view.IsFenced(group.ID)
-		if isLost && group.ID != kv.GlobalGroup && group.Partition.Home != p.region {
-			remote.groups = append(remote.groups, group.ID)
+// preferSurvivingVoters keeps the commits above T too, if a voter has survived and the longest logs have each one whole.
+func (s *Service) preferSurvivingVoters(ctx context.Context, plan *RegionPlan) error {
+	export, extended, hasVoter := s.getExportState(plan.Region), *plan, false
+	extended.Sources = maps.Clone(plan.Sources)
+	for group, source := range plan.Sources {
+		if source.isExact() && export.view.Groups[group].ExportState == topology.Exported {
+			extended.Sources[group] = plan.nodes.findLongestSource(export.view.Groups[group])
+			hasVoter = hasVoter || extended.Sources[group].Kind == Voter
+			extended.limitTimestamp(export, group, extended.Sources[group].CompleteThrough, plan.Timestamp)
 		}
 	}
-	p.remoteGroups = remote.groups
-	remote.chooseSources(view)
-	for _, part := range remote.Parts {
-		if node := p.nodes.findSource(part.Group); node != nil {
-			// Its pending transactions stay undecided.
-			part.CompleteThrough = min(part.CompleteThrough, node.Replicas[part.Group].Closed)
-		}
-		p.remoteParts = append(p.remoteParts, part)
+	if !hasVoter || export.isDestroyed {
+		return nil
 	}
+	sources, known, err := s.describeSources(ctx, &extended)
+	if extended.refusePartialCommits(export.view, sources, known); err == nil && len(extended.Refusals) == 0 {
+		plan.Sources = extended.Sources
+	}
+	return err
 }
 
-// listSurvivingGroups includes those of other regions, which take part in direct commits.
-func (p *RegionPlan) listSurvivingGroups() []kv.GroupID {
-	isLost := func(group kv.GroupID) bool { return slices.Contains(p.groups, group) }
-	return slices.DeleteFunc(slices.Clone(p.ledGroups), isLost)
+// refusePartialCommits considers only exported groups. The caller refuses the others by their tables.
+func (p *RegionPlan) refusePartialCommits(view *topology.Topology, sources sourceSet, known attemptSummaries) {
+	isUnexported := func(group kv.GroupID) bool { return view.Groups[group].ExportState == topology.Unexported }
+	isExported := func(commit PartialCommit) bool { return !slices.ContainsFunc(commit.Participants, isUnexported) }
+	p.PartialCommits = sources.findPartialCommits(known)
+	if slices.ContainsFunc(p.PartialCommits, isExported) {
+		p.addRefusal("the log of a lost group lacks commits that another group has applied")
+	}
+	for _, partition := range view.Partitions {
+		for _, entry := range partition.Entries {
+			if !isUnexported(entry.Group) && sources.lacksMovedCommits(entry) {
+				p.addRefusal("the log of group %d ends before a move whose target may have parts of later commits", entry.Group)
+			}
+		}
+	}
 }
 
 func (p *RegionPlan) isUnreachable(node kv.NodeID) bool {
 	return slices.Contains(p.UnreachableNodes, node)
-}
-
-func (p *RegionPlan) chooseSources(view *topology.Topology) {
-	p.Sources, p.Entries = map[kv.GroupID]Source{}, nil
-	for _, group := range p.groups {
-		p.Sources[group] = p.nodes.describeSource(group)
-		if slices.ContainsFunc(view.Groups[group].Voters, p.isUnreachable) {
-			p.HasUnreachableVoters = true
-		}
-	}
-	for _, partition := range view.Partitions {
-		p.Entries = append(p.Entries, p.assignSpans(partition)...)
-	}
-	p.divideEntries()
-	p.Obstacle = p.findObstacle(view)
-}
-
-// divideEntries derives Parts from Entries and Sources.
-func (p *RegionPlan) divideEntries() {
-	p.Parts = nil
-	for _, entry := range p.Entries {
-		remaining := replica.Ownership{{Span: entry.Span}}
-		addParts := func(span kv.Span, ownedThrough hlc.Timestamp) {
-			for _, candidate := range remaining {
-				part := Part{DirectoryEntry: entry, Source: p.Sources[entry.Group]}
-				part.CompleteThrough = min(part.CompleteThrough, ownedThrough)
-				part.RowTimestamp = cmp.Or(part.CompleteThrough, p.Sources[entry.Group].CompleteThrough)
-				if _, part.Span, _ = candidate.Span.Cut(span); !part.Span.IsEmpty() {
-					p.Parts = append(p.Parts, part)
-				}
-			}
-			remaining = remaining.Remove(span)
-		}
-		if node := p.nodes.findSource(entry.Group); node != nil {
-			state := node.Replicas[entry.Group]
-			for _, owned := range state.Owned {
-				addParts(owned.Span, hlc.MaxTimestamp)
-			}
-			addParts(state.Released.Span, state.Released.Since)
-		}
-		addParts(entry.Span, 0)
-	}
-}
-
-// assignSpans returns the entries of the lost groups of partition. A move may have been ahead of the directory or
-// of a copy, so a span goes to the copy that acquired or released it last. If there is none, the directory decides.
-func (p *RegionPlan) assignSpans(partition *topology.Partition) (assigned []topology.DirectoryEntry) {
-	type claim struct {
-		replica.OwnedSpan
-		group kv.GroupID
-	}
-	var claims []claim
-	for _, group := range p.groups {
-		if source := p.nodes.findSource(group); source != nil {
-			claims = append(claims, claim{source.Replicas[group].Released, group})
-			for _, owned := range source.Replicas[group].Owned {
-				claims = append(claims, claim{owned, group})
-			}
-		}
-	}
-	slices.SortFunc(claims, func(a, b claim) int { return cmp.Compare(a.Since, b.Since) })
-	for _, entry := range partition.Entries {
-		if !slices.Contains(p.groups, entry.Group) {
-			continue
-		}
-		parts := []topology.DirectoryEntry{entry}
-		for _, claimed := range claims {
-			parts = topology.AssignSpan(parts, claimed.Span, claimed.group)
-		}
-		assigned = append(assigned, parts...)
-	}
-	return assigned
 }
 
 // requireReachable returns an error if one of nodes is unreachable, and so may have a newer copy of group than source.
@@ -230,24 +202,25 @@ func (p *RegionPlan) requireReachable(view *topology.Topology, group kv.GroupID,
 	return nil
 }
 
-func (p *RegionPlan) findObstacle(view *topology.Topology) error {
-	for group, source := range p.Sources {
-		isOutdated := source.Node == 0 || p.watermarks[group] > source.CompleteThrough.Add(maxCurrentCopyLag)
-		if err := p.requireReachable(view, group, source, view.Groups[group].ReadReplicas); isOutdated && err != nil {
+func (s *Service) checkPreconditions(view *topology.Topology, plan *RegionPlan) error {
+	watermarks := s.Host.GetWatermarks()
+	candidateCount := len(plan.nodes.selectNodes(func(node *nodeState) bool {
+		return view.Nodes[node.ID].Region == plan.Region && view.Nodes[node.ID].State == topology.Active
+	}))
+	if candidateCount == 0 {
+		return fmt.Errorf("region %s has no running node; start its replacements with empty disks",
+			view.GetRegionName(plan.Region))
+	}
+	for _, id := range plan.groups {
+		group, source := view.Groups[id], plan.Sources[id]
+		isOutdated := source.Kind == NoSource || watermarks[id] > source.CompleteThrough.Add(maxCurrentCopyLag)
+		err := plan.requireReachable(view, id, source, slices.Concat(group.Standbys, group.ReadReplicas))
+		if isOutdated && err != nil {
 			return err
 		}
-	}
-	canVote := func(node *nodeState) bool {
-		return view.Nodes[node.ID].Region == p.region && view.Nodes[node.ID].State == topology.Active
-	}
-	if len(p.groups) > 0 && !slices.ContainsFunc(p.nodes, canVote) {
-		return fmt.Errorf("region %s has no running node; start its replacements with empty disks",
-			view.GetRegionName(p.region))
-	}
-	for _, group := range p.groups {
-		if quorumSize := len(view.Groups[group].Voters)/2 + 1; len(p.nodes.selectNodes(canVote)) < quorumSize {
+		if quorumSize := len(group.Voters)/2 + 1; candidateCount < quorumSize {
 			return fmt.Errorf("region %s needs %d running nodes for a quorum; start its replacements with empty disks",
-				view.GetRegionName(p.region), quorumSize)
+				view.GetRegionName(plan.Region), quorumSize)
 		}
 	}
 	return nil

@@ -32,13 +32,15 @@ func TestRecoveryUsesCopiesAndBackupAndListsViolations(t *testing.T) {
 		time.Sleep(time.Second)
 		wipeAndRestart(t, cluster, 3)
 
-		sources := []string{"counters +the read replica on node", "users +the backup", "notes +no copy"}
+		sources := []string{"counters +the log, replayed on node", "users +the backup", "notes +no copy"}
 		options := servertest.RecoverOptions{Name: "eu-west", Backup: backup}
 		requireOutput(t, cluster, 1, options, append(sources, "Nothing was changed")...)
 		time.Sleep(5 * time.Minute)
 		expectRefusal(t, connection, "INSERT INTO users VALUES (5, 'us-east', 'new', 0)", "58R01")
 
 		options.AcceptsDataLoss = true
+		requireRefusal(t, cluster, 1, options, "users comes from the backup", "notes is not exported")
+		options.AcceptsPartialTransactions = true
 		requireOutput(t, cluster, 1, options, append(sources,
 			`Row \(11\) of defaultdb.public.orders has lost the parent of foreign key "orders_user_id_fkey"`,
 			`Row \(2\) of defaultdb.public.users in eu-west has a duplicate in unique index "users_email_key"`,
@@ -77,11 +79,11 @@ func TestRecoveryIsRefusedWithoutItsPrerequisites(t *testing.T) {
 		expectFailure(servertest.RecoverOptions{Name: "eu-west"}, "no running node")
 		wipeAndRestart(t, cluster, 4, 5, 6)
 		time.Sleep(10 * time.Second)
-		cluster.Kill(copyNode)
-		time.Sleep(3 * time.Second)
-		expectFailure(servertest.RecoverOptions{Name: "eu-west"}, "may have the only copy")
+		expectFailure(servertest.RecoverOptions{Name: "eu-west", DestroyedRegions: []string{"eu-west"}}, "22023")
+		expectFailure(servertest.RecoverOptions{Name: "global", DestroyedRegions: []string{"mars"}}, "22023")
+		expectFailure(servertest.RecoverOptions{Name: "global", IsWholeRegion: true}, "22023")
 
-		// The row is younger than the periodic flush of the engine, and a read replica has no log.
+		// The row is younger than the periodic flush of the engine.
 		cluster.Restart(copyNode)
 		waitUntilJoined(t, cluster, copyNode)
 		requireOutput(t, cluster, operatorNode, acceptLoss("eu-west"))
@@ -99,7 +101,7 @@ func TestS20SurvivingVoterKeepsEntriesThatItDidNotKnowToBeCommitted(t *testing.T
 		cluster.Kill(8, 9)
 		cluster.Network.ResetConnections(servertest.GetHost(7))
 		wipeAndRestart(t, cluster, 8, 9)
-		requireOutput(t, cluster, 1, acceptLoss("eu-west"), "notes +the voter on node 7")
+		requireOutput(t, cluster, 1, acceptPartial("eu-west"), "notes +the voter on node 7")
 		expectTrue(t, cluster.Connect(7), "SELECT count(*) = 5000 FROM notes")
 	})
 }

@@ -1,9 +1,12 @@
-// Package recovery rebuilds groups that have lost their quorum, from their surviving replicas. It acts only on an
-// operator's command. journal/design/region-recovery.md has the design.
+// Package recovery rebuilds groups that have lost their quorum. It acts only on an operator's command.
+// docs/recovery-design.md has the design.
 //
 // The node that receives the command surveys all nodes (survey.go) and drives the steps, which the other nodes
-// perform (service.go). It keeps no state of its own, so the command can be repeated on any node. A regional group is
-// replaced by a new one (plan.go, outcomes.go, region.go, transfer.go); the global group gets a new log (global.go).
+// perform (service.go). It keeps no state of its own, so the command can be repeated on any node.
+//
+// For a region, PlanRegion chooses one timestamp (timestamp.go) and a checkpoint and log for each group (source.go).
+// RecoverRegion replays those (replay.go), decides their pending attempts (outcomes.go) and moves (spans.go), and
+// copies the rows into new groups (transfer.go). The global group gets a new log instead (global.go).
 package recovery
 
 import (
@@ -15,30 +18,42 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/kv"
+	"regionsql/internal/kv/host"
 	"regionsql/internal/kv/protocol"
 	"regionsql/internal/kv/regional"
+	"regionsql/internal/kv/replica"
 	"regionsql/internal/placement"
 	"regionsql/internal/transport"
 )
 
-// stepTimeout bounds one step on a node.
-const stepTimeout = 30 * time.Second
+const (
+	// stepTimeout bounds one step on a node.
+	stepTimeout = 30 * time.Second
+	// stepDuration is the time after which a step of a replay or a transfer starts no further batch.
+	stepDuration = 5 * time.Second
+	// logBatchBytes is the size from which stepReadLog adds no entry.
+	logBatchBytes = 4 << 20
+)
 
 // Service is one node's part of recovery. It is safe for concurrent use.
 type Service struct {
 	*placement.Controller
 	cluster string
 	// process distinguishes this run of the node. A restart takes a replica back to what its disk has.
-	process uint64
+	process   uint64
+	startTask func(func(context.Context))
+	// replayTasks maps a replayRequest.ID to its *replayTask.
+	replayTasks sync.Map
 }
 
 // NewService returns a service that answers the nodes of cluster. startTask runs a function in the background.
 func NewService(controller *placement.Controller, cluster string, startTask func(func(context.Context))) *Service {
-	s := &Service{Controller: controller, cluster: cluster, process: rand.Uint64()}
+	s := &Service{Controller: controller, cluster: cluster, process: rand.Uint64(), startTask: startTask}
 	// The calls are anonymous, because nodes with different fences of the global group accept no others.
 	s.Host.Transport.HandleAnonymous(protocol.MethodRecover, func(call transport.Request) {
 		startTask(func(ctx context.Context) { s.serveCall(ctx, call) })
@@ -56,7 +71,9 @@ const (
 	stepSummarizeAttempts
 	stepDecideAttempts
 	stepFinishAttempts
-	stepReadRows
+	stepReadLog
+	stepAdvanceReplay
+	stepEndReplay
 	stepTransferRows
 	// The steps for the global group.
 	stepFenceGlobal
@@ -78,24 +95,27 @@ type request struct {
 	LostGroups []kv.GroupID
 	Commits    regional.Outcomes
 	Transfer   transfer
-	Span       kv.Span
+	// Replay, unless nil, stands in for the node's replica of Group.
+	Replay *replayRequest
+	// FirstIndex is the argument of stepReadLog.
+	FirstIndex uint64
 	Global     globalRecords
-	// RebuiltRecords is GlobalPlan.rebuiltRecords.
-	RebuiltRecords []protocol.CommitRecord
+	// LostGroups and FencedGroups are the arguments of stepStartGlobalLog.
+	FencedGroups []kv.GroupID
 	// Topology is an encoded topology.Topology, as in reply.
 	Topology []byte
 }
 
 type reply struct {
-	Failure  string
-	Node     nodeState
-	Attempts attemptState
-	Topology []byte
+	Failure   string
+	Node      nodeState
+	Summaries attemptSummaries
+	Owned     replica.Ownership
+	Topology  []byte
 	// Resume is the transfer.Resume of the next step, or nil after the last.
-	Resume []byte
-	// Pairs and UnreadSpan are the results of readRows.
-	Pairs      []kv.Pair
-	UnreadSpan kv.Span
+	Resume       []byte
+	Entries      [][]byte
+	IsReplayDone bool
 }
 
 func encodeMessage(message any) []byte {
@@ -163,39 +183,46 @@ func (s *Service) performStep(ctx context.Context, incoming *request, result *re
 		return s.Replication.ApplyWholeLog(incoming.Group)
 	case incoming.Group == kv.GlobalGroup:
 		return s.performGlobalStep(incoming)
-	case incoming.Step == stepReadRows:
-		source, err := s.Host.GetReplicaForReads(incoming.Group)
-		if err == nil {
-			result.Pairs, result.UnreadSpan, err = readRows(source, incoming.Span, incoming.Transfer.Point)
-		}
+	case incoming.Replay != nil:
+		return s.performReplayStep(ctx, incoming, result)
+	}
+	return s.performRegionalStep(ctx, incoming, result)
+}
+
+func (s *Service) performRegionalStep(ctx context.Context, incoming *request, result *reply) (err error) {
+	isLost := func(group kv.GroupID) bool { return slices.Contains(incoming.LostGroups, group) }
+	switch {
+	case incoming.Step == stepReadLog:
+		result.Entries, err = s.Replication.ReadWitnessedLog(incoming.Group, incoming.FirstIndex, logBatchBytes)
 		return err
 	case incoming.Step == stepFinishAttempts:
 		return s.Host.FinishAttempts(ctx, incoming.Group, incoming.Commits)
-	case incoming.Step == stepSummarizeAttempts:
-		result.Attempts = s.summarizeAttempts(incoming.Group, incoming.LostGroups)
+	case incoming.Step == stepSummarizeAttempts && !isLost(incoming.Group):
+		result.Summaries = s.Host.SummarizeAttempts(incoming.Group)
+		maps.DeleteFunc(result.Summaries, func(_ regional.AttemptID, summary regional.AttemptSummary) bool {
+			return !slices.ContainsFunc(summary.Participants, isLost)
+		})
 		return nil
 	}
 	fenced, err := s.Host.GetFencedReplica(incoming.Group)
 	if err != nil {
 		return err
 	}
-	if incoming.Step == stepDecideAttempts {
-		return fenced.DecideAttempts(ctx, incoming.Commits)
-	}
-	result.Resume, err = s.transferPages(ctx, fenced, incoming.Transfer)
-	return err
+	return s.performSourceStep(ctx, fenced, incoming, result)
 }
 
-func (s *Service) summarizeAttempts(group kv.GroupID, lostGroups []kv.GroupID) attemptState {
-	summaries := s.Host.SummarizeAttempts(group)
-	isLost := func(group kv.GroupID) bool { return slices.Contains(lostGroups, group) }
-	if isLost(group) {
-		return attemptState{summaries, s.Host.ListGlobalCommits(group), s.Host.ListSharedCommits(group)}
+func (s *Service) performSourceStep(ctx context.Context, source *host.FencedReplica, incoming *request, result *reply) (err error) {
+	switch incoming.Step {
+	case stepSummarizeAttempts:
+		result.Summaries, result.Owned = source.DescribeState()
+	case stepDecideAttempts:
+		err = source.DecideAttempts(ctx, incoming.Commits)
+	case stepTransferRows:
+		result.Resume, err = s.transferPages(ctx, source, incoming.Transfer)
+	default:
+		err = fmt.Errorf("step %d does not apply to group %d", incoming.Step, incoming.Group)
 	}
-	maps.DeleteFunc(summaries, func(_ regional.AttemptID, summary regional.AttemptSummary) bool {
-		return !slices.ContainsFunc(summary.Participants, isLost)
-	})
-	return attemptState{Summaries: summaries}
+	return err
 }
 
 var errRestarted = errors.New("it has restarted during the recovery")

@@ -21,14 +21,14 @@ func TestS20RestartedVoterOfAMoveTargetIsACopy(t *testing.T) {
 		cluster.Kill(7, 8, 9)
 		cluster.Restart(9)
 		wipeAndRestart(t, cluster, 7, 8)
-		requireOutput(t, cluster, 1, acceptLoss("eu-west"), "orders +the voter on node 9")
+		requireOutput(t, cluster, 1, acceptPartial("eu-west"), "orders +the voter on node 9")
 		expectTrue(t, connection, hasAllOrders)
 	})
 }
 
 func TestS20NewerBackupReplacesAnOutdatedCopy(t *testing.T) {
 	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
-		connection, options := cluster.Connect(1), acceptLoss("eu-west")
+		connection, options := cluster.Connect(1), acceptPartial("eu-west")
 		servertest.Execute(t, connection, createUnreplicatedOrders+"; UPDATE orders SET id = -id")
 		time.Sleep(2 * time.Second)
 		cluster.Kill(9)
@@ -49,30 +49,7 @@ func TestS20EmptiedNodeLosesATieWithTheCopyThatFilledIt(t *testing.T) {
 		servertest.Execute(t, cluster.Connect(1), createCounters)
 		time.Sleep(time.Second)
 		wipeAndRestart(t, cluster, 1)
-		requireOutput(t, cluster, 2, acceptLoss("us-east"), "counters +the read replica on node [23]")
-	})
-}
-
-func TestS20CopyRemembersAReleaseAcrossARestart(t *testing.T) {
-	runWithOneCopy(t, func(t *testing.T, cluster *servertest.Cluster, copyNode, gateway kv.NodeID) {
-		connection := cluster.Connect(gateway)
-		group := findGroup(t, connection, "orders")
-		hasRelease := func() bool {
-			return cluster.GetServer(copyNode).Placement().Host.DescribeRows()[group].Released.Since != 0
-		}
-		servertest.Execute(t, connection, "SELECT regionsql.move_range('orders', 1)")
-		for start := time.Now(); !hasRelease() && time.Since(start) < 10*time.Second; {
-			time.Sleep(time.Millisecond)
-		}
-		wipeAndRestart(t, cluster, 5, 6, 7, 8)
-		time.Sleep(15 * time.Second)
-		hadRelease := hasRelease()
-		cluster.Restart(copyNode)
-		waitUntilJoined(t, cluster, copyNode)
-		time.Sleep(time.Second)
-		if !hadRelease || !hasRelease() {
-			t.Errorf("the copy has the release before the restart: %t, and after it: %t", hadRelease, hasRelease())
-		}
+		requireOutput(t, cluster, 2, acceptLoss("us-east"), "counters +the log, replayed on node [23]")
 	})
 }
 

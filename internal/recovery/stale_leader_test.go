@@ -41,7 +41,7 @@ func makeCachedLeadersStale(t *testing.T, cluster *servertest.Cluster, group kv.
 
 func TestS20RecoveryReachesASurvivingGroupAfterALeaderChange(t *testing.T) {
 	runInVirtualTime(t, servertest.Options{}, func(t *testing.T, cluster *servertest.Cluster) {
-		lostGroup := commitInOneGroup(t, cluster, "us-west")
+		lostGroup := commitInOneGroup(t, cluster)
 		survivingGroup := servertest.QueryValue[kv.GroupID](t, cluster.Connect(3),
 			"SELECT group_id FROM regionsql.ranges WHERE table_name = 'transfers'")
 		time.Sleep(time.Second)

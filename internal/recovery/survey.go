@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -15,6 +14,8 @@ import (
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
 	"regionsql/internal/replication"
+	"regionsql/internal/replication/witness"
+	"regionsql/internal/topology"
 )
 
 const (
@@ -33,13 +34,15 @@ type nodeState struct {
 	Process  uint64
 	Global   globalRecords
 	Replicas map[kv.GroupID]replicaState
-	// DropsReadReplicas is set while the node's disk is nearly full.
-	DropsReadReplicas bool
+	// Logs describes the regional logs that the node has as a witness.
+	Logs map[kv.GroupID]witness.LogState
 }
 
 type replicaState struct {
 	replication.LogState
 	host.RowState
+	// Checkpoint is zero for the global group.
+	Checkpoint host.Checkpoint
 }
 
 // hasRows is false for the replica of a node that has started with an empty disk.
@@ -53,9 +56,10 @@ func (s *Service) describeNode() nodeState {
 	rows := s.Host.DescribeRows()
 	state := nodeState{ID: s.Host.Node, Process: s.process, Replicas: map[kv.GroupID]replicaState{}}
 	state.Global = globalRecords{view.GetGlobalFence(), *view.Groups[kv.GlobalGroup]}
-	state.DropsReadReplicas = s.Replication.DropsReadReplicas()
+	state.Logs = s.Replication.DescribeWitnessedLogs()
 	for group, log := range logs {
-		state.Replicas[group] = replicaState{log, rows[group]}
+		checkpoint, _ := s.Host.DescribeCheckpoint(group) // An unreadable one is no source.
+		state.Replicas[group] = replicaState{log, rows[group], checkpoint}
 	}
 	return state
 }
@@ -63,11 +67,10 @@ func (s *Service) describeNode() nodeState {
 // survey holds the states of the nodes that take part in a recovery, ordered by identifier.
 type survey []*nodeState
 
-// surveyNodes returns the states of all nodes that answer.
-func (s *Service) surveyNodes(ctx context.Context) survey {
+// surveyNodes returns the states of those of nodes that answer.
+func (s *Service) surveyNodes(ctx context.Context, nodes []*topology.Node) survey {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
-	nodes := s.Registry.Get().ListNodes()
 	states := make(survey, len(nodes))
 	var calls sync.WaitGroup
 	for i, node := range nodes {
@@ -94,7 +97,7 @@ func (s *Service) surveyUntilLed(ctx context.Context, groups []kv.GroupID) (surv
 			return nil, nil, err
 		}
 		isLast := !time.Now().Before(deadline)
-		nodes := s.surveyNodes(ctx).selectNewestLineage()
+		nodes := s.surveyNodes(ctx, s.Registry.Get().ListNodes()).selectNewestLineage()
 		groups = slices.DeleteFunc(groups, func(group kv.GroupID) bool { return nodes.hasLeader(group, future) })
 		answeredNodes = append(answeredNodes, nodes.listIDs()...)
 		for _, node := range s.listAbsent(nodes) {
@@ -148,12 +151,13 @@ func (s *Service) refreshUntil(ctx context.Context, nodes survey, isReady func(*
 	return calls.Wait()
 }
 
-// completeLogs waits until the replicas of groups have stopped, and have applied all that they can.
+// completeLogs waits until the replicas and witnesses of groups have stopped, and have applied all that they can.
 func (s *Service) completeLogs(ctx context.Context, nodes survey, groups []kv.GroupID) error {
 	hasStopped := func(node *nodeState) bool {
 		return !slices.ContainsFunc(groups, func(group kv.GroupID) bool {
 			replica, exists := node.Replicas[group]
-			return exists && !(replica.IsFenced && replica.IsApplied)
+			log, isWitness := node.Logs[group]
+			return exists && !(replica.IsFenced && replica.IsApplied) || isWitness && group != kv.GlobalGroup && !log.IsFenced
 		})
 	}
 	if err := s.refreshUntil(ctx, nodes, hasStopped); err != nil {
@@ -184,33 +188,13 @@ func (nodes survey) findNode(id kv.NodeID) *nodeState {
 func (nodes survey) selectLatestVoters(group kv.GroupID) survey {
 	lastTerm := uint64(1)
 	for _, node := range nodes {
-		lastTerm = max(lastTerm, node.Replicas[group].LeaderTerm, node.Replicas[group].LastTerm)
+		lastTerm = max(lastTerm, node.Replicas[group].LeaderTerm, node.Replicas[group].LastTerm, node.Logs[group].LeaderTerm)
 	}
 	return nodes.selectNodes(func(node *nodeState) bool { return node.Replicas[group].LastTerm == lastTerm })
 }
 
 func (nodes survey) selectCopies(group kv.GroupID) survey {
 	return nodes.selectNodes(func(node *nodeState) bool { return node.Replicas[group].hasRows() })
-}
-
-// findSource returns the node with the most advanced copy of group, or nil. The index alone does not tell: after a
-// restart, a read replica's rows are ahead of it. Of equal copies the earliest wins, since one that was made from it
-// after the loss lacks its old versions, and the outcomes of commit records that had expired by then.
-func (nodes survey) findSource(group kv.GroupID) *nodeState {
-	copies := nodes.selectCopies(group)
-	if len(copies) == 0 {
-		return nil
-	}
-	return slices.MaxFunc(copies, func(a, b *nodeState) int {
-		first, second := a.Replicas[group], b.Replicas[group]
-		if group == kv.GlobalGroup {
-			first.IdleDuration = second.IdleDuration // Concurrent recoveries with one fence must agree.
-		}
-		return cmp.Or(
-			cmp.Compare(first.LoggedThrough, second.LoggedThrough),
-			cmp.Compare(first.AppliedIndex, second.AppliedIndex),
-			cmp.Compare(first.IdleDuration, second.IdleDuration))
-	})
 }
 
 // hasLeader also notices a leader that only other nodes reach, once it has closed the timestamp future.

@@ -2,11 +2,12 @@ package recovery
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
-	"regionsql/internal/base/ctxtime"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/host"
@@ -16,16 +17,15 @@ import (
 )
 
 const (
-	// transferDuration is the time after which a step of a transfer starts no further batch.
-	transferDuration = 5 * time.Second
+	// maxTransfersPerNode bounds the temporary copies of groups on the disk of one node.
+	maxTransfersPerNode = 8
 	// transferBatchBytes is the size from which pages are sent. Each batch takes a round trip between regions.
 	transferBatchBytes = 768 << 10
 )
 
 // transfer copies the rows of Move.Span from a fenced replica to Move.Target.
 type transfer struct {
-	Move  topology.Move
-	Point recoveryPoint
+	Move topology.Move
 	// OmittedPrefixes holds the prefixes of the indexes that come from a newer source.
 	OmittedPrefixes map[string]bool
 	// Resume is the argument of move.ReadPage.
@@ -34,20 +34,47 @@ type transfer struct {
 
 // fillReplacements gives the target of each of moves its rows, and then makes it their owner.
 func (s *Service) fillReplacements(
-	ctx context.Context, plan *RegionPlan, moves map[kv.GroupID]topology.Move, point recoveryPoint,
-	loadRows RowLoader,
+	ctx context.Context, plan *RegionPlan, moves map[kv.GroupID]topology.Move, hooks RegionHooks,
 ) error {
-	importer := &Importer{s, plan, moves, point, map[string]hlc.Timestamp{}}
-	if err := loadRows(ctx, importer); err != nil {
+	if err := s.finishSurvivingAttempts(ctx, plan); err != nil {
 		return err
 	}
-	return importer.runForEachPart(ctx, func(ctx context.Context, part Part, planned topology.Move) error {
-		first := transfer{Move: planned, Point: point, OmittedPrefixes: importer.findReplacedIndexes(part)}
-		if err := s.transferSpan(ctx, plan.nodes.findNode(part.Node), first); err != nil {
+	importer := &Importer{s, plan, moves, map[string]hlc.Timestamp{}}
+	if err := hooks.LoadRows(ctx, importer); err != nil {
+		return err
+	}
+	slots := map[kv.NodeID]*semaphore.Weighted{}
+	for _, source := range plan.Sources {
+		slots[source.Node] = semaphore.NewWeighted(maxTransfersPerNode)
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	for group, source := range plan.Sources {
+		tasks.Go(func() error {
+			if err := slots[source.Node].Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer slots[source.Node].Release(1)
+			return s.fillReplacement(ctx, plan, moves[group], importer.findReplacedIndexes(source))
+		})
+	}
+	return tasks.Wait()
+}
+
+func (s *Service) fillReplacement(
+	ctx context.Context, plan *RegionPlan, planned topology.Move, omittedPrefixes map[string]bool,
+) error {
+	err := s.useSource(ctx, plan, planned.Source, false, func(callSource sourceCaller) error {
+		if _, err := callSource(request{Step: stepDecideAttempts, Commits: plan.commits}); err != nil {
 			return err
 		}
-		return s.acquireSpan(ctx, planned)
+		return plan.visitParts(planned, func(_ Part, planned topology.Move) error {
+			return transferSpan(callSource, transfer{Move: planned, OmittedPrefixes: omittedPrefixes})
+		})
 	})
+	if err != nil {
+		return err
+	}
+	return plan.visitParts(planned, func(_ Part, planned topology.Move) error { return s.acquireSpan(ctx, planned) })
 }
 
 // acquireSpan makes planned.Target the owner of planned.Span.
@@ -59,40 +86,14 @@ func (s *Service) acquireSpan(ctx context.Context, planned topology.Move) error 
 	return s.sendMoveStep(ctx, planned, protocol.MoveRequest{Step: protocol.MoveAcquire, ChangesSince: hlc.MaxTimestamp})
 }
 
-// waitForReadReplicas lets the targets of moves survive a second loss of the region before the old copies are deleted.
-// The voters have the rows, so a read replica that fails or takes much longer than fillDuration blocks no recovery.
-func (s *Service) waitForReadReplicas(
-	ctx context.Context, nodes survey, moves map[kv.GroupID]topology.Move, fillDuration time.Duration,
-) error {
-	view, filledAt := s.Registry.Get(), s.Host.Clock.Now()
-	hasRows := func(node *nodeState) bool {
-		for _, planned := range moves {
-			isListed := slices.Contains(view.Groups[planned.Target].ReadReplicas, node.ID)
-			if isListed && !node.DropsReadReplicas && node.Replicas[planned.Target].Closed < filledAt {
-				return false
-			}
-		}
-		return true
-	}
-	for deadline := time.Now().Add(stepTimeout + 2*fillDuration); ; {
-		err := s.refreshUntil(ctx, slices.DeleteFunc(slices.Clone(nodes), hasRows), hasRows)
-		isFinal := err == nil || errors.Is(err, errRestarted) || !time.Now().Before(deadline)
-		if isFinal || ctxtime.Sleep(ctx, surveyInterval) != nil {
-			return err
-		}
-	}
-}
-
-// transferSpan does nothing if source is nil.
-func (s *Service) transferSpan(ctx context.Context, source *nodeState, next transfer) error {
-	for source != nil {
-		result, err := s.callNode(ctx, source, request{Step: stepTransferRows, Group: next.Move.Source, Transfer: next})
+func transferSpan(callSource sourceCaller, next transfer) error {
+	for {
+		result, err := callSource(request{Step: stepTransferRows, Transfer: next})
 		if err != nil || result.Resume == nil {
 			return err
 		}
 		next.Resume = result.Resume
 	}
-	return nil
 }
 
 // transferPages runs on the source. It returns the next Resume, or nil once the span is complete.
@@ -100,25 +101,17 @@ func (s *Service) transferPages(ctx context.Context, fenced *host.FencedReplica,
 	if err := s.advanceMovePosition(ctx, current.Move); err != nil {
 		return nil, err
 	}
-	fenced.Timestamp = current.Point.Timestamp
 	resume := current.Resume
 	isOmitted := func(pair kv.Pair) bool { return current.OmittedPrefixes[string(pair.Key[:kv.IndexPrefixLength])] }
-	for deadline := time.Now().Add(transferDuration); time.Now().Before(deadline); {
+	for deadline := time.Now().Add(stepDuration); time.Now().Before(deadline); {
 		batch, err := readBatch(fenced, current.Move.Span, resume)
 		if err == nil {
 			err = s.importRows(ctx, current.Move, slices.DeleteFunc(batch.Pairs, isOmitted))
 		}
-		if err != nil {
+		if err != nil || batch.Boundary == nil {
 			return nil, err
 		}
 		resume = batch.Boundary
-		if resume == nil {
-			replayed, err := fenced.ReplayAttempts(current.Point.Replayed)
-			if err != nil {
-				return nil, err
-			}
-			return nil, s.importRows(ctx, current.Move, slices.DeleteFunc(replayed, isOmitted))
-		}
 	}
 	return resume, nil
 }

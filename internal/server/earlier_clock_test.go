@@ -128,10 +128,13 @@ func TestS24RecoveriesAfterRestartWithEarlierClocks(t *testing.T) {
 		cluster.Wipe(9)
 		cluster.skew = -40 * time.Second
 		cluster.Restart(6, 7, 8, 9)
-		for _, name := range []string{"global", "eu-west"} {
+		for _, options := range []servertest.RecoverOptions{
+			{Name: "global", AcceptsDataLoss: true, AcceptsPartialTransactions: true, DestroyedRegions: []string{"us-east"}},
+			{Name: "eu-west", AcceptsDataLoss: true, AcceptsPartialTransactions: true},
+		} {
 			servertest.WaitUntil(t, 2*time.Minute, func() error {
 				time.Sleep(5 * time.Second)
-				_, err := cluster.Recover(t.Context(), 6, servertest.RecoverOptions{Name: name, AcceptsDataLoss: true})
+				_, err := cluster.Recover(t.Context(), 6, options)
 				return err
 			})
 		}

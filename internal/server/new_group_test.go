@@ -100,7 +100,9 @@ func TestRecoveredGlobalGroupLeadsOnlyWithItsQuorum(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		result := make(chan error, 1)
 		go func() {
-			_, err := cluster.Recover(t.Context(), 7, servertest.RecoverOptions{Name: "global", AcceptsDataLoss: true})
+			_, err := cluster.Recover(t.Context(), 7, servertest.RecoverOptions{
+				Name: "global", AcceptsDataLoss: true, DestroyedRegions: []string{"us-east", "us-west"},
+			})
 			result <- err
 		}()
 		for ; len(result) == 0 && !t.Failed(); time.Sleep(time.Millisecond) {

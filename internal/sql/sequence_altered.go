@@ -18,8 +18,6 @@ type alteredSequence struct {
 	// writeCount is transaction.writeCount at the first call under options.
 	writeCount       int
 	stored, position table.SequencePosition
-	// isAssigned is set if position follows from a setval.
-	isAssigned bool
 }
 
 // findAlteredSequence returns the newest entry for the state of relation, or nil.
@@ -54,7 +52,7 @@ func (s *Session) openAlteredSequence(ctx context.Context, relation *schema.Tabl
 		previous = &alteredSequence{stored: stored, position: stored}
 	}
 	altered := &alteredSequence{
-		relation.OID, *relation.Sequence, t.writeCount, previous.stored, previous.position, previous.isAssigned,
+		relation.OID, *relation.Sequence, t.writeCount, previous.stored, previous.position,
 	}
 	t.alteredSequences = append(t.alteredSequences, altered)
 	return altered, nil
@@ -92,7 +90,7 @@ func (s *Session) saveAlteredSequences() error {
 				continue
 			}
 			err := table.ReplacePosition(s.execution.Ctx, s.execution.Txn, relation,
-				altered.stored, altered.position, altered.isAssigned)
+				altered.stored, altered.position)
 			if err != nil {
 				return err
 			}
@@ -113,7 +111,7 @@ func (a *alteredSequence) drawValue(relation *schema.Table) (table.Draw, error) 
 func (a *alteredSequence) setPosition(relation *schema.Table, position table.SequencePosition) error {
 	err := position.CheckBounds(relation)
 	if err == nil {
-		a.position, a.isAssigned = position, true
+		a.position = position
 	}
 	return err
 }

@@ -14,8 +14,8 @@ import (
 type GroupFence struct {
 	Group   kv.GroupID
 	Version uint64
-	// Time identifies one attempt of the global group's recovery. For a retired regional group, it is the timestamp
-	// through which the replacement has every commit, or zero if that is unknown.
+	// Time identifies one attempt of the global group's recovery. For a retired regional group, it is the time of the
+	// retirement, or an earlier one if a release before 0.4.0 stored it.
 	Time hlc.Timestamp
 	// Lineage is the Time of the last attempt that was completed, or zero. It equals Time once the fence is lifted.
 	Lineage hlc.Timestamp

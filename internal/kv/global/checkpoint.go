@@ -16,8 +16,6 @@ import (
 type replicatedState struct {
 	// closed is the timestamp of the latest applied entry. Config.Closed follows it.
 	closed hlc.Timestamp
-	// lastWriteAt is the timestamp of the latest commit with global writes, or else that of the loaded checkpoint.
-	lastWriteAt hlc.Timestamp
 	// recordLog lists records in timestamp order. Its elements are immutable.
 	records   map[protocol.TxnID]*protocol.CommitRecord
 	recordLog []*protocol.CommitRecord
@@ -104,7 +102,7 @@ func (m *Machine) Load(stored storage.State) error {
 	if err := m.LoadCheckpoint(stored, (*checkpointBody)(&loaded)); err != nil {
 		return err
 	}
-	loaded.droppedThrough, loaded.lastWriteAt = loaded.closed, loaded.closed
+	loaded.droppedThrough = loaded.closed
 	for _, record := range loaded.recordLog {
 		loaded.records[record.Txn] = record
 	}

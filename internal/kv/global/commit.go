@@ -142,7 +142,6 @@ func (o *commitOperation) propose(now hlc.Timestamp) {
 	}
 	timestamp := m.TakeWriteTimestamp(floor)
 	record := &protocol.CommitRecord{Txn: request.Txn, Timestamp: timestamp, Participants: request.Participants}
-	record.IsRebuildable = len(request.Writes) == 0 && len(request.Participants) > 0
 	commit := &commitCommand{record: record, writes: request.Writes}
 	if len(request.Writes) > 0 {
 		commit.intent = &mvcc.Intent{Writes: request.Writes, Timestamp: timestamp}

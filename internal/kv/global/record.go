@@ -31,7 +31,8 @@ func (m *commitCommand) Code(c *codec.Codec) {
 	codec.Messages(c, &m.writes)
 }
 
-// GetLastTimestamp returns the highest applied timestamp: the entries of EncodeRecords close none. It only reads.
+// GetLastTimestamp returns the highest applied timestamp: a recovery by release 0.3.0 added records without closing
+// theirs. It only reads.
 func (m *Machine) GetLastTimestamp() hlc.Timestamp {
 	if count := len(m.recordLog); count > 0 {
 		return max(m.closed, m.recordLog[count-1].Timestamp)
@@ -47,10 +48,6 @@ func (m *Machine) applyCommit(command *commitCommand) {
 	}
 	if count := len(m.recordLog); count > 0 {
 		invariant.Assert(record.Timestamp > m.recordLog[count-1].Timestamp, "commit timestamps increase along the log")
-	}
-	if len(command.writes) > 0 {
-		record.GlobalWrites = m.copyWrites(command)
-		m.lastWriteAt = record.Timestamp
 	}
 	m.installWrites(command.writes, record.Timestamp)
 	if command.intent != nil {

@@ -29,9 +29,6 @@ func (h *Host) registerHandlers() {
 		h.receiveBatch(batch)
 		request.Reply(nil)
 	})
-	handleMessage(h, protocol.MethodReportProgress, func(_ transport.Request, progress *groupProgress) {
-		h.progress.mergeProgress(*progress)
-	})
 	handleMessage(h, protocol.MethodSubscribeToReports, func(request transport.Request, received *subscription) {
 		h.receiveSubscription(request.From, received.region)
 	})

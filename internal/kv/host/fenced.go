@@ -20,23 +20,8 @@ type RowState struct {
 	// LoggedThrough is the timestamp through which the replica has every write, committed or pending.
 	LoggedThrough   hlc.Timestamp
 	Closed, Flushed hlc.Timestamp
-	// LoadedThrough is the result of regional.Machine.GetLoadedThrough.
-	LoadedThrough hlc.Timestamp
-	// Pins lists the timestamps below Flushed at which the replica can be read.
-	Pins []hlc.Timestamp
-	// LastRebuildableCommits is the result of regional.Machine.GetLastRebuildableCommits.
-	LastRebuildableCommits map[kv.GroupID]hlc.Timestamp
-	// LastGlobalCommit is the highest timestamp of any other global commit whose outcome the regional log has.
-	LastGlobalCommit hlc.Timestamp
-	Owned            replica.Ownership
-	// UnrecordedCommits is the result of regional.Machine.ListUnrecordedCommits.
-	UnrecordedCommits map[protocol.TxnID]hlc.Timestamp
-	// LastDroppedCommits is the result of regional.Machine.GetLastDroppedCommits.
-	LastDroppedCommits map[kv.GroupID]hlc.Timestamp
-	// RecordCopies is the result of regional.Machine.ListRecordCopies.
-	RecordCopies []protocol.CommitRecord
-	// Released is the result of regional.Machine.GetReleasedSpan.
-	Released replica.OwnedSpan
+	// LastWrite is at or above every version, prepare and move step of a regional replica.
+	LastWrite hlc.Timestamp
 }
 
 // DescribeRows returns the state of this node's loaded replicas.
@@ -44,35 +29,19 @@ func (h *Host) DescribeRows() map[kv.GroupID]RowState {
 	states := map[kv.GroupID]RowState{}
 	for group, r := range h.getReplicas() {
 		r.mutex.RLock()
-		state := RowState{AppliedIndex: r.state.AppliedIndex, Closed: r.closed.Get(), Owned: r.state.Owned}
-		state.Flushed, state.Pins = r.state.Versions.DescribeRetention()
+		state := RowState{AppliedIndex: r.state.AppliedIndex, Closed: r.closed.Get(), Flushed: r.state.Versions.GetFlushed()}
+		state.LoggedThrough = max(state.Closed, state.Flushed)
 		if r.regional != nil {
-			_, state.LastGlobalCommit = r.regional.GetLogTimestamps()
-			state.LastRebuildableCommits = r.regional.GetLastRebuildableCommits()
-			state.LoadedThrough = r.regional.GetLoadedThrough()
-			state.Released = r.regional.GetReleasedSpan()
-			state.UnrecordedCommits = r.regional.ListUnrecordedCommits()
-			state.LastDroppedCommits = r.regional.GetLastDroppedCommits()
-			state.RecordCopies = r.regional.ListRecordCopies()
+			// The timestamps of prepares and move steps increase along the log.
+			lastWrite := r.regional.GetLastWriteTimestamp()
+			state.LoggedThrough, state.LastWrite = max(state.LoggedThrough, lastWrite), max(r.state.Versions.Newest(), lastWrite)
 		}
-		state.LoggedThrough = r.getLoggedThroughLocked()
 		if r.state.IsLoaded {
 			states[group] = state
 		}
 		r.mutex.RUnlock()
 	}
 	return states
-}
-
-// getLoggedThroughLocked returns RowState.LoggedThrough.
-func (r *Replica) getLoggedThroughLocked() hlc.Timestamp {
-	flushed, _ := r.state.Versions.DescribeRetention()
-	var lastWrite hlc.Timestamp
-	if r.regional != nil {
-		// The timestamps of prepares and move steps increase along the log.
-		lastWrite, _ = r.regional.GetLogTimestamps()
-	}
-	return max(r.closed.Get(), flushed, lastWrite)
 }
 
 // GetWatermarks returns a copy of the watermarks in this node's global log.
@@ -90,16 +59,6 @@ func (h *Host) SummarizeAttempts(group kv.GroupID) map[regional.AttemptID]region
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	return r.regional.SummarizeAttempts()
-}
-
-// ListSharedCommits runs regional.Machine.ListSharedCommits on this node's replica of group, if any.
-func (h *Host) ListSharedCommits(group kv.GroupID) (list regional.SharedCommitList) {
-	if r := h.findRegional(group); r != nil {
-		r.mutex.RLock()
-		defer r.mutex.RUnlock()
-		list = r.regional.ListSharedCommits()
-	}
-	return list
 }
 
 // FinishAttempts tells the leader of group, which is not fenced, of those of commits that are unresolved in this
@@ -125,61 +84,34 @@ func (h *Host) FinishAttempts(ctx context.Context, group kv.GroupID, commits reg
 	}
 }
 
-// ListGlobalCommits describes the retained commit records that name group.
-func (h *Host) ListGlobalCommits(group kv.GroupID) map[regional.AttemptID]regional.AttemptSummary {
-	r, commits := h.getGlobal(), map[regional.AttemptID]regional.AttemptSummary{}
-	r.mutex.RLock()
-	records := r.global.ListCommitRecords()
-	r.mutex.RUnlock()
-	for _, record := range records {
-		for _, participant := range record.Participants {
-			if participant.Group == group {
-				commits[regional.AttemptID{Txn: record.Txn, Attempt: participant.Attempt}] = regional.AttemptSummary{
-					IsGlobal: true, WrittenGroups: regional.ListWrittenGroups(record), CommittedAt: record.Timestamp,
-				}
-			}
-		}
-	}
-	return commits
-}
+// FencedReplica is a state of a regional group that no further log entry changes.
+type FencedReplica struct{ replica *Replica }
 
-// EncodeGlobalRecords runs global.Machine.EncodeRecords on this node's replica.
-func (h *Host) EncodeGlobalRecords(records []protocol.CommitRecord) ([][]byte, error) {
-	r := h.getGlobal()
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return r.global.EncodeRecords(records)
-}
-
-// FencedReplica is this node's replica of a fenced regional group.
-type FencedReplica struct {
-	replica *Replica
-	// Timestamp is that of the reads.
-	Timestamp hlc.Timestamp
-}
-
-// GetFencedReplica returns the replica of group, for reads of its newest rows.
+// GetFencedReplica returns this node's replica of group. Unless the group is fenced, only DescribeState may be called.
 func (h *Host) GetFencedReplica(group kv.GroupID) (*FencedReplica, error) {
-	if !h.GetTopology().IsFenced(group) {
-		return nil, fmt.Errorf("this node has no fenced replica of group %d", group)
-	}
-	return h.GetReplicaForReads(group)
-}
-
-// GetReplicaForReads is GetFencedReplica for a group that need not be fenced. The caller must decide no attempt.
-func (h *Host) GetReplicaForReads(group kv.GroupID) (*FencedReplica, error) {
 	r := h.findRegional(group)
 	if r == nil {
 		return nil, fmt.Errorf("this node has no replica of group %d", group)
 	}
-	return &FencedReplica{r, hlc.MaxTimestamp}, nil
+	return &FencedReplica{r}, nil
+}
+
+// DescribeState returns the recent attempts and the owned spans.
+func (f *FencedReplica) DescribeState() (map[regional.AttemptID]regional.AttemptSummary, replica.Ownership) {
+	f.replica.mutex.RLock()
+	defer f.replica.mutex.RUnlock()
+	return f.replica.regional.SummarizeAttempts(), f.replica.state.Owned
 }
 
 // DecideAttempts commits the attempts of commits. It takes the outcome of each other attempt from the global log or
 // from its unfenced participants, and aborts it if those know of no commit.
 func (f *FencedReplica) DecideAttempts(ctx context.Context, commits regional.Outcomes) error {
+	if group := f.replica.state.Group.ID; !f.replica.host.GetTopology().IsFenced(group) {
+		return fmt.Errorf("this node knows no fence of group %d", group)
+	}
 	for outcomes := commits; ; {
 		f.replica.mutex.Lock()
+		f.replica.regional.LookUpCommitRecords() // Nothing passes new records to a Replay.
 		queries := f.replica.regional.DecideAttempts(outcomes)
 		f.replica.finishStep()
 		if len(queries) == 0 {
@@ -210,40 +142,9 @@ func (r *Replica) findOutcomes(queries map[regional.AttemptID]regional.OutcomeQu
 	return outcomes
 }
 
-// ReadNewest implements move.Reader, for the rows at f.Timestamp.
+// ReadNewest implements move.Reader.
 func (f *FencedReplica) ReadNewest(keys [][]byte, cursors ...protocol.Cursor) (protocol.Page, []kv.Row, error) {
-	return f.replica.readRows(f.Timestamp, keys, cursors)
-}
-
-// ReplayAttempts returns the rows that the attempts ids, which committed above f.Timestamp, leave when they are
-// applied to the rows at f.Timestamp.
-func (f *FencedReplica) ReplayAttempts(ids []regional.AttemptID) (pairs []kv.Pair, err error) {
-	f.replica.mutex.RLock()
-	writes := f.replica.regional.ListWrites(ids)
-	f.replica.mutex.RUnlock()
-	keys := make([][]byte, len(writes))
-	for i, write := range writes {
-		keys[i] = write.Key
-	}
-	_, originalRows, err := f.ReadNewest(keys)
-	if err != nil {
-		return nil, err
-	}
-	rows := map[string]kv.Row{}
-	for i, key := range keys {
-		rows[string(key)] = originalRows[i]
-	}
-	for _, write := range writes {
-		row := write.Value
-		if write.Kind == protocol.Add {
-			row = kv.ApplyDelta(nil, rows[string(write.Key)], write.Value)
-		}
-		rows[string(write.Key)] = row
-	}
-	for key, row := range rows {
-		pairs = append(pairs, kv.Pair{Key: []byte(key), Row: row})
-	}
-	return pairs, nil
+	return f.replica.ReadNewest(keys, cursors...)
 }
 
 // GetGlobalWriteTimestamp returns the timestamp of the row of key in the global group, or zero if it is absent. No two

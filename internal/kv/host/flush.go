@@ -24,11 +24,6 @@ const (
 	maxQueuedCheckpoints = 2
 )
 
-type queuedCheckpoint struct {
-	*replica.Checkpoint
-	appliedByteCount int
-}
-
 // runFlushes flushes at each tick. A flush that has passed the next tick is followed by another at once.
 func (h *Host) runFlushes() {
 	for startedAt := time.Now(); ; {
@@ -68,9 +63,8 @@ func (h *Host) flushReplicas(initialPause time.Duration) {
 }
 
 func (r *Replica) flushLocked(through hlc.Timestamp, pins []hlc.Timestamp, resolved replica.Watermarks) error {
-	through = r.updateRetention(through)
 	through = r.limitFlush(through)
-	limit := r.prepareFlush(through, resolved)
+	limit := r.prepareFlush(resolved)
 	through = mvcc.AlignFlushTimestamp(min(through, limit))
 	if through <= 0 {
 		return nil
@@ -86,38 +80,32 @@ func (r *Replica) flushLocked(through hlc.Timestamp, pins []hlc.Timestamp, resol
 	}
 	checkpoint := r.checkpoints[0]
 	r.checkpoints = slices.Delete(r.checkpoints, 0, 1)
-	r.checkpointedByteCount = checkpoint.appliedByteCount
 	checkpoint.Body.DropResolved(resolved)
 	batch := r.store.NewBatch()
 	batch.SetCheckpoint(checkpoint.Index, codec.Append(nil, checkpoint))
 	r.standby.hasCheckpoint.Store(true)
+	if r.regional != nil {
+		// A flush without versions stores no timestamp, but AcceptsSnapshot must see that of the checkpoint.
+		batch.SetFlushedThrough(r.state.Versions.GetFlushed())
+	}
 	return batch.Commit()
 }
 
 // prepareFlush queues a checkpoint, and returns the timestamp at or below which no version can arrive.
-func (r *Replica) prepareFlush(through hlc.Timestamp, resolved replica.Watermarks) hlc.Timestamp {
+func (r *Replica) prepareFlush(resolved replica.Watermarks) hlc.Timestamp {
 	now := r.beginStep()
 	defer r.finishStep()
 	if !r.state.IsLoaded {
 		return 0
 	}
-	if r.isFlushDeferred.Load() {
-		now.Timestamp = through // A recovery finds the partial commits among the outcomes.
-	}
 	r.machine.DropExpired(resolved, now.Timestamp)
-	// The plan of a recovery may rely on those of a fenced group.
-	if r.regional != nil && !r.host.GetTopology().IsFenced(r.state.Group.ID) {
-		r.regional.DropSharedCommits()
-	}
-	// A checkpoint does not record a release, which a recovery needs until the purge begins (S20).
-	hasRelease := r.regional != nil && r.regional.GetReleasedSpan().Since != 0
-	if r.state.AppliedIndex > r.checkpointIndex && len(r.checkpoints) < maxQueuedCheckpoints && !hasRelease {
+	if r.state.AppliedIndex > r.checkpointIndex && len(r.checkpoints) < maxQueuedCheckpoints {
 		checkpoint := r.machine.CaptureCheckpoint()
 		if checkpoint == nil {
 			return 0
 		}
 		r.checkpointIndex = checkpoint.Index
-		r.checkpoints = append(r.checkpoints, queuedCheckpoint{checkpoint, r.appliedByteCount})
+		r.checkpoints = append(r.checkpoints, checkpoint)
 	}
 	return r.machine.GetFlushLimit()
 }

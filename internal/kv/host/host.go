@@ -91,7 +91,6 @@ type Host struct {
 	preloadingByteCount atomic.Int64
 	// watermarksSentAt is when maybeSendReport last included the watermarks.
 	watermarksSentAt time.Time
-	progress         progressTracker
 
 	deadlocks [scopeCount]deadlockScope
 
@@ -123,11 +122,9 @@ func NewHost(config Config) *Host {
 		ServeLocally: h.serve, FinishLocally: h.finish, GetLeaderHint: h.getLeaderHint,
 		GetGlobalClosed: func() hlc.Timestamp { return h.getGlobal().closed.Get() },
 	})
-	h.progress.startedAt, h.progress.highest = time.Now(), groupProgress{}
 	h.registerHandlers()
 	h.goroutines.Go(h.runFlushes)
 	h.runInBackground(rewriteInterval, h.rewriteRuns)
-	h.runPeriodically(progressInterval, h.sendProgress)
 	h.runPeriodically(tickInterval, func() {
 		for _, r := range h.getReplicas() {
 			now := r.beginStep()

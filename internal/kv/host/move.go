@@ -2,7 +2,6 @@ package host
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"regionsql/internal/hlc"
@@ -102,15 +101,9 @@ func (s moveSource) HasLongReader() bool {
 	return false
 }
 
-// ReadNewest implements move.Reader.
-func (r *Replica) ReadNewest(keys [][]byte, cursors ...protocol.Cursor) (protocol.Page, []kv.Row, error) {
-	return r.readRows(hlc.MaxTimestamp, keys, cursors)
-}
-
-// readRows ignores undecided writes, and whether the group owns the rows.
-func (r *Replica) readRows(
-	timestamp hlc.Timestamp, keys [][]byte, cursors []protocol.Cursor,
-) (page protocol.Page, rows []kv.Row, err error) {
+// ReadNewest implements move.Reader. It ignores undecided writes, and whether the group owns the rows.
+func (r *Replica) ReadNewest(keys [][]byte, cursors ...protocol.Cursor) (page protocol.Page, rows []kv.Row, err error) {
+	const timestamp = hlc.MaxTimestamp
 	versions := r.state.Versions
 	var fetched mvcc.Fetched
 	err = versions.Fetch(&fetched, keys, cursors, timestamp)
@@ -129,9 +122,6 @@ func (r *Replica) readRows(
 	}
 	for i := range cursors {
 		page = versions.Scan(&cursors[i], &fetched, i, &probe)
-	}
-	if probe.IsTooOld {
-		return page, nil, fmt.Errorf("group %d no longer has its rows of %v", r.state.Group.ID, timestamp.Time())
 	}
 	return page, rows, probe.Err
 }

@@ -93,10 +93,6 @@ func (r *Replica) findOutcome(query regional.OutcomeQuery) (commitTimestamp hlc.
 	if status == protocol.TooOld && r.awaitsRecovery(query.Groups) {
 		return 0, false
 	}
-	isFencedPeer := func(group kv.GroupID) bool { return group != r.state.Group.ID && h.GetTopology().IsFenced(group) }
-	if status == protocol.TooOld && slices.ContainsFunc(query.Groups, isFencedPeer) {
-		return h.findRecoveredOutcome(regional.AttemptID{Txn: query.Request.Txn, Attempt: query.Request.Attempt})
-	}
 	return commitTimestamp, status != protocol.Unknown
 }
 
@@ -117,29 +113,8 @@ func (h *Host) mayRecoveryDecide(prepare *protocol.PrepareRequest, now hlc.Times
 	if h.Clock.Check() != nil {
 		return true // After a step, such as the suspension of a machine, now may lie far in the past.
 	}
-	// ValidThrough lies within the gateway's read lease, which a recovery outwaits. That of a dependent attempt need not.
-	isDependent, isLate := prepare.Mode == protocol.Dependent, now > prepare.ValidThrough
-	if !isLate && !isDependent {
-		return false
-	}
-	if h.MayLackFence() {
-		return true
-	}
-	view := h.GetTopology()
-	if slices.ContainsFunc(prepare.Participants, view.IsFenced) {
-		return true
-	}
-	coordinator := view.Groups[prepare.Participants[0]]
-	if !isDependent || coordinator == nil {
-		return false
-	}
-	// Any group with the coordinator's home may be a participant that prepare does not list.
-	for id, group := range view.Groups {
-		if group.Partition.Home == coordinator.Partition.Home && view.IsFenced(id) && (isLate || !isRetired(view, id)) {
-			return true
-		}
-	}
-	return false
+	// ValidThrough lies within the gateway's read lease, which a recovery outwaits.
+	return now > prepare.ValidThrough && (h.MayLackFence() || slices.ContainsFunc(prepare.Participants, h.GetTopology().IsFenced))
 }
 
 func isRetired(view *topology.Topology, group kv.GroupID) bool {

@@ -31,8 +31,6 @@ type Log interface {
 	AwaitsVoters() bool
 	// GetPublishedClosed bounds the closed timestamps that this leader has sent to other replicas.
 	GetPublishedClosed() hlc.Timestamp
-	// GetDurablePosition returns the index of the last entry that a crash would keep, and a timestamp that is closed there.
-	GetDurablePosition() (index uint64, closed hlc.Timestamp)
 	// Leader returns the presumed leader, or zero.
 	Leader() kv.NodeID
 	// LeadTime returns how far ahead of its clock the global leader stamps entries.
@@ -61,14 +59,11 @@ type Replica struct {
 
 	standby standbyState
 
-	// flushMutex serializes the writers of store and guards the next four fields. It precedes mutex.
+	// flushMutex serializes the writers of store and guards the next three fields. It precedes mutex.
 	flushMutex      sync.Mutex
-	checkpoints     []queuedCheckpoint
+	checkpoints     []*replica.Checkpoint
 	checkpointIndex uint64
-	// checkpointedByteCount is the appliedByteCount of the stored checkpoint.
-	checkpointedByteCount int
-	chunkScan             chunkScanState
-	isFlushDeferred       atomic.Bool
+	chunkScan       chunkScanState
 
 	// mutex guards the machine. A regional replica's precedes the global replica's. Release an exclusive
 	// hold with finishStep.
@@ -78,12 +73,14 @@ type Replica struct {
 	state    *replica.State
 	regional *regional.Machine
 	global   *global.Machine
-	// appliedByteCount is the size of the entries that were applied since the last load.
-	appliedByteCount int
 }
 
 func (h *Host) newReplica(group *topology.Group) *Replica {
-	r := &Replica{host: h, store: h.Engine.Group(group.ID)}
+	return h.newReplicaOnStore(group, h.Engine.Group(group.ID))
+}
+
+func (h *Host) newReplicaOnStore(group *topology.Group, store *storage.GroupStore) *Replica {
+	r := &Replica{host: h, store: store}
 	r.closed.scheduler = h.Transport.GetScheduler()
 	config := replica.Config{
 		Group:         group,
@@ -101,12 +98,7 @@ func (h *Host) newReplica(group *topology.Group) *Replica {
 	} else {
 		r.regional = regional.NewMachine(config, h)
 		r.machine, r.state = r.regional, &r.regional.State
-		r.regional.IsReadReplica = func() bool { return h.isRegionalReadReplica(h.GetTopology(), group.ID) }
 		r.regional.MayRecoveryDecide = h.mayRecoveryDecide
-		r.regional.IsRemoteGroup = func(id kv.GroupID) bool {
-			other := h.GetTopology().Groups[id]
-			return other == nil || other.Partition.Home != group.Partition.Home
-		}
 	}
 	return r
 }
@@ -206,7 +198,6 @@ func (r *Replica) Apply(index uint64, data []byte) {
 		now = r.host.Clock.Now()
 	}
 	r.state.ApplyEntry(entry, index, now)
-	r.appliedByteCount += len(data) + retainedEntryOverhead
 	if r.global == nil {
 		r.finishStep()
 		return
@@ -285,7 +276,6 @@ func (r *Replica) unload() {
 	r.checkpoints = nil
 	r.mutex.Lock()
 	defer r.finishStep()
-	r.appliedByteCount, r.checkpointedByteCount = 0, 0
 	r.machine.Unload()
 	r.closed.reset()
 }

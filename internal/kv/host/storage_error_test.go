@@ -41,8 +41,6 @@ func (leasedLog) NoteExportWait()                   {}
 func (leasedLog) Preload([]byte) []byte             { return nil }
 func (leasedLog) WakeUrgently()                     {}
 
-func (leasedLog) GetDurablePosition() (uint64, hlc.Timestamp) { return 0, 0 }
-
 // testLeader is a host that leads testGroup. Virtual time does not advance, so no background work runs.
 type testLeader struct {
 	*Replica

@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -69,11 +68,4 @@ func (s *pinSet) retain(timestamps []hlc.Timestamp) {
 			candidate.release()
 		}
 	}
-}
-
-// DescribeRetention returns the flush timestamp, and the pinned timestamps, at which reads remain possible below it.
-func (t *Table) DescribeRetention() (flushed hlc.Timestamp, pinned []hlc.Timestamp) {
-	t.pins.mutex.Lock()
-	defer t.pins.mutex.Unlock()
-	return t.flushed, slices.Sorted(maps.Keys(t.pins.pins))
 }

@@ -75,6 +75,9 @@ func (t *Table) Reset(flushed hlc.Timestamp) {
 // Newest returns a timestamp at or above every version.
 func (t *Table) Newest() hlc.Timestamp { return t.newest }
 
+// GetFlushed returns the timestamp through which storage is complete.
+func (t *Table) GetFlushed() hlc.Timestamp { return t.flushed }
+
 // ByteCount estimates the memory that unflushed versions use.
 func (t *Table) ByteCount() int { return t.byteCount }
 

@@ -51,8 +51,6 @@ const (
 	// MethodListLockWaits returns who waits for whom. MethodBreakLockWaits takes the victims of a deadlock.
 	MethodListLockWaits
 	MethodBreakLockWaits
-	// MethodReportProgress is a message with the timestamps that the sender's read replicas have reached.
-	MethodReportProgress
 	// MethodSubscribeToReports is a message that asks for the witnesses' reports about a region, by MethodPublishReports.
 	MethodSubscribeToReports
 	MethodPublishReports

@@ -90,26 +90,6 @@ type CommitRecord struct {
 	Txn          TxnID
 	Timestamp    hlc.Timestamp
 	Participants []Participant
-	// IsRebuildable is set if the commit has participants and no global writes. The participants then log the record
-	// too. A recovery of the global group completes the commit from it (S21), and that of a region may undo it (S20).
-	IsRebuildable bool
-	// GlobalWrites is set if the commit has participants and writes global tables. The participants then log it with
-	// the record. Code omits it: each global replica derives it from the commit's log entry.
-	GlobalWrites *GlobalWrites
-}
-
-// GlobalWrites is what a recovery of the global group needs to repeat the global writes of one commit.
-type GlobalWrites struct {
-	// Encoded is empty if the writes are too large for a copy.
-	Encoded []byte
-	// PreviousWriteAt is at least the timestamp of every earlier global write.
-	PreviousWriteAt hlc.Timestamp
-}
-
-// Code implements codec.Message.
-func (w *GlobalWrites) Code(c *codec.Codec) {
-	codec.Bytes(c, &w.Encoded)
-	codec.Int(c, &w.PreviousWriteAt)
 }
 
 // Code implements codec.Message.
@@ -117,7 +97,8 @@ func (r *CommitRecord) Code(c *codec.Codec) {
 	r.Txn.Code(c)
 	codec.Int(c, &r.Timestamp)
 	codec.Messages(c, &r.Participants)
-	codec.Bool(c, &r.IsRebuildable)
+	var unused bool // The stored format has a flag of release 0.3.0.
+	codec.Bool(c, &unused)
 }
 
 // AtCommit is the Read.Timestamp of a row that is read only at the commit timestamp.

@@ -52,8 +52,6 @@ type attempt struct {
 	// commitTimestamp is zero for an abort.
 	commitTimestamp hlc.Timestamp
 	intent          mvcc.Intent
-	// record is the commit record of a global attempt's transaction, once this replica has seen it.
-	record *protocol.CommitRecord
 	// attemptsArray holds the entry of Machine.attempts while the transaction has no other attempt.
 	attemptsArray [1]*attempt
 	// isRetained keeps attemptPool from reusing the attempt.
@@ -177,12 +175,9 @@ func (m *Machine) applyResolve(command *resolveCommand) {
 	}
 	m.decide(resolved, command.commitTimestamp)
 	m.removeAttempt(resolved)
-	if resolved.Mode == protocol.Global {
-		m.addGlobalOutcome(resolved)
-	} else if command.commitTimestamp != 0 {
+	if resolved.Mode != protocol.Global && command.commitTimestamp != 0 {
 		m.outcomes.add(resolved)
 	}
-	m.maybeRetainSharedCommit(resolved)
 	m.pool.release(resolved)
 }
 
@@ -230,7 +225,6 @@ func (m *Machine) resolve(pending *attempt, commitTimestamp hlc.Timestamp) {
 	pending.state = resolving
 	m.wakeDependents(pending)
 	m.leadership.lastActivity = max(m.leadership.lastActivity, commitTimestamp)
-	m.maybeLogCommitRecord(pending)
 	m.AppendCommand(&resolveCommand{pending.Txn, pending.Attempt, commitTimestamp})
 }
 

@@ -2,7 +2,6 @@ package regional
 
 import (
 	"fmt"
-	"slices"
 
 	"regionsql/internal/base/codec"
 	"regionsql/internal/hlc"
@@ -53,16 +52,6 @@ func (l *attemptLocks) Code(c *codec.Codec) {
 			codec.Pointer(c, &l.Writes[i].Hold)
 		}
 	}
-}
-
-// decodeReads returns the reads of the attempt, and does not change it.
-func (a *attempt) decodeReads() ([]protocol.Read, error) {
-	if a.encodedLocks == nil {
-		return a.Reads, nil
-	}
-	decoded := attemptLocks{PrepareRequest: protocol.PrepareRequest{Writes: slices.Clone(a.Writes)}}
-	err := codec.Decode(a.encodedLocks, &decoded)
-	return decoded.Reads, err
 }
 
 // decodeLocks completes the attempts, for a leader or a checkpoint.

@@ -55,7 +55,10 @@ func (m *Machine) CaptureCheckpoint() *replica.Checkpoint {
 			body.attempts = append(body.attempts, pending.retain())
 		}
 	}
-	return m.NewCheckpoint(body)
+	captured := m.NewCheckpoint(body)
+	// A pending prepare or a release adds no version, but a replay could not undo it either (X3).
+	captured.Newest = max(captured.Newest, m.GetLastWriteTimestamp())
+	return captured
 }
 
 // Load implements replica.Machine.
@@ -64,9 +67,8 @@ func (m *Machine) Load(stored storage.State) error {
 	if err := m.LoadCheckpoint(stored, &body); err != nil {
 		return err
 	}
-	m.lastMoveStep, m.lastMoveStepAt, m.released = body.lastMoveStep, 0, replica.OwnedSpan{}
+	m.lastMoveStep, m.lastMoveStepAt = body.lastMoveStep, 0
 	m.outcomes = outcomeLog{lastPrepare: body.lastPrepare, droppedThrough: body.lastPrepare}
-	m.outcomes.loadedThrough = stored.FlushedThrough
 	for _, loaded := range body.outcomes {
 		m.outcomes.appendOutcome(loaded)
 	}
@@ -91,7 +93,6 @@ func (m *Machine) DropExpired(resolved replica.Watermarks, now hlc.Timestamp) {
 		now = min(now, m.Closed.Get())
 	}
 	m.outcomes.dropExpired(resolved, now)
-	m.dropRecordedCommits()
 }
 
 // GetFlushLimit implements replica.Machine.

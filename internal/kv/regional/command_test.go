@@ -5,6 +5,7 @@ import (
 
 	"regionsql/internal/kv"
 	"regionsql/internal/kv/protocol"
+	"regionsql/internal/kv/replica"
 	"regionsql/internal/kv/replica/replicatest"
 )
 
@@ -18,9 +19,7 @@ func FuzzDecodeEntry(f *testing.F) {
 		&attempt{PrepareRequest: protocol.PrepareRequest{Txn: txn, Writes: writes}, timestamp: 3},
 		&prepareCommand{PrepareRequest: parallel, encodedLocks: []byte{0}},
 		&resolveCommand{txn, 1, 4},
-		&recordCommand{protocol.CommitRecord{Txn: txn, Timestamp: 4, IsRebuildable: true}},
-		&recordCommand{protocol.CommitRecord{
-			Txn: txn, Timestamp: 4, GlobalWrites: &protocol.GlobalWrites{Encoded: []byte{1}, PreviousWriteAt: 3},
-		}},
+		&recordCommand{kind: replica.KindRecord, record: protocol.CommitRecord{Txn: txn, Timestamp: 4}},
+		&recordCommand{replica.KindRecordWithWrites, protocol.CommitRecord{Txn: txn, Timestamp: 4}, []byte{1}, 3},
 	)
 }

@@ -20,7 +20,6 @@ func (m *Machine) LearnCommit(record *protocol.CommitRecord) {
 			continue
 		}
 		wasDecided := pending.isDecided()
-		pending.record = record
 		m.decide(pending, record.Timestamp)
 		if !wasDecided && m.leadership != nil {
 			m.leadership.addUpcoming(pending)
@@ -65,48 +64,20 @@ func (m *Machine) lookUpCommitRecord(pending *attempt) {
 	}
 }
 
-// recordCommand is the copy of a record with IsRebuildable or GlobalWrites. It decides no attempt.
-type recordCommand struct{ protocol.CommitRecord }
-
-func (r *recordCommand) GetKind() replica.CommandKind {
-	if r.GlobalWrites != nil {
-		return replica.KindRecordWithWrites
-	}
-	return replica.KindRecord
+// recordCommand is a copy of a commit record, which release 0.3.0 logged before a resolveCommand. It has no effect.
+type recordCommand struct {
+	kind            replica.CommandKind
+	record          protocol.CommitRecord
+	globalWrites    []byte
+	previousWriteAt hlc.Timestamp
 }
+
+func (r *recordCommand) GetKind() replica.CommandKind { return r.kind }
 
 func (r *recordCommand) Code(c *codec.Codec) {
-	r.CommitRecord.Code(c)
-	if r.GlobalWrites != nil {
-		r.GlobalWrites.Code(c)
+	r.record.Code(c)
+	if r.kind == replica.KindRecordWithWrites {
+		codec.Bytes(c, &r.globalWrites)
+		codec.Int(c, &r.previousWriteAt)
 	}
-}
-
-// maybeLogCommitRecord precedes the resolveCommand of resolved. One copy serves all attempts of the transaction.
-func (m *Machine) maybeLogCommitRecord(resolved *attempt) {
-	hasLoggedCopy := func(other *attempt) bool {
-		return other != resolved && other.state == resolving && other.commitTimestamp != 0
-	}
-	isGlobalCommit := resolved.Mode == protocol.Global && resolved.commitTimestamp != 0
-	if !isGlobalCommit || slices.ContainsFunc(m.attempts[resolved.Txn], hasLoggedCopy) {
-		return
-	}
-	record, _ := m.globalLog.FindCommitRecord(resolved.Txn, m.Group.ID, resolved.timestamp)
-	if record != nil && (record.IsRebuildable || record.GlobalWrites != nil) {
-		m.AppendCommand(&recordCommand{*record})
-	}
-}
-
-func (m *Machine) applyRecord(command *recordCommand) {
-	for _, pending := range m.attempts[command.Txn] {
-		pending.record = &command.CommitRecord
-	}
-	if command.Timestamp > m.GlobalDecided.Get() {
-		m.outcomes.recordCopies = append(m.outcomes.recordCopies, command.CommitRecord)
-	}
-}
-
-// ListRecordCopies returns the records in the group's log that this node's global log may lack. It only reads.
-func (m *Machine) ListRecordCopies() []protocol.CommitRecord {
-	return slices.Clone(m.outcomes.recordCopies)
 }

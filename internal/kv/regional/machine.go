@@ -27,10 +27,6 @@ type GlobalLog interface {
 // Machine implements replica.Machine.
 type Machine struct {
 	replica.State
-	// IsRemoteGroup, unless nil, reports whether a group has another home.
-	IsRemoteGroup func(kv.GroupID) bool
-	// IsReadReplica, unless nil, reports whether the topology lists this replica as one.
-	IsReadReplica func() bool
 	// MayRecoveryDecide, unless nil, reports whether the recovery of a participant may have begun to decide the attempt
 	// of prepare, which has Participants (S20).
 	MayRecoveryDecide func(prepare *protocol.PrepareRequest, now hlc.Timestamp) bool
@@ -42,8 +38,6 @@ type Machine struct {
 	lastMoveStep protocol.MovePosition
 	// lastMoveStepAt is the timestamp of the last step that was applied since Load.
 	lastMoveStepAt hlc.Timestamp
-	// released is the span and the time of the last step if that was a release, and was applied since Load.
-	released replica.OwnedSpan
 	// leadership is nil exactly when State.Leader is.
 	leadership *leadership
 }
@@ -75,10 +69,8 @@ func (m *Machine) NewCommand(kind replica.CommandKind) replica.Command {
 		return new(attempt)
 	case replica.KindResolve:
 		return new(resolveCommand)
-	case replica.KindRecord:
-		return new(recordCommand)
-	case replica.KindRecordWithWrites:
-		return &recordCommand{protocol.CommitRecord{GlobalWrites: new(protocol.GlobalWrites)}}
+	case replica.KindRecord, replica.KindRecordWithWrites:
+		return &recordCommand{kind: kind}
 	case replica.KindMove:
 		return new(moveCommand)
 	}
@@ -95,7 +87,6 @@ func (m *Machine) ApplyCommand(command replica.Command, _ uint64, now hlc.Timest
 	case *resolveCommand:
 		m.applyResolve(command)
 	case *recordCommand:
-		m.applyRecord(command)
 	case *moveCommand:
 		m.applyMoveStep(command, now)
 	default:

@@ -68,12 +68,10 @@ func (m *Machine) applyMoveStep(step *moveCommand, now hlc.Timestamp) {
 	}
 	m.lastMoveStep = step.Position
 	m.lastMoveStepAt = step.timestamp
-	m.released = replica.OwnedSpan{}
 	m.Versions.Install(step.Writes, step.timestamp, step.timestamp)
 	switch step.Step {
 	case protocol.MoveRelease:
 		m.Owned = m.Owned.Remove(step.Span)
-		m.released = replica.OwnedSpan{Span: step.Span, Since: step.timestamp}
 		if m.leadership != nil {
 			m.leadership.outgoing = nil
 			m.releaseMovedLocks(step.Span, now)

@@ -77,21 +77,8 @@ type outcomeLog struct {
 	pages []outcomePage
 	// lastPrepare is the timestamp of the latest applied prepare. These increase along the log.
 	lastPrepare hlc.Timestamp
-	// lastGlobalCommit and lastRebuildableCommits cover the global commits that were resolved since the last Load.
-	lastGlobalCommit       hlc.Timestamp
-	lastRebuildableCommits map[kv.GroupID]hlc.Timestamp
-	unrecordedCommits      []unrecordedCommit
-	// recordCopies is the result of Machine.ListRecordCopies.
-	recordCopies []protocol.CommitRecord
 	// droppedThrough is at least the prepare timestamp of every commit that pages lacks.
 	droppedThrough hlc.Timestamp
-	// lastDroppedCommits is the result of Machine.GetLastDroppedCommits.
-	lastDroppedCommits map[kv.GroupID]hlc.Timestamp
-	// sharedCommits is in the order of the log, and omits none above sharedCommitsFrom.
-	sharedCommits     []*attempt
-	sharedCommitsFrom hlc.Timestamp
-	// loadedThrough is the flush timestamp at the last Load.
-	loadedThrough hlc.Timestamp
 }
 
 func (l *outcomeLog) add(committed *attempt) {
@@ -136,14 +123,6 @@ func (l *outcomeLog) dropExpired(resolved replica.Watermarks, now hlc.Timestamp)
 			return
 		}
 		l.droppedThrough = max(l.droppedThrough, newest)
-		if l.lastDroppedCommits == nil {
-			l.lastDroppedCommits = map[kv.GroupID]hlc.Timestamp{}
-		}
-		for dropped := range page.listOutcomes {
-			for _, group := range dropped.participants {
-				l.lastDroppedCommits[group] = max(l.lastDroppedCommits[group], dropped.commitTimestamp)
-			}
-		}
 		l.pages = slices.Delete(l.pages, 0, 1)
 	}
 }

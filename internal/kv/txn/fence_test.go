@@ -40,7 +40,10 @@ func TestS20OldLeaderDoesNotAbortACommitWhoseRecordIsDropped(t *testing.T) {
 		retired.Voters = nil
 		c.topologyAfterPlanning.Store(c.topology.Merge(retired))
 		time.Sleep(2 * protocol.RecordRetention)
-		expectEqual(c, "commit records", len(c.nodes[3].host.ListGlobalCommits(groupA)), 0)
+		for id := range c.nodes[1].host.SummarizeAttempts(groupA) {
+			record, _ := c.nodes[3].host.FindCommitRecord(id.Txn, groupA, 0)
+			expectEqual(c, "the commit record is dropped", record == nil, true)
+		}
 
 		c.topologyAfterPlanning.Store(nil) // Node 1 has not heard of the retirement.
 		c.setBlocked(1, 3, false)

@@ -72,7 +72,6 @@ func (m *Manager) saveAndDiscard(txn kv.Txn, base *schema.Catalog, editor *schem
 			return isKept
 		})
 		if len(garbage) > 0 {
-			garbage = append(listGuardPrefixes(old, editor.GetTable(oid), m.getRegions(base)), garbage...)
 			if err := DiscardStorage(txn, garbage, old.Owner, "unused storage of "+base.GetFullName(old)); err != nil {
 				return err
 			}
@@ -94,7 +93,7 @@ func (m *Manager) collectGarbage(ctx context.Context, job *jobs.Execution) error
 			return err
 		}
 	}
-	if err := m.deleteUnusedRewrites(ctx); err != nil {
+	if err := m.deleteUnusedFills(ctx); err != nil {
 		return err
 	}
 	return job.CommitAndFinish(ctx, func(txn kv.Txn) (err error) {

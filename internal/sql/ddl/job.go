@@ -86,7 +86,7 @@ func (j *Job) start(ctx context.Context, txn kv.Txn) *statement {
 			j.staged = s
 		} else {
 			s.runRowWork()
-			s.recordRewrite()
+			s.recordFill()
 		}
 	}
 	s.save()

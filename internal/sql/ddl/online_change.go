@@ -145,7 +145,7 @@ func (s *statement) publishChange(change *jobspb.SchemaChange, job *jobs.Executi
 		pgerror.Raise(errConcurrentChange)
 	}
 	s.validateLateKeys()
-	s.recordRewrite()
+	s.recordFill()
 	s.ensurePartitions()
 	s.reportChangedRelations()
 	pgerror.Raise(s.manager.saveAndDiscard(s.Context.Txn, s.base, s.editor))

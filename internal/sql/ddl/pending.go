@@ -166,7 +166,7 @@ func (j *Job) startPending(ctx context.Context, txn kv.Txn, p *Pending) *stateme
 	}
 	if s.rowWork != nil {
 		s.runRowWork()
-		s.recordRewrite()
+		s.recordFill()
 	}
 	s.reportChangedRelations()
 	p.add(s)

@@ -3,7 +3,6 @@ package ddl
 import (
 	"context"
 
-	"regionsql/internal/base/pgerror"
 	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
@@ -11,46 +10,31 @@ import (
 )
 
 // FinishGlobalRecovery keeps the schema from relying on commits that the recovery with fenceTime may have lost.
-// For a sequence, those follow the result of getCompleteThrough. After a failure it can be called again.
+// needsRepair is set if kept rows may have been written under a lost schema. It returns the names of the sequences,
+// which it has advanced. After a failure it can be called again.
 func FinishGlobalRecovery(
-	ctx context.Context, store kv.Store, fenceTime hlc.Timestamp, getCompleteThrough func(*schema.Table) (hlc.Timestamp, error),
-) error {
+	ctx context.Context, store kv.Store, fenceTime hlc.Timestamp, needsRepair bool,
+) (sequences []string, err error) {
 	m := NewRegionEditor(store, new(schema.Cache), kv.PrimaryRegion).manager
-	return m.commitEdits(ctx, func(txn kv.Txn, editor *schema.Editor) {
+	err = m.commitEdits(ctx, func(txn kv.Txn, editor *schema.Editor) {
+		sequences = nil
+		for _, relation := range editor.FilterTables(func(t *schema.Table) bool { return t.Sequence != nil }) {
+			sequences = append(sequences, editor.GetFullName(relation))
+		}
 		if editor.GetRecoveryID() == int64(fenceTime) {
 			return
 		}
 		editor.SkipLostIdentifiers(int64(fenceTime))
 		for _, relation := range editor.ListBaseTables() {
-			if relation.Locality.Kind != schema.Global {
+			if needsRepair && relation.Locality.Kind != schema.Global {
 				edited := schema.Clone(relation)
 				edited.Damage.UnrepairedHomes = table.NewLayout(relation, m.getRegions(editor.Catalog)).Homes
 				editor.Put(edited)
 			}
 		}
-		m.endAllRuns(ctx, txn, editor.Catalog, getCompleteThrough)
+		m.endAllRuns(ctx, txn, editor.Catalog)
 	})
-}
-
-// SavedSequence is the state of a sequence in a backup.
-type SavedSequence struct {
-	Position    table.SequencePosition
-	IsAscending bool
-}
-
-// SkipReservedValues calls table.SkipValuesThrough for each of sequences, which were saved at timestamp.
-func (e *RegionEditor) SkipReservedValues(
-	ctx context.Context, sequences map[schema.OID]SavedSequence, timestamp hlc.Timestamp,
-) error {
-	return e.manager.runTransaction(ctx, kv.TxnOptions{}, func(txn kv.Txn) {
-		catalog := pgerror.Must(e.manager.catalogs.GetCatalog(ctx, txn))
-		for _, relation := range catalog.FilterTables(func(t *schema.Table) bool { return t.Sequence != nil }) {
-			saved, exists := sequences[relation.OID]
-			if exists && !relation.Sequence.Cycle && saved.IsAscending == (relation.Sequence.Increment > 0) {
-				pgerror.Raise(table.SkipValuesThrough(ctx, txn, relation.Sequence, saved.Position, timestamp))
-			}
-		}
-	})
+	return sequences, err
 }
 
 // FinishDrop removes the region, which the topology has dropped, from the schema. A recovery of the global group can

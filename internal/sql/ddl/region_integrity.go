@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/dml"
 	"regionsql/internal/sql/exec"
@@ -65,6 +66,8 @@ type IntegrityCheck struct {
 	Session *exec.Context
 	// Report receives each row that violates a constraint.
 	Report func(line string)
+	// StartedAt precedes the first repair.
+	StartedAt hlc.Timestamp
 
 	repairCount, violationCount int
 }

@@ -80,15 +80,11 @@ func (c *IntegrityCheck) repairTable(ctx context.Context, e *RegionEditor, layou
 	if err != nil || schema.Equal(repaired, cloneForRepair(layout.Table)) {
 		return err
 	}
-	return e.manager.replaceTable(ctx, layout.Table, repaired)
-}
-
-// replaceTable commits repaired, unless the table differs from original by now.
-func (m *Manager) replaceTable(ctx context.Context, original, repaired *schema.Table) error {
-	return m.commitEdits(ctx, func(_ kv.Txn, editor *schema.Editor) {
-		if !schema.Equal(editor.GetDescriptor(repaired.OID), original) {
+	return e.manager.commitEdits(ctx, func(txn kv.Txn, editor *schema.Editor) {
+		if !schema.Equal(editor.GetDescriptor(repaired.OID), layout.Table) {
 			pgerror.Raise(errChangedTable)
 		}
+		txn.RequireExport(e.region, c.StartedAt)
 		editor.Put(repaired)
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"regionsql/internal/base/pgerror"
-	"regionsql/internal/hlc"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/table"
@@ -41,12 +40,10 @@ func endSerialRun(ctx context.Context, txn kv.Txn, catalog *schema.Catalog, inde
 }
 
 // endAllRuns ends the run of each sequence, skips the values of its lost reservations, and deletes each serial record.
-func (m *Manager) endAllRuns(
-	ctx context.Context, txn kv.Txn, catalog *schema.Catalog, getCompleteThrough func(*schema.Table) (hlc.Timestamp, error),
-) {
+func (m *Manager) endAllRuns(ctx context.Context, txn kv.Txn, catalog *schema.Catalog) {
 	for _, relation := range catalog.FilterTables(nil) {
 		if relation.Sequence != nil {
-			pgerror.Raise(table.SkipLostValues(ctx, txn, relation.Sequence, pgerror.Must(getCompleteThrough(relation))))
+			pgerror.Raise(table.SkipLostValues(ctx, txn, relation.Sequence))
 		}
 		for _, index := range table.NewLayout(relation, m.getRegions(catalog)).Indexes {
 			if index.HasSerialRecord() {

@@ -18,20 +18,14 @@ import (
 	"regionsql/internal/sql/types"
 )
 
-// recordingTxn finds only the rows of keyOwners, and collects its writes.
+// recordingTxn finds no row, and collects its writes.
 type recordingTxn struct {
 	kv.Txn
-	pairs     []kv.Pair
-	keyOwners map[string]string
+	pairs []kv.Pair
 }
 
-func (t *recordingTxn) Get(_ context.Context, keys [][]byte, _ kv.ReadOptions, rows []kv.Row) error {
+func (t *recordingTxn) Get(_ context.Context, _ [][]byte, _ kv.ReadOptions, rows []kv.Row) error {
 	clear(rows)
-	for i, key := range keys {
-		if owner, exists := t.keyOwners[string(key)]; exists {
-			rows[i] = kv.NewRow(nil).AppendBytes(ownerColumn, []byte(owner))
-		}
-	}
 	return nil
 }
 
@@ -65,35 +59,11 @@ type Conversion struct {
 	HasExhaustedSequence bool
 	// overflowCounts holds the number of such values, by schema.Sequence.StateID.
 	overflowCounts map[int64]int64
-	// keyOwners holds the ownerColumn of each new primary key, up to maxKeyOwnerBytes. It is nil if no key changes.
-	keyOwners         map[string]string
-	keyOwnerByteCount int
 }
-
-const maxKeyOwnerBytes, keyOwnerOverhead = 128 << 20, 64
 
 // NewConversion takes ChangeInputs.Settings.
-func NewConversion(settings map[string]string, mayChangeKeys bool) *Conversion {
-	v := &Conversion{settings: settings, overflowCounts: map[int64]int64{}}
-	if mayChangeKeys {
-		v.keyOwners = map[string]string{}
-	}
-	return v
-}
-
-// addKeyOwners makes a later row with one of the keys of pairs in primary fail, rather than replace the earlier one.
-func (v *Conversion) addKeyOwners(primary *table.Index, pairs []kv.Pair) {
-	for _, pair := range pairs {
-		if !isEntryOf(primary, pair) || v.keyOwnerByteCount > maxKeyOwnerBytes {
-			continue
-		}
-		for fields := pair.Row.Fields(); fields.Next(); {
-			if fields.Column == ownerColumn {
-				v.keyOwners[string(pair.Key)] = string(fields.Bytes)
-				v.keyOwnerByteCount += len(pair.Key) + len(fields.Bytes) + keyOwnerOverhead
-			}
-		}
-	}
+func NewConversion(settings map[string]string) *Conversion {
+	return &Conversion{settings: settings, overflowCounts: map[int64]int64{}}
 }
 
 func isEntryOf(index *table.Index, pair kv.Pair) bool {
@@ -105,13 +75,13 @@ type ConversionFailure struct {
 	// Values are those of the old row.
 	Values string
 	Cause  error
-	// Substitutions describes how the new row differs from the result of the change. It is empty if there is no such row.
+	// Substitutions describes how the new row differs from the result of the change. It is empty if the row is unchanged.
 	Substitutions []string
 }
 
 // ConvertRows returns the entries that Backfill would write for those of pairs that belong to the primary index of
-// source, whatever constraints they violate. If that fails for a row, it calls onFailure, and omits the row only if that
-// has no free primary key. If the change keeps the primary index, the result includes the unchanged pairs.
+// source, whatever constraints they violate. The change must keep that index. If it fails for a row, ConvertRows calls
+// onFailure. The result includes the unchanged pairs.
 // volatileColumns names the columns that may have got other values than in the original backfill.
 func (v *Conversion) ConvertRows(
 	environment *plan.Environment, c *exec.Context, source *schema.Table, pairs []kv.Pair,
@@ -121,8 +91,7 @@ func (v *Conversion) ConvertRows(
 	c.Session = &conversionSession{c.Session, v,
 		fillSession{sequences: c.Sequences, catalog: environment.Catalog, user: schema.RootRoleOID}}
 	primary := table.NewLayout(source, environment.Regions).Primary()
-	targetPrimary := table.NewLayout(source.Change.Target, environment.Regions).Primary()
-	txn := &recordingTxn{Txn: c.Txn, keyOwners: v.keyOwners}
+	txn := &recordingTxn{Txn: c.Txn}
 	c.Txn = txn
 	backfillBatch := func(source *schema.Table, batch []kv.Pair) error {
 		pairCount := len(txn.pairs)
@@ -139,7 +108,7 @@ func (v *Conversion) ConvertRows(
 	}
 	convertFailedRow := func(pair kv.Pair, cause error) (err error) {
 		failure, earlierPairs, entries := ConversionFailure{Cause: cause}, txn.pairs, []kv.Pair(nil)
-		failure.Substitutions, err = chooseSubstitutions(source, cause, func(substituted *schema.Table) error {
+		failure.Substitutions, err = chooseSubstitutions(source, func(substituted *schema.Table) error {
 			txn.pairs = nil
 			err := backfillBatch(substituted, []kv.Pair{pair})
 			if err == nil {
@@ -159,7 +128,6 @@ func (v *Conversion) ConvertRows(
 		if len(batch) == 0 {
 			return nil
 		}
-		pairCount := len(txn.pairs)
 		err := backfillBatch(source, batch)
 		switch {
 		case err == nil || isTransientError(err) || c.Ctx.Err() != nil:
@@ -171,9 +139,6 @@ func (v *Conversion) ConvertRows(
 			}
 			return convertBatch(batch[len(batch)/2:])
 		}
-		if v.keyOwners != nil {
-			v.addKeyOwners(targetPrimary, txn.pairs[pairCount:])
-		}
 		return err
 	}
 	err := convertBatch(slices.DeleteFunc(slices.Clone(pairs), func(pair kv.Pair) bool {
@@ -182,15 +147,13 @@ func (v *Conversion) ConvertRows(
 	if len(txn.pairs) > 0 && err == nil {
 		volatileColumns, err = listVolatileColumns(environment, source)
 	}
-	if source.HasStorage(targetPrimary.StorageID) {
-		isWritten := map[string]bool{}
-		for _, pair := range txn.pairs {
-			isWritten[string(pair.Key)] = true
-		}
-		for _, pair := range pairs {
-			if !isWritten[string(pair.Key)] {
-				txn.pairs = append(txn.pairs, pair)
-			}
+	isWritten := map[string]bool{}
+	for _, pair := range txn.pairs {
+		isWritten[string(pair.Key)] = true
+	}
+	for _, pair := range pairs {
+		if !isWritten[string(pair.Key)] {
+			txn.pairs = append(txn.pairs, pair)
 		}
 	}
 	return txn.pairs, volatileColumns, err

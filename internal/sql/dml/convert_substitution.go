@@ -9,7 +9,6 @@ import (
 	"regionsql/internal/base/pgerror"
 	"regionsql/internal/kv"
 	"regionsql/internal/sql/schema"
-	"regionsql/internal/sql/types"
 )
 
 // substitution removes one step that can fail from the schema.Change of a table, so that ConvertRows keeps the row.
@@ -25,18 +24,10 @@ func setConversion(source *schema.Table, id kv.ColumnID, expression string) {
 	source.Change.Conversions[id] = expression
 }
 
-func listSubstitutions(source *schema.Table, mayChangeKey bool) (substitutions []substitution) {
+func listSubstitutions(source *schema.Table) (substitutions []substitution) {
 	target := source.Change.Target
-	isInPlace := source.HasStorage(target.PrimaryIndex().StorageID)
 	for _, column := range target.Columns {
-		id, isKey := column.ID, column.NotNull // See removeConstraints.
-		isComputed := source.Change.Conversions[id] != "" || column.Generated != "" && !isInPlace
-		if old := source.GetColumn(id); isKey && isComputed && mayChangeKey && old != nil {
-			substitutions = append(substitutions, substitution{
-				fmt.Sprintf(`its old value in column "%s"`, column.Name),
-				func(source *schema.Table) { setConversion(source, id, types.QuoteIdentifier(old.Name)) },
-			})
-		} else if !isKey && (isComputed || slices.Contains(source.Change.Fill, id)) {
+		if id := column.ID; slices.Contains(source.Change.Fill, id) {
 			storeNull := func(source *schema.Table) {
 				change := source.Change
 				change.Fill = slices.DeleteFunc(change.Fill, func(filled kv.ColumnID) bool { return filled == id })
@@ -58,10 +49,10 @@ func listSubstitutions(source *schema.Table, mayChangeKey bool) (substitutions [
 	return substitutions
 }
 
-// chooseSubstitutions describes a minimal set of substitutions with which convertRow, which has failed for source
-// with cause, succeeds. That set is the one of its last successful call.
+// chooseSubstitutions describes a minimal set of substitutions with which convertRow, which has failed for source,
+// succeeds. That set is the one of its last successful call.
 func chooseSubstitutions(
-	source *schema.Table, cause error, convertRow func(substituted *schema.Table) error,
+	source *schema.Table, convertRow func(substituted *schema.Table) error,
 ) (descriptions []string, transientErr error) {
 	isSufficient := func(substitutions []substitution) bool {
 		substituted := schema.Clone(source)
@@ -74,9 +65,7 @@ func chooseSubstitutions(
 		}
 		return err == nil
 	}
-	// If only some rows kept their old keys, they could take the new keys of others.
-	needed := listSubstitutions(source,
-		!isRowError(cause) || pgerror.GetCode(cause) == pgerrcode.SequenceGeneratorLimitExceeded)
+	needed := listSubstitutions(source)
 	if len(needed) == 0 || !isSufficient(needed) {
 		return nil, transientErr
 	}

@@ -254,13 +254,27 @@ func (c *IntegrityChecker) FindInvalidRows(primaryPairs []kv.Pair) error {
 		if len(c.Violations) > violationCount {
 			continue
 		}
-		if err = c.evaluateGenerated(c.state, slices.Clone(row)); err == nil {
+		if err = c.findWrongGeneratedValues(pair.Key, row); err == nil {
 			err = c.checkConstraints(c.state, row, true)
 		}
 		if isRowError(err) {
 			c.addViolation(pair.Key, "violates a constraint: %v", err)
 		} else if err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// findWrongGeneratedValues finds the values that were written after a lost DROP EXPRESSION.
+func (c *IntegrityChecker) findWrongGeneratedValues(primaryKey []byte, row []types.Value) error {
+	expected := slices.Clone(row)
+	if err := c.evaluateGenerated(c.state, expected); err != nil {
+		return err
+	}
+	for ordinal, column := range c.table.Columns {
+		if column.Generated != "" && formatValue(c.state, column.Type, row[ordinal]) != formatValue(c.state, column.Type, expected[ordinal]) {
+			c.addViolation(primaryKey, `differs from the expression of generated column "%s"`, column.Name)
 		}
 	}
 	return nil

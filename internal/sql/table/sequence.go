@@ -1,7 +1,6 @@
 package table
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -43,9 +42,7 @@ const (
 	isCalledColumn   kv.ColumnID = 2
 	runColumn        kv.ColumnID = 3
 	generationColumn kv.ColumnID = 1
-	// lostAfterColumn is the timestamp after which a recovery of the global group may have lost reservations. The next
-	// setval removes it.
-	lostAfterColumn kv.ColumnID = 2
+	// A generation row of release 0.3.0 can have column 2.
 )
 
 // Sequences hands out a node's sequence values. It is safe for concurrent use.
@@ -234,74 +231,30 @@ func EndRun(ctx context.Context, txn kv.Txn, sequence *schema.Sequence) error {
 	if err != nil {
 		return err
 	}
-	lostAfter, err := readLostAfter(ctx, txn, sequence)
-	if err != nil {
-		return err
-	}
-	return startGeneration(ctx, txn, sequence, SequencePosition{lastValue, isCalled}, lostAfter)
+	return startGeneration(ctx, txn, sequence, SequencePosition{lastValue, isCalled})
 }
 
-// readLostAfter returns lostAfterColumn, or zero.
-func readLostAfter(ctx context.Context, txn kv.Txn, sequence *schema.Sequence) (hlc.Timestamp, error) {
-	row, err := GetRow(ctx, txn, GetGenerationKey(sequence), kv.NoLock)
-	lostAfter, _ := row.GetInt(lostAfterColumn)
-	return hlc.Timestamp(lostAfter), err
-}
-
-// SkipLostValues is EndRun, but also skips the values that reservations in the lost part of the global log may have
-// had. That part follows completeThrough, which is zero if it is unknown.
-func SkipLostValues(ctx context.Context, txn kv.Txn, sequence *schema.Sequence, completeThrough hlc.Timestamp) error {
+// SkipLostValues is EndRun, but also skips the values that reservations in the lost part of the global log may have had.
+func SkipLostValues(ctx context.Context, txn kv.Txn, sequence *schema.Sequence) error {
 	lastValue, isCalled, err := ReadSequenceState(ctx, txn, sequence, kv.NoLock)
 	if err != nil {
 		return err
 	}
-	lostAfter, err := readLostAfter(ctx, txn, sequence)
-	if err != nil {
-		return err
-	}
-	return skipValuesAfter(ctx, txn, sequence, SequencePosition{lastValue, isCalled}, cmp.Or(lostAfter, completeThrough, 1))
-}
-
-// SkipValuesThrough is SkipLostValues from reserved, the position at timestamp. It does nothing unless that is ahead of
-// the stored one, the global log has lost timestamp, and no setval or RESTART has followed the recovery of that log.
-func SkipValuesThrough(
-	ctx context.Context, txn kv.Txn, sequence *schema.Sequence, reserved SequencePosition, timestamp hlc.Timestamp,
-) error {
-	lastValue, _, err := ReadSequenceState(ctx, txn, sequence, kv.LockWait)
-	reserved.LastValue = min(max(reserved.LastValue, sequence.Minimum), sequence.Maximum)
-	if err != nil || cmp.Compare(reserved.LastValue, lastValue) != cmp.Compare(sequence.Increment, 0) {
-		return err
-	}
-	lostAfter, err := readLostAfter(ctx, txn, sequence)
-	if err != nil || lostAfter == 0 || timestamp <= lostAfter {
-		return err
-	}
-	return skipValuesAfter(ctx, txn, sequence, reserved, lostAfter)
-}
-
-func skipValuesAfter(
-	ctx context.Context, txn kv.Txn, sequence *schema.Sequence, position SequencePosition, lostAfter hlc.Timestamp,
-) error {
-	if lastValue := position.LastValue; sequence.Minimum <= lastValue && lastValue <= sequence.Maximum {
+	if sequence.Minimum <= lastValue && lastValue <= sequence.Maximum {
 		stepCount := maxSkippedDistance / sequence.Increment
 		stepCount = min(max(stepCount, -stepCount), int64(countSteps(sequence, lastValue)/skippedRangeDivisor))
-		position.LastValue += stepCount * sequence.Increment
+		lastValue += stepCount * sequence.Increment
 	}
-	return startGeneration(ctx, txn, sequence, position, lostAfter)
+	return startGeneration(ctx, txn, sequence, SequencePosition{lastValue, isCalled})
 }
 
-// startGeneration is WriteSequenceState, but also revokes the reserved values, and replaces lostAfterColumn.
-func startGeneration(
-	ctx context.Context, txn kv.Txn, sequence *schema.Sequence, position SequencePosition, lostAfter hlc.Timestamp,
-) error {
+// startGeneration is WriteSequenceState, but also revokes the reserved values.
+func startGeneration(ctx context.Context, txn kv.Txn, sequence *schema.Sequence, position SequencePosition) error {
 	generation, err := readGeneration(ctx, txn, sequence)
 	if err != nil {
 		return err
 	}
 	row := kv.NewRow(nil).AppendInt(generationColumn, generation+1)
-	if lostAfter != 0 {
-		row = row.AppendInt(lostAfterColumn, int64(lostAfter))
-	}
 	if err := txn.Put(GetGenerationKey(sequence), row, kv.AllColumns); err != nil {
 		return err
 	}
@@ -524,6 +477,6 @@ func (s *Sequences) SetValueIf(
 		if err != nil || !canReplace(SequencePosition{lastValue, isCalled}) {
 			return err
 		}
-		return startGeneration(ctx, txn, relation.Sequence, position, 0)
+		return startGeneration(ctx, txn, relation.Sequence, position)
 	})
 }

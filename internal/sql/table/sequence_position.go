@@ -71,9 +71,9 @@ func (p SequencePosition) CheckBounds(relation *schema.Table) error {
 }
 
 // ReplacePosition moves the sequence relation from expected to position in txn, and revokes its reserved values.
-// It fails with 40001 if the sequence is not at expected. isAssigned is set if position follows from a setval.
+// It fails with 40001 if the sequence is not at expected.
 func ReplacePosition(
-	ctx context.Context, txn kv.Txn, relation *schema.Table, expected, position SequencePosition, isAssigned bool,
+	ctx context.Context, txn kv.Txn, relation *schema.Table, expected, position SequencePosition,
 ) error {
 	lastValue, isCalled, err := ReadSequenceState(ctx, txn, relation.Sequence, kv.LockWait)
 	if err != nil {
@@ -83,14 +83,7 @@ func ReplacePosition(
 		return pgerror.New(pgerrcode.SerializationFailure,
 			`could not serialize access due to a concurrent use of the altered sequence "%s"`, relation.Name)
 	}
-	lostAfter, err := readLostAfter(ctx, txn, relation.Sequence)
-	if err != nil {
-		return err
-	}
-	if isAssigned {
-		lostAfter = 0
-	}
-	return startGeneration(ctx, txn, relation.Sequence, position, lostAfter)
+	return startGeneration(ctx, txn, relation.Sequence, position)
 }
 
 // TryAbandonBlocks reports whether draws are the only values of sequence that anyone has drawn or can draw between

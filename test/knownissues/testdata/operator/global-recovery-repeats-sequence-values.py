@@ -33,7 +33,7 @@ def reproduce(binary, directory):
                 node.start()
             time.sleep(3)
         recover = ("region", "recover", "--accept-data-loss", "--url", west.url)
-        print(cluster.run_command(*recover, "global", check=True).stdout)
+        print(cluster.run_command(*recover, "global", "--destroyed", "us-east", check=True).stdout)
         repeated_count = len(set(earlier_values) & set(west.run_sql(DRAW)))
         return repeated_count > 0, f"{repeated_count} of 3000 values are repeated"
 

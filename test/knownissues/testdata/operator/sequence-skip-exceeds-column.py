@@ -27,7 +27,7 @@ def reproduce(binary: str, directory: str) -> tuple[bool, str]:
         for node in nodes[:3]:
             node.stop()
             shutil.rmtree(node.data_directory)
-        cluster.run_command("region", "recover", "global", "--accept-data-loss", "--url", west.url, check=True)
+        cluster.run_command("region", "recover", "global", "--destroyed", "us-east", "--accept-data-loss", "--url", west.url, check=True)
         try:
             return False, f"the second row has the id {west.run_sql(INSERT)[0][0]}"
         except psycopg.errors.NumericValueOutOfRange as error:

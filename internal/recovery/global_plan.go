@@ -1,0 +1,96 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/topology"
+)
+
+// leadTimeBound exceeds the time by which the closed timestamp of a global entry lies ahead of its proposal.
+const leadTimeBound = time.Second
+
+// GlobalPlan is what the recovery of the global group keeps.
+type GlobalPlan struct {
+	// Source has no Node if the group has a leader.
+	Source
+	// ExcludedNodes can rejoin only with an empty disk.
+	ExcludedNodes []kv.NodeID
+	// UnnamedRegions have no reachable node, and are not among the destroyed ones.
+	UnnamedRegions []kv.RegionID
+	// IntactRegions have only reachable nodes, and are among the destroyed ones.
+	IntactRegions []kv.RegionID
+	// DoubtfulRegions have both reachable and excluded nodes, and writes for which the latter may have used lost entries.
+	DoubtfulRegions []kv.RegionID
+
+	nodes            survey
+	destroyedRegions []kv.RegionID
+}
+
+// PlanGlobal changes nothing.
+func (s *Service) PlanGlobal(ctx context.Context, destroyedRegions []kv.RegionID) (*GlobalPlan, error) {
+	nodes, lost, err := s.surveyUntilLed(ctx, []kv.GroupID{kv.GlobalGroup})
+	if err != nil {
+		return nil, err
+	}
+	if !slices.Contains(nodes.listIDs(), s.Host.Node) {
+		return nil, errors.New("an earlier recovery has excluded the node of this connection; connect to another")
+	}
+	plan := &GlobalPlan{ExcludedNodes: s.listAbsent(nodes), nodes: nodes, destroyedRegions: destroyedRegions}
+	if len(lost) > 0 || !nodes.findNewestRecords().Fence.IsLifted() {
+		if plan.Source = nodes.describeBestReplica(kv.GlobalGroup); plan.Node == 0 {
+			return nil, errors.New("no reachable node has a copy of the global group; restore a backup")
+		}
+		plan.classifyRegions(s.Registry.Get())
+	}
+	return plan, nil
+}
+
+// classifyRegions relies on X4: a reachable node has used no entry that the source lacks.
+func (p *GlobalPlan) classifyRegions(view *topology.Topology) {
+	for _, region := range view.ListRegions() {
+		isInRegion := func(node kv.NodeID) bool { return view.Nodes[node].Region == region }
+		isReachable, isDestroyed := slices.ContainsFunc(p.nodes.listIDs(), isInRegion), slices.Contains(p.destroyedRegions, region)
+		switch isIntact := !slices.ContainsFunc(p.ExcludedNodes, isInRegion); {
+		case isIntact && isReachable && isDestroyed:
+			p.IntactRegions = append(p.IntactRegions, region)
+		case isIntact:
+		case !isReachable && !isDestroyed:
+			p.UnnamedRegions = append(p.UnnamedRegions, region)
+		case isReachable && p.nodes.findLastWrite(view, region) > p.CompleteThrough.Add(-leadTimeBound):
+			p.DoubtfulRegions = append(p.DoubtfulRegions, region)
+		}
+	}
+}
+
+// listDestroyedGroups returns the groups of the destroyed regions, and those of them that have a quorum. Without a fence,
+// those would accept commits that their region's recovery discards.
+func (p *GlobalPlan) listDestroyedGroups(view *topology.Topology) (destroyed, running []kv.GroupID) {
+	for _, group := range view.ListGroups() {
+		if !slices.Contains(p.destroyedRegions, group.Partition.Home) {
+			continue
+		}
+		destroyed = append(destroyed, group.ID)
+		if group.HasQuorum(func(node kv.NodeID) bool { return p.nodes.findNode(node) != nil }) {
+			running = append(running, group.ID)
+		}
+	}
+	return destroyed, running
+}
+
+// findLastWrite returns a timestamp at or above every write in the surviving logs of region.
+func (nodes survey) findLastWrite(view *topology.Topology, region kv.RegionID) (last hlc.Timestamp) {
+	for _, group := range listGroups(view, region, false) {
+		if !nodes.hasLeader(group, hlc.MaxTimestamp) {
+			return hlc.MaxTimestamp // Its voters and witnesses can have entries that no replica has applied.
+		}
+		for _, node := range nodes {
+			last = max(last, node.Replicas[group].LastWrite)
+		}
+	}
+	return last
+}

@@ -1,0 +1,60 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"regionsql/internal/base/ctxtime"
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/topology"
+)
+
+// waitForExport lets the targets of moves survive a second loss of the region before the old copies are deleted. It
+// gives up after much longer than fillDuration, which fails the recovery unless the region enforces no loss (X6).
+func (s *Service) waitForExport(
+	ctx context.Context, plan *RegionPlan, moves map[kv.GroupID]topology.Move, fillDuration time.Duration,
+) error {
+	filledAt, deadline := s.Host.Clock.Now(), time.Now().Add(stepTimeout+2*fillDuration)
+	var pending []kv.GroupID
+	for _, planned := range moves {
+		pending = append(pending, planned.Target)
+	}
+	for {
+		view := s.Registry.Get()
+		nodes := s.surveyNodes(ctx, slices.DeleteFunc(view.ListNodes(), func(node *topology.Node) bool {
+			return node.Region == plan.Region || plan.isUnreachable(node.ID)
+		}))
+		pending = slices.DeleteFunc(pending, func(id kv.GroupID) bool { return nodes.isExported(view, view.Groups[id], filledAt) })
+		switch {
+		case len(pending) == 0:
+			return nil
+		case time.Now().Before(deadline):
+		case view.GetExportPolicy(plan.Region).EnforcedLosses == 0:
+			plan.HasUnexportedRows = true
+			return nil
+		default:
+			return fmt.Errorf("the witnesses and standbys of the new groups %v have not received the recovered rows", pending)
+		}
+		if err := ctxtime.Sleep(ctx, surveyInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// isExported reports whether nodes can replay group through timestamp, and have its witnesses in as many regions as its
+// home enforces, or else in all that have one.
+func (nodes survey) isExported(view *topology.Topology, group *topology.Group, timestamp hlc.Timestamp) bool {
+	listedRegions, syncedRegions := map[kv.RegionID]bool{}, map[kv.RegionID]bool{}
+	for _, witness := range group.Witnesses {
+		listedRegions[view.Nodes[witness].Region] = true
+		if node := nodes.findNode(witness); node != nil && node.getWitnessedClosed(group.ID) >= timestamp {
+			syncedRegions[view.Nodes[witness].Region] = true
+		}
+	}
+	requiredCount := min(max(view.GetExportPolicy(group.Partition.Home).EnforcedLosses, 1), len(listedRegions))
+	return requiredCount == 0 ||
+		len(syncedRegions) >= requiredCount && nodes.findReplay(group, nodes.findWitnessedClosed(group.ID)).Kind != NoSource
+}

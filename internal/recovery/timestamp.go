@@ -1,0 +1,186 @@
+package recovery
+
+import (
+	"fmt"
+	"slices"
+
+	"regionsql/internal/hlc"
+	"regionsql/internal/kv"
+	"regionsql/internal/kv/frontier"
+	"regionsql/internal/topology"
+)
+
+// This file chooses the recovery timestamp T and checks it, without any I/O.
+
+// exportState is what the global log has of a region's export.
+type exportState struct {
+	frontier.Region
+	view *topology.Topology
+	// emptyThrough is frontier.State.EmptyThrough.
+	emptyThrough map[kv.GroupID]hlc.Timestamp
+	// isDestroyed is set if a recovery of the global group has given up the region, whose logs may then have used lost
+	// global entries above Frontier.
+	isDestroyed bool
+}
+
+func newExportState(exports *frontier.State, view *topology.Topology, region kv.RegionID) exportState {
+	isInRegion := func(id kv.GroupID) bool { return view.Groups[id] != nil && view.Groups[id].Partition.Home == region }
+	return exportState{exports.Regions[region], view, exports.EmptyThrough, slices.ContainsFunc(exports.LostGroups, isInRegion)}
+}
+
+// getRequired returns the timestamp through which global entries depend on group. Those after its recovery point do not.
+func (e exportState) getRequired(group kv.GroupID) hlc.Timestamp {
+	if point := e.view.FindRecoveryPoint(group); point != nil {
+		return point.Required
+	}
+	return e.Required
+}
+
+// getLimit returns the highest T for group. A region that enforces no loss can have Required above Frontier, and both
+// precede every lost global entry. A run that accepted partial transactions can have stored a T below Required.
+func (e exportState) getLimit(group kv.GroupID) hlc.Timestamp {
+	if point := e.view.FindRecoveryPoint(group); point != nil && (e.isDestroyed || point.Timestamp >= max(point.Required, 1)) {
+		return max(point.Timestamp, point.Required)
+	}
+	if e.isDestroyed {
+		return max(e.Frontier, e.Required)
+	}
+	return hlc.MaxTimestamp
+}
+
+// FormatTimestamp is the format of all timestamps in the output of a recovery.
+func FormatTimestamp(timestamp hlc.Timestamp) string {
+	return timestamp.Time().UTC().Format("2006-01-02T15:04:05.000000Z")
+}
+
+// chooseTimestamp sets Timestamp, Sources and Refusals.
+func (p *RegionPlan) chooseTimestamp(export exportState) {
+	p.Sources, p.Refusals = map[kv.GroupID]Source{}, nil
+	var exported []*topology.Group
+	for _, id := range p.groups {
+		group := export.view.Groups[id]
+		p.Sources[id] = p.nodes.findLongestSource(group)
+		switch group.ExportState {
+		case topology.AwaitingExport:
+			p.Sources[id] = Source{Kind: EmptyGroup, CompleteThrough: hlc.MaxTimestamp}
+		case topology.Exported:
+			exported = append(exported, group)
+		}
+	}
+	if p.IsWholeRegion && len(exported) > 0 {
+		p.chooseCommonTimestamp(exported, export)
+		return
+	}
+	p.Timestamp = hlc.MaxTimestamp
+	for _, group := range exported {
+		p.limitTimestamp(export, group.ID, p.Sources[group.ID].CompleteThrough, export.getRequired(group.ID))
+	}
+}
+
+// limitTimestamp lowers Timestamp to the end of the log of group, and refuses the plan if that precedes required.
+func (p *RegionPlan) limitTimestamp(export exportState, group kv.GroupID, logEnd, required hlc.Timestamp) {
+	end, point := max(logEnd, export.emptyThrough[group]), export.view.FindRecoveryPoint(group)
+	p.Timestamp = min(p.Timestamp, end)
+	switch {
+	case logEnd == 0 && end < max(required, 1):
+		p.addRefusal("no reachable witness has the log of group %d", group)
+	case end < required:
+		p.addRefusal("the log of group %d ends at %s, but global commits depend on the region through %s",
+			group, FormatTimestamp(end), FormatTimestamp(required))
+	case point != nil && end < point.Timestamp:
+		p.addRefusal("the log of group %d ends at %s, but an earlier run has chosen %s",
+			group, FormatTimestamp(end), FormatTimestamp(point.Timestamp))
+	}
+}
+
+// chooseCommonTimestamp replaces the sources of groups by their states at one timestamp, unless it refuses.
+func (p *RegionPlan) chooseCommonTimestamp(groups []*topology.Group, export exportState) {
+	limit, required := hlc.MaxTimestamp, hlc.Timestamp(0)
+	for _, group := range groups {
+		limit, required = min(limit, export.getLimit(group.ID)), max(required, export.getRequired(group.ID))
+	}
+	limit = max(limit, required)
+	p.Timestamp = limit
+	for _, group := range groups {
+		p.limitTimestamp(export, group.ID, p.nodes.findWitnessedClosed(group.ID), required)
+	}
+	if limit == 0 {
+		p.addRefusal("the global log has no frontier of the region")
+	}
+	hasLogs := len(p.Refusals) == 0
+	for _, group := range groups {
+		if hasLogs && p.findExactSource(group, export, p.Timestamp).Kind == NoSource {
+			p.addRefusal("no reachable node has a checkpoint of group %d at or before %s with a contiguous log",
+				group.ID, FormatTimestamp(p.Timestamp))
+		}
+	}
+	// After a refusal each group keeps as much as it can.
+	if len(p.Refusals) == 0 {
+		limit = p.Timestamp
+	}
+	for _, group := range groups {
+		if source := p.findExactSource(group, export, limit); source.Kind != NoSource && limit != 0 {
+			p.Sources[group.ID] = source
+		}
+	}
+}
+
+func (p *RegionPlan) findExactSource(group *topology.Group, export exportState, timestamp hlc.Timestamp) Source {
+	if timestamp <= export.emptyThrough[group.ID] {
+		return Source{Kind: EmptyGroup, CompleteThrough: timestamp}
+	}
+	return p.nodes.findReplay(group, timestamp)
+}
+
+func (p *RegionPlan) addRefusal(format string, arguments ...any) {
+	p.Refusals = append(p.Refusals, fmt.Sprintf(format, arguments...))
+}
+
+// findZeroLossDoubt returns ZeroLossDoubt. Witnesses in EnforcedLosses regions have synced an acknowledged commit, so
+// the logs of fewer regions may be missing.
+func (p *RegionPlan) findZeroLossDoubt(export exportState) string {
+	view := export.view
+	lossCount := view.GetExportPolicy(p.Region).EnforcedLosses
+	switch {
+	case len(p.Refusals) > 0:
+		return "transactions cannot be kept whole"
+	case export.isDestroyed:
+		return "the global group was lost too"
+	case lossCount == 0:
+		return "the region tolerates no loss"
+	}
+	for _, id := range p.groups {
+		if view.Groups[id].ExportState != topology.Exported {
+			continue
+		}
+		if view.FindRecoveryPoint(id) == nil && p.Timestamp < export.Frontier {
+			return "a witness has lost entries that it had reported"
+		}
+		missingRegions := map[kv.RegionID]bool{}
+		for _, witness := range view.Groups[id].Witnesses {
+			node, region := p.nodes.findNode(witness), view.Nodes[witness].Region
+			isLost := slices.ContainsFunc(p.OtherRegions, func(other *RegionPlan) bool { return other.Region == region })
+			if node == nil && !isLost {
+				return fmt.Sprintf("node %d, a witness of group %d, does not answer", witness, id)
+			}
+			// The replacement of a lost node copies its log from the other witnesses.
+			if isLost || node.getWitnessedClosed(id) == 0 || p.wasRecoveredSince(view, region) {
+				missingRegions[region] = true
+			}
+			if len(missingRegions) >= lossCount {
+				return fmt.Sprintf("node %d may have lost its log of group %d", witness, id)
+			}
+		}
+	}
+	return ""
+}
+
+// wasRecoveredSince reports whether region has been recovered from a loss that may have followed that of p.Region.
+func (p *RegionPlan) wasRecoveredSince(view *topology.Topology, region kv.RegionID) bool {
+	for id, group := range view.Groups {
+		if group.Partition.Home == region && view.GetFence(id).Time > p.Timestamp {
+			return true
+		}
+	}
+	return false
+}
