@@ -171,19 +171,19 @@ func TestOnlyOwnersAndSuperusersManageAJob(t *testing.T) {
 		id := servertest.QueryValue[int64](t, owner, "SELECT job_id "+selectJob)
 		runCommand := func(connection *pgx.Conn, command string, id int64, expectedCode string) {
 			t.Helper()
-			expectCode(t, startStatement(connection, fmt.Sprintf("SELECT regionsql.%s_job(%d)", command, id)), expectedCode)
+			expectCode(t, startStatement(connection, fmt.Sprintf("SELECT %s(%d)", command, id)), expectedCode)
 		}
 		servertest.WaitUntilTrue(t, other, 0, "SELECT count(*) = 0 FROM regionsql.jobs")
-		for _, command := range []string{"pause", "resume", "cancel"} {
+		for _, command := range []string{"regionsql.pause_job", "regionsql.resume_job", "regionsql.cancel_job"} {
 			runCommand(other, command, id, pgerrcode.InsufficientPrivilege)
 			runCommand(owner, command, -1, pgerrcode.UndefinedObject)
 		}
-		runCommand(owner, "pause", id, "")
+		runCommand(owner, "regionsql.pause_job", id, "")
 		time.Sleep(20 * time.Second)
 		c.waitForJob(owner, 0, "state = 'paused' AND rows_per_second = 0")
-		runCommand(c.Connect(3), "resume", id, "")
+		runCommand(c.Connect(3), "regionsql.resume_job", id, "")
 		expectCode(t, outcome, "")
-		runCommand(owner, "cancel", id, pgerrcode.ObjectNotInPrerequisiteState)
+		runCommand(owner, "regionsql.cancel_job", id, pgerrcode.ObjectNotInPrerequisiteState)
 		c.checkIndex(owner)
 	})
 }
