@@ -151,6 +151,9 @@ func (n *instance) admitNode(started *nodeDescription) (codec.Message, error) {
 		if err := running.checkSchemaReadable(ctx); err != nil {
 			return err
 		}
+		if err := n.checkOIDNumberingKnown(ctx, running, started); err != nil {
+			return err
+		}
 		if err := checkSameFence(started, self.registry.Get().GetGlobalFence()); err != nil {
 			return err
 		}

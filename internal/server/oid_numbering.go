@@ -91,6 +91,22 @@ func (n *instance) adoptOIDNumbering(engine *sql.Engine) {
 	})
 }
 
+// checkOIDNumberingKnown makes a node with an empty directory wait until the catalog has the numbering of an upgraded
+// cluster. Without that record it would use the newest one.
+func (n *instance) checkOIDNumberingKnown(ctx context.Context, running *layers, started *nodeDescription) error {
+	if started.node != 0 || n.upgradeOrigin.numbering == 0 {
+		return nil
+	}
+	transaction := running.gateway.NewSession().Begin(kv.TxnOptions{ReadOnly: true})
+	defer transaction.Rollback()
+	transaction.BeginStatement(kv.StatementOptions{UnavailableTimeout: readinessReadTimeout})
+	catalog, err := new(schema.Cache).GetCatalog(ctx, transaction)
+	if err == nil && catalog.GetOIDNumbering() == 0 {
+		return errors.New("the upgraded cluster has not yet recorded its OID numbering")
+	}
+	return err
+}
+
 // fetchOIDNumbering asks the global voters. The result is final if a majority has an origin, or all have answered.
 func (n *instance) fetchOIDNumbering() (numbering schema.OIDNumbering, isFinal bool) {
 	eventloop.Detach()

@@ -403,6 +403,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [A waiting direct commit keeps its locks after a recovery](waiting-commit-keeps-locks-after-recovery.md) | Open |
 | [The first recovery of two lost regions does not count partial commits of the global log](first-plan-omits-partial-commits.md) | Open |
 | [`IN` evaluated a volatile row for an item that a constant excludes](row-in-draws-extra-value.md) | Constant operands of `AND` and `OR` run first |
+| [The remaining cases of lost data and wrong answers in SQL](inventory-of-remaining-cases.md) | An inventory of the remainders in these entries, and of further leads |
 | [Wrong assumptions about the protocol and the grammar](protocol-and-grammar-mismatches.md) | `Execute` without `Sync`, half-closed sockets, and the syntax of version 17 |
 | [The catalog misreported extensions and operator classes](catalog-misreported-extensions-and-classes.md) | `default_ops`, an empty `pg_extension`, and pgcrypto without functions |
 | [Some `COPY` output did not load back](copy-output-did-not-load-back.md) | The NULL string, the end marker, and U+FEFF from other writers |

@@ -8,9 +8,9 @@ Found by a model comparing cursors with PostgreSQL 15. After `SET TimeZone`, a `
 A model testing it got a false `40001` in a read-only block that had read one row which another session then updated, even for a query that only calls `now()`. That is plain use, so it was undone.
 
 **Fix.** The cursor still reads ahead, but buffers the inputs of each output that follows a setting: its columns and subquery results. `exec.DeferredOutputs` computes the output at the fetch,
-or at the commit for `WITH HOLD`. That reads no table, so it needs no fixed snapshot.
+or at the commit for `WITH HOLD`. That reads no table, so it needs no fixed snapshot. `set_config` is deferred too: it used to run for rows that were never fetched.
 
 **What is unspecified.** In PostgreSQL the time of an evaluation follows the plan: below a sort it computed all casts at the first `FETCH`, and in a plain scan at each.
-Here a condition, a subquery, an arm of `UNION`, and a select list that has a call such as `set_config` can still run before their fetch. `docs/sessions.md` says so.
+Here a condition, an output with a subquery, an arm of `UNION`, and a select list with a call such as `pg_sleep` can still run before their fetch. `docs/sessions.md` says so.
 
 **Test.** `TestScripts/postgres/cursor_settings`, recorded from PostgreSQL 15.

@@ -14,5 +14,5 @@ Found by a model testing dumps. Both pipelines of `docs/clients.md` stopped with
 **Cost.** The schema need not exist. A node of an earlier version cannot evaluate a qualified call in a default or view.
 
 **Remainder.** PostgreSQL 15 has no equivalent of `uuidv7()`.
-A call directly in a `ROWS FROM` of several functions keeps its name, so PostgreSQL needs the extension for that view.
+A call directly in a `ROWS FROM` of several functions keeps its name, so PostgreSQL needs the extension for that view, which [dumps now include](catalog-misreported-extensions-and-classes.md).
 A model testing this fix found that renaming it renamed the view's column (`TestDumpedViewKeepsColumnNamesOfRowsFrom`).

@@ -8,6 +8,6 @@ Found by a model comparing catalogs with PostgreSQL 15. With the enums `en` and 
 
 **Elsewhere.** `information_schema.columns.udt_name` and casts use the same name.
 
-**Difference.** PostgreSQL keeps the longer name after the other enum is dropped. Names that are truncated to 63 bytes can still be equal here.
+**Difference.** PostgreSQL keeps the longer name after the other enum is dropped. Names that are truncated to 63 bytes were [made distinct later](inventory-of-remaining-cases.md).
 
 **Cost.** Up to 63 map lookups for each such name, not measured. **Test.** `enum_array_names.sql`, recorded from PostgreSQL 15.

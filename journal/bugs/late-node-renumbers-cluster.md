@@ -13,6 +13,7 @@ the global voters before it uses a catalog. The highest term in a majority wins,
 
 **Cost.** A method between nodes, one more read of the log at an upgrade, and a round trip before the first statement. Without a majority, each login asks again, for up to a second.
 
-**What remains.** A node that joins with an empty directory uses the newest numbering in the moments until an upgraded one has recorded the cluster's.
+**Later.** A node that joined with an empty directory used the newest numbering until an upgraded one had recorded the cluster's. Its admission now waits for that record.
+Eighteen natural timings did not show the bug; `TestNodeThatJoinsDuringAnUpgradeKeepsBuiltInOIDs` delays the record. Letting every node ask the voters was rejected: new clusters record nothing, so a cut-off node would ask at each login.
 
 **Tests.** `TestUpgradeRecordsFixedNumbering`, `TestUpgradeKeepsTheNumberingOfTheReleaseThatServedLast`.

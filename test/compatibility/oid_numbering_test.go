@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"regionsql/internal/kv"
+	"regionsql/internal/server"
 	"regionsql/internal/server/servertest"
 	"regionsql/internal/sql/backup"
 	"regionsql/internal/sql/schema"
@@ -129,4 +130,30 @@ func TestUpgradeKeepsTheNumberingOfTheReleaseThatServedLast(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Node 1 cannot record its numbering until node 3 has confirmed it.
+func TestNodeThatJoinsDuringAnUpgradeKeepsBuiltInOIDs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := servertest.Start(t, servertest.Options{
+			Regions: []string{"us-east"},
+			Configure: func(id kv.NodeID, config *server.Config) {
+				if id > 3 {
+					config.JoinAddresses = config.JoinAddresses[:1]
+				}
+			},
+		})
+		cluster.Kill(1, 2, 3)
+		setFormatVersion(t, cluster, 1, 2)
+		setFormatVersion(t, cluster, 3, 2)
+		cluster.Isolate(3)
+		cluster.Restart(1, 2, 3)
+		joiner := cluster.StartNode("us-east")
+		defer time.AfterFunc(15*time.Second, cluster.Network.Heal).Stop()
+		cluster.WaitUntilReady(joiner)
+		oid := servertest.QueryValue[int](t, cluster.Connect(joiner), "SELECT 'pg_settings'::regclass::oid::int")
+		if expected := releaseOIDs["0.2.0"][0]; oid != expected {
+			t.Errorf("pg_settings has OID %d on the new node, expected %d", oid, expected)
+		}
+	})
 }
