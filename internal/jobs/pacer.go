@@ -12,11 +12,23 @@ import (
 	"regionsql/internal/base/ctxtime"
 )
 
+// All jobs yield by one rule: on a node that serves clients, two batches run at a time, and each first pauses for ten
+// times as long as a request now waits for a processor. journal/design/jobs.md has the alternatives.
 const (
-	slotCount       = 2
+	// A batch takes one of slotCount slots, or busySlotCount of them on a node that serves clients.
+	slotCount     = 8
+	busySlotCount = slotCount / 2
+	// A batch that outlasts maxSlotDuration is waiting for a lock or for another region, and returns its slots.
 	maxSlotDuration = 10 * time.Millisecond
 	pauseFactor     = 10
-	maxPause        = 100 * time.Millisecond
+	// maxPause lets a job end on a saturated node.
+	maxPause = 100 * time.Millisecond
+
+	// A node serves clients for busyDuration after each loadWindow with minRequestsPerSecond. Monitoring stays below that.
+	minRequestsPerSecond = 50
+	loadWindow           = 200 * time.Millisecond
+	busyDuration         = 5 * time.Second
+
 	// maxRunningBytes bounds the rows of a node's batches, each of which holds several copies of them. A batch counts
 	// as at least minBatchBytes.
 	maxRunningBytes = 16 << 20
@@ -25,13 +37,23 @@ const (
 
 // pacer admits the batches of all jobs on one node.
 type pacer struct {
-	measureQueueDelay   func() time.Duration
+	measureQueueDelay func() time.Duration
+	// countClientRequests may be nil.
+	countClientRequests func() uint64
 	pauses              prometheus.Counter
 	slots, runningBytes *semaphore.Weighted
+
+	// mutex guards the following fields. requestCount is the result of countClientRequests at windowStart.
+	mutex                  sync.Mutex
+	requestCount           uint64
+	windowStart, busyUntil time.Time
 }
 
-func newPacer(measureQueueDelay func() time.Duration, pauses prometheus.Counter) *pacer {
-	return &pacer{measureQueueDelay, pauses, semaphore.NewWeighted(slotCount), semaphore.NewWeighted(maxRunningBytes)}
+func (r *Registry) newPacer() *pacer {
+	return &pacer{
+		measureQueueDelay: r.measureQueueDelay, countClientRequests: r.config.CountClientRequests, pauses: r.metrics.pauses,
+		slots: semaphore.NewWeighted(slotCount), runningBytes: semaphore.NewWeighted(maxRunningBytes),
+	}
 }
 
 func (r *Registry) measureQueueDelay() time.Duration {
@@ -41,24 +63,58 @@ func (r *Registry) measureQueueDelay() time.Duration {
 	return admission.MeasureQueueDelay(r.config.Router.Transport.GetScheduler())
 }
 
+// servesClients is also true during the first loadWindow after a period without batches.
+func (p *pacer) servesClients() bool {
+	if p.countClientRequests == nil {
+		return false
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	if elapsed := now.Sub(p.windowStart); elapsed >= loadWindow {
+		requestCount := p.countClientRequests()
+		if elapsed > busyDuration {
+			p.busyUntil = now.Add(loadWindow)
+		} else if float64(requestCount)-float64(p.requestCount) >= minRequestsPerSecond*elapsed.Seconds() {
+			p.busyUntil = now.Add(busyDuration)
+		}
+		p.requestCount, p.windowStart = requestCount, now
+	}
+	return now.Before(p.busyUntil)
+}
+
 // admitBatch waits until a batch of byteCount bytes may start. The caller calls release when it has ended.
 func (p *pacer) admitBatch(ctx context.Context, byteCount int) (release func(), err error) {
 	weight := int64(min(max(byteCount, minBatchBytes), maxRunningBytes))
 	if p.runningBytes.Acquire(ctx, weight) != nil {
 		return nil, context.Cause(ctx)
 	}
-	if p.slots.Acquire(ctx, 1) != nil {
+	releaseSlots, err := p.acquireSlots(ctx)
+	if err != nil {
 		p.runningBytes.Release(weight)
-		return nil, context.Cause(ctx)
+		return nil, err
 	}
-	pause := min(pauseFactor*p.measureQueueDelay(), maxPause)
-	p.pauses.Add(pause.Seconds())
-	_ = ctxtime.Sleep(ctx, pause) // The batch notices a cancellation.
-	releaseSlot := sync.OnceFunc(func() { p.slots.Release(1) })
-	timer := time.AfterFunc(maxSlotDuration, releaseSlot)
+	timer := time.AfterFunc(maxSlotDuration, releaseSlots)
 	return func() {
 		timer.Stop()
-		releaseSlot()
+		releaseSlots()
 		p.runningBytes.Release(weight)
 	}, nil
+}
+
+// acquireSlots includes the pause. release may be called more than once.
+func (p *pacer) acquireSlots(ctx context.Context) (release func(), err error) {
+	count, servesClients := int64(1), p.servesClients()
+	if servesClients {
+		count = busySlotCount
+	}
+	if p.slots.Acquire(ctx, count) != nil {
+		return nil, context.Cause(ctx)
+	}
+	if servesClients {
+		pause := min(pauseFactor*p.measureQueueDelay(), maxPause)
+		p.pauses.Add(pause.Seconds())
+		_ = ctxtime.Sleep(ctx, pause) // The batch notices a cancellation.
+	}
+	return sync.OnceFunc(func() { p.slots.Release(count) }), nil
 }

@@ -65,6 +65,8 @@ type Config struct {
 	Router  *router.Router
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
+	// CountClientRequests returns how many requests of clients the node has served so far. Without it jobs never yield.
+	CountClientRequests func() uint64
 	// EstimateBytes returns the size of the rows in spans, from a sample that it reads with scan.
 	EstimateBytes func(spans []kv.Span, scan func([]kv.Scan) error) (int64, error)
 }
@@ -99,7 +101,7 @@ func NewRegistry(config Config) *Registry {
 		metrics: newMetrics(config.Metrics),
 	}
 	r.ctx, r.cancel = context.WithCancelCause(context.Background())
-	r.pacer = newPacer(r.measureQueueDelay, r.metrics.pauses)
+	r.pacer = r.newPacer()
 	if config.Router != nil {
 		r.node = config.Router.Node
 		config.Router.Transport.Handle(protocol.MethodWakeCoordinator, func(transport.Request) { r.wakeLoops() })

@@ -239,6 +239,12 @@ func (n *instance) measureDisk() (freeBytes, totalBytes uint64) {
 func (n *instance) openJobs(l *layers) {
 	l.jobs = jobs.NewRegistry(jobs.Config{
 		Store: l.gateway, Router: l.host.Router, Logger: n.Logger, Metrics: n.metrics,
+		CountClientRequests: func() uint64 {
+			if n.running.Load() == nil {
+				return 0
+			}
+			return l.host.CountPointRequests() + l.sqlEngine.GetTotals().StatementCount
+		},
 		EstimateBytes: func(spans []kv.Span, scan func([]kv.Scan) error) (int64, error) {
 			return tablestats.EstimateBytes(spans, scan)
 		},

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"regionsql/internal/kv"
@@ -16,6 +17,8 @@ import (
 const (
 	requestsPerSample = 32
 	maxSampledKeys    = 512
+	// maxPointRequestKeys is far below the rows of a job's batch.
+	maxPointRequestKeys = 16
 	// hotKeyWindow is the age up to which a sample counts in ListHotKeys.
 	hotKeyWindow = 30 * time.Second
 )
@@ -24,7 +27,9 @@ const (
 type requestSampler struct {
 	mutex       sync.Mutex
 	sampleCount uint64
-	samples     [maxSampledKeys]keySample
+	// pointSampleCount counts the samples for which isPointRequest holds.
+	pointSampleCount atomic.Uint64
+	samples          [maxSampledKeys]keySample
 }
 
 type keySample struct {
@@ -52,6 +57,29 @@ func (s *requestSampler) maybeRecord(request protocol.Request) {
 		load.LocalWritesPerSecond = requestsPerSample
 	}
 	s.record(key, isPoint, load)
+	if isPointRequest(request) && kv.GetPartition(key).Home != kv.GlobalHome {
+		s.pointSampleCount.Add(1)
+	}
+}
+
+// isPointRequest reports whether request, which has a key, uses only a few single keys.
+func isPointRequest(request protocol.Request) bool {
+	switch request := request.(type) {
+	case *protocol.PrepareRequest:
+		return len(request.Writes) <= maxPointRequestKeys
+	case *protocol.ReadRequest:
+		return len(request.Cursors) == 0 && len(request.Keys) <= maxPointRequestKeys
+	}
+	return true
+}
+
+// CountPointRequests estimates how many requests for a few keys the node's regional replicas have received. Those come
+// from clients, because background work uses scans and large batches.
+func (h *Host) CountPointRequests() (requestCount uint64) {
+	for _, r := range h.getReplicas() {
+		requestCount += r.requests.pointSampleCount.Load() * requestsPerSample
+	}
+	return requestCount
 }
 
 func (s *requestSampler) record(key []byte, isPoint bool, load KeyLoad) {
