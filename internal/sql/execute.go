@@ -269,7 +269,7 @@ func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]t
 		Forwardable: st.isSingleStatement && writes && !st.isLocal && s.canForward(p) && !s.locks.HasGrants(),
 	}
 	options.IsSingleQuery, options.MaySpeculate = options.ReadOnly, st.maySpeculate(p)
-	staleness := s.getStaleness(p.statement, writes || p.plan != nil && p.plan.HasLastingCalls)
+	staleness := s.getStaleness(p.statement, writes || p.plan != nil && p.plan.HasLastingCalls())
 	if st.needsFreshSchema {
 		// Only a fresh snapshot satisfies the smallest bound, and the query still reports its timestamp.
 		staleness = min(staleness, time.Nanosecond)
@@ -285,7 +285,7 @@ func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]t
 	switch {
 	case err != nil:
 		return nil, s.retryOnFreshSchema(st, err)
-	case p.plan.Writes != writes, p.plan.HasLastingCalls && staleness > 0:
+	case p.plan.Writes != writes, p.plan.HasLastingCalls() && staleness > 0:
 		if st.isSingleStatement {
 			s.discardTxn()
 		}
@@ -294,7 +294,7 @@ func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]t
 		return nil, pgerror.New(pgerrcode.UndefinedParameter, "there is no parameter $%d", len(p.plan.ParameterTypes))
 	case p.plan.denial != nil:
 		return nil, s.retryOnFreshSchema(st, p.plan.denial)
-	case (writes || p.plan.HasLastingCalls) && p.statement.MaxStaleness != "":
+	case (writes || p.plan.HasLastingCalls()) && p.statement.MaxStaleness != "":
 		return nil, newMisplacedHintError()
 	case writes && s.transaction.isReadOnly && p.plan.Command == "SELECT":
 		return nil, s.checkWritable("SELECT that writes or locks rows")
@@ -319,7 +319,7 @@ func (s *Session) openPlan(st *step, p *prepared, parameters []types.Value) ([]t
 		return nil, err
 	}
 	// A deferred move may restart the statement, which a session-level lock rules out.
-	if p.plan.HasAdvisoryCalls && len(p.plan.Accesses) > 0 {
+	if p.plan.HasAdvisoryCalls() && len(p.plan.Accesses) > 0 {
 		if err := s.execution.Txn.CompleteRefresh(s.execution.Ctx); err != nil {
 			return nil, err
 		}
@@ -363,7 +363,7 @@ func (s *Session) runPlanLocally(st *step, p *prepared, values []types.Value) (o
 	// The commit drops a portal, so one that is suspended by the last step needs no snapshot.
 	if isFinal := st.isLast && s.transaction.phase == phaseImplicit; st.maxRows > 0 && !isFinal {
 		r, err = s.startPortalResult(p, values, st.maxRows)
-	} else if st.maxRows > 0 && p.plan.HasAdvisoryCalls {
+	} else if st.maxRows > 0 && p.plan.HasAdvisoryCalls() {
 		r, err = s.startSuspendablePlan(p, values)
 	} else {
 		r, err = s.startPlan(p, values)

@@ -139,7 +139,7 @@ func (s *Session) startPortalResult(p *prepared, values []types.Value, sentCount
 	}
 	r, err := start(p, values, sentCount)
 	// A query that cannot read ahead has not made its snapshot known to any leader.
-	isUnread := sentCount == 0 && (p.plan.HasLastingCalls || p.isLockingQuery() && p.plan.HasVolatileCalls)
+	isUnread := sentCount == 0 && (p.plan.HasLastingCalls() || p.isLockingQuery() && p.plan.HasVolatileCalls)
 	if err == nil && isUnread && r.cursor != nil && len(p.plan.Accesses) > 0 {
 		err = s.execution.Txn.ExcludeLaterCommits(s.execution.Ctx)
 	}
@@ -150,7 +150,7 @@ func (s *Session) startUnlockedCursor(p *prepared, values []types.Value, sentCou
 	r, err := s.startSuspendablePlan(p, values)
 	switch {
 	case err != nil:
-	case p.plan.Writes, sentCount > 0 && p.plan.HasLastingCalls && exec.IsSingleRow(p.plan.Root):
+	case p.plan.Writes, sentCount > 0 && p.plan.HasLastingCalls() && exec.IsSingleRow(p.plan.Root):
 		err = s.bufferAllRows(&r)
 	default:
 		err = s.suspendResult(&r, p)
@@ -160,7 +160,7 @@ func (s *Session) startUnlockedCursor(p *prepared, values []types.Value, sentCou
 
 // suspendResult prepares r, the result of the query p, to be read during later statements.
 func (s *Session) suspendResult(r *result, p *prepared) error {
-	if !p.plan.HasLastingCalls {
+	if !p.plan.HasLastingCalls() {
 		r.deferredOutputs = r.cursor.DeferOutputs()
 		if err := r.bufferRows(prefetchBytes); err != nil && !isRowError(err) {
 			return err
@@ -173,7 +173,7 @@ func (s *Session) suspendResult(r *result, p *prepared) error {
 func (s *Session) pinResult(r *result, p *prepared) error {
 	if r.cursor == nil {
 		return nil
-	} else if s.execution.Txn.LocksReads() && !p.plan.HasLastingCalls {
+	} else if s.execution.Txn.LocksReads() && !p.plan.HasLastingCalls() {
 		// The reads of a view take no locks, which this retry needs for its progress.
 		err := r.bufferRows(s.execution.MemoryLimit)
 		if isRowError(err) {
@@ -184,7 +184,7 @@ func (s *Session) pinResult(r *result, p *prepared) error {
 		s.execution.Txn.StopLockingReads() // The other rows exceed MemoryLimit, and so need a snapshot that stays.
 	}
 	s.transaction.hasSuspendedPortals = true
-	if len(p.plan.Accesses) == 0 && p.plan.HasLastingCalls {
+	if len(p.plan.Accesses) == 0 && p.plan.HasLastingCalls() {
 		return nil // The query reads no table, and so needs no clock wait.
 	}
 	return s.execution.Txn.FixSnapshot(s.execution.Ctx)

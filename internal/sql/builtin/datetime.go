@@ -53,7 +53,7 @@ func defineCurrentTime() {
 	Define("statement_timestamp() timestamptz stable", func(c *Context, _ []Value) (Value, error) {
 		return types.NewTimestamp(c.StatementTime), nil
 	})
-	Define("clock_timestamp() timestamptz volatile", func(*Context, []Value) (Value, error) {
+	Define("clock_timestamp() timestamptz volatile only_varies", func(*Context, []Value) (Value, error) {
 		return types.NewTimestamp(time.Now()), nil
 	})
 }

@@ -73,7 +73,11 @@ func declareIn(registry map[string][]*Function, signature string, f Function) {
 		case "nonstrict":
 			f.CalledOnNull = true
 		default:
-			result = append(result, word)
+			if effects, ok := effectNames[word]; ok {
+				f.Effects |= effects
+			} else {
+				result = append(result, word)
+			}
 		}
 	}
 	for i := 1; i < len(result); i += 2 {

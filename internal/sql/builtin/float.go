@@ -65,7 +65,7 @@ func init() {
 	defineOperator("^(float8, float8) float8", adaptCheckedBinary(raiseFloat))
 	defineBinary("atan2(float8, float8) float8", adaptBinary(computeAtan2))
 	Define("pi() float8", ReturnConstant(types.NewFloat(math.Pi)))
-	Define("random() float8 volatile", func(*Context, []Value) (Value, error) {
+	Define("random() float8 volatile only_varies", func(*Context, []Value) (Value, error) {
 		return types.NewFloat(rand.Float64()), nil
 	})
 }

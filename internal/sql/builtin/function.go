@@ -46,6 +46,7 @@ type Function struct {
 	Variadic   bool
 	Result     types.Type
 	Volatility Volatility
+	Effects    Effects
 	// CalledOnNull is false for a strict function. If an argument of a strict function is NULL, the
 	// caller skips the call: the result is NULL, an empty set, or a row that the aggregate ignores.
 	CalledOnNull bool

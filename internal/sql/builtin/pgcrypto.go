@@ -47,7 +47,7 @@ func init() {
 	}
 	defineCipherFunctions("encrypt", (*blockCipher).encrypt)
 	defineCipherFunctions("decrypt", (*blockCipher).decrypt)
-	Define("gen_random_bytes(int4) bytea volatile", adaptCheckedUnary(func(count int) ([]byte, error) {
+	Define("gen_random_bytes(int4) bytea volatile only_varies", adaptCheckedUnary(func(count int) ([]byte, error) {
 		if count < 1 || count > maxRandomBytes {
 			return nil, newCryptoError("gen_random_bytes: count %d is not between 1 and %d", count, maxRandomBytes)
 		}

@@ -55,7 +55,7 @@ func init() {
 		defineAdvisoryLocks(suffix, "(int8)")
 		defineAdvisoryLocks(suffix, "(int4, int4)")
 	}
-	Define("pg_advisory_unlock_all() void volatile", func(c *Context, _ []Value) (Value, error) {
+	Define("pg_advisory_unlock_all() void volatile uses_advisory_locks", func(c *Context, _ []Value) (Value, error) {
 		return types.VoidValue, c.Session.ReleaseAdvisoryLocks(c.Ctx)
 	})
 }
@@ -101,7 +101,7 @@ func sleepSeconds(c *Context, arguments []Value) (Value, error) {
 }
 
 func defineSequenceFunctions() {
-	Define("nextval(regclass) int8 volatile", func(c *Context, arguments []Value) (Value, error) {
+	Define("nextval(regclass) int8 volatile changes_sequences", func(c *Context, arguments []Value) (Value, error) {
 		next, err := c.Session.NextSequenceValue(c.Ctx, uint32(arguments[0].Int()))
 		return types.NewInt(next), err
 	})
@@ -112,7 +112,7 @@ func defineSequenceFunctions() {
 		})
 	}
 	for _, call := range []string{"setval(regclass, int8)", "setval(regclass, int8, bool)"} {
-		Define(call+" int8 volatile", func(c *Context, arguments []Value) (Value, error) {
+		Define(call+" int8 volatile changes_sequences", func(c *Context, arguments []Value) (Value, error) {
 			return arguments[1], c.Session.SetSequenceValue(c.Ctx, uint32(arguments[0].Int()), arguments[1].Int(),
 				getOptional(arguments, 2, types.True).Bool())
 		})
@@ -130,17 +130,18 @@ func defineAdvisoryLocks(suffix, parameters string) {
 		}
 		return lock
 	}
+	signature := suffix + parameters + " volatile uses_advisory_locks "
 	for name, isTransactional := range map[string]bool{"advisory_lock": false, "advisory_xact_lock": true} {
-		Define("pg_"+name+suffix+parameters+" void volatile", func(c *Context, arguments []Value) (Value, error) {
+		Define("pg_"+name+signature+"void", func(c *Context, arguments []Value) (Value, error) {
 			_, err := c.Session.AcquireAdvisoryLock(c.Ctx, newLock(arguments, isTransactional), true)
 			return types.VoidValue, err
 		})
-		Define("pg_try_"+name+suffix+parameters+" bool volatile", func(c *Context, arguments []Value) (Value, error) {
+		Define("pg_try_"+name+signature+"bool", func(c *Context, arguments []Value) (Value, error) {
 			isAcquired, err := c.Session.AcquireAdvisoryLock(c.Ctx, newLock(arguments, isTransactional), false)
 			return types.NewBool(isAcquired), err
 		})
 	}
-	Define("pg_advisory_unlock"+suffix+parameters+" bool volatile", func(c *Context, arguments []Value) (Value, error) {
+	Define("pg_advisory_unlock"+signature+"bool", func(c *Context, arguments []Value) (Value, error) {
 		wasHeld, err := c.Session.ReleaseAdvisoryLock(c.Ctx, newLock(arguments, false))
 		return types.NewBool(wasHeld), err
 	})

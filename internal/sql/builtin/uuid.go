@@ -18,7 +18,7 @@ func init() {
 	for names, version := range map[string]byte{
 		"uuid_generate_v1 uuid_generate_v1mc": 1, "gen_random_uuid uuidv4 uuid_generate_v4": 4, "uuidv7": 7,
 	} {
-		Define(names+"() uuid volatile", func(*Context, []Value) (Value, error) { return generateUUID(version), nil })
+		Define(names+"() uuid volatile only_varies", func(*Context, []Value) (Value, error) { return generateUUID(version), nil })
 	}
 	for version, newHash := range map[byte]func() hash.Hash{3: md5.New, 5: sha1.New} {
 		defineBinary(fmt.Sprintf("uuid_generate_v%d(uuid, text) uuid", version), adaptBinary(func(namespace Value, name []byte) Value {

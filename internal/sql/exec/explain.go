@@ -3,6 +3,7 @@ package exec
 import (
 	"slices"
 
+	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/types"
 )
 
@@ -44,17 +45,21 @@ func NewExplain(explained *Statement, options ExplainOptions) *Statement {
 	if options.IsJSON {
 		resultType = types.JSON
 	}
+	var effects builtin.Effects
+	if options.RunsStatement {
+		effects = explained.CallEffects
+	}
 	return &Statement{
-		ParameterTypes:  explained.ParameterTypes,
-		Columns:         []Column{{Name: "QUERY PLAN", Type: resultType}},
-		ReturnsRows:     true,
-		Command:         "EXPLAIN",
-		Writes:          options.RunsStatement && explained.Writes,
-		HasLastingCalls: options.RunsStatement && explained.HasLastingCalls,
-		Accesses:        explained.Accesses,
-		Layout:          Layout{SlotCount: 1},
-		Root:            &explainNode{explained, options},
-		Outputs:         []Expr{NewColumnRef(resultType, 0)},
+		ParameterTypes: explained.ParameterTypes,
+		Columns:        []Column{{Name: "QUERY PLAN", Type: resultType}},
+		ReturnsRows:    true,
+		Command:        "EXPLAIN",
+		Writes:         options.RunsStatement && explained.Writes,
+		CallEffects:    effects,
+		Accesses:       explained.Accesses,
+		Layout:         Layout{SlotCount: 1},
+		Root:           &explainNode{explained, options},
+		Outputs:        []Expr{NewColumnRef(resultType, 0)},
 	}
 }
 

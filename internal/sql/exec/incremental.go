@@ -1,6 +1,10 @@
 package exec
 
-import "math"
+import (
+	"math"
+
+	"regionsql/internal/sql/builtin"
+)
 
 // Other statements run between the fetches of a portal. So its operators must not read ahead of the client where
 // that would take an advisory lock, or pass a row through LockRows that the transaction may still change.
@@ -30,7 +34,7 @@ func findExpressionEffect(expressions []Expr) planEffect {
 	effect := noEffect
 	for _, expression := range expressions {
 		Walk(expression, func(e Expr) bool {
-			if call, ok := e.(*Call); ok && call.Function.UsesAdvisoryLocks() {
+			if call, ok := e.(*Call); ok && call.Function.Effects.HasAny(builtin.UsesAdvisoryLocks) {
 				effect = advisoryLockEffect
 			} else if subquery, ok := e.(*Subquery); ok {
 				effect = max(effect, findPlanEffect(subquery.Plan), findExpressionEffect(subquery.Outputs))

@@ -5,6 +5,7 @@ import (
 
 	"regionsql/internal/base/memory"
 	"regionsql/internal/base/pgerror"
+	"regionsql/internal/sql/builtin"
 	"regionsql/internal/sql/schema"
 	"regionsql/internal/sql/types"
 )
@@ -45,10 +46,9 @@ type Statement struct {
 	Accesses         []Access
 	// HasSideEffects is set if the statement has a volatile call or a locking clause.
 	HasSideEffects bool
-	// HasLastingCalls is set if the statement changes a sequence or an advisory lock, and so must read fresh data.
-	HasLastingCalls bool
-	// HasVolatileCalls is set if it calls a volatile function, and HasAdvisoryCalls if an advisory lock function.
-	HasVolatileCalls, HasAdvisoryCalls bool
+	// HasVolatileCalls is set if it calls a volatile function. CallEffects is the union of their effects.
+	HasVolatileCalls bool
+	CallEffects      builtin.Effects
 	// UnrepeatableCallCount counts the calls for which builtin.Function.IsRepeatable is false.
 	UnrepeatableCallCount int
 	// IndexParameters lists the parameters that, as constants, might let the plan use a partial or expression index.
@@ -78,6 +78,14 @@ type Statement struct {
 
 	cursors sync.Pool
 }
+
+// HasLastingCalls reports whether the statement changes a sequence or an advisory lock, and so must read fresh data.
+func (st *Statement) HasLastingCalls() bool {
+	return st.CallEffects.HasAny(builtin.ChangesSequences | builtin.UsesAdvisoryLocks)
+}
+
+// HasAdvisoryCalls reports whether the statement takes or releases advisory locks.
+func (st *Statement) HasAdvisoryCalls() bool { return st.CallEffects.HasAny(builtin.UsesAdvisoryLocks) }
 
 // Cursor is one execution of a Statement.
 type Cursor struct {
@@ -128,7 +136,7 @@ func (c *Cursor) start(context *Context, parameters []types.Value) (err error) {
 	s.execution++
 	context.MayForward = context.MayForward && len(steps) <= 1 // Another mutation may write in this region.
 	s.memoryUsed, s.memoryPeak, s.meter = 0, 0, memory.Meter{}
-	s.isIncremental = context.MaySuspend && (c.statement.HasAdvisoryCalls || c.statement.HasLockingClause)
+	s.isIncremental = context.MaySuspend && (c.statement.HasAdvisoryCalls() || c.statement.HasLockingClause)
 	s.fetchCount = 0
 	c.rowCount, c.isExhausted = 0, c.root == nil
 	for _, constant := range c.statement.EagerConstants {

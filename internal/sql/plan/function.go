@@ -51,8 +51,7 @@ func (s *Scope) resolveCall(call *pg_query.FuncCall) (*builtin.Function, []exec.
 	s.checkAt(call.Location, err)
 	if function.Volatility == builtin.Volatile {
 		s.sideEffectCount++
-		s.statement.HasLastingCalls = s.statement.HasLastingCalls || function.HasLastingEffect()
-		s.statement.HasAdvisoryCalls = s.statement.HasAdvisoryCalls || function.UsesAdvisoryLocks()
+		s.statement.CallEffects |= function.Effects
 		s.statement.HasVolatileCalls = true
 		if !function.IsRepeatable() {
 			s.statement.UnrepeatableCallCount++
